@@ -1,0 +1,41 @@
+// Package disk is the small part of a file system that a node uses, so that the
+// simulator can stand in for it.
+package disk
+
+import "io"
+
+// Dir is one flat directory. Missing files give errors that match fs.ErrNotExist.
+//
+// Written bytes survive a power cut only after File.Sync, and a created,
+// renamed or removed name only after Dir.Sync.
+type Dir interface {
+	// Create makes an empty file for reading and writing, replacing any of that name.
+	Create(name string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(name string) (File, error)
+	Rename(from, to string) error
+	Remove(name string) error
+	// List returns the directory's regular files, sorted by name.
+	List() ([]Entry, error)
+	Sync() error
+	// Space returns the free and total bytes of the file system.
+	Space() (free, total int64, err error)
+}
+
+// File is an open file. Its methods may be called concurrently.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Sync makes the file's bytes and size durable. After it fails, bytes
+	// written before it may be lost even if a later Sync succeeds.
+	Sync() error
+}
+
+// Entry is a file's name and size.
+type Entry struct {
+	Name string
+	Size int64
+}

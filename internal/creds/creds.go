@@ -1,0 +1,137 @@
+// Package creds creates, loads and checks a cluster's credentials: a
+// certificate authority, the certificate that its processes share, and tokens.
+//
+// An operator keeps an Authority directory. Only its "node" subdirectory goes
+// to nodes and control processes; that holds no token and no authority key.
+package creds
+
+import (
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+)
+
+// The files of a node's credentials directory. Each is replaced whole.
+const (
+	// CAFile holds the authorities that are trusted: two during a rotation.
+	CAFile = "ca.pem"
+	// PeerFile holds the processes' certificate and its key.
+	PeerFile = "peer.pem"
+	// TokensFile holds the hashes of the tokens and what each allows.
+	TokensFile = "tokens.json"
+)
+
+// reloadEvery is how long loaded credentials are used before the files are read again.
+const reloadEvery = 2 * time.Second
+
+// Access is what a token allows. None includes another.
+type Access string
+
+// The kinds of Access.
+const (
+	Read  Access = "read"
+	Write Access = "write"
+	Admin Access = "admin"
+)
+
+// Grant describes a token. It holds no secret.
+type Grant struct {
+	// ID names the token in listings and logs: the start of its hash.
+	ID     string `json:"id"`
+	Access Access `json:"access"`
+	// Tenant is empty exactly when Access is Admin.
+	Tenant  string    `json:"tenant,omitempty"`
+	Created time.Time `json:"created"`
+	// Hash is the token's SHA-256 in hex. Tokens are random, so no salt is needed.
+	Hash string `json:"sha256"`
+}
+
+// Credentials are a process's view of its credentials directory, which follows
+// changes to the files. A nil *Credentials means that the cluster has none.
+type Credentials struct {
+	dir     string
+	log     *slog.Logger
+	current atomic.Pointer[loaded]
+	readAt  atomic.Pointer[time.Time]
+}
+
+type loaded struct {
+	roots  *x509.CertPool
+	peer   tls.Certificate
+	grants map[string]Grant // by Hash
+}
+
+// Load reads a node's credentials directory. It returns nil if dir is empty.
+func Load(dir string, log *slog.Logger) (*Credentials, error) {
+	if dir == "" {
+		return nil, nil
+	}
+	if _, err := os.Stat(filepath.Join(dir, authorityFile)); err == nil {
+		return nil, fmt.Errorf("credentials: %s holds the authority's key; give processes only %s", dir, Authority(dir).NodeDir())
+	}
+	first, err := read(dir)
+	if err != nil {
+		return nil, fmt.Errorf("credentials (create them with \"stemma credentials init\"): %w", err)
+	}
+	c := &Credentials{dir: dir, log: log}
+	c.current.Store(first)
+	c.readAt.Store(new(time.Now()))
+	return c, nil
+}
+
+// Path returns the path of one of the directory's files.
+func (c *Credentials) Path(file string) string { return filepath.Join(c.dir, file) }
+
+// Check returns what a token allows, or false if it is not one of the cluster's.
+func (c *Credentials) Check(token string) (Grant, bool) {
+	grant, ok := c.fresh().grants[hashToken(token)]
+	return grant, ok
+}
+
+// fresh returns the credentials, after reading them again if that is due. Files
+// that do not parse or agree, as in the middle of a copy, leave the last good ones in use.
+func (c *Credentials) fresh() *loaded {
+	if at := c.readAt.Load(); time.Since(*at) >= reloadEvery && c.readAt.CompareAndSwap(at, new(time.Now())) {
+		if next, err := read(c.dir); err != nil {
+			c.log.Warn("keeping the previous credentials", "err", err)
+		} else {
+			c.current.Store(next)
+		}
+	}
+	return c.current.Load()
+}
+
+func read(dir string) (*loaded, error) {
+	roots, err := readRoots(filepath.Join(dir, CAFile))
+	if err != nil {
+		return nil, err
+	}
+	peer, err := readKeyPair(filepath.Join(dir, PeerFile))
+	if err != nil {
+		return nil, err
+	}
+	if err := verifyPeer(roots, peer.Leaf); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, PeerFile), err)
+	}
+	grants, err := readGrants(filepath.Join(dir, TokensFile))
+	if err != nil {
+		return nil, err
+	}
+	l := &loaded{roots: roots, peer: peer, grants: make(map[string]Grant, len(grants))}
+	for _, g := range grants {
+		l.grants[g.Hash] = g
+	}
+	return l, nil
+}
+
+func hashToken(token string) string {
+	sum := sha256.Sum256([]byte(token))
+	return hex.EncodeToString(sum[:])
+}

@@ -1,0 +1,111 @@
+package creds
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+)
+
+// PeerName is the name on every process's certificate. Peers check it in place
+// of a host name: the cluster's own authority is what shows membership.
+const PeerName = "peer.stemma.invalid"
+
+// PeerTLS returns the mutual TLS settings for both ends of a peer connection,
+// or nil without credentials. Each handshake uses the current files.
+func (c *Credentials) PeerTLS() *tls.Config {
+	if c == nil {
+		return nil
+	}
+	cfg := c.ServerTLS()
+	cfg.MinVersion = tls.VersionTLS13
+	cfg.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.fresh().peer, nil }
+	// The built-in checks take a fixed set of authorities, which could not rotate.
+	cfg.ClientAuth, cfg.InsecureSkipVerify = tls.RequireAnyClientCert, true //nolint:gosec // verified below
+	cfg.VerifyConnection = func(state tls.ConnectionState) error {
+		if len(state.PeerCertificates) == 0 {
+			return errors.New("the peer has no certificate")
+		}
+		return verifyPeer(c.fresh().roots, state.PeerCertificates[0])
+	}
+	return cfg
+}
+
+// ServerTLS returns the settings of the public HTTP port, or nil without
+// credentials. Its clients present tokens, not certificates.
+func (c *Credentials) ServerTLS() *tls.Config {
+	if c == nil {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.fresh().peer, nil },
+	}
+}
+
+// ClientTLS returns the settings with which a command reaches any node's public
+// port, given the cluster's CAFile.
+func ClientTLS(caFile string) (*tls.Config, error) {
+	roots, err := readRoots(caFile)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: roots, ServerName: PeerName}, nil
+}
+
+// CheckListen refuses an address beyond loopback unless there are credentials.
+// It returns the address that it checked, with any name resolved.
+func (c *Credentials) CheckListen(addr string) (*net.TCPAddr, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("listen address: %w", err)
+	}
+	if c == nil && !resolved.IP.IsLoopback() {
+		return nil, fmt.Errorf("refusing to listen on %s without authentication: use a loopback address, "+
+			"or run \"stemma credentials init\" and pass --credentials", addr)
+	}
+	return resolved, nil
+}
+
+// Listen opens a plain TCP listener on an address that CheckListen allows.
+func (c *Credentials) Listen(addr string) (net.Listener, error) {
+	resolved, err := c.CheckListen(addr)
+	if err != nil {
+		return nil, err
+	}
+	return net.Listen("tcp", resolved.String())
+}
+
+func verifyPeer(roots *x509.CertPool, leaf *x509.Certificate) error {
+	if _, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: PeerName}); err != nil {
+		return fmt.Errorf("not a valid certificate of this cluster: %w", err)
+	}
+	return nil
+}
+
+func readRoots(path string) (*x509.CertPool, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no certificate", path)
+	}
+	return roots, nil
+}
+
+// readKeyPair reads a certificate and its key from one file.
+func readKeyPair(path string) (tls.Certificate, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	pair, err := tls.X509KeyPair(text, text)
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return pair, nil
+}

@@ -1,0 +1,105 @@
+package creds
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+const (
+	tokensVersion = 1
+	// tokenPrefix lets secret scanners recognise a token.
+	tokenPrefix = "stemma_"
+	idDigits    = 12
+)
+
+type tokensFile struct {
+	Version int     `json:"version"`
+	Tokens  []Grant `json:"tokens"`
+}
+
+// AddToken creates a token and returns it. Only its hash is stored.
+func (a Authority) AddToken(access Access, tenant string) (string, Grant, error) {
+	token := tokenPrefix + rand.Text()
+	hash := hashToken(token)
+	grant := Grant{ID: hash[:idDigits], Access: access, Tenant: tenant, Created: time.Now().UTC().Truncate(time.Second), Hash: hash}
+	if err := grant.validate(); err != nil {
+		return "", Grant{}, err
+	}
+	return token, grant, a.editGrants(func(grants []Grant) ([]Grant, error) { return append(grants, grant), nil })
+}
+
+// Revoke removes the token with the given ID.
+func (a Authority) Revoke(id string) error {
+	return a.editGrants(func(grants []Grant) ([]Grant, error) {
+		i := slices.IndexFunc(grants, func(g Grant) bool { return g.ID == id })
+		if i < 0 {
+			// The argument is not repeated: it may be a token given by mistake.
+			return nil, errors.New("no token has that id; \"stemma credentials list\" shows them")
+		}
+		return slices.Delete(grants, i, i+1), nil
+	})
+}
+
+// Grants lists the tokens, oldest first.
+func (a Authority) Grants() ([]Grant, error) {
+	return readGrants(filepath.Join(a.NodeDir(), TokensFile))
+}
+
+func (a Authority) editGrants(edit func([]Grant) ([]Grant, error)) error {
+	return a.locked(func() error {
+		grants, err := a.Grants()
+		if err != nil {
+			return err
+		}
+		if grants, err = edit(grants); err != nil {
+			return err
+		}
+		return a.writeGrants(grants)
+	})
+}
+
+func (a Authority) writeGrants(grants []Grant) error {
+	text, err := json.MarshalIndent(tokensFile{tokensVersion, grants}, "", "  ")
+	if err != nil {
+		return err
+	}
+	return writeFile(filepath.Join(a.NodeDir(), TokensFile), append(text, '\n'))
+}
+
+func readGrants(path string) ([]Grant, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var file tokensFile
+	if err := json.Unmarshal(text, &file); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if file.Version != tokensVersion {
+		return nil, fmt.Errorf("%s has version %d; this release reads %d", path, file.Version, tokensVersion)
+	}
+	for _, g := range file.Tokens {
+		if err := g.validate(); err != nil {
+			return nil, fmt.Errorf("%s: token %s: %w", path, g.ID, err)
+		}
+	}
+	return file.Tokens, nil
+}
+
+func (g Grant) validate() error {
+	switch {
+	case g.Access != Read && g.Access != Write && g.Access != Admin:
+		return fmt.Errorf("access is %q, not read, write or admin", g.Access)
+	case g.Access == Admin && g.Tenant != "":
+		return errors.New("an admin token has no tenant")
+	case g.Access != Admin && g.Tenant == "":
+		return fmt.Errorf("a %s token needs a tenant", g.Access)
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+version: "2"
+
+run:
+  build-tags: [integration]
+  allow-parallel-runners: true
+
+linters:
+  default: standard # errcheck, govet, ineffassign, staticcheck, unused
+  enable:
+    - bodyclose
+    - copyloopvar
+    - depguard
+    - durationcheck
+    - errname
+    - errorlint
+    - gocheckcompilerdirectives
+    - gocritic
+    - godox
+    - intrange
+    - misspell
+    - modernize
+    - nilnesserr
+    - nolintlint
+    - revive
+    - testifylint
+    - unconvert
+    - unparam
+    - usestdlibvars
+    - wastedassign
+  settings:
+    depguard:
+      rules:
+        pure:
+          files:
+            - "**/internal/extent/*.go"
+            - "**/internal/lineage/*.go"
+            - "**/internal/quorum/*.go"
+            - "!$test"
+          deny:
+            - { pkg: os, desc: this package does no I/O }
+            - { pkg: net, desc: this package does no I/O }
+            - { pkg: math/rand, desc: this package is deterministic }
+            - { pkg: crypto/rand, desc: this package is deterministic }
+    errcheck:
+      exclude-functions: # printing for a person, where a failure has nobody to be told to
+        - fmt.Fprint
+        - fmt.Fprintf
+        - fmt.Fprintln
+    nolintlint:
+      require-explanation: true
+      require-specific: true
+    revive:
+      enable-default-rules: true
+      rules:
+        - name: unused-parameter # a name documents an interface's method
+          disabled: true
+        - name: file-length-limit
+          arguments: [{ max: 600 }]
+
+formatters:
+  enable: [gofmt, goimports]
+  settings:
+    goimports:
+      local-prefixes: [github.com/corvane-telemetry/stemma]
+
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0

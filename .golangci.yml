@@ -56,6 +56,12 @@ linters:
           disabled: true
         - name: file-length-limit
           arguments: [{ max: 600 }]
+  exclusions:
+    rules:
+      # A deferred close or removal is clean-up. Where a close decides whether data
+      # is durable, it is not deferred, and so its error must be checked.
+      - linters: [errcheck]
+        source: '^\s*defer .*\.(Close|Remove|RemoveAll)\('
 
 formatters:
   enable: [gofmt, goimports]

@@ -1,0 +1,156 @@
+package rows
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+)
+
+// ErrUnknownSeries reports a batch that relies on a definition which the
+// decoder lacks. The sender resets its [Encoder] and sends the batch again.
+var ErrUnknownSeries = errors.New("batch refers to an undefined series")
+
+// pageRefs is how many consecutive refs share one entry of the dictionary.
+const pageRefs = 16
+
+type dictionaryPage [pageRefs]*Series
+
+// Decoder decodes the batches of one [Encoder], or of several that use the
+// same [Table]. Defining a series twice is harmless, so batches may be doubled
+// or reordered. It is safe for concurrent use.
+type Decoder struct {
+	table    *Table
+	maxPages int // 0: no bound
+
+	mu    sync.RWMutex
+	pages map[uint64]*dictionaryPage // by the sender's ref / pageRefs
+}
+
+// NewDecoder returns a decoder that interns series in table and never forgets
+// a definition, as replaying a log segment requires.
+func NewDecoder(table *Table) *Decoder { return &Decoder{table: table} }
+
+// NewLinkDecoder returns a decoder for a sender that can be asked to start
+// again. It forgets every definition once it has room for over maxSeries.
+func NewLinkDecoder(table *Table, maxSeries int) *Decoder {
+	return &Decoder{table: table, maxPages: maxSeries/pageRefs + 1}
+}
+
+// Learn reads only the definitions of an encoded batch.
+func (d *Decoder) Learn(buf []byte) error {
+	_, err := d.learn(&cursor{buf: buf})
+	return err
+}
+
+// Decode returns the batch in buf, and keeps no reference to buf.
+func (d *Decoder) Decode(buf []byte) (*Batch, error) {
+	c := &cursor{buf: buf}
+	unnumbered, err := d.learn(c)
+	if err != nil {
+		return nil, err
+	}
+	count := c.count()
+	b := NewBatch(count)
+
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	var (
+		ref       uint64
+		t         int64
+		page      *dictionaryPage
+		pageIndex uint64
+	)
+	for range count {
+		flags := c.byte()
+		value := c.highBytes(int(flags & rowValueBytes))
+		if flags&rowNewRef != 0 {
+			ref += uint64(c.varint())
+		} else {
+			ref++
+		}
+		if flags&rowNewTime != 0 {
+			t += c.varint()
+		}
+		var extra string
+		if flags&rowExtra != 0 {
+			extra = string(c.bytes())
+		}
+		if c.failed {
+			break
+		}
+		if page == nil || ref/pageRefs != pageIndex {
+			pageIndex = ref / pageRefs
+			page = d.pages[pageIndex]
+		}
+		var s *Series
+		if ref == 0 && len(unnumbered) > 0 {
+			s, unnumbered = unnumbered[0], unnumbered[1:]
+		} else if page != nil {
+			s = page[ref%pageRefs]
+		}
+		if s == nil {
+			return nil, fmt.Errorf("%w: ref %d", ErrUnknownSeries, ref)
+		}
+		b.Add(s, t, value, extra)
+	}
+	if c.failed || len(c.buf) > 0 {
+		return nil, fmt.Errorf("%w: row %d of %d", ErrMalformed, b.Len(), count)
+	}
+	return b, nil
+}
+
+// learn reads the version and definitions. It returns the series defined with
+// ref 0, which serve one row each and are not remembered.
+func (d *Decoder) learn(c *cursor) (unnumbered []*Series, err error) {
+	if version := c.byte(); version != batchVersion {
+		return nil, fmt.Errorf("%w: batch version %d, want %d", ErrMalformed, version, batchVersion)
+	}
+	count := c.count()
+	if c.failed {
+		return nil, fmt.Errorf("%w: count of definitions", ErrMalformed)
+	}
+	if count == 0 {
+		return nil, nil
+	}
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.pages == nil || d.maxPages > 0 && len(d.pages) > d.maxPages {
+		d.pages = map[uint64]*dictionaryPage{}
+	}
+	var ref uint64
+	s := &Series{}
+	scratch := make([]byte, 0, 512)
+	for i := range count {
+		ref += uint64(c.varint())
+		tenant := s.Tenant
+		if scratch = c.edit(scratch[:0], tenant); string(scratch) != tenant {
+			tenant = string(scratch)
+		}
+		if scratch = c.edit(scratch[:0], s.Labels); c.failed {
+			return nil, fmt.Errorf("%w: definition %d of %d", ErrMalformed, i, count)
+		}
+		s = d.table.InternBytes(tenant, scratch)
+		if ref == 0 {
+			unnumbered = append(unnumbered, s)
+			continue
+		}
+		page := d.pages[ref/pageRefs]
+		if page == nil {
+			page = new(dictionaryPage)
+			d.pages[ref/pageRefs] = page
+		}
+		page[ref%pageRefs] = s
+	}
+	return unnumbered, nil
+}
+
+// edit reads what appendEdit wrote, and appends the edited string to buf.
+func (c *cursor) edit(buf []byte, from string) []byte {
+	prefix, suffix, middle := c.uvarint(), c.uvarint(), c.bytes()
+	if size := uint64(len(from)); prefix > size || suffix > size-prefix {
+		c.fail()
+		return buf
+	}
+	return append(append(append(buf, from[:prefix]...), middle...), from[uint64(len(from))-suffix:]...)
+}

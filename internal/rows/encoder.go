@@ -1,0 +1,177 @@
+package rows
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// The layout of an encoded batch is in docs/formats/batch.md. The log record
+// or message around it supplies the magic number and checksum.
+const (
+	batchVersion = 1
+
+	// The bits of the byte that starts each row.
+	rowValueBytes = 0x0f // how many of the value's high bytes follow
+	rowNewRef     = 0x10 // the ref is not the previous ref plus one
+	rowNewTime    = 0x20 // the time is not the previous time
+	rowExtra      = 0x40 // an extra follows
+
+	// maxConfirmedWords bounds an Encoder's memory at about 8 MiB. At the
+	// bound it forgets everything, and defines series again as they come.
+	maxConfirmedWords = 1 << 18
+)
+
+// refSet is a sparse bit set: bit ref%64 of word ref/64. A table numbers the
+// series of one request consecutively, so words are well filled.
+type refSet map[uint64]uint64
+
+// Encoder encodes batches for one [Decoder], spelling out a series only until
+// the decoder is known to have it. Every series with a Ref must come from the
+// same [Table]. The zero value is ready, and it is safe for concurrent use.
+type Encoder struct {
+	mu        sync.RWMutex
+	confirmed refSet
+	resets    uint64
+}
+
+// Defined is the series that one encoded batch spells out.
+type Defined struct {
+	refs   refSet
+	resets uint64 // the encoder's count at the time
+}
+
+// NewEncoder returns an encoder for a decoder that knows no series.
+func NewEncoder() *Encoder { return new(Encoder) }
+
+// Append appends the encoding of b to buf. It defines every series that is
+// not confirmed, and each row's series that has no Ref.
+func (e *Encoder) Append(buf []byte, b *Batch) ([]byte, Defined) {
+	unknown, defined := e.unconfirmed(b.Series)
+	buf = appendDefinitions(append(buf, batchVersion), unknown)
+	return appendRows(buf, b), defined
+}
+
+// Confirm records that the decoder has read a batch, so later ones may rely on
+// its definitions. It ignores a batch encoded before the last Reset.
+func (e *Encoder) Confirm(d Defined) {
+	if len(d.refs) == 0 {
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if d.resets != e.resets {
+		return
+	}
+	if e.confirmed == nil || len(e.confirmed) >= maxConfirmedWords {
+		e.confirmed = make(refSet, len(d.refs))
+	}
+	for index, word := range d.refs {
+		e.confirmed[index] |= word
+	}
+}
+
+// Reset forgets what was confirmed. Call it when the decoder is replaced or
+// reports [ErrUnknownSeries].
+func (e *Encoder) Reset() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.confirmed = nil
+	e.resets++
+}
+
+// unconfirmed returns the series to define, in order of first appearance.
+func (e *Encoder) unconfirmed(series []*Series) ([]*Series, Defined) {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	var unknown []*Series
+	defined := Defined{resets: e.resets}
+	index, word := ^uint64(0), uint64(0) // the last word used: confirmed or just defined
+	for _, s := range series {
+		if s.Ref/64 != index {
+			index = s.Ref / 64
+			word = e.confirmed[index] | defined.refs[index]
+		}
+		bit := uint64(1) << (s.Ref % 64)
+		if word&bit != 0 {
+			continue
+		}
+		unknown = append(unknown, s)
+		if s.Ref != 0 {
+			if defined.refs == nil {
+				defined.refs = refSet{}
+			}
+			defined.refs[index] |= bit
+			word |= bit
+		}
+	}
+	return unknown, defined
+}
+
+// appendDefinitions writes each series as its difference from the one before.
+// Neighbours tend to differ in one label, so most bytes are shared.
+func appendDefinitions(buf []byte, series []*Series) []byte {
+	buf = binary.AppendUvarint(buf, uint64(len(series)))
+	previous := &Series{}
+	for _, s := range series {
+		buf = binary.AppendVarint(buf, int64(s.Ref-previous.Ref))
+		buf = appendEdit(buf, previous.Tenant, s.Tenant)
+		buf = appendEdit(buf, previous.Labels, s.Labels)
+		previous = s
+	}
+	return buf
+}
+
+// appendEdit writes how to turn from into to: the lengths of the prefix and
+// suffix to keep, and the bytes between them.
+func appendEdit(buf []byte, from, to string) []byte {
+	shorter := min(len(from), len(to))
+	prefix := 0
+	for prefix+8 <= shorter && from[prefix:prefix+8] == to[prefix:prefix+8] {
+		prefix += 8
+	}
+	for prefix < shorter && from[prefix] == to[prefix] {
+		prefix++
+	}
+	from, to, shorter = from[prefix:], to[prefix:], shorter-prefix
+	suffix := 0
+	for suffix+8 <= shorter && from[len(from)-suffix-8:][:8] == to[len(to)-suffix-8:][:8] {
+		suffix += 8
+	}
+	for suffix < shorter && from[len(from)-suffix-1] == to[len(to)-suffix-1] {
+		suffix++
+	}
+	buf = binary.AppendUvarint(binary.AppendUvarint(buf, uint64(prefix)), uint64(suffix))
+	return protowire.AppendString(buf, to[:len(to)-suffix])
+}
+
+func appendRows(buf []byte, b *Batch) []byte {
+	const usualRowBytes = 12
+	buf = binary.AppendUvarint(slices.Grow(buf, (b.Len()+1)*usualRowBytes), uint64(b.Len()))
+	var ref uint64
+	var t int64
+	for i, s := range b.Series {
+		start := len(buf)
+		valueBytes := 8 - bits.TrailingZeros64(b.Values[i])/8
+		flags := byte(valueBytes)
+		buf = binary.BigEndian.AppendUint64(append(buf, 0), b.Values[i])[:start+1+valueBytes]
+		if s.Ref != ref+1 {
+			flags |= rowNewRef
+			buf = binary.AppendVarint(buf, int64(s.Ref-ref))
+		}
+		if b.Times[i] != t {
+			flags |= rowNewTime
+			buf = binary.AppendVarint(buf, b.Times[i]-t)
+		}
+		if extra := b.Extra(i); extra != "" {
+			flags |= rowExtra
+			buf = protowire.AppendString(buf, extra)
+		}
+		buf[start] = flags
+		ref, t = s.Ref, b.Times[i]
+	}
+	return buf
+}

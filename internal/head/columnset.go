@@ -1,0 +1,119 @@
+package head
+
+import (
+	"math/bits"
+
+	"github.com/corvane-telemetry/stemma/internal/rows"
+)
+
+const (
+	// Columns are allocated a page at a time, so growing copies none of them.
+	pageColumns = 512
+	minSlots    = 16
+	// columnOverheadBytes is what a series costs beyond its labels and samples:
+	// the column, the Series, two slots and a place in the key order.
+	columnOverheadBytes = 64 + 64 + 16 + 4
+)
+
+// columnID numbers columns from 0 in order of arrival.
+type columnID uint32
+
+// columnSet holds exactly one column for each series.
+type columnSet struct {
+	pages [][]column // all but the last have pageColumns columns
+	count columnID
+	// slots is a hash table with linear probing, a power of two long and at
+	// most three quarters full.
+	slots []slot
+}
+
+type slot struct {
+	hash uint32
+	next columnID // the column's id plus one; 0 in an empty slot
+}
+
+func (cs *columnSet) at(id columnID) *column { return &cs.pages[id/pageColumns][id%pageColumns] }
+
+// addBatch appends every row to its column, and returns the growth in bytes.
+//
+// Clients send their series in the same order each time, so a row usually
+// belongs to the column after the previous row's. Trying that first walks
+// memory in order and touches neither the hash table nor the Series.
+func (cs *columnSet) addBatch(b *rows.Batch) int64 {
+	var (
+		grown int
+		c     *column
+		next  columnID
+	)
+	for i, s := range b.Series {
+		if c == nil || c.series != s {
+			id := next
+			if id >= cs.count || cs.at(id).series != s {
+				var found bool
+				if id, found = cs.find(s); !found {
+					id = cs.add(s)
+					grown += columnOverheadBytes + len(s.Labels)
+				}
+			}
+			c, next = cs.at(id), id+1
+			if c.series != s {
+				c.series = s // the same series interned anew: later rows will use this pointer
+			}
+		}
+		grown += c.append(b.Times[i], b.Values[i], b.Extra(i))
+	}
+	return int64(grown)
+}
+
+func (cs *columnSet) find(s *rows.Series) (columnID, bool) {
+	if cs.count == 0 {
+		return 0, false
+	}
+	hash := hashOf(s)
+	for i := hash; ; i++ {
+		slot := cs.slots[i&uint32(len(cs.slots)-1)]
+		if slot.next == 0 {
+			return 0, false
+		}
+		if slot.hash == hash && rows.Same(cs.at(slot.next-1).series, s) {
+			return slot.next - 1, true
+		}
+	}
+}
+
+func (cs *columnSet) add(s *rows.Series) columnID {
+	id := cs.count
+	cs.count++
+	if id%pageColumns == 0 {
+		// The first page grows by appending, which keeps a small head small.
+		cs.pages = append(cs.pages, make([]column, 0, min(id, pageColumns)))
+	}
+	page := &cs.pages[id/pageColumns]
+	*page = append(*page, column{series: s})
+
+	if 4*int(cs.count) > 3*len(cs.slots) {
+		old := cs.slots
+		cs.slots = make([]slot, max(2*len(old), minSlots))
+		for _, slot := range old {
+			if slot.next != 0 {
+				cs.insert(slot)
+			}
+		}
+	}
+	cs.insert(slot{hash: hashOf(s), next: id + 1})
+	return id
+}
+
+func (cs *columnSet) insert(s slot) {
+	for i := s.hash; ; i++ {
+		if free := &cs.slots[i&uint32(len(cs.slots)-1)]; free.next == 0 {
+			*free = s
+			return
+		}
+	}
+}
+
+// hashOf folds the hashes of the labels and the tenant that the key holds.
+func hashOf(s *rows.Series) uint32 {
+	return uint32(s.Key.Lo ^ bits.RotateLeft64(s.Key.Hi, 32))
+}

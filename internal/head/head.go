@@ -1,0 +1,144 @@
+// Package head keeps rows that are committed to the log but not yet in a part,
+// so that queries can read them and a flush can write them out in order.
+//
+// Adding a batch only queues it, which keeps the commit path short. Indexing
+// then moves its rows into one compressed column per series. The package does
+// no I/O and starts no goroutine.
+package head
+
+import (
+	"iter"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/rows"
+)
+
+// Head is a growing set of rows. It is safe for concurrent use, and a reader
+// sees at least every batch that was added before its call.
+type Head struct {
+	rows, bytes atomic.Int64
+
+	queueMu sync.Mutex
+	queue   []*rows.Batch
+	// unindexed counts batches from Add until their rows are in columns.
+	unindexed atomic.Int64
+
+	mu      sync.RWMutex // taken before queueMu
+	columns columnSet
+	order   keyOrder
+}
+
+// New returns an empty head.
+func New() *Head { return new(Head) }
+
+// Add queues a batch, which must not change afterwards. It never waits for
+// indexing or for a reader.
+func (h *Head) Add(b *rows.Batch) {
+	h.rows.Add(int64(b.Len()))
+	h.bytes.Add(b.Bytes())
+	h.unindexed.Add(1)
+	h.queueMu.Lock()
+	defer h.queueMu.Unlock()
+	h.queue = append(h.queue, b)
+}
+
+// Rows returns how many rows were added, counting a repeated row each time.
+func (h *Head) Rows() int64 { return h.rows.Load() }
+
+// Bytes estimates the memory that the head keeps alive, labels included. It
+// usually falls when queued batches are indexed.
+func (h *Head) Bytes() int64 { return h.bytes.Load() }
+
+// Index moves the queued batches into columns. Readers do this themselves;
+// calling it in the background spares them the wait and saves memory.
+func (h *Head) Index() {
+	if h.unindexed.Load() == 0 {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.queueMu.Lock()
+	queue := h.queue
+	h.queue = nil
+	h.queueMu.Unlock()
+
+	for _, b := range queue {
+		h.bytes.Add(h.columns.addBatch(b) - b.Bytes())
+	}
+	h.unindexed.Add(-int64(len(queue)))
+}
+
+// SeriesIn returns the series with a key in keys, in [rows.Compare] order.
+func (h *Head) SeriesIn(keys extent.Range) []*rows.Series {
+	ids := h.idsIn(keys)
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	series := make([]*rows.Series, len(ids))
+	for i, id := range ids {
+		series[i] = h.columns.at(id).series
+	}
+	return series
+}
+
+// SeriesSince returns, in order of arrival, the series that came after those
+// already returned. Pass 0 at first, and then the previous call's next.
+func (h *Head) SeriesSince(cursor int) (series []*rows.Series, next int) {
+	h.Index()
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	next = int(h.columns.count)
+	series = make([]*rows.Series, 0, next-cursor)
+	for id := cursor; id < next; id++ {
+		series = append(series, h.columns.at(columnID(id)).series)
+	}
+	return series, next
+}
+
+// Read replaces the contents of into with the normalized samples of s in
+// [minT, maxT]. The series need not be the pointer that was added.
+func (h *Head) Read(s *rows.Series, minT, maxT int64, into *rows.Samples) {
+	h.Index()
+	var c column
+	h.mu.RLock()
+	if id, ok := h.columns.find(s); ok {
+		c = *h.columns.at(id)
+	}
+	h.mu.RUnlock()
+	c.read(minT, maxT, into)
+}
+
+// Sorted yields each series in keys once, in [rows.Compare] order, with its
+// normalized samples, which are valid until the next series. No lock is held
+// while the caller runs.
+func (h *Head) Sorted(keys extent.Range) iter.Seq2[*rows.Series, *rows.Samples] {
+	return func(yield func(*rows.Series, *rows.Samples) bool) {
+		var samples rows.Samples
+		for _, id := range h.idsIn(keys) {
+			h.mu.RLock()
+			c := *h.columns.at(id)
+			h.mu.RUnlock()
+			c.read(math.MinInt64, math.MaxInt64, &samples)
+			if !yield(c.series, &samples) {
+				return
+			}
+		}
+	}
+}
+
+// idsIn returns the columns whose key is in keys, sorted by series.
+func (h *Head) idsIn(keys extent.Range) []columnID {
+	h.Index()
+	h.mu.RLock()
+	if h.order.count() < int(h.columns.count) {
+		h.mu.RUnlock()
+		h.mu.Lock()
+		h.order.catchUp(&h.columns)
+		h.mu.Unlock()
+		h.mu.RLock()
+	}
+	defer h.mu.RUnlock()
+	return h.order.within(&h.columns, keys)
+}

@@ -1,0 +1,55 @@
+// Package tenant checks tenant names and carries a request's tenant from
+// authentication to the handlers.
+package tenant
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+const (
+	// Header is the HTTP header that names a request's tenant.
+	Header = "X-Scope-OrgID"
+	// Default is the tenant of a request that names none.
+	Default = "default"
+	// MaxNameBytes is the length of the longest tenant name.
+	MaxNameBytes = 150
+
+	punctuation = "!-_.*'()"
+)
+
+// Check returns an error unless name can be a tenant's: letters, digits and
+// a little punctuation, as in Mimir, so that names carry over from there.
+func Check(name string) error {
+	switch {
+	case name == "" || name == "." || name == "..":
+		return fmt.Errorf("%q is not a tenant name", name)
+	case len(name) > MaxNameBytes:
+		return fmt.Errorf("tenant name has %d bytes, over the limit of %d", len(name), MaxNameBytes)
+	case strings.Contains(name, "|"):
+		return errors.New(`a request serves one tenant, but "|" in the tenant name asks for several`)
+	}
+	for _, r := range name {
+		alphanumeric := 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9'
+		if !alphanumeric && !strings.ContainsRune(punctuation, r) {
+			return fmt.Errorf("tenant name contains %q: use letters, digits and %s", r, punctuation)
+		}
+	}
+	return nil
+}
+
+type contextKey struct{}
+
+// With returns a context whose requests act for the named tenant.
+func With(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, contextKey{}, name)
+}
+
+// From returns the tenant that [With] set. Without one it returns "", which
+// names no tenant and so matches no rows.
+func From(ctx context.Context) string {
+	name, _ := ctx.Value(contextKey{}).(string)
+	return name
+}

@@ -1,0 +1,180 @@
+package control
+
+import (
+	"errors"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+)
+
+// Failures that a node acts on. After any other it tries the next control process.
+var (
+	// ErrBehind says that control has no trace of the epoch that the node has
+	// seen, and is being rebuilt. The node calls Testify and tries again.
+	ErrBehind = errors.New("control is behind the node")
+	// ErrSuperseded says that the node has started again elsewhere. This start must stop.
+	ErrSuperseded = errors.New("a later start of this node has registered")
+)
+
+// The calls that nodes make. Replies carry the retention horizon in their envelope.
+var (
+	// Register begins a start (rule 2), as one linearizable transaction.
+	Register = rpc.NewMethod[Registration, Registered]("control.register", ErrBehind)
+	// Beat reports that a node is alive, and waits for news that concerns it.
+	Beat = rpc.NewMethod[Heartbeat, Update]("control.beat", ErrBehind, ErrSuperseded)
+	// Lookup returns records for routing.
+	Lookup = rpc.NewMethod[LookupRequest, Update]("control.lookup", ErrBehind)
+	// Propose applies a node's changes to records, skipping those that no longer
+	// apply. The reply has the current records for all the keys named.
+	Propose = rpc.NewMethod[Proposal, Update]("control.propose", ErrBehind, ErrSuperseded)
+	// Leave records a clean stop (rule 7).
+	Leave = rpc.NewMethod[Farewell, Empty]("control.leave", ErrBehind, ErrSuperseded)
+	// Testify hands control what a node remembers, so that it can be rebuilt.
+	Testify = rpc.NewMethod[Testimony, Empty]("control.testify")
+)
+
+// Empty is a message with no fields.
+type Empty struct{}
+
+// Identity names one start of a node, and says how much of control's history it has seen.
+type Identity struct {
+	Node  quorum.NodeID
+	Start uint64
+	Seen  quorum.Epoch
+}
+
+// Registration is what a starting node found, before it wrote anything.
+//
+// A shard is sealed if Mirror, or else the node's last Farewell with a matching
+// Digest, is from this generation and the start just before, and proves it. On
+// every other shard of which the node is a member:
+//   - a Disk other than the last registered one is a new epoch (rule 8);
+//   - that, Damaged, a Digest unlike the Farewell's, or Commits below the highest
+//     reported marks it forgetful, and a second mark is a doubt (rule 9).
+//
+// A node's first start has nothing to forget, and is not marked.
+type Registration struct {
+	Node quorum.Node
+	// Nonce is drawn once per start. A repeated Registration gets the same answer.
+	Nonce uint64
+	Seen  quorum.Epoch
+	Clock int64 // Unix milliseconds
+	// Disk is the id on the data disk, or 0 if it is empty. NewDisk is the id that it will have.
+	Disk, NewDisk uint64
+	Commits       uint64
+	Damaged       bool
+	Digest        extent.Digest
+	Mirror        *quorum.Seal
+}
+
+// Registered lets a start proceed.
+type Registered struct {
+	// Seal has this start's generation and count, and the proofs that it keeps.
+	Seal quorum.Seal
+	// UseMirror says that the proofs rest on the mirror, which must be merged into known.
+	UseMirror bool
+	// Commits is the highest commit count that control has seen from the node.
+	Commits uint64
+	// Update has every node and every record. There are no records until the cluster has formed.
+	Update Update
+}
+
+// Heartbeat is answered as soon as a record that involves the node, or did, is
+// newer than Seen, and otherwise after Wait. The Update has those records, both
+// children if one was split, and the nodes that changed since Seen. A node
+// abandons the wait and beats again whenever its standing changes.
+type Heartbeat struct {
+	Identity
+	Wait                  time.Duration
+	Clock                 int64 // Unix milliseconds
+	Commits               uint64
+	FreeBytes, TotalBytes int64
+	// Shards has an entry for each record that involves the node.
+	Shards []ShardReport
+}
+
+// ShardReport is one node's view of one shard.
+type ShardReport struct {
+	_      struct{} `cbor:",toarray"`
+	Shard  quorum.Ref
+	Proven bool
+	// Lagging says that the node has wants there, deferred ones included.
+	Lagging       bool
+	Bytes         int64
+	RowsPerSecond int64
+	// Middle is a key above Shard.Keys.First that halves the recent rows, or the
+	// bytes of an idle shard. It is nil if there is none.
+	Middle *extent.Key
+}
+
+// LookupRequest asks for the records on Keys, and the nodes, that changed after Since.
+type LookupRequest struct {
+	Identity
+	Keys  extent.Range
+	Since quorum.Epoch
+}
+
+// Update is news from control.
+type Update struct {
+	// Epoch is control's latest, as of which the update is complete.
+	Epoch   quorum.Epoch
+	Records []*quorum.Record
+	Nodes   []quorum.Node
+	// Seal, if set, replaces the node's generation and start count after a rebuild.
+	Seal *quorum.Seal
+	// Now is the cluster's time in Unix milliseconds, which no single clock can move.
+	Now int64
+	// BulkBytesPerSecond is this node's share of the rate for filling a seat that
+	// it was moved to. Zero is unlimited.
+	BulkBytesPerSecond int64
+	// Braked says that so many nodes are quiet that bulk copying runs only for rows on one live copy.
+	Braked bool
+}
+
+// ChangeKind is something that a node may do to a record.
+type ChangeKind uint8
+
+// The changes. Each applies only if the record is still at the epoch named.
+const (
+	// FinishMove seats the joiner, with Since set to the epoch named, and makes the leaver a former holder.
+	FinishMove ChangeKind = iota + 1
+	// ClearMark clears a proven member's Forgetful and Excused.
+	ClearMark
+	// Excuse records a doubt and sets Excused for an unproven member that waits for a forgotten one.
+	Excuse
+	// Released takes a former holder that has deleted its copy off the record.
+	Released
+)
+
+// Change is one edit of one record.
+type Change struct {
+	Kind  ChangeKind
+	Shard quorum.Ref
+}
+
+// Proposal is a node's pending changes. Only the node's latest start may make them.
+type Proposal struct {
+	Identity
+	Changes []Change
+}
+
+// Farewell is left by a node that has ended its commits.
+type Farewell struct {
+	Identity
+	Commits uint64
+	Digest  extent.Digest
+	Proofs  []quorum.Proof
+}
+
+// Testimony is what a node keeps of control's state on its own disk.
+type Testimony struct {
+	// Identity's Start is 0 if the node is waiting to register.
+	Identity
+	Generation uint64
+	Horizon    extent.Day
+	// Records are those that involve the node.
+	Records []*quorum.Record
+	Nodes   []quorum.Node
+}

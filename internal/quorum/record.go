@@ -1,0 +1,176 @@
+// Package quorum decides who may vouch for a shard: its records and epochs, a
+// node's standing in it, and what two members' answers prove. It is pure. The
+// numbered rules in its comments are those of docs/guarantees.md.
+package quorum
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+)
+
+// Replicas is the number of members of every shard.
+const Replicas = 3
+
+// NodeID names a node within its cluster.
+type NodeID string
+
+// Epoch is a fleet-wide revision. Every change to a record gives it a higher one.
+type Epoch uint64
+
+// Node says where a node runs.
+type Node struct {
+	ID   NodeID `cbor:"1,keyasint"`
+	Zone string `cbor:"2,keyasint"`
+	Addr string `cbor:"3,keyasint"` // for peers
+	URL  string `cbor:"4,keyasint"` // for clients
+	// Epoch is when this entry last changed.
+	Epoch Epoch `cbor:"5,keyasint"`
+	// Forgotten says that an operator has declared the node gone for good.
+	Forgotten bool `cbor:"6,keyasint,omitempty"`
+}
+
+// Record is a shard at one epoch. It never changes once published; edit a Clone.
+// Key ranges only ever split, so two records' ranges are nested or disjoint.
+type Record struct {
+	Keys    extent.Range     `cbor:"1,keyasint"`
+	Epoch   Epoch            `cbor:"2,keyasint"`
+	Members [Replicas]Member `cbor:"3,keyasint"`
+	Move    *Move            `cbor:"4,keyasint,omitempty"`
+	// Former lists nodes that were members and may still hold rows (rule 11).
+	Former []NodeID `cbor:"5,keyasint,omitempty"`
+	Doubts []Doubt  `cbor:"6,keyasint,omitempty"`
+	Losses []Loss   `cbor:"7,keyasint,omitempty"`
+}
+
+// Member is one of a shard's three seats.
+type Member struct {
+	Node NodeID `cbor:"1,keyasint"`
+	// Since names this stay in the seat: the epoch at which the node joined, that
+	// is, of the record whose move it finished. Proof from another stay is void.
+	Since Epoch `cbor:"2,keyasint"`
+	// For is the former holder that this member stands in for, if it is a stand-in.
+	For NodeID `cbor:"3,keyasint,omitempty"`
+	// Forgetful is rule 9's mark. It stays until the member is proven again.
+	Forgetful bool `cbor:"4,keyasint,omitempty"`
+	// Forgotten says that the node will never answer again.
+	Forgotten bool `cbor:"5,keyasint,omitempty"`
+	// Excused lets this member become proven without hearing from forgotten ones.
+	// It is set together with a doubt, and cleared by proof or by the next start.
+	Excused bool `cbor:"6,keyasint,omitempty"`
+}
+
+// Move is the first of rule 6's two epochs.
+type Move struct {
+	Leaving NodeID `cbor:"1,keyasint"`
+	Joining NodeID `cbor:"2,keyasint"`
+	// For becomes the joiner's Member.For.
+	For NodeID `cbor:"3,keyasint,omitempty"`
+}
+
+// Doubt says that writes with rows up to a time may be saved and yet known to no member.
+type Doubt struct {
+	// ID is the epoch that recorded it.
+	ID    Epoch    `cbor:"1,keyasint"`
+	Until int64    `cbor:"2,keyasint"` // Unix milliseconds, inclusive
+	Nodes []NodeID `cbor:"3,keyasint"`
+	Cause string   `cbor:"4,keyasint"`
+}
+
+// Loss is a hole or a doubt that an operator has accepted. Queries that overlap
+// it are answered and marked partial.
+type Loss struct {
+	// Day and Extent are the lost writes. An accepted doubt has an empty Extent,
+	// and spans all the shard's keys from MinTime to MaxTime.
+	Day     extent.Day    `cbor:"1,keyasint"`
+	Extent  extent.Extent `cbor:"2,keyasint"`
+	MinTime int64         `cbor:"3,keyasint"`
+	MaxTime int64         `cbor:"4,keyasint"`
+	Reason  string        `cbor:"5,keyasint"`
+	At      int64         `cbor:"6,keyasint"` // when it was accepted, Unix milliseconds
+}
+
+// Ref names a record.
+type Ref struct {
+	_     struct{} `cbor:",toarray"`
+	Keys  extent.Range
+	Epoch Epoch
+}
+
+// Ref returns the record's name.
+func (r *Record) Ref() Ref { return Ref{Keys: r.Keys, Epoch: r.Epoch} }
+
+func (r *Record) String() string { return fmt.Sprintf("%v@%d", r.Keys, r.Epoch) }
+
+// Clone returns a copy that may be edited.
+func (r *Record) Clone() *Record {
+	c := *r
+	if r.Move != nil {
+		c.Move = new(*r.Move)
+	}
+	c.Former, c.Doubts, c.Losses = slices.Clone(r.Former), slices.Clone(r.Doubts), slices.Clone(r.Losses)
+	return &c
+}
+
+// Member returns n's seat, or nil.
+func (r *Record) Member(n NodeID) *Member {
+	for i := range r.Members {
+		if r.Members[i].Node == n {
+			return &r.Members[i]
+		}
+	}
+	return nil
+}
+
+// Counts reports whether n's acks and answers count: it is a member, and not leaving (rule 6).
+func (r *Record) Counts(n NodeID) bool {
+	return r.Member(n) != nil && (r.Move == nil || r.Move.Leaving != n)
+}
+
+// Joining reports whether n is the joiner of a move.
+func (r *Record) Joining(n NodeID) bool { return r.Move != nil && r.Move.Joining == n }
+
+// Voters returns the members that count.
+func (r *Record) Voters() []NodeID {
+	voters := make([]NodeID, 0, Replicas)
+	for _, m := range r.Members {
+		if r.Counts(m.Node) {
+			voters = append(voters, m.Node)
+		}
+	}
+	return voters
+}
+
+// Holders returns everyone who may hold the shard's rows: members, then former
+// holders. Forgotten members are left out.
+func (r *Record) Holders() []NodeID {
+	holders := make([]NodeID, 0, Replicas+len(r.Former))
+	for _, m := range r.Members {
+		if !m.Forgotten {
+			holders = append(holders, m.Node)
+		}
+	}
+	return append(holders, r.Former...)
+}
+
+// Involves reports whether n is a member, the joiner or a former holder.
+func (r *Record) Involves(n NodeID) bool {
+	return r.Member(n) != nil || r.Joining(n) || slices.Contains(r.Former, n)
+}
+
+// Awaits reports whether a stand-in is keeping a seat for n.
+func (r *Record) Awaits(n NodeID) bool {
+	return slices.ContainsFunc(r.Members[:], func(m Member) bool { return m.For == n })
+}
+
+// Accepted returns the writes of one day whose loss has been accepted.
+func (r *Record) Accepted(day extent.Day) extent.Extent {
+	var accepted extent.Extent
+	for _, loss := range r.Losses {
+		if loss.Day == day {
+			accepted = accepted.Union(loss.Extent)
+		}
+	}
+	return accepted
+}

@@ -73,8 +73,8 @@ func (k *Kind) UnmarshalText(text []byte) error {
 
 // Output is a part that a claim made, and the keys that it was given.
 type Output struct {
-	Part PartID        `json:"part"`
-	Keys extent.Ranges `json:"keys"`
+	Part PartID        `json:"part" cbor:"1,keyasint"`
+	Keys extent.Ranges `json:"keys" cbor:"2,keyasint"`
 }
 
 // Claim says that some writes and parts became a group of parts:
@@ -84,12 +84,12 @@ type Output struct {
 // A part is the output of one claim, so its extent never changes: a part that
 // loses a block goes on under a new id. A recorded claim is immutable.
 type Claim struct {
-	Kind    Kind          `json:"kind"`
-	Roots   extent.Extent `json:"roots"`
-	Inputs  []PartID      `json:"inputs,omitempty"`
-	Outputs []Output      `json:"outputs"`
-	Node    string        `json:"node"` // where it was made
-	At      int64         `json:"at"`   // Unix milliseconds, for people only
+	Kind    Kind          `json:"kind" cbor:"1,keyasint"`
+	Roots   extent.Extent `json:"roots" cbor:"2,keyasint,omitempty"`
+	Inputs  []PartID      `json:"inputs,omitempty" cbor:"3,keyasint,omitempty"`
+	Outputs []Output      `json:"outputs" cbor:"4,keyasint"`
+	Node    string        `json:"node" cbor:"5,keyasint,omitempty"` // where it was made
+	At      int64         `json:"at" cbor:"6,keyasint,omitempty"`   // Unix milliseconds, for people only
 }
 
 // String returns the claim on one line.
@@ -106,4 +106,38 @@ func (c Claim) String() string {
 		words = append(words, out.Part.String()+out.Keys.String())
 	}
 	return strings.Join(words, " ")
+}
+
+// sameLinks reports whether c and o derive the same parts in the same way.
+func (c Claim) sameLinks(o Claim) bool {
+	return c.Roots.Equal(o.Roots) && slices.Equal(c.Inputs, o.Inputs) &&
+		slices.EqualFunc(c.Outputs, o.Outputs, func(a, b Output) bool {
+			return a.Part == b.Part && slices.Equal(a.Keys, b.Keys)
+		})
+}
+
+// validate checks what can be checked without a catalog.
+func (c Claim) validate() error {
+	if c.Kind < Flush || c.Kind > Fold {
+		return fmt.Errorf("%w: unknown %v", ErrInvalid, c.Kind)
+	}
+	if len(c.Outputs) == 0 {
+		return fmt.Errorf("%w: %v has no output", ErrInvalid, c.Kind)
+	}
+	made := make(map[PartID]bool, len(c.Outputs))
+	for _, out := range c.Outputs {
+		if made[out.Part] {
+			return fmt.Errorf("%w: %v makes part %v twice", ErrInvalid, c.Kind, out.Part)
+		}
+		if !slices.Equal(out.Keys, extent.RangesOf(out.Keys...)) {
+			return fmt.Errorf("%w: keys of part %v are out of order or touch", ErrInvalid, out.Part)
+		}
+		made[out.Part] = true
+	}
+	for _, id := range c.Inputs {
+		if made[id] {
+			return fmt.Errorf("%w: part %v is made from itself", ErrInvalid, id)
+		}
+	}
+	return nil
 }

@@ -1,0 +1,135 @@
+package part
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/rows"
+)
+
+// Contents is an opened block: its series in order, numbered from 0. Labels are
+// expanded on first use, and samples are decoded one series at a time. It is
+// safe for concurrent use.
+type Contents struct {
+	Block Block
+
+	name    string // of the part, for errors
+	keys    []extent.Key
+	ends    []int64 // where each series' pages end in samples
+	samples []byte
+	clock   clock
+
+	names    table
+	expand   sync.Once
+	expanded bool
+}
+
+// Decode opens a block whose checksum has been verified. The result refers to raw.
+func Decode(name string, b Block, raw []byte) (*Contents, error) {
+	c := cursor{rest: raw}
+	if version := c.byte(); version > blockVersion {
+		return nil, fmt.Errorf("part %s has a block of version %d: %w", name, version, ErrVersion)
+	}
+	const minSeriesBytes = 8
+	n := c.count(len(raw) / minSeriesBytes)
+	out := &Contents{Block: b, name: name, keys: make([]extent.Key, n), ends: make([]int64, n)}
+	out.clock = clock{start: c.varint(), step: c.varint()}
+	c.keys(out.keys, b.Keys)
+	c.frame(out.ends, 0)
+	out.names = c.table(n)
+	out.samples = c.rest
+
+	var end int64
+	for i, size := range out.ends {
+		if size <= 0 || size > int64(len(raw)) {
+			c.fail()
+		}
+		end += size
+		out.ends[i] = end
+	}
+	if c.failed || end != int64(len(out.samples)) || int64(n) != b.Series {
+		return nil, corrupt(name, b, "malformed series directory")
+	}
+	return out, nil
+}
+
+// Len returns the number of series.
+func (c *Contents) Len() int { return len(c.keys) }
+
+// Key returns the key of series i.
+func (c *Contents) Key(i int) extent.Key { return c.keys[i] }
+
+// Search returns the first series whose key is not below key, or Len if there is none.
+func (c *Contents) Search(key extent.Key) int {
+	i, _ := slices.BinarySearchFunc(c.keys, key, extent.Key.Compare)
+	return i
+}
+
+// Find looks a series up by its identity, since different series may share a key.
+func (c *Contents) Find(s *rows.Series) (i int, found bool, err error) {
+	for i = c.Search(s.Key); i < len(c.keys) && c.keys[i] == s.Key; i++ {
+		if err := c.expandNames(); err != nil {
+			return 0, false, err
+		}
+		if c.names.is(i, s.Tenant, s.Labels) {
+			return i, true, nil
+		}
+	}
+	return 0, false, nil
+}
+
+// Series returns series i, which shares no memory with the block.
+func (c *Contents) Series(i int) (*rows.Series, error) {
+	if err := c.expandNames(); err != nil {
+		return nil, err
+	}
+	var buf [512]byte
+	return &rows.Series{Key: c.keys[i], Tenant: string(c.names.tenant(i)), Labels: string(c.names.appendLabels(buf[:0], i))}, nil
+}
+
+// AllSeries returns every series, in order.
+func (c *Contents) AllSeries() ([]rows.Series, error) {
+	if err := c.expandNames(); err != nil {
+		return nil, err
+	}
+	all := make([]rows.Series, len(c.keys))
+	var tenant string
+	var buf []byte
+	for i, key := range c.keys {
+		if next := c.names.tenant(i); tenant != string(next) {
+			tenant = string(next)
+		}
+		buf = c.names.appendLabels(buf[:0], i)
+		all[i] = rows.Series{Key: key, Tenant: tenant, Labels: string(buf)}
+	}
+	return all, nil
+}
+
+func (c *Contents) expandNames() error {
+	if c.expand.Do(func() { c.expanded = c.names.expand() }); !c.expanded {
+		return corrupt(c.name, c.Block, "malformed labels")
+	}
+	return nil
+}
+
+// Samples replaces into with the rows of series i from minT to maxT, inclusive.
+// They are normalized. Only the pages that overlap those times are decoded.
+func (c *Contents) Samples(i int, minT, maxT int64, into *rows.Samples) error {
+	var start int64
+	if i > 0 {
+		start = c.ends[i-1]
+	}
+	into.Times, into.Values, into.Extras = into.Times[:0], into.Values[:0], nil
+	if !decodeSeries(c.samples[start:c.ends[i]], c.clock, minT, maxT, into) {
+		return corrupt(c.name, c.Block, "malformed samples")
+	}
+	return nil
+}
+
+// memory estimates the bytes that c holds once its labels are expanded.
+func (c *Contents) memory() int64 {
+	const fixedBytes, seriesBytes, cellBytes = 1024, 24, 8
+	return c.Block.Size + int64(fixedBytes+seriesBytes*len(c.keys)+cellBytes*c.names.count+c.names.text.size)
+}

@@ -1,0 +1,138 @@
+package part
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+)
+
+// A frame stores a known number of integers as offsets from a base, all of one
+// bit width. The few that would widen it, such as a counter's reset or a missed
+// scrape, are patched in afterwards. All arithmetic wraps, so any int64 fits.
+type frame struct {
+	base         int64
+	shift, width uint // a packed offset has width bits and counts in units of 1<<shift
+	patches      int  // how many values lie outside base to top
+	top          int64
+	cost         int // estimated size in bits
+}
+
+// A frame's first byte is its width, and one bit that says a shift and patches follow.
+const frameExtended = 0x80
+
+// patchBits estimates a patch's size, beside that of its value.
+const patchBits = 16
+
+// tightFrame returns the narrowest frame that needs no patches.
+func tightFrame(values []int64) frame {
+	low, high, differing := values[0], values[0], int64(0)
+	for _, v := range values {
+		low, high = min(low, v), max(high, v)
+		differing |= v ^ values[0]
+	}
+	return frameOf(low, high, differing, len(values))
+}
+
+func frameOf(low, high, differing int64, n int) frame {
+	f := frame{base: low, top: high, shift: uint(bits.TrailingZeros64(uint64(differing))) % 64}
+	f.width = uint(bits.Len64(uint64(high-low) >> f.shift))
+	f.cost = n * int(f.width)
+	return f
+}
+
+// bestFrame returns the tight frame, or a narrower one with patches if that is smaller.
+func bestFrame(values []int64) frame {
+	tight, n := tightFrame(values), len(values)
+	if tight.cost <= 2*patchBits {
+		return tight
+	}
+	// Outliers are the values far from a typical one, so count values by distance.
+	a, b, c := values[n/4], values[n/2], values[n-1-n/4]
+	typical := max(min(a, b), min(max(a, b), c))
+	var counts [65]int32
+	for _, v := range values {
+		counts[bits.Len64(zigzag(v-typical)>>(tight.shift&63))]++
+	}
+	bestWidth, bestCost, patchCost := tight.width, tight.cost, 0
+	for width := int(min(tight.width+1, 64)); width > 0; width-- {
+		patchCost += int(counts[width]) * (patchBits + width + int(tight.shift))
+		if cost := n*(width-1) + patchCost; cost < bestCost {
+			bestWidth, bestCost = uint(width-1), cost
+		}
+	}
+	if bestWidth >= tight.width {
+		return tight
+	}
+	low, high, differing := int64(math.MaxInt64), int64(math.MinInt64), int64(0)
+	for _, v := range values {
+		if zigzag(v-typical)>>(tight.shift&63)>>bestWidth == 0 {
+			low, high = min(low, v), max(high, v)
+			differing |= v ^ typical
+		}
+	}
+	f := frameOf(low, high, differing, n)
+	f.cost += bestCost - n*int(bestWidth)
+	for _, v := range values {
+		if !f.holds(v) {
+			f.patches++
+		}
+	}
+	return f
+}
+
+func (f *frame) holds(v int64) bool {
+	return v >= f.base && v <= f.top && (v-f.base)&(1<<f.shift-1) == 0
+}
+
+func zigzag(v int64) uint64 { return uint64(v<<1 ^ v>>63) }
+
+// append encodes values. The reader knows expected, so a base near it is cheap.
+func (f frame) append(dst []byte, values []int64, expected int64) []byte {
+	if f.shift == 0 && f.patches == 0 {
+		dst = append(dst, byte(f.width))
+	} else {
+		dst = appendCount(append(dst, byte(f.width)|frameExtended, byte(f.shift)), f.patches)
+	}
+	dst = binary.AppendVarint(dst, f.base-expected)
+	dst = appendPacked(dst, values, f.base, f.shift, f.width)
+	if f.patches > 0 {
+		for i, v := range values {
+			if !f.holds(v) {
+				dst = binary.AppendVarint(appendCount(dst, i), v-f.base)
+			}
+		}
+	}
+	return dst
+}
+
+// appendFrame encodes values in the best frame. No values take no bytes.
+func appendFrame(dst []byte, values []int64, expected int64) []byte {
+	if len(values) == 0 {
+		return dst
+	}
+	return bestFrame(values).append(dst, values, expected)
+}
+
+// frame fills values from the frame at the cursor.
+func (c *cursor) frame(values []int64, expected int64) {
+	if len(values) == 0 {
+		return
+	}
+	first := c.byte()
+	width, shift, patches := uint(first&^frameExtended), uint(0), 0
+	if first&frameExtended != 0 {
+		shift, patches = uint(c.byte()), c.count(len(values))
+	}
+	base := expected + c.varint()
+	packed := c.rest
+	if c.take(packedBytes(len(values), width)); c.failed || width > 64 || shift > 63 {
+		c.fail()
+		return
+	}
+	// Reading past the frame, into the rest of the block, is harmless: those bits are masked off.
+	unpack(values, packed[:cap(packed)], base, shift, width)
+	for range patches {
+		i := c.count(len(values) - 1)
+		values[i] = base + c.varint()
+	}
+}

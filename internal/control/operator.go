@@ -1,0 +1,82 @@
+package control
+
+import (
+	"errors"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+)
+
+// ErrRefused marks an operator's request that no control process would carry out.
+var ErrRefused = errors.New("refused")
+
+// The calls that nodes make for an operator. All may be repeated.
+var (
+	// Survey returns what the controller knows of the fleet.
+	Survey = rpc.NewMethod[Empty, Overview]("control.survey")
+	// Drain moves every seat off a node, or stops doing so.
+	Drain = rpc.NewMethod[DrainRequest, Empty]("control.drain", ErrRefused)
+	// Forget declares a node that is down gone for good. Its id cannot be used again.
+	Forget = rpc.NewMethod[ForgetRequest, Empty]("control.forget", ErrRefused)
+	// Accept records losses. The reply has the current records for all the keys named.
+	Accept = rpc.NewMethod[AcceptRequest, Update]("control.accept", ErrRefused)
+	// Throttle sets the fleet's rate of bulk copying.
+	Throttle = rpc.NewMethod[ThrottleRequest, Empty]("control.throttle", ErrRefused)
+)
+
+// DrainRequest names the node to drain. With Undo, it may take seats again.
+type DrainRequest struct {
+	Node quorum.NodeID
+	Undo bool
+}
+
+// ForgetRequest names the node to forget.
+type ForgetRequest struct{ Node quorum.NodeID }
+
+// AcceptRequest lists losses to accept, in one transaction.
+type AcceptRequest struct{ Losses []Acceptance }
+
+// Acceptance adds Loss to every record that overlaps Shard.Keys, clipped to it.
+// The epoch need not be current. Control sets Loss.At.
+type Acceptance struct {
+	Shard quorum.Ref
+	// Doubt, if set, is the doubt that the loss replaces. Records without it are left alone.
+	Doubt quorum.Epoch
+	Loss  quorum.Loss
+}
+
+// ThrottleRequest sets the rate for the whole fleet. Zero restores the default.
+type ThrottleRequest struct{ BytesPerSecond int64 }
+
+// Overview is the controller's view of the fleet.
+type Overview struct {
+	// Active is the control process that answered.
+	Active string
+	Epoch  quorum.Epoch
+	// Formed is false until Expected nodes have registered.
+	Formed     bool
+	Expected   int
+	Rebuilding bool
+	Braked     bool
+	Retention  time.Duration
+	// BulkBytesPerSecond is the fleet's rate of bulk copying.
+	BulkBytesPerSecond      int64
+	Shards, Moves, StandIns int
+	// Nodes is sorted by id.
+	Nodes []NodeOverview
+}
+
+// NodeOverview is the controller's view of one node.
+type NodeOverview struct {
+	Node     quorum.Node
+	Live     bool
+	Quiet    time.Duration // since it was last heard
+	Draining bool
+	// Seats counts the shards of which it is a member or the joiner, Proven the seats
+	// that it reports proven, and Former the shards whose rows it has yet to release.
+	// A drained node may be removed once Seats and Former are zero.
+	Seats, Proven, Former int
+	Bytes, RowsPerSecond  int64
+	FreeBytes, TotalBytes int64
+}

@@ -15,8 +15,11 @@ import (
 const (
 	PodSeries = 300
 	JobPods   = 19
-	// WideMetric is the counter with the most series: the first 51 of every pod.
+	jobSeries = JobPods * PodSeries
+
+	// WideMetric is the metric with the most series, the first wideSeries of every pod. It is a counter.
 	WideMetric = "http_server_requests_total"
+	wideSeries = 51
 )
 
 // family is a metric that every pod exports, with one series for each pair of
@@ -71,6 +74,7 @@ var podLabelNames = [...]string{"cluster", "container", "instance", "job", "name
 // slot is one of a pod's series, less the pod's labels.
 type slot struct {
 	kind   Kind
+	metric string
 	own    labels.Labels // __name__ and the family's two
 	layout []field       // all ten labels, sorted by name
 }
@@ -94,7 +98,7 @@ var slots = sync.OnceValue(func() []slot {
 })
 
 func newSlot(kind Kind, own labels.Labels) slot {
-	s := slot{kind: kind, own: own}
+	s := slot{kind: kind, metric: own.Get("__name__"), own: own}
 	own.Range(func(l labels.Label) {
 		s.layout = append(s.layout, field{name: l.Name, encoded: encodeLabel(l.Name, l.Value)})
 	})
@@ -130,7 +134,7 @@ func Instance(pod int) string {
 }
 
 // Metric returns the metric name of a series.
-func Metric(series int) string { return slots()[series%PodSeries].own.Get("__name__") }
+func Metric(series int) string { return slots()[series%PodSeries].metric }
 
 // podLabels holds a value, or an encoded label, for each of podLabelNames.
 type podLabels [len(podLabelNames)]string

@@ -44,6 +44,8 @@ type Config struct {
 type Group struct {
 	Tenant     string
 	First, End int
+
+	tenantFirst, tenantEnd int // all the tenant's series
 }
 
 // Workload maps series and step numbers to rows. It is immutable.
@@ -66,9 +68,9 @@ func New(cfg Config) *Workload {
 		if cfg.Tenants > 1 {
 			tenant = fmt.Sprintf("tenant-%d", i)
 		}
-		for end := first + size; first < end; {
+		for begin, end := first, first+size; first < end; {
 			next := min(first+cfg.RequestRows, end)
-			w.groups = append(w.groups, Group{Tenant: tenant, First: first, End: next})
+			w.groups = append(w.groups, Group{Tenant: tenant, First: first, End: next, tenantFirst: begin, tenantEnd: end})
 			first = next
 		}
 	}
@@ -147,6 +149,7 @@ const (
 	saltName
 	saltNode
 	saltDisorder
+	saltQuery
 )
 
 func (w *Workload) hash(s salt, a, b int) uint64 {

@@ -59,7 +59,7 @@ func TestBehavesLikeTheOperatingSystem(t *testing.T) {
 					}
 					buf := make([]byte, 12)
 					n, err := f.ReadAt(buf, 3)
-					outcomes[i] += fmt.Sprint(buf[:n], err, f.Close())
+					outcomes[i] += fmt.Sprint(string(buf[:n]), err, f.Close())
 				}
 				entries, err := dir.List()
 				outcomes[i] += fmt.Sprint(entries, err)

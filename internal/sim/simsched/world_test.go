@@ -26,8 +26,9 @@ func TestSeedDecidesTheOrder(t *testing.T) {
 		}))
 		return got
 	}
-	require.Equal(t, order(1), order(1))
-	require.NotEqual(t, order(1), order(2))
+	first := order(1)
+	require.Equal(t, first, order(1))
+	require.NotEqual(t, first, order(2))
 }
 
 func TestTimeoutsRunOnVirtualTime(t *testing.T) {

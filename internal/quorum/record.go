@@ -59,6 +59,9 @@ type Member struct {
 	// Excused lets this member become proven without hearing from forgotten ones.
 	// It is set together with a doubt, and cleared by proof or by the next start.
 	Excused bool `cbor:"6,keyasint,omitempty"`
+	// Fence is the node's start count when it took the seat or last came with a new
+	// disk (rule 8). An earlier start that reads this record is a twin, and stops.
+	Fence uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Move is the first of rule 6's two epochs.

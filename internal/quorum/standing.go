@@ -81,6 +81,12 @@ func (s *Standing) Awaited(r *Record) []NodeID {
 	return awaited
 }
 
+// AwaitsOnlyForgotten reports whether nothing but forgotten members keeps the node unproven.
+func (s *Standing) AwaitsOnlyForgotten(r *Record) bool {
+	awaited := s.Awaited(r)
+	return len(awaited) > 0 && !slices.ContainsFunc(awaited, func(n NodeID) bool { return !r.Member(n).Forgotten })
+}
+
 // Merged notes that a member's known, as of r's epoch and after rule 5's wait,
 // is now durably part of this node's. A joiner learns only from proven members.
 func (s *Standing) Merged(r *Record, peer NodeID, peerProven bool) {

@@ -11,7 +11,7 @@ import (
 // after those that made its inputs. Parts that c does not know add nothing.
 func (c *Catalog) Chain(ids ...PartID) []Claim {
 	marked, count := c.makers(ids)
-	for i := len(marked) - 1; i >= 0; i-- {
+	for i := range slices.Backward(marked) {
 		if !marked[i] {
 			continue
 		}

@@ -38,22 +38,28 @@ func AnswerWants(c *Catalog, live []Piece, wants []Want) (answers []Answer, chai
 	}
 
 	index := indexWants(extents)
-	shares := make([][]share, len(wants))
-	lastSeen := make([]*Piece, len(wants))
+	near := make([][]*Piece, len(wants))
 	for i := range live {
-		piece := &live[i]
-		for _, span := range piece.Extent.Spans() {
-			index.near(span, func(w int) {
-				if lastSeen[w] != piece {
-					lastSeen[w], shares[w] = piece, appendShare(shares[w], extents[w], piece)
+		for _, span := range live[i].Extent.Spans() {
+			index.near(span, func(w int32) {
+				if n := len(near[w]); n == 0 || near[w][n-1] != &live[i] {
+					near[w] = append(near[w], &live[i])
 				}
 			})
 		}
 	}
 
+	var (
+		scratch coverer
+		pieces  []Piece
+	)
 	picked := make([]PartID, 0, len(live))
 	for i := range answers {
-		answers[i].Picks, answers[i].Rest = cover(extents[i], shares[i])
+		pieces = pieces[:0]
+		for _, piece := range near[i] {
+			pieces = append(pieces, *piece)
+		}
+		answers[i].Picks, answers[i].Rest = scratch.cover(extents[i], pieces)
 		for _, pick := range answers[i].Picks {
 			picked = append(picked, pick.Part)
 		}
@@ -61,49 +67,52 @@ func AnswerWants(c *Catalog, live []Piece, wants []Want) (answers []Answer, chai
 	return answers, c.Chain(picked...)
 }
 
-// wantIndex finds the wants that a span may overlap. It is sorted by stream and
-// first seq.
-type wantIndex []wantedRun
+// wantIndex finds the wants that a span may overlap.
+type wantIndex struct {
+	runs  []wantedRun    // sorted by stream and first seq
+	hulls []extent.Range // of each want's keys
+}
 
 type wantedRun struct {
-	run   extent.Run
-	reach uint32       // the highest seq in this run and the earlier ones of its stream
-	hull  extent.Range // of the want's keys
-	want  int
+	extent.Run
+	reach uint32 // the highest seq in this run and the earlier ones of its stream
+	want  int32
 }
 
 func indexWants(wants []extent.Extent) wantIndex {
-	index := make(wantIndex, 0, len(wants))
+	runs, hulls := make([]wantedRun, 0, 3*len(wants)), make([]extent.Range, len(wants))
 	for i, want := range wants {
 		for _, run := range want.IDs().Runs() {
-			index = append(index, wantedRun{run, run.Last, want.Hull(), i})
+			runs, hulls[i] = append(runs, wantedRun{run, run.Last, int32(i)}), want.Hull()
 		}
 	}
-	slices.SortFunc(index, func(a, b wantedRun) int {
-		return cmp.Or(cmp.Compare(a.run.Stream, b.run.Stream), cmp.Compare(a.run.First, b.run.First))
+	slices.SortFunc(runs, func(a, b wantedRun) int {
+		if a.Stream != b.Stream {
+			return cmp.Compare(a.Stream, b.Stream)
+		}
+		return cmp.Compare(a.First, b.First)
 	})
-	for i := 1; i < len(index); i++ {
-		if index[i-1].run.Stream == index[i].run.Stream {
-			index[i].reach = max(index[i].reach, index[i-1].reach)
+	for i := 1; i < len(runs); i++ {
+		if runs[i-1].Stream == runs[i].Stream {
+			runs[i].reach = max(runs[i].reach, runs[i-1].reach)
 		}
 	}
-	return index
+	return wantIndex{runs, hulls}
 }
 
 // near visits every want that overlaps the span, some of them more than once,
 // and perhaps a few that do not.
-func (index wantIndex) near(span extent.Span, visit func(want int)) {
+func (index wantIndex) near(span extent.Span, visit func(want int32)) {
+	runs := index.runs
 	for _, run := range span.IDs.Runs() {
-		index = index[sort.Search(len(index), func(i int) bool {
-			w := &index[i]
-			return w.run.Stream > run.Stream || w.run.Stream == run.Stream && w.reach >= run.First
+		runs = runs[sort.Search(len(runs), func(i int) bool {
+			return runs[i].Stream > run.Stream || runs[i].Stream == run.Stream && runs[i].reach >= run.First
 		}):]
-		for i := range index {
-			w := &index[i]
-			if w.run.Stream != run.Stream || w.run.First > run.Last {
+		for _, w := range runs {
+			if w.Stream != run.Stream || w.First > run.Last {
 				break
 			}
-			if w.run.Last >= run.First && w.hull.Overlaps(span.Keys) {
+			if w.Last >= run.First && index.hulls[w.want].Overlaps(span.Keys) {
 				visit(w.want)
 			}
 		}

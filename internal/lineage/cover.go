@@ -20,93 +20,143 @@ type Pick struct {
 	Keys extent.Ranges
 }
 
-// share is what one piece holds of a want.
-type share struct {
-	piece  *Piece
-	wanted extent.Extent // never empty
-}
-
 // Cover chooses parts that hold as much of want as live does, and returns the
 // rest, which none of them holds. Where parts overlap it prefers those with the
 // fewest bytes for each wanted write. No pick is redundant: at each of its keys it
 // supplies a write that no other pick does. Picks come in the order of live.
 func Cover(want extent.Extent, live []Piece) (picks []Pick, rest extent.Extent) {
-	shares := make([]share, 0, len(live))
-	for i := range live {
-		shares = appendShare(shares, want, &live[i])
-	}
-	return cover(want, shares)
+	return new(coverer).cover(want, live)
 }
 
-func appendShare(shares []share, want extent.Extent, p *Piece) []share {
-	if wanted := p.Extent.Intersect(want); !wanted.IsEmpty() {
-		return append(shares, share{p, wanted})
-	}
-	return shares
+// coverer sweeps the key space. Between two neighbouring ends of spans nothing
+// changes, so each such stretch is a small problem about ids alone. Its fields
+// are scratch space that one cover leaves to the next.
+type coverer struct {
+	spans  []pieceSpan
+	offers []offer
+	active []*pieceSpan
 }
 
-func cover(want extent.Extent, shares []share) (picks []Pick, rest extent.Extent) {
-	if len(shares) == 0 {
+// pieceSpan is one span of the extent of live[piece].
+type pieceSpan struct {
+	extent.Span
+	piece int
+	// density is the part's bytes per unit of key space, as if spread evenly.
+	density float64
+}
+
+// offer is the wanted writes that one piece has on the current stretch.
+type offer struct {
+	from *pieceSpan
+	ids  extent.IDs
+	size float64    // the number of ids
+	gain extent.IDs // those that no cheaper offer has
+}
+
+func (c *coverer) cover(want extent.Extent, live []Piece) ([]Pick, extent.Extent) {
+	pending := c.sortedSpans(want, live)
+	if len(pending) == 0 {
 		return nil, want
 	}
-	picks = make([]Pick, len(shares))
-	// One replica's parts seldom overlap, and then there is nothing to choose.
-	if held, ok := disjointUnion(shares); ok {
-		for i, s := range shares {
-			picks[i] = Pick{s.piece.Part, s.wanted.Keys()}
+	picks := make([]Pick, len(live))
+	var rest []extent.Extent
+	c.active = c.active[:0]
+	for _, wanted := range want.Spans() {
+		for keys := wanted.Keys; ; keys = (extent.Range{First: keys.Last.Next(), Last: wanted.Keys.Last}) {
+			keys, pending = c.advance(keys, pending)
+			if missing := c.choose(wanted.IDs); !missing.IsEmpty() {
+				rest = append(rest, extent.Of(keys, missing))
+			}
+			for _, o := range c.offers {
+				picks[o.from.piece].add(live[o.from.piece].Part, keys)
+			}
+			if keys.Last == wanted.Keys.Last {
+				break
+			}
 		}
-		return picks, want.Subtract(held)
 	}
-
-	// Cheapest first, each takes what is still wanted.
-	order := cheapestFirst(shares)
-	gains := make([]extent.Extent, len(shares))
-	rest = want
-	for _, i := range order {
-		gains[i] = shares[i].wanted.Intersect(rest)
-		rest = rest.Subtract(gains[i])
-	}
-	// Dearest first, each gives up the keys where dearer picks bring its gain anyway.
-	var brought extent.Extent
-	for _, i := range slices.Backward(order) {
-		picks[i] = Pick{shares[i].piece.Part, gains[i].Subtract(brought).Keys()}
-		brought = brought.Union(shares[i].wanted.ClipTo(picks[i].Keys))
-	}
-	return slices.DeleteFunc(picks, func(p Pick) bool { return len(p.Keys) == 0 }), rest
+	return slices.DeleteFunc(picks, func(p Pick) bool { return p.Keys == nil }), extent.UnionAll(rest...)
 }
 
-// disjointUnion returns the union of the shares, unless two of them overlap.
-func disjointUnion(shares []share) (extent.Extent, bool) {
-	if len(shares) == 1 {
-		return shares[0].wanted, true
-	}
-	left, ok := disjointUnion(shares[:len(shares)/2])
-	if !ok {
-		return extent.Extent{}, false
-	}
-	right, ok := disjointUnion(shares[len(shares)/2:])
-	if !ok || left.Overlaps(right) {
-		return extent.Extent{}, false
-	}
-	return left.Union(right), true
-}
-
-// cheapestFirst orders the shares by the bytes read for each wanted write, taking
-// a part's bytes to be spread evenly over its keys. Larger shares win ties.
-func cheapestFirst(shares []share) []int {
-	type price struct{ cost, size float64 }
-	prices := make([]price, len(shares))
-	order := make([]int, len(shares))
-	for i, s := range shares {
-		var size float64
-		for _, span := range s.wanted.Spans() {
-			size += span.Keys.Fraction() * float64(span.IDs.Count())
+// sortedSpans returns the spans of the pieces that overlap want, by first key.
+func (c *coverer) sortedSpans(want extent.Extent, live []Piece) []pieceSpan {
+	c.spans = c.spans[:0]
+	for i, p := range live {
+		if !p.Extent.Overlaps(want) {
+			continue
 		}
-		bytes := float64(s.piece.Bytes) * s.wanted.Keys().Fraction() / s.piece.Extent.Keys().Fraction()
-		prices[i], order[i] = price{bytes / size, size}, i
+		var width float64
+		for _, s := range p.Extent.Spans() {
+			width += s.Keys.Fraction()
+		}
+		for _, s := range p.Extent.Spans() {
+			c.spans = append(c.spans, pieceSpan{s, i, float64(p.Bytes) / width})
+		}
 	}
-	slices.SortStableFunc(order, func(a, b int) int {
-		return cmp.Or(cmp.Compare(prices[a].cost, prices[b].cost), cmp.Compare(prices[b].size, prices[a].size))
+	slices.SortFunc(c.spans, func(a, b pieceSpan) int {
+		return cmp.Or(a.Keys.First.Compare(b.Keys.First), cmp.Compare(a.piece, b.piece))
 	})
-	return order
+	return c.spans
+}
+
+// advance makes the spans at the first of keys the active ones. It returns keys
+// cut short where that set next changes, and the spans that start later.
+func (c *coverer) advance(keys extent.Range, pending []pieceSpan) (extent.Range, []pieceSpan) {
+	for ; len(pending) > 0 && !keys.First.Less(pending[0].Keys.First); pending = pending[1:] {
+		c.active = append(c.active, &pending[0])
+	}
+	if len(pending) > 0 && keys.Contains(pending[0].Keys.First) {
+		keys.Last = pending[0].Keys.First.Prev()
+	}
+	c.active = slices.DeleteFunc(c.active, func(s *pieceSpan) bool { return s.Keys.Last.Less(keys.First) })
+	for _, s := range c.active {
+		keys, _ = keys.Intersect(s.Keys)
+	}
+	return keys, pending
+}
+
+// choose leaves in c.offers the active spans to read for the wanted writes, and
+// returns the writes that none has.
+func (c *coverer) choose(wanted extent.IDs) (missing extent.IDs) {
+	c.offers = c.offers[:0]
+	for _, s := range c.active {
+		if ids := s.IDs.Intersect(wanted); !ids.IsEmpty() {
+			c.offers = append(c.offers, offer{from: s, ids: ids, size: float64(ids.Count())})
+		}
+	}
+	slices.SortStableFunc(c.offers, func(a, b offer) int {
+		return cmp.Or(cmp.Compare(a.from.density/a.size, b.from.density/b.size), cmp.Compare(b.size, a.size))
+	})
+
+	// Cheapest first, each offer takes what is still missing.
+	missing = wanted
+	overlap := false
+	for i := range c.offers {
+		o := &c.offers[i]
+		o.gain = o.ids.Intersect(missing)
+		missing = missing.Subtract(o.gain)
+		overlap = overlap || !o.gain.Equal(o.ids)
+	}
+	if !overlap {
+		return missing
+	}
+	// Dearest first, an offer is dropped if dearer ones bring its gain anyway.
+	var brought extent.IDs
+	for i, o := range slices.Backward(c.offers) {
+		if brought.Contains(o.gain) {
+			c.offers = slices.Delete(c.offers, i, i+1)
+		} else {
+			brought = brought.Union(o.ids)
+		}
+	}
+	return missing
+}
+
+// add extends the pick by keys, which lie after those it has.
+func (p *Pick) add(part PartID, keys extent.Range) {
+	if n := len(p.Keys); n > 0 && p.Keys[n-1].Last.Next() == keys.First {
+		p.Keys[n-1].Last = keys.Last
+		return
+	}
+	p.Part, p.Keys = part, append(p.Keys, keys)
 }

@@ -21,7 +21,7 @@ var (
 // The calls that nodes make. Replies carry the retention horizon in their envelope.
 var (
 	// Register begins a start (rule 2), as one linearizable transaction.
-	Register = rpc.NewMethod[Registration, Registered]("control.register", ErrBehind)
+	Register = rpc.NewMethod[Registration, Registered]("control.register", ErrBehind, ErrRefused)
 	// Beat reports that a node is alive, and waits for news that concerns it.
 	Beat = rpc.NewMethod[Heartbeat, Update]("control.beat", ErrBehind, ErrSuperseded)
 	// Lookup returns records for routing.
@@ -124,7 +124,7 @@ type Update struct {
 	Nodes   []quorum.Node
 	// Seal, if set, replaces the node's generation and start count after a rebuild.
 	Seal *quorum.Seal
-	// Now is the cluster's time in Unix milliseconds, which no single clock can move.
+	// Now is the cluster's time in Unix milliseconds, which no single clock can move, or 0 if that is not settled yet.
 	Now int64
 	// BulkBytesPerSecond is this node's share of the rate for filling a seat that
 	// it was moved to. Zero is unlimited.

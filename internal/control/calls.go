@@ -1,0 +1,327 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/placement"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+)
+
+// beatsPerSilence is how many beats a node must miss before it is quiet.
+const beatsPerSilence = 3
+
+// trusted returns the state, unless it is being rebuilt or the caller shows that it must be.
+func (t *term) trusted(ctx context.Context, id Identity) (*state, error) {
+	s := t.state.Load()
+	if s.Rebuilding {
+		return nil, ErrBehind
+	}
+	if !s.behind(id) {
+		return s, nil
+	}
+	// A deposed controller is behind too, but it cannot commit this.
+	_, err := t.transact(ctx, func(d *draft) error {
+		if d.behind(id) && !d.Rebuilding {
+			t.Log.Error("a node has seen more than control remembers; rebuilding from the nodes", "node", id.Node, "seen", id.Seen, "epoch", d.Epoch)
+			d.Rebuilding = true
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return nil, ErrBehind
+}
+
+// amend is transact for decisions that must not be made on a state that is being rebuilt.
+func (t *term) amend(ctx context.Context, decide func(*draft) error) (*state, error) {
+	return t.transact(ctx, func(d *draft) error {
+		if d.Rebuilding {
+			return ErrBehind
+		}
+		return decide(d)
+	})
+}
+
+// update returns news as of s: the given records, and the nodes that changed after since.
+func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *Update {
+	u := &Update{Epoch: s.Epoch, Records: records, Nodes: s.nodesSince(since)}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	u.Now, u.Braked, u.BulkBytesPerSecond = t.now(), t.braked, t.bulkShare
+	return u
+}
+
+func (t *term) register(ctx context.Context, reg *Registration) (*Registered, error) {
+	id := reg.Node.ID
+	if _, err := t.trusted(ctx, Identity{Node: id, Seen: reg.Seen}); err != nil {
+		return nil, err
+	}
+	var entry *nodeEntry
+	s, err := t.amend(ctx, func(d *draft) error {
+		now, p := t.Runtime.Uptime(), t.presence(id)
+		p.readClock(now, reg.Clock)
+		d.latest = t.latest()
+		d.witness(id, p.commits)
+		before := d.nodes[id]
+		if err := d.register(reg, p.live(now)); err != nil {
+			return err
+		}
+		if entry = d.nodes[id]; before == nil || before.Start != entry.Start {
+			p.hear(now)
+			p.beat, p.waiting = nil, false
+			p.news.Notify() // ends a beat of the start before
+		}
+		t.form(d)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	t.Log.Info("node registered", "node", id, "start", entry.Start, "sealed_shards", len(entry.Proofs))
+	return &Registered{
+		Seal:      quorum.Seal{Generation: s.Generation, Start: entry.Start, Proofs: entry.Proofs},
+		UseMirror: entry.UseMirror,
+		Commits:   entry.Commits,
+		Update:    *t.update(s, s.table, 0),
+	}, nil
+}
+
+// form lays out the shards once enough nodes have registered. The caller holds t.mu.
+func (t *term) form(d *draft) {
+	if len(d.table) > 0 || len(d.ids) < t.Nodes {
+		return
+	}
+	if nodes := slices.DeleteFunc(d.nodesSince(0), func(n quorum.Node) bool { return n.Forgotten }); len(nodes) >= t.Nodes {
+		d.found(placement.Form(nodes, t.Runtime.Uint64()))
+		t.retain(d)
+		t.Log.Info("formed the cluster", "nodes", len(nodes), "shards", len(d.table))
+	}
+}
+
+// retain advances the horizon with the cluster's time. The caller holds t.mu.
+func (t *term) retain(d *draft) { d.expire(t.horizon(&d.state)) }
+
+// horizon returns the first day that retention keeps now. The caller holds t.mu.
+func (t *term) horizon(s *state) extent.Day {
+	now := t.now()
+	if now == 0 || len(s.table) == 0 {
+		return s.Horizon
+	}
+	return extent.DayOf(now - s.Retention.Milliseconds())
+}
+
+func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
+	s, err := t.trusted(ctx, hb.Identity)
+	if err == nil {
+		err = s.admit(hb.Identity)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p := t.arrive(s, hb)
+	defer t.depart(ctx, p, hb)
+	deadline := t.Runtime.Uptime() + min(hb.Wait, t.Policy.StandInAfter/beatsPerSilence)
+	for {
+		next := p.news.Next()
+		s = t.state.Load()
+		t.mu.Lock()
+		ended := t.ended
+		t.mu.Unlock()
+		if ended || ctx.Err() != nil {
+			return nil, ErrNoLeader
+		}
+		if err := s.admit(hb.Identity); err != nil {
+			return nil, err
+		}
+		records, left := s.newsFor(hb), deadline-t.Runtime.Uptime()
+		if len(records) > 0 || left <= 0 {
+			u := t.update(s, records, hb.Seen)
+			if entry := s.nodes[hb.Node]; entry.rebuilt() {
+				u.Seal = &quorum.Seal{Generation: s.Generation, Start: entry.Start}
+			}
+			return u, nil
+		}
+		t.Runtime.Wait(ctx, next, left)
+	}
+}
+
+// arrive notes a beat, and asks for a plan if it may allow a step that the last did not.
+func (t *term) arrive(s *state, hb *Heartbeat) *presence {
+	slices.SortFunc(hb.Shards, func(a, b ShardReport) int { return a.Shard.Keys.First.Compare(b.Shard.Keys.First) })
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.presence(hb.Node)
+	p.commits = max(p.commits, hb.Commits)
+	if s.nodes[hb.Node].Stop != nil {
+		return p // sent before the node's farewell
+	}
+	if p.beat == nil || !slices.EqualFunc(p.beat.Shards, hb.Shards, func(a, b ShardReport) bool { return a.Shard == b.Shard && a.Proven == b.Proven }) ||
+		!p.live(t.Runtime.Uptime()) {
+		t.replan.Notify()
+	}
+	p.hear(t.Runtime.Uptime())
+	p.readClock(t.Runtime.Uptime(), hb.Clock)
+	p.beat, p.waiting = hb, true
+	return p
+}
+
+// depart ends a beat. A caller that hung up may have died, and is not live until it beats again.
+func (t *term) depart(ctx context.Context, p *presence, hb *Heartbeat) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p.beat == hb {
+		p.waiting, p.liveUntil = false, t.Runtime.Uptime()+beatGrace
+		if ctx.Err() != nil {
+			p.liveUntil = t.Runtime.Uptime() + hangUpGrace
+		}
+	}
+}
+
+// newsFor returns the records that concern a node and are newer than those it reports.
+func (s *state) newsFor(hb *Heartbeat) []*quorum.Record {
+	if hb.Seen < s.Founded {
+		return s.table
+	}
+	var news []*quorum.Record
+	for _, r := range s.involving[hb.Node] {
+		if !slices.ContainsFunc(hb.Shards, func(o ShardReport) bool { return o.Shard.Epoch >= r.Epoch && o.Shard.Keys.Overlaps(r.Keys) }) {
+			news = append(news, r)
+		}
+	}
+	for _, report := range hb.Shards {
+		for _, r := range s.table.Overlapping(report.Shard.Keys) {
+			if r.Epoch > report.Shard.Epoch && !r.Involves(hb.Node) {
+				news = append(news, r)
+			}
+		}
+	}
+	return news
+}
+
+func (t *term) lookup(ctx context.Context, req *LookupRequest) (*Update, error) {
+	s, err := t.trusted(ctx, req.Identity)
+	if err != nil {
+		return nil, err
+	}
+	var records []*quorum.Record
+	for _, r := range s.table.Overlapping(req.Keys) {
+		if r.Epoch > req.Since {
+			records = append(records, r)
+		}
+	}
+	return t.update(s, records, req.Since), nil
+}
+
+func (t *term) propose(ctx context.Context, p *Proposal) (*Update, error) {
+	if _, err := t.trusted(ctx, p.Identity); err != nil {
+		return nil, err
+	}
+	s, err := t.amend(ctx, func(d *draft) error {
+		if err := d.admit(p.Identity); err != nil {
+			return err
+		}
+		for _, c := range p.Changes {
+			d.change(p.Node, c)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	var records []*quorum.Record
+	for _, c := range p.Changes {
+		records = append(records, s.table.Overlapping(c.Shard.Keys)...)
+	}
+	return t.update(s, records, p.Seen), nil
+}
+
+func (t *term) leave(ctx context.Context, f *Farewell) (*Empty, error) {
+	if _, err := t.trusted(ctx, f.Identity); err != nil {
+		return nil, err
+	}
+	_, err := t.amend(ctx, func(d *draft) error {
+		if err := d.leave(f); err != nil {
+			return err
+		}
+		p := t.presence(f.Node)
+		p.heard, p.waiting, p.liveUntil, p.beat = t.Runtime.Uptime(), false, 0, nil
+		return nil
+	})
+	return &Empty{}, err
+}
+
+func (t *term) testify(_ context.Context, testimony *Testimony) (*Empty, error) {
+	if slices.Contains(testimony.Records, nil) {
+		return nil, fmt.Errorf("the testimony of %s has an empty record", testimony.Node)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.state.Load().Rebuilding {
+		if t.hearing == nil {
+			t.hearing, t.hearingSince = hearing{}, t.Runtime.Uptime()
+		}
+		if t.hearing[testimony.Node] == nil {
+			t.replan.Notify()
+		}
+		t.hearing[testimony.Node] = testimony
+	}
+	return &Empty{}, nil
+}
+
+func (t *term) drain(ctx context.Context, req *DrainRequest) (*Empty, error) {
+	defer t.replan.Notify()
+	_, err := t.amend(ctx, func(d *draft) error { return d.drain(req) })
+	return &Empty{}, err
+}
+
+func (t *term) forget(ctx context.Context, req *ForgetRequest) (*Empty, error) {
+	defer t.replan.Notify()
+	_, err := t.amend(ctx, func(d *draft) error {
+		p := t.nodes[req.Node]
+		return d.forget(req.Node, p != nil && p.live(t.Runtime.Uptime()))
+	})
+	return &Empty{}, err
+}
+
+func (t *term) accept(ctx context.Context, req *AcceptRequest) (*Update, error) {
+	s, err := t.amend(ctx, func(d *draft) error { return d.accept(req, d.latest) })
+	if err != nil {
+		return nil, err
+	}
+	var records []*quorum.Record
+	for _, a := range req.Losses {
+		records = append(records, s.table.Overlapping(a.Shard.Keys)...)
+	}
+	return t.update(s, records, s.Epoch), nil
+}
+
+func (t *term) throttle(ctx context.Context, req *ThrottleRequest) (*Empty, error) {
+	if req.BytesPerSecond < 0 {
+		return nil, fmt.Errorf("%w: the rate is negative", ErrRefused)
+	}
+	defer t.replan.Notify()
+	_, err := t.amend(ctx, func(d *draft) error {
+		d.BulkBytesPerSecond = req.BytesPerSecond
+		return nil
+	})
+	return &Empty{}, err
+}
+
+func (t *term) survey(context.Context, *Empty) (*Overview, error) {
+	s := t.state.Load()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	o := &Overview{
+		Active: t.Addr, Epoch: s.Epoch, Formed: len(s.table) > 0, Expected: t.Nodes, Rebuilding: s.Rebuilding,
+		Braked: t.braked, Retention: s.Retention, BulkBytesPerSecond: s.bulkRate(), Shards: len(s.table),
+	}
+	o.Moves, o.StandIns = s.unsettled()
+	for _, id := range s.ids {
+		o.Nodes = append(o.Nodes, t.presence(id).overview(s, id, t.Runtime.Uptime()))
+	}
+	return o, nil
+}

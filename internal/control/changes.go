@@ -1,0 +1,202 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/placement"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+)
+
+// change applies one of a node's proposals, unless it no longer fits.
+func (d *draft) change(id quorum.NodeID, c Change) {
+	r := d.current(c.Shard)
+	if r == nil {
+		return
+	}
+	me := r.Member(id)
+	gone := slices.IndexFunc(r.Members[:], func(m quorum.Member) bool { return m.Forgotten })
+	switch {
+	case c.Kind == FinishMove && r.Joining(id):
+		d.edit(r, func(r *quorum.Record) { finishMove(r, c.Shard.Epoch) })
+	case c.Kind == ClearMark && me != nil && (me.Forgetful || me.Excused):
+		d.edit(r, func(r *quorum.Record) { r.Member(id).Forgetful, r.Member(id).Excused = false, false })
+	case c.Kind == Excuse && me != nil && !me.Excused && gone >= 0:
+		d.edit(r, func(r *quorum.Record) {
+			r.Member(id).Excused = true
+			peer := r.Members[gone].Node
+			d.doubt(r, fmt.Sprintf("%s was forgotten while %s needed it to catch up", peer, id), id, peer)
+		})
+	case c.Kind == Released && slices.Contains(r.Former, id) && !r.Awaits(id) && !r.Joining(id):
+		d.edit(r, func(r *quorum.Record) { dropFormer(r, id) })
+	}
+}
+
+// finishMove is the second of rule 6's epochs.
+func finishMove(r *quorum.Record, since quorum.Epoch) {
+	move := *r.Move
+	seat := r.Member(move.Leaving)
+	if !seat.Forgotten {
+		r.Former = append(r.Former, move.Leaving)
+	}
+	*seat = quorum.Member{Node: move.Joining, Since: since, For: move.For}
+	// A joiner that another seat was kept for is home; that seat now waits for the leaver.
+	for i := range r.Members {
+		if m := &r.Members[i]; m.For == move.Joining {
+			m.For, seat.For = seat.For, ""
+		}
+	}
+	dropFormer(r, move.Joining)
+	r.Move = nil
+}
+
+// dropFormer takes a node off the former holders, and keeps no seat for it.
+func dropFormer(r *quorum.Record, id quorum.NodeID) {
+	r.Former = slices.DeleteFunc(r.Former, func(n quorum.NodeID) bool { return n == id })
+	for i := range r.Members {
+		if r.Members[i].For == id {
+			r.Members[i].For = ""
+		}
+	}
+}
+
+// take applies a planned step and reports whether it still fitted.
+func (d *draft) take(step placement.Step) bool {
+	old, move := d.current(step.Shard.Ref()), step.Move
+	if old == nil || (move.Joining != "" && d.nodes[move.Joining].Node.Forgotten) {
+		return false
+	}
+	if step.Action == placement.Split { // rule 10
+		low, high := old.Clone(), old.Clone()
+		low.Keys.Last, high.Keys.First = step.At.Prev(), step.At
+		for _, child := range []*quorum.Record{low, high} {
+			child.Epoch, child.Losses = d.nextEpoch(), nil
+			for _, loss := range old.Losses {
+				addLoss(child, loss)
+			}
+		}
+		d.replace(old, low, high)
+		return true
+	}
+	d.edit(old, func(r *quorum.Record) {
+		switch step.Action {
+		case placement.Begin:
+			r.Move = &move
+		case placement.Abandon:
+			r.Move = nil
+		case placement.Keep:
+			r.Member(move.Joining).For = ""
+		case placement.Reseat:
+			*r.Member(move.Leaving) = quorum.Member{Node: move.Joining, Since: r.Epoch}
+			dropFormer(r, move.Joining)
+			d.mark(r, move.Joining, "took the seat of forgotten "+string(move.Leaving))
+		case placement.Split:
+		}
+	})
+	return true
+}
+
+// addLoss records the share of a loss that falls in r, unless r has it.
+func addLoss(r *quorum.Record, loss quorum.Loss) bool {
+	if !loss.Extent.IsEmpty() {
+		if loss.Extent = loss.Extent.Clip(r.Keys).Subtract(r.Accepted(loss.Day)); loss.Extent.IsEmpty() {
+			return false
+		}
+	}
+	r.Losses = append(r.Losses, loss)
+	return true
+}
+
+// accept records an operator's losses at the time now.
+func (d *draft) accept(req *AcceptRequest, now int64) error {
+	for _, a := range req.Losses {
+		if a.Loss.MinTime > a.Loss.MaxTime {
+			return fmt.Errorf("%w: a loss's time range ends before it starts", ErrRefused)
+		}
+		if a.Doubt == 0 && a.Loss.Extent.IsEmpty() {
+			return fmt.Errorf("%w: a loss names neither writes nor a doubt", ErrRefused)
+		}
+	}
+	for _, a := range req.Losses {
+		a.Loss.At = now
+		for _, old := range slices.Clone(d.table.Overlapping(a.Shard.Keys)) {
+			r := old.Clone()
+			r.Doubts = slices.DeleteFunc(r.Doubts, func(doubt quorum.Doubt) bool { return doubt.ID == a.Doubt })
+			if (a.Doubt == 0 || len(r.Doubts) < len(old.Doubts)) && addLoss(r, a.Loss) {
+				r.Epoch = d.nextEpoch()
+				d.replace(old, r)
+			}
+		}
+	}
+	return nil
+}
+
+// entryFor returns the entry of a node that an operator has named.
+func (s *state) entryFor(id quorum.NodeID) (*nodeEntry, error) {
+	if entry := s.nodes[id]; entry != nil {
+		return entry, nil
+	}
+	return nil, fmt.Errorf("%w: the cluster has no node %q", ErrRefused, id)
+}
+
+func (d *draft) drain(req *DrainRequest) error {
+	if _, err := d.entryFor(req.Node); err != nil {
+		return err
+	}
+	var others int
+	for id, n := range d.nodes {
+		if id != req.Node && !n.Draining && !n.Node.Forgotten {
+			others++
+		}
+	}
+	if others < quorum.Replicas && !req.Undo {
+		return fmt.Errorf("%w: only %d nodes would be left to hold %d replicas; add a node first", ErrRefused, others, quorum.Replicas)
+	}
+	d.editNode(req.Node).Draining = !req.Undo
+	return nil
+}
+
+func (d *draft) forget(id quorum.NodeID, live bool) error {
+	entry, err := d.entryFor(id)
+	if err != nil || entry.Node.Forgotten {
+		return err
+	}
+	if live {
+		return fmt.Errorf("%w: %s is running; drain it and stop it first", ErrRefused, id)
+	}
+	entry = d.editNode(id)
+	entry.Node.Forgotten, entry.Node.Epoch = true, d.nextEpoch()
+	for _, r := range d.involving[id] {
+		d.edit(r, func(r *quorum.Record) {
+			r.Move = nil
+			dropFormer(r, id)
+			if me := r.Member(id); me != nil {
+				me.Forgotten = true
+			}
+		})
+	}
+	return nil
+}
+
+// expire advances the horizon, and drops the doubts and losses that lie wholly before it.
+func (d *draft) expire(horizon extent.Day) {
+	if horizon <= d.Horizon {
+		return
+	}
+	d.Horizon = horizon
+	oldDoubt := func(doubt quorum.Doubt) bool { return doubt.Until < horizon.Start() }
+	oldLoss := func(loss quorum.Loss) bool {
+		if loss.Extent.IsEmpty() {
+			return loss.MaxTime < horizon.Start()
+		}
+		return loss.Day < horizon
+	}
+	for _, r := range d.table { // an edit swaps one record in place
+		if slices.ContainsFunc(r.Doubts, oldDoubt) || slices.ContainsFunc(r.Losses, oldLoss) {
+			d.edit(r, func(r *quorum.Record) {
+				r.Doubts, r.Losses = slices.DeleteFunc(r.Doubts, oldDoubt), slices.DeleteFunc(r.Losses, oldLoss)
+			})
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/corvane-telemetry/stemma/internal/placement"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+)
+
+// Name is what every control process calls its rpc.Endpoint.
+const Name quorum.NodeID = "(control)"
+
+const (
+	// DefaultRetention is how long rows are kept unless Config says otherwise.
+	DefaultRetention = 90 * 24 * time.Hour
+	// leaderPoll is how often a controller that is not active looks whether it should be.
+	leaderPoll = 250 * time.Millisecond
+)
+
+// ErrNoLeader says that no control process is active, as far as this one knows.
+var ErrNoLeader = errors.New("control has no leader at the moment")
+
+// Config configures a Controller. A zero number means its default.
+type Config struct {
+	Runtime  sched.Runtime
+	Endpoint *rpc.Endpoint
+	KV       KV
+	// Addr is what KV.Leader returns when this process should be active.
+	Addr string
+	// Nodes is how many must register before a new cluster forms: at least three.
+	Nodes int
+	// Retention replaces the cluster's stored one if it is longer, or with ShortenRetention.
+	Retention        time.Duration
+	ShortenRetention bool
+	Policy           placement.Policy
+	Log              *slog.Logger
+	Metrics          prometheus.Registerer
+}
+
+// Controller is one control process.
+type Controller struct {
+	cfg     Config
+	metrics *metrics
+	// wake makes Run look at the KV's leader now.
+	wake   sched.Signal
+	active atomic.Pointer[term]
+}
+
+// New returns a Controller that serves control's calls on cfg.Endpoint.
+func New(cfg Config) *Controller {
+	cfg.Nodes = max(cfg.Nodes, quorum.Replicas)
+	cfg.Retention = cmp.Or(cfg.Retention, DefaultRetention)
+	cfg.Policy = cfg.Policy.WithDefaults()
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	c := &Controller{cfg: cfg, metrics: newMetrics(cfg.Metrics), wake: sched.NewSignal()}
+	serve(c, Register, (*term).register)
+	serve(c, Beat, (*term).beat)
+	serve(c, Lookup, (*term).lookup)
+	serve(c, Propose, (*term).propose)
+	serve(c, Leave, (*term).leave)
+	serve(c, Testify, (*term).testify)
+	serve(c, Survey, (*term).survey)
+	serve(c, Drain, (*term).drain)
+	serve(c, Forget, (*term).forget)
+	serve(c, Accept, (*term).accept)
+	serve(c, Throttle, (*term).throttle)
+	return c
+}
+
+// serve answers a method if this process is active, and otherwise forwards it, once.
+func serve[Req, Reply any](c *Controller, m rpc.Method[Req, Reply], f func(*term, context.Context, *Req) (*Reply, error)) {
+	m.Handle(c.cfg.Endpoint, func(ctx context.Context, req *Req) (*Reply, error) {
+		leader := c.cfg.KV.Leader()
+		if t := c.active.Load(); t != nil && leader == c.cfg.Addr {
+			return f(t, ctx, req)
+		}
+		c.wake.Notify()
+		if leader == "" || leader == c.cfg.Addr || rpc.Caller(ctx) == Name {
+			return nil, ErrNoLeader
+		}
+		return m.Call(ctx, c.cfg.Endpoint, leader, req)
+	})
+}
+
+// Run acts as the active controller whenever the KV names this process, until ctx ends.
+func (c *Controller) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		if c.cfg.KV.Leader() != c.cfg.Addr {
+			c.cfg.Runtime.Wait(ctx, c.wake, leaderPoll)
+		} else if err := c.lead(ctx); err != nil && ctx.Err() == nil {
+			c.cfg.Log.Warn("not the active controller", "err", err)
+			sched.Sleep(ctx, c.cfg.Runtime, leaderPoll)
+		}
+	}
+}
+
+// lead takes over, and is active until something fails.
+func (c *Controller) lead(ctx context.Context) error {
+	t, err := takeOver(ctx, c.cfg, c.metrics)
+	if err != nil {
+		return err
+	}
+	c.cfg.Log.Info("this is the active controller", "epoch", t.state.Load().Epoch)
+	c.active.Store(t)
+	c.metrics.active.Set(1)
+	err = t.run(ctx)
+	c.active.Store(nil)
+	c.metrics.reset()
+	return err
+}

@@ -1,0 +1,11 @@
+// Package control keeps the cluster's records: which nodes exist, which hold each
+// shard, and what may be forgotten. It never sees a part or a row.
+//
+// Every control process runs a Controller over one shared KV. The process that
+// the KV names as leader is active; the others forward calls to it. The active
+// one holds the whole state in memory, and each of its transactions is guarded
+// by the one before, so a deposed controller commits nothing.
+//
+// A call is decided by a method of draft, which does no I/O. Where shards go is
+// decided by package placement. The numbered rules are those of docs/guarantees.md.
+package control

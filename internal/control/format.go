@@ -1,0 +1,110 @@
+package control
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+)
+
+// The keys and values of the KV, as docs/formats/control.md gives them.
+const (
+	headKey     = "head"
+	nodePrefix  = "node/"
+	shardPrefix = "shard/"
+
+	valueMagic    = "STMC"
+	formatVersion = 1
+	headerBytes   = len(valueMagic) + 1
+	checksumBytes = 8
+)
+
+// An operator's reason for a loss may be any bytes.
+var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+
+func nodeKey(id quorum.NodeID) string  { return nodePrefix + string(id) }
+func shardKey(r *quorum.Record) string { return shardPrefix + r.Keys.First.String() }
+
+func encodeEntry(key string, v any) Entry {
+	body, err := cbor.Marshal(v)
+	if err != nil {
+		panic(fmt.Sprintf("control: %T does not encode: %v", v, err))
+	}
+	value := append(append([]byte(valueMagic), formatVersion), body...)
+	return Entry{key, binary.LittleEndian.AppendUint64(value, xxh3.HashSeed(value, xxh3.HashString(key)))}
+}
+
+// decodeEntry returns a *head, a *nodeEntry or a *quorum.Record.
+func decodeEntry(e Entry) (any, error) {
+	var v any
+	switch {
+	case e.Key == headKey:
+		v = new(head)
+	case strings.HasPrefix(e.Key, nodePrefix):
+		v = new(nodeEntry)
+	case strings.HasPrefix(e.Key, shardPrefix):
+		v = new(quorum.Record)
+	default:
+		return nil, errors.New("unknown key")
+	}
+	end := len(e.Value) - checksumBytes
+	switch {
+	case end < headerBytes || string(e.Value[:len(valueMagic)]) != valueMagic:
+		return nil, errors.New("bad magic")
+	case binary.LittleEndian.Uint64(e.Value[end:]) != xxh3.HashSeed(e.Value[:end], xxh3.HashString(e.Key)):
+		return nil, errors.New("bad checksum")
+	case e.Value[len(valueMagic)] != formatVersion:
+		return nil, fmt.Errorf("version %d; this release reads %d", e.Value[len(valueMagic)], formatVersion)
+	}
+	return v, decoding.Unmarshal(e.Value[headerBytes:end], v)
+}
+
+// decodeState rebuilds the state from all of a KV's entries, which are sorted by key.
+func decodeState(entries []Entry) (*state, error) {
+	s := &state{nodes: map[quorum.NodeID]*nodeEntry{}}
+	var table quorum.Table
+	for _, e := range entries {
+		v, err := decodeEntry(e)
+		if err != nil {
+			return nil, fmt.Errorf("control entry %q: %w", e.Key, err)
+		}
+		switch v := v.(type) {
+		case *head:
+			s.head, s.guard = *v, e.Value
+		case *nodeEntry:
+			s.nodes[v.Node.ID], s.ids = v, append(s.ids, v.Node.ID)
+		case *quorum.Record:
+			table = append(table, v)
+		}
+	}
+	if len(table) > 0 && !table.Complete() {
+		return nil, errors.New("control's records do not tile the keys")
+	}
+	s.index(table)
+	return s, nil
+}
+
+// Dump prints a KV's entries, one to a line. It goes on past those that are damaged.
+func Dump(w io.Writer, entries []Entry) error {
+	var damage error
+	for _, e := range entries {
+		v, err := decodeEntry(e)
+		var text []byte
+		if err == nil {
+			text, err = json.Marshal(v)
+		}
+		if err != nil {
+			damage = errors.Join(damage, fmt.Errorf("%s: %w", e.Key, err))
+		} else if _, err := fmt.Fprintf(w, "%s %s\n", e.Key, text); err != nil {
+			return err
+		}
+	}
+	return damage
+}

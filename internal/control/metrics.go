@@ -1,0 +1,38 @@
+package control
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	active, quiet, shards, standIns prometheus.Gauge
+	steps                           *prometheus.CounterVec
+	commitSeconds                   prometheus.Histogram
+}
+
+func newMetrics(reg prometheus.Registerer) *metrics {
+	with := promauto.With(reg)
+	gauge := func(name, help string) prometheus.Gauge {
+		return with.NewGauge(prometheus.GaugeOpts{Name: "stemma_control_" + name, Help: help})
+	}
+	return &metrics{
+		active:   gauge("active", "1 on the control process that is active. The other gauges are 0 elsewhere."),
+		quiet:    gauge("quiet_nodes", "Nodes that have been quiet for long enough to get a stand-in."),
+		shards:   gauge("shards", "Shards in the cluster."),
+		standIns: gauge("stand_ins", "Seats held by a stand-in."),
+		steps: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "stemma_control_steps_total", Help: "Changes that placement made to records.",
+		}, []string{"action", "why"}),
+		commitSeconds: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "stemma_control_commit_seconds", Help: "Time to commit one transaction.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
+		}),
+	}
+}
+
+func (m *metrics) reset() {
+	for _, g := range []prometheus.Gauge{m.active, m.quiet, m.shards, m.standIns} {
+		g.Set(0)
+	}
+}

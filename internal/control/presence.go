@@ -1,0 +1,93 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+)
+
+const (
+	// beatGrace is how long after an answer a node may take to beat again and still be live.
+	beatGrace = time.Second
+	// hangUpGrace is the same after it hung up, which it does to report news, and when it dies.
+	hangUpGrace = 200 * time.Millisecond
+	// clockLifetime is how long a node's clock has a vote after the node was heard.
+	clockLifetime = 10 * time.Minute
+	// clockAgreement is how close two clocks must be to settle the time without a third.
+	clockAgreement = time.Minute
+)
+
+// presence is what the active controller has heard from one node. None of it is
+// stored. Its times are on the controller's monotonic clock.
+type presence struct {
+	// heard is when the node last called, or when its timer was restarted.
+	heard time.Duration
+	// The node is live while it has a beat waiting, and until liveUntil.
+	waiting   bool
+	liveUntil time.Duration
+	// offset is its clock less the controller's monotonic one, in milliseconds, as of clockAt.
+	offset   int64
+	clockAt  time.Duration
+	hasClock bool
+	// beat is the latest of its current start, with Shards in key order, or nil.
+	beat *Heartbeat
+	// commits is the highest count that it has reported.
+	commits uint64
+	// news is notified when a record that involves it changes.
+	news sched.Broadcast
+}
+
+func (p *presence) live(now time.Duration) bool { return p.waiting || now < p.liveUntil }
+
+func (p *presence) hear(now time.Duration) { p.heard, p.liveUntil = now, now+beatGrace }
+
+func (p *presence) readClock(now time.Duration, clock int64) {
+	p.offset, p.clockAt, p.hasClock = clock-now.Milliseconds(), now, true
+}
+
+// report returns what the node last said of the shard with exactly these keys, or nil.
+func (p *presence) report(keys extent.Range) *ShardReport {
+	if p.beat == nil {
+		return nil
+	}
+	i, found := slices.BinarySearchFunc(p.beat.Shards, keys.First, func(r ShardReport, k extent.Key) int { return r.Shard.Keys.First.Compare(k) })
+	if !found || p.beat.Shards[i].Shard.Keys != keys {
+		return nil
+	}
+	return &p.beat.Shards[i]
+}
+
+func (p *presence) overview(s *state, id quorum.NodeID, now time.Duration) NodeOverview {
+	o := NodeOverview{Node: s.nodes[id].Node, Live: p.live(now), Quiet: now - p.heard, Draining: s.nodes[id].Draining}
+	if p.beat != nil {
+		o.FreeBytes, o.TotalBytes = p.beat.FreeBytes, p.beat.TotalBytes
+	}
+	for _, r := range s.involving[id] {
+		if r.Member(id) != nil || r.Joining(id) {
+			o.Seats++
+		} else {
+			o.Former++
+		}
+		if report := p.report(r.Keys); report != nil {
+			o.Bytes, o.RowsPerSecond = o.Bytes+report.Bytes, o.RowsPerSecond+report.RowsPerSecond
+			if report.Proven && r.Member(id) != nil {
+				o.Proven++
+			}
+		}
+	}
+	return o
+}
+
+// agree returns a reading that no single wrong clock can have caused, if there is one.
+// It takes the lower median, because an early time expires nothing.
+func agree(readings []int64) (int64, bool) {
+	slices.Sort(readings)
+	n := len(readings)
+	if n < 2 || (n == 2 && readings[1]-readings[0] > clockAgreement.Milliseconds()) {
+		return 0, false
+	}
+	return readings[(n-1)/2], true
+}

@@ -1,0 +1,109 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+)
+
+// rebuildGap puts a rebuild's epoch above any that the lost control issued and no witness saw.
+const rebuildGap = 1_000_000
+
+// hearing is the testimony gathered for a rebuild, by node.
+type hearing map[quorum.NodeID]*Testimony
+
+// verdict is the newest of everything that the witnesses, or control itself, remember.
+type verdict struct {
+	table quorum.Table
+	nodes map[quorum.NodeID]quorum.Node
+}
+
+func (h hearing) witnesses() []*Testimony {
+	list := make([]*Testimony, 0, len(h))
+	for _, id := range slices.Sorted(maps.Keys(h)) {
+		list = append(list, h[id])
+	}
+	return list
+}
+
+func (h hearing) weigh(s *state) verdict {
+	v := verdict{nodes: map[quorum.NodeID]quorum.Node{}}
+	for id, entry := range s.nodes {
+		v.nodes[id] = entry.Node
+	}
+	records := slices.Clone(s.table)
+	for _, t := range h.witnesses() {
+		records = append(records, t.Records...)
+		for _, n := range t.Nodes {
+			if old, ok := v.nodes[n.ID]; !ok || n.Epoch > old.Epoch {
+				v.nodes[n.ID] = n
+			}
+		}
+	}
+	// Oldest first, so that a parent is in place before the children that retire it.
+	slices.SortStableFunc(records, func(a, b *quorum.Record) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	v.table = v.table.Adopt(records...)
+	for _, r := range v.table {
+		for _, id := range involved(r) {
+			if _, ok := v.nodes[id]; !ok {
+				v.nodes[id] = quorum.Node{ID: id}
+			}
+		}
+	}
+	return v
+}
+
+// sound reports whether no record can be newer than the verdict's. Whatever
+// followed a record took two of its voters to act on, so two that know of
+// nothing newer rule it out. If everyone has spoken there is no more to learn.
+func (h hearing) sound(v verdict, patient bool) bool {
+	if !v.table.Complete() || slices.ContainsFunc(v.table, (*quorum.Record).IsHint) {
+		return false
+	}
+	everyone := true
+	for id, n := range v.nodes {
+		everyone = everyone && (n.Forgotten || h[id] != nil)
+	}
+	if everyone || patient {
+		return everyone
+	}
+	return !slices.ContainsFunc(v.table, func(r *quorum.Record) bool {
+		return len(slices.DeleteFunc(r.Voters(), func(id quorum.NodeID) bool { return !h.remembers(id, r) })) < quorum.Replicas-1
+	})
+}
+
+// remembers reports whether a node has testified to some record of r's keys.
+func (h hearing) remembers(id quorum.NodeID, r *quorum.Record) bool {
+	return h[id] != nil && slices.ContainsFunc(h[id].Records, func(o *quorum.Record) bool { return o.Keys.Overlaps(r.Keys) })
+}
+
+// rebuild replaces the state with the verdict. The new generation voids every seal.
+func (d *draft) rebuild(h hearing, v verdict, generation uint64) {
+	for _, t := range h {
+		d.Epoch, d.Horizon = max(d.Epoch, t.Seen), max(d.Horizon, t.Horizon)
+	}
+	records := make([]*quorum.Record, len(v.table))
+	for i, r := range v.table {
+		d.Epoch, records[i] = max(d.Epoch, r.Epoch), r.Clone()
+		records[i].Move = nil
+	}
+	d.Epoch += rebuildGap
+	d.Generation, d.Rebuilding = generation, false
+	for _, id := range slices.Sorted(maps.Keys(v.nodes)) {
+		entry := d.editNode(id)
+		// Every start raised the epoch, so this count is above any that a node holds.
+		*entry = nodeEntry{Node: v.nodes[id], Start: uint64(d.Epoch), Draining: entry.Draining}
+		entry.Node.Epoch = d.Epoch + 1
+	}
+	d.found(records)
+	for _, r := range records {
+		for _, m := range r.Members {
+			// An empty disk may have registered with the empty control, which had no shard to mark.
+			if t := h[m.Node]; t != nil && t.Start > 0 && len(t.Records) == 0 {
+				d.mark(r, m.Node, "started on an empty disk")
+			}
+		}
+	}
+}

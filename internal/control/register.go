@@ -1,0 +1,156 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+)
+
+const (
+	// keptNonces is how many starts back a delayed Registration is recognised.
+	keptNonces = 8
+	// acceptedAhead is how far ahead of the present a row may be.
+	acceptedAhead = 10 * time.Minute
+)
+
+var errEarlierStart = errors.New("the registration is from a start before the current one")
+
+// behind reports whether a node has seen history that the state lacks.
+func (s *state) behind(id Identity) bool {
+	entry := s.nodes[id.Node]
+	if entry == nil {
+		return id.Seen > s.Epoch || id.Start > 0 || (id.Seen > 0 && len(s.table) == 0)
+	}
+	return id.Seen > s.Epoch || id.Start > entry.Start
+}
+
+// admit checks that a call comes from a node's latest start.
+func (s *state) admit(id Identity) error {
+	switch entry := s.nodes[id.Node]; {
+	case entry == nil:
+		return fmt.Errorf("node %q has not registered", id.Node)
+	case entry.Node.Forgotten:
+		return fmt.Errorf("%w, or rather: an operator has forgotten %s", ErrSuperseded, id.Node)
+	case id.Start != entry.Start && !entry.rebuilt():
+		return ErrSuperseded
+	}
+	return nil
+}
+
+// register applies rules 2 and 7 to 9 to a start. live says that the node's current start is in touch.
+func (d *draft) register(reg *Registration, live bool) error {
+	id := reg.Node.ID
+	old, known := d.nodes[id]
+	if !known {
+		old = &nodeEntry{}
+	}
+	switch seen := slices.Index(old.Nonces, reg.Nonce); {
+	case id == "":
+		return fmt.Errorf("%w: the node has no id", ErrRefused)
+	case old.Node.Forgotten:
+		return fmt.Errorf("%w: node %s has been forgotten; start it under a new id, on an empty disk", ErrRefused, id)
+	case seen == 0:
+		d.editNode(id) // committing shows that this controller has not been deposed
+		return nil
+	case seen > 0, live && reg.Clock < old.Clock:
+		// A new start whose clock went back gets in once the old one is out of touch.
+		return errEarlierStart
+	}
+
+	evidence, useMirror := old.evidence(reg, d.Generation)
+	cause := old.forgetting(reg)
+	var proofs []quorum.Proof
+	for _, r := range d.involving[id] {
+		switch me := r.Member(id); {
+		case me == nil:
+		case quorum.Proves(evidence, r, id):
+			proofs = append(proofs, quorum.Proof{Keys: r.Keys, Since: me.Since})
+		case cause != "":
+			d.edit(r, func(r *quorum.Record) { d.mark(r, id, cause) })
+		case me.Excused:
+			d.edit(r, func(r *quorum.Record) { r.Member(id).Excused = false })
+		}
+	}
+
+	entry := d.editNode(id)
+	epoch := d.nextEpoch()
+	if n := (quorum.Node{ID: id, Zone: reg.Node.Zone, Addr: reg.Node.Addr, URL: reg.Node.URL, Epoch: old.Node.Epoch}); n != old.Node {
+		n.Epoch = epoch
+		entry.Node = n
+	}
+	entry.Start++
+	entry.Nonces = append([]uint64{reg.Nonce}, old.Nonces[:min(len(old.Nonces), keptNonces-1)]...)
+	entry.Clock, entry.Disk, entry.Commits = reg.Clock, reg.NewDisk, max(old.Commits, reg.Commits)
+	entry.Proofs, entry.UseMirror, entry.Stop = proofs, useMirror, nil
+	return nil
+}
+
+// evidence returns the proofs of the start just before reg, if it left a seal (rule 7).
+func (n *nodeEntry) evidence(reg *Registration, generation uint64) (proofs []quorum.Proof, fromMirror bool) {
+	if m := reg.Mirror; m != nil && m.Generation == generation && m.Start == n.Start {
+		return m.Proofs, true
+	}
+	if n.Stop != nil && n.Stop.Digest == reg.Digest {
+		return n.Stop.Proofs, false
+	}
+	return nil, false
+}
+
+// forgetting says why a start may know less than the one before, or "" (rules 8 and 9).
+func (n *nodeEntry) forgetting(reg *Registration) string {
+	switch {
+	case reg.Disk == 0:
+		return "started on an empty disk"
+	case reg.Disk != n.Disk && !n.rebuilt():
+		return "started on another disk"
+	case reg.Damaged:
+		return "found its index or log damaged"
+	case n.Stop != nil && n.Stop.Digest != reg.Digest:
+		return "started on a disk that differs from the one it stopped on"
+	case reg.Commits < n.Commits:
+		return "started on an old copy of its disk"
+	}
+	return ""
+}
+
+// mark makes a member forgetful, and records a doubt if another already is (rule 9).
+func (d *draft) mark(r *quorum.Record, id quorum.NodeID, cause string) {
+	me := r.Member(id)
+	me.Forgetful, me.Excused = true, false
+	for _, other := range r.Members {
+		if other.Node != id && other.Forgetful {
+			d.doubt(r, fmt.Sprintf("%s %s before %s had recovered from losing data", id, cause, other.Node), id, other.Node)
+		}
+	}
+}
+
+// doubt records that writes up to now may have been on the given nodes alone. It
+// takes the place of any open doubt, whose times it includes.
+func (d *draft) doubt(r *quorum.Record, cause string, nodes ...quorum.NodeID) {
+	doubt := quorum.Doubt{ID: r.Epoch, Until: d.latest + acceptedAhead.Milliseconds(), Nodes: nodes, Cause: cause}
+	for _, open := range r.Doubts {
+		doubt.Until, doubt.Nodes = max(doubt.Until, open.Until), append(doubt.Nodes, open.Nodes...)
+	}
+	slices.Sort(doubt.Nodes)
+	doubt.Nodes = slices.Compact(doubt.Nodes)
+	r.Doubts = []quorum.Doubt{doubt}
+}
+
+// witness notes a commit count that a node has reported.
+func (d *draft) witness(id quorum.NodeID, commits uint64) {
+	if entry := d.nodes[id]; entry != nil && commits > entry.Commits {
+		d.editNode(id).Commits = commits
+	}
+}
+
+func (d *draft) leave(f *Farewell) error {
+	if err := d.admit(f.Identity); err != nil {
+		return err
+	}
+	d.witness(f.Node, f.Commits)
+	d.editNode(f.Node).Stop = &cleanStop{f.Digest, f.Proofs}
+	return nil
+}

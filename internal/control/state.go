@@ -1,0 +1,205 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+)
+
+// head is the cluster-wide entry. Every transaction rewrites it and is guarded by its last value.
+type head struct {
+	// Writer is drawn by each controller that takes over, and Serial counts transactions.
+	Writer uint64 `cbor:"1,keyasint"`
+	Serial uint64 `cbor:"2,keyasint"`
+	// Epoch is at least that of every record and node.
+	Epoch      quorum.Epoch `cbor:"3,keyasint"`
+	Generation uint64       `cbor:"4,keyasint"`
+	// Founded is the epoch at which the cluster formed or was last rebuilt.
+	Founded    quorum.Epoch  `cbor:"5,keyasint"`
+	Rebuilding bool          `cbor:"6,keyasint,omitempty"`
+	Horizon    extent.Day    `cbor:"7,keyasint"`
+	Retention  time.Duration `cbor:"8,keyasint"`
+	// BulkBytesPerSecond is the operator's throttle, or 0 for the default.
+	BulkBytesPerSecond int64 `cbor:"9,keyasint,omitempty"`
+}
+
+// nodeEntry is what control keeps of a node and its latest start.
+type nodeEntry struct {
+	Node  quorum.Node `cbor:"1,keyasint"`
+	Start uint64      `cbor:"2,keyasint"`
+	// Nonces are those of the last few starts, the latest first. There are none if
+	// the entry comes from a rebuild, and the node has not started since.
+	Nonces []uint64 `cbor:"3,keyasint"`
+	Clock  int64    `cbor:"4,keyasint"`
+	// Disk is 0 after a rebuild.
+	Disk    uint64 `cbor:"5,keyasint"`
+	Commits uint64 `cbor:"6,keyasint"`
+	// Proofs and UseMirror are the answer that the start was given.
+	Proofs    []quorum.Proof `cbor:"7,keyasint,omitempty"`
+	UseMirror bool           `cbor:"8,keyasint,omitempty"`
+	// Stop is set if the start stopped cleanly.
+	Stop     *cleanStop `cbor:"9,keyasint,omitempty"`
+	Draining bool       `cbor:"10,keyasint,omitempty"`
+}
+
+type cleanStop struct {
+	Digest extent.Digest  `cbor:"1,keyasint"`
+	Proofs []quorum.Proof `cbor:"2,keyasint"`
+}
+
+func (n *nodeEntry) rebuilt() bool { return len(n.Nonces) == 0 }
+
+// state is the KV's content after one transaction. It never changes; a draft makes the next.
+type state struct {
+	head
+	// guard is head as it is stored.
+	guard []byte
+	// nodes has every node that a record names, and ids lists them in order.
+	nodes map[quorum.NodeID]*nodeEntry
+	ids   []quorum.NodeID
+	// table is empty until the cluster forms, and complete afterwards.
+	table quorum.Table
+	// involving lists the records that involve each node, in key order.
+	involving map[quorum.NodeID][]*quorum.Record
+}
+
+func (s *state) index(table quorum.Table) {
+	s.table, s.involving = table, map[quorum.NodeID][]*quorum.Record{}
+	for _, r := range table {
+		for _, id := range involved(r) {
+			s.involving[id] = append(s.involving[id], r)
+		}
+	}
+}
+
+// involved lists each node that r involves, once.
+func involved(r *quorum.Record) []quorum.NodeID {
+	ids := slices.Clone(r.Former)
+	for _, m := range r.Members {
+		ids = append(ids, m.Node)
+	}
+	if r.Move != nil && !slices.Contains(ids, r.Move.Joining) {
+		ids = append(ids, r.Move.Joining)
+	}
+	return ids
+}
+
+// current returns the record that ref names, or nil if it has been replaced.
+func (s *state) current(ref quorum.Ref) *quorum.Record {
+	if r := s.table.At(ref.Keys.First); r != nil && r.Ref() == ref {
+		return r
+	}
+	return nil
+}
+
+// nodesSince returns the nodes that changed after an epoch.
+func (s *state) nodesSince(epoch quorum.Epoch) []quorum.Node {
+	var nodes []quorum.Node
+	if epoch < s.Epoch {
+		for _, id := range s.ids {
+			if n := s.nodes[id].Node; n.Epoch > epoch {
+				nodes = append(nodes, n)
+			}
+		}
+	}
+	return nodes
+}
+
+// draft is the next state while it is being decided. A method that fails changes nothing.
+type draft struct {
+	state
+	// latest is a time, in Unix milliseconds, that is not before the true one.
+	latest int64
+	// writes maps each key that has changed to its new value, or to nil.
+	writes map[string]any
+	// told has the nodes that a changed record involves, or did.
+	told map[quorum.NodeID]bool
+}
+
+func (s *state) draft(latest int64) *draft {
+	d := &draft{state: *s, latest: latest, writes: map[string]any{}, told: map[quorum.NodeID]bool{}}
+	d.nodes, d.ids = maps.Clone(s.nodes), slices.Clone(s.ids)
+	d.table, d.involving = slices.Clone(s.table), maps.Clone(s.involving)
+	return d
+}
+
+func (d *draft) nextEpoch() quorum.Epoch {
+	d.Epoch++
+	return d.Epoch
+}
+
+// editNode returns a node's entry for changing, after creating it if needed.
+func (d *draft) editNode(id quorum.NodeID) *nodeEntry {
+	entry := &nodeEntry{Node: quorum.Node{ID: id}}
+	if i, found := slices.BinarySearch(d.ids, id); found {
+		*entry = *d.nodes[id]
+	} else {
+		d.ids = slices.Insert(d.ids, i, id)
+	}
+	d.nodes[id], d.writes[nodeKey(id)] = entry, entry
+	return entry
+}
+
+// edit replaces a current record with a copy at a new epoch, after change has been applied to that.
+func (d *draft) edit(old *quorum.Record, change func(*quorum.Record)) {
+	r := old.Clone()
+	r.Epoch = d.nextEpoch()
+	change(r)
+	d.replace(old, r)
+}
+
+// replace puts records that tile old's keys, and involve the same nodes as each other, in its place.
+func (d *draft) replace(old *quorum.Record, with ...*quorum.Record) {
+	position := func(records []*quorum.Record) int {
+		i, _ := slices.BinarySearchFunc(records, old.Keys.First, func(r *quorum.Record, k extent.Key) int { return r.Keys.First.Compare(k) })
+		return i
+	}
+	at := position(d.table)
+	d.table = slices.Replace(d.table, at, at+1, with...)
+	for _, id := range involved(old) {
+		list := d.involving[id]
+		at := position(list)
+		d.involving[id], d.told[id] = slices.Concat(list[:at], list[at+1:]), true
+	}
+	for _, id := range involved(with[0]) {
+		list := d.involving[id]
+		at := position(list)
+		d.involving[id], d.told[id] = slices.Concat(list[:at], with, list[at:]), true
+	}
+	for _, r := range with {
+		d.writes[shardKey(r)] = r
+	}
+}
+
+// found replaces every record, with ones that the draft then owns, at a new epoch.
+func (d *draft) found(records []*quorum.Record) {
+	for _, r := range d.table {
+		d.writes[shardKey(r)] = nil
+	}
+	d.Founded = d.nextEpoch()
+	for _, r := range records {
+		r.Epoch, d.writes[shardKey(r)] = d.Founded, r
+	}
+	d.index(records)
+	for _, id := range d.ids {
+		d.told[id] = true
+	}
+}
+
+// finish returns the entries to commit and the state that they make.
+func (d *draft) finish() ([]Entry, *state) {
+	d.Serial++
+	entries := []Entry{encodeEntry(headKey, d.head)}
+	d.guard = entries[0].Value
+	for _, key := range slices.Sorted(maps.Keys(d.writes)) {
+		if v := d.writes[key]; v != nil {
+			entries = append(entries, encodeEntry(key, v))
+		} else {
+			entries = append(entries, Entry{Key: key})
+		}
+	}
+	return entries, new(d.state)
+}

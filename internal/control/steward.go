@@ -1,0 +1,223 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/placement"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+)
+
+const (
+	// tick is the longest time between two rounds.
+	tick = time.Second
+	// restPerNode, times the nodes, is the shortest. It bounds the CPU that planning takes.
+	restPerNode = 250 * time.Microsecond
+	// outageGap is a pause between rounds so long that control, not the nodes, was away.
+	outageGap = 5 * time.Second
+	// witnessEvery is how often the nodes' commit counts are made durable.
+	witnessEvery = 10 * time.Second
+	// rebuildPatience is how long a rebuild waits to hear every node before it settles for enough.
+	rebuildPatience = 10 * time.Second
+	// defaultBulkRate, in bytes a second for each node, is the fleet's rate of bulk copying unless an operator sets one.
+	defaultBulkRate = 32 << 20
+)
+
+// steward does what no call asks for, in rounds: placement, retention and rebuilding.
+type steward struct {
+	*term
+	lastRound, lastWitness time.Duration
+	// notes has one for each shard, by its first key.
+	notes map[extent.Key]*note
+}
+
+// note is what a steward remembers of a shard.
+type note struct {
+	// The shard has been at epoch since the time changed.
+	epoch   quorum.Epoch
+	changed time.Duration
+	// failed is the joiner of its last move, if that was abandoned.
+	failed quorum.NodeID
+}
+
+func newSteward(t *term) *steward {
+	return &steward{term: t, lastRound: t.Runtime.Uptime(), notes: map[extent.Key]*note{}}
+}
+
+func (w *steward) run(ctx context.Context) {
+	for {
+		w.Runtime.Wait(ctx, w.replan, tick)
+		if ctx.Err() != nil {
+			return
+		}
+		s := w.state.Load()
+		if s.Rebuilding {
+			w.tryRebuild(ctx)
+		} else {
+			w.round(ctx, s)
+		}
+		sched.Sleep(ctx, w.Runtime, time.Duration(len(s.ids))*restPerNode)
+	}
+}
+
+func (w *steward) round(ctx context.Context, s *state) {
+	fleet, due := w.observe(s)
+	steps := placement.Plan(fleet, w.Policy)
+	if len(steps) == 0 && !due {
+		return
+	}
+	var taken []placement.Step
+	_, err := w.amend(ctx, func(d *draft) error {
+		for _, step := range steps {
+			if d.take(step) {
+				taken = append(taken, step)
+			}
+		}
+		if due {
+			for _, id := range d.ids {
+				d.witness(id, w.presence(id).commits)
+			}
+			w.form(d)
+			w.retain(d)
+		}
+		return nil
+	})
+	if err != nil {
+		return // the term has ended, or a rebuild has begun
+	}
+	for _, step := range taken {
+		n := w.notes[step.Shard.Keys.First]
+		if n.failed = ""; step.Action == placement.Abandon {
+			n.failed = step.Shard.Move.Joining
+		}
+		w.metrics.steps.WithLabelValues(string(step.Action), step.Why).Inc()
+		w.Log.Info("placement", "action", step.Action, "why", step.Why, "shard", step.Shard, "from", step.Move.Leaving, "to", step.Move.Joining)
+	}
+}
+
+// observe describes the fleet, and says whether there is routine work to commit.
+func (w *steward) observe(s *state) (fleet placement.Fleet, due bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := w.Runtime.Uptime()
+	w.excuseOutage(s, now)
+	var quiet int
+	for _, id := range s.ids {
+		p, entry := w.presence(id), s.nodes[id]
+		n := placement.Node{
+			ID: id, Zone: entry.Node.Zone, Live: p.live(now) && p.beat != nil, Quiet: now - p.heard,
+			Draining: entry.Draining, Forgotten: entry.Node.Forgotten,
+		}
+		if p.beat != nil {
+			n.FreeBytes, n.TotalBytes = p.beat.FreeBytes, p.beat.TotalBytes
+		}
+		if n.Quiet >= w.Policy.StandInAfter && !n.Forgotten {
+			quiet++
+		}
+		fleet.Nodes = append(fleet.Nodes, n)
+	}
+	fleet.Shards = make([]placement.Shard, len(s.table))
+	filling := map[quorum.NodeID]bool{}
+	for i, r := range s.table {
+		fleet.Shards[i] = w.describe(r, now)
+		for seat, m := range r.Members {
+			if fleet.Shards[i].Lagging[seat] && m.Since > 0 && m.For == "" {
+				filling[m.Node] = true
+			}
+		}
+	}
+	w.braked = placement.Braked(fleet.Nodes, w.Policy)
+	w.bulkShare = max(s.bulkRate()/int64(max(len(filling), 1)), 1)
+	w.timeAgreed = false // the clocks vote again
+
+	_, standIns := s.unsettled()
+	w.metrics.quiet.Set(float64(quiet))
+	w.metrics.shards.Set(float64(len(s.table)))
+	w.metrics.standIns.Set(float64(standIns))
+	if due = w.horizon(s) > s.Horizon || now-w.lastWitness >= witnessEvery; due {
+		w.lastWitness = now
+	}
+	return fleet, due
+}
+
+// excuseOutage restarts every node's timer if control itself was paused, or is cut off from most nodes.
+func (w *steward) excuseOutage(s *state, now time.Duration) {
+	var live, all int
+	for _, id := range s.ids {
+		if !s.nodes[id].Node.Forgotten {
+			all++
+			if w.presence(id).live(now) {
+				live++
+			}
+		}
+	}
+	if now-w.lastRound > outageGap || live*2 < all {
+		for _, p := range w.nodes {
+			p.heard = now
+		}
+	}
+	w.lastRound = now
+}
+
+// describe gathers what the holders of a shard have said of it.
+func (w *steward) describe(r *quorum.Record, now time.Duration) placement.Shard {
+	n := w.notes[r.Keys.First]
+	if n == nil {
+		n = &note{}
+		w.notes[r.Keys.First] = n
+	}
+	if n.epoch != r.Epoch {
+		n.epoch, n.changed = r.Epoch, now
+	}
+	shard := placement.Shard{Record: r, Age: now - n.changed, Failed: n.failed}
+	for seat, m := range r.Members {
+		report := w.presence(m.Node).report(r.Keys)
+		if report == nil || !w.presence(m.Node).live(now) {
+			continue
+		}
+		current := report.Shard.Epoch == r.Epoch
+		shard.Proven[seat], shard.Lagging[seat] = current && report.Proven, report.Lagging
+		if report.Middle != nil && (shard.Middle == nil || report.Bytes > shard.Bytes) {
+			shard.Middle = report.Middle
+		}
+		shard.Bytes, shard.RowsPerSecond = max(shard.Bytes, report.Bytes), max(shard.RowsPerSecond, report.RowsPerSecond)
+	}
+	return shard
+}
+
+// tryRebuild ends a rebuild if the testimony so far is enough.
+func (w *steward) tryRebuild(ctx context.Context) {
+	// A failure ends the term, and the next one hears the nodes again.
+	_, _ = w.transact(ctx, func(d *draft) error {
+		h := w.hearing
+		if v := h.weigh(&d.state); d.Rebuilding && h.sound(v, w.Runtime.Uptime()-w.hearingSince < rebuildPatience) {
+			d.rebuild(h, v, w.Runtime.Uint64())
+			w.hearing = nil
+			w.Log.Warn("rebuilt control from the nodes; every seal is void", "witnesses", len(h), "nodes", len(d.ids), "shards", len(d.table))
+		}
+		return nil
+	})
+}
+
+// bulkRate returns the fleet's rate of bulk copying, in bytes a second.
+func (s *state) bulkRate() int64 {
+	return cmp.Or(s.BulkBytesPerSecond, defaultBulkRate*int64(len(s.ids)))
+}
+
+// unsettled counts the moves under way and the seats held by stand-ins.
+func (s *state) unsettled() (moves, standIns int) {
+	for _, r := range s.table {
+		if r.Move != nil {
+			moves++
+		}
+		for _, m := range r.Members {
+			if m.For != "" {
+				standIns++
+			}
+		}
+	}
+	return moves, standIns
+}

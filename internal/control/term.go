@@ -1,0 +1,215 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+)
+
+// storeTimeout bounds one call to the KV. On reaching it the term ends.
+const storeTimeout = 10 * time.Second
+
+// term is one unbroken spell as the active controller. It ends at the first commit
+// that fails, since that may yet be applied; the next term loads the state afresh.
+type term struct {
+	Config
+	metrics *metrics
+	// state is the last that was committed. Nothing else is ever shown to a node.
+	state atomic.Pointer[state]
+	// queued wakes the committer, and replan the planner.
+	queued, replan sched.Signal
+
+	mu    sync.Mutex
+	ended bool
+	queue []*transaction
+	nodes map[quorum.NodeID]*presence
+	// offset turns the monotonic clock into the cluster's time, in milliseconds, if timeAgreed.
+	offset     int64
+	timeAgreed bool
+	// braked and bulkShare are what every Update says.
+	braked    bool
+	bulkShare int64
+	// hearing holds testimony while the state says Rebuilding.
+	hearing      hearing
+	hearingSince time.Duration
+}
+
+// transaction is a decision that waits to be made and committed, along with any others that wait.
+type transaction struct {
+	decide func(*draft) error
+	done   chan struct{}
+	// Once done is closed: the state that includes it, or why there is none.
+	after *state
+	err   error
+}
+
+// takeOver loads the state and writes to it, which fences the controller before.
+func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
+	loading, cancel := cfg.Runtime.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	entries, err := cfg.KV.Load(loading)
+	if err != nil {
+		return nil, err
+	}
+	s, err := decodeState(entries)
+	if err != nil {
+		return nil, err
+	}
+	t := &term{Config: cfg, metrics: m, queued: sched.NewSignal(), replan: sched.NewSignal(), nodes: map[quorum.NodeID]*presence{}}
+	t.state.Store(s)
+	for _, id := range s.ids {
+		t.presence(id) // its timer starts now
+	}
+	d := s.draft(0)
+	d.Writer = cfg.Runtime.Uint64()
+	if s.guard == nil {
+		d.Generation, d.Horizon = cfg.Runtime.Uint64(), extent.MinDay
+	}
+	if cfg.Retention >= d.Retention || cfg.ShortenRetention {
+		d.Retention = cfg.Retention
+	} else {
+		cfg.Log.Warn("keeping the longer retention; to delete the older rows, also pass --shorten-retention",
+			"stored", d.Retention, "requested", cfg.Retention)
+	}
+	return t, t.commit(ctx, d)
+}
+
+// run commits and plans until either fails, then fails every call that waits.
+func (t *term) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks := sched.NewGroup(t.Runtime)
+	tasks.Go(func() { newSteward(t).run(ctx) })
+	var err error
+	for err == nil && ctx.Err() == nil && t.KV.Leader() == t.Addr {
+		if t.Runtime.Wait(ctx, t.queued, tick) {
+			err = t.commitQueue(ctx)
+		}
+	}
+	t.end()
+	cancel()
+	tasks.Wait()
+	return err
+}
+
+func (t *term) end() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.ended = true
+	for _, tx := range t.queue {
+		tx.err = ErrNoLeader
+		close(tx.done)
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.nodes)) {
+		t.nodes[id].news.Notify()
+	}
+}
+
+// transact runs decide on the latest state, with t.mu held, and returns once its changes are durable.
+func (t *term) transact(ctx context.Context, decide func(*draft) error) (*state, error) {
+	tx := &transaction{decide: decide, done: make(chan struct{})}
+	t.mu.Lock()
+	ended := t.ended
+	if !ended {
+		t.queue = append(t.queue, tx)
+	}
+	t.mu.Unlock()
+	if ended {
+		return nil, ErrNoLeader
+	}
+	t.queued.Notify()
+	if !t.Runtime.Wait(ctx, tx.done, sched.Forever) {
+		return nil, ctx.Err()
+	}
+	return tx.after, tx.err
+}
+
+// commitQueue decides every waiting transaction, in order, and commits them as one.
+func (t *term) commitQueue(ctx context.Context) error {
+	before := t.state.Load()
+	t.mu.Lock()
+	batch, d := t.queue, before.draft(t.latest())
+	t.queue = nil
+	for _, tx := range batch {
+		tx.err = tx.decide(d)
+	}
+	t.mu.Unlock()
+	var err error
+	if len(d.writes) > 0 || d.head != before.head {
+		err = t.commit(ctx, d)
+	}
+	for _, tx := range batch {
+		if tx.after = t.state.Load(); err != nil {
+			tx.after, tx.err = nil, ErrNoLeader
+		}
+		close(tx.done)
+	}
+	return err
+}
+
+func (t *term) commit(ctx context.Context, d *draft) error {
+	ctx, cancel := t.Runtime.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	guard, began := Entry{headKey, d.guard}, t.Runtime.Uptime()
+	entries, next := d.finish()
+	if err := t.KV.Commit(ctx, guard, entries); err != nil {
+		return err
+	}
+	t.metrics.commitSeconds.Observe((t.Runtime.Uptime() - began).Seconds())
+	t.state.Store(next)
+	t.Endpoint.AdvanceHorizon(next.Horizon)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(d.told)) {
+		t.presence(id).news.Notify()
+	}
+	return nil
+}
+
+// presence returns what has been heard from a node. The caller holds t.mu.
+func (t *term) presence(id quorum.NodeID) *presence {
+	p := t.nodes[id]
+	if p == nil {
+		p = &presence{heard: t.Runtime.Uptime()}
+		t.nodes[id] = p
+	}
+	return p
+}
+
+// offsets returns the offset of every clock that has a vote. The caller holds t.mu.
+func (t *term) offsets() []int64 {
+	now := t.Runtime.Uptime()
+	offsets := []int64{t.Runtime.Now().UnixMilli() - now.Milliseconds()}
+	for _, p := range t.nodes {
+		if p.hasClock && now-p.clockAt < clockLifetime {
+			offsets = append(offsets, p.offset)
+		}
+	}
+	return offsets
+}
+
+// now returns the cluster's time in Unix milliseconds, or 0 while the clocks
+// heard so far do not settle it. The caller holds t.mu.
+func (t *term) now() int64 {
+	if !t.timeAgreed {
+		if t.offset, t.timeAgreed = agree(t.offsets()); !t.timeAgreed {
+			return 0
+		}
+	}
+	return t.offset + t.Runtime.Uptime().Milliseconds()
+}
+
+// latest returns the cluster's time, or else the latest that any clock tells. The caller holds t.mu.
+func (t *term) latest() int64 {
+	if now := t.now(); now != 0 {
+		return now
+	}
+	return slices.Max(t.offsets()) + t.Runtime.Uptime().Milliseconds()
+}

@@ -1,0 +1,136 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+)
+
+const (
+	// tolerance is how far from its zone's mean a node may be before seats move.
+	tolerance = 0.12
+	// A fleet that has less than this on each node is balanced as if it had this
+	// much, so that differences too small to matter move nothing.
+	slightBytes         = 16 << 20
+	slightRowsPerSecond = 500
+	// seatShare is how much the number of seats counts, beside bytes and rate.
+	seatShare = 0.3
+	// minGain is the least improvement worth a move, as a share of the square of the weight moved.
+	minGain = 0.25
+	// maxSearches bounds the uneven nodes that one plan tries to help.
+	maxSearches = 200
+	// maxPartners is how many of the most opposite nodes one search looks at.
+	maxPartners = 24
+)
+
+// The parts of a weight.
+const (
+	byBytes = iota
+	byRate
+	bySeats
+)
+
+// weight is a load, in units of the mean node's.
+type weight [3]float64
+
+func (w weight) plus(o weight) weight  { return weight{w[0] + o[0], w[1] + o[1], w[2] + o[2]} }
+func (w weight) minus(o weight) weight { return weight{w[0] - o[0], w[1] - o[1], w[2] - o[2]} }
+func (w weight) dot(o weight) float64  { return w[0]*o[0] + w[1]*o[1] + w[2]*o[2] }
+func (w weight) worst() float64        { return max(math.Abs(w[0]), math.Abs(w[1]), math.Abs(w[2])) }
+
+func (p *planner) weigh(s Shard, shards int) weight {
+	perNode := quorum.Replicas / float64(max(p.serving, 1))
+	return weight{
+		byBytes: float64(s.Bytes) / max(float64(p.bytes)*perNode, slightBytes),
+		byRate:  float64(s.RowsPerSecond) / max(float64(p.rate)*perNode, slightRowsPerSecond),
+		bySeats: seatShare / (float64(shards) * perNode),
+	}
+}
+
+// balance evens out the nodes. With three zones each holds one whole copy, so
+// nodes are compared within their zone; with any other number, with all.
+func (p *planner) balance() {
+	groups := make([][]*node, quorum.Replicas)
+	for _, n := range p.nodes {
+		if n.Live && !n.Draining && !n.Forgotten {
+			group := 0
+			if len(p.zones) == quorum.Replicas {
+				group = slices.Index(p.zones, n.Zone)
+			}
+			groups[group] = append(groups[group], n)
+		}
+	}
+	for _, group := range groups {
+		p.balanceGroup(group)
+	}
+}
+
+// balanceGroup helps the nodes that are outside the tolerance, furthest first, one move at a time.
+func (p *planner) balanceGroup(group []*node) {
+	var mean weight
+	for _, n := range group {
+		for i := range mean {
+			mean[i] += n.load[i] / float64(len(group))
+		}
+	}
+	off := func(n *node) float64 { return n.load.minus(mean).worst() }
+	uneven := slices.DeleteFunc(slices.Clone(group), func(n *node) bool { return off(n) <= tolerance })
+	for range maxSearches {
+		if len(uneven) == 0 {
+			return
+		}
+		n := slices.MaxFunc(uneven, func(a, b *node) int { return cmp.Compare(off(a), off(b)) })
+		if off(n) <= tolerance || !p.help(n, group, mean) {
+			uneven = slices.DeleteFunc(uneven, func(o *node) bool { return o == n })
+		}
+	}
+}
+
+// help plans the move to or from n that most lowers the sum of squared loads, and reports whether there was one.
+func (p *planner) help(n *node, group []*node, mean weight) bool {
+	excess := n.load.minus(mean)
+	gives := slices.Max(excess[:]) == excess.worst()
+	if !gives && n.fills >= maxFills {
+		return false
+	}
+	partners := slices.DeleteFunc(slices.Clone(group), func(o *node) bool { return o == n || (gives && o.fills >= maxFills) })
+	slices.SortStableFunc(partners, func(a, b *node) int { return cmp.Compare(a.load.dot(excess), b.load.dot(excess)) })
+	var (
+		best             *shard
+		bestFrom, bestTo *node
+		bestGain         float64
+	)
+	for _, partner := range partners[:min(len(partners), maxPartners)] {
+		from, to := partner, n
+		if gives {
+			from, to = n, partner
+		}
+		for _, s := range from.seats {
+			gain := s.weight.dot(from.load.minus(to.load).minus(s.weight))
+			if gain > bestGain && gain >= minGain*s.weight.dot(s.weight) && p.mayShift(s, from, to) && narrows(s.weight, excess, gives) {
+				best, bestFrom, bestTo, bestGain = s, from, to, gain
+			}
+		}
+	}
+	if best != nil {
+		p.begin(best, slices.Index(best.members[:], bestFrom), bestTo, "", "the load is uneven")
+	}
+	return best != nil
+}
+
+// narrows reports whether giving or taking w brings a node with the given excess closer to the mean.
+func narrows(w, excess weight, gives bool) bool {
+	after := excess.plus(w)
+	if gives {
+		after = excess.minus(w)
+	}
+	return after.worst() < excess.worst()
+}
+
+func (p *planner) mayShift(s *shard, from, to *node) bool {
+	seat := slices.Index(s.members[:], from)
+	return p.calm(s) && p.mayLeave(s, seat) && to.accepts(s, takesSeatsAbove) && to.ID != s.Failed &&
+		!slices.Contains(s.Former, to.ID) && s.crowd(seat, to.Zone) <= s.crowd(seat, from.Zone)
+}

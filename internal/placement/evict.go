@@ -1,0 +1,45 @@
+package placement
+
+import "slices"
+
+// evict moves a seat that should not stay where it is, whatever that does to the balance.
+func (p *planner) evict(s *shard) {
+	for seat, from := range s.members {
+		// The zone that the seat goes to may have at most this many of the other members.
+		crowd, least := s.crowd(seat, from.Zone), p.leastCrowd(s, seat)
+		var why string
+		switch {
+		case from.Draining:
+			why, crowd = "the node is draining", least
+		case from.sheds(s) && p.calm(s):
+			why = "the disk is nearly full"
+		case least < crowd && p.calm(s):
+			why, crowd = "two members share a zone", least
+		}
+		if why == "" || !p.mayLeave(s, seat) {
+			continue
+		}
+		to := p.bestFor(s, seat, func(n *node) bool {
+			return n.fills < maxFills && n.accepts(s, takesSeatsAbove) && s.crowd(seat, n.Zone) <= crowd
+		})
+		if to != nil {
+			p.begin(s, seat, to, s.Members[seat].For, why)
+		}
+	}
+}
+
+// leastCrowd returns the fewest other members that a seat must share its zone with.
+func (p *planner) leastCrowd(s *shard, seat int) int {
+	least := len(s.members)
+	for _, zone := range p.zones {
+		least = min(least, s.crowd(seat, zone))
+	}
+	return least
+}
+
+// sheds reports whether n must give s away for lack of space: its largest shard,
+// and only once the last one has been released.
+func (n *node) sheds(s *shard) bool {
+	full := float64(n.FreeBytes) < shedsBelow*float64(n.TotalBytes)
+	return full && !n.releasing && s.Bytes > 0 && !slices.ContainsFunc(n.seats, func(o *shard) bool { return o.Bytes > s.Bytes })
+}

@@ -17,16 +17,23 @@ const uploadSuffix = ".upload"
 
 // Local returns the bucket in dir, and clears uploads that a crash left there.
 func Local(dir disk.Dir) (Bucket, error) {
+	if err := clearUploads(dir); err != nil {
+		return nil, err
+	}
+	return local{dir}, nil
+}
+
+func clearUploads(dir disk.Dir) error {
 	entries, err := dir.List()
 	if err != nil {
-		return nil, fmt.Errorf("list bucket: %w", err)
+		return fmt.Errorf("list unfinished uploads: %w", err)
 	}
 	for _, e := range entries {
 		if isUpload(e) {
 			_ = dir.Remove(e.Name) // only wastes space, and the next start tries again
 		}
 	}
-	return local{dir}, nil
+	return nil
 }
 
 func isUpload(e disk.Entry) bool { return strings.HasSuffix(e.Name, uploadSuffix) }

@@ -70,14 +70,19 @@ func (c *Contents) Search(key extent.Key) int {
 // Find looks a series up by its identity, since different series may share a key.
 func (c *Contents) Find(s *rows.Series) (i int, found bool, err error) {
 	for i = c.Search(s.Key); i < len(c.keys) && c.keys[i] == s.Key; i++ {
-		if err := c.expandNames(); err != nil {
-			return 0, false, err
-		}
-		if c.names.is(i, s.Tenant, s.Labels) {
-			return i, true, nil
+		if found, err = c.Is(i, s); found || err != nil {
+			return i, found, err
 		}
 	}
 	return 0, false, nil
+}
+
+// Is reports whether series i is s, without building its labels.
+func (c *Contents) Is(i int, s *rows.Series) (bool, error) {
+	if err := c.expandNames(); err != nil {
+		return false, err
+	}
+	return c.keys[i] == s.Key && c.names.is(i, s.Tenant, s.Labels), nil
 }
 
 // Series returns series i, which shares no memory with the block.

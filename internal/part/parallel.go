@@ -2,7 +2,6 @@ package part
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/rows"
@@ -53,39 +52,37 @@ func (p *Piece) Scan(yield func(*Contents, error) bool) {
 	(&Reader{name: "being written", file: bytes.NewReader(p.raw)}).Scan(p.blocks)(yield)
 }
 
-// AddPiece writes a piece whose keys follow everything written before.
-func (w *Writer) AddPiece(p *Piece) error {
+// AddPieces calls encode(0) to encode(n-1), width at a time, and writes the pieces
+// in that order. It holds only a few pieces for each task.
+func (w *Writer) AddPieces(rt sched.Runtime, width, n int, encode func(i int) (*Piece, error)) error {
 	if err := w.endBlock(); err != nil {
 		return err
 	}
-	w.tenants = append(w.tenants, p.tenants...)
-	return w.write(p.blocks, p.raw)
-}
-
-// Parallel calls fill for each of the sorted, disjoint cuts, width at a time,
-// and writes the results in order. It holds a few cuts' blocks for each task.
-func (w *Writer) Parallel(rt sched.Runtime, width int, cuts []extent.Range, fill func(extent.Range, *Writer) error) error {
-	if width <= 1 || len(cuts) == 1 {
-		for _, keys := range cuts {
-			if err := fill(keys, w); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	const cutsPerTask = 4
-	for wave := range slices.Chunk(cuts, width*cutsPerTask) {
-		pieces := make([]*Piece, len(wave))
-		err := sched.Each(rt, len(wave), width, func(i int) (err error) {
-			pieces[i], err = w.Encode(func(sub *Writer) error { return fill(wave[i], sub) })
+	const piecesPerTask = 4
+	width = max(width, 1)
+	for first := 0; first < n; first += width * piecesPerTask {
+		pieces := make([]*Piece, min(width*piecesPerTask, n-first))
+		err := sched.Each(rt, len(pieces), width, func(i int) (err error) {
+			pieces[i], err = encode(first + i)
 			return err
 		})
-		for i := 0; i < len(pieces) && err == nil; i++ {
-			err = w.AddPiece(pieces[i])
-		}
 		if err != nil {
 			return err
 		}
+		for _, p := range pieces {
+			w.tenants = append(w.tenants, p.tenants...)
+			if err := w.write(p.blocks, p.raw); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+// Parallel calls fill for each of the sorted, disjoint cuts, width at a time,
+// and writes the results in order.
+func (w *Writer) Parallel(rt sched.Runtime, width int, cuts []extent.Range, fill func(extent.Range, *Writer) error) error {
+	return w.AddPieces(rt, width, len(cuts), func(i int) (*Piece, error) {
+		return w.Encode(func(sub *Writer) error { return fill(cuts[i], sub) })
+	})
 }

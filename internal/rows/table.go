@@ -69,6 +69,11 @@ func (t *Table) InternBytes(tenant string, labels []byte) *Series {
 	if s := t.Lookup(tenant, labels); s != nil {
 		return s
 	}
+	return t.Add(tenant, labels)
+}
+
+// Add is [Table.InternBytes] for labels that Lookup has just missed.
+func (t *Table) Add(tenant string, labels []byte) *Series {
 	return t.add(NewSeries(tenant, string(labels)))
 }
 

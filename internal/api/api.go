@@ -1,0 +1,150 @@
+// Package api is a node's HTTP front. It decides who a request is from and
+// what it may reach, serves the write endpoints, health and metrics itself,
+// and passes queries and operator calls on to their handlers.
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/corvane-telemetry/stemma/internal/creds"
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/limits"
+	"github.com/corvane-telemetry/stemma/internal/rows"
+	"github.com/corvane-telemetry/stemma/internal/tenant"
+)
+
+// DefaultWriteMemoryBytes is the default of Config.WriteMemoryBytes.
+const DefaultWriteMemoryBytes = 1 << 30
+
+// Writer saves rows.
+type Writer interface {
+	// Write returns nil once every row is saved. After an error some may be,
+	// and the whole batch can be sent again.
+	Write(ctx context.Context, batch *rows.Batch) error
+}
+
+// Config is what the front needs. Only Writer and Table are required.
+type Config struct {
+	Writer Writer
+	Table  *rows.Table
+	// Horizon returns the oldest day that the cluster keeps.
+	Horizon func() extent.Day
+	// Now returns the time that rows may be at most ten minutes ahead of.
+	Now func() time.Time
+	// Ready returns why the node cannot serve, or nil.
+	Ready func() error
+
+	// Reads gets every other path under /api/v1/, with the tenant in the context.
+	Reads http.Handler
+	// Admin gets every path under /admin/, and the root.
+	Admin http.Handler
+
+	// Auth checks tokens. With nil, every request may do everything.
+	Auth   *creds.Credentials
+	Limits *limits.Registry
+	// WriteMemoryBytes bounds the memory of the writes in progress.
+	WriteMemoryBytes int64
+
+	Log *slog.Logger
+	// Metrics takes the front's own metrics, and is served at /metrics.
+	Metrics *prometheus.Registry
+}
+
+type server struct {
+	Config
+	memory  *memoryBudget
+	metrics *metrics
+}
+
+// New returns the handler of a node's HTTP port.
+func New(cfg Config) http.Handler {
+	cfg = cfg.withDefaults()
+	s := &server{Config: cfg, memory: newMemoryBudget(cfg.WriteMemoryBytes)}
+	s.metrics = newMetrics(cfg.Metrics, s.memory)
+
+	// A web page must not be able to make an operator's browser change anything.
+	sameOrigin := http.NewCrossOriginProtection().Handler
+	mux := http.NewServeMux()
+	route := func(handler http.Handler, patterns ...string) {
+		for _, pattern := range patterns {
+			mux.Handle(pattern, handler)
+		}
+	}
+	write := func(p protocol) http.Handler { return sameOrigin(s.allow(creds.Write, s.writeHandler(p))) }
+
+	// After each path come the ones that Mimir's and Prometheus's clients use.
+	route(write(protocol{"remote_write", s.remoteWrite, replyText}), "/api/v1/write", "/api/v1/push", "/prometheus/api/v1/write")
+	route(write(protocol{"otlp", s.otlp, replyOTLP}), "/otlp/v1/metrics", "/api/v1/otlp/v1/metrics")
+	route(write(protocol{"import", s.importLines, replyText}), "/api/v1/import", "/prometheus/api/v1/import")
+	route(s.allow(creds.Read, http.HandlerFunc(s.limitsStatus)), "GET /api/v1/status/limits")
+	route(s.allow(creds.Read, cfg.Reads), "/api/v1/")
+	route(s.allow(creds.Read, http.StripPrefix("/prometheus", cfg.Reads)), "/prometheus/api/v1/")
+	route(sameOrigin(s.allow(creds.Admin, cfg.Admin)), "/admin/", "/{$}")
+	route(s.allow(anyAccess, promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})), "GET /metrics")
+	route(http.HandlerFunc(healthy), "GET /-/healthy")
+	route(http.HandlerFunc(s.ready), "GET /-/ready", "GET /ready")
+	return mux
+}
+
+func (cfg Config) withDefaults() Config {
+	if cfg.Horizon == nil {
+		cfg.Horizon = func() extent.Day { return 0 }
+	}
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	if cfg.Ready == nil {
+		cfg.Ready = func() error { return nil }
+	}
+	if cfg.Reads == nil {
+		cfg.Reads = http.NotFoundHandler()
+	}
+	if cfg.Admin == nil {
+		cfg.Admin = http.NotFoundHandler()
+	}
+	if cfg.Metrics == nil {
+		cfg.Metrics = prometheus.NewRegistry()
+	}
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	cfg.WriteMemoryBytes = cmp.Or(cfg.WriteMemoryBytes, DefaultWriteMemoryBytes)
+	return cfg
+}
+
+func healthy(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "Stemma is healthy.") }
+
+func (s *server) ready(w http.ResponseWriter, _ *http.Request) {
+	if err := s.Ready(); err != nil {
+		http.Error(w, "Stemma is not ready: "+err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "Stemma is ready.")
+}
+
+// limitsStatus shows a tenant its limits, and the metrics that fill them.
+func (s *server) limitsStatus(w http.ResponseWriter, r *http.Request) {
+	quota := s.Limits.Quota(tenant.From(r.Context()), time.Now())
+	active, top := quota.Active()
+	writeJSON(w, http.StatusOK, map[string]any{
+		"status": "success",
+		"data": map[string]any{
+			"limits":        quota.Limits,
+			"active_series": active,
+			"top_metrics":   append([]limits.MetricCount{}, top...),
+		},
+	})
+}
+
+func writeJSON(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // fails only if the client has gone
+}

@@ -1,0 +1,85 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/creds"
+	"github.com/corvane-telemetry/stemma/internal/tenant"
+)
+
+// anyAccess is met by every valid token. It guards /metrics, which names no
+// tenant, so that a scraper needs no admin token.
+const anyAccess creds.Access = ""
+
+// tenantHeader is tenant.Header as a key of http.Header.
+var tenantHeader = http.CanonicalHeaderKey(tenant.Header)
+
+// allow passes on the requests that have the given access. For reads and
+// writes it sets the tenant in the context; handlers take it from nowhere else.
+func (s *server) allow(need creds.Access, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name, denied := s.authorize(r, need)
+		if denied != nil {
+			s.deny(w, r, denied)
+			return
+		}
+		if name != "" {
+			r = r.WithContext(tenant.With(r.Context(), name))
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// authorize returns the request's tenant, or "" if the access needs none. No
+// failure quotes the token.
+func (s *server) authorize(r *http.Request, need creds.Access) (string, *statusError) {
+	var grant creds.Grant
+	if s.Auth != nil {
+		var valid bool
+		if grant, valid = s.Auth.Check(tokenOf(r)); !valid {
+			return "", fail(http.StatusUnauthorized, "a valid token is needed, as a bearer token or a basic-auth password")
+		}
+		if need != anyAccess && grant.Access != need {
+			return "", fail(http.StatusForbidden, "this call needs %s access, and the token has %s access", need, grant.Access)
+		}
+	}
+	if need != creds.Read && need != creds.Write {
+		return "", nil
+	}
+
+	named := strings.Join(r.Header[tenantHeader], "|")
+	name := cmp.Or(named, grant.Tenant, tenant.Default)
+	if err := tenant.Check(name); err != nil {
+		return "", fail(http.StatusBadRequest, "%s: %v", tenant.Header, err)
+	}
+	if s.Auth != nil && name != grant.Tenant {
+		return "", fail(http.StatusForbidden, "the token is not for tenant %q", name)
+	}
+	return name, nil
+}
+
+func tokenOf(r *http.Request) string {
+	if _, password, ok := r.BasicAuth(); ok {
+		return password
+	}
+	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	return ""
+}
+
+// deny answers in Prometheus's error envelope, which its clients can show.
+func (s *server) deny(w http.ResponseWriter, r *http.Request, f *statusError) {
+	s.metrics.denied.WithLabelValues(statusLabel(f.status)).Inc()
+	if f.status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", `Basic realm="Stemma"`)
+	}
+	if strings.HasSuffix(r.URL.Path, "/otlp/v1/metrics") {
+		replyOTLP(w, r, outcome{failure: f})
+		return
+	}
+	kind := map[int]string{http.StatusUnauthorized: "unauthorized", http.StatusForbidden: "forbidden"}[f.status]
+	writeJSON(w, f.status, map[string]string{"status": "error", "errorType": cmp.Or(kind, "bad_data"), "error": f.text})
+}

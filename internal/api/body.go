@@ -1,0 +1,221 @@
+package api
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"io"
+	"math/bits"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
+)
+
+// Limits on the body of a remote write or OTLP request.
+const (
+	// MaxBodyBytes bounds the body as it is sent.
+	MaxBodyBytes = 16 << 20
+	// MaxDecodedBytes bounds the body after decompression.
+	MaxDecodedBytes = 64 << 20
+	// BodyTimeout is how long a client may take to send the body. An import
+	// has this long for each read.
+	BodyTimeout = 30 * time.Second
+)
+
+const (
+	// Buffers are pooled in powers of two between these sizes.
+	minBufferShift       = 12
+	maxPooledBufferShift = 22
+	// firstReadBytes is the most that a client can reserve without sending it.
+	firstReadBytes = 256 << 10
+)
+
+var (
+	bufferPools  [maxPooledBufferShift + 1]sync.Pool // of *[]byte, by log2 of the size
+	zstdDecoders sync.Pool
+)
+
+// buffer returns at least size bytes, charged to the request until it frees them.
+func (q *request) buffer(size int) (*[]byte, error) {
+	shift := max(minBufferShift, bits.Len(uint(max(size, 1)-1)))
+	if shift <= maxPooledBufferShift {
+		size = 1 << shift
+	}
+	if err := q.lease.grow(int64(size)); err != nil {
+		return nil, err
+	}
+	if shift <= maxPooledBufferShift {
+		if buf, ok := bufferPools[shift].Get().(*[]byte); ok {
+			return buf, nil
+		}
+	}
+	return new(make([]byte, size)), nil
+}
+
+func (q *request) free(buf *[]byte) {
+	size := cap(*buf)
+	q.lease.shrink(int64(size))
+	if size <= 1<<maxPooledBufferShift {
+		*buf = (*buf)[:size]
+		bufferPools[bits.Len(uint(size-1))].Put(buf)
+	}
+}
+
+// encoding returns the request's Content-Encoding in lower case.
+func (q *request) encoding() string {
+	return strings.ToLower(strings.TrimSpace(q.Header.Get("Content-Encoding")))
+}
+
+// parseBody calls parse with the whole body, decompressed. The bytes are used
+// again afterwards, so they are not held while the rows are being saved.
+func (q *request) parseBody(encoding string, parse func(body []byte) error) error {
+	if q.ContentLength > MaxBodyBytes {
+		return tooLarge("body", MaxBodyBytes)
+	}
+	sizeHint := int(min(q.ContentLength+1, firstReadBytes))
+	q.setReadDeadline(time.Now().Add(BodyTimeout))
+	body, err := q.readAll(q.Body, sizeHint, "body", MaxBodyBytes)
+	if err != nil {
+		return err
+	}
+	q.setReadDeadline(time.Time{})
+
+	if encoding != "" && encoding != "identity" {
+		compressed := body
+		body, err = q.decompress(encoding, *compressed)
+		if q.free(compressed); err != nil {
+			return err
+		}
+	}
+	defer q.free(body)
+	return parse(*body)
+}
+
+func (q *request) decompress(encoding string, compressed []byte) (*[]byte, error) {
+	const what = "decompressed body"
+	if encoding != "snappy" {
+		stream, done, err := q.decompressStream(encoding, bytes.NewReader(compressed))
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+		return q.readAll(stream, 8*len(compressed), what, MaxDecodedBytes)
+	}
+
+	size, err := snappy.DecodedLen(compressed)
+	if err == nil && size > MaxDecodedBytes {
+		return nil, tooLarge(what, MaxDecodedBytes)
+	}
+	if err == nil {
+		var body *[]byte
+		if body, err = q.buffer(size); err != nil {
+			return nil, err
+		}
+		if _, err = snappy.Decode(*body, compressed); err == nil {
+			*body = (*body)[:size]
+			return body, nil
+		}
+	}
+	return nil, fail(http.StatusBadRequest, "the body is not in snappy's block format")
+}
+
+// decompressStream returns a reader of the decoded bytes, and a function to
+// call when it is no longer needed.
+func (q *request) decompressStream(encoding string, compressed io.Reader) (_ io.Reader, done func(), _ error) {
+	switch encoding {
+	case "", "identity":
+		return compressed, func() {}, nil
+	case "gzip":
+		stream, err := gzip.NewReader(compressed)
+		if err != nil {
+			return nil, nil, readFailure("gzip header", err)
+		}
+		return stream, func() {}, nil
+	case "zstd":
+		return q.zstdStream(bufio.NewReader(compressed))
+	}
+	return nil, nil, fail(http.StatusUnsupportedMediaType, "Content-Encoding %.40q is not supported here", encoding)
+}
+
+// zstdStream charges for the window that the first frame declares, and lets no
+// later frame have a larger one.
+func (q *request) zstdStream(compressed *bufio.Reader) (_ io.Reader, done func(), _ error) {
+	var header zstd.Header
+	start, _ := compressed.Peek(zstd.HeaderMaxSize) // a short body fails below
+	if err := header.Decode(start); err != nil {
+		return nil, nil, readFailure("zstd header", err)
+	}
+	window := header.WindowSize
+	if header.SingleSegment {
+		window = header.FrameContentSize
+	}
+	if window = max(window, 1<<20); window > MaxDecodedBytes {
+		return nil, nil, tooLarge("zstd window or decompressed body", MaxDecodedBytes)
+	}
+	memory := 2 * int64(window)
+	if err := q.lease.grow(memory); err != nil {
+		return nil, nil, err
+	}
+	decoder, ok := zstdDecoders.Get().(*zstd.Decoder)
+	if !ok {
+		decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1)) // the option is valid
+	}
+	if err := decoder.ResetWithOptions(compressed, zstd.WithDecoderMaxWindow(window)); err != nil {
+		return nil, nil, readFailure("zstd header", err)
+	}
+	return decoder, func() {
+		q.lease.shrink(memory)
+		if decoder.Reset(nil) == nil && window <= 8<<20 {
+			zstdDecoders.Put(decoder)
+		}
+	}, nil
+}
+
+// readAll reads to the end into a buffer, charging for it as it grows.
+func (q *request) readAll(from io.Reader, sizeHint int, what string, limit int) (*[]byte, error) {
+	buf, err := q.buffer(min(sizeHint, limit+1))
+	for filled := 0; err == nil; {
+		if filled > limit {
+			return nil, tooLarge(what, limit)
+		}
+		if filled == len(*buf) {
+			full := buf
+			if buf, err = q.buffer(min(2*filled, limit+1)); err != nil {
+				return nil, err
+			}
+			copy(*buf, *full)
+			q.free(full)
+		}
+		n, readErr := from.Read((*buf)[filled:])
+		if filled += n; readErr == io.EOF && filled <= limit {
+			*buf = (*buf)[:filled]
+			return buf, nil
+		} else if readErr != nil && readErr != io.EOF {
+			return nil, readFailure(what, readErr)
+		}
+	}
+	return nil, err
+}
+
+func (q *request) setReadDeadline(deadline time.Time) {
+	_ = http.NewResponseController(q.response).SetReadDeadline(deadline) // only test recorders lack deadlines
+}
+
+func tooLarge(what string, limit int) *statusError {
+	return fail(http.StatusRequestEntityTooLarge, "the %s is over the limit of %s", what, humanize.IBytes(uint64(limit)))
+}
+
+// readFailure keeps a slow network retryable, since clients drop rows on a 4xx.
+func readFailure(what string, err error) *statusError {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return unavailable("the body did not arrive within the limit of %s", BodyTimeout)
+	}
+	return fail(http.StatusBadRequest, "cannot read the %s: %v", what, err)
+}

@@ -1,0 +1,96 @@
+package api
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/jsonl"
+)
+
+const (
+	// An import saves what it has after this many rows or bytes of lines, so a
+	// stream of any length takes bounded memory.
+	importBatchRows  = 50_000
+	importBatchBytes = 2 << 20
+)
+
+// importLines serves /api/v1/import.
+func (s *server) importLines(q *request) error {
+	stream, done, err := q.decompressStream(q.encoding(), patientReader{q})
+	if err != nil {
+		return err
+	}
+	defer done()
+	// The scanner's buffer grows to the longest line, by doubling.
+	if err := q.lease.grow(2 * jsonl.MaxLineBytes); err != nil {
+		return err
+	}
+	leased := q.lease.bytes
+
+	lines := bufio.NewScanner(stream)
+	lines.Buffer(make([]byte, 64<<10), jsonl.MaxLineBytes+len("\r\n"))
+	var read, saved, pendingBytes int
+	for more := true; more; {
+		if more = lines.Scan(); more {
+			read++
+			pendingBytes += len(lines.Bytes())
+			err = q.collector.Line(read, lines.Bytes())
+		}
+		if err == nil && (!more || q.collector.Len() >= importBatchRows || pendingBytes >= importBatchBytes) {
+			if err = s.saveAtRate(q); err == nil {
+				q.lease.shrink(q.lease.bytes - leased)
+				saved, pendingBytes = read, 0
+			}
+		}
+		if err != nil {
+			return afterLine(saved, q, asFailure(err))
+		}
+	}
+	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
+		return afterLine(saved, q, tooLarge(fmt.Sprintf("length of line %d", read+1), jsonl.MaxLineBytes))
+	} else if err != nil {
+		return afterLine(saved, q, readFailure("body", err))
+	}
+	return nil
+}
+
+// saveAtRate saves the collected rows. Where other protocols get a 429, an
+// import is slowed down, since its client could only start again from the top.
+func (s *server) saveAtRate(q *request) error {
+	for {
+		q.collector.SetRules(s.rules(q))
+		wait := q.quota.TakeRows(q.collector.Len())
+		if wait == 0 || q.collector.Len() == 0 {
+			return s.save(q)
+		}
+		select {
+		case <-q.Context().Done():
+			return q.Context().Err()
+		case <-time.After(wait):
+		}
+	}
+}
+
+// afterLine adds to a failure how far the import got.
+func afterLine(line int, q *request, f *statusError) *statusError {
+	f.text += fmt.Sprintf("\nthe import stopped; up to line %d it saved %d rows", line, q.samples+q.histograms)
+	if rejects := q.collector.Rejects(); rejects.Len() > 0 {
+		f.text += " and " + rejects.String()
+	}
+	return f
+}
+
+// patientReader reads a body that may take any time, as long as it keeps coming.
+type patientReader struct{ q *request }
+
+func (r patientReader) Read(buf []byte) (int, error) {
+	r.q.setReadDeadline(time.Now().Add(BodyTimeout))
+	n, err := r.q.Body.Read(buf)
+	if err == nil || err == io.EOF {
+		r.q.setReadDeadline(time.Time{})
+	}
+	return n, err
+}

@@ -1,0 +1,56 @@
+package api
+
+import (
+	"cmp"
+	"mime"
+	"net/http"
+	"strconv"
+)
+
+const (
+	protobufType = "application/x-protobuf"
+	// The values of the Content-Type's proto parameter.
+	remoteWrite1 = "prometheus.WriteRequest"
+	remoteWrite2 = "io.prometheus.write.v2.Request"
+)
+
+// remoteWrite serves Prometheus remote write 1.0 and 2.0.
+func (s *server) remoteWrite(q *request) error {
+	parse := q.collector.RemoteWrite1
+	switch contentType := q.Header.Get("Content-Type"); remoteWriteSchema(contentType) {
+	case remoteWrite1:
+	case remoteWrite2:
+		parse = q.collector.RemoteWrite2
+		defer q.reportWritten()
+	default:
+		return fail(http.StatusUnsupportedMediaType, "Content-Type %.80q is not supported: use %s, with proto=%s or proto=%s",
+			contentType, protobufType, remoteWrite1, remoteWrite2)
+	}
+	encoding := cmp.Or(q.encoding(), "snappy")
+	if encoding != "snappy" && encoding != "zstd" {
+		return fail(http.StatusUnsupportedMediaType, "Content-Encoding %.40q is not supported: use snappy or zstd", encoding)
+	}
+	return s.writeBody(q, encoding, parse)
+}
+
+// remoteWriteSchema returns the message that a Content-Type names, or "". Old
+// clients send no parameter, or no header at all.
+func remoteWriteSchema(contentType string) string {
+	if contentType == "" || contentType == protobufType {
+		return remoteWrite1
+	}
+	mediaType, params, err := mime.ParseMediaType(contentType)
+	if err != nil || mediaType != protobufType {
+		return ""
+	}
+	return cmp.Or(params["proto"], remoteWrite1)
+}
+
+// reportWritten sets the headers that 2.0 requires of every reply. They count
+// only what is certainly saved, and exemplars are not stored.
+func (q *request) reportWritten() {
+	header := q.response.Header()
+	header.Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(q.samples))
+	header.Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(q.histograms))
+	header.Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+}

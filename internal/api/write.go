@@ -1,0 +1,180 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/intake"
+	"github.com/corvane-telemetry/stemma/internal/limits"
+	"github.com/corvane-telemetry/stemma/internal/rows"
+	"github.com/corvane-telemetry/stemma/internal/tenant"
+)
+
+// saveTimeout is below the 30 s after which Prometheus gives up by default, so
+// that its log shows our reason and not its own timeout.
+const saveTimeout = 20 * time.Second
+
+// protocol is one way of writing rows.
+type protocol struct {
+	name string
+	// serve parses a request and saves its good rows.
+	serve func(*request) error
+	reply func(http.ResponseWriter, *http.Request, outcome)
+}
+
+// request is a write in progress.
+type request struct {
+	*http.Request
+	response  http.ResponseWriter
+	lease     lease
+	quota     limits.Quota
+	collector *intake.Collector
+	// What has been saved so far.
+	samples, histograms int
+}
+
+// outcome is how a write ended. Without a failure, every row that is not among
+// the rejects is saved.
+type outcome struct {
+	saved   int
+	rejects intake.Rejects
+	failure *statusError
+}
+
+// statusError is why a request as a whole was refused or broke off.
+type statusError struct {
+	status     int
+	text       string
+	retryAfter time.Duration
+}
+
+func (f *statusError) Error() string { return f.text }
+
+func fail(status int, format string, args ...any) *statusError {
+	return &statusError{status: status, text: fmt.Sprintf(format, args...)}
+}
+
+// unavailable is for everything that may pass. Clients retry only on a 503.
+func unavailable(format string, args ...any) *statusError {
+	f := fail(http.StatusServiceUnavailable, format, args...)
+	f.retryAfter = time.Second
+	return f
+}
+
+// writeHandler does what all protocols share.
+func (s *server) writeHandler(p protocol) http.Handler {
+	metrics := s.metrics.of(p.name)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		began := time.Now()
+		name := tenant.From(r.Context())
+		q := &request{Request: r, response: w, lease: lease{budget: s.memory, tenant: name}}
+		defer func() { q.lease.shrink(q.lease.bytes) }()
+		q.collector = intake.NewCollector(s.Table, s.rules(q))
+		defer q.collector.Close()
+
+		var err error
+		if r.Method == http.MethodPost {
+			err = p.serve(q)
+		} else {
+			w.Header().Set("Allow", http.MethodPost)
+			err = fail(http.StatusMethodNotAllowed, "write with POST")
+		}
+		result := outcome{saved: q.samples + q.histograms, rejects: q.collector.Rejects(), failure: asFailure(err)}
+		if f := result.failure; f != nil {
+			s.Log.Debug("write failed", "protocol", p.name, "tenant", name, "status", f.status, "error", f.text)
+			if f.retryAfter > 0 {
+				w.Header().Set("Retry-After", strconv.Itoa(int((f.retryAfter+time.Second-1)/time.Second)))
+			}
+		}
+		p.reply(w, r, result)
+		metrics.observe(&result, time.Since(began))
+	})
+}
+
+// asFailure takes any other error for a parser's complaint about the body.
+func asFailure(err error) *statusError {
+	if f, ok := errors.AsType[*statusError](err); ok || err == nil {
+		return f
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return unavailable("%v", err)
+	}
+	return fail(http.StatusBadRequest, "%.500v", err)
+}
+
+// rules renews the request's quota and returns what its rows are held to now.
+func (s *server) rules(q *request) intake.Rules {
+	q.quota = s.Limits.Quota(q.lease.tenant, time.Now())
+	return intake.Rules{
+		Tenant:  q.lease.tenant,
+		MinTime: s.Horizon().Start(),
+		MaxTime: s.Now().Add(intake.MaxAhead).UnixMilli(),
+		Quota:   q.quota,
+		Reserve: q.lease.grow,
+	}
+}
+
+// writeBody serves a protocol whose requests are read whole. A tenant that is
+// over its rate is refused before any work is done for it.
+func (s *server) writeBody(q *request, encoding string, parse func(body []byte) error) error {
+	if err := q.takeRows(0); err != nil {
+		return err
+	}
+	if err := q.parseBody(encoding, parse); err != nil {
+		return err
+	}
+	if err := q.takeRows(q.collector.Len()); err != nil {
+		return err
+	}
+	return s.save(q)
+}
+
+func (q *request) takeRows(count int) error {
+	wait := q.quota.TakeRows(count)
+	if wait == 0 {
+		return nil
+	}
+	f := fail(http.StatusTooManyRequests, "tenant %q is over the limit rows_per_second=%d on this node", q.lease.tenant, q.quota.RowsPerSecond)
+	f.retryAfter = wait
+	return f
+}
+
+// save saves the rows collected so far, which the quota has been charged for.
+func (s *server) save(q *request) error {
+	batch, histograms := q.collector.Take()
+	if err := s.write(q.Context(), batch); err != nil {
+		q.quota.ReturnRows(batch.Len())
+		return unavailable("the rows may not be saved, and can safely be sent again: %v", err)
+	}
+	q.samples += batch.Len() - histograms
+	q.histograms += histograms
+	return nil
+}
+
+func (s *server) write(ctx context.Context, batch *rows.Batch) error {
+	if batch.Len() == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+	defer cancel()
+	return s.Writer.Write(ctx, batch)
+}
+
+// replyText answers remote write and import. A failure wins over bad rows,
+// because a client that gets a 400 does not send the good ones again.
+func replyText(w http.ResponseWriter, _ *http.Request, o outcome) {
+	switch {
+	case o.failure != nil:
+		http.Error(w, o.failure.text, o.failure.status)
+	case o.rejects.Len() > 0:
+		http.Error(w, o.summary(), http.StatusBadRequest)
+	default:
+		w.WriteHeader(http.StatusNoContent)
+	}
+}
+
+func (o *outcome) summary() string { return fmt.Sprintf("saved %d rows and %s", o.saved, &o.rejects) }

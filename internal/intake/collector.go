@@ -74,9 +74,10 @@ type Collector struct {
 	err        error // from Reserve
 
 	// Scratch space.
-	pairs   []labels.Label
-	buf     []byte
-	symbols []string
+	pairs     []labels.Label
+	pairBytes int
+	buf       []byte
+	symbols   []string
 }
 
 var collectors = sync.Pool{New: func() any { return new(Collector) }}

@@ -23,7 +23,7 @@ func (c *Collector) Line(number int, text []byte) error {
 		c.rejects.add(BadLine, 1, func() string { return fmt.Sprintf("line %d: %v", number, err) })
 		return nil
 	}
-	c.pairs = c.pairs[:0]
+	c.clearLabels()
 	for _, l := range line.Labels {
 		c.addLabel(l.Name, l.Value)
 	}

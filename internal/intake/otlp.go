@@ -117,7 +117,8 @@ func screenPoints[P point](c *Collector, m pmetric.Metric, temporality pmetric.A
 		if c.rules.MinTime <= t && t <= c.rules.MaxTime {
 			return false
 		}
-		c.pairs = append(c.pairs[:0], labels.Label{Name: rows.MetricName, Value: m.Name()})
+		c.clearLabels()
+		c.addLabel(rows.MetricName, m.Name())
 		c.startSeries()
 		c.rejectTime(t)
 		return true
@@ -134,7 +135,7 @@ func (appender) Rollback() error { return nil }
 // Append drops the start time, as Prometheus does by default. Were it kept,
 // every row from OTLP would carry an extra.
 func (a appender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, v float64, h *histogram.Histogram, fh *histogram.FloatHistogram, _ storage.AOptions) (storage.SeriesRef, error) {
-	a.pairs = a.pairs[:0]
+	a.clearLabels()
 	set.Range(func(l labels.Label) { a.addLabel(l.Name, l.Value) })
 	a.startSeries()
 	if h != nil || fh != nil {

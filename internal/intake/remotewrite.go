@@ -63,7 +63,7 @@ func (c *Collector) series1(series []byte) bool {
 		return c.points(rest, v1Histogram)
 	}
 
-	c.pairs = c.pairs[:0]
+	c.clearLabels()
 	for m := (message{rest: series}); m.next(); {
 		if m.tag != v1Label {
 			continue
@@ -152,7 +152,7 @@ func (c *Collector) RemoteWrite2(body []byte) error {
 }
 
 func (c *Collector) series2(series []byte) bool {
-	c.pairs = c.pairs[:0]
+	c.clearLabels()
 	var name string
 	refs, inRange := 0, true
 	addRef := func(ref uint64) {

@@ -12,10 +12,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/rows"
 )
 
-// maxLabels is more labels than fit in MaxLabelsBytes. A parser stops
-// collecting them there.
-const maxLabels = MaxLabelsBytes/8 + 1
-
 // startKnown starts a series if the table has exactly these encoded labels.
 // That is the fast path: the labels need no parsing, sorting or validating.
 func (c *Collector) startKnown(encoded []byte) bool {
@@ -31,7 +27,7 @@ func (c *Collector) startKnown(encoded []byte) bool {
 }
 
 // startSeries starts the series with the labels in c.pairs, which may be in
-// any order. Labels far past the size limit are cut off, and refused later.
+// any order.
 func (c *Collector) startSeries() {
 	byName := func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) }
 	if !slices.IsSortedFunc(c.pairs, byName) {
@@ -39,10 +35,7 @@ func (c *Collector) startSeries() {
 	}
 	c.buf = c.buf[:0]
 	for _, l := range c.pairs {
-		if len(c.buf) > MaxLabelsBytes {
-			break
-		}
-		c.buf = rows.AppendLabel(c.buf, l.Name[:min(len(l.Name), MaxLabelsBytes)], l.Value[:min(len(l.Value), MaxLabelsBytes)])
+		c.buf = rows.AppendLabel(c.buf, l.Name, l.Value)
 	}
 	c.encoded, c.series, c.refusal = c.buf, nil, accepted
 	// Remote write 2.0 can name long labels in a few bytes. Charging for what
@@ -50,11 +43,19 @@ func (c *Collector) startSeries() {
 	c.charge(len(c.buf) / 4)
 }
 
-// addLabel adds to c.pairs.
+// clearLabels empties c.pairs.
+func (c *Collector) clearLabels() { c.pairs, c.pairBytes = c.pairs[:0], 0 }
+
+// addLabel adds to c.pairs. It keeps only enough of oversized labels for them
+// to be refused, however many or long they are.
 func (c *Collector) addLabel(name, value string) {
-	if value != "" && len(c.pairs) <= maxLabels {
-		c.pairs = append(c.pairs, labels.Label{Name: name, Value: value})
+	const leastOverheadBytes = 6
+	if value == "" || c.pairBytes > MaxLabelsBytes {
+		return
 	}
+	name, value = name[:min(len(name), MaxLabelsBytes)], value[:min(len(value), MaxLabelsBytes)]
+	c.pairs = append(c.pairs, labels.Label{Name: name, Value: value})
+	c.pairBytes += leastOverheadBytes + len(name) + len(value)
 }
 
 // resolve sets c.series, or rejects one row and reports false.

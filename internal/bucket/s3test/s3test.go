@@ -43,7 +43,7 @@ func Start(t *testing.T) string {
 	// Left to itself, SeaweedFS picks an outside address and ports of its own.
 	args := []string{
 		"-logtostderr", "server", "-dir=" + dir, "-ip=" + loopback, "-ip.bind=" + loopback, "-master.telemetry=false",
-		"-volume.max=100", "-master.volumeSizeLimitMB=1024", "-volume.minFreeSpace=0",
+		"-master.peers=none", "-volume.max=100", "-master.volumeSizeLimitMB=1024", "-volume.minFreeSpace=0",
 		"-s3", "-s3.ip.bind=" + loopback, "-s3.port.iceberg=0", "-s3.config=" + config,
 	}
 	services := []string{"s3", "master", "volume", "filer"}
@@ -56,6 +56,11 @@ func Start(t *testing.T) string {
 	require.NoError(t, server.Start(), "install SeaweedFS as docs/storage.md says")
 	t.Cleanup(func() {
 		_ = server.Wait() // the test's context has killed it
+		for i, service := range services {
+			// It also listens on sockets, whose place cannot be chosen.
+			_ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-%d.sock", service, ports[2*i]))
+			_ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", service, ports[2*i+1]))
+		}
 		if t.Failed() {
 			text, _ := os.ReadFile(log.Name())
 			t.Logf("the end of SeaweedFS's log:\n%s", text[max(len(text)-2000, 0):])
@@ -73,9 +78,10 @@ func Start(t *testing.T) string {
 func awaitBucket(t *testing.T, address string) {
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(AccessKey, SecretKey, ""), Region: "us-east-1", MaxRetries: 1})
 	require.NoError(t, err)
+	probe := strings.Repeat("x", 1<<20) // large enough to need a volume
 	require.Eventually(t, func() bool {
 		_ = client.MakeBucket(t.Context(), bucketName, minio.MakeBucketOptions{}) // an earlier try may have made it
-		_, err := client.PutObject(t.Context(), bucketName, "ready", strings.NewReader("x"), 1, minio.PutObjectOptions{})
+		_, err := client.PutObject(t.Context(), bucketName, "ready", strings.NewReader(probe), int64(len(probe)), minio.PutObjectOptions{})
 		return err == nil
 	}, 2*time.Minute, 100*time.Millisecond)
 }

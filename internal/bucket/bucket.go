@@ -19,7 +19,7 @@ type Bucket interface {
 	Open(ctx context.Context, name string) (Object, error)
 	// Delete durably removes an object. Removing a missing one succeeds.
 	Delete(ctx context.Context, name string) error
-	// List returns every committed object, sorted by name.
+	// List returns every committed object, sorted by name. All of them are durable.
 	List(ctx context.Context) ([]disk.Entry, error)
 }
 

@@ -59,7 +59,11 @@ func (b local) Delete(_ context.Context, name string) error {
 
 func (b local) List(context.Context) ([]disk.Entry, error) {
 	entries, err := b.dir.List()
-	return slices.DeleteFunc(entries, isUpload), err
+	if err != nil {
+		return nil, err
+	}
+	// A process may have died between a rename and its sync.
+	return slices.DeleteFunc(entries, isUpload), b.dir.Sync()
 }
 
 type localUpload struct {

@@ -42,6 +42,32 @@ func (d *Decoder) Learn(buf []byte) error {
 	return err
 }
 
+// Remember defines series by their own refs, for a decoder in the process that
+// encodes them. It returns how many were new to it.
+func (d *Decoder) Remember(series []*Series) (added int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.pages == nil {
+		d.pages = map[uint64]*dictionaryPage{}
+	}
+	var page *dictionaryPage
+	var pageIndex uint64
+	for _, s := range series {
+		if page == nil || s.Ref/pageRefs != pageIndex {
+			pageIndex = s.Ref / pageRefs
+			if page = d.pages[pageIndex]; page == nil {
+				page = new(dictionaryPage)
+				d.pages[pageIndex] = page
+			}
+		}
+		if s.Ref != 0 && page[s.Ref%pageRefs] == nil {
+			page[s.Ref%pageRefs] = s
+			added++
+		}
+	}
+	return added
+}
+
 // Decode returns the batch in buf, and keeps no reference to buf.
 func (d *Decoder) Decode(buf []byte) (*Batch, error) {
 	c := &cursor{buf: buf}

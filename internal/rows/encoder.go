@@ -44,6 +44,9 @@ type Defined struct {
 	resets uint64 // the encoder's count at the time
 }
 
+// IsEmpty reports whether later batches owe nothing to this one.
+func (d Defined) IsEmpty() bool { return len(d.refs) == 0 }
+
 // NewEncoder returns an encoder for a decoder that knows no series.
 func NewEncoder() *Encoder { return new(Encoder) }
 

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/lineage"
+	"github.com/corvane-telemetry/stemma/internal/store/index"
+)
+
+// catalog is a day's claims. They stay encoded until repair or an operator
+// needs them, or they must be folded, so a start pays nothing for history.
+type catalog struct {
+	decoded *lineage.Catalog // nil until first needed
+	encoded []*index.Claims  // recorded after those in decoded
+}
+
+// len returns the number of claims, counting any encoded twice as two.
+func (c *catalog) len() (n int) {
+	if c.decoded != nil {
+		n = c.decoded.Len()
+	}
+	for _, claims := range c.encoded {
+		n += claims.Count
+	}
+	return n
+}
+
+// claims returns the day's catalog, in which every live part has a chain.
+func (s *Store) claims(d *day) *lineage.Catalog {
+	c := &d.catalog
+	if c.decoded != nil && len(c.encoded) == 0 {
+		return c.decoded
+	}
+	complete := c.decoded != nil
+	if c.decoded == nil {
+		c.decoded = lineage.NewCatalog()
+	}
+	for _, encoded := range c.encoded {
+		claims, err := encoded.Decode()
+		complete = complete && err == nil
+		for _, claim := range claims {
+			// This fails if a fold took an input while the claim was on its way to the disk.
+			complete = c.decoded.Record(claim) == nil && complete
+		}
+	}
+	c.encoded = nil
+	if !complete {
+		s.rootOrphans(d)
+	}
+	if limit := s.cfg.CatalogClaims; c.decoded.Len() > limit {
+		// Folding to below the limit makes folds rare.
+		c.decoded.Fold(d.namedParts(), limit-limit/4)
+	}
+	return c.decoded
+}
+
+// rootOrphans gives each live part that lacks a chain a claim straight from its roots.
+func (s *Store) rootOrphans(d *day) {
+	for _, p := range d.parts {
+		if _, ok := d.catalog.decoded.Extent(p.ID); !ok && !p.Extent.IsEmpty() {
+			_ = d.catalog.decoded.Record(s.rootClaim(lineage.Fold, p.ID, p.Extent)) // valid, and has no input to miss
+		}
+	}
+}
+
+// namedParts returns the parts whose claims a fold must keep.
+func (d *day) namedParts() []lineage.PartID {
+	keep := make([]lineage.PartID, 0, len(d.parts)+len(d.lost))
+	for _, p := range d.parts {
+		keep = append(keep, p.ID)
+	}
+	for _, l := range d.lost {
+		keep = append(keep, l.ID)
+	}
+	return keep
+}
+
+// claim returns a claim made here and now.
+func (s *Store) claim(kind lineage.Kind, inputs []lineage.PartID, outputs ...lineage.Output) lineage.Claim {
+	return lineage.Claim{Kind: kind, Inputs: inputs, Outputs: outputs, Node: s.cfg.Node, At: s.rt.Now().UnixMilli()}
+}
+
+// rootClaim returns the claim that gives a part the extent e with no inputs.
+func (s *Store) rootClaim(kind lineage.Kind, id lineage.PartID, e extent.Extent) lineage.Claim {
+	claim := s.claim(kind, nil, lineage.Output{Part: id, Keys: e.Keys()})
+	claim.Roots = e
+	return claim
+}
+
+func (s *Store) newID() lineage.PartID { return lineage.PartID(max(s.rt.Uint64(), 1)) }
+
+// Claims returns a day's catalog, each claim after those that made its inputs.
+func (s *Store) Claims(day extent.Day) []lineage.Claim {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.claims(s.dayIfAny(day)).Claims()
+}

@@ -1,0 +1,148 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/disk"
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/lineage"
+	"github.com/corvane-telemetry/stemma/internal/part"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/store/index"
+)
+
+// stray is a file in the bucket that the index does not list.
+type stray struct {
+	file *file
+	size int64
+	inspection
+}
+
+// reconcile squares the index with a listing of the bucket that was taken after
+// the listed parts were pinned, and unpins them. Parts that are missing or of
+// the wrong size are damaged, and strays are adopted. With verify it reads
+// every byte; without, only the strays' footers.
+func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*Part, verify bool) (report ScrubReport, err error) {
+	sizes := make(map[lineage.PartID]int64, len(objects))
+	var strays []*stray
+	s.locked(func() {
+		for _, o := range objects {
+			day, id, ok := part.ParseName(o.Name)
+			if f := s.files[id]; ok && f == nil {
+				strays = append(strays, &stray{file: &file{day: day, id: id}, size: o.Size})
+			} else if ok && f.day == day {
+				sizes[id] = o.Size
+			}
+		}
+	})
+	var findings []finding
+	var present []*file
+	for _, p := range listed {
+		switch size, ok := sizes[p.file.id]; {
+		case !ok:
+			findings = append(findings, missingFile(p))
+		case p.whole().IsEmpty(): // its footer could not be read before, but it may have been replaced
+			strays = append(strays, &stray{file: p.file, size: size})
+		case size != p.Size:
+			cause := fmt.Sprintf("the file has %d bytes, not %d", size, p.Size)
+			findings = append(findings, finding{part: p, bad: extent.Ranges{extent.All}, cause: cause})
+		default:
+			present = append(present, p.file)
+		}
+	}
+	report.Damaged, err = s.record(findings)
+	s.unpinAll(listed)
+	if verify {
+		err = errors.Join(err, s.verifyFiles(ctx, present, &report))
+	}
+	return report, errors.Join(err, s.adopt(ctx, strays, verify, &report))
+}
+
+// adopt lists each stray as its footer describes it, or deletes it if listed parts cover it.
+func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report *ScrubReport) error {
+	if len(strays) == 0 {
+		return nil
+	}
+	// One that cannot be read now is left alone for the next scrub.
+	_ = sched.Each(s.rt, len(strays), s.cfg.Workers, func(i int) error {
+		strays[i].inspection = s.inspect(ctx, strays[i].file, strays[i].size, verify)
+		return nil
+	})
+	// Larger first, so that a merge's output wins over its inputs.
+	slices.SortStableFunc(strays, func(a, b *stray) int { return cmp.Compare(b.size, a.size) })
+
+	defer hold(s.shrinking)()
+	edit, covered := new(index.Edit), map[extent.Day]extent.Extent{}
+	var pinned []*file
+	s.locked(func() {
+		for _, st := range strays {
+			if tracked := s.files[st.file.id]; st.err != nil || tracked != nil && (tracked != st.file || st.footer == nil || tracked.part == nil) {
+				if st.err != nil && !errors.Is(st.err, fs.ErrNotExist) {
+					s.cfg.Log.Warn("an unlisted part cannot be read", "part", st.file.name(), "err", st.err)
+				}
+				continue
+			}
+			s.files[st.file.id], pinned = st.file, append(pinned, st.file)
+			s.pin(st.file)
+			if d, ok := s.adopting(st, covered); ok {
+				edit.Days = append(edit.Days, d)
+			}
+		}
+	})
+	var err error
+	if len(edit.Days) > 0 {
+		err = s.edit(&pendingEdit{Edit: edit})
+		s.cfg.Changed()
+	}
+	s.locked(func() {
+		for _, f := range pinned {
+			if err != nil && f.part == nil {
+				s.untrack(f) // it is a stray still, not garbage
+			}
+			s.unpin(f)
+		}
+	})
+	report.Adopted += len(edit.Days)
+	return errors.Join(err, ctx.Err())
+}
+
+// adopting returns the edit that lists a stray, unless it is garbage. covered
+// keeps, for each day, the extents of the intact parts listed or adopted so far.
+func (s *Store) adopting(st *stray, covered map[extent.Day]extent.Extent) (index.Day, bool) {
+	f := st.file
+	d := s.dayIfAny(f.day)
+	released := slices.ContainsFunc(d.tombstones, func(t index.Tombstone) bool { return slices.Contains(t.Files, f.id) })
+	if f.day < s.horizon || released && s.state == opened {
+		return index.Day{}, false
+	}
+	if st.footer == nil {
+		s.cfg.Log.Error("an unlisted part is damaged", "part", f.name(), "cause", st.cause)
+		entry := index.Part{File: f.id, ID: f.id, Kind: lineage.Adopt, Keys: extent.All, Size: st.size, Damage: &index.Damage{Cause: st.cause}}
+		return index.Day{Day: f.day, Parts: []index.Part{entry}}, true
+	}
+	if _, ok := covered[f.day]; !ok {
+		covered[f.day] = extentOf(slices.DeleteFunc(slices.Clone(d.parts), func(p *Part) bool { return p.Quarantined }))
+	}
+	whole := st.footer.Extent
+	if covered[f.day].Contains(whole) {
+		return index.Day{Day: f.day, Removed: []lineage.PartID{f.id}}, f.part != nil
+	}
+	entry := entryOf(st.footer.Info, st.footer.Claim.Kind)
+	claim := s.rootClaim(lineage.Adopt, f.id, whole) // the catalog ignores it if it knows the part
+	if len(st.bad) > 0 {
+		entry.ID, entry.Extent = s.newID(), whole.ClipTo(whole.Keys().Subtract(st.bad))
+		entry.Damage, claim = &index.Damage{Cause: st.cause, Whole: whole}, s.rootClaim(lineage.Adopt, entry.ID, entry.Extent)
+	} else {
+		covered[f.day] = covered[f.day].Union(whole)
+	}
+	s.cfg.Log.Info("adopted a part", "part", f.name())
+	return index.Day{
+		Day: f.day, Known: s.unknownShare(f.day, entry), Tenants: st.footer.Tenants,
+		Claims: index.EncodeClaims(claim), Parts: []index.Part{entry},
+	}, true
+}

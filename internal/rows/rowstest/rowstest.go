@@ -54,22 +54,22 @@ func Extras() *rapid.Generator[rows.Extra] {
 		extra := rows.Extra{Start: rapid.OneOf(rapid.Just[int64](0), rapid.Int64()).Draw(t, "start")}
 		switch rapid.IntRange(0, 3).Draw(t, "kind") {
 		case 2:
-			extra.Histogram = drawHistogram(t)
+			extra.Histogram = drawHistogram(t, 1<<56)
 		case 3:
-			extra.FloatHistogram = drawHistogram(t).ToFloat(nil).Mul(0.1)
+			extra.FloatHistogram = drawHistogram(t, 1<<40).ToFloat(nil).Mul(0.1)
 		}
 		return extra
 	})
 }
 
-func drawHistogram(t *rapid.T) *histogram.Histogram {
+func drawHistogram(t *rapid.T, maxCount int64) *histogram.Histogram {
 	h := &histogram.Histogram{
 		CounterResetHint: histogram.CounterResetHint(rapid.IntRange(0, 3).Draw(t, "hint")),
 		Sum:              math.Float64frombits(Values().Draw(t, "sum")),
 	}
 	side := func(offset int32) (spans []histogram.Span, deltas []int64) {
 		var previous int64
-		for _, count := range rapid.SliceOfN(rapid.Int64Range(0, 1<<56), 0, 5).Draw(t, "counts") {
+		for _, count := range rapid.SliceOfN(rapid.Int64Range(0, maxCount), 0, 5).Draw(t, "counts") {
 			deltas, previous = append(deltas, count-previous), count
 			h.Count += uint64(count)
 		}

@@ -1,0 +1,81 @@
+package api_test
+
+import (
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/corvane-telemetry/stemma/internal/api"
+	"github.com/corvane-telemetry/stemma/internal/jsonl"
+	"github.com/corvane-telemetry/stemma/internal/rows"
+	"github.com/corvane-telemetry/stemma/internal/rows/rowstest"
+)
+
+const upLine = `{"metric":{"__name__":"up"},"values":[1],"timestamps":[1800000000000]}` + "\n"
+
+func TestExportThenImportLosesNothing(t *testing.T) {
+	text := rapid.StringN(1, 10, -1)
+	rapid.Check(t, func(t *rapid.T) {
+		name := text.Filter(func(name string) bool { return name != rows.MetricName }).Draw(t, "name")
+		series := rows.NewSeries("default", rowstest.Labels(text.Draw(t, "metric"), name, text.Draw(t, "value")))
+		b := rowstest.Batches(rapid.Just(series), rapid.Int64Range(now-5, now)).Draw(t, "rows")
+
+		f := newFront(api.Config{})
+		w := f.post("/api/v1/import", jsonl.Append(nil, series, &b.Samples))
+		require.Equal(t, http.StatusNoContent, w.Code, w.Body)
+		require.Equal(t, rowstest.List(b), f.saved)
+	})
+}
+
+func TestALongImportIsSavedInPieces(t *testing.T) {
+	const total = 200_000
+	var samples rows.Samples
+	for i := range total {
+		samples.Append(now-int64(i), math.Float64bits(float64(i)), "")
+	}
+	body := gzipped(t, jsonl.Append(nil, rows.NewSeries("default", rowstest.Labels("up")), &samples))
+
+	f := newFront(api.Config{})
+	f.before = func(b *rows.Batch) error {
+		require.LessOrEqual(t, b.Len(), total/4)
+		return nil
+	}
+	requireReply(t, f.post("/api/v1/import", body, "Content-Encoding", "gzip"), http.StatusNoContent)
+	require.Len(t, f.saved, total)
+
+	f.before = func(*rows.Batch) error {
+		if len(f.saved) > total {
+			return errors.New("no quorum")
+		}
+		return nil
+	}
+	requireReply(t, f.post("/api/v1/import", body, "Content-Encoding", "gzip"), http.StatusServiceUnavailable,
+		"no quorum", "up to line 5 it saved 50000 rows")
+}
+
+func TestImportTakesFilesAsEditorsSaveThem(t *testing.T) {
+	f := newFront(api.Config{})
+	body := "\ufeff" + strings.ReplaceAll(upLine+"\n  \n", "\n", "\r\n") + strings.TrimSpace(upLine)
+	requireReply(t, f.post("/api/v1/import", []byte(body)), http.StatusNoContent)
+	require.Equal(t, []rowstest.Row{row(now, "up"), row(now, "up")}, f.saved)
+}
+
+func TestABrokenStreamIsNeverASuccess(t *testing.T) {
+	f := newFront(api.Config{})
+	requireReply(t, f.post("/api/v1/import", jsonl.AppendError([]byte(upLine), errors.New("n2 is away"))), http.StatusBadRequest,
+		"saved 1 rows", "line 2: the export that wrote this stream failed", "n2 is away")
+	requireReply(t, f.post("/api/v1/import", []byte(upLine+upLine[:40])), http.StatusBadRequest, "saved 1 rows", "line 2")
+
+	cutOff := io.MultiReader(strings.NewReader(upLine), iotest.ErrReader(io.ErrUnexpectedEOF))
+	requireReply(t, f.do(http.MethodPost, "/api/v1/import", cutOff), http.StatusBadRequest, "unexpected EOF", "the import stopped")
+
+	whole := gzipped(t, []byte(upLine))
+	requireReply(t, f.post("/api/v1/import", whole[:len(whole)-4], "Content-Encoding", "gzip"), http.StatusBadRequest, "the import stopped")
+}

@@ -26,6 +26,9 @@ type View struct {
 	outdated sched.Signal
 	// clockBase is the cluster's time in Unix nanoseconds when Uptime was zero.
 	clockBase atomic.Int64
+	// revision counts changes to mine, and stored those that are on the disk.
+	revision, stored atomic.Uint64
+	storedChanged    sched.Broadcast
 
 	// mu orders changes of epoch against commits and vouches, which hold it for reading.
 	mu       sync.RWMutex
@@ -168,6 +171,7 @@ func (v *View) adoptLocked(records []*quorum.Record) {
 	if !slices.Equal(mine, v.mine) {
 		v.mine = mine
 		v.standing.Settle(mine)
+		v.revision.Add(1)
 		v.changed.Notify()
 	}
 }
@@ -175,11 +179,13 @@ func (v *View) adoptLocked(records []*quorum.Record) {
 // apply takes news from control. Records are taken only from a complete update,
 // or into a table that is complete already.
 func (v *View) apply(u *control.Update) {
-	v.setClock(time.UnixMilli(u.Now))
+	if u.Now != 0 {
+		v.setClock(time.UnixMilli(u.Now))
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.bulk = Bulk{u.BulkBytesPerSecond, u.Braked}
-	if u.Seal != nil {
+	if u.Seal != nil && u.Seal.Generation > v.seal.Generation {
 		v.seal.Generation, v.seal.Start = u.Seal.Generation, u.Seal.Start
 		v.changed.Notify()
 	}

@@ -45,6 +45,9 @@ type envelope struct {
 // Endpoint is one process's end of all its calls. It checks whom each message
 // is for, and spreads the retention horizon.
 type Endpoint struct {
+	// Open, if set before any call arrives, says whether the process serves others yet, or still.
+	Open func() bool
+
 	cluster   string
 	self      quorum.NodeID
 	transport Transport
@@ -95,6 +98,9 @@ func (e *Endpoint) Serve(ctx context.Context, method string, req Message) Messag
 	env, rest, err := e.open(req.Head)
 	if err == nil {
 		err = e.admit(env)
+	}
+	if err == nil && e.Open != nil && !e.Open() {
+		err = fmt.Errorf("%s is starting or stopping", e.self)
 	}
 	if err != nil {
 		return e.refuse(err, nil)

@@ -1,0 +1,128 @@
+// Package ingest is the write path. A Router cuts a request by cell and hands
+// each batch to a member of its shard, which coordinates: it assigns the write
+// id, commits the write itself, and sends it to both other members.
+package ingest
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/corvane-telemetry/stemma/internal/member"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/rows"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/store"
+)
+
+const (
+	// replicateLanes and forwardLanes are the calls in flight to one peer. Fewer
+	// coalesce more; forwarded writes wait on other nodes, and so get more.
+	replicateLanes = 4
+	forwardLanes   = 16
+	// replicateTimeout is how long a peer may take to commit before the link to it stops.
+	replicateTimeout = 3 * time.Second
+	// forwardTimeout covers a coordinator's wait for its peers.
+	forwardTimeout = replicateTimeout + time.Second
+	// maxLinkSeries bounds the labels remembered for one sender. Past it they are sent again.
+	maxLinkSeries = 4 << 20
+)
+
+// Config is what the write path needs from its node.
+type Config struct {
+	Runtime  sched.Runtime
+	Endpoint *rpc.Endpoint
+	View     *member.View
+	Store    *store.Store
+	Table    *rows.Table
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
+	// Missed is told that this node lacks writes that peer coordinated. It must not block.
+	Missed func(peer quorum.NodeID)
+	// Stopped is told that peer has begun to miss this node's writes. It must not block.
+	Stopped func(peer quorum.NodeID)
+}
+
+// transit is what every link of a node shares.
+type transit struct {
+	rt       sched.Runtime
+	life     context.Context //nolint:containedctx // deliveries outlive the requests that cause them
+	endpoint *rpc.Endpoint
+	view     *member.View
+	session  uint64
+}
+
+// peer is both directions of this node's traffic with another.
+type peer struct {
+	forwarding *link
+	replica    *replica
+
+	// labels holds the series that the peer's process named session has defined.
+	session uint64
+	labels  *rows.Decoder
+}
+
+// Router saves batches, and coordinates and commits those of other nodes' routers.
+type Router struct {
+	transit
+	cfg     Config
+	streams streams
+	hedging hedging
+	traffic traffic
+
+	rowsCommitted, hedges, dropped prometheus.Counter
+
+	mu    sync.Mutex
+	peers map[quorum.NodeID]*peer
+}
+
+// New returns a Router that serves its peers until life ends.
+func New(life context.Context, cfg Config) *Router {
+	counter := func(name, help string) prometheus.Counter {
+		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: "stemma_ingest_" + name, Help: help})
+	}
+	r := &Router{
+		transit: transit{rt: cfg.Runtime, life: life, endpoint: cfg.Endpoint, view: cfg.View, session: cfg.Runtime.Uint64()},
+		cfg:     cfg,
+		peers:   map[quorum.NodeID]*peer{},
+
+		rowsCommitted: counter("replica_rows_total", "Rows that this node took as one of their replicas."),
+		hedges:        counter("hedges_total", "Writes also handed to a second coordinator because the first was slow."),
+		dropped:       counter("dropped_writes_total", "Writes not sent to a slow or absent replica, which repair will fill."),
+	}
+	forward.Handle(cfg.Endpoint, r.serveForward)
+	replicate.Handle(cfg.Endpoint, r.serveReplicate)
+	return r
+}
+
+func (r *Router) peer(id quorum.NodeID) *peer {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.peers[id]
+	if p == nil {
+		labels := rows.NewEncoder()
+		p = &peer{
+			forwarding: &link{transit: &r.transit, peer: id, method: forward, lanes: forwardLanes, timeout: forwardTimeout, labels: labels},
+			replica:    newReplica(&link{transit: &r.transit, peer: id, method: replicate, lanes: replicateLanes, timeout: replicateTimeout, labels: labels}, r.cfg),
+		}
+		r.peers[id] = p
+	}
+	return p
+}
+
+// receive decodes a shipment with its sender's labels.
+func (r *Router) receive(from quorum.NodeID, msg *shipment) ([]parcel, error) {
+	p := r.peer(from)
+	r.mu.Lock()
+	if p.labels == nil || p.session != msg.Session {
+		p.session, p.labels = msg.Session, rows.NewLinkDecoder(r.cfg.Table, maxLinkSeries)
+	}
+	labels := p.labels
+	r.mu.Unlock()
+	return unpack(labels, msg)
+}

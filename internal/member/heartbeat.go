@@ -1,0 +1,95 @@
+package member
+
+import (
+	"context"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+)
+
+const (
+	// beatWait is how long control may hold a heartbeat for want of news.
+	beatWait = 4 * time.Second
+	// beatGap is the least time between heartbeats, so that a run of changes makes few.
+	beatGap = 20 * time.Millisecond
+	// routeEvery is how often the routing records are read although nothing has failed.
+	// It bounds how stale they are when control goes away.
+	routeEvery = time.Minute
+	// routeGap is the least time between two such reads.
+	routeGap = 500 * time.Millisecond
+)
+
+// beat tells control that the node is alive, and takes the news that concerns it.
+func (s *Session) beat(ctx context.Context) {
+	for ctx.Err() == nil {
+		_ = s.persevere(ctx, "reach control", func() error { return s.beatOnce(ctx) })
+		sched.Sleep(ctx, s.rt, beatGap)
+	}
+}
+
+// beatOnce makes one heartbeat, and cuts its wait short if there is something new to report.
+func (s *Session) beatOnce(ctx context.Context) error {
+	changed := s.View.Changed()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.rt.Go(func() {
+		if s.rt.Wait(ctx, changed, sched.Forever) && sched.Sleep(ctx, s.rt, beatGap) {
+			cancel()
+		}
+	})
+	stats := s.Store.Stats()
+	update, err := ask(ctx, s, control.Beat, &control.Heartbeat{
+		Identity: s.identity(), Wait: beatWait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
+		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, Shards: s.Reports(),
+	}, beatWait+callTimeout)
+	if err == nil {
+		s.View.apply(update)
+		s.seen.Store(uint64(update.Epoch))
+	} else if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// route reads the records of other nodes' shards, which heartbeats leave out.
+func (s *Session) route(ctx context.Context) {
+	since := quorum.Epoch(s.seen.Load())
+	for sched.Sleep(ctx, s.rt, sched.Jitter(s.rt, routeGap)) {
+		s.rt.Wait(ctx, s.View.outdated, sched.Jitter(s.rt, routeEvery))
+		if len(s.View.Table()) == 0 {
+			since = 0
+		}
+		req := &control.LookupRequest{Identity: s.identity(), Keys: extent.All, Since: since}
+		if update, err := ask(ctx, s, control.Lookup, req, callTimeout); err == nil {
+			s.View.apply(update)
+			since = update.Epoch
+		}
+	}
+}
+
+// propose asks control for the changes that the node's standing has earned.
+func (s *Session) propose(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed, retry := s.View.Changed(), sched.Forever
+		if changes := s.View.due(); len(changes) > 0 {
+			_ = s.Propose(ctx, changes) // whatever is still due is proposed again
+			retry = sched.Jitter(s.rt, lastRetry)
+		}
+		s.rt.Wait(ctx, changed, retry)
+	}
+}
+
+// Propose asks control to make changes, and adopts the records that result.
+func (s *Session) Propose(ctx context.Context, changes []control.Change) error {
+	if err := s.View.AwaitStored(ctx); err != nil {
+		return err
+	}
+	update, err := ask(ctx, s, control.Propose, &control.Proposal{Identity: s.identity(), Changes: changes}, callTimeout)
+	if err == nil {
+		s.View.apply(update)
+	}
+	return err
+}

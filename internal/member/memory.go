@@ -1,0 +1,88 @@
+package member
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+)
+
+// recall reads what an earlier start stored. It is evidence for rebuilding
+// control, and never a source of records or proof (rule 2).
+func (s *Session) recall(meta []byte) {
+	if len(meta) == 0 {
+		return
+	}
+	if err := cbor.Unmarshal(meta, &s.remembered); err != nil {
+		s.Log.Warn("ignoring the stored shard records", "error", err)
+		s.remembered = control.Testimony{}
+		return
+	}
+	s.View.endpoint.AdvanceHorizon(s.remembered.Horizon)
+}
+
+// testimony returns what this node knows of control's state.
+func (s *Session) testimony() *control.Testimony {
+	if !s.View.Active() {
+		t := s.remembered
+		t.Node, t.Start = s.Self.ID, 0
+		return &t
+	}
+	t := &control.Testimony{Identity: s.identity(), Generation: s.View.sealed().Generation, Horizon: s.View.Horizon(), Records: s.View.Mine()}
+	for _, r := range t.Records {
+		t.Seen = max(t.Seen, r.Epoch)
+	}
+	t.Nodes = slices.DeleteFunc(s.View.Nodes(), func(n quorum.Node) bool {
+		return n.ID != s.Self.ID && !slices.ContainsFunc(t.Records, func(r *quorum.Record) bool { return r.Involves(n.ID) })
+	})
+	return t
+}
+
+// remember keeps the node's records on its disk.
+func (s *Session) remember(ctx context.Context) {
+	v := s.View
+	for v.changed.Until(ctx, s.rt, func() bool { return v.stored.Load() < v.revision.Load() }) == nil {
+		revision := v.revision.Load()
+		t := s.testimony()
+		meta, err := cbor.Marshal(t)
+		if err == nil {
+			err = s.persevere(ctx, "store the shard records", func() error { return s.Store.SetMeta(ctx, meta) })
+		}
+		if err != nil || t.Start == 0 {
+			return // the node is stopping
+		}
+		v.stored.Store(revision)
+		v.storedChanged.Notify()
+	}
+}
+
+// AwaitStored returns once the records adopted so far are on the node's disk.
+// Acks and moves wait for it, so that a rebuilt control cannot go back to an
+// epoch before the one at which a write was saved.
+func (v *View) AwaitStored(ctx context.Context) error {
+	revision := v.revision.Load()
+	if v.stored.Load() >= revision {
+		return nil
+	}
+	return v.storedChanged.Until(ctx, v.rt, func() bool { return v.stored.Load() >= revision })
+}
+
+// mirror keeps the proofs in the mirror current. It may lag: a missing proof
+// costs a catch-up, and one that has lapsed names a stay that no record has.
+func (s *Session) mirror(ctx context.Context) {
+	var mirrored []quorum.Proof
+	for ctx.Err() == nil {
+		changed := s.View.Changed()
+		if proofs := s.View.sealed().Proofs; !slices.Equal(proofs, mirrored) {
+			if err := s.Store.SetProofs(proofs); err != nil {
+				s.Log.Warn("could not update the seal", "error", err)
+			}
+			mirrored = proofs
+		}
+		s.rt.Wait(ctx, changed, sched.Forever)
+	}
+}

@@ -1,0 +1,209 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+)
+
+const (
+	// cycleWants is the most cells that one cycle works on.
+	cycleWants = 64
+	// jobsAtOnce bounds the fetches in flight, and with maxSliceBytes their memory.
+	jobsAtOnce = 12
+	// offerCycles is how many cycles' worth of blocks sources are asked to list. Two
+	// sources can share the work only as far as both have listed it.
+	offerCycles = 16
+	// bulkBurst is how much of the bulk rate one cycle may use, so that urgent wants never wait long.
+	bulkBurst = 500 * time.Millisecond
+	// minFreePercent is the share of the disk that bulk copying leaves free.
+	minFreePercent = 5
+	// shunFor is how long other sources are preferred to one that failed.
+	shunFor = 5 * time.Second
+)
+
+// fetchLoop runs cycles: back to back while they make progress, and otherwise when woken.
+func (r *Repairer) fetchLoop(ctx context.Context) {
+	for retry := firstRetry; ctx.Err() == nil; {
+		// A peer may hold a write that this node has sent and not yet committed.
+		if err := r.store.Sync(ctx); err != nil {
+			sched.Sleep(ctx, r.rt, urgentRetry)
+		}
+		wants := r.wanted()
+		due, bulkWait := r.due(wants)
+		switch {
+		case len(due) == 0:
+			retry = firstRetry
+			r.rt.Wait(ctx, r.work, bulkWait)
+		case r.cycle(ctx, due):
+			retry = firstRetry
+		default:
+			// The partners may no longer hold what they last said.
+			for _, w := range due {
+				for _, n := range w.holders {
+					r.Missed(n)
+				}
+			}
+			sched.Sleep(ctx, r.rt, sched.Jitter(r.rt, retry))
+			retry = min(2*retry, urgentRetry)
+		}
+	}
+}
+
+// due returns the wants for the next cycle and, if bulk wants are held back, for how long.
+func (r *Repairer) due(wants []want) ([]want, time.Duration) {
+	wait := sched.Forever
+	if first := slices.IndexFunc(wants, func(w want) bool { return w.urgency == bulk }); first >= 0 {
+		stats := r.store.Stats()
+		wait = r.bulkReady - r.rt.Uptime()
+		if r.view.Bulk().Braked || stats.FreeBytes < stats.TotalBytes/100*minFreePercent {
+			wait = urgentRetry
+		}
+		if wait > 0 {
+			wants = wants[:first]
+		}
+	}
+	return wants[:min(len(wants), cycleWants)], wait
+}
+
+// cycle fetches up to one budget of the wants, and reports whether it got anywhere.
+func (r *Repairer) cycle(ctx context.Context, wants []want) bool {
+	r.fetching.Store(true)
+	defer r.fetching.Store(false)
+	began := r.rt.Uptime()
+	budget, bulkBytes := r.cfg.CycleBytes, int64(0)
+	rate := r.view.Bulk().BytesPerSecond
+	load := map[quorum.NodeID]int64{}
+	var plans [][]job
+	for i, sources := range r.collectOffers(ctx, wants) {
+		slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(load[a.node], load[b.node]) })
+		jobs := plan(wants[i].day, wants[i].extent, sources)
+		for _, j := range jobs {
+			load[j.from.node] += j.bytes
+		}
+		plans = append(plans, jobs)
+	}
+	// Wants of one urgency take turns, so that many partners supply at once.
+	var jobs []job
+	for _, u := range []urgency{oneCopy, ordinary, bulk} {
+		for turn, more := 0, true; more; turn++ {
+			more = false
+			for i, plan := range plans {
+				throttled := u == bulk && rate > 0
+				if wants[i].urgency != u || turn >= len(plan) || budget <= 0 || (throttled && bulkBytes > int64(float64(rate)*bulkBurst.Seconds())) {
+					continue
+				}
+				jobs, budget, more = append(jobs, plan[turn]), budget-plan[turn].bytes, true
+				if throttled {
+					bulkBytes += plan[turn].bytes
+				}
+			}
+		}
+	}
+	if bulkBytes > 0 {
+		r.bulkReady = began + time.Duration(float64(bulkBytes)/float64(rate)*float64(time.Second))
+	}
+	return r.runJobs(ctx, jobs)
+}
+
+// collectOffers asks each want's holders what they can supply, with one call to each.
+func (r *Repairer) collectOffers(ctx context.Context, wants []want) [][]*source {
+	asked := map[quorum.NodeID][]int{}
+	templates := map[quorum.NodeID]source{}
+	r.mu.Lock()
+	for i, w := range wants {
+		for _, s := range r.sourcesFor(w) {
+			asked[s.node], templates[s.node] = append(asked[s.node], i), s
+		}
+	}
+	r.mu.Unlock()
+
+	nodes := slices.Sorted(maps.Keys(asked))
+	replies := make([]*offerReply, len(nodes))
+	maxBytes := max(min(r.cfg.CycleBytes, DefaultCycleBytes)*offerCycles/int64(len(wants)), 1)
+	_ = sched.Each(r.rt, len(nodes), len(nodes), func(n int) (err error) {
+		req := &offerRequest{MaxBytes: maxBytes}
+		for _, i := range asked[nodes[n]] {
+			req.Wants = append(req.Wants, cellWant{Day: wants[i].day, Extent: wants[i].extent})
+		}
+		replies[n], err = r.askOffers(ctx, nodes[n], req)
+		r.noteOutcome(ctx, nodes[n], err)
+		return nil
+	})
+	sources := make([][]*source, len(wants))
+	for n, reply := range replies {
+		if reply == nil {
+			continue
+		}
+		for k, i := range asked[nodes[n]] {
+			s := templates[nodes[n]]
+			s.Offer = reply.Offers[k]
+			sources[i] = append(sources[i], &s)
+		}
+	}
+	return sources
+}
+
+// sourcesFor returns the holders to ask for a want. Those that have lately failed
+// are asked only if there is no other. The caller holds r.mu.
+func (r *Repairer) sourcesFor(w want) []source {
+	var good, shunned []source
+	for _, n := range w.holders {
+		p := r.partners[n]
+		if p == nil {
+			continue
+		}
+		s := source{node: n, sliceBytes: min(p.sliceBytes, r.cfg.CycleBytes), mayFlush: p.shunned <= r.rt.Uptime()}
+		if s.mayFlush {
+			good = append(good, s)
+		} else {
+			shunned = append(shunned, s)
+		}
+	}
+	if len(good) > 0 {
+		return good
+	}
+	return shunned
+}
+
+// runJobs reports whether any job succeeded. A source's first failure ends its share of the cycle.
+func (r *Repairer) runJobs(ctx context.Context, jobs []job) bool {
+	var failed sync.Map
+	var progress atomic.Bool
+	_ = sched.Each(r.rt, len(jobs), jobsAtOnce, func(i int) error {
+		if _, skip := failed.Load(jobs[i].from.node); skip {
+			return nil
+		}
+		err := r.run(ctx, jobs[i])
+		if r.noteOutcome(ctx, jobs[i].from.node, err); err != nil {
+			failed.Store(jobs[i].from.node, true)
+		} else {
+			progress.Store(true)
+		}
+		return nil
+	})
+	return progress.Load()
+}
+
+// noteOutcome shrinks the slices fetched from a partner after a failure, so that
+// a slow link still makes progress, and lets them grow again.
+func (r *Repairer) noteOutcome(ctx context.Context, n quorum.NodeID, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch p := r.partners[n]; {
+	case p == nil || ctx.Err() != nil:
+	case err == nil:
+		p.sliceBytes = min(p.sliceBytes+p.sliceBytes/4+1<<10, maxSliceBytes)
+	default:
+		r.cfg.Log.Info("a fetch failed", "peer", n, "error", err)
+		p.sliceBytes, p.shunned = p.sliceBytes/4, r.rt.Uptime()+shunFor
+		p.wake.Notify()
+	}
+}

@@ -1,0 +1,113 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/store"
+)
+
+// finding is what every holder of one shard said when asked together, at one epoch.
+// Conclusions that cannot be taken back rest on findings, never on remembered answers.
+type finding struct {
+	record *quorum.Record
+	// own is this node's state before the others were asked.
+	own *holding
+	// others are the holders that answered, and silent those that did not.
+	others []*holding
+	silent []quorum.NodeID
+	// sending is the writes that this node had in flight before it asked.
+	sending extent.IDs
+}
+
+// inquire asks all other holders of the records, with one call to each.
+func (r *Repairer) inquire(ctx context.Context, records []*quorum.Record) []*finding {
+	findings := make([]*finding, len(records))
+	asked := map[quorum.NodeID][]*finding{}
+	for i, rec := range records {
+		f := &finding{record: rec, own: &holding{node: r.view.Self(), record: rec, proven: r.view.Proven(rec)}}
+		f.own.cells = r.cells(rec.Keys)
+		for _, n := range rec.Holders() {
+			if n != r.view.Self() {
+				asked[n] = append(asked[n], f)
+				f.sending = f.sending.Union(r.cfg.Writes.InFlight(n, extent.Ranges{rec.Keys}))
+			}
+		}
+		findings[i] = f
+	}
+	nodes := slices.Sorted(maps.Keys(asked))
+	answers := make([][]*holding, len(nodes))
+	_ = sched.Each(r.rt, len(nodes), len(nodes), func(n int) (err error) {
+		var records []*quorum.Record
+		for _, f := range asked[nodes[n]] {
+			records = append(records, f.record)
+		}
+		answers[n], err = r.ask(ctx, nodes[n], records, news{})
+		return err // which leaves the node silent
+	})
+	for n, node := range nodes {
+		for i, f := range asked[node] {
+			if answers[n] == nil || answers[n][i] == nil {
+				f.silent = append(f.silent, node)
+			} else {
+				f.others = append(f.others, answers[n][i])
+			}
+		}
+	}
+	return findings
+}
+
+// voters returns the answers of the proven members that count, this node's included.
+func (f *finding) voters() []*holding {
+	return slices.DeleteFunc(append([]*holding{f.own}, f.others...), func(h *holding) bool {
+		return !h.proven || !f.record.Counts(h.node)
+	})
+}
+
+// days returns the retained days that anyone knows.
+func (f *finding) days(horizon extent.Day) []extent.Day {
+	lists := [][]store.Cell{f.own.cells}
+	for _, h := range f.others {
+		lists = append(lists, h.cells)
+	}
+	return daysOf(horizon, lists...)
+}
+
+// heldElsewhere returns what at least one other holder has, and what at least two have.
+func (f *finding) heldElsewhere(day extent.Day) (once, twice extent.Extent) {
+	for _, h := range f.others {
+		held := cellOf(h.cells, day).Held
+		once, twice = once.Union(held), twice.Union(once.Intersect(held))
+	}
+	return once, twice
+}
+
+// unsaved returns the writes that this node knows and that were not saved when
+// it asked, because two other proven members do not know them.
+func (f *finding) unsaved(day extent.Day) extent.Extent {
+	unsaved, deniers := cellOf(f.own.cells, day).Known.Extent, 0
+	for _, h := range f.voters() {
+		if h != f.own {
+			unsaved, deniers = unsaved.Subtract(cellOf(h.cells, day).Known.Extent), deniers+1
+		}
+	}
+	if deniers < 2 {
+		return extent.Extent{}
+	}
+	return unsaved
+}
+
+// unheld returns the writes that this node knows and that nobody holds. It is
+// empty unless every holder answered: silence is never absence.
+func (f *finding) unheld(day extent.Day) extent.Extent {
+	if len(f.silent) > 0 {
+		return extent.Extent{}
+	}
+	own := cellOf(f.own.cells, day)
+	elsewhere, _ := f.heldElsewhere(day)
+	return own.Known.Extent.Subtract(own.Held).Subtract(elsewhere)
+}

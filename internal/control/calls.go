@@ -96,7 +96,13 @@ func (t *term) form(d *draft) {
 		return
 	}
 	if nodes := slices.DeleteFunc(d.nodesSince(0), func(n quorum.Node) bool { return n.Forgotten }); len(nodes) >= t.Nodes {
-		d.found(placement.Form(nodes, t.Runtime.Uint64()))
+		records := placement.Form(nodes, t.Runtime.Uint64())
+		for _, r := range records {
+			for i, m := range r.Members {
+				r.Members[i].Fence = d.nodes[m.Node].Start
+			}
+		}
+		d.found(records)
 		t.retain(d)
 		t.Log.Info("formed the cluster", "nodes", len(nodes), "shards", len(d.table))
 	}

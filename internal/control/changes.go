@@ -19,7 +19,7 @@ func (d *draft) change(id quorum.NodeID, c Change) {
 	gone := slices.IndexFunc(r.Members[:], func(m quorum.Member) bool { return m.Forgotten })
 	switch {
 	case c.Kind == FinishMove && r.Joining(id):
-		d.edit(r, func(r *quorum.Record) { finishMove(r, c.Shard.Epoch) })
+		d.edit(r, func(r *quorum.Record) { finishMove(r, c.Shard.Epoch, d.nodes[id].Start) })
 	case c.Kind == ClearMark && me != nil && (me.Forgetful || me.Excused):
 		d.edit(r, func(r *quorum.Record) { r.Member(id).Forgetful, r.Member(id).Excused = false, false })
 	case c.Kind == Excuse && me != nil && !me.Excused && gone >= 0:
@@ -34,13 +34,13 @@ func (d *draft) change(id quorum.NodeID, c Change) {
 }
 
 // finishMove is the second of rule 6's epochs.
-func finishMove(r *quorum.Record, since quorum.Epoch) {
+func finishMove(r *quorum.Record, since quorum.Epoch, start uint64) {
 	move := *r.Move
 	seat := r.Member(move.Leaving)
 	if !seat.Forgotten {
 		r.Former = append(r.Former, move.Leaving)
 	}
-	*seat = quorum.Member{Node: move.Joining, Since: since, For: move.For}
+	*seat = quorum.Member{Node: move.Joining, Since: since, For: move.For, Fence: start}
 	// A joiner that another seat was kept for is home; that seat now waits for the leaver.
 	for i := range r.Members {
 		if m := &r.Members[i]; m.For == move.Joining {
@@ -88,7 +88,7 @@ func (d *draft) take(step placement.Step) bool {
 		case placement.Keep:
 			r.Member(move.Joining).For = ""
 		case placement.Reseat:
-			*r.Member(move.Leaving) = quorum.Member{Node: move.Joining, Since: r.Epoch}
+			*r.Member(move.Leaving) = quorum.Member{Node: move.Joining, Since: r.Epoch, Fence: d.nodes[move.Joining].Start}
 			dropFormer(r, move.Joining)
 			d.mark(r, move.Joining, "took the seat of forgotten "+string(move.Leaving))
 		case placement.Split:

@@ -91,6 +91,16 @@ func decodeState(entries []Entry) (*state, error) {
 	return s, nil
 }
 
+// Serial checks a copy of a KV and returns how advanced it is. Among copies of
+// one KV, that with the highest has every transaction that any of them has acknowledged.
+func Serial(entries []Entry) (uint64, error) {
+	s, err := decodeState(entries)
+	if err != nil {
+		return 0, err
+	}
+	return s.Serial, nil
+}
+
 // Dump prints a KV's entries, one to a line. It goes on past those that are damaged.
 func Dump(w io.Writer, entries []Entry) error {
 	var damage error

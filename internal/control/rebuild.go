@@ -36,7 +36,7 @@ func (h hearing) weigh(s *state) verdict {
 	records := slices.Clone(s.table)
 	for _, t := range h.witnesses() {
 		records = append(records, t.Records...)
-		for _, n := range t.Nodes {
+		for _, n := range append(slices.Clip(t.Nodes), quorum.Node{ID: t.Node}) {
 			if old, ok := v.nodes[n.ID]; !ok || n.Epoch > old.Epoch {
 				v.nodes[n.ID] = n
 			}

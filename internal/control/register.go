@@ -66,10 +66,16 @@ func (d *draft) register(reg *Registration, live bool) error {
 	for _, r := range d.involving[id] {
 		switch me := r.Member(id); {
 		case me == nil:
+			if r.Joining(id) && cause != "" {
+				d.edit(r, func(*quorum.Record) {})
+			}
 		case quorum.Proves(evidence, r, id):
 			proofs = append(proofs, quorum.Proof{Keys: r.Keys, Since: me.Since})
 		case cause != "":
-			d.edit(r, func(r *quorum.Record) { d.mark(r, id, cause) })
+			d.edit(r, func(r *quorum.Record) {
+				r.Member(id).Fence = old.Start + 1
+				d.mark(r, id, cause)
+			})
 		case me.Excused:
 			d.edit(r, func(r *quorum.Record) { r.Member(id).Excused = false })
 		}
@@ -142,7 +148,8 @@ func (d *draft) doubt(r *quorum.Record, cause string, nodes ...quorum.NodeID) {
 // witness notes a commit count that a node has reported.
 func (d *draft) witness(id quorum.NodeID, commits uint64) {
 	if entry := d.nodes[id]; entry != nil && commits > entry.Commits {
-		d.editNode(id).Commits = commits
+		entry = d.editNode(id)
+		entry.Commits, entry.Proofs = commits, nil // a start that commits has had its answer
 	}
 }
 

@@ -11,8 +11,11 @@ import (
 
 // head is the cluster-wide entry. Every transaction rewrites it and is guarded by its last value.
 type head struct {
-	// Writer is drawn by each controller that takes over, and Serial counts transactions.
+	// Writer is drawn by each controller that takes over.
 	Writer uint64 `cbor:"1,keyasint"`
+	// Serial rises by one at a takeover and by two at any other transaction. So a copy
+	// of the KV that ends in a transaction that never committed, whose only rival is a
+	// takeover, cannot outrank a copy that has something a caller was told.
 	Serial uint64 `cbor:"2,keyasint"`
 	// Epoch is at least that of every record and node.
 	Epoch      quorum.Epoch `cbor:"3,keyasint"`
@@ -191,7 +194,6 @@ func (d *draft) found(records []*quorum.Record) {
 
 // finish returns the entries to commit and the state that they make.
 func (d *draft) finish() ([]Entry, *state) {
-	d.Serial++
 	entries := []Entry{encodeEntry(headKey, d.head)}
 	d.guard = entries[0].Value
 	for _, key := range slices.Sorted(maps.Keys(d.writes)) {

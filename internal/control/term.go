@@ -68,7 +68,7 @@ func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
 		t.presence(id) // its timer starts now
 	}
 	d := s.draft(0)
-	d.Writer = cfg.Runtime.Uint64()
+	d.Writer, d.Serial = cfg.Runtime.Uint64(), d.Serial+1
 	if s.guard == nil {
 		d.Generation, d.Horizon = cfg.Runtime.Uint64(), extent.MinDay
 	}
@@ -143,6 +143,7 @@ func (t *term) commitQueue(ctx context.Context) error {
 	t.mu.Unlock()
 	var err error
 	if len(d.writes) > 0 || d.head != before.head {
+		d.Serial += 2
 		err = t.commit(ctx, d)
 	}
 	for _, tx := range batch {

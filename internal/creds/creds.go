@@ -28,7 +28,7 @@ const (
 	TokensFile = "tokens.json"
 )
 
-// reloadEvery is how long loaded credentials are used before the files are read again.
+// reloadEvery is how long loaded credentials are used before the files are looked at again.
 const reloadEvery = 2 * time.Second
 
 // Access is what a token allows. None includes another.
@@ -66,6 +66,19 @@ type loaded struct {
 	roots  *x509.CertPool
 	peer   tls.Certificate
 	grants map[string]Grant // by Hash
+	// files is the size and time of each file, as found before it was read.
+	files [3]fileStamp
+}
+
+type fileStamp struct{ size, modified int64 }
+
+func stampFiles(dir string) (stamps [3]fileStamp) {
+	for i, name := range []string{CAFile, PeerFile, TokensFile} {
+		if info, err := os.Stat(filepath.Join(dir, name)); err == nil {
+			stamps[i] = fileStamp{info.Size(), info.ModTime().UnixNano()}
+		}
+	}
+	return stamps
 }
 
 // Load reads a node's credentials directory. It returns nil if dir is empty.
@@ -95,10 +108,12 @@ func (c *Credentials) Check(token string) (Grant, bool) {
 	return grant, ok
 }
 
-// fresh returns the credentials, after reading them again if that is due. Files
+// fresh returns the credentials, after reading them again if they have changed. Files
 // that do not parse or agree, as in the middle of a copy, leave the last good ones in use.
 func (c *Credentials) fresh() *loaded {
-	if at := c.readAt.Load(); time.Since(*at) >= reloadEvery && c.readAt.CompareAndSwap(at, new(time.Now())) {
+	at := c.readAt.Load()
+	due := time.Since(*at) >= reloadEvery && c.readAt.CompareAndSwap(at, new(time.Now()))
+	if due && stampFiles(c.dir) != c.current.Load().files {
 		if next, err := read(c.dir); err != nil {
 			c.log.Warn("keeping the previous credentials", "err", err)
 		} else {
@@ -109,6 +124,7 @@ func (c *Credentials) fresh() *loaded {
 }
 
 func read(dir string) (*loaded, error) {
+	files := stampFiles(dir)
 	roots, err := readRoots(filepath.Join(dir, CAFile))
 	if err != nil {
 		return nil, err
@@ -124,7 +140,7 @@ func read(dir string) (*loaded, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &loaded{roots: roots, peer: peer, grants: make(map[string]Grant, len(grants))}
+	l := &loaded{roots: roots, peer: peer, grants: make(map[string]Grant, len(grants)), files: files}
 	for _, g := range grants {
 		l.grants[g.Hash] = g
 	}

@@ -23,7 +23,7 @@ func (c *Credentials) PeerTLS() *tls.Config {
 	cfg.MinVersion = tls.VersionTLS13
 	cfg.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.fresh().peer, nil }
 	// The built-in checks take a fixed set of authorities, which could not rotate.
-	cfg.ClientAuth, cfg.InsecureSkipVerify = tls.RequireAnyClientCert, true //nolint:gosec // verified below
+	cfg.ClientAuth, cfg.InsecureSkipVerify = tls.RequireAnyClientCert, true
 	cfg.VerifyConnection = func(state tls.ConnectionState) error {
 		if len(state.PeerCertificates) == 0 {
 			return errors.New("the peer has no certificate")

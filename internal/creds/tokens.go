@@ -25,13 +25,27 @@ type tokensFile struct {
 
 // AddToken creates a token and returns it. Only its hash is stored.
 func (a Authority) AddToken(access Access, tenant string) (string, Grant, error) {
-	token := tokenPrefix + rand.Text()
-	hash := hashToken(token)
-	grant := Grant{ID: hash[:idDigits], Access: access, Tenant: tenant, Created: time.Now().UTC().Truncate(time.Second), Hash: hash}
-	if err := grant.validate(); err != nil {
+	grants := []Grant{{Access: access, Tenant: tenant}}
+	tokens, err := a.AddTokens(grants)
+	if err != nil {
 		return "", Grant{}, err
 	}
-	return token, grant, a.editGrants(func(grants []Grant) ([]Grant, error) { return append(grants, grant), nil })
+	return tokens[0], grants[0], nil
+}
+
+// AddTokens creates a token for the Access and Tenant of each grant, and fills in the grants' other fields.
+func (a Authority) AddTokens(grants []Grant) ([]string, error) {
+	tokens := make([]string, len(grants))
+	for i := range grants {
+		g := &grants[i]
+		if err := g.validate(); err != nil {
+			return nil, err
+		}
+		tokens[i] = tokenPrefix + rand.Text()
+		g.Hash = hashToken(tokens[i])
+		g.ID, g.Created = g.Hash[:idDigits], time.Now().UTC().Truncate(time.Second)
+	}
+	return tokens, a.editGrants(func(old []Grant) ([]Grant, error) { return append(old, grants...), nil })
 }
 
 // Revoke removes the token with the given ID.

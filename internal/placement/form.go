@@ -15,7 +15,7 @@ const shardsPerNode = 8
 // Each seat goes to the node with the fewest so far, in a zone that the shard
 // uses least. Ties are broken at random, which gives each node many partners.
 func Form(nodes []quorum.Node, seed uint64) []*quorum.Record {
-	random := rand.New(rand.NewPCG(seed, 0)) //nolint:gosec // placement needs spread, not secrecy
+	random := rand.New(rand.NewPCG(seed, 0))
 	zones := map[string][]int{}
 	var names []string
 	for i, n := range nodes {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -14,9 +15,7 @@ import (
 )
 
 const (
-	// maxConnsPerPeer bounds the calls in flight to one peer, dials included.
-	// Further calls wait for a connection until their context ends.
-	maxConnsPerPeer = 64
+	defaultConnsPerPeer = 64
 	// maxIdleConns bounds idle connections to all peers. The least recently used is closed.
 	maxIdleConns = 1024
 	// idleTimeout is how long a client keeps a connection that it does not use.
@@ -36,13 +35,14 @@ type Client struct {
 
 // NewClient returns a Client. It never uses a proxy.
 func NewClient(cfg Config) *Client {
+	perPeer := cmp.Or(cfg.ConnsPerPeer, defaultConnsPerPeer)
 	c := &Client{cluster: []string{cfg.Cluster}, scheme: "http://", http: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		TLSClientConfig:     cfg.TLS,
 		TLSHandshakeTimeout: connectTimeout,
 		DisableCompression:  true,
-		MaxConnsPerHost:     maxConnsPerPeer,
-		MaxIdleConnsPerHost: maxConnsPerPeer,
+		MaxConnsPerHost:     perPeer,
+		MaxIdleConnsPerHost: perPeer,
 		MaxIdleConns:        maxIdleConns,
 		IdleConnTimeout:     idleTimeout,
 	}}

@@ -27,6 +27,9 @@ type Config struct {
 	Cluster string
 	// TLS secures the connections. Nil means plain TCP.
 	TLS *tls.Config
+	// ConnsPerPeer bounds a Client's calls in flight to one peer, dials included.
+	// Further calls wait for a connection until their context ends. Zero means 64.
+	ConnsPerPeer int
 }
 
 // readMessage reads a message of size bytes. Its Body comes from rpc.NewBuffer.

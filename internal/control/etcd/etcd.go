@@ -1,0 +1,190 @@
+// Package etcd is control's KV, kept by an etcd member embedded in each control process.
+//
+// Raft assumes that a disk never goes back in time, so a member is never
+// restarted on its own disk. A process that starts, or whose member has lost its
+// quorum while others wait, does one of two things:
+//   - If the others have a quorum without it, it joins them as an empty learner.
+//   - Otherwise it waits until enough processes are waiting to outvote one old disk.
+//     The one with the most advanced disk then founds a new etcd cluster, the rest
+//     join that, and it copies its entries in once enough of them have.
+//
+// A process keeps its previous disk until the new member holds the entries.
+// The embedded etcd has no client port.
+package etcd
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/creds"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+)
+
+const (
+	// busyPoll is how often a process looks again while it is not a full member, and idlePoll while it is.
+	busyPoll = 20 * time.Millisecond
+	idlePoll = 100 * time.Millisecond
+	// askTimeout bounds asking the other processes where they stand.
+	askTimeout = 500 * time.Millisecond
+	// changeTimeout bounds a change of etcd's members, and a learner's time to catch up.
+	changeTimeout = 5 * time.Second
+	// A member without a quorum gives up after shortStall if another process is
+	// waiting for it to, and otherwise after longStall.
+	shortStall = 3 * time.Second
+	longStall  = 20 * time.Second
+	// remindEvery is how often a process logs what it is waiting for.
+	remindEvery = 5 * time.Second
+)
+
+// Config configures a Store.
+type Config struct {
+	// Dir holds the member's files.
+	Dir string
+	// Peers has the rpc address of each control process: one, three or five. Addr is this one's.
+	Peers []string
+	Addr  string
+	// Listen and Advertise are the host:port of this member's Raft traffic.
+	Listen, Advertise string
+	Credentials       *creds.Credentials
+	Endpoint          *rpc.Endpoint
+	Log               *slog.Logger
+}
+
+// Store is a control.KV. It has no leader until Run has made it part of a quorum.
+type Store struct {
+	cfg Config
+	// spare is how many processes may be missing when disks are compared: one of five, none of three.
+	spare int
+	// member is nil while the process waits. Only then is waiting set, to what its disk holds.
+	member  atomic.Pointer[member]
+	waiting atomic.Pointer[copyOnDisk]
+	// founding says that the member, running or about to, began its cluster.
+	founding atomic.Bool
+	// unreached says why some processes did not answer the last canvass.
+	unreached atomic.Pointer[error]
+	// admitting lets one process join at a time.
+	admitting sync.Mutex
+}
+
+// New returns a Store that answers the other control processes on cfg.Endpoint.
+func New(cfg Config) (*Store, error) {
+	cfg.Peers = slices.Compact(slices.Sorted(slices.Values(cfg.Peers)))
+	if n := len(cfg.Peers); n != 1 && n != 3 && n != 5 {
+		return nil, fmt.Errorf("a cluster has 1, 3 or 5 control processes, not %d", n)
+	}
+	if !slices.Contains(cfg.Peers, cfg.Addr) {
+		return nil, fmt.Errorf("this process's address, %s, is not among the control addresses %v", cfg.Addr, cfg.Peers)
+	}
+	listen, err := cfg.Credentials.CheckListen(cfg.Listen)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Listen = listen.String()
+	s := &Store{cfg: cfg, spare: len(cfg.Peers) / 5}
+	askStanding.Handle(cfg.Endpoint, func(context.Context, *control.Empty) (*standing, error) { return new(s.standing()), nil })
+	askAdmission.Handle(cfg.Endpoint, s.admit)
+	return s, nil
+}
+
+// enoughDisks is how many disks must be compared, and enoughVoters how many voters a
+// commit needs to be made among. Any commit is then on two of the disks compared.
+func (s *Store) enoughDisks() int  { return len(s.cfg.Peers) - s.spare }
+func (s *Store) enoughVoters() int { return max(len(s.cfg.Peers)-1, 1) }
+
+// Run keeps this process a member until ctx ends. It fails only if etcd cannot run here.
+func (s *Store) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		held, err := keepBest(s.cfg.Dir, s.cfg.Log)
+		if err != nil {
+			return err
+		}
+		m, err := s.enter(ctx, held)
+		if err != nil {
+			return err
+		}
+		if m == nil {
+			continue
+		}
+		s.member.Store(m)
+		why := s.attend(ctx, m)
+		s.member.Store(nil)
+		m.stop()
+		if ctx.Err() == nil {
+			s.cfg.Log.Warn("leaving etcd, to join again", "why", why)
+		}
+	}
+	return nil
+}
+
+// attend does a member's duties, and returns the reason why it should stop.
+func (s *Store) attend(ctx context.Context, m *member) string {
+	lastWell, kept := time.Now(), true
+	for poll := busyPoll; sched.Sleep(ctx, sched.Real, poll); {
+		if m.stopped() {
+			return "the member was removed"
+		}
+		learning := m.advance(ctx, s.enoughVoters())
+		if poll = idlePoll; learning || !m.whole() {
+			poll = busyPoll
+		}
+		switch stalled := time.Since(lastWell); {
+		case m.outdone.Load():
+			return "a more advanced disk has turned up"
+		case m.whole():
+			lastWell = time.Now()
+			if kept {
+				kept = false
+				s.cfg.Log.Info("this process is a voting member of etcd")
+				dropKept(s.cfg.Dir, s.cfg.Log)
+			}
+		case kept && stalled > longStall:
+			return "joining took too long"
+		case stalled > shortStall:
+			// A member that is only cut off stays, so that it can carry on without a comparison of disks.
+			if shouldYield(s.canvass(ctx), s.enoughDisks(), stalled > longStall) {
+				return "there is no quorum"
+			}
+			poll = askTimeout
+		}
+	}
+	return "stopping"
+}
+
+// Leader implements control.KV.
+func (s *Store) Leader() string {
+	if m := s.member.Load(); m != nil && m.seeded.Load() && m.voters() >= s.enoughVoters() {
+		return m.leader()
+	}
+	return ""
+}
+
+// Load implements control.KV.
+func (s *Store) Load(ctx context.Context) ([]control.Entry, error) {
+	m := s.member.Load()
+	if m == nil {
+		return nil, control.ErrNoLeader
+	}
+	return m.load(ctx)
+}
+
+// Commit implements control.KV.
+func (s *Store) Commit(ctx context.Context, guard control.Entry, entries []control.Entry) error {
+	m := s.member.Load()
+	if m == nil || !m.seeded.Load() {
+		return control.ErrNoLeader
+	}
+	if err := m.commit(ctx, guard, entries); err != nil {
+		return err
+	}
+	if m.voters() < s.enoughVoters() {
+		return fmt.Errorf("committed among only %d voters", m.voters())
+	}
+	return nil
+}

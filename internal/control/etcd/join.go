@@ -1,0 +1,188 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+)
+
+// The calls between control processes.
+var (
+	askStanding  = rpc.NewMethod[control.Empty, standing]("etcd.standing")
+	askAdmission = rpc.NewMethod[applicant, admission]("etcd.admit")
+)
+
+// phase is how far a control process is from being a member.
+type phase uint8
+
+const (
+	unreachable phase = iota
+	// waiting: it runs no member, and its disk stays as it is.
+	waiting
+	// stalled: its member is starting, learning, or without a quorum.
+	stalled
+	// founding: it is starting a new etcd cluster.
+	founding
+	// following: its member is part of a quorum.
+	following
+	// leading: its member leads a quorum, and admits others.
+	leading
+)
+
+type standing struct {
+	Phase phase
+	// Serial is how advanced a waiting process's disk is.
+	Serial uint64
+}
+
+type applicant struct {
+	Addr, URL string
+	Serial    uint64
+}
+
+// admission lists etcd's members, the applicant included, as address=URL.
+type admission struct{ Members []string }
+
+func count(all []standing, phases ...phase) int {
+	return len(slices.DeleteFunc(slices.Clone(all), func(s standing) bool { return !slices.Contains(phases, s.Phase) }))
+}
+
+// founder returns which process should found a new etcd cluster, or -1 if none should yet.
+func founder(all []standing, enough int) int {
+	if count(all, founding, following, leading) > 0 || count(all, waiting) < enough {
+		return -1
+	}
+	best := -1
+	for i, s := range all {
+		if s.Phase == waiting && (best < 0 || s.Serial > all[best].Serial) {
+			best = i
+		}
+	}
+	return best
+}
+
+// shouldYield reports whether a stalled member should stop and wait, because that leads to a quorum.
+func shouldYield(all []standing, enough int, stalledLong bool) bool {
+	if count(all, following, leading) > 0 {
+		// It may have been removed without hearing of it, or have founded a cluster beside another.
+		return stalledLong || count(all, leading) > 1
+	}
+	return count(all, waiting, stalled) >= enough && (stalledLong || count(all, waiting) > 0)
+}
+
+func (s *Store) standing() standing {
+	if held := s.waiting.Load(); held != nil {
+		return standing{waiting, held.serial}
+	}
+	m := s.member.Load()
+	switch {
+	case m != nil && m.leads() && (m.whole() || m.seed.Load() != nil):
+		return standing{Phase: leading}
+	case m != nil && m.whole():
+		return standing{Phase: following}
+	case s.founding.Load() && (m == nil || m.voters() <= 1):
+		return standing{Phase: founding}
+	}
+	return standing{Phase: stalled}
+}
+
+// canvass returns where each of the peers stands.
+func (s *Store) canvass(ctx context.Context) []standing {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	all := make([]standing, len(s.cfg.Peers))
+	err := sched.Each(sched.Real, len(all), len(all), func(i int) error {
+		if s.cfg.Peers[i] == s.cfg.Addr {
+			all[i] = s.standing()
+			return nil
+		}
+		reply, err := askStanding.Call(ctx, s.cfg.Endpoint, s.cfg.Peers[i], &control.Empty{})
+		if err == nil {
+			all[i] = *reply
+		}
+		return err
+	})
+	s.unreached.Store(&err)
+	return all
+}
+
+// enter waits until this process can join a cluster or found one, and starts its
+// member. It returns nil if it should be called again.
+func (s *Store) enter(ctx context.Context, held *copyOnDisk) (*member, error) {
+	s.waiting.Store(held)
+	s.founding.Store(false)
+	defer s.waiting.Store(nil)
+	began, reminded := time.Now(), time.Now()
+	for ctx.Err() == nil {
+		all := s.canvass(ctx)
+		if i := slices.IndexFunc(all, func(s standing) bool { return s.Phase == leading }); i >= 0 {
+			if admitted := s.apply(ctx, s.cfg.Peers[i], held); admitted != nil {
+				s.waiting.Store(nil)
+				return s.join(ctx, admitted)
+			}
+		} else if i := founder(all, s.enoughDisks()); i >= 0 && s.cfg.Peers[i] == s.cfg.Addr {
+			s.founding.Store(true)
+			s.waiting.Store(nil)
+			s.cfg.Log.Info("starting etcd from this disk, the most advanced", "serial", held.serial)
+			return found(s.cfg, held)
+		}
+		if time.Since(reminded) >= remindEvery {
+			reminded = time.Now()
+			s.cfg.Log.Warn("waiting for a quorum to join, or for enough control processes to compare disks",
+				"waiting", count(all, waiting), "needed", s.enoughDisks(), "unreachable", *s.unreached.Load())
+		}
+		sched.Sleep(ctx, sched.Real, min(busyPoll+time.Since(began)/20, askTimeout))
+	}
+	return nil, nil
+}
+
+func (s *Store) apply(ctx context.Context, leader string, held *copyOnDisk) *admission {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	admitted, err := askAdmission.Call(ctx, s.cfg.Endpoint, leader, &applicant{s.cfg.Addr, s.cfg.raftURL(s.cfg.Advertise).String(), held.serial})
+	if err != nil {
+		s.cfg.Log.Debug("not admitted yet", "err", err)
+	}
+	return admitted
+}
+
+// join starts an empty learner. etcd checks the member list with a peer, which may not have heard of it yet.
+func (s *Store) join(ctx context.Context, admitted *admission) (*member, error) {
+	const tries = 5
+	var err error
+	for range tries {
+		var m *member
+		if m, err = start(s.cfg, admitted.Members, false); err == nil || errors.Is(err, errCannotListen) {
+			return m, err
+		}
+		sched.Sleep(ctx, sched.Real, busyPoll)
+	}
+	s.cfg.Log.Warn("could not join etcd", "err", err)
+	return nil, nil
+}
+
+// admit replaces the applicant's old member with a new learner.
+func (s *Store) admit(ctx context.Context, a *applicant) (*admission, error) {
+	m := s.member.Load()
+	switch {
+	case !slices.Contains(s.cfg.Peers, a.Addr):
+		return nil, fmt.Errorf("%s is not among the control addresses %v", a.Addr, s.cfg.Peers)
+	case m == nil || s.standing().Phase != leading:
+		return nil, control.ErrNoLeader
+	case !s.admitting.TryLock():
+		return nil, errJoining
+	}
+	defer s.admitting.Unlock()
+	if seed := m.seed.Load(); seed != nil && a.Serial > seed.serial {
+		m.outdone.Store(true)
+		return nil, errors.New("the applicant's disk is ahead of the founder's")
+	}
+	members, err := m.admit(ctx, a, s.cfg.Peers)
+	return &admission{members}, err
+}

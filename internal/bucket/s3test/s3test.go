@@ -79,11 +79,15 @@ func awaitBucket(t *testing.T, address string) {
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(AccessKey, SecretKey, ""), Region: "us-east-1", MaxRetries: 1})
 	require.NoError(t, err)
 	probe := strings.Repeat("x", 1<<20) // large enough to need a volume
-	require.Eventually(t, func() bool {
+	takesWrite := func() bool {
 		_ = client.MakeBucket(t.Context(), bucketName, minio.MakeBucketOptions{}) // an earlier try may have made it
 		_, err := client.PutObject(t.Context(), bucketName, "ready", strings.NewReader(probe), int64(len(probe)), minio.PutObjectOptions{})
 		return err == nil
-	}, 2*time.Minute, 100*time.Millisecond)
+	}
+	// A new server holds back an early write for over ten seconds, and not always the first.
+	for range 3 {
+		require.Eventually(t, takesWrite, 2*time.Minute, 100*time.Millisecond)
+	}
 }
 
 func freePorts(t *testing.T, n int) (ports []int) {

@@ -83,6 +83,14 @@ func (h *Head) SeriesIn(keys extent.Range) []*rows.Series {
 	return series
 }
 
+// Len returns the number of series, which is also the cursor that SeriesSince would return.
+func (h *Head) Len() int {
+	h.Index()
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return int(h.columns.count)
+}
+
 // SeriesSince returns, in order of arrival, the series that came after those
 // already returned. Pass 0 at first, and then the previous call's next.
 func (h *Head) SeriesSince(cursor int) (series []*rows.Series, next int) {

@@ -96,16 +96,16 @@ func (s *Store) replaySegment(ctx context.Context, job replayJob) (failure error
 	return failure
 }
 
-// replayed reports whether every held write in the keys and days can be read.
-func (s *Store) replayed(keys extent.Range, from, to extent.Day) bool {
+// Replayed reports whether every held write in the keys and days can be read.
+func (s *Store) Replayed(keys extent.Range, from, to extent.Day) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return !s.replaying || !slices.ContainsFunc(s.daysIn(from, to), func(d *day) bool { return !d.unreplayed.Clip(keys).IsEmpty() })
 }
 
-// awaitReplay waits until replayed is true.
+// awaitReplay waits until Replayed is true.
 func (s *Store) awaitReplay(ctx context.Context, keys extent.Range, from, to extent.Day) error {
-	return s.await(ctx, func() bool { return s.replayed(keys, from, to) })
+	return s.await(ctx, func() bool { return s.Replayed(keys, from, to) })
 }
 
 // await waits for something that replay brings about, unless the store closes first.

@@ -1,0 +1,112 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+)
+
+const (
+	// hedgeAfter is how long a replica may work on a page before the next one is asked too.
+	hedgeAfter = 500 * time.Millisecond
+	// fetchTimeout is how long all replicas together may work on a page.
+	fetchTimeout = 30 * time.Second
+	// maxPageBytes bounds an encoded page. Only a single series can come near it.
+	maxPageBytes = rpc.MaxMessageBytes
+)
+
+// ErrSeriesTooLong fails a selection in which one series does not fit a page.
+var ErrSeriesTooLong = fmt.Errorf("one series has more than the limit of %d MiB of rows in the time range: narrow it", maxPageBytes>>20)
+
+var errMalformed = errors.New("malformed query message")
+
+var readMethod = rpc.NewMethod[readRequest, readReply]("query.read", ErrSeriesTooLong)
+
+// readRequest asks for the selected rows of the writes in Want, lowest keys first.
+// It carries no epoch: rows are valid wherever they are found.
+type readRequest struct {
+	Selection selection `cbor:"1,keyasint"`
+	Want      coverage  `cbor:"2,keyasint"`
+}
+
+// readReply is a page, with its series in the payload.
+type readReply struct {
+	rpc.Payload `cbor:"-"`
+	Last        extent.Key `cbor:"1,keyasint"`
+	Read        coverage   `cbor:"2,keyasint"`
+	Words       []string   `cbor:"3,keyasint,omitempty"`
+}
+
+func (r *Reader) serveRead(ctx context.Context, req *readRequest) (*readReply, error) {
+	p, err := r.scan(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	reply := &readReply{Last: p.last, Read: p.read, Words: p.words}
+	if reply.Bytes = appendSeries(nil, p.series); len(reply.Bytes) > maxPageBytes {
+		return nil, ErrSeriesTooLong
+	}
+	return reply, nil
+}
+
+func (r *Reader) readFrom(ctx context.Context, node quorum.NodeID, req *readRequest) (*page, error) {
+	if node == r.cfg.View.Self() {
+		return r.scan(ctx, req)
+	}
+	reply, err := readMethod.Call(ctx, r.cfg.Endpoint, r.cfg.View.Addr(node), req)
+	if err != nil {
+		return nil, err
+	}
+	defer rpc.FreeBuffer(reply.Bytes)
+	series, err := decodeSeries(reply.Bytes, req.Selection.Tenant)
+	if err != nil || reply.Last.Less(req.Want.keys()[0].First) {
+		return nil, errMalformed
+	}
+	return &page{last: reply.Last, read: reply.Read, series: series, words: reply.Words}, nil
+}
+
+// fetch returns the first page that any of the sources supplies. It asks them in
+// order, going on to the next when one fails or is slow. It also returns the
+// sources that there is no point in asking again.
+func (r *Reader) fetch(ctx context.Context, sources []quorum.NodeID, req *readRequest) (p *page, spent []quorum.NodeID, err error) {
+	ctx, cancel := r.rt.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	type outcome struct {
+		node quorum.NodeID
+		page *page
+		err  error
+	}
+	outcomes, ended := make(chan outcome, len(sources)), sched.NewSignal()
+	for asked, askNext := 0, true; len(spent) < len(sources); {
+		if askNext && asked < len(sources) {
+			node := sources[asked]
+			if asked++; asked > len(spent)+1 {
+				r.metrics.hedges.Inc()
+			}
+			r.rt.Go(func() {
+				p, err := r.readFrom(ctx, node, req)
+				outcomes <- outcome{node, p, err} // there is room for every source
+				ended.Notify()
+			})
+		}
+		askNext = len(outcomes) == 0 && !r.rt.Wait(ctx, ended, hedgeAfter)
+		select {
+		case o := <-outcomes:
+			if spent = append(spent, o.node); o.err == nil || errors.Is(o.err, ErrSeriesTooLong) {
+				return o.page, spent, o.err
+			}
+			askNext, err = true, fmt.Errorf("%s: %w", o.node, o.err)
+		default:
+		}
+		if ctx.Err() != nil {
+			return nil, sources, fmt.Errorf("%s sent no rows within %v", joinNodes(sources[:asked]), fetchTimeout)
+		}
+	}
+	return nil, spent, err
+}

@@ -1,0 +1,177 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/rows"
+)
+
+// gather merges the sources on one slice of keys, a series at a time.
+type gather struct {
+	*scan
+	// found is the hits of the current key that have not been merged yet.
+	found []sourceHit
+	// merged is the current series' rows, and next one more source's.
+	merged, next rows.Samples
+
+	// last is the key up to which the slice was read.
+	last   extent.Key
+	series []Series
+	words  map[string]struct{}
+	// held is the size of what was gathered, in rows.
+	held int64
+}
+
+type sourceHit struct {
+	*hit
+	src *source
+}
+
+// gather reads a slice until it ends or fills a page by itself.
+func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
+	g := &gather{scan: sc, last: slice.Last, words: map[string]struct{}{}}
+	type run struct {
+		src  *source
+		hits []hit
+	}
+	var runs []run
+	for _, src := range sc.sources {
+		if hits := sc.hits(ctx, src, slice); len(hits) > 0 {
+			runs = append(runs, run{src, hits})
+		}
+	}
+	for n := 0; len(runs) > 0 && (n%64 > 0 || ctx.Err() == nil); n++ {
+		key := runs[0].hits[0].key
+		for _, r := range runs[1:] {
+			if r.hits[0].key.Less(key) {
+				key = r.hits[0].key
+			}
+		}
+		g.found = g.found[:0]
+		for i := range runs {
+			for r := &runs[i]; len(r.hits) > 0 && r.hits[0].key == key; r.hits = r.hits[1:] {
+				g.found = append(g.found, sourceHit{&r.hits[0], r.src})
+			}
+		}
+		runs = slices.DeleteFunc(runs, func(r run) bool { return len(r.hits) == 0 })
+		if g.takeKey(ctx); g.held >= sc.cfg.PageRows && len(runs) > 0 {
+			g.last = key
+			break
+		}
+	}
+	return g
+}
+
+// takeKey takes the series of one key. There is one, unless hashes collide.
+func (g *gather) takeKey(ctx context.Context) {
+	before := len(g.series)
+	for rest := g.found; len(rest) > 0; {
+		series, err := rest[0].identify()
+		if !g.check(ctx, rest[0], err) {
+			rest = rest[1:]
+			continue
+		}
+		same := 1
+		for i := 1; i < len(rest); i++ {
+			if is, _ := rest[i].is(series); is { // an error recurs in identify
+				rest[same], rest[i] = rest[i], rest[same]
+				same++
+			}
+		}
+		if g.sel.matches(series) {
+			g.take(ctx, series, rest[:same])
+		}
+		rest = rest[same:]
+	}
+	slices.SortFunc(g.series[before:], func(a, b Series) int { return rows.Compare(a.Series, b.Series) })
+}
+
+func (g *gather) take(ctx context.Context, series *rows.Series, hits []sourceHit) {
+	switch g.sel.Yield {
+	case yieldRows:
+		if g.merge(ctx, hits); g.merged.Len() > 0 {
+			g.series = append(g.series, Series{series, g.merged.Clone()})
+			g.held += sizeInRows(series, &g.merged)
+		}
+	case yieldSeries:
+		if g.hasRows(ctx, hits) {
+			g.series = append(g.series, Series{Series: series})
+			g.held += sizeInRows(series, &rows.Samples{})
+		}
+	case yieldNames, yieldValues:
+		g.takeWords(ctx, series, hits)
+	}
+}
+
+func (g *gather) takeWords(ctx context.Context, series *rows.Series, hits []sourceHit) {
+	live := false
+	for word, value := range rows.AllLabels(series.Labels) {
+		if g.sel.Yield == yieldValues {
+			if word != g.sel.Label {
+				continue
+			}
+			word = value
+		}
+		if _, seen := g.words[word]; seen {
+			continue
+		}
+		if live = live || g.hasRows(ctx, hits); !live {
+			return
+		}
+		g.words[strings.Clone(word)] = struct{}{}
+		g.held += 1 + int64(len(word)/rowBytes)
+	}
+}
+
+// merge leaves in g.merged the set union of the hits' selected rows.
+func (g *gather) merge(ctx context.Context, hits []sourceHit) {
+	g.load(ctx, hits[0], &g.merged)
+	for _, h := range hits[1:] {
+		g.load(ctx, h, &g.next)
+		g.merged.Merge(&g.next)
+	}
+}
+
+func (g *gather) hasRows(ctx context.Context, hits []sourceHit) bool {
+	for _, h := range hits {
+		if h.block != nil && g.sel.MinTime <= h.block.Block.MinTime && h.block.Block.MaxTime <= g.sel.MaxTime {
+			return true
+		}
+	}
+	return slices.ContainsFunc(hits, func(h sourceHit) bool {
+		g.load(ctx, h, &g.next)
+		return g.next.Len() > 0
+	})
+}
+
+func (g *gather) load(ctx context.Context, h sourceHit, into *rows.Samples) {
+	if h.block == nil {
+		h.src.head.Read(h.series, g.sel.MinTime, g.sel.MaxTime, into)
+	} else if !g.check(ctx, h, h.block.Samples(h.index, g.sel.MinTime, g.sel.MaxTime, into)) {
+		into.Reset()
+	}
+}
+
+// check reports whether a hit was decoded, and fails its block if not.
+func (g *gather) check(ctx context.Context, h sourceHit, err error) bool {
+	if err != nil {
+		g.fail(ctx, h.src, h.block.Block.Keys, err)
+	}
+	return err == nil
+}
+
+// rowBytes is the memory that a row takes, without its extra.
+const rowBytes = 16
+
+// sizeInRows returns the memory that a series takes, in units of rowBytes.
+func sizeInRows(series *rows.Series, samples *rows.Samples) int64 {
+	const seriesBytes = 144
+	bytes := seriesBytes + len(series.Labels)
+	for _, extra := range samples.Extras {
+		bytes += rowBytes + len(extra)
+	}
+	return int64(samples.Len() + bytes/rowBytes)
+}

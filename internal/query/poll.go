@@ -1,0 +1,294 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+)
+
+const (
+	// silencePatience is how long a poll waits for a node that says nothing.
+	silencePatience = 3 * time.Second
+	// failurePatience is how long a poll asks again when nodes fail or are unproven.
+	failurePatience = 400 * time.Millisecond
+	// askTimeout ends one question, so that a lost message is sent again.
+	askTimeout = 2 * time.Second
+	// firstRetry doubles up to lastRetry. It is also how long a suspect node goes unasked.
+	firstRetry, lastRetry = 5 * time.Millisecond, 160 * time.Millisecond
+)
+
+var askMethod = rpc.NewMethod[askRequest, askReply]("query.ask")
+
+// askRequest asks a node what it knows and holds of some keys of one shard.
+type askRequest struct {
+	Record  *quorum.Record `cbor:"1,keyasint"`
+	Keys    extent.Ranges  `cbor:"2,keyasint"`
+	MinTime int64          `cbor:"3,keyasint"`
+	MaxTime int64          `cbor:"4,keyasint"`
+	// Times asks for the time bounds of the writes too, which only describe gaps.
+	Times bool `cbor:"5,keyasint,omitempty"`
+}
+
+type askReply struct {
+	// Vouched says that the node was a proven member at the request's epoch while it read Known.
+	Vouched bool `cbor:"1,keyasint,omitempty"`
+	// Known has only the writes that may have rows in the time range.
+	Known coverage `cbor:"2,keyasint,omitempty"`
+	Held  coverage `cbor:"3,keyasint,omitempty"`
+	// Times has an entry for each day of Known, if they were asked for.
+	Times []extent.Times `cbor:"4,keyasint,omitempty"`
+	// Replaying says that the node has just started, and a read would wait for its log.
+	Replaying bool `cbor:"5,keyasint,omitempty"`
+}
+
+func (r *Reader) serveAsk(_ context.Context, req *askRequest) (*askReply, error) {
+	if req.Record == nil || len(req.Keys) == 0 {
+		return nil, errMalformed
+	}
+	var reply *askReply
+	switch err := r.cfg.View.Vouch(req.Record, func() { reply = r.describe(req) }); {
+	case err == nil:
+		reply.Vouched = true
+		return reply, nil
+	case errors.Is(err, quorum.ErrUnproven):
+		return r.describe(req), nil // anyone may supply rows
+	default:
+		return nil, err
+	}
+}
+
+func (r *Reader) describe(req *askRequest) *askReply {
+	keys, from, to := hull(req.Keys), extent.DayOf(req.MinTime), extent.DayOf(req.MaxTime)
+	reply := &askReply{Replaying: !r.cfg.Store.Replayed(keys, from, to)}
+	for _, cell := range r.cfg.Store.Cells(keys, from, to) {
+		known := cell.Known.During(req.MinTime, req.MaxTime).ClipTo(req.Keys)
+		reply.Known = reply.Known.with(cell.Day, known)
+		reply.Held = reply.Held.with(cell.Day, cell.Held.ClipTo(req.Keys))
+		if req.Times && !known.IsEmpty() {
+			reply.Times = append(reply.Times, cell.Known.Times)
+		}
+	}
+	return reply
+}
+
+// answer is the latest word from one node.
+type answer struct {
+	node  quorum.NodeID
+	reply *askReply // nil until the node has replied
+	held  coverage
+	err   error // of the latest call that ended
+	busy  bool  // a call is under way
+}
+
+func (a answer) vouched() bool { return a.reply != nil && a.reply.Vouched }
+
+// answers is a poll's state at one moment. Every reply in it is from one epoch.
+type answers []answer
+
+// required returns what may have been saved, if two proven members have said.
+func (as answers) required() (coverage, bool) {
+	var known []coverage
+	for _, a := range as {
+		if a.vouched() {
+			known = append(known, a.reply.Known)
+		}
+	}
+	if len(known) < 2 {
+		return nil, false
+	}
+	return combine(known, quorum.Required), true
+}
+
+func (as answers) quorate() bool {
+	first := slices.IndexFunc(as, answer.vouched)
+	return first >= 0 && slices.ContainsFunc(as[first+1:], answer.vouched)
+}
+
+// held returns what any node holds.
+func (as answers) held() coverage {
+	held := make([]coverage, len(as))
+	for i, a := range as {
+		held[i] = a.held
+	}
+	return union(held...)
+}
+
+// sources returns the nodes that hold some of want, best first: those that lack
+// the fewest writes, which passes over a replica that is catching up, and of those, self.
+func (as answers) sources(want coverage, self quorum.NodeID) []quorum.NodeID {
+	var nodes []quorum.NodeID
+	cost := map[quorum.NodeID]int64{}
+	for _, a := range as {
+		if !want.overlaps(a.held) {
+			continue
+		}
+		nodes = append(nodes, a.node)
+		if cost[a.node] = 2 * want.subtract(a.held).writes(); a.node != self {
+			cost[a.node]++
+		}
+		if a.reply.Replaying {
+			cost[a.node] += 2 * maxInFlight
+		}
+	}
+	slices.SortStableFunc(nodes, func(a, b quorum.NodeID) int { return cmp.Compare(cost[a], cost[b]) })
+	return nodes
+}
+
+// awaited returns the nodes whose word is still missing, and says why for each.
+func (as answers) awaited(rec *quorum.Record) (nodes []quorum.NodeID, why string) {
+	var reasons []string
+	for _, a := range as {
+		switch {
+		case a.vouched() || (a.reply != nil && !rec.Counts(a.node)):
+			continue
+		case a.reply != nil:
+			reasons = append(reasons, fmt.Sprintf("%s is not proven yet", a.node))
+		case a.err != nil:
+			reasons = append(reasons, fmt.Sprintf("%s: %v", a.node, a.err))
+		default:
+			reasons = append(reasons, fmt.Sprintf("%s does not answer", a.node))
+		}
+		nodes = append(nodes, a.node)
+	}
+	return nodes, strings.Join(reasons, "; ")
+}
+
+// bounds returns times between which the rows of one day's writes lie.
+func (as answers) bounds(day extent.Day, writes extent.Extent) (minT, maxT int64) {
+	var known extent.Known
+	for _, a := range as {
+		if a.reply == nil || len(a.reply.Times) != len(a.reply.Known) {
+			continue
+		}
+		if i := slices.IndexFunc(a.reply.Known, func(d dayExtent) bool { return d.Day == day }); i >= 0 {
+			known = known.Union(extent.Known{Extent: a.reply.Known[i].Extent, Times: a.reply.Times[i]})
+		}
+	}
+	return known.Bounds(writes, day)
+}
+
+// poll is one question, put to several nodes of a shard at one epoch.
+type poll struct {
+	*Reader
+	req     askRequest
+	changed sched.Signal
+
+	mu    sync.Mutex
+	state answers
+}
+
+func (r *Reader) newPoll(req askRequest, nodes []quorum.NodeID) *poll {
+	p := &poll{Reader: r, req: req, changed: sched.NewSignal(), state: make(answers, len(nodes))}
+	for i, n := range nodes {
+		p.state[i].node = n
+	}
+	return p
+}
+
+// answers returns what has been heard so far. Late answers still arrive after run returns.
+func (p *poll) answers() answers {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.state)
+}
+
+// run asks, and asks again, until the answers are enough, the record is
+// superseded, everyone has spoken or patience ends.
+func (p *poll) run(ctx context.Context, enough func(answers) bool) {
+	began := p.rt.Uptime()
+	p.ask(ctx, true)
+	for pause, retryAt := firstRetry, began+firstRetry; ; {
+		heard := p.answers()
+		if enough(heard) || p.superseded() || ctx.Err() != nil {
+			return
+		}
+		if awaited, _ := heard.awaited(p.req.Record); len(awaited) == 0 {
+			return
+		}
+		now := p.rt.Uptime()
+		if now < retryAt {
+			p.rt.Wait(ctx, p.changed, retryAt-now)
+			continue
+		}
+		busy := slices.ContainsFunc(heard, func(a answer) bool { return a.busy })
+		if now-began > silencePatience || (now-began > failurePatience && !busy) {
+			return
+		}
+		if pause > 4*firstRetry {
+			p.cfg.View.Refresh(hull(p.req.Keys)) // the members may all have moved on
+		}
+		p.ask(ctx, false)
+		pause = min(2*pause, lastRetry)
+		retryAt = now + pause
+	}
+}
+
+// superseded reports whether this node has learnt of a newer record.
+func (p *poll) superseded() bool {
+	current := p.cfg.View.Shards(hull(p.req.Keys))
+	return len(current) > 0 && current[0].Ref() != p.req.Record.Ref()
+}
+
+// ask puts the question to each node that has not vouched and is not being
+// asked. With spare set, it leaves out a lone suspect, so that calls to a frozen
+// node do not pile up.
+func (p *poll) ask(ctx context.Context, spare bool) {
+	self := -1
+	heard := p.answers()
+	for i, a := range heard {
+		if a.busy || a.vouched() {
+			continue
+		}
+		if spare && len(heard) >= quorum.Replicas && p.cfg.Endpoint.Suspect(a.node) {
+			spare = false
+			continue
+		}
+		p.update(i, func(a *answer) { a.busy = true })
+		if a.node == p.cfg.View.Self() {
+			self = i
+			continue
+		}
+		p.rt.Go(func() {
+			// The slowest call outlives most queries, and cancelling it would cost a connection.
+			ctx, cancel := p.rt.WithTimeout(context.WithoutCancel(ctx), askTimeout)
+			defer cancel()
+			p.call(ctx, i, a.node)
+		})
+	}
+	if self >= 0 {
+		p.call(ctx, self, heard[self].node)
+	}
+}
+
+func (p *poll) call(ctx context.Context, i int, node quorum.NodeID) {
+	reply, err := askMethod.Call(ctx, p.cfg.Endpoint, p.cfg.View.Addr(node), &p.req)
+	if stale, ok := errors.AsType[*quorum.StaleError](err); ok {
+		p.cfg.View.Adopt(stale.Records...)
+	}
+	p.update(i, func(a *answer) {
+		a.busy = false
+		switch {
+		case err == nil:
+			a.reply, a.held, a.err = reply, reply.Held, nil
+		case ctx.Err() == nil:
+			a.err = err
+		}
+	})
+	p.changed.Notify()
+}
+
+func (p *poll) update(i int, change func(*answer)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	change(&p.state[i])
+}

@@ -1,0 +1,88 @@
+// Package query reads rows from the cluster, and never silently skips a saved one.
+//
+// For each shard in range, what two proven members know is what must be covered
+// (poll.go). The rows come from one replica, a page at a time (fetch.go), and
+// each page ends with the extent that was actually read (scan.go). Coverage is
+// judged on that alone. A remainder comes from whoever holds it, and what nobody
+// supplies is a Gap (shard.go).
+package query
+
+import (
+	"cmp"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/labelindex"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/store"
+)
+
+const (
+	defaultWorkers    = 4
+	defaultPageRows   = 2 << 20
+	defaultIndexBytes = 256 << 20
+)
+
+// View is what a Reader needs to know of the cluster. *member.View implements it.
+type View interface {
+	Self() quorum.NodeID
+	Addr(quorum.NodeID) string
+	Shards(keys extent.Range) []*quorum.Record
+	Adopt(...*quorum.Record)
+	Refresh(keys extent.Range)
+	Vouch(rec *quorum.Record, read func()) error
+}
+
+// Config is what a Reader is made of. A limit of zero means its default.
+type Config struct {
+	Runtime  sched.Runtime
+	Endpoint *rpc.Endpoint
+	View     View
+	Store    *store.Store
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
+	// Workers is how many tasks one scan of this node's rows may use.
+	Workers int
+	// PageRows is the size at which a replica ends a page. The rest comes in the next.
+	PageRows int64
+	// IndexBytes bounds the memory of all label indexes. Past it, queries scan.
+	IndexBytes int64
+}
+
+// Reader answers this node's queries, and serves its rows to the queries of others.
+type Reader struct {
+	cfg     Config
+	rt      sched.Runtime
+	labels  *labelindex.Cache
+	metrics metrics
+}
+
+type metrics struct {
+	pages, remainders, hedges, refused, partial prometheus.Counter
+}
+
+// New returns a Reader, and registers its peer calls with the endpoint.
+func New(cfg Config) *Reader {
+	cfg.Workers = cmp.Or(cfg.Workers, defaultWorkers)
+	cfg.PageRows = cmp.Or(cfg.PageRows, defaultPageRows)
+	counter := func(name, help string) prometheus.Counter {
+		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: "stemma_query_" + name + "_total", Help: help})
+	}
+	r := &Reader{cfg: cfg, rt: cfg.Runtime, labels: labelindex.NewCache(cmp.Or(cfg.IndexBytes, defaultIndexBytes)), metrics: metrics{
+		pages:      counter("pages", "Pages of rows that this node scanned."),
+		remainders: counter("remainders", "Reads of what the first replica did not cover."),
+		hedges:     counter("hedges", "Reads sent to another replica because one was slow."),
+		refused:    counter("refused", "Selections refused for lack of coverage."),
+		partial:    counter("partial", "Selections answered in part."),
+	}}
+	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_index_bytes", Help: "Memory taken by label indexes."},
+		func() float64 { return float64(r.labels.Bytes()) })
+	askMethod.Handle(cfg.Endpoint, r.serveAsk)
+	readMethod.Handle(cfg.Endpoint, r.serveRead)
+	return r
+}

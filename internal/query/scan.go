@@ -1,0 +1,147 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/lineage"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/store"
+)
+
+const (
+	// flightWait is how long a replica waits for wanted writes that it has not heard
+	// of, if they are at most maxInFlight. More than that are not in flight but missed.
+	flightWait  = 10 * time.Millisecond
+	maxInFlight = 64
+	// fewSources are opened one after another, since they are usually cached.
+	fewSources = 16
+	// openWidth is how many parts a scan opens at once. It waits for storage, not for CPU.
+	openWidth = 16
+)
+
+// scan is the reading of one page from one snapshot of this node's store.
+type scan struct {
+	*Reader
+	sel     *selection
+	sources []*source // by day, and within a day roughly by time
+	// quiet is the wanted writes held in parts that have no row in the time range.
+	quiet coverage
+}
+
+// scan returns the selected rows of the lowest keys in req.Want that fit a page.
+func (r *Reader) scan(ctx context.Context, req *readRequest) (*page, error) {
+	if len(req.Want) == 0 || len(req.Want.keys()) == 0 {
+		return nil, errMalformed
+	}
+	r.metrics.pages.Inc()
+	keys, from, to := hull(req.Want.keys()), req.Want[0].Day, req.Want[len(req.Want)-1].Day
+	r.awaitFlight(ctx, req.Want, keys, from, to)
+	snapshot := r.cfg.Store.Snapshot(keys, from, to)
+	defer snapshot.Close()
+
+	sc := &scan{Reader: r, sel: &req.Selection}
+	for _, day := range snapshot.Days {
+		sc.pick(day, req.Want.on(day.Day))
+	}
+	sc.eachSource(func(src *source) {
+		var err error
+		if src.part == nil {
+			return
+		}
+		if src.reader, err = src.part.Reader(ctx); err != nil {
+			sc.fail(ctx, src, extent.All, err)
+		}
+	})
+	p := sc.read(ctx, keys)
+	if p.last == keys.Last {
+		p.last = extent.All.Last // nothing further was asked for
+	}
+	p.read = sc.extentRead().clip(upTo(p.last))
+	return p, ctx.Err()
+}
+
+// awaitFlight waits briefly for wanted writes that may be on their way here.
+func (r *Reader) awaitFlight(ctx context.Context, want coverage, keys extent.Range, from, to extent.Day) {
+	for deadline := r.rt.Uptime() + flightWait; ; {
+		changed := r.cfg.Store.Changes()
+		var known coverage
+		for _, cell := range r.cfg.Store.Cells(keys, from, to) {
+			known = known.with(cell.Day, cell.Known.Extent)
+		}
+		unheard, left := want.subtract(known).writes(), deadline-r.rt.Uptime()
+		if unheard == 0 || unheard > maxInFlight || left <= 0 || !r.rt.Wait(ctx, changed, left) {
+			return
+		}
+	}
+}
+
+// pick chooses the sources for one day, dropping whatever the others cover.
+func (sc *scan) pick(day store.DayView, want extent.Extent) {
+	var (
+		all    []*source
+		pieces []lineage.Piece
+		quiet  []extent.Extent
+	)
+	offer := func(src *source, e extent.Extent, bytes int64) {
+		pieces = append(pieces, lineage.Piece{Part: lineage.PartID(len(all)), Extent: e, Bytes: bytes})
+		all = append(all, src)
+	}
+	for _, p := range day.Parts {
+		if sc.sel.overlaps(p.MinTime, p.MaxTime) {
+			offer(&source{part: p}, p.Extent, p.Size)
+		} else if p.Extent.Overlaps(want) {
+			quiet = append(quiet, p.Extent.Intersect(want))
+		}
+	}
+	for _, h := range day.Heads {
+		offer(&source{head: h.Head}, h.Extent, h.Head.Bytes())
+	}
+	sc.quiet = sc.quiet.with(day.Day, extent.UnionAll(quiet...))
+	want = want.Subtract(sc.quiet.on(day.Day))
+
+	picks, _ := lineage.Cover(want, pieces)
+	first := len(sc.sources)
+	for _, pick := range picks {
+		src := all[pick.Part]
+		src.day, src.keys, src.extent = day.Day, pick.Keys, pieces[pick.Part].Extent.ClipTo(pick.Keys)
+		sc.sources = append(sc.sources, src)
+	}
+	// In this order most rows are merged by appending them.
+	slices.SortStableFunc(sc.sources[first:], func(a, b *source) int { return cmp.Compare(a.begins(), b.begins()) })
+}
+
+func (src *source) begins() int64 {
+	if src.part == nil {
+		return math.MaxInt64
+	}
+	return src.part.MinTime
+}
+
+func (sc *scan) eachSource(f func(*source)) {
+	width := openWidth
+	if len(sc.sources) <= fewSources {
+		width = 1
+	}
+	_ = sched.Each(sc.rt, len(sc.sources), width, func(i int) error {
+		f(sc.sources[i])
+		return nil
+	})
+}
+
+// extentRead returns the writes of which no selected row was passed over.
+func (sc *scan) extentRead() coverage {
+	var read coverage
+	for day := range byDay(sc.sources) {
+		extents := make([]extent.Extent, len(day))
+		for i, src := range day {
+			extents[i] = src.extent.ClipTo(src.keys.Subtract(src.unread))
+		}
+		read = read.with(day[0].day, extent.UnionAll(extents...))
+	}
+	return union(read, sc.quiet)
+}

@@ -1,0 +1,201 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+)
+
+const (
+	// maxRecounts is how often the holders are asked again for one page's remainder.
+	maxRecounts = 4
+	// recountPause, times the number of recounts so far, comes before each.
+	recountPause = 10 * time.Millisecond
+)
+
+// errSuperseded starts a shard's unread keys afresh, under the newer records.
+var errSuperseded = errors.New("the shard has a newer record")
+
+// shardRead is the reading of some keys of one shard, at one epoch.
+type shardRead struct {
+	*run
+	rec *quorum.Record
+	// keys have not been delivered yet. want is what must be covered on them.
+	keys extent.Ranges
+	want coverage
+	poll *poll
+}
+
+func (s *shardRead) read(ctx context.Context) error {
+	err := s.vouch(ctx)
+	for err == nil && len(s.want) > 0 {
+		var p *page
+		if p, err = s.nextPage(ctx); err == nil {
+			s.keys = s.keys.Subtract(extent.Ranges{upTo(p.last)})
+			s.want = s.want.without(upTo(p.last))
+			err = s.accept(p)
+		}
+	}
+	if errors.Is(err, errSuperseded) {
+		return s.cover(ctx, s.keys)
+	}
+	return err
+}
+
+// ask polls the nodes until their answers are enough, and returns them.
+func (s *shardRead) ask(ctx context.Context, nodes []quorum.NodeID, times bool, enough func(answers) bool) (answers, error) {
+	s.poll = s.newPoll(askRequest{Record: s.rec, Keys: s.keys, MinTime: s.sel.MinTime, MaxTime: s.sel.MaxTime, Times: times}, nodes)
+	s.poll.run(ctx, enough)
+	heard := s.poll.answers()
+	if !enough(heard) && s.poll.superseded() {
+		return nil, errSuperseded
+	}
+	return heard, ctx.Err()
+}
+
+// vouch finds out what must be covered.
+func (s *shardRead) vouch(ctx context.Context) error {
+	heard, err := s.ask(ctx, s.rec.Voters(), false, answers.quorate)
+	if err != nil {
+		return err
+	}
+	gaps := s.recordedGaps()
+	want, vouched := heard.required()
+	if !vouched {
+		waiting, why := heard.awaited(s.rec)
+		gaps = append(gaps, s.gap(s.rec.Keys, "fewer than two proven members answered ("+why+")", waiting))
+		want = heard.held()
+	}
+	s.want = want
+	if len(s.rec.Losses) > 0 {
+		// Rows that were given up for lost are still read if they have turned up.
+		s.want = union(s.unaccepted(want), want.intersect(heard.held()))
+	}
+	return s.report(gaps...)
+}
+
+// recordedGaps returns the record's doubts and accepted losses that touch the selection.
+func (s *shardRead) recordedGaps() (gaps []Gap) {
+	for _, doubt := range s.rec.Doubts {
+		if s.sel.MinTime <= doubt.Until {
+			gap := s.gap(s.rec.Keys, fmt.Sprintf("the last writes on %s are in doubt (%s); see `stemma holes`", joinNodes(doubt.Nodes), doubt.Cause), nil)
+			gap.MaxTime = min(gap.MaxTime, doubt.Until)
+			gaps = append(gaps, gap)
+		}
+	}
+	for _, loss := range s.rec.Losses {
+		if s.sel.overlaps(loss.MinTime, loss.MaxTime) && (loss.Extent.IsEmpty() || !loss.Extent.ClipTo(s.keys).IsEmpty()) {
+			gaps = append(gaps, Gap{
+				Shard: s.rec.Keys, MinTime: loss.MinTime, MaxTime: loss.MaxTime,
+				Cause: "an operator accepted their loss: " + loss.Reason, Accepted: true,
+			})
+		}
+	}
+	return gaps
+}
+
+// unaccepted returns c less the losses that mark this answer partial.
+func (s *shardRead) unaccepted(c coverage) coverage {
+	return c.apply(func(day extent.Day, e extent.Extent) extent.Extent {
+		for _, loss := range s.rec.Losses {
+			if loss.Day == day && s.sel.overlaps(loss.MinTime, loss.MaxTime) {
+				e = e.Subtract(loss.Extent)
+			}
+		}
+		return e
+	})
+}
+
+// nextPage returns the rows of the lowest keys of want. On those keys, all of
+// want was either read or reported as a gap.
+func (s *shardRead) nextPage(ctx context.Context) (*page, error) {
+	got := &page{last: extent.All.Last}
+	missing := func() coverage { return s.want.clip(upTo(got.last)).subtract(got.read) }
+	var failure error
+	for recounts := 0; ; recounts++ {
+		var tried []quorum.NodeID
+		for rest := missing(); ; rest = missing() {
+			if len(rest) == 0 {
+				return got, nil
+			}
+			sources := slices.DeleteFunc(s.poll.answers().sources(rest, s.cfg.View.Self()),
+				func(n quorum.NodeID) bool { return slices.Contains(tried, n) })
+			if len(sources) == 0 {
+				break
+			}
+			if len(got.read) > 0 {
+				s.metrics.remainders.Inc()
+			}
+			p, spent, err := s.fetch(ctx, sources, &readRequest{Selection: *s.sel, Want: rest})
+			switch tried = append(tried, spent...); {
+			case ctx.Err() != nil:
+				return nil, ctx.Err()
+			case errors.Is(err, ErrSeriesTooLong):
+				return nil, err
+			case err != nil:
+				failure = err
+			default:
+				got.merge(p)
+			}
+		}
+		sched.Sleep(ctx, s.rt, time.Duration(recounts)*recountPause)
+		heard, err := s.recount(ctx, missing())
+		if err != nil {
+			return nil, err
+		}
+		// Answers are not simultaneous, so rows that are changing hands can slip through one count.
+		waiting, _ := heard.awaited(s.rec)
+		hopeless := !missing().overlaps(heard.held()) && (recounts > 0 || len(waiting) > 0)
+		if rest := missing(); len(rest) > 0 && (hopeless || recounts == maxRecounts) {
+			return got, s.giveUp(heard, rest, failure)
+		}
+	}
+}
+
+// recount asks every holder, the third member and former holders included, until
+// one holds some of missing. It drops from want what proves not to be needed.
+func (s *shardRead) recount(ctx context.Context, missing coverage) (answers, error) {
+	needed := func(heard answers, c coverage) coverage {
+		if required, ok := heard.required(); ok {
+			c = c.intersect(required)
+		}
+		return c.since(s.cfg.Endpoint.Horizon())
+	}
+	heard, err := s.ask(ctx, s.rec.Holders(), true, func(heard answers) bool {
+		rest := needed(heard, missing)
+		return len(rest) == 0 || len(rest.subtract(heard.held())) == 0
+	})
+	s.want = needed(heard, s.want)
+	return heard, err
+}
+
+// giveUp reports what could not be read, and with it the rest of want that nobody holds.
+func (s *shardRead) giveUp(heard answers, missing coverage, failure error) error {
+	lost := union(missing, s.want.subtract(heard.held()))
+	s.want = s.want.subtract(lost)
+
+	waiting, why := heard.awaited(s.rec)
+	cause := "no replica holds some writes that may have been saved; see `stemma holes`"
+	switch {
+	case missing.overlaps(heard.held()) && failure != nil:
+		cause = fmt.Sprintf("the replicas that hold them could not be read (%v)", failure)
+	case missing.overlaps(heard.held()):
+		cause = "the replicas that hold them could not read their parts"
+	case len(waiting) > 0:
+		cause = "the replicas that answered lack some writes (" + why + ")"
+	}
+	var gaps []Gap
+	for _, d := range s.unaccepted(lost) {
+		gap := s.gap(s.rec.Keys, cause, waiting)
+		minT, maxT := heard.bounds(d.Day, d.Extent)
+		gap.MinTime, gap.MaxTime = max(gap.MinTime, minT), min(gap.MaxTime, maxT)
+		gaps = append(gaps, gap)
+	}
+	return s.report(gaps...)
+}

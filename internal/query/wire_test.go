@@ -1,0 +1,48 @@
+package query
+
+import (
+	"math"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/rows"
+)
+
+func FuzzSeries(f *testing.F) {
+	samples := rows.Samples{Times: []int64{math.MinInt64, 0, math.MaxInt64}, Values: []uint64{0, math.MaxUint64, 1}, Extras: []string{"", "x", ""}}
+	seed := []Series{{rows.NewSeries("t", "labels"), samples}}
+	decoded, err := decodeSeries(appendSeries(nil, seed), "t")
+	require.NoError(f, err)
+	require.Equal(f, seed, decoded)
+
+	f.Add(appendSeries(nil, seed))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		series, err := decodeSeries(data, "t")
+		if err != nil {
+			return
+		}
+		again, err := decodeSeries(appendSeries(nil, series), "t")
+		require.NoError(t, err)
+		require.Equal(t, series, again)
+	})
+}
+
+func FuzzSelection(f *testing.F) {
+	seed, err := cbor.Marshal(selection{Tenant: "t", Matchers: matchers{
+		labels.MustNewMatcher(labels.MatchRegexp, "__name__", "a|b"), labels.MustNewMatcher(labels.MatchNotEqual, "pod", "\xff"),
+	}})
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var sel selection
+		if cbor.Unmarshal(data, &sel) != nil {
+			return
+		}
+		for _, keys := range sel.keys() {
+			require.True(t, rows.TenantRange(sel.Tenant).Covers(keys))
+		}
+	})
+}

@@ -1,0 +1,123 @@
+package promapi
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/corvane-telemetry/stemma/internal/query"
+)
+
+// The limits that hold unless others are configured.
+const (
+	DefaultMaxSamples  = 50_000_000
+	DefaultTimeout     = 2 * time.Minute
+	DefaultMemoryBytes = 4 << 30
+
+	// maxTimeout bounds every configured timeout.
+	maxTimeout = 24 * time.Hour
+)
+
+// Limits bounds one tenant's queries on one node. Zero means the default, or no limit if there is none.
+type Limits struct {
+	// MaxSamples and MaxSeries bound what one query reads. Past them it gets a 422.
+	MaxSamples, MaxSeries int64
+	// MaxConcurrent bounds the queries that run at once. Further ones get a 429.
+	MaxConcurrent int
+	// Timeout bounds one query. Past it, the query gets a 503.
+	Timeout time.Duration
+}
+
+// load is what the running queries take of the node.
+type load struct {
+	maxBytes int64
+
+	mu      sync.Mutex
+	bytes   int64
+	running map[string]int // by tenant; never zero
+}
+
+func newLoad(maxBytes int64, metrics prometheus.Registerer) *load {
+	l := &load{maxBytes: maxBytes, running: map[string]int{}}
+	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_memory_bytes", Help: "Memory of the rows that running queries hold."},
+		func() float64 {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			return float64(l.bytes)
+		})
+	return l
+}
+
+// budget is one query's share of the load. Its fields are guarded by load.mu.
+type budget struct {
+	load     *load
+	owner    string
+	limits   Limits
+	admitted bool
+	spent    query.Cost
+}
+
+func (l *load) newBudget(tenant string, limits Limits) *budget {
+	limits.MaxSamples = cmp.Or(limits.MaxSamples, DefaultMaxSamples)
+	limits.Timeout = min(cmp.Or(limits.Timeout, DefaultTimeout), maxTimeout)
+	return &budget{load: l, owner: tenant, limits: limits}
+}
+
+func (b *budget) admit() error {
+	b.load.mu.Lock()
+	defer b.load.mu.Unlock()
+	if limit := b.limits.MaxConcurrent; limit > 0 && b.load.running[b.owner] >= limit {
+		return &apiError{http.StatusTooManyRequests, "unavailable", fmt.Errorf("tenant %q is at its limit of %d queries at once on this node", b.owner, limit)}
+	}
+	b.load.running[b.owner]++
+	b.admitted = true
+	return nil
+}
+
+func (b *budget) charge(cost query.Cost) error {
+	b.load.mu.Lock()
+	defer b.load.mu.Unlock()
+	b.spent.Samples += cost.Samples
+	b.spent.Series += cost.Series
+	b.spent.Bytes += cost.Bytes
+	b.load.bytes += cost.Bytes
+	switch {
+	case b.spent.Samples > b.limits.MaxSamples:
+		return tooLarge(fmt.Sprintf("%d samples", b.limits.MaxSamples))
+	case b.limits.MaxSeries > 0 && b.spent.Series > b.limits.MaxSeries:
+		return tooLarge(fmt.Sprintf("%d series", b.limits.MaxSeries))
+	case b.spent.Bytes > b.load.maxBytes:
+		return tooLarge(humanize.IBytes(uint64(b.load.maxBytes)) + " in memory")
+	case b.load.bytes > b.load.maxBytes && b.spent.Bytes > b.load.maxBytes/smallShare:
+		return &apiError{http.StatusServiceUnavailable, "unavailable",
+			fmt.Errorf("the queries on this node hold their limit of %s; try again", humanize.IBytes(uint64(b.load.maxBytes)))}
+	}
+	return nil
+}
+
+// smallShare is the fraction of the memory limit below which a query runs however
+// much the others hold, so that large queries cannot starve alerts.
+const smallShare = 4096
+
+func (b *budget) release() {
+	b.load.mu.Lock()
+	defer b.load.mu.Unlock()
+	b.load.bytes -= b.spent.Bytes
+	if !b.admitted {
+		return
+	}
+	if b.load.running[b.owner]--; b.load.running[b.owner] == 0 {
+		delete(b.load.running, b.owner)
+	}
+}
+
+func tooLarge(limit string) error {
+	return &apiError{http.StatusUnprocessableEntity, "execution",
+		fmt.Errorf("the query exceeds the limit of %s; narrow its selectors or its time range", limit)}
+}

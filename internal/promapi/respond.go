@@ -1,0 +1,135 @@
+package promapi
+
+import (
+	"slices"
+
+	jsoniter "github.com/json-iterator/go"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/jsonutil"
+)
+
+// flushBytes is how much of an answer is encoded before it is sent.
+const flushBytes = 64 << 10
+
+var codec = jsoniter.ConfigCompatibleWithStandardLibrary
+
+// respond sends a successful answer. A partial one is marked, and says why in its warnings.
+func (c *call) respond(data any) error {
+	return c.respondWith(func(out *jsoniter.Stream) { out.WriteVal(data) })
+}
+
+func (c *call) respondWith(writeData func(*jsoniter.Stream)) error {
+	c.w.Header().Set("Content-Type", "application/json")
+	out := codec.BorrowStream(c.w)
+	defer codec.ReturnStream(out)
+	out.WriteRaw(`{"status":"success",`)
+	if !c.gaps.IsEmpty() {
+		out.WriteRaw(`"isPartial":true,`)
+	}
+	out.WriteRaw(`"data":`)
+	writeData(out)
+	if warnings := slices.Concat(c.gaps.Strings(), c.warnings); len(warnings) > 0 {
+		out.WriteRaw(`,"warnings":`)
+		out.WriteVal(warnings)
+	}
+	if len(c.infos) > 0 {
+		out.WriteRaw(`,"infos":`)
+		out.WriteVal(c.infos)
+	}
+	out.WriteRaw("}")
+	_ = out.Flush() // fails only if the client has gone
+	return nil
+}
+
+// truncate applies a request's limit, of which zero is none.
+func truncate[S ~[]E, E any](c *call, list S, limit int) S {
+	if limit > 0 && len(list) > limit {
+		c.warnings = append(c.warnings, "results truncated due to limit")
+		return list[:limit]
+	}
+	return list
+}
+
+func writeList[T any](out *jsoniter.Stream, list []T, writeItem func(*jsoniter.Stream, T)) {
+	out.WriteRaw("[")
+	for i, item := range list {
+		if i > 0 {
+			out.WriteRaw(",")
+		}
+		if writeItem(out, item); out.Buffered() >= flushBytes && out.Flush() != nil {
+			return
+		}
+	}
+	out.WriteRaw("]")
+}
+
+func writeResult(out *jsoniter.Stream, value parser.Value) {
+	out.WriteRaw(`{"resultType":"` + string(value.Type()) + `","result":`)
+	switch value := value.(type) {
+	case promql.Matrix:
+		writeList(out, value, writeSeries)
+	case promql.Vector:
+		writeList(out, value, writeSample)
+	default:
+		out.WriteVal(value)
+	}
+	out.WriteRaw("}")
+}
+
+func writeSeries(out *jsoniter.Stream, s promql.Series) {
+	out.WriteRaw(`{"metric":`)
+	writeLabels(out, s.Metric)
+	if len(s.Floats) > 0 {
+		out.WriteRaw(`,"values":`)
+		writeList(out, s.Floats, writeFloat)
+	}
+	if len(s.Histograms) > 0 {
+		out.WriteRaw(`,"histograms":`)
+		writeList(out, s.Histograms, writeHistogram)
+	}
+	out.WriteRaw("}")
+}
+
+func writeSample(out *jsoniter.Stream, s promql.Sample) {
+	out.WriteRaw(`{"metric":`)
+	writeLabels(out, s.Metric)
+	if s.H == nil {
+		out.WriteRaw(`,"value":`)
+		writeFloat(out, promql.FPoint{T: s.T, F: s.F})
+	} else {
+		out.WriteRaw(`,"histogram":`)
+		writeHistogram(out, promql.HPoint{T: s.T, H: s.H})
+	}
+	out.WriteRaw("}")
+}
+
+func writeFloat(out *jsoniter.Stream, p promql.FPoint) {
+	out.WriteRaw("[")
+	jsonutil.MarshalTimestamp(p.T, out)
+	out.WriteRaw(",")
+	jsonutil.MarshalFloat(p.F, out)
+	out.WriteRaw("]")
+}
+
+func writeHistogram(out *jsoniter.Stream, p promql.HPoint) {
+	out.WriteRaw("[")
+	jsonutil.MarshalTimestamp(p.T, out)
+	out.WriteRaw(",")
+	jsonutil.MarshalHistogram(p.H, out)
+	out.WriteRaw("]")
+}
+
+func writeLabels(out *jsoniter.Stream, set labels.Labels) {
+	out.WriteRaw("{")
+	separator := ""
+	set.Range(func(l labels.Label) {
+		out.WriteRaw(separator)
+		out.WriteStringWithHTMLEscaped(l.Name)
+		out.WriteRaw(":")
+		out.WriteStringWithHTMLEscaped(l.Value)
+		separator = ","
+	})
+	out.WriteRaw("}")
+}

@@ -1,0 +1,140 @@
+package promapi
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/annotations"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-telemetry/stemma/internal/rows"
+)
+
+// selectorWidth is how many of one query's selectors are read at once.
+const selectorWidth = 8
+
+var errNotForEngine = errors.New("the engine's querier only selects series")
+
+// Querier implements storage.Queryable.
+func (c *call) Querier(minT, maxT int64) (storage.Querier, error) {
+	return &querier{call: c, minT: minT, maxT: maxT}, nil
+}
+
+// querier is the engine's view of a call. The engine names all its selectors before
+// it reads any, so they are put off until then and read side by side.
+type querier struct {
+	*call
+	minT, maxT int64
+
+	reading sync.Mutex
+	pending []*seriesSet
+}
+
+// Select implements storage.Querier. Its series are always sorted.
+func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	set := &seriesSet{querier: q, at: -1}
+	req := q.request(q.minT, q.maxT)
+	if req.Matchers = matchers; hints != nil {
+		req.MinTime, req.MaxTime = hints.Start, hints.End
+	}
+	set.read = func() error {
+		result, err := q.reader.Select(ctx, req)
+		q.noteGaps(result.Gaps)
+		set.series = make([]series, len(result.Series))
+		for i := range result.Series {
+			s := &result.Series[i]
+			s.OnePerTime()
+			set.series[i] = series{rows.DecodeLabels(s.Labels), &s.Samples}
+		}
+		slices.SortFunc(set.series, func(a, b series) int { return labels.Compare(a.labels, b.labels) })
+		return err
+	}
+	q.reading.Lock()
+	defer q.reading.Unlock()
+	q.pending = append(q.pending, set)
+	return set
+}
+
+// readPending reads the selectors that were put off. If one fails, so do all.
+func (q *querier) readPending() {
+	q.reading.Lock()
+	defer q.reading.Unlock()
+	if len(q.pending) == 1 {
+		q.pending[0].err = q.pending[0].read()
+	} else {
+		var group errgroup.Group
+		group.SetLimit(selectorWidth)
+		failed, fail := context.WithCancel(context.Background())
+		defer fail()
+		for _, set := range q.pending {
+			group.Go(func() error {
+				if failed.Err() != nil {
+					return nil
+				}
+				err := set.read()
+				if err != nil {
+					fail()
+				}
+				return err
+			})
+		}
+		err := group.Wait()
+		for _, set := range q.pending {
+			set.err = err
+		}
+	}
+	q.pending = nil
+}
+
+func (*querier) LabelValues(context.Context, string, *storage.LabelHints, ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	return nil, nil, errNotForEngine
+}
+
+func (*querier) LabelNames(context.Context, *storage.LabelHints, ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	return nil, nil, errNotForEngine
+}
+
+func (*querier) Close() error { return nil }
+
+// seriesSet implements storage.SeriesSet.
+type seriesSet struct {
+	querier *querier
+	read    func() error
+	series  []series
+	err     error
+	at      int
+}
+
+func (s *seriesSet) Next() bool {
+	if s.at < 0 {
+		s.querier.readPending()
+	}
+	s.at++
+	return s.err == nil && s.at < len(s.series)
+}
+
+func (s *seriesSet) At() storage.Series              { return &s.series[s.at] }
+func (s *seriesSet) Err() error                      { return s.err }
+func (*seriesSet) Warnings() annotations.Annotations { return nil }
+
+// series implements storage.Series. It has one sample per time.
+type series struct {
+	labels  labels.Labels
+	samples *rows.Samples
+}
+
+func (s *series) Labels() labels.Labels { return s.labels }
+
+func (s *series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	it, ok := reuse.(*iterator)
+	if !ok {
+		it = new(iterator)
+	}
+	*it = iterator{Samples: *s.samples, at: -1}
+	return it
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/lineage"
 	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/store"
 )
 
 // This file is the JSON of /admin/v1. Fields may be added, but keep their names.
@@ -103,12 +104,13 @@ const (
 type Part struct {
 	ID      lineage.PartID `json:"id"`
 	State   PartState      `json:"state"`
+	Cause   string         `json:"cause,omitempty"` // of its quarantine
 	File    string         `json:"file"`
 	Day     extent.Day     `json:"day"`
 	Keys    extent.Range   `json:"keys"`
 	Extent  extent.Extent  `json:"extent"`
-	MinTime time.Time      `json:"min_time"`
-	MaxTime time.Time      `json:"max_time"`
+	MinTime time.Time      `json:"min_time,omitzero"`
+	MaxTime time.Time      `json:"max_time,omitzero"`
 	Rows    int64          `json:"rows"`
 	Series  int64          `json:"series"`
 	Bytes   int64          `json:"bytes"`
@@ -249,6 +251,8 @@ const (
 	Mismatch ProblemKind = "mismatch"
 	// Behind: the node lacks rows and knows it. Repair should bring them.
 	Behind ProblemKind = "behind"
+	// Damaged: a part failed its checksum. The node has been told, and repairs it.
+	Damaged ProblemKind = "damaged"
 	// Unchecked: the comparison could not be made.
 	Unchecked ProblemKind = "unchecked"
 )
@@ -268,6 +272,8 @@ type Problem struct {
 type Done struct {
 	Node    quorum.NodeID `json:"node,omitempty"`
 	Message string        `json:"message"`
+	// Scrub is what a scrub found.
+	Scrub *store.ScrubReport `json:"scrub,omitempty"`
 }
 
 // Error is a failed request.

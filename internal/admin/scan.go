@@ -1,0 +1,310 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/part"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/rows"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/store"
+)
+
+// This file is a replica's side of verify: it reads rows, from every live part
+// and past the cache, and uses the index only to find the files.
+
+const (
+	// scanRows is about how many rows of parts one call sums. The next call goes on from there.
+	scanRows = 4 << 20
+	// rowsPerSeries is what opening a series counts for against scanRows.
+	rowsPerSeries = 32
+)
+
+// errDamaged reports that a scan found a bad block, which the store now knows of.
+var errDamaged = errors.New("found damage")
+
+var (
+	daysMethod = rpc.NewMethod[scanRequest, []extent.Day]("admin.days")
+	sumsMethod = rpc.NewMethod[scanRequest, sumsReply]("admin.sums", errDamaged)
+	rowsMethod = rpc.NewMethod[scanRequest, rowsReply]("admin.rows", errDamaged)
+)
+
+type scanRequest struct {
+	Shard *quorum.Record
+	Day   extent.Day
+	Keys  extent.Ranges
+	// Await is what the replica should hold before it reads, if that takes no longer than Patience.
+	Await    extent.Extent
+	Patience time.Duration
+}
+
+// sumsReply has a sum for every key with rows, from the first asked for to Last.
+type sumsReply struct {
+	Sums []keySum
+	Last extent.Key
+}
+
+type keySum struct {
+	_    struct{} `cbor:",toarray"`
+	Key  extent.Key
+	Rows int64
+	Hash uint64
+}
+
+type rowsReply struct {
+	Series []seriesRows
+	// Claimed is what the index says that the rows read include. Held is taken after
+	// they were read, so it has every write that any of them came in.
+	Claimed, Held extent.Extent
+}
+
+type seriesRows struct {
+	Series  rows.Series
+	Samples rows.Samples
+}
+
+func (a *Admin) serveDays(_ context.Context, req *scanRequest) (*[]extent.Day, error) {
+	if err := a.checkEpoch(req); err != nil {
+		return nil, err
+	}
+	var days []extent.Day
+	for _, cell := range a.cfg.Store.Cells(req.Shard.Keys, a.cfg.View.Horizon(), extent.MaxDay) {
+		days = append(days, cell.Day)
+	}
+	return &days, nil
+}
+
+// checkEpoch fails if the shard has changed, since this node may have released its rows.
+func (a *Admin) checkEpoch(req *scanRequest) error {
+	if req.Shard == nil || len(req.Keys) == 0 {
+		return errors.New("the request names no shard or no keys")
+	}
+	a.cfg.View.Adopt(req.Shard)
+	_, err := a.cfg.View.Table().Match(req.Shard.Ref())
+	return err
+}
+
+func (a *Admin) serveSums(ctx context.Context, req *scanRequest) (*sumsReply, error) {
+	s, err := a.openScan(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	defer s.snapshot.Close()
+	reply := &sumsReply{Last: s.limit(scanRows)}
+	var buf []byte
+	err = s.each(ctx, func(series *rows.Series, samples *rows.Samples) {
+		if n := len(reply.Sums); n == 0 || reply.Sums[n-1].Key != series.Key {
+			reply.Sums = append(reply.Sums, keySum{Key: series.Key})
+		}
+		sum := &reply.Sums[len(reply.Sums)-1]
+		buf = appendRows(buf[:0], series, samples)
+		sum.Rows, sum.Hash = sum.Rows+int64(samples.Len()), xxh3.HashSeed(buf, sum.Hash)
+	})
+	return reply, cmp.Or(err, a.checkEpoch(req))
+}
+
+// appendRows appends bytes that differ if the series or any of its rows does.
+func appendRows(b []byte, series *rows.Series, samples *rows.Samples) []byte {
+	appendText := func(text string) { b = append(binary.AppendUvarint(b, uint64(len(text))), text...) }
+	appendText(series.Tenant)
+	appendText(series.Labels)
+	for i, t := range samples.Times {
+		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, uint64(t)), samples.Values[i])
+		appendText(samples.Extra(i))
+	}
+	return b
+}
+
+func (a *Admin) serveRows(ctx context.Context, req *scanRequest) (*rowsReply, error) {
+	if err := a.checkEpoch(req); err != nil {
+		return nil, err
+	}
+	a.awaitHeld(ctx, req)
+	s, err := a.openScan(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	defer s.snapshot.Close()
+	reply := &rowsReply{Claimed: s.claimed}
+	err = s.each(ctx, func(series *rows.Series, samples *rows.Samples) {
+		reply.Series = append(reply.Series, seriesRows{*series, samples.Clone()})
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = a.cfg.Store.Sync(ctx)
+	reply.Held = a.held(req).Union(s.claimed)
+	return reply, cmp.Or(err, a.checkEpoch(req))
+}
+
+func (a *Admin) held(req *scanRequest) extent.Extent {
+	for _, cell := range a.cfg.Store.Cells(req.Shard.Keys, req.Day, req.Day) {
+		return cell.Held
+	}
+	return extent.Extent{}
+}
+
+func (a *Admin) awaitHeld(ctx context.Context, req *scanRequest) {
+	ctx, cancel := a.cfg.Runtime.WithTimeout(ctx, req.Patience)
+	defer cancel()
+	for {
+		grown := a.cfg.Store.Changes()
+		if a.held(req).Contains(req.Await) || !a.cfg.Runtime.Wait(ctx, grown, sched.Forever) {
+			return
+		}
+	}
+}
+
+// scan reads some keys of one day from a snapshot.
+type scan struct {
+	store    *store.Store
+	snapshot *store.Snapshot
+	keys     extent.Ranges
+	parts    []openPart
+	heads    []store.HeadView
+	claimed  extent.Extent
+}
+
+type openPart struct {
+	*store.Part
+	reader *part.Reader
+}
+
+// source is one copy of a series, in a block or in a head.
+type source struct {
+	series *rows.Series
+	read   func(into *rows.Samples) error
+}
+
+func (a *Admin) openScan(ctx context.Context, req *scanRequest) (*scan, error) {
+	if err := a.checkEpoch(req); err != nil {
+		return nil, err
+	}
+	s := &scan{store: a.cfg.Store, snapshot: a.cfg.Store.Snapshot(req.Shard.Keys, req.Day, req.Day), keys: req.Keys}
+	var extents []extent.Extent
+	for _, day := range s.snapshot.Days {
+		for _, p := range day.Parts {
+			reader, err := p.Reader(ctx)
+			if err != nil {
+				err = s.fail(ctx, p, err)
+				s.snapshot.Close()
+				return nil, err
+			}
+			s.parts, extents = append(s.parts, openPart{p, reader}), append(extents, p.Extent)
+		}
+		for _, h := range day.Heads {
+			s.heads, extents = append(s.heads, h), append(extents, h.Extent)
+		}
+	}
+	s.claimed = extent.UnionAll(extents...).Clip(req.Shard.Keys)
+	return s, nil
+}
+
+// fail tells the store of a part that could not be read.
+func (s *scan) fail(ctx context.Context, p *store.Part, err error) error {
+	s.store.Fail(ctx, p, err)
+	if _, ok := errors.AsType[*part.CorruptError](err); ok {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return err
+}
+
+// blocks returns the part's blocks on the scan's keys, and the keys that it answers for there.
+func (s *scan) blocks(p openPart) ([]part.Block, extent.Ranges) {
+	keys := s.keys.Intersect(p.Extent.Keys())
+	return slices.DeleteFunc(slices.Clone(p.reader.Footer().Blocks), func(b part.Block) bool { return !keys.Overlaps(b.Keys) }), keys
+}
+
+// limit cuts the scan short where its parts reach about budget rows, and returns its last key.
+func (s *scan) limit(budget int64) extent.Key {
+	var all []part.Block
+	for _, p := range s.parts {
+		blocks, _ := s.blocks(p)
+		all = append(all, blocks...)
+	}
+	slices.SortFunc(all, func(a, b part.Block) int { return a.Keys.Last.Compare(b.Keys.Last) })
+	for _, b := range all {
+		if budget -= b.Rows + rowsPerSeries*b.Series; budget <= 0 {
+			s.keys = s.keys.Intersect(extent.Ranges{{Last: b.Keys.Last}})
+			break
+		}
+	}
+	return s.keys[len(s.keys)-1].Last
+}
+
+// each visits every series that has rows, in order, with the union of its copies.
+func (s *scan) each(ctx context.Context, visit func(*rows.Series, *rows.Samples)) error {
+	sources := s.headSources()
+	for _, p := range s.parts {
+		more, err := s.partSources(ctx, p)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		sources = append(sources, more...)
+	}
+	slices.SortStableFunc(sources, func(a, b source) int { return rows.Compare(a.series, b.series) })
+	var one, all rows.Samples
+	for i, src := range sources {
+		if err := src.read(&one); err != nil {
+			return err
+		}
+		all.AppendAll(&one)
+		if all.Len() > 0 && (i+1 == len(sources) || rows.Compare(src.series, sources[i+1].series) != 0) {
+			all.Normalize()
+			visit(src.series, &all)
+			all.Reset()
+		}
+	}
+	return nil
+}
+
+func (s *scan) headSources() []source {
+	var sources []source
+	for _, h := range s.heads {
+		for _, keys := range s.keys.Intersect(h.Extent.Keys()) {
+			for _, series := range h.Head.SeriesIn(keys) {
+				sources = append(sources, source{series, func(into *rows.Samples) error {
+					h.Head.Read(series, extent.MinDay.Start(), extent.MaxDay.End(), into)
+					return nil
+				}})
+			}
+		}
+	}
+	return sources
+}
+
+func (s *scan) partSources(ctx context.Context, p openPart) ([]source, error) {
+	var sources []source
+	blocks, keys := s.blocks(p)
+	for contents, err := range p.reader.Scan(blocks) {
+		if err != nil {
+			return nil, s.fail(ctx, p.Part, err)
+		}
+		for i := range contents.Len() {
+			if !keys.Contains(contents.Key(i)) {
+				continue
+			}
+			series, err := contents.Series(i)
+			if err != nil {
+				return nil, s.fail(ctx, p.Part, err)
+			}
+			sources = append(sources, source{series, func(into *rows.Samples) error {
+				if err := contents.Samples(i, extent.MinDay.Start(), extent.MaxDay.End(), into); err != nil {
+					return s.fail(ctx, p.Part, err)
+				}
+				return nil
+			}})
+		}
+	}
+	return sources, nil
+}

@@ -1,0 +1,183 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+)
+
+const (
+	// nodesPerVerifier is how many nodes the cluster has for each shard that is verified at once.
+	nodesPerVerifier = 3
+	// verifyAttempts is how often in a row a step may fail before a node, or the shard, is given up.
+	verifyAttempts = 5
+	verifyBackoff  = 200 * time.Millisecond
+	compareTimeout = 10 * time.Minute
+	// maxProblems is the length at which the list of problems is cut short.
+	maxProblems = 1000
+)
+
+// Verify compares the rows of every shard's members. It calls progress, which may
+// be nil and must not block, after each step.
+func (a *Admin) Verify(ctx context.Context, progress func(Verification)) Verification {
+	shards := a.cfg.View.Table()
+	v := &verifier{Admin: a, progress: progress, result: Verification{Shards: len(shards)}}
+	if !shards.Complete() {
+		v.note(Problem{Kind: Unchecked, Shard: extent.All, Detail: "the cluster has not formed"})
+	}
+	a.each(len(shards), 1+len(a.nodes())/nodesPerVerifier, func(i int) {
+		w := &walk{verifier: v, keys: shards[i].Keys, share: 1 / float64(len(shards))}
+		w.run(ctx)
+	})
+	slices.SortStableFunc(v.problems, func(a, b Problem) int {
+		return cmp.Or(a.Shard.First.Compare(b.Shard.First), cmp.Compare(a.Day, b.Day), cmp.Compare(a.Node, b.Node))
+	})
+	result := v.result
+	result.Done, result.OK, result.Fraction, result.Problems = true, len(v.problems) == 0, 1, append([]Problem{}, v.problems...)
+	return result
+}
+
+// verifier gathers the results of all shards.
+type verifier struct {
+	*Admin
+	progress func(Verification)
+
+	mu       sync.Mutex
+	result   Verification
+	problems []Problem
+}
+
+// note records problems, adding up those of one kind on one node, shard and day.
+func (v *verifier) note(problems ...Problem) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, p := range problems {
+		i := slices.IndexFunc(v.problems, func(o Problem) bool {
+			return o.Kind == p.Kind && o.Node == p.Node && o.Shard == p.Shard && o.Day == p.Day
+		})
+		if i >= 0 {
+			v.problems[i].Rows += p.Rows
+		} else if len(v.problems) < maxProblems {
+			v.problems = append(v.problems, p)
+		}
+	}
+}
+
+func (v *verifier) advance(rows int64, fraction float64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.result.Rows, v.result.Fraction = v.result.Rows+rows, min(v.result.Fraction+fraction, 1)
+	if v.progress != nil {
+		v.progress(v.result)
+	}
+}
+
+// walk verifies what was one shard when the run began. The shard may move or
+// split meanwhile, so each step looks its record up afresh.
+type walk struct {
+	*verifier
+	keys  extent.Range
+	share float64 // of the whole run
+	// excused are the nodes that were found behind or silent. They are not asked again.
+	excused []quorum.NodeID
+}
+
+func (w *walk) run(ctx context.Context) {
+	var days []extent.Day
+	ok := w.sweep(ctx, func(r *quorum.Record, nodes []quorum.NodeID, keys extent.Range) (*comparison, error) {
+		c := &comparer{Admin: w.Admin, req: &compareRequest{Shard: r}, comparison: comparison{Last: keys.Last}}
+		replies, errs := askAll(ctx, w.Admin, daysMethod, nodes, &scanRequest{Shard: r, Keys: extent.Ranges{keys}}, pingTimeout)
+		if c.succeeded(nodes, errs) {
+			for _, reply := range replies {
+				days = append(days, *reply...)
+			}
+		}
+		return &c.comparison, c.stale
+	})
+	if days = sortedSet(days); len(days) == 0 {
+		w.advance(0, w.share)
+	}
+	for _, day := range days {
+		ok = ok && w.sweep(ctx, func(r *quorum.Record, nodes []quorum.NodeID, keys extent.Range) (*comparison, error) {
+			// Sums travel only among the members; one of them does the comparing.
+			lead := nodes[max(slices.IndexFunc(nodes, func(n quorum.NodeID) bool { return !w.cfg.View.Suspect(n) }), 0)]
+			return ask(ctx, w.Admin, compareMethod, lead, &compareRequest{r, day, keys, nodes}, compareTimeout)
+		})
+		w.advance(0, w.share/float64(len(days)))
+	}
+}
+
+// sweep repeats step until it has covered the walk's keys, and reports whether it got there.
+func (w *walk) sweep(ctx context.Context, step func(*quorum.Record, []quorum.NodeID, extent.Range) (*comparison, error)) bool {
+	for rest, failures := w.keys, 0; ; {
+		r := w.cfg.View.Table().At(rest.First)
+		keys, _ := rest.Intersect(r.Keys)
+		c, err := (*comparison)(nil), errors.New("no member is left to ask")
+		if nodes := w.members(r); len(nodes) > 0 {
+			c, err = step(r, nodes, keys)
+		}
+		if err == nil && len(c.Failures) == 0 {
+			w.record(c)
+			if c.Last == rest.Last {
+				return true
+			}
+			rest.First, failures = c.Last.Next(), 0
+			continue
+		}
+
+		failures++
+		if stale, ok := errors.AsType[*quorum.StaleError](err); ok {
+			w.cfg.View.Adopt(stale.Records...)
+		}
+		switch {
+		case ctx.Err() != nil || err != nil && failures >= verifyAttempts:
+			w.note(Problem{Kind: Unchecked, Shard: r.Keys, Detail: cmp.Or(err, ctx.Err()).Error()})
+			return false
+		case err == nil && w.blame(c.Failures, failures >= verifyAttempts):
+			failures = 0
+		default:
+			sched.Sleep(ctx, w.cfg.Runtime, verifyBackoff)
+		}
+	}
+}
+
+func (w *walk) members(r *quorum.Record) []quorum.NodeID {
+	var nodes []quorum.NodeID
+	for _, m := range r.Members {
+		if !slices.Contains(w.excused, m.Node) {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
+}
+
+func (w *walk) record(c *comparison) {
+	w.note(c.Problems...)
+	w.advance(c.Rows, 0)
+	for _, p := range c.Problems {
+		if p.Kind == Behind {
+			w.excused = append(w.excused, p.Node)
+		}
+	}
+}
+
+// blame notes damage at once, and on the last attempt excuses the nodes that
+// failed. It reports whether it excused any.
+func (w *walk) blame(failures []Problem, lastAttempt bool) bool {
+	for _, p := range failures {
+		if p.Kind == Damaged || lastAttempt {
+			w.note(p)
+		}
+		if lastAttempt {
+			w.excused = append(w.excused, p.Node)
+		}
+	}
+	return lastAttempt
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/common/model"
+)
+
+// byteSize is a flag such as 1048576, 64MiB or 1.5 GB.
+type byteSize int64
+
+func (b *byteSize) UnmarshalText(text []byte) error {
+	size, err := humanize.ParseBytes(strings.TrimSpace(string(text)))
+	if err != nil || size == 0 || size > math.MaxInt64/2 {
+		return fmt.Errorf("%q is not a positive size such as 1048576 or 64MiB", text)
+	}
+	*b = byteSize(size)
+	return nil
+}
+
+// duration is a flag such as 250ms, 1.5h or 90d.
+type duration time.Duration
+
+func (d *duration) UnmarshalText(text []byte) error {
+	spelled := strings.ToLower(strings.ReplaceAll(string(text), " ", ""))
+	parsed, err := time.ParseDuration(spelled)
+	if long, longErr := model.ParseDuration(spelled); longErr == nil {
+		parsed, err = time.Duration(long), nil
+	}
+	if err != nil || parsed <= 0 {
+		return fmt.Errorf("%q is not a positive duration such as 250ms, 15m or 90d", text)
+	}
+	*d = duration(parsed)
+	return nil
+}
+
+// logFlags choose what a process writes to standard error.
+type logFlags struct {
+	LogLevel  slog.Level `default:"info" help:"Least level to log: debug, info, warn or error."`
+	LogFormat string     `default:"text" enum:"text,json" help:"Log format: text or json."`
+}
+
+func (f logFlags) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	if f.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-telemetry/stemma/internal/api"
+	"github.com/corvane-telemetry/stemma/internal/creds"
+	"github.com/corvane-telemetry/stemma/internal/ingest"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/promapi"
+	"github.com/corvane-telemetry/stemma/internal/transport"
+)
+
+const (
+	// drainTimeout is how long a stopping node lets its clients' requests finish.
+	drainTimeout = 3 * time.Second
+	// stopTimeout is how long it then takes to close its store.
+	stopTimeout = 30 * time.Second
+	// A client has headerTimeout to send a request's head, and may leave a connection idle for idleTimeout.
+	headerTimeout = 30 * time.Second
+	idleTimeout   = 10 * time.Minute
+)
+
+// frontFlags limit what clients may ask of a node.
+type frontFlags struct {
+	QueryMemoryBytes byteSize `group:"Limits" placeholder:"SIZE" help:"Memory for the rows of all running queries."`
+}
+
+// front is a node with everything needed to serve it.
+type front struct {
+	node        *node.Node
+	ports       ports
+	peers       transport.Config
+	credentials *creds.Credentials
+	metrics     *prometheus.Registry
+	log         *slog.Logger
+}
+
+func (c *frontFlags) handler(f front) http.Handler {
+	n := f.node
+	return api.New(api.Config{
+		Writer: n.Router, Table: n.Table, Horizon: n.View.Horizon, Now: n.View.Now,
+		Ready: func() error {
+			if !n.View.Ready() {
+				return ingest.ErrNotReady
+			}
+			return nil
+		},
+		Reads: promapi.New(promapi.Config{Reader: n.Reader, MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics}),
+		Admin: n.Admin.Handler(),
+		Auth:  f.credentials, Log: f.log, Metrics: f.metrics,
+	})
+}
+
+// serve runs the node and both its ports until ctx ends or one of them fails.
+// Clients are let go first, and peers last, so that writes in progress can finish.
+func (c *frontFlags) serve(ctx context.Context, f front) error {
+	public := &http.Server{
+		Handler: c.handler(f), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
+		ErrorLog: slog.NewLogLogger(f.log.Handler(), slog.LevelDebug),
+	}
+	lasting := context.WithoutCancel(ctx)
+	peering, endPeering := context.WithCancel(lasting)
+	defer endPeering()
+	tasks, running := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return transport.Serve(peering, f.ports.peer, f.peers, f.node.Endpoint, f.log) })
+	tasks.Go(func() error {
+		if err := public.Serve(f.ports.public); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
+	})
+	tasks.Go(func() error {
+		defer endPeering()
+		err := f.node.Start(running)
+		if err == nil {
+			f.log.Info("serving", "url", f.ports.url, "peers", f.ports.advertise)
+			err = f.node.Wait(running)
+		} else if running.Err() != nil {
+			err = nil
+		}
+		draining, cancel := context.WithTimeout(lasting, drainTimeout)
+		defer cancel()
+		if public.Shutdown(draining) != nil {
+			err = errors.Join(err, public.Close())
+		}
+		stopping, cancel := context.WithTimeout(lasting, stopTimeout)
+		defer cancel()
+		return errors.Join(err, f.node.Stop(stopping))
+	})
+	return tasks.Wait()
+}

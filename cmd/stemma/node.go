@@ -1,0 +1,157 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sys/unix"
+
+	"github.com/corvane-telemetry/stemma/internal/bucket"
+	"github.com/corvane-telemetry/stemma/internal/creds"
+	"github.com/corvane-telemetry/stemma/internal/dirlock"
+	"github.com/corvane-telemetry/stemma/internal/disk"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/transport"
+)
+
+// noSeal is the value of --seal that runs a node without a mirror.
+const noSeal = "none"
+
+// plainName is what a node, zone or cluster may be called. Names end up in paths and addresses.
+var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+type nodeCmd struct {
+	ID      string   `required:"" help:"This node's name, unique in its cluster."`
+	Zone    string   `required:"" help:"Its failure zone. A shard's replicas are in different zones."`
+	Cluster string   `required:"" help:"The cluster's id."`
+	Control []string `required:"" placeholder:"HOST:PORT" help:"The control processes."`
+
+	Dir    string `required:"" type:"path" help:"Directory for the log and the index."`
+	Bucket string `help:"Directory or s3:// URL for parts (default: DIR/bucket)."`
+	Seal   string `help:"Directory on a tmpfs for the seal, or none (default: /dev/shm/stemma-CLUSTER/ID)."`
+
+	Listen      string `default:"127.0.0.1:9400" help:"Address for clients."`
+	URL         string `help:"The URL at which clients reach this node (default: from --listen)."`
+	PeerListen  string `default:"127.0.0.1:9401" help:"Address for other nodes."`
+	Advertise   string `placeholder:"HOST:PORT" help:"The address at which other nodes reach this one (default: --peer-listen)."`
+	Credentials string `type:"path" help:"Directory from 'stemma credentials'. Needed to listen beyond loopback."`
+
+	FlushInterval    duration `group:"Tuning" placeholder:"DURATION" help:"Longest time that rows stay only in the log."`
+	KeepLog          duration `group:"Tuning" placeholder:"DURATION" help:"How long flushed log is kept, to repair small gaps from."`
+	CompactInterval  duration `group:"Tuning" placeholder:"DURATION" help:"How often to look for merges and splits."`
+	SyncInterval     duration `group:"Tuning" placeholder:"DURATION" help:"How often to compare with partners when no event calls for it."`
+	ScrubInterval    duration `group:"Tuning" placeholder:"DURATION" help:"How often to read and verify everything."`
+	MaxHeadBytes     byteSize `group:"Tuning" placeholder:"SIZE" help:"Memory for unflushed rows. Past it, writes get a 503."`
+	MaxPartBytes     byteSize `group:"Tuning" placeholder:"SIZE" help:"Size above which a part is split."`
+	BlockBytes       byteSize `group:"Tuning" placeholder:"SIZE" help:"Size of a block, the unit of checksums and of repair."`
+	RepairCycleBytes byteSize `group:"Tuning" placeholder:"SIZE" help:"Most that one repair cycle fetches. It always moves one block."`
+	CatalogClaims    uint32   `group:"Tuning" placeholder:"N" help:"Claims kept for each day before old chains are folded."`
+
+	frontFlags
+	logFlags
+}
+
+// Validate is called by the flag parser.
+func (c *nodeCmd) Validate() error {
+	for _, flag := range [][2]string{{"--id", c.ID}, {"--zone", c.Zone}, {"--cluster", c.Cluster}} {
+		if flag[1] != "" && !plainName.MatchString(flag[1]) {
+			return fmt.Errorf("%s %q: use up to 63 letters, digits, dots, dashes and underscores", flag[0], flag[1])
+		}
+	}
+	return nil
+}
+
+func (c *nodeCmd) Run(ctx context.Context) error {
+	log := c.logger().With("node", c.ID)
+	release, err := dirlock.Acquire(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer release()
+	credentials, err := creds.Load(c.Credentials, log)
+	if err != nil {
+		return err
+	}
+	ports, err := c.listen(credentials)
+	if err != nil {
+		return err
+	}
+	defer ports.close()
+
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	peers := transport.Config{Cluster: c.Cluster, TLS: credentials.PeerTLS()}
+	client := transport.NewClient(peers)
+	defer client.Close()
+	cfg := node.Config{
+		Cluster: c.Cluster, Self: quorum.Node{ID: quorum.NodeID(c.ID), Zone: c.Zone, Addr: ports.advertise, URL: ports.url}, Controls: c.Control,
+		Runtime: sched.Real, Transport: client, Log: log, Metrics: metrics, Tuning: c.tuning(),
+	}
+	releaseSeal, err := c.openStorage(&cfg, log)
+	if err != nil {
+		return err
+	}
+	defer releaseSeal()
+	n, err := node.Open(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	return c.serve(ctx, front{node: n, ports: ports, peers: peers, credentials: credentials, metrics: metrics, log: log})
+}
+
+func (c *nodeCmd) tuning() node.Tuning {
+	return node.Tuning{
+		FlushInterval: time.Duration(c.FlushInterval), KeepLog: time.Duration(c.KeepLog), ScrubInterval: time.Duration(c.ScrubInterval),
+		CompactInterval: time.Duration(c.CompactInterval), SyncInterval: time.Duration(c.SyncInterval),
+		MaxHeadBytes: int64(c.MaxHeadBytes), MaxPartBytes: int64(c.MaxPartBytes), BlockBytes: int64(c.BlockBytes),
+		RepairCycleBytes: int64(c.RepairCycleBytes), CatalogClaims: int(c.CatalogClaims), Workers: runtime.GOMAXPROCS(0),
+	}
+}
+
+// openStorage fills in cfg's directories and bucket. The function that it returns unlocks the seal.
+func (c *nodeCmd) openStorage(cfg *node.Config, log *slog.Logger) (release func(), err error) {
+	if cfg.Dir, err = disk.OpenDir(c.Dir); err != nil {
+		return nil, fmt.Errorf("--dir: %w", err)
+	}
+	location := cmp.Or(c.Bucket, filepath.Join(c.Dir, "bucket"))
+	if cfg.Bucket, err = bucket.Open(location, c.Cluster+"/"+c.ID, filepath.Join(c.Dir, "uploads")); err != nil {
+		return nil, fmt.Errorf("--bucket: %w", err)
+	}
+	cfg.RemoteBucket = bucket.IsS3(location)
+	if c.Seal == noSeal {
+		log.Info("running without a seal: after a crash this node vouches only once both peers answer")
+		return func() {}, nil
+	}
+	seal := cmp.Or(c.Seal, filepath.Join("/dev/shm", "stemma-"+c.Cluster, c.ID))
+	if cfg.Seal, err = disk.OpenDir(seal); err == nil {
+		err = checkVolatile(seal)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--seal %s: %w", seal, err)
+	}
+	return dirlock.Acquire(seal)
+}
+
+// checkVolatile refuses a directory that survives a reboot. The mirror is never
+// fsynced, so there it could come back stale and still look whole.
+func checkVolatile(dir string) error {
+	var fs unix.Statfs_t
+	if err := unix.Statfs(dir, &fs); err != nil {
+		return err
+	}
+	if fs.Type != unix.TMPFS_MAGIC {
+		return errors.New("not on a tmpfs; name a directory that a reboot empties, or none")
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+// Package node wires one storage node together. Disk, network, clock and
+// randomness come in through Config, so the simulator runs exactly this.
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/bucket"
+	"github.com/corvane-telemetry/stemma/internal/compact"
+	"github.com/corvane-telemetry/stemma/internal/disk"
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/ingest"
+	"github.com/corvane-telemetry/stemma/internal/member"
+	"github.com/corvane-telemetry/stemma/internal/query"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/repair"
+	"github.com/corvane-telemetry/stemma/internal/rows"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/store"
+)
+
+const (
+	// seriesTableBytes bounds the labels that a node keeps interned.
+	seriesTableBytes = 1 << 30
+	// seriesAge is how often series that have ended are let go.
+	seriesAge = 5 * time.Minute
+)
+
+// Config is a node's identity, its surroundings and its settings.
+type Config struct {
+	Cluster string
+	Self    quorum.Node
+	// Controls are the addresses of the control processes.
+	Controls []string
+
+	Runtime   sched.Runtime
+	Transport rpc.Transport
+	// Dir has the log and the index. Seal, which may be nil, is memory that outlives the process.
+	Dir, Seal disk.Dir
+	Bucket    bucket.Bucket
+	// RemoteBucket says that every read of the bucket crosses a network.
+	RemoteBucket bool
+	Log          *slog.Logger
+	Metrics      prometheus.Registerer
+
+	Tuning
+}
+
+// Tuning is the settings that change a node's speed and sizes, never its answers. Zero means the default.
+type Tuning struct {
+	FlushInterval, KeepLog, ScrubInterval, CompactInterval, SyncInterval time.Duration
+	MaxHeadBytes, MaxPartBytes, BlockBytes, RepairCycleBytes             int64
+	CatalogClaims                                                        int
+	// Workers is how many tasks one flush, merge or scan may use.
+	Workers int
+	// PageRows is the most rows in one reply to a query.
+	PageRows int64
+}
+
+// Node is one storage node. Its Endpoint is the handler of its peer port.
+type Node struct {
+	Endpoint  *rpc.Endpoint
+	Table     *rows.Table
+	Store     *store.Store
+	View      *member.View
+	Session   *member.Session
+	Router    *ingest.Router
+	Repairer  *repair.Repairer
+	Compactor *compact.Compactor
+	Reader    *query.Reader
+	Admin     *admin.Admin
+
+	rt sched.Runtime
+	// life is the context of the background tasks, and halt ends it.
+	life  context.Context //nolint:containedctx // outlives the call that starts the node
+	halt  context.CancelFunc
+	tasks *sched.Group
+	// failed is closed, after failure is set, if the node stops by itself.
+	failed  chan struct{}
+	failure error
+	meter   meter
+}
+
+// Open reads the node's disk and builds the node. It writes nothing and serves nobody until Start.
+func Open(ctx context.Context, cfg Config) (*Node, error) {
+	rt, log := cfg.Runtime, cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	n := &Node{rt: rt, tasks: sched.NewGroup(rt), failed: make(chan struct{}), Table: rows.NewTable(seriesTableBytes)}
+	n.Endpoint = rpc.NewEndpoint(rt, cfg.Transport, cfg.Cluster, cfg.Self.ID)
+	n.View = member.NewView(rt, n.Endpoint)
+	n.Endpoint.Open = n.View.Active
+
+	var err error
+	changed := sched.NewSignal()
+	n.Store, err = store.Open(ctx, store.Config{
+		Node: string(cfg.Self.ID), Runtime: rt, Dir: cfg.Dir, Seal: cfg.Seal, Bucket: cfg.Bucket, Table: n.Table, Log: log, Metrics: cfg.Metrics,
+		FlushInterval: cfg.FlushInterval, KeepLog: cfg.KeepLog, ScrubInterval: cfg.ScrubInterval,
+		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
+		CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the store: %w", err)
+	}
+	n.life, n.halt = context.WithCancel(context.WithoutCancel(ctx))
+	n.Session = member.NewSession(member.SessionConfig{View: n.View, Store: n.Store, Log: log, Self: cfg.Self, Controls: cfg.Controls, Reports: n.reports})
+	n.Router = ingest.New(n.life, ingest.Config{
+		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,
+		Missed:  func(peer quorum.NodeID) { n.Repairer.Missed(peer) },
+		Stopped: func(peer quorum.NodeID) { n.Repairer.Stopped(peer) },
+	})
+	n.Repairer = repair.New(repair.Config{
+		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,
+		Writes: n.Router, Propose: n.Session.Propose, StoreChanged: changed, CycleBytes: cfg.RepairCycleBytes, SyncInterval: cfg.SyncInterval,
+	})
+	n.Compactor = compact.New(compact.Config{
+		Runtime: rt, Store: n.Store, Log: log, Metrics: cfg.Metrics,
+		MaxPartBytes: cfg.MaxPartBytes, Workers: cfg.Workers, Interval: cfg.CompactInterval, RemoteBucket: cfg.RemoteBucket,
+		Shards: n.shardKeys, Lacking: n.Repairer.Lacking, Busy: n.Repairer.Fetching,
+	})
+	n.Reader = query.New(query.Config{
+		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Log: log, Metrics: cfg.Metrics, Workers: cfg.Workers, PageRows: cfg.PageRows,
+	})
+	n.Admin = admin.New(admin.Config{
+		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Compactor: n.Compactor, Log: log,
+	})
+	return n, nil
+}
+
+// Start registers with control, which it waits for until ctx ends, and sets the node to work.
+func (n *Node) Start(ctx context.Context) error {
+	if err := n.Session.Join(ctx); err != nil {
+		return err
+	}
+	n.tasks.Go(func() { n.Repairer.Run(n.life) })
+	n.tasks.Go(func() { n.Compactor.Run(n.life) })
+	n.tasks.Go(func() {
+		if n.failure = n.Session.Run(n.life); n.failure != nil {
+			n.halt()
+			close(n.failed)
+		}
+	})
+	n.tasks.Go(func() {
+		for sched.Sleep(n.life, n.rt, seriesAge) {
+			n.Table.Age()
+		}
+	})
+	return nil
+}
+
+// Wait blocks until ctx ends, or until the node has been superseded by a later start, which it reports.
+func (n *Node) Wait(ctx context.Context) error {
+	if n.rt.Wait(ctx, n.failed, sched.Forever) {
+		return n.failure
+	}
+	return nil
+}
+
+// Stop ends the node's work and closes its store. A node that had started leaves a seal with control.
+func (n *Node) Stop(ctx context.Context) error {
+	n.halt()
+	n.tasks.Wait()
+	return n.Session.Leave(ctx)
+}
+
+func (n *Node) shardKeys() []extent.Range {
+	var keys []extent.Range
+	for _, rec := range n.View.Mine() {
+		keys = append(keys, rec.Keys)
+	}
+	return keys
+}

@@ -152,9 +152,9 @@ func (s *Store) applyDay(d *day, e *index.Day) {
 	}
 	for i := range e.Parts {
 		f := s.fileOf(d.number, e.Parts[i].File)
-		old, p := f.part, s.list(f, &e.Parts[i])
-		if at := slices.Index(d.parts, old); old != nil && at >= 0 {
-			d.parts[at], d.shrunk = p, true
+		old := f.part
+		if p := s.list(f, &e.Parts[i]); old != nil {
+			d.parts[slices.Index(d.parts, old)], d.shrunk = p, true
 		} else if d.parts = append(d.parts, p); !d.shrunk {
 			d.inParts, d.held = d.inParts.Union(p.Extent), d.held.Union(p.Extent)
 		}

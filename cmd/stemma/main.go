@@ -13,6 +13,20 @@ import (
 // commands is the command line. Each command has a file of its own.
 type commands struct {
 	Node nodeCmd `cmd:"" group:"Run" help:"Run one storage node."`
+
+	Status   statusCmd   `cmd:"" group:"Look" help:"Show whether the cluster has converged, and each node."`
+	Parts    partsCmd    `cmd:"" group:"Look" help:"List a node's parts."`
+	Lineage  lineageCmd  `cmd:"" group:"Look" help:"Show a part's ancestors and descendants on every replica."`
+	Holes    holesCmd    `cmd:"" group:"Look" help:"List rows that may be lost, or accept their loss."`
+	Verify   verifyCmd   `cmd:"" group:"Look" help:"Compare the actual rows of all replicas."`
+	OkToStop okToStopCmd `cmd:"" group:"Look" help:"Say whether nodes, or a zone, can stop safely."`
+
+	Drain    drainCmd    `cmd:"" group:"Change" help:"Move every shard off a node."`
+	Forget   forgetCmd   `cmd:"" group:"Change" help:"Declare a node that is down gone for good."`
+	Throttle throttleCmd `cmd:"" group:"Change" help:"Limit the cluster's rate of bulk copying."`
+	Flush    flushCmd    `cmd:"" group:"Change" help:"Have a node write its unflushed rows into parts."`
+	Compact  compactCmd  `cmd:"" group:"Change" help:"Have a node merge all it can, and split what is too large."`
+	Scrub    scrubCmd    `cmd:"" group:"Change" help:"Have a node check every part, and adopt files put in its bucket."`
 }
 
 func main() {

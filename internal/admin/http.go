@@ -44,6 +44,7 @@ func (a *Admin) Handler() http.Handler {
 		route("POST", string(job), func(ctx context.Context, f *form) (any, error) { return a.Run(ctx, job, f.node()) })
 	}
 	mux.HandleFunc("POST "+Prefix+"verify", a.postVerify)
+	servePage(mux)
 	return mux
 }
 

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+)
+
+type drainCmd struct {
+	operator
+	Node   quorum.NodeID `arg:"" help:"The node's id."`
+	Undo   bool          `help:"Stop draining, and let the node take shards again."`
+	Detach bool          `help:"Return at once. Interrupting the wait does not stop the drain either."`
+}
+
+func (c *drainCmd) Run(ctx context.Context) error {
+	_, err := operate(c.operator, func(client *admin.Client) (admin.Done, error) {
+		done, err := client.Drain(ctx, c.Node, c.Undo)
+		if err != nil || c.Undo || c.Detach {
+			return done, err
+		}
+		done.Message = fmt.Sprintf("%s holds nothing, and can be stopped and forgotten", c.Node)
+		return poll(ctx, math.MaxInt64, func() (admin.Done, string, error) {
+			status, err := client.Status(ctx)
+			if err != nil {
+				return done, "", err
+			}
+			left, err := c.left(status)
+			return done, left, err
+		})
+	})
+	return err
+}
+
+// left says what the node still holds, or returns "" once it is drained.
+func (c *drainCmd) left(status admin.Status) (string, error) {
+	i := slices.IndexFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.ID == c.Node })
+	if i < 0 {
+		return "", fmt.Errorf("%s is no longer in the cluster", c.Node)
+	}
+	n := status.Nodes[i]
+	switch {
+	case n.Shards+n.Former == 0:
+		return "", nil
+	case !status.Control.Up:
+		return "waiting for control", nil
+	case !n.Up:
+		return fmt.Sprintf("%s is down, and has %d shards to hand over and %d to release", n.ID, n.Shards, n.Former), nil
+	}
+	return fmt.Sprintf("%d shards to hand over and %d to release; %v", n.Shards, n.Former, status.Progress), nil
+}

@@ -1,0 +1,18 @@
+package main
+
+import (
+	"context"
+
+	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+)
+
+type forgetCmd struct {
+	operator
+	Node quorum.NodeID `arg:"" help:"The node's id."`
+}
+
+func (c *forgetCmd) Run(ctx context.Context) error {
+	_, err := operate(c.operator, func(client *admin.Client) (admin.Done, error) { return client.Forget(ctx, c.Node) })
+	return err
+}

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+)
+
+type (
+	flushCmd   struct{ jobCmd }
+	compactCmd struct{ jobCmd }
+	scrubCmd   struct{ jobCmd }
+)
+
+func (c *flushCmd) Run(ctx context.Context) error   { return c.run(ctx, admin.Flush) }
+func (c *compactCmd) Run(ctx context.Context) error { return c.run(ctx, admin.Compact) }
+func (c *scrubCmd) Run(ctx context.Context) error   { return c.run(ctx, admin.Scrub) }
+
+// jobProgressInterval is how often a job's node is looked at while it works.
+const jobProgressInterval = 5 * time.Second
+
+type jobCmd struct {
+	operator
+	Node quorum.NodeID `arg:"" optional:"" help:"The node's id. The default is the node at --addr."`
+}
+
+func (c *jobCmd) run(ctx context.Context, job admin.Job) error {
+	_, err := operate(c.operator, func(client *admin.Client) (admin.Done, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go c.watch(ctx, client, job)
+		return client.Run(ctx, job, c.Node)
+	})
+	return err
+}
+
+func (c *jobCmd) watch(ctx context.Context, client *admin.Client, job admin.Job) {
+	for start := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(jobProgressInterval):
+		}
+		if parts, err := client.PartsOf(ctx, c.Node); err == nil {
+			progress("%6v  %s is running on %s, which has %d parts", time.Since(start).Round(time.Second), job, parts.Node, len(parts.Parts))
+		}
+	}
+}

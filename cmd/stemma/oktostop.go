@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+)
+
+type okToStopCmd struct {
+	operator
+	Nodes []quorum.NodeID `arg:"" name:"node" optional:"" help:"The nodes to stop together."`
+	Zone  string          `help:"Ask about every node of a zone instead."`
+	Wait  time.Duration   `help:"Wait up to this long for a yes."`
+}
+
+func (c *okToStopCmd) Validate() error {
+	if (len(c.Nodes) > 0) == (c.Zone != "") {
+		return errors.New("name either nodes or a --zone")
+	}
+	return nil
+}
+
+func (c *okToStopCmd) Run(ctx context.Context) error {
+	check, err := operate(c.operator, func(client *admin.Client) (admin.StopCheck, error) {
+		return poll(ctx, c.Wait, func() (check admin.StopCheck, waitingFor string, err error) {
+			if c.Zone != "" {
+				check, err = client.OkToStopZone(ctx, c.Zone)
+			} else {
+				check, err = client.OkToStop(ctx, c.Nodes...)
+			}
+			return check, strings.Join(check.Reasons, "; "), err
+		})
+	})
+	if err == nil && !check.OK {
+		return errors.New("it is not safe to stop now")
+	}
+	return err
+}

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/creds"
+)
+
+// pollInterval is how often a command that waits asks again, and reports progress.
+const pollInterval = time.Second
+
+// operator is the flags that every operator command has.
+type operator struct {
+	Addr      string `default:"127.0.0.1:9400" help:"Any node's HTTP address, as host:port or a URL."`
+	JSON      bool   `help:"Print the reply as JSON."`
+	Token     string `help:"The admin token. Prefer the environment or --token-file: other users can read a command line." xor:"token"`
+	TokenFile string `help:"A file that holds the admin token." type:"existingfile" xor:"token"`
+	CA        string `help:"The cluster's CA certificate. It makes host:port mean HTTPS." type:"existingfile"`
+}
+
+// printer is a reply that can be shown to a person.
+type printer interface{ Print(io.Writer) }
+
+// operate makes a request of the cluster and prints the reply.
+func operate[Reply printer](o operator, request func(*admin.Client) (Reply, error)) (reply Reply, err error) {
+	client, err := o.client()
+	if err != nil {
+		return reply, err
+	}
+	if reply, err = request(client); err != nil {
+		return reply, o.explain(err)
+	}
+	if !o.JSON {
+		reply.Print(os.Stdout)
+		return reply, nil
+	}
+	out := json.NewEncoder(os.Stdout)
+	out.SetIndent("", "  ")
+	return reply, out.Encode(reply)
+}
+
+func (o operator) client() (client *admin.Client, err error) {
+	var tlsConfig *tls.Config
+	if o.CA != "" {
+		if tlsConfig, err = creds.ClientTLS(o.CA); err != nil {
+			return nil, err
+		}
+	}
+	if o.TokenFile != "" {
+		token, err := os.ReadFile(o.TokenFile)
+		if err != nil {
+			return nil, err
+		}
+		o.Token = strings.TrimSpace(string(token))
+	}
+	return admin.NewClient(o.Addr, o.Token, tlsConfig), nil
+}
+
+// explain adds the flag that would fix an error.
+func (o operator) explain(err error) error {
+	refusal, _ := errors.AsType[*admin.Error](err)
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return fmt.Errorf("no node is listening at %s; name any running node with --addr", o.Addr)
+	case untrusted, refusal != nil && strings.Contains(refusal.Message, "HTTP request to an HTTPS server"):
+		return fmt.Errorf("%w (give the cluster's certificate with --ca)", err)
+	case refusal != nil && (refusal.Code == http.StatusUnauthorized || refusal.Code == http.StatusForbidden):
+		return fmt.Errorf("%w (give an admin token with --token-file or STEMMA_TOKEN)", err)
+	}
+	return err
+}
+
+// progress reports on a long command. It writes to stderr, so that stdout is the reply alone.
+func progress(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", args...) }
+
+// poll repeats ask until it says that it is done. After patience has passed, which
+// may be at once, it returns the last reply all the same.
+func poll[Reply any](ctx context.Context, patience time.Duration, ask func() (reply Reply, waitingFor string, err error)) (Reply, error) {
+	for start, shown := time.Now(), ""; ; {
+		reply, waitingFor, err := ask()
+		if err != nil || waitingFor == "" || time.Since(start) >= patience {
+			return reply, err
+		}
+		if waitingFor != shown {
+			progress("%6v  %s", time.Since(start).Round(time.Second), waitingFor)
+			shown = waitingFor
+		}
+		select {
+		case <-ctx.Done():
+			return reply, ctx.Err()
+		case <-time.After(pollInterval):
+		}
+	}
+}

@@ -1,0 +1,18 @@
+package main
+
+import (
+	"context"
+
+	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+)
+
+type partsCmd struct {
+	operator
+	Node quorum.NodeID `arg:"" optional:"" help:"The node's id. The default is the node at --addr."`
+}
+
+func (c *partsCmd) Run(ctx context.Context) error {
+	_, err := operate(c.operator, func(client *admin.Client) (admin.Parts, error) { return client.PartsOf(ctx, c.Node) })
+	return err
+}

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/admin"
+)
+
+type statusCmd struct {
+	operator
+	Wait time.Duration `help:"Wait up to this long for the cluster to converge, and fail if it does not."`
+}
+
+func (c *statusCmd) Run(ctx context.Context) error {
+	status, err := operate(c.operator, func(client *admin.Client) (admin.Status, error) {
+		return poll(ctx, c.Wait, func() (admin.Status, string, error) {
+			s, err := client.Status(ctx)
+			switch {
+			case err != nil || s.Converged:
+				return s, "", err
+			case s.Progress.BytesLeft > 0:
+				return s, s.Progress.String(), nil
+			}
+			return s, s.Reasons[0], nil
+		})
+	})
+	if err == nil && c.Wait > 0 && !status.Converged {
+		return fmt.Errorf("the cluster did not converge in %v", c.Wait)
+	}
+	return err
+}

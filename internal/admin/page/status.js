@@ -1,0 +1,177 @@
+import { count, duration, html, keys, keysOf, linkTo, number, partLink, selection, show, size, table, time, writes } from "./dom.js";
+import { drawFamily } from "./graph.js";
+
+const refreshMillis = 2000;
+// Status asks every node, so a large cluster is left alone for this many times as long as it took.
+const restFactor = 10;
+const timeoutMillis = 60000;
+// Above this many nodes, those with nothing to report shrink to tiles.
+const maxCards = 24;
+// Longer lists are cut short. The commands print all of them.
+const maxHoles = 50, maxParts = 500;
+
+async function get(path) {
+  // location.origin drops any user name and password, which fetch would refuse.
+  const url = new URL(`admin/v1/${path}`, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMillis) });
+  if (response.ok) return response.json();
+  const failure = await response.json().catch(() => ({}));
+  throw new Error(failure.error ?? `HTTP ${response.status}`);
+}
+
+function setVerdict(text, tone) {
+  const verdict = document.getElementById("verdict");
+  verdict.textContent = text;
+  verdict.className = `badge ${tone}`;
+  document.title = `${text} · Stemma`;
+}
+
+function showSummary(status) {
+  if (status.converged) setVerdict("Converged", "good");
+  else if (status.holes + status.doubts > 0) setVerdict("Rows are missing", "bad");
+  else setVerdict(status.wants > 0 && status.nodes.every((node) => node.up) ? "Healing" : "Not converged", "warn");
+
+  const { control, nodes, progress } = status;
+  show("control", control.up ? `Control: ${control.active}` : "Control is down: no node can start",
+    control.braked && " · braked", control.rebuilding && " · rebuilding");
+  const figure = (value, label, tone) => html("div", { class: tone || "" }, html("b", {}, value), label);
+  const up = nodes.filter((node) => node.up).length;
+  show("summary",
+    html("div", { class: "figures" },
+      figure(`${up} / ${nodes.length}`, "nodes up", up < nodes.length && "bad"),
+      figure(number(status.shards), "shards"),
+      figure(size(nodes.reduce((sum, node) => sum + node.bytes, 0)), "stored"),
+      figure(number(status.wants), "wants", status.wants > 0 && "warn"),
+      figure(number(status.one_copy), "on one copy", status.one_copy > 0 && "warn"),
+      figure(number(status.stand_ins), "stand-ins", status.stand_ins > 0 && "warn"),
+      figure(number(status.holes), "holes", status.holes > 0 && "bad"),
+      figure(number(status.doubts), "doubts", status.doubts > 0 && "bad")),
+    status.wants > 0 && [bar(progress), html("p", {},
+      `${size(progress.bytes_done)} fetched, about ${size(progress.bytes_left)} left, at ${size(progress.bytes_per_second)}/s`,
+      progress.eta_seconds > 0 && `. Done in about ${duration(progress.eta_seconds)}.`)],
+    status.reasons.length > 0 && html("ul", { class: "muted" }, status.reasons.map((reason) => html("li", {}, reason))));
+}
+
+const bar = ({ bytes_done, bytes_left }) =>
+  html("progress", { value: bytes_done, max: bytes_done + bytes_left || 1, "aria-label": "Healing" });
+
+function stateOf(node) {
+  if (!node.up) return ["down", "bad"];
+  if (node.disk_error) return ["disk error", "bad"];
+  if (!node.proven) return ["unproven", "warn"];
+  if (node.wants > 0) return ["healing", "warn"];
+  return node.draining ? ["draining", "warn"] : ["up", "good"];
+}
+
+function drawNode(node, crowded) {
+  const [state, tone] = stateOf(node);
+  const href = linkTo("node", node.id);
+  const holdings = `${count(node.shards, "shard")} · ${count(node.parts, "part")} · ${size(node.bytes)}`;
+  if (crowded && tone === "good") return html("a", { href, class: "tile good", title: holdings }, node.id);
+  return html("a", { href, class: `node ${tone}` },
+    html("div", {}, html("b", {}, node.id), html("span", { class: `badge ${tone}` }, state)),
+    html("p", { class: "muted" }, node.up ? `${holdings} · ${size(node.free_bytes)} free` : node.error),
+    node.disk_error && html("p", {}, node.disk_error),
+    node.quarantined && html("p", {}, `${count(node.quarantined.length, "part")} in quarantine`),
+    node.wants > 0 && bar(node.progress));
+}
+
+function showZones(nodes) {
+  const naturally = (a, b) => a.localeCompare(b, "en", { numeric: true });
+  const zones = Map.groupBy(nodes.toSorted((a, b) => naturally(a.id, b.id)), (node) => node.zone);
+  show("zones", [...zones.keys()].sort(naturally).map((zone) =>
+    html("div", { class: "panel" }, html("h2", {}, `Zone ${zone}`),
+      zones.get(zone).map((node) => drawNode(node, nodes.length > maxCards)))));
+}
+
+function drawTrouble(trouble, headline, facts) {
+  return html("article", { class: "panel bad" },
+    html("h2", {}, html("span", { class: "id" }, trouble.id), ` ${headline}`),
+    html("dl", {},
+      Object.entries({ Tenants: trouble.tenants.join(", "), Cause: trouble.cause, ...facts })
+        .map(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]),
+      html("dt", {}, "Next"),
+      html("dd", {}, trouble.next.map((step) => html("p", {}, `${step.why}: `, html("code", {}, step.command))))));
+}
+
+function showHoles({ holes, doubts, accepted }) {
+  show("holes",
+    holes.slice(0, maxHoles).map((hole) => drawTrouble(hole, `No replica has ${count(hole.writes, "write")}`, {
+      Times: `${time(hole.from)} to ${time(hole.to)}`,
+      Answers: hole.answers.map((answer) => `${answer.node} ${answer.verdict}`).join(", "),
+      Parts: hole.parts.length ? hole.parts.map((id) => [partLink(id), " "]) : "none",
+    })),
+    doubts.slice(0, maxHoles).map((doubt) => drawTrouble(doubt, `Saved writes may be unknown to ${count(doubt.shards.length, "shard")}`, {
+      Times: `any up to ${time(doubt.to)}`,
+      Nodes: doubt.nodes.join(", "),
+    })),
+    Math.max(holes.length, doubts.length) > maxHoles && html("p", {}, "There are more. Run ", html("code", {}, "stemma holes")),
+    accepted.length > 0 && html("div", { class: "panel" }, html("h2", {}, "Accepted losses"),
+      table(["Shard", "From", "To", "Reason"],
+        accepted.map((loss) => [keys(loss.shard.first, loss.shard.last), time(loss.from), time(loss.to), loss.reason]))));
+}
+
+function drawParts({ node, parts }) {
+  return [
+    html("h2", {}, `${count(parts.length, "part")} on ${node}`, parts.length > maxParts && `, the newest ${maxParts} shown`),
+    table(["Part", "Day", "State", "Keys", "Writes", "Series", "Rows", "Size"], parts.slice(-maxParts).map((part) => [
+      partLink(part.id), part.day, part.state, keysOf(part.extent),
+      number(writes(part.extent)), number(part.series), number(part.rows), size(part.bytes)])),
+  ];
+}
+
+function drawLineage({ part, day, extent, replicas }) {
+  const holds = (family) => {
+    if (family.error) return `did not answer: ${family.error}`;
+    return family.missing.length ? `lacks ${count(writes(family.missing), "write")} at keys ${keysOf(family.missing)}` : "holds all of it";
+  };
+  return [
+    html("h2", {}, "Lineage of ", html("span", { class: "id" }, part)),
+    html("p", { class: "muted" }, `${count(writes(extent), "write")} at keys ${keysOf(extent)} on ${day}. Green parts have its rows now.`),
+    replicas.map((family) => [
+      html("h3", {}, `${family.node} ${holds(family)}`),
+      family.claims?.length > 0 && html("div", { class: "scroll" }, drawFamily(family, part)),
+    ]),
+  ];
+}
+
+// showSelected fills a section for the selected node or part, and drops a reply that a later click has overtaken.
+async function showSelected(section, name, path, draw) {
+  const chosen = selection().get(name);
+  const content = chosen && await get(path + encodeURIComponent(chosen)).then(draw, (error) => html("p", {}, error.message));
+  if (selection().get(name) === chosen) show(section, content || false);
+}
+
+const showSelection = () => Promise.all([
+  showSelected("parts", "node", "parts?node=", drawParts),
+  showSelected("lineage", "part", "lineage/", drawLineage),
+]);
+
+async function refresh() {
+  const began = performance.now();
+  try {
+    const status = await get("status");
+    showSummary(status);
+    showZones(status.nodes);
+    const troubled = status.holes + status.doubts + status.accepted_losses > 0;
+    showHoles(troubled ? await get("holes") : { holes: [], doubts: [], accepted: [] });
+    show("failure");
+  } catch (error) {
+    setVerdict("No answer", "bad");
+    show("failure", `This node does not answer (${error.message}), so what is below is old. Any other node serves this page too.`);
+  }
+  // Animation frames stop in a hidden tab, and so does the polling.
+  setTimeout(() => requestAnimationFrame(refresh), Math.max(refreshMillis, restFactor * (performance.now() - began)));
+}
+
+document.getElementById("find").addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = linkTo("part", event.target.elements.part.value.toLowerCase());
+});
+addEventListener("hashchange", async ({ oldURL }) => {
+  await showSelection();
+  const samePart = new URLSearchParams(new URL(oldURL).hash.slice(1)).get("part") === selection().get("part");
+  document.getElementById(samePart ? "parts" : "lineage").scrollIntoView({ block: "nearest" });
+});
+refresh();
+showSelection();

@@ -39,7 +39,7 @@ type querier struct {
 func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	set := &seriesSet{querier: q, at: -1}
 	req := q.request(q.minT, q.maxT)
-	if req.Matchers = matchers; hints != nil {
+	if req.Matchers, req.LeadIn = matchers, true; hints != nil {
 		req.MinTime, req.MaxTime = hints.Start, hints.End
 	}
 	set.read = func() error {

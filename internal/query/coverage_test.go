@@ -214,8 +214,7 @@ func TestDifferentBadBlocksOnEveryReplica(t *testing.T) {
 		}
 		s.exact(s.a)
 		require.Equal(t, 1, s.count(s.a, "remainders"))
-		cell := s.a.Store.Cells(extent.All, extent.MinDay, extent.MaxDay)[0]
-		require.False(t, cell.Held.Contains(cell.Known.Extent), "the damage is recorded, so repair will want the block")
+		require.EqualValues(t, 1, s.a.Store.Stats().Quarantined, "the store was told")
 	})
 }
 

@@ -9,6 +9,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/rows"
 )
 
+// leadInMillis is how far before the time range a lead-in is looked for.
+const leadInMillis = 5 * 60 * 1000
+
 // gather merges the sources on one slice of keys, a series at a time.
 type gather struct {
 	*scan
@@ -16,6 +19,8 @@ type gather struct {
 	found []sourceHit
 	// merged is the current series' rows, and next one more source's.
 	merged, next rows.Samples
+	// histograms is set once a series has needed a lead-in, since its neighbours will too.
+	histograms bool
 
 	// last is the key up to which the slice was read.
 	last   extent.Key
@@ -128,9 +133,25 @@ func (g *gather) takeWords(ctx context.Context, series *rows.Series, hits []sour
 
 // merge leaves in g.merged the set union of the hits' selected rows.
 func (g *gather) merge(ctx context.Context, hits []sourceHit) {
-	g.load(ctx, hits[0], &g.merged)
+	if !g.histograms {
+		g.mergeSince(ctx, hits, g.sel.MinTime)
+		if g.histograms = g.sel.LeadIn && g.merged.Len() > 0 && rows.IsHistogram(g.merged.Extra(0)); !g.histograms {
+			return
+		}
+	}
+	g.mergeSince(ctx, hits, min(g.sel.MinTime, g.sel.MinTime-leadInMillis))
+	first, _ := slices.BinarySearch(g.merged.Times, g.sel.MinTime)
+	if first > 0 && first < g.merged.Len() && rows.IsHistogram(g.merged.Extra(first)) {
+		g.merged.Trim(g.merged.Times[first-1], g.sel.MaxTime)
+	} else {
+		g.merged.Trim(g.sel.MinTime, g.sel.MaxTime)
+	}
+}
+
+func (g *gather) mergeSince(ctx context.Context, hits []sourceHit, minT int64) {
+	g.load(ctx, hits[0], minT, &g.merged)
 	for _, h := range hits[1:] {
-		g.load(ctx, h, &g.next)
+		g.load(ctx, h, minT, &g.next)
 		g.merged.Merge(&g.next)
 	}
 }
@@ -142,15 +163,15 @@ func (g *gather) hasRows(ctx context.Context, hits []sourceHit) bool {
 		}
 	}
 	return slices.ContainsFunc(hits, func(h sourceHit) bool {
-		g.load(ctx, h, &g.next)
+		g.load(ctx, h, g.sel.MinTime, &g.next)
 		return g.next.Len() > 0
 	})
 }
 
-func (g *gather) load(ctx context.Context, h sourceHit, into *rows.Samples) {
+func (g *gather) load(ctx context.Context, h sourceHit, minT int64, into *rows.Samples) {
 	if h.block == nil {
-		h.src.head.Read(h.series, g.sel.MinTime, g.sel.MaxTime, into)
-	} else if !g.check(ctx, h, h.block.Samples(h.index, g.sel.MinTime, g.sel.MaxTime, into)) {
+		h.src.head.Read(h.series, minT, g.sel.MaxTime, into)
+	} else if !g.check(ctx, h, h.block.Samples(h.index, minT, g.sel.MaxTime, into)) {
 		into.Reset()
 	}
 }

@@ -24,6 +24,9 @@ type Request struct {
 	Partial bool
 	// LabelsOnly asks for the series that have rows in range, without the rows.
 	LabelsOnly bool
+	// LeadIn asks for one more row of each native histogram series: the last before
+	// MinTime, if it is recent and at hand. It shows whether the first is a counter reset.
+	LeadIn bool
 	// Charge, if set, is told the cost of each page, perhaps by several tasks at
 	// once. An error from it ends the selection.
 	Charge func(Cost) error
@@ -131,10 +134,11 @@ type selection struct {
 	MaxTime  int64    `cbor:"4,keyasint"`
 	Yield    yield    `cbor:"5,keyasint,omitempty"`
 	Label    string   `cbor:"6,keyasint,omitempty"` // for yieldValues
+	LeadIn   bool     `cbor:"7,keyasint,omitempty"`
 }
 
 func (req Request) selection() *selection {
-	sel := &selection{Tenant: req.Tenant, Matchers: req.Matchers, MinTime: req.MinTime, MaxTime: req.MaxTime}
+	sel := &selection{Tenant: req.Tenant, Matchers: req.Matchers, MinTime: req.MinTime, MaxTime: req.MaxTime, LeadIn: req.LeadIn}
 	if req.LabelsOnly {
 		sel.Yield = yieldSeries
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/query"
 	"github.com/corvane-telemetry/stemma/internal/query/querytest"
 	"github.com/corvane-telemetry/stemma/internal/rows"
-	"github.com/corvane-telemetry/stemma/internal/sched"
 	"github.com/corvane-telemetry/stemma/internal/sim/simsched"
 )
 
@@ -126,7 +125,6 @@ func (s *story) refused(through *querytest.Node, req query.Request) query.Result
 
 // damage flips a byte in the block that has a key, in each of a node's parts.
 func (s *story) damage(n *querytest.Node, key extent.Key) {
-	sched.Sleep(context.Background(), s.rt, time.Minute) // until the log, which could refill the block, has gone
 	snapshot := n.Store.Snapshot(extent.All, extent.MinDay, extent.MaxDay)
 	defer snapshot.Close()
 	for _, day := range snapshot.Days {

@@ -21,7 +21,7 @@ var decoding, _ = cbor.DecOptions{
 	UTF8:             cbor.UTF8DecodeInvalid,
 }.DecMode()
 
-// Payload, embedded in a request or reply with the tag `cbor:"-"`, carries bulk bytes
+// Payload is embedded in a request or reply, with the tag `cbor:"-"`, to carry bulk bytes
 // without encoding or copying them. A request's Bytes are valid only until the handler returns.
 type Payload struct {
 	Bytes []byte `cbor:"-"`

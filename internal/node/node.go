@@ -125,7 +125,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Shards: n.shardKeys, Lacking: n.Repairer.Lacking, Busy: n.Repairer.Fetching,
 	})
 	n.Reader = query.New(query.Config{
-		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Log: log, Metrics: cfg.Metrics, Workers: cfg.Workers, PageRows: cfg.PageRows,
+		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Metrics: cfg.Metrics, Workers: cfg.Workers, PageRows: cfg.PageRows,
 	})
 	n.Admin = admin.New(admin.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Compactor: n.Compactor, Log: log,

@@ -69,7 +69,7 @@ func (f *fixture) writeSample() {
 // ask sends a request such as "query?query=up", with values that need no escaping, by GET.
 func (f *fixture) ask(request string) (status int, body string) {
 	path, form := splitRequest(request)
-	return f.read(http.Get(f.url + path + "?" + form.Encode())) //nolint:bodyclose // read closes it
+	return f.read(http.Get(f.url + path + "?" + form.Encode()))
 }
 
 func splitRequest(request string) (path string, form url.Values) {
@@ -131,7 +131,7 @@ func TestAnswers(t *testing.T) {
 		status, body := f.ask(request)
 		require.Equal(t, http.StatusOK, status, "%s: %s", request, body)
 		require.JSONEq(t, `{"status":"success","data":`+data+`}`, body, request)
-		_, posted := f.read(http.PostForm(f.url+path, form)) //nolint:bodyclose // read closes it
+		_, posted := f.read(http.PostForm(f.url+path, form))
 		require.Equal(t, body, posted, request)
 	}
 
@@ -165,7 +165,7 @@ func TestBadRequests(t *testing.T) {
 	}
 	f.fails("nothing", http.StatusNotFound, "not served")
 	f.fails("query?query="+strings.Repeat("a", MaxRequestBytes), http.StatusRequestEntityTooLarge, "limit of 262144 bytes")
-	status, _ := f.read(http.PostForm(f.url+"query", url.Values{"query": {strings.Repeat("a", MaxRequestBytes)}})) //nolint:bodyclose // read closes it
+	status, _ := f.read(http.PostForm(f.url+"query", url.Values{"query": {strings.Repeat("a", MaxRequestBytes)}}))
 	require.Equal(t, http.StatusRequestEntityTooLarge, status)
 }
 

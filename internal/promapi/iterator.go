@@ -95,10 +95,10 @@ func (it *iterator) resetHint() histogram.CounterResetHint {
 	}
 	previous := asFloat(before, nil)
 	current.CounterResetHint = histogram.UnknownCounterReset
-	comparable := previous.CounterResetHint != histogram.GaugeType && !math.IsNaN(previous.Sum) &&
+	alike := previous.CounterResetHint != histogram.GaugeType && !math.IsNaN(previous.Sum) &&
 		previous.Schema == current.Schema && previous.ZeroThreshold == current.ZeroThreshold &&
 		slices.Equal(previous.CustomValues, current.CustomValues)
-	if comparable && !current.DetectReset(previous) {
+	if alike && !current.DetectReset(previous) {
 		return histogram.NotCounterReset
 	}
 	return histogram.UnknownCounterReset

@@ -214,7 +214,7 @@ func TestDifferentBadBlocksOnEveryReplica(t *testing.T) {
 		}
 		s.exact(s.a)
 		require.Equal(t, 1, s.count(s.a, "remainders"))
-		require.EqualValues(t, 1, s.a.Store.Stats().Quarantined, "the store was told")
+		require.Equal(t, 1, s.a.Store.Stats().Quarantined, "the store was told")
 	})
 }
 

@@ -49,7 +49,7 @@ func (r *Reader) serveRead(ctx context.Context, req *readRequest) (*readReply, e
 		return nil, err
 	}
 	reply := &readReply{Last: p.last, Read: p.read, Words: p.words}
-	if reply.Bytes = appendSeries(nil, p.series); len(reply.Bytes) > maxPageBytes {
+	if reply.Bytes = encodeSeries(p.series); len(reply.Bytes) > maxPageBytes {
 		return nil, ErrSeriesTooLong
 	}
 	return reply, nil

@@ -9,7 +9,6 @@ package query
 
 import (
 	"cmp"
-	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -44,7 +43,6 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	View     View
 	Store    *store.Store
-	Log      *slog.Logger
 	Metrics  prometheus.Registerer
 	// Workers is how many tasks one scan of this node's rows may use.
 	Workers int

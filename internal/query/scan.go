@@ -99,7 +99,7 @@ func (sc *scan) pick(day store.DayView, want extent.Extent) {
 		}
 	}
 	for _, h := range day.Heads {
-		offer(&source{head: h.Head}, h.Extent, h.Head.Bytes())
+		offer(&source{head: h.Head}, h.Extent, h.Bytes())
 	}
 	sc.quiet = sc.quiet.with(day.Day, extent.UnionAll(quiet...))
 	want = want.Subtract(sc.quiet.on(day.Day))

@@ -39,7 +39,7 @@ func drawTime(t *rapid.T) int64 { return noon + rapid.Int64Range(0, 12).Draw(t, 
 
 func drawRequest(t *rapid.T) query.Request {
 	req := query.Request{Tenant: tenant, MinTime: drawTime(t) - 12*hour, MaxTime: drawTime(t) + 12*hour}
-	for _, m := range rapid.SliceOfN(rapid.SampledFrom([]*labels.Matcher{
+	req.Matchers = rapid.SliceOfN(rapid.SampledFrom([]*labels.Matcher{
 		labels.MustNewMatcher(labels.MatchEqual, "__name__", "m0"),
 		labels.MustNewMatcher(labels.MatchRegexp, "__name__", "m0|m2"),
 		labels.MustNewMatcher(labels.MatchNotEqual, "__name__", "m1"),
@@ -48,9 +48,7 @@ func drawRequest(t *rapid.T) query.Request {
 		labels.MustNewMatcher(labels.MatchNotRegexp, "pod", "[0-7]"),
 		labels.MustNewMatcher(labels.MatchEqual, "odd0", ""),
 		labels.MustNewMatcher(labels.MatchEqual, "odd1", "yes"),
-	}), 0, 2).Draw(t, "matchers") {
-		req.Matchers = append(req.Matchers, m)
-	}
+	}), 0, 2).Draw(t, "matchers")
 	return req
 }
 

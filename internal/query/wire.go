@@ -16,7 +16,7 @@ import (
 //
 // Round values differ in their high bytes, so reversed they make short varints.
 
-func appendSeries(buf []byte, series []Series) []byte {
+func encodeSeries(series []Series) (buf []byte) {
 	for i := range series {
 		s := &series[i]
 		buf = appendText(binary.AppendUvarint(binary.AppendUvarint(buf, s.Key.Hi), s.Key.Lo), s.Labels)
@@ -38,7 +38,7 @@ func appendText(buf []byte, text string) []byte {
 	return append(binary.AppendUvarint(buf, uint64(len(text))), text...)
 }
 
-// decodeSeries is the inverse of appendSeries. The result shares no memory with buf.
+// decodeSeries is the inverse of encodeSeries. The result shares no memory with buf.
 func decodeSeries(buf []byte, tenant string) (series []Series, err error) {
 	for d := (decoder{rest: buf}); len(d.rest) > 0; {
 		s := Series{Series: &rows.Series{Key: extent.Key{Hi: d.uvarint(), Lo: d.uvarint()}, Tenant: tenant, Labels: d.text()}}

@@ -14,17 +14,17 @@ import (
 func FuzzSeries(f *testing.F) {
 	samples := rows.Samples{Times: []int64{math.MinInt64, 0, math.MaxInt64}, Values: []uint64{0, math.MaxUint64, 1}, Extras: []string{"", "x", ""}}
 	seed := []Series{{rows.NewSeries("t", "labels"), samples}}
-	decoded, err := decodeSeries(appendSeries(nil, seed), "t")
+	decoded, err := decodeSeries(encodeSeries(seed), "t")
 	require.NoError(f, err)
 	require.Equal(f, seed, decoded)
 
-	f.Add(appendSeries(nil, seed))
+	f.Add(encodeSeries(seed))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		series, err := decodeSeries(data, "t")
 		if err != nil {
 			return
 		}
-		again, err := decodeSeries(appendSeries(nil, series), "t")
+		again, err := decodeSeries(encodeSeries(series), "t")
 		require.NoError(t, err)
 		require.Equal(t, series, again)
 	})

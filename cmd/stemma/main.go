@@ -12,7 +12,9 @@ import (
 
 // commands is the command line. Each command has a file of its own.
 type commands struct {
-	Node nodeCmd `cmd:"" group:"Run" help:"Run one storage node."`
+	Up      upCmd      `cmd:"" group:"Run" help:"Run a whole cluster on this machine."`
+	Node    nodeCmd    `cmd:"" group:"Run" help:"Run one storage node."`
+	Control controlCmd `cmd:"" group:"Run" help:"Run one control process."`
 
 	Status   statusCmd   `cmd:"" group:"Look" help:"Show whether the cluster has converged, and each node."`
 	Parts    partsCmd    `cmd:"" group:"Look" help:"List a node's parts."`
@@ -27,6 +29,9 @@ type commands struct {
 	Flush    flushCmd    `cmd:"" group:"Change" help:"Have a node write its unflushed rows into parts."`
 	Compact  compactCmd  `cmd:"" group:"Change" help:"Have a node merge all it can, and split what is too large."`
 	Scrub    scrubCmd    `cmd:"" group:"Change" help:"Have a node check every part, and adopt files put in its bucket."`
+
+	Credentials credentialsCmd `cmd:"" group:"Set up" help:"Create and rotate a cluster's certificates and tokens."`
+	Version     versionCmd     `cmd:"" group:"Set up" help:"Print the version."`
 }
 
 func main() {

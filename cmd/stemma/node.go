@@ -41,6 +41,8 @@ type nodeCmd struct {
 	Bucket string `help:"Directory or s3:// URL for parts (default: DIR/bucket)."`
 	Seal   string `help:"Directory on a tmpfs for the seal, or none (default: /dev/shm/stemma-CLUSTER/ID)."`
 
+	RequireMount bool `help:"Refuse to start if --dir, or a local --bucket, is on the root file system, as it is when its disk is not mounted."`
+
 	Listen      string `default:"127.0.0.1:9400" help:"Address for clients."`
 	URL         string `help:"The URL at which clients reach this node (default: from --listen)."`
 	PeerListen  string `default:"127.0.0.1:9401" help:"Address for other nodes."`
@@ -74,6 +76,11 @@ func (c *nodeCmd) Validate() error {
 
 func (c *nodeCmd) Run(ctx context.Context) error {
 	log := c.logger().With("node", c.ID)
+	if c.RequireMount {
+		if err := c.checkMounts(); err != nil {
+			return err
+		}
+	}
 	release, err := dirlock.Acquire(c.Dir)
 	if err != nil {
 		return err

@@ -121,7 +121,11 @@ func (t *term) horizon(s *state) extent.Day {
 }
 
 func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
-	s, err := t.trusted(ctx, hb.Identity)
+	id := hb.Identity
+	for _, report := range hb.Shards {
+		id.Seen = max(id.Seen, report.Shard.Epoch) // it may have come from a peer
+	}
+	s, err := t.trusted(ctx, id)
 	if err == nil {
 		err = s.admit(hb.Identity)
 	}

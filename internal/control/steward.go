@@ -22,6 +22,8 @@ const (
 	witnessEvery = 10 * time.Second
 	// rebuildPatience is how long a rebuild waits to hear every node before it settles for enough.
 	rebuildPatience = 10 * time.Second
+	// horizonSlack is how far the horizon may trail the retention: its day, and one of outage.
+	horizonSlack = 48 * time.Hour
 	// defaultBulkRate, in bytes a second for each node, is the fleet's rate of bulk copying unless an operator sets one.
 	defaultBulkRate = 32 << 20
 )
@@ -196,6 +198,11 @@ func (w *steward) tryRebuild(ctx context.Context) {
 		if v := h.weigh(&d.state); d.Rebuilding && h.sound(v, w.Runtime.Uptime()-w.hearingSince < rebuildPatience) {
 			d.rebuild(h, v, w.Runtime.Uint64())
 			w.hearing = nil
+			// The stored retention was lost too, but the nodes' horizon shows roughly what it was.
+			if kept := w.latest() - d.Horizon.Start(); d.Horizon > extent.MinDay && !w.ShortenRetention && kept > (d.Retention+horizonSlack).Milliseconds() {
+				d.Retention = time.Duration(kept) * time.Millisecond
+				w.Log.Warn("the nodes keep more than --retention; to delete the older rows, pass --shorten-retention", "retention", d.Retention)
+			}
 			w.Log.Warn("rebuilt control from the nodes; every seal is void", "witnesses", len(h), "nodes", len(d.ids), "shards", len(d.table))
 		}
 		return nil

@@ -131,7 +131,7 @@ const (
 func (s *Session) persevere(ctx context.Context, what string, try func() error) error {
 	for failures, pause := 1, firstRetry; ; failures, pause = failures+1, min(2*pause, lastRetry) {
 		err := try()
-		if err == nil || errors.Is(err, control.ErrSuperseded) || errors.Is(err, rpc.ErrOtherCluster) {
+		if err == nil || errors.Is(err, control.ErrSuperseded) || errors.Is(err, control.ErrRefused) || errors.Is(err, rpc.ErrOtherCluster) {
 			return err
 		}
 		if !sched.Sleep(ctx, s.rt, sched.Jitter(s.rt, pause)) {

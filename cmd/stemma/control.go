@@ -1,0 +1,155 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/etcd"
+	"github.com/corvane-telemetry/stemma/internal/creds"
+	"github.com/corvane-telemetry/stemma/internal/dirlock"
+	"github.com/corvane-telemetry/stemma/internal/placement"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/transport"
+)
+
+// forwardedCalls bounds the calls in flight to the active controller. Each node may have a heartbeat waiting there.
+const forwardedCalls = 8192
+
+// clusterFlags are the settings of a whole cluster. Zero means the default.
+type clusterFlags struct {
+	Retention        duration `placeholder:"90d" help:"How long rows are kept."`
+	ShortenRetention bool     `help:"Confirm a --retention shorter than the cluster has now. This deletes rows."`
+	StandInAfter     duration `placeholder:"15s" help:"How long a node may be quiet before others stand in for it."`
+	ReplaceAfter     duration `placeholder:"6h" help:"How long it may be quiet before they copy its rows and keep its seats."`
+}
+
+// args spells out the flags that are set.
+func (f clusterFlags) args() []string {
+	var args []string
+	add := func(name string, d duration) {
+		if d != 0 {
+			args = append(args, name+"="+time.Duration(d).String())
+		}
+	}
+	add("--retention", f.Retention)
+	add("--stand-in-after", f.StandInAfter)
+	add("--replace-after", f.ReplaceAfter)
+	if f.ShortenRetention {
+		args = append(args, "--shorten-retention")
+	}
+	return args
+}
+
+type controlCmd struct {
+	ID      string   `help:"This process's name in its log."`
+	Cluster string   `required:"" help:"The cluster's id."`
+	Control []string `required:"" placeholder:"HOST:PORT" help:"All the control processes, this one included: one, three or five."`
+	Nodes   int      `default:"3" help:"How many nodes a new cluster waits for before it lays out its shards."`
+	Dir     string   `required:"" type:"path" help:"Directory for control's data."`
+
+	Listen        string `default:"127.0.0.1:9410" help:"Address for nodes and the other control processes."`
+	Advertise     string `placeholder:"HOST:PORT" help:"This process's entry in --control (default: --listen)."`
+	EtcdListen    string `default:"127.0.0.1:9411" help:"Address for the embedded etcd's own traffic."`
+	EtcdAdvertise string `placeholder:"HOST:PORT" help:"Where the others reach that (default: the advertised host, at the port of --etcd-listen)."`
+	MetricsListen string `placeholder:"HOST:PORT" help:"Serve /metrics here. With credentials it takes an admin token."`
+	Credentials   string `type:"path" help:"Directory from 'stemma credentials'. Needed to listen beyond loopback."`
+
+	clusterFlags
+	logFlags
+}
+
+// Validate is called by the flag parser.
+func (c *controlCmd) Validate() error {
+	if c.Nodes < quorum.Replicas {
+		return fmt.Errorf("--nodes is %d, but a cluster needs at least %d", c.Nodes, quorum.Replicas)
+	}
+	return nil
+}
+
+func (c *controlCmd) Run(ctx context.Context) error {
+	addr := cmp.Or(c.Advertise, c.Listen)
+	log := c.logger().With("control", cmp.Or(c.ID, addr))
+	credentials, err := creds.Load(c.Credentials, log)
+	if err != nil {
+		return err
+	}
+	release, err := dirlock.Acquire(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer release()
+	listener, err := credentials.Listen(c.Listen)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	defer listener.Close()
+
+	peers := transport.Config{Cluster: c.Cluster, TLS: credentials.PeerTLS(), ConnsPerPeer: forwardedCalls}
+	endpoint := rpc.NewEndpoint(sched.Real, transport.NewClient(peers), c.Cluster, control.Name)
+	host, _, _ := net.SplitHostPort(addr)
+	_, etcdPort, _ := net.SplitHostPort(c.EtcdListen) // etcd.New reports a bad address
+	store, err := etcd.New(etcd.Config{
+		Dir: c.Dir, Peers: c.Control, Addr: addr, Listen: c.EtcdListen, Advertise: cmp.Or(c.EtcdAdvertise, net.JoinHostPort(host, etcdPort)),
+		Credentials: credentials, Endpoint: endpoint, Log: log,
+	})
+	if err != nil {
+		return err
+	}
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	controller := control.New(control.Config{
+		Runtime: sched.Real, Endpoint: endpoint, KV: store, Addr: addr, Nodes: c.Nodes, Log: log, Metrics: metrics,
+		Retention: time.Duration(c.Retention), ShortenRetention: c.ShortenRetention,
+		Policy: placement.Policy{StandInAfter: time.Duration(c.StandInAfter), ReplaceAfter: time.Duration(c.ReplaceAfter)},
+	})
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return transport.Serve(ctx, listener, peers, endpoint, log) })
+	tasks.Go(func() error { return store.Run(ctx) })
+	tasks.Go(func() error { controller.Run(ctx); return nil })
+	if c.MetricsListen != "" {
+		tasks.Go(func() error { return c.serveMetrics(ctx, credentials, metrics) })
+	}
+	return tasks.Wait()
+}
+
+func (c *controlCmd) serveMetrics(ctx context.Context, credentials *creds.Credentials, metrics prometheus.Gatherer) error {
+	listener, err := credentials.Listen(c.MetricsListen)
+	if err != nil {
+		return fmt.Errorf("--metrics-listen: %w", err)
+	}
+	if credentials != nil {
+		listener = tls.NewListener(listener, credentials.ServerTLS())
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
+		if credentials != nil {
+			if grant, _ := credentials.Check(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")); grant.Access != creds.Admin {
+				http.Error(w, "an admin token is needed", http.StatusUnauthorized)
+				return
+			}
+		}
+		promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	})
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,26 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+)
+
+type versionCmd struct{}
+
+func (versionCmd) Run() error {
+	fmt.Printf("stemma %s (%s, %s/%s, peer messages version %d)\n", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH, rpc.Version)
+	return nil
+}
+
+// version returns the module's version, which the go command derives from the tag or commit.
+func version() string {
+	var stamped string
+	if info, ok := debug.ReadBuildInfo(); ok {
+		stamped = info.Main.Version
+	}
+	return cmp.Or(stamped, "(devel)")
+}

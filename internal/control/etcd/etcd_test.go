@@ -1,0 +1,45 @@
+package etcd
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFounder(t *testing.T) {
+	disk := func(serial uint64) standing { return standing{waiting, serial} }
+	for name, c := range map[string]struct {
+		all          []standing
+		enough, want int
+	}{
+		"the most advanced disk":           {[]standing{disk(4), disk(9), disk(0)}, 3, 1},
+		"the first among equals":           {[]standing{disk(0), disk(0), disk(0)}, 3, 0},
+		"two of three cannot outvote one":  {[]standing{disk(4), disk(4), {}}, 3, -1},
+		"a running member has yet to stop": {[]standing{disk(4), disk(4), {Phase: stalled}}, 3, -1},
+		"four of five":                     {[]standing{{}, disk(1), disk(7), disk(7), disk(3)}, 4, 2},
+		"another is founding":              {[]standing{{Phase: founding}, disk(1), disk(7), disk(7), disk(3)}, 4, -1},
+	} {
+		require.Equal(t, c.want, founder(c.all, c.enough), name)
+	}
+}
+
+func TestShouldYield(t *testing.T) {
+	for name, c := range map[string]struct {
+		phases     []phase
+		long, want bool
+	}{
+		"the others wait for it":          {[]phase{stalled, waiting, waiting}, false, true},
+		"an election is under way":        {[]phase{stalled, stalled, stalled}, false, false},
+		"the election never ends":         {[]phase{stalled, stalled, stalled}, true, true},
+		"too few disks to compare":        {[]phase{stalled, waiting, unreachable}, true, false},
+		"it is about to rejoin a quorum":  {[]phase{stalled, leading, following}, false, false},
+		"the quorum goes on without it":   {[]phase{stalled, leading, following}, true, true},
+		"it founded a cluster beside one": {[]phase{leading, leading, following}, false, true},
+	} {
+		all := make([]standing, len(c.phases))
+		for i, p := range c.phases {
+			all[i].Phase = p
+		}
+		require.Equal(t, c.want, shouldYield(all, 3, c.long), name)
+	}
+}

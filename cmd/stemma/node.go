@@ -49,6 +49,7 @@ type nodeCmd struct {
 	Advertise   string `placeholder:"HOST:PORT" help:"The address at which other nodes reach this one (default: --peer-listen)."`
 	Credentials string `type:"path" help:"Directory from 'stemma credentials'. Needed to listen beyond loopback."`
 
+	Cores            uint16   `group:"Tuning" placeholder:"N" help:"Most cores to use at once (default: all)."`
 	FlushInterval    duration `group:"Tuning" placeholder:"DURATION" help:"Longest time that rows stay only in the log."`
 	KeepLog          duration `group:"Tuning" placeholder:"DURATION" help:"How long flushed log is kept, to repair small gaps from."`
 	CompactInterval  duration `group:"Tuning" placeholder:"DURATION" help:"How often to look for merges and splits."`
@@ -76,6 +77,9 @@ func (c *nodeCmd) Validate() error {
 
 func (c *nodeCmd) Run(ctx context.Context) error {
 	log := c.logger().With("node", c.ID)
+	if c.Cores > 0 {
+		runtime.GOMAXPROCS(int(c.Cores))
+	}
 	if c.RequireMount {
 		if err := c.checkMounts(); err != nil {
 			return err

@@ -22,6 +22,8 @@ const (
 	witnessEvery = 10 * time.Second
 	// rebuildPatience is how long a rebuild waits to hear every node before it settles for enough.
 	rebuildPatience = 10 * time.Second
+	// rateMemory is the time over which rates are averaged. Agents send in bursts, a scrape apart.
+	rateMemory = 20 * time.Second
 	// horizonSlack is how far the horizon may trail the retention: its day, and one of outage.
 	horizonSlack = 48 * time.Hour
 	// defaultBulkRate, in bytes a second for each node, is the fleet's rate of bulk copying unless an operator sets one.
@@ -43,6 +45,9 @@ type note struct {
 	changed time.Duration
 	// failed is the joiner of its last move, if that was abandoned.
 	failed quorum.NodeID
+	// rate is a moving average of its rows a second, as of the time rated.
+	rate  float64
+	rated time.Duration
 }
 
 func newSteward(t *term) *steward {
@@ -94,6 +99,10 @@ func (w *steward) round(ctx context.Context, s *state) {
 		n := w.notes[step.Shard.Keys.First]
 		if n.failed = ""; step.Action == placement.Abandon {
 			n.failed = step.Shard.Move.Joining
+		}
+		if step.Action == placement.Split {
+			n.rate /= 2
+			w.notes[step.At] = new(*n)
 		}
 		w.metrics.steps.WithLabelValues(string(step.Action), step.Why).Inc()
 		w.Log.Info("placement", "action", step.Action, "why", step.Why, "shard", step.Shard, "from", step.Move.Leaving, "to", step.Move.Joining)
@@ -168,7 +177,7 @@ func (w *steward) excuseOutage(s *state, now time.Duration) {
 func (w *steward) describe(r *quorum.Record, now time.Duration) placement.Shard {
 	n := w.notes[r.Keys.First]
 	if n == nil {
-		n = &note{}
+		n = &note{rated: now}
 		w.notes[r.Keys.First] = n
 	}
 	if n.epoch != r.Epoch {
@@ -187,6 +196,9 @@ func (w *steward) describe(r *quorum.Record, now time.Duration) placement.Shard 
 		}
 		shard.Bytes, shard.RowsPerSecond = max(shard.Bytes, report.Bytes), max(shard.RowsPerSecond, report.RowsPerSecond)
 	}
+	passed := now - n.rated
+	n.rate += (float64(shard.RowsPerSecond) - n.rate) * float64(passed) / float64(passed+rateMemory)
+	n.rated, shard.RowsPerSecond = now, int64(n.rate)
 	return shard
 }
 

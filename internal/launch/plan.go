@@ -11,6 +11,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,6 +28,9 @@ const (
 
 	clusterFile = "cluster.json"
 	controls    = 3
+	// crowdedAbove is the number of nodes beyond which each may use only a share of the
+	// cores. A thread and its caches for every core, in every node, would exhaust the machine.
+	crowdedAbove = 12
 	// sealRoot is memory that outlives a process, but not a boot.
 	sealRoot = "/dev/shm"
 )
@@ -195,8 +199,11 @@ func (c *Cluster) addNode(httpPort, peerPort int) {
 		p.URL = "https://" + loopback(httpPort)
 	}
 	p.Bucket, p.Seal = cmp.Or(c.Config.Bucket, filepath.Join(p.Dir, "bucket")), filepath.Join(c.sealDir(), p.ID)
-	p.Command = c.command("node", &p, c.Config.NodeFlags,
-		"--zone", p.Zone, "--bucket", p.Bucket, "--seal", p.Seal, "--listen", loopback(httpPort), "--peer-listen", p.Peer)
+	own := []string{"--zone", p.Zone, "--bucket", p.Bucket, "--seal", p.Seal, "--listen", loopback(httpPort), "--peer-listen", p.Peer}
+	if c.Config.Nodes > crowdedAbove {
+		own = append(own, "--cores", strconv.Itoa(max(runtime.NumCPU()*crowdedAbove/c.Config.Nodes, 2)))
+	}
+	p.Command = c.command("node", &p, c.Config.NodeFlags, own...)
 	c.Nodes = append(c.Nodes, p)
 }
 

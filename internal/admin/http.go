@@ -21,7 +21,7 @@ const (
 	// maxFormBytes bounds a request's body.
 	maxFormBytes = 1 << 20
 	// progressInterval is how often verify reports.
-	progressInterval = 500 * time.Millisecond
+	progressInterval = time.Second
 )
 
 // Handler serves the API under Prefix, and the status page at "/". The caller

@@ -34,7 +34,7 @@ const (
 var errDamaged = errors.New("found damage")
 
 var (
-	daysMethod = rpc.NewMethod[scanRequest, []extent.Day]("admin.days")
+	daysMethod = rpc.NewMethod[scanRequest, []dayWrites]("admin.days")
 	sumsMethod = rpc.NewMethod[scanRequest, sumsReply]("admin.sums", errDamaged)
 	rowsMethod = rpc.NewMethod[scanRequest, rowsReply]("admin.rows", errDamaged)
 )
@@ -46,6 +46,12 @@ type scanRequest struct {
 	// Await is what the replica should hold before it reads, if that takes no longer than Patience.
 	Await    extent.Extent
 	Patience time.Duration
+}
+
+// dayWrites is a day on which a replica knows of writes, and their number.
+type dayWrites struct {
+	Day    extent.Day
+	Writes int64
 }
 
 // sumsReply has a sum for every key with rows, from the first asked for to Last.
@@ -73,13 +79,13 @@ type seriesRows struct {
 	Samples rows.Samples
 }
 
-func (a *Admin) serveDays(_ context.Context, req *scanRequest) (*[]extent.Day, error) {
+func (a *Admin) serveDays(_ context.Context, req *scanRequest) (*[]dayWrites, error) {
 	if err := a.checkEpoch(req); err != nil {
 		return nil, err
 	}
-	var days []extent.Day
+	var days []dayWrites
 	for _, cell := range a.cfg.Store.Cells(req.Shard.Keys, a.cfg.View.Horizon(), extent.MaxDay) {
-		days = append(days, cell.Day)
+		days = append(days, dayWrites{cell.Day, cell.Known.Extent.IDs().Count()})
 	}
 	return &days, nil
 }
@@ -272,9 +278,9 @@ func (s *scan) headSources() []source {
 	var sources []source
 	for _, h := range s.heads {
 		for _, keys := range s.keys.Intersect(h.Extent.Keys()) {
-			for _, series := range h.Head.SeriesIn(keys) {
+			for _, series := range h.SeriesIn(keys) {
 				sources = append(sources, source{series, func(into *rows.Samples) error {
-					h.Head.Read(series, extent.MinDay.Start(), extent.MaxDay.End(), into)
+					h.Read(series, extent.MinDay.Start(), extent.MaxDay.End(), into)
 					return nil
 				}})
 			}

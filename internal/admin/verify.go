@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,8 @@ import (
 const (
 	// nodesPerVerifier is how many nodes the cluster has for each shard that is verified at once.
 	nodesPerVerifier = 3
+	// surveyWidth is how many shards are asked for their days at once.
+	surveyWidth = 256
 	// verifyAttempts is how often in a row a step may fail before a node, or the shard, is given up.
 	verifyAttempts = 5
 	verifyBackoff  = 200 * time.Millisecond
@@ -32,10 +35,17 @@ func (a *Admin) Verify(ctx context.Context, progress func(Verification)) Verific
 	if !shards.Complete() {
 		v.note(Problem{Kind: Unchecked, Shard: extent.All, Detail: "the cluster has not formed"})
 	}
-	a.each(len(shards), 1+len(a.nodes())/nodesPerVerifier, func(i int) {
-		w := &walk{verifier: v, keys: shards[i].Keys, share: 1 / float64(len(shards))}
-		w.run(ctx)
+	walks := make([]walk, len(shards))
+	a.each(len(shards), surveyWidth, func(i int) {
+		walks[i] = walk{verifier: v, keys: shards[i].Keys}
+		walks[i].survey(ctx)
 	})
+	for _, w := range walks {
+		for _, writes := range w.days {
+			v.writes += writes
+		}
+	}
+	a.each(len(shards), 1+len(a.nodes())/nodesPerVerifier, func(i int) { walks[i].compare(ctx) })
 	slices.SortStableFunc(v.problems, func(a, b Problem) int {
 		return cmp.Or(a.Shard.First.Compare(b.Shard.First), cmp.Compare(a.Day, b.Day), cmp.Compare(a.Node, b.Node))
 	})
@@ -48,6 +58,8 @@ func (a *Admin) Verify(ctx context.Context, progress func(Verification)) Verific
 type verifier struct {
 	*Admin
 	progress func(Verification)
+	// writes is the number in all cells. Progress is the share of them that has been compared.
+	writes int64
 
 	mu       sync.Mutex
 	result   Verification
@@ -70,10 +82,10 @@ func (v *verifier) note(problems ...Problem) {
 	}
 }
 
-func (v *verifier) advance(rows int64, fraction float64) {
+func (v *verifier) advance(rows, writes int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.result.Rows, v.result.Fraction = v.result.Rows+rows, min(v.result.Fraction+fraction, 1)
+	v.result.Rows, v.result.Fraction = v.result.Rows+rows, min(v.result.Fraction+float64(writes)/float64(max(v.writes, 1)), 1)
 	if v.progress != nil {
 		v.progress(v.result)
 	}
@@ -83,34 +95,44 @@ func (v *verifier) advance(rows int64, fraction float64) {
 // split meanwhile, so each step looks its record up afresh.
 type walk struct {
 	*verifier
-	keys  extent.Range
-	share float64 // of the whole run
+	keys extent.Range
+	// days has the number of writes on each day that any member knows.
+	days map[extent.Day]int64
 	// excused are the nodes that were found behind or silent. They are not asked again.
 	excused []quorum.NodeID
 }
 
-func (w *walk) run(ctx context.Context) {
-	var days []extent.Day
+// survey finds the days to compare.
+func (w *walk) survey(ctx context.Context) {
+	w.days = map[extent.Day]int64{}
 	ok := w.sweep(ctx, func(r *quorum.Record, nodes []quorum.NodeID, keys extent.Range) (*comparison, error) {
 		c := &comparer{Admin: w.Admin, req: &compareRequest{Shard: r}, comparison: comparison{Last: keys.Last}}
 		replies, errs := askAll(ctx, w.Admin, daysMethod, nodes, &scanRequest{Shard: r, Keys: extent.Ranges{keys}}, pingTimeout)
 		if c.succeeded(nodes, errs) {
 			for _, reply := range replies {
-				days = append(days, *reply...)
+				for _, d := range *reply {
+					w.days[d.Day] = max(w.days[d.Day], d.Writes)
+				}
 			}
 		}
 		return &c.comparison, c.stale
 	})
-	if days = sortedSet(days); len(days) == 0 {
-		w.advance(0, w.share)
+	if !ok {
+		clear(w.days)
 	}
-	for _, day := range days {
-		ok = ok && w.sweep(ctx, func(r *quorum.Record, nodes []quorum.NodeID, keys extent.Range) (*comparison, error) {
+}
+
+func (w *walk) compare(ctx context.Context) {
+	for _, day := range slices.Sorted(maps.Keys(w.days)) {
+		ok := w.sweep(ctx, func(r *quorum.Record, nodes []quorum.NodeID, keys extent.Range) (*comparison, error) {
 			// Sums travel only among the members; one of them does the comparing.
 			lead := nodes[max(slices.IndexFunc(nodes, func(n quorum.NodeID) bool { return !w.cfg.View.Suspect(n) }), 0)]
 			return ask(ctx, w.Admin, compareMethod, lead, &compareRequest{r, day, keys, nodes}, compareTimeout)
 		})
-		w.advance(0, w.share/float64(len(days)))
+		if !ok {
+			return
+		}
+		w.advance(0, w.days[day])
 	}
 }
 

@@ -51,5 +51,9 @@ func (c *drainCmd) left(status admin.Status) (string, error) {
 	case !n.Up:
 		return fmt.Sprintf("%s is down, and has %d shards to hand over and %d to release", n.ID, n.Shards, n.Former), nil
 	}
-	return fmt.Sprintf("%d shards to hand over and %d to release; %v", n.Shards, n.Former, status.Progress), nil
+	left := fmt.Sprintf("%d shards to hand over and %d to release", n.Shards, n.Former)
+	if status.Progress.BytesLeft > 0 {
+		left += "; " + status.Progress.String()
+	}
+	return left, nil
 }

@@ -45,8 +45,10 @@ type reportRequest struct {
 
 // report is one node's account of itself.
 type report struct {
-	Shards  []repair.ShardStatus
-	BytesIn int64
+	// Registered says that this start has heard from control, and knows every shard.
+	Registered bool
+	Shards     []repair.ShardStatus
+	BytesIn    int64
 	// Healed is what it has fetched since it last had no want, and Rate how fast, in bytes a second.
 	Healed, Rate int64
 	// Tenants parallels Shards, and is filled in for those in doubt.
@@ -61,9 +63,10 @@ type report struct {
 func (a *Admin) serveReport(ctx context.Context, req *reportRequest) (*report, error) {
 	ctx, cancel := a.cfg.Runtime.WithTimeout(ctx, req.Within)
 	defer cancel()
+	registered := a.cfg.View.Ready()
 	check, stats := a.cfg.Repairer.Check(ctx), a.cfg.Store.Stats()
 	r := &report{
-		Shards: check.Shards, BytesIn: check.BytesIn, Tenants: make([][]string, len(check.Shards)),
+		Registered: registered, Shards: check.Shards, BytesIn: check.BytesIn, Tenants: make([][]string, len(check.Shards)),
 		Parts: stats.Parts, Claims: stats.Claims, Bytes: stats.Bytes,
 		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, DiskError: stats.DiskError,
 	}
@@ -104,7 +107,7 @@ type witness struct {
 
 type seat struct {
 	node  quorum.NodeID
-	shard quorum.Ref
+	shard extent.Range
 }
 
 func (a *Admin) takeCensus(ctx context.Context) *census {
@@ -148,16 +151,16 @@ func newCensus(nodes []witness, table quorum.Table) *census {
 		}
 		for i := range w.report.Shards {
 			s := &w.report.Shards[i]
-			c.seats[seat{w.ID, s.Record.Ref()}], records = s, append(records, s.Record)
+			c.seats[seat{w.ID, s.Record.Keys}], records = s, append(records, s.Record)
 		}
 	}
 	c.table = table.Adopt(records...)
 	return c
 }
 
-// seat returns what the node said of the shard at exactly this epoch, or nil.
+// seat returns what the node said of the shard, perhaps at an earlier epoch, or nil.
 func (c *census) seat(node quorum.NodeID, r *quorum.Record) *repair.ShardStatus {
-	return c.seats[seat{node, r.Ref()}]
+	return c.seats[seat{node, r.Keys}]
 }
 
 // tenantsInDoubt returns the tenants that nodes have seen in a shard that is in doubt.

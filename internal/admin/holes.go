@@ -42,6 +42,10 @@ func (c *census) holesOf(r *quorum.Record) []Hole {
 			continue
 		}
 		for _, reported := range seat.Holes {
+			// The member may not have heard yet that a loss was accepted.
+			if reported.Extent = reported.Extent.Subtract(r.Accepted(reported.Day)); reported.Extent.IsEmpty() {
+				continue
+			}
 			hole := describeHole(r, m.Node, reported)
 			holes = slices.DeleteFunc(holes, hole.absorb)
 			holes = append(holes, *hole)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/lineage"
+	"github.com/corvane-telemetry/stemma/internal/part"
 	"github.com/corvane-telemetry/stemma/internal/quorum"
 	"github.com/corvane-telemetry/stemma/internal/rpc"
 	"github.com/corvane-telemetry/stemma/internal/store"
@@ -57,8 +58,8 @@ func stateOf(p store.PartStatus) PartState {
 
 func (a *Admin) quarantined() (ids []lineage.PartID) {
 	for _, p := range a.cfg.Store.Parts() {
-		if p.Quarantined && len(ids) < maxListed {
-			ids = append(ids, p.ID)
+		if _, id, ok := part.ParseName(p.File); ok && p.Quarantined && len(ids) < maxListed {
+			ids = append(ids, id)
 		}
 	}
 	return ids

@@ -27,7 +27,7 @@ func (s Status) Print(w io.Writer) {
 	fmt.Fprintf(w, "%s: %s, %s, %s, %s, %s\n", choose(s.Converged, "converged", "NOT CONVERGED"),
 		count(len(s.Nodes), "node"), count(s.Shards, "shard"), count(s.Wants, "want"), count(s.Holes, "hole"), count(s.Doubts, "doubt"))
 	printIndented(w, s.Reasons)
-	if s.Wants > 0 {
+	if s.Progress.BytesLeft > 0 {
 		fmt.Fprintf(w, "healing: %v\n", s.Progress)
 	}
 	if s.OneCopy > 0 {
@@ -55,6 +55,8 @@ func (n NodeStatus) state() string {
 		return "down"
 	case !n.Proven:
 		return "unproven"
+	case n.Holes > 0:
+		return "holes"
 	case n.Wants > 0:
 		return "healing"
 	}
@@ -73,7 +75,7 @@ func (n NodeStatus) notes() string {
 	note(n.Draining, choose(n.Shards+n.Former > 0, "draining", "drained"))
 	note(n.Former > 0, count(n.Former, "former shard"))
 	note(n.Progress.BytesLeft > 0, n.Progress.String())
-	note(len(n.Quarantined) > 0, "quarantined: "+inline(n.Quarantined, maxInline))
+	note(len(n.Quarantined) > 0, "quarantined: "+inline(n.Quarantined, 2))
 	return strings.Join(notes, "; ")
 }
 

@@ -31,7 +31,7 @@ const (
 )
 
 // errDamaged reports that a scan found a bad block, which the store now knows of.
-var errDamaged = errors.New("found damage")
+var errDamaged = errors.New("repair has been told")
 
 var (
 	daysMethod = rpc.NewMethod[scanRequest, []dayWrites]("admin.days")
@@ -220,7 +220,7 @@ func (a *Admin) openScan(ctx context.Context, req *scanRequest) (*scan, error) {
 func (s *scan) fail(ctx context.Context, p *store.Part, err error) error {
 	s.store.Fail(ctx, p, err)
 	if _, ok := errors.AsType[*part.CorruptError](err); ok {
-		return fmt.Errorf("%w: %w", errDamaged, err)
+		return fmt.Errorf("%w; %w", err, errDamaged)
 	}
 	return err
 }

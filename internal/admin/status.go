@@ -59,10 +59,14 @@ func (c *census) status() Status {
 func (c *census) unconverged(r *quorum.Record) []string {
 	var unfit, lagging []string
 	for _, m := range r.Members {
-		if why := c.unfit(m, r); why != "" {
+		switch why, seat := c.unfit(m, r), c.seat(m.Node, r); {
+		case why != "":
 			unfit = append(unfit, why)
-		} else if seat := c.seat(m.Node, r); !seat.Converged {
-			lagging = append(lagging, fmt.Sprintf("%s: %s", m.Node, seat.Reason))
+		case seat.Converged:
+		case seat.Wants > 0:
+			lagging = append(lagging, fmt.Sprintf("%s lacks writes", m.Node))
+		default:
+			lagging = append(lagging, fmt.Sprintf("%s says: %s", m.Node, seat.Reason))
 		}
 	}
 	if len(unfit) > 0 {
@@ -78,7 +82,7 @@ func (c *census) unfit(m quorum.Member, r *quorum.Record) string {
 		return fmt.Sprintf("%s is forgotten and not yet replaced", m.Node)
 	case c.down[m.Node]:
 		return fmt.Sprintf("%s is down", m.Node)
-	case seat == nil:
+	case seat == nil || seat.Record.Epoch != r.Epoch:
 		return fmt.Sprintf("%s has not taken up the newest record", m.Node)
 	case !seat.Proven:
 		return fmt.Sprintf("%s is not proven", m.Node)
@@ -125,12 +129,13 @@ func (w witness) status() NodeStatus {
 		return n
 	}
 	r := w.report
-	n.Up, n.Proven = true, true
+	n.Up, n.Proven = true, r.Registered
 	n.Parts, n.Bytes, n.Claims, n.RepairBytesIn = r.Parts, r.Bytes, r.Claims, r.BytesIn
 	n.FreeBytes, n.TotalBytes, n.DiskError, n.Quarantined = r.FreeBytes, r.TotalBytes, r.DiskError, r.Quarantined
 	n.Progress = Progress{BytesDone: r.Healed, BytesPerSecond: r.Rate}
 	for _, s := range r.Shards {
-		n.Wants += s.Wants
+		n.Wants, n.Holes = n.Wants+s.Wants, n.Holes+len(s.Holes)
+		n.Proven = n.Proven && (s.Proven || s.Record.Member(w.ID) == nil)
 	}
 	return n
 }
@@ -143,10 +148,7 @@ func (c *census) addShard(n *NodeStatus, r *quorum.Record) {
 	}
 	n.Shards++
 	seat := c.seat(n.ID, r)
-	if r.Member(n.ID) != nil && (seat == nil || !seat.Proven) {
-		n.Proven = false
-	}
-	if seat == nil || seat.Wants == 0 {
+	if seat == nil || seat.Wants <= len(seat.Holes) {
 		return
 	}
 	fullest := seat.Bytes

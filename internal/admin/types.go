@@ -73,13 +73,14 @@ type NodeStatus struct {
 	Bytes         int64    `json:"bytes"`
 	Claims        int      `json:"claims"`
 	Wants         int      `json:"wants"`
+	Holes         int      `json:"holes"`
 	RepairBytesIn int64    `json:"repair_bytes_in"`
 	Progress      Progress `json:"progress"`
 
 	FreeBytes  int64  `json:"free_bytes"`
 	TotalBytes int64  `json:"total_bytes"`
 	DiskError  string `json:"disk_error,omitempty"`
-	// Quarantined names damaged parts whose files are being kept.
+	// Quarantined names damaged part files that are being kept. A long list is cut short.
 	Quarantined []lineage.PartID `json:"quarantined,omitempty"`
 }
 
@@ -253,6 +254,8 @@ const (
 	Behind ProblemKind = "behind"
 	// Damaged: a part failed its checksum. The node has been told, and repairs it.
 	Damaged ProblemKind = "damaged"
+	// Missing: no replica has the rows. It is a hole.
+	Missing ProblemKind = "missing"
 	// Unchecked: the comparison could not be made.
 	Unchecked ProblemKind = "unchecked"
 )

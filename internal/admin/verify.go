@@ -46,6 +46,10 @@ func (a *Admin) Verify(ctx context.Context, progress func(Verification)) Verific
 		}
 	}
 	a.each(len(shards), 1+len(a.nodes())/nodesPerVerifier, func(i int) { walks[i].compare(ctx) })
+	// Replicas that all lack a row agree with each other.
+	for _, h := range a.Holes(ctx).Holes {
+		v.note(Problem{Kind: Missing, Shard: h.Shard, Day: h.Day, Detail: "see " + h.ID + " in `stemma holes`"})
+	}
 	slices.SortStableFunc(v.problems, func(a, b Problem) int {
 		return cmp.Or(a.Shard.First.Compare(b.Shard.First), cmp.Compare(a.Day, b.Day), cmp.Compare(a.Node, b.Node))
 	})

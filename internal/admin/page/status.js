@@ -46,7 +46,7 @@ function showSummary(status) {
       figure(number(status.stand_ins), "stand-ins", status.stand_ins > 0 && "warn"),
       figure(number(status.holes), "holes", status.holes > 0 && "bad"),
       figure(number(status.doubts), "doubts", status.doubts > 0 && "bad")),
-    status.wants > 0 && [bar(progress), html("p", {},
+    progress.bytes_left > 0 && [bar(progress), html("p", {},
       `${size(progress.bytes_done)} fetched, about ${size(progress.bytes_left)} left, at ${size(progress.bytes_per_second)}/s`,
       progress.eta_seconds > 0 && `. Done in about ${duration(progress.eta_seconds)}.`)],
     status.reasons.length > 0 && html("ul", { class: "muted" }, status.reasons.map((reason) => html("li", {}, reason))));
@@ -59,6 +59,7 @@ function stateOf(node) {
   if (!node.up) return ["down", "bad"];
   if (node.disk_error) return ["disk error", "bad"];
   if (!node.proven) return ["unproven", "warn"];
+  if (node.holes > 0) return ["holes", "bad"];
   if (node.wants > 0) return ["healing", "warn"];
   return node.draining ? ["draining", "warn"] : ["up", "good"];
 }
@@ -73,7 +74,7 @@ function drawNode(node, crowded) {
     html("p", { class: "muted" }, node.up ? `${holdings} · ${size(node.free_bytes)} free` : node.error),
     node.disk_error && html("p", {}, node.disk_error),
     node.quarantined && html("p", {}, `${count(node.quarantined.length, "part")} in quarantine`),
-    node.wants > 0 && bar(node.progress));
+    node.progress.bytes_left > 0 && bar(node.progress));
 }
 
 function showZones(nodes) {

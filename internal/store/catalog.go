@@ -53,6 +53,12 @@ func (s *Store) claims(d *day) *lineage.Catalog {
 	return c.decoded
 }
 
+func (s *Store) foldIfLong(d *day) {
+	if d.catalog.len() > s.cfg.CatalogClaims {
+		s.claims(d)
+	}
+}
+
 // rootOrphans gives each live part that lacks a chain a claim straight from its roots.
 func (s *Store) rootOrphans(d *day) {
 	for _, p := range d.parts {

@@ -26,7 +26,9 @@ func everyJob(n, peer *node) error {
 		func() error { return n.compact(3) },
 		func() error { return n.Inherit(ctx, peer.Cells(extent.All, today, today)) },
 		func() error { _, err := n.fetch(peer, peer.cell(today).Held, 1<<20); return err },
-		func() error { return n.append(n.newWrite(today-1, extent.All, 30), n.newWrite(today-2, extent.All, 30)) },
+		func() error {
+			return n.append(n.newWrite(today-1, extent.All, 30), n.newWrite(today-2, extent.All, 30))
+		},
 		func() error {
 			n.saved[today-1] = n.saved[today-1].Without(old)
 			return n.Release(ctx, old, n.Cells(old, today-1, today-1))

@@ -96,9 +96,7 @@ func (s *Store) applyPending(p *pendingEdit) {
 		p.then()
 	}
 	for _, e := range p.Days {
-		if d := s.dayIfAny(e.Day); d.catalog.len() > s.cfg.CatalogClaims {
-			s.claims(d)
-		}
+		s.foldIfLong(s.dayIfAny(e.Day))
 	}
 }
 
@@ -145,7 +143,7 @@ func (s *Store) applyDay(d *day, e *index.Day) {
 	// A start applies many edits in a row, and settles once.
 	d.shrunk = d.shrunk || s.state == opened || len(d.lost) > 0
 	for _, id := range e.Removed {
-		if f := s.files[id]; f != nil && f.part != nil {
+		if f := s.files[fileKey{d.number, id}]; f != nil && f.part != nil {
 			d.parts, d.shrunk = slices.DeleteFunc(d.parts, func(p *Part) bool { return p.file == f }), true
 			s.unlist(f)
 		}
@@ -188,7 +186,7 @@ func (s *Store) checkpointDay(d *day) index.Day {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	known := d.settle(extent.All).known
-	d.tombstones = slices.DeleteFunc(d.tombstones, s.spent)
+	d.tombstones = slices.DeleteFunc(d.tombstones, func(t index.Tombstone) bool { return s.spent(d, t) })
 	e := index.Day{
 		Day: d.number, Known: &known, Tenants: slices.Clone(d.tenants),
 		Lost: slices.Clone(d.lost), Tombstones: slices.Clone(d.tombstones),
@@ -209,9 +207,9 @@ func (s *Store) checkpointDay(d *day) index.Day {
 }
 
 // spent reports whether a start could no longer find what the tombstone guards against.
-func (s *Store) spent(t index.Tombstone) bool {
+func (s *Store) spent(d *day, t index.Tombstone) bool {
 	for _, id := range t.Files {
-		if s.files[id] != nil {
+		if s.files[fileKey{d.number, id}] != nil {
 			return false
 		}
 	}

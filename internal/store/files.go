@@ -34,14 +34,13 @@ type Part struct {
 // file is an object of the bucket, from before it is written until it has been
 // deleted. It is deleted once it is not listed, pinned or leased. Store.mu guards it.
 type file struct {
-	day  extent.Day
-	id   lineage.PartID
+	fileKey
 	part *Part // nil unless the index lists it
 	pins int
 	// leased is the uptime until which a peer may still ask for its blocks.
 	leased  time.Duration
 	offered *Part // what it was then; nil once it is being deleted
-	aliases []lineage.PartID
+	aliases []fileKey
 	doomed  bool // it is in Store.garbage
 
 	reader  *part.Reader
@@ -49,7 +48,13 @@ type file struct {
 	used    uint64
 }
 
-func (f *file) name() string { return part.Name(f.day, f.id) }
+// fileKey is what a file's name says.
+type fileKey struct {
+	day extent.Day
+	id  lineage.PartID
+}
+
+func (k fileKey) name() string { return part.Name(k.day, k.id) }
 
 func (p *Part) entry() index.Part {
 	return index.Part{
@@ -59,7 +64,7 @@ func (p *Part) entry() index.Part {
 }
 
 func entryOf(info part.Info, kind lineage.Kind) index.Part {
-	return (&Part{Info: info, Kind: kind, file: &file{id: info.ID}}).entry()
+	return (&Part{Info: info, Kind: kind, file: &file{fileKey: fileKey{info.Day, info.ID}}}).entry()
 }
 
 // whole returns the extent that the part would have without its damage.
@@ -72,10 +77,10 @@ func (p *Part) whole() extent.Extent {
 
 // fileOf returns the file with the given id, starting to track it if need be.
 func (s *Store) fileOf(day extent.Day, id lineage.PartID) *file {
-	f := s.files[id]
+	f := s.files[fileKey{day, id}]
 	if f == nil {
-		f = &file{day: day, id: id}
-		s.files[id] = f
+		f = &file{fileKey: fileKey{day, id}}
+		s.files[f.fileKey] = f
 	}
 	return f
 }
@@ -88,8 +93,8 @@ func (s *Store) list(f *file, e *index.Part) *Part {
 		},
 		Kind: e.Kind, Quarantined: e.Damage != nil, damage: e.Damage, store: s, file: f,
 	}
-	if e.ID != f.id && s.aliases[e.ID] == nil {
-		s.aliases[e.ID], f.aliases = f, append(f.aliases, e.ID)
+	if alias := (fileKey{f.day, e.ID}); e.ID != f.id && s.aliases[alias] == nil {
+		s.aliases[alias], f.aliases = f, append(f.aliases, alias)
 	}
 	return f.part
 }
@@ -105,11 +110,11 @@ func (s *Store) unlist(f *file) {
 
 // untrack forgets a file without deleting it.
 func (s *Store) untrack(f *file) {
-	if s.files[f.id] == f {
-		delete(s.files, f.id)
+	if s.files[f.fileKey] == f {
+		delete(s.files, f.fileKey)
 	}
-	for _, id := range f.aliases {
-		delete(s.aliases, id)
+	for _, alias := range f.aliases {
+		delete(s.aliases, alias)
 	}
 }
 

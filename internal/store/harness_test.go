@@ -349,9 +349,9 @@ func (n *node) fetch(from *node, want extent.Extent, maxBytes int64) (bytes int6
 }
 
 // heal fetches from a peer until it has nothing more that n lacks, and returns the bytes copied.
-func (n *node) heal(from *node, maxBytes int64) (total int64) {
+func (n *node) heal(from *node) (total int64) {
 	for {
-		bytes, err := n.fetch(from, from.cell(today).Held.Subtract(n.cell(today).Held), maxBytes)
+		bytes, err := n.fetch(from, from.cell(today).Held.Subtract(n.cell(today).Held), 1<<20)
 		require.NoError(n.t, err)
 		if total += bytes; bytes == 0 {
 			return total

@@ -80,7 +80,7 @@ func (s *Store) cover(day extent.Day, want extent.Extent) (offer Offer, parts []
 		picks, offer.Chain = answers[0].Picks, chain
 	}
 	for _, pick := range picks {
-		f := s.fileByLiveID(pick.Part)
+		f := s.fileByLiveID(fileKey{day, pick.Part})
 		s.pin(f)
 		parts = append(parts, f.part)
 	}
@@ -89,11 +89,11 @@ func (s *Store) cover(day extent.Day, want extent.Extent) (offer Offer, parts []
 	return offer, parts, picks
 }
 
-func (s *Store) fileByLiveID(id lineage.PartID) *file {
-	if f := s.aliases[id]; f != nil {
+func (s *Store) fileByLiveID(key fileKey) *file {
+	if f := s.aliases[key]; f != nil {
 		return f
 	}
-	return s.files[id]
+	return s.files[key]
 }
 
 // listBlocks adds the picked blocks to offer until room bytes are used. It stops at a part that it cannot open.
@@ -133,8 +133,8 @@ func (f *file) lease(p *Part, now time.Duration) { f.leased, f.offered = now+lea
 func (s *Store) ReadBlocks(ctx context.Context, day extent.Day, id lineage.PartID, blocks []part.Block, buf []byte) error {
 	var p *Part
 	s.locked(func() {
-		f := s.fileByLiveID(id)
-		if f == nil || f.day != day {
+		f := s.fileByLiveID(fileKey{day, id})
+		if f == nil {
 			return
 		}
 		if p = f.part; p == nil {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/disk"
 	"github.com/corvane-telemetry/stemma/internal/extent"
-	"github.com/corvane-telemetry/stemma/internal/lineage"
 	"github.com/corvane-telemetry/stemma/internal/part"
 	"github.com/corvane-telemetry/stemma/internal/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sched"
@@ -56,7 +55,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		cfg: cfg, rt: rt, cache: part.NewCache(cfg.CacheBytes), found: new(found), tasks: sched.NewGroup(rt),
 		scrubbing: lock(), flushing: lock(), logging: lock(), shrinking: lock(), editing: lock(), mirroring: lock(),
 		wakeCommitter: sched.NewSignal(), wakeIndexer: sched.NewSignal(), wakeFlusher: sched.NewSignal(), wakeJanitor: sched.NewSignal(),
-		horizon: extent.MinDay, files: map[lineage.PartID]*file{}, aliases: map[lineage.PartID]*file{},
+		horizon: extent.MinDay, files: map[fileKey]*file{}, aliases: map[fileKey]*file{},
 		mirror: seal.NewMirror(nil, rt, quorum.Seal{}, nil),
 	}
 	steps := []func() error{

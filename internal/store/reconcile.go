@@ -28,22 +28,22 @@ type stray struct {
 // the wrong size are damaged, and strays are adopted. With verify it reads
 // every byte; without, only the strays' footers.
 func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*Part, verify bool) (report ScrubReport, err error) {
-	sizes := make(map[lineage.PartID]int64, len(objects))
+	sizes := make(map[fileKey]int64, len(objects))
 	var strays []*stray
 	s.locked(func() {
 		for _, o := range objects {
 			day, id, ok := part.ParseName(o.Name)
-			if f := s.files[id]; ok && f == nil {
-				strays = append(strays, &stray{file: &file{day: day, id: id}, size: o.Size})
-			} else if ok && f.day == day {
-				sizes[id] = o.Size
+			if key := (fileKey{day, id}); ok && s.files[key] == nil {
+				strays = append(strays, &stray{file: &file{fileKey: key}, size: o.Size})
+			} else if ok {
+				sizes[key] = o.Size
 			}
 		}
 	})
 	var findings []finding
 	var present []*file
 	for _, p := range listed {
-		switch size, ok := sizes[p.file.id]; {
+		switch size, ok := sizes[p.file.fileKey]; {
 		case !ok:
 			findings = append(findings, missingFile(p))
 		case p.whole().IsEmpty(): // its footer could not be read before, but it may have been replaced
@@ -81,13 +81,15 @@ func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report 
 	var pinned []*file
 	s.locked(func() {
 		for _, st := range strays {
-			if tracked := s.files[st.file.id]; st.err != nil || tracked != nil && (tracked != st.file || st.footer == nil || tracked.part == nil) {
-				if st.err != nil && !errors.Is(st.err, fs.ErrNotExist) {
-					s.cfg.Log.Warn("an unlisted part cannot be read", "part", st.file.name(), "err", st.err)
-				}
+			if st.err != nil && !errors.Is(st.err, fs.ErrNotExist) {
+				s.cfg.Log.Warn("an unlisted part cannot be read", "part", st.file.name(), "err", st.err)
+			}
+			untracked := s.files[st.file.fileKey] == nil
+			replaced := st.file.part != nil && st.footer != nil
+			if st.err != nil || !untracked && !replaced {
 				continue
 			}
-			s.files[st.file.id], pinned = st.file, append(pinned, st.file)
+			s.files[st.file.fileKey], pinned = st.file, append(pinned, st.file)
 			s.pin(st.file)
 			if d, ok := s.adopting(st, covered); ok {
 				edit.Days = append(edit.Days, d)

@@ -117,6 +117,9 @@ func (s *Store) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, d := range s.days {
+		if len(d.catalog.encoded) > 1 { // a start leaves the claims since the checkpoint unfolded
+			s.foldIfLong(d)
+		}
 		stats.Parts, stats.Claims = stats.Parts+len(d.parts), stats.Claims+d.catalog.len()
 		for _, p := range d.parts {
 			if stats.Bytes += p.Size; p.Quarantined {

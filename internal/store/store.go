@@ -20,7 +20,6 @@ import (
 	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
-	"github.com/corvane-telemetry/stemma/internal/lineage"
 	"github.com/corvane-telemetry/stemma/internal/part"
 	"github.com/corvane-telemetry/stemma/internal/sched"
 	"github.com/corvane-telemetry/stemma/internal/seal"
@@ -88,12 +87,12 @@ type Store struct {
 	queuedBytes, headBytes, unindexedBytes int64
 	replaying                              bool
 
-	files    map[lineage.PartID]*file // every file of the bucket in use, by its own id
-	aliases  map[lineage.PartID]*file // by the ids that claims gave them later
-	opened   []*file                  // those with a cached reader
-	garbage  []*file                  // those to delete
-	suspects []*file                  // those to check, after an I/O error
-	uses     uint64                   // counts pins, to find the reader used least recently
+	files    map[fileKey]*file // every file of the bucket in use, by its own id
+	aliases  map[fileKey]*file // by the ids that claims gave them later
+	opened   []*file           // those with a cached reader
+	garbage  []*file           // those to delete
+	suspects []*file           // those to check, after an I/O error
+	uses     uint64            // counts pins, to find the reader used least recently
 
 	troubles [troubleSources]trouble
 	// scrubsWaiting counts calls of Scrub. While there are any, no scrub is paced.

@@ -76,7 +76,7 @@ func (c *Contents) Resume() (*Writer, error) {
 	if err := w.file.Truncate(c.End); err != nil {
 		return nil, err
 	}
-	return w, w.file.Sync()
+	return w, w.Commit()
 }
 
 // Add buffers a record and returns where it will lie. The head must not be empty.

@@ -58,14 +58,18 @@ func (d *Driver) ask(ctx context.Context, j job[question]) error {
 		expr = "sum(count_over_time(" + expr + "))"
 	}
 	c := d.newCheck(q.selection)
-	req := Request{Due: j.wait(), URL: d.Client.Reads.Next()}
+	req := Request{Due: j.wait()}
 	c.before = c.ledger() // as late as possible, to demand the most
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), d.Timeout)
 	defer cancel()
-	result, err := d.Client.Query(ctx, req.URL, q.tenant, expr, w.StepStart(q.to)-1)
-	req.Took, req.Err = time.Since(req.Due), err
+	var result []Series
+	req.URL, req.Err = d.Client.Reads.try(func(base string) (err error) {
+		result, err = d.Client.Query(ctx, base, q.tenant, expr, w.StepStart(q.to)-1)
+		return err
+	})
+	req.Took = time.Since(req.Due)
 	d.Queries.add(req)
-	if err != nil {
+	if req.Err != nil {
 		return nil
 	}
 	if q.count {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -33,6 +34,7 @@ type Client struct {
 func NewClient(tlsConfig *tls.Config, urls ...string) *Client {
 	const idlePerHost = 256 // above any sensible number of senders, so that connections are kept
 	c := &Client{http: &http.Client{Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
 		TLSClientConfig:     tlsConfig,
 		MaxIdleConnsPerHost: idlePerHost,
 		IdleConnTimeout:     30 * time.Second,
@@ -67,6 +69,19 @@ func (r *Rotation) Next() string {
 	return urls[r.turn.Add(1)%uint64(len(urls))]
 }
 
+// try calls attempt with the next URL. Like a load balancer, it passes over a few
+// that take no connection. It returns the URL that it ended with.
+func (r *Rotation) try(attempt func(base string) error) (string, error) {
+	const maxPassedOver = 3
+	for passed := 0; ; passed++ {
+		base := r.Next()
+		err := attempt(base)
+		if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" || passed == maxPassedOver {
+			return base, err
+		}
+	}
+}
+
 // Tokens holds the bearer tokens for each tenant. A tenant without any sends none.
 type Tokens map[string]TenantTokens
 
@@ -90,13 +105,13 @@ func retryable(err error) bool {
 	return !ok || status.Code >= http.StatusInternalServerError || status.Code == http.StatusTooManyRequests
 }
 
-// post sends one request and hands a 2xx reply's body to read.
-func (c *Client) post(ctx context.Context, target, tenant, token string, header http.Header, body []byte, read func(io.Reader) error) error {
+// do sends one request and hands a 2xx reply's body to read.
+func (c *Client) do(ctx context.Context, method, target, tenant, token string, header http.Header, body []byte, read func(io.Reader) error) error {
 	number, ok := strings.CutPrefix(tenant, "tenant-")
 	if !ok {
 		number = "0"
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.Replace(target, "{tenant}", number, 1), bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, method, strings.Replace(target, "{tenant}", number, 1), bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -125,20 +140,19 @@ func (c *Client) Write(ctx context.Context, base, tenant string, body []byte) er
 		"Content-Encoding":                  {"snappy"},
 		"X-Prometheus-Remote-Write-Version": {"0.1.0"},
 	}
-	return c.post(ctx, base+"/api/v1/write", tenant, c.Tokens[tenant].Write, header, body, func(r io.Reader) error {
+	return c.do(ctx, http.MethodPost, base+"/api/v1/write", tenant, c.Tokens[tenant].Write, header, body, func(r io.Reader) error {
 		_, err := io.Copy(io.Discard, r)
 		return err
 	})
 }
 
-func (c *Client) postForm(ctx context.Context, target, tenant string, form url.Values, read func(io.Reader) error) error {
-	header := http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}
-	return c.post(ctx, target, tenant, c.Tokens[tenant].Read, header, []byte(form.Encode()), read)
+func (c *Client) get(ctx context.Context, target, tenant string, form url.Values, read func(io.Reader) error) error {
+	return c.do(ctx, http.MethodGet, target+"?"+form.Encode(), tenant, c.Tokens[tenant].Read, http.Header{}, nil, read)
 }
 
 // Get returns the reply to a call of the read API, such as "labels" or "query_range".
 func (c *Client) Get(ctx context.Context, base, tenant, call string, form url.Values) (reply []byte, err error) {
-	err = c.postForm(ctx, base+"/api/v1/"+call, tenant, form, func(r io.Reader) error {
+	err = c.get(ctx, base+"/api/v1/"+call, tenant, form, func(r io.Reader) error {
 		reply, err = io.ReadAll(r)
 		return err
 	})
@@ -156,7 +170,7 @@ type Series struct {
 // series may take several lines.
 func (c *Client) Export(ctx context.Context, base, tenant, selector string, minT, maxT int64, visit func(*Series) error) error {
 	form := url.Values{"match[]": {selector}, "start": {Seconds(minT)}, "end": {Seconds(maxT)}}
-	return c.postForm(ctx, base+"/api/v1/export", tenant, form, func(r io.Reader) error {
+	return c.get(ctx, base+"/api/v1/export", tenant, form, func(r io.Reader) error {
 		const maxLineBytes = 1 << 30
 		lines := bufio.NewScanner(r)
 		lines.Buffer(make([]byte, 256<<10), maxLineBytes)

@@ -27,6 +27,13 @@ func (r *Record) add(req Request) {
 	r.requests = append(r.requests, req)
 }
 
+// All returns the requests finished so far. The caller must not change them.
+func (r *Record) All() []Request {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.requests
+}
+
 // Summary describes a set of requests.
 type Summary struct {
 	Requests   int     `json:"requests"`
@@ -48,13 +55,9 @@ func (s Summary) Served() float64 {
 
 // Summarize describes the finished requests that keep accepts, or all if it is nil.
 func (r *Record) Summarize(keep func(Request) bool) Summary {
-	r.mu.Lock()
-	requests := r.requests // only ever appended to
-	r.mu.Unlock()
-
 	var s Summary
 	var took []time.Duration
-	for _, req := range requests {
+	for _, req := range r.All() {
 		if keep != nil && !keep(req) {
 			continue
 		}

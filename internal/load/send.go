@@ -105,8 +105,8 @@ func (d *Driver) write(ctx context.Context, j job[Batch]) error {
 	}
 
 	d.Ledger.Sent(j.item)
-	req := Request{Due: j.wait(), URL: d.Client.Writes.Next()}
-	req.Err = attempt(req.URL)
+	req := Request{Due: j.wait()}
+	req.URL, req.Err = d.Client.Writes.try(attempt)
 	if req.Err == nil {
 		defer buffers.Put(buf) // after a failure, net/http may still be reading it
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"sync/atomic"
 )
 
@@ -18,13 +19,18 @@ const (
 // Verify exports everything in the steps sent so far and checks it: every saved
 // row is there once with its value, and nothing else but rows that were sent.
 // It returns the number of rows read. A refusal is an error too.
-func (d *Driver) Verify(ctx context.Context) (int64, error) {
+func (d *Driver) Verify(ctx context.Context) (int64, error) { return d.VerifySome(ctx, 1) }
+
+// VerifySome is Verify for a random share of the exports that it would make.
+func (d *Driver) VerifySome(ctx context.Context, share float64) (int64, error) {
 	var rows atomic.Int64
-	err := pace(ctx, d.exports(), 0, exportWorkers, func(j job[selection]) error {
+	err := pace(ctx, d.exports(share), 0, exportWorkers, func(j job[selection]) error {
 		s, w := j.item, d.Workload
 		c := d.newCheck(s)
-		base := d.Client.Reads.Next()
-		if err := d.Client.Export(ctx, base, s.tenant, s.selector(), w.StepStart(s.from), w.StepStart(s.to)-1, c.add); err != nil {
+		base, err := d.Client.Reads.try(func(base string) error {
+			return d.Client.Export(ctx, base, s.tenant, s.selector(), w.StepStart(s.from), w.StepStart(s.to)-1, c.add)
+		})
+		if err != nil {
 			return fmt.Errorf("export from %s: %w", base, err)
 		}
 		rows.Add(c.rows)
@@ -36,8 +42,8 @@ func (d *Driver) Verify(ctx context.Context) (int64, error) {
 	return rows.Load(), err
 }
 
-// exports yields selections that cover the driver's series, at all steps sent.
-func (d *Driver) exports() iter.Seq2[selection, int] {
+// exports yields a share of some selections that cover the driver's series, at all steps sent.
+func (d *Driver) exports(share float64) iter.Seq2[selection, int] {
 	return func(yield func(selection, int) bool) {
 		end := d.Ledger.End()
 		for _, s := range d.seriesSets() {
@@ -48,7 +54,7 @@ func (d *Driver) exports() iter.Seq2[selection, int] {
 			span := max(1, maxExportRows/series)
 			for s.from = 0; s.from < end; s.from = s.to {
 				s.to = min(s.from+span, end)
-				if !yield(s, 1) {
+				if rand.Float64() < share && !yield(s, 1) {
 					return
 				}
 			}

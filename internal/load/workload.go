@@ -30,6 +30,7 @@ type Config struct {
 	// Tenants share the series unevenly: the first has a third of them, and the
 	// sizes of the others follow Zipf's law. A lone tenant is named "default".
 	Tenants     int
+	Even        bool          // all tenants are the same size instead
 	Start       time.Time     // when step 0 begins
 	Interval    time.Duration // between two steps
 	RequestRows int           // the most series in one request
@@ -63,7 +64,7 @@ func New(cfg Config) *Workload {
 
 	w := &Workload{cfg: cfg}
 	first := 0
-	for i, size := range tenantSizes(cfg.Series, cfg.Tenants) {
+	for i, size := range tenantSizes(cfg.Series, cfg.Tenants, cfg.Even) {
 		tenant := "default"
 		if cfg.Tenants > 1 {
 			tenant = fmt.Sprintf("tenant-%d", i)
@@ -77,9 +78,8 @@ func New(cfg Config) *Workload {
 	return w
 }
 
-// tenantSizes gives each tenant at least one series. The first takes what the
-// others' two thirds leave.
-func tenantSizes(series, tenants int) []int {
+// tenantSizes gives each tenant at least one series. The first takes what the others leave.
+func tenantSizes(series, tenants int, even bool) []int {
 	const zipfOffset = 4 // keeps the second tenant well below the first
 	var total float64
 	for rank := 1; rank < tenants; rank++ {
@@ -90,6 +90,9 @@ func tenantSizes(series, tenants int) []int {
 	sizes[0] = series
 	for rank := 1; rank < tenants; rank++ {
 		sizes[rank] = 1 + int(shared/total/float64(rank+zipfOffset))
+		if even {
+			sizes[rank] = series / tenants
+		}
 		sizes[0] -= sizes[rank]
 	}
 	return sizes

@@ -28,8 +28,8 @@ const (
 	TokensFile = "tokens.json"
 )
 
-// reloadEvery is how long loaded credentials are used before the files are looked at again.
-const reloadEvery = 2 * time.Second
+// ReloadEvery is how long loaded credentials are used before the files are looked at again.
+const ReloadEvery = 2 * time.Second
 
 // Access is what a token allows. None includes another.
 type Access string
@@ -112,7 +112,7 @@ func (c *Credentials) Check(token string) (Grant, bool) {
 // that do not parse or agree, as in the middle of a copy, leave the last good ones in use.
 func (c *Credentials) fresh() *loaded {
 	at := c.readAt.Load()
-	due := time.Since(*at) >= reloadEvery && c.readAt.CompareAndSwap(at, new(time.Now()))
+	due := time.Since(*at) >= ReloadEvery && c.readAt.CompareAndSwap(at, new(time.Now()))
 	if due && stampFiles(c.dir) != c.current.Load().files {
 		if next, err := read(c.dir); err != nil {
 			c.log.Warn("keeping the previous credentials", "err", err)

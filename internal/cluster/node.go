@@ -1,0 +1,136 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/bucket"
+	"github.com/corvane-telemetry/stemma/internal/launch"
+)
+
+// Process is a node or a control process. Start runs it again after it has ended.
+type Process struct{ launch.Process }
+
+// Kill ends the process at once, if it runs, and waits until it is gone.
+func (p Process) Kill(ctx context.Context) error { return p.end(ctx, syscall.SIGKILL) }
+
+// Stop asks the process to end cleanly, if it runs, and waits until it is gone.
+func (p Process) Stop(ctx context.Context) error { return p.end(ctx, syscall.SIGTERM) }
+
+func (p Process) end(ctx context.Context, signal syscall.Signal) error {
+	if err := p.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
+		return err
+	}
+	return p.Wait(ctx)
+}
+
+// Pause freezes the process. Its connections stay open, and nothing answers on them.
+func (p Process) Pause() error { return p.Signal(syscall.SIGSTOP) }
+
+// Resume wakes a paused process.
+func (p Process) Resume() error { return p.Signal(syscall.SIGCONT) }
+
+// Node is one node of a Cluster. The methods that change its files are for a node that is down.
+type Node struct {
+	Process
+	Admin *admin.Client
+
+	cluster *Cluster
+}
+
+// Each calls f for nodes, many at once, and returns the first error.
+func Each(nodes []*Node, f func(*Node) error) error {
+	const width = 32
+	var group errgroup.Group
+	group.SetLimit(width)
+	for _, n := range nodes {
+		group.Go(func() error {
+			if err := f(n); err != nil {
+				return fmt.Errorf("node %s: %w", n.ID, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// Run starts the node, and waits until it is ready.
+func (n *Node) Run(ctx context.Context) error {
+	if err := n.Start(); err != nil {
+		return err
+	}
+	return n.AwaitReady(ctx)
+}
+
+// Settle has the node flush, and merge all that it can.
+func (n *Node) Settle(ctx context.Context) error {
+	if err := n.Admin.Flush(ctx); err != nil {
+		return err
+	}
+	return n.Admin.Compact(ctx)
+}
+
+// Wipe gives the node an empty disk and an empty bucket. Its seal stays.
+func (n *Node) Wipe(ctx context.Context) error {
+	if bucket.IsS3(n.Bucket) {
+		b, err := bucket.Open(n.Bucket, n.cluster.plan.ID+"/"+n.ID, n.Dir)
+		if err != nil {
+			return err
+		}
+		objects, err := b.List(ctx)
+		for _, object := range objects {
+			err = errors.Join(err, b.Delete(ctx, object.Name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return os.RemoveAll(n.Dir)
+}
+
+// DropSeal imitates a reboot of the node's host.
+func (n *Node) DropSeal() error { return os.RemoveAll(n.Seal) }
+
+// Backup copies the node's directory, a local bucket included, to a new directory.
+func (n *Node) Backup(to string) error { return os.CopyFS(to, os.DirFS(n.Dir)) }
+
+// RollBack replaces the node's directory with a backup.
+func (n *Node) RollBack(backup string) error {
+	return errors.Join(os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(backup)))
+}
+
+// LargestPart returns the path and size of the largest part file in a local bucket.
+func (n *Node) LargestPart() (path string, size int64, err error) {
+	for file, bytes := range FileSizes(n.Bucket) {
+		if strings.HasSuffix(file, ".part") && bytes > size {
+			path, size = file, bytes
+		}
+	}
+	if path == "" {
+		err = fmt.Errorf("%s has no part files", n.Bucket)
+	}
+	return path, size, err
+}
+
+// Flip inverts count bytes of a file from offset on. The file may be in use.
+func Flip(path string, offset int64, count int) error {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	buf := make([]byte, count)
+	if _, err = f.ReadAt(buf, offset); err == nil {
+		for i := range buf {
+			buf[i] = ^buf[i]
+		}
+		_, err = f.WriteAt(buf, offset)
+	}
+	return errors.Join(err, f.Close())
+}

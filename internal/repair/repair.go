@@ -72,6 +72,7 @@ type Repairer struct {
 	work, untidy sched.Signal
 	serving      *sched.Semaphore
 	bytesIn      atomic.Int64
+	bytesOut     atomic.Int64
 	fetching     atomic.Bool
 	// bulkReady is the uptime before which no bulk copy may start. Only the fetch loop uses it.
 	bulkReady time.Duration

@@ -168,6 +168,7 @@ func (r *Repairer) serveBlocks(ctx context.Context, req *blocksRequest) (*blocks
 	if err := r.store.ReadBlocks(ctx, req.Day, req.Part, req.Blocks, buf); err != nil {
 		return nil, err
 	}
+	r.bytesOut.Add(int64(len(buf)))
 	return &blocksReply{rpc.Payload{Bytes: buf, Recycle: true}}, nil
 }
 
@@ -188,6 +189,7 @@ func (r *Repairer) serveWrites(ctx context.Context, req *writesRequest) (*writes
 		labels.Confirm(defined)
 		reply.Writes = append(reply.Writes, loggedWrite{ID: w.ID, Keys: w.Keys, Size: len(reply.Bytes) - start})
 	}
+	r.bytesOut.Add(int64(len(reply.Bytes)))
 	return reply, nil
 }
 

@@ -32,6 +32,9 @@ type commands struct {
 
 	Credentials credentialsCmd `cmd:"" group:"Set up" help:"Create and rotate a cluster's certificates and tokens."`
 	Version     versionCmd     `cmd:"" group:"Set up" help:"Print the version."`
+
+	Demo  demoCmd  `cmd:"" group:"Try" help:"Watch a local cluster lose parts and heal."`
+	Bench benchCmd `cmd:"" group:"Try" help:"Measure a cluster under load and faults, checking every answer."`
 }
 
 func main() {

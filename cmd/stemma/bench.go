@@ -1,0 +1,217 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/bench"
+	"github.com/corvane-telemetry/stemma/internal/cluster"
+	"github.com/corvane-telemetry/stemma/internal/load"
+)
+
+type benchCmd struct {
+	Heal    benchHeal    `cmd:"" default:"withargs" help:"Time how long a replica takes to heal under load. This is the default."`
+	Ingest  benchIngest  `cmd:"" help:"Measure CPU, memory and bytes for a row, and time queries."`
+	Compare benchCompare `cmd:"" help:"Run the heal and ingest benchmarks on Stemma and its peers, and print one table."`
+	Fleet   benchFleet   `cmd:"" help:"Put a cluster of many nodes through one event, under checked load."`
+	Load    benchLoad    `cmd:"" help:"Send load to a running remote-write store, and check its answers."`
+	Tokens  benchTokens  `cmd:"" help:"Create tokens for the tenants of 'bench load', and print them."`
+}
+
+// reportFlags are shared by all benchmarks.
+type reportFlags struct {
+	Seed uint64 `help:"Decides every row." default:"1"`
+	JSON bool   `help:"Print the figures as one line of JSON."`
+}
+
+// print shows what a benchmark measured, even if it went on to fail.
+func (f reportFlags) print(r *bench.Report, err error) error {
+	switch {
+	case r == nil || len(r.Figures) == 0:
+	case f.JSON:
+		err = errors.Join(err, json.NewEncoder(os.Stdout).Encode(r))
+	default:
+		r.Print(os.Stdout)
+	}
+	return err
+}
+
+// localFlags are shared by the benchmarks that start their own clusters.
+type localFlags struct {
+	reportFlags
+	Dir      string   `help:"Where to make the clusters' directories. Default: the system's temporary directory." type:"existingdir"`
+	Binary   string   `help:"The stemma binary to measure. Default: this one." type:"existingfile"`
+	CPUs     string   `name:"cpus" help:"Run the servers, but not the load, on these CPUs, such as 0-7. Needs taskset."`
+	TLS      bool     `help:"Use TLS and tokens on every connection."`
+	Bucket   string   `help:"Keep parts under this s3:// URL."`
+	NodeFlag []string `help:"A flag for every node, such as --node-flag=--flush-interval=1m." sep:"none"`
+}
+
+func (f localFlags) env() bench.Env {
+	return bench.Env{Seed: f.Seed, Progress: os.Stderr, Cluster: cluster.Config{
+		Binary: f.Binary, Dir: f.Dir, CPUs: f.CPUs, TLS: f.TLS, Bucket: f.Bucket, NodeFlags: f.NodeFlag,
+	}}
+}
+
+// workloadFlags shape a workload.
+type workloadFlags struct {
+	Tenants  int  `help:"Tenants, of very uneven size." default:"1"`
+	Lifetime int  `help:"Steps after which a pod's series are replaced by new ones. 0 is never."`
+	Noise    bool `help:"Send values that barely compress."`
+}
+
+func (f workloadFlags) config(series int) load.Config {
+	return load.Config{Series: series, Tenants: f.Tenants, Lifetime: f.Lifetime, Noise: f.Noise}
+}
+
+// disorderFlags make a load stray from sending each row once, in order.
+type disorderFlags struct {
+	Late     float64 `help:"Share of requests that arrive up to 40 steps late."`
+	Repeated float64 `help:"Share of requests that are sent again."`
+	Backfill float64 `help:"Share of requests that are followed by rows from the history."`
+	History  int     `help:"Steps, before all others, that only backfill writes to."`
+}
+
+type clickHouseFlags struct {
+	ClickHouse string `name:"clickhouse" help:"A clickhouse-server binary to measure." type:"existingfile"`
+	ZooKeeper  string `name:"zookeeper" help:"The Java class path of ClickHouse's ZooKeeper." default:"/usr/share/java/zookeeper.jar"`
+}
+
+func (f clickHouseFlags) programs() bench.ClickHouse {
+	return bench.ClickHouse{Server: f.ClickHouse, ZooKeeper: f.ZooKeeper}
+}
+
+// notNegative refuses a negative count, rate or share.
+func notNegative(values ...float64) error {
+	if slices.Min(values) < 0 {
+		return errors.New("a count, rate or share cannot be negative")
+	}
+	return nil
+}
+
+type benchHeal struct {
+	localFlags
+	workloadFlags
+	disorderFlags
+	clickHouseFlags
+	Fault     bench.Fault   `help:"One of ${enum}." enum:"kill,pause,wipe,flip" default:"kill"`
+	Series    int           `help:"Active series." default:"300000"`
+	Before    int           `help:"15-second steps that all replicas get first." default:"40"`
+	Backlog   int           `help:"Steps that the replica misses, or has on the disk that is wiped or damaged. 1000 is the reference." default:"100"`
+	Span      int           `help:"Steps in one request of the backlog." default:"1"`
+	Midnight  bool          `help:"Lay the backlog across a UTC midnight."`
+	Live      float64       `help:"Rows a second that keep arriving." default:"100000"`
+	Queries   float64       `help:"Checked queries a second." default:"200"`
+	Window    time.Duration `help:"How long to watch the calm, and then the absence." default:"5s"`
+	RoundTrip time.Duration `help:"Delay to add to each round trip between nodes."`
+	Mbit      int64         `help:"Cap on the Mbit/s that a node gets from the others."`
+	SkipProof bool          `help:"Read every row back without first wiping the other two replicas."`
+}
+
+func (c *benchHeal) Validate() error {
+	if c.Series < 1 || c.Live <= 0 || c.Window <= 0 {
+		return errors.New("--series, --live and --window must be above 0")
+	}
+	return notNegative(float64(c.Before), float64(c.Backlog), c.Queries, float64(c.Mbit), float64(c.Lifetime), float64(c.History))
+}
+
+func (c *benchHeal) Run(ctx context.Context) error {
+	env := c.env()
+	env.Cluster.Link = cluster.Link{RoundTrip: c.RoundTrip, BytesPerSecond: c.Mbit * 1e6 / 8}
+	heal := bench.Heal{
+		Fault: c.Fault, Workload: c.config(c.Series), Disorder: load.Disorder(c.disorderFlags),
+		Before: c.Before, Backlog: c.Backlog, Span: c.Span, Midnight: c.Midnight,
+		Live: c.Live, Queries: c.Queries, Window: c.Window, SkipProof: c.SkipProof,
+	}
+	if c.ClickHouse != "" {
+		return c.print(heal.RunClickHouse(ctx, env, c.programs()))
+	}
+	return c.print(heal.Run(ctx, env))
+}
+
+// scaleFlags size the benchmarks that have a reference size, and name VictoriaMetrics.
+type scaleFlags struct {
+	Scale    float64 `help:"Share of the reference number of series." default:"1"`
+	Victoria string  `help:"A directory with VictoriaMetrics' vminsert, vmselect and vmstorage, to measure." type:"existingdir"`
+}
+
+type benchIngest struct {
+	localFlags
+	scaleFlags
+	Case string `arg:"" help:"One of ${enum}." enum:"reference,small-tenants,churn,backfill,cold,lookups" default:"reference"`
+}
+
+func (c *benchIngest) Run(ctx context.Context) error {
+	env := c.env()
+	for _, in := range bench.IngestCases(c.Scale) {
+		switch {
+		case in.Name != c.Case:
+		case c.Victoria != "":
+			return c.print(in.RunVictoria(ctx, env, c.Victoria))
+		default:
+			return c.print(in.Run(ctx, env))
+		}
+	}
+	return fmt.Errorf("no case is named %s", c.Case)
+}
+
+type benchCompare struct {
+	localFlags
+	scaleFlags
+	clickHouseFlags
+	Baseline string   `help:"An earlier stemma binary to measure." type:"existingfile"`
+	Runs     int      `help:"Runs of each trial." default:"3"`
+	Only     []string `arg:"" optional:"" help:"The trials to run. Default: all."`
+}
+
+func (c *benchCompare) Run(ctx context.Context) error {
+	var err error
+	// Whichever of the table and the full reports is not asked for goes with the progress.
+	table, each := os.Stdout, func(r *bench.Report) { r.Print(os.Stderr) }
+	if c.JSON {
+		table, each = os.Stderr, func(r *bench.Report) { err = c.print(r, err) }
+	}
+	compare := bench.Compare{
+		Scale: c.Scale, Runs: c.Runs, Only: c.Only, Each: each,
+		Baseline: c.Baseline, Victoria: c.Victoria, ClickHouse: c.programs(),
+	}
+	failure := compare.Run(ctx, c.env(), table)
+	return errors.Join(failure, err)
+}
+
+type benchFleet struct {
+	localFlags
+	Scenario string        `arg:"" help:"One of ${enum}." enum:"idle,second-failure,replace,grow,restart,control-down,partition"`
+	Nodes    int           `help:"Nodes to start with. The default depends on the scenario."`
+	Hold     time.Duration `help:"How long the fault lasts. The default depends on the scenario."`
+	Before   int           `help:"Steps that are sent first. The default depends on the scenario."`
+	Series   int           `help:"Active series." default:"600000"`
+	Tenants  int           `help:"Tenants, of very uneven size." default:"2000"`
+	Live     float64       `help:"Rows a second." default:"40000"`
+	Queries  float64       `help:"Checked queries a second." default:"100"`
+}
+
+func (c *benchFleet) Validate() error {
+	if c.Series < 1 || c.Live <= 0 {
+		return errors.New("--series and --live must be above 0")
+	}
+	return notNegative(float64(c.Nodes), float64(c.Hold), float64(c.Before), c.Queries)
+}
+
+func (c *benchFleet) Run(ctx context.Context) error {
+	if c.Scenario == "partition" {
+		if err := cluster.EnterPrivateNetwork(); err != nil {
+			return err
+		}
+	}
+	fleet := bench.Fleet{
+		Scenario: c.Scenario, Nodes: c.Nodes, Hold: c.Hold, Before: c.Before,
+		Series: c.Series, Tenants: c.Tenants, Live: c.Live, Queries: c.Queries,
+	}
+	return c.print(fleet.Run(ctx, c.env()))
+}

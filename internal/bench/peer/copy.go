@@ -1,0 +1,91 @@
+package peer
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	copyStreams     = 4
+	copyBufferBytes = 1 << 20
+)
+
+// PlainCopy is the floor under any heal. It times copying size bytes of cached
+// files to others under dir, over four loopback connections, with a checksum and fsync.
+func PlainCopy(dir string, size int64) (time.Duration, error) {
+	dir, err := os.MkdirTemp(dir, "copy")
+	if err != nil {
+		return 0, err
+	}
+	defer os.RemoveAll(dir)
+
+	var streams [copyStreams]func() error
+	for i := range streams {
+		source, target := filepath.Join(dir, fmt.Sprint("source", i)), filepath.Join(dir, fmt.Sprint("target", i))
+		want, err := save(source, io.LimitReader(rand.Reader, size/copyStreams))
+		if err != nil {
+			return 0, err
+		}
+		listener, err := net.Listen("tcp", loopback(0))
+		if err != nil {
+			return 0, err
+		}
+		defer listener.Close()
+		go serveFile(listener, source)
+		streams[i] = func() error { return fetchFile(listener.Addr().String(), target, want) }
+	}
+
+	began := time.Now()
+	var group errgroup.Group
+	for _, stream := range streams {
+		group.Go(stream)
+	}
+	err = group.Wait()
+	return time.Since(began), err
+}
+
+// serveFile sends a file to the first caller, whose checksum shows any failure here.
+func serveFile(listener net.Listener, path string) {
+	conn, err := listener.Accept()
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	if f, err := os.Open(path); err == nil {
+		defer f.Close()
+		_, _ = io.Copy(conn, f)
+	}
+}
+
+func fetchFile(addr, path string, want uint64) error {
+	conn, err := net.Dial("tcp", addr)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	got, err := save(path, conn)
+	if err == nil && got != want {
+		err = fmt.Errorf("%s differs from its source", path)
+	}
+	return err
+}
+
+// save writes a file durably, and returns its checksum.
+func save(path string, r io.Reader) (uint64, error) {
+	f, err := os.Create(path)
+	if err != nil {
+		return 0, err
+	}
+	hash := xxh3.New()
+	_, err = io.CopyBuffer(struct{ io.Writer }{f}, io.TeeReader(r, hash), make([]byte, copyBufferBytes))
+	return hash.Sum64(), errors.Join(err, f.Sync(), f.Close())
+}

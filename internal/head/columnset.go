@@ -2,6 +2,7 @@ package head
 
 import (
 	"math/bits"
+	"runtime"
 
 	"github.com/corvane-telemetry/stemma/internal/rows"
 )
@@ -10,6 +11,8 @@ const (
 	// Columns are allocated a page at a time, so growing copies none of them.
 	pageColumns = 512
 	minSlots    = 16
+	// prefetchRows is how far ahead memory is fetched.
+	prefetchRows = 32
 	// columnOverheadBytes is what a series costs beyond its labels and samples:
 	// the column, the Series, two slots and a place in the key order.
 	columnOverheadBytes = 64 + 64 + 16 + 4
@@ -41,14 +44,18 @@ func (cs *columnSet) at(id columnID) *column { return &cs.pages[id/pageColumns][
 // memory in order and touches neither the hash table nor the Series.
 func (cs *columnSet) addBatch(b *rows.Batch) int64 {
 	var (
-		grown int
-		c     *column
-		next  columnID
+		grown, prefetched int
+		c                 *column
+		next              columnID
 	)
 	for i, s := range b.Series {
 		if c == nil || c.series != s {
 			id := next
 			if id >= cs.count || cs.at(id).series != s {
+				if i >= prefetched {
+					prefetched = min(i+prefetchRows, len(b.Series))
+					cs.prefetchSlots(b.Series[i:prefetched])
+				}
 				var found bool
 				if id, found = cs.find(s); !found {
 					id = cs.add(s)
@@ -63,6 +70,18 @@ func (cs *columnSet) addBatch(b *rows.Batch) int64 {
 		grown += c.append(b.Times[i], b.Values[i], b.Extra(i))
 	}
 	return int64(grown)
+}
+
+// prefetchSlots overlaps the cache misses of the lookups that are coming.
+func (cs *columnSet) prefetchSlots(series []*rows.Series) {
+	if cs.count == 0 {
+		return
+	}
+	var sum uint32
+	for _, s := range series {
+		sum += cs.slots[hashOf(s)&uint32(len(cs.slots)-1)].hash
+	}
+	runtime.KeepAlive(sum)
 }
 
 func (cs *columnSet) find(s *rows.Series) (columnID, bool) {

@@ -9,6 +9,8 @@ package head
 import (
 	"iter"
 	"math"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -124,16 +126,37 @@ func (h *Head) Read(s *rows.Series, minT, maxT int64, into *rows.Samples) {
 func (h *Head) Sorted(keys extent.Range) iter.Seq2[*rows.Series, *rows.Samples] {
 	return func(yield func(*rows.Series, *rows.Samples) bool) {
 		var samples rows.Samples
-		for _, id := range h.idsIn(keys) {
-			h.mu.RLock()
-			c := *h.columns.at(id)
-			h.mu.RUnlock()
-			c.read(math.MinInt64, math.MaxInt64, &samples)
-			if !yield(c.series, &samples) {
-				return
+		var scratch [prefetchRows]column
+		for ids := range slices.Chunk(h.idsIn(keys), len(scratch)) {
+			for _, c := range h.fetch(ids, &scratch) {
+				c.read(math.MinInt64, math.MaxInt64, &samples)
+				if !yield(c.series, &samples) {
+					return
+				}
 			}
 		}
 	}
+}
+
+// fetch copies columns. In key order they lie all over memory, so it also
+// brings their samples and labels into the cache, where the misses overlap.
+func (h *Head) fetch(ids []columnID, into *[prefetchRows]column) []column {
+	h.mu.RLock()
+	for i, id := range ids {
+		into[i] = *h.columns.at(id)
+	}
+	h.mu.RUnlock()
+
+	var series [prefetchRows]*rows.Series
+	var sum byte
+	for i := range ids {
+		data := into[i].data
+		series[i] = into[i].series
+		sum += data[0] + data[len(data)-1]
+	}
+	runtime.KeepAlive(sum)
+	rows.Prefetch(series[:len(ids)])
+	return into[:len(ids)]
 }
 
 // idsIn returns the columns whose key is in keys, sorted by series.

@@ -51,32 +51,31 @@ type Rules struct {
 	Reserve func(bytes int64) error
 }
 
-// Collector gathers the rows of one request. A parser names a series, then
-// adds its rows. The series is checked and interned only once it has a row
-// that is good, so rejected input leaves nothing behind.
+// Collector gathers the rows of one request. A parser starts a series, adds
+// its rows, and at the end calls finish.
+//
+// Series are settled a chunk at a time: looked up together, and checked and
+// interned if new. Only series with a good row are, so rejected input leaves
+// nothing behind.
 type Collector struct {
 	table *rows.Table
 	rules Rules
 
-	batch      rows.Batch
-	histograms int
-	rejects    Rejects
-
-	// The current series: its labels, and the verdict once there is one.
-	encoded []byte
-	series  *rows.Series
-	refusal Reason
+	// batch has the rows of settled series, then the samples of pending ones:
+	// batch.Series is shorter than batch.Times until they are settled.
+	batch   rows.Batch
+	pending chunk
+	rejects Rejects
 
 	lastStart      int64
 	lastStartExtra string // the encoding of lastStart
 
 	unreserved int
-	err        error // from Reserve
+	err        error // why the parser must stop
 
 	// Scratch space.
 	pairs     []labels.Label
 	pairBytes int
-	buf       []byte
 	symbols   []string
 }
 
@@ -92,13 +91,13 @@ func NewCollector(table *rows.Table, rules Rules) *Collector {
 
 // Close ends the use of c. What Take and Rejects returned stays valid.
 func (c *Collector) Close() {
-	if max(cap(c.batch.Series), cap(c.symbols), cap(c.pairs)) > maxPooledItems {
+	if max(cap(c.batch.Times), cap(c.symbols), cap(c.pairs), cap(c.pending.arena)/16) > maxPooledItems {
 		return
 	}
 	c.batch.Reset()
 	clear(c.pairs[:cap(c.pairs)])
 	clear(c.symbols)
-	*c = Collector{batch: c.batch, pairs: c.pairs[:0], buf: c.buf[:0], symbols: c.symbols[:0]}
+	*c = Collector{batch: c.batch, pending: chunk{arena: c.pending.arena[:0]}, pairs: c.pairs[:0], symbols: c.symbols[:0]}
 	collectors.Put(c)
 }
 
@@ -111,7 +110,11 @@ func (c *Collector) Take() (batch *rows.Batch, histograms int) {
 	batch = rows.NewBatch(c.batch.Len())
 	batch.AddAll(&c.batch)
 	c.batch.Reset()
-	histograms, c.histograms = c.histograms, 0
+	for _, extra := range batch.Extras {
+		if rows.IsHistogram(extra) {
+			histograms++
+		}
+	}
 	return batch, histograms
 }
 
@@ -124,14 +127,9 @@ func (c *Collector) add(t int64, value uint64, extra string) {
 		c.rejectTime(t)
 		return
 	}
-	if c.series == nil && !c.resolve() {
-		return
-	}
-	c.batch.Add(c.series, t, value, extra)
+	c.batch.Append(t, value, extra)
+	c.pending.rows[c.pending.count-1]++
 	c.charge(rowMemoryBytes + 2*len(extra))
-	if rows.IsHistogram(extra) {
-		c.histograms++
-	}
 }
 
 // addHistogram adds a row that holds a native histogram, if that is valid.

@@ -23,7 +23,7 @@ func (c *Collector) Line(number int, text []byte) error {
 		c.rejects.add(BadLine, 1, func() string { return fmt.Sprintf("line %d: %v", number, err) })
 		return nil
 	}
-	c.clearLabels()
+	c.beginLabels()
 	for _, l := range line.Labels {
 		c.addLabel(l.Name, l.Value)
 	}
@@ -39,7 +39,7 @@ func (c *Collector) Line(number int, text []byte) error {
 		}
 		c.addHistogram(line.Times[i], extra)
 	}
-	return c.err
+	return c.finish()
 }
 
 // SetRules replaces the rules. A long import calls it as time passes.

@@ -64,7 +64,7 @@ func (c *Collector) OTLP(ctx context.Context, body []byte, isJSON bool) error {
 		}
 	}
 	_, err = translator.NewPrometheusConverter(appender{c}).FromMetrics(ctx, metrics, translation)
-	if stop := errors.Join(c.err, ctx.Err()); stop != nil {
+	if stop := errors.Join(c.finish(), ctx.Err()); stop != nil {
 		return stop
 	}
 	if err != nil {
@@ -117,7 +117,7 @@ func screenPoints[P point](c *Collector, m pmetric.Metric, temporality pmetric.A
 		if c.rules.MinTime <= t && t <= c.rules.MaxTime {
 			return false
 		}
-		c.clearLabels()
+		c.beginLabels()
 		c.addLabel(rows.MetricName, m.Name())
 		c.startSeries()
 		c.rejectTime(t)
@@ -135,7 +135,7 @@ func (appender) Rollback() error { return nil }
 // Append drops the start time, as Prometheus does by default. Were it kept,
 // every row from OTLP would carry an extra.
 func (a appender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, v float64, h *histogram.Histogram, fh *histogram.FloatHistogram, _ storage.AOptions) (storage.SeriesRef, error) {
-	a.clearLabels()
+	a.beginLabels()
 	set.Range(func(l labels.Label) { a.addLabel(l.Name, l.Value) })
 	a.startSeries()
 	if h != nil || fh != nil {

@@ -77,11 +77,9 @@ func (r *Rejects) String() string {
 	return fmt.Sprintf("rejected %d (%s)\n%s", r.Len(), strings.Join(totals, ", "), strings.Join(r.examples, "\n"))
 }
 
-func (r *Rejects) count(reason Reason, rows int) { r.rows[reason] += rows }
-
 // add counts rows, and calls describe only if another example is wanted.
 func (r *Rejects) add(reason Reason, rows int, describe func() string) {
-	r.count(reason, rows)
+	r.rows[reason] += rows
 	if r.described[reason] < examplesPerReason {
 		r.described[reason]++
 		r.examples = append(r.examples, describe())
@@ -90,7 +88,7 @@ func (r *Rejects) add(reason Reason, rows int, describe func() string) {
 
 // rejectRow rejects one row of the current series.
 func (c *Collector) rejectRow(reason Reason, why func() string) {
-	c.rejects.add(reason, 1, func() string { return describeSeries(view(c.encoded)) + ": " + why() })
+	c.rejects.add(reason, 1, func() string { return describeSeries(view(c.pending.labels[c.pending.count-1])) + ": " + why() })
 }
 
 // describeSeries prints labels, which may be invalid or huge, on a short line.

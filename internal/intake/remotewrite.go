@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
@@ -53,18 +54,26 @@ func (c *Collector) RemoteWrite1(body []byte) error {
 	if request.broken {
 		return fmt.Errorf("%w: not a remote write 1.0 request", ErrMalformed)
 	}
-	return c.err
+	return c.finish()
 }
 
 func (c *Collector) series1(series []byte) bool {
 	// Clients put the labels first, where they are the canonical encoding.
 	n := leadingLabels(series)
-	if rest := series[n:]; !hasLabels(rest) && c.startKnown(series[:n]) {
+	if rest := series[n:]; !hasLabels(rest) {
+		c.startRaw(series[:n])
 		return c.points(rest, v1Histogram)
 	}
+	c.makeRoom()
+	c.readLabelFields(series)
+	c.startSeries()
+	return c.points(series, v1Histogram)
+}
 
-	c.clearLabels()
-	for m := (message{rest: series}); m.next(); {
+// readLabelFields sets c.pairs to the labels among the fields of a 1.0 series.
+func (c *Collector) readLabelFields(fields []byte) {
+	c.pairs, c.pairBytes = c.pairs[:0], 0
+	for m := (message{rest: fields}); m.next(); {
 		if m.tag != v1Label {
 			continue
 		}
@@ -81,12 +90,11 @@ func (c *Collector) series1(series []byte) bool {
 			}
 		}
 		if label.broken {
-			return false
+			c.err = fmt.Errorf("%w: in a label of a remote write 1.0 request", ErrMalformed)
+			return
 		}
 		c.addLabel(view(name), view(value))
 	}
-	c.startSeries()
-	return c.points(series, v1Histogram)
 }
 
 // leadingLabels returns how many bytes of label fields series starts with.
@@ -148,11 +156,11 @@ func (c *Collector) RemoteWrite2(body []byte) error {
 			return fmt.Errorf("%w: in series %d of a remote write 2.0 request", ErrMalformed, count)
 		}
 	}
-	return c.err
+	return c.finish()
 }
 
 func (c *Collector) series2(series []byte) bool {
-	c.clearLabels()
+	c.beginLabels()
 	var name string
 	refs, inRange := 0, true
 	addRef := func(ref uint64) {
@@ -181,13 +189,17 @@ func (c *Collector) series2(series []byte) bool {
 		}
 	}
 	c.startSeries()
-	if !inRange || refs%2 == 1 {
-		c.refusal = BadLabels
-		c.rejects.add(BadLabels, 0, func() string {
-			return fmt.Sprintf("%s: labels_refs must be pairs of indexes into the %d symbols", describeSeries(view(c.encoded)), len(c.symbols))
-		})
+	if !c.points(series, v2Histogram) {
+		return false
 	}
-	return c.points(series, v2Histogram)
+	if !inRange || refs%2 == 1 {
+		current := c.pending.count - 1
+		c.rejects.add(BadLabels, c.pending.rows[current], func() string {
+			return fmt.Sprintf("%s: labels_refs must be pairs of indexes into the %d symbols", describeSeries(view(c.pending.labels[current])), len(c.symbols))
+		})
+		c.pending.labels[current] = nil
+	}
+	return true
 }
 
 // points adds the samples and histograms among the fields of a series. Those
@@ -212,6 +224,13 @@ func (c *Collector) points(series []byte, histogramTag uint64) bool {
 }
 
 func (c *Collector) sample(sample []byte) bool {
+	// The usual layout: a value, then a time, which takes six bytes from 1971 to 2109.
+	if len(sample) == 16 && uint64(sample[0]) == sampleValue && uint64(sample[9]) == sampleTime {
+		if t, n := protowire.ConsumeVarint(sample[10:]); n == 6 {
+			c.add(int64(t), binary.LittleEndian.Uint64(sample[1:]), "")
+			return true
+		}
+	}
 	var value uint64
 	var t, start int64
 	m := message{rest: sample}

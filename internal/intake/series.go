@@ -1,10 +1,8 @@
 package intake
 
 import (
-	"fmt"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -12,39 +10,145 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/rows"
 )
 
-// startKnown starts a series if the table has exactly these encoded labels.
-// That is the fast path: the labels need no parsing, sorting or validating.
-func (c *Collector) startKnown(encoded []byte) bool {
-	s := c.table.Lookup(c.rules.Tenant, encoded)
-	if s == nil {
-		return false
+// maxArenaBytes ends a chunk of very long labels early.
+const maxArenaBytes = 256 << 10
+
+// chunk is the series that wait to be settled. The last is the current one.
+type chunk struct {
+	count int
+	// labels are canonical and lie in arena, or are raw: the label fields of a
+	// remote write 1.0 series as they were sent. They are nil once refused.
+	labels [rows.ChunkSeries][]byte
+	raw    [rows.ChunkSeries]bool
+	rows   [rows.ChunkSeries]int
+	arena  []byte
+}
+
+// startRaw starts a series from label fields that are probably canonical. If
+// the table has them, they need no parsing, sorting or validating.
+func (c *Collector) startRaw(fields []byte) {
+	c.makeRoom()
+	c.pending.push(fields, true)
+}
+
+// startSeries starts the series with the labels in c.pairs.
+func (c *Collector) startSeries() { c.pending.push(c.encodePairs(), false) }
+
+// makeRoom comes before a series is started. It overwrites c.pairs.
+func (c *Collector) makeRoom() {
+	if c.pending.count == rows.ChunkSeries || len(c.pending.arena) > maxArenaBytes {
+		c.settle()
 	}
-	c.encoded, c.series, c.refusal = encoded, nil, accepted
-	if c.rules.Quota.ActiveSeries == 0 && c.rules.Quota.Labels == (limits.Labels{}) {
-		c.series = s
+}
+
+func (p *chunk) push(labels []byte, raw bool) {
+	p.labels[p.count], p.raw[p.count], p.rows[p.count] = labels, raw, 0
+	p.count++
+}
+
+// finish ends a parser's work, and returns its result. Afterwards nothing that
+// will be used refers to the body.
+func (c *Collector) finish() error {
+	c.settle()
+	return c.err
+}
+
+// settle gives the pending rows their series, or rejects them.
+func (c *Collector) settle() {
+	p := &c.pending
+	labels := p.labels[:p.count]
+	for i := range labels {
+		if p.rows[i] == 0 {
+			labels[i] = nil
+		}
+	}
+	var series [rows.ChunkSeries]*rows.Series
+	c.table.LookupAll(c.rules.Tenant, labels, series[:])
+
+	rewritten := false
+	for i, fields := range labels {
+		if series[i] == nil && fields != nil && p.raw[i] && !isCanonical(view(fields)) {
+			c.readLabelFields(fields)
+			labels[i], rewritten = c.encodePairs(), true
+		}
+	}
+	if rewritten {
+		c.table.LookupAll(c.rules.Tenant, labels, series[:])
+	}
+
+	limited := c.rules.Quota.ActiveSeries != 0 || c.rules.Quota.Labels != limits.Labels{}
+	for i, encoded := range labels {
+		if encoded == nil || series[i] != nil && !limited {
+			continue
+		}
+		if reason, why := c.check(view(encoded), series[i] == nil); why != nil {
+			c.rejects.add(reason, p.rows[i], func() string { return describeSeries(view(encoded)) + ": " + why() })
+			labels[i], series[i] = nil, nil
+		} else if series[i] == nil {
+			c.charge(seriesMemoryBytes + len(encoded))
+		}
+	}
+	if c.err == nil {
+		c.table.InternAll(c.rules.Tenant, labels, series[:])
+	}
+	c.assignRows(series[:p.count])
+	p.count, p.arena = 0, p.arena[:0]
+}
+
+// assignRows gives each pending sample its series, and drops it if that is nil.
+func (c *Collector) assignRows(series []*rows.Series) {
+	b := &c.batch
+	from := len(b.Series)
+	for i, s := range series {
+		for end := from + c.pending.rows[i]; from < end; from++ {
+			if s == nil {
+				continue
+			}
+			if to := len(b.Series); to != from {
+				b.Times[to], b.Values[to] = b.Times[from], b.Values[from]
+				if len(b.Extras) > 0 {
+					b.Extras[to] = b.Extras[from]
+				}
+			}
+			b.Series = append(b.Series, s)
+		}
+	}
+	kept := len(b.Series)
+	b.Times, b.Values, b.Extras = b.Times[:kept], b.Values[:kept], b.Extras[:min(kept, len(b.Extras))]
+}
+
+// isCanonical reports whether label fields are sorted and laid out canonically.
+func isCanonical(fields string) bool {
+	for previous := ""; fields != ""; {
+		name, _, rest, ok := rows.CutLabel(fields)
+		if !ok || name < previous {
+			return false
+		}
+		previous, fields = name, rest
 	}
 	return true
 }
 
-// startSeries starts the series with the labels in c.pairs, which may be in
-// any order.
-func (c *Collector) startSeries() {
-	byName := func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) }
-	if !slices.IsSortedFunc(c.pairs, byName) {
-		slices.SortFunc(c.pairs, byName)
-	}
-	c.buf = c.buf[:0]
+// encodePairs sorts c.pairs, and returns their encoding, which is not nil.
+func (c *Collector) encodePairs() []byte {
+	slices.SortFunc(c.pairs, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })
+	arena := slices.Grow(c.pending.arena, 1)
+	start := len(arena)
 	for _, l := range c.pairs {
-		c.buf = rows.AppendLabel(c.buf, l.Name, l.Value)
+		arena = rows.AppendLabel(arena, l.Name, l.Value)
 	}
-	c.encoded, c.series, c.refusal = c.buf, nil, accepted
+	c.pending.arena = arena
 	// Remote write 2.0 can name long labels in a few bytes. Charging for what
 	// they expand to bounds a request's time as well as its memory.
-	c.charge(len(c.buf) / 4)
+	c.charge((len(arena) - start) / 4)
+	return arena[start:]
 }
 
-// clearLabels empties c.pairs.
-func (c *Collector) clearLabels() { c.pairs, c.pairBytes = c.pairs[:0], 0 }
+// beginLabels comes before the addLabel calls for a new series.
+func (c *Collector) beginLabels() {
+	c.makeRoom()
+	c.pairs, c.pairBytes = c.pairs[:0], 0
+}
 
 // addLabel adds to c.pairs. It keeps only enough of oversized labels for them
 // to be refused, however many or long they are.
@@ -56,93 +160,4 @@ func (c *Collector) addLabel(name, value string) {
 	name, value = name[:min(len(name), MaxLabelsBytes)], value[:min(len(value), MaxLabelsBytes)]
 	c.pairs = append(c.pairs, labels.Label{Name: name, Value: value})
 	c.pairBytes += leastOverheadBytes + len(name) + len(value)
-}
-
-// resolve sets c.series, or rejects one row and reports false.
-func (c *Collector) resolve() bool {
-	if c.refusal != accepted {
-		c.rejects.count(c.refusal, 1)
-		return false
-	}
-	encoded := view(c.encoded)
-	s := c.table.Lookup(c.rules.Tenant, c.encoded)
-	var why func() string
-	if s == nil {
-		c.refusal, why = checkLabels(encoded)
-	}
-	if why == nil && c.rules.Quota.Labels != (limits.Labels{}) {
-		c.refusal, why = checkLabelLimits(encoded, c.rules.Quota.Labels)
-	}
-	if why == nil && !c.rules.Quota.AdmitSeries(encoded) {
-		c.refusal, why = TooManySeries, c.explainActiveSeries
-	}
-	if why != nil {
-		c.rejectRow(c.refusal, why)
-		return false
-	}
-	if s == nil {
-		s = c.table.Add(c.rules.Tenant, c.encoded)
-		c.charge(seriesMemoryBytes + len(encoded))
-	}
-	c.series = s
-	return true
-}
-
-// checkLabels applies the rules for all tenants to sorted, encoded labels. It
-// returns a nil explanation if they pass.
-func checkLabels(encoded string) (Reason, func() string) {
-	if len(encoded) > MaxLabelsBytes {
-		return refuse(LabelLimit, "the labels are over the limit of %d bytes for one series", MaxLabelsBytes)
-	}
-	var previous string
-	named := false
-	for name, value := range rows.AllLabels(encoded) {
-		switch {
-		case name == "":
-			return refuse(BadLabels, "a label has no name")
-		case name == previous:
-			return refuse(BadLabels, "label %.60q appears twice", name)
-		case !utf8.ValidString(name) || !utf8.ValidString(value):
-			return refuse(BadLabels, "label %.60q is not valid UTF-8", name)
-		}
-		previous, named = name, named || name == rows.MetricName
-	}
-	if !named {
-		return refuse(BadLabels, "the series has no metric name (label %s)", rows.MetricName)
-	}
-	return accepted, nil
-}
-
-// checkLabelLimits is checkLabels for one tenant's own limits.
-func checkLabelLimits(encoded string, limit limits.Labels) (Reason, func() string) {
-	over := func(n int, limit uint32) bool { return limit != 0 && n > int(limit) }
-	count := 0
-	for name, value := range rows.AllLabels(encoded) {
-		count++
-		if over(len(name), limit.LabelNameBytes) {
-			return refuse(LabelLimit, "label name %.60q has %d bytes, over the limit label_name_bytes=%d", name, len(name), limit.LabelNameBytes)
-		}
-		if over(len(value), limit.LabelValueBytes) {
-			return refuse(LabelLimit, "the value of %.60q has %d bytes, over the limit label_value_bytes=%d", name, len(value), limit.LabelValueBytes)
-		}
-	}
-	if over(count, limit.LabelsPerSeries) {
-		return refuse(LabelLimit, "%d labels are over the limit labels_per_series=%d", count, limit.LabelsPerSeries)
-	}
-	return accepted, nil
-}
-
-func refuse(reason Reason, format string, args ...any) (Reason, func() string) {
-	return reason, func() string { return fmt.Sprintf(format, args...) }
-}
-
-func (c *Collector) explainActiveSeries() string {
-	const shown = 3
-	_, top := c.rules.Quota.Active()
-	var largest []string
-	for _, m := range top[:min(len(top), shown)] {
-		largest = append(largest, fmt.Sprintf("%.60s (%d)", m.Metric, m.Series))
-	}
-	return fmt.Sprintf("a new series is over the limit active_series=%d; the metrics with the most are %s; GET /api/v1/status/limits lists more",
-		c.rules.Quota.ActiveSeries, strings.Join(largest, ", "))
 }

@@ -23,7 +23,7 @@ func TestPlainFloatsAreVictoriaMetricsFormat(t *testing.T) {
 	}
 	const want = `{"metric":{"__name__":"up","path":"C:\\"},"values":[1,0.25,-0.0,1e+300,"Infinity","-Infinity",null],"timestamps":[0,1,2,3,4,5,6]}`
 	text := jsonl.Append(nil, up, &samples)
-	require.Equal(t, want+"\n", string(text))
+	require.Equal(t, want+"\n", string(text)) //nolint:testifylint // the spelling of numbers is what is tested
 
 	line, err := jsonl.Parse(text)
 	require.NoError(t, err)

@@ -144,21 +144,59 @@ func (d *Decoder) learn(c *cursor) (unnumbered []*Series, err error) {
 	if d.pages == nil || d.maxPages > 0 && len(d.pages) > d.maxPages {
 		d.pages = map[uint64]*dictionaryPage{}
 	}
-	var ref uint64
-	s := &Series{}
-	scratch := make([]byte, 0, 512)
+	chunk := definitionChunks.Get().(*definitionChunk)
+	defer definitionChunks.Put(chunk)
+	chunk.count = 0
+	var (
+		ref    uint64
+		tenant string
+		labels []byte // of the previous definition
+	)
 	for i := range count {
 		ref += uint64(c.varint())
-		tenant := s.Tenant
-		if scratch = c.edit(scratch[:0], tenant); string(scratch) != tenant {
-			tenant = string(scratch)
+		chunk.edited = edit(c, chunk.edited, tenant)
+		if chunk.count == ChunkSeries || string(chunk.edited) != tenant {
+			unnumbered = d.define(tenant, chunk, unnumbered)
+			tenant = string(chunk.edited)
 		}
-		if scratch = c.edit(scratch[:0], s.Labels); c.failed {
+		if chunk.edited = edit(c, chunk.edited, labels); c.failed {
 			return nil, fmt.Errorf("%w: definition %d of %d", ErrMalformed, i, count)
 		}
-		s = d.table.InternBytes(tenant, scratch)
+		labels = chunk.add(ref)
+	}
+	return d.define(tenant, chunk, unnumbered), nil
+}
+
+// definitionChunk is definitions of one tenant that wait to be interned
+// together. Each entry of labels, and edited, is a buffer of its own.
+type definitionChunk struct {
+	count  int
+	refs   [ChunkSeries]uint64
+	labels [ChunkSeries][]byte
+	edited []byte
+}
+
+var definitionChunks = sync.Pool{New: func() any { return new(definitionChunk) }}
+
+// add takes the labels in edited as a definition, and returns them.
+func (chunk *definitionChunk) add(ref uint64) []byte {
+	labels := chunk.edited
+	if labels == nil {
+		labels = []byte{} // InternAll passes over nil
+	}
+	chunk.edited = chunk.labels[chunk.count]
+	chunk.refs[chunk.count], chunk.labels[chunk.count] = ref, labels
+	chunk.count++
+	return labels
+}
+
+// define empties a chunk into the dictionary, or for ref 0 into unnumbered.
+func (d *Decoder) define(tenant string, chunk *definitionChunk, unnumbered []*Series) []*Series {
+	var series [ChunkSeries]*Series
+	d.table.InternAll(tenant, chunk.labels[:chunk.count], series[:])
+	for i, ref := range chunk.refs[:chunk.count] {
 		if ref == 0 {
-			unnumbered = append(unnumbered, s)
+			unnumbered = append(unnumbered, series[i])
 			continue
 		}
 		page := d.pages[ref/pageRefs]
@@ -166,17 +204,19 @@ func (d *Decoder) learn(c *cursor) (unnumbered []*Series, err error) {
 			page = new(dictionaryPage)
 			d.pages[ref/pageRefs] = page
 		}
-		page[ref%pageRefs] = s
+		page[ref%pageRefs] = series[i]
 	}
-	return unnumbered, nil
+	chunk.count = 0
+	return unnumbered
 }
 
-// edit reads what appendEdit wrote, and appends the edited string to buf.
-func (c *cursor) edit(buf []byte, from string) []byte {
+// edit reads what appendEdit wrote, and returns the edited text in buf's memory.
+func edit[Text string | []byte](c *cursor, buf []byte, from Text) []byte {
 	prefix, suffix, middle := c.uvarint(), c.uvarint(), c.bytes()
-	if size := uint64(len(from)); prefix > size || suffix > size-prefix {
+	size := uint64(len(from))
+	if prefix > size || suffix > size-prefix {
 		c.fail()
-		return buf
+		return buf[:0]
 	}
-	return append(append(append(buf, from[:prefix]...), middle...), from[uint64(len(from))-suffix:]...)
+	return append(append(append(buf[:0], from[:prefix]...), middle...), from[size-suffix:]...)
 }

@@ -10,6 +10,7 @@ package rows
 
 import (
 	"math"
+	"runtime"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -90,3 +91,20 @@ func keysBetween(firstHi, lastHi uint64) extent.Range {
 func tenantBits(tenant string) uint64 { return xxh3.HashString(tenant) &^ math.MaxUint32 }
 
 func metricBits(metric string) uint64 { return xxh3.HashString(metric) >> 32 }
+
+// Prefetch brings a few dozen series and their labels into the processor's
+// cache. Go has no prefetch instruction, but plain loads that nothing waits
+// for overlap just as well.
+func Prefetch(series []*Series) {
+	const cacheLineBytes = 64
+	sum := 0
+	for _, s := range series {
+		sum += len(s.Labels)
+	}
+	for _, s := range series {
+		for i := 0; i < len(s.Labels); i += cacheLineBytes {
+			sum += int(s.Labels[i])
+		}
+	}
+	runtime.KeepAlive(sum)
+}

@@ -1,7 +1,6 @@
 package rows
 
 import (
-	"strings"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -12,10 +11,12 @@ import (
 const (
 	// DefaultTableBytes is the bound of a Table that was given none.
 	DefaultTableBytes = 1 << 30
+	// ChunkSeries is a good number of series to look up or intern in one call.
+	ChunkSeries = 128
+
 	// seriesOverheadBytes is what an interned series costs beyond its labels:
 	// the struct and its share of the slots.
 	seriesOverheadBytes = 96
-	minTableSlots       = 64
 )
 
 // Table interns series, so that the rows of one series share one copy of its
@@ -36,10 +37,6 @@ type Table struct {
 	youngBytes int64
 }
 
-// generation is a hash set with linear probing. Its length is a power of two,
-// at least half of its slots are nil, and a slot that is set never changes.
-type generation []atomic.Pointer[Series]
-
 // NewTable returns an empty table that keeps at most about maxBytes of series,
 // or [DefaultTableBytes] if maxBytes is 0.
 func NewTable(maxBytes int64) *Table {
@@ -52,29 +49,30 @@ func NewTable(maxBytes int64) *Table {
 // Lookup returns the interned series with exactly these encoded labels, or nil.
 // Only canonical labels are interned, so a hit also proves that labels is.
 func (t *Table) Lookup(tenant string, labels []byte) *Series {
-	return t.lookup(tenant, unsafe.String(unsafe.SliceData(labels), len(labels)))
+	var found [1]*Series
+	t.LookupAll(tenant, [][]byte{labels}, found[:])
+	return found[0]
 }
 
 // Intern returns the table's series for canonical labels, adding it if need
 // be. It keeps a copy of labels, never labels itself.
 func (t *Table) Intern(tenant, labels string) *Series {
-	if s := t.lookup(tenant, labels); s != nil {
-		return s
-	}
-	return t.add(NewSeries(tenant, strings.Clone(labels)))
+	var found [1]*Series
+	t.InternAll(tenant, [][]byte{unsafe.Slice(unsafe.StringData(labels), len(labels))}, found[:])
+	return found[0]
 }
 
-// InternBytes is [Table.Intern] for labels in a buffer.
-func (t *Table) InternBytes(tenant string, labels []byte) *Series {
-	if s := t.Lookup(tenant, labels); s != nil {
-		return s
-	}
-	return t.Add(tenant, labels)
+// LookupAll sets each found[i] that is nil to Lookup(tenant, labels[i]),
+// passing over nil labels. It is several times faster than separate calls,
+// which spend most of their time waiting for memory: here the waits overlap.
+func (t *Table) LookupAll(tenant string, labels [][]byte, found []*Series) {
+	t.resolve(tenant, labels, found, false)
 }
 
-// Add is [Table.InternBytes] for labels that Lookup has just missed.
-func (t *Table) Add(tenant string, labels []byte) *Series {
-	return t.add(NewSeries(tenant, string(labels)))
+// InternAll is [Table.LookupAll] that adds what is missing. New series get
+// consecutive Refs, which keeps encoded batches and their dictionaries small.
+func (t *Table) InternAll(tenant string, labels [][]byte, found []*Series) {
+	t.resolve(tenant, labels, found, true)
 }
 
 // Age drops the series that were not looked up since the previous call. Call
@@ -91,82 +89,69 @@ func (t *Table) ageLocked() {
 	t.youngCount, t.youngBytes = 0, 0
 }
 
-func (t *Table) lookup(tenant, labels string) *Series {
-	labelsHash := xxh3.HashString(labels)
-	start := labelsHash ^ tenantBits(tenant)>>32
-	if s := t.young.Load().find(start, labelsHash, tenant, labels); s != nil {
-		return s
-	}
-	if s := t.old.Load().find(start, labelsHash, tenant, labels); s != nil {
-		return t.add(s)
-	}
-	return nil
+// probe is one series being looked for.
+type probe struct {
+	index int // in the caller's slices
+	// hash covers the tenant too, since thousands may send the same labels.
+	hash uint64
 }
 
-// add puts s in the young generation, numbering it if it is new, and returns
-// it, or the equal series that got there first.
-func (t *Table) add(s *Series) *Series {
+func (t *Table) resolve(tenant string, labels [][]byte, found []*Series, create bool) {
+	tenantHash := tenantBits(tenant) >> 32
+	var scratch [ChunkSeries]probe
+	for next := 0; next < len(labels); {
+		probes := scratch[:0]
+		for ; next < len(labels) && len(probes) < len(scratch); next++ {
+			if found[next] == nil && labels[next] != nil {
+				probes = append(probes, probe{next, xxh3.Hash(labels[next]) ^ tenantHash})
+			}
+		}
+		probes = t.young.Load().findAll(probes, tenant, labels, found)
+		if len(probes) == 0 {
+			continue
+		}
+		// findAll overwrites its probes, and those that it finds are needed too.
+		var oldScratch [ChunkSeries]probe
+		missing := t.old.Load().findAll(append(oldScratch[:0], probes...), tenant, labels, found)
+		if create {
+			for _, p := range missing {
+				found[p.index] = NewSeries(tenant, string(labels[p.index]))
+			}
+		}
+		if create || len(missing) < len(probes) {
+			t.addAll(probes, found)
+		}
+	}
+}
+
+// addAll puts the probes' series in the young generation, numbering new ones.
+// Where an equal series got there first, it takes the other's place in found.
+func (t *Table) addAll(probes []probe, found []*Series) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if first := t.young.Load().find(firstSlot(s), s.Key.Lo, s.Tenant, s.Labels); first != nil {
-		return first
-	}
-	if s.Ref == 0 {
-		t.lastRef++
-		s.Ref = t.lastRef
-	}
-	if t.youngBytes >= t.maxBytes/2 {
-		t.ageLocked()
-	}
-	young := t.young.Load()
-	if young == nil || 2*(t.youngCount+1) > len(*young) {
-		young = young.grown()
-		t.young.Store(young)
-	}
-	young.insert(s)
-	t.youngCount++
-	t.youngBytes += int64(len(s.Labels)) + seriesOverheadBytes
-	return s
-}
-
-// firstSlot is where probing for s starts, before masking. The tenant takes
-// part because thousands of tenants may send the very same labels.
-func firstSlot(s *Series) uint64 { return s.Key.Lo ^ s.Key.Hi>>32 }
-
-func (g *generation) find(start, labelsHash uint64, tenant, labels string) *Series {
-	if g == nil {
-		return nil
-	}
-	slots := *g
-	for i := start; ; i++ {
-		s := slots[i&uint64(len(slots)-1)].Load()
-		if s == nil || s.Key.Lo == labelsHash && s.Labels == labels && s.Tenant == tenant {
-			return s
+	for _, p := range probes {
+		s := found[p.index]
+		if s == nil {
+			continue
 		}
-	}
-}
-
-func (g *generation) insert(s *Series) {
-	slots := *g
-	for i := firstSlot(s); ; i++ {
-		if slot := &slots[i&uint64(len(slots)-1)]; slot.Load() == nil {
-			slot.Store(s)
-			return
+		if first := t.young.Load().find(p.hash, s.Tenant, s.Labels); first != nil {
+			found[p.index] = first
+			continue
 		}
-	}
-}
-
-// grown returns a copy of g with twice the slots.
-func (g *generation) grown() *generation {
-	var slots generation
-	if g != nil {
-		slots = *g
-	}
-	larger := make(generation, max(2*len(slots), minTableSlots))
-	for i := range slots {
-		if s := slots[i].Load(); s != nil {
-			larger.insert(s)
+		if s.Ref == 0 {
+			t.lastRef++
+			s.Ref = t.lastRef
 		}
+		if t.youngBytes >= t.maxBytes/2 {
+			t.ageLocked()
+		}
+		young := t.young.Load()
+		if young == nil || 4*(t.youngCount+1) > 3*len(*young) {
+			young = young.grown()
+			t.young.Store(young)
+		}
+		young.insert(p.hash, s)
+		t.youngCount++
+		t.youngBytes += int64(len(s.Labels)) + seriesOverheadBytes
 	}
-	return &larger
 }

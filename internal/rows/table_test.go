@@ -23,9 +23,12 @@ func TestTableKeepsTenantsApart(t *testing.T) {
 
 func TestTableCopiesLabels(t *testing.T) {
 	buf := []byte(numbered(1))
-	s := rows.NewTable(0).InternBytes("a", buf)
+	found := make([]*rows.Series, 3)
+	rows.NewTable(0).InternAll("a", [][]byte{buf, nil, buf}, found)
 	clear(buf)
-	require.Equal(t, numbered(1), s.Labels)
+	require.Equal(t, numbered(1), found[0].Labels)
+	require.Nil(t, found[1])
+	require.Same(t, found[0], found[2])
 }
 
 func TestAgeDropsOnlyIdleSeries(t *testing.T) {

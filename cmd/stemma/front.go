@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/api"
 	"github.com/corvane-telemetry/stemma/internal/creds"
 	"github.com/corvane-telemetry/stemma/internal/ingest"
+	"github.com/corvane-telemetry/stemma/internal/limits"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/promapi"
 	"github.com/corvane-telemetry/stemma/internal/transport"
@@ -30,6 +31,8 @@ const (
 
 // frontFlags limit what clients may ask of a node.
 type frontFlags struct {
+	Limits           string   `group:"Limits" type:"path" placeholder:"FILE" help:"YAML file of per-tenant limits. Changes apply without a restart."`
+	WriteMemoryBytes byteSize `group:"Limits" placeholder:"SIZE" help:"Memory for all writes in progress. Past it, writes get a 503."`
 	QueryMemoryBytes byteSize `group:"Limits" placeholder:"SIZE" help:"Memory for the rows of all running queries."`
 }
 
@@ -43,7 +46,7 @@ type front struct {
 	log         *slog.Logger
 }
 
-func (c *frontFlags) handler(f front) http.Handler {
+func (c *frontFlags) handler(f front, tenants *limits.Registry) http.Handler {
 	n := f.node
 	return api.New(api.Config{
 		Writer: n.Router, Table: n.Table, Horizon: n.View.Horizon, Now: n.View.Now,
@@ -53,23 +56,38 @@ func (c *frontFlags) handler(f front) http.Handler {
 			}
 			return nil
 		},
-		Reads: promapi.New(promapi.Config{Reader: n.Reader, MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics}),
+		Reads: promapi.New(promapi.Config{Reader: n.Reader, Limits: queryLimits(tenants), MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics}),
 		Admin: n.Admin.Handler(),
-		Auth:  f.credentials, Log: f.log, Metrics: f.metrics,
+		Auth:  f.credentials, Limits: tenants, WriteMemoryBytes: int64(c.WriteMemoryBytes), Log: f.log, Metrics: f.metrics,
 	})
+}
+
+func queryLimits(tenants *limits.Registry) func(tenant string) promapi.Limits {
+	return func(tenant string) promapi.Limits {
+		l := tenants.Of(tenant)
+		return promapi.Limits{
+			MaxSamples: int64(l.QuerySamples), MaxSeries: int64(l.QuerySeries),
+			MaxConcurrent: int(l.ConcurrentQueries), Timeout: time.Duration(l.QueryTimeout),
+		}
+	}
 }
 
 // serve runs the node and both its ports until ctx ends or one of them fails.
 // Clients are let go first, and peers last, so that writes in progress can finish.
 func (c *frontFlags) serve(ctx context.Context, f front) error {
+	tenants, err := limits.Load(c.Limits, f.log, f.metrics)
+	if err != nil {
+		return err
+	}
 	public := &http.Server{
-		Handler: c.handler(f), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
+		Handler: c.handler(f, tenants), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(f.log.Handler(), slog.LevelDebug),
 	}
 	lasting := context.WithoutCancel(ctx)
 	peering, endPeering := context.WithCancel(lasting)
 	defer endPeering()
 	tasks, running := errgroup.WithContext(ctx)
+	go tenants.Run(running)
 	tasks.Go(func() error { return transport.Serve(peering, f.ports.peer, f.peers, f.node.Endpoint, f.log) })
 	tasks.Go(func() error {
 		if err := public.Serve(f.ports.public); !errors.Is(err, http.ErrServerClosed) {

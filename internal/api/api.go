@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/http/pprof"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -89,6 +90,9 @@ func New(cfg Config) http.Handler {
 	route(s.allow(creds.Read, cfg.Reads), "/api/v1/")
 	route(s.allow(creds.Read, http.StripPrefix("/prometheus", cfg.Reads)), "/prometheus/api/v1/")
 	route(sameOrigin(s.allow(creds.Admin, cfg.Admin)), "/admin/", "/{$}")
+	route(s.allow(creds.Admin, http.HandlerFunc(pprof.Index)), "GET /debug/pprof/")
+	route(s.allow(creds.Admin, http.HandlerFunc(pprof.Profile)), "GET /debug/pprof/profile")
+	route(s.allow(creds.Admin, http.HandlerFunc(pprof.Trace)), "GET /debug/pprof/trace")
 	route(s.allow(anyAccess, promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})), "GET /metrics")
 	route(http.HandlerFunc(healthy), "GET /-/healthy")
 	route(http.HandlerFunc(s.ready), "GET /-/ready", "GET /ready")

@@ -87,7 +87,6 @@ func TestATokenReachesOnlyItsOwnTenantAndAccess(t *testing.T) {
 			{"POST", "/admin/v1/holes/accept", nil, creds.Admin},
 			{"GET", "/api/v1/../../admin/v1/status", nil, "nobody"},
 			{"GET", "/prometheus/admin/v1/status", nil, "nobody"},
-			{"GET", "/debug/pprof/", nil, "nobody"},
 		}
 		for token, grant := range tokens {
 			for _, credential := range []string{"Bearer " + token, "Basic " + base64.StdEncoding.EncodeToString([]byte("b:"+token))} {
@@ -134,6 +133,7 @@ func TestTokensComeAndGoWithoutARestart(t *testing.T) {
 		old, grant := g.addToken(t, creds.Read, "a")
 		require.Equal(t, http.StatusOK, get("/api/v1/query", old))
 		require.Equal(t, http.StatusOK, get("/metrics", old))
+		require.Equal(t, http.StatusForbidden, get("/debug/pprof/heap", old))
 
 		require.NoError(t, g.authority.Revoke(grant.ID))
 		renewed, _ := g.addToken(t, creds.Read, "a")

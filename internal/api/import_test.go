@@ -67,6 +67,12 @@ func TestImportTakesFilesAsEditorsSaveThem(t *testing.T) {
 	require.Equal(t, []rowstest.Row{row(now, "up"), row(now, "up")}, f.saved)
 }
 
+func TestImportPassesOverTheMarkOfAKnownLoss(t *testing.T) {
+	f := newFront(api.Config{})
+	requireReply(t, f.post("/api/v1/import", []byte(upLine+`{"isPartial":true,"warnings":["accepted loss"]}`)), http.StatusNoContent)
+	require.Len(t, f.saved, 1)
+}
+
 func TestABrokenStreamIsNeverASuccess(t *testing.T) {
 	f := newFront(api.Config{})
 	requireReply(t, f.post("/api/v1/import", jsonl.AppendError([]byte(upLine), errors.New("n2 is away"))), http.StatusBadRequest,

@@ -20,13 +20,15 @@ type Line struct {
 	rows.Samples
 }
 
-// Parse reads one line. The line that [AppendError] writes is an error.
+// Parse reads one line. The line that [AppendError] writes is an error. The
+// line that ends an export with a known loss has no samples.
 func Parse(text []byte) (Line, error) {
 	if !utf8.Valid(text) {
 		return Line{}, errors.New("not valid UTF-8")
 	}
 	var in struct {
 		Error      *string      `json:"error"`
+		IsPartial  bool         `json:"isPartial"`
 		Metric     labelList    `json:"metric"`
 		Values     []exactFloat `json:"values"`
 		Timestamps []int64      `json:"timestamps"`
@@ -39,6 +41,8 @@ func Parse(text []byte) (Line, error) {
 	switch {
 	case in.Error != nil:
 		return Line{}, fmt.Errorf("the export that wrote this stream failed, so rows are missing: %.200s", *in.Error)
+	case in.IsPartial && in.Metric == nil && count == 0:
+		return Line{}, nil
 	case in.Metric == nil || count == 0:
 		return Line{}, errors.New(`a line needs "metric", "values" and "timestamps"`)
 	case count != len(in.Timestamps):

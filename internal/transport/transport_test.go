@@ -1,0 +1,226 @@
+package transport_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/corvane-telemetry/stemma/internal/creds"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+	"github.com/corvane-telemetry/stemma/internal/transport"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+type handler func(ctx context.Context, method string, req rpc.Message) rpc.Message
+
+func (h handler) Serve(ctx context.Context, method string, req rpc.Message) rpc.Message {
+	return h(ctx, method, req)
+}
+
+func echo(_ context.Context, method string, req rpc.Message) rpc.Message {
+	body := rpc.NewBuffer(len(req.Body))
+	copy(body, req.Body)
+	return rpc.Message{Head: append([]byte(method), req.Head...), Body: body, Recycle: true}
+}
+
+// counter counts the connections that a listener accepts.
+type counter struct {
+	net.Listener
+	accepted atomic.Int64
+}
+
+func (c *counter) Accept() (net.Conn, error) {
+	conn, err := c.Listener.Accept()
+	if err == nil {
+		c.accepted.Add(1)
+	}
+	return conn, err
+}
+
+func serveAt(t testing.TB, addr string, cfg transport.Config, h handler) (l *counter, stop func()) {
+	listener, err := net.Listen("tcp", addr)
+	require.NoError(t, err)
+	l = &counter{Listener: listener}
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error)
+	go func() { done <- transport.Serve(ctx, l, cfg, h, quiet) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(t, <-done)
+	})
+	t.Cleanup(stop)
+	return l, stop
+}
+
+func serve(t testing.TB, cfg transport.Config, h handler) string {
+	l, _ := serveAt(t, "127.0.0.1:0", cfg, h)
+	return l.Addr().String()
+}
+
+func client(t testing.TB, cfg transport.Config) *transport.Client {
+	c := transport.NewClient(cfg)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func newTLS(t testing.TB) *tls.Config {
+	a := creds.Authority(t.TempDir())
+	require.NoError(t, a.Init(nil))
+	c, err := creds.Load(a.NodeDir(), quiet)
+	require.NoError(t, err)
+	return c.PeerTLS()
+}
+
+func TestMessagesArriveWhole(t *testing.T) {
+	for _, cfg := range []transport.Config{{Cluster: "c"}, {Cluster: "c", TLS: newTLS(t)}} {
+		l, _ := serveAt(t, "127.0.0.1:0", cfg, echo)
+		c := client(t, cfg)
+		sizes := []int{0, 1, 4096, 70_000, 3 << 20}
+		for _, headBytes := range sizes {
+			for _, bodyBytes := range sizes {
+				req := rpc.Message{Head: bytes.Repeat([]byte{'h'}, headBytes), Body: bytes.Repeat([]byte{'b'}, bodyBytes)}
+				reply, err := c.Call(t.Context(), l.Addr().String(), "a.b", req)
+				require.NoError(t, err)
+				require.Equal(t, "a.b"+string(req.Head), string(reply.Head))
+				require.Equal(t, string(req.Body), string(reply.Body))
+				rpc.FreeBuffer(reply.Body)
+			}
+		}
+		require.EqualValues(t, 1, l.accepted.Load(), "calls in turn share a connection")
+	}
+}
+
+func TestStrangersAreRefused(t *testing.T) {
+	ours := newTLS(t)
+	addr := serve(t, transport.Config{Cluster: "c", TLS: ours}, func(context.Context, string, rpc.Message) rpc.Message {
+		t.Error("the call was served")
+		return rpc.Message{}
+	})
+	trusting := newTLS(t)
+	trusting.VerifyConnection = nil
+	anonymous := ours.Clone()
+	anonymous.GetClientCertificate = nil
+	for name, cfg := range map[string]transport.Config{
+		"no TLS":                       {Cluster: "c"},
+		"no certificate":               {Cluster: "c", TLS: anonymous},
+		"distrusts the server":         {Cluster: "c", TLS: newTLS(t)},
+		"another authority's identity": {Cluster: "c", TLS: trusting},
+	} {
+		_, err := client(t, cfg).Call(t.Context(), addr, "m", rpc.Message{})
+		require.Error(t, err, name)
+	}
+	_, err := client(t, transport.Config{Cluster: "other", TLS: ours}).Call(t.Context(), addr, "m", rpc.Message{})
+	require.ErrorContains(t, err, `in cluster "c", not "other"`)
+}
+
+func TestHandlerLearnsThatItsCallerGaveUp(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan struct{})
+	addr := serve(t, transport.Config{}, func(served context.Context, _ string, _ rpc.Message) rpc.Message {
+		cancel()
+		<-served.Done()
+		close(ended)
+		return rpc.Message{}
+	})
+	_, err := client(t, transport.Config{}).Call(ctx, addr, "m", rpc.Message{})
+	require.ErrorIs(t, err, context.Canceled)
+	<-ended
+}
+
+func TestSlowCallsShareAConnection(t *testing.T) {
+	l, _ := serveAt(t, "127.0.0.1:0", transport.Config{}, func(ctx context.Context, method string, req rpc.Message) rpc.Message {
+		time.Sleep(40 * time.Millisecond)
+		assert.NoError(t, ctx.Err())
+		return echo(ctx, method, req)
+	})
+	c := client(t, transport.Config{})
+	for _, method := range []string{"a", "b", "c"} {
+		reply, err := c.Call(t.Context(), l.Addr().String(), method, rpc.Message{})
+		require.NoError(t, err)
+		require.Equal(t, method, string(reply.Head))
+	}
+	require.EqualValues(t, 1, l.accepted.Load())
+}
+
+func TestStuckPeerGetsFewConnections(t *testing.T) {
+	const limit, calls = 4, 50
+	arrived, release := make(chan struct{}, calls), make(chan struct{})
+	l, _ := serveAt(t, "127.0.0.1:0", transport.Config{}, func(context.Context, string, rpc.Message) rpc.Message {
+		arrived <- struct{}{}
+		<-release
+		return rpc.Message{}
+	})
+	c := client(t, transport.Config{ConnsPerPeer: limit})
+	var callers sync.WaitGroup
+	for range calls {
+		callers.Go(func() {
+			_, err := c.Call(t.Context(), l.Addr().String(), "m", rpc.Message{})
+			assert.NoError(t, err)
+		})
+	}
+	for range limit {
+		<-arrived
+	}
+	impatient, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	_, err := c.Call(impatient, l.Addr().String(), "m", rpc.Message{})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	close(release)
+	callers.Wait()
+	require.EqualValues(t, limit, l.accepted.Load())
+}
+
+func TestCallReachesARestartedPeer(t *testing.T) {
+	l, stop := serveAt(t, "127.0.0.1:0", transport.Config{}, echo)
+	c, addr := client(t, transport.Config{}), l.Addr().String()
+	_, err := c.Call(t.Context(), addr, "m", rpc.Message{})
+	require.NoError(t, err)
+	stop()
+	serveAt(t, addr, transport.Config{}, echo)
+	_, err = c.Call(t.Context(), addr, "m", rpc.Message{})
+	require.NoError(t, err)
+}
+
+func TestOversizeMessageIsRefused(t *testing.T) {
+	_, err := client(t, transport.Config{}).Call(t.Context(), serve(t, transport.Config{}, echo), "m", rpc.Message{Body: make([]byte, rpc.MaxMessageBytes+1)})
+	require.ErrorContains(t, err, "over the limit")
+}
+
+// BenchmarkCall makes calls in turn over loopback, and reports the CPU time of both ends.
+func BenchmarkCall(b *testing.B) {
+	cpu := func() float64 {
+		var usage unix.Rusage
+		require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+		return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000
+	}
+	for _, cfg := range []transport.Config{{}, {TLS: newTLS(b)}} {
+		for _, size := range [][2]int{{0, 0}, {32 << 10, 0}, {0, 4 << 20}} {
+			b.Run(fmt.Sprintf("tls=%t/send=%d/receive=%d", cfg.TLS != nil, size[0], size[1]), func(b *testing.B) {
+				req, answer := rpc.Message{Head: make([]byte, 64), Body: make([]byte, size[0])}, rpc.Message{Head: make([]byte, 64), Body: make([]byte, size[1])}
+				addr := serve(b, cfg, func(context.Context, string, rpc.Message) rpc.Message { return answer })
+				c, began := client(b, cfg), cpu()
+				b.SetBytes(int64(size[0] + size[1]))
+				for b.Loop() {
+					reply, err := c.Call(b.Context(), addr, "m", req)
+					if err != nil {
+						b.Fatal(err)
+					}
+					rpc.FreeBuffer(reply.Body)
+				}
+				b.ReportMetric((cpu()-began)/float64(b.N), "cpu-µs/op")
+			})
+		}
+	}
+}

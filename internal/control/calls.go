@@ -55,6 +55,15 @@ func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *U
 	return u
 }
 
+// updateFor is update for a start that has been admitted, and may have to be told of a rebuild.
+func (t *term) updateFor(id Identity, s *state, records []*quorum.Record) *Update {
+	u := t.update(s, records, id.Seen)
+	if entry := s.nodes[id.Node]; entry.rebuilt() {
+		u.Seal = &quorum.Seal{Generation: s.Generation, Start: entry.Start}
+	}
+	return u
+}
+
 func (t *term) register(ctx context.Context, reg *Registration) (*Registered, error) {
 	id := reg.Node.ID
 	if _, err := t.trusted(ctx, Identity{Node: id, Seen: reg.Seen}); err != nil {
@@ -149,11 +158,7 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 		}
 		records, left := s.newsFor(hb), deadline-t.Runtime.Uptime()
 		if len(records) > 0 || left <= 0 {
-			u := t.update(s, records, hb.Seen)
-			if entry := s.nodes[hb.Node]; entry.rebuilt() {
-				u.Seal = &quorum.Seal{Generation: s.Generation, Start: entry.Start}
-			}
-			return u, nil
+			return t.updateFor(hb.Identity, s, records), nil
 		}
 		t.Runtime.Wait(ctx, next, left)
 	}
@@ -166,8 +171,8 @@ func (t *term) arrive(s *state, hb *Heartbeat) *presence {
 	defer t.mu.Unlock()
 	p := t.presence(hb.Node)
 	p.commits = max(p.commits, hb.Commits)
-	if s.nodes[hb.Node].Stop != nil {
-		return p // sent before the node's farewell
+	if s.nodes[hb.Node].Stop != nil || (p.beat != nil && p.beat.Start == hb.Start && p.beat.Serial > hb.Serial) {
+		return p // sent before the node's farewell, or before its last beat
 	}
 	if p.beat == nil || !slices.EqualFunc(p.beat.Shards, hb.Shards, func(a, b ShardReport) bool { return a.Shard == b.Shard && a.Proven == b.Proven }) ||
 		!p.live(t.Runtime.Uptime()) {
@@ -246,7 +251,7 @@ func (t *term) propose(ctx context.Context, p *Proposal) (*Update, error) {
 	for _, c := range p.Changes {
 		records = append(records, s.table.Overlapping(c.Shard.Keys)...)
 	}
-	return t.update(s, records, p.Seen), nil
+	return t.updateFor(p.Identity, s, records), nil
 }
 
 func (t *term) leave(ctx context.Context, f *Farewell) (*Empty, error) {

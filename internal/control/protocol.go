@@ -87,6 +87,8 @@ type Registered struct {
 // abandons the wait and beats again whenever its standing changes.
 type Heartbeat struct {
 	Identity
+	// Serial counts the start's beats, so that one that was overtaken is ignored.
+	Serial                uint64
 	Wait                  time.Duration
 	Clock                 int64 // Unix milliseconds
 	Commits               uint64

@@ -79,8 +79,14 @@ func (h hearing) remembers(id quorum.NodeID, r *quorum.Record) bool {
 	return h[id] != nil && slices.ContainsFunc(h[id].Records, func(o *quorum.Record) bool { return o.Keys.Overlaps(r.Keys) })
 }
 
+// newGeneration picks a generation above those of earlier epochs, and unlike another control's at this one.
+func (d *draft) newGeneration(random uint64) {
+	const randomBits = 20
+	d.Generation = uint64(d.Epoch)<<randomBits | random>>(64-randomBits)
+}
+
 // rebuild replaces the state with the verdict. The new generation voids every seal.
-func (d *draft) rebuild(h hearing, v verdict, generation uint64) {
+func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 	for _, t := range h {
 		d.Epoch, d.Horizon = max(d.Epoch, t.Seen), max(d.Horizon, t.Horizon)
 	}
@@ -90,7 +96,8 @@ func (d *draft) rebuild(h hearing, v verdict, generation uint64) {
 		records[i].Move = nil
 	}
 	d.Epoch += rebuildGap
-	d.Generation, d.Rebuilding = generation, false
+	d.newGeneration(random)
+	d.Rebuilding = false
 	for _, id := range slices.Sorted(maps.Keys(v.nodes)) {
 		entry := d.editNode(id)
 		// Every start raised the epoch, so this count is above any that a node holds.

@@ -70,7 +70,8 @@ func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
 	d := s.draft(0)
 	d.Writer, d.Serial = cfg.Runtime.Uint64(), d.Serial+1
 	if s.guard == nil {
-		d.Generation, d.Horizon = cfg.Runtime.Uint64(), extent.MinDay
+		d.newGeneration(cfg.Runtime.Uint64())
+		d.Horizon = extent.MinDay
 	}
 	if cfg.Retention >= d.Retention || cfg.ShortenRetention {
 		d.Retention = cfg.Retention

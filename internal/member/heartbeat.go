@@ -42,7 +42,7 @@ func (s *Session) beatOnce(ctx context.Context) error {
 	})
 	stats := s.Store.Stats()
 	update, err := ask(ctx, s, control.Beat, &control.Heartbeat{
-		Identity: s.identity(), Wait: beatWait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
+		Identity: s.identity(), Serial: s.beats.Add(1), Wait: beatWait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
 		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, Shards: s.Reports(),
 	}, beatWait+callTimeout)
 	if err == nil {

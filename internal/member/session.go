@@ -40,6 +40,8 @@ type Session struct {
 	preferred atomic.Int64
 	// seen is the epoch up to which control has sent every record that involves this node.
 	seen atomic.Uint64
+	// beats counts heartbeats.
+	beats atomic.Uint64
 	// remembered is what the disk held of control's state at the start.
 	remembered control.Testimony
 }

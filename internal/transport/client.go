@@ -1,14 +1,13 @@
 package transport
 
 import (
-	"bytes"
+	"bufio"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
-	"strconv"
+	"sync"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/rpc"
@@ -16,77 +15,93 @@ import (
 
 const (
 	defaultConnsPerPeer = 64
-	// maxIdleConns bounds idle connections to all peers. The least recently used is closed.
-	maxIdleConns = 1024
-	// idleTimeout is how long a client keeps a connection that it does not use.
-	idleTimeout = 20 * time.Second
-	// connectTimeout bounds a dial, and again a TLS handshake.
+	// connectTimeout bounds a dial together with its TLS handshake.
 	connectTimeout = 3 * time.Second
-	// maxRefusalBytes is how much of a refusal's text goes into the error.
-	maxRefusalBytes = 512
 )
+
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, bufferBytes) }}
 
 // Client is an rpc.Transport. It connects to a peer only when it calls it.
 type Client struct {
-	cluster []string
-	scheme  string
-	http    *http.Transport
+	prefix string
+	dial   func(ctx context.Context, network, addr string) (net.Conn, error)
+	pool   *pool
 }
 
-// NewClient returns a Client. It never uses a proxy.
+// NewClient returns a Client.
 func NewClient(cfg Config) *Client {
-	perPeer := cmp.Or(cfg.ConnsPerPeer, defaultConnsPerPeer)
-	c := &Client{cluster: []string{cfg.Cluster}, scheme: "http://", http: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSClientConfig:     cfg.TLS,
-		TLSHandshakeTimeout: connectTimeout,
-		DisableCompression:  true,
-		MaxConnsPerHost:     perPeer,
-		MaxIdleConnsPerHost: perPeer,
-		MaxIdleConns:        maxIdleConns,
-		IdleConnTimeout:     idleTimeout,
-	}}
+	dialer := &net.Dialer{Timeout: connectTimeout}
+	c := &Client{prefix: cfg.Cluster + "/", dial: dialer.DialContext, pool: newPool(cmp.Or(cfg.ConnsPerPeer, defaultConnsPerPeer))}
 	if cfg.TLS != nil {
-		c.scheme = "https://"
+		c.dial = (&tls.Dialer{NetDialer: dialer, Config: cfg.TLS}).DialContext
 	}
 	return c
 }
 
 // Call implements rpc.Transport. It does not use req's bytes after it returns.
 func (c *Client) Call(ctx context.Context, addr, method string, req rpc.Message) (rpc.Message, error) {
-	if err := checkSize(int64(len(req.Head)), int64(len(req.Body))); err != nil {
+	request := frame{c.prefix + method, req}
+	if err := cmp.Or(request.check(), ctx.Err()); err != nil {
 		return rpc.Message{}, err
 	}
-	// net/http may still be sending after a cancelled call returns, so it gets
-	// a copy, which is reused only once the peer has shown that it read it all.
-	sent := rpc.NewBuffer(len(req.Head) + len(req.Body))
-	copy(sent[copy(sent, req.Head):], req.Body)
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, c.scheme+addr+pathPrefix+method, bytes.NewReader(sent))
+	peer := c.pool.peer(addr)
+	select {
+	case peer.slots <- struct{}{}:
+		defer func() { <-peer.slots }()
+	case <-ctx.Done():
+		return rpc.Message{}, ctx.Err()
+	}
+	if conn := c.pool.take(peer); conn != nil {
+		if reply, err := c.exchange(ctx, peer, conn, request); err == nil || ctx.Err() != nil {
+			return reply, err
+		}
+		// The peer has probably restarted, which broke the other idle connections too.
+		c.pool.drop(peer)
+	}
+	conn, err := c.dial(ctx, "tcp", addr)
 	if err != nil {
 		return rpc.Message{}, err
 	}
-	post.Header = http.Header{
-		headHeader:        {strconv.Itoa(len(req.Head))},
-		clusterHeader:     c.cluster,
-		"User-Agent":      nil,
-		"Idempotency-Key": nil, // not sent; lets net/http retry when an idle connection turns out closed
-	}
-	resp, err := c.http.RoundTrip(post)
+	reply, err := c.exchange(ctx, peer, conn, request)
 	if err != nil {
-		return rpc.Message{}, err
+		return rpc.Message{}, fmt.Errorf("call to %s: %w", addr, err)
 	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		text, _ := io.ReadAll(io.LimitReader(resp.Body, maxRefusalBytes))
-		return rpc.Message{}, fmt.Errorf("%s refused the call: %s", addr, bytes.TrimSpace(text))
-	}
-	reply, err := readMessage(resp.Header, resp.ContentLength, resp.Body)
-	if err != nil {
-		return rpc.Message{}, fmt.Errorf("reply from %s: %w", addr, err)
-	}
-	rpc.FreeBuffer(sent)
 	return reply, nil
 }
 
+// exchange makes one call, then returns conn to the pool or closes it.
+func (c *Client) exchange(ctx context.Context, p *peer, conn net.Conn, request frame) (rpc.Message, error) {
+	intact := context.AfterFunc(ctx, func() { hangUp(conn) })
+	var reply frame
+	err := request.write(conn)
+	if err == nil {
+		reader := readers.Get().(*bufio.Reader)
+		reader.Reset(conn)
+		reply, err = readFrame(reader)
+		reader.Reset(nil)
+		readers.Put(reader)
+	}
+	if reply.label != "" {
+		err = fmt.Errorf("refused: %s", reply.label)
+	}
+	if intact() && err == nil {
+		c.pool.put(p, conn)
+		return reply.Message, nil
+	}
+	hangUp(conn)
+	if err != nil {
+		return rpc.Message{}, cmp.Or(ctx.Err(), err)
+	}
+	return reply.Message, nil
+}
+
+// hangUp closes a connection at once. Closing TLS itself could wait for a frozen peer.
+func hangUp(conn net.Conn) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	_ = conn.Close()
+}
+
 // Close closes the idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() { c.pool.expire(0) }

@@ -1,25 +1,36 @@
-// Package transport carries rpc calls between processes over HTTP/1.1, with
-// mutual TLS when the cluster has credentials.
+// Package transport carries rpc calls between processes over TCP, with mutual TLS
+// when the cluster has credentials.
 //
-// A call is a POST to /peer/v1/<method>. The body of a request or a reply is the
-// message's head followed by its bulk bytes, and a header says where they meet.
+// A connection carries one call at a time, so a slow call delays no other, and
+// closing the connection is how a caller gives up. The caller's own goroutine
+// writes and reads; an idle connection costs its client no goroutine and no buffer.
+// docs/formats/messages.md has the bytes.
 package transport
 
 import (
 	"crypto/tls"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
-	"net/http"
-	"strconv"
+	"math"
+	"net"
 
 	"github.com/corvane-telemetry/stemma/internal/rpc"
 )
 
 const (
-	pathPrefix    = "/peer/v1/"
-	headHeader    = "Stemma-Head-Bytes"
-	clusterHeader = "Stemma-Cluster"
+	// magic begins every frame. Its last byte is the version of the framing.
+	magic = "STP\x01"
+	// headerBytes is the magic, then the lengths of the label, the head and the body.
+	headerBytes = len(magic) + 2 + 4 + 4
+	// copyBelow is the size under which a body is copied next to its head, to be sent in one piece.
+	copyBelow = 4 << 10
+	// bufferBytes is how much is read at once before the lengths are known.
+	bufferBytes = 2 << 10
 )
+
+var errNotAPeer = errors.New("the other end does not speak this version of Stemma's peer protocol, or only one end uses TLS")
 
 // Config says who a process is to its peers.
 type Config struct {
@@ -32,32 +43,68 @@ type Config struct {
 	ConnsPerPeer int
 }
 
-// readMessage reads a message of size bytes. Its Body comes from rpc.NewBuffer.
-func readMessage(header http.Header, size int64, r io.Reader) (rpc.Message, error) {
-	headBytes, err := strconv.ParseInt(header.Get(headHeader), 10, 64)
-	if err != nil || headBytes < 0 || headBytes > size {
-		return rpc.Message{}, fmt.Errorf("%s is missing or does not fit a message of %d bytes", headHeader, size)
-	}
-	if err := checkSize(headBytes, size-headBytes); err != nil {
-		return rpc.Message{}, err
-	}
-	m := rpc.Message{Head: make([]byte, headBytes)}
-	if _, err := io.ReadFull(r, m.Head); err != nil {
-		return rpc.Message{}, err
-	}
-	if size > headBytes {
-		m.Body = rpc.NewBuffer(int(size - headBytes))
-		if _, err := io.ReadFull(r, m.Body); err != nil {
-			rpc.FreeBuffer(m.Body)
-			return rpc.Message{}, err
-		}
-	}
-	return m, nil
+// frame is a request or a reply. A request's label is cluster/method. A reply's
+// is empty, or says why the request was refused.
+type frame struct {
+	label string
+	rpc.Message
 }
 
-func checkSize(headBytes, bodyBytes int64) error {
+func checkSize(labelBytes, headBytes, bodyBytes int) error {
 	if n := max(headBytes, bodyBytes); n > rpc.MaxMessageBytes {
 		return fmt.Errorf("a message of %d bytes is over the limit of %d", n, rpc.MaxMessageBytes)
 	}
+	if labelBytes > math.MaxUint16 {
+		return fmt.Errorf("a name of %d bytes is over the limit of %d", labelBytes, math.MaxUint16)
+	}
 	return nil
+}
+
+func (f frame) check() error { return checkSize(len(f.label), len(f.Head), len(f.Body)) }
+
+// write sends a frame that has passed check.
+func (f frame) write(w io.Writer) error {
+	start := rpc.NewBuffer(headerBytes + len(f.label) + len(f.Head) + min(len(f.Body), copyBelow))[:0]
+	defer rpc.FreeBuffer(start)
+	start = append(start, magic...)
+	start = binary.LittleEndian.AppendUint16(start, uint16(len(f.label)))
+	start = binary.LittleEndian.AppendUint32(start, uint32(len(f.Head)))
+	start = binary.LittleEndian.AppendUint32(start, uint32(len(f.Body)))
+	start = append(append(start, f.label...), f.Head...)
+	if len(f.Body) < copyBelow {
+		_, err := w.Write(append(start, f.Body...))
+		return err
+	}
+	_, err := (&net.Buffers{start, f.Body}).WriteTo(w)
+	return err
+}
+
+// readFrame reads one frame. Its Body comes from rpc.NewBuffer.
+func readFrame(r io.Reader) (frame, error) {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return frame{}, err
+	}
+	if string(header[:len(magic)]) != magic {
+		return frame{}, errNotAPeer
+	}
+	lengths := header[len(magic):]
+	labelBytes := int(binary.LittleEndian.Uint16(lengths))
+	headBytes, bodyBytes := int(binary.LittleEndian.Uint32(lengths[2:])), int(binary.LittleEndian.Uint32(lengths[6:]))
+	if err := checkSize(labelBytes, headBytes, bodyBytes); err != nil {
+		return frame{}, err
+	}
+	start := make([]byte, labelBytes+headBytes)
+	if _, err := io.ReadFull(r, start); err != nil {
+		return frame{}, err
+	}
+	f := frame{string(start[:labelBytes]), rpc.Message{Head: start[labelBytes:]}}
+	if bodyBytes > 0 {
+		f.Body = rpc.NewBuffer(bodyBytes)
+		if _, err := io.ReadFull(r, f.Body); err != nil {
+			rpc.FreeBuffer(f.Body)
+			return frame{}, err
+		}
+	}
+	return f, nil
 }

@@ -5,8 +5,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/corvane-telemetry/stemma/internal/sched"
 )
 
 // OpenDir returns the operating system's directory at path, creating it durably if needed.
@@ -42,23 +46,40 @@ func (d osDir) Open(name string) (File, error)   { return d.open(name, 0) }
 func (d osDir) Rename(from, to string) error     { return os.Rename(d.path(from), d.path(to)) }
 func (d osDir) Remove(name string) error         { return os.Remove(d.path(name)) }
 
+// namesPerTask is how many files one goroutine of List looks up. A start lists
+// the whole bucket, and a size costs a system call.
+const namesPerTask = 2048
+
 func (d osDir) List() ([]Entry, error) {
-	found, err := os.ReadDir(string(d))
+	dir, err := os.Open(string(d))
 	if err != nil {
 		return nil, err
 	}
-	entries := make([]Entry, 0, len(found))
-	for _, e := range found {
-		info, err := e.Info()
-		switch {
-		case errors.Is(err, fs.ErrNotExist): // removed since it was listed
-		case err != nil:
-			return nil, err
-		case info.Mode().IsRegular():
-			entries = append(entries, Entry{e.Name(), info.Size()})
-		}
+	defer dir.Close()
+	names, err := dir.Readdirnames(0)
+	if err != nil {
+		return nil, err
 	}
-	return entries, nil
+	slices.Sort(names)
+	entries, fd := make([]Entry, len(names)), int(dir.Fd())
+	lookUp := func(first int) error {
+		for i := first; i < min(first+namesPerTask, len(names)); i++ {
+			var st unix.Stat_t
+			switch err := unix.Fstatat(fd, names[i], &st, unix.AT_SYMLINK_NOFOLLOW); {
+			case errors.Is(err, unix.EINTR):
+				i--
+			case errors.Is(err, fs.ErrNotExist): // removed since it was listed
+			case err != nil:
+				return &fs.PathError{Op: "stat", Path: d.path(names[i]), Err: err}
+			case st.Mode&unix.S_IFMT == unix.S_IFREG:
+				entries[i] = Entry{names[i], st.Size}
+			}
+		}
+		return nil
+	}
+	tasks := (len(names) + namesPerTask - 1) / namesPerTask
+	err = sched.Each(sched.Real, tasks, runtime.GOMAXPROCS(0), func(i int) error { return lookUp(i * namesPerTask) })
+	return slices.DeleteFunc(entries, func(e Entry) bool { return e.Name == "" }), err
 }
 
 func (d osDir) Sync() error {

@@ -256,6 +256,7 @@ func (d *decoder) times() Times {
 		count := d.uvarint()
 		d.check(count > 0 && count <= uint64(len(d.rest)), "bad slot count")
 		d.check(len(streams) == 0 || streams[len(streams)-1].stream < st.stream, "streams out of order")
+		st.slots = make([]slot, 0, min(count, dayMillis/SlotMillis))
 		var previous int64
 		for i := uint64(0); i < count && d.err == nil; i++ {
 			s := slot{index: previous + int64(d.uvarint()), first: d.seq(0, d.uvarint())}

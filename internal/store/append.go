@@ -106,6 +106,7 @@ func (s *Store) runCommitter(ctx context.Context) {
 				c.finish(mirrorErr)
 			}
 		}
+		s.reserve()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -114,6 +115,14 @@ func (s *Store) runCommitter(ctx context.Context) {
 		c.finish(ErrClosed)
 	}
 	s.queue, s.queuedBytes = nil, 0
+}
+
+// reserve readies the log for the next commits, now that the last are acknowledged.
+func (s *Store) reserve() {
+	defer hold(s.logging)()
+	if s.writer != nil {
+		s.writer.Reserve()
+	}
 }
 
 // nextGroup takes commits from the queue, and returns those of their writes that are needed.

@@ -7,16 +7,24 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/disk"
 )
 
-// keptBufferBytes is the largest buffer that a Writer keeps between commits.
-const keptBufferBytes = 1 << 20
+const (
+	// keptBufferBytes is the largest buffer that a Writer keeps between commits.
+	keptBufferBytes = 1 << 20
+	// reserveBytes is the most that Reserve writes at once.
+	reserveBytes = 1 << 20
+)
+
+var zeros [reserveBytes]byte
 
 // Writer appends records to one file. It is not safe for concurrent use.
 type Writer struct {
 	*Reader
 	// durable <= written: the file is synced up to the first and holds whole records up to the second.
 	durable, written int64
-	pending          []byte
-	broken           error
+	// reserved is where the zeros that follow the records end, and last the size of the last write.
+	reserved, last int64
+	pending        []byte
+	broken         error
 }
 
 // Create durably makes a file that starts with one record for each of heads.
@@ -106,10 +114,11 @@ func (w *Writer) Write() error {
 	}
 	if _, err := w.file.WriteAt(buf, w.written); err != nil {
 		// Some of the records may be whole. They must not reappear after later ones.
-		w.broken = errors.Join(w.file.Truncate(w.written), w.file.Sync())
+		w.reserved, w.broken = 0, errors.Join(w.file.Truncate(w.written), w.file.Sync())
 		return err
 	}
-	w.written += int64(len(buf))
+	w.last = int64(len(buf))
+	w.written += w.last
 	return nil
 }
 
@@ -134,6 +143,22 @@ func (w *Writer) Commit() error {
 		w.written += int64(len(mark))
 	}
 	return nil
+}
+
+// Reserve writes and syncs zeros past the last record, if the next commit is
+// likely to run out of them. A commit that overwrites them changes no metadata,
+// and so takes about half as long. Call it when nobody is waiting. A short file
+// gets few zeros, and commits too large to gain from them get none.
+func (w *Writer) Reserve() {
+	size := min(w.written, reserveBytes)
+	if w.broken != nil || w.reserved-w.written > 2*w.last || 4*w.last > size {
+		return
+	}
+	start := max(w.reserved, w.written)
+	w.reserved = start + size
+	if _, err := w.file.WriteAt(zeros[:size], start); err == nil { // otherwise commits go on without
+		_ = w.sync() // Broken tells of a failure
+	}
 }
 
 // Broken reports whether an fsync has failed. Nothing past Durable can be

@@ -242,6 +242,9 @@ func (w *Writer) Commit(writes []rows.Write, first uint64) ([]Entry, error) {
 	return entries, nil
 }
 
+// Reserve makes the next commits faster; see wal.Writer.Reserve.
+func (w *Writer) Reserve() { w.log.Reserve() }
+
 // Counts returns how many rows, and of how many series, have been appended.
 func (w *Writer) Counts() (rows, series int64) { return w.rows, w.series }
 

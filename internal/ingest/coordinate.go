@@ -67,6 +67,9 @@ func (r *Router) spread(p *parcel, replicas []*replica) {
 func (r *Router) commit(write rows.Write) *store.Commit {
 	r.rowsCommitted.Add(float64(write.Batch.Len()))
 	r.traffic.note(write)
+	if r.cfg.OnCommit != nil {
+		r.cfg.OnCommit(write)
+	}
 	return r.cfg.Store.Append([]rows.Write{write})
 }
 

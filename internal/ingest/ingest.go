@@ -46,6 +46,8 @@ type Config struct {
 	Missed func(peer quorum.NodeID)
 	// Stopped is told that peer has begun to miss this node's writes. It must not block.
 	Stopped func(peer quorum.NodeID)
+	// OnCommit, if set, sees each write that this node is about to commit. It must not block.
+	OnCommit func(rows.Write)
 }
 
 // transit is what every link of a node shares.

@@ -50,6 +50,8 @@ type Config struct {
 	RemoteBucket bool
 	Log          *slog.Logger
 	Metrics      prometheus.Registerer
+	// OnCommit, if set, sees each write that this node is about to commit. It must not block.
+	OnCommit func(rows.Write)
 
 	Tuning
 }
@@ -112,8 +114,9 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Session = member.NewSession(member.SessionConfig{View: n.View, Store: n.Store, Log: log, Self: cfg.Self, Controls: cfg.Controls, Reports: n.reports})
 	n.Router = ingest.New(n.life, ingest.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,
-		Missed:  func(peer quorum.NodeID) { n.Repairer.Missed(peer) },
-		Stopped: func(peer quorum.NodeID) { n.Repairer.Stopped(peer) },
+		OnCommit: cfg.OnCommit,
+		Missed:   func(peer quorum.NodeID) { n.Repairer.Missed(peer) },
+		Stopped:  func(peer quorum.NodeID) { n.Repairer.Stopped(peer) },
 	})
 	n.Repairer = repair.New(repair.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,

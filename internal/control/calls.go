@@ -105,7 +105,7 @@ func (t *term) form(d *draft) {
 		return
 	}
 	if nodes := slices.DeleteFunc(d.nodesSince(0), func(n quorum.Node) bool { return n.Forgotten }); len(nodes) >= t.Nodes {
-		records := placement.Form(nodes, t.Runtime.Uint64())
+		records := placement.Form(nodes, t.Policy.ShardsPerNode, t.Runtime.Uint64())
 		for _, r := range records {
 			for i, m := range r.Members {
 				r.Members[i].Fence = d.nodes[m.Node].Start

@@ -7,14 +7,11 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/quorum"
 )
 
-// shardsPerNode gives each node of a new cluster 24 seats.
-const shardsPerNode = 8
-
 // Form lays out a new cluster of three or more nodes. The records have no epoch.
 //
 // Each seat goes to the node with the fewest so far, in a zone that the shard
 // uses least. Ties are broken at random, which gives each node many partners.
-func Form(nodes []quorum.Node, seed uint64) []*quorum.Record {
+func Form(nodes []quorum.Node, shardsPerNode int, seed uint64) []*quorum.Record {
 	random := rand.New(rand.NewPCG(seed, 0))
 	zones := map[string][]int{}
 	var names []string

@@ -23,6 +23,8 @@ type Policy struct {
 	Settle time.Duration
 	// A shard is never split for having fewer bytes, or fewer rows a second, than these.
 	SplitBytes, SplitRowsPerSecond int64
+	// ShardsPerNode, times the nodes, is how many shards a new cluster has.
+	ShardsPerNode int
 }
 
 // WithDefaults returns p with every zero field set to its default.
@@ -34,6 +36,7 @@ func (p Policy) WithDefaults() Policy {
 		Settle:             cmp.Or(p.Settle, 5*time.Second),
 		SplitBytes:         cmp.Or(p.SplitBytes, 256<<20),
 		SplitRowsPerSecond: cmp.Or(p.SplitRowsPerSecond, 1000),
+		ShardsPerNode:      cmp.Or(p.ShardsPerNode, 8),
 	}
 }
 

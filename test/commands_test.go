@@ -1,0 +1,169 @@
+package test
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/cluster"
+	"github.com/corvane-telemetry/stemma/internal/launch"
+	"github.com/corvane-telemetry/stemma/internal/load"
+)
+
+// stemma prepares a command that is asked to stop, and so to clean up, when ctx ends.
+func stemma(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, binary, args...)
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	return cmd
+}
+
+// succeed runs a command that must succeed, and returns its standard output.
+func succeed(t *testing.T, cmd *exec.Cmd) string {
+	t.Helper()
+	var stderr strings.Builder
+	cmd.Stderr = &stderr
+	output, err := cmd.Output()
+	require.NoError(t, err, "%s%s", output, &stderr)
+	return string(output)
+}
+
+// refuse runs a command that must fail and name the cause.
+func refuse(t *testing.T, cmd *exec.Cmd, cause string) {
+	t.Helper()
+	output, err := cmd.CombinedOutput()
+	require.Error(t, err, "%s", output)
+	require.Contains(t, string(output), cause)
+	require.NotContains(t, string(output), "goroutine ")
+}
+
+func TestBadFlagsAreNamed(t *testing.T) {
+	ctx := parallel(t)
+	node := []string{"node", "--id=n0", "--zone=a", "--cluster=test", "--dir=" + t.TempDir(), "--control=127.0.0.1:1"}
+	for cause, args := range map[string][]string{
+		"--no-such-flag":   append(slices.Clip(node), "--no-such-flag"),
+		"--max-part-bytes": append(slices.Clip(node), "--max-part-bytes=plenty"),
+		"--flush-interval": append(slices.Clip(node), "--flush-interval=soon"),
+		"--retention":      {"up", "--dir", t.TempDir(), "--retention=long"},
+		"--fault":          {"bench", "--fault=flood"},
+		"--url":            {"bench", "load"},
+		"frobnicate":       {"frobnicate"},
+	} {
+		refuse(t, stemma(ctx, args...), cause)
+	}
+}
+
+func TestADirectoryInUseIsRefusedAndUnharmed(t *testing.T) {
+	f := start(t, cluster.Config{}, uneven)
+	f.write(5)
+	for _, p := range []cluster.Process{f.victim.Process, f.Control[0]} {
+		pid := p.Pid()
+		refuse(t, stemma(f.ctx, p.Command[1:]...), "in use by process "+strconv.Itoa(pid))
+		require.Equal(t, pid, p.Pid())
+	}
+	f.write(5)
+	f.must(f.Prove(f.ctx, f.d, f.victim))
+}
+
+func TestUpStopsEveryProcessAndResumes(t *testing.T) {
+	ctx, dir := parallel(t), t.TempDir()
+	t.Cleanup(func() { inspectLogs(t, dir) })
+	const nodes = 4
+	port, release, err := cluster.ReservePorts(launch.Ports(nodes))
+	require.NoError(t, err)
+	defer release()
+	up := func() (stop func()) {
+		cmd := stemma(ctx, "up", "--nodes", strconv.Itoa(nodes), "--dir", dir, "--port", strconv.Itoa(port))
+		cmd.Stderr = t.Output()
+		stdout, err := cmd.StdoutPipe()
+		require.NoError(t, err)
+		require.NoError(t, cmd.Start())
+		t.Cleanup(func() { _ = cmd.Wait() }) // if the test fails first, ctx ends it
+		for lines := bufio.NewScanner(stdout); !strings.HasPrefix(lines.Text(), "ready"); {
+			require.True(t, lines.Scan(), "up ended before it was ready")
+		}
+		return func() {
+			require.NoError(t, cmd.Process.Signal(os.Interrupt))
+			require.NoError(t, cmd.Wait())
+		}
+	}
+
+	stop := up()
+	workload := uneven
+	workload.Start = time.Now().Add(-time.Hour)
+	d := load.NewDriver(load.New(workload), load.NewClient(nil, "http://127.0.0.1:"+strconv.Itoa(port)))
+	require.NoError(t, d.Advance(ctx, 5, load.Plan{}))
+	require.Zero(t, d.Writes.Summarize(nil).Failed, "writes work once it says ready")
+	refuse(t, stemma(ctx, "up", "--dir", dir), "in use")
+
+	plan, err := launch.Load(dir)
+	require.NoError(t, err)
+	restarted := cluster.Process{Process: plan.Nodes[1]}
+	require.NoError(t, restarted.Kill(ctx))
+	require.NoError(t, restarted.Start())
+	stop()
+	for _, p := range slices.Concat(plan.Nodes, plan.Control) {
+		require.Zero(t, p.Pid(), p.ID)
+	}
+	require.NoDirExists(t, plan.Nodes[0].Seal)
+
+	stop = up()
+	d.Client.Close()
+	_, err = d.Verify(ctx)
+	require.NoError(t, err)
+	stop()
+}
+
+func TestDemoChecksEveryRowAndCleansUp(t *testing.T) {
+	ctx, dir := parallel(t), t.TempDir()
+	output := succeed(t, stemma(ctx, "demo", "--series=1500", "--dir", dir))
+	require.Contains(t, output, "healed in")
+	require.Contains(t, output, "exactly once")
+	left, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	require.Empty(t, left)
+}
+
+// figures runs a benchmark, and returns its figures.
+func figures(ctx context.Context, t *testing.T, args ...string) (report map[string]any) {
+	t.Helper()
+	output := succeed(t, stemma(ctx, slices.Concat([]string{"bench"}, args, []string{"--json"})...))
+	require.NoError(t, json.Unmarshal([]byte(output), &report))
+	return report
+}
+
+func TestBenchHeals(t *testing.T) {
+	for _, fault := range []string{"kill", "flip"} {
+		t.Run(fault, func(t *testing.T) {
+			report := figures(parallel(t), t, "heal", "--fault", fault, "--dir", t.TempDir(),
+				"--series=2000", "--before=4", "--backlog=20", "--live=8000", "--queries=20", "--window=500ms")
+			require.Positive(t, report["heal_seconds"])
+			require.Positive(t, report["fetched_mb"])
+			require.Greater(t, report["proven_rows"], 24*2000.0)
+		})
+	}
+}
+
+func TestBenchIngestChecksItsQueries(t *testing.T) {
+	report := figures(parallel(t), t, "ingest", "--scale=0.004", "--dir", t.TempDir())
+	require.EqualValues(t, 264*1200, report["rows"])
+	require.Positive(t, report["bytes_per_row"])
+	require.Positive(t, report["wide_rate_ms"])
+}
+
+func TestBenchLoadDrivesARunningCluster(t *testing.T) {
+	f := start(t, cluster.Config{}, uneven)
+	report := figures(f.ctx, t, "load", "--url", strings.Join(cluster.URLs(f.Nodes...), ","),
+		"--series=3000", "--tenants=10", "--lifetime=5", "--late=0.1", "--steps=10", "--queries=20")
+	require.EqualValues(t, 30_000, report["rows"])
+	require.EqualValues(t, 30_000, report["verified_rows"])
+}

@@ -1,0 +1,152 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/cluster"
+	"github.com/corvane-telemetry/stemma/internal/load"
+)
+
+// binary is the stemma under test. It has the race detector if the tests do.
+var binary string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "stemma-test")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	binary = filepath.Join(dir, "stemma")
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	build := exec.Command("go", "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-o", binary, "../cmd/stemma")
+	if output, err := build.CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("%v\n%s", err, output))
+	}
+	m.Run()
+}
+
+// patience bounds one test. It is there to end a hang with a reason, not to time anything.
+const patience = 4 * time.Minute
+
+// parallel makes a test parallel, and returns a context that ends with its patience.
+func parallel(t *testing.T) context.Context {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// fixture is a cluster, and a driver whose ledger has all that was written to it.
+type fixture struct {
+	*cluster.Cluster
+	t   *testing.T
+	ctx context.Context
+	d   *load.Driver
+	// victim is the node that suffers the faults. Clients use only the others.
+	victim *cluster.Node
+	peers  []*cluster.Node
+}
+
+// start runs a cluster for a parallel test. Unless the workload says otherwise,
+// all its rows fall on yesterday.
+func start(t *testing.T, cfg cluster.Config, workload load.Config) *fixture {
+	ctx := parallel(t)
+	cfg.Binary, cfg.Dir, cfg.Nodes = binary, t.TempDir(), max(cfg.Nodes, 3)
+	t.Cleanup(func() { inspectLogs(t, cfg.Dir) })
+	c, err := cluster.Start(ctx, cfg)
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, c.Close()) })
+
+	if workload.Start.IsZero() {
+		workload.Start = time.Now().Add(-24 * time.Hour).Truncate(24 * time.Hour)
+	}
+	d, err := c.Driver(load.New(workload))
+	require.NoError(t, err)
+	f := &fixture{Cluster: c, t: t, ctx: ctx, d: d, victim: c.Nodes[2], peers: c.Without(c.Nodes[2])}
+	d.Client.Use(cluster.URLs(f.peers...)...)
+	return f
+}
+
+// inspectLogs fails a test in which a process crashed or raced. For a test that
+// has failed, it shows the end of each log.
+func inspectLogs(t *testing.T, dir string) {
+	const tailLines, crashBytes = 25, 6000
+	for path := range cluster.FileSizes(dir) {
+		if filepath.Base(filepath.Dir(path)) != "logs" {
+			continue
+		}
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: "} {
+			if _, crash, found := strings.Cut(string(text), sign); found {
+				t.Errorf("%s: %s%.*s", path, sign, crashBytes, crash)
+			}
+		}
+		if lines := strings.Split(string(text), "\n"); t.Failed() {
+			t.Logf("%s ends:\n%s", path, strings.Join(lines[max(0, len(lines)-tailLines):], "\n"))
+		}
+	}
+}
+
+func (f *fixture) must(err error) {
+	f.t.Helper()
+	require.NoError(f.t, err)
+}
+
+// write saves the workload's next steps.
+func (f *fixture) write(steps int) {
+	f.t.Helper()
+	f.must(f.d.Advance(f.ctx, steps, load.Plan{Span: min(steps, 10), Senders: 4}))
+}
+
+// settle has nodes flush, and merge and split all that they can.
+func (f *fixture) settle(nodes ...*cluster.Node) {
+	f.t.Helper()
+	f.must(cluster.Each(nodes, func(n *cluster.Node) error { return n.Settle(f.ctx) }))
+}
+
+func (f *fixture) converge() admin.Status {
+	f.t.Helper()
+	status, err := f.Converge(f.ctx, f.peers[0])
+	f.must(err)
+	return status
+}
+
+// parts returns a node's live parts.
+func (f *fixture) parts(n *cluster.Node) []admin.Part {
+	f.t.Helper()
+	all, err := n.Admin.Parts(f.ctx)
+	f.must(err)
+	return slices.DeleteFunc(all.Parts, func(p admin.Part) bool { return p.State != admin.Live })
+}
+
+func fileOf(n *cluster.Node, p admin.Part) string { return filepath.Join(n.Bucket, p.File) }
+
+// awaitRows waits until live load has saved some more rows.
+func (f *fixture) awaitRows(more int64) {
+	f.t.Helper()
+	want := f.d.Ledger.Rows() + more
+	f.must(cluster.Await(f.ctx, "writes", 5*time.Millisecond, func(context.Context) error {
+		if f.d.Ledger.Rows() < want {
+			return fmt.Errorf("first failure: %q", f.d.Writes.Summarize(nil).FirstError)
+		}
+		return nil
+	}))
+}
+
+// forgetLog makes nodes drop their log once it is flushed, so that repair has only parts to go on.
+const forgetLog = "--keep-log=1ns"

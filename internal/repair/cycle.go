@@ -110,7 +110,10 @@ func (r *Repairer) cycle(ctx context.Context, wants []want) bool {
 	if bulkBytes > 0 {
 		r.bulkReady = began + time.Duration(float64(bulkBytes)/float64(rate)*float64(time.Second))
 	}
-	return r.runJobs(ctx, jobs)
+	planned := r.rt.Uptime()
+	progress := r.runJobs(ctx, jobs)
+	r.cfg.Log.Debug("repair cycle", "cells", len(wants), "jobs", len(jobs), "bytes", bytesOf(jobs), "planning", planned-began, "fetching", r.rt.Uptime()-planned)
+	return progress
 }
 
 // collectOffers asks each want's holders what they can supply, with one call to each.

@@ -58,7 +58,8 @@ func (v *View) Merged(rec *quorum.Record, peer quorum.NodeID, peerProven bool) {
 	defer v.mu.Unlock()
 	if current, err := v.table.Match(rec.Ref()); err == nil {
 		v.standing.Merged(current, peer, peerProven)
-		if v.standing.Settle(v.mine) {
+		// With only forgotten members left to hear from, an Excuse has become due.
+		if v.standing.Settle(v.mine) || v.standing.AwaitsOnlyForgotten(current) {
 			v.changed.Notify()
 		}
 	}

@@ -31,6 +31,9 @@ const (
 	maxShun = time.Hour
 )
 
+// maxConflicts is how many of its jobs All lets damage, repair or retention overtake before it gives up.
+const maxConflicts = 1000
+
 // lateRows is how long after its end a day still expects rows.
 const lateRows = time.Hour
 
@@ -102,8 +105,8 @@ func New(cfg Config) *Compactor {
 func (c *Compactor) Run(ctx context.Context) {
 	rt := c.cfg.Runtime
 	for sched.Sleep(ctx, rt, sched.Jitter(rt, c.cfg.Interval)) {
-		for c.round(ctx) {
-			continue // one merge may have made room for another
+		for again := true; again; { // one merge can complete the layers for another
+			again = c.round(ctx)
 		}
 	}
 }
@@ -143,7 +146,7 @@ func (c *Compactor) All(ctx context.Context) error {
 	}
 	unreadable := map[lineage.PartID]bool{}
 	eligible := func(p store.PartStatus) bool { return !unreadable[p.ID] && held[p.Day].Contains(p.Extent) }
-	for {
+	for conflicts := 0; ; {
 		p := c.policy()
 		p.all = true
 		tasks := c.survey(p, eligible)
@@ -159,7 +162,9 @@ func (c *Compactor) All(ctx context.Context) error {
 				return ctx.Err()
 			case culprit != nil:
 				unreadable[culprit.id] = true
-			case err != nil && !errors.Is(err, store.ErrConflict):
+			case errors.Is(err, store.ErrConflict) && conflicts < maxConflicts:
+				conflicts++
+			case err != nil:
 				return err
 			}
 		}

@@ -13,6 +13,14 @@ type weight struct {
 	bytes int64
 }
 
+// A series that moves to a block under tinyBlockBytes shares few labels with its
+// neighbours, and so grows by about unsharedLabelBytes. Ignoring that would leave
+// every output of a fine split to be split again.
+const (
+	tinyBlockBytes     = 8 << 10
+	unsharedLabelBytes = 100
+)
+
 // weigh returns where the bytes of sources lie within keys, in order. It goes by
 // the footers, and opens only blocks too large to be cut around.
 func weigh(sources []*source, keys extent.Range, maxBlockBytes int64) ([]weight, error) {
@@ -24,11 +32,15 @@ func weigh(sources []*source, keys extent.Range, maxBlockBytes int64) ([]weight,
 				weights = append(weights, weight{shared.Last, b.Size})
 				continue
 			}
+			bytes := b.Size / b.Series
+			if maxBlockBytes < tinyBlockBytes {
+				bytes += unsharedLabelBytes
+			}
 			for e, err := range s.entries(shared) {
 				if err != nil {
 					return nil, err
 				}
-				weights = append(weights, weight{e.key(), b.Size / b.Series})
+				weights = append(weights, weight{e.key(), bytes})
 			}
 		}
 	}
@@ -53,6 +65,13 @@ func divide(keys extent.Range, weights []weight, maxBytes int64) (ranges []exten
 	return append(ranges, keys)
 }
 
+// fits reports whether a source's live blocks are within the size limit and one zone.
+func (p policy) fits(s *source) bool {
+	hull := hullOf(s.keys)
+	return part.Bytes(s.blocksIn(hull)) <= p.maxPartBytes &&
+		slices.ContainsFunc(zonesOf(p.shards), func(zone extent.Range) bool { return zone.Covers(hull) })
+}
+
 // cuts returns the key ranges of a job's outputs. They cover the sources' live
 // keys, each has some, and none crosses the edge of a shard.
 func (p policy) cuts(sources []*source) (cuts []extent.Range, err error) {
@@ -65,7 +84,7 @@ func (p policy) cuts(sources []*source) (cuts []extent.Range, err error) {
 		if len(inside) == 0 {
 			return keys, false
 		}
-		return extent.Range{First: inside[0].First, Last: inside[len(inside)-1].Last}, true
+		return hullOf(inside), true
 	}
 	for _, zone := range zonesOf(p.shards) {
 		keys, ok := narrow(zone)

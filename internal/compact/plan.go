@@ -55,8 +55,10 @@ type candidate struct {
 	lacking     uint32        // the partners that lack some of it
 }
 
-func (c *candidate) hull() extent.Range {
-	return extent.Range{First: c.keys[0].First, Last: c.keys[len(c.keys)-1].Last}
+func (c *candidate) hull() extent.Range { return hullOf(c.keys) }
+
+func hullOf(keys extent.Ranges) extent.Range {
+	return extent.Range{First: keys[0].First, Last: keys[len(keys)-1].Last}
 }
 
 // policy is what planning knows beside the parts.

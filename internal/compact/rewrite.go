@@ -22,7 +22,7 @@ const (
 	maxPause  = 30 * time.Second
 )
 
-// errIndivisible means that a split found nowhere to cut: the part is one key, or mostly footer.
+// errIndivisible means that a split would not help: the part is one key, or only its footer is over the limit.
 var errIndivisible = errors.New("the part cannot be split")
 
 // rewrite replaces the task's inputs, or changes nothing but to record their damage.
@@ -61,6 +61,9 @@ func (c *Compactor) rewritePinned(ctx context.Context, t task, inputs []*store.P
 	sources, promised, err := open(ctx, inputs)
 	if err != nil {
 		return err
+	}
+	if t.kind == split && t.policy.fits(sources[0]) {
+		return errIndivisible
 	}
 	cuts, err := t.policy.cuts(sources)
 	if err != nil {

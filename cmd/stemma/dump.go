@@ -1,0 +1,68 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/corvane-telemetry/stemma/internal/disk"
+	"github.com/corvane-telemetry/stemma/internal/part"
+	"github.com/corvane-telemetry/stemma/internal/seal"
+	"github.com/corvane-telemetry/stemma/internal/store/index"
+	"github.com/corvane-telemetry/stemma/internal/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/wal"
+)
+
+type dumpCmd struct {
+	Files []string `arg:"" name:"file" help:"A part, a log segment, an index or a seal's mirror."`
+	Rows  bool     `help:"Print every row of a part, not only its footer and blocks."`
+}
+
+func (c *dumpCmd) Run() error { return c.dumpAll(os.Stdout) }
+
+// dumpAll goes on past a file that it cannot read.
+func (c *dumpCmd) dumpAll(w io.Writer) error {
+	var errs []error
+	for _, path := range c.Files {
+		if len(c.Files) > 1 {
+			fmt.Fprintf(w, "== %s\n", path)
+		}
+		if err := c.dump(w, path); err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", path, err))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// dump tells formats apart by their magic, since a copy may have any name.
+func (c *dumpCmd) dump(w io.Writer, path string) error {
+	opened, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	file := readOnlyFile{opened}
+	dumpers := map[wal.Magic]func(io.Writer, disk.File) error{segment.Magic: segment.Dump, index.Magic: index.Dump, seal.Magic: seal.Dump}
+	for _, offset := range []int64{0, wal.HeaderBytes / 2} { // the header is stored twice
+		magic := make([]byte, len(index.Magic))
+		_, _ = file.ReadAt(magic, offset) // a file that cannot be read fails below
+		if dump, ok := dumpers[wal.Magic(magic)]; ok {
+			return dump(w, file)
+		}
+	}
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	r, err := part.Open(path, file, size, nil)
+	if err != nil {
+		return fmt.Errorf("not a log segment, an index, a mirror or a readable part: %w", err)
+	}
+	return part.Dump(w, r, c.Rows)
+}
+
+// readOnlyFile is a disk.File whose writes fail, so a running node's files are safe to dump.
+type readOnlyFile struct{ *os.File }
+
+func (f readOnlyFile) Size() (int64, error) { return f.Seek(0, io.SeekEnd) }

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/bucket"
+	"github.com/corvane-telemetry/stemma/internal/disk"
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/part/parttest"
+	"github.com/corvane-telemetry/stemma/internal/rows"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/store"
+)
+
+func TestDumpReadsEveryFileOfARunningStore(t *testing.T) {
+	root := t.TempDir()
+	data, err := disk.OpenDir(filepath.Join(root, "data"))
+	require.NoError(t, err)
+	mirror, err := disk.OpenDir(filepath.Join(root, "seal"))
+	require.NoError(t, err)
+	parts, err := bucket.Open(filepath.Join(root, "bucket"), "", "")
+	require.NoError(t, err)
+	s, err := store.Open(t.Context(), store.Config{Runtime: sched.Real, Dir: data, Seal: mirror, Bucket: parts})
+	require.NoError(t, err)
+	require.NoError(t, s.Begin(t.Context(), store.Start{Disk: 1}))
+	defer s.Close(t.Context())
+
+	batch := new(rows.Batch)
+	batch.Add(&parttest.Workload(1, 0, 1)[0].Series, parttest.Day.Start(), 0, "")
+	commit := s.Append([]rows.Write{{ID: extent.WriteID{Stream: 1, Seq: 1}, Keys: extent.All, Day: parttest.Day, Batch: batch}})
+	<-commit.Done()
+	require.NoError(t, commit.Err())
+	require.NoError(t, s.Flush(t.Context(), extent.All))
+
+	for pattern, want := range map[string]string{
+		"bucket/*.part": "http_server_requests_total", "data/*.log": "STLG", "data/index": "STIX", "seal/mirror": "STSL",
+	} {
+		files, err := filepath.Glob(filepath.Join(root, pattern))
+		require.NoError(t, err)
+		var out strings.Builder
+		require.NoError(t, (&dumpCmd{Files: files, Rows: true}).dumpAll(&out))
+		require.Contains(t, out.String(), want, pattern)
+	}
+}
+
+func TestDumpNamesEachFileThatItCannotRead(t *testing.T) {
+	text := filepath.Join(t.TempDir(), "notes")
+	require.NoError(t, os.WriteFile(text, []byte("hello"), 0o600))
+	err := (&dumpCmd{Files: []string{text, text + ".absent"}}).dumpAll(new(strings.Builder))
+	require.ErrorContains(t, err, "notes: not a log segment")
+	require.ErrorIs(t, err, os.ErrNotExist)
+}

@@ -218,6 +218,9 @@ func (c *Cluster) Driver(w *load.Workload) (d *load.Driver, err error) {
 	return load.NewDriver(w, client), nil
 }
 
+// Authority returns the directory of the cluster's credentials, or "" without TLS.
+func (c *Cluster) Authority() creds.Authority { return c.authority }
+
 // IssueTokens creates a read token and a write token for each of a workload's tenants.
 func IssueTokens(a creds.Authority, w *load.Workload) (load.Tokens, error) {
 	var grants []creds.Grant

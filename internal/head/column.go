@@ -19,109 +19,142 @@ const (
 	skippedBytes = 0x03
 	// newStep: a varint follows, the change in the step between times.
 	newStep = 0x40
-	// newExtra: a string follows, the extra of this and later samples.
+	// newExtra: a varint follows, the extraID of this and later samples.
 	newExtra = 0x80
 
-	// wordBytes of room after the samples let whole words be loaded and stored.
-	wordBytes      = 8
-	maxFixedBytes  = 1 + wordBytes + 2*binary.MaxVarintLen64
-	firstDataBytes = 64
+	wordBytes = 8
+	// chunkBytes makes a column exactly two cache lines.
+	chunkBytes = 87
 )
 
-// column is the samples of one series in order of arrival, about three bytes
-// each. It fills one cache line.
-//
-// The bytes in data never change, so a copy of the column can be read without
-// a lock while the original grows.
-type column struct {
-	series *rows.Series
-	data   []byte
-	// The last sample: its time, the step that led there, its value, and where
-	// its extra lies in data.
-	time, step           int64
-	value                uint64
-	extraStart, extraEnd uint32
+// chunk is a run of whole samples, about three bytes each. After every flags
+// byte there is room for a word, so values are loaded and stored whole.
+type chunk struct {
+	previous chunkID
+	used     uint8
+	bytes    [chunkBytes]byte
 }
 
-// append adds a sample and returns by how many bytes the column's memory grew.
-func (c *column) append(t int64, value uint64, extra string) (grown int) {
-	sameExtra := string(c.data[c.extraStart:c.extraEnd]) == extra
-	if t == c.time && value == c.value && sameExtra && len(c.data) > 0 {
-		return 0
+// chunkID and extraID are an index in the sampleStore plus one, or 0 for none.
+type (
+	chunkID uint32
+	extraID uint32
+)
+
+// column is the samples of one series in order of arrival.
+//
+// The newest are inside the column. A scrape therefore writes its rows to
+// consecutive memory, and allocates only when a chunk fills.
+type column struct {
+	series *rows.Series
+	// The last sample: its time, the step that led there, its value and extra.
+	time, step int64
+	value      uint64
+	extra      extraID
+	tail       chunk // empty only before the first sample
+}
+
+// sampleStore is what columns keep outside themselves. The garbage collector
+// has nothing to follow in the chunks.
+type sampleStore struct {
+	chunks     paged[chunk]
+	extras     paged[string]
+	extraBytes int64
+}
+
+func (st *sampleStore) chunk(id chunkID) *chunk { return st.chunks.at(uint32(id - 1)) }
+
+func (st *sampleStore) extra(id extraID) string {
+	if id == 0 {
+		return ""
 	}
-	if need := len(c.data) + maxFixedBytes + len(extra); need > cap(c.data) {
-		size := max(need, cap(c.data)+cap(c.data)/2, firstDataBytes)
-		larger := append([]byte(nil), make([]byte, size)...) // takes the allocator's whole size class
-		grown = cap(larger) - cap(c.data)
-		c.data = larger[:copy(larger, c.data)]
+	return *st.extras.at(uint32(id - 1))
+}
+
+// append adds a sample to c, unless it repeats the last one.
+func (st *sampleStore) append(c *column, t int64, value uint64, extra string) {
+	first, sameExtra := c.tail.used == 0, st.extra(c.extra) == extra
+	if t == c.time && value == c.value && sameExtra && !first {
+		return
 	}
 
-	start := len(c.data)
+	var flags byte
+	room := 1 + wordBytes
+	step := t - c.time
+	stepChange := protowire.EncodeZigZag(step - c.step)
+	if stepChange != 0 {
+		flags |= newStep
+		room += protowire.SizeVarint(stepChange)
+	}
+	if !sameExtra {
+		flags |= newExtra
+		room += binary.MaxVarintLen32
+		if c.extra = 0; extra != "" {
+			c.extra = extraID(st.extras.add(extra) + 1)
+			st.extraBytes += int64(len(extra))
+		}
+	}
+	if int(c.tail.used)+room > chunkBytes {
+		c.tail.previous, c.tail.used = chunkID(st.chunks.add(c.tail)+1), 0
+	}
+
 	change := value ^ c.value
 	skipped := min(bits.LeadingZeros64(change)/8, skippedBytes)
 	change <<= 8 * skipped
 	stored := wordBytes - bits.TrailingZeros64(change)/8
-	flags := byte(stored | skipped<<skippedShift)
-	data := binary.BigEndian.AppendUint64(c.data[:start+1], change)[:start+1+stored]
+	out := c.tail.bytes[c.tail.used:]
+	out[0] = flags | byte(stored|skipped<<skippedShift)
+	binary.BigEndian.PutUint64(out[1:], change)
+	size := 1 + stored
+	if flags&newStep != 0 {
+		size += binary.PutUvarint(out[size:], stepChange)
+	}
+	if flags&newExtra != 0 {
+		size += binary.PutUvarint(out[size:], uint64(c.extra))
+	}
+	c.tail.used += uint8(size)
 
-	step := t - c.time
-	if step != c.step {
-		flags |= newStep
-		data = binary.AppendVarint(data, step-c.step)
-	}
-	if !sameExtra {
-		flags |= newExtra
-		data = protowire.AppendString(data, extra)
-		c.extraStart, c.extraEnd = uint32(len(data)-len(extra)), uint32(len(data))
-	}
-	data[start] = flags
-	if start == 0 {
+	if first {
 		step = 0 // the first time is no guide to the step
 	}
-	c.data = c.data[:len(data)]
 	c.time, c.step, c.value = t, step, value
-	return grown
 }
 
-// read replaces into with the normalized samples in [minT, maxT].
-func (c *column) read(minT, maxT int64, into *rows.Samples) {
-	into.Reset()
+// read appends c's samples in [minT, maxT], in order of arrival.
+func (st *sampleStore) read(c *column, minT, maxT int64, into *rows.Samples) {
+	chain := append(make([]*chunk, 0, 32), &c.tail)
+	for id := c.tail.previous; id != 0; id = st.chunk(id).previous {
+		chain = append(chain, st.chunk(id))
+	}
+
 	var (
 		t, step int64
 		value   uint64
 		extra   string
+		first   = true
 	)
-	for data, first := c.data, true; len(data) > 0; first = false {
-		flags := data[0]
-		stored := int(flags & valueBytes)
-		value ^= highBytes(data[1:], stored) >> (8 * (flags >> skippedShift & skippedBytes))
-		data = data[1+stored:]
-		if flags&newStep != 0 {
-			change, n := binary.Varint(data)
-			step, data = step+change, data[n:]
-		}
-		if flags&newExtra != 0 {
-			var n int
-			extra, n = protowire.ConsumeString(data)
-			data = data[n:]
-		}
-		if t += step; first {
-			step = 0
-		}
-		if minT <= t && t <= maxT {
-			into.Append(t, value, extra)
+	for i := len(chain) - 1; i >= 0; i-- {
+		data := &chain[i].bytes
+		for at, end := 0, int(chain[i].used); at < end; first = false {
+			flags := data[at]
+			stored := int(flags & valueBytes)
+			change := binary.BigEndian.Uint64(data[at+1:]) &^ (^uint64(0) >> (8 * stored))
+			value ^= change >> (8 * (flags >> skippedShift & skippedBytes))
+			at += 1 + stored
+			if flags&newStep != 0 {
+				stepChange, n := binary.Varint(data[at:])
+				step, at = step+stepChange, at+n
+			}
+			if flags&newExtra != 0 {
+				id, n := binary.Uvarint(data[at:])
+				extra, at = st.extra(extraID(id)), at+n
+			}
+			if t += step; first {
+				step = 0
+			}
+			if minT <= t && t <= maxT {
+				into.Append(t, value, extra)
+			}
 		}
 	}
-	into.Normalize()
-}
-
-// highBytes returns a word whose n most significant bytes are the first of
-// data. It looks no further than len(data), where a writer may be at work.
-func highBytes(data []byte, n int) uint64 {
-	if len(data) < wordBytes {
-		var padded [wordBytes]byte
-		copy(padded[:], data)
-		data = padded[:]
-	}
-	return binary.BigEndian.Uint64(data) &^ (^uint64(0) >> (8 * n))
 }

@@ -8,14 +8,12 @@ import (
 )
 
 const (
-	// Columns are allocated a page at a time, so growing copies none of them.
-	pageColumns = 512
-	minSlots    = 16
+	minSlots = 16
 	// prefetchRows is how far ahead memory is fetched.
 	prefetchRows = 32
-	// columnOverheadBytes is what a series costs beyond its labels and samples:
-	// the column, the Series, two slots and a place in the key order.
-	columnOverheadBytes = 64 + 64 + 16 + 4
+	// seriesOverheadBytes is what a series costs beyond its labels and column:
+	// the Series, two slots and a place in the key order.
+	seriesOverheadBytes = 64 + 16 + 4
 )
 
 // columnID numbers columns from 0 in order of arrival.
@@ -23,8 +21,9 @@ type columnID uint32
 
 // columnSet holds exactly one column for each series.
 type columnSet struct {
-	pages [][]column // all but the last have pageColumns columns
-	count columnID
+	columns     paged[column]
+	samples     sampleStore
+	seriesBytes int64
 	// slots is a hash table with linear probing, a power of two long and at
 	// most three quarters full.
 	slots []slot
@@ -35,23 +34,29 @@ type slot struct {
 	next columnID // the column's id plus one; 0 in an empty slot
 }
 
-func (cs *columnSet) at(id columnID) *column { return &cs.pages[id/pageColumns][id%pageColumns] }
+func (cs *columnSet) at(id columnID) *column { return cs.columns.at(uint32(id)) }
 
-// addBatch appends every row to its column, and returns the growth in bytes.
+func (cs *columnSet) count() columnID { return columnID(cs.columns.count) }
+
+func (cs *columnSet) bytes() int64 {
+	return cs.seriesBytes + cs.columns.bytes() + cs.samples.chunks.bytes() + cs.samples.extras.bytes() + cs.samples.extraBytes
+}
+
+// addBatch appends every row to its column.
 //
 // Clients send their series in the same order each time, so a row usually
 // belongs to the column after the previous row's. Trying that first walks
 // memory in order and touches neither the hash table nor the Series.
-func (cs *columnSet) addBatch(b *rows.Batch) int64 {
+func (cs *columnSet) addBatch(b *rows.Batch) {
 	var (
-		grown, prefetched int
-		c                 *column
-		next              columnID
+		prefetched int
+		c          *column
+		next       columnID
 	)
 	for i, s := range b.Series {
 		if c == nil || c.series != s {
 			id := next
-			if id >= cs.count || cs.at(id).series != s {
+			if id >= cs.count() || cs.at(id).series != s {
 				if i >= prefetched {
 					prefetched = min(i+prefetchRows, len(b.Series))
 					cs.prefetchSlots(b.Series[i:prefetched])
@@ -59,7 +64,6 @@ func (cs *columnSet) addBatch(b *rows.Batch) int64 {
 				var found bool
 				if id, found = cs.find(s); !found {
 					id = cs.add(s)
-					grown += columnOverheadBytes + len(s.Labels)
 				}
 			}
 			c, next = cs.at(id), id+1
@@ -67,14 +71,13 @@ func (cs *columnSet) addBatch(b *rows.Batch) int64 {
 				c.series = s // the same series interned anew: later rows will use this pointer
 			}
 		}
-		grown += c.append(b.Times[i], b.Values[i], b.Extra(i))
+		cs.samples.append(c, b.Times[i], b.Values[i], b.Extra(i))
 	}
-	return int64(grown)
 }
 
 // prefetchSlots overlaps the cache misses of the lookups that are coming.
 func (cs *columnSet) prefetchSlots(series []*rows.Series) {
-	if cs.count == 0 {
+	if cs.count() == 0 {
 		return
 	}
 	var sum uint32
@@ -84,8 +87,33 @@ func (cs *columnSet) prefetchSlots(series []*rows.Series) {
 	runtime.KeepAlive(sum)
 }
 
+// prefetchColumns does the same for reading up to prefetchRows columns, which
+// in key order lie all over memory.
+func (cs *columnSet) prefetchColumns(ids []columnID) {
+	const maxChunks = 16 // for each column, so that all stay in the cache
+	var series [prefetchRows]*rows.Series
+	var chunks [prefetchRows]chunkID
+	var sum byte
+	for i, id := range ids {
+		c := cs.at(id)
+		series[i], chunks[i] = c.series, c.tail.previous
+		sum += c.tail.bytes[chunkBytes-1]
+	}
+	for range maxChunks {
+		for i, id := range chunks[:len(ids)] {
+			if id != 0 {
+				c := cs.samples.chunk(id)
+				chunks[i] = c.previous
+				sum += c.bytes[chunkBytes/2] + c.bytes[chunkBytes-1]
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
+	rows.Prefetch(series[:len(ids)])
+}
+
 func (cs *columnSet) find(s *rows.Series) (columnID, bool) {
-	if cs.count == 0 {
+	if cs.count() == 0 {
 		return 0, false
 	}
 	hash := hashOf(s)
@@ -101,16 +129,10 @@ func (cs *columnSet) find(s *rows.Series) (columnID, bool) {
 }
 
 func (cs *columnSet) add(s *rows.Series) columnID {
-	id := cs.count
-	cs.count++
-	if id%pageColumns == 0 {
-		// The first page grows by appending, which keeps a small head small.
-		cs.pages = append(cs.pages, make([]column, 0, min(id, pageColumns)))
-	}
-	page := &cs.pages[id/pageColumns]
-	*page = append(*page, column{series: s})
+	id := columnID(cs.columns.add(column{series: s}))
+	cs.seriesBytes += seriesOverheadBytes + int64(len(s.Labels))
 
-	if 4*int(cs.count) > 3*len(cs.slots) {
+	if 4*int(cs.count()) > 3*len(cs.slots) {
 		old := cs.slots
 		cs.slots = make([]slot, max(2*len(old), minSlots))
 		for _, slot := range old {

@@ -9,7 +9,6 @@ package head
 import (
 	"iter"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,7 +67,9 @@ func (h *Head) Index() {
 	h.queueMu.Unlock()
 
 	for _, b := range queue {
-		h.bytes.Add(h.columns.addBatch(b) - b.Bytes())
+		before := h.columns.bytes()
+		h.columns.addBatch(b)
+		h.bytes.Add(h.columns.bytes() - before - b.Bytes())
 	}
 	h.unindexed.Add(-int64(len(queue)))
 }
@@ -90,7 +91,7 @@ func (h *Head) Len() int {
 	h.Index()
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	return int(h.columns.count)
+	return int(h.columns.count())
 }
 
 // SeriesSince returns, in order of arrival, the series that came after those
@@ -99,7 +100,7 @@ func (h *Head) SeriesSince(cursor int) (series []*rows.Series, next int) {
 	h.Index()
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	next = int(h.columns.count)
+	next = int(h.columns.count())
 	series = make([]*rows.Series, 0, next-cursor)
 	for id := cursor; id < next; id++ {
 		series = append(series, h.columns.at(columnID(id)).series)
@@ -111,13 +112,13 @@ func (h *Head) SeriesSince(cursor int) (series []*rows.Series, next int) {
 // [minT, maxT]. The series need not be the pointer that was added.
 func (h *Head) Read(s *rows.Series, minT, maxT int64, into *rows.Samples) {
 	h.Index()
-	var c column
+	into.Reset()
 	h.mu.RLock()
 	if id, ok := h.columns.find(s); ok {
-		c = *h.columns.at(id)
+		h.columns.samples.read(h.columns.at(id), minT, maxT, into)
 	}
 	h.mu.RUnlock()
-	c.read(minT, maxT, into)
+	into.Normalize()
 }
 
 // Sorted yields each series in keys once, in [rows.Compare] order, with its
@@ -126,11 +127,19 @@ func (h *Head) Read(s *rows.Series, minT, maxT int64, into *rows.Samples) {
 func (h *Head) Sorted(keys extent.Range) iter.Seq2[*rows.Series, *rows.Samples] {
 	return func(yield func(*rows.Series, *rows.Samples) bool) {
 		var samples rows.Samples
-		var scratch [prefetchRows]column
-		for ids := range slices.Chunk(h.idsIn(keys), len(scratch)) {
-			for _, c := range h.fetch(ids, &scratch) {
-				c.read(math.MinInt64, math.MaxInt64, &samples)
-				if !yield(c.series, &samples) {
+		for ids := range slices.Chunk(h.idsIn(keys), prefetchRows) {
+			for i, id := range ids {
+				samples.Reset()
+				h.mu.RLock()
+				if i == 0 {
+					h.columns.prefetchColumns(ids)
+				}
+				c := h.columns.at(id)
+				s := c.series
+				h.columns.samples.read(c, math.MinInt64, math.MaxInt64, &samples)
+				h.mu.RUnlock()
+				samples.Normalize()
+				if !yield(s, &samples) {
 					return
 				}
 			}
@@ -138,32 +147,11 @@ func (h *Head) Sorted(keys extent.Range) iter.Seq2[*rows.Series, *rows.Samples] 
 	}
 }
 
-// fetch copies columns. In key order they lie all over memory, so it also
-// brings their samples and labels into the cache, where the misses overlap.
-func (h *Head) fetch(ids []columnID, into *[prefetchRows]column) []column {
-	h.mu.RLock()
-	for i, id := range ids {
-		into[i] = *h.columns.at(id)
-	}
-	h.mu.RUnlock()
-
-	var series [prefetchRows]*rows.Series
-	var sum byte
-	for i := range ids {
-		data := into[i].data
-		series[i] = into[i].series
-		sum += data[0] + data[len(data)-1]
-	}
-	runtime.KeepAlive(sum)
-	rows.Prefetch(series[:len(ids)])
-	return into[:len(ids)]
-}
-
 // idsIn returns the columns whose key is in keys, sorted by series.
 func (h *Head) idsIn(keys extent.Range) []columnID {
 	h.Index()
 	h.mu.RLock()
-	if h.order.count() < int(h.columns.count) {
+	if h.order.count() < int(h.columns.count()) {
 		h.mu.RUnlock()
 		h.mu.Lock()
 		h.order.catchUp(&h.columns)

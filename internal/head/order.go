@@ -31,8 +31,8 @@ func (o *keyOrder) catchUp(cs *columnSet) {
 		key extent.Key
 		id  columnID
 	}
-	entries := make([]entry, 0, int(cs.count)-o.count())
-	for id := columnID(o.count()); id < cs.count; id++ {
+	entries := make([]entry, 0, int(cs.count())-o.count())
+	for id := columnID(o.count()); id < cs.count(); id++ {
 		entries = append(entries, entry{cs.at(id).series.Key, id})
 	}
 	slices.SortFunc(entries, func(a, b entry) int {

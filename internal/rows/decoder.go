@@ -10,11 +10,6 @@ import (
 // decoder lacks. The sender resets its [Encoder] and sends the batch again.
 var ErrUnknownSeries = errors.New("batch refers to an undefined series")
 
-// pageRefs is how many consecutive refs share one entry of the dictionary.
-const pageRefs = 16
-
-type dictionaryPage [pageRefs]*Series
-
 // Decoder decodes the batches of one [Encoder], or of several that use the
 // same [Table]. Defining a series twice is harmless, so batches may be doubled
 // or reordered. It is safe for concurrent use.
@@ -23,7 +18,7 @@ type Decoder struct {
 	maxPages int // 0: no bound
 
 	mu    sync.RWMutex
-	pages map[uint64]*dictionaryPage // by the sender's ref / pageRefs
+	known dictionary
 }
 
 // NewDecoder returns a decoder that interns series in table and never forgets
@@ -33,7 +28,7 @@ func NewDecoder(table *Table) *Decoder { return &Decoder{table: table} }
 // NewLinkDecoder returns a decoder for a sender that can be asked to start
 // again. It forgets every definition once it has room for over maxSeries.
 func NewLinkDecoder(table *Table, maxSeries int) *Decoder {
-	return &Decoder{table: table, maxPages: maxSeries/pageRefs + 1}
+	return &Decoder{table: table, maxPages: maxSeries/pageRefs + pagesASection + 1}
 }
 
 // Learn reads only the definitions of an encoded batch.
@@ -47,21 +42,10 @@ func (d *Decoder) Learn(buf []byte) error {
 func (d *Decoder) Remember(series []*Series) (added int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.pages == nil {
-		d.pages = map[uint64]*dictionaryPage{}
-	}
-	var page *dictionaryPage
-	var pageIndex uint64
+	known := dictionaryCursor{dictionary: &d.known}
 	for _, s := range series {
-		if page == nil || s.Ref/pageRefs != pageIndex {
-			pageIndex = s.Ref / pageRefs
-			if page = d.pages[pageIndex]; page == nil {
-				page = new(dictionaryPage)
-				d.pages[pageIndex] = page
-			}
-		}
-		if s.Ref != 0 && page[s.Ref%pageRefs] == nil {
-			page[s.Ref%pageRefs] = s
+		if s.Ref != 0 && known.get(s.Ref) == nil {
+			known.set(s.Ref, s)
 			added++
 		}
 	}
@@ -77,16 +61,14 @@ func (d *Decoder) Decode(buf []byte) (*Batch, error) {
 	}
 	count := c.count()
 	b := NewBatch(count)
+	b.Series, b.Times, b.Values = b.Series[:count], b.Times[:count], b.Values[:count]
 
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	var (
-		ref       uint64
-		t         int64
-		page      *dictionaryPage
-		pageIndex uint64
-	)
-	for range count {
+	var ref uint64
+	var t int64
+	known := dictionaryCursor{dictionary: &d.known}
+	for i := range count {
 		flags := c.byte()
 		value := c.highBytes(int(flags & rowValueBytes))
 		if flags&rowNewRef != 0 {
@@ -97,30 +79,25 @@ func (d *Decoder) Decode(buf []byte) (*Batch, error) {
 		if flags&rowNewTime != 0 {
 			t += c.varint()
 		}
-		var extra string
 		if flags&rowExtra != 0 {
-			extra = string(c.bytes())
+			if b.Extras == nil {
+				b.Extras = make([]string, count)
+			}
+			b.Extras[i] = string(c.bytes())
 		}
 		if c.failed {
-			break
-		}
-		if page == nil || ref/pageRefs != pageIndex {
-			pageIndex = ref / pageRefs
-			page = d.pages[pageIndex]
+			return nil, fmt.Errorf("%w: row %d of %d", ErrMalformed, i, count)
 		}
 		var s *Series
 		if ref == 0 && len(unnumbered) > 0 {
 			s, unnumbered = unnumbered[0], unnumbered[1:]
-		} else if page != nil {
-			s = page[ref%pageRefs]
-		}
-		if s == nil {
+		} else if s = known.get(ref); s == nil {
 			return nil, fmt.Errorf("%w: ref %d", ErrUnknownSeries, ref)
 		}
-		b.Add(s, t, value, extra)
+		b.Series[i], b.Times[i], b.Values[i] = s, t, value
 	}
 	if c.failed || len(c.buf) > 0 {
-		return nil, fmt.Errorf("%w: row %d of %d", ErrMalformed, b.Len(), count)
+		return nil, fmt.Errorf("%w: the batch does not end after its %d rows", ErrMalformed, count)
 	}
 	return b, nil
 }
@@ -141,8 +118,8 @@ func (d *Decoder) learn(c *cursor) (unnumbered []*Series, err error) {
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.pages == nil || d.maxPages > 0 && len(d.pages) > d.maxPages {
-		d.pages = map[uint64]*dictionaryPage{}
+	if d.maxPages > 0 && d.known.pages > d.maxPages {
+		d.known = dictionary{}
 	}
 	chunk := definitionChunks.Get().(*definitionChunk)
 	defer definitionChunks.Put(chunk)
@@ -194,17 +171,13 @@ func (chunk *definitionChunk) add(ref uint64) []byte {
 func (d *Decoder) define(tenant string, chunk *definitionChunk, unnumbered []*Series) []*Series {
 	var series [ChunkSeries]*Series
 	d.table.InternAll(tenant, chunk.labels[:chunk.count], series[:])
+	known := dictionaryCursor{dictionary: &d.known}
 	for i, ref := range chunk.refs[:chunk.count] {
 		if ref == 0 {
 			unnumbered = append(unnumbered, series[i])
-			continue
+		} else {
+			known.set(ref, series[i])
 		}
-		page := d.pages[ref/pageRefs]
-		if page == nil {
-			page = new(dictionaryPage)
-			d.pages[ref/pageRefs] = page
-		}
-		page[ref%pageRefs] = series[i]
 	}
 	chunk.count = 0
 	return unnumbered

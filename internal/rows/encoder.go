@@ -20,14 +20,36 @@ const (
 	rowNewTime    = 0x20 // the time is not the previous time
 	rowExtra      = 0x40 // an extra follows
 
-	// maxConfirmedWords bounds an Encoder's memory at about 8 MiB. At the
+	// blockRefs is how many consecutive refs share one entry of a refSet.
+	blockRefs = 512
+	// maxConfirmedBlocks bounds an Encoder's memory at about 6 MiB. At the
 	// bound it forgets everything, and defines series again as they come.
-	maxConfirmedWords = 1 << 18
+	maxConfirmedBlocks = 1 << 16
 )
 
-// refSet is a sparse bit set: bit ref%64 of word ref/64. A table numbers the
-// series of one request consecutively, so words are well filled.
-type refSet map[uint64]uint64
+// refSet is a sparse bit set, by ref / blockRefs. A table numbers the series of
+// one request consecutively, so one block serves many rows.
+type refSet map[uint64]*refBlock
+
+type refBlock [blockRefs / 64]uint64
+
+// has is false for a nil block.
+func (b *refBlock) has(ref uint64) bool { return b != nil && b[ref%blockRefs/64]>>(ref%64)&1 != 0 }
+
+func (b *refBlock) add(ref uint64) { b[ref%blockRefs/64] |= 1 << (ref % 64) }
+
+// block returns the block with this index, which it adds if need be.
+func (s *refSet) block(index uint64) *refBlock {
+	if *s == nil {
+		*s = refSet{}
+	}
+	b := (*s)[index]
+	if b == nil {
+		b = new(refBlock)
+		(*s)[index] = b
+	}
+	return b
+}
 
 // Encoder encodes batches for one [Decoder], spelling out a series only until
 // the decoder is known to have it. Every series with a Ref must come from the
@@ -69,11 +91,14 @@ func (e *Encoder) Confirm(d Defined) {
 	if d.resets != e.resets {
 		return
 	}
-	if e.confirmed == nil || len(e.confirmed) >= maxConfirmedWords {
-		e.confirmed = make(refSet, len(d.refs))
+	if len(e.confirmed) >= maxConfirmedBlocks {
+		e.confirmed = nil
 	}
-	for index, word := range d.refs {
-		e.confirmed[index] |= word
+	for index, words := range d.refs {
+		confirmed := e.confirmed.block(index)
+		for i, word := range words {
+			confirmed[i] |= word
+		}
 	}
 }
 
@@ -92,23 +117,22 @@ func (e *Encoder) unconfirmed(series []*Series) ([]*Series, Defined) {
 	defer e.mu.RUnlock()
 	var unknown []*Series
 	defined := Defined{resets: e.resets}
-	index, word := ^uint64(0), uint64(0) // the last word used: confirmed or just defined
+	var confirmed, fresh *refBlock // the blocks at index
+	index := ^uint64(0)
 	for _, s := range series {
-		if s.Ref/64 != index {
-			index = s.Ref / 64
-			word = e.confirmed[index] | defined.refs[index]
+		if s.Ref/blockRefs != index {
+			index = s.Ref / blockRefs
+			confirmed, fresh = e.confirmed[index], defined.refs[index]
 		}
-		bit := uint64(1) << (s.Ref % 64)
-		if word&bit != 0 {
+		if confirmed.has(s.Ref) || fresh.has(s.Ref) {
 			continue
 		}
 		unknown = append(unknown, s)
 		if s.Ref != 0 {
-			if defined.refs == nil {
-				defined.refs = refSet{}
+			if fresh == nil {
+				fresh = defined.refs.block(index)
 			}
-			defined.refs[index] |= bit
-			word |= bit
+			fresh.add(s.Ref)
 		}
 	}
 	return unknown, defined

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/corvane-telemetry/stemma/internal/compact"
 	"github.com/corvane-telemetry/stemma/internal/member"
 	"github.com/corvane-telemetry/stemma/internal/quorum"
@@ -40,6 +42,7 @@ type Config struct {
 	Repairer  *repair.Repairer
 	Compactor *compact.Compactor
 	Log       *slog.Logger
+	Metrics   prometheus.Registerer // may be nil
 }
 
 // Admin is one node's end of the admin API. It is safe for concurrent use.
@@ -62,6 +65,7 @@ func New(cfg Config) *Admin {
 	sumsMethod.Handle(cfg.Endpoint, a.serveSums)
 	rowsMethod.Handle(cfg.Endpoint, a.serveRows)
 	compareMethod.Handle(cfg.Endpoint, a.serveCompare)
+	a.register(cfg.Metrics)
 	return a
 }
 

@@ -329,7 +329,7 @@ func count[N int | int64](n N, noun string) string { return english.Plural(int(n
 
 func size(bytes int64) string { return humanize.Bytes(uint64(max(bytes, 0))) }
 
-func choose(when bool, yes, no string) string {
+func choose[T any](when bool, yes, no T) T {
 	if when {
 		return yes
 	}

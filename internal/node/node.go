@@ -131,7 +131,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Metrics: cfg.Metrics, Workers: cfg.Workers, PageRows: cfg.PageRows,
 	})
 	n.Admin = admin.New(admin.Config{
-		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Compactor: n.Compactor, Log: log,
+		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
 	})
 	return n, nil
 }

@@ -129,10 +129,9 @@ function drawLineage({ part, day, extent, replicas }) {
   return [
     html("h2", {}, "Lineage of ", html("span", { class: "id" }, part)),
     html("p", { class: "muted" }, `${count(writes(extent), "write")} at keys ${keysOf(extent)} on ${day}. Green parts have its rows now.`),
-    replicas.map((family) => [
+    html("div", { class: "families" }, replicas.map((family) => html("div", {},
       html("h3", {}, `${family.node} ${holds(family)}`),
-      family.claims?.length > 0 && html("div", { class: "scroll" }, drawFamily(family, part)),
-    ]),
+      family.claims?.length > 0 && html("div", { class: "scroll" }, drawFamily(family, part))))),
   ];
 }
 

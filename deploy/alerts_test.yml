@@ -1,0 +1,98 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a hole pages, and outlasts a silent holder
+    interval: 1m
+    input_series:
+      - { series: 'stemma_node_holes{job="stemma",instance="n0"}', values: '0 1 0 0 0 0 0 0' }
+    promql_expr_test:
+      - eval_time: 3m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: [{ labels: '{alertname="StemmaHole"}', value: 1 }]
+      - eval_time: 7m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: []
+  - name: a doubt pages once, however many members see it
+    interval: 1m
+    input_series:
+      - { series: 'stemma_node_doubts{job="stemma",instance="n0"}', values: '1' }
+      - { series: 'stemma_node_doubts{job="stemma",instance="n1"}', values: '1' }
+    promql_expr_test:
+      - eval_time: 0m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: [{ labels: '{alertname="StemmaDoubt"}', value: 1 }]
+  - name: rows on one copy page only if they stay so
+    interval: 1m
+    input_series:
+      - { series: 'stemma_repair_one_copy_wants{instance="n0"}', values: '1x10' }
+    promql_expr_test:
+      - eval_time: 4m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: []
+      - eval_time: 5m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: [{ labels: '{alertname="StemmaRowsOnOneCopy"}', value: 1 }]
+  - name: an old want warns
+    interval: 1m
+    input_series:
+      - { series: 'stemma_repair_oldest_want_seconds{instance="n0"}', values: '0+60x20' }
+      - { series: 'stemma_node_stand_in_shards{instance="n0"}', values: '0x20' }
+    promql_expr_test:
+      - eval_time: 10m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: []
+      - eval_time: 12m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: [{ labels: '{alertname="StemmaOldWant"}', value: 1 }]
+  - name: a stand-in's wants do not, though the stand-in does in time
+    interval: 1m
+    input_series:
+      - { series: 'stemma_repair_oldest_want_seconds{instance="n0"}', values: '0+60x70' }
+      - { series: 'stemma_node_stand_in_shards{instance="n0"}', values: '2x70' }
+    promql_expr_test:
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: []
+      - eval_time: 61m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: [{ labels: '{alertname="StemmaStandIn"}', value: 1 }]
+  - name: a filling disk warns
+    interval: 1m
+    input_series:
+      - { series: 'stemma_store_disk_free_bytes{instance="n0"}', values: '30-1x29' }
+      - { series: 'stemma_store_disk_free_bytes{instance="n1"}', values: '10x40' }
+      - { series: 'stemma_store_disk_total_bytes{instance="n0"}', values: '100x40' }
+      - { series: 'stemma_store_disk_total_bytes{instance="n1"}', values: '100x40' }
+    promql_expr_test:
+      - eval_time: 14m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: []
+      - eval_time: 15m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: [{ labels: '{alertname="StemmaDiskSpace"}', value: 1 }]
+  - name: a new node is not overdue for a scrub, but one that never finishes is
+    interval: 1m
+    input_series:
+      - { series: 'stemma_store_last_scrub_timestamp_seconds{instance="new"}', values: '0x70' }
+      - { series: 'process_start_time_seconds{instance="new"}', values: '0x70' }
+      - { series: 'stemma_store_last_scrub_timestamp_seconds{instance="old"}', values: '0x70' }
+      - { series: 'process_start_time_seconds{instance="old"}', values: '-1300000x70' }
+    promql_expr_test:
+      - eval_time: 59m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: []
+      - eval_time: 61m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: [{ labels: '{alertname="StemmaScrubOverdue"}', value: 1 }]
+  - name: control is down once no process is active
+    interval: 1m
+    input_series:
+      - { series: 'stemma_control_active{instance="c0"}', values: '1x9 0x10' }
+    promql_expr_test:
+      - eval_time: 9m
+        expr: count by (alertname) (ALERTS)
+        exp_samples: []
+      - eval_time: 16m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="StemmaControlDown"}', value: 1 }]

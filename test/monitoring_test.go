@@ -1,0 +1,49 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/cluster"
+	"github.com/corvane-telemetry/stemma/internal/launch"
+)
+
+func TestAlertsAndDashboardNameOnlyRealMetrics(t *testing.T) {
+	port, release, err := cluster.ReservePorts(1)
+	require.NoError(t, err)
+	t.Cleanup(release)
+	controlAddr := fmt.Sprint("127.0.0.1:", port)
+	f := start(t, cluster.Config{Edit: func(c *launch.Cluster) {
+		c.Control[0].Command = append(c.Control[0].Command, "--metrics-listen="+controlAddr)
+	}}, oneTenant)
+	f.write(1)
+
+	_, exported := f.call(http.MethodGet, "/metrics", "")
+	f.must(cluster.Await(f.ctx, "control's metrics", 10*time.Millisecond, func(context.Context) error {
+		resp, err := http.Get("http://" + controlAddr + "/metrics")
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		text, err := io.ReadAll(resp.Body)
+		exported += string(text)
+		return err
+	}))
+	for _, path := range []string{"../deploy/alerts.yml", "../deploy/grafana-dashboard.json", "../docs/operations.md"} {
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		names := regexp.MustCompile(`\bstemma_[a-z_]*[a-z]\b`).FindAllString(string(text), -1)
+		require.NotEmpty(t, names)
+		for _, name := range names {
+			require.True(t, regexp.MustCompile(`(?m)^`+name+`[ {]`).MatchString(exported), "%s names %s", path, name)
+		}
+	}
+}

@@ -1,0 +1,250 @@
+package test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/cluster"
+	"github.com/corvane-telemetry/stemma/internal/load"
+)
+
+// operator prepares an operator's command, sent to a node that no test harms.
+func (f *fixture) operator(args ...string) *exec.Cmd {
+	return stemma(f.ctx, append(args, "--addr", f.peers[0].URL)...)
+}
+
+// ask runs an operator's command that must succeed, and decodes its JSON.
+func ask[Reply any](f *fixture, args ...string) (reply Reply) {
+	f.t.Helper()
+	f.must(json.Unmarshal([]byte(succeed(f.t, f.operator(append(args, "--json")...))), &reply))
+	return reply
+}
+
+// call makes an HTTP request of a node, and returns the status and the body.
+func (f *fixture) call(method, path, body string) (int, string) {
+	f.t.Helper()
+	req, err := http.NewRequestWithContext(f.ctx, method, f.peers[0].URL+path, strings.NewReader(body))
+	f.must(err)
+	req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	resp, err := http.DefaultClient.Do(req)
+	f.must(err)
+	defer resp.Body.Close()
+	reply, err := io.ReadAll(resp.Body)
+	f.must(err)
+	return resp.StatusCode, string(reply)
+}
+
+// loseEverything empties every part file, has the nodes notice, and returns what the files held.
+func (f *fixture) loseEverything() (backup map[string][]byte) {
+	f.t.Helper()
+	f.converge()
+	f.settle(f.Nodes...)
+	// A clean stop leaves no flushed rows in memory or in the log to refill the parts from.
+	f.must(cluster.Each(f.Nodes, func(n *cluster.Node) error { return n.Stop(f.ctx) }))
+	backup = map[string][]byte{}
+	for _, n := range f.Nodes {
+		for path := range cluster.FileSizes(n.Bucket) {
+			content, err := os.ReadFile(path)
+			f.must(err)
+			backup[path] = content
+			f.must(os.Remove(path))
+		}
+	}
+	f.must(cluster.Each(f.Nodes, func(n *cluster.Node) error { return n.Run(f.ctx) }))
+	f.awaitStatus("holes", func(s admin.Status) bool {
+		return s.Holes > 0 && s.Nodes[0].Proven && s.Nodes[1].Proven && s.Nodes[2].Proven
+	})
+	return backup
+}
+
+func (f *fixture) awaitStatus(what string, reached func(admin.Status) bool) {
+	f.t.Helper()
+	f.must(cluster.Await(f.ctx, what, 10*time.Millisecond, func(ctx context.Context) error {
+		status, err := f.peers[0].Admin.Status(ctx)
+		if err == nil && !reached(status) {
+			err = fmt.Errorf("status is %+v", status)
+		}
+		return err
+	}))
+}
+
+var oneTenant = load.Config{Series: 3000}
+
+func TestAHoleHealsByTheCommandsThatItSuggests(t *testing.T) {
+	f := start(t, cluster.Config{NodeFlags: []string{forgetLog}}, oneTenant)
+	f.write(10)
+	backup := f.loseEverything()
+
+	hole := ask[admin.Holes](f, "holes").Holes[0]
+	require.Equal(t, []string{"default"}, hole.Tenants)
+	require.Equal(t, []admin.Answer{{Node: "n0", Verdict: "damaged"}, {Node: "n1", Verdict: "damaged"}, {Node: "n2", Verdict: "damaged"}}, hole.Answers)
+	require.Contains(t, succeed(t, f.operator("status")), "NOT CONVERGED")
+	refuse(t, f.operator("status", "--wait=1ms"), "did not converge")
+	refuse(t, f.operator("verify"), hole.ID)
+	refuse(t, f.operator("ok-to-stop", "n0"), "NOT OK")
+	holes, err := f.victim.Counter(f.ctx, "stemma_node_holes")
+	f.must(err)
+	require.Positive(t, holes)
+
+	follow := func(step admin.Step) string { return succeed(t, f.operator(strings.Fields(step.Command)[1:]...)) }
+	require.Contains(t, follow(hole.Next[0]), "holds none of it")
+	for path, content := range backup {
+		if filepath.Dir(path) == f.Nodes[0].Bucket {
+			f.must(os.WriteFile(path, content, 0o600))
+		}
+	}
+	follow(hole.Next[1])
+	require.True(t, ask[admin.Status](f, "status", "--wait=3m").Converged)
+	require.Equal(t, f.d.Ledger.Rows(), ask[admin.Verification](f, "verify").Rows)
+	f.must(f.Check(f.ctx, f.d))
+}
+
+func TestAcceptingALossEndsRefusalsButNotWarnings(t *testing.T) {
+	f := start(t, cluster.Config{NodeFlags: []string{forgetLog}}, oneTenant)
+	f.write(10)
+	f.loseEverything()
+	open := ask[admin.Holes](f, "holes").Holes
+	query := fmt.Sprintf(`/api/v1/series?match[]={__name__=~".%%2B"}&start=%d&end=%d`, open[0].From.Unix(), open[0].To.Unix())
+
+	refuse(t, f.operator("holes", "accept", open[0].ID), "give a reason")
+	refuse(t, f.operator("holes", "accept", open[0].ID, "hole-0", "--reason=typo"), `"hole-0" is not open`)
+	require.Len(t, ask[admin.Accepted](f, "holes", "accept", "--all", "--dry-run").Losses, len(open))
+	require.Equal(t, open, ask[admin.Holes](f, "holes").Holes, "nothing has been accepted so far")
+	code, _ := f.call(http.MethodGet, query, "")
+	require.Equal(t, http.StatusServiceUnavailable, code)
+
+	code, reply := f.call(http.MethodPost, "/admin/v1/holes/accept", "all=true&reason=disk+fire")
+	require.Equal(t, http.StatusOK, code, reply)
+	require.Equal(t, len(open), f.converge().Losses)
+	require.Contains(t, succeed(t, f.operator("holes")), "disk fire")
+	code, reply = f.call(http.MethodGet, query, "")
+	require.Equal(t, http.StatusOK, code)
+	require.Contains(t, reply, `"isPartial":true`)
+	require.Contains(t, reply, "disk fire")
+}
+
+func TestLineageFollowsAPartAcrossReplicas(t *testing.T) {
+	f := start(t, cluster.Config{}, oneTenant)
+	f.write(5)
+	f.converge()
+	succeed(t, f.operator("flush", "n2"))
+	flushed := ask[admin.Parts](f, "parts", "n2").Parts[0]
+	f.write(5)
+	f.converge()
+	f.settle(f.Nodes...)
+
+	found := ask[admin.Lineage](f, "lineage", fileOf(f.victim, flushed))
+	require.True(t, flushed.Extent.Equal(found.Extent))
+	require.Len(t, found.Replicas, 3)
+	for _, family := range found.Replicas {
+		rest := found.Extent
+		for _, relative := range family.Parts {
+			if relative.Covers {
+				require.Equal(t, admin.Live, relative.State)
+				rest = rest.Subtract(relative.Extent)
+			}
+		}
+		require.True(t, rest.IsEmpty() && family.Missing.IsEmpty(), family.Node)
+	}
+	require.Regexp(t, `merge +`+flushed.ID.String()+`\*`, succeed(t, f.operator("lineage", flushed.ID.String())))
+}
+
+func TestVerifyIsQuietUnderIngestAndFindsRot(t *testing.T) {
+	f := start(t, cluster.Config{Nodes: 4, NodeFlags: []string{"--flush-interval=200ms"}}, oneTenant)
+	stop := f.d.Start(f.ctx, load.Plan{Senders: 4, Rate: 50_000}, 0)
+	for range 5 {
+		f.awaitRows(6000)
+		require.Positive(t, ask[admin.Verification](f, "verify").Rows)
+	}
+	f.must(stop())
+	f.converge()
+	f.settle(f.Nodes...)
+
+	path, size, err := f.victim.LargestPart()
+	f.must(err)
+	f.must(cluster.Flip(path, size/3, 1))
+	refuse(t, f.operator("verify"), filepath.Base(path))
+	f.converge()
+	succeed(t, f.operator("verify"))
+}
+
+func TestStatusAnswersWhileControlAndANodeAreFrozen(t *testing.T) {
+	f := start(t, cluster.Config{}, oneTenant)
+	f.write(2)
+	f.converge()
+	succeed(t, f.operator("ok-to-stop", "--zone", f.victim.Zone, "--wait=1m"))
+	for _, control := range f.Control {
+		f.must(control.Pause())
+	}
+	f.awaitStatus("control to be missed", func(s admin.Status) bool { return !s.Control.Up && s.Converged })
+	refuse(t, f.operator("ok-to-stop", f.victim.ID), "control is down")
+
+	f.must(f.victim.Pause())
+	status := ask[admin.Status](f, "status")
+	require.False(t, status.Converged)
+	require.False(t, f.victim.In(status).Up)
+	require.Contains(t, status.Reasons[0], f.victim.ID+" is down")
+	refuse(t, f.operator("verify"), "unchecked")
+	f.must(f.victim.Resume())
+	f.converge()
+}
+
+func TestANodeIsDrainedStoppedAndForgotten(t *testing.T) {
+	f := start(t, cluster.Config{Nodes: 4}, uneven)
+	f.write(5)
+	leaving := f.Nodes[3]
+	f.d.Client.Use(f.peers[0].URL)
+	require.Contains(t, succeed(t, f.operator("throttle", "80MB")), "80 MB/s")
+	f.awaitStatus("the throttle", func(s admin.Status) bool { return s.Control.BulkBytesPerSecond == 80e6 })
+	refuse(t, f.operator("forget", leaving.ID), "is running")
+
+	succeed(t, f.operator("drain", leaving.ID))
+	require.Zero(t, leaving.In(f.converge()).Shards)
+	succeed(t, f.operator("drain", leaving.ID, "--undo"))
+	f.awaitStatus("shards to come back", func(s admin.Status) bool { return leaving.In(s).Shards > 0 })
+	succeed(t, f.operator("drain", leaving.ID))
+
+	succeed(t, f.operator("ok-to-stop", leaving.ID))
+	f.must(leaving.Stop(f.ctx))
+	succeed(t, f.operator("forget", leaving.ID))
+	f.awaitStatus("three nodes", func(s admin.Status) bool { return s.Converged && len(s.Nodes) == 3 })
+	require.Equal(t, f.d.Ledger.Rows(), ask[admin.Verification](f, "verify").Rows)
+}
+
+func TestBadAdminRequestsNameTheCause(t *testing.T) {
+	f := start(t, cluster.Config{}, oneTenant)
+	for request, want := range map[string]string{
+		"GET lineage/xyz":                                             "400 .*16 hex digits",
+		"GET lineage/00000000000000ff":                                "404 .*no node knows part",
+		"GET parts?node=n9":                                           "404 .*no node",
+		"GET ok-to-stop":                                              "400 .*name a node or a zone",
+		"GET ok-to-stop?zone=z":                                       "404 .*no zone",
+		"GET flush":                                                   "405 ",
+		"POST holes/accept?reason=x":                                  "400 .*name the holes",
+		"POST holes/accept?all=true&reason=x&dry_run":                 "400 .*parameter dry_run",
+		"POST holes/accept?all=true&reason=x&from=noon":               "400 .*parameter from",
+		"POST holes/accept?all=true&reason=x&from=20&to=10":           "400 .*ends before it starts",
+		"POST holes/accept?all=1&reason=" + strings.Repeat("x", 5000): "400 .*the limit is 500",
+		"POST drain":                                                  "400 .*node is required",
+		"POST drain?node=n9":                                          "409 .*no node",
+		"POST throttle?bytes_per_second=-1":                           "400 .*negative",
+	} {
+		method, path, _ := strings.Cut(request, " ")
+		code, reply := f.call(method, admin.Prefix+path, "")
+		require.Regexp(t, "^"+want, fmt.Sprint(code, " ", reply), request)
+	}
+	f.must(f.victim.Kill(f.ctx))
+	refuse(t, stemma(f.ctx, "status", "--addr", f.victim.URL), "no node is listening")
+}

@@ -94,9 +94,8 @@ func TestAHoleHealsByTheCommandsThatItSuggests(t *testing.T) {
 	refuse(t, f.operator("status", "--wait=1ms"), "did not converge")
 	refuse(t, f.operator("verify"), hole.ID)
 	refuse(t, f.operator("ok-to-stop", "n0"), "NOT OK")
-	holes, err := f.victim.Counter(f.ctx, "stemma_node_holes")
-	f.must(err)
-	require.Positive(t, holes)
+	_, metrics := f.call(http.MethodGet, "/metrics", "")
+	require.Regexp(t, `(?m)^stemma_node_holes [1-9]`, metrics)
 
 	follow := func(step admin.Step) string { return succeed(t, f.operator(strings.Fields(step.Command)[1:]...)) }
 	require.Contains(t, follow(hole.Next[0]), "holds none of it")

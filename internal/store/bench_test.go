@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"math"
 	"path/filepath"
 	"slices"
@@ -118,18 +119,21 @@ func BenchmarkAppend(b *testing.B) {
 	b.ReportMetric(float64(waits[len(waits)*99/100].Microseconds()), "p99-µs")
 }
 
-// BenchmarkFlush writes 48 rows of each of 300,000 series into a part.
+// BenchmarkFlush writes a head of 300,000 series into a part.
 func BenchmarkFlush(b *testing.B) {
-	const steps = 48
-	for b.Loop() {
-		b.StopTimer()
-		n := newRealNode(b).start(false)
-		n.fill(n.requests(), steps)
-		b.StartTimer()
-		require.NoError(b, n.Flush(ctx, extent.All))
-		b.ReportMetric(float64(n.Stats().Bytes)/benchSeries/steps, "part-B/row")
-		b.ReportMetric(float64(n.Stats().LogBytes)/benchSeries/steps, "log-B/row")
-		n.stop()
+	for _, steps := range []int{4, 12, 48} {
+		b.Run(fmt.Sprint("rows=", steps), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				n := newRealNode(b).start(false)
+				n.fill(n.requests(), steps)
+				b.StartTimer()
+				require.NoError(b, n.Flush(ctx, extent.All))
+				b.ReportMetric(float64(n.Stats().Bytes)/benchSeries/float64(steps), "part-B/row")
+				b.ReportMetric(float64(n.Stats().LogBytes)/benchSeries/float64(steps), "log-B/row")
+				n.stop()
+			}
+		})
 	}
 }
 

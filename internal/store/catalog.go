@@ -11,6 +11,9 @@ import (
 type catalog struct {
 	decoded *lineage.Catalog // nil until first needed
 	encoded []*index.Claims  // recorded after those in decoded
+	// floor is the length that the last fold could not go below, if that was over
+	// the limit. Only the removal of a part can lower it.
+	floor int
 }
 
 // len returns the number of claims, counting any encoded twice as two.
@@ -24,12 +27,13 @@ func (c *catalog) len() (n int) {
 	return n
 }
 
+// tooLong reports whether a fold is due. A fold leaves room for a quarter more,
+// so that its cost is spread over many claims.
+func (c *catalog) tooLong(limit int) bool { return c.len() > max(limit, c.floor+c.floor/4) }
+
 // claims returns the day's catalog, in which every live part has a chain.
 func (s *Store) claims(d *day) *lineage.Catalog {
 	c := &d.catalog
-	if c.decoded != nil && len(c.encoded) == 0 {
-		return c.decoded
-	}
 	complete := c.decoded != nil
 	if c.decoded == nil {
 		c.decoded = lineage.NewCatalog()
@@ -46,15 +50,16 @@ func (s *Store) claims(d *day) *lineage.Catalog {
 	if !complete {
 		s.rootOrphans(d)
 	}
-	if limit := s.cfg.CatalogClaims; c.decoded.Len() > limit {
-		// Folding to below the limit makes folds rare.
-		c.decoded.Fold(d.namedParts(), limit-limit/4)
+	if limit := s.cfg.CatalogClaims; c.tooLong(limit) {
+		if c.decoded.Fold(d.namedParts(), limit-limit/4); c.decoded.Len() > limit {
+			c.floor = c.decoded.Len()
+		}
 	}
 	return c.decoded
 }
 
 func (s *Store) foldIfLong(d *day) {
-	if d.catalog.len() > s.cfg.CatalogClaims {
+	if d.catalog.tooLong(s.cfg.CatalogClaims) {
 		s.claims(d)
 	}
 }

@@ -22,8 +22,9 @@ type day struct {
 	inParts extent.Extent
 	shrunk  bool
 
-	parts []*Part // oldest first
-	heads []*dayHead
+	parts  []*Part                // oldest first
+	totals map[extent.Range]total // of parts
+	heads  []*dayHead
 	// unreplayed is verified in the log but not yet decoded into heads.
 	unreplayed extent.Extent
 

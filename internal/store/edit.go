@@ -137,6 +137,7 @@ func (s *Store) applyDay(d *day, e *index.Day) {
 		d.known = d.known.Union(*e.Known)
 	}
 	d.addTenants(e.Tenants)
+	d.totals = nil
 	if e.Claims != nil {
 		d.catalog.encoded = append(d.catalog.encoded, e.Claims)
 	}
@@ -145,6 +146,7 @@ func (s *Store) applyDay(d *day, e *index.Day) {
 	for _, id := range e.Removed {
 		if f := s.files[fileKey{d.number, id}]; f != nil && f.part != nil {
 			d.parts, d.shrunk = slices.DeleteFunc(d.parts, func(p *Part) bool { return p.file == f }), true
+			d.catalog.floor = 0
 			s.unlist(f)
 		}
 	}

@@ -87,13 +87,38 @@ func (s *Store) Size(keys extent.Range) (bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, d := range s.days {
-		for _, p := range d.parts {
-			if both, ok := p.Keys.Intersect(keys); ok {
-				bytes += int64(float64(p.Size) * (both.Fraction() / p.Keys.Fraction()))
+		bytes += d.totalIn(keys).bytes
+	}
+	return bytes
+}
+
+// total sums up the parts in a key range.
+type total struct {
+	bytes       int64
+	quarantined int
+}
+
+// maxTotals bounds the ranges whose totals a day remembers. Callers ask for their shards.
+const maxTotals = 256
+
+// totalIn remembers its answers, since heartbeats ask again and again about days that never change.
+func (d *day) totalIn(keys extent.Range) total {
+	t, ok := d.totals[keys]
+	if ok {
+		return t
+	}
+	for _, p := range d.parts {
+		if both, ok := p.Keys.Intersect(keys); ok {
+			if t.bytes += int64(float64(p.Size) * (both.Fraction() / p.Keys.Fraction())); p.Quarantined {
+				t.quarantined++
 			}
 		}
 	}
-	return bytes
+	if d.totals == nil || len(d.totals) >= maxTotals {
+		d.totals = map[extent.Range]total{}
+	}
+	d.totals[keys] = t
+	return t
 }
 
 // Stats is a store's size and health.
@@ -121,11 +146,8 @@ func (s *Store) Stats() Stats {
 			s.foldIfLong(d)
 		}
 		stats.Parts, stats.Claims = stats.Parts+len(d.parts), stats.Claims+d.catalog.len()
-		for _, p := range d.parts {
-			if stats.Bytes += p.Size; p.Quarantined {
-				stats.Quarantined++
-			}
-		}
+		t := d.totalIn(extent.All)
+		stats.Bytes, stats.Quarantined = stats.Bytes+t.bytes, stats.Quarantined+t.quarantined
 	}
 	for _, seg := range s.segments {
 		stats.LogBytes += seg.length

@@ -49,8 +49,10 @@ func (x *Index) Witnesses(w Wording, all bool) []extent.Key {
 		if _, found := slices.BinarySearch(w.Found, word); found {
 			return
 		}
-		for _, list := range slices.Backward(postings) {
-			for _, id := range slices.Backward(list) {
+		for i := range postings {
+			list := postings[len(postings)-1-i]
+			for j := range list {
+				id := list[len(list)-1-j]
 				if (narrowed && !matching.has(id)) || !w.Within.Contains(x.keys[id]) {
 					continue
 				}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -42,7 +43,7 @@ type Config struct {
 type API struct {
 	cfg     Config
 	mux     *http.ServeMux
-	load    *load
+	usage   *usage
 	options promql.EngineOpts
 	engines sync.Map // by sample limit, which is fixed when an engine is made
 }
@@ -55,7 +56,7 @@ func New(cfg Config) *API {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	a := &API{cfg: cfg, mux: http.NewServeMux(), load: newLoad(cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes), cfg.Metrics)}
+	a := &API{cfg: cfg, mux: http.NewServeMux(), usage: newUsage(cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes), cfg.Metrics)}
 	a.options = promql.EngineOpts{
 		Timeout:                  maxTimeout,
 		NoStepSubqueryIntervalFn: func(int64) int64 { return time.Minute.Milliseconds() },
@@ -110,6 +111,8 @@ type call struct {
 	tenant  string
 	partial bool
 	*budget
+	// computed has the series of the selectors that stand for pushed-down results.
+	computed map[*labels.Matcher][]series
 
 	mu              sync.Mutex
 	gaps            query.Gaps
@@ -131,7 +134,7 @@ func (a *API) newCall(w http.ResponseWriter, r *http.Request) (*call, error) {
 	name := tenant.From(r.Context())
 	return &call{
 		w: w, r: r, reader: a.cfg.Reader, tenant: name, partial: partial,
-		budget: a.load.newBudget(name, a.cfg.Limits(name)),
+		budget: a.usage.newBudget(name, a.cfg.Limits(name)),
 	}, nil
 }
 

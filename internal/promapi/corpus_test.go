@@ -54,7 +54,7 @@ type corpusStorage struct {
 }
 
 func (s *corpusStorage) Querier(minT, maxT int64) (storage.Querier, error) {
-	c := &call{reader: s.cluster.Nodes[s.through].Reader, tenant: "t", budget: newLoad(DefaultMemoryBytes, nil).newBudget("t", Limits{})}
+	c := &call{reader: s.cluster.Nodes[s.through].Reader, tenant: "t", budget: newUsage(DefaultMemoryBytes, nil).newBudget("t", Limits{})}
 	return c.Querier(minT, maxT)
 }
 

@@ -34,8 +34,8 @@ type Limits struct {
 	Timeout time.Duration
 }
 
-// load is what the running queries take of the node.
-type load struct {
+// usage is what the running queries take of the node.
+type usage struct {
 	maxBytes int64
 
 	mu      sync.Mutex
@@ -43,60 +43,58 @@ type load struct {
 	running map[string]int // by tenant; never zero
 }
 
-func newLoad(maxBytes int64, metrics prometheus.Registerer) *load {
-	l := &load{maxBytes: maxBytes, running: map[string]int{}}
+func newUsage(maxBytes int64, metrics prometheus.Registerer) *usage {
+	u := &usage{maxBytes: maxBytes, running: map[string]int{}}
 	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_memory_bytes", Help: "Memory of the rows that running queries hold."},
 		func() float64 {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			return float64(l.bytes)
+			u.mu.Lock()
+			defer u.mu.Unlock()
+			return float64(u.bytes)
 		})
-	return l
+	return u
 }
 
-// budget is one query's share of the load. Its fields are guarded by load.mu.
+// budget is one query's share of the usage. Its fields are guarded by usage.mu.
 type budget struct {
-	load     *load
+	usage    *usage
 	owner    string
 	limits   Limits
 	admitted bool
 	spent    query.Cost
 }
 
-func (l *load) newBudget(tenant string, limits Limits) *budget {
+func (u *usage) newBudget(tenant string, limits Limits) *budget {
 	limits.MaxSamples = cmp.Or(limits.MaxSamples, DefaultMaxSamples)
 	limits.Timeout = min(cmp.Or(limits.Timeout, DefaultTimeout), maxTimeout)
-	return &budget{load: l, owner: tenant, limits: limits}
+	return &budget{usage: u, owner: tenant, limits: limits}
 }
 
 func (b *budget) admit() error {
-	b.load.mu.Lock()
-	defer b.load.mu.Unlock()
-	if limit := b.limits.MaxConcurrent; limit > 0 && b.load.running[b.owner] >= limit {
+	b.usage.mu.Lock()
+	defer b.usage.mu.Unlock()
+	if limit := b.limits.MaxConcurrent; limit > 0 && b.usage.running[b.owner] >= limit {
 		return &apiError{http.StatusTooManyRequests, "unavailable", fmt.Errorf("tenant %q is at its limit of %d queries at once on this node", b.owner, limit)}
 	}
-	b.load.running[b.owner]++
+	b.usage.running[b.owner]++
 	b.admitted = true
 	return nil
 }
 
 func (b *budget) charge(cost query.Cost) error {
-	b.load.mu.Lock()
-	defer b.load.mu.Unlock()
-	b.spent.Samples += cost.Samples
-	b.spent.Series += cost.Series
-	b.spent.Bytes += cost.Bytes
-	b.load.bytes += cost.Bytes
+	b.usage.mu.Lock()
+	defer b.usage.mu.Unlock()
+	b.spent.Add(cost)
+	b.usage.bytes += cost.Bytes
 	switch {
 	case b.spent.Samples > b.limits.MaxSamples:
 		return tooLarge(fmt.Sprintf("%d samples", b.limits.MaxSamples))
 	case b.limits.MaxSeries > 0 && b.spent.Series > b.limits.MaxSeries:
 		return tooLarge(fmt.Sprintf("%d series", b.limits.MaxSeries))
-	case b.spent.Bytes > b.load.maxBytes:
-		return tooLarge(humanize.IBytes(uint64(b.load.maxBytes)) + " in memory")
-	case b.load.bytes > b.load.maxBytes && b.spent.Bytes > b.load.maxBytes/smallShare:
+	case b.spent.Bytes > b.usage.maxBytes:
+		return tooLarge(humanize.IBytes(uint64(b.usage.maxBytes)) + " in memory")
+	case b.usage.bytes > b.usage.maxBytes && b.spent.Bytes > b.usage.maxBytes/smallShare:
 		return &apiError{http.StatusServiceUnavailable, "unavailable",
-			fmt.Errorf("the queries on this node hold their limit of %s; try again", humanize.IBytes(uint64(b.load.maxBytes)))}
+			fmt.Errorf("the queries on this node hold their limit of %s; try again", humanize.IBytes(uint64(b.usage.maxBytes)))}
 	}
 	return nil
 }
@@ -106,15 +104,34 @@ func (b *budget) charge(cost query.Cost) error {
 const smallShare = 4096
 
 func (b *budget) release() {
-	b.load.mu.Lock()
-	defer b.load.mu.Unlock()
-	b.load.bytes -= b.spent.Bytes
+	b.usage.mu.Lock()
+	defer b.usage.mu.Unlock()
+	b.usage.bytes -= b.spent.Bytes
 	if !b.admitted {
 		return
 	}
-	if b.load.running[b.owner]--; b.load.running[b.owner] == 0 {
-		delete(b.load.running, b.owner)
+	if b.usage.running[b.owner]--; b.usage.running[b.owner] == 0 {
+		delete(b.usage.running, b.owner)
 	}
+}
+
+// share is a part of a budget that can be given back.
+type share struct {
+	*budget
+	taken query.Cost
+}
+
+func (b *budget) newShare() *share { return &share{budget: b} }
+
+func (s *share) charge(cost query.Cost) error {
+	s.usage.mu.Lock()
+	s.taken.Add(cost)
+	s.usage.mu.Unlock()
+	return s.budget.charge(cost)
+}
+
+func (s *share) refund() {
+	_ = s.budget.charge(query.Cost{Samples: -s.taken.Samples, Series: -s.taken.Series, Bytes: -s.taken.Bytes})
 }
 
 func tooLarge(limit string) error {

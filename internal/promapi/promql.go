@@ -63,7 +63,7 @@ func (a *API) evaluate(c *call, prepare func(context.Context, *promql.Engine, pr
 		return badParam("query", err)
 	}
 	defer q.Close()
-	result := q.Exec(ctx)
+	result := c.exec(ctx, q)
 	if result.Err != nil {
 		return c.failure(ctx, result.Err)
 	}

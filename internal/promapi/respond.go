@@ -8,10 +8,16 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/jsonutil"
+
+	"github.com/corvane-telemetry/stemma/internal/sched"
 )
 
-// flushBytes is how much of an answer is encoded before it is sent.
-const flushBytes = 64 << 10
+const (
+	// flushBytes is how much of an answer is encoded before it is sent.
+	flushBytes = 64 << 10
+	// runPoints is how many points one task encodes, and runWidth how many tasks do.
+	runPoints, runWidth = 2048, 8
+)
 
 var codec = jsoniter.ConfigCompatibleWithStandardLibrary
 
@@ -69,13 +75,47 @@ func writeResult(out *jsoniter.Stream, value parser.Value) {
 	out.WriteRaw(`{"resultType":"` + string(value.Type()) + `","result":`)
 	switch value := value.(type) {
 	case promql.Matrix:
-		writeList(out, value, writeSeries)
+		writeMatrix(out, value)
 	case promql.Vector:
 		writeList(out, value, writeSample)
 	default:
 		out.WriteVal(value)
 	}
 	out.WriteRaw("}")
+}
+
+// writeMatrix encodes several runs of series at once, since printing floats is
+// most of the work of a large answer that the replicas computed.
+func writeMatrix(out *jsoniter.Stream, matrix promql.Matrix) {
+	var runs []promql.Matrix
+	for from, points, i := 0, 0, 0; i < len(matrix); i++ {
+		if points += len(matrix[i].Floats) + len(matrix[i].Histograms); points >= runPoints || i == len(matrix)-1 {
+			runs, from, points = append(runs, matrix[from:i+1]), i+1, 0
+		}
+	}
+	if len(runs) <= 1 {
+		writeList(out, matrix, writeSeries)
+		return
+	}
+	separator := "["
+	for batch := range slices.Chunk(runs, 2*runWidth) {
+		encoded := make([]*jsoniter.Stream, len(batch))
+		_ = sched.Each(sched.Real, len(batch), runWidth, func(i int) error {
+			encoded[i] = codec.BorrowStream(nil)
+			writeList(encoded[i], batch[i], writeSeries)
+			return nil
+		})
+		for _, run := range encoded {
+			out.WriteRaw(separator)
+			out.SetBuffer(append(out.Buffer(), run.Buffer()[1:run.Buffered()-1]...)) // without its brackets
+			codec.ReturnStream(run)
+			separator = ","
+		}
+		if out.Flush() != nil {
+			return
+		}
+	}
+	out.WriteRaw("]")
 }
 
 func writeSeries(out *jsoniter.Stream, s promql.Series) {

@@ -5,14 +5,15 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-telemetry/stemma/internal/rows"
+	"github.com/corvane-telemetry/stemma/internal/sched"
 )
 
 // selectorWidth is how many of one query's selectors are read at once.
@@ -38,6 +39,10 @@ type querier struct {
 // Select implements storage.Querier. Its series are always sorted.
 func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	set := &seriesSet{querier: q, at: -1}
+	if len(matchers) == 1 && q.computed[matchers[0]] != nil {
+		set.series = q.computed[matchers[0]]
+		return set
+	}
 	req := q.request(q.minT, q.maxT)
 	if req.Matchers, req.LeadIn = matchers, true; hints != nil {
 		req.MinTime, req.MaxTime = hints.Start, hints.End
@@ -64,31 +69,29 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 func (q *querier) readPending() {
 	q.reading.Lock()
 	defer q.reading.Unlock()
-	if len(q.pending) == 1 {
-		q.pending[0].err = q.pending[0].read()
-	} else {
-		var group errgroup.Group
-		group.SetLimit(selectorWidth)
-		failed, fail := context.WithCancel(context.Background())
-		defer fail()
-		for _, set := range q.pending {
-			group.Go(func() error {
-				if failed.Err() != nil {
-					return nil
-				}
-				err := set.read()
-				if err != nil {
-					fail()
-				}
-				return err
-			})
-		}
-		err := group.Wait()
-		for _, set := range q.pending {
-			set.err = err
-		}
+	err := together(len(q.pending), func(i int) error { return q.pending[i].read() })
+	for _, set := range q.pending {
+		set.err = err
 	}
 	q.pending = nil
+}
+
+// together calls f(0) to f(n-1), a few at a time. After a failure it begins no more, and returns that one.
+func together(n int, f func(i int) error) error {
+	var first atomic.Pointer[error]
+	_ = sched.Each(sched.Real, n, selectorWidth, func(i int) error {
+		if first.Load() != nil {
+			return nil
+		}
+		if err := f(i); err != nil {
+			first.CompareAndSwap(nil, &err)
+		}
+		return nil
+	})
+	if err := first.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 func (*querier) LabelValues(context.Context, string, *storage.LabelHints, ...*labels.Matcher) ([]string, annotations.Annotations, error) {

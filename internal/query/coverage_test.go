@@ -79,9 +79,26 @@ func TestAReplicaThatFreezesAfterVouchingIsHedged(t *testing.T) {
 			}
 			return nil
 		}
-		require.Less(t, s.exact(s.d), time.Second)
+		require.Less(t, s.exact(s.d), 200*time.Millisecond)
 		require.Equal(t, 1, s.count(s.d, "hedges"))
 	})
+}
+
+func TestAReplicaThatIsBusyIsHedgedOnlyLate(t *testing.T) {
+	for delay, hedges := range map[time.Duration]int{time.Second: 0, time.Minute: 1} {
+		play(t, func(s *story) {
+			s.save(scrape("up", 5, noon))
+			s.Intercept = func(_ *querytest.Node, method string) error {
+				if method == "query.read" {
+					s.Intercept = nil
+					sched.Sleep(context.Background(), s.rt, delay)
+				}
+				return nil
+			}
+			require.Less(t, s.exact(s.d), 3*time.Second)
+			require.Equal(t, hedges, s.count(s.d, "hedges"))
+		})
+	}
 }
 
 func TestLostMessagesAreSentAgain(t *testing.T) {

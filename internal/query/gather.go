@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/rollup"
 	"github.com/corvane-telemetry/stemma/internal/rows"
 )
 
@@ -28,6 +29,9 @@ type gather struct {
 	words  map[string]struct{}
 	// held is the size of what was gathered, in rows.
 	held int64
+	// With a plan, series go to the evaluator, and are only counted here.
+	evaluator *rollup.Evaluator
+	spent     Cost
 }
 
 type sourceHit struct {
@@ -38,6 +42,10 @@ type sourceHit struct {
 // gather reads a slice until it ends or fills a page by itself.
 func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 	g := &gather{scan: sc, last: slice.Last, words: map[string]struct{}{}}
+	if sc.table != nil {
+		g.evaluator = sc.table.NewEvaluator()
+		defer g.evaluator.Flush()
+	}
 	type run struct {
 		src  *source
 		hits []hit
@@ -48,7 +56,7 @@ func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 			runs = append(runs, run{src, hits})
 		}
 	}
-	for n := 0; len(runs) > 0 && (n%64 > 0 || ctx.Err() == nil); n++ {
+	for n := 0; len(runs) > 0 && (n%64 > 0 || (ctx.Err() == nil && !sc.declined.Load())); n++ {
 		key := runs[0].hits[0].key
 		for _, r := range runs[1:] {
 			if r.hits[0].key.Less(key) {
@@ -97,9 +105,16 @@ func (g *gather) takeKey(ctx context.Context) {
 func (g *gather) take(ctx context.Context, series *rows.Series, hits []sourceHit) {
 	switch g.sel.Yield {
 	case yieldRows:
-		if g.merge(ctx, hits); g.merged.Len() > 0 {
+		switch g.merge(ctx, hits); {
+		case g.merged.Len() == 0:
+		case g.evaluator == nil:
 			g.series = append(g.series, Series{series, g.merged.Clone()})
 			g.held += sizeInRows(series, &g.merged)
+		default:
+			g.spent.Add(Cost{Samples: int64(g.merged.Len()), Series: 1})
+			if g.evaluator.Add(series.Labels, &g.merged) != nil {
+				g.declined.Store(true)
+			}
 		}
 	case yieldSeries:
 		if g.hasRows(ctx, hits) {

@@ -12,7 +12,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/part"
 	"github.com/corvane-telemetry/stemma/internal/rows"
-	"github.com/corvane-telemetry/stemma/internal/sched"
 )
 
 var errIndexDropped = errors.New("the label index was dropped")
@@ -106,7 +105,7 @@ func (sc *scan) index(ctx context.Context, index *labelindex.Index, src *source)
 		for _, keys := range src.keys {
 			blocks = append(blocks, src.reader.Footer().BlocksIn(keys)...)
 		}
-		return sched.Each(sc.rt, len(blocks), sc.cfg.Workers, func(i int) error {
+		return sc.crew.each(len(blocks), func(i int) error {
 			if ctx.Err() != nil || !sc.labels.Keep(index) {
 				return errIndexDropped
 			}

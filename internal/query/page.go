@@ -18,6 +18,8 @@ type page struct {
 	series []Series
 	// words are label names or values: sorted, each once.
 	words []string
+	// rolled takes the place of series if the replica applied the selection's plan.
+	rolled *rolled
 }
 
 // merge makes p the set union of both pages, on the keys that both reach.
@@ -34,6 +36,9 @@ func (p *page) merge(o *page) {
 }
 
 func (p *page) cost() Cost {
+	if p.rolled != nil {
+		return Cost{Samples: p.rolled.Samples, Series: p.rolled.Series}
+	}
 	cost := Cost{Series: int64(len(p.series) + len(p.words))}
 	for i := range p.series {
 		s := &p.series[i]

@@ -9,6 +9,7 @@ package query
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -44,7 +45,7 @@ type Config struct {
 	View     View
 	Store    *store.Store
 	Metrics  prometheus.Registerer
-	// Workers is how many tasks one scan of this node's rows may use.
+	// Workers is how many tasks can run at once. Scans share most of them.
 	Workers int
 	// PageRows is the size at which a replica ends a page. The rest comes in the next.
 	PageRows int64
@@ -57,11 +58,12 @@ type Reader struct {
 	cfg     Config
 	rt      sched.Runtime
 	labels  *labelindex.Cache
+	crew    *crew
 	metrics metrics
 }
 
 type metrics struct {
-	pages, remainders, hedges, refused, partial prometheus.Counter
+	pages, rolled, remainders, hedges, refused, partial prometheus.Counter
 }
 
 // New returns a Reader, and registers its peer calls with the endpoint.
@@ -71,8 +73,9 @@ func New(cfg Config) *Reader {
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: "stemma_query_" + name + "_total", Help: help})
 	}
-	r := &Reader{cfg: cfg, rt: cfg.Runtime, labels: labelindex.NewCache(cmp.Or(cfg.IndexBytes, defaultIndexBytes)), metrics: metrics{
+	r := &Reader{cfg: cfg, rt: cfg.Runtime, crew: newCrew(cfg.Runtime, cfg.Workers), labels: labelindex.NewCache(cmp.Or(cfg.IndexBytes, defaultIndexBytes)), metrics: metrics{
 		pages:      counter("pages", "Pages of rows that this node scanned."),
+		rolled:     counter("rolled_pages", "Pages that one replica covered alone, and so evaluated itself."),
 		remainders: counter("remainders", "Reads of what the first replica did not cover."),
 		hedges:     counter("hedges", "Reads sent to another replica because one was slow."),
 		refused:    counter("refused", "Selections refused for lack of coverage."),
@@ -82,5 +85,6 @@ func New(cfg Config) *Reader {
 		func() float64 { return float64(r.labels.Bytes()) })
 	askMethod.Handle(cfg.Endpoint, r.serveAsk)
 	readMethod.Handle(cfg.Endpoint, r.serveRead)
+	pingMethod.Handle(cfg.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	return r
 }

@@ -103,10 +103,8 @@ func (q *run) accept(p *page) error {
 	if err := q.failure(); err != nil {
 		return err
 	}
-	if q.req.Charge != nil {
-		if err := q.req.Charge(p.cost()); err != nil {
-			return err
-		}
+	if err := q.req.charge(p.cost()); err != nil {
+		return err
 	}
 	return q.deliver(p)
 }

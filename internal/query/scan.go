@@ -5,10 +5,12 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/lineage"
+	"github.com/corvane-telemetry/stemma/internal/rollup"
 	"github.com/corvane-telemetry/stemma/internal/sched"
 	"github.com/corvane-telemetry/stemma/internal/store"
 )
@@ -31,11 +33,15 @@ type scan struct {
 	sources []*source // by day, and within a day roughly by time
 	// quiet is the wanted writes held in parts that have no row in the time range.
 	quiet coverage
+	// table takes the series if the selection has a plan, unless one is declined.
+	table    *rollup.Table
+	declined atomic.Bool
 }
 
 // scan returns the selected rows of the lowest keys in req.Want that fit a page.
 func (r *Reader) scan(ctx context.Context, req *readRequest) (*page, error) {
-	if len(req.Want) == 0 || len(req.Want.keys()) == 0 {
+	plan := req.Selection.Plan
+	if len(req.Want.keys()) == 0 || (plan != nil && !plan.Valid()) {
 		return nil, errMalformed
 	}
 	r.metrics.pages.Inc()
@@ -48,6 +54,12 @@ func (r *Reader) scan(ctx context.Context, req *readRequest) (*page, error) {
 	for _, day := range snapshot.Days {
 		sc.pick(day, req.Want.on(day.Day))
 	}
+	if plan != nil {
+		if len(req.Want.subtract(sc.extentRead())) > 0 {
+			return &page{last: extent.All.Last, rolled: &rolled{}}, nil // the work would be thrown away
+		}
+		sc.table = rollup.NewTable(plan)
+	}
 	sc.eachSource(func(src *source) {
 		var err error
 		if src.part == nil {
@@ -58,6 +70,9 @@ func (r *Reader) scan(ctx context.Context, req *readRequest) (*page, error) {
 		}
 	})
 	p := sc.read(ctx, keys)
+	if sc.declined.Load() {
+		return nil, rollup.ErrDeclined
+	}
 	if p.last == keys.Last {
 		p.last = extent.All.Last // nothing further was asked for
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/rollup"
 	"github.com/corvane-telemetry/stemma/internal/rows"
 )
 
@@ -32,12 +33,24 @@ type Request struct {
 	Charge func(Cost) error
 }
 
+func (req Request) charge(cost Cost) error {
+	if req.Charge == nil {
+		return nil
+	}
+	return req.Charge(cost)
+}
+
 // Cost is the size of a share of a selection.
 type Cost struct {
 	// Samples and Series were read. A label name or value counts as a series.
 	Samples, Series int64
 	// Bytes is the memory that the result takes.
 	Bytes int64
+}
+
+// Add adds another share's cost.
+func (c *Cost) Add(o Cost) {
+	c.Samples, c.Series, c.Bytes = c.Samples+o.Samples, c.Series+o.Series, c.Bytes+o.Bytes
 }
 
 // Series is one series with its rows in order, each once.
@@ -135,6 +148,8 @@ type selection struct {
 	Yield    yield    `cbor:"5,keyasint,omitempty"`
 	Label    string   `cbor:"6,keyasint,omitempty"` // for yieldValues
 	LeadIn   bool     `cbor:"7,keyasint,omitempty"`
+	// Plan, if set, asks for the rows to be rolled up.
+	Plan *rollup.Plan `cbor:"8,keyasint,omitempty"`
 }
 
 func (req Request) selection() *selection {

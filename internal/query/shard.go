@@ -100,21 +100,20 @@ func (s *shardRead) recordedGaps() (gaps []Gap) {
 	return gaps
 }
 
-// unaccepted returns c less the losses that mark this answer partial.
 func (s *shardRead) unaccepted(c coverage) coverage {
-	return c.apply(func(day extent.Day, e extent.Extent) extent.Extent {
-		for _, loss := range s.rec.Losses {
-			if loss.Day == day && s.sel.overlaps(loss.MinTime, loss.MaxTime) {
-				e = e.Subtract(loss.Extent)
-			}
-		}
-		return e
-	})
+	return c.apply(func(day extent.Day, e extent.Extent) extent.Extent { return e.Subtract(s.rec.Accepted(day)) })
 }
 
 // nextPage returns the rows of the lowest keys of want. On those keys, all of
 // want was either read or reported as a gap.
 func (s *shardRead) nextPage(ctx context.Context) (*page, error) {
+	raw := *s.sel
+	if raw.Plan != nil {
+		if p, err := s.nextRolledPage(ctx); p != nil || err != nil {
+			return p, err
+		}
+		raw.Plan = nil
+	}
 	got := &page{last: extent.All.Last}
 	missing := func() coverage { return s.want.clip(upTo(got.last)).subtract(got.read) }
 	var failure error
@@ -132,11 +131,11 @@ func (s *shardRead) nextPage(ctx context.Context) (*page, error) {
 			if len(got.read) > 0 {
 				s.metrics.remainders.Inc()
 			}
-			p, spent, err := s.fetch(ctx, sources, &readRequest{Selection: *s.sel, Want: rest})
+			p, spent, err := s.fetch(ctx, sources, &readRequest{Selection: raw, Want: rest})
 			switch tried = append(tried, spent...); {
 			case ctx.Err() != nil:
 				return nil, ctx.Err()
-			case errors.Is(err, ErrSeriesTooLong):
+			case isFinal(err):
 				return nil, err
 			case err != nil:
 				failure = err

@@ -2,16 +2,18 @@ package query
 
 import (
 	"context"
+	"maps"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
-	"github.com/corvane-telemetry/stemma/internal/sched"
 )
 
 const (
 	// seriesRows is the cost of a series itself, in rows, both to read and to hold.
 	seriesRows = 24
+	// stepRows is the cost of one step of a plan for one series.
+	stepRows = 4
 	// headRows is a guess at the rows that a head has for one series.
 	headRows = 40
 	// headMarkSeries is how many of a head's series share a mark.
@@ -31,29 +33,53 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *page {
 			_, _ = src.reader.Block(src.blocks[0]) // warms the cache; a failure recurs when the block is read
 		}
 	})
-	cuts := sc.slice(keys)
-	done := make([]*gather, len(cuts))
-	var held atomic.Int64
-	_ = sched.Each(sc.rt, len(cuts), sc.cfg.Workers, func(i int) error {
-		if i == 0 || held.Load() < sc.cfg.PageRows {
+	cuts, work := sc.slice(keys)
+	if work >= largeRows {
+		if sc.crew.large.Acquire(ctx) != nil {
+			return &page{}
+		}
+		defer sc.crew.large.Release()
+	}
+	var (
+		mu   sync.Mutex
+		done = make([]*gather, len(cuts))
+		// Slices are begun in order, so that whatever reaches the table is part of the page.
+		begun int
+		held  int64
+	)
+	_ = sc.crew.each(len(cuts), func(int) error {
+		mu.Lock()
+		i, full := begun, held >= sc.cfg.PageRows || (sc.table != nil && sc.table.Size() >= sc.cfg.PageRows)
+		if !full {
+			begun++
+		}
+		mu.Unlock()
+		if !full {
 			done[i] = sc.gather(ctx, cuts[i])
-			held.Add(done[i].held)
+			mu.Lock()
+			defer mu.Unlock()
+			held += done[i].held + done[i].spent.Samples/rolledRows
 		}
 		return nil
 	})
+	return sc.assemble(done[:begun], cuts)
+}
 
+// assemble joins slices into a page, up to the first that was cut short.
+func (sc *scan) assemble(done []*gather, cuts []extent.Range) *page {
 	p := &page{}
+	if sc.table != nil {
+		p.rolled = &rolled{groups: sc.table.Groups()}
+	}
 	var size int64
 	for i, g := range done {
-		if g == nil || size >= pageSlack*sc.cfg.PageRows {
-			break
-		}
 		p.last, size = g.last, size+g.held
 		p.series = append(p.series, g.series...)
-		for word := range g.words {
-			p.words = append(p.words, word)
+		p.words = slices.AppendSeq(p.words, maps.Keys(g.words))
+		if p.rolled != nil {
+			p.rolled.Samples, p.rolled.Series = p.rolled.Samples+g.spent.Samples, p.rolled.Series+g.spent.Series
 		}
-		if g.last != cuts[i].Last {
+		if g.last != cuts[i].Last || size >= pageSlack*sc.cfg.PageRows {
 			break
 		}
 	}
@@ -68,35 +94,36 @@ type mark struct {
 	rows int64
 }
 
-// slice tiles keys, or their lower end, with ranges of about equal work.
-func (sc *scan) slice(keys extent.Range) []extent.Range {
+// slice tiles keys, or their lower end, with ranges of about equal work. It also estimates the work in all.
+func (sc *scan) slice(keys extent.Range) (cuts []extent.Range, total int64) {
 	var marks []mark
-	var total int64
 	for _, src := range sc.sources {
 		marks = sc.appendMarks(marks, src)
 	}
 	for _, m := range marks {
 		total += m.rows
 	}
-	workers := int64(sc.cfg.Workers)
-	target := max(minSliceRows, min(total/(4*workers), sc.cfg.PageRows/workers))
+	workers, pageRows := int64(sc.cfg.Workers), sc.cfg.PageRows
+	if sc.table != nil {
+		pageRows *= rolledRows
+	}
+	target := max(1, min(max(minSliceRows, total/(4*workers)), pageRows/workers))
 	if total < 2*target {
-		return []extent.Range{keys}
+		return []extent.Range{keys}, total
 	}
 	slices.SortFunc(marks, func(a, b mark) int { return a.key.Compare(b.key) })
 
-	var cuts []extent.Range
 	var work int64
 	for _, m := range marks {
 		if work >= target && keys.First.Less(m.key) && !keys.Last.Less(m.key) {
 			cuts = append(cuts, evenly(extent.Range{First: keys.First, Last: m.key.Prev()}, work/target)...)
 			if keys.First, work = m.key, 0; len(cuts) >= maxSlices {
-				return cuts
+				return cuts, total
 			}
 		}
 		work += m.rows
 	}
-	return append(cuts, evenly(keys, work/target)...)
+	return append(cuts, evenly(keys, work/target)...), total
 }
 
 // evenly cuts keys into about n ranges. Within one metric, keys are spread evenly.
@@ -105,11 +132,15 @@ func evenly(keys extent.Range, n int64) []extent.Range {
 }
 
 func (sc *scan) appendMarks(marks []mark, src *source) []mark {
+	overhead := int64(seriesRows)
+	if sc.table != nil {
+		overhead += stepRows * int64(sc.sel.Plan.Steps)
+	}
 	for run := range slices.Chunk(src.series, headMarkSeries) {
-		marks = append(marks, mark{run[0].Key, int64(len(run)) * (seriesRows + headRows)})
+		marks = append(marks, mark{run[0].Key, int64(len(run)) * (overhead + headRows)})
 	}
 	for _, b := range src.blocks {
-		series, perSeries := b.Series, int64(seriesRows)
+		series, perSeries := b.Series, overhead
 		if src.narrowed {
 			series = int64(len(keysIn(src.candidates, b.Keys)))
 		}

@@ -2,10 +2,13 @@ package query
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/rollup"
 	"github.com/corvane-telemetry/stemma/internal/rows"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
 )
 
 // A page's series cross the network one after another, each as varints:
@@ -63,6 +66,58 @@ func decodeSeries(buf []byte, tenant string) (series []Series, err error) {
 	return series, nil
 }
 
+// A page's groups cross it as:
+//
+//	labels (length, bytes), first step, cells
+//	per cell: twice the count, plus 1 if it has a carry; unless that is 0, 8 bytes of value; then any carry
+
+func encodeGroups(groups []*rollup.Group) []byte {
+	size := 0
+	for _, g := range groups {
+		size += len(g.Labels) + 3*binary.MaxVarintLen32 + len(g.Cells)*(binary.MaxVarintLen32+16)
+	}
+	buf := rpc.NewBuffer(size)[:0]
+	for _, g := range groups {
+		buf = binary.AppendUvarint(binary.AppendUvarint(appendText(buf, g.Labels), uint64(g.From)), uint64(len(g.Cells)))
+		for _, c := range g.Cells {
+			switch {
+			case c.Count == 0:
+				buf = append(buf, 0)
+			case c.Carry == 0:
+				buf = appendFloat(binary.AppendUvarint(buf, 2*uint64(c.Count)), c.Value)
+			default:
+				buf = appendFloat(appendFloat(binary.AppendUvarint(buf, 2*uint64(c.Count)+1), c.Value), c.Carry)
+			}
+		}
+	}
+	return buf
+}
+
+func appendFloat(buf []byte, f float64) []byte {
+	return binary.LittleEndian.AppendUint64(buf, math.Float64bits(f))
+}
+
+// decodeGroups is the inverse of encodeGroups. The result shares no memory with buf.
+func decodeGroups(buf []byte, plan *rollup.Plan) (groups []*rollup.Group, err error) {
+	for d := (decoder{rest: buf}); len(d.rest) > 0; {
+		labels, from, cells := d.text(), d.uvarint(), make([]rollup.Cell, d.count())
+		for i := range cells {
+			tag := d.uvarint()
+			if cells[i].Count = uint32(tag / 2); tag > 0 {
+				cells[i].Value = d.float()
+			}
+			if tag%2 == 1 {
+				cells[i].Carry = d.float()
+			}
+		}
+		if d.failed || from > uint64(plan.Steps) || int(from)+len(cells) > plan.Steps {
+			return nil, errMalformed
+		}
+		groups = append(groups, &rollup.Group{Labels: labels, From: int(from), Cells: cells})
+	}
+	return groups, nil
+}
+
 // decoder reads fields from a buffer. After one fails, all are zero.
 type decoder struct {
 	rest   []byte
@@ -77,6 +132,16 @@ func (d *decoder) uvarint() uint64 {
 	}
 	d.rest = d.rest[n:]
 	return v
+}
+
+func (d *decoder) float() float64 {
+	if len(d.rest) < 8 {
+		d.rest, d.failed = nil, true
+		return 0
+	}
+	bits := binary.LittleEndian.Uint64(d.rest)
+	d.rest = d.rest[8:]
+	return math.Float64frombits(bits)
 }
 
 // count reads a number of things that each take at least one of the bytes left.

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/rollup"
 	"github.com/corvane-telemetry/stemma/internal/rows"
 )
 
@@ -27,6 +28,22 @@ func FuzzSeries(f *testing.F) {
 		again, err := decodeSeries(encodeSeries(series), "t")
 		require.NoError(t, err)
 		require.Equal(t, series, again)
+	})
+}
+
+func FuzzGroups(f *testing.F) {
+	plan := &rollup.Plan{Steps: 10}
+	seed := []*rollup.Group{{Labels: "labels", From: 7, Cells: []rollup.Cell{{Value: 1, Count: 1}, {}, {Value: 1e100, Carry: 1, Count: 200}}}}
+	decoded, err := decodeGroups(encodeGroups(seed), plan)
+	require.NoError(f, err)
+	require.Equal(f, seed, decoded)
+
+	f.Add(encodeGroups(seed))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		groups, _ := decodeGroups(data, plan)
+		for _, g := range groups {
+			require.True(t, g.From >= 0 && g.From+len(g.Cells) <= plan.Steps)
+		}
 	})
 }
 

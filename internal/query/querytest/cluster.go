@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/bucket"
+	"github.com/corvane-telemetry/stemma/internal/disk"
 	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/query"
 	"github.com/corvane-telemetry/stemma/internal/quorum"
@@ -34,6 +36,8 @@ const Size = 5
 type Options struct {
 	BlockBytes, PageRows int64
 	Workers              int
+	// Dir, if set, puts the files under a real directory, in place of each Node's Disk.
+	Dir string
 }
 
 // Cluster is a set of nodes in one process.
@@ -72,10 +76,18 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 	for i := range Size {
 		id := fmt.Sprintf("n%d", i)
 		n := &Node{Disk: simdisk.New(uint64(i)), Metrics: prometheus.NewRegistry(), cluster: c}
-		parts, err := bucket.Local(n.Disk.Dir(rt, "bucket"))
+		dir := func(name string) disk.Dir {
+			if options.Dir == "" {
+				return n.Disk.Dir(rt, name)
+			}
+			opened, err := disk.OpenDir(filepath.Join(options.Dir, id, name))
+			require.NoError(t, err)
+			return opened
+		}
+		parts, err := bucket.Local(dir("bucket"))
 		require.NoError(t, err)
 		n.Store, err = store.Open(context.Background(), store.Config{
-			Node: id, Runtime: rt, Dir: n.Disk.Dir(rt, "data"), Bucket: parts, Table: rows.NewTable(1 << 20),
+			Node: id, Runtime: rt, Dir: dir("data"), Bucket: parts, Table: rows.NewTable(1 << 30),
 			Log: slog.New(slog.DiscardHandler), BlockBytes: options.BlockBytes, FlushInterval: time.Hour, KeepLog: time.Millisecond,
 		})
 		require.NoError(t, err)

@@ -1,0 +1,74 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/corvane-telemetry/stemma/internal/rollup"
+)
+
+// rolledRows is how many rows a page may roll up for each row that it could hold.
+const rolledRows = 16
+
+// Rollup evaluates a valid plan over the series that a request selects; the plan
+// sets the times. A replica that alone covers some keys evaluates them itself.
+// Where none does, the rows are merged here first, as for Select. It may fail with
+// rollup.ErrDeclined.
+func (r *Reader) Rollup(ctx context.Context, req Request, plan *rollup.Plan) ([]*rollup.Group, Gaps, error) {
+	req.MinTime, req.MaxTime = plan.Times()
+	sel := req.selection()
+	sel.Plan = plan
+	table := rollup.NewTable(plan)
+	var charged atomic.Int64
+	gaps, err := r.run(ctx, req, sel, shardWidth, func(p *page) error {
+		if p.rolled != nil {
+			for _, g := range p.rolled.groups {
+				table.Merge(g)
+			}
+		}
+		evaluator := table.NewEvaluator()
+		defer evaluator.Flush()
+		for i := range p.series {
+			if err := errors.Join(evaluator.Add(p.series[i].Labels, &p.series[i].Samples), ctx.Err()); err != nil {
+				return err
+			}
+			if i%64 == 63 {
+				if err := chargeGrowth(req, table, &charged); err != nil {
+					return err
+				}
+			}
+		}
+		return chargeGrowth(req, table, &charged)
+	})
+	return table.Groups(), gaps, err
+}
+
+func chargeGrowth(req Request, table *rollup.Table, charged *atomic.Int64) error {
+	size := table.Size()
+	return req.charge(Cost{Bytes: (size - charged.Swap(size)) * rollup.CellBytes})
+}
+
+// rolled is a page's series after a plan was applied to them. Unlike rows it
+// cannot be merged as a set, so it is used only if its page covers all that is wanted.
+type rolled struct {
+	groups []*rollup.Group
+	// Samples and Series count what went into it.
+	Samples int64 `cbor:"1,keyasint"`
+	Series  int64 `cbor:"2,keyasint"`
+}
+
+// nextRolledPage has one replica roll up the lowest keys of want. It returns no
+// page unless that replica read all of want on those keys.
+func (s *shardRead) nextRolledPage(ctx context.Context) (*page, error) {
+	sources := s.poll.answers().sources(s.want, s.cfg.View.Self())
+	p, _, err := s.fetch(ctx, sources, &readRequest{Selection: *s.sel, Want: s.want})
+	switch {
+	case isFinal(err):
+		return nil, err
+	case p == nil || len(s.want.clip(upTo(p.last)).subtract(p.read)) > 0:
+		return nil, ctx.Err()
+	}
+	s.metrics.rolled.Inc()
+	return p, nil
+}

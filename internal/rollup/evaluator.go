@@ -32,6 +32,7 @@ type Evaluator struct {
 	labels []byte
 	cells  []Cell
 	points []promql.FPoint
+	resets []int
 }
 
 // NewEvaluator returns an Evaluator. Its work is in the table only after Flush.
@@ -59,6 +60,8 @@ func (e *Evaluator) Add(labels string, s *rows.Samples) (err error) {
 	switch w := (window{times: s.Times, plan: e.plan, end: e.plan.at(from - 1)}); e.plan.Func {
 	case "":
 		e.latest(w, s.Values)
+	case "rate", "increase", "delta":
+		e.extrapolate(w, s.Values)
 	default:
 		e.callUpstream(w, s.Values)
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/cluster"
+	"github.com/corvane-telemetry/stemma/internal/dirlock"
 	"github.com/corvane-telemetry/stemma/internal/launch"
 	"github.com/corvane-telemetry/stemma/internal/load"
 )
@@ -110,6 +112,12 @@ func TestUpStopsEveryProcessAndResumes(t *testing.T) {
 	restarted := cluster.Process{Process: plan.Nodes[1]}
 	require.NoError(t, restarted.Kill(ctx))
 	require.NoError(t, restarted.Start())
+	require.NoError(t, cluster.Await(ctx, "the node's pid file", time.Millisecond, func(context.Context) error {
+		if dirlock.Holder(restarted.Dir) == 0 {
+			return errors.New("there is none")
+		}
+		return nil
+	}))
 	stop()
 	for _, p := range slices.Concat(plan.Nodes, plan.Control) {
 		require.Zero(t, p.Pid(), p.ID)

@@ -133,14 +133,14 @@ func TestTrimmedCatalogHealsADeepPartBesideItsStaleAncestor(t *testing.T) {
 func TestWideSplitIsFetchedABlockAtATimeThroughARestart(t *testing.T) {
 	const width = 500
 	// The delay makes 500 cycles last long enough to be interrupted.
-	f := start(t, cluster.Config{NodeFlags: []string{forgetLog, "--repair-cycle-bytes=1"}, Link: cluster.Link{RoundTrip: 4 * time.Millisecond}},
-		load.Config{Series: 6000, Noise: true})
+	f := start(t, cluster.Config{NodeFlags: []string{forgetLog}, Link: cluster.Link{RoundTrip: 4 * time.Millisecond}},
+		load.Config{Series: 12_000, Noise: true})
 	f.write(40)
 	f.converge()
 	f.settle(f.Nodes...)
 	whole := largest(f.parts(f.victim))
 	for _, n := range f.peers {
-		f.restart(n, fmt.Sprint("--max-part-bytes=", whole.Bytes/width))
+		f.restart(n, fmt.Sprint("--max-part-bytes=", whole.Bytes/width*5/4)) // fragments are cut well below the limit
 		f.settle(n)
 		wide := func(c lineage.Claim) bool { return len(c.Outputs) >= width }
 		require.True(t, slices.ContainsFunc(f.claimsBehind(n, f.parts(n)[0]), wide), "one claim made the fragments")
@@ -149,6 +149,7 @@ func TestWideSplitIsFetchedABlockAtATimeThroughARestart(t *testing.T) {
 
 	f.must(f.victim.Stop(f.ctx))
 	f.must(os.Remove(fileOf(f.victim, whole)))
+	f.victim.Command = append(f.victim.Command, "--repair-cycle-bytes=1")
 	f.must(f.victim.Start())
 	f.must(cluster.Await(f.ctx, "a third of the fragments", time.Millisecond, func(context.Context) error {
 		if cluster.DirBytes(f.victim.Bucket) < total/3 {

@@ -36,6 +36,7 @@ const (
 	<logger><level>warning</level><log>server.log</log></logger>
 	<listen_host>127.0.0.1</listen_host>
 	<http_port>%d</http_port>
+	<tcp_port>%d</tcp_port>
 	<interserver_http_host>127.0.0.1</interserver_http_host>
 	<interserver_http_port>%d</interserver_http_port>
 	<zookeeper><node><host>127.0.0.1</host><port>%d</port></node></zookeeper>
@@ -61,7 +62,7 @@ func StartClickHouse(ctx context.Context, server, zooKeeper, dir, cpus string) (
 	if dir, err = filepath.Abs(dir); err != nil {
 		return nil, err
 	}
-	port, release, err := cluster.ReservePorts(1 + 2*replicas)
+	port, release, err := cluster.ReservePorts(1 + 3*replicas)
 	if err != nil {
 		return nil, err
 	}
@@ -83,8 +84,8 @@ func StartClickHouse(ctx context.Context, server, zooKeeper, dir, cpus string) (
 		return nil, err
 	}
 	for i := range replicas {
-		home, httpPort := filepath.Join(dir, fmt.Sprint("replica", i)), port+1+2*i
-		if err := configure(home, "config.xml", fmt.Sprintf(clickHouseConfig, httpPort, httpPort+1, port, home)); err != nil {
+		home, httpPort := filepath.Join(dir, fmt.Sprint("replica", i)), port+1+3*i
+		if err := configure(home, "config.xml", fmt.Sprintf(clickHouseConfig, httpPort, httpPort+1, httpPort+2, port, home)); err != nil {
 			return nil, err
 		}
 		c.urls = append(c.urls, "http://"+loopback(httpPort)+"/")

@@ -67,6 +67,10 @@ func (h *clickHouseRun) run(ctx context.Context, r *Report) error {
 	defer stop()
 	ended := make(chan error, 1)
 	go func() { ended <- h.trickle(ctx, live) }()
+	// A replica cannot return before its old session has expired. That wait is not counted.
+	if err := h.c.AwaitActive(ctx, 2); err != nil {
+		return err
+	}
 	wait(ctx, h.Window) // for merges to finish, as they have on Stemma
 	rows, bytes, err := h.c.Stored(ctx, 0)
 	if err != nil {

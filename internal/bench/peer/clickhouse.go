@@ -39,7 +39,7 @@ const (
 	<tcp_port>%d</tcp_port>
 	<interserver_http_host>127.0.0.1</interserver_http_host>
 	<interserver_http_port>%d</interserver_http_port>
-	<zookeeper><node><host>127.0.0.1</host><port>%d</port></node></zookeeper>
+	<zookeeper><node><host>127.0.0.1</host><port>%d</port></node><session_timeout_ms>10000</session_timeout_ms></zookeeper>
 	<path>%s/data/</path>
 	<mark_cache_size>5368709120</mark_cache_size>
 	<compression><case><method>zstd</method></case></compression>
@@ -100,7 +100,12 @@ func StartClickHouse(ctx context.Context, server, zooKeeper, dir, cpus string) (
 			return nil, err
 		}
 	}
-	return c, cluster.Await(ctx, "ClickHouse's replicas", 50*time.Millisecond, func(ctx context.Context) error {
+	return c, c.AwaitActive(ctx, replicas)
+}
+
+// AwaitActive waits until that many replicas have a session with ZooKeeper.
+func (c *ClickHouse) AwaitActive(ctx context.Context, replicas int) error {
+	return cluster.Await(ctx, "ClickHouse's replicas", 50*time.Millisecond, func(ctx context.Context) error {
 		active, err := call(ctx, c.urls[0], []byte("SELECT active_replicas FROM system.replicas"))
 		if err == nil && string(active) != fmt.Sprintln(replicas) {
 			err = fmt.Errorf("active replicas: %s", active)

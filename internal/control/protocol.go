@@ -122,7 +122,7 @@ type LookupRequest struct {
 type Update struct {
 	// Epoch is control's latest, as of which the update is complete.
 	Epoch   quorum.Epoch
-	Records []*quorum.Record
+	Records Records
 	Nodes   []quorum.Node
 	// Seal, if set, replaces the node's generation and start count after a rebuild.
 	Seal *quorum.Seal

@@ -28,12 +28,14 @@ const (
 	stopTimeout = 30 * time.Second
 	// startWidth is how many processes are being started at once.
 	startWidth = 8
+	// crowdedNiceness lowers the priority of many nodes, so that they cannot starve control of the CPU.
+	crowdedNiceness = 15
 )
 
 // Start runs every process, and returns once every node is ready and proven. It
 // fails if one exits before that; the caller should then call Stop.
 func (c *Cluster) Start(ctx context.Context) error {
-	if err := startAll(c.Control); err != nil {
+	if err := startAll(c.Control, 0); err != nil {
 		return err
 	}
 	var overview *control.Overview
@@ -47,7 +49,11 @@ func (c *Cluster) Start(ctx context.Context) error {
 	nodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(p Process) bool {
 		return slices.ContainsFunc(overview.Nodes, func(n control.NodeOverview) bool { return n.Node.Forgotten && string(n.Node.ID) == p.ID })
 	})
-	if err := startAll(nodes); err != nil {
+	var niceness int
+	if len(nodes) > crowdedAbove {
+		niceness = crowdedNiceness
+	}
+	if err := startAll(nodes, niceness); err != nil {
 		return err
 	}
 	credentials, err := c.credentials()
@@ -69,8 +75,14 @@ func (c *Cluster) Start(ctx context.Context) error {
 	})
 }
 
-func startAll(processes []Process) error {
-	return sched.Each(sched.Real, len(processes), startWidth, func(i int) error { return processes[i].Start() })
+func startAll(processes []Process, niceness int) error {
+	return sched.Each(sched.Real, len(processes), startWidth, func(i int) error {
+		err := processes[i].Start()
+		if pid := processes[i].Pid(); niceness != 0 && pid != 0 {
+			_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, niceness) // it only helps
+		}
+		return err
+	})
 }
 
 // until repeats check until it succeeds, one of the processes exits, or ctx ends.

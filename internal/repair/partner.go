@@ -56,15 +56,18 @@ func newPartner(ctx context.Context, id quorum.NodeID) *partner {
 
 // follow surveys a partner whenever an event calls for it, and on a slow timer.
 func (r *Repairer) follow(p *partner) {
-	wait, retry := sched.Forever, firstRetry
+	wait, retry, last := sched.Forever, firstRetry, -surveyGap
 	for r.rt.Wait(p.life, p.wake, wait); p.life.Err() == nil; r.rt.Wait(p.life, p.wake, wait) {
-		if r.sync(p) {
-			wait, retry = r.cfg.SyncInterval, firstRetry
-		} else {
-			wait, retry = retry, min(2*retry, r.longestRetry(p))
+		if early := last + surveyGap - r.rt.Uptime(); early > 0 {
+			sched.Sleep(p.life, r.rt, early)
 		}
-		wait = sched.Jitter(r.rt, wait)
-		sched.Sleep(p.life, r.rt, surveyGap)
+		settled := r.sync(p)
+		if last = r.rt.Uptime(); settled {
+			// All partners fall due together: waking an idle process costs more than a survey.
+			wait, retry = r.cfg.SyncInterval-(last+r.phase)%r.cfg.SyncInterval, firstRetry
+		} else {
+			wait, retry = sched.Jitter(r.rt, retry), min(2*retry, r.longestRetry(p))
+		}
 	}
 }
 

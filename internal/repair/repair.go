@@ -68,6 +68,8 @@ type Repairer struct {
 	view  *member.View
 	store *store.Store
 
+	// phase spreads the timers of nodes that started together.
+	phase time.Duration
 	// work wakes the fetch loop, and untidy the loop that disowns and releases.
 	work, untidy sched.Signal
 	serving      *sched.Semaphore
@@ -96,6 +98,7 @@ func New(cfg Config) *Repairer {
 		work: sched.NewSignal(), untidy: sched.NewSignal(), serving: sched.NewSemaphore(cfg.Runtime, servedAtOnce),
 		partners: map[quorum.NodeID]*partner{}, lagging: map[extent.Range]lag{},
 	}
+	r.phase = time.Duration(r.rt.Uint64() % uint64(cfg.SyncInterval))
 	r.register(cfg.Metrics)
 	survey.Handle(cfg.Endpoint, r.serveSurvey)
 	offer.Handle(cfg.Endpoint, r.serveOffer)

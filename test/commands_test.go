@@ -149,11 +149,13 @@ func figures(ctx context.Context, t *testing.T, args ...string) (report map[stri
 	return report
 }
 
+var smallHeal = []string{"--series=2000", "--before=4", "--backlog=20", "--live=8000", "--queries=20", "--window=500ms"}
+
 func TestBenchHeals(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"kill", "flip"} {
 		t.Run(fault, func(t *testing.T) {
-			report := figures(parallel(t), t, "heal", "--fault", fault, "--dir", t.TempDir(),
-				"--series=2000", "--before=4", "--backlog=20", "--live=8000", "--queries=20", "--window=500ms")
+			report := figures(parallel(t), t, append([]string{"heal", "--fault", fault, "--dir", t.TempDir()}, smallHeal...)...)
 			require.Positive(t, report["heal_seconds"])
 			require.Positive(t, report["fetched_mb"])
 			require.Greater(t, report["proven_rows"], 24*2000.0)
@@ -166,6 +168,14 @@ func TestBenchIngestChecksItsQueries(t *testing.T) {
 	require.EqualValues(t, 264*1200, report["rows"])
 	require.Positive(t, report["bytes_per_row"])
 	require.Positive(t, report["wide_rate_ms"])
+}
+
+func TestBenchFleetRestartsEveryNode(t *testing.T) {
+	report := figures(parallel(t), t, "fleet", "restart", "--dir", t.TempDir(),
+		"--nodes=5", "--series=3000", "--tenants=30", "--before=5", "--live=3000", "--queries=20", "--calm=1s")
+	require.EqualValues(t, 1, report["write_served_share"])
+	require.EqualValues(t, 1, report["query_served_share"])
+	require.Positive(t, report["verified_rows"])
 }
 
 func TestBenchLoadDrivesARunningCluster(t *testing.T) {

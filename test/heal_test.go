@@ -51,6 +51,7 @@ var faults = map[string]fault{
 }
 
 func TestNodeHealsUnaidedAndProvesIt(t *testing.T) {
+	t.Parallel()
 	for name, strike := range faults {
 		t.Run(name, func(t *testing.T) { healAndProve(t, cluster.Config{}, strike) })
 		if name == "paused" {

@@ -189,6 +189,7 @@ type benchFleet struct {
 	Scenario string        `arg:"" help:"One of ${enum}." enum:"idle,second-failure,replace,grow,restart,control-down,partition"`
 	Nodes    int           `help:"Nodes to start with. The default depends on the scenario."`
 	Hold     time.Duration `help:"How long the fault lasts. The default depends on the scenario."`
+	Calm     time.Duration `help:"How long to watch before the event." default:"10s"`
 	Before   int           `help:"Steps that are sent first. The default depends on the scenario."`
 	Series   int           `help:"Active series." default:"600000"`
 	Tenants  int           `help:"Tenants, of very uneven size." default:"2000"`
@@ -210,7 +211,7 @@ func (c *benchFleet) Run(ctx context.Context) error {
 		}
 	}
 	fleet := bench.Fleet{
-		Scenario: c.Scenario, Nodes: c.Nodes, Hold: c.Hold, Before: c.Before,
+		Scenario: c.Scenario, Nodes: c.Nodes, Calm: c.Calm, Hold: c.Hold, Before: c.Before,
 		Series: c.Series, Tenants: c.Tenants, Live: c.Live, Queries: c.Queries,
 	}
 	return c.print(fleet.Run(ctx, c.env()))

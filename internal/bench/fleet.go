@@ -13,7 +13,7 @@ import (
 )
 
 // Fleet puts a cluster of many nodes through one event, under live and checked load.
-// Its zero fields take the scenario's defaults.
+// Nodes, Before and Hold, if zero, take the scenario's defaults.
 type Fleet struct {
 	Scenario string
 	Nodes    int
@@ -22,6 +22,7 @@ type Fleet struct {
 	Before   int           // steps that are sent first
 	Live     float64       // rows a second
 	Queries  float64       // a second
+	Calm     time.Duration // how long the cluster is watched before the event
 	Hold     time.Duration // how long the scenario's fault lasts
 }
 
@@ -29,6 +30,7 @@ type Fleet struct {
 type scenario struct {
 	nodes, before int
 	hold          time.Duration
+	noise         bool                               // for more bytes to copy
 	configure     func(cfg *cluster.Config, f Fleet) // may be nil
 	event         func(*fleetRun, context.Context) error
 	// minServed is the share of requests that must be served whole.
@@ -37,7 +39,7 @@ type scenario struct {
 
 var scenarios = map[string]scenario{
 	"second-failure": {nodes: 12, before: 40, hold: time.Minute, event: (*fleetRun).secondFailure, minServed: minServedShare},
-	"replace":        {nodes: 30, before: 400, hold: 30 * time.Second, configure: replaceSoon, event: (*fleetRun).replace, minServed: minServedShare},
+	"replace":        {nodes: 30, before: 400, hold: 30 * time.Second, noise: true, configure: replaceSoon, event: (*fleetRun).replace, minServed: minServedShare},
 	"grow":           {nodes: 100, before: 400, hold: 30 * time.Second, configure: leaveRoom, event: (*fleetRun).grow, minServed: 1},
 	"restart":        {nodes: 125, before: 40, event: (*fleetRun).restart, minServed: 1},
 	"control-down":   {nodes: 12, before: 40, hold: 5 * time.Minute, event: (*fleetRun).controlDown, minServed: minServedShare},
@@ -57,8 +59,8 @@ func (f Fleet) Run(ctx context.Context, env Env) (*Report, error) {
 	if s.configure != nil {
 		s.configure(&env.Cluster, f)
 	}
-	steps := f.Before + stepsIn(2*f.Hold+2*cluster.Patience, f.Live, f.Series)
-	w := env.workload(load.Config{Series: f.Series, Tenants: f.Tenants}, steps)
+	steps := f.Before + stepsIn(2*f.Calm+2*f.Hold+2*cluster.Patience, f.Live, f.Series)
+	w := env.workload(load.Config{Series: f.Series, Tenants: f.Tenants, Noise: s.noise}, steps)
 
 	r := &Report{Name: "fleet: " + f.Scenario}
 	r.add("nodes", float64(f.Nodes))
@@ -104,10 +106,10 @@ func (f *fleetRun) fill(ctx context.Context) error {
 
 // watch runs the event under load, and reports what clients saw.
 func (f *fleetRun) watch(ctx context.Context) error {
-	const senders, warmUp, calmTime = 200, 3 * time.Second, 10 * time.Second
+	const senders = 200
 	stop := f.d.Start(ctx, load.Plan{Rate: f.Live, Senders: senders, Disorder: load.Disorder{Late: 0.01, Repeated: 0.01}}, f.Queries)
-	wait(ctx, warmUp)
-	calm := wait(ctx, calmTime)
+	wait(ctx, f.Calm/2)
+	calm := wait(ctx, f.Calm)
 	err := f.scenario.event(f, ctx)
 	event := window{calm.to, time.Now()}
 	err = errors.Join(err, stop())

@@ -317,11 +317,24 @@ func (f *fleetRun) partition(ctx context.Context) error {
 	if err := f.c.Settle(ctx); err != nil {
 		return err
 	}
+	status, err := f.status(ctx)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(island, func(n *cluster.Node) bool { return n.In(status).Up }) {
+		return errors.New("the partition leaks: a node behind it has answered")
+	}
+	f.report.add("stand_ins", float64(status.StandIns))
 	wait(ctx, f.Hold-time.Since(cut))
 	f.env.say("reconnecting")
 	if err := reconnect(); err != nil {
 		return err
 	}
-	defer f.avoid()
-	return f.converge(ctx)
+	if err := f.converge(ctx); err != nil {
+		return err
+	}
+	f.avoid()
+	healed, err := f.status(ctx)
+	f.report.add("fetched_mb", float64(fetchedBytes(healed)-fetchedBytes(status))/megabyte)
+	return err
 }

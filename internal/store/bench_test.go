@@ -51,7 +51,7 @@ func (n *realNode) start(sealed bool) *realNode {
 	objects, err := bucket.Local(n.dir(n.path, "bucket"))
 	require.NoError(n.b, err)
 	n.table = rows.NewTable(0)
-	cfg := store.Config{Runtime: sched.Real, Dir: n.dir(n.path), Bucket: objects, Table: n.table, Workers: benchWorkers}
+	cfg := store.Config{Runtime: sched.Real, Dir: n.dir(n.path), Bucket: objects, Table: n.table, Workers: benchWorkers, SegmentRows: 1 << 30}
 	if sealed {
 		cfg.Seal = n.dir(n.seal)
 	}

@@ -22,7 +22,6 @@ const (
 	DefaultMaxHeadBytes  = 1 << 30
 	DefaultMaxPartBytes  = 256 << 20
 	DefaultKeepLogBytes  = 2 << 30
-	DefaultSegmentRows   = 16 << 20
 	DefaultCacheBytes    = 128 << 20
 	DefaultCatalogClaims = 512
 	DefaultWorkers       = 4
@@ -45,7 +44,8 @@ type Config struct {
 	// such segments pass KeepLogBytes or the disk is full.
 	KeepLog      time.Duration
 	KeepLogBytes int64
-	// SegmentRows is the least number of rows at which a segment ends and its heads are flushed.
+	// SegmentRows is the number of rows by which a segment ends and its heads are
+	// flushed. The default grows with the number of series.
 	SegmentRows   int64
 	ScrubInterval time.Duration
 	// MaxHeadBytes bounds unflushed rows. Flushing starts at half of it, and at all of it Append fails.
@@ -68,7 +68,6 @@ func (c Config) withDefaults() Config {
 	c.FlushInterval = cmp.Or(c.FlushInterval, DefaultFlushInterval)
 	c.KeepLog = cmp.Or(c.KeepLog, DefaultKeepLog)
 	c.KeepLogBytes = cmp.Or(c.KeepLogBytes, DefaultKeepLogBytes)
-	c.SegmentRows = cmp.Or(c.SegmentRows, DefaultSegmentRows)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
 	c.MaxHeadBytes = cmp.Or(c.MaxHeadBytes, DefaultMaxHeadBytes)
 	c.MaxPartBytes = cmp.Or(c.MaxPartBytes, DefaultMaxPartBytes)

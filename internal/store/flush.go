@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -15,15 +16,30 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/store/index"
 )
 
+// workerSeries is the most series that each worker of a flush writes before the
+// flush looks again at the part's size and at how many workers it should use.
+const workerSeries = 1 << 14
+
 // Flush returns once every write that overlaps keys, and was committed before the call, is in parts.
 func (s *Store) Flush(ctx context.Context, keys extent.Range) error {
 	if err := s.awaitReplay(ctx, keys, extent.MinDay, extent.MaxDay); err != nil {
 		return err
 	}
+	s.locked(func() { s.flushesWaiting++ })
+	defer s.locked(func() { s.flushesWaiting-- })
 	defer s.wakeFlusher.Notify() // segments may be free now
 	return s.flush(ctx, func() []*dayHead {
 		return slices.DeleteFunc(s.allHeads(), func(h *dayHead) bool { return !h.keys.Overlaps(keys) })
 	})
+}
+
+// flushWidth returns how many workers flushing should use now. Unless somebody
+// is waiting or memory is short it leaves most cores to writes and queries.
+func (s *Store) flushWidth() int {
+	if s.flushesWaiting > 0 || s.headBytes >= s.cfg.MaxHeadBytes/2 {
+		return s.cfg.Workers
+	}
+	return (s.cfg.Workers + 7) / 8
 }
 
 // runIndexer moves queued batches into their heads' columns, where they take less memory.
@@ -63,6 +79,9 @@ func (s *Store) runFlusher(ctx context.Context) {
 		var next time.Duration
 		flushErr := s.flush(ctx, func() (due []*dayHead) {
 			due, next = s.dueHeads()
+			if width := s.flushWidth(); len(due) > width { // the rest take their turn after any Flush
+				due, next = due[:width], 0
+			}
 			return due
 		})
 		logNext, logErr := s.tidyLog()
@@ -125,13 +144,12 @@ func (s *Store) flush(ctx context.Context, choose func() []*dayHead) error {
 		}
 	})
 	return sched.Each(s.rt, len(heads), s.cfg.Workers, func(i int) error {
-		// Each head gets workers in proportion to its rows.
-		share := (heads[i].Rows()*int64(s.cfg.Workers) + total) / (total + 1)
-		return s.flushHead(ctx, heads[i], int(share))
+		return s.flushHead(ctx, heads[i], float64(heads[i].Rows())/float64(total+1))
 	})
 }
 
-func (s *Store) flushHead(ctx context.Context, h *dayHead, workers int) error {
+// flushHead writes one frozen head, with the given share of the workers.
+func (s *Store) flushHead(ctx context.Context, h *dayHead, share float64) error {
 	start := s.rt.Uptime()
 	var known extent.Known
 	s.locked(func() { known = h.known() })
@@ -139,7 +157,7 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead, workers int) error {
 	defer job.close()
 
 	var claims []lineage.Claim
-	w := headWriter{store: s, head: h, workers: workers, keys: h.keys, series: h.SeriesIn(h.keys)}
+	w := headWriter{store: s, head: h, share: share, keys: h.keys, series: h.SeriesIn(h.keys)}
 	w.waveSeries = int(max(1, s.cfg.MaxPartBytes/4/(h.Bytes()/int64(len(w.series)+1)+1)))
 	for !w.done {
 		id := s.newID()
@@ -170,9 +188,10 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead, workers int) error {
 // headWriter cuts a frozen head into parts that tile its keys. It writes waves
 // of series, each about a quarter of a part at most, and checks the size between them.
 type headWriter struct {
-	store               *Store
-	head                *dayHead
-	workers, waveSeries int
+	store      *Store
+	head       *dayHead
+	share      float64
+	waveSeries int
 
 	keys   extent.Range   // what is left to write
 	series []*rows.Series // those in keys
@@ -183,7 +202,9 @@ type headWriter struct {
 func (w *headWriter) fill(ctx context.Context, out *part.Writer, written func() int64) (extent.Range, error) {
 	keys, limit := w.keys, w.store.cfg.MaxPartBytes
 	for !w.done && written() < limit-limit/2 {
-		n := min(w.waveSeries, len(w.series))
+		var workers int
+		w.store.locked(func() { workers = max(1, int(math.Ceil(w.share*float64(w.store.flushWidth())))) })
+		n := min(w.waveSeries, workers*workerSeries, len(w.series))
 		for n < len(w.series) && w.series[n].Key == w.series[n-1].Key {
 			n++
 		}
@@ -191,7 +212,7 @@ func (w *headWriter) fill(ctx context.Context, out *part.Writer, written func() 
 		if w.done = n == len(w.series); !w.done {
 			wave.Last, w.keys.First = w.series[n].Key.Prev(), w.series[n].Key
 		}
-		err := out.Parallel(w.store.rt, w.workers, part.Cuts(wave, w.series[:n]), func(cut extent.Range, out *part.Writer) error {
+		err := out.Parallel(w.store.rt, workers, part.Cuts(wave, w.series[:n]), func(cut extent.Range, out *part.Writer) error {
 			for series, samples := range w.head.Sorted(cut) {
 				if err := out.Add(series, samples); err != nil {
 					return err

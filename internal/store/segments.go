@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// rowsPerSeries is how many rows of each series a segment takes before it
-	// may end for its size. Each segment and each part pays for the labels again.
-	rowsPerSeries = 48
+	// By default a segment takes minSegmentRows, and rowsPerSeries for each of
+	// its series, because each segment and each part pays for the labels again.
+	minSegmentRows = 16 << 20
+	rowsPerSeries  = 56
 	// maxSegmentBytes ends a segment whatever is in it.
 	maxSegmentBytes = 1 << 30
 	// maxLiveSegments bounds what a start reads: the heads of older segments are flushed.
@@ -77,9 +78,7 @@ func (s *Store) logList(leaving ...*logSegment) *index.Log {
 // ensureWriter makes s.writer a segment that has room. The caller holds s.logging.
 func (s *Store) ensureWriter() error {
 	if w := s.writer; w != nil {
-		rows, series := w.Counts()
-		full := w.Length() >= maxSegmentBytes ||
-			rows >= s.cfg.SegmentRows && (rows >= series*rowsPerSeries || s.cfg.SegmentRows < DefaultSegmentRows)
+		full := s.writerIsFull()
 		if !full && !w.Broken() {
 			return nil
 		}
@@ -95,13 +94,24 @@ func (s *Store) ensureWriter() error {
 	}
 	// The file stays even if this fails, since the index may list it all the same.
 	err = s.edit(&pendingEdit{Edit: &index.Edit{Log: list}, then: func() {
-		s.writer = w
+		// Replicas get the same rows, and should not all flush at once.
+		s.writer, s.writerShare = w, 1-float64(s.rt.Uint64()%256)/1024
 		s.addSegment(w.Segment, w.Length())
 	}})
 	if s.writer == nil {
 		_ = w.Close() // empty
 	}
 	return err
+}
+
+// writerIsFull reports whether the active segment should end for its size.
+func (s *Store) writerIsFull() bool {
+	rows, series := s.writer.Counts()
+	limit := s.cfg.SegmentRows
+	if limit == 0 {
+		limit = max(minSegmentRows, series*rowsPerSeries)
+	}
+	return float64(rows) >= float64(limit)*s.writerShare || s.writer.Length() >= maxSegmentBytes
 }
 
 // endSegment lets the active segment take no more writes. The caller holds s.logging.

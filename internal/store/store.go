@@ -55,10 +55,11 @@ type Store struct {
 	editing   *sched.Semaphore // guards index and unsaved
 	mirroring *sched.Semaphore // guards mirror; held until what was mirrored shows in memory
 
-	writer  *segment.Writer // nil until a write needs a segment
-	index   *index.File
-	unsaved []*index.Edit // applied, though their commit failed
-	mirror  *seal.Mirror
+	writer      *segment.Writer // nil until a write needs a segment
+	writerShare float64         // of the limit on rows, at which this segment ends
+	index       *index.File
+	unsaved     []*index.Edit // applied, though their commit failed
+	mirror      *seal.Mirror
 
 	tasks *sched.Group
 	stop  context.CancelFunc
@@ -95,8 +96,8 @@ type Store struct {
 	uses     uint64            // counts pins, to find the reader used least recently
 
 	troubles [troubleSources]trouble
-	// scrubsWaiting counts calls of Scrub. While there are any, no scrub is paced.
-	scrubsWaiting int
+	// These count calls of Flush and Scrub. While there are any, that work runs at full speed.
+	flushesWaiting, scrubsWaiting int
 }
 
 type state uint8

@@ -56,7 +56,7 @@ func (c *frontFlags) handler(f front, tenants *limits.Registry) http.Handler {
 			}
 			return nil
 		},
-		Reads: promapi.New(promapi.Config{Reader: n.Reader, Limits: queryLimits(tenants), MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics}),
+		Reads: promapi.New(promapi.Config{Reader: n.Reader, Version: version(), Limits: queryLimits(tenants), MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics}),
 		Admin: n.Admin.Handler(),
 		Auth:  f.credentials, Limits: tenants, WriteMemoryBytes: int64(c.WriteMemoryBytes), Log: f.log, Metrics: f.metrics,
 	})

@@ -169,6 +169,26 @@ func TestBadRequests(t *testing.T) {
 	require.Equal(t, http.StatusRequestEntityTooLarge, status)
 }
 
+func TestQueriesThatWouldExhaustTheEngine(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{})
+	nested := func(depth int) string { return strings.Repeat("(", depth) + "1" + strings.Repeat(")", depth) }
+	f.fails("query?query="+nested(MaxOperators+1), http.StatusBadRequest, "limit of 2048 operators")
+	f.fails("query?query="+strings.Repeat("x-", MaxOperators+1)+"x", http.StatusBadRequest, "limit of 2048 operators")
+	f.fails("format_query?query="+nested(maxFormatOperators+1), http.StatusBadRequest, "limit of 256 operators")
+	f.fails("query?query=vector(1)[1s:0.0001]", http.StatusBadRequest, "at least 1ms")
+	for _, request := range []string{
+		"query?query=count_over_time(vector(1)[100y:1ms])",
+		"query?query=max_over_time(max_over_time(x[1s:1ms])[100y:1y])",
+		"query_range?query=max_over_time(x[1s:1ms])&start=0&end=1e9&step=1e8",
+	} {
+		f.fails(request, http.StatusUnprocessableEntity, "limit of 2000000 subquery steps")
+	}
+	for _, request := range []string{"query?query=" + nested(MaxOperators), "query?query=max_over_time(x[90d:15s])"} {
+		status, body := f.ask(request)
+		require.Equal(t, http.StatusOK, status, body)
+	}
+}
+
 func TestLimitsOnSize(t *testing.T) {
 	for text, cfg := range map[string]Config{
 		"limit of 5 samples":       limited(Limits{MaxSamples: 5}),

@@ -8,6 +8,7 @@ import (
 
 	jsoniter "github.com/json-iterator/go"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 )
 
 const (
@@ -49,7 +50,8 @@ func (a *API) rangeQuery(c *call) error {
 func (a *API) evaluate(c *call, prepare func(context.Context, *promql.Engine, promql.QueryOpts, string) (promql.Query, error)) error {
 	lookback, errLookback := param(c.r, "lookback_delta", 0, parseDuration)
 	limit, errLimit := param(c.r, "limit", 0, parseLimit)
-	if err := errors.Join(errLookback, errLimit); err != nil {
+	text := c.r.Form.Get("query")
+	if err := errors.Join(errLookback, errLimit, checkOperators(text, MaxOperators)); err != nil {
 		return err
 	}
 	ctx, cancel, err := c.begin()
@@ -57,12 +59,14 @@ func (a *API) evaluate(c *call, prepare func(context.Context, *promql.Engine, pr
 		return err
 	}
 	defer cancel()
-	text := c.r.Form.Get("query")
 	q, err := prepare(ctx, a.engine(c.limits.MaxSamples), promql.NewPrometheusQueryOpts(false, lookback, nil), text)
 	if err != nil {
 		return badParam("query", err)
 	}
 	defer q.Close()
+	if err := checkSubqueries(q.Statement().(*parser.EvalStmt)); err != nil {
+		return err
+	}
 	result := c.exec(ctx, q)
 	if result.Err != nil {
 		return c.failure(ctx, result.Err)
@@ -89,7 +93,11 @@ func (a *API) engine(maxSamples int64) *promql.Engine {
 }
 
 func (a *API) formatQuery(c *call) error {
-	expr, err := a.options.Parser.ParseExpr(c.r.Form.Get("query"))
+	text := c.r.Form.Get("query")
+	if err := checkOperators(text, maxFormatOperators); err != nil {
+		return err
+	}
+	expr, err := a.options.Parser.ParseExpr(text)
 	if err != nil {
 		return badParam("query", err)
 	}

@@ -12,8 +12,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/rows"
 )
 
-// shardWidth is how many shards one selection reads at once.
-const shardWidth = 16
+const (
+	// shardWidth is how many shards one selection reads at once.
+	shardWidth = 16
+	// maxMetrics is the longest list of metric names that narrows a selection's keys.
+	maxMetrics = 256
+)
 
 // Request selects one tenant's rows.
 type Request struct {
@@ -181,7 +185,7 @@ func metricsNamed(m *labels.Matcher) []string {
 	switch {
 	case m.Name == rows.MetricName && m.Type == labels.MatchEqual:
 		return []string{m.Value}
-	case m.Name == rows.MetricName && m.Type == labels.MatchRegexp:
+	case m.Name == rows.MetricName && m.Type == labels.MatchRegexp && len(m.SetMatches()) <= maxMetrics:
 		return m.SetMatches()
 	}
 	return nil

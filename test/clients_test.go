@@ -118,6 +118,7 @@ scrape_configs:
 remote_write:
   - url: %s/api/v1/write
     protobuf_message: io.prometheus.write.v2.Request
+    send_native_histograms: true
     authorization: {credentials: %q}
     tls_config: {ca_file: %q}
     queue_config: {batch_send_deadline: 100ms, max_backoff: 200ms}

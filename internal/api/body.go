@@ -113,7 +113,9 @@ func (q *request) decompress(encoding string, compressed []byte) (*[]byte, error
 	if err == nil && size > MaxDecodedBytes {
 		return nil, tooLarge(what, MaxDecodedBytes)
 	}
-	if err == nil {
+	// Snappy cannot expand further, so a few bytes cannot claim a large buffer.
+	const maxExpansion = 22
+	if err == nil && size <= maxExpansion*len(compressed) {
 		var body *[]byte
 		if body, err = q.buffer(size); err != nil {
 			return nil, err

@@ -127,7 +127,9 @@ func (s *server) writeBody(q *request, encoding string, parse func(body []byte) 
 	if err := q.parseBody(encoding, parse); err != nil {
 		return err
 	}
-	if err := q.takeRows(q.collector.Len()); err != nil {
+	// Bad rows count too, or a tenant could keep a node busy rejecting them.
+	rejects := q.collector.Rejects()
+	if err := q.takeRows(q.collector.Len() + rejects.Len()); err != nil {
 		return err
 	}
 	return s.save(q)

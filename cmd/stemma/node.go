@@ -58,6 +58,8 @@ type nodeCmd struct {
 	MaxHeadBytes     byteSize `group:"Tuning" placeholder:"SIZE" help:"Memory for unflushed rows. Past it, writes get a 503."`
 	MaxPartBytes     byteSize `group:"Tuning" placeholder:"SIZE" help:"Size above which a part is split."`
 	BlockBytes       byteSize `group:"Tuning" placeholder:"SIZE" help:"Size of a block, the unit of checksums and of repair."`
+	BlockCacheBytes  byteSize `group:"Tuning" placeholder:"SIZE" help:"Memory for blocks that queries have read."`
+	LabelIndexBytes  byteSize `group:"Tuning" placeholder:"SIZE" help:"Memory for label indexes. Past it, queries scan."`
 	RepairCycleBytes byteSize `group:"Tuning" placeholder:"SIZE" help:"Most that one repair cycle fetches. It always moves one block."`
 	CatalogClaims    uint32   `group:"Tuning" placeholder:"N" help:"Claims kept for each day before old chains are folded."`
 
@@ -126,6 +128,7 @@ func (c *nodeCmd) tuning() node.Tuning {
 		FlushInterval: time.Duration(c.FlushInterval), KeepLog: time.Duration(c.KeepLog), ScrubInterval: time.Duration(c.ScrubInterval),
 		CompactInterval: time.Duration(c.CompactInterval), SyncInterval: time.Duration(c.SyncInterval),
 		MaxHeadBytes: int64(c.MaxHeadBytes), MaxPartBytes: int64(c.MaxPartBytes), BlockBytes: int64(c.BlockBytes),
+		CacheBytes: int64(c.BlockCacheBytes), IndexBytes: int64(c.LabelIndexBytes),
 		RepairCycleBytes: int64(c.RepairCycleBytes), CatalogClaims: int(c.CatalogClaims), Workers: runtime.GOMAXPROCS(0),
 	}
 }

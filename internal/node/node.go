@@ -65,6 +65,8 @@ type Tuning struct {
 	Workers int
 	// PageRows is the most rows in one reply to a query.
 	PageRows int64
+	// CacheBytes and IndexBytes bound the blocks and the label indexes that are kept for queries.
+	CacheBytes, IndexBytes int64
 }
 
 // Node is one storage node. Its Endpoint is the handler of its peer port.
@@ -105,7 +107,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Node: string(cfg.Self.ID), Runtime: rt, Dir: cfg.Dir, Seal: cfg.Seal, Bucket: cfg.Bucket, Table: n.Table, Log: log, Metrics: cfg.Metrics,
 		FlushInterval: cfg.FlushInterval, KeepLog: cfg.KeepLog, ScrubInterval: cfg.ScrubInterval,
 		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
-		CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
+		CacheBytes: cfg.CacheBytes, CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
@@ -128,7 +130,8 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Shards: n.shardKeys, Lacking: n.Repairer.Lacking, Busy: n.Repairer.Fetching,
 	})
 	n.Reader = query.New(query.Config{
-		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Metrics: cfg.Metrics, Workers: cfg.Workers, PageRows: cfg.PageRows,
+		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Metrics: cfg.Metrics,
+		Workers: cfg.Workers, PageRows: cfg.PageRows, IndexBytes: cfg.IndexBytes,
 	})
 	n.Admin = admin.New(admin.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,

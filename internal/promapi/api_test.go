@@ -198,13 +198,16 @@ func TestLimitsOnSize(t *testing.T) {
 		f := newFixture(t, querytest.Options{}, cfg)
 		f.writeSample()
 		for range 3 { // a query gives back what it took
-			status, body := f.ask("query?query=up&time=120")
+			status, body := f.ask("query?query=-up&time=120")
 			require.Equal(t, http.StatusOK, status, body)
 			f.fails("query?query=up or load&time=120", http.StatusUnprocessableEntity, text)
 		}
 	}
 	f := newFixture(t, querytest.Options{}, limited(Limits{MaxSamples: 5}))
-	f.fails("query_range?query=vector(1)&start=0&end=100&step=1", http.StatusUnprocessableEntity, "limit of 5 samples")
+	f.writeSample()
+	for _, text := range []string{"vector(1)", "load"} { // these read little and compute much
+		f.fails("query_range?start=0&end=100&step=1&query="+text, http.StatusUnprocessableEntity, "limit of 5 samples")
+	}
 }
 
 func TestLimitsOnTimeAndConcurrency(t *testing.T) {

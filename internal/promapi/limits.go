@@ -18,7 +18,7 @@ import (
 const (
 	DefaultMaxSamples  = 50_000_000
 	DefaultTimeout     = 2 * time.Minute
-	DefaultMemoryBytes = 4 << 30
+	DefaultMemoryBytes = 2 << 30
 
 	// maxTimeout bounds every configured timeout.
 	maxTimeout = 24 * time.Hour
@@ -86,7 +86,7 @@ func (b *budget) charge(cost query.Cost) error {
 	b.spent.Add(cost)
 	b.usage.bytes += cost.Bytes
 	switch {
-	case b.spent.Samples > b.limits.MaxSamples:
+	case max(b.spent.Samples, b.spent.Points) > b.limits.MaxSamples:
 		return tooLarge(fmt.Sprintf("%d samples", b.limits.MaxSamples))
 	case b.limits.MaxSeries > 0 && b.spent.Series > b.limits.MaxSeries:
 		return tooLarge(fmt.Sprintf("%d series", b.limits.MaxSeries))
@@ -131,7 +131,7 @@ func (s *share) charge(cost query.Cost) error {
 }
 
 func (s *share) refund() {
-	_ = s.budget.charge(query.Cost{Samples: -s.taken.Samples, Series: -s.taken.Series, Bytes: -s.taken.Bytes})
+	_ = s.budget.charge(query.Cost{Samples: -s.taken.Samples, Series: -s.taken.Series, Points: -s.taken.Points, Bytes: -s.taken.Bytes})
 }
 
 func tooLarge(limit string) error {

@@ -133,9 +133,6 @@ func (c *call) push(ctx context.Context, p *pushdown) error {
 		share.refund()
 		return nil
 	}
-	if err == nil && int64(p.result.TotalSamples()) > c.limits.MaxSamples {
-		err = promql.ErrTooManySamples("query execution")
-	}
 	c.noteGaps(gaps)
 	return err
 }

@@ -1,8 +1,8 @@
 package query
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/rollup"
@@ -20,7 +20,11 @@ func (r *Reader) Rollup(ctx context.Context, req Request, plan *rollup.Plan) ([]
 	sel := req.selection()
 	sel.Plan = plan
 	table := rollup.NewTable(plan)
-	var charged atomic.Int64
+	var chargedCells, chargedBytes atomic.Int64
+	chargeGrowth := func() error {
+		cells, bytes := table.Size()
+		return cmp.Or(req.charge(Cost{Points: cells - chargedCells.Swap(cells), Bytes: bytes - chargedBytes.Swap(bytes)}), ctx.Err())
+	}
 	gaps, err := r.run(ctx, req, sel, shardWidth, func(p *page) error {
 		if p.rolled != nil {
 			for _, g := range p.rolled.groups {
@@ -28,25 +32,15 @@ func (r *Reader) Rollup(ctx context.Context, req Request, plan *rollup.Plan) ([]
 			}
 		}
 		evaluator := table.NewEvaluator()
-		defer evaluator.Flush()
 		for i := range p.series {
-			if err := errors.Join(evaluator.Add(p.series[i].Labels, &p.series[i].Samples), ctx.Err()); err != nil {
+			if err := cmp.Or(evaluator.Add(p.series[i].Labels, &p.series[i].Samples), chargeGrowth()); err != nil {
 				return err
 			}
-			if i%64 == 63 {
-				if err := chargeGrowth(req, table, &charged); err != nil {
-					return err
-				}
-			}
 		}
-		return chargeGrowth(req, table, &charged)
+		evaluator.Flush()
+		return chargeGrowth()
 	})
 	return table.Groups(), gaps, err
-}
-
-func chargeGrowth(req Request, table *rollup.Table, charged *atomic.Int64) error {
-	size := table.Size()
-	return req.charge(Cost{Bytes: (size - charged.Swap(size)) * rollup.CellBytes})
 }
 
 // rolled is a page's series after a plan was applied to them. Unlike rows it

@@ -48,13 +48,15 @@ func (req Request) charge(cost Cost) error {
 type Cost struct {
 	// Samples and Series were read. A label name or value counts as a series.
 	Samples, Series int64
+	// Points were computed by a rollup.
+	Points int64
 	// Bytes is the memory that the result takes.
 	Bytes int64
 }
 
 // Add adds another share's cost.
 func (c *Cost) Add(o Cost) {
-	c.Samples, c.Series, c.Bytes = c.Samples+o.Samples, c.Series+o.Series, c.Bytes+o.Bytes
+	c.Samples, c.Series, c.Points, c.Bytes = c.Samples+o.Samples, c.Series+o.Series, c.Points+o.Points, c.Bytes+o.Bytes
 }
 
 // Series is one series with its rows in order, each once.

@@ -49,7 +49,7 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *page {
 	)
 	_ = sc.crew.each(len(cuts), func(int) error {
 		mu.Lock()
-		i, full := begun, held >= sc.cfg.PageRows || (sc.table != nil && sc.table.Size() >= sc.cfg.PageRows)
+		i, full := begun, held+sc.tableRows() >= sc.cfg.PageRows
 		if !full {
 			begun++
 		}
@@ -63,6 +63,15 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *page {
 		return nil
 	})
 	return sc.assemble(done[:begun], cuts)
+}
+
+// tableRows returns the memory of what has been rolled up, in units of rowBytes.
+func (sc *scan) tableRows() int64 {
+	if sc.table == nil {
+		return 0
+	}
+	_, bytes := sc.table.Size()
+	return bytes / rowBytes
 }
 
 // assemble joins slices into a page, up to the first that was cut short.

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 )
 
-// CellBytes is the memory that a Cell takes.
-const CellBytes = 24
+// The memory that a cell takes, and a group without its cells and labels.
+const cellBytes, groupBytes = 24, 128
 
 // Cell is the aggregate of Count series at one step. With none, the rest means nothing.
 type Cell struct {
@@ -101,8 +101,8 @@ func (p *Plan) Value(c Cell) (float64, error) {
 
 // Table collects the groups of one plan. It is safe for concurrent use.
 type Table struct {
-	plan  *Plan
-	cells atomic.Int64
+	plan              *Plan
+	cells, labelBytes atomic.Int64
 
 	mu     sync.RWMutex
 	groups map[string]*lockedGroup
@@ -138,13 +138,16 @@ func (t *Table) create(labels string) *lockedGroup {
 	defer t.mu.Unlock()
 	if t.groups[labels] == nil {
 		t.groups[labels] = &lockedGroup{Group: Group{Labels: labels}}
-		t.cells.Add(int64(len(labels)/CellBytes + 4))
+		t.labelBytes.Add(int64(len(labels) + groupBytes))
 	}
 	return t.groups[labels]
 }
 
-// Size returns the table's memory, in cells.
-func (t *Table) Size() int64 { return t.cells.Load() }
+// Size returns the table's cells, and an estimate of its memory.
+func (t *Table) Size() (cells, bytes int64) {
+	cells = t.cells.Load()
+	return cells, cells*cellBytes + t.labelBytes.Load()
+}
 
 // Groups returns the groups, in a fixed order. Nothing may be added afterwards.
 func (t *Table) Groups() []*Group {

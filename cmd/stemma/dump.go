@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/etcd"
 	"github.com/corvane-telemetry/stemma/internal/disk"
 	"github.com/corvane-telemetry/stemma/internal/part"
 	"github.com/corvane-telemetry/stemma/internal/seal"
@@ -15,7 +17,7 @@ import (
 )
 
 type dumpCmd struct {
-	Files []string `arg:"" name:"file" help:"A part, a log segment, an index or a seal's mirror."`
+	Files []string `arg:"" name:"file" help:"A part, a log segment, an index, a seal's mirror, or the directory of a stopped control process."`
 	Rows  bool     `help:"Print every row of a part, not only its footer and blocks."`
 }
 
@@ -37,6 +39,10 @@ func (c *dumpCmd) dumpAll(w io.Writer) error {
 
 // dump tells formats apart by their magic, since a copy may have any name.
 func (c *dumpCmd) dump(w io.Writer, path string) error {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		entries, err := etcd.ReadDir(path)
+		return errors.Join(err, control.Dump(w, entries))
+	}
 	opened, err := os.Open(path)
 	if err != nil {
 		return err

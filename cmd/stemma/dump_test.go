@@ -51,7 +51,8 @@ func TestDumpReadsEveryFileOfARunningStore(t *testing.T) {
 func TestDumpNamesEachFileThatItCannotRead(t *testing.T) {
 	text := filepath.Join(t.TempDir(), "notes")
 	require.NoError(t, os.WriteFile(text, []byte("hello"), 0o600))
-	err := (&dumpCmd{Files: []string{text, text + ".absent"}}).dumpAll(new(strings.Builder))
+	err := (&dumpCmd{Files: []string{text, text + ".absent", filepath.Dir(text)}}).dumpAll(new(strings.Builder))
 	require.ErrorContains(t, err, "notes: not a log segment")
 	require.ErrorIs(t, err, os.ErrNotExist)
+	require.ErrorContains(t, err, "holds no control data")
 }

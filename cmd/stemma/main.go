@@ -22,7 +22,7 @@ type commands struct {
 	Holes    holesCmd    `cmd:"" group:"Look" help:"List rows that may be lost, or accept their loss."`
 	Verify   verifyCmd   `cmd:"" group:"Look" help:"Compare the actual rows of all replicas."`
 	OkToStop okToStopCmd `cmd:"" group:"Look" help:"Say whether nodes, or a zone, can stop safely."`
-	Dump     dumpCmd     `cmd:"" group:"Look" help:"Print a part, log segment, index or mirror file."`
+	Dump     dumpCmd     `cmd:"" group:"Look" help:"Print a stored file, or control's records."`
 
 	Drain    drainCmd    `cmd:"" group:"Change" help:"Move every shard off a node."`
 	Forget   forgetCmd   `cmd:"" group:"Change" help:"Declare a node that is down gone for good."`

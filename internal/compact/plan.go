@@ -31,7 +31,7 @@ const (
 	finalShare = 8
 
 	// The barrier gives way in a cell of more than maxLayers, and for a
-	// part that a partner has lacked for maxBarrierTime.
+	// part older than maxBarrierTime.
 	maxLayers      = 64
 	maxBarrierTime = 12 * time.Hour
 

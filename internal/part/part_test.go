@@ -145,11 +145,11 @@ func TestFooterRoundTrips(t *testing.T) {
 		var file bytes.Buffer
 		w := part.NewWriter(&file, 1)
 		require.NoError(t, add(w, parttest.Workload(900, 0, 2)[:n]))
-		want, err := w.Finish(parttest.Footer(7, extent.All))
+		written, err := w.Finish(parttest.Footer(7, extent.All))
 		require.NoError(t, err)
-		require.Equal(t, want, *parttest.Open(t, file.Bytes()).Footer())
-		require.Len(t, want.Blocks, max(n, 1))
-		require.EqualValues(t, 2*n, want.Rows)
+		require.Equal(t, written, *parttest.Open(t, file.Bytes()).Footer())
+		require.Len(t, written.Blocks, max(n, 1))
+		require.EqualValues(t, 2*n, written.Rows)
 	}
 }
 

@@ -48,6 +48,10 @@ func (c *dumpCmd) dump(w io.Writer, path string) error {
 		return err
 	}
 	defer opened.Close()
+	if info, err := opened.Stat(); err == nil && info.IsDir() {
+		entries, err := etcd.ReadDir(path)
+		return errors.Join(err, control.Dump(w, entries))
+	}
 	file := readOnlyFile{opened}
 	dumpers := map[wal.Magic]func(io.Writer, disk.File) error{segment.Magic: segment.Dump, index.Magic: index.Dump, seal.Magic: seal.Dump}
 	for _, offset := range []int64{0, wal.HeaderBytes / 2} { // the header is stored twice

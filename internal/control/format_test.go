@@ -19,7 +19,7 @@ func formed(nodes int) *draft {
 		id := quorum.NodeID("n" + strconv.Itoa(i))
 		d.editNode(id).Node = quorum.Node{ID: id, Zone: strconv.Itoa(i % 3), Epoch: d.nextEpoch()}
 	}
-	d.found(placement.Form(d.nodesSince(0), 1))
+	d.found(placement.Form(d.nodesSince(0), 8, 1))
 	return d
 }
 

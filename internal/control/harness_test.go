@@ -1,0 +1,225 @@
+package control_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/placement"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/sim/simsched"
+)
+
+const year = 365 * 24 * time.Hour
+
+// world is control processes and make-believe nodes, on virtual time. Calls go to "c0".
+type world struct {
+	*testing.T
+	p        *simsched.Process
+	net      *simnet.Network
+	endpoint *rpc.Endpoint
+	kv       *control.MemoryKV
+	cfg      control.Config
+	controls map[string]*simsched.Process
+	nodes    []*node
+}
+
+// node keeps what a real one would, and no rows.
+type node struct {
+	w  *world
+	id quorum.NodeID
+	// disk, commits, digest, seen and table are on its data disk; mirror is its seal.
+	disk, commits uint64
+	digest        extent.Digest
+	seen          quorum.Epoch
+	table         quorum.Table
+	mirror        *quorum.Seal
+	skew          time.Duration
+	rowsPerSecond int64
+	// beating is the process that beats for it, if any.
+	beating *simsched.Process
+}
+
+// inWorld runs a story on a cluster that has just formed.
+func inWorld(t *testing.T, nodes int, story func(*world)) {
+	require.NoError(t, simsched.New(1).Run(func(p *simsched.Process) {
+		w := &world{T: t, p: p, net: simnet.New(p.World()), kv: control.NewMemoryKV(), controls: map[string]*simsched.Process{}}
+		w.endpoint = rpc.NewEndpoint(p, w.net.Transport(p, "test"), "cluster", "test")
+		w.cfg = control.Config{Nodes: nodes, Policy: placement.Policy{ShardsPerNode: 1, ReplaceAfter: 10 * time.Minute}}
+		w.kv.SetLeader("c0")
+		w.startControl("c0", w.kv)
+		for i := range nodes {
+			w.nodes = append(w.nodes, &node{w: w, id: quorum.NodeID(fmt.Sprint("n", i))})
+			require.Empty(t, w.records(), "the cluster formed early")
+			w.nodes[i].start()
+		}
+		for _, n := range w.nodes {
+			n.prove()
+		}
+		story(w)
+	}))
+}
+
+func (w *world) startControl(addr string, kv control.KV) {
+	if old := w.controls[addr]; old != nil {
+		old.Kill()
+	}
+	p, cfg := w.p.World().NewProcess(addr), w.cfg
+	cfg.Runtime, cfg.KV, cfg.Addr = p, kv, addr
+	cfg.Endpoint = rpc.NewEndpoint(p, w.net.Transport(p, addr), "cluster", control.Name)
+	c := control.New(cfg)
+	w.net.Listen(p, addr, cfg.Endpoint)
+	p.Go(func() { c.Run(context.Background()) })
+	w.controls[addr] = p
+	w.sleep(time.Millisecond)
+}
+
+// loseControl restarts control with only the given entries.
+func (w *world) loseControl(entries ...control.Entry) {
+	w.kv = control.NewMemoryKV(entries...)
+	w.kv.SetLeader("c0")
+	w.startControl("c0", w.kv)
+}
+
+func (w *world) sleep(d time.Duration) { sched.Sleep(context.Background(), w.p, d) }
+
+func try[Req, Reply any](w *world, m rpc.Method[Req, Reply], req Req) (*Reply, error) {
+	return m.Call(context.Background(), w.endpoint, "c0", &req)
+}
+
+func call[Req, Reply any](w *world, m rpc.Method[Req, Reply], req Req) *Reply {
+	w.Helper()
+	reply, err := try(w, m, req)
+	require.NoError(w, err)
+	return reply
+}
+
+func (w *world) records() []*quorum.Record {
+	return call(w, control.Lookup, control.LookupRequest{Keys: extent.All}).Records
+}
+
+func (w *world) first() *quorum.Record { return w.records()[0] }
+
+func (w *world) survey() *control.Overview { return call(w, control.Survey, control.Empty{}) }
+
+// run has the nodes beat and propose by themselves.
+func (w *world) run(nodes ...*node) {
+	for _, n := range nodes {
+		n.run()
+	}
+	w.sleep(time.Second)
+}
+
+func (n *node) self() quorum.Node {
+	return quorum.Node{ID: n.id, Zone: string('a' + (n.id[1]-'0')%3), Addr: string(n.id)}
+}
+
+func (n *node) identity() control.Identity {
+	return control.Identity{Node: n.id, Start: n.mirror.Start, Seen: n.seen}
+}
+
+func (n *node) clock() int64 { return n.w.p.Now().Add(n.skew).UnixMilli() }
+
+func (n *node) registration() control.Registration {
+	reg := control.Registration{
+		Node: n.self(), Nonce: n.w.p.Uint64(), Seen: n.seen, Clock: n.clock(),
+		Disk: n.disk, NewDisk: n.disk, Commits: n.commits, Digest: n.digest, Mirror: n.mirror,
+	}
+	if n.disk == 0 {
+		reg.NewDisk = n.w.p.Uint64()
+	}
+	return reg
+}
+
+func (n *node) start() *control.Registered { return n.startAs(n.registration()) }
+
+func (n *node) startAs(reg control.Registration) *control.Registered {
+	n.w.Helper()
+	got := call(n.w, control.Register, reg)
+	n.disk, n.commits, n.mirror, n.table = reg.NewDisk, got.Commits+1, new(got.Seal), nil
+	n.apply(&got.Update)
+	return got
+}
+
+func (n *node) apply(u *control.Update) {
+	n.seen, n.table = u.Epoch, n.table.Adopt(u.Records...)
+	if u.Seal != nil {
+		n.mirror.Generation, n.mirror.Start = u.Seal.Generation, u.Seal.Start
+	}
+}
+
+func (n *node) mine() []*quorum.Record {
+	return slices.DeleteFunc(slices.Clone(n.table), func(r *quorum.Record) bool { return !r.Involves(n.id) || r.IsHint() })
+}
+
+func (n *node) heartbeat(wait time.Duration) control.Heartbeat {
+	hb := control.Heartbeat{Identity: n.identity(), Wait: wait, Clock: n.clock(), Commits: n.commits}
+	for _, r := range n.mine() {
+		report := control.ShardReport{Shard: r.Ref(), Proven: r.Member(n.id) != nil}
+		if r.Keys.First == extent.All.First {
+			report.RowsPerSecond, report.Middle = n.rowsPerSecond, &extent.Key{Hi: r.Keys.Last.Hi / 2}
+		}
+		hb.Shards = append(hb.Shards, report)
+	}
+	return hb
+}
+
+// prove puts all the node's seats in its mirror, and tells control its commit count.
+func (n *node) prove() {
+	n.apply(call(n.w, control.Beat, n.heartbeat(0)))
+	n.mirror.Proofs = nil
+	for _, r := range n.mine() {
+		n.mirror.Proofs = append(n.mirror.Proofs, quorum.Proof{Keys: r.Keys, Since: r.Member(n.id).Since})
+	}
+}
+
+func (n *node) propose(kind control.ChangeKind, r *quorum.Record) {
+	call(n.w, control.Propose, control.Proposal{Identity: n.identity(), Changes: []control.Change{{Kind: kind, Shard: r.Ref()}}})
+}
+
+func (n *node) farewell() {
+	call(n.w, control.Leave, control.Farewell{Identity: n.identity(), Commits: n.commits, Digest: n.digest, Proofs: n.mirror.Proofs})
+}
+
+func (n *node) wipe() { n.disk, n.commits, n.seen, n.table = 0, 0, 0, nil }
+
+func (n *node) testimony() control.Testimony {
+	t := control.Testimony{Identity: n.identity(), Horizon: n.w.endpoint.Horizon(), Records: n.mine()}
+	for _, o := range n.w.nodes {
+		t.Nodes = append(t.Nodes, o.self())
+	}
+	return t
+}
+
+func (n *node) run() {
+	p := n.w.p.World().NewProcess(string(n.id))
+	n.beating = p
+	e, ctx := rpc.NewEndpoint(p, n.w.net.Transport(p, string(n.id)), "cluster", n.id), context.Background()
+	p.Go(func() {
+		for sched.Sleep(ctx, p, 20*time.Millisecond) {
+			calling, cancel := p.WithTimeout(ctx, 7*time.Second)
+			u, err := control.Beat.Call(calling, e, "c0", new(n.heartbeat(4*time.Second)))
+			cancel()
+			if err != nil {
+				_, _ = control.Testify.Call(ctx, e, "c0", new(n.testimony()))
+				sched.Sleep(ctx, p, time.Second/2)
+				continue
+			}
+			n.apply(u)
+			proposal := &control.Proposal{Identity: n.identity()}
+			for _, r := range n.mine() { // control skips those that do not apply
+				proposal.Changes = append(proposal.Changes, control.Change{Kind: control.FinishMove, Shard: r.Ref()}, control.Change{Kind: control.Released, Shard: r.Ref()})
+			}
+			_, _ = control.Propose.Call(ctx, e, "c0", proposal)
+		}
+	})
+}

@@ -1,0 +1,188 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+)
+
+func TestWhatAStartKeeps(t *testing.T) {
+	type outcome struct{ sealed, marked bool }
+	reboot := func(n *node) { n.mirror = nil }
+	for name, c := range map[string]struct {
+		before  func(*node)
+		damaged bool
+		want    outcome
+	}{
+		"a crash":                    {before: func(*node) {}, want: outcome{sealed: true}},
+		"a swapped disk":             {before: (*node).wipe, want: outcome{sealed: true}},
+		"a reboot":                   {before: reboot},
+		"a clean stop, and a reboot": {before: func(n *node) { n.farewell(); reboot(n) }, want: outcome{sealed: true}},
+		"an unproven start's mirror": {before: func(n *node) { n.mirror.Proofs = nil }},
+		"the mirror of another stay": {before: func(n *node) { n.mirror.Proofs = []quorum.Proof{{Keys: extent.All, Since: 9}} }},
+		"another control's mirror":   {before: func(n *node) { n.mirror.Generation++ }},
+		"the mirror of the start before last": {before: func(n *node) {
+			old := *n.mirror
+			n.start()
+			n.mirror = &old
+		}},
+		"the farewell of the start before last": {before: func(n *node) { n.farewell(); n.start(); reboot(n) }},
+		"a wiped disk":                          {before: func(n *node) { n.wipe(); reboot(n) }, want: outcome{marked: true}},
+		"another disk":                          {before: func(n *node) { n.disk++; reboot(n) }, want: outcome{marked: true}},
+		"fewer commits than it reported":        {before: func(n *node) { n.commits--; reboot(n) }, want: outcome{marked: true}},
+		"another digest than it stopped with":   {before: func(n *node) { n.farewell(); n.digest[0]++; reboot(n) }, want: outcome{marked: true}},
+		"a damaged index":                       {before: reboot, damaged: true, want: outcome{marked: true}},
+		"fewer commits than an earlier controller heard": {before: func(n *node) {
+			n.commits += 100
+			n.prove()
+			n.w.sleep(15 * time.Second)
+			n.w.startControl("c0", n.w.kv)
+			n.commits--
+			reboot(n)
+		}, want: outcome{marked: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 3, func(w *world) {
+				n, before := w.nodes[0], w.first()
+				c.before(n)
+				reg := n.registration()
+				reg.Damaged = c.damaged
+				got, after := n.startAs(reg), w.first()
+				require.Equal(t, c.want, outcome{quorum.Proves(got.Seal.Proofs, after, n.id), after.Member(n.id).Forgetful})
+				require.Equal(t, c.want.marked, after.Epoch > before.Epoch)
+				require.Equal(t, c.want.marked, after.Member(n.id).Fence == got.Seal.Start)
+				require.Empty(t, after.Doubts)
+			})
+		})
+	}
+}
+
+func loseEverything(n *node) {
+	n.wipe()
+	n.mirror = nil
+	n.start()
+}
+
+func TestTwoMarksAreADoubt(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		loseEverything(w.nodes[0])
+		stale := w.first()
+		w.nodes[0].propose(control.ClearMark, stale)
+		loseEverything(w.nodes[1])
+		require.Empty(t, w.first().Doubts, "the first had recovered")
+
+		w.sleep(2 * time.Second)
+		w.nodes[0].skew = -year
+		loseEverything(w.nodes[0])
+		w.nodes[0].propose(control.ClearMark, stale)
+		r := w.first()
+		require.True(t, r.Member("n0").Forgetful, "proof from before the wipe clears nothing")
+		require.Len(t, r.Doubts, 1)
+		require.Equal(t, []quorum.NodeID{"n0", "n1"}, r.Doubts[0].Nodes)
+		require.WithinDuration(t, w.p.Now().Add(10*time.Minute), time.UnixMilli(r.Doubts[0].Until), time.Second)
+
+		accept := control.AcceptRequest{Losses: []control.Acceptance{{Shard: r.Ref(), Doubt: r.Doubts[0].ID, Loss: quorum.Loss{MaxTime: w.p.Now().UnixMilli()}}}}
+		call(w, control.Accept, accept)
+		r = call(w, control.Accept, accept).Records[0]
+		require.Empty(t, r.Doubts)
+		require.Len(t, r.Losses, 1)
+		require.Len(t, w.records()[1].Doubts, 1, "other shards keep theirs")
+	})
+}
+
+func TestRegistrationsThatArriveTwiceOrLate(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		n := w.nodes[0]
+		first, neverSent := n.registration(), n.registration()
+		answer := n.startAs(first)
+		require.Equal(t, answer.Seal, call(w, control.Register, first).Seal)
+
+		old := n.heartbeat(0)
+		w.sleep(time.Second)
+		n.start()
+		for _, late := range []control.Registration{first, neverSent} {
+			_, err := try(w, control.Register, late)
+			require.ErrorContains(t, err, "a start before the current one")
+		}
+		_, err := try(w, control.Beat, old)
+		require.ErrorIs(t, err, control.ErrSuperseded)
+		_, err = try(w, control.Leave, control.Farewell{Identity: old.Identity})
+		require.ErrorIs(t, err, control.ErrSuperseded)
+
+		w.sleep(2 * time.Second)
+		n.skew = -year
+		require.Equal(t, answer.Seal.Start+2, n.start().Seal.Start, "a clock that went back only delays a start")
+	})
+}
+
+// deluded is a KV as seen by a process that always takes itself for the leader.
+type deluded struct{ *control.MemoryKV }
+
+func (deluded) Leader() string { return "c0" }
+
+func TestDeposedControllerAnswersNoRegistration(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		w.startControl("c0", deluded{w.kv})
+		reg := w.nodes[0].registration()
+		w.nodes[0].startAs(reg)
+		w.kv.SetLeader("c1")
+		w.startControl("c1", w.kv)
+		before, _ := w.kv.Load(t.Context())
+		_, err := try(w, control.Register, reg)
+		require.ErrorContains(t, err, control.ErrNoLeader.Error(), "not even one that it answered before")
+		after, _ := w.kv.Load(t.Context())
+		require.Equal(t, before, after)
+	})
+}
+
+func TestAnyProcessTakesAnyCall(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		w.kv.SetLeader("c1")
+		w.startControl("c1", w.kv)
+		require.Equal(t, "c1", w.survey().Active)
+		require.NotEmpty(t, w.nodes[0].start().Seal.Proofs)
+		_, err := try(w, control.Drain, control.DrainRequest{Node: "n0"})
+		require.ErrorIs(t, err, control.ErrRefused)
+	})
+}
+
+func TestForget(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		for _, id := range []quorum.NodeID{"n0", "nobody"} {
+			_, err := try(w, control.Forget, control.ForgetRequest{Node: id})
+			require.ErrorIs(t, err, control.ErrRefused)
+		}
+		w.nodes[1].propose(control.Excuse, w.first())
+		require.Empty(t, w.first().Doubts, "nobody is forgotten yet")
+
+		w.nodes[0].farewell()
+		call(w, control.Forget, control.ForgetRequest{Node: "n0"})
+		_, err := try(w, control.Register, w.nodes[0].registration())
+		require.ErrorIs(t, err, control.ErrRefused)
+
+		w.nodes[1].propose(control.Excuse, w.first())
+		require.True(t, w.first().Member("n1").Excused)
+		require.Len(t, w.first().Doubts, 1)
+		w.nodes[1].mirror = nil
+		w.nodes[1].start()
+		require.False(t, w.first().Member("n1").Excused, "an excuse lasts for one start")
+	})
+}
+
+func TestAcceptedLossesAreClippedAndKeptOnce(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		day := extent.DayOf(w.p.Now().UnixMilli())
+		lost := extent.OfWrite(extent.All, extent.WriteID{Stream: 1, Seq: 1})
+		accept := control.AcceptRequest{Losses: []control.Acceptance{{Shard: quorum.Ref{Keys: extent.All}, Loss: quorum.Loss{Day: day, Extent: lost}}}}
+		call(w, control.Accept, accept)
+		for _, r := range call(w, control.Accept, accept).Records {
+			require.Len(t, r.Losses, 1)
+			require.True(t, r.Accepted(day).Equal(lost.Clip(r.Keys)))
+		}
+	})
+}

@@ -1,0 +1,251 @@
+package control_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+)
+
+func (w *world) horizon() extent.Day {
+	w.survey()
+	return w.endpoint.Horizon()
+}
+
+func TestOneWrongClockMovesNothing(t *testing.T) {
+	for _, skew := range []time.Duration{year, -year} {
+		for _, controls := range []bool{true, false} {
+			inWorld(t, 3, func(w *world) {
+				before := w.horizon()
+				require.Equal(t, extent.DayOf(w.p.Now().Add(-control.DefaultRetention).UnixMilli()), before)
+				w.startControl("c0", w.kv) // it has heard no clock yet
+				if controls {
+					w.controls["c0"].SetSkew(skew)
+				} else {
+					w.nodes[0].skew = skew
+				}
+				for _, n := range w.nodes {
+					w.run(n)
+					w.sleep(15 * time.Second)
+					require.Equal(t, before, w.horizon())
+					if now := call(w, control.Lookup, control.LookupRequest{}).Now; now != 0 || n != w.nodes[0] {
+						require.WithinDuration(t, w.p.Now(), time.UnixMilli(now), time.Second)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestRetention(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		before := w.horizon()
+		loss := quorum.Loss{Day: before + 1, Extent: extent.OfWrite(extent.All, extent.WriteID{Stream: 1, Seq: 1})}
+		call(w, control.Accept, control.AcceptRequest{Losses: []control.Acceptance{{Shard: w.first().Ref(), Loss: loss}}})
+		w.run(w.nodes...)
+		restart := func(retention time.Duration, confirm bool) extent.Day {
+			w.cfg.Retention, w.cfg.ShortenRetention = retention, confirm
+			w.startControl("c0", w.kv)
+			w.sleep(10 * time.Second)
+			return w.horizon()
+		}
+		require.Equal(t, before, restart(30*24*time.Hour, false))
+		require.Len(t, w.first().Losses, 1)
+		require.Equal(t, before+60, restart(30*24*time.Hour, true))
+		require.Empty(t, w.first().Losses)
+		require.Equal(t, before+60, restart(year, false), "the horizon never goes back")
+	})
+}
+
+func (w *world) seats(i int) (seats, former int) {
+	n := w.survey().Nodes[i]
+	return n.Seats, n.Former
+}
+
+func TestStandInAndMoveBack(t *testing.T) {
+	inWorld(t, 6, func(w *world) {
+		w.run(w.nodes...)
+		w.nodes[0].beating.Kill()
+		w.sleep(10 * time.Second)
+		require.Zero(t, w.survey().StandIns)
+		w.sleep(7 * time.Second)
+		require.Equal(t, 3, w.survey().StandIns)
+
+		w.nodes[0].start()
+		w.run(w.nodes[0])
+		require.Zero(t, w.survey().StandIns)
+		for _, r := range w.nodes[0].mine() {
+			require.Positive(t, r.Member("n0").Since, "it is a new stay")
+			require.Empty(t, r.Former)
+		}
+
+		w.nodes[0].beating.Kill()
+		w.sleep(11 * time.Minute)
+		seats, former := w.seats(0)
+		require.Equal(t, []int{0, 0, 3}, []int{w.survey().StandIns, seats, former}, "it is replaced, but may yet have rows")
+	})
+}
+
+func TestReturningMemberTakesTheSeatOfOneThatHasSinceFailed(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.run(w.nodes...)
+		w.nodes[1].beating.Kill()
+		w.sleep(20 * time.Second)
+		w.nodes[2].beating.Kill()
+		w.nodes[1].start()
+		w.run(w.nodes[1])
+		w.sleep(20 * time.Second)
+		for _, r := range w.records() {
+			require.ElementsMatch(t, []quorum.NodeID{"n0", "n1", "n3"}, r.Voters())
+			require.Empty(t, r.Member("n1").For)
+			require.True(t, r.Awaits("n2"))
+		}
+	})
+}
+
+func TestControlsOwnOutageMakesNobodyQuiet(t *testing.T) {
+	for name, outage := range map[string]func(*world){
+		"paused":    func(w *world) { w.controls["c0"].Pause(); w.sleep(time.Minute); w.controls["c0"].Resume() },
+		"restarted": func(w *world) { w.controls["c0"].Kill(); w.sleep(time.Minute); w.startControl("c0", w.kv) },
+		"cut off": func(w *world) {
+			for _, n := range w.nodes {
+				w.net.Cut(string(n.id), "c0")
+			}
+			w.sleep(time.Minute)
+			w.net.Heal()
+		},
+	} {
+		inWorld(t, 6, func(w *world) {
+			w.run(w.nodes...)
+			before := w.records()
+			w.nodes[0].beating.Pause()
+			outage(w)
+			w.sleep(10 * time.Second)
+			w.nodes[0].beating.Resume()
+			w.sleep(time.Minute)
+			require.Equal(t, before, w.records(), name)
+		})
+	}
+}
+
+func TestDrainThrottleAndBrakes(t *testing.T) {
+	inWorld(t, 6, func(w *world) {
+		w.run(w.nodes...)
+		call(w, control.Drain, control.DrainRequest{Node: "n0"})
+		call(w, control.Throttle, control.ThrottleRequest{BytesPerSecond: 1000})
+		w.sleep(5 * time.Second)
+		seats, former := w.seats(0)
+		require.Zero(t, seats+former)
+		require.EqualValues(t, 1000, call(w, control.Lookup, control.LookupRequest{}).BulkBytesPerSecond)
+
+		call(w, control.Drain, control.DrainRequest{Node: "n0", Undo: true})
+		w.sleep(20 * time.Second)
+		seats, _ = w.seats(0)
+		require.Positive(t, seats)
+
+		w.nodes[1].beating.Kill()
+		w.nodes[2].beating.Kill()
+		w.sleep(20 * time.Second)
+		require.True(t, call(w, control.Lookup, control.LookupRequest{}).Braked)
+	})
+}
+
+func TestSplitKeepsMembersAndDoubts(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		loseEverything(w.nodes[1])
+		loseEverything(w.nodes[2])
+		parent := w.first()
+		w.nodes[1].rowsPerSecond = 1500
+		w.run(w.nodes...)
+		for len(w.records()) == 4 {
+			w.sleep(time.Second)
+		}
+		records := w.records()
+		require.True(t, quorum.Table(records).Complete())
+		for _, child := range records[:2] {
+			require.True(t, parent.Keys.Covers(child.Keys))
+			require.Greater(t, child.Epoch, parent.Epoch)
+			require.Equal(t, *parent.Member("n1"), *child.Member("n1"))
+			require.Equal(t, parent.Doubts, child.Doubts)
+		}
+	})
+}
+
+func membersOf(records []*quorum.Record) (members [][]quorum.NodeID) {
+	for _, r := range records {
+		members = append(members, r.Voters())
+	}
+	return members
+}
+
+func TestRebuild(t *testing.T) {
+	for name, fromBackup := range map[string]bool{"empty": false, "from an old backup": true} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 6, func(w *world) {
+				w.cfg.Retention = year
+				backup, _ := w.kv.Load(t.Context())
+				w.run(w.nodes...)
+				call(w, control.Drain, control.DrainRequest{Node: "n0"})
+				w.sleep(5 * time.Second)
+				before := w.records()
+				away := w.nodes[5]
+				away.beating.Kill()
+				if !fromBackup {
+					backup = nil
+				}
+				w.loseControl(backup...)
+				w.sleep(9 * time.Second)
+				require.True(t, w.survey().Rebuilding, "it waits a while for every node")
+				_, err := try(w, control.Register, away.registration())
+				require.ErrorIs(t, err, control.ErrBehind)
+
+				w.sleep(4 * time.Second)
+				require.Equal(t, membersOf(before), membersOf(w.records()))
+				require.Greater(t, w.first().Epoch, before[0].Epoch)
+				got := away.start()
+				require.Empty(t, got.Seal.Proofs, "seals are void")
+				require.Equal(t, got.Seal.Generation, w.nodes[1].mirror.Generation, "running nodes are told")
+				require.False(t, slices.ContainsFunc(away.mine(), func(r *quorum.Record) bool { return r.Member(away.id).Forgetful }))
+			})
+		})
+	}
+}
+
+func TestRebuildNeedsTwoVotersOfEveryShard(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		w.loseControl()
+		w.run(w.nodes[0])
+		w.sleep(time.Minute)
+		require.True(t, w.survey().Rebuilding)
+		w.run(w.nodes[1])
+		w.sleep(time.Second)
+		require.Len(t, w.records(), 3)
+	})
+}
+
+func TestRebuildMarksADiskThatWasWipedMeanwhile(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		w.loseControl()
+		loseEverything(w.nodes[0])
+		w.run(w.nodes...)
+		w.sleep(5 * time.Second)
+		require.True(t, w.first().Member("n0").Forgetful)
+	})
+}
+
+func TestRebuildDoesNotShortenRetention(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		before := w.horizon()
+		w.cfg.Retention = 24 * time.Hour
+		w.loseControl()
+		w.run(w.nodes...)
+		w.sleep(30 * time.Second)
+		require.False(t, w.survey().Rebuilding)
+		require.Equal(t, before, w.horizon())
+	})
+}

@@ -1,0 +1,363 @@
+package placement_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/placement"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+)
+
+var policy = placement.Policy{}.WithDefaults()
+
+// fleet is a placement.Fleet in which moves finish, and rows are copied and released, at once.
+type fleet struct {
+	placement.Fleet
+	movedBytes int64
+}
+
+func newNode(i int) placement.Node {
+	return placement.Node{ID: quorum.NodeID(fmt.Sprint("n", i)), Zone: string(rune('a' + i%3)), Live: true}
+}
+
+func newFleet(nodes int) *fleet {
+	f := &fleet{}
+	var founders []quorum.Node
+	for i := range nodes {
+		f.Nodes = append(f.Nodes, newNode(i))
+		founders = append(founders, quorum.Node{ID: f.Nodes[i].ID, Zone: f.Nodes[i].Zone})
+	}
+	for _, r := range placement.Form(founders, policy.ShardsPerNode, 1) {
+		f.Shards = append(f.Shards, placement.Shard{Record: r, Age: time.Hour, Proven: [3]bool{true, true, true}})
+	}
+	return f
+}
+
+// weigh gives the shards uneven sizes, and rates that only roughly follow them.
+func (f *fleet) weigh() {
+	random := rand.New(rand.NewPCG(1, 2))
+	for i := range f.Shards {
+		size := math.Exp(random.NormFloat64() / 2)
+		f.Shards[i].Bytes, f.Shards[i].RowsPerSecond = int64(size*1e9), int64(size*(600+random.Float64()*600))
+	}
+}
+
+func (f *fleet) node(id quorum.NodeID) *placement.Node {
+	return &f.Nodes[slices.IndexFunc(f.Nodes, func(n placement.Node) bool { return n.ID == id })]
+}
+
+func (f *fleet) silence(id quorum.NodeID, quiet time.Duration) {
+	f.node(id).Live, f.node(id).Quiet = quiet == 0, quiet
+}
+
+func (f *fleet) seats(id quorum.NodeID) (seats int) {
+	for _, s := range f.Shards {
+		if s.Member(id) != nil {
+			seats++
+		}
+	}
+	return seats
+}
+
+func (f *fleet) zones(s placement.Shard) int {
+	zones := map[string]bool{}
+	for _, m := range s.Members {
+		zones[f.node(m.Node).Zone] = true
+	}
+	return len(zones)
+}
+
+func (f *fleet) plan() []placement.Step { return placement.Plan(f.Fleet, policy) }
+
+// settle takes steps until there are none, and returns them.
+func (f *fleet) settle(t *testing.T) (all []placement.Step) {
+	for range 200 {
+		for i, s := range f.Shards {
+			first, last := s.Keys.First.Hi, s.Keys.Last.Hi
+			f.Shards[i].Middle = &extent.Key{Hi: first + (last-first)/2}
+		}
+		steps := f.plan()
+		if len(steps) == 0 {
+			return all
+		}
+		for _, step := range steps {
+			f.take(t, step)
+		}
+		all = append(all, steps...)
+	}
+	require.FailNow(t, "the plans never end")
+	return nil
+}
+
+func (f *fleet) take(t *testing.T, step placement.Step) {
+	i := slices.IndexFunc(f.Shards, func(s placement.Shard) bool { return s.Record == step.Shard })
+	require.NotEqual(t, -1, i, "two steps for one shard")
+	s := &f.Shards[i]
+	s.Record = s.Clone()
+	switch step.Action {
+	case placement.Begin, placement.Reseat:
+		require.Nil(t, s.Member(step.Move.Joining))
+		*s.Member(step.Move.Leaving) = quorum.Member{Node: step.Move.Joining, For: step.Move.For}
+		f.movedBytes += s.Bytes
+	case placement.Keep:
+		s.Member(step.Move.Joining).For = ""
+	case placement.Abandon:
+		s.Move = nil
+	case placement.Split:
+		s.Bytes, s.RowsPerSecond = s.Bytes/2, s.RowsPerSecond/2
+		high := *s
+		high.Record = s.Clone()
+		s.Keys.Last, high.Keys.First = step.At.Prev(), step.At
+		f.Shards = slices.Insert(f.Shards, i+1, high)
+	}
+}
+
+// unevenness returns how far the furthest node is from the mean, as a share of it.
+func (f *fleet) unevenness(of func(placement.Shard) int64) (worst float64) {
+	loads, mean := map[quorum.NodeID]float64{}, 0.0
+	for _, s := range f.Shards {
+		for _, m := range s.Members {
+			loads[m.Node] += float64(of(s))
+			mean += float64(of(s)) / float64(len(f.Nodes))
+		}
+	}
+	for _, n := range f.Nodes {
+		worst = max(worst, math.Abs(loads[n.ID]/mean-1))
+	}
+	return worst
+}
+
+func bytesOf(s placement.Shard) int64 { return s.Bytes }
+func rateOf(s placement.Shard) int64  { return s.RowsPerSecond }
+
+func TestForm(t *testing.T) {
+	f := newFleet(99)
+	var table quorum.Table
+	partners := map[quorum.NodeID]bool{}
+	for _, s := range f.Shards {
+		table = append(table, s.Record)
+		require.Equal(t, 3, f.zones(s))
+		require.Equal(t, extent.Key{Hi: s.Keys.First.Hi >> 32 << 32}, s.Keys.First, "a tenant is cut in two")
+		if s.Member("n0") != nil {
+			for _, m := range s.Members {
+				partners[m.Node] = true
+			}
+		}
+	}
+	require.True(t, table.Complete())
+	require.Greater(t, len(partners), 30)
+	for _, n := range f.Nodes {
+		require.Equal(t, 24, f.seats(n.ID))
+	}
+	require.Empty(t, f.plan())
+}
+
+func TestFormWithFewerZonesThanReplicas(t *testing.T) {
+	nodes := []quorum.Node{{ID: "a1", Zone: "a"}, {ID: "a2", Zone: "a"}, {ID: "a3", Zone: "a"}, {ID: "b1", Zone: "b"}}
+	for _, r := range placement.Form(nodes, 8, 1) {
+		require.NotNil(t, r.Member("b1"))
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(r.Voters()))), 3)
+	}
+}
+
+func TestStandInsComeAndGo(t *testing.T) {
+	f := newFleet(60)
+	f.silence("n0", policy.StandInAfter-1)
+	require.Empty(t, f.plan())
+
+	f.silence("n0", policy.StandInAfter)
+	standIns := map[quorum.NodeID]bool{}
+	for _, step := range f.settle(t) {
+		require.Equal(t, quorum.NodeID("n0"), step.Move.For)
+		require.Equal(t, "a", f.node(step.Move.Joining).Zone)
+		standIns[step.Move.Joining] = true
+	}
+	require.Zero(t, f.seats("n0"))
+	require.Len(t, standIns, 19, "every other node of the zone takes a share")
+
+	f.silence("n0", 0)
+	require.Len(t, f.settle(t), 24)
+	require.Equal(t, 24, f.seats("n0"))
+}
+
+func TestNodeThatStaysAwayIsReplaced(t *testing.T) {
+	f := newFleet(12)
+	f.silence("n0", policy.ReplaceAfter-1)
+	f.settle(t)
+	f.silence("n0", policy.ReplaceAfter)
+	steps := f.settle(t)
+	require.Len(t, steps, 24)
+	require.Equal(t, placement.Keep, steps[0].Action)
+}
+
+func TestThreeNodesHaveNothingToMove(t *testing.T) {
+	f := newFleet(3)
+	f.Shards[0].RowsPerSecond = 1e6
+	f.silence("n0", policy.ReplaceAfter)
+	require.Empty(t, f.settle(t))
+}
+
+func TestMoveNeedsBothOthersLiveAndProven(t *testing.T) {
+	for name, spoil := range map[string]func(*fleet){
+		"unproven": func(f *fleet) { f.Shards[0].Proven[1] = false },
+		"not live": func(f *fleet) { f.silence(f.Shards[0].Members[1].Node, time.Second) },
+	} {
+		f := newFleet(9)
+		f.Shards = f.Shards[:1]
+		f.silence(f.Shards[0].Members[0].Node, time.Minute)
+		require.Len(t, f.plan(), 1)
+		spoil(f)
+		require.Empty(t, f.plan(), name)
+	}
+}
+
+func TestMoveIsAbandoned(t *testing.T) {
+	f := newFleet(4)
+	f.Shards = f.Shards[:1]
+	s := &f.Shards[0]
+	s.Members, s.Move, s.Age = [3]quorum.Member{{Node: "n0"}, {Node: "n1"}, {Node: "n2"}}, &quorum.Move{Leaving: "n0", Joining: "n3"}, 0
+	require.Empty(t, f.plan())
+	s.Age = policy.MoveTimeout
+	require.Equal(t, placement.Abandon, f.plan()[0].Action)
+	s.Age = 0
+	f.silence("n1", time.Second)
+	require.Equal(t, placement.Abandon, f.plan()[0].Action, "the muted leaver is needed at once")
+}
+
+func TestZoneOutageGetsStandInsButNoRebalancing(t *testing.T) {
+	f := newFleet(30)
+	f.weigh()
+	f.settle(t)
+	f.Nodes = append(f.Nodes, newNode(31))
+	for i := 0; i < 30; i += 3 {
+		f.silence(f.Nodes[i].ID, time.Minute)
+	}
+	require.True(t, placement.Braked(f.Nodes, policy))
+	for _, step := range f.settle(t) {
+		require.True(t, step.Action == placement.Split || step.Move.For != "", step.Why)
+	}
+	for _, s := range f.Shards {
+		require.Equal(t, 2, f.zones(s))
+	}
+
+	for i := 0; i < 30; i += 3 {
+		f.silence(f.Nodes[i].ID, policy.ReplaceAfter)
+	}
+	f.settle(t)
+	for i := 0; i < 30; i += 3 {
+		f.silence(f.Nodes[i].ID, 0)
+	}
+	f.settle(t)
+	for _, s := range f.Shards {
+		require.Equal(t, 3, f.zones(s), "seats return to a zone that was given up on")
+	}
+}
+
+func TestDrain(t *testing.T) {
+	f := newFleet(9)
+	f.node("n4").Draining = true
+	f.settle(t)
+	require.Zero(t, f.seats("n4"))
+	for _, s := range f.Shards {
+		require.Equal(t, 3, f.zones(s))
+	}
+	f.node("n4").Draining = false
+	f.settle(t)
+	require.Greater(t, f.seats("n4"), 12)
+}
+
+func TestDiskWatermarks(t *testing.T) {
+	f := newFleet(6)
+	for i := range f.Shards {
+		f.Shards[i].Bytes = 1000 + int64(i)
+	}
+	f.node("n0").FreeBytes, f.node("n0").TotalBytes = 4e6, 100e6
+	steps := f.plan()
+	require.Len(t, steps, 1, "a full node sheds one shard at a time")
+	require.Equal(t, quorum.Move{Leaving: "n0", Joining: "n3"}, steps[0].Move)
+
+	f.node("n3").FreeBytes, f.node("n3").TotalBytes = 9e6, 100e6
+	require.Empty(t, f.plan(), "the zone's other node is short of space too")
+}
+
+func TestForgottenMembersAreReplaced(t *testing.T) {
+	f := newFleet(9)
+	f.Shards = f.Shards[:1]
+	s := &f.Shards[0]
+	forget := func(seat int) {
+		s.Members[seat].Forgotten, f.node(s.Members[seat].Node).Forgotten, f.node(s.Members[seat].Node).Live = true, true, false
+	}
+	forget(0)
+	require.Equal(t, placement.Begin, f.plan()[0].Action)
+	require.Empty(t, f.plan()[0].Move.For)
+	forget(1)
+	require.Equal(t, placement.Reseat, f.plan()[0].Action)
+}
+
+func TestGrowthMovesLittleAndEndsEven(t *testing.T) {
+	f := newFleet(100)
+	f.weigh()
+	f.settle(t)
+	var total int64
+	for _, s := range f.Shards {
+		total += 3 * s.Bytes
+	}
+	for i := 100; i < 125; i++ {
+		f.Nodes = append(f.Nodes, newNode(i))
+	}
+	f.movedBytes = 0
+	f.settle(t)
+	moved := float64(f.movedBytes) / (float64(total) * 25 / 125)
+	t.Logf("moved %.2f times the ideal; bytes within %.2f of even, rate within %.2f", moved, f.unevenness(bytesOf), f.unevenness(rateOf))
+	require.Less(t, moved, 1.3)
+	require.Less(t, f.unevenness(bytesOf), 0.2)
+	require.Less(t, f.unevenness(rateOf), 0.2)
+}
+
+func TestHotTenantSpreadsOut(t *testing.T) {
+	f := newFleet(99)
+	f.weigh()
+	for _, s := range f.Shards[1:] {
+		f.Shards[0].RowsPerSecond += s.RowsPerSecond / 2
+	}
+	f.settle(t)
+	t.Logf("%d shards; bytes within %.2f of even, rate within %.2f", len(f.Shards), f.unevenness(bytesOf), f.unevenness(rateOf))
+	require.Less(t, f.unevenness(rateOf), 0.2)
+	require.Less(t, f.unevenness(bytesOf), 0.2)
+	require.LessOrEqual(t, len(f.Shards)*3, 40*len(f.Nodes))
+}
+
+func TestSplitPrefersATenantBoundary(t *testing.T) {
+	f := newFleet(6)
+	s := &f.Shards[1]
+	s.RowsPerSecond = 1e6
+	first := s.Keys.First.Hi
+	for middle, want := range map[uint64]uint64{first + 5<<32 + 9: first + 5<<32, first + 9: first + 9} {
+		s.Middle = &extent.Key{Hi: middle}
+		require.Equal(t, []placement.Step{{Shard: s.Record, Action: placement.Split, At: extent.Key{Hi: want}, Why: "the shard is hot"}}, f.plan())
+	}
+	s.Middle = &s.Keys.First
+	require.Empty(t, f.plan())
+}
+
+// BenchmarkPlan plans for 1,000 nodes, with nothing to do and with a zone away.
+func BenchmarkPlan(b *testing.B) {
+	f := newFleet(1000)
+	for _, name := range []string{"calm", "zone away"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				f.plan()
+			}
+		})
+		for i := 0; i < len(f.Nodes); i += 3 {
+			f.silence(f.Nodes[i].ID, time.Minute)
+		}
+	}
+}

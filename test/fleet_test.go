@@ -1,0 +1,53 @@
+package test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/cluster"
+	"github.com/corvane-telemetry/stemma/internal/load"
+)
+
+func TestControlIsRebuiltFromTheNodes(t *testing.T) {
+	f := start(t, cluster.Config{Nodes: 4}, uneven)
+	stop := f.d.Start(f.ctx, load.Plan{Rate: 5000}, 20)
+	for _, c := range f.Control {
+		f.must(c.Kill(f.ctx))
+		f.must(os.RemoveAll(c.Dir))
+	}
+	f.awaitRows(5000)
+	for _, c := range f.Control {
+		f.must(c.Start())
+	}
+	f.awaitStatus("the rebuild", func(s admin.Status) bool { return s.Control.Up && s.Converged && !s.Control.Rebuilding })
+	f.must(stop())
+	require.Empty(t, f.d.Writes.Summarize(nil).FirstError)
+
+	f.must(f.victim.Kill(f.ctx))
+	f.must(f.victim.Wipe(f.ctx))
+	f.must(f.victim.Run(f.ctx))
+	f.must(f.Check(f.ctx, f.d))
+}
+
+func TestSecondFailureStopsNothingOnceStandInsSit(t *testing.T) {
+	f := start(t, cluster.Config{Nodes: 6, ControlFlags: []string{"--stand-in-after=3s"}}, uneven)
+	second := f.Nodes[4]
+	f.d.Client.Use(cluster.URLs(f.Without(f.victim, second)...)...)
+	f.write(20)
+	f.settle(f.Nodes...)
+
+	f.must(f.victim.Kill(f.ctx))
+	f.awaitStatus("stand-ins", func(s admin.Status) bool { return s.StandIns >= 24 && s.Moves == 0 })
+	f.write(5)
+	f.must(second.Kill(f.ctx))
+	f.write(5)
+	_, err := f.d.Verify(f.ctx)
+	require.NoError(t, err)
+
+	f.must(f.victim.Start())
+	f.must(second.Start())
+	f.must(f.Check(f.ctx, f.d))
+}

@@ -33,7 +33,8 @@ type Faults struct {
 
 // Op describes an operation that is about to happen.
 type Op struct {
-	Kind      Kind
+	Kind Kind
+	// Name, for an open file, is the one by which it was opened.
 	Dir, Name string
 }
 

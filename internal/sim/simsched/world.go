@@ -12,6 +12,7 @@ import (
 	"io"
 	"math/bits"
 	"math/rand/v2"
+	"strings"
 	"time"
 )
 
@@ -175,6 +176,6 @@ func (w *World) Between(low, high time.Duration) time.Duration {
 // Tracef writes one line to Trace, after the virtual time.
 func (w *World) Tracef(format string, args ...any) {
 	if w.Trace != nil {
-		_, _ = fmt.Fprintf(w.Trace, "%11.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+		_, _ = fmt.Fprintf(w.Trace, "%11.6f %s\n", w.now.Seconds(), strings.ReplaceAll(fmt.Sprintf(format, args...), "\n", "; "))
 	}
 }

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sched"
+)
+
+// Explore runs the random history of one seed: a round or two of faults under
+// load, each followed by a calm in which the cluster has to converge.
+func Explore(seed uint64, opts Options) (Stats, error) {
+	r := rand.New(rand.NewPCG(seed, 0)) //nolint:gosec // a run must be repeatable
+	return Play(seed, randomSettings(r), opts, func(c *Cluster) {
+		badClock := pick(c.rand, c.addrs()...)
+		for range pick(c.rand, 1, 1, 2) {
+			stopClients := c.StartClients()
+			newStorm(c, badClock).rage()
+			if c.World.Chance(0.5) {
+				c.Converge()
+			}
+			stopClients()
+			c.Settle()
+		}
+		c.countShapes()
+	})
+}
+
+// A storm is one round of faults. It uses only some kinds, so that rare
+// combinations of those get a fair share of its time.
+type storm struct {
+	*Cluster
+	ctx    context.Context //nolint:containedctx // ends with the storm
+	faults []fault
+	// victims are the hosts that may lose data.
+	victims  []*Host
+	badClock string
+	// Faults come up to gap apart, and last up to longest.
+	gap, longest time.Duration
+}
+
+func newStorm(c *Cluster, badClock string) *storm {
+	s := &storm{
+		Cluster: c, badClock: badClock,
+		gap: pick(c.rand, 500*time.Millisecond, 2*time.Second, 6*time.Second), longest: pick(c.rand, time.Second, 10*time.Second, time.Minute),
+	}
+	s.choose(passing, 1+c.rand.IntN(8))
+	switch c.rand.IntN(8) {
+	case 0, 1, 2:
+		s.victims = []*Host{s.anyHolder()}
+		s.choose(slices.Concat(noticed, unnoticed), 1+c.rand.IntN(3))
+	case 3, 4:
+		s.victims = []*Host{s.anyHolder(), s.anyHolder(), s.anyHolder()}
+		s.choose(noticed, 1+c.rand.IntN(3))
+	case 5: // control's memory of old disks goes with it, so no disk may be old meanwhile
+		s.choose([]fault{(*storm).controlLost}, c.rand.IntN(2))
+	}
+	return s
+}
+
+func (s *storm) choose(from []fault, n int) {
+	for range n {
+		s.faults = append(s.faults, pick(s.rand, from...))
+	}
+}
+
+// anyHolder returns a member of a shard that clients write to.
+func (s *storm) anyHolder() *Host {
+	return s.Host(pick(s.rand, s.Table().At(pick(s.rand, s.Series...).Key).Members[:]...).Node)
+}
+
+// rage inflicts faults for a while, checking the disks now and then, and returns once all have been undone.
+func (s *storm) rage() {
+	ctx, cancel := s.main.WithTimeout(context.Background(), spread(s.rand, 5*time.Second, 40*time.Second))
+	defer cancel()
+	s.ctx = ctx
+	s.note("storm", "victims:", s.victims)
+	tasks := sched.NewGroup(s.main)
+	tasks.Go(func() {
+		for s.rest(ctx, 15*time.Second) {
+			s.CheckDisks()
+		}
+	})
+	for s.rest(ctx, s.gap) {
+		f := pick(s.rand, s.faults...)
+		tasks.Go(func() { f(s) })
+	}
+	s.CheckDisks()
+	tasks.Wait()
+	s.note("calm")
+}
+
+// linger lets a fault last: for a random time, or until the storm ends.
+func (s *storm) linger() { sched.Sleep(s.ctx, s.main, spread(s.rand, s.longest/100, s.longest)) }
+
+// disturb applies f to the network for a while.
+func (s *storm) disturb(f Interceptor) {
+	defer s.Intercept(f)()
+	s.linger()
+	s.note("network mended")
+}
+
+// countShapes notes what became of the shards that clients used, to show that seeds reach moves and splits.
+func (c *Cluster) countShapes() {
+	for _, rec := range c.Table() {
+		if rec.Keys.First.Lo != 0 {
+			c.Stats.Events["shard split inside a tenant"]++
+		}
+		for _, m := range rec.Members {
+			if m.Since != 0 {
+				c.Stats.Events["seat moved"]++
+			}
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package main
+
+// A bug is a few edits that each replace one piece of text in a file under internal/.
+type bug struct {
+	name     string
+	caughtBy string // a test of package sim
+	edits    []edit
+}
+
+type edit struct{ file, from, to string }
+
+// The rules are those of docs/guarantees.md.
+var bugs = []bug{
+	{"rule 1: a start with no seal is proven", "TestRule1And3AnOldDiskWaitsForBothPeers", []edit{
+		{"control/register.go", "case quorum.Proves(evidence, r, id):", "case len(evidence) >= 0:"},
+	}},
+	{"rule 2: a start takes its records from its own disk", "TestRule2AStartDoesNotTrustItsOwnRecords", []edit{
+		{"member/session.go", "registered, err = ask(ctx, s, control.Register, req, callTimeout)", `
+			registered, err = ask(ctx, s, control.Register, req, callTimeout)
+			if err != nil && boot.Mirror != nil {
+				update := control.Update{Records: s.remembered.Records, Nodes: s.remembered.Nodes}
+				registered, err = &control.Registered{Seal: *boot.Mirror, UseMirror: true, Update: update}, nil
+			}`},
+	}},
+	{"rule 2: a start does not raise its count", "TestRule7ASealFromAnEarlierStartIsVoid", []edit{
+		{"control/register.go", "entry.Start++", "entry.Start = max(entry.Start, 1)"},
+	}},
+	{"rule 3: one peer's known is proof", "TestRule1And3AnOldDiskWaitsForBothPeers", []edit{
+		{"quorum/standing.go", "case me != nil && len(s.Awaited(r)) == 0:", "case me != nil && len(s.Awaited(r)) <= 1:"},
+	}},
+	{"rule 4: two peers' acks save a write", "TestRule4TwoPeersDoNotSaveAWrite", []edit{
+		{"ingest/coordinate.go", "type coordination struct {", "type coordination struct {\nacks int"},
+		{"ingest/coordinate.go", "if c.acked {", "if err == nil {\nc.acks++\n}\nif c.acked {"},
+		{"ingest/coordinate.go", "if err := r.committed(ctx, c.own); err != nil {", `
+			if err := r.committed(ctx, c.own); err != nil {
+				if sched.Sleep(ctx, r.rt, replicateTimeout/2); c.acks == 2 {
+					return nil
+				}`},
+	}},
+	{"rule 5: a catch-up is answered at once", "TestRule5ACatchUpWaitsForWritesInFlight", []edit{
+		{"repair/survey.go", "r.store.Sync(ctx)", "ctx.Err()"},
+	}},
+	{"rule 6: a joiner merges from one member", "TestRule6AJoinerHearsFromTwoMembers", []edit{
+		{"quorum/standing.go", "len(heard) >= 2", "len(heard) >= 1"},
+	}},
+	{"rule 6: the leaving member still counts", "TestRule6ALeaverDoesNotCount", []edit{
+		{"quorum/record.go", " && (r.Move == nil || r.Move.Leaving != n)", ""},
+	}},
+	{"rule 7: the mirror is not merged into known", "TestRule7ASealRemembersWhatTheDiskForgot", []edit{
+		{"member/session.go", "UseMirror: registered.UseMirror", "UseMirror: false"},
+	}},
+	{"rule 7: a seal from any earlier start counts", "TestRule7ASealFromAnEarlierStartIsVoid", []edit{
+		{"control/register.go", "m.Start == n.Start", "m.Start <= n.Start"},
+	}},
+	{"rule 8: a new disk does not fence the old one", "TestRule8AFrozenTwinIsFenced", []edit{
+		{"control/register.go", "r.Member(id).Fence = old.Start + 1", ""},
+	}},
+	{"rule 9: two marks are no doubt", "TestRule9TwoLostDisksAreADoubt", []edit{
+		{"control/register.go", "other.Node != id && other.Forgetful", "false"},
+	}},
+	{"rule 10: a child of a split answers for its parent", "TestRule10ASplitRetiresTheParent", []edit{
+		{"quorum/table.go", "if r.Ref() == ref && !r.IsHint() {", "if (r.Ref() == ref || r.Keys != ref.Keys && ref.Keys.Covers(r.Keys)) && !r.IsHint() {"},
+	}},
+	{"rule 11: a former holder does not compare what is held", "TestRule11AFormerHolderWaitsForThreeCopies", []edit{
+		{"repair/tidy.go", "own.Day >= horizon && ", "false && "},
+	}},
+	{"the log is not fsynced", "TestPowerCutEverywhere", []edit{
+		{"wal/writer.go", "w.broken = w.file.Sync();", "w.broken = nil;"},
+	}},
+	{"a part is not fsynced", "TestPowerCutEverywhere", []edit{
+		{"bucket/local.go", "u.file.Sync(), ", ""},
+	}},
+	{"a part's name is not fsynced", "TestCrashInsideAJob", []edit{
+		{"bucket/local.go", "return u.dir.Sync()", "return nil"},
+	}},
+	{"a head claims min-to-max ids", "TestAMissedWriteLeavesAGap", []edit{
+		{"store/append.go", "h.ids.Add(e.ID)", "h.ids.Union(extent.IDsOf(extent.Run{Stream: e.ID.Stream, First: 1, Last: e.ID.Seq}))"},
+	}},
+	{"inputs are deleted before outputs are durable", "TestCrashInsideAJob", []edit{
+		{"store/rewrite.go", "job := s.newJob(day)", `
+			for _, p := range inputs {
+				_, _ = p.Reader(ctx)
+				_ = s.cfg.Bucket.Delete(ctx, p.file.name())
+			}
+			job := s.newJob(day)`},
+	}},
+	{"trimming drops an outer claim", "TestALostPartIsFoundBehindFoldedClaims", []edit{
+		{"lineage/fold.go", "c.folded(e.claim, needed))", "Claim{Kind: Fold, Outputs: e.claim.Outputs, Roots: c.parts[e.claim.Inputs[0]].extent})"},
+	}},
+	{"a query ignores coverage", "TestNoWholeCopyAnywhere", []edit{
+		{"query/shard.go", "got.merge(p)", "got.merge(p)\nreturn got, nil"},
+	}},
+}

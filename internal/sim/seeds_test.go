@@ -1,0 +1,84 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/sim"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed to run")
+	seedCount = flag.Int("seeds", 40, "how many seeds to run")
+	trace     = flag.Bool("story", false, "print the faults, requests and logs of each run")
+	packets   = flag.Bool("packets", false, "with -story, print every message too")
+)
+
+// slowRun is the real time past which a seed is worth a look, since something may be spinning.
+const slowRun = 10 * time.Second
+
+func TestMain(m *testing.M) {
+	// A run keeps little and makes much garbage.
+	debug.SetGCPercent(800)
+	m.Run()
+}
+
+func options() sim.Options {
+	if !*trace {
+		return sim.Options{}
+	}
+	return sim.Options{Trace: os.Stdout, Packets: *packets}
+}
+
+// explore runs seeds on every processor, and returns their sum.
+func explore(t *testing.T, count int, seed func(i int) uint64) (total sim.Stats) {
+	t.Helper()
+	var mu sync.Mutex
+	require.NoError(t, sched.Each(sched.Real, count, runtime.GOMAXPROCS(0), func(i int) error {
+		began := time.Now()
+		stats, err := sim.Explore(seed(i), options())
+		if took := time.Since(began); took > slowRun {
+			t.Logf("seed %d took %v for %d steps and %v", seed(i), took, stats.Steps, stats.Elapsed)
+		}
+		if err != nil {
+			t.Errorf("seed %d: %v", seed(i), err)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		total.Add(stats)
+		return nil
+	}))
+	return total
+}
+
+func TestSeeds(t *testing.T) {
+	total := explore(t, *seedCount, func(i int) uint64 { return *firstSeed + uint64(i) })
+	t.Log(total)
+	if *seedCount >= 20 {
+		// Refusing everything would keep every other promise.
+		require.Greater(t, total.Writes.Fraction(), 0.7)
+		require.Greater(t, total.Queries.Fraction(), 0.6)
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for i := range uint64(max(*seedCount/5, 1)) {
+		seed := *firstSeed + i
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			quiet, _ := sim.Explore(seed, sim.Options{})
+			traced, _ := sim.Explore(seed, sim.Options{Trace: io.Discard, Packets: true})
+			require.Equal(t, quiet, traced)
+		})
+	}
+}

@@ -51,7 +51,11 @@ func (b local) Create(_ context.Context, name string) (Upload, error) {
 func (b local) Open(_ context.Context, name string) (Object, error) { return b.dir.Open(name) }
 
 func (b local) Delete(_ context.Context, name string) error {
-	if err := b.dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	err := b.dir.Remove(name)
+	if errors.Is(err, fs.ErrNotExist) { // an abort may have failed to remove its upload
+		err = b.dir.Remove(name + uploadSuffix)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return b.dir.Sync()

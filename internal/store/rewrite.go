@@ -109,7 +109,10 @@ func (s *Store) discard(ctx context.Context, p *Part) error {
 	if !s.redundant(p.file) {
 		return ErrConflict
 	}
-	return s.editDay(index.Day{Day: p.Day, Removed: []lineage.PartID{p.file.id}})
+	// Its footer may be intact. A start that adopted it would take its bad blocks
+	// for the writes that have been fetched into the log, and not replay those.
+	file := []lineage.PartID{p.file.id}
+	return s.editDay(index.Day{Day: p.Day, Removed: file, Tombstones: []index.Tombstone{{Files: file}}})
 }
 
 // redundant reports whether the other parts have all that the file still offers.

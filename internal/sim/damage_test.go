@@ -3,11 +3,13 @@ package sim_test
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/query"
 	"github.com/corvane-telemetry/stemma/internal/sim"
+	"github.com/corvane-telemetry/stemma/internal/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/store"
 	"github.com/corvane-telemetry/stemma/internal/store/index"
 )
@@ -175,6 +177,29 @@ func TestTotalOutage(t *testing.T) {
 		s.Control.Start()
 		s.unaided()
 	})
+}
+
+func TestASweptPartDoesNotComeBack(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.NoError(s.a.Flush())
+		s.Sleep(time.Second)
+		f := s.a.Parts()[0]
+		for block := range f.Blocks {
+			f.RotBlock(block)
+		}
+		// The file outlasts its entry in the index.
+		s.a.Disk.SetHook(func(op simdisk.Op) error {
+			if op.Kind == simdisk.Remove && op.Name == f.Name {
+				return syscall.EIO
+			}
+			return nil
+		})
+		s.NoError(s.a.Scrub())
+		s.Await("the part is swept", func() bool { return len(s.a.Node.Store.Parts()) == 0 })
+		s.Converge()
+		s.a.Disk.SetHook(nil)
+	}, partsOnly)
 }
 
 func TestAPartPutBackHealsAHole(t *testing.T) {

@@ -221,7 +221,8 @@ func (s *storm) badMemory() {
 
 // wrongClock sets one machine's clock up to a year off. It is the same machine all through a run.
 func (s *storm) wrongClock() {
-	skew := spread(s.rand, time.Second, 365*day) * pick[time.Duration](s.rand, -1, 1)
+	skew := spread(s.rand, time.Second, 365*day)
+	skew = pick(s.rand, skew, -skew)
 	s.note("wrong clock", s.badClock, skew)
 	s.SetSkew(s.badClock, skew)
 	s.linger()
@@ -356,7 +357,7 @@ func (s *storm) replace() {
 		s.rest(s.ctx, time.Second)
 		twin.Process.Resume()
 		s.linger()
-		twin.Process.Kill()
+		twin.Scrap()
 	})
 }
 

@@ -24,7 +24,7 @@ func (s hostSet) len() int { return bits.OnesCount64(uint64(s)) }
 type harm struct {
 	// struck is the hosts that lost something, and forgetful those that lost more than parts.
 	struck, forgetful hostSet
-	// unreliable is the hosts whose log or index is damaged, which may cost them later rows too.
+	// unreliable is the hosts that may lose later rows too: their log or index is damaged, or they have a twin.
 	unreliable hostSet
 	// forgotten says that an operator has declared a node gone.
 	forgotten bool
@@ -81,8 +81,17 @@ func (h *Host) Replace() (twin *Host) {
 	twin = new(*h)
 	c.twins = append(c.twins, twin)
 	h.install(fmt.Sprintf("%s.%d", h.ID, c.Stats.Events["replace a frozen machine"]))
+	// If it was frozen before it registered, the old machine will take the id back for a while.
+	c.harm.unreliable |= h.bit()
 	h.strikeAll()
 	return twin
+}
+
+// Scrap switches off a machine that was replaced, and throws its disk away.
+func (h *Host) Scrap() {
+	h.cluster.note("old machine scrapped", h)
+	h.Process.Kill()
+	h.strikeAll()
 }
 
 // Destroy takes the machine out of the cluster for good, with its disk. Control does not know until it is told.

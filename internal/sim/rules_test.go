@@ -187,7 +187,7 @@ func TestRule8AFrozenTwinIsFenced(t *testing.T) {
 		twin.Process.Resume()
 		s.refused(twin)
 		s.CheckVouchers()
-		twin.Process.Kill()
+		twin.Scrap()
 		s.unaided()
 	})
 }

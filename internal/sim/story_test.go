@@ -79,11 +79,9 @@ func playSeed(t *testing.T, seed uint64, tell func(*story), changes ...setting) 
 }
 
 // save writes a row to every series through a node, which must succeed.
-func (s *story) save(via *sim.Host) []*sim.Row {
-	rows := s.Scrape()
-	s.NoError(s.Write(via, rows))
+func (s *story) save(via *sim.Host) {
+	s.NoError(s.Write(via, s.Scrape()))
 	s.Sleep(20 * time.Millisecond) // for the third replica
-	return rows
 }
 
 // saveParts gives each of the hosts n more parts.

@@ -87,6 +87,9 @@ var bugs = []bug{
 	{"trimming drops an outer claim", "TestALostPartIsFoundBehindFoldedClaims", []edit{
 		{"lineage/fold.go", "c.folded(e.claim, needed))", "Claim{Kind: Fold, Outputs: e.claim.Outputs, Roots: c.parts[e.claim.Inputs[0]].extent})"},
 	}},
+	{"a swept part is adopted again", "TestASweptPartDoesNotComeBack", []edit{
+		{"store/rewrite.go", ", Tombstones: []index.Tombstone{{Files: file}}", ""},
+	}},
 	{"a query ignores coverage", "TestNoWholeCopyAnywhere", []edit{
 		{"query/shard.go", "got.merge(p)", "got.merge(p)\nreturn got, nil"},
 	}},

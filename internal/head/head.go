@@ -74,6 +74,9 @@ func (h *Head) Index() {
 	h.unindexed.Add(-int64(len(queue)))
 }
 
+// Sort is Index, and also puts new series in order ahead of the next reader.
+func (h *Head) Sort() { h.idsIn(extent.Range{}) }
+
 // SeriesIn returns the series with a key in keys, in [rows.Compare] order.
 func (h *Head) SeriesIn(keys extent.Range) []*rows.Series {
 	ids := h.idsIn(keys)

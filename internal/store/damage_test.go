@@ -106,7 +106,7 @@ func TestABadBlockCostsOnlyItsKeys(t *testing.T) {
 		p := snapshot.Days[0].Parts[0]
 		n.Fail(ctx, p, scanPart(p, extent.All, func(*rows.Series, *rows.Samples) {}))
 		snapshot.Close()
-		require.Equal(t, 1, n.changes)
+		require.Equal(t, int64(1), n.changes.Load())
 
 		n.powerCut()
 		n.start()

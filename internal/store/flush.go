@@ -42,13 +42,14 @@ func (s *Store) flushWidth() int {
 	return (s.cfg.Workers + 7) / 8
 }
 
-// runIndexer moves queued batches into their heads' columns, where they take less memory.
+// runIndexer moves queued batches into their heads' columns, where they take
+// less memory, and sorts new series so that a flush need not.
 func (s *Store) runIndexer(ctx context.Context) {
 	for ctx.Err() == nil && s.rt.Wait(ctx, s.wakeIndexer, sched.Forever) {
 		var heads []*dayHead
 		s.locked(func() { heads, s.unindexedBytes = s.allHeads(), 0 })
 		_ = sched.Each(s.rt, len(heads), s.cfg.Workers, func(i int) error {
-			heads[i].Index()
+			heads[i].Sort()
 			return nil
 		})
 		s.locked(s.recountHeads)

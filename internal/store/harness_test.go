@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,10 +33,11 @@ var ctx = context.Background()
 
 // world is a simulated run, and the ledger of every write made in it.
 type world struct {
-	t      *testing.T
-	main   *simsched.Process
-	seed   uint64
-	writes []rows.Write
+	t           *testing.T
+	main        *simsched.Process
+	seed, nodes uint64
+	mu          sync.Mutex // guards writes and each node's saved, for the tests that use real goroutines
+	writes      []rows.Write
 }
 
 // simulate runs story on virtual time.
@@ -53,14 +56,15 @@ type node struct {
 	process    *simsched.Process
 	cfg        store.Config
 	starts     uint64
-	changes    int
+	changes    atomic.Int64
 	// saved is what the store has acknowledged, for each day.
 	saved map[extent.Day]extent.Extent
 }
 
 func (w *world) newNode(cfg store.Config) *node {
 	cfg.Node, cfg.BlockBytes = "n", max(cfg.BlockBytes, 200)
-	seed := w.main.Uint64()
+	w.nodes++
+	seed := w.seed<<8 + w.nodes
 	return &node{world: w, disk: simdisk.New(seed), seal: simdisk.New(seed), cfg: cfg, saved: map[extent.Day]extent.Extent{}}
 }
 
@@ -72,17 +76,20 @@ func (w *world) started(cfg store.Config) *node {
 }
 
 // tryOpen ends the node's process, if it has one, and opens the store in a new one.
-func (n *node) tryOpen() (err error) {
+func (n *node) tryOpen() error {
 	n.kill()
 	n.process = n.main.World().NewProcess("store")
-	cfg := n.cfg
-	cfg.Runtime, cfg.Table, cfg.Changed = n.process, rows.NewTable(0), func() { n.changes++ }
-	cfg.Dir, cfg.Seal = n.disk.Dir(n.process, "data"), n.seal.Dir(n.process, "seal")
-	if cfg.Bucket, err = bucket.Local(n.disk.Dir(n.process, "bucket")); err != nil {
+	return n.openOn(n.process)
+}
+
+func (n *node) openOn(rt sched.Runtime) (err error) {
+	cfg := &n.cfg
+	cfg.Runtime, cfg.Table, cfg.Changed = rt, rows.NewTable(0), func() { n.changes.Add(1) }
+	cfg.Dir, cfg.Seal = n.disk.Dir(rt, "data"), n.seal.Dir(rt, "seal")
+	if cfg.Bucket, err = bucket.Local(n.disk.Dir(rt, "bucket")); err != nil {
 		return err
 	}
-	n.cfg.Table = cfg.Table
-	n.Store, err = store.Open(ctx, cfg)
+	n.Store, err = store.Open(ctx, *cfg)
 	return err
 }
 
@@ -114,6 +121,8 @@ func (n *node) powerCut() {
 
 // newWrite makes the ledger's next write, with one row for each of the first count series that lie in keys.
 func (w *world) newWrite(day extent.Day, keys extent.Range, count int) rows.Write {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	seq := len(w.writes) + 1
 	write := rows.Write{ID: extent.WriteID{Stream: stream, Seq: uint32(seq)}, Keys: keys, Day: day, Batch: new(rows.Batch)}
 	for i := range count {
@@ -139,14 +148,19 @@ func (n *node) append(writes ...rows.Write) error {
 		}
 	}
 	commit := n.Append(interned)
-	n.process.Poke()
-	n.process.Wait(ctx, commit.Done(), sched.Forever)
+	n.cfg.Runtime.Wait(ctx, commit.Done(), sched.Forever)
 	if commit.Err() == nil {
 		for _, w := range writes {
-			n.saved[w.Day] = n.saved[w.Day].Union(extent.OfWrite(w.Keys, w.ID))
+			n.save(w.Day, extent.OfWrite(w.Keys, w.ID))
 		}
 	}
 	return commit.Err()
+}
+
+func (n *node) save(day extent.Day, e extent.Extent) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.saved[day] = n.saved[day].Union(e)
 }
 
 // write commits count new writes of 40 series each, one after another.
@@ -342,7 +356,7 @@ func (n *node) fetch(from *node, want extent.Extent, maxBytes int64) (bytes int6
 				return bytes, err
 			}
 			bytes += int64(len(raw))
-			n.saved[today] = n.saved[today].Union(source.Info.Extent.Clip(extent.Range{First: run[0].Keys.First, Last: run[len(run)-1].Keys.Last}))
+			n.save(today, source.Info.Extent.Clip(extent.Range{First: run[0].Keys.First, Last: run[len(run)-1].Keys.Last}))
 		}
 	}
 	return bytes, nil

@@ -25,6 +25,8 @@ const (
 	bulkBurst = 500 * time.Millisecond
 	// minFreePercent is the share of the disk that bulk copying leaves free.
 	minFreePercent = 5
+	// firstAnswerWait is how long a cycle waits for partners that have not answered yet.
+	firstAnswerWait = 25 * time.Millisecond
 	// shunFor is how long other sources are preferred to one that failed.
 	shunFor = 5 * time.Second
 )
@@ -36,6 +38,7 @@ func (r *Repairer) fetchLoop(ctx context.Context) {
 		if err := r.store.Sync(ctx); err != nil {
 			sched.Sleep(ctx, r.rt, urgentRetry)
 		}
+		r.awaitFirstAnswers(ctx)
 		wants := r.wanted()
 		due, bulkWait := r.due(wants)
 		switch {
@@ -55,6 +58,23 @@ func (r *Repairer) fetchLoop(ctx context.Context) {
 			retry = min(2*retry, urgentRetry)
 		}
 	}
+}
+
+// awaitFirstAnswers gives partners that have never been surveyed a moment to
+// answer, so that the first cycle of a heal has all its sources.
+func (r *Repairer) awaitFirstAnswers(ctx context.Context) {
+	ctx, cancel := r.rt.WithTimeout(ctx, firstAnswerWait)
+	defer cancel()
+	_ = r.surveyed.Until(ctx, r.rt, func() bool { // the others' answers will do
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, p := range r.partners {
+			if len(p.holdings) == 0 && !p.failing {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // due returns the wants for the next cycle and, if bulk wants are held back, for how long.

@@ -105,6 +105,7 @@ func (r *Repairer) sync(p *partner) bool {
 
 // file keeps the outcome of a survey, and wakes the fetch loop if it may have work.
 func (r *Repairer) file(p *partner, holdings []*holding, err error, told news) {
+	defer r.surveyed.Notify()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err != nil {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
@@ -49,14 +50,19 @@ func plan(day extent.Day, want extent.Extent, sources []*source) []job {
 	var jobs []job
 	var flushing, dense extent.Extent
 	for _, s := range sources {
-		unflushed := s.Unflushed.Intersect(want)
+		dense = dense.Union(s.covered(func(e extent.Extent) bool {
+			return e.Intersect(want).IDs().Count()*sparseShare >= e.IDs().Count()
+		}))
+	}
+	// A flush costs its source far more than a copy, so only the one with the least to flush is asked.
+	for _, s := range slices.SortedStableFunc(slices.Values(sources), func(a, b *source) int {
+		return cmp.Compare(a.rowsOf(a.Unflushed), b.rowsOf(b.Unflushed))
+	}) {
+		unflushed := s.Unflushed.Intersect(want).Subtract(dense).Subtract(flushing)
 		if s.mayFlush && (s.rowsOf(unflushed) > flushRows || !s.Logged.Contains(unflushed)) {
 			jobs = append(jobs, job{from: s, flush: unflushed.Keys()})
 			flushing = flushing.Union(unflushed)
 		}
-		dense = dense.Union(s.covered(func(e extent.Extent) bool {
-			return e.Intersect(want).IDs().Count()*sparseShare >= e.IDs().Count()
-		}))
 	}
 	want = want.Subtract(flushing)
 	for _, s := range sources {

@@ -72,6 +72,7 @@ type Repairer struct {
 	phase time.Duration
 	// work wakes the fetch loop, and untidy the loop that disowns and releases.
 	work, untidy sched.Signal
+	surveyed     sched.Broadcast
 	serving      *sched.Semaphore
 	bytesIn      atomic.Int64
 	bytesOut     atomic.Int64

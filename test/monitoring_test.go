@@ -2,14 +2,17 @@ package test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/cluster"
@@ -44,6 +47,22 @@ func TestAlertsAndDashboardNameOnlyRealMetrics(t *testing.T) {
 		require.NotEmpty(t, names)
 		for _, name := range names {
 			require.True(t, regexp.MustCompile(`(?m)^`+name+`[ {]`).MatchString(exported), "%s names %s", path, name)
+		}
+	}
+}
+
+func TestDashboardQueriesParse(t *testing.T) {
+	text, err := os.ReadFile("../deploy/grafana-dashboard.json")
+	require.NoError(t, err)
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	require.NoError(t, json.Unmarshal(text, &dashboard))
+	require.NotEmpty(t, dashboard.Panels)
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			_, err := parser.NewParser(parser.Options{}).ParseExpr(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
+			require.NoError(t, err, target.Expr)
 		}
 	}
 }

@@ -134,6 +134,32 @@ func TestAcceptingALossEndsRefusalsButNotWarnings(t *testing.T) {
 	require.Contains(t, reply, "disk fire")
 }
 
+func TestADoubtIsNarrowedWhenItIsAccepted(t *testing.T) {
+	f := start(t, cluster.Config{}, oneTenant)
+	f.write(10)
+	f.converge()
+	for _, n := range f.Nodes[1:] {
+		f.must(n.Kill(f.ctx))
+		f.must(n.Wipe(f.ctx))
+		f.must(n.DropSeal())
+	}
+	// Neither can be proven before both have registered, as each needs the other's known.
+	f.must(cluster.Each(f.Nodes[1:], func(n *cluster.Node) error { return n.Run(f.ctx) }))
+	f.awaitStatus("a doubt", func(s admin.Status) bool { return s.Doubts == 1 && s.Wants == 0 })
+	doubt := ask[admin.Holes](f, "holes").Doubts[0]
+	require.Equal(t, []string{"default"}, doubt.Tenants)
+	require.Contains(t, succeed(t, f.operator("holes")), "stemma holes accept "+doubt.ID+" --from")
+
+	from := doubt.To.Add(-11 * time.Minute).Truncate(time.Second)
+	succeed(t, f.operator("holes", "accept", doubt.ID, "--reason=two disks", "--from", from.Format(time.RFC3339)))
+	f.converge()
+	for at, partial := range map[time.Time]bool{from: true, from.Add(-time.Second): false} {
+		code, reply := f.call(http.MethodGet, fmt.Sprintf("/api/v1/query?query=up&time=%d", at.Unix()), "")
+		require.Equal(t, http.StatusOK, code, reply)
+		require.Equal(t, partial, strings.Contains(reply, `"isPartial":true`), reply)
+	}
+}
+
 func TestLineageFollowsAPartAcrossReplicas(t *testing.T) {
 	f := start(t, cluster.Config{}, oneTenant)
 	f.write(5)

@@ -83,7 +83,7 @@ func (f *fleet) lose(node int, first, last uint32, cause string) {
 
 func (f *fleet) doubt(cause string, shards ...int) {
 	for _, i := range shards {
-		f.shards[i].Doubts = []quorum.Doubt{{ID: 7, Until: noon, Nodes: []quorum.NodeID{"n1", "n2"}, Cause: cause}}
+		f.shards[i].Doubts = []quorum.Doubt{{ID: quorum.Epoch(7 + i), Until: noon, Nodes: []quorum.NodeID{"n1", "n2"}, Cause: cause}}
 	}
 }
 
@@ -211,10 +211,10 @@ func TestAcceptTakesOnlyWhatIsNamed(t *testing.T) {
 		Day: today, Extent: holes.Holes[0].Extent, MinTime: noon + 70_000, MaxTime: noon + 75_000, Reason: "no backup",
 	}}}, losses)
 
-	losses, _, err = c.planAccept(AcceptRequest{IDs: []string{"doubt-7"}, From: timeAt(noon - 5000), To: timeAt(noon + 5000)}, today-90)
+	losses, _, err = c.planAccept(AcceptRequest{IDs: []string{holes.Doubts[0].ID}, From: timeAt(noon - 5000), To: timeAt(noon + 5000)}, today-90)
 	require.NoError(t, err)
 	narrowed := quorum.Loss{MinTime: noon - 5000, MaxTime: noon}
-	require.Equal(t, []control.Acceptance{{Shard: f.shards[0].Ref(), Doubt: 7, Loss: narrowed}, {Shard: f.shards[1].Ref(), Doubt: 7, Loss: narrowed}}, losses)
+	require.Equal(t, []control.Acceptance{{Shard: f.shards[0].Ref(), Doubt: 7, Loss: narrowed}, {Shard: f.shards[1].Ref(), Doubt: 8, Loss: narrowed}}, losses)
 
 	losses, listed, err := c.planAccept(AcceptRequest{All: true}, today-90)
 	require.NoError(t, err)
@@ -222,8 +222,8 @@ func TestAcceptTakesOnlyWhatIsNamed(t *testing.T) {
 	require.Equal(t, quorum.Loss{MinTime: (today - 90).Start(), MaxTime: noon}, losses[3].Loss)
 
 	for code, req := range map[int]AcceptRequest{
-		http.StatusNotFound:   {IDs: []string{"doubt-7", "hole-0"}},
-		http.StatusBadRequest: {IDs: []string{"doubt-7"}, From: timeAt(noon + 1)},
+		http.StatusNotFound:   {IDs: []string{holes.Doubts[0].ID, "hole-0"}},
+		http.StatusBadRequest: {IDs: []string{holes.Doubts[0].ID}, From: timeAt(noon + 1)},
 	} {
 		losses, _, err = c.planAccept(req, today-90)
 		var refusal *Error

@@ -120,7 +120,7 @@ func (a *Admin) serveFamily(_ context.Context, at *location) (*Family, error) {
 	family := &Family{Node: a.cfg.View.Self(), Claims: append([]lineage.Claim{}, catalog.Chain(kin...)...), Parts: []Relative{}, Missing: missing}
 	for _, claim := range family.Claims {
 		for _, out := range claim.Outputs {
-			relative := Relative{ID: out.Part, State: Replaced}
+			relative := Relative{ID: out.Part, State: choose(claim.Node == string(family.Node), Replaced, Foreign)}
 			relative.Extent, _ = catalog.Extent(out.Part)
 			relative.Covers = slices.ContainsFunc(picks, func(p lineage.Pick) bool { return p.Part == out.Part })
 			if state, ok := states[out.Part]; ok {

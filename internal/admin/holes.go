@@ -117,7 +117,6 @@ func (c *census) doubts() []Doubt {
 				i, doubts = len(doubts), append(doubts, describeDoubt(d))
 			}
 			doubts[i].Shards = append(doubts[i].Shards, r.Keys)
-			doubts[i].Nodes = sortedSet(slices.Concat(doubts[i].Nodes, d.Nodes))
 		}
 	}
 	if len(doubts) > 0 {
@@ -132,10 +131,14 @@ func (c *census) doubts() []Doubt {
 	return doubts
 }
 
-func doubtID(d quorum.Doubt) string { return fmt.Sprintf("doubt-%d", d.ID) }
+// doubtID names a doubt after its incident, since each shard records that at an epoch of its own.
+func doubtID(d quorum.Doubt) string {
+	digest := extent.DigestOf(fmt.Append(nil, d.Until, sortedSet(d.Nodes), d.Cause))
+	return fmt.Sprintf("doubt-%x", digest[:6])
+}
 
 func describeDoubt(d quorum.Doubt) Doubt {
-	return Doubt{ID: doubtID(d), To: timeAt(d.Until), Cause: d.Cause, Next: []Step{{
+	return Doubt{ID: doubtID(d), To: timeAt(d.Until), Cause: d.Cause, Nodes: sortedSet(d.Nodes), Next: []Step{{
 		"Find the times of the rows that only these nodes may have had, usually the last seconds before " +
 			"they failed. Accept the doubt for those times; only queries over them are then marked partial",
 		fmt.Sprintf("stemma holes accept %s --from TIME --to TIME --reason WHY", doubtID(d)),

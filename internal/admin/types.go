@@ -98,7 +98,8 @@ const (
 	Live        PartState = "live"
 	Quarantined PartState = "quarantined" // damaged; its file is kept
 	Lost        PartState = "lost"        // damaged or missing, and not yet made good
-	Replaced    PartState = "replaced"    // only an ancestor now, or a peer's part
+	Replaced    PartState = "replaced"    // only an ancestor now
+	Foreign     PartState = "foreign"     // made on another node, and known from its chain
 )
 
 // Part is one part.

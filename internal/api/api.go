@@ -63,13 +63,14 @@ type Config struct {
 type server struct {
 	Config
 	memory  *memoryBudget
+	lanes   lanes
 	metrics *metrics
 }
 
 // New returns the handler of a node's HTTP port.
 func New(cfg Config) http.Handler {
 	cfg = cfg.withDefaults()
-	s := &server{Config: cfg, memory: newMemoryBudget(cfg.WriteMemoryBytes)}
+	s := &server{Config: cfg, memory: newMemoryBudget(cfg.WriteMemoryBytes), lanes: newLanes()}
 	s.metrics = newMetrics(cfg.Metrics, s.memory)
 
 	// A web page must not be able to make an operator's browser change anything.

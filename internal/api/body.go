@@ -6,7 +6,6 @@ import (
 	"compress/gzip"
 	"errors"
 	"io"
-	"math/bits"
 	"net/http"
 	"os"
 	"strings"
@@ -30,43 +29,13 @@ const (
 )
 
 const (
-	// Buffers are pooled in powers of two between these sizes.
-	minBufferShift       = 12
-	maxPooledBufferShift = 22
 	// firstReadBytes is the most that a client can reserve without sending it.
 	firstReadBytes = 256 << 10
+	// maxPooledWindowBytes keeps rare, huge zstd decoders from being kept.
+	maxPooledWindowBytes = 8 << 20
 )
 
-var (
-	bufferPools  [maxPooledBufferShift + 1]sync.Pool // of *[]byte, by log2 of the size
-	zstdDecoders sync.Pool
-)
-
-// buffer returns at least size bytes, charged to the request until it frees them.
-func (q *request) buffer(size int) (*[]byte, error) {
-	shift := max(minBufferShift, bits.Len(uint(max(size, 1)-1)))
-	if shift <= maxPooledBufferShift {
-		size = 1 << shift
-	}
-	if err := q.lease.grow(int64(size)); err != nil {
-		return nil, err
-	}
-	if shift <= maxPooledBufferShift {
-		if buf, ok := bufferPools[shift].Get().(*[]byte); ok {
-			return buf, nil
-		}
-	}
-	return new(make([]byte, size)), nil
-}
-
-func (q *request) free(buf *[]byte) {
-	size := cap(*buf)
-	q.lease.shrink(int64(size))
-	if size <= 1<<maxPooledBufferShift {
-		*buf = (*buf)[:size]
-		bufferPools[bits.Len(uint(size-1))].Put(buf)
-	}
-}
+var zstdDecoders sync.Pool
 
 // encoding returns the request's Content-Encoding in lower case.
 func (q *request) encoding() string {
@@ -81,12 +50,16 @@ func (q *request) parseBody(encoding string, parse func(body []byte) error) erro
 	}
 	sizeHint := int(min(q.ContentLength+1, firstReadBytes))
 	q.setReadDeadline(time.Now().Add(BodyTimeout))
-	body, err := q.readAll(q.Body, sizeHint, "body", MaxBodyBytes)
+	body, err := q.readAll(q.Body, q.buffer, sizeHint, "body", MaxBodyBytes)
 	if err != nil {
 		return err
 	}
 	q.setReadDeadline(time.Time{})
 
+	defer q.leaveLane()
+	if err := q.enterLane(len(*body)); err != nil {
+		return err
+	}
 	if encoding != "" && encoding != "identity" {
 		compressed := body
 		body, err = q.decompress(encoding, *compressed)
@@ -106,7 +79,7 @@ func (q *request) decompress(encoding string, compressed []byte) (*[]byte, error
 			return nil, err
 		}
 		defer done()
-		return q.readAll(stream, 8*len(compressed), what, MaxDecodedBytes)
+		return q.readAll(stream, q.decodeBuffer, 8*len(compressed), what, MaxDecodedBytes)
 	}
 
 	size, err := snappy.DecodedLen(compressed)
@@ -117,7 +90,7 @@ func (q *request) decompress(encoding string, compressed []byte) (*[]byte, error
 	const maxExpansion = 22
 	if err == nil && size <= maxExpansion*len(compressed) {
 		var body *[]byte
-		if body, err = q.buffer(size); err != nil {
+		if body, err = q.decodeBuffer(size); err != nil {
 			return nil, err
 		}
 		if _, err = snappy.Decode(*body, compressed); err == nil {
@@ -174,36 +147,45 @@ func (q *request) zstdStream(compressed *bufio.Reader) (_ io.Reader, done func()
 	}
 	return decoder, func() {
 		q.lease.shrink(memory)
-		if decoder.Reset(nil) == nil && window <= 8<<20 {
+		if decoder.Reset(nil) == nil && window <= maxPooledWindowBytes {
 			zstdDecoders.Put(decoder)
 		}
 	}, nil
 }
 
-// readAll reads to the end into a buffer, charging for it as it grows.
-func (q *request) readAll(from io.Reader, sizeHint int, what string, limit int) (*[]byte, error) {
-	buf, err := q.buffer(min(sizeHint, limit+1))
-	for filled := 0; err == nil; {
-		if filled > limit {
-			return nil, tooLarge(what, limit)
-		}
-		if filled == len(*buf) {
+// readAll reads to the end, doubling its buffer up to limit, a power of two.
+func (q *request) readAll(from io.Reader, buffer func(int) (*[]byte, error), sizeHint int, what string, limit int) (*[]byte, error) {
+	buf, err := buffer(min(sizeHint, limit))
+	if err != nil {
+		return nil, err
+	}
+	for filled := 0; ; {
+		if filled == len(*buf) && filled < limit {
 			full := buf
-			if buf, err = q.buffer(min(2*filled, limit+1)); err != nil {
+			if buf, err = buffer(2 * filled); err == nil {
+				copy(*buf, *full)
+			}
+			if q.free(full); err != nil {
 				return nil, err
 			}
-			copy(*buf, *full)
-			q.free(full)
 		}
-		n, readErr := from.Read((*buf)[filled:])
-		if filled += n; readErr == io.EOF && filled <= limit {
+		room := (*buf)[filled:]
+		if filled == limit {
+			room = make([]byte, 1)
+		}
+		n, err := from.Read(room)
+		switch filled += n; {
+		case filled > limit:
+			q.free(buf)
+			return nil, tooLarge(what, limit)
+		case err == io.EOF:
 			*buf = (*buf)[:filled]
 			return buf, nil
-		} else if readErr != nil && readErr != io.EOF {
-			return nil, readFailure(what, readErr)
+		case err != nil:
+			q.free(buf)
+			return nil, readFailure(what, err)
 		}
 	}
-	return nil, err
 }
 
 func (q *request) setReadDeadline(deadline time.Time) {

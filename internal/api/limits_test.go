@@ -103,6 +103,17 @@ func TestInputFarPastEachLimit(t *testing.T) {
 	check("empty series", write, of(snappy.Encode(nil, bytes.Repeat(nested(nil, 2, 1), 1<<20))), nil, http.StatusBadRequest, "too_old: 1048576")
 }
 
+func TestABodyAtTheLimitIsTaken(t *testing.T) {
+	unknownField := nested(make([]byte, api.MaxDecodedBytes-5), 15)
+	require.Len(t, unknownField, api.MaxDecodedBytes)
+	f := newFront(api.Config{})
+	requireReply(t, f.write(snappy.Encode(nil, unknownField)), http.StatusNoContent)
+
+	zstdWriter, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	require.NoError(t, err)
+	requireReply(t, f.write(zstdWriter.EncodeAll(unknownField, nil), "Content-Encoding", "zstd"), http.StatusNoContent)
+}
+
 func TestOverloadIsRetryableAndSparesOtherTenants(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFront(api.Config{WriteMemoryBytes: 16 << 20})

@@ -31,6 +31,8 @@ type request struct {
 	*http.Request
 	response  http.ResponseWriter
 	lease     lease
+	lanes     lanes
+	inLane    bool
 	quota     limits.Quota
 	collector *intake.Collector
 	// What has been saved so far.
@@ -71,7 +73,7 @@ func (s *server) writeHandler(p protocol) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
 		name := tenant.From(r.Context())
-		q := &request{Request: r, response: w, lease: lease{budget: s.memory, tenant: name}}
+		q := &request{Request: r, response: w, lanes: s.lanes, lease: lease{budget: s.memory, tenant: name}}
 		defer func() { q.lease.shrink(q.lease.bytes) }()
 		q.collector = intake.NewCollector(s.Table, s.rules(q))
 		defer q.collector.Close()

@@ -3,6 +3,7 @@ package head
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -133,9 +134,9 @@ func (st *sampleStore) read(c *column, minT, maxT int64, into *rows.Samples) {
 		extra   string
 		first   = true
 	)
-	for i := len(chain) - 1; i >= 0; i-- {
-		data := &chain[i].bytes
-		for at, end := 0, int(chain[i].used); at < end; first = false {
+	for _, chunk := range slices.Backward(chain) {
+		data := &chunk.bytes
+		for at, end := 0, int(chunk.used); at < end; first = false {
 			flags := data[at]
 			stored := int(flags & valueBytes)
 			change := binary.BigEndian.Uint64(data[at+1:]) &^ (^uint64(0) >> (8 * stored))

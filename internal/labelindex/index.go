@@ -8,6 +8,8 @@
 package labelindex
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -77,63 +79,65 @@ func (x *Index) Covers(e extent.Extent) bool {
 }
 
 // Fill extends the index to cover e. The function must Add every series with rows
-// in e, or return false. Fill reports whether the index now covers e. It does
-// nothing while another Fill runs, since reading without an index is quicker than waiting.
-func (x *Index) Fill(e extent.Extent, addAll func() bool) bool {
+// in e, or return false. Fill does nothing while another one runs.
+func (x *Index) Fill(e extent.Extent, addAll func() bool) {
 	if !x.filling.CompareAndSwap(false, true) {
-		return false
+		return
 	}
 	defer x.filling.Store(false)
-	if !addAll() {
-		return false
+	if addAll() {
+		x.cover(e)
 	}
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	x.covered = x.covered.Union(e.Clip(x.scope.Keys))
-	return true
 }
 
-// Follow adds the series that came to a head since the last call. The index then
-// covers e, which the head must have held before the call.
-func (x *Index) Follow(h *head.Head, e extent.Extent) {
-	ref, count := weak.Make(h), h.Len()
-	x.mu.RLock()
-	added := x.heads[ref]
-	x.mu.RUnlock()
-	switch added {
-	case count:
-	case 0:
-		x.Add(h.SeriesIn(x.scope.Keys))
-	default:
-		series, _ := h.SeriesSince(added)
-		x.Add(series)
-	}
-
+func (x *Index) cover(e extent.Extent) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if added == 0 {
-		for old := range x.heads {
-			if old.Value() == nil {
-				delete(x.heads, old)
-			}
-		}
-	}
-	x.heads[ref] = max(x.heads[ref], count)
 	x.covered = x.covered.Union(e.Clip(x.scope.Keys))
+}
+
+// Follow adds a head's series, and notes how far it got for CatchUp.
+func (x *Index) Follow(h *head.Head) {
+	count := h.Len()
+	x.Add(h.SeriesIn(x.scope.Keys))
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	maps.DeleteFunc(x.heads, func(old weak.Pointer[head.Head], _ int) bool { return old.Value() == nil })
+	x.heads[weak.Make(h)] = count
+}
+
+// CatchUp adds the series that are new in a head, and then covers e, which the
+// head must have held before the call. It reports false unless the head was followed.
+func (x *Index) CatchUp(h *head.Head, e extent.Extent) bool {
+	ref := weak.Make(h)
+	x.mu.RLock()
+	added, followed := x.heads[ref]
+	x.mu.RUnlock()
+	if !followed {
+		return false
+	}
+	if series, count := h.SeriesSince(added); count > added {
+		x.Add(series)
+		x.mu.Lock()
+		x.heads[ref] = max(x.heads[ref], count)
+		x.mu.Unlock()
+	}
+	x.cover(e)
+	return true
 }
 
 // Add indexes those of the series that are in scope and new.
 func (x *Index) Add(series []*rows.Series) {
-	fresh := x.unseen(series)
-	if len(fresh) == 0 {
-		return
-	}
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	for _, s := range fresh {
-		if !x.has(s) {
-			x.bytes.Add(x.insert(s))
+	// Searches get their turn between chunks.
+	const chunk = 1024
+	for fresh := range slices.Chunk(x.unseen(series), chunk) {
+		x.mu.Lock()
+		for _, s := range fresh {
+			if !x.has(s) {
+				x.bytes.Add(x.insert(s))
+			}
 		}
+		x.mu.Unlock()
 	}
 }
 

@@ -78,26 +78,28 @@ func TestSeriesThatShareAKeyAreBothIndexed(t *testing.T) {
 
 func TestCoversOnlyWhatWasAddedInFull(t *testing.T) {
 	index := newIndex()
-	require.False(t, index.Fill(writes(1, 4), func() bool { return false }))
+	index.Fill(writes(1, 4), func() bool { return false })
 	require.False(t, index.Covers(writes(1, 1)))
 
-	require.True(t, index.Fill(writes(1, 4), func() bool {
-		require.False(t, index.Fill(writes(5, 9), func() bool { return true }), "a second fill gives way")
+	index.Fill(writes(1, 4), func() bool {
+		index.Fill(writes(5, 9), func() bool { return true }) // gives way to the first
 		return true
-	}))
+	})
 	require.True(t, index.Covers(writes(2, 4)))
 	require.False(t, index.Covers(writes(2, 5)))
 }
 
 func TestFollowsAGrowingHead(t *testing.T) {
 	index, h := newIndex(), head.New()
+	require.False(t, index.CatchUp(h, writes(1, 1)))
+	index.Follow(h)
 	for seq := uint32(1); seq < 5; seq++ {
 		s := series("pod", fmt.Sprint(seq))
 		batch := &rows.Batch{}
 		batch.Add(s, 0, 0, "")
 		batch.Add(series("pod", "constant"), 0, 0, "")
 		h.Add(batch)
-		index.Follow(h, writes(1, seq))
+		require.True(t, index.CatchUp(h, writes(1, seq)))
 
 		require.True(t, index.Covers(writes(1, seq)))
 		keys, _ := index.Keys(equal("pod", fmt.Sprint(seq)))

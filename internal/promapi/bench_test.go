@@ -50,6 +50,9 @@ type discard struct{ *httptest.ResponseRecorder }
 
 func (discard) Write(p []byte) (int, error) { return len(p), nil }
 
+// warmUp lets the label index fill.
+const warmUp = 3 * time.Second
+
 func benchmarkRequest(b *testing.B, api *API, name, request string) {
 	path, form := splitRequest(request)
 	serve := func(b *testing.B) {
@@ -58,8 +61,9 @@ func benchmarkRequest(b *testing.B, api *API, name, request string) {
 		require.Equal(b, http.StatusOK, w.Code)
 	}
 	b.Run(name, func(b *testing.B) {
-		serve(b)
-		serve(b) // the second use fills the label index
+		for began := time.Now(); time.Since(began) < warmUp; {
+			serve(b)
+		}
 		b.ReportAllocs()
 		for b.Loop() {
 			serve(b)

@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"slices"
 
@@ -10,11 +9,8 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/labelindex"
-	"github.com/corvane-telemetry/stemma/internal/part"
 	"github.com/corvane-telemetry/stemma/internal/rows"
 )
-
-var errIndexDropped = errors.New("the label index was dropped")
 
 // indexed is a label index, and sources of its day that it covers.
 type indexed struct {
@@ -71,65 +67,39 @@ func narrow(sources []*source, candidates []extent.Key) {
 	}
 }
 
-// indexes brings each day's label index up to date, as far as it can.
+// indexes returns each day's label index with the sources that it covers, after a
+// short wait for it to take in the others.
 func (sc *scan) indexes(ctx context.Context) (all []indexed) {
 	scope := labelindex.Scope{Tenant: sc.sel.Tenant, Keys: rows.TenantRange(sc.sel.Tenant)}
 	if keys := sc.sel.keys(); len(keys) == 1 {
 		scope.Keys = keys[0]
 	}
+	var behind []indexed
 	for day := range byDay(sc.sources) {
 		scope.Day = day[0].day
-		index := indexed{Index: sc.labels.Get(scope)}
-		if index.Index == nil {
+		index := sc.labels.Get(scope)
+		if index == nil || slices.ContainsFunc(day, func(src *source) bool { return !scope.Keys.Covers(hull(src.keys)) }) {
 			continue
 		}
+		var uncovered []*source
 		for _, src := range day {
-			if scope.Keys.Covers(hull(src.keys)) && (index.Covers(src.extent) || sc.index(ctx, index.Index, src)) {
-				index.sources = append(index.sources, src)
+			if !index.Covers(src.extent) && (src.head == nil || !index.CatchUp(src.head, src.extent)) {
+				uncovered = append(uncovered, src)
 			}
 		}
-		sc.labels.Keep(index.Index)
-		all = append(all, index)
+		sc.labels.Keep(index)
+		if all = append(all, indexed{index, day}); len(uncovered) > 0 {
+			behind = append(behind, indexed{index, uncovered})
+		}
+	}
+	if len(behind) == 0 {
+		return all
+	}
+	sc.fill(ctx, behind)
+	for i, index := range all {
+		all[i].sources = slices.DeleteFunc(slices.Clone(index.sources), func(src *source) bool { return !index.Covers(src.extent) })
 	}
 	return all
-}
-
-// index adds a source's series to an index, and reports whether that now covers it.
-func (sc *scan) index(ctx context.Context, index *labelindex.Index, src *source) bool {
-	if src.head != nil {
-		index.Follow(src.head, src.extent)
-		return true
-	}
-	return src.reader != nil && index.Fill(src.extent, func() bool {
-		var blocks []part.Block
-		for _, keys := range src.keys {
-			blocks = append(blocks, src.reader.Footer().BlocksIn(keys)...)
-		}
-		return sc.crew.each(len(blocks), func(i int) error {
-			if ctx.Err() != nil || !sc.labels.Keep(index) {
-				return errIndexDropped
-			}
-			// A failure is reported by the scan itself, if it needs the block.
-			series, err := seriesOf(src.reader, blocks[i], hull(src.keys))
-			index.Add(series)
-			return err
-		}) == nil
-	})
-}
-
-func seriesOf(reader *part.Reader, b part.Block, keys extent.Range) ([]*rows.Series, error) {
-	block, err := reader.Block(b)
-	if err != nil {
-		return nil, err
-	}
-	hits := appendHits(nil, block, keys)
-	series := make([]*rows.Series, len(hits))
-	for i := range hits {
-		if series[i], err = hits[i].identify(); err != nil {
-			return nil, err
-		}
-	}
-	return series, nil
 }
 
 // byDay yields each day's run of sources.

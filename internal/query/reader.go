@@ -10,6 +10,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -59,6 +60,7 @@ type Reader struct {
 	rt      sched.Runtime
 	labels  *labelindex.Cache
 	crew    *crew
+	fills   atomic.Int32 // of label indexes, under way
 	metrics metrics
 }
 

@@ -29,6 +29,10 @@ const (
 // scan is the reading of one page from one snapshot of this node's store.
 type scan struct {
 	*Reader
+	// snapshot is closed by the last of its users: the scan, and any fill of a label index.
+	snapshot *store.Snapshot
+	users    atomic.Int32
+
 	sel     *selection
 	sources []*source // by day, and within a day roughly by time
 	// quiet is the wanted writes held in parts that have no row in the time range.
@@ -47,11 +51,10 @@ func (r *Reader) scan(ctx context.Context, req *readRequest) (*page, error) {
 	r.metrics.pages.Inc()
 	keys, from, to := hull(req.Want.keys()), req.Want[0].Day, req.Want[len(req.Want)-1].Day
 	r.awaitFlight(ctx, req.Want, keys, from, to)
-	snapshot := r.cfg.Store.Snapshot(keys, from, to)
-	defer snapshot.Close()
-
-	sc := &scan{Reader: r, sel: &req.Selection}
-	for _, day := range snapshot.Days {
+	sc := &scan{Reader: r, sel: &req.Selection, snapshot: r.cfg.Store.Snapshot(keys, from, to)}
+	sc.users.Store(1)
+	defer sc.release()
+	for _, day := range sc.snapshot.Days {
 		sc.pick(day, req.Want.on(day.Day))
 	}
 	if plan != nil {
@@ -78,6 +81,12 @@ func (r *Reader) scan(ctx context.Context, req *readRequest) (*page, error) {
 	}
 	p.read = sc.extentRead().clip(upTo(p.last))
 	return p, ctx.Err()
+}
+
+func (sc *scan) release() {
+	if sc.users.Add(-1) == 0 {
+		sc.snapshot.Close()
+	}
 }
 
 // awaitFlight waits briefly for wanted writes that may be on their way here.

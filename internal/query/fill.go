@@ -1,0 +1,89 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/labelindex"
+	"github.com/corvane-telemetry/stemma/internal/part"
+	"github.com/corvane-telemetry/stemma/internal/rows"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+)
+
+const (
+	// fillWait is how long a scan waits for its label indexes. Then it reads
+	// without them, and they are filled for the next one.
+	fillWait = 50 * time.Millisecond
+	// fillTimeout ends a fill, and with it the pins on its parts.
+	fillTimeout = time.Minute
+	// maxFills is how many fills a node runs at once. A scan that finds no room starts none.
+	maxFills = 4
+	// fillWidth is how many blocks one fill reads at once. Inserting is serial, so more gains little.
+	fillWidth = 3
+)
+
+var errIndexDropped = errors.New("the label index was dropped")
+
+// fill adds sources to label indexes, in a task that may outlive the scan.
+func (sc *scan) fill(ctx context.Context, behind []indexed) {
+	if sc.fills.Add(1) > maxFills {
+		sc.fills.Add(-1)
+		return
+	}
+	sc.users.Add(1)
+	done := make(chan struct{})
+	sc.rt.Go(func() {
+		ctx, cancel := sc.rt.WithTimeout(context.WithoutCancel(ctx), fillTimeout)
+		defer cancel()
+		for _, index := range behind {
+			for _, src := range index.sources {
+				index.Fill(src.extent, func() bool { return sc.addSource(ctx, index.Index, src) })
+			}
+			sc.labels.Keep(index.Index)
+		}
+		sc.release()
+		sc.fills.Add(-1)
+		close(done)
+	})
+	sc.rt.Wait(ctx, done, fillWait)
+}
+
+// addSource reports whether it added every series of a source.
+func (sc *scan) addSource(ctx context.Context, index *labelindex.Index, src *source) bool {
+	if src.head != nil {
+		index.Follow(src.head)
+		return true
+	}
+	if src.reader == nil {
+		return false
+	}
+	var blocks []part.Block
+	for _, keys := range src.keys {
+		blocks = append(blocks, src.reader.Footer().BlocksIn(keys)...)
+	}
+	return sched.Each(sc.rt, len(blocks), min(fillWidth, sc.cfg.Workers), func(i int) error {
+		if ctx.Err() != nil || !sc.labels.Keep(index) {
+			return errIndexDropped
+		}
+		series, err := seriesOf(src.reader, blocks[i], hull(src.keys))
+		index.Add(series)
+		return err // which the scan itself reports, if it needs the block
+	}) == nil
+}
+
+func seriesOf(reader *part.Reader, b part.Block, keys extent.Range) ([]*rows.Series, error) {
+	block, err := reader.Block(b)
+	if err != nil {
+		return nil, err
+	}
+	hits := appendHits(nil, block, keys)
+	series := make([]*rows.Series, len(hits))
+	for i := range hits {
+		if series[i], err = hits[i].identify(); err != nil {
+			return nil, err
+		}
+	}
+	return series, nil
+}

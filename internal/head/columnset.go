@@ -1,9 +1,12 @@
 package head
 
 import (
+	"iter"
 	"math/bits"
 	"runtime"
+	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/rows"
 )
 
@@ -13,7 +16,7 @@ const (
 	prefetchRows = 32
 	// seriesOverheadBytes is what a series costs beyond its labels and column:
 	// the Series, two slots and a place in the key order.
-	seriesOverheadBytes = 64 + 16 + 4
+	seriesOverheadBytes = 64 + 16 + 16
 )
 
 // columnID numbers columns from 0 in order of arrival.
@@ -27,6 +30,7 @@ type columnSet struct {
 	// slots is a hash table with linear probing, a power of two long and at
 	// most three quarters full.
 	slots []slot
+	order keyOrder
 }
 
 type slot struct {
@@ -82,25 +86,25 @@ func (cs *columnSet) prefetchSlots(series []*rows.Series) {
 	}
 	var sum uint32
 	for _, s := range series {
-		sum += cs.slots[hashOf(s)&uint32(len(cs.slots)-1)].hash
+		sum += cs.slots[hashOf(s.Key)&uint32(len(cs.slots)-1)].hash
 	}
 	runtime.KeepAlive(sum)
 }
 
 // prefetchColumns does the same for reading up to prefetchRows columns, which
 // in key order lie all over memory.
-func (cs *columnSet) prefetchColumns(ids []columnID) {
+func (cs *columnSet) prefetchColumns(entries []entry) {
 	const maxChunks = 16 // for each column, so that all stay in the cache
 	var series [prefetchRows]*rows.Series
 	var chunks [prefetchRows]chunkID
 	var sum byte
-	for i, id := range ids {
-		c := cs.at(id)
+	for i, e := range entries {
+		c := cs.at(e.id)
 		series[i], chunks[i] = c.series, c.tail.previous
 		sum += c.tail.bytes[chunkBytes-1]
 	}
 	for range maxChunks {
-		for i, id := range chunks[:len(ids)] {
+		for i, id := range chunks[:len(entries)] {
 			if id != 0 {
 				c := cs.samples.chunk(id)
 				chunks[i] = c.previous
@@ -109,27 +113,46 @@ func (cs *columnSet) prefetchColumns(ids []columnID) {
 		}
 	}
 	runtime.KeepAlive(sum)
-	rows.Prefetch(series[:len(ids)])
+	rows.Prefetch(series[:len(entries)])
 }
 
 func (cs *columnSet) find(s *rows.Series) (columnID, bool) {
-	if cs.count() == 0 {
-		return 0, false
-	}
-	hash := hashOf(s)
-	for i := hash; ; i++ {
-		slot := cs.slots[i&uint32(len(cs.slots)-1)]
-		if slot.next == 0 {
-			return 0, false
+	for id := range cs.candidates(s.Key) {
+		if rows.Same(cs.at(id).series, s) {
+			return id, true
 		}
-		if slot.hash == hash && rows.Same(cs.at(slot.next-1).series, s) {
-			return slot.next - 1, true
+	}
+	return 0, false
+}
+
+// withKey returns the series that have this key, sorted. There is rarely a second.
+func (cs *columnSet) withKey(key extent.Key) []*rows.Series {
+	series := []*rows.Series{}
+	for id := range cs.candidates(key) {
+		if s := cs.at(id).series; s.Key == key {
+			series = append(series, s)
+		}
+	}
+	slices.SortFunc(series, rows.Compare)
+	return series
+}
+
+// candidates yields the columns whose key hashes like this one.
+func (cs *columnSet) candidates(key extent.Key) iter.Seq[columnID] {
+	return func(yield func(columnID) bool) {
+		hash := hashOf(key)
+		for i := hash; len(cs.slots) > 0; i++ {
+			slot := cs.slots[i&uint32(len(cs.slots)-1)]
+			if slot.next == 0 || slot.hash == hash && !yield(slot.next-1) {
+				return
+			}
 		}
 	}
 }
 
 func (cs *columnSet) add(s *rows.Series) columnID {
 	id := columnID(cs.columns.add(column{series: s}))
+	cs.order.arrivals = append(cs.order.arrivals, entryOf(s.Key, id))
 	cs.seriesBytes += seriesOverheadBytes + int64(len(s.Labels))
 
 	if 4*int(cs.count()) > 3*len(cs.slots) {
@@ -141,7 +164,7 @@ func (cs *columnSet) add(s *rows.Series) columnID {
 			}
 		}
 	}
-	cs.insert(slot{hash: hashOf(s), next: id + 1})
+	cs.insert(slot{hash: hashOf(s.Key), next: id + 1})
 	return id
 }
 
@@ -155,6 +178,6 @@ func (cs *columnSet) insert(s slot) {
 }
 
 // hashOf folds the hashes of the labels and the tenant that the key holds.
-func hashOf(s *rows.Series) uint32 {
-	return uint32(s.Key.Lo ^ bits.RotateLeft64(s.Key.Hi, 32))
+func hashOf(key extent.Key) uint32 {
+	return uint32(key.Lo ^ bits.RotateLeft64(key.Hi, 32))
 }

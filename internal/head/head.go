@@ -29,7 +29,6 @@ type Head struct {
 
 	mu      sync.RWMutex // taken before queueMu
 	columns columnSet
-	order   keyOrder
 }
 
 // New returns an empty head.
@@ -75,16 +74,22 @@ func (h *Head) Index() {
 }
 
 // Sort is Index, and also puts new series in order ahead of the next reader.
-func (h *Head) Sort() { h.idsIn(extent.Range{}) }
+func (h *Head) Sort() { h.entriesIn(extent.Range{}) }
 
 // SeriesIn returns the series with a key in keys, in [rows.Compare] order.
 func (h *Head) SeriesIn(keys extent.Range) []*rows.Series {
-	ids := h.idsIn(keys)
+	if keys.First == keys.Last { // one key needs no sorted order
+		h.Index()
+		h.mu.RLock()
+		defer h.mu.RUnlock()
+		return h.columns.withKey(keys.First)
+	}
+	entries := h.entriesIn(keys)
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	series := make([]*rows.Series, len(ids))
-	for i, id := range ids {
-		series[i] = h.columns.at(id).series
+	series := make([]*rows.Series, len(entries))
+	for i, e := range entries {
+		series[i] = h.columns.at(e.id).series
 	}
 	return series
 }
@@ -130,14 +135,14 @@ func (h *Head) Read(s *rows.Series, minT, maxT int64, into *rows.Samples) {
 func (h *Head) Sorted(keys extent.Range) iter.Seq2[*rows.Series, *rows.Samples] {
 	return func(yield func(*rows.Series, *rows.Samples) bool) {
 		var samples rows.Samples
-		for ids := range slices.Chunk(h.idsIn(keys), prefetchRows) {
-			for i, id := range ids {
+		for entries := range slices.Chunk(h.entriesIn(keys), prefetchRows) {
+			for i, e := range entries {
 				samples.Reset()
 				h.mu.RLock()
 				if i == 0 {
-					h.columns.prefetchColumns(ids)
+					h.columns.prefetchColumns(entries)
 				}
-				c := h.columns.at(id)
+				c := h.columns.at(e.id)
 				s := c.series
 				h.columns.samples.read(c, math.MinInt64, math.MaxInt64, &samples)
 				h.mu.RUnlock()
@@ -150,17 +155,17 @@ func (h *Head) Sorted(keys extent.Range) iter.Seq2[*rows.Series, *rows.Samples] 
 	}
 }
 
-// idsIn returns the columns whose key is in keys, sorted by series.
-func (h *Head) idsIn(keys extent.Range) []columnID {
+// entriesIn returns the columns whose key is in keys, sorted by series.
+func (h *Head) entriesIn(keys extent.Range) []entry {
 	h.Index()
 	h.mu.RLock()
-	if h.order.count() < int(h.columns.count()) {
+	if len(h.columns.order.arrivals) > 0 {
 		h.mu.RUnlock()
 		h.mu.Lock()
-		h.order.catchUp(&h.columns)
+		h.columns.order.catchUp(&h.columns)
 		h.mu.Unlock()
 		h.mu.RLock()
 	}
 	defer h.mu.RUnlock()
-	return h.order.within(&h.columns, keys)
+	return h.columns.order.within(&h.columns, keys)
 }

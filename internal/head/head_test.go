@@ -67,7 +67,7 @@ func TestHeadMatchesAMapOfSamples(t *testing.T) {
 			"list": func(t *rapid.T) {
 				keys := extent.Range{First: series.Draw(t, "first").Key, Last: series.Draw(t, "last").Key}
 				if keys.Last.Less(keys.First) {
-					keys = extent.All
+					keys = rapid.SampledFrom([]extent.Range{extent.All, {First: keys.First, Last: keys.First}}).Draw(t, "keys")
 				}
 				inRange, flushed := []*rows.Series{}, []*rows.Series{}
 				for s := range model {

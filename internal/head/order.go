@@ -1,6 +1,7 @@
 package head
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -8,79 +9,87 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/rows"
 )
 
-// recentShare is how many times longer the settled run must be than the
-// recent one for the two to stay apart.
-const recentShare = 64
+// runRatio is how many times longer each sorted run is than the next, at least.
+const runRatio = 4
 
-// keyOrder lists columns in the order of their series. It is brought up to
-// date only when read. New columns join a short run of their own, so under
-// churn a query does not pay for rewriting the whole list.
-//
-// The two runs are sorted, hold ids 0 to count()-1 between them, and are
-// replaced rather than changed.
-type keyOrder struct {
-	settled, recent []columnID
+// entry places one column. It carries the first 96 bits of the key, so sorting
+// and searching almost never visit the series.
+type entry struct {
+	hi  uint64
+	mid uint32
+	id  columnID
 }
 
-func (o *keyOrder) count() int { return len(o.settled) + len(o.recent) }
+func entryOf(key extent.Key, id columnID) entry { return entry{key.Hi, uint32(key.Lo >> 32), id} }
 
-// catchUp adds the columns that are not listed yet.
+func (e entry) comparePrefix(other entry) int {
+	if e.hi != other.hi {
+		return cmp.Compare(e.hi, other.hi)
+	}
+	return cmp.Compare(e.mid, other.mid)
+}
+
+// keyOrder lists every column once, in the order of their series. Arrivals are
+// sorted only when someone reads, into a run of their own, so a query on a head
+// that is filling pays for the new series and not for all.
+type keyOrder struct {
+	runs     [][]entry // replaced, never changed
+	arrivals []entry
+}
+
+// catchUp empties arrivals.
 func (o *keyOrder) catchUp(cs *columnSet) {
-	// Sorting copies of the keys avoids two cache misses per comparison.
-	type entry struct {
-		key extent.Key
-		id  columnID
+	run := o.arrivals
+	o.arrivals = nil
+	slices.SortFunc(run, cs.compare)
+	for last := len(o.runs) - 1; last >= 0 && len(o.runs[last]) < runRatio*len(run); last-- {
+		run, o.runs = cs.merge(o.runs[last], run), slices.Delete(o.runs, last, last+1)
 	}
-	entries := make([]entry, 0, int(cs.count())-o.count())
-	for id := columnID(o.count()); id < cs.count(); id++ {
-		entries = append(entries, entry{cs.at(id).series.Key, id})
+	if len(run) > 0 {
+		o.runs = append(o.runs, run)
 	}
-	slices.SortFunc(entries, func(a, b entry) int {
-		if c := a.key.Compare(b.key); c != 0 {
+}
+
+// within returns the sorted columns with a key in keys, leaving out arrivals.
+// The caller must not change the result.
+func (o *keyOrder) within(cs *columnSet, keys extent.Range) []entry {
+	compareKey := func(e entry, key extent.Key) int {
+		if c := e.comparePrefix(entryOf(key, 0)); c != 0 {
 			return c
 		}
-		return rows.Compare(cs.at(a.id).series, cs.at(b.id).series)
-	})
-	fresh := make([]columnID, len(entries))
-	for i, e := range entries {
-		fresh[i] = e.id
+		return cs.at(e.id).series.Key.Compare(key)
 	}
-
-	o.recent = mergeRuns(cs, o.recent, fresh)
-	if len(o.recent)*recentShare > len(o.settled) {
-		o.settled, o.recent = mergeRuns(cs, o.settled, o.recent), nil
+	var found []entry
+	for _, run := range slices.Backward(o.runs) {
+		from, _ := slices.BinarySearchFunc(run, keys.First, compareKey)
+		run = run[from:]
+		found = cs.merge(found, run[:sort.Search(len(run), func(i int) bool { return compareKey(run[i], keys.Last) > 0 })])
 	}
+	return found
 }
 
-// within returns the sorted columns with a key in keys. The caller must not
-// change the result.
-func (o *keyOrder) within(cs *columnSet, keys extent.Range) []columnID {
-	clip := func(run []columnID) []columnID {
-		run = run[sort.Search(len(run), func(i int) bool { return !cs.at(run[i]).series.Key.Less(keys.First) }):]
-		return run[:sort.Search(len(run), func(i int) bool { return keys.Last.Less(cs.at(run[i]).series.Key) })]
+func (cs *columnSet) compare(a, b entry) int {
+	if c := a.comparePrefix(b); c != 0 {
+		return c
 	}
-	return mergeRuns(cs, clip(o.settled), clip(o.recent))
+	return rows.Compare(cs.at(a.id).series, cs.at(b.id).series)
 }
 
-// mergeRuns merges two sorted runs. It searches the longer one for each entry
-// of the shorter, and so visits few series.
-func mergeRuns(cs *columnSet, long, short []columnID) []columnID {
-	if len(long) < len(short) {
-		long, short = short, long
+// merge merges two sorted runs.
+func (cs *columnSet) merge(a, b []entry) []entry {
+	if len(a) == 0 {
+		return b
 	}
-	if len(short) == 0 {
-		return long
+	if len(b) == 0 {
+		return a
 	}
-	merged := make([]columnID, 0, len(long)+len(short))
-	for _, id := range short {
-		s := cs.at(id).series
-		after := func(i int) bool { return rows.Compare(cs.at(long[i]).series, s) > 0 }
-		reach := 1
-		for reach < len(long) && !after(reach) {
-			reach *= 2
+	merged := make([]entry, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		if cs.compare(a[0], b[0]) < 0 {
+			merged, a = append(merged, a[0]), a[1:]
+		} else {
+			merged, b = append(merged, b[0]), b[1:]
 		}
-		before := sort.Search(min(reach, len(long)), after)
-		merged, long = append(append(merged, long[:before]...), id), long[before:]
 	}
-	return append(merged, long...)
+	return append(append(merged, a...), b...)
 }

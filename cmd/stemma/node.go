@@ -120,6 +120,7 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	go trimWhenIdle(ctx)
 	return c.serve(ctx, front{node: n, ports: ports, peers: peers, credentials: credentials, metrics: metrics, log: log})
 }
 

@@ -35,6 +35,8 @@ const (
 	maxTransactionBytes = 64 << 20
 	// logEntries is how many entries of Raft's log are kept in memory.
 	logEntries = 200
+	// handOverTimeout is how long a leader that is stopping tries to pass the lead on.
+	handOverTimeout = 150 * time.Millisecond
 )
 
 var (
@@ -108,7 +110,15 @@ func found(cfg Config, seed *copyOnDisk) (*member, error) {
 }
 
 func (m *member) stop() {
-	m.server.HardStop() // Close alone would wait to hand leadership to a peer that may be stopping too
+	// Handing over spares the others an election. Close would do it too, but waits long for a peer that is also stopping.
+	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
+	defer cancel()
+	for _, o := range m.server.Cluster().Members() {
+		if m.leads() && o.ID != m.server.MemberID() && !o.IsLearner && ctx.Err() == nil {
+			_ = m.server.MoveLeader(ctx, m.server.Lead(), uint64(o.ID))
+		}
+	}
+	m.server.HardStop()
 	m.etcd.Close()
 }
 

@@ -1,10 +1,13 @@
 package store_test
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
@@ -63,6 +66,32 @@ func TestWritesSurviveFlushAndRestart(t *testing.T) {
 		n.checkWhole()
 		require.Len(t, n.Tenants(extent.All), 7)
 	})
+}
+
+func TestSizesAndMetrics(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		registry := prometheus.NewPedanticRegistry()
+		n := w.started(store.Config{Metrics: registry})
+		half := extent.All.Split(2)[0]
+		for range 2 {
+			n.write(1)
+			n.flush()
+			require.Equal(t, n.disk.Used()-n.dataBytes(), n.Stats().Bytes)
+			require.InDelta(t, n.Stats().Bytes/2, n.Size(half), 2)
+		}
+		require.NoError(t, testutil.GatherAndCompare(registry, strings.NewReader(`
+# HELP stemma_store_parts Parts in the index.
+# TYPE stemma_store_parts gauge
+stemma_store_parts 2
+`), "stemma_store_parts"))
+	})
+}
+
+func (n *node) dataBytes() (bytes int64) {
+	for _, e := range n.disk.Files("data") {
+		bytes += e.Size
+	}
+	return bytes
 }
 
 func TestConcurrentAppendsShareAnFsync(t *testing.T) {

@@ -78,6 +78,7 @@ func (n *node) checkHeals(peer *node) {
 }
 
 func TestEverythingAtOnce(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(60) {
 		simulate(t, seed, func(w *world) {
 			n, peer := w.started(busyConfig), w.started(busyConfig)

@@ -205,6 +205,45 @@ func TestScrubAdoptsAPartThatIsPutBack(t *testing.T) {
 	})
 }
 
+// healedOnce returns a node whose one part lost a block and got it back from a peer, and the part as it was.
+func (w *world) healedOnce() (n *node, name string, intact []byte) {
+	n, name, blocks := w.onePart()
+	peer := w.started(store.Config{})
+	peer.heal(n)
+	intact = n.disk.Bytes("bucket", name)
+	n.disk.Flip("bucket", name, blocks[1].Offset)
+	n.scrub()
+	n.heal(peer)
+	return n, name, intact
+}
+
+func TestARebuildKeepsTheSliceThatHealedADamagedPart(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, _, _ := w.healedOnce()
+		n.kill()
+		n.disk.Delete("data", "index")
+		n.start()
+		w.sleep(time.Second)
+		require.Equal(t, 1, n.scrub().Damaged)
+		n.checkWhole()
+	})
+}
+
+func TestAStartAdoptsAGoodCopyOfASweptPart(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, name, intact := w.healedOnce()
+		require.NoError(t, n.Sweep(ctx, always))
+		w.sleep(time.Second)
+		n.kill()
+		for _, other := range n.files("bucket", "") {
+			n.disk.Delete("bucket", other)
+		}
+		n.disk.Put("bucket", name, intact)
+		n.start()
+		n.checkWhole()
+	})
+}
+
 func TestAnUnreadableStrayIsKeptUntilNothingIsMissing(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		n, name, _ := w.onePart()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/head"
+	"github.com/corvane-telemetry/stemma/internal/lineage"
 	"github.com/corvane-telemetry/stemma/internal/store/index"
 )
 
@@ -96,6 +97,11 @@ func (d *day) buried(keys extent.Range, id extent.WriteID, commit uint64) bool {
 	return slices.ContainsFunc(d.tombstones, func(t index.Tombstone) bool {
 		return commit <= t.Commit && t.Extent.Overlaps(extent.OfWrite(keys, id))
 	})
+}
+
+// dropped reports whether a tombstone names the file.
+func (d *day) dropped(file lineage.PartID) bool {
+	return slices.ContainsFunc(d.tombstones, func(t index.Tombstone) bool { return slices.Contains(t.Files, file) })
 }
 
 func (d *day) addTenants(tenants []string) {

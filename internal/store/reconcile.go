@@ -20,6 +20,8 @@ import (
 type stray struct {
 	file *file
 	size int64
+	// dropped means that the file was on its way out, released or swept, when the last process ended.
+	dropped, verified bool
 	inspection
 }
 
@@ -70,7 +72,10 @@ func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report 
 	}
 	// One that cannot be read now is left alone for the next scrub.
 	_ = sched.Each(s.rt, len(strays), s.cfg.Workers, func(i int) error {
-		strays[i].inspection = s.inspect(ctx, strays[i].file, strays[i].size, verify)
+		st := strays[i]
+		s.locked(func() { st.dropped = s.state == opened && s.dayIfAny(st.file.day).dropped(st.file.id) })
+		st.verified = verify || st.dropped
+		st.inspection = s.inspect(ctx, st.file, st.size, st.verified)
 		return nil
 	})
 	// Larger first, so that a merge's output wins over its inputs.
@@ -113,13 +118,21 @@ func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report 
 	return errors.Join(err, ctx.Err())
 }
 
+// helps reports whether the stray has good blocks of anything that is known and in no part.
+func (st *stray) helps(d *day) bool {
+	if st.footer == nil {
+		return false
+	}
+	good := st.footer.Extent.Subtract(st.footer.Extent.ClipTo(st.bad))
+	return d.settle(extent.All).known.Extent.Subtract(d.inParts).Overlaps(good)
+}
+
 // adopting returns the edit that lists a stray, unless it is garbage. covered
-// keeps, for each day, the extents of the intact parts listed or adopted so far.
+// keeps, for each day, the extents of the parts that are listed or verified, and intact.
 func (s *Store) adopting(st *stray, covered map[extent.Day]extent.Extent) (index.Day, bool) {
 	f := st.file
 	d := s.dayIfAny(f.day)
-	released := slices.ContainsFunc(d.tombstones, func(t index.Tombstone) bool { return slices.Contains(t.Files, f.id) })
-	if f.day < s.horizon || released && s.state == opened {
+	if f.day < s.horizon || st.dropped && !st.helps(d) {
 		return index.Day{}, false
 	}
 	if st.footer == nil {
@@ -139,7 +152,7 @@ func (s *Store) adopting(st *stray, covered map[extent.Day]extent.Extent) (index
 	if len(st.bad) > 0 {
 		entry.ID, entry.Extent = s.newID(), whole.ClipTo(whole.Keys().Subtract(st.bad))
 		entry.Damage, claim = &index.Damage{Cause: st.cause, Whole: whole}, s.rootClaim(lineage.Adopt, entry.ID, entry.Extent)
-	} else {
+	} else if st.verified { // or a damaged part could displace the slices that healed it
 		covered[f.day] = covered[f.day].Union(whole)
 	}
 	s.cfg.Log.Info("adopted a part", "part", f.name())

@@ -7,7 +7,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sched"
-	"github.com/corvane-telemetry/stemma/internal/store"
 )
 
 const (
@@ -38,7 +37,7 @@ func (r *Repairer) Stopped(peer quorum.NodeID) {
 	}
 }
 
-// cutOnSilence flushes the shared shards when a partner begins to miss writes, so
+// cutOnSilence ends the shared shards' heads when a partner begins to miss writes, so
 // that the parts it will fetch hold little that it already has.
 func (r *Repairer) cutOnSilence(p *partner) {
 	for r.rt.Wait(p.life, p.silence, sched.Forever) && p.life.Err() == nil {
@@ -46,18 +45,9 @@ func (r *Repairer) cutOnSilence(p *partner) {
 		shared := p.shared
 		r.mu.Unlock()
 		for _, rec := range shared {
-			if err := r.store.Flush(p.life, rec.Keys); err != nil && p.life.Err() == nil {
-				r.cfg.Log.Warn("could not flush", "keys", rec.Keys, "error", err)
-			}
+			r.store.Cut(rec.Keys)
 		}
-		var cut []store.Cell
-		for _, part := range r.store.Parts() {
-			at, ok := slices.BinarySearchFunc(cut, part.Day, compareDay)
-			if !ok {
-				cut = slices.Insert(cut, at, store.Cell{Day: part.Day})
-			}
-			cut[at].Held = cut[at].Held.Union(part.Extent)
-		}
+		cut := r.cells(extent.All)
 		r.mu.Lock()
 		p.cut = cut
 		r.mu.Unlock()

@@ -17,7 +17,7 @@ const (
 	// cycleWants is the most cells that one cycle works on.
 	cycleWants = 64
 	// jobsAtOnce bounds the fetches in flight, and with maxSliceBytes their memory.
-	jobsAtOnce = 12
+	jobsAtOnce = 8
 	// offerCycles is how many cycles' worth of blocks sources are asked to list. Two
 	// sources can share the work only as far as both have listed it.
 	offerCycles = 16

@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxSliceBytes is the most that one call fetches, and so the size of a fetched part.
-	maxSliceBytes = 8 << 20
+	maxSliceBytes = 4 << 20
 	// shareBytes is the size above which a want is fetched from two sources at once.
 	shareBytes = 4 << 20
 	// flushRows is how many unflushed rows are cheaper to flush and copy as blocks than to send by id.
@@ -41,47 +41,75 @@ type job struct {
 	bytes  int64
 	slice  *store.OfferedPart // with the adjacent blocks to copy
 	writes extent.Extent
-	flush  extent.Ranges
+	flush  extent.Extent // to have flushed, and then copy
 }
 
 // plan chooses how to fetch a want from sources, which are in order of preference.
 // It may leave some of the want to the next cycle, but always makes progress if it can.
 func plan(day extent.Day, want extent.Extent, sources []*source) []job {
-	var jobs []job
-	var flushing, dense extent.Extent
-	for _, s := range sources {
-		dense = dense.Union(s.covered(func(e extent.Extent) bool {
-			return e.Intersect(want).IDs().Count()*sparseShare >= e.IDs().Count()
-		}))
+	jobs := flushes(want, sources)
+	for _, j := range jobs {
+		want = want.Subtract(j.flush)
 	}
-	// A flush costs its source far more than a copy, so only the one with the least to flush is asked.
-	for _, s := range slices.SortedStableFunc(slices.Values(sources), func(a, b *source) int {
-		return cmp.Compare(a.rowsOf(a.Unflushed), b.rowsOf(b.Unflushed))
-	}) {
-		unflushed := s.Unflushed.Intersect(want).Subtract(dense).Subtract(flushing)
-		if s.mayFlush && (s.rowsOf(unflushed) > flushRows || !s.Logged.Contains(unflushed)) {
-			jobs = append(jobs, job{from: s, flush: unflushed.Keys()})
-			flushing = flushing.Union(unflushed)
-		}
+	var cheap extent.Extent
+	for _, s := range richIn(want, sources) {
+		cheap = cheap.Union(s.covered())
 	}
-	want = want.Subtract(flushing)
 	for _, s := range sources {
-		// What a short offer left out is in neither, and waits for a later one.
-		byID := s.covered(nil).Union(s.Unflushed).Subtract(dense).Intersect(s.Logged).Intersect(want)
-		if !byID.IsEmpty() {
+		// What a short offer left out is neither covered nor unflushed, and waits for a later one.
+		if byID := s.covered().Union(s.Unflushed).Subtract(cheap).Intersect(s.Logged).Intersect(want); !byID.IsEmpty() {
 			jobs = append(jobs, job{from: s, writes: byID, bytes: s.rowsOf(byID) * logRowBytes})
 			want = want.Subtract(byID)
 		}
 	}
-	copies := share(want, sources)
-	if copies == nil {
-		copies = cover(want, sources...)
+	if shared := share(want, sources); shared != nil {
+		for _, j := range shared {
+			want = want.Subtract(supplied(j.slice))
+		}
+		// A remainder that is a small share of its parts may come cheaper in the next cycle.
+		jobs, sources = append(jobs, shared...), richIn(want, sources)
 	}
-	jobs = append(jobs, copies...)
+	jobs = append(jobs, cover(want, sources...)...)
 	for i := range jobs {
 		jobs[i].day = day
 	}
 	return jobs
+}
+
+// flushes picks the sources that have too much of want unflushed to send it by
+// id. A flush costs far more than a copy, so a source is spared if others have
+// those rows in parts, or have less to flush.
+func flushes(want extent.Extent, sources []*source) (jobs []job) {
+	sources = slices.SortedStableFunc(slices.Values(sources), func(a, b *source) int {
+		return cmp.Compare(b.rowsOf(b.Unflushed), a.rowsOf(a.Unflushed))
+	})
+	for i, s := range sources {
+		unflushed := s.Unflushed.Intersect(want)
+		only := unflushed
+		for _, other := range richIn(unflushed, sources) {
+			only = only.Subtract(other.covered())
+		}
+		for _, other := range sources[i+1:] {
+			only = only.Subtract(other.Unflushed)
+		}
+		if s.mayFlush && (s.rowsOf(only) > flushRows || !s.Logged.Contains(only)) {
+			jobs, want = append(jobs, job{from: s, flush: unflushed}), want.Subtract(unflushed)
+		}
+	}
+	return jobs
+}
+
+// richIn returns the sources with only those parts of which e is a fair share.
+func richIn(e extent.Extent, sources []*source) []*source {
+	rich := make([]*source, len(sources))
+	for i, s := range sources {
+		rich[i] = new(*s)
+		rich[i].Parts = slices.DeleteFunc(slices.Clone(s.Parts), func(p store.OfferedPart) bool {
+			has := supplied(&p)
+			return has.Intersect(e).IDs().Count()*sparseShare < has.IDs().Count()
+		})
+	}
+	return rich
 }
 
 // rowsOf estimates the rows of some of the logged writes.
@@ -89,13 +117,11 @@ func (s *source) rowsOf(e extent.Extent) int64 {
 	return s.LoggedRows * e.IDs().Count() / max(s.Logged.IDs().Count(), 1)
 }
 
-// covered returns what the offered blocks hold, in the parts whose extent keep accepts. A nil keep accepts all.
-func (s *source) covered(keep func(extent.Extent) bool) extent.Extent {
-	var extents []extent.Extent
+// covered returns what the offered blocks hold.
+func (s *source) covered() extent.Extent {
+	extents := make([]extent.Extent, len(s.Parts))
 	for i := range s.Parts {
-		if e := supplied(&s.Parts[i]); keep == nil || keep(e) {
-			extents = append(extents, e)
-		}
+		extents[i] = supplied(&s.Parts[i])
 	}
 	return extent.UnionAll(extents...)
 }
@@ -116,7 +142,7 @@ func share(want extent.Extent, sources []*source) []job {
 		return nil
 	}
 	a, b := sources[0], sources[1]
-	common := want.Intersect(a.covered(nil)).Intersect(b.covered(nil))
+	common := want.Intersect(a.covered()).Intersect(b.covered())
 	fromA := cover(common, a)
 	bytesA, bytesB := bytesOf(fromA), bytesOf(cover(common, b))
 	if least := min(bytesA, bytesB); least < shareBytes || max(bytesA, bytesB) > least+least/4 {

@@ -75,7 +75,7 @@ func TestManyUnflushedRowsAreFlushedFirstUnlessThatFailed(t *testing.T) {
 	b.Unflushed, b.Logged, b.LoggedRows = writes(1, 900), writes(1, 900), 2*flushRows
 	jobs := plan(0, writes(1, 900), []*source{b})
 	require.Len(t, jobs, 1)
-	require.Equal(t, extent.Ranges{extent.All}, jobs[0].flush)
+	require.Equal(t, writes(1, 900), jobs[0].flush)
 
 	b.mayFlush = false
 	got, _ := fetched(plan(0, writes(1, 900), []*source{b}))

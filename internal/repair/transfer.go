@@ -30,7 +30,7 @@ var (
 	offer       = rpc.NewMethod[offerRequest, offerReply]("repair.offer")
 	fetchBlocks = rpc.NewMethod[blocksRequest, blocksReply]("repair.blocks")
 	fetchWrites = rpc.NewMethod[writesRequest, writesReply]("repair.writes")
-	flush       = rpc.NewMethod[flushRequest, struct{}]("repair.flush")
+	flush       = rpc.NewMethod[flushRequest, store.Offer]("repair.flush")
 )
 
 type (
@@ -69,7 +69,11 @@ type (
 		Size int
 	}
 
-	flushRequest struct{ Keys extent.Ranges }
+	// flushRequest asks for a want to be flushed, and then offered.
+	flushRequest struct {
+		cellWant
+		MaxBytes int64
+	}
 )
 
 func (r *Repairer) askOffers(ctx context.Context, from quorum.NodeID, req *offerRequest) (*offerReply, error) {
@@ -96,9 +100,19 @@ func (r *Repairer) run(ctx context.Context, j job) error {
 		defer rpc.FreeBuffer(reply.Bytes)
 		r.bytesIn.Add(int64(len(reply.Bytes)))
 		return r.store.Install(ctx, store.Slice{Source: *j.slice, Raw: reply.Bytes, Chain: j.from.Chain, Times: j.from.Times})
-	case j.flush != nil:
-		_, err := flush.Call(call, r.cfg.Endpoint, addr, &flushRequest{j.flush})
-		return err
+	case !j.flush.IsEmpty():
+		flushed, err := flush.Call(call, r.cfg.Endpoint, addr, &flushRequest{cellWant{j.day, j.flush}, r.cfg.CycleBytes})
+		if err != nil {
+			return err
+		}
+		// The new parts are copied at once, beside the cycle's other jobs.
+		from := *j.from
+		from.Offer = *flushed
+		copies := cover(j.flush, &from)
+		return sched.Each(r.rt, len(copies), jobsAtOnce/2, func(i int) error {
+			copies[i].day = j.day
+			return r.run(ctx, copies[i])
+		})
 	default:
 		req := &writesRequest{cellWant{j.day, j.writes}, max(j.from.sliceBytes/logRowBytes, 1)}
 		reply, err := fetchWrites.Call(call, r.cfg.Endpoint, addr, req)
@@ -193,11 +207,12 @@ func (r *Repairer) serveWrites(ctx context.Context, req *writesRequest) (*writes
 	return reply, nil
 }
 
-func (r *Repairer) serveFlush(ctx context.Context, req *flushRequest) (*struct{}, error) {
-	for _, keys := range req.Keys {
+func (r *Repairer) serveFlush(ctx context.Context, req *flushRequest) (*store.Offer, error) {
+	for _, keys := range req.Extent.Keys() {
 		if err := r.store.Flush(ctx, keys); err != nil {
 			return nil, err
 		}
 	}
-	return &struct{}{}, nil
+	flushed, err := r.store.Offer(ctx, req.Day, req.Extent, req.MaxBytes)
+	return &flushed, err
 }

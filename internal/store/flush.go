@@ -33,6 +33,17 @@ func (s *Store) Flush(ctx context.Context, keys extent.Range) error {
 	})
 }
 
+// Cut ends the heads that overlap keys, so that later writes reach other parts.
+// They are flushed in the background.
+func (s *Store) Cut(keys extent.Range) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, h := range s.allHeads() {
+		h.frozen = h.frozen || h.keys.Overlaps(keys)
+	}
+	s.wakeFlusher.Notify()
+}
+
 // flushWidth returns how many workers flushing should use now. Unless somebody
 // is waiting or memory is short it leaves most cores to writes and queries.
 func (s *Store) flushWidth() int {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/query"
 	"github.com/corvane-telemetry/stemma/internal/rows"
 	"github.com/corvane-telemetry/stemma/internal/sched"
 )
@@ -25,15 +23,15 @@ const (
 	clientWidth = 8
 	// metrics is how many names the series of a tenant share.
 	metrics = 3
+	// idLabel tells the series of a tenant apart.
+	idLabel = "id"
 )
 
-var errPartial = errors.New("the answer is partial")
-
 func makeSeries(r *rand.Rand, s Settings) (series []*rows.Series) {
-	for range s.Tenants {
-		tenant := fmt.Sprintf("t%03d", r.IntN(1000))
+	for t := range s.Tenants {
+		tenant := fmt.Sprintf("t%d%03d", t, r.IntN(1000))
 		for i := range s.SeriesPerTenant {
-			set := labels.FromStrings(rows.MetricName, fmt.Sprint("m", i%metrics), "id", fmt.Sprint(i))
+			set := labels.FromStrings(rows.MetricName, fmt.Sprint("m", i%metrics), idLabel, fmt.Sprint(i))
 			series = append(series, rows.NewSeries(tenant, rows.EncodeLabels(set)))
 		}
 	}
@@ -99,56 +97,6 @@ func (c *Cluster) Write(via *Host, sent []*Row) error {
 	return err
 }
 
-// Query asks a node, and checks the answer against the ledger. It returns an error unless the answer is whole.
-func (c *Cluster) Query(via *Host, req query.Request) error {
-	err := via.Do(func(ctx context.Context, n *node.Node) error {
-		asked := c.World.Elapsed()
-		answer, err := n.Reader.Select(ctx, req)
-		if err != nil {
-			return err
-		}
-		if err := c.ledger.checkAnswer(req, asked, c.horizon(), answer); err != nil {
-			c.Failf("query %+v via %s, asked at %.6f: %w", req, via, asked.Seconds(), err)
-		}
-		for _, gap := range answer.Gaps.List {
-			if !req.Partial && !gap.Accepted {
-				c.Failf("query %+v via %s was not refused, though %v", req, via, gap)
-			}
-		}
-		if !answer.Gaps.IsEmpty() {
-			return fmt.Errorf("%w: %q", errPartial, answer.Gaps.Strings())
-		}
-		return nil
-	})
-	c.Stats.Queries.count(err == nil)
-	c.World.Tracef("client queried %s via %s: %v", req.Tenant, via, err)
-	return err
-}
-
-// QueryAll asks a node for every row of each tenant. It returns an error unless all the answers are whole.
-func (c *Cluster) QueryAll(via *Host, partial bool) (err error) {
-	for i := 0; i < len(c.Series); i += c.SeriesPerTenant {
-		req := query.Request{Tenant: c.Series[i].Tenant, MinTime: math.MinInt64, MaxTime: math.MaxInt64, Partial: partial}
-		err = errors.Join(err, c.Query(via, req))
-	}
-	return err
-}
-
-// randomQuery selects the given row and more: its series, metric or tenant, over a time from an instant to days.
-func (c *Cluster) randomQuery(r *Row) query.Request {
-	reach := func() int64 { return pick(c.rand, 0, time.Second, time.Minute, time.Hour, 4*day).Milliseconds() }
-	req := query.Request{
-		Tenant: r.series.Tenant, MinTime: r.time - reach(), MaxTime: r.time + reach(),
-		Partial: c.World.Chance(0.3), LabelsOnly: c.World.Chance(0.1),
-	}
-	for _, name := range []string{rows.MetricName, "id"} {
-		if c.World.Chance(0.5) {
-			req.Matchers = append(req.Matchers, labels.MustNewMatcher(labels.MatchEqual, name, rows.LabelValue(r.series.Labels, name)))
-		}
-	}
-	return req
-}
-
 // StartClients starts writers and readers, and a watch on what the nodes would
 // vouch for. The function that it returns stops them and waits.
 func (c *Cluster) StartClients() (stop func()) {
@@ -202,6 +150,10 @@ func (c *Cluster) readOnce() {
 	all := c.ledger.rows
 	if via := c.anyServing(); via != nil && len(all) > 0 {
 		recent := all[max(len(all)-pick(c.rand, 50, len(all)), 0):]
-		_ = c.Query(via, c.randomQuery(pick(c.rand, recent...))) // as above
+		if req := c.randomQuery(pick(c.rand, recent...)); c.World.Chance(0.3) {
+			c.count(via, req)
+		} else {
+			_ = c.Query(via, req) // as above
+		}
 	}
 }

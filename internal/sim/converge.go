@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/admin"
 	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/part"
 	"github.com/corvane-telemetry/stemma/internal/store"
 )
 
@@ -160,8 +162,11 @@ func (c *Cluster) mess() string {
 	for _, h := range c.Hosts {
 		listed := h.Node.Store.Parts()
 		for _, file := range h.Disk.Files(BucketDir) {
+			if c.Stats.Events["bad disk"] > 0 && !strings.HasSuffix(file.Name, part.Suffix) && slices.Contains(h.found, file) {
+				continue // an upload that a start could not remove waits for the next
+			}
 			i := slices.IndexFunc(listed, func(p store.PartStatus) bool { return p.File == file.Name })
-			if i < 0 || (listed[i].Quarantined && !c.lossAccepted()) {
+			if i < 0 || (listed[i].Quarantined && !c.lossAccepted() && knowsDay(h, listed[i].Day)) {
 				return fmt.Sprintf("%s still has %s", h, file.Name)
 			}
 		}
@@ -169,8 +174,25 @@ func (c *Cluster) mess() string {
 	return ""
 }
 
+// knowsDay reports whether a node knows of any write on a day. If not, it cannot
+// tell that a file with no readable footer is covered, and keeps it until it expires.
+func knowsDay(h *Host, day extent.Day) bool { return len(h.Node.Store.Cells(extent.All, day, day)) > 0 }
+
 func (c *Cluster) lossAccepted() bool {
 	return c.Stats.Events["hole accepted"]+c.Stats.Events["doubt accepted"] > 0
+}
+
+// verify has the nodes compare their rows, as an operator would. The disks have
+// just been audited, so a mismatch is a false alarm.
+func (c *Cluster) verify() {
+	var result admin.Verification
+	_ = pick(c.rand, c.Hosts...).Do(func(ctx context.Context, n *node.Node) error { // the result says what went wrong
+		result = n.Admin.Verify(ctx, func(admin.Verification) {})
+		return nil
+	})
+	if !result.Done || slices.ContainsFunc(result.Problems, func(p admin.Problem) bool { return p.Kind == admin.Mismatch }) {
+		c.Failf("verify: %+v", result)
+	}
 }
 
 // Settle converges a cluster that no client is using. Afterwards every node must
@@ -178,7 +200,7 @@ func (c *Cluster) lossAccepted() bool {
 func (c *Cluster) Settle() {
 	c.Converge()
 	c.Await("every node serves and control answers", func() bool {
-		if slices.ContainsFunc(c.Hosts, func(h *Host) bool { return !h.Serving() }) {
+		if slices.ContainsFunc(c.Hosts, func(h *Host) bool { return !h.Serving() || !h.Node.View.Ready() }) {
 			return false
 		}
 		control := c.Status(c.Hosts[0]).Control
@@ -187,6 +209,9 @@ func (c *Cluster) Settle() {
 	// A damaged file that is only waiting to be deleted could come back at a start.
 	if c.harm.struck != 0 || c.World.Chance(0.2) {
 		c.AwaitTidy()
+	}
+	if c.World.Chance(0.2) {
+		c.verify()
 	}
 	for _, r := range c.ledger.rows {
 		r.struck = 0

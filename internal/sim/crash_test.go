@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/part"
 	"github.com/corvane-telemetry/stemma/internal/sim"
 	"github.com/corvane-telemetry/stemma/internal/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/store/index"
 )
 
 // A job is set up on one host, and returns how to start it and wait for its end.
@@ -114,6 +116,34 @@ func TestPowerCutEverywhere(t *testing.T) {
 		}
 		stop()
 	}, busyStore, partsOnly)
+}
+
+// After a failed fsync the page cache shows bytes that no later fsync writes. A start must not take them for durable.
+func TestRestartAfterAFailedSync(t *testing.T) {
+	for _, file := range []string{".log", index.FileName} {
+		t.Run(file, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(8) {
+				playSeed(t, *firstSeed+seed, func(s *story) {
+					s.save(s.a)
+					s.c.Disk.SetHook(func(op simdisk.Op) error {
+						if op.Kind == simdisk.Write && strings.Contains(op.Name, file) {
+							s.c.Disk.SetFaults(simdisk.Faults{SyncError: 1})
+						}
+						return nil
+					})
+					s.save(s.a)
+					s.Error(s.c.Flush())
+					s.c.Kill()
+					s.c.Disk.SetHook(nil)
+					s.c.Disk.SetFaults(s.Disk)
+					s.unaided()
+					s.saveParts(1, s.Hosts...)
+					s.unaided()
+				}, partsOnly)
+			}
+		})
+	}
 }
 
 func TestReplayUnderAMemoryCap(t *testing.T) {

@@ -49,10 +49,10 @@ func newStorm(c *Cluster, badClock string) *storm {
 	s.choose(passing, 1+c.rand.IntN(8))
 	switch c.rand.IntN(8) {
 	case 0, 1, 2:
-		s.victims = []*Host{s.anyHolder()}
+		s.victims = []*Host{s.anyTarget()}
 		s.choose(slices.Concat(noticed, unnoticed), 1+c.rand.IntN(3))
 	case 3, 4:
-		s.victims = []*Host{s.anyHolder(), s.anyHolder(), s.anyHolder()}
+		s.victims = []*Host{s.anyTarget(), s.anyTarget(), s.anyTarget()}
 		s.choose(noticed, 1+c.rand.IntN(3))
 	case 5: // control's memory of old disks goes with it, so no disk may be old meanwhile
 		s.choose([]fault{(*storm).controlLost}, c.rand.IntN(2))
@@ -66,10 +66,17 @@ func (s *storm) choose(from []fault, n int) {
 	}
 }
 
-// anyHolder returns a member of a shard that clients write to.
-func (s *storm) anyHolder() *Host {
-	return s.Host(pick(s.rand, s.Table().At(pick(s.rand, s.Series...).Key).Members[:]...).Node)
+// targets returns the hosts that a fault chooses from: mostly those involved in a shard that clients use.
+func (s *storm) targets() []*Host {
+	if rec := s.Table().At(pick(s.rand, s.Series...).Key); rec != nil && s.World.Chance(0.8) {
+		if hosts := slices.DeleteFunc(slices.Clone(s.Hosts), func(h *Host) bool { return !rec.Involves(h.ID) }); len(hosts) > 0 {
+			return hosts
+		}
+	}
+	return s.Hosts
 }
+
+func (s *storm) anyTarget() *Host { return pick(s.rand, s.targets()...) }
 
 // rage inflicts faults for a while, checking the disks now and then, and returns once all have been undone.
 func (s *storm) rage() {

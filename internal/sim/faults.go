@@ -25,7 +25,7 @@ type fault func(*storm)
 var passing = []fault{
 	(*storm).crash, (*storm).crashInside, (*storm).crashOnPacket, (*storm).restart, (*storm).blackout, (*storm).freeze,
 	(*storm).partition, (*storm).cutLink, (*storm).badNetwork, (*storm).starveMethod,
-	(*storm).badDisk, (*storm).fullDisk, (*storm).badMemory, (*storm).wrongClock,
+	(*storm).badDisk, (*storm).badStart, (*storm).fullDisk, (*storm).badMemory, (*storm).wrongClock,
 	(*storm).controlCrash, (*storm).controlFreeze, (*storm).controlOutage, (*storm).controlErrors,
 	(*storm).maintenance, (*storm).drain, (*storm).grow,
 }
@@ -54,7 +54,7 @@ func (s *storm) hold(hosts []*Host, f func(*Host)) {
 func (s *storm) anyCrash(h *Host) func() { return pick(s.rand, h.Kill, h.PowerCut) }
 
 func (s *storm) crash() {
-	s.hold(s.Hosts, func(h *Host) {
+	s.hold(s.targets(), func(h *Host) {
 		s.anyCrash(h)()
 		s.linger()
 	})
@@ -62,7 +62,7 @@ func (s *storm) crash() {
 
 // crashInside crashes a node just before one of its next changes to its disk, which may be during its start.
 func (s *storm) crashInside() {
-	s.hold(s.Hosts, func(h *Host) {
+	s.hold(s.targets(), func(h *Host) {
 		if s.World.Chance(0.3) {
 			s.anyCrash(h)()
 			h.Start()
@@ -76,7 +76,7 @@ func (s *storm) crashInside() {
 
 // crashOnPacket crashes a node just after it has sent one of its next messages.
 func (s *storm) crashOnPacket() {
-	s.hold(s.Hosts, func(h *Host) {
+	s.hold(s.targets(), func(h *Host) {
 		left, crash, over := 1+s.rand.IntN(20), s.anyCrash(h), false
 		defer s.Intercept(func(p simnet.Packet) (time.Duration, bool) {
 			if p.From == h.Addr {
@@ -96,7 +96,7 @@ func (s *storm) crashOnPacket() {
 }
 
 func (s *storm) restart() {
-	s.hold(s.Hosts, func(h *Host) {
+	s.hold(s.targets(), func(h *Host) {
 		if h.Stop(); s.World.Chance(0.5) {
 			h.PowerCut()
 		}
@@ -121,7 +121,7 @@ func (s *storm) blackout() {
 }
 
 func (s *storm) freeze() {
-	s.hold(s.Hosts, func(h *Host) {
+	s.hold(s.targets(), func(h *Host) {
 		s.note("freeze", h)
 		h.Process.Pause()
 		s.linger()
@@ -145,7 +145,7 @@ func (s *storm) partition() {
 
 // cutLink drops or delays what one process sends to another.
 func (s *storm) cutLink() {
-	from, to, delay := pick(s.rand, s.Hosts...).Addr, pick(s.rand, s.addrs()...), s.delayOrDrop()
+	from, to, delay := s.anyTarget().Addr, pick(s.rand, s.addrs()...), s.delayOrDrop()
 	if s.World.Chance(0.5) {
 		from, to = to, from
 	}
@@ -160,7 +160,7 @@ func (s *storm) cutLink() {
 
 // starveMethod drops or delays the requests, or the replies, of one kind of call to or from one node.
 func (s *storm) starveMethod() {
-	addr, reply, delay := pick(s.rand, s.Hosts...).Addr, s.World.Chance(0.5), s.delayOrDrop()
+	addr, reply, delay := s.anyTarget().Addr, s.World.Chance(0.5), s.delayOrDrop()
 	method := pick(s.rand, s.methods...)
 	s.note("starve a method", addr, method, "replies:", reply, delay)
 	s.disturb(func(p simnet.Packet) (time.Duration, bool) {
@@ -186,16 +186,27 @@ func (s *storm) badNetwork() {
 	s.Net.Faults = s.Network
 }
 
-func (s *storm) badDisk() {
+func (s *storm) badDisk() { s.worsen(s.anyTarget()) }
+
+// badStart has a node start on a disk that is failing.
+func (s *storm) badStart() {
+	s.hold(s.targets(), func(h *Host) {
+		s.anyCrash(h)()
+		h.Start()
+		s.worsen(h)
+	})
+}
+
+func (s *storm) worsen(h *Host) {
 	chance := func() float64 { return pick(s.rand, 0, 0, 0.02, 0.3) }
-	s.spoil("bad disk", pick(s.rand, s.Hosts...), simdisk.Faults{
+	s.spoil("bad disk", h, simdisk.Faults{
 		Latency: pick(s.rand, 0, 20*time.Millisecond), SyncLatency: pick(s.rand, s.Disk.SyncLatency, 300*time.Millisecond, 4*time.Second),
 		ReadError: chance(), WriteError: chance(), SyncError: chance(),
 	})
 }
 
 func (s *storm) fullDisk() {
-	h, faults := pick(s.rand, s.Hosts...), s.Disk
+	h, faults := s.anyTarget(), s.Disk
 	faults.Capacity = h.Disk.Used() + 1 + s.rand.Int64N(4000)
 	s.spoil("full disk", h, faults)
 }
@@ -211,7 +222,7 @@ func (s *storm) spoil(kind string, h *Host, faults simdisk.Faults) {
 
 // badMemory fills the file system that holds a seal.
 func (s *storm) badMemory() {
-	h := pick(s.rand, s.Hosts...)
+	h := s.anyTarget()
 	s.note("no room for the seal", h)
 	memory := h.Memory
 	memory.SetFaults(simdisk.Faults{Capacity: 1 + s.rand.Int64N(memory.Used()+1)})
@@ -273,7 +284,7 @@ func (s *storm) controlLost() {
 }
 
 func (s *storm) maintenance() {
-	h := pick(s.rand, s.Hosts...)
+	h := s.anyTarget()
 	s.note("flush, compact or scrub", h)
 	_ = errors.Join(h.Flush(), pick(s.rand, h.Compact, h.Compact, h.Scrub)()) // other faults may well make these fail
 }
@@ -313,7 +324,7 @@ func (c *Cluster) Forget(id quorum.NodeID) {
 }
 
 func (s *storm) drain() {
-	id := pick(s.rand, s.Hosts...).ID
+	id := s.anyTarget().ID
 	_ = s.Drain(id, false) // refused if too few nodes would be left
 	s.linger()
 	_ = s.Drain(id, true)

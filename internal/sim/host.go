@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/bucket"
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/disk"
 	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/quorum"
@@ -47,6 +48,8 @@ type Host struct {
 	cluster *Cluster
 	number  int
 	started bool
+	// found is what the bucket had at the latest start.
+	found []disk.Entry
 	// stop asks the latest start to stop.
 	stop context.CancelFunc
 	// busy says that a fault is deciding when the node runs.
@@ -89,6 +92,7 @@ func (h *Host) Start() {
 	p.OnKill(h.Memory.Detach)
 	ctx, stop := context.WithCancel(context.Background())
 	h.Process, h.Node, h.started, h.stop = p, nil, false, stop
+	h.found = h.Disk.Files(BucketDir)
 	machine := *h
 	p.Go(func() {
 		err := machine.run(ctx, h)

@@ -188,9 +188,32 @@ func (l *ledger) checkAnswer(req query.Request, asked time.Duration, horizon ext
 			continue
 		}
 		for _, r := range h.rows {
-			if r.saved < asked && inRange(r) && !found[r] && r.day() >= horizon && !disclosed(answer.Gaps, r) {
+			if inRange(r) && !found[r] && r.due(asked, horizon, answer.Gaps) {
 				return fmt.Errorf("P4: the answer silently lacks %v; its gaps: %q", r, answer.Gaps.Strings())
 			}
+		}
+	}
+	return nil
+}
+
+// checkCounts is checkAnswer for the number of times at which each series has a row.
+// Replicas compute such answers themselves, and a row that was read twice would not collapse.
+func (l *ledger) checkCounts(req query.Request, asked time.Duration, horizon extent.Day, counts map[string]int, gaps query.Gaps) error {
+	for _, h := range l.series {
+		if !h.matches(req) {
+			continue
+		}
+		sent, due := map[int64]bool{}, map[int64]bool{}
+		for _, r := range h.rows {
+			if req.MinTime <= r.time && r.time <= req.MaxTime {
+				sent[r.time] = true
+				if r.due(asked, horizon, gaps) {
+					due[r.time] = true
+				}
+			}
+		}
+		if n := counts[h.labels.Get(idLabel)]; n < len(due) || n > len(sent) {
+			return fmt.Errorf("P3 or P4: %v counts %d rows, of %d saved and %d sent", h.series, n, len(due), len(sent))
 		}
 	}
 	return nil
@@ -201,9 +224,10 @@ func (h *history) matches(req query.Request) bool {
 		!slices.ContainsFunc(req.Matchers, func(m *labels.Matcher) bool { return !m.Matches(h.labels.Get(m.Name)) })
 }
 
-// disclosed reports whether an answer admits that it may lack r.
-func disclosed(gaps query.Gaps, r *Row) bool {
-	return gaps.Omitted > 0 || slices.ContainsFunc(gaps.List, func(g query.Gap) bool {
+// due reports whether an answer must have the row: it was saved before the query
+// began, has not expired, and lies in none of the gaps that the answer admits.
+func (r *Row) due(asked time.Duration, horizon extent.Day, gaps query.Gaps) bool {
+	return r.saved < asked && r.day() >= horizon && gaps.Omitted == 0 && !slices.ContainsFunc(gaps.List, func(g query.Gap) bool {
 		return g.Shard.Contains(r.series.Key) && g.MinTime <= r.time && r.time <= g.MaxTime
 	})
 }

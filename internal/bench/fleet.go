@@ -110,7 +110,10 @@ func (f *fleetRun) watch(ctx context.Context) error {
 	stop := f.d.Start(ctx, load.Plan{Rate: f.Live, Senders: senders, Disorder: load.Disorder{Late: 0.01, Repeated: 0.01}}, f.Queries)
 	wait(ctx, f.Calm/2)
 	calm := wait(ctx, f.Calm)
+	narrating, hush := context.WithCancel(ctx)
+	go f.narrate(narrating)
 	err := f.scenario.event(f, ctx)
+	hush()
 	event := window{calm.to, time.Now()}
 	err = errors.Join(err, stop())
 
@@ -122,6 +125,17 @@ func (f *fleetRun) watch(ctx context.Context) error {
 	r.addRequests("write", f.d.Writes.Between(event.from, event.to), f.scenario.minServed)
 	r.addRequests("query", f.d.Queries.Between(event.from, event.to), f.scenario.minServed)
 	return err
+}
+
+// narrate reports the cluster's state until ctx ends.
+func (f *fleetRun) narrate(ctx context.Context) {
+	const every = 15 * time.Second
+	for load.Sleep(ctx, every) {
+		if s, err := f.status(ctx); err == nil {
+			f.env.say("  %d shards, %d moves, %d stand-ins, %d wants, %.0f MB fetched, converged: %v",
+				s.Shards, s.Moves, s.StandIns, s.Wants, float64(fetchedBytes(s))/megabyte, s.Converged)
+		}
+	}
 }
 
 func (f *fleetRun) check(ctx context.Context) error {

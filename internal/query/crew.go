@@ -1,7 +1,7 @@
 package query
 
 import (
-	"sync"
+	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/sched"
 )
@@ -15,26 +15,42 @@ const largeScans, largeRows = 4, 4 << 20
 type crew struct {
 	rt    sched.Runtime
 	large *sched.Semaphore
-
-	mu   sync.Mutex
-	idle int
+	idle  atomic.Int32
 }
 
 func newCrew(rt sched.Runtime, workers int) *crew {
-	return &crew{rt: rt, large: sched.NewSemaphore(rt, largeScans), idle: workers - 1 - workers/4}
+	c := &crew{rt: rt, large: sched.NewSemaphore(rt, largeScans)}
+	c.idle.Store(int32(workers - 1 - workers/4))
+	return c
 }
 
-// each calls f(0) to f(n-1), on the caller's task and on as many helpers as are idle.
-func (c *crew) each(n int, f func(i int) error) error {
-	helpers := c.borrow(max(n-1, 0))
-	defer c.borrow(-helpers)
-	return sched.Each(c.rt, n, 1+helpers, f)
+// work calls step until it reports that nothing is left, on the caller's task and
+// on up to most-1 helpers, which join as they become idle.
+func (c *crew) work(most int, step func() (more bool)) {
+	helpers := sched.NewGroup(c.rt)
+	var recruited atomic.Int32
+	var loop func()
+	loop = func() {
+		for more := true; more; more = step() {
+			for range 2 { // helpers recruit too, so the caller is not held up by starting them all
+				if int(recruited.Load()) < most-1 && c.borrow() {
+					recruited.Add(1)
+					helpers.Go(func() {
+						defer c.idle.Add(1)
+						loop()
+					})
+				}
+			}
+		}
+	}
+	loop()
+	helpers.Wait()
 }
 
-func (c *crew) borrow(wanted int) (granted int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	granted = min(wanted, c.idle)
-	c.idle -= granted
-	return granted
+func (c *crew) borrow() bool {
+	idle := c.idle.Load()
+	for idle > 0 && !c.idle.CompareAndSwap(idle, idle-1) {
+		idle = c.idle.Load()
+	}
+	return idle > 0
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
@@ -90,44 +91,71 @@ func (r *Reader) readFrom(ctx context.Context, node quorum.NodeID, req *readRequ
 	return p, err
 }
 
-// fetch returns the first page that any of the sources supplies. It asks them in
-// order, going on to the next when one fails or is slow. It also returns the
-// sources that there is no point in asking again.
-func (r *Reader) fetch(ctx context.Context, sources []quorum.NodeID, req *readRequest) (p *page, spent []quorum.NodeID, err error) {
-	ctx, cancel := r.rt.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	type outcome struct {
-		node quorum.NodeID
-		page *page
-		err  error
-	}
-	outcomes, ended := make(chan outcome, len(sources)), sched.NewSignal()
-	var hedgeAt time.Duration
-	for asked, askNext := 0, true; len(spent) < len(sources); {
-		if askNext && asked < len(sources) {
-			node := sources[asked]
-			if asked++; asked > len(spent)+1 {
-				r.metrics.hedges.Inc()
-			}
-			hedgeAt = r.rt.Uptime() + hedgeAfter
-			r.rt.Go(func() {
-				p, err := r.readFrom(ctx, node, req)
-				outcomes <- outcome{node, p, err} // there is room for every source
-				ended.Notify()
-			})
-		}
-		askNext = len(outcomes) == 0 && !r.rt.Wait(ctx, ended, pingEvery) &&
-			asked < len(sources) && (r.rt.Uptime() > hedgeAt || !r.answersPing(ctx, sources[asked-1]))
-		select {
-		case o := <-outcomes:
+// fetch is the getting of one page, from the first replica that supplies it.
+type fetch struct {
+	*Reader
+	req    *readRequest
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	asked   int
+	hedgeAt time.Duration
+	ended   sched.Signal
+
+	mu       sync.Mutex
+	outcomes []outcome
+}
+
+type outcome struct {
+	node quorum.NodeID
+	page *page
+	err  error
+}
+
+// beginFetch asks the first replica. The caller must finish or cancel the fetch.
+func (r *Reader) beginFetch(ctx context.Context, first quorum.NodeID, req *readRequest) *fetch {
+	f := &fetch{Reader: r, req: req, ended: sched.NewSignal()}
+	f.ctx, f.cancel = r.rt.WithTimeout(ctx, fetchTimeout)
+	f.ask(first)
+	return f
+}
+
+func (f *fetch) ask(node quorum.NodeID) {
+	f.asked, f.hedgeAt = f.asked+1, f.rt.Uptime()+hedgeAfter
+	f.rt.Go(func() {
+		p, err := f.readFrom(f.ctx, node, f.req)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.outcomes = append(f.outcomes, outcome{node, p, err})
+		f.ended.Notify()
+	})
+}
+
+// finish returns the page. It goes on to the next of the sources, which begin with
+// the one already asked, when one fails or stalls. It also returns those that there
+// is no point in asking again.
+func (f *fetch) finish(sources []quorum.NodeID) (p *page, spent []quorum.NodeID, err error) {
+	defer f.cancel()
+	for len(spent) < len(sources) {
+		quiet := !f.rt.Wait(f.ctx, f.ended, pingEvery)
+		f.mu.Lock()
+		fresh := f.outcomes[len(spent):]
+		f.mu.Unlock()
+		for _, o := range fresh {
 			if spent = append(spent, o.node); o.err == nil || isFinal(o.err) {
 				return o.page, spent, o.err
 			}
-			askNext, err = true, fmt.Errorf("%s: %w", o.node, o.err)
-		default:
+			err = fmt.Errorf("%s: %w", o.node, o.err)
 		}
-		if ctx.Err() != nil {
-			return nil, sources, fmt.Errorf("%s sent no rows within %v", joinNodes(sources[:asked]), fetchTimeout)
+		switch {
+		case f.ctx.Err() != nil:
+			return nil, sources, fmt.Errorf("%s sent no rows within %v", joinNodes(sources[:f.asked]), fetchTimeout)
+		case f.asked == len(sources):
+		case len(fresh) > 0:
+			f.ask(sources[f.asked])
+		case quiet && (f.rt.Uptime() > f.hedgeAt || !f.answersPing(f.ctx, sources[f.asked-1])):
+			f.metrics.hedges.Inc()
+			f.ask(sources[f.asked])
 		}
 	}
 	return nil, spent, err

@@ -56,7 +56,7 @@ func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 			runs = append(runs, run{src, hits})
 		}
 	}
-	for n := 0; len(runs) > 0 && (n%64 > 0 || (ctx.Err() == nil && !sc.declined.Load())); n++ {
+	for n := 0; len(runs) > 0 && (n%64 > 0 || !sc.abandoned(ctx)); n++ {
 		key := runs[0].hits[0].key
 		for _, r := range runs[1:] {
 			if r.hits[0].key.Less(key) {

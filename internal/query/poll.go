@@ -187,26 +187,27 @@ type poll struct {
 	state answers
 }
 
-func (r *Reader) newPoll(req askRequest, nodes []quorum.NodeID) *poll {
+// beginPoll asks the nodes. If this node is one of them, its answer is in on return.
+func (r *Reader) beginPoll(ctx context.Context, req askRequest, nodes []quorum.NodeID) *poll {
 	p := &poll{Reader: r, req: req, changed: sched.NewSignal(), state: make(answers, len(nodes))}
 	for i, n := range nodes {
 		p.state[i].node = n
 	}
+	p.ask(ctx, true)
 	return p
 }
 
-// answers returns what has been heard so far. Late answers still arrive after run returns.
+// answers returns what has been heard so far. Late answers still arrive after await returns.
 func (p *poll) answers() answers {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return slices.Clone(p.state)
 }
 
-// run asks, and asks again, until the answers are enough, the record is
+// await waits, and asks again, until the answers are enough, the record is
 // superseded, everyone has spoken or patience ends.
-func (p *poll) run(ctx context.Context, enough func(answers) bool) {
+func (p *poll) await(ctx context.Context, enough func(answers) bool) {
 	began := p.rt.Uptime()
-	p.ask(ctx, true)
 	for pause, retryAt := firstRetry, began+firstRetry; ; {
 		heard := p.answers()
 		if enough(heard) || p.superseded() || ctx.Err() != nil {

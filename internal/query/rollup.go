@@ -56,6 +56,9 @@ type rolled struct {
 // page unless that replica read all of want on those keys.
 func (s *shardRead) nextRolledPage(ctx context.Context) (*page, error) {
 	sources := s.poll.answers().sources(s.want, s.cfg.View.Self())
+	if len(sources) == 0 {
+		return nil, nil
+	}
 	p, _, err := s.fetch(ctx, sources, &readRequest{Selection: *s.sel, Want: s.want})
 	switch {
 	case isFinal(err):

@@ -30,6 +30,8 @@ type shardRead struct {
 	keys extent.Ranges
 	want coverage
 	poll *poll
+	// ahead is this node's reading of the first page, begun before want was known.
+	ahead *fetch
 }
 
 func (s *shardRead) read(ctx context.Context) error {
@@ -42,16 +44,23 @@ func (s *shardRead) read(ctx context.Context) error {
 			err = s.accept(p)
 		}
 	}
+	if s.ahead != nil {
+		s.ahead.cancel()
+	}
 	if errors.Is(err, errSuperseded) {
 		return s.cover(ctx, s.keys)
 	}
 	return err
 }
 
-// ask polls the nodes until their answers are enough, and returns them.
-func (s *shardRead) ask(ctx context.Context, nodes []quorum.NodeID, times bool, enough func(answers) bool) (answers, error) {
-	s.poll = s.newPoll(askRequest{Record: s.rec, Keys: s.keys, MinTime: s.sel.MinTime, MaxTime: s.sel.MaxTime, Times: times}, nodes)
-	s.poll.run(ctx, enough)
+// ask begins a new poll.
+func (s *shardRead) ask(ctx context.Context, nodes []quorum.NodeID, times bool) {
+	s.poll = s.beginPoll(ctx, askRequest{Record: s.rec, Keys: s.keys, MinTime: s.sel.MinTime, MaxTime: s.sel.MaxTime, Times: times}, nodes)
+}
+
+// hear returns the poll's answers once they are enough, or it has ended.
+func (s *shardRead) hear(ctx context.Context, enough func(answers) bool) (answers, error) {
+	s.poll.await(ctx, enough)
 	heard := s.poll.answers()
 	if !enough(heard) && s.poll.superseded() {
 		return nil, errSuperseded
@@ -61,7 +70,9 @@ func (s *shardRead) ask(ctx context.Context, nodes []quorum.NodeID, times bool, 
 
 // vouch finds out what must be covered.
 func (s *shardRead) vouch(ctx context.Context) error {
-	heard, err := s.ask(ctx, s.rec.Voters(), false, answers.quorate)
+	s.ask(ctx, s.rec.Voters(), false)
+	s.readAhead(ctx)
+	heard, err := s.hear(ctx, answers.quorate)
 	if err != nil {
 		return err
 	}
@@ -78,6 +89,28 @@ func (s *shardRead) vouch(ctx context.Context) error {
 		s.want = union(s.unaccepted(want), want.intersect(heard.held()))
 	}
 	return s.report(gaps...)
+}
+
+// readAhead begins to read all that this node knows while the others are being
+// asked, since that is usually all that they know too.
+func (s *shardRead) readAhead(ctx context.Context) {
+	for _, a := range s.poll.answers() {
+		if a.node == s.cfg.View.Self() && a.reply != nil && !a.reply.Replaying && len(a.reply.Known) > 0 && len(a.reply.Known.subtract(a.held)) == 0 {
+			s.ahead = s.beginFetch(ctx, a.node, &readRequest{Selection: *s.sel, Want: a.reply.Known})
+		}
+	}
+}
+
+// fetch gets a page from the first of the sources that supplies it.
+func (s *shardRead) fetch(ctx context.Context, sources []quorum.NodeID, req *readRequest) (*page, []quorum.NodeID, error) {
+	if ahead := s.ahead; ahead != nil {
+		s.ahead = nil
+		if sources[0] == s.cfg.View.Self() && ahead.req.Selection.Plan == req.Selection.Plan && len(req.Want.subtract(ahead.req.Want)) == 0 {
+			return ahead.finish(sources)
+		}
+		ahead.cancel()
+	}
+	return s.beginFetch(ctx, sources[0], req).finish(sources)
 }
 
 // recordedGaps returns the record's doubts and accepted losses that touch the selection.
@@ -158,7 +191,7 @@ func (s *shardRead) nextPage(ctx context.Context) (*page, error) {
 }
 
 // recount asks every holder, the third member and former holders included, until
-// one holds some of missing. It drops from want what proves not to be needed.
+// they hold all of missing between them. It drops from want what proves not to be needed.
 func (s *shardRead) recount(ctx context.Context, missing coverage) (answers, error) {
 	needed := func(heard answers, c coverage) coverage {
 		if required, ok := heard.required(); ok {
@@ -166,10 +199,8 @@ func (s *shardRead) recount(ctx context.Context, missing coverage) (answers, err
 		}
 		return c.since(s.cfg.Endpoint.Horizon())
 	}
-	heard, err := s.ask(ctx, s.rec.Holders(), true, func(heard answers) bool {
-		rest := needed(heard, missing)
-		return len(rest) == 0 || len(rest.subtract(heard.held())) == 0
-	})
+	s.ask(ctx, s.rec.Holders(), true)
+	heard, err := s.hear(ctx, func(heard answers) bool { return len(needed(heard, missing).subtract(heard.held())) == 0 })
 	s.want = needed(heard, s.want)
 	return heard, err
 }

@@ -29,7 +29,7 @@ const (
 // sweep reads the sources in slices of keys, several at a time, until the page is full.
 func (sc *scan) sweep(ctx context.Context, keys extent.Range) *page {
 	sc.eachSource(func(src *source) {
-		if sc.locate(src); len(src.blocks) > 0 {
+		if sc.locate(src); len(src.blocks) > 0 && !sc.abandoned(ctx) {
 			_, _ = src.reader.Block(src.blocks[0]) // warms the cache; a failure recurs when the block is read
 		}
 	})
@@ -47,23 +47,31 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *page {
 		begun int
 		held  int64
 	)
-	_ = sc.crew.each(len(cuts), func(int) error {
+	next := func() (int, bool) {
 		mu.Lock()
-		i, full := begun, held+sc.tableRows() >= sc.cfg.PageRows
-		if !full {
-			begun++
+		defer mu.Unlock()
+		if begun == len(cuts) || held+sc.tableRows() >= sc.cfg.PageRows || sc.abandoned(ctx) {
+			return 0, false
 		}
-		mu.Unlock()
-		if !full {
-			done[i] = sc.gather(ctx, cuts[i])
-			mu.Lock()
-			defer mu.Unlock()
-			held += done[i].held + done[i].spent.Samples/rolledRows
+		begun++
+		return begun - 1, true
+	}
+	sc.crew.work(len(cuts), func() bool {
+		i, ok := next()
+		if !ok {
+			return false
 		}
-		return nil
+		done[i] = sc.gather(ctx, cuts[i])
+		mu.Lock()
+		defer mu.Unlock()
+		held += done[i].held + done[i].spent.Samples/rolledRows
+		return begun < len(cuts)
 	})
 	return sc.assemble(done[:begun], cuts)
 }
+
+// abandoned reports whether the scan will end in an error, whatever else it reads.
+func (sc *scan) abandoned(ctx context.Context) bool { return ctx.Err() != nil || sc.declined.Load() }
 
 // tableRows returns the memory of what has been rolled up, in units of rowBytes.
 func (sc *scan) tableRows() int64 {

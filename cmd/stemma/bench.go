@@ -21,6 +21,7 @@ type benchCmd struct {
 	Fleet   benchFleet   `cmd:"" help:"Put a cluster of many nodes through one event, under checked load."`
 	Load    benchLoad    `cmd:"" help:"Send load to a running remote-write store, and check its answers."`
 	Tokens  benchTokens  `cmd:"" help:"Create tokens for the tenants of 'bench load', and print them."`
+	History benchHistory `cmd:"" help:"Record what clients see under faults, and check it against the promises."`
 }
 
 // reportFlags are shared by all benchmarks.

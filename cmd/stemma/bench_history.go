@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/creds"
+	"github.com/corvane-telemetry/stemma/internal/history"
+)
+
+type benchHistory struct {
+	Remote historyRemote `cmd:"" help:"Record a running cluster while you inflict faults, and check the record."`
+	Check  historyCheck  `cmd:"" help:"Check a record again."`
+}
+
+// verdictFlags are shared by all that check a record.
+type verdictFlags struct {
+	MinServed float64 `help:"The least share of writes, and of queries, that must be served at the first attempt." default:"0.6"`
+	JSON      bool    `help:"Print the report as one line of JSON."`
+}
+
+func (f verdictFlags) check(record string) error {
+	report, err := history.Check(history.Events(record), f.MinServed)
+	if err != nil {
+		return err
+	}
+	if f.JSON {
+		return errors.Join(json.NewEncoder(os.Stdout).Encode(report), report.Err())
+	}
+	report.Print(os.Stdout)
+	return report.Err()
+}
+
+// recordFlags are shared by all that make a record.
+type recordFlags struct {
+	verdictFlags
+	Seed     uint64        `help:"Decides the load and the faults, but not their timing." default:"1"`
+	Duration time.Duration `help:"How long to send load." default:"1m"`
+	Rate     float64       `help:"Rows a second." default:"10000"`
+	Queries  float64       `help:"Queries a second." default:"50"`
+	Tenants  int           `help:"Tenants. One has a third of the rows." default:"12"`
+	Timeout  time.Duration `help:"Limit on one request." default:"10s"`
+}
+
+func (f recordFlags) Validate() error {
+	if f.Rate < 1 || f.Queries < 1 || f.Tenants < 1 || f.Duration <= 0 || f.Timeout <= 0 {
+		return errors.New("--rate, --queries and --tenants must be at least 1, and --duration and --timeout above 0")
+	}
+	return nil
+}
+
+func (f recordFlags) load(record string) history.Load {
+	return history.Load{Seed: f.Seed, Duration: f.Duration, Rows: f.Rate, Queries: f.Queries, Record: record, Progress: os.Stderr}
+}
+
+type historyRemote struct {
+	recordFlags
+	URL       []string `help:"The nodes' base URLs." required:""`
+	CA        string   `help:"The certificate authority to trust." type:"existingfile"`
+	Tokens    string   `help:"A file from 'bench tokens'. Its tenants replace --tenants." type:"existingfile"`
+	TokenFile string   `help:"A file that holds the admin token." type:"existingfile"`
+	Record    string   `help:"The file to write." default:"history.jsonl.zst" type:"path"`
+}
+
+func (c *historyRemote) Run(ctx context.Context) error {
+	target, err := c.target()
+	if err != nil {
+		return err
+	}
+	if err := history.Observe(ctx, target, c.load(c.Record)); err != nil {
+		return err
+	}
+	return c.check(c.Record)
+}
+
+func (c *historyRemote) target() (target history.Target, err error) {
+	target = history.Target{URLs: c.URL, Timeout: c.Timeout, Tenants: history.Tenants(c.Tenants)}
+	if c.CA != "" {
+		if target.TLS, err = creds.ClientTLS(c.CA); err != nil {
+			return target, err
+		}
+	}
+	if c.TokenFile != "" {
+		token, err := os.ReadFile(c.TokenFile)
+		if err != nil {
+			return target, err
+		}
+		target.AdminToken = strings.TrimSpace(string(token))
+	}
+	if c.Tokens == "" {
+		return target, nil
+	}
+	text, err := os.ReadFile(c.Tokens)
+	if err != nil {
+		return target, err
+	}
+	clear(target.Tenants)
+	if json.Unmarshal(text, &target.Tenants) != nil || len(target.Tenants) == 0 { // its error might quote a token
+		return target, fmt.Errorf("%s is not a file from 'stemma bench tokens'", c.Tokens)
+	}
+	return target, nil
+}
+
+type historyCheck struct {
+	verdictFlags
+	Record string `arg:"" help:"A file from an earlier run." type:"existingfile"`
+}
+
+func (c *historyCheck) Run(context.Context) error { return c.check(c.Record) }

@@ -1,0 +1,123 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// maxExamples bounds the violations that a report spells out for each promise.
+const maxExamples = 5
+
+// Report is the verdict on a record.
+type Report struct {
+	Run Run `json:"run"`
+	// Writes and Queries count first attempts. Tolerated counts those of both that no
+	// fault excuses, if the record lists its faults, and Unexcused has some that failed.
+	Writes    Share          `json:"writes"`
+	Queries   Share          `json:"queries"`
+	Tolerated Share          `json:"tolerated"`
+	Unexcused []string       `json:"unexcused,omitempty"`
+	Failures  map[string]int `json:"failures"`
+
+	RowsSaved   int `json:"rows_saved"`
+	RowsChecked int `json:"rows_checked"`
+	Sweeps      int `json:"sweeps"` // times that every row was read back
+
+	Faults       map[string]int  `json:"faults"`
+	Convergences []time.Duration `json:"convergences"`
+	FirstShards  int             `json:"first_shards"`
+	MostShards   int             `json:"most_shards"`
+	MostStandIns int             `json:"most_stand_ins"`
+
+	// Broken counts all violations, and Violations has the first few of each promise.
+	Broken     map[Promise]int `json:"broken"`
+	Violations []Violation     `json:"violations"`
+}
+
+// Violation is evidence against a promise.
+type Violation struct {
+	Promise Promise       `json:"promise"`
+	At      time.Time     `json:"at"`
+	Took    time.Duration `json:"took"`
+	Node    string        `json:"node,omitempty"`
+	Detail  string        `json:"detail"`
+}
+
+// Share counts requests.
+type Share struct {
+	Served int `json:"served"`
+	Sent   int `json:"sent"`
+}
+
+func (s *Share) count(served bool) {
+	s.Sent++
+	if served {
+		s.Served++
+	}
+}
+
+// Ratio is the share that was served, or 1 if none was sent.
+func (s Share) Ratio() float64 {
+	if s.Sent == 0 {
+		return 1
+	}
+	return float64(s.Served) / float64(s.Sent)
+}
+
+func (s Share) String() string {
+	return fmt.Sprintf("%.2f%% (%d of %d)", 100*s.Ratio(), s.Served, s.Sent)
+}
+
+// Err names the promises that were broken, or is nil.
+func (r *Report) Err() error {
+	var err error
+	for _, promise := range slices.Sorted(maps.Keys(r.Broken)) {
+		err = errors.Join(err, fmt.Errorf("%d violations of %q", r.Broken[promise], promise))
+	}
+	return err
+}
+
+// Print writes the report for a person.
+func (r *Report) Print(w io.Writer) {
+	line := func(name, format string, args ...any) {
+		fmt.Fprintf(w, "%-16s%s\n", name, fmt.Sprintf(format, args...))
+	}
+	line("run", "%s, seed %d, from %s", r.Run.ID, r.Run.Seed, r.Run.Began.UTC().Format(time.RFC3339Nano))
+	line("writes saved", "%v", r.Writes)
+	line("queries whole", "%v", r.Queries)
+	line("not served", "%s", tally(r.Failures))
+	if r.Run.Faults {
+		line("with no excuse", "%v served", r.Tolerated)
+		for _, example := range r.Unexcused {
+			line("", "%s", example)
+		}
+		line("faults", "%s", tally(r.Faults))
+	}
+	line("rows", "%d saved, %d checked in answers; complete read-backs: %d", r.RowsSaved, r.RowsChecked, r.Sweeps)
+	line("shards", "%d, then up to %d; up to %d stand-ins", r.FirstShards, r.MostShards, r.MostStandIns)
+	if len(r.Convergences) > 0 {
+		line("convergences", "%d, the slowest in %v", len(r.Convergences), slices.Max(r.Convergences))
+	}
+	for _, v := range r.Violations {
+		line("VIOLATION", "%s\n  %s, for %v, %s\n  %s", v.Promise, v.At.Format(time.RFC3339Nano), v.Took, v.Node, v.Detail)
+	}
+	if len(r.Violations) == 0 {
+		fmt.Fprintln(w, "every promise held")
+	}
+}
+
+func tally(counts map[string]int) string {
+	if len(counts) == 0 {
+		return "none"
+	}
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%s %d", name, counts[name]))
+	}
+	return strings.Join(parts, ", ")
+}

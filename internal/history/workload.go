@@ -1,0 +1,154 @@
+package history
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+)
+
+const (
+	// jobWrites is how many writes a job gets before another takes its place.
+	jobWrites = 60
+	// writeScrapes is the size of a write.
+	writeScrapes = 8
+	writeRows    = writeScrapes * jobSeries
+
+	dayMillis = 24 * 60 * 60 * 1000
+	// pastDays is how far back rows go. The cluster's retention must be longer.
+	pastDays = 3
+	// recentWrites is how many of the latest saved writes most queries aim at.
+	recentWrites = 5
+)
+
+// workload chooses writes and queries. It is safe for concurrent use.
+type workload struct {
+	tenants []string
+
+	mu      sync.Mutex
+	random  *rand.Rand
+	owners  []string       // each job's tenant
+	current map[string]job // by tenant
+	saved   []Write        // in the order of their replies
+}
+
+type job struct {
+	id, writes int
+	latest     Scrape
+}
+
+func newWorkload(seed uint64, tenants []string) *workload {
+	return &workload{tenants: tenants, random: rand.New(rand.NewPCG(seed, 1)), current: map[string]job{}}
+}
+
+func (w *workload) oneIn(n int) bool { return w.random.IntN(n) == 0 }
+
+// write returns the next write: a new one, or now and then one that was saved before.
+func (w *workload) write(now time.Time) Write {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.saved) > 0 && w.oneIn(15) {
+		return w.target()
+	}
+	tenant := w.tenants[0] // it has a third of the rows, so that its shard splits
+	if !w.oneIn(3) {
+		tenant = w.tenants[w.random.IntN(len(w.tenants))]
+	}
+	j := w.current[tenant]
+	if j.writes%jobWrites == 0 {
+		j = job{id: len(w.owners)}
+		w.owners = append(w.owners, tenant)
+	}
+	next := Write{Tenant: tenant}
+	if j.writes > 0 && w.oneIn(4) {
+		j.latest.Version++
+		next.Scrapes = append(next.Scrapes, j.latest)
+	}
+	for around := w.moment(now.UnixMilli()); len(next.Scrapes) < writeScrapes; {
+		j.latest = Scrape{Job: j.id, Time: around - w.random.Int64N(1000)}
+		next.Scrapes = append(next.Scrapes, j.latest)
+	}
+	j.writes++
+	w.current[tenant] = j
+	return next
+}
+
+// moment returns the end of the second in which a write's rows lie.
+func (w *workload) moment(now int64) int64 {
+	switch w.random.IntN(10) {
+	case 0: // either side of a midnight
+		return (now/dayMillis-w.random.Int64N(pastDays))*dayMillis + 500
+	case 1:
+		return now - w.random.Int64N(pastDays*dayMillis)
+	case 2:
+		return now - w.random.Int64N(time.Hour.Milliseconds())
+	}
+	return now
+}
+
+func (w *workload) noteSaved(write Write) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.saved = append(w.saved, write)
+}
+
+// target picks a saved write. The newest are the likeliest to be missed.
+func (w *workload) target() Write {
+	back := []int{1, recentWrites, 100 * recentWrites, len(w.saved)}[w.random.IntN(4)]
+	return w.saved[len(w.saved)-1-w.random.IntN(min(back, len(w.saved)))]
+}
+
+// query returns a query that covers a saved row, if there is one yet.
+func (w *workload) query() (Query, bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.saved) == 0 {
+		return Query{}, false
+	}
+	target := w.target()
+	aim := target.Scrapes[w.random.IntN(len(target.Scrapes))]
+	kinds := []Kind{Export, Export, Range, Range, Instant, Count, Count, Sum, Sum, SeriesList, JobNames, LabelNames}
+	q := Query{Kind: kinds[w.random.IntN(len(kinds))], Tenant: target.Tenant, Jobs: []int{aim.Job}, Partial: w.oneIn(5)}
+
+	reaches := []int64{1, 1000, 60_000, (pastDays + 1) * dayMillis}
+	reach := reaches[w.random.IntN(len(reaches))]
+	q.From, q.To = aim.Time-w.random.Int64N(reach), aim.Time+w.random.Int64N(min(reach, 60_000))
+	switch other := w.random.IntN(len(w.owners)); {
+	case q.Kind == JobNames, reach <= 1000 && q.Kind != Instant && w.oneIn(2):
+		q.Jobs = nil
+	case other != aim.Job && w.oneIn(2): // often another tenant's, which must give nothing
+		q.Jobs = append(q.Jobs, other)
+	}
+	index := w.random.IntN(jobSeries)
+	if !w.oneIn(3) {
+		q.Metric = metricName(index)
+	}
+	if w.oneIn(3) {
+		q.Index = strconv.Itoa(index)
+	}
+	if slices.Contains([]Kind{Range, Instant, Count, Sum}, q.Kind) && w.oneIn(4) {
+		q.Offset = w.random.Int64N(2 * dayMillis)
+	}
+	switch q.Kind {
+	case Instant:
+		q.From = q.To - lookbackMillis + 1
+	case Count, Sum:
+		q.ByJob, q.Steps = w.oneIn(2), w.random.IntN(2)*(2+w.random.IntN(5))
+		if q.Steps > 0 {
+			q.From = q.To + 1 - (q.window()+1)*int64(q.Steps)
+		}
+	}
+	return q, true
+}
+
+// everything returns queries that together export every row.
+func (w *workload) everything(now time.Time) []Query {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var queries []Query
+	for job, tenant := range w.owners {
+		queries = append(queries, Query{Kind: Export, Tenant: tenant, Jobs: []int{job}, To: now.UnixMilli() + dayMillis})
+	}
+	return queries
+}

@@ -154,9 +154,30 @@ func settled(status admin.Status) error {
 
 func leaveRoom(cfg *cluster.Config, f Fleet) { cfg.Room = f.Nodes / 4 }
 
-// grow adds a quarter more nodes, and waits until no shard has moved for the hold.
+// awaitStill waits until no shard has moved or split for the hold. It returns
+// the status then, and when the last one did.
+func (f *fleetRun) awaitStill(ctx context.Context) (last admin.Status, lastMove time.Time, err error) {
+	sameSeats := func(a, b admin.NodeStatus) bool { return a.Shards == b.Shards && a.Former == b.Former }
+	err = cluster.Await(ctx, "shards to stop moving", time.Second, func(ctx context.Context) error {
+		status, err := f.status(ctx)
+		if err != nil {
+			return err
+		}
+		if settled(status) != nil || !slices.EqualFunc(status.Nodes, last.Nodes, sameSeats) {
+			lastMove = time.Now()
+		}
+		if last = status; time.Since(lastMove) < f.Hold {
+			return cmp.Or(settled(status), fmt.Errorf("the last moved %v ago", time.Since(lastMove).Round(time.Second)))
+		}
+		return nil
+	})
+	return last, lastMove, err
+}
+
+// grow adds a quarter more nodes, once the others have balanced the load among themselves.
 func (f *fleetRun) grow(ctx context.Context) error {
-	before, err := f.status(ctx)
+	f.env.say("waiting until no shard has moved for %v", f.Hold)
+	before, _, err := f.awaitStill(ctx)
 	if err != nil {
 		return err
 	}
@@ -167,25 +188,7 @@ func (f *fleetRun) grow(ctx context.Context) error {
 		return err
 	}
 	f.avoid()
-
-	var after admin.Status
-	lastMove := began
-	err = cluster.Await(ctx, "shards to stop moving", 250*time.Millisecond, func(ctx context.Context) error {
-		status, err := f.status(ctx)
-		if err != nil {
-			return err
-		}
-		moved := !slices.EqualFunc(status.Nodes, after.Nodes, func(a, b admin.NodeStatus) bool { return a.Shards == b.Shards && a.Former == b.Former })
-		after = status
-		if err := settled(status); err != nil || moved {
-			lastMove = time.Now()
-			return cmp.Or(err, errors.New("shards have moved"))
-		}
-		if time.Since(lastMove) < f.Hold {
-			return errors.New("shards moved a moment ago")
-		}
-		return nil
-	})
+	after, lastMove, err := f.awaitStill(ctx)
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,7 @@ type benchLoad struct {
 	Span      int           `help:"Steps in one request." default:"1"`
 	Senders   int           `help:"Writes in flight." default:"30"`
 	Timeout   time.Duration `help:"Limit on one attempt at a request." default:"30s"`
+	Sticky    bool          `help:"Send each group of series to one URL while that works, as an agent does."`
 	Verify    float64       `help:"Share of the rows to export and check at the end." default:"1"`
 	Tolerance float64       `help:"Relative error allowed in a value, for a store that rounds."`
 }
@@ -71,7 +72,7 @@ func (c *benchLoad) Run(ctx context.Context) error {
 		cfg.Start = time.Now().Add(-time.Duration(steps) * c.Interval)
 	}
 	d := load.NewDriver(load.New(cfg), client)
-	d.Timeout, d.Tolerance = c.Timeout, c.Tolerance
+	d.Timeout, d.Tolerance, d.Sticky = c.Timeout, c.Tolerance, c.Sticky
 	if !d.Share(c.Share, c.Shares) {
 		return errors.New("this share has no series: use fewer --shares")
 	}

@@ -29,8 +29,6 @@ const (
 	replicateTimeout = 3 * time.Second
 	// forwardTimeout covers a coordinator's wait for its peers.
 	forwardTimeout = replicateTimeout + time.Second
-	// maxLinkSeries bounds the labels remembered for one sender. Past it they are sent again.
-	maxLinkSeries = 4 << 20
 )
 
 // Config is what the write path needs from its node.
@@ -59,14 +57,10 @@ type transit struct {
 	session  uint64
 }
 
-// peer is both directions of this node's traffic with another.
+// peer is this node's two links to another.
 type peer struct {
 	forwarding *link
 	replica    *replica
-
-	// labels holds the series that the peer's process named session has defined.
-	session uint64
-	labels  *rows.Decoder
 }
 
 // Router saves batches, and coordinates and commits those of other nodes' routers.
@@ -76,6 +70,7 @@ type Router struct {
 	streams streams
 	hedging hedging
 	traffic traffic
+	senders senders
 
 	rowsCommitted, hedges, dropped prometheus.Counter
 
@@ -115,16 +110,4 @@ func (r *Router) peer(id quorum.NodeID) *peer {
 		r.peers[id] = p
 	}
 	return p
-}
-
-// receive decodes a shipment with its sender's labels.
-func (r *Router) receive(from quorum.NodeID, msg *shipment) ([]parcel, error) {
-	p := r.peer(from)
-	r.mu.Lock()
-	if p.labels == nil || p.session != msg.Session {
-		p.session, p.labels = msg.Session, rows.NewLinkDecoder(r.cfg.Table, maxLinkSeries)
-	}
-	labels := p.labels
-	r.mu.Unlock()
-	return unpack(labels, msg)
 }

@@ -72,9 +72,18 @@ func (r *Rotation) Next() string {
 // try calls attempt with the next URL. Like a load balancer, it passes over a few
 // that take no connection. It returns the URL that it ended with.
 func (r *Rotation) try(attempt func(base string) error) (string, error) {
+	return r.tryFrom(r.Next(), attempt)
+}
+
+// of returns the URL that always goes with a number, as an agent keeps its connection.
+func (r *Rotation) of(n int) string {
+	urls := *r.urls.Load()
+	return urls[n%len(urls)]
+}
+
+func (r *Rotation) tryFrom(base string, attempt func(base string) error) (string, error) {
 	const maxPassedOver = 3
-	for passed := 0; ; passed++ {
-		base := r.Next()
+	for passed := 0; ; passed, base = passed+1, r.Next() {
 		err := attempt(base)
 		if op, ok := errors.AsType[*net.OpError](err); !ok || op.Op != "dial" || passed == maxPassedOver {
 			return base, err

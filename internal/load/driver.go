@@ -18,6 +18,8 @@ type Driver struct {
 	Writes, Queries Record
 	// Timeout bounds one attempt at a write or at one of Ask's queries.
 	Timeout time.Duration
+	// Sticky sends each group of series to one URL for as long as that works, as an agent does.
+	Sticky bool
 	// Tolerance is the relative error allowed in a value, for a store that rounds.
 	// Zero demands the same bits.
 	Tolerance float64

@@ -106,7 +106,11 @@ func (d *Driver) write(ctx context.Context, j job[Batch]) error {
 
 	d.Ledger.Sent(j.item)
 	req := Request{Due: j.wait()}
-	req.URL, req.Err = d.Client.Writes.try(attempt)
+	first := d.Client.Writes.Next()
+	if d.Sticky {
+		first = d.Client.Writes.of(j.item.Group)
+	}
+	req.URL, req.Err = d.Client.Writes.tryFrom(first, attempt)
 	if req.Err == nil {
 		defer buffers.Put(buf) // after a failure, net/http may still be reading it
 	}

@@ -31,6 +31,13 @@ func NewLinkDecoder(table *Table, maxSeries int) *Decoder {
 	return &Decoder{table: table, maxPages: maxSeries/pageRefs + pagesASection + 1}
 }
 
+// Room returns how many series the decoder has room for. Each takes a pointer, defined or not.
+func (d *Decoder) Room() int {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.known.pages * pageRefs
+}
+
 // Learn reads only the definitions of an encoded batch.
 func (d *Decoder) Learn(buf []byte) error {
 	_, err := d.learn(&cursor{buf: buf})

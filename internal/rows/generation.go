@@ -3,101 +3,144 @@ package rows
 import (
 	"runtime"
 	"sync/atomic"
-	"unsafe"
 )
 
-const minTableSlots = 64
+const (
+	minTableSlots = 64
+	// minRun is the shortest run of series in a known order that is worth
+	// following, and maxShortRuns how many shorter ones end the attempt.
+	minRun       = 8
+	maxShortRuns = 2
+)
 
-// generation is a hash set of series with linear probing. Its length is a
-// power of two, and at least a quarter of its slots are empty. One writer may
-// insert while any number read. A nil *generation is empty.
-type generation []slot
-
-// slot never changes once series is set. Its hash is written before that.
-type slot struct {
-	series atomic.Pointer[Series]
-	hash   uint64
+// generation is a set of series. One writer may insert while any number read,
+// and nothing that was inserted changes. A nil *generation is empty.
+type generation struct {
+	// series is in order of insertion. The first count are set.
+	series []*Series
+	count  atomic.Int64
+	// slots is a hash table with linear probing, a power of two long and at
+	// most three quarters full. A slot is 0, or hash<<32 | index in series + 1.
+	slots []atomic.Uint64
 }
 
-func (g generation) at(i uint64) *slot { return &g[i&uint64(len(g)-1)] }
+func (g *generation) isFull() bool { return g == nil || int(g.count.Load()) == len(g.series) }
 
-func (g *generation) find(hash uint64, tenant, labels string) *Series {
-	if g == nil {
-		return nil
-	}
-	for i := hash; ; i++ {
-		slot := g.at(i)
-		s := slot.series.Load()
-		if s == nil || slot.hash == hash && s.Labels == labels && s.Tenant == tenant {
-			return s
+// candidate returns the index of the next series with this hash from slot
+// position on, or -1, and the position at which to go on.
+func (g *generation) candidate(hash, position uint32) (index int, next uint32) {
+	for ; ; position++ {
+		if slot := g.slots[position&uint32(len(g.slots)-1)].Load(); slot == 0 || uint32(slot>>32) == hash {
+			return int(uint32(slot)) - 1, position + 1
 		}
 	}
+}
+
+// find returns the index of a series, or -1.
+func (g *generation) find(hash uint32, tenant, labels string) int {
+	if g == nil {
+		return -1
+	}
+	for index, position := g.candidate(hash, hash); ; index, position = g.candidate(hash, position) {
+		if index < 0 || g.series[index].is(tenant, labels) {
+			return index
+		}
+	}
+}
+
+// followRuns finds a prefix of the wanted series, and returns its length.
+//
+// Clients send their series in the same order each time, which is then the
+// order of insertion. Finding one series thus gives a guess for all that follow,
+// and checking a guess needs no hash and reads memory in order.
+func (g *generation) followRuns(tenant string, labels [][]byte, found []*Series) (done int) {
+	tenantHash := tenantBits(tenant)
+	for shortRuns := 0; g != nil && shortRuns < maxShortRuns && len(labels)-done >= minRun && labels[done] != nil; {
+		index := g.find(hashOf(tenantHash, labels[done]), tenant, view(labels[done]))
+		if index < 0 {
+			break
+		}
+		guesses := g.series[index:min(int(g.count.Load()), index+len(labels)-done)]
+		run := 0
+		for ; run < len(guesses) && labels[done] != nil && guesses[run].is(tenant, view(labels[done])); run++ {
+			if run == 1 {
+				Prefetch(guesses)
+			}
+			found[done] = guesses[run]
+			done++
+		}
+		if run < minRun {
+			shortRuns++
+		}
+	}
+	return done
 }
 
 // findAll sets found for each probe that is present, and returns the others in
 // the memory of probes.
 //
-// A lookup is three dependent cache misses: slot, series, labels. Each pass
-// here takes one of them for every probe, in a loop short enough for the
+// A lookup is four dependent cache misses: slot, pointer, series, labels. Each
+// pass here takes one of them for every probe, in a loop short enough for the
 // processor to have many misses in flight.
 func (g *generation) findAll(probes []probe, tenant string, labels [][]byte, found []*Series) []probe {
 	if g == nil {
 		return probes
 	}
-	slots := *g
-	var last *Series
+	var sum uint64
 	for _, p := range probes {
-		last = slots.at(p.hash).series.Load()
+		sum += g.slots[p.hash&uint32(len(g.slots)-1)].Load()
 	}
-	runtime.KeepAlive(last)
+	runtime.KeepAlive(sum)
 
-	var candidates [ChunkSeries]*Series
-	count := 0
+	var scratch [ChunkSeries]*Series
+	candidates := scratch[:0]
 	for _, p := range probes {
-		for i := p.hash; ; i++ {
-			slot := slots.at(i)
-			if s := slot.series.Load(); s == nil {
-				break
-			} else if slot.hash == p.hash {
-				candidates[count] = s
-				count++
-				break
-			}
+		if index, _ := g.candidate(p.hash, p.hash); index >= 0 {
+			candidates = append(candidates, g.series[index])
 		}
 	}
-	Prefetch(candidates[:count])
+	Prefetch(candidates)
 
 	missing := probes[:0]
 	for _, p := range probes {
-		text := labels[p.index]
-		if found[p.index] = g.find(p.hash, tenant, unsafe.String(unsafe.SliceData(text), len(text))); found[p.index] == nil {
+		if index := g.find(p.hash, tenant, view(labels[p.index])); index >= 0 {
+			found[p.index] = g.series[index]
+		} else {
 			missing = append(missing, p)
 		}
 	}
 	return missing
 }
 
-func (g generation) insert(hash uint64, s *Series) {
-	for i := hash; ; i++ {
-		if slot := g.at(i); slot.series.Load() == nil {
-			slot.hash = hash
-			slot.series.Store(s)
+// insert adds a series that is absent, to a generation that is not full.
+func (g *generation) insert(hash uint32, s *Series) {
+	index := g.count.Load()
+	g.series[index] = s
+	g.count.Store(index + 1)
+	g.place(uint64(hash)<<32 | uint64(index+1))
+}
+
+func (g *generation) place(slot uint64) {
+	for position := uint32(slot >> 32); ; position++ {
+		if free := &g.slots[position&uint32(len(g.slots)-1)]; free.Load() == 0 {
+			free.Store(slot)
 			return
 		}
 	}
 }
 
-// grown returns a copy of g with twice the slots.
+// grown returns a copy of g with twice the room.
 func (g *generation) grown() *generation {
-	var slots generation
-	if g != nil {
-		slots = *g
+	if g == nil {
+		g = new(generation)
 	}
-	larger := make(generation, max(2*len(slots), minTableSlots))
-	for i := range slots {
-		if s := slots[i].series.Load(); s != nil {
-			larger.insert(slots[i].hash, s)
+	size := max(2*len(g.slots), minTableSlots)
+	larger := &generation{series: make([]*Series, size/4*3), slots: make([]atomic.Uint64, size)}
+	larger.count.Store(int64(copy(larger.series, g.series[:g.count.Load()])))
+	for i := range g.slots {
+		if slot := g.slots[i].Load(); slot != 0 {
+			larger.place(slot)
 		}
 	}
-	return &larger
+	return larger
 }

@@ -49,6 +49,8 @@ func Same(a, b *Series) bool {
 	return a == b || a.Key == b.Key && a.Tenant == b.Tenant && a.Labels == b.Labels
 }
 
+func (s *Series) is(tenant, labels string) bool { return s.Labels == labels && s.Tenant == tenant }
+
 // Compare orders series by key, then tenant, then labels. This is the order
 // of series in a part.
 func Compare(a, b *Series) int {

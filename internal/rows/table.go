@@ -33,7 +33,6 @@ type Table struct {
 
 	mu         sync.Mutex // held to change anything
 	lastRef    uint64
-	youngCount int
 	youngBytes int64
 }
 
@@ -86,24 +85,35 @@ func (t *Table) Age() {
 func (t *Table) ageLocked() {
 	t.old.Store(t.young.Load())
 	t.young.Store(nil)
-	t.youngCount, t.youngBytes = 0, 0
+	t.youngBytes = 0
 }
 
 // probe is one series being looked for.
 type probe struct {
 	index int // in the caller's slices
-	// hash covers the tenant too, since thousands may send the same labels.
-	hash uint64
+	hash  uint32
 }
 
+// hashOf covers the tenant too, since thousands may send the same labels.
+func hashOf(tenantHash uint64, labels []byte) uint32 {
+	return uint32(xxh3.Hash(labels) ^ tenantHash>>32)
+}
+
+// view returns b as a string that must not be kept.
+func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
 func (t *Table) resolve(tenant string, labels [][]byte, found []*Series, create bool) {
-	tenantHash := tenantBits(tenant) >> 32
+	tenantHash := tenantBits(tenant)
 	var scratch [ChunkSeries]probe
-	for next := 0; next < len(labels); {
+	next := 0
+	if len(labels) > 0 && found[0] == nil {
+		next = t.young.Load().followRuns(tenant, labels, found)
+	}
+	for next < len(labels) {
 		probes := scratch[:0]
 		for ; next < len(labels) && len(probes) < len(scratch); next++ {
 			if found[next] == nil && labels[next] != nil {
-				probes = append(probes, probe{next, xxh3.Hash(labels[next]) ^ tenantHash})
+				probes = append(probes, probe{next, hashOf(tenantHash, labels[next])})
 			}
 		}
 		probes = t.young.Load().findAll(probes, tenant, labels, found)
@@ -134,8 +144,9 @@ func (t *Table) addAll(probes []probe, found []*Series) {
 		if s == nil {
 			continue
 		}
-		if first := t.young.Load().find(p.hash, s.Tenant, s.Labels); first != nil {
-			found[p.index] = first
+		young := t.young.Load()
+		if first := young.find(p.hash, s.Tenant, s.Labels); first >= 0 {
+			found[p.index] = young.series[first]
 			continue
 		}
 		if s.Ref == 0 {
@@ -145,13 +156,11 @@ func (t *Table) addAll(probes []probe, found []*Series) {
 		if t.youngBytes >= t.maxBytes/2 {
 			t.ageLocked()
 		}
-		young := t.young.Load()
-		if young == nil || 4*(t.youngCount+1) > 3*len(*young) {
+		if young = t.young.Load(); young.isFull() {
 			young = young.grown()
 			t.young.Store(young)
 		}
 		young.insert(p.hash, s)
-		t.youngCount++
 		t.youngBytes += int64(len(s.Labels)) + seriesOverheadBytes
 	}
 }

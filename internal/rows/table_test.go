@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/corvane-telemetry/stemma/internal/rows"
 	"github.com/corvane-telemetry/stemma/internal/rows/rowstest"
@@ -29,6 +30,40 @@ func TestTableCopiesLabels(t *testing.T) {
 	require.Equal(t, numbered(1), found[0].Labels)
 	require.Nil(t, found[1])
 	require.Same(t, found[0], found[2])
+}
+
+// Whatever the order, a lookup of many agrees with a map.
+func TestLookupAllMatchesAMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		table := rows.NewTable(0)
+		model := map[[2]string]*rows.Series{}
+		for range 12 {
+			tenant := rapid.SampledFrom([]string{"a", "b"}).Draw(t, "tenant")
+			var labels [][]byte
+			for _, first := range rapid.SliceOfN(rapid.IntRange(0, 300), 1, 4).Draw(t, "runs") {
+				for i := range rapid.IntRange(0, 150).Draw(t, "length") {
+					labels = append(labels, []byte(numbered(first+i)))
+				}
+				if rapid.Bool().Draw(t, "gap") {
+					labels = append(labels, nil)
+				}
+			}
+			found, create := make([]*rows.Series, len(labels)), rapid.Bool().Draw(t, "create")
+			if create {
+				table.InternAll(tenant, labels, found)
+			} else {
+				table.LookupAll(tenant, labels, found)
+			}
+			for i, s := range found {
+				name := [2]string{tenant, string(labels[i])}
+				if create && labels[i] != nil && model[name] == nil {
+					require.Equal(t, name, [2]string{s.Tenant, s.Labels})
+					model[name] = s
+				}
+				require.Same(t, model[name], s)
+			}
+		}
+	})
 }
 
 func TestAgeDropsOnlyIdleSeries(t *testing.T) {
@@ -61,8 +96,13 @@ func TestConcurrentInternsAgree(t *testing.T) {
 	var group sync.WaitGroup
 	for worker := range results {
 		group.Go(func() {
-			for i := range 5000 {
-				results[worker] = append(results[worker], table.Intern("a", numbered(i)))
+			for first := 0; first < 5000; first += 100 {
+				labels, found := make([][]byte, 100), make([]*rows.Series, 100)
+				for i := range labels {
+					labels[i] = []byte(numbered(first + i))
+				}
+				table.InternAll("a", labels, found)
+				results[worker] = append(results[worker], found...)
 			}
 		})
 	}

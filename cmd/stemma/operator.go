@@ -90,6 +90,9 @@ func progress(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", 
 func poll[Reply any](ctx context.Context, patience time.Duration, ask func() (reply Reply, waitingFor string, err error)) (Reply, error) {
 	for start, shown := time.Now(), ""; ; {
 		reply, waitingFor, err := ask()
+		if errors.Is(err, syscall.ECONNREFUSED) && time.Since(start) < patience { // the node may be starting
+			waitingFor, err = err.Error(), nil
+		}
 		if err != nil || waitingFor == "" || time.Since(start) >= patience {
 			return reply, err
 		}

@@ -50,11 +50,14 @@ type node struct {
 }
 
 // inWorld runs a story on a cluster that has just formed.
-func inWorld(t *testing.T, nodes int, story func(*world)) {
+func inWorld(t *testing.T, nodes int, story func(*world)) { inWorldOf(t, nodes, nodes, story) }
+
+// inWorldOf runs a story once some of the expected nodes have started.
+func inWorldOf(t *testing.T, nodes, expected int, story func(*world)) {
 	require.NoError(t, simsched.New(1).Run(func(p *simsched.Process) {
 		w := &world{T: t, p: p, net: simnet.New(p.World()), kv: control.NewMemoryKV(), controls: map[string]*simsched.Process{}}
 		w.endpoint = rpc.NewEndpoint(p, w.net.Transport(p, "test"), "cluster", "test")
-		w.cfg = control.Config{Nodes: nodes, Policy: placement.Policy{ShardsPerNode: 1, ReplaceAfter: 10 * time.Minute}}
+		w.cfg = control.Config{Nodes: expected, Policy: placement.Policy{ShardsPerNode: 1, ReplaceAfter: 10 * time.Minute}}
 		w.kv.SetLeader("c0")
 		w.startControl("c0", w.kv)
 		for i := range nodes {

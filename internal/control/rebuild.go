@@ -59,6 +59,10 @@ func (h hearing) weigh(s *state) verdict {
 // followed a record took two of its voters to act on, so two that know of
 // nothing newer rule it out. If everyone has spoken there is no more to learn.
 func (h hearing) sound(v verdict, patient bool) bool {
+	if len(v.table) == 0 {
+		// The cluster never formed, unless a witness has a horizon, which only forming sets.
+		return !patient && len(h) > 0 && !slices.ContainsFunc(h.witnesses(), func(t *Testimony) bool { return t.Horizon > 0 })
+	}
 	if !v.table.Complete() || slices.ContainsFunc(v.table, (*quorum.Record).IsHint) {
 		return false
 	}

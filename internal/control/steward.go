@@ -211,7 +211,7 @@ func (w *steward) tryRebuild(ctx context.Context) {
 			d.rebuild(h, v, w.Runtime.Uint64())
 			w.hearing = nil
 			// The stored retention was lost too, but the nodes' horizon shows roughly what it was.
-			if kept := w.latest() - d.Horizon.Start(); d.Horizon > extent.MinDay && !w.ShortenRetention && kept > (d.Retention+horizonSlack).Milliseconds() {
+			if kept := w.latest() - d.Horizon.Start(); d.Horizon > 0 && !w.ShortenRetention && kept > (d.Retention+horizonSlack).Milliseconds() {
 				d.Retention = time.Duration(kept) * time.Millisecond
 				w.Log.Warn("the nodes keep more than --retention; to delete the older rows, pass --shorten-retention", "retention", d.Retention)
 			}

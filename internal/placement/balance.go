@@ -19,6 +19,8 @@ const (
 	seatShare = 0.3
 	// minGain is the least improvement worth a move, as a share of the square of the weight moved.
 	minGain = 0.25
+	// swamped is the rate, in units of the mean node's, at which a node is relieved before its shards are fully split.
+	swamped = 5
 	// maxSearches bounds the uneven nodes that one plan tries to help.
 	maxSearches = 200
 	// maxPartners is how many of the most opposite nodes one search looks at.
@@ -130,6 +132,10 @@ func narrows(w, excess weight, gives bool) bool {
 }
 
 func (p *planner) mayShift(s *shard, from, to *node) bool {
+	// Pieces that move after every cut are copied many times, so that waits unless the node is swamped.
+	if _, why := p.cut(s); why != "" && from.load[byRate] < swamped {
+		return false
+	}
 	seat := slices.Index(s.members[:], from)
 	return p.calm(s) && p.mayLeave(s, seat) && to.accepts(s, takesSeatsAbove) && to.ID != s.Failed &&
 		!slices.Contains(s.Former, to.ID) && s.crowd(seat, to.Zone) <= s.crowd(seat, from.Zone)

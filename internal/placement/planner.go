@@ -52,6 +52,7 @@ type planner struct {
 	// bytes and rate are sums over the shards, each counted once.
 	bytes, rate int64
 	steps       []Step
+	splits      int
 }
 
 type node struct {

@@ -6,14 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
+	"path/filepath"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/creds"
+	"github.com/corvane-telemetry/stemma/internal/cluster"
 	"github.com/corvane-telemetry/stemma/internal/history"
 )
 
 type benchHistory struct {
+	Local  historyLocal  `cmd:"" default:"withargs" help:"Start a cluster, inflict seeded faults, and check the record. This is the default."`
 	Remote historyRemote `cmd:"" help:"Record a running cluster while you inflict faults, and check the record."`
 	Check  historyCheck  `cmd:"" help:"Check a record again."`
 }
@@ -58,6 +59,34 @@ func (f recordFlags) load(record string) history.Load {
 	return history.Load{Seed: f.Seed, Duration: f.Duration, Rows: f.Rate, Queries: f.Queries, Record: record, Progress: os.Stderr}
 }
 
+type historyLocal struct {
+	recordFlags
+	Nodes    int      `help:"Nodes, in three zones." default:"6"`
+	TLS      bool     `help:"Use TLS and tokens on every connection."`
+	Dir      string   `help:"Where to make the run's directory, which is kept if it fails. Default: the system's temporary directory." type:"existingdir"`
+	Binary   string   `help:"The stemma binary to test. Default: this one." type:"existingfile"`
+	NodeFlag []string `help:"A flag for every node, such as --node-flag=--seal=none." sep:"none"`
+}
+
+func (c *historyLocal) Run(ctx context.Context) error {
+	dir, err := os.MkdirTemp(c.Dir, "stemma-history")
+	if err != nil {
+		return err
+	}
+	record := filepath.Join(dir, "history.jsonl.zst")
+	local := history.Local{
+		Cluster: cluster.Config{Binary: c.Binary, Dir: dir, Nodes: c.Nodes, TLS: c.TLS, NodeFlags: c.NodeFlag},
+		Tenants: c.Tenants, Timeout: c.Timeout,
+	}
+	if err = history.Inflict(ctx, local, c.load(record)); err == nil {
+		err = c.check(record)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nthe record, logs and disks are in %s", err, dir)
+	}
+	return os.RemoveAll(dir)
+}
+
 type historyRemote struct {
 	recordFlags
 	URL       []string `help:"The nodes' base URLs." required:""`
@@ -78,22 +107,10 @@ func (c *historyRemote) Run(ctx context.Context) error {
 	return c.check(c.Record)
 }
 
-func (c *historyRemote) target() (target history.Target, err error) {
-	target = history.Target{URLs: c.URL, Timeout: c.Timeout, Tenants: history.Tenants(c.Tenants)}
-	if c.CA != "" {
-		if target.TLS, err = creds.ClientTLS(c.CA); err != nil {
-			return target, err
-		}
-	}
-	if c.TokenFile != "" {
-		token, err := os.ReadFile(c.TokenFile)
-		if err != nil {
-			return target, err
-		}
-		target.AdminToken = strings.TrimSpace(string(token))
-	}
-	if c.Tokens == "" {
-		return target, nil
+func (c *historyRemote) target() (history.Target, error) {
+	target := history.Target{URLs: c.URL, Timeout: c.Timeout, Tenants: history.Tenants(c.Tenants)}
+	if err := target.Trust(c.CA, c.TokenFile); err != nil || c.Tokens == "" {
+		return target, err
 	}
 	text, err := os.ReadFile(c.Tokens)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"syscall"
@@ -20,6 +21,8 @@ import (
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/corvane-telemetry/stemma/internal/creds"
 )
 
 const (
@@ -37,6 +40,21 @@ type Target struct {
 	TLS        *tls.Config
 	// Timeout bounds one request.
 	Timeout time.Duration
+}
+
+// Trust reads the cluster's certificate authority and admin token. Either path may be empty.
+func (t *Target) Trust(caFile, adminTokenFile string) (err error) {
+	if caFile != "" {
+		if t.TLS, err = creds.ClientTLS(caFile); err != nil {
+			return err
+		}
+	}
+	if adminTokenFile == "" {
+		return nil
+	}
+	token, err := os.ReadFile(adminTokenFile)
+	t.AdminToken = string(bytes.TrimSpace(token))
+	return err
 }
 
 // Tokens are one tenant's credentials.

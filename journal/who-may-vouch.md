@@ -1,0 +1,43 @@
+# Who may vouch
+
+## Problem
+
+A restarted node cannot tell from its disk whether that disk is old. If it votes or answers on an old one, a query that asks it
+and one lagging peer comes out short, and nobody notices. The rules are in [the guarantees](../docs/guarantees.md).
+
+## Drafts that failed before any code
+
+From the design study, found with `model/` or on paper.
+
+| Draft | What broke it | Result |
+|---|---|---|
+| Any two acks save a write | Both remote replicas ack, one loses its disk and catches up from the other before that one commits, and the coordinator never commits. Ten steps. | Rule 4 |
+| A catch-up voids that peer's earlier acks | An ack still on the wire escapes. | Rule 5 |
+| A clean stop leaves a digest | It was left by a node that was not yet proven, or outlived a later start. | The start count, and the list of proven shards |
+| Having a seal exempts a node from doubt; proof is read from the data disk | Each gives a short answer. | Rule 7 |
+| Every start needs both peers | One quiet peer and one crash refuse a shard for hours. | Seals and stand-ins |
+
+The study's model found no short answer in 5.2 M states (3 epochs, 2 restarts), 34.6 M (5, 1), 60.3 M (4, 2) and 5.2 M (2, 4).
+
+## What building it changed
+
+| Finding | How | Change |
+|---|---|---|
+| A new epoch does not fence a frozen twin. The twin's next write is rejected *with the newer record*; it adopts that, is still proven in its own eyes, and saves writes with one peer that its successor never sees. | On paper, while writing the coordinator. | Each seat names the lowest start that may sit (`Member.Fence`). A start that reads a higher one stops. |
+| "Leaving a shard ends proof" needs the node to see that it left, and a seal can be older than that. | On paper. | A proof names the stay it belongs to (`Member.Since`). It lapses by itself, so the mirror's list of proofs may lag and needs no fsync ordering. |
+| A joiner whose compare-and-swap succeeded may lose the reply. | On paper. | It records the proof first, for the stay that would begin at the move's epoch. The proof means nothing until a record agrees. |
+| A former holder can be deleting its copy when it is moved back. It would inherit known, finish deleting, and be proven with nothing. | On paper. | A release raises a flag and then checks the epoch; a joiner inherits only with the flag down, and compares against no digest of its own. |
+| `forget` can only record a doubt for members that are unproven at that moment, and one may restart just after. | On paper. | The waiting member asks to be excused, and control records the doubt in the same transaction. |
+| That member never asked: merging from its last live peer changed no proof, so nothing woke the task that proposes. | The simulator. | Wake it. |
+| Control rebuilt from the nodes could go back to a move's first epoch although writes were saved at its second. | On paper. | Acks and moves wait until the node's records are on its disk, in parallel with the log's fsync. |
+| Two members at swapped addresses could answer twice for one question. | On paper. | Every message names the node it is for. |
+
+## Rule 5 is always paid
+
+Only a catch-up needs the wait for writes already sent. Every survey does it anyway, since it costs at most one group commit,
+and one message then serves proof, wants, holes, disowning and release with no case in which the wait is missing.
+
+## Cost
+
+In the 300 M-row heal, a killed node with a seal registered about 35 ms after its process was started and kept all 24 proofs.
+The planted bugs for each rule are in [the simulator's journal](simulator.md).

@@ -63,28 +63,28 @@ func TestPrometheusAgreesThroughANodesDeath(t *testing.T) {
 	time.Sleep(2 * time.Second) // Prometheus keeps what it scrapes meanwhile, and retries
 	f.must(receiver.Start())
 	awaitScrapes()
-	// Scrapes fall on whole milliseconds, and the two versions of PromQL differ on a row
-	// at a range's very start. So raw rows are compared over a range wider than the run.
 	end := time.Now()
 	awaitScrapes()
 	f.converge()
 
+	// Versions of PromQL differ on a row at a range's very start, so every range is wider than the run.
 	over := load.Seconds(end.UnixMilli())
-	compare := func(call string, form url.Values) {
+	compare := func(call string, form url.Values) error {
 		var results [2][]load.Series
-		// Prometheus sends through several queues, and the last rows before end may still be in one.
-		f.must(cluster.Await(f.ctx, "agreement on "+form.Get("query"), time.Second, func(ctx context.Context) error {
-			for i, base := range []string{prometheus, f.victim.URL} {
-				reply, err := client.Get(ctx, base, "default", call, form)
-				require.NoError(t, err)
-				results[i], err = load.ParseResult(reply)
-				require.NoError(t, err)
-			}
-			return load.SameResult(results[0], results[1])
-		}))
+		for i, base := range []string{prometheus, f.victim.URL} {
+			reply, err := client.Get(f.ctx, base, "default", call, form)
+			require.NoError(t, err)
+			results[i], err = load.ParseResult(reply)
+			require.NoError(t, err)
+		}
 		require.NotEmpty(t, results[0], form.Get("query"))
+		return load.SameResult(results[0], results[1])
 	}
-	compare("query", url.Values{"query": {`{job=~".+"}[1h]`}, "time": {over}})
+	// Prometheus sends through several queues, and the last rows before end may still
+	// be in one. Once the rows agree, every other query must at the first try.
+	f.must(cluster.Await(f.ctx, "the raw rows to agree", time.Second, func(context.Context) error {
+		return compare("query", url.Values{"query": {`{job=~".+"}[1h]`}, "time": {over}})
+	}))
 	for _, expr := range []string{
 		`up`,
 		`count by (job, instance) ({job=~".+"})`, // stale markers end the dead node's series
@@ -94,7 +94,8 @@ func TestPrometheusAgreesThroughANodesDeath(t *testing.T) {
 		`resets(process_cpu_seconds_total[1h])`,
 		`histogram_quantile(0.9, sum by (le) (prometheus_http_request_duration_seconds_bucket))`,
 	} {
-		compare("query_range", url.Values{"query": {expr}, "start": {load.Seconds(began.UnixMilli())}, "end": {over}, "step": {"0.25"}})
+		form := url.Values{"query": {expr}, "start": {load.Seconds(began.UnixMilli())}, "end": {over}, "step": {"0.25"}}
+		require.NoError(t, compare("query_range", form), expr)
 	}
 	down, err := client.Query(f.ctx, f.victim.URL, "default", `min_over_time(up{job="stemma"}[1h]) == 0`, end.UnixMilli())
 	f.must(err)

@@ -24,7 +24,7 @@ const (
 // Demo tells the story of one heal, step by step, on a cluster that it starts and removes.
 func Demo(ctx context.Context, env Env, series int) error {
 	// Parts are kept small enough that all the rows do not fit in one.
-	const bytesPerSeries = 300
+	const bytesPerSeries = 200
 	env.Cluster.NodeFlags = []string{fmt.Sprint("--max-part-bytes=", series*bytesPerSeries)}
 	w := env.workload(load.Config{Series: series, Start: time.Now().Add(-24 * time.Hour).Truncate(24 * time.Hour)}, 0)
 	return env.onCluster(ctx, 3, w, func(c *cluster.Cluster, d *load.Driver) error {

@@ -69,12 +69,11 @@ func replaceSoon(cfg *cluster.Config, f Fleet) {
 	cfg.ControlFlags = append(cfg.ControlFlags, fmt.Sprint("--replace-after=", f.Hold), fmt.Sprint("--stand-in-after=", min(15*time.Second, f.Hold/2)))
 }
 
-// replace kills a node for good, and measures the copying that replaces it. The
-// clock starts when the cluster may first give up on the node.
+// replace kills a node for good, and measures the copying that replaces it.
 func (f *fleetRun) replace(ctx context.Context) error {
 	const fullDiskBytes, minSuppliers = 5e12, 10
 	dead := f.c.Nodes[1]
-	status, err := f.status(ctx)
+	status, _, err := f.awaitStill(ctx) // or moves for balance would count as copying
 	if err != nil {
 		return err
 	}
@@ -157,6 +156,7 @@ func leaveRoom(cfg *cluster.Config, f Fleet) { cfg.Room = f.Nodes / 4 }
 // awaitStill waits until no shard has moved or split for the hold. It returns
 // the status then, and when the last one did.
 func (f *fleetRun) awaitStill(ctx context.Context) (last admin.Status, lastMove time.Time, err error) {
+	f.env.say("waiting until no shard has moved for %v", f.Hold)
 	sameSeats := func(a, b admin.NodeStatus) bool { return a.Shards == b.Shards && a.Former == b.Former }
 	err = cluster.Await(ctx, "shards to stop moving", time.Second, func(ctx context.Context) error {
 		status, err := f.status(ctx)
@@ -176,7 +176,6 @@ func (f *fleetRun) awaitStill(ctx context.Context) (last admin.Status, lastMove 
 
 // grow adds a quarter more nodes, once the others have balanced the load among themselves.
 func (f *fleetRun) grow(ctx context.Context) error {
-	f.env.say("waiting until no shard has moved for %v", f.Hold)
 	before, _, err := f.awaitStill(ctx)
 	if err != nil {
 		return err

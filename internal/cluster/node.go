@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/corvane-telemetry/stemma/internal/admin"
 	"github.com/corvane-telemetry/stemma/internal/bucket"
@@ -133,4 +134,18 @@ func Flip(path string, offset int64, count int) error {
 		_, err = f.WriteAt(buf, offset)
 	}
 	return errors.Join(err, f.Close())
+}
+
+// evict drops the files under dir from the page cache.
+func evict(dir string) error {
+	for path := range FileSizes(dir) {
+		f, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(f.Sync(), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -17,6 +17,8 @@ import (
 const (
 	copyStreams     = 4
 	copyBufferBytes = 1 << 20
+	// maxCopyBytes spares the disk. The time for more is worked out from the rate.
+	maxCopyBytes = 2e9
 )
 
 // PlainCopy is the floor under any heal. It times copying size bytes of cached
@@ -28,10 +30,11 @@ func PlainCopy(dir string, size int64) (time.Duration, error) {
 	}
 	defer os.RemoveAll(dir)
 
+	share := min(size, maxCopyBytes) / copyStreams
 	var streams [copyStreams]func() error
 	for i := range streams {
 		source, target := filepath.Join(dir, fmt.Sprint("source", i)), filepath.Join(dir, fmt.Sprint("target", i))
-		want, err := save(source, io.LimitReader(rand.Reader, size/copyStreams))
+		want, err := save(source, io.LimitReader(rand.Reader, share))
 		if err != nil {
 			return 0, err
 		}
@@ -50,7 +53,7 @@ func PlainCopy(dir string, size int64) (time.Duration, error) {
 		group.Go(stream)
 	}
 	err = group.Wait()
-	return time.Since(began), err
+	return time.Duration(float64(time.Since(began)) * max(1, float64(size)/maxCopyBytes)), err
 }
 
 // serveFile sends a file to the first caller, whose checksum shows any failure here.

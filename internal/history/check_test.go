@@ -1,0 +1,238 @@
+package history
+
+import (
+	"net/http"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// story is a small true history. One series of job 0 is read while these are its rows:
+//
+//	time 100  saved, with two values
+//	time 200  saved
+//	time 300  refused, so it may or may not be there
+//	time 400  sent after the read
+//
+// Job 1 is another tenant's.
+type story struct {
+	events []Event
+	read   *Event
+}
+
+const (
+	storyRun   = "r"
+	storyIndex = 5
+)
+
+var (
+	rivals          = []Scrape{{Time: 100}, {Time: 100, Version: 1}}
+	second, refused = Scrape{Time: 200}, Scrape{Time: 300}
+	later, foreign  = Scrape{Time: 400}, Scrape{Job: 1, Time: 100}
+
+	lesser  = min(rivals[0].value(storyIndex), rivals[1].value(storyIndex))
+	greater = max(rivals[0].value(storyIndex), rivals[1].value(storyIndex))
+)
+
+func newStory(kind Kind) *story {
+	write := func(start time.Duration, code int, tenant string, scrapes ...Scrape) Event {
+		return Event{Start: start, End: start + 1, Code: code, Load: code == http.StatusNoContent, Write: &Write{tenant, scrapes}}
+	}
+	s := &story{events: []Event{
+		{Run: &Run{ID: storyRun}},
+		{Start: 50, End: 60, Node: "n0", Code: http.StatusOK, Load: true, Read: trueAnswer(kind)},
+		write(10, http.StatusNoContent, "a", rivals[0], second),
+		write(20, http.StatusNoContent, "a", rivals[1]),
+		write(30, http.StatusServiceUnavailable, "a", refused),
+		write(40, http.StatusNoContent, "b", foreign),
+		write(70, http.StatusNoContent, "a", later, second),
+		{Step: &Step{convergeStep, Converges}},
+		{Step: &Step{sweepStep, NeverLost}},
+	}}
+	s.read = &s.events[1]
+	return s
+}
+
+func trueAnswer(kind Kind) *Read {
+	r := &Read{Query: Query{Kind: kind, Tenant: "a", Index: "5", From: 1, To: 1000}}
+	series, last := Series{Labels: labelsOf(storyRun, 0, storyIndex)}, second.value(storyIndex)
+	switch kind {
+	case Export:
+		series.Times, series.Values = []int64{100, 100, 200}, []float64{lesser, greater, last}
+	case Range:
+		series.Times, series.Values = []int64{100, 200}, []float64{greater, last}
+	case Instant:
+		series.Times, series.Values = []int64{1000}, []float64{last}
+	case Count:
+		delete(series.Labels, "__name__")
+		series.Times, series.Values = []int64{1000}, []float64{2}
+	case Sum:
+		r.ByJob, r.Steps, r.Offset = true, 10, 7
+		series = Series{map[string]string{"job": "0"}, []int64{107, 207}, []float64{greater, last}}
+	case JobNames:
+		r.Names = []string{"0"}
+		return r
+	case LabelNames:
+		r.Names = []string{"__name__", "index", "job", "run"}
+		return r
+	}
+	r.Series = []Series{series}
+	return r
+}
+
+func (s *story) series() *Series { return &s.read.Read.Series[0] }
+
+func (s *story) include(scrape Scrape) {
+	s.series().Times, s.series().Values = append(s.series().Times, scrape.Time), append(s.series().Values, scrape.value(storyIndex))
+}
+
+func (s *story) dropFirst() {
+	s.series().Times, s.series().Values = s.series().Times[1:], s.series().Values[1:]
+}
+func (s *story) empty() { s.read.Read.Series, s.read.Read.Names = nil, nil }
+func (s *story) add(e ...Event) {
+	s.events = slices.Concat(s.events, e)
+	s.read = &s.events[1]
+}
+
+// markPartial also adds a query that is served, so that the share is not the complaint.
+func (s *story) markPartial() {
+	s.read.Read.Partial, s.read.Read.IsPartial, s.read.Read.Warnings = true, true, []string{"n1 is away"}
+	s.add(*newStory(Export).read)
+}
+
+// refuse adds queries that n1 refused between times 50 and 60.
+func (s *story) refuse(count int) {
+	s.add(slices.Repeat([]Event{{Start: 50, End: 60, Node: "n1", Code: http.StatusServiceUnavailable, Load: true, Read: &Read{}}}, count)...)
+}
+
+func (s *story) episode(f Fault) {
+	s.events[0].Run.Faults, f.Episode = true, true
+	s.add(Event{End: 100, Fault: &f})
+}
+
+func (s *story) say(status Status) {
+	s.add(Event{Start: 5, End: 6, Code: http.StatusOK, Status: &status})
+}
+
+// broken returns the promises that the story breaks.
+func (s *story) broken(t *testing.T) (promises []Promise) {
+	report, err := Check(func(yield func(Event, error) bool) {
+		for _, e := range s.events {
+			if !yield(e, nil) {
+				return
+			}
+		}
+	}, 0.5)
+	require.NoError(t, err)
+	for _, v := range report.Violations {
+		promises = append(promises, v.Promise)
+	}
+	require.Equal(t, len(promises) > 0, report.Err() != nil)
+	return promises
+}
+
+func TestEveryKindOfAnswerIsJudged(t *testing.T) {
+	for _, kind := range []Kind{Export, Range, Instant, Count, Sum, SeriesList, JobNames, LabelNames} {
+		t.Run(string(kind), func(t *testing.T) {
+			s := newStory(kind)
+			require.Empty(t, s.broken(t))
+			s.empty()
+			require.Equal(t, []Promise{NeverShort}, s.broken(t))
+			s.markPartial()
+			require.Empty(t, s.broken(t))
+		})
+	}
+}
+
+func TestDoctoredHistories(t *testing.T) {
+	const none Promise = ""
+	for _, c := range []struct {
+		name   string
+		kind   Kind
+		doctor func(*story)
+		breaks Promise
+	}{
+		{"a refused write shows", Export, func(s *story) { s.include(refused) }, none},
+		{"a refused write counts", Count, func(s *story) { s.series().Values[0] = 3 }, none},
+		{"a write saved during the read is absent", Export, func(s *story) { s.events[2].End, s.events[3].End = 55, 55; s.empty() }, none},
+
+		{"an export has one of two values", Export, (*story).dropFirst, NeverShort},
+		{"a range lacks a row", Range, (*story).dropFirst, NeverShort},
+		{"a range has the lesser value", Range, func(s *story) { s.series().Values[0] = lesser }, NeverShort},
+		{"an instant has an old value", Instant, func(s *story) { s.series().Values[0] = greater }, NeverShort},
+		{"a count is low", Count, func(s *story) { s.series().Values[0] = 1 }, NeverShort},
+		{"a sum has the lesser value", Sum, func(s *story) { s.series().Values[0] = lesser }, NeverShort},
+		{"a sum lacks a step", Sum, (*story).dropFirst, NeverShort},
+		{"the last export lacks a row", Export, func(s *story) { s.dropFirst(); s.read.Load = false; s.add(*newStory(Export).read) }, NeverLost},
+
+		{"an export repeats a row", Export, func(s *story) { s.include(second) }, NeverTwice},
+		{"an export repeats a line", Export, func(s *story) { s.read.Read.Series = slices.Repeat(s.read.Read.Series, 2) }, NeverTwice},
+		{"a partial export repeats a row", Export, func(s *story) { s.include(second); s.markPartial() }, NeverTwice},
+		{"a range has both values", Export, func(s *story) { s.read.Read.Kind = Range }, NeverTwice},
+		{"a count is high", Count, func(s *story) { s.series().Values[0] = 4 }, NeverTwice},
+		{"a sum adds both values", Sum, func(s *story) { s.series().Values[0] += lesser }, NeverTwice},
+		{"a series is listed twice", SeriesList, func(s *story) { s.read.Read.Series = slices.Repeat(s.read.Read.Series, 2) }, NeverTwice},
+		{"a name is listed twice", JobNames, func(s *story) { s.read.Read.Names = []string{"0", "0"} }, NeverTwice},
+
+		{"a value is changed", Export, func(s *story) { s.series().Values[2]++ }, NothingInvented},
+		{"an instant's value is changed", Instant, func(s *story) { s.series().Values[0]++ }, NothingInvented},
+		{"a row shows before it is sent", Export, func(s *story) { s.include(later) }, NothingInvented},
+		{"a row is outside the times", Export, func(s *story) { s.read.Read.To = 199 }, NothingInvented},
+		{"a label is changed", Export, func(s *story) { s.series().Labels["run"] = "other" }, NothingInvented},
+		{"another tenant's series shows", SeriesList, func(s *story) { s.series().Labels["job"] = "1" }, NothingInvented},
+		{"another tenant's label shows", JobNames, func(s *story) { s.read.Read.Names = []string{"0", "1"} }, NothingInvented},
+
+		{"partial unasked", Export, func(s *story) { s.markPartial(); s.read.Read.Partial = false }, ClearReplies},
+		{"partial with no warning", Export, func(s *story) { s.markPartial(); s.read.Read.Warnings = nil }, ClearReplies},
+		{"malformed", Export, func(s *story) { s.read.Read.Malformed = "cut short" }, ClearReplies},
+		{"a good write gets a 400", Export, func(s *story) { s.events[4].Code = http.StatusBadRequest }, ClearReplies},
+
+		{"too much is refused", Export, func(s *story) { s.refuse(2) }, Serves},
+		{"refused with no fault", Export, func(s *story) { s.events[0].Run.Faults = true; s.refuse(1) }, Serves},
+		{"refused with another node away", Export, func(s *story) { s.episode(Fault{Tolerated: true, Victims: []string{"n2"}}); s.refuse(1) }, Serves},
+		{"refused by the node that is away", Export, func(s *story) { s.episode(Fault{Tolerated: true, Victims: []string{"n1"}}); s.refuse(1) }, none},
+		{"refused under many faults", Export, func(s *story) { s.episode(Fault{}); s.refuse(1) }, none},
+
+		{"converged with a node down", Export, func(s *story) {
+			s.add(Event{End: 9, Fault: &Fault{Down: []string{"n1"}}})
+			s.say(Status{Converged: true})
+		}, HonestStatus},
+		{"converged with a stand-in", Export, func(s *story) { s.say(Status{Converged: true, StandIns: 1}) }, HonestStatus},
+		{"a needless hole", Export, func(s *story) { s.episode(Fault{}); s.say(Status{Holes: 1, Reasons: []string{"a hole"}}) }, HonestStatus},
+		{"never converged", Export, func(s *story) { s.events = slices.Delete(s.events, 7, 8) }, Converges},
+		{"never read back", Export, func(s *story) { s.events = s.events[:8] }, NeverLost},
+		{"a crash", Export, func(s *story) { s.add(Event{Error: "panic", Step: &Step{"read the logs", StaysUp}}) }, StaysUp},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newStory(c.kind)
+			c.doctor(s)
+			if c.breaks == none {
+				require.Empty(t, s.broken(t))
+			} else {
+				require.Equal(t, []Promise{c.breaks}, s.broken(t))
+			}
+		})
+	}
+}
+
+func TestRecordReadsBack(t *testing.T) {
+	path, s := filepath.Join(t.TempDir(), "record"), newStory(Sum)
+	r, err := newRecorder(path, *s.events[0].Run)
+	require.NoError(t, err)
+	for _, e := range s.events[1:] {
+		r.add(e)
+	}
+	require.NoError(t, r.close())
+	var read int
+	for e, err := range Events(path) {
+		require.NoError(t, err)
+		e.End = s.events[read].End
+		require.Equal(t, s.events[read], e)
+		read++
+	}
+	require.Len(t, s.events, read)
+}

@@ -49,6 +49,10 @@ linters:
     nolintlint:
       require-explanation: true
       require-specific: true
+    testifylint:
+      disable:
+        - expected-actual # guesses from names
+        - require-error # asks for require in callbacks that run on other goroutines
     revive:
       enable-default-rules: true
       rules:

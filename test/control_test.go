@@ -119,12 +119,9 @@ func (p *plane) commitOnce(via cluster.Process) error {
 	return err
 }
 
-// commit commits count numbers through each of the given processes, or else through each that runs.
-func (p *plane) commit(count int, via ...cluster.Process) {
-	if via == nil {
-		via = p.all
-	}
-	for _, process := range via {
+// commit commits count numbers through each process that runs.
+func (p *plane) commit(count int) {
+	for _, process := range p.all {
 		for i := 0; i < count && process.Pid() != 0; i++ {
 			require.NoError(p.t, cluster.Await(p.ctx, "a commit through "+process.ID, 10*time.Millisecond, func(context.Context) error { return p.commitOnce(process) }))
 		}

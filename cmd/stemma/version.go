@@ -12,8 +12,8 @@ import (
 type versionCmd struct{}
 
 func (versionCmd) Run() error {
-	fmt.Printf("stemma %s (%s, %s/%s, peer messages version %d)\n", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH, rpc.Version)
-	return nil
+	_, err := fmt.Printf("stemma %s (%s, %s/%s, peer messages version %d)\n", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH, rpc.Version)
+	return err
 }
 
 // version returns the module's version, which the go command derives from the tag or commit.

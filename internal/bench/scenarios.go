@@ -91,7 +91,7 @@ func (f *fleetRun) replace(ctx context.Context) error {
 
 	// The rate is taken from the first to the last sight of bulk copying.
 	var copying window
-	bulk, fetched := dead.In(status).Bytes/100, fetchedBytes(status)
+	bulk, fetched := dead.In(status).Bytes/100, fetchedBytes(status)-dead.In(status).RepairBytesIn
 	start := fetched
 	err = cluster.Await(ctx, "the node to be replaced", 20*time.Millisecond, func(ctx context.Context) error {
 		asked := time.Now()
@@ -99,7 +99,7 @@ func (f *fleetRun) replace(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if now := fetchedBytes(status) - dead.In(status).RepairBytesIn; now-start < bulk {
+		if now := fetchedBytes(status); now-start < bulk {
 			copying.from = asked
 		} else if now > fetched {
 			fetched, copying.to = now, time.Now()
@@ -108,6 +108,9 @@ func (f *fleetRun) replace(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	if fetched == start {
+		return errors.New("the cluster converged without copying the dead node's rows")
 	}
 	after, err := f.supplied(ctx, f.c.Without(dead))
 	suppliers := 0

@@ -21,11 +21,13 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/quorum"
 )
 
+// These apply to a new cluster whose Config leaves them out.
 const (
-	// DefaultNodes and DefaultPort apply to a new cluster whose Config leaves them out.
 	DefaultNodes = 6
 	DefaultPort  = 9400
+)
 
+const (
 	clusterFile = "cluster.json"
 	controls    = 3
 	// crowdedAbove is the number of nodes beyond which each may use only a share of the

@@ -114,6 +114,16 @@ func TestSamplesBehaveAsASet(t *testing.T) {
 	})
 }
 
+func TestNormalizeSortsALongBackfill(t *testing.T) {
+	var newestFirst []sample
+	for i := range 1000 {
+		newestFirst = append(newestFirst, sample{time: int64(-i / 3), value: uint64(i % 2)})
+	}
+	s := columns(newestFirst)
+	s.Normalize()
+	require.Equal(t, sortedSet(newestFirst), listOf(s))
+}
+
 func TestOnePerTimePrefersARealValueToAStaleMarker(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		all := sortedSet(sampleLists.Draw(t, "samples"))

@@ -82,15 +82,46 @@ func (s *Samples) Normalize() {
 	if i >= len(s.Times) {
 		return
 	}
-	sort.Sort((*sampleOrder)(s))
+	if !s.insertStragglers(i) {
+		sort.Sort((*sampleOrder)(s))
+	}
 	kept := 1
 	for i := 1; i < len(s.Times); i++ {
-		if compareSamples(s, kept-1, s, i) != 0 {
+		if s.Times[kept-1] != s.Times[i] || compareSamples(s, kept-1, s, i) != 0 {
 			s.set(kept, s, i)
 			kept++
 		}
 	}
 	s.keep(0, kept)
+}
+
+// insertStragglers sorts samples that are nearly in order, as retries and late
+// rows leave them. Those before from are sorted. It gives up, and reports
+// false, once it has moved more than a general sort would.
+func (s *Samples) insertStragglers(from int) bool {
+	const movesPerSample = 32
+	moves := movesPerSample * s.Len()
+	for i := from; i < s.Len(); i++ {
+		if s.Times[i-1] < s.Times[i] {
+			continue
+		}
+		to := sort.Search(i, func(j int) bool { return s.Times[j] >= s.Times[i] && compareSamples(s, j, s, i) > 0 })
+		if moves -= i - to; moves < 0 {
+			return false
+		}
+		moveBack(s.Times, i, to)
+		moveBack(s.Values, i, to)
+		if len(s.Extras) > 0 {
+			moveBack(s.Extras, i, to)
+		}
+	}
+	return true
+}
+
+func moveBack[T any](column []T, from, to int) {
+	item := column[from]
+	copy(column[to+1:], column[to:from])
+	column[to] = item
 }
 
 // Merge makes s the union of s and other. Both must be normalized, and the

@@ -55,12 +55,13 @@ func TestLookupAllMatchesAMap(t *testing.T) {
 				table.LookupAll(tenant, labels, found)
 			}
 			for i, s := range found {
-				name := [2]string{tenant, string(labels[i])}
-				if create && labels[i] != nil && model[name] == nil {
-					require.Equal(t, name, [2]string{s.Tenant, s.Labels})
-					model[name] = s
+				want := [2]string{tenant, string(labels[i])}
+				if create && labels[i] != nil && model[want] == nil {
+					require.Equal(t, want[0], s.Tenant)
+					require.Equal(t, want[1], s.Labels)
+					model[want] = s
 				}
-				require.Same(t, model[name], s)
+				require.Same(t, model[want], s)
 			}
 		}
 	})

@@ -37,13 +37,13 @@ type storm struct {
 	// victims are the hosts that may lose data.
 	victims  []*Host
 	badClock string
-	// Faults come up to gap apart, and last up to longest.
-	gap, longest time.Duration
+	// For length, faults come up to gap apart, and each lasts up to longest.
+	length, gap, longest time.Duration
 }
 
 func newStorm(c *Cluster, badClock string) *storm {
 	s := &storm{
-		Cluster: c, badClock: badClock,
+		Cluster: c, badClock: badClock, length: spread(c.rand, 5*time.Second, 40*time.Second),
 		gap: pick(c.rand, 500*time.Millisecond, 2*time.Second, 6*time.Second), longest: pick(c.rand, time.Second, 10*time.Second, time.Minute),
 	}
 	s.choose(passing, 1+c.rand.IntN(8))
@@ -54,8 +54,14 @@ func newStorm(c *Cluster, badClock string) *storm {
 	case 3, 4:
 		s.victims = []*Host{s.anyTarget(), s.anyTarget(), s.anyTarget()}
 		s.choose(noticed, 1+c.rand.IntN(3))
-	case 5: // control's memory of old disks goes with it, so no disk may be old meanwhile
-		s.choose([]fault{(*storm).controlLost}, c.rand.IntN(2))
+	}
+	// Control's memory of who has lost data goes with it, so no second host may lose any.
+	if len(s.victims) < 2 && c.World.Chance(0.12) {
+		s.faults = append(s.faults, (*storm).controlLost)
+	}
+	// A few storms outlast leases, and other timers of a minute or so.
+	if c.World.Chance(0.03) {
+		s.length, s.gap, s.longest = 3*time.Minute, 15*time.Second, 3*time.Minute
 	}
 	return s
 }
@@ -80,7 +86,7 @@ func (s *storm) anyTarget() *Host { return pick(s.rand, s.targets()...) }
 
 // rage inflicts faults for a while, checking the disks now and then, and returns once all have been undone.
 func (s *storm) rage() {
-	ctx, cancel := s.main.WithTimeout(context.Background(), spread(s.rand, 5*time.Second, 40*time.Second))
+	ctx, cancel := s.main.WithTimeout(context.Background(), s.length)
 	defer cancel()
 	s.ctx = ctx
 	s.note("storm", "victims:", s.victims)

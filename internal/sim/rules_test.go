@@ -154,6 +154,18 @@ func TestRule7ASealRemembersWhatTheDiskForgot(t *testing.T) {
 	})
 }
 
+func TestRule7TwoSealedWipesAreNoDoubt(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(2, s.Hosts...)
+		s.save(s.a)
+		s.Converge()
+		s.c.Kill()
+		s.a.Wipe()
+		s.b.Wipe()
+		s.unaided()
+	})
+}
+
 func TestRule7ASealFromAnEarlierStartIsVoid(t *testing.T) {
 	play(t, func(s *story) {
 		// One start runs without the seal's directory, and so leaves the mirror as it was.

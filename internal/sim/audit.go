@@ -38,10 +38,12 @@ func (c *Cluster) hostsIn(set hostSet) []*Host {
 }
 
 // audit returns the hosts on which each row is durable.
-func (c *Cluster) audit() map[*Row]hostSet {
+func (c *Cluster) audit() map[*Row]hostSet { return c.auditWith(auditor{}) }
+
+func (c *Cluster) auditWith(a auditor) map[*Row]hostSet {
 	copies := make(map[*Row]hostSet, len(c.ledger.rows))
 	for _, h := range c.Hosts {
-		a := auditor{ledger: c.ledger, struck: c.harm.struck&h.bit() != 0, found: func(r *Row) { copies[r] |= h.bit() }}
+		a.ledger, a.struck, a.found = c.ledger, c.harm.struck&h.bit() != 0, func(r *Row) { copies[r] |= h.bit() }
 		var err error
 		failure := simsched.New(0).Run(func(p *simsched.Process) { err = a.run(p, h) })
 		if err = errors.Join(err, failure); err != nil {
@@ -57,7 +59,9 @@ type auditor struct {
 	ledger *ledger
 	// struck says that a fault has damaged the disk. Otherwise damage is the node's own doing.
 	struck bool
-	found  func(*Row)
+	// listedOnly leaves out the files that a start would adopt, but that a running node is about to delete.
+	listedOnly bool
+	found      func(*Row)
 }
 
 func (a auditor) run(p *simsched.Process, h *Host) error {
@@ -72,6 +76,13 @@ func (a auditor) run(p *simsched.Process, h *Host) error {
 	}
 	if s.Boot().Damaged && !a.struck {
 		return errors.New("its index or log is damaged, though no fault touched it")
+	}
+	if listed := s.Parts(); a.listedOnly {
+		for _, file := range image.Files(BucketDir) {
+			if !slices.ContainsFunc(listed, func(p store.PartStatus) bool { return p.File == file.Name }) {
+				image.Delete(BucketDir, file.Name)
+			}
+		}
 	}
 	if err := s.Begin(ctx, store.Start{Disk: 1}); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/sim/simnet"
 )
 
 // Explore runs the random history of one seed: a round or two of faults under
@@ -96,6 +97,9 @@ func (s *storm) rage() {
 			s.CheckDisks()
 		}
 	})
+	if s.World.Chance(0.5) {
+		tasks.Go(s.lag)
+	}
 	for s.rest(ctx, s.gap) {
 		f := pick(s.rand, s.faults...)
 		tasks.Go(func() { f(s) })
@@ -103,6 +107,19 @@ func (s *storm) rage() {
 	s.CheckDisks()
 	tasks.Wait()
 	s.note("calm")
+}
+
+// lag keeps one node from getting most new rows for the whole storm, though it stays in touch.
+// Saved writes are then on just two nodes, and any lapse of memory in those shows.
+func (s *storm) lag() {
+	h, loss := s.anyTarget(), pick(s.rand, 0.3, 1)
+	s.note("laggard", h, loss)
+	defer s.Intercept(func(p simnet.Packet) (time.Duration, bool) {
+		pushed := p.To == h.Addr && p.Method == "ingest.replicate" && !p.Reply
+		pulled := p.From == h.Addr && p.Method == "repair.offer" && !p.Reply
+		return 0, pulled || (pushed && s.World.Chance(loss))
+	})()
+	s.main.Wait(s.ctx, nil, sched.Forever)
 }
 
 // linger lets a fault last: for a random time, or until the storm ends.

@@ -44,7 +44,7 @@ func (h *Host) strike(hit func(*Row) bool) {
 		}
 	}
 	if len(endangered) > 0 {
-		copies := c.audit()
+		copies := c.auditWith(auditor{listedOnly: true})
 		for _, r := range endangered {
 			r.destroyed = copies[r]&^r.struck == 0
 		}

@@ -137,6 +137,13 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 		if current.Process == p {
 			current.Node, current.started = n, true
 		}
+		p.Go(func() {
+			// A node is most likely to vouch wrongly at the moment that its standing changes.
+			for changed := n.View.Changed(); ; changed = n.View.Changed() {
+				c.CheckVouchers()
+				p.Wait(context.Background(), changed, sched.Forever)
+			}
+		})
 		err = n.Wait(ctx)
 	}
 	if current.Process == p {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/bucket"
-	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/disk"
 	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -97,7 +96,7 @@ func (h *Host) Start() {
 	p.Go(func() {
 		err := machine.run(ctx, h)
 		c.World.Tracef("%s exited: %v", p.Name(), err)
-		if ctx.Err() == nil && !errors.Is(err, control.ErrSuperseded) {
+		if ctx.Err() == nil {
 			c.World.After(restartDelay, func() {
 				if h.Process == p && !h.busy && slices.Contains(c.Hosts, h) {
 					h.Start()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/corvane-telemetry/stemma/internal/quorum"
 	"github.com/corvane-telemetry/stemma/internal/rollup"
 )
 
@@ -53,19 +54,23 @@ type rolled struct {
 }
 
 // nextRolledPage has one replica roll up the lowest keys of want. It returns no
-// page unless that replica read all of want on those keys.
+// page unless a replica read all of want on those keys.
 func (s *shardRead) nextRolledPage(ctx context.Context) (*page, error) {
-	sources := s.poll.answers().sources(s.want, s.cfg.View.Self())
-	if len(sources) == 0 {
-		return nil, nil
+	var tried []quorum.NodeID
+	for {
+		sources := s.untried(s.want, tried)
+		if len(sources) == 0 {
+			return nil, nil
+		}
+		p, spent, err := s.fetch(ctx, sources, &readRequest{Selection: *s.sel, Want: s.want})
+		switch tried = append(tried, spent...); {
+		case isFinal(err):
+			return nil, err
+		case err != nil:
+			return nil, ctx.Err()
+		case len(s.missing(p)) == 0:
+			s.metrics.rolled.Inc()
+			return p, nil
+		}
 	}
-	p, _, err := s.fetch(ctx, sources, &readRequest{Selection: *s.sel, Want: s.want})
-	switch {
-	case isFinal(err):
-		return nil, err
-	case p == nil || len(s.want.clip(upTo(p.last)).subtract(p.read)) > 0:
-		return nil, ctx.Err()
-	}
-	s.metrics.rolled.Inc()
-	return p, nil
 }

@@ -59,7 +59,7 @@ func (r *Reader) scan(ctx context.Context, req *readRequest) (*page, error) {
 	}
 	if plan != nil {
 		if len(req.Want.subtract(sc.extentRead())) > 0 {
-			return &page{last: extent.All.Last, rolled: &rolled{}}, nil // the work would be thrown away
+			return &page{last: extent.All.Last, rolled: &rolled{}}, nil // it claims nothing: the work would be thrown away
 		}
 		sc.table = rollup.NewTable(plan)
 	}

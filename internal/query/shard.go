@@ -148,16 +148,14 @@ func (s *shardRead) nextPage(ctx context.Context) (*page, error) {
 		raw.Plan = nil
 	}
 	got := &page{last: extent.All.Last}
-	missing := func() coverage { return s.want.clip(upTo(got.last)).subtract(got.read) }
 	var failure error
 	for recounts := 0; ; recounts++ {
 		var tried []quorum.NodeID
-		for rest := missing(); ; rest = missing() {
+		for rest := s.missing(got); ; rest = s.missing(got) {
 			if len(rest) == 0 {
 				return got, nil
 			}
-			sources := slices.DeleteFunc(s.poll.answers().sources(rest, s.cfg.View.Self()),
-				func(n quorum.NodeID) bool { return slices.Contains(tried, n) })
+			sources := s.untried(rest, tried)
 			if len(sources) == 0 {
 				break
 			}
@@ -177,32 +175,49 @@ func (s *shardRead) nextPage(ctx context.Context) (*page, error) {
 			}
 		}
 		sched.Sleep(ctx, s.rt, time.Duration(recounts)*recountPause)
-		heard, err := s.recount(ctx, missing())
+		heard, err := s.recount(ctx, s.missing(got))
 		if err != nil {
 			return nil, err
 		}
 		// Answers are not simultaneous, so rows that are changing hands can slip through one count.
 		waiting, _ := heard.awaited(s.rec)
-		hopeless := !missing().overlaps(heard.held()) && (recounts > 0 || len(waiting) > 0)
-		if rest := missing(); len(rest) > 0 && (hopeless || recounts == maxRecounts) {
+		rest := s.missing(got)
+		hopeless := !rest.overlaps(heard.held()) && (recounts > 0 || len(waiting) > 0)
+		if len(rest) > 0 && (hopeless || recounts == maxRecounts) {
 			return got, s.giveUp(heard, rest, failure)
 		}
 	}
 }
 
-// recount asks every holder, the third member and former holders included, until
-// they hold all of missing between them. It drops from want what proves not to be needed.
-func (s *shardRead) recount(ctx context.Context, missing coverage) (answers, error) {
-	needed := func(heard answers, c coverage) coverage {
-		if required, ok := heard.required(); ok {
-			c = c.intersect(required)
-		}
-		return c.since(s.cfg.Endpoint.Horizon())
+// untried returns the other nodes that hold some of want, best first.
+func (s *shardRead) untried(want coverage, tried []quorum.NodeID) []quorum.NodeID {
+	return slices.DeleteFunc(s.poll.answers().sources(want, s.cfg.View.Self()), func(n quorum.NodeID) bool { return slices.Contains(tried, n) })
+}
+
+// missing returns what a page lacks on its keys. An answer that has come in
+// meanwhile, usually the third member's, may show that less is needed.
+func (s *shardRead) missing(p *page) coverage {
+	lacks := func() coverage { return s.want.clip(upTo(p.last)).subtract(p.read) }
+	if len(lacks()) == 0 {
+		return nil
 	}
+	s.want = s.needed(s.poll.answers(), s.want)
+	return lacks()
+}
+
+// needed returns c less what has expired, or what the answers show was not saved.
+func (s *shardRead) needed(heard answers, c coverage) coverage {
+	if required, ok := heard.required(); ok {
+		c = c.intersect(required)
+	}
+	return c.since(s.cfg.Endpoint.Horizon())
+}
+
+// recount asks every holder, the third member and former holders included, until
+// they hold between them all that is still needed of missing.
+func (s *shardRead) recount(ctx context.Context, missing coverage) (answers, error) {
 	s.ask(ctx, s.rec.Holders(), true)
-	heard, err := s.hear(ctx, func(heard answers) bool { return len(needed(heard, missing).subtract(heard.held())) == 0 })
-	s.want = needed(heard, s.want)
-	return heard, err
+	return s.hear(ctx, func(heard answers) bool { return len(s.needed(heard, missing).subtract(heard.held())) == 0 })
 }
 
 // giveUp reports what could not be read, and with it the rest of want that nobody holds.

@@ -16,6 +16,8 @@ import (
 const (
 	// writeTimeout is how long a request may take before its client is told to retry.
 	writeTimeout = 8 * time.Second
+	// cutOffTimeout replaces it on a node that seems cut off, so that the client soon tries another.
+	cutOffTimeout = 500 * time.Millisecond
 	// A batch that no member could save is tried maxRounds times, at pauses that double from firstPause.
 	maxRounds  = 8
 	firstPause = 4 * time.Millisecond
@@ -63,6 +65,11 @@ func (r *Router) write(ctx context.Context, batch *rows.Batch, round int) error 
 
 // persist saves a piece. Each further round cuts it again, since its shard may have split.
 func (r *Router) persist(ctx context.Context, p piece, round int) error {
+	if r.cutOff(p.record) {
+		var cancel context.CancelFunc
+		ctx, cancel = r.rt.WithTimeout(ctx, cutOffTimeout)
+		defer cancel()
+	}
 	err := r.save(ctx, p)
 	if err == nil {
 		return nil
@@ -76,6 +83,11 @@ func (r *Router) persist(ctx context.Context, p piece, round int) error {
 		return fmt.Errorf("two of %v could not commit: %w", p.record.Voters(), err)
 	}
 	return r.write(ctx, p.batch, round+1)
+}
+
+// cutOff reports whether two of a shard's members have long been unreachable from here.
+func (r *Router) cutOff(rec *quorum.Record) bool {
+	return len(slices.DeleteFunc(rec.Voters(), r.endpoint.Unreachable)) < 2
 }
 
 // cut divides a batch by cell. The table must be complete.

@@ -11,6 +11,8 @@ import (
 const (
 	// suspectAfter is how long a node may leave every call unanswered before others are preferred.
 	suspectAfter = 30 * time.Millisecond
+	// unreachableAfter is how long before callers stop expecting an answer.
+	unreachableAfter = 5 * time.Second
 	// forgiveAfter is how long suspicion lasts once nobody calls the node.
 	forgiveAfter = 20 * time.Second
 )
@@ -33,8 +35,8 @@ func (h *health) asked(n quorum.NodeID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s, ok := h.silent[n]
-	if !ok {
-		s.first = now
+	if !ok || now-s.last >= forgiveAfter {
+		s = silence{first: now}
 	}
 	s.last = now
 	h.silent[n] = s
@@ -55,12 +57,25 @@ func (h *health) answered(n quorum.NodeID) {
 	delete(h.silent, n)
 }
 
-// Suspect reports whether calls to n have lately failed or gone unanswered.
-func (e *Endpoint) Suspect(n quorum.NodeID) bool {
-	h := &e.health
+// silenceOf returns how long n has left every call unanswered, and whether any of them failed.
+func (h *health) silenceOf(n quorum.NodeID) (length time.Duration, failed bool) {
 	now := h.rt.Uptime()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	s, ok := h.silent[n]
-	return ok && now-s.last < forgiveAfter && (s.failed || now-s.first > suspectAfter)
+	if s, ok := h.silent[n]; ok && now-s.last < forgiveAfter {
+		return now - s.first, s.failed
+	}
+	return 0, false
+}
+
+// Suspect reports whether calls to n have lately failed or gone unanswered.
+func (e *Endpoint) Suspect(n quorum.NodeID) bool {
+	length, failed := e.health.silenceOf(n)
+	return failed || length > suspectAfter
+}
+
+// Unreachable reports whether n has answered nothing for so long that callers should not wait for it as usual.
+func (e *Endpoint) Unreachable(n quorum.NodeID) bool {
+	length, _ := e.health.silenceOf(n)
+	return length > unreachableAfter
 }

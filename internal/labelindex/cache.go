@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/corvane-telemetry/stemma/internal/extent"
 )
 
 // Cache keeps the recently used indexes within a memory limit. It is safe for concurrent use.
@@ -61,6 +63,18 @@ func (c *Cache) Keep(x *Index) bool {
 	e.index, e.tooBig = nil, true
 	c.charge(e, indexBytes)
 	return false
+}
+
+// On returns the indexes of one day, without counting as a use of them.
+func (c *Cache) On(day extent.Day) (indexes []*Index) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, e := range c.entries.Values() {
+		if e.index != nil && e.index.scope.Day == day {
+			indexes = append(indexes, e.index)
+		}
+	}
+	return indexes
 }
 
 // Bytes estimates the memory that the indexes take.

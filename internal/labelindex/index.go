@@ -109,14 +109,18 @@ func (x *Index) Follow(h *head.Head) {
 // CatchUp adds the series that are new in a head, and then covers e, which the
 // head must have held before the call. It reports false unless the head was followed.
 func (x *Index) CatchUp(h *head.Head, e extent.Extent) bool {
-	ref := weak.Make(h)
+	ref, count := weak.Make(h), h.Len()
 	x.mu.RLock()
 	added, followed := x.heads[ref]
+	size := len(x.keys)
 	x.mu.RUnlock()
-	if !followed {
+	switch {
+	case !followed:
 		return false
-	}
-	if series, count := h.SeriesSince(added); count > added {
+	case count-added > size: // most of the new series are out of scope
+		x.Follow(h)
+	case count > added:
+		series, count := h.SeriesSince(added)
 		x.Add(series)
 		x.mu.Lock()
 		x.heads[ref] = max(x.heads[ref], count)

@@ -108,6 +108,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		FlushInterval: cfg.FlushInterval, KeepLog: cfg.KeepLog, ScrubInterval: cfg.ScrubInterval,
 		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
 		CacheBytes: cfg.CacheBytes, CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
+		Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Flushed(day, h) },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)

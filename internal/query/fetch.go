@@ -44,6 +44,8 @@ func isFinal(err error) bool {
 type readRequest struct {
 	Selection selection `cbor:"1,keyasint"`
 	Want      coverage  `cbor:"2,keyasint"`
+	// Optional says that another replica can be read, so this one may answer errCold.
+	Optional bool `cbor:"3,keyasint,omitempty"`
 }
 
 // readReply is a page, with its series or its groups in the payload.
@@ -116,14 +118,14 @@ type outcome struct {
 func (r *Reader) beginFetch(ctx context.Context, first quorum.NodeID, req *readRequest) *fetch {
 	f := &fetch{Reader: r, req: req, ended: sched.NewSignal()}
 	f.ctx, f.cancel = r.rt.WithTimeout(ctx, fetchTimeout)
-	f.ask(first)
+	f.ask(first, req)
 	return f
 }
 
-func (f *fetch) ask(node quorum.NodeID) {
+func (f *fetch) ask(node quorum.NodeID, req *readRequest) {
 	f.asked, f.hedgeAt = f.asked+1, f.rt.Uptime()+hedgeAfter
 	f.rt.Go(func() {
-		p, err := f.readFrom(f.ctx, node, f.req)
+		p, err := f.readFrom(f.ctx, node, req)
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.outcomes = append(f.outcomes, outcome{node, p, err})
@@ -136,6 +138,7 @@ func (f *fetch) ask(node quorum.NodeID) {
 // is no point in asking again.
 func (f *fetch) finish(sources []quorum.NodeID) (p *page, spent []quorum.NodeID, err error) {
 	defer f.cancel()
+	binding := &readRequest{Selection: f.req.Selection, Want: f.req.Want} // only the first may decline
 	for len(spent) < len(sources) {
 		quiet := !f.rt.Wait(f.ctx, f.ended, pingEvery)
 		f.mu.Lock()
@@ -152,10 +155,10 @@ func (f *fetch) finish(sources []quorum.NodeID) (p *page, spent []quorum.NodeID,
 			return nil, sources, fmt.Errorf("%s sent no rows within %v", joinNodes(sources[:f.asked]), fetchTimeout)
 		case f.asked == len(sources):
 		case len(fresh) > 0:
-			f.ask(sources[f.asked])
+			f.ask(sources[f.asked], binding)
 		case quiet && (f.rt.Uptime() > f.hedgeAt || !f.answersPing(f.ctx, sources[f.asked-1])):
 			f.metrics.hedges.Inc()
-			f.ask(sources[f.asked])
+			f.ask(sources[f.asked], binding)
 		}
 	}
 	return nil, spent, err

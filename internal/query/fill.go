@@ -10,12 +10,15 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/part"
 	"github.com/corvane-telemetry/stemma/internal/rows"
 	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/store"
 )
 
 const (
 	// fillWait is how long a scan waits for its label indexes. Then it reads
 	// without them, and they are filled for the next one.
 	fillWait = 50 * time.Millisecond
+	// coldWait takes its place if another replica can be read instead.
+	coldWait = 3 * time.Millisecond
 	// fillTimeout ends a fill, and with it the pins on its parts.
 	fillTimeout = time.Minute
 	// maxFills is how many fills a node runs at once. A scan that finds no room starts none.
@@ -25,6 +28,17 @@ const (
 )
 
 var errIndexDropped = errors.New("the label index was dropped")
+
+// errCold sends a read on to another replica while this one fills its label index.
+var errCold = errors.New("the label index is being filled")
+
+// Flushed lets the label indexes that follow a head take in its last series, so
+// that they cover its parts without reading them. It is for store.Config.Flushed.
+func (r *Reader) Flushed(day extent.Day, h store.HeadView) {
+	for _, index := range r.labels.On(day) {
+		index.CatchUp(h.Head, h.Extent)
+	}
+}
 
 // fill adds sources to label indexes, in a task that may outlive the scan.
 func (sc *scan) fill(ctx context.Context, behind []indexed) {
@@ -47,7 +61,11 @@ func (sc *scan) fill(ctx context.Context, behind []indexed) {
 		sc.fills.Add(-1)
 		close(done)
 	})
-	sc.rt.Wait(ctx, done, fillWait)
+	if sc.optional {
+		sc.rt.Wait(ctx, done, coldWait)
+	} else {
+		sc.rt.Wait(ctx, done, fillWait)
+	}
 }
 
 // addSource reports whether it added every series of a source.

@@ -112,8 +112,8 @@ func (g *gather) take(ctx context.Context, series *rows.Series, hits []sourceHit
 			g.held += sizeInRows(series, &g.merged)
 		default:
 			g.spent.Add(Cost{Samples: int64(g.merged.Len()), Series: 1})
-			if g.evaluator.Add(series.Labels, &g.merged) != nil {
-				g.declined.Store(true)
+			if err := g.evaluator.Add(series.Labels, &g.merged); err != nil {
+				g.abandon(err)
 			}
 		}
 	case yieldSeries:

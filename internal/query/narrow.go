@@ -98,6 +98,9 @@ func (sc *scan) indexes(ctx context.Context) (all []indexed) {
 	sc.fill(ctx, behind)
 	for i, index := range all {
 		all[i].sources = slices.DeleteFunc(slices.Clone(index.sources), func(src *source) bool { return !index.Covers(src.extent) })
+		if sc.optional && len(all[i].sources) < len(index.sources) {
+			sc.abandon(errCold)
+		}
 	}
 	return all
 }

@@ -144,6 +144,13 @@ func (as answers) sources(want coverage, self quorum.NodeID) []quorum.NodeID {
 	return nodes
 }
 
+// isCurrent reports whether a node holds all of want, but for writes in flight.
+func (as answers) isCurrent(node quorum.NodeID, want coverage) bool {
+	return slices.ContainsFunc(as, func(a answer) bool {
+		return a.node == node && !a.reply.Replaying && len(a.reply.Known.intersect(want).subtract(a.held)) == 0 && want.subtract(a.held).writes() <= maxInFlight
+	})
+}
+
 // awaited returns the nodes whose word is still missing, and says why for each.
 func (as answers) awaited(rec *quorum.Record) (nodes []quorum.NodeID, why string) {
 	var reasons []string

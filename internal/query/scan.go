@@ -37,9 +37,12 @@ type scan struct {
 	sources []*source // by day, and within a day roughly by time
 	// quiet is the wanted writes held in parts that have no row in the time range.
 	quiet coverage
-	// table takes the series if the selection has a plan, unless one is declined.
-	table    *rollup.Table
-	declined atomic.Bool
+	// table takes the series if the selection has a plan.
+	table *rollup.Table
+	// optional is readRequest.Optional.
+	optional bool
+	// failure is why the scan was abandoned.
+	failure atomic.Pointer[error]
 }
 
 // scan returns the selected rows of the lowest keys in req.Want that fit a page.
@@ -51,7 +54,7 @@ func (r *Reader) scan(ctx context.Context, req *readRequest) (*page, error) {
 	r.metrics.pages.Inc()
 	keys, from, to := hull(req.Want.keys()), req.Want[0].Day, req.Want[len(req.Want)-1].Day
 	r.awaitFlight(ctx, req.Want, keys, from, to)
-	sc := &scan{Reader: r, sel: &req.Selection, snapshot: r.cfg.Store.Snapshot(keys, from, to)}
+	sc := &scan{Reader: r, sel: &req.Selection, optional: req.Optional, snapshot: r.cfg.Store.Snapshot(keys, from, to)}
 	sc.users.Store(1)
 	defer sc.release()
 	for _, day := range sc.snapshot.Days {
@@ -73,14 +76,21 @@ func (r *Reader) scan(ctx context.Context, req *readRequest) (*page, error) {
 		}
 	})
 	p := sc.read(ctx, keys)
-	if sc.declined.Load() {
-		return nil, rollup.ErrDeclined
+	if err := sc.failure.Load(); err != nil {
+		return nil, *err
 	}
 	if p.last == keys.Last {
 		p.last = extent.All.Last // nothing further was asked for
 	}
 	p.read = sc.extentRead().clip(upTo(p.last))
 	return p, ctx.Err()
+}
+
+func (sc *scan) abandon(err error) { sc.failure.Store(&err) }
+
+// abandoned reports whether the scan will end in an error, whatever else it reads.
+func (sc *scan) abandoned(ctx context.Context) bool {
+	return ctx.Err() != nil || sc.failure.Load() != nil
 }
 
 func (sc *scan) release() {

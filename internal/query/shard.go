@@ -32,6 +32,8 @@ type shardRead struct {
 	poll *poll
 	// ahead is this node's reading of the first page, begun before want was known.
 	ahead *fetch
+	// recounted says that a read has fallen short, so no replica may pass one on any more.
+	recounted bool
 }
 
 func (s *shardRead) read(ctx context.Context) error {
@@ -96,16 +98,17 @@ func (s *shardRead) vouch(ctx context.Context) error {
 func (s *shardRead) readAhead(ctx context.Context) {
 	for _, a := range s.poll.answers() {
 		if a.node == s.cfg.View.Self() && a.reply != nil && !a.reply.Replaying && len(a.reply.Known) > 0 && len(a.reply.Known.subtract(a.held)) == 0 {
-			s.ahead = s.beginFetch(ctx, a.node, &readRequest{Selection: *s.sel, Want: a.reply.Known})
+			s.ahead = s.beginFetch(ctx, a.node, &readRequest{Selection: *s.sel, Want: a.reply.Known, Optional: true})
 		}
 	}
 }
 
 // fetch gets a page from the first of the sources that supplies it.
 func (s *shardRead) fetch(ctx context.Context, sources []quorum.NodeID, req *readRequest) (*page, []quorum.NodeID, error) {
+	req.Optional = !s.recounted && len(sources) > 1 && s.poll.answers().isCurrent(sources[1], req.Want)
 	if ahead := s.ahead; ahead != nil {
 		s.ahead = nil
-		if sources[0] == s.cfg.View.Self() && ahead.req.Selection.Plan == req.Selection.Plan && len(req.Want.subtract(ahead.req.Want)) == 0 {
+		if req.Optional && sources[0] == s.cfg.View.Self() && ahead.req.Selection.Plan == req.Selection.Plan && len(req.Want.subtract(ahead.req.Want)) == 0 {
 			return ahead.finish(sources)
 		}
 		ahead.cancel()
@@ -216,6 +219,7 @@ func (s *shardRead) needed(heard answers, c coverage) coverage {
 // recount asks every holder, the third member and former holders included, until
 // they hold between them all that is still needed of missing.
 func (s *shardRead) recount(ctx context.Context, missing coverage) (answers, error) {
+	s.recounted = true
 	s.ask(ctx, s.rec.Holders(), true)
 	return s.hear(ctx, func(heard answers) bool { return len(s.needed(heard, missing).subtract(heard.held())) == 0 })
 }

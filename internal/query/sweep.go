@@ -28,6 +28,9 @@ const (
 
 // sweep reads the sources in slices of keys, several at a time, until the page is full.
 func (sc *scan) sweep(ctx context.Context, keys extent.Range) *page {
+	if sc.abandoned(ctx) {
+		return &page{}
+	}
 	sc.eachSource(func(src *source) {
 		if sc.locate(src); len(src.blocks) > 0 && !sc.abandoned(ctx) {
 			_, _ = src.reader.Block(src.blocks[0]) // warms the cache; a failure recurs when the block is read
@@ -69,9 +72,6 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *page {
 	})
 	return sc.assemble(done[:begun], cuts)
 }
-
-// abandoned reports whether the scan will end in an error, whatever else it reads.
-func (sc *scan) abandoned(ctx context.Context) bool { return ctx.Err() != nil || sc.declined.Load() }
 
 // tableRows returns the memory of what has been rolled up, in units of rowBytes.
 func (sc *scan) tableRows() int64 {

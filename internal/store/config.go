@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/bucket"
 	"github.com/corvane-telemetry/stemma/internal/disk"
+	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/part"
 	"github.com/corvane-telemetry/stemma/internal/rows"
 	"github.com/corvane-telemetry/stemma/internal/sched"
@@ -62,6 +63,8 @@ type Config struct {
 
 	// Changed, if set, is called when damage is found or a part is adopted. It must not block.
 	Changed func()
+	// Flushed, if set, gets the last look at a head, just before parts take its place.
+	Flushed func(extent.Day, HeadView)
 }
 
 func (c Config) withDefaults() Config {

@@ -183,6 +183,9 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead, share float64) error 
 			return err
 		}
 	}
+	if s.cfg.Flushed != nil {
+		s.cfg.Flushed(h.day, HeadView{h.keys, known.Extent, h.Head})
+	}
 	job.edit.Known, job.edit.Claims = &known, index.EncodeClaims(claims...)
 	err := s.edit(&pendingEdit{Edit: &index.Edit{Days: []index.Day{job.edit}}, then: func() {
 		d := s.dayIfAny(h.day)

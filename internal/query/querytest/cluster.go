@@ -89,6 +89,7 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 		n.Store, err = store.Open(context.Background(), store.Config{
 			Node: id, Runtime: rt, Dir: dir("data"), Bucket: parts, Table: rows.NewTable(1 << 30),
 			Log: slog.New(slog.DiscardHandler), BlockBytes: options.BlockBytes, FlushInterval: time.Hour, KeepLog: time.Millisecond,
+			Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Flushed(day, h) },
 		})
 		require.NoError(t, err)
 		require.NoError(t, n.Store.Begin(context.Background(), store.Start{Disk: 1}))

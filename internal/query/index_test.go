@@ -1,0 +1,78 @@
+package query_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/query"
+	"github.com/corvane-telemetry/stemma/internal/query/querytest"
+	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/sim/simdisk"
+)
+
+func onePod(pod string) query.Request {
+	req := only("up", noon, noon+hour)
+	req.Matchers = append(req.Matchers, labels.MustNewMatcher(labels.MatchEqual, "pod", pod))
+	return req
+}
+
+// onRead calls f before each read of one of a node's parts.
+func onRead(n *querytest.Node, f func()) {
+	n.Disk.SetHook(func(op simdisk.Op) error {
+		if op.Dir == "bucket" && op.Kind == simdisk.Read {
+			f()
+		}
+		return nil
+	})
+}
+
+func TestAFlushLeavesTheIndexCovering(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(scrape("up", 500, noon))
+		s.whole(s.a, onePod("1"))
+		s.whole(s.a, onePod("1"))
+		s.save(scrape("up", 600, noon+1))
+		s.a.Flush()
+		reads := 0
+		onRead(s.a, func() { reads++ })
+		require.Len(t, s.whole(s.a, onePod("599")), 1)
+		require.Equal(t, 2, reads, "the footer and one block")
+	})
+}
+
+func TestAReplicaThatIsFillingItsIndexPassesTheReadOn(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(scrape("up", 500, noon))
+		s.whole(s.a, onePod("1"))
+		s.a.Flush()
+		onRead(s.a, func() { sched.Sleep(context.Background(), s.rt, time.Millisecond) })
+		elsewhere := func() int { return s.count(s.b, "pages") + s.count(s.c, "pages") }
+		require.Len(t, s.whole(s.a, onePod("1")), 1)
+		require.Equal(t, 1, elsewhere())
+
+		sched.Sleep(context.Background(), s.rt, time.Second)
+		require.Len(t, s.whole(s.a, onePod("1")), 1)
+		require.Equal(t, 1, elsewhere())
+	})
+}
+
+func TestAReplicaThatIsFillingItsIndexIsReadIfNoOtherCanBe(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(scrape("up", 500, noon))
+		s.whole(s.a, onePod("1"))
+		s.a.Flush()
+		onRead(s.a, func() { sched.Sleep(context.Background(), s.rt, 50*time.Millisecond) })
+		s.Intercept = func(_ *querytest.Node, method string) error {
+			if method == "query.read" {
+				return errors.New("input/output error")
+			}
+			return nil
+		}
+		require.Len(t, s.whole(s.a, onePod("1")), 1)
+	})
+}

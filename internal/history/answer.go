@@ -76,7 +76,7 @@ func identify(run string, r *Read, rows map[seriesID][]row) (map[seriesID][]poin
 			delete(want, "__name__")
 		}
 		if !selected || !maps.Equal(s.Labels, want) {
-			return nil, wrongf(NothingInvented, "this tenant sent no such series, or the query does not select it: %v", s.Labels)
+			return nil, wrongf(NothingInvented, "the query selects no row that this tenant sent to %v", s.Labels)
 		}
 		points, again := got[id]
 		if again && r.Kind != Export { // which may spread a series over lines
@@ -182,7 +182,7 @@ func judgeTotals(r *Read, rows map[seriesID][]row, got map[seriesID][]point) *wr
 	return nil
 }
 
-// judgeNames checks a label call. As in Prometheus, it may also list series whose rows lie at other times.
+// judgeNames checks a label call.
 func judgeNames(run string, r *Read, rows map[seriesID][]row) *wrong {
 	listed, possible := map[string]bool{}, map[string]bool{}
 	for _, name := range r.Names {

@@ -182,6 +182,7 @@ func TestDoctoredHistories(t *testing.T) {
 		{"an instant's value is changed", Instant, func(s *story) { s.series().Values[0]++ }, NothingInvented},
 		{"a row shows before it is sent", Export, func(s *story) { s.include(later) }, NothingInvented},
 		{"a row is outside the times", Export, func(s *story) { s.read.Read.To = 199 }, NothingInvented},
+		{"a series is outside the times", SeriesList, func(s *story) { s.read.Read.To = 99 }, NothingInvented},
 		{"a label is changed", Export, func(s *story) { s.series().Labels["run"] = "other" }, NothingInvented},
 		{"another tenant's series shows", SeriesList, func(s *story) { s.series().Labels["job"] = "1" }, NothingInvented},
 		{"another tenant's label shows", JobNames, func(s *story) { s.read.Read.Names = []string{"0", "1"} }, NothingInvented},

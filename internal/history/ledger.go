@@ -69,7 +69,6 @@ const wholeJob = -1
 
 // rowsFor returns, in order of time, the rows that a read selects and that were sent
 // before it ended. Those saved before it began are due, unless its answer is marked partial.
-// A series that has rows only at other times is listed with none.
 func (l *ledger) rowsFor(e Event) map[seriesID][]row {
 	q, jobs := e.Read.Query, l.jobs[e.Read.Tenant]
 	if q.Jobs == nil {
@@ -78,22 +77,21 @@ func (l *ledger) rowsFor(e Event) map[seriesID][]row {
 	series := map[seriesID][]row{}
 	for _, job := range q.Jobs {
 		entries := jobs[job]
-		if !slices.ContainsFunc(entries, func(s *entry) bool { return s.sent <= e.End }) {
-			continue
-		}
 		entries = entries[sort.Search(len(entries), func(i int) bool { return entries[i].Time >= q.From }):]
 		entries = entries[:sort.Search(len(entries), func(i int) bool { return entries[i].Time > q.To })]
 		for index := range jobSeries {
 			if !q.selects(index) {
 				continue
 			}
-			rows := make([]row, 0, len(entries))
+			var rows []row
 			for _, s := range entries {
 				if s.sent <= e.End {
 					rows = append(rows, row{s, s.value(index), s.saved < e.Start && !e.Read.IsPartial})
 				}
 			}
-			series[seriesID{job, index}] = rows
+			if len(rows) > 0 {
+				series[seriesID{job, index}] = rows
+			}
 		}
 	}
 	return series

@@ -29,6 +29,7 @@ const (
 const (
 	// toleratedShare is the least share of requests to be served with no fault, or one that is promised to cost nothing.
 	toleratedShare = 0.999
+	replicas       = 3
 
 	convergeStep = "converge"
 	sweepStep    = "read every row"
@@ -177,10 +178,18 @@ func (c *checker) status(e Event) {
 	case c.run.Faults && s.Holes+s.Doubts > 0:
 		c.violate(e, HonestStatus, "it reports a loss, though a copy of every row survives: %+v", *s)
 	}
-	for _, f := range c.faults {
-		if s.Converged && len(f.Fault.Down) > 0 && f.Start < e.Start && e.End < f.End {
-			c.violate(e, HonestStatus, "converged, while %v was down (%s)", f.Fault.Down, f.Fault.Name)
+	if !s.Converged {
+		return
+	}
+	var seats int
+	for _, n := range s.Nodes {
+		down := func(f Event) bool { return slices.Contains(f.Fault.Down, n.URL) && f.Start < e.Start && e.End < f.End }
+		if !slices.ContainsFunc(c.faults, down) {
+			seats += n.Shards
 		}
+	}
+	if seats != replicas*s.Shards {
+		c.violate(e, HonestStatus, "converged, but running nodes have %d seats of %d shards: %v", seats, s.Shards, s.Nodes)
 	}
 }
 

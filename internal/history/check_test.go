@@ -118,6 +118,11 @@ func (s *story) say(status Status) {
 	s.add(Event{Start: 5, End: 6, Code: http.StatusOK, Status: &status})
 }
 
+func (s *story) convergeWithout(node string) {
+	s.add(Event{End: 9, Fault: &Fault{Down: []string{node}}})
+	s.say(Status{Converged: true, Shards: 2, Nodes: []Seats{{"n0", 2}, {"n1", 2}, {"n2", 2}, {"n3", 0}}})
+}
+
 // broken returns the promises that the story breaks.
 func (s *story) broken(t *testing.T) (promises []Promise) {
 	report, err := Check(func(yield func(Event, error) bool) {
@@ -198,10 +203,9 @@ func TestDoctoredHistories(t *testing.T) {
 		{"refused by the node that is away", Export, func(s *story) { s.episode(Fault{Tolerated: true, Victims: []string{"n1"}}); s.refuse(1) }, none},
 		{"refused under many faults", Export, func(s *story) { s.episode(Fault{}); s.refuse(1) }, none},
 
-		{"converged with a node down", Export, func(s *story) {
-			s.add(Event{End: 9, Fault: &Fault{Down: []string{"n1"}}})
-			s.say(Status{Converged: true})
-		}, HonestStatus},
+		{"converged with a member down", Export, func(s *story) { s.convergeWithout("n1") }, HonestStatus},
+		{"converged with an empty node down", Export, func(s *story) { s.convergeWithout("n3") }, none},
+		{"converged with too few members", Export, func(s *story) { s.say(Status{Converged: true, Shards: 1, Nodes: []Seats{{"n0", 1}}}) }, HonestStatus},
 		{"converged with a stand-in", Export, func(s *story) { s.say(Status{Converged: true, StandIns: 1}) }, HonestStatus},
 		{"a needless hole", Export, func(s *story) { s.episode(Fault{}); s.say(Status{Holes: 1, Reasons: []string{"a hole"}}) }, HonestStatus},
 		{"never converged", Export, func(s *story) { s.events = slices.Delete(s.events, 7, 8) }, Converges},

@@ -82,6 +82,13 @@ type Status struct {
 	Shards    int      `json:"shards"`
 	Moves     int      `json:"moves"`
 	StandIns  int      `json:"stand_ins"`
+	Nodes     []Seats  `json:"nodes,omitempty"`
+}
+
+// Seats is the number of shards of which a node is a member.
+type Seats struct {
+	URL    string `json:"url"`
+	Shards int    `json:"shards"`
 }
 
 // Fault is a span of time that the run spent hurting the cluster.

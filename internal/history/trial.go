@@ -187,7 +187,8 @@ func (t *trial) recover(ctx context.Context) error {
 	if err := t.converge(ctx); err != nil {
 		return errors.Join(errors.New("the cluster did not converge"), context.Cause(ctx))
 	}
-	return t.allRunning()
+	// A node with no shards may still be starting.
+	return errors.Join(cluster.Each(t.cluster.Nodes, func(n *cluster.Node) error { return n.AwaitReady(ctx) }), t.allRunning())
 }
 
 func (t *trial) allRunning() error {

@@ -58,10 +58,16 @@ func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *U
 // updateFor is update for a start that has been admitted, and may have to be told of a rebuild.
 func (t *term) updateFor(id Identity, s *state, records []*quorum.Record) *Update {
 	u := t.update(s, records, id.Seen)
-	if entry := s.nodes[id.Node]; entry.rebuilt() {
-		u.Seal = &quorum.Seal{Generation: s.Generation, Start: entry.Start}
-	}
+	u.Seal = s.newSeal(id.Node)
 	return u
+}
+
+// newSeal returns what a rebuild has given a node, unless it has started since.
+func (s *state) newSeal(id quorum.NodeID) *quorum.Seal {
+	if entry := s.nodes[id]; entry.rebuilt() {
+		return &quorum.Seal{Generation: s.Generation, Start: entry.Start}
+	}
+	return nil
 }
 
 func (t *term) register(ctx context.Context, reg *Registration) (*Registered, error) {
@@ -228,7 +234,11 @@ func (t *term) lookup(ctx context.Context, req *LookupRequest) (*Update, error) 
 			records = append(records, r)
 		}
 	}
-	return t.update(s, records, req.Since), nil
+	u := t.update(s, records, req.Since)
+	if s.admit(req.Identity) == nil {
+		u.Seal = s.newSeal(req.Node) // or the records might fence the very start that they seat
+	}
+	return u, nil
 }
 
 func (t *term) propose(ctx context.Context, p *Proposal) (*Update, error) {

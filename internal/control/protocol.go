@@ -43,6 +43,8 @@ type Identity struct {
 	Node  quorum.NodeID
 	Start uint64
 	Seen  quorum.Epoch
+	// Nonce is that of the start's Registration. Unlike Start, it means the same after a rebuild.
+	Nonce uint64
 }
 
 // Registration is what a starting node found, before it wrote anything.

@@ -104,15 +104,24 @@ func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 	d.Rebuilding = false
 	for _, id := range slices.Sorted(maps.Keys(v.nodes)) {
 		entry := d.editNode(id)
+		node, heir := v.nodes[id], uint64(0)
+		// An empty disk may have registered with the empty control, which had no shard
+		// to mark or fence. That start is later than any that the witnesses remember.
+		if len(d.table) == 0 && !entry.rebuilt() && !node.Forgotten {
+			node, heir = entry.Node, entry.Nonces[0]
+		}
 		// Every start raised the epoch, so this count is above any that a node holds.
-		*entry = nodeEntry{Node: v.nodes[id], Start: uint64(d.Epoch), Draining: entry.Draining}
+		*entry = nodeEntry{Node: node, Start: uint64(d.Epoch), Draining: entry.Draining, Heir: heir}
 		entry.Node.Epoch = d.Epoch + 1
 	}
 	d.found(records)
 	for _, r := range records {
-		for _, m := range r.Members {
-			// An empty disk may have registered with the empty control, which had no shard to mark.
-			if t := h[m.Node]; t != nil && t.Start > 0 && len(t.Records) == 0 {
+		for i, m := range r.Members {
+			entry, t := d.nodes[m.Node], h[m.Node]
+			if entry.Heir != 0 {
+				r.Members[i].Fence = entry.Start
+			}
+			if entry.Heir != 0 || (t != nil && t.Start > 0 && len(t.Records) == 0) {
 				d.mark(r, m.Node, "started on an empty disk")
 			}
 		}

@@ -34,10 +34,22 @@ func (s *state) admit(id Identity) error {
 		return fmt.Errorf("node %q has not registered", id.Node)
 	case entry.Node.Forgotten:
 		return fmt.Errorf("%w, or rather: an operator has forgotten %s", ErrSuperseded, id.Node)
-	case id.Start != entry.Start && !entry.rebuilt():
+	case id.Start != entry.Start && (!entry.rebuilt() || !s.inherits(id, entry)):
 		return ErrSuperseded
 	}
 	return nil
+}
+
+// inherits reports whether a start from before a rebuild may take the count that
+// the rebuild gave its node. That would lift rule 8's fence from a frozen twin.
+func (s *state) inherits(id Identity, entry *nodeEntry) bool {
+	if entry.Heir != 0 {
+		return id.Nonce == entry.Heir
+	}
+	return !slices.ContainsFunc(s.involving[id.Node], func(r *quorum.Record) bool {
+		me := r.Member(id.Node)
+		return me != nil && id.Start < me.Fence && me.Fence < entry.Start
+	})
 }
 
 // register applies rules 2 and 7 to 9 to a start. live says that the node's current start is in touch.

@@ -46,6 +46,8 @@ type nodeEntry struct {
 	// Stop is set if the start stopped cleanly.
 	Stop     *cleanStop `cbor:"9,keyasint,omitempty"`
 	Draining bool       `cbor:"10,keyasint,omitempty"`
+	// Heir, after a rebuild, is the nonce of the start that registered with the empty control, if one did.
+	Heir uint64 `cbor:"11,keyasint,omitempty"`
 }
 
 type cleanStop struct {

@@ -36,6 +36,8 @@ type SessionConfig struct {
 type Session struct {
 	SessionConfig
 	rt sched.Runtime
+	// nonce tells this start from every other.
+	nonce uint64
 	// preferred is the index of the control process that answered last.
 	preferred atomic.Int64
 	// seen is the epoch up to which control has sent every record that involves this node.
@@ -48,7 +50,7 @@ type Session struct {
 
 // NewSession returns a session that has not registered.
 func NewSession(cfg SessionConfig) *Session {
-	return &Session{SessionConfig: cfg, rt: cfg.View.rt}
+	return &Session{SessionConfig: cfg, rt: cfg.View.rt, nonce: cfg.View.rt.Uint64()}
 }
 
 // Join registers this start, waiting for control as long as it takes (rule 2).
@@ -57,7 +59,7 @@ func (s *Session) Join(ctx context.Context) error {
 	boot := s.Store.Boot()
 	s.recall(boot.Meta)
 	req := &control.Registration{
-		Node: s.Self, Nonce: s.rt.Uint64(), Seen: s.remembered.Seen,
+		Node: s.Self, Nonce: s.nonce, Seen: s.remembered.Seen,
 		Disk: boot.Disk, NewDisk: boot.Disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
 	}
 	if req.NewDisk == 0 {
@@ -117,7 +119,7 @@ func (s *Session) Leave(ctx context.Context) error {
 }
 
 func (s *Session) identity() control.Identity {
-	return control.Identity{Node: s.Self.ID, Start: s.View.sealed().Start, Seen: quorum.Epoch(s.seen.Load())}
+	return control.Identity{Node: s.Self.ID, Start: s.View.sealed().Start, Seen: quorum.Epoch(s.seen.Load()), Nonce: s.nonce}
 }
 
 // Failed calls are repeated at pauses that double from firstRetry to lastRetry.

@@ -204,6 +204,45 @@ func TestRule8AFrozenTwinIsFenced(t *testing.T) {
 	})
 }
 
+func TestRule8ARebuildDoesNotLiftTheFence(t *testing.T) {
+	for name, replacedFirst := range map[string]bool{"replaced before control is lost": true, "replaced after": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.b.Isolate()
+				twin := s.b.Replace()
+				if replacedFirst {
+					s.b.Start()
+					s.Converge()
+				}
+				// The new machine is the first that the empty control hears from.
+				lifts := []func(){s.drop(calls(s.a, "control.")), s.drop(calls(s.c, "control."))}
+				s.Control.Wipe()
+				s.Control.Start()
+				s.b.AwaitServing()
+				process := s.b.Process
+				for _, lift := range lifts {
+					lift()
+				}
+				s.Sleep(time.Minute)
+				s.saveOnTwo()
+
+				// The twin wakes, and hears from control before any peer can tell it of the fence.
+				s.cut(twin, s.b)
+				for _, m := range s.Control.Members {
+					s.Net.Mend(twin.Addr, m.Addr)
+					s.Net.Mend(m.Addr, twin.Addr)
+				}
+				twin.Process.Resume()
+				s.Sleep(time.Minute)
+				s.CheckVouchers()
+				s.False(twin.Running())
+				s.Same(process, s.b.Process)
+				s.unaided()
+			})
+		})
+	}
+}
+
 func TestRule9TwoLostDisksAreADoubt(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)

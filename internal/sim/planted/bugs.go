@@ -55,6 +55,9 @@ var bugs = []bug{
 	{"rule 8: a new disk does not fence the old one", "TestRule8AFrozenTwinIsFenced", []edit{
 		{"control/register.go", "r.Member(id).Fence = old.Start + 1", ""},
 	}},
+	{"rule 8: a rebuild of control lifts the fence", "TestRule8ARebuildDoesNotLiftTheFence", []edit{
+		{"control/register.go", " || !s.inherits(id, entry)", ""},
+	}},
 	{"rule 9: two marks are no doubt", "TestRule9TwoLostDisksAreADoubt", []edit{
 		{"control/register.go", "other.Node != id && other.Forgetful", "false"},
 	}},

@@ -26,8 +26,8 @@ common cut to hash.
 | Hash by key, and settle the keys that differ by their rows | Built |
 
 Rows only grow. So whatever one replica showed, another must show once its index claims all that the first held. If it then lacks
-a row, its index lies; if it never gets that far, it is merely behind. Only the keys of writes in flight take this path. Three
-replicas of 3.75 M rows took 0.55 s.
+a row, its index lies; if it never gets that far, it is merely behind. Only the keys of writes in flight take this path. On a busy
+shared machine, three replicas of 45 M rows in one shard took 8 s, and 19 s, with no false alarm, while 1.5 M rows/s arrived.
 
 Two mistakes showed on a real cluster. Progress counted shards, and stood at 98% with no row read because one tenant left most
 shards empty; it now counts writes. And replicas that have all lost a row agree with each other, so verify also reports holes.

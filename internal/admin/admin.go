@@ -50,11 +50,12 @@ type Admin struct {
 	cfg      Config
 	overview overviewCache
 	meter    meter
+	scanRows int64
 }
 
 // New returns an Admin, and registers the calls that it serves for other nodes.
 func New(cfg Config) *Admin {
-	a := &Admin{cfg: cfg}
+	a := &Admin{cfg: cfg, scanRows: scanRows}
 	pingMethod.Handle(cfg.Endpoint, func(context.Context, *empty) (*empty, error) { return &empty{}, nil })
 	reportMethod.Handle(cfg.Endpoint, a.serveReport)
 	partsMethod.Handle(cfg.Endpoint, a.serveParts)

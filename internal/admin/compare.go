@@ -41,6 +41,7 @@ type compareRequest struct {
 // comparison covers the keys up to Last, unless it has Failures: then it must be made again.
 type comparison struct {
 	Last     extent.Key
+	Share    float64 // of the work that was asked for
 	Rows     int64
 	Problems []Problem
 	Failures []Problem
@@ -61,8 +62,9 @@ func (a *Admin) serveCompare(ctx context.Context, req *compareRequest) (*compari
 	}
 	c := &comparer{Admin: a, req: req}
 	if sums, ok := scanAll(ctx, c, sumsMethod, req.Nodes, scanRequest{Keys: extent.Ranges{req.Keys}}); ok {
-		var batches []extent.Ranges
-		c.Last, c.Rows, batches = differingKeys(sums)
+		shortest := slices.MinFunc(sums, func(a, b *sumsReply) int { return a.Last.Compare(b.Last) })
+		total, batches := differingKeys(sums, shortest.Last)
+		c.Last, c.Share, c.Rows = shortest.Last, shortest.Share, total
 		for _, keys := range batches {
 			if !c.compareRows(ctx, keys) {
 				break
@@ -97,15 +99,14 @@ func (c *comparer) problem(kind ProblemKind, node quorum.NodeID, missing int64, 
 	return Problem{Kind: kind, Node: node, Shard: c.req.Shard.Keys, Day: c.req.Day, Rows: missing, Detail: detail}
 }
 
-// differingKeys returns the last key that all replicas summed, the rows up to it,
-// and in batches the keys on which they disagree.
-func differingKeys(replies []*sumsReply) (last extent.Key, total int64, batches []extent.Ranges) {
+// differingKeys returns the rows up to last, and in batches the keys there on which
+// the replicas disagree.
+func differingKeys(replies []*sumsReply, last extent.Key) (total int64, batches []extent.Ranges) {
 	type votes struct {
 		first    keySum
 		agreeing int
 		rows     int64
 	}
-	last = slices.MinFunc(replies, func(a, b *sumsReply) int { return a.Last.Compare(b.Last) }).Last
 	byKey := make(map[extent.Key]votes, len(replies[0].Sums))
 	for _, reply := range replies {
 		for _, sum := range reply.Sums {
@@ -138,7 +139,7 @@ func differingKeys(replies []*sumsReply) (last extent.Key, total int64, batches 
 	for i := range batches {
 		batches[i] = extent.RangesOf(batches[i]...)
 	}
-	return last, total, batches
+	return total, batches
 }
 
 // compareRows settles the keys whose sums differ, and reports whether it could.

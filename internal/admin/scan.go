@@ -58,6 +58,8 @@ type dayWrites struct {
 type sumsReply struct {
 	Sums []keySum
 	Last extent.Key
+	// Share is about how much of the work that was asked for this is, from 0 to 1.
+	Share float64
 }
 
 type keySum struct {
@@ -106,7 +108,8 @@ func (a *Admin) serveSums(ctx context.Context, req *scanRequest) (*sumsReply, er
 		return nil, err
 	}
 	defer s.snapshot.Close()
-	reply := &sumsReply{Last: s.limit(scanRows)}
+	reply := &sumsReply{}
+	reply.Last, reply.Share = s.limit(a.scanRows)
 	var buf []byte
 	err = s.each(ctx, func(series *rows.Series, samples *rows.Samples) {
 		if n := len(reply.Sums); n == 0 || reply.Sums[n-1].Key != series.Key {
@@ -231,21 +234,23 @@ func (s *scan) blocks(p openPart) ([]part.Block, extent.Ranges) {
 	return slices.DeleteFunc(slices.Clone(p.reader.Footer().Blocks), func(b part.Block) bool { return !keys.Overlaps(b.Keys) }), keys
 }
 
-// limit cuts the scan short where its parts reach about budget rows, and returns its last key.
-func (s *scan) limit(budget int64) extent.Key {
+// limit cuts the scan short where its parts reach about budget rows. It returns
+// the last key, and the share of the parts' rows that is left in the scan.
+func (s *scan) limit(budget int64) (last extent.Key, share float64) {
 	var all []part.Block
 	for _, p := range s.parts {
 		blocks, _ := s.blocks(p)
 		all = append(all, blocks...)
 	}
 	slices.SortFunc(all, func(a, b part.Block) int { return a.Keys.Last.Compare(b.Keys.Last) })
+	var total int64
 	for _, b := range all {
-		if budget -= b.Rows + rowsPerSeries*b.Series; budget <= 0 {
+		before := total
+		if total += b.Rows + rowsPerSeries*b.Series; before < budget && budget <= total {
 			s.keys = s.keys.Intersect(extent.Ranges{{Last: b.Keys.Last}})
-			break
 		}
 	}
-	return s.keys[len(s.keys)-1].Last
+	return s.keys[len(s.keys)-1].Last, float64(budget) / float64(max(total, budget))
 }
 
 // each visits every series that has rows, in order, with the union of its copies.

@@ -102,6 +102,8 @@ type walk struct {
 	keys extent.Range
 	// days has the number of writes on each day that any member knows.
 	days map[extent.Day]int64
+	// left is how many writes of the present day have yet to count as progress.
+	left int64
 	// excused are the nodes that were found behind or silent. They are not asked again.
 	excused []quorum.NodeID
 }
@@ -128,6 +130,7 @@ func (w *walk) survey(ctx context.Context) {
 
 func (w *walk) compare(ctx context.Context) {
 	for _, day := range slices.Sorted(maps.Keys(w.days)) {
+		w.left = w.days[day]
 		ok := w.sweep(ctx, func(r *quorum.Record, nodes []quorum.NodeID, keys extent.Range) (*comparison, error) {
 			// Sums travel only among the members; one of them does the comparing.
 			lead := nodes[max(slices.IndexFunc(nodes, func(n quorum.NodeID) bool { return !w.cfg.View.Suspect(n) }), 0)]
@@ -136,7 +139,7 @@ func (w *walk) compare(ctx context.Context) {
 		if !ok {
 			return
 		}
-		w.advance(0, w.days[day])
+		w.advance(0, w.left)
 	}
 }
 
@@ -186,7 +189,9 @@ func (w *walk) members(r *quorum.Record) []quorum.NodeID {
 
 func (w *walk) record(c *comparison) {
 	w.note(c.Problems...)
-	w.advance(c.Rows, 0)
+	done := int64(c.Share * float64(w.left))
+	w.left -= done
+	w.advance(c.Rows, done)
 	for _, p := range c.Problems {
 		if p.Kind == Behind {
 			w.excused = append(w.excused, p.Node)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ type comparer struct {
 	*Admin
 	comparison
 	req *compareRequest
-	// stale is set if a replica has a newer record of the shard.
+	// stale is set if a replica has left the shard.
 	stale error
 }
 
@@ -65,8 +66,8 @@ func (a *Admin) serveCompare(ctx context.Context, req *compareRequest) (*compari
 		shortest := slices.MinFunc(sums, func(a, b *sumsReply) int { return a.Last.Compare(b.Last) })
 		total, batches := differingKeys(sums, shortest.Last)
 		c.Last, c.Share, c.Rows = shortest.Last, shortest.Share, total
-		for _, keys := range batches {
-			if !c.compareRows(ctx, keys) {
+		for _, batch := range batches {
+			if !c.compareRows(ctx, batch) {
 				break
 			}
 		}
@@ -99,21 +100,25 @@ func (c *comparer) problem(kind ProblemKind, node quorum.NodeID, missing int64, 
 	return Problem{Kind: kind, Node: node, Shard: c.req.Shard.Keys, Day: c.req.Day, Rows: missing, Detail: detail}
 }
 
-// differingKeys returns the rows up to last, and in batches the keys there on which
-// the replicas disagree.
-func differingKeys(replies []*sumsReply, last extent.Key) (total int64, batches []extent.Ranges) {
+// differingKeys returns the rows up to last, and in batches the keys and hours
+// there on which the replicas disagree.
+func differingKeys(replies []*sumsReply, last extent.Key) (total int64, batches []scanRequest) {
+	type keyHour struct {
+		key  extent.Key
+		hour int64
+	}
 	type votes struct {
 		first    keySum
 		agreeing int
 		rows     int64
 	}
-	byKey := make(map[extent.Key]votes, len(replies[0].Sums))
+	tallies := make(map[keyHour]votes, len(replies[0].Sums))
 	for _, reply := range replies {
 		for _, sum := range reply.Sums {
 			if last.Less(sum.Key) {
 				break
 			}
-			v, ok := byKey[sum.Key]
+			v, ok := tallies[keyHour{sum.Key, sum.Hour}]
 			if !ok {
 				v.first = sum
 			}
@@ -121,32 +126,34 @@ func differingKeys(replies []*sumsReply, last extent.Key) (total int64, batches 
 				v.agreeing++
 			}
 			v.rows = max(v.rows, sum.Rows)
-			byKey[sum.Key] = v
+			tallies[keyHour{sum.Key, sum.Hour}] = v
 		}
 	}
-	maps.DeleteFunc(byKey, func(_ extent.Key, v votes) bool {
+	maps.DeleteFunc(tallies, func(_ keyHour, v votes) bool {
 		total += v.rows
 		return v.agreeing == len(replies)
 	})
 	var room int64
-	for _, key := range slices.SortedFunc(maps.Keys(byKey), extent.Key.Compare) {
-		if room <= 0 {
-			batches, room = append(batches, nil), detailRows
+	byHour := func(a, b keyHour) int { return cmp.Or(cmp.Compare(a.hour, b.hour), a.key.Compare(b.key)) }
+	for _, at := range slices.SortedFunc(maps.Keys(tallies), byHour) {
+		if room <= 0 || batches[len(batches)-1].Hour != at.hour {
+			batches, room = append(batches, scanRequest{Hour: at.hour}), detailRows
 		}
-		room -= byKey[key].rows + rowsPerSeries
-		batches[len(batches)-1] = append(batches[len(batches)-1], extent.Range{First: key, Last: key})
+		room -= tallies[at].rows + rowsPerSeries
+		batch := &batches[len(batches)-1]
+		batch.Keys = append(batch.Keys, extent.Range{First: at.key, Last: at.key})
 	}
 	for i := range batches {
-		batches[i] = extent.RangesOf(batches[i]...)
+		batches[i].Keys = extent.RangesOf(batches[i].Keys...)
 	}
 	return total, batches
 }
 
 // compareRows settles the keys whose sums differ, and reports whether it could.
-func (c *comparer) compareRows(ctx context.Context, keys extent.Ranges) bool {
+func (c *comparer) compareRows(ctx context.Context, batch scanRequest) bool {
 	// A replica that is behind has been waited for once, and has nothing more to prove.
 	nodes := slices.DeleteFunc(slices.Clone(c.req.Nodes), func(n quorum.NodeID) bool { return isBehind(c.Problems, n) })
-	shown, ok := scanAll(ctx, c, rowsMethod, nodes, scanRequest{Keys: keys})
+	shown, ok := scanAll(ctx, c, rowsMethod, nodes, batch)
 	if !ok {
 		return false
 	}
@@ -157,7 +164,8 @@ func (c *comparer) compareRows(ctx context.Context, keys extent.Ranges) bool {
 			lacking = append(lacking, nodes[i])
 		}
 	}
-	shown, ok = scanAll(ctx, c, rowsMethod, lacking, scanRequest{Keys: keys, Await: held, Patience: catchUpPatience})
+	batch.Await, batch.Patience = held, catchUpPatience
+	shown, ok = scanAll(ctx, c, rowsMethod, lacking, batch)
 	if !ok {
 		return false
 	}
@@ -165,7 +173,7 @@ func (c *comparer) compareRows(ctx context.Context, keys extent.Ranges) bool {
 		missing, example := missingRows(expected, reply.Series)
 		switch {
 		case missing == 0 || c.req.Day < c.cfg.View.Horizon():
-		case reply.Claimed.Contains(held.ClipTo(keys)):
+		case reply.Claimed.Contains(held.ClipTo(batch.Keys)):
 			c.Problems = append(c.Problems, c.problem(Mismatch, lacking[i], missing, example))
 		default:
 			c.Problems = append(c.Problems, c.problem(Behind, lacking[i], missing, example))

@@ -28,6 +28,8 @@ const (
 	scanRows = 4 << 20
 	// rowsPerSeries is what opening a series counts for against scanRows.
 	rowsPerSeries = 32
+	// hourMillis is the grain of sums, so that a row in flight puts only its hour in question.
+	hourMillis = 60 * 60 * 1000
 )
 
 // errDamaged reports that a scan found a bad block, which the store now knows of.
@@ -43,6 +45,8 @@ type scanRequest struct {
 	Shard *quorum.Record
 	Day   extent.Day
 	Keys  extent.Ranges
+	// Hour, counted from the day's start, is that of the rows to show. Sums are of the whole day.
+	Hour int64
 	// Await is what the replica should hold before it reads, if that takes no longer than Patience.
 	Await    extent.Extent
 	Patience time.Duration
@@ -54,7 +58,7 @@ type dayWrites struct {
 	Writes int64
 }
 
-// sumsReply has a sum for every key with rows, from the first asked for to Last.
+// sumsReply has a sum for every key and hour with rows, from the first asked for to Last.
 type sumsReply struct {
 	Sums []keySum
 	Last extent.Key
@@ -65,6 +69,7 @@ type sumsReply struct {
 type keySum struct {
 	_    struct{} `cbor:",toarray"`
 	Key  extent.Key
+	Hour int64
 	Rows int64
 	Hash uint64
 }
@@ -82,7 +87,7 @@ type seriesRows struct {
 }
 
 func (a *Admin) serveDays(_ context.Context, req *scanRequest) (*[]dayWrites, error) {
-	if err := a.checkEpoch(req); err != nil {
+	if err := a.checkSeat(req); err != nil {
 		return nil, err
 	}
 	var days []dayWrites
@@ -92,14 +97,24 @@ func (a *Admin) serveDays(_ context.Context, req *scanRequest) (*[]dayWrites, er
 	return &days, nil
 }
 
-// checkEpoch fails if the shard has changed, since this node may have released its rows.
-func (a *Admin) checkEpoch(req *scanRequest) error {
-	if req.Shard == nil || len(req.Keys) == 0 {
-		return errors.New("the request names no shard or no keys")
+// checkSeat fails if this node has left the shard since the request's epoch, as it
+// may have released its rows. Splits and other members' moves do not spoil a scan.
+func (a *Admin) checkSeat(req *scanRequest) error {
+	self := a.cfg.View.Self()
+	if req.Shard == nil || req.Shard.Member(self) == nil || len(req.Keys) == 0 {
+		return errors.New("the request names no shard of this node, or no keys")
 	}
 	a.cfg.View.Adopt(req.Shard)
-	_, err := a.cfg.View.Table().Match(req.Shard.Ref())
-	return err
+	current := a.cfg.View.Shards(req.Shard.Keys)
+	if len(current) == 0 {
+		return quorum.ErrUnproven
+	}
+	for _, r := range current {
+		if seat := r.Member(self); seat == nil || seat.Since != req.Shard.Member(self).Since {
+			return &quorum.StaleError{Records: current}
+		}
+	}
+	return nil
 }
 
 func (a *Admin) serveSums(ctx context.Context, req *scanRequest) (*sumsReply, error) {
@@ -111,31 +126,43 @@ func (a *Admin) serveSums(ctx context.Context, req *scanRequest) (*sumsReply, er
 	reply := &sumsReply{}
 	reply.Last, reply.Share = s.limit(a.scanRows)
 	var buf []byte
-	err = s.each(ctx, func(series *rows.Series, samples *rows.Samples) {
-		if n := len(reply.Sums); n == 0 || reply.Sums[n-1].Key != series.Key {
-			reply.Sums = append(reply.Sums, keySum{Key: series.Key})
+	err = s.each(ctx, req.Day.Start(), req.Day.End(), func(series *rows.Series, samples *rows.Samples) {
+		for from := 0; from < samples.Len(); {
+			hour := (samples.Times[from] - req.Day.Start()) / hourMillis
+			to, _ := slices.BinarySearch(samples.Times, req.Day.Start()+(hour+1)*hourMillis)
+			buf = appendRows(buf[:0], series, samples, from, to)
+			reply.add(keySum{Key: series.Key, Hour: hour, Rows: int64(to - from), Hash: xxh3.Hash(buf)})
+			from = to
 		}
-		sum := &reply.Sums[len(reply.Sums)-1]
-		buf = appendRows(buf[:0], series, samples)
-		sum.Rows, sum.Hash = sum.Rows+int64(samples.Len()), xxh3.HashSeed(buf, sum.Hash)
 	})
-	return reply, cmp.Or(err, a.checkEpoch(req))
+	return reply, cmp.Or(err, a.checkSeat(req))
 }
 
-// appendRows appends bytes that differ if the series or any of its rows does.
-func appendRows(b []byte, series *rows.Series, samples *rows.Samples) []byte {
+// add includes one series' sum. Series that share a key share their sums.
+func (r *sumsReply) add(sum keySum) {
+	for i := len(r.Sums) - 1; i >= 0 && r.Sums[i].Key == sum.Key; i-- {
+		if earlier := &r.Sums[i]; earlier.Hour == sum.Hour {
+			earlier.Rows, earlier.Hash = earlier.Rows+sum.Rows, earlier.Hash+sum.Hash
+			return
+		}
+	}
+	r.Sums = append(r.Sums, sum)
+}
+
+// appendRows appends bytes that differ if the series or any of samples[from:to] does.
+func appendRows(b []byte, series *rows.Series, samples *rows.Samples, from, to int) []byte {
 	appendText := func(text string) { b = append(binary.AppendUvarint(b, uint64(len(text))), text...) }
 	appendText(series.Tenant)
 	appendText(series.Labels)
-	for i, t := range samples.Times {
-		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, uint64(t)), samples.Values[i])
+	for i := from; i < to; i++ {
+		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, uint64(samples.Times[i])), samples.Values[i])
 		appendText(samples.Extra(i))
 	}
 	return b
 }
 
 func (a *Admin) serveRows(ctx context.Context, req *scanRequest) (*rowsReply, error) {
-	if err := a.checkEpoch(req); err != nil {
+	if err := a.checkSeat(req); err != nil {
 		return nil, err
 	}
 	a.awaitHeld(ctx, req)
@@ -145,7 +172,8 @@ func (a *Admin) serveRows(ctx context.Context, req *scanRequest) (*rowsReply, er
 	}
 	defer s.snapshot.Close()
 	reply := &rowsReply{Claimed: s.claimed}
-	err = s.each(ctx, func(series *rows.Series, samples *rows.Samples) {
+	start := req.Day.Start() + req.Hour*hourMillis
+	err = s.each(ctx, start, start+hourMillis-1, func(series *rows.Series, samples *rows.Samples) {
 		reply.Series = append(reply.Series, seriesRows{*series, samples.Clone()})
 	})
 	if err != nil {
@@ -153,7 +181,7 @@ func (a *Admin) serveRows(ctx context.Context, req *scanRequest) (*rowsReply, er
 	}
 	err = a.cfg.Store.Sync(ctx)
 	reply.Held = a.held(req).Union(s.claimed)
-	return reply, cmp.Or(err, a.checkEpoch(req))
+	return reply, cmp.Or(err, a.checkSeat(req))
 }
 
 func (a *Admin) held(req *scanRequest) extent.Extent {
@@ -192,11 +220,11 @@ type openPart struct {
 // source is one copy of a series, in a block or in a head.
 type source struct {
 	series *rows.Series
-	read   func(into *rows.Samples) error
+	read   func(minT, maxT int64, into *rows.Samples) error
 }
 
 func (a *Admin) openScan(ctx context.Context, req *scanRequest) (*scan, error) {
-	if err := a.checkEpoch(req); err != nil {
+	if err := a.checkSeat(req); err != nil {
 		return nil, err
 	}
 	s := &scan{store: a.cfg.Store, snapshot: a.cfg.Store.Snapshot(req.Shard.Keys, req.Day, req.Day), keys: req.Keys}
@@ -253,20 +281,26 @@ func (s *scan) limit(budget int64) (last extent.Key, share float64) {
 	return s.keys[len(s.keys)-1].Last, float64(budget) / float64(max(total, budget))
 }
 
-// each visits every series that has rows, in order, with the union of its copies.
-func (s *scan) each(ctx context.Context, visit func(*rows.Series, *rows.Samples)) error {
-	sources := s.headSources()
+// each visits every series that has rows from minT to maxT, in order, with the union of its copies.
+func (s *scan) each(ctx context.Context, minT, maxT int64, visit func(*rows.Series, *rows.Samples)) error {
+	// Oldest first, a series' copies mostly join up in order, and need no sorting.
+	slices.SortStableFunc(s.parts, func(a, b openPart) int { return cmp.Compare(a.MinTime, b.MinTime) })
+	var sources []source
 	for _, p := range s.parts {
+		if p.MaxTime < minT || maxT < p.MinTime {
+			continue
+		}
 		more, err := s.partSources(ctx, p)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		sources = append(sources, more...)
 	}
+	sources = append(sources, s.headSources()...)
 	slices.SortStableFunc(sources, func(a, b source) int { return rows.Compare(a.series, b.series) })
 	var one, all rows.Samples
 	for i, src := range sources {
-		if err := src.read(&one); err != nil {
+		if err := src.read(minT, maxT, &one); err != nil {
 			return err
 		}
 		all.AppendAll(&one)
@@ -284,8 +318,8 @@ func (s *scan) headSources() []source {
 	for _, h := range s.heads {
 		for _, keys := range s.keys.Intersect(h.Extent.Keys()) {
 			for _, series := range h.SeriesIn(keys) {
-				sources = append(sources, source{series, func(into *rows.Samples) error {
-					h.Read(series, extent.MinDay.Start(), extent.MaxDay.End(), into)
+				sources = append(sources, source{series, func(minT, maxT int64, into *rows.Samples) error {
+					h.Read(series, minT, maxT, into)
 					return nil
 				}})
 			}
@@ -309,8 +343,8 @@ func (s *scan) partSources(ctx context.Context, p openPart) ([]source, error) {
 			if err != nil {
 				return nil, s.fail(ctx, p.Part, err)
 			}
-			sources = append(sources, source{series, func(into *rows.Samples) error {
-				if err := contents.Samples(i, extent.MinDay.Start(), extent.MaxDay.End(), into); err != nil {
+			sources = append(sources, source{series, func(minT, maxT int64, into *rows.Samples) error {
+				if err := contents.Samples(i, minT, maxT, into); err != nil {
 					return s.fail(ctx, p.Part, err)
 				}
 				return nil

@@ -153,6 +153,9 @@ func (w *walk) sweep(ctx context.Context, step func(*quorum.Record, []quorum.Nod
 			c, err = step(r, nodes, keys)
 		}
 		if err == nil && len(c.Failures) == 0 {
+			if keys != rest { // the shard has split, and nothing says how its rows divide
+				c.Share = 0
+			}
 			w.record(c)
 			if c.Last == rest.Last {
 				return true
@@ -164,6 +167,9 @@ func (w *walk) sweep(ctx context.Context, step func(*quorum.Record, []quorum.Nod
 		failures++
 		if stale, ok := errors.AsType[*quorum.StaleError](err); ok {
 			w.cfg.View.Adopt(stale.Records...)
+		}
+		if w.cfg.View.Table().At(rest.First).Epoch > r.Epoch {
+			failures = 0 // a shard that changes is no fault of its members
 		}
 		switch {
 		case ctx.Err() != nil || err != nil && failures >= verifyAttempts:

@@ -188,12 +188,17 @@ func TestLineageFollowsAPartAcrossReplicas(t *testing.T) {
 
 func TestVerifyIsQuietUnderIngestAndFindsRot(t *testing.T) {
 	f := start(t, cluster.Config{Nodes: 4, NodeFlags: []string{"--flush-interval=200ms"}}, oneTenant)
-	stop := f.d.Start(f.ctx, load.Plan{Senders: 4, Rate: 50_000}, 0)
+	// Each burst is bounded: where verify is slower than ingest, as under the race
+	// detector, endless ingest would give every run more rows than the one before.
 	for range 5 {
+		burst := make(chan error, 1)
+		go func() { burst <- f.d.Advance(f.ctx, 15, load.Plan{Senders: 4, Rate: 50_000}) }()
 		f.awaitRows(6000)
-		require.Positive(t, ask[admin.Verification](f, "verify").Rows)
+		for ingesting := true; ingesting; ingesting = len(burst) == 0 {
+			require.Positive(t, ask[admin.Verification](f, "verify").Rows)
+		}
+		f.must(<-burst)
 	}
-	f.must(stop())
 	f.converge()
 	f.settle(f.Nodes...)
 

@@ -144,6 +144,7 @@ func TestWideSplitIsFetchedABlockAtATimeThroughARestart(t *testing.T) {
 		f.settle(n)
 		wide := func(c lineage.Claim) bool { return len(c.Outputs) >= width }
 		require.True(t, slices.ContainsFunc(f.claimsBehind(n, f.parts(n)[0]), wide), "one claim made the fragments")
+		require.GreaterOrEqual(t, len(f.parts(n)), width)
 	}
 	total := f.peers[0].In(f.converge()).Bytes
 

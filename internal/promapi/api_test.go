@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
+	"github.com/corvane-telemetry/stemma/internal/query"
 	"github.com/corvane-telemetry/stemma/internal/query/querytest"
 	"github.com/corvane-telemetry/stemma/internal/quorum"
 	"github.com/corvane-telemetry/stemma/internal/rows"
@@ -208,6 +209,24 @@ func TestLimitsOnSize(t *testing.T) {
 	for _, text := range []string{"vector(1)", "load"} { // these read little and compute much
 		f.fails("query_range?start=0&end=100&step=1&query="+text, http.StatusUnprocessableEntity, "limit of 5 samples")
 	}
+}
+
+func TestTheEnginesPointsCountAsMemory(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 10 << 10})
+	f.writeSample()
+	f.fails("query_range?query=-up&start=0&end=1000&step=1", http.StatusUnprocessableEntity, "10 KiB in memory")
+	f.fails("query?query=vector(1)[1s:1ms]", http.StatusUnprocessableEntity, "10 KiB in memory")
+}
+
+func TestLargeQueriesCannotStarveSmallOnes(t *testing.T) {
+	node := newUsage(1<<30, nil)
+	hog, large := node.newBudget("a", Limits{}), node.newBudget("b", Limits{})
+	require.NoError(t, hog.charge(query.Cost{Bytes: 1 << 30}))
+	require.Equal(t, http.StatusServiceUnavailable, classify(large.charge(query.Cost{Bytes: 1 << 20})).status)
+	large.release()
+	require.NoError(t, node.newBudget("b", Limits{}).charge(query.Cost{Bytes: 1 << 10}))
+	hog.release()
+	require.NoError(t, node.newBudget("b", Limits{}).charge(query.Cost{Bytes: 1 << 20}))
 }
 
 func TestLimitsOnTimeAndConcurrency(t *testing.T) {

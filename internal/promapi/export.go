@@ -3,19 +3,14 @@ package promapi
 import (
 	"encoding/json"
 	"net/http"
-	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/jsonl"
 	"github.com/corvane-telemetry/stemma/internal/query"
 )
 
-const (
-	// exportChunkBytes is how much of an export is sent at a time. Until the first
-	// chunk has gone, a failure still gets an error status.
-	exportChunkBytes = 1 << 20
-	// exportStall is how long a client may take to accept one chunk.
-	exportStall = 2 * time.Minute
-)
+// exportChunkBytes is how much of an export is sent at a time. Until the first
+// chunk has gone, a failure still gets an error status.
+const exportChunkBytes = 1 << 20
 
 // export streams raw rows as JSON lines. It holds one page at a time, so only the limit on concurrency applies.
 func (a *API) export(c *call) error {
@@ -26,14 +21,11 @@ func (a *API) export(c *call) error {
 	if err := c.admit(); err != nil {
 		return err
 	}
-	control := http.NewResponseController(c.w)
 	var buf []byte
 	begun := false
 	send := func() error {
 		c.w.Header().Set("Content-Type", "application/stream+json; charset=utf-8")
-		_ = control.SetWriteDeadline(time.Now().Add(exportStall)) // not every writer has deadlines
-		defer func() { _ = control.SetWriteDeadline(time.Time{}) }()
-		_, err := c.w.Write(buf)
+		_, err := impatientWriter{c.w}.Write(buf)
 		buf, begun = buf[:0], true
 		return err
 	}
@@ -53,7 +45,7 @@ func (a *API) export(c *call) error {
 		// The line says why. Breaking the connection tells even a client that does not read it.
 		buf = jsonl.AppendError(buf, err)
 		if send() == nil {
-			_ = control.Flush()
+			_ = http.NewResponseController(c.w).Flush()
 		}
 		panic(http.ErrAbortHandler)
 	case !c.gaps.IsEmpty():

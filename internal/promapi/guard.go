@@ -19,6 +19,8 @@ const (
 	// MaxSubquerySteps bounds the steps of all a query's subqueries together. The
 	// engine sets memory aside for each step before it counts a single sample.
 	MaxSubquerySteps = 2_000_000
+	// pointsPerStep is about how much that is.
+	pointsPerStep = 4
 
 	// defaultSubqueryStep is the step of a subquery that names none.
 	defaultSubqueryStep = time.Minute
@@ -41,7 +43,8 @@ func checkOperators(text string, limit int) error {
 	return badParam("query", fmt.Errorf("the query exceeds the limit of %d operators, brackets and commas", limit))
 }
 
-func checkSubqueries(stmt *parser.EvalStmt) (err error) {
+// admitSubqueries checks the steps of a statement's subqueries, and reserves memory for them.
+func (c *call) admitSubqueries(stmt *parser.EvalStmt) (err error) {
 	var steps float64 // so that no sum overflows
 	parser.Inspect(stmt.Expr, func(node parser.Node, path []parser.Node) error {
 		subquery, ok := node.(*parser.SubqueryExpr)
@@ -62,5 +65,8 @@ func checkSubqueries(stmt *parser.EvalStmt) (err error) {
 		}
 		return err
 	})
-	return err
+	if err != nil || steps == 0 {
+		return err
+	}
+	return c.reserve(int64(steps) * pointsPerStep)
 }

@@ -61,6 +61,7 @@ type budget struct {
 	limits   Limits
 	admitted bool
 	spent    query.Cost
+	reserved int64 // points
 }
 
 func (u *usage) newBudget(tenant string, limits Limits) *budget {
@@ -97,6 +98,16 @@ func (b *budget) charge(cost query.Cost) error {
 			fmt.Errorf("the queries on this node hold their limit of %s; try again", humanize.IBytes(uint64(b.usage.maxBytes)))}
 	}
 	return nil
+}
+
+// reserve charges for points that the engine may compute. It never holds more than the limit on samples.
+func (b *budget) reserve(points int64) error {
+	const pointBytes = 16
+	b.usage.mu.Lock()
+	points = min(points, b.limits.MaxSamples-b.reserved)
+	b.reserved += points
+	b.usage.mu.Unlock()
+	return b.charge(query.Cost{Bytes: points * pointBytes})
 }
 
 // smallShare is the fraction of the memory limit below which a query runs however

@@ -64,7 +64,7 @@ func (a *API) evaluate(c *call, prepare func(context.Context, *promql.Engine, pr
 		return badParam("query", err)
 	}
 	defer q.Close()
-	if err := checkSubqueries(q.Statement().(*parser.EvalStmt)); err != nil {
+	if err := c.admitSubqueries(q.Statement().(*parser.EvalStmt)); err != nil {
 		return err
 	}
 	result := c.exec(ctx, q)

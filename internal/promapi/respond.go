@@ -1,7 +1,9 @@
 package promapi
 
 import (
+	"net/http"
 	"slices"
+	"time"
 
 	jsoniter "github.com/json-iterator/go"
 	"github.com/prometheus/prometheus/model/labels"
@@ -15,11 +17,24 @@ import (
 const (
 	// flushBytes is how much of an answer is encoded before it is sent.
 	flushBytes = 64 << 10
+	// stallTimeout is how long a client may take to accept that much.
+	stallTimeout = 2 * time.Minute
 	// runPoints is how many points one task encodes, and runWidth how many tasks do.
 	runPoints, runWidth = 2048, 8
 )
 
 var codec = jsoniter.ConfigCompatibleWithStandardLibrary
+
+// impatientWriter fails a large write that stalls, so that a client which has
+// stopped reading does not hold its query's memory for ever.
+type impatientWriter struct{ http.ResponseWriter }
+
+func (w impatientWriter) Write(p []byte) (int, error) {
+	if control := http.NewResponseController(w.ResponseWriter); len(p) >= flushBytes && control.SetWriteDeadline(time.Now().Add(stallTimeout)) == nil {
+		defer func() { _ = control.SetWriteDeadline(time.Time{}) }()
+	}
+	return w.ResponseWriter.Write(p)
+}
 
 // respond sends a successful answer. A partial one is marked, and says why in its warnings.
 func (c *call) respond(data any) error {
@@ -28,7 +43,7 @@ func (c *call) respond(data any) error {
 
 func (c *call) respondWith(writeData func(*jsoniter.Stream)) error {
 	c.w.Header().Set("Content-Type", "application/json")
-	out := codec.BorrowStream(c.w)
+	out := codec.BorrowStream(impatientWriter{c.w})
 	defer codec.ReturnStream(out)
 	out.WriteRaw(`{"status":"success",`)
 	if !c.gaps.IsEmpty() {

@@ -49,7 +49,12 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 	}
 	set.read = func() error {
 		result, err := q.reader.Select(ctx, req)
-		q.noteGaps(result.Gaps)
+		if q.noteGaps(result.Gaps); err == nil && hints != nil && hints.Step > 0 {
+			err = q.reserve(int64(len(result.Series)) * min(max(hints.End-hints.Start-hints.Range, 0)/hints.Step+1, MaxSubquerySteps))
+		}
+		if err != nil {
+			return err
+		}
 		set.series = make([]series, len(result.Series))
 		for i := range result.Series {
 			s := &result.Series[i]
@@ -57,7 +62,7 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 			set.series[i] = series{rows.DecodeLabels(s.Labels), &s.Samples}
 		}
 		slices.SortFunc(set.series, func(a, b series) int { return labels.Compare(a.labels, b.labels) })
-		return err
+		return nil
 	}
 	q.reading.Lock()
 	defer q.reading.Unlock()

@@ -115,6 +115,18 @@ func TestLostMessagesAreSentAgain(t *testing.T) {
 	})
 }
 
+func TestAQuestionThatVanishesIsAskedAgain(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(scrape("up", 5, noon))
+		s.b.Frozen, s.c.Down = true, true
+		s.rt.Go(func() {
+			sched.Sleep(context.Background(), s.rt, time.Millisecond)
+			s.b.Frozen = false // too late for the first question
+		})
+		s.exact(s.a)
+	})
+}
+
 func TestOneProvenMemberIsNotEnough(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(scrape("up", 5, noon))

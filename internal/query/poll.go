@@ -86,11 +86,13 @@ type answer struct {
 	node  quorum.NodeID
 	reply *askReply // nil until the node has replied
 	held  coverage
-	err   error // of the latest call that ended
+	err   error // of the latest call that ended, unless that timed out
 	busy  bool  // a call is under way
 }
 
 func (a answer) vouched() bool { return a.reply != nil && a.reply.Vouched }
+
+func (a answer) silent() bool { return a.busy || (a.reply == nil && a.err == nil) }
 
 // answers is a poll's state at one moment. Every reply in it is from one epoch.
 type answers []answer
@@ -228,8 +230,7 @@ func (p *poll) await(ctx context.Context, enough func(answers) bool) {
 			p.rt.Wait(ctx, p.changed, retryAt-now)
 			continue
 		}
-		busy := slices.ContainsFunc(heard, func(a answer) bool { return a.busy })
-		if now-began > silencePatience || (now-began > failurePatience && !busy) {
+		if now-began > silencePatience || (now-began > failurePatience && !slices.ContainsFunc(heard, answer.silent)) {
 			return
 		}
 		if pause > 4*firstRetry {
@@ -290,6 +291,8 @@ func (p *poll) call(ctx context.Context, i int, node quorum.NodeID) {
 			a.reply, a.held, a.err = reply, reply.Held, nil
 		case ctx.Err() == nil:
 			a.err = err
+		default:
+			a.err = nil
 		}
 	})
 	p.changed.Notify()

@@ -26,11 +26,11 @@ common cut to hash.
 | Hash by key and hour, and settle those that differ by their rows | Built |
 
 Rows only grow. So whatever one replica showed, another must show once its index claims all that the first held. If it then lacks
-a row, its index lies; if it never gets that far, it is merely behind. Only the keys and hours of writes in flight take this path. At first sums
-were of whole days, and one write in flight to a small tenant had replicas exchange its entire day. On a busy
-shared machine, three replicas of 45 M rows in one shard took 8 s, and 19 s, with no false alarm, while 1.5 M rows/s arrived.
+a row, its index lies; if it never gets that far, it is merely behind. Only the keys and hours of writes in flight take this path.
+At first sums were of whole days, and one write in flight to a small tenant had replicas exchange its entire day. On a busy shared
+machine, three replicas of 45 M rows in one shard take 3.9 s; 32 M take 7.2 s, with no false alarm, while 1.5 M rows/s arrive.
 
 Three mistakes showed on a real cluster. Any new epoch voided a scan and counted as a failure, so slow scans of a shard that kept
-splitting ended as "unchecked"; now a scan is void only if its node has left the shard, and that is retried freely.
-Progress counted shards, and stood at 98% with no row read because one tenant left most
-shards empty; it now counts writes. And replicas that have all lost a row agree with each other, so verify also reports holes.
+splitting ended as "unchecked"; now a scan is void only if its node has left the shard, and that is retried freely. Progress
+counted shards, and stood at 98% with no row read because one tenant left most shards empty; it now counts writes. And replicas
+that have all lost a row agree with each other, so verify also reports holes.

@@ -110,7 +110,7 @@ func (r *Report) addTraffic(name string, d *load.Driver, w, calm window) {
 		prefix := name + [...]string{"_write", "_query"}[i]
 		s := record.Between(w.from, w.to)
 		r.addRequests(prefix, s, minServedShare)
-		if w != calm {
+		if w != calm && s.Requests > 0 {
 			r.atMost(prefix+"_p99_over_calm", s.P99/record.Between(calm.from, calm.to).P99, maxP99Ratio)
 		}
 	}

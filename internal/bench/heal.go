@@ -50,11 +50,11 @@ func (h Heal) workload(env Env) *load.Workload {
 	cfg := load.New(h.Workload).Config()
 	live := stepsIn(h.Window, h.Live, cfg.Series)
 	if h.Midnight {
-		middle := time.Duration(h.Disorder.History+h.Before+2*live+h.Backlog/2) * cfg.Interval
-		cfg.Start = time.Now().Add(-time.Duration(h.Backlog+2*live) * cfg.Interval).Truncate(24 * time.Hour).Add(-middle)
+		middle := time.Duration(h.Disorder.History+h.Before+3*live+h.Backlog/2) * cfg.Interval
+		cfg.Start = time.Now().Add(-time.Duration(h.Backlog+3*live) * cfg.Interval).Truncate(24 * time.Hour).Add(-middle)
 	}
 	const healAllowance = 30 * time.Second
-	return env.workload(cfg, h.Disorder.History+h.Before+h.Backlog+3*live+stepsIn(healAllowance, h.Live, cfg.Series))
+	return env.workload(cfg, h.Disorder.History+h.Before+h.Backlog+4*live+stepsIn(healAllowance, h.Live, cfg.Series))
 }
 
 // Run runs the benchmark.
@@ -105,6 +105,12 @@ func (h *healRun) underLoad(ctx context.Context, f func() error) error {
 	return errors.Join(f(), stop(), ctx.Err())
 }
 
+// watchCalm first lets caches fill. A slow calm would flatter every ratio to it.
+func (h *healRun) watchCalm(ctx context.Context) {
+	wait(ctx, h.Window/2)
+	h.calm = wait(ctx, h.Window)
+}
+
 func (h *healRun) fill(ctx context.Context) error {
 	h.env.say("sending %d steps to all replicas", h.Before)
 	return h.d.Advance(ctx, h.Before, load.Plan{Span: h.Span, Disorder: h.Disorder})
@@ -121,7 +127,7 @@ func (h *healRun) backlog(ctx context.Context) error {
 // strike watches the calm, takes the victim away, and watches its absence.
 func (h *healRun) strike(ctx context.Context) error {
 	return h.underLoad(ctx, func() (err error) {
-		h.calm = wait(ctx, h.Window)
+		h.watchCalm(ctx)
 		h.env.say("%s %s", h.Fault, h.victim.ID)
 		h.rowsHeld = h.d.Ledger.Rows()
 		if h.Fault == Pause {
@@ -166,7 +172,7 @@ func (h *healRun) flip(ctx context.Context) error {
 		return err
 	}
 	return h.underLoad(ctx, func() error {
-		h.calm = wait(ctx, h.Window)
+		h.watchCalm(ctx)
 		path, size, err := h.victim.LargestPart()
 		if err != nil {
 			return err

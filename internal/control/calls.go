@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -235,8 +236,10 @@ func (t *term) lookup(ctx context.Context, req *LookupRequest) (*Update, error) 
 		}
 	}
 	u := t.update(s, records, req.Since)
-	if s.admit(req.Identity) == nil {
+	if err := s.admit(req.Identity); err == nil {
 		u.Seal = s.newSeal(req.Node) // or the records might fence the very start that they seat
+	} else if req.Unformed && errors.Is(err, ErrSuperseded) {
+		return nil, err // with records it would take its seats
 	}
 	return u, nil
 }

@@ -25,7 +25,7 @@ var (
 	// Beat reports that a node is alive, and waits for news that concerns it.
 	Beat = rpc.NewMethod[Heartbeat, Update]("control.beat", ErrBehind, ErrSuperseded)
 	// Lookup returns records for routing.
-	Lookup = rpc.NewMethod[LookupRequest, Update]("control.lookup", ErrBehind)
+	Lookup = rpc.NewMethod[LookupRequest, Update]("control.lookup", ErrBehind, ErrSuperseded)
 	// Propose applies a node's changes to records, skipping those that no longer
 	// apply. The reply has the current records for all the keys named.
 	Propose = rpc.NewMethod[Proposal, Update]("control.propose", ErrBehind, ErrSuperseded)
@@ -45,6 +45,8 @@ type Identity struct {
 	Seen  quorum.Epoch
 	// Nonce is that of the start's Registration. Unlike Start, it means the same after a rebuild.
 	Nonce uint64
+	// Unformed says that the start has seen no records yet.
+	Unformed bool
 }
 
 // Registration is what a starting node found, before it wrote anything.

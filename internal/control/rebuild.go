@@ -74,7 +74,12 @@ func (h hearing) sound(v verdict, patient bool) bool {
 		return everyone
 	}
 	return !slices.ContainsFunc(v.table, func(r *quorum.Record) bool {
-		return len(slices.DeleteFunc(r.Voters(), func(id quorum.NodeID) bool { return !h.remembers(id, r) })) < quorum.Replicas-1
+		witnesses := len(slices.DeleteFunc(r.Voters(), func(id quorum.NodeID) bool { return !h.remembers(id, r) }))
+		// Whichever way a move ended, the third voter was its leaver or its joiner.
+		if move := r.Move; move != nil && h.remembers(move.Leaving, r) && h[move.Joining] != nil && h[move.Joining].Seen > 0 {
+			witnesses++
+		}
+		return witnesses < quorum.Replicas-1
 	})
 }
 

@@ -48,7 +48,8 @@ func (s *state) inherits(id Identity, entry *nodeEntry) bool {
 	}
 	return !slices.ContainsFunc(s.involving[id.Node], func(r *quorum.Record) bool {
 		me := r.Member(id.Node)
-		return me != nil && id.Start < me.Fence && me.Fence < entry.Start
+		// An unformed start may have registered with an empty control that was lost in turn. It has to register again.
+		return me != nil && (id.Unformed || (id.Start < me.Fence && me.Fence < entry.Start))
 	})
 }
 
@@ -120,7 +121,7 @@ func (n *nodeEntry) evidence(reg *Registration, generation uint64) (proofs []quo
 // forgetting says why a start may know less than the one before, or "" (rules 8 and 9).
 func (n *nodeEntry) forgetting(reg *Registration) string {
 	switch {
-	case reg.Disk == 0:
+	case reg.Disk == 0, n.rebuilt() && reg.Seen == 0:
 		return "started on an empty disk"
 	case reg.Disk != n.Disk && !n.rebuilt():
 		return "started on another disk"

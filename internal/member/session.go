@@ -119,7 +119,9 @@ func (s *Session) Leave(ctx context.Context) error {
 }
 
 func (s *Session) identity() control.Identity {
-	return control.Identity{Node: s.Self.ID, Start: s.View.sealed().Start, Seen: quorum.Epoch(s.seen.Load()), Nonce: s.nonce}
+	return control.Identity{
+		Node: s.Self.ID, Start: s.View.sealed().Start, Seen: quorum.Epoch(s.seen.Load()), Nonce: s.nonce, Unformed: len(s.View.Table()) == 0,
+	}
 }
 
 // Failed calls are repeated at pauses that double from firstRetry to lastRetry.

@@ -243,6 +243,29 @@ func TestRule8ARebuildDoesNotLiftTheFence(t *testing.T) {
 	}
 }
 
+func TestRule8AStartThatALostControlRegisteredRegistersAgain(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		for _, h := range s.Hosts {
+			s.drop(calls(h, "control."))
+		}
+		twin := s.b.Replace()
+		s.Control.Wipe()
+		s.Control.Start()
+		s.b.AwaitServing()
+		orphan := s.b.Process
+
+		// No control is left that knows which of the two machines came later.
+		s.Control.Wipe()
+		s.Control.Start()
+		twin.Process.Resume()
+		s.heal()
+		s.Await("the twin is fenced", func() bool { return !twin.Running() })
+		s.True(orphan.Dead())
+		s.unaided()
+	})
+}
+
 func TestRule9TwoLostDisksAreADoubt(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)

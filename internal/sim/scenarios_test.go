@@ -239,6 +239,21 @@ func TestControlIsRebuiltFromTheNodes(t *testing.T) {
 	}, nodes(4))
 }
 
+func TestControlIsRebuiltDuringAMoveWithAMemberGone(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.drop(calls(s.outsiders()[0], "control.propose"))
+		s.NoError(s.Drain(s.a.ID, false))
+		s.Sleep(500 * time.Millisecond)
+		s.b.Destroy()
+		s.Control.Wipe()
+		s.Control.Start()
+		s.heal()
+		s.Forget(s.b.ID)
+		s.unaided()
+	}, nodes(4))
+}
+
 func TestSecondFailureAMinuteAfterTheFirst(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveParts(3, s.a, s.b, s.c)

@@ -65,7 +65,7 @@ type historyLocal struct {
 	TLS      bool     `help:"Use TLS and tokens on every connection."`
 	Dir      string   `help:"Where to make the run's directory, which is kept if it fails. Default: the system's temporary directory." type:"existingdir"`
 	Binary   string   `help:"The stemma binary to test. Default: this one." type:"existingfile"`
-	NodeFlag []string `help:"A flag for every node, such as --node-flag=--seal=none." sep:"none"`
+	NodeFlag []string `help:"A flag for every node, such as --node-flag=--keep-log=1m." sep:"none"`
 }
 
 func (c *historyLocal) Run(ctx context.Context) error {

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -148,52 +149,56 @@ func replaceDir(dir, source string) error {
 	return errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(source)))
 }
 
-// damageParts hurts the parts of a node that is running.
-func (b *blow) damageParts() error {
-	for range 8 {
-		if err := b.damage(b.node.Bucket, func(path string) bool { return strings.HasSuffix(path, ".part") }); err != nil {
-			return err
+// damageParts hurts a share of a running node's parts, often enough for queries and merges to meet the damage.
+func (b *blow) damageParts() (err error) {
+	share := b.random.Float64()
+	for _, path := range filesUnder(b.node.Bucket) {
+		if strings.HasSuffix(path, ".part") && b.random.Float64() < share {
+			_, failure := b.damage(path)
+			err = errors.Join(err, failure)
 		}
 	}
 	b.hold()
-	return b.scrub()
+	return errors.Join(err, b.scrub())
 }
 
 // damageAny hurts the log, the index and the seal of a node that is down.
 func (b *blow) damageAny() error {
 	err := b.restart(b.endSomehow, func() (err error) {
-		for range 1 + b.random.IntN(3) {
-			dir := []string{b.node.Dir, b.node.Dir, b.node.Dir, b.node.Seal}[b.random.IntN(4)]
-			err = errors.Join(err, b.damage(dir, func(path string) bool { return filepath.Dir(path) != b.node.Bucket && filepath.Base(path) != "pid" }))
+		paths := slices.DeleteFunc(slices.Concat(filesUnder(b.node.Dir), filesUnder(b.node.Seal)), func(path string) bool {
+			return filepath.Dir(path) == b.node.Bucket || filepath.Base(path) == "pid"
+		})
+		for range min(1+b.random.IntN(3), len(paths)) {
+			path := paths[b.random.IntN(len(paths))]
+			how, failure := b.damage(path)
+			b.log("  %s's %s is %s", b.node.ID, filepath.Base(path), how)
+			err = errors.Join(err, failure)
 		}
 		return err
 	})
 	return errors.Join(err, b.scrub())
 }
 
-// damage flips a byte in one file under dir, cuts it short, or removes it.
-func (b *blow) damage(dir string, eligible func(path string) bool) (err error) {
-	sizes := cluster.FileSizes(dir)
-	maps.DeleteFunc(sizes, func(path string, size int64) bool { return size == 0 || !eligible(path) })
-	if len(sizes) == 0 {
-		return nil
-	}
-	path := slices.Sorted(maps.Keys(sizes))[b.random.IntN(len(sizes))]
-	offset := b.random.Int64N(sizes[path])
-	how := []string{"flipped", "flipped", "cut", "removed"}[b.random.IntN(4)]
-	b.log("  %s %s: %s, at %d of %d", b.node.ID, filepath.Base(path), how, offset, sizes[path])
-	switch how {
-	case "flipped":
-		err = cluster.Flip(path, offset, 1)
-	case "cut":
-		err = os.Truncate(path, offset)
+func filesUnder(dir string) []string { return slices.Sorted(maps.Keys(cluster.FileSizes(dir))) }
+
+// damage flips a byte in a file, cuts it short, or removes it, and says which.
+func (b *blow) damage(path string) (how string, err error) {
+	info, err := os.Stat(path)
+	switch choice := b.random.IntN(4); {
+	case err != nil:
+	case choice == 0 || info.Size() == 0:
+		how, err = "removed", os.Remove(path)
+	case choice == 1:
+		size := b.random.Int64N(info.Size())
+		how, err = fmt.Sprint("cut to ", size), os.Truncate(path, size)
 	default:
-		err = os.Remove(path)
+		offset := b.random.Int64N(info.Size())
+		how, err = fmt.Sprint("flipped at ", offset), cluster.Flip(path, offset, 1)
 	}
-	if errors.Is(err, fs.ErrNotExist) { // a merge was quicker
-		return nil
+	if errors.Is(err, fs.ErrNotExist) { // a merge, or earlier damage, was quicker
+		return "gone", nil
 	}
-	return err
+	return how, err
 }
 
 // scrub has the node find its damage, which could otherwise lie hidden until the other copies are hurt.

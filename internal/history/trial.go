@@ -200,21 +200,10 @@ func (t *trial) allRunning() error {
 	return nil
 }
 
-// prove tests what converged means. A node misses the last writes and returns. At the
-// first status that says converged, everything is killed and copied. From that copy each
-// zone in turn, and so one replica of each shard, must supply every row to the others.
+// prove tests what converged means. A node misses the last writes, and returns with an
+// empty disk. At the first status that says converged, everything is killed and copied. From that
+// copy each zone in turn, and so one replica of each shard, must supply every row to the others.
 func (t *trial) prove(ctx context.Context, stopLoad func()) error {
-	last := fault{name: "kill", tolerated: true, inflict: func(b *blow) error {
-		return b.restart(b.node.Kill, func() error {
-			sleep(ctx, b.length)
-			stopLoad()
-			b.length = 0
-			return nil
-		})
-	}}
-	if err := errors.Join(t.episode(ctx, []fault{last}), killAll(ctx, t.processes())); err != nil {
-		return err
-	}
 	copies := map[string]string{} // by the original
 	zones := map[string]bool{}
 	for _, p := range t.processes() {
@@ -222,6 +211,22 @@ func (t *trial) prove(ctx context.Context, stopLoad func()) error {
 		if p.Seal != "" {
 			copies[p.Seal], zones[p.Zone] = copies[p.Dir]+"-seal", true
 		}
+	}
+	for zone := range zones {
+		if err := t.awaitSpread(ctx, zone); err != nil {
+			return err
+		}
+	}
+	last := fault{name: "wipe", tolerated: true, inflict: func(b *blow) error {
+		return b.restart(b.node.Kill, func() error {
+			sleep(ctx, b.length)
+			stopLoad()
+			b.length = 0
+			return b.node.Wipe(ctx)
+		})
+	}}
+	if err := errors.Join(t.episode(ctx, []fault{last}), killAll(ctx, t.processes())); err != nil {
+		return err
 	}
 	for original, copied := range copies {
 		if err := replaceDir(copied, original); err != nil {
@@ -234,6 +239,17 @@ func (t *trial) prove(ctx context.Context, stopLoad func()) error {
 		}
 	}
 	return nil
+}
+
+// awaitSpread waits until no shard has two members in a zone, as it may have after a drain.
+func (t *trial) awaitSpread(ctx context.Context, zone string) error {
+	return cluster.Await(ctx, "shards to spread beyond zone "+zone, retryEvery, func(ctx context.Context) error {
+		check, err := t.cluster.Nodes[0].Admin.OkToStopZone(ctx, zone)
+		if err == nil && !check.OK {
+			err = errors.New(strings.Join(check.Reasons, "; "))
+		}
+		return err
+	})
 }
 
 func (t *trial) proveZone(ctx context.Context, zone string, copies map[string]string) error {

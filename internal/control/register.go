@@ -89,8 +89,9 @@ func (d *draft) register(reg *Registration, live bool) error {
 				r.Member(id).Fence = old.Start + 1
 				d.mark(r, id, cause)
 			})
-		case me.Excused:
-			d.edit(r, func(r *quorum.Record) { r.Member(id).Excused = false })
+		case me.Excused || old.rebuilt():
+			// A rebuild does not know the node's disk, so this may be a new one.
+			d.edit(r, func(r *quorum.Record) { r.Member(id).Excused, r.Member(id).Fence = false, old.Start+1 })
 		}
 	}
 

@@ -87,6 +87,12 @@ func (a auditor) run(p *simsched.Process, h *Host) error {
 	if err := s.Begin(ctx, store.Start{Disk: 1}); err != nil {
 		return err
 	}
+	// A part that gave I/O errors is quarantined, but a copy still if its bytes are intact.
+	if s.Stats().Quarantined > 0 && !a.struck {
+		if _, err := s.Scrub(ctx); err != nil {
+			return err
+		}
+	}
 	for _, view := range s.Snapshot(extent.All, extent.MinDay, extent.MaxDay).Days {
 		for _, p := range view.Parts {
 			if err := a.readPart(ctx, p); err != nil {

@@ -202,6 +202,22 @@ func TestASweptPartDoesNotComeBack(t *testing.T) {
 	}, partsOnly)
 }
 
+func TestDisksThatCannotReadForAWhile(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(1, s.Hosts...)
+		for _, h := range s.Hosts {
+			h.Disk.SetFaults(simdisk.Faults{ReadError: 1})
+		}
+		s.refused(s.Hosts...)
+		s.Await("the parts are given up", func() bool { return held(s.a)+held(s.b)+held(s.c) == 0 })
+		for _, h := range s.Hosts {
+			h.Disk.SetFaults(s.Disk)
+		}
+		s.Await("a part is back, with no scrub", func() bool { return held(s.a) > 0 })
+		s.unaided()
+	}, partsOnly)
+}
+
 func TestAPartPutBackHealsAHole(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveParts(1, s.Hosts...)

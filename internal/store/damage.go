@@ -77,6 +77,7 @@ func (s *Store) record(findings []finding) (damaged int, err error) {
 			}
 		}})
 		s.metrics.damaged.Add(float64(len(losses.Days)))
+		s.wakeRechecker.Notify()
 	}
 	if len(gains.Days) > 0 {
 		err = errors.Join(err, s.edit(&pendingEdit{Edit: gains}))

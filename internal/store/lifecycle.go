@@ -53,7 +53,7 @@ func (s *Store) Begin(ctx context.Context, start Start) error {
 	s.planReplay(jobs)
 	ctx, stop := context.WithCancel(context.Background())
 	s.locked(func() { s.found, s.stop, s.state = nil, stop, running })
-	for _, task := range []func(context.Context){s.runCommitter, s.runIndexer, s.runFlusher, s.runJanitor, s.runScrubber} {
+	for _, task := range []func(context.Context){s.runCommitter, s.runIndexer, s.runFlusher, s.runJanitor, s.runRechecker, s.runScrubber} {
 		s.tasks.Go(func() { task(ctx) })
 	}
 	s.tasks.Go(func() { s.replay(ctx, jobs) })

@@ -55,7 +55,8 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		cfg: cfg, rt: rt, cache: part.NewCache(cfg.CacheBytes), found: new(found), tasks: sched.NewGroup(rt),
 		scrubbing: lock(), flushing: lock(), logging: lock(), shrinking: lock(), editing: lock(), mirroring: lock(),
 		wakeCommitter: sched.NewSignal(), wakeIndexer: sched.NewSignal(), wakeFlusher: sched.NewSignal(), wakeJanitor: sched.NewSignal(),
-		horizon: extent.MinDay, files: map[fileKey]*file{}, aliases: map[fileKey]*file{},
+		wakeRechecker: sched.NewSignal(),
+		horizon:       extent.MinDay, files: map[fileKey]*file{}, aliases: map[fileKey]*file{},
 		mirror: seal.NewMirror(nil, rt, quorum.Seal{}, nil),
 	}
 	steps := []func() error{

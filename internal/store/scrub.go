@@ -24,6 +24,10 @@ const (
 	// readPause and double, before the bytes count as damaged.
 	readAttempts = 8
 	readPause    = 5 * time.Millisecond
+	// A part that was damaged in that way is read again at pauses that double from retryInterval to lastRecheck.
+	lastRecheck = 10 * time.Minute
+	// unreadable is the cause of such damage.
+	unreadable = "the disk cannot read it"
 	// scrubBytesPerSecond paces the scrubs that nobody is waiting for.
 	scrubBytesPerSecond = 64 << 20
 )
@@ -133,6 +137,22 @@ func (s *Store) checkSuspects(ctx context.Context) {
 	}
 }
 
+// runRechecker gives back the parts that a disk could not read for a while, as
+// after a loose cable. They may be the last copies, so this cannot wait for a scrub.
+func (s *Store) runRechecker(ctx context.Context) {
+	for pause := retryInterval; sched.Sleep(ctx, s.rt, pause); pause = min(2*pause, lastRecheck) {
+		parts := s.pinParts(func(p *Part) bool { return p.Quarantined && p.damage.Cause == unreadable })
+		for _, p := range parts {
+			_, _, _ = s.verifyFile(ctx, p.file) // it is tried again after the pause
+		}
+		s.unpinAll(parts)
+		if len(parts) == 0 {
+			s.rt.Wait(ctx, s.wakeRechecker, sched.Forever)
+			pause = retryInterval / 2
+		}
+	}
+}
+
 // inspection is what a file holds. If err is set, nothing has been learnt.
 type inspection struct {
 	footer *part.Footer // nil if it is damaged
@@ -149,7 +169,7 @@ func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool) (
 		if corrupt, ok := errors.AsType[*part.CorruptError](err); ok {
 			seen.bad, seen.cause = seen.bad.Union(extent.Ranges{keys}), corrupt.Reason
 		} else if errors.Is(err, syscall.EIO) {
-			seen.bad, seen.cause = seen.bad.Union(extent.Ranges{keys}), "the disk cannot read it"
+			seen.bad, seen.cause = seen.bad.Union(extent.Ranges{keys}), unreadable
 		} else if err != nil {
 			seen.err = err
 		}

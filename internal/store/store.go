@@ -64,7 +64,7 @@ type Store struct {
 	tasks *sched.Group
 	stop  context.CancelFunc
 	// Each of these wakes one background task.
-	wakeCommitter, wakeIndexer, wakeFlusher, wakeJanitor sched.Signal
+	wakeCommitter, wakeIndexer, wakeFlusher, wakeJanitor, wakeRechecker sched.Signal
 	// grew is notified when held grows, and drained when heads shrink or replay ends.
 	grew, drained sched.Broadcast
 

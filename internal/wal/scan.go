@@ -2,9 +2,11 @@ package wal
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/disk"
 	"github.com/corvane-telemetry/stemma/internal/sched"
@@ -17,6 +19,8 @@ const (
 	windowBytes = 256 << 10
 	// sectorBytes is the unit in which unreadable bytes are given up.
 	sectorBytes = 4096
+	// headerPause comes between attempts to read a file's header.
+	headerPause = 100 * time.Millisecond
 )
 
 // Record is a record whose head is intact.
@@ -85,7 +89,7 @@ func (s Scanner) Scan(file disk.File, length int64) (*Contents, error) {
 		return nil, err
 	}
 	c := &Contents{Reader: &Reader{file: file}, Size: size}
-	header, err := c.readHeader(s.Magic)
+	header, err := c.readHeader(s.Magic, s.Runtime)
 	if errors.Is(err, ErrCorrupt) {
 		c.Damage, c.End = []Place{{0, max(size, HeaderBytes)}}, size
 		return c, nil
@@ -120,10 +124,14 @@ func (s Scanner) Scan(file disk.File, length int64) (*Contents, error) {
 }
 
 // readHeader returns whichever copy of the header is intact.
-func (c *Contents) readHeader(magic Magic) (fileHeader, error) {
+func (c *Contents) readHeader(magic Magic, rt sched.Runtime) (fileHeader, error) {
 	buf := make([]byte, HeaderBytes)
-	if readAt(c.file, buf, 0) != nil {
-		return fileHeader{}, ErrCorrupt
+	// Giving up the header gives up the whole file, so a failing disk gets some time.
+	for attempt := 1; readAt(c.file, buf, 0) != nil; attempt++ {
+		if attempt == readAttempts {
+			return fileHeader{}, ErrCorrupt
+		}
+		sched.Sleep(context.Background(), rt, headerPause)
 	}
 	first, second := buf[:fileHeaderBytes], buf[fileHeaderBytes:]
 	if !bytes.Equal(first, second) {

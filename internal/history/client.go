@@ -16,6 +16,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -78,6 +79,7 @@ type client struct {
 	run    string
 	http   *http.Client
 	record *recorder
+	silent sync.Map // has the URLs whose last request got no reply
 }
 
 func newClient(target Target, run string, record *recorder) *client {
@@ -90,21 +92,38 @@ type request struct {
 	body                        []byte
 }
 
+// order returns the nodes at random. Only the steady load tries a silent one as readily as any other.
+func (c *client) order(load bool) []string {
+	var first, last []string
+	for _, i := range rand.Perm(len(c.URLs)) {
+		if _, silent := c.silent.Load(c.URLs[i]); silent && !load {
+			last = append(last, c.URLs[i])
+		} else {
+			first = append(first, c.URLs[i])
+		}
+	}
+	return append(first, last...)
+}
+
 // call sends a request to a random node, fills in e, and returns the reply's body.
 // Like a load balancer, it passes over nodes that refuse the connection.
 func (c *client) call(ctx context.Context, e *Event, r request) (body []byte) {
 	e.Start = c.record.now()
 	var err error
-	for _, node := range rand.Perm(len(c.URLs)) {
-		e.Node = c.URLs[node]
-		if e.Code, body, err = c.exchange(ctx, e.Node, r); !errors.Is(err, syscall.ECONNREFUSED) {
+	for _, e.Node = range c.order(e.Load) {
+		if e.Code, body, err = c.exchange(ctx, e.Node, r); err != nil {
+			c.silent.Store(e.Node, nil)
+		}
+		if !errors.Is(err, syscall.ECONNREFUSED) {
 			break
 		}
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		e.Code, e.Error = 0, err.Error()
-	case !e.succeeded():
+		return nil
+	}
+	c.silent.Delete(e.Node)
+	if !e.succeeded() {
 		e.Error = string(bytes.TrimSpace(body[:min(len(body), errorBytes)]))
 	}
 	return body

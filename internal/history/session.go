@@ -167,10 +167,8 @@ func (s *session) persist(ctx context.Context, try func(context.Context) error) 
 // verify fails at once for a replica whose index claims rows that it lacks. Any other problem may pass.
 func (s *session) verify(ctx context.Context) error {
 	var mismatch error
-	var turn int
 	err := s.persist(ctx, func(ctx context.Context) error {
-		turn++
-		result, err := admin.NewClient(s.URLs[turn%len(s.URLs)], s.AdminToken, s.TLS).Verify(ctx, nil)
+		result, err := admin.NewClient(s.order(false)[0], s.AdminToken, s.TLS).Verify(ctx, nil)
 		if err != nil || result.OK {
 			return err
 		}

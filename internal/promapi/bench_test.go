@@ -51,7 +51,7 @@ type discard struct{ *httptest.ResponseRecorder }
 func (discard) Write(p []byte) (int, error) { return len(p), nil }
 
 // warmUp lets the label index fill.
-const warmUp = 3 * time.Second
+const warmUp = 6 * time.Second
 
 func benchmarkRequest(b *testing.B, api *API, name, request string) {
 	path, form := splitRequest(request)

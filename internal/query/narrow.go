@@ -102,7 +102,8 @@ func (sc *scan) indexes(ctx context.Context) (all []indexed) {
 			sc.abandon(errCold)
 		}
 	}
-	return all
+	// Searching an index that covers nothing would only hold up its fill.
+	return slices.DeleteFunc(all, func(index indexed) bool { return len(index.sources) == 0 })
 }
 
 // byDay yields each day's run of sources.

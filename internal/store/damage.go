@@ -40,6 +40,9 @@ func findingOf(p *Part, err error) (finding, bool) {
 // durably takes those keys out of held. Any other error may pass: EIO has the
 // file checked in the background, and the rest are ignored.
 func (s *Store) Fail(_ context.Context, p *Part, err error) {
+	if !s.isRunning() {
+		return
+	}
 	if f, ok := findingOf(p, err); ok {
 		_, _ = s.record([]finding{f}) // held shrinks even if the edit cannot be saved yet
 	} else if errors.Is(err, syscall.EIO) {

@@ -128,14 +128,17 @@ type Cell struct {
 }
 
 // Cells returns one consistent view of the days from from to to, clipped to
-// keys, in order. Days on which nothing is known there are left out.
+// keys, in order. Days on which nothing is known there are left out. Nothing
+// is held until Begin has checked the bucket.
 func (s *Store) Cells(keys extent.Range, from, to extent.Day) []Cell {
 	s.mu.Lock()
 	days := s.daysIn(from, to)
 	cells := make([]Cell, len(days))
 	for i, d := range days {
 		d.settle(keys)
-		cells[i] = Cell{d.number, d.known, d.held}
+		if cells[i] = (Cell{Day: d.number, Known: d.known}); s.state != opened {
+			cells[i].Held = d.held
+		}
 	}
 	s.mu.Unlock()
 	for i, c := range cells {

@@ -25,6 +25,9 @@ type Slice struct {
 // claims the source's extent over its keys. It decodes nothing, and does not
 // keep Raw. Concurrent calls share the index's fsyncs.
 func (s *Store) Install(ctx context.Context, slice Slice) error {
+	if !s.isRunning() {
+		return ErrClosed
+	}
 	source, blocks := slice.Source.Info, slice.Source.Blocks
 	if len(blocks) == 0 {
 		return errors.New("install: the slice has no blocks")

@@ -12,6 +12,9 @@ import (
 
 // Inherit durably merges the cells' Known into known, and mirrors it.
 func (s *Store) Inherit(_ context.Context, cells []Cell) error {
+	if !s.isRunning() {
+		return ErrClosed
+	}
 	edit := new(index.Edit)
 	s.locked(func() {
 		for _, c := range cells {
@@ -30,6 +33,9 @@ func (s *Store) Inherit(_ context.Context, cells []Cell) error {
 
 // Disown drops from known whatever of e is not held.
 func (s *Store) Disown(_ context.Context, day extent.Day, e extent.Extent) error {
+	if !s.isRunning() {
+		return ErrClosed
+	}
 	defer hold(s.shrinking)()
 	edit := new(index.Edit)
 	s.locked(func() {
@@ -112,6 +118,9 @@ func (s *Store) releasing(d *day, e extent.Extent) index.Day {
 // Expire drops the days before horizon with their parts and claims, and makes
 // later writes to them no-ops. It frees their space even if the disk is too full to record it.
 func (s *Store) Expire(_ context.Context, horizon extent.Day) error {
+	if !s.isRunning() {
+		return ErrClosed
+	}
 	defer hold(s.shrinking)()
 	edit := new(index.Edit)
 	s.locked(func() {

@@ -46,6 +46,42 @@ func TestOpenWritesNothing(t *testing.T) {
 	})
 }
 
+func TestNoCallChangesTheDiskBeforeBegin(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		peer, _, _ := w.onePart()
+		n := w.started(store.Config{})
+		n.flushed(1)
+		n.write(2)
+		n.kill()
+		n.disk.Flip("data", "index", 110)
+		n.disk.Flip("data", n.files("data", ".log")[0], 300)
+		require.NoError(t, n.tryOpen())
+		n.disk.SetHook(func(op simdisk.Op) error {
+			require.False(t, op.Kind.Changes(), "%+v", op)
+			return nil
+		})
+		_, scrub := n.Scrub(ctx)
+		_, install := n.fetch(peer, ids(1, 3), 1<<20)
+		_, offer := n.Offer(ctx, today, ids(1, 9), 1)
+		_, readWrites := n.ReadWrites(ctx, today, ids(1, 9), 1)
+		for i, err := range []error{
+			scrub, install, offer, readWrites, n.Sync(ctx), n.Flush(ctx, extent.All), n.Sweep(ctx, always),
+			n.Rewrite(ctx, today, nil, nil, nil), n.ReadBlocks(ctx, today, 1, nil, nil), n.SetMeta(ctx, nil),
+			n.Inherit(ctx, cellOf(today, ids(1, 9))), n.Disown(ctx, today, ids(1, 9)),
+			n.Release(ctx, extent.All, cellOf(today, ids(1, 9))), n.Expire(ctx, today+1),
+		} {
+			require.ErrorIs(t, err, store.ErrClosed, "call %d", i)
+		}
+		require.True(t, n.cell(today).Held.IsEmpty())
+
+		n.disk.SetHook(nil)
+		require.True(t, n.Boot().Damaged)
+		require.NoError(t, n.tryBegin(false))
+		requireExtent(t, ids(4, 4), n.cell(today).Held)
+		n.checkHonest()
+	})
+}
+
 func TestTheMirrorRestoresKnownToAWipedDisk(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		n := w.started(store.Config{})

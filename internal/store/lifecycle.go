@@ -148,6 +148,9 @@ func (s *Store) SetProofs(proofs []quorum.Proof) error {
 
 // SetMeta durably stores bytes for the next Boot.
 func (s *Store) SetMeta(_ context.Context, meta []byte) error {
+	if !s.isRunning() {
+		return ErrClosed
+	}
 	meta = append([]byte{}, meta...)
 	return s.edit(&pendingEdit{Edit: &index.Edit{Meta: &meta}})
 }

@@ -40,6 +40,9 @@ type OfferedPart struct {
 // Offer covers as much of want as it can with blocks of at most maxBytes in
 // all, though at least one, and leases their parts. It never flushes.
 func (s *Store) Offer(ctx context.Context, day extent.Day, want extent.Extent, maxBytes int64) (Offer, error) {
+	if !s.isRunning() {
+		return Offer{}, ErrClosed
+	}
 	for {
 		offer, parts, picks := s.cover(day, want)
 		failed, err := s.listBlocks(ctx, &offer, parts, picks, maxBytes)
@@ -131,6 +134,9 @@ func (f *file) lease(p *Part, now time.Duration) { f.leased, f.offered = now+lea
 // ReadBlocks fills buf with the verified bytes of adjacent blocks of an offered
 // part. A bad block is recorded as damage.
 func (s *Store) ReadBlocks(ctx context.Context, day extent.Day, id lineage.PartID, blocks []part.Block, buf []byte) error {
+	if !s.isRunning() {
+		return ErrClosed
+	}
 	var p *Part
 	s.locked(func() {
 		f := s.fileByLiveID(fileKey{day, id})

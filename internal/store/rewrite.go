@@ -19,6 +19,9 @@ import (
 // The outputs become durable first, then the claim, and only then do the inputs
 // go. A quarantined input's file stays until Sweep.
 func (s *Store) Rewrite(ctx context.Context, day extent.Day, inputs []*Part, cuts []extent.Range, fill func(i int, w *part.Writer) error) error {
+	if !s.isRunning() {
+		return ErrClosed
+	}
 	pool := extentOf(inputs)
 	if left := pool.Keys().Subtract(extent.RangesOf(cuts...)); len(left) > 0 || pool.IsEmpty() {
 		return fmt.Errorf("rewrite: the inputs are empty, or the cuts leave out their keys %v", left)
@@ -76,6 +79,9 @@ func (s *Store) allLive(parts ...*Part) bool {
 // anything: everywhere reports whether all three members hold an extent. Good
 // blocks that are not also in other parts here are first copied into new parts.
 func (s *Store) Sweep(ctx context.Context, everywhere func(extent.Day, extent.Extent) bool) error {
+	if !s.isRunning() {
+		return ErrClosed
+	}
 	parts := s.pinParts(func(p *Part) bool { return p.Quarantined })
 	defer s.unpinAll(parts)
 	var errs []error

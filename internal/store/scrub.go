@@ -48,6 +48,9 @@ type ScrubReport struct {
 // Scrub verifies every part, the unflushed log, the index and the catalog. It
 // records damage, and adopts part files that were put into the bucket.
 func (s *Store) Scrub(ctx context.Context) (ScrubReport, error) {
+	if !s.isRunning() {
+		return ScrubReport{}, ErrClosed
+	}
 	s.locked(func() { s.scrubsWaiting++ })
 	defer s.locked(func() { s.scrubsWaiting-- })
 	return s.scrub(ctx)

@@ -48,6 +48,9 @@ func (s *Store) Snapshot(keys extent.Range, from, to extent.Day) *Snapshot {
 	snapshot := &Snapshot{store: s}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.state == opened {
+		return snapshot
+	}
 	for _, d := range s.daysIn(from, to) {
 		view := DayView{Day: d.number}
 		for _, p := range d.parts {

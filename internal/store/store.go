@@ -109,6 +109,15 @@ const (
 	closed
 )
 
+// isRunning reports whether Begin has returned and Close has not been called.
+// Every exported method that can change the disk asks first: until Begin, the
+// disk is evidence that control has not yet recorded (rule 9).
+func (s *Store) isRunning() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state == running
+}
+
 // locked runs f, which must not block, under s.mu.
 func (s *Store) locked(f func()) {
 	s.mu.Lock()

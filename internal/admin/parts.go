@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -80,6 +81,9 @@ func (a *Admin) Run(ctx context.Context, job Job, node quorum.NodeID) (Done, err
 }
 
 func (a *Admin) serveJob(ctx context.Context, job *Job) (done *Done, err error) {
+	if !a.cfg.View.Active() {
+		return nil, errors.New("the node is still starting, or is stopping")
+	}
 	done = &Done{Node: a.cfg.View.Self()}
 	before := a.cfg.Store.Stats()
 	switch *job {

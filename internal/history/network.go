@@ -40,6 +40,9 @@ type network struct {
 
 	mu   sync.Mutex
 	cuts []*cut
+
+	scanning sync.Mutex
+	owners   map[string]string // process ids, by the files that they had open at the last scan
 }
 
 // interpose opens the relays, and edits the processes' commands to use them.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -16,17 +15,24 @@ import (
 // if it has gone. All share one address, so it is found by who has the socket open.
 func (n *network) owner(conn net.Conn) string {
 	inode, err := socketInode(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
-	if err != nil {
+	if err != nil || inode == 0 {
 		return ""
 	}
-	for _, p := range n.processes {
-		if proc, err := procfs.NewProc(p.Pid()); err == nil {
-			if open, _ := proc.FileDescriptorTargets(); slices.Contains(open, fmt.Sprintf("socket:[%d]", inode)) {
-				return p.ID
+	socket := fmt.Sprintf("socket:[%d]", inode)
+	n.scanning.Lock()
+	defer n.scanning.Unlock()
+	if n.owners[socket] == "" { // in a burst of connections, one scan serves all that waited for it
+		n.owners = map[string]string{}
+		for _, p := range n.processes {
+			if proc, err := procfs.NewProc(p.Pid()); err == nil {
+				open, _ := proc.FileDescriptorTargets() // it may be ending
+				for _, file := range open {
+					n.owners[file] = p.ID
+				}
 			}
 		}
 	}
-	return ""
+	return n.owners[socket]
 }
 
 // socketInode asks the kernel about one IPv4 socket, as sock_diag(7) describes.

@@ -22,8 +22,6 @@ const (
 	witnessEvery = 10 * time.Second
 	// rebuildPatience is how long a rebuild waits to hear every node before it settles for enough.
 	rebuildPatience = 10 * time.Second
-	// rateMemory is the time over which rates are averaged. Agents send in bursts, a scrape apart.
-	rateMemory = 20 * time.Second
 	// horizonSlack is how far the horizon may trail the retention: its day, and one of outage.
 	horizonSlack = 48 * time.Hour
 	// defaultBulkRate, in bytes a second for each node, is the fleet's rate of bulk copying unless an operator sets one.
@@ -33,7 +31,7 @@ const (
 // steward does what no call asks for, in rounds: placement, retention and rebuilding.
 type steward struct {
 	*term
-	lastRound, lastWitness time.Duration
+	began, lastRound, lastWitness time.Duration
 	// notes has one for each shard, by its first key.
 	notes map[extent.Key]*note
 }
@@ -45,13 +43,11 @@ type note struct {
 	changed time.Duration
 	// failed is the joiner of its last move, if that was abandoned.
 	failed quorum.NodeID
-	// rate is a moving average of its rows a second, as of the time rated.
-	rate  float64
-	rated time.Duration
+	rate   rate
 }
 
 func newSteward(t *term) *steward {
-	return &steward{term: t, lastRound: t.Runtime.Uptime(), notes: map[extent.Key]*note{}}
+	return &steward{term: t, began: t.Runtime.Uptime(), lastRound: t.Runtime.Uptime(), notes: map[extent.Key]*note{}}
 }
 
 func (w *steward) run(ctx context.Context) {
@@ -101,7 +97,7 @@ func (w *steward) round(ctx context.Context, s *state) {
 			n.failed = step.Shard.Move.Joining
 		}
 		if step.Action == placement.Split {
-			n.rate /= 2
+			n.rate.halve()
 			w.notes[step.At] = new(*n)
 		}
 		w.metrics.steps.WithLabelValues(string(step.Action), step.Why).Inc()
@@ -130,7 +126,7 @@ func (w *steward) observe(s *state) (fleet placement.Fleet, due bool) {
 		}
 		fleet.Nodes = append(fleet.Nodes, n)
 	}
-	fleet.Shards = make([]placement.Shard, len(s.table))
+	fleet.Watched, fleet.Shards = now-w.began, make([]placement.Shard, len(s.table))
 	filling := map[quorum.NodeID]bool{}
 	for i, r := range s.table {
 		fleet.Shards[i] = w.describe(r, now)
@@ -177,13 +173,14 @@ func (w *steward) excuseOutage(s *state, now time.Duration) {
 func (w *steward) describe(r *quorum.Record, now time.Duration) placement.Shard {
 	n := w.notes[r.Keys.First]
 	if n == nil {
-		n = &note{rated: now}
+		n = &note{rate: rate{at: now}}
 		w.notes[r.Keys.First] = n
 	}
 	if n.epoch != r.Epoch {
 		n.epoch, n.changed = r.Epoch, now
 	}
 	shard := placement.Shard{Record: r, Age: now - n.changed, Failed: n.failed}
+	var rows, reports int64
 	for seat, m := range r.Members {
 		report := w.presence(m.Node).report(r.Keys)
 		if report == nil || !w.presence(m.Node).live(now) {
@@ -194,11 +191,11 @@ func (w *steward) describe(r *quorum.Record, now time.Duration) placement.Shard 
 		if report.Middle != nil && (shard.Middle == nil || report.Bytes > shard.Bytes) {
 			shard.Middle = report.Middle
 		}
-		shard.Bytes, shard.RowsPerSecond = max(shard.Bytes, report.Bytes), max(shard.RowsPerSecond, report.RowsPerSecond)
+		shard.Bytes = max(shard.Bytes, report.Bytes)
+		rows, reports = rows+report.RowsPerSecond, reports+1
 	}
-	passed := now - n.rated
-	n.rate += (float64(shard.RowsPerSecond) - n.rate) * float64(passed) / float64(passed+rateMemory)
-	n.rated, shard.RowsPerSecond = now, int64(n.rate)
+	// Members measure over different spans, so the highest of them would count one burst several times.
+	shard.RowsPerSecond = n.rate.observe(now, float64(rows)/float64(max(reports, 1)))
 	return shard
 }
 

@@ -160,9 +160,12 @@ func TestSplitKeepsMembersAndDoubts(t *testing.T) {
 		loseEverything(w.nodes[1])
 		loseEverything(w.nodes[2])
 		parent := w.first()
-		w.nodes[1].rowsPerSecond = 1500
+		for _, n := range w.nodes {
+			n.rowsPerSecond = 1500
+		}
 		w.run(w.nodes...)
-		for len(w.records()) == 4 {
+		for waited := 0; len(w.records()) == 4; waited++ {
+			require.Less(t, waited, 120)
 			w.sleep(time.Second)
 		}
 		records := w.records()

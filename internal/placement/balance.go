@@ -13,12 +13,16 @@ const (
 	tolerance = 0.12
 	// A fleet that has less than this on each node is balanced as if it had this
 	// much, so that differences too small to matter move nothing.
-	slightBytes         = 16 << 20
+	slightBytes         = 4 << 20
 	slightRowsPerSecond = 500
 	// seatShare is how much the number of seats counts, beside bytes and rate.
 	seatShare = 0.3
 	// minGain is the least improvement worth a move, as a share of the square of the weight moved.
 	minGain = 0.25
+	// minProgress is the least that a move must bring an uneven node toward the mean.
+	minProgress = 0.005
+	// warmUp, times Policy.Settle, is how long rates must have been watched before they move anything.
+	warmUp = 10
 	// swamped is the rate, in units of the mean node's, at which a node is relieved before its shards are fully split.
 	swamped = 5
 	// maxSearches bounds the uneven nodes that one plan tries to help.
@@ -128,7 +132,7 @@ func narrows(w, excess weight, gives bool) bool {
 	if gives {
 		after = excess.minus(w)
 	}
-	return after.worst() < excess.worst()
+	return math.Sqrt(after.dot(after)) <= math.Sqrt(excess.dot(excess))-minProgress
 }
 
 func (p *planner) mayShift(s *shard, from, to *node) bool {

@@ -45,6 +45,8 @@ type Fleet struct {
 	// Nodes includes every node that a shard names.
 	Nodes  []Node
 	Shards []Shard
+	// Watched is how long the shards' rates have been measured.
+	Watched time.Duration
 }
 
 // Node is what the controller knows of a node.

@@ -28,7 +28,7 @@ func newNode(i int) placement.Node {
 }
 
 func newFleet(nodes int) *fleet {
-	f := &fleet{}
+	f := &fleet{Fleet: placement.Fleet{Watched: time.Hour}}
 	var founders []quorum.Node
 	for i := range nodes {
 		f.Nodes = append(f.Nodes, newNode(i))
@@ -319,6 +319,14 @@ func TestGrowthMovesLittleAndEndsEven(t *testing.T) {
 	require.Less(t, moved, 1.3)
 	require.Less(t, f.unevenness(bytesOf), 0.2)
 	require.Less(t, f.unevenness(rateOf), 0.2)
+}
+
+func TestRatesThatWereOnlyGlimpsedMoveNothing(t *testing.T) {
+	f := newFleet(30)
+	f.weigh()
+	require.NotEmpty(t, f.plan())
+	f.Watched = 10 * time.Second
+	require.Empty(t, f.plan())
 }
 
 func TestHotTenantSpreadsOut(t *testing.T) {

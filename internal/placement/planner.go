@@ -33,7 +33,9 @@ func Plan(f Fleet, policy Policy) []Step {
 		for _, s := range p.shards {
 			p.evict(s)
 		}
-		p.balance()
+		if p.rate == 0 || f.Watched >= warmUp*p.Settle {
+			p.balance()
+		}
 	}
 	p.split()
 	return p.steps[:min(len(p.steps), maxSteps)]

@@ -1,0 +1,33 @@
+# Placement
+
+**Problem.** Seats must spread by bytes and by rate, move little when nodes join, and give each node many partners. Hashing shards
+to nodes knows nothing of size or rate, and records are needed for epochs anyway. So a pure planner reads the whole fleet and
+returns steps. For 1,000 nodes a plan takes 6.5 ms when calm, and 78 ms with a zone away.
+
+It helps the node furthest from its zone's mean with the move that most lowers the sum of squared loads, and stops within 12%.
+On made-up shards of uneven size, growing from 100 to 125 nodes moved 0.98 times the ideal bytes, and left every node within 9% of
+the mean in bytes and 11% in rate (`TestGrowthMovesLittleAndEndsEven`).
+
+## Split, then move
+
+One tenant sent 60,000 rows/s to 12 real nodes for 100 s, starting in one shard.
+
+| | Moves | Fetched |
+|---|---|---|
+| Move pieces as soon as that helps | 92 | 267 MB |
+| Split fully first, unless the node has five times the mean rate | 82 | 174 MB |
+
+With the second, the load was spread after about a minute, to within 11% of the mean, and no request failed. The exception is for
+large fleets, where three nodes cannot carry a third of all traffic through nine rounds of splitting.
+
+## Rates
+
+The planner was right on steady numbers and wrong on real ones. With 2,000 tenants each writing once in 15 s, 100 nodes made 4,321
+moves in 100 s and never came to rest. A shard's rate was a 20 s moving average of the highest of three members' reports. That
+average swings by about a third with bursts 15 s apart, and members measure over different spans, so the highest counted one burst
+several times. It is now the members' mean, averaged twice, which stays within 4% (`TestRateHardlySwingsWithScrapes`). A new
+controller also waits 50 s before it trusts rates, or every failover would move shards by its first glimpse. Splits
+go by the first average alone: on the second they came too late, which the simulator caught.
+
+A wrong guess along the way: a move had to shrink a node's worst dimension by a set amount. A node that was short of both bytes and
+rate then refused every shard that helped only one, and stayed 98% empty. The test is now its distance from the mean.

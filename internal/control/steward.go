@@ -173,7 +173,7 @@ func (w *steward) excuseOutage(s *state, now time.Duration) {
 func (w *steward) describe(r *quorum.Record, now time.Duration) placement.Shard {
 	n := w.notes[r.Keys.First]
 	if n == nil {
-		n = &note{rate: rate{at: now}}
+		n = &note{rate: rate{began: now, at: now}}
 		w.notes[r.Keys.First] = n
 	}
 	if n.epoch != r.Epoch {
@@ -196,6 +196,7 @@ func (w *steward) describe(r *quorum.Record, now time.Duration) placement.Shard 
 	}
 	// Members measure over different spans, so the highest of them would count one burst several times.
 	shard.RowsPerSecond = n.rate.observe(now, float64(rows)/float64(max(reports, 1)))
+	shard.Surge = n.rate.surge()
 	return shard
 }
 

@@ -69,6 +69,9 @@ type Shard struct {
 	// Proven and Lagging are by seat. Proven is as of the record's epoch.
 	Proven, Lagging      [quorum.Replicas]bool
 	Bytes, RowsPerSecond int64
+	// Surge is how far its recent rate is above RowsPerSecond, which is slow to follow.
+	// A split copies nothing, so it need not wait; balance ignores this.
+	Surge int64
 	// Middle is where a member suggests splitting it, or nil.
 	Middle *extent.Key
 	// Failed is the joiner of the move that was just abandoned, if any.

@@ -52,9 +52,9 @@ type planner struct {
 	// zones lists the zones that have a live node that takes seats.
 	zones []string
 	// bytes and rate are sums over the shards, each counted once.
-	bytes, rate int64
-	steps       []Step
-	splits      int
+	bytes, rate, surge int64
+	steps              []Step
+	splits             int
 }
 
 type node struct {
@@ -91,6 +91,7 @@ func newPlanner(f Fleet, policy Policy) *planner {
 	for _, s := range f.Shards {
 		p.bytes += s.Bytes
 		p.rate += s.RowsPerSecond
+		p.surge += s.Surge
 	}
 	shards := make([]shard, len(f.Shards))
 	for i := range shards {

@@ -35,7 +35,7 @@ func (p *planner) cut(s *shard) (at extent.Key, why string) {
 	share := func(sum int64) int64 { return sum * quorum.Replicas / int64(p.serving*splitShare) }
 	switch {
 	case !s.Keys.First.Less(at) || !s.Keys.Contains(at):
-	case s.RowsPerSecond > max(share(p.rate), p.SplitRowsPerSecond):
+	case s.RowsPerSecond+s.Surge > max(share(p.rate+p.surge), p.SplitRowsPerSecond):
 		why = "the shard is hot"
 	case s.Bytes > max(share(p.bytes), p.SplitBytes):
 		why = "the shard is large"

@@ -127,7 +127,7 @@ func (n *node) self() quorum.Node {
 }
 
 func (n *node) identity() control.Identity {
-	return control.Identity{Node: n.id, Start: n.mirror.Start, Seen: n.seen}
+	return control.Identity{Node: n.id, Start: n.mirror.Start, Seen: n.seen, Addr: string(n.id)}
 }
 
 func (n *node) clock() int64 { return n.w.p.Now().Add(n.skew).UnixMilli() }

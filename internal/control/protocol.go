@@ -47,6 +47,8 @@ type Identity struct {
 	Nonce uint64
 	// Unformed says that the start has seen no records yet.
 	Unformed bool
+	// Addr is where the start listens.
+	Addr string
 }
 
 // Registration is what a starting node found, before it wrote anything.

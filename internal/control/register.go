@@ -46,7 +46,8 @@ func (s *state) inherits(id Identity, entry *nodeEntry) bool {
 	if entry.Heir != 0 {
 		return id.Nonce == entry.Heir
 	}
-	return !slices.ContainsFunc(s.involving[id.Node], func(r *quorum.Record) bool {
+	// A start elsewhere is one that no witness heard of, or one that was replaced. If it is to go on, it registers again.
+	return id.Addr == entry.Node.Addr && !slices.ContainsFunc(s.involving[id.Node], func(r *quorum.Record) bool {
 		me := r.Member(id.Node)
 		// An unformed start may have registered with an empty control that was lost in turn. It has to register again.
 		return me != nil && (id.Unformed || (id.Start < me.Fence && me.Fence < entry.Start))

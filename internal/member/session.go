@@ -120,7 +120,8 @@ func (s *Session) Leave(ctx context.Context) error {
 
 func (s *Session) identity() control.Identity {
 	return control.Identity{
-		Node: s.Self.ID, Start: s.View.sealed().Start, Seen: quorum.Epoch(s.seen.Load()), Nonce: s.nonce, Unformed: len(s.View.Table()) == 0,
+		Node: s.Self.ID, Start: s.View.sealed().Start, Seen: quorum.Epoch(s.seen.Load()),
+		Nonce: s.nonce, Addr: s.Self.Addr, Unformed: len(s.View.Table()) == 0,
 	}
 }
 

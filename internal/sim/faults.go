@@ -392,9 +392,10 @@ func (s *storm) rollBack() {
 		if s.World.Chance(0.3) {
 			h.Stop()
 		}
-		if h.Disk == disk {
-			h.RollBack(image)
+		if h.Disk != disk {
+			return
 		}
+		h.RollBack(image)
 		if s.World.Chance(0.5) {
 			h.Memory.Wipe()
 		}

@@ -1,0 +1,87 @@
+# A simulator that runs the real node
+
+## Problem
+
+The model covers rules 1 to 6 for one write. Rules 7 to 11, and everything about disks, had only been argued. The faults that
+matter need a crash, a lagging replica and a lost message to meet within milliseconds, which real processes seldom arrange and
+never repeat.
+
+## Options
+
+Only the third was built, so the first two have no numbers.
+
+| | For | Against |
+|---|---|---|
+| State machines that return effects | The simulator is a plain loop. | Flush, fetch and query all become hand-written continuations. |
+| Ordinary goroutines under `testing/synctest` | No rules for node code. | The runtime picks the order, so a seed does not replay, and a process cannot be killed. |
+| **Coroutines behind `sched.Runtime`** | Node code reads as blocking code, and a seed replays. | Node code must not block elsewhere. Races between two blocking calls go unseen. |
+
+Go cannot say that a channel has become ready, so after each step the scheduler polls the channels of that process's waiting
+tasks. That was 5% of a run's CPU. A seed cost 0.68 CPU-seconds and 36,000 steps on average (150 seeds, on a busy AMD EPYC
+virtual machine), nearly all of it in the product's own code.
+
+## What to check
+
+Answers alone find a lapse only if a client asks the right two replicas in time. So the simulator also looks inside: it opens
+a real store on what is synced on each disk, and asks whether any two nodes would vouch while neither knows a saved row. These
+two checks found every safety bug below before a client did.
+
+A fault that destroys data marks the rows that it may have taken on that host. A row is excused only if two hosts were struck
+and no other has it, and even then an answer must name the gap.
+
+## Planted bugs
+
+Each is caught by a story. The last two columns say how many of 100 random seeds caught it too.
+
+| Bug | The story fails with | At first | With a laggard |
+|---|---|---|---|
+| 1: a start with no seal is proven | two vouchers that lack a row | 14 | |
+| 2: a start takes its records from its own disk | the same | 0 | |
+| 2: a start does not raise its count | the same | | |
+| 3: one peer's known is proof | the same | 1 | 11 |
+| 4: two peers' acks save a write | the same | 0 | |
+| 5: a catch-up is answered at once | the same | 0 | |
+| 6: a joiner merges from one member | the same | 0 | 1 |
+| 6: the leaving member still counts | the same | 0 | 1 |
+| 7: the mirror is not merged into known | the same | 0 | 4 |
+| 7: a seal from any earlier start counts | the same | 0 | 0 |
+| 8: a new disk does not fence the old one | a short answer | 2 | |
+| 8: a rebuild of control lifts the fence | two vouchers that lack a row | | |
+| 9: two marks are no doubt | the same | 0 | 0 |
+| 10: a child of a split answers for its parent | a vouch at a retired epoch | 0 | |
+| 11: a former holder does not compare what is held | a row on one disk | 1 | 4 |
+| The log is not fsynced | the audit of the disks | 100 | |
+| A part is not fsynced | the same | 86 | |
+| A part's name is not fsynced | the same | 80 | |
+| A head claims min-to-max ids | an extent that claims a missing row | 96 | |
+| Inputs are deleted before outputs are durable | the audit of the disks | 10 | |
+| Trimming drops an outer claim | no convergence | | |
+| A swept part is adopted again | converged, with a replica short | 0 | |
+| A query ignores coverage | a short answer | 23 | |
+
+An empty cell was not measured. Random seeds find mistakes in storage at once and mistakes in vouching rarely, because nearly
+every write reaches all three replicas. Keeping one replica behind for a whole storm helped. The stories remain the real test of
+the rules, and a clean run of many seeds says less about them than about the disks.
+
+## Bugs that it found
+
+| Bug | Effect | Fix |
+|---|---|---|
+| A member that merged from its last live peer, the other being forgotten, never asked to be excused. | The shard refused queries for good. 8 of the first 300 seeds. | Wake the proposer. |
+| A damaged file that had been swept but not yet deleted was adopted at the next start. | Its bad blocks hid the good copy in the log: `converged` with two copies. | A tombstone for the file. |
+| An upload whose removal failed stayed until the next start. | Wasted space. | The janitor's delete covers it. |
+| Eight I/O errors within 0.7 s took a part out of service until the weekly scrub. | A loose cable could make a hole. | Read it again, with back-off. |
+| A rebuilt control gave its new start count to any start that asked. | A frozen twin sat beside its successor, and two members vouched without a saved row. | Only the start that the witnesses or the empty control know inherits. Any other registers again, which fences. |
+| A rebuild needed both staying members of a move. | With one of them gone it never ended. | The leaver and the joiner together count as a witness. |
+
+It also showed three limits that no rule removes, which `docs/guarantees.md` lists: two frozen twins that wake together, and the
+loss of control's data either with two members of a shard or just after a frozen member was replaced.
+
+## Wrong guesses
+
+- The first fix for the rebuild passed its story and the seed. A run that drew only those two faults then failed 6 of 600 seeds,
+  in three more ways.
+- A disk that had been scrubbed was taken to be clean. A damaged file that was waiting to be deleted could still come back, so a
+  storm now ends only once the buckets are tidy.
+- Such a file was also counted as a surviving copy, which made a loss to three destroyed disks look like the node's fault.
+- Runs of millions of steps looked like a busy loop. They were pages of 20 rows with no block cache, each reading every block.

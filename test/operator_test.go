@@ -46,12 +46,20 @@ func (f *fixture) call(method, path, body string) (int, string) {
 	return resp.StatusCode, string(reply)
 }
 
-// loseEverything empties every part file, has the nodes notice, and returns what the files held.
+// loseEverything deletes every part file, has the nodes notice, and returns what the files held.
 func (f *fixture) loseEverything() (backup map[string][]byte) {
 	f.t.Helper()
 	f.converge()
-	f.settle(f.Nodes...)
-	// A clean stop leaves no flushed rows in memory or in the log to refill the parts from.
+	// The log would refill the parts. It goes some time after it is flushed, and a
+	// second copy of a write, from repair, may reach it after a flush.
+	f.must(cluster.Await(f.ctx, "the logs to go", 5*time.Millisecond, func(context.Context) error {
+		f.settle(f.Nodes...)
+		segments, err := filepath.Glob(filepath.Join(filepath.Dir(f.victim.Dir), "n*", "*.log"))
+		if len(segments) > 0 {
+			return fmt.Errorf("%s is still there", segments[0])
+		}
+		return err
+	}))
 	f.must(cluster.Each(f.Nodes, func(n *cluster.Node) error { return n.Stop(f.ctx) }))
 	backup = map[string][]byte{}
 	for _, n := range f.Nodes {

@@ -39,7 +39,7 @@ The last is slow because its series lie all over the key space, and their blocks
 - **That filling it inside the query was good enough.** Indexing a million series takes seconds, and scanning them 255 ms on 15 cores,
   so the second label call was the slowest: a median of 1.1 s. The fill now runs beside the query, which waits 50 ms at most (317d671).
 - **That a flush was harmless.** A head's last writes come after the last query, so its part was never covered, and every query scanned
-  the part until one had indexed it. The load benchmark showed it as a jump in p99 after each flush. The store now shows the index each
+  the part until one had indexed it. It was one cause of a jump in p99 after each flush. The store now shows the index each
   head once more before dropping it.
 - **That the local replica is always best.** One that has just restarted has no index. It now passes reads on while it fills one.
 

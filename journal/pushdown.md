@@ -21,7 +21,7 @@ window again in search of resets. Ours performs the same float operations in the
 Not built:
 
 - **One engine per slice of keys.** It would cover native histograms and subqueries, but at the first row's CPU.
-- **Thanos's engine.** It does not compile against this version of Prometheus.
+- **Thanos's engine.** The design study found that it does not compile against this version of Prometheus.
 
 ## What keeps it honest
 

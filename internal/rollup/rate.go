@@ -43,8 +43,8 @@ func (e *Evaluator) extrapolate(w window, values []uint64) {
 		}
 		factor := fit.factor
 		if counter && change > 0 && at(first) >= 0 {
-			// A counter is not stretched back below zero.
-			if sinceZero := fit.covered * (at(first) / change); sinceZero < fit.before {
+			// A counter is not stretched back below zero. The conversion forbids a fused multiply-add.
+			if sinceZero := float64(fit.covered * (at(first) / change)); sinceZero < fit.before {
 				factor = (fit.covered + sinceZero + fit.after) / fit.covered / per
 			}
 		}

@@ -4,9 +4,9 @@
 to nodes knows nothing of size or rate, and records are needed for epochs anyway. So a pure planner reads the whole fleet and
 returns steps. For 1,000 nodes a plan takes 6.5 ms when calm, and 78 ms with a zone away.
 
-It helps the node furthest from its zone's mean with the move that most lowers the sum of squared loads, and stops within 12%.
-On made-up shards of uneven size, growing from 100 to 125 nodes moved 0.98 times the ideal bytes, and left every node within 9% of
-the mean in bytes and 11% in rate (`TestGrowthMovesLittleAndEndsEven`).
+It helps the node furthest from its zone's mean with the move that most lowers the sum of squared loads. It starts at 15% and
+stops at 7%. On made-up shards of uneven size, growing from 100 to 125 nodes moved 1.03 times the ideal bytes, and left every node
+within 14% of the mean in bytes and in rate (`TestGrowthMovesLittleAndEndsEven`).
 
 ## Split, then move
 
@@ -28,6 +28,9 @@ average swings by about a third with bursts 15 s apart, and members measure over
 several times. It is now the members' mean, averaged twice, which stays within 4% (`TestRateHardlySwingsWithScrapes`). A new
 controller also waits 50 s before it trusts rates, or every failover would move shards by its first glimpse. Splits
 go by the first average alone: on the second they came too late, which the simulator caught.
+
+That left about one move in five seconds on the same 100 nodes, before other load on the machine spoiled the run. One threshold of
+12% then both started and stopped the moves, so a node was left just inside it. Hence the two above.
 
 A wrong guess along the way: a move had to shrink a node's worst dimension by a set amount. A node that was short of both bytes and
 rate then refused every shard that helped only one, and stayed 98% empty. The test is now its distance from the mean.

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// tolerance is how far from its zone's mean a node may be before seats move.
-	tolerance = 0.12
+	// tolerance is how far from its zone's mean a node may be before seats move. It is then
+	// brought within goal, so that it does not cross the line again with the next ripple.
+	tolerance, goal = 0.15, 0.07
 	// A fleet that has less than this on each node is balanced as if it had this
 	// much, so that differences too small to matter move nothing.
 	slightBytes         = 4 << 20
@@ -88,7 +89,7 @@ func (p *planner) balanceGroup(group []*node) {
 			return
 		}
 		n := slices.MaxFunc(uneven, func(a, b *node) int { return cmp.Compare(off(a), off(b)) })
-		if off(n) <= tolerance || !p.help(n, group, mean) {
+		if off(n) <= goal || !p.help(n, group, mean) {
 			uneven = slices.DeleteFunc(uneven, func(o *node) bool { return o == n })
 		}
 	}

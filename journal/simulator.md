@@ -45,8 +45,8 @@ Each is caught by a story. The last two columns say how many of 100 random seeds
 | 6: the leaving member still counts | the same | 0 | 1 |
 | 7: the mirror is not merged into known | the same | 0 | 4 |
 | 7: a seal from any earlier start counts | the same | 0 | 0 |
-| 8: a new disk does not fence the old one | a short answer | 2 | |
-| 8: a rebuild of control lifts the fence | two vouchers that lack a row | | |
+| 8: a new disk does not fence the old one | the same | 2 | |
+| 8: a rebuild of control lifts the fence | the same | | |
 | 9: two marks are no doubt | the same | 0 | 0 |
 | 10: a child of a split answers for its parent | a vouch at a retired epoch | 0 | |
 | 11: a former holder does not compare what is held | a row on one disk | 1 | 4 |
@@ -67,12 +67,13 @@ the rules, and a clean run of many seeds says less about them than about the dis
 
 | Bug | Effect | Fix |
 |---|---|---|
-| A member that merged from its last live peer, the other being forgotten, never asked to be excused. | The shard refused queries for good. 8 of the first 300 seeds. | Wake the proposer. |
+| A member that merged from its last live peer, the other being forgotten, never asked to be excused. | The shard refused queries for good. 9 of the first 300 seeds. | Wake the proposer. |
 | A damaged file that had been swept but not yet deleted was adopted at the next start. | Its bad blocks hid the good copy in the log: `converged` with two copies. | A tombstone for the file. |
 | An upload whose removal failed stayed until the next start. | Wasted space. | The janitor's delete covers it. |
 | Eight I/O errors within 0.7 s took a part out of service until the weekly scrub. | A loose cable could make a hole. | Read it again, with back-off. |
 | A rebuilt control gave its new start count to any start that asked. | A frozen twin sat beside its successor, and two members vouched without a saved row. | Only the start that the witnesses or the empty control know inherits. Any other registers again, which fences. |
 | A rebuild needed both staying members of a move. | With one of them gone it never ended. | The leaver and the joiner together count as a witness. |
+| A rebuild kept a `forget` for the node, but not in records whose witnesses had missed it. | A former holder that never released. | Apply it to every record. |
 
 It also showed three limits that no rule removes, which `docs/guarantees.md` lists: two frozen twins that wake together, and the
 loss of control's data either with two members of a shard or just after a frozen member was replaced.
@@ -80,7 +81,7 @@ loss of control's data either with two members of a shard or just after a frozen
 ## Wrong guesses
 
 - The first fix for the rebuild passed its story and the seed. A run that drew only those two faults then failed 6 of 600 seeds,
-  in three more ways.
+  in three more ways. After the last fix, 1,500 such seeds gave no wrong answer.
 - A disk that had been scrubbed was taken to be clean. A damaged file that was waiting to be deleted could still come back, so a
   storm now ends only once the buckets are tidy.
 - Such a file was also counted as a surviving copy, which made a loss to three destroyed disks look like the node's fault.

@@ -168,15 +168,18 @@ func (d *draft) forget(id quorum.NodeID, live bool) error {
 	entry = d.editNode(id)
 	entry.Node.Forgotten, entry.Node.Epoch = true, d.nextEpoch()
 	for _, r := range d.involving[id] {
-		d.edit(r, func(r *quorum.Record) {
-			r.Move = nil
-			dropFormer(r, id)
-			if me := r.Member(id); me != nil {
-				me.Forgotten = true
-			}
-		})
+		d.edit(r, func(r *quorum.Record) { strikeOff(r, id) })
 	}
 	return nil
+}
+
+// strikeOff makes a record expect nothing more of a forgotten node.
+func strikeOff(r *quorum.Record, id quorum.NodeID) {
+	r.Move = nil
+	dropFormer(r, id)
+	if me := r.Member(id); me != nil {
+		me.Forgotten = true
+	}
 }
 
 // expire advances the horizon, and drops the doubts and losses that lie wholly before it.

@@ -103,6 +103,11 @@ func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 	for i, r := range v.table {
 		d.Epoch, records[i] = max(d.Epoch, r.Epoch), r.Clone()
 		records[i].Move = nil
+		for _, id := range involved(r) {
+			if v.nodes[id].Forgotten { // the witnesses of this record may not have heard
+				strikeOff(records[i], id)
+			}
+		}
 	}
 	d.Epoch += rebuildGap
 	d.newGeneration(random)

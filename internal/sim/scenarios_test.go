@@ -254,6 +254,22 @@ func TestControlIsRebuiltDuringAMoveWithAMemberGone(t *testing.T) {
 	}, nodes(4))
 }
 
+func TestARebuildRemembersAForget(t *testing.T) {
+	play(t, func(s *story) {
+		// Only a node outside the shard hears of it before control is lost.
+		s.a.Destroy()
+		s.drop(func(p simnet.Packet) bool {
+			return (p.To == s.b.Addr || p.To == s.c.Addr) && p.Method != "control.forget"
+		})
+		s.Forget(s.a.ID)
+		s.Sleep(time.Second)
+		s.Control.Wipe()
+		s.Control.Start()
+		s.unaided()
+		s.AwaitTidy()
+	}, nodes(5))
+}
+
 func TestSecondFailureAMinuteAfterTheFirst(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveParts(3, s.a, s.b, s.c)

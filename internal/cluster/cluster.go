@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/admin"
@@ -161,9 +162,9 @@ func Pinned(cpus string, command []string) []string {
 func (c *Cluster) Close() (err error) {
 	if c.plan != nil {
 		for _, p := range c.processes() {
-			err = errors.Join(err, p.Kill(context.Background()))
+			_ = p.Signal(syscall.SIGKILL) // it may be down; Stop waits for all, and names any that lives
 		}
-		err = errors.Join(err, c.plan.Stop())
+		err = c.plan.Stop()
 	}
 	for _, cleanup := range c.cleanups {
 		cleanup()

@@ -21,7 +21,7 @@ type question struct {
 // Most queries are like an alert's: one series, a pod's series of one metric, or
 // a count over a job, for the last 20 steps. One in ten looks at older steps.
 func (d *Driver) Ask(ctx context.Context, rate float64) error {
-	const workers = 64
+	workers := max(64, int(rate/4)) // enough to keep the rate while answers take a quarter of a second
 	rng := rand.New(rand.NewPCG(d.Workload.hash(saltQuery, d.first, d.Ledger.End()), 0))
 	questions := func(yield func(question, int) bool) {
 		for yield(d.question(rng), 1) {

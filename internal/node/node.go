@@ -128,7 +128,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Compactor = compact.New(compact.Config{
 		Runtime: rt, Store: n.Store, Log: log, Metrics: cfg.Metrics,
 		MaxPartBytes: cfg.MaxPartBytes, Workers: cfg.Workers, Interval: cfg.CompactInterval, RemoteBucket: cfg.RemoteBucket,
-		Shards: n.shardKeys, Lacking: n.Repairer.Lacking, Busy: n.Repairer.Fetching,
+		Shards: n.shardKeys, Lacking: n.Repairer.Lacking, Busy: n.Repairer.Busy,
 	})
 	n.Reader = query.New(query.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Metrics: cfg.Metrics,

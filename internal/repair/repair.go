@@ -77,6 +77,8 @@ type Repairer struct {
 	bytesIn      atomic.Int64
 	bytesOut     atomic.Int64
 	fetching     atomic.Bool
+	// supplyingTill is the uptime until which a partner counts as fetching from here.
+	supplyingTill atomic.Int64
 	// bulkReady is the uptime before which no bulk copy may start. Only the fetch loop uses it.
 	bulkReady time.Duration
 
@@ -185,5 +187,7 @@ func (r *Repairer) markDirty(keys extent.Range) {
 	r.work.Notify()
 }
 
-// Fetching reports whether a cycle is copying rows now.
-func (r *Repairer) Fetching() bool { return r.fetching.Load() }
+// Busy reports whether this node is fetching rows now, or supplying a partner with them.
+func (r *Repairer) Busy() bool {
+	return r.fetching.Load() || r.rt.Uptime() < time.Duration(r.supplyingTill.Load())
+}

@@ -21,6 +21,8 @@ const (
 	transferTimeout = 10 * time.Second
 	// servedAtOnce bounds the reads that a node does for all askers together. Others wait.
 	servedAtOnce = 16
+	// supplyGap is the longest pause between the reads of a partner that is still fetching.
+	supplyGap = 100 * time.Millisecond
 	// maxRowsByID is the most rows that one call sends from the log, after its first write.
 	maxRowsByID = 1 << 19
 )
@@ -47,7 +49,7 @@ type (
 	blocksRequest struct {
 		Day    extent.Day
 		Part   lineage.PartID
-		Blocks []part.Block
+		Blocks part.Blocks
 	}
 	blocksReply struct {
 		rpc.Payload `cbor:"-"`
@@ -178,6 +180,7 @@ func (r *Repairer) serveBlocks(ctx context.Context, req *blocksRequest) (*blocks
 		return nil, err
 	}
 	defer r.serving.Release()
+	r.supplyingTill.Store(int64(r.rt.Uptime() + supplyGap))
 	buf := rpc.NewBuffer(int(size))
 	if err := r.store.ReadBlocks(ctx, req.Day, req.Part, req.Blocks, buf); err != nil {
 		return nil, err

@@ -44,13 +44,17 @@ func (s *Store) Cut(keys extent.Range) {
 	s.wakeFlusher.Notify()
 }
 
-// flushWidth returns how many workers flushing should use now. Unless somebody
-// is waiting or memory is short it leaves most cores to writes and queries.
+// flushWidth returns how many workers flushing should use now. It takes every
+// core only when memory is short: with none idle, requests wait for a time slice.
 func (s *Store) flushWidth() int {
-	if s.flushesWaiting > 0 || s.headBytes >= s.cfg.MaxHeadBytes/2 {
+	switch {
+	case s.headBytes >= s.cfg.MaxHeadBytes/2:
 		return s.cfg.Workers
+	case s.flushesWaiting > 0:
+		return (s.cfg.Workers + 1) / 2
+	default:
+		return (s.cfg.Workers + 7) / 8
 	}
-	return (s.cfg.Workers + 7) / 8
 }
 
 // runIndexer moves queued batches into their heads' columns, where they take

@@ -34,7 +34,7 @@ type Offer struct {
 type OfferedPart struct {
 	Info    part.Info
 	Tenants []string
-	Blocks  []part.Block
+	Blocks  part.Blocks
 }
 
 // Offer covers as much of want as it can with blocks of at most maxBytes in

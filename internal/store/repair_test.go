@@ -43,7 +43,7 @@ func TestAnOfferedPartOutlivesAMergeForAWhile(t *testing.T) {
 		n, _, blocks := w.onePart()
 		offer, err := n.Offer(ctx, today, ids(1, 1).Clip(blocks[2].Keys), 1<<20)
 		require.NoError(t, err)
-		require.Equal(t, blocks[2:3], offer.Parts[0].Blocks)
+		require.Equal(t, part.Blocks(blocks[2:3]), offer.Parts[0].Blocks)
 		require.NoError(t, n.compact(2))
 		read := func() error {
 			return n.ReadBlocks(ctx, today, offer.Parts[0].Info.ID, blocks[2:3], make([]byte, blocks[2].Size))

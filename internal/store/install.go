@@ -19,8 +19,6 @@ type Slice struct {
 	// Chain and Times are those of the Offer.
 	Chain []lineage.Claim
 	Times extent.Times
-	// Supersedes installs rows that are already in parts, and drops the parts that it covers.
-	Supersedes bool
 }
 
 // Install checks a slice's chain and checksums, writes it as a new part, and
@@ -50,7 +48,7 @@ func (s *Store) Install(ctx context.Context, slice Slice) error {
 	e := source.Extent.Clip(keys)
 	var needed bool
 	s.locked(func() { needed = source.Day >= s.horizon && !s.dayIfAny(source.Day).settle(keys).inParts.Contains(e) })
-	if !needed && !slice.Supersedes {
+	if !needed {
 		return nil
 	}
 
@@ -75,9 +73,6 @@ func (s *Store) Install(ctx context.Context, slice Slice) error {
 	if err := s.editDay(job.edit); err != nil {
 		return err
 	}
-	if slice.Supersedes {
-		return s.supersede(source.Day, id, e)
-	}
 	s.dropCovered(source.Day, e)
 	return nil
 }
@@ -85,18 +80,4 @@ func (s *Store) Install(ctx context.Context, slice Slice) error {
 // boundedBy returns e, with the time bounds of the part that holds it.
 func boundedBy(p index.Part, e extent.Extent) *extent.Known {
 	return &extent.Known{Extent: e, Times: extent.Times{}.With(e.IDs(), p.MinTime, p.MaxTime)}
-}
-
-// supersede removes the intact parts that lie within e, the extent of the part by.
-func (s *Store) supersede(day extent.Day, by lineage.PartID, e extent.Extent) error {
-	defer hold(s.shrinking)()
-	var covered []lineage.PartID
-	s.locked(func() {
-		for _, p := range s.dayIfAny(day).parts {
-			if p.ID != by && !p.Quarantined && e.Contains(p.Extent) {
-				covered = append(covered, p.file.id)
-			}
-		}
-	})
-	return s.editDay(index.Day{Day: day, Removed: covered})
 }

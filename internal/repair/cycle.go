@@ -102,7 +102,9 @@ func (r *Repairer) cycle(ctx context.Context, wants []want) bool {
 	rate := r.view.Bulk().BytesPerSecond
 	load := map[quorum.NodeID]int64{}
 	var plans [][]job
-	for i, sources := range r.collectOffers(ctx, wants) {
+	offers := r.collectOffers(ctx, wants)
+	offered := r.rt.Uptime()
+	for i, sources := range offers {
 		slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(load[a.node], load[b.node]) })
 		jobs := plan(wants[i].day, wants[i].extent, sources)
 		for _, j := range jobs {
@@ -132,7 +134,8 @@ func (r *Repairer) cycle(ctx context.Context, wants []want) bool {
 	}
 	planned := r.rt.Uptime()
 	progress := r.runJobs(ctx, jobs)
-	r.cfg.Log.Debug("repair cycle", "cells", len(wants), "jobs", len(jobs), "bytes", bytesOf(jobs), "planning", planned-began, "fetching", r.rt.Uptime()-planned)
+	r.cfg.Log.Debug("repair cycle", "cells", len(wants), "jobs", len(jobs), "bytes", bytesOf(jobs),
+		"asking", offered-began, "planning", planned-offered, "fetching", r.rt.Uptime()-planned)
 	return progress
 }
 

@@ -127,9 +127,13 @@ func (s *source) covered() extent.Extent {
 }
 
 func supplied(p *store.OfferedPart) extent.Extent {
-	keys := make([]extent.Range, len(p.Blocks))
-	for i, b := range p.Blocks {
-		keys[i] = b.Keys
+	var keys []extent.Range // thousands of blocks usually make one run
+	for i := range p.Blocks {
+		if last, b := len(keys)-1, &p.Blocks[i]; last >= 0 && keys[last].Last != extent.All.Last && keys[last].Last.Next() == b.Keys.First {
+			keys[last].Last = b.Keys.Last
+		} else {
+			keys = append(keys, b.Keys)
+		}
 	}
 	return p.Info.Extent.ClipTo(extent.RangesOf(keys...))
 }

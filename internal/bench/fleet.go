@@ -40,7 +40,7 @@ type scenario struct {
 var scenarios = map[string]scenario{
 	"second-failure": {nodes: 12, before: 40, hold: time.Minute, event: (*fleetRun).secondFailure, minServed: minServedShare},
 	"replace":        {nodes: 30, before: 400, hold: 30 * time.Second, noise: true, configure: replaceSoon, event: (*fleetRun).replace, minServed: minServedShare},
-	"grow":           {nodes: 100, before: 400, hold: 30 * time.Second, configure: leaveRoom, event: (*fleetRun).grow, minServed: 1},
+	"grow":           {nodes: 100, before: 400, hold: time.Minute, configure: leaveRoom, event: (*fleetRun).grow, minServed: 1},
 	"restart":        {nodes: 125, before: 40, event: (*fleetRun).restart, minServed: 1},
 	"control-down":   {nodes: 12, before: 40, hold: 5 * time.Minute, event: (*fleetRun).controlDown, minServed: minServedShare},
 	"partition":      {nodes: 1000, before: 10, hold: 5 * time.Minute, configure: prepareIsland, event: (*fleetRun).partition, minServed: minServedShare},

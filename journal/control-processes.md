@@ -49,3 +49,6 @@ Idle, 300 nodes took 4.7 to 5.5 ms of CPU a second each. A cheaper transport was
 that the cost was waking up, about 0.45 ms a time, once for each survey and again for the pause after it. With all of a node's
 surveys falling due together, it is 2.1 ms. With a thread for every core a node had 31, and 1,000 would have used nearly all of the
 machine's 32,768 process ids; `--cores` brings that to 16.
+
+Memory was then 18.6 MiB a node and rising, because the runtime lets garbage grow to the size of the live heap. A small, idle node
+now collects and returns it, which gives 14 MiB. That last run was ready in 17 s, and control still changed leader twice during it.

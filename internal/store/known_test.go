@@ -13,8 +13,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/store"
 )
 
-func cellOf(day extent.Day, e extent.Extent) []store.Cell {
-	return []store.Cell{{Day: day, Known: extent.Known{Extent: e, Times: extent.Times{}.With(e.IDs(), day.Start(), day.End())}}}
+func cellOf(e extent.Extent) []store.Cell {
+	return []store.Cell{{Day: today, Known: extent.Known{Extent: e, Times: extent.Times{}.With(e.IDs(), today.Start(), today.End())}}}
 }
 
 // restartSealed kills the node and starts it with its mirror.
@@ -67,8 +67,8 @@ func TestNoCallChangesTheDiskBeforeBegin(t *testing.T) {
 		for i, err := range []error{
 			scrub, install, offer, readWrites, n.Sync(ctx), n.Flush(ctx, extent.All), n.Sweep(ctx, always),
 			n.Rewrite(ctx, today, nil, nil, nil), n.ReadBlocks(ctx, today, 1, nil, nil), n.SetMeta(ctx, nil),
-			n.Inherit(ctx, cellOf(today, ids(1, 9))), n.Disown(ctx, today, ids(1, 9)),
-			n.Release(ctx, extent.All, cellOf(today, ids(1, 9))), n.Expire(ctx, today+1),
+			n.Inherit(ctx, cellOf(ids(1, 9))), n.Disown(ctx, today, ids(1, 9)),
+			n.Release(ctx, extent.All, cellOf(ids(1, 9))), n.Expire(ctx, today+1),
 		} {
 			require.ErrorIs(t, err, store.ErrClosed, "call %d", i)
 		}
@@ -87,7 +87,7 @@ func TestTheMirrorRestoresKnownToAWipedDisk(t *testing.T) {
 		n := w.started(store.Config{})
 		n.flushed(2)
 		n.write(3000) // enough for the mirror to be written afresh
-		require.NoError(t, n.Inherit(ctx, cellOf(today, ids(4000, 4005))))
+		require.NoError(t, n.Inherit(ctx, cellOf(ids(4000, 4005))))
 		proofs := []quorum.Proof{{Keys: extent.All, Since: 3}}
 		require.NoError(t, n.SetProofs(proofs))
 		known := n.cell(today).Known
@@ -141,7 +141,7 @@ func TestDisownDropsOnlyWhatIsNotHeld(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		n := w.started(store.Config{})
 		n.write(2)
-		require.NoError(t, n.Inherit(ctx, cellOf(today, ids(1, 5))))
+		require.NoError(t, n.Inherit(ctx, cellOf(ids(1, 5))))
 		require.NoError(t, n.Disown(ctx, today, ids(2, 4)))
 		want := ids(1, 2).Union(ids(5, 5))
 		requireExtent(t, want, n.cell(today).Known.Extent)
@@ -199,7 +199,7 @@ func TestExpiredDaysAreNotRevived(t *testing.T) {
 
 		for range 2 {
 			n.write(1)
-			require.NoError(t, n.Inherit(ctx, cellOf(today, ids(1, 9))))
+			require.NoError(t, n.Inherit(ctx, cellOf(ids(1, 9))))
 			_, err := n.fetch(peer, ids(1, 3), 1<<20)
 			require.NoError(t, err)
 			cells := n.Cells(extent.All, extent.MinDay, extent.MaxDay)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/admin"
@@ -316,10 +317,12 @@ func (c *Cluster) Forget(id quorum.NodeID) {
 	c.note("forget", id)
 	c.harm.forgotten = true
 	c.Await("control forgets "+string(id), func() bool {
-		return c.Operate(func(ctx context.Context, n *node.Node) error {
+		err := c.Operate(func(ctx context.Context, n *node.Node) error {
 			_, err := n.Admin.Forget(ctx, id)
 			return err
-		}) == nil
+		})
+		// A rebuilt control has never heard of a node that no record names.
+		return err == nil || strings.Contains(err.Error(), "has no node")
 	})
 }
 

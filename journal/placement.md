@@ -34,3 +34,10 @@ That left about one move in five seconds on the same 100 nodes, before other loa
 
 A wrong guess along the way: a move had to shrink a node's worst dimension by a set amount. A node that was short of both bytes and
 rate then refused every shard that helped only one, and stayed 98% empty. The test is now its distance from the mean.
+
+## A zone comes back
+
+With 1,000 nodes on one shared machine, the cluster had not converged 230 s after a cut-off zone returned. One plan began 2,028
+moves back, the machine was overloaded, up to half of the moves timed out and were begun again, and the starved etcd members gave up
+after 20 s without a quorum and started afresh. Moves that can wait now have a window that timeouts halve, a move has longer when
+many are under way, and a member waits three minutes unless another process is waiting for it. The run has not been repeated at that size.

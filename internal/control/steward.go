@@ -32,6 +32,7 @@ const (
 type steward struct {
 	*term
 	began, lastRound, lastWitness time.Duration
+	window                        int
 	// notes has one for each shard, by its first key.
 	notes map[extent.Key]*note
 }
@@ -47,7 +48,7 @@ type note struct {
 }
 
 func newSteward(t *term) *steward {
-	return &steward{term: t, began: t.Runtime.Uptime(), lastRound: t.Runtime.Uptime(), notes: map[extent.Key]*note{}}
+	return &steward{term: t, window: placement.MaxWindow, began: t.Runtime.Uptime(), lastRound: t.Runtime.Uptime(), notes: map[extent.Key]*note{}}
 }
 
 func (w *steward) run(ctx context.Context) {
@@ -68,7 +69,9 @@ func (w *steward) run(ctx context.Context) {
 
 func (w *steward) round(ctx context.Context, s *state) {
 	fleet, due := w.observe(s)
+	fleet.Window = w.window
 	steps := placement.Plan(fleet, w.Policy)
+	w.window = placement.NextWindow(w.window, steps)
 	if len(steps) == 0 && !due {
 		return
 	}

@@ -85,7 +85,7 @@ func (p *planner) balanceGroup(group []*node) {
 	off := func(n *node) float64 { return n.load.minus(mean).worst() }
 	uneven := slices.DeleteFunc(slices.Clone(group), func(n *node) bool { return off(n) <= tolerance })
 	for range maxSearches {
-		if len(uneven) == 0 {
+		if len(uneven) == 0 || !p.hasRoom() {
 			return
 		}
 		n := slices.MaxFunc(uneven, func(a, b *node) int { return cmp.Compare(off(a), off(b)) })

@@ -2,12 +2,16 @@ package placement
 
 import (
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/quorum"
 )
 
 // deadLeaverPatience multiplies MoveTimeout when abandoning would only bring back a member that is down.
 const deadLeaverPatience = 3
+
+// A move gets another MoveTimeout for each movesPerTimeout under way, up to maxExtraTimeouts.
+const movesPerTimeout, maxExtraTimeouts = 64, 3
 
 // mend plans what keeps a shard on three working members. The brakes do not stop it, for it copies nothing in bulk.
 func (p *planner) mend(s *shard) {
@@ -27,14 +31,15 @@ func (p *planner) mend(s *shard) {
 }
 
 func (p *planner) whyAbandon(s *shard) string {
-	limit := p.MoveTimeout
+	// Many moves at once slow each other down, and abandoning them only repeats the work.
+	limit := p.MoveTimeout * time.Duration(1+min(p.moving/movesPerTimeout, maxExtraTimeouts))
 	if !p.byID[s.Move.Leaving].Live {
 		limit *= deadLeaverPatience
 	} else if slices.ContainsFunc(s.members[:], func(n *node) bool { return !n.Live }) {
 		return "a staying member is down"
 	}
 	if s.Age >= limit {
-		return "the move took too long"
+		return tookTooLong
 	}
 	return ""
 }
@@ -56,7 +61,8 @@ func (p *planner) reseat(s *shard, seat int) {
 
 // moveBack returns a seat to the node that it was kept for.
 func (p *planner) moveBack(s *shard, seat int) {
-	if owner := p.byID[s.Members[seat].For]; owner != nil && owner.Live && !owner.Draining && p.mayLeave(s, seat) {
+	if owner := p.byID[s.Members[seat].For]; owner != nil && owner.Live && !owner.Draining && p.mayLeave(s, seat) &&
+		(p.hasRoom() || !s.members[seat].Live) {
 		p.begin(s, seat, owner, "", "the member is back")
 	}
 }

@@ -47,6 +47,8 @@ type Fleet struct {
 	Shards []Shard
 	// Watched is how long the shards' rates have been measured.
 	Watched time.Duration
+	// Window is how many moves may be under way before those that can wait do. See NextWindow.
+	Window int
 }
 
 // Node is what the controller knows of a node.

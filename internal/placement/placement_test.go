@@ -28,7 +28,7 @@ func newNode(i int) placement.Node {
 }
 
 func newFleet(nodes int) *fleet {
-	f := &fleet{Fleet: placement.Fleet{Watched: time.Hour}}
+	f := &fleet{Fleet: placement.Fleet{Watched: time.Hour, Window: placement.MaxWindow}}
 	var founders []quorum.Node
 	for i := range nodes {
 		f.Nodes = append(f.Nodes, newNode(i))
@@ -258,6 +258,28 @@ func TestZoneOutageGetsStandInsButNoRebalancing(t *testing.T) {
 	for _, s := range f.Shards {
 		require.Equal(t, 3, f.zones(s), "seats return to a zone that was given up on")
 	}
+}
+
+func TestZoneMovesBackAWindowAtATime(t *testing.T) {
+	f := newFleet(90)
+	for _, quiet := range []time.Duration{time.Minute, 0} {
+		f.settle(t)
+		for i := 0; i < len(f.Nodes); i += 3 {
+			f.silence(f.Nodes[i].ID, quiet)
+		}
+		if quiet > 0 {
+			require.Len(t, f.plan(), len(f.Shards), "stand-ins cannot wait")
+		}
+	}
+	steps := f.plan()
+	require.Len(t, steps, placement.MaxWindow)
+	for _, step := range steps {
+		step.Shard.Move = &step.Move
+	}
+	steps = f.plan()
+	require.Equal(t, placement.Abandon, steps[0].Action)
+	require.Len(t, steps, placement.MaxWindow, "the window is full")
+	require.Equal(t, placement.MaxWindow/2, placement.NextWindow(f.Window, steps))
 }
 
 func TestDrain(t *testing.T) {

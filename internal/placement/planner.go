@@ -53,8 +53,10 @@ type planner struct {
 	zones []string
 	// bytes and rate are sums over the shards, each counted once.
 	bytes, rate, surge int64
-	steps              []Step
-	splits             int
+	// moving counts the moves under way or planned.
+	moving, window int
+	steps          []Step
+	splits         int
 }
 
 type node struct {
@@ -77,7 +79,7 @@ type shard struct {
 }
 
 func newPlanner(f Fleet, policy Policy) *planner {
-	p := &planner{Policy: policy, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
+	p := &planner{Policy: policy, window: f.Window, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
 	for _, n := range f.Nodes {
 		p.byID[n.ID] = &node{Node: n}
 		p.nodes = append(p.nodes, p.byID[n.ID])
@@ -128,6 +130,7 @@ func (p *planner) count(s *shard) {
 func (p *planner) shift(s *shard, from, to *node) {
 	from.load, to.load = from.load.minus(s.weight), to.load.plus(s.weight)
 	from.releasing = true
+	p.moving++
 	to.fills++
 	to.incoming += s.Bytes
 }

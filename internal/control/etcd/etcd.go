@@ -36,9 +36,12 @@ const (
 	// changeTimeout bounds a change of etcd's members, and a learner's time to catch up.
 	changeTimeout = 5 * time.Second
 	// A member without a quorum gives up after shortStall if another process is
-	// waiting for it to, and otherwise after longStall.
+	// waiting for it to, and otherwise after longStall. That is long, because
+	// a starved machine recovers by itself, and starting afresh is more work for it.
 	shortStall = 3 * time.Second
-	longStall  = 20 * time.Second
+	longStall  = 3 * time.Minute
+	// joinTimeout is how long a new member has to become whole.
+	joinTimeout = 20 * time.Second
 	// remindEvery is how often a process logs what it is waiting for.
 	remindEvery = 5 * time.Second
 )
@@ -144,7 +147,7 @@ func (s *Store) attend(ctx context.Context, m *member) string {
 				s.cfg.Log.Info("this process is a voting member of etcd")
 				dropKept(s.cfg.Dir, s.cfg.Log)
 			}
-		case kept && stalled > longStall:
+		case kept && stalled > joinTimeout:
 			return "joining took too long"
 		case stalled > shortStall:
 			// A member that is only cut off stays, so that it can carry on without a comparison of disks.

@@ -146,6 +146,13 @@ func fetchedBytes(status admin.Status) (bytes int64) {
 	return bytes
 }
 
+func storedBytes(status admin.Status) (bytes int64) {
+	for _, n := range status.Nodes {
+		bytes += n.Bytes
+	}
+	return bytes
+}
+
 // settled returns nil if the cluster has converged, and no shard is on the move.
 func settled(status admin.Status) error {
 	if !status.Converged || status.Moves > 0 {
@@ -156,25 +163,26 @@ func settled(status admin.Status) error {
 
 func leaveRoom(cfg *cluster.Config, f Fleet) { cfg.Room = f.Nodes / 4 }
 
-// awaitStill waits until no shard has moved or split for the hold. It returns
-// the status then, and when the last one did.
-func (f *fleetRun) awaitStill(ctx context.Context) (last admin.Status, lastMove time.Time, err error) {
-	f.env.say("waiting until no shard has moved for %v", f.Hold)
-	sameSeats := func(a, b admin.NodeStatus) bool { return a.Shards == b.Shards && a.Former == b.Former }
-	err = cluster.Await(ctx, "shards to stop moving", time.Second, func(ctx context.Context) error {
-		status, err := f.status(ctx)
-		if err != nil {
+// awaitStill waits for a stretch, as long as the hold, in which next to nothing is
+// copied: a live fleet never quite stops balancing. It returns the status at the
+// end of the stretch, and when that began.
+func (f *fleetRun) awaitStill(ctx context.Context) (status admin.Status, since time.Time, err error) {
+	const stillPercent = 2 // of the stored bytes
+	f.env.say("waiting until under %d%% of the bytes move in %v", stillPercent, f.Hold)
+	var mark int64
+	err = cluster.Await(ctx, "shards to stop moving", time.Second, func(ctx context.Context) (err error) {
+		if status, err = f.status(ctx); err != nil {
 			return err
 		}
-		if settled(status) != nil || !slices.EqualFunc(status.Nodes, last.Nodes, sameSeats) {
-			lastMove = time.Now()
+		if fetched := fetchedBytes(status); since.IsZero() || (fetched-mark)*100 > storedBytes(status)*stillPercent {
+			since, mark = time.Now(), fetched
 		}
-		if last = status; time.Since(lastMove) < f.Hold {
-			return cmp.Or(settled(status), fmt.Errorf("the last moved %v ago", time.Since(lastMove).Round(time.Second)))
+		if time.Since(since) < f.Hold {
+			return errors.New("they are still being copied")
 		}
-		return nil
+		return settled(status)
 	})
-	return last, lastMove, err
+	return status, since, err
 }
 
 // grow adds a quarter more nodes, once the others have balanced the load among themselves.
@@ -195,11 +203,11 @@ func (f *fleetRun) grow(ctx context.Context) error {
 		return err
 	}
 
-	var stored, fullest float64
+	var fullest float64
 	for _, n := range after.Nodes {
-		stored, fullest = stored+float64(n.Bytes), max(fullest, float64(n.Bytes))
+		fullest = max(fullest, float64(n.Bytes))
 	}
-	mean := stored / float64(len(after.Nodes))
+	mean := float64(storedBytes(after)) / float64(len(after.Nodes))
 	moved := float64(fetchedBytes(after) - fetchedBytes(before))
 	f.report.add("rebalance_seconds", lastMove.Sub(began).Seconds())
 	f.report.add("moved_mb", moved/megabyte)

@@ -27,9 +27,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/transport"
 )
 
-// forwardedCalls bounds the calls in flight to the active controller. Each node may have a heartbeat waiting there.
-const forwardedCalls = 8192
-
 // clusterFlags are the settings of a whole cluster. Zero means the default.
 type clusterFlags struct {
 	Retention        duration `placeholder:"90d" help:"How long rows are kept."`
@@ -99,7 +96,7 @@ func (c *controlCmd) Run(ctx context.Context) error {
 	}
 	defer listener.Close()
 
-	peers := transport.Config{Cluster: c.Cluster, TLS: credentials.PeerTLS(), ConnsPerPeer: forwardedCalls}
+	peers := transport.Config{Cluster: c.Cluster, TLS: credentials.PeerTLS()}
 	endpoint := rpc.NewEndpoint(sched.Real, transport.NewClient(peers), c.Cluster, control.Name)
 	host, _, _ := net.SplitHostPort(addr)
 	_, etcdPort, _ := net.SplitHostPort(c.EtcdListen) // etcd.New reports a bad address

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	partsMethod = rpc.NewMethod[empty, []store.PartStatus]("admin.parts")
+	partsMethod = rpc.NewMethod[empty, []store.PartStatus]("admin.parts").On(rpc.Rows)
 	jobMethod   = rpc.NewMethod[Job, Done]("admin.job")
 )
 

@@ -38,7 +38,7 @@ var errDamaged = errors.New("repair has been told")
 var (
 	daysMethod = rpc.NewMethod[scanRequest, []dayWrites]("admin.days")
 	sumsMethod = rpc.NewMethod[scanRequest, sumsReply]("admin.sums", errDamaged)
-	rowsMethod = rpc.NewMethod[scanRequest, rowsReply]("admin.rows", errDamaged)
+	rowsMethod = rpc.NewMethod[scanRequest, rowsReply]("admin.rows", errDamaged).On(rpc.Rows)
 )
 
 type scanRequest struct {

@@ -30,7 +30,7 @@ var ErrSeriesTooLong = fmt.Errorf("one series has more than the limit of %d MiB 
 
 var errMalformed = errors.New("malformed query message")
 
-var readMethod = rpc.NewMethod[readRequest, readReply]("query.read", ErrSeriesTooLong, rollup.ErrDeclined)
+var readMethod = rpc.NewMethod[readRequest, readReply]("query.read", ErrSeriesTooLong, rollup.ErrDeclined).On(rpc.Rows)
 
 var pingMethod = rpc.NewMethod[struct{}, struct{}]("query.ping")
 

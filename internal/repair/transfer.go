@@ -29,9 +29,9 @@ const (
 
 // Any node serves these, proven or not: what they return is verified (rule 3).
 var (
-	offer       = rpc.NewMethod[offerRequest, offerReply]("repair.offer")
-	fetchBlocks = rpc.NewMethod[blocksRequest, blocksReply]("repair.blocks")
-	fetchWrites = rpc.NewMethod[writesRequest, writesReply]("repair.writes")
+	offer       = rpc.NewMethod[offerRequest, offerReply]("repair.offer").On(rpc.Rows)
+	fetchBlocks = rpc.NewMethod[blocksRequest, blocksReply]("repair.blocks").On(rpc.Bulk)
+	fetchWrites = rpc.NewMethod[writesRequest, writesReply]("repair.writes").On(rpc.Bulk)
 	flush       = rpc.NewMethod[flushRequest, store.Offer]("repair.flush")
 )
 

@@ -46,12 +46,19 @@ func (e *RemoteError) Unwrap() error { return e.sentinel }
 type Method[Req, Reply any] struct {
 	name      string
 	sentinels []error
+	lane      Lane
 }
 
 // NewMethod declares a call. Callers can match the listed errors with errors.Is,
 // as they always can quorum.ErrUnproven and a *quorum.StaleError.
 func NewMethod[Req, Reply any](name string, sentinels ...error) Method[Req, Reply] {
-	return Method[Req, Reply]{name, append(sentinels, quorum.ErrUnproven)}
+	return Method[Req, Reply]{name: name, sentinels: append(sentinels, quorum.ErrUnproven)}
+}
+
+// On returns the method with its calls in another lane than Small.
+func (m Method[Req, Reply]) On(lane Lane) Method[Req, Reply] {
+	m.lane = lane
+	return m
 }
 
 // Handle makes e serve the method with f.
@@ -95,7 +102,7 @@ func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, 
 		return nil, err
 	}
 	e.health.asked(to)
-	msg, err = e.transport.Call(ctx, hostPort, m.name, Message{Head: msg.Head, Body: msg.Body})
+	msg, err = e.transport.Call(ctx, hostPort, m.name, Message{Head: msg.Head, Body: msg.Body, Lane: m.lane})
 	if err != nil {
 		if ctx.Err() == nil {
 			e.health.failed(to)

@@ -16,7 +16,22 @@ type Message struct {
 	// Recycle says that Body came from NewBuffer, and that the transport frees
 	// it once it is sent. Only replies set it.
 	Recycle bool
+	// Lane is set by requests.
+	Lane Lane
 }
+
+// Lane keeps calls with large replies from delaying the others.
+type Lane uint8
+
+// The lanes.
+const (
+	// Small is for everything that a write or a vouch waits on.
+	Small Lane = iota
+	// Rows is for replies to queries, which are usually small.
+	Rows
+	// Bulk is for repair's transfers, several of which should run side by side.
+	Bulk
+)
 
 // Transport delivers a request to the process at addr. A request may be lost,
 // delayed, or delivered twice; an error says nothing about whether it was served.

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -14,94 +13,125 @@ import (
 )
 
 const (
-	defaultConnsPerPeer = 64
-	// connectTimeout bounds a dial together with its TLS handshake.
+	// connectTimeout bounds a dial. The TLS handshake has handshakeTimeout.
 	connectTimeout = 3 * time.Second
+	// bulkConns is how many connections the Bulk lane may have to one peer. Other lanes have one.
+	bulkConns = 8
+	// idleTimeout is how long a connection is kept unused, give or take half.
+	idleTimeout = 5 * time.Minute
 )
 
-var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, bufferBytes) }}
+// route names one of the connections to a peer.
+type route struct {
+	addr  string
+	lane  rpc.Lane
+	index int
+}
 
 // Client is an rpc.Transport. It connects to a peer only when it calls it.
 type Client struct {
+	cfg    Config
 	prefix string
-	dial   func(ctx context.Context, network, addr string) (net.Conn, error)
-	pool   *pool
+
+	mu    sync.Mutex
+	conns map[route]*conn
+	// sweeping says that a sweep is scheduled, as one is whenever conns is not empty.
+	sweeping bool
 }
 
 // NewClient returns a Client.
 func NewClient(cfg Config) *Client {
-	dialer := &net.Dialer{Timeout: connectTimeout}
-	c := &Client{prefix: cfg.Cluster + "/", dial: dialer.DialContext, pool: newPool(cmp.Or(cfg.ConnsPerPeer, defaultConnsPerPeer))}
-	if cfg.TLS != nil {
-		c.dial = (&tls.Dialer{NetDialer: dialer, Config: cfg.TLS}).DialContext
-	}
-	return c
+	return &Client{cfg: cfg, prefix: cfg.Cluster + "/", conns: map[route]*conn{}}
 }
 
 // Call implements rpc.Transport. It does not use req's bytes after it returns.
 func (c *Client) Call(ctx context.Context, addr, method string, req rpc.Message) (rpc.Message, error) {
-	request := frame{c.prefix + method, req}
+	request := frame{label: c.prefix + method, Message: req}
 	if err := cmp.Or(request.check(), ctx.Err()); err != nil {
 		return rpc.Message{}, err
 	}
-	peer := c.pool.peer(addr)
-	select {
-	case peer.slots <- struct{}{}:
-		defer func() { <-peer.slots }()
-	case <-ctx.Done():
-		return rpc.Message{}, ctx.Err()
+	reply, proven, err := c.exchange(ctx, addr, request)
+	if err != nil && proven && ctx.Err() == nil {
+		// A connection that used to work has broken. The peer has probably restarted.
+		reply, _, err = c.exchange(ctx, addr, request)
 	}
-	if conn := c.pool.take(peer); conn != nil {
-		if reply, err := c.exchange(ctx, peer, conn, request); err == nil || ctx.Err() != nil {
-			return reply, err
-		}
-		// The peer has probably restarted, which broke the other idle connections too.
-		c.pool.drop(peer)
-	}
-	conn, err := c.dial(ctx, "tcp", addr)
-	if err != nil {
-		return rpc.Message{}, err
-	}
-	reply, err := c.exchange(ctx, peer, conn, request)
-	if err != nil {
-		return rpc.Message{}, fmt.Errorf("call to %s: %w", addr, err)
-	}
-	return reply, nil
-}
-
-// exchange makes one call, then returns conn to the pool or closes it.
-func (c *Client) exchange(ctx context.Context, p *peer, conn net.Conn, request frame) (rpc.Message, error) {
-	intact := context.AfterFunc(ctx, func() { hangUp(conn) })
-	var reply frame
-	err := request.write(conn)
-	if err == nil {
-		reader := readers.Get().(*bufio.Reader)
-		reader.Reset(conn)
-		reply, err = readFrame(reader)
-		reader.Reset(nil)
-		readers.Put(reader)
-	}
-	if reply.label != "" {
-		err = fmt.Errorf("refused: %s", reply.label)
-	}
-	if intact() && err == nil {
-		c.pool.put(p, conn)
-		return reply.Message, nil
-	}
-	hangUp(conn)
-	if err != nil {
-		return rpc.Message{}, cmp.Or(ctx.Err(), err)
+	switch {
+	case err != nil:
+		return rpc.Message{}, cmp.Or(ctx.Err(), fmt.Errorf("call to %s: %w", addr, err))
+	case reply.label != "":
+		return rpc.Message{}, fmt.Errorf("call to %s: refused: %s", addr, reply.label)
 	}
 	return reply.Message, nil
 }
 
-// hangUp closes a connection at once. Closing TLS itself could wait for a frozen peer.
-func hangUp(conn net.Conn) {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
+// exchange makes one attempt, and reports whether its connection had ever brought a reply.
+func (c *Client) exchange(ctx context.Context, addr string, request frame) (reply frame, proven bool, err error) {
+	conn := c.take(addr, request.Lane)
+	defer conn.users.Add(-1)
+	reply, err = conn.exchange(ctx, request)
+	return reply, conn.heard.Load() != 0, err
+}
+
+// take returns the lane's least busy connection, which may still be dialling, and counts a user of it.
+func (c *Client) take(addr string, lane rpc.Lane) *conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var best *conn
+	for at := (route{addr, lane, 0}); best == nil || (lane == rpc.Bulk && at.index < bulkConns && best.users.Load() > 0); at.index++ {
+		next := c.conns[at]
+		if next == nil || next.isBroken() {
+			next = newConn(func() (net.Conn, error) { return c.dial(addr) })
+			c.conns[at] = next
+		}
+		if best == nil || next.users.Load() < best.users.Load() {
+			best = next
+		}
 	}
-	_ = conn.Close()
+	best.users.Add(1)
+	best.used = time.Now()
+	if !c.sweeping {
+		c.sweeping = true
+		time.AfterFunc(idleTimeout, c.sweep)
+	}
+	return best
+}
+
+// dial belongs to no call, so a handshake is not thrown away when its first caller gives up.
+func (c *Client) dial(addr string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	defer cancel()
+	raw, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", addr)
+	if err != nil || c.cfg.TLS == nil {
+		return raw, err
+	}
+	secure := tls.Client(raw, c.cfg.TLS)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		hangUp(raw)
+		return nil, err
+	}
+	return secure, nil
+}
+
+func (c *Client) sweep() {
+	c.expire(idleTimeout / 2)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sweeping = len(c.conns) > 0; c.sweeping {
+		time.AfterFunc(idleTimeout, c.sweep)
+	}
+}
+
+// expire closes the connections that have had no call for at least age.
+func (c *Client) expire(age time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for at, conn := range c.conns {
+		if conn.users.Load() == 0 && time.Since(conn.used) >= age {
+			conn.fail(net.ErrClosed)
+			delete(c.conns, at)
+		}
+	}
 }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.pool.expire(0) }
+func (c *Client) Close() { c.expire(0) }

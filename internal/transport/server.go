@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/rpc"
@@ -18,13 +19,10 @@ import (
 
 const (
 	// handshakeTimeout bounds the wait for a TLS handshake and a connection's first byte.
-	handshakeTimeout = 10 * time.Second
-	// A reply with at least largeReply bytes must be taken within replyTimeout, so
-	// that a frozen caller does not hold its buffer for ever.
-	largeReply   = 64 << 10
-	replyTimeout = 2 * time.Minute
-	// watchAfter is how long a call runs before the server watches for its caller hanging up.
-	watchAfter = 20 * time.Millisecond
+	handshakeTimeout = 15 * time.Second
+	// maxCalls bounds the calls that one connection has running. Further ones are refused.
+	// A control process forwards a waiting heartbeat for every node.
+	maxCalls = 8192
 	// acceptPause follows a failure to accept, such as running out of file descriptors.
 	acceptPause = 100 * time.Millisecond
 )
@@ -54,63 +52,100 @@ func Serve(ctx context.Context, l net.Listener, cfg Config, h rpc.Handler, log *
 	}
 }
 
-// serveConn answers one caller's requests in turn, and returns why it stopped.
+// caller is the server's end of one connection.
+type caller struct {
+	conn    net.Conn
+	writing sync.Mutex
+
+	mu      sync.Mutex
+	running map[uint32]context.CancelFunc
+}
+
+// serveConn starts each request of one caller as it arrives, and returns why it stopped.
 func serveConn(ctx context.Context, raw net.Conn, cfg Config, h rpc.Handler) error {
 	ctx, hungUp := context.WithCancel(ctx)
 	defer hungUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	conn := raw
+	c := &caller{conn: raw, running: map[uint32]context.CancelFunc{}}
 	if cfg.TLS != nil {
-		conn = tls.Server(raw, cfg.TLS)
+		c.conn = tls.Server(raw, cfg.TLS)
 	}
-	reader := bufio.NewReaderSize(conn, bufferBytes)
-	// next waits until a request begins to arrive.
-	next := func() error {
-		_, err := reader.Peek(1)
-		if err != nil {
-			hungUp()
-		}
+	if err := raw.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
-	if err := errors.Join(conn.SetDeadline(time.Now().Add(handshakeTimeout)), next(), conn.SetDeadline(time.Time{})); err != nil {
+	reader := bufio.NewReaderSize(c.conn, bufferBytes)
+	if _, err := reader.Peek(1); err != nil {
 		return err
 	}
-	watched := make(chan error, 1)
-	watch := time.AfterFunc(time.Hour, func() { watched <- next() })
-	watch.Stop()
+	if err := raw.SetDeadline(time.Time{}); err != nil {
+		return err
+	}
 	for {
 		request, err := readFrame(reader)
 		if err != nil {
 			return err
 		}
-		watch.Reset(watchAfter)
-		err = answer(ctx, conn, cfg.Cluster, h, request)
-		if unwatched := watch.Stop(); err == nil && !unwatched {
-			err = <-watched
+		if request.label == "" {
+			c.end(request.call)
+			continue
 		}
-		if err != nil {
-			return err
+		call, admitted := c.begin(ctx, request.call)
+		if !admitted {
+			c.send(frame{call: request.call, label: "too many calls at once"})
+			continue
 		}
+		go func() {
+			defer rpc.FreeBuffer(request.Body)
+			reply := answer(call, cfg.Cluster, h, request)
+			if c.end(request.call) {
+				c.send(reply)
+			}
+			if reply.Recycle {
+				rpc.FreeBuffer(reply.Body)
+			}
+		}()
 	}
 }
 
-func answer(ctx context.Context, conn net.Conn, cluster string, h rpc.Handler, request frame) error {
-	defer rpc.FreeBuffer(request.Body)
+func (c *caller) begin(ctx context.Context, call uint32) (context.Context, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.running) >= maxCalls {
+		return nil, false
+	}
+	ctx, c.running[call] = context.WithCancel(ctx)
+	return ctx, true
+}
+
+// end cancels a call, and reports whether it was still running.
+func (c *caller) end(call uint32) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	cancel, running := c.running[call]
+	if running {
+		cancel()
+		delete(c.running, call)
+	}
+	return running
+}
+
+// send writes a reply. A caller that does not take it loses the connection, so that it holds no buffers.
+func (c *caller) send(reply frame) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.conn.SetWriteDeadline(reply.deadline()) != nil || reply.write(c.conn) != nil {
+		hangUp(c.conn)
+	}
+}
+
+func answer(ctx context.Context, cluster string, h rpc.Handler, request frame) frame {
 	cut := strings.LastIndexByte(request.label, '/')
-	if caller := request.label[:max(cut, 0)]; caller != cluster {
-		return frame{label: fmt.Sprintf("this process is in cluster %.100q, not %.100q", cluster, caller)}.write(conn)
+	if theirs := request.label[:max(cut, 0)]; theirs != cluster {
+		return frame{call: request.call, label: fmt.Sprintf("this process is in cluster %.100q, not %.100q", cluster, theirs)}
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	reply := frame{Message: h.Serve(ctx, request.label[cut+1:], request.Message)}
-	if reply.Recycle {
-		defer rpc.FreeBuffer(reply.Body)
-	}
+	reply := frame{call: request.call, Message: h.Serve(ctx, request.label[cut+1:], request.Message)}
 	if err := reply.check(); err != nil {
-		return frame{label: err.Error()}.write(conn)
+		return frame{call: request.call, label: err.Error()}
 	}
-	if len(reply.Head)+len(reply.Body) < largeReply {
-		return reply.write(conn)
-	}
-	return errors.Join(conn.SetWriteDeadline(time.Now().Add(replyTimeout)), reply.write(conn), conn.SetWriteDeadline(time.Time{}))
+	return reply
 }

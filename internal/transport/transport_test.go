@@ -154,15 +154,15 @@ func TestSlowCallsShareAConnection(t *testing.T) {
 	require.EqualValues(t, 1, l.accepted.Load())
 }
 
-func TestStuckPeerGetsFewConnections(t *testing.T) {
-	const limit, calls = 4, 50
-	arrived, release := make(chan struct{}, calls), make(chan struct{})
+func TestStuckPeerGetsOneConnection(t *testing.T) {
+	const calls = 50
+	arrived, release := make(chan struct{}, calls+1), make(chan struct{})
 	l, _ := serveAt(t, "127.0.0.1:0", transport.Config{}, func(context.Context, string, rpc.Message) rpc.Message {
 		arrived <- struct{}{}
 		<-release
 		return rpc.Message{}
 	})
-	c := client(t, transport.Config{ConnsPerPeer: limit})
+	c := client(t, transport.Config{})
 	var callers sync.WaitGroup
 	for range calls {
 		callers.Go(func() {
@@ -170,7 +170,7 @@ func TestStuckPeerGetsFewConnections(t *testing.T) {
 			assert.NoError(t, err)
 		})
 	}
-	for range limit {
+	for range calls {
 		<-arrived
 	}
 	impatient, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
@@ -179,7 +179,35 @@ func TestStuckPeerGetsFewConnections(t *testing.T) {
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	close(release)
 	callers.Wait()
-	require.EqualValues(t, limit, l.accepted.Load())
+	require.EqualValues(t, 1, l.accepted.Load())
+}
+
+func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
+	cfg := transport.Config{TLS: newTLS(t)}
+	addr, c := serve(t, cfg, echo), client(t, cfg)
+	var callers sync.WaitGroup
+	for i := range 300 {
+		callers.Go(func() {
+			req := rpc.Message{Body: bytes.Repeat([]byte{byte(i)}, i*1000), Lane: rpc.Lane(i % 3)}
+			reply, err := c.Call(t.Context(), addr, fmt.Sprint(i), req)
+			assert.NoError(t, err)
+			assert.Equal(t, fmt.Sprint(i), string(reply.Head))
+			assert.True(t, bytes.Equal(req.Body, reply.Body))
+		})
+	}
+	callers.Wait()
+}
+
+func TestACallToAFrozenPeerEndsWithItsContext(t *testing.T) {
+	frozen, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer frozen.Close()
+	for _, cfg := range []transport.Config{{}, {TLS: newTLS(t)}} {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		_, err = client(t, cfg).Call(ctx, frozen.Addr().String(), "m", rpc.Message{Body: make([]byte, 64<<20)})
+		cancel()
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	}
 }
 
 func TestCallReachesARestartedPeer(t *testing.T) {

@@ -1,0 +1,145 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+)
+
+const (
+	// deadAfter: a call that is given up after this long, with nothing heard meanwhile,
+	// closes its connection. After a partition TCP alone can take minutes to try again.
+	deadAfter = 1900 * time.Millisecond
+	// writeGrace is how long a request that is half written may still take once its call is given up.
+	writeGrace = 200 * time.Millisecond
+)
+
+var errGivenUp = errors.New("the connection was given up")
+
+// conn is the client's end of one connection.
+type conn struct {
+	// users counts the calls that have it, and used, which Client.mu guards, is when the last began.
+	users atomic.Int64
+	used  time.Time
+	// heard counts the replies that have come.
+	heard atomic.Int64
+	// turn holds the right to write, from the moment the dial succeeds.
+	turn chan net.Conn
+	// broken ends, with the cause, when the connection does.
+	broken context.Context //nolint:containedctx // the connection's own life
+	fail   context.CancelCauseFunc
+
+	mu      sync.Mutex
+	last    uint32
+	waiting map[uint32]chan frame
+}
+
+func newConn(dial func() (net.Conn, error)) *conn {
+	c := &conn{turn: make(chan net.Conn, 1), waiting: map[uint32]chan frame{}, used: time.Now()}
+	c.broken, c.fail = context.WithCancelCause(context.Background())
+	go func() {
+		socket, err := dial()
+		if err != nil {
+			c.fail(err)
+			return
+		}
+		context.AfterFunc(c.broken, func() { hangUp(socket) })
+		c.turn <- socket
+		// A goroutine of its own leaves the handshake's large stack behind.
+		go func() { c.fail(c.receive(socket)) }()
+	}()
+	return c
+}
+
+func (c *conn) isBroken() bool { return c.broken.Err() != nil }
+
+// receive hands replies to their calls until the connection ends.
+func (c *conn) receive(socket net.Conn) error {
+	reader := bufio.NewReaderSize(socket, bufferBytes)
+	for {
+		reply, err := readFrame(reader)
+		if err != nil {
+			return err
+		}
+		c.heard.Add(1)
+		if arrived := c.forget(reply.call); arrived != nil {
+			arrived <- reply
+		} else {
+			rpc.FreeBuffer(reply.Body)
+		}
+	}
+}
+
+// forget returns the channel on which a call was waiting, or nil.
+func (c *conn) forget(call uint32) chan frame {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	arrived := c.waiting[call]
+	delete(c.waiting, call)
+	return arrived
+}
+
+func (c *conn) exchange(ctx context.Context, request frame) (frame, error) {
+	arrived := make(chan frame, 1)
+	c.mu.Lock()
+	c.last++
+	request.call, c.waiting[c.last] = c.last, arrived
+	c.mu.Unlock()
+	defer c.forget(request.call)
+
+	if err := c.send(ctx, request); err != nil {
+		return frame{}, err
+	}
+	sent, heard := time.Now(), c.heard.Load()
+	select {
+	case reply := <-arrived:
+		return reply, nil
+	case <-c.broken.Done():
+		return frame{}, context.Cause(c.broken)
+	case <-ctx.Done():
+	}
+	// A large reply that nobody wants would hold up the calls behind it.
+	if request.Lane == rpc.Bulk || (c.heard.Load() == heard && time.Since(sent) >= deadAfter) {
+		c.fail(errGivenUp)
+	} else {
+		go func() { _ = c.send(c.broken, frame{call: request.call}) }() // a failure breaks the connection, which ends the call too
+	}
+	return frame{}, ctx.Err()
+}
+
+// send writes a whole frame, or none of it, or breaks the connection.
+func (c *conn) send(ctx context.Context, f frame) error {
+	var socket net.Conn
+	select {
+	case socket = <-c.turn:
+		defer func() { c.turn <- socket }()
+	case <-c.broken.Done():
+		return context.Cause(c.broken)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	err := socket.SetWriteDeadline(f.deadline())
+	if err == nil {
+		defer context.AfterFunc(ctx, func() { _ = socket.SetWriteDeadline(time.Now().Add(writeGrace)) })()
+		err = f.write(socket)
+	}
+	if err != nil {
+		c.fail(err)
+	}
+	return err
+}
+
+// hangUp closes a connection at once. Closing TLS itself could wait for a frozen peer.
+func hangUp(conn net.Conn) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	_ = conn.Close()
+}

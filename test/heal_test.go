@@ -1,7 +1,6 @@
 package test
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -45,7 +44,7 @@ var faults = map[string]fault{
 	},
 	"bucket emptied": func(f *fixture, _ string) func() error {
 		f.must(f.victim.Kill(f.ctx))
-		f.must(os.RemoveAll(f.victim.Bucket))
+		f.must(f.victim.EmptyBucket(f.ctx))
 		return f.victim.Start
 	},
 }
@@ -121,9 +120,9 @@ func TestDamagedBlocksOnEveryReplicaHealEachOther(t *testing.T) {
 	f.converge()
 	f.settle(f.Nodes...)
 	for i, n := range f.Nodes {
-		path, size, err := n.LargestPart()
+		name, size, err := n.LargestPart(f.ctx)
 		f.must(err)
-		f.must(cluster.Flip(path, size*int64(1+2*i)/6, 16))
+		f.must(n.FlipPart(f.ctx, name, size*int64(1+2*i)/6, 16))
 	}
 	for _, n := range f.Nodes {
 		f.must(n.Admin.Scrub(f.ctx))

@@ -1,7 +1,9 @@
 package test
 
 import (
+	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -21,7 +23,16 @@ import (
 )
 
 // binary is the stemma under test. It has the race detector if the tests do.
-var binary string
+var (
+	binary string
+	race   bool
+)
+
+// These flags apply to every cluster that start runs. TestScenariosOnS3WithTLS sets them.
+var (
+	everywhereTLS    = flag.Bool("tls", false, "run clusters with TLS and tokens")
+	everywhereBucket = flag.String("bucket", "", "keep clusters' parts under this s3:// URL")
+)
 
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "stemma-test")
@@ -31,7 +42,7 @@ func TestMain(m *testing.M) {
 	defer os.RemoveAll(dir)
 	binary = filepath.Join(dir, "stemma")
 	info, _ := debug.ReadBuildInfo()
-	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	race = slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	build := exec.Command("go", "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-o", binary, "../cmd/stemma")
 	if output, err := build.CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, output))
@@ -66,6 +77,7 @@ type fixture struct {
 func start(t *testing.T, cfg cluster.Config, workload load.Config) *fixture {
 	ctx := parallel(t)
 	cfg.Binary, cfg.Dir, cfg.Nodes = binary, t.TempDir(), max(cfg.Nodes, 3)
+	cfg.TLS, cfg.Bucket = cfg.TLS || *everywhereTLS, cmp.Or(cfg.Bucket, *everywhereBucket)
 	t.Cleanup(func() { inspectLogs(t, cfg.Dir) })
 	c, err := cluster.Start(ctx, cfg)
 	require.NoError(t, err)
@@ -133,8 +145,6 @@ func (f *fixture) parts(n *cluster.Node) []admin.Part {
 	f.must(err)
 	return slices.DeleteFunc(all.Parts, func(p admin.Part) bool { return p.State != admin.Live })
 }
-
-func fileOf(n *cluster.Node, p admin.Part) string { return filepath.Join(n.Bucket, p.File) }
 
 // awaitRows waits until live load has saved some more rows.
 func (f *fixture) awaitRows(more int64) {

@@ -178,7 +178,7 @@ func TestLineageFollowsAPartAcrossReplicas(t *testing.T) {
 	f.converge()
 	f.settle(f.Nodes...)
 
-	found := ask[admin.Lineage](f, "lineage", fileOf(f.victim, flushed))
+	found := ask[admin.Lineage](f, "lineage", filepath.Join(f.victim.Bucket, flushed.File))
 	require.True(t, flushed.Extent.Equal(found.Extent))
 	require.Len(t, found.Replicas, 3)
 	for _, family := range found.Replicas {
@@ -210,10 +210,10 @@ func TestVerifyIsQuietUnderIngestAndFindsRot(t *testing.T) {
 	f.converge()
 	f.settle(f.Nodes...)
 
-	path, size, err := f.victim.LargestPart()
+	name, size, err := f.victim.LargestPart(f.ctx)
 	f.must(err)
-	f.must(cluster.Flip(path, size/3, 1))
-	refuse(t, f.operator("verify"), filepath.Base(path))
+	f.must(f.victim.FlipPart(f.ctx, name, size/3, 1))
+	refuse(t, f.operator("verify"), name)
 	f.converge()
 	succeed(t, f.operator("verify"))
 }

@@ -6,8 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -82,7 +80,7 @@ func TestClosureOf4000ClaimsAnswers256Wants(t *testing.T) {
 	require.GreaterOrEqual(t, len(parts), wants)
 	f.must(f.victim.Stop(f.ctx))
 	for i := range wants {
-		f.must(os.Remove(fileOf(f.victim, parts[i*len(parts)/wants])))
+		f.must(f.victim.RemovePart(f.ctx, parts[i*len(parts)/wants].File))
 	}
 	f.must(f.victim.Start())
 
@@ -101,7 +99,7 @@ func TestTrimmedCatalogHealsADeepPartBesideItsStaleAncestor(t *testing.T) {
 		return parts[0]
 	}
 	ancestor := generation()
-	stale, err := os.ReadFile(fileOf(f.victim, ancestor))
+	stale, err := f.victim.ReadPart(f.ctx, ancestor.File)
 	f.must(err)
 	var descendant admin.Part
 	for range 8 {
@@ -112,8 +110,8 @@ func TestTrimmedCatalogHealsADeepPartBesideItsStaleAncestor(t *testing.T) {
 	}
 
 	f.must(f.victim.Stop(f.ctx))
-	f.must(os.Remove(fileOf(f.victim, descendant)))
-	f.must(os.WriteFile(fileOf(f.victim, ancestor), stale, 0o600))
+	f.must(f.victim.RemovePart(f.ctx, descendant.File))
+	f.must(f.victim.WritePart(f.ctx, ancestor.File, stale))
 	f.must(f.victim.Start())
 
 	status := f.converge()
@@ -149,12 +147,17 @@ func TestWideSplitIsFetchedABlockAtATimeThroughARestart(t *testing.T) {
 	total := f.peers[0].In(f.converge()).Bytes
 
 	f.must(f.victim.Stop(f.ctx))
-	f.must(os.Remove(fileOf(f.victim, whole)))
+	f.must(f.victim.RemovePart(f.ctx, whole.File))
 	f.victim.Command = append(f.victim.Command, "--repair-cycle-bytes=1")
 	f.must(f.victim.Start())
-	f.must(cluster.Await(f.ctx, "a third of the fragments", time.Millisecond, func(context.Context) error {
-		if cluster.DirBytes(f.victim.Bucket) < total/3 {
-			return errors.New("fewer have come")
+	f.must(cluster.Await(f.ctx, "a third of the fragments", time.Millisecond, func(ctx context.Context) error {
+		sizes, err := f.victim.PartSizes(ctx)
+		var come int64
+		for _, size := range sizes {
+			come += size
+		}
+		if come < total/3 {
+			return errors.Join(err, errors.New("fewer have come"))
 		}
 		return nil
 	}))
@@ -178,8 +181,8 @@ func TestUnreadablePartsDoNotStopMerges(t *testing.T) {
 	garbage := make([]byte, ruined.Bytes)
 	_, _ = rand.Read(garbage) // it never fails
 	f.must(f.victim.Stop(f.ctx))
-	f.must(os.WriteFile(fileOf(f.victim, ruined), garbage, 0o600))
-	f.must(os.WriteFile(filepath.Join(f.victim.Bucket, part.Name(ruined.Day, ruined.ID+1)), garbage, 0o600))
+	f.must(f.victim.WritePart(f.ctx, ruined.File, garbage))
+	f.must(f.victim.WritePart(f.ctx, part.Name(ruined.Day, ruined.ID+1), garbage))
 	f.must(f.victim.Start())
 	f.must(f.AwaitCalm(f.ctx))
 

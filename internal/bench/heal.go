@@ -173,7 +173,7 @@ func (h *healRun) flip(ctx context.Context) error {
 	}
 	return h.underLoad(ctx, func() error {
 		h.watchCalm(ctx)
-		path, size, err := h.victim.LargestPart()
+		name, size, err := h.victim.LargestPart(ctx)
 		if err != nil {
 			return err
 		}
@@ -181,8 +181,8 @@ func (h *healRun) flip(ctx context.Context) error {
 		if h.fetched, err = h.repairBytes(ctx); err != nil {
 			return err
 		}
-		h.env.say("flipping %d bytes of %s", flippedBytes, path)
-		if err := cluster.Flip(path, size/2, flippedBytes); err != nil {
+		h.env.say("flipping %d bytes of %s", flippedBytes, name)
+		if err := h.victim.FlipPart(ctx, name, size/2, flippedBytes); err != nil {
 			return err
 		}
 		scrubbed := make(chan error, 1)

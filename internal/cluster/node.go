@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/corvane-telemetry/stemma/internal/admin"
-	"github.com/corvane-telemetry/stemma/internal/bucket"
 	"github.com/corvane-telemetry/stemma/internal/launch"
 )
 
@@ -80,20 +78,7 @@ func (n *Node) Settle(ctx context.Context) error {
 
 // Wipe gives the node an empty disk and an empty bucket. Its seal stays.
 func (n *Node) Wipe(ctx context.Context) error {
-	if bucket.IsS3(n.Bucket) {
-		b, err := bucket.Open(n.Bucket, n.cluster.plan.ID+"/"+n.ID, n.Dir)
-		if err != nil {
-			return err
-		}
-		objects, err := b.List(ctx)
-		for _, object := range objects {
-			err = errors.Join(err, b.Delete(ctx, object.Name))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return os.RemoveAll(n.Dir)
+	return errors.Join(n.EmptyBucket(ctx), os.RemoveAll(n.Dir))
 }
 
 // DropSeal imitates a reboot of the node's host.
@@ -105,19 +90,6 @@ func (n *Node) Backup(to string) error { return os.CopyFS(to, os.DirFS(n.Dir)) }
 // RollBack replaces the node's directory with a backup.
 func (n *Node) RollBack(backup string) error {
 	return errors.Join(os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(backup)))
-}
-
-// LargestPart returns the path and size of the largest part file in a local bucket.
-func (n *Node) LargestPart() (path string, size int64, err error) {
-	for file, bytes := range FileSizes(n.Bucket) {
-		if strings.HasSuffix(file, ".part") && bytes > size {
-			path, size = file, bytes
-		}
-	}
-	if path == "" {
-		err = fmt.Errorf("%s has no part files", n.Bucket)
-	}
-	return path, size, err
 }
 
 // Flip inverts count bytes of a file from offset on. The file may be in use.

@@ -79,13 +79,9 @@ func randomSettings(r *rand.Rand) Settings {
 		LateChance: pick(r, 0, 0.05, 0.3), MaxLate: pick(r, time.Hour, 3*day),
 		Writers: 1 + r.IntN(3), Readers: 1 + r.IntN(2), Rest: pick(r, 200*ms, 500*ms, s),
 	}
-	// With no cache, each tiny page would read every block again.
-	if set.Tuning.CacheBytes == 1 {
-		set.Tuning.PageRows = pick[int64](r, 500, 0)
-	}
 	// Runs cost what their rows do, and far more when repair moves one block at a time.
 	rowsPerSecond := 100
-	if set.Tuning.RepairCycleBytes == 1 {
+	if t := set.Tuning; t.RepairCycleBytes == 1 || (t.CacheBytes == 1 && t.PageRows == 20) {
 		rowsPerSecond = 20
 	}
 	set.Rest = max(set.Rest, time.Duration(set.Writers*set.BatchRows)*s/time.Duration(rowsPerSecond))

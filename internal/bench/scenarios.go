@@ -165,9 +165,10 @@ func leaveRoom(cfg *cluster.Config, f Fleet) { cfg.Room = f.Nodes / 4 }
 
 // awaitStill waits for a stretch, as long as the hold, in which next to nothing is
 // copied: a live fleet never quite stops balancing. It returns the status at the
-// end of the stretch, and when that began.
+// end of the stretch, and when that began. If none comes, it records a miss and goes on.
 func (f *fleetRun) awaitStill(ctx context.Context) (status admin.Status, since time.Time, err error) {
-	const stillPercent = 2 // of the stored bytes
+	const stillPercent, maxHolds = 2, 3
+	began := time.Now()
 	f.env.say("waiting until under %d%% of the bytes move in %v", stillPercent, f.Hold)
 	var mark int64
 	err = cluster.Await(ctx, "shards to stop moving", time.Second, func(ctx context.Context) (err error) {
@@ -177,11 +178,14 @@ func (f *fleetRun) awaitStill(ctx context.Context) (status admin.Status, since t
 		if fetched := fetchedBytes(status); since.IsZero() || (fetched-mark)*100 > storedBytes(status)*stillPercent {
 			since, mark = time.Now(), fetched
 		}
-		if time.Since(since) < f.Hold {
+		if time.Since(since) < f.Hold && time.Since(began) < maxHolds*f.Hold {
 			return errors.New("they are still being copied")
 		}
 		return settled(status)
 	})
+	if err == nil && time.Since(since) < f.Hold {
+		f.report.Misses = append(f.report.Misses, fmt.Sprintf("over %d%% of the bytes still moved in %v, after %v", stillPercent, f.Hold, maxHolds*f.Hold))
+	}
 	return status, since, err
 }
 

@@ -1,24 +1,17 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
-	"path/filepath"
 	"regexp"
 	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"golang.org/x/sys/unix"
 
-	"github.com/corvane-telemetry/stemma/internal/bucket"
 	"github.com/corvane-telemetry/stemma/internal/creds"
 	"github.com/corvane-telemetry/stemma/internal/dirlock"
-	"github.com/corvane-telemetry/stemma/internal/disk"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sched"
@@ -111,11 +104,11 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 		Cluster: c.Cluster, Self: quorum.Node{ID: quorum.NodeID(c.ID), Zone: c.Zone, Addr: ports.advertise, URL: ports.url}, Controls: c.Control,
 		Runtime: sched.Real, Transport: client, Log: log, Metrics: metrics, Tuning: c.tuning(),
 	}
-	releaseSeal, err := c.openStorage(&cfg, log)
+	releaseStorage, err := c.openStorage(&cfg, log)
 	if err != nil {
 		return err
 	}
-	defer releaseSeal()
+	defer releaseStorage()
 	n, err := node.Open(ctx, cfg)
 	if err != nil {
 		return err
@@ -132,41 +125,4 @@ func (c *nodeCmd) tuning() node.Tuning {
 		CacheBytes: int64(c.BlockCacheBytes), IndexBytes: int64(c.LabelIndexBytes),
 		RepairCycleBytes: int64(c.RepairCycleBytes), CatalogClaims: int(c.CatalogClaims), Workers: runtime.GOMAXPROCS(0),
 	}
-}
-
-// openStorage fills in cfg's directories and bucket. The function that it returns unlocks the seal.
-func (c *nodeCmd) openStorage(cfg *node.Config, log *slog.Logger) (release func(), err error) {
-	if cfg.Dir, err = disk.OpenDir(c.Dir); err != nil {
-		return nil, fmt.Errorf("--dir: %w", err)
-	}
-	location := cmp.Or(c.Bucket, filepath.Join(c.Dir, "bucket"))
-	if cfg.Bucket, err = bucket.Open(location, c.Cluster+"/"+c.ID, filepath.Join(c.Dir, "uploads")); err != nil {
-		return nil, fmt.Errorf("--bucket: %w", err)
-	}
-	cfg.RemoteBucket = bucket.IsS3(location)
-	if c.Seal == noSeal {
-		log.Info("running without a seal: after a crash this node vouches only once both peers answer")
-		return func() {}, nil
-	}
-	seal := cmp.Or(c.Seal, filepath.Join("/dev/shm", "stemma-"+c.Cluster, c.ID))
-	if cfg.Seal, err = disk.OpenDir(seal); err == nil {
-		err = checkVolatile(seal)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("--seal %s: %w", seal, err)
-	}
-	return dirlock.Acquire(seal)
-}
-
-// checkVolatile refuses a directory that survives a reboot. The mirror is never
-// fsynced, so there it could come back stale and still look whole.
-func checkVolatile(dir string) error {
-	var fs unix.Statfs_t
-	if err := unix.Statfs(dir, &fs); err != nil {
-		return err
-	}
-	if fs.Type != unix.TMPFS_MAGIC {
-		return errors.New("not on a tmpfs; name a directory that a reboot empties, or none")
-	}
-	return nil
 }

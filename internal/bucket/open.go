@@ -21,6 +21,9 @@ import (
 // IsS3 reports whether location is an S3 URL, as opposed to a directory.
 func IsS3(location string) bool { return strings.HasPrefix(location, "s3://") }
 
+// IsDir reports whether location is a directory, as opposed to a URL of any kind.
+func IsDir(location string) bool { return !strings.Contains(location, "://") }
+
 // Open returns the bucket at location, which is a directory or an S3 URL. Only
 // S3 uses owner and spoolDir; see S3.
 func Open(location, owner, spoolDir string) (Bucket, error) {

@@ -17,14 +17,30 @@ import (
 
 const (
 	pidFile = "pid"
-	// patience is how long Acquire waits for a holder that is just exiting.
+	// patience is how long Lock waits for a holder that is just exiting.
 	patience = time.Second
 	retry    = 2 * time.Millisecond
 )
 
-// Acquire creates dir if needed, locks it, and writes this process's id to
-// dir/pid. The lock lasts until release is called or the process ends.
+// Acquire is Lock, and also writes this process's id to dir/pid.
 func Acquire(dir string) (release func(), err error) {
+	unlock, err := Lock(dir)
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dir, pidFile)
+	if err := os.WriteFile(path, []byte(strconv.Itoa(os.Getpid())+"\n"), 0o600); err != nil {
+		unlock()
+		return nil, err
+	}
+	return func() {
+		_ = os.Remove(path) // Holder does not believe one that is left
+		unlock()
+	}, nil
+}
+
+// Lock creates dir if needed and locks it, until release is called or the process ends.
+func Lock(dir string) (release func(), err error) {
 	if _, err := disk.OpenDir(dir); err != nil {
 		return nil, err
 	}
@@ -38,16 +54,17 @@ func Acquire(dir string) (release func(), err error) {
 			break
 		}
 	}
-	path := filepath.Join(dir, pidFile)
 	if errors.Is(err, unix.EWOULDBLOCK) {
-		err = fmt.Errorf("directory %s is already in use by process %d", dir, readPid(dir))
-	} else if err == nil {
-		err = os.WriteFile(path, []byte(strconv.Itoa(os.Getpid())+"\n"), 0o600)
+		holder := "another process"
+		if pid := readPid(dir); pid > 0 {
+			holder = "process " + strconv.Itoa(pid)
+		}
+		err = fmt.Errorf("directory %s is already in use by %s", dir, holder)
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return func() { _, _ = os.Remove(path), f.Close() }, nil
+	return func() { _ = f.Close() }, nil
 }
 
 // Holder returns the id of the process that has dir locked, or 0 if none has.

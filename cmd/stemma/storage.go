@@ -1,0 +1,90 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/corvane-telemetry/stemma/internal/bucket"
+	"github.com/corvane-telemetry/stemma/internal/dirlock"
+	"github.com/corvane-telemetry/stemma/internal/disk"
+	"github.com/corvane-telemetry/stemma/internal/node"
+)
+
+// openStorage fills in cfg's directories and bucket. The caller has locked --dir.
+// The function that it returns unlocks the bucket and the seal.
+func (c *nodeCmd) openStorage(cfg *node.Config, log *slog.Logger) (release func(), err error) {
+	if cfg.Dir, err = disk.OpenDir(c.Dir); err != nil {
+		return nil, fmt.Errorf("--dir: %w", err)
+	}
+	releaseBucket, err := c.openBucket(cfg)
+	if err != nil {
+		return nil, fmt.Errorf("--bucket: %w", err)
+	}
+	releaseSeal, err := c.openSeal(cfg, log)
+	if err != nil {
+		releaseBucket()
+		return nil, err
+	}
+	return func() {
+		releaseSeal()
+		releaseBucket()
+	}, nil
+}
+
+// openBucket locks a directory before it opens it. Two nodes in one would each take
+// the other's parts for leftovers, and delete them. On S3 each has its own prefix.
+func (c *nodeCmd) openBucket(cfg *node.Config) (release func(), err error) {
+	location := cmp.Or(c.Bucket, filepath.Join(c.Dir, "bucket"))
+	release = func() {}
+	if bucket.IsDir(location) && !sameFile(location, c.Dir) {
+		if release, err = dirlock.Lock(location); err != nil {
+			return nil, err
+		}
+	}
+	if cfg.Bucket, err = bucket.Open(location, c.Cluster+"/"+c.ID, filepath.Join(c.Dir, "uploads")); err != nil {
+		release()
+		return nil, err
+	}
+	cfg.RemoteBucket = bucket.IsS3(location)
+	return release, nil
+}
+
+func sameFile(a, b string) bool {
+	first, firstErr := os.Stat(a)
+	second, secondErr := os.Stat(b)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+func (c *nodeCmd) openSeal(cfg *node.Config, log *slog.Logger) (release func(), err error) {
+	if c.Seal == noSeal {
+		log.Info("running without a seal: after a crash this node vouches only once both peers answer")
+		return func() {}, nil
+	}
+	seal := cmp.Or(c.Seal, filepath.Join("/dev/shm", "stemma-"+c.Cluster, c.ID))
+	if cfg.Seal, err = disk.OpenDir(seal); err == nil {
+		err = checkVolatile(seal)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--seal %s: %w", seal, err)
+	}
+	return dirlock.Acquire(seal)
+}
+
+// checkVolatile refuses a directory that survives a reboot. The mirror is never
+// fsynced, so there it could come back stale and still look whole.
+func checkVolatile(dir string) error {
+	var fs unix.Statfs_t
+	if err := unix.Statfs(dir, &fs); err != nil {
+		return err
+	}
+	if fs.Type != unix.TMPFS_MAGIC {
+		return errors.New("not on a tmpfs; name a directory that a reboot empties, or none")
+	}
+	return nil
+}

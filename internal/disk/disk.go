@@ -11,7 +11,8 @@ import "io"
 type Dir interface {
 	// Create makes an empty file for reading and writing, replacing any of that name.
 	Create(name string) (File, error)
-	// Open opens an existing file for reading and writing.
+	// Open opens an existing file for reading and writing. One that may only be
+	// read opens too, and then its writes fail.
 	Open(name string) (File, error)
 	Rename(from, to string) error
 	Remove(name string) error

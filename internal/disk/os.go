@@ -34,17 +34,30 @@ type osDir string
 func (d osDir) path(name string) string { return filepath.Join(string(d), name) }
 
 func (d osDir) open(name string, flag int) (File, error) {
-	f, err := os.OpenFile(d.path(name), os.O_RDWR|flag, 0o640)
+	f, err := os.OpenFile(d.path(name), flag, 0o640)
 	if err != nil {
 		return nil, err
 	}
 	return osFile{f}, nil
 }
 
-func (d osDir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
-func (d osDir) Open(name string) (File, error)   { return d.open(name, 0) }
-func (d osDir) Rename(from, to string) error     { return os.Rename(d.path(from), d.path(to)) }
-func (d osDir) Remove(name string) error         { return os.Remove(d.path(name)) }
+func (d osDir) Create(name string) (File, error) {
+	return d.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+}
+func (d osDir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+func (d osDir) Remove(name string) error     { return os.Remove(d.path(name)) }
+
+func (d osDir) Open(name string) (File, error) {
+	file, refusal := d.open(name, os.O_RDWR)
+	if !errors.Is(refusal, fs.ErrPermission) && !errors.Is(refusal, unix.EROFS) {
+		return file, refusal
+	}
+	file, err := d.open(name, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	return readOnlyFile{file, refusal}, nil
+}
 
 // namesPerTask is how many files one goroutine of List looks up. A start lists
 // the whole bucket, and a size costs a system call.
@@ -105,3 +118,12 @@ func (f osFile) Size() (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+// readOnlyFile answers every change with the reason why it could not be opened for writing.
+type readOnlyFile struct {
+	File
+	refusal error
+}
+
+func (f readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, f.refusal }
+func (f readOnlyFile) Truncate(int64) error               { return f.refusal }

@@ -14,7 +14,8 @@ import (
 
 // tidyLoop does everything that shrinks the store: it expires days, disowns writes
 // that were never saved, releases former copies and deletes quarantined files.
-// What cannot be done yet is looked at again, ever less often.
+// It also refills from the log what no peer has. What cannot be done yet is
+// looked at again, ever less often.
 func (r *Repairer) tidyLoop(ctx context.Context) {
 	expired := extent.MinDay
 	for pause := r.cfg.SyncInterval; sched.Sleep(ctx, r.rt, 10*firstRetry); pause = min(2*pause, r.cfg.SyncInterval) {
@@ -28,19 +29,41 @@ func (r *Repairer) tidyLoop(ctx context.Context) {
 				r.reconsider()
 			}
 		}
-		errs = append(errs, r.disown(ctx), r.release(ctx), r.store.Sweep(ctx, r.everywhere))
+		unheld := r.inquire(ctx, r.withUnheld())
+		errs = append(errs, r.refill(ctx, unheld), r.disown(ctx, unheld), r.release(ctx), r.store.Sweep(ctx, r.everywhere))
 		if err := errors.Join(errs...); err != nil && ctx.Err() == nil {
 			r.cfg.Log.Warn("could not tidy up", "error", err)
 		}
 	}
 }
 
-// disown drops from known the writes that nobody holds, and that were never saved and never will be.
-func (r *Repairer) disown(ctx context.Context) error {
+// withUnheld returns the shards in which this node knows of writes that no partner was seen to hold.
+func (r *Repairer) withUnheld() []*quorum.Record {
 	r.mu.Lock()
-	records := slices.DeleteFunc(r.view.Mine(), func(rec *quorum.Record) bool { return !r.lagging[rec.Keys].unheld })
-	r.mu.Unlock()
-	for _, f := range r.inquire(ctx, records) {
+	defer r.mu.Unlock()
+	return slices.DeleteFunc(r.view.Mine(), func(rec *quorum.Record) bool { return !r.lagging[rec.Keys].unheld })
+}
+
+// refill takes from this node's kept log what no answering holder has. It does
+// not wait for silent ones: the log may be the last copy, and is soon deleted.
+func (r *Repairer) refill(ctx context.Context, findings []*finding) error {
+	var errs []error
+	for _, f := range findings {
+		for _, own := range f.own.cells {
+			elsewhere, _ := f.heldElsewhere(own.Day)
+			refilled, err := r.store.Refill(ctx, own.Day, own.Known.Extent.Subtract(own.Held).Subtract(elsewhere))
+			if errs = append(errs, err); !refilled.IsEmpty() {
+				r.cfg.Log.Info("refilled lost rows from the log", "keys", f.record.Keys, "day", own.Day)
+				r.reconsider()
+			}
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// disown drops from known the writes that nobody holds, and that were never saved and never will be.
+func (r *Repairer) disown(ctx context.Context, findings []*finding) error {
+	for _, f := range findings {
 		for _, day := range f.days(r.view.Horizon()) {
 			phantom := f.unheld(day).Intersect(f.unsaved(day)).WithoutIDs(f.sending)
 			if phantom.IsEmpty() {

@@ -56,9 +56,20 @@ func (p *planner) weigh(s Shard, shards int) weight {
 	}
 }
 
-// balance evens out the nodes. With three zones each holds one whole copy, so
+// isSwamped reports whether n has far too many rows coming, in shards that can be cut.
+func (n *node) isSwamped() bool {
+	rate := n.load[byRate]
+	for _, s := range n.seats {
+		if s.Middle == nil {
+			rate -= s.weight[byRate]
+		}
+	}
+	return n.Live && rate >= swamped
+}
+
+// balance evens out the helped nodes. With three zones each holds one whole copy, so
 // nodes are compared within their zone; with any other number, with all.
-func (p *planner) balance() {
+func (p *planner) balance(helped func(*node) bool) {
 	groups := make([][]*node, quorum.Replicas)
 	for _, n := range p.nodes {
 		if n.Live && !n.Draining && !n.Forgotten {
@@ -70,12 +81,12 @@ func (p *planner) balance() {
 		}
 	}
 	for _, group := range groups {
-		p.balanceGroup(group)
+		p.balanceGroup(group, helped)
 	}
 }
 
 // balanceGroup helps the nodes that are outside the tolerance, furthest first, one move at a time.
-func (p *planner) balanceGroup(group []*node) {
+func (p *planner) balanceGroup(group []*node, helped func(*node) bool) {
 	var mean weight
 	for _, n := range group {
 		for i := range mean {
@@ -83,7 +94,7 @@ func (p *planner) balanceGroup(group []*node) {
 		}
 	}
 	off := func(n *node) float64 { return n.load.minus(mean).worst() }
-	uneven := slices.DeleteFunc(slices.Clone(group), func(n *node) bool { return off(n) <= tolerance })
+	uneven := slices.DeleteFunc(slices.Clone(group), func(n *node) bool { return off(n) <= tolerance || !helped(n) })
 	for range maxSearches {
 		if len(uneven) == 0 || !p.hasRoom() {
 			return

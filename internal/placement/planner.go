@@ -33,8 +33,11 @@ func Plan(f Fleet, policy Policy) []Step {
 		for _, s := range p.shards {
 			p.evict(s)
 		}
-		if p.rate == 0 || f.Watched >= warmUp*p.Settle {
-			p.balance()
+		// A swamped node cannot wait, and makes all the others look too light.
+		if slices.ContainsFunc(p.nodes, (*node).isSwamped) {
+			p.balance((*node).isSwamped)
+		} else if p.rate == 0 || f.Watched >= warmUp*p.Settle {
+			p.balance(func(*node) bool { return true })
 		}
 	}
 	p.split()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/etcd"
+	"github.com/corvane-telemetry/stemma/internal/dirlock"
 	"github.com/corvane-telemetry/stemma/internal/disk"
 	"github.com/corvane-telemetry/stemma/internal/part"
 	"github.com/corvane-telemetry/stemma/internal/seal"
@@ -40,18 +41,13 @@ func (c *dumpCmd) dumpAll(w io.Writer) error {
 // dump tells formats apart by their magic, since a copy may have any name.
 func (c *dumpCmd) dump(w io.Writer, path string) error {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		entries, err := etcd.ReadDir(path)
-		return errors.Join(err, control.Dump(w, entries))
+		return dumpControl(w, path)
 	}
 	opened, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer opened.Close()
-	if info, err := opened.Stat(); err == nil && info.IsDir() {
-		entries, err := etcd.ReadDir(path)
-		return errors.Join(err, control.Dump(w, entries))
-	}
 	file := readOnlyFile{opened}
 	dumpers := map[wal.Magic]func(io.Writer, disk.File) error{segment.Magic: segment.Dump, index.Magic: index.Dump, seal.Magic: seal.Dump}
 	for _, offset := range []int64{0, wal.HeaderBytes / 2} { // the header is stored twice
@@ -70,6 +66,14 @@ func (c *dumpCmd) dump(w io.Writer, path string) error {
 		return fmt.Errorf("not a log segment, an index, a mirror or a readable part: %w", err)
 	}
 	return part.Dump(w, r, c.Rows)
+}
+
+func dumpControl(w io.Writer, dir string) error {
+	if pid := dirlock.Holder(dir); pid != 0 {
+		return fmt.Errorf("process %d is using this directory: name a file in it, or stop a control process first", pid)
+	}
+	entries, err := etcd.ReadDir(dir)
+	return errors.Join(err, control.Dump(w, entries))
 }
 
 // readOnlyFile is a disk.File whose writes fail, so a running node's files are safe to dump.

@@ -5,9 +5,11 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"reflect"
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
 )
@@ -28,16 +30,34 @@ func (b *byteSize) UnmarshalText(text []byte) error {
 type duration time.Duration
 
 func (d *duration) UnmarshalText(text []byte) error {
-	spelled := strings.ToLower(strings.ReplaceAll(string(text), " ", ""))
-	parsed, err := time.ParseDuration(spelled)
-	if long, longErr := model.ParseDuration(spelled); longErr == nil {
-		parsed, err = time.Duration(long), nil
-	}
+	parsed, err := parseDuration(string(text))
 	if err != nil || parsed <= 0 {
 		return fmt.Errorf("%q is not a positive duration such as 250ms, 15m or 90d", text)
 	}
 	*d = duration(parsed)
 	return nil
+}
+
+// anyDuration lets a time.Duration flag, which may be zero, be spelled as a duration is.
+var anyDuration = kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("duration", &text); err != nil {
+		return err
+	}
+	parsed, err := parseDuration(text)
+	if err != nil || parsed < 0 {
+		return fmt.Errorf("%q is not a duration such as 250ms, 15m or 2d", text)
+	}
+	target.SetInt(int64(parsed))
+	return nil
+}))
+
+func parseDuration(text string) (time.Duration, error) {
+	spelled := strings.ToLower(strings.ReplaceAll(text, " ", ""))
+	if long, err := model.ParseDuration(spelled); err == nil {
+		return time.Duration(long), nil
+	}
+	return time.ParseDuration(spelled)
 }
 
 // logFlags choose what a process writes to standard error.

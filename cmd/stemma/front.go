@@ -32,8 +32,8 @@ const (
 // frontFlags limit what clients may ask of a node.
 type frontFlags struct {
 	Limits           string   `group:"Limits" type:"path" placeholder:"FILE" help:"YAML file of per-tenant limits. Changes apply without a restart."`
-	WriteMemoryBytes byteSize `group:"Limits" placeholder:"SIZE" help:"Memory for all writes in progress. Past it, writes get a 503."`
-	QueryMemoryBytes byteSize `group:"Limits" placeholder:"SIZE" help:"Memory for the rows of all running queries."`
+	WriteMemoryBytes byteSize `group:"Limits" placeholder:"${write_memory_bytes}" help:"Memory for all writes in progress. Past it, writes get a 503."`
+	QueryMemoryBytes byteSize `group:"Limits" placeholder:"${query_memory_bytes}" help:"Memory for the rows of all running queries."`
 }
 
 // front is a node with everything needed to serve it.

@@ -40,14 +40,32 @@ type commands struct {
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	command := kong.Parse(&commands{},
+	parser := kong.Must(&commands{},
 		kong.Name("stemma"),
 		kong.Description("A replicated metrics store that heals itself."),
 		kong.DefaultEnvars("STEMMA"),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		anyDuration,
+		shownDefaults(),
 	)
-	err := command.Run()
+	command, err := parser.Parse(withAliases(os.Args[1:]))
+	if err == nil {
+		err = command.Run()
+	}
 	stop()
-	command.FatalIfErrorf(err)
+	parser.FatalIfErrorf(err)
+}
+
+// withAliases accepts the other usual ways of asking for help and the version.
+func withAliases(args []string) []string {
+	switch {
+	case len(args) == 0:
+		return []string{"--help"}
+	case args[0] == "help":
+		return append(args[1:], "--help")
+	case args[0] == "--version":
+		return []string{"version"}
+	}
+	return args
 }

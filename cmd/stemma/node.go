@@ -43,18 +43,18 @@ type nodeCmd struct {
 	Credentials string `type:"path" help:"Directory from 'stemma credentials'. Needed to listen beyond loopback."`
 
 	Cores            uint16   `group:"Tuning" placeholder:"N" help:"Most cores to use at once (default: all)."`
-	FlushInterval    duration `group:"Tuning" placeholder:"DURATION" help:"Longest time that rows stay only in the log."`
-	KeepLog          duration `group:"Tuning" placeholder:"DURATION" help:"How long flushed log is kept, to repair small gaps from."`
-	CompactInterval  duration `group:"Tuning" placeholder:"DURATION" help:"How often to look for merges and splits."`
-	SyncInterval     duration `group:"Tuning" placeholder:"DURATION" help:"How often to compare with partners when no event calls for it."`
-	ScrubInterval    duration `group:"Tuning" placeholder:"DURATION" help:"How often to read and verify everything."`
-	MaxHeadBytes     byteSize `group:"Tuning" placeholder:"SIZE" help:"Memory for unflushed rows. Past it, writes get a 503."`
-	MaxPartBytes     byteSize `group:"Tuning" placeholder:"SIZE" help:"Size above which a part is split."`
-	BlockBytes       byteSize `group:"Tuning" placeholder:"SIZE" help:"Size of a block, the unit of checksums and of repair."`
-	BlockCacheBytes  byteSize `group:"Tuning" placeholder:"SIZE" help:"Memory for blocks that queries have read."`
-	LabelIndexBytes  byteSize `group:"Tuning" placeholder:"SIZE" help:"Memory for label indexes. Past it, queries scan."`
-	RepairCycleBytes byteSize `group:"Tuning" placeholder:"SIZE" help:"Most that one repair cycle fetches. It always moves one block."`
-	CatalogClaims    uint32   `group:"Tuning" placeholder:"N" help:"Claims kept for each day before old chains are folded."`
+	FlushInterval    duration `group:"Tuning" placeholder:"${flush_interval}" help:"Longest time that rows stay only in the log."`
+	KeepLog          duration `group:"Tuning" placeholder:"${keep_log}" help:"How long flushed log is kept, to repair small gaps from."`
+	CompactInterval  duration `group:"Tuning" placeholder:"${compact_interval}" help:"How often to look for merges and splits."`
+	SyncInterval     duration `group:"Tuning" placeholder:"${sync_interval}" help:"How often to compare with partners when no event calls for it."`
+	ScrubInterval    duration `group:"Tuning" placeholder:"${scrub_interval}" help:"How often to read and verify everything."`
+	MaxHeadBytes     byteSize `group:"Tuning" placeholder:"${max_head_bytes}" help:"Memory for unflushed rows. Past it, writes get a 503."`
+	MaxPartBytes     byteSize `group:"Tuning" placeholder:"${max_part_bytes}" help:"Size above which a part is split."`
+	BlockBytes       byteSize `group:"Tuning" placeholder:"${block_bytes}" help:"Size of a block, the unit of checksums and of repair."`
+	BlockCacheBytes  byteSize `group:"Tuning" placeholder:"${block_cache_bytes}" help:"Memory for blocks that queries have read."`
+	LabelIndexBytes  byteSize `group:"Tuning" placeholder:"${label_index_bytes}" help:"Memory for label indexes. Past it, queries scan."`
+	RepairCycleBytes byteSize `group:"Tuning" placeholder:"${repair_cycle_bytes}" help:"Most that one repair cycle fetches. It always moves one block."`
+	CatalogClaims    uint32   `group:"Tuning" placeholder:"${catalog_claims}" help:"Claims kept for each day before old chains are folded."`
 
 	frontFlags
 	logFlags

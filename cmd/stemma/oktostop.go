@@ -12,9 +12,9 @@ import (
 
 type okToStopCmd struct {
 	operator
-	Nodes []quorum.NodeID `arg:"" name:"node" optional:"" help:"The nodes to stop together."`
-	Zone  string          `help:"Ask about every node of a zone instead."`
-	Wait  time.Duration   `help:"Wait up to this long for a yes."`
+	Nodes []string      `arg:"" name:"node" optional:"" help:"The nodes to stop together."`
+	Zone  string        `help:"Ask about every node of a zone instead."`
+	Wait  time.Duration `help:"Wait up to this long for a yes."`
 }
 
 func (c *okToStopCmd) Validate() error {
@@ -24,13 +24,21 @@ func (c *okToStopCmd) Validate() error {
 	return nil
 }
 
+// nodes takes n0,n3 for n0 n3. No node's name has a comma.
+func (c *okToStopCmd) nodes() (ids []quorum.NodeID) {
+	for id := range strings.FieldsFuncSeq(strings.Join(c.Nodes, ","), func(r rune) bool { return r == ',' }) {
+		ids = append(ids, quorum.NodeID(id))
+	}
+	return ids
+}
+
 func (c *okToStopCmd) Run(ctx context.Context) error {
 	check, err := operate(c.operator, func(client *admin.Client) (admin.StopCheck, error) {
 		return poll(ctx, c.Wait, func() (check admin.StopCheck, waitingFor string, err error) {
 			if c.Zone != "" {
 				check, err = client.OkToStopZone(ctx, c.Zone)
 			} else {
-				check, err = client.OkToStop(ctx, c.Nodes...)
+				check, err = client.OkToStop(ctx, c.nodes()...)
 			}
 			return check, strings.Join(check.Reasons, "; "), err
 		})

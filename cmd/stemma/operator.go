@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -64,6 +65,9 @@ func (o operator) client() (client *admin.Client, err error) {
 		}
 		o.Token = strings.TrimSpace(string(token))
 	}
+	if _, err := strconv.ParseUint(o.Addr, 10, 16); err == nil { // a port alone
+		o.Addr = "127.0.0.1:" + o.Addr
+	}
 	return admin.NewClient(o.Addr, o.Token, tlsConfig), nil
 }
 
@@ -74,6 +78,8 @@ func (o operator) explain(err error) error {
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return fmt.Errorf("no node is listening at %s; name any running node with --addr", o.Addr)
+	case errors.Is(err, io.EOF):
+		return fmt.Errorf("%w (the node stopped, or --addr is not its --listen address)", err)
 	case untrusted, refusal != nil && strings.Contains(refusal.Message, "HTTP request to an HTTPS server"):
 		return fmt.Errorf("%w (give the cluster's certificate with --ca)", err)
 	case refusal != nil && (refusal.Code == http.StatusUnauthorized || refusal.Code == http.StatusForbidden):

@@ -243,7 +243,7 @@ func (s StopCheck) Print(w io.Writer) {
 
 // Print writes the verdict and a table of problems.
 func (v Verification) Print(w io.Writer) {
-	fmt.Fprintf(w, "%s: compared %s rows in %s\n", choose(v.OK, "ok, every replica has every row", "FAILED"), humanize.Comma(v.Rows), count(v.Shards, "shard"))
+	fmt.Fprintf(w, "%s: compared %s in %s\n", choose(v.OK, "ok, every replica has every row", "FAILED"), count(v.Rows, "row"), count(v.Shards, "shard"))
 	if v.OK {
 		return
 	}

@@ -24,9 +24,8 @@ import (
 )
 
 const (
-	defaultWorkers    = 4
-	defaultPageRows   = 2 << 20
-	defaultIndexBytes = 256 << 20
+	defaultWorkers  = 4
+	defaultPageRows = 2 << 20
 )
 
 // View is what a Reader needs to know of the cluster. *member.View implements it.
@@ -38,6 +37,9 @@ type View interface {
 	Refresh(keys extent.Range)
 	Vouch(rec *quorum.Record, read func()) error
 }
+
+// DefaultIndexBytes is the default of Config.IndexBytes.
+const DefaultIndexBytes = 256 << 20
 
 // Config is what a Reader is made of. A limit of zero means its default.
 type Config struct {
@@ -75,7 +77,7 @@ func New(cfg Config) *Reader {
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: "stemma_query_" + name + "_total", Help: help})
 	}
-	r := &Reader{cfg: cfg, rt: cfg.Runtime, crew: newCrew(cfg.Runtime, cfg.Workers), labels: labelindex.NewCache(cmp.Or(cfg.IndexBytes, defaultIndexBytes)), metrics: metrics{
+	r := &Reader{cfg: cfg, rt: cfg.Runtime, crew: newCrew(cfg.Runtime, cfg.Workers), labels: labelindex.NewCache(cmp.Or(cfg.IndexBytes, DefaultIndexBytes)), metrics: metrics{
 		pages:      counter("pages", "Pages of rows that this node scanned."),
 		rolled:     counter("rolled_pages", "Pages that one replica covered alone, and so evaluated itself."),
 		remainders: counter("remainders", "Reads of what the first replica did not cover."),

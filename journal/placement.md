@@ -26,11 +26,16 @@ The planner was right on steady numbers and wrong on real ones. With 2,000 tenan
 moves in 100 s and never came to rest. A shard's rate was a 20 s moving average of the highest of three members' reports. That
 average swings by about a third with bursts 15 s apart, and members measure over different spans, so the highest counted one burst
 several times. It is now the members' mean, averaged twice, which stays within 4% (`TestRateHardlySwingsWithScrapes`). A new
-controller also waits 50 s before it trusts rates, or every failover would move shards by its first glimpse. Splits
+controller also waits 40 s before it trusts rates, or every failover would move shards by its first glimpse. Splits
 go by the first average alone: on the second they came too late, which the simulator caught.
 
 That left about one move in five seconds on the same 100 nodes, before other load on the machine spoiled the run. One threshold of
 12% then both started and stopped the moves, so a node was left just inside it. Hence the two above.
+
+That did not end the trickle. Printing the weights on 24 nodes showed why: a minute and a half after a backlog, the smoothed rate
+was still 46,000 rows/s for a true 10,000, and the planner was following the backlog's fading shape. It now waits while the
+fleet's two averages differ by more than a fifth. That alone balanced nothing for over three minutes after a backlog of 230 times
+the live rate, so the averages also start afresh when the fleet's rate slumps.
 
 A wrong guess along the way: a move had to shrink a node's worst dimension by a set amount. A node that was short of both bytes and
 rate then refused every shard that helped only one, and stayed 98% empty. The test is now its distance from the mean.

@@ -6,9 +6,9 @@ import (
 )
 
 type metrics struct {
-	active, quiet, shards, standIns prometheus.Gauge
-	steps                           *prometheus.CounterVec
-	commitSeconds                   prometheus.Histogram
+	active, quiet, cramped, shards, standIns prometheus.Gauge
+	steps                                    *prometheus.CounterVec
+	commitSeconds                            prometheus.Histogram
 }
 
 func newMetrics(reg prometheus.Registerer) *metrics {
@@ -19,6 +19,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 	return &metrics{
 		active:   gauge("active", "1 on the control process that is active. The other gauges are 0 elsewhere."),
 		quiet:    gauge("quiet_nodes", "Nodes that have been quiet for long enough to get a stand-in."),
+		cramped:  gauge("cramped_nodes", "Live nodes with too little free space to be given seats."),
 		shards:   gauge("shards", "Shards in the cluster."),
 		standIns: gauge("stand_ins", "Seats held by a stand-in."),
 		steps: with.NewCounterVec(prometheus.CounterOpts{
@@ -32,7 +33,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 }
 
 func (m *metrics) reset() {
-	for _, g := range []prometheus.Gauge{m.active, m.quiet, m.shards, m.standIns} {
+	for _, g := range []prometheus.Gauge{m.active, m.quiet, m.cramped, m.shards, m.standIns} {
 		g.Set(0)
 	}
 }

@@ -31,8 +31,12 @@ const (
 // steward does what no call asks for, in rounds: placement, retention and rebuilding.
 type steward struct {
 	*term
-	began, lastRound, lastWitness time.Duration
-	window                        int
+	// began is since when rates have been measured, and lastBusy when they last were not in a slump.
+	began, lastBusy        time.Duration
+	lastRound, lastWitness time.Duration
+	window                 int
+	// cramped is how many nodes were short of space when that was last logged.
+	cramped int
 	// notes has one for each shard, by its first key.
 	notes map[extent.Key]*note
 }
@@ -114,7 +118,7 @@ func (w *steward) observe(s *state) (fleet placement.Fleet, due bool) {
 	defer w.mu.Unlock()
 	now := w.Runtime.Uptime()
 	w.excuseOutage(s, now)
-	var quiet int
+	var quiet, cramped int
 	for _, id := range s.ids {
 		p, entry := w.presence(id), s.nodes[id]
 		n := placement.Node{
@@ -126,6 +130,9 @@ func (w *steward) observe(s *state) (fleet placement.Fleet, due bool) {
 		}
 		if n.Quiet >= w.Policy.StandInAfter && !n.Forgotten {
 			quiet++
+		}
+		if n.Live && n.Cramped() {
+			cramped++
 		}
 		fleet.Nodes = append(fleet.Nodes, n)
 	}
@@ -139,16 +146,21 @@ func (w *steward) observe(s *state) (fleet placement.Fleet, due bool) {
 			}
 		}
 	}
+	w.forgetBacklog(s.table, now)
 	w.braked = placement.Braked(fleet.Nodes, w.Policy)
 	w.bulkShare = max(s.bulkRate()/int64(max(len(filling), 1)), 1)
 	w.timeAgreed = false // the clocks vote again
 
 	_, standIns := s.unsettled()
 	w.metrics.quiet.Set(float64(quiet))
+	w.metrics.cramped.Set(float64(cramped))
 	w.metrics.shards.Set(float64(len(s.table)))
 	w.metrics.standIns.Set(float64(standIns))
 	if due = w.horizon(s) > s.Horizon || now-w.lastWitness >= witnessEvery; due {
-		w.lastWitness = now
+		if cramped > w.cramped {
+			w.Log.Warn("nodes with under a tenth of their disk free take no seats in a drain or for balance", "nodes", cramped, "of", len(s.ids))
+		}
+		w.lastWitness, w.cramped = now, cramped
 	}
 	return fleet, due
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/quorum"
 )
@@ -23,7 +24,11 @@ const (
 	// minProgress is the least that a move must bring an uneven node toward the mean.
 	minProgress = 0.005
 	// warmUp, times Policy.Settle, is how long rates must have been watched before they move anything.
-	warmUp = 10
+	warmUp = 8
+	// steadyWithin is how close the fleet's recent rate must be to its smoothed one, as a share of that.
+	steadyWithin = 0.2
+	// balanceShare: moves for balance may fill only 1/balanceShare of the window.
+	balanceShare = 4
 	// swamped is the rate, in units of the mean node's, at which a node is relieved before its shards are fully split.
 	swamped = 5
 	// maxSearches bounds the uneven nodes that one plan tries to help.
@@ -54,6 +59,13 @@ func (p *planner) weigh(s Shard, shards int) weight {
 		byRate:  float64(s.RowsPerSecond) / max(float64(p.rate)*perNode, slightRowsPerSecond),
 		bySeats: seatShare / (float64(shards) * perNode),
 	}
+}
+
+// steady reports whether the rates say what the load will go on being. They do not
+// while agents send a backlog or have just finished, or before they have been watched.
+func (p *planner) steady(watched time.Duration) bool {
+	slight := float64(p.rate*quorum.Replicas) <= tolerance*slightRowsPerSecond*float64(p.serving)
+	return slight || (watched >= warmUp*p.Settle && math.Abs(float64(p.surge)) <= steadyWithin*float64(p.rate))
 }
 
 // isSwamped reports whether n has far too many rows coming, in shards that can be cut.
@@ -96,7 +108,7 @@ func (p *planner) balanceGroup(group []*node, helped func(*node) bool) {
 	off := func(n *node) float64 { return n.load.minus(mean).worst() }
 	uneven := slices.DeleteFunc(slices.Clone(group), func(n *node) bool { return off(n) <= tolerance || !helped(n) })
 	for range maxSearches {
-		if len(uneven) == 0 || !p.hasRoom() {
+		if len(uneven) == 0 || p.moving >= p.window/balanceShare {
 			return
 		}
 		n := slices.MaxFunc(uneven, func(a, b *node) int { return cmp.Compare(off(a), off(b)) })

@@ -71,8 +71,8 @@ type Shard struct {
 	// Proven and Lagging are by seat. Proven is as of the record's epoch.
 	Proven, Lagging      [quorum.Replicas]bool
 	Bytes, RowsPerSecond int64
-	// Surge is how far its recent rate is above RowsPerSecond, which is slow to follow.
-	// A split copies nothing, so it need not wait; balance ignores this.
+	// Surge is its recent rate less RowsPerSecond, which is slow to follow. A split
+	// copies nothing, so it need not wait for that; balance does.
 	Surge int64
 	// Middle is where a member suggests splitting it, or nil.
 	Middle *extent.Key
@@ -107,6 +107,9 @@ type Step struct {
 	// Why is one of a few fixed phrases, for logs and metrics.
 	Why string
 }
+
+// Cramped reports whether the node has too little free space to be given a seat by choice.
+func (n Node) Cramped() bool { return float64(n.FreeBytes) < takesSeatsAbove*float64(n.TotalBytes) }
 
 // Braked reports whether so many nodes are quiet that bulk copying should wait:
 // over a tenth of them, and more than one.

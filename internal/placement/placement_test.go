@@ -351,6 +351,22 @@ func TestRatesThatWereOnlyGlimpsedMoveNothing(t *testing.T) {
 	require.Empty(t, f.plan())
 }
 
+func TestBacklogMovesOnlyWhatSwampsANode(t *testing.T) {
+	f := newFleet(30)
+	f.weigh()
+	for i, s := range f.Shards {
+		f.Shards[i].Surge = -s.RowsPerSecond / 2
+	}
+	require.Empty(t, f.plan())
+	f.Shards[0].RowsPerSecond, f.Shards[0].Surge = 1e6, 1e6
+	f.Shards[0].Middle = &f.Shards[0].Keys.Last
+	steps := f.plan()
+	require.NotEmpty(t, steps)
+	for _, step := range steps {
+		require.True(t, step.Action == placement.Split || f.Shards[0].Member(step.Move.Leaving) != nil)
+	}
+}
+
 func TestHotTenantSpreadsOut(t *testing.T) {
 	f := newFleet(99)
 	f.weigh()

@@ -36,7 +36,7 @@ func Plan(f Fleet, policy Policy) []Step {
 		// A swamped node cannot wait, and makes all the others look too light.
 		if slices.ContainsFunc(p.nodes, (*node).isSwamped) {
 			p.balance((*node).isSwamped)
-		} else if p.rate == 0 || f.Watched >= warmUp*p.Settle {
+		} else if p.steady(f.Watched) {
 			p.balance(func(*node) bool { return true })
 		}
 	}

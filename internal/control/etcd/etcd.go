@@ -151,7 +151,7 @@ func (s *Store) attend(ctx context.Context, m *member) string {
 			return "joining took too long"
 		case stalled > shortStall:
 			// A member that is only cut off stays, so that it can carry on without a comparison of disks.
-			if shouldYield(s.canvass(ctx), s.enoughDisks(), stalled > longStall) {
+			if shouldYield(s.canvass(ctx), m.cluster(), s.enoughDisks(), stalled > longStall) {
 				return "there is no quorum"
 			}
 			poll = askTimeout

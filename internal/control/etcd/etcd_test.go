@@ -7,7 +7,7 @@ import (
 )
 
 func TestFounder(t *testing.T) {
-	disk := func(serial uint64) standing { return standing{waiting, serial} }
+	disk := func(serial uint64) standing { return standing{Phase: waiting, Serial: serial} }
 	for name, c := range map[string]struct {
 		all          []standing
 		enough, want int
@@ -28,18 +28,20 @@ func TestShouldYield(t *testing.T) {
 		phases     []phase
 		long, want bool
 	}{
-		"the others wait for it":          {[]phase{stalled, waiting, waiting}, false, true},
-		"an election is under way":        {[]phase{stalled, stalled, stalled}, false, false},
-		"the election never ends":         {[]phase{stalled, stalled, stalled}, true, true},
-		"too few disks to compare":        {[]phase{stalled, waiting, unreachable}, true, false},
-		"it is about to rejoin a quorum":  {[]phase{stalled, leading, following}, false, false},
-		"the quorum goes on without it":   {[]phase{stalled, leading, following}, true, true},
-		"it founded a cluster beside one": {[]phase{leading, leading, following}, false, true},
+		"the others wait for it":         {[]phase{stalled, waiting, waiting}, false, true},
+		"an election is under way":       {[]phase{stalled, stalled, stalled}, false, false},
+		"the election never ends":        {[]phase{stalled, stalled, stalled}, true, true},
+		"too few disks to compare":       {[]phase{stalled, waiting, unreachable}, true, false},
+		"it is about to rejoin a quorum": {[]phase{stalled, leading, following}, false, false},
+		"the quorum goes on without it":  {[]phase{stalled, leading, following}, true, true},
 	} {
 		all := make([]standing, len(c.phases))
 		for i, p := range c.phases {
 			all[i].Phase = p
 		}
-		require.Equal(t, c.want, shouldYield(all, 3, c.long), name)
+		require.Equal(t, c.want, shouldYield(all, 0, 3, c.long), name)
+	}
+	for _, own := range []phase{stalled, leading} {
+		require.True(t, shouldYield([]standing{{Phase: own}, {Phase: leading, Cluster: 1}}, 0, 3, false), "another cluster has taken over")
 	}
 }

@@ -39,6 +39,8 @@ type standing struct {
 	Phase phase
 	// Serial is how advanced a waiting process's disk is.
 	Serial uint64
+	// Cluster is the id of the etcd cluster that it leads.
+	Cluster uint64
 }
 
 type applicant struct {
@@ -67,23 +69,25 @@ func founder(all []standing, enough int) int {
 	return best
 }
 
-// shouldYield reports whether a stalled member should stop and wait, because that leads to a quorum.
-func shouldYield(all []standing, enough int, stalledLong bool) bool {
+// shouldYield reports whether a stalled member of the given cluster should stop and wait, because that leads to a quorum.
+func shouldYield(all []standing, cluster uint64, enough int, stalledLong bool) bool {
+	if slices.ContainsFunc(all, func(s standing) bool { return s.Phase == leading && s.Cluster != cluster }) {
+		return true // the others have started afresh without it
+	}
 	if count(all, following, leading) > 0 {
-		// It may have been removed without hearing of it, or have founded a cluster beside another.
-		return stalledLong || count(all, leading) > 1
+		return stalledLong // it may have been removed without hearing of it
 	}
 	return count(all, waiting, stalled) >= enough && (stalledLong || count(all, waiting) > 0)
 }
 
 func (s *Store) standing() standing {
 	if held := s.waiting.Load(); held != nil {
-		return standing{waiting, held.serial}
+		return standing{Phase: waiting, Serial: held.serial}
 	}
 	m := s.member.Load()
 	switch {
 	case m != nil && m.leads() && (m.whole() || m.seed.Load() != nil):
-		return standing{Phase: leading}
+		return standing{Phase: leading, Cluster: m.cluster()}
 	case m != nil && m.whole():
 		return standing{Phase: following}
 	case s.founding.Load() && (m == nil || m.voters() <= 1):

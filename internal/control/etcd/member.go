@@ -131,6 +131,8 @@ func (m *member) stopped() bool {
 	}
 }
 
+func (m *member) cluster() uint64 { return uint64(m.server.Cluster().ID()) }
+
 func (m *member) leads() bool { return m.server.Leader() == m.server.MemberID() }
 
 func (m *member) leader() string {

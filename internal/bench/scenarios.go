@@ -146,13 +146,6 @@ func fetchedBytes(status admin.Status) (bytes int64) {
 	return bytes
 }
 
-func storedBytes(status admin.Status) (bytes int64) {
-	for _, n := range status.Nodes {
-		bytes += n.Bytes
-	}
-	return bytes
-}
-
 // settled returns nil if the cluster has converged, and no shard is on the move.
 func settled(status admin.Status) error {
 	if !status.Converged || status.Moves > 0 {
@@ -163,30 +156,25 @@ func settled(status admin.Status) error {
 
 func leaveRoom(cfg *cluster.Config, f Fleet) { cfg.Room = f.Nodes / 4 }
 
-// awaitStill waits for a stretch, as long as the hold, in which next to nothing is
-// copied: a live fleet never quite stops balancing. It returns the status at the
-// end of the stretch, and when that began. If none comes, it records a miss and goes on.
-func (f *fleetRun) awaitStill(ctx context.Context) (status admin.Status, since time.Time, err error) {
-	const stillPercent, maxHolds = 2, 3
-	began := time.Now()
-	f.env.say("waiting until under %d%% of the bytes move in %v", stillPercent, f.Hold)
-	var mark int64
-	err = cluster.Await(ctx, "shards to stop moving", time.Second, func(ctx context.Context) (err error) {
-		if status, err = f.status(ctx); err != nil {
+// awaitStill waits until no shard has moved or split for the hold. It returns
+// the status then, and when the last one did.
+func (f *fleetRun) awaitStill(ctx context.Context) (last admin.Status, lastMove time.Time, err error) {
+	f.env.say("waiting until no shard has moved for %v", f.Hold)
+	sameSeats := func(a, b admin.NodeStatus) bool { return a.Shards == b.Shards && a.Former == b.Former }
+	err = cluster.Await(ctx, "shards to stop moving", time.Second, func(ctx context.Context) error {
+		status, err := f.status(ctx)
+		if err != nil {
 			return err
 		}
-		if fetched := fetchedBytes(status); since.IsZero() || (fetched-mark)*100 > storedBytes(status)*stillPercent {
-			since, mark = time.Now(), fetched
+		if settled(status) != nil || !slices.EqualFunc(status.Nodes, last.Nodes, sameSeats) {
+			lastMove = time.Now()
 		}
-		if time.Since(since) < f.Hold && time.Since(began) < maxHolds*f.Hold {
-			return errors.New("they are still being copied")
+		if last = status; time.Since(lastMove) < f.Hold {
+			return cmp.Or(settled(status), fmt.Errorf("the last moved %v ago", time.Since(lastMove).Round(time.Second)))
 		}
-		return settled(status)
+		return nil
 	})
-	if err == nil && time.Since(since) < f.Hold {
-		f.report.Misses = append(f.report.Misses, fmt.Sprintf("over %d%% of the bytes still moved in %v, after %v", stillPercent, f.Hold, maxHolds*f.Hold))
-	}
-	return status, since, err
+	return last, lastMove, err
 }
 
 // grow adds a quarter more nodes, once the others have balanced the load among themselves.
@@ -207,11 +195,11 @@ func (f *fleetRun) grow(ctx context.Context) error {
 		return err
 	}
 
-	var fullest float64
+	var stored, fullest float64
 	for _, n := range after.Nodes {
-		fullest = max(fullest, float64(n.Bytes))
+		stored, fullest = stored+float64(n.Bytes), max(fullest, float64(n.Bytes))
 	}
-	mean := float64(storedBytes(after)) / float64(len(after.Nodes))
+	mean := stored / float64(len(after.Nodes))
 	moved := float64(fetchedBytes(after) - fetchedBytes(before))
 	f.report.add("rebalance_seconds", lastMove.Sub(began).Seconds())
 	f.report.add("moved_mb", moved/megabyte)

@@ -8,6 +8,8 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/rows"
+
+	"github.com/corvane-telemetry/stemma/internal/fields"
 )
 
 // blockVersion is every block's first byte. A block has its own version because
@@ -62,7 +64,7 @@ func (e *blockEncoder) finish() (Block, []byte) {
 		b.Keys = extent.Range{First: e.keys[0], Last: e.keys[len(e.keys)-1]}
 		b.MinTime, b.MaxTime = e.minTime, e.maxTime
 	}
-	raw := appendCount(append(e.raw[:0], blockVersion), len(e.keys))
+	raw := fields.AppendCount(append(e.raw[:0], blockVersion), len(e.keys))
 	raw = binary.AppendVarint(binary.AppendVarint(raw, e.clock.start), e.clock.step)
 	raw = appendKeys(raw, e.keys)
 	raw = appendFrame(raw, e.sizes, 0)
@@ -80,7 +82,7 @@ func appendKeys(dst []byte, keys []extent.Key) []byte {
 		for run < len(keys) && keys[run].Hi == keys[0].Hi {
 			run++
 		}
-		dst = binary.LittleEndian.AppendUint64(appendCount(dst, run), keys[0].Hi)
+		dst = binary.LittleEndian.AppendUint64(fields.AppendCount(dst, run), keys[0].Hi)
 		for _, k := range keys[:run] {
 			dst = binary.LittleEndian.AppendUint64(dst, k.Lo)
 		}
@@ -92,17 +94,17 @@ func appendKeys(dst []byte, keys []extent.Key) []byte {
 // keys fills out, and fails unless the keys are sorted and lie within bounds.
 func (c *cursor) keys(out []extent.Key, bounds extent.Range) {
 	previous := bounds.First
-	for len(out) > 0 && !c.failed {
-		run, hi := c.count(len(out)), c.uint64()
+	for len(out) > 0 && !c.Failed {
+		run, hi := c.Count(len(out)), c.Uint64()
 		for i := range run {
-			if out[i] = (extent.Key{Hi: hi, Lo: c.uint64()}); out[i].Less(previous) {
-				c.fail()
+			if out[i] = (extent.Key{Hi: hi, Lo: c.Uint64()}); out[i].Less(previous) {
+				c.Fail()
 			}
 			previous = out[i]
 		}
 		out = out[run:]
 	}
 	if bounds.Last.Less(previous) {
-		c.fail()
+		c.Fail()
 	}
 }

@@ -28,28 +28,28 @@ type Contents struct {
 
 // Decode opens a block whose checksum has been verified. The result refers to raw.
 func Decode(name string, b Block, raw []byte) (*Contents, error) {
-	c := cursor{rest: raw}
-	if version := c.byte(); version > blockVersion {
+	c := cursorAt(raw)
+	if version := c.Byte(); version > blockVersion {
 		return nil, fmt.Errorf("part %s has a block of version %d: %w", name, version, ErrVersion)
 	}
 	const minSeriesBytes = 8
-	n := c.count(len(raw) / minSeriesBytes)
+	n := c.Count(len(raw) / minSeriesBytes)
 	out := &Contents{Block: b, name: name, keys: make([]extent.Key, n), ends: make([]int64, n)}
-	out.clock = clock{start: c.varint(), step: c.varint()}
+	out.clock = clock{start: c.Varint(), step: c.Varint()}
 	c.keys(out.keys, b.Keys)
 	c.frame(out.ends, 0)
 	out.names = c.table(n)
-	out.samples = c.rest
+	out.samples = c.Rest
 
 	var end int64
 	for i, size := range out.ends {
 		if size <= 0 || size > int64(len(raw)) {
-			c.fail()
+			c.Fail()
 		}
 		end += size
 		out.ends[i] = end
 	}
-	if c.failed || end != int64(len(out.samples)) || int64(n) != b.Series {
+	if c.Failed || end != int64(len(out.samples)) || int64(n) != b.Series {
 		return nil, corrupt(name, b, "malformed series directory")
 	}
 	return out, nil

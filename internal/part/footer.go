@@ -11,6 +11,8 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/lineage"
+
+	"github.com/corvane-telemetry/stemma/internal/fields"
 )
 
 // A part ends with a trailer: the footer's size (4 bytes), the version (4), the
@@ -39,12 +41,12 @@ func encodeFooter(f *Footer) ([]byte, error) {
 		return nil, err
 	}
 	dst := binary.LittleEndian.AppendUint64(nil, uint64(f.ID))
-	dst = appendSized(binary.AppendVarint(dst, int64(f.Day)), record)
-	dst = appendCount(dst, len(f.Tenants))
+	dst = fields.AppendSized(binary.AppendVarint(dst, int64(f.Day)), record)
+	dst = fields.AppendCount(dst, len(f.Tenants))
 	for _, tenant := range f.Tenants {
-		dst = appendSized(dst, tenant)
+		dst = fields.AppendSized(dst, tenant)
 	}
-	dst = appendCount(appendKey(dst, f.Keys.First), len(f.Blocks))
+	dst = fields.AppendCount(appendKey(dst, f.Keys.First), len(f.Blocks))
 	for _, b := range f.Blocks {
 		dst = binary.LittleEndian.AppendUint64(appendKey(dst, b.Keys.Last), b.Checksum)
 		for _, n := range [...]int64{b.Size, b.Rows, b.Series, b.MinTime - f.Day.Start(), b.MaxTime - b.MinTime} {
@@ -77,17 +79,17 @@ func decodeFooter(name string, tail []byte, size int64) (*Footer, error) {
 	if v := binary.LittleEndian.Uint32(tail[len(tail)-trailerBytes+4:]); v != version {
 		return nil, fmt.Errorf("part %s has version %d: %w", name, v, ErrVersion)
 	}
-	c := cursor{rest: tail[:len(tail)-trailerBytes]}
-	f := &Footer{Info: Info{ID: lineage.PartID(c.uint64()), Day: extent.Day(c.varint()), Size: size}}
+	c := cursorAt(tail[:len(tail)-trailerBytes])
+	f := &Footer{Info: Info{ID: lineage.PartID(c.Uint64()), Day: extent.Day(c.Varint()), Size: size}}
 	var record provenance
-	if err := cbor.Unmarshal(c.sized(), &record); err != nil {
+	if err := cbor.Unmarshal(c.Sized(), &record); err != nil {
 		return nil, corruptFooter(name, start, "malformed claim: "+err.Error())
 	}
 	f.Extent, f.Claim = record.Extent, record.Claim
-	for range c.count(len(c.rest)) {
-		f.Tenants = append(f.Tenants, string(c.sized()))
+	for range c.Items() {
+		f.Tenants = append(f.Tenants, string(c.Sized()))
 	}
-	if c.blocks(f, start); !c.done() {
+	if c.blocks(f, start); !c.Done() {
 		return nil, corruptFooter(name, start, "malformed block table")
 	}
 	f.total()
@@ -98,21 +100,21 @@ func decodeFooter(name string, tail []byte, size int64) (*Footer, error) {
 func (c *cursor) blocks(f *Footer, size int64) {
 	const minEntryBytes = 29
 	f.Keys.First = c.key()
-	f.Blocks = make([]Block, c.count(len(c.rest)/minEntryBytes))
+	f.Blocks = make([]Block, c.Count(len(c.Rest)/minEntryBytes))
 	first, offset := f.Keys.First, int64(0)
 	for i := range f.Blocks {
-		b := Block{Keys: extent.Range{First: first, Last: c.key()}, Offset: offset, Checksum: c.uint64()}
-		b.Size, b.Rows, b.Series, b.MinTime = c.varint(), c.varint(), c.varint(), f.Day.Start()+c.varint()
-		b.MaxTime = b.MinTime + c.varint()
+		b := Block{Keys: extent.Range{First: first, Last: c.key()}, Offset: offset, Checksum: c.Uint64()}
+		b.Size, b.Rows, b.Series, b.MinTime = c.Varint(), c.Varint(), c.Varint(), f.Day.Start()+c.Varint()
+		b.MaxTime = b.MinTime + c.Varint()
 		wrapped := i > 0 && f.Keys.Last == extent.All.Last
 		if wrapped || b.Keys.Last.Less(first) || b.Size <= 0 || b.Size > size-offset || b.Series < 0 || b.Rows < b.Series {
-			c.fail()
+			c.Fail()
 			return
 		}
 		f.Blocks[i], f.Keys.Last, first, offset = b, b.Keys.Last, b.Keys.Last.Next(), offset+b.Size
 	}
 	if len(f.Blocks) == 0 || offset != size {
-		c.fail()
+		c.Fail()
 	}
 }
 

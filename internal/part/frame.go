@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+
+	"github.com/corvane-telemetry/stemma/internal/fields"
 )
 
 // A frame stores a known number of integers as offsets from a base, all of one
@@ -91,14 +93,14 @@ func (f frame) append(dst []byte, values []int64, expected int64) []byte {
 	if f.shift == 0 && f.patches == 0 {
 		dst = append(dst, byte(f.width))
 	} else {
-		dst = appendCount(append(dst, byte(f.width)|frameExtended, byte(f.shift)), f.patches)
+		dst = fields.AppendCount(append(dst, byte(f.width)|frameExtended, byte(f.shift)), f.patches)
 	}
 	dst = binary.AppendVarint(dst, f.base-expected)
 	dst = appendPacked(dst, values, f.base, f.shift, f.width)
 	if f.patches > 0 {
 		for i, v := range values {
 			if !f.holds(v) {
-				dst = binary.AppendVarint(appendCount(dst, i), v-f.base)
+				dst = binary.AppendVarint(fields.AppendCount(dst, i), v-f.base)
 			}
 		}
 	}
@@ -118,21 +120,21 @@ func (c *cursor) frame(values []int64, expected int64) {
 	if len(values) == 0 {
 		return
 	}
-	first := c.byte()
+	first := c.Byte()
 	width, shift, patches := uint(first&^frameExtended), uint(0), 0
 	if first&frameExtended != 0 {
-		shift, patches = uint(c.byte()), c.count(len(values))
+		shift, patches = uint(c.Byte()), c.Count(len(values))
 	}
-	base := expected + c.varint()
-	packed := c.rest
-	if c.take(packedBytes(len(values), width)); c.failed || width > 64 || shift > 63 {
-		c.fail()
+	base := expected + c.Varint()
+	packed := c.Rest
+	if c.Take(packedBytes(len(values), width)); c.Failed || width > 64 || shift > 63 {
+		c.Fail()
 		return
 	}
 	// Reading past the frame, into the rest of the block, is harmless: those bits are masked off.
 	unpack(values, packed[:cap(packed)], base, shift, width)
 	for range patches {
-		i := c.count(len(values) - 1)
-		values[i] = base + c.varint()
+		i := c.Count(len(values) - 1)
+		values[i] = base + c.Varint()
 	}
 }

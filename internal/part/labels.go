@@ -2,6 +2,8 @@ package part
 
 import (
 	"math/bits"
+
+	"github.com/corvane-telemetry/stemma/internal/fields"
 )
 
 // A block stores names as a table with a row for each series. Column 0 is the
@@ -87,11 +89,11 @@ func refWidth(cells int) uint { return uint(bits.Len(uint(cells - 1))) }
 
 // finish appends the table to dst and starts a new one.
 func (t *tableEncoder) finish(dst []byte) []byte {
-	dst, t.plain = appendCount(dst, t.width), t.plain[:0]
+	dst, t.plain = fields.AppendCount(dst, t.width), t.plain[:0]
 	for _, c := range t.columns[:t.width] {
-		dst = appendPacked(appendCount(dst, len(c.cells)), c.refs, 0, 0, refWidth(len(c.cells)))
+		dst = appendPacked(fields.AppendCount(dst, len(c.cells)), c.refs, 0, 0, refWidth(len(c.cells)))
 		for _, cell := range c.cells {
-			t.plain = appendSized(t.plain, cell)
+			t.plain = fields.AppendSized(t.plain, cell)
 		}
 		clear(c.index)
 		clear(c.cells)
@@ -121,20 +123,20 @@ type table struct {
 type span struct{ from, to uint32 }
 
 func (c *cursor) table(series int) (t table) {
-	t.columns = make([]column, c.count(maxColumns))
+	t.columns = make([]column, c.Count(maxColumns))
 	for i := range t.columns {
-		cells := c.count(series)
+		cells := c.Count(series)
 		if cells == 0 {
-			c.fail()
+			c.Fail()
 			return table{}
 		}
-		width, refs := refWidth(cells), c.rest
-		c.take(packedBytes(series, width))
+		width, refs := refWidth(cells), c.Rest
+		c.Take(packedBytes(series, width))
 		t.columns[i] = column{first: t.count, cells: cells, width: width, refs: refs}
 		t.count += cells
 	}
 	if t.text = c.text(); series > 0 && len(t.columns) == 0 {
-		c.fail()
+		c.Fail()
 	}
 	return t
 }
@@ -142,16 +144,16 @@ func (c *cursor) table(series int) (t table) {
 // expand reads the dictionaries and reports whether they are well formed.
 func (t *table) expand() bool {
 	c := t.text.open()
-	if t.count > len(c.rest) {
+	if t.count > len(c.Rest) {
 		return false
 	}
-	t.plain, t.cells = c.rest, make([]span, t.count)
+	t.plain, t.cells = c.Rest, make([]span, t.count)
 	for i := range t.cells {
-		size := len(c.sized())
-		end := len(t.plain) - len(c.rest)
+		size := len(c.Sized())
+		end := len(t.plain) - len(c.Rest)
 		t.cells[i] = span{uint32(end - size), uint32(end)}
 	}
-	return c.done()
+	return c.Done()
 }
 
 // cell returns a series' cell in one column. A reference past the dictionary's

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/rows"
+
+	"github.com/corvane-telemetry/stemma/internal/fields"
 )
 
 // maxPageRows bounds a page, the unit of decoding. A longer series is cut into
@@ -46,10 +48,10 @@ func (e *pageEncoder) appendSeries(dst []byte, s *rows.Samples, expected clock) 
 		if to < total {
 			header |= pageMore
 		}
-		dst = binary.AppendVarint(appendCount(dst, header), times[0]-expected.start)
+		dst = binary.AppendVarint(fields.AppendCount(dst, header), times[0]-expected.start)
 		if to < total {
 			expected.start = times[len(times)-1]
-			dst = appendCount(binary.AppendUvarint(dst, uint64(expected.start-times[0])), len(e.body))
+			dst = fields.AppendCount(binary.AppendUvarint(dst, uint64(expected.start-times[0])), len(e.body))
 		}
 		dst = append(dst, e.body...)
 	}
@@ -63,7 +65,7 @@ func appendExtras(dst []byte, extras []string) []byte {
 		for run < len(extras) && extras[run] == extras[0] {
 			run++
 		}
-		dst = appendSized(appendCount(dst, run), extras[0])
+		dst = fields.AppendSized(fields.AppendCount(dst, run), extras[0])
 		extras = extras[run:]
 	}
 	return dst
@@ -71,40 +73,40 @@ func appendExtras(dst []byte, extras []string) []byte {
 
 func (c *cursor) extras(out []string) {
 	runs := c.text().open()
-	for len(out) > 0 && !runs.failed {
-		run, extra := runs.count(len(out)), string(runs.sized())
+	for len(out) > 0 && !runs.Failed {
+		run, extra := runs.Count(len(out)), string(runs.Sized())
 		for i := range run {
 			out[i] = extra
 		}
 		out = out[run:]
 	}
-	if !runs.done() {
-		c.fail()
+	if !runs.Done() {
+		c.Fail()
 	}
 }
 
 // decodeSeries appends the rows from minT to maxT to into, and reports whether
 // the pages that it read were well formed.
 func decodeSeries(src []byte, expected clock, minT, maxT int64, into *rows.Samples) bool {
-	c := cursor{rest: src}
+	c := cursorAt(src)
 	for more := true; more; {
-		header := c.count(maxPageRows<<pageFlagBits | pageMore | pageExtras)
-		n, first := header>>pageFlagBits, expected.start+c.varint()
-		body := c.rest
+		header := c.Count(maxPageRows<<pageFlagBits | pageMore | pageExtras)
+		n, first := header>>pageFlagBits, expected.start+c.Varint()
+		body := c.Rest
 		if more = header&pageMore != 0; more {
-			expected.start = first + int64(c.uvarint())
-			body = c.sized()
+			expected.start = first + int64(c.Uvarint())
+			body = c.Sized()
 		}
 		switch {
-		case c.failed || n == 0:
+		case c.Failed || n == 0:
 			return false
 		case first > maxT:
 			return true
 		case more && expected.start < minT:
 			continue
 		}
-		at, page := into.Len(), cursor{rest: body}
-		if page.page(into, n, clock{first, expected.step}, header&pageExtras != 0); !page.done() {
+		at, page := into.Len(), cursorAt(body)
+		if page.page(into, n, clock{first, expected.step}, header&pageExtras != 0); !page.Done() {
 			return false
 		}
 		trim(into, at, minT, maxT)

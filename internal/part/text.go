@@ -4,6 +4,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/corvane-telemetry/stemma/internal/fields"
 )
 
 // Text outside these sizes is stored as it is: below them compression does not
@@ -39,25 +41,25 @@ func appendText(dst, plain []byte) []byte {
 		packed := enc.EncodeAll(plain, make([]byte, 0, len(plain)/2))
 		compressors.Put(enc)
 		if len(packed) < len(plain) {
-			return appendSized(appendCount(dst, len(plain)), packed)
+			return fields.AppendSized(fields.AppendCount(dst, len(plain)), packed)
 		}
 	}
-	return appendSized(appendCount(dst, 0), plain)
+	return fields.AppendSized(fields.AppendCount(dst, 0), plain)
 }
 
-func (c *cursor) text() text { return text{size: c.count(maxCompressBytes), stored: c.sized()} }
+func (c *cursor) text() text { return text{size: c.Count(maxCompressBytes), stored: c.Sized()} }
 
 // open returns a cursor over the expanded bytes.
 func (t text) open() cursor {
 	if t.size == 0 {
-		return cursor{rest: t.stored}
+		return cursorAt(t.stored)
 	}
 	const slackBytes = 16 // lets zstd copy in whole words
 	dec := decompressors.Get().(*zstd.Decoder)
 	plain, err := dec.DecodeAll(t.stored, make([]byte, 0, t.size+slackBytes))
 	decompressors.Put(dec)
 	if err != nil || len(plain) != t.size {
-		return cursor{failed: true}
+		return cursor{fields.Cursor{Failed: true}}
 	}
-	return cursor{rest: plain}
+	return cursorAt(plain)
 }

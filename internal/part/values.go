@@ -142,13 +142,13 @@ func (s *scratch) appendValues(dst []byte, values []uint64) []byte {
 
 // values fills out from the cursor, using buf, which is as long, for integers.
 func (c *cursor) values(out []uint64, buf []int64) {
-	mode := c.byte()
+	mode := c.Byte()
 	ints := buf[:len(out)]
 	if mode&modeConstant != 0 {
 		ints = ints[:1]
 	}
 	if mode&modeDeltas != 0 {
-		ints[0] = c.varint()
+		ints[0] = c.Varint()
 		c.frame(ints[1:], 0)
 		accumulate(ints)
 	} else {

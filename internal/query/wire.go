@@ -9,6 +9,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/rollup"
 	"github.com/corvane-telemetry/stemma/internal/rows"
 	"github.com/corvane-telemetry/stemma/internal/rpc"
+
+	"github.com/corvane-telemetry/stemma/internal/fields"
 )
 
 // A page's series cross the network one after another, each as varints:
@@ -22,7 +24,7 @@ import (
 func encodeSeries(series []Series) (buf []byte) {
 	for i := range series {
 		s := &series[i]
-		buf = appendText(binary.AppendUvarint(binary.AppendUvarint(buf, s.Key.Hi), s.Key.Lo), s.Labels)
+		buf = fields.AppendSized(binary.AppendUvarint(binary.AppendUvarint(buf, s.Key.Hi), s.Key.Lo), s.Labels)
 		buf = binary.AppendUvarint(binary.AppendUvarint(buf, uint64(s.Len())), uint64(len(s.Extras)))
 		var time, step int64
 		var value uint64
@@ -31,34 +33,29 @@ func encodeSeries(series []Series) (buf []byte) {
 			time, step, value = t, t-time, s.Values[j]
 		}
 		for _, extra := range s.Extras {
-			buf = appendText(buf, extra)
+			buf = fields.AppendSized(buf, extra)
 		}
 	}
 	return buf
 }
 
-func appendText(buf []byte, text string) []byte {
-	return append(binary.AppendUvarint(buf, uint64(len(text))), text...)
-}
-
 // decodeSeries is the inverse of encodeSeries. The result shares no memory with buf.
 func decodeSeries(buf []byte, tenant string) (series []Series, err error) {
-	for d := (decoder{rest: buf}); len(d.rest) > 0; {
-		s := Series{Series: &rows.Series{Key: extent.Key{Hi: d.uvarint(), Lo: d.uvarint()}, Tenant: tenant, Labels: d.text()}}
-		n, extras := d.count(), d.count()
+	for d := (fields.Cursor{Rest: buf}); len(d.Rest) > 0; {
+		s := Series{Series: &rows.Series{Key: extent.Key{Hi: d.Uvarint(), Lo: d.Uvarint()}, Tenant: tenant, Labels: string(d.Sized())}}
+		n, extras := d.Items(), d.Items()
 		s.Times, s.Values = make([]int64, n), make([]uint64, n)
 		var time, step int64
 		var value uint64
 		for j := range n {
-			change := d.uvarint()
-			step += int64(change>>1) ^ -int64(change&1)
-			time, value = time+step, value^bits.ReverseBytes64(d.uvarint())
+			step += d.Varint()
+			time, value = time+step, value^bits.ReverseBytes64(d.Uvarint())
 			s.Times[j], s.Values[j] = time, value
 		}
 		for range extras {
-			s.Extras = append(s.Extras, d.text())
+			s.Extras = append(s.Extras, string(d.Sized()))
 		}
-		if d.failed || (extras != 0 && extras != n) {
+		if d.Failed || (extras != 0 && extras != n) {
 			return nil, errMalformed
 		}
 		series = append(series, s)
@@ -78,7 +75,7 @@ func encodeGroups(groups []*rollup.Group) []byte {
 	}
 	buf := rpc.NewBuffer(size)[:0]
 	for _, g := range groups {
-		buf = binary.AppendUvarint(binary.AppendUvarint(appendText(buf, g.Labels), uint64(g.From)), uint64(len(g.Cells)))
+		buf = binary.AppendUvarint(binary.AppendUvarint(fields.AppendSized(buf, g.Labels), uint64(g.From)), uint64(len(g.Cells)))
 		for _, c := range g.Cells {
 			switch {
 			case c.Count == 0:
@@ -99,64 +96,21 @@ func appendFloat(buf []byte, f float64) []byte {
 
 // decodeGroups is the inverse of encodeGroups. The result shares no memory with buf.
 func decodeGroups(buf []byte, plan *rollup.Plan) (groups []*rollup.Group, err error) {
-	for d := (decoder{rest: buf}); len(d.rest) > 0; {
-		labels, from, cells := d.text(), d.uvarint(), make([]rollup.Cell, d.count())
+	for d := (fields.Cursor{Rest: buf}); len(d.Rest) > 0; {
+		labels, from, cells := string(d.Sized()), d.Uvarint(), make([]rollup.Cell, d.Items())
 		for i := range cells {
-			tag := d.uvarint()
+			tag := d.Uvarint()
 			if cells[i].Count = uint32(tag / 2); tag > 0 {
-				cells[i].Value = d.float()
+				cells[i].Value = math.Float64frombits(d.Uint64())
 			}
 			if tag%2 == 1 {
-				cells[i].Carry = d.float()
+				cells[i].Carry = math.Float64frombits(d.Uint64())
 			}
 		}
-		if d.failed || from > uint64(plan.Steps) || int(from)+len(cells) > plan.Steps {
+		if d.Failed || from > uint64(plan.Steps) || int(from)+len(cells) > plan.Steps {
 			return nil, errMalformed
 		}
 		groups = append(groups, &rollup.Group{Labels: labels, From: int(from), Cells: cells})
 	}
 	return groups, nil
-}
-
-// decoder reads fields from a buffer. After one fails, all are zero.
-type decoder struct {
-	rest   []byte
-	failed bool
-}
-
-func (d *decoder) uvarint() uint64 {
-	v, n := binary.Uvarint(d.rest)
-	if n <= 0 {
-		d.rest, d.failed = nil, true
-		return 0
-	}
-	d.rest = d.rest[n:]
-	return v
-}
-
-func (d *decoder) float() float64 {
-	if len(d.rest) < 8 {
-		d.rest, d.failed = nil, true
-		return 0
-	}
-	bits := binary.LittleEndian.Uint64(d.rest)
-	d.rest = d.rest[8:]
-	return math.Float64frombits(bits)
-}
-
-// count reads a number of things that each take at least one of the bytes left.
-func (d *decoder) count() int {
-	n := d.uvarint()
-	if n > uint64(len(d.rest)) {
-		d.rest, d.failed = nil, true
-		return 0
-	}
-	return int(n)
-}
-
-func (d *decoder) text() string {
-	n := d.count()
-	text := string(d.rest[:n])
-	d.rest = d.rest[n:]
-	return text
 }

@@ -67,7 +67,7 @@ func divide(keys extent.Range, weights []weight, maxBytes int64) (ranges []exten
 
 // fits reports whether a source's live blocks are within the size limit and one zone.
 func (p policy) fits(s *source) bool {
-	hull := hullOf(s.keys)
+	hull := s.keys.Hull()
 	return part.Bytes(s.blocksIn(hull)) <= p.maxPartBytes &&
 		slices.ContainsFunc(zonesOf(p.shards), func(zone extent.Range) bool { return zone.Covers(hull) })
 }
@@ -84,7 +84,7 @@ func (p policy) cuts(sources []*source) (cuts []extent.Range, err error) {
 		if len(inside) == 0 {
 			return keys, false
 		}
-		return hullOf(inside), true
+		return inside.Hull(), true
 	}
 	for _, zone := range zonesOf(p.shards) {
 		keys, ok := narrow(zone)
@@ -129,7 +129,7 @@ func stepsFor(sources []*source, cut extent.Range) ([]step, error) {
 			return !cut.Covers(b.Keys) || !s.keys.Covers(b.Keys) || shared.Overlaps(b.Keys)
 		})
 		for run := range part.Runs(whole) {
-			keys := extent.Range{First: run[0].Keys.First, Last: run[len(run)-1].Keys.Last}
+			keys := part.KeysOf(run)
 			steps, copied = append(steps, step{keys, s, run}), append(copied, keys)
 		}
 	}

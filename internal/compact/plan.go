@@ -55,11 +55,7 @@ type candidate struct {
 	lacking     uint32        // the partners that lack some of it
 }
 
-func (c *candidate) hull() extent.Range { return hullOf(c.keys) }
-
-func hullOf(keys extent.Ranges) extent.Range {
-	return extent.Range{First: keys[0].First, Last: keys[len(keys)-1].Last}
-}
+func (c *candidate) hull() extent.Range { return c.keys.Hull() }
 
 // policy is what planning knows beside the parts.
 type policy struct {

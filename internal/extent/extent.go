@@ -184,9 +184,6 @@ func (e Extent) Without(keys Range) Extent {
 // WithoutIDs returns e less the given writes, at every key.
 func (e Extent) WithoutIDs(ids IDs) Extent { return e.Subtract(Of(All, ids)) }
 
-// OnlyIDs returns the share of e that the given writes make up.
-func (e Extent) OnlyIDs(ids IDs) Extent { return e.Intersect(Of(All, ids)) }
-
 // String lists the spans. The empty extent is "none".
 func (e Extent) String() string { return join(e.spans, " ") }
 

@@ -176,7 +176,6 @@ func TestSlicingMatchesTheModel(t *testing.T) {
 		requireIs(t, a.with(box, and), x.Clip(keys))
 		requireIs(t, a.with(box, andNot), x.Without(keys))
 		requireIs(t, a.with(b, func(a, b uint32) uint32 { return a * min(b, 1) }), x.ClipTo(b.keys()))
-		requireIs(t, a.with(a, func(a, _ uint32) uint32 { return a & set }), x.OnlyIDs(idsOfBits(set)))
 		requireIs(t, a.with(a, func(a, _ uint32) uint32 { return a &^ set }), x.WithoutIDs(idsOfBits(set)))
 		require.Equal(t, a.keys(), x.Keys())
 		require.Equal(t, idsOfBits(a[0]|a[1]|a[2]|a[3]|a[4]|a[5]|a[6]|a[7]), x.IDs())

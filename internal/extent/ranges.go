@@ -107,6 +107,9 @@ func (rs Ranges) Overlaps(r Range) bool {
 	return len(rs) > 0 && rs[0].Overlaps(r)
 }
 
+// Hull returns the least range that covers rs, which must not be empty.
+func (rs Ranges) Hull() Range { return Range{rs[0].First, rs[len(rs)-1].Last} }
+
 // Fraction returns the share of the key space that rs takes up.
 func (rs Ranges) Fraction() float64 {
 	var sum float64

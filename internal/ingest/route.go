@@ -76,7 +76,7 @@ func (r *Router) persist(ctx context.Context, p piece, round int) error {
 	}
 	var pause time.Duration
 	if r.view.Table().At(p.record.Keys.First) == p.record {
-		r.view.Refresh(p.record.Keys)
+		r.view.Refresh()
 		pause = sched.Jitter(r.rt, firstPause<<round)
 	}
 	if round+1 == maxRounds || !sched.Sleep(ctx, r.rt, pause) {

@@ -135,21 +135,26 @@ func TestBadClaimsChangeNothing(t *testing.T) {
 
 func TestAChainMustProveTheExactExtent(t *testing.T) {
 	chain, e := family(t).Chain(u), writes(1, 9).ClipTo(keys(40, 70))
-	require.NoError(t, CheckChain(chain, u, e))
-	require.ErrorIs(t, CheckChain(chain, u, writes(1, 9)), ErrMismatch)
-	require.ErrorIs(t, CheckChain(chain[1:], u, e), ErrUnknownPart)
-	require.ErrorIs(t, CheckChain(chain[:4], u, e), ErrUnknownPart)
+	require.NoError(t, checkChain(chain, u, e))
+	require.ErrorIs(t, checkChain(chain, u, writes(1, 9)), ErrMismatch)
+	require.ErrorIs(t, checkChain(chain[1:], u, e), ErrUnknownPart)
+	require.ErrorIs(t, checkChain(chain[:4], u, e), ErrUnknownPart)
 }
 
-func TestExplain(t *testing.T) {
+// checkChain fails unless chain, taken alone, gives the part exactly the extent e.
+func checkChain(chain []Claim, part PartID, e extent.Extent) error {
+	c, err := Replay(chain)
+	if err != nil {
+		return err
+	}
+	return c.Check(part, e)
+}
+
+func TestAChainIsAPartsAncestors(t *testing.T) {
 	c := family(t)
-	ancestors, descendants := c.Explain(q)
-	require.Equal(t, c.Claims()[1:2], ancestors)
-	require.Equal(t, c.Claims()[2:], descendants)
-	ancestors, descendants = c.Explain(s)
-	require.Equal(t, c.Claims()[:4], ancestors)
-	require.Empty(t, descendants)
-	require.Equal(t, "flush [0,f]{1:1-6} -> 0000000000000001[0,f]", ancestors[0].String())
+	require.Equal(t, c.Claims()[1:2], c.Chain(q))
+	require.Equal(t, c.Claims()[:4], c.Chain(s))
+	require.Equal(t, "flush [0,f]{1:1-6} -> 0000000000000001[0,f]", c.Chain(s)[0].String())
 }
 
 func TestClaimsSurviveCBORAndJSON(t *testing.T) {

@@ -43,26 +43,6 @@ func (c *Catalog) makers(ids []PartID) (marked []bool, count int) {
 	return marked, count
 }
 
-// Explain returns the part's family: the chain that made it, and the later claims
-// that carried any of its rows onward.
-func (c *Catalog) Explain(id PartID) (ancestors, descendants []Claim) {
-	o, ok := c.parts[id]
-	if !ok {
-		return nil, nil
-	}
-	heirs := map[PartID]bool{id: true}
-	for _, e := range c.entries[o.entry+1:] {
-		if !slices.ContainsFunc(e.claim.Inputs, func(in PartID) bool { return heirs[in] }) {
-			continue
-		}
-		descendants = append(descendants, e.claim)
-		for _, out := range e.claim.Outputs {
-			heirs[out.Part] = c.parts[out.Part].extent.Overlaps(o.extent)
-		}
-	}
-	return c.Chain(id), descendants
-}
-
 // Replay returns the catalog that the claims build when recorded in order.
 func Replay(claims []Claim) (*Catalog, error) {
 	c := NewCatalog()
@@ -72,16 +52,6 @@ func Replay(claims []Claim) (*Catalog, error) {
 		}
 	}
 	return c, nil
-}
-
-// CheckChain fails unless chain, taken alone, gives the part exactly the extent e.
-// To check many parts against one chain, Replay it once and call Check.
-func CheckChain(chain []Claim, part PartID, e extent.Extent) error {
-	c, err := Replay(chain)
-	if err != nil {
-		return err
-	}
-	return c.Check(part, e)
 }
 
 // Check fails unless c gives the part exactly the extent e.

@@ -200,7 +200,7 @@ func (h *history) fetch(t *rapid.T) {
 	}
 	require.Empty(t, asker.catalog.Lacks(chain))
 	for _, pick := range rapid.SampledFrom(answers).Draw(t, "copied").Picks {
-		require.NoError(t, CheckChain(chain, pick.Part, h.all.extentOf(pick.Part)))
+		require.NoError(t, checkChain(chain, pick.Part, h.all.extentOf(pick.Part)))
 		h.claim(t, asker, Claim{Kind: Fetch, Inputs: []PartID{pick.Part}}, peer.live[pick.Part], pick.Keys)
 	}
 }

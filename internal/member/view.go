@@ -136,7 +136,7 @@ func (v *View) Active() bool {
 func (v *View) Ready() bool { return v.Active() && v.Table().Complete() }
 
 // Refresh asks, without waiting, for the routing records to be read from control again.
-func (v *View) Refresh(extent.Range) { v.outdated.Notify() }
+func (v *View) Refresh() { v.outdated.Notify() }
 
 // Adopt takes those of the records that are newer than this node's.
 func (v *View) Adopt(records ...*quorum.Record) {

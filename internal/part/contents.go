@@ -67,16 +67,6 @@ func (c *Contents) Search(key extent.Key) int {
 	return i
 }
 
-// Find looks a series up by its identity, since different series may share a key.
-func (c *Contents) Find(s *rows.Series) (i int, found bool, err error) {
-	for i = c.Search(s.Key); i < len(c.keys) && c.keys[i] == s.Key; i++ {
-		if found, err = c.Is(i, s); found || err != nil {
-			return i, found, err
-		}
-	}
-	return 0, false, nil
-}
-
 // Is reports whether series i is s, without building its labels.
 func (c *Contents) Is(i int, s *rows.Series) (bool, error) {
 	if err := c.expandNames(); err != nil {

@@ -42,6 +42,11 @@ func Bytes(blocks []Block) (size int64) {
 	return size
 }
 
+// KeysOf returns the keys of a run of adjacent blocks, which must not be empty.
+func KeysOf(run []Block) extent.Range {
+	return extent.Range{First: run[0].Keys.First, Last: run[len(run)-1].Keys.Last}
+}
+
 // Info describes a part.
 type Info struct {
 	ID     lineage.PartID

@@ -1,7 +1,6 @@
 package part
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -164,30 +163,4 @@ func (r *Reader) Scan(blocks []Block) iter.Seq2[*Contents, error] {
 			}
 		}
 	}
-}
-
-// Verify reads the whole file again, footer included, and returns all the damage
-// in it. An error means that it could not finish.
-func (r *Reader) Verify(ctx context.Context) ([]*CorruptError, error) {
-	var bad []*CorruptError
-	var buf []byte
-	for run := range Runs(r.footer.Blocks) {
-		if err := ctx.Err(); err != nil {
-			return bad, err
-		}
-		size := Bytes(run)
-		if size > int64(len(buf)) {
-			buf = make([]byte, size)
-		}
-		n, err := r.read(buf[:size], run[0].Offset)
-		if err != nil {
-			return bad, err
-		}
-		bad = append(bad, check(r.name, run, buf[:n])...)
-	}
-	_, err := Open(r.name, r.file, r.footer.Size, nil)
-	if damage, ok := errors.AsType[*CorruptError](err); ok {
-		return append(bad, damage), nil
-	}
-	return bad, err
 }

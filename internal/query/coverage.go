@@ -107,10 +107,5 @@ func combine(all []coverage, f func(...extent.Extent) extent.Extent) coverage {
 
 func union(all ...coverage) coverage { return combine(all, extent.UnionAll) }
 
-// hull returns the least range that covers keys, which must not be empty.
-func hull(keys extent.Ranges) extent.Range {
-	return extent.Range{First: keys[0].First, Last: keys[len(keys)-1].Last}
-}
-
 // upTo returns every key up to and including last.
 func upTo(last extent.Key) extent.Range { return extent.Range{Last: last} }

@@ -85,7 +85,7 @@ func (sc *scan) addSource(ctx context.Context, index *labelindex.Index, src *sou
 		if ctx.Err() != nil || !sc.labels.Keep(index) {
 			return errIndexDropped
 		}
-		series, err := seriesOf(src.reader, blocks[i], hull(src.keys))
+		series, err := seriesOf(src.reader, blocks[i], src.keys.Hull())
 		index.Add(series)
 		return err // which the scan itself reports, if it needs the block
 	}) == nil

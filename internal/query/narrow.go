@@ -78,7 +78,7 @@ func (sc *scan) indexes(ctx context.Context) (all []indexed) {
 	for day := range byDay(sc.sources) {
 		scope.Day = day[0].day
 		index := sc.labels.Get(scope)
-		if index == nil || slices.ContainsFunc(day, func(src *source) bool { return !scope.Keys.Covers(hull(src.keys)) }) {
+		if index == nil || slices.ContainsFunc(day, func(src *source) bool { return !scope.Keys.Covers(src.keys.Hull()) }) {
 			continue
 		}
 		var uncovered []*source

@@ -68,7 +68,7 @@ func (r *Reader) serveAsk(_ context.Context, req *askRequest) (*askReply, error)
 }
 
 func (r *Reader) describe(req *askRequest) *askReply {
-	keys, from, to := hull(req.Keys), extent.DayOf(req.MinTime), extent.DayOf(req.MaxTime)
+	keys, from, to := req.Keys.Hull(), extent.DayOf(req.MinTime), extent.DayOf(req.MaxTime)
 	reply := &askReply{Replaying: !r.cfg.Store.Replayed(keys, from, to)}
 	for _, cell := range r.cfg.Store.Cells(keys, from, to) {
 		known := cell.Known.During(req.MinTime, req.MaxTime).ClipTo(req.Keys)
@@ -234,7 +234,7 @@ func (p *poll) await(ctx context.Context, enough func(answers) bool) {
 			return
 		}
 		if pause > 4*firstRetry {
-			p.cfg.View.Refresh(hull(p.req.Keys)) // the members may all have moved on
+			p.cfg.View.Refresh() // the members may all have moved on
 		}
 		p.ask(ctx, false)
 		pause = min(2*pause, lastRetry)
@@ -244,7 +244,7 @@ func (p *poll) await(ctx context.Context, enough func(answers) bool) {
 
 // superseded reports whether this node has learnt of a newer record.
 func (p *poll) superseded() bool {
-	current := p.cfg.View.Shards(hull(p.req.Keys))
+	current := p.cfg.View.Shards(p.req.Keys.Hull())
 	return len(current) > 0 && current[0].Ref() != p.req.Record.Ref()
 }
 

@@ -34,7 +34,7 @@ type View interface {
 	Addr(quorum.NodeID) string
 	Shards(keys extent.Range) []*quorum.Record
 	Adopt(...*quorum.Record)
-	Refresh(keys extent.Range)
+	Refresh()
 	Vouch(rec *quorum.Record, read func()) error
 }
 

@@ -42,15 +42,15 @@ func (r *Reader) run(ctx context.Context, req Request, sel *selection, width int
 func (q *run) cover(ctx context.Context, keys extent.Ranges) error {
 	var shards []*shardRead
 	unplaced := keys
-	for _, rec := range q.cfg.View.Shards(hull(keys)) {
+	for _, rec := range q.cfg.View.Shards(keys.Hull()) {
 		if own := keys.Intersect(extent.Ranges{rec.Keys}); len(own) > 0 {
 			shards = append(shards, &shardRead{run: q, rec: rec, keys: own})
 			unplaced = unplaced.Subtract(own)
 		}
 	}
 	if len(unplaced) > 0 {
-		q.cfg.View.Refresh(hull(unplaced))
-		q.fail(q.report(q.gap(hull(unplaced), "this node has not yet learnt the shard's members from control", nil)))
+		q.cfg.View.Refresh()
+		q.fail(q.report(q.gap(unplaced.Hull(), "this node has not yet learnt the shard's members from control", nil)))
 	}
 	_ = sched.Each(q.rt, len(shards), q.width, func(i int) error {
 		if q.failure() == nil {

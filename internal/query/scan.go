@@ -52,7 +52,7 @@ func (r *Reader) scan(ctx context.Context, req *readRequest) (*page, error) {
 		return nil, errMalformed
 	}
 	r.metrics.pages.Inc()
-	keys, from, to := hull(req.Want.keys()), req.Want[0].Day, req.Want[len(req.Want)-1].Day
+	keys, from, to := req.Want.keys().Hull(), req.Want[0].Day, req.Want[len(req.Want)-1].Day
 	r.awaitFlight(ctx, req.Want, keys, from, to)
 	sc := &scan{Reader: r, sel: &req.Selection, optional: req.Optional, snapshot: r.cfg.Store.Snapshot(keys, from, to)}
 	sc.users.Store(1)

@@ -88,7 +88,7 @@ func (sc *scan) hits(ctx context.Context, src *source, slice extent.Range) (hits
 			break
 		}
 		wanted := src.keys.Intersect(extent.Ranges{overlap})
-		if len(wanted) == 0 || (src.narrowed && len(keysIn(src.candidates, hull(wanted))) == 0) {
+		if len(wanted) == 0 || (src.narrowed && len(keysIn(src.candidates, wanted.Hull())) == 0) {
 			continue
 		}
 		block, err := src.reader.Block(b)

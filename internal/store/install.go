@@ -44,7 +44,7 @@ func (s *Store) Install(ctx context.Context, slice Slice) error {
 	if err != nil {
 		return fmt.Errorf("install: %w", err)
 	}
-	keys := rangeOf(blocks)
+	keys := part.KeysOf(blocks)
 	e := source.Extent.Clip(keys)
 	var needed bool
 	s.locked(func() { needed = source.Day >= s.horizon && !s.dayIfAny(source.Day).settle(keys).inParts.Contains(e) })

@@ -158,7 +158,7 @@ func (s *Store) ReadBlocks(ctx context.Context, day extent.Day, id lineage.PartI
 	r, err := p.Reader(ctx)
 	if err == nil {
 		// The blocks come from a peer. Were one wrong, a good part would look damaged.
-		if len(blocks) == 0 || !slices.Equal(blocks, r.Footer().BlocksIn(rangeOf(blocks))) || part.Bytes(blocks) > int64(len(buf)) {
+		if len(blocks) == 0 || !slices.Equal(blocks, r.Footer().BlocksIn(part.KeysOf(blocks))) || part.Bytes(blocks) > int64(len(buf)) {
 			return fmt.Errorf("part %v has no such run of blocks, or it does not fit in %d bytes", id, len(buf))
 		}
 		err = r.ReadRaw(blocks, buf)

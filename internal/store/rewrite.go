@@ -138,7 +138,7 @@ func (s *Store) salvage(ctx context.Context, p *Part) error {
 	var cuts extent.Ranges
 	for _, keys := range p.Extent.Keys() {
 		if blocks := r.Footer().BlocksIn(keys); len(blocks) > 0 {
-			cuts = cuts.Union(extent.Ranges{rangeOf(blocks)})
+			cuts = cuts.Union(extent.Ranges{part.KeysOf(blocks)})
 		}
 	}
 	var raw []byte
@@ -155,11 +155,6 @@ func (s *Store) salvage(ctx context.Context, p *Part) error {
 		}
 		return nil
 	})
-}
-
-// rangeOf returns the keys of a run of adjacent blocks.
-func rangeOf(blocks []part.Block) extent.Range {
-	return extent.Range{First: blocks[0].Keys.First, Last: blocks[len(blocks)-1].Keys.Last}
 }
 
 // pinParts pins and returns the listed parts for which keep, which runs under s.mu, is true.

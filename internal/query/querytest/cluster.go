@@ -226,7 +226,7 @@ func (n *Node) Adopt(records ...*quorum.Record) {
 }
 
 // Refresh implements query.View.
-func (n *Node) Refresh(extent.Range) { n.Adopt(n.cluster.control...) }
+func (n *Node) Refresh() { n.Adopt(n.cluster.control...) }
 
 // Vouch implements query.View.
 func (n *Node) Vouch(rec *quorum.Record, read func()) error {

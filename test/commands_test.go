@@ -30,7 +30,7 @@ func stemma(ctx context.Context, args ...string) *exec.Cmd {
 }
 
 // succeed runs a command that must succeed, and returns its standard output.
-func succeed(t *testing.T, cmd *exec.Cmd) string {
+func succeed(t testing.TB, cmd *exec.Cmd) string {
 	t.Helper()
 	var stderr strings.Builder
 	cmd.Stderr = &stderr
@@ -142,7 +142,7 @@ func TestDemoChecksEveryRowAndCleansUp(t *testing.T) {
 }
 
 // figures runs a benchmark, and returns its figures.
-func figures(ctx context.Context, t *testing.T, args ...string) (report map[string]any) {
+func figures(ctx context.Context, t testing.TB, args ...string) (report map[string]any) {
 	t.Helper()
 	output := succeed(t, stemma(ctx, slices.Concat([]string{"bench"}, args, []string{"--json"})...))
 	require.NoError(t, json.Unmarshal([]byte(output), &report))

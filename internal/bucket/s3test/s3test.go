@@ -31,7 +31,7 @@ const (
 
 // Start runs a server on loopback until the test ends, puts its keys in the
 // environment, and returns the URL of an empty bucket.
-func Start(t *testing.T) string {
+func Start(t testing.TB) string {
 	t.Helper()
 	dir := t.TempDir()
 	config := filepath.Join(dir, "s3.json")
@@ -75,7 +75,7 @@ func Start(t *testing.T) string {
 }
 
 // awaitBucket returns once the bucket exists and takes writes.
-func awaitBucket(t *testing.T, address string) {
+func awaitBucket(t testing.TB, address string) {
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(AccessKey, SecretKey, ""), Region: "us-east-1", MaxRetries: 1})
 	require.NoError(t, err)
 	probe := strings.Repeat("x", 1<<20) // large enough to need a volume
@@ -90,7 +90,7 @@ func awaitBucket(t *testing.T, address string) {
 	}
 }
 
-func freePorts(t *testing.T, n int) (ports []int) {
+func freePorts(t testing.TB, n int) (ports []int) {
 	for range n {
 		l, err := net.Listen("tcp", loopback+":0")
 		require.NoError(t, err)

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The simulator never runs HTTP, PromQL, the transport, etcd or a real file system, and its authors know the code. Something had to
+The simulator never runs HTTP, PromQL, the transport, etcd or a real file system, and it sees the cluster from inside. Something had to
 judge real processes from outside.
 
 ## How to judge an answer

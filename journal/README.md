@@ -1,0 +1,37 @@
+# Journal
+
+Each page records one decision: the problem, the options with their numbers, why one won, and what went wrong on the way. Its figures
+are those of the code at the time. The [manual](../README.md#manual) states the present.
+
+*The design study* is the set of prototypes and measurements made before the first commit. Only its model of who may vouch is in this
+repository, as [`model/`](../model).
+
+| Area | Decision |
+|---|---|
+| Lineage | [Extents beside claims](extents-beside-claims.md) |
+| | [Folding the catalog](catalog-folding.md) |
+| | [Time bounds for missing writes](time-bounds.md) |
+| | [Rows as a set, not retry tokens](rows-as-a-set.md) |
+| Cluster | [Who may vouch](who-may-vouch.md) |
+| | [Control in its own processes](control-processes.md) |
+| | [Placement](placement.md) |
+| | [Frames on TCP between processes](peer-transport.md) |
+| | [Status and verify](status-and-verify.md) |
+| Writing | [Finding a row's series](series-identity.md) |
+| | [The head's layout](head-layout.md) |
+| | [Making a commit cost one short fsync](log-commit.md) |
+| | [When to flush, and how long a segment lives](segments-and-flushes.md) |
+| | [Keeping one tenant from hurting the rest](limits.md) |
+| Storage | [A store that knows nothing of shards](a-store-without-shards.md) |
+| | [Our own log for the index](own-index-log.md) |
+| | [Samples are bit-packed decimal integers](value-encoding.md) |
+| | [Blocks are 64 KiB](block-size.md) |
+| | [Compaction is planned in layers](compaction-policy.md) |
+| Querying | [Reading one replica, vouched for by two](reading-one-replica.md) |
+| | [The label index](label-index.md) |
+| | [Evaluating on the replica](pushdown.md) |
+| Testing | [Ordinary blocking code under a deterministic simulator](blocking-code-under-a-simulator.md) |
+| | [A simulator that runs the real node](simulator.md) |
+| | [A history checker with bounds](history-checker.md) |
+| | [Load that checks every answer](checked-load.md) |
+| | [The baseline: v0.1.0](baseline.md) |

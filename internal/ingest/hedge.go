@@ -18,7 +18,7 @@ const (
 	minHedgeDelay = 15 * time.Millisecond
 	maxHedgeDelay = time.Second
 	// One hedge is earned by every writesPerHedge writes, and at most hedgeBurst are
-	// kept, so that hedging cannot feed an overload. Without one a write waits maxHedgeDelay.
+	// kept, so that hedging cannot feed an overload. Without one a write waits for its outcome.
 	writesPerHedge = 20
 	hedgeBurst     = 200
 )
@@ -95,7 +95,7 @@ func (r *Router) awaitOrHedge(ctx context.Context, arrived <-chan struct{}, mayH
 	if !mayHedge {
 		return r.rt.Wait(ctx, arrived, sched.Forever)
 	}
-	return r.rt.Wait(ctx, arrived, r.hedging.delay()) || (!r.hedging.spend() && r.rt.Wait(ctx, arrived, maxHedgeDelay))
+	return r.rt.Wait(ctx, arrived, r.hedging.delay()) || (!r.hedging.spend() && r.rt.Wait(ctx, arrived, sched.Forever))
 }
 
 // hand asks one member to coordinate a piece, and has report called with the outcome.

@@ -69,7 +69,7 @@ func (c *Client) exchange(ctx context.Context, addr string, request frame) (repl
 	conn := c.take(addr, request.Lane)
 	defer conn.users.Add(-1)
 	reply, err = conn.exchange(ctx, request)
-	return reply, conn.heard.Load() != 0, err
+	return reply, conn.heard.Load(), err
 }
 
 // take returns the lane's least busy connection, which may still be dialling, and counts a user of it.
@@ -101,15 +101,19 @@ func (c *Client) dial(addr string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
 	raw, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", addr)
-	if err != nil || c.cfg.TLS == nil {
-		return raw, err
+	if err != nil {
+		return nil, err
 	}
-	secure := tls.Client(raw, c.cfg.TLS)
-	if err := secure.HandshakeContext(ctx); err != nil {
+	socket := raw
+	if err = watchForCuts(raw); err == nil && c.cfg.TLS != nil {
+		secure := tls.Client(raw, c.cfg.TLS)
+		socket, err = secure, secure.HandshakeContext(ctx)
+	}
+	if err != nil {
 		hangUp(raw)
 		return nil, err
 	}
-	return secure, nil
+	return socket, nil
 }
 
 func (c *Client) sweep() {

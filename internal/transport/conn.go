@@ -10,13 +10,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/corvane-telemetry/stemma/internal/rpc"
 )
 
 const (
-	// deadAfter: a call that is given up after this long, with nothing heard meanwhile,
-	// closes its connection. After a partition TCP alone can take minutes to try again.
-	deadAfter = 1900 * time.Millisecond
+	// deadAfter is how long sent bytes may go unacknowledged by the peer's kernel. A slow
+	// peer keeps its connection, and a cut one is replaced instead of backing off for minutes.
+	deadAfter = 4 * time.Second
 	// writeGrace is how long a request that is half written may still take once its call is given up.
 	writeGrace = 200 * time.Millisecond
 )
@@ -28,8 +30,8 @@ type conn struct {
 	// users counts the calls that have it, and used, which Client.mu guards, is when the last began.
 	users atomic.Int64
 	used  time.Time
-	// heard counts the replies that have come.
-	heard atomic.Int64
+	// heard says that a reply has come.
+	heard atomic.Bool
 	// turn holds the right to write, from the moment the dial succeeds.
 	turn chan net.Conn
 	// broken ends, with the cause, when the connection does.
@@ -68,7 +70,7 @@ func (c *conn) receive(socket net.Conn) error {
 		if err != nil {
 			return err
 		}
-		c.heard.Add(1)
+		c.heard.Store(true)
 		if arrived := c.forget(reply.call); arrived != nil {
 			arrived <- reply
 		} else {
@@ -97,7 +99,6 @@ func (c *conn) exchange(ctx context.Context, request frame) (frame, error) {
 	if err := c.send(ctx, request); err != nil {
 		return frame{}, err
 	}
-	sent, heard := time.Now(), c.heard.Load()
 	select {
 	case reply := <-arrived:
 		return reply, nil
@@ -106,7 +107,7 @@ func (c *conn) exchange(ctx context.Context, request frame) (frame, error) {
 	case <-ctx.Done():
 	}
 	// A large reply that nobody wants would hold up the calls behind it.
-	if request.Lane == rpc.Bulk || (c.heard.Load() == heard && time.Since(sent) >= deadAfter) {
+	if request.Lane == rpc.Bulk {
 		c.fail(errGivenUp)
 	} else {
 		go func() { _ = c.send(c.broken, frame{call: request.call}) }() // a failure breaks the connection, which ends the call too
@@ -134,6 +135,22 @@ func (c *conn) send(ctx context.Context, f frame) error {
 		c.fail(err)
 	}
 	return err
+}
+
+// watchForCuts has the kernel end a TCP connection after deadAfter.
+func watchForCuts(socket net.Conn) error {
+	tcp, ok := socket.(*net.TCPConn)
+	if !ok {
+		return nil
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) {
+		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadAfter.Milliseconds()))
+	})
+	return errors.Join(closed, err)
 }
 
 // hangUp closes a connection at once. Closing TLS itself could wait for a frozen peer.

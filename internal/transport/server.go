@@ -70,7 +70,7 @@ func serveConn(ctx context.Context, raw net.Conn, cfg Config, h rpc.Handler) err
 	if cfg.TLS != nil {
 		c.conn = tls.Server(raw, cfg.TLS)
 	}
-	if err := raw.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+	if err := errors.Join(watchForCuts(raw), raw.SetDeadline(time.Now().Add(handshakeTimeout))); err != nil {
 		return err
 	}
 	reader := bufio.NewReaderSize(c.conn, bufferBytes)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/bucket"
 	"github.com/corvane-telemetry/stemma/internal/launch"
 )
 
@@ -42,6 +43,7 @@ type Node struct {
 	Admin *admin.Client
 
 	cluster *Cluster
+	s3      bucket.Bucket // opened when first needed
 }
 
 // Each calls f for nodes, many at once, and returns the first error.

@@ -12,7 +12,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/bucket"
 )
 
-// These methods reach a node's part files by name, in a directory or on S3.
+// These methods reach a node's part files by name, in a directory or on S3. One node
+// takes one such call at a time.
 
 // PartSizes returns the size of each of the node's part files.
 func (n *Node) PartSizes(ctx context.Context) (map[string]int64, error) {
@@ -129,15 +130,12 @@ func (n *Node) EmptyBucket(ctx context.Context) error {
 	})
 }
 
-// onS3 opens the node's bucket with a spool of its own, which leaves the node's uploads alone.
-func (n *Node) onS3(use func(bucket.Bucket) error) error {
-	spool, err := os.MkdirTemp(n.cluster.cfg.Dir, "spool")
-	if err != nil {
-		return err
+// onS3 calls use with the node's bucket. Its spool is not the node's, whose uploads it would clear.
+func (n *Node) onS3(use func(bucket.Bucket) error) (err error) {
+	if n.s3 == nil {
+		if n.s3, err = bucket.Open(n.Bucket, n.cluster.plan.ID+"/"+n.ID, n.Dir+".spool"); err != nil {
+			return err
+		}
 	}
-	b, err := bucket.Open(n.Bucket, n.cluster.plan.ID+"/"+n.ID, spool)
-	if err == nil {
-		err = use(b)
-	}
-	return errors.Join(err, os.RemoveAll(spool))
+	return use(n.s3)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -115,6 +116,7 @@ func (dm *demoRun) heal(ctx context.Context) error {
 		return err
 	}
 	dm.env.say("no node had a copy of the lost part; its lineage led to the parts that now hold its rows:\n")
+	tree.Replicas = slices.DeleteFunc(tree.Replicas, func(f admin.Family) bool { return string(f.Node) != dm.victim.ID })
 	tree.Print(dm.env.Progress)
 
 	dm.env.say("scrubbing, to find any flipped bytes that no read has come across")

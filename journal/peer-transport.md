@@ -19,5 +19,9 @@ net/http hands each call between goroutines at both ends. With frames the caller
 watches for a hang-up only once a call has run for 20 ms. Bulk copying gained nothing. The price is a connection pool of our own.
 The net/http version is in commit 61fb561, and aafe24e replaced it.
 
-Multiplexing calls on one connection was not tried: a block transfer would delay the writes behind it, and cancelling would need
-a protocol. Here a caller just closes its connection.
+## A wrong guess: one call to a connection
+
+At first a connection carried one call at a time, so that a block transfer could delay no write, and a caller gave up by closing it.
+Every timeout then cost a TLS handshake. At 400 nodes that took over half of the CPU once the fleet was slow, and kept it slow. Since
+6eb8911, calls share a connection, with [separate ones](../docs/formats/messages.md#frames) for rows and for transfers. The table above
+is from before that.

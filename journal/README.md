@@ -27,6 +27,9 @@ repository, as [`model/`](../model).
 | | [Samples are bit-packed decimal integers](value-encoding.md) |
 | | [Blocks are 64 KiB](block-size.md) |
 | | [Compaction is planned in layers](compaction-policy.md) |
+| | [Every replica compacts](who-compacts.md) |
+| Repair | [Heal time](heal-time.md) |
+| | [A merge barrier, and no write id on rows](barrier-or-row-ids.md) |
 | Querying | [Reading one replica, vouched for by two](reading-one-replica.md) |
 | | [The label index](label-index.md) |
 | | [Evaluating on the replica](pushdown.md) |

@@ -46,3 +46,11 @@ With 1,000 nodes on one shared machine, the cluster had not converged 230 s afte
 moves back, the machine was overloaded, up to half of the moves timed out and were begun again, and the starved etcd members gave up
 after 20 s without a quorum and started afresh. Moves that can wait now have a window that timeouts halve, a move has longer when
 many are under way, and a member waits three minutes unless another process is waiting for it. The run has not been repeated at that size.
+
+## What real nodes did not reach
+
+`stemma bench fleet grow --nodes 24 --hold 60s --series 150000 --tenants 500 --live 10000 --before 400` served every request and left
+the busiest node at 1.14 times the mean rate. But it moved 1.68 times the ideal bytes, and the fullest node held 1.62 times the
+mean; the targets are 1.3 and 1.2. In a second run, ended before any node was added, one node had 24 MB in 10 shards and another
+1.7 MB in 7. The cause is not established. Three candidates: only a swap of two shards would help, and the planner makes single
+moves; shards this small are never split by size; and the bytes of a part that straddles a split are shared out by key width.

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -65,6 +66,10 @@ func readBest(dir string) (*copyOnDisk, string, error) {
 // keepBest moves the more advanced copy to keptDir, and returns it. A damaged copy counts as empty.
 func keepBest(dir string, log *slog.Logger) (*copyOnDisk, error) {
 	held, name, err := readBest(dir)
+	// A copy that counts as empty is soon deleted, so a failure to read is not taken for damage.
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
+		return nil, fmt.Errorf("cannot read control's data (if its disk has failed, start on an empty directory): %w", err)
+	}
 	if err != nil {
 		log.Error("ignoring a damaged copy of control's data", "err", err)
 	}

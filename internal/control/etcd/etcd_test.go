@@ -1,6 +1,9 @@
 package etcd
 
 import (
+	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,4 +47,12 @@ func TestShouldYield(t *testing.T) {
 	for _, own := range []phase{stalled, leading} {
 		require.True(t, shouldYield([]standing{{Phase: own}, {Phase: leading, Cluster: 1}}, 0, 3, false), "another cluster has taken over")
 	}
+}
+
+func TestCopyThatCannotBeReadIsNotTakenForEmpty(t *testing.T) {
+	dir := t.TempDir()
+	loop := filepath.Join(dir, currentDir)
+	require.NoError(t, os.Symlink(loop, loop))
+	_, err := keepBest(dir, slog.New(slog.DiscardHandler))
+	require.ErrorContains(t, err, "cannot read control's data")
 }

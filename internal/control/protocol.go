@@ -14,6 +14,9 @@ var (
 	// ErrBehind says that control has no trace of the epoch that the node has
 	// seen, and is being rebuilt. The node calls Testify and tries again.
 	ErrBehind = errors.New("control is behind the node")
+	// ErrOvertaken refuses a registration that a later one of the node has passed. That
+	// may have been a dead start's, delayed, so a start that is still trying draws a new Nonce.
+	ErrOvertaken = errors.New("the registration is from a start before the current one")
 	// ErrSuperseded says that the node has started again elsewhere. This start must stop.
 	ErrSuperseded = errors.New("a later start of this node has registered")
 )
@@ -21,7 +24,7 @@ var (
 // The calls that nodes make. Replies carry the retention horizon in their envelope.
 var (
 	// Register begins a start (rule 2), as one linearizable transaction.
-	Register = rpc.NewMethod[Registration, Registered]("control.register", ErrBehind, ErrRefused)
+	Register = rpc.NewMethod[Registration, Registered]("control.register", ErrOvertaken, ErrBehind, ErrRefused)
 	// Beat reports that a node is alive, and waits for news that concerns it.
 	Beat = rpc.NewMethod[Heartbeat, Update]("control.beat", ErrBehind, ErrSuperseded)
 	// Lookup returns records for routing.

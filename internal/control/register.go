@@ -1,7 +1,6 @@
 package control
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -15,8 +14,6 @@ const (
 	// acceptedAhead is how far ahead of the present a row may be.
 	acceptedAhead = 10 * time.Minute
 )
-
-var errEarlierStart = errors.New("the registration is from a start before the current one")
 
 // behind reports whether a node has seen history that the state lacks.
 func (s *state) behind(id Identity) bool {
@@ -71,7 +68,7 @@ func (d *draft) register(reg *Registration, live bool) error {
 		return nil
 	case seen > 0, live && reg.Clock < old.Clock:
 		// A new start whose clock went back gets in once the old one is out of touch.
-		return errEarlierStart
+		return ErrOvertaken
 	}
 
 	evidence, useMirror := old.evidence(reg, d.Generation)

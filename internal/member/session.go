@@ -59,7 +59,7 @@ func (s *Session) Join(ctx context.Context) error {
 	boot := s.Store.Boot()
 	s.recall(boot.Meta)
 	req := &control.Registration{
-		Node: s.Self, Nonce: s.nonce, Seen: s.remembered.Seen,
+		Node: s.Self, Seen: s.remembered.Seen,
 		Disk: boot.Disk, NewDisk: boot.Disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
 	}
 	if req.NewDisk == 0 {
@@ -67,8 +67,10 @@ func (s *Session) Join(ctx context.Context) error {
 	}
 	var registered *control.Registered
 	err := s.persevere(ctx, "register", func() (err error) {
-		req.Clock = s.rt.Now().UnixMilli()
-		registered, err = ask(ctx, s, control.Register, req, callTimeout)
+		req.Nonce, req.Clock = s.nonce, s.rt.Now().UnixMilli()
+		if registered, err = ask(ctx, s, control.Register, req, callTimeout); errors.Is(err, control.ErrOvertaken) {
+			s.nonce = s.rt.Uint64()
+		}
 		return err
 	})
 	if err != nil {

@@ -86,7 +86,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 // failedSeeds have each found a bug, in the product or in the simulator. Any
 // change to either gives a seed another history, so each bug in the product also has a story.
 var failedSeeds = []uint64{
-	17, 18, 28, 35, 55, 69, 95, 246, 317, 331, 726, 888, 1161, 2898, 3911, 10569, 20241, 40519,
+	17, 18, 28, 35, 55, 69, 95, 183, 246, 317, 331, 726, 888, 1161, 2898, 3911, 10569, 20241, 40519,
 	100617, 100897, 112381, 112659, 112867, 114564, 114689, 202131,
 }
 

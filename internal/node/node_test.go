@@ -1,0 +1,49 @@
+package node_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/bucket"
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/sim/simsched"
+)
+
+// A start registers and the reply is lost. A dead start's delayed registration
+// then passes it, so that control refuses its nonce for good.
+func TestAStartThatWasOvertakenRegistersAgain(t *testing.T) {
+	require.NoError(t, simsched.New(1).Run(func(p *simsched.Process) {
+		network, disk := simnet.New(p.World()), simdisk.New(1)
+		controller := rpc.NewEndpoint(p, nil, "c", control.Name)
+		var overtaken uint64
+		control.Register.Handle(controller, func(_ context.Context, r *control.Registration) (*control.Registered, error) {
+			if overtaken == 0 || overtaken == r.Nonce {
+				overtaken = r.Nonce
+				return nil, control.ErrOvertaken
+			}
+			return &control.Registered{Seal: quorum.Seal{Start: 3}}, nil
+		})
+		network.Listen(p, "control:1", controller)
+
+		parts, err := bucket.Local(disk.Dir(p, "bucket"))
+		require.NoError(t, err)
+		ctx, cancel := p.WithTimeout(context.Background(), time.Minute)
+		defer cancel()
+		n, err := node.Open(ctx, node.Config{
+			Cluster: "c", Self: quorum.Node{ID: "n"}, Controls: []string{"control:1"},
+			Runtime: p, Transport: network.Transport(p, "n:1"), Dir: disk.Dir(p, "data"), Bucket: parts,
+		})
+		require.NoError(t, err)
+		require.NoError(t, n.Start(ctx))
+		require.True(t, n.View.Active())
+		require.NoError(t, n.Stop(ctx))
+	}))
+}

@@ -220,7 +220,7 @@ func TestControlLosesNothingThroughRandomRestarts(t *testing.T) {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			p, random := startPlane(t, size, false), rand.New(rand.NewPCG(1, uint64(size)))
 			restores := make([]func(), size)
-			for range 4 {
+			for range 10 {
 				var committing sync.WaitGroup
 				var stop atomic.Bool
 				committing.Go(func() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/quorum"
@@ -28,10 +29,15 @@ type Start struct {
 // the disk id, raises the commit count above start.Commits and merges the old
 // mirror. It then squares the index with the bucket and starts a new mirror.
 // After an error it may be called again. ctx bounds only the call.
-func (s *Store) Begin(ctx context.Context, start Start) error {
+func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	if s.found == nil {
 		return errors.New("store has already begun")
 	}
+	defer func() {
+		if errors.Is(err, syscall.ENOSPC) {
+			s.sortRetired(nil) // to make room for the next call
+		}
+	}()
 	if err := s.secureFound(); err != nil {
 		return fmt.Errorf("sync the log: %w", err)
 	}
@@ -49,10 +55,10 @@ func (s *Store) Begin(ctx context.Context, start Start) error {
 	s.mirror = mirror
 	release()
 
-	jobs := s.found.replay
-	s.planReplay(jobs)
+	s.planReplay(s.found.replay)
+	jobs := append(s.sortRetired(s.lostCells()), s.found.replay...)
 	ctx, stop := context.WithCancel(context.Background())
-	s.locked(func() { s.found, s.stop, s.state = nil, stop, running })
+	s.locked(func() { s.found, s.stop, s.state, s.replaying = nil, stop, running, len(jobs) > 0 })
 	for _, task := range []func(context.Context){s.runCommitter, s.runIndexer, s.runFlusher, s.runJanitor, s.runRechecker, s.runScrubber} {
 		s.tasks.Go(func() { task(ctx) })
 	}

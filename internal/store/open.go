@@ -41,6 +41,7 @@ type found struct {
 	mirror    []seal.Day
 	scanned   []*segment.Scanned
 	replay    []replayJob // parallel to scanned
+	retired   []uint64    // the segments that the index no longer lists, oldest first
 	leftovers []string    // files of Config.Dir that nothing needs
 }
 
@@ -140,14 +141,16 @@ func (s *Store) readLog(entries []disk.Entry, loaded index.Loaded) error {
 		case isSegment && e.Size > wal.HeaderBytes && (loaded.Damaged || number > s.listed.Last):
 			// A segment is listed before it is written to, so the index has lost edits.
 			toScan, s.boot.Damaged = append(toScan, index.Segment{Number: number}), true
+		case isSegment && e.Size > wal.HeaderBytes:
+			s.found.retired = append(s.found.retired, number)
 		case isSegment || strings.HasSuffix(e.Name, wal.TempSuffix):
 			s.found.leftovers = append(s.found.leftovers, e.Name)
 		}
 	}
-	scanner := wal.Scanner{Runtime: s.rt, Workers: s.cfg.Workers}
+	slices.Sort(s.found.retired)
 	scanned := make([]*segment.Scanned, len(toScan))
 	err := sched.Each(s.rt, len(toScan), s.cfg.Workers, func(i int) (err error) {
-		scanned[i], err = segment.Scan(scanner, s.cfg.Dir, toScan[i].Number, toScan[i].Length, s.cfg.Table)
+		scanned[i], err = s.scan(toScan[i])
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
@@ -170,6 +173,10 @@ func (s *Store) readLog(entries []disk.Entry, loaded index.Loaded) error {
 		}
 	}
 	return err
+}
+
+func (s *Store) scan(seg index.Segment) (*segment.Scanned, error) {
+	return segment.Scan(wal.Scanner{Runtime: s.rt, Workers: s.cfg.Workers}, s.cfg.Dir, seg.Number, seg.Length, s.cfg.Table)
 }
 
 // addScanned adds a segment's writes to known, also those whose rows are lost.

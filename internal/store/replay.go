@@ -39,7 +39,6 @@ func (s *Store) planReplay(jobs []replayJob) {
 			d.unreplayed, d.held = d.unreplayed.Union(cell.Known.Extent), d.held.Union(cell.Known.Extent)
 		}
 	}
-	s.replaying = len(jobs) > 0
 }
 
 // counts reports whether a logged write belongs in known.

@@ -67,7 +67,7 @@ func readBest(dir string) (*copyOnDisk, string, error) {
 func keepBest(dir string, log *slog.Logger) (*copyOnDisk, error) {
 	held, name, err := readBest(dir)
 	// A copy that counts as empty is soon deleted, so a failure to read is not taken for damage.
-	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
+	if _, ok := errors.AsType[syscall.Errno](err); ok {
 		return nil, fmt.Errorf("cannot read control's data (if its disk has failed, start on an empty directory): %w", err)
 	}
 	if err != nil {
@@ -114,6 +114,8 @@ func readCopy(dir string) (held *copyOnDisk, err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			err = fmt.Errorf("%v", p)
+		} else if errors.Is(err, fs.ErrNotExist) {
+			err = errors.New(err.Error()) // a missing file is damage, so it carries no errno
 		}
 		if err != nil {
 			held, err = &copyOnDisk{}, fmt.Errorf("%s: %w", dir, err)

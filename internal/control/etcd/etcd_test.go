@@ -56,3 +56,15 @@ func TestCopyThatCannotBeReadIsNotTakenForEmpty(t *testing.T) {
 	_, err := keepBest(dir, slog.New(slog.DiscardHandler))
 	require.ErrorContains(t, err, "cannot read control's data")
 }
+
+func TestHalfMadeCopyDoesNotHideThatTheOtherCannotBeRead(t *testing.T) {
+	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
+	require.NoError(t, os.MkdirAll(filepath.Join(dir, currentDir, "member", "wal"), 0o700))
+	_, err := keepBest(dir, log)
+	require.NoError(t, err)
+
+	loop := filepath.Join(dir, keptDir)
+	require.NoError(t, os.Symlink(loop, loop))
+	_, err = keepBest(dir, log)
+	require.ErrorContains(t, err, "cannot read control's data")
+}

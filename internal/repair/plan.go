@@ -185,7 +185,7 @@ func cover(want extent.Extent, sources ...*source) []job {
 		for i := range s.Parts {
 			p := &s.Parts[i]
 			// Two nodes may have the same part, so pieces are numbered here.
-			pieces = append(pieces, lineage.Piece{Part: lineage.PartID(len(offered)), Extent: supplied(p), Bytes: sizeOf(p.Blocks)})
+			pieces = append(pieces, lineage.Piece{Part: lineage.PartID(len(offered)), Extent: supplied(p), Bytes: part.Bytes(p.Blocks)})
 			offered = append(offered, job{from: s, slice: p})
 		}
 	}
@@ -215,13 +215,6 @@ func cover(want extent.Extent, sources ...*source) []job {
 func (j *job) continuesWith(b part.Block) bool {
 	last := j.slice.Blocks[len(j.slice.Blocks)-1]
 	return last.Offset+last.Size == b.Offset && last.Keys.Last.Next() == b.Keys.First && j.bytes+b.Size <= j.from.sliceBytes
-}
-
-func sizeOf(blocks []part.Block) (size int64) {
-	for _, b := range blocks {
-		size += b.Size
-	}
-	return size
 }
 
 func bytesOf(jobs []job) (size int64) {

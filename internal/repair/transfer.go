@@ -172,7 +172,7 @@ func (r *Repairer) serveOffer(ctx context.Context, req *offerRequest) (*offerRep
 }
 
 func (r *Repairer) serveBlocks(ctx context.Context, req *blocksRequest) (*blocksReply, error) {
-	size := sizeOf(req.Blocks)
+	size := part.Bytes(req.Blocks)
 	if size < 0 || size > rpc.MaxMessageBytes {
 		return nil, fmt.Errorf("%d bytes of blocks is over the limit of %d", size, rpc.MaxMessageBytes)
 	}

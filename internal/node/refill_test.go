@@ -46,6 +46,27 @@ func TestPartsLostEverywhereAreRefilledFromTheKeptLogs(t *testing.T) {
 	})
 }
 
+func TestPartsLostWhileEveryNodeIsDownAreRefilledFromTheKeptLogs(t *testing.T) {
+	afterSaving(t, func(c *sim.Cluster, members []*sim.Host) {
+		for _, h := range members {
+			require.NoError(t, h.Flush())
+			h.Stop() // this ends the segment, so that the index can stop listing it
+			h.Start()
+			h.AwaitServing()
+		}
+		c.Sleep(time.Second)
+		for _, h := range members {
+			h.Kill()
+			h.DeleteParts()
+		}
+		for _, h := range members {
+			h.Start()
+		}
+		c.Sleep(time.Minute)
+		require.NoError(t, c.QueryAll(members[0], false))
+	})
+}
+
 func TestARefillDoesNotWaitForPeersThatAreGone(t *testing.T) {
 	afterSaving(t, func(c *sim.Cluster, members []*sim.Host) {
 		survivor, peers := members[0], members[1:]

@@ -29,10 +29,13 @@ func (c *Cursor) Take(n int) []byte {
 
 // Byte reads one byte.
 func (c *Cursor) Byte() byte {
-	if b := c.Take(1); b != nil {
-		return b[0]
+	if len(c.Rest) == 0 {
+		c.Fail()
+		return 0
 	}
-	return 0
+	b := c.Rest[0]
+	c.Rest = c.Rest[1:]
+	return b
 }
 
 // Uint64 reads a little-endian word.

@@ -1,8 +1,12 @@
 package rows_test
 
 import (
+	"math"
 	"math/rand/v2"
+	"strconv"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/rows"
 )
@@ -40,4 +44,24 @@ func BenchmarkSet(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/row")
 		})
 	}
+}
+
+// BenchmarkDecode reads one scrape whose series the decoder already knows.
+func BenchmarkDecode(b *testing.B) {
+	const count = 2000
+	table, batch := rows.NewTable(0), new(rows.Batch)
+	for i := range count {
+		series := table.Intern("t", string(rows.AppendLabel(nil, "i", strconv.Itoa(i))))
+		batch.Add(series, int64(i/10), math.Float64bits(float64(i)), "")
+	}
+	encoder, decoder := rows.NewEncoder(), rows.NewDecoder(table)
+	buf, defined := encoder.Append(nil, batch)
+	require.NoError(b, decoder.Learn(buf))
+	encoder.Confirm(defined)
+	buf, _ = encoder.Append(nil, batch)
+	for b.Loop() {
+		_, err := decoder.Decode(buf)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/row")
 }

@@ -40,7 +40,7 @@ func (d *Decoder) Room() int {
 
 // Learn reads only the definitions of an encoded batch.
 func (d *Decoder) Learn(buf []byte) error {
-	_, err := d.learn(&cursor{buf: buf})
+	_, err := d.learn(newCursor(buf))
 	return err
 }
 
@@ -61,12 +61,12 @@ func (d *Decoder) Remember(series []*Series) (added int) {
 
 // Decode returns the batch in buf, and keeps no reference to buf.
 func (d *Decoder) Decode(buf []byte) (*Batch, error) {
-	c := &cursor{buf: buf}
+	c := newCursor(buf)
 	unnumbered, err := d.learn(c)
 	if err != nil {
 		return nil, err
 	}
-	count := c.count()
+	count := c.Items()
 	b := NewBatch(count)
 	b.Series, b.Times, b.Values = b.Series[:count], b.Times[:count], b.Values[:count]
 
@@ -76,23 +76,23 @@ func (d *Decoder) Decode(buf []byte) (*Batch, error) {
 	var t int64
 	known := dictionaryCursor{dictionary: &d.known}
 	for i := range count {
-		flags := c.byte()
+		flags := c.Byte()
 		value := c.highBytes(int(flags & rowValueBytes))
 		if flags&rowNewRef != 0 {
-			ref += uint64(c.varint())
+			ref += uint64(c.Varint())
 		} else {
 			ref++
 		}
 		if flags&rowNewTime != 0 {
-			t += c.varint()
+			t += c.Varint()
 		}
 		if flags&rowExtra != 0 {
 			if b.Extras == nil {
 				b.Extras = make([]string, count)
 			}
-			b.Extras[i] = string(c.bytes())
+			b.Extras[i] = string(c.Sized())
 		}
-		if c.failed {
+		if c.Failed {
 			return nil, fmt.Errorf("%w: row %d of %d", ErrMalformed, i, count)
 		}
 		var s *Series
@@ -103,7 +103,7 @@ func (d *Decoder) Decode(buf []byte) (*Batch, error) {
 		}
 		b.Series[i], b.Times[i], b.Values[i] = s, t, value
 	}
-	if c.failed || len(c.buf) > 0 {
+	if !c.Done() {
 		return nil, fmt.Errorf("%w: the batch does not end after its %d rows", ErrMalformed, count)
 	}
 	return b, nil
@@ -112,11 +112,11 @@ func (d *Decoder) Decode(buf []byte) (*Batch, error) {
 // learn reads the version and definitions. It returns the series defined with
 // ref 0, which serve one row each and are not remembered.
 func (d *Decoder) learn(c *cursor) (unnumbered []*Series, err error) {
-	if version := c.byte(); version != batchVersion {
+	if version := c.Byte(); version != batchVersion {
 		return nil, fmt.Errorf("%w: batch version %d, want %d", ErrMalformed, version, batchVersion)
 	}
-	count := c.count()
-	if c.failed {
+	count := c.Items()
+	if c.Failed {
 		return nil, fmt.Errorf("%w: count of definitions", ErrMalformed)
 	}
 	if count == 0 {
@@ -137,13 +137,13 @@ func (d *Decoder) learn(c *cursor) (unnumbered []*Series, err error) {
 		labels []byte // of the previous definition
 	)
 	for i := range count {
-		ref += uint64(c.varint())
+		ref += uint64(c.Varint())
 		chunk.edited = edit(c, chunk.edited, tenant)
 		if chunk.count == ChunkSeries || string(chunk.edited) != tenant {
 			unnumbered = d.define(tenant, chunk, unnumbered)
 			tenant = string(chunk.edited)
 		}
-		if chunk.edited = edit(c, chunk.edited, labels); c.failed {
+		if chunk.edited = edit(c, chunk.edited, labels); c.Failed {
 			return nil, fmt.Errorf("%w: definition %d of %d", ErrMalformed, i, count)
 		}
 		labels = chunk.add(ref)
@@ -192,10 +192,10 @@ func (d *Decoder) define(tenant string, chunk *definitionChunk, unnumbered []*Se
 
 // edit reads what appendEdit wrote, and returns the edited text in buf's memory.
 func edit[Text string | []byte](c *cursor, buf []byte, from Text) []byte {
-	prefix, suffix, middle := c.uvarint(), c.uvarint(), c.bytes()
+	prefix, suffix, middle := c.Uvarint(), c.Uvarint(), c.Sized()
 	size := uint64(len(from))
 	if prefix > size || suffix > size-prefix {
-		c.fail()
+		c.Fail()
 		return buf[:0]
 	}
 	return append(append(append(buf[:0], from[:prefix]...), middle...), from[size-suffix:]...)

@@ -81,31 +81,31 @@ func DecodeExtra(extra string) (Extra, error) {
 	if extra == "" {
 		return e, nil
 	}
-	c := &cursor{buf: []byte(extra)}
-	kind := c.byte()
+	c := newCursor([]byte(extra))
+	kind := c.Byte()
 	if kind&extraStart != 0 {
-		e.Start = c.varint()
+		e.Start = c.Varint()
 	}
 	switch kind &^ extraStart {
 	case 0:
 	case extraHistogram:
 		e.Histogram = &histogram.Histogram{
-			CounterResetHint: histogram.CounterResetHint(c.byte()),
-			Schema:           int32(c.varint()),
+			CounterResetHint: histogram.CounterResetHint(c.Byte()),
+			Schema:           int32(c.Varint()),
 			ZeroThreshold:    c.float(),
 			CustomValues:     readList(c, (*cursor).float),
 			NegativeSpans:    readList(c, (*cursor).span),
 			PositiveSpans:    readList(c, (*cursor).span),
-			ZeroCount:        c.uvarint(),
-			Count:            c.uvarint(),
+			ZeroCount:        c.Uvarint(),
+			Count:            c.Uvarint(),
 			Sum:              c.float(),
-			NegativeBuckets:  readList(c, (*cursor).varint),
-			PositiveBuckets:  readList(c, (*cursor).varint),
+			NegativeBuckets:  readList(c, (*cursor).Varint),
+			PositiveBuckets:  readList(c, (*cursor).Varint),
 		}
 	case extraFloatHistogram:
 		e.FloatHistogram = &histogram.FloatHistogram{
-			CounterResetHint: histogram.CounterResetHint(c.byte()),
-			Schema:           int32(c.varint()),
+			CounterResetHint: histogram.CounterResetHint(c.Byte()),
+			Schema:           int32(c.Varint()),
 			ZeroThreshold:    c.float(),
 			CustomValues:     readList(c, (*cursor).float),
 			NegativeSpans:    readList(c, (*cursor).span),
@@ -117,9 +117,9 @@ func DecodeExtra(extra string) (Extra, error) {
 			PositiveBuckets:  readList(c, (*cursor).float),
 		}
 	default:
-		c.fail()
+		c.Fail()
 	}
-	if c.failed || len(c.buf) > 0 {
+	if !c.Done() {
 		return Extra{}, fmt.Errorf("%w: extra of %d bytes", ErrMalformed, len(extra))
 	}
 	return e, nil
@@ -130,14 +130,14 @@ func appendFloat(buf []byte, f float64) []byte {
 	return binary.AppendUvarint(buf, bits.ReverseBytes64(math.Float64bits(f)))
 }
 
-func (c *cursor) float() float64 { return math.Float64frombits(bits.ReverseBytes64(c.uvarint())) }
+func (c *cursor) float() float64 { return math.Float64frombits(bits.ReverseBytes64(c.Uvarint())) }
 
 func appendSpan(buf []byte, span histogram.Span) []byte {
 	return binary.AppendUvarint(binary.AppendVarint(buf, int64(span.Offset)), uint64(span.Length))
 }
 
 func (c *cursor) span() histogram.Span {
-	return histogram.Span{Offset: int32(c.varint()), Length: uint32(c.uvarint())}
+	return histogram.Span{Offset: int32(c.Varint()), Length: uint32(c.Uvarint())}
 }
 
 func appendList[T any](buf []byte, list []T, appendOne func([]byte, T) []byte) []byte {
@@ -149,7 +149,7 @@ func appendList[T any](buf []byte, list []T, appendOne func([]byte, T) []byte) [
 }
 
 func readList[T any](c *cursor, readOne func(*cursor) T) []T {
-	n := c.count()
+	n := c.Items()
 	if n == 0 {
 		return nil
 	}

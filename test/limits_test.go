@@ -153,6 +153,7 @@ func oversizeReads() []oversize {
 	}
 	return []oversize{
 		{"", query, "", form(strings.Repeat("a", 10*promapi.MaxRequestBytes)), http.StatusRequestEntityTooLarge, "limit of 262144 bytes"},
+		{"", query + "?query=" + strings.Repeat("a", 10*promapi.MaxRequestBytes), "", nil, http.StatusRequestEntityTooLarge, "limit of 262144 bytes"},
 		{"", query, "", nested(10 * promapi.MaxOperators), bad, "limit of 2048 operators"},
 		{"", "/api/v1/format_query", "", nested(2560), bad, "limit of 256 operators"},
 		{"", steps(10 * promapi.MaxSteps), "", form("up"), bad, "limit of 11000 points"},

@@ -27,6 +27,8 @@ const (
 	// A client has headerTimeout to send a request's head, and may leave a connection idle for idleTimeout.
 	headerTimeout = 30 * time.Second
 	idleTimeout   = 10 * time.Minute
+	// maxHeaderBytes lets a URL ten times too long reach the query API, whose refusal names its limit.
+	maxHeaderBytes = 12 * promapi.MaxRequestBytes
 )
 
 // frontFlags limit what clients may ask of a node.
@@ -80,7 +82,7 @@ func (c *frontFlags) serve(ctx context.Context, f front) error {
 		return err
 	}
 	public := &http.Server{
-		Handler: c.handler(f, tenants), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
+		Handler: c.handler(f, tenants), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(f.log.Handler(), slog.LevelDebug),
 	}
 	lasting := context.WithoutCancel(ctx)

@@ -66,7 +66,7 @@ func (r *Reader) serveRead(ctx context.Context, req *readRequest) (*readReply, e
 	if reply.Bytes = encodeSeries(p.series); p.rolled != nil {
 		reply.Bytes, reply.Recycle = encodeGroups(p.rolled.groups), true
 	}
-	if len(reply.Bytes) > maxPageBytes {
+	if len(reply.Bytes) > r.cfg.PageBytes {
 		return nil, ErrSeriesTooLong
 	}
 	return reply, nil

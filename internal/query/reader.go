@@ -52,6 +52,8 @@ type Config struct {
 	Workers int
 	// PageRows is the size at which a replica ends a page. The rest comes in the next.
 	PageRows int64
+	// PageBytes lowers the limit on an encoded page, so that a test can reach it.
+	PageBytes int
 	// IndexBytes bounds the memory of all label indexes. Past it, queries scan.
 	IndexBytes int64
 }
@@ -74,6 +76,7 @@ type metrics struct {
 func New(cfg Config) *Reader {
 	cfg.Workers = cmp.Or(cfg.Workers, defaultWorkers)
 	cfg.PageRows = cmp.Or(cfg.PageRows, defaultPageRows)
+	cfg.PageBytes = cmp.Or(cfg.PageBytes, maxPageBytes)
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: "stemma_query_" + name + "_total", Help: help})
 	}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/disk"
 	"github.com/corvane-telemetry/stemma/internal/extent"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/part"
@@ -52,7 +54,7 @@ func (c *Cluster) Converge() {
 		h.Start()
 	}
 	for _, h := range c.hostsIn(c.harm.struck) {
-		c.Await(h.Addr+" has scrubbed", func() bool { return h.Scrub() == nil })
+		c.Await(h.Addr+" has scrubbed", h.scrubHarm)
 	}
 	for pause := firstPoll; ; pause = min(pause+pause/4, lastPoll) {
 		c.Sleep(pause)
@@ -71,6 +73,22 @@ func (c *Cluster) Converge() {
 			c.acceptLosses(via)
 		}
 	}
+}
+
+// scrubHarm scrubs a host, and reports whether the scrub could see every part that a
+// fault has damaged. It cannot see one that a flush, merge or fetch has yet to list.
+func (h *Host) scrubHarm() (seen bool) {
+	err := h.Do(func(ctx context.Context, n *node.Node) error {
+		unseen := maps.Clone(h.cluster.harm.parts[h.ID])
+		for _, p := range n.Store.Parts() {
+			delete(unseen, p.File)
+		}
+		_, err := n.Store.Scrub(ctx)
+		seen = !slices.ContainsFunc(n.Store.Parts(), func(p store.PartStatus) bool { return unseen[p.File] }) &&
+			!slices.ContainsFunc(h.Disk.Files(BucketDir), func(e disk.Entry) bool { return unseen[e.Name] })
+		return err
+	})
+	return err == nil && seen
 }
 
 // traceNodes traces what each node believes, to explain a cluster that is stuck.

@@ -321,8 +321,11 @@ func (c *Cluster) Forget(id quorum.NodeID) {
 			_, err := n.Admin.Forget(ctx, id)
 			return err
 		})
-		// A rebuilt control has never heard of a node that no record names.
-		return err == nil || strings.Contains(err.Error(), "has no node")
+		// A rebuilt control has never heard of a node that no record names. One that has
+		// lost its store and not yet noticed says the same of any node, so it is asked again.
+		table := c.Table()
+		named := !table.Complete() || slices.ContainsFunc(table, func(r *quorum.Record) bool { return r.Involves(id) })
+		return err == nil || (strings.Contains(err.Error(), "has no node") && !named)
 	})
 }
 

@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/part"
+	"github.com/corvane-telemetry/stemma/internal/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/store"
 )
 
 // This file has the faults that destroy what was durable. Each tells the ledger
@@ -28,6 +30,24 @@ type harm struct {
 	unreliable hostSet
 	// forgotten says that an operator has declared a node gone.
 	forgotten bool
+	// parts has the names of the part files that were damaged or deleted while perhaps not listed, by node.
+	parts map[quorum.NodeID]map[string]bool
+}
+
+// notePart records that a file in h's bucket was damaged or deleted, unless
+// the node lists it already, so that any scrub will see it.
+func (h *Host) notePart(name string) {
+	if h.Serving() && slices.ContainsFunc(h.Node.Store.Parts(), func(p store.PartStatus) bool { return p.File == name }) {
+		return
+	}
+	harm := &h.cluster.harm
+	if harm.parts == nil {
+		harm.parts = map[quorum.NodeID]map[string]bool{}
+	}
+	if harm.parts[h.ID] == nil {
+		harm.parts[h.ID] = map[string]bool{}
+	}
+	harm.parts[h.ID][name] = true
 }
 
 // strike records that h may have lost the rows that hit selects. A row that is
@@ -135,6 +155,7 @@ func (f PartFile) RotBlock(i int) {
 	b, c := f.Blocks[i], f.host.cluster
 	c.note("rot in a block", f.host, f.Name, b.Keys)
 	f.host.Disk.Flip(BucketDir, f.Name, b.Offset+c.rand.Int64N(b.Size))
+	f.host.notePart(f.Name)
 	f.host.strike(func(r *Row) bool { return r.day() == f.Day && b.Keys.Contains(r.series.Key) })
 }
 
@@ -162,6 +183,7 @@ func (f PartFile) Delete() {
 }
 
 func (f PartFile) strike() {
+	f.host.notePart(f.Name)
 	f.host.strike(func(r *Row) bool { return r.day() == f.Day && f.Keys.Contains(r.series.Key) })
 }
 
@@ -170,6 +192,7 @@ func (h *Host) DeleteParts() {
 	h.cluster.note("bucket emptied", h)
 	for _, e := range h.Disk.Files(BucketDir) {
 		h.Disk.Delete(BucketDir, e.Name)
+		h.notePart(e.Name)
 	}
 	h.strike(func(*Row) bool { return true })
 }

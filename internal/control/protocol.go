@@ -54,7 +54,7 @@ type Identity struct {
 	Addr string
 }
 
-// Registration is what a starting node found, before it wrote anything.
+// Registration is what a starting node found, before it changed anything.
 //
 // A shard is sealed if Mirror, or else the node's last Farewell with a matching
 // Digest, is from this generation and the start just before, and proves it. On
@@ -76,6 +76,8 @@ type Registration struct {
 	Damaged       bool
 	Digest        extent.Digest
 	Mirror        *quorum.Seal
+	// Unsynced says that a power cut may still lower Commits, so later starts are not held to it.
+	Unsynced bool
 }
 
 // Registered lets a start proceed.

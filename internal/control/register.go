@@ -101,7 +101,10 @@ func (d *draft) register(reg *Registration, live bool) error {
 	}
 	entry.Start++
 	entry.Nonces = append([]uint64{reg.Nonce}, old.Nonces[:min(len(old.Nonces), keptNonces-1)]...)
-	entry.Clock, entry.Disk, entry.Commits = reg.Clock, reg.NewDisk, max(old.Commits, reg.Commits)
+	entry.Clock, entry.Disk = reg.Clock, reg.NewDisk
+	if !reg.Unsynced {
+		entry.Commits = max(old.Commits, reg.Commits)
+	}
 	entry.Proofs, entry.UseMirror, entry.Stop = proofs, useMirror, nil
 	return nil
 }

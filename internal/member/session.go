@@ -54,13 +54,17 @@ func NewSession(cfg SessionConfig) *Session {
 }
 
 // Join registers this start, waiting for control as long as it takes (rule 2).
-// Only then does the store write to its disk or its mirror (rule 9).
+// Only then does the store change its disk or its mirror (rule 9).
 func (s *Session) Join(ctx context.Context) error {
 	boot := s.Store.Boot()
 	s.recall(boot.Meta)
 	req := &control.Registration{
 		Node: s.Self, Seen: s.remembered.Seen,
 		Disk: boot.Disk, NewDisk: boot.Disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
+	}
+	if err := s.Store.SecureBoot(); err != nil {
+		s.Log.Warn("could not sync what the last start wrote", "error", err)
+		req.Unsynced = true
 	}
 	if req.NewDisk == 0 {
 		req.NewDisk = s.rt.Uint64() | 1

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/part"
 	"github.com/corvane-telemetry/stemma/internal/sim"
 	"github.com/corvane-telemetry/stemma/internal/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/store/index"
 )
 
@@ -141,6 +142,38 @@ func TestRestartAfterAFailedSync(t *testing.T) {
 					s.saveParts(1, s.Hosts...)
 					s.unaided()
 				}, partsOnly)
+			}
+		})
+	}
+}
+
+// A start counts commits that a killed process never synced. A power cut just after it has registered is no rollback.
+func TestPowerCutJustAfterRegistering(t *testing.T) {
+	for _, file := range []string{".log", index.FileName} {
+		t.Run(file, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(8) {
+				playSeed(t, *firstSeed+seed, func(s *story) {
+					s.save(s.a)
+					s.c.Disk.SetHook(func(op simdisk.Op) error {
+						if op.Kind == simdisk.Sync && strings.Contains(op.Name, file) {
+							s.c.Disk.SetHook(nil)
+							s.c.Kill()
+						}
+						return nil
+					})
+					s.save(s.a)
+					_ = s.c.Flush()
+					s.False(s.c.Running())
+					lift := s.drop(func(p simnet.Packet) bool { return p.To == s.c.Addr })
+					s.c.Start()
+					s.Sleep(time.Second)
+					s.c.PowerCut()
+					lift()
+					epoch := s.Table().At(s.Series[0].Key).Epoch
+					s.unaided()
+					s.Equal(epoch, s.Table().At(s.Series[0].Key).Epoch, "c was marked")
+				}, noSeals)
 			}
 		})
 	}

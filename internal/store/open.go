@@ -80,6 +80,17 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 // Boot returns what Open found.
 func (s *Store) Boot() Boot { return s.boot }
 
+// SecureBoot makes durable the commits that Boot counts, some of which a killed
+// process may have left only in the page cache. It changes no byte, so the
+// evidence stays. It may only be called before Begin.
+func (s *Store) SecureBoot() error {
+	steps := []func() error{s.cfg.Dir.Sync, s.index.Secure}
+	for _, file := range s.found.scanned {
+		steps = append(steps, file.Secure)
+	}
+	return sched.Each(s.rt, len(steps), s.cfg.Workers, func(i int) error { return steps[i]() })
+}
+
 func (s *Store) readMirror() error {
 	if s.cfg.Seal == nil {
 		return nil

@@ -71,14 +71,30 @@ func install(dir disk.Dir, temp, name string) error {
 // TempSuffix ends the name of a file that Create has not finished.
 const TempSuffix = ".tmp"
 
+// Secure makes everything that the scan found durable, as Resume does, but
+// leaves every byte of the file as it is.
+func (c *Contents) Secure() error {
+	if len(c.unsure) == 0 {
+		return nil
+	}
+	if err := c.rewriteUnsure(); err != nil {
+		return err
+	}
+	return c.file.Sync()
+}
+
+// rewriteUnsure writes the bytes past the last mark again. If their writer saw
+// an fsync fail, the kernel may hold them as clean pages that are on no disk.
+func (c *Contents) rewriteUnsure() error {
+	_, err := c.file.WriteAt(c.unsure, c.End-int64(len(c.unsure)))
+	return err
+}
+
 // Resume makes everything that the scan found durable, cuts off the torn tail,
 // and returns a Writer that continues the file.
-//
-// The bytes past the last mark are written again first. If their writer saw
-// an fsync fail, the kernel may hold them as clean pages that are on no disk.
 func (c *Contents) Resume() (*Writer, error) {
 	w := &Writer{Reader: c.Reader, durable: c.End, written: c.End}
-	if _, err := w.file.WriteAt(c.unsure, c.End-int64(len(c.unsure))); err != nil {
+	if err := c.rewriteUnsure(); err != nil {
 		return nil, err
 	}
 	if err := w.file.Truncate(c.End); err != nil {

@@ -70,6 +70,14 @@ func Load(dir disk.Dir, rt sched.Runtime, workers int) (*File, Loaded, error) {
 	return f, loaded, nil
 }
 
+// Secure makes durable what Load read of an intact index, and changes no byte.
+func (f *File) Secure() error {
+	if f.found == nil {
+		return nil
+	}
+	return f.found.Secure()
+}
+
 // Commit makes the edits durable. If the file is missing, untrusted or long, it
 // starts a new one from checkpoint, which must return the state before the edits.
 //

@@ -95,6 +95,9 @@ func Scan(scanner wal.Scanner, dir disk.Dir, number uint64, length int64, table 
 // Length returns the bytes that count, which leaves out a torn tail.
 func (s *Scanned) Length() int64 { return max(s.contents.End, wal.HeaderBytes) }
 
+// Secure is Sync without a change to any byte; see wal.Contents.Secure.
+func (s *Scanned) Secure() error { return s.contents.Secure() }
+
 // Sync makes durable whatever the earlier process wrote and did not sync.
 func (s *Scanned) Sync() error {
 	_, err := s.contents.Resume()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sim"
 	"github.com/corvane-telemetry/stemma/internal/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/sim/simnet"
@@ -125,7 +126,7 @@ func TestMovingTarget(t *testing.T) {
 		s.cut(s.c, s.b)
 		s.delay(500*time.Millisecond, fetches(s.c))
 		s.c.AwaitServing()
-		for _, maxPartBytes := range []int64{2500, 600} {
+		for _, maxPartBytes := range []int64{1500, 400} {
 			s.Sleep(time.Second)
 			s.resize(s.a, maxPartBytes)
 		}
@@ -256,7 +257,12 @@ func TestControlIsRebuiltDuringAMoveWithAMemberGone(t *testing.T) {
 
 func TestARebuildRemembersAForget(t *testing.T) {
 	play(t, func(s *story) {
-		// Only a node outside the shard hears of it before control is lost.
+		// Only a node outside the shard hears of it before control is lost, so a must share another shard with one.
+		for !slices.ContainsFunc(s.Table(), func(r *quorum.Record) bool {
+			return r.Involves(s.a.ID) && slices.ContainsFunc(s.outsiders(), func(h *sim.Host) bool { return r.Involves(h.ID) })
+		}) {
+			s.a, s.b, s.c = s.b, s.c, s.a
+		}
 		s.a.Destroy()
 		s.drop(func(p simnet.Packet) bool {
 			return (p.To == s.b.Addr || p.To == s.c.Addr) && p.Method != "control.forget"

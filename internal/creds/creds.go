@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -60,6 +61,7 @@ type Credentials struct {
 	log     *slog.Logger
 	current atomic.Pointer[loaded]
 	readAt  atomic.Pointer[time.Time]
+	reading sync.Mutex
 }
 
 type loaded struct {
@@ -111,9 +113,18 @@ func (c *Credentials) Check(token string) (Grant, bool) {
 // fresh returns the credentials, after reading them again if they have changed. Files
 // that do not parse or agree, as in the middle of a copy, leave the last good ones in use.
 func (c *Credentials) fresh() *loaded {
-	at := c.readAt.Load()
-	due := time.Since(*at) >= ReloadEvery && c.readAt.CompareAndSwap(at, new(time.Now()))
-	if due && stampFiles(c.dir) != c.current.Load().files {
+	due := func() bool { return time.Since(*c.readAt.Load()) >= ReloadEvery }
+	if !due() {
+		return c.current.Load()
+	}
+	// Other callers wait, or a new token would be refused while it is being read.
+	c.reading.Lock()
+	defer c.reading.Unlock()
+	if !due() {
+		return c.current.Load()
+	}
+	defer c.readAt.Store(new(time.Now()))
+	if stampFiles(c.dir) != c.current.Load().files {
 		if next, err := read(c.dir); err != nil {
 			c.log.Warn("keeping the previous credentials", "err", err)
 		} else {

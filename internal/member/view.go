@@ -24,6 +24,8 @@ type View struct {
 	changed  sched.Broadcast
 	// outdated asks the session to read the routing records again.
 	outdated sched.Signal
+	// unmet says that an address was needed and unknown.
+	unmet sched.Signal
 	// clockBase is the cluster's time in Unix nanoseconds when Uptime was zero.
 	clockBase atomic.Int64
 	// revision counts changes to mine, and stored those that are on the disk.
@@ -50,10 +52,11 @@ type Bulk struct {
 // NewView returns the view of a node that has not registered, and so may do nothing.
 func NewView(rt sched.Runtime, endpoint *rpc.Endpoint) *View {
 	v := &View{
-		rt: rt, endpoint: endpoint, outdated: sched.NewSignal(),
+		rt: rt, endpoint: endpoint, outdated: sched.NewSignal(), unmet: sched.NewSignal(),
 		nodes: map[quorum.NodeID]quorum.Node{}, standing: quorum.NewStanding(endpoint.Self(), nil),
 	}
 	v.setClock(rt.Now())
+	introduce.Handle(endpoint, v.serveIntroduce)
 	return v
 }
 
@@ -102,6 +105,7 @@ func (v *View) Addr(n quorum.NodeID) string {
 	node, ok := v.nodes[n]
 	if !ok {
 		v.outdated.Notify()
+		v.unmet.Notify()
 	}
 	node.ID = n
 	return rpc.Address(node)
@@ -189,16 +193,20 @@ func (v *View) apply(u *control.Update) {
 		v.seal.Generation, v.seal.Start = u.Seal.Generation, u.Seal.Start
 		v.changed.Notify()
 	}
-	for _, n := range u.Nodes {
-		if old, ok := v.nodes[n.ID]; !ok || n.Epoch >= old.Epoch {
-			v.nodes[n.ID] = n
-		}
-	}
+	v.learnLocked(u.Nodes)
 	switch {
 	case len(u.Records) == 0:
 	case len(v.table) > 0 || v.table.Adopt(u.Records...).Complete():
 		v.adoptLocked(u.Records)
 	default:
 		v.outdated.Notify()
+	}
+}
+
+func (v *View) learnLocked(nodes []quorum.Node) {
+	for _, n := range nodes {
+		if old, ok := v.nodes[n.ID]; !ok || n.Epoch >= old.Epoch {
+			v.nodes[n.ID] = n
+		}
 	}
 }

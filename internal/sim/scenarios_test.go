@@ -174,6 +174,26 @@ func TestStaleRouting(t *testing.T) {
 	}, nodes(6), restless, func(s *sim.Settings) { s.Policy.StandInAfter = time.Hour })
 }
 
+// A node that cannot reach control learns of new members from a rejection, and their addresses from other nodes.
+func TestStaleRoutingToNewNodes(t *testing.T) {
+	play(t, func(s *story) {
+		stale := s.outsiders()[0]
+		s.NoError(s.Drain(stale.ID, false))
+		s.Await("it holds nothing", func() bool { return len(stale.Node.View.Mine()) == 0 })
+		s.drop(calls(stale, "control."))
+		s.Sleep(5 * time.Second)
+		s.save(s.c)
+		for _, old := range []*sim.Host{s.a, s.b} {
+			s.AddHost()
+			s.Sleep(5 * time.Second)
+			s.NoError(s.Drain(old.ID, false))
+			s.Await("it has left", func() bool { return !s.seated(old) })
+		}
+		s.whole(stale)
+		s.save(stale)
+	}, nodes(4), func(s *sim.Settings) { s.Policy.StandInAfter = time.Hour })
+}
+
 func TestLateBacklog(t *testing.T) {
 	play(t, func(s *story) {
 		var backlog [][]*sim.Row

@@ -48,6 +48,10 @@ type Cluster struct {
 	Series []*rows.Series
 	Stats  Stats
 
+	// forgotten lists the nodes that an operator has forgotten. forgetAgain is those
+	// of them that control may not remember, because it has since lost its store.
+	forgotten, forgetAgain []quorum.NodeID
+
 	rand   *rand.Rand
 	main   *simsched.Process
 	ledger *ledger

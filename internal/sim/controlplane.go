@@ -71,6 +71,7 @@ func (p *ControlPlane) Kill() {
 // Wipe kills every process and destroys the store, so that control has to be rebuilt from the nodes.
 func (p *ControlPlane) Wipe() {
 	p.cluster.note("control wiped")
+	p.cluster.forgetAgain = p.cluster.forgotten
 	p.Kill()
 	p.store = control.NewMemoryKV()
 }

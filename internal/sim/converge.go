@@ -72,6 +72,12 @@ func (c *Cluster) Converge() {
 		if status.Holes+status.Doubts > 0 {
 			c.acceptLosses(via)
 		}
+		// A forget that no node had stored went with control's store, and the operator repeats it.
+		for _, n := range status.Nodes {
+			if slices.Contains(c.forgetAgain, n.ID) {
+				c.Forget(n.ID)
+			}
+		}
 	}
 }
 

@@ -315,7 +315,7 @@ func (c *Cluster) Drain(id quorum.NodeID, undo bool) error {
 // Forget declares a destroyed node gone, as soon as control has missed it.
 func (c *Cluster) Forget(id quorum.NodeID) {
 	c.note("forget", id)
-	c.harm.forgotten = true
+	c.harm.forgotten, c.forgotten = true, append(c.forgotten, id)
 	c.Await("control forgets "+string(id), func() bool {
 		err := c.Operate(func(ctx context.Context, n *node.Node) error {
 			_, err := n.Admin.Forget(ctx, id)

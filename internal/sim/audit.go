@@ -74,7 +74,7 @@ func (a auditor) run(p *simsched.Process, h *Host) error {
 	if err != nil {
 		return err
 	}
-	if s.Boot().Damaged && !a.struck && h.cluster.harm.misread&h.bit() == 0 {
+	if s.Boot().Damaged && !a.struck {
 		return errors.New("its index or log is damaged, though no fault touched it")
 	}
 	if listed := s.Parts(); a.listedOnly {

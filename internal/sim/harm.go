@@ -26,9 +26,6 @@ func (s hostSet) len() int { return bits.OnesCount64(uint64(s)) }
 type harm struct {
 	// struck is the hosts that lost something, and forgetful those that lost more than parts.
 	struck, forgetful hostSet
-	// misread is the hosts whose start gave up on a sector of the log after I/O errors. The
-	// segment is then listed to the end of that sector, and reads as damaged until it is flushed.
-	misread hostSet
 	// unreliable is the hosts that may lose later rows too: their log or index is damaged, or they have a twin.
 	unreliable hostSet
 	// forgotten says that an operator has declared a node gone.

@@ -127,13 +127,9 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 	if cfg.Bucket, err = bucket.Local(h.Disk.Dir(p, BucketDir)); err != nil {
 		return err
 	}
-	failing := h.Disk.FailsReads()
 	n, err := node.Open(ctx, cfg)
 	if err != nil {
 		return err
-	}
-	if n.Store.Boot().Damaged && (failing || h.Disk.FailsReads()) {
-		c.harm.misread |= h.bit()
 	}
 	c.Net.Listen(p, h.Addr, n.Endpoint)
 	if err = n.Start(ctx); err == nil {

@@ -74,13 +74,6 @@ func New(seed uint64) *Disk {
 	return &Disk{rand: rand.New(rand.NewPCG(seed, 0xd15c)), dirs: map[string]*directory{}} //nolint:gosec // a run must be repeatable
 }
 
-// FailsReads reports whether reads may give I/O errors.
-func (d *Disk) FailsReads() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.faults.ReadError > 0
-}
-
 // SetFaults replaces the disk's faults.
 func (d *Disk) SetFaults(f Faults) {
 	d.mu.Lock()

@@ -86,3 +86,20 @@ loss of control's data either with two members of a shard or just after a frozen
   storm now ends only once the buckets are tidy.
 - Such a file was also counted as a surviving copy, which made a loss to three destroyed disks look like the node's fault.
 - Runs of millions of steps looked like a busy loop. They were pages of 20 rows with no block cache, each reading every block.
+
+## What the long runs found
+
+Forty seeds pass on almost any commit. About one seed in a thousand failed once the runs reached the thousands.
+
+| Seeds | Finding | Where the fault was |
+|---|---|---|
+| 183 | A dead start's delayed registration passed a live one's, whose nonce control then refused for ever. | Product: it now draws a new nonce. |
+| 310128, 336449 | A start reported commits that a killed process had never synced. A power cut then looked like a rollback, and made a false doubt. | Product: a start syncs what it found before it registers. |
+| 423115 | A start deleted a segment before the index edit that delisted it was durable. | Product: segments go only after the start's own edit. |
+| 424480 | A rejection named members that had joined since control was last heard, and queries through that node were refused. | Product: nodes ask each other for addresses. |
+| 500281 | Control lost its data, and three empty nodes reached it first. It formed a new cluster, which **answered short**. | Product: forming needs `--nodes`, which has no default and is removed after the first install. Nothing else can tell the two cases apart. |
+| 304597 and eight more | A `forget` was lost with control's data, or refused by a control that had yet to rebuild. | The simulated operator, who now repeats it. |
+| 337382 | Rot hit a part that was not yet listed, so the one scrub missed it. | The simulated operator, who now scrubs again. |
+
+A wrong guess: 423115 was first blamed on read errors during a start, and the audit's check was loosened to excuse it. The seed still
+failed, which is the only reason the real cause was found. The check was restored. Replay the seed before believing a diagnosis.

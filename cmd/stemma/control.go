@@ -56,7 +56,7 @@ type controlCmd struct {
 	ID      string   `help:"This process's name in its log."`
 	Cluster string   `required:"" help:"The cluster's id."`
 	Control []string `required:"" placeholder:"HOST:PORT" help:"All the control processes, this one included: one, three or five."`
-	Nodes   int      `default:"3" help:"How many nodes a new cluster waits for before it lays out its shards."`
+	Nodes   int      `placeholder:"N" help:"Form a new cluster once this many nodes have registered. Give it only at the first install."`
 	Dir     string   `required:"" type:"path" help:"Directory for control's data."`
 
 	Listen        string `default:"127.0.0.1:9410" help:"Address for nodes and the other control processes."`
@@ -72,7 +72,7 @@ type controlCmd struct {
 
 // Validate is called by the flag parser.
 func (c *controlCmd) Validate() error {
-	if c.Nodes < quorum.Replicas {
+	if c.Nodes != 0 && c.Nodes < quorum.Replicas {
 		return fmt.Errorf("--nodes is %d, but a cluster needs at least %d", c.Nodes, quorum.Replicas)
 	}
 	return nil

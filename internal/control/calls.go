@@ -108,7 +108,7 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 
 // form lays out the shards once enough nodes have registered. The caller holds t.mu.
 func (t *term) form(d *draft) {
-	if len(d.table) > 0 || len(d.ids) < t.Nodes {
+	if len(d.table) > 0 || t.Nodes < quorum.Replicas || len(d.ids) < t.Nodes {
 		return
 	}
 	if nodes := slices.DeleteFunc(d.nodesSince(0), func(n quorum.Node) bool { return n.Forgotten }); len(nodes) >= t.Nodes {

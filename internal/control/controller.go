@@ -36,7 +36,8 @@ type Config struct {
 	KV       KV
 	// Addr is what KV.Leader returns when this process should be active.
 	Addr string
-	// Nodes is how many must register before a new cluster forms: at least three.
+	// Nodes is how many must register before a new cluster forms: at least three. With zero none
+	// forms, since empty nodes before a control that has lost its store look just like a new cluster.
 	Nodes int
 	// Retention replaces the cluster's stored one if it is longer, or with ShortenRetention.
 	Retention        time.Duration
@@ -57,7 +58,6 @@ type Controller struct {
 
 // New returns a Controller that serves control's calls on cfg.Endpoint.
 func New(cfg Config) *Controller {
-	cfg.Nodes = max(cfg.Nodes, quorum.Replicas)
 	cfg.Retention = cmp.Or(cfg.Retention, DefaultRetention)
 	cfg.Policy = cfg.Policy.WithDefaults()
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))

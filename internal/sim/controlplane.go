@@ -104,7 +104,7 @@ func (m *Controller) Start() {
 	endpoint := rpc.NewEndpoint(p, c.Net.Transport(p, m.Addr), clusterID, control.Name)
 	controller := control.New(control.Config{
 		Runtime: p, Endpoint: endpoint, KV: storeClient{m, m.plane.store}, Addr: m.Addr,
-		Nodes: c.Nodes, Retention: c.Retention, Policy: c.Policy, Log: c.logger(m.Addr),
+		Nodes: c.founders(), Retention: c.Retention, Policy: c.Policy, Log: c.logger(m.Addr),
 	})
 	c.Net.Listen(p, m.Addr, endpoint)
 	p.Go(func() { controller.Run(context.Background()) })
@@ -138,4 +138,12 @@ func (s storeClient) Commit(ctx context.Context, guard control.Entry, entries []
 	}
 	defer s.travel(ctx)
 	return s.store.Commit(ctx, guard, entries)
+}
+
+// founders is control's --nodes, which the operator gives only until the cluster is in use.
+func (c *Cluster) founders() int {
+	if c.Stats.Writes.Served > 0 {
+		return 0
+	}
+	return c.Nodes
 }

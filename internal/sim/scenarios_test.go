@@ -326,3 +326,28 @@ func TestAMissedWriteLeavesAGap(t *testing.T) {
 		s.unaided()
 	})
 }
+
+// Empty nodes that reach an empty control first are not a new cluster.
+func TestNewNodesDoNotRefoundACluster(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		old := slices.Clone(s.Hosts)
+		for _, h := range old {
+			h.Isolate()
+		}
+		s.Control.Wipe()
+		s.Control.Start()
+		for range len(old) {
+			s.AddHost()
+		}
+		s.Sleep(30 * time.Second)
+		for _, h := range s.Hosts[len(old):] {
+			s.False(h.Serving() && h.Node.View.Ready(), "%s has shards", h.ID)
+		}
+		s.heal()
+		for _, h := range s.Hosts {
+			s.Await(h.Addr+" is ready", func() bool { return h.Serving() && h.Node.View.Ready() })
+		}
+		s.unaided()
+	})
+}

@@ -70,6 +70,8 @@ type Registration struct {
 	Nonce uint64
 	Seen  quorum.Epoch
 	Clock int64 // Unix milliseconds
+	// Insists says that the start has been told ErrOvertaken, and so was alive after that.
+	Insists bool
 	// Disk is the id on the data disk, or 0 if it is empty. NewDisk is the id that it will have.
 	Disk, NewDisk uint64
 	Commits       uint64

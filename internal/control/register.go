@@ -66,8 +66,9 @@ func (d *draft) register(reg *Registration, live bool) error {
 	case seen == 0:
 		d.editNode(id) // committing shows that this controller has not been deposed
 		return nil
-	case seen > 0, live && reg.Clock < old.Clock:
-		// A new start whose clock went back gets in once the old one is out of touch.
+	case seen > 0, reg.Clock < old.Clock && (live || !reg.Insists):
+		// A dead start's delayed registration would look like a rollback. A new start
+		// whose clock went back insists, and gets in once the old one is out of touch.
 		return ErrOvertaken
 	}
 

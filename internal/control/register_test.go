@@ -115,8 +115,13 @@ func TestRegistrationsThatArriveTwiceOrLate(t *testing.T) {
 		require.ErrorIs(t, err, control.ErrSuperseded)
 
 		w.sleep(2 * time.Second)
+		_, err = try(w, control.Register, neverSent)
+		require.ErrorIs(t, err, control.ErrOvertaken, "it is late even when the node is out of touch")
+
 		n.skew = -year
-		require.Equal(t, answer.Seal.Start+2, n.start().Seal.Start, "a clock that went back only delays a start")
+		behind := n.registration()
+		behind.Insists = true // as a start does once it has been refused
+		require.Equal(t, answer.Seal.Start+2, n.startAs(behind).Seal.Start, "a clock that went back only delays a start")
 	})
 }
 

@@ -72,8 +72,9 @@ func (s *Session) Join(ctx context.Context) error {
 	var registered *control.Registered
 	err := s.persevere(ctx, "register", func() (err error) {
 		req.Nonce, req.Clock = s.nonce, s.rt.Now().UnixMilli()
-		if registered, err = ask(ctx, s, control.Register, req, callTimeout); errors.Is(err, control.ErrOvertaken) {
-			s.nonce = s.rt.Uint64()
+		registered, err = ask(ctx, s, control.Register, req, callTimeout)
+		if errors.Is(err, control.ErrOvertaken) {
+			s.nonce, req.Insists = s.rt.Uint64(), true
 		}
 		return err
 	})

@@ -143,7 +143,12 @@ func (n *node) registration() control.Registration {
 	return reg
 }
 
-func (n *node) start() *control.Registered { return n.startAs(n.registration()) }
+// start insists from the first, as a real start does once its clock has been refused.
+func (n *node) start() *control.Registered {
+	reg := n.registration()
+	reg.Insists = true
+	return n.startAs(reg)
+}
 
 func (n *node) startAs(reg control.Registration) *control.Registered {
 	n.w.Helper()

@@ -119,9 +119,7 @@ func TestRegistrationsThatArriveTwiceOrLate(t *testing.T) {
 		require.ErrorIs(t, err, control.ErrOvertaken, "it is late even when the node is out of touch")
 
 		n.skew = -year
-		behind := n.registration()
-		behind.Insists = true // as a start does once it has been refused
-		require.Equal(t, answer.Seal.Start+2, n.startAs(behind).Seal.Start, "a clock that went back only delays a start")
+		require.Equal(t, answer.Seal.Start+2, n.start().Seal.Start, "a clock that went back only delays a start")
 	})
 }
 

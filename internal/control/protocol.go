@@ -161,6 +161,8 @@ const (
 	Excuse
 	// Released takes a former holder that has deleted its copy off the record.
 	Released
+	// Stray lists as a former holder a node that has rows which no member holds.
+	Stray
 )
 
 // Change is one edit of one record.

@@ -93,6 +93,9 @@ func (r *Repairer) release(ctx context.Context) error {
 	}
 	var changes []control.Change
 	for _, f := range r.inquire(ctx, records) {
+		if f.stray(r.view.Horizon()) {
+			changes = append(changes, control.Change{Kind: control.Stray, Shard: f.record.Ref()})
+		}
 		if !f.redundant(r.view.Horizon()) {
 			continue
 		}
@@ -126,6 +129,15 @@ func (r *Repairer) left() []*quorum.Record {
 		}
 	}
 	return left
+}
+
+// stray reports whether this node, which the record does not name, has rows that no holder
+// has. They came on an old disk, or in a block that was fetched for a neighbouring shard.
+func (f *finding) stray(horizon extent.Day) bool {
+	return len(f.silent) == 0 && !f.record.Involves(f.own.node) && slices.ContainsFunc(f.own.cells, func(c store.Cell) bool {
+		elsewhere, _ := f.heldElsewhere(c.Day)
+		return c.Day >= horizon && !elsewhere.Contains(c.Held)
+	})
 }
 
 // redundant reports whether three proven members each hold all that this node holds.

@@ -337,7 +337,7 @@ func TestNewNodesDoNotRefoundACluster(t *testing.T) {
 		}
 		s.Control.Wipe()
 		s.Control.Start()
-		for range len(old) {
+		for range old {
 			s.AddHost()
 		}
 		s.Sleep(30 * time.Second)
@@ -350,4 +350,28 @@ func TestNewNodesDoNotRefoundACluster(t *testing.T) {
 		}
 		s.unaided()
 	})
+}
+
+// The only copy is on the old disk of a node that has long left the shard.
+func TestAStrayCopyHealsAHole(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		image := s.a.Disk.Durable()
+		s.NoError(s.Drain(s.a.ID, false))
+		s.Await("a has released its copies", func() bool { return len(s.a.Node.View.Mine()) == 0 })
+		others := slices.DeleteFunc(slices.Clone(s.Hosts), func(h *sim.Host) bool { return h == s.a })
+		for _, h := range others {
+			h.Kill()
+		}
+		for _, h := range others {
+			h.Disk.Wipe()
+			h.Start()
+		}
+		s.Sleep(5 * time.Second)
+		s.refused(s.b)
+		s.a.RollBack(image)
+		s.a.Start()
+		s.Sleep(time.Minute)
+		s.whole(s.Hosts...)
+	}, nodes(4))
 }

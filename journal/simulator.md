@@ -99,7 +99,7 @@ Forty seeds pass on almost any commit. About one seed in a thousand failed once 
 | 424480 | A rejection named members that had joined since control was last heard, and queries through that node were refused. | Product: nodes ask each other for addresses. |
 | 500281 | Control lost its data, and three empty nodes reached it first. It formed a new cluster, which **answered short**. | Product: forming needs `--nodes`, which has no default and is removed after the first install. Nothing else can tell the two cases apart. |
 | 518847, 523113 | A dead start's registration arrived seconds late, with an old commit count. It looked like a rollback, and made a false doubt. | Product: an earlier clock gets in only after being refused once. |
-| 517297 | All three members were wiped. A neighbour still had the row, in a block fetched for another shard, and nobody asked it. | Product: such a node now lists itself as a former holder. `converged` cannot wait for copies that no record names, so the check no longer counts on them. |
+| 517297 | All three members were wiped. A neighbour still had the row, in a block fetched for another shard, and nobody asked it. | Product: such a node now lists itself as a former holder. |
 | 304597 and eight more | A `forget` was lost with control's data, or refused by a control that had yet to rebuild. | The simulated operator, who now repeats it. |
 | 337382 | Rot hit a part that was not yet listed, so the one scrub missed it. | The simulated operator, who now scrubs again. |
 

@@ -64,21 +64,11 @@ func (h *Host) strike(hit func(*Row) bool) {
 		}
 	}
 	if len(endangered) > 0 {
-		copies, table := c.auditWith(auditor{listedOnly: true}), c.Table()
+		copies := c.auditWith(auditor{listedOnly: true})
 		for _, r := range endangered {
-			r.destroyed = copies[r]&^r.struck&^c.strangersTo(table.At(r.series.Key)) == 0
+			r.destroyed = copies[r]&^r.struck == 0
 		}
 	}
-}
-
-// strangersTo returns the hosts that a record does not name. A cluster may converge before they offer a copy.
-func (c *Cluster) strangersTo(rec *quorum.Record) (hosts hostSet) {
-	for _, h := range c.Hosts {
-		if rec != nil && !rec.Involves(h.ID) {
-			hosts |= h.bit()
-		}
-	}
-	return hosts
 }
 
 func (h *Host) strikeAll() {

@@ -32,6 +32,14 @@ The study's model found no short answer in 5.2 M states (3 epochs, 2 restarts), 
 | Control rebuilt from the nodes could go back to a move's first epoch although writes were saved at its second. | On paper. | Acks and moves wait until the node's records are on its disk, in parallel with the log's fsync. |
 | Two members at swapped addresses could answer twice for one question. | On paper. | Every message names the node it is for. |
 
+## Still open: a false hole after one bad disk
+
+The history checker found it on real processes (`stemma bench history --seed 9118 --nodes 7 --tls --duration 150s --rate 6000`; one
+run in about twenty). No saved row was missing, but seven holes refused queries until accepted. The likely course, inferred from the
+logs: a cut-off node committed writes alone, a restarted peer inherited their ids, and the first node's parts were then damaged. A
+write is dropped from known only if two members deny it, and here two knew it. The rules allow this, and the checker does not.
+A coordinator knows which of its writes it never reported as saved; keeping that would close most of the gap.
+
 ## Rule 5 is always paid
 
 Only a catch-up needs the wait for writes already sent. Every survey does it anyway, since it costs at most one group commit,

@@ -105,3 +105,6 @@ Forty seeds pass on almost any commit. About one seed in a thousand failed once 
 
 A wrong guess: 423115 was first blamed on read errors during a start, and the audit's check was loosened to excuse it. The seed still
 failed, which is the only reason the real cause was found. The check was restored. Replay the seed before believing a diagnosis.
+
+At 5625c07, 21,120 seeds between 500,000 and 538,000 found nothing. The last four findings came from that same range, so a new one
+may well find more.

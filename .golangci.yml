@@ -32,15 +32,30 @@ linters:
       rules:
         pure:
           files:
-            - "**/internal/extent/*.go"
-            - "**/internal/lineage/*.go"
-            - "**/internal/quorum/*.go"
+            - "**/internal/core/**"
+            - "!**/rowstest/*.go"
             - "!$test"
           deny:
             - { pkg: os, desc: this package does no I/O }
             - { pkg: net, desc: this package does no I/O }
             - { pkg: math/rand, desc: this package is deterministic }
             - { pkg: crypto/rand, desc: this package is deterministic }
+            - { pkg: github.com/corvane-telemetry/stemma/internal/api, desc: core is beneath the rest }
+            - { pkg: github.com/corvane-telemetry/stemma/internal/control, desc: core is beneath the rest }
+            - { pkg: github.com/corvane-telemetry/stemma/internal/launch, desc: core is beneath the rest }
+            - { pkg: github.com/corvane-telemetry/stemma/internal/node, desc: core is beneath the rest }
+            - { pkg: github.com/corvane-telemetry/stemma/internal/peer, desc: core is beneath the rest }
+            - { pkg: github.com/corvane-telemetry/stemma/internal/storage, desc: core is beneath the rest }
+            - { pkg: github.com/corvane-telemetry/stemma/internal/sys/disk, desc: core is beneath the rest }
+            - { pkg: github.com/corvane-telemetry/stemma/internal/sys/sched, desc: core is beneath the rest }
+        servers:
+          files:
+            - "**/internal/**"
+            - "!**/internal/lab/**"
+            - "!**/querytest/*.go"
+            - "!$test"
+          deny:
+            - { pkg: github.com/corvane-telemetry/stemma/internal/lab, desc: only tests and commands use the lab }
     errcheck:
       exclude-functions: # printing for a person, where a failure has nobody to be told to
         - fmt.Fprint

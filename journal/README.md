@@ -4,7 +4,7 @@ Each page records one decision: the problem, the options with their numbers, why
 are those of the code at the time. The [manual](../README.md#manual) states the present.
 
 *The design study* is the set of prototypes and measurements made before the first commit. Only its model of who may vouch is in this
-repository, as [`model/`](../model).
+repository, as [`internal/lab/model`](../internal/lab/model).
 
 | Area | Decision |
 |---|---|

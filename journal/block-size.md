@@ -7,7 +7,7 @@ labels and make shorter footers. Sixteen flipped bytes had to cost under 2 MB of
 
 ## Options
 
-One part of 300,000 series of 264 rows, by `BenchmarkBlockSize` in `internal/part`, on a shared AMD EPYC virtual machine.
+One part of 300,000 series of 264 rows, by `BenchmarkBlockSize` in `internal/storage/part`, on a shared AMD EPYC virtual machine.
 The last column is arithmetic.
 
 | Block, KiB | Bytes a row | One uncached series, µs | All labels, ns a series | Scan, ns a row | 16 bad blocks, MB |

@@ -18,7 +18,7 @@ So speed alone did not decide it. Claims alone said "not covered" when one repli
 a rival split, and replicas that compact on their own make such rivals all the time. Extents say "covered"
 (`TestRivalSplitsCoverTogether`). Claims stay, as the proof that travels with a cover and as the explanation for an operator.
 
-Measured on the real code (`go test -bench . -cpu 2 ./internal/lineage`, median of three, shared AMD EPYC machine):
+Measured on the real code (`go test -bench . -cpu 2 ./internal/core/lineage`, median of three, shared AMD EPYC machine):
 
 | | Time |
 |---|---|

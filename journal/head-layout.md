@@ -14,7 +14,7 @@ Figures are from a shared 32-core AMD EPYC, where single runs vary by about a qu
 | A growing byte slice for each series | `7455903` | 63 | 44 | 26.5 | 14% |
 | **The newest 87 bytes inside the series' column; full chunks move to shared pages** | `54aacfe` | 37 | 25 | 25.3 | 7% |
 
-The middle columns are `BenchmarkRowPath/steady` in `internal/intake`, where a series has only 20 rows and its labels are counted.
+The middle columns are `BenchmarkRowPath/steady` in `internal/api/parse`, where a series has only 20 rows and its labels are counted.
 A sample itself is about three bytes. Keeping batches would be free only without queries, and most queries are for recent rows.
 
 The byte slices looked sequential, because they are first allocated in order. After a few rounds of growing they lie anywhere, so
@@ -28,7 +28,7 @@ Both versions find a row's column by trying the one after the previous row's, an
 A flush and a query on a metric need series in key order, while new ones keep arriving. After each flush a head refills from
 nothing, and the queries of that moment showed up as a p99 of 45 to 160 ms against 16.
 
-`BenchmarkRefillUnderQueries` in `internal/head`: 300,000 series arrive, with a query after every 300.
+`BenchmarkRefillUnderQueries` in `internal/storage/head`: 300,000 series arrive, with a query after every 300.
 
 | Option | Commit | ms | Bytes a series |
 |---|---|---|---|

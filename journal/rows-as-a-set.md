@@ -14,7 +14,7 @@ The set won because retries need it anyway, and once it is there every other kin
 
 ## What it costs
 
-`BenchmarkSet` in `internal/rows`: 240 samples of one series, on a busy 32-core AMD EPYC.
+`BenchmarkSet` in `internal/core/rows`: 240 samples of one series, on a busy 32-core AMD EPYC.
 
 | ns a row | General sort | Stragglers inserted first |
 |---|---|---|

@@ -21,7 +21,7 @@ five minutes, definitions included.
 The guess was that hashing and scanning would dominate. In the first profile they were about a fifth of parsing, and waiting
 for the table's slot, the series and its labels was over 60%. With 300,000 series none of these stays in the cache.
 
-`BenchmarkRowPath` in `internal/intake`, nanoseconds a row to parse 20 steps, first sight of each series included. The machine, a
+`BenchmarkRowPath` in `internal/api/parse`, nanoseconds a row to parse 20 steps, first sight of each series included. The machine, a
 32-core AMD EPYC, was shared, so single runs vary by about a quarter. The last two lines ran side by side.
 
 | Table | Commit | Steady | 12,000 tenants | Churn |

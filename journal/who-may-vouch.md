@@ -7,7 +7,7 @@ and one lagging peer comes out short, and nobody notices. The rules are in [the 
 
 ## Drafts that failed before any code
 
-From the design study, found with `model/` or on paper.
+From the design study, found with `internal/lab/model` or on paper.
 
 | Draft | What broke it | Result |
 |---|---|---|
@@ -37,7 +37,7 @@ The study's model found no short answer in 5.2 M states (3 epochs, 2 restarts), 
 The history checker found it on real processes (`stemma bench history --seed 9118 --nodes 7 --tls --duration 150s --rate 6000`; one
 run in about twenty). No saved row was missing, but seven holes refused queries until accepted. A cut-off node had committed writes
 alone, a restarted peer inherited their ids, and the only copy was then damaged. A write left known only if two members denied it,
-and here two knew it. Seven stories in `internal/sim/unsaved_test.go` reach such a hole by different ways; all failed before rule 12.
+and here two knew it. Seven stories in `internal/lab/sim/unsaved_test.go` reach such a hole by different ways; all failed before rule 12.
 
 | Option | Verdict |
 |---|---|

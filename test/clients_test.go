@@ -22,26 +22,26 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 
-	"github.com/corvane-telemetry/stemma/internal/cluster"
-	"github.com/corvane-telemetry/stemma/internal/creds"
-	"github.com/corvane-telemetry/stemma/internal/load"
-	"github.com/corvane-telemetry/stemma/internal/tenant"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
 // clientRun is a real client that writes to one node of a cluster, with TLS and
 // a token. .ci/clients builds the programs and runs these tests.
 type clientRun struct {
 	*fixture
-	receiver *cluster.Node
-	tokens   load.TenantTokens
+	receiver *harness.Node
+	tokens   loadgen.TenantTokens
 	caFile   string
 	addr     string // where the client listens
 	dir      string // where it runs
 }
 
 func newClientRun(t *testing.T) *clientRun {
-	f := start(t, cluster.Config{TLS: true}, load.Config{Series: 3000, RequestRows: 500})
-	port, release, err := cluster.ReservePorts(1)
+	f := start(t, harness.Config{TLS: true}, loadgen.Config{Series: 3000, RequestRows: 500})
+	port, release, err := harness.ReservePorts(1)
 	f.must(err)
 	t.Cleanup(release)
 	return &clientRun{
@@ -72,7 +72,7 @@ func (r *clientRun) launch(program string, args ...string) {
 
 func (r *clientRun) await(what string, try func(context.Context) error) {
 	r.t.Helper()
-	r.must(cluster.Await(r.ctx, what, 100*time.Millisecond, try))
+	r.must(harness.Await(r.ctx, what, 100*time.Millisecond, try))
 }
 
 // throughFailures has the client take rows in each state of the cluster: whole,

@@ -16,10 +16,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/cluster"
-	"github.com/corvane-telemetry/stemma/internal/dirlock"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/launch"
-	"github.com/corvane-telemetry/stemma/internal/load"
+	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
 )
 
 // stemma prepares a command that is asked to stop, and so to clean up, when ctx ends.
@@ -65,9 +65,9 @@ func TestBadFlagsAreNamed(t *testing.T) {
 }
 
 func TestADirectoryInUseIsRefusedAndUnharmed(t *testing.T) {
-	f := start(t, cluster.Config{}, uneven)
+	f := start(t, harness.Config{}, uneven)
 	f.write(5)
-	for _, p := range []cluster.Process{f.victim.Process, f.Control[0]} {
+	for _, p := range []harness.Process{f.victim.Process, f.Control[0]} {
 		pid := p.Pid()
 		refuse(t, stemma(f.ctx, p.Command[1:]...), "in use by process "+strconv.Itoa(pid))
 		require.Equal(t, pid, p.Pid())
@@ -80,7 +80,7 @@ func TestUpStopsEveryProcessAndResumes(t *testing.T) {
 	ctx, dir := parallel(t), t.TempDir()
 	t.Cleanup(func() { inspectLogs(t, dir) })
 	const nodes = 4
-	port, release, err := cluster.ReservePorts(launch.Ports(nodes))
+	port, release, err := harness.ReservePorts(launch.Ports(nodes))
 	require.NoError(t, err)
 	defer release()
 	up := func() (stop func()) {
@@ -102,17 +102,17 @@ func TestUpStopsEveryProcessAndResumes(t *testing.T) {
 	stop := up()
 	workload := uneven
 	workload.Start = time.Now().Add(-time.Hour)
-	d := load.NewDriver(load.New(workload), load.NewClient(nil, "http://127.0.0.1:"+strconv.Itoa(port)))
-	require.NoError(t, d.Advance(ctx, 5, load.Plan{}))
+	d := loadgen.NewDriver(loadgen.New(workload), loadgen.NewClient(nil, "http://127.0.0.1:"+strconv.Itoa(port)))
+	require.NoError(t, d.Advance(ctx, 5, loadgen.Plan{}))
 	require.Zero(t, d.Writes.Summarize(nil).Failed, "writes work once it says ready")
 	refuse(t, stemma(ctx, "up", "--dir", dir), "in use")
 
 	plan, err := launch.Load(dir)
 	require.NoError(t, err)
-	restarted := cluster.Process{Process: plan.Nodes[1]}
+	restarted := harness.Process{Process: plan.Nodes[1]}
 	require.NoError(t, restarted.Kill(ctx))
 	require.NoError(t, restarted.Start())
-	require.NoError(t, cluster.Await(ctx, "the node's pid file", time.Millisecond, func(context.Context) error {
+	require.NoError(t, harness.Await(ctx, "the node's pid file", time.Millisecond, func(context.Context) error {
 		if dirlock.Holder(restarted.Dir) == 0 {
 			return errors.New("there is none")
 		}
@@ -139,7 +139,7 @@ func TestUpStopsEveryProcessAndResumes(t *testing.T) {
 
 func TestOnlyInitFormsACluster(t *testing.T) {
 	ctx, dir := parallel(t), t.TempDir()
-	port, release, err := cluster.ReservePorts(launch.Ports(3))
+	port, release, err := harness.ReservePorts(launch.Ports(3))
 	require.NoError(t, err)
 	t.Cleanup(release)
 	plan, err := launch.Plan(launch.Config{Binary: binary, Dir: dir, Nodes: 3, Port: port, DieWithParent: true})
@@ -148,7 +148,7 @@ func TestOnlyInitFormsACluster(t *testing.T) {
 	for _, p := range slices.Concat(plan.Control, plan.Nodes) {
 		require.NoError(t, p.Start())
 	}
-	require.NoError(t, cluster.Await(ctx, "a status that asks for init", 50*time.Millisecond, func(context.Context) error {
+	require.NoError(t, harness.Await(ctx, "a status that asks for init", 50*time.Millisecond, func(context.Context) error {
 		output, _ := stemma(ctx, "status", "--addr", plan.Nodes[0].URL).CombinedOutput()
 		if !strings.Contains(string(output), "stemma init") {
 			return errors.New(string(output))
@@ -211,8 +211,8 @@ func TestBenchFleetRestartsEveryNode(t *testing.T) {
 }
 
 func TestBenchLoadDrivesARunningCluster(t *testing.T) {
-	f := start(t, cluster.Config{}, uneven)
-	report := figures(f.ctx, t, "load", "--url", strings.Join(cluster.URLs(f.Nodes...), ","),
+	f := start(t, harness.Config{}, uneven)
+	report := figures(f.ctx, t, "load", "--url", strings.Join(harness.URLs(f.Nodes...), ","),
 		"--series=3000", "--tenants=10", "--lifetime=5", "--late=0.1", "--steps=10", "--queries=20")
 	require.EqualValues(t, 30_000, report["rows"])
 	require.EqualValues(t, 30_000, report["verified_rows"])

@@ -18,13 +18,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/cluster"
 	"github.com/corvane-telemetry/stemma/internal/control"
-	"github.com/corvane-telemetry/stemma/internal/creds"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/launch"
-	"github.com/corvane-telemetry/stemma/internal/rpc"
-	"github.com/corvane-telemetry/stemma/internal/sched"
-	"github.com/corvane-telemetry/stemma/internal/transport"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/peer/transport"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // plane is control processes with no nodes, so that nothing can be rebuilt. It commits
@@ -32,7 +32,7 @@ import (
 type plane struct {
 	t        *testing.T
 	ctx      context.Context
-	all      []cluster.Process
+	all      []harness.Process
 	endpoint *rpc.Endpoint
 	// sent is the last number sent, and acknowledged the last that control committed.
 	sent, acknowledged atomic.Int64
@@ -40,7 +40,7 @@ type plane struct {
 
 func startPlane(t *testing.T, size int, secure bool) *plane {
 	p := &plane{t: t, ctx: parallel(t)}
-	port, release, err := cluster.ReservePorts(launch.Ports(size))
+	port, release, err := harness.ReservePorts(launch.Ports(size))
 	require.NoError(t, err)
 	t.Cleanup(release)
 	cfg := launch.Config{Binary: binary, Dir: t.TempDir(), Nodes: size, Port: port, DieWithParent: true}
@@ -67,7 +67,7 @@ func startPlane(t *testing.T, size int, secure bool) *plane {
 		if secure {
 			process.Command = append(process.Command, "--credentials", nodeDir)
 		}
-		p.all = append(p.all, cluster.Process{Process: process})
+		p.all = append(p.all, harness.Process{Process: process})
 	}
 	t.Cleanup(func() {
 		for _, process := range p.all {
@@ -80,20 +80,20 @@ func startPlane(t *testing.T, size int, secure bool) *plane {
 	return p
 }
 
-func (p *plane) start(processes ...cluster.Process) {
+func (p *plane) start(processes ...harness.Process) {
 	for _, process := range processes {
 		require.NoError(p.t, process.Start())
 	}
 }
 
-func (p *plane) kill(processes ...cluster.Process) {
+func (p *plane) kill(processes ...harness.Process) {
 	for _, process := range processes {
 		require.NoError(p.t, process.Kill(p.ctx))
 	}
 }
 
 // backUp copies the directory of a process that is down, and returns what puts the copy back.
-func (p *plane) backUp(process cluster.Process) (restore func()) {
+func (p *plane) backUp(process harness.Process) (restore func()) {
 	backup := p.t.TempDir()
 	require.NoError(p.t, os.CopyFS(backup, os.DirFS(process.Dir)))
 	return func() {
@@ -104,7 +104,7 @@ func (p *plane) backUp(process cluster.Process) (restore func()) {
 
 // commitOnce commits the next number through a process. Before that it fails the test
 // if control shows a number below one that it acknowledged.
-func (p *plane) commitOnce(via cluster.Process) error {
+func (p *plane) commitOnce(via harness.Process) error {
 	ctx, cancel := context.WithTimeout(p.ctx, 2*time.Second)
 	defer cancel()
 	overview, err := control.Survey.Call(ctx, p.endpoint, via.Peer, &control.Empty{})
@@ -123,7 +123,7 @@ func (p *plane) commitOnce(via cluster.Process) error {
 func (p *plane) commit(count int) {
 	for _, process := range p.all {
 		for i := 0; i < count && process.Pid() != 0; i++ {
-			require.NoError(p.t, cluster.Await(p.ctx, "a commit through "+process.ID, 10*time.Millisecond, func(context.Context) error { return p.commitOnce(process) }))
+			require.NoError(p.t, harness.Await(p.ctx, "a commit through "+process.ID, 10*time.Millisecond, func(context.Context) error { return p.commitOnce(process) }))
 		}
 	}
 }
@@ -131,7 +131,7 @@ func (p *plane) commit(count int) {
 // awaitMembers waits until every running process is a voting member, which is when it drops its earlier copy.
 func (p *plane) awaitMembers() {
 	p.commit(1)
-	require.NoError(p.t, cluster.Await(p.ctx, "voting members", 10*time.Millisecond, func(context.Context) error {
+	require.NoError(p.t, harness.Await(p.ctx, "voting members", 10*time.Millisecond, func(context.Context) error {
 		for _, process := range p.all {
 			if _, err := os.Stat(filepath.Join(process.Dir, "etcd-kept")); err == nil && process.Pid() != 0 {
 				return errors.New(process.ID + " is still joining")
@@ -192,9 +192,9 @@ func TestControlSurvivesADamagedDisk(t *testing.T) {
 	dump, err := exec.Command(binary, "dump", p.all[0].Dir).Output()
 	require.NoError(t, err)
 	require.Contains(t, string(dump), fmt.Sprintf(`"BulkBytesPerSecond":%d}`, p.acknowledged.Load()))
-	for path, size := range cluster.FileSizes(filepath.Join(p.all[0].Dir, "etcd")) {
+	for path, size := range harness.FileSizes(filepath.Join(p.all[0].Dir, "etcd")) {
 		for offset := int64(9000); offset < min(size, 200_000); offset += 1000 {
-			require.NoError(t, cluster.Flip(path, offset, 1))
+			require.NoError(t, harness.Flip(path, offset, 1))
 		}
 	}
 	p.start(p.all...)

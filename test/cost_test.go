@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/corvane-telemetry/stemma/internal/bucket/s3test"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket/s3test"
 )
 
 // BenchmarkCost runs the reference heal and ingest benchmarks plain, with TLS, on

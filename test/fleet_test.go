@@ -6,14 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/admin"
-	"github.com/corvane-telemetry/stemma/internal/cluster"
-	"github.com/corvane-telemetry/stemma/internal/load"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
 func TestControlIsRebuiltFromTheNodes(t *testing.T) {
-	f := start(t, cluster.Config{Nodes: 4}, uneven)
-	stop := f.d.Start(f.ctx, load.Plan{Rate: 5000}, 20)
+	f := start(t, harness.Config{Nodes: 4}, uneven)
+	stop := f.d.Start(f.ctx, loadgen.Plan{Rate: 5000}, 20)
 	for _, c := range f.Control {
 		f.must(c.Kill(f.ctx))
 		f.must(os.RemoveAll(c.Dir))
@@ -33,9 +33,9 @@ func TestControlIsRebuiltFromTheNodes(t *testing.T) {
 }
 
 func TestSecondFailureStopsNothingOnceStandInsSit(t *testing.T) {
-	f := start(t, cluster.Config{Nodes: 6, ControlFlags: []string{"--stand-in-after=3s"}}, uneven)
+	f := start(t, harness.Config{Nodes: 6, ControlFlags: []string{"--stand-in-after=3s"}}, uneven)
 	second := f.Nodes[4]
-	f.d.Client.Use(cluster.URLs(f.Without(f.victim, second)...)...)
+	f.d.Client.Use(harness.URLs(f.Without(f.victim, second)...)...)
 	f.write(20)
 	f.settle(f.Nodes...)
 

@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/cluster"
-	"github.com/corvane-telemetry/stemma/internal/load"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
 
 // uneven is a small workload with every awkward feature.
-var uneven = load.Config{Series: 3000, Tenants: 12, RequestRows: 200, Lifetime: 25}
+var uneven = loadgen.Config{Series: 3000, Tenants: 12, RequestRows: 200, Lifetime: 25}
 
 // A fault takes the victim away. It returns what brings the victim back.
 type fault func(f *fixture, backup string) (bringBack func() error)
@@ -52,12 +52,12 @@ var faults = map[string]fault{
 func TestNodeHealsUnaidedAndProvesIt(t *testing.T) {
 	t.Parallel()
 	for name, strike := range faults {
-		t.Run(name, func(t *testing.T) { healAndProve(t, cluster.Config{}, strike) })
+		t.Run(name, func(t *testing.T) { healAndProve(t, harness.Config{}, strike) })
 		if name == "paused" {
 			continue
 		}
 		t.Run(name+" and its host rebooted", func(t *testing.T) {
-			healAndProve(t, cluster.Config{}, func(f *fixture, backup string) func() error {
+			healAndProve(t, harness.Config{}, func(f *fixture, backup string) func() error {
 				bringBack := strike(f, backup)
 				f.must(f.victim.DropSeal())
 				return bringBack
@@ -67,17 +67,19 @@ func TestNodeHealsUnaidedAndProvesIt(t *testing.T) {
 }
 
 func TestNodeHealsWithTLSAndTokens(t *testing.T) {
-	healAndProve(t, cluster.Config{TLS: true}, faults["killed"])
+	healAndProve(t, harness.Config{TLS: true}, faults["killed"])
 }
 
 // healAndProve inflicts a fault under checked load, has the peers reshape their
 // parts meanwhile, and then demands every row of the victim alone.
-func healAndProve(t *testing.T, cfg cluster.Config, strike fault) {
+func healAndProve(t *testing.T, cfg harness.Config, strike fault) {
 	cfg.NodeFlags = []string{"--max-part-bytes=32768"}
 	f := start(t, cfg, uneven)
-	disorder := load.Disorder{Late: 0.1, Repeated: 0.1, Backfill: 0.05, History: 20}
-	disorderly := func(steps int) { f.must(f.d.Advance(f.ctx, steps, load.Plan{Span: 2, Senders: 4, Disorder: disorder})) }
-	live := load.Plan{Rate: 10_000, Disorder: disorder}
+	disorder := loadgen.Disorder{Late: 0.1, Repeated: 0.1, Backfill: 0.05, History: 20}
+	disorderly := func(steps int) {
+		f.must(f.d.Advance(f.ctx, steps, loadgen.Plan{Span: 2, Senders: 4, Disorder: disorder}))
+	}
+	live := loadgen.Plan{Rate: 10_000, Disorder: disorder}
 	const queriesPerSecond = 50
 
 	disorderly(20)
@@ -105,7 +107,7 @@ func healAndProve(t *testing.T, cfg cluster.Config, strike fault) {
 
 	// The victim is asked too, from its first moment: it may refuse, but not answer short.
 	f.must(bringBack())
-	f.d.Client.Reads.Set(cluster.URLs(f.Nodes...)...)
+	f.d.Client.Reads.Set(harness.URLs(f.Nodes...)...)
 	stop = f.d.Start(f.ctx, live, queriesPerSecond)
 	status := f.converge()
 	f.must(stop())
@@ -115,7 +117,7 @@ func healAndProve(t *testing.T, cfg cluster.Config, strike fault) {
 }
 
 func TestDamagedBlocksOnEveryReplicaHealEachOther(t *testing.T) {
-	f := start(t, cluster.Config{NodeFlags: []string{forgetLog}}, load.Config{Series: 3000, Noise: true})
+	f := start(t, harness.Config{NodeFlags: []string{forgetLog}}, loadgen.Config{Series: 3000, Noise: true})
 	f.write(100)
 	f.converge()
 	f.settle(f.Nodes...)

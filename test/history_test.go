@@ -9,14 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/cluster"
-	"github.com/corvane-telemetry/stemma/internal/history"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/history"
 )
 
 func TestHistoryKeepsEveryPromise(t *testing.T) {
 	dir := t.TempDir()
 	t.Cleanup(func() { inspectLogs(t, dir) })
-	local := history.Local{Cluster: cluster.Config{Binary: binary, Dir: dir, Nodes: 5, TLS: true}, Tenants: 8, Timeout: 10 * time.Second}
+	local := history.Local{Cluster: harness.Config{Binary: binary, Dir: dir, Nodes: 5, TLS: true}, Tenants: 8, Timeout: 10 * time.Second}
 	load := history.Load{
 		Seed: 1, Duration: 3 * time.Minute, Rows: 1500, Queries: 15,
 		Record: filepath.Join(dir, "history.jsonl.zst"), Progress: t.Output(),

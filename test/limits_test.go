@@ -21,12 +21,12 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/corvane-telemetry/stemma/internal/api"
-	"github.com/corvane-telemetry/stemma/internal/cluster"
-	"github.com/corvane-telemetry/stemma/internal/intake"
-	"github.com/corvane-telemetry/stemma/internal/jsonl"
-	"github.com/corvane-telemetry/stemma/internal/load"
-	"github.com/corvane-telemetry/stemma/internal/promapi"
-	"github.com/corvane-telemetry/stemma/internal/tenant"
+	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
+	"github.com/corvane-telemetry/stemma/internal/api/parse"
+	"github.com/corvane-telemetry/stemma/internal/api/prom"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
 
 // Each of these tenants is named after the one limit that it has.
@@ -56,9 +56,9 @@ func TestTenTimesEachLimitLeavesANodeServing(t *testing.T) {
 	const writeMemory, queryMemory, memoryCap = "512MiB", "64MiB", 1 << 30
 	path := filepath.Join(t.TempDir(), "limits.yml")
 	require.NoError(t, os.WriteFile(path, []byte(oneLimitEach), 0o600))
-	f := start(t, cluster.Config{NodeFlags: []string{
+	f := start(t, harness.Config{NodeFlags: []string{
 		"--limits=" + path, "--write-memory-bytes=" + writeMemory, "--query-memory-bytes=" + queryMemory,
-	}}, load.Config{Series: 600})
+	}}, loadgen.Config{Series: 600})
 	n := f.Nodes[0]
 	f.d.Client.Use(n.URL)
 	for name, count := range map[string]int{"rows_per_second": 1000, "query_samples": 1000, "query_series": 1000, "wide": 4000} {
@@ -66,7 +66,7 @@ func TestTenTimesEachLimitLeavesANodeServing(t *testing.T) {
 		require.Equal(t, http.StatusNoContent, status, text)
 	}
 
-	stop := f.d.Start(f.ctx, load.Plan{Rate: 2000}, 10)
+	stop := f.d.Start(f.ctx, loadgen.Plan{Rate: 2000}, 10)
 	for _, r := range slices.Concat(oversizeWrites(t), oversizeReads()) {
 		began := time.Now()
 		status, text := f.send(n, r)
@@ -79,7 +79,7 @@ func TestTenTimesEachLimitLeavesANodeServing(t *testing.T) {
 	require.Empty(t, f.d.Writes.Summarize(nil).FirstError)
 	require.Empty(t, f.d.Queries.Summarize(nil).FirstError)
 
-	peak := cluster.UsageOf(n.Pid()).PeakBytes
+	peak := harness.UsageOf(n.Pid()).PeakBytes
 	t.Logf("the node's peak resident size was %d MiB", peak>>20)
 	if !race { // the detector's own memory is several times the program's
 		require.Less(t, peak, int64(memoryCap))
@@ -97,7 +97,7 @@ func oversizeWrites(t *testing.T) []oversize {
 		hundred = append(hundred, prompb.Label{Name: fmt.Sprint("l", i), Value: "v"})
 	}
 	histogram := seriesAt(now)
-	histogram.Histograms = []prompb.Histogram{{Timestamp: now, PositiveDeltas: make([]int64, 10*intake.MaxHistogramBytes)}}
+	histogram.Histograms = []prompb.Histogram{{Timestamp: now, PositiveDeltas: make([]int64, 10*parse.MaxHistogramBytes)}}
 	var nested []byte
 	for range 640 {
 		nested = protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), nested)
@@ -128,7 +128,7 @@ func oversizeWrites(t *testing.T) []oversize {
 		{"", write, "zstd", bomb(zstdWriter.EncodeAll(mebibyte, nil)), tooLarge, "limit of 64 MiB"},
 		{"", otlp, "gzip", bomb(gzipped.Bytes()), tooLarge, "limit of 64 MiB"},
 		{"", "/api/v1/import", "", stream(10 * jsonl.MaxLineBytes), tooLarge, "limit of 10 MiB"},
-		{"", write, "", labelled(prompb.Label{Name: "a", Value: long(10 * intake.MaxLabelsBytes)}), bad, "limit of 65536 bytes"},
+		{"", write, "", labelled(prompb.Label{Name: "a", Value: long(10 * parse.MaxLabelsBytes)}), bad, "limit of 65536 bytes"},
 		{"", write, "", remoteWrite(t, histogram), bad, "limit of 65536"},
 		{"", otlp, "", bytes.NewReader(nested), bad, "limit of 64"},
 		{long(1500), write, "", labelled(), bad, "limit of 150"},
@@ -152,23 +152,23 @@ func oversizeReads() []oversize {
 		return fmt.Sprintf("%s?start=%d&end=%d&step=0.001", queryRange, now+1, now+1+int64(count)/1000)
 	}
 	return []oversize{
-		{"", query, "", form(strings.Repeat("a", 10*promapi.MaxRequestBytes)), http.StatusRequestEntityTooLarge, "limit of 262144 bytes"},
-		{"", query + "?query=" + strings.Repeat("a", 10*promapi.MaxRequestBytes), "", nil, http.StatusRequestEntityTooLarge, "limit of 262144 bytes"},
-		{"", query, "", nested(10 * promapi.MaxOperators), bad, "limit of 2048 operators"},
+		{"", query, "", form(strings.Repeat("a", 10*prom.MaxRequestBytes)), http.StatusRequestEntityTooLarge, "limit of 262144 bytes"},
+		{"", query + "?query=" + strings.Repeat("a", 10*prom.MaxRequestBytes), "", nil, http.StatusRequestEntityTooLarge, "limit of 262144 bytes"},
+		{"", query, "", nested(10 * prom.MaxOperators), bad, "limit of 2048 operators"},
 		{"", "/api/v1/format_query", "", nested(2560), bad, "limit of 256 operators"},
-		{"", steps(10 * promapi.MaxSteps), "", form("up"), bad, "limit of 11000 points"},
+		{"", steps(10 * prom.MaxSteps), "", form("up"), bad, "limit of 11000 points"},
 		{"", query, "", form("max_over_time(up[20000s:1ms])"), tooCostly, "limit of 2000000 subquery steps"},
 		{"query_samples", query, "", form("up"), tooCostly, "limit of 100 samples"},
 		{"query_series", query, "", form("up"), tooCostly, "limit of 100 series"},
 		// 4,000 series of 11,000 points take 670 MiB, whether a replica computes them or the engine does.
-		{"wide", steps(promapi.MaxSteps), "", form("up"), tooCostly, "limit of 64 MiB in memory"},
-		{"wide", steps(promapi.MaxSteps), "", form("up @ end()"), tooCostly, "limit of 64 MiB in memory"},
+		{"wide", steps(prom.MaxSteps), "", form("up"), tooCostly, "limit of 64 MiB in memory"},
+		{"wide", steps(prom.MaxSteps), "", form("up @ end()"), tooCostly, "limit of 64 MiB in memory"},
 		{"", "/admin/v1/holes/accept", "", strings.NewReader("all=true&reason=" + strings.Repeat("x", 5000)), bad, "limit is 500"},
 	}
 }
 
 // send posts a request, and returns the status and text of the reply.
-func (f *fixture) send(n *cluster.Node, r oversize) (int, string) {
+func (f *fixture) send(n *harness.Node, r oversize) (int, string) {
 	request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, n.URL+r.path, r.body)
 	f.must(err)
 	request.Header.Set(tenant.Header, r.tenant)

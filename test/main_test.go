@@ -17,9 +17,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/admin"
-	"github.com/corvane-telemetry/stemma/internal/cluster"
-	"github.com/corvane-telemetry/stemma/internal/load"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
 // binary is the stemma under test. It has the race detector if the tests do.
@@ -63,33 +63,33 @@ func parallel(t *testing.T) context.Context {
 
 // fixture is a cluster, and a driver whose ledger has all that was written to it.
 type fixture struct {
-	*cluster.Cluster
+	*harness.Cluster
 	t   *testing.T
 	ctx context.Context
-	d   *load.Driver
+	d   *loadgen.Driver
 	// victim is the node that suffers the faults. Clients use only the others.
-	victim *cluster.Node
-	peers  []*cluster.Node
+	victim *harness.Node
+	peers  []*harness.Node
 }
 
 // start runs a cluster for a parallel test. Unless the workload says otherwise,
 // all its rows fall on yesterday.
-func start(t *testing.T, cfg cluster.Config, workload load.Config) *fixture {
+func start(t *testing.T, cfg harness.Config, workload loadgen.Config) *fixture {
 	ctx := parallel(t)
 	cfg.Binary, cfg.Dir, cfg.Nodes = binary, t.TempDir(), max(cfg.Nodes, 3)
 	cfg.TLS, cfg.Bucket = cfg.TLS || *everywhereTLS, cmp.Or(cfg.Bucket, *everywhereBucket)
 	t.Cleanup(func() { inspectLogs(t, cfg.Dir) })
-	c, err := cluster.Start(ctx, cfg)
+	c, err := harness.Start(ctx, cfg)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, c.Close()) })
 
 	if workload.Start.IsZero() {
 		workload.Start = time.Now().Add(-24 * time.Hour).Truncate(24 * time.Hour)
 	}
-	d, err := c.Driver(load.New(workload))
+	d, err := c.Driver(loadgen.New(workload))
 	require.NoError(t, err)
 	f := &fixture{Cluster: c, t: t, ctx: ctx, d: d, victim: c.Nodes[2], peers: c.Without(c.Nodes[2])}
-	d.Client.Use(cluster.URLs(f.peers...)...)
+	d.Client.Use(harness.URLs(f.peers...)...)
 	return f
 }
 
@@ -97,7 +97,7 @@ func start(t *testing.T, cfg cluster.Config, workload load.Config) *fixture {
 // has failed, it shows the end of each log.
 func inspectLogs(t *testing.T, dir string) {
 	const tailLines, crashBytes = 25, 6000
-	for path := range cluster.FileSizes(dir) {
+	for path := range harness.FileSizes(dir) {
 		if filepath.Base(filepath.Dir(path)) != "logs" {
 			continue
 		}
@@ -122,13 +122,13 @@ func (f *fixture) must(err error) {
 // write saves the workload's next steps.
 func (f *fixture) write(steps int) {
 	f.t.Helper()
-	f.must(f.d.Advance(f.ctx, steps, load.Plan{Span: min(steps, 10), Senders: 4}))
+	f.must(f.d.Advance(f.ctx, steps, loadgen.Plan{Span: min(steps, 10), Senders: 4}))
 }
 
 // settle has nodes flush, and merge and split all that they can.
-func (f *fixture) settle(nodes ...*cluster.Node) {
+func (f *fixture) settle(nodes ...*harness.Node) {
 	f.t.Helper()
-	f.must(cluster.Each(nodes, func(n *cluster.Node) error { return n.Settle(f.ctx) }))
+	f.must(harness.Each(nodes, func(n *harness.Node) error { return n.Settle(f.ctx) }))
 }
 
 func (f *fixture) converge() admin.Status {
@@ -139,7 +139,7 @@ func (f *fixture) converge() admin.Status {
 }
 
 // parts returns a node's live parts.
-func (f *fixture) parts(n *cluster.Node) []admin.Part {
+func (f *fixture) parts(n *harness.Node) []admin.Part {
 	f.t.Helper()
 	all, err := n.Admin.Parts(f.ctx)
 	f.must(err)
@@ -150,7 +150,7 @@ func (f *fixture) parts(n *cluster.Node) []admin.Part {
 func (f *fixture) awaitRows(more int64) {
 	f.t.Helper()
 	want := f.d.Ledger.Rows() + more
-	f.must(cluster.Await(f.ctx, "writes", 5*time.Millisecond, func(context.Context) error {
+	f.must(harness.Await(f.ctx, "writes", 5*time.Millisecond, func(context.Context) error {
 		if f.d.Ledger.Rows() < want {
 			return fmt.Errorf("first failure: %q", f.d.Writes.Summarize(nil).FirstError)
 		}

@@ -15,22 +15,22 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/cluster"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/launch"
 )
 
 func TestAlertsAndDashboardNameOnlyRealMetrics(t *testing.T) {
-	port, release, err := cluster.ReservePorts(1)
+	port, release, err := harness.ReservePorts(1)
 	require.NoError(t, err)
 	t.Cleanup(release)
 	controlAddr := fmt.Sprint("127.0.0.1:", port)
-	f := start(t, cluster.Config{Edit: func(c *launch.Cluster) {
+	f := start(t, harness.Config{Edit: func(c *launch.Cluster) {
 		c.Control[0].Command = append(c.Control[0].Command, "--metrics-listen="+controlAddr)
 	}}, oneTenant)
 	f.write(1)
 
 	_, exported := f.call(http.MethodGet, "/metrics", "")
-	f.must(cluster.Await(f.ctx, "control's metrics", 10*time.Millisecond, func(context.Context) error {
+	f.must(harness.Await(f.ctx, "control's metrics", 10*time.Millisecond, func(context.Context) error {
 		resp, err := http.Get("http://" + controlAddr + "/metrics")
 		if err != nil {
 			return err

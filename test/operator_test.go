@@ -15,9 +15,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/admin"
-	"github.com/corvane-telemetry/stemma/internal/cluster"
-	"github.com/corvane-telemetry/stemma/internal/load"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
 // operator prepares an operator's command, sent to a node that no test harms.
@@ -52,7 +52,7 @@ func (f *fixture) loseEverything() (backup map[string][]byte) {
 	f.converge()
 	// The log would refill the parts. It goes some time after it is flushed, and a
 	// second copy of a write, from repair, may reach it after a flush.
-	f.must(cluster.Await(f.ctx, "the logs to go", 5*time.Millisecond, func(context.Context) error {
+	f.must(harness.Await(f.ctx, "the logs to go", 5*time.Millisecond, func(context.Context) error {
 		f.settle(f.Nodes...)
 		segments, err := filepath.Glob(filepath.Join(filepath.Dir(f.victim.Dir), "n*", "*.log"))
 		if len(segments) > 0 {
@@ -60,17 +60,17 @@ func (f *fixture) loseEverything() (backup map[string][]byte) {
 		}
 		return err
 	}))
-	f.must(cluster.Each(f.Nodes, func(n *cluster.Node) error { return n.Stop(f.ctx) }))
+	f.must(harness.Each(f.Nodes, func(n *harness.Node) error { return n.Stop(f.ctx) }))
 	backup = map[string][]byte{}
 	for _, n := range f.Nodes {
-		for path := range cluster.FileSizes(n.Bucket) {
+		for path := range harness.FileSizes(n.Bucket) {
 			content, err := os.ReadFile(path)
 			f.must(err)
 			backup[path] = content
 			f.must(os.Remove(path))
 		}
 	}
-	f.must(cluster.Each(f.Nodes, func(n *cluster.Node) error { return n.Run(f.ctx) }))
+	f.must(harness.Each(f.Nodes, func(n *harness.Node) error { return n.Run(f.ctx) }))
 	f.awaitStatus("holes", func(s admin.Status) bool {
 		return s.Holes > 0 && s.Nodes[0].Proven && s.Nodes[1].Proven && s.Nodes[2].Proven
 	})
@@ -79,7 +79,7 @@ func (f *fixture) loseEverything() (backup map[string][]byte) {
 
 func (f *fixture) awaitStatus(what string, reached func(admin.Status) bool) {
 	f.t.Helper()
-	f.must(cluster.Await(f.ctx, what, 10*time.Millisecond, func(ctx context.Context) error {
+	f.must(harness.Await(f.ctx, what, 10*time.Millisecond, func(ctx context.Context) error {
 		status, err := f.peers[0].Admin.Status(ctx)
 		if err == nil && !reached(status) {
 			err = fmt.Errorf("status is %+v", status)
@@ -88,10 +88,10 @@ func (f *fixture) awaitStatus(what string, reached func(admin.Status) bool) {
 	}))
 }
 
-var oneTenant = load.Config{Series: 3000}
+var oneTenant = loadgen.Config{Series: 3000}
 
 func TestAHoleHealsByTheCommandsThatItSuggests(t *testing.T) {
-	f := start(t, cluster.Config{NodeFlags: []string{forgetLog}}, oneTenant)
+	f := start(t, harness.Config{NodeFlags: []string{forgetLog}}, oneTenant)
 	f.write(10)
 	backup := f.loseEverything()
 
@@ -119,7 +119,7 @@ func TestAHoleHealsByTheCommandsThatItSuggests(t *testing.T) {
 }
 
 func TestAcceptingALossEndsRefusalsButNotWarnings(t *testing.T) {
-	f := start(t, cluster.Config{NodeFlags: []string{forgetLog}}, oneTenant)
+	f := start(t, harness.Config{NodeFlags: []string{forgetLog}}, oneTenant)
 	f.write(10)
 	f.loseEverything()
 	open := ask[admin.Holes](f, "holes").Holes
@@ -143,7 +143,7 @@ func TestAcceptingALossEndsRefusalsButNotWarnings(t *testing.T) {
 }
 
 func TestADoubtIsNarrowedWhenItIsAccepted(t *testing.T) {
-	f := start(t, cluster.Config{}, oneTenant)
+	f := start(t, harness.Config{}, oneTenant)
 	f.write(10)
 	f.converge()
 	for _, n := range f.Nodes[1:] {
@@ -152,7 +152,7 @@ func TestADoubtIsNarrowedWhenItIsAccepted(t *testing.T) {
 		f.must(n.DropSeal())
 	}
 	// Neither can be proven before both have registered, as each needs the other's known.
-	f.must(cluster.Each(f.Nodes[1:], func(n *cluster.Node) error { return n.Run(f.ctx) }))
+	f.must(harness.Each(f.Nodes[1:], func(n *harness.Node) error { return n.Run(f.ctx) }))
 	f.awaitStatus("a doubt", func(s admin.Status) bool { return s.Doubts == 1 && s.Wants == 0 })
 	doubt := ask[admin.Holes](f, "holes").Doubts[0]
 	require.Equal(t, []string{"default"}, doubt.Tenants)
@@ -169,7 +169,7 @@ func TestADoubtIsNarrowedWhenItIsAccepted(t *testing.T) {
 }
 
 func TestLineageFollowsAPartAcrossReplicas(t *testing.T) {
-	f := start(t, cluster.Config{}, oneTenant)
+	f := start(t, harness.Config{}, oneTenant)
 	f.write(5)
 	f.converge()
 	succeed(t, f.operator("flush", "n2"))
@@ -195,12 +195,12 @@ func TestLineageFollowsAPartAcrossReplicas(t *testing.T) {
 }
 
 func TestVerifyIsQuietUnderIngestAndFindsRot(t *testing.T) {
-	f := start(t, cluster.Config{Nodes: 4, NodeFlags: []string{"--flush-interval=200ms"}}, oneTenant)
+	f := start(t, harness.Config{Nodes: 4, NodeFlags: []string{"--flush-interval=200ms"}}, oneTenant)
 	// Each burst is bounded: where verify is slower than ingest, as under the race
 	// detector, endless ingest would give every run more rows than the one before.
 	for range 5 {
 		burst := make(chan error, 1)
-		go func() { burst <- f.d.Advance(f.ctx, 15, load.Plan{Senders: 4, Rate: 50_000}) }()
+		go func() { burst <- f.d.Advance(f.ctx, 15, loadgen.Plan{Senders: 4, Rate: 50_000}) }()
 		f.awaitRows(6000)
 		for ingesting := true; ingesting; ingesting = len(burst) == 0 {
 			require.Positive(t, ask[admin.Verification](f, "verify").Rows)
@@ -219,7 +219,7 @@ func TestVerifyIsQuietUnderIngestAndFindsRot(t *testing.T) {
 }
 
 func TestStatusAnswersWhileControlAndANodeAreFrozen(t *testing.T) {
-	f := start(t, cluster.Config{}, oneTenant)
+	f := start(t, harness.Config{}, oneTenant)
 	f.write(2)
 	f.converge()
 	succeed(t, f.operator("ok-to-stop", "--zone", f.victim.Zone, "--wait=1m"))
@@ -240,7 +240,7 @@ func TestStatusAnswersWhileControlAndANodeAreFrozen(t *testing.T) {
 }
 
 func TestANodeIsDrainedStoppedAndForgotten(t *testing.T) {
-	f := start(t, cluster.Config{Nodes: 4}, uneven)
+	f := start(t, harness.Config{Nodes: 4}, uneven)
 	f.write(5)
 	leaving := f.Nodes[3]
 	f.d.Client.Use(f.peers[0].URL)
@@ -263,7 +263,7 @@ func TestANodeIsDrainedStoppedAndForgotten(t *testing.T) {
 }
 
 func TestBadAdminRequestsNameTheCause(t *testing.T) {
-	f := start(t, cluster.Config{}, oneTenant)
+	f := start(t, harness.Config{}, oneTenant)
 	for request, want := range map[string]string{
 		"GET lineage/xyz":                                             "400 .*16 hex digits",
 		"GET lineage/00000000000000ff":                                "404 .*no node knows part",

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/admin"
-	"github.com/corvane-telemetry/stemma/internal/cluster"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
 func TestPromtoolAcceptsTheAlertRules(t *testing.T) {
@@ -23,10 +23,10 @@ func TestPromtoolAcceptsTheAlertRules(t *testing.T) {
 }
 
 // TestStatusPageOfARealCluster loses rows whose labels look like HTML, and accepts
-// the loss with a reason that does too. internal/admin tests the page in depth.
+// the loss with a reason that does too. internal/node/admin tests the page in depth.
 func TestStatusPageOfARealCluster(t *testing.T) {
 	const markup = `<img class=injected src=x onerror=alert(1)></td><script>alert(2)</script>`
-	f := start(t, cluster.Config{NodeFlags: []string{forgetLog}}, oneTenant)
+	f := start(t, harness.Config{NodeFlags: []string{forgetLog}}, oneTenant)
 	for _, age := range []time.Duration{0, 48 * time.Hour} {
 		line := fmt.Sprintf(`{"metric":{"__name__":"up","job":%q},"values":[1],"timestamps":[%d]}`, markup, time.Now().Add(-age).UnixMilli())
 		code, reply := f.call(http.MethodPost, "/api/v1/import", line)

@@ -10,20 +10,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/cluster"
-	"github.com/corvane-telemetry/stemma/internal/creds"
-	"github.com/corvane-telemetry/stemma/internal/rpc"
-	"github.com/corvane-telemetry/stemma/internal/tenant"
-	"github.com/corvane-telemetry/stemma/internal/transport"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/peer/transport"
 )
 
 // flagOf returns the value of one of a process's flags.
-func flagOf(p cluster.Process, name string) string { return p.Command[slices.Index(p.Command, name)+1] }
+func flagOf(p harness.Process, name string) string { return p.Command[slices.Index(p.Command, name)+1] }
 
 // A tenant has its tokens and the authority's certificate. With those it tries every
 // port of a real cluster, by HTTP and in the peers' own protocol.
 func TestATenantReachesNoAdminPeerOrControlCall(t *testing.T) {
-	f := start(t, cluster.Config{TLS: true}, oneTenant)
+	f := start(t, harness.Config{TLS: true}, oneTenant)
 	tenantTLS, err := creds.ClientTLS(filepath.Join(f.Authority().NodeDir(), creds.CAFile))
 	f.must(err)
 	member, err := creds.Load(f.Authority().NodeDir(), nil)

@@ -16,8 +16,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/cluster"
-	"github.com/corvane-telemetry/stemma/internal/load"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
 
 const prometheusConfig = `
@@ -34,17 +34,17 @@ remote_write:
 // the nodes, and write to one node while another dies and returns, and then while
 // that one does. Afterwards both must give the same answers.
 func TestPrometheusAgreesThroughANodesDeath(t *testing.T) {
-	f := start(t, cluster.Config{}, uneven)
+	f := start(t, harness.Config{}, uneven)
 	receiver := f.peers[0]
 	prometheus := startPrometheus(f, receiver)
-	client := load.NewClient(nil, prometheus)
+	client := loadgen.NewClient(nil, prometheus)
 	defer client.Close()
 	began := time.Now()
 
 	// awaitScrapes waits until the cluster has a few scrapes of Prometheus from after the call.
 	awaitScrapes := func() {
 		since := time.Now()
-		f.must(cluster.Await(f.ctx, "scrapes to arrive", 100*time.Millisecond, func(ctx context.Context) error {
+		f.must(harness.Await(f.ctx, "scrapes to arrive", 100*time.Millisecond, func(ctx context.Context) error {
 			expr := fmt.Sprintf(`count_over_time(up{job="prometheus"}[%dms]) >= 4`, time.Since(since).Milliseconds()+1)
 			result, err := client.Query(ctx, receiver.URL, "default", expr, time.Now().UnixMilli())
 			if err == nil && len(result) == 0 {
@@ -68,21 +68,21 @@ func TestPrometheusAgreesThroughANodesDeath(t *testing.T) {
 	f.converge()
 
 	// Versions of PromQL differ on a row at a range's very start, so every range is wider than the run.
-	over := load.Seconds(end.UnixMilli())
+	over := loadgen.Seconds(end.UnixMilli())
 	compare := func(call string, form url.Values) error {
-		var results [2][]load.Series
+		var results [2][]loadgen.Series
 		for i, base := range []string{prometheus, f.victim.URL} {
 			reply, err := client.Get(f.ctx, base, "default", call, form)
 			require.NoError(t, err)
-			results[i], err = load.ParseResult(reply)
+			results[i], err = loadgen.ParseResult(reply)
 			require.NoError(t, err)
 		}
 		require.NotEmpty(t, results[0], form.Get("query"))
-		return load.SameResult(results[0], results[1])
+		return loadgen.SameResult(results[0], results[1])
 	}
 	// Prometheus sends through several queues, and the last rows before end may still
 	// be in one. Once the rows agree, every other query must at the first try.
-	f.must(cluster.Await(f.ctx, "the raw rows to agree", time.Second, func(context.Context) error {
+	f.must(harness.Await(f.ctx, "the raw rows to agree", time.Second, func(context.Context) error {
 		return compare("query", url.Values{"query": {`{job=~".+"}[1h]`}, "time": {over}})
 	}))
 	for _, expr := range []string{
@@ -94,7 +94,7 @@ func TestPrometheusAgreesThroughANodesDeath(t *testing.T) {
 		`resets(process_cpu_seconds_total[1h])`,
 		`histogram_quantile(0.9, sum by (le) (prometheus_http_request_duration_seconds_bucket))`,
 	} {
-		form := url.Values{"query": {expr}, "start": {load.Seconds(began.UnixMilli())}, "end": {over}, "step": {"0.25"}}
+		form := url.Values{"query": {expr}, "start": {loadgen.Seconds(began.UnixMilli())}, "end": {over}, "step": {"0.25"}}
 		require.NoError(t, compare("query_range", form), expr)
 	}
 	down, err := client.Query(f.ctx, f.victim.URL, "default", `min_over_time(up{job="stemma"}[1h]) == 0`, end.UnixMilli())
@@ -103,12 +103,12 @@ func TestPrometheusAgreesThroughANodesDeath(t *testing.T) {
 }
 
 // startPrometheus returns the URL of a Prometheus that writes to a node.
-func startPrometheus(f *fixture, receiver *cluster.Node) string {
-	port, release, err := cluster.ReservePorts(1)
+func startPrometheus(f *fixture, receiver *harness.Node) string {
+	port, release, err := harness.ReservePorts(1)
 	f.must(err)
 	f.t.Cleanup(release)
 	addr, dir := fmt.Sprint("127.0.0.1:", port), f.t.TempDir()
-	targets, err := json.Marshal(cluster.URLs(f.Nodes...))
+	targets, err := json.Marshal(harness.URLs(f.Nodes...))
 	f.must(err)
 	config := fmt.Appendf(nil, prometheusConfig, addr, strings.ReplaceAll(string(targets), "http://", ""), receiver.URL)
 	f.must(os.WriteFile(filepath.Join(dir, "prometheus.yml"), config, 0o600))

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/bucket/s3test"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket/s3test"
 )
 
 // TestScenariosOnS3WithTLS runs the fault scenarios again, unchanged, in a copy of

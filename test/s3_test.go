@@ -8,17 +8,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/bucket/s3test"
-	"github.com/corvane-telemetry/stemma/internal/cluster"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket/s3test"
 )
 
 func TestNodeHealsOnS3(t *testing.T) {
 	url := s3test.Start(t) // clusters keep their objects apart
 	for _, name := range []string{"killed", "paused", "wiped", "rolled back"} {
-		t.Run(name, func(t *testing.T) { healAndProve(t, cluster.Config{Bucket: url}, faults[name]) })
+		t.Run(name, func(t *testing.T) { healAndProve(t, harness.Config{Bucket: url}, faults[name]) })
 	}
 	t.Run("only the disk wiped", func(t *testing.T) {
-		healAndProve(t, cluster.Config{Bucket: url}, func(f *fixture, _ string) func() error {
+		healAndProve(t, harness.Config{Bucket: url}, func(f *fixture, _ string) func() error {
 			f.must(f.victim.Kill(f.ctx))
 			f.must(os.RemoveAll(f.victim.Dir))
 			return f.victim.Start

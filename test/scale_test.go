@@ -12,18 +12,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/admin"
-	"github.com/corvane-telemetry/stemma/internal/cluster"
-	"github.com/corvane-telemetry/stemma/internal/lineage"
-	"github.com/corvane-telemetry/stemma/internal/load"
-	"github.com/corvane-telemetry/stemma/internal/part"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
 
 // These are the three ways in which repair by lineage fails at scale: the cost
 // of the closure, a trimmed catalog, and groups wider than a cycle's budget.
 
 // restart runs a node again with more flags.
-func (f *fixture) restart(n *cluster.Node, flags ...string) {
+func (f *fixture) restart(n *harness.Node, flags ...string) {
 	f.t.Helper()
 	f.must(n.Stop(f.ctx))
 	n.Command = append(slices.Clip(n.Command), flags...)
@@ -31,7 +31,7 @@ func (f *fixture) restart(n *cluster.Node, flags ...string) {
 }
 
 // claimsBehind returns the claims by which a node came by one of its parts.
-func (f *fixture) claimsBehind(n *cluster.Node, p admin.Part) []lineage.Claim {
+func (f *fixture) claimsBehind(n *harness.Node, p admin.Part) []lineage.Claim {
 	f.t.Helper()
 	tree, err := n.Admin.Lineage(f.ctx, p.ID)
 	f.must(err)
@@ -62,7 +62,7 @@ func largest(parts []admin.Part) admin.Part {
 
 func TestClosureOf4000ClaimsAnswers256Wants(t *testing.T) {
 	const claims, wants = 4000, 256
-	f := start(t, cluster.Config{NodeFlags: []string{forgetLog, "--catalog-claims=100000"}}, load.Config{Series: 1000, Tenants: 100, Even: true})
+	f := start(t, harness.Config{NodeFlags: []string{forgetLog, "--catalog-claims=100000"}}, loadgen.Config{Series: 1000, Tenants: 100, Even: true})
 	fewest := func() int {
 		status := f.converge()
 		return min(f.peers[0].In(status).Claims, f.peers[1].In(status).Claims)
@@ -89,7 +89,7 @@ func TestClosureOf4000ClaimsAnswers256Wants(t *testing.T) {
 }
 
 func TestTrimmedCatalogHealsADeepPartBesideItsStaleAncestor(t *testing.T) {
-	f := start(t, cluster.Config{NodeFlags: []string{forgetLog, "--catalog-claims=8"}}, load.Config{Series: 600})
+	f := start(t, harness.Config{NodeFlags: []string{forgetLog, "--catalog-claims=8"}}, loadgen.Config{Series: 600})
 	generation := func() admin.Part {
 		f.write(5)
 		f.converge()
@@ -131,8 +131,8 @@ func TestTrimmedCatalogHealsADeepPartBesideItsStaleAncestor(t *testing.T) {
 func TestWideSplitIsFetchedABlockAtATimeThroughARestart(t *testing.T) {
 	const width = 500
 	// The delay makes 500 cycles last long enough to be interrupted.
-	f := start(t, cluster.Config{NodeFlags: []string{forgetLog}, Link: cluster.Link{RoundTrip: 4 * time.Millisecond}},
-		load.Config{Series: 12_000, Noise: true})
+	f := start(t, harness.Config{NodeFlags: []string{forgetLog}, Link: harness.Link{RoundTrip: 4 * time.Millisecond}},
+		loadgen.Config{Series: 12_000, Noise: true})
 	f.write(40)
 	f.converge()
 	f.settle(f.Nodes...)
@@ -150,7 +150,7 @@ func TestWideSplitIsFetchedABlockAtATimeThroughARestart(t *testing.T) {
 	f.must(f.victim.RemovePart(f.ctx, whole.File))
 	f.victim.Command = append(f.victim.Command, "--repair-cycle-bytes=1")
 	f.must(f.victim.Start())
-	f.must(cluster.Await(f.ctx, "a third of the fragments", time.Millisecond, func(ctx context.Context) error {
+	f.must(harness.Await(f.ctx, "a third of the fragments", time.Millisecond, func(ctx context.Context) error {
 		sizes, err := f.victim.PartSizes(ctx)
 		var come int64
 		for _, size := range sizes {
@@ -171,7 +171,7 @@ func TestWideSplitIsFetchedABlockAtATimeThroughARestart(t *testing.T) {
 }
 
 func TestUnreadablePartsDoNotStopMerges(t *testing.T) {
-	f := start(t, cluster.Config{NodeFlags: []string{forgetLog}}, load.Config{Series: 600})
+	f := start(t, harness.Config{NodeFlags: []string{forgetLog}}, loadgen.Config{Series: 600})
 	f.write(10)
 	f.converge()
 	f.settle(f.Nodes...)

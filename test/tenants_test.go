@@ -14,16 +14,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/cluster"
-	"github.com/corvane-telemetry/stemma/internal/extent"
-	"github.com/corvane-telemetry/stemma/internal/load"
-	"github.com/corvane-telemetry/stemma/internal/rows"
-	"github.com/corvane-telemetry/stemma/internal/tenant"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
 
 // as makes a request for a tenant, and returns the status and text of the reply.
 // It posts if there is a body.
-func (f *fixture) as(name string, n *cluster.Node, path, body string) (int, string) {
+func (f *fixture) as(name string, n *harness.Node, path, body string) (int, string) {
 	method := http.MethodPost
 	if body == "" {
 		method = http.MethodGet
@@ -58,7 +58,7 @@ func collidingTenants() (string, string) {
 
 // Two tenants whose hashes collide share shards, heads, blocks and even keys.
 func TestNoReadShowsAnotherTenantsRows(t *testing.T) {
-	f := start(t, cluster.Config{}, load.Config{Series: 60})
+	f := start(t, harness.Config{}, loadgen.Config{Series: 60})
 	spy, victim := collidingTenants()
 	for name, lines := range map[string]string{
 		spy:    line(`"__name__":"shared"`, 1) + line(`"__name__":"own","own":"own"`, 1),
@@ -91,7 +91,7 @@ func TestNoReadShowsAnotherTenantsRows(t *testing.T) {
 func TestARunningNodeFollowsItsLimitsFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "limits.yml")
 	require.NoError(t, os.WriteFile(path, []byte("tenants: {small: {active_series: 2, query_series: 1}}"), 0o600))
-	f := start(t, cluster.Config{NodeFlags: []string{"--limits=" + path}}, load.Config{Series: 60})
+	f := start(t, harness.Config{NodeFlags: []string{"--limits=" + path}}, loadgen.Config{Series: 60})
 	lines := line(`"__name__":"up","i":"1"`, 1) + line(`"__name__":"up","i":"2"`, 1) + line(`"__name__":"up","i":"3"`, 1)
 	expect := func(name, call, body string, status int, phrase string) error {
 		if got, text := f.as(name, f.Nodes[0], "/api/v1/"+call, body); got != status || !strings.Contains(text, phrase) {
@@ -105,7 +105,7 @@ func TestARunningNodeFollowsItsLimitsFile(t *testing.T) {
 	f.must(expect("other", "query?query=count(up)", "", http.StatusOK, `"3"`))
 
 	f.must(os.WriteFile(path, []byte("default: {}"), 0o600))
-	f.must(cluster.Await(f.ctx, "the new limits", 100*time.Millisecond, func(context.Context) error {
+	f.must(harness.Await(f.ctx, "the new limits", 100*time.Millisecond, func(context.Context) error {
 		return expect("small", "import", lines, http.StatusNoContent, "")
 	}))
 	f.must(expect("small", "query?query=count(up)", "", http.StatusOK, `"3"`))

@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/cluster"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 )
 
 func TestCommandsTakeInputAsPeopleTypeIt(t *testing.T) {
-	f := start(t, cluster.Config{}, oneTenant)
+	f := start(t, harness.Config{}, oneTenant)
 	port := f.victim.URL[strings.LastIndexByte(f.victim.URL, ':')+1:]
 	for line, reply := range map[string]string{
 		"":                                "Usage: stemma <command>",

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/bench"
-	"github.com/corvane-telemetry/stemma/internal/cluster"
-	"github.com/corvane-telemetry/stemma/internal/load"
+	"github.com/corvane-telemetry/stemma/internal/lab/bench"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
 
 type benchCmd struct {
@@ -55,7 +55,7 @@ type localFlags struct {
 }
 
 func (f localFlags) env() bench.Env {
-	return bench.Env{Seed: f.Seed, Progress: os.Stderr, Cluster: cluster.Config{
+	return bench.Env{Seed: f.Seed, Progress: os.Stderr, Cluster: harness.Config{
 		Binary: f.Binary, OtherBuild: f.Binary != "", Dir: f.Dir, CPUs: f.CPUs, TLS: f.TLS, Bucket: f.Bucket, NodeFlags: f.NodeFlag,
 	}}
 }
@@ -67,8 +67,8 @@ type workloadFlags struct {
 	Noise    bool `help:"Send values that barely compress."`
 }
 
-func (f workloadFlags) config(series int) load.Config {
-	return load.Config{Series: series, Tenants: f.Tenants, Lifetime: f.Lifetime, Noise: f.Noise}
+func (f workloadFlags) config(series int) loadgen.Config {
+	return loadgen.Config{Series: series, Tenants: f.Tenants, Lifetime: f.Lifetime, Noise: f.Noise}
 }
 
 // disorderFlags make a load stray from sending each row once, in order.
@@ -124,9 +124,9 @@ func (c *benchHeal) Validate() error {
 
 func (c *benchHeal) Run(ctx context.Context) error {
 	env := c.env()
-	env.Cluster.Link = cluster.Link{RoundTrip: c.RoundTrip, BytesPerSecond: c.Mbit * 1e6 / 8}
+	env.Cluster.Link = harness.Link{RoundTrip: c.RoundTrip, BytesPerSecond: c.Mbit * 1e6 / 8}
 	heal := bench.Heal{
-		Fault: c.Fault, Workload: c.config(c.Series), Disorder: load.Disorder(c.disorderFlags),
+		Fault: c.Fault, Workload: c.config(c.Series), Disorder: loadgen.Disorder(c.disorderFlags),
 		Before: c.Before, Backlog: c.Backlog, Span: c.Span, Midnight: c.Midnight,
 		Live: c.Live, Queries: c.Queries, Window: c.Window, SkipProof: c.SkipProof,
 	}
@@ -219,7 +219,7 @@ func (c *benchFleet) Validate() error {
 
 func (c *benchFleet) Run(ctx context.Context) error {
 	if c.Scenario == "partition" || c.Scenario == "storm" {
-		if err := cluster.EnterPrivateNetwork(); err != nil {
+		if err := harness.EnterPrivateNetwork(); err != nil {
 			return err
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/cluster"
-	"github.com/corvane-telemetry/stemma/internal/history"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/history"
 )
 
 type benchHistory struct {
@@ -75,7 +75,7 @@ func (c *historyLocal) Run(ctx context.Context) error {
 	}
 	record := filepath.Join(dir, "history.jsonl.zst")
 	local := history.Local{
-		Cluster: cluster.Config{Binary: c.Binary, Dir: dir, Nodes: c.Nodes, TLS: c.TLS, NodeFlags: c.NodeFlag},
+		Cluster: harness.Config{Binary: c.Binary, Dir: dir, Nodes: c.Nodes, TLS: c.TLS, NodeFlags: c.NodeFlag},
 		Tenants: c.Tenants, Timeout: c.Timeout,
 	}
 	if err = history.Inflict(ctx, local, c.load(record)); err == nil {

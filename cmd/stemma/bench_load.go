@@ -10,10 +10,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/bench"
-	"github.com/corvane-telemetry/stemma/internal/cluster"
-	"github.com/corvane-telemetry/stemma/internal/creds"
-	"github.com/corvane-telemetry/stemma/internal/load"
+	"github.com/corvane-telemetry/stemma/internal/lab/bench"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
 type benchLoad struct {
@@ -71,12 +71,12 @@ func (c *benchLoad) Run(ctx context.Context) error {
 		steps := c.History + cmp.Or(c.Steps, int(c.Duration.Seconds()*c.Rate)/c.Series+1)
 		cfg.Start = time.Now().Add(-time.Duration(steps) * c.Interval)
 	}
-	d := load.NewDriver(load.New(cfg), client)
+	d := loadgen.NewDriver(loadgen.New(cfg), client)
 	d.Timeout, d.Tolerance, d.Sticky = c.Timeout, c.Tolerance, c.Sticky
 	if !d.Share(c.Share, c.Shares) {
 		return errors.New("this share has no series: use fewer --shares")
 	}
-	plan := load.Plan{From: c.History, To: load.Forever, Span: c.Span, Rate: c.Rate, Senders: c.Senders, Disorder: load.Disorder(c.disorderFlags)}
+	plan := loadgen.Plan{From: c.History, To: loadgen.Forever, Span: c.Span, Rate: c.Rate, Senders: c.Senders, Disorder: loadgen.Disorder(c.disorderFlags)}
 	if c.Steps > 0 {
 		plan.To = plan.From + c.Steps
 	}
@@ -84,14 +84,14 @@ func (c *benchLoad) Run(ctx context.Context) error {
 	return c.print(remote.Run(ctx, bench.Env{Progress: os.Stderr}, d))
 }
 
-func (c *benchLoad) client() (_ *load.Client, err error) {
+func (c *benchLoad) client() (_ *loadgen.Client, err error) {
 	var tlsConfig *tls.Config
 	if c.CA != "" {
 		if tlsConfig, err = creds.ClientTLS(c.CA); err != nil {
 			return nil, err
 		}
 	}
-	client := load.NewClient(tlsConfig, c.URL...)
+	client := loadgen.NewClient(tlsConfig, c.URL...)
 	if len(c.ReadURL) > 0 {
 		client.Reads.Set(c.ReadURL...)
 	}
@@ -114,7 +114,7 @@ type benchTokens struct {
 }
 
 func (c *benchTokens) Run(context.Context) error {
-	tokens, err := cluster.IssueTokens(creds.Authority(c.Dir), load.New(load.Config{Series: max(c.Tenants, 1), Tenants: c.Tenants}))
+	tokens, err := harness.IssueTokens(creds.Authority(c.Dir), loadgen.New(loadgen.Config{Series: max(c.Tenants, 1), Tenants: c.Tenants}))
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/bench"
+	"github.com/corvane-telemetry/stemma/internal/lab/bench"
 )
 
 type benchWatch struct {

@@ -18,12 +18,12 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/etcd"
-	"github.com/corvane-telemetry/stemma/internal/creds"
-	"github.com/corvane-telemetry/stemma/internal/dirlock"
-	"github.com/corvane-telemetry/stemma/internal/placement"
-	"github.com/corvane-telemetry/stemma/internal/rpc"
-	"github.com/corvane-telemetry/stemma/internal/sched"
-	"github.com/corvane-telemetry/stemma/internal/transport"
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/peer/transport"
+	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // clusterFlags are the settings of a whole cluster. Zero means the default.

@@ -9,10 +9,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
 
-	"github.com/corvane-telemetry/stemma/internal/compact"
-	"github.com/corvane-telemetry/stemma/internal/part"
-	"github.com/corvane-telemetry/stemma/internal/repair"
-	"github.com/corvane-telemetry/stemma/internal/store"
+	"github.com/corvane-telemetry/stemma/internal/node/repair"
+	"github.com/corvane-telemetry/stemma/internal/storage/compact"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
 // shownDefaults returns the defaults of a node's settings, for its help to show.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"os"
 
-	"github.com/corvane-telemetry/stemma/internal/bench"
-	"github.com/corvane-telemetry/stemma/internal/cluster"
+	"github.com/corvane-telemetry/stemma/internal/lab/bench"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 )
 
 type demoCmd struct {
@@ -23,5 +23,5 @@ func (c *demoCmd) Validate() error {
 }
 
 func (c *demoCmd) Run(ctx context.Context) error {
-	return bench.Demo(ctx, bench.Env{Cluster: cluster.Config{Dir: c.Dir}, Progress: os.Stdout}, c.Series)
+	return bench.Demo(ctx, bench.Env{Cluster: harness.Config{Dir: c.Dir}, Progress: os.Stdout}, c.Series)
 }

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/corvane-telemetry/stemma/internal/admin"
-	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
 type drainCmd struct {

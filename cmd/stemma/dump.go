@@ -8,13 +8,13 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/etcd"
-	"github.com/corvane-telemetry/stemma/internal/dirlock"
-	"github.com/corvane-telemetry/stemma/internal/disk"
-	"github.com/corvane-telemetry/stemma/internal/part"
-	"github.com/corvane-telemetry/stemma/internal/seal"
-	"github.com/corvane-telemetry/stemma/internal/store/index"
-	"github.com/corvane-telemetry/stemma/internal/store/segment"
-	"github.com/corvane-telemetry/stemma/internal/wal"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/seal"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
+	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 type dumpCmd struct {

@@ -8,13 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/bucket"
-	"github.com/corvane-telemetry/stemma/internal/disk"
-	"github.com/corvane-telemetry/stemma/internal/extent"
-	"github.com/corvane-telemetry/stemma/internal/part/parttest"
-	"github.com/corvane-telemetry/stemma/internal/rows"
-	"github.com/corvane-telemetry/stemma/internal/sched"
-	"github.com/corvane-telemetry/stemma/internal/store"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/part/parttest"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 func TestDumpReadsEveryFileOfARunningStore(t *testing.T) {

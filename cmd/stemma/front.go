@@ -11,12 +11,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-telemetry/stemma/internal/api"
-	"github.com/corvane-telemetry/stemma/internal/creds"
-	"github.com/corvane-telemetry/stemma/internal/limits"
-	"github.com/corvane-telemetry/stemma/internal/memory"
+	"github.com/corvane-telemetry/stemma/internal/api/limits"
+	"github.com/corvane-telemetry/stemma/internal/api/prom"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/promapi"
-	"github.com/corvane-telemetry/stemma/internal/transport"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/peer/transport"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 	headerTimeout = 30 * time.Second
 	idleTimeout   = 10 * time.Minute
 	// maxHeaderBytes lets a URL ten times too long reach the query API, whose refusal names its limit.
-	maxHeaderBytes = 12 * promapi.MaxRequestBytes
+	maxHeaderBytes = 12 * prom.MaxRequestBytes
 )
 
 // frontFlags limit what clients may ask of a node.
@@ -54,16 +54,16 @@ func (c *frontFlags) handler(f front, tenants *limits.Registry) http.Handler {
 	return api.New(api.Config{
 		Writer: n.Router, Table: n.Table, Horizon: n.View.Horizon, Now: n.View.Now,
 		Ready: n.View.Unready, Overloaded: f.guard.Err, Admit: n.Router.Admit,
-		Reads: promapi.New(promapi.Config{Reader: n.Reader, Version: version(), Limits: queryLimits(tenants), MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics}),
+		Reads: prom.New(prom.Config{Reader: n.Reader, Version: version(), Limits: queryLimits(tenants), MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics}),
 		Admin: n.Admin.Handler(),
 		Auth:  f.credentials, Limits: tenants, WriteMemoryBytes: int64(c.WriteMemoryBytes), Log: f.log, Metrics: f.metrics,
 	})
 }
 
-func queryLimits(tenants *limits.Registry) func(tenant string) promapi.Limits {
-	return func(tenant string) promapi.Limits {
+func queryLimits(tenants *limits.Registry) func(tenant string) prom.Limits {
+	return func(tenant string) prom.Limits {
 		l := tenants.Of(tenant)
-		return promapi.Limits{
+		return prom.Limits{
 			MaxSamples: int64(l.QuerySamples), MaxSeries: int64(l.QuerySeries),
 			MaxConcurrent: int(l.ConcurrentQueries), Timeout: time.Duration(l.QueryTimeout),
 		}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
 type holesCmd struct {

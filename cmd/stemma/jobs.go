@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/admin"
-	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
 type (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	_ "github.com/corvane-telemetry/stemma/internal/noregistry"
+	_ "github.com/corvane-telemetry/stemma/internal/sys/noregistry"
 )
 
 // commands is the command line. Each command has a file of its own.

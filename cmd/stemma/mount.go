@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/corvane-telemetry/stemma/internal/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 )
 
 // checkMounts keeps a node from taking an empty mount point for a wiped disk, and filling the root file system.

@@ -10,13 +10,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/corvane-telemetry/stemma/internal/creds"
-	"github.com/corvane-telemetry/stemma/internal/dirlock"
-	"github.com/corvane-telemetry/stemma/internal/memory"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/quorum"
-	"github.com/corvane-telemetry/stemma/internal/sched"
-	"github.com/corvane-telemetry/stemma/internal/transport"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/peer/transport"
+	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // noSeal is the value of --seal that runs a node without a mirror.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/admin"
-	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
 type okToStopCmd struct {

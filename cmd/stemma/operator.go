@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/admin"
-	"github.com/corvane-telemetry/stemma/internal/creds"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
 // pollInterval is how often a command that waits asks again, and reports progress.

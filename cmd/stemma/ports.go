@@ -7,7 +7,7 @@ import (
 	"net"
 	"strconv"
 
-	"github.com/corvane-telemetry/stemma/internal/creds"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
 // ports are a node's two listeners, and what others call them.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
 type statusCmd struct {

@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/corvane-telemetry/stemma/internal/bucket"
-	"github.com/corvane-telemetry/stemma/internal/dirlock"
-	"github.com/corvane-telemetry/stemma/internal/disk"
 	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // openStorage fills in cfg's directories and bucket. The caller has locked --dir.

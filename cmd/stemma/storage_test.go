@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/dirlock"
 	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
 )
 
 func openStorageAt(dir, bucket string) (release func(), err error) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"github.com/corvane-telemetry/stemma/internal/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
 type throttleCmd struct {

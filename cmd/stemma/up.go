@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/creds"
-	"github.com/corvane-telemetry/stemma/internal/dirlock"
 	"github.com/corvane-telemetry/stemma/internal/launch"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
 )
 
 type upCmd struct {

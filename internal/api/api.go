@@ -16,11 +16,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/corvane-telemetry/stemma/internal/creds"
-	"github.com/corvane-telemetry/stemma/internal/extent"
-	"github.com/corvane-telemetry/stemma/internal/limits"
-	"github.com/corvane-telemetry/stemma/internal/rows"
-	"github.com/corvane-telemetry/stemma/internal/tenant"
+	"github.com/corvane-telemetry/stemma/internal/api/limits"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
 // DefaultWriteMemoryBytes is the default of Config.WriteMemoryBytes.

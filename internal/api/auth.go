@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/corvane-telemetry/stemma/internal/creds"
-	"github.com/corvane-telemetry/stemma/internal/tenant"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
 // anyAccess is met by every valid token. It guards /metrics, which names no

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/api"
-	"github.com/corvane-telemetry/stemma/internal/creds"
-	"github.com/corvane-telemetry/stemma/internal/tenant"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
 // guarded is a front with credentials. Its read and admin handlers record

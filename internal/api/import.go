@@ -7,7 +7,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/jsonl"
+	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
 )
 
 const (

@@ -17,9 +17,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/corvane-telemetry/stemma/internal/api"
-	"github.com/corvane-telemetry/stemma/internal/jsonl"
-	"github.com/corvane-telemetry/stemma/internal/rows"
-	"github.com/corvane-telemetry/stemma/internal/rows/rowstest"
+	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 )
 
 const upLine = `{"metric":{"__name__":"up"},"values":[1],"timestamps":[1800000000000]}` + "\n"

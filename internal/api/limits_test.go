@@ -24,10 +24,10 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/corvane-telemetry/stemma/internal/api"
-	"github.com/corvane-telemetry/stemma/internal/intake"
-	"github.com/corvane-telemetry/stemma/internal/jsonl"
-	"github.com/corvane-telemetry/stemma/internal/memory"
-	"github.com/corvane-telemetry/stemma/internal/rows"
+	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
+	"github.com/corvane-telemetry/stemma/internal/api/parse"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 )
 
 // endless yields one byte for ever.
@@ -83,11 +83,11 @@ func TestInputFarPastEachLimit(t *testing.T) {
 	check("gzip", otlp, of(bytes.Repeat(gzipped(t, zeros), copies)), append(protobuf, "Content-Encoding", "gzip"), tooLarge, "limit of 64 MiB")
 	check("line", "/api/v1/import", io.LimitReader(endless('1'), 10*jsonl.MaxLineBytes), nil, tooLarge, "line 1 is over the limit of 10 MiB")
 
-	long := strings.Repeat("x", 10*intake.MaxLabelsBytes)
+	long := strings.Repeat("x", 10*parse.MaxLabelsBytes)
 	check("label", write, of(v1(t, one(now, "up", "a", long))), nil, http.StatusBadRequest, "limit of 65536 bytes")
 	check("tenant", write, of(v1(t)), []string{"X-Scope-OrgID", long[:1500]}, http.StatusBadRequest, "limit of 150")
 	wide := one(now, "up")
-	wide.Histograms = []prompb.Histogram{{Timestamp: now, PositiveDeltas: make([]int64, 10*intake.MaxHistogramBytes)}}
+	wide.Histograms = []prompb.Histogram{{Timestamp: now, PositiveDeltas: make([]int64, 10*parse.MaxHistogramBytes)}}
 	check("histogram", write, of(v1(t, wide)), nil, http.StatusBadRequest, "over the limit of 65536")
 
 	// Small bodies that would take gigabytes to hold.

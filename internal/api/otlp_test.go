@@ -16,8 +16,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-telemetry/stemma/internal/api"
-	"github.com/corvane-telemetry/stemma/internal/rows"
-	"github.com/corvane-telemetry/stemma/internal/rows/rowstest"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 )
 
 func gzipped(t testing.TB, raw []byte) []byte {

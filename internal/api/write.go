@@ -8,10 +8,10 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/intake"
-	"github.com/corvane-telemetry/stemma/internal/limits"
-	"github.com/corvane-telemetry/stemma/internal/rows"
-	"github.com/corvane-telemetry/stemma/internal/tenant"
+	"github.com/corvane-telemetry/stemma/internal/api/limits"
+	"github.com/corvane-telemetry/stemma/internal/api/parse"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
 // saveTimeout is below the 30 s after which Prometheus gives up by default, so
@@ -34,7 +34,7 @@ type request struct {
 	lanes     lanes
 	inLane    bool
 	quota     limits.Quota
-	collector *intake.Collector
+	collector *parse.Collector
 	// What has been saved so far.
 	samples, histograms int
 }
@@ -43,7 +43,7 @@ type request struct {
 // the rejects is saved.
 type outcome struct {
 	saved   int
-	rejects intake.Rejects
+	rejects parse.Rejects
 	failure *statusError
 }
 
@@ -75,7 +75,7 @@ func (s *server) writeHandler(p protocol) http.Handler {
 		name := tenant.From(r.Context())
 		q := &request{Request: r, response: w, lanes: s.lanes, lease: lease{budget: s.memory, tenant: name}}
 		defer q.lease.release()
-		q.collector = intake.NewCollector(s.Table, s.rules(q))
+		q.collector = parse.NewCollector(s.Table, s.rules(q))
 		defer q.collector.Close()
 
 		var err error
@@ -109,12 +109,12 @@ func asFailure(err error) *statusError {
 }
 
 // rules renews the request's quota and returns what its rows are held to now.
-func (s *server) rules(q *request) intake.Rules {
+func (s *server) rules(q *request) parse.Rules {
 	q.quota = s.Limits.Quota(q.lease.tenant, time.Now())
-	return intake.Rules{
+	return parse.Rules{
 		Tenant:  q.lease.tenant,
 		MinTime: s.Horizon().Start(),
-		MaxTime: s.Now().Add(intake.MaxAhead).UnixMilli(),
+		MaxTime: s.Now().Add(parse.MaxAhead).UnixMilli(),
 		Quota:   q.quota,
 		Reserve: q.lease.grow,
 	}

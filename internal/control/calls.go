@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/corvane-telemetry/stemma/internal/extent"
-	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 // beatsPerSilence is how many beats a node must miss before it is quiet.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/rpc"
-	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // askTimeout is how long each control process has to answer a Client.

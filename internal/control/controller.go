@@ -10,10 +10,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/corvane-telemetry/stemma/internal/placement"
-	"github.com/corvane-telemetry/stemma/internal/quorum"
-	"github.com/corvane-telemetry/stemma/internal/rpc"
-	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // Name is what every control process calls its rpc.Endpoint.

@@ -3,7 +3,7 @@ package control
 import (
 	"cmp"
 
-	"github.com/corvane-telemetry/stemma/internal/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
 )
 
 // trustedAfter is how long a member must have watched a shard for longer not to count.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
 )
 
 func measured(bytes, rate int64, watched time.Duration) *placement.Load {

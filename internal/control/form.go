@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/corvane-telemetry/stemma/internal/placement"
-	"github.com/corvane-telemetry/stemma/internal/quorum"
-	"github.com/corvane-telemetry/stemma/internal/rpc"
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
 // Empty nodes before a control that has lost its data look just like a new cluster, and

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/quorum"
-	"github.com/corvane-telemetry/stemma/internal/rpc"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
 // ErrRefused marks an operator's request that no control process would carry out.

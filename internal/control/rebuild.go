@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 // rebuildGap puts a rebuild's epoch above any that the lost control issued and no witness saw.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/extent"
-	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 // head is the cluster-wide entry. Every transaction rewrites it and is guarded by its last value.

@@ -16,10 +16,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/corvane-telemetry/stemma/internal/bucket"
-	"github.com/corvane-telemetry/stemma/internal/creds"
-	"github.com/corvane-telemetry/stemma/internal/disk"
-	"github.com/corvane-telemetry/stemma/internal/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // These apply to a new cluster whose Config leaves them out.

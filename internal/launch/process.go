@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/dirlock"
-	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // watchPoll is how often Watch looks at its processes.

@@ -10,21 +10,21 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/corvane-telemetry/stemma/internal/admin"
-	"github.com/corvane-telemetry/stemma/internal/bucket"
-	"github.com/corvane-telemetry/stemma/internal/compact"
-	"github.com/corvane-telemetry/stemma/internal/disk"
-	"github.com/corvane-telemetry/stemma/internal/extent"
-	"github.com/corvane-telemetry/stemma/internal/gauge"
-	"github.com/corvane-telemetry/stemma/internal/ingest"
-	"github.com/corvane-telemetry/stemma/internal/member"
-	"github.com/corvane-telemetry/stemma/internal/query"
-	"github.com/corvane-telemetry/stemma/internal/quorum"
-	"github.com/corvane-telemetry/stemma/internal/repair"
-	"github.com/corvane-telemetry/stemma/internal/rows"
-	"github.com/corvane-telemetry/stemma/internal/rpc"
-	"github.com/corvane-telemetry/stemma/internal/sched"
-	"github.com/corvane-telemetry/stemma/internal/store"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/ingest"
+	"github.com/corvane-telemetry/stemma/internal/node/member"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/repair"
+	"github.com/corvane-telemetry/stemma/internal/node/shardload"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/compact"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // seriesAge is how often series that have ended are let go.
@@ -96,7 +96,7 @@ type Node struct {
 	// failed is closed, after failure is set, if the node stops by itself.
 	failed  chan struct{}
 	failure error
-	gauge   *gauge.Gauge
+	gauge   *shardload.Gauge
 }
 
 // Open reads the node's disk and builds the node. It writes nothing and serves nobody until Start.
@@ -121,7 +121,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n.life, n.halt = context.WithCancel(context.WithoutCancel(ctx))
-	n.gauge = gauge.New(rt, n.Store)
+	n.gauge = shardload.New(rt, n.Store)
 	n.Session = member.NewSession(member.SessionConfig{View: n.View, Store: n.Store, Log: log, Self: cfg.Self, Controls: cfg.Controls, Reports: n.reports})
 	n.Router = ingest.New(n.life, ingest.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,

@@ -7,14 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/bucket"
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simsched"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/quorum"
-	"github.com/corvane-telemetry/stemma/internal/rpc"
-	"github.com/corvane-telemetry/stemma/internal/sim/simdisk"
-	"github.com/corvane-telemetry/stemma/internal/sim/simnet"
-	"github.com/corvane-telemetry/stemma/internal/sim/simsched"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 )
 
 // A start registers and the reply is lost. A dead start's delayed registration

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/extent"
-	"github.com/corvane-telemetry/stemma/internal/sim"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 )
 
 // afterSaving plays a story that begins with one write on all three members.

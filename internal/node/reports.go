@@ -2,8 +2,8 @@ package node
 
 import (
 	"github.com/corvane-telemetry/stemma/internal/control"
-	"github.com/corvane-telemetry/stemma/internal/extent"
-	"github.com/corvane-telemetry/stemma/internal/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 )
 
 // reports describes this node's shards to control.

@@ -26,7 +26,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
-	"github.com/corvane-telemetry/stemma/internal/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // The subdirectories of a control process's directory.

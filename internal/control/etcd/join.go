@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
-	"github.com/corvane-telemetry/stemma/internal/rpc"
-	"github.com/corvane-telemetry/stemma/internal/sched"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // The calls between control processes.

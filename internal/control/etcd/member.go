@@ -25,7 +25,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
-	"github.com/corvane-telemetry/stemma/internal/creds"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
 const (

@@ -1,0 +1,121 @@
+package jsonl
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"unicode/utf8"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+// Line is one parsed line. Its labels are as written: perhaps unsorted, empty
+// or repeated. Its histograms have not been validated.
+type Line struct {
+	Labels []labels.Label
+	rows.Samples
+}
+
+// Parse reads one line. The line that [AppendError] writes is an error. The
+// line that ends an export with a known loss has no samples.
+func Parse(text []byte) (Line, error) {
+	if !utf8.Valid(text) {
+		return Line{}, errors.New("not valid UTF-8")
+	}
+	var in struct {
+		Error      *string      `json:"error"`
+		IsPartial  bool         `json:"isPartial"`
+		Metric     labelList    `json:"metric"`
+		Values     []exactFloat `json:"values"`
+		Timestamps []int64      `json:"timestamps"`
+		further
+	}
+	if err := json.Unmarshal(text, &in); err != nil {
+		return Line{}, explain(err)
+	}
+	count := len(in.Values)
+	switch {
+	case in.Error != nil:
+		return Line{}, fmt.Errorf("the export that wrote this stream failed, so rows are missing: %.200s", *in.Error)
+	case in.IsPartial && in.Metric == nil && count == 0:
+		return Line{}, nil
+	case in.Metric == nil || count == 0:
+		return Line{}, errors.New(`a line needs "metric", "values" and "timestamps"`)
+	case count != len(in.Timestamps):
+		return Line{}, fmt.Errorf("%d values for %d timestamps", count, len(in.Timestamps))
+	case !within(in.NaNBits, count) || !within(in.Starts, count) || !within(in.Histograms, count):
+		return Line{}, fmt.Errorf("nan_bits, start_timestamps or histograms names a sample beyond the line's %d", count)
+	}
+
+	line := Line{Labels: in.Metric, Samples: rows.Samples{Times: in.Timestamps[:0], Values: make([]uint64, 0, count)}}
+	for i, v := range in.Values {
+		if nan, ok := in.NaNBits[i]; ok {
+			v = nan
+		}
+		bits := math.Float64bits(float64(v))
+		var extra rows.Extra
+		if text, ok := in.Histograms[i]; ok {
+			var err error
+			if extra, err = parseHistogram(text); err != nil {
+				return Line{}, fmt.Errorf("histogram %d: %w", i, explain(err))
+			}
+			bits = extra.Value()
+		}
+		extra.Start = in.Starts[i]
+		line.Append(in.Timestamps[i], bits, rows.EncodeExtra(extra))
+	}
+	return line, nil
+}
+
+// explain rewords the JSON decoder's errors, which speak of Go's types.
+func explain(err error) error {
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		switch wrong.Field {
+		case "":
+			return fmt.Errorf("want one JSON object on each line, found %s", wrong.Value)
+		case "timestamps":
+			return fmt.Errorf("timestamps must be an array of whole milliseconds, found %.40s", wrong.Value)
+		}
+		return fmt.Errorf("%s cannot be %.40s", wrong.Field, wrong.Value)
+	}
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("want one JSON object on each line, but at byte %d: %w", syntax.Offset, err)
+	}
+	return err
+}
+
+func within[T any](byIndex map[int]T, count int) bool {
+	for index := range byIndex {
+		if index < 0 || index >= count {
+			return false
+		}
+	}
+	return true
+}
+
+// labelList is a JSON object of strings. Unlike a map, it keeps a repeated name
+// for validation to find.
+type labelList []labels.Label
+
+// UnmarshalJSON implements [json.Unmarshaler].
+func (list *labelList) UnmarshalJSON(text []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	if open, _ := decoder.Token(); open != json.Delim('{') {
+		return errors.New(`"metric" must be an object of labels`)
+	}
+	for decoder.More() {
+		// The outer decoder has checked the syntax.
+		name, _ := decoder.Token()
+		token, _ := decoder.Token()
+		value, ok := token.(string)
+		if !ok {
+			return fmt.Errorf("the value of label %.40q must be a string", name)
+		}
+		*list = append(*list, labels.Label{Name: fmt.Sprint(name), Value: value})
+	}
+	return nil
+}

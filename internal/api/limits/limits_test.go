@@ -1,0 +1,111 @@
+package limits_test
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/api/limits"
+	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
+)
+
+func load(t *testing.T, text string) (registry *limits.Registry, path string, err error) {
+	path = filepath.Join(t.TempDir(), "limits.yml")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	registry, err = limits.Load(path, slog.New(slog.DiscardHandler), nil)
+	return registry, path, err
+}
+
+func TestATenantOverridesTheDefaultKeyByKey(t *testing.T) {
+	registry, _, err := load(t, `
+default: {rows_per_second: 10, active_series: 20, label_value_bytes: 30}
+tenants:
+  big: {rows_per_second: 1_000_000, active_series: 0, query_timeout: 2m}
+  42:
+`)
+	require.NoError(t, err)
+	usual := limits.Limits{RowsPerSecond: 10, ActiveSeries: 20, Labels: limits.Labels{LabelValueBytes: 30}}
+	require.Equal(t, usual, registry.Of("small"))
+	require.Equal(t, usual, registry.Of("42"))
+	require.Equal(t, limits.Limits{RowsPerSecond: 1_000_000, Labels: usual.Labels, QueryTimeout: model.Duration(2 * time.Minute)}, registry.Of("big"))
+}
+
+func TestBadFilesNameTheFault(t *testing.T) {
+	for text, phrase := range map[string]string{
+		"":                                   "empty",
+		"defaults: {}":                       "defaults",
+		"tenants:\n  a: {active_serie: 1}":   "line 2: field active_serie",
+		"default: {active_series: -1}":       "-1",
+		"default: {query_timeout: soon}":     "soon",
+		"tenants: {a|b: {}}":                 "one tenant",
+		"tenants: {a: {}, a: {}}":            "already defined",
+		"default: {rows_per_second: plenty}": "plenty",
+	} {
+		_, path, err := load(t, text)
+		require.ErrorContains(t, err, phrase, text)
+		require.ErrorContains(t, err, path)
+	}
+}
+
+func TestEditsTakeEffectAndBadOnesDoNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		registry, path, err := load(t, "default: {active_series: 1}")
+		require.NoError(t, err)
+		go registry.Run(t.Context())
+		for _, edit := range []struct {
+			text string
+			want uint32
+		}{{"default: {active_series: 2}", 2}, {"default: {active_ser", 2}, {"", 2}, {"default: {}", 0}} {
+			require.NoError(t, os.WriteFile(path, []byte(edit.text), 0o600))
+			time.Sleep(3 * time.Second)
+			require.Equal(t, edit.want, registry.Of("a").ActiveSeries, edit.text)
+		}
+	})
+}
+
+func TestAnIdleSeriesMakesRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		registry, _, err := load(t, "default: {active_series: 2}")
+		require.NoError(t, err)
+		go registry.Run(t.Context())
+		admit := func(metric string) bool { return registry.Quota("a", time.Now()).AdmitSeries(rowstest.Labels(metric)) }
+
+		require.True(t, admit("idle"))
+		for range 2 {
+			require.True(t, admit("busy"))
+			require.False(t, admit("new"))
+			time.Sleep(limits.ActiveFor/2 + time.Minute)
+		}
+		require.True(t, admit("new"))
+		count, top := registry.Quota("a", time.Now()).Active()
+		require.Equal(t, 2, count)
+		require.Equal(t, []limits.MetricCount{{Metric: "busy", Series: 1}, {Metric: "new", Series: 1}}, top)
+	})
+}
+
+func TestALargeRequestPassesAndIsPaidForAfterwards(t *testing.T) {
+	registry, _, err := load(t, "default: {rows_per_second: 100}")
+	require.NoError(t, err)
+	start := time.Now()
+	at := func(d time.Duration) limits.Quota { return registry.Quota("a", start.Add(d)) }
+
+	require.Zero(t, at(0).TakeRows(3000))
+	require.InDelta(t, 20, at(0).TakeRows(1).Seconds(), 0.1)
+	require.InDelta(t, 5, at(15*time.Second).TakeRows(1).Seconds(), 0.1)
+	at(15 * time.Second).ReturnRows(3000)
+	require.Zero(t, at(15*time.Second).TakeRows(1))
+}
+
+func TestNoFileMeansNoLimits(t *testing.T) {
+	registry, err := limits.Load("", nil, nil)
+	require.NoError(t, err)
+	quota := registry.Quota("a", time.Now())
+	require.Zero(t, quota.TakeRows(1<<40))
+	require.True(t, quota.AdmitSeries(rowstest.Labels("up")))
+}

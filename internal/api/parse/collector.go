@@ -1,0 +1,195 @@
+// Package parse turns the bodies of write requests into batches of valid rows.
+//
+// There is one parser for each protocol. All feed a [Collector], which applies
+// the rules that rows must meet, keeps the good ones and describes the bad.
+// A parser returns an error only when it cannot go on; a bad row is not one.
+package parse
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/api/limits"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+// Limits on every tenant's rows.
+const (
+	// MaxAhead is how far past the present a row's time may be.
+	MaxAhead = 10 * time.Minute
+	// MaxLabelsBytes bounds the encoded labels of one series: their names and
+	// values, and six or more bytes for each label.
+	MaxLabelsBytes = 64 << 10
+	// MaxHistogramBytes bounds one native histogram, as sent and as stored.
+	MaxHistogramBytes = 64 << 10
+)
+
+const (
+	// rowMemoryBytes is charged for each row: it is held while the collector
+	// grows, in the finished batch, and on its way to the replicas.
+	rowMemoryBytes = 96
+	// seriesMemoryBytes is charged, with the labels, for each new series.
+	seriesMemoryBytes = 96
+	// reserveStepBytes is how much is charged between calls of Rules.Reserve.
+	reserveStepBytes = 64 << 10
+	// maxPooledItems keeps one huge request from pinning its buffers.
+	maxPooledItems = 1 << 16
+)
+
+// Rules is what a request's rows are held to.
+type Rules struct {
+	Tenant string
+	// MinTime and MaxTime are the first and last accepted millisecond.
+	MinTime, MaxTime int64
+	Quota            limits.Quota
+	// Reserve, if set, is told of the memory that parsing takes as it grows.
+	// An error stops the parser, which returns it.
+	Reserve func(bytes int64) error
+}
+
+// checkEverySeries reports whether even the series that the table knows may be refused.
+func (r *Rules) checkEverySeries() bool {
+	return r.Quota.ActiveSeries != 0 || r.Quota.Labels != limits.Labels{}
+}
+
+// Collector gathers the rows of one request. A parser starts a series, adds
+// its rows, and at the end calls finish.
+//
+// Series are settled a chunk at a time: looked up together, and checked and
+// interned if new. Only series with a good row are, so rejected input leaves
+// nothing behind.
+type Collector struct {
+	table *rows.Table
+	rules Rules
+
+	// batch has the rows of settled series, then the samples of pending ones:
+	// batch.Series is shorter than batch.Times until they are settled.
+	batch   rows.Batch
+	pending chunk
+	rejects Rejects
+
+	lastStart      int64
+	lastStartExtra string // the encoding of lastStart
+
+	unreserved int
+	err        error // why the parser must stop
+
+	// Scratch space.
+	pairs     []labels.Label
+	pairBytes int
+	symbols   []string
+	usual     usualChunk
+}
+
+var collectors = sync.Pool{New: func() any { return new(Collector) }}
+
+// NewCollector returns an empty collector that interns series in table.
+// Calling Close afterwards lets its buffers be used again.
+func NewCollector(table *rows.Table, rules Rules) *Collector {
+	c := collectors.Get().(*Collector)
+	c.table, c.rules = table, rules
+	return c
+}
+
+// Close ends the use of c. What Rejects returned stays valid.
+func (c *Collector) Close() {
+	if max(cap(c.batch.Times), cap(c.symbols), cap(c.pairs), cap(c.pending.arena)/16) > maxPooledItems {
+		return
+	}
+	c.batch.Reset()
+	clear(c.pairs[:cap(c.pairs)])
+	clear(c.symbols)
+	*c = Collector{batch: c.batch, pending: chunk{arena: c.pending.arena[:0]}, pairs: c.pairs[:0], symbols: c.symbols[:0]}
+	collectors.Put(c)
+}
+
+// SetRules replaces the rules. A long import calls it as time passes.
+func (c *Collector) SetRules(rules Rules) { c.rules = rules }
+
+// Len returns the number of good rows.
+func (c *Collector) Len() int { return c.batch.Len() }
+
+// Clear drops the good rows so far.
+func (c *Collector) Clear() { c.batch.Reset() }
+
+// Batch returns the good rows so far, and says how many of them are native
+// histograms. They are valid until c is next used.
+func (c *Collector) Batch() (batch *rows.Batch, histograms int) {
+	batch = &c.batch
+	for _, extra := range batch.Extras {
+		if rows.IsHistogram(extra) {
+			histograms++
+		}
+	}
+	return batch, histograms
+}
+
+// Rejects describes the bad rows so far.
+func (c *Collector) Rejects() Rejects { return c.rejects }
+
+// add adds one row of the current series, or rejects it.
+func (c *Collector) add(t int64, value uint64, extra string) {
+	if t < c.rules.MinTime || t > c.rules.MaxTime {
+		c.rejectTime(t)
+		return
+	}
+	c.batch.Append(t, value, extra)
+	c.pending.rows[c.pending.count-1]++
+	c.charge(rowMemoryBytes + 2*len(extra))
+}
+
+// addHistogram adds a row that holds a native histogram, if that is valid.
+func (c *Collector) addHistogram(t int64, extra rows.Extra) {
+	var err error
+	if extra.Histogram != nil {
+		err = extra.Histogram.Validate()
+	} else {
+		err = extra.FloatHistogram.Validate()
+	}
+	if err != nil {
+		c.rejectRow(BadHistogram, func() string { return fmt.Sprintf("at %d: %v", t, err) })
+		return
+	}
+	if encoded := rows.EncodeExtra(extra); c.histogramFits(len(encoded)) {
+		c.add(t, extra.Value(), encoded)
+	}
+}
+
+// histogramFits rejects a row unless its histogram is within the limit.
+func (c *Collector) histogramFits(size int) bool {
+	if size > MaxHistogramBytes {
+		c.rejectRow(BadHistogram, func() string {
+			return fmt.Sprintf("a histogram of %d bytes is over the limit of %d", size, MaxHistogramBytes)
+		})
+	}
+	return size <= MaxHistogramBytes
+}
+
+func (c *Collector) rejectTime(t int64) {
+	reason, bound, text := TooOld, c.rules.MinTime, "before the retention horizon"
+	if t > c.rules.MaxTime {
+		reason, bound, text = TooNew, c.rules.MaxTime, "past the limit of 10 minutes ahead"
+	}
+	c.rejectRow(reason, func() string {
+		return fmt.Sprintf("time %d ms (%s) is %s, %s", t, formatTime(t), text, formatTime(bound))
+	})
+}
+
+func formatTime(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
+
+// charge accounts for memory. A refusal is left in c.err for the parser.
+func (c *Collector) charge(bytes int) {
+	if c.unreserved += bytes; c.unreserved >= reserveStepBytes {
+		c.reserve()
+	}
+}
+
+func (c *Collector) reserve() {
+	if c.err == nil && c.rules.Reserve != nil {
+		c.err = c.rules.Reserve(int64(c.unreserved))
+	}
+	c.unreserved = 0
+}

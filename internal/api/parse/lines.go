@@ -1,0 +1,43 @@
+package parse
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+// lineMemoryFactor is the memory that parsing a line may take, per byte.
+const lineMemoryFactor = 8
+
+// Line collects the rows of one line of an import. A line that cannot be
+// parsed is rejected, by its number, and the import goes on.
+func (c *Collector) Line(number int, text []byte) error {
+	text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff")))
+	if c.charge(lineMemoryFactor * len(text)); c.err != nil || len(text) == 0 {
+		return c.err
+	}
+	line, err := jsonl.Parse(text)
+	if err != nil {
+		c.rejects.add(BadLine, 1, func() string { return fmt.Sprintf("line %d: %v", number, err) })
+		return nil
+	}
+	c.beginLabels()
+	for _, l := range line.Labels {
+		c.addLabel(l.Name, l.Value)
+	}
+	c.startSeries()
+	for i := 0; i < line.Len() && c.err == nil; i++ {
+		if !rows.IsHistogram(line.Extra(i)) {
+			c.add(line.Times[i], line.Values[i], line.Extra(i))
+			continue
+		}
+		extra, err := rows.DecodeExtra(line.Extra(i))
+		if err != nil {
+			return err
+		}
+		c.addHistogram(line.Times[i], extra)
+	}
+	return c.finish()
+}

@@ -1,0 +1,107 @@
+package parse
+
+import (
+	"fmt"
+	"iter"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
+)
+
+// Reason is why a row was rejected.
+type Reason uint8
+
+// The reasons for rejecting a row. None goes away on an immediate retry.
+const (
+	accepted Reason = iota
+	TooOld
+	TooNew
+	BadLabels
+	LabelLimit
+	TooManySeries
+	BadHistogram
+	// Untranslatable is an OTLP point that has no form as rows.
+	Untranslatable
+	// BadLine is a line of an import, which counts as one row.
+	BadLine
+	reasonCount
+)
+
+// String returns the reason's name in metrics and messages.
+func (r Reason) String() string {
+	return [reasonCount]string{
+		"accepted", "too_old", "too_new", "bad_labels", "label_limit",
+		"active_series", "bad_histogram", "untranslatable", "bad_line",
+	}[r]
+}
+
+const (
+	// examplesPerReason keeps one common fault from hiding the others.
+	examplesPerReason = 3
+	maxShownLabels    = 12
+)
+
+// Rejects counts a request's bad rows and describes the first few of each kind.
+type Rejects struct {
+	rows      [reasonCount]int
+	described [reasonCount]uint8
+	examples  []string
+}
+
+// Len returns the number of rejected rows.
+func (r *Rejects) Len() int {
+	total := 0
+	for _, n := range r.rows {
+		total += n
+	}
+	return total
+}
+
+// Counts yields each reason that occurred, with its number of rows.
+func (r *Rejects) Counts() iter.Seq2[Reason, int] {
+	return func(yield func(Reason, int) bool) {
+		for reason, n := range r.rows {
+			if n > 0 && !yield(Reason(reason), n) {
+				return
+			}
+		}
+	}
+}
+
+// String returns a line of totals, and then a line for each example.
+func (r *Rejects) String() string {
+	var totals []string
+	for reason, n := range r.Counts() {
+		totals = append(totals, fmt.Sprintf("%s: %d", reason, n))
+	}
+	return fmt.Sprintf("rejected %d (%s)\n%s", r.Len(), strings.Join(totals, ", "), strings.Join(r.examples, "\n"))
+}
+
+// add counts rows, and calls describe only if another example is wanted.
+func (r *Rejects) add(reason Reason, rows int, describe func() string) {
+	r.rows[reason] += rows
+	if r.described[reason] < examplesPerReason {
+		r.described[reason]++
+		r.examples = append(r.examples, describe())
+	}
+}
+
+// rejectRow rejects one row of the current series.
+func (c *Collector) rejectRow(reason Reason, why func() string) {
+	c.rejects.add(reason, 1, func() string { return describeSeries(fields.View(c.pending.labels[c.pending.count-1])) + ": " + why() })
+}
+
+// describeSeries prints labels, which may be invalid or huge, on a short line.
+func describeSeries(encoded string) string {
+	var shown []string
+	for name, value := range rows.AllLabels(encoded) {
+		if len(shown) == maxShownLabels {
+			shown = append(shown, "...")
+			break
+		}
+		quotedName := fmt.Sprintf("%.40q", name)
+		shown = append(shown, fmt.Sprintf("%s=%.60q", quotedName[1:len(quotedName)-1], value))
+	}
+	return "{" + strings.Join(shown, ", ") + "}"
+}

@@ -1,0 +1,171 @@
+package parse
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
+)
+
+// maxArenaBytes ends a chunk of very long labels early.
+const maxArenaBytes = 256 << 10
+
+// chunk is the series that wait to be settled. The last is the current one.
+type chunk struct {
+	count int
+	// labels are canonical and lie in arena, or are raw: the label fields of a
+	// remote write 1.0 series as they were sent. They are nil once refused.
+	labels [rows.ChunkSeries][]byte
+	raw    [rows.ChunkSeries]bool
+	rows   [rows.ChunkSeries]int
+	arena  []byte
+}
+
+// startRaw starts a series from label fields that are probably canonical. If
+// the table has them, they need no parsing, sorting or validating.
+func (c *Collector) startRaw(fields []byte) {
+	c.makeRoom()
+	c.pending.push(fields, true)
+}
+
+// startSeries starts the series with the labels in c.pairs.
+func (c *Collector) startSeries() { c.pending.push(c.encodePairs(), false) }
+
+// makeRoom comes before a series is started. It overwrites c.pairs.
+func (c *Collector) makeRoom() {
+	if c.pending.count == rows.ChunkSeries || len(c.pending.arena) > maxArenaBytes {
+		c.settle()
+	}
+}
+
+func (p *chunk) push(labels []byte, raw bool) {
+	p.labels[p.count], p.raw[p.count], p.rows[p.count] = labels, raw, 0
+	p.count++
+}
+
+// finish ends a parser's work, and returns its result. Afterwards nothing that
+// will be used refers to the body.
+func (c *Collector) finish() error {
+	c.settle()
+	return c.err
+}
+
+// settle gives the pending rows their series, or rejects them.
+func (c *Collector) settle() {
+	p := &c.pending
+	if p.count == 0 {
+		return
+	}
+	labels := p.labels[:p.count]
+	for i := range labels {
+		if p.rows[i] == 0 {
+			labels[i] = nil
+		}
+	}
+	var series [rows.ChunkSeries]*rows.Series
+	c.table.LookupAll(c.rules.Tenant, labels, series[:])
+
+	rewritten := false
+	for i, sent := range labels {
+		if series[i] == nil && sent != nil && p.raw[i] && !isCanonical(fields.View(sent)) {
+			c.readLabelFields(sent)
+			labels[i], rewritten = c.encodePairs(), true
+		}
+	}
+	if rewritten {
+		c.table.LookupAll(c.rules.Tenant, labels, series[:])
+	}
+
+	limited := c.rules.checkEverySeries()
+	for i, encoded := range labels {
+		if encoded == nil || series[i] != nil && !limited {
+			continue
+		}
+		if reason, why := c.check(fields.View(encoded), series[i] == nil); why != nil {
+			c.rejects.add(reason, p.rows[i], func() string { return describeSeries(fields.View(encoded)) + ": " + why() })
+			labels[i], series[i] = nil, nil
+		} else if series[i] == nil {
+			c.charge(seriesMemoryBytes + len(encoded))
+		}
+	}
+	switch {
+	case c.err != nil:
+	case slices.ContainsFunc(p.rows[:p.count], func(n int) bool { return n > 1 }):
+		// A series without a Ref would be spelled out again for each of its rows.
+		c.table.InternAll(c.rules.Tenant, labels, series[:])
+	default:
+		c.table.AdmitAll(c.rules.Tenant, labels, series[:])
+	}
+	c.assignRows(series[:p.count])
+	p.count, p.arena = 0, p.arena[:0]
+}
+
+// assignRows gives each pending sample its series, and drops it if that is nil.
+func (c *Collector) assignRows(series []*rows.Series) {
+	b := &c.batch
+	from := len(b.Series)
+	for i, s := range series {
+		for end := from + c.pending.rows[i]; from < end; from++ {
+			if s == nil {
+				continue
+			}
+			if to := len(b.Series); to != from {
+				b.Times[to], b.Values[to] = b.Times[from], b.Values[from]
+				if len(b.Extras) > 0 {
+					b.Extras[to] = b.Extras[from]
+				}
+			}
+			b.Series = append(b.Series, s)
+		}
+	}
+	kept := len(b.Series)
+	b.Times, b.Values, b.Extras = b.Times[:kept], b.Values[:kept], b.Extras[:min(kept, len(b.Extras))]
+}
+
+// isCanonical reports whether label fields are sorted and laid out canonically.
+func isCanonical(fields string) bool {
+	for previous := ""; fields != ""; {
+		name, _, rest, ok := rows.CutLabel(fields)
+		if !ok || name < previous {
+			return false
+		}
+		previous, fields = name, rest
+	}
+	return true
+}
+
+// encodePairs sorts c.pairs, and returns their encoding, which is not nil.
+func (c *Collector) encodePairs() []byte {
+	slices.SortFunc(c.pairs, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })
+	arena := slices.Grow(c.pending.arena, 1)
+	start := len(arena)
+	for _, l := range c.pairs {
+		arena = rows.AppendLabel(arena, l.Name, l.Value)
+	}
+	c.pending.arena = arena
+	// Remote write 2.0 can name long labels in a few bytes. Charging for what
+	// they expand to bounds a request's time as well as its memory.
+	c.charge((len(arena) - start) / 4)
+	return arena[start:]
+}
+
+// beginLabels comes before the addLabel calls for a new series.
+func (c *Collector) beginLabels() {
+	c.makeRoom()
+	c.pairs, c.pairBytes = c.pairs[:0], 0
+}
+
+// addLabel adds to c.pairs. It keeps only enough of oversized labels for them
+// to be refused, however many or long they are.
+func (c *Collector) addLabel(name, value string) {
+	const leastOverheadBytes = 6
+	if value == "" || c.pairBytes > MaxLabelsBytes {
+		return
+	}
+	name, value = name[:min(len(name), MaxLabelsBytes)], value[:min(len(value), MaxLabelsBytes)]
+	c.pairs = append(c.pairs, labels.Label{Name: name, Value: value})
+	c.pairBytes += leastOverheadBytes + len(name) + len(value)
+}

@@ -1,0 +1,164 @@
+// Package prom serves the reading half of the Prometheus HTTP API, and the
+// export of raw rows. PromQL runs on the upstream engine, over package query.
+package prom
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+)
+
+// MaxRequestBytes bounds a request's form, and so the text of a query.
+const MaxRequestBytes = 256 << 10
+
+// Config is what an API is made of. Only Reader is required.
+type Config struct {
+	Reader *query.Reader
+	// Limits returns a tenant's current limits.
+	Limits func(tenant string) Limits
+	// MemoryBytes bounds the rows that all running queries hold. A query that
+	// would exceed it gets a 503. Zero means DefaultMemoryBytes.
+	MemoryBytes int64
+	// Now is the time of a query that names none.
+	Now func() time.Time
+	// Version is Stemma's own.
+	Version string
+	Metrics prometheus.Registerer
+}
+
+// API is an http.Handler for the paths under /api/v1/ that read. It takes the
+// tenant from the request's context.
+type API struct {
+	cfg     Config
+	mux     *http.ServeMux
+	usage   *usage
+	options promql.EngineOpts
+	engines sync.Map // by sample limit, which is fixed when an engine is made
+}
+
+// New returns an API.
+func New(cfg Config) *API {
+	if cfg.Limits == nil {
+		cfg.Limits = func(string) Limits { return Limits{} }
+	}
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	a := &API{cfg: cfg, mux: http.NewServeMux(), usage: newUsage(cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes), cfg.Metrics)}
+	a.options = promql.EngineOpts{
+		Timeout:                  maxTimeout,
+		NoStepSubqueryIntervalFn: func(int64) int64 { return defaultSubqueryStep.Milliseconds() },
+		EnableAtModifier:         true,
+		EnableNegativeOffset:     true,
+		Parser:                   parser.NewParser(parser.Options{}),
+	}
+	for path, serve := range map[string]func(*call) error{
+		"query":               a.instantQuery,
+		"query_range":         a.rangeQuery,
+		"series":              a.series,
+		"labels":              a.labelNames,
+		"label/{name}/values": a.labelValues,
+		"export":              a.export,
+		"format_query":        a.formatQuery,
+		"status/buildinfo":    a.buildInfo,
+	} {
+		a.handle(path, serve)
+	}
+	for path, data := range emptyAnswers {
+		a.handle(path, func(c *call) error { return c.respond(data) })
+	}
+	a.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		respondError(w, &apiError{http.StatusNotFound, "not_found", fmt.Errorf("%s %s is not served", r.Method, r.URL.Path)})
+	})
+	return a
+}
+
+// ServeHTTP implements http.Handler.
+func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) { a.mux.ServeHTTP(w, r) }
+
+func (a *API) handle(path string, serve func(*call) error) {
+	handler := func(w http.ResponseWriter, r *http.Request) {
+		c, err := a.newCall(w, r)
+		if err == nil {
+			defer c.release()
+			err = serve(c)
+		}
+		if err != nil {
+			respondError(w, err)
+		}
+	}
+	a.mux.HandleFunc("GET /api/v1/"+path, handler)
+	a.mux.HandleFunc("POST /api/v1/"+path, handler)
+}
+
+// call is one request. Its selections share one budget and one list of gaps.
+type call struct {
+	w       http.ResponseWriter
+	r       *http.Request
+	reader  *query.Reader
+	tenant  string
+	partial bool
+	*budget
+	// computed has the series of the selectors that stand for pushed-down results.
+	computed map[*labels.Matcher][]series
+
+	mu              sync.Mutex
+	gaps            query.Gaps
+	warnings, infos []string
+}
+
+func (a *API) newCall(w http.ResponseWriter, r *http.Request) (*call, error) {
+	if len(r.URL.RawQuery) > MaxRequestBytes {
+		return nil, badRequest(&http.MaxBytesError{Limit: MaxRequestBytes})
+	}
+	r.Body = http.MaxBytesReader(w, r.Body, MaxRequestBytes)
+	if err := r.ParseForm(); err != nil {
+		return nil, badRequest(err)
+	}
+	partial, err := param(r, "partial_response", false, strconv.ParseBool)
+	if err != nil {
+		return nil, err
+	}
+	name := tenant.From(r.Context())
+	return &call{
+		w: w, r: r, reader: a.cfg.Reader, tenant: name, partial: partial,
+		budget: a.usage.newBudget(name, a.cfg.Limits(name)),
+	}, nil
+}
+
+// begin admits a call that reads rows, and starts its clock.
+func (c *call) begin() (context.Context, context.CancelFunc, error) {
+	timeout, err := param(c.r, "timeout", c.limits.Timeout, parseDuration)
+	if err != nil {
+		return nil, nil, err
+	}
+	timeout = min(timeout, c.limits.Timeout)
+	if err := c.admit(); err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeoutCause(c.r.Context(), timeout, timeoutError(timeout))
+	return ctx, cancel, nil
+}
+
+// request returns a selection of the call's tenant, on its budget.
+func (c *call) request(minT, maxT int64) query.Request {
+	return query.Request{Tenant: c.tenant, MinTime: minT, MaxTime: maxT, Partial: c.partial, Charge: c.charge}
+}
+
+func (c *call) noteGaps(gaps query.Gaps) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.gaps.Merge(gaps)
+}

@@ -1,0 +1,72 @@
+package prom
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// The engine limits the samples that a query holds, but not these.
+const (
+	// MaxOperators bounds a query's operators, opening brackets and commas, and so its
+	// depth. Parsing takes time in proportion to the square of that.
+	MaxOperators = 2048
+	// maxFormatOperators does the same for formatting, which takes the cube.
+	maxFormatOperators = 256
+	// MaxSubquerySteps bounds the steps of all a query's subqueries together. The
+	// engine sets memory aside for each step before it counts a single sample.
+	MaxSubquerySteps = 2_000_000
+	// pointsPerStep is about how much that is.
+	pointsPerStep = 4
+
+	// defaultSubqueryStep is the step of a subquery that names none.
+	defaultSubqueryStep = time.Minute
+)
+
+// checkOperators looks only at tokens, and leaves bad ones for the parser to report.
+func checkOperators(text string, limit int) error {
+	if len(text) <= limit {
+		return nil
+	}
+	var item parser.Item
+	for lexer, count := parser.Lex(text), 0; count <= limit; {
+		switch lexer.NextItem(&item); {
+		case item.Typ == parser.EOF || item.Typ == parser.ERROR:
+			return nil
+		case item.Typ.IsOperator() || item.Typ == parser.LEFT_PAREN || item.Typ == parser.LEFT_BRACKET || item.Typ == parser.COMMA:
+			count++
+		}
+	}
+	return badParam("query", fmt.Errorf("the query exceeds the limit of %d operators, brackets and commas", limit))
+}
+
+// admitSubqueries checks the steps of a statement's subqueries, and reserves memory for them.
+func (c *call) admitSubqueries(stmt *parser.EvalStmt) (err error) {
+	var steps float64 // so that no sum overflows
+	parser.Inspect(stmt.Expr, func(node parser.Node, path []parser.Node) error {
+		subquery, ok := node.(*parser.SubqueryExpr)
+		if !ok {
+			return nil
+		}
+		span := float64(stmt.End.UnixMilli()-stmt.Start.UnixMilli()) + float64(subquery.Range.Milliseconds())
+		for _, ancestor := range path {
+			if outer, ok := ancestor.(*parser.SubqueryExpr); ok {
+				span += float64(outer.Range.Milliseconds())
+			}
+		}
+		step := cmp.Or(subquery.Step, defaultSubqueryStep).Milliseconds()
+		if step < 1 {
+			err = badParam("query", errors.New("a subquery's step must be at least 1ms"))
+		} else if steps += span / float64(step); steps > MaxSubquerySteps {
+			err = tooLarge(fmt.Sprintf("%d subquery steps", MaxSubquerySteps))
+		}
+		return err
+	})
+	if err != nil || steps == 0 {
+		return err
+	}
+	return c.reserve(int64(steps) * pointsPerStep)
+}

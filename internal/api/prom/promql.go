@@ -1,0 +1,105 @@
+package prom
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	jsoniter "github.com/json-iterator/go"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+const (
+	// MaxSteps bounds the steps of a range query, as in Prometheus.
+	MaxSteps = 11_000
+	// maxNotes is how many of the engine's warnings, and of its infos, an answer lists.
+	maxNotes = 10
+)
+
+func (a *API) instantQuery(c *call) error {
+	at, err := param(c.r, "time", a.cfg.Now(), parseEvalTime)
+	if err != nil {
+		return err
+	}
+	return a.evaluate(c, func(ctx context.Context, engine *promql.Engine, opts promql.QueryOpts, text string) (promql.Query, error) {
+		return engine.NewInstantQuery(ctx, c, opts, text, at)
+	})
+}
+
+func (a *API) rangeQuery(c *call) error {
+	start, errStart := requiredParam(c.r, "start", parseEvalTime)
+	end, errEnd := requiredParam(c.r, "end", parseEvalTime)
+	step, errStep := requiredParam(c.r, "step", parseDuration)
+	switch err := errors.Join(errStart, errEnd, errStep); {
+	case err != nil:
+		return err
+	case end.Before(start):
+		return errBackwards
+	case step < time.Millisecond:
+		return badParam("step", errors.New("the step must be at least 1ms"))
+	case (end.UnixMilli()-start.UnixMilli())/step.Milliseconds() > MaxSteps:
+		return badRequest(fmt.Errorf("the query exceeds the limit of %d points per series: use a longer step", MaxSteps))
+	}
+	return a.evaluate(c, func(ctx context.Context, engine *promql.Engine, opts promql.QueryOpts, text string) (promql.Query, error) {
+		return engine.NewRangeQuery(ctx, c, opts, text, start, end, step)
+	})
+}
+
+func (a *API) evaluate(c *call, prepare func(context.Context, *promql.Engine, promql.QueryOpts, string) (promql.Query, error)) error {
+	lookback, errLookback := param(c.r, "lookback_delta", 0, parseDuration)
+	limit, errLimit := param(c.r, "limit", 0, parseLimit)
+	text := c.r.Form.Get("query")
+	if err := errors.Join(errLookback, errLimit, checkOperators(text, MaxOperators)); err != nil {
+		return err
+	}
+	ctx, cancel, err := c.begin()
+	if err != nil {
+		return err
+	}
+	defer cancel()
+	q, err := prepare(ctx, a.engine(c.limits.MaxSamples), promql.NewPrometheusQueryOpts(false, lookback, nil), text)
+	if err != nil {
+		return badParam("query", err)
+	}
+	defer q.Close()
+	if err := c.admitSubqueries(q.Statement().(*parser.EvalStmt)); err != nil {
+		return err
+	}
+	result := c.exec(ctx, q)
+	if result.Err != nil {
+		return c.failure(ctx, result.Err)
+	}
+	c.warnings, c.infos = result.Warnings.AsStrings(text, maxNotes, maxNotes)
+	switch value := result.Value.(type) {
+	case promql.Matrix:
+		result.Value = truncate(c, value, limit)
+	case promql.Vector:
+		result.Value = truncate(c, value, limit)
+	}
+	return c.respondWith(func(out *jsoniter.Stream) { writeResult(out, result.Value) })
+}
+
+// engine returns an engine that holds at most maxSamples in one query.
+func (a *API) engine(maxSamples int64) *promql.Engine {
+	engine, ok := a.engines.Load(maxSamples)
+	if !ok {
+		options := a.options
+		options.MaxSamples = int(maxSamples)
+		engine, _ = a.engines.LoadOrStore(maxSamples, promql.NewEngine(options))
+	}
+	return engine.(*promql.Engine)
+}
+
+func (a *API) formatQuery(c *call) error {
+	text := c.r.Form.Get("query")
+	if err := checkOperators(text, maxFormatOperators); err != nil {
+		return err
+	}
+	expr, err := a.options.Parser.ParseExpr(text)
+	if err != nil {
+		return badParam("query", err)
+	}
+	return c.respond(expr.Pretty(0))
+}

@@ -1,0 +1,195 @@
+package prom
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
+)
+
+// pushedQuery is a subexpression that the replicas can evaluate.
+type pushedQuery struct {
+	place    *parser.Expr
+	plan     pushdown.Plan
+	selector *parser.VectorSelector
+	// window is the selector with its range, if it has one.
+	window *parser.MatrixSelector
+	// result is set unless the rows turned out to need the engine.
+	result promql.Matrix
+}
+
+// exec runs a query. The replicas evaluate what they can, and the engine sees each
+// of their results as a selector whose series have a sample at every step.
+func (c *call) exec(ctx context.Context, q promql.Query) *promql.Result {
+	stmt := q.Statement().(*parser.EvalStmt)
+	found := findPushdowns(stmt, &stmt.Expr)
+	if err := together(len(found), func(i int) error { return c.push(ctx, found[i]) }); err != nil {
+		return &promql.Result{Err: err}
+	}
+	var notes annotations.Annotations
+	var result *promql.Result
+	c.computed = map[*labels.Matcher][]series{}
+	for _, p := range found {
+		if p.result == nil {
+			continue
+		}
+		if p.annotate(&notes); p.place == &stmt.Expr {
+			result = &promql.Result{Value: asValue(p.result, stmt)}
+			break
+		}
+		name := &labels.Matcher{Name: rows.MetricName}
+		c.computed[name] = asSeries(p.result, p.plan.Step)
+		*p.place = &parser.VectorSelector{LabelMatchers: []*labels.Matcher{name}, PosRange: (*p.place).PositionRange()}
+	}
+	if result == nil {
+		result = q.Exec(ctx)
+	}
+	result.Warnings.Merge(notes)
+	return result
+}
+
+// findPushdowns returns the largest subexpressions that can be pushed down. It stays
+// out of subqueries and @ modifiers, which are evaluated at other times than the statement's.
+func findPushdowns(stmt *parser.EvalStmt, place *parser.Expr) (found []*pushedQuery) {
+	if p, ok := planPushdown(stmt, place); ok {
+		return []*pushedQuery{p}
+	}
+	var children []*parser.Expr
+	switch e := (*place).(type) {
+	case *parser.ParenExpr:
+		children = append(children, &e.Expr)
+	case *parser.UnaryExpr:
+		children = append(children, &e.Expr)
+	case *parser.AggregateExpr:
+		children = append(children, &e.Expr)
+	case *parser.BinaryExpr:
+		children = append(children, &e.LHS, &e.RHS)
+	case *parser.Call:
+		for i := range e.Args {
+			children = append(children, &e.Args[i])
+		}
+	}
+	for _, child := range children {
+		found = append(found, findPushdowns(stmt, child)...)
+	}
+	return found
+}
+
+func planPushdown(stmt *parser.EvalStmt, place *parser.Expr) (*pushedQuery, bool) {
+	p, expr, window := &pushedQuery{place: place}, *place, stmt.LookbackDelta
+	if e, ok := expr.(*parser.AggregateExpr); ok {
+		p.plan.Op, p.plan.Grouping, p.plan.Without, expr = pushdown.Op(e.Op.String()), e.Grouping, e.Without, e.Expr
+	}
+	if e, ok := expr.(*parser.Call); ok && len(e.Args) == 1 {
+		if p.window, ok = e.Args[0].(*parser.MatrixSelector); ok {
+			p.plan.Func, window, expr = e.Func.Name, p.window.Range, p.window.VectorSelector
+		}
+	}
+	selector, ok := expr.(*parser.VectorSelector)
+	// Functions such as timestamp and absent treat a bare selector specially.
+	if !ok || (expr == *place && place != &stmt.Expr) || selector.Timestamp != nil || selector.Anchored || selector.Smoothed ||
+		window%time.Millisecond != 0 || selector.OriginalOffset%time.Millisecond != 0 || stmt.LookbackDelta < time.Millisecond {
+		return nil, false
+	}
+	start, end := engineMillis(stmt.Start), engineMillis(stmt.End)
+	p.selector, p.plan.Window, p.plan.Step = selector, window.Milliseconds(), max(stmt.Interval.Milliseconds(), 1)
+	p.plan.Start, p.plan.Steps = start-selector.OriginalOffset.Milliseconds(), int((end-start)/p.plan.Step)+1
+	return p, p.plan.Valid() && (!p.plan.DropsName() || p.metric() != "")
+}
+
+// engineMillis rounds a time as the engine does.
+func engineMillis(t time.Time) int64 { return t.UnixNano() / int64(time.Millisecond) }
+
+// metric returns the name that all the selected series have, if the selector fixes one.
+func (p *pushedQuery) metric() string {
+	for _, m := range p.selector.LabelMatchers {
+		if m.Name == rows.MetricName && m.Type == labels.MatchEqual {
+			return m.Value
+		}
+	}
+	return ""
+}
+
+func (c *call) push(ctx context.Context, p *pushedQuery) error {
+	share := c.newShare()
+	req := c.request(0, 0)
+	req.Matchers, req.Charge = p.selector.LabelMatchers, share.charge
+	groups, gaps, err := c.reader.Rollup(ctx, req, &p.plan)
+	if err == nil {
+		p.result, err = p.finish(groups)
+	}
+	if errors.Is(err, pushdown.ErrDeclined) {
+		share.refund()
+		return nil
+	}
+	c.noteGaps(gaps)
+	return err
+}
+
+// finish turns complete groups into series, sorted by their labels.
+func (p *pushedQuery) finish(groups []*pushdown.Group) (promql.Matrix, error) {
+	start := p.plan.Start + p.selector.OriginalOffset.Milliseconds()
+	result := make(promql.Matrix, len(groups))
+	for i, g := range groups {
+		points := make([]promql.FPoint, 0, len(g.Cells))
+		for j, cell := range g.Cells {
+			if cell.Count == 0 {
+				continue
+			}
+			v, err := p.plan.Value(cell)
+			if err != nil {
+				return nil, err
+			}
+			points = append(points, promql.FPoint{T: start + int64(g.From+j)*p.plan.Step, F: v})
+		}
+		result[i] = promql.Series{Metric: rows.DecodeLabels(g.Labels), Floats: points}
+	}
+	slices.SortFunc(result, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+	return result, nil
+}
+
+// annotate adds the one note that the engine would have made.
+func (p *pushedQuery) annotate(notes *annotations.Annotations) {
+	counter := slices.ContainsFunc([]string{"_total", "_sum", "_count", "_bucket"}, func(end string) bool { return strings.HasSuffix(p.metric(), end) })
+	if (p.plan.Func == "rate" || p.plan.Func == "increase") && len(p.result) > 0 && !counter {
+		notes.Add(annotations.NewPossibleNonCounterInfo(p.metric(), p.window.PositionRange()))
+	}
+}
+
+// asValue returns the answer to a statement that was pushed down whole.
+func asValue(result promql.Matrix, stmt *parser.EvalStmt) parser.Value {
+	if stmt.Interval > 0 {
+		return result
+	}
+	vector := make(promql.Vector, len(result))
+	for i, s := range result {
+		vector[i] = promql.Sample{Metric: s.Metric, T: s.Floats[0].T, F: s.Floats[0].F}
+	}
+	return vector
+}
+
+// asSeries ends each run of points with a stale marker, so that the engine's lookback fills no gap.
+func asSeries(result promql.Matrix, step int64) []series {
+	all := make([]series, len(result))
+	for i, s := range result {
+		samples := &rows.Samples{Times: make([]int64, 0, len(s.Floats)+1), Values: make([]uint64, 0, len(s.Floats)+1)}
+		for j, p := range s.Floats {
+			if samples.Append(p.T, math.Float64bits(p.F), ""); j+1 == len(s.Floats) || s.Floats[j+1].T != p.T+step {
+				samples.Append(p.T+step, value.StaleNaN, "")
+			}
+		}
+		all[i] = series{s.Metric, samples}
+	}
+	return all
+}

@@ -1,0 +1,211 @@
+package prom
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	jsoniter "github.com/json-iterator/go"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/jsonutil"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// flushBytes is how much of an answer is encoded before it is sent.
+	flushBytes = 64 << 10
+	// stallTimeout is how long a client may take to accept that much.
+	stallTimeout = 2 * time.Minute
+	// runPoints is how many points one task encodes, and runWidth how many tasks do.
+	runPoints, runWidth = 2048, 8
+)
+
+var codec = jsoniter.ConfigCompatibleWithStandardLibrary
+
+// impatientWriter fails a large write that stalls, so that a client which has
+// stopped reading does not hold its query's memory for ever.
+type impatientWriter struct{ http.ResponseWriter }
+
+func (w impatientWriter) Write(p []byte) (int, error) {
+	if control := http.NewResponseController(w.ResponseWriter); len(p) >= flushBytes && control.SetWriteDeadline(time.Now().Add(stallTimeout)) == nil {
+		defer func() { _ = control.SetWriteDeadline(time.Time{}) }()
+	}
+	return w.ResponseWriter.Write(p)
+}
+
+type countingWriter struct {
+	io.Writer
+	bytes int
+}
+
+func (w *countingWriter) Write(p []byte) (int, error) {
+	w.bytes += len(p)
+	return w.Writer.Write(p)
+}
+
+// respond sends a successful answer. A partial one is marked, and says why in its warnings.
+func (c *call) respond(data any) error {
+	return c.respondWith(func(out *jsoniter.Stream) { out.WriteVal(data) })
+}
+
+func (c *call) respondWith(writeData func(*jsoniter.Stream)) error {
+	c.w.Header().Set("Content-Type", "application/json")
+	body := &countingWriter{Writer: impatientWriter{c.w}}
+	out := codec.BorrowStream(body)
+	defer codec.ReturnStream(out)
+	out.WriteRaw(`{"status":"success",`)
+	if !c.gaps.IsEmpty() {
+		out.WriteRaw(`"isPartial":true,`)
+	}
+	out.WriteRaw(`"data":`)
+	writeData(out)
+	if warnings := slices.Concat(c.gaps.Strings(), c.warnings); len(warnings) > 0 {
+		out.WriteRaw(`,"warnings":`)
+		out.WriteVal(warnings)
+	}
+	if len(c.infos) > 0 {
+		out.WriteRaw(`,"infos":`)
+		out.WriteVal(c.infos)
+	}
+	out.WriteRaw("}")
+	if body.bytes == 0 { // without chunks, a short answer takes one system call less
+		c.w.Header().Set("Content-Length", strconv.Itoa(out.Buffered()))
+	}
+	_ = out.Flush() // fails only if the client has gone
+	return nil
+}
+
+// truncate applies a request's limit, of which zero is none.
+func truncate[S ~[]E, E any](c *call, list S, limit int) S {
+	if limit > 0 && len(list) > limit {
+		c.warnings = append(c.warnings, "results truncated due to limit")
+		return list[:limit]
+	}
+	return list
+}
+
+func writeList[T any](out *jsoniter.Stream, list []T, writeItem func(*jsoniter.Stream, T)) {
+	out.WriteRaw("[")
+	for i, item := range list {
+		if i > 0 {
+			out.WriteRaw(",")
+		}
+		if writeItem(out, item); out.Buffered() >= flushBytes && out.Flush() != nil {
+			return
+		}
+	}
+	out.WriteRaw("]")
+}
+
+func writeResult(out *jsoniter.Stream, value parser.Value) {
+	out.WriteRaw(`{"resultType":"` + string(value.Type()) + `","result":`)
+	switch value := value.(type) {
+	case promql.Matrix:
+		writeMatrix(out, value)
+	case promql.Vector:
+		writeList(out, value, writeSample)
+	default:
+		out.WriteVal(value)
+	}
+	out.WriteRaw("}")
+}
+
+// writeMatrix encodes several runs of series at once, since printing floats is
+// most of the work of a large answer that the replicas computed.
+func writeMatrix(out *jsoniter.Stream, matrix promql.Matrix) {
+	var runs []promql.Matrix
+	for from, points, i := 0, 0, 0; i < len(matrix); i++ {
+		if points += len(matrix[i].Floats) + len(matrix[i].Histograms); points >= runPoints || i == len(matrix)-1 {
+			runs, from, points = append(runs, matrix[from:i+1]), i+1, 0
+		}
+	}
+	if len(runs) <= 1 {
+		writeList(out, matrix, writeSeries)
+		return
+	}
+	separator := "["
+	for batch := range slices.Chunk(runs, 2*runWidth) {
+		encoded := make([]*jsoniter.Stream, len(batch))
+		_ = sched.Each(sched.Real, len(batch), runWidth, func(i int) error {
+			encoded[i] = codec.BorrowStream(nil)
+			writeList(encoded[i], batch[i], writeSeries)
+			return nil
+		})
+		for _, run := range encoded {
+			out.WriteRaw(separator)
+			out.SetBuffer(append(out.Buffer(), run.Buffer()[1:run.Buffered()-1]...)) // without its brackets
+			codec.ReturnStream(run)
+			separator = ","
+		}
+		if out.Flush() != nil {
+			return
+		}
+	}
+	out.WriteRaw("]")
+}
+
+func writeSeries(out *jsoniter.Stream, s promql.Series) {
+	out.WriteRaw(`{"metric":`)
+	writeLabels(out, s.Metric)
+	if len(s.Floats) > 0 {
+		out.WriteRaw(`,"values":`)
+		writeList(out, s.Floats, writeFloat)
+	}
+	if len(s.Histograms) > 0 {
+		out.WriteRaw(`,"histograms":`)
+		writeList(out, s.Histograms, writeHistogram)
+	}
+	out.WriteRaw("}")
+}
+
+func writeSample(out *jsoniter.Stream, s promql.Sample) {
+	out.WriteRaw(`{"metric":`)
+	writeLabels(out, s.Metric)
+	if s.H == nil {
+		out.WriteRaw(`,"value":`)
+		writeFloat(out, promql.FPoint{T: s.T, F: s.F})
+	} else {
+		out.WriteRaw(`,"histogram":`)
+		writeHistogram(out, promql.HPoint{T: s.T, H: s.H})
+	}
+	out.WriteRaw("}")
+}
+
+func writeFloat(out *jsoniter.Stream, p promql.FPoint) {
+	out.WriteRaw("[")
+	jsonutil.MarshalTimestamp(p.T, out)
+	out.WriteRaw(",")
+	// Most values are counts, which print several times faster as integers.
+	if n := int64(p.F); p.F > 0 && p.F < 1<<53 && float64(n) == p.F {
+		out.SetBuffer(append(strconv.AppendInt(append(out.Buffer(), '"'), n, 10), '"'))
+	} else {
+		jsonutil.MarshalFloat(p.F, out)
+	}
+	out.WriteRaw("]")
+}
+
+func writeHistogram(out *jsoniter.Stream, p promql.HPoint) {
+	out.WriteRaw("[")
+	jsonutil.MarshalTimestamp(p.T, out)
+	out.WriteRaw(",")
+	jsonutil.MarshalHistogram(p.H, out)
+	out.WriteRaw("]")
+}
+
+func writeLabels(out *jsoniter.Stream, set labels.Labels) {
+	out.WriteRaw("{")
+	separator := ""
+	set.Range(func(l labels.Label) {
+		out.WriteRaw(separator)
+		out.WriteStringWithHTMLEscaped(l.Name)
+		out.WriteRaw(":")
+		out.WriteStringWithHTMLEscaped(l.Value)
+		separator = ","
+	})
+	out.WriteRaw("}")
+}

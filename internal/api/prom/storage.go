@@ -1,0 +1,148 @@
+package prom
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// selectorWidth is how many of one query's selectors are read at once.
+const selectorWidth = 8
+
+var errNotForEngine = errors.New("the engine's querier only selects series")
+
+// Querier implements storage.Queryable.
+func (c *call) Querier(minT, maxT int64) (storage.Querier, error) {
+	return &querier{call: c, minT: minT, maxT: maxT}, nil
+}
+
+// querier is the engine's view of a call. The engine names all its selectors before
+// it reads any, so they are put off until then and read side by side.
+type querier struct {
+	*call
+	minT, maxT int64
+
+	reading sync.Mutex
+	pending []*seriesSet
+}
+
+// Select implements storage.Querier. Its series are always sorted.
+func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	set := &seriesSet{querier: q, at: -1}
+	if len(matchers) == 1 && q.computed[matchers[0]] != nil {
+		set.series = q.computed[matchers[0]]
+		return set
+	}
+	req := q.request(q.minT, q.maxT)
+	if req.Matchers, req.LeadIn = matchers, true; hints != nil {
+		req.MinTime, req.MaxTime = hints.Start, hints.End
+	}
+	set.read = func() error {
+		result, err := q.reader.Select(ctx, req)
+		if q.noteGaps(result.Gaps); err == nil && hints != nil && hints.Step > 0 {
+			err = q.reserve(int64(len(result.Series)) * min(max(hints.End-hints.Start-hints.Range, 0)/hints.Step+1, MaxSubquerySteps))
+		}
+		if err != nil {
+			return err
+		}
+		set.series = make([]series, len(result.Series))
+		for i := range result.Series {
+			s := &result.Series[i]
+			s.OnePerTime()
+			set.series[i] = series{rows.DecodeLabels(s.Labels), &s.Samples}
+		}
+		slices.SortFunc(set.series, func(a, b series) int { return labels.Compare(a.labels, b.labels) })
+		return nil
+	}
+	q.reading.Lock()
+	defer q.reading.Unlock()
+	q.pending = append(q.pending, set)
+	return set
+}
+
+// readPending reads the selectors that were put off. If one fails, so do all.
+func (q *querier) readPending() {
+	q.reading.Lock()
+	defer q.reading.Unlock()
+	err := together(len(q.pending), func(i int) error { return q.pending[i].read() })
+	for _, set := range q.pending {
+		set.err = err
+	}
+	q.pending = nil
+}
+
+// together calls f(0) to f(n-1), a few at a time. After a failure it begins no more, and returns that one.
+func together(n int, f func(i int) error) error {
+	var first atomic.Pointer[error]
+	_ = sched.Each(sched.Real, n, selectorWidth, func(i int) error {
+		if first.Load() != nil {
+			return nil
+		}
+		if err := f(i); err != nil {
+			first.CompareAndSwap(nil, &err)
+		}
+		return nil
+	})
+	if err := first.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (*querier) LabelValues(context.Context, string, *storage.LabelHints, ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	return nil, nil, errNotForEngine
+}
+
+func (*querier) LabelNames(context.Context, *storage.LabelHints, ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	return nil, nil, errNotForEngine
+}
+
+func (*querier) Close() error { return nil }
+
+// seriesSet implements storage.SeriesSet.
+type seriesSet struct {
+	querier *querier
+	read    func() error
+	series  []series
+	err     error
+	at      int
+}
+
+func (s *seriesSet) Next() bool {
+	if s.at < 0 {
+		s.querier.readPending()
+	}
+	s.at++
+	return s.err == nil && s.at < len(s.series)
+}
+
+func (s *seriesSet) At() storage.Series              { return &s.series[s.at] }
+func (s *seriesSet) Err() error                      { return s.err }
+func (*seriesSet) Warnings() annotations.Annotations { return nil }
+
+// series implements storage.Series. It has one sample per time.
+type series struct {
+	labels  labels.Labels
+	samples *rows.Samples
+}
+
+func (s *series) Labels() labels.Labels { return s.labels }
+
+func (s *series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	it, ok := reuse.(*iterator)
+	if !ok {
+		it = new(iterator)
+	}
+	*it = iterator{Samples: *s.samples, at: -1}
+	return it
+}

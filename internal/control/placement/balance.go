@@ -1,0 +1,185 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+const (
+	// A node further than tolerance from its group's mean starts an episode of balancing. While that
+	// lasts, all further than tidyAbove are brought within goal. So none is left where a ripple starts the next.
+	tolerance, tidyAbove, goal = 0.15, 0.115, 0.09
+	// episode, times Policy.Settle, is how long one lasts.
+	episode = 12
+	// swamped is the recent rate, in units of the mean node's, at which a node is relieved without delay.
+	swamped = 2
+	// sureAfter, times Policy.Settle, is how long the pieces of a split are watched before their nodes count as uneven.
+	sureAfter = 9
+	// minProgress is the least that a move must bring an uneven node toward the mean.
+	minProgress = 0.005
+	// moveCost is what a move costs beside its size, in units of the mean node's.
+	moveCost = 0.03
+	// maxSearches bounds the uneven nodes that one plan tries to help.
+	maxSearches = 200
+	// maxPartners is how many of the most opposite nodes one search looks at.
+	maxPartners = 24
+)
+
+// The reasons for a move for balance.
+const (
+	whySwamped = "the node is swamped"
+	whyUneven  = "the load is uneven"
+	whyTidying = "the load could be more even"
+)
+
+// StartsEpisode reports whether the step resets Fleet.Even.
+func (s Step) StartsEpisode() bool { return s.Why == whyUneven }
+
+// balance relieves swamped nodes. If there is nothing to do for those, it evens out the rest.
+func (p *planner) balance(f Fleet) {
+	groups, moving := p.groups(), p.moving
+	for _, nodes := range groups {
+		p.level(nodes, weight{byRecent: 1}).even(whySwamped, func(n *node) bool { return n.load[byRecent] >= swamped })
+	}
+	if p.moving > moving || !f.Steady(p.Policy) {
+		return
+	}
+	var levellers []*leveller
+	for _, nodes := range groups {
+		l := p.level(nodes, weight{byBytes: 1, bySteady: 1, bySeats: 1})
+		l.even(whyUneven, func(n *node) bool { return l.excess(n).worst() > tolerance && l.sureOf(n) })
+		if f.Even < episode*p.Settle {
+			l.even(whyTidying, func(n *node) bool { return l.excess(n).worst() > tidyAbove && l.sureOf(n) })
+		}
+		levellers = append(levellers, l)
+	}
+	if p.moving+len(p.steps) == 0 {
+		unstick(levellers, f.Even < episode*p.Settle)
+	}
+}
+
+// groups returns the nodes that are compared with each other. With three zones each
+// holds one whole copy, and is a group; with any other number, all are one.
+func (p *planner) groups() [][]*node {
+	groups := make([][]*node, quorum.Replicas)
+	for _, n := range p.nodes {
+		if n.Live && n.serves() {
+			group := 0
+			if len(p.zones) == quorum.Replicas {
+				group = slices.Index(p.zones, n.Zone)
+			}
+			groups[group] = append(groups[group], n)
+		}
+	}
+	return groups
+}
+
+// leveller evens out one group of nodes, in the parts of a weight that are set in by.
+type leveller struct {
+	*planner
+	group    []*node
+	by, mean weight
+}
+
+func (p *planner) level(group []*node, by weight) *leveller {
+	l := &leveller{planner: p, group: group, by: by}
+	for _, n := range group {
+		for i := range l.mean {
+			l.mean[i] += n.load[i] / float64(len(group))
+		}
+	}
+	return l
+}
+
+func (l *leveller) excess(n *node) weight { return n.load.minus(l.mean).times(l.by) }
+
+// sureOf reports whether all of n's rates have been measured over a few scrapes.
+func (l *leveller) sureOf(n *node) bool {
+	return !slices.ContainsFunc(n.seats, func(s *shard) bool { return s.Steady > 0 && s.Watched < sureAfter*l.Settle })
+}
+
+// even helps the nodes that need it, furthest from the mean first, one move at a time.
+func (l *leveller) even(why string, needsHelp func(*node) bool) {
+	off := func(n *node) float64 { return l.excess(n).worst() }
+	uneven := slices.DeleteFunc(slices.Clone(l.group), func(n *node) bool { return !needsHelp(n) })
+	for range maxSearches {
+		if len(uneven) == 0 || !l.hasRoom(balanceShare) {
+			return
+		}
+		n := slices.MaxFunc(uneven, func(a, b *node) int { return cmp.Compare(off(a), off(b)) })
+		if off(n) <= goal || !l.help(n, why) {
+			uneven = slices.DeleteFunc(uneven, func(o *node) bool { return o == n })
+		}
+	}
+}
+
+// help plans a move to or from n, and reports whether there was one. It picks the one that lowers
+// the sum of squared loads most for its size. The one that lowers it most outright is
+// a large shard, whose giver then falls below the mean and has to be refilled.
+func (l *leveller) help(n *node, why string) bool {
+	excess := l.excess(n)
+	gives := excess.most() == excess.worst()
+	if !gives && n.fills >= maxFills {
+		return false
+	}
+	var (
+		best             *shard
+		bestFrom, bestTo *node
+		bestYield        float64
+	)
+	for _, partner := range l.partners(n, gives) {
+		from, to := partner, n
+		if gives {
+			from, to = n, partner
+		}
+		for _, s := range from.seats {
+			w := s.weight.times(l.by)
+			yield := gain(w, from, to) / (max(s.weight[byBytes], w[bySteady]) + moveCost)
+			if yield > bestYield && narrows(w, excess, gives) && l.mayShift(s, from, to, why) {
+				best, bestFrom, bestTo, bestYield = s, from, to, yield
+			}
+		}
+	}
+	if best != nil {
+		l.shiftTo(best, bestFrom, bestTo, why)
+	}
+	return best != nil
+}
+
+func (l *leveller) shiftTo(s *shard, from, to *node, why string) {
+	l.begin(s, slices.Index(s.members[:], from), to, "", why)
+}
+
+// partners returns the nodes whose loads are most unlike n's. If they are to take seats, they have room to fill them.
+func (l *leveller) partners(n *node, takers bool) []*node {
+	excess := l.excess(n)
+	partners := slices.DeleteFunc(slices.Clone(l.group), func(o *node) bool { return o == n || (takers && o.fills >= maxFills) })
+	slices.SortStableFunc(partners, func(a, b *node) int { return cmp.Compare(a.load.dot(excess), b.load.dot(excess)) })
+	return partners[:min(len(partners), maxPartners)]
+}
+
+// gain returns how much moving w lowers the sum of squared loads. It is zero if that would
+// turn the difference between the nodes around, which only leads to more moves.
+func gain(w weight, from, to *node) float64 {
+	if gap := w.dot(from.load.minus(to.load)); gap >= 2*w.dot(w) {
+		return gap - w.dot(w)
+	}
+	return 0
+}
+
+// narrows reports whether giving or taking w brings a node with the given excess closer to the mean.
+func narrows(w, excess weight, gives bool) bool {
+	after := excess.plus(w)
+	if gives {
+		after = excess.minus(w)
+	}
+	return after.length() <= excess.length()-minProgress
+}
+
+func (l *leveller) mayShift(s *shard, from, to *node, why string) bool {
+	seat := slices.Index(s.members[:], from)
+	return l.whole(s) && (why == whySwamped || s.Age >= l.Settle) && l.mayLeave(s, seat) && to.accepts(s, s.Bytes, takesSeatsAbove) &&
+		to.ID != s.Failed && !to.isAiling() && !slices.Contains(s.Former, to.ID) && s.crowd(seat, to.Zone) <= s.crowd(seat, from.Zone)
+}

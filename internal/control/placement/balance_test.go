@@ -1,0 +1,98 @@
+package placement_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+)
+
+func TestGrowthMovesLittleAndEndsEven(t *testing.T) {
+	for name, load := range map[string]func(*fleet){
+		"uneven shards":  (*fleet).weigh,
+		"uneven tenants": func(f *fleet) { f.measure = unevenTenants(2000, 40_000).measure },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(100)
+			load(f)
+			testGrowth(t, f)
+		})
+	}
+}
+
+func testGrowth(t *testing.T, f *fleet) {
+	f.settle(t)
+	var total int64
+	for _, s := range f.Shards {
+		total += 3 * s.Bytes
+	}
+	for i := 100; i < 125; i++ {
+		f.Nodes = append(f.Nodes, newNode(i))
+	}
+	f.movedBytes = 0
+	f.settle(t)
+	moved := float64(f.movedBytes) / (float64(total) * 25 / 125)
+	t.Logf("moved %.2f times the ideal; bytes within %.2f of even, rate within %.2f", moved, f.unevenness(bytesOf), f.unevenness(rateOf))
+	require.Less(t, moved, 1.3)
+	require.Less(t, f.unevenness(bytesOf), 0.2)
+	require.Less(t, f.unevenness(rateOf), 0.2)
+}
+
+func TestRipplesMoveNothingAfterAnEpisode(t *testing.T) {
+	f := newFleet(99)
+	f.weigh()
+	f.settle(t)
+	f.Even = time.Hour
+	level, random := slices.Clone(f.Shards), rand.New(rand.NewPCG(5, 6))
+	for range 50 {
+		for i, s := range level {
+			f.Shards[i].Load = steady(s.Bytes, int64(float64(s.Steady)*(1+random.NormFloat64()/20)))
+		}
+		require.Empty(t, slices.DeleteFunc(f.plan(), func(s placement.Step) bool { return s.Action == placement.Split }))
+	}
+}
+
+func TestRatesThatWereOnlyGlimpsedMoveNothing(t *testing.T) {
+	f := newFleet(30)
+	f.weigh()
+	require.NotEmpty(t, f.plan())
+	f.Rested = 10 * time.Second
+	require.Empty(t, f.plan())
+}
+
+func TestBacklogMovesOnlyWhatSwampsANode(t *testing.T) {
+	f := newFleet(30)
+	f.weigh()
+	require.False(t, f.Surging())
+	for i := range f.Shards {
+		f.Shards[i].Recent /= 2
+	}
+	require.True(t, f.Surging())
+	f.Rested = 0
+	require.Empty(t, f.plan())
+	f.Shards[0].Recent, f.Shards[1].Recent = 1e5, 1e5
+	steps := f.plan()
+	require.NotEmpty(t, steps)
+	for _, step := range steps {
+		require.True(t, f.Shards[0].Member(step.Move.Leaving) != nil || f.Shards[1].Member(step.Move.Leaving) != nil)
+	}
+}
+
+// BenchmarkPlan plans for 1,000 nodes, with nothing to do and with a zone away.
+func BenchmarkPlan(b *testing.B) {
+	f := newFleet(1000)
+	for _, name := range []string{"calm", "zone away"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				f.plan()
+			}
+		})
+		for i := 0; i < len(f.Nodes); i += 3 {
+			f.silence(f.Nodes[i].ID, time.Minute)
+		}
+	}
+}

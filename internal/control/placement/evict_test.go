@@ -1,0 +1,92 @@
+package placement_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+func TestDrain(t *testing.T) {
+	f := newFleet(9)
+	f.node("n4").Draining = true
+	f.settle(t)
+	require.Zero(t, f.seats("n4"))
+	for _, s := range f.Shards {
+		require.Equal(t, 3, f.zones(s))
+	}
+	f.node("n4").Draining = false
+	f.settle(t)
+	require.Greater(t, f.seats("n4"), 12)
+}
+
+func TestDiskWatermarks(t *testing.T) {
+	f := newFleet(6)
+	for i := range f.Shards {
+		f.Shards[i].Bytes = 1000 + int64(i)
+	}
+	f.node("n0").FreeBytes, f.node("n0").TotalBytes = 4e6, 100e6
+	steps := f.plan()
+	require.Len(t, steps, 1, "a full node sheds one shard at a time")
+	require.Equal(t, quorum.Move{Leaving: "n0", Joining: "n3"}, steps[0].Move)
+
+	f.node("n3").FreeBytes, f.node("n3").TotalBytes = 9e6, 100e6
+	require.Empty(t, f.plan(), "the zone's other node is short of space too")
+}
+
+func TestShardTooLargeForAnyDiskStillGetsAStandInAndIsDrained(t *testing.T) {
+	f := newFleet(9)
+	for i := range f.Nodes {
+		f.Nodes[i].FreeBytes, f.Nodes[i].TotalBytes = 10e9, 40e9
+	}
+	for i := range f.Shards {
+		f.Shards[i].Load = steady(1e9, 0)
+	}
+	large := &f.Shards[0]
+	large.Load, f.Rested = steady(11e9, 0), 0
+	large.Marks = spreadOver(extent.Range{Last: extent.Key{Hi: 1 << 31}})
+	member := large.Members[0].Node
+	actionOn := func() placement.Action {
+		steps := f.plan()
+		return steps[slices.IndexFunc(steps, func(s placement.Step) bool { return s.Shard == large.Record })].Action
+	}
+	f.node(member).Draining = true
+	require.Equal(t, placement.Split, actionOn())
+
+	f.node(member).Draining = false
+	f.silence(member, time.Minute)
+	require.Equal(t, placement.Begin, actionOn())
+}
+
+func TestNodeThatLacksWritesIsGivenNoMoreSeats(t *testing.T) {
+	f := newFleet(30)
+	f.weigh()
+	for i, s := range f.Shards {
+		if seat := slices.Index(s.Voters(), "n3"); seat >= 0 {
+			f.Shards[i].Load, f.Shards[i].Lagging[seat] = placement.Load{}, true
+		}
+	}
+	f.silence("n0", time.Minute)
+	for _, step := range f.plan() {
+		require.NotEqual(t, quorum.NodeID("n3"), step.Move.Joining, step.Why)
+	}
+}
+
+func TestForgottenMembersAreReplaced(t *testing.T) {
+	f := newFleet(9)
+	f.Shards = f.Shards[:1]
+	s := &f.Shards[0]
+	forget := func(seat int) {
+		s.Members[seat].Forgotten, f.node(s.Members[seat].Node).Forgotten, f.node(s.Members[seat].Node).Live = true, true, false
+	}
+	forget(0)
+	require.Equal(t, placement.Begin, f.plan()[0].Action)
+	require.Empty(t, f.plan()[0].Move.For)
+	forget(1)
+	require.Equal(t, placement.Reseat, f.plan()[0].Action)
+}

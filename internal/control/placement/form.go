@@ -1,0 +1,61 @@
+package placement
+
+import (
+	"math/rand/v2"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// Form lays out a new cluster of three or more nodes. The records have no epoch.
+//
+// Each seat goes to the node with the fewest so far, in a zone that the shard
+// uses least. Ties are broken at random, which gives each node many partners.
+func Form(nodes []quorum.Node, shardsPerNode int, seed uint64) []*quorum.Record {
+	random := rand.New(rand.NewPCG(seed, 0))
+	zones := map[string][]int{}
+	var names []string
+	for i, n := range nodes {
+		if zones[n.Zone] == nil {
+			names = append(names, n.Zone)
+		}
+		zones[n.Zone] = append(zones[n.Zone], i)
+	}
+	seats := make([]int, len(nodes))
+	ranges := tenantRanges(shardsPerNode * len(nodes))
+	records := make([]*quorum.Record, len(ranges))
+	for i, keys := range ranges {
+		r := &quorum.Record{Keys: keys}
+		used := map[string]int{}
+		for seat := range r.Members {
+			best, least := -1, uint64(0)
+			for _, zone := range names {
+				crowd := uint64(used[zone]) << 56
+				for _, n := range zones[zone] {
+					rank := crowd | uint64(seats[n])<<32 | uint64(random.Uint32())
+					if (best < 0 || rank < least) && r.Member(nodes[n].ID) == nil {
+						best, least = n, rank
+					}
+				}
+			}
+			r.Members[seat].Node = nodes[best].ID
+			seats[best]++
+			used[nodes[best].Zone]++
+		}
+		records[i] = r
+	}
+	return records
+}
+
+// tenantRanges tiles the keys with n ranges, none of which ends inside a tenant.
+func tenantRanges(n int) []extent.Range {
+	ranges := extent.All.Split(n)
+	for i := 1; i < len(ranges); i++ {
+		ranges[i].First = tenantStart(ranges[i].First)
+		ranges[i-1].Last = ranges[i].First.Prev()
+	}
+	return ranges
+}
+
+// tenantStart returns the first key of k's tenant.
+func tenantStart(k extent.Key) extent.Key { return extent.Key{Hi: k.Hi >> 32 << 32} }

@@ -1,0 +1,109 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// deadLeaverPatience multiplies MoveTimeout when abandoning would only bring back a member that is down.
+const deadLeaverPatience = 3
+
+// Many moves at once slow each other down, and abandoning them only repeats the work. So a move has
+// another MoveTimeout for each movesPerTimeout under way, and goes on while others finish, up to maxTimeouts.
+const movesPerTimeout, maxTimeouts = 64, 8
+
+// mend plans what keeps a shard on three working members. The brakes do not stop it, for it copies nothing in bulk.
+func (p *planner) mend(s *shard) {
+	if s.Move != nil {
+		if why := p.whyAbandon(s); why != "" {
+			p.add(s, Step{Action: Abandon, Why: why})
+		}
+		return
+	}
+	for _, try := range [...]func(*shard, int){p.reseat, p.moveBack, p.cover, p.keep} {
+		for seat := range s.Members {
+			if !s.planned {
+				try(s, seat)
+			}
+		}
+	}
+}
+
+func (p *planner) whyAbandon(s *shard) string {
+	timeouts := 1 + p.moving/movesPerTimeout
+	if p.stalled < p.MoveTimeout/3 {
+		timeouts = maxTimeouts
+	}
+	// In such a rush, nodes that are only busy also beat late.
+	grace := min(p.MoveTimeout/2, p.MoveTimeout*time.Duration(p.moving/movesPerTimeout)/maxTimeouts)
+	if !p.byID[s.Move.Leaving].Live {
+		timeouts *= deadLeaverPatience
+	} else if slices.ContainsFunc(s.members[:], func(n *node) bool { return !n.Live && n.Overdue >= grace }) {
+		return "a staying member is down"
+	}
+	if s.Age >= p.MoveTimeout*time.Duration(min(timeouts, maxTimeouts)) {
+		return tookTooLong
+	}
+	return ""
+}
+
+func (p *planner) reseat(s *shard, seat int) {
+	if !s.Members[seat].Forgotten {
+		return
+	}
+	// A move needs two proven members. One that is merely unproven is excused, and then is one.
+	stuck := slices.ContainsFunc(s.Members[:], func(m quorum.Member) bool { return m.Forgotten && m.Node != s.Members[seat].Node })
+	if !stuck {
+		return
+	}
+	if to := p.bestFor(s, seat, func(n *node) bool { return n.accepts(s, s.Bytes, standsInAbove) }); to != nil {
+		p.shift(s, s.members[seat], to)
+		p.add(s, Step{Action: Reseat, Move: quorum.Move{Leaving: s.Members[seat].Node, Joining: to.ID}, Why: "two members are forgotten"})
+	}
+}
+
+// moveBack returns a seat to the node that it was kept for.
+func (p *planner) moveBack(s *shard, seat int) {
+	if owner := p.byID[s.Members[seat].For]; owner != nil && owner.Live && !owner.Draining && p.mayLeave(s, seat) &&
+		(!s.members[seat].Live || (p.hasRoom(1) && p.pace.admits())) {
+		p.beginPaced(s, seat, owner, "", "the member is back", returnSpread)
+	}
+}
+
+// cover finds another node for the seat of a member that is quiet or forgotten.
+func (p *planner) cover(s *shard, seat int) {
+	away := s.members[seat]
+	if (away.Quiet < p.StandInAfter && !away.Forgotten) || !p.mayLeave(s, seat) || !p.pace.admits() {
+		return
+	}
+	standsFor, why := s.Members[seat].For, "the member is quiet"
+	if away.Forgotten {
+		why = "the member is forgotten"
+	} else if standsFor == "" {
+		standsFor = away.ID
+	}
+	// A node that another seat is kept for already has the older rows.
+	to := p.bestFor(s, seat, func(n *node) bool { return s.Awaits(n.ID) && n.ID != s.Failed && n.accepts(s, 0, 0) })
+	// Room for the older rows is better, but a shard is safer with any third member than with none.
+	for _, bytes := range []int64{s.Bytes, 0} {
+		if to == nil {
+			to = p.bestFor(s, seat, func(n *node) bool { return n.accepts(s, bytes, standsInAbove) })
+		}
+	}
+	if to != nil {
+		if to.ID == standsFor {
+			standsFor = ""
+		}
+		p.beginPaced(s, seat, to, standsFor, why, standInSpread)
+	}
+}
+
+// keep ends the wait for a member that stays away or is being drained. The stand-in then fills the seat.
+func (p *planner) keep(s *shard, seat int) {
+	owner := p.byID[s.Members[seat].For]
+	if owner != nil && (owner.Quiet >= p.ReplaceAfter || owner.Draining) {
+		p.add(s, Step{Action: Keep, Move: quorum.Move{Leaving: owner.ID, Joining: s.Members[seat].Node}, Why: "the member is not coming back"})
+	}
+}

@@ -1,0 +1,53 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// A seat that moves costs CPU for a while: its new member opens connections, and is sent and
+// indexes every series afresh. When a whole zone's seats move at once, that doubles a busy
+// fleet's work. So such moves are paced, by a clock that each of them winds forward.
+const (
+	// standInSpread and returnSpread are how long a seat of every shard takes to move. The first
+	// is shorter, since a shard that waits for its stand-in cannot outlive another failure.
+	standInSpread, returnSpread = 15 * time.Second, 24 * time.Second
+	// paceBurst is how far ahead the clock may be, and so what moves at once.
+	paceBurst = 2 * time.Second
+	// A fleet with fewer nodes, or fewer rows a second on each, is paced that much less.
+	pacedNodes, pacedRowsPerSecond = 100, 7500
+)
+
+// pacer charges moves for their shares of the fleet's seats and rate, half each.
+type pacer struct {
+	perSeat, perRow float64 // as shares of a spread
+	ahead           time.Duration
+	// held says that a move has had to wait.
+	held bool
+}
+
+func (f Fleet) pacer() pacer {
+	rate := f.total().Steady
+	strain := min(float64(len(f.Nodes))/pacedNodes, 1) * min(f.perNode(rate)/pacedRowsPerSecond, 1)
+	return pacer{perSeat: strain / 2 / float64(max(len(f.Shards), 1)), perRow: strain / 2 / float64(max(rate, 1)), ahead: f.Ahead}
+}
+
+// admits reports whether another paced move may begin.
+func (p *pacer) admits() bool {
+	p.held = p.held || p.ahead >= paceBurst
+	return p.ahead < paceBurst
+}
+
+// charge winds the clock forward for a move of s, and returns by how much.
+func (p *pacer) charge(s *shard, spread time.Duration) time.Duration {
+	cost := time.Duration(float64(spread) * (p.perSeat + p.perRow*float64(s.Steady)))
+	p.ahead += cost
+	return cost
+}
+
+// beginPaced is begin for a move that the pacer has admitted.
+func (p *planner) beginPaced(s *shard, seat int, to *node, standsFor quorum.NodeID, why string, spread time.Duration) {
+	p.begin(s, seat, to, standsFor, why)
+	p.steps[len(p.steps)-1].Cost = p.pace.charge(s, spread)
+}

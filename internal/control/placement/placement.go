@@ -1,0 +1,144 @@
+// Package placement decides where shards live: how a new cluster is laid out, and
+// which moves and splits a running one needs next. It is pure. The controller
+// describes the fleet, and turns the steps that come back into records.
+package placement
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// Policy holds the thresholds that decide steps. A zero field means its default.
+type Policy struct {
+	// StandInAfter is how long a member may be quiet before another node takes its seat.
+	StandInAfter time.Duration
+	// ReplaceAfter is how long it may be quiet before the stand-in keeps the seat.
+	ReplaceAfter time.Duration
+	// MoveTimeout is how long a move may last before it is abandoned.
+	MoveTimeout time.Duration
+	// Settle is how long a shard must have been watched before it is split, and unchanged before it is moved for balance.
+	Settle time.Duration
+	// SplitBytes and SplitRowsPerSecond are how much of a tenant one shard may hold, however light
+	// the mean node is. The first is lowered once many shards hold something.
+	SplitBytes, SplitRowsPerSecond int64
+	// ShardsPerNode, times the nodes, is how many shards a new cluster has.
+	ShardsPerNode int
+}
+
+// WithDefaults returns p with every zero field set to its default.
+func (p Policy) WithDefaults() Policy {
+	return Policy{
+		StandInAfter:       cmp.Or(p.StandInAfter, 15*time.Second),
+		ReplaceAfter:       cmp.Or(p.ReplaceAfter, 6*time.Hour),
+		MoveTimeout:        cmp.Or(p.MoveTimeout, 3*time.Second),
+		Settle:             cmp.Or(p.Settle, 5*time.Second),
+		SplitBytes:         cmp.Or(p.SplitBytes, 256<<20),
+		SplitRowsPerSecond: cmp.Or(p.SplitRowsPerSecond, 400),
+		ShardsPerNode:      cmp.Or(p.ShardsPerNode, 8),
+	}
+}
+
+// Fleet is everything that a plan depends on.
+type Fleet struct {
+	// Nodes includes every node that a shard names.
+	Nodes  []Node
+	Shards []Shard
+	// Rested is for how long the fleet has had the same nodes, and been seen neither Surging nor Braked.
+	Rested time.Duration
+	// Even is the time since a step started an episode of balancing.
+	Even time.Duration
+	// Window is how many moves may be under way before those that can wait do. See NextWindow.
+	Window int
+	// Ahead is the Cost of earlier steps, less the time that has passed since.
+	Ahead time.Duration
+	// Stalled is the time since any move finished.
+	Stalled time.Duration
+}
+
+// Node is what the controller knows of a node.
+type Node struct {
+	ID   quorum.NodeID
+	Zone string
+	// Live says that it is in touch right now, and Overdue for how long it has not been.
+	// Quiet is the time since it was last heard.
+	Live           bool
+	Overdue, Quiet time.Duration
+	// A draining or forgotten node gives up its seats and takes no others.
+	Draining, Forgotten   bool
+	FreeBytes, TotalBytes int64
+}
+
+// Shard is a record and what its members last said of it.
+type Shard struct {
+	*quorum.Record
+	// Age is the time since the record changed.
+	Age time.Duration
+	// Proven and Lagging are by seat. Proven is as of the record's epoch.
+	Proven, Lagging [quorum.Replicas]bool
+	Load
+	// Failed is the joiner of the move that was just abandoned, if any.
+	Failed quorum.NodeID
+}
+
+// Action is a kind of Step.
+type Action string
+
+// The actions.
+const (
+	// Begin starts Step.Move (rule 6).
+	Begin Action = "begin"
+	// Abandon gives up the record's move.
+	Abandon Action = "abandon"
+	// Keep lets the stand-in Step.Move.Joining keep its seat for good.
+	Keep Action = "keep"
+	// Reseat gives a forgotten member's seat straight to Step.Move.Joining, marked
+	// forgetful. It is for a shard with too few members left to vouch for a move.
+	Reseat Action = "reseat"
+	// Split cuts the shard. Step.At has the first key of each piece but the first.
+	Split Action = "split"
+)
+
+// Step is one change to one record. It applies only if that is still the current one.
+type Step struct {
+	Shard  *quorum.Record
+	Action Action
+	Move   quorum.Move
+	At     []extent.Key
+	// Cost is for how long the step holds back other paced moves.
+	Cost time.Duration
+	// Why is one of a few fixed phrases, for logs and metrics.
+	Why string
+}
+
+// Pieces returns the keys of the shards that a Split makes.
+func (s Step) Pieces() []extent.Range {
+	pieces := []extent.Range{s.Shard.Keys}
+	for i, at := range s.At {
+		pieces[i].Last = at.Prev()
+		pieces = append(pieces, extent.Range{First: at, Last: s.Shard.Keys.Last})
+	}
+	return pieces
+}
+
+func (n Node) serves() bool { return !n.Draining && !n.Forgotten }
+
+// Cramped reports whether the node has too little free space to be given a seat by choice.
+func (n Node) Cramped() bool { return float64(n.FreeBytes) < takesSeatsAbove*float64(n.TotalBytes) }
+
+// Braked reports whether so many nodes are quiet that bulk copying should wait:
+// over a tenth of them, and more than one.
+func Braked(nodes []Node, p Policy) bool {
+	var quiet, all int
+	for _, n := range nodes {
+		if !n.Forgotten {
+			all++
+			if n.Quiet >= p.StandInAfter {
+				quiet++
+			}
+		}
+	}
+	return quiet > 1 && quiet*10 > all
+}

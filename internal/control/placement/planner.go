@@ -1,0 +1,223 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+const (
+	// maxSteps bounds one plan, and so one transaction. The rest waits for the next plan.
+	maxSteps = MaxWindow
+	// maxFills is how many seats a node may be filling before it is given no more by choice.
+	maxFills = 12
+	// A node that lacks writes in over 1/ailingShare of its seats is ailing.
+	ailingShare = 4
+)
+
+// The disk watermarks, as the share of a node's disk that is free.
+const (
+	// takesSeatsAbove: with less, it is given a seat only in an emergency.
+	takesSeatsAbove = 0.10
+	// shedsBelow: with less, it gives seats away.
+	shedsBelow = 0.05
+	// standsInAbove: with less, it is not even a stand-in.
+	standsInAbove = 0.02
+)
+
+// Plan returns the steps to take now, at most one for each shard, most urgent first.
+func Plan(f Fleet, policy Policy) []Step {
+	p := newPlanner(f, policy)
+	// The busiest go first, since the most requests depend on them.
+	for _, s := range slices.SortedStableFunc(slices.Values(p.shards), func(a, b *shard) int { return cmp.Compare(b.Steady, a.Steady) }) {
+		p.mend(s)
+	}
+	// Splits come before moves, since a piece that moves after every cut is copied many times.
+	for _, s := range p.shards {
+		p.split(s)
+	}
+	if !Braked(f.Nodes, policy) && !p.pace.held {
+		for _, s := range p.shards {
+			p.evict(s)
+		}
+		p.balance(f)
+	}
+	return p.steps[:min(len(p.steps), maxSteps)]
+}
+
+// planner is a Fleet with the steps so far taken into account.
+type planner struct {
+	Policy
+	nodes  []*node
+	byID   map[quorum.NodeID]*node
+	shards []*shard
+	// serving counts the nodes that are neither draining nor forgotten.
+	serving int
+	// zones lists the zones that have a live node that takes seats.
+	zones []string
+	pace  pacer
+	heavy Heavy
+	// moving counts the moves under way or planned.
+	moving, window int
+	stalled        time.Duration
+	steps          []Step
+	splits         int
+}
+
+type node struct {
+	Node
+	// load and seats count a move as finished. Load also counts seats kept for the node.
+	load  weight
+	seats []*shard
+	// fills counts seats whose rows it has yet to copy, and incoming is their size.
+	fills    int
+	incoming int64
+	// behind counts the other seats in which it lacks writes.
+	behind int
+	// releasing says that it is a former holder of some shard.
+	releasing bool
+}
+
+type shard struct {
+	Shard
+	members [quorum.Replicas]*node
+	weight  weight
+	planned bool
+}
+
+func newPlanner(f Fleet, policy Policy) *planner {
+	p := &planner{Policy: policy, heavy: f.Heavy(policy), pace: f.pacer(), window: f.Window, stalled: f.Stalled, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
+	for _, n := range f.Nodes {
+		p.byID[n.ID] = &node{Node: n}
+		p.nodes = append(p.nodes, p.byID[n.ID])
+		if n.serves() {
+			p.serving++
+			if n.Live && !slices.Contains(p.zones, n.Zone) {
+				p.zones = append(p.zones, n.Zone)
+			}
+		}
+	}
+	shards, scale := make([]shard, len(f.Shards)), f.scale()
+	for i := range shards {
+		s := &shards[i]
+		s.Shard = f.Shards[i]
+		s.weight = s.weigh(scale)
+		p.shards = append(p.shards, s)
+		p.count(s)
+	}
+	return p
+}
+
+// count adds a shard to the nodes that it involves.
+func (p *planner) count(s *shard) {
+	for i, m := range s.Members {
+		n := p.byID[m.Node]
+		s.members[i] = n
+		n.load, n.seats = n.load.plus(s.weight), append(n.seats, s)
+		switch {
+		case m.For != "":
+			p.byID[m.For].load = p.byID[m.For].load.plus(s.weight)
+		case s.Lagging[i] && len(s.Former) > 0:
+			n.fills++
+			n.incoming += s.Bytes
+		case s.Lagging[i]:
+			n.behind++
+		}
+	}
+	for _, id := range s.Former {
+		p.byID[id].releasing = true
+	}
+	if s.Move != nil {
+		p.shift(s, p.byID[s.Move.Leaving], p.byID[s.Move.Joining])
+	}
+}
+
+func (p *planner) shift(s *shard, from, to *node) {
+	from.load, to.load = from.load.minus(s.weight), to.load.plus(s.weight)
+	from.releasing = true
+	p.moving++
+	to.fills++
+	to.incoming += s.Bytes
+}
+
+func (p *planner) add(s *shard, step Step) {
+	s.planned, step.Shard = true, s.Record
+	p.steps = append(p.steps, step)
+}
+
+// begin plans to move a seat to a node, which stands in for standsFor if that is set.
+func (p *planner) begin(s *shard, seat int, to *node, standsFor quorum.NodeID, why string) {
+	p.shift(s, s.members[seat], to)
+	p.add(s, Step{Action: Begin, Move: quorum.Move{Leaving: s.Members[seat].Node, Joining: to.ID, For: standsFor}, Why: why})
+}
+
+// mayLeave reports whether a seat may move now: both other members are live and proven.
+func (p *planner) mayLeave(s *shard, seat int) bool {
+	for i, n := range s.members {
+		if i != seat && (!n.Live || !s.Proven[i]) {
+			return false
+		}
+	}
+	// While a live leaver is muted the shard has no member to spare, so failures are not repeated at once.
+	rested := s.Failed == "" || s.Age >= p.MoveTimeout || !s.members[seat].Live
+	return rested && !s.planned && s.Move == nil && len(p.steps) < maxSteps
+}
+
+// calm reports whether a shard is whole, and has settled.
+func (p *planner) calm(s *shard) bool { return p.whole(s) && s.Age >= p.Settle }
+
+// whole reports whether a shard has its own three members, and nothing under way.
+func (p *planner) whole(s *shard) bool {
+	for i, n := range s.members {
+		if !n.Live || !s.Proven[i] || s.Members[i].For != "" {
+			return false
+		}
+	}
+	filling := len(s.Former) > 0 && slices.Contains(s.Lagging[:], true)
+	return !s.planned && s.Move == nil && !filling
+}
+
+// crowd counts the members, other than the one in seat, that are in a zone.
+func (s *shard) crowd(seat int, zone string) int {
+	var count int
+	for i, n := range s.members {
+		if i != seat && n.Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// isAiling reports whether n fails to keep up with the seats that it has.
+func (n *node) isAiling() bool { return n.behind*ailingShare > len(n.seats) }
+
+func (n *node) isFilling() bool { return n.fills > 0 }
+
+// accepts reports whether n can take a seat of s, copy some bytes, and keep the given share of its disk free.
+func (n *node) accepts(s *shard, bytes int64, free float64) bool {
+	return n.Live && n.serves() && !slices.Contains(s.members[:], n) && n.hasFree(free, bytes)
+}
+
+func (n *node) hasFree(share float64, afterBytes int64) bool {
+	return n.TotalBytes == 0 || float64(n.FreeBytes-n.incoming-afterBytes) >= share*float64(n.TotalBytes)
+}
+
+// bestFor returns the node that should take a seat, or nil. It prefers, in this
+// order: neither having just failed to nor ailing, a zone of its own, and a light load.
+func (p *planner) bestFor(s *shard, seat int, eligible func(*node) bool) *node {
+	var best *node
+	var bestRank int
+	var bestLoad float64
+	for _, n := range p.nodes {
+		rank, load := s.crowd(seat, n.Zone), n.load.dot(s.weight)
+		if n.ID == s.Failed || n.isAiling() {
+			rank += quorum.Replicas
+		}
+		if (best == nil || rank < bestRank || (rank == bestRank && load < bestLoad)) && eligible(n) {
+			best, bestRank, bestLoad = n, rank, load
+		}
+	}
+	return best
+}

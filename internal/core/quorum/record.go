@@ -1,0 +1,213 @@
+// Package quorum decides who may vouch for a shard: its records and epochs, a
+// node's standing in it, and what two members' answers prove. It is pure. The
+// numbered rules in its comments are those of docs/guarantees.md.
+package quorum
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+)
+
+// Replicas is the number of members of every shard.
+const Replicas = 3
+
+// NodeID names a node within its cluster.
+type NodeID string
+
+// Epoch is a fleet-wide revision. Every change to a record gives it a higher one.
+type Epoch uint64
+
+// Node says where a node runs.
+type Node struct {
+	ID   NodeID `cbor:"1,keyasint"`
+	Zone string `cbor:"2,keyasint"`
+	Addr string `cbor:"3,keyasint"` // for peers
+	URL  string `cbor:"4,keyasint"` // for clients
+	// Epoch is when this entry last changed.
+	Epoch Epoch `cbor:"5,keyasint"`
+	// Forgotten says that an operator has declared the node gone for good.
+	Forgotten bool `cbor:"6,keyasint,omitempty"`
+}
+
+// Record is a shard at one epoch. It never changes once published; edit a Clone.
+// Key ranges only ever split, so two records' ranges are nested or disjoint.
+type Record struct {
+	Keys    extent.Range     `cbor:"1,keyasint"`
+	Epoch   Epoch            `cbor:"2,keyasint"`
+	Members [Replicas]Member `cbor:"3,keyasint"`
+	Move    *Move            `cbor:"4,keyasint,omitempty"`
+	// Former lists nodes that were members and may still hold rows (rule 11).
+	Former []NodeID `cbor:"5,keyasint,omitempty"`
+	Doubts []Doubt  `cbor:"6,keyasint,omitempty"`
+	Losses []Loss   `cbor:"7,keyasint,omitempty"`
+}
+
+// Member is one of a shard's three seats.
+type Member struct {
+	Node NodeID `cbor:"1,keyasint"`
+	// Since names this stay in the seat: the epoch at which the node joined, that
+	// is, of the record whose move it finished. Proof from another stay is void.
+	Since Epoch `cbor:"2,keyasint"`
+	// For is the former holder that this member stands in for, if it is a stand-in.
+	For NodeID `cbor:"3,keyasint,omitempty"`
+	// Forgetful is rule 9's mark. It stays until the member is proven again.
+	Forgetful bool `cbor:"4,keyasint,omitempty"`
+	// Forgotten says that the node will never answer again.
+	Forgotten bool `cbor:"5,keyasint,omitempty"`
+	// Excused lets this member become proven without hearing from forgotten ones.
+	// It is set together with a doubt, and cleared by proof or by the next start.
+	Excused bool `cbor:"6,keyasint,omitempty"`
+	// Fence is the node's start count when it took the seat, last came with a new disk, or
+	// was counted anew by a rebuild (rule 8). An earlier start may not adopt this record.
+	Fence uint64 `cbor:"7,keyasint,omitempty"`
+	// Displaced says that the node has come on a new machine, and the old one may be
+	// running still. It is set and cleared with Forgetful.
+	Displaced bool `cbor:"8,keyasint,omitempty"`
+}
+
+// startBits is how many bits of a start count are for the starts since the last rebuild.
+const startBits = 24
+
+// RebuiltStart is the count that a rebuild at an epoch gives every node. It is above any from before.
+func RebuiltStart(e Epoch) uint64 { return uint64(e) << startBits }
+
+// Rebuilt reports whether the seat was last fenced by a rebuild, and not by a start.
+func (m *Member) Rebuilt() bool { return m.Fence%(1<<startBits) == 0 }
+
+// Supersedes reports whether the seat shows that a later start has registered. If a
+// rebuild lies between the two counts, only control can tell.
+func (m *Member) Supersedes(start uint64) bool {
+	return m.Fence > start && m.Fence>>startBits == start>>startBits
+}
+
+// Move is the first of rule 6's two epochs.
+type Move struct {
+	Leaving NodeID `cbor:"1,keyasint"`
+	Joining NodeID `cbor:"2,keyasint"`
+	// For becomes the joiner's Member.For.
+	For NodeID `cbor:"3,keyasint,omitempty"`
+}
+
+// Doubt says that writes with rows up to a time may be saved and yet known to no member.
+type Doubt struct {
+	// ID is the epoch that recorded it.
+	ID    Epoch    `cbor:"1,keyasint"`
+	Until int64    `cbor:"2,keyasint"` // Unix milliseconds, inclusive
+	Nodes []NodeID `cbor:"3,keyasint"`
+	Cause string   `cbor:"4,keyasint"`
+}
+
+// Endless is the Until of a doubt that halts its shard: the old machines of two displaced
+// members could be a quorum that no fence reaches. They must then be the only one (rule 13).
+const Endless = math.MaxInt64
+
+// Loss is a hole or a doubt that an operator has accepted. Queries that overlap
+// it are answered and marked partial.
+type Loss struct {
+	// Day and Extent are the lost writes. An accepted doubt has an empty Extent,
+	// and spans all the shard's keys from MinTime to MaxTime.
+	Day     extent.Day    `cbor:"1,keyasint"`
+	Extent  extent.Extent `cbor:"2,keyasint"`
+	MinTime int64         `cbor:"3,keyasint"`
+	MaxTime int64         `cbor:"4,keyasint"`
+	Reason  string        `cbor:"5,keyasint"`
+	At      int64         `cbor:"6,keyasint"` // when it was accepted, Unix milliseconds
+}
+
+// Ref names a record.
+type Ref struct {
+	_     struct{} `cbor:",toarray"`
+	Keys  extent.Range
+	Epoch Epoch
+}
+
+// Ref returns the record's name.
+func (r *Record) Ref() Ref { return Ref{Keys: r.Keys, Epoch: r.Epoch} }
+
+func (r *Record) String() string { return fmt.Sprintf("%v@%d", r.Keys, r.Epoch) }
+
+// Clone returns a copy that may be edited.
+func (r *Record) Clone() *Record {
+	c := *r
+	if r.Move != nil {
+		c.Move = new(*r.Move)
+	}
+	c.Former, c.Doubts, c.Losses = slices.Clone(r.Former), slices.Clone(r.Doubts), slices.Clone(r.Losses)
+	return &c
+}
+
+// Member returns n's seat, or nil.
+func (r *Record) Member(n NodeID) *Member {
+	for i := range r.Members {
+		if r.Members[i].Node == n {
+			return &r.Members[i]
+		}
+	}
+	return nil
+}
+
+// Counts reports whether n's acks and answers count: it is a member, and not leaving (rule 6).
+func (r *Record) Counts(n NodeID) bool {
+	return r.Member(n) != nil && (r.Move == nil || r.Move.Leaving != n)
+}
+
+// Joining reports whether n is the joiner of a move.
+func (r *Record) Joining(n NodeID) bool { return r.Move != nil && r.Move.Joining == n }
+
+// Entering reports whether n's catch-up takes the seat from a process that may not know it.
+func (r *Record) Entering(n NodeID) bool {
+	m := r.Member(n)
+	return r.Joining(n) || (m != nil && m.Displaced)
+}
+
+// Halted reports whether the shard takes no writes until an operator accepts its doubt.
+func (r *Record) Halted() bool {
+	return slices.ContainsFunc(r.Doubts, func(d Doubt) bool { return d.Until == Endless })
+}
+
+// Voters returns the members that count.
+func (r *Record) Voters() []NodeID {
+	voters := make([]NodeID, 0, Replicas)
+	for _, m := range r.Members {
+		if r.Counts(m.Node) {
+			voters = append(voters, m.Node)
+		}
+	}
+	return voters
+}
+
+// Holders returns everyone who may hold the shard's rows: members, then former
+// holders. Forgotten members are left out.
+func (r *Record) Holders() []NodeID {
+	holders := make([]NodeID, 0, Replicas+len(r.Former))
+	for _, m := range r.Members {
+		if !m.Forgotten {
+			holders = append(holders, m.Node)
+		}
+	}
+	return append(holders, r.Former...)
+}
+
+// Involves reports whether n is a member, the joiner or a former holder.
+func (r *Record) Involves(n NodeID) bool {
+	return r.Member(n) != nil || r.Joining(n) || slices.Contains(r.Former, n)
+}
+
+// Awaits reports whether a stand-in is keeping a seat for n.
+func (r *Record) Awaits(n NodeID) bool {
+	return slices.ContainsFunc(r.Members[:], func(m Member) bool { return m.For == n })
+}
+
+// Accepted returns the writes of one day whose loss has been accepted.
+func (r *Record) Accepted(day extent.Day) extent.Extent {
+	var accepted extent.Extent
+	for _, loss := range r.Losses {
+		if loss.Day == day {
+			accepted = accepted.Union(loss.Extent)
+		}
+	}
+	return accepted
+}

@@ -1,0 +1,130 @@
+package quorum
+
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+)
+
+// Proof says that a node knows every write saved on Keys with its help during
+// the stay that began at Since, and every write saved before that stay.
+type Proof struct {
+	Keys  extent.Range `cbor:"1,keyasint"`
+	Since Epoch        `cbor:"2,keyasint"`
+}
+
+// Seal is evidence, kept off the data disk, of what a start had proven (rule 7).
+type Seal struct {
+	// Generation changes when control is rebuilt, which voids every seal.
+	Generation uint64  `cbor:"1,keyasint"`
+	Start      uint64  `cbor:"2,keyasint"`
+	Proofs     []Proof `cbor:"3,keyasint"`
+}
+
+// Proves reports whether the proofs make n a proven member of r. The children
+// of a split inherit their parent's proof.
+func Proves(proofs []Proof, r *Record, n NodeID) bool {
+	m := r.Member(n)
+	return m != nil && hasProof(proofs, r.Keys, m.Since)
+}
+
+func hasProof(proofs []Proof, keys extent.Range, since Epoch) bool {
+	return slices.ContainsFunc(proofs, func(p Proof) bool { return p.Since == since && p.Keys.Covers(keys) })
+}
+
+// Standing is what one start of one node may do in each shard. It is not safe for concurrent use.
+type Standing struct {
+	self   NodeID
+	proofs []Proof
+	// merged lists the peers whose known has been merged. A new epoch starts it afresh.
+	merged map[Ref][]NodeID
+}
+
+// NewStanding returns the standing of a start, which is unproven except where it is sealed (rule 1).
+func NewStanding(self NodeID, sealed []Proof) *Standing {
+	return &Standing{self: self, proofs: slices.Clone(sealed), merged: map[Ref][]NodeID{}}
+}
+
+// Proofs returns what a seal should list.
+func (s *Standing) Proofs() []Proof { return slices.Clone(s.proofs) }
+
+// Proven reports whether the node is a proven member of r.
+func (s *Standing) Proven(r *Record) bool { return Proves(s.proofs, r, s.self) }
+
+// MayVouch reports whether the node's known counts toward a query.
+func (s *Standing) MayVouch(r *Record) bool { return r.Counts(s.self) && s.Proven(r) }
+
+// MayCommit reports whether the node's commit counts toward a write. An unproven
+// member needs one peer's known (rule 3), and a forgetful one both (rule 8).
+func (s *Standing) MayCommit(r *Record) bool {
+	return r.Counts(s.self) && !r.Halted() && (s.Proven(r) || (len(s.merged[r.Ref()]) > 0 && !r.Member(s.self).Forgetful))
+}
+
+// MayJoin reports whether the node is r's joiner and may finish the move (rule 6).
+func (s *Standing) MayJoin(r *Record) bool {
+	return r.Joining(s.self) && hasProof(s.proofs, r.Keys, r.Epoch)
+}
+
+// Awaited returns the members whose known the node still has to merge.
+func (s *Standing) Awaited(r *Record) []NodeID {
+	me := r.Member(s.self)
+	if s.Proven(r) || s.MayJoin(r) || (me == nil && !r.Joining(s.self)) {
+		return nil
+	}
+	var awaited []NodeID
+	for _, m := range r.Members {
+		excused := m.Forgotten && (me == nil || me.Excused)
+		if m.Node != s.self && !excused && !slices.Contains(s.merged[r.Ref()], m.Node) {
+			awaited = append(awaited, m.Node)
+		}
+	}
+	return awaited
+}
+
+// AwaitsOnlyForgotten reports whether nothing but forgotten members keeps the node unproven.
+func (s *Standing) AwaitsOnlyForgotten(r *Record) bool {
+	awaited := s.Awaited(r)
+	return len(awaited) > 0 && !slices.ContainsFunc(awaited, func(n NodeID) bool { return !r.Member(n).Forgotten })
+}
+
+// Merged notes that a member's known, as of r's epoch and after rule 5's wait,
+// is now durably part of this node's. A joiner learns only from proven members.
+func (s *Standing) Merged(r *Record, peer NodeID, peerProven bool) {
+	if slices.Contains(s.Awaited(r), peer) && (peerProven || !r.Joining(s.self)) {
+		s.merged[r.Ref()] = append(s.merged[r.Ref()], peer)
+	}
+}
+
+// Settle grants the proofs that have been earned in the node's current records,
+// and drops everything that belongs to other epochs or other stays. It reports
+// whether Proofs changed.
+func (s *Standing) Settle(current []*Record) bool {
+	var proofs []Proof
+	merged := map[Ref][]NodeID{}
+	for _, r := range current {
+		heard := s.merged[r.Ref()]
+		switch me := r.Member(s.self); {
+		case me != nil && len(s.Awaited(r)) == 0:
+			proofs = append(proofs, Proof{r.Keys, me.Since})
+		case r.IsHint():
+		case s.MayJoin(r) || (r.Joining(s.self) && len(heard) >= 2):
+			proofs = append(proofs, Proof{r.Keys, r.Epoch})
+		case len(heard) > 0:
+			merged[r.Ref()] = heard
+		}
+	}
+	changed := !slices.Equal(proofs, s.proofs)
+	s.proofs, s.merged = proofs, merged
+	return changed
+}
+
+// Required returns the writes that may have been saved, given the known of two
+// or three proven members, asked at one epoch after the question arose. A write
+// that two of them do not know was not saved.
+func Required(answers ...extent.Extent) extent.Extent {
+	if len(answers) < Replicas {
+		return extent.UnionAll(answers...)
+	}
+	a, b, c := answers[0], answers[1], answers[2]
+	return a.Intersect(b).Union(a.Union(b).Intersect(c))
+}

@@ -1,0 +1,60 @@
+package rows
+
+import (
+	"math"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+)
+
+// Batch is rows of any series in any order: Series[i] owns sample i. The methods
+// of Samples that reorder or drop samples do not apply to it.
+type Batch struct {
+	Series []*Series
+	Samples
+}
+
+// Write is a batch as one shard's replicas commit it. Every row lies in Keys,
+// which is the shard's range, and in Day.
+type Write struct {
+	ID    extent.WriteID
+	Keys  extent.Range
+	Day   extent.Day
+	Batch *Packed
+}
+
+// NewBatch returns an empty batch with room for the given number of rows.
+func NewBatch(rows int) *Batch {
+	return &Batch{
+		Series:  make([]*Series, 0, rows),
+		Samples: Samples{Times: make([]int64, 0, rows), Values: make([]uint64, 0, rows)},
+	}
+}
+
+// Add appends one row.
+func (b *Batch) Add(s *Series, t int64, v uint64, extra string) {
+	b.Series = append(b.Series, s)
+	b.Append(t, v, extra)
+}
+
+// AddAll appends every row of other.
+func (b *Batch) AddAll(other *Batch) {
+	b.Series = append(b.Series, other.Series...)
+	b.AppendAll(&other.Samples)
+}
+
+// Reset empties b and keeps its memory.
+func (b *Batch) Reset() {
+	clear(b.Series)
+	b.Series = b.Series[:0]
+	b.Samples.Reset()
+}
+
+// Bounds returns the earliest and latest time. For an empty batch, minT is
+// greater than maxT.
+func (b *Batch) Bounds() (minT, maxT int64) {
+	minT, maxT = math.MaxInt64, math.MinInt64
+	for _, t := range b.Times {
+		minT, maxT = min(minT, t), max(maxT, t)
+	}
+	return minT, maxT
+}

@@ -1,0 +1,134 @@
+package rows
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
+)
+
+// The layout of an encoded batch is in docs/formats/batch.md. The log record
+// or message around it supplies the magic number and checksum.
+const (
+	batchVersion = 2
+
+	// maxConfirmedBlocks bounds an Encoder's memory at about 6 MiB. At the
+	// bound it forgets everything, and defines series again as they come.
+	maxConfirmedBlocks = 1 << 16
+)
+
+// Encoder encodes batches for one [Decoder], spelling out a series only until
+// the decoder is known to have it. Every series with a Ref must come from the
+// same [Table]. The zero value is ready, and it is safe for concurrent use.
+type Encoder struct {
+	mu        sync.RWMutex
+	confirmed refSet
+	resets    uint64
+}
+
+// Defined is the series that one encoded batch spells out.
+type Defined struct {
+	refs   refSet
+	count  int
+	resets uint64 // the encoder's count at the time
+}
+
+// IsEmpty reports whether later batches owe nothing to this one.
+func (d Defined) IsEmpty() bool { return len(d.refs.blocks) == 0 }
+
+// Len returns the number of definitions.
+func (d Defined) Len() int { return d.count }
+
+// NewEncoder returns an encoder for a decoder that knows no series.
+func NewEncoder() *Encoder { return new(Encoder) }
+
+// Append appends the encoding of b to buf. It defines every series that is
+// not confirmed, and each row's series that has no Ref.
+func (e *Encoder) Append(buf []byte, b *Packed) ([]byte, Defined) {
+	unknown, defined := e.unconfirmed(b)
+	buf = appendDefinitions(append(buf, batchVersion), unknown)
+	return append(append(fields.AppendCount(buf, b.Len()), b.refs...), b.samples...), defined
+}
+
+// Confirm records that the decoder has read a batch, so later ones may rely on
+// its definitions. It ignores a batch encoded before the last Reset.
+func (e *Encoder) Confirm(d Defined) {
+	if d.IsEmpty() {
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if d.resets != e.resets {
+		return
+	}
+	if len(e.confirmed.blocks) >= maxConfirmedBlocks {
+		e.confirmed = refSet{}
+	}
+	e.confirmed.addAll(d.refs)
+}
+
+// Reset forgets what was confirmed. Call it when the decoder is replaced or
+// reports [ErrUnknownSeries].
+func (e *Encoder) Reset() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.confirmed = refSet{}
+	e.resets++
+}
+
+// unconfirmed returns the series to define, in order of first appearance.
+// It goes by the runs of refs, and visits no series that is confirmed.
+func (e *Encoder) unconfirmed(b *Packed) ([]*Series, Defined) {
+	refs := newCursor(b.refs)
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	var unknown []*Series
+	defined, series := Defined{resets: e.resets}, b.Series
+	for first, count := range refs.runs(b.Len()) {
+		for ref := range e.confirmed.missing(first, count) {
+			if ref == 0 || defined.refs.add(ref) {
+				unknown = append(unknown, series[ref-first])
+			}
+		}
+		series = series[count:]
+	}
+	defined.count = len(unknown)
+	return unknown, defined
+}
+
+// appendDefinitions writes each series as its difference from the one before.
+// Neighbours tend to differ in one label, so most bytes are shared.
+func appendDefinitions(buf []byte, series []*Series) []byte {
+	buf = binary.AppendUvarint(buf, uint64(len(series)))
+	previous := &Series{}
+	for _, s := range series {
+		buf = binary.AppendVarint(buf, int64(s.Ref-previous.Ref))
+		buf = appendEdit(buf, previous.Tenant, s.Tenant)
+		buf = appendEdit(buf, previous.Labels, s.Labels)
+		previous = s
+	}
+	return buf
+}
+
+// appendEdit writes how to turn from into to: the lengths of the prefix and
+// suffix to keep, and the bytes between them.
+func appendEdit(buf []byte, from, to string) []byte {
+	shorter := min(len(from), len(to))
+	prefix := 0
+	for prefix+8 <= shorter && from[prefix:prefix+8] == to[prefix:prefix+8] {
+		prefix += 8
+	}
+	for prefix < shorter && from[prefix] == to[prefix] {
+		prefix++
+	}
+	from, to, shorter = from[prefix:], to[prefix:], shorter-prefix
+	suffix := 0
+	for suffix+8 <= shorter && from[len(from)-suffix-8:][:8] == to[len(to)-suffix-8:][:8] {
+		suffix += 8
+	}
+	for suffix < shorter && from[len(from)-suffix-1] == to[len(to)-suffix-1] {
+		suffix++
+	}
+	buf = binary.AppendUvarint(binary.AppendUvarint(buf, uint64(prefix)), uint64(suffix))
+	return fields.AppendSized(buf, to[:len(to)-suffix])
+}

@@ -1,0 +1,108 @@
+// Package rows defines Stemma's data model in memory: series, their samples,
+// and batches of rows with the encoding that carries them between nodes and
+// into the log.
+//
+// A row is a series, a time, a value and an optional [Extra]. Rows form a set:
+// two rows that agree in all four are the same row, wherever they meet.
+//
+// The package is pure: no I/O, clock, goroutine or random seed.
+package rows
+
+import (
+	"math"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/sys/prefetch"
+)
+
+// Series names one time series. It is immutable.
+//
+// Identity is (Tenant, Labels). Keys may collide, and interning is only an
+// optimisation, so neither equal keys nor unequal pointers settle whether two
+// values are the same series: use [Same].
+type Series struct {
+	// Key is KeyOf(Tenant, Labels).
+	Key    extent.Key
+	Tenant string
+	// Labels is in the canonical encoding; see [EncodeLabels].
+	Labels string
+	// Ref is the number that a Table gave the series, or 0 if none did. A
+	// Table never gives one number to two series.
+	Ref uint64
+}
+
+// NewSeries returns a series that belongs to no [Table].
+func NewSeries(tenant, labels string) *Series {
+	return &Series{Key: KeyOf(tenant, labels), Tenant: tenant, Labels: labels}
+}
+
+// String returns the tenant followed by the labels in PromQL's notation.
+func (s *Series) String() string {
+	return s.Tenant + DecodeLabels(s.Labels).String()
+}
+
+// Same reports whether a and b are the same series.
+func Same(a, b *Series) bool {
+	return a == b || a.Key == b.Key && a.Tenant == b.Tenant && a.Labels == b.Labels
+}
+
+func (s *Series) is(tenant, labels string) bool { return s.Labels == labels && s.Tenant == tenant }
+
+// bytes is what an interned series costs: its labels, the struct and its share of the table.
+func (s *Series) bytes() int64 { return int64(len(s.Labels)) + seriesOverheadBytes }
+
+// Compare orders series by key, then tenant, then labels. This is the order
+// of series in a part.
+func Compare(a, b *Series) int {
+	if c := a.Key.Compare(b.Key); c != 0 {
+		return c
+	}
+	if c := strings.Compare(a.Tenant, b.Tenant); c != 0 {
+		return c
+	}
+	return strings.Compare(a.Labels, b.Labels)
+}
+
+// KeyOf returns the key of a series. Keys are stored and decide placement, so
+// this function can never change.
+func KeyOf(tenant, labels string) extent.Key {
+	return extent.Key{
+		Hi: tenantBits(tenant) | metricBits(LabelValue(labels, MetricName)),
+		Lo: xxh3.HashString(labels),
+	}
+}
+
+// TenantRange returns the keys that a tenant's series can have. Another tenant
+// may share them.
+func TenantRange(tenant string) extent.Range {
+	hi := tenantBits(tenant)
+	return keysBetween(hi, hi|math.MaxUint32)
+}
+
+// MetricRange returns the keys that the series of one metric can have. Other
+// metrics and tenants may share them.
+func MetricRange(tenant, metric string) extent.Range {
+	hi := tenantBits(tenant) | metricBits(metric)
+	return keysBetween(hi, hi)
+}
+
+func keysBetween(firstHi, lastHi uint64) extent.Range {
+	return extent.Range{First: extent.Key{Hi: firstHi}, Last: extent.Key{Hi: lastHi, Lo: math.MaxUint64}}
+}
+
+func tenantBits(tenant string) uint64 { return xxh3.HashString(tenant) &^ math.MaxUint32 }
+
+func metricBits(metric string) uint64 { return xxh3.HashString(metric) >> 32 }
+
+// Prefetch starts to bring a few dozen series and their labels into the processor's cache.
+func Prefetch(series []*Series) {
+	for _, s := range series {
+		prefetch.Value(s)
+	}
+	for _, s := range series {
+		prefetch.String(s.Labels)
+	}
+}

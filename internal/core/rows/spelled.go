@@ -1,0 +1,65 @@
+package rows
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
+)
+
+// A spelled batch has every row's labels, so its reader needs no table or dictionary. It is for
+// a node that passes on far more series than it could remember. docs/formats/batch.md has the bytes.
+
+// AppendSpelled appends the spelled encoding of p to buf.
+func (p *Packed) AppendSpelled(buf []byte) []byte {
+	const prefetched, usualEditBytes = 32, 64
+	buf = slices.Grow(buf, p.Len()*usualEditBytes+len(p.samples))
+	buf = fields.AppendCount(append(buf, batchVersion), p.Len())
+	previous := &Series{}
+	for series := range slices.Chunk(p.Series, prefetched) {
+		Prefetch(series)
+		for _, s := range series {
+			buf = appendEdit(appendEdit(buf, previous.Tenant, s.Tenant), previous.Labels, s.Labels)
+			previous = s
+		}
+	}
+	return append(buf, p.samples...)
+}
+
+// DecodeSpelled is the inverse of [Packed.AppendSpelled], and keeps no reference to buf. The
+// series have no Ref. They share their memory, so one that is to be kept must be interned.
+func DecodeSpelled(buf []byte) (*Batch, error) {
+	const usualLabelBytes = 256
+	c := newCursor(buf)
+	if version := c.Byte(); version != batchVersion {
+		return nil, fmt.Errorf("%w: batch version %d, want %d", ErrMalformed, version, batchVersion)
+	}
+	var (
+		series   = make([]Series, c.Items())
+		p        = &Packed{Series: make([]*Series, len(series))}
+		previous Series
+		edited   []byte
+		labels   strings.Builder
+	)
+	labels.Grow(len(series) * usualLabelBytes)
+	for i := range series {
+		s := previous
+		if edited = edit(c, edited, s.Tenant); string(edited) != s.Tenant {
+			s.Tenant = string(edited)
+		}
+		if edited = edit(c, edited, s.Labels); string(edited) != s.Labels {
+			labels.Write(edited)
+			s.Labels = labels.String()[labels.Len()-len(edited):]
+		}
+		s.Key = KeyOf(s.Tenant, s.Labels)
+		series[i], p.Series[i], previous = s, &series[i], s
+	}
+	if c.Failed {
+		return nil, fmt.Errorf("%w: the series of a spelled batch", ErrMalformed)
+	}
+	if err := p.setSamples(c.Rest); err != nil {
+		return nil, err
+	}
+	return p.Unpack(), nil
+}

@@ -1,0 +1,162 @@
+package rows_test
+
+import (
+	"strconv"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
+)
+
+func numbered(i int) string { return rowstest.Labels("up", "i", strconv.Itoa(i)) }
+
+func TestTableKeepsTenantsApart(t *testing.T) {
+	table := rows.NewTable(0)
+	a := table.Intern("a", numbered(1))
+	require.Nil(t, table.Lookup("b", []byte(numbered(1))))
+	require.NotEqual(t, a.Ref, table.Intern("b", numbered(1)).Ref)
+	require.Same(t, a, table.Lookup("a", []byte(numbered(1))))
+}
+
+func TestTableCopiesLabels(t *testing.T) {
+	buf := []byte(numbered(1))
+	found := make([]*rows.Series, 3)
+	rows.NewTable(0).InternAll("a", [][]byte{buf, nil, buf}, found)
+	clear(buf)
+	require.Equal(t, numbered(1), found[0].Labels)
+	require.Nil(t, found[1])
+	require.Same(t, found[0], found[2])
+}
+
+// Whatever the order, a lookup of many agrees with a map.
+func TestLookupAllMatchesAMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		table := rows.NewTable(0)
+		model := map[[2]string]*rows.Series{}
+		for range 12 {
+			tenant := rapid.SampledFrom([]string{"a", "b"}).Draw(t, "tenant")
+			var labels [][]byte
+			for _, first := range rapid.SliceOfN(rapid.IntRange(0, 300), 1, 4).Draw(t, "runs") {
+				for i := range rapid.IntRange(0, 150).Draw(t, "length") {
+					labels = append(labels, []byte(numbered(first+i)))
+				}
+				if rapid.Bool().Draw(t, "gap") {
+					labels = append(labels, nil)
+				}
+			}
+			found, create := make([]*rows.Series, len(labels)), rapid.Bool().Draw(t, "create")
+			if create {
+				table.InternAll(tenant, labels, found)
+			} else {
+				table.LookupAll(tenant, labels, found)
+			}
+			for i, s := range found {
+				want := [2]string{tenant, string(labels[i])}
+				if create && labels[i] != nil && model[want] == nil {
+					require.Equal(t, want[0], s.Tenant)
+					require.Equal(t, want[1], s.Labels)
+					model[want] = s
+				}
+				require.Same(t, model[want], s)
+			}
+		}
+	})
+}
+
+func TestAgeDropsOnlyIdleSeries(t *testing.T) {
+	table := rows.NewTable(0)
+	busy, idle := table.Intern("a", numbered(1)), table.Intern("a", numbered(2))
+	for range 2 {
+		table.Age()
+		require.Same(t, busy, table.Lookup("a", []byte(busy.Labels)))
+	}
+	require.Nil(t, table.Lookup("a", []byte(idle.Labels)))
+	require.Greater(t, table.Intern("a", idle.Labels).Ref, idle.Ref, "a ref is never used twice")
+}
+
+func TestTableStaysBoundedUnderChurn(t *testing.T) {
+	const maxBytes, total = 100_000, 20_000
+	table := rows.NewTable(maxBytes)
+	busy := table.Intern("a", numbered(-1))
+	for i := range total {
+		table.Intern("a", numbered(i))
+		require.Same(t, busy, table.Intern("a", busy.Labels))
+	}
+	for i := range total - maxBytes/100 {
+		require.Nil(t, table.Lookup("a", []byte(numbered(i))))
+	}
+}
+
+func TestAPassingSeriesIsKeptOnlyWhenItReturns(t *testing.T) {
+	table := rows.NewTable(0)
+	table.Stores = rows.TenantRange("own").Contains
+	admit := func(tenant string) *rows.Series {
+		found := make([]*rows.Series, 1)
+		table.AdmitAll(tenant, [][]byte{[]byte(numbered(1))}, found)
+		return found[0]
+	}
+	require.NotZero(t, admit("own").Ref)
+	require.Equal(t, rows.NewSeries("other", numbered(1)), admit("other"))
+	require.Nil(t, table.Lookup("other", []byte(numbered(1))))
+	require.NotZero(t, admit("other").Ref)
+}
+
+func TestDecodersGoStaleUnderChurnAlone(t *testing.T) {
+	const tableBytes = 1 << 20
+	table := rows.NewTable(tableBytes)
+	take := func(d *rows.Decoder, from, to int) {
+		for i := from; i < to; i++ {
+			d.Remember([]*rows.Series{table.Intern("a", numbered(i))})
+		}
+	}
+	first := rows.NewDecoder(table)
+	for range 100 {
+		take(rows.NewDecoder(table), 0, 1000)
+	}
+	require.False(t, first.Stale(), "a series counts once, however many decoders have it")
+
+	take(rows.NewDecoder(table), 1000, tableBytes/100)
+	require.True(t, first.Stale())
+
+	require.False(t, rows.NewDecoder(table).Stale())
+}
+
+func TestRationingSparesKnownSeries(t *testing.T) {
+	table := rows.NewTable(0)
+	known := table.Intern("a", numbered(1))
+	table.Ration(true)
+	fresh := table.Intern("a", numbered(2))
+	require.True(t, table.Welcomes([]*rows.Series{known, table.Intern("a", numbered(1))}))
+	require.False(t, table.Welcomes([]*rows.Series{known, fresh}))
+	table.Ration(false)
+	require.True(t, table.Welcomes([]*rows.Series{known, fresh}))
+}
+
+func TestConcurrentInternsAgree(t *testing.T) {
+	table := rows.NewTable(0)
+	results := make([][]*rows.Series, 4)
+	var group sync.WaitGroup
+	for worker := range results {
+		group.Go(func() {
+			for first := 0; first < 5000; first += 100 {
+				labels, found := make([][]byte, 100), make([]*rows.Series, 100)
+				for i := range labels {
+					labels[i] = []byte(numbered(first + i))
+				}
+				table.InternAll("a", labels, found)
+				results[worker] = append(results[worker], found...)
+			}
+		})
+	}
+	group.Wait()
+	for _, result := range results {
+		for i, s := range result {
+			require.Same(t, results[0][i], s)
+			require.Equal(t, numbered(i), s.Labels)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+)
+
+// Fleet puts a cluster of many nodes through one event, under live and checked load.
+// Nodes, Before and Hold, if zero, take the scenario's defaults.
+type Fleet struct {
+	Scenario string
+	Nodes    int
+	Series   int
+	Tenants  int
+	Parts    int           // on each node, in the scenario "index"
+	Before   int           // steps that are sent first
+	Live     float64       // rows a second
+	Queries  float64       // a second
+	Sticky   bool          // each agent stays with one node
+	Calm     time.Duration // how long the cluster is watched before the event
+	Hold     time.Duration // how long the scenario's fault lasts
+}
+
+// scenario is an event, with its defaults.
+type scenario struct {
+	nodes, before int
+	hold          time.Duration
+	noise         bool                               // for more bytes to copy
+	configure     func(cfg *harness.Config, f Fleet) // may be nil
+	event         func(*fleetRun, context.Context) error
+	// minServed is the share of requests that must be served whole.
+	minServed float64
+}
+
+var scenarios = map[string]scenario{
+	"steady":         {nodes: 100, before: 10, hold: 2 * time.Minute, event: (*fleetRun).steady, minServed: 1},
+	"second-failure": {nodes: 12, before: 40, hold: time.Minute, event: (*fleetRun).secondFailure, minServed: minServedShare},
+	"replace":        {nodes: 30, before: 400, hold: 30 * time.Second, noise: true, configure: replaceSoon, event: (*fleetRun).replace, minServed: minServedShare},
+	"grow":           {nodes: 100, before: 400, hold: time.Minute, configure: leaveRoom, event: (*fleetRun).grow, minServed: 1},
+	"restart":        {nodes: 125, before: 40, event: (*fleetRun).restart, minServed: 1},
+	"control-down":   {nodes: 12, before: 40, hold: 5 * time.Minute, event: (*fleetRun).controlDown, minServed: minServedShare},
+	"partition":      {nodes: 1000, before: 10, hold: 5 * time.Minute, configure: prepareIsland, event: (*fleetRun).partition, minServed: minServedShare},
+	"storm":          {nodes: 400, before: 10, hold: 200 * time.Second, configure: prepareIsland, event: (*fleetRun).storm, minServed: minServedShare},
+}
+
+// Run runs the benchmark.
+func (f Fleet) Run(ctx context.Context, env Env) (*Report, error) {
+	switch f.Scenario {
+	case "idle":
+		return f.idle(ctx, env)
+	case "index":
+		f.Before, f.Hold = cmp.Or(f.Before, 24), cmp.Or(f.Hold, time.Minute)
+		return f.index(ctx, env)
+	}
+	s, ok := scenarios[f.Scenario]
+	if !ok {
+		return nil, fmt.Errorf("no scenario is named %q", f.Scenario)
+	}
+	f.Nodes, f.Before, f.Hold = cmp.Or(f.Nodes, s.nodes), cmp.Or(f.Before, s.before), cmp.Or(f.Hold, s.hold)
+	if s.configure != nil {
+		s.configure(&env.Cluster, f)
+	}
+	steps := f.Before + stepsIn(2*f.Calm+3*f.Hold+2*harness.Patience, f.Live, f.Series)
+	w := env.workload(loadgen.Config{Series: f.Series, Tenants: f.Tenants, Noise: s.noise}, steps)
+
+	r := &Report{Name: "fleet: " + f.Scenario}
+	r.add("nodes", float64(f.Nodes))
+	return r, env.onCluster(ctx, f.Nodes, w, func(c *harness.Cluster, d *loadgen.Driver) error {
+		d.Sticky = f.Sticky
+		run := &fleetRun{Fleet: f, scenario: s, env: env, report: r, c: c, d: d}
+		return inOrder(ctx, run.fill, run.watch, run.check)
+	})
+}
+
+// idle times a cluster's start, and measures it at rest.
+func (f Fleet) idle(ctx context.Context, env Env) (*Report, error) {
+	r, nodes, began := &Report{Name: "fleet: idle"}, cmp.Or(f.Nodes, 1000), time.Now()
+	return r, env.onCluster(ctx, nodes, env.workload(loadgen.Config{}, 0), func(c *harness.Cluster, _ *loadgen.Driver) error {
+		r.add("nodes", float64(nodes))
+		r.atMost("ready_seconds", time.Since(began).Seconds(), 120)
+		hold, pids := cmp.Or(f.Hold, time.Minute), c.Pids()
+		env.say("ready; resting for %v, and then measuring for %v", hold/2, hold)
+		used, w := rest(ctx, hold, pids...)
+		r.atMost("cores", used.CPUSeconds/w.seconds(), 5)
+		r.atMost("idle_kb_per_second", float64(used.IOBytes)/1000/w.seconds()/float64(nodes), maxIdleKB)
+		r.atMost("memory_per_node_mib", float64(harness.MemoryOf(pids...))/mebibyte/float64(nodes), 20)
+		return c.AwaitCalm(ctx)
+	})
+}
+
+type fleetRun struct {
+	Fleet
+	scenario scenario
+	env      Env
+	report   *Report
+	c        *harness.Cluster
+	d        *loadgen.Driver
+}
+
+func (f *fleetRun) fill(ctx context.Context) error {
+	f.env.say("sending %d steps of %d series", f.Before, f.Series)
+	if err := f.d.Advance(ctx, f.Before, loadgen.Plan{Span: 10}); err != nil {
+		return err
+	}
+	return inOrder(ctx, f.c.AwaitCalm, f.c.Settle)
+}
+
+// watch runs the event under load, and reports what clients saw.
+func (f *fleetRun) watch(ctx context.Context) error {
+	const senders = 200
+	stop := f.d.Start(ctx, loadgen.Plan{Rate: f.Live, Senders: senders, Disorder: loadgen.Disorder{Late: 0.01, Repeated: 0.01}}, f.Queries)
+	wait(ctx, f.Calm/2)
+	calm := wait(ctx, f.Calm)
+	narrating, hush := context.WithCancel(ctx)
+	go f.narrate(narrating)
+	err := f.scenario.event(f, ctx)
+	hush()
+	event := window{calm.to, time.Now()}
+	err = errors.Join(err, stop())
+
+	r := f.report
+	r.add("event_seconds", event.seconds())
+	r.atLeast("ingest_saved_share", event.savedShare(f.d, f.Live), minIngestShare)
+	r.addRequests("calm_write", f.d.Writes.Between(calm.from, calm.to), 1)
+	r.addRequests("calm_query", f.d.Queries.Between(calm.from, calm.to), 1)
+	r.addRequests("write", f.d.Writes.Between(event.from, event.to), f.scenario.minServed)
+	r.addRequests("query", f.d.Queries.Between(event.from, event.to), f.scenario.minServed)
+	return err
+}
+
+// narrate reports the cluster's state until ctx ends.
+func (f *fleetRun) narrate(ctx context.Context) {
+	const every = 15 * time.Second
+	for loadgen.Sleep(ctx, every) {
+		if s, err := f.status(ctx); err == nil {
+			f.env.say("  %d shards, %d moves, %d stand-ins, %d wants, %.0f MB fetched, converged: %v",
+				s.Shards, s.Moves, s.StandIns, s.Wants, float64(fetchedBytes(s))/megabyte, s.Converged)
+		}
+	}
+}
+
+func (f *fleetRun) check(ctx context.Context) error {
+	f.env.say("checking %d rows", f.d.Ledger.Rows())
+	rows, err := f.d.Verify(ctx)
+	f.report.add("verified_rows", float64(rows))
+	return err
+}
+
+// avoid sends clients to all nodes but some, as a load balancer would.
+func (f *fleetRun) avoid(nodes ...*harness.Node) {
+	f.d.Client.Use(harness.URLs(f.c.Without(nodes...)...)...)
+}
+
+// status asks the first node, which no scenario takes away for long.
+func (f *fleetRun) status(ctx context.Context) (admin.Status, error) {
+	return f.c.Nodes[0].Admin.Status(ctx)
+}
+
+// converge records how long the cluster takes to converge from now.
+func (f *fleetRun) converge(ctx context.Context) error {
+	const target = 60
+	began := time.Now()
+	if _, err := f.c.Converge(ctx, f.c.Nodes[0]); err != nil {
+		return err
+	}
+	f.report.atMost("converge_seconds", time.Since(began).Seconds(), target)
+	return nil
+}

@@ -1,0 +1,259 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/bench/peer"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+)
+
+// Fault is what happens to one replica.
+type Fault string
+
+// The faults.
+const (
+	Kill  Fault = "kill"  // it is killed, misses rows, and starts again
+	Pause Fault = "pause" // it is frozen, misses rows, and wakes
+	Wipe  Fault = "wipe"  // it is killed, and starts again with an empty disk
+	Flip  Fault = "flip"  // 16 bytes of its largest part are inverted, and a scrub finds them
+)
+
+// Heal times how long one replica of three takes to be whole again, under live load.
+type Heal struct {
+	Fault    Fault
+	Workload loadgen.Config
+	Disorder loadgen.Disorder
+	// Before is the number of steps that all replicas get first. Backlog is the
+	// number that the victim misses, or that it gets too if the fault is to its disk.
+	Before, Backlog int
+	Span            int // steps in one request of those
+	// Midnight puts a UTC midnight in the middle of the backlog.
+	Midnight bool
+	// Live and Queries are the rates, in rows and in queries a second, in each window.
+	Live, Queries float64
+	// Window is how long the calm, and the victim's absence, are watched.
+	Window time.Duration
+	// SkipProof only reads every row back, without first wiping the other two replicas.
+	SkipProof bool
+}
+
+// minHealWindow is the least time from the victim's return over which the guards
+// are judged. A faster heal would span too few requests for a share or a p99.
+const minHealWindow = 2 * time.Second
+
+func (h Heal) workload(env Env) *loadgen.Workload {
+	cfg := loadgen.New(h.Workload).Config()
+	live := stepsIn(h.Window, h.Live, cfg.Series)
+	if h.Midnight {
+		middle := time.Duration(h.Disorder.History+h.Before+3*live+h.Backlog/2) * cfg.Interval
+		cfg.Start = time.Now().Add(-time.Duration(h.Backlog+3*live) * cfg.Interval).Truncate(24 * time.Hour).Add(-middle)
+	}
+	const healAllowance = 30 * time.Second
+	return env.workload(cfg, h.Disorder.History+h.Before+h.Backlog+4*live+stepsIn(healAllowance, h.Live, cfg.Series))
+}
+
+// Run runs the benchmark.
+func (h Heal) Run(ctx context.Context, env Env) (*Report, error) {
+	r := &Report{Name: "heal after " + string(h.Fault)}
+	return r, env.onCluster(ctx, 3, h.workload(env), func(c *harness.Cluster, d *loadgen.Driver) error {
+		run := healRun{Heal: h, env: env, report: r, c: c, d: d, peer: c.Nodes[0], victim: c.Nodes[2]}
+		return run.run(ctx)
+	})
+}
+
+type healRun struct {
+	Heal
+	env          Env
+	report       *Report
+	c            *harness.Cluster
+	d            *loadgen.Driver
+	peer, victim *harness.Node
+
+	calm, away window
+	healing    window // from the return to convergence
+	watched    window // healing, or minHealWindow if that is longer
+	rowsHeld   int64  // by the victim, through the fault
+	rowsMissed int64
+	fetched    int64   // bytes
+	victimCPU  float64 // seconds used by the victim before it was killed
+}
+
+func (h *healRun) run(ctx context.Context) error {
+	// As behind a load balancer, clients stay away from a node that is down. They
+	// do so in the calm too, to compare like with like.
+	h.d.Client.Use(harness.URLs(h.c.Without(h.victim)...)...)
+	switch h.Fault {
+	case Wipe:
+		return inOrder(ctx, h.fill, h.backlog, h.strike, h.heal, h.measure, h.prove)
+	case Flip:
+		return inOrder(ctx, h.fill, h.backlog, h.flip, h.measure, h.prove)
+	default:
+		return inOrder(ctx, h.fill, h.strike, h.backlog, h.heal, h.measure, h.prove)
+	}
+}
+
+// underLoad calls f while live rows and queries arrive. It lets them run a moment
+// first, so that f does not see connections being made or a backlog draining.
+func (h *healRun) underLoad(ctx context.Context, f func() error) error {
+	stop := h.d.Start(ctx, loadgen.Plan{Rate: h.Live, Disorder: h.Disorder}, h.Queries)
+	wait(ctx, min(h.Window/2, 2*time.Second))
+	return errors.Join(f(), stop(), ctx.Err())
+}
+
+// watchCalm first lets caches fill. A slow calm would flatter every ratio to it.
+func (h *healRun) watchCalm(ctx context.Context) {
+	wait(ctx, h.Window/2)
+	h.calm = wait(ctx, h.Window)
+}
+
+func (h *healRun) fill(ctx context.Context) error {
+	h.env.say("sending %d steps to all replicas", h.Before)
+	return h.d.Advance(ctx, h.Before, loadgen.Plan{Span: h.Span, Disorder: h.Disorder})
+}
+
+func (h *healRun) backlog(ctx context.Context) error {
+	h.env.say("sending a backlog of %d rows", h.Backlog*h.d.Workload.Config().Series)
+	began, rows := time.Now(), h.d.Ledger.Rows()
+	err := h.d.Advance(ctx, h.Backlog, loadgen.Plan{Span: h.Span, Disorder: h.Disorder})
+	h.report.add("backlog_rows_per_second", float64(h.d.Ledger.Rows()-rows)/time.Since(began).Seconds())
+	return err
+}
+
+// strike watches the calm, takes the victim away, and watches its absence.
+func (h *healRun) strike(ctx context.Context) error {
+	return h.underLoad(ctx, func() (err error) {
+		h.watchCalm(ctx)
+		h.env.say("%s %s", h.Fault, h.victim.ID)
+		h.rowsHeld = h.d.Ledger.Rows()
+		if h.Fault == Pause {
+			if h.fetched, err = h.repairBytes(ctx); err == nil {
+				err = h.victim.Pause()
+			}
+		} else {
+			h.victimCPU = harness.UsageOf(h.victim.Pid()).CPUSeconds
+			err = h.victim.Signal(syscall.SIGKILL)
+		}
+		h.away = wait(ctx, h.Window)
+		if err == nil && h.Fault == Wipe {
+			h.rowsHeld = 0
+			err = errors.Join(h.victim.Wait(ctx), h.victim.Wipe(ctx))
+		}
+		return err
+	})
+}
+
+// heal brings the victim back, and waits until the cluster has converged.
+func (h *healRun) heal(ctx context.Context) error {
+	return h.underLoad(ctx, func() error {
+		h.rowsMissed = h.d.Ledger.Rows() - h.rowsHeld
+		h.env.say("%s returns, %d rows behind", h.victim.ID, h.rowsMissed)
+		bringBack := h.victim.Start
+		if h.Fault == Pause {
+			bringBack = h.victim.Resume
+		}
+		h.healing.from = time.Now()
+		if err := bringBack(); err != nil {
+			return err
+		}
+		return h.victim.Watch(ctx, h.converge)
+	})
+}
+
+// flip damages a part and has a scrub find it. The clock starts when the victim
+// counts the damage.
+func (h *healRun) flip(ctx context.Context) error {
+	const flippedBytes = 16
+	if err := h.c.Settle(ctx); err != nil {
+		return err
+	}
+	return h.underLoad(ctx, func() error {
+		h.watchCalm(ctx)
+		name, size, err := h.victim.LargestPart(ctx)
+		if err != nil {
+			return err
+		}
+		h.report.add("damaged_part_mb", float64(size)/megabyte)
+		if h.fetched, err = h.repairBytes(ctx); err != nil {
+			return err
+		}
+		h.env.say("flipping %d bytes of %s", flippedBytes, name)
+		if err := h.victim.FlipPart(ctx, name, size/2, flippedBytes); err != nil {
+			return err
+		}
+		scrubbed := make(chan error, 1)
+		go func() { scrubbed <- h.victim.Admin.Scrub(ctx) }()
+		if h.healing.from, err = h.victim.AwaitDamage(ctx); err != nil {
+			return err
+		}
+		return errors.Join(h.converge(ctx), <-scrubbed)
+	})
+}
+
+func (h *healRun) converge(ctx context.Context) error {
+	if _, err := h.c.Converge(ctx, h.peer); err != nil {
+		return err
+	}
+	h.healing.to = time.Now()
+	h.env.say("converged in %.3f s", h.healing.seconds())
+	h.watched = window{h.healing.from, wait(ctx, minHealWindow-h.healing.to.Sub(h.healing.from)).to}
+	total, err := h.repairBytes(ctx)
+	h.fetched = total - h.fetched
+	return err
+}
+
+// repairBytes returns what the victim has fetched since it started.
+func (h *healRun) repairBytes(ctx context.Context) (int64, error) {
+	status, err := h.peer.Admin.Status(ctx)
+	return h.victim.In(status).RepairBytesIn, err
+}
+
+func (h *healRun) measure(ctx context.Context) error {
+	r, rows := h.report, float64(h.d.Ledger.Rows())
+	r.add("heal_seconds", h.healing.seconds())
+	r.add("fetched_mb", float64(h.fetched)/megabyte)
+	r.atLeast("ingest_saved_share", h.watched.savedShare(h.d, h.Live), minIngestShare)
+
+	if h.Fault != Flip {
+		// The missed rows are priced at what a peer's rows take, on average, in its parts as they are.
+		if err := h.peer.Admin.Flush(ctx); err != nil {
+			return err
+		}
+		status, err := h.peer.Admin.Status(ctx)
+		if err != nil {
+			return err
+		}
+		missing := float64(h.peer.In(status).Bytes) / rows * float64(h.rowsMissed)
+		r.add("missed_rows", float64(h.rowsMissed))
+		r.add("missing_mb", missing/megabyte)
+		r.add("fetched_over_missing", float64(h.fetched)/missing)
+		copied, err := peer.PlainCopy(h.env.Cluster.Dir, int64(missing))
+		if err != nil {
+			return fmt.Errorf("plain copy: %w", err)
+		}
+		r.add("plain_copy_seconds", copied.Seconds())
+		r.add("share_of_plain_copy_rate", copied.Seconds()/h.healing.seconds())
+	}
+	r.addTraffic("calm", h.d, h.calm, h.calm)
+	r.addTraffic("away", h.d, h.away, h.calm)
+	r.addTraffic("healing", h.d, h.watched, h.calm)
+	r.add("rows_per_cpu_second", rows/(harness.UsageOf(h.c.Pids()...).CPUSeconds+h.victimCPU))
+	return nil
+}
+
+func (h *healRun) prove(ctx context.Context) error {
+	if h.SkipProof {
+		h.env.say("checking %d rows", h.d.Ledger.Rows())
+		return h.c.Check(ctx, h.d)
+	}
+	h.env.say("wiping the other two, and checking that %s alone has all %d rows", h.victim.ID, h.d.Ledger.Rows())
+	if err := h.c.Prove(ctx, h.d, h.victim); err != nil {
+		return err
+	}
+	h.report.add("proven_rows", float64(h.d.Ledger.Rows()))
+	return nil
+}

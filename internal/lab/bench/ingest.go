@@ -1,0 +1,166 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/bench/peer"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+)
+
+// Ingest measures what it costs three replicas to take a workload, keep it and query it.
+type Ingest struct {
+	Name     string
+	Workload loadgen.Config
+	// Steps are sent, Span in a request, as fast as the store takes them, except
+	// for the last Paced, which are sent at Rate rows a second to time the writes.
+	Steps, Span, Paced int
+	Rate               float64
+	// Disorder applies to all steps. Those before its History are sent only as backfill.
+	Disorder loadgen.Disorder
+	// Cold restarts the nodes, and drops their files from the page cache, before each query.
+	Cold   bool
+	probes func(w *loadgen.Workload, steps int) []probe
+}
+
+// store is a three-replica cluster of any make.
+type store interface {
+	Pids() []int
+	Settle(context.Context) error
+	ReplicaBytes(context.Context) (int64, error)
+}
+
+// Run runs the benchmark on Stemma.
+func (in Ingest) Run(ctx context.Context, env Env) (*Report, error) {
+	r := &Report{Name: "ingest: " + in.Name}
+	return r, env.onCluster(ctx, 3, env.workload(in.Workload, in.Steps+1), func(c *harness.Cluster, d *loadgen.Driver) error {
+		before := func() error { return nil }
+		if in.Cold {
+			before = func() error { return c.Chill(ctx) }
+		}
+		if err := in.measure(ctx, env, r, c, d, before); err != nil {
+			return err
+		}
+		status, err := c.Nodes[0].Admin.Status(ctx)
+		if err != nil {
+			return err
+		}
+		r.add("fetched_bytes_per_row", float64(fetchedBytes(status))/float64(d.Ledger.Rows()))
+		began := time.Now()
+		if err := c.Nodes[0].Admin.Scrub(ctx); err != nil {
+			return err
+		}
+		seconds := time.Since(began).Seconds()
+		bytes, err := c.ReplicaBytes(ctx)
+		r.add("scrub_mb_per_second", float64(bytes)/megabyte/seconds)
+		return err
+	})
+}
+
+// RunVictoria runs the benchmark on the VictoriaMetrics cluster whose programs are
+// in a directory. Its queries are never cold.
+func (in Ingest) RunVictoria(ctx context.Context, env Env, binaries string) (*Report, error) {
+	r := &Report{Name: "VictoriaMetrics: ingest: " + in.Name}
+	return r, env.inDir(ctx, func(dir string) error {
+		env.say("starting VictoriaMetrics in %s", dir)
+		v, err := peer.StartVictoria(ctx, binaries, dir, env.Cluster.CPUs)
+		if err != nil {
+			return err
+		}
+		d := v.Driver(env.workload(in.Workload, in.Steps+1))
+		return errors.Join(in.measure(ctx, env, r, v, d, func() error { return nil }), v.Close())
+	})
+}
+
+func (in Ingest) measure(ctx context.Context, env Env, r *Report, s store, d *loadgen.Driver, beforeProbe func() error) error {
+	if err := in.send(ctx, env, r, d); err != nil {
+		return err
+	}
+	env.say("flushing and merging")
+	if err := s.Settle(ctx); err != nil {
+		return err
+	}
+	rows, usage := float64(d.Ledger.Rows()), harness.UsageOf(s.Pids()...)
+	bytes, err := s.ReplicaBytes(ctx)
+	if err != nil {
+		return err
+	}
+	r.add("rows", rows)
+	r.add("rows_per_cpu_second", rows/usage.CPUSeconds)
+	r.add("bytes_per_row", float64(bytes)/rows)
+	r.add("peak_memory_mib", float64(usage.PeakBytes)/mebibyte)
+
+	if in.probes != nil {
+		for _, p := range in.probes(d.Workload, in.Steps) {
+			env.say("timing %s", p.name)
+			if err := beforeProbe(); err != nil {
+				return err
+			}
+			if err := p.time(ctx, r, d); err != nil {
+				return err
+			}
+		}
+		if !in.Cold {
+			r.add("peak_memory_with_queries_mib", float64(harness.UsageOf(s.Pids()...).PeakBytes)/mebibyte)
+		}
+	}
+	env.say("checking %d rows", d.Ledger.Rows())
+	began := time.Now()
+	_, err = d.Verify(ctx)
+	r.add("export_rows_per_second", rows/time.Since(began).Seconds())
+	return err
+}
+
+func (in Ingest) send(ctx context.Context, env Env, r *Report, d *loadgen.Driver) error {
+	bulk := loadgen.Plan{From: in.Disorder.History, To: in.Steps - in.Paced, Span: in.Span, Disorder: in.Disorder}
+	env.say("sending %d steps of %d series", bulk.To-bulk.From, d.Workload.Config().Series)
+	began := time.Now()
+	if err := d.Send(ctx, bulk); err != nil {
+		return err
+	}
+	r.add("rows_per_second", float64(d.Ledger.Rows())/time.Since(began).Seconds())
+	r.add("bulk_write_served_share", d.Writes.Summarize(nil).Served())
+	if in.Paced == 0 {
+		return ctx.Err()
+	}
+
+	const rest = 3 * time.Second // for the bulk's queues to drain
+	wait(ctx, rest)
+	env.say("sending %d steps at %.0f rows/s", in.Paced, in.Rate)
+	began = time.Now()
+	if err := d.Send(ctx, loadgen.Plan{From: bulk.To, To: in.Steps, Rate: in.Rate, Disorder: in.Disorder}); err != nil {
+		return err
+	}
+	r.addRequests("write", d.Writes.Between(began, time.Now()), minServedShare)
+	return ctx.Err()
+}
+
+// IngestCases returns the ingest benchmarks. A scale below 1 shrinks them for a quick look.
+func IngestCases(scale float64) []Ingest {
+	n := func(full int) int { return max(1, int(float64(full)*scale)) }
+	const rate = 250_000
+	return []Ingest{
+		{
+			Name: "reference", Workload: loadgen.Config{Series: n(300_000)},
+			Steps: 264, Paced: 24, Rate: rate, probes: hourProbes,
+		}, {
+			Name: "small-tenants", Workload: loadgen.Config{Series: n(600_000), Tenants: n(12_000), Even: true},
+			Steps: 24, Paced: 4, Rate: rate,
+		}, {
+			Name: "churn", Workload: loadgen.Config{Series: n(300_000), Lifetime: 10},
+			Steps: 100, Paced: 10, Rate: rate,
+		}, {
+			Name: "backfill", Workload: loadgen.Config{Series: n(300_000)},
+			Steps: 12_060, Paced: 10, Rate: rate,
+			Disorder: loadgen.Disorder{Late: 0.2, Repeated: 0.05, Backfill: 0.25, History: 12_000},
+		}, {
+			Name: "cold", Workload: loadgen.Config{Series: max(n(600), 60), Interval: time.Minute},
+			Steps: 89 * 24 * 60, Span: 60, Cold: true, probes: historyProbes,
+		}, {
+			Name: "lookups", Workload: loadgen.Config{Series: n(1_000_000)},
+			Steps: 8, probes: lookupProbes,
+		},
+	}
+}

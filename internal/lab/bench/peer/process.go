@@ -1,0 +1,143 @@
+// Package peer runs the systems that Stemma is compared with, on loopback only:
+// VictoriaMetrics' cluster version, ClickHouse, and a plain copy of files.
+package peer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+)
+
+// process is one of a peer's servers. Its output goes to dir/output.log.
+type process struct {
+	dir     string
+	command []string
+	cmd     *exec.Cmd // nil once it is killed
+	ended   chan struct{}
+}
+
+func (p *process) start() error {
+	if err := os.MkdirAll(p.dir, 0o700); err != nil {
+		return err
+	}
+	output, err := os.OpenFile(filepath.Join(p.dir, "output.log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	cmd := exec.Command(p.command[0], p.command[1:]...)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = p.dir, output, output
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	p.cmd, p.ended = cmd, make(chan struct{})
+	go func() {
+		_ = cmd.Wait() // its output says why
+		close(p.ended)
+	}()
+	return nil
+}
+
+// await calls wait, and cuts it short with the end of the process's output if that exits.
+func (p *process) await(ctx context.Context, wait func(context.Context) error) error {
+	const tailBytes = 600
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	waited := make(chan error, 1)
+	go func() { waited <- wait(ctx) }()
+	select {
+	case err := <-waited:
+		return err
+	case <-p.ended:
+		output, _ := os.ReadFile(filepath.Join(p.dir, "output.log"))
+		return fmt.Errorf("the server in %s has exited: %s", p.dir, bytes.TrimSpace(output[max(0, len(output)-tailBytes):]))
+	}
+}
+
+func (p *process) kill() {
+	if p.cmd != nil {
+		_ = p.cmd.Process.Kill() // it may have ended already
+		<-p.ended
+		p.cmd = nil
+	}
+}
+
+// group is the servers of one peer.
+type group struct {
+	cpus         string
+	processes    []*process
+	releasePorts func()
+}
+
+// start runs a server. If ready is a URL, it waits until that answers.
+func (g *group) start(ctx context.Context, dir, ready string, command ...string) (*process, error) {
+	const startPatience = time.Minute
+	p := &process{dir: dir, command: harness.Pinned(g.cpus, command)}
+	g.processes = append(g.processes, p)
+	if err := p.start(); err != nil || ready == "" {
+		return p, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	return p, p.await(ctx, func(ctx context.Context) error {
+		return harness.Await(ctx, "the server in "+dir, 20*time.Millisecond, func(ctx context.Context) error {
+			_, err := call(ctx, ready, nil)
+			return err
+		})
+	})
+}
+
+// Pids returns the ids of the running servers.
+func (g *group) Pids() []int {
+	var pids []int
+	for _, p := range g.processes {
+		if p.cmd != nil {
+			pids = append(pids, p.cmd.Process.Pid)
+		}
+	}
+	return pids
+}
+
+// Close kills the servers.
+func (g *group) Close() error {
+	for _, p := range g.processes {
+		p.kill()
+	}
+	g.releasePorts()
+	return nil
+}
+
+// call gets a URL, or posts to it if there is a body, and returns a 2xx reply.
+func call(ctx context.Context, url string, body []byte) ([]byte, error) {
+	method := http.MethodGet
+	if body != nil {
+		method = http.MethodPost
+	}
+	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	reply, err := io.ReadAll(resp.Body)
+	if resp.StatusCode/100 != 2 {
+		return nil, errors.Join(err, fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(reply)))
+	}
+	return reply, err
+}
+
+func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }

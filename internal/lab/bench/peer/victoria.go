@@ -1,0 +1,107 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+)
+
+// Victoria is a VictoriaMetrics cluster that keeps three copies of each row:
+// three vmstorage processes, one vminsert and one vmselect.
+type Victoria struct {
+	group
+	client   *loadgen.Client
+	storages []string // their HTTP addresses
+	data     string   // the first one's directory
+}
+
+// StartVictoria runs the programs in binaries on the given CPUs, with their files under dir.
+func StartVictoria(ctx context.Context, binaries, dir, cpus string) (_ *Victoria, err error) {
+	const replicas = 3
+	port, release, err := harness.ReservePorts(3*replicas + 2)
+	if err != nil {
+		return nil, err
+	}
+	v := &Victoria{group: group{cpus: cpus, releasePorts: release}, data: filepath.Join(dir, "storage0", "data")}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, v.Close())
+		}
+	}()
+	next := func() string { port++; return loopback(port - 1) }
+	start := func(program, name, addr string, flags ...string) error {
+		command := append([]string{filepath.Join(binaries, program), "-httpListenAddr=" + addr}, flags...)
+		_, err := v.start(ctx, filepath.Join(dir, name), "http://"+addr+"/health", command...)
+		return err
+	}
+
+	const dedup, replication = "-dedup.minScrapeInterval=1ms", "-replicationFactor=3"
+	var inserts, selects []string
+	for i := range replicas {
+		v.storages, inserts, selects = append(v.storages, next()), append(inserts, next()), append(selects, next())
+		err := start("vmstorage", fmt.Sprint("storage", i), v.storages[i], dedup,
+			"-storageDataPath=data", "-retentionPeriod=100d", "-vminsertAddr="+inserts[i], "-vmselectAddr="+selects[i])
+		if err != nil {
+			return nil, err
+		}
+	}
+	writes, reads := next(), next()
+	if err := start("vminsert", "insert", writes, replication, "-storageNode="+strings.Join(inserts, ",")); err != nil {
+		return nil, err
+	}
+	err = start("vmselect", "select", reads, replication, dedup, "-storageNode="+strings.Join(selects, ","),
+		"-search.disableCache", "-search.latencyOffset=0s", "-search.maxSeries=2000000", "-search.maxUniqueTimeseries=2000000")
+	if err != nil {
+		return nil, err
+	}
+	v.client = loadgen.NewClient(nil, "http://"+writes+"/insert/{tenant}/prometheus")
+	v.client.Reads.Set("http://" + reads + "/select/{tenant}/prometheus")
+	return v, nil
+}
+
+// Driver returns a driver that allows for VictoriaMetrics' rounding of floats to decimals.
+func (v *Victoria) Driver(w *loadgen.Workload) *loadgen.Driver {
+	d := loadgen.NewDriver(w, v.client)
+	d.Tolerance = 1e-9
+	return d
+}
+
+var activeMerges = regexp.MustCompile(`(?m)^vm_active_(force_)?merges(\{.*\})? [1-9].*$`)
+
+// Settle flushes and merges all that it can, and returns when that is done.
+func (v *Victoria) Settle(ctx context.Context) error {
+	const pause = 2 * time.Second // vminsert's buffers drain, and /metrics is cached, for up to a second
+	for _, action := range []string{"force_flush", "force_merge"} {
+		loadgen.Sleep(ctx, pause)
+		for _, addr := range v.storages {
+			if _, err := call(ctx, "http://"+addr+"/internal/"+action, nil); err != nil {
+				return err
+			}
+		}
+	}
+	loadgen.Sleep(ctx, pause)
+	return harness.Await(ctx, "VictoriaMetrics' merges", pause, func(ctx context.Context) error {
+		for _, addr := range v.storages {
+			metrics, err := call(ctx, "http://"+addr+"/metrics", nil)
+			if err != nil {
+				return err
+			}
+			if line := activeMerges.Find(metrics); line != nil {
+				return errors.New(string(line))
+			}
+		}
+		return nil
+	})
+}
+
+// ReplicaBytes returns the size of one copy of the samples and their index.
+func (v *Victoria) ReplicaBytes(context.Context) (int64, error) {
+	return harness.DirBytes(v.data) - harness.DirBytes(filepath.Join(v.data, "cache")), nil
+}

@@ -1,0 +1,96 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+)
+
+// Remote offers load to a store that is already running, and checks its answers.
+type Remote struct {
+	Plan     loadgen.Plan
+	Queries  float64 // a second
+	Duration time.Duration
+	// Verify is the share of all rows to export and check at the end.
+	Verify float64
+}
+
+// Run sends until the plan or the duration ends. It fails on a wrong answer.
+func (rm Remote) Run(ctx context.Context, env Env, d *loadgen.Driver) (*Report, error) {
+	r := &Report{Name: "load"}
+	sending, stop := context.WithTimeout(ctx, rm.Duration)
+	defer stop()
+	began := time.Now()
+	asked := make(chan error, 1)
+	go func() {
+		var err error
+		if rm.Queries > 0 {
+			err = d.Ask(sending, rm.Queries)
+		}
+		asked <- err
+	}()
+	go rm.narrate(sending, env, d)
+	err := d.Send(sending, rm.Plan)
+	w := window{began, time.Now()}
+	stop()
+	err = errors.Join(err, <-asked)
+
+	r.add("rows", float64(d.Ledger.Rows()))
+	r.add("rows_per_second", float64(d.Ledger.Rows())/w.seconds())
+	r.add("next_step", float64(d.Ledger.End()))
+	if rm.Plan.Rate > 0 {
+		r.atLeast("ingest_saved_share", w.savedShare(d, rm.Plan.Rate), minIngestShare)
+	}
+	r.addRequests("write", d.Writes.Summarize(nil), minServedShare)
+	r.addRequests("query", d.Queries.Summarize(nil), minServedShare)
+	r.addFailures(d)
+	if err != nil || rm.Verify == 0 {
+		return r, err
+	}
+
+	env.say("checking rows")
+	var wrong error
+	err = harness.Await(ctx, "whole exports", time.Second, func(ctx context.Context) error {
+		rows, err := d.VerifySome(ctx, rm.Verify)
+		if err != nil && !loadgen.IsWrong(err) {
+			env.say("%v", err)
+			return err
+		}
+		r.add("verified_rows", float64(rows))
+		wrong = err
+		return nil
+	})
+	return r, errors.Join(err, wrong)
+}
+
+// narrate reports progress until ctx ends.
+func (rm Remote) narrate(ctx context.Context, env Env, d *loadgen.Driver) {
+	const every = 10 * time.Second
+	for w := wait(ctx, every); ctx.Err() == nil; w = wait(ctx, every) {
+		writes, queries := d.Writes.Summarize(w.sawEnd), d.Queries.Summarize(w.sawEnd)
+		env.say("%.0f rows/s; writes: %d of %d failed, p99 %.1f ms; queries: %d of %d failed, p99 %.1f ms %s",
+			float64(writes.Rows)/w.seconds(), writes.Failed, writes.Requests, writes.P99,
+			queries.Failed, queries.Requests, queries.P99, cmp.Or(writes.FirstError, queries.FirstError))
+	}
+}
+
+// addFailures records, for each URL that failed a request, how many it got and failed.
+func (r *Report) addFailures(d *loadgen.Driver) {
+	requests, failed := map[string]int{}, map[string]int{}
+	for _, req := range slices.Concat(d.Writes.All(), d.Queries.All()) {
+		requests[req.URL]++
+		if req.Err != nil {
+			failed[req.URL]++
+		}
+	}
+	for _, url := range slices.Sorted(maps.Keys(failed)) {
+		r.add("requests_via_"+url, float64(requests[url]))
+		r.add("failed_via_"+url, float64(failed[url]))
+	}
+}

@@ -1,0 +1,89 @@
+package harness
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The harness as a whole is exercised by the end-to-end tests in test/.
+
+func TestReservedPortsAreNotGivenOutTwice(t *testing.T) {
+	first, release, err := ReservePorts(2 * blockPorts)
+	require.NoError(t, err)
+	defer release()
+	for _, block := range []int{first, first + blockPorts} {
+		_, ok := reserve(block, 1)
+		require.False(t, ok)
+	}
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", first))
+	require.NoError(t, err, "the lock leaves the port itself free")
+	require.NoError(t, listener.Close())
+
+	_, _, err = ReservePorts(10_000)
+	require.Error(t, err)
+}
+
+func TestRelayDelaysBytesAndKeepsThem(t *testing.T) {
+	listen := func() net.Listener {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = l.Close() })
+		return l
+	}
+	echo, front := listen(), listen()
+	go func() {
+		if conn, err := echo.Accept(); err == nil {
+			defer conn.Close()
+			_, _ = io.Copy(conn, conn)
+		}
+	}()
+	link := Link{RoundTrip: 20 * time.Millisecond, BytesPerSecond: 100e6}
+	r := &relay{listener: front, target: echo.Addr().String(), delay: link.RoundTrip / 2, requests: link.limiter(), replies: link.limiter()}
+	go r.serve()
+
+	conn, err := net.Dial("tcp", front.Addr().String())
+	require.NoError(t, err)
+	defer conn.Close()
+	sent, got := make([]byte, 1<<20), make([]byte, 1<<20)
+	_, _ = rand.Read(sent)
+	began := time.Now()
+	go func() { _, _ = conn.Write(sent) }()
+	_, err = io.ReadFull(conn, got)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Since(began), link.RoundTrip)
+	require.True(t, bytes.Equal(sent, got))
+}
+
+func TestAwaitGivesTheLastRealReason(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	tries := 0
+	err := Await(ctx, "tea", 0, func(ctx context.Context) error {
+		if tries++; tries < 3 {
+			return errors.New("the kettle is cold")
+		}
+		cancel()
+		return ctx.Err()
+	})
+	require.EqualError(t, err, "waiting for tea: context canceled: the kettle is cold")
+}
+
+func TestFlipChangesOnlyItsBytes(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, []byte{1, 2, 3, 4}, 0o600))
+	require.NoError(t, Flip(path, 1, 2))
+	require.Error(t, Flip(path, 3, 2))
+	got, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, []byte{1, 0xfd, 0xfc, 4}, got)
+}

@@ -1,0 +1,88 @@
+package harness
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+)
+
+// In returns the node's entry in a status, or zeros if it has none.
+func (n *Node) In(status admin.Status) admin.NodeStatus {
+	for _, s := range status.Nodes {
+		if string(s.ID) == n.ID {
+			return s
+		}
+	}
+	return admin.NodeStatus{}
+}
+
+func (n *Node) get(ctx context.Context, path string) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	if token := n.cluster.adminToken; token != "" {
+		req.Header.Set("Authorization", "Bearer "+token)
+	}
+	resp, err := n.cluster.http.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	if resp.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s: %s", path, resp.Status, bytes.TrimSpace(body))
+	}
+	return body, err
+}
+
+// AwaitReady waits until the node says that it takes requests. It fails if the node exits.
+func (n *Node) AwaitReady(ctx context.Context) error {
+	return n.Watch(ctx, func(ctx context.Context) error {
+		return Await(ctx, n.ID+" to be ready", 10*time.Millisecond, func(ctx context.Context) error {
+			_, err := n.get(ctx, "/-/ready")
+			return err
+		})
+	})
+}
+
+// Counter returns one of the node's own counters, summed over its labels.
+func (n *Node) Counter(ctx context.Context, name string) (float64, error) {
+	metrics, err := n.Admin.Metrics(ctx)
+	return metrics[name], err
+}
+
+// AwaitDamage waits until the node has found damage since it started, and returns
+// the last time at which it had not.
+func (n *Node) AwaitDamage(ctx context.Context) (time.Time, error) {
+	clean := time.Now()
+	err := Await(ctx, n.ID+" to find damage", time.Millisecond, func(ctx context.Context) error {
+		asked := time.Now()
+		found, err := n.Counter(ctx, damageCounter)
+		if err == nil && found == 0 {
+			clean, err = asked, fmt.Errorf("%s is 0", damageCounter)
+		}
+		return err
+	})
+	return clean, err
+}
+
+const damageCounter = "stemma_store_damage_total"
+
+// IndexBytes returns the size of the node's files other than its parts and its log.
+func (n *Node) IndexBytes() (bytes int64) {
+	for path, size := range FileSizes(n.Dir) {
+		if _, isLog := segment.ParseName(filepath.Base(path)); !isLog && !strings.HasPrefix(path, n.Bucket) {
+			bytes += size
+		}
+	}
+	return bytes
+}

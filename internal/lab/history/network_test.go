@@ -1,0 +1,50 @@
+package history
+
+import (
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/launch"
+	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
+)
+
+func TestOneWayCutHoldsRepliesUntilItHeals(t *testing.T) {
+	plan, err := launch.Plan(launch.Config{Dir: t.TempDir(), Nodes: 3})
+	require.NoError(t, err)
+	release, err := dirlock.Acquire(plan.Nodes[0].Dir) // this process plays n0
+	require.NoError(t, err)
+	defer release()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	plan.Nodes[1].Peer = listener.Addr().String()
+	var n network
+	require.NoError(t, n.interpose(plan))
+	defer n.close()
+
+	heal := n.partition(func(l leg) bool { return l == leg{"n0", "n1", true} }, false)
+	caller, err := net.Dial("tcp", *flagValue(&plan.Nodes[1], "--advertise"))
+	require.NoError(t, err)
+	defer caller.Close()
+	_, err = caller.Write([]byte("ping"))
+	require.NoError(t, err)
+	callee, err := listener.Accept()
+	require.NoError(t, err)
+	_, err = io.CopyN(callee, callee, 4)
+	require.NoError(t, err, "the request passes")
+	require.NoError(t, callee.Close())
+
+	require.NoError(t, caller.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
+	_, err = io.ReadAll(caller)
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	heal()
+	require.NoError(t, caller.SetReadDeadline(time.Time{}))
+	reply, err := io.ReadAll(caller)
+	require.NoError(t, err)
+	require.Equal(t, "ping", string(reply))
+}

@@ -1,0 +1,313 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/launch"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+)
+
+const (
+	// A fault lasts between these, so that some end before a stand-in is seated and most after.
+	shortestFault, longestFault = 200 * time.Millisecond, 7 * time.Second
+	standInAfter                = 2 * time.Second
+	// maxFaults is the most in one episode. Each starts within stagger of the episode.
+	maxFaults = 3
+	stagger   = 4 * time.Second
+	// calm is the time between a convergence and the next episode.
+	calm = time.Second
+	// crashBytes is how much of a crash's report is recorded.
+	crashBytes = 4000
+)
+
+// Local describes a cluster to start on this machine and hurt.
+type Local struct {
+	// Cluster's own flags come after those that make parts small and stand-ins quick.
+	Cluster harness.Config
+	Tenants int
+	Timeout time.Duration
+}
+
+// trial is a session with a cluster of its own.
+type trial struct {
+	*session
+	cluster *harness.Cluster
+	roster  admin.Status // from before any fault
+	network *network
+	dir     string
+	random  *rand.Rand
+}
+
+// Inflict starts a cluster, and records it under load through seeded episodes of faults.
+// Each must end in convergence. It then proves that each zone alone has every row.
+// What the cluster got wrong is in the record, not in the error.
+func Inflict(ctx context.Context, local Local, load Load) (err error) {
+	t := &trial{network: &network{}, dir: local.Cluster.Dir, random: rand.New(rand.NewPCG(load.Seed, 2))}
+	defer t.network.close()
+	if t.cluster, err = t.launch(ctx, local.Cluster); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, t.cluster.Close()) }()
+	if t.roster, err = t.cluster.Converge(ctx, t.cluster.Nodes[0]); err != nil {
+		return err
+	}
+	target, err := t.target(ctx, local)
+	if err != nil {
+		return err
+	}
+	return record(target, load, true, func(s *session) error {
+		t.session = s
+		// A failure here is the cluster's: a process that is gone, or a call that never succeeds.
+		_ = s.record.step("get through the faults", Converges, func() error { return t.run(ctx) })
+		_ = s.record.step("read the logs", StaysUp, t.inspectLogs)
+		return ctx.Err()
+	})
+}
+
+func (t *trial) launch(ctx context.Context, cfg harness.Config) (*harness.Cluster, error) {
+	pick := func(flag string, values ...string) string { return flag + "=" + values[t.random.IntN(len(values))] }
+	cfg.NodeFlags = slices.Concat([]string{
+		"--cores=4", "--compact-interval=1s",
+		pick("--flush-interval", "1s", "3s"),
+		pick("--keep-log", "1ms", "5s", "15m"),
+		pick("--max-part-bytes", "32KiB", "256KiB"),
+		pick("--block-bytes", "2KiB", "16KiB"),
+		pick("--catalog-claims", "8", "4096"),
+		pick("--repair-cycle-bytes", "64KiB", "1GiB"),
+	}, cfg.NodeFlags)
+	cfg.ControlFlags = slices.Concat([]string{"--stand-in-after=" + standInAfter.String()}, cfg.ControlFlags)
+	var relayErr error
+	cfg.Edit = func(plan *launch.Cluster) { relayErr = errors.Join(t.network.interpose(plan), plan.Save()) }
+	c, err := harness.Start(ctx, cfg)
+	if err == nil && relayErr != nil {
+		return nil, errors.Join(relayErr, c.Close())
+	}
+	return c, err
+}
+
+func (t *trial) target(ctx context.Context, local Local) (Target, error) {
+	target := Target{URLs: harness.URLs(t.cluster.Nodes...), Tenants: Tenants(local.Tenants), Timeout: local.Timeout}
+	authority := t.cluster.Authority()
+	if authority == "" {
+		return target, nil
+	}
+	for tenant := range target.Tenants {
+		tokens, err := authority.AddTokens([]creds.Grant{{Access: creds.Read, Tenant: tenant}, {Access: creds.Write, Tenant: tenant}})
+		if err != nil {
+			return target, err
+		}
+		target.Tenants[tenant] = Tokens{Read: tokens[0], Write: tokens[1]}
+	}
+	sleep(ctx, creds.ReloadEvery)
+	return target, target.Trust(filepath.Join(authority.NodeDir(), creds.CAFile), authority.AdminTokenFile())
+}
+
+func (t *trial) run(ctx context.Context) error {
+	stop := t.start(ctx)
+	defer stop()
+	var deck []fault // each fault leads an episode before any leads a second
+	for sleep(ctx, calm); t.record.now() < t.load.Duration; sleep(ctx, calm) {
+		if len(deck) == 0 {
+			deck = slices.Clone(faults)
+			t.random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+		}
+		if err := t.episode(ctx, t.accompany(deck[0])); err != nil {
+			return err
+		}
+		deck = deck[1:]
+	}
+	return t.prove(ctx, stop)
+}
+
+// accompany returns a fault, with up to maxFaults-1 others that may happen together with it.
+func (t *trial) accompany(first fault) []fault {
+	chosen := []fault{first}
+	for size := 1 + t.random.IntN(maxFaults); len(chosen) < size && !first.alone; {
+		next := faults[t.random.IntN(len(faults))]
+		if !next.alone && !slices.ContainsFunc(chosen, func(f fault) bool { return f.destroys && next.destroys || f.control && next.control }) {
+			chosen = append(chosen, next)
+		}
+	}
+	return chosen
+}
+
+func (t *trial) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(t.random.Int64N(int64(most-least)))
+}
+
+// episode inflicts faults that overlap, each on a node of its own, and waits for the cluster to converge.
+func (t *trial) episode(ctx context.Context, chosen []fault) error {
+	span := Event{Start: t.record.now(), Fault: &Fault{Episode: true, Tolerated: len(chosen) == 1 && chosen[0].tolerated}}
+	defer func() { t.record.add(span) }()
+	var blows errgroup.Group
+	victims := t.random.Perm(len(t.cluster.Nodes))
+	for i, f := range chosen {
+		b := &blow{t, ctx, f.name, rand.New(rand.NewPCG(t.random.Uint64(), 0)), t.cluster.Nodes[victims[i]], t.between(shortestFault, longestFault)}
+		title, delay := f.name, t.between(0, stagger)*time.Duration(min(i, 1))
+		if !f.control && !f.alone {
+			title, span.Fault.Victims = title+" "+b.node.ID, append(span.Fault.Victims, b.node.URL)
+		}
+		blows.Go(func() error {
+			sleep(ctx, delay)
+			t.log("%s, for %v", title, b.length.Round(time.Millisecond))
+			return f.inflict(b)
+		})
+	}
+	if err := blows.Wait(); err != nil {
+		return err
+	}
+	t.log("  the faults have ended")
+	return t.recover(ctx)
+}
+
+// recover waits for convergence, and gives up early if a process has ended by itself.
+func (t *trial) recover(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for ; ctx.Err() == nil; sleep(ctx, statusEvery) {
+			if err := t.allRunning(); err != nil {
+				cancel(err)
+			}
+		}
+	}()
+	if err := t.converge(ctx); err != nil {
+		return errors.Join(errors.New("the cluster did not converge"), context.Cause(ctx))
+	}
+	// A node with no shards may still be starting.
+	return errors.Join(harness.Each(t.cluster.Nodes, func(n *harness.Node) error { return n.AwaitReady(ctx) }), t.allRunning())
+}
+
+func (t *trial) allRunning() error {
+	for _, p := range t.processes() {
+		if p.Pid() == 0 {
+			return fmt.Errorf("%s has exited by itself; see %s", p.ID, p.Log)
+		}
+	}
+	return nil
+}
+
+// prove tests what converged means. A node misses the last writes, and returns with an
+// empty disk. At the first status that says converged, everything is killed and copied. From that
+// copy each zone in turn, and so one replica of each shard, must supply every row to the others.
+func (t *trial) prove(ctx context.Context, stopLoad func()) error {
+	copies := map[string]string{} // by the original
+	zones := map[string]bool{}
+	for _, p := range t.processes() {
+		copies[p.Dir] = filepath.Join(t.dir, "converged", p.ID)
+		if p.Seal != "" {
+			copies[p.Seal], zones[p.Zone] = copies[p.Dir]+"-seal", true
+		}
+	}
+	for zone := range zones {
+		if err := t.awaitSpread(ctx, zone); err != nil {
+			return err
+		}
+	}
+	last := fault{name: "wipe", tolerated: true, inflict: func(b *blow) error {
+		return b.restart(b.node.Kill, func() error {
+			sleep(ctx, b.length)
+			stopLoad()
+			b.length = 0
+			return b.node.Wipe(ctx)
+		})
+	}}
+	if err := errors.Join(t.episode(ctx, []fault{last}), killAll(ctx, t.processes())); err != nil {
+		return err
+	}
+	for original, copied := range copies {
+		if err := replaceDir(copied, original); err != nil {
+			return err
+		}
+	}
+	for zone := range zones {
+		if err := t.proveZone(ctx, zone, copies); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitSpread waits until no shard has two members in a zone, as it may have after a drain.
+func (t *trial) awaitSpread(ctx context.Context, zone string) error {
+	return harness.Await(ctx, "shards to spread beyond zone "+zone, retryEvery, func(ctx context.Context) error {
+		check, err := t.cluster.Nodes[0].Admin.OkToStopZone(ctx, zone)
+		if err == nil && !check.OK {
+			err = errors.New(strings.Join(check.Reasons, "; "))
+		}
+		return err
+	})
+}
+
+func (t *trial) proveZone(ctx context.Context, zone string, copies map[string]string) error {
+	t.log("wiping all zones but %s", zone)
+	err := killAll(ctx, t.processes())
+	for original, copied := range copies {
+		err = errors.Join(err, replaceDir(original, copied))
+	}
+	for _, n := range t.cluster.Nodes {
+		if n.Zone != zone {
+			err = errors.Join(err, n.Wipe(ctx))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(startAll(t.processes()), t.recover(ctx)); err != nil {
+		return err
+	}
+	t.audit(ctx, "from zone "+zone)
+	return nil
+}
+
+func (t *trial) processes() []harness.Process {
+	all := slices.Clone(t.cluster.Control)
+	for _, n := range t.cluster.Nodes {
+		all = append(all, n.Process)
+	}
+	return all
+}
+
+// killAll signals every process before it waits for any.
+func killAll(ctx context.Context, processes []harness.Process) (err error) {
+	for _, p := range processes {
+		_ = p.Signal(syscall.SIGKILL) // Kill reports any failure
+	}
+	for _, p := range processes {
+		err = errors.Join(err, p.Kill(ctx))
+	}
+	return err
+}
+
+func startAll(processes []harness.Process) (err error) {
+	for _, p := range processes {
+		err = errors.Join(err, p.Start())
+	}
+	return err
+}
+
+func (t *trial) inspectLogs() (crashes error) {
+	for _, p := range t.processes() {
+		text, err := os.ReadFile(p.Log)
+		crashes = errors.Join(crashes, err)
+		for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: ", "panic serving"} {
+			if _, crash, found := strings.Cut(string(text), sign); found {
+				crashes = errors.Join(crashes, fmt.Errorf("%s: %s%.*s", p.Log, sign, crashBytes, crash))
+			}
+		}
+	}
+	return crashes
+}

@@ -1,0 +1,115 @@
+package loadgen
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Driver sends a workload to a store, queries it, and checks every answer
+// against its ledger. Its methods may run at the same time.
+type Driver struct {
+	Workload *Workload
+	Client   *Client
+	Ledger   *Ledger
+	// Writes and Queries record every request made by Send and Ask.
+	Writes, Queries Record
+	// Timeout bounds one attempt at a write or at one of Ask's queries.
+	Timeout time.Duration
+	// Sticky sends each group of series to one URL for as long as that works, as an agent does.
+	Sticky bool
+	// Tolerance is the relative error allowed in a value, for a store that rounds.
+	// Zero demands the same bits.
+	Tolerance float64
+
+	first, end int // the groups that this driver sends
+}
+
+// NewDriver returns a driver for all of a workload.
+func NewDriver(w *Workload, c *Client) *Driver {
+	return &Driver{Workload: w, Client: c, Ledger: NewLedger(w), Timeout: 30 * time.Second, end: len(w.groups)}
+}
+
+// Share limits a new driver to the index-th of count about equal runs of series,
+// so that count drivers can send one workload. Rows of the other shares are checked
+// when they turn up, but not missed. It reports whether the share has any series.
+func (d *Driver) Share(index, count int) bool {
+	d.first = d.Workload.GroupOf(d.Workload.cfg.Series * index / count)
+	d.end = d.Workload.GroupOf(d.Workload.cfg.Series * (index + 1) / count)
+	return d.first < d.end
+}
+
+// owned returns the series that this driver sends, first to end-1.
+func (d *Driver) owned() (first, end int) {
+	return d.Workload.groups[d.first].First, d.Workload.groups[d.end-1].End
+}
+
+// job is one request that a worker can prepare ahead of its time.
+type job[T any] struct {
+	item T
+	due  time.Time // zero means as soon as a worker is free
+}
+
+// wait sleeps until the job is due, and returns the time from which its latency
+// counts. A job that is late because all workers were busy counts from when it
+// was due, so a stall cannot hide by slowing the load down. One that slept counts
+// from waking, because a timer's lateness is not the store's.
+func (j job[T]) wait() time.Time {
+	if j.due.IsZero() {
+		return time.Now()
+	}
+	if early := time.Until(j.due); early > 0 {
+		time.Sleep(early)
+		return time.Now()
+	}
+	return j.due
+}
+
+// pace runs items on workers until they run out, one fails or ctx ends. Each
+// item has a weight, and rate is the weight offered in a second, or 0 for no
+// limit. Jobs that have begun are finished even when ctx ends, and that is no error.
+func pace[T any](ctx context.Context, items iter.Seq2[T, int], rate float64, workers int, run func(job[T]) error) error {
+	const lead = 10 * time.Millisecond // how long before its time a job is handed out, to be prepared
+	group, ctx := errgroup.WithContext(ctx)
+	jobs := make(chan job[T])
+	for range workers {
+		group.Go(func() error {
+			for j := range jobs {
+				if err := run(j); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	began, offered := time.Now().Add(lead), 0
+	for item, weight := range items {
+		j := job[T]{item: item}
+		if rate > 0 {
+			j.due = began.Add(time.Duration(float64(offered) / rate * float64(time.Second)))
+			offered += weight
+		}
+		if !Sleep(ctx, time.Until(j.due.Add(-lead))) {
+			break
+		}
+		select {
+		case jobs <- j:
+		case <-ctx.Done():
+		}
+	}
+	close(jobs)
+	return group.Wait()
+}
+
+// Sleep waits for d, and reports whether ctx is still live.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

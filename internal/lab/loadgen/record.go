@@ -1,0 +1,89 @@
+package loadgen
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// Request is what a client saw of one write or query.
+type Request struct {
+	Due  time.Time     // when it should have left
+	Took time.Duration // from then to the last reply, waiting and retries included
+	URL  string        // of the first attempt
+	Rows int           // saved by a write
+	Err  error         // of the first attempt; nil means served whole
+}
+
+// Record collects requests. It is safe for concurrent use.
+type Record struct {
+	mu       sync.Mutex
+	requests []Request
+}
+
+func (r *Record) add(req Request) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.requests = append(r.requests, req)
+}
+
+// All returns the requests finished so far. The caller must not change them.
+func (r *Record) All() []Request {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.requests
+}
+
+// Summary describes a set of requests.
+type Summary struct {
+	Requests   int     `json:"requests"`
+	Failed     int     `json:"failed"` // at the first attempt
+	Rows       int64   `json:"rows,omitempty"`
+	P50        float64 `json:"p50_ms"`
+	P99        float64 `json:"p99_ms"`
+	Max        float64 `json:"max_ms"`
+	FirstError string  `json:"first_error,omitempty"`
+}
+
+// Served returns the share of requests that were served whole at the first attempt.
+func (s Summary) Served() float64 {
+	if s.Requests == 0 {
+		return 0
+	}
+	return 1 - float64(s.Failed)/float64(s.Requests)
+}
+
+// Summarize describes the finished requests that keep accepts, or all if it is nil.
+func (r *Record) Summarize(keep func(Request) bool) Summary {
+	var s Summary
+	var took []time.Duration
+	for _, req := range r.All() {
+		if keep != nil && !keep(req) {
+			continue
+		}
+		took = append(took, req.Took)
+		s.Rows += int64(req.Rows)
+		if req.Err != nil {
+			if s.Failed++; s.Failed == 1 {
+				s.FirstError = req.Err.Error()
+			}
+		}
+	}
+	s.Requests = len(took)
+	s.P50, s.P99, s.Max = Quantile(took, 0.5), Quantile(took, 0.99), Quantile(took, 1)
+	return s
+}
+
+// Between describes the finished requests that were due from from until to.
+func (r *Record) Between(from, to time.Time) Summary {
+	return r.Summarize(func(req Request) bool { return !req.Due.Before(from) && req.Due.Before(to) })
+}
+
+// Quantile sorts durations and returns their q-quantile in milliseconds, or 0 if there are none.
+func Quantile(durations []time.Duration, q float64) float64 {
+	if len(durations) == 0 {
+		return 0
+	}
+	slices.Sort(durations)
+	return float64(durations[min(int(q*float64(len(durations))), len(durations)-1)]) / float64(time.Millisecond)
+}

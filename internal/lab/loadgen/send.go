@@ -1,0 +1,132 @@
+package loadgen
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// DefaultSenders is the number of requests in flight unless a Plan says otherwise.
+const DefaultSenders = 30
+
+// Forever is the Plan.To of a plan that runs until its context ends.
+const Forever = math.MaxInt32
+
+// Plan says which steps to send, and how.
+type Plan struct {
+	From, To int     // the steps, From to To-1
+	Span     int     // steps in one request; 0 means 1
+	Rate     float64 // rows a second; 0 means as fast as the store takes them
+	Senders  int
+	Disorder Disorder
+}
+
+// Disorder is how far a plan strays from sending each row once, in order. The
+// first three fields are shares of requests.
+type Disorder struct {
+	Late     float64 // held back for up to maxLateSteps
+	Repeated float64 // sent again that much later, as after a lost reply
+	Backfill float64 // followed by backfillSteps of some group, from anywhere before step History
+	History  int
+}
+
+const (
+	maxLateSteps  = 40
+	backfillSteps = 4
+)
+
+// Send offers a plan's rows. Like Prometheus it retries a failed write, through
+// the next URL, until it is saved. When ctx ends it finishes the attempts in
+// flight and returns nil. It fails if the store rejects a write for good.
+func (d *Driver) Send(ctx context.Context, p Plan) error {
+	return pace(ctx, d.batches(p), p.Rate, cmp.Or(p.Senders, DefaultSenders), func(j job[Batch]) error {
+		return d.write(ctx, j)
+	})
+}
+
+// batches yields a plan's batches in the order of sending, each with its rows.
+func (d *Driver) batches(p Plan) iter.Seq2[Batch, int] {
+	span := max(p.Span, 1)
+	return func(yield func(Batch, int) bool) {
+		rng := rand.New(rand.NewPCG(d.Workload.hash(saltDisorder, d.first, p.From), 0))
+		// A fixed shuffle keeps the rate of requests even, though groups shrink along the series.
+		order := rng.Perm(d.end - d.first)
+		held := map[int][]Batch{} // by the round after which they go
+		rounds := (p.To - p.From + span - 1) / span
+		for round := range rounds {
+			var batches []Batch
+			for _, i := range order {
+				from := p.From + round*span
+				b := Batch{Group: d.first + i, From: from, To: min(from+span, p.To)}
+				late := rng.Float64() < p.Disorder.Late
+				if late || rng.Float64() < p.Disorder.Repeated {
+					after := min(round+rng.IntN(maxLateSteps/span+1), rounds-1)
+					held[after] = append(held[after], b)
+				}
+				if !late {
+					batches = append(batches, b)
+				}
+				if history := p.Disorder.History; history > 0 && rng.Float64() < p.Disorder.Backfill {
+					from := rng.IntN(history)
+					batches = append(batches, Batch{Group: d.first + rng.IntN(len(order)), From: from, To: min(from+backfillSteps, history)})
+				}
+			}
+			for _, b := range append(batches, held[round]...) {
+				if !yield(b, d.Workload.Rows(b)) {
+					return
+				}
+			}
+			delete(held, round)
+		}
+	}
+}
+
+// encoded holds the buffers in which a request is built and compressed.
+type encoded struct{ raw, body []byte }
+
+var buffers = sync.Pool{New: func() any { return new(encoded) }}
+
+func (d *Driver) write(ctx context.Context, j job[Batch]) error {
+	buf := buffers.Get().(*encoded)
+	buf.raw = d.Workload.AppendRequest(buf.raw[:0], j.item)
+	buf.body = s2.EncodeSnappy(buf.body[:cap(buf.body)], buf.raw)
+	tenant := d.Workload.groups[j.item.Group].Tenant
+	attempt := func(base string) error {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), d.Timeout)
+		defer cancel()
+		return d.Client.Write(ctx, base, tenant, buf.body)
+	}
+
+	d.Ledger.Sent(j.item)
+	req := Request{Due: j.wait()}
+	first := d.Client.Writes.Next()
+	if d.Sticky {
+		first = d.Client.Writes.of(j.item.Group)
+	}
+	req.URL, req.Err = d.Client.Writes.tryFrom(first, attempt)
+	if req.Err == nil {
+		defer buffers.Put(buf) // after a failure, net/http may still be reading it
+	}
+	const minBackoff, maxBackoff = 10 * time.Millisecond, time.Second
+	err := req.Err
+	for backoff := minBackoff; err != nil && retryable(err) && Sleep(ctx, backoff); backoff = min(2*backoff, maxBackoff) {
+		err = attempt(d.Client.Writes.Next())
+	}
+	req.Took = time.Since(req.Due)
+	if err == nil {
+		req.Rows = d.Workload.Rows(j.item)
+		d.Ledger.Saved(j.item)
+	}
+	d.Writes.add(req)
+	if err != nil && !retryable(err) {
+		return fmt.Errorf("write for %s rejected: %w", tenant, err)
+	}
+	return nil
+}

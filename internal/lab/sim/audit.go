@@ -1,0 +1,249 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simsched"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+// CheckDisks checks what a power cut of every host would leave at this instant.
+// Each saved row must be on two disks (P1), less those that faults struck, and
+// on one in any case unless it was destroyed (P2, P6). It takes no virtual time.
+func (c *Cluster) CheckDisks() {
+	copies, horizon := c.audit(), c.horizon()
+	for _, r := range c.ledger.rows {
+		if r.saved == never || r.destroyed || r.day() < horizon {
+			continue
+		}
+		if copies[r] == 0 {
+			c.Failf("P2: no disk has %v", r)
+		} else if (copies[r] | r.struck).len() < 2 {
+			c.Failf("P1: only %v has a durable copy of %v", c.hostsIn(copies[r]), r)
+		}
+	}
+}
+
+func (c *Cluster) hostsIn(set hostSet) []*Host {
+	return slices.DeleteFunc(slices.Clone(c.Hosts), func(h *Host) bool { return set&h.bit() == 0 })
+}
+
+// audit returns the hosts on which each row is durable.
+func (c *Cluster) audit() map[*Row]hostSet { return c.auditWith(auditor{}) }
+
+func (c *Cluster) auditWith(a auditor) map[*Row]hostSet {
+	copies := make(map[*Row]hostSet, len(c.ledger.rows))
+	// The old machine of a node may save writes, and has them until it is scrapped.
+	for _, h := range slices.Concat(c.Hosts, slices.DeleteFunc(slices.Clone(c.twins), func(h *Host) bool { return !h.Running() })) {
+		a.ledger, a.struck, a.found = c.ledger, c.harm.struck&h.bit() != 0, func(r *Row) { copies[r] |= h.bit() }
+		var err error
+		failure := simsched.New(0).Run(func(p *simsched.Process) { err = a.run(p, h) })
+		if err = errors.Join(err, failure); err != nil {
+			c.Failf("the disk of %s: %w", h, err)
+		}
+	}
+	return copies
+}
+
+// An auditor starts a store on a copy of what is synced on one disk, and reads
+// all of it. Every part and head must have the rows that its extent claims.
+type auditor struct {
+	ledger *ledger
+	// struck says that a fault has damaged the disk. Otherwise damage is the node's own doing.
+	struck bool
+	// listedOnly leaves out the files that a start would adopt, but that a running node is about to
+	// delete, and the writes that a start would replay, but whose commit the running node saw fail.
+	listedOnly bool
+	found      func(*Row)
+}
+
+func (a auditor) run(p *simsched.Process, h *Host) error {
+	ctx, image := context.Background(), h.Disk.Durable()
+	parts, err := bucket.Local(image.Dir(p, BucketDir))
+	if err != nil {
+		return err
+	}
+	s, err := store.Open(ctx, store.Config{Runtime: p, Dir: image.Dir(p, DataDir), Bucket: parts, Table: rows.NewTable(0), Workers: 1})
+	if err != nil {
+		return err
+	}
+	if s.Boot().Damaged && !a.struck {
+		return errors.New("its index or log is damaged, though no fault touched it")
+	}
+	if listed := s.Parts(); a.listedOnly {
+		for _, file := range image.Files(BucketDir) {
+			if !slices.ContainsFunc(listed, func(p store.PartStatus) bool { return p.File == file.Name }) {
+				image.Delete(BucketDir, file.Name)
+			}
+		}
+	}
+	if err := s.Begin(ctx, store.Start{Disk: 1}); err != nil {
+		return err
+	}
+	// A part that gave I/O errors is quarantined, but a copy still if its bytes are intact.
+	mayBeIntact := func(p store.PartStatus) bool { return p.Quarantined && (!a.struck || p.Cause == store.Unreadable) }
+	if slices.ContainsFunc(s.Parts(), mayBeIntact) {
+		if _, err := s.Scrub(ctx); err != nil {
+			return err
+		}
+	}
+	logged := a
+	if a.listedOnly && h.Serving() && h.cluster.harm.failing&h.bit() != 0 {
+		logged.found = func(r *Row) {
+			if h.holds(r) {
+				a.found(r)
+			}
+		}
+	}
+	for _, view := range s.Snapshot(extent.All, extent.MinDay, extent.MaxDay).Days {
+		for _, p := range view.Parts {
+			if err := a.readPart(ctx, p); err != nil {
+				return fmt.Errorf("part %s: %w", part.Name(p.Day, p.ID), err)
+			}
+		}
+		for _, head := range view.Heads {
+			if err := logged.readHead(view.Day, head); err != nil {
+				return fmt.Errorf("the log: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+// holds reports whether the running node counts a row among those that it has.
+func (h *Host) holds(r *Row) bool {
+	at := extent.Range{First: r.series.Key, Last: r.series.Key}
+	return slices.ContainsFunc(h.Node.Store.Cells(at, r.day(), r.day()), func(cell store.Cell) bool {
+		return slices.ContainsFunc(r.writes, func(id extent.WriteID) bool { return cell.Held.HasWrite(at, id) })
+	})
+}
+
+func (a auditor) readPart(ctx context.Context, p *store.Part) error {
+	reader, err := p.Reader(ctx)
+	if err != nil {
+		return a.excuse(err)
+	}
+	found, claimed := rowSet{}, p.Extent
+	var samples rows.Samples
+	for _, b := range reader.Footer().Blocks {
+		if !p.Extent.Keys().Overlaps(b.Keys) {
+			continue
+		}
+		contents, err := reader.Block(b)
+		if err != nil {
+			if claimed = claimed.Without(b.Keys); a.excuse(err) != nil {
+				return err
+			}
+			continue
+		}
+		for i := range contents.Len() {
+			series, err := contents.Series(i)
+			if err = errors.Join(err, contents.Samples(i, math.MinInt64, math.MaxInt64, &samples)); err != nil {
+				return err
+			}
+			if err := a.ledger.collect(found, series, &samples); err != nil {
+				return err
+			}
+		}
+	}
+	return a.credit(p.Day, claimed, found)
+}
+
+func (a auditor) readHead(day extent.Day, head store.HeadView) error {
+	found := rowSet{}
+	for series, samples := range head.Sorted(extent.All) {
+		if err := a.ledger.collect(found, series, samples); err != nil {
+			return err
+		}
+	}
+	return a.credit(day, head.Extent, found)
+}
+
+func (a auditor) credit(day extent.Day, claimed extent.Extent, found rowSet) error {
+	keys := claimed.Keys()
+	for r := range found {
+		if keys.Contains(r.series.Key) {
+			a.found(r)
+		}
+	}
+	return a.ledger.checkExtent(day, claimed, found)
+}
+
+func (a auditor) excuse(err error) error {
+	if _, corrupt := errors.AsType[*part.CorruptError](err); corrupt && a.struck {
+		return nil
+	}
+	return err
+}
+
+// CheckVouchers looks inside the nodes for two that would answer a query at one
+// epoch while neither knows of a saved row (P4, P7). It finds a short answer
+// without a client having to ask the right pair at the right moment.
+func (c *Cluster) CheckVouchers() {
+	type voucher struct {
+		host  *Host
+		cells []store.Cell
+	}
+	vouchers := map[quorum.Ref][]voucher{}
+	for _, h := range slices.Concat(c.Hosts, c.twins) {
+		if !h.Serving() {
+			continue
+		}
+		for _, rec := range h.Node.View.Mine() {
+			if !slices.ContainsFunc(c.Series, func(s *rows.Series) bool { return rec.Keys.Contains(s.Key) }) {
+				continue
+			}
+			v := voucher{host: h}
+			if h.Node.View.Vouch(rec, func() { v.cells = h.Node.Store.Cells(rec.Keys, extent.MinDay, extent.MaxDay) }) != nil {
+				continue
+			}
+			for _, other := range vouchers[rec.Ref()] {
+				if r := c.unknown(rec, slices.Concat(v.cells, other.cells)); r != nil {
+					c.Failf("P7: %s and %s would both vouch for %v, and neither knows of %v", h, other.host, rec, r)
+				}
+			}
+			vouchers[rec.Ref()] = append(vouchers[rec.Ref()], v)
+		}
+	}
+}
+
+// unknown returns a saved row of the shard that is in no write that the cells
+// know, and that its record does not cast doubt on, or else nil.
+func (c *Cluster) unknown(rec *quorum.Record, cells []store.Cell) *Row {
+	known := map[extent.Day]extent.Extent{}
+	for _, cell := range cells {
+		known[cell.Day] = known[cell.Day].Union(cell.Known.Extent)
+	}
+	for _, loss := range rec.Losses {
+		known[loss.Day] = known[loss.Day].Union(loss.Extent)
+	}
+	horizon := c.horizon()
+	for _, w := range c.ledger.writes {
+		keys, ok := w.keys.Intersect(rec.Keys)
+		if !ok || w.day < horizon || known[w.day].HasWrite(keys, w.id) {
+			continue
+		}
+		for _, r := range w.rows {
+			at := extent.Range{First: r.series.Key, Last: r.series.Key}
+			if r.saved != never && keys.Contains(at.First) && !doubted(rec, r) &&
+				!slices.ContainsFunc(r.writes, func(id extent.WriteID) bool { return known[w.day].HasWrite(at, id) }) {
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+func doubted(rec *quorum.Record, r *Row) bool {
+	return slices.ContainsFunc(rec.Doubts, func(d quorum.Doubt) bool { return r.time <= d.Until }) ||
+		slices.ContainsFunc(rec.Losses, func(l quorum.Loss) bool { return l.Extent.IsEmpty() && l.MinTime <= r.time && r.time <= l.MaxTime })
+}

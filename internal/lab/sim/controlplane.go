@@ -1,0 +1,163 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simsched"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// storeLatency is the longest that each half of a call to control's store takes.
+const storeLatency = 2 * time.Millisecond
+
+var errNoQuorum = errors.New("control's store has no quorum")
+
+// ControlPlane is the real controllers over a map that stands for etcd. Each
+// has its own idea of who leads, so two may think that they do.
+type ControlPlane struct {
+	Members []*Controller
+	// ErrorChance is how often a commit is reported failed, though it may apply, even much later.
+	ErrorChance float64
+
+	cluster *Cluster
+	store   *control.MemoryKV
+	// generation is the one that Init first found.
+	generation uint64
+}
+
+// Controller is one control process.
+type Controller struct {
+	Addr    string
+	Process *simsched.Process
+
+	plane  *ControlPlane
+	leader string
+}
+
+func newControlPlane(c *Cluster) *ControlPlane {
+	p := &ControlPlane{cluster: c, store: control.NewMemoryKV()}
+	for i := range c.Controls {
+		p.Members = append(p.Members, &Controller{Addr: fmt.Sprint("c", i), plane: p})
+	}
+	p.Start()
+	return p
+}
+
+func (p *ControlPlane) addrs() (addrs []string) {
+	for _, m := range p.Members {
+		addrs = append(addrs, m.Addr)
+	}
+	return addrs
+}
+
+// Start starts the processes that are down, and holds an election.
+func (p *ControlPlane) Start() {
+	for _, m := range p.Members {
+		m.Start()
+	}
+	p.Elect()
+}
+
+// Kill kills every process.
+func (p *ControlPlane) Kill() {
+	for _, m := range p.Members {
+		m.Process.Kill()
+	}
+}
+
+// Wipe kills every process and destroys the store, so that control has to be rebuilt from the nodes.
+func (p *ControlPlane) Wipe() {
+	p.cluster.note("control wiped")
+	p.cluster.forgetAgain = p.cluster.forgotten
+	p.Kill()
+	p.store = control.NewMemoryKV()
+}
+
+// Elect tells the processes that are awake that one of them leads. One that is paused does not hear.
+func (p *ControlPlane) Elect() {
+	var awake []*Controller
+	for _, m := range p.Members {
+		if !m.Process.Dead() && !m.Process.Paused() {
+			awake = append(awake, m)
+		}
+	}
+	if len(awake) > 0 {
+		leader := pick(p.cluster.rand, awake...).Addr
+		p.cluster.note("control election", leader)
+		for _, m := range awake {
+			m.leader = leader
+		}
+	}
+}
+
+// Start starts the process if it is down.
+func (m *Controller) Start() {
+	if m.Process != nil && !m.Process.Dead() {
+		return
+	}
+	c := m.plane.cluster
+	p := c.newProcess(m.Addr)
+	m.Process, m.leader = p, ""
+	endpoint := rpc.NewEndpoint(p, c.Net.Transport(p, m.Addr), clusterID, control.Name)
+	controller := control.New(control.Config{
+		Runtime: p, Endpoint: endpoint, KV: storeClient{m, m.plane.store}, Addr: m.Addr,
+		Retention: c.Retention, Policy: c.Policy, Log: c.logger(m.Addr),
+	})
+	c.Net.Listen(p, m.Addr, endpoint)
+	p.Go(func() { controller.Run(context.Background()) })
+}
+
+// storeClient is one process's connection to the store.
+type storeClient struct {
+	*Controller
+	store *control.MemoryKV
+}
+
+func (s storeClient) Leader() string { return s.leader }
+
+func (s storeClient) travel(ctx context.Context) {
+	sched.Sleep(ctx, s.Process, s.Process.World().Between(0, storeLatency))
+}
+
+func (s storeClient) Load(ctx context.Context) ([]control.Entry, error) {
+	s.travel(ctx)
+	defer s.travel(ctx)
+	return s.store.Load(ctx)
+}
+
+func (s storeClient) Commit(ctx context.Context, guard control.Entry, entries []control.Entry) error {
+	s.travel(ctx)
+	if w := s.Process.World(); w.Chance(s.plane.ErrorChance) {
+		w.After(spread(w.Rand, time.Millisecond, 2*time.Second), func() {
+			_ = s.store.Commit(ctx, guard, entries) // nobody is left to hear the outcome
+		})
+		return errNoQuorum
+	}
+	defer s.travel(ctx)
+	return s.store.Commit(ctx, guard, entries)
+}
+
+// Init makes the operator's request to form the cluster, the same each time, through a process of its own.
+func (p *ControlPlane) Init() (err error) {
+	c := p.cluster
+	process := c.World.NewProcess("init")
+	defer process.Kill()
+	endpoint := rpc.NewEndpoint(process, c.Net.Transport(process, "init"), clusterID, "(init)")
+	client := control.Client{Runtime: process, Endpoint: endpoint, Addrs: p.addrs()}
+	process.Do(func() {
+		if p.generation == 0 {
+			var overview *control.Overview
+			if overview, err = client.Survey(context.Background()); err != nil {
+				return
+			}
+			p.generation = overview.Generation
+		}
+		err = client.Form(context.Background(), control.FormRequest{Generation: p.generation, Nodes: c.Nodes})
+	})
+	return err
+}

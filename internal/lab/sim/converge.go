@@ -1,0 +1,262 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+// Status polls begin firstPoll apart, and slow down to lastPoll.
+const (
+	firstPoll = 100 * time.Millisecond
+	lastPoll  = 5 * time.Second
+)
+
+// Status asks a node about the whole cluster. If the answer is that it has converged, that is checked.
+func (c *Cluster) Status(via *Host) (status admin.Status) {
+	if err := via.operate(func(ctx context.Context, n *node.Node) error {
+		status = n.Admin.Status(ctx)
+		return nil
+	}); err != nil {
+		return admin.Status{Reasons: []string{err.Error()}}
+	}
+	c.World.Tracef("status via %s: converged=%t wants=%d %q", via, status.Converged, status.Wants, status.Reasons)
+	return status
+}
+
+// Holes asks a node for the cluster's holes and doubts.
+func (c *Cluster) Holes(via *Host) (holes admin.Holes) {
+	_ = via.Do(func(ctx context.Context, n *node.Node) error { // a node that is down lists none
+		holes = n.Admin.Holes(ctx)
+		return nil
+	})
+	return holes
+}
+
+// Converge starts every node and leaves the cluster alone, but for a scrub of
+// damaged disks and for accepting the holes and doubts that faults have earned.
+// Within the Deadline it must report that it has converged (P5), and then each
+// member of each shard must durably have every saved row that was not destroyed.
+func (c *Cluster) Converge() {
+	began := c.World.Elapsed()
+	for _, h := range c.Hosts {
+		h.Start()
+	}
+	for _, h := range c.hostsIn(c.harm.struck) {
+		c.Await(h.Addr+" has scrubbed", func() bool {
+			if !h.Serving() {
+				c.repeatForgets()
+			}
+			return h.scrubHarm()
+		})
+	}
+	for pause := firstPoll; ; pause = min(pause+pause/4, lastPoll) {
+		c.Sleep(pause)
+		via, asked := pick(c.rand, c.Hosts...), c.World.Elapsed()
+		status := c.Status(via)
+		if status.Converged {
+			c.Stats.SlowestHeal = max(c.Stats.SlowestHeal, c.World.Elapsed()-began)
+			c.checkReplicas(asked, via)
+			break
+		}
+		if c.World.Elapsed()-began > Deadline {
+			c.traceNodes()
+			c.Failf("P5: not converged %v after the faults stopped: %q", Deadline, status.Reasons)
+		}
+		if status.Holes+status.Doubts > 0 {
+			c.acceptLosses(via)
+		}
+		// A forget that no node had stored went with control's store, and the operator repeats it.
+		for _, id := range c.forgetAgain {
+			if slices.Contains(status.Control.Absent, id) || slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.ID == id }) {
+				c.Forget(id)
+			}
+		}
+	}
+}
+
+// scrubHarm scrubs a host, and reports whether the scrub could see every part that a
+// fault has damaged. It cannot see one that a flush, merge or fetch has yet to list.
+func (h *Host) scrubHarm() (seen bool) {
+	err := h.Do(func(ctx context.Context, n *node.Node) error {
+		unseen := maps.Clone(h.cluster.harm.parts[h.ID])
+		for _, p := range n.Store.Parts() {
+			delete(unseen, p.File)
+		}
+		_, err := n.Store.Scrub(ctx)
+		seen = !slices.ContainsFunc(n.Store.Parts(), func(p store.PartStatus) bool { return unseen[p.File] }) &&
+			!slices.ContainsFunc(h.Disk.Files(BucketDir), func(e disk.Entry) bool { return unseen[e.Name] })
+		return err
+	})
+	return err == nil && seen
+}
+
+// traceNodes traces what each node believes, to explain a cluster that is stuck.
+func (c *Cluster) traceNodes() {
+	for _, h := range c.Hosts {
+		if !h.Serving() {
+			c.World.Tracef("%s is not serving", h)
+			continue
+		}
+		view := h.Node.View
+		for _, rec := range view.Mine() {
+			c.World.Tracef("%s has %v: members %+v, move %+v, former %v; awaits %v", h, rec, rec.Members, rec.Move, rec.Former, view.Awaited(rec))
+			for _, cell := range h.Node.Store.Cells(rec.Keys, extent.MinDay, extent.MaxDay) {
+				c.World.Tracef("    %v holds %v and wants %v", cell.Day, cell.Held, cell.Known.Extent.Subtract(cell.Held))
+			}
+		}
+	}
+}
+
+// checkReplicas checks that the members have every row that was saved before a status call.
+func (c *Cluster) checkReplicas(asked time.Duration, via *Host) {
+	copies, horizon, table := c.audit(), c.horizon(), c.Table()
+	for _, r := range c.ledger.rows {
+		if r.saved >= asked || r.destroyed || r.day() < horizon {
+			continue
+		}
+		// A move may have ended since the call, so a former holder can count for a member.
+		var holders hostSet
+		for _, id := range table.At(r.series.Key).Holders() {
+			if h := c.Host(id); h != nil {
+				holders |= h.bit()
+			}
+		}
+		if (copies[r] & holders).len() < 3 {
+			c.Failf("P5: %s says that the cluster has converged, but of %v only %v have %v", via, c.hostsIn(holders), c.hostsIn(copies[r]), r)
+		}
+	}
+}
+
+// acceptLosses does what an operator would, after checking that faults explain each hole and doubt.
+func (c *Cluster) acceptLosses(via *Host) {
+	holes := c.Holes(via)
+	var ids []string
+	for _, hole := range holes.Holes {
+		// Even a single disk may take with it the only copy of a write that was never saved.
+		if c.harm.struck == 0 {
+			c.Failf("a hole, though nothing was destroyed: %+v", hole)
+		}
+		c.note("hole accepted", hole.Day, hole.Extent, hole.Answers)
+		ids = append(ids, hole.ID)
+	}
+	for _, doubt := range holes.Doubts {
+		// A node that has not heard of an acceptance, and reaches no member, still lists the doubt.
+		if !slices.Contains(c.doubts, doubt.ID) {
+			if c.harm.forgetful.len() < 2 && !c.harm.forgotten {
+				c.Failf("a doubt, though at most one node lost its memory: %+v", doubt)
+			}
+			c.doubts = append(c.doubts, doubt.ID)
+		}
+		c.note("doubt accepted", doubt.Cause)
+		ids = append(ids, doubt.ID)
+	}
+	if len(ids) > 0 {
+		err := via.Do(func(ctx context.Context, n *node.Node) error {
+			_, err := n.Admin.Accept(ctx, admin.AcceptRequest{IDs: ids, Reason: "destroyed by the simulator"})
+			return err
+		})
+		c.World.Tracef("accepted: %v", err) // what is still open is accepted at the next poll
+	}
+}
+
+// AwaitTidy waits until nothing is left over: no former holder, no move, and no
+// file in a bucket that its node does not list.
+func (c *Cluster) AwaitTidy() {
+	for began := c.World.Elapsed(); ; c.Sleep(time.Second) {
+		mess := c.mess()
+		if mess == "" {
+			return
+		}
+		if c.World.Elapsed()-began > Deadline {
+			c.traceNodes()
+			c.Failf("%v after the cluster converged, %s", Deadline, mess)
+		}
+	}
+}
+
+func (c *Cluster) mess() string {
+	for _, rec := range c.Table() {
+		if rec.Move != nil || len(rec.Former) > 0 {
+			return fmt.Sprintf("%v has the move %+v and former holders %v", rec, rec.Move, rec.Former)
+		}
+	}
+	for _, h := range c.Hosts {
+		listed := h.Node.Store.Parts()
+		for _, file := range h.Disk.Files(BucketDir) {
+			if c.Stats.Events["bad disk"] > 0 && !strings.HasSuffix(file.Name, part.Suffix) && slices.Contains(h.found, file) {
+				continue // an upload that a start could not remove waits for the next
+			}
+			i := slices.IndexFunc(listed, func(p store.PartStatus) bool { return p.File == file.Name })
+			if i < 0 || (listed[i].Quarantined && !c.lossAccepted() && knowsDay(h, listed[i].Day)) {
+				return fmt.Sprintf("%s still has %s", h, file.Name)
+			}
+		}
+	}
+	return ""
+}
+
+// knowsDay reports whether a node knows of any write on a day. If not, it cannot
+// tell that a file with no readable footer is covered, and keeps it until it expires.
+func knowsDay(h *Host, day extent.Day) bool { return len(h.Node.Store.Cells(extent.All, day, day)) > 0 }
+
+func (c *Cluster) lossAccepted() bool {
+	return c.Stats.Events["hole accepted"]+c.Stats.Events["doubt accepted"] > 0
+}
+
+// verify has the nodes compare their rows, as an operator would. The disks have
+// just been audited, so a mismatch is a false alarm.
+func (c *Cluster) verify() {
+	var result admin.Verification
+	_ = pick(c.rand, c.Hosts...).Do(func(ctx context.Context, n *node.Node) error { // the result says what went wrong
+		result = n.Admin.Verify(ctx, func(admin.Verification) {})
+		return nil
+	})
+	if !result.Done || slices.ContainsFunc(result.Problems, func(p admin.Problem) bool { return p.Kind == admin.Mismatch }) {
+		c.Failf("verify: %+v", result)
+	}
+}
+
+// Settle converges a cluster that no client is using. Afterwards every node must
+// serve a write and whole answers, and the harm done so far excuses nothing more.
+func (c *Cluster) Settle() {
+	c.Converge()
+	c.Await("every node serves and control answers", func() bool {
+		if slices.ContainsFunc(c.Hosts, func(h *Host) bool { return !h.Serving() || !h.Node.View.Ready() }) {
+			return false
+		}
+		control := c.Status(c.Hosts[0]).Control
+		return control.Up && !control.Rebuilding
+	})
+	// A damaged file that is only waiting to be deleted could come back at a start.
+	if c.harm.struck != 0 || c.World.Chance(0.2) {
+		c.AwaitTidy()
+	}
+	if c.World.Chance(0.2) {
+		c.verify()
+	}
+	for _, r := range c.ledger.rows {
+		r.struck = 0
+	}
+	c.harm = harm{}
+	for _, h := range slices.Clone(c.Hosts) {
+		if err := c.Write(h, c.randomRows()); err != nil {
+			c.Failf("%s refused a write after the cluster had converged: %w", h, err)
+		}
+		err := c.QueryAll(h, false)
+		if err != nil && (!errors.Is(err, errPartial) || !c.lossAccepted()) {
+			c.Failf("%s gave no whole answer after the cluster had converged: %w", h, err)
+		}
+	}
+}

@@ -1,0 +1,256 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simsched"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// The directories of a host's disks.
+const (
+	DataDir   = "data"
+	BucketDir = "bucket"
+	sealDir   = "seal"
+)
+
+const (
+	// restartDelay is how long the service manager waits to restart a node that has exited by itself.
+	restartDelay = time.Second
+	// stopPatience is how long it waits for a node to stop before it kills it.
+	stopPatience = 30 * time.Second
+)
+
+// Host is the machine that one node runs on.
+type Host struct {
+	ID   quorum.NodeID
+	Addr string
+	// Disk has the data and the bucket. Memory has the seal, and is emptied by a reboot.
+	Disk, Memory *simdisk.Disk
+	// Tuning applies from the next start.
+	Tuning node.Tuning
+	// Process and Node are those of the latest start. Node is nil until it has registered.
+	Process *simsched.Process
+	Node    *node.Node
+
+	cluster *Cluster
+	number  int
+	started bool
+	// opened is Node from when it has opened its disk, which is when it takes an operator's commands.
+	opened *node.Node
+	// found is what the bucket had at the latest start.
+	found []disk.Entry
+	// stop asks the latest start to stop.
+	stop context.CancelFunc
+	// busy says that a fault is deciding when the node runs.
+	busy bool
+}
+
+func (h *Host) String() string { return h.Addr }
+
+// AddHost starts a node with a new id on an empty machine.
+func (c *Cluster) AddHost() *Host {
+	h := &Host{ID: quorum.NodeID(fmt.Sprint("n", c.machines)), Tuning: c.Tuning, cluster: c, number: c.machines}
+	h.install(string(h.ID))
+	c.machines++
+	c.Hosts = append(c.Hosts, h)
+	h.Start()
+	return h
+}
+
+func (h *Host) install(addr string) {
+	c := h.cluster
+	h.Addr, h.Disk, h.Memory, h.Process = addr, simdisk.New(c.rand.Uint64()), simdisk.New(c.rand.Uint64()), nil
+	h.Disk.SetFaults(c.Disk)
+}
+
+// Running reports whether the node's process exists.
+func (h *Host) Running() bool { return h.Process != nil && !h.Process.Dead() }
+
+// Serving reports whether the node has registered, and takes clients' requests.
+func (h *Host) Serving() bool { return h.Running() && h.started }
+
+// Start starts the node, unless it is running, and does not wait for it.
+func (h *Host) Start() {
+	if h.Running() {
+		return
+	}
+	c := h.cluster
+	c.note("start", h)
+	p := c.newProcess(h.Addr)
+	p.OnKill(h.Disk.Detach)
+	p.OnKill(h.Memory.Detach)
+	ctx, stop := context.WithCancel(context.Background())
+	h.Process, h.Node, h.opened, h.started, h.stop = p, nil, nil, false, stop
+	h.found = h.Disk.Files(BucketDir)
+	machine := *h
+	p.Go(func() {
+		err := machine.run(ctx, h)
+		c.World.Tracef("%s exited: %v", p.Name(), err)
+		if ctx.Err() == nil {
+			c.World.After(restartDelay, func() {
+				if h.Process == p && !h.busy && slices.Contains(c.Hosts, h) {
+					h.Start()
+				}
+			})
+		}
+		p.Kill()
+	})
+}
+
+// run is the node's main function. It tells current, which may move to another machine meanwhile, how far it has got.
+func (h *Host) run(ctx context.Context, current *Host) error {
+	c, p := h.cluster, h.Process
+	cfg := node.Config{
+		Cluster: clusterID, Self: quorum.Node{ID: h.ID, Zone: fmt.Sprint("zone", h.number%quorum.Replicas), Addr: h.Addr},
+		Controls: c.Control.addrs(), Runtime: p, Transport: c.Net.Transport(p, h.Addr), Dir: h.Disk.Dir(p, DataDir),
+		Log: c.logger(h.Addr), Tuning: h.Tuning,
+		OnCommit: func(w rows.Write) {
+			if err := c.ledger.observe(w); err != nil {
+				c.fail(fmt.Errorf("%s: %w", h, err))
+			}
+		},
+	}
+	if c.Seals {
+		cfg.Seal = h.Memory.Dir(p, sealDir)
+	}
+	var err error
+	if cfg.Bucket, err = bucket.Local(h.Disk.Dir(p, BucketDir)); err != nil {
+		return err
+	}
+	n, err := node.Open(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	c.Net.Listen(p, h.Addr, n.Endpoint)
+	if current.Process == p {
+		current.opened = n
+	}
+	if err = n.Start(ctx); err == nil {
+		if current.Process == p {
+			current.Node, current.started = n, true
+		}
+		p.Go(func() {
+			// A node is most likely to vouch wrongly at the moment that its standing changes.
+			for changed := n.View.Changed(); ; changed = n.View.Changed() {
+				c.CheckVouchers()
+				p.Wait(context.Background(), changed, sched.Forever)
+			}
+		})
+		err = n.Wait(ctx)
+	}
+	if current.Process == p {
+		current.started = false
+	}
+	return errors.Join(err, n.Stop(context.Background()))
+}
+
+// AwaitServing starts the node if need be, and waits until it has registered.
+func (h *Host) AwaitServing() {
+	h.Start()
+	h.cluster.Await(h.Addr+" serves", h.Serving)
+}
+
+// Kill kills the node's process. The page cache and the seal stay.
+func (h *Host) Kill() {
+	h.cluster.note("kill", h)
+	h.Process.Kill()
+}
+
+// Stop stops the node cleanly, and waits for it.
+func (h *Host) Stop() {
+	c, p := h.cluster, h.Process
+	c.note("stop", h)
+	h.stop()
+	p.Poke()
+	for began := c.World.Elapsed(); !p.Dead() && c.World.Elapsed()-began < stopPatience; {
+		c.Sleep(pollEvery)
+	}
+	p.Kill()
+}
+
+// PowerCut kills the node, and loses its seal and any of what it has not synced.
+func (h *Host) PowerCut() {
+	h.cluster.note("power cut", h)
+	h.Disk.PowerCut()
+	h.Memory.Wipe()
+	h.Process.Kill()
+}
+
+// Isolate cuts the host off from every other process, both ways. Clients still reach it.
+func (h *Host) Isolate() {
+	for _, addr := range h.cluster.addrs() {
+		h.cluster.Net.Cut(h.Addr, addr)
+		h.cluster.Net.Cut(addr, h.Addr)
+	}
+}
+
+// addrs lists the address of every process.
+func (c *Cluster) addrs() []string {
+	addrs := c.Control.addrs()
+	for _, h := range slices.Concat(c.Hosts, c.twins) {
+		addrs = append(addrs, h.Addr)
+	}
+	return addrs
+}
+
+var errGone = errors.New("the node is not running")
+
+// Do runs f inside the node, as a request's handler would, and waits for it.
+func (h *Host) Do(f func(ctx context.Context, n *node.Node) error) error {
+	if !h.Serving() {
+		return errGone
+	}
+	return h.operate(f)
+}
+
+// operate is Do for requests that a node takes even before it has registered.
+func (h *Host) operate(f func(ctx context.Context, n *node.Node) error) error {
+	if !h.Running() || h.opened == nil {
+		return errGone
+	}
+	var err error
+	p, n := h.Process, h.opened
+	if !p.Do(func() {
+		ctx, cancel := p.WithTimeout(context.Background(), requestTimeout)
+		defer cancel()
+		err = f(ctx, n)
+	}) {
+		return errGone
+	}
+	return err
+}
+
+// Flush has the node write all its rows into parts.
+func (h *Host) Flush() error {
+	return h.Do(func(ctx context.Context, n *node.Node) error { return n.Store.Flush(ctx, extent.All) })
+}
+
+// Compact has the node merge and split all that it can.
+func (h *Host) Compact() error {
+	return h.Do(func(ctx context.Context, n *node.Node) error { return n.Compactor.All(ctx) })
+}
+
+// Scrub has the node verify all that it stores.
+func (h *Host) Scrub() error {
+	return h.Do(func(ctx context.Context, n *node.Node) error {
+		_, err := n.Store.Scrub(ctx)
+		return err
+	})
+}
+
+// rest sleeps for a random time up to longest, and reports whether ctx is still live.
+func (c *Cluster) rest(ctx context.Context, longest time.Duration) bool {
+	return sched.Sleep(ctx, c.main, c.World.Between(0, longest))
+}

@@ -1,0 +1,234 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+)
+
+// never is the time at which a row that was not acknowledged was saved.
+const never = time.Duration(1<<63 - 1)
+
+// A Row is one that a client has sent.
+type Row struct {
+	series *rows.Series
+	sample
+	// saved is when a client first heard that it was saved.
+	saved time.Duration
+	// writes are those that carried it.
+	writes []extent.WriteID
+	// struck is the hosts on which a fault has destroyed, or may have destroyed,
+	// a copy since the cluster last converged.
+	struck hostSet
+	// destroyed says that faults took every copy, so the row may be lost, though never silently.
+	destroyed bool
+}
+
+type sample struct {
+	time  int64
+	value uint64
+	extra string
+}
+
+func sampleAt(s *rows.Samples, i int) sample { return sample{s.Times[i], s.Values[i], s.Extra(i)} }
+
+func (r *Row) day() extent.Day { return extent.DayOf(r.time) }
+
+func (r *Row) String() string {
+	text := fmt.Sprintf("%v (key %v) at %s = %#x", r.series, r.series.Key, time.UnixMilli(r.time).UTC().Format(time.RFC3339Nano), r.value)
+	if r.saved != never {
+		text += fmt.Sprintf(", saved at %.6f", r.saved.Seconds())
+	}
+	return text
+}
+
+type rowSet map[*Row]bool
+
+type seriesName struct{ tenant, labels string }
+
+// history is all the rows sent for one series.
+type history struct {
+	series   *rows.Series
+	labels   labels.Labels
+	rows     []*Row
+	bySample map[sample]*Row
+}
+
+// A write is the rows that a coordinator gave one id.
+type write struct {
+	id   extent.WriteID
+	keys extent.Range
+	day  extent.Day
+	rows []*Row
+}
+
+// ledger is the truth that the cluster is judged against.
+type ledger struct {
+	series []*history
+	byName map[seriesName]*history
+	rows   []*Row
+	writes []write
+	byID   map[extent.WriteID]int
+}
+
+func newLedger() *ledger {
+	return &ledger{byName: map[seriesName]*history{}, byID: map[extent.WriteID]int{}}
+}
+
+// enter notes that a client is about to send a row.
+func (l *ledger) enter(s *rows.Series, x sample) *Row {
+	h := l.byName[seriesName{s.Tenant, s.Labels}]
+	if h == nil {
+		h = &history{series: s, labels: rows.DecodeLabels(s.Labels), bySample: map[sample]*Row{}}
+		l.byName[seriesName{s.Tenant, s.Labels}], l.series = h, append(l.series, h)
+	}
+	r := h.bySample[x]
+	if r == nil {
+		r = &Row{series: h.series, sample: x, saved: never}
+		h.bySample[x], h.rows, l.rows = r, append(h.rows, r), append(l.rows, r)
+	}
+	return r
+}
+
+// find returns a row that the cluster has produced. It is an error if nobody sent it.
+func (l *ledger) find(s *rows.Series, x sample) (*Row, error) {
+	if h := l.byName[seriesName{s.Tenant, s.Labels}]; h != nil && h.bySample[x] != nil && s.Key == h.series.Key {
+		return h.bySample[x], nil
+	}
+	return nil, fmt.Errorf("nobody sent %v", &Row{series: s, sample: x, saved: never})
+}
+
+// collect adds a series' samples to found. They must all have been sent, and none may repeat.
+func (l *ledger) collect(found rowSet, s *rows.Series, samples *rows.Samples) error {
+	for i := range samples.Len() {
+		r, err := l.find(s, sampleAt(samples, i))
+		if err != nil {
+			return err
+		}
+		if found[r] {
+			return fmt.Errorf("P3: counted twice: %v", r)
+		}
+		found[r] = true
+	}
+	return nil
+}
+
+// observe notes a write that a replica commits. An id must always mean the same rows.
+func (l *ledger) observe(w rows.Write) error {
+	seen := write{id: w.ID, keys: w.Keys, day: w.Day}
+	batch := w.Batch.Unpack()
+	for i, s := range batch.Series {
+		r, err := l.find(s, sampleAt(&batch.Samples, i))
+		if err != nil {
+			return err
+		}
+		if r.day() != w.Day || !w.Keys.Contains(s.Key) {
+			return fmt.Errorf("write %v on %v %v has a row of another cell: %v", w.ID, w.Day, w.Keys, r)
+		}
+		seen.rows = append(seen.rows, r)
+	}
+	if at, ok := l.byID[w.ID]; !ok {
+		l.byID[w.ID], l.writes = len(l.writes), append(l.writes, seen)
+		for _, r := range seen.rows {
+			r.writes = append(r.writes, w.ID)
+		}
+	} else if !slices.Equal(l.writes[at].rows, seen.rows) {
+		return fmt.Errorf("write id %v names two different batches", w.ID)
+	}
+	return nil
+}
+
+// checkExtent checks that rows found in a part or a head include all that its extent claims.
+func (l *ledger) checkExtent(day extent.Day, claimed extent.Extent, found rowSet) error {
+	for _, span := range claimed.Spans() {
+		for _, run := range span.IDs.Runs() {
+			for seq := run.First; seq <= run.Last; seq++ {
+				id := extent.WriteID{Stream: run.Stream, Seq: seq}
+				at, ok := l.byID[id]
+				if !ok || l.writes[at].day != day {
+					return fmt.Errorf("claims write %v, which nobody made on %v", id, day)
+				}
+				for _, r := range l.writes[at].rows {
+					if span.Keys.Contains(r.series.Key) && !found[r] {
+						return fmt.Errorf("claims write %v on %v but lacks its row %v", id, span.Keys, r)
+					}
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// checkAnswer judges the answer to a query that began at asked. Rows of days before horizon may have expired.
+func (l *ledger) checkAnswer(req query.Request, asked time.Duration, horizon extent.Day, answer query.Result) error {
+	inRange := func(r *Row) bool { return req.MinTime <= r.time && r.time <= req.MaxTime }
+	found, listed := rowSet{}, map[*history]bool{}
+	for _, s := range answer.Series {
+		h := l.byName[seriesName{s.Tenant, s.Labels}]
+		switch {
+		case h == nil || !h.matches(req) || !slices.ContainsFunc(h.rows, inRange):
+			return fmt.Errorf("the answer has a series that it should not: %v", s.Series)
+		case listed[h]:
+			return fmt.Errorf("P3: the answer has a series twice: %v", s.Series)
+		case !slices.IsSorted(s.Times) || (s.Len() > 0 && (s.Times[0] < req.MinTime || s.Times[s.Len()-1] > req.MaxTime)):
+			return fmt.Errorf("the rows of %v are out of order or out of range: %v", s.Series, s.Times)
+		}
+		listed[h] = true
+		if err := l.collect(found, s.Series, &s.Samples); err != nil {
+			return err
+		}
+	}
+	for _, h := range l.series {
+		if !h.matches(req) || (req.LabelsOnly && listed[h]) {
+			continue
+		}
+		for _, r := range h.rows {
+			if inRange(r) && !found[r] && r.due(asked, horizon, answer.Gaps) {
+				return fmt.Errorf("P4: the answer silently lacks %v; its gaps: %q", r, answer.Gaps.Strings())
+			}
+		}
+	}
+	return nil
+}
+
+// checkCounts is checkAnswer for the number of times at which each series has a row.
+// Replicas compute such answers themselves, and a row that was read twice would not collapse.
+func (l *ledger) checkCounts(req query.Request, asked time.Duration, horizon extent.Day, counts map[string]int, gaps query.Gaps) error {
+	for _, h := range l.series {
+		if !h.matches(req) {
+			continue
+		}
+		sent, due := map[int64]bool{}, map[int64]bool{}
+		for _, r := range h.rows {
+			if req.MinTime <= r.time && r.time <= req.MaxTime {
+				sent[r.time] = true
+				if r.due(asked, horizon, gaps) {
+					due[r.time] = true
+				}
+			}
+		}
+		if n := counts[h.labels.Get(idLabel)]; n < len(due) || n > len(sent) {
+			return fmt.Errorf("P3 or P4: %v counts %d rows, of %d saved and %d sent", h.series, n, len(due), len(sent))
+		}
+	}
+	return nil
+}
+
+func (h *history) matches(req query.Request) bool {
+	return h.series.Tenant == req.Tenant &&
+		!slices.ContainsFunc(req.Matchers, func(m *labels.Matcher) bool { return !m.Matches(h.labels.Get(m.Name)) })
+}
+
+// due reports whether an answer must have the row: it was saved before the query
+// began, has not expired, and lies in none of the gaps that the answer admits.
+func (r *Row) due(asked time.Duration, horizon extent.Day, gaps query.Gaps) bool {
+	return r.saved < asked && r.day() >= horizon && gaps.Omitted == 0 && !slices.ContainsFunc(gaps.List, func(g query.Gap) bool {
+		return g.Shard.Contains(r.series.Key) && g.MinTime <= r.time && r.time <= g.MaxTime
+	})
+}

@@ -1,0 +1,91 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+)
+
+// Both peers notice an outage, and each tells the other. It must still be cut only once.
+func TestWhatAMemberMissesIsOnePart(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.save(s.b)
+		s.c.Kill()
+		for range 15 {
+			s.save(s.a)
+			s.save(s.b)
+			s.Sleep(2 * time.Second)
+		}
+		for _, h := range []*sim.Host{s.a, s.b} {
+			s.NoError(h.Flush())
+			s.Len(h.Parts(), 2, "what came before the outage, and the rest")
+		}
+		s.c.AwaitServing()
+		s.unaided()
+	}, idleCompactor)
+}
+
+// The flush makes dozens of parts. Repair must not wait out a timeout for each.
+func TestASourceThatFallsSilentAfterItsFlushIsLeft(t *testing.T) {
+	play(t, func(s *story) {
+		s.c.Kill()
+		for range 5 {
+			s.save(s.a)
+		}
+		var flusher string
+		s.drop(func(p simnet.Packet) bool {
+			if flusher == "" && calls(s.c, "repair.flush")(p) {
+				flusher = p.To
+			}
+			return p.To == flusher && fetches(s.c)(p)
+		})
+		s.c.AwaitServing()
+		s.Sleep(30 * time.Second)
+		s.NotEmpty(flusher)
+		s.True(holdsAll(s.c, s.a))
+	}, idleCompactor, func(s *sim.Settings) {
+		s.SeriesPerTenant, s.Tuning.MaxPartBytes, s.Tuning.RepairFlushRows = 400, 1500, 5
+	})
+}
+
+// Nothing that a node does by itself after a start may count as a reader that waits for replay.
+func TestAReturningNodeFetchesBeforeItReplays(t *testing.T) {
+	play(t, func(s *story) {
+		for range 100 {
+			s.save(s.a)
+		}
+		s.c.Kill()
+		s.save(s.a)
+		s.c.Disk.SetFaults(simdisk.Faults{Latency: 5 * time.Millisecond}) // so that replay has not ended when repair begins
+		s.drop(fetches(s.c))
+		s.c.AwaitServing()
+		s.Sleep(1500 * time.Millisecond)
+		s.False(s.c.Node.Store.Replayed(extent.All, extent.MinDay, extent.MaxDay))
+	})
+}
+
+// A node that is used to slow answers asks again only twice before it gives up. It must still look for members that have moved.
+func TestANodeOnASlowLinkFindsMembersThatMoved(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		reader := s.outsiders()[0]
+		s.delay(40*time.Millisecond, calls(reader, "query."))
+		for range 50 {
+			s.whole(reader)
+		}
+		s.drop(calls(reader, "control.beat")) // which would bring the new addresses
+		s.Sleep(5 * time.Second)
+		for _, h := range []*sim.Host{s.a, s.b} {
+			h.Replace().Scrap()
+			h.AwaitServing()
+			s.Await("the new machine is proven", func() bool { return s.proven(h) })
+			s.Sleep(2 * time.Second)
+		}
+		s.whole(reader)
+	}, nodes(4))
+}

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
+)
+
+var errPartial = errors.New("the answer is partial")
+
+// Query asks a node, and checks the answer against the ledger. It returns an error unless the answer is whole.
+func (c *Cluster) Query(via *Host, req query.Request) error {
+	err := via.Do(func(ctx context.Context, n *node.Node) error {
+		asked := c.World.Elapsed()
+		read := pick(c.rand, selectRows, selectRows, streamRows)
+		if req.LabelsOnly {
+			read = pick(c.rand, selectRows, c.listIDs)
+		}
+		answer, err := read(ctx, n, req)
+		if err != nil {
+			return err
+		}
+		if err := c.ledger.checkAnswer(req, asked, c.horizon(), answer); err != nil {
+			c.Failf("query %+v via %s, asked at %.6f: %w", req, via, asked.Seconds(), err)
+		}
+		for _, gap := range answer.Gaps.List {
+			if !req.Partial && !gap.Accepted {
+				c.Failf("query %+v via %s was not refused, though %v", req, via, gap)
+			}
+		}
+		return partial(answer.Gaps)
+	})
+	c.Stats.Queries.count(err == nil)
+	c.World.Tracef("client queried %s via %s: %v", req.Tenant, via, err)
+	return err
+}
+
+func selectRows(ctx context.Context, n *node.Node, req query.Request) (query.Result, error) {
+	return n.Reader.Select(ctx, req)
+}
+
+func streamRows(ctx context.Context, n *node.Node, req query.Request) (answer query.Result, err error) {
+	answer.Gaps, err = n.Reader.Stream(ctx, req, func(s query.Series) error {
+		answer.Series = append(answer.Series, query.Series{Series: s.Series, Samples: s.Clone()})
+		return nil
+	})
+	return answer, err
+}
+
+// listIDs stands for the calls about labels. A series is known by its id, so the answer can be checked as a list of series.
+func (c *Cluster) listIDs(ctx context.Context, n *node.Node, req query.Request) (query.Result, error) {
+	ids, gaps, err := n.Reader.LabelValues(ctx, req, idLabel)
+	answer := query.Result{Gaps: gaps}
+	for _, id := range ids {
+		i := slices.IndexFunc(c.Series, func(s *rows.Series) bool { return s.Tenant == req.Tenant && rows.LabelValue(s.Labels, idLabel) == id })
+		if i < 0 {
+			c.Failf("nobody sent a series with the id %q", id)
+		}
+		answer.Series = append(answer.Series, query.Series{Series: c.Series[i]})
+	}
+	return answer, err
+}
+
+// count has a node evaluate sum by (id) (count_over_time(...)), and checks the answer.
+func (c *Cluster) count(via *Host, req query.Request) {
+	plan := &pushdown.Plan{
+		Start: req.MaxTime, Step: 1, Steps: 1, Window: req.MaxTime - req.MinTime + 1,
+		Func: "count_over_time", Op: pushdown.Sum, Grouping: []string{idLabel},
+	}
+	req.LabelsOnly = false
+	err := via.Do(func(ctx context.Context, n *node.Node) error {
+		asked := c.World.Elapsed()
+		groups, gaps, err := n.Reader.Rollup(ctx, req, plan)
+		if err != nil {
+			return err
+		}
+		counts := map[string]int{}
+		for _, g := range groups {
+			counts[rows.LabelValue(g.Labels, idLabel)] += int(g.Cells[0].Value)
+		}
+		if err := c.ledger.checkCounts(req, asked, c.horizon(), counts, gaps); err != nil {
+			c.Failf("count %+v via %s, asked at %.6f: %w", req, via, asked.Seconds(), err)
+		}
+		return partial(gaps)
+	})
+	c.Stats.Queries.count(err == nil)
+	c.World.Tracef("client counted %s via %s: %v", req.Tenant, via, err)
+}
+
+func partial(gaps query.Gaps) error {
+	if gaps.IsEmpty() {
+		return nil
+	}
+	return fmt.Errorf("%w: %q", errPartial, gaps.Strings())
+}
+
+// QueryAll asks a node for every row of each tenant. It returns an error unless all the answers are whole.
+func (c *Cluster) QueryAll(via *Host, allowGaps bool) (err error) {
+	for i := 0; i < len(c.Series); i += c.SeriesPerTenant {
+		req := query.Request{Tenant: c.Series[i].Tenant, MinTime: math.MinInt64, MaxTime: math.MaxInt64, Partial: allowGaps}
+		err = errors.Join(err, c.Query(via, req))
+	}
+	return err
+}
+
+// randomQuery selects the given row and more: its series, metric or tenant, over a time from an instant to days.
+func (c *Cluster) randomQuery(r *Row) query.Request {
+	reach := func() int64 { return pick(c.rand, 0, time.Second, time.Minute, time.Hour, 4*day).Milliseconds() }
+	req := query.Request{
+		Tenant: r.series.Tenant, MinTime: r.time - reach(), MaxTime: r.time + reach(),
+		Partial: c.World.Chance(0.3), LabelsOnly: c.World.Chance(0.1),
+	}
+	for _, name := range []string{rows.MetricName, idLabel} {
+		if c.World.Chance(0.5) {
+			req.Matchers = append(req.Matchers, labels.MustNewMatcher(labels.MatchEqual, name, rows.LabelValue(r.series.Labels, name)))
+		}
+	}
+	return req
+}

@@ -1,0 +1,114 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed to run")
+	seedCount = flag.Int("seeds", steadySeeds, "how many seeds to run")
+	trace     = flag.Bool("story", false, "print the faults, requests and logs of each run")
+	packets   = flag.Bool("packets", false, "with -story, print every message too")
+)
+
+const (
+	// steadySeeds is enough that the shares served vary by only a few points when a change redraws the faults.
+	steadySeeds = 200
+	// slowRun is the real time past which a seed is worth a look, since something may be spinning.
+	slowRun = 10 * time.Second
+)
+
+func TestMain(m *testing.M) {
+	// A run keeps little and makes much garbage.
+	debug.SetGCPercent(800)
+	m.Run()
+}
+
+func options() sim.Options {
+	if !*trace {
+		return sim.Options{}
+	}
+	return sim.Options{Trace: os.Stdout, Packets: *packets}
+}
+
+// explore runs seeds on every processor, and returns what happened in each.
+func explore(t *testing.T, count int, seed func(i int) uint64, tweaks ...func(*sim.Settings)) []sim.Stats {
+	t.Helper()
+	runs := make([]sim.Stats, count)
+	require.NoError(t, sched.Each(sched.Real, count, runtime.GOMAXPROCS(0), func(i int) error {
+		began := time.Now()
+		stats, err := sim.Explore(seed(i), options(), tweaks...)
+		if took := time.Since(began); took > slowRun {
+			t.Logf("seed %d took %v for %d steps and %v", seed(i), took, stats.Steps, stats.Elapsed)
+		}
+		if err != nil {
+			t.Errorf("seed %d: %v", seed(i), err)
+		}
+		runs[i] = stats
+		return nil
+	}))
+	return runs
+}
+
+func TestSeeds(t *testing.T) {
+	var total sim.Stats
+	var writes, queries float64 // the shares served in the mean seed, which one long storm cannot sway
+	for _, run := range explore(t, *seedCount, func(i int) uint64 { return *firstSeed + uint64(i) }) {
+		total.Add(run)
+		writes += run.Writes.Fraction() / float64(*seedCount)
+		queries += run.Queries.Fraction() / float64(*seedCount)
+	}
+	t.Log(total)
+	// Refusing everything would keep every other promise.
+	if *seedCount >= steadySeeds {
+		require.Greater(t, writes, 0.8)
+		require.Greater(t, queries, 0.75)
+	}
+	if *seedCount >= 20 {
+		require.Greater(t, total.Writes.Fraction(), 0.7)
+		require.Greater(t, total.Queries.Fraction(), 0.6)
+	}
+}
+
+// TestSeeds relays every tenant that has split. By default, a tenant of a few shards is written directly.
+func TestDefaultSpans(t *testing.T) {
+	explore(t, *seedCount, func(i int) uint64 { return *firstSeed + uint64(i) }, func(s *sim.Settings) { s.Tuning.SpanShards = 0 })
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for i := range uint64(max(*seedCount/25, 1)) {
+		seed := *firstSeed + i
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			quiet, _ := sim.Explore(seed, sim.Options{})
+			traced, _ := sim.Explore(seed, sim.Options{Trace: io.Discard, Packets: true})
+			require.Equal(t, quiet, traced)
+		})
+	}
+}
+
+// failedSeeds have each found a bug, in the product or in the simulator. Any
+// change to either gives a seed another history, so each bug in the product also has a story.
+var failedSeeds = []uint64{
+	17, 18, 28, 35, 55, 69, 95, 183, 246, 317, 331, 726, 888, 1161, 2898, 3911, 10569, 20241, 40519,
+	100617, 100897, 112381, 112659, 112867, 114564, 114689, 202131,
+	304597, 310128, 329068, 336267, 336449, 337382,
+	403146, 423115, 423320, 424361, 424480, 425538, 426393, 426593, 426745, 428131, 500281, 517297, 518847, 523113,
+	600047, 600486, 601876, 617113, 621427, 720303, 821410, 827172, 842496, 911418, 1141395,
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	explore(t, len(failedSeeds), func(i int) uint64 { return failedSeeds[i] })
+}

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node"
+)
+
+const day = 24 * time.Hour
+
+// Settings is the shape of a cluster and of its load. Where the product has a default, zero means it.
+type Settings struct {
+	Nodes, Controls int
+	// Seals says whether hosts have memory that outlives a process.
+	Seals     bool
+	Tuning    node.Tuning
+	Policy    placement.Policy
+	Retention time.Duration
+	// ToMidnight is how long after the run begins a UTC day ends.
+	ToMidnight time.Duration
+
+	// Disk and Network are how those behave when no fault is on.
+	Disk    simdisk.Faults
+	Network simnet.Faults
+	// StallChance is how often a task that could run is made to wait first.
+	StallChance float64
+
+	Tenants, SeriesPerTenant int
+	// BatchRows is the most rows in a request.
+	BatchRows int
+	// LateChance is how often a request has rows from up to MaxLate ago.
+	LateChance float64
+	MaxLate    time.Duration
+	// Each of the Writers and Readers rests for up to Rest between requests.
+	Writers, Readers int
+	Rest             time.Duration
+}
+
+// PlainSettings is where a story starts: three nodes with seals and the
+// product's defaults, but for blocks so small that a part has several.
+func PlainSettings() Settings {
+	return Settings{
+		Nodes: 3, Controls: 3, Seals: true, Tuning: node.Tuning{BlockBytes: 128}, Policy: placement.Policy{ShardsPerNode: 1},
+		Retention: 90 * day, ToMidnight: 12 * time.Hour,
+		Disk:    simdisk.Faults{Latency: 100 * time.Microsecond, SyncLatency: 2 * time.Millisecond},
+		Network: simnet.Faults{Delay: 500 * time.Microsecond},
+		Tenants: 1, SeriesPerTenant: 40, BatchRows: 40, Writers: 2, Readers: 2, Rest: 200 * time.Millisecond,
+	}
+}
+
+// randomSettings draws each setting on its own, often at an extreme, so that
+// over many seeds every limit is reached with few rows.
+func randomSettings(r *rand.Rand) Settings {
+	const ms, s = time.Millisecond, time.Second
+	set := Settings{
+		Nodes: pick(r, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7), Controls: pick(r, 1, 3), Seals: r.IntN(2) == 0,
+		Tuning: node.Tuning{
+			FlushInterval: pick(r, 300*ms, 2*s, 5*s, 0), KeepLog: pick(r, ms, ms, 5*s, 0), ScrubInterval: pick(r, 20*s, 0, 0),
+			CompactInterval: pick(r, 500*ms, 3*s, 0), SyncInterval: pick(r, 2*s, 0, 0),
+			MaxHeadBytes: pick[int64](r, 16<<10, 0, 0), MaxPartBytes: pick[int64](r, 1500, 4000, 0),
+			BlockBytes: pick[int64](r, 1, 200, 0), RepairCycleBytes: pick[int64](r, 1, 2000, 2000, 0, 0, 0),
+			CatalogClaims: pick(r, 1, 8, 0), Workers: pick(r, 1, 2, 4), PageRows: pick[int64](r, 20, 200, 0),
+			CacheBytes: pick[int64](r, 1, 0), IndexBytes: pick[int64](r, 1, 0, 0),
+			SpanShards: 2, // any tenant that has split is relayed
+		},
+		Policy: placement.Policy{
+			StandInAfter: pick(r, 2*s, 5*s, 0), ReplaceAfter: pick(r, 6*s, 20*s, 0), Settle: pick(r, s, 0),
+			SplitBytes: pick[int64](r, 400, 0, 0), SplitRowsPerSecond: pick[int64](r, 2, 0, 0), ShardsPerNode: pick(r, 1, 1, 1, 2),
+		},
+		Retention: pick(r, day, 2*day, 90*day), ToMidnight: pick(r, 12*time.Hour, spread(r, s, time.Minute)),
+		Disk:        simdisk.Faults{Latency: pick(r, 0, 0, 200*time.Microsecond), SyncLatency: pick(r, ms, 5*ms, 30*ms)},
+		Network:     simnet.Faults{Delay: pick(r, ms/10, ms, 10*ms)},
+		StallChance: pick(r, 0, 0, 0.002, 0.02),
+		Tenants:     pick(r, 1, 1, 2, 4), SeriesPerTenant: pick(r, 3, 12, 40), BatchRows: pick(r, 1, 8, 30),
+		LateChance: pick(r, 0, 0.05, 0.3), MaxLate: pick(r, time.Hour, 3*day),
+		Writers: 1 + r.IntN(3), Readers: 1 + r.IntN(2), Rest: pick(r, 200*ms, 500*ms, s),
+	}
+	set.Tuning.SeriesBytes, set.Tuning.RepairFlushRows = pick[int64](r, 1000, 8000, 0, 0, 0), pick[int64](r, 5, 0, 0)
+	// Runs cost what their rows do, and far more when repair moves one block at a time.
+	rowsPerSecond := 100
+	if set.Tuning.RepairCycleBytes == 1 {
+		rowsPerSecond = 20
+	}
+	set.Rest = max(set.Rest, time.Duration(set.Writers*set.BatchRows)*s/time.Duration(rowsPerSecond))
+	return set
+}
+
+func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+// spread draws a duration from low to high, with each order of magnitude as likely as any other.
+func spread(r *rand.Rand, low, high time.Duration) time.Duration {
+	return time.Duration(float64(low) * math.Pow(float64(high)/float64(low), r.Float64()))
+}

@@ -1,0 +1,139 @@
+package simdisk
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+// sectorBytes is the unit in which unsynced bytes reach the platter out of order.
+const sectorBytes = 512
+
+// A backlog is the changes that are not durable yet, oldest first. Positions
+// count from the first change ever, so a sync covers only what came before it began.
+type backlog[T any] struct {
+	first   int
+	changes []T
+}
+
+func (b *backlog[T]) add(change T) { b.changes = append(b.changes, change) }
+func (b *backlog[T]) end() int     { return b.first + len(b.changes) }
+
+// settle removes and returns the changes before position end.
+func (b *backlog[T]) settle(end int) []T {
+	n := max(end-b.first, 0)
+	settled := b.changes[:n]
+	b.first, b.changes = b.first+n, b.changes[n:]
+	return settled
+}
+
+// An inode is a file. Unless a sync has failed, cached is synced with dirty applied.
+type inode struct {
+	cached, synced []byte
+	dirty          backlog[edit]
+}
+
+// An edit writes data at offset or, if data is nil, sets the size to offset.
+type edit struct {
+	offset int64
+	data   []byte
+}
+
+func (e edit) apply(file []byte) []byte {
+	if grow := int(e.offset) + len(e.data) - len(file); grow > 0 {
+		file = append(file, make([]byte, grow)...)
+	}
+	if e.data == nil {
+		return file[:e.offset]
+	}
+	copy(file[e.offset:], e.data)
+	return file
+}
+
+func (f *inode) change(e edit) {
+	f.cached = e.apply(f.cached)
+	f.dirty.add(e)
+}
+
+// lucky draws which of the changes reach the platter: none, all, a prefix, or any subset.
+func lucky[T any](luck *rand.Rand, changes []T) []T {
+	if luck == nil || len(changes) == 0 {
+		return nil
+	}
+	switch luck.IntN(4) {
+	case 0:
+		return nil
+	case 1:
+		return changes
+	case 2:
+		return changes[:luck.IntN(len(changes)+1)]
+	}
+	return slices.DeleteFunc(slices.Clone(changes), func(T) bool { return luck.IntN(2) == 0 })
+}
+
+// tear applies a random part of edits to file. Appended bytes may stop anywhere.
+func tear(luck *rand.Rand, file []byte, edits []edit) []byte {
+	var sectors []edit
+	for _, e := range edits {
+		for room := sectorBytes - e.offset%sectorBytes; int64(len(e.data)) > room; room = sectorBytes {
+			sectors = append(sectors, edit{e.offset, e.data[:room]})
+			e = edit{e.offset + room, e.data[room:]}
+		}
+		sectors = append(sectors, e)
+	}
+	before := len(file)
+	for _, e := range lucky(luck, sectors) {
+		file = e.apply(file)
+	}
+	if len(file) > before && luck.IntN(4) == 0 {
+		file = file[:before+luck.IntN(len(file)-before)]
+	}
+	return file
+}
+
+// A directory maps names to files. Names is synced with dirty applied.
+type directory struct {
+	names, synced map[string]*inode
+	dirty         backlog[link]
+}
+
+// A link atomically removes the name from and gives file the name to. Either may be empty.
+type link struct {
+	from, to string
+	file     *inode
+}
+
+func (l link) apply(names map[string]*inode) {
+	delete(names, l.from)
+	if l.to != "" {
+		names[l.to] = l.file
+	}
+}
+
+func (d *directory) change(l link) {
+	l.apply(d.names)
+	d.dirty.add(l)
+}
+
+func (d *directory) list() []disk.Entry {
+	entries := make([]disk.Entry, 0, len(d.names))
+	for _, name := range slices.Sorted(maps.Keys(d.names)) {
+		entries = append(entries, disk.Entry{Name: name, Size: int64(len(d.names[name].cached))})
+	}
+	return entries
+}
+
+// survivor returns a copy of the directory as a power cut might leave it.
+func (d *directory) survivor(luck *rand.Rand) *directory {
+	names := maps.Clone(d.synced)
+	for _, l := range lucky(luck, d.dirty.changes) {
+		l.apply(names)
+	}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		data := tear(luck, slices.Clone(names[name].synced), names[name].dirty.changes)
+		names[name] = &inode{cached: data, synced: slices.Clone(data)}
+	}
+	return &directory{names: names, synced: maps.Clone(names)}
+}

@@ -1,0 +1,94 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// maxReasonBytes bounds a reason, which every message about its shard then carries.
+const maxReasonBytes = 500
+
+// Accept gives up on holes and doubts. It accepts all that are named, or none.
+func (a *Admin) Accept(ctx context.Context, req AcceptRequest) (Accepted, error) {
+	if err := req.validate(); err != nil {
+		return Accepted{}, err
+	}
+	losses, listed, err := a.takeCensus(ctx).planAccept(req, a.cfg.View.Horizon())
+	if err != nil {
+		return Accepted{}, err
+	}
+	if !req.DryRun && len(losses) > 0 {
+		update, err := tell(ctx, a, control.Accept, &control.AcceptRequest{Losses: losses})
+		if err != nil {
+			return Accepted{}, err
+		}
+		a.cfg.View.Adopt(update.Records...)
+		for _, loss := range listed {
+			a.cfg.Log.Warn("accepted a loss", "id", loss.ID, "shard", loss.Shard, "from", loss.From, "to", loss.To, "reason", loss.Reason)
+		}
+	}
+	return Accepted{req.DryRun, listed}, nil
+}
+
+func (req AcceptRequest) validate() error {
+	switch {
+	case req.All == (len(req.IDs) > 0):
+		return refuse(http.StatusBadRequest, "name the holes and doubts to accept, or ask for all, but not both")
+	case !req.DryRun && strings.TrimSpace(req.Reason) == "":
+		return refuse(http.StatusBadRequest, "give a reason; it is shown with every answer that the loss makes partial")
+	case len(req.Reason) > maxReasonBytes:
+		return refuse(http.StatusBadRequest, "the reason has %d bytes, and the limit is %d", len(req.Reason), maxReasonBytes)
+	case !req.To.IsZero() && req.To.Before(req.From):
+		return refuse(http.StatusBadRequest, "the time range ends before it starts")
+	}
+	return nil
+}
+
+// planAccept returns what to tell control, and the same for the operator to read.
+func (c *census) planAccept(req AcceptRequest, horizon extent.Day) ([]control.Acceptance, []Loss, error) {
+	var losses []control.Acceptance
+	listed := []Loss{}
+	add := func(id string, r *quorum.Record, doubt quorum.Epoch, loss quorum.Loss) {
+		loss.Reason = req.Reason
+		losses = append(losses, control.Acceptance{Shard: r.Ref(), Doubt: doubt, Loss: loss})
+		listed = append(listed, describeLoss(r, loss))
+		listed[len(listed)-1].ID = id
+	}
+	for _, r := range c.table {
+		for _, h := range c.holesOf(r) {
+			if req.All || slices.Contains(req.IDs, h.ID) {
+				add(h.ID, r, 0, quorum.Loss{Day: h.Day, Extent: h.Extent, MinTime: h.From.UnixMilli(), MaxTime: h.To.UnixMilli()})
+			}
+		}
+		for _, d := range r.Doubts {
+			if !req.All && !slices.Contains(req.IDs, doubtID(d)) {
+				continue
+			}
+			loss := quorum.Loss{MinTime: horizon.Start(), MaxTime: d.Until}
+			if !req.From.IsZero() {
+				loss.MinTime = max(loss.MinTime, req.From.UnixMilli())
+			}
+			if !req.To.IsZero() {
+				loss.MaxTime = min(loss.MaxTime, req.To.UnixMilli())
+			}
+			if loss.MaxTime < loss.MinTime {
+				return nil, nil, refuse(http.StatusBadRequest, "the time range lies outside %s, which runs from the retention horizon to %s",
+					doubtID(d), timeAt(d.Until).Format(time.RFC3339))
+			}
+			add(doubtID(d), r, d.ID, loss)
+		}
+	}
+	for _, id := range req.IDs {
+		if !slices.ContainsFunc(listed, func(l Loss) bool { return l.ID == id }) {
+			return nil, nil, refuse(http.StatusNotFound, "%q is not open: it has healed, changed or been accepted. See `stemma holes`", id)
+		}
+	}
+	return losses, listed, nil
+}

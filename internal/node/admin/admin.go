@@ -1,0 +1,130 @@
+// Package admin is the operator's view of a cluster: its status, holes, parts and
+// lineage, and the few things that an operator can tell it to do.
+//
+// Any node answers for the whole cluster, by asking the others. [Admin] does that
+// and runs under the simulator, [Admin.Handler] serves it over HTTP together with
+// the status page, and [Client] calls it.
+package admin
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/member"
+	"github.com/corvane-telemetry/stemma/internal/node/repair"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/compact"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// callTimeout bounds a call that a node answers from memory.
+	callTimeout = 5 * time.Second
+	// maxListed is the length past which a list of reasons or problems is cut short.
+	maxListed = 20
+)
+
+// Config is the parts of a node that Admin looks at.
+type Config struct {
+	Runtime   sched.Runtime
+	Endpoint  *rpc.Endpoint
+	View      *member.View
+	Session   *member.Session
+	Store     *store.Store
+	Repairer  *repair.Repairer
+	Compactor *compact.Compactor
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer // may be nil
+}
+
+// Admin is one node's end of the admin API. It is safe for concurrent use.
+type Admin struct {
+	cfg      Config
+	overview overviewCache
+	meter    meter
+	scanRows int64
+}
+
+// New returns an Admin, and registers the calls that it serves for other nodes.
+func New(cfg Config) *Admin {
+	a := &Admin{cfg: cfg, scanRows: scanRows}
+	pingMethod.Handle(cfg.Endpoint, func(context.Context, *empty) (*empty, error) { return &empty{}, nil })
+	reportMethod.Handle(cfg.Endpoint, a.serveReport)
+	partsMethod.Handle(cfg.Endpoint, a.serveParts)
+	jobMethod.Handle(cfg.Endpoint, a.serveJob)
+	locateMethod.Handle(cfg.Endpoint, a.serveLocate)
+	familyMethod.Handle(cfg.Endpoint, a.serveFamily)
+	daysMethod.Handle(cfg.Endpoint, a.serveDays)
+	sumsMethod.Handle(cfg.Endpoint, a.serveSums)
+	rowsMethod.Handle(cfg.Endpoint, a.serveRows)
+	compareMethod.Handle(cfg.Endpoint, a.serveCompare)
+	a.register(cfg.Metrics)
+	return a
+}
+
+type empty struct{}
+
+// ask calls one node, for at most limit.
+func ask[Req, Reply any](ctx context.Context, a *Admin, m rpc.Method[Req, Reply], node quorum.NodeID, req *Req, limit time.Duration) (*Reply, error) {
+	bounded, cancel := a.cfg.Runtime.WithTimeout(ctx, limit)
+	defer cancel()
+	reply, err := m.Call(bounded, a.cfg.Endpoint, a.cfg.View.Addr(node), req)
+	if err != nil && bounded.Err() != nil && ctx.Err() == nil {
+		err = fmt.Errorf("no answer in %v", limit.Round(time.Millisecond))
+	}
+	return reply, err
+}
+
+// askAll calls the nodes at once. For each it returns a reply or an error.
+func askAll[Req, Reply any](ctx context.Context, a *Admin, m rpc.Method[Req, Reply], nodes []quorum.NodeID, req *Req, limit time.Duration) ([]*Reply, []error) {
+	replies, errs := make([]*Reply, len(nodes)), make([]error, len(nodes))
+	a.each(len(nodes), len(nodes), func(i int) { replies[i], errs[i] = ask(ctx, a, m, nodes[i], req, limit) })
+	return replies, errs
+}
+
+// each runs f(0) to f(n-1), width at a time.
+func (a *Admin) each(n, width int, f func(i int)) {
+	_ = sched.Each(a.cfg.Runtime, n, width, func(i int) error {
+		f(i)
+		return nil
+	})
+}
+
+// nodes returns the cluster's nodes, less the forgotten, by id.
+func (a *Admin) nodes() []quorum.Node {
+	return slices.DeleteFunc(a.cfg.View.Nodes(), func(n quorum.Node) bool { return n.Forgotten })
+}
+
+// resolve checks a node's id. The empty id names this node.
+func (a *Admin) resolve(id quorum.NodeID) (quorum.NodeID, error) {
+	if id == "" || id == a.cfg.View.Self() {
+		return a.cfg.View.Self(), nil
+	}
+	if !slices.ContainsFunc(a.cfg.View.Nodes(), func(n quorum.Node) bool { return n.ID == id }) {
+		return "", refuse(http.StatusNotFound, "the cluster has no node %q", id)
+	}
+	return id, nil
+}
+
+// refuse returns an error that is the operator's to fix. Any other is served as a 503.
+func refuse(code int, format string, args ...any) error {
+	return &Error{code, fmt.Sprintf(format, args...)}
+}
+
+// shortened returns lines, or the first few and a count of the others. It is never nil.
+func shortened(lines []string) []string {
+	if len(lines) > maxListed {
+		return append(lines[:maxListed:maxListed], fmt.Sprintf("and %d more", len(lines)-maxListed))
+	}
+	return append([]string{}, lines...)
+}
+
+func timeAt(ms int64) time.Time { return time.UnixMilli(ms).UTC() }

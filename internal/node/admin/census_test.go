@@ -1,0 +1,311 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/repair"
+)
+
+const today extent.Day = 20823
+
+var noon = today.Start() + 12*time.Hour.Milliseconds()
+
+// fleet is the answers of a calm cluster, for a test to spoil. Shard i has the
+// members i, i+1 and i+2, and node i is in zone i mod 3.
+type fleet struct {
+	nodes  []witness
+	shards []*quorum.Record
+}
+
+func newFleet(nodes, shards int) *fleet {
+	f := &fleet{nodes: make([]witness, nodes)}
+	for i := range f.nodes {
+		f.nodes[i] = witness{Node: quorum.Node{ID: quorum.NodeID(fmt.Sprint("n", i)), Zone: string(rune('a' + i%3))}, report: &report{Registered: true}}
+	}
+	for i, keys := range extent.All.Split(shards) {
+		r := &quorum.Record{Keys: keys, Epoch: 10}
+		for seat := range r.Members {
+			w := f.nodes[(i+seat)%nodes]
+			r.Members[seat].Node = w.ID
+			w.report.Shards = append(w.report.Shards, repair.ShardStatus{Record: r, Proven: true, Converged: true, Bytes: 1000})
+			w.report.Tenants = append(w.report.Tenants, []string{fmt.Sprint("tenant", i)})
+		}
+		f.shards = append(f.shards, r)
+	}
+	return f
+}
+
+func (f *fleet) seat(node, shard int) *repair.ShardStatus {
+	for i, s := range f.nodes[node].report.Shards {
+		if s.Record == f.shards[shard] {
+			return &f.nodes[node].report.Shards[i]
+		}
+	}
+	panic("not a member")
+}
+
+func (f *fleet) kill(node int) {
+	f.nodes[node].report, f.nodes[node].err = nil, errors.New("connection refused")
+}
+
+func (f *fleet) lag(node, shard int) {
+	s := f.seat(node, shard)
+	s.Converged, s.Wants, s.Bytes = false, 1, 400
+}
+
+// lose has a member of the first shard report a hole.
+func (f *fleet) lose(node int, first, last uint32, cause string) {
+	f.lag(node, 0)
+	s := f.seat(node, 0)
+	hole := repair.Hole{
+		Day: today, Extent: extent.Of(s.Record.Keys, extent.IDsOf(extent.Run{Stream: 1, First: first, Last: last})),
+		MinTime: noon + int64(first)*1000, MaxTime: noon + int64(last)*1000,
+		Tenants: []string{"shop"}, Cause: cause, Parts: []lineage.PartID{lineage.PartID(node + 1)},
+	}
+	for _, m := range s.Record.Members {
+		hole.Answers = append(hole.Answers, repair.Answer{Node: m.Node, Verdict: repair.Absent})
+	}
+	hole.Answers[node].Verdict = repair.Damaged
+	s.Holes = append(s.Holes, hole)
+}
+
+func (f *fleet) doubt(cause string, shards ...int) {
+	for _, i := range shards {
+		f.shards[i].Doubts = []quorum.Doubt{{ID: quorum.Epoch(7 + i), Until: noon, Nodes: []quorum.NodeID{"n1", "n2"}, Cause: cause}}
+	}
+}
+
+func (f *fleet) census() *census {
+	c := newCensus(f.nodes, nil)
+	c.overview = &control.Overview{Active: "c0"}
+	return c
+}
+
+func printed(reply interface{ Print(io.Writer) }) string {
+	var out strings.Builder
+	reply.Print(&out)
+	return out.String()
+}
+
+func TestWarnings(t *testing.T) {
+	f := newFleet(6, 6)
+	f.nodes[1].report.FreeBytes, f.nodes[1].report.TotalBytes = 11, 100
+	require.Empty(t, f.census().status().Warnings)
+
+	f.nodes[1].report.FreeBytes, f.nodes[2].Zone = 9, "a"
+	status := f.census().status()
+	require.True(t, status.Converged)
+	require.Equal(t, []string{
+		"under 10% of the disk is free on 1 of 6 nodes (n1), so no shard moves there for balance or a drain: add space or nodes",
+		`two members share zone "a", whose loss would stop their writes and queries (3 shards)`,
+	}, status.Warnings)
+	require.Contains(t, printed(status), "warning: under 10%")
+
+	for i := range f.nodes {
+		f.nodes[i].Zone = ""
+	}
+	require.Len(t, f.census().status().Warnings, 1, "a cluster without zones is not told so again and again")
+}
+
+func TestWhatKeepsAClusterFromConverging(t *testing.T) {
+	newer := func(f *fleet) {
+		f.seat(0, 0).Record = &quorum.Record{Keys: f.shards[0].Keys, Epoch: 11, Members: f.shards[0].Members}
+	}
+	for want, spoil := range map[string]func(*fleet){
+		"":                           func(*fleet) {},
+		"n1 is down (3 shards)":      func(f *fleet) { f.kill(1) },
+		"n1 is not proven (1 shard)": func(f *fleet) { f.seat(1, 0).Proven = false },
+		"control has yet to note that n0 has recovered (1 shard)":                                         func(f *fleet) { f.shards[0].Members[0].Forgetful = true },
+		"control has yet to tell n1 that its rebuild is over":                                             func(f *fleet) { f.nodes[1].report.Bound = true },
+		"n1 lacks writes (2 shards)":                                                                      func(f *fleet) { f.lag(1, 0); f.lag(1, 1) },
+		"n1 says: n2 is silent (1 shard)":                                                                 func(f *fleet) { f.seat(1, 0).Converged, f.seat(1, 0).Reason = false, "n2 is silent" },
+		"n0 stands in for n5 (1 shard)":                                                                   func(f *fleet) { f.shards[0].Members[0].For = "n5" },
+		"n0 is handing over to n3 (1 shard)":                                                              func(f *fleet) { f.shards[0].Move = &quorum.Move{Leaving: "n0", Joining: "n3"} },
+		"n0 is forgotten and not yet replaced (1 shard)":                                                  func(f *fleet) { f.shards[0].Members[0].Forgotten = true },
+		"0 holes and 1 doubt are open: see `stemma holes`":                                                func(f *fleet) { f.doubt("two disks", 0, 1) },
+		"n1 has not taken up the newest record (1 shard)|n2 has not taken up the newest record (1 shard)": newer,
+	} {
+		f := newFleet(6, 6)
+		spoil(f)
+		status := f.census().status()
+		require.Equal(t, want, strings.Join(status.Reasons, "|"))
+		require.Equal(t, want == "", status.Converged, want)
+	}
+	require.False(t, (&fleet{}).census().status().Converged, "a cluster with no shards has not converged")
+}
+
+func TestStatusNeedsNeitherControlNorNodesWithoutShards(t *testing.T) {
+	f := newFleet(6, 1)
+	f.kill(5)
+	f.shards[0].Losses = []quorum.Loss{{Reason: "disk fire"}}
+	c := newCensus(f.nodes, nil)
+	c.controlErr = errors.New("connection refused")
+	status := c.status()
+	require.True(t, status.Converged)
+	require.Equal(t, 1, status.Losses)
+	require.Contains(t, printed(status), "control: DOWN (connection refused)")
+	require.Equal(t, NodeStatus{ID: "n5", Zone: "c", Error: "connection refused"}, status.Nodes[5])
+}
+
+func TestProgress(t *testing.T) {
+	f := newFleet(6, 6)
+	f.lag(1, 0)
+	f.lag(1, 1)
+	f.nodes[1].report.Healed, f.nodes[1].report.Rate = 800, 100
+	status := f.census().status()
+	require.Equal(t, Progress{BytesDone: 800, BytesLeft: 1200, BytesPerSecond: 100, ETASeconds: 12}, status.Progress)
+	require.Equal(t, 2, status.Wants)
+	require.Contains(t, printed(status), "healing: 800 B fetched, about 1.2 kB left, at 100 B/s, ETA 13s")
+}
+
+func TestMeterFollowsTheRecentRateOfOneHeal(t *testing.T) {
+	var m meter
+	m.read(time.Minute, 5000, false)
+	var healed, rate int64
+	for second := range int64(60) {
+		healed, rate = m.read(time.Minute+time.Duration(second)*time.Second, 5000+100*second+900*max(second-30, 0), true)
+	}
+	require.Equal(t, []int64{32000, 1000}, []int64{healed, rate})
+	healed, rate = m.read(3*time.Minute, 40000, false)
+	require.Equal(t, []int64{0, 0}, []int64{healed, rate})
+}
+
+func TestALongListOfReasonsIsCutShort(t *testing.T) {
+	f := newFleet(999, 8000)
+	for i := 0; i < 999; i += 3 {
+		f.kill(i)
+	}
+	status := f.census().status()
+	require.Len(t, status.Reasons, maxListed+1)
+	require.Equal(t, "and 313 more", status.Reasons[maxListed])
+}
+
+func TestAHoleIsListedOnceAndSaysWhatToDo(t *testing.T) {
+	f := newFleet(3, 2)
+	f.lose(0, 1, 60, "bad checksum")
+	f.lose(1, 30, 90, "file is gone")
+	holes := f.census().holes()
+	require.Equal(t, strings.ReplaceAll(`1 hole and 0 doubts are open.
+
+ID: no replica has 90 writes at keys 0000-7fff. Queries that overlap them are refused.
+  tenants  shop
+  times    2027-01-05T12:00:01Z to 2027-01-05T12:01:30Z
+  cause    n0: bad checksum; n1: file is gone
+  answers  n0 damaged, n1 damaged, n2 absent
+  next     See which files held these rows:
+             stemma lineage 0000000000000001
+           If a backup has 2027-01-05_*.part files of any of these nodes, put them in its bucket and scrub:
+             stemma scrub n0
+           Or give the rows up. Queries over them are then answered, and marked partial:
+             stemma holes accept ID --reason WHY
+`, "ID", holes.Holes[0].ID), printed(holes))
+
+	f.lose(2, 90, 91, "file is gone")
+	require.NotEqual(t, holes.Holes[0].ID, f.census().holes().Holes[0].ID, "a hole that grows has to be accepted afresh")
+	f.shards[0].Losses = []quorum.Loss{{Day: today, Extent: f.census().holes().Holes[0].Extent}}
+	require.Empty(t, f.census().holes().Holes)
+}
+
+func TestAcceptTakesOnlyWhatIsNamed(t *testing.T) {
+	f := newFleet(3, 2)
+	f.lose(0, 1, 5, "bad checksum")
+	f.lose(0, 70, 75, "bad checksum")
+	f.doubt("two disks were lost", 0, 1)
+	c := f.census()
+	holes := c.holes()
+	require.Equal(t, []string{"tenant0", "tenant1"}, holes.Doubts[0].Tenants)
+
+	losses, _, err := c.planAccept(AcceptRequest{IDs: []string{holes.Holes[0].ID}, Reason: "no backup"}, today-90)
+	require.NoError(t, err)
+	require.Equal(t, []control.Acceptance{{Shard: f.shards[0].Ref(), Loss: quorum.Loss{
+		Day: today, Extent: holes.Holes[0].Extent, MinTime: noon + 70_000, MaxTime: noon + 75_000, Reason: "no backup",
+	}}}, losses)
+
+	losses, _, err = c.planAccept(AcceptRequest{IDs: []string{holes.Doubts[0].ID}, From: timeAt(noon - 5000), To: timeAt(noon + 5000)}, today-90)
+	require.NoError(t, err)
+	narrowed := quorum.Loss{MinTime: noon - 5000, MaxTime: noon}
+	require.Equal(t, []control.Acceptance{{Shard: f.shards[0].Ref(), Doubt: 7, Loss: narrowed}, {Shard: f.shards[1].Ref(), Doubt: 8, Loss: narrowed}}, losses)
+
+	losses, listed, err := c.planAccept(AcceptRequest{All: true}, today-90)
+	require.NoError(t, err)
+	require.Len(t, listed, 4)
+	require.Equal(t, quorum.Loss{MinTime: (today - 90).Start(), MaxTime: noon}, losses[3].Loss)
+
+	for code, req := range map[int]AcceptRequest{
+		http.StatusNotFound:   {IDs: []string{holes.Doubts[0].ID, "hole-0"}},
+		http.StatusBadRequest: {IDs: []string{holes.Doubts[0].ID}, From: timeAt(noon + 1)},
+	} {
+		losses, _, err = c.planAccept(req, today-90)
+		var refusal *Error
+		require.ErrorAs(t, err, &refusal)
+		require.Equal(t, code, refusal.Code)
+		require.Empty(t, losses)
+	}
+}
+
+func TestOkToStop(t *testing.T) {
+	for name, test := range map[string]struct {
+		spoil func(*fleet)
+		stop  []quorum.NodeID
+		want  string
+	}{
+		"one node":              {func(*fleet) {}, []quorum.NodeID{"n0"}, ""},
+		"a zone":                {func(*fleet) {}, []quorum.NodeID{"n0", "n3"}, ""},
+		"two partners":          {func(*fleet) {}, []quorum.NodeID{"n0", "n1"}, "n0 and n1 are members together (2 shards)"},
+		"a partner is down":     {func(f *fleet) { f.kill(1) }, []quorum.NodeID{"n0"}, "n1 is down (2 shards)"},
+		"a stranger is down":    {func(f *fleet) { f.kill(3) }, []quorum.NodeID{"n0"}, ""},
+		"it is down already":    {func(f *fleet) { f.kill(0); f.seat(1, 0).Converged = false }, []quorum.NodeID{"n0"}, ""},
+		"a partner is healing":  {func(f *fleet) { f.lag(1, 0) }, []quorum.NodeID{"n0"}, "n1 is still healing (1 shard)"},
+		"it is healing itself":  {func(f *fleet) { f.lag(0, 0) }, []quorum.NodeID{"n0"}, ""},
+		"a partner is unproven": {func(f *fleet) { f.seat(2, 0).Proven = false }, []quorum.NodeID{"n0"}, "n2 is not proven (1 shard)"},
+		"a partner is leaving": {
+			func(f *fleet) { f.shards[0].Move = &quorum.Move{Leaving: "n1", Joining: "n4"} },
+			[]quorum.NodeID{"n0"}, "n1 is handing over to n4 (1 shard)",
+		},
+		"it has rows to hand over": {
+			func(f *fleet) { f.shards[0].Former = []quorum.NodeID{"n3"}; f.lag(0, 0); f.lag(1, 0) },
+			[]quorum.NodeID{"n3"}, "n0 is still healing (1 shard)|n1 is still healing (1 shard)",
+		},
+	} {
+		f := newFleet(6, 6)
+		test.spoil(f)
+		check := f.census().okToStop(test.stop)
+		require.Equal(t, test.want, strings.Join(check.Reasons, "|"), name)
+		require.Equal(t, test.want == "", check.OK, name)
+	}
+	require.False(t, newCensus(newFleet(6, 6).nodes, nil).okToStop([]quorum.NodeID{"n0"}).OK, "nothing restarts without control")
+}
+
+func TestUsersTextCannotControlTheTerminal(t *testing.T) {
+	const escape = "\x1b[2J\nconverged"
+	f := newFleet(3, 1)
+	f.lose(0, 1, 1, escape)
+	f.shards[0].Losses = []quorum.Loss{{Reason: escape}}
+	f.nodes[0].report.DiskError = escape
+	out := printed(f.census().holes()) + printed(f.census().status()) + printed(Verification{Problems: []Problem{{Detail: escape}}})
+	require.NotContains(t, out, "\x1b")
+	require.Equal(t, 4, strings.Count(out, `\x1b[2J\nconverged`))
+}
+
+// BenchmarkStatusOfAThousandNodes is the work of the node that is asked, less the calls.
+func BenchmarkStatusOfAThousandNodes(b *testing.B) {
+	f := newFleet(1000, 8000)
+	table := f.census().table
+	for b.Loop() {
+		c := newCensus(f.nodes, table)
+		c.overview = &control.Overview{}
+		c.status()
+	}
+}

@@ -1,0 +1,226 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+)
+
+// Comparing replicas under live ingest. Keys whose sums agree have equal rows.
+// Where they differ, a write may only be in flight, so the replicas show the rows
+// themselves and what they then held. One that lacks a row is asked again once it
+// holds all of that. Rows only grow, so if the row is still missing its index lies.
+
+const (
+	// scanTimeout bounds one replica's read.
+	scanTimeout = time.Minute
+	// catchUpPatience is how long a replica has to get the rows that another showed.
+	catchUpPatience = 10 * time.Second
+	// detailRows is about how many rows a replica shows in one reply.
+	detailRows = 1 << 19
+)
+
+var compareMethod = rpc.NewMethod[compareRequest, comparison]("admin.compare")
+
+// compareRequest asks a member to compare Nodes on one day, on as many of Keys as fit in one scan.
+type compareRequest struct {
+	Shard *quorum.Record
+	Day   extent.Day
+	Keys  extent.Range
+	Nodes []quorum.NodeID
+}
+
+// comparison covers the keys up to Last, unless it has Failures: then it must be made again.
+type comparison struct {
+	Last     extent.Key
+	Share    float64 // of the work that was asked for
+	Rows     int64
+	Problems []Problem
+	Failures []Problem
+}
+
+// comparer makes one comparison.
+type comparer struct {
+	*Admin
+	comparison
+	req *compareRequest
+	// stale is set if a replica has left the shard.
+	stale error
+}
+
+func (a *Admin) serveCompare(ctx context.Context, req *compareRequest) (*comparison, error) {
+	if req.Shard == nil || len(req.Nodes) == 0 {
+		return nil, errors.New("the request names no shard or no nodes")
+	}
+	c := &comparer{Admin: a, req: req}
+	if sums, ok := scanAll(ctx, c, sumsMethod, req.Nodes, scanRequest{Keys: extent.Ranges{req.Keys}}); ok {
+		shortest := slices.MinFunc(sums, func(a, b *sumsReply) int { return a.Last.Compare(b.Last) })
+		total, batches := differingKeys(sums, shortest.Last)
+		c.Last, c.Share, c.Rows = shortest.Last, shortest.Share, total
+		for _, batch := range batches {
+			if !c.compareRows(ctx, batch) {
+				break
+			}
+		}
+	}
+	return &c.comparison, c.stale
+}
+
+// scanAll has the nodes read the comparison's day, and reports whether all did.
+func scanAll[Reply any](ctx context.Context, c *comparer, m rpc.Method[scanRequest, Reply], nodes []quorum.NodeID, req scanRequest) ([]*Reply, bool) {
+	req.Shard, req.Day = c.req.Shard, c.req.Day
+	replies, errs := askAll(ctx, c.Admin, m, nodes, &req, scanTimeout)
+	return replies, c.succeeded(nodes, errs)
+}
+
+// succeeded records the nodes' errors, and reports whether there were none.
+func (c *comparer) succeeded(nodes []quorum.NodeID, errs []error) bool {
+	for i, err := range errs {
+		if _, ok := errors.AsType[*quorum.StaleError](err); ok {
+			c.stale = err
+		} else if errors.Is(err, errDamaged) {
+			c.Failures = append(c.Failures, c.problem(Damaged, nodes[i], 0, err.Error()))
+		} else if err != nil {
+			c.Failures = append(c.Failures, c.problem(Unchecked, nodes[i], 0, err.Error()))
+		}
+	}
+	return c.stale == nil && len(c.Failures) == 0
+}
+
+func (c *comparer) problem(kind ProblemKind, node quorum.NodeID, missing int64, detail string) Problem {
+	return Problem{Kind: kind, Node: node, Shard: c.req.Shard.Keys, Day: c.req.Day, Rows: missing, Detail: detail}
+}
+
+// differingKeys returns the rows up to last, and in batches the keys and hours
+// there on which the replicas disagree.
+func differingKeys(replies []*sumsReply, last extent.Key) (total int64, batches []scanRequest) {
+	type keyHour struct {
+		key  extent.Key
+		hour int64
+	}
+	type votes struct {
+		first    keySum
+		agreeing int
+		rows     int64
+	}
+	tallies := make(map[keyHour]votes, len(replies[0].Sums))
+	for _, reply := range replies {
+		for _, sum := range reply.Sums {
+			if last.Less(sum.Key) {
+				break
+			}
+			v, ok := tallies[keyHour{sum.Key, sum.Hour}]
+			if !ok {
+				v.first = sum
+			}
+			if sum == v.first {
+				v.agreeing++
+			}
+			v.rows = max(v.rows, sum.Rows)
+			tallies[keyHour{sum.Key, sum.Hour}] = v
+		}
+	}
+	maps.DeleteFunc(tallies, func(_ keyHour, v votes) bool {
+		total += v.rows
+		return v.agreeing == len(replies)
+	})
+	var room int64
+	byHour := func(a, b keyHour) int { return cmp.Or(cmp.Compare(a.hour, b.hour), a.key.Compare(b.key)) }
+	for _, at := range slices.SortedFunc(maps.Keys(tallies), byHour) {
+		if room <= 0 || batches[len(batches)-1].Hour != at.hour {
+			batches, room = append(batches, scanRequest{Hour: at.hour}), detailRows
+		}
+		room -= tallies[at].rows + rowsPerSeries
+		batch := &batches[len(batches)-1]
+		batch.Keys = append(batch.Keys, extent.Range{First: at.key, Last: at.key})
+	}
+	for i := range batches {
+		batches[i].Keys = extent.RangesOf(batches[i].Keys...)
+	}
+	return total, batches
+}
+
+// compareRows settles the keys whose sums differ, and reports whether it could.
+func (c *comparer) compareRows(ctx context.Context, batch scanRequest) bool {
+	// A replica that is behind has been waited for once, and has nothing more to prove.
+	nodes := slices.DeleteFunc(slices.Clone(c.req.Nodes), func(n quorum.NodeID) bool { return isBehind(c.Problems, n) })
+	shown, ok := scanAll(ctx, c, rowsMethod, nodes, batch)
+	if !ok {
+		return false
+	}
+	expected, held := unionOfRows(shown)
+	var lacking []quorum.NodeID
+	for i, reply := range shown {
+		if missing, _ := missingRows(expected, reply.Series); missing > 0 {
+			lacking = append(lacking, nodes[i])
+		}
+	}
+	batch.Await, batch.Patience = held, catchUpPatience
+	shown, ok = scanAll(ctx, c, rowsMethod, lacking, batch)
+	if !ok {
+		return false
+	}
+	for i, reply := range shown {
+		missing, example := missingRows(expected, reply.Series)
+		switch {
+		case missing == 0 || c.req.Day < c.cfg.View.Horizon():
+		case reply.Claimed.Contains(held.ClipTo(batch.Keys)):
+			c.Problems = append(c.Problems, c.problem(Mismatch, lacking[i], missing, example))
+		default:
+			c.Problems = append(c.Problems, c.problem(Behind, lacking[i], missing, example))
+		}
+	}
+	return true
+}
+
+func isBehind(problems []Problem, node quorum.NodeID) bool {
+	return slices.ContainsFunc(problems, func(p Problem) bool { return p.Kind == Behind && p.Node == node })
+}
+
+// unionOfRows returns every row that any replica showed, by series, and all that they held.
+func unionOfRows(replies []*rowsReply) (union []seriesRows, held extent.Extent) {
+	var all []seriesRows
+	for _, reply := range replies {
+		all, held = append(all, reply.Series...), held.Union(reply.Held)
+	}
+	slices.SortStableFunc(all, compareSeries)
+	for i, s := range all {
+		if i == 0 || compareSeries(all[i-1], s) != 0 {
+			union = append(union, seriesRows{Series: s.Series})
+		}
+		union[len(union)-1].Samples.Merge(&s.Samples)
+	}
+	return union, held
+}
+
+func compareSeries(a, b seriesRows) int { return rows.Compare(&a.Series, &b.Series) }
+
+// missingRows counts the expected rows that got lacks, and describes the first.
+func missingRows(expected, got []seriesRows) (missing int64, example string) {
+	for _, want := range expected {
+		var have rows.Samples
+		if i, ok := slices.BinarySearchFunc(got, want, compareSeries); ok {
+			have = got[i].Samples
+		}
+		both := have.Clone()
+		both.Merge(&want.Samples)
+		if missing += int64(both.Len() - have.Len()); missing == 0 || example != "" {
+			continue
+		}
+		i := 0
+		for i < have.Len() && have.Times[i] == both.Times[i] && have.Values[i] == both.Values[i] && have.Extra(i) == both.Extra(i) {
+			i++
+		}
+		example = fmt.Sprintf("tenant %q: %v at %s", want.Series.Tenant, rows.DecodeLabels(want.Series.Labels), timeAt(both.Times[i]).Format(time.RFC3339Nano))
+	}
+	return missing, example
+}

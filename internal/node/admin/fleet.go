@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/member"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+)
+
+// tellTimeout bounds a change made through control.
+const tellTimeout = 15 * time.Second
+
+// Drain starts moving every shard off a node, or with undo lets it take shards again.
+func (a *Admin) Drain(ctx context.Context, node quorum.NodeID, undo bool) (Done, error) {
+	done := Done{Node: node, Message: fmt.Sprintf("%s is draining", node)}
+	if undo {
+		done.Message = fmt.Sprintf("%s takes shards again", node)
+	}
+	return order(ctx, a, control.Drain, &control.DrainRequest{Node: node, Undo: undo}, done)
+}
+
+// Forget declares a node that is down gone for good.
+func (a *Admin) Forget(ctx context.Context, node quorum.NodeID) (Done, error) {
+	done := Done{Node: node, Message: fmt.Sprintf("%s is forgotten. Other nodes take over its shards, and its id cannot be used again", node)}
+	return order(ctx, a, control.Forget, &control.ForgetRequest{Node: node}, done)
+}
+
+// Throttle sets the fleet's rate of bulk copying. Zero restores the default.
+func (a *Admin) Throttle(ctx context.Context, bytesPerSecond int64) (Done, error) {
+	if bytesPerSecond < 0 {
+		return Done{}, refuse(http.StatusBadRequest, "a rate cannot be negative")
+	}
+	done := Done{Message: "bulk copying runs at its default rate"}
+	if bytesPerSecond > 0 {
+		done.Message = fmt.Sprintf("bulk copying is limited to %s/s across the cluster", humanize.Bytes(uint64(bytesPerSecond)))
+	}
+	return order(ctx, a, control.Throttle, &control.ThrottleRequest{BytesPerSecond: bytesPerSecond}, done)
+}
+
+// order has control carry out a request, and logs that it did.
+func order[Req any](ctx context.Context, a *Admin, m rpc.Method[Req, control.Empty], req *Req, done Done) (Done, error) {
+	if _, err := tell(ctx, a, m, req); err != nil {
+		return Done{}, err
+	}
+	a.cfg.Log.Info("carried out an operator's request", "result", done.Message)
+	return done, nil
+}
+
+// tell asks control for a change.
+func tell[Req, Reply any](ctx context.Context, a *Admin, m rpc.Method[Req, Reply], req *Req) (*Reply, error) {
+	ctx, cancel := a.cfg.Runtime.WithTimeout(ctx, tellTimeout)
+	defer cancel()
+	defer a.overview.expire()
+	reply, err := member.CallControl(ctx, a.cfg.Session, m, req)
+	switch {
+	case errors.Is(err, control.ErrRefused):
+		return nil, refuse(http.StatusConflict, "%v", err)
+	case err != nil:
+		return nil, fmt.Errorf("control did not confirm the change, which is safe to repeat: %w", err)
+	}
+	return reply, nil
+}

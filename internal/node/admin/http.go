@@ -1,0 +1,190 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// Prefix is where the API is served.
+const Prefix = "/admin/v1/"
+
+const (
+	// maxFormBytes bounds a request's body.
+	maxFormBytes = 1 << 20
+	// progressInterval is how often verify reports.
+	progressInterval = time.Second
+)
+
+// Handler serves the API under Prefix, and the status page at "/". The caller
+// authenticates requests, and refuses those that another site has a browser make.
+func (a *Admin) Handler() http.Handler {
+	mux := http.NewServeMux()
+	route := func(method, path string, serve func(context.Context, *form) (any, error)) {
+		mux.Handle(method+" "+Prefix+path, serveJSON(serve))
+	}
+	route("GET", "status", func(ctx context.Context, _ *form) (any, error) { return a.Status(ctx), nil })
+	route("GET", "holes", func(ctx context.Context, _ *form) (any, error) { return a.Holes(ctx), nil })
+	route("GET", "parts", func(ctx context.Context, f *form) (any, error) { return a.Parts(ctx, f.node()) })
+	route("GET", "lineage/{part}", a.getLineage)
+	route("GET", "ok-to-stop", a.getOkToStop)
+	route("POST", "holes/accept", a.postAccept)
+	route("POST", "drain", a.postDrain)
+	route("POST", "forget", a.postForget)
+	route("POST", "throttle", a.postThrottle)
+	for _, job := range []Job{Flush, Compact, Scrub} {
+		route("POST", string(job), func(ctx context.Context, f *form) (any, error) { return a.Run(ctx, job, f.node()) })
+	}
+	mux.HandleFunc("POST "+Prefix+"verify", a.postVerify)
+	servePage(mux)
+	return mux
+}
+
+func (a *Admin) getLineage(ctx context.Context, f *form) (any, error) {
+	id, err := lineage.ParsePartID(f.PathValue("part"))
+	if err != nil {
+		return nil, refuse(http.StatusBadRequest, "%v", err)
+	}
+	return a.Lineage(ctx, id)
+}
+
+func (a *Admin) getOkToStop(ctx context.Context, f *form) (any, error) {
+	var nodes []quorum.NodeID
+	for _, id := range f.Form["node"] {
+		nodes = append(nodes, quorum.NodeID(id))
+	}
+	return a.OkToStop(ctx, nodes, f.Form.Get("zone"))
+}
+
+func (a *Admin) postAccept(ctx context.Context, f *form) (any, error) {
+	req := AcceptRequest{
+		IDs: f.Form["id"], All: optional(f, "all", strconv.ParseBool), Reason: f.Form.Get("reason"),
+		DryRun: optional(f, "dry_run", strconv.ParseBool), From: optional(f, "from", ParseTime), To: optional(f, "to", ParseTime),
+	}
+	if f.err != nil {
+		return nil, f.err
+	}
+	return a.Accept(ctx, req)
+}
+
+func (a *Admin) postDrain(ctx context.Context, f *form) (any, error) {
+	f.require("node")
+	undo := optional(f, "undo", strconv.ParseBool)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return a.Drain(ctx, f.node(), undo)
+}
+
+func (a *Admin) postForget(ctx context.Context, f *form) (any, error) {
+	if f.require("node"); f.err != nil {
+		return nil, f.err
+	}
+	return a.Forget(ctx, f.node())
+}
+
+func (a *Admin) postThrottle(ctx context.Context, f *form) (any, error) {
+	f.require("bytes_per_second")
+	rate := optional(f, "bytes_per_second", func(s string) (int64, error) { return strconv.ParseInt(s, 10, 64) })
+	if f.err != nil {
+		return nil, f.err
+	}
+	return a.Throttle(ctx, rate)
+}
+
+// postVerify streams a Verification a line. Only the last is done, so a stream
+// that breaks off cannot pass for a result.
+func (a *Admin) postVerify(w http.ResponseWriter, r *http.Request) {
+	var latest atomic.Pointer[Verification]
+	latest.Store(&Verification{})
+	result := make(chan Verification, 1)
+	go func() { result <- a.Verify(r.Context(), func(v Verification) { latest.Store(&v) }) }()
+
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	ticker := time.NewTicker(progressInterval)
+	defer ticker.Stop()
+	// A write fails when the client has gone, and that ends the context too.
+	for lines := json.NewEncoder(w); ; {
+		select {
+		case <-ticker.C:
+			_ = lines.Encode(latest.Load())
+			_ = http.NewResponseController(w).Flush()
+		case v := <-result:
+			_ = lines.Encode(v)
+			return
+		}
+	}
+}
+
+func serveJSON(serve func(context.Context, *form) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var reply any
+		r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
+		err := r.ParseForm()
+		if err != nil {
+			err = refuse(http.StatusBadRequest, "bad parameters: %v", err)
+		} else {
+			reply, err = serve(r.Context(), &form{Request: r})
+		}
+		w.Header().Set("Content-Type", "application/json")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Cache-Control", "no-store")
+		if err != nil {
+			failure, ok := errors.AsType[*Error](err)
+			if !ok {
+				failure = &Error{http.StatusServiceUnavailable, err.Error()}
+			}
+			w.WriteHeader(failure.Code)
+			reply = failure
+		}
+		_ = json.NewEncoder(w).Encode(reply) // fails only if the client has gone
+	}
+}
+
+// form is a request's parameters, from its query or its body, and the first that was bad.
+type form struct {
+	*http.Request
+	err error
+}
+
+func (f *form) node() quorum.NodeID { return quorum.NodeID(f.Form.Get("node")) }
+
+func (f *form) require(name string) {
+	if f.err == nil && f.Form.Get(name) == "" {
+		f.err = refuse(http.StatusBadRequest, "parameter %s is required", name)
+	}
+}
+
+// optional parses a parameter, which is zero only if it is absent: a bare
+// "dry_run" must not be taken for false.
+func optional[T any](f *form, name string, parse func(string) (T, error)) (value T) {
+	if f.err != nil || !f.Form.Has(name) {
+		return value
+	}
+	value, err := parse(f.Form.Get(name))
+	if err != nil {
+		f.err = refuse(http.StatusBadRequest, "parameter %s: %v", name, err)
+	}
+	return value
+}
+
+// ParseTime reads RFC 3339 or Unix seconds, as Prometheus's API does.
+func ParseTime(s string) (time.Time, error) {
+	const year10000 = 253402300800
+	if seconds, err := strconv.ParseFloat(s, 64); err == nil && seconds >= 0 && seconds < year10000 {
+		return timeAt(int64(math.Round(seconds * 1000))), nil
+	}
+	t, err := time.Parse(time.RFC3339Nano, s)
+	if err != nil {
+		return t, errors.New(strconv.Quote(s) + " is neither Unix seconds nor a time like 2027-01-05T03:00:00Z")
+	}
+	return t, nil
+}

@@ -1,0 +1,57 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+// scrapeCheckTimeout bounds the look for holes that a scrape may cause.
+const scrapeCheckTimeout = 2 * time.Second
+
+// register exports what status says of this node's own shards, for alerts.
+func (a *Admin) register(registry prometheus.Registerer) {
+	factory := promauto.With(registry)
+	perShard := func(name, help string, count func(*quorum.Record, *quorum.Member) int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_node_" + name, Help: help}, func() (total float64) {
+			for _, r := range a.cfg.View.Mine() {
+				if seat := r.Member(a.cfg.View.Self()); seat != nil {
+					total += float64(count(r, seat))
+				}
+			}
+			return total
+		})
+	}
+	perShard("shards", "Shards of which this node is a member.",
+		func(*quorum.Record, *quorum.Member) int { return 1 })
+	perShard("unproven_shards", "Shards for which this node is a member but may not vouch yet.",
+		func(r *quorum.Record, _ *quorum.Member) int { return choose(a.cfg.View.Proven(r), 0, 1) })
+	perShard("stand_in_shards", "Shards in which this node stands in for one that is away.",
+		func(_ *quorum.Record, seat *quorum.Member) int { return choose(seat.For != "", 1, 0) })
+	perShard("doubts", "Open doubts, counted once for each of this node's shards that has them.",
+		func(r *quorum.Record, _ *quorum.Member) int { return len(r.Doubts) })
+	perShard("accepted_losses", "Accepted losses on this node's shards.",
+		func(r *quorum.Record, _ *quorum.Member) int { return len(r.Losses) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_node_holes", Help: "Open holes in this node's shards."}, a.countHoles)
+}
+
+// countHoles asks the node's partners only if it lacks something that it knows of.
+func (a *Admin) countHoles() (holes float64) {
+	cells := a.cfg.Store.Cells(extent.All, a.cfg.View.Horizon(), extent.MaxDay)
+	if !slices.ContainsFunc(cells, func(c store.Cell) bool { return !c.Held.Contains(c.Known.Extent) }) {
+		return 0
+	}
+	ctx, cancel := a.cfg.Runtime.WithTimeout(context.Background(), scrapeCheckTimeout)
+	defer cancel()
+	for _, shard := range a.cfg.Repairer.Check(ctx).Shards {
+		holes += float64(len(shard.Holes))
+	}
+	return holes
+}

@@ -1,0 +1,349 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+)
+
+// This file prints replies for people. Scripts should read the JSON.
+
+// maxInline is how many items of a list fit in a line.
+const maxInline = 4
+
+// Print writes the verdict, the reasons for it and a table of nodes.
+func (s Status) Print(w io.Writer) {
+	fmt.Fprintf(w, "%s: %s, %s, %s, %s, %s\n", choose(s.Converged, "converged", "NOT CONVERGED"),
+		count(len(s.Nodes), "node"), count(s.Shards, "shard"), count(s.Wants, "want"), count(s.Holes, "hole"), count(s.Doubts, "doubt"))
+	printIndented(w, s.Reasons)
+	if s.Progress.BytesLeft > 0 {
+		fmt.Fprintf(w, "healing: %v\n", s.Progress)
+	}
+	if s.OneCopy > 0 {
+		fmt.Fprintf(w, "at risk: %s with one live copy\n", count(s.OneCopy, "range"))
+	}
+	if s.Losses > 0 {
+		fmt.Fprintf(w, "accepted losses: %d\n", s.Losses)
+	}
+	for _, warning := range s.Warnings {
+		fmt.Fprintf(w, "warning: %s\n", warning)
+	}
+	fmt.Fprintf(w, "control: %v\n\n", s.Control)
+
+	t := newTable(w, "NODE", "ZONE", "STATE", "SHARDS", "PARTS", "SIZE", "FREE", "CLAIMS", "WANTS", "FETCHED", "")
+	for _, n := range s.Nodes {
+		if n.Up {
+			t.row(n.ID, n.Zone, n.state(), n.Shards, n.Parts, size(n.Bytes), size(n.FreeBytes), n.Claims, n.Wants, size(n.RepairBytesIn), n.notes())
+		} else {
+			t.row(n.ID, n.Zone, n.state(), n.Shards, "-", "-", "-", "-", "-", "-", n.notes())
+		}
+	}
+	t.flush()
+}
+
+func (n NodeStatus) state() string {
+	switch {
+	case !n.Up:
+		return "down"
+	case !n.Proven:
+		return "unproven"
+	case n.Holes > 0:
+		return "holes"
+	case n.Wants > 0:
+		return "healing"
+	}
+	return "up"
+}
+
+func (n NodeStatus) notes() string {
+	var notes []string
+	note := func(when bool, text string) {
+		if when {
+			notes = append(notes, text)
+		}
+	}
+	note(n.Error != "", n.Error)
+	note(n.DiskError != "", "disk: "+n.DiskError)
+	note(n.Draining, choose(n.Shards+n.Former > 0, "draining", "drained"))
+	note(n.Former > 0, count(n.Former, "former shard"))
+	note(n.Progress.BytesLeft > 0, n.Progress.String())
+	note(len(n.Quarantined) > 0, "quarantined: "+inline(n.Quarantined, 2))
+	return strings.Join(notes, "; ")
+}
+
+func (p Progress) String() string {
+	text := fmt.Sprintf("%s fetched, about %s left, at %s/s", size(p.BytesDone), size(p.BytesLeft), size(p.BytesPerSecond))
+	if p.ETASeconds > 0 {
+		text += fmt.Sprintf(", ETA %v", (time.Duration(p.ETASeconds)+1)*time.Second)
+	}
+	return text
+}
+
+func (c ControlStatus) String() string {
+	if !c.Up {
+		return fmt.Sprintf("DOWN (%s). Running nodes carry on, but none can start", c.Error)
+	}
+	text := c.Active + " is active"
+	if c.BulkBytesPerSecond > 0 {
+		text += fmt.Sprintf("; bulk copying at up to %s/s", size(c.BulkBytesPerSecond))
+	}
+	if c.Rebuilding {
+		text += "; being rebuilt from the nodes"
+	}
+	if len(c.Absent) > 0 {
+		text += fmt.Sprintf(", and has yet to hear %s (forget any that is gone for good)", inline(c.Absent, maxListed))
+	}
+	if c.Unsteady {
+		text += "; balancing waits for the rate of writes and the set of nodes to settle"
+	}
+	if c.Braked {
+		text += "; so many nodes are quiet that only rows on one copy are being copied"
+	}
+	return text
+}
+
+// Print writes a table of the parts.
+func (p Parts) Print(w io.Writer) {
+	var rows, bytes int64
+	t := newTable(w, "PART", "DAY", "STATE", "TIMES (UTC)", "ROWS", "SERIES", "SIZE", "WRITES", "KEYS")
+	for _, p := range p.Parts {
+		times := "-"
+		if p.Rows > 0 {
+			times = p.MinTime.Format(time.TimeOnly) + "-" + p.MaxTime.Format(time.TimeOnly)
+		}
+		t.row(p.ID, p.Day, p.State, times, p.Rows, p.Series, size(p.Bytes), p.Extent.IDs().Count(), shortKeys(p.Extent.Keys()...))
+		rows, bytes = rows+p.Rows, bytes+p.Bytes
+	}
+	t.flush()
+	fmt.Fprintf(w, "%s has %s: %s rows in %s\n", p.Node, count(len(p.Parts), "part"), humanize.Comma(rows), size(bytes))
+}
+
+// Print writes, for each replica, the claims in order and the parts that have the rows now.
+func (l Lineage) Print(w io.Writer) {
+	fmt.Fprintf(w, "part %v (*): %s on %v\n", l.Part, describe(l.Extent), l.Day)
+	for _, f := range l.Replicas {
+		fmt.Fprintf(w, "\n%s %s\n", f.Node, f.summary(l))
+		if len(f.Claims) > 0 {
+			f.printClaims(w, l.Part)
+		}
+		for _, p := range f.Parts {
+			if p.Covers || p.State == Lost || p.State == Quarantined {
+				fmt.Fprintf(w, "  %s %v: %s\n", choose(p.Covers, "now in", string(p.State)), p.ID, describe(p.Extent))
+			}
+		}
+	}
+}
+
+func (f Family) summary(l Lineage) string {
+	switch {
+	case f.Error != "":
+		return "did not answer: " + f.Error
+	case f.Missing.IsEmpty():
+		return "holds all of it"
+	case f.Missing.Equal(l.Extent):
+		return "holds none of it"
+	}
+	return "lacks " + describe(f.Missing)
+}
+
+func (f Family) printClaims(w io.Writer, subject lineage.PartID) {
+	// The subject goes first in a list, so that it is never cut off.
+	list := func(ids []lineage.PartID) string {
+		var names []string
+		for _, id := range ids {
+			if id == subject {
+				names = slices.Insert(names, 0, id.String()+"*")
+			} else {
+				names = append(names, id.String())
+			}
+		}
+		return inline(names, 2)
+	}
+	t := newTable(w, "  TIME (UTC)", "NODE", "CLAIM", "FROM", "TO")
+	for _, c := range f.Claims {
+		from := list(c.Inputs)
+		if len(c.Inputs) == 0 {
+			from = count(c.Roots.IDs().Count(), "write")
+		}
+		var outputs []lineage.PartID
+		for _, out := range c.Outputs {
+			outputs = append(outputs, out.Part)
+		}
+		t.row("  "+timeAt(c.At).Format(time.TimeOnly), c.Node, c.Kind, from, list(outputs))
+	}
+	t.flush()
+}
+
+// Print writes each hole and doubt with what to do about it.
+func (h Holes) Print(w io.Writer) {
+	fmt.Fprintf(w, "%s and %s are open.\n", count(len(h.Holes), "hole"), count(len(h.Doubts), "doubt"))
+	if len(h.Silent) > 0 {
+		fmt.Fprintf(w, "No answer from %s. Rows are not called lost while a holder is silent.\n", inline(h.Silent, maxListed))
+	}
+	for _, hole := range h.Holes {
+		var answers []string
+		for _, a := range hole.Answers {
+			answers = append(answers, fmt.Sprintf("%s %s", a.Node, a.Verdict))
+		}
+		fmt.Fprintf(w, "\n%s: no replica has %s. Queries that overlap them are refused.\n", hole.ID, describe(hole.Extent))
+		printAdvice(w, hole.Next, "tenants", inline(hole.Tenants, maxListed), "times", between(hole.From, hole.To),
+			"cause", hole.Cause, "answers", inline(answers, maxListed))
+	}
+	for _, d := range h.Doubts {
+		fmt.Fprintf(w, "\n%s: saved writes may be known to no member of %s. Queries that overlap them are refused.\n", d.ID, count(len(d.Shards), "shard"))
+		times := "any up to " + d.To.Format(time.RFC3339)
+		if d.Halts {
+			times = "all, and writes are refused too"
+		}
+		printAdvice(w, d.Next, "tenants", inline(d.Tenants, maxListed), "times", times, "cause", d.Cause, "nodes", inline(d.Nodes, maxListed))
+	}
+	if len(h.Accepted) > 0 {
+		fmt.Fprintln(w, "\nAccepted losses. Queries that overlap them are marked partial.")
+		printLosses(w, h.Accepted)
+	}
+}
+
+// printAdvice writes pairs of names and values, and then the next steps.
+func printAdvice(w io.Writer, next []Step, pairs ...string) {
+	for pair := range slices.Chunk(pairs, 2) {
+		fmt.Fprintf(w, "  %-8s %s\n", pair[0], printable(pair[1]))
+	}
+	for i, step := range next {
+		fmt.Fprintf(w, "  %-8s %s:\n%13s%s\n", choose(i == 0, "next", ""), step.Why, "", step.Command)
+	}
+}
+
+// Print lists the losses.
+func (a Accepted) Print(w io.Writer) {
+	switch {
+	case len(a.Losses) == 0:
+		fmt.Fprintln(w, "Nothing is open, so there is nothing to accept.")
+		return
+	case a.DryRun:
+		fmt.Fprintln(w, "Nothing has changed. Without --dry-run, these would be accepted:")
+	default:
+		fmt.Fprintln(w, "Accepted. Queries that overlap these are answered, and marked partial until the times expire:")
+	}
+	printLosses(w, a.Losses)
+}
+
+func printLosses(w io.Writer, losses []Loss) {
+	t := newTable(w, "  LOSS", "SHARD", "TIMES", "WRITES", "REASON")
+	for _, l := range losses {
+		name := choose(l.ID != "", l.ID, choose(l.Writes > 0, "hole", "doubt"))
+		t.row("  "+name, shortKeys(l.Shard), between(l.From, l.To), choose(l.Writes > 0, humanize.Comma(l.Writes), "unknown"), l.Reason)
+	}
+	t.flush()
+}
+
+// Print writes the verdict and the reasons for it.
+func (s StopCheck) Print(w io.Writer) {
+	fmt.Fprintf(w, "%s to stop %s\n", choose(s.OK, "ok", "NOT OK"), inline(s.Nodes, maxListed))
+	printIndented(w, s.Reasons)
+}
+
+// Print writes the verdict and a table of problems.
+func (v Verification) Print(w io.Writer) {
+	fmt.Fprintf(w, "%s: compared %s in %s\n", choose(v.OK, "ok, every replica has every row", "FAILED"), count(v.Rows, "row"), count(v.Shards, "shard"))
+	if v.OK {
+		return
+	}
+	t := newTable(w, "PROBLEM", "NODE", "SHARD", "DAY", "ROWS MISSING", "DETAIL")
+	for _, p := range v.Problems {
+		t.row(p.Kind, p.Node, shortKeys(p.Shard), choose(p.Day != 0, p.Day.String(), "-"), choose(p.Rows > 0, humanize.Comma(p.Rows), "-"), p.Detail)
+	}
+	t.flush()
+}
+
+// Print writes the message.
+func (d Done) Print(w io.Writer) { fmt.Fprintln(w, d.Message) }
+
+// table aligns columns, and keeps its cells from controlling the terminal.
+type table struct{ w *tabwriter.Writer }
+
+func newTable(w io.Writer, headings ...any) table {
+	t := table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
+	t.row(headings...)
+	return t
+}
+
+func (t table) row(cells ...any) {
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		texts[i] = printable(fmt.Sprint(cell))
+	}
+	fmt.Fprintln(t.w, strings.Join(texts, "\t"))
+}
+
+func (t table) flush() { _ = t.w.Flush() }
+
+// printable quotes text that has control characters. Tenants and labels are users' bytes.
+func printable(text string) string {
+	if strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) || r == unicode.ReplacementChar }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+func printIndented(w io.Writer, lines []string) {
+	for _, line := range lines {
+		fmt.Fprintf(w, "  %s\n", printable(line))
+	}
+}
+
+func describe(e extent.Extent) string {
+	return count(e.IDs().Count(), "write") + " at keys " + shortKeys(e.Keys()...)
+}
+
+// shortKeys shows each range to a few digits past those that its ends share.
+func shortKeys(ranges ...extent.Range) string {
+	var texts []string
+	for _, r := range ranges {
+		first, last := r.First.String(), r.Last.String()
+		shared := 0
+		for shared < len(first) && first[shared] == last[shared] {
+			shared++
+		}
+		digits := min(shared+4, len(first))
+		texts = append(texts, first[:digits]+"-"+last[:digits])
+	}
+	return inline(texts, 2)
+}
+
+// inline joins at most limit items.
+func inline[T any](items []T, limit int) string {
+	if len(items) == 0 {
+		return "none"
+	}
+	var texts []string
+	for _, item := range items[:min(limit, len(items))] {
+		texts = append(texts, fmt.Sprint(item))
+	}
+	return strings.Join(texts, ", ") + choose(len(items) > limit, fmt.Sprintf(" and %d more", len(items)-limit), "")
+}
+
+func between(from, to time.Time) string {
+	return from.Format(time.RFC3339) + " to " + choose(to.IsZero(), "now", to.Format(time.RFC3339))
+}
+
+func count[N int | int64](n N, noun string) string { return english.Plural(int(n), noun, "") }
+
+func size(bytes int64) string { return humanize.Bytes(uint64(max(bytes, 0))) }
+
+func choose[T any](when bool, yes, no T) T {
+	if when {
+		return yes
+	}
+	return no
+}

@@ -1,0 +1,355 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// This file is a replica's side of verify: it reads rows, from every live part
+// and past the cache, and uses the index only to find the files.
+
+const (
+	// scanRows is about how many rows of parts one call sums. The next call goes on from there.
+	scanRows = 4 << 20
+	// rowsPerSeries is what opening a series counts for against scanRows.
+	rowsPerSeries = 32
+	// hourMillis is the grain of sums, so that a row in flight puts only its hour in question.
+	hourMillis = 60 * 60 * 1000
+)
+
+// errDamaged reports that a scan found a bad block, which the store now knows of.
+var errDamaged = errors.New("repair has been told")
+
+var (
+	daysMethod = rpc.NewMethod[scanRequest, []dayWrites]("admin.days")
+	sumsMethod = rpc.NewMethod[scanRequest, sumsReply]("admin.sums", errDamaged)
+	rowsMethod = rpc.NewMethod[scanRequest, rowsReply]("admin.rows", errDamaged).On(rpc.Rows)
+)
+
+type scanRequest struct {
+	Shard *quorum.Record
+	Day   extent.Day
+	Keys  extent.Ranges
+	// Hour, counted from the day's start, is that of the rows to show. Sums are of the whole day.
+	Hour int64
+	// Await is what the replica should hold before it reads, if that takes no longer than Patience.
+	Await    extent.Extent
+	Patience time.Duration
+}
+
+// dayWrites is a day on which a replica knows of writes, and their number.
+type dayWrites struct {
+	Day    extent.Day
+	Writes int64
+}
+
+// sumsReply has a sum for every key and hour with rows, from the first asked for to Last.
+type sumsReply struct {
+	Sums []keySum
+	Last extent.Key
+	// Share is about how much of the work that was asked for this is, from 0 to 1.
+	Share float64
+}
+
+type keySum struct {
+	_    struct{} `cbor:",toarray"`
+	Key  extent.Key
+	Hour int64
+	Rows int64
+	Hash uint64
+}
+
+type rowsReply struct {
+	Series []seriesRows
+	// Claimed is what the index says that the rows read include. Held is taken after
+	// they were read, so it has every write that any of them came in.
+	Claimed, Held extent.Extent
+}
+
+type seriesRows struct {
+	Series  rows.Series
+	Samples rows.Samples
+}
+
+func (a *Admin) serveDays(_ context.Context, req *scanRequest) (*[]dayWrites, error) {
+	if err := a.checkSeat(req); err != nil {
+		return nil, err
+	}
+	var days []dayWrites
+	for _, cell := range a.cfg.Store.Cells(req.Shard.Keys, a.cfg.View.Horizon(), extent.MaxDay) {
+		days = append(days, dayWrites{cell.Day, cell.Known.Extent.IDs().Count()})
+	}
+	return &days, nil
+}
+
+// checkSeat fails if this node has left the shard since the request's epoch, as it
+// may have released its rows. Splits and other members' moves do not spoil a scan.
+func (a *Admin) checkSeat(req *scanRequest) error {
+	self := a.cfg.View.Self()
+	if req.Shard == nil || req.Shard.Member(self) == nil || len(req.Keys) == 0 {
+		return errors.New("the request names no shard of this node, or no keys")
+	}
+	a.cfg.View.Adopt(req.Shard)
+	current := a.cfg.View.Shards(req.Shard.Keys)
+	if len(current) == 0 {
+		return quorum.ErrUnproven
+	}
+	for _, r := range current {
+		if seat := r.Member(self); seat == nil || seat.Since != req.Shard.Member(self).Since {
+			return &quorum.StaleError{Records: current}
+		}
+	}
+	return nil
+}
+
+func (a *Admin) serveSums(ctx context.Context, req *scanRequest) (*sumsReply, error) {
+	s, err := a.openScan(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	defer s.snapshot.Close()
+	reply := &sumsReply{}
+	reply.Last, reply.Share = s.limit(a.scanRows)
+	var buf []byte
+	err = s.each(ctx, req.Day.Start(), req.Day.End(), func(series *rows.Series, samples *rows.Samples) {
+		for from := 0; from < samples.Len(); {
+			hour := (samples.Times[from] - req.Day.Start()) / hourMillis
+			to, _ := slices.BinarySearch(samples.Times, req.Day.Start()+(hour+1)*hourMillis)
+			buf = appendRows(buf[:0], series, samples, from, to)
+			reply.add(keySum{Key: series.Key, Hour: hour, Rows: int64(to - from), Hash: xxh3.Hash(buf)})
+			from = to
+		}
+	})
+	return reply, cmp.Or(err, a.checkSeat(req))
+}
+
+// add includes one series' sum. Series that share a key share their sums.
+func (r *sumsReply) add(sum keySum) {
+	for i := len(r.Sums) - 1; i >= 0 && r.Sums[i].Key == sum.Key; i-- {
+		if earlier := &r.Sums[i]; earlier.Hour == sum.Hour {
+			earlier.Rows, earlier.Hash = earlier.Rows+sum.Rows, earlier.Hash+sum.Hash
+			return
+		}
+	}
+	r.Sums = append(r.Sums, sum)
+}
+
+// appendRows appends bytes that differ if the series or any of samples[from:to] does.
+func appendRows(b []byte, series *rows.Series, samples *rows.Samples, from, to int) []byte {
+	appendText := func(text string) { b = append(binary.AppendUvarint(b, uint64(len(text))), text...) }
+	appendText(series.Tenant)
+	appendText(series.Labels)
+	for i := from; i < to; i++ {
+		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, uint64(samples.Times[i])), samples.Values[i])
+		appendText(samples.Extra(i))
+	}
+	return b
+}
+
+func (a *Admin) serveRows(ctx context.Context, req *scanRequest) (*rowsReply, error) {
+	if err := a.checkSeat(req); err != nil {
+		return nil, err
+	}
+	a.awaitHeld(ctx, req)
+	s, err := a.openScan(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	defer s.snapshot.Close()
+	reply := &rowsReply{Claimed: s.claimed}
+	start := req.Day.Start() + req.Hour*hourMillis
+	err = s.each(ctx, start, start+hourMillis-1, func(series *rows.Series, samples *rows.Samples) {
+		reply.Series = append(reply.Series, seriesRows{*series, samples.Clone()})
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = a.cfg.Store.Sync(ctx)
+	reply.Held = a.held(req).Union(s.claimed)
+	return reply, cmp.Or(err, a.checkSeat(req))
+}
+
+func (a *Admin) held(req *scanRequest) extent.Extent {
+	for _, cell := range a.cfg.Store.Cells(req.Shard.Keys, req.Day, req.Day) {
+		return cell.Held
+	}
+	return extent.Extent{}
+}
+
+func (a *Admin) awaitHeld(ctx context.Context, req *scanRequest) {
+	ctx, cancel := a.cfg.Runtime.WithTimeout(ctx, req.Patience)
+	defer cancel()
+	for {
+		grown := a.cfg.Store.Changes()
+		if a.held(req).Contains(req.Await) || !a.cfg.Runtime.Wait(ctx, grown, sched.Forever) {
+			return
+		}
+	}
+}
+
+// scan reads some keys of one day from a snapshot.
+type scan struct {
+	store    *store.Store
+	snapshot *store.Snapshot
+	keys     extent.Ranges
+	parts    []openPart
+	heads    []store.HeadView
+	claimed  extent.Extent
+}
+
+type openPart struct {
+	*store.Part
+	reader *part.Reader
+}
+
+// source is one copy of a series, in a block or in a head.
+type source struct {
+	series *rows.Series
+	read   func(minT, maxT int64, into *rows.Samples) error
+}
+
+func (a *Admin) openScan(ctx context.Context, req *scanRequest) (*scan, error) {
+	if err := a.checkSeat(req); err != nil {
+		return nil, err
+	}
+	s := &scan{store: a.cfg.Store, snapshot: a.cfg.Store.Snapshot(req.Shard.Keys, req.Day, req.Day), keys: req.Keys}
+	var extents []extent.Extent
+	for _, day := range s.snapshot.Days {
+		for _, p := range day.Parts {
+			reader, err := p.Reader(ctx)
+			if err != nil {
+				err = s.fail(ctx, p, err)
+				s.snapshot.Close()
+				return nil, err
+			}
+			s.parts, extents = append(s.parts, openPart{p, reader}), append(extents, p.Extent)
+		}
+		for _, h := range day.Heads {
+			s.heads, extents = append(s.heads, h), append(extents, h.Extent)
+		}
+	}
+	s.claimed = extent.UnionAll(extents...).Clip(req.Shard.Keys)
+	return s, nil
+}
+
+// fail tells the store of a part that could not be read.
+func (s *scan) fail(ctx context.Context, p *store.Part, err error) error {
+	s.store.Fail(ctx, p, err)
+	if _, ok := errors.AsType[*part.CorruptError](err); ok {
+		return fmt.Errorf("%w; %w", err, errDamaged)
+	}
+	return err
+}
+
+// blocks returns the part's blocks on the scan's keys, and the keys that it answers for there.
+func (s *scan) blocks(p openPart) ([]part.Block, extent.Ranges) {
+	keys := s.keys.Intersect(p.Extent.Keys())
+	return slices.DeleteFunc(slices.Clone(p.reader.Footer().Blocks), func(b part.Block) bool { return !keys.Overlaps(b.Keys) }), keys
+}
+
+// limit cuts the scan short where its parts reach about budget rows. It returns
+// the last key, and the share of the parts' rows that is left in the scan.
+func (s *scan) limit(budget int64) (last extent.Key, share float64) {
+	var all []part.Block
+	for _, p := range s.parts {
+		blocks, _ := s.blocks(p)
+		all = append(all, blocks...)
+	}
+	slices.SortFunc(all, func(a, b part.Block) int { return a.Keys.Last.Compare(b.Keys.Last) })
+	var total int64
+	for _, b := range all {
+		before := total
+		if total += b.Rows + rowsPerSeries*b.Series; before < budget && budget <= total {
+			s.keys = s.keys.Intersect(extent.Ranges{{Last: b.Keys.Last}})
+		}
+	}
+	return s.keys[len(s.keys)-1].Last, float64(budget) / float64(max(total, budget))
+}
+
+// each visits every series that has rows from minT to maxT, in order, with the union of its copies.
+func (s *scan) each(ctx context.Context, minT, maxT int64, visit func(*rows.Series, *rows.Samples)) error {
+	// Oldest first, a series' copies mostly join up in order, and need no sorting.
+	slices.SortStableFunc(s.parts, func(a, b openPart) int { return cmp.Compare(a.MinTime, b.MinTime) })
+	var sources []source
+	for _, p := range s.parts {
+		if p.MaxTime < minT || maxT < p.MinTime {
+			continue
+		}
+		more, err := s.partSources(ctx, p)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		sources = append(sources, more...)
+	}
+	sources = append(sources, s.headSources()...)
+	slices.SortStableFunc(sources, func(a, b source) int { return rows.Compare(a.series, b.series) })
+	var one, all rows.Samples
+	for i, src := range sources {
+		if err := src.read(minT, maxT, &one); err != nil {
+			return err
+		}
+		all.AppendAll(&one)
+		if all.Len() > 0 && (i+1 == len(sources) || rows.Compare(src.series, sources[i+1].series) != 0) {
+			all.Normalize()
+			visit(src.series, &all)
+			all.Reset()
+		}
+	}
+	return nil
+}
+
+func (s *scan) headSources() []source {
+	var sources []source
+	for _, h := range s.heads {
+		for _, keys := range s.keys.Intersect(h.Extent.Keys()) {
+			for _, series := range h.SeriesIn(keys) {
+				sources = append(sources, source{series, func(minT, maxT int64, into *rows.Samples) error {
+					h.Read(series, minT, maxT, into)
+					return nil
+				}})
+			}
+		}
+	}
+	return sources
+}
+
+func (s *scan) partSources(ctx context.Context, p openPart) ([]source, error) {
+	var sources []source
+	blocks, keys := s.blocks(p)
+	for contents, err := range p.reader.Scan(blocks) {
+		if err != nil {
+			return nil, s.fail(ctx, p.Part, err)
+		}
+		for i := range contents.Len() {
+			if !keys.Contains(contents.Key(i)) {
+				continue
+			}
+			series, err := contents.Series(i)
+			if err != nil {
+				return nil, s.fail(ctx, p.Part, err)
+			}
+			sources = append(sources, source{series, func(minT, maxT int64, into *rows.Samples) error {
+				if err := contents.Samples(i, minT, maxT, into); err != nil {
+					return s.fail(ctx, p.Part, err)
+				}
+				return nil
+			}})
+		}
+	}
+	return sources, nil
+}

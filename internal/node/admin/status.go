@@ -1,0 +1,216 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// Status asks every node how it stands. It takes bounded time whatever is down.
+func (a *Admin) Status(ctx context.Context) Status { return a.takeCensus(ctx).status() }
+
+func (c *census) status() Status {
+	holes := c.holes()
+	s := Status{
+		Holes: len(holes.Holes), Doubts: len(holes.Doubts), Losses: len(holes.Accepted), Shards: len(c.table),
+		Control: c.controlStatus(), Nodes: c.nodeStatuses(),
+	}
+	for _, n := range s.Nodes {
+		s.Wants += n.Wants
+		s.Progress.BytesDone += n.Progress.BytesDone
+		s.Progress.BytesLeft += n.Progress.BytesLeft
+		s.Progress.BytesPerSecond += n.Progress.BytesPerSecond
+		s.Progress.ETASeconds = max(s.Progress.ETASeconds, n.Progress.ETASeconds)
+	}
+
+	var blockers tally
+	if s.Holes+s.Doubts > 0 {
+		s.Reasons = append(s.Reasons, fmt.Sprintf("%s and %s are open: see `stemma holes`",
+			count(s.Holes, "hole"), count(s.Doubts, "doubt")))
+	}
+	if o := c.overview; !c.table.Complete() && o != nil && !o.Formed && !o.Rebuilding {
+		s.Reasons = append(s.Reasons, control.Unformed)
+	} else if !c.table.Complete() {
+		s.Reasons = append(s.Reasons, "the cluster has not formed, or this node has not heard from control")
+	}
+	if bound := c.bound(); len(bound) > 0 {
+		s.Reasons = append(s.Reasons, fmt.Sprintf("control has yet to tell %s that its rebuild is over", inline(bound, maxInline)))
+	}
+	for _, r := range c.table {
+		if r.Move != nil {
+			s.Moves++
+			blockers.add(fmt.Sprintf("%s is handing over to %s", r.Move.Leaving, r.Move.Joining))
+		}
+		for _, m := range r.Members {
+			if m.For != "" {
+				s.StandIns++
+				blockers.add(fmt.Sprintf("%s stands in for %s", m.Node, m.For))
+			}
+			if seat := c.seat(m.Node, r); seat != nil {
+				s.OneCopy += seat.OneCopy
+			}
+		}
+		blockers.add(c.unconverged(r)...)
+	}
+	s.Reasons = shortened(append(s.Reasons, blockers.lines()...))
+	s.Converged, s.Warnings = len(s.Reasons) == 0, c.warnings()
+	return s
+}
+
+// bound returns the nodes that are up and bound by a testimony. Members or not, they may refuse requests.
+func (c *census) bound() (nodes []quorum.NodeID) {
+	for _, w := range c.nodes {
+		if w.err == nil && w.report.Bound {
+			nodes = append(nodes, w.ID)
+		}
+	}
+	return nodes
+}
+
+// unconverged says why a shard's members are not known to hold every saved row.
+// A member that cannot vouch is named alone, since its peers only echo it.
+func (c *census) unconverged(r *quorum.Record) []string {
+	var unfit, lagging []string
+	for _, m := range r.Members {
+		switch why, seat := c.unfit(m, r), c.seat(m.Node, r); {
+		case why != "":
+			unfit = append(unfit, why)
+		case seat.Converged:
+		case seat.Wants > 0:
+			lagging = append(lagging, fmt.Sprintf("%s lacks writes", m.Node))
+		default:
+			lagging = append(lagging, fmt.Sprintf("%s says: %s", m.Node, seat.Reason))
+		}
+	}
+	if len(unfit) > 0 {
+		return unfit
+	}
+	return lagging
+}
+
+// unfit says why a member cannot vouch for the shard, or returns "".
+func (c *census) unfit(m quorum.Member, r *quorum.Record) string {
+	switch seat := c.seat(m.Node, r); {
+	case m.Forgotten:
+		return fmt.Sprintf("%s is forgotten and not yet replaced", m.Node)
+	case c.down[m.Node]:
+		return fmt.Sprintf("%s is down", m.Node)
+	case seat == nil || seat.Record.Epoch != r.Epoch:
+		return fmt.Sprintf("%s has not taken up the newest record", m.Node)
+	case !seat.Proven:
+		return fmt.Sprintf("%s is not proven", m.Node)
+	case m.Forgetful: // a second loss would be a doubt
+		return fmt.Sprintf("control has yet to note that %s has recovered", m.Node)
+	}
+	return ""
+}
+
+func (c *census) nodeStatuses() []NodeStatus {
+	nodes := make([]NodeStatus, len(c.nodes))
+	byID := make(map[quorum.NodeID]*NodeStatus, len(nodes))
+	for i, w := range c.nodes {
+		nodes[i], byID[w.ID] = w.status(), &nodes[i]
+	}
+	if c.overview != nil {
+		for _, o := range c.overview.Nodes {
+			if n := byID[o.Node.ID]; n != nil {
+				n.Draining = o.Draining
+			}
+		}
+	}
+	for _, r := range c.table {
+		holders := r.Holders()
+		if r.Move != nil && !slices.Contains(holders, r.Move.Joining) {
+			holders = append(holders, r.Move.Joining)
+		}
+		for _, id := range holders {
+			if n := byID[id]; n != nil {
+				c.addShard(n, r)
+			}
+		}
+	}
+	for i := range nodes {
+		if p := &nodes[i].Progress; p.BytesPerSecond > 0 {
+			p.ETASeconds = float64(p.BytesLeft) / float64(p.BytesPerSecond)
+		}
+	}
+	return nodes
+}
+
+func (w witness) status() NodeStatus {
+	n := NodeStatus{ID: w.ID, Zone: w.Zone, URL: w.URL}
+	if w.err != nil {
+		n.Error = w.err.Error()
+		return n
+	}
+	r := w.report
+	n.Up, n.Proven = true, r.Registered
+	n.Parts, n.Bytes, n.Claims, n.RepairBytesIn = r.Parts, r.Bytes, r.Claims, r.BytesIn
+	n.FreeBytes, n.TotalBytes, n.DiskError, n.Quarantined = r.FreeBytes, r.TotalBytes, r.DiskError, r.Quarantined
+	n.Progress = Progress{BytesDone: r.Healed, BytesPerSecond: r.Rate}
+	for _, s := range r.Shards {
+		n.Wants, n.Holes = n.Wants+s.Wants, n.Holes+len(s.Holes)
+		n.Proven = n.Proven && (s.Proven || s.Record.Member(w.ID) == nil)
+	}
+	return n
+}
+
+// addShard counts a shard that involves the node toward its status.
+func (c *census) addShard(n *NodeStatus, r *quorum.Record) {
+	if r.Member(n.ID) == nil && !r.Joining(n.ID) {
+		n.Former++
+		return
+	}
+	n.Shards++
+	seat := c.seat(n.ID, r)
+	if seat == nil || seat.Wants <= len(seat.Holes) {
+		return
+	}
+	fullest := seat.Bytes
+	for _, holder := range r.Holders() {
+		if peer := c.seat(holder, r); peer != nil {
+			fullest = max(fullest, peer.Bytes)
+		}
+	}
+	n.Progress.BytesLeft += fullest - seat.Bytes
+}
+
+func (c *census) controlStatus() ControlStatus {
+	if c.overview == nil {
+		return ControlStatus{Error: c.controlErr.Error()}
+	}
+	o := c.overview
+	return ControlStatus{
+		Up: true, Active: o.Active, Rebuilding: o.Rebuilding, Absent: o.Absent, Braked: o.Braked, Unsteady: o.Unsteady, BulkBytesPerSecond: o.BulkBytesPerSecond,
+	}
+}
+
+// tally counts the shards that share a complaint.
+type tally struct {
+	complaints []string // in order of first appearance
+	shards     map[string]int
+}
+
+func (t *tally) add(complaints ...string) {
+	if t.shards == nil {
+		t.shards = map[string]int{}
+	}
+	for _, complaint := range complaints {
+		if t.shards[complaint]++; t.shards[complaint] == 1 {
+			t.complaints = append(t.complaints, complaint)
+		}
+	}
+}
+
+// lines returns the complaints, the most widespread first.
+func (t *tally) lines() []string {
+	lines := slices.Clone(t.complaints)
+	slices.SortStableFunc(lines, func(a, b string) int { return t.shards[b] - t.shards[a] })
+	for i, complaint := range lines {
+		lines[i] = fmt.Sprintf("%s (%s)", complaint, count(t.shards[complaint], "shard"))
+	}
+	return lines
+}

@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// OkToStop says whether the nodes, and all those of the zone if one is named, can
+// stop together. It reserves nothing, so stop one group at a time.
+func (a *Admin) OkToStop(ctx context.Context, nodes []quorum.NodeID, zone string) (StopCheck, error) {
+	stopping := slices.Clone(nodes)
+	for _, id := range nodes {
+		if _, err := a.resolve(id); err != nil {
+			return StopCheck{}, err
+		}
+	}
+	if zone != "" {
+		for _, n := range a.nodes() {
+			if n.Zone == zone {
+				stopping = append(stopping, n.ID)
+			}
+		}
+		if len(stopping) == len(nodes) {
+			return StopCheck{}, refuse(http.StatusNotFound, "the cluster has no zone %q", zone)
+		}
+	}
+	if len(stopping) == 0 || slices.Contains(stopping, "") {
+		return StopCheck{}, refuse(http.StatusBadRequest, "name a node or a zone")
+	}
+	c := a.takeCensus(ctx)
+	if c.overview == nil { // the census does not wait for control, and this decision should
+		c.overview, c.controlErr = a.survey(ctx)
+	}
+	return c.okToStop(sortedSet(stopping)), nil
+}
+
+// okToStop requires that every shard that involves a stopping node keeps two
+// members that count, are proven and lack nothing.
+func (c *census) okToStop(stopping []quorum.NodeID) StopCheck {
+	var reasons []string
+	if c.overview == nil {
+		reasons = append(reasons, fmt.Sprintf("control is down, and no node can start without it: %v", c.controlErr))
+	} else if c.overview.Rebuilding {
+		reasons = append(reasons, "control is being rebuilt from the nodes, and no node can start until it is")
+	}
+	if !c.table.Complete() {
+		reasons = append(reasons, "the cluster has not formed")
+	}
+	var blockers tally
+	for _, r := range c.table {
+		if slices.ContainsFunc(stopping, r.Involves) {
+			blockers.add(c.shortOfQuorum(r, stopping)...)
+		}
+	}
+	reasons = shortened(append(reasons, blockers.lines()...))
+	return StopCheck{OK: len(reasons) == 0, Nodes: stopping, Reasons: reasons}
+}
+
+// shortOfQuorum says why fewer than two whole members would remain, or returns nil.
+func (c *census) shortOfQuorum(r *quorum.Record, stopping []quorum.NodeID) []string {
+	var (
+		stopped []quorum.NodeID
+		reasons []string
+	)
+	// While a member is away no check converges, and the lack of wants has to do.
+	checked := !slices.ContainsFunc(r.Members[:], func(m quorum.Member) bool { return c.unfit(m, r) != "" })
+	for _, m := range r.Members {
+		switch seat := c.seat(m.Node, r); {
+		case slices.Contains(stopping, m.Node):
+			stopped = append(stopped, m.Node)
+		case c.unfit(m, r) != "":
+			reasons = append(reasons, c.unfit(m, r))
+		case !r.Counts(m.Node):
+			reasons = append(reasons, fmt.Sprintf("%s is handing over to %s", m.Node, r.Move.Joining))
+		case checked && !seat.Converged, !checked && seat.Wants > 0:
+			reasons = append(reasons, fmt.Sprintf("%s is still healing", m.Node))
+		}
+	}
+	if len(stopped) > 1 {
+		slices.Sort(stopped)
+		return []string{fmt.Sprintf("%s and %s are members together", stopped[0], stopped[1])}
+	}
+	if quorum.Replicas-len(stopped)-len(reasons) >= 2 {
+		return nil
+	}
+	return reasons
+}

@@ -1,0 +1,296 @@
+package admin
+
+import (
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+// This file is the JSON of /admin/v1. Fields may be added, but keep their names.
+
+// Status is the whole cluster, as one node found it.
+type Status struct {
+	// Converged says that every shard's three members are up and proven, none is
+	// a stand-in, each durably holds every row saved before the call, and no hole
+	// or doubt is open. Accepted losses do not count against it.
+	Converged bool `json:"converged"`
+	// Reasons says why not, gravest first. Long lists are cut short.
+	Reasons []string `json:"reasons"`
+	// Warnings name what puts rows or balance at risk, converged or not.
+	Warnings []string `json:"warnings"`
+	Wants    int      `json:"wants"`
+	// OneCopy counts the wants that only one live node can supply.
+	OneCopy  int `json:"one_copy"`
+	Holes    int `json:"holes"`
+	Doubts   int `json:"doubts"`
+	Losses   int `json:"accepted_losses"`
+	Shards   int `json:"shards"`
+	Moves    int `json:"moves"`
+	StandIns int `json:"stand_ins"`
+
+	Progress Progress      `json:"progress"`
+	Control  ControlStatus `json:"control"`
+	Nodes    []NodeStatus  `json:"nodes"`
+}
+
+// Progress estimates the copying that is left, from the sizes of the replicas
+// that lack nothing and the recent rate.
+type Progress struct {
+	BytesDone      int64 `json:"bytes_done"`
+	BytesLeft      int64 `json:"bytes_left"`
+	BytesPerSecond int64 `json:"bytes_per_second"`
+	// ETASeconds is absent if nothing is left, or nothing is being copied.
+	ETASeconds float64 `json:"eta_seconds,omitempty"`
+}
+
+// ControlStatus is what the control plane said, at most a second ago.
+type ControlStatus struct {
+	Up         bool   `json:"up"`
+	Error      string `json:"error,omitempty"`
+	Active     string `json:"active,omitempty"`
+	Rebuilding bool   `json:"rebuilding"`
+	// Absent lists the nodes that a rebuild has yet to hear.
+	Absent             []quorum.NodeID `json:"absent,omitempty"`
+	Braked             bool            `json:"braked"`
+	Unsteady           bool            `json:"unsteady"`
+	BulkBytesPerSecond int64           `json:"bulk_bytes_per_second"`
+}
+
+// NodeStatus is one node. If it is not up, only the cluster's view of it is filled in.
+type NodeStatus struct {
+	ID    quorum.NodeID `json:"id"`
+	Zone  string        `json:"zone"`
+	URL   string        `json:"url"`
+	Up    bool          `json:"up"`
+	Error string        `json:"error,omitempty"`
+	// Proven says that it is up, and proven in every shard of which it is a member.
+	Proven   bool `json:"proven"`
+	Draining bool `json:"draining"`
+	// Shards counts those of which it is a member or the joiner, and Former those
+	// whose rows it has yet to release.
+	Shards int `json:"shards"`
+	Former int `json:"former"`
+
+	Parts         int      `json:"parts"`
+	Bytes         int64    `json:"bytes"`
+	Claims        int      `json:"claims"`
+	Wants         int      `json:"wants"`
+	Holes         int      `json:"holes"`
+	RepairBytesIn int64    `json:"repair_bytes_in"`
+	Progress      Progress `json:"progress"`
+
+	FreeBytes  int64  `json:"free_bytes"`
+	TotalBytes int64  `json:"total_bytes"`
+	DiskError  string `json:"disk_error,omitempty"`
+	// Quarantined names damaged part files that are being kept. A long list is cut short.
+	Quarantined []lineage.PartID `json:"quarantined,omitempty"`
+}
+
+// Parts is one node's parts, by day and then by key.
+type Parts struct {
+	Node  quorum.NodeID `json:"node"`
+	Parts []Part        `json:"parts"`
+}
+
+// PartState says what has become of a part on one node.
+type PartState string
+
+// The states of a part.
+const (
+	Live        PartState = "live"
+	Quarantined PartState = "quarantined" // damaged; its file is kept
+	Lost        PartState = "lost"        // damaged or missing, and not yet made good
+	Replaced    PartState = "replaced"    // only an ancestor now
+	Foreign     PartState = "foreign"     // made on another node, and known from its chain
+)
+
+// Part is one part.
+type Part struct {
+	ID      lineage.PartID `json:"id"`
+	State   PartState      `json:"state"`
+	Cause   string         `json:"cause,omitempty"` // of its quarantine
+	File    string         `json:"file"`
+	Day     extent.Day     `json:"day"`
+	Keys    extent.Range   `json:"keys"`
+	Extent  extent.Extent  `json:"extent"`
+	MinTime time.Time      `json:"min_time,omitzero"`
+	MaxTime time.Time      `json:"max_time,omitzero"`
+	Rows    int64          `json:"rows"`
+	Series  int64          `json:"series"`
+	Bytes   int64          `json:"bytes"`
+}
+
+// Lineage is a part's ancestors and descendants, across replicas.
+type Lineage struct {
+	Part     lineage.PartID `json:"part"`
+	Day      extent.Day     `json:"day"`
+	Extent   extent.Extent  `json:"extent"`
+	Replicas []Family       `json:"replicas"`
+}
+
+// Family is how one node came by the rows of a part, which it may never have had.
+type Family struct {
+	Node  quorum.NodeID `json:"node"`
+	Error string        `json:"error,omitempty"`
+	// Claims lead from the roots to the part and to the live parts that have its rows.
+	Claims []lineage.Claim `json:"claims"`
+	// Parts are the outputs of Claims, in order.
+	Parts []Relative `json:"parts"`
+	// Missing is the share of the part that the node does not hold.
+	Missing extent.Extent `json:"missing"`
+}
+
+// Relative is one part of a Family.
+type Relative struct {
+	ID     lineage.PartID `json:"id"`
+	State  PartState      `json:"state"`
+	Extent extent.Extent  `json:"extent"`
+	// Covers says that it is one of the live parts that together stand in for the part.
+	Covers bool `json:"covers"`
+}
+
+// Holes is everything that the cluster may have lost.
+type Holes struct {
+	Holes    []Hole  `json:"holes"`
+	Doubts   []Doubt `json:"doubts"`
+	Accepted []Loss  `json:"accepted"`
+	// Silent lists the nodes that did not answer. Their shards may have more holes.
+	Silent []quorum.NodeID `json:"silent"`
+}
+
+// Hole is writes that may have been saved, and that no holder has. Its ID changes if it does.
+type Hole struct {
+	ID      string           `json:"id"`
+	Shard   extent.Range     `json:"shard"`
+	Day     extent.Day       `json:"day"`
+	Extent  extent.Extent    `json:"extent"`
+	Writes  int64            `json:"writes"`
+	From    time.Time        `json:"from"`
+	To      time.Time        `json:"to"`
+	Tenants []string         `json:"tenants"`
+	Cause   string           `json:"cause"`
+	Parts   []lineage.PartID `json:"parts"`
+	Answers []Answer         `json:"answers"`
+	Next    []Step           `json:"next"`
+}
+
+// Answer is what one holder said of a hole: "absent" or "damaged".
+type Answer struct {
+	Node    quorum.NodeID `json:"node"`
+	Verdict string        `json:"verdict"`
+}
+
+// Step is something that an operator can do next.
+type Step struct {
+	Why     string `json:"why"`
+	Command string `json:"command"`
+}
+
+// Doubt says that writes with rows up to a time may be saved, and yet known to no member.
+type Doubt struct {
+	ID     string         `json:"id"`
+	Shards []extent.Range `json:"shards"`
+	// Halts says that the shards take no writes, and that the doubt has no end until it is accepted.
+	Halts   bool            `json:"halts"`
+	To      time.Time       `json:"to,omitzero"`
+	Tenants []string        `json:"tenants"`
+	Cause   string          `json:"cause"`
+	Nodes   []quorum.NodeID `json:"nodes"`
+	Next    []Step          `json:"next"`
+}
+
+// Loss is a hole or a doubt that has been accepted.
+type Loss struct {
+	// ID is the hole's or the doubt's, in the reply to accepting it.
+	ID     string       `json:"id,omitempty"`
+	Shard  extent.Range `json:"shard"`
+	From   time.Time    `json:"from"`
+	To     time.Time    `json:"to,omitzero"`
+	Writes int64        `json:"writes"` // zero for a doubt, where nobody knows
+	Reason string       `json:"reason"`
+	At     time.Time    `json:"at,omitzero"`
+}
+
+// AcceptRequest names the holes and doubts to give up on.
+type AcceptRequest struct {
+	IDs    []string
+	All    bool
+	Reason string
+	DryRun bool
+	// From and To narrow doubts to when rows may have been lost. Left zero, a
+	// doubt keeps its whole range.
+	From, To time.Time
+}
+
+// Accepted lists the losses that were accepted, or that would have been.
+type Accepted struct {
+	DryRun bool   `json:"dry_run"`
+	Losses []Loss `json:"accepted"`
+}
+
+// StopCheck says whether nodes can stop without a refused request or a row left on one copy.
+type StopCheck struct {
+	OK      bool            `json:"ok"`
+	Nodes   []quorum.NodeID `json:"nodes"`
+	Reasons []string        `json:"reasons"`
+}
+
+// Verification is the progress of a comparison of replicas, and at last its result.
+type Verification struct {
+	Done bool `json:"done"`
+	// OK says that it is done, and that every member of every shard has every row.
+	OK bool `json:"ok"`
+	// Fraction runs from 0 to 1.
+	Fraction float64 `json:"fraction"`
+	Shards   int     `json:"shards"`
+	Rows     int64   `json:"rows"` // counting each once, not once a replica
+	// Problems is set once done. Long lists are cut short.
+	Problems []Problem `json:"problems"`
+}
+
+// ProblemKind classifies a Problem.
+type ProblemKind string
+
+// The kinds of problem.
+const (
+	// Mismatch: the node's index claims writes whose rows it lacks. Repair will not notice.
+	Mismatch ProblemKind = "mismatch"
+	// Behind: the node lacks rows and knows it. Repair should bring them.
+	Behind ProblemKind = "behind"
+	// Damaged: a part failed its checksum. The node has been told, and repairs it.
+	Damaged ProblemKind = "damaged"
+	// Missing: no replica has the rows. It is a hole.
+	Missing ProblemKind = "missing"
+	// Unchecked: the comparison could not be made.
+	Unchecked ProblemKind = "unchecked"
+)
+
+// Problem is one node's shortfall in one shard on one day.
+type Problem struct {
+	Kind  ProblemKind   `json:"kind"`
+	Node  quorum.NodeID `json:"node,omitempty"`
+	Shard extent.Range  `json:"shard"`
+	Day   extent.Day    `json:"day,omitzero"`
+	Rows  int64         `json:"rows"`
+	// Detail is one of the missing rows, or the error.
+	Detail string `json:"detail"`
+}
+
+// Done is the reply to a request that changes something.
+type Done struct {
+	Node    quorum.NodeID `json:"node,omitempty"`
+	Message string        `json:"message"`
+	// Scrub is what a scrub found.
+	Scrub *store.ScrubReport `json:"scrub,omitempty"`
+}
+
+// Error is a failed request.
+type Error struct {
+	Code    int    `json:"-"` // the HTTP status
+	Message string `json:"error"`
+}
+
+func (e *Error) Error() string { return e.Message }

@@ -1,0 +1,138 @@
+package admin_test
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// play runs a story on a simulated cluster whose nodes scan a few series at a time.
+func play(t *testing.T, seed uint64, settings sim.Settings, story func(*sim.Cluster)) {
+	_, err := sim.Play(seed, settings, sim.Options{}, func(c *sim.Cluster) {
+		for _, h := range c.Hosts {
+			h.Node.Admin.SetScanRows(300)
+		}
+		story(c)
+	})
+	require.NoError(t, err, "seed %d", seed)
+}
+
+func verify(t *testing.T, via *sim.Host) (v admin.Verification) {
+	require.NoError(t, via.Do(func(ctx context.Context, n *node.Node) error {
+		v = n.Admin.Verify(ctx, nil)
+		return nil
+	}))
+	return v
+}
+
+func TestVerifyCountsEachRowOnceWhateverTheShapes(t *testing.T) {
+	play(t, 1, sim.PlainSettings(), func(c *sim.Cluster) {
+		a, b, _ := c.Members()
+		for range 5 {
+			scrape := c.Scrape()
+			require.NoError(t, c.Write(a, scrape))
+			require.NoError(t, a.Flush())
+			require.NoError(t, c.Write(b, scrape)) // a client's retry
+			c.Sleep(time.Second)
+		}
+		require.NoError(t, b.Flush())
+		var v admin.Verification
+		var fractions []float64
+		require.NoError(t, a.Do(func(ctx context.Context, n *node.Node) error {
+			v = n.Admin.Verify(ctx, func(v admin.Verification) { fractions = append(fractions, v.Fraction) })
+			return nil
+		}))
+		require.Empty(t, v.Problems)
+		require.EqualValues(t, 5*len(c.Series), v.Rows)
+		require.IsNonDecreasing(t, fractions)
+		require.Greater(t, len(slices.Compact(fractions)), 4, "progress moves within a shard")
+	})
+}
+
+func TestVerifyRaisesNoAlarmThroughIngestMergesSplitsAndMoves(t *testing.T) {
+	settings := sim.PlainSettings()
+	settings.Nodes, settings.Tenants, settings.SeriesPerTenant, settings.Readers = 5, 2, 15, 0
+	settings.Rest, settings.LateChance, settings.MaxLate, settings.Network.Delay = 50*time.Millisecond, 0.2, 30*time.Hour, 20*time.Millisecond
+	settings.Tuning.FlushInterval, settings.Tuning.CompactInterval, settings.Tuning.MaxPartBytes = time.Second, time.Second, 3000
+	settings.Policy.Settle, settings.Policy.SplitRowsPerSecond = time.Second, 10
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			play(t, seed, settings, func(c *sim.Cluster) {
+				defer c.StartClients()()
+				for round := range 4 {
+					c.Sleep(time.Second)
+					require.NoError(t, c.Drain(c.Hosts[4].ID, round%2 == 1))
+					require.Empty(t, verify(t, c.Hosts[round]).Problems)
+				}
+			})
+		})
+	}
+}
+
+// TestVerifyFindsAnIndexThatLies commits one write id with different rows on
+// different replicas. Their indexes agree, so nothing else can notice.
+func TestVerifyFindsAnIndexThatLies(t *testing.T) {
+	play(t, 1, sim.PlainSettings(), func(c *sim.Cluster) {
+		a, b, liar := c.Members()
+		now := c.World.Now().UnixMilli()
+		series := rows.NewSeries("stranger", c.Series[0].Labels)
+		commit := func(h *sim.Host, values ...float64) {
+			batch := &rows.Batch{}
+			for i, value := range values {
+				batch.Add(series, now+int64(i), math.Float64bits(value), "")
+			}
+			write := rows.Write{ID: extent.WriteID{Stream: 1, Seq: 1}, Keys: c.Table().At(series.Key).Keys, Day: extent.DayOf(now), Batch: batch.Pack()}
+			require.NoError(t, h.Do(func(ctx context.Context, n *node.Node) error {
+				done := n.Store.Append([]rows.Write{write})
+				h.Process.Wait(ctx, done.Done(), sched.Forever)
+				return done.Err()
+			}))
+		}
+		commit(liar, 1)
+		commit(a, 1, 2, 3)
+		commit(b, 1, 2, 3)
+		require.True(t, c.Status(a).Converged)
+
+		for range 2 { // in memory, and then in parts
+			v := verify(t, b)
+			require.False(t, v.OK)
+			require.Len(t, v.Problems, 1)
+			problem := v.Problems[0]
+			require.Equal(t, []any{admin.Mismatch, liar.ID, int64(2)}, []any{problem.Kind, problem.Node, problem.Rows})
+			require.Contains(t, problem.Detail, `tenant "stranger"`)
+			require.Contains(t, problem.Detail, time.UnixMilli(now+1).UTC().Format(time.RFC3339Nano))
+			for _, h := range c.Hosts {
+				require.NoError(t, h.Flush())
+			}
+		}
+	})
+}
+
+func TestVerifyTellsAReplicaThatIsBehindFromOneThatLies(t *testing.T) {
+	play(t, 1, sim.PlainSettings(), func(c *sim.Cluster) {
+		a, _, full := c.Members()
+		full.Disk.SetFaults(simdisk.Faults{WriteError: 1})
+		require.NoError(t, c.Write(a, c.Scrape()))
+		v := verify(t, a)
+		require.Len(t, v.Problems, 1)
+		require.Equal(t, []any{admin.Behind, full.ID}, []any{v.Problems[0].Kind, v.Problems[0].Node})
+
+		full.Disk.SetFaults(simdisk.Faults{})
+		c.Settle()
+		require.True(t, verify(t, a).OK)
+	})
+}

@@ -1,0 +1,51 @@
+package admin
+
+import (
+	"fmt"
+
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// warnings says what the cluster cannot put right by itself, or has not yet.
+func (c *census) warnings() []string {
+	return shortened(append(c.crampedNodes(), c.sharedZones()...))
+}
+
+func (c *census) crampedNodes() []string {
+	var cramped []quorum.NodeID
+	for _, w := range c.nodes {
+		if w.err == nil && (placement.Node{FreeBytes: w.report.FreeBytes, TotalBytes: w.report.TotalBytes}).Cramped() {
+			cramped = append(cramped, w.ID)
+		}
+	}
+	if len(cramped) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("under 10%% of the disk is free on %d of %s (%s), so no shard moves there for balance or a drain: add space or nodes",
+		len(cramped), count(len(c.nodes), "node"), inline(cramped, maxInline))}
+}
+
+// sharedZones counts, for each zone, the shards that would lose their quorum with it.
+// A cluster that is all in one zone was not built to outlive it.
+func (c *census) sharedZones() []string {
+	zones, several := make(map[quorum.NodeID]string, len(c.nodes)), false
+	for _, w := range c.nodes {
+		zones[w.ID], several = w.Zone, several || w.Zone != c.nodes[0].Zone
+	}
+	if !several {
+		return nil
+	}
+	var shared tally
+	for _, r := range c.table {
+		seats := map[string]int{}
+		for _, m := range r.Members {
+			if zone, known := zones[m.Node]; known {
+				if seats[zone]++; seats[zone] == 2 {
+					shared.add(fmt.Sprintf("two members share zone %q, whose loss would stop their writes and queries", zone))
+				}
+			}
+		}
+	}
+	return shared.lines()
+}

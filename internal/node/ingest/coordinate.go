@@ -1,0 +1,195 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+var errNoRoom = errors.New("overloaded: no new series while the node's memory is near the limit set by --memory-bytes")
+
+// coordination is a write that this node coordinates. It is saved once the
+// node's own commit and one peer's have succeeded (rule 4).
+type coordination struct {
+	store *store.Store
+	// write has no rows, so that it does not keep them in memory.
+	write rows.Write
+	own   *store.Commit
+	// decided is closed at the first peer's ack, or when no peer is left to give one.
+	decided chan struct{}
+
+	mu       sync.Mutex
+	waiting  int
+	acked    bool
+	refusals []error
+}
+
+// coordinate starts a write at rec's epoch. It does not block.
+func (r *Router) coordinate(rec *quorum.Record, day extent.Day, batch *rows.Packed) (*coordination, error) {
+	// Only here does a refusal save work. A replica that refused would have to fetch the rows later.
+	if !r.cfg.Table.Welcomes(batch.Series) {
+		return nil, errNoRoom
+	}
+	c := &coordination{store: r.cfg.Store, decided: make(chan struct{})}
+	var replicas []*replica
+	for _, n := range rec.Voters() {
+		if n != r.view.Self() {
+			replicas = append(replicas, r.peer(n).replica)
+		}
+	}
+	c.waiting = len(replicas)
+	return c, r.view.Admit(rec, func() {
+		r.streams.Lock()
+		defer r.streams.Unlock()
+		write := rows.Write{ID: r.nextID(cell{rec.Keys, day}), Keys: rec.Keys, Day: day, Batch: batch}
+		c.write = rows.Write{ID: write.ID, Keys: write.Keys, Day: day}
+		// The write takes its place in the log before any peer can have it (rule 5).
+		c.own = r.commit(write)
+		r.coordinated.Inc()
+		if !ended(c.own) || c.own.Err() == nil {
+			r.spread(&parcel{record: rec, write: write, done: c.answered}, replicas)
+		}
+	})
+}
+
+// spread sends a write to the other members. Stopped links are passed over, unless all are stopped.
+func (r *Router) spread(p *parcel, replicas []*replica) {
+	send := (*replica).insist
+	if slices.ContainsFunc(replicas, func(to *replica) bool { return !to.stopped.Load() }) {
+		send = (*replica).offer
+	}
+	for _, to := range replicas {
+		if err := send(to, p); err != nil {
+			r.dropped.Inc()
+			p.done(err)
+		}
+	}
+}
+
+func (r *Router) commit(write rows.Write) *store.Commit {
+	r.rowsCommitted.Add(float64(write.Batch.Len()))
+	if r.cfg.OnCommit != nil {
+		r.cfg.OnCommit(write)
+	}
+	return r.cfg.Store.Append([]rows.Write{write})
+}
+
+// ended reports whether a commit's outcome is known already.
+func ended(c *store.Commit) bool {
+	select {
+	case <-c.Done():
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *coordination) answered(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.acked {
+		return
+	}
+	c.waiting--
+	c.acked = err == nil
+	c.refusals = append(c.refusals, err)
+	if !c.acked && c.waiting == 0 {
+		c.store.Abandon(c.write) // rule 12
+	}
+	if c.acked || c.waiting == 0 {
+		close(c.decided)
+	}
+}
+
+// saved waits for the write's outcome.
+func (r *Router) saved(ctx context.Context, c *coordination) error {
+	if none := c.write; none.ID.Seq == 1 {
+		none.ID.Seq = 0
+		_ = c.store.Promise(none) // without it, a start abandons nothing of the new stream
+	}
+	if err := r.committed(ctx, c.own); err != nil {
+		c.store.Abandon(c.write) // rule 12: a peer may have it
+		return fmt.Errorf("%s: %w", r.view.Self(), err)
+	}
+	if !r.rt.Wait(ctx, c.decided, sched.Forever) {
+		return errors.New("no second replica committed in time")
+	}
+	c.mu.Lock()
+	acked, refusal := c.acked, errors.Join(c.refusals...)
+	c.mu.Unlock()
+	if acked {
+		return c.store.Promise(c.write)
+	}
+	r.learn(refusal)
+	return refusal
+}
+
+func (r *Router) committed(ctx context.Context, c *store.Commit) error {
+	if !r.rt.Wait(ctx, c.Done(), sched.Forever) || (c.Err() == nil && r.view.AwaitStored(ctx) != nil) {
+		return errors.New("the disk did not commit in time")
+	}
+	return c.Err()
+}
+
+// learn adopts the newer records that a rejection carries, and reports whether it had any.
+func (r *Router) learn(err error) bool {
+	stale, ok := errors.AsType[*quorum.StaleError](err)
+	if ok {
+		r.view.Adopt(stale.Records...)
+	}
+	return ok
+}
+
+func (r *Router) serveForward(ctx context.Context, msg *shipment) (*receipt, error) {
+	parcels, err := r.receive(rpc.Caller(ctx), msg)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := r.rt.WithTimeout(ctx, replicateTimeout)
+	defer cancel()
+	started := make([]*coordination, len(parcels))
+	errs := make([]error, len(parcels))
+	for i, p := range parcels {
+		started[i], errs[i] = r.coordinate(p.record, p.write.Day, p.write.Batch)
+	}
+	answer := &receipt{}
+	for i, err := range errs {
+		if err == nil {
+			err = r.saved(ctx, started[i])
+		}
+		answer.fail(i, err)
+	}
+	return answer, nil
+}
+
+func (r *Router) serveReplicate(ctx context.Context, msg *shipment) (*receipt, error) {
+	parcels, err := r.receive(rpc.Caller(ctx), msg)
+	if err != nil {
+		return nil, err
+	}
+	commits := make([]*store.Commit, len(parcels))
+	errs := make([]error, len(parcels))
+	for i, p := range parcels {
+		errs[i] = r.view.Admit(p.record, func() { commits[i] = r.commit(p.write) })
+	}
+	answer := &receipt{}
+	for i, err := range errs {
+		if err == nil {
+			err = r.committed(ctx, commits[i])
+		}
+		answer.fail(i, err)
+	}
+	if msg.Gap || len(answer.Failures) > 0 {
+		r.cfg.Missed(rpc.Caller(ctx))
+	}
+	return answer, nil
+}

@@ -1,0 +1,164 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// A write is hedged once it has taken hedgeFactor times the usual, within these bounds.
+	hedgeFactor   = 6
+	minHedgeDelay = 15 * time.Millisecond
+	maxHedgeDelay = time.Second
+	// One hedge is earned by every writesPerHedge writes, and at most hedgeBurst are
+	// kept, so that hedging cannot start an overload. Without one, or in an overload, a write leaves only a node that is stuck.
+	writesPerHedge = 20
+	hedgeBurst     = 20
+	// pingPatience is the least time that a member has to answer a ping before it counts as silent.
+	pingPatience = 100 * time.Millisecond
+)
+
+// hedging is the delay and the budget for handing a write to a second node.
+type hedging struct {
+	// linger is how long the first may hold the write on purpose.
+	linger time.Duration
+
+	mu    sync.Mutex
+	usual time.Duration // a moving average of the time to save
+	spent int           // in writes
+}
+
+func (h *hedging) observe(took time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.usual += (took - h.usual) / 32
+	h.spent = max(h.spent-1, 0)
+}
+
+func (h *hedging) delay() time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return min(max(hedgeFactor*h.usual, 2*h.linger+minHedgeDelay), maxHedgeDelay)
+}
+
+func (h *hedging) spend() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.spent >= hedgeBurst*writesPerHedge {
+		return false
+	}
+	h.spent += writesPerHedge
+	return true
+}
+
+// attempt is a write in the hands of one node.
+type attempt struct {
+	node quorum.NodeID
+	// own is this node's commit, if it is the coordinator.
+	own *store.Commit
+}
+
+// race hands a write to one node after another until one has saved it: to the next at once when
+// one fails, and as well when one is slow. hand must not block. It fails, or has report called once.
+func (r *Router) race(ctx context.Context, h *hedging, untried []quorum.NodeID, hand func(a *attempt, report func(error)) error) error {
+	type outcome struct {
+		err   error
+		began time.Duration
+	}
+	outcomes, arrived := make(chan outcome, len(untried)), make(chan struct{}, len(untried))
+	var (
+		errs []error
+		last attempt
+	)
+	for running := 0; len(untried) > 0 || running > 0; {
+		if len(untried) > 0 {
+			last, untried, running = attempt{node: untried[0]}, untried[1:], running+1
+			began := r.rt.Uptime()
+			report := func(err error) {
+				outcomes <- outcome{err, began}
+				arrived <- struct{}{}
+			}
+			if err := hand(&last, report); err != nil {
+				report(err)
+			}
+		}
+		if !r.awaitOrHedge(ctx, h, arrived, last, len(untried) > 0) {
+			if ctx.Err() != nil {
+				return errors.Join(append(errs, errors.New("no coordinator answered in time"))...)
+			}
+			r.hedges.Inc()
+			continue
+		}
+		running--
+		o := <-outcomes // sent before arrived, so this does not block
+		if o.err == nil {
+			// The wait for a node that was left does not count, or each hedge would delay the next.
+			h.observe(r.rt.Uptime() - o.began)
+			return nil
+		}
+		if r.learn(o.err) {
+			return o.err
+		}
+		errs = append(errs, o.err)
+	}
+	return errors.Join(errs...)
+}
+
+// awaitOrHedge reports true when an outcome has arrived, and false when it is time to hedge or ctx has ended.
+func (r *Router) awaitOrHedge(ctx context.Context, h *hedging, arrived <-chan struct{}, last attempt, mayHedge bool) bool {
+	for delay, again := h.delay(), false; mayHedge; delay, again = max(delay, pingPatience), true {
+		if r.rt.Wait(ctx, arrived, delay) {
+			return true
+		}
+		if last.own != nil && ended(last.own) {
+			break // it waits for either peer's commit, and so would any other coordinator
+		}
+		if ctx.Err() != nil || (!r.admission.isSlow() && h.spend()) || (again && r.isStuck(last, delay)) {
+			return false
+		}
+		if last.node != r.view.Self() {
+			r.peer(last.node).forwarding.ping()
+		}
+	}
+	return r.rt.Wait(ctx, arrived, sched.Forever)
+}
+
+// isStuck tells a fault, which needs no budget to be left, from an overload: this node's
+// disk stalls while other writes are quick, or a peer has left even a ping unanswered.
+func (r *Router) isStuck(a attempt, waited time.Duration) bool {
+	if a.own != nil {
+		return !r.admission.isSlow()
+	}
+	silence, _ := r.endpoint.Silence(a.node)
+	return silence >= waited
+}
+
+// inTurn orders a shard's voters. Routers start from the same one, so that a shard's
+// labels cross few links and its writes coalesce; shards differ in which.
+func inTurn(rec *quorum.Record) []quorum.NodeID {
+	const scatter = 0x9e3779b97f4a7c15 // Fibonacci hashing
+	voters := rec.Voters()
+	first := int((rec.Keys.First.Hi ^ rec.Keys.First.Lo) * scatter >> 32 % uint64(len(voters)))
+	return slices.Concat(voters[first:], voters[:first])
+}
+
+// rank moves those nodes last that a write would have to be hedged from.
+func (r *Router) rank(nodes []quorum.NodeID, h *hedging) []quorum.NodeID {
+	patience := h.delay()
+	var answering, silent []quorum.NodeID
+	for _, n := range nodes {
+		if silence, failed := r.endpoint.Silence(n); failed || silence > patience {
+			silent = append(silent, n)
+		} else {
+			answering = append(answering, n)
+		}
+	}
+	return append(answering, silent...)
+}

@@ -1,0 +1,131 @@
+// Package ingest is the write path. A Router cuts a request by cell and hands
+// each batch to a member of its shard, which coordinates: it assigns the write
+// id, commits the write itself, and sends it to both other members. A large
+// tenant's requests first go through relays, which merge them (relay.go).
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/member"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// replicateLanes and forwardLanes are the calls in flight to one peer. Fewer
+	// coalesce more; forwarded writes wait on other nodes, and so get more.
+	replicateLanes = 4
+	forwardLanes   = 16
+	// replicateTimeout is how long a peer may take to commit before the link to it stops.
+	replicateTimeout = 3 * time.Second
+	// forwardTimeout covers a coordinator's wait for its peers.
+	forwardTimeout = replicateTimeout + time.Second
+)
+
+// Config is what the write path needs from its node.
+type Config struct {
+	Runtime  sched.Runtime
+	Endpoint *rpc.Endpoint
+	View     *member.View
+	Store    *store.Store
+	Table    *rows.Table
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
+	// SpanShards is the most of a large tenant's shards that share a relay. Zero means the default.
+	SpanShards int
+	// Missed is told that this node lacks writes that peer coordinated. It must not block.
+	Missed func(peer quorum.NodeID)
+	// Stopped is told that peer has begun to miss this node's writes, or is about to. It must not block.
+	Stopped func(peer quorum.NodeID)
+	// OnCommit, if set, sees each write that this node is about to commit. It must not block.
+	OnCommit func(rows.Write)
+	// Overloaded, if set, returns an error while peers' shipments must not be decoded, for lack of memory.
+	Overloaded func() error
+}
+
+// transit is what every link of a node shares.
+type transit struct {
+	rt       sched.Runtime
+	life     context.Context //nolint:containedctx // deliveries outlive the requests that cause them
+	endpoint *rpc.Endpoint
+	view     *member.View
+	session  uint64
+}
+
+// peer is this node's two links to another.
+type peer struct {
+	forwarding *link
+	replica    *replica
+}
+
+// Router saves batches, and coordinates and commits those of other nodes' routers.
+type Router struct {
+	transit
+	cfg                  Config
+	born                 time.Duration // uptime
+	admission            admission
+	streams              streams
+	forwarding, relaying hedging
+	pools                pools
+	senders              senders
+
+	rowsCommitted, coordinated, hedges, dropped, shed prometheus.Counter
+
+	mu    sync.Mutex
+	peers map[quorum.NodeID]*peer
+}
+
+// New returns a Router that serves its peers until life ends.
+func New(life context.Context, cfg Config) *Router {
+	counter := func(name, help string) prometheus.Counter {
+		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: "stemma_ingest_" + name, Help: help})
+	}
+	cfg.SpanShards = cmp.Or(cfg.SpanShards, DefaultSpanShards)
+	if cfg.Overloaded == nil {
+		cfg.Overloaded = func() error { return nil }
+	}
+	r := &Router{
+		transit:  transit{rt: cfg.Runtime, life: life, endpoint: cfg.Endpoint, view: cfg.View, session: cfg.Runtime.Uint64()},
+		born:     cfg.Runtime.Uptime(),
+		cfg:      cfg,
+		peers:    map[quorum.NodeID]*peer{},
+		relaying: hedging{linger: relayTick},
+		pools:    pools{byTenant: map[string]*pool{}},
+
+		rowsCommitted: counter("replica_rows_total", "Rows that this node took as one of their replicas."),
+		coordinated:   counter("coordinated_writes_total", "Writes that this node coordinated. Each costs two calls and three commits."),
+		shed:          counter("shed_requests_total", "Requests refused because the cluster was overloaded."),
+		hedges:        counter("hedges_total", "Writes also handed to a second coordinator or relay because the first was slow."),
+		dropped:       counter("dropped_writes_total", "Writes not sent to a slow or absent replica, which repair will fill."),
+	}
+	relay.Handle(cfg.Endpoint, r.serveRelay)
+	forward.Handle(cfg.Endpoint, r.serveForward)
+	replicate.Handle(cfg.Endpoint, r.serveReplicate)
+	return r
+}
+
+func (r *Router) peer(id quorum.NodeID) *peer {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.peers[id]
+	if p == nil {
+		labels := rows.NewEncoder()
+		p = &peer{
+			forwarding: &link{transit: &r.transit, peer: id, method: forward, lanes: forwardLanes, timeout: forwardTimeout, labels: labels},
+			replica:    newReplica(&link{transit: &r.transit, peer: id, method: replicate, lanes: replicateLanes, timeout: replicateTimeout, labels: labels}, r.cfg),
+		}
+		r.peers[id] = p
+	}
+	return p
+}

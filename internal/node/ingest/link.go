@@ -1,0 +1,185 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+)
+
+const (
+	// maxQueuedRows bounds what waits for one peer on one link. A write past it overflows the link.
+	maxQueuedRows = 1 << 20
+	// maxMessageRows is the size at which coalescing stops. A larger write travels alone.
+	maxMessageRows = 1 << 16
+	// stallTime is how long a whole message must wait for the link to count as stalled.
+	stallTime = time.Second
+)
+
+var errOverflow = errors.New("too many rows are waiting for the peer")
+
+// parcel is one write on its way to one peer.
+type parcel struct {
+	record *quorum.Record
+	write  rows.Write
+	// done is called once, with nil if the peer committed the write. It must not block.
+	done func(error)
+}
+
+// link coalesces the parcels for one peer into calls, a few at a time. It has
+// no task while it is idle.
+type link struct {
+	*transit
+	peer    quorum.NodeID
+	method  rpc.Method[shipment, receipt]
+	lanes   int
+	timeout time.Duration
+	labels  *rows.Encoder
+	// failed, if set, is told of each call that the peer did not answer.
+	failed  func()
+	pinging atomic.Bool
+
+	mu         sync.Mutex
+	queue      []*parcel
+	queuedRows int
+	sent       [][]*parcel // one entry for each call in flight
+	senders    int
+	// takenAt is the uptime at which a call last began. stallSeen is set once newlyStalled has been true since.
+	takenAt   time.Duration
+	stallSeen bool
+}
+
+// send queues p, or fails at once without calling p.done.
+func (l *link) send(p *parcel) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.queuedRows >= maxQueuedRows {
+		return errOverflow
+	}
+	l.queue = append(l.queue, p)
+	l.queuedRows += p.write.Batch.Len()
+	if l.senders < l.lanes {
+		l.senders++
+		l.rt.Go(l.drain)
+	}
+	return nil
+}
+
+// newlyStalled reports, once for each stall, that rows are piling up behind calls that do not return.
+func (l *link) newlyStalled() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.stallSeen || l.queuedRows < maxMessageRows || len(l.sent) < l.lanes || l.rt.Uptime()-l.takenAt < stallTime {
+		return false
+	}
+	l.stallSeen = true
+	return true
+}
+
+// ping makes an empty call, unless the last is still under way. A peer that is only slow answers it at once.
+func (l *link) ping() {
+	if l.pinging.CompareAndSwap(false, true) {
+		l.rt.Go(func() {
+			defer l.pinging.Store(false)
+			_, _ = l.call(nil, false) // the endpoint notes the outcome
+		})
+	}
+}
+
+// outstanding calls f with the id of each write that is queued or in flight.
+func (l *link) outstanding(f func(extent.WriteID)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, parcels := range append(slices.Clip(l.sent), l.queue) {
+		for _, p := range parcels {
+			f(p.write.ID)
+		}
+	}
+}
+
+func (l *link) drain() {
+	for parcels := l.take(); len(parcels) > 0; parcels = l.take() {
+		answer, err := l.call(parcels, false)
+		if err != nil {
+			if l.failed != nil {
+				l.failed()
+			}
+			err = fmt.Errorf("%s: %w", l.peer, err)
+		}
+		// What waits behind a failed call would only wait for the same failure.
+		abandoned := l.finish(parcels, err != nil)
+		for i, p := range slices.Concat(parcels, abandoned) {
+			if err != nil {
+				p.done(err)
+			} else {
+				p.done(answer.outcome(l.peer, i))
+			}
+		}
+	}
+}
+
+// take returns the parcels for the next call. If there are none, the caller's lane is closed.
+func (l *link) take() []*parcel {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	count, size := 0, 0
+	for ; count < len(l.queue) && size < maxMessageRows; count++ {
+		size += l.queue[count].write.Batch.Len()
+	}
+	if count == 0 {
+		l.senders--
+		l.queue = nil
+		return nil
+	}
+	parcels := slices.Clone(l.queue[:count])
+	l.queue, l.queuedRows = slices.Delete(l.queue, 0, count), l.queuedRows-size
+	l.sent, l.takenAt, l.stallSeen = append(l.sent, parcels), l.rt.Uptime(), false
+	return parcels
+}
+
+// finish ends a call, and empties the queue too if asked.
+func (l *link) finish(parcels []*parcel, abandon bool) (abandoned []*parcel) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sent = slices.DeleteFunc(l.sent, func(other []*parcel) bool { return other[0] == parcels[0] })
+	if abandon {
+		abandoned, l.queue, l.queuedRows = l.queue, nil, 0
+	}
+	return abandoned
+}
+
+// call delivers parcels. A peer that has forgotten their labels is sent them again.
+func (l *link) call(parcels []*parcel, gap bool) (*receipt, error) {
+	ctx, cancel := l.rt.WithTimeout(l.life, l.timeout)
+	defer cancel()
+	answer, err := l.callWith(ctx, l.labels, parcels, gap)
+	if errors.Is(err, rows.ErrUnknownSeries) {
+		l.labels.Reset()
+		// A new encoder spells everything out, whatever other calls confirm meanwhile.
+		answer, err = l.callWith(ctx, rows.NewEncoder(), parcels, gap)
+	}
+	return answer, err
+}
+
+func (l *link) callWith(ctx context.Context, labels *rows.Encoder, parcels []*parcel, gap bool) (*receipt, error) {
+	msg, defined := pack(labels, parcels)
+	msg.Session, msg.Gap = l.session, gap
+	answer, err := l.method.Call(ctx, l.endpoint, l.view.Addr(l.peer), msg)
+	if err != nil {
+		return nil, err
+	}
+	// After a failure the transport may still be reading the bytes.
+	rpc.FreeBuffer(msg.Bytes)
+	for _, d := range defined {
+		labels.Confirm(d)
+	}
+	return answer, nil
+}

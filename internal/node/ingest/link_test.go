@@ -1,0 +1,34 @@
+package ingest
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+func TestAStallNeedsRowsAndTimeAndIsReportedOnce(t *testing.T) {
+	batch, series := new(rows.Batch), seriesOf(rows.NewTable(0), 0)
+	for i := range maxMessageRows / 2 {
+		batch.Add(series, int64(i), 0, "")
+	}
+	// The test plays the link's one sender.
+	l := &link{transit: &transit{rt: sched.Real}, lanes: 1, senders: 1}
+	sendHalfAMessage := func() { require.NoError(t, l.send(&parcel{write: rows.Write{Batch: batch.Pack()}})) }
+	sendHalfAMessage()
+	for range 2 {
+		call := l.take()
+		l.takenAt -= stallTime
+		sendHalfAMessage()
+		require.False(t, l.newlyStalled(), "few rows wait")
+		sendHalfAMessage()
+		l.takenAt += 100 * stallTime
+		require.False(t, l.newlyStalled(), "the call is young")
+		l.takenAt -= 100 * stallTime
+		require.True(t, l.newlyStalled())
+		require.False(t, l.newlyStalled())
+		l.finish(call, false)
+	}
+}

@@ -1,0 +1,181 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// A write costs three calls and three commits, however few rows it has, and a large tenant's
+// request has a few rows for each of its shards. One router sees too few such requests to merge
+// them. So all routers send the rows for a span of neighbouring shards to the same relay, which
+// saves what it has gathered once every relayTick. A relay only routes: it stores and promises
+// nothing, and remembers no labels, which for its span would take more memory than all its own.
+const (
+	// DefaultSpanShards is the value of Config.SpanShards when it is zero.
+	DefaultSpanShards = 24
+	// relayTick sets how many writes a second a shard of a large tenant takes, whatever the fleet's size.
+	relayTick = 80 * time.Millisecond
+	// fullPieceRows is the mean size of piece from which merging saves too little to be worth a hop.
+	fullPieceRows = 512
+)
+
+// relay asks any node to save a spelled batch together with those of other routers.
+var relay = rpc.NewMethod[relayRequest, struct{}]("ingest.relay", errUnsaved)
+
+var errUnsaved = errors.New("the relay could not save the rows")
+
+type relayRequest struct {
+	rpc.Payload `cbor:"-"`
+}
+
+// spans groups the shards of one tenant into even runs of at most size, and returns a hint for each,
+// with the members of its first shard. There are none if the tenant has under a quarter that many shards.
+func spans(shards quorum.Table, size int) quorum.Table {
+	if 4*len(shards) < size {
+		return nil
+	}
+	hints := make(quorum.Table, (len(shards)+size-1)/size)
+	for i := range hints {
+		first, last := shards[i*len(shards)/len(hints)], shards[(i+1)*len(shards)/len(hints)-1]
+		hints[i] = &quorum.Record{Keys: extent.Range{First: first.Keys.First, Last: last.Keys.Last}, Members: first.Members}
+	}
+	return hints
+}
+
+// relays orders a span's candidates by how long they have had their seats. A relay does several times
+// a node's usual work, so it should seldom change, and never to a member that has just come to catch up.
+func relays(hint *quorum.Record) []quorum.NodeID {
+	nodes := inTurn(hint)
+	slices.SortStableFunc(nodes, func(a, b quorum.NodeID) int { return cmp.Compare(hint.Member(a).Since, hint.Member(b).Since) })
+	return nodes
+}
+
+// spansFor returns the spans through which to relay a batch, or none if it should go direct.
+func (r *Router) spansFor(table quorum.Table, batch *rows.Batch) quorum.Table {
+	tenant := rows.TenantRange(batch.Series[0].Tenant)
+	shards := table.Overlapping(tenant)
+	if len(shards) < 2 {
+		return nil
+	}
+	if keys := hull(batch); !tenant.Covers(keys) || batch.Len() >= fullPieceRows*len(shards.Overlapping(keys)) {
+		return nil
+	}
+	return spans(shards, r.cfg.SpanShards)
+}
+
+// relay saves the rows of one span through a relay, or by itself if none of the three takes them on.
+func (r *Router) relay(ctx context.Context, p piece) error {
+	req := &relayRequest{rpc.Payload{Bytes: p.batch.Pack().AppendSpelled(nil)}}
+	hand := func(a *attempt, report func(error)) error {
+		to := r.view.Addr(a.node)
+		r.rt.Go(func() {
+			// The call outlives a request that another relay saves, so that a silent one is noticed.
+			ctx, cancel := r.rt.WithTimeout(r.life, forwardTimeout)
+			defer cancel()
+			_, err := relay.Call(ctx, r.endpoint, to, req)
+			report(err)
+		})
+		return nil
+	}
+	// A node that seems cut off skips the relays, and so gives up as soon as it would without them.
+	for round := 0; !r.cutOff(p.record); round++ {
+		err := r.race(ctx, &r.relaying, r.rank(relays(p.record), &r.relaying), hand)
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		if !errors.Is(err, errUnsaved) {
+			break
+		}
+		// The trouble is at some shard. Going direct would meet it too, and swamp the span's other shards.
+		if round+1 == maxRounds || !sched.Sleep(ctx, r.rt, sched.Jitter(r.rt, relayTick)) {
+			return err
+		}
+	}
+	return r.write(ctx, p.batch, 0)
+}
+
+// pools is what a relay is gathering, by tenant.
+type pools struct {
+	mu       sync.Mutex
+	byTenant map[string]*pool
+}
+
+// pool is rows from any number of routers that are saved together.
+type pool struct {
+	batch rows.Batch
+	// done is closed once the rest is set.
+	done chan struct{}
+	// pieces is the batch by cell, and errs the outcome of each.
+	pieces []piece
+	errs   []error
+}
+
+// outcome returns the failure of any shard that has some of a batch's rows, so that one which is down fails no others.
+func (p *pool) outcome(batch *rows.Batch) error {
+	for i, err := range p.errs {
+		keys := p.pieces[i].record.Keys
+		if err != nil && slices.ContainsFunc(batch.Series, func(s *rows.Series) bool { return keys.Contains(s.Key) }) {
+			return fmt.Errorf("%w: %s", errUnsaved, err.Error()) // the relay has acted on any newer records in it
+		}
+	}
+	return nil
+}
+
+// gather adds a batch, which must not be empty, to the pool that is saved at the next tick. A full pool gets a successor.
+func (r *Router) gather(batch *rows.Batch) *pool {
+	tenant := batch.Series[0].Tenant
+	r.pools.mu.Lock()
+	defer r.pools.mu.Unlock()
+	p := r.pools.byTenant[tenant]
+	if p == nil || p.batch.Len() >= maxMessageRows {
+		p = &pool{done: make(chan struct{})}
+		r.pools.byTenant[tenant] = p
+		r.rt.Go(func() { r.empty(tenant, p) })
+	}
+	p.batch.AddAll(batch)
+	return p
+}
+
+func (r *Router) empty(tenant string, p *pool) {
+	sched.Sleep(r.life, r.rt, relayTick-r.rt.Uptime()%relayTick)
+	r.pools.mu.Lock()
+	if r.pools.byTenant[tenant] == p {
+		delete(r.pools.byTenant, tenant)
+	}
+	r.pools.mu.Unlock()
+
+	ctx, cancel := r.rt.WithTimeout(r.life, replicateTimeout)
+	defer cancel()
+	p.pieces = cut(r.view.Shards(hull(&p.batch)), &p.batch)
+	p.errs = r.each(p.pieces, func(p piece) error { return r.persist(ctx, p, 0) })
+	close(p.done)
+}
+
+func (r *Router) serveRelay(ctx context.Context, req *relayRequest) (*struct{}, error) {
+	if err := r.cfg.Overloaded(); err != nil {
+		return nil, err
+	}
+	if len(r.view.Table()) == 0 {
+		return nil, ErrNotReady
+	}
+	batch, err := rows.DecodeSpelled(req.Bytes)
+	if err != nil || batch.Len() == 0 {
+		return &struct{}{}, err
+	}
+	p := r.gather(batch)
+	if !r.rt.Wait(ctx, p.done, sched.Forever) {
+		return nil, ctx.Err()
+	}
+	return &struct{}{}, p.outcome(batch)
+}

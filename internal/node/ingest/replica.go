@@ -1,0 +1,102 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// A stopped replica is probed after firstProbe, and then ever more slowly, up to lastProbe.
+const (
+	firstProbe = 10 * time.Millisecond
+	lastProbe  = time.Second
+)
+
+var errStopped = errors.New("not answering")
+
+// replica is the link to another member. When a call fails or the queue
+// overflows it stops, and it resumes only once a probe gets through with the
+// queue drained. The peer then has one gap to repair, and the probe tells it so.
+type replica struct {
+	*link
+	cfg     Config
+	stopped atomic.Bool
+	wake    sched.Signal
+}
+
+func newReplica(l *link, cfg Config) *replica {
+	r := &replica{link: l, cfg: cfg, wake: sched.NewSignal()}
+	l.failed = r.stop
+	return r
+}
+
+// offer sends p unless the link is stopped.
+func (r *replica) offer(p *parcel) error {
+	if r.stopped.Load() {
+		return fmt.Errorf("%s: %w", r.peer, errStopped)
+	}
+	return r.insist(p)
+}
+
+// insist sends p even if the link is stopped.
+func (r *replica) insist(p *parcel) error {
+	if err := r.send(p); err != nil {
+		r.stop()
+		return fmt.Errorf("%s: %w", r.peer, err)
+	}
+	if r.newlyStalled() {
+		r.cfg.Stopped(r.peer) // what is queued will probably be dropped, so the outage has begun
+	}
+	return nil
+}
+
+func (r *replica) stop() {
+	if r.life.Err() == nil && r.stopped.CompareAndSwap(false, true) {
+		r.rt.Go(r.probe)
+	}
+}
+
+func (r *replica) probe() {
+	r.cfg.Log.Info("a replica is missing writes", "peer", r.peer)
+	r.cfg.Stopped(r.peer)
+	for pause := firstProbe; r.life.Err() == nil; pause = min(2*pause, lastProbe) {
+		if r.rt.Wait(r.life, r.wake, sched.Jitter(r.rt, pause)) {
+			pause = firstProbe
+		}
+		if !slices.ContainsFunc(r.view.Mine(), func(rec *quorum.Record) bool { return rec.Member(r.peer) != nil }) {
+			r.stopped.Store(false)
+			return
+		}
+		if !r.drained() {
+			continue
+		}
+		if _, err := r.call(nil, false); err != nil {
+			continue
+		}
+		// The gap is announced only after it has closed, so that one repair fills it.
+		r.stopped.Store(false)
+		r.cfg.Log.Info("a replica is taking writes again", "peer", r.peer)
+		if _, err := r.call(nil, true); err != nil {
+			r.stop()
+		}
+		return
+	}
+}
+
+func (r *replica) drained() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.queuedRows < maxQueuedRows/2
+}
+
+// Heard tells the router that peer is alive, so that a stopped link to it is probed at once.
+func (r *Router) Heard(peer quorum.NodeID) {
+	if replica := r.peer(peer).replica; replica.stopped.Load() {
+		replica.wake.Notify()
+	}
+}

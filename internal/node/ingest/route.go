@@ -1,0 +1,144 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// writeTimeout is how long a request may take before its client is told to retry.
+	writeTimeout = 8 * time.Second
+	// cutOffTimeout replaces it on a node that seems cut off, so that the client soon tries another.
+	cutOffTimeout = 500 * time.Millisecond
+	// A batch that no member could save is tried maxRounds times, at pauses that double from firstPause.
+	maxRounds  = 8
+	firstPause = 4 * time.Millisecond
+	// joinGrace is how long after its start a node holds writes that it cannot route yet, looking every joinPoll.
+	joinGrace, joinPoll = 3 * time.Second, 10 * time.Millisecond
+	// cellsAtOnce bounds the cells of one request that are being saved together.
+	cellsAtOnce = 256
+)
+
+// ErrNotReady refuses a write while the node cannot route.
+var ErrNotReady = errors.New("the node has not joined a formed cluster yet")
+
+// Write saves every row of batch at two of its three replicas, or fails. After a
+// failure any of the rows may be stored, and sending them again is harmless. It
+// keeps nothing of batch but the series.
+func (r *Router) Write(ctx context.Context, batch *rows.Batch) error {
+	if batch.Len() == 0 {
+		return nil
+	}
+	for len(r.view.Table()) == 0 {
+		if r.rt.Uptime() >= r.born+joinGrace || !sched.Sleep(ctx, r.rt, joinPoll) {
+			return ErrNotReady
+		}
+	}
+	q := request{tenant: batch.Series[0].Tenant, rows: batch.Len(), began: r.rt.Uptime()}
+	if !r.admission.enter(q) {
+		r.shed.Inc()
+		return ErrOverloaded
+	}
+	ctx, cancel := r.rt.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	err := r.route(ctx, batch)
+	r.admission.leave(q, r.rt.Uptime(), err == nil)
+	return err
+}
+
+// route saves a request through relays if it is spread thinly over a large tenant's shards, and otherwise by itself.
+func (r *Router) route(ctx context.Context, batch *rows.Batch) error {
+	if spans := r.spansFor(r.view.Table(), batch); len(spans) > 0 {
+		return cmp.Or(r.each(cut(spans, batch), func(p piece) error { return r.relay(ctx, p) })...)
+	}
+	return r.write(ctx, batch, 0)
+}
+
+func (r *Router) write(ctx context.Context, batch *rows.Batch, round int) error {
+	pieces := cut(r.view.Shards(hull(batch)), batch)
+	return cmp.Or(r.each(pieces, func(p piece) error { return r.persist(ctx, p, round) })...)
+}
+
+// each saves pieces side by side, and returns the outcome of each.
+func (r *Router) each(pieces []piece, save func(piece) error) []error {
+	if len(pieces) == 1 {
+		return []error{save(pieces[0])}
+	}
+	errs := make([]error, len(pieces))
+	_ = sched.Each(r.rt, len(pieces), cellsAtOnce, func(i int) error {
+		errs[i] = save(pieces[i])
+		return nil
+	})
+	return errs
+}
+
+// persist saves a piece. Each further round cuts it again, since its shard may have split.
+func (r *Router) persist(ctx context.Context, p piece, round int) error {
+	if r.cutOff(p.record) {
+		var cancel context.CancelFunc
+		ctx, cancel = r.rt.WithTimeout(ctx, cutOffTimeout)
+		defer cancel()
+	}
+	err := r.save(ctx, p)
+	if err == nil {
+		return nil
+	}
+	var pause time.Duration
+	if r.view.Table().At(p.record.Keys.First) == p.record {
+		r.view.Refresh()
+		pause = sched.Jitter(r.rt, firstPause<<round)
+	}
+	if round+1 == maxRounds || !sched.Sleep(ctx, r.rt, pause) {
+		if p.record.Halted() {
+			return fmt.Errorf("a doubt has halted the shard of %v; see `stemma holes`: %w", p.record.Voters(), err)
+		}
+		return fmt.Errorf("two of %v could not commit: %w", p.record.Voters(), err)
+	}
+	return r.write(ctx, p.batch, round+1)
+}
+
+// cutOff reports whether two of a shard's members have long been unreachable from here.
+func (r *Router) cutOff(rec *quorum.Record) bool {
+	return len(slices.DeleteFunc(rec.Voters(), r.endpoint.Unreachable)) < 2
+}
+
+// save hands a piece to a member of its shard, which coordinates. This node comes first, since that saves a hop.
+func (r *Router) save(ctx context.Context, p piece) error {
+	self, members := r.view.Self(), r.rank(inTurn(p.record), &r.forwarding)
+	if at := slices.Index(members, self); at > 0 {
+		members = slices.Insert(slices.Delete(members, at, at+1), 0, self)
+	}
+	write := rows.Write{Keys: p.record.Keys, Day: p.day, Batch: p.batch.Pack()}
+	return r.race(ctx, &r.forwarding, members, func(a *attempt, report func(error)) error {
+		if a.node != self {
+			return r.peer(a.node).forwarding.send(&parcel{record: p.record, write: write, done: report})
+		}
+		c, err := r.coordinate(p.record, p.day, r.interned(write.Batch))
+		if err == nil {
+			a.own = c.own
+			r.rt.Go(func() { report(r.saved(ctx, c)) })
+		}
+		return err
+	})
+}
+
+// interned returns a batch in the form in which this node may keep it. Rows that were
+// only passing through it, as at a relay, have series without refs.
+func (r *Router) interned(batch *rows.Packed) *rows.Packed {
+	if !slices.ContainsFunc(batch.Series, func(s *rows.Series) bool { return s.Ref == 0 }) {
+		return batch
+	}
+	own := batch.Unpack()
+	for i, s := range own.Series {
+		own.Series[i] = r.cfg.Table.Intern(s.Tenant, s.Labels)
+	}
+	return own.Pack()
+}

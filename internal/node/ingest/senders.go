@@ -1,0 +1,75 @@
+package ingest
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// maxSenderSeries bounds the series remembered for all senders together, at 16 bytes each.
+	maxSenderSeries = 4 << 20
+	// senderLife is how long a sender's series are remembered, so that those which have ended are let go.
+	senderLife = time.Hour
+	// trimEvery is how often both are enforced while shipments arrive.
+	trimEvery = time.Second
+)
+
+// sender is the series that one process has defined to this one.
+type sender struct {
+	session uint64
+	labels  *rows.Decoder
+	expires time.Duration // uptime
+}
+
+// senders may forget any sender at any time, which then defines its series again.
+type senders struct {
+	mu      sync.Mutex
+	byNode  map[quorum.NodeID]sender
+	trimmed time.Duration // uptime
+}
+
+// receive decodes a shipment with its sender's labels.
+func (r *Router) receive(from quorum.NodeID, msg *shipment) ([]parcel, error) {
+	if err := r.cfg.Overloaded(); err != nil {
+		return nil, err
+	}
+	return unpack(r.senders.labels(r.rt, r.cfg.Table, from, msg.Session), msg)
+}
+
+func (s *senders) labels(rt sched.Runtime, table *rows.Table, from quorum.NodeID, session uint64) *rows.Decoder {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := rt.Uptime()
+	if now-s.trimmed >= trimEvery {
+		s.trim(now)
+	}
+	known, ok := s.byNode[from]
+	if !ok || known.session != session {
+		if s.byNode == nil {
+			s.byNode = map[quorum.NodeID]sender{}
+		}
+		known = sender{session, rows.NewLinkDecoder(table, maxSenderSeries), now + sched.Jitter(rt, senderLife)}
+		s.byNode[from] = known
+	}
+	return known.labels
+}
+
+// trim forgets the senders that have expired or gone stale, and those that do not fit.
+func (s *senders) trim(now time.Duration) {
+	s.trimmed = now
+	room := maxSenderSeries
+	for _, node := range slices.Sorted(maps.Keys(s.byNode)) {
+		known := s.byNode[node]
+		if size := known.labels.Room(); known.expires > now && !known.labels.Stale() && size <= room {
+			room -= size
+		} else {
+			delete(s.byNode, node)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+)
+
+var (
+	// forward asks a member to coordinate writes, which have no ids yet.
+	forward = rpc.NewMethod[shipment, receipt]("ingest.forward", rows.ErrUnknownSeries)
+	// replicate asks a member to commit writes that the caller coordinates.
+	replicate = rpc.NewMethod[shipment, receipt]("ingest.replicate", rows.ErrUnknownSeries)
+)
+
+// shipment is the writes that were waiting for one peer. The payload is their encoded batches.
+type shipment struct {
+	rpc.Payload `cbor:"-"`
+	// Session names the sending process, whose series numbers the batches use.
+	Session uint64           `cbor:"1,keyasint"`
+	Records []*quorum.Record `cbor:"2,keyasint"`
+	Items   []item           `cbor:"3,keyasint"`
+	// Gap says that the sender has dropped writes that were meant for the receiver.
+	Gap bool `cbor:"4,keyasint,omitempty"`
+}
+
+// item is one write of a shipment.
+type item struct {
+	_      struct{} `cbor:",toarray"`
+	Record int      // an index into Records
+	Day    extent.Day
+	Stream extent.StreamID
+	Seq    uint32
+	Size   int // of its batch in the payload
+}
+
+// receipt lists the items that failed. All others are committed, or saved if forwarded.
+type receipt struct {
+	Failures []failure `cbor:"1,keyasint,omitempty"`
+}
+
+type failure struct {
+	Item  int              `cbor:"1,keyasint"`
+	Text  string           `cbor:"2,keyasint"`
+	Stale []*quorum.Record `cbor:"3,keyasint,omitempty"`
+}
+
+func (r *receipt) fail(item int, err error) {
+	if err == nil {
+		return
+	}
+	f := failure{Item: item, Text: err.Error()}
+	if stale, ok := errors.AsType[*quorum.StaleError](err); ok {
+		f.Stale = stale.Records
+	}
+	r.Failures = append(r.Failures, f)
+}
+
+func (r *receipt) outcome(peer quorum.NodeID, item int) error {
+	at := slices.IndexFunc(r.Failures, func(f failure) bool { return f.Item == item })
+	switch {
+	case at < 0:
+		return nil
+	case len(r.Failures[at].Stale) > 0:
+		return &quorum.StaleError{Records: r.Failures[at].Stale}
+	default:
+		return fmt.Errorf("%s: %s", peer, r.Failures[at].Text)
+	}
+}
+
+// pack encodes parcels, and returns the series that the encoding defines.
+func pack(labels *rows.Encoder, parcels []*parcel) (*shipment, []rows.Defined) {
+	const usualRowBytes = 12
+	size := 0
+	for _, p := range parcels {
+		size += (p.write.Batch.Len() + 2) * usualRowBytes
+	}
+	msg := &shipment{Items: make([]item, len(parcels))}
+	msg.Bytes = rpc.NewBuffer(size)[:0]
+	defined := make([]rows.Defined, len(parcels))
+	for i, p := range parcels {
+		record := slices.Index(msg.Records, p.record)
+		if record < 0 {
+			record, msg.Records = len(msg.Records), append(msg.Records, p.record)
+		}
+		start := len(msg.Bytes)
+		msg.Bytes, defined[i] = labels.Append(msg.Bytes, p.write.Batch)
+		msg.Items[i] = item{Record: record, Day: p.write.Day, Stream: p.write.ID.Stream, Seq: p.write.ID.Seq, Size: len(msg.Bytes) - start}
+	}
+	return msg, defined
+}
+
+// unpack is the inverse of pack. The parcels have no done function.
+func unpack(labels *rows.Decoder, msg *shipment) ([]parcel, error) {
+	parcels := make([]parcel, len(msg.Items))
+	rest := msg.Bytes
+	for i, it := range msg.Items {
+		if it.Record < 0 || it.Record >= len(msg.Records) || msg.Records[it.Record] == nil || it.Size < 0 || it.Size > len(rest) {
+			return nil, fmt.Errorf("malformed shipment: item %d", i)
+		}
+		batch, err := labels.Decode(rest[:it.Size])
+		if err != nil {
+			return nil, err
+		}
+		record := msg.Records[it.Record]
+		id := extent.WriteID{Stream: it.Stream, Seq: it.Seq}
+		parcels[i] = parcel{record: record, write: rows.Write{ID: id, Keys: record.Keys, Day: it.Day, Batch: batch}}
+		rest = rest[it.Size:]
+	}
+	return parcels, nil
+}

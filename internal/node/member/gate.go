@@ -1,0 +1,116 @@
+package member
+
+import (
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// Admit runs commit, which must not block, if this node's commits count at
+// exactly rec's epoch. No newer epoch is adopted until commit returns, so a
+// catch-up at a newer epoch finds the write in the log's order (rule 5).
+func (v *View) Admit(rec *quorum.Record, commit func()) error {
+	return v.gate(rec, (*quorum.Standing).MayCommit, commit)
+}
+
+// Vouch runs read, which must not block, if this node is a proven member that
+// counts at exactly rec's epoch. It adopts rec if that is newer, and otherwise
+// fails with a *quorum.StaleError or quorum.ErrUnproven.
+func (v *View) Vouch(rec *quorum.Record, read func()) error {
+	return v.gate(rec, (*quorum.Standing).MayVouch, read)
+}
+
+func (v *View) gate(rec *quorum.Record, may func(*quorum.Standing, *quorum.Record) bool, f func()) error {
+	if rec == nil {
+		return quorum.ErrUnproven
+	}
+	v.Adopt(rec)
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	current, err := v.table.Match(rec.Ref())
+	if err != nil {
+		return err
+	}
+	if !v.active || !may(v.standing, current) {
+		return quorum.ErrUnproven
+	}
+	f()
+	return nil
+}
+
+// Proven reports whether this node is a proven member of rec.
+func (v *View) Proven(rec *quorum.Record) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.active && v.standing.Proven(rec)
+}
+
+// Awaited returns the members of rec whose known this node still has to merge.
+func (v *View) Awaited(rec *quorum.Record) []quorum.NodeID {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.standing.Awaited(rec)
+}
+
+// Merged notes that peer's known, as of rec's epoch, is durably part of this
+// node's (rules 3 and 6). It has no effect if the epoch has passed.
+func (v *View) Merged(rec *quorum.Record, peer quorum.NodeID, peerProven bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if current, err := v.table.Match(rec.Ref()); err == nil {
+		v.standing.Merged(current, peer, peerProven)
+		// With only forgotten members left to hear from, an Excuse has become due.
+		if v.standing.Settle(v.mine) || v.standing.AwaitsOnlyForgotten(current) {
+			v.changed.Notify()
+		}
+	}
+}
+
+// begin gives a registered start its standing (rules 1 and 2).
+func (v *View) begin(r *control.Registered) {
+	v.mu.Lock()
+	v.seal = quorum.Seal{Generation: r.Seal.Generation, Start: r.Seal.Start}
+	v.standing = quorum.NewStanding(v.Self(), r.Seal.Proofs)
+	v.active = true
+	v.mu.Unlock()
+	v.apply(&r.Update)
+}
+
+// end stops all further commits and vouching.
+func (v *View) end() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.active = false
+	v.changed.Notify()
+}
+
+// sealed returns what a seal of this start says now.
+func (v *View) sealed() quorum.Seal {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	seal := v.seal
+	seal.Proofs = v.standing.Proofs()
+	return seal
+}
+
+// due returns the changes that this node's standing entitles it to.
+func (v *View) due() []control.Change {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	var changes []control.Change
+	for _, r := range v.mine {
+		var kind control.ChangeKind
+		switch seat := r.Member(v.Self()); {
+		case r.IsHint():
+		case v.standing.MayJoin(r):
+			kind = control.FinishMove
+		case seat != nil && v.standing.Proven(r) && (seat.Forgetful || seat.Excused):
+			kind = control.ClearMark
+		case seat != nil && v.standing.AwaitsOnlyForgotten(r):
+			kind = control.Excuse
+		}
+		if kind != 0 {
+			changes = append(changes, control.Change{Kind: kind, Shard: r.Ref()})
+		}
+	}
+	return changes
+}

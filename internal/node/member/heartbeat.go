@@ -1,0 +1,104 @@
+package member
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// beatWait is how long control may hold a heartbeat for want of news.
+	beatWait = 4 * time.Second
+	// beatGap is the least time between heartbeats, so that a run of changes makes few.
+	beatGap = 20 * time.Millisecond
+	// routeEvery is how often the routing records are read although nothing has failed.
+	// It bounds how stale they are when control goes away.
+	routeEvery = time.Minute
+	// routeGap is the least time between two such reads.
+	routeGap = 500 * time.Millisecond
+)
+
+// beat tells control that the node is alive, and takes the news that concerns it.
+func (s *Session) beat(ctx context.Context) {
+	for ctx.Err() == nil {
+		_ = s.persevere(ctx, "reach control", func() error { return s.beatOnce(ctx) })
+	}
+}
+
+// beatOnce makes one heartbeat, and cuts its wait short if there is something new to report.
+func (s *Session) beatOnce(ctx context.Context) error {
+	changed := s.View.Changed()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.rt.Go(func() {
+		if s.rt.Wait(ctx, changed, sched.Forever) && sched.Sleep(ctx, s.rt, beatGap) {
+			cancel()
+		}
+	})
+	stats, answered := s.Store.Stats(), s.View.testimonies()
+	update, err := ask(ctx, s, control.Beat, &control.Heartbeat{
+		Identity: s.identity(), Serial: s.beats.Add(1), Wait: beatWait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
+		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, Shards: s.Reports(s.heavy),
+	}, beatWait+callTimeout)
+	if err == nil {
+		answered()
+		s.View.apply(update)
+		s.seen.Store(uint64(update.Epoch))
+		s.heavy = update.Heavy
+		sched.Sleep(ctx, s.rt, beatGap)
+	} else if ctx.Err() != nil {
+		return nil // and beat again at once, since a node that hangs up is soon taken for dead
+	}
+	return err
+}
+
+// route reads the records of other nodes' shards, which heartbeats leave out.
+// A read does not wait for the one before, which may have been lost.
+func (s *Session) route(ctx context.Context) {
+	var since atomic.Uint64
+	since.Store(s.seen.Load())
+	reads := sched.NewGroup(s.rt)
+	defer reads.Wait()
+	for sched.Sleep(ctx, s.rt, sched.Jitter(s.rt, routeGap)) {
+		s.rt.Wait(ctx, s.View.outdated, sched.Jitter(s.rt, routeEvery))
+		req := &control.LookupRequest{Identity: s.identity(), Keys: extent.All}
+		if req.Formed {
+			req.Since = quorum.Epoch(since.Load())
+		}
+		reads.Go(func() {
+			if update, err := ask(ctx, s, control.Lookup, req, callTimeout); err == nil {
+				s.View.apply(update)
+				since.Store(uint64(update.Epoch))
+			}
+		})
+	}
+}
+
+// propose asks control for the changes that the node's standing has earned.
+func (s *Session) propose(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed, retry := s.View.Changed(), sched.Forever
+		if changes := s.View.due(); len(changes) > 0 {
+			_ = s.Propose(ctx, changes) // whatever is still due is proposed again
+			retry = sched.Jitter(s.rt, lastRetry)
+		}
+		s.rt.Wait(ctx, changed, retry)
+	}
+}
+
+// Propose asks control to make changes, and adopts the records that result.
+func (s *Session) Propose(ctx context.Context, changes []control.Change) error {
+	if err := s.View.AwaitStored(ctx); err != nil {
+		return err
+	}
+	update, err := ask(ctx, s, control.Propose, &control.Proposal{Identity: s.identity(), Changes: changes}, callTimeout)
+	if err == nil {
+		s.View.apply(update)
+	}
+	return err
+}

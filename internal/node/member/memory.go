@@ -1,0 +1,129 @@
+package member
+
+import (
+	"context"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// recall reads what an earlier start stored. It is evidence for rebuilding
+// control, and never a source of records or proof (rule 2).
+func (s *Session) recall(meta []byte) {
+	if len(meta) == 0 {
+		return
+	}
+	if err := cbor.Unmarshal(meta, &s.remembered); err != nil {
+		s.Log.Warn("ignoring the stored shard records", "error", err)
+		s.remembered = control.Testimony{}
+		return
+	}
+	s.View.endpoint.AdvanceHorizon(s.remembered.Horizon)
+}
+
+// testimony returns what this node knows of control's state: until it has registered, what its disk does.
+func (s *Session) testimony() *control.Testimony {
+	if s.View.sealed().Start == 0 {
+		t := s.remembered
+		t.Node, t.Start = s.Self.ID, 0
+		return &t
+	}
+	t := &control.Testimony{Identity: s.identity(), Disk: s.disk, Horizon: s.View.Horizon(), Records: s.View.Mine()}
+	for _, r := range t.Records {
+		t.Seen = max(t.Seen, r.Epoch)
+	}
+	t.Nodes = slices.DeleteFunc(s.View.Nodes(), func(n quorum.Node) bool {
+		return n.ID != s.Self.ID && !n.Forgotten && !slices.ContainsFunc(t.Records, func(r *quorum.Record) bool { return r.Involves(n.ID) })
+	})
+	return t
+}
+
+// testify returns the testimony for a rebuild, and binds the node to it.
+func (s *Session) testify() *control.Testimony {
+	v := s.View
+	v.mu.Lock()
+	if v.active {
+		v.testified++
+	}
+	v.mu.Unlock()
+	return s.testimony()
+}
+
+// testimonies returns a function to call once control has answered a heartbeat that
+// is sent after this. The rebuilds to which the node has testified so far are then over.
+func (v *View) testimonies() (answered func()) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	testified := v.testified
+	return func() {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.answered = testified
+	}
+}
+
+// Bound reports whether the node has testified to a rebuild that it does not know to be over.
+// Until it does, it adopts no record that involves it, and so may refuse writes and queries.
+func (v *View) Bound() bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.answered < v.testified
+}
+
+// forgetful reports whether any of the node's seats has rule 9's mark.
+func (v *View) forgetful() bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return slices.ContainsFunc(v.mine, func(r *quorum.Record) bool {
+		seat := r.Member(v.Self())
+		return seat != nil && seat.Forgetful
+	})
+}
+
+// remember keeps the node's records on its disk.
+func (s *Session) remember(ctx context.Context) {
+	v := s.View
+	for v.changed.Until(ctx, s.rt, func() bool { return v.stored.Load() < v.revision.Load() }) == nil {
+		revision := v.revision.Load()
+		meta, err := cbor.Marshal(s.testimony())
+		if err == nil {
+			err = s.persevere(ctx, "store the shard records", func() error { return s.Store.SetMeta(ctx, meta) })
+		}
+		if err != nil {
+			return // the node is stopping
+		}
+		v.stored.Store(revision)
+		v.storedChanged.Notify()
+	}
+}
+
+// AwaitStored returns once the records adopted so far are on the node's disk.
+// Acks and moves wait for it, so that a rebuilt control cannot go back to an
+// epoch before the one at which a write was saved.
+func (v *View) AwaitStored(ctx context.Context) error {
+	revision := v.revision.Load()
+	if v.stored.Load() >= revision {
+		return nil
+	}
+	return v.storedChanged.Until(ctx, v.rt, func() bool { return v.stored.Load() >= revision })
+}
+
+// mirror keeps the proofs in the mirror current. It may lag: a missing proof
+// costs a catch-up, and one that has lapsed names a stay that no record has.
+func (s *Session) mirror(ctx context.Context) {
+	var mirrored []quorum.Proof
+	for ctx.Err() == nil {
+		changed := s.View.Changed()
+		if proofs := s.View.sealed().Proofs; !slices.Equal(proofs, mirrored) {
+			if err := s.Store.SetProofs(proofs); err != nil {
+				s.Log.Warn("could not update the seal", "error", err)
+			}
+			mirrored = proofs
+		}
+		s.rt.Wait(ctx, changed, sched.Forever)
+	}
+}

@@ -1,0 +1,198 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// farewellTimeout is how long a stopping node tries to leave its seal with control.
+const farewellTimeout = 2 * time.Second
+
+// SessionConfig is what a Session needs from its node.
+type SessionConfig struct {
+	View  *View
+	Store *store.Store
+	Log   *slog.Logger
+	Self  quorum.Node
+	// Controls are the addresses of the control processes.
+	Controls []string
+	// Reports describes the node's shards for a heartbeat.
+	Reports func(placement.Heavy) []control.ShardReport
+}
+
+// Session is one start's dealings with control: it registers, beats, proposes
+// what the node has earned, and says farewell. The node works on without it
+// while control is away.
+type Session struct {
+	SessionConfig
+	rt sched.Runtime
+	// nonce tells this start from every other.
+	nonce uint64
+	// disk is the id of the data disk.
+	disk uint64
+	// preferred is the index of the control process that answered last.
+	preferred atomic.Int64
+	// seen is the epoch up to which control has sent every record that involves this node.
+	seen atomic.Uint64
+	// beats counts heartbeats.
+	beats atomic.Uint64
+	// heavy is what the last heartbeat was told. Only heartbeats use it.
+	heavy placement.Heavy
+	// remembered is what the disk held of control's state at the start.
+	remembered control.Testimony
+}
+
+// NewSession returns a session that has not registered.
+func NewSession(cfg SessionConfig) *Session {
+	return &Session{SessionConfig: cfg, rt: cfg.View.rt, nonce: cfg.View.rt.Uint64()}
+}
+
+// Join registers this start, waiting for control as long as it takes (rule 2).
+// Only then does the store change its disk or its mirror (rule 9).
+func (s *Session) Join(ctx context.Context) error {
+	boot := s.Store.Boot()
+	s.recall(boot.Meta)
+	req := &control.Registration{
+		Node: s.Self, Seen: s.remembered.Seen, Formed: s.remembered.Formed, Forgetful: s.remembered.Forgetful,
+		Disk: boot.Disk, NewDisk: boot.Disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
+	}
+	if err := s.Store.SecureBoot(); err != nil {
+		s.Log.Warn("could not sync what the last start wrote", "error", err)
+		req.Unsynced = true
+	}
+	if req.NewDisk == 0 {
+		req.NewDisk = s.rt.Uint64() | 1
+	}
+	s.disk = req.NewDisk
+	var registered *control.Registered
+	err := s.persevere(ctx, "register", func() (err error) {
+		req.Nonce, req.Clock = s.nonce, s.rt.Now().UnixMilli()
+		registered, err = ask(ctx, s, control.Register, req, callTimeout)
+		if errors.Is(err, control.ErrOvertaken) {
+			s.nonce, req.Insists = s.rt.Uint64(), true
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("register with control: %w", err)
+	}
+	start := store.Start{Disk: req.NewDisk, Commits: registered.Commits, UseMirror: registered.UseMirror, Seal: registered.Seal}
+	if err := s.persevere(ctx, "write to the disk", func() error { return s.Store.Begin(ctx, start) }); err != nil {
+		return err
+	}
+	s.seen.Store(uint64(registered.Update.Epoch))
+	s.View.begin(registered)
+	s.Log.Info("registered", "start", registered.Seal.Start, "shards", len(s.View.Mine()), "sealed", len(registered.Seal.Proofs))
+	if len(registered.Update.Records) == 0 {
+		s.Log.Warn(control.Unformed)
+	}
+	return nil
+}
+
+// Run keeps the view current until ctx ends, or fails with control.ErrSuperseded.
+func (s *Session) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	tasks := sched.NewGroup(s.rt)
+	for _, task := range []func(context.Context){s.beat, s.route, s.propose, s.remember, s.mirror, s.meet} {
+		tasks.Go(func() { task(ctx) })
+	}
+	err := s.View.changed.Until(ctx, s.rt, func() bool { return !s.View.Active() })
+	cancel()
+	tasks.Wait()
+	if err == nil {
+		return control.ErrSuperseded
+	}
+	return nil
+}
+
+// Leave ends commits, closes the store, and leaves a seal with control (rule 7).
+// Run must have returned.
+func (s *Session) Leave(ctx context.Context) error {
+	registered := s.View.Active()
+	s.View.end()
+	digest, err := s.Store.Close(ctx)
+	if err != nil || !registered {
+		return err
+	}
+	ctx, cancel := s.rt.WithTimeout(ctx, farewellTimeout)
+	defer cancel()
+	farewell := &control.Farewell{Identity: s.identity(), Commits: s.Store.Commits(), Digest: digest, Proofs: s.View.sealed().Proofs}
+	if _, err := ask(ctx, s, control.Leave, farewell, farewellTimeout/2); err != nil {
+		s.Log.Warn("could not leave a seal with control", "error", err)
+	}
+	return nil
+}
+
+func (s *Session) identity() control.Identity {
+	return control.Identity{
+		Node: s.Self.ID, Start: s.View.sealed().Start, Seen: quorum.Epoch(s.seen.Load()),
+		Nonce: s.nonce, Addr: s.Self.Addr, Formed: len(s.View.Table()) > 0, Forgetful: s.View.forgetful(),
+	}
+}
+
+// Failed calls are repeated at pauses that double from firstRetry to lastRetry.
+const (
+	callTimeout = 3 * time.Second
+	firstRetry  = 10 * time.Millisecond
+	lastRetry   = 700 * time.Millisecond
+	// complainEvery is how many failures in a row are logged as one.
+	complainEvery = 64
+)
+
+// persevere repeats try until it succeeds, fails for good, or ctx ends. A change in the view cuts a pause short.
+func (s *Session) persevere(ctx context.Context, what string, try func() error) error {
+	for failures, pause := 1, firstRetry; ; failures, pause = failures+1, min(2*pause, lastRetry) {
+		changed := s.View.Changed()
+		err := try()
+		if err == nil || errors.Is(err, control.ErrSuperseded) || errors.Is(err, control.ErrRefused) || errors.Is(err, rpc.ErrOtherCluster) {
+			return err
+		}
+		if s.rt.Wait(ctx, changed, sched.Jitter(s.rt, pause)); ctx.Err() != nil {
+			return err
+		}
+		if failures%complainEvery == 8 {
+			s.Log.Warn("still trying to "+what, "error", err)
+		}
+	}
+}
+
+// ask makes one call to control, trying each process once.
+func ask[Req, Reply any](ctx context.Context, s *Session, m rpc.Method[Req, Reply], req *Req, timeout time.Duration) (reply *Reply, err error) {
+	first := int(s.preferred.Load())
+	for i := range s.Controls {
+		at := (first + i) % len(s.Controls)
+		callCtx, cancel := s.rt.WithTimeout(ctx, timeout)
+		reply, err = m.Call(callCtx, s.View.endpoint, s.Controls[at], req)
+		if errors.Is(err, control.ErrBehind) {
+			_, _ = control.Testify.Call(callCtx, s.View.endpoint, s.Controls[at], s.testify()) // repeated with the call
+		}
+		cancel()
+		if errors.Is(err, control.ErrSuperseded) {
+			s.View.end()
+			break
+		}
+		if err == nil {
+			s.preferred.Store(int64(at))
+		}
+		if err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return reply, err
+}
+
+// CallControl makes one call to whichever control process answers.
+func CallControl[Req, Reply any](ctx context.Context, s *Session, m rpc.Method[Req, Reply], req *Req) (*Reply, error) {
+	return ask(ctx, s, m, req, callTimeout)
+}

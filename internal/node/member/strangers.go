@@ -1,0 +1,65 @@
+package member
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// introductionTimeout is how long another node has to say where the strangers are.
+	introductionTimeout = 200 * time.Millisecond
+	// introducers is how many nodes are asked at once.
+	introducers = 3
+)
+
+// introduce asks a node where others run. Records travel between nodes, so one can
+// name a node that has just joined, and control may be away by then.
+var introduce = rpc.NewMethod[[]quorum.NodeID, []quorum.Node]("member.introduce")
+
+func (v *View) serveIntroduce(_ context.Context, ids *[]quorum.NodeID) (*[]quorum.Node, error) {
+	nodes := slices.DeleteFunc(v.Nodes(), func(n quorum.Node) bool { return !slices.Contains(*ids, n.ID) })
+	return &nodes, nil
+}
+
+// strangers returns the holders that the records name and whose addresses are unknown.
+func (v *View) strangers() (ids []quorum.NodeID) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	for _, r := range v.table {
+		for _, id := range r.Holders() {
+			if _, ok := v.nodes[id]; !ok && !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// meet asks other nodes for the addresses that this one turns out to lack.
+func (s *Session) meet(ctx context.Context) {
+	v := s.View
+	for s.rt.Wait(ctx, v.unmet, sched.Forever) && ctx.Err() == nil {
+		ids := v.strangers()
+		others := slices.DeleteFunc(v.Nodes(), func(n quorum.Node) bool { return n.ID == v.Self() || n.Forgotten })
+		if len(ids) > 0 && len(others) > 0 {
+			first := int(s.rt.Uint64() % uint64(len(others)))
+			asking, cancel := s.rt.WithTimeout(ctx, introductionTimeout)
+			_ = sched.Each(s.rt, min(introducers, len(others)), introducers, func(i int) error { // the next miss asks again
+				nodes, err := introduce.Call(asking, v.endpoint, rpc.Address(others[(first+i)%len(others)]), &ids)
+				if err == nil {
+					v.mu.Lock()
+					defer v.mu.Unlock()
+					v.learnLocked(*nodes)
+				}
+				return err
+			})
+			cancel()
+		}
+		sched.Sleep(ctx, s.rt, beatGap)
+	}
+}

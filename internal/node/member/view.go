@@ -1,0 +1,243 @@
+// Package member keeps a node's view of the cluster current, and gates its
+// commits and its vouching on its standing in each shard.
+package member
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// View is what one start of a node believes about shards, nodes and the time.
+// It is safe for concurrent use. The slices and records it returns must not be changed.
+type View struct {
+	rt       sched.Runtime
+	endpoint *rpc.Endpoint
+	changed  sched.Broadcast
+	// outdated asks the session to read the routing records again.
+	outdated sched.Signal
+	// unmet says that an address was needed and unknown.
+	unmet sched.Signal
+	// clockBase is the cluster's time in Unix nanoseconds when Uptime was zero.
+	clockBase atomic.Int64
+	// revision counts changes to mine, and stored those that are on the disk.
+	revision, stored atomic.Uint64
+	storedChanged    sched.Broadcast
+
+	// mu orders changes of epoch against commits and vouches, which hold it for reading.
+	mu       sync.RWMutex
+	table    quorum.Table
+	mine     quorum.Table // the records and hints that involve this node
+	nodes    map[quorum.NodeID]quorum.Node
+	standing *quorum.Standing
+	seal     quorum.Seal // this start's generation and count
+	active   bool        // registered, and neither stopping nor superseded
+	bulk     Bulk
+	// fence is the highest that has kept this start from adopting a record.
+	fence uint64
+	// testified counts this start's testimonies, and answered those that control has since acted on.
+	testified, answered uint64
+}
+
+// Bulk is control's limit on copying rows that are not at risk.
+type Bulk struct {
+	BytesPerSecond int64 // 0 is unlimited
+	Braked         bool
+}
+
+// NewView returns the view of a node that has not registered, and so may do nothing.
+func NewView(rt sched.Runtime, endpoint *rpc.Endpoint) *View {
+	v := &View{
+		rt: rt, endpoint: endpoint, outdated: sched.NewSignal(), unmet: sched.NewSignal(),
+		nodes: map[quorum.NodeID]quorum.Node{}, standing: quorum.NewStanding(endpoint.Self(), nil),
+	}
+	v.setClock(rt.Now())
+	introduce.Handle(endpoint, v.serveIntroduce)
+	return v
+}
+
+// Self returns this node's id.
+func (v *View) Self() quorum.NodeID { return v.endpoint.Self() }
+
+// Horizon returns the first day that is still retained.
+func (v *View) Horizon() extent.Day { return v.endpoint.Horizon() }
+
+// Suspect reports whether n has lately failed to answer, and should be tried last.
+func (v *View) Suspect(n quorum.NodeID) bool { return v.endpoint.Suspect(n) }
+
+// Now returns the cluster's time, which does not depend on this machine's wall clock.
+func (v *View) Now() time.Time { return time.Unix(0, v.clockBase.Load()).Add(v.rt.Uptime()) }
+
+func (v *View) setClock(now time.Time) { v.clockBase.Store(now.Add(-v.rt.Uptime()).UnixNano()) }
+
+// Changed returns a channel that is closed when a record that involves this
+// node, or its standing in one, next changes.
+func (v *View) Changed() <-chan struct{} { return v.changed.Next() }
+
+// Table returns the newest record seen for every key.
+func (v *View) Table() quorum.Table {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.table
+}
+
+// Shards returns the records that overlap keys, in order. They tile keys once
+// the cluster has formed; before that there are none.
+func (v *View) Shards(keys extent.Range) []*quorum.Record {
+	return v.Table().Overlapping(keys)
+}
+
+// Mine returns the records in which this node is a member, the joiner or a former holder.
+func (v *View) Mine() []*quorum.Record {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return slices.DeleteFunc(slices.Clone(v.mine), (*quorum.Record).IsHint)
+}
+
+// Addr returns the address at which to call n.
+func (v *View) Addr(n quorum.NodeID) string {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	node, ok := v.nodes[n]
+	if !ok {
+		v.outdated.Notify()
+		v.unmet.Notify()
+	}
+	node.ID = n
+	return rpc.Address(node)
+}
+
+// Nodes returns every node of the cluster, sorted by id.
+func (v *View) Nodes() []quorum.Node {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	nodes := make([]quorum.Node, 0, len(v.nodes))
+	for _, id := range slices.Sorted(maps.Keys(v.nodes)) {
+		nodes = append(nodes, v.nodes[id])
+	}
+	return nodes
+}
+
+// Bulk returns the current limit on bulk copying.
+func (v *View) Bulk() Bulk {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.bulk
+}
+
+// Active reports whether this start has registered, and is neither stopping nor superseded.
+func (v *View) Active() bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.active
+}
+
+// Ready reports whether the node can route every key.
+func (v *View) Ready() bool { return v.Unready() == nil }
+
+// Unready says why the node cannot route every key, or returns nil.
+func (v *View) Unready() error {
+	switch {
+	case !v.Active():
+		return errors.New("the node is not registered with control")
+	case !v.Table().Complete():
+		return errors.New(control.Unformed)
+	}
+	return nil
+}
+
+// Refresh asks, without waiting, for the routing records to be read from control again.
+func (v *View) Refresh() { v.outdated.Notify() }
+
+// Adopt takes those of the records that are newer than this node's.
+func (v *View) Adopt(records ...*quorum.Record) {
+	table := v.Table()
+	// A table that control has not filled yet would have gaps.
+	if len(table) == 0 {
+		v.outdated.Notify()
+		return
+	}
+	if slices.ContainsFunc(records, func(r *quorum.Record) bool { return r != nil && table.IsNews(r) }) {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.adoptLocked(v.admissibleLocked(records))
+	}
+}
+
+// admissibleLocked returns the records that this start may adopt. It stays behind
+// the others, as if it had not heard of them, until control has spoken.
+func (v *View) admissibleLocked(records []*quorum.Record) []*quorum.Record {
+	return slices.DeleteFunc(slices.Clone(records), func(r *quorum.Record) bool {
+		if r == nil {
+			return true
+		}
+		if seat := r.Member(v.Self()); seat != nil && seat.Fence > v.seal.Start { // rule 8
+			if seat.Fence > v.fence {
+				v.fence, v.active = seat.Fence, v.active && !seat.Supersedes(v.seal.Start)
+				v.changed.Notify() // so that the node stops, or asks control now
+			}
+			return true
+		}
+		// A rebuild relies on a testimony, so the witness must not act on a record that it left out.
+		return v.answered < v.testified && r.Involves(v.Self())
+	})
+}
+
+func (v *View) adoptLocked(records []*quorum.Record) {
+	v.table = v.table.Adopt(records...)
+	var mine quorum.Table
+	for _, r := range v.table {
+		if r.IsHint() {
+			v.outdated.Notify()
+		}
+		if r.Involves(v.Self()) {
+			mine = append(mine, r)
+		}
+	}
+	if !slices.Equal(mine, v.mine) {
+		v.mine = mine
+		v.standing.Settle(mine)
+		v.revision.Add(1)
+		v.changed.Notify()
+	}
+}
+
+// apply takes news from control. Records are taken only from a complete update,
+// or into a table that is complete already.
+func (v *View) apply(u *control.Update) {
+	if u.Now != 0 {
+		v.setClock(time.UnixMilli(u.Now))
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.bulk = Bulk{u.BulkBytesPerSecond, u.Braked}
+	if u.Seal != nil && u.Seal.Generation > v.seal.Generation {
+		v.seal.Generation, v.seal.Start = u.Seal.Generation, u.Seal.Start
+		v.changed.Notify()
+	}
+	v.learnLocked(u.Nodes)
+	switch records := v.admissibleLocked(u.Records); {
+	case len(records) == 0:
+	case len(v.table) > 0 || v.table.Adopt(records...).Complete():
+		v.adoptLocked(records)
+	default:
+		v.outdated.Notify()
+	}
+}
+
+func (v *View) learnLocked(nodes []quorum.Node) {
+	for _, n := range nodes {
+		if old, ok := v.nodes[n.ID]; !ok || n.Epoch >= old.Epoch {
+			v.nodes[n.ID] = n
+		}
+	}
+}

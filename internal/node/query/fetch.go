@@ -1,0 +1,197 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// While a replica works on a page it is pinged every pingEvery. The next one is asked
+	// too if a ping takes pingTimeout, or the page hedgeAfter. A large page is slow
+	// everywhere, so hedging on time alone would double the work of every large query.
+	// The first two stretch when every call is slow.
+	pingEvery, pingTimeout, hedgeAfter = 50 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second
+	// fetchTimeout is how long all replicas together may work on a page.
+	fetchTimeout = 30 * time.Second
+	// maxPageBytes bounds an encoded page. Only a single series can come near it.
+	maxPageBytes = rpc.MaxMessageBytes
+)
+
+// ErrSeriesTooLong fails a selection in which one series does not fit a page.
+var ErrSeriesTooLong = fmt.Errorf("one series has more than the limit of %d MiB of rows in the time range: narrow it", maxPageBytes>>20)
+
+var errMalformed = errors.New("malformed query message")
+
+var readMethod = rpc.NewMethod[readRequest, readReply]("query.read", ErrSeriesTooLong, pushdown.ErrDeclined).On(rpc.Rows)
+
+var pingMethod = rpc.NewMethod[struct{}, struct{}]("query.ping")
+
+// isFinal reports whether every replica would fail in the same way.
+func isFinal(err error) bool {
+	return errors.Is(err, ErrSeriesTooLong) || errors.Is(err, pushdown.ErrDeclined)
+}
+
+// readRequest asks for the selected rows of the writes in Want, lowest keys first.
+// It carries no epoch: rows are valid wherever they are found.
+type readRequest struct {
+	Selection selection `cbor:"1,keyasint"`
+	Want      coverage  `cbor:"2,keyasint"`
+	// Optional says that another replica can be read, so this one may answer errCold.
+	Optional bool `cbor:"3,keyasint,omitempty"`
+	// Ask, if set, is answered first, and what the replica knows is then wanted too.
+	Ask *askRequest `cbor:"4,keyasint,omitempty"`
+}
+
+// readReply is a page, with its series or its groups in the payload.
+type readReply struct {
+	rpc.Payload `cbor:"-"`
+	Last        extent.Key `cbor:"1,keyasint"`
+	Read        coverage   `cbor:"2,keyasint"`
+	Words       []string   `cbor:"3,keyasint,omitempty"`
+	Rolled      *rolled    `cbor:"4,keyasint,omitempty"`
+	// Answer is to the request's Ask. Declined says that no page comes with it.
+	Answer   *askReply `cbor:"5,keyasint,omitempty"`
+	Declined bool      `cbor:"6,keyasint,omitempty"`
+}
+
+func (r *Reader) serveRead(ctx context.Context, req *readRequest) (*readReply, error) {
+	if req.Ask != nil {
+		return r.serveAskAndRead(ctx, req)
+	}
+	p, err := r.scan(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	reply := &readReply{Last: p.last, Read: p.read, Words: p.words, Rolled: p.rolled}
+	if reply.Bytes = encodeSeries(p.series); p.rolled != nil {
+		reply.Bytes, reply.Recycle = encodeGroups(p.rolled.groups), true
+	}
+	if len(reply.Bytes) > r.cfg.PageBytes {
+		return nil, ErrSeriesTooLong
+	}
+	return reply, nil
+}
+
+func (r *Reader) readFrom(ctx context.Context, node quorum.NodeID, req *readRequest) (*page, error) {
+	if node == r.cfg.View.Self() {
+		return r.scan(ctx, req)
+	}
+	reply, err := readMethod.Call(ctx, r.cfg.Endpoint, r.cfg.View.Addr(node), req)
+	if err != nil {
+		return nil, err
+	}
+	return reply.page(&req.Selection, req.Want.keys())
+}
+
+// page decodes the reply to a read of keys, and frees it.
+func (reply *readReply) page(sel *selection, keys extent.Ranges) (p *page, err error) {
+	defer rpc.FreeBuffer(reply.Bytes)
+	p = &page{last: reply.Last, read: reply.Read, words: reply.Words, rolled: reply.Rolled}
+	switch plan := sel.Plan; {
+	case (plan == nil) != (p.rolled == nil), p.last.Less(keys[0].First):
+		err = errMalformed
+	case plan == nil:
+		p.series, err = decodeSeries(reply.Bytes, sel.Tenant)
+	default:
+		p.rolled.groups, err = decodeGroups(reply.Bytes, plan)
+	}
+	return p, err
+}
+
+// fetch is the getting of one page, from the first replica that supplies it.
+type fetch struct {
+	*Reader
+	first  quorum.NodeID
+	req    *readRequest
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	asked   int
+	hedgeAt time.Duration
+	ended   sched.Signal
+
+	mu       sync.Mutex
+	outcomes []outcome
+}
+
+type outcome struct {
+	node quorum.NodeID
+	page *page
+	err  error
+}
+
+// newFetch returns a fetch that has asked nobody yet. The caller must finish or cancel it.
+func (r *Reader) newFetch(ctx context.Context, first quorum.NodeID, req *readRequest) *fetch {
+	f := &fetch{Reader: r, first: first, req: req, ended: sched.NewSignal()}
+	f.ctx, f.cancel = r.rt.WithTimeout(ctx, fetchTimeout)
+	return f
+}
+
+// beginFetch is newFetch, and asks the first replica.
+func (r *Reader) beginFetch(ctx context.Context, first quorum.NodeID, req *readRequest) *fetch {
+	f := r.newFetch(ctx, first, req)
+	f.ask(first, req)
+	return f
+}
+
+func (f *fetch) ask(node quorum.NodeID, req *readRequest) {
+	f.start(node, func() (*page, error) { return f.readFrom(f.ctx, node, req) })
+}
+
+func (f *fetch) start(node quorum.NodeID, read func() (*page, error)) {
+	f.asked, f.hedgeAt = f.asked+1, f.rt.Uptime()+hedgeAfter
+	f.rt.Go(func() {
+		p, err := read()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.outcomes = append(f.outcomes, outcome{node, p, err})
+		f.ended.Notify()
+	})
+}
+
+// finish returns the page. It asks the next of the sources, which begin with the one
+// already asked, for want when one fails or stalls. It also returns those that there
+// is no point in asking again.
+func (f *fetch) finish(sources []quorum.NodeID, want coverage) (p *page, spent []quorum.NodeID, err error) {
+	defer f.cancel()
+	binding := &readRequest{Selection: f.req.Selection, Want: want} // only the first may decline
+	for len(spent) < len(sources) {
+		quiet := !f.rt.Wait(f.ctx, f.ended, max(pingEvery, f.overdue()))
+		f.mu.Lock()
+		fresh := f.outcomes[len(spent):]
+		f.mu.Unlock()
+		for _, o := range fresh {
+			if spent = append(spent, o.node); o.err == nil || isFinal(o.err) {
+				return o.page, spent, o.err
+			}
+			err = fmt.Errorf("%s: %w", o.node, o.err)
+		}
+		switch {
+		case f.ctx.Err() != nil:
+			return nil, sources, fmt.Errorf("%s sent no rows within %v", joinNodes(sources[:f.asked]), fetchTimeout)
+		case f.asked == len(sources):
+		case len(fresh) > 0:
+			f.ask(sources[f.asked], binding)
+		case quiet && (f.rt.Uptime() > f.hedgeAt || !f.answersPing(f.ctx, sources[f.asked-1])):
+			f.metrics.hedges.Inc()
+			f.ask(sources[f.asked], binding)
+		}
+	}
+	return nil, spent, err
+}
+
+func (r *Reader) answersPing(ctx context.Context, node quorum.NodeID) bool {
+	ctx, cancel := r.rt.WithTimeout(ctx, max(pingTimeout, 2*r.overdue()))
+	defer cancel()
+	_, err := pingMethod.Call(ctx, r.cfg.Endpoint, r.cfg.View.Addr(node), &struct{}{})
+	return err == nil
+}

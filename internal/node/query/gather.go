@@ -1,0 +1,241 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
+)
+
+// leadInMillis is how far before the time range a lead-in is looked for.
+const leadInMillis = 5 * 60 * 1000
+
+// gather merges the sources on one slice of keys, a series at a time.
+type gather struct {
+	*scan
+	// found is the hits of the current key that have not been merged yet.
+	found []sourceHit
+	// only is the series that an index last showed to be alone on its key.
+	only struct {
+		index  *labelindex.Index
+		series *rows.Series
+	}
+	// merged is the current series' rows, and next one more source's.
+	merged, next rows.Samples
+	// histograms is set once a series has needed a lead-in, since its neighbours will too.
+	histograms bool
+
+	// last is the key up to which the slice was read.
+	last   extent.Key
+	series []Series
+	words  map[string]struct{}
+	// held is the size of what was gathered, in rows.
+	held int64
+	// With a plan, series go to the evaluator, and are only counted here.
+	evaluator *pushdown.Evaluator
+	spent     Cost
+}
+
+type sourceHit struct {
+	*hit
+	src *source
+}
+
+// gather reads a slice until it ends or fills a page by itself.
+func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
+	g := &gather{scan: sc, last: slice.Last, words: map[string]struct{}{}}
+	if sc.table != nil {
+		g.evaluator = sc.table.NewEvaluator()
+		defer g.evaluator.Flush()
+	}
+	cursors := make([]*cursor, len(sc.sources))
+	for i, src := range sc.sources {
+		cursors[i] = src.cursor(slice)
+	}
+	ended := func(c *cursor) bool { return len(c.hits) == 0 && !g.advance(ctx, c) }
+	cursors = slices.DeleteFunc(cursors, ended)
+	for n := 0; len(cursors) > 0 && (n%64 > 0 || !sc.abandoned(ctx)); n++ {
+		key := cursors[0].hits[0].key
+		for _, c := range cursors[1:] {
+			if c.hits[0].key.Less(key) {
+				key = c.hits[0].key
+			}
+		}
+		g.found = g.found[:0]
+		for _, c := range cursors {
+			for ; len(c.hits) > 0 && c.hits[0].key == key; c.hits = c.hits[1:] {
+				g.found = append(g.found, sourceHit{&c.hits[0], c.src})
+			}
+		}
+		g.takeKey(ctx)
+		if cursors = slices.DeleteFunc(cursors, ended); g.held >= sc.cfg.PageRows && len(cursors) > 0 {
+			g.last = key
+			break
+		}
+	}
+	sc.lexicon.add(g.words)
+	g.words, g.found = nil, nil // the gather outlives its slice, and its blocks must not
+	return g
+}
+
+// takeKey takes the series of one key. There is one, unless hashes collide.
+func (g *gather) takeKey(ctx context.Context) {
+	before := len(g.series)
+	for rest := g.found; len(rest) > 0; {
+		series, err := g.identifyFirst(rest)
+		if !g.check(ctx, rest[0], err) {
+			rest = rest[1:]
+			continue
+		}
+		same := 1
+		for i := 1; i < len(rest); i++ {
+			if g.isSeries(rest[i], series) {
+				rest[same], rest[i] = rest[i], rest[same]
+				same++
+			}
+		}
+		if g.sel.matches(series) {
+			g.take(ctx, series, rest[:same])
+		}
+		rest = rest[same:]
+	}
+	slices.SortFunc(g.series[before:], func(a, b Series) int { return rows.Compare(a.Series, b.Series) })
+}
+
+// identifyFirst returns the series of the first of the hits of one key. Expanding a
+// block's labels is most of a narrow read, so it takes a head's series if it can.
+func (g *gather) identifyFirst(hits []sourceHit) (*rows.Series, error) {
+	if last := hits[len(hits)-1]; last.block == nil && g.indexShows(hits[0], last.series) {
+		return last.series, nil
+	}
+	return hits[0].identify()
+}
+
+func (g *gather) isSeries(h sourceHit, s *rows.Series) bool {
+	if g.indexShows(h, s) {
+		return true
+	}
+	is, _ := h.is(s) // an error recurs in identify
+	return is
+}
+
+// indexShows reports whether a hit on the key of s can be no other series.
+func (g *gather) indexShows(h sourceHit, s *rows.Series) bool {
+	index := h.src.index
+	if index == nil || (index == g.only.index && s == g.only.series) {
+		return index != nil
+	}
+	if !index.IsOnly(s) {
+		return false
+	}
+	g.only.index, g.only.series = index, s
+	return true
+}
+
+func (g *gather) take(ctx context.Context, series *rows.Series, hits []sourceHit) {
+	switch g.sel.Yield {
+	case yieldRows:
+		switch g.merge(ctx, hits); {
+		case g.merged.Len() == 0:
+		case g.evaluator == nil:
+			g.series = append(g.series, Series{series, g.merged.Clone()})
+			g.held += sizeInRows(series, &g.merged)
+		default:
+			g.spent.Add(Cost{Samples: int64(g.merged.Len()), Series: 1})
+			if err := g.evaluator.Add(series.Labels, &g.merged); err != nil {
+				g.abandon(err)
+			}
+		}
+	case yieldSeries:
+		if g.hasRows(ctx, hits) {
+			g.series = append(g.series, Series{Series: series})
+			g.held += sizeInRows(series, &rows.Samples{})
+		}
+	case yieldNames, yieldValues:
+		g.takeWords(ctx, series, hits)
+	}
+}
+
+func (g *gather) takeWords(ctx context.Context, series *rows.Series, hits []sourceHit) {
+	live := false
+	for word := range g.sel.wordsIn(series.Labels) {
+		if _, seen := g.words[word]; seen {
+			continue
+		}
+		if live = live || g.hasRows(ctx, hits); !live {
+			return
+		}
+		g.words[strings.Clone(word)] = struct{}{}
+		g.held += 1 + int64(len(word)/rowBytes)
+	}
+}
+
+// merge leaves in g.merged the set union of the hits' selected rows.
+func (g *gather) merge(ctx context.Context, hits []sourceHit) {
+	if !g.histograms {
+		g.mergeSince(ctx, hits, g.sel.MinTime)
+		if g.histograms = g.sel.LeadIn && g.merged.Len() > 0 && rows.IsHistogram(g.merged.Extra(0)); !g.histograms {
+			return
+		}
+	}
+	g.mergeSince(ctx, hits, min(g.sel.MinTime, g.sel.MinTime-leadInMillis))
+	first, _ := slices.BinarySearch(g.merged.Times, g.sel.MinTime)
+	if first > 0 && first < g.merged.Len() && rows.IsHistogram(g.merged.Extra(first)) {
+		g.merged.Trim(g.merged.Times[first-1], g.sel.MaxTime)
+	} else {
+		g.merged.Trim(g.sel.MinTime, g.sel.MaxTime)
+	}
+}
+
+func (g *gather) mergeSince(ctx context.Context, hits []sourceHit, minT int64) {
+	g.load(ctx, hits[0], minT, &g.merged)
+	for _, h := range hits[1:] {
+		g.load(ctx, h, minT, &g.next)
+		g.merged.Merge(&g.next)
+	}
+}
+
+func (g *gather) hasRows(ctx context.Context, hits []sourceHit) bool {
+	for _, h := range hits {
+		if h.block != nil && g.sel.MinTime <= h.block.Block.MinTime && h.block.Block.MaxTime <= g.sel.MaxTime {
+			return true
+		}
+	}
+	return slices.ContainsFunc(hits, func(h sourceHit) bool {
+		g.load(ctx, h, g.sel.MinTime, &g.next)
+		return g.next.Len() > 0
+	})
+}
+
+func (g *gather) load(ctx context.Context, h sourceHit, minT int64, into *rows.Samples) {
+	if h.block == nil {
+		h.src.head.Read(h.series, minT, g.sel.MaxTime, into)
+	} else if !g.check(ctx, h, h.block.Samples(h.index, minT, g.sel.MaxTime, into)) {
+		into.Reset()
+	}
+}
+
+// check reports whether a hit was decoded, and fails its block if not.
+func (g *gather) check(ctx context.Context, h sourceHit, err error) bool {
+	if err != nil {
+		g.fail(ctx, h.src, h.block.Block.Keys, err)
+	}
+	return err == nil
+}
+
+// rowBytes is the memory that a row takes, without its extra.
+const rowBytes = 16
+
+// sizeInRows returns the memory that a series takes, in units of rowBytes.
+func sizeInRows(series *rows.Series, samples *rows.Samples) int64 {
+	const seriesBytes = 144
+	bytes := seriesBytes + len(series.Labels)
+	for _, extra := range samples.Extras {
+		bytes += rowBytes + len(extra)
+	}
+	return int64(samples.Len() + bytes/rowBytes)
+}

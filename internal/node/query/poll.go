@@ -1,0 +1,351 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// silencePatience is how long a poll waits for a node that says nothing.
+	silencePatience = 3 * time.Second
+	// failurePatience is how long a poll asks again when nodes fail or are unproven.
+	failurePatience = 400 * time.Millisecond
+	// askTimeout ends one question, so that a lost message is sent again.
+	askTimeout = 2 * time.Second
+	// An answer is overdue once it has taken overdueFactor times the usual, within these
+	// bounds. The pause before asking again starts there, and doubles up to the upper one.
+	overdueFactor          = 6
+	minOverdue, maxOverdue = 5 * time.Millisecond, 160 * time.Millisecond
+	// refreshAfter is how often a poll asks again before it has the records read anew.
+	refreshAfter = 3
+	// refreshBy is when it does so anyway, if no call is under way: long pauses would outlast failurePatience.
+	refreshBy = failurePatience / 8
+)
+
+// errOtherRecord has the question put again with the whole record.
+var errOtherRecord = errors.New("the node has another record of the shard")
+
+var askMethod = rpc.NewMethod[askRequest, askReply]("query.ask", errOtherRecord)
+
+// askRequest asks a node what it knows and holds of some keys of one shard.
+type askRequest struct {
+	Shard   quorum.Ref    `cbor:"1,keyasint"`
+	Keys    extent.Ranges `cbor:"2,keyasint"`
+	MinTime int64         `cbor:"3,keyasint"`
+	MaxTime int64         `cbor:"4,keyasint"`
+	// Times asks for the time bounds of the writes too, which only describe gaps.
+	Times bool `cbor:"5,keyasint,omitempty"`
+	// Record is Shard's, for a node that has another. It would be most of the message.
+	Record *quorum.Record `cbor:"6,keyasint,omitempty"`
+}
+
+type askReply struct {
+	// Vouched says that the node was a proven member at the request's epoch while it read Known.
+	Vouched bool `cbor:"1,keyasint,omitempty"`
+	// Known has only the writes that may have rows in the time range.
+	Known coverage `cbor:"2,keyasint,omitempty"`
+	Held  coverage `cbor:"3,keyasint,omitempty"`
+	// Times has an entry for each day of Known, if they were asked for.
+	Times []extent.Times `cbor:"4,keyasint,omitempty"`
+	// Replaying says that the node has just started, and a read would wait for its log.
+	Replaying bool `cbor:"5,keyasint,omitempty"`
+}
+
+// isCurrent reports whether the node holds all of want, but for writes in flight.
+func (a *askReply) isCurrent(want coverage) bool {
+	lacks := want.subtract(a.Held)
+	return !a.Replaying && !a.Known.overlaps(lacks) && lacks.writes() <= maxInFlight
+}
+
+func (r *Reader) serveAsk(_ context.Context, req *askRequest) (*askReply, error) {
+	if len(req.Keys) == 0 {
+		return nil, errMalformed
+	}
+	rec := req.Record
+	if rec == nil {
+		own := r.cfg.View.Shards(req.Shard.Keys)
+		if len(own) != 1 || own[0].Ref() != req.Shard || own[0].IsHint() {
+			return nil, errOtherRecord
+		}
+		rec = own[0]
+	}
+	var reply *askReply
+	switch err := r.cfg.View.Vouch(rec, func() { reply = r.describe(req) }); {
+	case err == nil:
+		reply.Vouched = true
+		return reply, nil
+	case errors.Is(err, quorum.ErrUnproven):
+		return r.describe(req), nil // anyone may supply rows
+	default:
+		return nil, err
+	}
+}
+
+func (r *Reader) describe(req *askRequest) *askReply {
+	keys, from, to := req.Keys.Hull(), extent.DayOf(req.MinTime), extent.DayOf(req.MaxTime)
+	reply := &askReply{Replaying: !r.cfg.Store.Replayed(keys, from, to)}
+	for _, cell := range r.cfg.Store.Cells(keys, from, to) {
+		known := cell.Known.During(req.MinTime, req.MaxTime).ClipTo(req.Keys)
+		reply.Known = reply.Known.with(cell.Day, known)
+		reply.Held = reply.Held.with(cell.Day, cell.Held.ClipTo(req.Keys))
+		if req.Times && !known.IsEmpty() {
+			reply.Times = append(reply.Times, cell.Known.Times)
+		}
+	}
+	return reply
+}
+
+// answer is the latest word from one node.
+type answer struct {
+	node  quorum.NodeID
+	reply *askReply // nil until the node has replied
+	held  coverage
+	err   error // of the latest call that ended, unless that timed out
+	busy  bool  // a call is under way
+}
+
+func (a answer) vouched() bool { return a.reply != nil && a.reply.Vouched }
+
+func (a answer) silent() bool { return a.busy || (a.reply == nil && a.err == nil) }
+
+// answers is a poll's state at one moment. Every reply in it is from one epoch.
+type answers []answer
+
+// required returns what may have been saved, if two proven members have said.
+func (as answers) required() (coverage, bool) {
+	var known []coverage
+	for _, a := range as {
+		if a.vouched() {
+			known = append(known, a.reply.Known)
+		}
+	}
+	if len(known) < 2 {
+		return nil, false
+	}
+	return combine(known, quorum.Required), true
+}
+
+func (as answers) quorate() bool {
+	first := slices.IndexFunc(as, answer.vouched)
+	return first >= 0 && slices.ContainsFunc(as[first+1:], answer.vouched)
+}
+
+// held returns what any node holds.
+func (as answers) held() coverage {
+	held := make([]coverage, len(as))
+	for i, a := range as {
+		held[i] = a.held
+	}
+	return union(held...)
+}
+
+// sources returns the nodes that hold some of want, best first: those that lack
+// the fewest writes, which passes over a replica that is catching up, and of those, self.
+// Self may lack a few that are in flight: they come sooner than a replica that is seldom read warms up.
+func (as answers) sources(want coverage, self quorum.NodeID) []quorum.NodeID {
+	var nodes []quorum.NodeID
+	cost := map[quorum.NodeID]int64{}
+	for _, a := range as {
+		if !want.overlaps(a.held) {
+			continue
+		}
+		nodes = append(nodes, a.node)
+		if cost[a.node] = 2 * want.subtract(a.held).writes(); a.node != self {
+			cost[a.node]++
+		} else if cost[self] <= 2*fewInFlight && a.reply.isCurrent(want) {
+			cost[self] = 0
+		}
+		if a.reply.Replaying {
+			cost[a.node] += 2 * maxInFlight
+		}
+	}
+	slices.SortStableFunc(nodes, func(a, b quorum.NodeID) int { return cmp.Compare(cost[a], cost[b]) })
+	return nodes
+}
+
+// isCurrent reports whether a node holds all of want, but for writes in flight.
+func (as answers) isCurrent(node quorum.NodeID, want coverage) bool {
+	return slices.ContainsFunc(as, func(a answer) bool { return a.node == node && a.reply != nil && a.reply.isCurrent(want) })
+}
+
+// awaited returns the nodes whose word is still missing, and says why for each.
+func (as answers) awaited(rec *quorum.Record) (nodes []quorum.NodeID, why string) {
+	var reasons []string
+	for _, a := range as {
+		switch {
+		case a.vouched() || (a.reply != nil && !rec.Counts(a.node)):
+			continue
+		case a.reply != nil:
+			reasons = append(reasons, fmt.Sprintf("%s is not proven yet", a.node))
+		case a.err != nil:
+			reasons = append(reasons, fmt.Sprintf("%s: %v", a.node, a.err))
+		default:
+			reasons = append(reasons, fmt.Sprintf("%s does not answer", a.node))
+		}
+		nodes = append(nodes, a.node)
+	}
+	return nodes, strings.Join(reasons, "; ")
+}
+
+// bounds returns times between which the rows of one day's writes lie.
+func (as answers) bounds(day extent.Day, writes extent.Extent) (minT, maxT int64) {
+	var known extent.Known
+	for _, a := range as {
+		if a.reply == nil || len(a.reply.Times) != len(a.reply.Known) {
+			continue
+		}
+		if i := slices.IndexFunc(a.reply.Known, func(d dayExtent) bool { return d.Day == day }); i >= 0 {
+			known = known.Union(extent.Known{Extent: a.reply.Known[i].Extent, Times: a.reply.Times[i]})
+		}
+	}
+	return known.Bounds(writes, day)
+}
+
+// poll is one question, put to several nodes of a shard at one epoch.
+type poll struct {
+	*Reader
+	rec     *quorum.Record
+	req     askRequest
+	changed sched.Signal
+
+	mu    sync.Mutex
+	state answers
+}
+
+// newPoll returns a poll of the nodes that has asked none of them yet.
+func (r *Reader) newPoll(rec *quorum.Record, req askRequest, nodes []quorum.NodeID) *poll {
+	p := &poll{Reader: r, rec: rec, req: req, changed: sched.NewSignal(), state: make(answers, len(nodes))}
+	for i, n := range nodes {
+		p.state[i].node = n
+	}
+	return p
+}
+
+// answers returns what has been heard so far. Late answers still arrive after await returns.
+func (p *poll) answers() answers {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.state)
+}
+
+// await waits, and asks again, until the answers are enough, the record is
+// superseded, everyone has spoken or patience ends.
+func (p *poll) await(ctx context.Context, enough func(answers) bool) {
+	began, pause := p.rt.Uptime(), p.overdue()
+	for retries, retryAt := 0, began+pause; ; {
+		heard := p.answers()
+		if enough(heard) || p.superseded() || ctx.Err() != nil {
+			return
+		}
+		if awaited, _ := heard.awaited(p.rec); len(awaited) == 0 {
+			return
+		}
+		now := p.rt.Uptime()
+		if now < retryAt {
+			p.rt.Wait(ctx, p.changed, retryAt-now)
+			continue
+		}
+		if now-began > silencePatience || (now-began > failurePatience && !slices.ContainsFunc(heard, answer.silent)) {
+			return
+		}
+		busy := slices.ContainsFunc(heard, func(a answer) bool { return a.busy })
+		if retries++; retries > refreshAfter || (!busy && now-began > refreshBy) {
+			p.cfg.View.Refresh() // the members may all have moved on
+		}
+		p.ask(ctx, false)
+		pause = min(2*pause, maxOverdue)
+		retryAt = now + pause
+	}
+}
+
+// superseded reports whether this node has learnt of a newer record.
+func (p *poll) superseded() bool {
+	current := p.cfg.View.Shards(p.req.Keys.Hull())
+	return len(current) > 0 && current[0].Ref() != p.rec.Ref()
+}
+
+// ask puts the question to each node that has not vouched and is not being
+// asked. With spare set, it leaves out a lone suspect, so that calls to a frozen
+// node do not pile up. If this node is one of them, its answer is in on return.
+func (p *poll) ask(ctx context.Context, spare bool) {
+	heard := p.answers()
+	for i, a := range heard {
+		switch {
+		case a.busy || a.vouched():
+		case a.node == p.cfg.View.Self():
+			p.call(ctx, i, a.node)
+		case spare && len(heard) >= quorum.Replicas && p.cfg.Endpoint.Suspect(a.node):
+			spare = false
+		default:
+			p.send(ctx, i, a.node)
+		}
+	}
+}
+
+// send puts the question to another node, without waiting.
+func (p *poll) send(ctx context.Context, i int, node quorum.NodeID) {
+	p.update(i, func(a *answer) { a.busy = true })
+	p.rt.Go(func() {
+		// The slowest call outlives most queries, and cancelling it would cost a connection.
+		ctx, cancel := p.rt.WithTimeout(context.WithoutCancel(ctx), askTimeout)
+		defer cancel()
+		if began := p.rt.Uptime(); p.call(ctx, i, node) {
+			usual := time.Duration(p.usualAsk.Load())
+			p.usualAsk.Add(int64(min(p.rt.Uptime()-began, p.overdue())-usual) / 32)
+		}
+	})
+}
+
+// overdue returns how long an answer may take before someone else is asked.
+func (r *Reader) overdue() time.Duration {
+	return min(max(overdueFactor*time.Duration(r.usualAsk.Load()), minOverdue), maxOverdue)
+}
+
+// call reports whether the node replied.
+func (p *poll) call(ctx context.Context, i int, node quorum.NodeID) bool {
+	reply, err := askMethod.Call(ctx, p.cfg.Endpoint, p.cfg.View.Addr(node), &p.req)
+	if errors.Is(err, errOtherRecord) {
+		whole := p.req
+		whole.Record = p.rec
+		reply, err = askMethod.Call(ctx, p.cfg.Endpoint, p.cfg.View.Addr(node), &whole)
+	}
+	p.note(ctx, i, reply, err, true)
+	return err == nil
+}
+
+// note takes in the outcome of a call, which is the poll's own or else a read.
+func (p *poll) note(ctx context.Context, i int, reply *askReply, err error, own bool) {
+	if stale, ok := errors.AsType[*quorum.StaleError](err); ok {
+		p.cfg.View.Adopt(stale.Records...)
+	}
+	p.update(i, func(a *answer) {
+		a.busy = a.busy && !own
+		switch {
+		case a.vouched():
+		case err == nil:
+			a.reply, a.held, a.err = reply, reply.Held, nil
+		case ctx.Err() == nil:
+			a.err = err
+		default:
+			a.err = nil
+		}
+	})
+	p.changed.Notify()
+}
+
+func (p *poll) update(i int, change func(*answer)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	change(&p.state[i])
+}

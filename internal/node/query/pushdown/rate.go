@@ -1,0 +1,81 @@
+package pushdown
+
+import (
+	"math"
+	"time"
+)
+
+// extrapolate evaluates rate, increase or delta. The engine walks every window in
+// search of counter resets; this finds them once. Each float operation is the
+// engine's, in the engine's order, so the results agree bit for bit.
+func (e *Evaluator) extrapolate(w window, values []uint64) {
+	at := func(i int) float64 { return math.Float64frombits(values[i]) }
+	counter, per := e.plan.Func != "delta", 1.0
+	if e.plan.Func == "rate" {
+		per = (time.Duration(e.plan.Window) * time.Millisecond).Seconds()
+	}
+	e.resets = e.resets[:0] // the samples after which the counter fell
+	for i := 1; counter && i < len(values); i++ {
+		if at(i) < at(i-1) {
+			e.resets = append(e.resets, i-1)
+		}
+	}
+	resets := e.resets
+	var fit stretch
+	for i := range e.cells {
+		if w.advance(); w.high-w.low < 2 {
+			continue
+		}
+		first, last := w.low, w.high-1
+		change := at(last) - at(first)
+		for len(resets) > 0 && resets[0] < first {
+			resets = resets[1:]
+		}
+		for _, reset := range resets {
+			if reset >= last {
+				break
+			}
+			change += at(reset)
+		}
+		// Regular scrapes give one step after another the same shape.
+		if s := (shape{w.times[first] - (w.end - e.plan.Window), w.times[last] - w.times[first], w.end - w.times[last], last - first}); s != fit.shape {
+			fit = s.stretch(per)
+		}
+		factor := fit.factor
+		if counter && change > 0 && at(first) >= 0 {
+			// A counter is not stretched back below zero. The conversion forbids a fused multiply-add.
+			if sinceZero := float64(fit.covered * (at(first) / change)); sinceZero < fit.before {
+				factor = (fit.covered + sinceZero + fit.after) / fit.covered / per
+			}
+		}
+		e.cells[i] = Cell{Value: change * factor, Count: 1}
+	}
+}
+
+// shape is where a window's samples lie in it, in milliseconds.
+type shape struct {
+	leading, spanned, trailing int64
+	intervals                  int
+}
+
+// stretch is how far the samples' change is carried to each side, in seconds.
+type stretch struct {
+	shape
+	before, covered, after float64
+	factor                 float64
+}
+
+// stretch reaches each edge of the window that is within about one interval, and
+// otherwise takes the series to begin or end half an interval beyond its samples.
+func (s shape) stretch(per float64) stretch {
+	covered := float64(s.spanned) / 1000
+	interval := covered / float64(s.intervals)
+	reach := func(millis int64) float64 {
+		if seconds := float64(millis) / 1000; seconds < interval*1.1 {
+			return seconds
+		}
+		return interval / 2
+	}
+	before, after := reach(s.leading), reach(s.trailing)
+	return stretch{s, before, covered, after, (covered + before + after) / covered / per}
+}

@@ -1,0 +1,246 @@
+// Package querytest builds clusters for testing queries. The stores, readers and
+// messages are real. The test plays control, ingest and repair, so it decides
+// exactly which node knows and holds what.
+package querytest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// Size is the number of nodes. The first three are the members of the only shard.
+const Size = 5
+
+// Options are the settings of every node. Zero means the default.
+type Options struct {
+	BlockBytes, PageRows, ScanBytes int64
+	Workers, PageBytes              int
+	// Dir, if set, puts the files under a real directory, in place of each Node's Disk.
+	Dir string
+}
+
+// Cluster is a set of nodes in one process.
+type Cluster struct {
+	Nodes []*Node
+	// Intercept, if set, sees each call before it is served, and may fail it.
+	Intercept func(to *Node, method string) error
+
+	t  require.TestingT
+	rt sched.Runtime
+	// control is the current records, which a node reads when it refreshes.
+	control quorum.Table
+	epoch   quorum.Epoch
+	// sequence is the last write's number in each cell's stream.
+	sequence map[extent.StreamID]uint32
+}
+
+// Node is one node, and its query.View.
+type Node struct {
+	Disk     *simdisk.Disk
+	Store    *store.Store
+	Endpoint *rpc.Endpoint
+	Reader   *query.Reader
+	Metrics  *prometheus.Registry
+	// A node that is Down refuses calls, and one that is Frozen never answers them.
+	Down, Frozen, Unproven bool
+
+	cluster *Cluster
+	mu      sync.Mutex
+	table   quorum.Table
+}
+
+// New starts a cluster. The caller must Close it.
+func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
+	c := &Cluster{t: t, rt: rt, sequence: map[extent.StreamID]uint32{}}
+	for i := range Size {
+		id := fmt.Sprintf("n%d", i)
+		n := &Node{Disk: simdisk.New(uint64(i)), Metrics: prometheus.NewRegistry(), cluster: c}
+		dir := func(name string) disk.Dir {
+			if options.Dir == "" {
+				return n.Disk.Dir(rt, name)
+			}
+			opened, err := disk.OpenDir(filepath.Join(options.Dir, id, name))
+			require.NoError(t, err)
+			return opened
+		}
+		parts, err := bucket.Local(dir("bucket"))
+		require.NoError(t, err)
+		n.Store, err = store.Open(context.Background(), store.Config{
+			Node: id, Runtime: rt, Dir: dir("data"), Bucket: parts, Table: rows.NewTable(1 << 30),
+			Log: slog.New(slog.DiscardHandler), BlockBytes: options.BlockBytes, FlushInterval: time.Hour, KeepLog: time.Millisecond,
+			Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Flushed(day, h) },
+		})
+		require.NoError(t, err)
+		require.NoError(t, n.Store.Begin(context.Background(), store.Start{Disk: 1}))
+		n.Endpoint = rpc.NewEndpoint(rt, c, "test", quorum.NodeID(id))
+		n.Reader = query.New(query.Config{
+			Runtime: rt, Endpoint: n.Endpoint, View: n, Store: n.Store, Metrics: n.Metrics,
+			PageRows: options.PageRows, PageBytes: options.PageBytes, Workers: options.Workers, ScanBytes: options.ScanBytes,
+		})
+		c.Nodes = append(c.Nodes, n)
+	}
+	c.Publish(c.Nodes, Record(extent.All, c.Nodes[:quorum.Replicas]...))
+	return c
+}
+
+// Close stops the stores.
+func (c *Cluster) Close() {
+	for _, n := range c.Nodes {
+		_, err := n.Store.Close(context.Background())
+		require.NoError(c.t, err)
+	}
+}
+
+// Record returns the record of a shard with the given members.
+func Record(keys extent.Range, members ...*Node) *quorum.Record {
+	rec := &quorum.Record{Keys: keys}
+	for i, n := range members {
+		rec.Members[i].Node = n.Self()
+	}
+	return rec
+}
+
+// Publish commits records at a new epoch, and tells only the given nodes.
+func (c *Cluster) Publish(told []*Node, records ...*quorum.Record) {
+	c.epoch++
+	for _, rec := range records {
+		rec.Epoch = c.epoch
+	}
+	c.control = c.control.Adopt(records...)
+	for _, n := range told {
+		n.Adopt(records...)
+	}
+}
+
+// Writes cuts a batch by cell, and gives each piece an id.
+func (c *Cluster) Writes(batch *rows.Batch) []rows.Write {
+	cells, batches := map[extent.StreamID]rows.Write{}, map[extent.StreamID]*rows.Batch{}
+	for i, s := range batch.Series {
+		rec, day := c.control.At(s.Key), extent.DayOf(batch.Times[i])
+		stream := extent.StreamID(rec.Keys.First.Hi ^ rec.Keys.First.Lo ^ uint64(rec.Epoch)<<32 ^ uint64(uint32(day)))
+		if batches[stream] == nil {
+			c.sequence[stream]++
+			cells[stream] = rows.Write{ID: extent.WriteID{Stream: stream, Seq: c.sequence[stream]}, Keys: rec.Keys, Day: day}
+			batches[stream] = new(rows.Batch)
+		}
+		batches[stream].Add(s, batch.Times[i], batch.Values[i], batch.Extra(i))
+	}
+	var writes []rows.Write
+	for _, stream := range slices.Sorted(maps.Keys(cells)) {
+		write := cells[stream]
+		write.Batch = batches[stream].Pack()
+		writes = append(writes, write)
+	}
+	return writes
+}
+
+// Write commits a batch on the given nodes, or else on the members of its shards.
+func (c *Cluster) Write(batch *rows.Batch, on ...*Node) []rows.Write {
+	writes := c.Writes(batch)
+	for _, n := range c.Nodes {
+		n.Commit(slices.DeleteFunc(slices.Clone(writes), func(w rows.Write) bool {
+			if len(on) > 0 {
+				return !slices.Contains(on, n)
+			}
+			return c.control.At(w.Keys.First).Member(n.Self()) == nil
+		}))
+	}
+	return writes
+}
+
+// Call implements rpc.Transport.
+func (c *Cluster) Call(ctx context.Context, addr, method string, req rpc.Message) (rpc.Message, error) {
+	to := c.Nodes[slices.IndexFunc(c.Nodes, func(n *Node) bool { return string(n.Self()) == addr })]
+	if c.Intercept != nil {
+		if err := c.Intercept(to, method); err != nil {
+			return rpc.Message{}, err
+		}
+	}
+	switch {
+	case to.Down:
+		return rpc.Message{}, errors.New("connection refused")
+	case to.Frozen:
+		c.rt.Wait(ctx, nil, sched.Forever)
+		return rpc.Message{}, ctx.Err()
+	}
+	return to.Endpoint.Serve(ctx, method, req), nil
+}
+
+// Commit makes the node hold writes.
+func (n *Node) Commit(writes []rows.Write) {
+	if len(writes) > 0 {
+		commit := n.Store.Append(writes)
+		n.cluster.rt.Wait(context.Background(), commit.Done(), sched.Forever)
+		require.NoError(n.cluster.t, commit.Err())
+	}
+}
+
+// Flush puts all the node's rows into parts.
+func (n *Node) Flush() { require.NoError(n.cluster.t, n.Store.Flush(context.Background(), extent.All)) }
+
+// Inherit makes the node know what the others do, and hold none of it.
+func (n *Node) Inherit(from ...*Node) {
+	for _, peer := range from {
+		require.NoError(n.cluster.t, n.Store.Inherit(context.Background(), peer.Store.Cells(extent.All, extent.MinDay, extent.MaxDay)))
+	}
+}
+
+// Self implements query.View.
+func (n *Node) Self() quorum.NodeID { return n.Endpoint.Self() }
+
+// Addr implements query.View.
+func (n *Node) Addr(id quorum.NodeID) string {
+	return rpc.Address(quorum.Node{ID: id, Addr: string(id)})
+}
+
+// Shards implements query.View.
+func (n *Node) Shards(keys extent.Range) []*quorum.Record {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.table.Overlapping(keys)
+}
+
+// Adopt implements query.View.
+func (n *Node) Adopt(records ...*quorum.Record) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.table = n.table.Adopt(records...)
+}
+
+// Refresh implements query.View.
+func (n *Node) Refresh() { n.Adopt(n.cluster.control...) }
+
+// Vouch implements query.View.
+func (n *Node) Vouch(rec *quorum.Record, read func()) error {
+	n.Adopt(rec)
+	current, err := quorum.Table(n.Shards(rec.Keys)).Match(rec.Ref())
+	if err != nil {
+		return err
+	}
+	if n.Unproven || !current.Counts(n.Self()) {
+		return quorum.ErrUnproven
+	}
+	read()
+	return nil
+}

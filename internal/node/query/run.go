@@ -1,0 +1,110 @@
+package query
+
+import (
+	"context"
+	"sync"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// run is one selection, across all its shards.
+type run struct {
+	*Reader
+	req   Request
+	sel   *selection
+	width int
+	// deliver gets pages with disjoint keys, each checked for coverage. If width
+	// is 1 they come in order, and otherwise from several tasks at once.
+	deliver func(*page) error
+
+	mu   sync.Mutex
+	gaps Gaps
+	err  error // the first failure, which stops the other shards
+}
+
+func (r *Reader) run(ctx context.Context, req Request, sel *selection, width int, deliver func(*page) error) (Gaps, error) {
+	sel.MinTime = max(sel.MinTime, r.cfg.Endpoint.Horizon().Start())
+	keys := sel.keys()
+	if sel.MinTime > sel.MaxTime || len(keys) == 0 {
+		return Gaps{}, nil
+	}
+	q := &run{Reader: r, req: req, sel: sel, width: width, deliver: deliver}
+	err := q.cover(ctx, keys)
+	if err == nil && !q.gaps.IsEmpty() {
+		r.metrics.partial.Inc()
+	}
+	return q.gaps, err
+}
+
+// cover reads keys from the shards that have them according to this node's records.
+func (q *run) cover(ctx context.Context, keys extent.Ranges) error {
+	var shards []*shardRead
+	unplaced := keys
+	for _, rec := range q.cfg.View.Shards(keys.Hull()) {
+		if own := keys.Intersect(extent.Ranges{rec.Keys}); len(own) > 0 {
+			shards = append(shards, &shardRead{run: q, rec: rec, keys: own})
+			unplaced = unplaced.Subtract(own)
+		}
+	}
+	if len(unplaced) > 0 {
+		q.cfg.View.Refresh()
+		q.fail(q.report(q.gap(unplaced.Hull(), "this node has not yet learnt the shard's members from control", nil)))
+	}
+	_ = sched.Each(q.rt, len(shards), q.width, func(i int) error {
+		if q.failure() == nil {
+			q.fail(shards[i].read(ctx, len(shards) > 1))
+		}
+		return nil
+	})
+	return q.failure()
+}
+
+func (q *run) fail(err error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.err == nil {
+		q.err = err
+	}
+}
+
+func (q *run) failure() error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.err
+}
+
+// gap returns a gap over all the selection's times.
+func (q *run) gap(shard extent.Range, cause string, waiting []quorum.NodeID) Gap {
+	return Gap{Shard: shard, MinTime: q.sel.MinTime, MaxTime: q.sel.MaxTime, Cause: cause, Waiting: waiting}
+}
+
+// report notes gaps, and returns the refusal that they call for, if any.
+func (q *run) report(gaps ...Gap) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	var refusal GapError
+	for _, gap := range gaps {
+		q.gaps.add(gap)
+		if !gap.Accepted && !q.req.Partial {
+			refusal.add(gap)
+		}
+	}
+	if refusal.IsEmpty() {
+		return nil
+	}
+	q.metrics.refused.Inc()
+	return &refusal
+}
+
+// accept charges for a page, and delivers it.
+func (q *run) accept(p *page) error {
+	if err := q.failure(); err != nil {
+		return err
+	}
+	if err := q.req.charge(p.cost()); err != nil {
+		return err
+	}
+	return q.deliver(p)
+}

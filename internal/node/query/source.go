@@ -1,0 +1,195 @@
+package query
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/head"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+// source is a part or a head, and the keys at which a scan reads it.
+type source struct {
+	day  extent.Day
+	keys extent.Ranges
+	// extent is the writes that the source supplies at those keys.
+	extent extent.Extent
+	head   *head.Head
+	part   *store.Part
+	reader *part.Reader // nil for a head, and for a part that did not open
+
+	// index, if set, has every series that the part has on the tenant's keys.
+	index *labelindex.Index
+	// If narrowed is set, only these keys can match. They are sorted.
+	narrowed   bool
+	candidates []extent.Key
+	// blocks or series, which are sorted, are where matching rows can be.
+	blocks []part.Block
+	series []*rows.Series
+
+	mu sync.Mutex
+	// unread is where reading failed. The source supplies nothing there.
+	unread extent.Ranges
+}
+
+// hit is one series of one source: series, or else the index-th of a block.
+type hit struct {
+	key    extent.Key
+	series *rows.Series
+	block  *part.Contents
+	index  int
+}
+
+// fail takes keys out of what the source supplies, and tells the store why.
+func (sc *scan) fail(ctx context.Context, src *source, keys extent.Range, err error) {
+	src.mu.Lock()
+	known := src.unread.Covers(keys)
+	src.unread = src.unread.Union(extent.Ranges{keys})
+	src.mu.Unlock()
+	if !known && ctx.Err() == nil {
+		sc.cfg.Store.Fail(ctx, src.part, err)
+	}
+}
+
+// locate finds the blocks or series of a source that can match.
+func (sc *scan) locate(src *source) {
+	src.blocks, src.series = nil, nil
+	for _, keys := range src.keys {
+		switch {
+		case src.reader != nil:
+			for b := range src.blocksIn(keys) {
+				repeated := len(src.blocks) > 0 && src.blocks[len(src.blocks)-1].Offset == b.Offset
+				if !repeated && b.During(sc.sel.MinTime, sc.sel.MaxTime) {
+					src.blocks = append(src.blocks, b)
+				}
+			}
+		case src.head != nil && src.narrowed:
+			for _, key := range keysIn(src.candidates, keys) {
+				src.series = append(src.series, src.head.SeriesIn(extent.Range{First: key, Last: key})...)
+			}
+		case src.head != nil:
+			src.series = append(src.series, src.head.SeriesIn(keys)...)
+		}
+	}
+}
+
+// blocksIn yields the part's blocks in keys, less those that have no candidate.
+func (src *source) blocksIn(keys extent.Range) iter.Seq[part.Block] {
+	footer := src.reader.Footer()
+	if !src.narrowed {
+		return slices.Values(footer.BlocksIn(keys))
+	}
+	return func(yield func(part.Block) bool) {
+		for rest := keysIn(src.candidates, keys); len(rest) > 0; {
+			blocks := footer.BlocksIn(extent.Range{First: rest[0], Last: rest[0]})
+			if len(blocks) == 0 {
+				rest = rest[1:]
+			} else if rest = rest[len(keysIn(rest, blocks[0].Keys)):]; !yield(blocks[0]) {
+				return
+			}
+		}
+	}
+}
+
+// cursor steps through the series of a source that lie in a slice and can match.
+// It holds one block at a time. No key spans two.
+type cursor struct {
+	src   *source
+	slice extent.Range
+	// hits come next, in order, and then those of blocks.
+	hits   []hit
+	blocks []part.Block
+	buffer []hit
+}
+
+func (src *source) cursor(slice extent.Range) *cursor {
+	first := sort.Search(len(src.blocks), func(i int) bool { return !src.blocks[i].Keys.Last.Less(slice.First) })
+	c := &cursor{src: src, slice: slice, blocks: src.blocks[first:]}
+	for _, s := range within(src.series, slice, func(s *rows.Series) extent.Key { return s.Key }) {
+		c.hits = append(c.hits, hit{key: s.Key, series: s})
+	}
+	return c
+}
+
+// advance reports whether a cursor has another hit. It may overwrite the earlier ones.
+func (g *gather) advance(ctx context.Context, c *cursor) bool {
+	for src := c.src; len(c.hits) == 0 && len(c.blocks) > 0; c.blocks = c.blocks[1:] {
+		b := c.blocks[0]
+		overlap, ok := b.Keys.Intersect(c.slice)
+		if !ok {
+			break
+		}
+		wanted := src.keys.Intersect(extent.Ranges{overlap})
+		if len(wanted) == 0 || (src.narrowed && len(keysIn(src.candidates, wanted.Hull())) == 0) {
+			continue
+		}
+		block, err := src.reader.Block(b)
+		if err != nil {
+			g.fail(ctx, src, b.Keys, err)
+			continue
+		}
+		if g.sel.readsWords() && !src.narrowed && !g.hasNews(block) {
+			continue
+		}
+		clear(c.buffer) // or its tail would keep earlier blocks alive
+		c.buffer = src.appendMatches(c.buffer[:0], block, wanted)
+		c.hits = c.buffer
+	}
+	return len(c.hits) > 0
+}
+
+// appendMatches appends the hits of a block at the wanted keys that can match.
+func (src *source) appendMatches(hits []hit, block *part.Contents, wanted extent.Ranges) []hit {
+	for _, keys := range wanted {
+		if !src.narrowed {
+			hits = appendHits(hits, block, keys)
+			continue
+		}
+		for _, key := range keysIn(src.candidates, keys) {
+			hits = appendHits(hits, block, extent.Range{First: key, Last: key})
+		}
+	}
+	return hits
+}
+
+func appendHits(hits []hit, block *part.Contents, keys extent.Range) []hit {
+	from := block.Search(keys.First)
+	if keys.First != keys.Last {
+		hits = slices.Grow(hits, max(0, block.Search(keys.Last)-from))
+	}
+	for i := from; i < block.Len() && !keys.Last.Less(block.Key(i)); i++ {
+		hits = append(hits, hit{key: block.Key(i), block: block, index: i})
+	}
+	return hits
+}
+
+func (h *hit) identify() (*rows.Series, error) {
+	if h.block == nil {
+		return h.series, nil
+	}
+	return h.block.Series(h.index)
+}
+
+func (h *hit) is(s *rows.Series) (bool, error) {
+	if h.block == nil {
+		return rows.Same(h.series, s), nil
+	}
+	return h.block.Is(h.index, s)
+}
+
+func keysIn(sorted []extent.Key, keys extent.Range) []extent.Key {
+	return within(sorted, keys, func(k extent.Key) extent.Key { return k })
+}
+
+// within returns the items of a list in key order that lie in keys.
+func within[T any](sorted []T, keys extent.Range, key func(T) extent.Key) []T {
+	sorted = sorted[sort.Search(len(sorted), func(i int) bool { return !key(sorted[i]).Less(keys.First) }):]
+	return sorted[:sort.Search(len(sorted), func(i int) bool { return keys.Last.Less(key(sorted[i])) })]
+}

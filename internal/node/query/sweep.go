@@ -1,0 +1,192 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+)
+
+const (
+	// seriesRows is the cost of a series itself, in rows, both to read and to hold.
+	seriesRows = 24
+	// blockRows is the cost of finding the first series in a block, which is mostly cache misses.
+	blockRows = 512
+	// openSeriesBytes is the memory of a series in an open block: its key, its expanded labels and its hit.
+	openSeriesBytes = 100
+	// stepRows is the cost of one step of a plan for one series.
+	stepRows = 4
+	// headRows is a guess at the rows that a head has for one series.
+	headRows = 40
+	// headMarkSeries is how many of a head's series share a mark.
+	headMarkSeries = 256
+	// minSliceRows is the least work that is worth a task of its own.
+	minSliceRows = 16 << 10
+	// maxSlices ends a page, so that no page takes long however little it finds.
+	maxSlices = 512
+	// pageSlack times Config.PageRows is where a page is cut even though more was read.
+	pageSlack = 4
+	// pageOverrun times Config.PageRows is what a page is expected to hold once the slices under way have ended.
+	pageOverrun = 2
+)
+
+// sweep reads the sources in slices of keys, several at a time, until the page is full.
+func (sc *scan) sweep(ctx context.Context, keys extent.Range) *page {
+	if sc.abandoned(ctx) {
+		return &page{}
+	}
+	sc.eachSource(sc.locate)
+	cuts, work := sc.slice(keys)
+	if work >= largeRows && sc.turn.take(ctx, sc.crew.large) != nil {
+		return &page{}
+	}
+	taskBytes := sc.taskBytes()
+	bytes := taskBytes + rowBytes*min(work, pageOverrun*sc.cfg.PageRows)
+	if sc.crew.room.reserve(ctx, bytes) != nil {
+		return &page{}
+	}
+	defer sc.crew.room.release(bytes)
+	sc.eachSource(func(src *source) {
+		if len(src.blocks) > 0 && !sc.abandoned(ctx) {
+			_, _ = src.reader.Block(src.blocks[0]) // warms the cache; a failure recurs when the block is read
+		}
+	})
+	var (
+		mu   sync.Mutex
+		done = make([]*gather, len(cuts))
+		// Slices are begun in order, so that whatever reaches the table is part of the page.
+		begun int
+		held  int64
+	)
+	next := func() (int, bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		if begun == len(cuts) || held+sc.tableRows() >= sc.cfg.PageRows || sc.abandoned(ctx) {
+			return 0, false
+		}
+		begun++
+		return begun - 1, true
+	}
+	sc.crew.work(len(cuts), taskBytes, func() bool {
+		i, ok := next()
+		if !ok {
+			return false
+		}
+		done[i] = sc.gather(ctx, cuts[i])
+		mu.Lock()
+		defer mu.Unlock()
+		held += done[i].held + done[i].spent.Samples/rolledRows
+		return begun < len(cuts)
+	})
+	return sc.assemble(done[:begun], cuts)
+}
+
+// taskBytes estimates what one task holds while it gathers: a block of each source.
+func (sc *scan) taskBytes() (bytes int64) {
+	for _, src := range sc.sources {
+		var largest int64
+		for _, b := range src.blocks {
+			largest = max(largest, b.Size+b.Series*openSeriesBytes)
+		}
+		bytes += largest
+	}
+	return bytes
+}
+
+// tableRows returns the memory of what has been rolled up, in units of rowBytes.
+func (sc *scan) tableRows() int64 {
+	if sc.table == nil {
+		return 0
+	}
+	_, bytes := sc.table.Size()
+	return bytes / rowBytes
+}
+
+// assemble joins slices into a page, up to the first that was cut short.
+func (sc *scan) assemble(done []*gather, cuts []extent.Range) *page {
+	p := &page{words: sc.lexicon.sorted()} // of all slices, since each passes over what the others found
+	if sc.table != nil {
+		p.rolled = &rolled{groups: sc.table.Groups()}
+	}
+	var size int64
+	for i, g := range done {
+		p.last, size = g.last, size+g.held
+		p.series = append(p.series, g.series...)
+		if p.rolled != nil {
+			p.rolled.Samples, p.rolled.Series = p.rolled.Samples+g.spent.Samples, p.rolled.Series+g.spent.Series
+		}
+		if g.last != cuts[i].Last || size >= pageSlack*sc.cfg.PageRows {
+			break
+		}
+	}
+	return p
+}
+
+// mark estimates the work, in rows, that one source has from a key up to its next mark.
+type mark struct {
+	key          extent.Key
+	rows, series int64
+}
+
+// slice tiles keys, or their lower end, with ranges of about equal work. It also estimates the work in all.
+func (sc *scan) slice(keys extent.Range) (cuts []extent.Range, total int64) {
+	var marks []mark
+	for _, src := range sc.sources {
+		marks = sc.appendMarks(marks, src)
+	}
+	// No source has more series than this between two marks. Finer slices would be empty, and still read blocks.
+	var series int64
+	for _, m := range marks {
+		total, series = total+m.rows, max(series, m.series)
+	}
+	workers, pageRows := int64(sc.cfg.Workers), sc.cfg.PageRows
+	if sc.table != nil {
+		pageRows *= rolledRows
+	}
+	target := max(1, min(max(minSliceRows, total/(4*workers)), pageRows/workers))
+	if total < 2*target {
+		return []extent.Range{keys}, total
+	}
+	slices.SortFunc(marks, func(a, b mark) int { return a.key.Compare(b.key) })
+
+	var work int64
+	for _, m := range marks {
+		if work >= target && keys.First.Less(m.key) && !keys.Last.Less(m.key) {
+			cuts = append(cuts, evenly(extent.Range{First: keys.First, Last: m.key.Prev()}, min(work/target, series))...)
+			if keys.First, work = m.key, 0; len(cuts) >= maxSlices {
+				return cuts, total
+			}
+		}
+		work += m.rows
+	}
+	return append(cuts, evenly(keys, min(work/target, series))...), total
+}
+
+// evenly cuts keys into about n ranges. Within one metric, keys are spread evenly.
+func evenly(keys extent.Range, n int64) []extent.Range {
+	return keys.Split(int(min(max(n, 1), maxSlices/8)))
+}
+
+func (sc *scan) appendMarks(marks []mark, src *source) []mark {
+	overhead := int64(seriesRows)
+	if sc.table != nil {
+		overhead += stepRows * int64(sc.sel.Plan.Steps)
+	}
+	for run := range slices.Chunk(src.series, headMarkSeries) {
+		marks = append(marks, mark{run[0].Key, int64(len(run)) * (overhead + headRows), int64(len(run))})
+	}
+	perBlock := min(blockRows, sc.cfg.PageRows/maxSlices) // it takes time, but no room in the page
+	for _, b := range src.blocks {
+		series, perSeries := b.Series, overhead
+		if src.narrowed {
+			series = int64(len(keysIn(src.candidates, b.Keys)))
+		}
+		if sc.sel.readsRows() {
+			during := min(b.MaxTime, sc.sel.MaxTime) - max(b.MinTime, sc.sel.MinTime) + 1
+			perSeries += b.Rows / max(b.Series, 1) * during / (b.MaxTime - b.MinTime + 1)
+		}
+		marks = append(marks, mark{b.Keys.First, perBlock + series*perSeries, series})
+	}
+	return marks
+}

@@ -1,0 +1,94 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+var errDeclined = errors.New("the replica answered the poll, and sent no page")
+
+// askInTurn polls a shard of which this node is no member in two calls, where
+// asking everyone and then reading would take four. One member says what it
+// knows. Another adds what it knows itself, and reads the first page of both.
+// It reports false if they fail or are slow, and everyone must be asked after all.
+func (s *shardRead) askInTurn(ctx context.Context) bool {
+	p := s.poll
+	reader, witness := s.turns()
+	p.send(ctx, witness, p.state[witness].node)
+	first := p.hearFrom(ctx, witness)
+	if !first.vouched() {
+		return false
+	}
+	known, node := first.reply.Known, p.state[reader].node
+	f := s.newFetch(ctx, node, &readRequest{Selection: *s.sel, Want: known, Optional: first.reply.isCurrent(known), Ask: &p.req})
+	f.start(node, func() (*page, error) { return p.askAndRead(f.ctx, reader, f.req) })
+	s.ahead = f
+
+	second := p.hearFrom(ctx, reader)
+	if second.silent() { // only a question of its own can tell a long scan from a frozen node
+		p.send(ctx, reader, node)
+		second = p.hearFrom(ctx, reader)
+	}
+	return second.vouched()
+}
+
+// turns picks two of the poll's nodes. Every node picks the same reader, so that
+// one replica's caches serve the shard. Stand-ins, which lack history, and suspects come last.
+func (s *shardRead) turns() (reader, witness int) {
+	voters := s.rec.Voters()
+	ranks := map[quorum.NodeID]int{}
+	for _, n := range voters {
+		if s.cfg.Endpoint.Suspect(n) {
+			ranks[n] = 2
+		} else if s.rec.Member(n).For != "" {
+			ranks[n] = 1
+		}
+	}
+	order := slices.SortedStableFunc(slices.Values(voters), func(a, b quorum.NodeID) int { return cmp.Compare(ranks[a], ranks[b]) })
+	return slices.Index(voters, order[0]), slices.Index(voters, order[1])
+}
+
+// hearFrom returns a node's answer once it has one, or that is overdue.
+func (p *poll) hearFrom(ctx context.Context, i int) answer {
+	for deadline := p.rt.Uptime() + p.overdue(); ; {
+		a, left := p.answers()[i], deadline-p.rt.Uptime()
+		if a.reply != nil || a.err != nil || left <= 0 || !p.rt.Wait(ctx, p.changed, left) {
+			return a
+		}
+	}
+}
+
+// askAndRead gets a node's answer and a page in one call.
+func (p *poll) askAndRead(ctx context.Context, i int, req *readRequest) (*page, error) {
+	reply, err := readMethod.Call(ctx, p.cfg.Endpoint, p.cfg.View.Addr(p.answers()[i].node), req)
+	if err == nil && reply.Answer == nil {
+		err = errMalformed
+	}
+	if err != nil {
+		p.note(ctx, i, nil, err, false)
+		return nil, err
+	}
+	if p.note(ctx, i, reply.Answer, nil, false); reply.Declined {
+		return nil, errDeclined
+	}
+	return reply.page(&req.Selection, req.Ask.Keys)
+}
+
+// serveAskAndRead declines to read if it lacks rows, or if the read fails. The asker then goes on as after any poll.
+func (r *Reader) serveAskAndRead(ctx context.Context, req *readRequest) (*readReply, error) {
+	answer, err := r.serveAsk(ctx, req.Ask)
+	if err != nil {
+		return nil, err
+	}
+	if want := union(req.Want, answer.Known); len(want) > 0 && answer.isCurrent(want) {
+		if reply, err := r.serveRead(ctx, &readRequest{Selection: req.Selection, Want: want, Optional: req.Optional}); err == nil {
+			reply.Answer = answer
+			return reply, nil
+		}
+	}
+	return &readReply{Answer: answer, Declined: true}, nil
+}

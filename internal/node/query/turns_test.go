@@ -1,0 +1,98 @@
+package query_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// playSplit plays a story in which a, b and c have two shards, each with some of the metric "up".
+func playSplit(t *testing.T, body func(*story)) {
+	play(t, func(s *story) {
+		halves := rows.MetricRange(tenant, "up").Split(2)
+		low, high := s.a.Shards(halves[0])[0].Keys, s.a.Shards(halves[0])[0].Keys
+		low.Last, high.First = halves[0].Last, halves[1].First
+		s.Publish(s.Nodes, querytest.Record(low, s.a, s.b, s.c), querytest.Record(high, s.a, s.b, s.c))
+		s.save(scrape("up", 20, noon))
+		body(s)
+	})
+}
+
+func (s *story) countCalls() map[string]int {
+	calls := map[string]int{}
+	s.Intercept = func(_ *querytest.Node, method string) error {
+		calls[method]++
+		return nil
+	}
+	return calls
+}
+
+func TestSeveralShardsTakeTwoCallsEach(t *testing.T) {
+	playSplit(t, func(s *story) {
+		calls := s.countCalls()
+		s.exact(s.d)
+		require.Equal(t, map[string]int{"query.ask": 2, "query.read": 2}, calls)
+
+		clear(calls)
+		require.Empty(t, s.whole(s.d, only("up", noon+hour, noon+2*hour)))
+		require.Equal(t, map[string]int{"query.ask": 2, "query.read": 2}, calls)
+	})
+}
+
+func TestTurnsMissNoWriteThatAnyMemberLacks(t *testing.T) {
+	for _, inherited := range []bool{false, true} {
+		for lacking := range 3 {
+			playSplit(t, func(s *story) {
+				others := []*querytest.Node{s.Nodes[(lacking+1)%3], s.Nodes[(lacking+2)%3]}
+				if s.save(scrape("up", 20, noon+1), others...); inherited {
+					s.Nodes[lacking].Inherit(others[0])
+				}
+				s.exact(s.d)
+			})
+		}
+	}
+}
+
+func TestTurnsGoAroundAnyOneMember(t *testing.T) {
+	for _, fault := range []func(*querytest.Node){
+		func(n *querytest.Node) { n.Frozen = true },
+		func(n *querytest.Node) { n.Down = true },
+		func(n *querytest.Node) { n.Unproven = true },
+	} {
+		for victim := range 3 {
+			playSplit(t, func(s *story) {
+				fault(s.Nodes[victim])
+				require.Less(t, s.exact(s.d), 20*time.Millisecond)
+				sched.Sleep(context.Background(), s.rt, time.Second)
+				require.Less(t, s.exact(s.d), time.Millisecond)
+			})
+		}
+	}
+}
+
+func TestAnUnprovenReaderDoesNotVouch(t *testing.T) {
+	playSplit(t, func(s *story) {
+		s.a.Unproven, s.c.Down = true, true
+		s.refused(s.d, everything())
+	})
+}
+
+func TestALongScanInTurnIsNotRepeated(t *testing.T) {
+	playSplit(t, func(s *story) {
+		s.c.Down = true
+		s.Intercept = func(_ *querytest.Node, method string) error {
+			if method == "query.read" {
+				sched.Sleep(context.Background(), s.rt, time.Second)
+			}
+			return nil
+		}
+		s.exact(s.d)
+		require.Equal(t, []int{2, 0}, []int{s.count(s.a, "pages"), s.count(s.b, "pages")})
+	})
+}

@@ -1,0 +1,101 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// cutGap is the least time between two cuts for one partner, so that a flapping link makes few parts.
+	cutGap = 10 * time.Second
+	// beforeCut is the bit of Lacking for rows written before a partner fell silent.
+	beforeCut = 1 << quorum.Replicas
+)
+
+// Stopped tells repair that peer has begun to miss this node's writes. The other
+// members are told too, since they may coordinate nothing themselves.
+func (r *Repairer) Stopped(peer quorum.NodeID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	silent := r.partners[peer]
+	if silent == nil {
+		return
+	}
+	silent.silence.Notify()
+	silent.wake.Notify()
+	for _, rec := range silent.shared {
+		for _, n := range rec.Voters() {
+			if p := r.partners[n]; p != nil && p != silent && !slices.Contains(p.silent, peer) {
+				p.silent = append(p.silent, peer)
+				p.wake.Notify()
+			}
+		}
+	}
+}
+
+// cutOnSilence ends the shared shards' heads when a partner begins to miss writes, so
+// that the parts it will fetch hold little that it already has.
+func (r *Repairer) cutOnSilence(p *partner) {
+	for cutAt := time.Duration(-1); r.rt.Wait(p.life, p.silence, sched.Forever) && p.life.Err() == nil; {
+		r.mu.Lock()
+		shared, answered := p.shared, p.answered
+		r.mu.Unlock()
+		if answered < cutAt {
+			continue // each member reports the same outage, and each cut is one more part to fetch
+		}
+		cutAt = r.rt.Uptime()
+		for _, rec := range shared {
+			r.store.BeginOutage(rec.Keys)
+		}
+		cut := r.cells(extent.All)
+		r.mu.Lock()
+		p.cut = cut
+		r.mu.Unlock()
+		sched.Sleep(p.life, r.rt, cutGap)
+	}
+}
+
+// Lacking sorts extents for the merge barrier. It has a bit for each seat whose
+// member, or the node awaited for it, is not known to hold all of e. It is 0 if all do.
+func (r *Repairer) Lacking(day extent.Day, e extent.Extent) uint32 {
+	return r.lacking(day, e, func(seat quorum.Member) quorum.NodeID {
+		if seat.For != "" {
+			return seat.For
+		}
+		return seat.Node
+	})
+}
+
+// everywhere reports whether the other members were last seen to hold all of e.
+func (r *Repairer) everywhere(day extent.Day, e extent.Extent) bool {
+	return r.lacking(day, e, func(seat quorum.Member) quorum.NodeID { return seat.Node }) == 0
+}
+
+func (r *Repairer) lacking(day extent.Day, e extent.Extent, holder func(quorum.Member) quorum.NodeID) (mask uint32) {
+	if e.IsEmpty() {
+		return 0
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, rec := range r.view.Shards(e.Hull()) {
+		clipped := e.Clip(rec.Keys)
+		for i, seat := range rec.Members {
+			p := r.partners[holder(seat)]
+			if p == nil || clipped.IsEmpty() || !rec.Involves(r.view.Self()) {
+				continue
+			}
+			if h := p.holdings[rec.Keys]; h != nil && cellOf(h.cells, day).Held.Contains(clipped) {
+				continue
+			}
+			mask |= 1 << i
+			if cellOf(p.cut, day).Held.Contains(clipped) {
+				mask |= beforeCut
+			}
+		}
+	}
+	return mask
+}

@@ -1,0 +1,235 @@
+package repair
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+const (
+	// maxSliceBytes is the most that one job copies, and so the size of a fetched part. Each part costs three fsyncs.
+	maxSliceBytes = 16 << 20
+	// shareBytes is the size above which a want is fetched from two sources at once.
+	shareBytes = 4 << 20
+	// sparseShare: a part of whose writes less than one in this many is wanted is
+	// passed over for the log, where a row is about that much larger.
+	sparseShare = 8
+	// logRowBytes is the usual size of a row that is sent by id, and partRowBytes that of one just flushed.
+	logRowBytes  = 12
+	partRowBytes = 2
+)
+
+// source is one partner's offer for one want.
+type source struct {
+	store.Offer
+	node       quorum.NodeID
+	sliceBytes int64
+	flushRows  int64
+	// mayFlush is false for a source whose last job failed.
+	mayFlush bool
+}
+
+// job is one piece of work for one source. Exactly one of slice, writes and flush is set.
+type job struct {
+	from   *source
+	day    extent.Day
+	bytes  int64
+	slice  *store.OfferedPart // with the adjacent blocks to copy
+	writes extent.Extent
+	flush  extent.Extent // to have flushed, and then copy
+}
+
+// plan chooses how to fetch a want from sources, which are in order of preference.
+// It may leave some of the want to the next cycle, but always makes progress if it can.
+func plan(day extent.Day, want extent.Extent, sources []*source) []job {
+	jobs := flushes(want, sources)
+	for _, j := range jobs {
+		want = want.Subtract(j.flush)
+	}
+	var cheap extent.Extent
+	for _, s := range richIn(want, sources) {
+		cheap = cheap.Union(s.covered())
+	}
+	for _, s := range sources {
+		// What a short offer left out is neither covered nor unflushed, and waits for a later one.
+		if byID := s.covered().Union(s.Unflushed).Subtract(cheap).Intersect(s.Logged).Intersect(want); !byID.IsEmpty() {
+			jobs = append(jobs, job{from: s, writes: byID, bytes: s.rowsOf(byID) * logRowBytes})
+			want = want.Subtract(byID)
+		}
+	}
+	if shared := share(want, sources); shared != nil {
+		for _, j := range shared {
+			want = want.Subtract(supplied(j.slice))
+		}
+		// A remainder that is a small share of its parts may come cheaper in the next cycle.
+		jobs, sources = append(jobs, shared...), richIn(want, sources)
+	}
+	jobs = append(jobs, cover(want, sources...)...)
+	for i := range jobs {
+		jobs[i].day = day
+	}
+	return jobs
+}
+
+// flushes picks the sources that have too much of want unflushed to send it by
+// id. A flush costs far more than a copy, so a source is spared if others have
+// those rows in parts, or have much less to flush, or as much and are preferred.
+func flushes(want extent.Extent, sources []*source) (jobs []job) {
+	magnitude := func(s *source) int { return bits.Len64(uint64(s.rowsOf(s.Unflushed))) }
+	sources = slices.SortedStableFunc(slices.Values(sources), func(a, b *source) int { return cmp.Compare(magnitude(a), magnitude(b)) })
+	slices.Reverse(sources)
+	for i, s := range sources {
+		unflushed := s.Unflushed.Intersect(want)
+		only := unflushed
+		for _, other := range richIn(unflushed, sources) {
+			only = only.Subtract(other.covered())
+		}
+		for _, other := range sources[i+1:] {
+			only = only.Subtract(other.Unflushed)
+		}
+		if s.mayFlush && (s.rowsOf(only) > s.flushRows || !s.Logged.Contains(only)) {
+			jobs, want = append(jobs, job{from: s, flush: unflushed, bytes: s.rowsOf(unflushed) * partRowBytes}), want.Subtract(unflushed)
+		}
+	}
+	return jobs
+}
+
+// richIn returns the sources with only those parts of which e is a fair share.
+func richIn(e extent.Extent, sources []*source) []*source {
+	rich := make([]*source, len(sources))
+	for i, s := range sources {
+		rich[i] = new(*s)
+		rich[i].Parts = slices.DeleteFunc(slices.Clone(s.Parts), func(p store.OfferedPart) bool {
+			has := supplied(&p)
+			return has.Intersect(e).IDs().Count()*sparseShare < has.IDs().Count()
+		})
+	}
+	return rich
+}
+
+// rowsOf estimates the rows of some of the logged writes.
+func (s *source) rowsOf(e extent.Extent) int64 {
+	return s.LoggedRows * e.IDs().Count() / max(s.Logged.IDs().Count(), 1)
+}
+
+// covered returns what the offered blocks hold.
+func (s *source) covered() extent.Extent {
+	extents := make([]extent.Extent, len(s.Parts))
+	for i := range s.Parts {
+		extents[i] = supplied(&s.Parts[i])
+	}
+	return extent.UnionAll(extents...)
+}
+
+func supplied(p *store.OfferedPart) extent.Extent {
+	var keys []extent.Range // thousands of blocks usually make one run
+	for i := range p.Blocks {
+		if last, b := len(keys)-1, &p.Blocks[i]; last >= 0 && keys[last].Last != extent.All.Last && keys[last].Last.Next() == b.Keys.First {
+			keys[last].Last = b.Keys.Last
+		} else {
+			keys = append(keys, b.Keys)
+		}
+	}
+	return p.Info.Extent.ClipTo(extent.RangesOf(keys...))
+}
+
+// share divides what the first two sources both have between them, by key: their
+// parts are cut differently, so only whole key ranges can be divided without
+// fetching rows twice. It returns nil if one source alone is as good.
+func share(want extent.Extent, sources []*source) []job {
+	if len(sources) < 2 {
+		return nil
+	}
+	a, b := sources[0], sources[1]
+	common := want.Intersect(a.covered()).Intersect(b.covered())
+	fromA := cover(common, a)
+	bytesA, bytesB := bytesOf(fromA), bytesOf(cover(common, b))
+	if least := min(bytesA, bytesB); least < shareBytes || max(bytesA, bytesB) > least+least/4 {
+		return nil
+	}
+	lower := extent.Range{First: extent.All.First, Last: middleKey(fromA)}
+	low, high := cover(common.Clip(lower), a), cover(common.Without(lower), b)
+	// The two work toward each other, so a cycle that is cut short leaves one range in the middle.
+	slices.Reverse(high)
+	var jobs []job
+	for i := range max(len(low), len(high)) {
+		jobs = append(append(jobs, low[min(i, len(low)):min(i+1, len(low))]...), high[min(i, len(high)):min(i+1, len(high))]...)
+	}
+	return jobs
+}
+
+// middleKey returns the end of the block at which half of the jobs' bytes lie below.
+func middleKey(jobs []job) extent.Key {
+	type end struct {
+		key   extent.Key
+		bytes int64
+	}
+	var ends []end
+	for _, j := range jobs {
+		for i := range j.slice.Blocks {
+			ends = append(ends, end{j.slice.Blocks[i].Keys.Last, j.slice.Blocks[i].Size})
+		}
+	}
+	slices.SortFunc(ends, func(a, b end) int { return a.key.Compare(b.key) })
+	at := 0
+	for left := bytesOf(jobs)/2 - ends[0].bytes; left > 0; left -= ends[at].bytes {
+		at++
+	}
+	return ends[at].key
+}
+
+// cover returns the cheapest slices that supply want, in key order.
+func cover(want extent.Extent, sources ...*source) []job {
+	var offered []job
+	var pieces []lineage.Piece
+	for _, s := range sources {
+		for i := range s.Parts {
+			p := &s.Parts[i]
+			// Two nodes may have the same part, so pieces are numbered here.
+			pieces = append(pieces, lineage.Piece{Part: lineage.PartID(len(offered)), Extent: supplied(p), Bytes: part.Bytes(p.Blocks)})
+			offered = append(offered, job{from: s, slice: p})
+		}
+	}
+	picks, _ := lineage.Cover(want, pieces)
+	var jobs []job
+	for _, pick := range picks {
+		jobs = offered[pick.Part].appendSlices(jobs, pick.Keys)
+	}
+	slices.SortStableFunc(jobs, func(a, b job) int { return a.slice.Blocks[0].Keys.First.Compare(b.slice.Blocks[0].Keys.First) })
+	return jobs
+}
+
+// appendSlices appends jobs for those of whole's blocks that overlap keys.
+func (whole job) appendSlices(jobs []job, keys extent.Ranges) []job {
+	for rest := whole.slice.Blocks; len(rest) > 0; {
+		n, size := 1, rest[0].Size
+		if keys.Overlaps(rest[0].Keys) {
+			for ; n < len(rest) && size+rest[n].Size <= whole.from.sliceBytes && follows(&rest[n], &rest[n-1]) && keys.Overlaps(rest[n].Keys); n++ {
+				size += rest[n].Size
+			}
+			slice := *whole.slice
+			slice.Blocks = rest[:n:n]
+			jobs = append(jobs, job{from: whole.from, slice: &slice, bytes: size})
+		}
+		rest = rest[n:]
+	}
+	return jobs
+}
+
+// follows reports whether b comes straight after last in their file.
+func follows(b, last *part.Block) bool {
+	return last.Offset+last.Size == b.Offset && last.Keys.Last.Next() == b.Keys.First
+}
+
+func bytesOf(jobs []job) (size int64) {
+	for _, j := range jobs {
+		size += j.bytes
+	}
+	return size
+}

@@ -1,0 +1,198 @@
+// Package repair is anti-entropy. A node surveys each partner's known and held
+// extents, becomes proven by merging what they know, and fetches what they hold
+// and it lacks. It also tells holes from mere wants, and releases copies that
+// are no longer its to keep.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/member"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// The values of Config's settings when they are zero.
+const (
+	DefaultFlushRows    = 100_000
+	DefaultCycleBytes   = 4 << 30
+	DefaultSyncInterval = 15 * time.Second
+)
+
+// Writes is the write path, as repair sees it.
+type Writes interface {
+	// InFlight returns the ids on keys that this node may yet deliver to peer.
+	InFlight(peer quorum.NodeID, keys extent.Ranges) extent.IDs
+	// Heard says that peer is alive.
+	Heard(peer quorum.NodeID)
+}
+
+// Config is what repair needs from its node.
+type Config struct {
+	Runtime  sched.Runtime
+	Endpoint *rpc.Endpoint
+	View     *member.View
+	Store    *store.Store
+	Table    *rows.Table
+	Writes   Writes
+	// Propose asks control for changes to records.
+	Propose func(context.Context, []control.Change) error
+	// StoreChanged is set when the store has lost or adopted rows by itself.
+	StoreChanged sched.Signal
+	Log          *slog.Logger
+	Metrics      prometheus.Registerer
+	// CycleBytes is what one cycle may fetch. A cycle moves at least one block, and
+	// the next starts at once, so this bounds the work between plans and is not a rate.
+	CycleBytes int64
+	// FlushRows is how many unflushed rows are cheaper to flush and copy as blocks than to send by id.
+	FlushRows int64
+	// SyncInterval is how often partners are surveyed when no event calls for it.
+	SyncInterval time.Duration
+}
+
+// Repairer runs a node's side of anti-entropy, as asker and as source.
+type Repairer struct {
+	cfg   Config
+	rt    sched.Runtime
+	view  *member.View
+	store *store.Store
+
+	// phase spreads the timers of nodes that started together.
+	phase time.Duration
+	// work wakes the fetch loop, and untidy the loop that disowns and releases.
+	work, untidy sched.Signal
+	surveyed     sched.Broadcast
+	serving      *sched.Semaphore
+	bytesIn      atomic.Int64
+	bytesOut     atomic.Int64
+	fetching     atomic.Bool
+	// supplyingTill is the uptime until which a partner counts as fetching from here.
+	supplyingTill atomic.Int64
+	// bulkReady is the uptime before which no bulk copy may start. Only the fetch loop uses it.
+	bulkReady time.Duration
+
+	mu       sync.Mutex
+	partners map[quorum.NodeID]*partner
+	// dirty is the keys of the shards that may have wants.
+	dirty extent.Ranges
+	// lagging has the shards that had wants when last examined.
+	lagging map[extent.Range]lag
+	// releasing is set while a former copy is being deleted. No move may inherit meanwhile.
+	releasing bool
+}
+
+// New returns a Repairer that already serves its peers.
+func New(cfg Config) *Repairer {
+	cfg.FlushRows = cmp.Or(cfg.FlushRows, DefaultFlushRows)
+	cfg.CycleBytes = cmp.Or(cfg.CycleBytes, DefaultCycleBytes)
+	cfg.SyncInterval = cmp.Or(cfg.SyncInterval, DefaultSyncInterval)
+	r := &Repairer{
+		cfg: cfg, rt: cfg.Runtime, view: cfg.View, store: cfg.Store,
+		work: sched.NewSignal(), untidy: sched.NewSignal(), serving: sched.NewSemaphore(cfg.Runtime, servedAtOnce),
+		partners: map[quorum.NodeID]*partner{}, lagging: map[extent.Range]lag{},
+	}
+	r.phase = time.Duration(r.rt.Uint64() % uint64(cfg.SyncInterval))
+	r.register(cfg.Metrics)
+	survey.Handle(cfg.Endpoint, r.serveSurvey)
+	offer.Handle(cfg.Endpoint, r.serveOffer)
+	fetchBlocks.Handle(cfg.Endpoint, r.serveBlocks)
+	fetchWrites.Handle(cfg.Endpoint, r.serveWrites)
+	flush.Handle(cfg.Endpoint, r.serveFlush)
+	return r
+}
+
+// Run repairs until ctx ends.
+func (r *Repairer) Run(ctx context.Context) {
+	tasks := sched.NewGroup(r.rt)
+	tasks.Go(func() { r.fetchLoop(ctx) })
+	tasks.Go(func() { r.tidyLoop(ctx) })
+	tasks.Go(func() {
+		for r.rt.Wait(ctx, r.cfg.StoreChanged, sched.Forever) && ctx.Err() == nil {
+			r.reconsider()
+		}
+	})
+	for ctx.Err() == nil {
+		changed := r.view.Changed()
+		r.meetPartners(ctx, tasks)
+		r.rt.Wait(ctx, changed, sched.Forever)
+	}
+	tasks.Wait()
+}
+
+// meetPartners gives each holder of this node's shards a task, and wakes those whose records have changed.
+func (r *Repairer) meetPartners(ctx context.Context, tasks *sched.Group) {
+	shared := map[quorum.NodeID][]*quorum.Record{}
+	for _, rec := range r.view.Mine() {
+		for _, n := range rec.Holders() {
+			if n != r.view.Self() {
+				shared[n] = append(shared[n], rec)
+			}
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(shared)) {
+		if r.partners[id] == nil {
+			p := newPartner(ctx, id)
+			r.partners[id] = p
+			tasks.Go(func() { r.follow(p) })
+			tasks.Go(func() { r.cutOnSilence(p) })
+		}
+	}
+	for id, p := range r.partners {
+		if len(shared[id]) == 0 {
+			p.part()
+			delete(r.partners, id)
+		} else if !slices.Equal(p.shared, shared[id]) {
+			p.shared = shared[id]
+			p.wake.Notify()
+		}
+	}
+	r.untidy.Notify()
+}
+
+// Missed tells repair that this node lacks writes that peer coordinated.
+func (r *Repairer) Missed(peer quorum.NodeID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p := r.partners[peer]; p != nil {
+		p.missed = true
+		p.wake.Notify()
+	}
+}
+
+// reconsider surveys every partner, has each survey this node, and looks for wants everywhere.
+func (r *Repairer) reconsider() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, p := range r.partners {
+		p.poke = true
+		p.wake.Notify()
+	}
+	r.markDirty(extent.All)
+}
+
+// markDirty has the fetch loop look at keys. The caller holds r.mu.
+func (r *Repairer) markDirty(keys extent.Range) {
+	r.dirty = r.dirty.Union(extent.Ranges{keys})
+	r.work.Notify()
+}
+
+// Busy reports whether this node is fetching rows now, or supplying a partner with them.
+func (r *Repairer) Busy() bool {
+	return r.fetching.Load() || r.rt.Uptime() < time.Duration(r.supplyingTill.Load())
+}

@@ -1,0 +1,93 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+const (
+	// servedAtOnce bounds the reads that a node does for all askers together. Others wait.
+	servedAtOnce = 16
+	// supplyGap is the longest pause between the reads of a partner that is still fetching.
+	supplyGap = 100 * time.Millisecond
+	// maxRowsByID is the most rows that one call sends from the log, after its first write.
+	maxRowsByID = 1 << 19
+)
+
+func (r *Repairer) serveOffer(ctx context.Context, req *offerRequest) (*offerReply, error) {
+	if err := r.serving.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer r.serving.Release()
+	reply := &offerReply{Offers: make([]store.Offer, len(req.Wants))}
+	var failure error
+	served := false
+	for i, w := range req.Wants {
+		// One cell that cannot be read must not hold up the others.
+		if o, err := r.store.Offer(ctx, w.Day, w.Extent, req.MaxBytes); err != nil {
+			failure = err
+		} else {
+			reply.Offers[i], served = o, true
+		}
+	}
+	if !served && failure != nil {
+		return nil, failure
+	}
+	return reply, nil
+}
+
+func (r *Repairer) serveBlocks(ctx context.Context, req *blocksRequest) (*blocksReply, error) {
+	size := part.Bytes(req.Blocks)
+	if size < 0 || size > rpc.MaxMessageBytes {
+		return nil, fmt.Errorf("%d bytes of blocks is over the limit of %d", size, rpc.MaxMessageBytes)
+	}
+	if err := r.serving.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer r.serving.Release()
+	r.supplyingTill.Store(int64(r.rt.Uptime() + supplyGap))
+	buf := rpc.NewBuffer(int(size))
+	if err := r.store.ReadBlocks(ctx, req.Day, req.Part, req.Blocks, buf); err != nil {
+		return nil, err
+	}
+	r.bytesOut.Add(int64(len(buf)))
+	return &blocksReply{rpc.Payload{Bytes: buf, Recycle: true}}, nil
+}
+
+func (r *Repairer) serveWrites(ctx context.Context, req *writesRequest) (*writesReply, error) {
+	if err := r.serving.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer r.serving.Release()
+	writes, err := r.store.ReadWrites(ctx, req.Day, req.Extent, min(req.MaxRows, maxRowsByID))
+	if err != nil {
+		return nil, err
+	}
+	reply, labels := &writesReply{}, rows.NewEncoder()
+	for _, w := range writes {
+		start := len(reply.Bytes)
+		var defined rows.Defined
+		reply.Bytes, defined = labels.Append(reply.Bytes, w.Batch)
+		labels.Confirm(defined)
+		reply.Writes = append(reply.Writes, loggedWrite{ID: w.ID, Keys: w.Keys, Size: len(reply.Bytes) - start})
+	}
+	reply.Bytes = s2.Encode(nil, reply.Bytes) // few rows of each series are mostly labels
+	r.bytesOut.Add(int64(len(reply.Bytes)))
+	return reply, nil
+}
+
+func (r *Repairer) serveFlush(ctx context.Context, req *flushRequest) (*store.Offer, error) {
+	if err := r.store.FlushWrites(ctx, req.Day, req.Extent); err != nil {
+		return nil, err
+	}
+	flushed, err := r.store.Offer(ctx, req.Day, req.Extent, req.MaxBytes)
+	return &flushed, err
+}

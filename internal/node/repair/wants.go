@@ -1,0 +1,206 @@
+package repair
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+// liveFor is how long a failing partner's copy still counts as live, so that a restart starts no bulk copy.
+const liveFor = time.Minute
+
+// urgency orders wants. Rows with the fewest live copies go first.
+type urgency uint8
+
+const (
+	oneCopy urgency = iota
+	ordinary
+	// bulk is the history of a seat that this node was moved to. It is rate-limited.
+	bulk
+)
+
+// want is what this node lacks of one cell, and some partner holds.
+type want struct {
+	day     extent.Day
+	extent  extent.Extent
+	urgency urgency
+	holders []quorum.NodeID
+	// draw breaks ties at random, which spreads a cycle over many partners and starves no cell.
+	draw uint64
+}
+
+// lag is the state of a shard that has wants.
+type lag struct {
+	since   time.Duration // uptime
+	wants   int
+	oneCopy int
+	// unheld says that the node knows of writes that no partner was seen to hold.
+	unheld bool
+}
+
+// copyOf is a partner's last answer, and how far it can be relied on.
+type copyOf struct {
+	*holding
+	live, answering bool
+}
+
+// copies returns the partners' last answers for rec. The caller holds r.mu.
+func (r *Repairer) copies(rec *quorum.Record) []copyOf {
+	var copies []copyOf
+	for _, n := range rec.Holders() {
+		if p := r.partners[n]; p != nil && p.holdings[rec.Keys] != nil {
+			live := !p.failing || r.rt.Uptime()-p.answered < liveFor
+			copies = append(copies, copyOf{p.holdings[rec.Keys], live, !p.failing})
+		}
+	}
+	return copies
+}
+
+// wanted returns the fetchable wants of the dirty shards, most urgent first. Shards that have any stay dirty.
+func (r *Repairer) wanted() []want {
+	self := r.view.Self()
+	r.mu.Lock()
+	dirty := r.dirty
+	r.dirty = nil
+	r.mu.Unlock()
+
+	var all []want
+	lags := map[extent.Range]lag{}
+	var still []extent.Range
+	mine := r.view.Mine()
+	for _, rec := range mine {
+		// A node that is awaited back starts on what it missed before it has its seat.
+		if !dirty.Overlaps(rec.Keys) || (rec.Member(self) == nil && !rec.Awaits(self)) {
+			continue
+		}
+		r.mu.Lock()
+		copies := r.copies(rec)
+		r.mu.Unlock()
+		wants, l := wantsOf(rec, self, r.cells(rec.Keys), copies, r.view.Horizon())
+		if lags[rec.Keys] = l; len(wants) > 0 {
+			all, still = append(all, wants...), append(still, rec.Keys)
+		}
+	}
+	r.noteLags(mine, lags, extent.RangesOf(still...))
+
+	for i := range all {
+		all[i].draw = r.rt.Uint64()
+	}
+	slices.SortFunc(all, func(a, b want) int { return cmp.Or(cmp.Compare(a.urgency, b.urgency), cmp.Compare(a.draw, b.draw)) })
+	return all
+}
+
+// noteLags replaces the lags of the shards just examined, and drops those of seats that the node has left.
+func (r *Repairer) noteLags(mine []*quorum.Record, examined map[extent.Range]lag, stillDirty extent.Ranges) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.dirty = r.dirty.Union(stillDirty)
+	lagging := map[extent.Range]lag{}
+	for _, rec := range mine {
+		old, had := r.lagging[rec.Keys]
+		l, ok := examined[rec.Keys]
+		switch {
+		case !ok:
+			l = old
+		case had:
+			l.since = old.since
+		default:
+			l.since = r.rt.Uptime()
+		}
+		if l.wants > 0 && rec.Member(r.view.Self()) != nil {
+			lagging[rec.Keys] = l
+		}
+		if l.unheld && !old.unheld {
+			r.untidy.Notify()
+		}
+	}
+	r.lagging = lagging
+}
+
+// wantsOf compares a node's cells with its partners'.
+func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []copyOf, horizon extent.Day) (wants []want, l lag) {
+	var inFlight extent.IDs
+	all := [][]store.Cell{own}
+	for _, c := range copies {
+		all = append(all, c.cells)
+		if c.answering {
+			inFlight = inFlight.Union(c.inFlight)
+		}
+	}
+	for _, day := range daysOf(horizon, all...) {
+		mine := cellOf(own, day)
+		var supply, once, twice extent.Extent
+		var holders []quorum.NodeID
+		for _, c := range copies {
+			theirs := cellOf(c.cells, day).Held.Subtract(mine.Held).WithoutIDs(inFlight)
+			if c.live {
+				once, twice = once.Union(theirs), twice.Union(once.Intersect(theirs))
+			}
+			if c.answering && !theirs.IsEmpty() {
+				supply, holders = supply.Union(theirs), append(holders, c.node)
+			}
+		}
+		unheld := mine.Known.Extent.Subtract(mine.Held).Subtract(supply).Subtract(rec.Accepted(day))
+		l.unheld = l.unheld || !unheld.IsEmpty()
+		l.wants += len(supply.Union(unheld).Keys())
+		atRisk := supply.Subtract(twice)
+		l.oneCopy += len(atRisk.Keys())
+
+		// A node that was moved to its seat need not hurry over what was written before it came.
+		var history extent.Extent
+		seat := rec.Member(self)
+		if seat != nil && seat.Since != 0 {
+			history = supply.Intersect(twice).Subtract(sinceFirstHeld(mine.Held))
+		}
+		w := want{day: day, extent: supply.Subtract(history), urgency: ordinary, holders: holders}
+		if !atRisk.IsEmpty() {
+			w.urgency = oneCopy
+		}
+		if w.extent.IsEmpty() && seat != nil && seat.For == "" { // a stand-in defers it altogether
+			w.extent, w.urgency = history, bulk
+		}
+		if !w.extent.IsEmpty() {
+			wants = append(wants, w)
+		}
+	}
+	return wants, l
+}
+
+// sinceFirstHeld extends each stream of held from its first write onward.
+func sinceFirstHeld(held extent.Extent) extent.Extent {
+	var since []extent.Extent
+	for _, span := range held.Spans() {
+		runs := slices.Clone(span.IDs.Runs())
+		for i := range runs {
+			runs[i].Last = math.MaxUint32
+		}
+		since = append(since, extent.Of(span.Keys, extent.IDsOf(runs...)))
+	}
+	return extent.UnionAll(since...)
+}
+
+// daysOf returns the retained days that any of the lists has, in order.
+func daysOf(horizon extent.Day, lists ...[]store.Cell) []extent.Day {
+	var days []extent.Day
+	for _, cells := range lists {
+		for _, c := range cells {
+			if c.Day >= horizon {
+				days = append(days, c.Day)
+			}
+		}
+	}
+	slices.Sort(days)
+	return slices.Compact(days)
+}
+
+// Lagging reports whether the node had wants on a shard when it last looked, deferred ones included.
+func (r *Repairer) Lagging(rec *quorum.Record) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lagging[rec.Keys].wants > 0
+}

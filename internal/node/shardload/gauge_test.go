@@ -1,0 +1,51 @@
+package shardload_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/shardload"
+)
+
+// One tenant's part is shared by three shards. The middle one has half of its
+// series and next to none of its range.
+func TestASharedPartIsWeighedByItsBlocks(t *testing.T) {
+	settings := sim.PlainSettings()
+	settings.SeriesPerTenant = 400
+	_, err := sim.Play(1, settings, sim.Options{}, func(c *sim.Cluster) {
+		h, _, _ := c.Members()
+		require.NoError(t, c.Write(h, c.Scrape()))
+		require.NoError(t, h.Flush())
+		series := slices.SortedFunc(slices.Values(c.Series), rows.Compare)
+		middle := extent.Range{First: series[100].Key, Last: series[300].Key.Prev()}
+		shards := []extent.Range{{Last: middle.First.Prev()}, middle, {First: middle.Last.Next(), Last: extent.All.Last}}
+
+		require.NoError(t, h.Do(func(ctx context.Context, n *node.Node) error {
+			ctx, stop := context.WithCancel(ctx)
+			defer stop()
+			g, total := shardload.New(h.Process, n.Store), n.Store.Stats().Bytes
+			h.Process.Go(func() { g.Run(ctx) })
+			read := func() []*placement.Load {
+				return g.Read(shards, func(int) bool { return true }, placement.Heavy{Bytes: total / 3, RowsPerSecond: 1})
+			}
+			require.Nil(t, read()[1], "it has not been weighed")
+			h.Process.Wait(ctx, nil, time.Second)
+			loads := read()
+			require.InEpsilon(t, loads[0].Bytes+loads[2].Bytes, loads[1].Bytes, 0.1)
+			require.Empty(t, loads[0].Marks)
+			lowerHalf := extent.Range{First: middle.First, Last: series[200].Key}
+			require.InEpsilon(t, loads[1].Bytes/2, loads[1].Share(lowerHalf).Bytes, 0.1)
+			return nil
+		}))
+	})
+	require.NoError(t, err)
+}

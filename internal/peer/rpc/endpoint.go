@@ -1,0 +1,102 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// Version is the version of the messages between processes. Adding a field or a
+// method keeps it; a process refuses messages of any other version.
+const Version = 2
+
+// Address returns the address that reaches only the given node, so that another
+// node that has taken over its port is never mistaken for it.
+func Address(n quorum.Node) string { return string(n.ID) + "@" + n.Addr }
+
+func splitAddress(addr string) (node quorum.NodeID, hostPort string) {
+	if at := strings.LastIndexByte(addr, '@'); at >= 0 {
+		return quorum.NodeID(addr[:at]), addr[at+1:]
+	}
+	return "", addr
+}
+
+// Endpoint is one process's end of all its calls. It checks whom each message
+// is for, and spreads the retention horizon.
+type Endpoint struct {
+	// Open, if set before any call arrives, says whether the process serves others yet, or still.
+	Open func() bool
+
+	cluster   string
+	self      quorum.NodeID
+	transport Transport
+	horizon   atomic.Int32
+	health    health
+
+	mu      sync.RWMutex
+	methods map[string]served
+}
+
+// served is a method's handler, for remote and for local callers.
+type served struct {
+	remote func(ctx context.Context, head, body []byte) Message
+	local  any
+}
+
+// NewEndpoint returns the endpoint of the process named self.
+func NewEndpoint(rt sched.Runtime, transport Transport, cluster string, self quorum.NodeID) *Endpoint {
+	e := &Endpoint{cluster: cluster, self: self, transport: transport, methods: map[string]served{}}
+	e.health = health{rt: rt, silent: map[quorum.NodeID]silence{}}
+	e.horizon.Store(int32(extent.MinDay))
+	return e
+}
+
+// Self returns the process's name.
+func (e *Endpoint) Self() quorum.NodeID { return e.self }
+
+// Horizon returns the first day that is still retained.
+func (e *Endpoint) Horizon() extent.Day { return extent.Day(e.horizon.Load()) }
+
+// AdvanceHorizon raises the horizon to day, if that is later.
+func (e *Endpoint) AdvanceHorizon(day extent.Day) {
+	for old := e.horizon.Load(); int32(day) > old && !e.horizon.CompareAndSwap(old, int32(day)); {
+		old = e.horizon.Load()
+	}
+}
+
+type callerKey struct{}
+
+// Caller returns the name of the process whose request a handler is serving.
+func Caller(ctx context.Context) quorum.NodeID {
+	caller, _ := ctx.Value(callerKey{}).(quorum.NodeID)
+	return caller
+}
+
+// Serve implements Handler.
+func (e *Endpoint) Serve(ctx context.Context, method string, req Message) Message {
+	env, rest, err := e.open(req.Head)
+	if err == nil && e.Open != nil && !e.Open() {
+		err = fmt.Errorf("%s is starting or stopping", e.self)
+	}
+	if err != nil {
+		return e.refuse(err, nil)
+	}
+	handler, ok := e.handler(method)
+	if !ok {
+		return e.refuse(fmt.Errorf("%s does not serve %q", e.self, method), nil)
+	}
+	return handler.remote(context.WithValue(ctx, callerKey{}, env.from), rest, req.Body)
+}
+
+func (e *Endpoint) handler(method string) (served, bool) {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	handler, ok := e.methods[method]
+	return handler, ok
+}

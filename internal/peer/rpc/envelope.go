@@ -1,0 +1,105 @@
+package rpc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
+)
+
+// usualHeadBytes is room for an envelope and a message with a shard record or two.
+const usualHeadBytes = 512
+
+// envelope begins the head of every request and reply. It is read and written four
+// times in each call, and so by hand; docs/formats/messages.md has the bytes.
+type envelope struct {
+	from, to quorum.NodeID
+	// refused says that a refusal follows, in place of a reply.
+	refused bool
+}
+
+// refusal is a failure on its way to the caller.
+type refusal struct {
+	Text string `cbor:"1,keyasint"`
+	// Is is the text of the sentinel that the failure wraps.
+	Is    string           `cbor:"2,keyasint,omitempty"`
+	Stale []*quorum.Record `cbor:"3,keyasint,omitempty"`
+}
+
+// seal encodes an envelope and the message that follows it.
+func (e *Endpoint) seal(env envelope, msg any) (Message, error) {
+	var refused byte
+	if env.refused {
+		refused = 1
+	}
+	start := fields.AppendCount(make([]byte, 0, usualHeadBytes), Version)
+	start = fields.AppendSized(fields.AppendSized(fields.AppendSized(start, e.cluster), string(e.self)), string(env.to))
+	head := bytes.NewBuffer(append(binary.AppendVarint(start, int64(e.Horizon())), refused))
+	err := cbor.MarshalToBuffer(msg, head)
+	out := Message{Head: head.Bytes()}
+	if carrier, ok := msg.(payloadCarrier); ok {
+		out.Body, out.Recycle = carrier.payload().Bytes, carrier.payload().Recycle
+	}
+	return out, err
+}
+
+// open checks that a message is meant for this process, and takes its horizon.
+func (e *Endpoint) open(head []byte) (env envelope, rest []byte, err error) {
+	c := fields.Cursor{Rest: head}
+	version, cluster := c.Uvarint(), c.Sized()
+	env.from, env.to = quorum.NodeID(c.Sized()), quorum.NodeID(c.Sized())
+	horizon := c.Varint()
+	env.refused = c.Byte() != 0
+	switch {
+	case version != Version:
+		err = fmt.Errorf("%q speaks message version %d, and %s speaks %d", env.from, version, e.self, Version)
+	case c.Failed || horizon != int64(extent.Day(horizon)):
+		err = errors.New("malformed envelope")
+	case string(cluster) != e.cluster:
+		err = fmt.Errorf("%w: %s is in %q, and %s in %q", ErrOtherCluster, env.from, cluster, e.self, e.cluster)
+	case env.to != "" && env.to != e.self:
+		err = fmt.Errorf("the address of %s now belongs to %s", env.to, e.self)
+	default:
+		e.AdvanceHorizon(extent.Day(horizon))
+	}
+	return env, c.Rest, err
+}
+
+// refuse encodes a failure so that the caller can recognise the given sentinels in it.
+func (e *Endpoint) refuse(err error, sentinels []error) Message {
+	r := &refusal{Text: err.Error()}
+	if stale, ok := errors.AsType[*quorum.StaleError](err); ok {
+		r.Stale = stale.Records
+	}
+	for _, sentinel := range sentinels {
+		if errors.Is(err, sentinel) {
+			r.Is = sentinel.Error()
+		}
+	}
+	msg, _ := e.seal(envelope{refused: true}, r) // a refusal always encodes
+	return msg
+}
+
+// failure is the inverse of refuse.
+func failure(rest []byte, sentinels []error) error {
+	r, err := decode[refusal](rest, nil)
+	if err != nil {
+		return err
+	}
+	if len(r.Stale) > 0 {
+		return &quorum.StaleError{Records: r.Stale}
+	}
+	remote := &RemoteError{text: r.Text}
+	for _, sentinel := range sentinels {
+		if sentinel.Error() == r.Is {
+			remote.sentinel = sentinel
+		}
+	}
+	return remote
+}

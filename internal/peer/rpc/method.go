@@ -1,0 +1,132 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// ErrOtherCluster refuses a message from a process of another cluster.
+var ErrOtherCluster = errors.New("the two belong to different clusters")
+
+// Strings carry users' bytes, and lengths are bounded by MaxMessageBytes.
+var decoding, _ = cbor.DecOptions{
+	MaxArrayElements: math.MaxInt32,
+	MaxMapPairs:      math.MaxInt32,
+	UTF8:             cbor.UTF8DecodeInvalid,
+}.DecMode()
+
+// Payload is embedded in a request or reply, with the tag `cbor:"-"`, to carry bulk bytes
+// without encoding or copying them. A request's Bytes are valid only until the handler returns.
+type Payload struct {
+	Bytes []byte `cbor:"-"`
+	// Recycle says that a reply's Bytes came from NewBuffer and may be freed once sent.
+	Recycle bool `cbor:"-"`
+}
+
+func (p *Payload) payload() *Payload { return p }
+
+type payloadCarrier interface{ payload() *Payload }
+
+// RemoteError is a failure reported by the process that was called.
+type RemoteError struct {
+	text     string
+	sentinel error
+}
+
+func (e *RemoteError) Error() string { return e.text }
+func (e *RemoteError) Unwrap() error { return e.sentinel }
+
+// Method is a named call with a request and a reply type.
+type Method[Req, Reply any] struct {
+	name      string
+	sentinels []error
+	lane      Lane
+}
+
+// NewMethod declares a call. Callers can match the listed errors with errors.Is,
+// as they always can quorum.ErrUnproven and a *quorum.StaleError.
+func NewMethod[Req, Reply any](name string, sentinels ...error) Method[Req, Reply] {
+	return Method[Req, Reply]{name: name, sentinels: append(sentinels, quorum.ErrUnproven)}
+}
+
+// On returns the method with its calls in another lane than Small.
+func (m Method[Req, Reply]) On(lane Lane) Method[Req, Reply] {
+	m.lane = lane
+	return m
+}
+
+// Handle makes e serve the method with f.
+func (m Method[Req, Reply]) Handle(e *Endpoint, f func(context.Context, *Req) (*Reply, error)) {
+	remote := func(ctx context.Context, head, body []byte) Message {
+		req, err := decode[Req](head, body)
+		if err != nil {
+			return e.refuse(err, nil)
+		}
+		reply, err := f(ctx, req)
+		if err != nil {
+			return e.refuse(err, m.sentinels)
+		}
+		msg, err := e.seal(envelope{}, reply)
+		if err != nil {
+			return e.refuse(err, nil)
+		}
+		return msg
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.methods[m.name] = served{remote: remote, local: f}
+}
+
+// Call sends req to addr, which is host:port or the result of Address. A call to
+// the endpoint's own node runs the handler directly, on the caller's values.
+func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, req *Req) (*Reply, error) {
+	to, hostPort := splitAddress(addr)
+	if to == e.self {
+		if handler, ok := e.handler(m.name); ok {
+			if f, ok := handler.local.(func(context.Context, *Req) (*Reply, error)); ok {
+				return f(context.WithValue(ctx, callerKey{}, e.self), req)
+			}
+		}
+	}
+	if hostPort == "" {
+		return nil, fmt.Errorf("no address is known for %s", to)
+	}
+	msg, err := e.seal(envelope{to: to}, req)
+	if err != nil {
+		return nil, err
+	}
+	e.health.asked(to)
+	msg, err = e.transport.Call(ctx, hostPort, m.name, Message{Head: msg.Head, Body: msg.Body, Lane: m.lane})
+	if err != nil {
+		if ctx.Err() == nil {
+			e.health.failed(to)
+		}
+		return nil, err
+	}
+	e.health.answered(to)
+	env, rest, err := e.open(msg.Head)
+	if err == nil && env.refused {
+		err = failure(rest, m.sentinels)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return decode[Reply](rest, msg.Body)
+}
+
+func decode[T any](head, body []byte) (*T, error) {
+	msg := new(T)
+	if err := decoding.Unmarshal(head, msg); err != nil {
+		return nil, fmt.Errorf("malformed %T: %w", msg, err)
+	}
+	if carrier, ok := any(msg).(payloadCarrier); ok {
+		carrier.payload().Bytes = body
+	}
+	return msg, nil
+}

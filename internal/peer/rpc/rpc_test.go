@@ -1,0 +1,134 @@
+package rpc_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+type note struct {
+	rpc.Payload `cbor:"-"`
+	Text        string
+	Record      *quorum.Record
+}
+
+var (
+	errListed = errors.New("listed")
+	echo      = rpc.NewMethod[note, note]("echo", errListed)
+)
+
+// wire delivers calls by address, and keeps the last request.
+type wire struct {
+	ends map[string]*rpc.Endpoint
+	last rpc.Message
+}
+
+func (w *wire) Call(ctx context.Context, addr, method string, req rpc.Message) (rpc.Message, error) {
+	if w.last = req; w.ends[addr] == nil {
+		return rpc.Message{}, errors.New("connection refused")
+	}
+	return w.ends[addr].Serve(ctx, method, req), nil
+}
+
+func (w *wire) add(cluster string, id quorum.NodeID) *rpc.Endpoint {
+	e := rpc.NewEndpoint(sched.Real, w, cluster, id)
+	echo.Handle(e, func(ctx context.Context, n *note) (*note, error) {
+		switch {
+		case n.Record != nil:
+			return nil, &quorum.StaleError{Records: []*quorum.Record{n.Record}}
+		case n.Text == "fail":
+			return nil, fmt.Errorf("wrapped: %w", errListed)
+		}
+		return &note{Payload: n.Payload, Text: string(rpc.Caller(ctx)) + n.Text}, nil
+	})
+	w.ends[string(id)+":1"] = e
+	return e
+}
+
+func pair() (w *wire, a, b *rpc.Endpoint) {
+	w = &wire{ends: map[string]*rpc.Endpoint{}}
+	return w, w.add("one", "a"), w.add("one", "b")
+}
+
+func TestACallCarriesBytesAndTheHorizon(t *testing.T) {
+	_, a, b := pair()
+	b.AdvanceHorizon(20000)
+	b.AdvanceHorizon(19000)
+	reply, err := echo.Call(t.Context(), a, "b@b:1", &note{Payload: rpc.Payload{Bytes: []byte{1, 2}}, Text: "\xff"})
+	require.NoError(t, err)
+	require.Equal(t, &note{Payload: rpc.Payload{Bytes: []byte{1, 2}}, Text: "a\xff"}, reply)
+	require.Equal(t, extent.Day(20000), a.Horizon())
+}
+
+func TestErrorsKeepTheirMeaning(t *testing.T) {
+	_, a, _ := pair()
+	_, err := echo.Call(t.Context(), a, "b@b:1", &note{Text: "fail"})
+	require.ErrorIs(t, err, errListed)
+	require.EqualError(t, err, "wrapped: listed")
+
+	newer := &quorum.Record{Keys: extent.All, Epoch: 7}
+	_, err = echo.Call(t.Context(), a, "b@b:1", &note{Record: newer})
+	require.Equal(t, &quorum.StaleError{Records: []*quorum.Record{newer}}, err)
+}
+
+func TestOnlyTheIntendedProcessAnswers(t *testing.T) {
+	w, a, b := pair()
+	_, err := echo.Call(t.Context(), a, "c@b:1", &note{})
+	require.ErrorContains(t, err, "the address of c now belongs to b")
+
+	stranger := w.add("two", "s")
+	stranger.AdvanceHorizon(30000)
+	_, err = echo.Call(t.Context(), stranger, "b@b:1", &note{})
+	require.ErrorIs(t, err, rpc.ErrOtherCluster)
+	require.Equal(t, extent.MinDay, b.Horizon())
+
+	b.Open = func() bool { return false }
+	_, err = echo.Call(t.Context(), a, "b@b:1", &note{})
+	require.ErrorContains(t, err, "starting or stopping")
+}
+
+func TestADamagedEnvelopeIsRefused(t *testing.T) {
+	w, a, b := pair()
+	a.AdvanceHorizon(20000)
+	_, err := echo.Call(t.Context(), a, "b@nowhere:1", &note{})
+	require.Error(t, err)
+	head := w.last.Head
+
+	newer := append([]byte{rpc.Version + 1}, head[1:]...)
+	require.Contains(t, string(b.Serve(t.Context(), "echo", rpc.Message{Head: newer}).Head), "speaks message version")
+	require.Equal(t, extent.MinDay, b.Horizon())
+	for n := 1; n < len(head); n++ {
+		require.Contains(t, string(b.Serve(t.Context(), "echo", rpc.Message{Head: head[:n]}).Head), "malformed", "%d bytes", n)
+	}
+}
+
+func TestSuspicionEndsWithAReply(t *testing.T) {
+	w, a, _ := pair()
+	_, err := echo.Call(t.Context(), a, "c@c:1", &note{})
+	require.Error(t, err)
+	require.True(t, a.Suspect("c"))
+
+	w.add("one", "c")
+	_, err = echo.Call(t.Context(), a, "c@c:1", &note{})
+	require.NoError(t, err)
+	require.False(t, a.Suspect("c"))
+}
+
+func FuzzServe(f *testing.F) {
+	w, a, b := pair()
+	for _, n := range []*note{{Text: "x"}, {Record: &quorum.Record{Keys: extent.All, Losses: []quorum.Loss{{}}}}} {
+		_, _ = echo.Call(f.Context(), a, "b@b:1", n)
+		f.Add(w.last.Head)
+	}
+	f.Fuzz(func(t *testing.T, head []byte) {
+		require.NotEmpty(t, b.Serve(t.Context(), "echo", rpc.Message{Head: head}).Head)
+	})
+}

@@ -1,0 +1,152 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// handshakeTimeout bounds the wait for a TLS handshake and a connection's first byte.
+	handshakeTimeout = 15 * time.Second
+	// maxCalls bounds the calls that one connection has running. Further ones are refused.
+	// A control process forwards a waiting heartbeat for every node.
+	maxCalls = 8192
+	// acceptPause follows a failure to accept, such as running out of file descriptors.
+	acceptPause = 100 * time.Millisecond
+)
+
+// Serve answers calls on l with h until ctx ends, then closes l and every
+// connection. A handler's context ends when its caller gives up.
+func Serve(ctx context.Context, l net.Listener, cfg Config, h rpc.Handler, log *slog.Logger) error {
+	defer l.Close()
+	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
+	for {
+		conn, err := l.Accept()
+		switch {
+		case err == nil:
+			go func() {
+				if err := serveConn(ctx, conn, cfg, h); !errors.Is(err, io.EOF) && ctx.Err() == nil {
+					log.Debug("peer connection ended", "from", conn.RemoteAddr(), "error", err)
+				}
+			}()
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			log.Warn("could not accept a peer's connection", "error", err)
+			sched.Sleep(ctx, sched.Real, acceptPause)
+		}
+	}
+}
+
+// caller is the server's end of one connection.
+type caller struct {
+	conn    net.Conn
+	writing sync.Mutex
+
+	mu      sync.Mutex
+	running map[uint32]context.CancelFunc
+}
+
+// serveConn starts each request of one caller as it arrives, and returns why it stopped.
+func serveConn(ctx context.Context, raw net.Conn, cfg Config, h rpc.Handler) error {
+	ctx, hungUp := context.WithCancel(ctx)
+	defer hungUp()
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
+	c := &caller{conn: raw, running: map[uint32]context.CancelFunc{}}
+	if cfg.TLS != nil {
+		c.conn = secure(raw, tls.Server, cfg.TLS)
+	}
+	if err := errors.Join(watchForCuts(raw), raw.SetDeadline(time.Now().Add(handshakeTimeout))); err != nil {
+		return err
+	}
+	reader := bufio.NewReaderSize(c.conn, bufferBytes)
+	if _, err := reader.Peek(1); err != nil {
+		return err
+	}
+	if err := raw.SetDeadline(time.Time{}); err != nil {
+		return err
+	}
+	for {
+		request, err := readFrame(reader)
+		if err != nil {
+			return err
+		}
+		if request.label == "" {
+			c.end(request.call)
+			continue
+		}
+		call, admitted := c.begin(ctx, request.call)
+		if !admitted {
+			rpc.FreeBuffer(request.Body)
+			c.send(frame{call: request.call, label: "too many calls at once"})
+			continue
+		}
+		sched.Reusing.Go(func() {
+			defer rpc.FreeBuffer(request.Body)
+			reply := answer(call, cfg.Cluster, h, request)
+			if c.end(request.call) {
+				c.send(reply)
+			}
+			if reply.Recycle {
+				rpc.FreeBuffer(reply.Body)
+			}
+		})
+	}
+}
+
+func (c *caller) begin(ctx context.Context, call uint32) (context.Context, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.running) >= maxCalls {
+		return nil, false
+	}
+	ctx, c.running[call] = context.WithCancel(ctx)
+	return ctx, true
+}
+
+// end cancels a call, and reports whether it was still running.
+func (c *caller) end(call uint32) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	cancel, running := c.running[call]
+	if running {
+		cancel()
+		delete(c.running, call)
+	}
+	return running
+}
+
+// send writes a reply. A caller that does not take it loses the connection, so that it holds no buffers.
+func (c *caller) send(reply frame) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.conn.SetWriteDeadline(reply.deadline()) != nil || reply.write(c.conn) != nil {
+		hangUp(c.conn)
+	}
+}
+
+func answer(ctx context.Context, cluster string, h rpc.Handler, request frame) frame {
+	cut := strings.LastIndexByte(request.label, '/')
+	if theirs := request.label[:max(cut, 0)]; theirs != cluster {
+		return frame{call: request.call, label: fmt.Sprintf("this process is in cluster %.100q, not %.100q", cluster, theirs)}
+	}
+	reply := frame{call: request.call, Message: h.Serve(ctx, request.label[cut+1:], request.Message)}
+	if err := reply.check(); err != nil {
+		return frame{call: request.call, label: err.Error()}
+	}
+	return reply
+}

@@ -1,0 +1,117 @@
+// Package transport carries rpc calls between processes over TCP, with mutual TLS
+// when the cluster has credentials.
+//
+// Calls share a connection, and giving one up leaves it open, so an overloaded
+// fleet does not also have to pay for new handshakes. Calls with large replies
+// have connections apart from the small ones (rpc.Lane).
+// docs/formats/messages.md has the bytes.
+package transport
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+)
+
+const (
+	// magic begins every frame. Its last byte is the version of the framing.
+	magic = "STP\x01"
+	// headerBytes is the magic, the call's number, then the lengths of the label, the head and the body.
+	headerBytes = len(magic) + 4 + 2 + 4 + 4
+	// copyBelow is the size under which a body is copied next to its head, to be sent in one piece.
+	copyBelow = 32 << 10
+	// bufferBytes is how much is read at once before the lengths are known.
+	bufferBytes = 2 << 10
+	// A frame must be taken within writeTimeout, and a second more for every slowBytes of it.
+	writeTimeout = 10 * time.Second
+	slowBytes    = 64 << 10
+)
+
+var errNotAPeer = errors.New("the other end does not speak this version of Stemma's peer protocol, or only one end uses TLS")
+
+// Config says who a process is to its peers.
+type Config struct {
+	// Cluster is the cluster's id. A server refuses calls that carry another.
+	Cluster string
+	// TLS secures the connections. Nil means plain TCP.
+	TLS *tls.Config
+}
+
+// frame is a request or a reply. A request's label is cluster/method. A reply's
+// is empty, or says why the request was refused. A request with no label gives its call up.
+type frame struct {
+	call  uint32
+	label string
+	rpc.Message
+}
+
+func checkSize(labelBytes, headBytes, bodyBytes int) error {
+	if n := max(headBytes, bodyBytes); n > rpc.MaxMessageBytes {
+		return fmt.Errorf("a message of %d bytes is over the limit of %d", n, rpc.MaxMessageBytes)
+	}
+	if labelBytes > math.MaxUint16 {
+		return fmt.Errorf("a name of %d bytes is over the limit of %d", labelBytes, math.MaxUint16)
+	}
+	return nil
+}
+
+func (f frame) check() error { return checkSize(len(f.label), len(f.Head), len(f.Body)) }
+
+// deadline returns when a frame that is begun now must have been written.
+func (f frame) deadline() time.Time {
+	return time.Now().Add(writeTimeout + time.Duration((len(f.Head)+len(f.Body))/slowBytes)*time.Second)
+}
+
+// write sends a frame that has passed check.
+func (f frame) write(w io.Writer) error {
+	start := rpc.NewBuffer(headerBytes + len(f.label) + len(f.Head) + min(len(f.Body), copyBelow))[:0]
+	defer rpc.FreeBuffer(start)
+	start = binary.LittleEndian.AppendUint32(append(start, magic...), f.call)
+	start = binary.LittleEndian.AppendUint16(start, uint16(len(f.label)))
+	start = binary.LittleEndian.AppendUint32(start, uint32(len(f.Head)))
+	start = binary.LittleEndian.AppendUint32(start, uint32(len(f.Body)))
+	start = append(append(start, f.label...), f.Head...)
+	if len(f.Body) < copyBelow {
+		_, err := w.Write(append(start, f.Body...))
+		return err
+	}
+	_, err := (&net.Buffers{start, f.Body}).WriteTo(w)
+	return err
+}
+
+// readFrame reads one frame. Its Body comes from rpc.NewBuffer.
+func readFrame(r io.Reader) (frame, error) {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return frame{}, err
+	}
+	if string(header[:len(magic)]) != magic {
+		return frame{}, errNotAPeer
+	}
+	call, lengths := binary.LittleEndian.Uint32(header[len(magic):]), header[len(magic)+4:]
+	labelBytes := int(binary.LittleEndian.Uint16(lengths))
+	headBytes, bodyBytes := int(binary.LittleEndian.Uint32(lengths[2:])), int(binary.LittleEndian.Uint32(lengths[6:]))
+	if err := checkSize(labelBytes, headBytes, bodyBytes); err != nil {
+		return frame{}, err
+	}
+	start := make([]byte, labelBytes+headBytes)
+	if _, err := io.ReadFull(r, start); err != nil {
+		return frame{}, err
+	}
+	f := frame{call, string(start[:labelBytes]), rpc.Message{Head: start[labelBytes:]}}
+	if bodyBytes > 0 {
+		f.Body = rpc.NewBuffer(bodyBytes)
+		if _, err := io.ReadFull(r, f.Body); err != nil {
+			rpc.FreeBuffer(f.Body)
+			return frame{}, err
+		}
+	}
+	return f, nil
+}

@@ -1,0 +1,43 @@
+// Package bucket keeps immutable, named objects in a local directory or in S3.
+package bucket
+
+import (
+	"context"
+	"io"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+// Bucket is one node's flat set of objects. Its methods may be called concurrently.
+//
+// A missing object gives an error that matches fs.ErrNotExist, from Open or
+// from the first read. No other failure matches it.
+type Bucket interface {
+	// Create starts an object, which is invisible until it is committed.
+	Create(ctx context.Context, name string) (Upload, error)
+	// Open returns an object for reading. The object outlives ctx.
+	Open(ctx context.Context, name string) (Object, error)
+	// Delete durably removes an object. Removing a missing one succeeds.
+	Delete(ctx context.Context, name string) error
+	// List returns every committed object, sorted by name. All of them are durable.
+	List(ctx context.Context) ([]disk.Entry, error)
+}
+
+// Upload is an object being written.
+type Upload interface {
+	io.Writer
+	// SkipCache says, before any write, that the object is not about to be read.
+	SkipCache()
+	// Commit makes the whole object durable and visible. After an error the
+	// object is either whole or absent.
+	Commit() error
+	// Abort discards the upload. After Commit it does nothing, so it may be deferred.
+	Abort()
+}
+
+// Object is a committed object. A read fails with io.EOF only if the object
+// ends before the range does, never because a connection broke.
+type Object interface {
+	io.ReaderAt
+	io.Closer
+}

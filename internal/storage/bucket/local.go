@@ -1,0 +1,110 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+// uploadSuffix ends the name of a file that has not been committed.
+const uploadSuffix = ".upload"
+
+// Local returns the bucket in dir, and clears uploads that a crash left there.
+func Local(dir disk.Dir) (Bucket, error) {
+	if err := clearUploads(dir); err != nil {
+		return nil, err
+	}
+	return local{dir}, nil
+}
+
+func clearUploads(dir disk.Dir) error {
+	entries, err := dir.List()
+	if err != nil {
+		return fmt.Errorf("list unfinished uploads: %w", err)
+	}
+	for _, e := range entries {
+		if isUpload(e) {
+			_ = dir.Remove(e.Name) // only wastes space, and the next start tries again
+		}
+	}
+	return nil
+}
+
+func isUpload(e disk.Entry) bool { return strings.HasSuffix(e.Name, uploadSuffix) }
+
+type local struct{ dir disk.Dir }
+
+func (b local) Create(_ context.Context, name string) (Upload, error) {
+	file, err := b.dir.Create(name + uploadSuffix)
+	if err != nil {
+		return nil, err
+	}
+	file = disk.Bulk(file)
+	return &localUpload{Writer: io.NewOffsetWriter(file, 0), dir: b.dir, name: name, file: file}, nil
+}
+
+func (b local) Open(_ context.Context, name string) (Object, error) { return b.dir.Open(name) }
+
+func (b local) Delete(_ context.Context, name string) error {
+	err := b.dir.Remove(name)
+	if errors.Is(err, fs.ErrNotExist) { // an abort may have failed to remove its upload
+		err = b.dir.Remove(name + uploadSuffix)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return b.dir.Sync()
+}
+
+func (b local) List(context.Context) ([]disk.Entry, error) {
+	entries, err := b.dir.List()
+	if err != nil {
+		return nil, err
+	}
+	// A process may have died between a rename and its sync.
+	return slices.DeleteFunc(entries, isUpload), b.dir.Sync()
+}
+
+type localUpload struct {
+	io.Writer
+	dir  disk.Dir
+	name string
+	file disk.File // nil once committed or aborted
+}
+
+func (u *localUpload) SkipCache() { disk.SkipCache(u.file) }
+
+// Commit syncs the bytes before the rename, so that no crash leaves the final
+// name on a torn file.
+func (u *localUpload) Commit() error {
+	if u.file == nil {
+		return fs.ErrClosed
+	}
+	err := errors.Join(u.file.Sync(), u.file.Close())
+	u.file = nil
+	if err == nil {
+		err = u.dir.Rename(u.name+uploadSuffix, u.name)
+	}
+	if err != nil {
+		u.discard()
+		return err
+	}
+	return u.dir.Sync()
+}
+
+func (u *localUpload) Abort() {
+	if u.file != nil {
+		_ = u.file.Close()
+		u.file = nil
+		u.discard()
+	}
+}
+
+// discard removes the temporary file. If it cannot, the next start does.
+func (u *localUpload) discard() { _ = u.dir.Remove(u.name + uploadSuffix) }

@@ -1,0 +1,130 @@
+package bucket
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+// IsS3 reports whether location is an S3 URL, as opposed to a directory.
+func IsS3(location string) bool { return strings.HasPrefix(location, "s3://") }
+
+// IsDir reports whether location is a directory, as opposed to a URL of any kind.
+func IsDir(location string) bool { return !strings.Contains(location, "://") }
+
+// Open returns the bucket at location, which is a directory or an S3 URL. Only
+// S3 uses owner and spoolDir; see S3.
+func Open(location, owner, spoolDir string) (Bucket, error) {
+	if scheme, _, isURL := strings.Cut(location, "://"); isURL && !IsS3(location) {
+		return nil, fmt.Errorf("a bucket is a directory or an s3:// URL, not a %s:// URL", scheme)
+	}
+	if IsS3(location) {
+		spool, err := disk.OpenDir(spoolDir)
+		if err != nil {
+			return nil, err
+		}
+		return S3(location, owner, spool)
+	}
+	dir, err := disk.OpenDir(location)
+	if err != nil {
+		return nil, err
+	}
+	return Local(dir)
+}
+
+// S3 returns the bucket at a URL of this form, where all after BUCKET is optional:
+//
+//	s3://BUCKET/PREFIX?endpoint=https://HOST:PORT&region=REGION&credentials=env|file|metadata
+//
+// Objects lie under PREFIX/owner/, so that all nodes can be given one URL. Large
+// uploads are gathered in spool. S3 makes no request. docs/storage.md has the details.
+func S3(location, owner string, spool disk.Dir) (Bucket, error) {
+	u, err := url.Parse(location)
+	if err != nil || u.User != nil {
+		// The URL may hold a secret, so it is not repeated.
+		return nil, errors.New("the bucket's URL must be s3://BUCKET/PREFIX, with no keys in it")
+	}
+	if err := s3utils.CheckValidBucketName(u.Host); err != nil {
+		return nil, fmt.Errorf("S3 bucket %q: %w", u.Host, err)
+	}
+	client, err := newClient(u.Query())
+	if err != nil {
+		return nil, fmt.Errorf("S3 bucket %q: %w", u.Host, err)
+	}
+	if err := clearUploads(spool); err != nil {
+		return nil, err
+	}
+	prefix := strings.TrimPrefix(path.Join(u.Path, owner)+"/", "/")
+	return &s3{client: minio.Core{Client: client}, bucket: u.Host, prefix: prefix, spool: spool}, nil
+}
+
+func newClient(options url.Values) (*minio.Client, error) {
+	for _, name := range slices.Sorted(maps.Keys(options)) {
+		if name != "endpoint" && name != "region" && name != "credentials" {
+			return nil, fmt.Errorf("option %q is not endpoint, region or credentials", name)
+		}
+	}
+	endpoint, err := url.Parse(cmp.Or(options.Get("endpoint"), "https://s3.amazonaws.com"))
+	if err != nil || (endpoint.Scheme != "http" && endpoint.Scheme != "https") || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("the endpoint must be http://HOST:PORT or https://HOST:PORT")
+	}
+	provider, err := providerOf(options.Get("credentials"))
+	if err != nil {
+		return nil, err
+	}
+	secure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = 64 // a query reads many blocks at once
+	return minio.New(endpoint.Host, &minio.Options{
+		Creds: credentials.New(provider), Secure: secure, Region: options.Get("region"), Transport: transport, MaxRetries: s3Attempts,
+	})
+}
+
+// providerOf returns the one source of keys that was asked for. There is no
+// chain of fallbacks, so a cloud's metadata service is asked only by name.
+func providerOf(source string) (credentials.Provider, error) {
+	switch source {
+	case "", "env":
+		return &credentials.EnvAWS{}, nil
+	case "file":
+		return &fileKeys{}, nil
+	case "metadata":
+		return &credentials.IAM{}, nil
+	}
+	return nil, errors.New("credentials must be env, file or metadata")
+}
+
+// fileKeys reads AWS's shared credentials file again every keyFileInterval, so
+// that keys rotate without a restart.
+type fileKeys struct {
+	credentials.FileAWSCredentials
+}
+
+const keyFileInterval = 10 * time.Second
+
+func (f *fileKeys) RetrieveWithCredContext(cc *credentials.CredContext) (credentials.Value, error) {
+	keys, err := f.FileAWSCredentials.RetrieveWithCredContext(cc)
+	if err != nil {
+		// The parser's message can quote a line of the file.
+		return keys, errors.New("cannot read keys: check AWS_SHARED_CREDENTIALS_FILE and AWS_PROFILE")
+	}
+	if keys.Expiration.IsZero() {
+		f.SetExpiration(time.Now().Add(keyFileInterval), 0)
+	}
+	return keys, nil
+}

@@ -1,0 +1,206 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+const (
+	// s3Attempts bounds the tries of a request that the server refuses for a
+	// passing reason, or that gets no answer. minio-go makes them, with back-off.
+	s3Attempts = 5
+	// bodyAttempts bounds the tries of a read whose answer breaks off midway.
+	bodyAttempts = 3
+
+	// An operation, with its retries, fails after baseTimeout plus the time
+	// that its bytes take at minBytesPerSecond.
+	baseTimeout       = 30 * time.Second
+	minBytesPerSecond = 1 << 20
+
+	// maxPutBytes is S3's limit on an object sent in one request. One request
+	// is atomic, and a crash leaves no half-made upload to pay for.
+	maxPutBytes = 5 << 30
+)
+
+type s3 struct {
+	client minio.Core
+	bucket string
+	prefix string // empty, or ends in a slash
+	spool  disk.Dir
+}
+
+func withTimeout(ctx context.Context, bytes int64) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, baseTimeout+time.Duration(bytes/minBytesPerSecond)*time.Second)
+}
+
+// fail describes an error from the server. It wraps none, because a broken
+// connection can match io.EOF, which would read as a truncated object.
+func (b *s3) fail(op, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return b.pathError(op, name, errors.New(err.Error()))
+}
+
+func (b *s3) pathError(op, name string, err error) error {
+	return &fs.PathError{Op: op, Path: "s3://" + b.bucket + "/" + b.prefix + name, Err: err}
+}
+
+// missing reports whether err means that an object does not exist. A proxy's bare
+// 404 looks the same, and a missing part counts as lost, so a listing must agree.
+func (b *s3) missing(ctx context.Context, name string, err error) bool {
+	if minio.ToErrorResponse(err).Code != minio.NoSuchKey {
+		return false
+	}
+	found, err := b.list(ctx, name)
+	return err == nil && !slices.ContainsFunc(found, func(e disk.Entry) bool { return e.Name == name })
+}
+
+func (b *s3) Delete(ctx context.Context, name string) error {
+	ctx, cancel := withTimeout(ctx, 0)
+	defer cancel()
+	err := b.client.RemoveObject(ctx, b.bucket, b.prefix+name, minio.RemoveObjectOptions{})
+	if b.missing(ctx, name, err) {
+		return nil
+	}
+	return b.fail("delete", name, err)
+}
+
+func (b *s3) List(ctx context.Context) ([]disk.Entry, error) {
+	const listTimeout = 5 * time.Minute
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	return b.list(ctx, "")
+}
+
+// list follows the server's pages to the end, for the names that begin with start.
+func (b *s3) list(ctx context.Context, start string) ([]disk.Entry, error) {
+	var entries []disk.Entry
+	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.prefix + start}) {
+		if object.Err != nil {
+			return nil, b.fail("list", "", object.Err)
+		}
+		if name := strings.TrimPrefix(object.Key, b.prefix); name != "" && !strings.Contains(name, "/") {
+			entries = append(entries, disk.Entry{Name: name, Size: object.Size})
+		}
+	}
+	// The iterator can end quietly when ctx does, and a short list would read as lost parts.
+	if err := ctx.Err(); err != nil {
+		return nil, b.fail("list", "", err)
+	}
+	slices.SortFunc(entries, func(a, b disk.Entry) int { return strings.Compare(a.Name, b.Name) })
+	return entries, nil
+}
+
+// Open makes no request: the first read finds out whether the object exists.
+func (b *s3) Open(_ context.Context, name string) (Object, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &s3Object{bucket: b, name: name, ctx: ctx, cancel: cancel}, nil
+}
+
+type s3Object struct {
+	bucket *s3
+	name   string
+	ctx    context.Context // ends at Close
+	cancel context.CancelFunc
+}
+
+func (o *s3Object) Close() error {
+	o.cancel()
+	return nil
+}
+
+func (o *s3Object) ReadAt(p []byte, offset int64) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	ctx, cancel := withTimeout(o.ctx, int64(len(p)))
+	defer cancel()
+	for attempt := 1; ; attempt++ {
+		body, size, err := o.get(ctx, offset, len(p))
+		if o.bucket.missing(ctx, o.name, err) {
+			return 0, o.bucket.pathError("read", o.name, fs.ErrNotExist)
+		} else if err != nil {
+			return 0, o.bucket.fail("read", o.name, err)
+		}
+		_, err = io.ReadFull(body, p[:size])
+		_ = body.Close()
+		switch {
+		case err == nil && size < len(p):
+			return size, io.EOF
+		case err == nil:
+			return size, nil
+		case attempt == bodyAttempts:
+			return 0, o.bucket.fail("read", o.name, err)
+		}
+	}
+}
+
+// get requests n bytes at offset, and returns how many of them the object has.
+func (o *s3Object) get(ctx context.Context, offset int64, n int) (io.ReadCloser, int, error) {
+	var opts minio.GetObjectOptions
+	if err := opts.SetRange(offset, offset+int64(n)-1); err != nil {
+		return nil, 0, err
+	}
+	body, _, header, err := o.bucket.client.GetObject(ctx, o.bucket.bucket, o.bucket.prefix+o.name, opts)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return http.NoBody, 0, nil
+	} else if err != nil {
+		return nil, 0, err
+	}
+	// Bytes from the wrong place would fail their checksum, and pass for damage.
+	var first, last, total int64
+	answered := header.Get("Content-Range")
+	_, err = fmt.Sscanf(answered, "bytes %d-%d/%d", &first, &last, &total)
+	if err != nil || first != offset || last < first || last+1 != min(offset+int64(n), total) {
+		_ = body.Close()
+		return nil, 0, fmt.Errorf("asked for %d bytes at %d, and the server sent the range %q", n, offset, answered)
+	}
+	return body, int(last + 1 - first), nil
+}
+
+// Create gathers the object first, since S3 needs its size, and a retry its bytes again.
+func (b *s3) Create(ctx context.Context, name string) (Upload, error) {
+	return &s3Upload{bucket: b, ctx: ctx, name: name, spool: newSpool(b.spool, name+uploadSuffix)}, nil
+}
+
+type s3Upload struct {
+	spool
+	bucket *s3
+	ctx    context.Context
+	name   string
+}
+
+// SkipCache does nothing, since no object is kept here.
+func (u *s3Upload) SkipCache() {}
+
+func (u *s3Upload) Abort() { u.close() }
+
+func (u *s3Upload) Commit() error {
+	defer u.close()
+	body, err := u.reader()
+	if err != nil {
+		return err
+	}
+	if body.Size() > maxPutBytes {
+		return fmt.Errorf("object %s has %d bytes, and S3 takes at most %d", u.name, body.Size(), int64(maxPutBytes))
+	}
+	ctx, cancel := withTimeout(u.ctx, body.Size())
+	defer cancel()
+	// The server checks the body against its MD5 before it acknowledges, which
+	// makes a signature over the body needless.
+	_, err = u.bucket.client.PutObject(ctx, u.bucket.bucket, u.bucket.prefix+u.name, body, body.Size(), u.md5Base64(), "",
+		minio.PutObjectOptions{DisableContentSha256: true})
+	return u.bucket.fail("write", u.name, err)
+}

@@ -1,0 +1,263 @@
+// Package compact merges a node's small parts and splits its large ones. Each
+// replica does so by itself: claims make different shapes comparable, so nothing
+// needs agreement. docs/compaction.md describes the policy.
+package compact
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// DefaultInterval is the default of Config.Interval.
+const DefaultInterval = 10 * time.Second
+
+// After a job fails, the parts to blame are left out of jobs for a time that doubles between these.
+const (
+	minShun = 30 * time.Second
+	maxShun = time.Hour
+)
+
+// maxConflicts is how many of its jobs All lets damage, repair or retention overtake before it gives up.
+const maxConflicts = 1000
+
+// lateRows is how long after its end a day still expects rows.
+const lateRows = time.Hour
+
+// ErrNoRoom means that All left work undone for lack of disk space.
+var ErrNoRoom = errors.New("compaction needs more than half of the disk's free space")
+
+// Config is what a Compactor needs. Only Store and Runtime are required.
+type Config struct {
+	Store   *store.Store
+	Runtime sched.Runtime
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+
+	// MaxPartBytes is the size above which a part is split.
+	MaxPartBytes int64
+	// Workers is the number of tasks that share an urgent job. Other jobs get one.
+	Workers int
+	// Interval is how often Run looks for work.
+	Interval time.Duration
+	// RemoteBucket says that outputs take no room on the store's disk.
+	RemoteBucket bool
+
+	// Shards returns the key ranges of this node's shards.
+	Shards func() []extent.Range
+	// Lacking returns a bit for each partner that is not known to hold all of an extent.
+	Lacking func(extent.Day, extent.Extent) uint32
+	// Busy reports whether repair or ingest needs the machine. Jobs that are not urgent then pause.
+	Busy func() bool
+}
+
+// Compactor compacts one store.
+type Compactor struct {
+	cfg     Config
+	metrics metrics
+	callers atomic.Int64 // calls of All that are running or waiting
+
+	// turn lets one job run at a time, and guards notes.
+	turn  *sched.Semaphore
+	notes map[lineage.PartID]*note
+}
+
+// note is what the compactor remembers of a live part. Losing it costs only time.
+type note struct {
+	seen        time.Duration
+	indivisible bool
+	shun        time.Duration // the length of the last one
+	shunnedTill time.Duration
+}
+
+// New returns a Compactor that does nothing until Run or All.
+func New(cfg Config) *Compactor {
+	cfg.MaxPartBytes = cmp.Or(cfg.MaxPartBytes, store.DefaultMaxPartBytes)
+	cfg.Workers = cmp.Or(cfg.Workers, store.DefaultWorkers)
+	cfg.Interval = cmp.Or(cfg.Interval, DefaultInterval)
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	if cfg.Shards == nil {
+		cfg.Shards = func() []extent.Range { return []extent.Range{extent.All} }
+	}
+	if cfg.Lacking == nil {
+		cfg.Lacking = func(extent.Day, extent.Extent) uint32 { return 0 }
+	}
+	if cfg.Busy == nil {
+		cfg.Busy = func() bool { return false }
+	}
+	return &Compactor{cfg: cfg, metrics: newMetrics(cfg.Metrics), turn: sched.NewSemaphore(cfg.Runtime, 1)}
+}
+
+// Run does the jobs that pay, until ctx ends.
+func (c *Compactor) Run(ctx context.Context) {
+	rt := c.cfg.Runtime
+	for sched.Sleep(ctx, rt, sched.Jitter(rt, c.cfg.Interval)) {
+		for again := true; again; { // one merge can complete the layers for another
+			again = c.round(ctx)
+		}
+	}
+}
+
+// round plans once and runs the jobs, until a call of All wants the turn. It reports whether to go on at once.
+func (c *Compactor) round(ctx context.Context) (again bool) {
+	if c.callers.Load() > 0 || c.turn.Acquire(ctx) != nil {
+		return false
+	}
+	defer c.turn.Release()
+	now := c.cfg.Runtime.Uptime()
+	for _, t := range c.survey(c.policy(), func(p store.PartStatus) bool { return c.notes[p.ID].shunnedTill <= now }) {
+		_, err := c.attempt(ctx, t)
+		if ctx.Err() != nil || c.callers.Load() > 0 || errors.Is(err, syscall.ENOSPC) {
+			return false
+		}
+		again = again || err == nil
+	}
+	return again
+}
+
+// All merges all that it can of the parts that exist when it gets its turn,
+// barrier or not, and splits those that are too large or cross a shard's edge.
+// It goes around a part that cannot be read, and fails if it cannot write.
+func (c *Compactor) All(ctx context.Context) error {
+	c.callers.Add(1)
+	defer c.callers.Add(-1)
+	if err := c.turn.Acquire(ctx); err != nil {
+		return err
+	}
+	defer c.turn.Release()
+
+	// Later flushes are left out, or under steady ingest this would never end.
+	held := map[extent.Day]extent.Extent{}
+	for _, p := range c.cfg.Store.Parts() {
+		held[p.Day] = held[p.Day].Union(p.Extent)
+	}
+	unreadable := map[lineage.PartID]bool{}
+	eligible := func(p store.PartStatus) bool { return !unreadable[p.ID] && held[p.Day].Contains(p.Extent) }
+	for conflicts := 0; ; {
+		p := c.policy()
+		p.all = true
+		tasks := c.survey(p, eligible)
+		if len(tasks) == 0 {
+			if p.maxJobBytes = math.MaxInt64; len(c.survey(p, eligible)) > 0 {
+				return ErrNoRoom
+			}
+			return nil
+		}
+		for _, t := range tasks {
+			switch culprit, err := c.attempt(ctx, t); {
+			case ctx.Err() != nil:
+				return ctx.Err()
+			case culprit != nil:
+				unreadable[culprit.id] = true
+			case errors.Is(err, store.ErrConflict) && conflicts < maxConflicts:
+				conflicts++
+			case err != nil:
+				return err
+			}
+		}
+	}
+}
+
+// policy returns the policy for this moment, for a day that is not past.
+func (c *Compactor) policy() policy {
+	p := policy{maxPartBytes: c.cfg.MaxPartBytes, maxJobBytes: math.MaxInt64, shards: slices.Clone(c.cfg.Shards())}
+	if stats := c.cfg.Store.Stats(); stats.TotalBytes > 0 && !c.cfg.RemoteBucket {
+		p.maxJobBytes = stats.FreeBytes / 2 // the other half is for the log and flushes
+	}
+	return p
+}
+
+// task is a job with all that is needed to run it.
+type task struct {
+	job
+	day    extent.Day
+	policy policy
+}
+
+// survey plans jobs for the eligible parts, the newest day first.
+func (c *Compactor) survey(p policy, eligible func(store.PartStatus) bool) (tasks []task) {
+	now, parts := c.cfg.Runtime.Uptime(), c.cfg.Store.Parts()
+	notes := make(map[lineage.PartID]*note, len(parts))
+	for _, s := range parts {
+		if notes[s.ID] = c.notes[s.ID]; notes[s.ID] == nil {
+			notes[s.ID] = &note{seen: now}
+		}
+	}
+	c.notes = notes
+
+	var day []*candidate
+	for i, s := range slices.Backward(parts) {
+		if n := notes[s.ID]; !s.Extent.IsEmpty() && eligible(s) {
+			day = append(day, &candidate{
+				id: s.ID, extent: s.Extent, keys: s.Extent.Keys(), bytes: s.Size,
+				shrunk:  !s.Quarantined && !s.Extent.Keys().Covers(s.Keys),
+				fetched: s.Kind == lineage.Fetch, indivisible: n.indivisible, age: now - n.seen,
+			})
+		}
+		if i > 0 && parts[i-1].Day == s.Day {
+			continue
+		}
+		p.pastDay = c.cfg.Runtime.Now().Add(-lateRows).UnixMilli() > s.Day.End()
+		for _, j := range c.planDay(p, s.Day, day) {
+			tasks = append(tasks, task{j, s.Day, p})
+		}
+		day = nil
+	}
+	return tasks
+}
+
+// planDay asks about partners only if there is anything to merge, which on most days there is not.
+func (c *Compactor) planDay(p policy, day extent.Day, parts []*candidate) []job {
+	utmost := p
+	utmost.all = true
+	if jobs := utmost.plan(parts); p.all || len(jobs) == 0 {
+		return jobs
+	}
+	for _, part := range parts {
+		part.lacking = c.cfg.Lacking(day, part.extent)
+	}
+	return p.plan(parts)
+}
+
+// attempt runs a task and learns from how it ends. It returns the input that could not be read, if any.
+func (c *Compactor) attempt(ctx context.Context, t task) (culprit *candidate, err error) {
+	start := c.cfg.Runtime.Uptime()
+	err = c.rewrite(ctx, t)
+	now, blamed := c.cfg.Runtime.Uptime(), t.inputs
+	switch {
+	case errors.Is(err, errIndivisible):
+		c.notes[t.inputs[0].id].indivisible = true
+		return nil, nil
+	case err == nil:
+		c.metrics.done(t.job, now-start)
+		c.cfg.Log.Debug("compacted", "kind", t.kind, "day", t.day, "parts", len(t.inputs), "bytes", t.bytes(), "took", now-start)
+		return nil, nil
+	case ctx.Err() != nil || errors.Is(err, store.ErrConflict):
+		return nil, err
+	}
+	if unreadable, ok := errors.AsType[*inputError](err); ok {
+		culprit = t.inputs[unreadable.index]
+		blamed = []*candidate{culprit}
+	}
+	for _, input := range blamed {
+		n := c.notes[input.id]
+		n.shun = min(max(2*n.shun, minShun), maxShun)
+		n.shunnedTill = now + n.shun
+	}
+	c.metrics.failed(err)
+	c.cfg.Log.Warn("compaction failed, and its inputs stay", "kind", t.kind, "day", t.day, "parts", len(t.inputs), "err", err)
+	return culprit, err
+}

@@ -1,0 +1,244 @@
+package compact
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+)
+
+// Planning is pure: it takes one day's parts and returns jobs.
+//
+// It cannot loop. A merge takes parts that overlap and leaves none that do. A
+// split takes a part over the size limit, or across shards, and leaves narrower
+// ones. A join takes several parts and leaves one that is neither. A trim leaves fewer bytes.
+
+const (
+	// fanIn is the fewest layers that an ordinary merge takes.
+	fanIn = 8
+	// maxFanIn is the most layers that any merge takes, which bounds its memory.
+	maxFanIn = 32
+	// maxJoinParts bounds the files that one join has open.
+	maxJoinParts = 256
+	// minGrowth is how many times its largest layer an ordinary merge takes in all.
+	// A row is therefore rewritten only a logarithmic number of times.
+	minGrowth = 4
+	// finalShare spares a finished day's largest layer until the rest add up to
+	// this fraction of it, so that each late row does not rewrite the day.
+	finalShare = 8
+
+	// The barrier gives way in a cell of more than maxLayers, and for a
+	// part older than maxBarrierTime.
+	maxLayers      = 64
+	maxBarrierTime = 12 * time.Hour
+
+	// fetchedRest is how long a fetched part is left alone, since repair is
+	// probably still fetching its neighbours.
+	fetchedRest = time.Minute
+	// finishedRest is how long a past day's cell must get no new part to count as finished.
+	finishedRest = 15 * time.Minute
+)
+
+// candidate is what planning knows of a live part.
+type candidate struct {
+	id     lineage.PartID
+	extent extent.Extent
+	keys   extent.Ranges // the extent's; not empty
+	bytes  int64
+
+	fetched     bool
+	shrunk      bool          // some of the file's keys have been released
+	indivisible bool          // a split or a trim was tried, and would not help
+	age         time.Duration // since the compactor first saw it
+	lacking     uint32        // the partners that lack some of it
+}
+
+func (c *candidate) hull() extent.Range { return c.keys.Hull() }
+
+// policy is what planning knows beside the parts.
+type policy struct {
+	maxPartBytes int64
+	maxJobBytes  int64          // the room on the disk
+	shards       []extent.Range // disjoint
+	pastDay      bool
+	all          bool // do all that can be done, whether or not it pays
+}
+
+// targetBytes is the size that outputs aim for. It leaves room below the limit
+// for errors of estimate.
+func (p policy) targetBytes() int64 { return max(p.maxPartBytes-p.maxPartBytes/4, 1) }
+
+// job is a set of parts to rewrite together.
+type job struct {
+	kind   jobKind
+	inputs []*candidate // sorted by first key
+	urgent bool         // compaction has fallen behind, and queries pay for it
+}
+
+func (j job) hull() extent.Range {
+	hull := j.inputs[0].hull()
+	for _, c := range j.inputs {
+		if last := c.hull().Last; hull.Last.Less(last) {
+			hull.Last = last
+		}
+	}
+	return hull
+}
+
+func (j job) bytes() (bytes int64) {
+	for _, c := range j.inputs {
+		bytes += c.bytes
+	}
+	return bytes
+}
+
+type jobKind string
+
+const (
+	merge jobKind = "merge" // overlapping parts
+	split jobKind = "split" // one part
+	join  jobKind = "join"  // small neighbours
+	trim  jobKind = "trim"  // one part, much of which has been released
+)
+
+// plan returns jobs that share no input.
+func (p policy) plan(parts []*candidate) (jobs []job) {
+	parts = slices.Clone(parts)
+	slices.SortStableFunc(parts, byFirstKey)
+	zones := zonesOf(p.shards)
+	cells := make([][]*candidate, len(zones))
+	for _, group := range overlapping(parts) {
+		for _, c := range group {
+			zone := sort.Search(len(zones), func(i int) bool { return !zones[i].Last.Less(c.hull().First) })
+			switch {
+			case zones[zone].Covers(c.hull()):
+				cells[zone] = append(cells[zone], c)
+			case p.all || len(group) > 1 || p.oversized(c):
+				// Otherwise shards share it, so that splitting one does not rewrite its history.
+				jobs = append(jobs, job{kind: split, inputs: []*candidate{c}})
+			}
+		}
+	}
+	for zone, cell := range cells {
+		if len(cell) > 0 {
+			jobs = append(jobs, p.planCell(cell, slices.Contains(p.shards, zones[zone]))...)
+		}
+	}
+	return slices.DeleteFunc(append(jobs, trims(parts, jobs)...), func(j job) bool { return j.bytes() > p.maxJobBytes })
+}
+
+// trims returns a job for each shrunk part that no other job takes. Without it, a shard that
+// moves away would free none of the parts that it shared.
+func trims(parts []*candidate, others []job) (jobs []job) {
+	for _, c := range parts {
+		if c.shrunk && !c.indivisible && !slices.ContainsFunc(others, func(j job) bool { return slices.Contains(j.inputs, c) }) {
+			jobs = append(jobs, job{kind: trim, inputs: []*candidate{c}})
+		}
+	}
+	return jobs
+}
+
+func (p policy) oversized(c *candidate) bool { return c.bytes > p.maxPartBytes && !c.indivisible }
+
+// planCell plans for the sorted parts of one zone. A zone that is not one of
+// this node's shards may hold several of other nodes', so nothing is joined there.
+func (p policy) planCell(cell []*candidate, isShard bool) (jobs []job) {
+	finished := p.all || p.pastDay && !slices.ContainsFunc(cell, func(c *candidate) bool { return c.age < finishedRest })
+	crowded := len(cell) > maxLayers && len(layersOf(cell)) > maxLayers
+	taken := map[*candidate]bool{}
+	take := func(kind jobKind, inputs []*candidate) {
+		jobs = append(jobs, job{kind, inputs, crowded})
+		for _, c := range inputs {
+			taken[c] = true
+		}
+	}
+	classes := [][]*candidate{cell}
+	if !p.all && !crowded {
+		classes = barrier(cell)
+	}
+	for _, class := range classes {
+		layers, planned := layersOf(class), len(jobs)
+		for _, group := range overlapping(partsOf(p.choose(layers, finished))) {
+			if len(group) > 1 {
+				take(merge, group)
+			}
+		}
+		if len(layers) == 1 && len(jobs) == planned && finished && isShard {
+			for _, group := range smallNeighbours(class, p.targetBytes()) {
+				take(join, group)
+			}
+		}
+	}
+	for _, c := range cell {
+		if p.oversized(c) && !taken[c] {
+			take(split, []*candidate{c})
+		}
+	}
+	return jobs
+}
+
+// barrier groups parts by the partners that lack them. Merging only within a
+// group lets a returning partner fetch little beyond what it missed.
+func barrier(cell []*candidate) [][]*candidate {
+	rested := slices.DeleteFunc(slices.Clone(cell), func(c *candidate) bool { return c.fetched && c.age < fetchedRest })
+	return groupBy(rested, func(c *candidate) uint32 {
+		if c.age >= maxBarrierTime {
+			return 0
+		}
+		return c.lacking
+	})
+}
+
+// choose picks the layers to merge, from layers sorted by size.
+func (p policy) choose(layers []layer, finished bool) []layer {
+	for bytesOf(layers) > p.maxJobBytes {
+		layers = layers[:len(layers)-1]
+	}
+	if finished {
+		n := min(len(layers), maxFanIn)
+		for !p.all && n > 1 && bytesOf(layers[:n-1])*finalShare < layers[n-1].bytes {
+			n--
+		}
+		return layers[:n]
+	}
+	// Take as many of the smallest as the rule of growth allows.
+	for n := min(len(layers), maxFanIn); n >= fanIn; n-- {
+		if bytesOf(layers[:n]) >= minGrowth*layers[n-1].bytes {
+			return layers[:n]
+		}
+	}
+	if len(layers) > maxFanIn {
+		return layers[:maxFanIn]
+	}
+	return nil
+}
+
+// smallNeighbours returns runs of sorted, disjoint parts that fit in maxBytes together.
+func smallNeighbours(parts []*candidate, maxBytes int64) (runs [][]*candidate) {
+	for len(parts) > 0 {
+		n, size := 1, parts[0].bytes
+		for n < len(parts) && n < maxJoinParts && size+parts[n].bytes <= maxBytes {
+			size += parts[n].bytes
+			n++
+		}
+		if n > 1 {
+			runs = append(runs, parts[:n])
+		}
+		parts = parts[n:]
+	}
+	return runs
+}
+
+// zonesOf tiles the key space with the shards and the gaps between them.
+func zonesOf(shards []extent.Range) []extent.Range {
+	zones := slices.Concat(shards, extent.Ranges{extent.All}.Subtract(extent.RangesOf(shards...)))
+	slices.SortFunc(zones, func(a, b extent.Range) int { return a.First.Compare(b.First) })
+	return zones
+}
+
+func byFirstKey(a, b *candidate) int { return a.keys[0].First.Compare(b.keys[0].First) }
+
+func bySize(a, b layer) int { return cmp.Compare(a.bytes, b.bytes) }

@@ -1,0 +1,140 @@
+package compact
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// While the node is busy, a job that is not urgent pauses before each step,
+// looking again every pausePoll. After maxPause in all it carries on regardless.
+const (
+	pausePoll = 100 * time.Millisecond
+	maxPause  = 30 * time.Second
+)
+
+// errIndivisible means that a split would not help: the part is one key, or only its footer is over the limit.
+// A trim would not if little of the part has been released.
+var errIndivisible = errors.New("the part cannot be split")
+
+// rewrite replaces the task's inputs, or changes nothing but to record their damage.
+func (c *Compactor) rewrite(ctx context.Context, t task) error {
+	snapshot := c.cfg.Store.SnapshotParts(t.hull(), t.day, t.day)
+	defer snapshot.Close()
+	inputs, ok := pick(snapshot, t.inputs)
+	if !ok {
+		return store.ErrConflict
+	}
+	err := c.rewritePinned(ctx, t, inputs)
+	if unreadable, ok := errors.AsType[*inputError](err); ok && ctx.Err() == nil {
+		c.cfg.Store.Fail(ctx, inputs[unreadable.index], unreadable.error)
+	}
+	return err
+}
+
+// pick finds the planned inputs in a snapshot of one day, unless one has gone since.
+func pick(snapshot *store.Snapshot, planned []*candidate) (inputs []*store.Part, ok bool) {
+	if len(snapshot.Days) == 0 {
+		return nil, false
+	}
+	live := snapshot.Days[0].Parts
+	for _, c := range planned {
+		i := slices.IndexFunc(live, func(p *store.Part) bool { return p.ID == c.id })
+		if i < 0 {
+			return nil, false
+		}
+		inputs = append(inputs, live[i])
+	}
+	return inputs, true
+}
+
+func (c *Compactor) rewritePinned(ctx context.Context, t task, inputs []*store.Part) error {
+	sources, promised, err := open(ctx, inputs)
+	if err != nil {
+		return err
+	}
+	if (t.kind == split && t.policy.fits(sources[0])) || (t.kind == trim && mostlyLive(sources[0])) {
+		return errIndivisible
+	}
+	cuts, err := t.policy.cuts(sources)
+	if err != nil {
+		return err
+	}
+	if len(inputs) == 1 && len(cuts) == 1 && t.kind != trim {
+		return errIndivisible
+	}
+	r := rewriter{Compactor: c, sources: sources, urgent: t.urgent, pauseTill: c.cfg.Runtime.Uptime() + maxPause}
+	return c.cfg.Store.Rewrite(ctx, t.day, inputs, cuts, func(i int, w *part.Writer) error {
+		if err := r.fill(ctx, cuts[i], w); err != nil {
+			return err
+		}
+		if read := r.rowsIn.Load(); i == len(cuts)-1 && read != promised {
+			return fmt.Errorf("%w: read %d rows of %d", errRowsLost, read, promised)
+		}
+		return nil
+	})
+}
+
+// open returns the inputs as sources, and the number of their live rows. The
+// earliest comes first, so that merging a series is usually appending to it.
+func open(ctx context.Context, inputs []*store.Part) (sources []*source, rows int64, err error) {
+	for i, p := range inputs {
+		s := &source{index: i, keys: p.Extent.Keys()}
+		if s.reader, err = p.Reader(ctx); err != nil {
+			return nil, 0, s.blame(err)
+		}
+		n, err := s.liveRows()
+		if err != nil {
+			return nil, 0, err
+		}
+		sources, rows = append(sources, s), rows+n
+	}
+	slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(a.reader.Footer().MinTime, b.reader.Footer().MinTime) })
+	return sources, rows, nil
+}
+
+// rewriter fills the outputs of one job.
+type rewriter struct {
+	*Compactor
+	sources   []*source
+	urgent    bool
+	pauseTill time.Duration
+	rowsIn    atomic.Int64
+}
+
+func (r *rewriter) hurried() bool { return r.urgent || r.callers.Load() > 0 }
+
+func (r *rewriter) fill(ctx context.Context, cut extent.Range, w *part.Writer) error {
+	sources := slices.DeleteFunc(slices.Clone(r.sources), func(s *source) bool { return !s.keys.Overlaps(cut) })
+	steps, err := stepsFor(sources, cut)
+	if err != nil {
+		return err
+	}
+	for _, s := range sources {
+		w.AddTenants(s.reader.Footer().Tenants)
+	}
+	rt, width := r.cfg.Runtime, 1
+	if r.hurried() {
+		width = r.cfg.Workers
+	}
+	return w.AddPieces(rt, width, len(steps), func(i int) (*part.Piece, error) {
+		for !r.hurried() && rt.Uptime() < r.pauseTill && r.cfg.Busy() && ctx.Err() == nil {
+			sched.Sleep(ctx, rt, pausePoll)
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		piece, rows, err := steps[i].run(sources, w)
+		r.rowsIn.Add(rows)
+		return piece, err
+	})
+}

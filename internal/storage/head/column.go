@@ -1,0 +1,187 @@
+package head
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/prefetch"
+)
+
+// Each sample starts with a byte of flags. Then come the bytes in which its
+// value differs from the previous one, and what the flags announce.
+const (
+	// The value is the previous one, XOR a word that has `flags&valueBytes`
+	// bytes stored and `flags>>skippedShift&skippedBytes` zero bytes above.
+	valueBytes   = 0x0f
+	skippedShift = 4
+	skippedBytes = 0x03
+	// newStep: a varint follows, the change in the step between times.
+	newStep = 0x40
+	// newExtra: a varint follows, the extraID of this and later samples.
+	newExtra = 0x80
+
+	wordBytes = 8
+	// columnsAhead is how many columns are prefetched at once, and how far ahead.
+	columnsAhead = 8
+	// chunkBytes makes a column exactly two cache lines.
+	chunkBytes = 87
+)
+
+// chunk is a run of whole samples, about three bytes each. After every flags
+// byte there is room for a word, so values are loaded and stored whole.
+type chunk struct {
+	previous chunkID
+	used     uint8
+	bytes    [chunkBytes]byte
+}
+
+// chunkID and extraID are an index in the sampleStore plus one, or 0 for none.
+type (
+	chunkID uint32
+	extraID uint32
+)
+
+// column is the samples of one series in order of arrival.
+//
+// The newest are inside the column. A scrape therefore writes its rows to
+// consecutive memory, and allocates only when a chunk fills.
+type column struct {
+	series *rows.Series
+	// The last sample: its time, the step that led there, its value and extra.
+	time, step int64
+	value      uint64
+	extra      extraID
+	tail       chunk // empty only before the first sample
+}
+
+// sampleStore is what columns keep outside themselves. The garbage collector
+// has nothing to follow in the chunks.
+type sampleStore struct {
+	chunks     paged[chunk]
+	extras     paged[string]
+	extraBytes int64
+}
+
+func (st *sampleStore) chunk(id chunkID) *chunk { return st.chunks.at(uint32(id - 1)) }
+
+func (st *sampleStore) extra(id extraID) string {
+	if id == 0 {
+		return ""
+	}
+	return *st.extras.at(uint32(id - 1))
+}
+
+// append adds a sample to c, unless it repeats the last one.
+func (st *sampleStore) append(c *column, t int64, value uint64, extra string) {
+	first, sameExtra := c.tail.used == 0, st.extra(c.extra) == extra
+	if t == c.time && value == c.value && sameExtra && !first {
+		return
+	}
+
+	var flags byte
+	room := 1 + wordBytes
+	step := t - c.time
+	stepChange := protowire.EncodeZigZag(step - c.step)
+	if stepChange != 0 {
+		flags |= newStep
+		room += protowire.SizeVarint(stepChange)
+	}
+	if !sameExtra {
+		flags |= newExtra
+		room += binary.MaxVarintLen32
+		if c.extra = 0; extra != "" {
+			c.extra = extraID(st.extras.add(extra) + 1)
+			st.extraBytes += int64(len(extra))
+		}
+	}
+	if int(c.tail.used)+room > chunkBytes {
+		c.tail.previous, c.tail.used = chunkID(st.chunks.add(c.tail)+1), 0
+	}
+
+	out := c.tail.bytes[c.tail.used:]
+	size := putChange(out, flags, value^c.value)
+	if flags&newStep != 0 {
+		size += binary.PutUvarint(out[size:], stepChange)
+	}
+	if flags&newExtra != 0 {
+		size += binary.PutUvarint(out[size:], uint64(c.extra))
+	}
+	c.tail.used += uint8(size)
+
+	if first {
+		step = 0 // the first time is no guide to the step
+	}
+	c.time, c.step, c.value = t, step, value
+}
+
+// appendSteady appends one row to each of the columns in turn, for as long as they are the
+// rows' own and only the value is news. It returns how many it took. The rows have no extras.
+func appendSteady(columns []column, series []*rows.Series, times []int64, values []uint64) int {
+	n := min(len(columns), len(series))
+	columns, series, times, values = columns[:n], series[:n], times[:n], values[:n]
+	for i := range columns {
+		if i%columnsAhead == 1 { // not at 0, where a client that shuffles its series stops
+			prefetch.Slice(columns[min(i+columnsAhead, n):min(i+2*columnsAhead, n)])
+		}
+		c := &columns[i]
+		if c.series != series[i] || c.step == 0 || times[i]-c.time != c.step || c.extra != 0 || c.tail.used > chunkBytes-1-wordBytes {
+			return i
+		}
+		c.tail.used += uint8(putChange(c.tail.bytes[c.tail.used:], 0, values[i]^c.value))
+		c.time, c.value = times[i], values[i]
+	}
+	return n
+}
+
+// putChange writes a sample's flags and the change in its value, and returns their size.
+func putChange(out []byte, flags byte, change uint64) int {
+	skipped := min(bits.LeadingZeros64(change)/8, skippedBytes)
+	change <<= 8 * skipped
+	stored := wordBytes - bits.TrailingZeros64(change)/8
+	out[0] = flags | byte(stored|skipped<<skippedShift)
+	binary.BigEndian.PutUint64(out[1:], change)
+	return 1 + stored
+}
+
+// read appends c's samples in [minT, maxT], in order of arrival.
+func (st *sampleStore) read(c *column, minT, maxT int64, into *rows.Samples) {
+	chain := append(make([]*chunk, 0, 32), &c.tail)
+	for id := c.tail.previous; id != 0; id = st.chunk(id).previous {
+		chain = append(chain, st.chunk(id))
+	}
+
+	var (
+		t, step int64
+		value   uint64
+		extra   string
+		first   = true
+	)
+	for _, chunk := range slices.Backward(chain) {
+		data := &chunk.bytes
+		for at, end := 0, int(chunk.used); at < end; first = false {
+			flags := data[at]
+			stored := int(flags & valueBytes)
+			change := binary.BigEndian.Uint64(data[at+1:]) &^ (^uint64(0) >> (8 * stored))
+			value ^= change >> (8 * (flags >> skippedShift & skippedBytes))
+			at += 1 + stored
+			if flags&newStep != 0 {
+				stepChange, n := binary.Varint(data[at:])
+				step, at = step+stepChange, at+n
+			}
+			if flags&newExtra != 0 {
+				id, n := binary.Uvarint(data[at:])
+				extra, at = st.extra(extraID(id)), at+n
+			}
+			if t += step; first {
+				step = 0
+			}
+			if minT <= t && t <= maxT {
+				into.Append(t, value, extra)
+			}
+		}
+	}
+}

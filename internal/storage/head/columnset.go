@@ -1,0 +1,190 @@
+package head
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/prefetch"
+)
+
+const (
+	minSlots = 16
+	// prefetchRows is how far ahead memory is fetched.
+	prefetchRows = 32
+	// seriesOverheadBytes is what a series costs beyond its labels and column:
+	// the Series, two slots and a place in the key order.
+	seriesOverheadBytes = 64 + 16 + 16
+)
+
+// columnID numbers columns from 0 in order of arrival.
+type columnID uint32
+
+// columnSet holds exactly one column for each series.
+type columnSet struct {
+	columns     paged[column]
+	samples     sampleStore
+	seriesBytes int64
+	// slots is a hash table with linear probing, a power of two long and at
+	// most three quarters full.
+	slots []slot
+	order keyOrder
+}
+
+type slot struct {
+	hash uint32
+	next columnID // the column's id plus one; 0 in an empty slot
+}
+
+func (cs *columnSet) at(id columnID) *column { return cs.columns.at(uint32(id)) }
+
+func (cs *columnSet) count() columnID { return columnID(cs.columns.count) }
+
+func (cs *columnSet) bytes() int64 {
+	return cs.seriesBytes + cs.columns.bytes() + cs.samples.chunks.bytes() + cs.samples.extras.bytes() + cs.samples.extraBytes
+}
+
+// addBatch appends every row to its column.
+//
+// Clients send their series in the same order each time, so a row usually
+// belongs to the column after the previous row's. Trying that first walks
+// memory in order and touches neither the hash table nor the Series.
+func (cs *columnSet) addBatch(b *rows.Batch) {
+	var prefetched int
+	var next columnID
+	for i := 0; i < b.Len(); i++ {
+		if len(b.Extras) == 0 {
+			n := appendSteady(cs.columns.from(uint32(next)), b.Series[i:], b.Times[i:], b.Values[i:])
+			if i, next = i+n, next+columnID(n); i == b.Len() {
+				return
+			}
+		}
+		s, id := b.Series[i], next
+		if id > 0 && cs.at(id-1).series == s {
+			id--
+		} else if id == cs.count() || cs.at(id).series != s {
+			if i >= prefetched {
+				prefetched = min(i+prefetchRows, len(b.Series))
+				cs.prefetchSlots(b.Series[i:prefetched])
+			}
+			var found bool
+			if id, found = cs.find(s); !found {
+				id = cs.add(s)
+			}
+			cs.at(id).series = s // if it was interned anew, later rows will use this pointer
+		}
+		cs.samples.append(cs.at(id), b.Times[i], b.Values[i], b.Extra(i))
+		next = id + 1
+	}
+}
+
+// prefetchSlots overlaps the cache misses of the lookups that are coming.
+func (cs *columnSet) prefetchSlots(series []*rows.Series) {
+	if cs.count() == 0 {
+		return
+	}
+	for _, s := range series {
+		prefetch.Value(s)
+	}
+	for _, s := range series {
+		prefetch.Value(&cs.slots[hashOf(s.Key)&uint32(len(cs.slots)-1)])
+	}
+}
+
+// prefetchColumns does the same for reading up to prefetchRows columns, which
+// in key order lie all over memory.
+func (cs *columnSet) prefetchColumns(entries []entry) {
+	const maxChunks = 16 // for each column, so that all stay in the cache
+	var series [prefetchRows]*rows.Series
+	var chunks [prefetchRows]chunkID
+	for _, e := range entries {
+		prefetch.Value(cs.at(e.id))
+	}
+	for i, e := range entries {
+		c := cs.at(e.id)
+		series[i], chunks[i] = c.series, c.tail.previous
+	}
+	rows.Prefetch(series[:len(entries)])
+	for pass, more := 0, true; more && pass < maxChunks; pass++ {
+		more = false
+		for _, id := range chunks[:len(entries)] {
+			if id != 0 {
+				prefetch.Value(cs.samples.chunk(id))
+				more = true
+			}
+		}
+		for i, id := range chunks[:len(entries)] {
+			if id != 0 {
+				chunks[i] = cs.samples.chunk(id).previous
+			}
+		}
+	}
+}
+
+func (cs *columnSet) find(s *rows.Series) (columnID, bool) {
+	for id := range cs.candidates(s.Key) {
+		if rows.Same(cs.at(id).series, s) {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+// withKey returns the series that have this key, sorted. There is rarely a second.
+func (cs *columnSet) withKey(key extent.Key) []*rows.Series {
+	series := []*rows.Series{}
+	for id := range cs.candidates(key) {
+		if s := cs.at(id).series; s.Key == key {
+			series = append(series, s)
+		}
+	}
+	slices.SortFunc(series, rows.Compare)
+	return series
+}
+
+// candidates yields the columns whose key hashes like this one.
+func (cs *columnSet) candidates(key extent.Key) iter.Seq[columnID] {
+	return func(yield func(columnID) bool) {
+		hash := hashOf(key)
+		for i := hash; len(cs.slots) > 0; i++ {
+			slot := cs.slots[i&uint32(len(cs.slots)-1)]
+			if slot.next == 0 || slot.hash == hash && !yield(slot.next-1) {
+				return
+			}
+		}
+	}
+}
+
+func (cs *columnSet) add(s *rows.Series) columnID {
+	id := columnID(cs.columns.add(column{series: s}))
+	cs.order.arrivals = append(cs.order.arrivals, entryOf(s.Key, id))
+	cs.seriesBytes += seriesOverheadBytes + int64(len(s.Labels))
+
+	if 4*int(cs.count()) > 3*len(cs.slots) {
+		old := cs.slots
+		cs.slots = make([]slot, max(2*len(old), minSlots))
+		for _, slot := range old {
+			if slot.next != 0 {
+				cs.insert(slot)
+			}
+		}
+	}
+	cs.insert(slot{hash: hashOf(s.Key), next: id + 1})
+	return id
+}
+
+func (cs *columnSet) insert(s slot) {
+	for i := s.hash; ; i++ {
+		if free := &cs.slots[i&uint32(len(cs.slots)-1)]; free.next == 0 {
+			*free = s
+			return
+		}
+	}
+}
+
+// hashOf folds the hashes of the labels and the tenant that the key holds.
+func hashOf(key extent.Key) uint32 {
+	return uint32(key.Lo ^ bits.RotateLeft64(key.Hi, 32))
+}

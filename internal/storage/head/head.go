@@ -1,0 +1,198 @@
+// Package head keeps rows that are committed to the log but not yet in a part,
+// so that queries can read them and a flush can write them out in order.
+//
+// Adding a batch only queues it, which keeps the commit path short. Indexing
+// then moves its rows into one compressed column per series. The package does
+// no I/O and starts no goroutine.
+package head
+
+import (
+	"iter"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+// Head is a growing set of rows. It is safe for concurrent use, and a reader
+// sees at least every batch that was added before its call.
+type Head struct {
+	rows, bytes atomic.Int64
+
+	queueMu sync.Mutex
+	queue   []*rows.Packed
+	// unindexed counts batches from Add until their rows are in columns.
+	unindexed atomic.Int64
+
+	sorting sync.Mutex   // taken before mu
+	mu      sync.RWMutex // taken before queueMu
+	columns columnSet
+}
+
+// New returns an empty head.
+func New() *Head { return new(Head) }
+
+// Add queues a batch. It never waits for indexing or for a reader.
+func (h *Head) Add(b *rows.Packed) {
+	h.rows.Add(int64(b.Len()))
+	h.bytes.Add(b.Bytes())
+	h.unindexed.Add(1)
+	h.queueMu.Lock()
+	defer h.queueMu.Unlock()
+	h.queue = append(h.queue, b)
+}
+
+// Rows returns how many rows were added, counting a repeated row each time.
+func (h *Head) Rows() int64 { return h.rows.Load() }
+
+// Bytes estimates the memory that the head keeps alive, labels included. It
+// usually falls when queued batches are indexed.
+func (h *Head) Bytes() int64 { return h.bytes.Load() }
+
+// Index moves the queued batches into columns. Readers do this themselves;
+// calling it in the background spares them the wait and saves memory.
+func (h *Head) Index() {
+	if h.unindexed.Load() == 0 {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.queueMu.Lock()
+	queue := h.queue
+	h.queue = nil
+	h.queueMu.Unlock()
+
+	for _, b := range queue {
+		before := h.columns.bytes()
+		b.Visit(h.columns.addBatch)
+		h.bytes.Add(h.columns.bytes() - before - b.Bytes())
+	}
+	h.unindexed.Add(-int64(len(queue)))
+}
+
+// Sort is Index, and also puts new series in order ahead of the next reader.
+// Only those who need that order wait for it.
+func (h *Head) Sort() {
+	h.Index()
+	h.sorting.Lock()
+	defer h.sorting.Unlock()
+	before := h.order()
+	if len(before.arrivals) == 0 {
+		return
+	}
+	runs := before.sorted(h.series)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.columns.order = keyOrder{runs, append([]entry(nil), h.columns.order.arrivals[len(before.arrivals):]...)}
+}
+
+func (h *Head) order() keyOrder {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.columns.order
+}
+
+func (h *Head) series(id columnID) *rows.Series {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.columns.at(id).series
+}
+
+// SeriesIn returns the series with a key in keys, in [rows.Compare] order.
+func (h *Head) SeriesIn(keys extent.Range) []*rows.Series {
+	if keys.First == keys.Last { // one key needs no sorted order
+		h.Index()
+		h.mu.RLock()
+		defer h.mu.RUnlock()
+		return h.columns.withKey(keys.First)
+	}
+	entries := h.entriesIn(keys)
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	series := make([]*rows.Series, len(entries))
+	for i, e := range entries {
+		series[i] = h.columns.at(e.id).series
+	}
+	return series
+}
+
+// SeriesSince returns the series in keys that came after those already returned,
+// in no order. Pass 0 at first, and then the previous call's next. It sorts
+// nothing, and visits no series outside keys.
+func (h *Head) SeriesSince(cursor int, keys extent.Range) (series []*rows.Series, next int) {
+	h.Index()
+	h.mu.RLock()
+	order, next := h.columns.order, int(h.columns.count())
+	h.mu.RUnlock()
+	ids := order.since(h.series, columnID(cursor), keys)
+	series = make([]*rows.Series, len(ids))
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	for i, id := range ids {
+		series[i] = h.columns.at(id).series
+	}
+	return series, next
+}
+
+// Read replaces the contents of into with the normalized samples of s in
+// [minT, maxT]. The series need not be the pointer that was added.
+func (h *Head) Read(s *rows.Series, minT, maxT int64, into *rows.Samples) {
+	h.Index()
+	into.Reset()
+	h.mu.RLock()
+	if id, ok := h.columns.find(s); ok {
+		h.columns.samples.read(h.columns.at(id), minT, maxT, into)
+	}
+	h.mu.RUnlock()
+	into.Normalize()
+}
+
+// Sorted yields each series in keys once, in [rows.Compare] order, with its
+// normalized samples, which are valid until the next series. No lock is held
+// while the caller runs.
+func (h *Head) Sorted(keys extent.Range) iter.Seq2[*rows.Series, *rows.Samples] {
+	return func(yield func(*rows.Series, *rows.Samples) bool) {
+		var group [prefetchRows]readSeries
+		for entries := h.entriesIn(keys); len(entries) > 0; {
+			n := h.readGroup(entries[:min(len(entries), len(group))], group[:])
+			for i := range n {
+				if group[i].Normalize(); !yield(group[i].series, &group[i].Samples) {
+					return
+				}
+			}
+			entries = entries[n:]
+		}
+	}
+}
+
+type readSeries struct {
+	series *rows.Series
+	rows.Samples
+}
+
+// readGroup reads some of the columns, at least one, and returns how many. The
+// workers of a flush would contend for the lock if they took it for each.
+func (h *Head) readGroup(entries []entry, into []readSeries) (n int) {
+	const enoughRows = 4096
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	h.columns.prefetchColumns(entries)
+	for total := 0; n < len(entries) && total < enoughRows; n++ {
+		c, out := h.columns.at(entries[n].id), &into[n]
+		if out.series = c.series; cap(out.Times) > enoughRows && n > 0 {
+			out.Samples = rows.Samples{} // or each of the group could come to hold the longest series
+		}
+		out.Reset()
+		h.columns.samples.read(c, math.MinInt64, math.MaxInt64, &out.Samples)
+		total += out.Len()
+	}
+	return n
+}
+
+// entriesIn returns the columns whose key is in keys, sorted by series.
+func (h *Head) entriesIn(keys extent.Range) []entry {
+	h.Sort()
+	return h.order().within(h.series, keys)
+}

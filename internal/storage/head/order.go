@@ -1,0 +1,122 @@
+package head
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+// runRatio is how many times longer each sorted run is than the next, at least.
+const runRatio = 4
+
+// entry places one column. It carries the first 96 bits of the key, so sorting
+// and searching almost never visit the series.
+type entry struct {
+	hi  uint64
+	mid uint32
+	id  columnID
+}
+
+func entryOf(key extent.Key, id columnID) entry { return entry{key.Hi, uint32(key.Lo >> 32), id} }
+
+func (e entry) comparePrefix(other entry) int {
+	if e.hi != other.hi {
+		return cmp.Compare(e.hi, other.hi)
+	}
+	return cmp.Compare(e.mid, other.mid)
+}
+
+// keyOrder lists every column once, in the order of their series. Arrivals are
+// sorted in bulk, into a run of their own, so a query on a head that is filling
+// pays for the new series and not for all. No entry is ever overwritten, so a
+// copy may be read, and sorted, without the head's lock.
+type keyOrder struct {
+	runs     [][]entry // each has the columns that arrived after those of the one before
+	arrivals []entry
+}
+
+// seriesOf returns a column's series. It is needed only where entries tie.
+type seriesOf func(columnID) *rows.Series
+
+// sorted returns runs that have the arrivals too.
+func (o keyOrder) sorted(series seriesOf) [][]entry {
+	runs, run := o.runs, slices.Clone(o.arrivals)
+	slices.SortFunc(run, series.compare)
+	for last := len(runs) - 1; last >= 0 && len(runs[last]) < runRatio*len(run); last-- {
+		run, runs = series.merge(runs[last], run), runs[:last]
+	}
+	return append(slices.Clip(runs), run)
+}
+
+// within returns the sorted columns with a key in keys, leaving out arrivals.
+// The caller must not change the result.
+func (o keyOrder) within(series seriesOf, keys extent.Range) (found []entry) {
+	for _, run := range slices.Backward(o.runs) {
+		found = series.merge(found, series.clip(run, keys))
+	}
+	return found
+}
+
+// since returns the columns from first on that have a key in keys, in no order.
+func (o keyOrder) since(series seriesOf, first columnID, keys extent.Range) (found []columnID) {
+	var end columnID
+	for _, run := range o.runs {
+		if end += columnID(len(run)); end <= first {
+			continue
+		}
+		for _, e := range series.clip(run, keys) {
+			if e.id >= first {
+				found = append(found, e.id)
+			}
+		}
+	}
+	for _, e := range o.arrivals[max(first, end)-end:] {
+		if keys.First.Hi <= e.hi && e.hi <= keys.Last.Hi && series.compareKey(e, keys.First) >= 0 && series.compareKey(e, keys.Last) <= 0 {
+			found = append(found, e.id)
+		}
+	}
+	return found
+}
+
+// clip returns the share of a sorted run that lies in keys.
+func (series seriesOf) clip(run []entry, keys extent.Range) []entry {
+	from, _ := slices.BinarySearchFunc(run, keys.First, series.compareKey)
+	run = run[from:]
+	return run[:sort.Search(len(run), func(i int) bool { return series.compareKey(run[i], keys.Last) > 0 })]
+}
+
+func (series seriesOf) compareKey(e entry, key extent.Key) int {
+	if c := e.comparePrefix(entryOf(key, 0)); c != 0 {
+		return c
+	}
+	return series(e.id).Key.Compare(key)
+}
+
+func (series seriesOf) compare(a, b entry) int {
+	if c := a.comparePrefix(b); c != 0 {
+		return c
+	}
+	return rows.Compare(series(a.id), series(b.id))
+}
+
+// merge merges two sorted runs.
+func (series seriesOf) merge(a, b []entry) []entry {
+	if len(a) == 0 {
+		return b
+	}
+	if len(b) == 0 {
+		return a
+	}
+	merged := make([]entry, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		if series.compare(a[0], b[0]) < 0 {
+			merged, a = append(merged, a[0]), a[1:]
+		} else {
+			merged, b = append(merged, b[0]), b[1:]
+		}
+	}
+	return append(append(merged, a...), b...)
+}

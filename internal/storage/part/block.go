@@ -1,0 +1,110 @@
+package part
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
+)
+
+// blockVersion is every block's first byte. A block has its own version because
+// it is copied between parts, and between nodes, without being decoded.
+const blockVersion = 1
+
+// blockEncoder builds one block after another.
+type blockEncoder struct {
+	keys    []extent.Key
+	sizes   []int64 // of each series' pages
+	names   tableEncoder
+	pages   pageEncoder
+	samples []byte
+
+	clock            clock
+	minTime, maxTime int64
+	rows             int64
+	raw              []byte
+}
+
+// add takes a series with at least one row, in order.
+func (e *blockEncoder) add(s *rows.Series, samples *rows.Samples) {
+	times := samples.Times
+	if len(e.keys) == 0 {
+		e.clock, e.minTime, e.maxTime = clock{start: times[0]}, math.MaxInt64, math.MinInt64
+		if len(times) > 1 {
+			e.clock.step = times[1] - times[0]
+		}
+	}
+	before := len(e.samples)
+	e.samples = e.pages.appendSeries(e.samples, samples, e.clock)
+	e.keys, e.sizes = append(e.keys, s.Key), append(e.sizes, int64(len(e.samples)-before))
+	e.names.add(s.Tenant, s.Labels)
+	e.minTime, e.maxTime = min(e.minTime, times[0]), max(e.maxTime, times[len(times)-1])
+	e.rows += int64(len(times))
+}
+
+// size estimates the finished block's bytes.
+func (e *blockEncoder) size() int64 {
+	const (
+		seriesBytes     = 14 // a key, a size and references to cells
+		cellCompression = 3
+	)
+	return int64(len(e.samples) + seriesBytes*len(e.keys) + e.names.cellBytes/cellCompression)
+}
+
+// finish returns the block, with the range from its first key to its last, and
+// starts a new one. The bytes are valid until the next call.
+func (e *blockEncoder) finish() (Block, []byte) {
+	b := Block{MinTime: math.MaxInt64, MaxTime: math.MinInt64, Rows: e.rows, Series: int64(len(e.keys))}
+	if len(e.keys) > 0 {
+		b.Keys = extent.Range{First: e.keys[0], Last: e.keys[len(e.keys)-1]}
+		b.MinTime, b.MaxTime = e.minTime, e.maxTime
+	}
+	raw := fields.AppendCount(append(e.raw[:0], blockVersion), len(e.keys))
+	raw = binary.AppendVarint(binary.AppendVarint(raw, e.clock.start), e.clock.step)
+	raw = appendKeys(raw, e.keys)
+	raw = appendFrame(raw, e.sizes, 0)
+	raw = append(e.names.finish(raw), e.samples...)
+	b.Size, b.Checksum = int64(len(raw)), xxh3.Hash(raw)
+
+	e.raw, e.keys, e.sizes, e.samples, e.rows, e.clock = raw, e.keys[:0], e.sizes[:0], e.samples[:0], 0, clock{}
+	return b, raw
+}
+
+// appendKeys writes the high half, which is the tenant and metric, once per run.
+func appendKeys(dst []byte, keys []extent.Key) []byte {
+	for len(keys) > 0 {
+		run := 1
+		for run < len(keys) && keys[run].Hi == keys[0].Hi {
+			run++
+		}
+		dst = binary.LittleEndian.AppendUint64(fields.AppendCount(dst, run), keys[0].Hi)
+		for _, k := range keys[:run] {
+			dst = binary.LittleEndian.AppendUint64(dst, k.Lo)
+		}
+		keys = keys[run:]
+	}
+	return dst
+}
+
+// keys fills out, and fails unless the keys are sorted and lie within bounds.
+func (c *cursor) keys(out []extent.Key, bounds extent.Range) {
+	previous := bounds.First
+	for len(out) > 0 && !c.Failed {
+		run, hi := c.Count(len(out)), c.Uint64()
+		for i := range run {
+			if out[i] = (extent.Key{Hi: hi, Lo: c.Uint64()}); out[i].Less(previous) {
+				c.Fail()
+			}
+			previous = out[i]
+		}
+		out = out[run:]
+	}
+	if bounds.Last.Less(previous) {
+		c.Fail()
+	}
+}

@@ -1,0 +1,189 @@
+package part
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
+)
+
+// Contents is an opened block: its series in order, numbered from 0. Labels are
+// expanded on first use, and samples are decoded one series at a time. It is
+// safe for concurrent use.
+type Contents struct {
+	Block Block
+
+	name    string // of the part, for errors
+	keys    []extent.Key
+	ends    []int64 // where each series' pages end in samples
+	samples []byte
+	clock   clock
+
+	names    table
+	expand   sync.Once
+	expanded bool
+}
+
+// Decode opens a block whose checksum has been verified. The result refers to raw.
+func Decode(name string, b Block, raw []byte) (*Contents, error) {
+	c := cursorAt(raw)
+	if version := c.Byte(); version > blockVersion {
+		return nil, fmt.Errorf("part %s has a block of version %d: %w", name, version, ErrVersion)
+	}
+	const minSeriesBytes = 8
+	n := c.Count(len(raw) / minSeriesBytes)
+	out := &Contents{Block: b, name: name, keys: make([]extent.Key, n), ends: make([]int64, n)}
+	out.clock = clock{start: c.Varint(), step: c.Varint()}
+	c.keys(out.keys, b.Keys)
+	c.frame(out.ends, 0)
+	out.names = c.table(n)
+	out.samples = c.Rest
+
+	var end int64
+	for i, size := range out.ends {
+		if size <= 0 || size > int64(len(raw)) {
+			c.Fail()
+		}
+		end += size
+		out.ends[i] = end
+	}
+	if c.Failed || end != int64(len(out.samples)) || int64(n) != b.Series {
+		return nil, corrupt(name, b, "malformed series directory")
+	}
+	return out, nil
+}
+
+// Len returns the number of series.
+func (c *Contents) Len() int { return len(c.keys) }
+
+// Key returns the key of series i.
+func (c *Contents) Key(i int) extent.Key { return c.keys[i] }
+
+// Search returns the first series whose key is not below key, or Len if there is none.
+func (c *Contents) Search(key extent.Key) int {
+	i, _ := slices.BinarySearchFunc(c.keys, key, extent.Key.Compare)
+	return i
+}
+
+// Is reports whether series i is s, without building its labels.
+func (c *Contents) Is(i int, s *rows.Series) (bool, error) {
+	if err := c.expandNames(); err != nil {
+		return false, err
+	}
+	return c.keys[i] == s.Key && c.names.is(i, s.Tenant, s.Labels), nil
+}
+
+// Series returns series i, which shares no memory with the block.
+func (c *Contents) Series(i int) (*rows.Series, error) {
+	if err := c.expandNames(); err != nil {
+		return nil, err
+	}
+	var buf [512]byte
+	return &rows.Series{Key: c.keys[i], Tenant: string(c.names.tenant(i)), Labels: string(c.names.appendLabels(buf[:0], i))}, nil
+}
+
+// Borrower lends out one series at a time, in memory that it uses again.
+type Borrower struct {
+	series rows.Series
+	text   []byte
+}
+
+// Borrow is [Contents.Series] without allocating. The result, strings and all, is valid until the next call.
+func (b *Borrower) Borrow(c *Contents, i int) (*rows.Series, error) {
+	if err := c.expandNames(); err != nil {
+		return nil, err
+	}
+	tenant := c.names.tenant(i)
+	b.text = c.names.appendLabels(append(b.text[:0], tenant...), i)
+	return b.lend(c.keys[i], len(tenant)), nil
+}
+
+// hold lends out a copy of s.
+func (b *Borrower) hold(s *rows.Series) {
+	b.text = append(append(b.text[:0], s.Tenant...), s.Labels...)
+	b.lend(s.Key, len(s.Tenant))
+}
+
+func (b *Borrower) lend(key extent.Key, tenantBytes int) *rows.Series {
+	b.series = rows.Series{Key: key, Tenant: fields.View(b.text[:tenantBytes]), Labels: fields.View(b.text[tenantBytes:])}
+	return &b.series
+}
+
+// AllSeries returns every series, in order.
+func (c *Contents) AllSeries() ([]rows.Series, error) {
+	if err := c.expandNames(); err != nil {
+		return nil, err
+	}
+	all := make([]rows.Series, len(c.keys))
+	var tenant string
+	var buf []byte
+	for i, key := range c.keys {
+		if next := c.names.tenant(i); tenant != string(next) {
+			tenant = string(next)
+		}
+		buf = c.names.appendLabels(buf[:0], i)
+		all[i] = rows.Series{Key: key, Tenant: tenant, Labels: string(buf)}
+	}
+	return all, nil
+}
+
+// Labels is the labels of a block's series, cut into numbered cells that series share.
+type Labels struct{ table *table }
+
+// Labels returns the block's cells.
+func (c *Contents) Labels() (Labels, error) { return Labels{&c.names}, c.expandNames() }
+
+// Len returns the number of cells.
+func (l Labels) Len() int { return l.table.count - l.tenants() }
+
+// Cell returns encoded labels: usually one, but perhaps none or several. The result refers to the block.
+func (l Labels) Cell(n int) string {
+	cell := l.table.cells[l.tenants()+n]
+	return fields.View(l.table.plain[cell.from:cell.to])
+}
+
+// AppendCellsOf appends the numbers of the cells that make up the labels of series i.
+func (l Labels) AppendCellsOf(cells []int, i int) []int {
+	for column := 1; column < len(l.table.columns); column++ {
+		cells = append(cells, l.table.columns[column].cellOf(i)-l.tenants())
+	}
+	return cells
+}
+
+// tenants returns how many cells of the table come before those of labels.
+func (l Labels) tenants() int {
+	if len(l.table.columns) == 0 {
+		return 0
+	}
+	return l.table.columns[0].cells
+}
+
+func (c *Contents) expandNames() error {
+	if c.expand.Do(func() { c.expanded = c.names.expand() }); !c.expanded {
+		return corrupt(c.name, c.Block, "malformed labels")
+	}
+	return nil
+}
+
+// Samples replaces into with the rows of series i from minT to maxT, inclusive.
+// They are normalized. Only the pages that overlap those times are decoded.
+func (c *Contents) Samples(i int, minT, maxT int64, into *rows.Samples) error {
+	var start int64
+	if i > 0 {
+		start = c.ends[i-1]
+	}
+	into.Times, into.Values, into.Extras = into.Times[:0], into.Values[:0], nil
+	if !decodeSeries(c.samples[start:c.ends[i]], c.clock, minT, maxT, into) {
+		return corrupt(c.name, c.Block, "malformed samples")
+	}
+	return nil
+}
+
+// memory estimates the bytes that c holds once its labels are expanded.
+func (c *Contents) memory() int64 {
+	const fixedBytes, seriesBytes, cellBytes = 1024, 24, 8
+	return c.Block.Size + int64(fixedBytes+seriesBytes*len(c.keys)+cellBytes*c.names.count+c.names.text.size)
+}

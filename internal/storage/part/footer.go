@@ -1,0 +1,123 @@
+package part
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
+)
+
+// A part ends with a trailer: the footer's size (4 bytes), the version (4), the
+// magic (8), and a checksum of the footer and those three fields (8).
+const (
+	magic         = "STEMPART"
+	version       = 1
+	trailerBytes  = 24
+	checksumBytes = 8
+)
+
+// ErrVersion means that intact bytes were written by a later release. It is not damage.
+var ErrVersion = errors.New("format is newer than this release")
+
+// provenance is the footer's CBOR record.
+type provenance struct {
+	_      struct{} `cbor:",toarray"`
+	Extent extent.Extent
+	Claim  lineage.Claim
+}
+
+// encodeFooter encodes the footer and the trailer.
+func encodeFooter(f *Footer) ([]byte, error) {
+	record, err := cbor.Marshal(provenance{Extent: f.Extent, Claim: f.Claim})
+	if err != nil {
+		return nil, err
+	}
+	dst := binary.LittleEndian.AppendUint64(nil, uint64(f.ID))
+	dst = fields.AppendSized(binary.AppendVarint(dst, int64(f.Day)), record)
+	dst = fields.AppendCount(dst, len(f.Tenants))
+	for _, tenant := range f.Tenants {
+		dst = fields.AppendSized(dst, tenant)
+	}
+	dst = fields.AppendCount(appendKey(dst, f.Keys.First), len(f.Blocks))
+	for _, b := range f.Blocks {
+		dst = binary.LittleEndian.AppendUint64(appendKey(dst, b.Keys.Last), b.Checksum)
+		for _, n := range [...]int64{b.Size, b.Rows, b.Series, b.MinTime - f.Day.Start(), b.MaxTime - b.MinTime} {
+			dst = binary.AppendVarint(dst, n)
+		}
+	}
+	if len(dst) > math.MaxUint32 {
+		return nil, fmt.Errorf("a footer of %d bytes is over the format's limit of 4 GiB", len(dst))
+	}
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(dst)))
+	dst = append(binary.LittleEndian.AppendUint32(dst, version), magic...)
+	return binary.LittleEndian.AppendUint64(dst, xxh3.Hash(dst)), nil
+}
+
+// tailBytes returns the size of the footer and trailer, given bytes that end with the trailer.
+func tailBytes(tail []byte) (int64, bool) {
+	if len(tail) < trailerBytes {
+		return 0, false
+	}
+	trailer := tail[len(tail)-trailerBytes:]
+	return int64(binary.LittleEndian.Uint32(trailer)) + trailerBytes, string(trailer[8:16]) == magic
+}
+
+// decodeFooter decodes exactly the footer and trailer of a file of size bytes.
+func decodeFooter(name string, tail []byte, size int64) (*Footer, error) {
+	start, summed := size-int64(len(tail)), len(tail)-checksumBytes
+	if xxh3.Hash(tail[:summed]) != binary.LittleEndian.Uint64(tail[summed:]) {
+		return nil, corruptFooter(name, start, "footer checksum mismatch")
+	}
+	if v := binary.LittleEndian.Uint32(tail[len(tail)-trailerBytes+4:]); v != version {
+		return nil, fmt.Errorf("part %s has version %d: %w", name, v, ErrVersion)
+	}
+	c := cursorAt(tail[:len(tail)-trailerBytes])
+	f := &Footer{Info: Info{ID: lineage.PartID(c.Uint64()), Day: extent.Day(c.Varint()), Size: size}}
+	var record provenance
+	if err := cbor.Unmarshal(c.Sized(), &record); err != nil {
+		return nil, corruptFooter(name, start, "malformed claim: "+err.Error())
+	}
+	f.Extent, f.Claim = record.Extent, record.Claim
+	for range c.Items() {
+		f.Tenants = append(f.Tenants, string(c.Sized()))
+	}
+	if c.blocks(f, start); !c.Done() {
+		return nil, corruptFooter(name, start, "malformed block table")
+	}
+	f.total()
+	return f, nil
+}
+
+// blocks reads the block table, and fails unless the blocks fill size bytes and tile a key range.
+func (c *cursor) blocks(f *Footer, size int64) {
+	const minEntryBytes = 29
+	f.Keys.First = c.key()
+	f.Blocks = make([]Block, c.Count(len(c.Rest)/minEntryBytes))
+	first, offset := f.Keys.First, int64(0)
+	for i := range f.Blocks {
+		b := Block{Keys: extent.Range{First: first, Last: c.key()}, Offset: offset, Checksum: c.Uint64()}
+		b.Size, b.Rows, b.Series, b.MinTime = c.Varint(), c.Varint(), c.Varint(), f.Day.Start()+c.Varint()
+		b.MaxTime = b.MinTime + c.Varint()
+		wrapped := i > 0 && f.Keys.Last == extent.All.Last
+		if wrapped || b.Keys.Last.Less(first) || b.Size <= 0 || b.Size > size-offset || b.Series < 0 || b.Rows < b.Series {
+			c.Fail()
+			return
+		}
+		f.Blocks[i], f.Keys.Last, first, offset = b, b.Keys.Last, b.Keys.Last.Next(), offset+b.Size
+	}
+	if len(f.Blocks) == 0 || offset != size {
+		c.Fail()
+	}
+}
+
+func corruptFooter(name string, offset int64, reason string) *CorruptError {
+	return corrupt(name, Block{Keys: extent.All, Offset: offset}, reason)
+}

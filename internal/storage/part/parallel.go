@@ -1,0 +1,93 @@
+package part
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// seriesPerCut is the size of one task of a parallel write: several blocks even
+// when series are short, since each task ends with a short block.
+const seriesPerCut = 4096
+
+// Cuts tiles keys with ranges that hold about equally many of the sorted series.
+// Cutting keys evenly would not do, as one tenant's series share a sliver of them.
+func Cuts(keys extent.Range, series []*rows.Series) []extent.Range {
+	var cuts []extent.Range
+	n := len(series) / seriesPerCut
+	for i := 1; i < n; i++ {
+		if at := series[i*len(series)/n].Key; keys.First.Less(at) && keys.Contains(at) {
+			cuts = append(cuts, extent.Range{First: keys.First, Last: at.Prev()})
+			keys.First = at
+		}
+	}
+	return append(cuts, keys)
+}
+
+// Piece is a run of blocks encoded in memory, to be added to a part.
+type Piece struct {
+	blocks  []Block
+	raw     []byte
+	tenants []string
+}
+
+var pieceBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// Encode returns what fill writes, in blocks of w's size. It does not change w,
+// so calls may run concurrently.
+func (w *Writer) Encode(fill func(*Writer) error) (*Piece, error) {
+	buf := pieceBuffers.Get().(*bytes.Buffer)
+	defer pieceBuffers.Put(buf)
+	buf.Reset()
+	sub := NewWriter(buf, w.blockBytes)
+	if err := fill(sub); err != nil {
+		return nil, err
+	}
+	if err := sub.endBlock(); err != nil {
+		return nil, err
+	}
+	return &Piece{blocks: sub.blocks, raw: bytes.Clone(buf.Bytes()), tenants: sub.tenants}, nil
+}
+
+// Scan reads the piece back, like Reader.Scan.
+func (p *Piece) Scan(yield func(*Contents, error) bool) {
+	(&Reader{name: "being written", file: bytes.NewReader(p.raw)}).Scan(p.blocks)(yield)
+}
+
+// AddPieces calls encode(0) to encode(n-1), width at a time, and writes the pieces
+// in that order. It holds only a few pieces for each task.
+func (w *Writer) AddPieces(rt sched.Runtime, width, n int, encode func(i int) (*Piece, error)) error {
+	if err := w.endBlock(); err != nil {
+		return err
+	}
+	const piecesPerTask = 4
+	width = max(width, 1)
+	for first := 0; first < n; first += width * piecesPerTask {
+		pieces := make([]*Piece, min(width*piecesPerTask, n-first))
+		err := sched.Each(rt, len(pieces), width, func(i int) (err error) {
+			pieces[i], err = encode(first + i)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for _, p := range pieces {
+			w.tenants = append(w.tenants, p.tenants...)
+			if err := w.write(p.blocks, p.raw); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Parallel calls fill for each of the sorted, disjoint cuts, width at a time,
+// and writes the results in order.
+func (w *Writer) Parallel(rt sched.Runtime, width int, cuts []extent.Range, fill func(extent.Range, *Writer) error) error {
+	return w.AddPieces(rt, width, len(cuts), func(i int) (*Piece, error) {
+		return w.Encode(func(sub *Writer) error { return fill(cuts[i], sub) })
+	})
+}

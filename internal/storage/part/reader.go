@@ -1,0 +1,191 @@
+package part
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+const (
+	// tailGuessBytes is read first by Open. A longer footer takes a second read.
+	tailGuessBytes = 16 << 10
+	// readAheadBytes bounds one read of a scan, unless a single block is larger.
+	readAheadBytes = 1 << 20
+)
+
+// Reader reads one part. It is safe for concurrent use.
+type Reader struct {
+	name   string
+	file   io.ReaderAt
+	footer *Footer
+	cache  *Cache
+
+	// tenantKeys has the high half of the first key of each of the footer's tenants, sorted.
+	tenantKeys  []uint64
+	hashTenants sync.Once
+}
+
+// Open reads the footer of a part of size bytes. The name appears in errors, and cache may be nil.
+func Open(name string, file io.ReaderAt, size int64, cache *Cache) (*Reader, error) {
+	r := &Reader{name: name, file: file, cache: cache}
+	tail, err := r.readTail(size, min(size, tailGuessBytes))
+	if err != nil {
+		return nil, err
+	}
+	n, ok := tailBytes(tail)
+	if !ok || n > size {
+		return nil, corruptFooter(name, max(size-trailerBytes, 0), "no part trailer")
+	}
+	if n > int64(len(tail)) {
+		if tail, err = r.readTail(size, n); err != nil {
+			return nil, err
+		}
+	}
+	if r.footer, err = decodeFooter(name, tail[int64(len(tail))-n:], size); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Reader) readTail(size, n int64) ([]byte, error) {
+	tail := make([]byte, n)
+	got, err := r.read(tail, size-n)
+	if err == nil && got < len(tail) {
+		return nil, corruptFooter(r.name, size-n+int64(got), "file is cut short")
+	}
+	return tail, err
+}
+
+// read fills as much of buf as the file has. Only an I/O failure is an error.
+func (r *Reader) read(buf []byte, offset int64) (int, error) {
+	n, err := r.file.ReadAt(buf, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return 0, fmt.Errorf("read part %s: %w", r.name, err)
+	}
+	return n, nil
+}
+
+// Footer returns the part's footer, which the caller must not change.
+func (r *Reader) Footer() *Footer { return r.footer }
+
+// SharesKeys reports whether the part has another tenant whose keys are those of this one.
+func (r *Reader) SharesKeys(tenant string) bool {
+	keysOf := func(tenant string) uint64 { return rows.TenantRange(tenant).First.Hi }
+	r.hashTenants.Do(func() {
+		for _, t := range r.footer.Tenants {
+			r.tenantKeys = append(r.tenantKeys, keysOf(t))
+		}
+		slices.Sort(r.tenantKeys)
+	})
+	keys := keysOf(tenant)
+	at, _ := slices.BinarySearch(r.tenantKeys, keys)
+	if _, listed := slices.BinarySearch(r.footer.Tenants, tenant); listed {
+		at++
+	}
+	return at < len(r.tenantKeys) && r.tenantKeys[at] == keys
+}
+
+// ReadRaw fills the first Bytes(blocks) bytes of buf with adjacent blocks, and
+// verifies them. A CorruptError names the first bad one.
+func (r *Reader) ReadRaw(blocks []Block, buf []byte) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	if size := Bytes(blocks); !adjacent(blocks) || size > int64(len(buf)) {
+		return fmt.Errorf("read part %s: %d blocks are not adjacent, or do not fit in %d bytes", r.name, len(blocks), len(buf))
+	}
+	n, err := r.read(buf[:Bytes(blocks)], blocks[0].Offset)
+	if err != nil {
+		return err
+	}
+	if bad := check(r.name, blocks, buf[:n]); len(bad) > 0 {
+		return bad[0]
+	}
+	return nil
+}
+
+// adjacent reports whether blocks lie end to end.
+func adjacent(blocks []Block) bool {
+	for i, b := range blocks {
+		if b.Size <= 0 || (i > 0 && b.Offset != blocks[i-1].Offset+blocks[i-1].Size) {
+			return false
+		}
+	}
+	return true
+}
+
+// check returns the damage among blocks, whose bytes lie end to end in raw.
+func check(name string, blocks []Block, raw []byte) (bad []*CorruptError) {
+	for _, b := range blocks {
+		n := min(b.Size, int64(len(raw)))
+		if n < b.Size {
+			bad = append(bad, corrupt(name, b, "file is cut short"))
+		} else if xxh3.Hash(raw[:n]) != b.Checksum {
+			bad = append(bad, corrupt(name, b, "block checksum mismatch"))
+		}
+		raw = raw[n:]
+	}
+	return bad
+}
+
+// Runs cuts blocks into runs that are adjacent and small enough for one read.
+func Runs(blocks []Block) iter.Seq[[]Block] {
+	return func(yield func([]Block) bool) {
+		for rest := blocks; len(rest) > 0; {
+			n, size := 1, rest[0].Size
+			for n < len(rest) && rest[n].Offset == rest[0].Offset+size && size+rest[n].Size <= readAheadBytes {
+				size += rest[n].Size
+				n++
+			}
+			if !yield(rest[:n:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
+}
+
+// Block opens one of the footer's blocks, through the cache.
+func (r *Reader) Block(b Block) (*Contents, error) {
+	id := blockID{r.footer.ID, b.Offset}
+	if contents, ok := r.cache.get(id); ok {
+		return contents, nil
+	}
+	raw := make([]byte, b.Size)
+	if err := r.ReadRaw([]Block{b}, raw); err != nil {
+		return nil, err
+	}
+	contents, err := Decode(r.name, b, raw)
+	if err == nil {
+		r.cache.put(id, contents)
+	}
+	return contents, err
+}
+
+// Scan opens some of the footer's blocks in order, with few reads and without
+// disturbing the cache. It ends after an error.
+func (r *Reader) Scan(blocks []Block) iter.Seq2[*Contents, error] {
+	return func(yield func(*Contents, error) bool) {
+		for run := range Runs(blocks) {
+			raw := make([]byte, Bytes(run))
+			if err := r.ReadRaw(run, raw); err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, b := range run {
+				contents, err := Decode(r.name, b, raw[:b.Size])
+				if !yield(contents, err) || err != nil {
+					return
+				}
+				raw = raw[b.Size:]
+			}
+		}
+	}
+}

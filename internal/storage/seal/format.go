@@ -1,0 +1,164 @@
+package seal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// The first byte of a record.
+const (
+	kindSeal      = 'S'
+	kindKnown     = 'K'
+	kindAbandoned = 'A'
+	kindMark      = 'M'
+)
+
+// The sizes of a kind with a day, and of a whole mark.
+const (
+	datedBytes = 1 + 4
+	markBytes  = datedBytes + 8 + 4 + 32
+)
+
+var errRecord = errors.New("malformed mirror record")
+
+func encodeSeal(seal quorum.Seal) []byte {
+	b, err := cbor.Marshal(seal)
+	if err != nil {
+		panic(err) // a Seal has no field that can fail to encode
+	}
+	return append([]byte{kindSeal}, b...)
+}
+
+// dated starts a record of one day.
+func dated(kind byte, day extent.Day) []byte {
+	return binary.LittleEndian.AppendUint32(append(make([]byte, 0, markBytes), kind), uint32(day))
+}
+
+func encodeDays(days []Day) [][]byte {
+	records := make([][]byte, 0, len(days))
+	for _, d := range days {
+		if !d.Known.Extent.IsEmpty() {
+			known, _ := d.Known.MarshalBinary() // it never fails
+			records = append(records, append(dated(kindKnown, d.Day), known...))
+		}
+		if !d.Abandoned.IsEmpty() {
+			records = append(records, d.Abandoned.Append(dated(kindAbandoned, d.Day)))
+		}
+	}
+	return records
+}
+
+func encodeMarks(marks []Mark) [][]byte {
+	records := make([][]byte, len(marks))
+	for i, m := range marks {
+		record := binary.LittleEndian.AppendUint64(dated(kindMark, m.Day), uint64(m.Last.Stream))
+		records[i] = m.Keys.Append(binary.LittleEndian.AppendUint32(record, m.Last.Seq))
+	}
+	return records
+}
+
+// decode returns a quorum.Seal, a Day or a Mark.
+func decode(record []byte) (any, error) {
+	if record[0] == kindSeal {
+		var seal quorum.Seal
+		err := cbor.Unmarshal(record[1:], &seal)
+		return seal, err
+	}
+	if len(record) < datedBytes {
+		return nil, errRecord
+	}
+	d, rest := Day{Day: extent.Day(binary.LittleEndian.Uint32(record[1:]))}, record[datedBytes:]
+	switch {
+	case record[0] == kindKnown:
+		err := d.Known.UnmarshalBinary(rest)
+		return d, err
+	case record[0] == kindAbandoned:
+		err := d.Abandoned.UnmarshalBinary(rest)
+		return d, err
+	case record[0] == kindMark && len(record) == markBytes:
+		m := Mark{Day: d.Day, Last: extent.WriteID{Stream: extent.StreamID(binary.LittleEndian.Uint64(rest)), Seq: binary.LittleEndian.Uint32(rest[8:])}}
+		err := m.Keys.UnmarshalBinary(rest[12:])
+		return m, err
+	}
+	return nil, errRecord
+}
+
+// Contents is an intact mirror.
+type Contents struct {
+	Seal quorum.Seal
+	// Days is sorted and lists each day once. The mirror's start has ended, so
+	// the writes after its marks are among the abandoned.
+	Days []Day
+}
+
+// Read returns the mirror in dir. It fails unless every byte is intact: unlike
+// a log, a mirror has no way to tell a torn tail from a lost acknowledgement.
+func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) {
+	file, err := wal.Scanner{Magic: Magic, Runtime: rt}.Open(dir, FileName, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if len(file.Damage) > 0 || file.End != file.Size {
+		return nil, fmt.Errorf("mirror: %w", wal.ErrCorrupt)
+	}
+	var c Contents
+	days, highest := map[extent.Day][]Day{}, marks{}
+	for _, r := range file.Records {
+		value, err := decode(r.Head)
+		if err != nil {
+			return nil, fmt.Errorf("mirror, offset %d: %w", r.Offset, err)
+		}
+		switch value := value.(type) {
+		case quorum.Seal:
+			c.Seal = value
+		case Day:
+			days[value.Day] = append(days[value.Day], value)
+		case Mark:
+			highest.raise(value)
+		}
+	}
+	for _, m := range highest.sorted() {
+		if m.Last.Seq < math.MaxUint32 {
+			after := extent.IDsOf(extent.Run{Stream: m.Last.Stream, First: m.Last.Seq + 1, Last: math.MaxUint32})
+			days[m.Day] = append(days[m.Day], Day{Day: m.Day, Abandoned: extent.Of(m.Keys, after)})
+		}
+	}
+	for _, day := range slices.Sorted(maps.Keys(days)) {
+		c.Days = append(c.Days, unionAll(days[day]))
+	}
+	return &c, nil
+}
+
+// unionAll merges the records of one day.
+func unionAll(days []Day) Day {
+	if len(days) == 1 {
+		return days[0]
+	}
+	a, b := unionAll(days[:len(days)/2]), unionAll(days[len(days)/2:])
+	return Day{a.Day, a.Known.Union(b.Known), a.Abandoned.Union(b.Abandoned)}
+}
+
+// Dump prints a mirror, record by record.
+func Dump(w io.Writer, file disk.File) error {
+	return wal.Dump(w, file, Magic, func(_ *wal.Reader, r wal.Record) string {
+		value, err := decode(r.Head)
+		if err != nil {
+			return err.Error()
+		}
+		return fmt.Sprintf("%+v", value)
+	})
+}

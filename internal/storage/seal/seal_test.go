@@ -1,0 +1,152 @@
+package seal_test
+
+import (
+	"io/fs"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/storage/seal"
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// owner plays the store: it knows writes 1 to count of one stream.
+type owner struct {
+	*seal.Mirror
+	disk  *simdisk.Disk
+	count uint32
+}
+
+func writes(first, last uint32) []seal.Day {
+	ids := extent.IDsOf(extent.Run{Stream: 1, First: first, Last: last})
+	return []seal.Day{{Day: 0, Known: extent.Known{Extent: extent.Of(extent.All, ids), Times: extent.Times{}.With(ids, 5, 5)}}}
+}
+
+func start(t *testing.T, seed uint64) *owner {
+	o := &owner{disk: simdisk.New(seed), count: 1}
+	o.Mirror = seal.NewMirror(o.disk.Dir(sched.Real, ""), sched.Real, quorum.Seal{Start: 9}, func() []seal.Day { return writes(1, o.count) })
+	require.NoError(t, o.Rewrite())
+	return o
+}
+
+func (o *owner) commit() error {
+	defer func() { o.count++ }()
+	return o.Add(writes(o.count+1, o.count+1))
+}
+
+func read(d *simdisk.Disk) (*seal.Contents, error) {
+	return seal.Read(d.Dir(sched.Real, ""), sched.Real)
+}
+
+func TestWritesAfterTheHighestMarkAreAbandoned(t *testing.T) {
+	disk := simdisk.New(1)
+	mirror := seal.NewMirror(disk.Dir(sched.Real, ""), sched.Real, quorum.Seal{}, func() []seal.Day { return nil })
+	mark := func(day extent.Day, stream extent.StreamID, seq uint32) seal.Mark {
+		return seal.Mark{Day: day, Keys: extent.All, Last: extent.WriteID{Stream: stream, Seq: seq}}
+	}
+	require.NoError(t, mirror.Raise([]seal.Mark{mark(1, 0xa, 7), mark(1, 0xb, 0), mark(0, 0xc, 1)}))
+	require.NoError(t, mirror.Raise([]seal.Mark{mark(1, 0xa, 5)}))
+	want := extent.Of(extent.All, extent.IDsOf(
+		extent.Run{Stream: 0xa, First: 8, Last: math.MaxUint32}, extent.Run{Stream: 0xb, First: 1, Last: math.MaxUint32}))
+
+	c, err := read(disk)
+	require.NoError(t, err)
+	require.Len(t, c.Days, 2)
+	require.Equal(t, want, c.Days[1].Abandoned)
+
+	mirror.Expire(1)
+	require.NoError(t, mirror.Rewrite())
+	c, err = read(disk)
+	require.NoError(t, err)
+	require.Equal(t, []seal.Day{{Day: 1, Abandoned: want}}, c.Days)
+}
+
+func TestTheMirrorHasEverythingAndStaysSmall(t *testing.T) {
+	o := start(t, 1)
+	proofs := []quorum.Proof{{Keys: extent.All, Since: 2}}
+	require.NoError(t, o.SetProofs(proofs))
+	for range 20_000 {
+		require.NoError(t, o.commit())
+	}
+	require.Less(t, o.disk.Used(), int64(300<<10))
+	c, err := read(o.disk)
+	require.NoError(t, err)
+	require.Equal(t, &seal.Contents{Seal: quorum.Seal{Start: 9, Proofs: proofs}, Days: writes(1, o.count)}, c)
+
+	file, err := o.disk.Dir(sched.Real, "").Open(seal.FileName)
+	require.NoError(t, err)
+	var dump strings.Builder
+	require.NoError(t, seal.Dump(&dump, file))
+	require.Contains(t, dump.String(), "Start:9")
+}
+
+func TestAfterSuccessTheMirrorIsCompleteOrAbsent(t *testing.T) {
+	var intact, absent int
+	for seed := range uint64(20) {
+		o := start(t, seed)
+		for range 100 {
+			o.disk.SetFaults(simdisk.Faults{WriteError: 0.1, SyncError: 0.1})
+			if o.commit() != nil {
+				continue
+			}
+			o.disk.SetFaults(simdisk.Faults{})
+			c, err := read(o.disk)
+			if err != nil {
+				require.ErrorIs(t, err, fs.ErrNotExist)
+				absent++
+				continue
+			}
+			require.Equal(t, writes(1, o.count), c.Days)
+			intact++
+		}
+	}
+	require.Positive(t, min(intact, absent))
+}
+
+func TestARemovedMirrorComesBack(t *testing.T) {
+	o := start(t, 1)
+	o.disk.SetFaults(simdisk.Faults{Capacity: 1})
+	require.NoError(t, o.commit())
+	require.False(t, o.Intact())
+	o.disk.SetFaults(simdisk.Faults{})
+	for range 1000 {
+		require.NoError(t, o.commit())
+	}
+	c, err := read(o.disk)
+	require.NoError(t, err)
+	require.Equal(t, writes(1, o.count), c.Days)
+}
+
+func TestAnyFlipVoidsTheMirror(t *testing.T) {
+	o := start(t, 1)
+	require.NoError(t, o.commit())
+	data := o.disk.Bytes("", seal.FileName)
+	for offset := range int64(len(data)) {
+		o.disk.Put("", seal.FileName, data)
+		o.disk.Flip("", seal.FileName, offset)
+		_, err := read(o.disk)
+		require.Error(t, err, "offset %d", offset)
+	}
+}
+
+// FuzzRead gives Read any record under a good checksum.
+func FuzzRead(f *testing.F) {
+	known, err := writes(1, 3)[0].Known.MarshalBinary()
+	require.NoError(f, err)
+	f.Add(append([]byte("K\x00\x00\x00\x00"), known...))
+	f.Add([]byte("S\xa1\x02\x09"))
+	f.Fuzz(func(t *testing.T, record []byte) {
+		d := simdisk.New(1)
+		_, err := wal.Create(d.Dir(sched.Real, ""), seal.FileName, seal.Magic, 1, record, record)
+		require.NoError(t, err)
+		if c, err := read(d); err == nil {
+			require.LessOrEqual(t, len(c.Days), 1)
+		}
+	})
+}

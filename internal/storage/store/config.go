@@ -1,0 +1,94 @@
+package store
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// The defaults of Config.
+const (
+	DefaultFlushInterval = 10 * time.Minute
+	DefaultKeepLog       = 15 * time.Minute
+	DefaultScrubInterval = 7 * 24 * time.Hour
+	DefaultMaxHeadBytes  = 1 << 30
+	DefaultMaxPartBytes  = 256 << 20
+	DefaultKeepLogBytes  = 2 << 30
+	DefaultCacheBytes    = 128 << 20
+	DefaultCatalogClaims = 512
+	DefaultWorkers       = 4
+)
+
+// Config is what a Store needs. A zero limit means its default.
+type Config struct {
+	Node    string
+	Runtime sched.Runtime
+	// Dir holds the index and the log. Seal holds the mirror, and may be nil.
+	Dir, Seal disk.Dir
+	Bucket    bucket.Bucket
+	Table     *rows.Table
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer
+
+	// FlushInterval is the longest that rows wait in a head, except at the start of a peer's outage.
+	FlushInterval time.Duration
+	// KeepLog is how long a flushed segment still serves wants by id, unless
+	// such segments pass KeepLogBytes or the disk is full.
+	KeepLog      time.Duration
+	KeepLogBytes int64
+	// SegmentRows is the number of rows by which a segment ends and its heads are
+	// flushed. The default grows with the number of series.
+	SegmentRows   int64
+	ScrubInterval time.Duration
+	// MaxHeadBytes bounds unflushed rows. Flushing starts at half of it, and at all of it Append fails.
+	MaxHeadBytes int64
+	// MaxPartBytes is the size at which a flush starts another part.
+	MaxPartBytes int64
+	BlockBytes   int64
+	// CacheBytes bounds the blocks kept for queries.
+	CacheBytes int64
+	// CatalogClaims is the number of claims beyond which a day's catalog is folded.
+	CatalogClaims int
+	// Workers is the number of tasks that share a start or a flush.
+	Workers int
+
+	// Busy, if set, reports whether repair needs the machine. It must not block.
+	Busy func() bool
+	// Changed, if set, is called when damage is found or a part is adopted. It must not block.
+	Changed func()
+	// Flushed, if set, gets the last look at a head, just before parts take its place.
+	Flushed func(extent.Day, HeadView)
+}
+
+func (c Config) withDefaults() Config {
+	c.FlushInterval = cmp.Or(c.FlushInterval, DefaultFlushInterval)
+	c.KeepLog = cmp.Or(c.KeepLog, DefaultKeepLog)
+	c.KeepLogBytes = cmp.Or(c.KeepLogBytes, DefaultKeepLogBytes)
+	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
+	c.MaxHeadBytes = cmp.Or(c.MaxHeadBytes, DefaultMaxHeadBytes)
+	c.MaxPartBytes = cmp.Or(c.MaxPartBytes, DefaultMaxPartBytes)
+	c.BlockBytes = cmp.Or(c.BlockBytes, min(part.DefaultBlockBytes, c.MaxPartBytes/4+1))
+	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
+	c.CatalogClaims = cmp.Or(c.CatalogClaims, DefaultCatalogClaims)
+	c.Workers = cmp.Or(c.Workers, DefaultWorkers)
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	if c.Table == nil {
+		c.Table = rows.NewTable(0)
+	}
+	if c.Busy == nil {
+		c.Busy = func() bool { return false }
+	}
+	if c.Changed == nil {
+		c.Changed = func() {}
+	}
+	return c
+}

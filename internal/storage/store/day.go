@@ -1,0 +1,155 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/storage/head"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+)
+
+// day is the state of one UTC day. Store.mu guards it.
+type day struct {
+	number extent.Day
+
+	// known and held lag behind the heads that are dirty, which keeps set
+	// algebra off the commit path. Call settle before reading them.
+	known extent.Known
+	held  extent.Extent
+	// inParts is the union of the extents of parts. When shrunk is set, it and
+	// held are too large until settle has recomputed them.
+	inParts extent.Extent
+	shrunk  bool
+
+	parts  []*Part                // oldest first
+	totals map[extent.Range]total // of parts
+	heads  []*dayHead
+	// unreplayed is verified in the log but not yet decoded into heads.
+	unreplayed extent.Extent
+
+	// abandoned is the writes that this node coordinated and will never report as
+	// saved (abandon.go). Those in newlyAbandoned are not in the index yet.
+	abandoned, newlyAbandoned extent.Extent
+
+	catalog    catalog
+	tenants    []string // sorted
+	lost       []index.Lost
+	tombstones []index.Tombstone
+}
+
+// dayHead is the unflushed writes that share a day and exactly one key range.
+type dayHead struct {
+	*head.Head
+	day   extent.Day
+	keys  extent.Range
+	ids   extent.IDs
+	times extent.TimesBuilder
+	dirty bool // has writes that its day's known and held lack
+	// frozen heads take no more writes. They stay readable until their parts are listed.
+	frozen bool
+	// segment is the oldest segment with any of its writes.
+	segment uint64
+	due     time.Duration // the uptime at which to flush
+}
+
+func (h *dayHead) extent() extent.Extent { return extent.Of(h.keys, h.ids) }
+
+func (h *dayHead) known() extent.Known {
+	return extent.Known{Extent: h.extent(), Times: h.times.Build()}
+}
+
+// settle brings known, held and inParts up to date within keys.
+func (d *day) settle(keys extent.Range) *day {
+	for _, h := range d.heads {
+		if h.dirty && h.keys.Overlaps(keys) {
+			known := h.known()
+			d.known, d.held, h.dirty = d.known.Union(known), d.held.Union(known.Extent), false
+		}
+	}
+	if d.shrunk {
+		d.inParts, d.shrunk = extentOf(d.parts), false
+		d.held = d.inParts.Union(d.unflushed())
+		d.lost = slices.DeleteFunc(d.lost, func(l index.Lost) bool {
+			return d.inParts.Contains(l.Extent.Intersect(d.known.Extent))
+		})
+	}
+	return d
+}
+
+// unflushed returns the writes that are held in the log.
+func (d *day) unflushed() extent.Extent {
+	all := []extent.Extent{d.unreplayed}
+	for _, h := range d.heads {
+		all = append(all, h.extent())
+	}
+	return extent.UnionAll(all...)
+}
+
+// holds reports whether the write is held. It may miss one that is spread over several heads.
+func (d *day) holds(keys extent.Range, id extent.WriteID) bool {
+	if d.shrunk {
+		d.settle(keys)
+	}
+	return d.held.HasWrite(keys, id) ||
+		slices.ContainsFunc(d.heads, func(h *dayHead) bool { return h.dirty && h.keys.Covers(keys) && h.ids.Has(id) })
+}
+
+// buried reports whether a logged write was dropped from known after it was committed.
+func (d *day) buried(keys extent.Range, id extent.WriteID, commit uint64) bool {
+	return slices.ContainsFunc(d.tombstones, func(t index.Tombstone) bool {
+		return commit <= t.Commit && t.Extent.Overlaps(extent.OfWrite(keys, id))
+	})
+}
+
+// dropped reports whether a tombstone names the file.
+func (d *day) dropped(file lineage.PartID) bool {
+	return slices.ContainsFunc(d.tombstones, func(t index.Tombstone) bool { return slices.Contains(t.Files, file) })
+}
+
+func (d *day) addTenants(tenants []string) {
+	for _, tenant := range tenants {
+		if i, ok := slices.BinarySearch(d.tenants, tenant); !ok {
+			d.tenants = slices.Insert(d.tenants, i, tenant)
+		}
+	}
+}
+
+func extentOf(parts []*Part) extent.Extent {
+	all := make([]extent.Extent, len(parts))
+	for i, p := range parts {
+		all[i] = p.Extent
+	}
+	return extent.UnionAll(all...)
+}
+
+// Cell is what a node knows and holds of one key range on one day.
+type Cell struct {
+	Day   extent.Day
+	Known extent.Known
+	Held  extent.Extent
+}
+
+// Cells returns one consistent view of the days from from to to, clipped to
+// keys, in order. Days on which nothing is known there are left out. Nothing
+// is held until Begin has checked the bucket.
+func (s *Store) Cells(keys extent.Range, from, to extent.Day) []Cell {
+	s.mu.Lock()
+	days := s.daysIn(from, to)
+	cells := make([]Cell, len(days))
+	for i, d := range days {
+		d.settle(keys)
+		if cells[i] = (Cell{Day: d.number, Known: d.known}); s.state != opened {
+			cells[i].Held = d.held
+		}
+	}
+	s.mu.Unlock()
+	for i, c := range cells {
+		cells[i].Known, cells[i].Held = c.Known.Clip(keys), c.Held.Clip(keys)
+	}
+	return slices.DeleteFunc(cells, func(c Cell) bool { return c.Known.Extent.IsEmpty() })
+}
+
+// Changes returns a channel that is closed when held next grows.
+func (s *Store) Changes() <-chan struct{} { return s.grew.Next() }

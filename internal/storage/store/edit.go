@@ -1,0 +1,225 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/seal"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+)
+
+// pendingEdit is an edit on its way to the index. Store.editing guards done and err.
+type pendingEdit struct {
+	*index.Edit
+	// then, if set, runs under Store.mu together with the edit.
+	then func()
+	// insist applies the edit even if it cannot be saved yet. It is for edits
+	// that a start would make again by itself: damage and retention.
+	insist bool
+
+	done bool
+	err  error
+}
+
+// editDay commits a change to one day.
+func (s *Store) editDay(d index.Day) error {
+	return s.edit(&pendingEdit{Edit: &index.Edit{Days: []index.Day{d}}})
+}
+
+// edit makes an edit durable, mirrors it and applies it. Concurrent edits share
+// one fsync: whoever gets the lock commits all that are waiting.
+func (s *Store) edit(p *pendingEdit) error {
+	s.locked(func() { s.edits = append(s.edits, p) })
+	defer hold(s.editing)()
+	if !p.done {
+		s.commitEdits()
+	}
+	return p.err
+}
+
+func (s *Store) commitEdits() {
+	s.mu.Lock()
+	group, count, isClosed := s.edits, s.editCount+1, s.state == closed
+	s.edits = nil
+	s.mu.Unlock()
+
+	edits := slices.Clone(s.unsaved)
+	var grown []seal.Day
+	for _, p := range group {
+		count = max(count, p.Count)
+		p.Count, edits = count, append(edits, p.Edit)
+		for _, d := range p.Days {
+			if d.Known != nil && d.Forget == nil {
+				grown = append(grown, seal.Day{Day: d.Day, Known: *d.Known})
+			}
+			if !d.Abandoned.IsEmpty() {
+				grown = append(grown, seal.Day{Day: d.Day, Abandoned: d.Abandoned})
+			}
+		}
+	}
+	err := ErrClosed
+	if !isClosed {
+		err = s.index.Commit(edits, s.checkpoint)
+		s.noteDisk(indexTrouble, err)
+	}
+	if err != nil {
+		for _, p := range group {
+			if p.done, p.err = true, fmt.Errorf("commit to the index: %w", err); p.insist && !isClosed {
+				p.Count, s.unsaved = 0, append(s.unsaved, p.Edit)
+				s.locked(func() { s.applyPending(p) })
+			}
+		}
+		return
+	}
+	s.unsaved = nil
+	err = s.publish(grown, func() {
+		for _, p := range group {
+			s.applyPending(p)
+		}
+	})
+	for _, p := range group {
+		p.done, p.err = true, err
+	}
+}
+
+// publish mirrors what has just become durable and then runs apply under s.mu.
+// After an error apply has still run, but nothing may be acknowledged.
+func (s *Store) publish(grown []seal.Day, apply func()) error {
+	defer hold(s.mirroring)()
+	err := s.mirror.Add(grown)
+	s.locked(apply)
+	s.grew.Notify()
+	return err
+}
+
+func (s *Store) applyPending(p *pendingEdit) {
+	s.apply(p.Edit)
+	if p.then != nil {
+		p.then()
+	}
+	for _, e := range p.Days {
+		s.foldIfLong(s.dayIfAny(e.Day))
+	}
+}
+
+// apply changes memory as the edit says, both when it is made and at a start.
+func (s *Store) apply(e *index.Edit) {
+	s.editCount = max(s.editCount, e.Count)
+	if e.Disk != 0 {
+		s.disk = e.Disk
+	}
+	if e.Meta != nil {
+		s.meta = *e.Meta
+	}
+	if e.Scrubbed != 0 {
+		s.scrubbed = e.Scrubbed
+	}
+	if e.Log != nil {
+		s.listed = *e.Log
+	}
+	if e.Horizon != nil && *e.Horizon > s.horizon {
+		s.horizon = *e.Horizon
+		expired, _ := s.findDay(s.horizon)
+		for _, d := range s.days[:expired] {
+			for _, p := range d.parts {
+				s.unlist(p.file)
+			}
+		}
+		s.days = slices.Delete(s.days, 0, expired)
+	}
+	for i := range e.Days {
+		if e.Days[i].Day >= s.horizon {
+			s.applyDay(s.day(e.Days[i].Day), &e.Days[i])
+		}
+	}
+}
+
+func (s *Store) applyDay(d *day, e *index.Day) {
+	if e.Known != nil {
+		d.known = d.known.Union(*e.Known)
+	}
+	d.abandoned = d.abandoned.Union(e.Abandoned)
+	d.addTenants(e.Tenants)
+	d.totals = nil
+	if e.Claims != nil {
+		d.catalog.encoded = append(d.catalog.encoded, e.Claims)
+	}
+	// A start applies many edits in a row, and settles once.
+	d.shrunk = d.shrunk || s.state == opened || len(d.lost) > 0
+	for _, id := range e.Removed {
+		if f := s.files[fileKey{d.number, id}]; f != nil && f.part != nil {
+			d.parts, d.shrunk = slices.DeleteFunc(d.parts, func(p *Part) bool { return p.file == f }), true
+			d.catalog.floor = 0
+			s.unlist(f)
+		}
+	}
+	for i := range e.Parts {
+		f := s.fileOf(d.number, e.Parts[i].File)
+		old := f.part
+		if p := s.list(f, &e.Parts[i]); old != nil {
+			d.parts[slices.Index(d.parts, old)], d.shrunk = p, true
+		} else if d.parts = append(d.parts, p); !d.shrunk {
+			d.inParts, d.held = d.inParts.Union(p.Extent), d.held.Union(p.Extent)
+		}
+	}
+	d.lost = append(d.lost, e.Lost...)
+	if e.Forget != nil {
+		d.settle(extent.All)
+		known := d.known.Extent.Subtract(e.Forget.Subtract(d.held))
+		d.known, d.shrunk = extent.Known{Extent: known, Times: d.known.Times.Only(known.IDs())}, true
+	}
+	d.tombstones = append(d.tombstones, e.Tombstones...)
+}
+
+// checkpoint returns edits that rebuild the whole index. It may include writes
+// that so far only the log has made durable.
+func (s *Store) checkpoint() []*index.Edit {
+	s.mu.Lock()
+	meta, horizon, listed := s.meta, s.horizon, s.listed
+	edits := []*index.Edit{{
+		Count: s.editCount, Disk: s.disk, Meta: &meta, Horizon: &horizon, Scrubbed: s.scrubbed, Log: &listed,
+	}}
+	days := slices.Clone(s.days)
+	s.mu.Unlock()
+	for _, d := range days { // one at a time, so that commits are not held up
+		edits = append(edits, &index.Edit{Days: []index.Day{s.checkpointDay(d)}})
+	}
+	return edits
+}
+
+func (s *Store) checkpointDay(d *day) index.Day {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	known := d.settle(extent.All).known
+	d.tombstones = slices.DeleteFunc(d.tombstones, func(t index.Tombstone) bool { return s.spent(d, t) })
+	e := index.Day{
+		Day: d.number, Known: &known, Abandoned: d.abandoned, Tenants: slices.Clone(d.tenants),
+		Lost: slices.Clone(d.lost), Tombstones: slices.Clone(d.tombstones),
+	}
+	for _, p := range d.parts {
+		e.Parts = append(e.Parts, p.entry())
+	}
+	if c := &d.catalog; c.decoded != nil || len(c.encoded) > 1 {
+		claims := index.EncodeClaims(s.claims(d).Claims()...)
+		if *c = (catalog{}); claims != nil {
+			c.encoded = []*index.Claims{claims}
+		}
+	}
+	if len(d.catalog.encoded) > 0 {
+		e.Claims = d.catalog.encoded[0]
+	}
+	return e
+}
+
+// spent reports whether a start could no longer find what the tombstone guards against.
+func (s *Store) spent(d *day, t index.Tombstone) bool {
+	for _, id := range t.Files {
+		if s.files[fileKey{d.number, id}] != nil {
+			return false
+		}
+	}
+	return s.state != opened && !slices.ContainsFunc(s.segments, func(seg *logSegment) bool {
+		return !seg.retired && seg.firstCommit <= t.Commit
+	})
+}

@@ -1,0 +1,221 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+)
+
+// maxOpenParts bounds the cached readers, each a file descriptor and a footer.
+// Pinned ones stay open beyond it.
+const maxOpenParts = 512
+
+// Part is a part as the index lists it at one moment. It is immutable: its ID
+// and Extent are the live ones, less damage, and may differ from its footer's.
+type Part struct {
+	part.Info
+	// Kind is that of the claim that made the file.
+	Kind lineage.Kind
+	// Quarantined means that the file is damaged. Only the keys of Extent can be read.
+	Quarantined bool
+
+	damage *index.Damage
+	store  *Store
+	file   *file
+}
+
+// file is an object of the bucket, from before it is written until it has been
+// deleted. It is deleted once it is not listed, pinned or leased. Store.mu guards it.
+type file struct {
+	fileKey
+	part *Part // nil unless the index lists it
+	pins int
+	// leased is the uptime until which a peer may still ask for its blocks.
+	leased  time.Duration
+	offered *Part // what it was then; nil once it is being deleted
+	aliases []fileKey
+	doomed  bool // it is in Store.garbage
+
+	reader  *part.Reader
+	objects []bucket.Object // the reader's, and any that earlier readers may still be using
+	used    uint64
+}
+
+// fileKey is what a file's name says.
+type fileKey struct {
+	day extent.Day
+	id  lineage.PartID
+}
+
+func (k fileKey) name() string { return part.Name(k.day, k.id) }
+
+func (p *Part) entry() index.Part {
+	return index.Part{
+		File: p.file.id, ID: p.ID, Kind: p.Kind, Keys: p.Keys, Extent: p.Extent,
+		MinTime: p.MinTime, MaxTime: p.MaxTime, Rows: p.Rows, Series: p.Series, Size: p.Size, Damage: p.damage,
+	}
+}
+
+func entryOf(info part.Info, kind lineage.Kind) index.Part {
+	return (&Part{Info: info, Kind: kind, file: &file{fileKey: fileKey{info.Day, info.ID}}}).entry()
+}
+
+// whole returns the extent that the part would have without its damage.
+func (p *Part) whole() extent.Extent {
+	if p.damage != nil {
+		return p.damage.Whole
+	}
+	return p.Extent
+}
+
+// fileOf returns the file with the given id, starting to track it if need be.
+func (s *Store) fileOf(day extent.Day, id lineage.PartID) *file {
+	f := s.files[fileKey{day, id}]
+	if f == nil {
+		f = &file{fileKey: fileKey{day, id}}
+		s.files[f.fileKey] = f
+	}
+	return f
+}
+
+func (s *Store) list(f *file, e *index.Part) *Part {
+	f.part = &Part{
+		Info: part.Info{
+			ID: e.ID, Day: f.day, Keys: e.Keys, Extent: e.Extent,
+			MinTime: e.MinTime, MaxTime: e.MaxTime, Rows: e.Rows, Series: e.Series, Size: e.Size,
+		},
+		Kind: e.Kind, Quarantined: e.Damage != nil, damage: e.Damage, store: s, file: f,
+	}
+	if alias := (fileKey{f.day, e.ID}); e.ID != f.id && s.aliases[alias] == nil {
+		s.aliases[alias], f.aliases = f, append(f.aliases, alias)
+	}
+	return f.part
+}
+
+func (s *Store) unlist(f *file) {
+	f.part = nil
+	if s.state == opened {
+		s.untrack(f) // whether it still exists is for the bucket's listing to say
+	} else {
+		s.collect(f)
+	}
+}
+
+// untrack forgets a file without deleting it.
+func (s *Store) untrack(f *file) {
+	if s.files[f.fileKey] == f {
+		delete(s.files, f.fileKey)
+	}
+	for _, alias := range f.aliases {
+		delete(s.aliases, alias)
+	}
+}
+
+func (s *Store) pin(f *file) {
+	s.uses++
+	f.pins, f.used = f.pins+1, s.uses
+}
+
+func (s *Store) unpin(f *file) {
+	if f.pins--; f.pins == 0 {
+		s.collect(f)
+		if len(s.opened) > maxOpenParts {
+			s.wakeJanitor.Notify()
+		}
+	}
+}
+
+// unpinAll is unpin for callers that do not hold s.mu.
+func (s *Store) unpinAll(parts []*Part) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range parts {
+		s.unpin(p.file)
+	}
+}
+
+// collect hands a file that nothing needs to the janitor.
+func (s *Store) collect(f *file) {
+	if f.part == nil && f.pins == 0 {
+		if !f.doomed {
+			f.doomed, s.garbage = true, append(s.garbage, f)
+		}
+		s.wakeJanitor.Notify()
+	}
+}
+
+// Reader returns the part's reader, which stays usable while a Snapshot pins
+// the part. Report its errors, and those of its reads, to Store.Fail.
+func (p *Part) Reader(ctx context.Context) (*part.Reader, error) {
+	s, f := p.store, p.file
+	s.mu.Lock()
+	r := f.reader
+	s.mu.Unlock()
+	if r != nil {
+		return r, nil
+	}
+	r, object, err := s.openFile(ctx, f, p.Size)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	first := f.reader
+	if first == nil {
+		if len(f.objects) == 0 {
+			s.opened = append(s.opened, f)
+		}
+		f.reader, f.objects = r, append(f.objects, object)
+	}
+	s.mu.Unlock()
+	if first != nil {
+		return first, object.Close()
+	}
+	return r, nil
+}
+
+// openFile reads a file's footer afresh.
+func (s *Store) openFile(ctx context.Context, f *file, size int64) (*part.Reader, bucket.Object, error) {
+	object, err := s.cfg.Bucket.Open(ctx, f.name())
+	if err != nil {
+		return nil, nil, err
+	}
+	r, err := part.Open(f.name(), object, size, s.cache)
+	if err == nil && (r.Footer().ID != f.id || r.Footer().Day != f.day) {
+		err = &part.CorruptError{Name: f.name(), Keys: extent.All, Reason: "the footer is that of another part"}
+	}
+	if err != nil {
+		_ = object.Close() // only read
+		return nil, nil, err
+	}
+	return r, object, nil
+}
+
+// closeReaders closes the unpinned readers that are no longer listed, and then
+// those used least recently until no more than keep are open.
+func (s *Store) closeReaders(keep int) {
+	var objects []bucket.Object
+	s.mu.Lock()
+	excess := len(s.opened) - keep
+	if excess > 0 {
+		slices.SortFunc(s.opened, func(a, b *file) int { return cmp.Compare(a.used, b.used) })
+	}
+	s.opened = slices.DeleteFunc(s.opened, func(f *file) bool {
+		if f.pins > 0 || (f.part != nil && excess <= 0) {
+			return false
+		}
+		objects, f.objects, f.reader = append(objects, f.objects...), nil, nil
+		excess--
+		return true
+	})
+	s.mu.Unlock()
+	for _, object := range objects {
+		_ = object.Close() // only read
+	}
+}

@@ -1,0 +1,261 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// workerSeries is the most series that each worker of a flush writes before the
+// flush looks again at the part's size and at how many workers it should use.
+const workerSeries = 1 << 14
+
+// Flush returns once every write that overlaps keys, and was committed before the call, is in parts.
+func (s *Store) Flush(ctx context.Context, keys extent.Range) error {
+	if err := s.awaitReplay(ctx, keys, extent.MinDay, extent.MaxDay); err != nil {
+		return err
+	}
+	return s.flushNow(ctx, func(h *dayHead) bool { return h.keys.Overlaps(keys) })
+}
+
+// FlushWrites returns once all that is held of e is in parts. It leaves other heads to grow.
+func (s *Store) FlushWrites(ctx context.Context, day extent.Day, e extent.Extent) error {
+	if err := s.awaitReplay(ctx, extent.All, day, day); err != nil {
+		return err
+	}
+	return s.flushNow(ctx, func(h *dayHead) bool { return h.day == day && h.extent().Overlaps(e) })
+}
+
+// flushNow flushes the heads for which chosen, which runs under s.mu, is true.
+func (s *Store) flushNow(ctx context.Context, chosen func(*dayHead) bool) error {
+	s.locked(func() { s.flushesWaiting++ })
+	defer s.locked(func() { s.flushesWaiting-- })
+	defer s.wakeFlusher.Notify() // segments may be free now
+	return s.flush(ctx, func() []*dayHead {
+		return slices.DeleteFunc(s.allHeads(), func(h *dayHead) bool { return !chosen(h) })
+	})
+}
+
+// Cut ends the heads that overlap keys, so that later writes reach other parts.
+// They are flushed in the background.
+func (s *Store) Cut(keys extent.Range) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, h := range s.allHeads() {
+		h.frozen = h.frozen || h.keys.Overlaps(keys)
+	}
+	s.wakeFlusher.Notify()
+}
+
+// flushWidth returns how many workers flushing should use now. It takes every
+// core only when memory is short: with none idle, requests wait for a time slice.
+func (s *Store) flushWidth() int {
+	switch {
+	case s.headBytes >= s.cfg.MaxHeadBytes/2:
+		return s.cfg.Workers
+	case s.flushesWaiting > 0:
+		return (s.cfg.Workers + 1) / 2
+	default:
+		return (s.cfg.Workers + 7) / 8
+	}
+}
+
+// runIndexer moves queued batches into their heads' columns, where they take
+// less memory, and sorts new series so that a flush need not.
+func (s *Store) runIndexer(ctx context.Context) {
+	for ctx.Err() == nil && s.rt.Wait(ctx, s.wakeIndexer, sched.Forever) {
+		var heads []*dayHead
+		s.locked(func() { heads, s.unindexedBytes = s.allHeads(), 0 })
+		_ = sched.Each(s.rt, len(heads), s.cfg.Workers, func(i int) error {
+			heads[i].Sort()
+			return nil
+		})
+		s.locked(s.recountHeads)
+	}
+}
+
+func (s *Store) allHeads() (heads []*dayHead) {
+	for _, d := range s.days {
+		heads = append(heads, d.heads...)
+	}
+	return heads
+}
+
+func (s *Store) recountHeads() {
+	s.headBytes = 0
+	for _, h := range s.allHeads() {
+		s.headBytes += h.Bytes()
+	}
+	if s.headBytes >= s.cfg.MaxHeadBytes/2 {
+		s.wakeFlusher.Notify()
+	}
+	s.drained.Notify()
+}
+
+// runFlusher flushes the heads that are due and lets go of the segments behind them.
+func (s *Store) runFlusher(ctx context.Context) {
+	for ctx.Err() == nil {
+		var next time.Duration
+		flushErr := s.flush(ctx, func() (due []*dayHead) {
+			due, next = s.dueHeads()
+			if width := s.flushWidth(); len(due) > width { // the rest take their turn after any Flush
+				due, next = due[:width], 0
+			}
+			return due
+		})
+		logNext, logErr := s.tidyLog()
+		if err := errors.Join(flushErr, logErr); err != nil && ctx.Err() == nil {
+			s.cfg.Log.Warn("flush failed and will be retried", "err", err)
+			sched.Sleep(ctx, s.rt, retryInterval)
+			continue
+		}
+		if logNext != sched.Forever {
+			next = sooner(next, logNext)
+		}
+		s.rt.Wait(ctx, s.wakeFlusher, next)
+	}
+}
+
+// dueHeads returns the heads that are old, or hold up the log, or are the
+// largest while memory is short, and how soon the next will be old.
+func (s *Store) dueHeads() (due []*dayHead, next time.Duration) {
+	var urgent uint64
+	for _, seg := range s.segments {
+		if seg.urgent && seg.ended && !s.replaying {
+			urgent = seg.Number
+		}
+	}
+	type sized struct {
+		*dayHead
+		bytes int64
+	}
+	var rest []sized
+	var restBytes int64
+	next, now := sched.Forever, s.rt.Uptime()
+	for _, h := range s.allHeads() {
+		if h.frozen || h.due <= now || h.segment <= urgent {
+			due = append(due, h)
+		} else {
+			rest, next = append(rest, sized{h, h.Bytes()}), sooner(next, h.due-now)
+			restBytes += rest[len(rest)-1].bytes
+		}
+	}
+	slices.SortStableFunc(rest, func(a, b sized) int { return cmp.Compare(b.bytes, a.bytes) })
+	for ; len(rest) > 0 && restBytes >= s.cfg.MaxHeadBytes/2; rest = rest[1:] {
+		due, restBytes = append(due, rest[0].dayHead), restBytes-rest[0].bytes
+	}
+	return due, next
+}
+
+// flush freezes the heads that choose returns, under s.mu, and writes them into
+// parts. A head that fails stays frozen and readable, and is tried again.
+func (s *Store) flush(ctx context.Context, choose func() []*dayHead) error {
+	if err := s.flushing.Acquire(ctx); err != nil {
+		return err
+	}
+	defer s.flushing.Release()
+	var heads []*dayHead
+	var total int64
+	s.locked(func() {
+		heads = choose()
+		for _, h := range heads {
+			h.frozen, total = true, total+h.Rows()
+		}
+	})
+	return sched.Each(s.rt, len(heads), s.cfg.Workers, func(i int) error {
+		return s.flushHead(ctx, heads[i], float64(heads[i].Rows())/float64(total+1))
+	})
+}
+
+// flushHead writes one frozen head, with the given share of the workers.
+func (s *Store) flushHead(ctx context.Context, h *dayHead, share float64) error {
+	start := s.rt.Uptime()
+	var known extent.Known
+	s.locked(func() { known = h.known() })
+	job := s.newJob(h.day)
+	defer job.close()
+
+	var claims []lineage.Claim
+	w := headWriter{store: s, head: h, share: share, keys: h.keys, series: h.SeriesIn(h.keys)}
+	w.waveSeries = int(max(1, s.cfg.MaxPartBytes/4/(h.Bytes()/int64(len(w.series)+1)+1)))
+	for !w.done {
+		id := s.newID()
+		err := job.write(ctx, id, func(out *part.Writer, written func() int64) (part.Footer, error) {
+			keys, err := w.fill(ctx, out, written)
+			e := known.Extent.Clip(keys)
+			claims = append(claims, s.rootClaim(lineage.Flush, id, e))
+			return part.Footer{Info: part.Info{Keys: keys, Extent: e}, Claim: claims[len(claims)-1]}, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if s.cfg.Flushed != nil {
+		s.cfg.Flushed(h.day, HeadView{h.keys, known.Extent, h.Head})
+	}
+	job.edit.Known, job.edit.Claims = &known, index.EncodeClaims(claims...)
+	err := s.edit(&pendingEdit{Edit: &index.Edit{Days: []index.Day{job.edit}}, then: func() {
+		d := s.dayIfAny(h.day)
+		d.heads = slices.DeleteFunc(d.heads, func(o *dayHead) bool { return o == h })
+		s.recountHeads()
+	}})
+	if err != nil {
+		return err
+	}
+	s.metrics.flushSeconds.Observe((s.rt.Uptime() - start).Seconds())
+	s.dropCovered(h.day, known.Extent)
+	return nil
+}
+
+// headWriter cuts a frozen head into parts that tile its keys. It writes waves
+// of series, each about a quarter of a part at most, and checks the size between them.
+type headWriter struct {
+	store      *Store
+	head       *dayHead
+	share      float64
+	waveSeries int
+
+	keys   extent.Range   // what is left to write
+	series []*rows.Series // those in keys
+	done   bool
+}
+
+// fill writes one part, and returns its keys.
+func (w *headWriter) fill(ctx context.Context, out *part.Writer, written func() int64) (extent.Range, error) {
+	keys, limit := w.keys, w.store.cfg.MaxPartBytes
+	for !w.done && written() < limit-limit/2 {
+		var workers int
+		w.store.locked(func() { workers = max(1, int(math.Ceil(w.share*float64(w.store.flushWidth())))) })
+		n := min(w.waveSeries, workers*workerSeries, len(w.series))
+		for n < len(w.series) && w.series[n].Key == w.series[n-1].Key {
+			n++
+		}
+		wave := w.keys
+		if w.done = n == len(w.series); !w.done {
+			wave.Last, w.keys.First = w.series[n].Key.Prev(), w.series[n].Key
+		}
+		err := out.Parallel(w.store.rt, workers, part.Cuts(wave, w.series[:n]), func(cut extent.Range, out *part.Writer) error {
+			for series, samples := range w.head.Sorted(cut) {
+				if err := out.Add(series, samples); err != nil {
+					return err
+				}
+			}
+			return ctx.Err()
+		})
+		if err != nil {
+			return keys, err
+		}
+		keys.Last, w.series = wave.Last, w.series[n:]
+	}
+	return keys, nil
+}

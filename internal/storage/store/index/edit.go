@@ -1,0 +1,150 @@
+// Package index is the stored form of a node's index: a log of atomic edits,
+// of which the first few are a checkpoint. docs/formats/index.md gives the bytes.
+package index
+
+import (
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+)
+
+// Edit is one atomic change. A field that is left out changes nothing.
+type Edit struct {
+	// Count is the index's share of the node's commit count. It never falls.
+	Count uint64 `cbor:"1,keyasint,omitzero" json:"count,omitzero"`
+	Disk  uint64 `cbor:"2,keyasint,omitzero" json:"disk,omitzero"`
+	// Meta is opaque to the store.
+	Meta *[]byte `cbor:"3,keyasint,omitzero" json:"meta,omitzero"`
+	// Horizon drops the days before it, for good.
+	Horizon *extent.Day `cbor:"4,keyasint,omitzero" json:"horizon,omitzero"`
+	// Scrubbed is when a scrub last finished, in Unix milliseconds.
+	Scrubbed int64 `cbor:"5,keyasint,omitzero" json:"scrubbed,omitzero"`
+	Log      *Log  `cbor:"6,keyasint,omitzero" json:"log,omitzero"`
+	Days     []Day `cbor:"7,keyasint,omitzero" json:"days,omitzero"`
+}
+
+// Log is the whole list of the segments that a start must read.
+type Log struct {
+	_        struct{}  `cbor:",toarray"`
+	Segments []Segment `json:"segments"`
+	// Last is the highest number that a segment has had.
+	Last uint64 `json:"last"`
+	// Commit is the number of the last write in any segment that is no longer listed.
+	Commit uint64 `json:"commit"`
+}
+
+// Segment is a file of the write log.
+type Segment struct {
+	_      struct{} `cbor:",toarray"`
+	Number uint64   `json:"number"`
+	// Length is 0 while the segment may grow. Bytes past it were never acknowledged.
+	Length int64 `json:"length"`
+}
+
+// Day changes one day. Its fields apply in order.
+type Day struct {
+	Day extent.Day `cbor:"1,keyasint" json:"day"`
+	// Known and Tenants are added to the day's.
+	Known   *extent.Known `cbor:"2,keyasint,omitzero" json:"known,omitzero"`
+	Tenants []string      `cbor:"3,keyasint,omitzero" json:"tenants,omitzero"`
+	Claims  *Claims       `cbor:"4,keyasint,omitzero" json:"claims,omitzero"`
+	// Removed names files that leave the index.
+	Removed []lineage.PartID `cbor:"5,keyasint,omitzero" json:"removed,omitzero"`
+	// Parts are added, each replacing any entry for the same file.
+	Parts []Part `cbor:"6,keyasint,omitzero" json:"parts,omitzero"`
+	Lost  []Lost `cbor:"7,keyasint,omitzero" json:"lost,omitzero"`
+	// Forget leaves known, except for what is held.
+	Forget     *extent.Extent `cbor:"8,keyasint,omitzero" json:"forget,omitzero"`
+	Tombstones []Tombstone    `cbor:"9,keyasint,omitzero" json:"tombstones,omitzero"`
+	// Abandoned is added to the writes that this node coordinated and will never report as saved.
+	Abandoned extent.Extent `cbor:"10,keyasint,omitzero" json:"abandoned,omitzero"`
+}
+
+// Part is a file in the bucket. Its extent is stored beside the claims that
+// lead to it, so that a start need not read them.
+type Part struct {
+	_ struct{} `cbor:",toarray"`
+	// File is the id in the file's name and footer. ID is that of Extent, and
+	// differs once a claim has taken keys away from the file or given them back.
+	File    lineage.PartID `json:"file"`
+	ID      lineage.PartID `json:"id"`
+	Kind    lineage.Kind   `json:"kind"`
+	Keys    extent.Range   `json:"keys"`
+	Extent  extent.Extent  `json:"extent"`
+	MinTime int64          `json:"min_time"`
+	MaxTime int64          `json:"max_time"`
+	Rows    int64          `json:"rows"`
+	Series  int64          `json:"series"`
+	Size    int64          `json:"size"`
+	Damage  *Damage        `json:"damage,omitzero"`
+}
+
+// Damage marks a quarantined file.
+type Damage struct {
+	_     struct{} `cbor:",toarray"`
+	Cause string   `json:"cause"`
+	// Whole is the extent that the file would have if it were intact. It is empty if that is not known.
+	Whole extent.Extent `json:"whole"`
+}
+
+// Lost is the share of a part's extent that damage took.
+type Lost struct {
+	_      struct{}       `cbor:",toarray"`
+	ID     lineage.PartID `json:"id"`
+	Extent extent.Extent  `json:"extent"`
+	Cause  string         `json:"cause"`
+}
+
+// Tombstone keeps a start from reviving what was dropped from known: writes in
+// Extent that the log numbered up to Commit, and the files not yet deleted.
+type Tombstone struct {
+	_      struct{}         `cbor:",toarray"`
+	Extent extent.Extent    `json:"extent"`
+	Commit uint64           `json:"commit"`
+	Files  []lineage.PartID `json:"files"`
+}
+
+// Claims is a list of claims that stays encoded until somebody needs it.
+type Claims struct {
+	_       struct{} `cbor:",toarray"`
+	Count   int
+	Encoded []byte
+}
+
+// EncodeClaims returns the claims in stored form, or nil if there are none.
+func EncodeClaims(claims ...lineage.Claim) *Claims {
+	if len(claims) == 0 {
+		return nil
+	}
+	return &Claims{Count: len(claims), Encoded: encode(claims)}
+}
+
+// Decode returns the claims.
+func (c *Claims) Decode() (claims []lineage.Claim, err error) {
+	err = decoding.Unmarshal(c.Encoded, &claims)
+	return claims, err
+}
+
+// Encode returns the edit's record.
+func (e *Edit) Encode() []byte { return encode(e) }
+
+// Decode is the inverse of Edit.Encode.
+func Decode(record []byte) (*Edit, error) {
+	e := new(Edit)
+	return e, decoding.Unmarshal(record, e)
+}
+
+// decoding lifts the library's limit on list length, and takes any bytes as a
+// string: whatever was stored must be readable. The options are valid.
+var decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+
+func encode(value any) []byte {
+	b, err := cbor.Marshal(value)
+	if err != nil {
+		panic(err) // none of the types here has a value that fails to encode
+	}
+	return b
+}

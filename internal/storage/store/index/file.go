@@ -1,0 +1,175 @@
+package index
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// FileName is the index's name in a node's directory.
+	FileName = "index"
+	// Magic opens the index.
+	Magic wal.Magic = "STIX"
+
+	// A checkpoint is due once the edits after the last one pass both
+	// minTailBytes and 1/tailShare of its size.
+	minTailBytes = 256 << 10
+	tailShare    = 4
+)
+
+// File is the index on disk. It is not safe for concurrent use.
+type File struct {
+	dir disk.Dir
+	rt  sched.Runtime
+
+	found  *wal.Contents // intact, and not yet written to by this process
+	writer *wal.Writer   // nil if the file cannot be trusted
+	base   int64         // the size of the checkpoint
+}
+
+// Loaded is what Load could read.
+type Loaded struct {
+	Edits []*Edit
+	// Missing means that there is no index, and Damaged that edits are lost.
+	Missing, Damaged bool
+}
+
+// Load reads the index without writing to it.
+func Load(dir disk.Dir, rt sched.Runtime, workers int) (*File, Loaded, error) {
+	f := &File{dir: dir, rt: rt}
+	found, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers}.Open(dir, FileName, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return f, Loaded{Missing: true}, nil
+	} else if err != nil {
+		return nil, Loaded{}, fmt.Errorf("read index: %w", err)
+	}
+	edits := make([]*Edit, len(found.Records))
+	err = sched.Each(rt, len(edits), workers, func(i int) error {
+		e, err := Decode(found.Records[i].Head)
+		if err == nil {
+			edits[i] = e
+		}
+		return err
+	})
+	loaded := Loaded{
+		Edits:   slices.DeleteFunc(edits, func(e *Edit) bool { return e == nil }),
+		Damaged: err != nil || len(found.Damage) > 0,
+	}
+	found.Records = nil
+	if f.found, f.base = found, found.Base; loaded.Damaged {
+		f.Close()
+	}
+	return f, loaded, nil
+}
+
+// Secure makes durable what Load read of an intact index, and changes no byte.
+func (f *File) Secure() error {
+	if f.found == nil {
+		return nil
+	}
+	return f.found.Secure()
+}
+
+// Commit makes the edits durable. If the file is missing, untrusted or long, it
+// starts a new one from checkpoint, which must return the state before the edits.
+//
+// After an error the edits may or may not be found by a start, until the next
+// Commit succeeds.
+func (f *File) Commit(edits []*Edit, checkpoint func() []*Edit) error {
+	if f.found != nil {
+		if w, err := f.found.Resume(); err == nil {
+			f.found, f.writer = nil, w
+		} else {
+			f.Close()
+		}
+	}
+	if f.writer == nil || f.writer.Size() > f.base+max(minTailBytes, f.base/tailShare) {
+		err := f.replace(append(checkpoint(), edits...))
+		if f.writer == nil || err == nil {
+			return err
+		}
+		// The disk may have room for the edits, though it has none for a checkpoint.
+		f.base = f.writer.Size()
+	}
+	for _, e := range edits {
+		if _, err := f.writer.Add(e.Encode(), nil); err != nil {
+			f.Close()
+			return err
+		}
+	}
+	err := f.writer.Commit()
+	if f.writer.Broken() {
+		f.Close()
+	}
+	return err
+}
+
+func (f *File) replace(edits []*Edit) error {
+	records := make([][]byte, len(edits))
+	for i, e := range edits {
+		records[i] = e.Encode()
+	}
+	w, err := wal.Create(f.dir, FileName, Magic, f.rt.Uint64(), records...)
+	if err == nil || errors.Is(err, wal.ErrMaybeReplaced) {
+		f.Close()
+	}
+	if err == nil {
+		f.writer, f.base = w, w.Size()
+	}
+	return err
+}
+
+// Verify reads the file again. If it is damaged or gone, the next Commit replaces it.
+func (f *File) Verify() (intact bool, err error) {
+	if f.writer == nil {
+		return false, nil
+	}
+	intact, err = wal.Scanner{Magic: Magic, Runtime: f.rt}.Verify(f.dir, FileName, f.writer.Durable())
+	if err == nil && !intact {
+		f.Close()
+	}
+	return intact, err
+}
+
+// Close gives up the open file. A later Commit starts a new one.
+func (f *File) Close() {
+	if f.found != nil {
+		_ = f.found.Close() // only read
+	}
+	if f.writer != nil {
+		_ = f.writer.Close() // whatever counts has been synced
+	}
+	f.found, f.writer = nil, nil
+}
+
+// MarshalJSON prints the claims themselves.
+func (c *Claims) MarshalJSON() ([]byte, error) {
+	claims, err := c.Decode()
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(claims)
+}
+
+// Dump prints an index, one edit a line, as JSON.
+func Dump(w io.Writer, file disk.File) error {
+	return wal.Dump(w, file, Magic, func(_ *wal.Reader, r wal.Record) string {
+		e, err := Decode(r.Head)
+		if err != nil {
+			return err.Error()
+		}
+		text, err := json.Marshal(e)
+		if err != nil {
+			return err.Error()
+		}
+		return string(text)
+	})
+}

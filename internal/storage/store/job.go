@@ -1,0 +1,130 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+)
+
+// job writes parts and gathers the edit that will list them. It pins them
+// meanwhile, so any that the index does not list by close are deleted.
+type job struct {
+	store *Store
+	edit  index.Day
+	files []*file
+	// skipCache keeps the parts from taking the memory of those that are being read.
+	skipCache bool
+}
+
+func (s *Store) newJob(day extent.Day) *job { return &job{store: s, edit: index.Day{Day: day}} }
+
+func (j *job) close() {
+	j.store.locked(func() {
+		for _, f := range j.files {
+			j.store.unpin(f)
+		}
+	})
+}
+
+// filler writes a part's rows, and returns its Keys, Extent and Claim. written
+// tells it the size so far.
+type filler func(w *part.Writer, written func() int64) (part.Footer, error)
+
+// write makes one durable part.
+func (j *job) write(ctx context.Context, id lineage.PartID, fill filler) error {
+	s := j.store
+	var f *file
+	s.locked(func() {
+		f = s.fileOf(j.edit.Day, id)
+		s.pin(f)
+	})
+	j.files = append(j.files, f)
+
+	upload, err := s.cfg.Bucket.Create(ctx, f.name())
+	if err != nil {
+		s.noteDisk(bucketTrouble, err)
+		return fmt.Errorf("create part: %w", err)
+	}
+	defer upload.Abort()
+	if j.skipCache {
+		upload.SkipCache()
+	}
+	out := &meteredWriter{Writer: upload}
+	w := part.NewWriter(out, s.cfg.BlockBytes)
+	footer, err := fill(w, func() int64 { return out.bytes })
+	if footer.ID, footer.Day = id, f.day; err == nil {
+		footer, err = w.Finish(footer)
+	}
+	if err == nil {
+		err = upload.Commit()
+		s.noteDisk(bucketTrouble, err)
+	} else if out.err != nil {
+		s.noteDisk(bucketTrouble, out.err)
+	}
+	if err != nil {
+		return err
+	}
+	s.metrics.partBytes.WithLabelValues(footer.Claim.Kind.String()).Add(float64(footer.Size))
+	j.edit.Parts = append(j.edit.Parts, entryOf(footer.Info, footer.Claim.Kind))
+	s.locked(func() {
+		listed := s.dayIfAny(f.day).tenants
+		for _, tenant := range footer.Tenants {
+			if _, ok := slices.BinarySearch(listed, tenant); !ok {
+				j.edit.Tenants = append(j.edit.Tenants, tenant)
+			}
+		}
+	})
+	return nil
+}
+
+type meteredWriter struct {
+	io.Writer
+	bytes int64
+	err   error
+}
+
+func (w *meteredWriter) Write(p []byte) (n int, err error) {
+	n, w.err = w.Writer.Write(p)
+	w.bytes += int64(n)
+	return n, w.err
+}
+
+// dropCovered removes the parts near e that other intact parts now cover. They
+// are harmless, so a failure is left for compaction to clear up.
+func (s *Store) dropCovered(day extent.Day, e extent.Extent) {
+	if len(s.coveredParts(day, e)) == 0 {
+		return
+	}
+	defer hold(s.shrinking)()
+	if covered := s.coveredParts(day, e); len(covered) > 0 {
+		_ = s.editDay(index.Day{Day: day, Removed: covered})
+	}
+}
+
+func (s *Store) coveredParts(day extent.Day, near extent.Extent) (covered []lineage.PartID) {
+	var intact []*Part
+	s.locked(func() { intact = slices.Clone(s.dayIfAny(day).parts) })
+	intact = slices.DeleteFunc(intact, func(p *Part) bool { return p.Quarantined })
+	for _, p := range slices.Clone(intact) {
+		if !p.Extent.Overlaps(near) {
+			continue
+		}
+		var rivals []*Part
+		for _, o := range intact {
+			if o != p && o.Extent.Overlaps(p.Extent) {
+				rivals = append(rivals, o)
+			}
+		}
+		if extentOf(rivals).Contains(p.Extent) {
+			covered = append(covered, p.file.id)
+			intact = slices.DeleteFunc(intact, func(o *Part) bool { return o == p })
+		}
+	}
+	return covered
+}

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/seal"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// Start is what control made of a Boot.
+type Start struct {
+	// Disk is the disk's id from now on.
+	Disk uint64
+	// Commits is the highest count that any witness saw.
+	Commits uint64
+	// UseMirror merges the mirror that Open found into known.
+	UseMirror bool
+	// Seal starts the new mirror.
+	Seal quorum.Seal
+}
+
+// Begin puts an opened store to work, until Close. In one durable step it takes
+// the disk id, raises the commit count above start.Commits and merges the old
+// mirror. It then squares the index with the bucket and starts a new mirror.
+// After an error it may be called again. ctx bounds only the call.
+func (s *Store) Begin(ctx context.Context, start Start) (err error) {
+	if s.found == nil {
+		return errors.New("store has already begun")
+	}
+	defer func() {
+		if errors.Is(err, syscall.ENOSPC) {
+			s.dropRetired() // to make room for the next call
+		}
+	}()
+	if err := s.secureFound(); err != nil {
+		return fmt.Errorf("sync the log: %w", err)
+	}
+	if err := s.edit(&pendingEdit{Edit: s.startEdit(start)}); err != nil {
+		return err
+	}
+	if _, err := s.reconcile(ctx, s.found.objects, s.pinParts(func(*Part) bool { return true }), false); err != nil {
+		return fmt.Errorf("check the bucket: %w", err)
+	}
+	mirror := seal.NewMirror(s.cfg.Seal, s.rt, start.Seal, s.allKnown)
+	if err := mirror.Rewrite(); err != nil {
+		return err
+	}
+	release := hold(s.mirroring)
+	s.mirror = mirror
+	release()
+
+	s.planReplay(s.found.replay)
+	s.keepRetired()
+	jobs := s.found.replay
+	ctx, stop := context.WithCancel(context.Background())
+	s.locked(func() { s.found, s.stop, s.state, s.replaying = nil, stop, running, len(jobs) > 0 })
+	for _, task := range []func(context.Context){s.runCommitter, s.runIndexer, s.runFlusher, s.runJanitor, s.runRechecker, s.runScrubber} {
+		s.tasks.Go(func() { task(ctx) })
+	}
+	s.tasks.Go(func() { s.replay(ctx, jobs) })
+	return nil
+}
+
+// secureFound makes durable what a killed process may have left only in the page cache.
+func (s *Store) secureFound() error {
+	for _, name := range s.found.leftovers {
+		_ = s.cfg.Dir.Remove(name) // it only wastes space, and the next start tries again
+	}
+	scanned := s.found.scanned
+	return sched.Each(s.rt, len(scanned)+1, s.cfg.Workers, func(i int) error {
+		if i == len(scanned) {
+			return s.cfg.Dir.Sync()
+		}
+		return scanned[i].Sync()
+	})
+}
+
+func (s *Store) startEdit(start Start) *index.Edit {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	edit := &index.Edit{Disk: start.Disk, Log: s.logList()}
+	if start.Commits >= s.lastCommit {
+		edit.Count = start.Commits - s.lastCommit + 1
+	}
+	for _, m := range s.found.mirror {
+		if d := s.dayIfAny(m.Day); start.UseMirror && (!d.known.Extent.Contains(m.Known.Extent) || !d.abandoned.Contains(m.Abandoned)) {
+			edit.Days = append(edit.Days, index.Day{Day: m.Day, Known: &m.Known, Abandoned: m.Abandoned})
+		}
+	}
+	return edit
+}
+
+// Close ends commits and background work. It returns the digest of known, which
+// the next Boot has too if the disk stays intact. Unflushed rows stay in the log.
+func (s *Store) Close(ctx context.Context) (extent.Digest, error) {
+	s.mu.Lock()
+	stop, isClosed := s.stop, s.state == closed
+	if s.stop = nil; stop != nil {
+		s.state = closing
+	}
+	s.mu.Unlock()
+	if isClosed {
+		return extent.Digest{}, ErrClosed
+	}
+	var err error
+	if stop != nil {
+		stop()
+		s.drained.Notify()
+		s.tasks.Wait()
+		err = errors.Join(s.saveAbandoned(), s.endLog())
+		s.deleteGarbage(ctx)
+	}
+	defer hold(s.editing)()
+	s.locked(func() { s.state = closed })
+	s.closeFiles()
+	s.metrics.unregister()
+	return s.digest(), err
+}
+
+// endLog records the length of every segment. It also settles any edit whose outcome was in doubt.
+func (s *Store) endLog() error {
+	defer hold(s.logging)()
+	if s.writer != nil {
+		s.endSegment(false)
+	}
+	edit := new(index.Edit)
+	s.locked(func() { edit.Log = s.logList() })
+	return s.edit(&pendingEdit{Edit: edit})
+}
+
+func (s *Store) closeFiles() {
+	if s.index != nil {
+		s.index.Close()
+	}
+	for _, seg := range s.segments {
+		_ = seg.Close() // whatever counts has been synced
+	}
+	s.closeReaders(0)
+	defer hold(s.mirroring)()
+	s.mirror.Close()
+	s.mirror = seal.NewMirror(nil, s.rt, quorum.Seal{}, nil)
+}
+
+// SetProofs records in the mirror which shards are proven.
+func (s *Store) SetProofs(proofs []quorum.Proof) error {
+	defer hold(s.mirroring)()
+	return s.mirror.SetProofs(proofs)
+}
+
+// SetMeta durably stores bytes for the next Boot.
+func (s *Store) SetMeta(_ context.Context, meta []byte) error {
+	if !s.isRunning() {
+		return ErrClosed
+	}
+	meta = append([]byte{}, meta...)
+	return s.edit(&pendingEdit{Edit: &index.Edit{Meta: &meta}})
+}

@@ -1,0 +1,234 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/seal"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// Boot is the evidence that a start has about its own past.
+type Boot struct {
+	// Disk is the id that the last Begin gave the disk, or 0 if it has none.
+	Disk    uint64
+	Commits uint64
+	// Damaged means that the index had to be rebuilt, or the log has lost durable bytes.
+	Damaged bool
+	// Digest is that of known as it is on the disk.
+	Digest extent.Digest
+	// Mirror is nil unless an intact mirror was found.
+	Mirror *quorum.Seal
+	// Meta is what SetMeta last stored.
+	Meta []byte
+}
+
+// found is what Open has read and Begin will act on.
+type found struct {
+	objects   []disk.Entry // the bucket's listing
+	mirror    []seal.Day
+	scanned   []*segment.Scanned
+	replay    []replayJob     // parallel to scanned
+	retired   []index.Segment // the segments that the index no longer lists, oldest first
+	leftovers []string        // files of Config.Dir that nothing needs
+}
+
+// Open reads the index, verifies the unflushed log and lists the bucket. It
+// changes neither the disk nor the mirror, so that the evidence in Boot outlives
+// a crash before control has recorded it (rule 9). Bad bytes are never an error.
+func Open(ctx context.Context, cfg Config) (*Store, error) {
+	cfg = cfg.withDefaults()
+	rt := cfg.Runtime
+	lock := func() *sched.Semaphore { return sched.NewSemaphore(rt, 1) }
+	s := &Store{
+		cfg: cfg, rt: rt, cache: part.NewCache(cfg.CacheBytes), found: new(found), tasks: sched.NewGroup(rt),
+		scrubbing: lock(), flushing: lock(), logging: lock(), shrinking: lock(), editing: lock(), mirroring: lock(),
+		wakeCommitter: sched.NewSignal(), wakeIndexer: sched.NewSignal(), wakeFlusher: sched.NewSignal(), wakeJanitor: sched.NewSignal(),
+		wakeRechecker: sched.NewSignal(),
+		horizon:       extent.MinDay, files: map[fileKey]*file{}, aliases: map[fileKey]*file{},
+		mirror: seal.NewMirror(nil, rt, quorum.Seal{}, nil),
+	}
+	steps := []func() error{
+		s.readDir,
+		s.readMirror,
+		func() (err error) {
+			s.found.objects, err = cfg.Bucket.List(ctx)
+			return err
+		},
+	}
+	if err := sched.Each(rt, len(steps), len(steps), func(i int) error { return steps[i]() }); err != nil {
+		s.closeFiles()
+		return nil, fmt.Errorf("open store: %w", err)
+	}
+	s.boot.Disk, s.boot.Commits, s.boot.Digest, s.boot.Meta = s.disk, s.Commits(), s.digest(), s.meta
+	s.metrics = newMetrics(s)
+	return s, nil
+}
+
+// Boot returns what Open found.
+func (s *Store) Boot() Boot { return s.boot }
+
+// SecureBoot makes durable the commits that Boot counts, some of which a killed
+// process may have left only in the page cache. It changes no byte, so the
+// evidence stays. It may only be called before Begin.
+func (s *Store) SecureBoot() error {
+	steps := []func() error{s.cfg.Dir.Sync, s.index.Secure}
+	for _, file := range s.found.scanned {
+		steps = append(steps, file.Secure)
+	}
+	return sched.Each(s.rt, len(steps), s.cfg.Workers, func(i int) error { return steps[i]() })
+}
+
+func (s *Store) readMirror() error {
+	if s.cfg.Seal == nil {
+		return nil
+	}
+	contents, err := seal.Read(s.cfg.Seal, s.rt)
+	if err == nil {
+		s.boot.Mirror, s.found.mirror = &contents.Seal, contents.Days
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		s.cfg.Log.Warn("the mirror cannot be used", "err", err)
+	}
+	return nil
+}
+
+func (s *Store) readDir() error {
+	entries, err := s.cfg.Dir.List()
+	if err != nil {
+		return err
+	}
+	var loaded index.Loaded
+	if s.index, loaded, err = index.Load(s.cfg.Dir, s.rt, s.cfg.Workers); err != nil {
+		return err
+	}
+	for _, e := range loaded.Edits {
+		if loaded.Damaged {
+			keepOnlyKnown(e)
+		}
+		s.apply(e)
+	}
+	if s.boot.Damaged = loaded.Damaged; loaded.Damaged {
+		s.cfg.Log.Error("the index is damaged, and will be rebuilt from the parts' footers")
+	}
+	if err := s.readLog(entries, loaded); err != nil {
+		return err
+	}
+	return sched.Each(s.rt, len(s.days), s.cfg.Workers, func(i int) error {
+		s.days[i].settle(extent.All)
+		return nil
+	})
+}
+
+// keepOnlyKnown strips an edit of a damaged index to what holds whichever
+// edits around it are lost. Parts are found again in the bucket.
+func keepOnlyKnown(e *index.Edit) {
+	if e.Log != nil {
+		e.Log.Segments = nil
+	}
+	for i, d := range e.Days {
+		e.Days[i] = index.Day{Day: d.Day, Known: d.Known, Abandoned: d.Abandoned, Tenants: d.Tenants}
+	}
+}
+
+// readLog scans the segments that the index lists, and any that it may have forgotten.
+func (s *Store) readLog(entries []disk.Entry, loaded index.Loaded) error {
+	toScan := slices.Clone(s.listed.Segments)
+	for _, e := range entries {
+		number, isSegment := segment.ParseName(e.Name)
+		switch {
+		case isSegment && slices.ContainsFunc(toScan, func(o index.Segment) bool { return o.Number == number }):
+		case isSegment && e.Size > wal.HeaderBytes && (loaded.Damaged || number > s.listed.Last):
+			// A segment is listed before it is written to, so the index has lost edits.
+			toScan, s.boot.Damaged = append(toScan, index.Segment{Number: number}), true
+		case isSegment && e.Size > wal.HeaderBytes:
+			s.found.retired = append(s.found.retired, index.Segment{Number: number, Length: e.Size})
+		case isSegment || strings.HasSuffix(e.Name, wal.TempSuffix):
+			s.found.leftovers = append(s.found.leftovers, e.Name)
+		}
+	}
+	slices.SortFunc(s.found.retired, func(a, b index.Segment) int { return cmp.Compare(a.Number, b.Number) })
+	scanned := make([]*segment.Scanned, len(toScan))
+	err := sched.Each(s.rt, len(toScan), s.cfg.Workers, func(i int) (err error) {
+		scanned[i], err = s.scan(toScan[i])
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+	s.lastCommit = s.listed.Commit
+	for i, file := range scanned {
+		if file == nil || file.Damaged {
+			s.cfg.Log.Error("a log segment is missing or damaged", "segment", segment.Name(toScan[i].Number))
+			s.boot.Damaged = true
+		}
+		if file != nil {
+			s.addScanned(file)
+		}
+	}
+	s.lastNumber = s.lastCommit
+	for _, d := range s.days {
+		for _, t := range d.tombstones {
+			s.lastNumber = max(s.lastNumber, t.Commit)
+		}
+	}
+	return err
+}
+
+func (s *Store) scan(seg index.Segment) (*segment.Scanned, error) {
+	return segment.Scan(wal.Scanner{Runtime: s.rt, Workers: s.cfg.Workers}, s.cfg.Dir, seg.Number, seg.Length, s.cfg.Table)
+}
+
+// addScanned adds a segment's writes to known, also those whose rows are lost.
+func (s *Store) addScanned(file *segment.Scanned) {
+	seg := s.addSegment(file.Segment, file.Length())
+	seg.ended, seg.urgent = true, file.Damaged
+	counted := make([]segment.Entry, 0, len(file.Entries))
+	for i := range file.Entries {
+		e := &file.Entries[i]
+		if seg.note(e); s.counts(e) {
+			counted = append(counted, *e)
+		}
+	}
+	for _, cell := range knownOf(counted) {
+		d := s.day(cell.Day)
+		d.known = d.known.Union(cell.Known)
+	}
+	s.lastCommit = max(s.lastCommit, seg.lastCommit)
+	s.found.scanned = append(s.found.scanned, file)
+	s.found.replay = append(s.found.replay, replayJob{segment: seg, entries: file.Entries})
+}
+
+// allKnown returns the known and abandoned writes of every day that has any.
+func (s *Store) allKnown() (days []seal.Day) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range s.days {
+		if known := d.settle(extent.All).known; !known.Extent.IsEmpty() || !d.abandoned.IsEmpty() {
+			days = append(days, seal.Day{Day: d.number, Known: known, Abandoned: d.abandoned})
+		}
+	}
+	return days
+}
+
+func (s *Store) digest() extent.Digest {
+	var buf []byte
+	for _, d := range s.allKnown() {
+		if !d.Known.Extent.IsEmpty() {
+			buf = d.Known.Extent.Append(binary.LittleEndian.AppendUint32(buf, uint32(d.Day)))
+		}
+	}
+	return extent.DigestOf(buf)
+}

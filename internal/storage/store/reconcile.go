@@ -1,0 +1,165 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// stray is a file in the bucket that the index does not list.
+type stray struct {
+	file *file
+	size int64
+	// dropped means that the file was on its way out, released or swept, when the last process ended.
+	dropped, verified bool
+	inspection
+}
+
+// reconcile squares the index with a listing of the bucket that was taken after
+// the listed parts were pinned, and unpins them. Parts that are missing or of
+// the wrong size are damaged, and strays are adopted. With verify it reads
+// every byte; without, only the strays' footers.
+func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*Part, verify bool) (report ScrubReport, err error) {
+	sizes := make(map[fileKey]int64, len(objects))
+	var strays []*stray
+	s.locked(func() {
+		for _, o := range objects {
+			day, id, ok := part.ParseName(o.Name)
+			if key := (fileKey{day, id}); ok && s.files[key] == nil {
+				strays = append(strays, &stray{file: &file{fileKey: key}, size: o.Size})
+			} else if ok {
+				sizes[key] = o.Size
+			}
+		}
+	})
+	var findings []finding
+	var present []*file
+	for _, p := range listed {
+		switch size, ok := sizes[p.file.fileKey]; {
+		case !ok:
+			findings = append(findings, missingFile(p))
+		case p.whole().IsEmpty(): // its footer could not be read before, but it may have been replaced
+			strays = append(strays, &stray{file: p.file, size: size})
+		case size != p.Size:
+			cause := fmt.Sprintf("the file has %d bytes, not %d", size, p.Size)
+			findings = append(findings, finding{part: p, bad: extent.Ranges{extent.All}, cause: cause})
+		default:
+			present = append(present, p.file)
+		}
+	}
+	report.Damaged, err = s.record(findings)
+	s.unpinAll(listed)
+	if verify {
+		err = errors.Join(err, s.verifyFiles(ctx, present, &report))
+	}
+	return report, errors.Join(err, s.adopt(ctx, strays, verify, &report))
+}
+
+// adopt lists each stray as its footer describes it, or deletes it if listed parts cover it.
+func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report *ScrubReport) error {
+	if len(strays) == 0 {
+		return nil
+	}
+	// One that cannot be read now is left alone for the next scrub.
+	_ = sched.Each(s.rt, len(strays), s.cfg.Workers, func(i int) error {
+		st := strays[i]
+		s.locked(func() { st.dropped = s.state == opened && s.dayIfAny(st.file.day).dropped(st.file.id) })
+		st.verified = verify || st.dropped
+		st.inspection = s.inspect(ctx, st.file, st.size, st.verified)
+		return nil
+	})
+	// Larger first, so that a merge's output wins over its inputs.
+	slices.SortStableFunc(strays, func(a, b *stray) int { return cmp.Compare(b.size, a.size) })
+
+	defer hold(s.shrinking)()
+	edit, covered := new(index.Edit), map[extent.Day]extent.Extent{}
+	var pinned []*file
+	s.locked(func() {
+		for _, st := range strays {
+			if st.err != nil && !errors.Is(st.err, fs.ErrNotExist) {
+				s.cfg.Log.Warn("an unlisted part cannot be read", "part", st.file.name(), "err", st.err)
+			}
+			untracked := s.files[st.file.fileKey] == nil
+			replaced := st.file.part != nil && st.footer != nil
+			if st.err != nil || !untracked && !replaced {
+				continue
+			}
+			s.files[st.file.fileKey], pinned = st.file, append(pinned, st.file)
+			s.pin(st.file)
+			if d, ok := s.adopting(st, covered); ok {
+				edit.Days = append(edit.Days, d)
+			}
+		}
+	})
+	var err error
+	if len(edit.Days) > 0 {
+		err = s.edit(&pendingEdit{Edit: edit})
+		s.cfg.Changed()
+	}
+	s.locked(func() {
+		for _, f := range pinned {
+			if err != nil && f.part == nil {
+				s.untrack(f) // it is a stray still, not garbage
+			} else if s.files[f.fileKey] == nil {
+				s.files[f.fileKey] = f // a start forgets the files that it delists, but this one is to be deleted
+			}
+			s.unpin(f)
+		}
+	})
+	report.Adopted += len(edit.Days)
+	return errors.Join(err, ctx.Err())
+}
+
+// helps reports whether the stray has good blocks of anything that is known and in no part.
+func (st *stray) helps(d *day) bool {
+	if st.footer == nil {
+		return false
+	}
+	good := st.footer.Extent.Subtract(st.footer.Extent.ClipTo(st.bad))
+	return d.settle(extent.All).known.Extent.Subtract(d.inParts).Overlaps(good)
+}
+
+// adopting returns the edit that lists a stray, unless it is garbage. covered
+// keeps, for each day, the extents of the parts that are listed or verified, and intact.
+func (s *Store) adopting(st *stray, covered map[extent.Day]extent.Extent) (index.Day, bool) {
+	f := st.file
+	d := s.dayIfAny(f.day)
+	if f.day < s.horizon || st.dropped && !st.helps(d) {
+		return index.Day{}, false
+	}
+	if st.footer == nil {
+		s.cfg.Log.Error("an unlisted part is damaged", "part", f.name(), "cause", st.cause)
+		entry := index.Part{File: f.id, ID: f.id, Kind: lineage.Adopt, Keys: extent.All, Size: st.size, Damage: &index.Damage{Cause: st.cause}}
+		return index.Day{Day: f.day, Parts: []index.Part{entry}}, true
+	}
+	if _, ok := covered[f.day]; !ok {
+		covered[f.day] = extentOf(slices.DeleteFunc(slices.Clone(d.parts), func(p *Part) bool { return p.Quarantined }))
+	}
+	whole := st.footer.Extent
+	if covered[f.day].Contains(whole) {
+		return index.Day{Day: f.day, Removed: []lineage.PartID{f.id}}, f.part != nil
+	}
+	entry := entryOf(st.footer.Info, st.footer.Claim.Kind)
+	claim := s.rootClaim(lineage.Adopt, f.id, whole) // the catalog ignores it if it knows the part
+	if len(st.bad) > 0 {
+		entry.ID, entry.Extent = s.newID(), whole.ClipTo(whole.Keys().Subtract(st.bad))
+		entry.Damage, claim = &index.Damage{Cause: st.cause, Whole: whole}, s.rootClaim(lineage.Adopt, entry.ID, entry.Extent)
+	} else if st.verified { // or a damaged part could displace the slices that healed it
+		covered[f.day] = covered[f.day].Union(whole)
+	}
+	s.cfg.Log.Info("adopted a part", "part", f.name())
+	return index.Day{
+		Day: f.day, Known: s.unknownShare(f.day, entry), Tenants: st.footer.Tenants,
+		Claims: index.EncodeClaims(claim), Parts: []index.Part{entry},
+	}, true
+}

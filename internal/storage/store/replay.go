@@ -1,0 +1,141 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// Replay gives way to repair, looking again every yieldPoll, until maxYield after it began.
+const (
+	yieldPoll = 10 * time.Millisecond
+	maxYield  = 2 * time.Second
+)
+
+// replayJob is one segment that an earlier process wrote.
+type replayJob struct {
+	segment *logSegment
+	entries []segment.Entry
+	// unflushed runs parallel to entries.
+	unflushed []bool
+}
+
+// planReplay counts as held the logged writes that are in no part. They have
+// been verified, so decoding them can wait until the node is serving.
+func (s *Store) planReplay(jobs []replayJob) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range s.days {
+		d.settle(extent.All)
+	}
+	for i := range jobs {
+		job := &jobs[i]
+		job.unflushed = make([]bool, len(job.entries))
+		var pending []segment.Entry
+		for j, e := range job.entries {
+			if !e.Lost && s.counts(&e) && !s.dayIfAny(e.Day).inParts.HasWrite(e.Keys, e.ID) {
+				job.unflushed[j], pending = true, append(pending, e)
+			}
+		}
+		for _, cell := range knownOf(pending) {
+			d := s.day(cell.Day)
+			d.unreplayed, d.held = d.unreplayed.Union(cell.Known.Extent), d.held.Union(cell.Known.Extent)
+		}
+	}
+}
+
+// counts reports whether a logged write belongs in known.
+func (s *Store) counts(e *segment.Entry) bool {
+	return e.Day >= s.horizon && !s.dayIfAny(e.Day).buried(e.Keys, e.ID, e.Commit)
+}
+
+// replay decodes the planned writes into heads. It also learns the labels of
+// flushed writes, so that the segments can serve wants.
+func (s *Store) replay(ctx context.Context, jobs []replayJob) {
+	failures := sched.Each(s.rt, len(jobs), s.cfg.Workers, func(i int) error { return s.replaySegment(ctx, jobs[i]) })
+	if ctx.Err() != nil {
+		return
+	}
+	s.locked(func() {
+		for _, d := range s.days {
+			d.shrunk, d.unreplayed = d.shrunk || !d.unreplayed.IsEmpty(), extent.Extent{}
+		}
+		s.replaying = false
+	})
+	s.drained.Notify()
+	s.wakeFlusher.Notify()
+	if failures != nil {
+		s.cfg.Changed()
+	}
+}
+
+func (s *Store) replaySegment(ctx context.Context, job replayJob) (failure error) {
+	hasRoom := func() (ok bool) {
+		s.locked(func() { ok = s.headBytes < s.cfg.MaxHeadBytes-s.cfg.MaxHeadBytes/4 })
+		return ok
+	}
+	var scratch []byte
+	yieldTill := s.rt.Uptime() + maxYield
+	for i := 0; i < len(job.entries) && ctx.Err() == nil; i++ {
+		for s.mayYield() && s.rt.Uptime() < yieldTill && ctx.Err() == nil {
+			sched.Sleep(ctx, s.rt, yieldPoll)
+		}
+		e := &job.entries[i]
+		var err error
+		switch {
+		case job.unflushed[i]:
+			if s.drained.Until(ctx, s.rt, hasRoom) != nil {
+				return nil
+			}
+			batch, readErr := job.segment.Read(e.Place, &scratch)
+			if err = readErr; err == nil {
+				s.locked(func() { s.addToHead(job.segment.Number, e, batch) })
+			}
+		case e.Defines && !e.Lost:
+			err = job.segment.Learn(e.Place, &scratch)
+		}
+		if err != nil && failure == nil {
+			failure = err
+			s.distrust(job.segment, err)
+		}
+	}
+	return failure
+}
+
+// mayYield reports whether repair needs the machine and nobody waits for replay. A node
+// that is still fetching what it missed could not answer a query by itself anyway.
+func (s *Store) mayYield() (ok bool) {
+	s.locked(func() { ok = s.replaying && s.replayWaiting == 0 })
+	return ok && s.cfg.Busy()
+}
+
+// Replayed reports whether every held write in the keys and days can be read.
+func (s *Store) Replayed(keys extent.Range, from, to extent.Day) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.replaying || !slices.ContainsFunc(s.daysIn(from, to), func(d *day) bool { return !d.unreplayed.Clip(keys).IsEmpty() })
+}
+
+// awaitReplay waits until Replayed is true.
+func (s *Store) awaitReplay(ctx context.Context, keys extent.Range, from, to extent.Day) error {
+	return s.await(ctx, func() bool { return s.Replayed(keys, from, to) })
+}
+
+// await waits for something that replay brings about, unless the store closes first.
+func (s *Store) await(ctx context.Context, done func() bool) error {
+	s.locked(func() { s.replayWaiting++ })
+	defer s.locked(func() { s.replayWaiting-- })
+	var stopped bool
+	err := s.drained.Until(ctx, s.rt, func() bool {
+		s.locked(func() { stopped = s.state != running })
+		return stopped || done()
+	})
+	if stopped {
+		return ErrClosed
+	}
+	return err
+}

@@ -1,0 +1,173 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+)
+
+// Rewrite replaces inputs, which the caller has pinned, with one part for each
+// cut that has any of their extent. The cuts are sorted and disjoint, and must
+// cover the inputs' live keys. fill(i, w) writes every row of the inputs in cuts[i].
+//
+// The outputs become durable first, then the claim, and only then do the inputs
+// go. A quarantined input's file stays until Sweep.
+func (s *Store) Rewrite(ctx context.Context, day extent.Day, inputs []*Part, cuts []extent.Range, fill func(i int, w *part.Writer) error) error {
+	if !s.isRunning() {
+		return ErrClosed
+	}
+	pool := extentOf(inputs)
+	if left := pool.Keys().Subtract(extent.RangesOf(cuts...)); len(left) > 0 || pool.IsEmpty() {
+		return fmt.Errorf("rewrite: the inputs are empty, or the cuts leave out their keys %v", left)
+	}
+	group := s.claim(lineage.Merge, nil)
+	if len(inputs) == 1 {
+		group.Kind = lineage.Split
+	}
+	for _, p := range inputs {
+		group.Inputs = append(group.Inputs, p.ID)
+	}
+	job := s.newJob(day)
+	defer job.close()
+	for i, keys := range cuts {
+		e := pool.Clip(keys)
+		if e.IsEmpty() {
+			continue
+		}
+		// A footer names only its own output, so a wide split does not cost the square of its width.
+		own := group
+		own.Outputs = []lineage.Output{{Part: s.newID(), Keys: extent.Ranges{keys}}}
+		group.Outputs = append(group.Outputs, own.Outputs[0])
+		err := job.write(ctx, own.Outputs[0].Part, func(w *part.Writer, _ func() int64) (part.Footer, error) {
+			return part.Footer{Info: part.Info{Keys: keys, Extent: e}, Claim: own}, errors.Join(fill(i, w), ctx.Err())
+		})
+		if err != nil {
+			return err
+		}
+	}
+	job.edit.Claims = index.EncodeClaims(group)
+	for _, p := range inputs {
+		if p.Quarantined {
+			spent := p.entry()
+			spent.Extent = extent.Extent{}
+			job.edit.Parts = append(job.edit.Parts, spent)
+		} else {
+			job.edit.Removed = append(job.edit.Removed, p.file.id)
+		}
+	}
+	defer hold(s.shrinking)()
+	if !s.allLive(inputs...) {
+		return ErrConflict
+	}
+	return s.editDay(job.edit)
+}
+
+// allLive reports whether the index still lists the parts just as they are.
+func (s *Store) allLive(parts ...*Part) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !slices.ContainsFunc(parts, func(p *Part) bool { return p.file.part != p })
+}
+
+// Sweep deletes the quarantined files that can no longer have the last copy of
+// anything: everywhere reports whether all three members hold an extent. Good
+// blocks that are not also in other parts here are first copied into new parts.
+func (s *Store) Sweep(ctx context.Context, everywhere func(extent.Day, extent.Extent) bool) error {
+	if !s.isRunning() {
+		return ErrClosed
+	}
+	parts := s.pinParts(func(p *Part) bool { return p.Quarantined })
+	defer s.unpinAll(parts)
+	var errs []error
+	for _, p := range parts {
+		whole, held := p.whole(), false
+		s.locked(func() {
+			d := s.dayIfAny(p.Day).settle(extent.All)
+			if whole.IsEmpty() { // nobody can say what it held
+				whole = d.known.Extent
+				held = !whole.IsEmpty() && d.held.Contains(whole)
+			} else {
+				whole = whole.Intersect(d.known.Extent)
+				held = d.held.Contains(whole)
+			}
+		})
+		if held && everywhere(p.Day, whole) {
+			errs = append(errs, s.discard(ctx, p))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (s *Store) discard(ctx context.Context, p *Part) error {
+	if !s.redundant(p.file) {
+		if err := s.salvage(ctx, p); err != nil {
+			s.Fail(ctx, p, err)
+			return err
+		}
+	}
+	defer hold(s.shrinking)()
+	if !s.redundant(p.file) {
+		return ErrConflict
+	}
+	// Its footer may be intact. A start that adopted it would take its bad blocks
+	// for the writes that have been fetched into the log, and not replay those.
+	file := []lineage.PartID{p.file.id}
+	return s.editDay(index.Day{Day: p.Day, Removed: file, Tombstones: []index.Tombstone{{Files: file}}})
+}
+
+// redundant reports whether the other parts have all that the file still offers.
+func (s *Store) redundant(f *file) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	others := slices.DeleteFunc(slices.Clone(s.dayIfAny(f.day).parts), func(p *Part) bool { return p.file == f })
+	return f.part == nil || extentOf(others).Contains(f.part.Extent)
+}
+
+// salvage copies each run of a quarantined part's good blocks into a part of its own.
+func (s *Store) salvage(ctx context.Context, p *Part) error {
+	r, err := p.Reader(ctx)
+	if err != nil {
+		return err
+	}
+	var cuts extent.Ranges
+	for _, keys := range p.Extent.Keys() {
+		if blocks := r.Footer().BlocksIn(keys); len(blocks) > 0 {
+			cuts = cuts.Union(extent.Ranges{part.KeysOf(blocks)})
+		}
+	}
+	var raw []byte
+	return s.Rewrite(ctx, p.Day, []*Part{p}, cuts, func(i int, w *part.Writer) error {
+		w.AddTenants(r.Footer().Tenants)
+		for run := range part.Runs(r.Footer().BlocksIn(cuts[i])) {
+			raw = slices.Grow(raw[:0], int(part.Bytes(run)))[:part.Bytes(run)]
+			if err := r.ReadRaw(run, raw); err != nil {
+				return err
+			}
+			if err := w.AddBlocks(run, raw); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// pinParts pins and returns the listed parts for which keep, which runs under s.mu, is true.
+func (s *Store) pinParts(keep func(*Part) bool) (parts []*Part) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range s.days {
+		for _, p := range d.parts {
+			if keep(p) {
+				p.file.pins++
+				parts = append(parts, p)
+			}
+		}
+	}
+	return parts
+}

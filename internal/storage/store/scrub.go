@@ -1,0 +1,280 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// readAttempts is how often EIO must repeat, with pauses that start at
+	// readPause and double, before the bytes count as damaged.
+	readAttempts = 8
+	readPause    = 5 * time.Millisecond
+	// A part that was damaged in that way is read again at pauses that double from retryInterval to lastRecheck.
+	lastRecheck = 10 * time.Minute
+	// Unreadable is the cause of such damage.
+	Unreadable = "the disk cannot read it"
+	// scrubBytesPerSecond paces the scrubs that nobody is waiting for.
+	scrubBytesPerSecond = 64 << 20
+)
+
+// ScrubReport is what a scrub read and found.
+type ScrubReport struct {
+	Parts int   `json:"parts"`
+	Bytes int64 `json:"bytes"`
+	// Damaged counts the parts that lost keys, and Adopted the files newly listed.
+	Damaged int `json:"damaged"`
+	Adopted int `json:"adopted"`
+	// DamagedSegments counts log segments with bad bytes. Their rows are flushed from memory.
+	DamagedSegments int `json:"damaged_segments"`
+	// IndexRewritten means that the index had bad bytes, and was written afresh from memory.
+	IndexRewritten bool `json:"index_rewritten"`
+}
+
+// Scrub verifies every part, the unflushed log, the index and the catalog. It
+// records damage, and adopts part files that were put into the bucket.
+func (s *Store) Scrub(ctx context.Context) (ScrubReport, error) {
+	if !s.isRunning() {
+		return ScrubReport{}, ErrClosed
+	}
+	s.locked(func() { s.scrubsWaiting++ })
+	defer s.locked(func() { s.scrubsWaiting-- })
+	return s.scrub(ctx)
+}
+
+func (s *Store) scrub(ctx context.Context) (ScrubReport, error) {
+	if err := s.scrubbing.Acquire(ctx); err != nil {
+		return ScrubReport{}, err
+	}
+	defer s.scrubbing.Release()
+	listed := s.pinParts(func(*Part) bool { return true })
+	objects, err := s.cfg.Bucket.List(ctx)
+	if err != nil {
+		s.unpinAll(listed)
+		return ScrubReport{}, fmt.Errorf("list the bucket: %w", err)
+	}
+	report, err := s.reconcile(ctx, objects, listed, true)
+	err = errors.Join(err, s.scrubLog(ctx, &report), s.scrubIndex(&report), s.scrubCatalogs())
+	edit := new(index.Edit)
+	if err == nil {
+		edit.Scrubbed = s.rt.Now().UnixMilli()
+	}
+	return report, errors.Join(err, s.edit(&pendingEdit{Edit: edit}))
+}
+
+// runScrubber scrubs every ScrubInterval, counting from the last scrub of any start.
+func (s *Store) runScrubber(ctx context.Context) {
+	interval := s.cfg.ScrubInterval
+	wait := time.Duration(s.rt.Uint64() % uint64(interval))
+	if last := s.Stats().LastScrub; !last.IsZero() {
+		wait = min(interval, interval-s.rt.Now().Sub(last))
+	}
+	for sched.Sleep(ctx, s.rt, max(wait, interval/100)) {
+		wait = sched.Jitter(s.rt, interval)
+		if _, err := s.scrub(ctx); err != nil && ctx.Err() == nil {
+			s.cfg.Log.Warn("scrub did not finish", "err", err)
+			wait = 0
+		}
+	}
+}
+
+// verifyFiles reads those of the files that are still listed, and records what it finds.
+func (s *Store) verifyFiles(ctx context.Context, files []*file, report *ScrubReport) error {
+	return sched.Each(s.rt, len(files), s.cfg.Workers, func(i int) error {
+		size, damaged, err := s.verifyFile(ctx, files[i])
+		var paced bool
+		s.locked(func() {
+			report.Parts, report.Bytes, report.Damaged = report.Parts+1, report.Bytes+size, report.Damaged+damaged
+			paced = s.scrubsWaiting == 0
+		})
+		if paced {
+			sched.Sleep(ctx, s.rt, time.Duration(float64(size)*float64(s.cfg.Workers)/scrubBytesPerSecond*float64(time.Second)))
+		}
+		return err
+	})
+}
+
+func (s *Store) verifyFile(ctx context.Context, f *file) (size int64, damaged int, err error) {
+	var p *Part
+	s.locked(func() {
+		if p = f.part; p != nil {
+			f.pins++
+		}
+	})
+	if p == nil {
+		return 0, 0, nil
+	}
+	defer s.unpinAll([]*Part{p})
+	if p.whole().IsEmpty() { // its footer was never read, so only that can say what it has
+		return p.Size, 0, s.adopt(ctx, []*stray{{file: f, size: p.Size}}, true, new(ScrubReport))
+	}
+	seen := s.inspect(ctx, f, p.Size, true)
+	found := finding{part: p, bad: seen.bad, cause: seen.cause, complete: true}
+	if errors.Is(seen.err, fs.ErrNotExist) {
+		found = missingFile(p)
+	} else if seen.err != nil {
+		return 0, 0, seen.err
+	}
+	if len(found.bad) > 0 || p.Quarantined {
+		damaged, err = s.record([]finding{found})
+	}
+	return p.Size, damaged, err
+}
+
+func (s *Store) checkSuspects(ctx context.Context) {
+	var suspects []*file
+	s.locked(func() { suspects, s.suspects = s.suspects, nil })
+	for _, f := range suspects {
+		_, _, _ = s.verifyFile(ctx, f) // if it still fails, a reader will report it again
+	}
+}
+
+// runRechecker gives back the parts that a disk could not read for a while, as
+// after a loose cable. They may be the last copies, so this cannot wait for a scrub.
+func (s *Store) runRechecker(ctx context.Context) {
+	for pause := retryInterval; sched.Sleep(ctx, s.rt, pause); pause = min(2*pause, lastRecheck) {
+		parts := s.pinParts(func(p *Part) bool { return p.Quarantined && p.damage.Cause == Unreadable })
+		for _, p := range parts {
+			_, _, _ = s.verifyFile(ctx, p.file) // it is tried again after the pause
+		}
+		s.unpinAll(parts)
+		if len(parts) == 0 {
+			s.rt.Wait(ctx, s.wakeRechecker, sched.Forever)
+			pause = retryInterval / 2
+		}
+	}
+}
+
+// inspection is what a file holds. If err is set, nothing has been learnt.
+type inspection struct {
+	footer *part.Footer // nil if it is damaged
+	bad    extent.Ranges
+	cause  string
+	err    error
+}
+
+// inspect opens a file afresh and, with verify, reads all its blocks.
+func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool) (seen inspection) {
+	// try reports whether read worked, and notes the keys as bad if it never will.
+	try := func(keys extent.Range, read func() error) bool {
+		err := s.patiently(ctx, read)
+		if corrupt, ok := errors.AsType[*part.CorruptError](err); ok {
+			seen.bad, seen.cause = seen.bad.Union(extent.Ranges{keys}), corrupt.Reason
+		} else if errors.Is(err, syscall.EIO) {
+			seen.bad, seen.cause = seen.bad.Union(extent.Ranges{keys}), Unreadable
+		} else if err != nil {
+			seen.err = err
+		}
+		return err == nil
+	}
+	var r *part.Reader
+	var object io.Closer
+	if !try(extent.All, func() (err error) {
+		r, object, err = s.openFile(ctx, f, size)
+		return err
+	}) {
+		return seen
+	}
+	defer object.Close()
+	if seen.footer = r.Footer(); !verify {
+		return seen
+	}
+	var buf []byte
+	for run := range part.Runs(seen.footer.Blocks) {
+		buf = slices.Grow(buf[:0], int(part.Bytes(run)))[:part.Bytes(run)]
+		if seen.err = cmp.Or(seen.err, ctx.Err()); seen.err != nil {
+			break
+		}
+		if r.ReadRaw(run, buf) != nil {
+			for i, b := range run {
+				try(b.Keys, func() error { return r.ReadRaw(run[i:i+1], buf) })
+			}
+		}
+	}
+	return seen
+}
+
+// patiently calls read until it gives anything but EIO, at most readAttempts times.
+func (s *Store) patiently(ctx context.Context, read func() error) error {
+	for attempt := 1; ; attempt++ {
+		if err := read(); attempt == readAttempts || !errors.Is(err, syscall.EIO) {
+			return err
+		}
+		if !sched.Sleep(ctx, s.rt, readPause<<(attempt-1)) {
+			return ctx.Err()
+		}
+	}
+}
+
+// scrubLog verifies the segments that a start would need. The rows of a damaged
+// one are still in heads, so flushing them makes it whole again.
+func (s *Store) scrubLog(ctx context.Context, report *ScrubReport) error {
+	lengths := map[*logSegment]int64{}
+	var segments []*logSegment
+	s.locked(func() {
+		for _, seg := range s.segments {
+			if !seg.retired {
+				segments, lengths[seg] = append(segments, seg), seg.length
+			}
+		}
+	})
+	scanner := wal.Scanner{Magic: segment.Magic, Runtime: s.rt}
+	for _, seg := range segments {
+		intact, err := scanner.Verify(s.cfg.Dir, segment.Name(seg.Number), lengths[seg])
+		if err != nil {
+			return err
+		}
+		s.locked(func() { intact = intact || seg.retired })
+		if !intact {
+			s.distrust(seg, wal.ErrCorrupt)
+			report.DamagedSegments++
+		}
+	}
+	if report.DamagedSegments == 0 {
+		return nil
+	}
+	_, err := s.tidyLog() // ends the active segment if it is damaged
+	err = errors.Join(err, s.Flush(ctx, extent.All))
+	_, again := s.tidyLog()
+	return errors.Join(err, again)
+}
+
+// scrubIndex verifies the index. If it is damaged, the next edit replaces it.
+func (s *Store) scrubIndex(report *ScrubReport) error {
+	defer hold(s.editing)()
+	intact, err := s.index.Verify()
+	report.IndexRewritten = err == nil && !intact
+	return err
+}
+
+// scrubCatalogs recomputes every extent from its claims, and compares it with the index's.
+func (s *Store) scrubCatalogs() (err error) {
+	var days []*day
+	s.locked(func() { days = slices.Clone(s.days) })
+	for _, d := range days {
+		s.locked(func() {
+			catalog := s.claims(d)
+			err = errors.Join(err, catalog.Recompute())
+			for _, p := range d.parts {
+				if !p.Extent.IsEmpty() {
+					err = errors.Join(err, catalog.Check(p.ID, p.Extent))
+				}
+			}
+		})
+	}
+	return err
+}

@@ -1,0 +1,272 @@
+// Package segment is one file of a node's write log. A segment is written by
+// one process, spells out each series' labels once, and can find and return
+// any of its writes by id.
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+// Segment is a log file open for reading. It is safe for concurrent use.
+type Segment struct {
+	Number uint64
+
+	file    *wal.Reader
+	decoder *rows.Decoder
+
+	mu    sync.Mutex
+	lanes []*lane // in order of first use
+	byKey map[laneKey]*lane
+}
+
+// A lane lists the readable writes of one cell. The list only grows.
+type lane struct {
+	laneKey
+	writes []located
+}
+
+type laneKey struct {
+	day  extent.Day
+	keys extent.Range
+}
+
+// located is kept for every write in the log, so it is small.
+type located struct {
+	stream          extent.StreamID
+	offset          int64
+	seq, size, rows uint32
+}
+
+func newSegment(number uint64, file *wal.Reader, table *rows.Table) *Segment {
+	return &Segment{Number: number, file: file, decoder: rows.NewDecoder(table), byKey: map[laneKey]*lane{}}
+}
+
+// Scanned is a segment that an earlier process wrote.
+type Scanned struct {
+	*Segment
+	// Entries are the writes whose ids can be read, in log order.
+	Entries []Entry
+	// Damaged means that bytes which were once durable are bad.
+	Damaged bool
+
+	contents *wal.Contents
+}
+
+// Scan opens a segment and verifies it, without writing. length is as for
+// wal.Scanner.Scan. Rows are decoded only if there is damage, to find out
+// which of them have lost their labels.
+func Scan(scanner wal.Scanner, dir disk.Dir, number uint64, length int64, table *rows.Table) (*Scanned, error) {
+	scanner.Magic = Magic
+	contents, err := scanner.Open(dir, Name(number), length)
+	if err != nil {
+		return nil, fmt.Errorf("log segment %s: %w", Name(number), err)
+	}
+	s := &Scanned{
+		Segment:  newSegment(number, contents.Reader, table),
+		Entries:  make([]Entry, 0, len(contents.Records)),
+		Damaged:  len(contents.Damage) > 0,
+		contents: contents,
+	}
+	var scratch []byte
+	for _, r := range contents.Records {
+		e, err := parseEntry(r)
+		if err != nil {
+			s.Damaged = true
+			continue
+		}
+		if s.Damaged && !e.Lost {
+			_, err := s.Read(e.Place, &scratch)
+			e.Lost = err != nil
+		}
+		s.Entries = append(s.Entries, e)
+	}
+	contents.Records = nil
+	s.locate(s.Entries)
+	return s, nil
+}
+
+// Length returns the bytes that count, which leaves out a torn tail.
+func (s *Scanned) Length() int64 { return max(s.contents.End, wal.HeaderBytes) }
+
+// Secure is Sync without a change to any byte; see wal.Contents.Secure.
+func (s *Scanned) Secure() error { return s.contents.Secure() }
+
+// Sync makes durable whatever the earlier process wrote and did not sync.
+func (s *Scanned) Sync() error {
+	_, err := s.contents.Resume()
+	return err
+}
+
+func (s *Segment) locate(entries []Entry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range entries {
+		e := &entries[i]
+		if e.Lost {
+			continue
+		}
+		key := laneKey{e.Day, e.Keys}
+		l := s.byKey[key]
+		if l == nil {
+			l = &lane{laneKey: key}
+			s.lanes, s.byKey[key] = append(s.lanes, l), l
+		}
+		l.writes = append(l.writes, located{e.ID.Stream, e.Place.Offset, e.ID.Seq, uint32(e.Place.Size), e.Rows})
+	}
+}
+
+// Found is the writes of one key range that a want needs, in log order.
+type Found struct {
+	Keys   extent.Range
+	Writes []Write
+}
+
+// Write is where a write's rows lie.
+type Write struct {
+	ID    extent.WriteID
+	Rows  int64
+	Place wal.Place
+}
+
+// Extent returns what the writes cover.
+func (f Found) Extent() extent.Extent {
+	runs := make([]extent.Run, len(f.Writes))
+	for i, w := range f.Writes {
+		runs[i] = extent.Run{Stream: w.ID.Stream, First: w.ID.Seq, Last: w.ID.Seq}
+	}
+	return extent.Of(f.Keys, extent.IDsOf(runs...))
+}
+
+// Find returns the segment's writes that overlap want.
+func (s *Segment) Find(day extent.Day, want extent.Extent) []Found {
+	var lanes []lane
+	s.mu.Lock()
+	for _, l := range s.lanes {
+		if l.day == day {
+			lanes = append(lanes, *l)
+		}
+	}
+	s.mu.Unlock()
+
+	var all []Found
+	for _, l := range lanes {
+		ids := want.Clip(l.keys).IDs()
+		if ids.IsEmpty() {
+			continue
+		}
+		found := Found{Keys: l.keys}
+		for _, w := range l.writes {
+			if id := (extent.WriteID{Stream: w.stream, Seq: w.seq}); ids.Has(id) {
+				found.Writes = append(found.Writes, Write{id, int64(w.rows), wal.Place{Offset: w.offset, Size: int64(w.size)}})
+			}
+		}
+		if len(found.Writes) > 0 {
+			all = append(all, found)
+		}
+	}
+	return all
+}
+
+// Read returns the rows of the write at p. In a scanned segment, every earlier
+// entry that Defines must have been through Read or Learn.
+func (s *Segment) Read(p wal.Place, scratch *[]byte) (*rows.Packed, error) {
+	body, err := s.file.Body(p, scratch)
+	if err != nil {
+		return nil, err
+	}
+	return s.decoder.Decode(body)
+}
+
+// Learn reads only the labels of the write at p.
+func (s *Segment) Learn(p wal.Place, scratch *[]byte) error {
+	body, err := s.file.Body(p, scratch)
+	if err != nil {
+		return err
+	}
+	return s.decoder.Learn(body)
+}
+
+// Stale reports that the segment's series take memory that is needed; see rows.Decoder.Stale.
+func (s *Segment) Stale() bool { return s.decoder.Stale() }
+
+// Close closes the file. Reads fail from then on.
+func (s *Segment) Close() error { return s.file.Close() }
+
+// Writer appends to a new segment. It is not safe for concurrent use.
+type Writer struct {
+	*Segment
+	log          *wal.Writer
+	encoder      rows.Encoder
+	rows, series int64
+	// remembered counts the decoder's series, which may include those of earlier segments.
+	remembered int64
+	head, body []byte
+}
+
+// Create durably makes an empty segment.
+func Create(dir disk.Dir, number, salt uint64, table *rows.Table) (*Writer, error) {
+	log, err := wal.Create(dir, Name(number), Magic, salt)
+	if err != nil {
+		return nil, err
+	}
+	return &Writer{Segment: newSegment(number, log.Reader, table), log: log}, nil
+}
+
+// Follow has a segment that nobody uses yet share the previous one's series in memory, if
+// most of them were still in use. A copy for each kept segment would slow the collector.
+func (w *Writer) Follow(previous *Writer) {
+	if previous != nil && !previous.Stale() && 4*previous.series >= 3*previous.remembered {
+		w.decoder, w.remembered = previous.decoder, previous.remembered
+	}
+}
+
+// Commit makes the writes durable with one fsync, numbering them from first.
+func (w *Writer) Commit(writes []rows.Write, first uint64) ([]Entry, error) {
+	entries := make([]Entry, len(writes))
+	var tooLarge error
+	for i, write := range writes {
+		var defined rows.Defined
+		w.body, defined = w.encoder.Append(w.body[:0], write.Batch)
+		e := &entries[i]
+		*e = Entry{
+			ID: write.ID, Keys: write.Keys, Day: write.Day,
+			Commit: first + uint64(i), Rows: uint32(write.Batch.Len()), Defines: !defined.IsEmpty(),
+		}
+		e.MinTime, e.MaxTime = write.Batch.Bounds()
+		w.head = e.append(w.head[:0])
+		if e.Place, tooLarge = w.log.Add(w.head, w.body); tooLarge != nil {
+			break
+		}
+		if e.Defines {
+			w.encoder.Confirm(defined)
+			w.series += int64(defined.Len())
+			w.remembered += int64(w.decoder.Remember(write.Batch.Series))
+		}
+		w.rows += int64(e.Rows)
+	}
+	if err := errors.Join(tooLarge, w.log.Commit()); err != nil {
+		w.encoder.Reset() // the labels just confirmed may not be in the file
+		return nil, fmt.Errorf("log segment %s: %w", Name(w.Number), err)
+	}
+	w.locate(entries)
+	return entries, nil
+}
+
+// Reserve makes the next commits faster; see wal.Writer.Reserve.
+func (w *Writer) Reserve() { w.log.Reserve() }
+
+// Counts returns how many rows, and of how many series, have been appended.
+func (w *Writer) Counts() (rows, series int64) { return w.rows, w.series }
+
+// Length returns the bytes that are durable.
+func (w *Writer) Length() int64 { return w.log.Durable() }
+
+// Broken reports whether an fsync failed, after which the segment takes no more writes.
+func (w *Writer) Broken() bool { return w.log.Broken() }

@@ -1,0 +1,205 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+)
+
+// PartStatus describes a listed part to an operator.
+type PartStatus struct {
+	part.Info
+	// File is the name in the bucket, and Kind that of the claim that made it.
+	File string
+	Kind lineage.Kind
+	// Quarantined means that the file is damaged, and Cause says how.
+	Quarantined bool
+	Cause       string
+}
+
+// Parts returns every listed part, by day and then by age.
+func (s *Store) Parts() []PartStatus {
+	var parts []*Part
+	s.locked(func() {
+		for _, d := range s.days {
+			parts = append(parts, d.parts...)
+		}
+	})
+	all := make([]PartStatus, len(parts))
+	for i, p := range parts {
+		all[i] = PartStatus{Info: p.Info, File: p.file.name(), Kind: p.Kind, Quarantined: p.Quarantined}
+		if p.Quarantined {
+			all[i].Cause = p.damage.Cause
+		}
+	}
+	return all
+}
+
+// LostPart is the share of a part that was lost here and has not been got back.
+type LostPart struct {
+	ID     lineage.PartID
+	Extent extent.Extent
+	Cause  string
+}
+
+// Lost names the parts behind a day's wants in keys.
+func (s *Store) Lost(keys extent.Range, day extent.Day) (parts []LostPart) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d := s.dayIfAny(day).settle(keys)
+	for _, l := range d.lost {
+		if e := l.Extent.Clip(keys).Intersect(d.known.Extent).Subtract(d.held); !e.IsEmpty() {
+			parts = append(parts, LostPart{l.ID, e, l.Cause})
+		}
+	}
+	return parts
+}
+
+// Tenants returns, sorted, the tenants that have or had rows here and whose range overlaps keys.
+func (s *Store) Tenants(keys extent.Range) []string {
+	var tenants []string
+	var heads []*dayHead
+	s.locked(func() {
+		heads = s.allHeads()
+		for _, d := range s.days {
+			tenants = append(tenants, d.tenants...)
+		}
+	})
+	for _, h := range heads {
+		for _, series := range h.SeriesIn(keys) {
+			if len(tenants) == 0 || tenants[len(tenants)-1] != series.Tenant {
+				tenants = append(tenants, series.Tenant)
+			}
+		}
+	}
+	slices.Sort(tenants)
+	return slices.DeleteFunc(slices.Compact(tenants), func(t string) bool { return !rows.TenantRange(t).Overlaps(keys) })
+}
+
+// Size estimates the bytes of parts in keys, taking a part's bytes to be spread evenly over its own.
+func (s *Store) Size(keys extent.Range) (bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range s.days {
+		bytes += d.totalIn(keys).bytes
+	}
+	return bytes
+}
+
+// total sums up the parts in a key range.
+type total struct {
+	bytes       int64
+	quarantined int
+}
+
+// maxTotals bounds the ranges whose totals a day remembers. Callers ask for their shards.
+const maxTotals = 256
+
+// totalIn remembers its answers, since heartbeats ask again and again about days that never change.
+func (d *day) totalIn(keys extent.Range) total {
+	t, ok := d.totals[keys]
+	if ok {
+		return t
+	}
+	for _, p := range d.parts {
+		if both, ok := p.Keys.Intersect(keys); ok {
+			if t.bytes += int64(float64(p.Size) * (both.Fraction() / p.Keys.Fraction())); p.Quarantined {
+				t.quarantined++
+			}
+		}
+	}
+	if d.totals == nil || len(d.totals) >= maxTotals {
+		d.totals = map[extent.Range]total{}
+	}
+	d.totals[keys] = t
+	return t
+}
+
+// Stats is a store's size and health.
+type Stats struct {
+	// Parts includes those that are Quarantined.
+	Parts, Claims, Quarantined int
+	// Bytes is the size of the parts, LogBytes that of the log, and HeadBytes the memory of unflushed rows.
+	Bytes, LogBytes, HeadBytes int64
+	// FreeBytes and TotalBytes are those of the file system of Config.Dir.
+	FreeBytes, TotalBytes int64
+	// DiskError is a recent failure to write that no success has followed.
+	DiskError string
+	// LastScrub is zero if no scrub has finished.
+	LastScrub time.Time
+}
+
+// Stats returns the store's size and health.
+func (s *Store) Stats() Stats {
+	var stats Stats
+	stats.FreeBytes, stats.TotalBytes, _ = s.cfg.Dir.Space() // zero if unknown
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range s.days {
+		if len(d.catalog.encoded) > 1 { // a start leaves the claims since the checkpoint unfolded
+			s.foldIfLong(d)
+		}
+		stats.Parts, stats.Claims = stats.Parts+len(d.parts), stats.Claims+d.catalog.len()
+		t := d.totalIn(extent.All)
+		stats.Bytes, stats.Quarantined = stats.Bytes+t.bytes, stats.Quarantined+t.quarantined
+	}
+	for _, seg := range s.segments {
+		stats.LogBytes += seg.length
+	}
+	if stats.HeadBytes = s.headBytes; s.scrubbed != 0 {
+		stats.LastScrub = time.UnixMilli(s.scrubbed)
+	}
+	if err := s.diskError(); err != nil {
+		stats.DiskError = err.Error()
+	}
+	return stats
+}
+
+// troubleTime is how long a failure to write is reported if nothing is written after it.
+const troubleTime = 30 * time.Second
+
+// The things that a store writes, each with its own last failure.
+const (
+	logTrouble = iota
+	indexTrouble
+	bucketTrouble
+	troubleSources
+)
+
+type trouble struct {
+	err error
+	at  time.Duration
+}
+
+// noteDisk records the outcome of a write.
+func (s *Store) noteDisk(source int, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil {
+		s.troubles[source].err = nil
+		return
+	}
+	if s.diskError() == nil {
+		s.cfg.Log.Error("cannot write to the disk", "err", err)
+	}
+	s.troubles[source] = trouble{err, s.rt.Uptime()}
+	s.wakeFlusher.Notify() // it may be able to free space
+}
+
+func (s *Store) diskError() error {
+	var errs []error
+	for _, t := range s.troubles {
+		if t.err != nil && s.rt.Uptime() < t.at+troubleTime {
+			errs = append(errs, t.err)
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (s *Store) diskIsFull() bool { return errors.Is(s.diskError(), syscall.ENOSPC) }

@@ -1,0 +1,164 @@
+// Package store is one node's index and rows. It knows nothing of shards: its
+// state is kept for each UTC day over the whole key space.
+//
+// A write is committed to the log (append.go) and waits in a head until a flush
+// writes it into parts (flush.go). Every other change is an edit of the index
+// (edit.go). Both become durable first, then are mirrored, and only then show
+// in memory. So at all times, for each day:
+//
+//	held = extents of listed parts ∪ heads ∪ writes awaiting replay
+//	held ⊆ known ⊆ what a start would find on the disk
+//
+// A crash can leave a file in the bucket that the index does not list, never
+// the reverse. Such a file is adopted, or deleted if listed parts cover it.
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/seal"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+var (
+	// ErrBusy means that unflushed rows have reached Config.MaxHeadBytes.
+	ErrBusy = errors.New("too many rows are waiting to be flushed")
+	// ErrClosed means that the store has been closed, or has not begun.
+	ErrClosed = errors.New("store is not running")
+	// ErrConflict means that an input of Rewrite was damaged or dropped meanwhile.
+	ErrConflict = errors.New("an input part is no longer live")
+	// ErrGone means that an offered part has since been deleted.
+	ErrGone = errors.New("part is no longer here")
+)
+
+// Store is safe for concurrent use.
+type Store struct {
+	cfg     Config
+	rt      sched.Runtime
+	cache   *part.Cache
+	metrics *metrics
+	boot    Boot
+	found   *found // what Open leaves for Begin
+
+	// These locks are held while blocking, and are taken in this order.
+	scrubbing *sched.Semaphore // one scrub at a time
+	flushing  *sched.Semaphore // one flush at a time
+	logging   *sched.Semaphore // guards writer, and changes to the list of segments
+	shrinking *sched.Semaphore // held from planning to applying any edit that takes something away
+	editing   *sched.Semaphore // guards index and unsaved
+	mirroring *sched.Semaphore // guards mirror; held until what was mirrored shows in memory
+
+	writer      *segment.Writer // nil until a write needs a segment
+	writerShare float64         // of the limit on rows, at which this segment ends
+	index       *index.File
+	unsaved     []*index.Edit // applied, though their commit failed
+	mirror      *seal.Mirror
+
+	tasks *sched.Group
+	stop  context.CancelFunc
+	// Each of these wakes one background task.
+	wakeCommitter, wakeIndexer, wakeFlusher, wakeJanitor, wakeRechecker sched.Signal
+	// grew is notified when held grows, and drained when heads shrink or replay ends.
+	grew, drained sched.Broadcast
+
+	mu    sync.Mutex // guards all that follows
+	state state
+	days  []*day // sorted
+	// The fields of the index other than days.
+	disk      uint64
+	meta      []byte
+	horizon   extent.Day
+	scrubbed  int64
+	listed    index.Log
+	editCount uint64
+
+	edits    []*pendingEdit // waiting for editing
+	queue    []*Commit      // waiting for the committer
+	segments []*logSegment  // oldest first
+	// lastCommit numbers the last write committed, and lastNumber the last one tried.
+	lastCommit, lastNumber uint64
+	// The estimated memory of queued writes, of heads, and of the share of heads not yet indexed.
+	queuedBytes, headBytes, unindexedBytes int64
+	replaying                              bool
+
+	files    map[fileKey]*file // every file of the bucket in use, by its own id
+	aliases  map[fileKey]*file // by the ids that claims gave them later
+	opened   []*file           // those with a cached reader
+	garbage  []*file           // those to delete
+	suspects []*file           // those to check, after an I/O error
+	uses     uint64            // counts pins, to find the reader used least recently
+
+	troubles [troubleSources]trouble
+	// These count calls of Flush and Scrub, and those that need replay. While there are any, that work runs at full speed.
+	flushesWaiting, scrubsWaiting, replayWaiting int
+}
+
+type state uint8
+
+const (
+	opened state = iota
+	running
+	closing // background work is ending; the index still takes edits
+	closed
+)
+
+// isRunning reports whether Begin has returned and Close has not been called.
+// Every exported method that can change the disk asks first: until Begin, the
+// disk is evidence that control has not yet recorded (rule 9).
+func (s *Store) isRunning() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state == running
+}
+
+// locked runs f, which must not block, under s.mu.
+func (s *Store) locked(f func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f()
+}
+
+// hold takes a lock that is only ever held briefly, and returns its release.
+// Not heeding a context keeps a commit's outcome definite.
+func hold(lock *sched.Semaphore) (release func()) {
+	_ = lock.Acquire(context.Background())
+	return lock.Release
+}
+
+// daysIn returns the days from from to to, as a slice of s.days.
+func (s *Store) daysIn(from, to extent.Day) []*day {
+	first, _ := s.findDay(from)
+	end, found := s.findDay(to)
+	if found {
+		end++
+	}
+	return s.days[first:max(first, end)]
+}
+
+func (s *Store) findDay(n extent.Day) (int, bool) {
+	return slices.BinarySearchFunc(s.days, n, func(d *day, n extent.Day) int { return int(d.number) - int(n) })
+}
+
+// dayIfAny returns a day's state, or an empty one that is not part of the store.
+func (s *Store) dayIfAny(n extent.Day) *day {
+	if i, ok := s.findDay(n); ok {
+		return s.days[i]
+	}
+	return &day{number: n}
+}
+
+// day returns a day's state, adding it if need be.
+func (s *Store) day(n extent.Day) *day {
+	i, ok := s.findDay(n)
+	if !ok {
+		s.days = slices.Insert(s.days, i, &day{number: n})
+	}
+	return s.days[i]
+}

@@ -1,0 +1,244 @@
+package wal
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// stripeBytes is the share of a file that one task scans.
+	stripeBytes = 8 << 20
+	// windowBytes is how much a task reads at once: little enough to stay in the CPU's cache.
+	windowBytes = 256 << 10
+	// sectorBytes is the unit in which unreadable bytes are given up.
+	sectorBytes = 4096
+	// headerPause comes between attempts to read a file's header.
+	headerPause = 100 * time.Millisecond
+)
+
+// Record is a record whose head is intact.
+type Record struct {
+	Place
+	Head []byte
+	// BodyLost means that the body is damaged.
+	BodyLost bool
+
+	durable int64
+}
+
+// Contents is what a scan found in a file.
+type Contents struct {
+	*Reader
+	// Records are in file order. Bare marks and the torn tail are left out.
+	Records []Record
+	// Damage lists the bytes that were once durable and are now bad or gone.
+	Damage []Place
+	// End is where the torn tail begins, or the file's size if it has none.
+	End int64
+	// Size is the size of the file, and Base the size that Create gave it.
+	Size, Base int64
+
+	unsure []byte // the bytes before End that no mark says are durable
+}
+
+// Scanner reads whole files.
+type Scanner struct {
+	Magic   Magic
+	Runtime sched.Runtime
+	// Workers is how many stripes of a file are scanned at once.
+	Workers int
+}
+
+// Open scans the named file, which stays open until Contents.Close. length is as for Scan.
+func (s Scanner) Open(dir disk.Dir, name string, length int64) (*Contents, error) {
+	file, err := dir.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	c, err := s.Scan(file, length)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return c, nil
+}
+
+// Verify reports whether the named file exists and has length intact bytes.
+func (s Scanner) Verify(dir disk.Dir, name string, length int64) (bool, error) {
+	c, err := s.Open(dir, name, length)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return len(c.Damage) == 0, c.Close()
+}
+
+// Scan verifies every record of file. If length is positive, exactly that many
+// bytes are known to have been durable, and any others are ignored. Bad bytes
+// are never an error.
+func (s Scanner) Scan(file disk.File, length int64) (*Contents, error) {
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	c := &Contents{Reader: &Reader{file: file}, Size: size}
+	header, err := c.readHeader(s.Magic, s.Runtime)
+	if errors.Is(err, ErrCorrupt) {
+		c.Damage, c.End = []Place{{0, max(size, HeaderBytes)}}, size
+		return c, nil
+	} else if err != nil {
+		return nil, err
+	}
+	c.salt, c.Base = header.salt, header.base
+	if length > 0 {
+		size = min(size, length)
+	}
+	stripes := make([]stripe, (size+stripeBytes-1)/stripeBytes)
+	_ = sched.Each(s.Runtime, len(stripes), max(s.Workers, 1), func(i int) error {
+		stripes[i] = stripe{Reader: c.Reader, size: size}
+		stripes[i].scan(max(int64(i)*stripeBytes, HeaderBytes), int64(i+1)*stripeBytes)
+		return nil
+	})
+	var found []Record
+	durable := max(header.base, length)
+	for _, st := range stripes {
+		found = append(found, st.found...)
+		durable = max(durable, st.unreadableEnd)
+	}
+	for _, r := range found {
+		durable = max(durable, r.durable)
+	}
+	c.classify(found, durable)
+	if c.End > durable {
+		c.unsure = make([]byte, c.End-durable)
+		err = readAt(file, c.unsure, durable)
+	}
+	return c, err
+}
+
+// readHeader returns whichever copy of the header is intact.
+func (c *Contents) readHeader(magic Magic, rt sched.Runtime) (fileHeader, error) {
+	buf := make([]byte, HeaderBytes)
+	// Giving up the header gives up the whole file, so a failing disk gets some time.
+	for attempt := 1; readAt(c.file, buf, 0) != nil; attempt++ {
+		if attempt == readAttempts {
+			return fileHeader{}, ErrCorrupt
+		}
+		sched.Sleep(context.Background(), rt, headerPause)
+	}
+	first, second := buf[:fileHeaderBytes], buf[fileHeaderBytes:]
+	if !bytes.Equal(first, second) {
+		c.Damage = []Place{{0, HeaderBytes}}
+	}
+	header, err := parseFileHeader(first, magic)
+	if errors.Is(err, ErrCorrupt) {
+		return parseFileHeader(second, magic)
+	}
+	return header, err
+}
+
+// classify sorts the bytes between and inside the records found into damage,
+// below durable, and the torn tail.
+func (c *Contents) classify(found []Record, durable int64) {
+	c.Records, c.End = found[:0], HeaderBytes
+	for _, r := range found {
+		if r.Offset < c.End {
+			continue
+		}
+		if (r.Offset > c.End && r.Offset > durable) || (r.BodyLost && r.Offset >= durable) {
+			break
+		}
+		if r.Offset > c.End {
+			c.Damage = append(c.Damage, Place{c.End, r.Offset - c.End})
+		}
+		if r.BodyLost {
+			c.Damage = append(c.Damage, r.Place)
+		}
+		if len(r.Head) > 0 {
+			c.Records = append(c.Records, r)
+		}
+		c.End = r.End()
+	}
+	if c.End < durable {
+		c.Damage = append(c.Damage, Place{c.End, durable - c.End})
+		c.End = max(c.End, min(durable, c.Size))
+	}
+}
+
+// stripe finds the records that start in one range of a file.
+type stripe struct {
+	*Reader
+	size          int64
+	window        []byte // the file's bytes from start on
+	start         int64
+	found         []Record
+	unreadableEnd int64 // unreadable bytes may have been durable, so they count as damage
+}
+
+func (s *stripe) scan(offset, end int64) {
+	for offset < end && offset+recordHeaderBytes <= s.size {
+		if r, ok := s.recordAt(offset); ok {
+			s.found = append(s.found, r)
+			offset = r.End()
+			continue
+		}
+		rest := s.view(offset+1, recordHeaderBytes-1)
+		if i := bytes.Index(rest, marker); i >= 0 {
+			offset += 1 + int64(i)
+		} else {
+			offset += int64(len(rest) - len(marker) + 1)
+		}
+	}
+	s.window = nil
+}
+
+func (s *stripe) recordAt(offset int64) (Record, bool) {
+	h := recordHeader(s.view(offset, recordHeaderBytes))
+	if !h.plausible(s.size - offset) {
+		return Record{}, false
+	}
+	r := Record{Place: Place{offset, h.size()}, durable: h.durable()}
+	headEnd := h.headEnd()
+	if r.durable > offset || r.durable < 0 {
+		return Record{}, false
+	}
+	record := s.view(offset, r.Size)
+	if !headIntact(record, s.salt, offset) {
+		return Record{}, false
+	}
+	r.Head, r.BodyLost = bytes.Clone(record[recordHeaderBytes:headEnd]), !bodyIntact(record)
+	return r, true
+}
+
+// view returns at least n bytes from offset on, which must lie within the file.
+// Offsets never decrease, and bytes once in the window are not read again.
+func (s *stripe) view(offset, n int64) []byte {
+	if offset+n > s.start+int64(len(s.window)) {
+		kept := copy(s.window, s.window[min(offset-s.start, int64(len(s.window))):])
+		want := int(min(max(n, windowBytes), s.size-offset))
+		s.window, s.start = slices.Grow(s.window[:kept], want-kept)[:want], offset
+		s.fill(s.window[kept:], offset+int64(kept))
+	}
+	return s.window[offset-s.start:]
+}
+
+// fill reads buf, with zeros for the sectors that cannot be read.
+func (s *stripe) fill(buf []byte, offset int64) {
+	if readAt(s.file, buf, offset) == nil {
+		return
+	}
+	for sector := range slices.Chunk(buf, sectorBytes) {
+		if readAt(s.file, sector, offset) != nil {
+			clear(sector)
+			s.unreadableEnd = offset + int64(len(sector))
+		}
+		offset += int64(len(sector))
+	}
+}

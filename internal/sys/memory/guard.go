@@ -1,0 +1,120 @@
+// Package memory holds a process to one memory budget. Each part of a node has a
+// bound of its own, but those overlap and are estimates. The Guard measures.
+package memory
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// Percentages of the budget. The collector works to stay below the first, which
+	// leaves the rest for the program's text and the kernel. The others are of live memory.
+	runtimePercent = 92
+	fullPercent    = 85
+	tightPercent   = 70
+	easedPercent   = 65
+
+	leastGrowthBytes = 256 << 20
+
+	// A process that refuses work makes little garbage, so a short one collects every measureInterval.
+	measureInterval = 2 * time.Second
+	// relieveInterval is the least time between two attempts to free memory.
+	relieveInterval = 30 * time.Second
+)
+
+// ErrOverloaded refuses work while the process is over its budget.
+var ErrOverloaded = errors.New("overloaded: the node's memory is at the limit set by --memory-bytes")
+
+// Process is what a Guard can do about a shortage.
+type Process interface {
+	// Relieve frees what can be freed without causing more work later.
+	Relieve()
+	// Ration says whether work that would hold more memory for long should be refused.
+	// Turning it on again lets in what has been refused so far.
+	Ration(on bool)
+}
+
+// Guard watches the live heap. When memory is tight it has the process ration it,
+// and only when it is nearly full does it refuse all rows.
+type Guard struct {
+	budget int64
+	full   atomic.Bool
+}
+
+// NewGuard returns a guard, and tells the collector of the budget unless GOMEMLIMIT is lower.
+func NewGuard(budget int64) *Guard {
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), budget/100*runtimePercent))
+	return &Guard{budget: budget}
+}
+
+// Err returns ErrOverloaded while the process should take on no more rows.
+func (g *Guard) Err() error {
+	if g.full.Load() {
+		return ErrOverloaded
+	}
+	return nil
+}
+
+// Run measures after every collection, until ctx ends.
+func (g *Guard) Run(ctx context.Context, log *slog.Logger, p Process) {
+	go trimWhenIdle(ctx)
+	var tight bool
+	var relieved time.Time
+	for ctx.Err() == nil {
+		if !tight {
+			sched.Real.Wait(ctx, nextCollection(), sched.Forever)
+		} else if !sched.Real.Wait(ctx, nextCollection(), measureInterval) {
+			runtime.GC()
+		}
+		pace()
+		percent := liveBytes() / (g.budget / 100)
+		if now := percent >= tightPercent || tight && percent >= easedPercent; now != tight {
+			tight = now
+			p.Ration(tight)
+			log.Warn("memory", "new_series_refused", tight, "live_percent", percent)
+		}
+		if full := percent >= fullPercent; g.full.Swap(full) != full {
+			log.Warn("memory", "all_writes_refused", full, "live_percent", percent)
+		}
+		if tight && time.Since(relieved) >= relieveInterval {
+			relieved = time.Now()
+			p.Relieve()
+			p.Ration(true) // anew, or a shortage that lasts would shut out new series for good
+		}
+	}
+}
+
+// pace lets a large heap grow by half between collections, where the default is to
+// double, unless GOGC is set. A small one is cheap to leave and costly to collect often.
+func pace() {
+	percent := min(max(100*leastGrowthBytes/(liveBytes()+1), 50), 100)
+	if os.Getenv("GOGC") == "" && percent != read("/gc/gogc:percent") {
+		debug.SetGCPercent(int(percent))
+	}
+}
+
+// nextCollection returns a channel that is closed once the collector has run.
+func nextCollection() <-chan struct{} {
+	done := make(chan struct{})
+	runtime.AddCleanup(new(*byte), func(done chan struct{}) { close(done) }, done)
+	return done
+}
+
+// liveBytes returns what the last collection kept.
+func liveBytes() int64 { return read("/gc/heap/live:bytes") }
+
+func read(metric string) int64 {
+	sample := []metrics.Sample{{Name: metric}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
+}

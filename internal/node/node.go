@@ -17,6 +17,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/ingest"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 	"github.com/corvane-telemetry/stemma/internal/node/shardload"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -115,7 +116,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
 		CacheBytes: cfg.CacheBytes, CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
 		Busy:    func() bool { return n.Repairer.Busy() },
-		Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Flushed(day, h) },
+		Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Scanner.Flushed(day, h) },
 	})
 	if err != nil {
 		return nil, err
@@ -146,7 +147,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	})
 	n.Reader = query.New(query.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Metrics: cfg.Metrics,
-		Workers: cfg.Workers, PageRows: cfg.PageRows, IndexBytes: cfg.IndexBytes, ScanBytes: cfg.ScanBytes,
+		Limits: scan.Limits{Workers: cfg.Workers, PageRows: cfg.PageRows, IndexBytes: cfg.IndexBytes, ScanBytes: cfg.ScanBytes},
 	})
 	n.Admin = admin.New(admin.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,

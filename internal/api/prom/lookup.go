@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
 
 // errEnough ends a selection that has reached the request's limit.
@@ -35,7 +36,7 @@ func (c *call) stream(ctx context.Context, read streamer, req query.Request, sel
 	for i := range selectors {
 		req.Matchers = selectors[i]
 		gaps, err := read(ctx, req, func(s query.Series) error {
-			if slices.ContainsFunc(selectors[:i], func(earlier []*labels.Matcher) bool { return query.Match(earlier, s.Labels) }) {
+			if slices.ContainsFunc(selectors[:i], func(earlier []*labels.Matcher) bool { return scan.Match(earlier, s.Labels) }) {
 				return nil
 			}
 			return each(s)

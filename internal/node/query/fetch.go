@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -29,8 +30,6 @@ const (
 // ErrSeriesTooLong fails a selection in which one series does not fit a page.
 var ErrSeriesTooLong = fmt.Errorf("one series has more than the limit of %d MiB of rows in the time range: narrow it", maxPageBytes>>20)
 
-var errMalformed = errors.New("malformed query message")
-
 var readMethod = rpc.NewMethod[readRequest, readReply]("query.read", ErrSeriesTooLong, pushdown.ErrDeclined).On(rpc.Rows)
 
 var pingMethod = rpc.NewMethod[struct{}, struct{}]("query.ping")
@@ -43,10 +42,7 @@ func isFinal(err error) bool {
 // readRequest asks for the selected rows of the writes in Want, lowest keys first.
 // It carries no epoch: rows are valid wherever they are found.
 type readRequest struct {
-	Selection selection `cbor:"1,keyasint"`
-	Want      coverage  `cbor:"2,keyasint"`
-	// Optional says that another replica can be read, so this one may answer errCold.
-	Optional bool `cbor:"3,keyasint,omitempty"`
+	scan.Request
 	// Ask, if set, is answered first, and what the replica knows is then wanted too.
 	Ask *askRequest `cbor:"4,keyasint,omitempty"`
 }
@@ -54,10 +50,10 @@ type readRequest struct {
 // readReply is a page, with its series or its groups in the payload.
 type readReply struct {
 	rpc.Payload `cbor:"-"`
-	Last        extent.Key `cbor:"1,keyasint"`
-	Read        coverage   `cbor:"2,keyasint"`
-	Words       []string   `cbor:"3,keyasint,omitempty"`
-	Rolled      *rolled    `cbor:"4,keyasint,omitempty"`
+	Last        extent.Key   `cbor:"1,keyasint"`
+	Read        extent.ByDay `cbor:"2,keyasint"`
+	Words       []string     `cbor:"3,keyasint,omitempty"`
+	Rolled      *scan.Rolled `cbor:"4,keyasint,omitempty"`
 	// Answer is to the request's Ask. Declined says that no page comes with it.
 	Answer   *askReply `cbor:"5,keyasint,omitempty"`
 	Declined bool      `cbor:"6,keyasint,omitempty"`
@@ -67,13 +63,13 @@ func (r *Reader) serveRead(ctx context.Context, req *readRequest) (*readReply, e
 	if req.Ask != nil {
 		return r.serveAskAndRead(ctx, req)
 	}
-	p, err := r.scan(ctx, req)
+	p, err := r.Scanner.Scan(ctx, &req.Request)
 	if err != nil {
 		return nil, err
 	}
-	reply := &readReply{Last: p.last, Read: p.read, Words: p.words, Rolled: p.rolled}
-	if reply.Bytes = encodeSeries(p.series); p.rolled != nil {
-		reply.Bytes, reply.Recycle = encodeGroups(p.rolled.groups), true
+	reply := &readReply{Last: p.Last, Read: p.Read, Words: p.Words, Rolled: p.Rolled}
+	if reply.Bytes = scan.EncodeSeries(p.Series); p.Rolled != nil {
+		reply.Bytes, reply.Recycle = scan.EncodeGroups(p.Rolled.Groups), true
 	}
 	if len(reply.Bytes) > r.cfg.PageBytes {
 		return nil, ErrSeriesTooLong
@@ -81,28 +77,28 @@ func (r *Reader) serveRead(ctx context.Context, req *readRequest) (*readReply, e
 	return reply, nil
 }
 
-func (r *Reader) readFrom(ctx context.Context, node quorum.NodeID, req *readRequest) (*page, error) {
+func (r *Reader) readFrom(ctx context.Context, node quorum.NodeID, req *readRequest) (*scan.Page, error) {
 	if node == r.cfg.View.Self() {
-		return r.scan(ctx, req)
+		return r.Scanner.Scan(ctx, &req.Request)
 	}
 	reply, err := readMethod.Call(ctx, r.cfg.Endpoint, r.cfg.View.Addr(node), req)
 	if err != nil {
 		return nil, err
 	}
-	return reply.page(&req.Selection, req.Want.keys())
+	return reply.page(&req.Selection, req.Want.Keys())
 }
 
 // page decodes the reply to a read of keys, and frees it.
-func (reply *readReply) page(sel *selection, keys extent.Ranges) (p *page, err error) {
+func (reply *readReply) page(sel *scan.Selection, keys extent.Ranges) (p *scan.Page, err error) {
 	defer rpc.FreeBuffer(reply.Bytes)
-	p = &page{last: reply.Last, read: reply.Read, words: reply.Words, rolled: reply.Rolled}
+	p = &scan.Page{Last: reply.Last, Read: reply.Read, Words: reply.Words, Rolled: reply.Rolled}
 	switch plan := sel.Plan; {
-	case (plan == nil) != (p.rolled == nil), p.last.Less(keys[0].First):
-		err = errMalformed
+	case (plan == nil) != (p.Rolled == nil), p.Last.Less(keys[0].First):
+		err = scan.ErrMalformed
 	case plan == nil:
-		p.series, err = decodeSeries(reply.Bytes, sel.Tenant)
+		p.Series, err = scan.DecodeSeries(reply.Bytes, sel.Tenant)
 	default:
-		p.rolled.groups, err = decodeGroups(reply.Bytes, plan)
+		p.Rolled.Groups, err = scan.DecodeGroups(reply.Bytes, plan)
 	}
 	return p, err
 }
@@ -125,7 +121,7 @@ type fetch struct {
 
 type outcome struct {
 	node quorum.NodeID
-	page *page
+	page *scan.Page
 	err  error
 }
 
@@ -144,10 +140,10 @@ func (r *Reader) beginFetch(ctx context.Context, first quorum.NodeID, req *readR
 }
 
 func (f *fetch) ask(node quorum.NodeID, req *readRequest) {
-	f.start(node, func() (*page, error) { return f.readFrom(f.ctx, node, req) })
+	f.start(node, func() (*scan.Page, error) { return f.readFrom(f.ctx, node, req) })
 }
 
-func (f *fetch) start(node quorum.NodeID, read func() (*page, error)) {
+func (f *fetch) start(node quorum.NodeID, read func() (*scan.Page, error)) {
 	f.asked, f.hedgeAt = f.asked+1, f.rt.Uptime()+hedgeAfter
 	f.rt.Go(func() {
 		p, err := read()
@@ -161,9 +157,9 @@ func (f *fetch) start(node quorum.NodeID, read func() (*page, error)) {
 // finish returns the page. It asks the next of the sources, which begin with the one
 // already asked, for want when one fails or stalls. It also returns those that there
 // is no point in asking again.
-func (f *fetch) finish(sources []quorum.NodeID, want coverage) (p *page, spent []quorum.NodeID, err error) {
+func (f *fetch) finish(sources []quorum.NodeID, want extent.ByDay) (p *scan.Page, spent []quorum.NodeID, err error) {
 	defer f.cancel()
-	binding := &readRequest{Selection: f.req.Selection, Want: want} // only the first may decline
+	binding := &readRequest{Request: scan.Request{Selection: f.req.Selection, Want: want}} // only the first may decline
 	for len(spent) < len(sources) {
 		quiet := !f.rt.Wait(f.ctx, f.ended, max(pingEvery, f.overdue()))
 		f.mu.Lock()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -54,8 +55,8 @@ type askReply struct {
 	// Vouched says that the node was a proven member at the request's epoch while it read Known.
 	Vouched bool `cbor:"1,keyasint,omitempty"`
 	// Known has only the writes that may have rows in the time range.
-	Known coverage `cbor:"2,keyasint,omitempty"`
-	Held  coverage `cbor:"3,keyasint,omitempty"`
+	Known extent.ByDay `cbor:"2,keyasint,omitempty"`
+	Held  extent.ByDay `cbor:"3,keyasint,omitempty"`
 	// Times has an entry for each day of Known, if they were asked for.
 	Times []extent.Times `cbor:"4,keyasint,omitempty"`
 	// Replaying says that the node has just started, and a read would wait for its log.
@@ -63,14 +64,14 @@ type askReply struct {
 }
 
 // isCurrent reports whether the node holds all of want, but for writes in flight.
-func (a *askReply) isCurrent(want coverage) bool {
-	lacks := want.subtract(a.Held)
-	return !a.Replaying && !a.Known.overlaps(lacks) && lacks.writes() <= maxInFlight
+func (a *askReply) isCurrent(want extent.ByDay) bool {
+	lacks := want.Subtract(a.Held)
+	return !a.Replaying && !a.Known.Overlaps(lacks) && lacks.Writes() <= scan.MaxInFlight
 }
 
 func (r *Reader) serveAsk(_ context.Context, req *askRequest) (*askReply, error) {
 	if len(req.Keys) == 0 {
-		return nil, errMalformed
+		return nil, scan.ErrMalformed
 	}
 	rec := req.Record
 	if rec == nil {
@@ -97,8 +98,8 @@ func (r *Reader) describe(req *askRequest) *askReply {
 	reply := &askReply{Replaying: !r.cfg.Store.Replayed(keys, from, to)}
 	for _, cell := range r.cfg.Store.Cells(keys, from, to) {
 		known := cell.Known.During(req.MinTime, req.MaxTime).ClipTo(req.Keys)
-		reply.Known = reply.Known.with(cell.Day, known)
-		reply.Held = reply.Held.with(cell.Day, cell.Held.ClipTo(req.Keys))
+		reply.Known = reply.Known.With(cell.Day, known)
+		reply.Held = reply.Held.With(cell.Day, cell.Held.ClipTo(req.Keys))
 		if req.Times && !known.IsEmpty() {
 			reply.Times = append(reply.Times, cell.Known.Times)
 		}
@@ -110,7 +111,7 @@ func (r *Reader) describe(req *askRequest) *askReply {
 type answer struct {
 	node  quorum.NodeID
 	reply *askReply // nil until the node has replied
-	held  coverage
+	held  extent.ByDay
 	err   error // of the latest call that ended, unless that timed out
 	busy  bool  // a call is under way
 }
@@ -123,8 +124,8 @@ func (a answer) silent() bool { return a.busy || (a.reply == nil && a.err == nil
 type answers []answer
 
 // required returns what may have been saved, if two proven members have said.
-func (as answers) required() (coverage, bool) {
-	var known []coverage
+func (as answers) required() (extent.ByDay, bool) {
+	var known []extent.ByDay
 	for _, a := range as {
 		if a.vouched() {
 			known = append(known, a.reply.Known)
@@ -133,7 +134,7 @@ func (as answers) required() (coverage, bool) {
 	if len(known) < 2 {
 		return nil, false
 	}
-	return combine(known, quorum.Required), true
+	return extent.Combine(known, quorum.Required), true
 }
 
 func (as answers) quorate() bool {
@@ -142,32 +143,32 @@ func (as answers) quorate() bool {
 }
 
 // held returns what any node holds.
-func (as answers) held() coverage {
-	held := make([]coverage, len(as))
+func (as answers) held() extent.ByDay {
+	held := make([]extent.ByDay, len(as))
 	for i, a := range as {
 		held[i] = a.held
 	}
-	return union(held...)
+	return extent.UnionByDay(held...)
 }
 
 // sources returns the nodes that hold some of want, best first: those that lack
 // the fewest writes, which passes over a replica that is catching up, and of those, self.
 // Self may lack a few that are in flight: they come sooner than a replica that is seldom read warms up.
-func (as answers) sources(want coverage, self quorum.NodeID) []quorum.NodeID {
+func (as answers) sources(want extent.ByDay, self quorum.NodeID) []quorum.NodeID {
 	var nodes []quorum.NodeID
 	cost := map[quorum.NodeID]int64{}
 	for _, a := range as {
-		if !want.overlaps(a.held) {
+		if !want.Overlaps(a.held) {
 			continue
 		}
 		nodes = append(nodes, a.node)
-		if cost[a.node] = 2 * want.subtract(a.held).writes(); a.node != self {
+		if cost[a.node] = 2 * want.Subtract(a.held).Writes(); a.node != self {
 			cost[a.node]++
-		} else if cost[self] <= 2*fewInFlight && a.reply.isCurrent(want) {
+		} else if cost[self] <= 2*scan.FewInFlight && a.reply.isCurrent(want) {
 			cost[self] = 0
 		}
 		if a.reply.Replaying {
-			cost[a.node] += 2 * maxInFlight
+			cost[a.node] += 2 * scan.MaxInFlight
 		}
 	}
 	slices.SortStableFunc(nodes, func(a, b quorum.NodeID) int { return cmp.Compare(cost[a], cost[b]) })
@@ -175,7 +176,7 @@ func (as answers) sources(want coverage, self quorum.NodeID) []quorum.NodeID {
 }
 
 // isCurrent reports whether a node holds all of want, but for writes in flight.
-func (as answers) isCurrent(node quorum.NodeID, want coverage) bool {
+func (as answers) isCurrent(node quorum.NodeID, want extent.ByDay) bool {
 	return slices.ContainsFunc(as, func(a answer) bool { return a.node == node && a.reply != nil && a.reply.isCurrent(want) })
 }
 
@@ -205,7 +206,7 @@ func (as answers) bounds(day extent.Day, writes extent.Extent) (minT, maxT int64
 		if a.reply == nil || len(a.reply.Times) != len(a.reply.Known) {
 			continue
 		}
-		if i := slices.IndexFunc(a.reply.Known, func(d dayExtent) bool { return d.Day == day }); i >= 0 {
+		if i := slices.IndexFunc(a.reply.Known, func(d extent.DayExtent) bool { return d.Day == day }); i >= 0 {
 			known = known.Union(extent.Known{Extent: a.reply.Known[i].Extent, Times: a.reply.Times[i]})
 		}
 	}

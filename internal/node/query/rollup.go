@@ -7,10 +7,8 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
-
-// rolledRows is how many rows a page may roll up for each row that it could hold.
-const rolledRows = 16
 
 // Rollup evaluates a valid plan over the series that a request selects; the plan
 // sets the times. A replica that alone covers some keys evaluates them itself.
@@ -24,17 +22,17 @@ func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (
 	var chargedCells, chargedBytes atomic.Int64
 	chargeGrowth := func() error {
 		cells, bytes := table.Size()
-		return cmp.Or(req.charge(Cost{Points: cells - chargedCells.Swap(cells), Bytes: bytes - chargedBytes.Swap(bytes)}), ctx.Err())
+		return cmp.Or(req.charge(scan.Cost{Points: cells - chargedCells.Swap(cells), Bytes: bytes - chargedBytes.Swap(bytes)}), ctx.Err())
 	}
-	gaps, err := r.run(ctx, req, sel, shardWidth, func(p *page) error {
-		if p.rolled != nil {
-			for _, g := range p.rolled.groups {
+	gaps, err := r.run(ctx, req, sel, shardWidth, func(p *scan.Page) error {
+		if p.Rolled != nil {
+			for _, g := range p.Rolled.Groups {
 				table.Merge(g)
 			}
 		}
 		evaluator := table.NewEvaluator()
-		for i := range p.series {
-			if err := cmp.Or(evaluator.Add(p.series[i].Labels, &p.series[i].Samples), chargeGrowth()); err != nil {
+		for i := range p.Series {
+			if err := cmp.Or(evaluator.Add(p.Series[i].Labels, &p.Series[i].Samples), chargeGrowth()); err != nil {
 				return err
 			}
 		}
@@ -44,25 +42,16 @@ func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (
 	return table.Groups(), gaps, err
 }
 
-// rolled is a page's series after a plan was applied to them. Unlike rows it
-// cannot be merged as a set, so it is used only if its page covers all that is wanted.
-type rolled struct {
-	groups []*pushdown.Group
-	// Samples and Series count what went into it.
-	Samples int64 `cbor:"1,keyasint"`
-	Series  int64 `cbor:"2,keyasint"`
-}
-
 // nextRolledPage has one replica roll up the lowest keys of want. It returns no
 // page unless a replica read all of want on those keys.
-func (s *shardRead) nextRolledPage(ctx context.Context) (*page, error) {
+func (s *shardRead) nextRolledPage(ctx context.Context) (*scan.Page, error) {
 	var tried []quorum.NodeID
 	for {
 		sources := s.untried(s.want, tried)
 		if len(sources) == 0 {
 			return nil, nil
 		}
-		p, spent, err := s.fetch(ctx, sources, &readRequest{Selection: *s.sel, Want: s.want})
+		p, spent, err := s.fetch(ctx, sources, &readRequest{Request: scan.Request{Selection: *s.sel, Want: s.want}})
 		switch tried = append(tried, spent...); {
 		case isFinal(err):
 			return nil, err

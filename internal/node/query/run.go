@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -13,20 +14,20 @@ import (
 type run struct {
 	*Reader
 	req   Request
-	sel   *selection
+	sel   *scan.Selection
 	width int
 	// deliver gets pages with disjoint keys, each checked for coverage. If width
 	// is 1 they come in order, and otherwise from several tasks at once.
-	deliver func(*page) error
+	deliver func(*scan.Page) error
 
 	mu   sync.Mutex
 	gaps Gaps
 	err  error // the first failure, which stops the other shards
 }
 
-func (r *Reader) run(ctx context.Context, req Request, sel *selection, width int, deliver func(*page) error) (Gaps, error) {
+func (r *Reader) run(ctx context.Context, req Request, sel *scan.Selection, width int, deliver func(*scan.Page) error) (Gaps, error) {
 	sel.MinTime = max(sel.MinTime, r.cfg.Endpoint.Horizon().Start())
-	keys := sel.keys()
+	keys := sel.Keys()
 	if sel.MinTime > sel.MaxTime || len(keys) == 0 {
 		return Gaps{}, nil
 	}
@@ -99,11 +100,11 @@ func (q *run) report(gaps ...Gap) error {
 }
 
 // accept charges for a page, and delivers it.
-func (q *run) accept(p *page) error {
+func (q *run) accept(p *scan.Page) error {
 	if err := q.failure(); err != nil {
 		return err
 	}
-	if err := q.req.charge(p.cost()); err != nil {
+	if err := q.req.charge(p.Cost()); err != nil {
 		return err
 	}
 	return q.deliver(p)

@@ -17,6 +17,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
 
 func drawBatch(t *rapid.T) *rows.Batch {
@@ -57,7 +58,7 @@ func (s *story) checkRequest(through *querytest.Node, req query.Request, saved [
 	lines, series, names, pods := map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, batch := range saved {
 		for i, one := range batch.Series {
-			if one.Tenant == tenant && query.Match(req.Matchers, one.Labels) && req.MinTime <= batch.Times[i] && batch.Times[i] <= req.MaxTime {
+			if one.Tenant == tenant && scan.Match(req.Matchers, one.Labels) && req.MinTime <= batch.Times[i] && batch.Times[i] <= req.MaxTime {
 				lines[spell(one, &batch.Samples, i)], series[one.String()], pods[rows.LabelValue(one.Labels, "pod")] = true, true, true
 				for name := range rows.AllLabels(one.Labels) {
 					names[name] = true

@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -28,7 +29,7 @@ type shardRead struct {
 	rec *quorum.Record
 	// keys have not been delivered yet. want is what must be covered on them.
 	keys extent.Ranges
-	want coverage
+	want extent.ByDay
 	poll *poll
 	// ahead is the reading of the first page, begun before want was known.
 	ahead *fetch
@@ -40,10 +41,10 @@ type shardRead struct {
 func (s *shardRead) read(ctx context.Context, thrifty bool) error {
 	err := s.vouch(ctx, thrifty)
 	for err == nil && len(s.want) > 0 {
-		var p *page
+		var p *scan.Page
 		if p, err = s.nextPage(ctx); err == nil {
-			s.keys = s.keys.Subtract(extent.Ranges{upTo(p.last)})
-			s.want = s.want.without(upTo(p.last))
+			s.keys = s.keys.Subtract(extent.Ranges{extent.UpTo(p.Last)})
+			s.want = s.want.Without(extent.UpTo(p.Last))
 			err = s.accept(p)
 		}
 	}
@@ -94,7 +95,7 @@ func (s *shardRead) vouch(ctx context.Context, thrifty bool) error {
 	s.want = want
 	if len(s.rec.Losses) > 0 {
 		// Rows that were given up for lost are still read if they have turned up.
-		s.want = union(s.unaccepted(want), want.intersect(heard.held()))
+		s.want = extent.UnionByDay(s.unaccepted(want), want.Intersect(heard.held()))
 	}
 	return s.report(gaps...)
 }
@@ -106,12 +107,12 @@ func (s *shardRead) readAhead(ctx context.Context) {
 	i := slices.Index(s.rec.Voters(), self)
 	s.poll.call(ctx, i, self)
 	if own := s.poll.answers()[i].reply; own != nil && len(own.Known) > 0 && own.isCurrent(own.Known) {
-		s.ahead = s.beginFetch(ctx, self, &readRequest{Selection: *s.sel, Want: own.Known, Optional: true})
+		s.ahead = s.beginFetch(ctx, self, &readRequest{Request: scan.Request{Selection: *s.sel, Want: own.Known, Optional: true}})
 	}
 }
 
 // fetch gets a page from the first of the sources that supplies it.
-func (s *shardRead) fetch(ctx context.Context, sources []quorum.NodeID, req *readRequest) (*page, []quorum.NodeID, error) {
+func (s *shardRead) fetch(ctx context.Context, sources []quorum.NodeID, req *readRequest) (*scan.Page, []quorum.NodeID, error) {
 	req.Optional = !s.recounted && len(sources) > 1 && s.poll.answers().isCurrent(sources[1], req.Want)
 	if ahead := s.ahead; ahead != nil {
 		if s.ahead = nil; s.suits(ahead, sources[0], req) {
@@ -131,7 +132,7 @@ func (s *shardRead) suits(ahead *fetch, best quorum.NodeID, req *readRequest) bo
 	case ahead.req.Ask != nil:
 		return s.poll.answers().isCurrent(ahead.first, req.Want)
 	default:
-		return ahead.first == best && len(req.Want.subtract(ahead.req.Want)) == 0
+		return ahead.first == best && len(req.Want.Subtract(ahead.req.Want)) == 0
 	}
 }
 
@@ -145,7 +146,7 @@ func (s *shardRead) recordedGaps() (gaps []Gap) {
 		}
 	}
 	for _, loss := range s.rec.Losses {
-		if s.sel.overlaps(loss.MinTime, loss.MaxTime) && (loss.Extent.IsEmpty() || !loss.Extent.ClipTo(s.keys).IsEmpty()) {
+		if s.sel.Overlaps(loss.MinTime, loss.MaxTime) && (loss.Extent.IsEmpty() || !loss.Extent.ClipTo(s.keys).IsEmpty()) {
 			gaps = append(gaps, Gap{
 				Shard: s.rec.Keys, MinTime: loss.MinTime, MaxTime: loss.MaxTime,
 				Cause: "an operator accepted their loss: " + loss.Reason, Accepted: true,
@@ -155,13 +156,13 @@ func (s *shardRead) recordedGaps() (gaps []Gap) {
 	return gaps
 }
 
-func (s *shardRead) unaccepted(c coverage) coverage {
-	return c.apply(func(day extent.Day, e extent.Extent) extent.Extent { return e.Subtract(s.rec.Accepted(day)) })
+func (s *shardRead) unaccepted(c extent.ByDay) extent.ByDay {
+	return c.Apply(func(day extent.Day, e extent.Extent) extent.Extent { return e.Subtract(s.rec.Accepted(day)) })
 }
 
 // nextPage returns the rows of the lowest keys of want. On those keys, all of
 // want was either read or reported as a gap.
-func (s *shardRead) nextPage(ctx context.Context) (*page, error) {
+func (s *shardRead) nextPage(ctx context.Context) (*scan.Page, error) {
 	raw := *s.sel
 	if raw.Plan != nil {
 		if p, err := s.nextRolledPage(ctx); p != nil || err != nil {
@@ -169,7 +170,7 @@ func (s *shardRead) nextPage(ctx context.Context) (*page, error) {
 		}
 		raw.Plan = nil
 	}
-	got := &page{last: extent.All.Last}
+	got := &scan.Page{Last: extent.All.Last}
 	var failure error
 	for recounts := 0; ; recounts++ {
 		var tried []quorum.NodeID
@@ -181,10 +182,10 @@ func (s *shardRead) nextPage(ctx context.Context) (*page, error) {
 			if len(sources) == 0 {
 				break
 			}
-			if len(got.read) > 0 {
+			if len(got.Read) > 0 {
 				s.metrics.remainders.Inc()
 			}
-			p, spent, err := s.fetch(ctx, sources, &readRequest{Selection: raw, Want: rest})
+			p, spent, err := s.fetch(ctx, sources, &readRequest{Request: scan.Request{Selection: raw, Want: rest}})
 			switch tried = append(tried, spent...); {
 			case ctx.Err() != nil:
 				return nil, ctx.Err()
@@ -193,7 +194,7 @@ func (s *shardRead) nextPage(ctx context.Context) (*page, error) {
 			case err != nil:
 				failure = err
 			default:
-				got.merge(p)
+				got.Merge(p)
 			}
 		}
 		sched.Sleep(ctx, s.rt, time.Duration(recounts)*recountPause)
@@ -208,7 +209,7 @@ func (s *shardRead) nextPage(ctx context.Context) (*page, error) {
 		// Answers are not simultaneous, so rows that are changing hands can slip through one count.
 		waiting, _ := heard.awaited(s.rec)
 		rest := s.missing(got)
-		hopeless := !rest.overlaps(heard.held()) && (recounts > 0 || len(waiting) > 0)
+		hopeless := !rest.Overlaps(heard.held()) && (recounts > 0 || len(waiting) > 0)
 		if len(rest) > 0 && (hopeless || recounts == maxRecounts) {
 			return got, s.giveUp(heard, rest, failure)
 		}
@@ -216,14 +217,14 @@ func (s *shardRead) nextPage(ctx context.Context) (*page, error) {
 }
 
 // untried returns the other nodes that hold some of want, best first.
-func (s *shardRead) untried(want coverage, tried []quorum.NodeID) []quorum.NodeID {
+func (s *shardRead) untried(want extent.ByDay, tried []quorum.NodeID) []quorum.NodeID {
 	return slices.DeleteFunc(s.poll.answers().sources(want, s.cfg.View.Self()), func(n quorum.NodeID) bool { return slices.Contains(tried, n) })
 }
 
 // missing returns what a page lacks on its keys. An answer that has come in
 // meanwhile, usually the third member's, may show that less is needed.
-func (s *shardRead) missing(p *page) coverage {
-	lacks := func() coverage { return s.want.clip(upTo(p.last)).subtract(p.read) }
+func (s *shardRead) missing(p *scan.Page) extent.ByDay {
+	lacks := func() extent.ByDay { return s.want.Clip(extent.UpTo(p.Last)).Subtract(p.Read) }
 	if len(lacks()) == 0 {
 		return nil
 	}
@@ -232,33 +233,33 @@ func (s *shardRead) missing(p *page) coverage {
 }
 
 // needed returns c less what has expired, or what the answers show was not saved.
-func (s *shardRead) needed(heard answers, c coverage) coverage {
+func (s *shardRead) needed(heard answers, c extent.ByDay) extent.ByDay {
 	if required, ok := heard.required(); ok {
-		c = c.intersect(required)
+		c = c.Intersect(required)
 	}
-	return c.since(s.cfg.Endpoint.Horizon())
+	return c.Since(s.cfg.Endpoint.Horizon())
 }
 
 // recount asks every holder, the third member and former holders included, until
 // they hold between them all that is still needed of missing.
-func (s *shardRead) recount(ctx context.Context, missing coverage) (answers, error) {
+func (s *shardRead) recount(ctx context.Context, missing extent.ByDay) (answers, error) {
 	s.recounted = true
 	s.prepare(s.rec.Holders(), true)
 	s.poll.ask(ctx, true)
-	return s.hear(ctx, func(heard answers) bool { return len(s.needed(heard, missing).subtract(heard.held())) == 0 })
+	return s.hear(ctx, func(heard answers) bool { return len(s.needed(heard, missing).Subtract(heard.held())) == 0 })
 }
 
 // giveUp reports what could not be read, and with it the rest of want that nobody holds.
-func (s *shardRead) giveUp(heard answers, missing coverage, failure error) error {
-	lost := union(missing, s.want.subtract(heard.held()))
-	s.want = s.want.subtract(lost)
+func (s *shardRead) giveUp(heard answers, missing extent.ByDay, failure error) error {
+	lost := extent.UnionByDay(missing, s.want.Subtract(heard.held()))
+	s.want = s.want.Subtract(lost)
 
 	waiting, why := heard.awaited(s.rec)
 	cause := "no replica holds some writes that may have been saved; see `stemma holes`"
 	switch {
-	case missing.overlaps(heard.held()) && failure != nil:
+	case missing.Overlaps(heard.held()) && failure != nil:
 		cause = fmt.Sprintf("the replicas that hold them could not be read (%v)", failure)
-	case missing.overlaps(heard.held()):
+	case missing.Overlaps(heard.held()):
 		cause = "the replicas that hold them could not read their parts"
 	case len(waiting) > 0:
 		cause = "the replicas that answered lack some writes (" + why + ")"

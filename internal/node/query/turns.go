@@ -6,7 +6,9 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
 
 var errDeclined = errors.New("the replica answered the poll, and sent no page")
@@ -24,8 +26,8 @@ func (s *shardRead) askInTurn(ctx context.Context) bool {
 		return false
 	}
 	known, node := first.reply.Known, p.state[reader].node
-	f := s.newFetch(ctx, node, &readRequest{Selection: *s.sel, Want: known, Optional: first.reply.isCurrent(known), Ask: &p.req})
-	f.start(node, func() (*page, error) { return p.askAndRead(f.ctx, reader, f.req) })
+	f := s.newFetch(ctx, node, &readRequest{Request: scan.Request{Selection: *s.sel, Want: known, Optional: first.reply.isCurrent(known)}, Ask: &p.req})
+	f.start(node, func() (*scan.Page, error) { return p.askAndRead(f.ctx, reader, f.req) })
 	s.ahead = f
 
 	second := p.hearFrom(ctx, reader)
@@ -63,10 +65,10 @@ func (p *poll) hearFrom(ctx context.Context, i int) answer {
 }
 
 // askAndRead gets a node's answer and a page in one call.
-func (p *poll) askAndRead(ctx context.Context, i int, req *readRequest) (*page, error) {
+func (p *poll) askAndRead(ctx context.Context, i int, req *readRequest) (*scan.Page, error) {
 	reply, err := readMethod.Call(ctx, p.cfg.Endpoint, p.cfg.View.Addr(p.answers()[i].node), req)
 	if err == nil && reply.Answer == nil {
-		err = errMalformed
+		err = scan.ErrMalformed
 	}
 	if err != nil {
 		p.note(ctx, i, nil, err, false)
@@ -84,8 +86,8 @@ func (r *Reader) serveAskAndRead(ctx context.Context, req *readRequest) (*readRe
 	if err != nil {
 		return nil, err
 	}
-	if want := union(req.Want, answer.Known); len(want) > 0 && answer.isCurrent(want) {
-		if reply, err := r.serveRead(ctx, &readRequest{Selection: req.Selection, Want: want, Optional: req.Optional}); err == nil {
+	if want := extent.UnionByDay(req.Want, answer.Known); len(want) > 0 && answer.isCurrent(want) {
+		if reply, err := r.serveRead(ctx, &readRequest{Request: scan.Request{Selection: req.Selection, Want: want, Optional: req.Optional}}); err == nil {
 			reply.Answer = answer
 			return reply, nil
 		}

@@ -118,6 +118,6 @@ var bugs = []bug{
 		{"storage/store/rewrite.go", ", Tombstones: []index.Tombstone{{Files: file}}", ""},
 	}},
 	{"a query ignores coverage", "TestNoWholeCopyAnywhere", []edit{
-		{"node/query/shard.go", "got.merge(p)", "got.merge(p)\nreturn got, nil"},
+		{"node/query/shard.go", "got.Merge(p)", "got.Merge(p)\nreturn got, nil"},
 	}},
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -89,14 +90,15 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 		n.Store, err = store.Open(context.Background(), store.Config{
 			Node: id, Runtime: rt, Dir: dir("data"), Bucket: parts, Table: rows.NewTable(1 << 30),
 			Log: slog.New(slog.DiscardHandler), BlockBytes: options.BlockBytes, FlushInterval: time.Hour, KeepLog: time.Millisecond,
-			Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Flushed(day, h) },
+			Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Scanner.Flushed(day, h) },
 		})
 		require.NoError(t, err)
 		require.NoError(t, n.Store.Begin(context.Background(), store.Start{Disk: 1}))
 		n.Endpoint = rpc.NewEndpoint(rt, c, "test", quorum.NodeID(id))
 		n.Reader = query.New(query.Config{
 			Runtime: rt, Endpoint: n.Endpoint, View: n, Store: n.Store, Metrics: n.Metrics,
-			PageRows: options.PageRows, PageBytes: options.PageBytes, Workers: options.Workers, ScanBytes: options.ScanBytes,
+			PageBytes: options.PageBytes,
+			Limits:    scan.Limits{PageRows: options.PageRows, Workers: options.Workers, ScanBytes: options.ScanBytes},
 		})
 		c.Nodes = append(c.Nodes, n)
 	}

@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"context"
@@ -9,7 +9,7 @@ import (
 )
 
 // At most largeScans scans of largeRows or more run at once, so that they cannot
-// fill the room. The others wait a page's turn, and hold up no smaller scan.
+// fill the memory budget. The others wait a page's turn, and hold up no smaller scan.
 const largeScans, largeRows = 4, 4 << 20
 
 // Of the other scans, scansPerWorker run at once, but at least minScans, since they also
@@ -18,34 +18,34 @@ const scansPerWorker, minScans, maxScans = 4, 16, 512
 
 var errBusy = errors.New("too many reads at once")
 
-// crew shares a node's processors and memory among its scans. A quarter of the processors
+// pool shares a node's processors and memory among its scans. A quarter of the processors
 // is never lent, so that writes and small queries do not queue behind a large one.
-type crew struct {
+type pool struct {
 	rt           sched.Runtime
 	large, small *sched.Semaphore
 	// scans counts those that run or wait, and places is the size of small.
 	scans  atomic.Int32
 	places int
 	idle   atomic.Int32
-	room   *room
+	budget *budget
 }
 
-func newCrew(rt sched.Runtime, workers int, bytes int64) *crew {
-	c := &crew{rt: rt, large: sched.NewSemaphore(rt, largeScans), places: max(minScans, scansPerWorker*workers)}
-	c.small, c.room = sched.NewSemaphore(rt, c.places), newRoom(rt, bytes)
+func newPool(rt sched.Runtime, workers int, bytes int64) *pool {
+	c := &pool{rt: rt, large: sched.NewSemaphore(rt, largeScans), places: max(minScans, scansPerWorker*workers)}
+	c.small, c.budget = sched.NewSemaphore(rt, c.places), newBudget(rt, bytes)
 	c.idle.Store(int32(workers - 1 - workers/4))
 	return c
 }
 
 // turn is a scan's place among those that run.
 type turn struct {
-	crew *crew
+	pool *pool
 	held *sched.Semaphore
 }
 
 // admit waits for a turn, which the caller must end. An optional scan is refused where it would wait long.
-func (c *crew) admit(ctx context.Context, optional bool) (*turn, error) {
-	t := &turn{crew: c}
+func (c *pool) admit(ctx context.Context, optional bool) (*turn, error) {
+	t := &turn{pool: c}
 	err := errBusy
 	if n := int(c.scans.Add(1)); n <= maxScans && (!optional || n <= 2*c.places) {
 		err = t.take(ctx, c.small)
@@ -79,23 +79,23 @@ func (t *turn) leave() {
 
 func (t *turn) end() {
 	t.leave()
-	t.crew.scans.Add(-1)
+	t.pool.scans.Add(-1)
 }
 
 // work calls step until it reports that nothing is left, on the caller's task and
-// on up to most-1 helpers, which join as they become idle and there are bytes for each.
-func (c *crew) work(most int, bytes int64, step func() (more bool)) {
-	helpers := sched.NewGroup(c.rt)
+// on up to most-1 extras, which join as they become idle and there are bytes for each.
+func (c *pool) work(most int, bytes int64, step func() (more bool)) {
+	extras := sched.NewGroup(c.rt)
 	var recruited atomic.Int32
 	var loop func()
 	loop = func() {
 		for more := true; more; more = step() {
-			for range 2 { // helpers recruit too, so the caller is not held up by starting them all
+			for range 2 { // extras recruit too, so the caller is not held up by starting them all
 				if int(recruited.Load()) < most-1 && c.borrow(bytes) {
 					recruited.Add(1)
-					helpers.Go(func() {
+					extras.Go(func() {
 						defer c.idle.Add(1)
-						defer c.room.release(bytes)
+						defer c.budget.release(bytes)
 						loop()
 					})
 				}
@@ -103,15 +103,15 @@ func (c *crew) work(most int, bytes int64, step func() (more bool)) {
 		}
 	}
 	loop()
-	helpers.Wait()
+	extras.Wait()
 }
 
-func (c *crew) borrow(bytes int64) bool {
+func (c *pool) borrow(bytes int64) bool {
 	idle := c.idle.Load()
 	for idle > 0 && !c.idle.CompareAndSwap(idle, idle-1) {
 		idle = c.idle.Load()
 	}
-	if idle > 0 && !c.room.lend(bytes) {
+	if idle > 0 && !c.budget.lend(bytes) {
 		c.idle.Add(1)
 		return false
 	}

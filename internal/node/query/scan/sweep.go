@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"context"
@@ -25,28 +25,28 @@ const (
 	minSliceRows = 16 << 10
 	// maxSlices ends a page, so that no page takes long however little it finds.
 	maxSlices = 512
-	// pageSlack times Config.PageRows is where a page is cut even though more was read.
+	// pageSlack times Limits.PageRows is where a page is cut even though more was read.
 	pageSlack = 4
-	// pageOverrun times Config.PageRows is what a page is expected to hold once the slices under way have ended.
+	// pageOverrun times Limits.PageRows is what a page is expected to hold once the slices under way have ended.
 	pageOverrun = 2
 )
 
 // sweep reads the sources in slices of keys, several at a time, until the page is full.
-func (sc *scan) sweep(ctx context.Context, keys extent.Range) *page {
+func (sc *scan) sweep(ctx context.Context, keys extent.Range) *Page {
 	if sc.abandoned(ctx) {
-		return &page{}
+		return &Page{}
 	}
 	sc.eachSource(sc.locate)
 	cuts, work := sc.slice(keys)
-	if work >= largeRows && sc.turn.take(ctx, sc.crew.large) != nil {
-		return &page{}
+	if work >= largeRows && sc.turn.take(ctx, sc.pool.large) != nil {
+		return &Page{}
 	}
 	taskBytes := sc.taskBytes()
 	bytes := taskBytes + rowBytes*min(work, pageOverrun*sc.cfg.PageRows)
-	if sc.crew.room.reserve(ctx, bytes) != nil {
-		return &page{}
+	if sc.pool.budget.reserve(ctx, bytes) != nil {
+		return &Page{}
 	}
-	defer sc.crew.room.release(bytes)
+	defer sc.pool.budget.release(bytes)
 	sc.eachSource(func(src *source) {
 		if len(src.blocks) > 0 && !sc.abandoned(ctx) {
 			_, _ = src.reader.Block(src.blocks[0]) // warms the cache; a failure recurs when the block is read
@@ -68,7 +68,7 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *page {
 		begun++
 		return begun - 1, true
 	}
-	sc.crew.work(len(cuts), taskBytes, func() bool {
+	sc.pool.work(len(cuts), taskBytes, func() bool {
 		i, ok := next()
 		if !ok {
 			return false
@@ -104,17 +104,17 @@ func (sc *scan) tableRows() int64 {
 }
 
 // assemble joins slices into a page, up to the first that was cut short.
-func (sc *scan) assemble(done []*gather, cuts []extent.Range) *page {
-	p := &page{words: sc.lexicon.sorted()} // of all slices, since each passes over what the others found
+func (sc *scan) assemble(done []*gather, cuts []extent.Range) *Page {
+	p := &Page{Words: sc.foundWords.sorted()} // of all slices, since each passes over what the others found
 	if sc.table != nil {
-		p.rolled = &rolled{groups: sc.table.Groups()}
+		p.Rolled = &Rolled{Groups: sc.table.Groups()}
 	}
 	var size int64
 	for i, g := range done {
-		p.last, size = g.last, size+g.held
-		p.series = append(p.series, g.series...)
-		if p.rolled != nil {
-			p.rolled.Samples, p.rolled.Series = p.rolled.Samples+g.spent.Samples, p.rolled.Series+g.spent.Series
+		p.Last, size = g.last, size+g.held
+		p.Series = append(p.Series, g.series...)
+		if p.Rolled != nil {
+			p.Rolled.Samples, p.Rolled.Series = p.Rolled.Samples+g.spent.Samples, p.Rolled.Series+g.spent.Series
 		}
 		if g.last != cuts[i].Last || size >= pageSlack*sc.cfg.PageRows {
 			break
@@ -190,3 +190,6 @@ func (sc *scan) appendMarks(marks []mark, src *source) []mark {
 	}
 	return marks
 }
+
+// rolledRows is how many rows a page may roll up for each row that it could hold.
+const rolledRows = 16

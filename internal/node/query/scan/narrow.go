@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"context"
@@ -19,7 +19,7 @@ type indexed struct {
 }
 
 // read reads a page of keys, at only those keys that the label indexes leave.
-func (sc *scan) read(ctx context.Context, keys extent.Range) *page {
+func (sc *scan) read(ctx context.Context, keys extent.Range) *Page {
 	if sc.sel.readsWords() {
 		return sc.readWords(ctx, keys)
 	}
@@ -43,7 +43,7 @@ func narrows(m *labels.Matcher) bool { return len(metricsNamed(m)) == 0 }
 
 // readWords reads one series for each label name or value that an index lists.
 // Where that series has no row in range, it reads all the others with the word.
-func (sc *scan) readWords(ctx context.Context, keys extent.Range) *page {
+func (sc *scan) readWords(ctx context.Context, keys extent.Range) *Page {
 	indexes := sc.indexes(ctx)
 	wording := labelindex.Wording{Matchers: sc.sel.Matchers, Name: sc.sel.Label}
 	choose := func(all bool) (some bool) {
@@ -61,8 +61,8 @@ func (sc *scan) readWords(ctx context.Context, keys extent.Range) *page {
 	choose(false)
 	p := sc.sweep(ctx, keys)
 	narrow(sc.sources, nil)
-	if wording.Found = p.words; choose(true) {
-		p.merge(sc.sweep(ctx, keys))
+	if wording.Found = p.Words; choose(true) {
+		p.Merge(sc.sweep(ctx, keys))
 	}
 	return p
 }
@@ -77,7 +77,7 @@ func narrow(sources []*source, candidates []extent.Key) {
 // short wait for it to take in the others.
 func (sc *scan) indexes(ctx context.Context) (all []indexed) {
 	scope := labelindex.Scope{Tenant: sc.sel.Tenant, Keys: rows.TenantRange(sc.sel.Tenant)}
-	if keys := sc.sel.keys(); len(keys) == 1 {
+	if keys := sc.sel.Keys(); len(keys) == 1 {
 		scope.Keys = keys[0]
 	}
 	var behind []indexed

@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"context"
@@ -7,16 +7,16 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// Shares of the room, by their denominators.
+// Shares of the budget, by their denominators.
 const (
 	// A scan that needs no more than smallShare does not queue behind larger ones.
 	smallShare = 64
-	// Helpers leave spareShare free, for scans that have yet to begin.
+	// Extra workers leave spareShare free, for scans that have yet to begin.
 	spareShare = 4
 )
 
-// room is the memory that a node's scans share.
-type room struct {
+// budget is the memory that a node's scans share.
+type budget struct {
 	rt    sched.Runtime
 	size  int64
 	held  atomic.Int64
@@ -25,13 +25,13 @@ type room struct {
 	queue *sched.Semaphore
 }
 
-func newRoom(rt sched.Runtime, size int64) *room {
-	return &room{rt: rt, size: size, queue: sched.NewSemaphore(rt, 1)}
+func newBudget(rt sched.Runtime, size int64) *budget {
+	return &budget{rt: rt, size: size, queue: sched.NewSemaphore(rt, 1)}
 }
 
 // reserve waits for bytes, which the caller must release. However many they
 // are, they are granted once the others hold no more than spareShare.
-func (r *room) reserve(ctx context.Context, bytes int64) error {
+func (r *budget) reserve(ctx context.Context, bytes int64) error {
 	if bytes > r.size/smallShare {
 		if err := r.queue.Acquire(ctx); err != nil {
 			return err
@@ -41,10 +41,10 @@ func (r *room) reserve(ctx context.Context, bytes int64) error {
 	return r.freed.Until(ctx, r.rt, func() bool { return r.take(bytes, max(r.size, bytes+r.size/spareShare)) })
 }
 
-// lend is reserve for a helper, which never waits.
-func (r *room) lend(bytes int64) bool { return r.take(bytes, r.size-r.size/spareShare) }
+// lend is reserve for an extra worker, which never waits.
+func (r *budget) lend(bytes int64) bool { return r.take(bytes, r.size-r.size/spareShare) }
 
-func (r *room) take(bytes, limit int64) bool {
+func (r *budget) take(bytes, limit int64) bool {
 	for held := r.held.Load(); held+bytes <= limit; held = r.held.Load() {
 		if r.held.CompareAndSwap(held, held+bytes) {
 			return true
@@ -53,7 +53,7 @@ func (r *room) take(bytes, limit int64) bool {
 	return false
 }
 
-func (r *room) release(bytes int64) {
+func (r *budget) release(bytes int64) {
 	r.held.Add(-bytes)
 	r.freed.Notify()
 }

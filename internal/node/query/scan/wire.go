@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"encoding/binary"
@@ -21,7 +21,8 @@ import (
 //
 // Round values differ in their high bytes, so reversed they make short varints.
 
-func encodeSeries(series []Series) (buf []byte) {
+// EncodeSeries returns a page's series in that form.
+func EncodeSeries(series []Series) (buf []byte) {
 	for i := range series {
 		s := &series[i]
 		buf = fields.AppendSized(binary.AppendUvarint(binary.AppendUvarint(buf, s.Key.Hi), s.Key.Lo), s.Labels)
@@ -39,8 +40,8 @@ func encodeSeries(series []Series) (buf []byte) {
 	return buf
 }
 
-// decodeSeries is the inverse of encodeSeries. The result shares no memory with buf.
-func decodeSeries(buf []byte, tenant string) (series []Series, err error) {
+// DecodeSeries is the inverse of EncodeSeries. The result shares no memory with buf.
+func DecodeSeries(buf []byte, tenant string) (series []Series, err error) {
 	for d := (fields.Cursor{Rest: buf}); len(d.Rest) > 0; {
 		s := Series{Series: &rows.Series{Key: extent.Key{Hi: d.Uvarint(), Lo: d.Uvarint()}, Tenant: tenant, Labels: string(d.Sized())}}
 		n, extras := d.Items(), d.Items()
@@ -56,7 +57,7 @@ func decodeSeries(buf []byte, tenant string) (series []Series, err error) {
 			s.Extras = append(s.Extras, string(d.Sized()))
 		}
 		if d.Failed || (extras != 0 && extras != n) {
-			return nil, errMalformed
+			return nil, ErrMalformed
 		}
 		series = append(series, s)
 	}
@@ -68,7 +69,8 @@ func decodeSeries(buf []byte, tenant string) (series []Series, err error) {
 //	labels (length, bytes), first step, cells
 //	per cell: twice the count, plus 1 if it has a carry; unless that is 0, 8 bytes of value; then any carry
 
-func encodeGroups(groups []*pushdown.Group) []byte {
+// EncodeGroups returns a page's groups in that form.
+func EncodeGroups(groups []*pushdown.Group) []byte {
 	size := 0
 	for _, g := range groups {
 		size += len(g.Labels) + 3*binary.MaxVarintLen32 + len(g.Cells)*(binary.MaxVarintLen32+16)
@@ -94,8 +96,8 @@ func appendFloat(buf []byte, f float64) []byte {
 	return binary.LittleEndian.AppendUint64(buf, math.Float64bits(f))
 }
 
-// decodeGroups is the inverse of encodeGroups. The result shares no memory with buf.
-func decodeGroups(buf []byte, plan *pushdown.Plan) (groups []*pushdown.Group, err error) {
+// DecodeGroups is the inverse of EncodeGroups. The result shares no memory with buf.
+func DecodeGroups(buf []byte, plan *pushdown.Plan) (groups []*pushdown.Group, err error) {
 	for d := (fields.Cursor{Rest: buf}); len(d.Rest) > 0; {
 		labels, from, cells := string(d.Sized()), d.Uvarint(), make([]pushdown.Cell, d.Items())
 		for i := range cells {
@@ -108,7 +110,7 @@ func decodeGroups(buf []byte, plan *pushdown.Plan) (groups []*pushdown.Group, er
 			}
 		}
 		if d.Failed || from > uint64(plan.Steps) || int(from)+len(cells) > plan.Steps {
-			return nil, errMalformed
+			return nil, ErrMalformed
 		}
 		groups = append(groups, &pushdown.Group{Labels: labels, From: int(from), Cells: cells})
 	}

@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"cmp"
@@ -16,13 +16,14 @@ import (
 )
 
 const (
-	// flightWait is how long a replica waits for wanted writes that it has not heard
-	// of, if they are at most maxInFlight. More than that are not in flight but missed.
-	flightWait  = 10 * time.Millisecond
-	maxInFlight = 64
-	// If another replica can be read instead, it waits for fewInFlight, for shortFlightWait.
+	// MaxInFlight is the most writes that a replica may lack because they are still on
+	// their way to it. If it lacks more, it has missed them.
+	MaxInFlight = 64
+	// flightWait is how long a replica waits for such writes.
+	flightWait = 10 * time.Millisecond
+	// FewInFlight and shortFlightWait take their place if another replica can be read instead.
+	FewInFlight     = 8
 	shortFlightWait = 3 * time.Millisecond
-	fewInFlight     = 8
 	// fewSources are opened one after another, since they are usually cached.
 	fewSources = 16
 	// openWidth is how many parts a scan opens at once. It waits for storage, not for CPU.
@@ -31,49 +32,49 @@ const (
 
 // scan is the reading of one page from one snapshot of this node's store.
 type scan struct {
-	*Reader
+	*Scanner
 	// snapshot is closed by the last of its users: the scan, and any fill of a label index.
 	snapshot *store.Snapshot
 	users    atomic.Int32
 
 	turn    *turn
-	sel     *selection
+	sel     *Selection
 	sources []*source // by day, and within a day roughly by time
 	// quiet is the wanted writes held in parts that have no row in the time range.
-	quiet coverage
+	quiet extent.ByDay
 	// table takes the series if the selection has a plan.
 	table *pushdown.Table
-	// lexicon takes the words if the selection asks for them.
-	lexicon lexicon
-	// optional is readRequest.Optional.
+	// foundWords takes the words if the selection asks for them.
+	foundWords foundWords
+	// optional is Request.Optional.
 	optional bool
 	// failure is why the scan was abandoned.
 	failure atomic.Pointer[error]
 }
 
-// scan returns the selected rows of the lowest keys in req.Want that fit a page.
-func (r *Reader) scan(ctx context.Context, req *readRequest) (*page, error) {
+// Scan returns the selected rows of the lowest keys in req.Want that fit a page.
+func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 	plan := req.Selection.Plan
-	if len(req.Want.keys()) == 0 || (plan != nil && !plan.Valid()) {
-		return nil, errMalformed
+	if len(req.Want.Keys()) == 0 || (plan != nil && !plan.Valid()) {
+		return nil, ErrMalformed
 	}
-	keys, from, to := req.Want.keys().Hull(), req.Want[0].Day, req.Want[len(req.Want)-1].Day
+	keys, from, to := req.Want.Keys().Hull(), req.Want[0].Day, req.Want[len(req.Want)-1].Day
 	r.awaitFlight(ctx, req, keys, from, to)
-	turn, err := r.crew.admit(ctx, req.Optional)
+	turn, err := r.pool.admit(ctx, req.Optional)
 	if err != nil {
 		return nil, err
 	}
 	defer turn.end()
-	r.metrics.pages.Inc()
-	sc := &scan{Reader: r, turn: turn, sel: &req.Selection, optional: req.Optional, snapshot: r.cfg.Store.Snapshot(keys, from, to)}
+	r.pages.Inc()
+	sc := &scan{Scanner: r, turn: turn, sel: &req.Selection, optional: req.Optional, snapshot: r.store.Snapshot(keys, from, to)}
 	sc.users.Store(1)
 	defer sc.release()
 	for _, day := range sc.snapshot.Days {
-		sc.pick(day, req.Want.on(day.Day))
+		sc.pick(day, req.Want.On(day.Day))
 	}
 	if plan != nil {
-		if len(req.Want.subtract(sc.extentRead())) > 0 {
-			return &page{last: extent.All.Last, rolled: &rolled{}}, nil // it claims nothing: the work would be thrown away
+		if len(req.Want.Subtract(sc.extentRead())) > 0 {
+			return &Page{Last: extent.All.Last, Rolled: &Rolled{}}, nil // it claims nothing: the work would be thrown away
 		}
 		sc.table = pushdown.NewTable(plan)
 	}
@@ -90,10 +91,10 @@ func (r *Reader) scan(ctx context.Context, req *readRequest) (*page, error) {
 	if err := sc.failure.Load(); err != nil {
 		return nil, *err
 	}
-	if p.last == keys.Last {
-		p.last = extent.All.Last // nothing further was asked for
+	if p.Last == keys.Last {
+		p.Last = extent.All.Last // nothing further was asked for
 	}
-	p.read = sc.extentRead().clip(upTo(p.last))
+	p.Read = sc.extentRead().Clip(extent.UpTo(p.Last))
 	return p, ctx.Err()
 }
 
@@ -111,19 +112,19 @@ func (sc *scan) release() {
 }
 
 // awaitFlight waits briefly for wanted writes that may be on their way here.
-func (r *Reader) awaitFlight(ctx context.Context, req *readRequest, keys extent.Range, from, to extent.Day) {
+func (r *Scanner) awaitFlight(ctx context.Context, req *Request, keys extent.Range, from, to extent.Day) {
 	wait := flightWait
 	if req.Optional {
 		wait = shortFlightWait
 	}
 	for deadline := r.rt.Uptime() + wait; ; {
-		changed := r.cfg.Store.Changes()
-		var known coverage
-		for _, cell := range r.cfg.Store.Cells(keys, from, to) {
-			known = known.with(cell.Day, cell.Known.Extent)
+		changed := r.store.Changes()
+		var known extent.ByDay
+		for _, cell := range r.store.Cells(keys, from, to) {
+			known = known.With(cell.Day, cell.Known.Extent)
 		}
-		unheard, left := req.Want.subtract(known).writes(), deadline-r.rt.Uptime()
-		if unheard == 0 || unheard > maxInFlight || left <= 0 || !r.rt.Wait(ctx, changed, left) {
+		unheard, left := req.Want.Subtract(known).Writes(), deadline-r.rt.Uptime()
+		if unheard == 0 || unheard > MaxInFlight || left <= 0 || !r.rt.Wait(ctx, changed, left) {
 			return
 		}
 	}
@@ -141,7 +142,7 @@ func (sc *scan) pick(day store.DayView, want extent.Extent) {
 		all = append(all, src)
 	}
 	for _, p := range day.Parts {
-		if sc.sel.overlaps(p.MinTime, p.MaxTime) {
+		if sc.sel.Overlaps(p.MinTime, p.MaxTime) {
 			offer(&source{part: p}, p.Extent, p.Size)
 		} else if p.Extent.Overlaps(want) {
 			quiet = append(quiet, p.Extent.Intersect(want))
@@ -150,8 +151,8 @@ func (sc *scan) pick(day store.DayView, want extent.Extent) {
 	for _, h := range day.Heads {
 		offer(&source{head: h.Head}, h.Extent, h.Bytes())
 	}
-	sc.quiet = sc.quiet.with(day.Day, extent.UnionAll(quiet...))
-	want = want.Subtract(sc.quiet.on(day.Day))
+	sc.quiet = sc.quiet.With(day.Day, extent.UnionAll(quiet...))
+	want = want.Subtract(sc.quiet.On(day.Day))
 
 	picks, _ := lineage.Cover(want, pieces)
 	first := len(sc.sources)
@@ -183,14 +184,14 @@ func (sc *scan) eachSource(f func(*source)) {
 }
 
 // extentRead returns the writes of which no selected row was passed over.
-func (sc *scan) extentRead() coverage {
-	var read coverage
+func (sc *scan) extentRead() extent.ByDay {
+	var read extent.ByDay
 	for day := range byDay(sc.sources) {
 		extents := make([]extent.Extent, len(day))
 		for i, src := range day {
 			extents[i] = src.extent.ClipTo(src.keys.Subtract(src.unread))
 		}
-		read = read.with(day[0].day, extent.UnionAll(extents...))
+		read = read.With(day[0].day, extent.UnionAll(extents...))
 	}
-	return union(read, sc.quiet)
+	return extent.UnionByDay(read, sc.quiet)
 }

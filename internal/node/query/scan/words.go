@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"iter"
@@ -10,13 +10,13 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
 
-// lexicon is the label names or values that the finished slices of a scan have found.
-type lexicon struct {
+// foundWords is the label names or values that the finished slices of a scan have found.
+type foundWords struct {
 	mu    sync.RWMutex
 	words map[string]struct{}
 }
 
-func (l *lexicon) add(words map[string]struct{}) {
+func (l *foundWords) add(words map[string]struct{}) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.words == nil {
@@ -26,19 +26,19 @@ func (l *lexicon) add(words map[string]struct{}) {
 	}
 }
 
-func (l *lexicon) sorted() []string {
+func (l *foundWords) sorted() []string {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return slices.Sorted(maps.Keys(l.words))
 }
 
-func (s *selection) readsWords() bool { return s.Yield == yieldNames || s.Yield == yieldValues }
+func (s *Selection) readsWords() bool { return s.Yield == YieldNames || s.Yield == YieldValues }
 
 // wordsIn yields the names or values that the selection asks for, of some encoded labels.
-func (s *selection) wordsIn(labels string) iter.Seq[string] {
+func (s *Selection) wordsIn(labels string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for name, value := range rows.AllLabels(labels) {
-			if (s.Yield == yieldNames && !yield(name)) || (s.Yield == yieldValues && name == s.Label && !yield(value)) {
+			if (s.Yield == YieldNames && !yield(name)) || (s.Yield == YieldValues && name == s.Label && !yield(value)) {
 				return
 			}
 		}
@@ -52,11 +52,11 @@ func (g *gather) hasNews(block *part.Contents) bool {
 	if err != nil {
 		return true // the error recurs when the block is read
 	}
-	g.lexicon.mu.RLock()
-	defer g.lexicon.mu.RUnlock()
+	g.foundWords.mu.RLock()
+	defer g.foundWords.mu.RUnlock()
 	for n := range cells.Len() {
 		for word := range g.sel.wordsIn(cells.Cell(n)) {
-			if _, found := g.lexicon.words[word]; !found {
+			if _, found := g.foundWords.words[word]; !found {
 				if _, found = g.words[word]; !found {
 					return true
 				}

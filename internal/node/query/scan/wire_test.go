@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"math"
@@ -15,17 +15,17 @@ import (
 func FuzzSeries(f *testing.F) {
 	samples := rows.Samples{Times: []int64{math.MinInt64, 0, math.MaxInt64}, Values: []uint64{0, math.MaxUint64, 1}, Extras: []string{"", "x", ""}}
 	seed := []Series{{rows.NewSeries("t", "labels"), samples}}
-	decoded, err := decodeSeries(encodeSeries(seed), "t")
+	decoded, err := DecodeSeries(EncodeSeries(seed), "t")
 	require.NoError(f, err)
 	require.Equal(f, seed, decoded)
 
-	f.Add(encodeSeries(seed))
+	f.Add(EncodeSeries(seed))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		series, err := decodeSeries(data, "t")
+		series, err := DecodeSeries(data, "t")
 		if err != nil {
 			return
 		}
-		again, err := decodeSeries(encodeSeries(series), "t")
+		again, err := DecodeSeries(EncodeSeries(series), "t")
 		require.NoError(t, err)
 		require.Equal(t, series, again)
 	})
@@ -34,13 +34,13 @@ func FuzzSeries(f *testing.F) {
 func FuzzGroups(f *testing.F) {
 	plan := &pushdown.Plan{Steps: 10}
 	seed := []*pushdown.Group{{Labels: "labels", From: 7, Cells: []pushdown.Cell{{Value: 1, Count: 1}, {}, {Value: 1e100, Carry: 1, Count: 200}}}}
-	decoded, err := decodeGroups(encodeGroups(seed), plan)
+	decoded, err := DecodeGroups(EncodeGroups(seed), plan)
 	require.NoError(f, err)
 	require.Equal(f, seed, decoded)
 
-	f.Add(encodeGroups(seed))
+	f.Add(EncodeGroups(seed))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		groups, _ := decodeGroups(data, plan)
+		groups, _ := DecodeGroups(data, plan)
 		for _, g := range groups {
 			require.True(t, g.From >= 0 && g.From+len(g.Cells) <= plan.Steps)
 		}
@@ -48,17 +48,17 @@ func FuzzGroups(f *testing.F) {
 }
 
 func FuzzSelection(f *testing.F) {
-	seed, err := cbor.Marshal(selection{Tenant: "t", Matchers: matchers{
+	seed, err := cbor.Marshal(Selection{Tenant: "t", Matchers: matchers{
 		labels.MustNewMatcher(labels.MatchRegexp, "__name__", "a|b"), labels.MustNewMatcher(labels.MatchNotEqual, "pod", "\xff"),
 	}})
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var sel selection
+		var sel Selection
 		if cbor.Unmarshal(data, &sel) != nil {
 			return
 		}
-		for _, keys := range sel.keys() {
+		for _, keys := range sel.Keys() {
 			require.True(t, rows.TenantRange(sel.Tenant).Covers(keys))
 		}
 	})

@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"github.com/fxamacker/cbor/v2"
@@ -44,7 +44,7 @@ func (ms *matchers) UnmarshalCBOR(b []byte) (err error) {
 	*ms = make(matchers, len(wire))
 	for i, m := range wire {
 		if labels.MatchType(m.Type) > labels.MatchNotRegexp {
-			return errMalformed
+			return ErrMalformed
 		}
 		if (*ms)[i], err = labels.NewMatcher(labels.MatchType(m.Type), string(m.Name), string(m.Value)); err != nil {
 			return err

@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"context"
@@ -37,8 +37,8 @@ var errIndexDropped = errors.New("the label index was dropped")
 var errCold = errors.New("the label index is being filled")
 
 // Flushed lets the label indexes that follow a head take in its last series, so
-// that they cover its parts without reading them. It is for store.Config.Flushed.
-func (r *Reader) Flushed(day extent.Day, h store.HeadView) {
+// that they cover its parts without reading them. It is for store.Limits.Flushed.
+func (r *Scanner) Flushed(day extent.Day, h store.HeadView) {
 	for _, index := range r.labels.On(day) {
 		if index.Follows(h.Head) {
 			index.Follow(h.Head, h.Extent, math.MaxInt)

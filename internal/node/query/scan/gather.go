@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"context"
@@ -77,7 +77,7 @@ func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 			break
 		}
 	}
-	sc.lexicon.add(g.words)
+	sc.foundWords.add(g.words)
 	g.words, g.found = nil, nil // the gather outlives its slice, and its blocks must not
 	return g
 }
@@ -138,7 +138,7 @@ func (g *gather) indexShows(h sourceHit, s *rows.Series) bool {
 
 func (g *gather) take(ctx context.Context, series *rows.Series, hits []sourceHit) {
 	switch g.sel.Yield {
-	case yieldRows:
+	case YieldRows:
 		switch g.merge(ctx, hits); {
 		case g.merged.Len() == 0:
 		case g.evaluator == nil:
@@ -150,12 +150,12 @@ func (g *gather) take(ctx context.Context, series *rows.Series, hits []sourceHit
 				g.abandon(err)
 			}
 		}
-	case yieldSeries:
+	case YieldSeries:
 		if g.hasRows(ctx, hits) {
 			g.series = append(g.series, Series{Series: series})
 			g.held += sizeInRows(series, &rows.Samples{})
 		}
-	case yieldNames, yieldValues:
+	case YieldNames, YieldValues:
 		g.takeWords(ctx, series, hits)
 	}
 }

@@ -1,4 +1,4 @@
-package query
+package scan
 
 import (
 	"context"
@@ -54,7 +54,7 @@ func (sc *scan) fail(ctx context.Context, src *source, keys extent.Range, err er
 	src.unread = src.unread.Union(extent.Ranges{keys})
 	src.mu.Unlock()
 	if !known && ctx.Err() == nil {
-		sc.cfg.Store.Fail(ctx, src.part, err)
+		sc.store.Fail(ctx, src.part, err)
 	}
 }
 

@@ -1,0 +1,118 @@
+package extent
+
+import (
+	"cmp"
+	"slices"
+)
+
+// ByDay is an extent for each of some days. The days ascend, and no extent is
+// empty. Values are immutable.
+type ByDay []DayExtent
+
+// DayExtent is some writes of one day.
+type DayExtent struct {
+	_      struct{} `cbor:",toarray"`
+	Day    Day
+	Extent Extent
+}
+
+// With returns c and a later day.
+func (c ByDay) With(day Day, e Extent) ByDay {
+	if e.IsEmpty() {
+		return c
+	}
+	return append(c, DayExtent{Day: day, Extent: e})
+}
+
+// On returns one day's extent.
+func (c ByDay) On(day Day) Extent {
+	if i, ok := slices.BinarySearchFunc(c, day, func(d DayExtent, day Day) int { return cmp.Compare(d.Day, day) }); ok {
+		return c[i].Extent
+	}
+	return Extent{}
+}
+
+// Apply returns c with each day's extent replaced by f's.
+func (c ByDay) Apply(f func(Day, Extent) Extent) ByDay {
+	var out ByDay
+	for _, d := range c {
+		out = out.With(d.Day, f(d.Day, d.Extent))
+	}
+	return out
+}
+
+// Subtract returns what is in c and not in o.
+func (c ByDay) Subtract(o ByDay) ByDay {
+	return c.Apply(func(day Day, e Extent) Extent { return e.Subtract(o.On(day)) })
+}
+
+// Intersect returns what is in both.
+func (c ByDay) Intersect(o ByDay) ByDay {
+	return c.Apply(func(day Day, e Extent) Extent { return e.Intersect(o.On(day)) })
+}
+
+// Clip returns c on the given keys.
+func (c ByDay) Clip(keys Range) ByDay {
+	return c.Apply(func(_ Day, e Extent) Extent { return e.Clip(keys) })
+}
+
+// Without returns c on all other keys.
+func (c ByDay) Without(keys Range) ByDay {
+	return c.Apply(func(_ Day, e Extent) Extent { return e.Without(keys) })
+}
+
+// Since drops the days before the given one.
+func (c ByDay) Since(day Day) ByDay {
+	for len(c) > 0 && c[0].Day < day {
+		c = c[1:]
+	}
+	return c
+}
+
+// Overlaps reports whether c and o share a write at some key.
+func (c ByDay) Overlaps(o ByDay) bool {
+	return slices.ContainsFunc(c, func(d DayExtent) bool { return d.Extent.Overlaps(o.On(d.Day)) })
+}
+
+// Keys returns the keys at which c has a write on any day.
+func (c ByDay) Keys() Ranges {
+	var keys Ranges
+	for _, d := range c {
+		keys = keys.Union(d.Extent.Keys())
+	}
+	return keys
+}
+
+// Writes counts the writes that c has at any key.
+func (c ByDay) Writes() (n int64) {
+	for _, d := range c {
+		n += d.Extent.IDs().Count()
+	}
+	return n
+}
+
+// Combine calls f for each day of any of the values, with that day's extent in each.
+func Combine(all []ByDay, f func(...Extent) Extent) ByDay {
+	var days []Day
+	for _, c := range all {
+		for _, d := range c {
+			days = append(days, d.Day)
+		}
+	}
+	slices.Sort(days)
+	var out ByDay
+	for _, day := range slices.Compact(days) {
+		extents := make([]Extent, len(all))
+		for i, c := range all {
+			extents[i] = c.On(day)
+		}
+		out = out.With(day, f(extents...))
+	}
+	return out
+}
+
+// UnionByDay returns what is in any of the values.
+func UnionByDay(all ...ByDay) ByDay { return Combine(all, UnionAll) }
+
+// UpTo returns every key up to and including last.
+func UpTo(last Key) Range { return Range{Last: last} }

@@ -1,0 +1,81 @@
+// Package scan reads one page of a selection from this node's own store. It knows
+// nothing of shards or of other nodes. Each page says exactly which writes it was
+// read from, so that package scan can judge whether an answer is whole.
+package scan
+
+import (
+	"cmp"
+	"errors"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	defaultWorkers  = 4
+	defaultPageRows = 2 << 20
+	// defaultScanBytes is just enough for pages of defaultPageRows.
+	defaultScanBytes = defaultPageRows * pagesInBudget * rowBytes
+	// pagesInBudget keeps large scans, whose pages may run over, to half of Limits.ScanBytes.
+	pagesInBudget = 2 * largeScans * pageOverrun
+	// workerBytes of Limits.ScanBytes are needed to keep a task busy.
+	workerBytes = 4 << 20
+)
+
+// DefaultIndexBytes is the default of Limits.IndexBytes.
+const DefaultIndexBytes = 256 << 20
+
+// Limits bound what scans may use. Zero means the default.
+type Limits struct {
+	// Workers is how many tasks can run at once. Scans share most of them.
+	Workers int
+	// PageRows is the size at which a replica ends a page. The rest comes in the next.
+	PageRows int64
+	// IndexBytes bounds the memory of all label indexes. Past it, queries scan.
+	IndexBytes int64
+	// ScanBytes bounds the blocks and pages that all scans hold. Past it, they wait.
+	ScanBytes int64
+}
+
+// Scanner reads pages from a store. It is safe for concurrent use.
+type Scanner struct {
+	cfg    Limits
+	rt     sched.Runtime
+	store  *store.Store
+	labels *labelindex.Cache
+	pool   *pool
+	fills  atomic.Int32 // of label indexes, under way
+	pages  prometheus.Counter
+}
+
+// New returns a Scanner, and registers its metrics.
+func New(rt sched.Runtime, st *store.Store, reg prometheus.Registerer, cfg Limits) *Scanner {
+	cfg.ScanBytes = cmp.Or(cfg.ScanBytes, defaultScanBytes)
+	cfg.Workers = min(cmp.Or(cfg.Workers, defaultWorkers), 1+int(cfg.ScanBytes/workerBytes))
+	cfg.PageRows = cmp.Or(cfg.PageRows, min(defaultPageRows, cfg.ScanBytes/pagesInBudget/rowBytes))
+	r := &Scanner{cfg: cfg, rt: rt, store: st, pool: newPool(rt, cfg.Workers, cfg.ScanBytes)}
+	r.labels = labelindex.NewCache(cmp.Or(cfg.IndexBytes, DefaultIndexBytes))
+	r.pages = promauto.With(reg).NewCounter(prometheus.CounterOpts{Name: "stemma_query_pages_total", Help: "Pages of rows that this node scanned."})
+	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_index_bytes", Help: "Memory taken by label indexes."},
+		func() float64 { return float64(r.labels.Bytes()) })
+	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_scan_bytes", Help: "Memory reserved by running scans."},
+		func() float64 { return float64(r.pool.budget.held.Load()) })
+	return r
+}
+
+// ErrMalformed reports a request or a page that no node would send.
+var ErrMalformed = errors.New("malformed query message")
+
+// Request asks for the selected rows of the writes in Want, lowest keys first.
+type Request struct {
+	Selection Selection    `cbor:"1,keyasint"`
+	Want      extent.ByDay `cbor:"2,keyasint"`
+	// Optional says that another replica can be read, so this one may decline if it is busy or its index is cold.
+	Optional bool `cbor:"3,keyasint,omitempty"`
+}

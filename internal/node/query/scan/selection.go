@@ -1,0 +1,73 @@
+package scan
+
+import (
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
+)
+
+// maxMetrics is the longest list of metric names that narrows a selection's keys.
+const maxMetrics = 256
+
+// Yield is what a selection returns.
+type Yield uint8
+
+// A selection yields rows, series without their rows, label names or label values.
+const (
+	YieldRows Yield = iota
+	YieldSeries
+	YieldNames
+	YieldValues
+)
+
+// Selection is the part of a request that replicas act on.
+type Selection struct {
+	Tenant   string   `cbor:"1,keyasint"`
+	Matchers matchers `cbor:"2,keyasint"`
+	MinTime  int64    `cbor:"3,keyasint"`
+	MaxTime  int64    `cbor:"4,keyasint"`
+	Yield    Yield    `cbor:"5,keyasint,omitempty"`
+	Label    string   `cbor:"6,keyasint,omitempty"` // for YieldValues
+	LeadIn   bool     `cbor:"7,keyasint,omitempty"`
+	// Plan, if set, asks for the rows to be rolled up.
+	Plan *pushdown.Plan `cbor:"8,keyasint,omitempty"`
+}
+
+// Keys returns where matching series can lie: in the metrics that the matchers
+// name, or else anywhere in the tenant.
+func (s *Selection) Keys() extent.Ranges {
+	keys := extent.Ranges{rows.TenantRange(s.Tenant)}
+	for _, m := range s.Matchers {
+		if names := metricsNamed(m); len(names) > 0 {
+			metrics := make([]extent.Range, len(names))
+			for i, name := range names {
+				metrics[i] = rows.MetricRange(s.Tenant, name)
+			}
+			keys = keys.Intersect(extent.RangesOf(metrics...))
+		}
+	}
+	return keys
+}
+
+// metricsNamed returns the only metric names that m matches, or none if it cannot list them.
+func metricsNamed(m *labels.Matcher) []string {
+	switch {
+	case m.Name == rows.MetricName && m.Type == labels.MatchEqual:
+		return []string{m.Value}
+	case m.Name == rows.MetricName && m.Type == labels.MatchRegexp && len(m.SetMatches()) <= maxMetrics:
+		return m.SetMatches()
+	}
+	return nil
+}
+
+func (s *Selection) readsRows() bool { return s.Yield == YieldRows }
+
+// matches checks a series by its identity, since keys are only hashes.
+func (s *Selection) matches(series *rows.Series) bool {
+	return series.Tenant == s.Tenant && Match(s.Matchers, series.Labels)
+}
+
+// Overlaps reports whether the selection has any of the given times.
+func (s *Selection) Overlaps(minT, maxT int64) bool { return minT <= s.MaxTime && s.MinTime <= maxT }

@@ -1,0 +1,123 @@
+#!/bin/bash
+# Usage: make.sh STEMMA OUT.tar.zst
+#
+# Has a released build write a small cluster, and packs it for TestAReleasedClusterOpensWhole. Run it once for
+# each release, and never replace an archive: it stands for the data that users have. It needs curl, jq and zstd.
+#
+# The archive has the cluster twice, as "killed" and as "stopped". Each has four nodes with their seals, three
+# control processes and tokens.json. "expected" has each tenant's tokens, and its rows as that build exported them.
+set -euo pipefail
+stemma=$(realpath "$1") out=$(realpath "$2")
+root=/tmp/stemma-released
+live=$root/live secrets=$root/secrets
+tenants=(payments search ads)
+port=19400
+# Control's records keep the nodes' addresses, which the test's cluster dials at first. No test listens on this one.
+peer_host=127.77.0.1
+mkdir $root $root/expected
+
+export STEMMA_ADDR=127.0.0.1:$port STEMMA_CA=$secrets/node/ca.pem STEMMA_TOKEN_FILE=$secrets/admin.token
+
+# start runs a process of cluster.json.
+start() {
+  mapfile -t command < <(jq -r --arg id "$1" --arg host $peer_host '(.nodes + .control)[] | select(.id == $id) |
+    .command[], (select(.url) | "--peer-listen=" + (.peer | sub("127.0.0.1"; $host)))' $live/cluster.json)
+  "${command[@]}" 2>>"$live/logs/$1.log" &
+}
+
+# end sends a signal to processes, and waits until they are gone.
+end() {
+  local signal=$1 pids
+  shift
+  pids=$(for id; do cat "$live/$id/pid"; echo; done)
+  kill "-$signal" $pids
+  wait $pids || true
+}
+
+# call makes a request of n0 with a tenant's read or write token.
+call() {
+  curl -sS --fail-with-body --cacert "$STEMMA_CA" -H "Authorization: Bearer $(cat "$root/expected/$1.$2")" \
+    "https://$STEMMA_ADDR/api/v1/$3" "${@:4}"
+}
+
+# write sends round $1 of every tenant's rows: floats, histograms, a stale marker and a start time, on four days.
+write() {
+  for tenant in "${tenants[@]}"; do
+    jq -nc --argjson round "$1" --arg tenant "$tenant" '
+      range(4) as $day | (1709251200000 + $day * 86400000 + $round * 3600000) as $t |
+      (range(12) as $i | {
+        metric: {__name__: "metric_\($i % 6)", owner: $tenant, host: "hôte-\($i)"},
+        values: [range(8) | if $i % 2 == 0 then $round * 100 + . * $i else (. + $round + $day) / 7 - $i end],
+        timestamps: [range(8) | $t + . * 15000 + $i]}),
+      {metric: {__name__: "odd", owner: $tenant}, values: [$round, "Infinity", null],
+        timestamps: [$t, $t + 1, $t + 2], start_timestamps: {"0": ($t - 500)}, nan_bits: {"2": "0x7ff0000000000002"}},
+      {metric: {__name__: "latency", owner: $tenant}, values: [null, null], timestamps: [$t, $t + 1000], histograms: {
+        "0": {schema: 0, zero_threshold: 0, sum: 2.5, positive_spans: [{offset: $round, length: 2}],
+          integer: {count: 3, zero_count: 0, positive: [2, -1]}},
+        "1": {schema: 3, zero_threshold: 0.001, sum: -4, negative_spans: [{offset: $day, length: 1}],
+          float: {count: 2.5, zero_count: 1, negative: [1.5]}}}}' |
+      call "$tenant" write import --data-binary @-
+  done
+}
+
+on() { for id in "${@:2}"; do "$stemma" "$1" "$id"; done; }
+
+# keep copies the cluster, which is down.
+keep() {
+  mkdir -p "$root/$1/seals"
+  cp -r $live/{cluster.json,n?,c?} $secrets/node/tokens.json "$root/$1"
+  cp -r "$seals"/* "$root/$1/seals"
+  jq '.config.credentials = "" | (.nodes, .control)[].command[0] = "stemma"' $live/cluster.json >"$root/$1/cluster.json"
+}
+
+# The retention keeps these rows of 2024 until 2074.
+"$stemma" up --nodes 4 --dir $live --port $port --credentials $secrets --retention 50y --stand-in-after 1h &
+up=$!
+until "$stemma" status --wait 1m >/dev/null 2>&1; do sleep 1; done
+kill $up
+wait $up
+seals=$(dirname "$(jq -r '.nodes[0].seal' $live/cluster.json)")
+cp $secrets/admin.token $root/expected
+for tenant in "${tenants[@]}"; do
+  for access in read write; do
+    "$stemma" credentials token $secrets --tenant "$tenant" --access $access >"$root/expected/$tenant.$access"
+  done
+done
+
+for id in c0 c1 c2 n0 n1 n2 n3; do start $id; done
+"$stemma" status --wait 1m
+"$stemma" throttle 123MB
+for round in 0 1 2; do write $round; on flush n0 n1 n2 n3; done
+on compact n0 n1 n2
+
+# n3 misses writes, and fetches them from parts that its peers have merged.
+end KILL n3
+write 3
+on flush n0 n1 n2
+on compact n0 n1
+start n3
+"$stemma" status --wait 1m
+write 4
+on flush n0 n1 n2 n3
+
+# These rows are only in logs, and n3 lacks the last of them.
+write 5
+"$stemma" status --wait 1m
+end KILL n3
+write 6
+for tenant in "${tenants[@]}"; do
+  call "$tenant" read export -d 'match[]={__name__!=""}' >"$root/expected/$tenant.jsonl"
+done
+end KILL n0 n1 n2 c0 c1 c2
+keep killed
+
+for id in c0 c1 c2 n0 n1 n2 n3; do start $id; done
+"$stemma" status --wait 1m
+end TERM n0 n1 n2 n3
+end TERM c0 c1 c2
+keep stopped
+# A clean stop is as good as a seal, so this cluster's machines have also rebooted.
+rm -r $root/stopped/seals/*
+
+tar -C $root --owner=0 --group=0 --numeric-owner --sort=name -c expected killed stopped | zstd -19 --long=27 -fo "$out"
+rm -r $root "$seals"

@@ -1,0 +1,297 @@
+package test
+
+import (
+	"archive/tar"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/launch"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+)
+
+// These are set by testdata/upgrade/make.sh, which says what an archive holds.
+const (
+	releasedRetention  = 50 * 365 * 24 * time.Hour
+	releasedThrottle   = 123_000_000
+	releasedTenantRows = 7 * 4 * (12*8 + 3 + 2)
+)
+
+var releasedTenants = []string{"payments", "search", "ads"}
+
+// Data stored by a release opens whole in every later one. If this fails, migrate the format: an archive never changes.
+func TestAReleasedClusterOpensWhole(t *testing.T) {
+	t.Parallel()
+	archives, err := filepath.Glob("testdata/upgrade/*.tar.zst")
+	require.NoError(t, err)
+	require.NotEmpty(t, archives)
+	for _, archive := range archives {
+		for _, end := range []string{"killed", "stopped"} {
+			t.Run(strings.TrimSuffix(filepath.Base(archive), ".tar.zst")+"/"+end, func(t *testing.T) {
+				testUpgrade(unpackReleased(t, archive, end))
+			})
+		}
+	}
+}
+
+func testUpgrade(u *upgraded) {
+	// Without a seal that this build believes, no node could vouch while one of its peers is away.
+	u.start(u.plan.Control...)
+	u.start(u.plan.Nodes[:2]...)
+	u.start(u.plan.Nodes[3])
+	u.checkRows()
+
+	u.start(u.plan.Nodes[2])
+	u.checkReplicas()
+	u.checkControl()
+
+	// New rows join the old ones' series and days, and merges rewrite the old parts.
+	const added = `{"metric":{"__name__":"metric_0","host":"hôte-0","owner":%q},"values":[42],"timestamps":[1709251200007]}`
+	for _, name := range releasedTenants {
+		line := fmt.Sprintf(added, name)
+		_, err := u.call(name+".write", "import", line)
+		require.NoError(u.t, err)
+		u.rows[name] = append(u.rows[name], rowsOf(u.t, line)...)
+	}
+	u.eachNode(func(client *admin.Client) error { return errors.Join(client.Flush(u.ctx), client.Compact(u.ctx)) })
+	u.checkReplicas()
+
+	// What this build has made of the files opens too.
+	all := slices.Concat(u.plan.Nodes, u.plan.Control)
+	for _, p := range all {
+		require.NoError(u.t, harness.Process{Process: p}.Kill(u.ctx))
+	}
+	u.client.CloseIdleConnections()
+	u.start(all...)
+	u.checkReplicas()
+	u.checkControl()
+}
+
+// upgraded is a released build's cluster, to be run by this build on new ports.
+type upgraded struct {
+	t        *testing.T
+	ctx      context.Context
+	plan     *launch.Cluster
+	expected string // the archive's directory of tokens and rows
+	rows     map[string][]string
+	tls      *tls.Config
+	client   *http.Client
+}
+
+func unpackReleased(t *testing.T, archive, end string) *upgraded {
+	ctx, root := parallel(t), t.TempDir()
+	require.NoError(t, unpack(archive, root))
+	dir := filepath.Join(root, end)
+	t.Cleanup(func() { inspectLogs(t, dir) })
+	u := &upgraded{t: t, ctx: ctx, expected: filepath.Join(root, "expected"), rows: map[string][]string{}}
+	for _, name := range releasedTenants {
+		u.rows[name] = rowsOf(t, u.file(name+".jsonl"))
+		require.Len(t, u.rows[name], releasedTenantRows)
+	}
+
+	// Certificates expire, so only the tokens are the release's own.
+	authority := creds.Authority(filepath.Join(root, "secrets"))
+	require.NoError(t, authority.Init(nil))
+	err := os.Rename(filepath.Join(dir, creds.TokensFile), filepath.Join(authority.NodeDir(), creds.TokensFile))
+	require.NoError(t, err)
+	u.tls, err = creds.ClientTLS(filepath.Join(authority.NodeDir(), creds.CAFile))
+	require.NoError(t, err)
+	u.client = &http.Client{Transport: &http.Transport{TLSClientConfig: u.tls}}
+	t.Cleanup(u.client.CloseIdleConnections)
+
+	// Every run has the same cluster id, so the usual place for seals would be shared.
+	seals, err := os.MkdirTemp("/dev/shm", "stemma-upgrade")
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, os.RemoveAll(seals)) })
+	require.NoError(t, os.CopyFS(seals, os.DirFS(filepath.Join(dir, "seals"))))
+
+	port, release, err := harness.ReservePorts(launch.Ports(4))
+	require.NoError(t, err)
+	t.Cleanup(release)
+	u.plan, err = launch.Plan(launch.Config{
+		Binary: binary, Dir: dir, Port: port, Credentials: string(authority), DieWithParent: true,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, u.plan.Stop()) })
+	for i, p := range u.plan.Nodes {
+		u.plan.Nodes[i].Command = append(p.Command, "--seal="+filepath.Join(seals, p.ID))
+	}
+	return u
+}
+
+func unpack(archive, dir string) error {
+	file, err := os.Open(archive)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	plain, err := zstd.NewReader(file)
+	if err != nil {
+		return err
+	}
+	defer plain.Close()
+	for entries := tar.NewReader(plain); ; {
+		header, err := entries.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		content, err := io.ReadAll(entries)
+		if err != nil {
+			return err
+		}
+		if path := filepath.Join(dir, header.Name); header.Typeflag == tar.TypeDir {
+			err = os.Mkdir(path, 0o700)
+		} else {
+			err = os.WriteFile(path, content, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (u *upgraded) file(name string) string {
+	text, err := os.ReadFile(filepath.Join(u.expected, name))
+	require.NoError(u.t, err)
+	return strings.TrimSpace(string(text))
+}
+
+func (u *upgraded) start(processes ...launch.Process) {
+	for _, p := range processes {
+		require.NoError(u.t, p.Start())
+	}
+}
+
+// await repeats try until it succeeds, or one of the processes that are running exits.
+func (u *upgraded) await(what string, try func(context.Context) error) {
+	u.t.Helper()
+	running := slices.DeleteFunc(slices.Concat(u.plan.Nodes, u.plan.Control), func(p launch.Process) bool { return p.Pid() == 0 })
+	wait := func(ctx context.Context) error { return harness.Await(ctx, what, 50*time.Millisecond, try) }
+	require.NoError(u.t, launch.Watch(u.ctx, wait, running...))
+}
+
+// call posts to the first node with the token in a file.
+func (u *upgraded) call(tokenFile, path, body string) (string, error) {
+	url := u.plan.Nodes[0].URL + "/api/v1/" + path
+	request, err := http.NewRequestWithContext(u.ctx, http.MethodPost, url, strings.NewReader(body))
+	require.NoError(u.t, err)
+	request.Header.Set("Authorization", "Bearer "+u.file(tokenFile))
+	response, err := u.client.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if response.StatusCode >= http.StatusMultipleChoices {
+		return "", fmt.Errorf("%s: %s", response.Status, text)
+	}
+	return string(text), err
+}
+
+func (u *upgraded) admin(p launch.Process) *admin.Client {
+	return admin.NewClient(p.URL, u.file("admin.token"), u.tls)
+}
+
+func (u *upgraded) eachNode(f func(*admin.Client) error) {
+	u.t.Helper()
+	for _, p := range u.plan.Nodes {
+		require.NoError(u.t, f(u.admin(p)), p.ID)
+	}
+}
+
+// checkRows requires that the first answer that is not a refusal has exactly the expected rows.
+func (u *upgraded) checkRows() {
+	u.t.Helper()
+	for _, name := range releasedTenants {
+		var export string
+		u.await("an export", func(context.Context) (err error) {
+			export, err = u.call(name+".read", "export?match[]=%7Bowner=~%22.%2B%22%7D", "")
+			return err
+		})
+		require.Equal(u.t, slices.Sorted(slices.Values(u.rows[name])), rowsOf(u.t, export), name)
+	}
+}
+
+// checkReplicas requires every row on every replica, and that no node took an old file for a damaged one.
+func (u *upgraded) checkReplicas() {
+	u.t.Helper()
+	first := u.admin(u.plan.Nodes[0])
+	u.await("the cluster to converge", func(ctx context.Context) error {
+		status, err := first.Status(ctx)
+		if err == nil && !status.Converged {
+			return errors.New(strings.Join(status.Reasons, "; "))
+		}
+		return err
+	})
+	u.checkRows()
+	verification, err := first.Verify(u.ctx, func(admin.Verification) {})
+	require.NoError(u.t, err)
+	require.True(u.t, verification.OK, verification.Problems)
+	require.EqualValues(u.t, len(releasedTenants)*len(u.rows[releasedTenants[0]]), verification.Rows)
+	u.eachNode(func(client *admin.Client) error {
+		if err := client.Scrub(u.ctx); err != nil {
+			return err
+		}
+		metrics, err := client.Metrics(u.ctx)
+		if damage := metrics["stemma_store_damage_total"]; damage != 0 {
+			return fmt.Errorf("found damage %v times", damage)
+		}
+		return err
+	})
+}
+
+// checkControl requires that control read its own records, and did not rebuild them from the nodes.
+func (u *upgraded) checkControl() {
+	u.t.Helper()
+	overview, err := u.plan.Survey(u.ctx)
+	require.NoError(u.t, err)
+	require.Equal(u.t, u.plan.Generation, overview.Generation)
+	require.Equal(u.t, releasedRetention, overview.Retention)
+	require.EqualValues(u.t, releasedThrottle, overview.BulkBytesPerSecond)
+}
+
+// rowsOf describes each row of an export, in sorted order. It does not use the parser under test.
+func rowsOf(t *testing.T, export string) (rows []string) {
+	for text := range strings.Lines(export) {
+		var line struct {
+			Metric     map[string]string
+			Values     []any
+			Timestamps []int64
+			Starts     map[string]int64 `json:"start_timestamps"`
+			NaNs       map[string]any   `json:"nan_bits"`
+			Histograms map[string]any
+		}
+		require.NoError(t, json.Unmarshal([]byte(text), &line))
+		require.NotEmpty(t, line.Metric, text)
+		for i, at := range line.Timestamps {
+			index, value := strconv.Itoa(i), line.Values[i]
+			if histogram, ok := line.Histograms[index]; ok {
+				value = histogram
+			} else if bits, ok := line.NaNs[index]; ok && bits != "0x7ff0000000000002" { // a null alone is a stale marker
+				value = bits
+			}
+			rows = append(rows, fmt.Sprint(line.Metric, at, line.Starts[index], value))
+		}
+	}
+	slices.Sort(rows)
+	return rows
+}

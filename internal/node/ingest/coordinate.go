@@ -47,24 +47,29 @@ func (r *Router) coordinate(rec *quorum.Record, day extent.Day, batch *rows.Pack
 		}
 	}
 	c.waiting = len(replicas)
-	return c, r.view.Admit(rec, func() {
+	var write rows.Write
+	err := r.view.Admit(rec, func() {
 		r.streams.Lock()
 		defer r.streams.Unlock()
-		write := rows.Write{ID: r.nextID(cell{rec.Keys, day}), Keys: rec.Keys, Day: day, Batch: batch}
+		write = rows.Write{ID: r.nextID(cell{rec.Keys, day}), Keys: rec.Keys, Day: day, Batch: batch}
 		c.write = rows.Write{ID: write.ID, Keys: write.Keys, Day: day}
 		// The write takes its place in the log before any peer can have it (rule 5).
-		c.own = r.commit(write)
+		c.own = r.cfg.Store.Append([]rows.Write{write})
 		r.coordinated.Inc()
 		if !ended(c.own) || c.own.Err() == nil {
 			r.spread(&parcel{record: rec, write: write, done: c.answered}, replicas)
 		}
 	})
+	if err == nil {
+		r.noteCommit(write)
+	}
+	return c, err
 }
 
 // spread sends a write to the other members. Stopped links are passed over, unless all are stopped.
 func (r *Router) spread(p *parcel, replicas []*replica) {
 	send := (*replica).insist
-	if slices.ContainsFunc(replicas, func(to *replica) bool { return !to.stopped.Load() }) {
+	if slices.ContainsFunc(replicas, func(to *replica) bool { return !to.isStopped() }) {
 		send = (*replica).offer
 	}
 	for _, to := range replicas {
@@ -75,12 +80,12 @@ func (r *Router) spread(p *parcel, replicas []*replica) {
 	}
 }
 
-func (r *Router) commit(write rows.Write) *store.Commit {
+// noteCommit accounts for a write that has been queued in the log. The caller holds no lock.
+func (r *Router) noteCommit(write rows.Write) {
 	r.rowsCommitted.Add(float64(write.Batch.Len()))
 	if r.cfg.OnCommit != nil {
 		r.cfg.OnCommit(write)
 	}
-	return r.cfg.Store.Append([]rows.Write{write})
 }
 
 // ended reports whether a commit's outcome is known already.
@@ -179,7 +184,10 @@ func (r *Router) serveReplicate(ctx context.Context, msg *shipment) (*receipt, e
 	commits := make([]*store.Commit, len(parcels))
 	errs := make([]error, len(parcels))
 	for i, p := range parcels {
-		errs[i] = r.view.Admit(p.record, func() { commits[i] = r.commit(p.write) })
+		errs[i] = r.view.Admit(p.record, func() { commits[i] = r.cfg.Store.Append([]rows.Write{p.write}) })
+		if errs[i] == nil {
+			r.noteCommit(p.write)
+		}
 	}
 	answer := &receipt{}
 	for i, err := range errs {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/latency"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -30,22 +31,21 @@ type hedging struct {
 	// linger is how long the first may hold the write on purpose.
 	linger time.Duration
 
+	toSave latency.Estimate
+
 	mu    sync.Mutex
-	usual time.Duration // a moving average of the time to save
-	spent int           // in writes
+	spent int // in writes
 }
 
 func (h *hedging) observe(took time.Duration) {
+	h.toSave.Observe(took, latency.Long)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.usual += (took - h.usual) / 32
 	h.spent = max(h.spent-1, 0)
 }
 
 func (h *hedging) delay() time.Duration {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return min(max(hedgeFactor*h.usual, 2*h.linger+minHedgeDelay), maxHedgeDelay)
+	return h.toSave.Overdue(hedgeFactor, 2*h.linger+minHedgeDelay, maxHedgeDelay)
 }
 
 func (h *hedging) spend() bool {

@@ -48,19 +48,20 @@ type link struct {
 	pinging atomic.Bool
 
 	mu         sync.Mutex
+	state      linkState
 	queue      []*parcel
 	queuedRows int
 	sent       [][]*parcel // one entry for each call in flight
-	senders    int
-	// takenAt is the uptime at which a call last began. stallSeen is set once newlyStalled has been true since.
-	takenAt   time.Duration
-	stallSeen bool
+	senders    int         // tasks that are draining the queue
+	// takenAt is the uptime at which a call last began.
+	takenAt time.Duration
 }
 
 // send queues p, or fails at once without calling p.done.
 func (l *link) send(p *parcel) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	defer l.assertInvariants()
 	if l.queuedRows >= maxQueuedRows {
 		return errOverflow
 	}
@@ -71,17 +72,6 @@ func (l *link) send(p *parcel) error {
 		l.rt.Go(l.drain)
 	}
 	return nil
-}
-
-// newlyStalled reports, once for each stall, that rows are piling up behind calls that do not return.
-func (l *link) newlyStalled() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.stallSeen || l.queuedRows < maxMessageRows || len(l.sent) < l.lanes || l.rt.Uptime()-l.takenAt < stallTime {
-		return false
-	}
-	l.stallSeen = true
-	return true
 }
 
 // ping makes an empty call, unless the last is still under way. A peer that is only slow answers it at once.
@@ -130,6 +120,7 @@ func (l *link) drain() {
 func (l *link) take() []*parcel {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	defer l.assertInvariants()
 	count, size := 0, 0
 	for ; count < len(l.queue) && size < maxMessageRows; count++ {
 		size += l.queue[count].write.Batch.Len()
@@ -141,7 +132,10 @@ func (l *link) take() []*parcel {
 	}
 	parcels := slices.Clone(l.queue[:count])
 	l.queue, l.queuedRows = slices.Delete(l.queue, 0, count), l.queuedRows-size
-	l.sent, l.takenAt, l.stallSeen = append(l.sent, parcels), l.rt.Uptime(), false
+	l.sent, l.takenAt = append(l.sent, parcels), l.rt.Uptime()
+	if l.state == stalled {
+		l.become(flowing)
+	}
 	return parcels
 }
 
@@ -149,6 +143,7 @@ func (l *link) take() []*parcel {
 func (l *link) finish(parcels []*parcel, abandon bool) (abandoned []*parcel) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	defer l.assertInvariants()
 	l.sent = slices.DeleteFunc(l.sent, func(other []*parcel) bool { return other[0] == parcels[0] })
 	if abandon {
 		abandoned, l.queue, l.queuedRows = l.queue, nil, 0

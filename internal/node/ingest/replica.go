@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -24,9 +23,8 @@ var errStopped = errors.New("not answering")
 // queue drained. The peer then has one gap to repair, and the probe tells it so.
 type replica struct {
 	*link
-	cfg     Config
-	stopped atomic.Bool
-	wake    sched.Signal
+	cfg  Config
+	wake sched.Signal
 }
 
 func newReplica(l *link, cfg Config) *replica {
@@ -37,7 +35,7 @@ func newReplica(l *link, cfg Config) *replica {
 
 // offer sends p unless the link is stopped.
 func (r *replica) offer(p *parcel) error {
-	if r.stopped.Load() {
+	if r.isStopped() {
 		return fmt.Errorf("%s: %w", r.peer, errStopped)
 	}
 	return r.insist(p)
@@ -50,13 +48,14 @@ func (r *replica) insist(p *parcel) error {
 		return fmt.Errorf("%s: %w", r.peer, err)
 	}
 	if r.newlyStalled() {
-		r.cfg.Stopped(r.peer) // what is queued will probably be dropped, so the outage has begun
+		// The caller holds the view's lock, which repair takes under its own, so another task tells repair.
+		r.rt.Go(func() { r.cfg.Stopped(r.peer) })
 	}
 	return nil
 }
 
 func (r *replica) stop() {
-	if r.life.Err() == nil && r.stopped.CompareAndSwap(false, true) {
+	if r.life.Err() == nil && r.newlyStopped() {
 		r.rt.Go(r.probe)
 	}
 }
@@ -69,7 +68,7 @@ func (r *replica) probe() {
 			pause = firstProbe
 		}
 		if !slices.ContainsFunc(r.view.Mine(), func(rec *quorum.Record) bool { return rec.Member(r.peer) != nil }) {
-			r.stopped.Store(false)
+			r.resume()
 			return
 		}
 		if !r.drained() {
@@ -79,7 +78,7 @@ func (r *replica) probe() {
 			continue
 		}
 		// The gap is announced only after it has closed, so that one repair fills it.
-		r.stopped.Store(false)
+		r.resume()
 		r.cfg.Log.Info("a replica is taking writes again", "peer", r.peer)
 		if _, err := r.call(nil, true); err != nil {
 			r.stop()
@@ -96,7 +95,7 @@ func (r *replica) drained() bool {
 
 // Heard tells the router that peer is alive, so that a stopped link to it is probed at once.
 func (r *Router) Heard(peer quorum.NodeID) {
-	if replica := r.peer(peer).replica; replica.stopped.Load() {
+	if replica := r.peer(peer).replica; replica.isStopped() {
 		replica.wake.Notify()
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 // Version is the version of the messages between processes. Adding a field or a
 // method keeps it; a process refuses messages of any other version.
-const Version = 2
+const Version = 3
 
 // Address returns the address that reaches only the given node, so that another
 // node that has taken over its port is never mistaken for it.
@@ -34,6 +34,7 @@ type Endpoint struct {
 	Open func() bool
 
 	cluster   string
+	identity  atomic.Uint64
 	self      quorum.NodeID
 	transport Transport
 	horizon   atomic.Int32
@@ -47,6 +48,7 @@ type Endpoint struct {
 type served struct {
 	remote func(ctx context.Context, head, body []byte) Message
 	local  any
+	always bool
 }
 
 // NewEndpoint returns the endpoint of the process named self.
@@ -60,6 +62,21 @@ func NewEndpoint(rt sched.Runtime, transport Transport, cluster string, self quo
 // Self returns the process's name.
 func (e *Endpoint) Self() quorum.NodeID { return e.self }
 
+// Cluster returns the identity of the process's cluster, or 0 if it knows of none.
+func (e *Endpoint) Cluster() quorum.ClusterID { return quorum.ClusterID(e.identity.Load()) }
+
+// SetCluster has every message carry an identity, and those that carry another refused.
+func (e *Endpoint) SetCluster(id quorum.ClusterID) { e.identity.Store(uint64(id)) }
+
+// speaksFor returns the identity that a call carries. A process that has none of its own passes
+// on that of the request it is serving, so that forwarding does not let a stranger in.
+func (e *Endpoint) speaksFor(ctx context.Context) quorum.ClusterID {
+	if own := e.Cluster(); own != 0 {
+		return own
+	}
+	return requestOf(ctx).cluster
+}
+
 // Horizon returns the first day that is still retained.
 func (e *Endpoint) Horizon() extent.Day { return extent.Day(e.horizon.Load()) }
 
@@ -72,26 +89,29 @@ func (e *Endpoint) AdvanceHorizon(day extent.Day) {
 
 type callerKey struct{}
 
-// Caller returns the name of the process whose request a handler is serving.
-func Caller(ctx context.Context) quorum.NodeID {
-	caller, _ := ctx.Value(callerKey{}).(quorum.NodeID)
-	return caller
+// requestOf returns the envelope of the request that a handler is serving.
+func requestOf(ctx context.Context) envelope {
+	env, _ := ctx.Value(callerKey{}).(envelope)
+	return env
 }
+
+// Caller returns the name of the process whose request a handler is serving.
+func Caller(ctx context.Context) quorum.NodeID { return requestOf(ctx).from }
 
 // Serve implements Handler.
 func (e *Endpoint) Serve(ctx context.Context, method string, req Message) Message {
-	env, rest, err := e.open(req.Head)
-	if err == nil && e.Open != nil && !e.Open() {
+	env, rest, err := e.open(req.Head, e.Cluster())
+	handler, ok := e.handler(method)
+	if err == nil && !handler.always && e.Open != nil && !e.Open() {
 		err = fmt.Errorf("%s is starting or stopping", e.self)
 	}
 	if err != nil {
 		return e.refuse(err, nil)
 	}
-	handler, ok := e.handler(method)
 	if !ok {
 		return e.refuse(fmt.Errorf("%s does not serve %q", e.self, method), nil)
 	}
-	return handler.remote(context.WithValue(ctx, callerKey{}, env.from), rest, req.Body)
+	return handler.remote(context.WithValue(ctx, callerKey{}, env), rest, req.Body)
 }
 
 func (e *Endpoint) handler(method string) (served, bool) {

@@ -20,6 +20,7 @@ const usualHeadBytes = 512
 // times in each call, and so by hand; docs/formats/messages.md has the bytes.
 type envelope struct {
 	from, to quorum.NodeID
+	cluster  quorum.ClusterID
 	// refused says that a refusal follows, in place of a reply.
 	refused bool
 }
@@ -40,6 +41,7 @@ func (e *Endpoint) seal(env envelope, msg any) (Message, error) {
 	}
 	start := fields.AppendCount(make([]byte, 0, usualHeadBytes), Version)
 	start = fields.AppendSized(fields.AppendSized(fields.AppendSized(start, e.cluster), string(e.self)), string(env.to))
+	start = binary.LittleEndian.AppendUint64(start, uint64(env.cluster))
 	head := bytes.NewBuffer(append(binary.AppendVarint(start, int64(e.Horizon())), refused))
 	err := cbor.MarshalToBuffer(msg, head)
 	out := Message{Head: head.Bytes()}
@@ -49,11 +51,12 @@ func (e *Endpoint) seal(env envelope, msg any) (Message, error) {
 	return out, err
 }
 
-// open checks that a message is meant for this process, and takes its horizon.
-func (e *Endpoint) open(head []byte) (env envelope, rest []byte, err error) {
+// open checks that a message is meant for this process, in the cluster own, and takes its horizon.
+func (e *Endpoint) open(head []byte, own quorum.ClusterID) (env envelope, rest []byte, err error) {
 	c := fields.Cursor{Rest: head}
 	version, cluster := c.Uvarint(), c.Sized()
 	env.from, env.to = quorum.NodeID(c.Sized()), quorum.NodeID(c.Sized())
+	env.cluster = quorum.ClusterID(c.Uint64())
 	horizon := c.Varint()
 	env.refused = c.Byte() != 0
 	switch {
@@ -63,6 +66,8 @@ func (e *Endpoint) open(head []byte) (env envelope, rest []byte, err error) {
 		err = errors.New("malformed envelope")
 	case string(cluster) != e.cluster:
 		err = fmt.Errorf("%w: %s is in %q, and %s in %q", ErrOtherCluster, env.from, cluster, e.self, e.cluster)
+	case env.cluster.Differs(own):
+		err = fmt.Errorf("%w, both named %q: %s has the identity %v, not %v", ErrOtherCluster, cluster, env.from, env.cluster, own)
 	case env.to != "" && env.to != e.self:
 		err = fmt.Errorf("the address of %s now belongs to %s", env.to, e.self)
 	default:
@@ -82,7 +87,7 @@ func (e *Endpoint) refuse(err error, sentinels []error) Message {
 			r.Is = sentinel.Error()
 		}
 	}
-	msg, _ := e.seal(envelope{refused: true}, r) // a refusal always encodes
+	msg, _ := e.seal(envelope{cluster: e.Cluster(), refused: true}, r) // a refusal always encodes
 	return msg
 }
 

@@ -47,17 +47,24 @@ type Method[Req, Reply any] struct {
 	name      string
 	sentinels []error
 	lane      Lane
+	always    bool
 }
 
 // NewMethod declares a call. Callers can match the listed errors with errors.Is,
-// as they always can quorum.ErrUnproven and a *quorum.StaleError.
+// as they always can ErrOtherCluster, quorum.ErrUnproven and a *quorum.StaleError.
 func NewMethod[Req, Reply any](name string, sentinels ...error) Method[Req, Reply] {
-	return Method[Req, Reply]{name: name, sentinels: append(sentinels, quorum.ErrUnproven)}
+	return Method[Req, Reply]{name: name, sentinels: append(sentinels, ErrOtherCluster, quorum.ErrUnproven)}
 }
 
 // On returns the method with its calls in another lane than Small.
 func (m Method[Req, Reply]) On(lane Lane) Method[Req, Reply] {
 	m.lane = lane
+	return m
+}
+
+// Always returns the method as one that is served even while the endpoint is not Open.
+func (m Method[Req, Reply]) Always() Method[Req, Reply] {
+	m.always = true
 	return m
 }
 
@@ -72,7 +79,7 @@ func (m Method[Req, Reply]) Handle(e *Endpoint, f func(context.Context, *Req) (*
 		if err != nil {
 			return e.refuse(err, m.sentinels)
 		}
-		msg, err := e.seal(envelope{}, reply)
+		msg, err := e.seal(envelope{cluster: e.Cluster()}, reply)
 		if err != nil {
 			return e.refuse(err, nil)
 		}
@@ -80,24 +87,25 @@ func (m Method[Req, Reply]) Handle(e *Endpoint, f func(context.Context, *Req) (*
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.methods[m.name] = served{remote: remote, local: f}
+	e.methods[m.name] = served{remote: remote, local: f, always: m.always}
 }
 
 // Call sends req to addr, which is host:port or the result of Address. A call to
 // the endpoint's own node runs the handler directly, on the caller's values.
 func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, req *Req) (*Reply, error) {
 	to, hostPort := splitAddress(addr)
+	cluster := e.speaksFor(ctx)
 	if to == e.self {
 		if handler, ok := e.handler(m.name); ok {
 			if f, ok := handler.local.(func(context.Context, *Req) (*Reply, error)); ok {
-				return f(context.WithValue(ctx, callerKey{}, e.self), req)
+				return f(context.WithValue(ctx, callerKey{}, envelope{from: e.self, cluster: cluster}), req)
 			}
 		}
 	}
 	if hostPort == "" {
 		return nil, fmt.Errorf("no address is known for %s", to)
 	}
-	msg, err := e.seal(envelope{to: to}, req)
+	msg, err := e.seal(envelope{to: to, cluster: cluster}, req)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +118,7 @@ func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, 
 		return nil, err
 	}
 	e.health.answered(to)
-	env, rest, err := e.open(msg.Head)
+	env, rest, err := e.open(msg.Head, cluster)
 	if err == nil && env.refused {
 		err = failure(rest, m.sentinels)
 	}

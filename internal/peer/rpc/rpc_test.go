@@ -95,6 +95,28 @@ func TestOnlyTheIntendedProcessAnswers(t *testing.T) {
 	require.ErrorContains(t, err, "starting or stopping")
 }
 
+func TestClustersOfOneNameRefuseEachOther(t *testing.T) {
+	w, a, b := pair()
+	b.SetCluster(0xb)
+	_, err := echo.Call(t.Context(), a, "b@b:1", &note{})
+	require.NoError(t, err, "a process that knows of no cluster yet may ask")
+
+	served := false
+	echo.Handle(b, func(context.Context, *note) (*note, error) {
+		served = true
+		return &note{}, nil
+	})
+	forwarder := w.add("one", "f")
+	echo.Handle(forwarder, func(ctx context.Context, n *note) (*note, error) { return echo.Call(ctx, forwarder, "b@b:1", n) })
+	a.SetCluster(0xa)
+	for _, addr := range []string{"b@b:1", "f@f:1"} {
+		_, err = echo.Call(t.Context(), a, addr, &note{})
+		require.ErrorIs(t, err, rpc.ErrOtherCluster)
+		require.ErrorContains(t, err, "b has the identity 000000000000000b, not 000000000000000a")
+		require.False(t, served)
+	}
+}
+
 func TestADamagedEnvelopeIsRefused(t *testing.T) {
 	w, a, b := pair()
 	a.AdvanceHorizon(20000)

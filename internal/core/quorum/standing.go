@@ -125,6 +125,9 @@ func Required(answers ...extent.Extent) extent.Extent {
 	if len(answers) < Replicas {
 		return extent.UnionAll(answers...)
 	}
-	a, b, c := answers[0], answers[1], answers[2]
-	return a.Intersect(b).Union(a.Union(b).Intersect(c))
+	var known extent.Tally
+	for _, e := range answers {
+		known.Add(e)
+	}
+	return known.Twice
 }

@@ -124,6 +124,38 @@ func TestRule12AWriteInheritedInFlightIsDisowned(t *testing.T) {
 	}, partsOnly)
 }
 
+// cutOffThenWiped has b catch up from a while a is still sending a write that only a has.
+func (s *story) cutOffThenWiped(then func()) {
+	s.save(s.a)
+	s.Converge()
+	s.drop(calls(s.a, "ingest."))
+	wait := s.beginWrite(s.a)
+	s.b.PowerCut()
+	s.b.Start()
+	then()
+	s.a.Wipe()
+	wait()
+	s.awaitProven(s.a)
+	s.awaitProven(s.b)
+	s.noHole()
+}
+
+func TestRule12AnUndecidedWriteIsInheritedWithItsRows(t *testing.T) {
+	play(t, func(s *story) {
+		s.cutOffThenWiped(func() { s.awaitProven(s.b) })
+	}, noSeals)
+}
+
+func TestRule12NothingIsInheritedFromAPeerThatDiesBeforeItsRowsCome(t *testing.T) {
+	play(t, func(s *story) {
+		s.drop(fetches(s.b))
+		s.cutOffThenWiped(func() {
+			s.b.AwaitServing()
+			s.Sleep(100 * time.Millisecond) // for a to answer the catch-up
+		})
+	}, noSeals)
+}
+
 func TestRule12ACrashAbandonsWhatWasNotPromised(t *testing.T) {
 	play(t, func(s *story) {
 		s.hoard()

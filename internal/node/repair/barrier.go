@@ -29,8 +29,8 @@ func (r *Repairer) Stopped(peer quorum.NodeID) {
 	silent.wake.Notify()
 	for _, rec := range silent.shared {
 		for _, n := range rec.Voters() {
-			if p := r.partners[n]; p != nil && p != silent && !slices.Contains(p.silent, peer) {
-				p.silent = append(p.silent, peer)
+			if p := r.partners[n]; p != nil && p != silent && !slices.Contains(p.untold.Silent, peer) {
+				p.untold.Silent = append(p.untold.Silent, peer)
 				p.wake.Notify()
 			}
 		}
@@ -42,7 +42,7 @@ func (r *Repairer) Stopped(peer quorum.NodeID) {
 func (r *Repairer) cutOnSilence(p *partner) {
 	for cutAt := time.Duration(-1); r.rt.Wait(p.life, p.silence, sched.Forever) && p.life.Err() == nil; {
 		r.mu.Lock()
-		shared, answered := p.shared, p.answered
+		shared, answered := p.shared, p.contact.answeredAt
 		r.mu.Unlock()
 		if answered < cutAt {
 			continue // each member reports the same outage, and each cut is one more part to fetch

@@ -80,7 +80,7 @@ func (f *finding) due(horizon extent.Day) []cellWant {
 		if len(voters) == quorum.Replicas {
 			required = quorum.Required(required, cellOf(voters[1].cells, day).Known.Extent, cellOf(voters[2].cells, day).Known.Extent)
 		}
-		elsewhere, _ := f.heldElsewhere(day)
+		elsewhere := f.heldElsewhere(day).Once
 		missing := required.Subtract(f.record.Accepted(day)).Union(elsewhere.WithoutIDs(inFlight)).Subtract(own.Held)
 		if !missing.IsEmpty() {
 			due = append(due, cellWant{day, missing})
@@ -98,7 +98,7 @@ func (r *Repairer) awaitArrival(ctx context.Context, due [][]cellWant, patience 
 		for _, wants := range due {
 			for i, w := range wants {
 				if !w.Extent.IsEmpty() {
-					wants[i].Extent = w.Extent.Subtract(cellOf(r.store.Cells(w.Extent.Hull(), w.Day, w.Day), w.Day).Held)
+					wants[i].Extent = r.stillUnheld(w.Day, w.Extent)
 					waiting = waiting || !wants[i].Extent.IsEmpty()
 				}
 			}
@@ -115,9 +115,9 @@ func (r *Repairer) judge(status *ShardStatus, f *finding, due []cellWant) {
 		if w.Extent.IsEmpty() || w.Day < r.view.Horizon() {
 			continue
 		}
-		once, twice := f.heldElsewhere(w.Day)
+		copies := f.heldElsewhere(w.Day)
 		status.Wants += len(w.Extent.Keys())
-		status.OneCopy += len(w.Extent.Intersect(once).Subtract(twice).Keys())
+		status.OneCopy += len(w.Extent.Intersect(copies.Once).Subtract(copies.Twice).Keys())
 		if hole := w.Extent.Intersect(f.unheld(w.Day)).Subtract(f.unsaved(w.Day)).WithoutIDs(f.undecided()); !hole.IsEmpty() {
 			status.Holes = append(status.Holes, r.describe(f, w.Day, hole))
 		}

@@ -77,7 +77,7 @@ func (r *Repairer) awaitFirstAnswers(ctx context.Context) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		for _, p := range r.partners {
-			if len(p.holdings) == 0 && !p.failing {
+			if len(p.holdings) == 0 && p.contact.state != failing {
 				return false
 			}
 		}

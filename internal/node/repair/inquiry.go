@@ -105,13 +105,12 @@ func (f *finding) days(horizon extent.Day) []extent.Day {
 	return daysOf(horizon, lists...)
 }
 
-// heldElsewhere returns what at least one other holder has, and what at least two have.
-func (f *finding) heldElsewhere(day extent.Day) (once, twice extent.Extent) {
+// heldElsewhere counts the copies that the other holders have.
+func (f *finding) heldElsewhere(day extent.Day) (copies extent.Tally) {
 	for _, h := range f.others {
-		held := cellOf(h.cells, day).Held
-		once, twice = once.Union(held), twice.Union(once.Intersect(held))
+		copies.Add(cellOf(h.cells, day).Held)
 	}
-	return once, twice
+	return copies
 }
 
 // unsaved returns writes that were not saved when this node asked: those that
@@ -145,6 +144,5 @@ func (f *finding) unheld(day extent.Day) extent.Extent {
 		return extent.Extent{}
 	}
 	own := cellOf(f.own.cells, day)
-	elsewhere, _ := f.heldElsewhere(day)
-	return own.Known.Extent.Subtract(own.Held).Subtract(elsewhere)
+	return own.Known.Extent.Subtract(own.Held).Subtract(f.heldElsewhere(day).Once)
 }

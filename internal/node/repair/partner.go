@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -32,14 +31,10 @@ type partner struct {
 	shared []*quorum.Record
 	// holdings is its last answer for each shard. It outlasts the partner's absence.
 	holdings map[extent.Range]*holding
-	// answered is the uptime of its last answer, and failing says that a survey has failed since.
-	answered time.Duration
-	failing  bool
-	// missed says that a write from it has not been committed here since the last survey began.
-	missed bool
-	// poke and silent are news to tell it.
-	poke   bool
-	silent []quorum.NodeID
+	contact  contact
+	followUp followUp
+	// untold is what the next survey will tell it.
+	untold news
 	// cut is what this node held when the partner last began to miss writes.
 	cut []store.Cell
 	// sliceBytes is how much to fetch from it in one call. shunned is the uptime until which other sources are preferred.
@@ -50,7 +45,7 @@ type partner struct {
 func newPartner(ctx context.Context, id quorum.NodeID) *partner {
 	p := &partner{
 		id: id, wake: sched.NewSignal(), silence: sched.NewSignal(),
-		holdings: map[extent.Range]*holding{}, poke: true, sliceBytes: maxSliceBytes,
+		holdings: map[extent.Range]*holding{}, untold: news{Poke: true}, sliceBytes: maxSliceBytes,
 	}
 	p.life, p.part = context.WithCancel(ctx)
 	return p
@@ -64,15 +59,14 @@ func (r *Repairer) follow(p *partner) {
 			sched.Sleep(p.life, r.rt, early)
 		}
 		r.mu.Lock()
-		missed := p.missed
-		p.missed = false
+		next := p.followUp
+		p.followUp = onTimer
 		r.mu.Unlock()
 		settled := r.sync(p)
 		if last = r.rt.Uptime(); settled {
 			// All partners fall due together: waking an idle process costs more than a survey.
 			wait, retry = r.cfg.SyncInterval-(last+r.phase)%r.cfg.SyncInterval, firstRetry
-			if missed {
-				// The survey may have overtaken this node's refusal, and been told that the write is still on its way.
+			if next == soon {
 				wait = min(wait, urgentRetry)
 			}
 		} else {
@@ -84,33 +78,54 @@ func (r *Repairer) follow(p *partner) {
 func (r *Repairer) longestRetry(p *partner) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if slices.ContainsFunc(p.shared, func(rec *quorum.Record) bool { return r.awaits(rec, p.id) }) {
+	if r.awaitsAny(p.shared, p.id) {
 		return min(urgentRetry, r.cfg.SyncInterval)
 	}
 	return r.cfg.SyncInterval
 }
 
-func (r *Repairer) awaits(rec *quorum.Record, n quorum.NodeID) bool {
-	return slices.Contains(r.view.Awaited(rec), n)
+// awaitsAny reports whether this node has yet to catch up from n on any of the shards.
+func (r *Repairer) awaitsAny(records []*quorum.Record, n quorum.NodeID) bool {
+	return slices.ContainsFunc(records, func(rec *quorum.Record) bool { return slices.Contains(r.view.Awaited(rec), n) })
 }
 
-// sync surveys a partner once, and reports whether nothing is left to ask it.
+// sync surveys a partner, inherits what is due, and reports whether nothing is left to ask it.
 func (r *Repairer) sync(p *partner) bool {
 	r.mu.Lock()
-	shared, tell := p.shared, news{Poke: p.poke, Silent: p.silent}
-	p.poke, p.silent = false, nil
+	shared := p.shared
+	r.mu.Unlock()
+
+	holdings, err := r.surveyPartner(p, shared)
+	if err != nil {
+		return false
+	}
+	catchUps := r.catchUps(holdings)
+	if err := r.fetchUndecided(p.life, catchUps); err != nil {
+		// The partner may have lost its disk just now, so its answer is dropped. If it gives
+		// another, that is inherited without rows: proof must not depend on a working transfer.
+		r.cfg.Log.Info("could not fetch the writes that a peer is still sending", "peer", p.id, "error", err)
+		if holdings, err = r.surveyPartner(p, shared); err != nil {
+			return false
+		}
+		catchUps = r.catchUps(holdings)
+	}
+	if err := r.inherit(p.life, catchUps); err != nil {
+		r.cfg.Log.Warn("could not catch up", "peer", p.id, "error", err)
+		return false
+	}
+	return !slices.Contains(holdings, nil) && !r.awaitsAny(shared, p.id)
+}
+
+// surveyPartner asks a partner once, tells it the news, and files the outcome.
+func (r *Repairer) surveyPartner(p *partner, shared []*quorum.Record) ([]*holding, error) {
+	r.mu.Lock()
+	tell := p.untold
+	p.untold = news{}
 	r.mu.Unlock()
 
 	holdings, err := r.ask(p.life, p.id, shared, tell)
 	r.file(p, holdings, err, tell)
-	if err != nil {
-		return false
-	}
-	if err := r.inherit(p.life, holdings); err != nil {
-		r.cfg.Log.Warn("could not catch up", "peer", p.id, "error", err)
-		return false
-	}
-	return !slices.Contains(holdings, nil) && !slices.ContainsFunc(shared, func(rec *quorum.Record) bool { return r.awaits(rec, p.id) })
+	return holdings, err
 }
 
 // file keeps the outcome of a survey, and wakes the fetch loop if it may have work.
@@ -119,17 +134,17 @@ func (r *Repairer) file(p *partner, holdings []*holding, err error, told news) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err != nil {
-		p.poke = p.poke || told.Poke
-		if !p.failing {
+		p.untold.Poke = p.untold.Poke || told.Poke
+		if p.contact.state != failing {
 			// Its writes in flight will not arrive by themselves.
 			for _, rec := range p.shared {
 				r.markDirty(rec.Keys)
 			}
 		}
-		p.failing = true
+		p.contact.fail()
 		return
 	}
-	p.answered, p.failing = r.rt.Uptime(), false
+	p.contact.answer(r.rt.Uptime())
 	kept := map[extent.Range]*holding{}
 	for _, rec := range p.shared {
 		if h := p.holdings[rec.Keys]; h != nil {
@@ -149,41 +164,12 @@ func (r *Repairer) file(p *partner, holdings []*holding, err error, told news) {
 	p.holdings = kept
 }
 
-// inherit merges the known of a catch-up into this node's, which is how it becomes proven (rules 3 and 6).
-// It leaves out what the peer has abandoned (rule 12).
-func (r *Repairer) inherit(ctx context.Context, holdings []*holding) error {
-	r.mu.Lock()
-	releasing := r.releasing
-	r.mu.Unlock()
-	var cells []store.Cell
-	var merged []*holding
-	for _, h := range holdings {
-		if h == nil || h.differing == nil || (h.record.Joining(r.view.Self()) && (releasing || !h.proven)) {
-			continue
-		}
-		for _, c := range h.differing {
-			c.Known.Extent = c.Known.Extent.Subtract(h.abandoned.On(c.Day))
-			cells = append(cells, c)
-		}
-		merged = append(merged, h)
-	}
-	if len(cells) > 0 {
-		if err := r.store.Inherit(ctx, cells); err != nil {
-			return errors.Join(errors.New("merge the peer's known"), err)
-		}
-	}
-	for _, h := range merged {
-		r.view.Merged(h.record, h.node, h.proven)
-	}
-	return nil
-}
-
 // heard acts on a survey from another node.
 func (r *Repairer) heard(from quorum.NodeID, told news) {
 	r.cfg.Writes.Heard(from)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if p := r.partners[from]; p != nil && (told.Poke || p.failing) {
+	if p := r.partners[from]; p != nil && (told.Poke || p.contact.state == failing) {
 		p.wake.Notify()
 	}
 	for _, n := range told.Silent {

@@ -123,7 +123,7 @@ func TestWants(t *testing.T) {
 		return []store.Cell{{Known: extent.Known{Extent: known}, Held: held}}
 	}
 	holder := func(node quorum.NodeID, held extent.Extent) copyOf {
-		return copyOf{holding: &holding{node: node, cells: cells(held, held)}, live: true, answering: true}
+		return copyOf{holding: &holding{node: node, cells: cells(held, held)}, reliance: present}
 	}
 	wantsWith := func(seat quorum.Member, own []store.Cell, copies ...copyOf) ([]want, lag) {
 		return wantsOf(&quorum.Record{Members: [3]quorum.Member{seat, {Node: "b"}, {Node: "c"}}}, "a", own, copies, 0)

@@ -170,7 +170,7 @@ func (r *Repairer) Missed(peer quorum.NodeID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if p := r.partners[peer]; p != nil {
-		p.missed = true
+		p.followUp = soon
 		p.wake.Notify()
 	}
 }
@@ -180,7 +180,7 @@ func (r *Repairer) reconsider() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.partners {
-		p.poke = true
+		p.untold.Poke = true
 		p.wake.Notify()
 	}
 	r.markDirty(extent.All)

@@ -71,6 +71,9 @@ func (r *Repairer) serveWrites(ctx context.Context, req *writesRequest) (*writes
 	if err != nil {
 		return nil, err
 	}
+	if len(writes) == 0 {
+		return &writesReply{}, nil
+	}
 	reply, labels := &writesReply{}, rows.NewEncoder()
 	for _, w := range writes {
 		start := len(reply.Bytes)

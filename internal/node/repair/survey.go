@@ -76,15 +76,27 @@ type shardReply struct {
 	Damage []cellWant `cbor:"6,keyasint,omitempty"`
 	// Abandoned is the writes that the peer has given up on, if the asker is catching up or lacking (rule 12).
 	Abandoned store.Testimony `cbor:"7,keyasint,omitempty"`
-	// Undecided is the ids that the peer may yet deliver to any member, if the asker is lacking.
+	// Undecided is the ids that the peer may yet deliver to any member, if the asker is catching up or lacking.
 	Undecided extent.IDs `cbor:"8,keyasint,omitzero"`
 }
 
+// purpose is why a shard was surveyed.
+type purpose uint8
+
+const (
+	// comparison only finds out what the peer holds.
+	comparison purpose = iota
+	// catchUp is for an asker that needs the peer's known to become proven. Only such an answer
+	// is sure to have time bounds and abandoned writes, so no other may be inherited.
+	catchUp
+)
+
 // holding is one holder's answer for one shard, at one epoch.
 type holding struct {
-	node   quorum.NodeID
-	record *quorum.Record
-	proven bool
+	node    quorum.NodeID
+	record  *quorum.Record
+	proven  bool
+	purpose purpose
 	// cells is everything that it knows and holds, by day. differing is the part that the asker did not match.
 	cells, differing    []store.Cell
 	same                bool // both windows matched
@@ -154,7 +166,7 @@ func (r *Repairer) ask(ctx context.Context, peer quorum.NodeID, records []*quoru
 			continue
 		}
 		h := &holding{
-			node: peer, record: records[i], proven: shard.Proven, same: true,
+			node: peer, record: records[i], proven: shard.Proven, differing: shard.Cells, same: true,
 			inFlight: reply.InFlight, undecided: shard.Undecided, damage: shard.Damage, abandoned: shard.Abandoned,
 		}
 		for w, theirs := range windowsOf(shard.Cells, req.Recent) {
@@ -164,8 +176,7 @@ func (r *Repairer) ask(ctx context.Context, peer quorum.NodeID, records []*quoru
 		}
 		h.cells = slices.Concat(own[i][:]...)
 		if req.Shards[i].CatchUp {
-			// Not nil even if empty: that marks an answer which may be inherited.
-			h.differing = append([]store.Cell{}, shard.Cells...)
+			h.purpose = catchUp
 		}
 		holdings[i] = h
 	}
@@ -218,10 +229,8 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 			cells := r.store.Cells(query.Shard.Keys, req.From, extent.MaxDay)
 			reply.Shards[i].describe(query, windowsOf(cells, req.Recent))
 			reply.Shards[i].Damage = r.damageIn(query.Shard.Keys, cells)
-			if query.Lacking {
-				reply.Shards[i].Undecided = r.sending(table.At(query.Shard.Keys.First))
-			}
 			if query.CatchUp || query.Lacking {
+				reply.Shards[i].Undecided = r.sending(table.At(query.Shard.Keys.First))
 				reply.Shards[i].Abandoned = r.store.Abandoned(query.Shard.Keys)
 			}
 		}

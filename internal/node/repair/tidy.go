@@ -50,7 +50,7 @@ func (r *Repairer) refill(ctx context.Context, findings []*finding) error {
 	var errs []error
 	for _, f := range findings {
 		for _, own := range f.own.cells {
-			elsewhere, _ := f.heldElsewhere(own.Day)
+			elsewhere := f.heldElsewhere(own.Day).Once
 			refilled, err := r.store.Refill(ctx, own.Day, own.Known.Extent.Subtract(own.Held).Subtract(elsewhere))
 			if errs = append(errs, err); !refilled.IsEmpty() {
 				r.cfg.Log.Info("refilled lost rows from the log", "keys", f.record.Keys, "day", own.Day)
@@ -135,8 +135,7 @@ func (r *Repairer) left() []*quorum.Record {
 // has. They came on an old disk, or in a block that was fetched for a neighbouring shard.
 func (f *finding) stray(horizon extent.Day) bool {
 	return len(f.silent) == 0 && !f.record.Involves(f.own.node) && slices.ContainsFunc(f.own.cells, func(c store.Cell) bool {
-		elsewhere, _ := f.heldElsewhere(c.Day)
-		return c.Day >= horizon && !elsewhere.Contains(c.Held)
+		return c.Day >= horizon && !f.heldElsewhere(c.Day).Once.Contains(c.Held)
 	})
 }
 

@@ -11,9 +11,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
-// liveFor is how long a failing partner's copy still counts as live, so that a restart starts no bulk copy.
-const liveFor = time.Minute
-
 // urgency orders wants. Rows with the fewest live copies go first.
 type urgency uint8
 
@@ -46,7 +43,7 @@ type lag struct {
 // copyOf is a partner's last answer, and how far it can be relied on.
 type copyOf struct {
 	*holding
-	live, answering bool
+	reliance reliance
 }
 
 // copies returns the partners' last answers for rec. The caller holds r.mu.
@@ -54,8 +51,7 @@ func (r *Repairer) copies(rec *quorum.Record) []copyOf {
 	var copies []copyOf
 	for _, n := range rec.Holders() {
 		if p := r.partners[n]; p != nil && p.holdings[rec.Keys] != nil {
-			live := !p.failing || r.rt.Uptime()-p.answered < liveFor
-			copies = append(copies, copyOf{p.holdings[rec.Keys], live, !p.failing})
+			copies = append(copies, copyOf{p.holdings[rec.Keys], p.contact.reliance(r.rt.Uptime())})
 		}
 	}
 	return copies
@@ -128,34 +124,35 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 	all := [][]store.Cell{own}
 	for _, c := range copies {
 		all = append(all, c.cells)
-		if c.answering {
+		if c.reliance == present {
 			inFlight = inFlight.Union(c.inFlight)
 		}
 	}
 	for _, day := range daysOf(horizon, all...) {
 		mine := cellOf(own, day)
-		var supply, once, twice extent.Extent
+		var supply extent.Extent
+		var live extent.Tally
 		var holders []quorum.NodeID
 		for _, c := range copies {
 			theirs := cellOf(c.cells, day).Held.Subtract(mine.Held).WithoutIDs(inFlight)
-			if c.live {
-				once, twice = once.Union(theirs), twice.Union(once.Intersect(theirs))
+			if c.reliance != gone {
+				live.Add(theirs)
 			}
-			if c.answering && !theirs.IsEmpty() {
+			if c.reliance == present && !theirs.IsEmpty() {
 				supply, holders = supply.Union(theirs), append(holders, c.node)
 			}
 		}
 		unheld := mine.Known.Extent.Subtract(mine.Held).Subtract(supply).Subtract(rec.Accepted(day))
 		l.unheld = l.unheld || !unheld.IsEmpty()
 		l.wants += len(supply.Union(unheld).Keys())
-		atRisk := supply.Subtract(twice)
+		atRisk := supply.Subtract(live.Twice)
 		l.oneCopy += len(atRisk.Keys())
 
 		// A node that was moved to its seat need not hurry over what was written before it came.
 		var history extent.Extent
 		seat := rec.Member(self)
 		if seat != nil && seat.Since != 0 {
-			history = supply.Intersect(twice).Subtract(sinceFirstHeld(mine.Held))
+			history = supply.Intersect(live.Twice).Subtract(sinceFirstHeld(mine.Held))
 		}
 		w := want{day: day, extent: supply.Subtract(history), urgency: ordinary, holders: holders}
 		if !atRisk.IsEmpty() {

@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // A bug is a few edits that each replace one piece of text in a file under internal/.
 type bug struct {
 	name     string
@@ -9,8 +11,10 @@ type bug struct {
 
 type edit struct{ file, from, to string }
 
-// The rules are those of docs/guarantees.md.
-var bugs = []bug{
+var bugs = slices.Concat(promiseBugs, repairBugs)
+
+// promiseBugs break the rules of docs/guarantees.md, and the durability beneath them.
+var promiseBugs = []bug{
 	{"rule 1: a start with no seal is proven", "TestRule1And3AnOldDiskWaitsForBothPeers", []edit{
 		{"control/register.go", "case quorum.Proves(evidence, r, id):", "case len(evidence) >= 0:"},
 	}},
@@ -86,7 +90,7 @@ var bugs = []bug{
 		{"node/ingest/coordinate.go", "return c.store.Promise(c.write)", "return nil"},
 	}},
 	{"rule 12: a catch-up inherits abandoned writes", "TestRule12ARestartedPeerInheritsNoAbandonedWrite", []edit{
-		{"node/repair/partner.go", ".Subtract(h.abandoned.On(c.Day))", ".Subtract(extent.Extent{})"},
+		{"node/repair/catchup.go", ".Subtract(h.abandoned.On(c.Day))", ".Subtract(extent.Extent{})"},
 	}},
 	{"rule 13: two displaced members take writes", "TestRule13TwoTwinsAreTheOnlyQuorum", []edit{
 		{"core/quorum/standing.go", " && !r.Halted()", ""},

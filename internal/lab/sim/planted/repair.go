@@ -1,0 +1,38 @@
+package main
+
+// repairBugs each remove one condition under which repair may inherit, disown or release writes.
+var repairBugs = []bug{
+	{"repair: an undecided write is inherited without its rows", "TestRule12AnUndecidedWriteIsInheritedWithItsRows", []edit{
+		{"node/repair/catchup.go", "if len(jobs) == 0 {", "if true {"},
+	}},
+	{"repair: an answer is inherited although its rows did not come", "TestRule12NothingIsInheritedFromAPeerThatDiesBeforeItsRowsCome", []edit{
+		{"node/repair/partner.go", "r.fetchUndecided(p.life, catchUps); err != nil", "r.fetchUndecided(p.life, catchUps); false"},
+	}},
+	{"repair: one member's denial disowns a write", "TestOneDenialDisownsNothing", []edit{
+		{"node/repair/inquiry.go", "deniers < 2", "deniers < 1"},
+	}},
+	{"repair: a silent holder has nothing", "TestSilenceIsNeverAbsence", []edit{
+		{"node/repair/inquiry.go", "len(f.silent) > 0", "false"},
+	}},
+	{"repair: a write in flight is disowned", "TestAWriteInFlightIsNotDisowned", []edit{
+		{"node/repair/tidy.go", ".WithoutIDs(f.sending)", ""},
+	}},
+	{"repair: two answers allow a release", "TestAReleaseNeedsThreeAnswers", []edit{
+		{"node/repair/tidy.go", "len(voters) == quorum.Replicas", "len(voters) >= 2"},
+	}},
+	{"repair: a release overtakes the node's last writes", "TestAReleaseWaitsForTheLastWrites", []edit{
+		{"node/repair/tidy.go", "r.store.Sync(ctx)", "ctx.Err()"},
+	}},
+	{"repair: a release outlives its epoch", "TestAReleaseEndsWithItsEpoch", []edit{
+		{"node/repair/tidy.go", "r.view.Table().At(rec.Keys.First) != rec", "false"},
+	}},
+	{"repair: a joiner inherits during its release", "TestAJoinerWaitsOutItsRelease", []edit{
+		{"node/repair/tidy.go", "r.releasing = true", ""},
+	}},
+	{"repair: a survey does not check its epoch again", "TestAnAnswerThatOutlivesItsEpochDoesNotCount", []edit{
+		{"node/repair/survey.go", "table = r.view.Table()", ""},
+	}},
+	{"repair: an ack does not wait for the record to be stored", "TestARecordIsStoredBeforeAnAck", []edit{
+		{"node/member/memory.go", "if v.stored.Load() >= revision {", "if true {"},
+	}},
+}

@@ -62,6 +62,10 @@ type Tuning struct {
 	CatalogClaims                                                        int
 	// RepairFlushRows is how many rows repair has a source flush, rather than fetch them by id.
 	RepairFlushRows int64
+	// RepairShareBytes is the size above which repair fetches one cell from two sources at once.
+	RepairShareBytes int64
+	// LinkRows is the most rows that wait to be sent to one peer.
+	LinkRows int
 	// SpanShards is the most of a large tenant's shards that share a relay.
 	SpanShards int
 	// Workers is how many tasks one flush, merge or scan may use.
@@ -131,14 +135,15 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 				cfg.OnCommit(w)
 			}
 		},
-		SpanShards: cfg.SpanShards, Overloaded: cfg.Overloaded,
+		SpanShards: cfg.SpanShards, LinkRows: cfg.LinkRows, Overloaded: cfg.Overloaded,
 		Missed:  func(peer quorum.NodeID) { n.Repairer.Missed(peer) },
 		Stopped: func(peer quorum.NodeID) { n.Repairer.Stopped(peer) },
 	})
 	n.Repairer = repair.New(repair.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,
 		Writes: n.Router, Propose: n.Session.Propose, StoreChanged: changed,
-		CycleBytes: cfg.RepairCycleBytes, FlushRows: cfg.RepairFlushRows, SyncInterval: cfg.SyncInterval,
+		CycleBytes: cfg.RepairCycleBytes, FlushRows: cfg.RepairFlushRows, ShareBytes: cfg.RepairShareBytes,
+		SyncInterval: cfg.SyncInterval,
 	})
 	n.Compactor = compact.New(compact.Config{
 		Runtime: rt, Store: n.Store, Log: log, Metrics: cfg.Metrics,

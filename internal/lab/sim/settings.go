@@ -81,6 +81,7 @@ func randomSettings(r *rand.Rand) Settings {
 		Writers: 1 + r.IntN(3), Readers: 1 + r.IntN(2), Rest: pick(r, 200*ms, 500*ms, s),
 	}
 	set.Tuning.SeriesBytes, set.Tuning.RepairFlushRows = pick[int64](r, 1000, 8000, 0, 0, 0), pick[int64](r, 5, 0, 0)
+	set.Tuning.RepairShareBytes, set.Tuning.LinkRows = pick[int64](r, 1, 1, 0), pick(r, 16, 64, 0, 0)
 	// Runs cost what their rows do, and far more when repair moves one block at a time.
 	rowsPerSecond := 100
 	if set.Tuning.RepairCycleBytes == 1 {

@@ -135,6 +135,7 @@ func (s *story) cutOffThenWiped(then func()) {
 	then()
 	s.a.Wipe()
 	wait()
+	s.Sleep(5 * time.Second) // for whatever b inherits to be on its disk before a asks it
 	s.awaitProven(s.a)
 	s.awaitProven(s.b)
 	s.noHole()

@@ -44,6 +44,8 @@ type Config struct {
 	Metrics  prometheus.Registerer
 	// SpanShards is the most of a large tenant's shards that share a relay. Zero means the default.
 	SpanShards int
+	// LinkRows bounds what waits for one peer on one link. A write past it overflows the link. Zero means the default.
+	LinkRows int
 	// Missed is told that this node lacks writes that peer coordinated. It must not block.
 	Missed func(peer quorum.NodeID)
 	// Stopped is told that peer has begun to miss this node's writes, or is about to. It must not block.
@@ -61,7 +63,12 @@ type transit struct {
 	endpoint *rpc.Endpoint
 	view     *member.View
 	session  uint64
+	// maxQueuedRows is Config.LinkRows.
+	maxQueuedRows int
 }
+
+// maxMessageRows is the size at which coalescing stops. A larger write travels alone.
+func (t *transit) maxMessageRows() int { return max(t.maxQueuedRows/messagesPerLink, 1) }
 
 // peer is this node's two links to another.
 type peer struct {
@@ -96,7 +103,10 @@ func New(life context.Context, cfg Config) *Router {
 		cfg.Overloaded = func() error { return nil }
 	}
 	r := &Router{
-		transit:  transit{rt: cfg.Runtime, life: life, endpoint: cfg.Endpoint, view: cfg.View, session: cfg.Runtime.Uint64()},
+		transit: transit{
+			rt: cfg.Runtime, life: life, endpoint: cfg.Endpoint, view: cfg.View, session: cfg.Runtime.Uint64(),
+			maxQueuedRows: cmp.Or(cfg.LinkRows, DefaultLinkRows),
+		},
 		born:     cfg.Runtime.Uptime(),
 		cfg:      cfg,
 		peers:    map[quorum.NodeID]*peer{},

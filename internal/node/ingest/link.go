@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// maxQueuedRows bounds what waits for one peer on one link. A write past it overflows the link.
-	maxQueuedRows = 1 << 20
-	// maxMessageRows is the size at which coalescing stops. A larger write travels alone.
-	maxMessageRows = 1 << 16
+	// DefaultLinkRows is the value of Config.LinkRows when that is zero.
+	DefaultLinkRows = 1 << 20
+	// messagesPerLink is how many full messages a link's queue has room for.
+	messagesPerLink = 16
 	// stallTime is how long a whole message must wait for the link to count as stalled.
 	stallTime = time.Second
 )
@@ -62,7 +62,7 @@ func (l *link) send(p *parcel) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer l.assertInvariants()
-	if l.queuedRows >= maxQueuedRows {
+	if l.queuedRows >= l.maxQueuedRows {
 		return errOverflow
 	}
 	l.queue = append(l.queue, p)
@@ -122,7 +122,7 @@ func (l *link) take() []*parcel {
 	defer l.mu.Unlock()
 	defer l.assertInvariants()
 	count, size := 0, 0
-	for ; count < len(l.queue) && size < maxMessageRows; count++ {
+	for ; count < len(l.queue) && size < l.maxMessageRows(); count++ {
 		size += l.queue[count].write.Batch.Len()
 	}
 	if count == 0 {

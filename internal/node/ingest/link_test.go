@@ -11,11 +11,12 @@ import (
 
 func TestAStallNeedsRowsAndTimeAndIsReportedOnce(t *testing.T) {
 	batch, series := new(rows.Batch), seriesOf(rows.NewTable(0), 0)
-	for i := range maxMessageRows / 2 {
+	shared := &transit{rt: sched.Real, maxQueuedRows: DefaultLinkRows}
+	for i := range shared.maxMessageRows() / 2 {
 		batch.Add(series, int64(i), 0, "")
 	}
 	// The test plays the link's one sender.
-	l := &link{transit: &transit{rt: sched.Real}, lanes: 1, senders: 1}
+	l := &link{transit: shared, lanes: 1, senders: 1}
 	sendHalfAMessage := func() { require.NoError(t, l.send(&parcel{write: rows.Write{Batch: batch.Pack()}})) }
 	sendHalfAMessage()
 	for range 2 {

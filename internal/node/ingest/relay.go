@@ -138,7 +138,7 @@ func (r *Router) gather(batch *rows.Batch) *pool {
 	r.pools.mu.Lock()
 	defer r.pools.mu.Unlock()
 	p := r.pools.byTenant[tenant]
-	if p == nil || p.batch.Len() >= maxMessageRows {
+	if p == nil || p.batch.Len() >= r.maxMessageRows() {
 		p = &pool{done: make(chan struct{})}
 		r.pools.byTenant[tenant] = p
 		r.rt.Go(func() { r.empty(tenant, p) })

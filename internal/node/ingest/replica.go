@@ -90,7 +90,7 @@ func (r *replica) probe() {
 func (r *replica) drained() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.queuedRows < maxQueuedRows/2
+	return r.queuedRows < r.maxQueuedRows/2
 }
 
 // Heard tells the router that peer is alive, so that a stopped link to it is probed at once.

@@ -203,7 +203,10 @@ func (r *Repairer) sourcesFor(w want) []source {
 		if p == nil {
 			continue
 		}
-		s := source{node: n, sliceBytes: min(p.sliceBytes, r.cfg.CycleBytes), flushRows: r.cfg.FlushRows, mayFlush: p.shunned <= r.rt.Uptime()}
+		s := source{
+			node: n, sliceBytes: min(p.sliceBytes, r.cfg.CycleBytes), shareBytes: r.cfg.ShareBytes,
+			flushRows: r.cfg.FlushRows, mayFlush: p.shunned <= r.rt.Uptime(),
+		}
 		if s.mayFlush {
 			good = append(good, s)
 		} else {

@@ -15,8 +15,6 @@ import (
 const (
 	// maxSliceBytes is the most that one job copies, and so the size of a fetched part. Each part costs three fsyncs.
 	maxSliceBytes = 16 << 20
-	// shareBytes is the size above which a want is fetched from two sources at once.
-	shareBytes = 4 << 20
 	// sparseShare: a part of whose writes less than one in this many is wanted is
 	// passed over for the log, where a row is about that much larger.
 	sparseShare = 8
@@ -31,6 +29,7 @@ type source struct {
 	node       quorum.NodeID
 	sliceBytes int64
 	flushRows  int64
+	shareBytes int64
 	// mayFlush is false for a source whose last job failed.
 	mayFlush bool
 }
@@ -150,7 +149,7 @@ func share(want extent.Extent, sources []*source) []job {
 	common := want.Intersect(a.covered()).Intersect(b.covered())
 	fromA := cover(common, a)
 	bytesA, bytesB := bytesOf(fromA), bytesOf(cover(common, b))
-	if least := min(bytesA, bytesB); least < shareBytes || max(bytesA, bytesB) > least+least/4 {
+	if least := min(bytesA, bytesB); least < a.shareBytes || max(bytesA, bytesB) > least+least/4 {
 		return nil
 	}
 	lower := extent.Range{First: extent.All.First, Last: middleKey(fromA)}

@@ -31,7 +31,10 @@ func offered(first, last uint32, blocks int) store.OfferedPart {
 }
 
 func sourceOf(node quorum.NodeID, parts ...store.OfferedPart) *source {
-	return &source{Offer: store.Offer{Parts: parts}, node: node, sliceBytes: maxSliceBytes, flushRows: DefaultFlushRows, mayFlush: true}
+	return &source{
+		Offer: store.Offer{Parts: parts}, node: node,
+		sliceBytes: maxSliceBytes, flushRows: DefaultFlushRows, shareBytes: DefaultShareBytes, mayFlush: true,
+	}
 }
 
 // fetched returns what jobs bring, and the bytes from each source.

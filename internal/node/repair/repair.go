@@ -29,6 +29,7 @@ import (
 // The values of Config's settings when they are zero.
 const (
 	DefaultFlushRows    = 100_000
+	DefaultShareBytes   = 4 << 20
 	DefaultCycleBytes   = 4 << 30
 	DefaultSyncInterval = 15 * time.Second
 )
@@ -60,6 +61,8 @@ type Config struct {
 	CycleBytes int64
 	// FlushRows is how many unflushed rows are cheaper to flush and copy as blocks than to send by id.
 	FlushRows int64
+	// ShareBytes is the size above which a want is fetched from two sources at once.
+	ShareBytes int64
 	// SyncInterval is how often partners are surveyed when no event calls for it.
 	SyncInterval time.Duration
 }
@@ -98,6 +101,7 @@ type Repairer struct {
 // New returns a Repairer that already serves its peers.
 func New(cfg Config) *Repairer {
 	cfg.FlushRows = cmp.Or(cfg.FlushRows, DefaultFlushRows)
+	cfg.ShareBytes = cmp.Or(cfg.ShareBytes, DefaultShareBytes)
 	cfg.CycleBytes = cmp.Or(cfg.CycleBytes, DefaultCycleBytes)
 	cfg.SyncInterval = cmp.Or(cfg.SyncInterval, DefaultSyncInterval)
 	r := &Repairer{

@@ -79,7 +79,8 @@ func (c *frontFlags) serve(ctx context.Context, f front) error {
 	}
 	public := &http.Server{
 		Handler: c.handler(f, tenants), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(f.log.Handler(), slog.LevelDebug),
+		ConnContext: prom.ConnContext,
+		ErrorLog:    slog.NewLogLogger(f.log.Handler(), slog.LevelDebug),
 	}
 	lasting := context.WithoutCancel(ctx)
 	peering, endPeering := context.WithCancel(lasting)

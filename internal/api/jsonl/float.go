@@ -65,3 +65,16 @@ func (f *exactFloat) UnmarshalJSON(data []byte) error {
 	*f = exactFloat(v)
 	return nil
 }
+
+// sampleValue is an entry of a line's values. There null is a stale marker, as in
+// VictoriaMetrics' exports. Read as a NaN, it would spoil every sum over the series.
+type sampleValue exactFloat
+
+// UnmarshalJSON implements [json.Unmarshaler].
+func (v *sampleValue) UnmarshalJSON(data []byte) error {
+	if string(data) == "null" {
+		*v = sampleValue(math.Float64frombits(value.StaleNaN))
+		return nil
+	}
+	return (*exactFloat)(v).UnmarshalJSON(data)
+}

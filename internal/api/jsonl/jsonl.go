@@ -47,6 +47,12 @@ func AppendError(buf []byte, err error) []byte {
 	return append(appendString(append(buf, `{"error":`...), err.Error()), "}\n"...)
 }
 
+// AppendPartial appends the line that ends a stream from which rows may be missing, for these reasons.
+func AppendPartial(buf []byte, warnings []string) []byte {
+	list, _ := json.Marshal(warnings) // strings always encode
+	return fmt.Appendf(buf, `{"isPartial":true,"warnings":%s}`+"\n", list)
+}
+
 func appendLine(buf []byte, series *rows.Series, samples *rows.Samples) []byte {
 	more, err := furtherFields(samples)
 	if err != nil {
@@ -77,7 +83,7 @@ func appendLine(buf []byte, series *rows.Series, samples *rows.Samples) []byte {
 // further is the fields beyond VictoriaMetrics' format. Each maps the index of
 // a sample to what its entry in values cannot say.
 type further struct {
-	// NaNBits is set for each NaN but the usual one, stale markers among them.
+	// NaNBits is set for each NaN, stale markers among them.
 	NaNBits    map[int]exactFloat      `json:"nan_bits,omitempty"`
 	Starts     map[int]int64           `json:"start_timestamps,omitempty"`
 	Histograms map[int]json.RawMessage `json:"histograms,omitempty"`
@@ -100,7 +106,7 @@ func furtherFields(samples *rows.Samples) ([]byte, error) {
 				return nil, err
 			}
 			put(&f.Histograms, i, text)
-		} else if v := math.Float64frombits(bits); math.IsNaN(v) && bits != value.NormalNaN {
+		} else if v := math.Float64frombits(bits); math.IsNaN(v) {
 			put(&f.NaNBits, i, exactFloat(v))
 		}
 	}

@@ -18,16 +18,28 @@ var up = rows.NewSeries("a", rowstest.Labels("up", "path", `C:\`))
 
 func TestPlainFloatsAreVictoriaMetricsFormat(t *testing.T) {
 	var samples rows.Samples
-	for i, v := range []float64{1, 0.25, math.Copysign(0, -1), 1e300, math.Inf(1), math.Inf(-1), math.NaN()} {
+	for i, v := range []float64{1, 0.25, math.Copysign(0, -1), 1e300, math.Inf(1), math.Inf(-1)} {
 		samples.Append(int64(i), math.Float64bits(v), "")
 	}
-	const want = `{"metric":{"__name__":"up","path":"C:\\"},"values":[1,0.25,-0.0,1e+300,"Infinity","-Infinity",null],"timestamps":[0,1,2,3,4,5,6]}`
+	const want = `{"metric":{"__name__":"up","path":"C:\\"},"values":[1,0.25,-0.0,1e+300,"Infinity","-Infinity"],"timestamps":[0,1,2,3,4,5]}`
 	text := jsonl.Append(nil, up, &samples)
 	require.Equal(t, want+"\n", string(text)) //nolint:testifylint // the spelling of numbers is what is tested
 
 	line, err := jsonl.Parse(text)
 	require.NoError(t, err)
 	require.Equal(t, samples, line.Samples)
+}
+
+func TestNullIsAStaleMarkerUnlessItIsMarkedAsANaN(t *testing.T) {
+	line, err := jsonl.Parse([]byte(`{"metric":{"__name__":"up"},"values":[null,"NaN"],"timestamps":[1,2]}`))
+	require.NoError(t, err)
+	require.Equal(t, []uint64{value.StaleNaN, value.NormalNaN}, line.Values)
+
+	text := jsonl.Append(nil, up, &line.Samples)
+	require.Contains(t, string(text), `"values":[null,null]`)
+	again, err := jsonl.Parse(text)
+	require.NoError(t, err)
+	require.Equal(t, line.Samples, again.Samples)
 }
 
 // This is the example in docs/writing.md.

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
@@ -46,6 +47,8 @@ type API struct {
 	usage   *usage
 	options promql.EngineOpts
 	engines sync.Map // by sample limit, which is fixed when an engine is made
+
+	conflicts prometheus.Counter
 }
 
 // New returns an API.
@@ -57,6 +60,7 @@ func New(cfg Config) *API {
 		cfg.Now = time.Now
 	}
 	a := &API{cfg: cfg, mux: http.NewServeMux(), usage: newUsage(cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes), cfg.Metrics)}
+	a.conflicts = newConflictCounter(cfg.Metrics)
 	a.options = promql.EngineOpts{
 		Timeout:                  maxTimeout,
 		NoStepSubqueryIntervalFn: func(int64) int64 { return defaultSubqueryStep.Milliseconds() },
@@ -110,22 +114,24 @@ type call struct {
 	reader  *query.Reader
 	tenant  string
 	partial bool
+	filters filters
 	*budget
 	// computed has the series of the selectors that stand for pushed-down results.
 	computed map[*labels.Matcher][]series
 
 	mu              sync.Mutex
 	gaps            query.Gaps
+	conflicts       rows.Conflicts
 	warnings, infos []string
 }
 
 func (a *API) newCall(w http.ResponseWriter, r *http.Request) (*call, error) {
-	if len(r.URL.RawQuery) > MaxRequestBytes {
-		return nil, badRequest(&http.MaxBytesError{Limit: MaxRequestBytes})
+	if err := parseForm(w, r); err != nil {
+		return nil, err
 	}
-	r.Body = http.MaxBytesReader(w, r.Body, MaxRequestBytes)
-	if err := r.ParseForm(); err != nil {
-		return nil, badRequest(err)
+	filters, err := a.parseFilters(r)
+	if err != nil {
+		return nil, err
 	}
 	partial, err := param(r, "partial_response", false, strconv.ParseBool)
 	if err != nil {
@@ -133,7 +139,7 @@ func (a *API) newCall(w http.ResponseWriter, r *http.Request) (*call, error) {
 	}
 	name := tenant.From(r.Context())
 	return &call{
-		w: w, r: r, reader: a.cfg.Reader, tenant: name, partial: partial,
+		w: w, r: r, reader: a.cfg.Reader, tenant: name, partial: partial, filters: filters,
 		budget: a.usage.newBudget(name, a.cfg.Limits(name)),
 	}, nil
 }

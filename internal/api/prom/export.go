@@ -1,9 +1,6 @@
 package prom
 
 import (
-	"encoding/json"
-	"net/http"
-
 	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
@@ -14,44 +11,31 @@ const exportChunkBytes = 1 << 20
 
 // export streams raw rows as JSON lines. It holds one page at a time, so only the limit on concurrency applies.
 func (a *API) export(c *call) error {
-	l, err := a.parseLookup(c.r, true)
+	l, err := a.parseLookup(c, true)
 	if err != nil {
 		return err
 	}
 	if err := c.admit(); err != nil {
 		return err
 	}
-	var buf []byte
-	begun := false
-	send := func() error {
-		c.w.Header().Set("Content-Type", "application/stream+json; charset=utf-8")
-		_, err := impatientWriter{c.w}.Write(buf)
-		buf, begun = buf[:0], true
-		return err
-	}
-
+	out := lineStream{w: c.w, r: c.r}
 	req := c.request(l.minT, l.maxT)
 	req.Charge = nil
 	err = c.stream(c.r.Context(), c.reader.Stream, req, l.selectors, func(s query.Series) error {
-		if buf = jsonl.Append(buf, s.Series, &s.Samples); len(buf) >= exportChunkBytes {
-			return send()
+		if out.pending = jsonl.Append(out.pending, s.Series, &s.Samples); len(out.pending) >= exportChunkBytes {
+			return out.sendMost()
 		}
 		return nil
 	})
 	switch {
-	case err != nil && !begun:
+	case err != nil && !out.begun:
 		return err
 	case err != nil:
-		// The line says why. Breaking the connection tells even a client that does not read it.
-		buf = jsonl.AppendError(buf, err)
-		if send() == nil {
-			_ = http.NewResponseController(c.w).Flush()
-		}
-		panic(http.ErrAbortHandler)
+		out.pending = jsonl.AppendError(out.pending, err)
+		out.abort()
 	case !c.gaps.IsEmpty():
-		mark, _ := json.Marshal(map[string]any{"isPartial": true, "warnings": c.gaps.Strings()}) // these always encode
-		buf = append(append(buf, mark...), '\n')
+		out.pending = jsonl.AppendPartial(out.pending, c.gaps.Strings())
 	}
-	_ = send() // fails only if the client has gone
+	out.finish()
 	return nil
 }

@@ -49,7 +49,7 @@ func (c *call) stream(ctx context.Context, read streamer, req query.Request, sel
 }
 
 func (a *API) series(c *call) error {
-	l, err := a.parseLookup(c.r, true)
+	l, err := a.parseLookup(c, true)
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (a *API) labelValues(c *call) error {
 
 // words answers with the label names or values that read finds for any selector.
 func (a *API) words(c *call, read func(context.Context, query.Request) ([]string, query.Gaps, error)) error {
-	l, err := a.parseLookup(c.r, false)
+	l, err := a.parseLookup(c, false)
 	if err != nil {
 		return err
 	}

@@ -3,8 +3,10 @@ package prom
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -20,6 +22,36 @@ const maxSeconds = 1 << 50
 const earliestText, latestText = "-292273086-05-16T16:47:06Z", "292277025-08-18T07:12:54.999999999Z"
 
 var earliest, latest = time.Unix(-maxSeconds, 0), time.Unix(maxSeconds, 0)
+
+// parseForm reads a request's parameters, from its URL and from a form of either kind. It refuses
+// a body that is anything else, since ignoring a selector or a time would answer another question.
+func parseForm(w http.ResponseWriter, r *http.Request) error {
+	if len(r.URL.RawQuery) > MaxRequestBytes {
+		return badRequest(&http.MaxBytesError{Limit: MaxRequestBytes})
+	}
+	r.Body = http.MaxBytesReader(w, r.Body, MaxRequestBytes)
+	if err := r.ParseForm(); err != nil {
+		return badRequest(err)
+	}
+	switch err := r.ParseMultipartForm(MaxRequestBytes); {
+	case errors.Is(err, http.ErrNotMultipart):
+		if unread, _ := io.ReadFull(r.Body, make([]byte, 1)); unread > 0 {
+			return badRequest(fmt.Errorf("a %s with Content-Type %.80q has a body that is no form: "+
+				"put parameters in the URL, or POST them as application/x-www-form-urlencoded",
+				r.Method, r.Header.Get("Content-Type")))
+		}
+	case err != nil:
+		return badRequest(err)
+	case len(r.MultipartForm.File) > 0:
+		return badRequest(errors.New("the form has a file: send each parameter as a plain field"))
+	}
+	return nil
+}
+
+// listParam returns the values of a parameter that may be repeated, with or without brackets after its name.
+func listParam(params url.Values, name string) []string {
+	return slices.Concat(params[name+"[]"], params[name])
+}
 
 // param parses a form value, or returns fallback if there is none.
 func param[T any](r *http.Request, name string, fallback T, parse func(string) (T, error)) (T, error) {
@@ -52,6 +84,24 @@ func parseTime(text string) (time.Time, error) {
 		return latest, nil
 	}
 	return time.Time{}, fmt.Errorf("%q is neither Unix seconds nor an RFC 3339 time", text)
+}
+
+// parseLookupTime is parseTime that also takes Unix milliseconds, which an export itself
+// writes. They have thirteen digits, as no time in seconds has before the year 33658.
+func parseLookupTime(text string) (time.Time, error) {
+	if millis, err := strconv.ParseInt(text, 10, 64); err == nil && len(text) == 13 && millis > 0 {
+		return time.UnixMilli(millis), nil
+	}
+	return parseTime(text)
+}
+
+// parseLookupStart refuses a start in some finer unit, which would select nothing. A huge end merely means no end.
+func parseLookupStart(text string) (time.Time, error) {
+	t, err := parseLookupTime(text)
+	if err == nil && t.Year() > 2286 {
+		err = fmt.Errorf("%q is after the year 2286; times are in seconds, or in milliseconds with 13 digits", text)
+	}
+	return t, err
 }
 
 // parseEvalTime is parseTime for the engine, which counts in nanoseconds.
@@ -92,9 +142,10 @@ type lookup struct {
 	limit      int
 }
 
-func (a *API) parseLookup(r *http.Request, matchRequired bool) (lookup, error) {
-	start, errStart := param(r, "start", earliest, parseTime)
-	end, errEnd := param(r, "end", latest, parseTime)
+func (a *API) parseLookup(c *call, matchRequired bool) (lookup, error) {
+	r := c.r
+	start, errStart := param(r, "start", earliest, parseLookupStart)
+	end, errEnd := param(r, "end", latest, parseLookupTime)
 	limit, errLimit := param(r, "limit", 0, parseLimit)
 	if err := errors.Join(errStart, errEnd, errLimit); err != nil {
 		return lookup{}, err
@@ -102,7 +153,7 @@ func (a *API) parseLookup(r *http.Request, matchRequired bool) (lookup, error) {
 	if end.Before(start) {
 		return lookup{}, errBackwards
 	}
-	selectors, err := a.options.Parser.ParseMetricSelectors(r.Form["match[]"])
+	selectors, err := a.options.Parser.ParseMetricSelectors(listParam(r.Form, "match"))
 	if err != nil {
 		return lookup{}, badParam("match[]", err)
 	}
@@ -117,5 +168,5 @@ func (a *API) parseLookup(r *http.Request, matchRequired bool) (lookup, error) {
 		}
 		selectors = [][]*labels.Matcher{nil}
 	}
-	return lookup{selectors: selectors, minT: start.UnixMilli(), maxT: end.UnixMilli(), limit: limit}, nil
+	return lookup{selectors: c.filters.narrow(selectors...), minT: start.UnixMilli(), maxT: end.UnixMilli(), limit: limit}, nil
 }

@@ -72,6 +72,7 @@ func (a *API) evaluate(c *call, prepare func(context.Context, *promql.Engine, pr
 		return c.failure(ctx, result.Err)
 	}
 	c.warnings, c.infos = result.Warnings.AsStrings(text, maxNotes, maxNotes)
+	a.reportConflicts(c)
 	switch value := result.Value.(type) {
 	case promql.Matrix:
 		result.Value = truncate(c, value, limit)

@@ -122,18 +122,23 @@ func (p *pushedQuery) metric() string {
 }
 
 func (c *call) push(ctx context.Context, p *pushedQuery) error {
+	selectors := c.filters.narrow(p.selector.LabelMatchers)
+	if len(selectors) > 1 {
+		return nil // a series that passes two filters would count twice
+	}
 	share := c.newShare()
 	req := c.request(0, 0)
-	req.Matchers, req.Charge = p.selector.LabelMatchers, share.charge
-	groups, gaps, err := c.reader.Rollup(ctx, req, &p.plan)
+	req.Matchers, req.Charge = selectors[0], share.charge
+	table, gaps, err := c.reader.Rollup(ctx, req, &p.plan)
 	if err == nil {
-		p.result, err = p.finish(groups)
+		p.result, err = p.finish(table.Groups())
 	}
 	if errors.Is(err, pushdown.ErrDeclined) {
 		share.refund()
 		return nil
 	}
 	c.noteGaps(gaps)
+	c.noteConflicts(table.Conflicts())
 	return err
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -44,22 +45,23 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 		return set
 	}
 	req := q.request(q.minT, q.maxT)
-	if req.Matchers, req.LeadIn = matchers, true; hints != nil {
+	if req.LeadIn = true; hints != nil {
 		req.MinTime, req.MaxTime = hints.Start, hints.End
 	}
 	set.read = func() error {
-		result, err := q.reader.Select(ctx, req)
-		if q.noteGaps(result.Gaps); err == nil && hints != nil && hints.Step > 0 {
-			err = q.reserve(int64(len(result.Series)) * min(max(hints.End-hints.Start-hints.Range, 0)/hints.Step+1, MaxSubquerySteps))
+		err := q.stream(ctx, q.atOnce, req, q.filters.narrow(matchers), func(s query.Series) error {
+			if conflicts := rows.FindConflicts(s.Labels, &s.Samples); conflicts.Count > 0 {
+				q.noteConflicts(conflicts)
+			}
+			s.OnePerTime()
+			set.series = append(set.series, series{rows.DecodeLabels(s.Labels), &s.Samples})
+			return nil
+		})
+		if err == nil && hints != nil && hints.Step > 0 {
+			err = q.reserve(int64(len(set.series)) * min(max(hints.End-hints.Start-hints.Range, 0)/hints.Step+1, MaxSubquerySteps))
 		}
 		if err != nil {
 			return err
-		}
-		set.series = make([]series, len(result.Series))
-		for i := range result.Series {
-			s := &result.Series[i]
-			s.OnePerTime()
-			set.series[i] = series{rows.DecodeLabels(s.Labels), &s.Samples}
 		}
 		slices.SortFunc(set.series, func(a, b series) int { return labels.Compare(a.labels, b.labels) })
 		return nil

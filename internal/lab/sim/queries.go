@@ -80,12 +80,12 @@ func (c *Cluster) count(via *Host, req query.Request) {
 	req.LabelsOnly = false
 	err := via.Do(func(ctx context.Context, n *node.Node) error {
 		asked := c.World.Elapsed()
-		groups, gaps, err := n.Reader.Rollup(ctx, req, plan)
+		table, gaps, err := n.Reader.Rollup(ctx, req, plan)
 		if err != nil {
 			return err
 		}
 		counts := map[string]int{}
-		for _, g := range groups {
+		for _, g := range table.Groups() {
 			counts[rows.LabelValue(g.Labels, idLabel)] += int(g.Cells[0].Value)
 		}
 		if err := c.ledger.checkCounts(req, asked, c.horizon(), counts, gaps); err != nil {

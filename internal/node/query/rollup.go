@@ -14,7 +14,7 @@ import (
 // sets the times. A replica that alone covers some keys evaluates them itself.
 // Where none does, the rows are merged here first, as for Select. It may fail with
 // rollup.ErrDeclined.
-func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) ([]*pushdown.Group, Gaps, error) {
+func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (*pushdown.Table, Gaps, error) {
 	req.MinTime, req.MaxTime = plan.Times()
 	sel := req.selection()
 	sel.Plan = plan
@@ -29,6 +29,7 @@ func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (
 			for _, g := range p.Rolled.Groups {
 				table.Merge(g)
 			}
+			table.NoteConflicts(p.Rolled.Conflicts)
 		}
 		evaluator := table.NewEvaluator()
 		for i := range p.Series {
@@ -39,7 +40,7 @@ func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (
 		evaluator.Flush()
 		return chargeGrowth()
 	})
-	return table.Groups(), gaps, err
+	return table, gaps, err
 }
 
 // nextRolledPage has one replica roll up the lowest keys of want. It returns no

@@ -47,6 +47,7 @@ func (e *Evaluator) Add(labels string, s *rows.Samples) (err error) {
 		return err
 	}
 	if !plain(s) {
+		e.table.NoteConflicts(rows.FindConflicts(labels, s))
 		if s.OnePerTime(); e.plan.Func != "" {
 			dropStale(s)
 		}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
 // The memory that a cell takes, and a group without its cells and labels.
@@ -104,8 +106,9 @@ type Table struct {
 	plan              *Plan
 	cells, labelBytes atomic.Int64
 
-	mu     sync.RWMutex
-	groups map[string]*lockedGroup
+	mu        sync.RWMutex
+	groups    map[string]*lockedGroup
+	conflicts rows.Conflicts
 }
 
 type lockedGroup struct {
@@ -141,6 +144,23 @@ func (t *Table) create(labels string) *lockedGroup {
 		t.labelBytes.Add(int64(len(labels) + groupBytes))
 	}
 	return t.groups[labels]
+}
+
+// NoteConflicts records values that were passed over in making the groups.
+func (t *Table) NoteConflicts(conflicts rows.Conflicts) {
+	if conflicts.Count == 0 {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.conflicts.Merge(conflicts)
+}
+
+// Conflicts returns all that were noted.
+func (t *Table) Conflicts() rows.Conflicts {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.conflicts
 }
 
 // Size returns the table's cells, and an estimate of its memory.

@@ -110,4 +110,6 @@ type Rolled struct {
 	// Samples and Series count what went into it.
 	Samples int64 `cbor:"1,keyasint"`
 	Series  int64 `cbor:"2,keyasint"`
+	// Conflicts are the values that were passed over.
+	Conflicts rows.Conflicts `cbor:"3,keyasint,omitzero"`
 }

@@ -107,7 +107,7 @@ func (sc *scan) tableRows() int64 {
 func (sc *scan) assemble(done []*gather, cuts []extent.Range) *Page {
 	p := &Page{Words: sc.foundWords.sorted()} // of all slices, since each passes over what the others found
 	if sc.table != nil {
-		p.Rolled = &Rolled{Groups: sc.table.Groups()}
+		p.Rolled = &Rolled{Groups: sc.table.Groups(), Conflicts: sc.table.Conflicts()}
 	}
 	var size int64
 	for i, g := range done {

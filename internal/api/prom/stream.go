@@ -1,0 +1,81 @@
+package prom
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+)
+
+// lineEnd is what closes each line of an export. Without it, the line is not JSON.
+const lineEnd = "}\n"
+
+// lineStream sends the lines of an export so that a cut stream cannot pass for a whole one.
+//
+// HTTP/1.1 shows a cut by itself. But in HTTP/1.0, which nginx speaks to its upstream by
+// default, a body ends when the connection closes, as it also does when this process dies.
+// So until the stream is whole, no write ends at a line's end, and closing resets the connection.
+type lineStream struct {
+	w http.ResponseWriter
+	r *http.Request
+	// pending is what has not been sent. It ends at a line's end.
+	pending []byte
+	begun   bool
+}
+
+// sendMost sends all that is pending but the end of its last line.
+func (s *lineStream) sendMost() error {
+	if !s.begun {
+		s.begun = true
+		s.resetOnClose(true)
+	}
+	err := s.send(s.pending[:len(s.pending)-len(lineEnd)])
+	s.pending = append(s.pending[:0], lineEnd...)
+	return err
+}
+
+// finish sends the rest of a whole stream.
+func (s *lineStream) finish() {
+	s.resetOnClose(true)
+	if s.send(s.pending) == nil { // it fails only if the client has gone
+		s.resetOnClose(false)
+	}
+}
+
+// abort sends the rest of a failed stream. Breaking the connection tells even a client that does not read it.
+func (s *lineStream) abort() {
+	_ = s.send(s.pending)
+	panic(http.ErrAbortHandler)
+}
+
+func (s *lineStream) send(text []byte) error {
+	s.w.Header().Set("Content-Type", "application/stream+json; charset=utf-8")
+	if _, err := (impatientWriter{s.w}).Write(text); err != nil {
+		return err
+	}
+	// Left in the server's buffer, the last few lines would be cut off at a place that we did not choose.
+	return http.NewResponseController(s.w).Flush()
+}
+
+// resetOnClose sets whether the kernel resets the connection when it is closed, if the protocol needs that.
+func (s *lineStream) resetOnClose(reset bool) {
+	socket, ok := s.r.Context().Value(socketKey{}).(*net.TCPConn)
+	if !ok || s.r.ProtoAtLeast(1, 1) {
+		return
+	}
+	lingerSeconds := -1
+	if reset {
+		lingerSeconds = 0
+	}
+	_ = socket.SetLinger(lingerSeconds) // fails only if the connection has gone
+}
+
+type socketKey struct{}
+
+// ConnContext is for the field of that name in an http.Server. It lets an export reach its socket.
+func ConnContext(ctx context.Context, conn net.Conn) context.Context {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	return context.WithValue(ctx, socketKey{}, conn)
+}

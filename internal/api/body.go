@@ -50,7 +50,7 @@ func (q *request) parseBody(encoding string, parse func(body []byte) error) erro
 	}
 	sizeHint := int(min(q.ContentLength+1, firstReadBytes))
 	q.setReadDeadline(time.Now().Add(BodyTimeout))
-	body, err := q.readAll(q.Body, q.buffer, sizeHint, "body", MaxBodyBytes)
+	body, err := q.readAll(wireReader{q.Body}, q.buffer, sizeHint, "body", MaxBodyBytes)
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,10 @@ func (q *request) decompressStream(encoding string, compressed io.Reader) (_ io.
 // later frame have a larger one.
 func (q *request) zstdStream(compressed *bufio.Reader) (_ io.Reader, done func(), _ error) {
 	var header zstd.Header
-	start, _ := compressed.Peek(zstd.HeaderMaxSize) // a short body fails below
+	start, err := compressed.Peek(zstd.HeaderMaxSize)
+	if err != nil && err != io.EOF { // a short body fails below
+		return nil, nil, readFailure("zstd header", err)
+	}
 	if err := header.Decode(start); err != nil {
 		return nil, nil, readFailure("zstd header", err)
 	}
@@ -196,10 +199,25 @@ func tooLarge(what string, limit int) *statusError {
 	return fail(http.StatusRequestEntityTooLarge, "the %s is over the limit of %s", what, humanize.IBytes(uint64(limit)))
 }
 
-// readFailure keeps a slow network retryable, since clients drop rows on a 4xx.
+// wireReader reads a body as it comes off the network. Its failures are the network's
+// and not the rows', so they get a status that is retried: clients drop rows on a 4xx.
+type wireReader struct{ body io.Reader }
+
+func (r wireReader) Read(buf []byte) (int, error) {
+	switch n, err := r.body.Read(buf); {
+	case err == nil || err == io.EOF:
+		return n, err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return n, unavailable("the body did not arrive within the limit of %s", BodyTimeout)
+	default:
+		return n, unavailable("the body ended early: %v", err)
+	}
+}
+
+// readFailure blames what was sent, unless the error already has a status.
 func readFailure(what string, err error) *statusError {
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return unavailable("the body did not arrive within the limit of %s", BodyTimeout)
+	if failure, ok := errors.AsType[*statusError](err); ok {
+		return failure
 	}
 	return fail(http.StatusBadRequest, "cannot read the %s: %v", what, err)
 }

@@ -2,9 +2,12 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
@@ -19,10 +22,17 @@ const (
 	firstLineBytes = 64 << 10
 	// shedPause is how long an import waits before it asks an overloaded cluster again.
 	shedPause = 100 * time.Millisecond
+	// allowPartial is the parameter that lets an import take a partial export. An export asks for one by the same name.
+	allowPartial = "partial_response"
 )
 
 // importLines serves /api/v1/import.
 func (s *server) importLines(q *request) error {
+	text := cmp.Or(q.URL.Query().Get(allowPartial), "false")
+	partialAllowed, err := strconv.ParseBool(text)
+	if err != nil {
+		return fail(http.StatusBadRequest, "%s must be true or false, not %.40q", allowPartial, text)
+	}
 	stream, done, err := q.decompressStream(q.encoding(), patientReader{s, q})
 	if err != nil {
 		return err
@@ -36,11 +46,14 @@ func (s *server) importLines(q *request) error {
 	}
 	leased := q.lease.bytes
 	var read, saved, pendingBytes, rejected int
+	var partial error
 	for more := true; more; {
 		if more = lines.Scan(); more {
 			read++
 			pendingBytes += len(lines.Bytes())
-			err = q.collector.Line(read, lines.Bytes())
+			if err = q.collector.Line(read, lines.Bytes()); errors.Is(err, jsonl.ErrPartial) {
+				partial, err = err, nil
+			}
 		}
 		if err == nil && (!more || q.collector.Len() >= importBatchRows || pendingBytes >= importBatchBytes) {
 			rejects := q.collector.Rejects()
@@ -55,10 +68,11 @@ func (s *server) importLines(q *request) error {
 	}
 	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
 		return afterLine(saved, q, tooLarge(fmt.Sprintf("length of line %d", read+1), jsonl.MaxLineBytes))
-	} else if refusal, ok := errors.AsType[*statusError](err); ok {
-		return afterLine(saved, q, refusal)
 	} else if err != nil {
 		return afterLine(saved, q, readFailure("body", err))
+	}
+	if partial != nil && !partialAllowed {
+		return afterLine(saved, q, fail(http.StatusBadRequest, "%v\nto accept that, import with %s=true", partial, allowPartial))
 	}
 	return nil
 }
@@ -70,7 +84,9 @@ func (b *lineBuffer) scan(stream io.Reader) (*bufio.Scanner, error) {
 	lines := bufio.NewScanner(stream)
 	lines.Buffer(make([]byte, firstLineBytes), jsonl.MaxLineBytes+len("\r\n"))
 	lines.Split(func(data []byte, atEOF bool) (advance int, line []byte, err error) {
-		if advance, line, err = bufio.ScanLines(data, atEOF); line == nil && int64(len(data)) == b.bytes {
+		// After a failed read, what follows the last newline is not a line.
+		atEnd := atEOF && lines.Err() == nil
+		if advance, line, err = bufio.ScanLines(data, atEnd); line == nil && int64(len(data)) == b.bytes {
 			err = b.grow(b.bytes)
 		}
 		return advance, line, err
@@ -116,7 +132,7 @@ type patientReader struct {
 
 func (r patientReader) Read(buf []byte) (int, error) {
 	r.q.setReadDeadline(time.Now().Add(BodyTimeout))
-	n, err := r.q.Body.Read(buf)
+	n, err := wireReader{r.q.Body}.Read(buf)
 	if err == nil || err == io.EOF {
 		r.q.setReadDeadline(time.Time{})
 	}

@@ -110,10 +110,14 @@ func TestImportTakesFilesAsEditorsSaveThem(t *testing.T) {
 	require.Equal(t, []rowstest.Row{row(now, "up"), row(now, "up")}, f.saved)
 }
 
-func TestImportPassesOverTheMarkOfAKnownLoss(t *testing.T) {
+func TestImportTakesAPartialExportOnlyIfAsked(t *testing.T) {
 	f := newFront(api.Config{})
-	requireReply(t, f.post("/api/v1/import", []byte(upLine+`{"isPartial":true,"warnings":["accepted loss"]}`)), http.StatusNoContent)
-	require.Len(t, f.saved, 1)
+	body := jsonl.AppendPartial([]byte(upLine), []string{"an accepted loss"})
+	requireReply(t, f.post("/api/v1/import", body), http.StatusBadRequest,
+		"is partial", "an accepted loss", "partial_response=true", "saved 1 rows")
+	requireReply(t, f.post("/api/v1/import?partial_response=true", body), http.StatusNoContent)
+	requireReply(t, f.post("/api/v1/import?partial_response=perhaps", body), http.StatusBadRequest, "true or false")
+	require.Len(t, f.saved, 2)
 }
 
 func TestABrokenStreamIsNeverASuccess(t *testing.T) {
@@ -122,8 +126,9 @@ func TestABrokenStreamIsNeverASuccess(t *testing.T) {
 		"saved 1 rows", "line 2: the export that wrote this stream failed", "n2 is away")
 	requireReply(t, f.post("/api/v1/import", []byte(upLine+upLine[:40])), http.StatusBadRequest, "saved 1 rows", "line 2")
 
-	cutOff := io.MultiReader(strings.NewReader(upLine), iotest.ErrReader(io.ErrUnexpectedEOF))
-	requireReply(t, f.do(http.MethodPost, "/api/v1/import", cutOff), http.StatusBadRequest, "unexpected EOF", "the import stopped")
+	cutOff := io.MultiReader(strings.NewReader(upLine+upLine[:40]), iotest.ErrReader(io.ErrUnexpectedEOF))
+	requireReply(t, f.do(http.MethodPost, "/api/v1/import", cutOff), http.StatusServiceUnavailable,
+		"unexpected EOF", "up to line 1 it saved 1 rows\n")
 
 	whole := gzipped(t, []byte(upLine))
 	requireReply(t, f.post("/api/v1/import", whole[:len(whole)-4], "Content-Encoding", "gzip"), http.StatusBadRequest, "the import stopped")

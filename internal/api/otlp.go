@@ -47,8 +47,8 @@ func replyOTLP(w http.ResponseWriter, r *http.Request, o outcome) {
 		body, _ = marshalStatus(&status.Status{Code: int32(rpcCode(f.status)), Message: strings.ToValidUTF8(f.text, "?")})
 		w.WriteHeader(f.status)
 	} else {
-		if rejected := o.rejects.Len(); rejected > 0 {
-			response.PartialSuccess().SetRejectedDataPoints(int64(rejected))
+		if o.rejects.Len() > 0 {
+			response.PartialSuccess().SetRejectedDataPoints(int64(o.rejects.Points()))
 			response.PartialSuccess().SetErrorMessage(strings.ToValidUTF8(o.summary(), "?"))
 		}
 		body, _ = marshalResponse()

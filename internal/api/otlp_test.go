@@ -55,6 +55,7 @@ func otlpRequest() pmetricotlp.ExportRequest {
 }
 
 func TestOTLP(t *testing.T) {
+	const fingerprint = "f0354408b883ba59" // stored in series, so it must never change
 	for contentType, codec := range map[string]struct {
 		request  func(pmetricotlp.ExportRequest) ([]byte, error)
 		response func(pmetricotlp.ExportResponse, []byte) error
@@ -73,8 +74,8 @@ func TestOTLP(t *testing.T) {
 				requireReply(t, w, http.StatusOK)
 				require.Equal(t, contentType, w.Header().Get("Content-Type"))
 				require.Equal(t, []rowstest.Row{
-					row(now, "http_busy_seconds_total", "http_route", "/", "job", "shop"),
-					row(now, "target_info", "host_arch", "arm64", "job", "shop"),
+					row(now, "http_busy_seconds_total", "http_route", "/", "job", "shop", "otel_resource", fingerprint),
+					row(now, "target_info", "host_arch", "arm64", "job", "shop", "otel_resource", fingerprint),
 				}, f.saved)
 
 				response := pmetricotlp.NewExportResponse()

@@ -78,12 +78,13 @@ func (s *server) writeHandler(p protocol) http.Handler {
 		q.collector = parse.NewCollector(s.Table, s.rules(q))
 		defer q.collector.Close()
 
-		var err error
-		if r.Method == http.MethodPost {
-			err = p.serve(q)
-		} else {
+		err := q.readExtraLabels()
+		if r.Method != http.MethodPost {
 			w.Header().Set("Allow", http.MethodPost)
 			err = fail(http.StatusMethodNotAllowed, "write with POST")
+		}
+		if err == nil {
+			err = p.serve(q)
 		}
 		result := outcome{saved: q.samples + q.histograms, rejects: q.collector.Rejects(), failure: asFailure(err)}
 		if f := result.failure; f != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -20,18 +21,21 @@ type Line struct {
 	rows.Samples
 }
 
-// Parse reads one line. The line that [AppendError] writes is an error. The
-// line that ends an export with a known loss has no samples.
+// ErrPartial is the error for the line that [AppendPartial] writes.
+var ErrPartial = errors.New("the export that wrote this stream is partial, so rows may be missing")
+
+// Parse reads one line. Those that [AppendError] and [AppendPartial] write are errors.
 func Parse(text []byte) (Line, error) {
 	if !utf8.Valid(text) {
 		return Line{}, errors.New("not valid UTF-8")
 	}
 	var in struct {
-		Error      *string      `json:"error"`
-		IsPartial  bool         `json:"isPartial"`
-		Metric     labelList    `json:"metric"`
-		Values     []exactFloat `json:"values"`
-		Timestamps []int64      `json:"timestamps"`
+		Error      *string       `json:"error"`
+		IsPartial  bool          `json:"isPartial"`
+		Warnings   []string      `json:"warnings"`
+		Metric     labelList     `json:"metric"`
+		Values     []sampleValue `json:"values"`
+		Timestamps []int64       `json:"timestamps"`
 		further
 	}
 	if err := json.Unmarshal(text, &in); err != nil {
@@ -42,7 +46,7 @@ func Parse(text []byte) (Line, error) {
 	case in.Error != nil:
 		return Line{}, fmt.Errorf("the export that wrote this stream failed, so rows are missing: %.200s", *in.Error)
 	case in.IsPartial && in.Metric == nil && count == 0:
-		return Line{}, nil
+		return Line{}, fmt.Errorf("%w: %.500s", ErrPartial, strings.Join(in.Warnings, "; "))
 	case in.Metric == nil || count == 0:
 		return Line{}, errors.New(`a line needs "metric", "values" and "timestamps"`)
 	case count != len(in.Timestamps):
@@ -54,7 +58,7 @@ func Parse(text []byte) (Line, error) {
 	line := Line{Labels: in.Metric, Samples: rows.Samples{Times: in.Timestamps[:0], Values: make([]uint64, 0, count)}}
 	for i, v := range in.Values {
 		if nan, ok := in.NaNBits[i]; ok {
-			v = nan
+			v = sampleValue(nan)
 		}
 		bits := math.Float64bits(float64(v))
 		var extra rows.Extra

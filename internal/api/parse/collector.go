@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/corvane-telemetry/stemma/internal/api/limits"
@@ -55,6 +56,9 @@ func (r *Rules) checkEverySeries() bool {
 	return r.Quota.ActiveSeries != 0 || r.Quota.Labels != limits.Labels{}
 }
 
+// activeSince returns the time of the oldest row that makes its series count as active.
+func (r *Rules) activeSince() int64 { return r.MaxTime - (MaxAhead + limits.ActiveFor).Milliseconds() }
+
 // Collector gathers the rows of one request. A parser starts a series, adds
 // its rows, and at the end calls finish.
 //
@@ -64,6 +68,8 @@ func (r *Rules) checkEverySeries() bool {
 type Collector struct {
 	table *rows.Table
 	rules Rules
+	// extraLabels are set on every series.
+	extraLabels []labels.Label
 
 	// batch has the rows of settled series, then the samples of pending ones:
 	// batch.Series is shorter than batch.Times until they are settled.
@@ -109,6 +115,9 @@ func (c *Collector) Close() {
 // SetRules replaces the rules. A long import calls it as time passes.
 func (c *Collector) SetRules(rules Rules) { c.rules = rules }
 
+// SetExtraLabels gives every series these labels, in place of any of the same names that it was sent with.
+func (c *Collector) SetExtraLabels(extra []labels.Label) { c.extraLabels = extra }
+
 // Len returns the number of good rows.
 func (c *Collector) Len() int { return c.batch.Len() }
 
@@ -137,17 +146,19 @@ func (c *Collector) add(t int64, value uint64, extra string) {
 		return
 	}
 	c.batch.Append(t, value, extra)
-	c.pending.rows[c.pending.count-1]++
+	current := c.pending.count - 1
+	c.pending.rows[current]++
+	c.pending.newest[current] = max(c.pending.newest[current], t)
 	c.charge(rowMemoryBytes + 2*len(extra))
 }
 
 // addHistogram adds a row that holds a native histogram, if that is valid.
 func (c *Collector) addHistogram(t int64, extra rows.Extra) {
 	var err error
-	if extra.Histogram != nil {
-		err = extra.Histogram.Validate()
+	if h := extra.Histogram; h != nil {
+		err = fitHistogram(h, h.Schema)
 	} else {
-		err = extra.FloatHistogram.Validate()
+		err = fitHistogram(extra.FloatHistogram, extra.FloatHistogram.Schema)
 	}
 	if err != nil {
 		c.rejectRow(BadHistogram, func() string { return fmt.Sprintf("at %d: %v", t, err) })
@@ -156,6 +167,22 @@ func (c *Collector) addHistogram(t int64, extra rows.Extra) {
 	if encoded := rows.EncodeExtra(extra); c.histogramFits(len(encoded)) {
 		c.add(t, extra.Value(), encoded)
 	}
+}
+
+// anyHistogram is a native histogram of integers or of floats.
+type anyHistogram interface {
+	ReduceResolution(schema int32) error
+	Validate() error
+}
+
+// fitHistogram merges buckets that are finer than PromQL can read, as Prometheus does, and validates the result.
+func fitHistogram(h anyHistogram, schema int32) error {
+	if schema > histogram.ExponentialSchemaMax && histogram.IsExponentialSchemaReserved(schema) {
+		if err := h.ReduceResolution(histogram.ExponentialSchemaMax); err != nil {
+			return err
+		}
+	}
+	return h.Validate()
 }
 
 // histogramFits rejects a row unless its histogram is within the limit.

@@ -2,6 +2,7 @@ package parse
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
@@ -12,13 +13,17 @@ import (
 const lineMemoryFactor = 8
 
 // Line collects the rows of one line of an import. A line that cannot be
-// parsed is rejected, by its number, and the import goes on.
+// parsed is rejected, by its number, and the import goes on. The line that ends
+// a partial export gives [jsonl.ErrPartial].
 func (c *Collector) Line(number int, text []byte) error {
 	text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff")))
 	if c.charge(lineMemoryFactor * len(text)); c.err != nil || len(text) == 0 {
 		return c.err
 	}
 	line, err := jsonl.Parse(text)
+	if errors.Is(err, jsonl.ErrPartial) {
+		return err
+	}
 	if err != nil {
 		c.rejects.add(BadLine, 1, func() string { return fmt.Sprintf("line %d: %v", number, err) })
 		return nil

@@ -6,17 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 
-	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/storage"
-	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
-	"go.opentelemetry.io/collector/pdata/pcommon"
-	"go.opentelemetry.io/collector/pdata/pmetric"
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
-
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
 const (
@@ -31,13 +22,6 @@ const (
 	// otlpMemoryFactor, per byte of the body, covers strings and packed numbers.
 	otlpMemoryFactor = 8
 )
-
-// translation is what Prometheus does by default.
-var translation = translator.Settings{
-	AddMetricSuffixes:                    true,
-	LabelNameUnderscoreSanitization:      true,
-	LabelNamePreserveMultipleUnderscores: true,
-}
 
 // OTLP collects the rows of an OTLP metrics request, in JSON or protobuf.
 func (c *Collector) OTLP(ctx context.Context, body []byte, isJSON bool) error {
@@ -57,93 +41,11 @@ func (c *Collector) OTLP(ctx context.Context, body []byte, isJSON bool) error {
 		return fmt.Errorf("not an OTLP metrics request: %w", err)
 	}
 
-	metrics := request.Metrics()
-	for _, resource := range metrics.ResourceMetrics().All() {
-		for _, scope := range resource.ScopeMetrics().All() {
-			scope.Metrics().RemoveIf(c.screenMetric)
-		}
+	t := translator{Collector: c, ctx: ctx, labelNames: map[string]string{}}
+	for _, resource := range request.Metrics().ResourceMetrics().All() {
+		t.addResource(resource)
 	}
-	_, err = translator.NewPrometheusConverter(appender{c}).FromMetrics(ctx, metrics, translation)
-	if stop := errors.Join(c.finish(), ctx.Err()); stop != nil {
-		return stop
-	}
-	if err != nil {
-		// The translator skips the rest of a metric that it fails on, and does
-		// not say how many points that was.
-		c.rejects.add(Untranslatable, 1, func() string { return fmt.Sprintf("%.500s", err) })
-	}
-	return nil
-}
-
-// screenMetric rejects the points that must not reach the translator, and
-// reports whether none is left.
-//
-// Deltas cannot be rows: two equal ones in a millisecond would collapse. And
-// the translator writes target_info every few minutes between the first and
-// last point, so one point dated 1970 would make millions of rows.
-func (c *Collector) screenMetric(m pmetric.Metric) bool {
-	const cumulative = pmetric.AggregationTemporalityCumulative
-	switch m.Type() {
-	case pmetric.MetricTypeGauge:
-		return screenPoints(c, m, cumulative, m.Gauge().DataPoints())
-	case pmetric.MetricTypeSum:
-		return screenPoints(c, m, m.Sum().AggregationTemporality(), m.Sum().DataPoints())
-	case pmetric.MetricTypeHistogram:
-		return screenPoints(c, m, m.Histogram().AggregationTemporality(), m.Histogram().DataPoints())
-	case pmetric.MetricTypeExponentialHistogram:
-		return screenPoints(c, m, m.ExponentialHistogram().AggregationTemporality(), m.ExponentialHistogram().DataPoints())
-	case pmetric.MetricTypeSummary:
-		return screenPoints(c, m, cumulative, m.Summary().DataPoints())
-	}
-	return true
-}
-
-type point interface{ Timestamp() pcommon.Timestamp }
-
-type points[P point] interface {
-	Len() int
-	RemoveIf(func(P) bool)
-}
-
-func screenPoints[P point](c *Collector, m pmetric.Metric, temporality pmetric.AggregationTemporality, all points[P]) bool {
-	if temporality != pmetric.AggregationTemporalityCumulative {
-		c.rejects.add(Untranslatable, all.Len(), func() string {
-			return fmt.Sprintf("metric %.60q has %s temporality: send cumulative, or convert with the collector's deltatocumulative processor", m.Name(), temporality)
-		})
-		return true
-	}
-	all.RemoveIf(func(p P) bool {
-		t := int64(p.Timestamp() / 1e6)
-		if c.rules.MinTime <= t && t <= c.rules.MaxTime {
-			return false
-		}
-		c.beginLabels()
-		c.addLabel(rows.MetricName, m.Name())
-		c.startSeries()
-		c.rejectTime(t)
-		return true
-	})
-	return all.Len() == 0
-}
-
-// appender hands the translator's output to a collector.
-type appender struct{ *Collector }
-
-func (appender) Commit() error   { return nil }
-func (appender) Rollback() error { return nil }
-
-// Append drops the start time, as Prometheus does by default. Were it kept,
-// every row from OTLP would carry an extra.
-func (a appender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, v float64, h *histogram.Histogram, fh *histogram.FloatHistogram, _ storage.AOptions) (storage.SeriesRef, error) {
-	a.beginLabels()
-	set.Range(func(l labels.Label) { a.addLabel(l.Name, l.Value) })
-	a.startSeries()
-	if h != nil || fh != nil {
-		a.addHistogram(t, rows.Extra{Histogram: h, FloatHistogram: fh})
-	} else {
-		a.add(t, math.Float64bits(v), "")
-	}
-	return 0, a.err
+	return c.finish()
 }
 
 // protobufMemory bounds what decoding allocates for messages, which is up to a

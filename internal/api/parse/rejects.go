@@ -47,7 +47,11 @@ type Rejects struct {
 	rows      [reasonCount]int
 	described [reasonCount]uint8
 	examples  []string
+	points    int
 }
+
+// Points returns how many OTLP data points lost a row. One point of a histogram or a summary is several rows.
+func (r *Rejects) Points() int { return r.points }
 
 // Len returns the number of rejected rows.
 func (r *Rejects) Len() int {

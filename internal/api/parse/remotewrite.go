@@ -39,7 +39,7 @@ const (
 func (c *Collector) RemoteWrite1(body []byte) error {
 	request := message{rest: body}
 	for count := 0; c.err == nil; {
-		if n := c.usual.take(&request, &c.rules); n > 0 {
+		if n := c.takeUsual(&request); n > 0 {
 			if bad := c.addUsual(n); bad >= 0 {
 				return malformedSeries(count+bad+1, "1.0")
 			}
@@ -74,7 +74,7 @@ func malformedSeries(number int, version string) error {
 func (c *Collector) series1(series []byte) bool {
 	// Clients put the labels first, where they are the canonical encoding.
 	n := leadingLabels(series)
-	if rest := series[n:]; !hasLabels(rest) {
+	if rest := series[n:]; !hasLabels(rest) && len(c.extraLabels) == 0 {
 		c.startRaw(series[:n])
 		return c.points(rest, v1Histogram)
 	}

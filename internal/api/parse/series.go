@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -21,6 +22,8 @@ type chunk struct {
 	labels [rows.ChunkSeries][]byte
 	raw    [rows.ChunkSeries]bool
 	rows   [rows.ChunkSeries]int
+	// newest is the time of each series' latest row.
+	newest [rows.ChunkSeries]int64
 	arena  []byte
 }
 
@@ -31,8 +34,17 @@ func (c *Collector) startRaw(fields []byte) {
 	c.pending.push(fields, true)
 }
 
-// startSeries starts the series with the labels in c.pairs.
-func (c *Collector) startSeries() { c.pending.push(c.encodePairs(), false) }
+// startSeries starts the series with the labels in c.pairs, and the extra ones.
+func (c *Collector) startSeries() {
+	for _, extra := range c.extraLabels {
+		if c.labelsOverflow() {
+			break // some labels were left out, so the series must stay too large to be accepted
+		}
+		c.pairs = slices.DeleteFunc(c.pairs, func(l labels.Label) bool { return l.Name == extra.Name })
+		c.addLabel(extra.Name, extra.Value)
+	}
+	c.pending.push(c.encodePairs(), false)
+}
 
 // makeRoom comes before a series is started. It overwrites c.pairs.
 func (c *Collector) makeRoom() {
@@ -43,6 +55,7 @@ func (c *Collector) makeRoom() {
 
 func (p *chunk) push(labels []byte, raw bool) {
 	p.labels[p.count], p.raw[p.count], p.rows[p.count] = labels, raw, 0
+	p.newest[p.count] = math.MinInt64
 	p.count++
 }
 
@@ -84,7 +97,7 @@ func (c *Collector) settle() {
 		if encoded == nil || series[i] != nil && !limited {
 			continue
 		}
-		if reason, why := c.check(fields.View(encoded), series[i] == nil); why != nil {
+		if reason, why := c.check(fields.View(encoded), series[i] == nil, p.newest[i]); why != nil {
 			c.rejects.add(reason, p.rows[i], func() string { return describeSeries(fields.View(encoded)) + ": " + why() })
 			labels[i], series[i] = nil, nil
 		} else if series[i] == nil {
@@ -162,10 +175,13 @@ func (c *Collector) beginLabels() {
 // to be refused, however many or long they are.
 func (c *Collector) addLabel(name, value string) {
 	const leastOverheadBytes = 6
-	if value == "" || c.pairBytes > MaxLabelsBytes {
+	if value == "" || c.labelsOverflow() {
 		return
 	}
 	name, value = name[:min(len(name), MaxLabelsBytes)], value[:min(len(value), MaxLabelsBytes)]
 	c.pairs = append(c.pairs, labels.Label{Name: name, Value: value})
 	c.pairBytes += leastOverheadBytes + len(name) + len(value)
 }
+
+// labelsOverflow reports whether c.pairs is already over the limit for one series.
+func (c *Collector) labelsOverflow() bool { return c.pairBytes > MaxLabelsBytes }

@@ -26,9 +26,10 @@ type usualChunk struct {
 	values        [rows.ChunkSeries]uint64
 }
 
-// take fills the chunk from the front of a request, and returns how many series it took.
-func (u *usualChunk) take(request *message, rules *Rules) (n int) {
-	if rules.checkEverySeries() {
+// takeUsual fills the chunk from the front of a request, and returns how many series it took.
+func (c *Collector) takeUsual(request *message) (n int) {
+	u, rules := &c.usual, &c.rules
+	if rules.checkEverySeries() || len(c.extraLabels) > 0 {
 		return 0
 	}
 	rest := request.rest

@@ -1,0 +1,26 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/corvane-telemetry/stemma/internal/api/extralabel"
+)
+
+// readExtraLabels gives the request's series the labels that its URL names.
+func (q *request) readExtraLabels() error {
+	if q.URL.RawQuery == "" {
+		return nil
+	}
+	params, err := url.ParseQuery(q.URL.RawQuery)
+	if err != nil {
+		return fail(http.StatusBadRequest, "cannot read the URL's parameters: %v", err)
+	}
+	extra, err := extralabel.Parse(params)
+	if err != nil {
+		return fmt.Errorf("invalid parameter %q: %w", extralabel.Param, err)
+	}
+	q.collector.SetExtraLabels(extra)
+	return nil
+}

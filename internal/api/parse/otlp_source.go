@@ -1,0 +1,150 @@
+package parse
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+const (
+	// resourceLabel tells apart the resources that job and instance do not, such as the processes of one host.
+	resourceLabel = "otel_resource"
+	scopePrefix   = "otel_scope_"
+	// targetInfoStep is half of PromQL's lookback, so that a join finds target_info at the time of every point.
+	targetInfoStep = 150 * time.Second
+)
+
+// translator turns the points of one OTLP request into rows. A series' labels name the source
+// of its points, which is a resource and a scope, so that two sources never share a series.
+type translator struct {
+	*Collector
+	ctx        context.Context
+	labelNames map[string]string // by attribute key
+
+	// source is the labels of the current resource and scope, sorted by name.
+	source []labels.Label
+	// attributes is the labels of the current point.
+	attributes []labels.Label
+	// first and last are the earliest and latest time among the current resource's points.
+	first, last int64
+}
+
+func (t *translator) addResource(resource pmetric.ResourceMetrics) {
+	identity, description := describeResource(resource.Resource().Attributes())
+	t.first, t.last = math.MaxInt64, math.MinInt64
+	for _, scope := range resource.ScopeMetrics().All() {
+		t.setSource(append(t.scopeLabels(scope), identity...))
+		for _, metric := range scope.Metrics().All() {
+			t.addMetric(metric)
+		}
+	}
+	if len(description) > 0 && t.first <= t.last {
+		t.setSource(identity)
+		t.addTargetInfo(description)
+	}
+}
+
+func (t *translator) setSource(source []labels.Label) {
+	t.source = slices.DeleteFunc(source, func(l labels.Label) bool { return l.Value == "" })
+	slices.SortFunc(t.source, byName)
+}
+
+// describeResource returns the labels that all of a resource's series have, and its remaining attributes.
+func describeResource(attributes pcommon.Map) (identity, description []labels.Label) {
+	description = sortedAttributes(nil, attributes)
+	take := func(key string) string {
+		i := slices.IndexFunc(description, func(l labels.Label) bool { return l.Name == key })
+		if i < 0 {
+			return ""
+		}
+		value := description[i].Value
+		description = slices.Delete(description, i, i+1)
+		return value
+	}
+	job := take("service.name")
+	if job != "" {
+		if namespace := take("service.namespace"); namespace != "" {
+			job = namespace + "/" + job
+		}
+	}
+	identity = []labels.Label{{Name: "job", Value: job}, {Name: "instance", Value: take("service.instance.id")}}
+	if host, ok := attributes.Get("host.name"); ok {
+		identity = append(identity, labels.Label{Name: "host_name", Value: host.AsString()})
+	}
+	if len(description) > 0 {
+		identity = append(identity, labels.Label{Name: resourceLabel, Value: fingerprint(description)})
+	}
+	return identity, description
+}
+
+// fingerprint hashes sorted attributes. It is stored in labels, so a change to it would split every series.
+func fingerprint(attributes []labels.Label) string {
+	var encoded []byte
+	for _, a := range attributes {
+		encoded = rows.AppendLabel(encoded, a.Name, a.Value)
+	}
+	return fmt.Sprintf("%016x", xxh3.Hash(encoded))
+}
+
+// scopeLabels returns the labels that name the library which made some metrics.
+func (t *translator) scopeLabels(metrics pmetric.ScopeMetrics) []labels.Label {
+	scope := metrics.Scope()
+	var all []labels.Label
+	for _, field := range [...]labels.Label{
+		{Name: "name", Value: scope.Name()},
+		{Name: "version", Value: scope.Version()},
+		{Name: "schema_url", Value: metrics.SchemaUrl()},
+	} {
+		if field.Value != "" {
+			all = append(all, field)
+		}
+	}
+	return t.toLabels(append(all, sortedAttributes(nil, scope.Attributes())...), scopePrefix)
+}
+
+// addTargetInfo writes the series that describes the current resource, for as long as its points span.
+func (t *translator) addTargetInfo(description []labels.Label) {
+	t.attributes = t.toLabels(description, "")
+	if t.attributes[0].Name == "" {
+		t.attributes = t.attributes[1:] // the fingerprint still covers it
+	}
+	t.startPointSeries("target_info", labels.Label{})
+	for at := t.first; at < t.last && t.err == nil; at += targetInfoStep.Milliseconds() {
+		t.add(at, math.Float64bits(1), "")
+	}
+	t.add(t.last, math.Float64bits(1), "")
+	t.settle()
+}
+
+// startPointSeries starts a series with the labels of the source and the point. The part
+// is the le or quantile label, if there is one. An attribute that would be overwritten
+// is renamed, as Prometheus does in a scrape, since points may differ in nothing else.
+func (t *translator) startPointSeries(name string, part labels.Label) {
+	t.beginLabels()
+	t.addLabel(rows.MetricName, name)
+	t.addLabel(part.Name, part.Value)
+	for i := 0; i < len(t.source) && !t.labelsOverflow(); i++ {
+		t.addLabel(t.source[i].Name, t.source[i].Value)
+	}
+	for i := 0; i < len(t.attributes) && !t.labelsOverflow(); i++ {
+		l := t.attributes[i]
+		at, inSource := slices.BinarySearchFunc(t.source, l, byName)
+		switch {
+		case inSource && t.source[at].Value == l.Value:
+		case inSource || l.Name == rows.MetricName || l.Name == part.Name:
+			t.addLabel("exported_"+l.Name, l.Value)
+		default:
+			t.addLabel(l.Name, l.Value)
+		}
+	}
+	t.startSeries()
+}

@@ -91,7 +91,8 @@ func newClient(options url.Values) (*minio.Client, error) {
 	}
 	transport.MaxIdleConnsPerHost = 64 // a query reads many blocks at once
 	return minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.New(provider), Secure: secure, Region: options.Get("region"), Transport: transport, MaxRetries: s3Attempts,
+		Creds: credentials.New(provider), Secure: secure, Region: options.Get("region"),
+		Transport: listingChecker{transport}, MaxRetries: s3Attempts,
 	})
 }
 

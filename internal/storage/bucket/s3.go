@@ -200,7 +200,10 @@ func (u *s3Upload) Commit() error {
 	defer cancel()
 	// The server checks the body against its MD5 before it acknowledges, which
 	// makes a signature over the body needless.
-	_, err = u.bucket.client.PutObject(ctx, u.bucket.bucket, u.bucket.prefix+u.name, body, body.Size(), u.md5Base64(), "",
+	stored, err := u.bucket.client.PutObject(ctx, u.bucket.bucket, u.bucket.prefix+u.name, body, body.Size(), u.md5Base64(), "",
 		minio.PutObjectOptions{DisableContentSha256: true})
+	if err == nil && stored.ETag == "" {
+		err = errors.New("the reply has no ETag, so it is not from S3: check the endpoint, and any proxy in front of it")
+	}
 	return u.bucket.fail("write", u.name, err)
 }

@@ -87,7 +87,8 @@ func TestS3TroubleIsNeverTakenForDamage(t *testing.T) {
 
 func TestS3UploadIsRetriedWholeWithItsSizeAndChecksum(t *testing.T) {
 	var stored atomic.Value
-	b := scripted(t, "", status(http.StatusInternalServerError), func(_ http.ResponseWriter, r *http.Request) {
+	b := scripted(t, "", status(http.StatusInternalServerError), func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"1"`)
 		body, _ := io.ReadAll(r.Body)
 		sum := md5.Sum(body)
 		assert.EqualValues(t, len(content), r.ContentLength)
@@ -104,6 +105,18 @@ func TestS3ListingIsWholeOrAnError(t *testing.T) {
 
 	_, err := scripted(t, "", listing("a", "more"), status(http.StatusForbidden)).List(t.Context())
 	require.Error(t, err)
+}
+
+func TestAPageThatIsNotFromS3IsNeitherAnEmptyBucketNorASavedObject(t *testing.T) {
+	for _, text := range []string{
+		"", "<html><body>Back soon</body></html>", "<Error><Code>InternalError</Code></Error>",
+		"<ListAllMyBucketsResult/>", "<ListBucketResult/>",
+	} {
+		page := func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, text) }
+		_, err := scripted(t, "", page).List(t.Context())
+		require.ErrorContains(t, err, "not an S3 listing", text)
+		require.Error(t, put(t, scripted(t, "", page), "a", []byte(content)), text)
+	}
 }
 
 func TestS3KeysComeOnlyFromTheNamedSource(t *testing.T) {

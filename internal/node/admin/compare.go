@@ -220,7 +220,9 @@ func missingRows(expected, got []seriesRows) (missing int64, example string) {
 		for i < have.Len() && have.Times[i] == both.Times[i] && have.Values[i] == both.Values[i] && have.Extra(i) == both.Extra(i) {
 			i++
 		}
-		example = fmt.Sprintf("tenant %q: %v at %s", want.Series.Tenant, rows.DecodeLabels(want.Series.Labels), timeAt(both.Times[i]).Format(time.RFC3339Nano))
+		// An admin token may not read rows, so the series is named by its key and not by its labels.
+		at := timeAt(both.Times[i]).Format(time.RFC3339Nano)
+		example = fmt.Sprintf("tenant %q: the series with key %v at %s", want.Series.Tenant, want.Series.Key, at)
 	}
 	return missing, example
 }

@@ -114,6 +114,8 @@ func TestVerifyFindsAnIndexThatLies(t *testing.T) {
 			problem := v.Problems[0]
 			require.Equal(t, []any{admin.Mismatch, liar.ID, int64(2)}, []any{problem.Kind, problem.Node, problem.Rows})
 			require.Contains(t, problem.Detail, `tenant "stranger"`)
+			require.Contains(t, problem.Detail, series.Key.String())
+			require.NotContains(t, problem.Detail, rows.MetricName, "an admin token may not see labels")
 			require.Contains(t, problem.Detail, time.UnixMilli(now+1).UTC().Format(time.RFC3339Nano))
 			for _, h := range c.Hosts {
 				require.NoError(t, h.Flush())

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -61,7 +60,7 @@ type controlCmd struct {
 	Advertise     string `placeholder:"HOST:PORT" help:"This process's entry in --control (default: --listen)."`
 	EtcdListen    string `default:"127.0.0.1:9411" help:"Address for the embedded etcd's own traffic."`
 	EtcdAdvertise string `placeholder:"HOST:PORT" help:"Where the others reach that (default: the advertised host, at the port of --etcd-listen)."`
-	MetricsListen string `placeholder:"HOST:PORT" help:"Serve /metrics here. With credentials it takes any bearer token."`
+	MetricsListen string `placeholder:"HOST:PORT" help:"Serve /metrics here. With credentials it takes any token."`
 	Credentials   string `type:"path" help:"Directory from 'stemma credentials'. Needed to listen beyond loopback."`
 
 	clusterFlags
@@ -126,8 +125,9 @@ func (c *controlCmd) serveMetrics(ctx context.Context, credentials *creds.Creden
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
 		if credentials != nil {
-			if _, ok := credentials.Check(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")); !ok {
-				http.Error(w, "a bearer token is needed", http.StatusUnauthorized)
+			if _, ok := credentials.Check(creds.TokenOf(r)); !ok {
+				w.Header().Set("WWW-Authenticate", `Basic realm="Stemma"`)
+				http.Error(w, "a valid token is needed, as a bearer token or a basic-auth password", http.StatusUnauthorized)
 				return
 			}
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/sys/textfile"
 )
 
 // pollInterval is how often a command that waits asks again, and reports progress.
@@ -59,11 +60,15 @@ func (o operator) client() (client *admin.Client, err error) {
 		}
 	}
 	if o.TokenFile != "" {
-		token, err := os.ReadFile(o.TokenFile)
+		token, err := textfile.Read(o.TokenFile)
 		if err != nil {
 			return nil, err
 		}
-		o.Token = strings.TrimSpace(string(token))
+		words := strings.Fields(string(token))
+		if len(words) != 1 {
+			return nil, fmt.Errorf("--token-file: %s must hold one token and nothing else", o.TokenFile)
+		}
+		o.Token = words[0]
 	}
 	if _, err := strconv.ParseUint(o.Addr, 10, 16); err == nil { // a port alone
 		o.Addr = "127.0.0.1:" + o.Addr

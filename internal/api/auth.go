@@ -28,6 +28,11 @@ func (s *server) allow(need creds.Access, next http.Handler) http.Handler {
 		if name != "" {
 			r = r.WithContext(tenant.With(r.Context(), name))
 		}
+		if s.Auth != nil && need != creds.Write { // a write is checked before each save
+			var done func()
+			r, done = s.untilRevoked(r)
+			defer done()
+		}
 		next.ServeHTTP(w, r)
 	})
 }
@@ -38,7 +43,7 @@ func (s *server) authorize(r *http.Request, need creds.Access) (string, *statusE
 	var grant creds.Grant
 	if s.Auth != nil {
 		var valid bool
-		if grant, valid = s.Auth.Check(tokenOf(r)); !valid {
+		if grant, valid = s.Auth.Check(creds.TokenOf(r)); !valid {
 			return "", fail(http.StatusUnauthorized, "a valid token is needed, as a bearer token or a basic-auth password")
 		}
 		if need != anyAccess && grant.Access != need {
@@ -58,16 +63,6 @@ func (s *server) authorize(r *http.Request, need creds.Access) (string, *statusE
 		return "", fail(http.StatusForbidden, "the token is not for tenant %q", name)
 	}
 	return name, nil
-}
-
-func tokenOf(r *http.Request) string {
-	if _, password, ok := r.BasicAuth(); ok {
-		return password
-	}
-	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		return strings.TrimSpace(token)
-	}
-	return ""
 }
 
 // deny answers in Prometheus's error envelope, which its clients can show.

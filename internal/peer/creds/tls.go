@@ -6,7 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/textfile"
 )
 
 // PeerName is the name on every process's certificate. Peers check it in place
@@ -88,7 +89,7 @@ func verifyPeer(roots *x509.CertPool, leaf *x509.Certificate) error {
 }
 
 func readRoots(path string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +102,7 @@ func readRoots(path string) (*x509.CertPool, error) {
 
 // readKeyPair reads a certificate and its key from one file.
 func readKeyPair(path string) (tls.Certificate, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return tls.Certificate{}, err
 	}

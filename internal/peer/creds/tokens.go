@@ -5,10 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
+	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/textfile"
 )
 
 const (
@@ -21,6 +24,17 @@ const (
 type tokensFile struct {
 	Version int     `json:"version"`
 	Tokens  []Grant `json:"tokens"`
+}
+
+// TokenOf returns a request's bearer token or basic-auth password, or "".
+func TokenOf(r *http.Request) string {
+	if _, password, ok := r.BasicAuth(); ok {
+		return strings.TrimSpace(password)
+	}
+	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	return ""
 }
 
 // AddToken creates a token and returns it. Only its hash is stored.
@@ -87,7 +101,7 @@ func (a Authority) writeGrants(grants []Grant) error {
 }
 
 func readGrants(path string) ([]Grant, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,45 @@
+package api_test
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/api"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+)
+
+func TestARevokedTokenEndsAnExportOrAnOperatorsCall(t *testing.T) {
+	for path, grant := range map[string]creds.Grant{
+		"/api/v1/export":   {Access: creds.Read, Tenant: "a"},
+		"/admin/v1/verify": {Access: creds.Admin},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			authority := creds.Authority(t.TempDir())
+			require.NoError(t, authority.Init(nil))
+			token, grant, err := authority.AddToken(grant.Access, grant.Tenant)
+			require.NoError(t, err)
+			auth, err := creds.Load(authority.NodeDir(), slog.New(slog.DiscardHandler))
+			require.NoError(t, err)
+			ended := make(chan error, 1)
+			endless := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				<-r.Context().Done()
+				ended <- context.Cause(r.Context())
+			})
+			f := newFront(api.Config{Auth: auth, Reads: endless, Admin: endless})
+			go f.do(http.MethodPost, path, nil, "Authorization", "Bearer "+token)
+
+			time.Sleep(time.Hour)
+			require.Empty(t, ended, path)
+			require.NoError(t, authority.Revoke(grant.ID))
+			time.Sleep(3 * creds.ReloadEvery)
+			require.Len(t, ended, 1, path)
+			require.ErrorContains(t, <-ended, "revoked")
+		})
+	}
+}

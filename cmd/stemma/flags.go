@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"reflect"
+	"regexp"
 	"strings"
 	"time"
 
@@ -20,7 +21,20 @@ import (
 // byteSize is a flag such as 1048576, 64MiB or 1.5 GB.
 type byteSize int64
 
+var (
+	// inBits matches 500Mb. All in lower case, as in 500mb, a unit is taken for bytes.
+	inBits = regexp.MustCompile(`([KMGTPE]i?b|(?i:bits?|bps))\s*$`)
+	// grouped matches 500.000 and 1.500MB, whose dots may stand between thousands.
+	grouped = regexp.MustCompile(`\.[0-9]*\s*[Bb]?\s*$|[1-9][0-9]*\.[0-9]{2}0\s*[A-Za-z]`)
+)
+
 func (b *byteSize) UnmarshalText(text []byte) error {
+	switch {
+	case inBits.Match(text):
+		return fmt.Errorf("%q is in bits: give bytes, with a capital B, such as 500MB", text)
+	case grouped.Match(text):
+		return fmt.Errorf("%q is ambiguous: write a size without dots between thousands, such as 1500MB or 1.5GB", text)
+	}
 	size, err := humanize.ParseBytes(strings.TrimSpace(string(text)))
 	// ParseBytes skips commas, and so would take 1,5GiB for 15.
 	if err != nil || size == 0 || size > math.MaxInt64/2 || bytes.ContainsRune(text, ',') {

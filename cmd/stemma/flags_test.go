@@ -7,12 +7,13 @@ import (
 )
 
 func TestASizeIsReadAsMeantOrRefused(t *testing.T) {
-	for text, want := range map[string]byteSize{"1048576": 1 << 20, "4gib": 4 << 30, "1.5 GB": 1_500_000_000} {
+	for text, want := range map[string]byteSize{"1048576": 1 << 20, "4gib": 4 << 30, "500mb": 500e6, "1.125GB": 1125e6,
+		"1.5 GB": 1_500_000_000} {
 		var size byteSize
 		require.NoError(t, size.UnmarshalText([]byte(text)))
 		require.Equal(t, want, size, text)
 	}
-	for _, text := range []string{"1,5GiB", "0", "-1", "50%", ""} {
+	for _, text := range []string{"1,5GiB", "500Mb", "1 Gib", "500Mbit", "500.000", "1.500MB", "0", "-1", "50%", ""} {
 		require.Error(t, new(byteSize).UnmarshalText([]byte(text)), text)
 	}
 }

@@ -45,21 +45,29 @@ type commands struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	args := withAliases(os.Args[1:])
-	parser := kong.Must(grammarFor(args[0]),
-		kong.Name("stemma"),
-		kong.Description("A replicated metrics store that heals itself."),
-		kong.DefaultEnvars("STEMMA"),
-		kong.BindTo(ctx, (*context.Context)(nil)),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		anyDuration,
-		shownDefaults(),
-	)
+	trimVariables()
+	parser := newParser(grammarFor(args[0]))
 	command, err := parser.Parse(args)
 	if err == nil {
+		err = checkVariables(ourVariables(), command.Selected(), os.Stderr)
+	}
+	if err == nil {
+		command.BindTo(ctx, (*context.Context)(nil))
 		err = command.Run()
 	}
 	stop()
 	parser.FatalIfErrorf(err)
+}
+
+func newParser(grammar any) *kong.Kong {
+	return kong.Must(grammar,
+		kong.Name("stemma"),
+		kong.Description("A replicated metrics store that heals itself."),
+		kong.DefaultEnvars("STEMMA"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		anyDuration,
+		shownDefaults(),
+	)
 }
 
 // grammarFor leaves a node's command line without the other commands. Building

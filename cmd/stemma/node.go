@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,7 +28,7 @@ var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 type nodeCmd struct {
 	ID      string    `required:"" help:"This node's name, unique in its cluster."`
-	Zone    string    `required:"" help:"Its failure zone. A shard's replicas are in different zones."`
+	Zone    string    `required:"" help:"Its failure zone, in any letter case. A shard's replicas are in different zones."`
 	Cluster string    `required:"" help:"The cluster's id."`
 	Control addresses `required:"" placeholder:"HOST:PORT,..." help:"The control processes."`
 
@@ -69,6 +70,7 @@ func (c *nodeCmd) Validate() error {
 			return fmt.Errorf("%s %q: use up to 63 letters, digits, dots, dashes and underscores", flag[0], flag[1])
 		}
 	}
+	c.Zone = strings.ToLower(c.Zone) // or zones A and a would count as two, and hold two replicas of a shard
 	if c.MemoryBytes < minMemoryBytes {
 		return fmt.Errorf("--memory-bytes: a node needs at least %dMiB", minMemoryBytes>>20)
 	}

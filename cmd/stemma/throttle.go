@@ -14,7 +14,7 @@ type throttleCmd struct {
 
 func (c *throttleCmd) Run(ctx context.Context) error {
 	var rate byteSize
-	if c.Rate != "default" {
+	if !strings.EqualFold(c.Rate, "default") {
 		if err := rate.UnmarshalText([]byte(strings.TrimSuffix(c.Rate, "/s"))); err != nil {
 			return err
 		}

@@ -57,23 +57,27 @@ func (c *config) of(tenant string) Limits {
 
 // parse reads a limits file. A tenant's entry overrides the default key by key.
 func parse(text []byte) (*config, error) {
-	// The first pass finds misspelt keys, which decoding a Node would let by.
+	document, err := onlyDocument(text)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkNumbers(document); err != nil {
+		return nil, err
+	}
+	// This pass finds misspelt keys, which decoding a Node would let by.
 	var strict struct {
 		Default Limits            `yaml:"default"`
 		Tenants map[string]Limits `yaml:"tenants"`
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
-	if err := decoder.Decode(&strict); errors.Is(err, io.EOF) {
-		// A file caught while it is being rewritten must not lift every limit.
-		return nil, errors.New(`the file is empty: write "default: {}" for no limits`)
-	} else if err != nil {
+	if err := decoder.Decode(&strict); err != nil {
 		return nil, err
 	}
 	var entries struct {
 		Tenants map[string]yaml.Node `yaml:"tenants"`
 	}
-	if err := yaml.Unmarshal(text, &entries); err != nil {
+	if err := document.Decode(&entries); err != nil {
 		return nil, err
 	}
 
@@ -87,3 +91,27 @@ func parse(text []byte) (*config, error) {
 	}
 	return c, nil
 }
+
+// onlyDocument returns a file's first YAML document, and refuses one after it, which would be ignored.
+func onlyDocument(text []byte) (*yaml.Node, error) {
+	var documents []*yaml.Node
+	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
+		document := new(yaml.Node)
+		if err := decoder.Decode(document); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if len(documents) > 0 && !isEmpty(document) {
+			return nil, fmt.Errorf(`line %d: a second document begins; remove the "---" and merge the two`, document.Line)
+		}
+		documents = append(documents, document)
+	}
+	if len(documents) == 0 || isEmpty(documents[0]) {
+		// A file caught while it is being rewritten must not lift every limit.
+		return nil, errors.New(`the file is empty: write "default: {}" for no limits`)
+	}
+	return documents[0], nil
+}
+
+func isEmpty(document *yaml.Node) bool { return document.Content[0].Tag == "!!null" }

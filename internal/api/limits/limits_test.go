@@ -36,9 +36,26 @@ tenants:
 	require.Equal(t, limits.Limits{RowsPerSecond: 1_000_000, Labels: usual.Labels, QueryTimeout: model.Duration(2 * time.Minute)}, registry.Of("big"))
 }
 
+func TestAFileIsReadHoweverItWasSaved(t *testing.T) {
+	for _, text := range []string{
+		"\ufeff---\r\ntenants:\r\n  007: {active_series: 1500}\r\n---\r\n",
+		"tenants: {007: {active_series: 1.5e3}}",
+	} {
+		registry, _, err := load(t, text)
+		require.NoError(t, err, text)
+		require.EqualValues(t, 1500, registry.Of("007").ActiveSeries, text)
+	}
+}
+
 func TestBadFilesNameTheFault(t *testing.T) {
 	for text, phrase := range map[string]string{
 		"":                                   "empty",
+		"---\n":                              "empty",
+		"default: {}\n---\ntenants: {a: {}}": "line 2: a second document",
+		"default: {active_series: 500.000}":  "line 1: 500.000 is not a plain whole number",
+		"default: {rows_per_second: 0.5}":    "0.5 is not",
+		"default: {rows_per_second: 1.25e1}": "1.25e1 is not",
+		"tenants:\n  a: {burst_rows: 010}":   "line 2: 010 is not",
 		"defaults: {}":                       "defaults",
 		"tenants:\n  a: {active_serie: 1}":   "line 2: field active_serie",
 		"default: {active_series: -1}":       "-1",

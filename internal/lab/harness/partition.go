@@ -27,7 +27,7 @@ const (
 		tcp dport { %[2]s } meta skgid != %[3]d accept
 		tcp dport { %[1]s, %[2]s } drop
 	}; }`
-	privateVariable = "STEMMA_PRIVATE_NETWORK"
+	privateVariable = "HARNESS_PRIVATE_NETWORK"
 )
 
 // EnterPrivateNetwork replaces this process with a new run of the same command

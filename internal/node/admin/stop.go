@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -20,7 +21,7 @@ func (a *Admin) OkToStop(ctx context.Context, nodes []quorum.NodeID, zone string
 	}
 	if zone != "" {
 		for _, n := range a.nodes() {
-			if n.Zone == zone {
+			if strings.EqualFold(n.Zone, zone) {
 				stopping = append(stopping, n.ID)
 			}
 		}

@@ -148,11 +148,10 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 		atRisk := supply.Subtract(live.Twice)
 		l.oneCopy += len(atRisk.Keys())
 
-		// A node that was moved to its seat need not hurry over what was written before it came.
 		var history extent.Extent
 		seat := rec.Member(self)
 		if seat != nil && seat.Since != 0 {
-			history = supply.Intersect(live.Twice).Subtract(sinceFirstHeld(mine.Held))
+			history = historyIn(supply.Intersect(live.Twice), rec, seat, mine, copies)
 		}
 		w := want{day: day, extent: supply.Subtract(history), urgency: ordinary, holders: holders}
 		if !atRisk.IsEmpty() {
@@ -166,6 +165,24 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 		}
 	}
 	return wants, l
+}
+
+// historyIn returns the share of lacked that a node which was moved to its seat need not hurry over:
+// what was written before it came. That is what it inherited, less what was written during the move.
+// Neither the leaver nor the joiner got those writes, so they are on two disks only.
+func historyIn(lacked extent.Extent, rec *quorum.Record, seat *quorum.Member, mine store.Cell, copies []copyOf) extent.Extent {
+	history := lacked.Intersect(mine.Known.Extent).Subtract(sinceFirstHeld(mine.Held))
+	var left extent.Extent
+	var heard int
+	for _, c := range copies {
+		if c.reliance != gone && slices.Contains(rec.Former, c.node) {
+			left, heard = left.Union(cellOf(c.cells, mine.Day).Held), heard+1
+		}
+	}
+	if seat.For != "" || heard == 0 || heard < len(rec.Former) {
+		return history // the leaver is away, and all that it had is on two disks too
+	}
+	return history.Intersect(left)
 }
 
 // sinceFirstHeld extends each stream of held from its first write onward.

@@ -389,3 +389,43 @@ func TestAnAcceptedLossIsAnsweredAndMarked(t *testing.T) {
 		require.Len(t, marked(everything()), 10, "rows that turn up are read")
 	})
 }
+
+func TestAnAnswerWithAGapHasTheRowsOfFormerHolders(t *testing.T) {
+	gaps := map[string]func(*story, *quorum.Record, []rows.Write){
+		"too few members": func(s *story, _ *quorum.Record, _ []rows.Write) { s.b.Down, s.c.Down = true, true },
+		"a doubt":         func(_ *story, rec *quorum.Record, _ []rows.Write) { rec.Doubts = []quorum.Doubt{{Until: noon}} },
+		"an accepted doubt": func(_ *story, rec *quorum.Record, _ []rows.Write) {
+			rec.Losses = []quorum.Loss{{MinTime: noon, MaxTime: noon}}
+		},
+		"an accepted hole": func(s *story, rec *quorum.Record, lost []rows.Write) {
+			s.a.Inherit(s.d)
+			s.b.Inherit(s.d)
+			rec.Losses = []quorum.Loss{{Day: lost[0].Day, Extent: extent.OfWrite(extent.All, lost[0].ID), MinTime: noon, MaxTime: noon}}
+		},
+	}
+	for name, open := range gaps {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				old := s.save(scrape("up", 5, noon), s.d)
+				s.save(scrape("up", 5, noon+hour))
+				rec := querytest.Record(extent.All, s.a, s.b, s.c)
+				rec.Former = []quorum.NodeID{s.d.Self()}
+				open(s, rec, old)
+				s.Publish(s.Nodes, rec)
+				req := everything()
+				req.Partial = true
+				for _, via := range []*querytest.Node{s.a, s.d, s.e} {
+					result, err := via.Reader.Select(context.Background(), req)
+					require.NoError(t, err)
+					require.Len(t, result.Gaps.List, 1)
+					require.Equal(t, s.saved, spellResult(result))
+				}
+
+				s.d.Frozen = true
+				result, err := s.a.Reader.Select(context.Background(), req)
+				require.NoError(t, err)
+				require.Len(t, spellResult(result), 5, "a silent former holder costs only its rows")
+			})
+		})
+	}
+}

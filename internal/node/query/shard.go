@@ -31,6 +31,8 @@ type shardRead struct {
 	keys extent.Ranges
 	want extent.ByDay
 	poll *poll
+	// unvouched is what an answer with a gap also reads, whether or not the members know it.
+	unvouched extent.ByDay
 	// ahead is the reading of the first page, begun before want was known.
 	ahead *fetch
 	// recounted says that a read has fallen short, so no replica may pass one on any more.
@@ -92,12 +94,23 @@ func (s *shardRead) vouch(ctx context.Context, thrifty bool) error {
 		gaps = append(gaps, s.gap(s.rec.Keys, "fewer than two proven members answered ("+why+")", waiting))
 		want = heard.held()
 	}
+	if err := s.report(gaps...); err != nil {
+		return err
+	}
+	if len(gaps) > 0 {
+		if s.unvouched, err = s.askOtherHolders(ctx); err != nil {
+			return err
+		}
+	}
 	s.want = want
 	if len(s.rec.Losses) > 0 {
 		// Rows that were given up for lost are still read if they have turned up.
 		s.want = extent.UnionByDay(s.unaccepted(want), want.Intersect(heard.held()))
 	}
-	return s.report(gaps...)
+	if len(s.unvouched) > 0 {
+		s.want = extent.UnionByDay(s.want, s.unvouched)
+	}
+	return nil
 }
 
 // readAhead begins to read all that this node knows while the others are being
@@ -235,7 +248,7 @@ func (s *shardRead) missing(p *scan.Page) extent.ByDay {
 // needed returns c less what has expired, or what the answers show was not saved.
 func (s *shardRead) needed(heard answers, c extent.ByDay) extent.ByDay {
 	if required, ok := heard.required(); ok {
-		c = c.Intersect(required)
+		c = c.Intersect(extent.UnionByDay(required, s.unvouched.Intersect(heard.held())))
 	}
 	return c.Since(s.cfg.Endpoint.Horizon())
 }

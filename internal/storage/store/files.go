@@ -102,6 +102,7 @@ func (s *Store) list(f *file, e *index.Part) *Part {
 func (s *Store) unlist(f *file) {
 	f.part = nil
 	if s.state == opened {
+		s.found.removed[f.fileKey] = true
 		s.untrack(f) // whether it still exists is for the bucket's listing to say
 	} else {
 		s.collect(f)

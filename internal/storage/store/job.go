@@ -109,7 +109,11 @@ func (s *Store) dropCovered(day extent.Day, e extent.Extent) {
 
 func (s *Store) coveredParts(day extent.Day, near extent.Extent) (covered []lineage.PartID) {
 	var intact []*Part
-	s.locked(func() { intact = slices.Clone(s.dayIfAny(day).parts) })
+	s.locked(func() {
+		if !s.deletesPending { // or the part that goes could be the only one that would have stayed
+			intact = slices.Clone(s.dayIfAny(day).parts)
+		}
+	})
 	intact = slices.DeleteFunc(intact, func(p *Part) bool { return p.Quarantined })
 	for _, p := range slices.Clone(intact) {
 		if !p.Extent.Overlaps(near) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -44,6 +45,8 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	if err := s.edit(&pendingEdit{Edit: s.startEdit(start)}); err != nil {
 		return err
 	}
+	deletesPending := s.boot.Behind(start.Commits) && slices.ContainsFunc(s.found.objects, isPart)
+	s.locked(func() { s.deletesPending = deletesPending })
 	if _, err := s.reconcile(ctx, s.found.objects, s.pinParts(func(*Part) bool { return true }), false); err != nil {
 		return fmt.Errorf("check the bucket: %w", err)
 	}
@@ -64,6 +67,9 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 		s.tasks.Go(func() { task(ctx) })
 	}
 	s.tasks.Go(func() { s.replay(ctx, jobs) })
+	if deletesPending {
+		s.tasks.Go(func() { s.runRelister(ctx) })
+	}
 	return nil
 }
 

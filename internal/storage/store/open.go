@@ -41,9 +41,10 @@ type found struct {
 	objects   []disk.Entry // the bucket's listing
 	mirror    []seal.Day
 	scanned   []*segment.Scanned
-	replay    []replayJob     // parallel to scanned
-	retired   []index.Segment // the segments that the index no longer lists, oldest first
-	leftovers []string        // files of Config.Dir that nothing needs
+	replay    []replayJob      // parallel to scanned
+	retired   []index.Segment  // the segments that the index no longer lists, oldest first
+	removed   map[fileKey]bool // parts that the index once listed
+	leftovers []string         // files of Config.Dir that nothing needs
 }
 
 // Open reads the index, verifies the unflushed log and lists the bucket. It
@@ -54,7 +55,8 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	rt := cfg.Runtime
 	lock := func() *sched.Semaphore { return sched.NewSemaphore(rt, 1) }
 	s := &Store{
-		cfg: cfg, rt: rt, cache: part.NewCache(cfg.CacheBytes), found: new(found), tasks: sched.NewGroup(rt),
+		cfg: cfg, rt: rt, cache: part.NewCache(cfg.CacheBytes), tasks: sched.NewGroup(rt),
+		found:     &found{removed: map[fileKey]bool{}},
 		scrubbing: lock(), flushing: lock(), logging: lock(), shrinking: lock(), editing: lock(), mirroring: lock(),
 		wakeCommitter: sched.NewSignal(), wakeIndexer: sched.NewSignal(), wakeFlusher: sched.NewSignal(), wakeJanitor: sched.NewSignal(),
 		wakeRechecker: sched.NewSignal(),

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -61,13 +60,7 @@ func (s *Store) scrub(ctx context.Context) (ScrubReport, error) {
 		return ScrubReport{}, err
 	}
 	defer s.scrubbing.Release()
-	listed := s.pinParts(func(*Part) bool { return true })
-	objects, err := s.cfg.Bucket.List(ctx)
-	if err != nil {
-		s.unpinAll(listed)
-		return ScrubReport{}, fmt.Errorf("list the bucket: %w", err)
-	}
-	report, err := s.reconcile(ctx, objects, listed, true)
+	report, err := s.checkBucket(ctx, true)
 	err = errors.Join(err, s.scrubLog(ctx, &report), s.scrubIndex(&report), s.scrubCatalogs())
 	edit := new(index.Edit)
 	if err == nil {

@@ -10,7 +10,8 @@
 //	held ⊆ known ⊆ what a start would find on the disk
 //
 // A crash can leave a file in the bucket that the index does not list, never
-// the reverse. Such a file is adopted, or deleted if listed parts cover it.
+// the reverse. Such a file is adopted, or deleted if listed parts cover it
+// and it cannot be what replaced them.
 package store
 
 import (
@@ -94,6 +95,9 @@ type Store struct {
 	garbage  []*file           // those to delete
 	suspects []*file           // those to check, after an I/O error
 	uses     uint64            // counts pins, to find the reader used least recently
+
+	// deletesPending says that listed parts may yet vanish, by DELETEs that this disk knows nothing of (relist.go).
+	deletesPending bool
 
 	troubles [troubleSources]trouble
 	// These count calls of Flush and Scrub, and those that need replay. While there are any, that work runs at full speed.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -337,7 +338,9 @@ func (t *term) survey(context.Context, *Empty) (*Overview, error) {
 	}
 	o.Moves, o.StandIns = s.unsettled()
 	for _, id := range s.ids {
-		o.Nodes = append(o.Nodes, t.presence(id).overview(s, id, t.Runtime.Uptime()))
+		n := t.presence(id).overview(s, id, t.Runtime.Uptime())
+		n.HoldsZone = placement.Node{Quiet: n.Quiet, Draining: n.Draining, Forgotten: n.Node.Forgotten}.HoldsZone(t.Policy)
+		o.Nodes = append(o.Nodes, n)
 	}
 	return o, nil
 }

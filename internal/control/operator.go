@@ -77,6 +77,8 @@ type NodeOverview struct {
 	Live     bool
 	Quiet    time.Duration // since it was last heard
 	Draining bool
+	// HoldsZone says that shards should have a member in its zone.
+	HoldsZone bool
 	// Seats counts the shards of which it is a member or the joiner, Proven the seats
 	// that it reports proven, and Former the shards whose rows it has yet to release.
 	// A drained node may be removed once Seats and Former are zero.

@@ -25,6 +25,17 @@ func TestDrain(t *testing.T) {
 	require.Greater(t, f.seats("n4"), 12)
 }
 
+func TestADrainWaitsForTheOtherNodeOfItsZone(t *testing.T) {
+	f := newFleet(6)
+	f.node("n0").Draining = true
+	f.node("n3").Live, f.node("n3").Quiet = false, time.Second
+	require.Empty(t, f.plan())
+
+	f.node("n3").Quiet = placement.Policy{}.WithDefaults().ReplaceAfter
+	f.settle(t)
+	require.Zero(t, f.seats("n0"), "a zone that is gone for good holds nothing up")
+}
+
 func TestDiskWatermarks(t *testing.T) {
 	f := newFleet(6)
 	for i := range f.Shards {

@@ -125,6 +125,10 @@ func (s Step) Pieces() []extent.Range {
 
 func (n Node) serves() bool { return !n.Draining && !n.Forgotten }
 
+// HoldsZone reports whether shards should have a member in the node's zone. A node that is away still counts
+// until it is given up on. Otherwise a drain during its restart would move the zone's copies into other zones.
+func (n Node) HoldsZone(p Policy) bool { return n.serves() && n.Quiet < p.ReplaceAfter }
+
 // Cramped reports whether the node has too little free space to be given a seat by choice.
 func (n Node) Cramped() bool { return float64(n.FreeBytes) < takesSeatsAbove*float64(n.TotalBytes) }
 

@@ -55,7 +55,7 @@ type planner struct {
 	shards []*shard
 	// serving counts the nodes that are neither draining nor forgotten.
 	serving int
-	// zones lists the zones that have a live node that takes seats.
+	// zones lists the zones over which shards are to be spread.
 	zones []string
 	pace  pacer
 	heavy Heavy
@@ -94,9 +94,9 @@ func newPlanner(f Fleet, policy Policy) *planner {
 		p.nodes = append(p.nodes, p.byID[n.ID])
 		if n.serves() {
 			p.serving++
-			if n.Live && !slices.Contains(p.zones, n.Zone) {
-				p.zones = append(p.zones, n.Zone)
-			}
+		}
+		if n.HoldsZone(policy) && !slices.Contains(p.zones, n.Zone) {
+			p.zones = append(p.zones, n.Zone)
 		}
 	}
 	shards, scale := make([]shard, len(f.Shards)), f.scale()

@@ -295,6 +295,7 @@ func TestAClusterWithABoundWitnessHasNotConverged(t *testing.T) {
 		})
 		s.loseControl()
 		s.awaitRebuilt(s.b)
+		s.NoError(s.Drain(s.a.ID, false)) // a rebuild forgets a drain, and a's zone would count again
 		s.Sleep(2 * time.Second)
 		s.Error(s.Write(s.a, s.Scrape()))
 		status := s.Status(s.b)

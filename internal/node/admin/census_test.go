@@ -119,6 +119,22 @@ func TestWarnings(t *testing.T) {
 	require.Len(t, f.census().status().Warnings, 1, "a cluster without zones is not told so again and again")
 }
 
+func TestCopiesInTooFewZonesHaveNotConverged(t *testing.T) {
+	f := newFleet(6, 6)
+	f.nodes[2].Zone = "a"
+	c := f.census()
+	for _, w := range f.nodes {
+		c.overview.Nodes = append(c.overview.Nodes, control.NodeOverview{Node: w.Node, HoldsZone: true})
+	}
+	require.Equal(t, []string{"the copies are in 2 of 3 zones (3 shards)"}, c.status().Reasons)
+
+	c.overview.Nodes[5].HoldsZone = false
+	require.True(t, c.status().Converged, "the third zone has no node left")
+
+	c.overview, c.controlErr = nil, errors.New("timeout")
+	require.False(t, c.status().Converged, "without control, the nodes that are up show that there are three")
+}
+
 func TestWhatKeepsAClusterFromConverging(t *testing.T) {
 	newer := func(f *fleet) {
 		f.seat(0, 0).Record = &quorum.Record{Keys: f.shards[0].Keys, Epoch: 11, Members: f.shards[0].Members}

@@ -27,6 +27,7 @@ func (c *census) status() Status {
 	}
 
 	var blockers tally
+	zones := c.zones()
 	if s.Holes+s.Doubts > 0 {
 		s.Reasons = append(s.Reasons, fmt.Sprintf("%s and %s are open: see `stemma holes`",
 			count(s.Holes, "hole"), count(s.Doubts, "doubt")))
@@ -54,6 +55,9 @@ func (c *census) status() Status {
 			}
 		}
 		blockers.add(c.unconverged(r)...)
+		if spread := zones.spread(r); spread < zones.wanted {
+			blockers.add(fmt.Sprintf("the copies are in %d of %d zones", spread, zones.wanted))
+		}
 	}
 	s.Reasons = shortened(append(s.Reasons, blockers.lines()...))
 	s.Converged, s.Warnings = len(s.Reasons) == 0, c.warnings()

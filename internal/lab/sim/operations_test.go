@@ -1,0 +1,91 @@
+package sim_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node"
+)
+
+// These stories operate the cluster in the obvious way, at a bad moment.
+
+// throttle slows bulk copying so much that a story never sees it end, and returns what restores the rate.
+func (s *story) throttle() (lift func()) {
+	set := func(rate int64) {
+		s.NoError(s.Operate(func(ctx context.Context, n *node.Node) error {
+			_, err := n.Admin.Throttle(ctx, rate)
+			return err
+		}))
+	}
+	set(1)
+	s.Sleep(5 * time.Second) // for a heartbeat
+	return func() { set(0) }
+}
+
+// zoneMate returns the other node of a host's zone, in a cluster of six.
+func (s *story) zoneMate(h *sim.Host) *sim.Host {
+	for i, other := range s.Hosts {
+		if other == h {
+			return s.Hosts[(i+3)%6]
+		}
+	}
+	return nil
+}
+
+// heldToday returns the writes of the present day that a host holds.
+func (s *story) heldToday(h *sim.Host) (held extent.Extent) {
+	today := extent.DayOf(s.World.Now().UnixMilli())
+	for _, cell := range h.Node.Store.Cells(extent.All, today, today) {
+		held = cell.Held
+	}
+	return held
+}
+
+func TestWritesDuringAThrottledMoveAreFetchedAtOnce(t *testing.T) {
+	play(t, func(s *story) {
+		for days := range 20 {
+			s.NoError(s.Write(s.b, s.NewRows(s.World.Now().AddDate(0, 0, -1-days), s.Series...)))
+		}
+		joiner := s.zoneMate(s.a)
+		lift := s.throttle()
+		// The move stands still twice: before the joiner inherits, and before it is seated.
+		inherit, seat := s.drop(calls(joiner, "repair.survey")), s.drop(calls(joiner, "control.propose"))
+		s.NoError(s.Drain(s.a.ID, false))
+		s.Await("the move has begun", func() bool { return s.Table().At(s.Series[0].Key).Move != nil })
+		s.Sleep(100 * time.Millisecond)
+		s.save(s.b)
+		inherit()
+		s.Await("the joiner has inherited", func() bool {
+			return len(joiner.Node.Store.Cells(extent.All, extent.MinDay, extent.MaxDay)) > 20
+		})
+		s.save(s.c)
+		seat()
+		s.Await("the joiner is seated", func() bool { return s.seated(joiner) })
+		s.Sleep(5 * time.Second)
+		s.Equal(s.heldToday(s.b), s.heldToday(joiner))
+		s.False(holdsAll(joiner, s.b), "history is still throttled")
+
+		lift()
+		joiner.Stop()
+		joiner.AwaitServing()
+		s.unaided()
+	}, nodes(6), func(s *sim.Settings) { s.Policy.MoveTimeout = time.Minute })
+}
+
+func TestADrainWaitsWhileTheOtherNodeOfItsZoneRestarts(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		mate := s.zoneMate(s.a)
+		mate.Stop()
+		s.Sleep(2 * time.Second)
+		s.NoError(s.Drain(s.a.ID, false))
+		s.Sleep(8 * time.Second)
+		s.True(s.seated(s.a))
+		mate.AwaitServing()
+		s.Await("the drain goes on", func() bool { return s.seated(mate) })
+		s.unaided()
+	}, nodes(6))
+}

@@ -118,6 +118,7 @@ func (r *Repairer) judge(status *ShardStatus, f *finding, due []cellWant) {
 		copies := f.heldElsewhere(w.Day)
 		status.Wants += len(w.Extent.Keys())
 		status.OneCopy += len(w.Extent.Intersect(copies.Once).Subtract(copies.Twice).Keys())
+		status.NoCopy += len(w.Extent.Subtract(copies.Once).Subtract(f.unsaved(w.Day)).Keys())
 		if hole := w.Extent.Intersect(f.unheld(w.Day)).Subtract(f.unsaved(w.Day)).WithoutIDs(f.undecided()); !hole.IsEmpty() {
 			status.Holes = append(status.Holes, r.describe(f, w.Day, hole))
 		}

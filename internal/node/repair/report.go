@@ -29,6 +29,8 @@ type ShardStatus struct {
 	Wants int
 	// OneCopy counts those of them that only one answering holder has.
 	OneCopy int
+	// NoCopy counts those that may have been saved, and that no answering holder has.
+	NoCopy int
 	// Bytes is the size of the node's parts in the shard.
 	Bytes int64
 	Holes []Hole

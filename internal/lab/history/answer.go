@@ -61,7 +61,10 @@ func judge(run string, r *Read, rows map[seriesID][]row) *wrong {
 // identify returns an answer's points by series. Each series must be one that the
 // query selects, with exactly the labels that it should have.
 func identify(run string, r *Read, rows map[seriesID][]row) (map[seriesID][]point, *wrong) {
-	got := map[seriesID][]point{}
+	got, hasHistograms := map[seriesID][]point{}, map[int]bool{}
+	for id, rows := range rows {
+		hasHistograms[id.job] = rows[0].Histogram && r.Kind != Count && r.Kind != SeriesList
+	}
 	for _, s := range r.Series {
 		// A label that is not a number fails the comparison below.
 		job, _ := strconv.Atoi(s.Labels["job"])
@@ -77,6 +80,9 @@ func identify(run string, r *Read, rows map[seriesID][]row) (map[seriesID][]poin
 		}
 		if !selected || !maps.Equal(s.Labels, want) {
 			return nil, wrongf(NothingInvented, "the query selects no row that this tenant sent to %v", s.Labels)
+		}
+		if s.Histograms != hasHistograms[job] {
+			return nil, wrongf(NothingInvented, "series %v has histograms for floats, or floats for histograms", id)
 		}
 		points, again := got[id]
 		if again && r.Kind != Export { // which may spread a series over lines

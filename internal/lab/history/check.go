@@ -45,7 +45,9 @@ type checker struct {
 // Check judges a record, which it ranges over twice. At least the share minServed of
 // its writes, and of its queries, must have been served. The error is about the record itself.
 func Check(events iter.Seq2[Event, error], minServed float64) (*Report, error) {
-	c := &checker{ledger: newLedger(), report: Report{Faults: map[string]int{}, Broken: map[Promise]int{}, Failures: map[string]int{}}}
+	c := &checker{ledger: newLedger(), report: Report{
+		Faults: map[string]int{}, Broken: map[Promise]int{}, Failures: map[string]int{}, SavedBy: map[string]int{},
+	}}
 	for e, err := range events {
 		switch {
 		case err != nil:
@@ -76,6 +78,7 @@ func (c *checker) event(e Event) {
 	switch {
 	case e.Write != nil:
 		c.request(e, &c.report.Writes)
+		c.write(e)
 	case e.Read != nil:
 		c.request(e, &c.report.Queries)
 		c.read(e)
@@ -138,6 +141,21 @@ func (c *checker) tolerated(e Event) bool {
 	})
 }
 
+func (c *checker) write(e Event) {
+	w := e.Write
+	if w.Shortfall != "" {
+		c.violate(e, ClearReplies, "%s: HTTP %d: %s", w.Protocol, e.Code, w.Shortfall)
+	}
+	if !e.succeeded() {
+		return
+	}
+	form := string(w.Protocol)
+	if len(w.Scrapes) > 0 && w.Scrapes[0].Histogram {
+		form += " histograms"
+	}
+	c.report.SavedBy[form]++
+}
+
 func (c *checker) read(e Event) {
 	r := e.Read
 	switch {
@@ -148,10 +166,13 @@ func (c *checker) read(e Event) {
 		return
 	case r.IsPartial && !r.Partial:
 		c.violate(e, ClearReplies, "the answer is partial, which the query did not allow: %q", r.Warnings)
-	case r.IsPartial && len(r.Warnings) == 0:
-		c.violate(e, ClearReplies, "a partial answer has no warning")
+	case r.IsPartial && len(r.gaps()) == 0:
+		c.violate(e, ClearReplies, "a partial answer states no gap: %q", r.Warnings)
 	}
-	rows := c.ledger.rowsFor(e)
+	if r.IsPartial {
+		c.report.PartialChecked++
+	}
+	rows := c.ledger.rowsFor(c.run.ID, e)
 	for _, series := range rows {
 		c.report.RowsChecked += len(series)
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -8,6 +9,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
 // story is a small true history. One series of job 0 is read while these are its rows:
@@ -39,7 +44,7 @@ var (
 
 func newStory(kind Kind) *story {
 	write := func(start time.Duration, code int, tenant string, scrapes ...Scrape) Event {
-		return Event{Start: start, End: start + 1, Code: code, Load: code == http.StatusNoContent, Write: &Write{tenant, scrapes}}
+		return Event{Start: start, End: start + 1, Code: code, Load: code == http.StatusNoContent, Write: &Write{Tenant: tenant, Scrapes: scrapes}}
 	}
 	s := &story{events: []Event{
 		{Run: &Run{ID: storyRun}},
@@ -71,7 +76,7 @@ func trueAnswer(kind Kind) *Read {
 		series.Times, series.Values = []int64{1000}, []float64{2}
 	case Sum:
 		r.ByJob, r.Steps, r.Offset = true, 10, 7
-		series = Series{map[string]string{"job": "0"}, []int64{107, 207}, []float64{greater, last}}
+		series = Series{Labels: map[string]string{"job": "0"}, Times: []int64{107, 207}, Values: []float64{greater, last}}
 	case JobNames:
 		r.Names = []string{"0"}
 		return r
@@ -99,10 +104,17 @@ func (s *story) add(e ...Event) {
 }
 
 // markPartial also adds a query that is served, so that the share is not the complaint.
-func (s *story) markPartial() {
-	s.read.Read.Partial, s.read.Read.IsPartial, s.read.Read.Warnings = true, true, []string{"n1 is away"}
+func (s *story) markPartial(warnings ...string) {
+	s.read.Read.Partial, s.read.Read.IsPartial, s.read.Read.Warnings = true, true, warnings
 	s.add(*newStory(Export).read)
 }
+
+// stating returns the warning of a gap.
+func stating(shard extent.Range, from, to int64) string {
+	return query.Gap{Shard: shard, MinTime: from, MaxTime: to, Cause: "n1 is away"}.String()
+}
+
+var anywhere = stating(extent.All, math.MinInt64, math.MaxInt64)
 
 // refuse adds queries that n1 refused between times 50 and 60.
 func (s *story) refuse(count int) {
@@ -147,8 +159,22 @@ func TestEveryKindOfAnswerIsJudged(t *testing.T) {
 			require.Empty(t, s.broken(t))
 			s.empty()
 			require.Equal(t, []Promise{NeverShort}, s.broken(t))
-			s.markPartial()
-			require.Empty(t, s.broken(t))
+			for _, c := range []struct {
+				warnings []string
+				breaks   []Promise
+			}{
+				{[]string{anywhere}, nil},
+				{[]string{stating(rows.TenantRange("a"), 100, 200)}, nil},
+				{[]string{stating(extent.All, 0, 1), "and 2 more gaps"}, nil},
+				{[]string{stating(extent.All, 0, 199)}, []Promise{NeverShort}},
+				{[]string{stating(extent.All, 101, 1000)}, []Promise{NeverShort}},
+				{[]string{stating(rows.TenantRange("b"), 0, 1000)}, []Promise{NeverShort}},
+			} {
+				s := newStory(kind)
+				s.empty()
+				s.markPartial(c.warnings...)
+				require.Equal(t, c.breaks, s.broken(t), c.warnings)
+			}
 		})
 	}
 }
@@ -176,7 +202,7 @@ func TestDoctoredHistories(t *testing.T) {
 
 		{"an export repeats a row", Export, func(s *story) { s.include(second) }, NeverTwice},
 		{"an export repeats a line", Export, func(s *story) { s.read.Read.Series = slices.Repeat(s.read.Read.Series, 2) }, NeverTwice},
-		{"a partial export repeats a row", Export, func(s *story) { s.include(second); s.markPartial() }, NeverTwice},
+		{"a partial export repeats a row", Export, func(s *story) { s.include(second); s.markPartial(anywhere) }, NeverTwice},
 		{"a range has both values", Export, func(s *story) { s.read.Read.Kind = Range }, NeverTwice},
 		{"a count is high", Count, func(s *story) { s.series().Values[0] = 4 }, NeverTwice},
 		{"a sum adds both values", Sum, func(s *story) { s.series().Values[0] += lesser }, NeverTwice},
@@ -188,12 +214,15 @@ func TestDoctoredHistories(t *testing.T) {
 		{"a row shows before it is sent", Export, func(s *story) { s.include(later) }, NothingInvented},
 		{"a row is outside the times", Export, func(s *story) { s.read.Read.To = 199 }, NothingInvented},
 		{"a series is outside the times", SeriesList, func(s *story) { s.read.Read.To = 99 }, NothingInvented},
+		{"a float comes as a histogram", Export, func(s *story) { s.series().Histograms = true }, NothingInvented},
 		{"a label is changed", Export, func(s *story) { s.series().Labels["run"] = "other" }, NothingInvented},
 		{"another tenant's series shows", SeriesList, func(s *story) { s.series().Labels["job"] = "1" }, NothingInvented},
 		{"another tenant's label shows", JobNames, func(s *story) { s.read.Read.Names = []string{"0", "1"} }, NothingInvented},
 
-		{"partial unasked", Export, func(s *story) { s.markPartial(); s.read.Read.Partial = false }, ClearReplies},
-		{"partial with no warning", Export, func(s *story) { s.markPartial(); s.read.Read.Warnings = nil }, ClearReplies},
+		{"partial unasked", Export, func(s *story) { s.markPartial(anywhere); s.read.Read.Partial = false }, ClearReplies},
+		{"partial with no warning", Export, func(s *story) { s.markPartial() }, ClearReplies},
+		{"partial with no gap", Export, func(s *story) { s.markPartial("n1 is away") }, ClearReplies},
+		{"a 2xx leaves rows out", Export, func(s *story) { s.events[2].Write.Shortfall = "1 point" }, ClearReplies},
 		{"malformed", Export, func(s *story) { s.read.Read.Malformed = "cut short" }, ClearReplies},
 		{"a good write gets a 400", Export, func(s *story) { s.events[4].Code = http.StatusBadRequest }, ClearReplies},
 
@@ -240,4 +269,21 @@ func TestRecordReadsBack(t *testing.T) {
 		read++
 	}
 	require.Len(t, s.events, read)
+}
+
+func TestOnlyAHistogramOfTheShapeSentIsUnderstood(t *testing.T) {
+	const exported = `{"metric":{},"timestamps":[1],"values":[null],"histograms":{"0":{"schema":0,"sum":7,` +
+		`"positive_spans":[{"offset":1,"length":1}],"integer":{"count":7,"positive":[7]}}}}`
+	const evaluated = `{"result":[{"metric":{},"histogram":[0.001,{"count":"7","sum":"7","buckets":[[0,"1","2","7"]]}]}]}`
+	for text, parse := range map[string]func(*Read, []byte) error{exported: (*Read).parseExport, evaluated: (*Read).parseResult} {
+		var r Read
+		require.NoError(t, parse(&r, []byte(text)))
+		require.Equal(t, []Series{{Labels: map[string]string{}, Times: []int64{1}, Values: []float64{7}, Histograms: true}}, r.Series)
+		for i, digit := range text {
+			if digit == '7' {
+				doctored := text[:i] + "8" + text[i+1:]
+				require.Error(t, parse(&r, []byte(doctored)), doctored)
+			}
+		}
+	}
 }

@@ -8,22 +8,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"os"
-	"slices"
 	"strconv"
 	"sync"
 	"syscall"
 	"time"
 
-	"github.com/klauspost/compress/snappy"
-	"github.com/prometheus/prometheus/prompb"
-
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/sys/textfile"
 )
 
 const (
@@ -53,7 +48,7 @@ func (t *Target) Trust(caFile, adminTokenFile string) (err error) {
 	if adminTokenFile == "" {
 		return nil
 	}
-	token, err := os.ReadFile(adminTokenFile)
+	token, err := textfile.Read(adminTokenFile)
 	t.AdminToken = string(bytes.TrimSpace(token))
 	return err
 }
@@ -89,7 +84,14 @@ func newClient(target Target, run string, record *recorder) *client {
 
 type request struct {
 	method, path, tenant, token string
+	contentType, encoding       string
 	body                        []byte
+}
+
+type reply struct {
+	code   int
+	header http.Header
+	body   []byte
 }
 
 // order returns the nodes at random. Only the steady load tries a silent one as readily as any other.
@@ -105,13 +107,13 @@ func (c *client) order(load bool) []string {
 	return append(first, last...)
 }
 
-// call sends a request to a random node, fills in e, and returns the reply's body.
+// call sends a request to a random node, fills in e, and returns the reply.
 // Like a load balancer, it passes over nodes that refuse the connection.
-func (c *client) call(ctx context.Context, e *Event, r request) (body []byte) {
+func (c *client) call(ctx context.Context, e *Event, r request) (answer reply) {
 	e.Start = c.record.now()
 	var err error
 	for _, e.Node = range c.order(e.Load) {
-		if e.Code, body, err = c.exchange(ctx, e.Node, r); err != nil {
+		if answer, err = c.exchange(ctx, e.Node, r); err != nil {
 			c.silent.Store(e.Node, nil)
 		}
 		if !errors.Is(err, syscall.ECONNREFUSED) {
@@ -119,22 +121,23 @@ func (c *client) call(ctx context.Context, e *Event, r request) (body []byte) {
 		}
 	}
 	if err != nil {
-		e.Code, e.Error = 0, err.Error()
-		return nil
+		e.Error = err.Error()
+		return reply{}
 	}
+	e.Code = answer.code
 	c.silent.Delete(e.Node)
 	if !e.succeeded() {
-		e.Error = string(bytes.TrimSpace(body[:min(len(body), errorBytes)]))
+		e.Error = string(bytes.TrimSpace(answer.body[:min(len(answer.body), errorBytes)]))
 	}
-	return body
+	return answer
 }
 
 func (e Event) succeeded() bool { return e.Code/100 == 2 }
 
-func (c *client) exchange(ctx context.Context, node string, r request) (code int, body []byte, err error) {
+func (c *client) exchange(ctx context.Context, node string, r request) (reply, error) {
 	req, err := http.NewRequestWithContext(ctx, r.method, node+r.path, bytes.NewReader(r.body))
 	if err != nil {
-		return 0, nil, err
+		return reply{}, err
 	}
 	if r.tenant != "" {
 		req.Header.Set("X-Scope-OrgID", r.tenant)
@@ -143,34 +146,28 @@ func (c *client) exchange(ctx context.Context, node string, r request) (code int
 		req.Header.Set("Authorization", "Bearer "+r.token)
 	}
 	if r.body != nil {
-		req.Header.Set("Content-Type", "application/x-protobuf")
-		req.Header.Set("Content-Encoding", "snappy")
+		req.Header.Set("Content-Type", r.contentType)
+	}
+	if r.encoding != "" {
+		req.Header.Set("Content-Encoding", r.encoding)
 	}
 	resp, err := c.http.Do(req)
 	if err != nil {
-		return 0, nil, err
+		return reply{}, err
 	}
 	defer resp.Body.Close()
-	body, err = io.ReadAll(resp.Body)
-	return resp.StatusCode, body, err
+	body, err := io.ReadAll(resp.Body)
+	return reply{resp.StatusCode, resp.Header, body}, err
 }
 
 // write makes one attempt at a write, and says whether it was saved.
 func (c *client) write(ctx context.Context, w Write, load bool) bool {
-	var message prompb.WriteRequest
-	for _, s := range w.Scrapes {
-		for index := range jobSeries {
-			series := prompb.TimeSeries{Samples: []prompb.Sample{{Timestamp: s.Time, Value: s.value(index)}}}
-			labels := labelsOf(c.run, s.Job, index)
-			for _, name := range slices.Sorted(maps.Keys(labels)) {
-				series.Labels = append(series.Labels, prompb.Label{Name: name, Value: labels[name]})
-			}
-			message.Timeseries = append(message.Timeseries, series)
-		}
-	}
-	body, _ := message.Marshal() // it fails only for a buffer of the wrong size
+	r := w.request(c.run)
+	r.token = c.Tenants[w.Tenant].Write
 	e := Event{Write: &w, Load: load}
-	c.call(ctx, &e, request{http.MethodPost, "/api/v1/write", w.Tenant, c.Tenants[w.Tenant].Write, snappy.Encode(nil, body)})
+	if answer := c.call(ctx, &e, r); e.succeeded() {
+		w.Shortfall = w.shortfall(answer)
+	}
 	c.record.add(e)
 	return e.succeeded()
 }
@@ -178,7 +175,7 @@ func (c *client) write(ctx context.Context, w Write, load bool) bool {
 // read makes one attempt at a query, and returns why the answer is not whole, or nil.
 func (c *client) read(ctx context.Context, q Query, load bool) error {
 	e := Event{Read: &Read{Query: q}, Load: load}
-	body := c.call(ctx, &e, request{method: http.MethodGet, path: q.path(c.run), tenant: q.Tenant, token: c.Tenants[q.Tenant].Read})
+	body := c.call(ctx, &e, request{method: http.MethodGet, path: q.path(c.run), tenant: q.Tenant, token: c.Tenants[q.Tenant].Read}).body
 	var err error
 	switch {
 	case e.Code == 0:
@@ -203,7 +200,7 @@ func (e Event) served() bool { return e.succeeded() && (e.Read == nil || !e.Read
 // status returns why a node does not call the cluster converged, or nil.
 func (c *client) status(ctx context.Context) error {
 	e := Event{Status: &Status{}}
-	body := c.call(ctx, &e, request{method: http.MethodGet, path: "/admin/v1/status", token: c.AdminToken})
+	body := c.call(ctx, &e, request{method: http.MethodGet, path: "/admin/v1/status", token: c.AdminToken}).body
 	if e.succeeded() {
 		if err := json.Unmarshal(body, e.Status); err != nil {
 			e.Error = err.Error()
@@ -248,6 +245,7 @@ func (r *Read) parseExport(body []byte) error {
 		var line struct {
 			Series
 			marks
+			ByIndex map[string]exportedHistogram `json:"histograms"`
 		}
 		switch err := json.Unmarshal(text, &line); {
 		case err != nil:
@@ -259,6 +257,9 @@ func (r *Read) parseExport(body []byte) error {
 		case len(line.Times) != len(line.Values):
 			return errors.New("times and values differ in number")
 		default:
+			if err := line.takeHistograms(line.ByIndex); err != nil {
+				return err
+			}
 			r.Series = append(r.Series, line.Series)
 		}
 	}
@@ -296,12 +297,11 @@ func (r *Read) parseEnvelope(body []byte, succeeded bool) error {
 
 // parseResult reads a vector or a matrix.
 func (r *Read) parseResult(text []byte) error {
-	type point [2]json.Number
 	var data struct {
 		Result []struct {
-			Metric map[string]string
-			Value  *point
-			Values []point
+			Metric             map[string]string
+			Value, Histogram   *resultPoint
+			Values, Histograms []resultPoint
 		}
 	}
 	if err := json.Unmarshal(text, &data); err != nil {
@@ -311,10 +311,13 @@ func (r *Read) parseResult(text []byte) error {
 		if result.Value != nil {
 			result.Values = append(result.Values, *result.Value)
 		}
-		series := Series{Labels: result.Metric}
-		for _, p := range result.Values {
+		if result.Histogram != nil {
+			result.Histograms = append(result.Histograms, *result.Histogram)
+		}
+		series := Series{Labels: result.Metric, Histograms: len(result.Histograms) > 0}
+		for _, p := range append(result.Values, result.Histograms...) {
 			seconds, timeErr := strconv.ParseFloat(string(p[0]), 64)
-			value, valueErr := strconv.ParseFloat(string(p[1]), 64)
+			value, valueErr := p.value(series.Histograms)
 			if err := errors.Join(timeErr, valueErr); err != nil {
 				return err
 			}

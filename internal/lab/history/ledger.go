@@ -68,13 +68,13 @@ type seriesID struct{ job, index int }
 const wholeJob = -1
 
 // rowsFor returns, in order of time, the rows that a read selects and that were sent
-// before it ended. Those saved before it began are due, unless its answer is marked partial.
-func (l *ledger) rowsFor(e Event) map[seriesID][]row {
+// before it ended. Those saved before it began are due, unless they lie in a gap that its answer states.
+func (l *ledger) rowsFor(run string, e Event) map[seriesID][]row {
 	q, jobs := e.Read.Query, l.jobs[e.Read.Tenant]
 	if q.Jobs == nil {
 		q.Jobs = slices.Collect(maps.Keys(jobs))
 	}
-	series := map[seriesID][]row{}
+	series, stated := map[seriesID][]row{}, e.Read.gaps()
 	for _, job := range q.Jobs {
 		entries := jobs[job]
 		entries = entries[sort.Search(len(entries), func(i int) bool { return entries[i].Time >= q.From }):]
@@ -84,9 +84,10 @@ func (l *ledger) rowsFor(e Event) map[seriesID][]row {
 				continue
 			}
 			var rows []row
+			excused := stated.of(q.Tenant, labelsOf(run, job, index))
 			for _, s := range entries {
 				if s.sent <= e.End {
-					rows = append(rows, row{s, s.value(index), s.saved < e.Start && !e.Read.IsPartial})
+					rows = append(rows, row{s, s.value(index), s.saved < e.Start && !excused.include(s.Time)})
 				}
 			}
 			if len(rows) > 0 {

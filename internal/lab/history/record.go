@@ -49,10 +49,13 @@ type Run struct {
 	Faults bool `json:"faults"`
 }
 
-// Write is one remote-write request.
+// Write is one request that writes.
 type Write struct {
-	Tenant  string   `json:"tenant"`
-	Scrapes []Scrape `json:"scrapes"`
+	Tenant   string   `json:"tenant"`
+	Scrapes  []Scrape `json:"scrapes"`
+	Protocol Protocol `json:"protocol,omitempty"`
+	// Shortfall says how a reply of 2xx reported rows that it had not saved.
+	Shortfall string `json:"shortfall,omitempty"`
 }
 
 // Read is a query and its answer.
@@ -71,6 +74,8 @@ type Series struct {
 	Labels map[string]string `json:"metric"`
 	Times  []int64           `json:"timestamps,omitempty"`
 	Values []float64         `json:"values,omitempty"`
+	// Histograms says that each value is the sum of a histogram.
+	Histograms bool `json:"of_histograms,omitempty"`
 }
 
 // Status is what a node said of the cluster.

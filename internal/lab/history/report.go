@@ -23,6 +23,9 @@ type Report struct {
 	Tolerated Share          `json:"tolerated"`
 	Unexcused []string       `json:"unexcused,omitempty"`
 	Failures  map[string]int `json:"failures"`
+	// SavedBy counts the writes that each protocol saved, with histograms apart.
+	SavedBy        map[string]int `json:"saved_by"`
+	PartialChecked int            `json:"partial_answers_checked"`
 
 	RowsSaved   int `json:"rows_saved"`
 	RowsChecked int `json:"rows_checked"`
@@ -89,7 +92,8 @@ func (r *Report) Print(w io.Writer) {
 	}
 	line("run", "%s, seed %d, from %s", r.Run.ID, r.Run.Seed, r.Run.Began.UTC().Format(time.RFC3339Nano))
 	line("writes saved", "%v", r.Writes)
-	line("queries whole", "%v", r.Queries)
+	line("saved by", "%s", tally(r.SavedBy))
+	line("queries whole", "%v; %d partial answers checked", r.Queries, r.PartialChecked)
 	line("not served", "%s", tally(r.Failures))
 	if r.Run.Faults {
 		line("with no excuse", "%v served", r.Tolerated)

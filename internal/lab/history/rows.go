@@ -21,6 +21,8 @@ type Scrape struct {
 	Job     int   `json:"job"`
 	Time    int64 `json:"time"` // in Unix milliseconds
 	Version int   `json:"version,omitempty"`
+	// Histogram makes each row a native histogram. It is the same for all of a job's scrapes.
+	Histogram bool `json:"histogram,omitempty"`
 }
 
 // value is that of the scrape's row in one series. It is a positive integer, small

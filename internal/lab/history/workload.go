@@ -18,6 +18,8 @@ const (
 	dayMillis = 24 * 60 * 60 * 1000
 	// pastDays is how far back rows go. The cluster's retention must be longer.
 	pastDays = 3
+	// One job in histogramJobs has histograms.
+	histogramJobs = 4
 	// recentWrites is how many of the latest saved writes most queries aim at.
 	recentWrites = 5
 )
@@ -31,6 +33,7 @@ type workload struct {
 	owners  []string       // each job's tenant
 	current map[string]job // by tenant
 	saved   []Write        // in the order of their replies
+	turn    int            // counts the protocols that have been chosen
 }
 
 type job struct {
@@ -49,7 +52,7 @@ func (w *workload) write(now time.Time) Write {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.saved) > 0 && w.oneIn(15) {
-		return w.target()
+		return w.withProtocol(w.target())
 	}
 	tenant := w.tenants[0] // it has a third of the rows, so that its shard splits
 	if !w.oneIn(3) {
@@ -61,17 +64,30 @@ func (w *workload) write(now time.Time) Write {
 		w.owners = append(w.owners, tenant)
 	}
 	next := Write{Tenant: tenant}
-	if j.writes > 0 && w.oneIn(4) {
+	histogram := j.id%histogramJobs == histogramJobs-1
+	if j.writes > 0 && w.oneIn(4) && !histogram { // of two histograms at one time, PromQL may see either
 		j.latest.Version++
 		next.Scrapes = append(next.Scrapes, j.latest)
 	}
 	for around := w.moment(now.UnixMilli()); len(next.Scrapes) < writeScrapes; {
-		j.latest = Scrape{Job: j.id, Time: around - w.random.Int64N(1000)}
+		j.latest = Scrape{Job: j.id, Time: around - w.random.Int64N(1000), Histogram: histogram}
 		next.Scrapes = append(next.Scrapes, j.latest)
 	}
 	j.writes++
 	w.current[tenant] = j
-	return next
+	return w.withProtocol(next)
+}
+
+// withProtocol has floats take each protocol in turn, so a repeat must collapse with rows that came another way.
+// A job of histograms keeps to one, because each spells a histogram in its own way, which makes it another row.
+func (w *workload) withProtocol(write Write) Write {
+	w.turn++
+	turn := w.turn
+	if first := write.Scrapes[0]; first.Histogram {
+		turn = first.Job / histogramJobs
+	}
+	write.Protocol = protocols[turn%len(protocols)]
+	return write
 }
 
 // moment returns the end of the second in which a write's rows lie.

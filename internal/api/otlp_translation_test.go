@@ -51,7 +51,7 @@ func addGauge(scope pmetric.ScopeMetrics, name string, pairs ...string) pmetric.
 	return addPoint(newMetric(scope, name).SetEmptyGauge().DataPoints(), pairs...)
 }
 
-func addHistogram(scope pmetric.ScopeMetrics, name string) pmetric.HistogramDataPoint {
+func addHistogram(scope pmetric.ScopeMetrics, name string) {
 	h := newMetric(scope, name).SetEmptyHistogram()
 	h.SetAggregationTemporality(pmetric.AggregationTemporalityCumulative)
 	point := h.DataPoints().AppendEmpty()
@@ -60,7 +60,6 @@ func addHistogram(scope pmetric.ScopeMetrics, name string) pmetric.HistogramData
 	point.SetSum(2.5)
 	point.ExplicitBounds().Append(0.5, 1)
 	point.BucketCounts().Append(1, 2, 3)
-	return point
 }
 
 func addExponential(scope pmetric.ScopeMetrics, name string, scale int32) pmetric.ExponentialHistogramDataPoint {

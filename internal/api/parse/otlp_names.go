@@ -16,7 +16,8 @@ import (
 // These name things as Prometheus does by default.
 var (
 	metricNamer = otlptranslator.MetricNamer{WithMetricSuffixes: true}
-	labelNamer  = otlptranslator.LabelNamer{UnderscoreLabelSanitization: true, PreserveMultipleUnderscores: true}
+	//nolint:staticcheck // the deprecated field is still Prometheus's default, and stored names depend on it
+	labelNamer = otlptranslator.LabelNamer{UnderscoreLabelSanitization: true, PreserveMultipleUnderscores: true}
 )
 
 // metricName returns the name of a metric's series, with its unit and any _total.

@@ -21,6 +21,7 @@ repository, as [`internal/lab/model`](../internal/lab/model).
 | | [Frames on TCP between processes](peer-transport.md) |
 | | [Status and verify](status-and-verify.md) |
 | Writing | [Finding a row's series](series-identity.md) |
+| | [An OTLP source is a series](otlp-sources.md) |
 | | [The head's layout](head-layout.md) |
 | | [The cost of a row](cost-per-row.md) |
 | | [One memory budget](memory-budget.md) |
@@ -42,6 +43,7 @@ repository, as [`internal/lab/model`](../internal/lab/model).
 | Querying | [Reading one replica, vouched for by two](reading-one-replica.md) |
 | | [The label index](label-index.md) |
 | | [Evaluating on the replica](pushdown.md) |
+| | [A cut export must not look whole](cut-exports.md) |
 | Testing | [Ordinary blocking code under a deterministic simulator](blocking-code-under-a-simulator.md) |
 | | [A simulator that runs the real node](simulator.md) |
 | | [A history checker with bounds](history-checker.md) |

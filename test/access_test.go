@@ -16,6 +16,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/launch"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
@@ -77,4 +78,26 @@ func TestCredentialsAreReadAsWindowsSavesThem(t *testing.T) {
 		succeed(t, f.operator("holes", "--token-file", save(token), "--ca", save(authority)))
 	}
 	refuse(t, f.operator("holes", "--token-file", save("# admin\n"+f.adminToken())), "one token and nothing else")
+}
+
+func TestAHoleAndItsReasonStayWithTheTenantThatLostRows(t *testing.T) {
+	f := start(t, harness.Config{NodeFlags: []string{forgetLog}}, oneTenant)
+	const unlucky, twin = "svc-5121", "svc-20830" // they have the same keys
+	expect := func(name, call, body string, want int) string {
+		status, text := f.as(name, f.Nodes[0], "/api/v1/"+call, body)
+		require.Equal(t, want, status, text)
+		return text
+	}
+	expect(unlucky, "import", line(`"__name__":"up"`, 1), http.StatusNoContent)
+	f.loseEverything()
+	// After this start, only the index says whose rows the parts had.
+	f.must(harness.Each(f.Nodes, func(n *harness.Node) error { return errors.Join(n.Stop(f.ctx), n.Run(f.ctx)) }))
+	f.awaitStatus("holes", func(s admin.Status) bool { return s.Holes > 0 })
+	expect(twin, "import", line(`"__name__":"up"`, 777), http.StatusNoContent)
+
+	expect(unlucky, "query?query=up", "", http.StatusServiceUnavailable)
+	require.Contains(t, expect(twin, "query?query=up", "", http.StatusOK), `"777"`)
+	succeed(t, f.operator("holes", "accept", "--all", "--reason=disk fire"))
+	require.Contains(t, expect(unlucky, "query?query=up", "", http.StatusOK), "disk fire")
+	require.NotContains(t, expect(twin, "query?query=up", "", http.StatusOK), "disk fire")
 }

@@ -49,6 +49,7 @@ type askRequest struct {
 	Times bool `cbor:"5,keyasint,omitempty"`
 	// Record is Shard's, for a node that has another. It would be most of the message.
 	Record *quorum.Record `cbor:"6,keyasint,omitempty"`
+	Tenant string         `cbor:"7,keyasint"`
 }
 
 type askReply struct {
@@ -61,6 +62,9 @@ type askReply struct {
 	Times []extent.Times `cbor:"4,keyasint,omitempty"`
 	// Replaying says that the node has just started, and a read would wait for its log.
 	Replaying bool `cbor:"5,keyasint,omitempty"`
+	// Unrelated is writes that the node has lost, and that had no row of the request's tenant.
+	// A write spans all the keys of its shard, so their loss would otherwise refuse every tenant there.
+	Unrelated extent.ByDay `cbor:"6,keyasint,omitempty"`
 }
 
 // isCurrent reports whether the node holds all of want, but for writes in flight.
@@ -96,6 +100,7 @@ func (r *Reader) serveAsk(_ context.Context, req *askRequest) (*askReply, error)
 func (r *Reader) describe(req *askRequest) *askReply {
 	keys, from, to := req.Keys.Hull(), extent.DayOf(req.MinTime), extent.DayOf(req.MaxTime)
 	reply := &askReply{Replaying: !r.cfg.Store.Replayed(keys, from, to)}
+	reply.Unrelated = r.cfg.Store.LostWithout(req.Tenant, from, to).Clip(keys)
 	for _, cell := range r.cfg.Store.Cells(keys, from, to) {
 		known := cell.Known.During(req.MinTime, req.MaxTime).ClipTo(req.Keys)
 		reply.Known = reply.Known.With(cell.Day, known)
@@ -149,6 +154,17 @@ func (as answers) held() extent.ByDay {
 		held[i] = a.held
 	}
 	return extent.UnionByDay(held...)
+}
+
+// unrelated returns the writes that some node knows to have no row of the tenant.
+func (as answers) unrelated() extent.ByDay {
+	var unrelated []extent.ByDay
+	for _, a := range as {
+		if a.reply != nil && len(a.reply.Unrelated) > 0 {
+			unrelated = append(unrelated, a.reply.Unrelated)
+		}
+	}
+	return extent.UnionByDay(unrelated...)
 }
 
 // sources returns the nodes that hold some of want, best first: those that lack

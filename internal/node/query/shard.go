@@ -61,7 +61,9 @@ func (s *shardRead) read(ctx context.Context, thrifty bool) error {
 
 // prepare replaces the poll with a new one.
 func (s *shardRead) prepare(nodes []quorum.NodeID, times bool) {
-	s.poll = s.newPoll(s.rec, askRequest{Shard: s.rec.Ref(), Keys: s.keys, MinTime: s.sel.MinTime, MaxTime: s.sel.MaxTime, Times: times}, nodes)
+	s.poll = s.newPoll(s.rec, askRequest{
+		Shard: s.rec.Ref(), Tenant: s.sel.Tenant, Keys: s.keys, MinTime: s.sel.MinTime, MaxTime: s.sel.MaxTime, Times: times,
+	}, nodes)
 }
 
 // hear returns the poll's answers once they are enough, or it has ended.
@@ -87,7 +89,7 @@ func (s *shardRead) vouch(ctx context.Context, thrifty bool) error {
 	if err != nil {
 		return err
 	}
-	gaps := s.recordedGaps()
+	gaps := s.recordedGaps(heard)
 	want, vouched := heard.required()
 	if !vouched {
 		waiting, why := heard.awaited(s.rec)
@@ -150,7 +152,7 @@ func (s *shardRead) suits(ahead *fetch, best quorum.NodeID, req *readRequest) bo
 }
 
 // recordedGaps returns the record's doubts and accepted losses that touch the selection.
-func (s *shardRead) recordedGaps() (gaps []Gap) {
+func (s *shardRead) recordedGaps(heard answers) (gaps []Gap) {
 	for _, doubt := range s.rec.Doubts {
 		if s.sel.MinTime <= doubt.Until {
 			gap := s.gap(s.rec.Keys, fmt.Sprintf("the last writes on %s are in doubt (%s); see `stemma holes`", joinNodes(doubt.Nodes), doubt.Cause), nil)
@@ -159,7 +161,8 @@ func (s *shardRead) recordedGaps() (gaps []Gap) {
 		}
 	}
 	for _, loss := range s.rec.Losses {
-		if s.sel.Overlaps(loss.MinTime, loss.MaxTime) && (loss.Extent.IsEmpty() || !loss.Extent.ClipTo(s.keys).IsEmpty()) {
+		ours := loss.Extent.ClipTo(s.keys).Subtract(heard.unrelated().On(loss.Day))
+		if s.sel.Overlaps(loss.MinTime, loss.MaxTime) && (loss.Extent.IsEmpty() || !ours.IsEmpty()) {
 			gaps = append(gaps, Gap{
 				Shard: s.rec.Keys, MinTime: loss.MinTime, MaxTime: loss.MaxTime,
 				Cause: "an operator accepted their loss: " + loss.Reason, Accepted: true,
@@ -245,12 +248,12 @@ func (s *shardRead) missing(p *scan.Page) extent.ByDay {
 	return lacks()
 }
 
-// needed returns c less what has expired, or what the answers show was not saved.
+// needed returns c less what has expired, or what the answers show was not saved or is other tenants'.
 func (s *shardRead) needed(heard answers, c extent.ByDay) extent.ByDay {
 	if required, ok := heard.required(); ok {
 		c = c.Intersect(extent.UnionByDay(required, s.unvouched.Intersect(heard.held())))
 	}
-	return c.Since(s.cfg.Endpoint.Horizon())
+	return c.Subtract(heard.unrelated()).Since(s.cfg.Endpoint.Horizon())
 }
 
 // recount asks every holder, the third member and former holders included, until

@@ -107,7 +107,7 @@ func (s *Store) losing(f finding) (index.Day, bool) {
 		good := p.Extent.Keys().Subtract(f.bad)
 		entry.ID, entry.Extent = s.newID(), p.Extent.ClipTo(good)
 		edit.Claims = index.EncodeClaims(s.claim(lineage.Damage, []lineage.PartID{p.ID}, lineage.Output{Part: entry.ID, Keys: good}))
-		edit.Lost = []index.Lost{{ID: p.ID, Extent: lost, Cause: f.cause}}
+		edit.Lost = []index.Lost{{ID: p.ID, Extent: lost, Cause: f.cause, Tenants: p.tenants}}
 	}
 	if f.missing {
 		edit.Removed = []lineage.PartID{p.file.id}

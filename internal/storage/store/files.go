@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
@@ -26,9 +27,10 @@ type Part struct {
 	// Quarantined means that the file is damaged. Only the keys of Extent can be read.
 	Quarantined bool
 
-	damage *index.Damage
-	store  *Store
-	file   *file
+	damage  *index.Damage
+	tenants tenant.Filter
+	store   *Store
+	file    *file
 }
 
 // file is an object of the bucket, from before it is written until it has been
@@ -60,11 +62,13 @@ func (p *Part) entry() index.Part {
 	return index.Part{
 		File: p.file.id, ID: p.ID, Kind: p.Kind, Keys: p.Keys, Extent: p.Extent,
 		MinTime: p.MinTime, MaxTime: p.MaxTime, Rows: p.Rows, Series: p.Series, Size: p.Size, Damage: p.damage,
+		Tenants: p.tenants,
 	}
 }
 
-func entryOf(info part.Info, kind lineage.Kind) index.Part {
-	return (&Part{Info: info, Kind: kind, file: &file{fileKey: fileKey{info.Day, info.ID}}}).entry()
+func entryOf(footer *part.Footer) index.Part {
+	f := &file{fileKey: fileKey{footer.Day, footer.ID}}
+	return (&Part{Info: footer.Info, Kind: footer.Claim.Kind, tenants: tenant.FilterOf(footer.Tenants), file: f}).entry()
 }
 
 // whole returns the extent that the part would have without its damage.
@@ -91,7 +95,7 @@ func (s *Store) list(f *file, e *index.Part) *Part {
 			ID: e.ID, Day: f.day, Keys: e.Keys, Extent: e.Extent,
 			MinTime: e.MinTime, MaxTime: e.MaxTime, Rows: e.Rows, Series: e.Series, Size: e.Size,
 		},
-		Kind: e.Kind, Quarantined: e.Damage != nil, damage: e.Damage, store: s, file: f,
+		Kind: e.Kind, Quarantined: e.Damage != nil, damage: e.Damage, tenants: e.Tenants, store: s, file: f,
 	}
 	if alias := (fileKey{f.day, e.ID}); e.ID != f.id && s.aliases[alias] == nil {
 		s.aliases[alias], f.aliases = f, append(f.aliases, alias)

@@ -71,7 +71,7 @@ func (j *job) write(ctx context.Context, id lineage.PartID, fill filler) error {
 		return err
 	}
 	s.metrics.partBytes.WithLabelValues(footer.Claim.Kind.String()).Add(float64(footer.Size))
-	j.edit.Parts = append(j.edit.Parts, entryOf(footer.Info, footer.Claim.Kind))
+	j.edit.Parts = append(j.edit.Parts, entryOf(&footer))
 	s.locked(func() {
 		listed := s.dayIfAny(f.day).tenants
 		for _, tenant := range footer.Tenants {

@@ -149,7 +149,7 @@ func (s *Store) adopting(st *stray, covered map[extent.Day]extent.Extent) (index
 	if covered[f.day].Contains(whole) && !s.mayOutliveCover(f) {
 		return index.Day{Day: f.day, Removed: []lineage.PartID{f.id}}, f.part != nil
 	}
-	entry := entryOf(st.footer.Info, st.footer.Claim.Kind)
+	entry := entryOf(st.footer)
 	claim := s.rootClaim(lineage.Adopt, f.id, whole) // the catalog ignores it if it knows the part
 	if len(st.bad) > 0 {
 		entry.ID, entry.Extent = s.newID(), whole.ClipTo(whole.Keys().Subtract(st.bad))

@@ -61,6 +61,22 @@ func (s *Store) Lost(keys extent.Range, day extent.Day) (parts []LostPart) {
 	return parts
 }
 
+// LostWithout returns the writes on the days from from to to that were lost here, in parts that had no row of the tenant.
+func (s *Store) LostWithout(tenant string, from, to extent.Day) (lost extent.ByDay) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range s.daysIn(from, to) {
+		var extents []extent.Extent
+		for _, l := range d.lost {
+			if l.Tenants.Lacks(tenant) {
+				extents = append(extents, l.Extent)
+			}
+		}
+		lost = lost.With(d.number, extent.UnionAll(extents...))
+	}
+	return lost
+}
+
 // Tenants returns, sorted, the tenants that have or had rows here and whose range overlaps keys.
 func (s *Store) Tenants(keys extent.Range) []string {
 	var tenants []string

@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
 // Edit is one atomic change. A field that is left out changes nothing.
@@ -61,6 +62,8 @@ type Day struct {
 	Tombstones []Tombstone    `cbor:"9,keyasint,omitzero" json:"tombstones,omitzero"`
 	// Abandoned is added to the writes that this node coordinated and will never report as saved.
 	Abandoned extent.Extent `cbor:"10,keyasint,omitzero" json:"abandoned,omitzero"`
+	// Filters is set only in the stored form; see filters.go.
+	Filters []tenant.Filter `cbor:"11,keyasint,omitzero" json:"-"`
 }
 
 // Part is a file in the bucket. Its extent is stored beside the claims that
@@ -80,6 +83,8 @@ type Part struct {
 	Series  int64          `json:"series"`
 	Size    int64          `json:"size"`
 	Damage  *Damage        `json:"damage,omitzero"`
+	// Tenants has every tenant with a row in the file. It outlives the file's footer.
+	Tenants tenant.Filter `cbor:"-" json:"tenants,omitzero"`
 }
 
 // Damage marks a quarantined file.
@@ -96,6 +101,8 @@ type Lost struct {
 	ID     lineage.PartID `json:"id"`
 	Extent extent.Extent  `json:"extent"`
 	Cause  string         `json:"cause"`
+	// Tenants is the part's.
+	Tenants tenant.Filter `cbor:"-" json:"tenants,omitzero"`
 }
 
 // Tombstone keeps a start from reviving what was dropped from known: writes in
@@ -129,12 +136,14 @@ func (c *Claims) Decode() (claims []lineage.Claim, err error) {
 }
 
 // Encode returns the edit's record.
-func (e *Edit) Encode() []byte { return encode(e) }
+func (e *Edit) Encode() []byte { return encode(e.withFiltersApart()) }
 
 // Decode is the inverse of Edit.Encode.
 func Decode(record []byte) (*Edit, error) {
 	e := new(Edit)
-	return e, decoding.Unmarshal(record, e)
+	err := decoding.Unmarshal(record, e)
+	e.attachFilters()
+	return e, err
 }
 
 // decoding lifts the library's limit on list length, and takes any bytes as a

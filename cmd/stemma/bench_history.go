@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/history"
+	"github.com/corvane-telemetry/stemma/internal/sys/textfile"
 )
 
 type benchHistory struct {
@@ -112,7 +113,7 @@ func (c *historyRemote) target() (history.Target, error) {
 	if err := target.Trust(c.CA, c.TokenFile); err != nil || c.Tokens == "" {
 		return target, err
 	}
-	text, err := os.ReadFile(c.Tokens)
+	text, err := textfile.Read(c.Tokens)
 	if err != nil {
 		return target, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/sys/textfile"
 )
 
 type benchLoad struct {
@@ -98,7 +99,7 @@ func (c *benchLoad) client() (_ *loadgen.Client, err error) {
 	if c.Tokens == "" {
 		return client, nil
 	}
-	text, err := os.ReadFile(c.Tokens)
+	text, err := textfile.Read(c.Tokens)
 	if err != nil {
 		return nil, err
 	}

@@ -136,7 +136,9 @@ func (r *Repairer) describe(f *finding, day extent.Day, lost extent.Extent) Hole
 		hole.Tenants = append(hole.Tenants, r.store.Tenants(keys)...)
 	}
 	slices.Sort(hole.Tenants)
-	hole.Tenants = slices.Compact(hole.Tenants)
+	hole.Tenants = slices.DeleteFunc(slices.Compact(hole.Tenants), func(tenant string) bool {
+		return r.store.LostWithout(tenant, day, day).On(day).Contains(lost)
+	})
 
 	verdict := Absent
 	for _, p := range r.store.Lost(f.record.Keys, day) {

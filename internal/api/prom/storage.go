@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -24,7 +23,7 @@ var errNotForEngine = errors.New("the engine's querier only selects series")
 
 // Querier implements storage.Queryable.
 func (c *call) Querier(minT, maxT int64) (storage.Querier, error) {
-	return &querier{call: c, minT: minT, maxT: maxT}, nil
+	return &querier{call: c, minT: minT, maxT: maxT, reading: sched.NewSemaphore(sched.Real, 1)}, nil
 }
 
 // querier is the engine's view of a call. The engine names all its selectors before
@@ -33,7 +32,8 @@ type querier struct {
 	*call
 	minT, maxT int64
 
-	reading sync.Mutex
+	// reading guards pending. It is held while other nodes are called, and so is no mutex.
+	reading *sched.Semaphore
 	pending []*seriesSet
 }
 
@@ -66,16 +66,16 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 		slices.SortFunc(set.series, func(a, b series) int { return labels.Compare(a.labels, b.labels) })
 		return nil
 	}
-	q.reading.Lock()
-	defer q.reading.Unlock()
+	_ = q.reading.Acquire(context.Background()) // fails only with its context
+	defer q.reading.Release()
 	q.pending = append(q.pending, set)
 	return set
 }
 
 // readPending reads the selectors that were put off. If one fails, so do all.
 func (q *querier) readPending() {
-	q.reading.Lock()
-	defer q.reading.Unlock()
+	_ = q.reading.Acquire(context.Background()) // fails only with its context
+	defer q.reading.Release()
 	err := together(len(q.pending), func(i int) error { return q.pending[i].read() })
 	for _, set := range q.pending {
 		set.err = err

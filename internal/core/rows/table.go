@@ -79,13 +79,13 @@ func (t *Table) Intern(tenant, labels string) *Series {
 // passing over nil labels. It is several times faster than separate calls,
 // which spend most of their time waiting for memory: here the waits overlap.
 func (t *Table) LookupAll(tenant string, labels [][]byte, found []*Series) {
-	t.resolve(tenant, labels, found, lookUp)
+	t.resolve(tenant, labels, found, lookUp, nil)
 }
 
 // InternAll is [Table.LookupAll] that adds what is missing. New series get
 // consecutive Refs, which keeps encoded batches and their dictionaries small.
 func (t *Table) InternAll(tenant string, labels [][]byte, found []*Series) {
-	t.resolve(tenant, labels, found, intern)
+	t.resolve(tenant, labels, found, intern, nil)
 }
 
 // AdmitAll is [Table.InternAll] for series that may only be passing through.
@@ -93,7 +93,7 @@ func (t *Table) InternAll(tenant string, labels [][]byte, found []*Series) {
 // would push out its own. So one that it does not store gets a place, and a Ref,
 // only when it comes a second time.
 func (t *Table) AdmitAll(tenant string, labels [][]byte, found []*Series) {
-	t.resolve(tenant, labels, found, admit)
+	t.resolve(tenant, labels, found, intern, t.Stores)
 }
 
 // Age drops the series that were not looked up since the previous call. Call
@@ -142,10 +142,10 @@ type onMiss uint8
 const (
 	lookUp onMiss = iota
 	intern
-	admit
 )
 
-func (t *Table) resolve(tenant string, labels [][]byte, found []*Series, miss onMiss) {
+// resolve fills found. With stores set, a new series that is not stored here is interned only when it comes again.
+func (t *Table) resolve(tenant string, labels [][]byte, found []*Series, miss onMiss, stores func(extent.Key) bool) {
 	tenantHash := tenantBits(tenant)
 	var scratch [ChunkSeries]probe
 	next := 0
@@ -171,8 +171,8 @@ func (t *Table) resolve(tenant string, labels [][]byte, found []*Series, miss on
 				found[p.index] = NewSeries(tenant, string(labels[p.index]))
 			}
 		}
-		if miss == admit && t.Stores != nil {
-			probes = t.withoutPassing(probes, found)
+		if stores != nil {
+			probes = t.withoutPassing(probes, found, stores)
 		}
 		if miss != lookUp || len(missing) < len(probes) {
 			t.addAll(probes, found)
@@ -181,10 +181,10 @@ func (t *Table) resolve(tenant string, labels [][]byte, found []*Series, miss on
 }
 
 // withoutPassing drops the probes of new series that are neither stored here nor seen lately.
-func (t *Table) withoutPassing(probes []probe, found []*Series) []probe {
+func (t *Table) withoutPassing(probes []probe, found []*Series, stores func(extent.Key) bool) []probe {
 	var foreign [ChunkSeries]bool
 	for i, p := range probes {
-		foreign[i] = found[p.index].Ref == 0 && !t.Stores(found[p.index].Key)
+		foreign[i] = found[p.index].Ref == 0 && !stores(found[p.index].Key)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

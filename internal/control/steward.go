@@ -270,9 +270,10 @@ func (w *steward) tryRebuild(ctx context.Context) {
 	})
 }
 
-// bulkRate returns the fleet's rate of bulk copying, in bytes a second.
+// bulkRate returns the fleet's rate of bulk copying, in bytes a second. A control that
+// is being rebuilt knows of no node yet, and still allots the rate of one.
 func (s *state) bulkRate() int64 {
-	return cmp.Or(s.BulkBytesPerSecond, defaultBulkRate*int64(len(s.ids)))
+	return cmp.Or(s.BulkBytesPerSecond, defaultBulkRate*int64(max(len(s.ids), 1)))
 }
 
 // unsettled counts the moves under way and the seats held by stand-ins.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -90,7 +89,8 @@ func (r *Repairer) due(wants []want) ([]want, time.Duration) {
 	wait := sched.Forever
 	if first := slices.IndexFunc(wants, func(w want) bool { return w.urgency == bulk }); first >= 0 {
 		stats := r.store.Stats()
-		wait = r.bulkReady - r.rt.Uptime()
+		r.throttle.settle(r.rt.Uptime(), r.view.Bulk().BytesPerSecond)
+		wait = r.throttle.wait()
 		if r.view.Bulk().Braked || stats.FreeBytes < stats.TotalBytes/100*minFreePercent {
 			wait = urgentRetry
 		}
@@ -108,14 +108,9 @@ func (r *Repairer) cycle(ctx context.Context, wants []want) bool {
 	began := r.rt.Uptime()
 	offers := r.collectOffers(ctx, wants)
 	offered := r.rt.Uptime()
-	rate, burst := r.view.Bulk().BytesPerSecond, int64(math.MaxInt64)
-	if rate > 0 {
-		burst = int64(float64(rate) * bulkBurst.Seconds())
-	}
-	jobs, bulkBytes := schedule(wants, planEach(wants, offers), r.cfg.CycleBytes, burst)
-	if rate > 0 && bulkBytes > 0 {
-		r.bulkReady = began + time.Duration(float64(bulkBytes)/float64(rate)*float64(time.Second))
-	}
+	r.throttle.settle(began, r.view.Bulk().BytesPerSecond)
+	jobs, bulkBytes := schedule(wants, planEach(wants, offers), r.cfg.CycleBytes, r.throttle.burst())
+	r.throttle.charge(bulkBytes)
 	planned := r.rt.Uptime()
 	progress := r.runJobs(ctx, jobs)
 	r.cfg.Log.Debug("repair cycle", "cells", len(wants), "jobs", len(jobs), "bytes", bytesOf(jobs),

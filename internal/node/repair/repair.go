@@ -85,8 +85,8 @@ type Repairer struct {
 	fetching     atomic.Bool
 	// supplyingTill is the uptime until which a partner counts as fetching from here.
 	supplyingTill atomic.Int64
-	// bulkReady is the uptime before which no bulk copy may start. Only the fetch loop uses it.
-	bulkReady time.Duration
+	// Only the fetch loop uses throttle.
+	throttle throttle
 
 	mu       sync.Mutex
 	partners map[quorum.NodeID]*partner

@@ -19,6 +19,7 @@ type benchCmd struct {
 	Ingest  benchIngest  `cmd:"" help:"Measure CPU, memory and bytes for a row, and time queries."`
 	Compare benchCompare `cmd:"" help:"Run the heal and ingest benchmarks on Stemma and its peers, and print one table."`
 	Fleet   benchFleet   `cmd:"" help:"Put a cluster of many nodes through one event, under checked load."`
+	Backlog benchBacklog `cmd:"" help:"Stop a loaded cluster, and measure how fast it works off the backlog."`
 	Load    benchLoad    `cmd:"" help:"Send load to a running remote-write store, and check its answers."`
 	Watch   benchWatch   `cmd:"" help:"Measure a running cluster's CPU, memory and convergence while others load it."`
 	Tokens  benchTokens  `cmd:"" help:"Create tokens for the tenants of 'bench load', and print them."`

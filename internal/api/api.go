@@ -45,8 +45,10 @@ type Config struct {
 	Ready func() error
 	// Overloaded returns why the node has no memory for more rows, or nil.
 	Overloaded func() error
-	// Admit returns why Writer would refuse a tenant's request now, or nil. It saves parsing one.
-	Admit func(tenant string) error
+	// Admitter, if set, gives each write its turn before it is parsed.
+	Admitter Admitter
+	// Healthy returns why the node must be restarted, or nil.
+	Healthy func() error
 
 	// Reads gets every other path under /api/v1/, with the tenant in the context.
 	Reads http.Handler
@@ -99,7 +101,7 @@ func New(cfg Config) http.Handler {
 	route(s.allow(creds.Admin, http.HandlerFunc(pprof.Profile)), "GET /debug/pprof/profile")
 	route(s.allow(creds.Admin, http.HandlerFunc(pprof.Trace)), "GET /debug/pprof/trace")
 	route(s.allow(anyAccess, promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})), "GET /metrics")
-	route(http.HandlerFunc(healthy), "GET /-/healthy")
+	route(http.HandlerFunc(s.healthy), "GET /-/healthy")
 	route(http.HandlerFunc(s.ready), "GET /-/ready", "GET /ready")
 	return mux
 }
@@ -117,8 +119,8 @@ func (cfg Config) withDefaults() Config {
 	if cfg.Overloaded == nil {
 		cfg.Overloaded = func() error { return nil }
 	}
-	if cfg.Admit == nil {
-		cfg.Admit = func(string) error { return nil }
+	if cfg.Healthy == nil {
+		cfg.Healthy = func() error { return nil }
 	}
 	if cfg.Reads == nil {
 		cfg.Reads = http.NotFoundHandler()
@@ -134,7 +136,13 @@ func (cfg Config) withDefaults() Config {
 	return cfg
 }
 
-func healthy(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "Stemma is healthy.") }
+func (s *server) healthy(w http.ResponseWriter, _ *http.Request) {
+	if err := s.Healthy(); err != nil {
+		http.Error(w, "Stemma is not healthy: "+err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "Stemma is healthy.")
+}
 
 func (s *server) ready(w http.ResponseWriter, _ *http.Request) {
 	if err := s.Ready(); err != nil {

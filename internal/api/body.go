@@ -42,20 +42,24 @@ func (q *request) encoding() string {
 	return strings.ToLower(strings.TrimSpace(q.Header.Get("Content-Encoding")))
 }
 
-// parseBody calls parse with the whole body, decompressed. The bytes are used
-// again afterwards, so they are not held while the rows are being saved.
-func (q *request) parseBody(encoding string, parse func(body []byte) error) error {
+// readBody returns the whole body as it was sent.
+func (q *request) readBody() (*[]byte, error) {
 	if q.ContentLength > MaxBodyBytes {
-		return tooLarge("body", MaxBodyBytes)
+		return nil, tooLarge("body", MaxBodyBytes)
 	}
 	sizeHint := int(min(q.ContentLength+1, firstReadBytes))
 	q.setReadDeadline(time.Now().Add(BodyTimeout))
 	body, err := q.readAll(wireReader{q.Body}, q.buffer, sizeHint, "body", MaxBodyBytes)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	q.setReadDeadline(time.Time{})
+	return body, nil
+}
 
+// parseBody calls parse with the body, decompressed, and frees it. The bytes are
+// used again afterwards, so they are not held while the rows are being saved.
+func (q *request) parseBody(body *[]byte, encoding string, parse func(body []byte) error) (err error) {
 	defer q.leaveLane()
 	if err := q.enterLane(len(*body)); err != nil {
 		return err

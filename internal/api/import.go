@@ -20,8 +20,6 @@ const (
 	importBatchBytes = 2 << 20
 	// firstLineBytes is the room that an import starts with for a line.
 	firstLineBytes = 64 << 10
-	// shedPause is how long an import waits before it asks an overloaded cluster again.
-	shedPause = 100 * time.Millisecond
 	// allowPartial is the parameter that lets an import take a partial export. An export asks for one by the same name.
 	allowPartial = "partial_response"
 )
@@ -99,11 +97,12 @@ func (b *lineBuffer) scan(stream io.Reader) (*bufio.Scanner, error) {
 func (s *server) saveAtRate(q *request, bad int) error {
 	for {
 		q.collector.SetRules(s.rules(q))
-		count, wait := q.collector.Len()+bad, shedPause
-		if s.Admit(q.lease.tenant) == nil {
-			wait = q.quota.TakeRows(count)
-		}
+		count := q.collector.Len() + bad
+		wait := q.quota.TakeRows(count)
 		if wait == 0 || count == 0 {
+			if err := s.insistOnTurn(q, q.collector.Len()); err != nil {
+				return err
+			}
 			return s.save(q)
 		}
 		select {

@@ -90,7 +90,7 @@ func TestAnImportWaitsOutAnOverload(t *testing.T) {
 			}
 			return nil
 		}
-		f := newFront(api.Config{Admit: admit})
+		f := newFront(api.Config{Admitter: admitter(admit)})
 		f.before = func(*rows.Batch) error { return admit("") }
 		requireReply(t, f.post("/api/v1/import", []byte(upLine)), http.StatusNoContent)
 		require.Len(t, f.saved, 1)

@@ -151,7 +151,7 @@ func TestOverloadIsRetryableAndSparesOtherTenants(t *testing.T) {
 }
 
 func TestARequestThatWouldBeShedIsNotParsed(t *testing.T) {
-	f := newFront(api.Config{Admit: func(string) error { return errors.New("shed") }})
+	f := newFront(api.Config{Admitter: admitter(func(string) error { return errors.New("shed") })})
 	requireReply(t, f.write([]byte("not a request")), http.StatusServiceUnavailable, "shed")
 }
 

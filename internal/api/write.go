@@ -33,6 +33,7 @@ type request struct {
 	lease     lease
 	lanes     lanes
 	inLane    bool
+	turn      *turn // nil unless it has been admitted
 	quota     limits.Quota
 	collector *parse.Collector
 	// What has been saved so far.
@@ -75,6 +76,7 @@ func (s *server) writeHandler(p protocol) http.Handler {
 		name := tenant.From(r.Context())
 		q := &request{Request: r, response: w, lanes: s.lanes, lease: lease{budget: s.memory, tenant: name}}
 		defer q.lease.release()
+		defer q.endTurn()
 		q.collector = parse.NewCollector(s.Table, s.rules(q))
 		defer q.collector.Close()
 
@@ -122,15 +124,21 @@ func (s *server) rules(q *request) parse.Rules {
 }
 
 // writeBody serves a protocol whose requests are read whole. A tenant that is over
-// its rate, or that an overloaded cluster sheds, is refused before any work is done for it.
+// its rate is refused before any work is done for it. The body is read before the wait for
+// a turn, because only then does the server notice a sender that hangs up.
 func (s *server) writeBody(q *request, encoding string, parse func(body []byte) error) error {
 	if err := q.takeRows(0); err != nil {
 		return err
 	}
-	if err := s.Admit(q.lease.tenant); err != nil {
-		return unavailable("%v", err)
+	body, err := q.readBody()
+	if err != nil {
+		return err
 	}
-	if err := q.parseBody(encoding, parse); err != nil {
+	if err := s.awaitTurn(q, len(*body)/usualRowBytes); err != nil {
+		q.free(body)
+		return err
+	}
+	if err := q.parseBody(body, encoding, parse); err != nil {
 		return err
 	}
 	// Bad rows count too, or a tenant could keep a node busy rejecting them.
@@ -155,7 +163,8 @@ func (q *request) takeRows(count int) error {
 func (s *server) save(q *request) error {
 	batch, histograms := q.collector.Batch()
 	defer q.collector.Clear()
-	if err := s.write(q.Context(), batch); err != nil {
+	defer q.endTurn()
+	if err := s.write(q.writeContext(), batch); err != nil {
 		q.quota.ReturnRows(batch.Len())
 		return unavailable("the rows may not be saved, and can safely be sent again: %v", err)
 	}

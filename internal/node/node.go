@@ -47,7 +47,7 @@ type Config struct {
 	RemoteBucket bool
 	Log          *slog.Logger
 	Metrics      prometheus.Registerer
-	// OnCommit, if set, sees each write that this node is about to commit. It must not block.
+	// OnCommit, if set, sees each write that this node has queued in its log. It must not block.
 	OnCommit func(rows.Write)
 	// Overloaded, if set, returns an error while the process has no memory for more rows.
 	Overloaded func() error
@@ -99,9 +99,10 @@ type Node struct {
 	halt  context.CancelFunc
 	tasks *sched.Group
 	// failed is closed, after failure is set, if the node stops by itself.
-	failed  chan struct{}
-	failure error
-	gauge   *shardload.Gauge
+	failed   chan struct{}
+	failure  error
+	gauge    *shardload.Gauge
+	watchdog *watchdog
 }
 
 // Open reads the node's disk and builds the node. It writes nothing and serves nobody until Start.
@@ -157,6 +158,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Admin = admin.New(admin.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
 	})
+	n.watchdog = &watchdog{rt: rt, log: log, probes: n.probes()}
 	return n, nil
 }
 
@@ -168,6 +170,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.tasks.Go(func() { n.Repairer.Run(n.life) })
 	n.tasks.Go(func() { n.Compactor.Run(n.life) })
 	n.tasks.Go(func() { n.gauge.Run(n.life) })
+	n.tasks.Go(func() { n.watchdog.run(n.life) })
 	n.tasks.Go(func() {
 		if n.failure = n.Session.Run(n.life); n.failure != nil {
 			n.halt()

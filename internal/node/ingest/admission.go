@@ -1,100 +1,200 @@
 package ingest
 
 import (
+	"container/list"
+	"context"
 	"errors"
-	"math"
 	"sync"
 	"time"
 )
 
 const (
-	// slowWrite is the usual time for a request above which the cluster counts as overloaded.
-	slowWrite = 500 * time.Millisecond
-	// backlog is how much work a router then keeps under way. It is below
-	// replicateTimeout, at which links stop and repair adds to the load.
-	backlog = 2 * time.Second
-	// fewRequests under way are no queue, however slow they are, as while many shards move. They are always let in.
-	fewRequests = 24
+	// maxWait is how long a request waits for its turn. With the time to save it, that is within a sender's usual timeout.
+	maxWait = 3 * time.Second
+	// Past these numbers of waiting requests, in all and of one tenant, more are refused at once.
+	maxWaiting, maxTenantWaiting = 16384, 1024
 )
 
 // ErrOverloaded refuses a write before any of it is stored.
 var ErrOverloaded = errors.New("the cluster is saving rows more slowly than they arrive")
 
-// admission sheds requests at the router, where no other node has worked on them yet.
-// While requests are slow, it lets in only as many rows as were saved in the last backlog,
-// so by Little's law they take about that long. A tenant with nothing under way always gets in.
+// admission holds requests back at the router, where no other node has worked on them yet. Those that do not fit
+// in the window wait, and tenants take turns. Waiting costs no CPU, while a refused request is soon sent again.
 type admission struct {
-	mu       sync.Mutex
-	usual    time.Duration  // a moving average of the time to save; failures speak of faults, not load
-	saved    float64        // rows, fading with a time constant of backlog
-	faded    time.Duration  // the uptime for which saved holds
-	pending  int            // rows
-	requests int            // pending
-	byTenant map[string]int // pending requests
+	mu     sync.Mutex
+	window window
+	// turns has a *line for each tenant that is waiting, the next to be served first.
+	turns   list.List
+	lines   map[string]*line
+	waiting int
 }
 
-// request is a write that asks for admission.
-type request struct {
+// line is one tenant's waiting tickets, oldest first. It is never empty.
+type line struct {
+	tickets list.List
+	turn    *list.Element
+}
+
+// ticket is one request's place, first in a line and then in the window. admission.mu guards it.
+type ticket struct {
 	tenant string
 	rows   int
-	began  time.Duration // uptime
+	state  ticketState
+	// place is its element in its line while waiting, and in the window's list while counted.
+	place *list.Element
+	// admitted is closed, and began set to the uptime, when it has waited for its turn and got it.
+	admitted chan struct{}
+	began    time.Duration
 }
 
-// enter reports whether q is admitted. If so, leave must follow.
-func (a *admission) enter(q request) bool {
+type ticketState uint8
+
+const (
+	waiting ticketState = iota
+	counted             // under way, and taking room in the window
+	stuck               // under way, but held up by a fault rather than by load
+	left
+)
+
+type ticketKey struct{}
+
+// Admit waits until the cluster has room for a request of about so many rows, which need not be parsed until
+// then. It fails once maxWait has passed or ctx has ended, which is when the sender has given up.
+// The caller passes admitted to Write at most once, and then calls leave.
+func (r *Router) Admit(ctx context.Context, tenant string, rows int, mayWait bool) (admitted context.Context, leave func(), err error) {
+	a, t := &r.admission, &ticket{tenant: tenant, rows: rows}
+	if err := r.checkSender(ctx); err != nil {
+		return nil, nil, err
+	}
+	in := a.enter(t, r.rt.Uptime(), mayWait)
+	if !in && t.admitted != nil {
+		r.rt.Wait(ctx, t.admitted, maxWait)
+		in = a.stopWaiting(t, r.rt.Uptime())
+	}
+	leave = func() { a.leave(t, r.rt.Uptime(), false) }
+	if err := r.checkSender(ctx); err != nil {
+		leave()
+		return nil, nil, err
+	}
+	if !in {
+		r.shed.Inc()
+		return nil, nil, ErrOverloaded
+	}
+	return context.WithValue(ctx, ticketKey{}, t), leave, nil
+}
+
+// checkSender fails if nobody waits for the outcome of a request any more. Its sender will send the rows again,
+// so saving them now would only double the load on a cluster that is already late.
+func (r *Router) checkSender(ctx context.Context) error {
+	err := ctx.Err()
+	if err != nil {
+		r.givenUp.Inc()
+	}
+	return err
+}
+
+// admitted calls save within the window, under the ticket in ctx if Admit has put one there.
+func (r *Router) admitted(ctx context.Context, tenant string, rows int, save func() error) error {
+	t, ok := ctx.Value(ticketKey{}).(*ticket)
+	if !ok {
+		ctx, leave, err := r.Admit(ctx, tenant, rows, true)
+		if err != nil {
+			return err
+		}
+		defer leave()
+		return r.admitted(ctx, tenant, rows, save)
+	}
+	if err := r.checkSender(ctx); err != nil {
+		return err
+	}
+	r.admission.correct(t, rows)
+	err := save()
+	r.admission.leave(t, r.rt.Uptime(), err == nil)
+	return err
+}
+
+// enter reports whether t is admitted at once. If not, and it has joined a line, t.admitted is set.
+func (a *admission) enter(t *ticket, now time.Duration, mayWait bool) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.isFull(q.tenant, q.began) {
+	a.serveLines(now)
+	own := a.lines[t.tenant]
+	if own == nil && a.window.hasRoom(t.tenant, now) {
+		a.window.add(t, now)
+		return true
+	}
+	if !mayWait || a.waiting >= maxWaiting || (own != nil && own.tickets.Len() >= maxTenantWaiting) {
 		return false
 	}
-	if a.byTenant == nil {
-		a.byTenant = map[string]int{}
+	if own == nil {
+		own = &line{}
+		own.turn = a.turns.PushBack(own)
+		a.lines[t.tenant] = own
 	}
-	a.pending, a.requests = a.pending+q.rows, a.requests+1
-	a.byTenant[q.tenant]++
-	return true
+	t.place, t.admitted = own.tickets.PushBack(t), make(chan struct{})
+	a.waiting++
+	return false
 }
 
-// isFull reports whether a tenant's next request would be refused. The caller holds a.mu.
-func (a *admission) isFull(tenant string, now time.Duration) bool {
-	a.fade(now)
-	return a.usual > slowWrite && a.requests >= fewRequests && float64(a.pending) > a.saved && a.byTenant[tenant] > 0
+// serveLines admits waiting requests while there is room, one of each tenant in turn.
+func (a *admission) serveLines(now time.Duration) {
+	for a.turns.Len() > 0 {
+		next := a.turns.Front().Value.(*line)
+		t := next.tickets.Front().Value.(*ticket)
+		if !a.window.hasRoom(t.tenant, now) {
+			return
+		}
+		a.turns.MoveToBack(next.turn)
+		a.takeOut(t)
+		a.window.add(t, now)
+		close(t.admitted)
+	}
+}
+
+// takeOut takes a waiting ticket out of its line.
+func (a *admission) takeOut(t *ticket) {
+	own := a.lines[t.tenant]
+	own.tickets.Remove(t.place)
+	a.waiting--
+	if own.tickets.Len() == 0 {
+		a.turns.Remove(own.turn)
+		delete(a.lines, t.tenant)
+	}
+}
+
+// stopWaiting reports whether t has had its turn. If not, it never will.
+func (a *admission) stopWaiting(t *ticket, now time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if t.state != waiting {
+		return true
+	}
+	a.takeOut(t)
+	t.state = left
+	a.serveLines(now)
+	return false
+}
+
+// correct replaces the guess at a request's rows with their number.
+func (a *admission) correct(t *ticket, rows int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.window.resize(t, rows)
+}
+
+// leave ends a request, if it is under way.
+func (a *admission) leave(t *ticket, now time.Duration, saved bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if t.state == counted || t.state == stuck {
+		a.window.remove(t, now, saved)
+		a.serveLines(now)
+	}
 }
 
 // isSlow reports whether the cluster counts as overloaded.
-func (a *admission) isSlow() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.usual > slowWrite
-}
+func (a *admission) isSlow() bool { return a.window.isSlow() }
 
-// Admit fails if Write would now refuse a tenant's request, which then need not be parsed.
-func (r *Router) Admit(tenant string) error {
-	r.admission.mu.Lock()
-	defer r.admission.mu.Unlock()
-	if r.admission.isFull(tenant, r.rt.Uptime()) {
-		r.shed.Inc()
-		return ErrOverloaded
-	}
-	return nil
-}
-
-func (a *admission) leave(q request, now time.Duration, saved bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.fade(now); saved {
-		a.saved += float64(q.rows)
-		a.usual += (now - q.began - a.usual) / 4
-	}
-	a.pending, a.requests = a.pending-q.rows, a.requests-1
-	if a.byTenant[q.tenant]--; a.byTenant[q.tenant] == 0 {
-		delete(a.byTenant, q.tenant)
-	}
-}
-
-func (a *admission) fade(now time.Duration) {
-	if now > a.faded {
-		a.saved *= math.Exp(-float64(now-a.faded) / float64(backlog))
-		a.faded = now
-	}
+func newAdmission() admission {
+	return admission{window: window{byTenant: map[string]int{}}, lines: map[string]*line{}}
 }

@@ -155,6 +155,9 @@ func (r *Router) learn(err error) bool {
 }
 
 func (r *Router) serveForward(ctx context.Context, msg *shipment) (*receipt, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err // the router has given up, and has handed the writes to another member
+	}
 	parcels, err := r.receive(rpc.Caller(ctx), msg)
 	if err != nil {
 		return nil, err

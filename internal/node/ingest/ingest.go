@@ -87,7 +87,7 @@ type Router struct {
 	pools                pools
 	senders              senders
 
-	rowsCommitted, coordinated, hedges, dropped, shed prometheus.Counter
+	rowsCommitted, coordinated, hedges, dropped, shed, givenUp prometheus.Counter
 
 	mu    sync.Mutex
 	peers map[quorum.NodeID]*peer
@@ -107,15 +107,17 @@ func New(life context.Context, cfg Config) *Router {
 			rt: cfg.Runtime, life: life, endpoint: cfg.Endpoint, view: cfg.View, session: cfg.Runtime.Uint64(),
 			maxQueuedRows: cmp.Or(cfg.LinkRows, DefaultLinkRows),
 		},
-		born:     cfg.Runtime.Uptime(),
-		cfg:      cfg,
-		peers:    map[quorum.NodeID]*peer{},
-		relaying: hedging{linger: relayTick},
-		pools:    pools{byTenant: map[string]*pool{}},
+		born:      cfg.Runtime.Uptime(),
+		cfg:       cfg,
+		admission: newAdmission(),
+		peers:     map[quorum.NodeID]*peer{},
+		relaying:  hedging{linger: relayTick},
+		pools:     pools{byTenant: map[string]*pool{}},
 
 		rowsCommitted: counter("replica_rows_total", "Rows that this node took as one of their replicas."),
 		coordinated:   counter("coordinated_writes_total", "Writes that this node coordinated. Each costs two calls and three commits."),
 		shed:          counter("shed_requests_total", "Requests refused because the cluster was overloaded."),
+		givenUp:       counter("given_up_requests_total", "Requests dropped before any work because their senders had hung up."),
 		hedges:        counter("hedges_total", "Writes also handed to a second coordinator or relay because the first was slow."),
 		dropped:       counter("dropped_writes_total", "Writes not sent to a slow or absent replica, which repair will fill."),
 	}

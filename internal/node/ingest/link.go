@@ -32,6 +32,9 @@ type parcel struct {
 	write  rows.Write
 	// done is called once, with nil if the peer committed the write. It must not block.
 	done func(error)
+	// unwanted, if set, returns an error once nobody waits for the write. It is then not sent.
+	// A write that has an id has none: each replica needs it, whether or not its sender waits.
+	unwanted func() error
 }
 
 // link coalesces the parcels for one peer into calls, a few at a time. It has
@@ -97,7 +100,12 @@ func (l *link) outstanding(f func(extent.WriteID)) {
 
 func (l *link) drain() {
 	for parcels := l.take(); len(parcels) > 0; parcels = l.take() {
-		answer, err := l.call(parcels, false)
+		wanted := dropUnwanted(parcels)
+		if len(wanted) == 0 {
+			l.finish(parcels, false)
+			continue
+		}
+		answer, err := l.call(wanted, false)
 		if err != nil {
 			if l.failed != nil {
 				l.failed()
@@ -106,7 +114,7 @@ func (l *link) drain() {
 		}
 		// What waits behind a failed call would only wait for the same failure.
 		abandoned := l.finish(parcels, err != nil)
-		for i, p := range slices.Concat(parcels, abandoned) {
+		for i, p := range slices.Concat(wanted, abandoned) {
 			if err != nil {
 				p.done(err)
 			} else {
@@ -114,6 +122,19 @@ func (l *link) drain() {
 			}
 		}
 	}
+}
+
+// dropUnwanted fails the parcels that nobody waits for, and returns the others.
+func dropUnwanted(parcels []*parcel) []*parcel {
+	wanted := make([]*parcel, 0, len(parcels))
+	for _, p := range parcels {
+		if p.unwanted != nil && p.unwanted() != nil {
+			p.done(p.unwanted())
+		} else {
+			wanted = append(wanted, p)
+		}
+	}
+	return wanted
 }
 
 // take returns the parcels for the next call. If there are none, the caller's lane is closed.

@@ -163,7 +163,7 @@ func (r *Router) empty(tenant string, p *pool) {
 }
 
 func (r *Router) serveRelay(ctx context.Context, req *relayRequest) (*struct{}, error) {
-	if err := r.cfg.Overloaded(); err != nil {
+	if err := cmp.Or(ctx.Err(), r.cfg.Overloaded()); err != nil {
 		return nil, err
 	}
 	if len(r.view.Table()) == 0 {

@@ -42,16 +42,11 @@ func (r *Router) Write(ctx context.Context, batch *rows.Batch) error {
 			return ErrNotReady
 		}
 	}
-	q := request{tenant: batch.Series[0].Tenant, rows: batch.Len(), began: r.rt.Uptime()}
-	if !r.admission.enter(q) {
-		r.shed.Inc()
-		return ErrOverloaded
-	}
-	ctx, cancel := r.rt.WithTimeout(ctx, writeTimeout)
-	defer cancel()
-	err := r.route(ctx, batch)
-	r.admission.leave(q, r.rt.Uptime(), err == nil)
-	return err
+	return r.admitted(ctx, batch.Series[0].Tenant, batch.Len(), func() error {
+		ctx, cancel := r.rt.WithTimeout(ctx, writeTimeout)
+		defer cancel()
+		return r.route(ctx, batch)
+	})
 }
 
 // route saves a request through relays if it is spread thinly over a large tenant's shards, and otherwise by itself.
@@ -112,6 +107,9 @@ func (r *Router) cutOff(rec *quorum.Record) bool {
 
 // save hands a piece to a member of its shard, which coordinates. This node comes first, since that saves a hop.
 func (r *Router) save(ctx context.Context, p piece) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	self, members := r.view.Self(), r.rank(inTurn(p.record), &r.forwarding)
 	if at := slices.Index(members, self); at > 0 {
 		members = slices.Insert(slices.Delete(members, at, at+1), 0, self)
@@ -119,7 +117,7 @@ func (r *Router) save(ctx context.Context, p piece) error {
 	write := rows.Write{Keys: p.record.Keys, Day: p.day, Batch: p.batch.Pack()}
 	return r.race(ctx, &r.forwarding, members, func(a *attempt, report func(error)) error {
 		if a.node != self {
-			return r.peer(a.node).forwarding.send(&parcel{record: p.record, write: write, done: report})
+			return r.peer(a.node).forwarding.send(&parcel{record: p.record, write: write, done: report, unwanted: ctx.Err})
 		}
 		c, err := r.coordinate(p.record, p.day, r.interned(write.Batch))
 		if err == nil {

@@ -1,0 +1,66 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// usualRowBytes is about what a row takes of a compressed request.
+const usualRowBytes = 16
+
+// Admitter holds requests back while the cluster is overloaded.
+type Admitter interface {
+	// Admit waits until there is room for about so many rows, but not past the end of ctx, and with
+	// mayWait false not at all. The caller gives admitted to Writer.Write, and then calls leave.
+	Admit(ctx context.Context, tenant string, rows int, mayWait bool) (admitted context.Context, leave func(), err error)
+}
+
+// awaitTurn waits until the cluster has room for a request's rows. Waiting requests keep their bodies
+// in memory, so they may take only half of the budget: those whose turn has come need the rest.
+func (s *server) awaitTurn(q *request, rows int) error {
+	if s.Admitter == nil {
+		return nil
+	}
+	mayWait := s.memory.inUse() < s.memory.limit/2
+	admitted, leave, err := s.Admitter.Admit(q.Context(), q.lease.tenant, rows, mayWait)
+	if err != nil {
+		return unavailable("%v", err)
+	}
+	q.turn = &turn{admitted, leave}
+	return nil
+}
+
+// turn is a request's admission.
+type turn struct {
+	admitted context.Context //nolint:containedctx // the request's own, with its admission
+	leave    func()
+}
+
+// writeContext returns the context in which to save the request's rows.
+func (q *request) writeContext() context.Context {
+	if q.turn == nil {
+		return q.Context()
+	}
+	return q.turn.admitted
+}
+
+// endTurn gives up the request's admission, if it has one.
+func (q *request) endTurn() {
+	if q.turn != nil {
+		q.turn.leave()
+		q.turn = nil
+	}
+}
+
+// insistOnTurn is awaitTurn for an import, which is slowed down and never refused.
+func (s *server) insistOnTurn(q *request, rows int) error {
+	const pause = 100 * time.Millisecond
+	for s.awaitTurn(q, rows) != nil {
+		if !sched.Sleep(q.Context(), sched.Real, pause) {
+			return q.Context().Err()
+		}
+	}
+	return nil
+}

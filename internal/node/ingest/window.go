@@ -1,0 +1,111 @@
+package ingest
+
+import (
+	"container/list"
+	"math"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/latency"
+)
+
+const (
+	// windowTime is how much work a router keeps under way. It is well below replicateTimeout,
+	// at which links stop and repair adds to the load.
+	windowTime = time.Second
+	// slowWrite is the usual time for a request above which the cluster counts as overloaded.
+	slowWrite = 500 * time.Millisecond
+	// burstRows more may be under way while it is not, so that a burst after a calm need not wait.
+	burstRows = 32 << 10
+	// requestRows is what a request costs apart from its rows, in rows.
+	requestRows = 32
+	// fewRequests under way are no queue, however slow they are, as while many shards move.
+	fewRequests = 24
+	// stuckAfter is the age at which a request that a later one has overtaken no longer takes room.
+	stuckAfter = 2 * windowTime
+)
+
+// window bounds the work that a router has under way to what it saved in the last windowTime. By Little's law
+// requests then take about that long, whatever the cluster's capacity. It grows with each success, so after a
+// start or an outage the load doubles with each round trip, and never arrives all at once.
+type window struct {
+	// toSave counts only successes. Slow failures speak of faults, not of load.
+	toSave latency.Estimate
+	saved  float64       // cost, fading with a time constant of windowTime
+	faded  time.Duration // the uptime for which saved holds
+	// tickets are the counted ones, oldest first, and pending is their cost.
+	tickets list.List
+	pending int
+	// byTenant counts the requests under way, stuck ones too. No entry is 0.
+	byTenant map[string]int
+	// newestSaved is the uptime at which the latest request to be saved began.
+	newestSaved time.Duration
+}
+
+func (t *ticket) cost() int { return t.rows + requestRows }
+
+func (w *window) isSlow() bool { return w.toSave.Usual() > slowWrite }
+
+// hasRoom reports whether a request of a tenant may begin.
+func (w *window) hasRoom(tenant string, now time.Duration) bool {
+	w.age(now)
+	size := w.saved
+	if !w.isSlow() {
+		size += burstRows
+	}
+	if float64(w.pending) < size || w.tickets.Len() < fewRequests {
+		return true
+	}
+	// A few tenants that fill the window do not hold up the others.
+	return w.byTenant[tenant] == 0 && len(w.byTenant) < fewRequests
+}
+
+// age fades what was saved, and stops counting the requests that are stuck, so
+// that those for a shard which is down do not keep out the rest.
+func (w *window) age(now time.Duration) {
+	if now > w.faded {
+		w.saved *= math.Exp(-float64(now-w.faded) / float64(windowTime))
+		w.faded = now
+	}
+	for w.tickets.Len() > 0 {
+		oldest := w.tickets.Front().Value.(*ticket)
+		if oldest.began >= w.newestSaved || now-oldest.began < stuckAfter {
+			return
+		}
+		w.uncount(oldest)
+		oldest.state = stuck
+	}
+}
+
+func (w *window) add(t *ticket, now time.Duration) {
+	t.state, t.began, t.place = counted, now, w.tickets.PushBack(t)
+	w.pending += t.cost()
+	w.byTenant[t.tenant]++
+}
+
+func (w *window) resize(t *ticket, rows int) {
+	if t.state == counted {
+		w.pending += rows - t.rows
+	}
+	t.rows = rows
+}
+
+func (w *window) uncount(t *ticket) {
+	w.tickets.Remove(t.place)
+	w.pending -= t.cost()
+}
+
+func (w *window) remove(t *ticket, now time.Duration, saved bool) {
+	if t.state == counted {
+		w.uncount(t)
+	}
+	t.state = left
+	if w.byTenant[t.tenant]--; w.byTenant[t.tenant] == 0 {
+		delete(w.byTenant, t.tenant)
+	}
+	if saved {
+		w.age(now)
+		w.saved += float64(t.cost())
+		w.newestSaved = max(w.newestSaved, t.began)
+		w.toSave.Observe(now-t.began, latency.Short)
+	}
+}

@@ -1,0 +1,80 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime/pprof"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// A node is deadlocked once a probe has not returned for deadlockTicks ticks. Ticks are counted, and
+	// not the time, so that a process which was paused or starved of CPU is not taken for deadlocked.
+	watchdogTick  = time.Second
+	deadlockTicks = 60
+)
+
+// probe takes the mutexes of one component and lets them go. No mutex is held across a call to a disk,
+// a bucket, control or a peer, so neither their faults nor an overload can keep a probe from returning.
+type probe struct {
+	component string
+	run       func()
+}
+
+// watchdog tells a deadlocked node, which only a restart helps, from one that is merely slow.
+type watchdog struct {
+	rt     sched.Runtime
+	log    *slog.Logger
+	probes []probe
+	// deadlocked is the probe that does not return, or nil.
+	deadlocked atomic.Pointer[probe]
+}
+
+func (n *Node) probes() []probe {
+	return []probe{
+		{"membership", func() { n.View.Active() }},
+		{"the store", n.Store.ProbeLocks},
+		{"the write path", n.Router.ProbeLocks},
+		{"repair", n.Repairer.ProbeLocks},
+	}
+}
+
+// Unhealthy says why the node must be restarted, or returns nil.
+func (n *Node) Unhealthy() error { return n.watchdog.err() }
+
+func (w *watchdog) err() error {
+	if p := w.deadlocked.Load(); p != nil {
+		return fmt.Errorf("%s is deadlocked; restart the node, and report the stacks in its log", p.component)
+	}
+	return nil
+}
+
+// run probes one component after another until ctx ends.
+func (w *watchdog) run(ctx context.Context) {
+	for i := 0; sched.Sleep(ctx, w.rt, watchdogTick); i++ {
+		p, returned := &w.probes[i%len(w.probes)], make(chan struct{})
+		w.rt.Go(func() {
+			p.run()
+			close(returned)
+		})
+		for ticks := 1; !w.rt.Wait(ctx, returned, watchdogTick) && ctx.Err() == nil; ticks++ {
+			if ticks == deadlockTicks {
+				w.deadlocked.Store(p)
+				w.log.Error("the node is deadlocked", "component", p.component, "stacks", stacks())
+			}
+		}
+		w.deadlocked.Store(nil)
+	}
+}
+
+// stacks returns where every goroutine is, with those at one place counted together.
+func stacks() string {
+	var text bytes.Buffer
+	_ = pprof.Lookup("goroutine").WriteTo(&text, 1) // a buffer takes any write
+	return text.String()
+}

@@ -132,7 +132,7 @@ type patientReader struct {
 func (r patientReader) Read(buf []byte) (int, error) {
 	r.q.setReadDeadline(time.Now().Add(BodyTimeout))
 	n, err := wireReader{r.q.Body}.Read(buf)
-	if err == nil || err == io.EOF {
+	if err == nil || errors.Is(err, io.EOF) {
 		r.q.setReadDeadline(time.Time{})
 	}
 	r.q.collector.SetRules(r.s.rules(r.q))

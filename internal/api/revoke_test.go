@@ -2,8 +2,11 @@ package api_test
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +16,30 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/api"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
+
+func TestARevokedTokenEndsAnImportThatIsOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGuarded(t)
+		token, grant := g.addToken(t, creds.Write, "a")
+		body, sender := io.Pipe()
+		reply := make(chan *httptest.ResponseRecorder)
+		go func() { reply <- g.do(http.MethodPost, "/api/v1/import", body, "Authorization", "Bearer "+token) }()
+
+		_, err := io.WriteString(sender, strings.Repeat(strings.TrimSpace(upLine)+"\n", 60_000))
+		require.NoError(t, err)
+		synctest.Wait()
+		before := len(g.saved)
+		require.Positive(t, before)
+
+		require.NoError(t, g.authority.Revoke(grant.ID))
+		time.Sleep(creds.ReloadEvery)
+		_, err = io.WriteString(sender, upLine)
+		require.NoError(t, err)
+		require.NoError(t, sender.Close())
+		requireReply(t, <-reply, http.StatusUnauthorized, "revoked")
+		require.Len(t, g.saved, before)
+	})
+}
 
 func TestARevokedTokenEndsAnExportOrAnOperatorsCall(t *testing.T) {
 	for path, grant := range map[string]creds.Grant{

@@ -163,6 +163,10 @@ func (q *request) takeRows(count int) error {
 func (s *server) save(q *request) error {
 	batch, histograms := q.collector.Batch()
 	defer q.collector.Clear()
+	if err := s.checkRevoked(q.Request); err != nil {
+		q.quota.ReturnRows(batch.Len())
+		return err
+	}
 	defer q.endTurn()
 	if err := s.write(q.writeContext(), batch); err != nil {
 		q.quota.ReturnRows(batch.Len())

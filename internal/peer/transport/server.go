@@ -37,7 +37,9 @@ func Serve(ctx context.Context, l net.Listener, cfg Config, h rpc.Handler, log *
 		switch {
 		case err == nil:
 			go func() {
-				if err := serveConn(ctx, conn, cfg, h); !errors.Is(err, io.EOF) && ctx.Err() == nil {
+				if err := serveConn(ctx, conn, cfg, h); errors.Is(err, errDamaged) {
+					log.Warn("peer connection ended", "from", conn.RemoteAddr(), "error", err)
+				} else if !errors.Is(err, io.EOF) && ctx.Err() == nil {
 					log.Debug("peer connection ended", "from", conn.RemoteAddr(), "error", err)
 				}
 			}()

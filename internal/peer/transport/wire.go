@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math"
 	"net"
@@ -22,9 +23,12 @@ import (
 
 const (
 	// magic begins every frame. Its last byte is the version of the framing.
-	magic = "STP\x01"
-	// headerBytes is the magic, the call's number, then the lengths of the label, the head and the body.
-	headerBytes = len(magic) + 4 + 2 + 4 + 4
+	magic = "STP\x02"
+	// A header is the magic, the call's number, the lengths of the label, the head and the body,
+	// and the checksum of those three. It ends with a checksum of its own, so that a damaged
+	// length is noticed at once, and not after a wait for bytes that never come.
+	checkedBytes = len(magic) + 4 + 2 + 4 + 4 + 4
+	headerBytes  = checkedBytes + 4
 	// copyBelow is the size under which a body is copied next to its head, to be sent in one piece.
 	copyBelow = 32 << 10
 	// bufferBytes is how much is read at once before the lengths are known.
@@ -35,6 +39,18 @@ const (
 )
 
 var errNotAPeer = errors.New("the other end does not speak this version of Stemma's peer protocol, or only one end uses TLS")
+
+// errDamaged ends a connection, and its calls are made again. TCP's own checksum lets through about one error in 65,536.
+var errDamaged = errors.New("a message was damaged on its way: its checksum is wrong")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(pieces ...[]byte) (sum uint32) {
+	for _, piece := range pieces {
+		sum = crc32.Update(sum, castagnoli, piece)
+	}
+	return sum
+}
 
 // Config says who a process is to its peers.
 type Config struct {
@@ -77,7 +93,9 @@ func (f frame) write(w io.Writer) error {
 	start = binary.LittleEndian.AppendUint16(start, uint16(len(f.label)))
 	start = binary.LittleEndian.AppendUint32(start, uint32(len(f.Head)))
 	start = binary.LittleEndian.AppendUint32(start, uint32(len(f.Body)))
-	start = append(append(start, f.label...), f.Head...)
+	start = append(append(start[:headerBytes], f.label...), f.Head...)
+	binary.LittleEndian.PutUint32(start[checkedBytes-4:], checksum(start[headerBytes:], f.Body))
+	binary.LittleEndian.PutUint32(start[checkedBytes:], checksum(start[:checkedBytes]))
 	if len(f.Body) < copyBelow {
 		_, err := w.Write(append(start, f.Body...))
 		return err
@@ -94,6 +112,9 @@ func readFrame(r io.Reader) (frame, error) {
 	}
 	if string(header[:len(magic)]) != magic {
 		return frame{}, errNotAPeer
+	}
+	if checksum(header[:checkedBytes]) != binary.LittleEndian.Uint32(header[checkedBytes:]) {
+		return frame{}, errDamaged
 	}
 	call, lengths := binary.LittleEndian.Uint32(header[len(magic):]), header[len(magic)+4:]
 	labelBytes := int(binary.LittleEndian.Uint16(lengths))
@@ -112,6 +133,10 @@ func readFrame(r io.Reader) (frame, error) {
 			rpc.FreeBuffer(f.Body)
 			return frame{}, err
 		}
+	}
+	if checksum(start, f.Body) != binary.LittleEndian.Uint32(header[checkedBytes-4:]) {
+		rpc.FreeBuffer(f.Body)
+		return frame{}, errDamaged
 	}
 	return f, nil
 }

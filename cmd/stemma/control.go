@@ -27,10 +27,10 @@ import (
 
 // clusterFlags are the settings of a whole cluster. Zero means the default.
 type clusterFlags struct {
-	Retention        duration `placeholder:"90d" help:"How long rows are kept."`
-	ShortenRetention bool     `help:"Confirm a --retention shorter than the cluster has now. This deletes rows."`
-	StandInAfter     duration `placeholder:"15s" help:"How long a node may be quiet before others stand in for it."`
-	ReplaceAfter     duration `placeholder:"6h" help:"How long it may be quiet before they copy its rows and keep its seats."`
+	Retention        retention `placeholder:"90d" help:"How long rows are kept: a day or more."`
+	ShortenRetention bool      `help:"Confirm a --retention shorter than the cluster has now. The older rows are hidden at once, and deleted a day later."`
+	StandInAfter     duration  `placeholder:"15s" help:"How long a node may be quiet before others stand in for it."`
+	ReplaceAfter     duration  `placeholder:"6h" help:"How long it may be quiet before they copy its rows and keep its seats."`
 }
 
 // args spells out the flags that are set.
@@ -41,7 +41,7 @@ func (f clusterFlags) args() []string {
 			args = append(args, name+"="+time.Duration(d).String())
 		}
 	}
-	add("--retention", f.Retention)
+	add("--retention", duration(f.Retention))
 	add("--stand-in-after", f.StandInAfter)
 	add("--replace-after", f.ReplaceAfter)
 	if f.ShortenRetention {

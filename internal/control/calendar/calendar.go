@@ -1,0 +1,151 @@
+// Package calendar decides what time it is in a cluster, and which days it keeps.
+//
+// Deleting rows cannot be undone, and clocks and flags can be wrong. So a day that has expired is
+// first hidden, which a longer retention undoes, and only later purged. The package does no I/O
+// and reads no clock: control commits each Calendar before any node hears of it.
+package calendar
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+)
+
+const (
+	// MinRetention is the shortest retention. Anything less is likely to be months, typed as minutes.
+	MinRetention = 24 * time.Hour
+	// DefaultPurgeAfter is how long a day stays hidden before it may be purged.
+	DefaultPurgeAfter = 24 * time.Hour
+	// maxPace is how many times faster than real time the committed time may run. It has to exceed 1
+	// to catch up after an outage. Clocks that are a year ahead for ten seconds gain ten seconds.
+	maxPace = 2
+)
+
+// Calendar is the committed time and what follows from it. Times are Unix milliseconds.
+// Its keys are those of control's head, which embeds it.
+type Calendar struct {
+	// PurgeLine is the first day that nodes keep. It never moves back.
+	PurgeLine extent.Day    `cbor:"7,keyasint"`
+	Retention time.Duration `cbor:"8,keyasint"`
+	// Time is the committed time, or 0 if there is none yet. Most machines have said that it has
+	// passed. It never moves back, nor faster than maxPace.
+	Time int64 `cbor:"20,keyasint,omitempty"`
+	// Latest is the highest that the cluster's time has been. It bounds the times of all rows,
+	// even those that were written while most clocks were ahead.
+	Latest int64 `cbor:"21,keyasint,omitempty"`
+	// Horizon is the first day that clients can read and write. It is never before PurgeLine.
+	Horizon extent.Day `cbor:"22,keyasint"`
+	// Purgeable is the first day that has not been hidden for long enough to be purged.
+	Purgeable extent.Day `cbor:"23,keyasint"`
+	// Hidden has the days from Purgeable to Horizon, oldest first.
+	Hidden []Hidden `cbor:"24,keyasint,omitempty"`
+}
+
+// Hidden is a run of days that were hidden together.
+type Hidden struct {
+	// The run begins with From, and ends with the day before To. It may be empty.
+	From extent.Day `cbor:"1,keyasint"`
+	To   extent.Day `cbor:"2,keyasint"`
+	// Left is how much longer they must stay hidden. No wall clock counts it down.
+	Left time.Duration `cbor:"3,keyasint"`
+}
+
+// At returns a calendar that has purged the days before line, and has no time yet.
+func At(line extent.Day) Calendar { return Calendar{PurgeLine: line, Purgeable: line, Horizon: line} }
+
+// Begun reports whether the calendar is that of a cluster which has formed. One that
+// an earlier release left has a purge line and no time.
+func (c Calendar) Begun() bool { return c.Time != 0 || c.PurgeLine > 0 }
+
+// HorizonFor returns the first day that the retention asks for at a time.
+func (c Calendar) HorizonFor(now int64) extent.Day {
+	return extent.DayOf(now - c.Retention.Milliseconds())
+}
+
+// Evidence is what a calendar advances on.
+type Evidence struct {
+	// Now is a time that most machines agree on.
+	Now int64
+	// Elapsed is for how long they have agreed since the last advance, by a monotonic clock.
+	Elapsed time.Duration
+	// Oldest is the first day, from the purge line on, of which anything is left. It is MaxDay if nothing is.
+	Oldest extent.Day
+	// Purged is the highest purge line that a node has acted on. It exceeds the calendar's
+	// only if control has lost its data.
+	Purged extent.Day
+}
+
+// Advance returns the calendar that follows c. Newly hidden days wait for purgeAfter.
+func (c Calendar) Advance(e Evidence, purgeAfter time.Duration) Calendar {
+	if c.Time == 0 {
+		c.Time = e.Now
+	}
+	c.Time = max(c.Time, min(e.Now, c.Time+maxPace*e.Elapsed.Milliseconds()))
+	c.Latest = max(c.Latest, e.Now)
+
+	// A node's word can stop the horizon from going back to days that it has deleted, but never hides more.
+	floor := max(c.PurgeLine, min(e.Purged, c.Horizon))
+	horizon := max(c.HorizonFor(min(c.Time, e.Now)), floor)
+	c.countDown(e.Elapsed, horizon)
+	if horizon > c.Horizon {
+		run := Hidden{From: c.Horizon, To: horizon, Left: purgeAfter}
+		if c.Horizon == extent.MinDay {
+			run.From = horizon // a new cluster has no earlier days
+		}
+		c.Hidden = append(c.Hidden, run)
+	}
+	c.Horizon = horizon
+
+	// Passing days that have nothing would only keep a longer retention from taking their rows.
+	if e.Oldest < c.Purgeable {
+		c.PurgeLine = max(c.PurgeLine, e.Oldest+1)
+	}
+	return c
+}
+
+// countDown lets time pass for the hidden days. Those from horizon on are hidden no more.
+func (c *Calendar) countDown(elapsed time.Duration, horizon extent.Day) {
+	c.Purgeable = min(c.Purgeable, horizon)
+	var waiting []Hidden
+	for _, run := range c.Hidden {
+		run.To = min(run.To, horizon)
+		run.Left -= elapsed
+		switch {
+		case run.To <= c.Purgeable:
+		case run.Left <= 0:
+			c.Purgeable, waiting = run.To, nil // earlier runs have been hidden for longer
+		default:
+			waiting = append(waiting, run)
+		}
+	}
+	c.Hidden = waiting
+}
+
+// Recover returns the calendar that nodes remember, for a control that has lost its own. It takes
+// the middle of each value, so that one damaged memory hides and purges nothing that the others
+// show. The hidden days begin their wait again. There must be at least one calendar.
+func Recover(remembered []Calendar, purgeAfter time.Duration) Calendar {
+	horizon := lowerMedian(remembered, func(c Calendar) extent.Day { return c.Horizon })
+	purged := slices.MaxFunc(remembered, func(a, b Calendar) int { return cmp.Compare(a.PurgeLine, b.PurgeLine) })
+	c := At(min(purged.PurgeLine, horizon))
+	c.Horizon = horizon
+	c.Time = lowerMedian(remembered, func(c Calendar) int64 { return c.Time })
+	// For these two it is the higher of the middle pair that is safe.
+	c.Latest = -lowerMedian(remembered, func(c Calendar) int64 { return -c.Latest })
+	c.Retention = -lowerMedian(remembered, func(c Calendar) time.Duration { return -c.Retention })
+	if c.PurgeLine < horizon {
+		c.Hidden = []Hidden{{From: horizon, To: horizon, Left: purgeAfter}}
+	}
+	return c
+}
+
+func lowerMedian[T any, V cmp.Ordered](items []T, value func(T) V) V {
+	values := make([]V, len(items))
+	for i, item := range items {
+		values[i] = value(item)
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

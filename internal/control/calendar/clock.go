@@ -1,0 +1,204 @@
+package calendar
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// Tolerance is how far apart two times may be and still agree.
+	Tolerance = time.Minute
+	// jumpProbation is how long most machines must insist on a jump before it is believed.
+	// Machines that were suspended together do jump, so it cannot be refused for good.
+	jumpProbation = time.Minute
+	// backwardProbation is the same for a jump to before the committed time, which has no such excuse.
+	backwardProbation = time.Hour
+	// patience is how long a clock waits to hear most machines before it settles for two.
+	patience = 10 * time.Second
+
+	never time.Duration = -1
+)
+
+// Voter is one node's word on the present time, in Unix milliseconds.
+type Voter struct {
+	// Machine is the same for nodes that share a wall clock. Between them they have one vote.
+	Machine string
+	// Wall is what its wall clock shows, or 0 if the node has not been heard lately.
+	Wall int64
+	// Carried is the cluster's time as the node's monotonic clock has kept it, or 0.
+	Carried int64
+}
+
+// Clock is the cluster's time. It runs by monotonic clocks, and only most machines together can set it.
+// Every uptime is a reading of the caller's monotonic clock.
+type Clock struct {
+	began time.Duration
+	// offset turns an uptime into the time, if that is known.
+	offset int64
+	known  bool
+	// lead is how far the fastest node's carried time was ahead of this clock.
+	lead   int64
+	status Status
+	// disputedSince is when most machines began to contradict the running time, or never.
+	disputedSince time.Duration
+}
+
+// Status is what the machines' wall clocks make of the cluster's time.
+type Status uint8
+
+// The statuses.
+const (
+	// Unconfirmed time is neither borne out nor contradicted by most machines.
+	Unconfirmed Status = iota
+	// Confirmed time has passed, according to most machines.
+	Confirmed
+	// Disputed time is contradicted by most machines, whose jump is on probation.
+	Disputed
+)
+
+// NewClock returns a clock that does not know the time.
+func NewClock(uptime time.Duration) *Clock { return &Clock{began: uptime, disputedSince: never} }
+
+// Status returns the outcome of the last vote.
+func (c *Clock) Status() Status { return c.status }
+
+// Now returns the time in Unix milliseconds, or 0 if it is not known.
+func (c *Clock) Now(uptime time.Duration) int64 {
+	if !c.known {
+		return 0
+	}
+	return c.offset + uptime.Milliseconds()
+}
+
+// Latest is Now as the node that is furthest ahead has it.
+func (c *Clock) Latest(uptime time.Duration) int64 { return c.Now(uptime) + c.lead }
+
+// Vote sets the clock by the voters, who include those that have not been heard.
+func (c *Clock) Vote(uptime time.Duration, voters []Voter, committed int64) {
+	majority := majorityOf(voters)
+	word := majority
+	if !c.known && !word.bounded() && uptime-c.began >= patience {
+		word = wordOfTheHeard(voters)
+	}
+	running := runningTime(voters, c.Now(uptime))
+	now := min(max(running, word.earliest), word.latest)
+	if !c.known && (!word.bounded() || (running == 0 && !Agree(word.earliest, word.latest))) {
+		return
+	}
+	if running == 0 {
+		now = word.earliest
+	}
+
+	wait := probation(running, now, committed)
+	if wait == 0 {
+		c.disputedSince = never
+	} else if c.disputedSince == never {
+		c.disputedSince = uptime
+	}
+	if wait > 0 && uptime-c.disputedSince < wait {
+		c.set(uptime, running, voters)
+		c.status = Disputed
+		return
+	}
+	c.set(uptime, now, voters)
+	c.status = Unconfirmed
+	if majority.earliest >= now-Tolerance.Milliseconds() {
+		c.status = Confirmed
+	}
+}
+
+func (c *Clock) set(uptime time.Duration, now int64, voters []Voter) {
+	if now == 0 {
+		return
+	}
+	c.offset, c.known, c.lead = now-uptime.Milliseconds(), true, 0
+	for _, v := range voters {
+		c.lead = max(c.lead, v.Carried-now)
+	}
+}
+
+// Agree reports whether two times are within the Tolerance.
+func Agree(a, b int64) bool { return max(a, b)-min(a, b) <= Tolerance.Milliseconds() }
+
+// probation returns how long to wait before the running time, which may be 0, is set to now.
+func probation(running, now, committed int64) time.Duration {
+	switch {
+	case running != 0 && Agree(running, now):
+		return 0
+	case now < committed-Tolerance.Milliseconds():
+		return backwardProbation
+	case running != 0:
+		return jumpProbation
+	}
+	return 0
+}
+
+// runningTime returns the median of the times that monotonic clocks have kept, or 0 if none has.
+// Such a clock stops while its machine is suspended, so of the middle pair it takes the later.
+func runningTime(voters []Voter, own int64) int64 {
+	times := []int64{own}
+	for _, v := range voters {
+		times = append(times, v.Carried)
+	}
+	times = slices.DeleteFunc(times, func(t int64) bool { return t == 0 })
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	// Wall clocks correct the drift of the clock's own time, which must not be undone at each vote.
+	if median := times[len(times)/2]; own == 0 || !Agree(own, median) {
+		return median
+	}
+	return own
+}
+
+// span is the times that the present may be, according to someone.
+type span struct{ earliest, latest int64 }
+
+var anyTime = span{math.MinInt64, math.MaxInt64}
+
+func (s span) bounded() bool { return s.earliest != anyTime.earliest }
+
+// most returns what more than half of the spans say: that it is at least this late, and at most that.
+func most(spans []span) span {
+	if len(spans) == 0 {
+		return anyTime
+	}
+	var earliest, latest []int64
+	for _, s := range spans {
+		earliest, latest = append(earliest, s.earliest), append(latest, s.latest)
+	}
+	slices.Sort(earliest)
+	slices.Sort(latest)
+	return span{earliest[(len(spans)-1)/2], latest[len(spans)/2]}
+}
+
+// machines returns what most of each machine's nodes say, in no order.
+func machines(voters []Voter) []span {
+	nodes := map[string][]span{}
+	for _, v := range voters {
+		said := anyTime
+		if v.Wall != 0 {
+			said = span{v.Wall, v.Wall}
+		}
+		nodes[v.Machine] = append(nodes[v.Machine], said)
+	}
+	var spans []span
+	for _, said := range nodes {
+		spans = append(spans, most(said))
+	}
+	return spans
+}
+
+func majorityOf(voters []Voter) span { return most(machines(voters)) }
+
+// wordOfTheHeard leaves out the silent, so that shards which have their members can take writes while
+// most machines are down. One wrong clock must not decide, so it takes two machines if there are two.
+func wordOfTheHeard(voters []Voter) span {
+	heard := slices.DeleteFunc(slices.Clone(voters), func(v Voter) bool { return v.Wall == 0 })
+	if len(heard) < 2 || len(machines(heard)) < min(2, len(machines(voters))) {
+		return anyTime
+	}
+	return majorityOf(heard)
+}

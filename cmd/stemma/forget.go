@@ -9,10 +9,11 @@ import (
 
 type forgetCmd struct {
 	operator
-	Node quorum.NodeID `arg:"" help:"The node's id."`
+	Node  quorum.NodeID `arg:"" help:"The node's id."`
+	Force bool          `help:"Forget it even if it may have the last copy of saved rows."`
 }
 
 func (c *forgetCmd) Run(ctx context.Context) error {
-	_, err := operate(c.operator, func(client *admin.Client) (admin.Done, error) { return client.Forget(ctx, c.Node) })
+	_, err := operate(c.operator, func(client *admin.Client) (admin.Done, error) { return client.Forget(ctx, c.Node, c.Force) })
 	return err
 }

@@ -89,3 +89,64 @@ func TestADrainWaitsWhileTheOtherNodeOfItsZoneRestarts(t *testing.T) {
 		s.unaided()
 	}, nodes(6))
 }
+
+// forgetUnforced forgets a node as an operator would first try to, once control has missed it.
+func (s *story) forgetUnforced(via, h *sim.Host) error {
+	s.Sleep(10 * time.Second)
+	return via.Do(func(ctx context.Context, n *node.Node) error {
+		_, err := n.Admin.Forget(ctx, h.ID, false)
+		return err
+	})
+}
+
+func TestForgettingANodeWhosePeersAreDownIsRefused(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		via := s.outsiders()[0]
+		for _, h := range []*sim.Host{s.a, s.b, s.c} {
+			h.Kill()
+		}
+		for _, h := range []*sim.Host{s.a, s.b, s.c} {
+			s.ErrorContains(s.forgetUnforced(via, h), "it may have the last copy of any row")
+		}
+		s.unaided()
+	}, nodes(6))
+}
+
+func TestForgettingTheNodeThatAnUnprovenMemberNeedsIsRefused(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.a.Kill()
+		s.b.PowerCut()
+		s.b.AwaitServing()
+		s.ErrorContains(s.forgetUnforced(s.c, s.a), string(s.b.ID)+" is not proven")
+		s.unaided()
+	})
+}
+
+func TestForgettingTheLastCopyIsRefused(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(1, s.a, s.b, s.c)
+		s.a.Kill()
+		s.b.DeleteParts()
+		s.c.DeleteParts()
+		s.NoError(s.b.Scrub())
+		s.NoError(s.c.Scrub())
+		s.ErrorContains(s.forgetUnforced(s.b, s.a), "writes that no running node holds")
+		s.Sleep(time.Minute)
+		s.False(s.seated(s.a))
+		s.ErrorContains(s.forgetUnforced(s.b, s.a), "writes that no running node holds", "a former holder counts too")
+		s.unaided()
+	}, nodes(6), partsOnly)
+}
+
+func TestForgettingOneDeadNodeNeedsNoForce(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		stop := s.StartClients()
+		s.a.Destroy()
+		s.NoError(s.forgetUnforced(s.b, s.a))
+		stop()
+		s.unaided()
+	}, nodes(6))
+}

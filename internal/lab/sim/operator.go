@@ -52,7 +52,7 @@ func (c *Cluster) Forget(id quorum.NodeID) {
 
 func forgetting(id quorum.NodeID) func(context.Context, *node.Node) error {
 	return func(ctx context.Context, n *node.Node) error {
-		_, err := n.Admin.Forget(ctx, id)
+		_, err := n.Admin.Forget(ctx, id, true) // its disk is gone, whatever that costs
 		return err
 	}
 }

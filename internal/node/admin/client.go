@@ -148,8 +148,8 @@ func (c *Client) Drain(ctx context.Context, node quorum.NodeID, undo bool) (Done
 }
 
 // Forget declares a node that is down gone for good.
-func (c *Client) Forget(ctx context.Context, node quorum.NodeID) (Done, error) {
-	return call[Done](ctx, c, http.MethodPost, "forget", url.Values{"node": {string(node)}})
+func (c *Client) Forget(ctx context.Context, node quorum.NodeID, force bool) (Done, error) {
+	return call[Done](ctx, c, http.MethodPost, "forget", url.Values{"node": {string(node)}, "force": {strconv.FormatBool(force)}})
 }
 
 // Throttle sets the fleet's rate of bulk copying. Zero restores the default.

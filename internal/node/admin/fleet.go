@@ -27,8 +27,13 @@ func (a *Admin) Drain(ctx context.Context, node quorum.NodeID, undo bool) (Done,
 	return order(ctx, a, control.Drain, &control.DrainRequest{Node: node, Undo: undo}, done)
 }
 
-// Forget declares a node that is down gone for good.
-func (a *Admin) Forget(ctx context.Context, node quorum.NodeID) (Done, error) {
+// Forget declares a node that is down gone for good. Without force it is refused if that could lose saved rows.
+func (a *Admin) Forget(ctx context.Context, node quorum.NodeID, force bool) (Done, error) {
+	if !force {
+		if err := a.checkForget(ctx, node); err != nil {
+			return Done{}, err
+		}
+	}
 	done := Done{Node: node, Message: fmt.Sprintf("%s is forgotten. Other nodes take over its shards, and its id cannot be used again", node)}
 	return order(ctx, a, control.Forget, &control.ForgetRequest{Node: node}, done)
 }

@@ -85,10 +85,12 @@ func (a *Admin) postDrain(ctx context.Context, f *form) (any, error) {
 }
 
 func (a *Admin) postForget(ctx context.Context, f *form) (any, error) {
-	if f.require("node"); f.err != nil {
+	f.require("node")
+	force := optional(f, "force", strconv.ParseBool)
+	if f.err != nil {
 		return nil, f.err
 	}
-	return a.Forget(ctx, f.node())
+	return a.Forget(ctx, f.node(), force)
 }
 
 func (a *Admin) postThrottle(ctx context.Context, f *form) (any, error) {

@@ -24,6 +24,8 @@ type Start struct {
 	UseMirror bool
 	// Seal starts the new mirror.
 	Seal quorum.Seal
+	// Meta, if set, is stored as by SetMeta.
+	Meta []byte
 }
 
 // Begin puts an opened store to work, until Close. In one durable step it takes
@@ -91,6 +93,9 @@ func (s *Store) startEdit(start Start) *index.Edit {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	edit := &index.Edit{Disk: start.Disk, Log: s.logList()}
+	if start.Meta != nil {
+		edit.Meta = &start.Meta
+	}
 	if start.Commits >= s.lastCommit {
 		edit.Count = start.Commits - s.lastCommit + 1
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
@@ -13,8 +14,11 @@ import (
 // output and still has the inputs. It returns the commits that the node had made, and what carries out the DELETEs.
 func mergedWithLateDeletes(w *world) (n *node, commits uint64, land func()) {
 	n = w.started(store.Config{KeepLog: time.Millisecond})
-	n.flushed(100)
-	n.flushed(100)
+	middle := extent.Key{Hi: 1 << 63}
+	for _, keys := range []extent.Range{{Last: middle}, {First: middle.Next(), Last: extent.All.Last}} {
+		require.NoError(w.t, n.append(n.newWrite(today, keys, 40)))
+		n.flush()
+	}
 	w.sleep(time.Second)
 	before, inputs := n.disk.Durable(), n.files("bucket", ".part")
 	require.NoError(w.t, n.compact(1))

@@ -11,6 +11,7 @@ repository, as [`internal/lab/model`](../internal/lab/model).
 | Lineage | [Extents beside claims](extents-beside-claims.md) |
 | | [Folding the catalog](catalog-folding.md) |
 | | [Time bounds for missing writes](time-bounds.md) |
+| | [Whose rows a hole has](tenants-of-a-hole.md) |
 | | [Rows as a set, not retry tokens](rows-as-a-set.md) |
 | Cluster | [Who may vouch](who-may-vouch.md) |
 | | [Old machines, and a control that forgets](twins-and-rebuilds.md) |
@@ -47,5 +48,6 @@ repository, as [`internal/lab/model`](../internal/lab/model).
 | Testing | [Ordinary blocking code under a deterministic simulator](blocking-code-under-a-simulator.md) |
 | | [A simulator that runs the real node](simulator.md) |
 | | [A history checker with bounds](history-checker.md) |
+| | [Testing an upgrade from an archive](released-data.md) |
 | | [Load that checks every answer](checked-load.md) |
 | | [The baseline: v0.1.0](baseline.md) |

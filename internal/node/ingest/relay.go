@@ -114,19 +114,38 @@ type pools struct {
 // pool is rows from any number of routers that are saved together.
 type pool struct {
 	batch rows.Batch
-	// done is closed once the rest is set.
-	done chan struct{}
-	// pieces is the batch by cell, and errs the outcome of each.
-	pieces []piece
-	errs   []error
+	// begun is closed once pieces is set, and done once each of them has ended.
+	begun, done chan struct{}
+	pieces      []pooledPiece
 }
 
-// outcome returns the failure of any shard that has some of a batch's rows, so that one which is down fails no others.
-func (p *pool) outcome(batch *rows.Batch) error {
-	for i, err := range p.errs {
-		keys := p.pieces[i].record.Keys
-		if err != nil && slices.ContainsFunc(batch.Series, func(s *rows.Series) bool { return keys.Contains(s.Key) }) {
-			return fmt.Errorf("%w: %s", errUnsaved, err.Error()) // the relay has acted on any newer records in it
+// pooledPiece is the rows of a pool that fall in one cell.
+type pooledPiece struct {
+	piece
+	// done is closed once err is set.
+	done chan struct{}
+	err  error
+}
+
+// outcome waits for the shards that have some of a batch's rows, and returns the
+// failure of any. A shard that is down thus neither fails nor delays the others.
+func (r *Router) outcome(ctx context.Context, p *pool, batch *rows.Batch) error {
+	// Usually the whole pool is saved at once, and nobody need look for their own rows in it.
+	done := r.rt.Wait(ctx, p.done, 2*relayTick)
+	if !r.rt.Wait(ctx, p.begun, sched.Forever) {
+		return ctx.Err()
+	}
+	for i := range p.pieces {
+		in := &p.pieces[i]
+		isIn := func(s *rows.Series) bool { return in.record.Keys.Contains(s.Key) }
+		if (done && in.err == nil) || !slices.ContainsFunc(batch.Series, isIn) {
+			continue
+		}
+		if !r.rt.Wait(ctx, in.done, sched.Forever) {
+			return ctx.Err()
+		}
+		if in.err != nil {
+			return fmt.Errorf("%w: %s", errUnsaved, in.err.Error()) // the relay has acted on any newer records in it
 		}
 	}
 	return nil
@@ -139,7 +158,7 @@ func (r *Router) gather(batch *rows.Batch) *pool {
 	defer r.pools.mu.Unlock()
 	p := r.pools.byTenant[tenant]
 	if p == nil || p.batch.Len() >= r.maxMessageRows() {
-		p = &pool{done: make(chan struct{})}
+		p = &pool{begun: make(chan struct{}), done: make(chan struct{})}
 		r.pools.byTenant[tenant] = p
 		r.rt.Go(func() { r.empty(tenant, p) })
 	}
@@ -157,8 +176,16 @@ func (r *Router) empty(tenant string, p *pool) {
 
 	ctx, cancel := r.rt.WithTimeout(r.life, replicateTimeout)
 	defer cancel()
-	p.pieces = cut(r.view.Shards(hull(&p.batch)), &p.batch)
-	p.errs = r.each(p.pieces, func(p piece) error { return r.persist(ctx, p, 0) })
+	for _, in := range cut(r.view.Shards(hull(&p.batch)), &p.batch) {
+		p.pieces = append(p.pieces, pooledPiece{piece: in, done: make(chan struct{})})
+	}
+	close(p.begun)
+	_ = sched.Each(r.rt, len(p.pieces), cellsAtOnce, func(i int) error { // each piece keeps its own outcome
+		in := &p.pieces[i]
+		in.err = r.persist(ctx, in.piece, 0)
+		close(in.done)
+		return nil
+	})
 	close(p.done)
 }
 
@@ -173,9 +200,5 @@ func (r *Router) serveRelay(ctx context.Context, req *relayRequest) (*struct{}, 
 	if err != nil || batch.Len() == 0 {
 		return &struct{}{}, err
 	}
-	p := r.gather(batch)
-	if !r.rt.Wait(ctx, p.done, sched.Forever) {
-		return nil, ctx.Err()
-	}
-	return &struct{}{}, p.outcome(batch)
+	return &struct{}{}, r.outcome(ctx, r.gather(batch), batch)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/etcd"
+	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/seal"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
@@ -18,7 +19,7 @@ import (
 )
 
 type dumpCmd struct {
-	Files []string `arg:"" name:"file" help:"A part, a log segment, an index, a seal's mirror, or the directory of a stopped control process."`
+	Files []string `arg:"" name:"file" help:"A part, a log segment, an index, a seal's mirror, an owner's label, or the directory of a stopped control process."`
 	Rows  bool     `help:"Print every row of a part, not only its footer and blocks."`
 }
 
@@ -49,7 +50,7 @@ func (c *dumpCmd) dump(w io.Writer, path string) error {
 	}
 	defer opened.Close()
 	file := readOnlyFile{opened}
-	dumpers := map[wal.Magic]func(io.Writer, disk.File) error{segment.Magic: segment.Dump, index.Magic: index.Dump, seal.Magic: seal.Dump}
+	dumpers := map[wal.Magic]func(io.Writer, disk.File) error{segment.Magic: segment.Dump, index.Magic: index.Dump, seal.Magic: seal.Dump, owner.Magic: owner.Dump}
 	for _, offset := range []int64{0, wal.HeaderBytes / 2} { // the header is stored twice
 		magic := make([]byte, len(index.Magic))
 		_, _ = file.ReadAt(magic, offset) // a file that cannot be read fails below

@@ -51,8 +51,22 @@ func (c *nodeCmd) openBucket(cfg *node.Config) (release func(), err error) {
 		release()
 		return nil, err
 	}
-	cfg.RemoteBucket = bucket.IsS3(location)
+	cfg.RemoteBucket, cfg.BucketPlace = bucket.IsS3(location), c.bucketPlace(location)
 	return release, nil
+}
+
+// bucketPlace names the bucket for the disk's label. One inside --dir moves with it, and is named from there.
+func (c *nodeCmd) bucketPlace(location string) string {
+	if bucket.IsS3(location) {
+		return bucket.Place(location, c.Cluster+"/"+c.ID)
+	}
+	if absolute, err := filepath.Abs(location); err == nil {
+		location = absolute
+	}
+	if inside, err := filepath.Rel(c.Dir, location); err == nil && filepath.IsLocal(inside) {
+		return filepath.Join("DIR", inside)
+	}
+	return location
 }
 
 func sameFile(a, b string) bool {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,7 @@ func (t *term) amend(ctx context.Context, decide func(*draft) error) (*state, er
 
 // update returns news as of s: the given records, and the nodes that changed after since.
 func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *Update {
-	u := &Update{Epoch: s.Epoch, Records: records, Nodes: s.nodesSince(since)}
+	u := &Update{Epoch: s.Epoch, Cluster: s.Cluster, Records: records, Nodes: s.nodesSince(since)}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	u.Now, u.Braked, u.BulkBytesPerSecond, u.Heavy = t.now(), t.braked, t.bulkShare, t.heavy
@@ -71,13 +72,29 @@ func (s *state) newSeal(id quorum.NodeID) *quorum.Seal {
 	return nil
 }
 
+// screen turns away a start that is another cluster's, or whose id is in use. It returns the state that it went by.
+func (t *term) screen(ctx context.Context, reg *Registration) (*state, error) {
+	if err := t.state.Load().checkCluster(reg); err != nil {
+		return nil, err
+	}
+	s, err := t.trusted(ctx, reg.identity())
+	if err != nil {
+		return nil, err
+	}
+	return s, t.seekHolder(ctx, s, reg)
+}
+
 func (t *term) register(ctx context.Context, reg *Registration) (*Registered, error) {
 	id := reg.Node.ID
-	if _, err := t.trusted(ctx, Identity{Node: id, Seen: reg.Seen, Formed: reg.Formed}); err != nil {
+	sought, err := t.screen(ctx, reg)
+	if err != nil {
 		return nil, err
 	}
 	var entry *nodeEntry
 	s, err := t.amend(ctx, func(d *draft) error {
+		if err := cmp.Or(d.checkCluster(reg), t.checkQuiet(d, sought, reg)); err != nil {
+			return err
+		}
 		now, p := t.Runtime.Uptime(), t.presence(id)
 		p.readClock(now, reg.Clock)
 		d.latest = t.latest()
@@ -269,14 +286,17 @@ func (t *term) testify(_ context.Context, testimony *Testimony) (*Empty, error) 
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.state.Load().Rebuilding {
+	if s := t.state.Load(); s.Rebuilding && s.recognizes(testimony.Identity, testimony.Disk) {
 		if t.hearing == nil {
-			t.hearing, t.hearingSince = hearing{}, t.Runtime.Uptime()
+			t.hearing, t.hearingSince, t.docket = hearing{}, t.Runtime.Uptime(), newDocket()
 		}
-		if t.hearing[testimony.Node] == nil {
+		first := t.hearing[testimony.Node] == nil
+		if !t.docket.file(t.hearing, testimony, t.Runtime.Uptime()) {
+			return &Empty{}, nil
+		}
+		if first {
 			t.replan.Notify()
 		}
-		t.hearing[testimony.Node] = testimony
 		t.presence(testimony.Node).hear(t.Runtime.Uptime())
 	}
 	return &Empty{}, nil

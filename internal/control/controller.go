@@ -103,6 +103,7 @@ func (c *Controller) Run(ctx context.Context) {
 
 // lead takes over, and is active until something fails.
 func (c *Controller) lead(ctx context.Context) error {
+	defer c.cfg.Endpoint.SetCluster(0) // only the active process knows the records; the others pass on their callers' identity
 	t, err := takeOver(ctx, c.cfg, c.metrics)
 	if err != nil {
 		return err

@@ -60,9 +60,10 @@ func (t *term) form(ctx context.Context, req *FormRequest) (*Empty, error) {
 				r.Members[i].Fence = d.nodes[m.Node].Start
 			}
 		}
+		d.Cluster = drawCluster(t.Runtime.Uint64())
 		d.found(records)
 		t.retain(d)
-		t.Log.Info("formed the cluster", "nodes", len(nodes), "shards", len(d.table))
+		t.Log.Info("formed the cluster", "identity", d.Cluster, "nodes", len(nodes), "shards", len(d.table))
 		return nil
 	})
 	return &Empty{}, err

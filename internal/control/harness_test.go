@@ -41,6 +41,7 @@ type node struct {
 	disk, commits uint64
 	digest        extent.Digest
 	seen          quorum.Epoch
+	cluster       quorum.ClusterID
 	table         quorum.Table
 	mirror        *quorum.Seal
 	skew          time.Duration
@@ -140,7 +141,7 @@ func (n *node) self() quorum.Node {
 }
 
 func (n *node) identity() control.Identity {
-	return control.Identity{Node: n.id, Start: n.mirror.Start, Seen: n.seen, Addr: string(n.id), Formed: len(n.table) > 0}
+	return control.Identity{Node: n.id, Start: n.mirror.Start, Seen: n.seen, Addr: string(n.id), Formed: len(n.table) > 0, Cluster: n.cluster}
 }
 
 func (n *node) clock() int64 { return n.w.p.Now().Add(n.skew).UnixMilli() }
@@ -148,7 +149,7 @@ func (n *node) clock() int64 { return n.w.p.Now().Add(n.skew).UnixMilli() }
 func (n *node) registration() control.Registration {
 	reg := control.Registration{
 		Node: n.self(), Nonce: n.w.p.Uint64(), Seen: n.seen, Formed: len(n.table) > 0, Clock: n.clock(),
-		Disk: n.disk, NewDisk: n.disk, Commits: n.commits, Digest: n.digest, Mirror: n.mirror,
+		Disk: n.disk, NewDisk: n.disk, Commits: n.commits, Digest: n.digest, Mirror: n.mirror, Cluster: n.cluster,
 	}
 	if n.disk == 0 {
 		reg.NewDisk = n.w.p.Uint64()
@@ -169,7 +170,7 @@ func (n *node) startAs(reg control.Registration) *control.Registered {
 }
 
 func (n *node) apply(u *control.Update) {
-	n.seen, n.table = u.Epoch, n.table.Adopt(u.Records...)
+	n.seen, n.cluster, n.table = u.Epoch, u.Cluster, n.table.Adopt(u.Records...)
 	if u.Seal != nil {
 		n.mirror.Generation, n.mirror.Start = u.Seal.Generation, u.Seal.Start
 	}
@@ -211,7 +212,7 @@ func (n *node) farewell() {
 	call(n.w, control.Leave, control.Farewell{Identity: n.identity(), Commits: n.commits, Digest: n.digest, Proofs: n.mirror.Proofs})
 }
 
-func (n *node) wipe() { n.disk, n.commits, n.seen, n.table = 0, 0, 0, nil }
+func (n *node) wipe() { n.disk, n.commits, n.seen, n.cluster, n.table = 0, 0, 0, 0, nil }
 
 func (n *node) testimony() control.Testimony {
 	t := control.Testimony{Identity: n.identity(), Horizon: n.w.endpoint.Horizon(), Records: n.mine()}

@@ -53,6 +53,8 @@ type Identity struct {
 	Formed, Forgetful bool
 	// Addr is where the start listens.
 	Addr string
+	// Cluster is 0 if the start has seen no records, or only those of a release without identities.
+	Cluster quorum.ClusterID
 }
 
 // Registration is what a starting node found, before it changed anything.
@@ -83,6 +85,14 @@ type Registration struct {
 	Mirror        *quorum.Seal
 	// Unsynced says that a power cut may still lower Commits, so later starts are not held to it.
 	Unsynced bool
+	// Cluster is the one that the disk or the bucket is labelled with, and SealCluster that of the seal.
+	Cluster, SealCluster quorum.ClusterID
+	// UnlabelledParts says that the bucket has parts, and nothing that tells whose.
+	UnlabelledParts bool
+}
+
+func (r *Registration) identity() Identity {
+	return Identity{Node: r.Node.ID, Seen: r.Seen, Formed: r.Formed, Addr: r.Node.Addr, Cluster: r.Cluster}
 }
 
 // Registered lets a start proceed.
@@ -135,6 +145,7 @@ type LookupRequest struct {
 type Update struct {
 	// Epoch is control's latest, as of which the update is complete.
 	Epoch   quorum.Epoch
+	Cluster quorum.ClusterID
 	Records Records
 	Nodes   []quorum.Node
 	// Seal, if set, replaces the node's generation and start count after a rebuild.

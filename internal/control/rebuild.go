@@ -37,7 +37,7 @@ func (h hearing) weigh(s *state) verdict {
 	for _, t := range h.witnesses() {
 		records = append(records, t.Records...)
 		for _, n := range append(slices.Clip(t.Nodes), quorum.Node{ID: t.Node}) {
-			if old, ok := v.nodes[n.ID]; !ok || (!old.Forgotten && (n.Forgotten || n.Epoch > old.Epoch)) {
+			if old, ok := v.nodes[n.ID]; !ok || outdates(n, old) {
 				v.nodes[n.ID] = n
 			}
 		}
@@ -53,6 +53,14 @@ func (h hearing) weigh(s *state) verdict {
 		}
 	}
 	return v
+}
+
+// outdates reports whether one account of a node is later than another. Only a reuse of the id undoes a forget.
+func outdates(n, old quorum.Node) bool {
+	if n.Reuses != old.Reuses {
+		return n.Reuses > old.Reuses
+	}
+	return !old.Forgotten && (n.Forgotten || n.Epoch > old.Epoch)
 }
 
 // sound reports whether no record can be newer than the verdict's, or there is no more to learn.
@@ -144,6 +152,9 @@ func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 	}
 	d.Epoch += rebuildGap
 	d.newGeneration(random)
+	if len(v.table) > 0 && d.Cluster == 0 {
+		d.Cluster = h.cluster(random)
+	}
 	d.Rebuilding = false
 	for _, id := range slices.Sorted(maps.Keys(v.nodes)) {
 		entry := d.editNode(id)
@@ -152,6 +163,7 @@ func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 		// to mark or fence. That start is later than any that the witnesses remember.
 		if len(d.table) == 0 && !entry.rebuilt() && !node.Forgotten {
 			node, heir = entry.Node, entry.Nonces[0]
+			node.Reuses = v.nodes[id].Reuses
 		}
 		*entry = nodeEntry{Node: node, Start: quorum.RebuiltStart(d.Epoch), Draining: entry.Draining, Heir: heir, Fence: entry.Fence}
 		if t := h.of(node); t != nil && heir == 0 {
@@ -172,6 +184,10 @@ func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 				entry.Fence = max(entry.Fence, m.Fence)
 			}
 			d.markAgain(h, r, m)
+			if m.Forgotten && !entry.Node.Forgotten && entry.Node.Reuses > 0 { // the witnesses of this record had not heard
+				r.Members[i].Forgotten = false
+				d.mark(r, m.Node, "started on an empty disk", false)
+			}
 		}
 	}
 }

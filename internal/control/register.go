@@ -60,11 +60,16 @@ func (d *draft) register(reg *Registration, live bool) error {
 	if !known {
 		old = &nodeEntry{}
 	}
+	if old.Node.Forgotten {
+		if err := old.checkReuse(reg); err != nil {
+			return err
+		}
+		d.revive(id)
+		old = d.nodes[id]
+	}
 	switch seen := slices.Index(old.Nonces, reg.Nonce); {
 	case id == "":
 		return fmt.Errorf("%w: the node has no id", ErrRefused)
-	case old.Node.Forgotten:
-		return fmt.Errorf("%w: node %s has been forgotten; start it under a new id, on an empty disk", ErrRefused, id)
 	case seen == 0:
 		d.editNode(id) // committing shows that this controller has not been deposed
 		return nil
@@ -101,7 +106,7 @@ func (d *draft) register(reg *Registration, live bool) error {
 
 	entry := d.editNode(id)
 	epoch := d.nextEpoch()
-	if n := (quorum.Node{ID: id, Zone: reg.Node.Zone, Addr: reg.Node.Addr, URL: reg.Node.URL, Epoch: old.Node.Epoch}); n != old.Node {
+	if n := (quorum.Node{ID: id, Zone: reg.Node.Zone, Addr: reg.Node.Addr, URL: reg.Node.URL, Epoch: old.Node.Epoch, Reuses: old.Node.Reuses}); n != old.Node {
 		n.Epoch = epoch
 		entry.Node = n
 	}

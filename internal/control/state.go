@@ -27,6 +27,8 @@ type head struct {
 	Retention  time.Duration `cbor:"8,keyasint"`
 	// BulkBytesPerSecond is the operator's throttle, or 0 for the default.
 	BulkBytesPerSecond int64 `cbor:"9,keyasint,omitempty"`
+	// Cluster is 0 until the cluster has formed.
+	Cluster quorum.ClusterID `cbor:"10,keyasint,omitempty"`
 }
 
 // nodeEntry is what control keeps of a node and its latest start.

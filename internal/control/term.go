@@ -43,6 +43,7 @@ type term struct {
 	// hearing holds testimony while the state says Rebuilding.
 	hearing      hearing
 	hearingSince time.Duration
+	docket       *docket
 }
 
 // transaction is a decision that waits to be made and committed, along with any others that wait.
@@ -73,6 +74,7 @@ func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
 	}
 	d := s.draft(0)
 	d.Writer, d.Serial = cfg.Runtime.Uint64(), d.Serial+1
+	d.adoptRecords()
 	if s.guard == nil {
 		d.newGeneration(cfg.Runtime.Uint64())
 		d.Horizon = extent.MinDay
@@ -169,6 +171,7 @@ func (t *term) commit(ctx context.Context, d *draft) error {
 		return err
 	}
 	t.metrics.commitSeconds.Observe((t.Runtime.Uptime() - began).Seconds())
+	t.Endpoint.SetCluster(next.Cluster)
 	t.state.Store(next)
 	t.Endpoint.AdvanceHorizon(next.Horizon)
 	t.mu.Lock()

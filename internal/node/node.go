@@ -23,6 +23,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/compact"
+	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -43,6 +44,8 @@ type Config struct {
 	// Dir has the log and the index. Seal, which may be nil, is memory that outlives the process.
 	Dir, Seal disk.Dir
 	Bucket    bucket.Bucket
+	// BucketPlace is where Bucket is. The disk records it, and a later start refuses another.
+	BucketPlace string
 	// RemoteBucket says that every read of the bucket crosses a network.
 	RemoteBucket bool
 	Log          *slog.Logger
@@ -113,10 +116,15 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.View = member.NewView(rt, n.Endpoint)
 	n.Endpoint.Open, n.Table.Stores = n.View.Active, n.stores
 
-	var err error
+	places, err := owner.Inspect(ctx, owner.Config{
+		Node: cfg.Self.ID, Runtime: rt, Log: log, Dir: cfg.Dir, Seal: cfg.Seal, Bucket: cfg.Bucket, BucketPlace: cfg.BucketPlace,
+	})
+	if err != nil {
+		return nil, err
+	}
 	changed := sched.NewSignal()
 	n.Store, err = store.Open(ctx, store.Config{
-		Node: string(cfg.Self.ID), Runtime: rt, Dir: cfg.Dir, Seal: cfg.Seal, Bucket: cfg.Bucket, Table: n.Table, Log: log, Metrics: cfg.Metrics,
+		Node: string(cfg.Self.ID), Runtime: rt, Dir: cfg.Dir, Seal: cfg.Seal, Bucket: places.Bucket(), Table: n.Table, Log: log, Metrics: cfg.Metrics,
 		FlushInterval: cfg.FlushInterval, KeepLog: cfg.KeepLog, ScrubInterval: cfg.ScrubInterval,
 		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
 		CacheBytes: cfg.CacheBytes, CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
@@ -128,7 +136,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	}
 	n.life, n.halt = context.WithCancel(context.WithoutCancel(ctx))
 	n.gauge = shardload.New(rt, n.Store)
-	n.Session = member.NewSession(member.SessionConfig{View: n.View, Store: n.Store, Log: log, Self: cfg.Self, Controls: cfg.Controls, Reports: n.reports})
+	n.Session = member.NewSession(member.SessionConfig{View: n.View, Store: n.Store, Places: places, Log: log, Self: cfg.Self, Controls: cfg.Controls, Reports: n.reports})
 	n.Router = ingest.New(n.life, ingest.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,
 		OnCommit: func(w rows.Write) {

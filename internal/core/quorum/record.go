@@ -30,6 +30,8 @@ type Node struct {
 	Epoch Epoch `cbor:"5,keyasint"`
 	// Forgotten says that an operator has declared the node gone for good.
 	Forgotten bool `cbor:"6,keyasint,omitempty"`
+	// Reuses counts the times that the id was taken again after it had been forgotten.
+	Reuses uint32 `cbor:"7,keyasint,omitempty"`
 }
 
 // Record is a shard at one epoch. It never changes once published; edit a Clone.

@@ -29,7 +29,9 @@ func (n *Node) PartSizes(ctx context.Context) (map[string]int64, error) {
 	return sizes, n.onS3(func(b bucket.Bucket) error {
 		objects, err := b.List(ctx)
 		for _, object := range objects {
-			sizes[object.Name] = object.Size
+			if strings.HasSuffix(object.Name, ".part") {
+				sizes[object.Name] = object.Size
+			}
 		}
 		return err
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -195,6 +196,9 @@ func (c *Cluster) mess() string {
 	for _, h := range c.Hosts {
 		listed := h.Node.Store.Parts()
 		for _, file := range h.Disk.Files(BucketDir) {
+			if file.Name == owner.BucketFile {
+				continue
+			}
 			if c.Stats.Events["bad disk"] > 0 && !strings.HasSuffix(file.Name, part.Suffix) && slices.Contains(h.found, file) {
 				continue // an upload that a start could not remove waits for the next
 			}

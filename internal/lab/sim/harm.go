@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
@@ -200,8 +201,9 @@ func (f PartFile) strike() {
 func (h *Host) DeleteParts() {
 	h.cluster.note("bucket emptied", h)
 	for _, e := range h.Disk.Files(BucketDir) {
-		h.Disk.Delete(BucketDir, e.Name)
-		h.notePart(e.Name)
+		if h.Disk.Delete(BucketDir, e.Name); e.Name != owner.BucketFile {
+			h.notePart(e.Name)
+		}
 	}
 	h.strike(func(*Row) bool { return true })
 }

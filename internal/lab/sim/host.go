@@ -125,10 +125,7 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 	if c.Seals {
 		cfg.Seal = h.Memory.Dir(p, sealDir)
 	}
-	var err error
-	if cfg.Bucket, err = bucket.Local(h.Disk.Dir(p, BucketDir)); err != nil {
-		return err
-	}
+	cfg.Bucket, cfg.BucketPlace = bucket.InDir(h.Disk.Dir(p, BucketDir)), BucketDir
 	n, err := node.Open(ctx, cfg)
 	if err != nil {
 		return err

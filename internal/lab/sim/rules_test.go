@@ -260,8 +260,14 @@ func TestRule8AStartThatALostControlRegisteredRegistersAgain(t *testing.T) {
 		s.Control.Start()
 		twin.Process.Resume()
 		s.heal()
-		s.Await("the twin is fenced", func() bool { return !twin.Running() })
-		s.True(orphan.Dead())
+		s.Await("the orphan is fenced", orphan.Dead)
+
+		// Control has confirmed the twin, so the other machine gets in only once that is gone.
+		s.Sleep(time.Minute)
+		s.CheckVouchers()
+		s.True(s.proven(twin))
+		s.False(s.b.Serving())
+		twin.Scrap()
 		s.unaided()
 	})
 }

@@ -29,7 +29,7 @@ func (s *Session) recall(meta []byte) {
 func (s *Session) testimony() *control.Testimony {
 	if s.View.sealed().Start == 0 {
 		t := s.remembered
-		t.Node, t.Start = s.Self.ID, 0
+		t.Node, t.Start, t.Cluster = s.Self.ID, 0, s.View.endpoint.Cluster()
 		return &t
 	}
 	t := &control.Testimony{Identity: s.identity(), Disk: s.disk, Horizon: s.View.Horizon(), Records: s.View.Mine()}
@@ -90,6 +90,9 @@ func (s *Session) remember(ctx context.Context) {
 	for v.changed.Until(ctx, s.rt, func() bool { return v.stored.Load() < v.revision.Load() }) == nil {
 		revision := v.revision.Load()
 		meta, err := cbor.Marshal(s.testimony())
+		if err == nil { // acks wait for this too, so no row is saved in a place that has no identity
+			err = s.persevere(ctx, "label the disk and the bucket", func() error { return s.claim(ctx) })
+		}
 		if err == nil {
 			err = s.persevere(ctx, "store the shard records", func() error { return s.Store.SetMeta(ctx, meta) })
 		}

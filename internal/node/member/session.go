@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -23,8 +24,10 @@ const farewellTimeout = 2 * time.Second
 type SessionConfig struct {
 	View  *View
 	Store *store.Store
-	Log   *slog.Logger
-	Self  quorum.Node
+	// Places is the disk, the bucket and the seal that Store is in.
+	Places *owner.Places
+	Log    *slog.Logger
+	Self   quorum.Node
 	// Controls are the addresses of the control processes.
 	Controls []string
 	// Reports describes the node's shards for a heartbeat.
@@ -55,7 +58,13 @@ type Session struct {
 
 // NewSession returns a session that has not registered.
 func NewSession(cfg SessionConfig) *Session {
-	return &Session{SessionConfig: cfg, rt: cfg.View.rt, nonce: cfg.View.rt.Uint64()}
+	s := &Session{SessionConfig: cfg, rt: cfg.View.rt, nonce: cfg.View.rt.Uint64(), disk: cfg.Store.Boot().Disk}
+	if s.disk == 0 {
+		s.disk = s.rt.Uint64() | 1
+	}
+	control.Hello.Handle(cfg.View.endpoint, s.serveHello)
+	control.Inquire.Handle(cfg.View.endpoint, s.serveInquire)
+	return s
 }
 
 // Join registers this start, waiting for control as long as it takes (rule 2).
@@ -65,16 +74,15 @@ func (s *Session) Join(ctx context.Context) error {
 	s.recall(boot.Meta)
 	req := &control.Registration{
 		Node: s.Self, Seen: s.remembered.Seen, Formed: s.remembered.Formed, Forgetful: s.remembered.Forgetful,
-		Disk: boot.Disk, NewDisk: boot.Disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
+		Disk: boot.Disk, NewDisk: s.disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
+	}
+	if err := s.declare(ctx, req); err != nil {
+		return err
 	}
 	if err := s.Store.SecureBoot(); err != nil {
 		s.Log.Warn("could not sync what the last start wrote", "error", err)
 		req.Unsynced = true
 	}
-	if req.NewDisk == 0 {
-		req.NewDisk = s.rt.Uint64() | 1
-	}
-	s.disk = req.NewDisk
 	var registered *control.Registered
 	err := s.persevere(ctx, "register", func() (err error) {
 		req.Nonce, req.Clock = s.nonce, s.rt.Now().UnixMilli()
@@ -85,7 +93,11 @@ func (s *Session) Join(ctx context.Context) error {
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("register with control: %w", err)
+		return fmt.Errorf("register with control: %w", s.explain(err))
+	}
+	s.View.endpoint.SetCluster(registered.Update.Cluster)
+	if err := s.persevere(ctx, "label the disk and the bucket", func() error { return s.claim(ctx) }); err != nil {
+		return err
 	}
 	start := store.Start{Disk: req.NewDisk, Commits: registered.Commits, UseMirror: registered.UseMirror, Seal: registered.Seal}
 	if err := s.persevere(ctx, "write to the disk", func() error { return s.Store.Begin(ctx, start) }); err != nil {
@@ -104,7 +116,7 @@ func (s *Session) Join(ctx context.Context) error {
 func (s *Session) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	tasks := sched.NewGroup(s.rt)
-	for _, task := range []func(context.Context){s.beat, s.route, s.propose, s.remember, s.mirror, s.meet} {
+	for _, task := range []func(context.Context){s.beat, s.route, s.propose, s.remember, s.mirror, s.meet, s.watchBucket} {
 		tasks.Go(func() { task(ctx) })
 	}
 	err := s.View.changed.Until(ctx, s.rt, func() bool { return !s.View.Active() })
@@ -138,6 +150,7 @@ func (s *Session) identity() control.Identity {
 	return control.Identity{
 		Node: s.Self.ID, Start: s.View.sealed().Start, Seen: quorum.Epoch(s.seen.Load()),
 		Nonce: s.nonce, Addr: s.Self.Addr, Formed: len(s.View.Table()) > 0, Forgetful: s.View.forgetful(),
+		Cluster: s.View.endpoint.Cluster(),
 	}
 }
 
@@ -155,7 +168,7 @@ func (s *Session) persevere(ctx context.Context, what string, try func() error) 
 	for failures, pause := 1, firstRetry; ; failures, pause = failures+1, min(2*pause, lastRetry) {
 		changed := s.View.Changed()
 		err := try()
-		if err == nil || errors.Is(err, control.ErrSuperseded) || errors.Is(err, control.ErrRefused) || errors.Is(err, rpc.ErrOtherCluster) {
+		if err == nil || s.hopeless(err) {
 			return err
 		}
 		if s.rt.Wait(ctx, changed, sched.Jitter(s.rt, pause)); ctx.Err() != nil {
@@ -165,6 +178,15 @@ func (s *Session) persevere(ctx context.Context, what string, try func() error) 
 			s.Log.Warn("still trying to "+what, "error", err)
 		}
 	}
+}
+
+// hopeless reports whether a failure would only repeat. To a node that is at work, another
+// cluster's control is as good as none: it goes on, and waits for its own.
+func (s *Session) hopeless(err error) bool {
+	if errors.Is(err, rpc.ErrOtherCluster) {
+		return !s.View.Active()
+	}
+	return errors.Is(err, control.ErrSuperseded) || errors.Is(err, control.ErrRefused) || errors.Is(err, owner.ErrStranger)
 }
 
 // ask makes one call to control, trying each process once.
@@ -185,7 +207,7 @@ func ask[Req, Reply any](ctx context.Context, s *Session, m rpc.Method[Req, Repl
 		if err == nil {
 			s.preferred.Store(int64(at))
 		}
-		if err == nil || ctx.Err() != nil {
+		if err == nil || errors.Is(err, control.ErrRefused) || ctx.Err() != nil {
 			break
 		}
 	}

@@ -214,6 +214,9 @@ func (v *View) adoptLocked(records []*quorum.Record) {
 // apply takes news from control. Records are taken only from a complete update,
 // or into a table that is complete already.
 func (v *View) apply(u *control.Update) {
+	if u.Cluster != 0 {
+		v.endpoint.SetCluster(u.Cluster)
+	}
 	if u.Now != 0 {
 		v.setClock(time.UnixMilli(u.Now))
 	}

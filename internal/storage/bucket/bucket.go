@@ -21,6 +21,8 @@ type Bucket interface {
 	Delete(ctx context.Context, name string) error
 	// List returns every committed object, sorted by name. All of them are durable.
 	List(ctx context.Context) ([]disk.Entry, error)
+	// DropUploads removes what a crash left of unfinished uploads. Only the bucket's owner may call it, before it uploads.
+	DropUploads() error
 }
 
 // Upload is an object being written.

@@ -92,6 +92,8 @@ func TestLocal(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "crashed.upload"), nil, 0o600))
 	b, err := bucket.Open(dir, "", "")
 	require.NoError(t, err)
+	require.FileExists(t, filepath.Join(dir, "crashed.upload"), "it may be another node's, in progress")
+	require.NoError(t, b.DropUploads())
 	checkContract(t, b)
 	left, err := os.ReadDir(dir)
 	require.NoError(t, err)

@@ -15,13 +15,11 @@ import (
 // uploadSuffix ends the name of a file that has not been committed.
 const uploadSuffix = ".upload"
 
-// Local returns the bucket in dir, and clears uploads that a crash left there.
-func Local(dir disk.Dir) (Bucket, error) {
-	if err := clearUploads(dir); err != nil {
-		return nil, err
-	}
-	return local{dir}, nil
-}
+// InDir returns the bucket in dir. It changes nothing there, since the directory may turn out to be another node's.
+func InDir(dir disk.Dir) Bucket { return local{dir} }
+
+// Local returns the bucket in a directory that is known to be the caller's, and clears uploads that a crash left there.
+func Local(dir disk.Dir) (Bucket, error) { return InDir(dir), clearUploads(dir) }
 
 func clearUploads(dir disk.Dir) error {
 	entries, err := dir.List()
@@ -39,6 +37,8 @@ func clearUploads(dir disk.Dir) error {
 func isUpload(e disk.Entry) bool { return strings.HasSuffix(e.Name, uploadSuffix) }
 
 type local struct{ dir disk.Dir }
+
+func (b local) DropUploads() error { return clearUploads(b.dir) }
 
 func (b local) Create(_ context.Context, name string) (Upload, error) {
 	file, err := b.dir.Create(name + uploadSuffix)

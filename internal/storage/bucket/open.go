@@ -24,6 +24,19 @@ func IsS3(location string) bool { return strings.HasPrefix(location, "s3://") }
 // IsDir reports whether location is a directory, as opposed to a URL of any kind.
 func IsDir(location string) bool { return !strings.Contains(location, "://") }
 
+// Place names an S3 bucket for a comparison with the one of an earlier start. It leaves out the options that do not move it.
+func Place(location, owner string) string {
+	u, err := url.Parse(location)
+	if err != nil {
+		return "" // Open refuses it
+	}
+	place := "s3://" + path.Join(u.Host, u.Path, owner)
+	if endpoint := u.Query().Get("endpoint"); endpoint != "" {
+		place += " at " + strings.TrimSuffix(endpoint, "/")
+	}
+	return place
+}
+
 // Open returns the bucket at location, which is a directory or an S3 URL. Only
 // S3 uses owner and spoolDir; see S3.
 func Open(location, owner, spoolDir string) (Bucket, error) {
@@ -41,7 +54,7 @@ func Open(location, owner, spoolDir string) (Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Local(dir)
+	return InDir(dir), nil
 }
 
 // S3 returns the bucket at a URL of this form, where all after BUCKET is optional:
@@ -62,9 +75,6 @@ func S3(location, owner string, spool disk.Dir) (Bucket, error) {
 	client, err := newClient(u.Query())
 	if err != nil {
 		return nil, fmt.Errorf("S3 bucket %q: %w", u.Host, err)
-	}
-	if err := clearUploads(spool); err != nil {
-		return nil, err
 	}
 	prefix := strings.TrimPrefix(path.Join(u.Path, owner)+"/", "/")
 	return &s3{client: minio.Core{Client: client}, bucket: u.Host, prefix: prefix, spool: spool}, nil

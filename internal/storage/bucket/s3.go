@@ -67,6 +67,8 @@ func (b *s3) missing(ctx context.Context, name string, err error) bool {
 	return err == nil && !slices.ContainsFunc(found, func(e disk.Entry) bool { return e.Name == name })
 }
 
+func (b *s3) DropUploads() error { return clearUploads(b.spool) }
+
 func (b *s3) Delete(ctx context.Context, name string) error {
 	ctx, cancel := withTimeout(ctx, 0)
 	defer cancel()

@@ -1,0 +1,114 @@
+package control
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+)
+
+// The envelope of each message keeps out the nodes of another cluster. This file has the cases
+// in which one side has no identity: control is empty, or a release without identities wrote the data.
+
+// testimonyLifetime is how long a testimony shields its node from a rival's. Witnesses repeat theirs more often.
+const testimonyLifetime = 5 * time.Second
+
+func drawCluster(random uint64) quorum.ClusterID { return quorum.ClusterID(max(random, 1)) }
+
+// adoptRecords gives an identity to records that were written without one. It is derived from
+// them, so that a backup from before the upgrade gets the identity that the nodes have by then.
+func (d *draft) adoptRecords() {
+	if d.Cluster == 0 && len(d.table) > 0 {
+		d.Cluster = drawCluster(xxh3.Hash(binary.LittleEndian.AppendUint64(nil, d.Generation)))
+	}
+}
+
+// recognizes reports whether a disk that remembers a cluster, but no identity, is this cluster's.
+// Its random id shows that, unless a rebuild has lost the id; the node's address must then do.
+func (s *state) recognizes(id Identity, disk uint64) bool {
+	if id.Cluster != 0 || !id.Formed || s.Cluster == 0 {
+		return true
+	}
+	entry := s.nodes[id.Node]
+	return entry != nil && (entry.Disk == disk || (entry.Disk == 0 && entry.Node.Addr == id.Addr))
+}
+
+// checkCluster refuses a start that has what is another cluster's. It comes before
+// the start's word can begin a rebuild, and again when the start is registered.
+func (s *state) checkCluster(reg *Registration) error {
+	id := reg.identity()
+	switch {
+	case s.Cluster.Differs(reg.Cluster), s.Cluster.Differs(reg.SealCluster):
+		return fmt.Errorf("%w: control has the identity %v", rpc.ErrOtherCluster, s.Cluster)
+	case s.Rebuilding:
+	case !s.recognizes(id, reg.NewDisk):
+		return fmt.Errorf("%w: the data directory was written by an earlier release, and is not the disk that this cluster last saw as node %s",
+			ErrRefused, id.Node)
+	case s.Cluster == 0 && !reg.Formed && (reg.Cluster != 0 || reg.UnlabelledParts):
+		// Either control will be rebuilt, or this is a new cluster that has been given an old one's bucket.
+		return fmt.Errorf("control has no cluster, but the bucket of %s is that of one: "+
+			"start the nodes that remember it, or give a new cluster another --bucket or --cluster", id.Node)
+	}
+	return nil
+}
+
+// docket has every testimony for a rebuild. An empty control cannot know its identity, so it
+// believes the cluster that has the most witnesses.
+type docket struct {
+	byCluster map[quorum.ClusterID]hearing
+	leading   quorum.ClusterID
+	// heard is when the testimony that counts for each node arrived.
+	heard map[quorum.NodeID]time.Duration
+}
+
+func newDocket() *docket {
+	return &docket{byCluster: map[quorum.ClusterID]hearing{0: {}}, heard: map[quorum.NodeID]time.Duration{}}
+}
+
+// file notes a testimony, and changes h to have those that count. It reports whether this one does.
+func (k *docket) file(h hearing, t *Testimony, now time.Duration) bool {
+	if old := h[t.Node]; old != nil && old.Disk != t.Disk && old.weight() > t.weight() && now-k.heard[t.Node] < testimonyLifetime {
+		return false // a rival does not speak for a node whose holder is heard
+	}
+	if k.byCluster[t.Cluster] == nil {
+		k.byCluster[t.Cluster] = hearing{}
+	}
+	k.byCluster[t.Cluster][t.Node] = t
+	if t.Cluster != 0 && (k.leading == 0 || len(k.byCluster[t.Cluster]) > len(k.byCluster[k.leading])) {
+		k.leading = t.Cluster
+		clear(h)
+		maps.Copy(h, k.byCluster[0])
+		maps.Copy(h, k.byCluster[k.leading])
+	}
+	if t.Cluster.Differs(k.leading) {
+		return false
+	}
+	h[t.Node], k.heard[t.Node] = t, now
+	return true
+}
+
+// weight ranks a running member above a disk that waits to register, and that above an empty one.
+func (t *Testimony) weight() int {
+	switch {
+	case !t.Formed:
+		return 0
+	case t.Start == 0:
+		return 1
+	}
+	return 2
+}
+
+// cluster returns the identity that the witnesses have, or a new one if they are all from before identities.
+func (h hearing) cluster(random uint64) quorum.ClusterID {
+	witnesses := h.witnesses()
+	if i := slices.IndexFunc(witnesses, func(t *Testimony) bool { return t.Cluster != 0 }); i >= 0 {
+		return witnesses[i].Cluster
+	}
+	return drawCluster(random)
+}

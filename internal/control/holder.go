@@ -1,0 +1,143 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// An id has one holder. A start that would take it from another disk is refused while control or a peer
+// hears that holder. Silence may also be a partition, so a start that gets in is fenced still (rule 8).
+
+const (
+	// HelloTimeout is how long a peer waits for a holder's answer.
+	HelloTimeout = time.Second
+	// searchTimeout is how long control waits for its own answer, and for the peers'.
+	searchTimeout = HelloTimeout + HelloTimeout/2
+)
+
+// errMayBeHeld refuses a start for now. It tries again, until the holder answers or has been quiet for long enough.
+var errMayBeHeld = errors.New("the id may still be in use")
+
+// The calls that nodes serve for control.
+var (
+	// Hello asks the process at a node's address who it is.
+	Hello = rpc.NewMethod[Empty, Occupant]("member.hello").Always()
+	// Inquire has a node say Hello to another, which control may be unable to reach.
+	Inquire = rpc.NewMethod[quorum.Node, Occupant]("member.inquire")
+)
+
+// Occupant describes the process at a node's address.
+type Occupant struct {
+	// Disk is the id that its disk has, or will have once it has registered.
+	Disk uint64
+	// Active says that it has registered, and is at work.
+	Active bool
+}
+
+// challenges reports whether a start comes with another disk than the node's current one.
+func (n *nodeEntry) challenges(reg *Registration) bool {
+	return n != nil && !n.Node.Forgotten && reg.NewDisk != n.Disk && !slices.Contains(n.Nonces, reg.Nonce)
+}
+
+// seekHolder fails if the node's current disk is in use by a process that control or a peer can reach.
+// It returns at the first answer, so a replacement at the same address, which answers itself, does not wait.
+func (t *term) seekHolder(ctx context.Context, s *state, reg *Registration) error {
+	entry := s.nodes[reg.Node.ID]
+	if !entry.challenges(reg) {
+		return nil
+	}
+	ctx, cancel := t.Runtime.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	peers := s.peersOf(reg.Node.ID)
+	var first atomic.Pointer[Occupant]
+	_ = sched.Each(t.Runtime, len(peers)+1, len(peers)+1, func(i int) (err error) { // silence is an answer
+		var occupant *Occupant
+		if i == len(peers) {
+			occupant, err = Hello.Call(ctx, t.Endpoint, rpc.Address(entry.Node), &Empty{})
+		} else {
+			occupant, err = Inquire.Call(ctx, t.Endpoint, rpc.Address(peers[i]), &entry.Node)
+		}
+		if err == nil && first.CompareAndSwap(nil, occupant) {
+			cancel()
+		}
+		return err
+	})
+	if o := first.Load(); o != nil && o.Disk != reg.NewDisk && (o.Active || o.Disk == entry.Disk) {
+		return fmt.Errorf("%w: node %s is running at %s, on another disk; give this node an id of its own, or stop that one first",
+			ErrRefused, reg.Node.ID, entry.Node.Addr)
+	}
+	return nil
+}
+
+// peersOf returns the other nodes that share a shard with id, sorted.
+func (s *state) peersOf(id quorum.NodeID) (peers []quorum.Node) {
+	var ids []quorum.NodeID
+	for _, r := range s.involving[id] {
+		ids = append(ids, r.Holders()...)
+	}
+	slices.Sort(ids)
+	for _, peer := range slices.Compact(ids) {
+		if peer != id {
+			peers = append(peers, s.nodes[peer].Node)
+		}
+	}
+	return peers
+}
+
+// checkQuiet fails while a holder at another address may be running, or restarting.
+// sought is the state in which seekHolder did not find it. The caller holds t.mu.
+func (t *term) checkQuiet(d *draft, sought *state, reg *Registration) error {
+	id := reg.Node.ID
+	entry, now := d.nodes[id], t.Runtime.Uptime()
+	if entry == nil || entry.Node.Forgotten || slices.Contains(entry.Nonces, reg.Nonce) {
+		return nil
+	}
+	p, challenges := t.presence(id), entry.challenges(reg)
+	switch before := sought.nodes[id]; {
+	case challenges && (before == nil || before.Start != entry.Start):
+		return fmt.Errorf("%w: another start of %s has just registered", errMayBeHeld, id)
+	case reg.Node.Addr == entry.Node.Addr:
+		return nil // an address has one user at a time
+	case p.live(now):
+		return fmt.Errorf("%w: control hears %s at %s", errMayBeHeld, id, entry.Node.Addr)
+	case challenges && reg.Disk != 0 && entry.Disk != 0 && now-p.heard < t.Policy.StandInAfter:
+		// Or a displaced disk that keeps trying would get in whenever its successor restarts.
+		return fmt.Errorf("%w: this disk was replaced by the one at %s, which has been quiet for less than %v",
+			errMayBeHeld, entry.Node.Addr, t.Policy.StandInAfter)
+	}
+	return nil
+}
+
+// checkReuse lets a forgotten id be used again, but only by an empty disk: what the old one knows has been written off.
+func (n *nodeEntry) checkReuse(reg *Registration) error {
+	switch {
+	case reg.Disk != 0 || reg.Formed || slices.Contains(n.Nonces, reg.Nonce):
+		return fmt.Errorf("%w: node %s has been forgotten; its id can be used again only on an empty disk", ErrRefused, reg.Node.ID)
+	case !reg.Insists:
+		return ErrOvertaken // it may be a dead start's, delayed
+	}
+	return nil
+}
+
+// revive makes a forgotten node one that has lost its disk and its seal. The operator has said that its machine is off.
+func (d *draft) revive(id quorum.NodeID) {
+	entry := d.editNode(id)
+	entry.Node.Forgotten, entry.Node.Epoch = false, d.nextEpoch()
+	entry.Node.Reuses++
+	entry.Draining, entry.Stop = false, &cleanStop{}
+	entry.Clock = 0 // the new machine's need not be later
+	entry.Start++   // so that no seal is from the start just before
+	for _, r := range d.involving[id] {
+		if r.Member(id) != nil {
+			d.edit(r, func(r *quorum.Record) { r.Member(id).Forgotten = false })
+		}
+	}
+}

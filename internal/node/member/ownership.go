@@ -1,0 +1,62 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+// declare checks that the disk, the bucket and the seal go together, and tells control in req whose they are.
+func (s *Session) declare(ctx context.Context, req *control.Registration) (err error) {
+	if err := s.Places.Recall(s.remembered.Cluster, s.remembered.Node); err != nil {
+		return err
+	}
+	var listed []disk.Entry
+	for _, p := range s.Store.Parts() {
+		if !p.Quarantined {
+			listed = append(listed, disk.Entry{Name: p.File, Size: p.Size})
+		}
+	}
+	if req.UnlabelledParts, err = s.Places.CheckBucket(ctx, listed); err != nil {
+		return err
+	}
+	req.Cluster, req.SealCluster = s.Places.Clusters()
+	s.View.endpoint.SetCluster(req.Cluster)
+	return nil
+}
+
+// explain adds to control's refusal of a stranger what it is that belongs to another cluster.
+func (s *Session) explain(err error) error {
+	if errors.Is(err, rpc.ErrOtherCluster) {
+		return fmt.Errorf("%w; %s", err, s.Places.Describe())
+	}
+	return err
+}
+
+// claim labels the disk, the bucket and the seal with the cluster's identity, as far as that is known.
+func (s *Session) claim(ctx context.Context) error {
+	return s.Places.Claim(ctx, s.View.endpoint.Cluster(), s.disk)
+}
+
+// watchBucket stops a node whose bucket another disk has taken.
+func (s *Session) watchBucket(ctx context.Context) {
+	if err := s.Places.AwaitLoss(ctx); err != nil {
+		s.Log.Error("stopping", "error", err)
+		s.View.end()
+	}
+}
+
+func (s *Session) serveHello(context.Context, *control.Empty) (*control.Occupant, error) {
+	return &control.Occupant{Disk: s.disk, Active: s.View.Active()}, nil
+}
+
+func (s *Session) serveInquire(ctx context.Context, n *quorum.Node) (*control.Occupant, error) {
+	ctx, cancel := s.rt.WithTimeout(ctx, control.HelloTimeout)
+	defer cancel()
+	return control.Hello.Call(ctx, s.View.endpoint, rpc.Address(*n), &control.Empty{})
+}

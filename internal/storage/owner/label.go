@@ -1,0 +1,132 @@
+// Package owner labels a node's data directory, bucket and seal with the cluster and the node that
+// they belong to. A mistaken setting then stops a start, where it would have mixed or deleted
+// another's rows. docs/formats/owner.md has the bytes.
+package owner
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+// The names of the labels. They differ because one directory may be both --dir and --bucket.
+const (
+	DiskFile   = "disk.owner"
+	BucketFile = "bucket.owner"
+	SealFile   = "seal.owner"
+)
+
+// Magic opens a label.
+const Magic = "STOW"
+
+const (
+	version       = 1
+	headerBytes   = len(Magic) + 1
+	checksumBytes = 8
+	// maxLabelBytes has room for the longest path.
+	maxLabelBytes = 8 << 10
+)
+
+var errDamaged = errors.New("the label is damaged")
+
+// A path may be any bytes.
+var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+
+// Label says whose a place is. The zero Label is that of a place which has none.
+type Label struct {
+	// Cluster is 0 until the cluster has formed.
+	Cluster quorum.ClusterID `cbor:"1,keyasint"`
+	Node    quorum.NodeID    `cbor:"2,keyasint"`
+	// Disk is the id of the data disk. Of two disks with one node's id, it is the one that may change the bucket.
+	Disk uint64 `cbor:"3,keyasint"`
+	// Bucket, in a disk's label, is where that disk keeps its parts.
+	Bucket string `cbor:"4,keyasint,omitempty"`
+}
+
+func (l Label) exists() bool { return l.Node != "" }
+
+func (l Label) String() string {
+	if l.Cluster == 0 {
+		return fmt.Sprintf("node %s of a cluster that had not formed", l.Node)
+	}
+	return fmt.Sprintf("node %s of the cluster with the identity %v", l.Node, l.Cluster)
+}
+
+func (l Label) encode() []byte {
+	body, err := cbor.Marshal(l)
+	if err != nil {
+		panic(err) // a Label has no field that can fail to encode
+	}
+	b := append(append([]byte(Magic), version), body...)
+	return binary.LittleEndian.AppendUint64(b, xxh3.Hash(b))
+}
+
+func decode(r io.ReaderAt) (l Label, err error) {
+	b := make([]byte, maxLabelBytes)
+	n, err := r.ReadAt(b, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return Label{}, err
+	}
+	end := n - checksumBytes
+	switch {
+	case end < headerBytes || string(b[:len(Magic)]) != Magic || binary.LittleEndian.Uint64(b[end:]) != xxh3.Hash(b[:end]):
+		return Label{}, errDamaged
+	case b[len(Magic)] != version:
+		return Label{}, fmt.Errorf("the label has version %d, and this build reads version %d", b[len(Magic)], version)
+	}
+	return l, decoding.Unmarshal(b[headerBytes:end], &l)
+}
+
+// read returns the label of a place. A damaged one counts as none, so that a flipped bit does not keep a node down.
+func read(ctx context.Context, place bucket.Bucket, name string) (l Label, err error) {
+	object, err := place.Open(ctx, name)
+	if err == nil {
+		defer object.Close()
+		l, err = decode(object)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) {
+		return Label{}, fmt.Errorf("read %s: %w", name, err)
+	}
+	return l, nil
+}
+
+// write replaces the label of a place, atomically and durably.
+func write(ctx context.Context, place bucket.Bucket, name string, l Label) error {
+	upload, err := place.Create(ctx, name)
+	if err == nil {
+		defer upload.Abort()
+		_, err = upload.Write(l.encode())
+	}
+	if err == nil {
+		err = upload.Commit()
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", name, err)
+	}
+	return nil
+}
+
+// OfDisk returns the label of a data directory, which it only reads.
+func OfDisk(dir disk.Dir) (Label, error) {
+	return read(context.Background(), bucket.InDir(dir), DiskFile)
+}
+
+// Dump prints a label.
+func Dump(w io.Writer, file disk.File) error {
+	l, err := decode(file)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(w, "%s version %d\ncluster %v\nnode %s\ndisk %016x\nbucket %q\n", Magic, version, l.Cluster, l.Node, l.Disk, l.Bucket)
+	return err
+}

@@ -1,0 +1,193 @@
+package owner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// ErrStranger says that a place is another's. Nothing in it has been changed, and trying again will not help.
+var ErrStranger = errors.New("refusing to use what is not this node's")
+
+// Config is the places that a node has been told to use.
+type Config struct {
+	Node    quorum.NodeID
+	Runtime sched.Runtime
+	Log     *slog.Logger
+	// Seal may be nil.
+	Dir, Seal disk.Dir
+	Bucket    bucket.Bucket
+	// BucketPlace is where Bucket is, in words that do not change from start to start.
+	BucketPlace string
+}
+
+// Places is one start's hold on its data directory, its bucket and its seal.
+type Places struct {
+	cfg Config
+	// writing orders changes of the labels. It guards the next three, which are the labels as last seen.
+	writing            *sched.Semaphore
+	disk, bucket, seal Label
+	// claimed is what this start has labelled the bucket with, or nil before it has.
+	claimed atomic.Pointer[Label]
+	// lost is closed, after loss is set, once the bucket is seen to be another's.
+	lost chan struct{}
+	loss atomic.Pointer[error]
+}
+
+// Inspect reads the labels, and refuses places that are another node's or that are of two clusters. It changes nothing.
+func Inspect(ctx context.Context, cfg Config) (*Places, error) {
+	p := &Places{cfg: cfg, writing: sched.NewSemaphore(cfg.Runtime, 1), lost: make(chan struct{})}
+	var err error
+	if p.disk, err = OfDisk(cfg.Dir); err != nil {
+		return nil, err
+	}
+	if p.bucket, err = read(ctx, cfg.Bucket, BucketFile); err != nil {
+		return nil, err
+	}
+	if cfg.Seal != nil {
+		if p.seal, err = read(ctx, bucket.InDir(cfg.Seal), SealFile); err != nil {
+			return nil, err
+		}
+	}
+	return p, p.check()
+}
+
+// found is a label, and what an operator calls its place.
+type found struct {
+	Label
+	place string
+}
+
+func (p *Places) labels() []found {
+	all := []found{{p.disk, "the data directory"}, {p.bucket, "the bucket " + p.cfg.BucketPlace}, {p.seal, "the seal"}}
+	return slices.DeleteFunc(all, func(f found) bool { return !f.exists() })
+}
+
+func (p *Places) check() error {
+	labels := p.labels()
+	for i, f := range labels {
+		if f.Node != p.cfg.Node {
+			return fmt.Errorf("%w: %s belongs to %v, and this is node %s", ErrStranger, f.place, f.Label, p.cfg.Node)
+		}
+		for _, other := range labels[:i] {
+			if f.Cluster.Differs(other.Cluster) {
+				return fmt.Errorf("%w: %s belongs to %v, but %s to %v", ErrStranger, f.place, f.Label, other.place, other.Label)
+			}
+		}
+	}
+	return nil
+}
+
+// Recall adds what the index remembers of the disk's owner, which counts if the disk has no label.
+func (p *Places) Recall(cluster quorum.ClusterID, node quorum.NodeID) error {
+	if !p.disk.exists() {
+		p.disk = Label{Cluster: cluster, Node: node}
+	}
+	return p.check()
+}
+
+// Clusters returns the cluster whose rows are in the directory or the bucket, and the one whose seal was found.
+func (p *Places) Clusters() (ofRows, ofSeal quorum.ClusterID) {
+	return cmp.Or(p.disk.Cluster, p.bucket.Cluster), p.seal.Cluster
+}
+
+// Describe says, for a refusal, what ties the node to a cluster.
+func (p *Places) Describe() string {
+	for _, f := range p.labels() {
+		if f.Cluster != 0 {
+			return fmt.Sprintf("%s belongs to %v", f.place, f.Label)
+		}
+	}
+	return "nothing here is labelled with a cluster"
+}
+
+// CheckBucket refuses a bucket that is not the one in which the disk keeps its parts, or each of them
+// would be taken for lost. listed is the intact parts that the index lists. It reports whether a
+// bucket that has no label has parts.
+func (p *Places) CheckBucket(ctx context.Context, listed []disk.Entry) (unlabelledParts bool, err error) {
+	if p.disk.Bucket == p.cfg.BucketPlace || (p.disk.Bucket == "" && p.bucket.exists()) {
+		return false, nil
+	}
+	objects, err := p.Bucket().List(ctx)
+	if err != nil {
+		return false, err
+	}
+	present := make(map[disk.Entry]bool, len(objects))
+	for _, o := range objects {
+		present[o] = true
+	}
+	missing := len(slices.DeleteFunc(slices.Clone(listed), func(e disk.Entry) bool { return present[e] }))
+	switch was, is := p.disk.Bucket, p.cfg.BucketPlace; {
+	case was == "" && missing > 0 && missing == len(listed):
+		err = fmt.Errorf("the bucket %s has none of this disk's %d parts; correct --bucket, or start on an empty disk if they are gone", is, missing)
+	case was != "" && !p.bucket.exists():
+		err = fmt.Errorf("this disk keeps its parts in %s, but the bucket is %s; correct --bucket, or copy all of the first to the second", was, is)
+	case was != "" && missing > 0:
+		err = fmt.Errorf("this disk keeps its parts in %s, and the copy in %s lacks %d of the %d; correct --bucket, or finish the copy", was, is, missing, len(listed))
+	}
+	return !p.bucket.exists() && slices.ContainsFunc(objects, isPart), err
+}
+
+// Claim labels the places, once control has given this start the node's id, and again when the
+// cluster forms. From then on the bucket's former holder can no longer change it.
+func (p *Places) Claim(ctx context.Context, cluster quorum.ClusterID, diskID uint64) error {
+	if err := p.writing.Acquire(ctx); err != nil {
+		return err
+	}
+	defer p.writing.Release()
+	own := Label{Cluster: cluster, Node: p.cfg.Node, Disk: diskID}
+	if claimed := p.claimed.Load(); claimed != nil && *claimed == own {
+		return nil
+	}
+	if err := p.claimBucket(ctx, own); err != nil {
+		return err
+	}
+	ofDisk := own
+	ofDisk.Bucket = p.cfg.BucketPlace
+	if p.disk != ofDisk {
+		if err := write(ctx, bucket.InDir(p.cfg.Dir), DiskFile, ofDisk); err != nil {
+			return err
+		}
+		p.disk = ofDisk
+	}
+	if p.cfg.Seal != nil && p.seal != own {
+		if err := write(ctx, bucket.InDir(p.cfg.Seal), SealFile, own); err != nil {
+			p.cfg.Log.Warn("could not label the seal", "err", err) // a node can do without a seal
+		}
+	}
+	p.claimed.Store(&own)
+	return nil
+}
+
+func (p *Places) claimBucket(ctx context.Context, own Label) error {
+	current, err := read(ctx, p.cfg.Bucket, BucketFile)
+	if err != nil {
+		return err
+	}
+	// Another start has claimed it since this one looked, perhaps while this one was frozen.
+	if current.exists() && current != p.bucket && !own.sameHolder(current) {
+		return p.lose(current)
+	}
+	if p.claimed.Load() == nil {
+		if err := p.cfg.Bucket.DropUploads(); err != nil {
+			return err
+		}
+	}
+	if current == own {
+		return nil
+	}
+	return write(ctx, p.cfg.Bucket, BucketFile, own)
+}
+
+func (l Label) sameHolder(other Label) bool {
+	return l.Node == other.Node && l.Disk == other.Disk && !l.Cluster.Differs(other.Cluster)
+}

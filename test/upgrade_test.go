@@ -130,8 +130,9 @@ func unpackReleased(t *testing.T, archive, end string) *upgraded {
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, u.plan.Stop()) })
-	for i, p := range u.plan.Nodes {
-		u.plan.Nodes[i].Command = append(p.Command, "--seal="+filepath.Join(seals, p.ID))
+	for i := range u.plan.Nodes {
+		p := &u.plan.Nodes[i]
+		p.Command = append(p.Command, "--seal="+filepath.Join(seals, p.ID))
 	}
 	return u
 }

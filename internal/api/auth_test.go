@@ -43,8 +43,9 @@ func newGuarded(t *testing.T) *guarded {
 	return g
 }
 
-func (g *guarded) addToken(t *testing.T, access creds.Access, name string) (string, creds.Grant) {
-	token, grant, err := g.authority.AddToken(access, name)
+// addToken creates a token for the tenant "a".
+func (g *guarded) addToken(t *testing.T, access creds.Access) (string, creds.Grant) {
+	token, grant, err := g.authority.AddToken(access, "a")
 	require.NoError(t, err)
 	time.Sleep(time.Minute) // on the test's clock: the node notices the new file
 	return token, grant
@@ -58,7 +59,7 @@ func TestATokenReachesOnlyItsOwnTenantAndAccess(t *testing.T) {
 		require.NoError(t, err)
 		tokens := map[string]creds.Grant{"": {}, "guess": {}, strings.TrimSpace(string(admin)): {Access: creds.Admin}}
 		for _, access := range []creds.Access{creds.Read, creds.Write} {
-			token, grant := g.addToken(t, access, "a")
+			token, grant := g.addToken(t, access)
 			tokens[token] = grant
 		}
 
@@ -130,13 +131,13 @@ func TestTokensComeAndGoWithoutARestart(t *testing.T) {
 		require.Equal(t, http.StatusUnauthorized, get("/metrics", ""))
 		require.Equal(t, http.StatusUnauthorized, get("/api/v1/status/limits", ""))
 
-		old, grant := g.addToken(t, creds.Read, "a")
+		old, grant := g.addToken(t, creds.Read)
 		require.Equal(t, http.StatusOK, get("/api/v1/query", old))
 		require.Equal(t, http.StatusOK, get("/metrics", old))
 		require.Equal(t, http.StatusForbidden, get("/debug/pprof/heap", old))
 
 		require.NoError(t, g.authority.Revoke(grant.ID))
-		renewed, _ := g.addToken(t, creds.Read, "a")
+		renewed, _ := g.addToken(t, creds.Read)
 		require.Equal(t, http.StatusUnauthorized, get("/api/v1/query", old))
 		require.Equal(t, http.StatusOK, get("/api/v1/query", renewed))
 	})

@@ -20,7 +20,7 @@ import (
 func TestARevokedTokenEndsAnImportThatIsOpen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGuarded(t)
-		token, grant := g.addToken(t, creds.Write, "a")
+		token, grant := g.addToken(t, creds.Write)
 		body, sender := io.Pipe()
 		reply := make(chan *httptest.ResponseRecorder)
 		go func() { reply <- g.do(http.MethodPost, "/api/v1/import", body, "Authorization", "Bearer "+token) }()

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -53,7 +52,7 @@ func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *U
 	u := &Update{Epoch: s.Epoch, Cluster: s.Cluster, Records: records, Nodes: s.nodesSince(since)}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	u.Now, u.Braked, u.BulkBytesPerSecond, u.Heavy = t.now(), t.braked, t.bulkShare, t.heavy
+	u.Time, u.Braked, u.BulkBytesPerSecond, u.Heavy = t.timeNews(s), t.braked, t.bulkShare, t.heavy
 	return u
 }
 
@@ -96,8 +95,11 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 			return err
 		}
 		now, p := t.Runtime.Uptime(), t.presence(id)
-		p.readClock(now, reg.Clock)
-		d.latest = t.latest()
+		p.clocks = reading{wall: reg.Clock, at: now}
+		if t.clock.Now(now) == 0 {
+			t.vote(&d.state) // so that a node can take writes as soon as it has started
+			d.latest = t.latest(&d.state)
+		}
 		d.witness(id, p.commits)
 		before := d.nodes[id]
 		if err := d.register(reg, p.live(now)); err != nil {
@@ -122,18 +124,6 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 	}, nil
 }
 
-// retain advances the horizon with the cluster's time. The caller holds t.mu.
-func (t *term) retain(d *draft) { d.expire(t.horizon(&d.state)) }
-
-// horizon returns the first day that retention keeps now. The caller holds t.mu.
-func (t *term) horizon(s *state) extent.Day {
-	now := t.now()
-	if now == 0 || len(s.table) == 0 {
-		return s.Horizon
-	}
-	return extent.DayOf(now - s.Retention.Milliseconds())
-}
-
 func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 	id := hb.Identity
 	for _, report := range hb.Shards {
@@ -153,7 +143,7 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 		next := p.news.Next()
 		s = t.state.Load()
 		t.mu.Lock()
-		ended := t.ended
+		ended, retold := t.ended, t.timeNews(s).Gist() != hb.Time.Told
 		t.mu.Unlock()
 		if ended || ctx.Err() != nil {
 			return nil, ErrNoLeader
@@ -162,7 +152,7 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 			return nil, err
 		}
 		records, left := s.newsFor(hb), deadline-t.Runtime.Uptime()
-		if len(records) > 0 || left <= 0 {
+		if len(records) > 0 || retold || left <= 0 {
 			return t.updateFor(hb.Identity, s, records), nil
 		}
 		t.Runtime.Wait(ctx, next, left)
@@ -184,7 +174,7 @@ func (t *term) arrive(s *state, hb *Heartbeat) *presence {
 		t.replan.Notify()
 	}
 	p.hear(t.Runtime.Uptime())
-	p.readClock(t.Runtime.Uptime(), hb.Clock)
+	p.clocks = reading{wall: hb.Clock, carried: hb.Time.Carried, at: t.Runtime.Uptime()}
 	p.beat, p.waiting = hb, true
 	return p
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -187,27 +186,5 @@ func strikeOff(r *quorum.Record, id quorum.NodeID) {
 	dropFormer(r, id)
 	if me := r.Member(id); me != nil {
 		me.Forgotten = true
-	}
-}
-
-// expire advances the horizon, and drops the doubts and losses that lie wholly before it.
-func (d *draft) expire(horizon extent.Day) {
-	if horizon <= d.Horizon {
-		return
-	}
-	d.Horizon = horizon
-	oldDoubt := func(doubt quorum.Doubt) bool { return doubt.Until < horizon.Start() }
-	oldLoss := func(loss quorum.Loss) bool {
-		if loss.Extent.IsEmpty() {
-			return loss.MaxTime < horizon.Start()
-		}
-		return loss.Day < horizon
-	}
-	for _, r := range d.table { // an edit swaps one record in place
-		if slices.ContainsFunc(r.Doubts, oldDoubt) || slices.ContainsFunc(r.Losses, oldLoss) {
-			d.edit(r, func(r *quorum.Record) {
-				r.Doubts, r.Losses = slices.DeleteFunc(r.Doubts, oldDoubt), slices.DeleteFunc(r.Losses, oldLoss)
-			})
-		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -39,9 +40,11 @@ type Config struct {
 	// Retention replaces the cluster's stored one if it is longer, or with ShortenRetention.
 	Retention        time.Duration
 	ShortenRetention bool
-	Policy           placement.Policy
-	Log              *slog.Logger
-	Metrics          prometheus.Registerer
+	// PurgeAfter is how long expired rows stay hidden before they are deleted.
+	PurgeAfter time.Duration
+	Policy     placement.Policy
+	Log        *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 // Controller is one control process.
@@ -56,6 +59,7 @@ type Controller struct {
 // New returns a Controller that serves control's calls on cfg.Endpoint.
 func New(cfg Config) *Controller {
 	cfg.Retention = cmp.Or(cfg.Retention, DefaultRetention)
+	cfg.PurgeAfter = cmp.Or(cfg.PurgeAfter, calendar.DefaultPurgeAfter)
 	cfg.Policy = cfg.Policy.WithDefaults()
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	c := &Controller{cfg: cfg, metrics: newMetrics(cfg.Metrics), wake: sched.NewSignal()}

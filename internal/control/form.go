@@ -44,7 +44,7 @@ func (t *term) form(ctx context.Context, req *FormRequest) (*Empty, error) {
 		// A node that has called in this term, and has not begun a rebuild, remembers no cluster.
 		var nodes []quorum.Node
 		for _, id := range d.ids {
-			if n := d.nodes[id].Node; !n.Forgotten && t.presence(id).hasClock {
+			if n := d.nodes[id].Node; !n.Forgotten && t.presence(id).clocks.wall != 0 {
 				nodes = append(nodes, n)
 			}
 		}
@@ -62,7 +62,8 @@ func (t *term) form(ctx context.Context, req *FormRequest) (*Empty, error) {
 		}
 		d.Cluster = drawCluster(t.Runtime.Uint64())
 		d.found(records)
-		t.retain(d)
+		t.vote(&d.state)
+		t.keepCalendar(d)
 		t.Log.Info("formed the cluster", "identity", d.Cluster, "nodes", len(nodes), "shards", len(d.table))
 		return nil
 	})

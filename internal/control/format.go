@@ -78,6 +78,9 @@ func decodeState(entries []Entry) (*state, error) {
 		switch v := v.(type) {
 		case *head:
 			s.head, s.guard = *v, e.Value
+			if s.Time == 0 { // an earlier release stored only the purge line
+				s.Horizon, s.Purgeable = s.PurgeLine, s.PurgeLine
+			}
 		case *nodeEntry:
 			s.nodes[v.Node.ID], s.ids = v, append(s.ids, v.Node.ID)
 		case *quorum.Record:

@@ -45,6 +45,10 @@ type node struct {
 	table         quorum.Table
 	mirror        *quorum.Seal
 	skew          time.Duration
+	// news is what control last said of the time, and heard is when. oldest is its first day with rows.
+	news          control.TimeNews
+	heard         time.Duration
+	oldest        *extent.Day
 	rowsPerSecond int64
 	// beating is the process that beats for it, if any.
 	beating *simsched.Process
@@ -171,6 +175,7 @@ func (n *node) startAs(reg control.Registration) *control.Registered {
 
 func (n *node) apply(u *control.Update) {
 	n.seen, n.cluster, n.table = u.Epoch, u.Cluster, n.table.Adopt(u.Records...)
+	n.news, n.heard = u.Time, n.w.p.Uptime()
 	if u.Seal != nil {
 		n.mirror.Generation, n.mirror.Start = u.Seal.Generation, u.Seal.Start
 	}
@@ -182,6 +187,10 @@ func (n *node) mine() []*quorum.Record {
 
 func (n *node) heartbeat(wait time.Duration) control.Heartbeat {
 	hb := control.Heartbeat{Identity: n.identity(), Wait: wait, Clock: n.clock(), Commits: n.commits}
+	hb.Time = control.TimeReport{Told: n.news.Gist(), Purged: n.news.Calendar.PurgeLine, Oldest: n.oldest}
+	if n.news.Now != 0 {
+		hb.Time.Carried = n.news.Now + (n.w.p.Uptime() - n.heard).Milliseconds()
+	}
 	for _, r := range n.mine() {
 		report := control.ShardReport{Shard: r.Ref(), Proven: r.Member(n.id) != nil}
 		if r.Keys.First == extent.All.First {
@@ -215,7 +224,7 @@ func (n *node) farewell() {
 func (n *node) wipe() { n.disk, n.commits, n.seen, n.cluster, n.table = 0, 0, 0, 0, nil }
 
 func (n *node) testimony() control.Testimony {
-	t := control.Testimony{Identity: n.identity(), Horizon: n.w.endpoint.Horizon(), Records: n.mine()}
+	t := control.Testimony{Identity: n.identity(), Calendar: n.news.Calendar, Records: n.mine()}
 	for _, o := range n.w.nodes {
 		t.Nodes = append(t.Nodes, o.self())
 	}

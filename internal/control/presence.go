@@ -14,10 +14,6 @@ const (
 	beatGrace = time.Second
 	// hangUpGrace is the same after it hung up, which it does to report news, and when it dies.
 	hangUpGrace = 200 * time.Millisecond
-	// clockLifetime is how long a node's clock has a vote after the node was heard.
-	clockLifetime = 10 * time.Minute
-	// clockAgreement is how close two clocks must be to settle the time without a third.
-	clockAgreement = time.Minute
 )
 
 // presence is what the active controller has heard from one node. None of it is
@@ -28,10 +24,8 @@ type presence struct {
 	// The node is live while it has a beat waiting, and until liveUntil.
 	waiting   bool
 	liveUntil time.Duration
-	// offset is its clock less the controller's monotonic one, in milliseconds, as of clockAt.
-	offset   int64
-	clockAt  time.Duration
-	hasClock bool
+	// clocks is what its clocks last showed.
+	clocks reading
 	// beat is the latest of its current start, with Shards in key order, or nil.
 	beat *Heartbeat
 	// commits is the highest count that it has reported.
@@ -43,10 +37,6 @@ type presence struct {
 func (p *presence) live(now time.Duration) bool { return p.waiting || now < p.liveUntil }
 
 func (p *presence) hear(now time.Duration) { p.heard, p.liveUntil = now, now+beatGrace }
-
-func (p *presence) readClock(now time.Duration, clock int64) {
-	p.offset, p.clockAt, p.hasClock = clock-now.Milliseconds(), now, true
-}
 
 // report returns what the node last said of the shard with exactly these keys, or nil.
 func (p *presence) report(keys extent.Range) *ShardReport {
@@ -76,15 +66,4 @@ func (p *presence) overview(s *state, id quorum.NodeID, now time.Duration) NodeO
 		}
 	}
 	return o
-}
-
-// agree returns a reading that no single wrong clock can have caused, if there is one.
-// It takes the lower median, because an early time expires nothing.
-func agree(readings []int64) (int64, bool) {
-	slices.Sort(readings)
-	n := len(readings)
-	if n < 2 || (n == 2 && readings[1]-readings[0] > clockAgreement.Milliseconds()) {
-		return 0, false
-	}
-	return readings[(n-1)/2], true
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -22,7 +23,7 @@ var (
 	ErrSuperseded = errors.New("a later start of this node has registered")
 )
 
-// The calls that nodes make. Replies carry the retention horizon in their envelope.
+// The calls that nodes make.
 var (
 	// Register begins a start (rule 2), as one linearizable transaction.
 	Register = rpc.NewMethod[Registration, Registered]("control.register", ErrOvertaken, ErrBehind, ErrRefused)
@@ -117,6 +118,7 @@ type Heartbeat struct {
 	Serial                uint64
 	Wait                  time.Duration
 	Clock                 int64 // Unix milliseconds
+	Time                  TimeReport
 	Commits               uint64
 	FreeBytes, TotalBytes int64
 	// Shards has an entry for each record that involves the node.
@@ -150,8 +152,7 @@ type Update struct {
 	Nodes   []quorum.Node
 	// Seal, if set, replaces the node's generation and start count after a rebuild.
 	Seal *quorum.Seal
-	// Now is the cluster's time in Unix milliseconds, which no single clock can move, or 0 if that is not settled yet.
-	Now int64
+	Time TimeNews
 	// BulkBytesPerSecond is this node's share of the rate for filling a seat that
 	// it was moved to. Zero is unlimited.
 	BulkBytesPerSecond int64
@@ -202,8 +203,8 @@ type Farewell struct {
 type Testimony struct {
 	// Identity's Start is 0 if the node is waiting to register.
 	Identity
-	Disk    uint64
-	Horizon extent.Day
+	Disk     uint64
+	Calendar calendar.Calendar
 	// Records are those that involve the node.
 	Records []*quorum.Record
 	Nodes   []quorum.Node

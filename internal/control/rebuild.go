@@ -66,8 +66,8 @@ func outdates(n, old quorum.Node) bool {
 // sound reports whether no record can be newer than the verdict's, or there is no more to learn.
 func (h hearing) sound(v verdict, patient bool) bool {
 	if len(v.table) == 0 {
-		// The cluster never formed, unless a witness has a horizon, which only forming sets.
-		return !patient && len(h) > 0 && !slices.ContainsFunc(h.witnesses(), func(t *Testimony) bool { return t.Horizon > 0 })
+		// The cluster never formed, unless a witness has a calendar, which only forming begins.
+		return !patient && len(h) > 0 && !slices.ContainsFunc(h.witnesses(), func(t *Testimony) bool { return t.Calendar.Begun() })
 	}
 	if !v.table.Complete() || slices.ContainsFunc(v.table, (*quorum.Record).IsHint) {
 		return false
@@ -138,7 +138,7 @@ func (d *draft) newGeneration(random uint64) {
 // rebuild replaces the state with the verdict. The new generation voids every seal.
 func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 	for _, t := range h {
-		d.Epoch, d.Horizon = max(d.Epoch, t.Seen), max(d.Horizon, t.Horizon)
+		d.Epoch = max(d.Epoch, t.Seen)
 	}
 	records := make([]*quorum.Record, len(v.table))
 	for i, r := range v.table {

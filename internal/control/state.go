@@ -3,8 +3,8 @@ package control
 import (
 	"maps"
 	"slices"
-	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -21,10 +21,10 @@ type head struct {
 	Epoch      quorum.Epoch `cbor:"3,keyasint"`
 	Generation uint64       `cbor:"4,keyasint"`
 	// Founded is the epoch at which the cluster formed or was last rebuilt.
-	Founded    quorum.Epoch  `cbor:"5,keyasint"`
-	Rebuilding bool          `cbor:"6,keyasint,omitempty"`
-	Horizon    extent.Day    `cbor:"7,keyasint"`
-	Retention  time.Duration `cbor:"8,keyasint"`
+	Founded    quorum.Epoch `cbor:"5,keyasint"`
+	Rebuilding bool         `cbor:"6,keyasint,omitempty"`
+	// Calendar has keys 7, 8 and 20 to 24.
+	calendar.Calendar
 	// BulkBytesPerSecond is the operator's throttle, or 0 for the default.
 	BulkBytesPerSecond int64 `cbor:"9,keyasint,omitempty"`
 	// Cluster is 0 until the cluster has formed.
@@ -120,7 +120,7 @@ func (s *state) nodesSince(epoch quorum.Epoch) []quorum.Node {
 // draft is the next state while it is being decided. A method that fails changes nothing.
 type draft struct {
 	state
-	// latest is a time, in Unix milliseconds, that is not before the true one.
+	// latest is a time, in Unix milliseconds, that is not before the true one. It may be undated.
 	latest int64
 	// writes maps each key that has changed to its new value, or to nil.
 	writes map[string]any

@@ -22,8 +22,6 @@ const (
 	witnessEvery = 10 * time.Second
 	// rebuildPatience is how long a rebuild waits to hear every node before it settles for enough.
 	rebuildPatience = 10 * time.Second
-	// horizonSlack is how far the horizon may trail the retention: its day, and one of outage.
-	horizonSlack = 48 * time.Hour
 	// defaultBulkRate, in bytes a second for each node, is the fleet's rate of bulk copying unless an operator sets one.
 	defaultBulkRate = 32 << 20
 )
@@ -99,7 +97,7 @@ func (w *steward) round(ctx context.Context, s *state) {
 			for _, id := range d.ids {
 				d.witness(id, w.presence(id).commits)
 			}
-			w.retain(d)
+			w.keepCalendar(d)
 		}
 		return nil
 	})
@@ -154,6 +152,7 @@ func (w *steward) observe(s *state) (fleet placement.Fleet, due bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.Runtime.Uptime()
+	w.countConfirmedTime(s, now-w.lastRound)
 	w.excuseOutage(s, now)
 	var quiet, cramped int
 	for _, id := range s.ids {
@@ -184,14 +183,13 @@ func (w *steward) observe(s *state) (fleet placement.Fleet, due bool) {
 	}
 	fleet.Rested, fleet.Even, fleet.Stalled = now-w.lastSurge, now-w.lastUneven, now-w.lastArrival
 	w.heavy, w.unsteady = fleet.Heavy(w.Policy), !fleet.Steady(w.Policy)
-	w.timeAgreed = false // the clocks vote again
 
 	_, standIns := s.unsettled()
 	w.metrics.quiet.Set(float64(quiet))
 	w.metrics.cramped.Set(float64(cramped))
 	w.metrics.shards.Set(float64(len(s.table)))
 	w.metrics.standIns.Set(float64(standIns))
-	if due = w.horizon(s) > s.Horizon || now-w.lastWitness >= witnessEvery; due {
+	if due = w.calendarDue(s) || now-w.lastWitness >= witnessEvery; due {
 		if cramped > w.cramped {
 			w.Log.Warn("nodes with under a tenth of their disk free take no seats in a drain or for balance", "nodes", cramped, "of", len(s.ids))
 		}
@@ -259,11 +257,7 @@ func (w *steward) tryRebuild(ctx context.Context) {
 		if v := h.weigh(&d.state); d.Rebuilding && h.sound(v, w.Runtime.Uptime()-w.hearingSince < rebuildPatience) {
 			d.rebuild(h, v, w.Runtime.Uint64())
 			w.hearing = nil
-			// The stored retention was lost too, but the nodes' horizon shows roughly what it was.
-			if kept := w.latest() - d.Horizon.Start(); d.Horizon > 0 && !w.ShortenRetention && kept > (d.Retention+horizonSlack).Milliseconds() {
-				d.Retention = time.Duration(kept) * time.Millisecond
-				w.Log.Warn("the nodes keep more than --retention; to delete the older rows, pass --shorten-retention", "retention", d.Retention)
-			}
+			w.recoverCalendar(d, h.witnesses())
 			w.Log.Warn("rebuilt control from the nodes; every seal is void", "witnesses", len(h), "nodes", len(d.ids), "shards", len(d.table))
 		}
 		return nil

@@ -8,59 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
-
-func (w *world) horizon() extent.Day {
-	w.survey()
-	return w.endpoint.Horizon()
-}
-
-func TestOneWrongClockMovesNothing(t *testing.T) {
-	for _, skew := range []time.Duration{year, -year} {
-		for _, controls := range []bool{true, false} {
-			inWorld(t, 3, func(w *world) {
-				before := w.horizon()
-				require.Equal(t, extent.DayOf(w.p.Now().Add(-control.DefaultRetention).UnixMilli()), before)
-				w.startControl("c0", w.kv) // it has heard no clock yet
-				if controls {
-					w.controls["c0"].SetSkew(skew)
-				} else {
-					w.nodes[0].skew = skew
-				}
-				for _, n := range w.nodes {
-					w.run(n)
-					w.sleep(15 * time.Second)
-					require.Equal(t, before, w.horizon())
-					if now := call(w, control.Lookup, control.LookupRequest{}).Now; now != 0 || n != w.nodes[0] {
-						require.WithinDuration(t, w.p.Now(), time.UnixMilli(now), time.Second)
-					}
-				}
-			})
-		}
-	}
-}
-
-func TestRetention(t *testing.T) {
-	inWorld(t, 3, func(w *world) {
-		before := w.horizon()
-		loss := quorum.Loss{Day: before + 1, Extent: extent.OfWrite(extent.All, extent.WriteID{Stream: 1, Seq: 1})}
-		call(w, control.Accept, control.AcceptRequest{Losses: []control.Acceptance{{Shard: w.first().Ref(), Loss: loss}}})
-		w.run(w.nodes...)
-		restart := func(retention time.Duration, confirm bool) extent.Day {
-			w.cfg.Retention, w.cfg.ShortenRetention = retention, confirm
-			w.startControl("c0", w.kv)
-			w.sleep(10 * time.Second)
-			return w.horizon()
-		}
-		require.Equal(t, before, restart(30*24*time.Hour, false))
-		require.Len(t, w.first().Losses, 1)
-		require.Equal(t, before+60, restart(30*24*time.Hour, true))
-		require.Empty(t, w.first().Losses)
-		require.Equal(t, before+60, restart(year, false), "the horizon never goes back")
-	})
-}
 
 func (w *world) seats(i int) (seats, former int) {
 	n := w.survey().Nodes[i]
@@ -238,17 +187,5 @@ func TestRebuildMarksADiskThatWasWipedMeanwhile(t *testing.T) {
 		w.run(w.nodes...)
 		w.sleep(5 * time.Second)
 		require.True(t, w.first().Member("n0").Forgetful)
-	})
-}
-
-func TestRebuildDoesNotShortenRetention(t *testing.T) {
-	inWorld(t, 3, func(w *world) {
-		before := w.horizon()
-		w.cfg.Retention = 24 * time.Hour
-		w.loseControl()
-		w.run(w.nodes...)
-		w.sleep(30 * time.Second)
-		require.False(t, w.survey().Rebuilding)
-		require.Equal(t, before, w.horizon())
 	})
 }

@@ -3,11 +3,13 @@ package control
 import (
 	"context"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -31,9 +33,9 @@ type term struct {
 	ended bool
 	queue []*transaction
 	nodes map[quorum.NodeID]*presence
-	// offset turns the monotonic clock into the cluster's time, in milliseconds, if timeAgreed.
-	offset     int64
-	timeAgreed bool
+	// clock is the cluster's time, and confirmedFor how long most machines have borne it out since the calendar last advanced.
+	clock        *calendar.Clock
+	confirmedFor time.Duration
 	// braked, bulkShare and heavy are what every Update says.
 	braked    bool
 	bulkShare int64
@@ -68,23 +70,19 @@ func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
 		return nil, err
 	}
 	t := &term{Config: cfg, metrics: m, queued: sched.NewSignal(), replan: sched.NewSignal(), nodes: map[quorum.NodeID]*presence{}}
+	t.clock = calendar.NewClock(cfg.Runtime.Uptime())
 	t.state.Store(s)
 	for _, id := range s.ids {
 		t.presence(id) // its timer starts now
 	}
-	d := s.draft(0)
+	d := s.draft(undated)
 	d.Writer, d.Serial = cfg.Runtime.Uint64(), d.Serial+1
 	d.adoptRecords()
 	if s.guard == nil {
 		d.newGeneration(cfg.Runtime.Uint64())
-		d.Horizon = extent.MinDay
+		d.Calendar = calendar.At(extent.MinDay)
 	}
-	if cfg.Retention >= d.Retention || cfg.ShortenRetention {
-		d.Retention = cfg.Retention
-	} else {
-		cfg.Log.Warn("keeping the longer retention; to delete the older rows, also pass --shorten-retention",
-			"stored", d.Retention, "requested", cfg.Retention)
-	}
+	t.setRetention(d)
 	return t, t.commit(ctx, d)
 }
 
@@ -114,9 +112,7 @@ func (t *term) end() {
 		tx.err = ErrNoLeader
 		close(tx.done)
 	}
-	for _, id := range slices.Sorted(maps.Keys(t.nodes)) {
-		t.nodes[id].news.Notify()
-	}
+	t.wakeBeats()
 }
 
 // transact runs decide on the latest state, with t.mu held, and returns once its changes are durable.
@@ -142,14 +138,14 @@ func (t *term) transact(ctx context.Context, decide func(*draft) error) (*state,
 func (t *term) commitQueue(ctx context.Context) error {
 	before := t.state.Load()
 	t.mu.Lock()
-	batch, d := t.queue, before.draft(t.latest())
+	batch, d := t.queue, before.draft(t.latest(before))
 	t.queue = nil
 	for _, tx := range batch {
 		tx.err = tx.decide(d)
 	}
 	t.mu.Unlock()
 	var err error
-	if len(d.writes) > 0 || d.head != before.head {
+	if len(d.writes) > 0 || !reflect.DeepEqual(d.head, before.head) {
 		d.Serial += 2
 		err = t.commit(ctx, d)
 	}
@@ -172,10 +168,12 @@ func (t *term) commit(ctx context.Context, d *draft) error {
 	}
 	t.metrics.commitSeconds.Observe((t.Runtime.Uptime() - began).Seconds())
 	t.Endpoint.SetCluster(next.Cluster)
-	t.state.Store(next)
-	t.Endpoint.AdvanceHorizon(next.Horizon)
+	before := t.state.Swap(next)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if next.Begun() {
+		t.announceCalendar(before.Calendar, next.Calendar)
+	}
 	for _, id := range slices.Sorted(maps.Keys(d.told)) {
 		t.presence(id).news.Notify()
 	}
@@ -190,35 +188,4 @@ func (t *term) presence(id quorum.NodeID) *presence {
 		t.nodes[id] = p
 	}
 	return p
-}
-
-// offsets returns the offset of every clock that has a vote. The caller holds t.mu.
-func (t *term) offsets() []int64 {
-	now := t.Runtime.Uptime()
-	offsets := []int64{t.Runtime.Now().UnixMilli() - now.Milliseconds()}
-	for _, p := range t.nodes {
-		if p.hasClock && now-p.clockAt < clockLifetime {
-			offsets = append(offsets, p.offset)
-		}
-	}
-	return offsets
-}
-
-// now returns the cluster's time in Unix milliseconds, or 0 while the clocks
-// heard so far do not settle it. The caller holds t.mu.
-func (t *term) now() int64 {
-	if !t.timeAgreed {
-		if t.offset, t.timeAgreed = agree(t.offsets()); !t.timeAgreed {
-			return 0
-		}
-	}
-	return t.offset + t.Runtime.Uptime().Milliseconds()
-}
-
-// latest returns the cluster's time, or else the latest that any clock tells. The caller holds t.mu.
-func (t *term) latest() int64 {
-	if now := t.now(); now != 0 {
-		return now
-	}
-	return slices.Max(t.offsets()) + t.Runtime.Uptime().Milliseconds()
 }

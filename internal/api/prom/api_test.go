@@ -17,7 +17,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -278,7 +277,7 @@ func TestRefusalAndPartialAnswers(t *testing.T) {
 	require.Equal(t, http.StatusOK, status)
 	require.NotContains(t, body, "isPartial")
 
-	f.Nodes[3].Endpoint.AdvanceHorizon(extent.Day(1))
+	f.Horizon = 1
 	_, body = f.ask("query?query=up&time=0")
 	require.JSONEq(t, `{"status":"success","data":{"resultType":"vector","result":[]}}`, body, "times outside retention are empty")
 }

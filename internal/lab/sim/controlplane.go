@@ -106,7 +106,8 @@ func (m *Controller) Start() {
 	endpoint := rpc.NewEndpoint(p, c.Net.Transport(p, m.Addr), clusterID, control.Name)
 	controller := control.New(control.Config{
 		Runtime: p, Endpoint: endpoint, KV: storeClient{m, m.plane.store}, Addr: m.Addr,
-		Retention: c.Retention, Policy: c.Policy, Log: c.logger(m.Addr),
+		Retention: c.Retention, ShortenRetention: c.ShortenRetention, PurgeAfter: c.PurgeAfter,
+		Policy: c.Policy, Log: c.logger(m.Addr),
 	})
 	c.Net.Listen(p, m.Addr, endpoint)
 	p.Go(func() { controller.Run(context.Background()) })

@@ -63,7 +63,9 @@ func TestRepairOutlivesRetention(t *testing.T) {
 		s.Await("the stale node has dropped the day", func() bool { return len(s.c.Parts()) == 0 })
 		s.Zero(s.Status(s.a).Wants)
 		s.Zero(held(s.a) + held(s.b) + held(s.c))
-	}, partsOnly, func(s *sim.Settings) { s.Retention, s.ToMidnight = 24*time.Hour, time.Minute })
+	}, partsOnly, func(s *sim.Settings) {
+		s.Retention, s.ToMidnight, s.PurgeAfter = 24*time.Hour, time.Minute, time.Second
+	})
 }
 
 func TestBadInputToAMerge(t *testing.T) {

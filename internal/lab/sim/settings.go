@@ -21,6 +21,9 @@ type Settings struct {
 	Tuning    node.Tuning
 	Policy    placement.Policy
 	Retention time.Duration
+	// ShortenRetention and PurgeAfter are those of control.Config.
+	ShortenRetention bool
+	PurgeAfter       time.Duration
 	// ToMidnight is how long after the run begins a UTC day ends.
 	ToMidnight time.Duration
 

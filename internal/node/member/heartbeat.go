@@ -43,7 +43,7 @@ func (s *Session) beatOnce(ctx context.Context) error {
 	stats, answered := s.Store.Stats(), s.View.testimonies()
 	update, err := ask(ctx, s, control.Beat, &control.Heartbeat{
 		Identity: s.identity(), Serial: s.beats.Add(1), Wait: beatWait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
-		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, Shards: s.Reports(s.heavy),
+		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, Shards: s.Reports(s.heavy), Time: s.timeReport(),
 	}, beatWait+callTimeout)
 	if err == nil {
 		answered()
@@ -55,6 +55,16 @@ func (s *Session) beatOnce(ctx context.Context) error {
 		return nil // and beat again at once, since a node that hangs up is soon taken for dead
 	}
 	return err
+}
+
+// timeReport tells control what the node has to say on the time, and on what could be purged.
+func (s *Session) timeReport() control.TimeReport {
+	report := s.View.Clock.report()
+	report.Purged = s.Store.PurgeLine()
+	if oldest, ok := s.Store.OldestDay(s.View.PurgeLine()); ok {
+		report.Oldest = &oldest
+	}
+	return report
 }
 
 // route reads the records of other nodes' shards, which heartbeats leave out.

@@ -7,6 +7,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -22,7 +24,11 @@ func (s *Session) recall(meta []byte) {
 		s.remembered = control.Testimony{}
 		return
 	}
-	s.View.endpoint.AdvanceHorizon(s.remembered.Horizon)
+	// An earlier release stored its purge line under this name, and no calendar.
+	var released struct{ Horizon extent.Day }
+	if cbor.Unmarshal(meta, &released) == nil && released.Horizon > 0 {
+		s.remembered.Calendar = calendar.At(released.Horizon)
+	}
 }
 
 // testimony returns what this node knows of control's state: until it has registered, what its disk does.
@@ -32,7 +38,7 @@ func (s *Session) testimony() *control.Testimony {
 		t.Node, t.Start, t.Cluster = s.Self.ID, 0, s.View.endpoint.Cluster()
 		return &t
 	}
-	t := &control.Testimony{Identity: s.identity(), Disk: s.disk, Horizon: s.View.Horizon(), Records: s.View.Mine()}
+	t := &control.Testimony{Identity: s.identity(), Disk: s.disk, Calendar: s.View.Clock.Calendar(), Records: s.View.Mine()}
 	for _, r := range t.Records {
 		t.Seen = max(t.Seen, r.Epoch)
 	}

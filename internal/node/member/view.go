@@ -20,6 +20,9 @@ import (
 // View is what one start of a node believes about shards, nodes and the time.
 // It is safe for concurrent use. The slices and records it returns must not be changed.
 type View struct {
+	// Clock is the cluster's time and calendar.
+	Clock *Clock
+
 	rt       sched.Runtime
 	endpoint *rpc.Endpoint
 	changed  sched.Broadcast
@@ -27,9 +30,7 @@ type View struct {
 	outdated sched.Signal
 	// unmet says that an address was needed and unknown.
 	unmet sched.Signal
-	// clockBase is the cluster's time in Unix nanoseconds when Uptime was zero.
-	clockBase atomic.Int64
-	// revision counts changes to mine, and stored those that are on the disk.
+	// revision counts changes to mine and to the calendar, and stored those that are on the disk.
 	revision, stored atomic.Uint64
 	storedChanged    sched.Broadcast
 
@@ -57,10 +58,9 @@ type Bulk struct {
 // NewView returns the view of a node that has not registered, and so may do nothing.
 func NewView(rt sched.Runtime, endpoint *rpc.Endpoint) *View {
 	v := &View{
-		rt: rt, endpoint: endpoint, outdated: sched.NewSignal(), unmet: sched.NewSignal(),
+		Clock: newClock(rt), rt: rt, endpoint: endpoint, outdated: sched.NewSignal(), unmet: sched.NewSignal(),
 		nodes: map[quorum.NodeID]quorum.Node{}, standing: quorum.NewStanding(endpoint.Self(), nil),
 	}
-	v.setClock(rt.Now())
 	introduce.Handle(endpoint, v.serveIntroduce)
 	return v
 }
@@ -68,16 +68,22 @@ func NewView(rt sched.Runtime, endpoint *rpc.Endpoint) *View {
 // Self returns this node's id.
 func (v *View) Self() quorum.NodeID { return v.endpoint.Self() }
 
-// Horizon returns the first day that is still retained.
-func (v *View) Horizon() extent.Day { return v.endpoint.Horizon() }
+// Horizon returns the first day that clients can read and write.
+func (v *View) Horizon() extent.Day { return v.Clock.Horizon() }
+
+// PurgeLine returns the first day that the node keeps and repairs.
+func (v *View) PurgeLine() extent.Day { return v.Clock.PurgeLine() }
 
 // Suspect reports whether n has lately failed to answer, and should be tried last.
 func (v *View) Suspect(n quorum.NodeID) bool { return v.endpoint.Suspect(n) }
 
-// Now returns the cluster's time, which does not depend on this machine's wall clock.
-func (v *View) Now() time.Time { return time.Unix(0, v.clockBase.Load()).Add(v.rt.Uptime()) }
-
-func (v *View) setClock(now time.Time) { v.clockBase.Store(now.Add(-v.rt.Uptime()).UnixNano()) }
+// Now returns the cluster's time, or this machine's while that is in doubt.
+func (v *View) Now() time.Time {
+	if now, err := v.Clock.Now(); err == nil {
+		return now
+	}
+	return v.rt.Now()
+}
 
 // Changed returns a channel that is closed when a record that involves this
 // node, or its standing in one, next changes.
@@ -217,8 +223,9 @@ func (v *View) apply(u *control.Update) {
 	if u.Cluster != 0 {
 		v.endpoint.SetCluster(u.Cluster)
 	}
-	if u.Now != 0 {
-		v.setClock(time.UnixMilli(u.Now))
+	if v.Clock.hear(u.Time) {
+		v.revision.Add(1)
+		v.changed.Notify()
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()

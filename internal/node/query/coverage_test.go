@@ -250,10 +250,8 @@ func TestAHoleExpiresWithItsDay(t *testing.T) {
 	play(t, func(s *story) {
 		s.hole(scrape("up", 5, noon-24*hour))
 		s.save(scrape("up", 5, noon))
-		for _, n := range s.Nodes[:quorum.Replicas] {
-			n.Endpoint.AdvanceHorizon(extent.DayOf(noon))
-		}
-		s.exact(s.d) // which learns the horizon only from their replies
+		s.Horizon = extent.DayOf(noon)
+		s.exact(s.d)
 	})
 }
 

@@ -30,6 +30,7 @@ type View interface {
 	Shards(keys extent.Range) []*quorum.Record
 	Adopt(...*quorum.Record)
 	Refresh()
+	Horizon() extent.Day
 	Vouch(rec *quorum.Record, read func()) error
 }
 

@@ -26,7 +26,7 @@ type run struct {
 }
 
 func (r *Reader) run(ctx context.Context, req Request, sel *scan.Selection, width int, deliver func(*scan.Page) error) (Gaps, error) {
-	sel.MinTime = max(sel.MinTime, r.cfg.Endpoint.Horizon().Start())
+	sel.MinTime = max(sel.MinTime, r.cfg.View.Horizon().Start())
 	keys := sel.Keys()
 	if sel.MinTime > sel.MaxTime || len(keys) == 0 {
 		return Gaps{}, nil

@@ -253,7 +253,7 @@ func (s *shardRead) needed(heard answers, c extent.ByDay) extent.ByDay {
 	if required, ok := heard.required(); ok {
 		c = c.Intersect(extent.UnionByDay(required, s.unvouched.Intersect(heard.held())))
 	}
-	return c.Subtract(heard.unrelated()).Since(s.cfg.Endpoint.Horizon())
+	return c.Subtract(heard.unrelated()).Since(s.cfg.View.Horizon())
 }
 
 // recount asks every holder, the third member and former holders included, until

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -28,7 +27,7 @@ func splitAddress(addr string) (node quorum.NodeID, hostPort string) {
 }
 
 // Endpoint is one process's end of all its calls. It checks whom each message
-// is for, and spreads the retention horizon.
+// is for.
 type Endpoint struct {
 	// Open, if set before any call arrives, says whether the process serves others yet, or still.
 	Open func() bool
@@ -37,7 +36,6 @@ type Endpoint struct {
 	identity  atomic.Uint64
 	self      quorum.NodeID
 	transport Transport
-	horizon   atomic.Int32
 	health    health
 
 	mu      sync.RWMutex
@@ -55,7 +53,6 @@ type served struct {
 func NewEndpoint(rt sched.Runtime, transport Transport, cluster string, self quorum.NodeID) *Endpoint {
 	e := &Endpoint{cluster: cluster, self: self, transport: transport, methods: map[string]served{}}
 	e.health = health{rt: rt, silent: map[quorum.NodeID]silence{}}
-	e.horizon.Store(int32(extent.MinDay))
 	return e
 }
 
@@ -75,16 +72,6 @@ func (e *Endpoint) speaksFor(ctx context.Context) quorum.ClusterID {
 		return own
 	}
 	return requestOf(ctx).cluster
-}
-
-// Horizon returns the first day that is still retained.
-func (e *Endpoint) Horizon() extent.Day { return extent.Day(e.horizon.Load()) }
-
-// AdvanceHorizon raises the horizon to day, if that is later.
-func (e *Endpoint) AdvanceHorizon(day extent.Day) {
-	for old := e.horizon.Load(); int32(day) > old && !e.horizon.CompareAndSwap(old, int32(day)); {
-		old = e.horizon.Load()
-	}
 }
 
 type callerKey struct{}

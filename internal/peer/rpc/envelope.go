@@ -8,7 +8,6 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
@@ -42,7 +41,7 @@ func (e *Endpoint) seal(env envelope, msg any) (Message, error) {
 	start := fields.AppendCount(make([]byte, 0, usualHeadBytes), Version)
 	start = fields.AppendSized(fields.AppendSized(fields.AppendSized(start, e.cluster), string(e.self)), string(env.to))
 	start = binary.LittleEndian.AppendUint64(start, uint64(env.cluster))
-	head := bytes.NewBuffer(append(binary.AppendVarint(start, int64(e.Horizon())), refused))
+	head := bytes.NewBuffer(append(start, refused))
 	err := cbor.MarshalToBuffer(msg, head)
 	out := Message{Head: head.Bytes()}
 	if carrier, ok := msg.(payloadCarrier); ok {
@@ -51,18 +50,17 @@ func (e *Endpoint) seal(env envelope, msg any) (Message, error) {
 	return out, err
 }
 
-// open checks that a message is meant for this process, in the cluster own, and takes its horizon.
+// open checks that a message is meant for this process, in the cluster own.
 func (e *Endpoint) open(head []byte, own quorum.ClusterID) (env envelope, rest []byte, err error) {
 	c := fields.Cursor{Rest: head}
 	version, cluster := c.Uvarint(), c.Sized()
 	env.from, env.to = quorum.NodeID(c.Sized()), quorum.NodeID(c.Sized())
 	env.cluster = quorum.ClusterID(c.Uint64())
-	horizon := c.Varint()
 	env.refused = c.Byte() != 0
 	switch {
 	case version != Version:
 		err = fmt.Errorf("%q speaks message version %d, and %s speaks %d", env.from, version, e.self, Version)
-	case c.Failed || horizon != int64(extent.Day(horizon)):
+	case c.Failed:
 		err = errors.New("malformed envelope")
 	case string(cluster) != e.cluster:
 		err = fmt.Errorf("%w: %s is in %q, and %s in %q", ErrOtherCluster, env.from, cluster, e.self, e.cluster)
@@ -70,8 +68,6 @@ func (e *Endpoint) open(head []byte, own quorum.ClusterID) (env envelope, rest [
 		err = fmt.Errorf("%w, both named %q: %s has the identity %v, not %v", ErrOtherCluster, cluster, env.from, env.cluster, own)
 	case env.to != "" && env.to != e.self:
 		err = fmt.Errorf("the address of %s now belongs to %s", env.to, e.self)
-	default:
-		e.AdvanceHorizon(extent.Day(horizon))
 	}
 	return env, c.Rest, err
 }

@@ -58,14 +58,11 @@ func pair() (w *wire, a, b *rpc.Endpoint) {
 	return w, w.add("one", "a"), w.add("one", "b")
 }
 
-func TestACallCarriesBytesAndTheHorizon(t *testing.T) {
-	_, a, b := pair()
-	b.AdvanceHorizon(20000)
-	b.AdvanceHorizon(19000)
+func TestACallCarriesBytes(t *testing.T) {
+	_, a, _ := pair()
 	reply, err := echo.Call(t.Context(), a, "b@b:1", &note{Payload: rpc.Payload{Bytes: []byte{1, 2}}, Text: "\xff"})
 	require.NoError(t, err)
 	require.Equal(t, &note{Payload: rpc.Payload{Bytes: []byte{1, 2}}, Text: "a\xff"}, reply)
-	require.Equal(t, extent.Day(20000), a.Horizon())
 }
 
 func TestErrorsKeepTheirMeaning(t *testing.T) {
@@ -85,10 +82,8 @@ func TestOnlyTheIntendedProcessAnswers(t *testing.T) {
 	require.ErrorContains(t, err, "the address of c now belongs to b")
 
 	stranger := w.add("two", "s")
-	stranger.AdvanceHorizon(30000)
 	_, err = echo.Call(t.Context(), stranger, "b@b:1", &note{})
 	require.ErrorIs(t, err, rpc.ErrOtherCluster)
-	require.Equal(t, extent.MinDay, b.Horizon())
 
 	b.Open = func() bool { return false }
 	_, err = echo.Call(t.Context(), a, "b@b:1", &note{})
@@ -119,14 +114,12 @@ func TestClustersOfOneNameRefuseEachOther(t *testing.T) {
 
 func TestADamagedEnvelopeIsRefused(t *testing.T) {
 	w, a, b := pair()
-	a.AdvanceHorizon(20000)
 	_, err := echo.Call(t.Context(), a, "b@nowhere:1", &note{})
 	require.Error(t, err)
 	head := w.last.Head
 
 	newer := append([]byte{rpc.Version + 1}, head[1:]...)
 	require.Contains(t, string(b.Serve(t.Context(), "echo", rpc.Message{Head: newer}).Head), "speaks message version")
-	require.Equal(t, extent.MinDay, b.Horizon())
 	for n := 1; n < len(head); n++ {
 		require.Contains(t, string(b.Serve(t.Context(), "echo", rpc.Message{Head: head[:n]}).Head), "malformed", "%d bytes", n)
 	}

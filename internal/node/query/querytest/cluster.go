@@ -43,7 +43,9 @@ type Options struct {
 
 // Cluster is a set of nodes in one process.
 type Cluster struct {
-	Nodes []*Node
+	// Horizon is the first day that can be read.
+	Horizon extent.Day
+	Nodes   []*Node
 	// Intercept, if set, sees each call before it is served, and may fail it.
 	Intercept func(to *Node, method string) error
 
@@ -73,7 +75,7 @@ type Node struct {
 
 // New starts a cluster. The caller must Close it.
 func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
-	c := &Cluster{t: t, rt: rt, sequence: map[extent.StreamID]uint32{}}
+	c := &Cluster{Horizon: extent.MinDay, t: t, rt: rt, sequence: map[extent.StreamID]uint32{}}
 	for i := range Size {
 		id := fmt.Sprintf("n%d", i)
 		n := &Node{Disk: simdisk.New(uint64(i)), Metrics: prometheus.NewRegistry(), cluster: c}
@@ -229,6 +231,9 @@ func (n *Node) Adopt(records ...*quorum.Record) {
 	defer n.mu.Unlock()
 	n.table = n.table.Adopt(records...)
 }
+
+// Horizon implements query.View.
+func (n *Node) Horizon() extent.Day { return n.cluster.Horizon }
 
 // Refresh implements query.View.
 func (n *Node) Refresh() { n.Adopt(n.cluster.control...) }

@@ -1,0 +1,136 @@
+package member
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// stepProbation is how long control must insist on a time far from the node's before the node takes it.
+// A reply that waited while the node was paused tells an old time, and so may a controller that was suspended.
+const stepProbation = 10 * time.Second
+
+var (
+	errNoTime    = errors.New("the cluster's time is not known yet: that takes control, and machines whose clocks agree")
+	errDisputed  = errors.New("the cluster's time is in doubt: most machines' clocks have jumped")
+	errOutOfStep = errors.New("the cluster's time is in doubt: control's differs from this node's")
+	errJumped    = errors.New("the cluster's time is in doubt: this machine's clock has jumped since control was last heard")
+)
+
+// Clock is the cluster's time and calendar as a node last heard them from control. Between
+// heartbeats, and while control is down, the time runs on by the monotonic clock.
+type Clock struct {
+	rt sched.Runtime
+	// calendar changes under mu, and is read without it.
+	calendar atomic.Pointer[calendar.Calendar]
+
+	mu   sync.Mutex
+	told control.TimeGist
+	// offset turns the uptime into the cluster's time, in milliseconds. It is 0 until control has told that.
+	offset int64
+	// skew is how far the wall clock was ahead of the cluster's time when control was last heard.
+	skew int64
+	// outOfStep says that control has been telling another time, since the uptime outOfStepSince.
+	outOfStep      bool
+	outOfStepSince time.Duration
+}
+
+func newClock(rt sched.Runtime) *Clock {
+	c := &Clock{rt: rt}
+	c.calendar.Store(new(calendar.At(extent.MinDay)))
+	return c
+}
+
+// Calendar returns control's committed calendar, as last heard.
+func (c *Clock) Calendar() calendar.Calendar { return *c.calendar.Load() }
+
+// Committed returns control's committed time, or 1970 if there is none. Most machines have said that
+// it has passed, and wrong clocks cannot make it leap, so it is the time on which to take a step that
+// cannot be undone. It trails Now by seconds, stands still while control is down, and then catches up.
+func (c *Clock) Committed() time.Time { return time.UnixMilli(c.Calendar().Time) }
+
+// Horizon returns the first day that clients can read and write. A longer retention moves it back.
+func (c *Clock) Horizon() extent.Day { return c.Calendar().Horizon }
+
+// PurgeLine returns the first day that the node keeps and repairs. It never moves back.
+func (c *Clock) PurgeLine() extent.Day { return purgeLine(c.Calendar()) }
+
+// purgeLine never passes the horizon, so that one damaged value deletes nothing that clients can see.
+func purgeLine(c calendar.Calendar) extent.Day { return min(c.PurgeLine, c.Horizon) }
+
+// Now returns the cluster's time. With an error, that is in doubt, and the result is a time that has passed.
+func (c *Clock) Now() (time.Time, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	carried := c.carried()
+	var doubt error
+	switch {
+	case c.told.Disputed:
+		doubt = errDisputed
+	case carried == 0:
+		doubt = errNoTime
+	case c.outOfStep:
+		doubt = errOutOfStep
+	case c.rt.Now().UnixMilli()-carried > c.skew+calendar.Tolerance.Milliseconds():
+		doubt = errJumped // or the machine was suspended, which stops the monotonic clock
+	default:
+		return time.UnixMilli(carried), nil
+	}
+	return time.UnixMilli(max(carried, c.Calendar().Time)), doubt
+}
+
+// carried returns the cluster's time in Unix milliseconds, or 0. The caller holds c.mu.
+func (c *Clock) carried() int64 {
+	if c.offset == 0 {
+		return 0
+	}
+	return c.offset + c.rt.Uptime().Milliseconds()
+}
+
+// report returns the clock's share of a heartbeat.
+func (c *Clock) report() control.TimeReport {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return control.TimeReport{Carried: c.carried(), Told: c.told}
+}
+
+// hear takes news from control, and reports whether the calendar has changed enough to be stored.
+func (c *Clock) hear(news control.TimeNews) (changed bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.told = news.Gist()
+	if news.Now != 0 {
+		c.step(news.Now)
+	}
+	if !news.Calendar.Begun() {
+		return false
+	}
+	old, next := c.Calendar(), news.Calendar
+	next.PurgeLine = max(next.PurgeLine, purgeLine(old)) // replies overtake each other
+	next.Horizon = max(next.Horizon, purgeLine(old))
+	c.calendar.Store(&next)
+	return next.Horizon != old.Horizon || next.PurgeLine != old.PurgeLine || next.Retention != old.Retention ||
+		extent.DayOf(next.Latest) != extent.DayOf(old.Latest)
+}
+
+// step sets the time, unless that would be a jump which is still on probation. The caller holds c.mu.
+func (c *Clock) step(now int64) {
+	uptime := c.rt.Uptime()
+	if carried := c.carried(); carried != 0 && !calendar.Agree(carried, now) {
+		if !c.outOfStep {
+			c.outOfStep, c.outOfStepSince = true, uptime
+		}
+		if uptime-c.outOfStepSince < stepProbation {
+			return
+		}
+	}
+	c.offset = now - uptime.Milliseconds()
+	c.skew = c.rt.Now().UnixMilli() - now
+	c.outOfStep = false
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,10 @@ type Host struct {
 	Addr string
 	// Disk has the data and the bucket. Memory has the seal, and is emptied by a reboot.
 	Disk, Memory *simdisk.Disk
+	// SharedBucket, if set, is another machine's disk, whose bucket this one is given.
+	SharedBucket *simdisk.Disk
+	// Exit is why a start last ended by itself.
+	Exit error
 	// Tuning applies from the next start.
 	Tuning node.Tuning
 	// Process and Node are those of the latest start. Node is nil until it has registered.
@@ -97,6 +102,7 @@ func (h *Host) Start() {
 	machine := *h
 	p.Go(func() {
 		err := machine.run(ctx, h)
+		h.Exit = err
 		c.World.Tracef("%s exited: %v", p.Name(), err)
 		if ctx.Err() == nil {
 			c.World.After(restartDelay, func() {
@@ -125,7 +131,7 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 	if c.Seals {
 		cfg.Seal = h.Memory.Dir(p, sealDir)
 	}
-	cfg.Bucket, cfg.BucketPlace = bucket.InDir(h.Disk.Dir(p, BucketDir)), BucketDir
+	cfg.Bucket, cfg.BucketPlace = bucket.InDir(cmp.Or(h.SharedBucket, h.Disk).Dir(p, BucketDir)), BucketDir
 	n, err := node.Open(ctx, cfg)
 	if err != nil {
 		return err

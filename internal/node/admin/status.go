@@ -10,7 +10,14 @@ import (
 )
 
 // Status asks every node how it stands. It takes bounded time whatever is down.
-func (a *Admin) Status(ctx context.Context) Status { return a.takeCensus(ctx).status() }
+func (a *Admin) Status(ctx context.Context) Status {
+	s := a.takeCensus(ctx).status()
+	calendar := a.cfg.View.Clock.Calendar()
+	now, doubt := a.cfg.View.Clock.Now()
+	s.Retention = describeRetention(calendar)
+	s.Warnings = append(s.Warnings, timeWarnings(calendar, now, doubt)...)
+	return s
+}
 
 func (c *census) status() Status {
 	holes := c.holes()

@@ -31,6 +31,7 @@ type Status struct {
 	Moves    int `json:"moves"`
 	StandIns int `json:"stand_ins"`
 
+	Retention
 	Progress Progress      `json:"progress"`
 	Control  ControlStatus `json:"control"`
 	Nodes    []NodeStatus  `json:"nodes"`

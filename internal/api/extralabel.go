@@ -21,6 +21,6 @@ func (q *request) readExtraLabels() error {
 	if err != nil {
 		return fmt.Errorf("invalid parameter %q: %w", extralabel.Param, err)
 	}
-	q.collector.SetExtraLabels(extra)
+	q.extraLabels = extra
 	return nil
 }

@@ -31,6 +31,7 @@ func (s *server) importLines(q *request) error {
 	if err != nil {
 		return fail(http.StatusBadRequest, "%s must be true or false, not %.40q", allowPartial, text)
 	}
+	s.beginParsing(q)
 	stream, done, err := q.decompressStream(q.encoding(), patientReader{s, q})
 	if err != nil {
 		return err

@@ -5,6 +5,8 @@ import (
 	"mime"
 	"net/http"
 	"strconv"
+
+	"github.com/corvane-telemetry/stemma/internal/api/parse"
 )
 
 const (
@@ -16,11 +18,11 @@ const (
 
 // remoteWrite serves Prometheus remote write 1.0 and 2.0.
 func (s *server) remoteWrite(q *request) error {
-	parse := q.collector.RemoteWrite1
+	read := (*parse.Collector).RemoteWrite1
 	switch contentType := q.Header.Get("Content-Type"); remoteWriteSchema(contentType) {
 	case remoteWrite1:
 	case remoteWrite2:
-		parse = q.collector.RemoteWrite2
+		read = (*parse.Collector).RemoteWrite2
 		defer q.reportWritten()
 	default:
 		return fail(http.StatusUnsupportedMediaType, "Content-Type %.80q is not supported: use %s, with proto=%s or proto=%s",
@@ -30,7 +32,7 @@ func (s *server) remoteWrite(q *request) error {
 	if encoding != "snappy" && encoding != "zstd" {
 		return fail(http.StatusUnsupportedMediaType, "Content-Encoding %.40q is not supported: use snappy or zstd", encoding)
 	}
-	return s.writeBody(q, encoding, parse)
+	return s.writeBody(q, encoding, func(body []byte) error { return read(q.collector, body) })
 }
 
 // remoteWriteSchema returns the message that a Content-Type names, or "". Old

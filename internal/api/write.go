@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/corvane-telemetry/stemma/internal/api/limits"
 	"github.com/corvane-telemetry/stemma/internal/api/parse"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -29,12 +31,14 @@ type protocol struct {
 // request is a write in progress.
 type request struct {
 	*http.Request
-	response  http.ResponseWriter
-	lease     lease
-	lanes     lanes
-	inLane    bool
-	turn      *turn // nil unless it has been admitted
-	quota     limits.Quota
+	response    http.ResponseWriter
+	lease       lease
+	lanes       lanes
+	inLane      bool
+	turn        *turn // nil unless it has been admitted
+	quota       limits.Quota
+	extraLabels []labels.Label
+	// collector is nil until parsing begins. It is large, and thousands of requests may be waiting for their turn.
 	collector *parse.Collector
 	// What has been saved so far.
 	samples, histograms int
@@ -77,8 +81,7 @@ func (s *server) writeHandler(p protocol) http.Handler {
 		q := &request{Request: r, response: w, lanes: s.lanes, lease: lease{budget: s.memory, tenant: name}}
 		defer q.lease.release()
 		defer q.endTurn()
-		q.collector = parse.NewCollector(s.Table, s.rules(q))
-		defer q.collector.Close()
+		q.quota = s.Limits.Quota(name, began)
 
 		err := q.readExtraLabels()
 		if r.Method != http.MethodPost {
@@ -88,7 +91,11 @@ func (s *server) writeHandler(p protocol) http.Handler {
 		if err == nil {
 			err = p.serve(q)
 		}
-		result := outcome{saved: q.samples + q.histograms, rejects: q.collector.Rejects(), failure: asFailure(err)}
+		result := outcome{saved: q.samples + q.histograms, failure: asFailure(err)}
+		if q.collector != nil {
+			result.rejects = q.collector.Rejects()
+			q.collector.Close()
+		}
 		if f := result.failure; f != nil {
 			s.Log.Debug("write failed", "protocol", p.name, "tenant", name, "status", f.status, "error", f.text)
 			if f.retryAfter > 0 {
@@ -109,6 +116,12 @@ func asFailure(err error) *statusError {
 		return unavailable("%v", err)
 	}
 	return fail(http.StatusBadRequest, "%.500v", err)
+}
+
+// beginParsing gives the request its collector.
+func (s *server) beginParsing(q *request) {
+	q.collector = parse.NewCollector(s.Table, s.rules(q))
+	q.collector.SetExtraLabels(q.extraLabels)
 }
 
 // rules renews the request's quota and returns what its rows are held to now.
@@ -138,6 +151,7 @@ func (s *server) writeBody(q *request, encoding string, parse func(body []byte) 
 		q.free(body)
 		return err
 	}
+	s.beginParsing(q)
 	if err := q.parseBody(body, encoding, parse); err != nil {
 		return err
 	}

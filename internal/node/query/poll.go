@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/latency"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -318,15 +319,14 @@ func (p *poll) send(ctx context.Context, i int, node quorum.NodeID) {
 		ctx, cancel := p.rt.WithTimeout(context.WithoutCancel(ctx), askTimeout)
 		defer cancel()
 		if began := p.rt.Uptime(); p.call(ctx, i, node) {
-			usual := time.Duration(p.usualAsk.Load())
-			p.usualAsk.Add(int64(min(p.rt.Uptime()-began, p.overdue())-usual) / 32)
+			p.toAnswer.Observe(min(p.rt.Uptime()-began, p.overdue()), latency.Long)
 		}
 	})
 }
 
 // overdue returns how long an answer may take before someone else is asked.
 func (r *Reader) overdue() time.Duration {
-	return min(max(overdueFactor*time.Duration(r.usualAsk.Load()), minOverdue), maxOverdue)
+	return r.toAnswer.Overdue(overdueFactor, minOverdue, maxOverdue)
 }
 
 // call reports whether the node replied.

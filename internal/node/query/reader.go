@@ -10,7 +10,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -20,6 +19,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/latency"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -52,8 +52,8 @@ type Reader struct {
 	rt  sched.Runtime
 	// Scanner reads this node's own rows.
 	Scanner *scan.Scanner
-	// usualAsk is a moving average of the nanoseconds that another node takes to answer a poll.
-	usualAsk atomic.Int64
+	// toAnswer is how long another node takes to answer a poll.
+	toAnswer latency.Estimate
 	metrics  metrics
 }
 

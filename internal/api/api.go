@@ -37,10 +37,11 @@ type Writer interface {
 type Config struct {
 	Writer Writer
 	Table  *rows.Table
-	// Horizon returns the oldest day that the cluster keeps.
+	// Horizon returns the oldest day that takes rows.
 	Horizon func() extent.Day
-	// Now returns the time that rows may be at most ten minutes ahead of.
-	Now func() time.Time
+	// Now returns the time that rows may be at most ten minutes ahead of. With an error that is
+	// in doubt, and a later row gets a 503, since a client that gets a 400 drops its rows.
+	Now func() (time.Time, error)
 	// Ready returns why the node cannot serve, or nil.
 	Ready func() error
 	// Overloaded returns why the node has no memory for more rows, or nil.
@@ -111,7 +112,7 @@ func (cfg Config) withDefaults() Config {
 		cfg.Horizon = func() extent.Day { return 0 }
 	}
 	if cfg.Now == nil {
-		cfg.Now = time.Now
+		cfg.Now = func() (time.Time, error) { return time.Now(), nil }
 	}
 	if cfg.Ready == nil {
 		cfg.Ready = func() error { return nil }

@@ -40,6 +40,8 @@ type front struct {
 	handler http.Handler
 	// before, if set, runs ahead of each write and can fail it.
 	before func(*rows.Batch) error
+	// timeDoubt, if set, is why the time is in doubt.
+	timeDoubt error
 
 	mu    sync.Mutex
 	saved []rowstest.Row
@@ -48,7 +50,7 @@ type front struct {
 func newFront(cfg api.Config) *front {
 	f := new(front)
 	cfg.Writer, cfg.Table = f, rows.NewTable(0)
-	cfg.Now = func() time.Time { return time.UnixMilli(now) }
+	cfg.Now = func() (time.Time, error) { return time.UnixMilli(now), f.timeDoubt }
 	cfg.Horizon = func() extent.Day { return horizon }
 	f.handler = api.New(cfg)
 	return f

@@ -83,7 +83,7 @@ func (s shape) sender(t testing.TB, n int) func() {
 	return func() {
 		f := front{handler: api.New(api.Config{
 			Writer: discard{}, Table: rows.NewTable(0),
-			Now: func() time.Time { return time.UnixMilli(now) }, Horizon: func() extent.Day { return horizon },
+			Now: func() (time.Time, error) { return time.UnixMilli(now), nil }, Horizon: func() extent.Day { return horizon },
 		})}
 		w := f.post(s.path, body, "Content-Type", s.contentType)
 		require.Less(t, w.Code, http.StatusMultipleChoices, "%.500s", w.Body)

@@ -127,12 +127,17 @@ func (s *server) beginParsing(q *request) {
 // rules renews the request's quota and returns what its rows are held to now.
 func (s *server) rules(q *request) parse.Rules {
 	q.quota = s.Limits.Quota(q.lease.tenant, time.Now())
+	now, doubt := s.Now()
+	if doubt != nil {
+		doubt = unavailable("%v", doubt)
+	}
 	return parse.Rules{
-		Tenant:  q.lease.tenant,
-		MinTime: s.Horizon().Start(),
-		MaxTime: s.Now().Add(parse.MaxAhead).UnixMilli(),
-		Quota:   q.quota,
-		Reserve: q.lease.grow,
+		Tenant:    q.lease.tenant,
+		MinTime:   s.Horizon().Start(),
+		MaxTime:   now.Add(parse.MaxAhead).UnixMilli(),
+		TimeDoubt: doubt,
+		Quota:     q.quota,
+		Reserve:   q.lease.grow,
 	}
 }
 

@@ -45,7 +45,9 @@ type Rules struct {
 	Tenant string
 	// MinTime and MaxTime are the first and last accepted millisecond.
 	MinTime, MaxTime int64
-	Quota            limits.Quota
+	// TimeDoubt, if set, says that MaxTime may be too early. A later row stops the parser, which returns it.
+	TimeDoubt error
+	Quota     limits.Quota
 	// Reserve, if set, is told of the memory that parsing takes as it grows.
 	// An error stops the parser, which returns it.
 	Reserve func(bytes int64) error
@@ -196,6 +198,10 @@ func (c *Collector) histogramFits(size int) bool {
 }
 
 func (c *Collector) rejectTime(t int64) {
+	if t > c.rules.MaxTime && c.rules.TimeDoubt != nil {
+		c.err = c.rules.TimeDoubt
+		return
+	}
 	reason, bound, text := TooOld, c.rules.MinTime, "before the retention horizon"
 	if t > c.rules.MaxTime {
 		reason, bound, text = TooNew, c.rules.MaxTime, "past the limit of 10 minutes ahead"

@@ -32,8 +32,8 @@ type Config struct {
 	// MemoryBytes bounds the rows that all running queries hold. A query that
 	// would exceed it gets a 503. Zero means DefaultMemoryBytes.
 	MemoryBytes int64
-	// Now is the time of a query that names none.
-	Now func() time.Time
+	// Now is the time of a query that names none. With an error it is in doubt, and such a query gets a 503.
+	Now func() (time.Time, error)
 	// Version is Stemma's own.
 	Version string
 	Metrics prometheus.Registerer
@@ -57,7 +57,7 @@ func New(cfg Config) *API {
 		cfg.Limits = func(string) Limits { return Limits{} }
 	}
 	if cfg.Now == nil {
-		cfg.Now = time.Now
+		cfg.Now = func() (time.Time, error) { return time.Now(), nil }
 	}
 	a := &API{cfg: cfg, mux: http.NewServeMux(), usage: newUsage(cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes), cfg.Metrics)}
 	a.conflicts = newConflictCounter(cfg.Metrics)

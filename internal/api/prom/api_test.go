@@ -98,7 +98,7 @@ func (f *fixture) fails(request string, status int, text string) {
 }
 
 func TestAnswers(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{Now: func() time.Time { return time.Unix(400, 0) }})
+	f := newFixture(t, querytest.Options{}, Config{Now: func() (time.Time, error) { return time.Unix(400, 0), nil }})
 	f.writeSample()
 	const truncated = `,"warnings":["results truncated due to limit"]`
 	for request, data := range map[string]string{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	jsoniter "github.com/json-iterator/go"
@@ -19,7 +20,11 @@ const (
 )
 
 func (a *API) instantQuery(c *call) error {
-	at, err := param(c.r, "time", a.cfg.Now(), parseEvalTime)
+	now, doubt := a.cfg.Now()
+	if doubt != nil && c.r.Form.Get("time") == "" {
+		return &apiError{http.StatusServiceUnavailable, "unavailable", fmt.Errorf("%w; try again, or give the query a time", doubt)}
+	}
+	at, err := param(c.r, "time", now, parseEvalTime)
 	if err != nil {
 		return err
 	}

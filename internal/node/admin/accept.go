@@ -20,7 +20,9 @@ func (a *Admin) Accept(ctx context.Context, req AcceptRequest) (Accepted, error)
 	if err := req.validate(); err != nil {
 		return Accepted{}, err
 	}
-	losses, listed, err := a.takeCensus(ctx).planAccept(req, a.cfg.View.Horizon())
+	// A loss covers hidden days too, since they may come back. With nothing purged yet, it starts in 1970.
+	first := max(a.cfg.View.PurgeLine(), min(a.cfg.View.Horizon(), 0))
+	losses, listed, err := a.takeCensus(ctx).planAccept(req, first)
 	if err != nil {
 		return Accepted{}, err
 	}
@@ -52,7 +54,7 @@ func (req AcceptRequest) validate() error {
 }
 
 // planAccept returns what to tell control, and the same for the operator to read.
-func (c *census) planAccept(req AcceptRequest, horizon extent.Day) ([]control.Acceptance, []Loss, error) {
+func (c *census) planAccept(req AcceptRequest, first extent.Day) ([]control.Acceptance, []Loss, error) {
 	var losses []control.Acceptance
 	listed := []Loss{}
 	add := func(id string, r *quorum.Record, doubt quorum.Epoch, loss quorum.Loss) {
@@ -71,7 +73,7 @@ func (c *census) planAccept(req AcceptRequest, horizon extent.Day) ([]control.Ac
 			if !req.All && !slices.Contains(req.IDs, doubtID(d)) {
 				continue
 			}
-			loss := quorum.Loss{MinTime: horizon.Start(), MaxTime: d.Until}
+			loss := quorum.Loss{MinTime: first.Start(), MaxTime: d.Until}
 			if !req.From.IsZero() {
 				loss.MinTime = max(loss.MinTime, req.From.UnixMilli())
 			}
@@ -79,7 +81,7 @@ func (c *census) planAccept(req AcceptRequest, horizon extent.Day) ([]control.Ac
 				loss.MaxTime = min(loss.MaxTime, req.To.UnixMilli())
 			}
 			if loss.MaxTime < loss.MinTime {
-				return nil, nil, refuse(http.StatusBadRequest, "the time range lies outside %s, which runs from the retention horizon to %s",
+				return nil, nil, refuse(http.StatusBadRequest, "the time range lies outside %s, which runs from the oldest day that is kept to %s",
 					doubtID(d), timeAt(d.Until).Format(time.RFC3339))
 			}
 			add(doubtID(d), r, d.ID, loss)

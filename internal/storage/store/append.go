@@ -9,62 +9,32 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/head"
 	"github.com/corvane-telemetry/stemma/internal/storage/seal"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/commit"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-const (
-	// writeBytes is the memory charged for a queued write apart from its rows.
-	writeBytes = 128
-	// groupBytes is the memory of rows beyond which a group commit takes no more writes.
-	groupBytes = 32 << 20
-	// indexBytes is how much of heads may wait to be indexed before the indexer is woken.
-	indexBytes = 2 << 20
-)
+// indexBytes is how much of heads may wait to be indexed before the indexer is woken.
+const indexBytes = 2 << 20
 
-// Commit is the outcome of an Append.
-type Commit struct {
-	writes []rows.Write
-	bytes  int64
-	done   chan struct{}
-	err    error
-}
-
-// Done is closed once the outcome is known.
-func (c *Commit) Done() <-chan struct{} { return c.done }
-
-// Err may be called after Done. Nil means that the writes are fsynced, in known
-// and held, readable and mirrored.
-func (c *Commit) Err() error { return c.err }
-
-func (c *Commit) finish(err error) {
-	c.writes, c.err = nil, err
-	close(c.done)
-}
+// Commit is the outcome of an Append. Success means that the writes are in known and held.
+type Commit = commit.Commit
 
 // Append commits writes to the log. It never blocks, and they have their place
 // in the log's order when it returns. A write that is already held, or is older
 // than the horizon, succeeds without being logged.
 func (s *Store) Append(writes []rows.Write) *Commit {
-	c := &Commit{writes: slices.Clone(writes), done: make(chan struct{})}
-	for i, w := range c.writes {
-		if w.Batch == nil {
-			c.writes[i].Batch = new(rows.Packed)
-		}
-		c.bytes += writeBytes + c.writes[i].Batch.Bytes()
-	}
+	c := commit.New(writes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
 	case s.state != running:
-		c.finish(ErrClosed)
-	case len(writes) > 0 && s.queuedBytes+s.headBytes >= s.cfg.MaxHeadBytes:
+		return commit.Refused(ErrClosed)
+	case len(writes) > 0 && s.pipeline.Bytes()+s.headBytes >= s.cfg.MaxHeadBytes:
 		s.metrics.busy.Inc()
-		c.finish(ErrBusy)
-	default:
-		s.queue, s.queuedBytes = append(s.queue, c), s.queuedBytes+c.bytes
-		s.wakeCommitter.Notify()
+		return commit.Refused(ErrBusy)
 	}
+	s.pipeline.Add(c)
 	return c
 }
 
@@ -74,10 +44,10 @@ func (s *Store) Sync(ctx context.Context) error { return s.Commit(ctx, nil) }
 // Commit is Append, and waits for the outcome.
 func (s *Store) Commit(ctx context.Context, writes []rows.Write) error {
 	c := s.Append(writes)
-	if !s.rt.Wait(ctx, c.done, sched.Forever) {
+	if !s.rt.Wait(ctx, c.Done(), sched.Forever) {
 		return ctx.Err()
 	}
-	return c.err
+	return c.Err()
 }
 
 // Commits counts this disk's commits. It never falls while the disk is intact,
@@ -88,90 +58,53 @@ func (s *Store) Commits() uint64 {
 	return s.lastCommit + s.editCount
 }
 
-// runCommitter commits whatever has queued up since its last fsync, with one more.
-func (s *Store) runCommitter(ctx context.Context) {
-	for ctx.Err() == nil {
-		group, writes := s.nextGroup()
-		if len(group) == 0 {
-			s.rt.Wait(ctx, s.wakeCommitter, sched.Forever)
-			continue
-		}
-		logErr, mirrorErr := s.commit(writes)
-		s.locked(func() {
-			for _, c := range group {
-				s.queuedBytes -= c.bytes
-			}
+// storeLog is the store as its commit pipeline sees it.
+type storeLog struct{ *Store }
+
+func (l storeLog) Write(writes []rows.Write) commit.Outcome {
+	l.locked(func() {
+		writes = slices.DeleteFunc(writes, func(w rows.Write) bool {
+			return w.Day < l.horizon || l.dayIfAny(w.Day).holds(w.Keys, w.ID)
 		})
-		for _, c := range group {
-			if len(c.writes) > 0 && logErr != nil {
-				c.finish(logErr)
-			} else {
-				c.finish(mirrorErr)
-			}
-		}
-		s.reserve()
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.state = max(s.state, closing)
-	for _, c := range s.queue {
-		c.finish(ErrClosed)
-	}
-	s.queue, s.queuedBytes = nil, 0
+	})
+	return l.commit(writes)
 }
 
-// reserve readies the log for the next commits, now that the last are acknowledged.
-func (s *Store) reserve() {
-	defer hold(s.logging)()
-	if s.writer != nil {
-		s.writer.Reserve()
+func (l storeLog) Prepare() {
+	defer hold(l.logging)()
+	if l.writer != nil {
+		l.writer.Reserve()
 	}
-}
-
-// nextGroup takes commits from the queue, and returns those of their writes that are needed.
-func (s *Store) nextGroup() (group []*Commit, writes []rows.Write) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var n int
-	for bytes := int64(0); n < len(s.queue) && bytes < groupBytes; n++ {
-		bytes += s.queue[n].bytes
-		for _, w := range s.queue[n].writes {
-			if w.Day >= s.horizon && !s.dayIfAny(w.Day).holds(w.Keys, w.ID) {
-				writes = append(writes, w)
-			}
-		}
-	}
-	group, s.queue = s.queue[:n:n], s.queue[n:]
-	return group, writes
 }
 
 // commit logs writes and publishes them. Even with no writes it makes sure
 // that the mirror is not stale, since the caller is about to acknowledge.
-func (s *Store) commit(writes []rows.Write) (logErr, mirrorErr error) {
+func (s *Store) commit(writes []rows.Write) commit.Outcome {
 	if len(writes) == 0 {
 		defer hold(s.mirroring)()
-		return nil, s.mirror.Add(nil)
+		return commit.Outcome{Unmirrored: s.mirror.Add(nil)}
 	}
 	defer hold(s.logging)()
 	start := s.rt.Uptime()
 	entries, err := s.log(writes)
 	if s.noteDisk(logTrouble, err); err != nil {
-		return fmt.Errorf("commit to the log: %w", err), nil
+		return commit.Outcome{Unlogged: fmt.Errorf("commit to the log: %w", err)}
 	}
 	s.metrics.commitSeconds.Observe((s.rt.Uptime() - start).Seconds())
 	var grown []seal.Day
 	if s.cfg.Seal != nil {
 		grown = knownOf(entries)
 	}
-	return nil, s.publish(grown, func() {
+	err = s.publish(grown, func() {
 		seg := s.segments[len(s.segments)-1]
-		seg.length, seg.flushed = s.writer.Length(), false
+		seg.grow(s.writer.Length())
 		for i := range entries {
 			seg.note(&entries[i])
 			s.addToHead(seg.Number, &entries[i], writes[i].Batch)
 		}
 		s.lastCommit = seg.lastCommit
 	})
+	return commit.Outcome{Unmirrored: err}
 }
 
 func (s *Store) log(writes []rows.Write) ([]segment.Entry, error) {

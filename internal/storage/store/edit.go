@@ -99,7 +99,19 @@ func (s *Store) applyPending(p *pendingEdit) {
 		p.then()
 	}
 	for _, e := range p.Days {
-		s.foldIfLong(s.dayIfAny(e.Day))
+		d := s.dayIfAny(e.Day)
+		s.foldIfLong(d)
+		if s.state != opened { // until Begin has checked the bucket, nothing counts as held
+			d.requireHeldIsKnown()
+		}
+	}
+}
+
+// requireHeldIsKnown asserts the store's central invariant. A node vouches with known, so
+// rows that it holds without knowing their writes would be left out of answers that claim to be whole.
+func (d *day) requireHeldIsKnown() {
+	if d.settle(extent.All); !d.known.Extent.Contains(d.held) {
+		panic(fmt.Sprintf("store: %v holds writes that it does not know: %v", d.number, d.held.Subtract(d.known.Extent)))
 	}
 }
 
@@ -220,6 +232,6 @@ func (s *Store) spent(d *day, t index.Tombstone) bool {
 		}
 	}
 	return s.state != opened && !slices.ContainsFunc(s.segments, func(seg *logSegment) bool {
-		return !seg.retired && seg.firstCommit <= t.Commit
+		return seg.listed() && seg.firstCommit <= t.Commit
 	})
 }

@@ -131,7 +131,7 @@ func (s *Store) runFlusher(ctx context.Context) {
 func (s *Store) dueHeads() (due []*dayHead, next time.Duration) {
 	var urgent uint64
 	for _, seg := range s.segments {
-		if seg.urgent && seg.ended && !s.replaying {
+		if seg.haste >= hurried && seg.stage != active && !s.replaying {
 			urgent = seg.Number
 		}
 	}

@@ -65,7 +65,7 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	jobs := s.found.replay
 	ctx, stop := context.WithCancel(context.Background())
 	s.locked(func() { s.found, s.stop, s.state, s.replaying = nil, stop, running, len(jobs) > 0 })
-	for _, task := range []func(context.Context){s.runCommitter, s.runIndexer, s.runFlusher, s.runJanitor, s.runRechecker, s.runScrubber} {
+	for _, task := range []func(context.Context){s.pipeline.Run, s.runIndexer, s.runFlusher, s.runJanitor, s.runRechecker, s.runScrubber} {
 		s.tasks.Go(func() { task(ctx) })
 	}
 	s.tasks.Go(func() { s.replay(ctx, jobs) })
@@ -138,7 +138,7 @@ func (s *Store) Close(ctx context.Context) (extent.Digest, error) {
 func (s *Store) endLog() error {
 	defer hold(s.logging)()
 	if s.writer != nil {
-		s.endSegment(false)
+		s.endSegment(unhurried)
 	}
 	edit := new(index.Edit)
 	s.locked(func() { edit.Log = s.logList() })

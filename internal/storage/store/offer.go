@@ -178,7 +178,7 @@ func (s *Store) findLogged(day extent.Day, want extent.Extent) (all []loggedWrit
 	var segments []*logSegment
 	s.locked(func() {
 		if day >= s.horizon {
-			segments = slices.DeleteFunc(slices.Clone(s.segments), func(seg *logSegment) bool { return seg.damaged })
+			segments = slices.DeleteFunc(slices.Clone(s.segments), func(seg *logSegment) bool { return seg.haste == distrusted })
 		}
 	})
 	for _, seg := range segments {

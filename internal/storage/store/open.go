@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/seal"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/commit"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
@@ -58,11 +59,12 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		cfg: cfg, rt: rt, cache: part.NewCache(cfg.CacheBytes), tasks: sched.NewGroup(rt),
 		found:     &found{removed: map[fileKey]bool{}},
 		scrubbing: lock(), flushing: lock(), logging: lock(), shrinking: lock(), editing: lock(), mirroring: lock(),
-		wakeCommitter: sched.NewSignal(), wakeIndexer: sched.NewSignal(), wakeFlusher: sched.NewSignal(), wakeJanitor: sched.NewSignal(),
+		wakeIndexer: sched.NewSignal(), wakeFlusher: sched.NewSignal(), wakeJanitor: sched.NewSignal(),
 		wakeRechecker: sched.NewSignal(),
 		horizon:       extent.MinDay, files: map[fileKey]*file{}, aliases: map[fileKey]*file{},
 		mirror: seal.NewMirror(nil, rt, quorum.Seal{}, nil),
 	}
+	s.pipeline = commit.NewPipeline(rt, storeLog{s})
 	steps := []func() error{
 		s.readDir,
 		s.readMirror,
@@ -195,8 +197,10 @@ func (s *Store) scan(seg index.Segment) (*segment.Scanned, error) {
 
 // addScanned adds a segment's writes to known, also those whose rows are lost.
 func (s *Store) addScanned(file *segment.Scanned) {
-	seg := s.addSegment(file.Segment, file.Length())
-	seg.ended, seg.urgent = true, file.Damaged
+	seg := s.addSegment(file.Segment, ended, file.Length())
+	if file.Damaged {
+		seg.hurry(hurried) // the scan has found which writes are intact, so it can still serve those
+	}
 	counted := make([]segment.Entry, 0, len(file.Entries))
 	for i := range file.Entries {
 		e := &file.Entries[i]

@@ -22,9 +22,9 @@ const (
 func (s *Store) BeginOutage(keys extent.Range) {
 	s.locked(func() {
 		// Only the first outage counts, or a flapping peer would keep a segment from ending.
-		if last := len(s.segments) - 1; last >= 0 && !s.segments[last].ended && !s.segments[last].outage {
+		if last := len(s.segments) - 1; last >= 0 && s.segments[last].stage == active && !s.segments[last].sawOutage() {
 			seg := s.segments[last]
-			seg.outage, seg.rowsBefore, seg.startAt = true, seg.rows, s.rt.Uptime()
+			seg.rowsBeforeOutage, seg.startAt = seg.rows, s.rt.Uptime()
 		}
 	})
 	s.Cut(keys)
@@ -32,8 +32,8 @@ func (s *Store) BeginOutage(keys extent.Range) {
 
 // rowLimit returns the rows at which the segment ends, given the usual number.
 func (seg *logSegment) rowLimit(usual float64) float64 {
-	if seg.outage {
-		return float64(seg.rowsBefore) + outageRows*usual
+	if seg.sawOutage() {
+		return float64(seg.rowsBeforeOutage) + outageRows*usual
 	}
 	return usual
 }
@@ -42,7 +42,7 @@ func (seg *logSegment) rowLimit(usual float64) float64 {
 // keeps heads, and replicas, from all flushing at once.
 func (s *Store) headWait() time.Duration {
 	wait := sched.Jitter(s.rt, s.cfg.FlushInterval) * 4 / 5
-	if last := len(s.segments) - 1; last >= 0 && s.segments[last].outage {
+	if last := len(s.segments) - 1; last >= 0 && s.segments[last].sawOutage() {
 		return outageWaits * wait
 	}
 	return wait

@@ -46,7 +46,7 @@ func (s *Store) Refill(ctx context.Context, day extent.Day, want extent.Extent) 
 func (s *Store) keepRetired() {
 	var kept []*logSegment
 	for _, found := range s.found.retired {
-		kept = append(kept, &logSegment{Segment: &segment.Segment{Number: found.Number}, length: found.Length, ended: true, retired: true, dormant: true})
+		kept = append(kept, newLogSegment(&segment.Segment{Number: found.Number}, dormant, found.Length))
 	}
 	s.locked(func() { s.segments = append(kept, s.segments...) })
 }
@@ -61,20 +61,20 @@ func (s *Store) dropRetired() {
 
 // wakeRetired reads the dormant segments, if damage has taken some of want.
 func (s *Store) wakeRetired(ctx context.Context, day extent.Day, want extent.Extent) error {
-	var dormant []*logSegment
+	var asleep []*logSegment
 	s.locked(func() {
 		if slices.ContainsFunc(s.dayIfAny(day).settle(extent.All).lost, func(l index.Lost) bool { return l.Extent.Overlaps(want) }) {
-			dormant = slices.DeleteFunc(slices.Clone(s.segments), func(seg *logSegment) bool { return !seg.dormant })
+			asleep = slices.DeleteFunc(slices.Clone(s.segments), func(seg *logSegment) bool { return seg.stage != dormant })
 		}
 	})
-	return sched.Each(s.rt, len(dormant), s.cfg.Workers, func(i int) error {
-		file, err := s.scan(index.Segment{Number: dormant[i].Number})
+	return sched.Each(s.rt, len(asleep), s.cfg.Workers, func(i int) error {
+		file, err := s.scan(index.Segment{Number: asleep[i].Number})
 		if err != nil {
 			return err
 		}
-		awake := &logSegment{Segment: file.Segment, length: dormant[i].length, ended: true, retired: true}
+		awake := newLogSegment(file.Segment, retired, asleep[i].length)
 		err = s.replaySegment(ctx, replayJob{awake, file.Entries, make([]bool, len(file.Entries))})
-		if err != nil || ctx.Err() != nil || !s.replaceSegment(dormant[i], awake) {
+		if err != nil || ctx.Err() != nil || !s.replaceSegment(asleep[i], awake) {
 			_ = file.Close() // it was only read
 		}
 		return err

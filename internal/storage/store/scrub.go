@@ -220,7 +220,7 @@ func (s *Store) scrubLog(ctx context.Context, report *ScrubReport) error {
 	var segments []*logSegment
 	s.locked(func() {
 		for _, seg := range s.segments {
-			if !seg.retired {
+			if seg.listed() {
 				segments, lengths[seg] = append(segments, seg), seg.length
 			}
 		}
@@ -231,7 +231,7 @@ func (s *Store) scrubLog(ctx context.Context, report *ScrubReport) error {
 		if err != nil {
 			return err
 		}
-		s.locked(func() { intact = intact || seg.retired })
+		s.locked(func() { intact = intact || !seg.listed() })
 		if !intact {
 			s.distrust(seg, wal.ErrCorrupt)
 			report.DamagedSegments++

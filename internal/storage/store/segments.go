@@ -24,52 +24,11 @@ const (
 	maxLiveSegments = 4
 )
 
-// logSegment is a segment on its way through these states, guarded by Store.mu:
-//
-//	active   takes writes; it is the last, and Store.writer is its writer
-//	ended    has a final length
-//	retired  its writes are in parts and known is checkpointed, so the index no
-//	         longer lists it; it serves wants until it is deleted
-type logSegment struct {
-	*segment.Segment
-	length         int64
-	ended, retired bool
-	// dormant ones were retired by an earlier process, and have not been opened.
-	dormant bool
-	// urgent asks for its heads to be flushed now. Damaged ones serve no wants.
-	urgent, damaged bool
-	// flushed means that no head has needed it since the uptime flushedAt.
-	flushed            bool
-	flushedAt, startAt time.Duration
-
-	// outage says that a peer began to miss writes when it had rowsBefore of its rows.
-	outage           bool
-	rows, rowsBefore int64
-
-	firstCommit, lastCommit uint64
-	days                    []extent.Day
-}
-
-func (s *Store) addSegment(file *segment.Segment, length int64) *logSegment {
-	seg := &logSegment{Segment: file, length: length, startAt: s.rt.Uptime(), firstCommit: math.MaxUint64}
+func (s *Store) addSegment(file *segment.Segment, at stage, length int64) *logSegment {
+	seg := newLogSegment(file, at, length)
+	seg.startAt = s.rt.Uptime()
 	s.segments = append(s.segments, seg)
 	return seg
-}
-
-// Close closes the segment's file, if it was ever opened.
-func (seg *logSegment) Close() error {
-	if seg.dormant {
-		return nil
-	}
-	return seg.Segment.Close()
-}
-
-func (seg *logSegment) note(e *segment.Entry) {
-	seg.firstCommit, seg.lastCommit = min(seg.firstCommit, e.Commit), max(seg.lastCommit, e.Commit)
-	seg.rows += int64(e.Rows)
-	if !slices.Contains(seg.days, e.Day) {
-		seg.days = append(seg.days, e.Day)
-	}
 }
 
 // logList returns the list of segments for the index, without those in leaving.
@@ -77,10 +36,10 @@ func (s *Store) logList(leaving ...*logSegment) *index.Log {
 	list := &index.Log{Last: s.listed.Last, Commit: s.listed.Commit}
 	for _, seg := range s.segments {
 		switch {
-		case seg.retired:
+		case !seg.listed():
 		case slices.Contains(leaving, seg):
 			list.Commit = max(list.Commit, seg.lastCommit)
-		case seg.ended:
+		case seg.stage == ended:
 			list.Segments = append(list.Segments, index.Segment{Number: seg.Number, Length: seg.length})
 		default:
 			list.Segments = append(list.Segments, index.Segment{Number: seg.Number})
@@ -94,11 +53,14 @@ func (s *Store) logList(leaving ...*logSegment) *index.Log {
 func (s *Store) ensureWriter() error {
 	previous := s.writer
 	if previous != nil {
-		full := s.writerIsFull()
-		if !full && !previous.Broken() {
+		switch {
+		case s.writerIsFull():
+			s.endSegment(hurried)
+		case previous.Broken():
+			s.endSegment(unhurried)
+		default:
 			return nil
 		}
-		s.endSegment(full)
 	}
 	var list *index.Log
 	s.locked(func() { list = s.logList() })
@@ -113,7 +75,7 @@ func (s *Store) ensureWriter() error {
 	err = s.edit(&pendingEdit{Edit: &index.Edit{Log: list}, then: func() {
 		// Replicas get the same rows, and should not all flush at once.
 		s.writer, s.writerShare = w, 1-float64(s.rt.Uint64()%256)/1024
-		s.addSegment(w.Segment, w.Length())
+		s.addSegment(w.Segment, active, w.Length())
 	}})
 	if s.writer == nil {
 		_ = w.Close() // empty
@@ -134,11 +96,13 @@ func (s *Store) writerIsFull() bool {
 }
 
 // endSegment lets the active segment take no more writes. The caller holds s.logging.
-func (s *Store) endSegment(flushNow bool) {
+func (s *Store) endSegment(flush haste) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	seg := s.segments[len(s.segments)-1]
-	seg.ended, seg.urgent, s.writer = true, seg.urgent || flushNow, nil
+	seg.end()
+	seg.hurry(flush)
+	s.writer = nil
 	s.wakeFlusher.Notify()
 }
 
@@ -146,7 +110,7 @@ func (s *Store) endSegment(flushNow bool) {
 // while they still hold its rows.
 func (s *Store) distrust(seg *logSegment, cause error) {
 	s.cfg.Log.Warn("log segment is damaged", "segment", segment.Name(seg.Number), "err", cause)
-	s.locked(func() { seg.damaged, seg.urgent = true, true })
+	s.locked(func() { seg.hurry(distrusted) })
 	s.wakeFlusher.Notify()
 }
 
@@ -156,7 +120,7 @@ func (s *Store) tidyLog() (next time.Duration, err error) {
 	if plan.end != nil || len(plan.retire) > 0 {
 		release := hold(s.logging)
 		if plan = s.planLog(); plan.end != nil {
-			s.endSegment(!plan.end.flushed)
+			s.endSegment(plan.endWith)
 			plan = s.planLog()
 		}
 		err = s.retire(plan.retire)
@@ -176,6 +140,7 @@ func (s *Store) tidyLog() (next time.Duration, err error) {
 
 type logPlan struct {
 	end            *logSegment
+	endWith        haste
 	retire, remove []*logSegment
 	next           time.Duration
 }
@@ -197,25 +162,30 @@ func (s *Store) planLog() logPlan {
 	var live int
 	var keptBytes int64
 	for _, seg := range slices.Backward(s.segments) {
-		if seg.Number < needed && !s.replaying && !seg.flushed {
-			seg.flushed, seg.flushedAt = true, now
+		if seg.Number < needed && !s.replaying && !seg.flushed() {
+			seg.flushedAt = now
 		}
-		expired := seg.flushed && (seg.damaged || !seg.dormant && seg.Stale() || due(seg.flushedAt+s.cfg.KeepLog) || s.diskIsFull())
+		useless := seg.haste == distrusted || seg.stage != dormant && seg.Stale()
+		expired := seg.flushed() && (useless || due(seg.flushedAt+s.cfg.KeepLog) || s.diskIsFull())
 		switch {
-		case seg.retired:
+		case !seg.listed():
 			if keptBytes += seg.length; expired || keptBytes > s.cfg.KeepLogBytes {
 				plan.remove = append(plan.remove, seg)
 			}
-		case !seg.ended:
+		case seg.stage == active:
 			empty := seg.lastCommit == 0 // ending it would free nothing
-			if seg.damaged || !empty && (expired || due(seg.startAt+2*max(s.cfg.KeepLog, s.cfg.FlushInterval))) {
+			if seg.haste == distrusted || !empty && (expired || due(seg.startAt+2*max(s.cfg.KeepLog, s.cfg.FlushInterval))) {
 				plan.end = seg
+				if !seg.flushed() {
+					plan.endWith = hurried
+				}
 			}
-		case seg.flushed:
+		case seg.flushed():
 			plan.retire = append(plan.retire, seg)
 		default:
-			if live++; live >= maxLiveSegments && !seg.urgent {
-				seg.urgent, plan.next = true, 0
+			if live++; live >= maxLiveSegments && seg.haste == unhurried {
+				seg.hurry(hurried)
+				plan.next = 0
 			}
 		}
 	}
@@ -242,7 +212,7 @@ func (s *Store) retire(segments []*logSegment) error {
 	})
 	return s.edit(&pendingEdit{Edit: edit, then: func() {
 		for _, seg := range segments {
-			seg.retired = true
+			seg.retire()
 		}
 	}})
 }

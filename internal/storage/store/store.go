@@ -1,7 +1,7 @@
 // Package store is one node's index and rows. It knows nothing of shards: its
 // state is kept for each UTC day over the whole key space.
 //
-// A write is committed to the log (append.go) and waits in a head until a flush
+// A write is committed to the log (package commit, append.go) and waits in a head until a flush
 // writes it into parts (flush.go). Every other change is an edit of the index
 // (edit.go). Both become durable first, then are mirrored, and only then show
 // in memory. So at all times, for each day:
@@ -23,6 +23,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/seal"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/commit"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -32,7 +33,7 @@ var (
 	// ErrBusy means that unflushed rows have reached Config.MaxHeadBytes.
 	ErrBusy = errors.New("too many rows are waiting to be flushed")
 	// ErrClosed means that the store has been closed, or has not begun.
-	ErrClosed = errors.New("store is not running")
+	ErrClosed = commit.ErrClosed
 	// ErrConflict means that an input of Rewrite was damaged or dropped meanwhile.
 	ErrConflict = errors.New("an input part is no longer live")
 	// ErrGone means that an offered part has since been deleted.
@@ -45,8 +46,10 @@ type Store struct {
 	rt      sched.Runtime
 	cache   *part.Cache
 	metrics *metrics
-	boot    Boot
-	found   *found // what Open leaves for Begin
+	// pipeline queues writes for the log. Its lock may be taken under mu.
+	pipeline *commit.Pipeline
+	boot     Boot
+	found    *found // what Open leaves for Begin
 
 	// These locks are held while blocking, and are taken in this order.
 	scrubbing *sched.Semaphore // one scrub at a time
@@ -65,7 +68,7 @@ type Store struct {
 	tasks *sched.Group
 	stop  context.CancelFunc
 	// Each of these wakes one background task.
-	wakeCommitter, wakeIndexer, wakeFlusher, wakeJanitor, wakeRechecker sched.Signal
+	wakeIndexer, wakeFlusher, wakeJanitor, wakeRechecker sched.Signal
 	// grew is notified when held grows, and drained when heads shrink or replay ends.
 	grew, drained sched.Broadcast
 
@@ -81,13 +84,12 @@ type Store struct {
 	editCount uint64
 
 	edits    []*pendingEdit // waiting for editing
-	queue    []*Commit      // waiting for the committer
 	segments []*logSegment  // oldest first
 	// lastCommit numbers the last write committed, and lastNumber the last one tried.
 	lastCommit, lastNumber uint64
-	// The estimated memory of queued writes, of heads, and of the share of heads not yet indexed.
-	queuedBytes, headBytes, unindexedBytes int64
-	replaying                              bool
+	// The estimated memory of heads, and of the share of heads not yet indexed.
+	headBytes, unindexedBytes int64
+	replaying                 bool
 
 	files    map[fileKey]*file // every file of the bucket in use, by its own id
 	aliases  map[fileKey]*file // by the ids that claims gave them later

@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
 
+	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 	"github.com/corvane-telemetry/stemma/internal/storage/compact"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -33,7 +34,7 @@ func shownDefaults() kong.Vars {
 		"block_bytes":        size(part.DefaultBlockBytes),
 		"block_cache_bytes":  cacheShare.String(),
 		"label_index_bytes":  indexShare.String(),
-		"repair_cycle_bytes": size(repair.DefaultCycleBytes),
+		"repair_cycle_bytes": size(fetch.DefaultCycleBytes),
 		"catalog_claims":     strconv.Itoa(store.DefaultCatalogClaims),
 		"write_memory_bytes": writeShare.String(),
 		"query_memory_bytes": queryShare.String(),

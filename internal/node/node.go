@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 	"github.com/corvane-telemetry/stemma/internal/node/ingest"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -91,6 +92,7 @@ type Node struct {
 	View      *member.View
 	Session   *member.Session
 	Router    *ingest.Router
+	Fetcher   *fetch.Fetcher
 	Repairer  *repair.Repairer
 	Compactor *compact.Compactor
 	Reader    *query.Reader
@@ -128,7 +130,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		FlushInterval: cfg.FlushInterval, KeepLog: cfg.KeepLog, ScrubInterval: cfg.ScrubInterval,
 		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
 		CacheBytes: cfg.CacheBytes, CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
-		Busy:    func() bool { return n.Repairer.Busy() },
+		Busy:    func() bool { return n.Fetcher.Busy() },
 		Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Scanner.Flushed(day, h) },
 	})
 	if err != nil {
@@ -148,16 +150,18 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Missed:  func(peer quorum.NodeID) { n.Repairer.Missed(peer) },
 		Stopped: func(peer quorum.NodeID) { n.Repairer.Stopped(peer) },
 	})
-	n.Repairer = repair.New(repair.Config{
+	n.Fetcher = fetch.New(fetch.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,
-		Writes: n.Router, Propose: n.Session.Propose, StoreChanged: changed,
 		CycleBytes: cfg.RepairCycleBytes, FlushRows: cfg.RepairFlushRows, ShareBytes: cfg.RepairShareBytes,
-		SyncInterval: cfg.SyncInterval,
+	})
+	n.Repairer = repair.New(repair.Config{
+		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Log: log, Metrics: cfg.Metrics,
+		Writes: n.Router, Propose: n.Session.Propose, StoreChanged: changed, SyncInterval: cfg.SyncInterval,
 	})
 	n.Compactor = compact.New(compact.Config{
 		Runtime: rt, Store: n.Store, Log: log, Metrics: cfg.Metrics,
 		MaxPartBytes: cfg.MaxPartBytes, Workers: cfg.Workers, Interval: cfg.CompactInterval, RemoteBucket: cfg.RemoteBucket,
-		Shards: n.shardKeys, Lacking: n.Repairer.Lacking, Busy: n.Repairer.Busy,
+		Shards: n.shardKeys, Lacking: n.Repairer.Lacking, Busy: n.Fetcher.Busy,
 	})
 	n.Reader = query.New(query.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Metrics: cfg.Metrics,
@@ -175,6 +179,7 @@ func (n *Node) Start(ctx context.Context) error {
 	if err := n.Session.Join(ctx); err != nil {
 		return err
 	}
+	n.tasks.Go(func() { n.Fetcher.Run(n.life, n.Repairer) })
 	n.tasks.Go(func() { n.Repairer.Run(n.life) })
 	n.tasks.Go(func() { n.Compactor.Run(n.life) })
 	n.tasks.Go(func() { n.gauge.Run(n.life) })

@@ -40,6 +40,7 @@ func (n *Node) probes() []probe {
 		{"membership", func() { n.View.Active() }},
 		{"the store", n.Store.ProbeLocks},
 		{"the write path", n.Router.ProbeLocks},
+		{"fetching", n.Fetcher.ProbeLocks},
 		{"repair", n.Repairer.ProbeLocks},
 	}
 }

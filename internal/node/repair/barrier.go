@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -88,11 +89,11 @@ func (r *Repairer) lacking(day extent.Day, e extent.Extent, holder func(quorum.M
 			if p == nil || clipped.IsEmpty() || !rec.Involves(r.view.Self()) {
 				continue
 			}
-			if h := p.holdings[rec.Keys]; h != nil && cellOf(h.cells, day).Held.Contains(clipped) {
+			if h := p.holdings[rec.Keys]; h != nil && store.CellOn(h.cells, day).Held.Contains(clipped) {
 				continue
 			}
 			mask |= 1 << i
-			if cellOf(p.cut, day).Held.Contains(clipped) {
+			if store.CellOn(p.cut, day).Held.Contains(clipped) {
 				mask |= beforeCut
 			}
 		}

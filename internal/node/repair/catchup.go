@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // A member that is not proven, or is joining, catches up: it inherits what its
@@ -48,37 +49,26 @@ func (h *holding) legacy() []store.Cell {
 // Such a write may exist only on the peer's disk. If that disk were lost, a write inherited without
 // its rows would be a hole, since nothing would be left to show that it was never saved.
 func (r *Repairer) fetchUndecided(ctx context.Context, catchUps []*holding) error {
-	var jobs []job
+	var wants []fetch.Want
 	for _, h := range catchUps {
-		from := &source{node: h.node, sliceBytes: maxSliceBytes}
 		for _, c := range h.legacy() {
 			undecided := c.Known.Extent.Intersect(c.Held).Intersect(extent.Of(extent.All, h.undecided))
 			if !undecided.IsEmpty() {
-				jobs = append(jobs, job{from: from, day: c.Day, writes: undecided})
+				wants = append(wants, fetch.Want{Day: c.Day, Extent: undecided, Within: h.record.Keys, Holders: []quorum.NodeID{h.node}})
 			}
 		}
 	}
-	if len(jobs) == 0 {
+	if len(wants) == 0 {
 		return nil
 	}
 	ctx, cancel := r.rt.WithTimeout(ctx, undecidedPatience)
 	defer cancel()
-	return sched.Each(r.rt, len(jobs), maxJobsAtOnce, func(i int) error {
-		for j := jobs[i]; ; {
-			j.writes = r.stillUnheld(j.day, j.writes)
-			if j.writes.IsEmpty() {
-				return nil
-			}
-			if err := r.copyWrites(ctx, j); err != nil {
-				return err
-			}
-		}
-	})
+	return r.cfg.Fetcher.CopyLogged(ctx, wants)
 }
 
 // stillUnheld returns what this node does not hold of e, which is not empty.
 func (r *Repairer) stillUnheld(day extent.Day, e extent.Extent) extent.Extent {
-	return e.Subtract(cellOf(r.store.Cells(e.Hull(), day, day), day).Held)
+	return e.Subtract(store.CellOn(r.store.Cells(e.Hull(), day, day), day).Held)
 }
 
 // inherit merges the known of some catch-ups into this node's.

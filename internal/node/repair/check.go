@@ -27,7 +27,7 @@ func (r *Repairer) Check(ctx context.Context) Report {
 	cancel()
 
 	report := Report{Shards: make([]ShardStatus, len(findings))}
-	due := make([][]cellWant, len(findings))
+	due := make([][]extent.DayExtent, len(findings))
 	for i, f := range findings {
 		report.Shards[i] = ShardStatus{Record: f.record, Proven: f.own.proven, Reason: f.obstacle(), Bytes: r.store.Size(f.record.Keys)}
 		if f.record.Member(f.own.node) != nil {
@@ -45,7 +45,7 @@ func (r *Repairer) Check(ctx context.Context) Report {
 			r.judge(&report.Shards[i], f, due[i])
 		}
 	}
-	report.BytesIn = r.bytesIn.Load()
+	report.BytesIn = r.cfg.Fetcher.BytesIn()
 	return report
 }
 
@@ -71,26 +71,26 @@ func (f *finding) obstacle() string {
 
 // due returns what this node should hold and did not: every write that may be
 // saved, and every other that some holder has and that is not in flight.
-func (f *finding) due(horizon extent.Day) []cellWant {
+func (f *finding) due(horizon extent.Day) []extent.DayExtent {
 	inFlight, voters := f.inFlight(), f.voters()
-	var due []cellWant
+	var due []extent.DayExtent
 	for _, day := range f.days(horizon) {
-		own := cellOf(f.own.cells, day)
+		own := store.CellOn(f.own.cells, day)
 		required := own.Known.Extent
 		if len(voters) == quorum.Replicas {
-			required = quorum.Required(required, cellOf(voters[1].cells, day).Known.Extent, cellOf(voters[2].cells, day).Known.Extent)
+			required = quorum.Required(required, store.CellOn(voters[1].cells, day).Known.Extent, store.CellOn(voters[2].cells, day).Known.Extent)
 		}
 		elsewhere := f.heldElsewhere(day).Once
 		missing := required.Subtract(f.record.Accepted(day)).Union(elsewhere.WithoutIDs(inFlight)).Subtract(own.Held)
 		if !missing.IsEmpty() {
-			due = append(due, cellWant{day, missing})
+			due = append(due, extent.DayExtent{Day: day, Extent: missing})
 		}
 	}
 	return due
 }
 
 // awaitArrival takes what the node comes to hold within patience out of due.
-func (r *Repairer) awaitArrival(ctx context.Context, due [][]cellWant, patience time.Duration) {
+func (r *Repairer) awaitArrival(ctx context.Context, due [][]extent.DayExtent, patience time.Duration) {
 	ctx, cancel := r.rt.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
@@ -110,7 +110,7 @@ func (r *Repairer) awaitArrival(ctx context.Context, due [][]cellWant, patience 
 }
 
 // judge completes a member's status from what it still lacks.
-func (r *Repairer) judge(status *ShardStatus, f *finding, due []cellWant) {
+func (r *Repairer) judge(status *ShardStatus, f *finding, due []extent.DayExtent) {
 	for _, w := range due {
 		if w.Extent.IsEmpty() || w.Day < r.view.Horizon() {
 			continue
@@ -131,7 +131,7 @@ func (r *Repairer) judge(status *ShardStatus, f *finding, due []cellWant) {
 
 func (r *Repairer) describe(f *finding, day extent.Day, lost extent.Extent) Hole {
 	hole := Hole{Day: day, Extent: lost, Cause: "no holder has a copy: the nodes that committed these writes have lost their disks or logs"}
-	hole.MinTime, hole.MaxTime = cellOf(f.own.cells, day).Known.Bounds(lost, day)
+	hole.MinTime, hole.MaxTime = store.CellOn(f.own.cells, day).Known.Bounds(lost, day)
 	for _, keys := range lost.Keys() {
 		hole.Tenants = append(hole.Tenants, r.store.Tenants(keys)...)
 	}
@@ -154,21 +154,21 @@ func (r *Repairer) describe(f *finding, day extent.Day, lost extent.Extent) Hole
 }
 
 func verdictOf(h *holding, day extent.Day, lost extent.Extent) Verdict {
-	if slices.ContainsFunc(h.damage, func(d cellWant) bool { return d.Day == day && d.Extent.Overlaps(lost) }) {
+	if slices.ContainsFunc(h.damage, func(d extent.DayExtent) bool { return d.Day == day && d.Extent.Overlaps(lost) }) {
 		return Damaged
 	}
 	return Absent
 }
 
 // damageIn returns what the node lacks of cells because its own parts went bad.
-func (r *Repairer) damageIn(keys extent.Range, cells []store.Cell) []cellWant {
-	var damage []cellWant
+func (r *Repairer) damageIn(keys extent.Range, cells []store.Cell) []extent.DayExtent {
+	var damage []extent.DayExtent
 	for _, c := range cells {
 		if !lacking(c) {
 			continue
 		}
 		for _, p := range r.store.Lost(keys, c.Day) {
-			damage = append(damage, cellWant{c.Day, p.Extent})
+			damage = append(damage, extent.DayExtent{Day: c.Day, Extent: p.Extent})
 		}
 	}
 	return damage

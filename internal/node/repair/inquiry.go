@@ -108,7 +108,7 @@ func (f *finding) days(horizon extent.Day) []extent.Day {
 // heldElsewhere counts the copies that the other holders have.
 func (f *finding) heldElsewhere(day extent.Day) (copies extent.Tally) {
 	for _, h := range f.others {
-		copies.Add(cellOf(h.cells, day).Held)
+		copies.Add(store.CellOn(h.cells, day).Held)
 	}
 	return copies
 }
@@ -125,10 +125,10 @@ func (f *finding) unsaved(day extent.Day) extent.Extent {
 
 // denied returns the writes that this node knows and two other proven members do not.
 func (f *finding) denied(day extent.Day) extent.Extent {
-	denied, deniers := cellOf(f.own.cells, day).Known.Extent, 0
+	denied, deniers := store.CellOn(f.own.cells, day).Known.Extent, 0
 	for _, h := range f.voters() {
 		if h != f.own {
-			denied, deniers = denied.Subtract(cellOf(h.cells, day).Known.Extent), deniers+1
+			denied, deniers = denied.Subtract(store.CellOn(h.cells, day).Known.Extent), deniers+1
 		}
 	}
 	if deniers < 2 {
@@ -143,6 +143,6 @@ func (f *finding) unheld(day extent.Day) extent.Extent {
 	if len(f.silent) > 0 {
 		return extent.Extent{}
 	}
-	own := cellOf(f.own.cells, day)
+	own := store.CellOn(f.own.cells, day)
 	return own.Known.Extent.Subtract(own.Held).Subtract(f.heldElsewhere(day).Once)
 }

@@ -7,11 +7,6 @@ import (
 
 func (r *Repairer) register(registry prometheus.Registerer) {
 	factory := promauto.With(registry)
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "stemma_repair_fetched_bytes_total", Help: "Bytes that repair has fetched."},
-		func() float64 { return float64(r.bytesIn.Load()) })
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "stemma_repair_served_bytes_total", Help: "Bytes served to the repairs of others."},
-		func() float64 { return float64(r.bytesOut.Load()) })
-
 	// gauge folds a figure over the shards that have wants.
 	gauge := func(name, help string, add func(total float64, l lag) float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_repair_" + name, Help: help}, func() (total float64) {

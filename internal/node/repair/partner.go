@@ -37,15 +37,12 @@ type partner struct {
 	untold news
 	// cut is what this node held when the partner last began to miss writes.
 	cut []store.Cell
-	// sliceBytes is how much to fetch from it in one call. shunned is the uptime until which other sources are preferred.
-	sliceBytes int64
-	shunned    time.Duration
 }
 
 func newPartner(ctx context.Context, id quorum.NodeID) *partner {
 	p := &partner{
 		id: id, wake: sched.NewSignal(), silence: sched.NewSignal(),
-		holdings: map[extent.Range]*holding{}, untold: news{Poke: true}, sliceBytes: maxSliceBytes,
+		holdings: map[extent.Range]*holding{}, untold: news{Poke: true},
 	}
 	p.life, p.part = context.WithCancel(ctx)
 	return p

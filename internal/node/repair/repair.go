@@ -1,5 +1,5 @@
 // Package repair is anti-entropy. A node surveys each partner's known and held
-// extents, becomes proven by merging what they know, and fetches what they hold
+// extents, becomes proven by merging what they know, and has package fetch copy what they hold
 // and it lacks. It also tells holes from mere wants, and releases copies that
 // are no longer its to keep.
 package repair
@@ -11,7 +11,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,20 +18,15 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// The values of Config's settings when they are zero.
-const (
-	DefaultFlushRows    = 100_000
-	DefaultShareBytes   = 4 << 20
-	DefaultCycleBytes   = 4 << 30
-	DefaultSyncInterval = 15 * time.Second
-)
+// DefaultSyncInterval is the default of Config.SyncInterval.
+const DefaultSyncInterval = 15 * time.Second
 
 // Writes is the write path, as repair sees it.
 type Writes interface {
@@ -48,7 +42,7 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	View     *member.View
 	Store    *store.Store
-	Table    *rows.Table
+	Fetcher  *fetch.Fetcher
 	Writes   Writes
 	// Propose asks control for changes to records.
 	Propose func(context.Context, []control.Change) error
@@ -56,18 +50,11 @@ type Config struct {
 	StoreChanged sched.Signal
 	Log          *slog.Logger
 	Metrics      prometheus.Registerer
-	// CycleBytes is what one cycle may fetch. A cycle moves at least one block, and
-	// the next starts at once, so this bounds the work between plans and is not a rate.
-	CycleBytes int64
-	// FlushRows is how many unflushed rows are cheaper to flush and copy as blocks than to send by id.
-	FlushRows int64
-	// ShareBytes is the size above which a want is fetched from two sources at once.
-	ShareBytes int64
 	// SyncInterval is how often partners are surveyed when no event calls for it.
 	SyncInterval time.Duration
 }
 
-// Repairer runs a node's side of anti-entropy, as asker and as source.
+// Repairer runs a node's side of anti-entropy.
 type Repairer struct {
 	cfg   Config
 	rt    sched.Runtime
@@ -76,17 +63,11 @@ type Repairer struct {
 
 	// phase spreads the timers of nodes that started together.
 	phase time.Duration
-	// work wakes the fetch loop, and untidy the loop that disowns and releases.
-	work, untidy sched.Signal
-	surveyed     sched.Broadcast
-	serving      *sched.Semaphore
-	bytesIn      atomic.Int64
-	bytesOut     atomic.Int64
-	fetching     atomic.Bool
-	// supplyingTill is the uptime until which a partner counts as fetching from here.
-	supplyingTill atomic.Int64
-	// Only the fetch loop uses throttle.
-	throttle throttle
+	// untidy wakes the loop that disowns and releases.
+	untidy sched.Signal
+	// work is the Fetcher's signal that there may be new wants.
+	work     sched.Signal
+	surveyed sched.Broadcast
 
 	mu       sync.Mutex
 	partners map[quorum.NodeID]*partner
@@ -100,29 +81,21 @@ type Repairer struct {
 
 // New returns a Repairer that already serves its peers.
 func New(cfg Config) *Repairer {
-	cfg.FlushRows = cmp.Or(cfg.FlushRows, DefaultFlushRows)
-	cfg.ShareBytes = cmp.Or(cfg.ShareBytes, DefaultShareBytes)
-	cfg.CycleBytes = cmp.Or(cfg.CycleBytes, DefaultCycleBytes)
 	cfg.SyncInterval = cmp.Or(cfg.SyncInterval, DefaultSyncInterval)
 	r := &Repairer{
 		cfg: cfg, rt: cfg.Runtime, view: cfg.View, store: cfg.Store,
-		work: sched.NewSignal(), untidy: sched.NewSignal(), serving: sched.NewSemaphore(cfg.Runtime, servedAtOnce),
+		untidy: sched.NewSignal(), work: cfg.Fetcher.Work(),
 		partners: map[quorum.NodeID]*partner{}, lagging: map[extent.Range]lag{},
 	}
 	r.phase = time.Duration(r.rt.Uint64() % uint64(cfg.SyncInterval))
 	r.register(cfg.Metrics)
 	survey.Handle(cfg.Endpoint, r.serveSurvey)
-	offer.Handle(cfg.Endpoint, r.serveOffer)
-	fetchBlocks.Handle(cfg.Endpoint, r.serveBlocks)
-	fetchWrites.Handle(cfg.Endpoint, r.serveWrites)
-	flush.Handle(cfg.Endpoint, r.serveFlush)
 	return r
 }
 
 // Run repairs until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
 	tasks := sched.NewGroup(r.rt)
-	tasks.Go(func() { r.fetchLoop(ctx) })
 	tasks.Go(func() { r.tidyLoop(ctx) })
 	tasks.Go(func() {
 		for r.rt.Wait(ctx, r.cfg.StoreChanged, sched.Forever) && ctx.Err() == nil {
@@ -194,9 +167,4 @@ func (r *Repairer) reconsider() {
 func (r *Repairer) markDirty(keys extent.Range) {
 	r.dirty = r.dirty.Union(extent.Ranges{keys})
 	r.work.Notify()
-}
-
-// Busy reports whether this node is fetching rows now, or supplying a partner with them.
-func (r *Repairer) Busy() bool {
-	return r.fetching.Load() || r.rt.Uptime() < time.Duration(r.supplyingTill.Load())
 }

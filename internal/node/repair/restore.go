@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -41,7 +42,7 @@ func (r *Repairer) restored(ctx context.Context, keys extent.Ranges) extent.Rang
 			unsure = append(unsure, rec)
 		}
 	}
-	if !r.fetching.Load() { // while rows are coming, asking would only slow their sources
+	if !r.cfg.Fetcher.Fetching() { // while rows are coming, asking would only slow their sources
 		for _, f := range r.inquire(ctx, unsure) {
 			if f.restored(r.view.Horizon()) {
 				done = append(done, f.record.Keys)
@@ -65,13 +66,13 @@ func (f *finding) restored(horizon extent.Day) bool {
 	for _, day := range f.days(horizon) {
 		var lacked extent.Extent
 		for _, h := range fillers {
-			cell := cellOf(h.cells, day)
+			cell := store.CellOn(h.cells, day)
 			lacked = lacked.Union(cell.Known.Extent.Subtract(cell.Held))
 		}
 		var copies extent.Tally
 		var thrice extent.Extent
 		for _, h := range append([]*holding{f.own}, f.others...) {
-			held := cellOf(h.cells, day).Held.Intersect(lacked)
+			held := store.CellOn(h.cells, day).Held.Intersect(lacked)
 			thrice = thrice.Union(copies.Twice.Intersect(held))
 			copies.Add(held)
 		}

@@ -73,7 +73,7 @@ type shardReply struct {
 	Differs [windows]bool    `cbor:"4,keyasint"`
 	Cells   []store.Cell     `cbor:"5,keyasint,omitempty"`
 	// Damage is what the peer lacks because its own copy went bad.
-	Damage []cellWant `cbor:"6,keyasint,omitempty"`
+	Damage []extent.DayExtent `cbor:"6,keyasint,omitempty"`
 	// Abandoned is the writes that the peer has given up on, if the asker is catching up or lacking (rule 12).
 	Abandoned store.Testimony `cbor:"7,keyasint,omitempty"`
 	// Undecided is the ids that the peer may yet deliver to any member, if the asker is catching up or lacking.
@@ -101,16 +101,8 @@ type holding struct {
 	cells, differing    []store.Cell
 	same                bool // both windows matched
 	inFlight, undecided extent.IDs
-	damage              []cellWant
+	damage              []extent.DayExtent
 	abandoned           store.Testimony
-}
-
-// cellOf returns one day of sorted cells, which is empty if they leave it out.
-func cellOf(cells []store.Cell, day extent.Day) store.Cell {
-	if at, ok := slices.BinarySearchFunc(cells, day, compareDay); ok {
-		return cells[at]
-	}
-	return store.Cell{Day: day}
 }
 
 func lacking(c store.Cell) bool { return !c.Held.Equal(c.Known.Extent) }

@@ -144,7 +144,7 @@ func (f *finding) redundant(horizon extent.Day) bool {
 	voters := f.voters()
 	return len(voters) == quorum.Replicas && !slices.ContainsFunc(voters, func(h *holding) bool {
 		return slices.ContainsFunc(f.own.cells, func(own store.Cell) bool {
-			return own.Day >= horizon && !cellOf(h.cells, own.Day).Held.Contains(own.Held)
+			return own.Day >= horizon && !store.CellOn(h.cells, own.Day).Held.Contains(own.Held)
 		})
 	})
 }

@@ -1,35 +1,19 @@
 package repair
 
 import (
-	"cmp"
+	"context"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
-// urgency orders wants. Rows with the fewest live copies go first.
-type urgency uint8
-
-const (
-	oneCopy urgency = iota
-	ordinary
-	// bulk is the history of a seat that this node was moved to. It is rate-limited.
-	bulk
-)
-
-// want is what this node lacks of one cell, and some partner holds.
-type want struct {
-	day     extent.Day
-	extent  extent.Extent
-	urgency urgency
-	holders []quorum.NodeID
-	// draw breaks ties at random, which spreads a cycle over many partners and starves no cell.
-	draw uint64
-}
+// firstAnswerWait is how long Wants waits for partners that have not answered yet.
+const firstAnswerWait = 25 * time.Millisecond
 
 // lag is the state of a shard that has wants.
 type lag struct {
@@ -57,15 +41,36 @@ func (r *Repairer) copies(rec *quorum.Record) []copyOf {
 	return copies
 }
 
-// wanted returns the fetchable wants of the dirty shards, most urgent first. Shards that have any stay dirty.
-func (r *Repairer) wanted() []want {
+// awaitFirstAnswers gives partners that have never been surveyed a moment to
+// answer, so that the first cycle of a heal has all its sources.
+func (r *Repairer) awaitFirstAnswers(ctx context.Context) {
+	ctx, cancel := r.rt.WithTimeout(ctx, firstAnswerWait)
+	defer cancel()
+	_ = r.surveyed.Until(ctx, r.rt, func() bool { // the others' answers will do
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, p := range r.partners {
+			if len(p.holdings) == 0 && p.contact.state != failing {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// Unsupplied has a partner surveyed again. It implements fetch.Wanter.
+func (r *Repairer) Unsupplied(node quorum.NodeID) { r.Missed(node) }
+
+// Wants returns the fetchable wants of the dirty shards, which stay dirty if they have any. It implements fetch.Wanter.
+func (r *Repairer) Wants(ctx context.Context) []fetch.Want {
+	r.awaitFirstAnswers(ctx)
 	self := r.view.Self()
 	r.mu.Lock()
 	dirty := r.dirty
 	r.dirty = nil
 	r.mu.Unlock()
 
-	var all []want
+	var all []fetch.Want
 	lags := map[extent.Range]lag{}
 	var still []extent.Range
 	mine := r.view.Mine()
@@ -83,11 +88,6 @@ func (r *Repairer) wanted() []want {
 		}
 	}
 	r.noteLags(mine, lags, extent.RangesOf(still...))
-
-	for i := range all {
-		all[i].draw = r.rt.Uint64()
-	}
-	slices.SortFunc(all, func(a, b want) int { return cmp.Or(cmp.Compare(a.urgency, b.urgency), cmp.Compare(a.draw, b.draw)) })
 	return all
 }
 
@@ -119,7 +119,7 @@ func (r *Repairer) noteLags(mine []*quorum.Record, examined map[extent.Range]lag
 }
 
 // wantsOf compares a node's cells with its partners'.
-func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []copyOf, horizon extent.Day) (wants []want, l lag) {
+func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []copyOf, horizon extent.Day) (wants []fetch.Want, l lag) {
 	var inFlight extent.IDs
 	all := [][]store.Cell{own}
 	for _, c := range copies {
@@ -129,12 +129,12 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 		}
 	}
 	for _, day := range daysOf(horizon, all...) {
-		mine := cellOf(own, day)
+		mine := store.CellOn(own, day)
 		var supply extent.Extent
 		var live extent.Tally
 		var holders []quorum.NodeID
 		for _, c := range copies {
-			theirs := cellOf(c.cells, day).Held.Subtract(mine.Held).WithoutIDs(inFlight)
+			theirs := store.CellOn(c.cells, day).Held.Subtract(mine.Held).WithoutIDs(inFlight)
 			if c.reliance != gone {
 				live.Add(theirs)
 			}
@@ -153,14 +153,14 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 		if seat != nil && seat.Since != 0 {
 			history = historyIn(supply.Intersect(live.Twice), rec, seat, mine, copies)
 		}
-		w := want{day: day, extent: supply.Subtract(history), urgency: ordinary, holders: holders}
+		w := fetch.Want{Day: day, Extent: supply.Subtract(history), Within: rec.Keys, Urgency: fetch.TwoCopies, Holders: holders}
 		if !atRisk.IsEmpty() {
-			w.urgency = oneCopy
+			w.Urgency = fetch.OneCopy
 		}
-		if w.extent.IsEmpty() && seat != nil && seat.For == "" { // a stand-in defers it altogether
-			w.extent, w.urgency = history, bulk
+		if w.Extent.IsEmpty() && seat != nil && seat.For == "" { // a stand-in defers it altogether
+			w.Extent, w.Urgency = history, fetch.Bulk
 		}
-		if !w.extent.IsEmpty() {
+		if !w.Extent.IsEmpty() {
 			wants = append(wants, w)
 		}
 	}
@@ -176,7 +176,7 @@ func historyIn(lacked extent.Extent, rec *quorum.Record, seat *quorum.Member, mi
 	var heard int
 	for _, c := range copies {
 		if c.reliance != gone && slices.Contains(rec.Former, c.node) {
-			left, heard = left.Union(cellOf(c.cells, mine.Day).Held), heard+1
+			left, heard = left.Union(store.CellOn(c.cells, mine.Day).Held), heard+1
 		}
 	}
 	if seat.For != "" || heard == 0 || heard < len(rec.Former) {

@@ -123,33 +123,3 @@ func extentOf(parts []*Part) extent.Extent {
 	}
 	return extent.UnionAll(all...)
 }
-
-// Cell is what a node knows and holds of one key range on one day.
-type Cell struct {
-	Day   extent.Day
-	Known extent.Known
-	Held  extent.Extent
-}
-
-// Cells returns one consistent view of the days from from to to, clipped to
-// keys, in order. Days on which nothing is known there are left out. Nothing
-// is held until Begin has checked the bucket.
-func (s *Store) Cells(keys extent.Range, from, to extent.Day) []Cell {
-	s.mu.Lock()
-	days := s.daysIn(from, to)
-	cells := make([]Cell, len(days))
-	for i, d := range days {
-		d.settle(keys)
-		if cells[i] = (Cell{Day: d.number, Known: d.known}); s.state != opened {
-			cells[i].Held = d.held
-		}
-	}
-	s.mu.Unlock()
-	for i, c := range cells {
-		cells[i].Known, cells[i].Held = c.Known.Clip(keys), c.Held.Clip(keys)
-	}
-	return slices.DeleteFunc(cells, func(c Cell) bool { return c.Known.Extent.IsEmpty() })
-}
-
-// Changes returns a channel that is closed when held next grows.
-func (s *Store) Changes() <-chan struct{} { return s.grew.Next() }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ type Slice struct {
 	// time, and each piece need only last until the next is asked for.
 	Source OfferedPart
 	Raw    iter.Seq2[[]byte, error]
+	// Within, if set, is the keys to claim. Blocks may reach beyond them, into what other nodes should hold.
+	Within extent.Range
 	// Chain and Times are those of the Offer.
 	Chain []lineage.Claim
 	Times extent.Times
@@ -36,9 +39,10 @@ func (s *Store) Install(ctx context.Context, slice Slice) error {
 		return fmt.Errorf("install: %w", err)
 	}
 	source := slice.Source.Info
-	e, needed := source.Extent.Clip(part.KeysOf(slice.Source.Blocks)), false
+	within := cmp.Or(slice.Within, extent.All)
+	e, needed := source.Extent.Clip(part.KeysOf(slice.Source.Blocks)).Clip(within), false
 	s.locked(func() {
-		needed = source.Day >= s.horizon && !s.dayIfAny(source.Day).settle(e.Hull()).inParts.Contains(e)
+		needed = !e.IsEmpty() && source.Day >= s.horizon && !s.dayIfAny(source.Day).settle(e.Hull()).inParts.Contains(e)
 	})
 	if !needed {
 		return nil
@@ -56,7 +60,7 @@ func (s *Store) Install(ctx context.Context, slice Slice) error {
 		}
 		keys := part.KeysOf(copied)
 		e = e.Clip(keys)
-		fetch = s.claim(lineage.Fetch, []lineage.PartID{source.ID}, lineage.Output{Part: id, Keys: extent.Ranges{keys}})
+		fetch = s.claim(lineage.Fetch, []lineage.PartID{source.ID}, lineage.Output{Part: id, Keys: extent.Ranges{keys}.Intersect(extent.Ranges{within})})
 		return part.Footer{Info: part.Info{Keys: keys, Extent: e}, Claim: fetch, Tenants: slice.Source.Tenants}, nil
 	})
 	if err != nil {

@@ -3,7 +3,7 @@ package main
 // repairBugs each remove one condition under which repair may inherit, disown or release writes.
 var repairBugs = []bug{
 	{"repair: an undecided write is inherited without its rows", "TestRule12AnUndecidedWriteIsInheritedWithItsRows", []edit{
-		{"node/repair/catchup.go", "if len(jobs) == 0 {", "if true {"},
+		{"node/repair/catchup.go", "if len(wants) == 0 {", "if true {"},
 	}},
 	{"repair: an answer is inherited although its rows did not come", "TestRule12NothingIsInheritedFromAPeerThatDiesBeforeItsRowsCome", []edit{
 		{"node/repair/partner.go", "r.fetchUndecided(p.life, catchUps); err != nil", "r.fetchUndecided(p.life, catchUps); false"},

@@ -1,4 +1,4 @@
-package repair
+package fetch
 
 import (
 	"math"
@@ -12,7 +12,7 @@ import (
 
 func TestSchedule(t *testing.T) {
 	// Each want has a day of its own, and jobs of ten bytes.
-	wants := []want{{urgency: oneCopy}, {urgency: ordinary}, {urgency: ordinary}, {urgency: bulk}}
+	wants := []Want{{Urgency: OneCopy}, {Urgency: TwoCopies}, {Urgency: TwoCopies}, {Urgency: Bulk}}
 	order := func(each int, budget, burst int64) (days []extent.Day) {
 		plans := make([][]job, len(wants))
 		for i := range plans {

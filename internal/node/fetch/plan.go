@@ -1,4 +1,4 @@
-package repair
+package fetch
 
 import (
 	"cmp"
@@ -27,6 +27,7 @@ const (
 type source struct {
 	store.Offer
 	node       quorum.NodeID
+	within     extent.Range // the want's
 	sliceBytes int64
 	flushRows  int64
 	shareBytes int64

@@ -1,4 +1,4 @@
-package repair
+package fetch
 
 import (
 	"context"
@@ -22,17 +22,17 @@ const (
 	maxRowsByID = 1 << 19
 )
 
-func (r *Repairer) serveOffer(ctx context.Context, req *offerRequest) (*offerReply, error) {
-	if err := r.serving.Acquire(ctx); err != nil {
+func (f *Fetcher) serveOffer(ctx context.Context, req *offerRequest) (*offerReply, error) {
+	if err := f.serving.Acquire(ctx); err != nil {
 		return nil, err
 	}
-	defer r.serving.Release()
+	defer f.serving.Release()
 	reply := &offerReply{Offers: make([]store.Offer, len(req.Wants))}
 	var failure error
 	served := false
 	for i, w := range req.Wants {
 		// One cell that cannot be read must not hold up the others.
-		if o, err := r.store.Offer(ctx, w.Day, w.Extent, req.MaxBytes); err != nil {
+		if o, err := f.store.Offer(ctx, w.Day, w.Extent, req.MaxBytes); err != nil {
 			failure = err
 		} else {
 			reply.Offers[i], served = o, true
@@ -44,30 +44,30 @@ func (r *Repairer) serveOffer(ctx context.Context, req *offerRequest) (*offerRep
 	return reply, nil
 }
 
-func (r *Repairer) serveBlocks(ctx context.Context, req *blocksRequest) (*blocksReply, error) {
+func (f *Fetcher) serveBlocks(ctx context.Context, req *blocksRequest) (*blocksReply, error) {
 	size := part.Bytes(req.Blocks)
 	if size < 0 || size > rpc.MaxMessageBytes {
 		return nil, fmt.Errorf("%d bytes of blocks is over the limit of %d", size, rpc.MaxMessageBytes)
 	}
-	if err := r.serving.Acquire(ctx); err != nil {
+	if err := f.serving.Acquire(ctx); err != nil {
 		return nil, err
 	}
-	defer r.serving.Release()
-	r.supplyingTill.Store(int64(r.rt.Uptime() + supplyGap))
+	defer f.serving.Release()
+	f.supplyingTill.Store(int64(f.rt.Uptime() + supplyGap))
 	buf := rpc.NewBuffer(int(size))
-	if err := r.store.ReadBlocks(ctx, req.Day, req.Part, req.Blocks, buf); err != nil {
+	if err := f.store.ReadBlocks(ctx, req.Day, req.Part, req.Blocks, buf); err != nil {
 		return nil, err
 	}
-	r.bytesOut.Add(int64(len(buf)))
+	f.bytesOut.Add(int64(len(buf)))
 	return &blocksReply{rpc.Payload{Bytes: buf, Recycle: true}}, nil
 }
 
-func (r *Repairer) serveWrites(ctx context.Context, req *writesRequest) (*writesReply, error) {
-	if err := r.serving.Acquire(ctx); err != nil {
+func (f *Fetcher) serveWrites(ctx context.Context, req *writesRequest) (*writesReply, error) {
+	if err := f.serving.Acquire(ctx); err != nil {
 		return nil, err
 	}
-	defer r.serving.Release()
-	writes, err := r.store.ReadWrites(ctx, req.Day, req.Extent, min(req.MaxRows, maxRowsByID))
+	defer f.serving.Release()
+	writes, err := f.store.ReadWrites(ctx, req.Day, req.Extent, min(req.MaxRows, maxRowsByID))
 	if err != nil {
 		return nil, err
 	}
@@ -83,14 +83,14 @@ func (r *Repairer) serveWrites(ctx context.Context, req *writesRequest) (*writes
 		reply.Writes = append(reply.Writes, loggedWrite{ID: w.ID, Keys: w.Keys, Size: len(reply.Bytes) - start})
 	}
 	reply.Bytes = s2.Encode(nil, reply.Bytes) // few rows of each series are mostly labels
-	r.bytesOut.Add(int64(len(reply.Bytes)))
+	f.bytesOut.Add(int64(len(reply.Bytes)))
 	return reply, nil
 }
 
-func (r *Repairer) serveFlush(ctx context.Context, req *flushRequest) (*store.Offer, error) {
-	if err := r.store.FlushWrites(ctx, req.Day, req.Extent); err != nil {
+func (f *Fetcher) serveFlush(ctx context.Context, req *flushRequest) (*store.Offer, error) {
+	if err := f.store.FlushWrites(ctx, req.Day, req.Extent); err != nil {
 		return nil, err
 	}
-	flushed, err := r.store.Offer(ctx, req.Day, req.Extent, req.MaxBytes)
+	flushed, err := f.store.Offer(ctx, req.Day, req.Extent, req.MaxBytes)
 	return &flushed, err
 }

@@ -1,4 +1,4 @@
-package repair
+package fetch
 
 import (
 	"context"
@@ -27,14 +27,14 @@ const (
 )
 
 // call makes one call to a source.
-func call[Req, Reply any](ctx context.Context, r *Repairer, m rpc.Method[Req, Reply], to quorum.NodeID, req *Req) (*Reply, error) {
-	ctx, cancel := r.rt.WithTimeout(ctx, transferTimeout)
+func call[Req, Reply any](ctx context.Context, f *Fetcher, m rpc.Method[Req, Reply], to quorum.NodeID, req *Req) (*Reply, error) {
+	ctx, cancel := f.rt.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	return m.Call(ctx, r.cfg.Endpoint, r.view.Addr(to), req)
+	return m.Call(ctx, f.cfg.Endpoint, f.view.Addr(to), req)
 }
 
-func (r *Repairer) askOffers(ctx context.Context, from quorum.NodeID, req *offerRequest) (*offerReply, error) {
-	reply, err := call(ctx, r, offer, from, req)
+func (f *Fetcher) askOffers(ctx context.Context, from quorum.NodeID, req *offerRequest) (*offerReply, error) {
+	reply, err := call(ctx, f, offer, from, req)
 	if err == nil && len(reply.Offers) != len(req.Wants) {
 		return nil, fmt.Errorf("%d offers for %d wants", len(reply.Offers), len(req.Wants))
 	}
@@ -42,30 +42,30 @@ func (r *Repairer) askOffers(ctx context.Context, from quorum.NodeID, req *offer
 }
 
 // run does one job. Whatever it fetches is committed on its own.
-func (r *Repairer) run(ctx context.Context, j job) error {
+func (f *Fetcher) run(ctx context.Context, j job) error {
 	switch {
 	case j.slice != nil:
-		return r.store.Install(ctx, store.Slice{Source: *j.slice, Raw: r.readBlocks(ctx, j), Chain: j.from.Chain, Times: j.from.Times})
+		return f.store.Install(ctx, store.Slice{Source: *j.slice, Raw: f.readBlocks(ctx, j), Within: j.from.within, Chain: j.from.Chain, Times: j.from.Times})
 	case !j.flush.IsEmpty():
-		return r.flushAndCopy(ctx, j)
+		return f.flushAndCopy(ctx, j)
 	default:
-		return r.copyWrites(ctx, j)
+		return f.copyWrites(ctx, j)
 	}
 }
 
 // readBlocks yields the bytes of a job's slice. The next runs of blocks are on their way while one is written.
-func (r *Repairer) readBlocks(ctx context.Context, j job) iter.Seq2[[]byte, error] {
+func (f *Fetcher) readBlocks(ctx context.Context, j job) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		runs := slices.Collect(part.Runs(j.slice.Blocks))
 		read := func(ctx context.Context, i int) (*blocksReply, error) {
-			return call(ctx, r, fetchBlocks, j.from.node, &blocksRequest{j.day, j.slice.Info.ID, runs[i]})
+			return call(ctx, f, fetchBlocks, j.from.node, &blocksRequest{j.day, j.slice.Info.ID, runs[i]})
 		}
-		for reply, err := range sched.Ahead(ctx, r.rt, len(runs), callsAhead, read) {
+		for reply, err := range sched.Ahead(ctx, f.rt, len(runs), callsAhead, read) {
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			r.bytesIn.Add(int64(len(reply.Bytes)))
+			f.bytesIn.Add(int64(len(reply.Bytes)))
 			more := yield(reply.Bytes, nil)
 			if rpc.FreeBuffer(reply.Bytes); !more {
 				return
@@ -76,32 +76,32 @@ func (r *Repairer) readBlocks(ctx context.Context, j job) iter.Seq2[[]byte, erro
 
 // flushAndCopy copies the new parts at once, beside the cycle's other jobs. Like
 // those, it starts no more after a failure, or after cycleTime.
-func (r *Repairer) flushAndCopy(ctx context.Context, j job) error {
-	flushed, err := call(ctx, r, flush, j.from.node, &flushRequest{cellWant{j.day, j.flush}, r.cfg.CycleBytes})
+func (f *Fetcher) flushAndCopy(ctx context.Context, j job) error {
+	flushed, err := call(ctx, f, flush, j.from.node, &flushRequest{cellWant{j.day, j.flush}, f.cfg.CycleBytes})
 	if err != nil {
 		return err
 	}
 	from := *j.from
 	from.Offer = *flushed
-	copies, end := cover(j.flush, &from), r.rt.Uptime()+cycleTime
+	copies, end := cover(j.flush, &from), f.rt.Uptime()+cycleTime
 	var failed atomic.Bool
-	return sched.Each(r.rt, len(copies), jobsPerSource, func(i int) error {
-		if failed.Load() || r.rt.Uptime() > end {
+	return sched.Each(f.rt, len(copies), jobsPerSource, func(i int) error {
+		if failed.Load() || f.rt.Uptime() > end {
 			return nil
 		}
 		copies[i].day = j.day
-		err := r.run(ctx, copies[i])
+		err := f.run(ctx, copies[i])
 		failed.CompareAndSwap(false, err != nil)
 		return err
 	})
 }
 
-func (r *Repairer) copyWrites(ctx context.Context, j job) error {
-	reply, err := call(ctx, r, fetchWrites, j.from.node, &writesRequest{cellWant{j.day, j.writes}, max(j.from.sliceBytes/logRowBytes, 1)})
+func (f *Fetcher) copyWrites(ctx context.Context, j job) error {
+	reply, err := call(ctx, f, fetchWrites, j.from.node, &writesRequest{cellWant{j.day, j.writes}, max(j.from.sliceBytes/logRowBytes, 1)})
 	if err != nil {
 		return err
 	}
-	r.bytesIn.Add(int64(len(reply.Bytes)))
+	f.bytesIn.Add(int64(len(reply.Bytes)))
 	if len(reply.Writes) == 0 {
 		return errors.New("the writes have left the peer's log")
 	}
@@ -112,7 +112,7 @@ func (r *Repairer) copyWrites(ctx context.Context, j job) error {
 	if err != nil {
 		return err
 	}
-	labels := rows.NewDecoder(r.cfg.Table)
+	labels := rows.NewDecoder(f.cfg.Table)
 	writes := make([]rows.Write, len(reply.Writes))
 	for i, w := range reply.Writes {
 		if w.Size < 0 || w.Size > len(rest) {
@@ -124,5 +124,21 @@ func (r *Repairer) copyWrites(ctx context.Context, j job) error {
 		}
 		writes[i], rest = rows.Write{ID: w.ID, Keys: w.Keys, Day: j.day, Batch: batch}, rest[w.Size:]
 	}
-	return r.store.Commit(ctx, writes)
+	return f.store.Commit(ctx, writes)
+}
+
+// CopyLogged fetches wants by write id, from the log of the first holder of each, and returns once all are held.
+func (f *Fetcher) CopyLogged(ctx context.Context, wants []Want) error {
+	return sched.Each(f.rt, len(wants), maxJobsAtOnce, func(i int) error {
+		w := wants[i]
+		for j := (job{from: &source{node: w.Holders[0], sliceBytes: maxSliceBytes}, day: w.Day}); ; {
+			j.writes = w.Extent.Subtract(f.store.Held(w.Within, w.Day, w.Day).On(w.Day))
+			if j.writes.IsEmpty() {
+				return nil
+			}
+			if err := f.copyWrites(ctx, j); err != nil {
+				return err
+			}
+		}
+	})
 }

@@ -1,4 +1,4 @@
-package repair
+package fetch
 
 import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"

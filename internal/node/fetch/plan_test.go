@@ -1,7 +1,6 @@
-package repair
+package fetch
 
 import (
-	"math"
 	"slices"
 	"testing"
 
@@ -95,7 +94,7 @@ func TestTwoDaysAreFlushedByDifferentSources(t *testing.T) {
 		}
 		return sources
 	}
-	plans := planEach([]want{{day: 1, extent: writes(1, 900)}, {day: 2, extent: writes(1, 900)}}, [][]*source{day(), day()})
+	plans := planEach([]Want{{Day: 1, Extent: writes(1, 900)}, {Day: 2, Extent: writes(1, 900)}}, [][]*source{day(), day()})
 	require.Len(t, slices.Concat(plans...), 2)
 	require.NotEqual(t, plans[0][0].from.node, plans[1][0].from.node)
 }
@@ -118,43 +117,5 @@ func TestEveryPlanMakesProgress(t *testing.T) {
 			require.True(t, got.Overlaps(want))
 			want = want.Subtract(got)
 		}
-	})
-}
-
-func TestWants(t *testing.T) {
-	cells := func(known, held extent.Extent) []store.Cell {
-		return []store.Cell{{Known: extent.Known{Extent: known}, Held: held}}
-	}
-	holder := func(node quorum.NodeID, held extent.Extent) copyOf {
-		return copyOf{holding: &holding{node: node, cells: cells(held, held)}, reliance: present}
-	}
-	wantsWith := func(seat quorum.Member, own []store.Cell, copies ...copyOf) ([]want, lag) {
-		return wantsOf(&quorum.Record{Members: [3]quorum.Member{seat, {Node: "b"}, {Node: "c"}}}, "a", own, copies, 0)
-	}
-	founder, newcomer, standIn := quorum.Member{Node: "a"}, quorum.Member{Node: "a", Since: 5}, quorum.Member{Node: "a", Since: 5, For: "z"}
-	b, c := holder("b", writes(1, 20)), holder("c", writes(1, 20))
-	joined := cells(writes(1, 20), writes(11, 20))
-
-	t.Run("writes in flight are not wanted", func(t *testing.T) {
-		sending := holder("b", writes(1, 20))
-		sending.inFlight = writes(16, math.MaxUint32).IDs()
-		wants, _ := wantsWith(founder, cells(writes(1, 10), writes(1, 10)), sending, c)
-		require.Equal(t, []want{{extent: writes(11, 15), urgency: ordinary, holders: []quorum.NodeID{"b", "c"}}}, wants)
-	})
-	t.Run("a new member copies history in bulk", func(t *testing.T) {
-		wants, _ := wantsWith(newcomer, joined, b, c)
-		require.Equal(t, []want{{extent: writes(1, 10), urgency: bulk, holders: []quorum.NodeID{"b", "c"}}}, wants)
-	})
-	t.Run("a stand-in defers history until it is down to one copy", func(t *testing.T) {
-		wants, l := wantsWith(standIn, joined, b, c)
-		require.Empty(t, wants)
-		require.Equal(t, 1, l.wants)
-		wants, _ = wantsWith(standIn, joined, b, copyOf{holding: c.holding})
-		require.Equal(t, []want{{extent: writes(1, 10), urgency: oneCopy, holders: []quorum.NodeID{"b"}}}, wants)
-	})
-	t.Run("what nobody holds is not fetched", func(t *testing.T) {
-		wants, l := wantsWith(founder, cells(writes(1, 21), writes(1, 20)), b, c)
-		require.Empty(t, wants)
-		require.True(t, l.unheld)
 	})
 }

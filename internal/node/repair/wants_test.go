@@ -1,0 +1,55 @@
+package repair
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/fetch"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+func writes(first, last uint32) extent.Extent {
+	return extent.Of(extent.All, extent.IDsOf(extent.Run{Stream: 1, First: first, Last: last}))
+}
+
+func TestWants(t *testing.T) {
+	cells := func(known, held extent.Extent) []store.Cell {
+		return []store.Cell{{Known: extent.Known{Extent: known}, Held: held}}
+	}
+	holder := func(node quorum.NodeID, held extent.Extent) copyOf {
+		return copyOf{holding: &holding{node: node, cells: cells(held, held)}, reliance: present}
+	}
+	wantsWith := func(seat quorum.Member, own []store.Cell, copies ...copyOf) ([]fetch.Want, lag) {
+		return wantsOf(&quorum.Record{Members: [3]quorum.Member{seat, {Node: "b"}, {Node: "c"}}}, "a", own, copies, 0)
+	}
+	founder, newcomer, standIn := quorum.Member{Node: "a"}, quorum.Member{Node: "a", Since: 5}, quorum.Member{Node: "a", Since: 5, For: "z"}
+	b, c := holder("b", writes(1, 20)), holder("c", writes(1, 20))
+	joined := cells(writes(1, 20), writes(11, 20))
+
+	t.Run("writes in flight are not wanted", func(t *testing.T) {
+		sending := holder("b", writes(1, 20))
+		sending.inFlight = writes(16, math.MaxUint32).IDs()
+		wants, _ := wantsWith(founder, cells(writes(1, 10), writes(1, 10)), sending, c)
+		require.Equal(t, []fetch.Want{{Extent: writes(11, 15), Urgency: fetch.TwoCopies, Holders: []quorum.NodeID{"b", "c"}}}, wants)
+	})
+	t.Run("a new member copies history in bulk", func(t *testing.T) {
+		wants, _ := wantsWith(newcomer, joined, b, c)
+		require.Equal(t, []fetch.Want{{Extent: writes(1, 10), Urgency: fetch.Bulk, Holders: []quorum.NodeID{"b", "c"}}}, wants)
+	})
+	t.Run("a stand-in defers history until it is down to one copy", func(t *testing.T) {
+		wants, l := wantsWith(standIn, joined, b, c)
+		require.Empty(t, wants)
+		require.Equal(t, 1, l.wants)
+		wants, _ = wantsWith(standIn, joined, b, copyOf{holding: c.holding})
+		require.Equal(t, []fetch.Want{{Extent: writes(1, 10), Urgency: fetch.OneCopy, Holders: []quorum.NodeID{"b"}}}, wants)
+	})
+	t.Run("what nobody holds is not fetched", func(t *testing.T) {
+		wants, l := wantsWith(founder, cells(writes(1, 21), writes(1, 20)), b, c)
+		require.Empty(t, wants)
+		require.True(t, l.unheld)
+	})
+}

@@ -157,7 +157,7 @@ func TestFalseRefusal(t *testing.T) {
 
 func TestStaleRouting(t *testing.T) {
 	play(t, func(s *story) {
-		stale := s.outsiders()[0]
+		stale := s.zoneMate(s.c) // the drain of a or b would wait for an outsider in its own zone
 		s.drop(calls(stale, "control."))
 		s.Sleep(5 * time.Second)
 		s.NoError(s.Drain(s.a.ID, false))

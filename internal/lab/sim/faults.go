@@ -22,11 +22,13 @@ var passing = []fault{
 	(*storm).partition, (*storm).cutLink, (*storm).badNetwork, (*storm).starveMethod,
 	(*storm).badDisk, (*storm).badStart, (*storm).fullDisk, (*storm).badMemory, (*storm).wrongClock,
 	(*storm).controlCrash, (*storm).controlFreeze, (*storm).controlOutage, (*storm).controlErrors,
-	(*storm).maintenance, (*storm).drain, (*storm).grow,
+	(*storm).maintenance, (*storm).drain, (*storm).grow, (*storm).foreignDisk, (*storm).shareBucket,
 }
 
 // noticed are the faults that destroy data in a way that the node always finds out. Any hosts may suffer them together.
-var noticed = []fault{(*storm).wipe, (*storm).harmPart, (*storm).harmPart, (*storm).replace, (*storm).forget}
+var noticed = []fault{
+	(*storm).wipe, (*storm).harmPart, (*storm).harmPart, (*storm).replace, (*storm).forget, (*storm).usurp, (*storm).bootDisplaced,
+}
 
 // unnoticed are those that can pass for a clean past. The fault model allows them only while no other host loses anything.
 var unnoticed = []fault{(*storm).rollBack, (*storm).rotData}

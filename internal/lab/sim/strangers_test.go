@@ -29,7 +29,7 @@ func (s *story) foreigner(h *sim.Host) *sim.Host {
 
 func TestAnotherClustersDiskIsRefused(t *testing.T) {
 	play(t, func(s *story) {
-		s.save(s.a)
+		s.NoError(s.Write(s.a, s.NewRows(s.World.Now().Add(-30*24*time.Hour), s.Series...))) // the other cluster keeps one day
 		s.b.Kill()
 		stranger := s.foreigner(s.b)
 		stranger.Addr = s.b.Addr

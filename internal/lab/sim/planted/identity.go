@@ -1,0 +1,35 @@
+package main
+
+// identityBugs each remove one check of whose a disk, a bucket or an id is.
+var identityBugs = []bug{
+	{"identity: a disk may be any node's", "TestAnotherNodesDiskIsRefused", []edit{
+		{"storage/owner/places.go", "f.Node != p.cfg.Node", "false"},
+	}},
+	{"identity: a disk and its bucket may be of two clusters", "TestABucketHasOneOwner", []edit{
+		{"storage/owner/places.go", "f.Cluster.Differs(other.Cluster)", "f.Cluster.Differs(other.Cluster) && false"},
+	}},
+	{"identity: an empty control gives any bucket away", "TestAnEmptyControlGivesNoClustersBucketAway", []edit{
+		{"control/cluster.go", "reg.Cluster != 0 || reg.UnlabelledParts", "reg.UnlabelledParts"},
+	}},
+	{"identity: an empty control gives a released bucket away", "TestAnEmptyControlGivesNoClustersBucketAway", []edit{
+		{"control/cluster.go", "reg.Cluster != 0 || reg.UnlabelledParts", "reg.Cluster != 0"},
+	}},
+	{"identity: a rebuild believes its first witness", "TestAnEmptyControlIsNotRebuiltFromAnotherClustersDisk", []edit{
+		{"control/cluster.go", " || len(k.byCluster[t.Cluster]) > len(k.byCluster[k.leading])", ""},
+	}},
+	{"identity: peers are not asked for the holder", "TestAnIDIsRefusedWhileItsHolderIsHeard", []edit{
+		{"control/holder.go", "if peer != id {", "if false {"},
+	}},
+	{"identity: the holder's heartbeats do not count", "TestAnIDIsRefusedWhileItsHolderIsHeard", []edit{
+		{"control/holder.go", "case p.live(now):", "case false:"},
+	}},
+	{"identity: a displaced disk gets in while its successor restarts", "TestADisplacedDiskWaitsUntilItsSuccessorIsGone", []edit{
+		{"control/holder.go", "now-p.heard < t.Policy.StandInAfter", "false"},
+	}},
+	{"identity: a forgotten disk may return", "TestAForgottenIDIsUsedAgainOnAnEmptyDisk", []edit{
+		{"control/holder.go", "reg.Disk != 0 || reg.Formed || ", ""},
+	}},
+	{"identity: a forgotten node's seal counts", "TestAForgottenIDIsUsedAgainOnAnEmptyDisk", []edit{
+		{"control/holder.go", "entry.Start++", ""},
+	}},
+}

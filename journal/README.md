@@ -15,6 +15,7 @@ repository, as [`internal/lab/model`](../internal/lab/model).
 | | [Rows as a set, not retry tokens](rows-as-a-set.md) |
 | Cluster | [Who may vouch](who-may-vouch.md) |
 | | [Old machines, and a control that forgets](twins-and-rebuilds.md) |
+| | [Everything stored has an owner, and an id has one holder](owners-and-holders.md) |
 | | [Two of three, without a leader](two-of-three.md) |
 | | [Control in its own processes](control-processes.md) |
 | | [Placement](placement.md) |

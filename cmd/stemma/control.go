@@ -52,7 +52,7 @@ func (f clusterFlags) args() []string {
 
 type controlCmd struct {
 	ID      string    `help:"This process's name in its log."`
-	Cluster string    `required:"" help:"The cluster's id."`
+	Cluster string    `required:"" help:"The cluster's name."`
 	Control addresses `required:"" placeholder:"HOST:PORT,..." help:"All the control processes, this one included: one, three or five."`
 	Dir     string    `required:"" type:"path" help:"Directory for control's data."`
 

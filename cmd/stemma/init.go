@@ -16,7 +16,7 @@ import (
 )
 
 type initCmd struct {
-	Cluster     string        `required:"" help:"The cluster's id."`
+	Cluster     string        `required:"" help:"The cluster's name."`
 	Control     addresses     `required:"" placeholder:"HOST:PORT,..." help:"The control processes."`
 	Nodes       int           `required:"" placeholder:"N" help:"How many nodes to wait for. Later ones get their shards by rebalancing."`
 	Credentials string        `type:"path" help:"The directory from 'stemma credentials' that nodes have."`

@@ -29,7 +29,7 @@ var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 type nodeCmd struct {
 	ID      string    `required:"" help:"This node's name, unique in its cluster."`
 	Zone    string    `required:"" help:"Its failure zone, in any letter case. A shard's replicas are in different zones."`
-	Cluster string    `required:"" help:"The cluster's id."`
+	Cluster string    `required:"" help:"The cluster's name."`
 	Control addresses `required:"" placeholder:"HOST:PORT,..." help:"The control processes."`
 
 	Dir    string `required:"" type:"path" help:"Directory for the log and the index."`

@@ -34,7 +34,7 @@ func (a *Admin) Forget(ctx context.Context, node quorum.NodeID, force bool) (Don
 			return Done{}, err
 		}
 	}
-	done := Done{Node: node, Message: fmt.Sprintf("%s is forgotten. Other nodes take over its shards, and its id cannot be used again", node)}
+	done := Done{Node: node, Message: fmt.Sprintf("%s is forgotten. Other nodes take over its shards, and its id can be used again only on an empty disk", node)}
 	return order(ctx, a, control.Forget, &control.ForgetRequest{Node: node}, done)
 }
 

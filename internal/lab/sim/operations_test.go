@@ -51,6 +51,7 @@ func TestWritesDuringAThrottledMoveAreFetchedAtOnce(t *testing.T) {
 		}
 		joiner := s.zoneMate(s.a)
 		lift := s.throttle()
+		s.drop(fetches(s.a)) // a move is over before the leaver looks for what it missed
 		// The move stands still twice: before the joiner inherits, and before it is seated.
 		inherit, seat := s.drop(calls(joiner, "repair.survey")), s.drop(calls(joiner, "control.propose"))
 		s.NoError(s.Drain(s.a.ID, false))

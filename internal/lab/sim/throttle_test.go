@@ -1,0 +1,57 @@
+package sim_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/node"
+)
+
+func (s *story) setBulkRate(bytesPerSecond int64) {
+	s.NoError(s.Operate(func(ctx context.Context, n *node.Node) error {
+		_, err := n.Admin.Throttle(ctx, bytesPerSecond)
+		return err
+	}))
+}
+
+func TestAThrottledCopyWakesAtANewRate(t *testing.T) {
+	play(t, func(s *story) {
+		for day := range 5 {
+			s.NoError(s.Write(s.a, s.NewRows(s.World.Now().AddDate(0, 0, -day), s.Series...)))
+		}
+		s.saveParts(1, s.a, s.b, s.c)
+		joiner := s.AddHost()
+		s.setBulkRate(1)
+		s.Sleep(10 * time.Second)
+		s.NoError(s.Drain(s.a.ID, false))
+		s.Await("the copy has begun", func() bool { return held(joiner) > 0 })
+		s.Sleep(10 * time.Second)
+		s.False(holdsAll(joiner, s.b), "the copy is throttled")
+
+		s.setBulkRate(0)
+		s.Sleep(10 * time.Second)
+		s.True(holdsAll(joiner, s.b))
+	}, partsOnly, idleCompactor)
+}
+
+func TestAnEmptyControlAllotsAUsableRate(t *testing.T) {
+	play(t, func(s *story) {
+		var lifts []func()
+		for _, h := range s.Hosts {
+			lifts = append(lifts, s.drop(calls(h, "control.")))
+		}
+		s.Control.Wipe()
+		s.Control.Start()
+		s.Sleep(2 * time.Second) // the nodes reach it a little late
+		for _, lift := range lifts {
+			lift()
+		}
+		for range 2000 {
+			s.Sleep(10 * time.Millisecond)
+			for _, h := range s.Hosts {
+				s.NotEqualValues(1, h.Node.View.Bulk().BytesPerSecond)
+			}
+		}
+	})
+}

@@ -165,7 +165,7 @@ func (t *term) arrive(s *state, hb *Heartbeat) *presence {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := t.presence(hb.Node)
-	p.commits = max(p.commits, hb.Commits)
+	t.noteCommits(hb.Node, hb.Commits)
 	if s.nodes[hb.Node].Stop != nil || (p.beat != nil && p.beat.Start == hb.Start && p.beat.Serial > hb.Serial) {
 		return p // sent before the node's farewell, or before its last beat
 	}
@@ -344,7 +344,8 @@ func (t *term) survey(context.Context, *Empty) (*Overview, error) {
 		Braked: t.braked, Unsteady: t.unsteady, Retention: s.Retention, BulkBytesPerSecond: s.bulkRate(), Shards: len(s.table),
 	}
 	if s.Rebuilding {
-		o.Absent = t.hearing.absent(t.hearing.weigh(s))
+		v := t.hearing.judge(s)
+		o.Absent, o.Obstacle = t.hearing.absent(v), t.hearing.obstacle(v)
 	}
 	o.Moves, o.StandIns = s.unsettled()
 	for _, id := range s.ids {

@@ -23,6 +23,7 @@ func (d *draft) change(id quorum.NodeID, c Change) {
 		d.edit(r, func(r *quorum.Record) {
 			me := r.Member(id)
 			me.Forgetful, me.Displaced, me.Excused = false, false, false
+			me.Unchecked, me.Lost = false, quorum.Disk{}
 		})
 	case c.Kind == Excuse && me != nil && !me.Excused && gone >= 0:
 		d.edit(r, func(r *quorum.Record) {
@@ -93,9 +94,10 @@ func (d *draft) take(step placement.Step) bool {
 		case placement.Keep:
 			r.Member(move.Joining).For = ""
 		case placement.Reseat:
+			lost := r.Member(move.Leaving).Lost
 			*r.Member(move.Leaving) = quorum.Member{Node: move.Joining, Since: r.Epoch, Fence: d.nodes[move.Joining].Start}
 			dropFormer(r, move.Joining)
-			d.mark(r, move.Joining, "took the seat of forgotten "+string(move.Leaving), false)
+			d.mark(r, move.Joining, lapse{cause: "took the seat of forgotten " + string(move.Leaving), lost: lost})
 		case placement.Split:
 		}
 	})
@@ -175,16 +177,17 @@ func (d *draft) forget(id quorum.NodeID, live bool) error {
 	entry = d.editNode(id)
 	entry.Node.Forgotten, entry.Node.Epoch = true, d.nextEpoch()
 	for _, r := range d.involving[id] {
-		d.edit(r, func(r *quorum.Record) { strikeOff(r, id) })
+		d.edit(r, func(r *quorum.Record) { strikeOff(r, id, entry.lastDisk()) })
 	}
 	return nil
 }
 
-// strikeOff makes a record expect nothing more of a forgotten node.
-func strikeOff(r *quorum.Record, id quorum.NodeID) {
+// strikeOff makes a record expect nothing more of a forgotten node, whose disk was last.
+func strikeOff(r *quorum.Record, id quorum.NodeID, last quorum.Disk) {
 	r.Move = nil
 	dropFormer(r, id)
-	if me := r.Member(id); me != nil {
+	if me := r.Member(id); me != nil && !me.Forgotten {
+		noteLoss(me, last)
 		me.Forgotten = true
 	}
 }

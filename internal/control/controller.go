@@ -65,6 +65,7 @@ func New(cfg Config) *Controller {
 	c := &Controller{cfg: cfg, metrics: newMetrics(cfg.Metrics), wake: sched.NewSignal()}
 	serve(c, Register, (*term).register)
 	serve(c, Beat, (*term).beat)
+	serve(c, Count, (*term).count)
 	serve(c, Lookup, (*term).lookup)
 	serve(c, Propose, (*term).propose)
 	serve(c, Leave, (*term).leave)
@@ -74,6 +75,7 @@ func New(cfg Config) *Controller {
 	serve(c, Drain, (*term).drain)
 	serve(c, Forget, (*term).forget)
 	serve(c, Accept, (*term).accept)
+	serve(c, Salvaged, (*term).salvaged)
 	serve(c, Throttle, (*term).throttle)
 	return c
 }

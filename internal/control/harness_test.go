@@ -224,7 +224,7 @@ func (n *node) farewell() {
 func (n *node) wipe() { n.disk, n.commits, n.seen, n.cluster, n.table = 0, 0, 0, 0, nil }
 
 func (n *node) testimony() control.Testimony {
-	t := control.Testimony{Identity: n.identity(), Calendar: n.news.Calendar, Records: n.mine()}
+	t := control.Testimony{Identity: n.identity(), Commits: n.commits, Calendar: n.news.Calendar, Records: n.mine()}
 	for _, o := range n.w.nodes {
 		t.Nodes = append(t.Nodes, o.self())
 	}

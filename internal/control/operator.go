@@ -60,7 +60,9 @@ type Overview struct {
 	Rebuilding bool
 	// Absent lists the nodes that a rebuild has yet to hear.
 	Absent []quorum.NodeID
-	Braked bool
+	// Obstacle says what a rebuild is waiting for.
+	Obstacle string
+	Braked   bool
 	// Unsteady says that balancing waits for the fleet's rate to settle.
 	Unsteady  bool
 	Retention time.Duration

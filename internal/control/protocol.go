@@ -203,7 +203,9 @@ type Farewell struct {
 type Testimony struct {
 	// Identity's Start is 0 if the node is waiting to register.
 	Identity
-	Disk     uint64
+	Disk uint64
+	// Commits is the count of a start that is running.
+	Commits  uint64
 	Calendar calendar.Calendar
 	// Records are those that involve the node.
 	Records []*quorum.Record

@@ -137,6 +137,7 @@ func (d *draft) newGeneration(random uint64) {
 
 // rebuild replaces the state with the verdict. The new generation voids every seal.
 func (d *draft) rebuild(h hearing, v verdict, random uint64) {
+	unchecked := h.unchecked(&d.state)
 	for _, t := range h {
 		d.Epoch = max(d.Epoch, t.Seen)
 	}
@@ -146,7 +147,7 @@ func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 		records[i].Move = nil
 		for _, id := range involved(r) {
 			if v.nodes[id].Forgotten { // the witnesses of this record may not have heard
-				strikeOff(records[i], id)
+				strikeOff(records[i], id, quorum.Disk{})
 			}
 		}
 	}
@@ -167,7 +168,7 @@ func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 		}
 		*entry = nodeEntry{Node: node, Start: quorum.RebuiltStart(d.Epoch), Draining: entry.Draining, Heir: heir, Fence: entry.Fence}
 		if t := h.of(node); t != nil && heir == 0 {
-			entry.Disk = t.Disk
+			entry.Disk, entry.Commits = t.Disk, t.Commits
 		}
 		entry.Node.Epoch = d.Epoch + 1
 	}
@@ -175,7 +176,7 @@ func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 	for at, r := range records {
 		if old := v.table[at]; !h.attests(v, old) {
 			lost := slices.DeleteFunc(involved(old), func(id quorum.NodeID) bool { return h.remembers(v, id, old) })
-			d.doubt(r, "they were lost together with control's data", lost...)
+			d.doubtRecord(r, "they were lost together with control's data", lost...)
 		}
 		for i, m := range r.Members {
 			// A replacement that no witness heard of may be running, so only the start that control confirms may sit.
@@ -184,23 +185,38 @@ func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 				entry.Fence = max(entry.Fence, m.Fence)
 			}
 			d.markAgain(h, r, m)
+			if slices.Contains(unchecked, m.Node) && !r.Members[i].Forgetful {
+				d.mark(r, m.Node, lapse{cause: "may have started after control went back in time", unchecked: true})
+			}
 			if m.Forgotten && !entry.Node.Forgotten && entry.Node.Reuses > 0 { // the witnesses of this record had not heard
 				r.Members[i].Forgotten = false
-				d.mark(r, m.Node, "started on an empty disk", false)
+				d.mark(r, m.Node, lapse{cause: "started on an empty disk"})
 			}
 		}
 	}
+}
+
+// unchecked returns the running witnesses whose disks may have been checked against an old copy of
+// control's data, and so may be as old. One that is ahead of that copy has run since before it came back.
+func (h hearing) unchecked(s *state) (ids []quorum.NodeID) {
+	for _, t := range h.witnesses() {
+		entry := s.nodes[t.Node]
+		if len(s.table) > 0 && t.Start > 0 && !s.behind(t.Identity) && !entry.rebuilt() {
+			ids = append(ids, t.Node)
+		}
+	}
+	return ids
 }
 
 // markAgain gives a rebuilt record the mark that a member has earned without its peers' knowledge.
 func (d *draft) markAgain(h hearing, r *quorum.Record, m quorum.Member) {
 	entry, t := d.nodes[m.Node], h[m.Node]
 	if entry.Heir != 0 || (t != nil && t.Start > 0 && len(t.Records) == 0) {
-		d.mark(r, m.Node, "started on an empty disk", h.placesElsewhere(entry.Node))
+		d.mark(r, m.Node, lapse{cause: "started on an empty disk", displaced: h.placesElsewhere(entry.Node)})
 	} else if t = h.of(entry.Node); t != nil && !m.Forgetful {
 		for _, own := range quorum.Table(t.Records).Overlapping(r.Keys) {
 			if seat := own.Member(m.Node); seat != nil && seat.Forgetful {
-				d.mark(r, m.Node, "was recovering when control lost its data", seat.Displaced)
+				d.mark(r, m.Node, lapse{cause: "was recovering when control lost its data", displaced: seat.Displaced, unchecked: seat.Unchecked})
 			}
 		}
 	}

@@ -21,6 +21,9 @@ func (s *state) behind(id Identity) bool {
 		return true
 	}
 	entry := s.nodes[id.Node]
+	if entry != nil && id.Start == 0 && entry.wasAhead(id.Seen) {
+		return false
+	}
 	if entry == nil {
 		return id.Seen > s.Epoch || id.Start > 0 || (id.Seen > 0 && len(s.table) == 0)
 	}
@@ -83,20 +86,20 @@ func (d *draft) register(reg *Registration, live bool) error {
 	}
 
 	evidence, useMirror := old.evidence(reg, d.Generation)
-	cause := old.forgetting(reg)
+	lapse := old.lapseOf(reg)
 	var proofs []quorum.Proof
 	for _, r := range d.involving[id] {
 		switch me := r.Member(id); {
 		case me == nil:
-			if r.Joining(id) && cause != "" {
+			if r.Joining(id) && lapse.cause != "" {
 				d.edit(r, func(*quorum.Record) {})
 			}
 		case quorum.Proves(evidence, r, id):
 			proofs = append(proofs, quorum.Proof{Keys: r.Keys, Since: me.Since})
-		case cause != "":
+		case lapse.cause != "":
 			d.edit(r, func(r *quorum.Record) {
 				r.Member(id).Fence = old.Start + 1
-				d.mark(r, id, cause, old.displacedBy(reg))
+				d.mark(r, id, lapse)
 			})
 		case me.Excused || old.rebuilt():
 			// After a rebuild the node's disk may be unknown, so this may be a new one.
@@ -122,6 +125,9 @@ func (d *draft) register(reg *Registration, live bool) error {
 
 // evidence returns the proofs of the start just before reg, if it left a seal (rule 7).
 func (n *nodeEntry) evidence(reg *Registration, generation uint64) (proofs []quorum.Proof, fromMirror bool) {
+	if n.wasAhead(reg.Seen) {
+		return nil, false // its seal may be of stays that control knows nothing of
+	}
 	if m := reg.Mirror; m != nil && m.Generation == generation && m.Start == n.Start {
 		return m.Proofs, true
 	}
@@ -157,43 +163,8 @@ func (n *nodeEntry) displacedBy(reg *Registration) bool {
 	return (elsewhere && n.Stop == nil) || (n.Disk == 0 && reg.Forgetful)
 }
 
-// mark makes a member forgetful, and records a doubt if another already is (rule 9).
-// If both are displaced, the doubt halts the shard (rule 13).
-func (d *draft) mark(r *quorum.Record, id quorum.NodeID, cause string, displaced bool) {
-	me := r.Member(id)
-	me.Forgetful, me.Excused, me.Displaced = true, false, me.Displaced || displaced
-	for _, other := range r.Members {
-		if other.Node != id && other.Forgetful {
-			d.doubt(r, fmt.Sprintf("%s %s before %s had recovered from losing data", id, cause, other.Node), id, other.Node)
-			if me.Displaced && other.Displaced {
-				r.Doubts[0].Until = quorum.Endless
-			}
-		}
-	}
-}
-
-// doubt records that writes up to now may have been on the given nodes alone. It
-// takes the place of any open doubt, whose times it includes.
-func (d *draft) doubt(r *quorum.Record, cause string, nodes ...quorum.NodeID) {
-	doubt := quorum.Doubt{ID: r.Epoch, Until: d.lastRowTime(), Nodes: nodes, Cause: cause}
-	for _, open := range r.Doubts {
-		doubt.Until, doubt.Nodes = max(doubt.Until, open.Until), append(doubt.Nodes, open.Nodes...)
-	}
-	slices.Sort(doubt.Nodes)
-	doubt.Nodes = slices.Compact(doubt.Nodes)
-	r.Doubts = []quorum.Doubt{doubt}
-}
-
 // lastRowTime is the latest time that any row written so far may have.
 func (d *draft) lastRowTime() int64 { return d.latest + acceptedAhead.Milliseconds() }
-
-// witness notes a commit count that a node has reported.
-func (d *draft) witness(id quorum.NodeID, commits uint64) {
-	if entry := d.nodes[id]; entry != nil && commits > entry.Commits {
-		entry = d.editNode(id)
-		entry.Commits, entry.Proofs = commits, nil // a start that commits has had its answer
-	}
-}
 
 func (d *draft) leave(f *Farewell) error {
 	if err := d.admit(f.Identity); err != nil {

@@ -52,6 +52,8 @@ type nodeEntry struct {
 	Heir uint64 `cbor:"11,keyasint,omitempty"`
 	// Fence, after a rebuild, is the highest that a start of the node had put on its seats.
 	Fence uint64 `cbor:"12,keyasint,omitempty"`
+	// Ahead is the epoch that the node's disk had seen when it alone was found to be ahead of control.
+	Ahead quorum.Epoch `cbor:"20,keyasint,omitempty"`
 }
 
 type cleanStop struct {

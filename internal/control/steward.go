@@ -18,8 +18,8 @@ const (
 	restPerNode = 250 * time.Microsecond
 	// outageGap is a pause between rounds so long that control, not the nodes, was away.
 	outageGap = 5 * time.Second
-	// witnessEvery is how often the nodes' commit counts are made durable.
-	witnessEvery = 10 * time.Second
+	// routineEvery is how often routine work is done, and a lasting complaint is logged.
+	routineEvery = 10 * time.Second
 	// rebuildPatience is how long a rebuild waits to hear every node before it settles for enough.
 	rebuildPatience = 10 * time.Second
 	// defaultBulkRate, in bytes a second for each node, is the fleet's rate of bulk copying unless an operator sets one.
@@ -29,7 +29,7 @@ const (
 // steward does what no call asks for, in rounds: placement, retention and rebuilding.
 type steward struct {
 	*term
-	lastRound, lastWitness time.Duration
+	lastRound, lastRoutine time.Duration
 	// lastArrival is when a move was last seen to have finished, and lastSurge when the fleet last was surging, grew, or had a mass failure to mend.
 	lastArrival, lastSurge time.Duration
 	// lastUneven is when an episode of balancing last started.
@@ -94,9 +94,6 @@ func (w *steward) round(ctx context.Context, s *state) {
 			}
 		}
 		if due {
-			for _, id := range d.ids {
-				d.witness(id, w.presence(id).commits)
-			}
 			w.keepCalendar(d)
 		}
 		return nil
@@ -189,11 +186,11 @@ func (w *steward) observe(s *state) (fleet placement.Fleet, due bool) {
 	w.metrics.cramped.Set(float64(cramped))
 	w.metrics.shards.Set(float64(len(s.table)))
 	w.metrics.standIns.Set(float64(standIns))
-	if due = w.calendarDue(s) || now-w.lastWitness >= witnessEvery; due {
+	if due = w.calendarDue(s) || now-w.lastRoutine >= routineEvery; due {
 		if cramped > w.cramped {
 			w.Log.Warn("nodes with under a tenth of their disk free take no seats in a drain or for balance", "nodes", cramped, "of", len(s.ids))
 		}
-		w.lastWitness, w.cramped = now, cramped
+		w.lastRoutine, w.cramped = now, cramped
 	}
 	return fleet, due
 }
@@ -253,8 +250,19 @@ func (w *steward) describe(r *quorum.Record, now time.Duration) placement.Shard 
 func (w *steward) tryRebuild(ctx context.Context) {
 	// A failure ends the term, and the next one hears the nodes again.
 	_, _ = w.transact(ctx, func(d *draft) error {
-		h := w.hearing
-		if v := h.weigh(&d.state); d.Rebuilding && h.sound(v, w.Runtime.Uptime()-w.hearingSince < rebuildPatience) {
+		h, now := w.hearing, w.Runtime.Uptime()
+		switch v := h.judge(&d.state); {
+		case !d.Rebuilding:
+		case !h.sound(v, now-w.hearingSince < rebuildPatience):
+			if now-max(w.lastRoutine, w.hearingSince) > routineEvery {
+				w.lastRoutine = now
+				w.Log.Warn("still rebuilding control from the nodes", "why", h.obstacle(v))
+			}
+		case !h.contradicts(&d.state):
+			d.uphold(h)
+			w.hearing = nil
+			w.Log.Warn("kept control's records, since no more than one disk contradicts them; that node's shards are in doubt")
+		default:
 			d.rebuild(h, v, w.Runtime.Uint64())
 			w.hearing = nil
 			w.recoverCalendar(d, h.witnesses())

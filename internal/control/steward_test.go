@@ -1,7 +1,6 @@
 package control_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -162,7 +161,10 @@ func TestRebuild(t *testing.T) {
 				got := away.start()
 				require.Empty(t, got.Seal.Proofs, "seals are void")
 				require.Equal(t, got.Seal.Generation, w.nodes[1].mirror.Generation, "running nodes are told")
-				require.False(t, slices.ContainsFunc(away.mine(), func(r *quorum.Record) bool { return r.Member(away.id).Forgetful }))
+				for _, r := range away.mine() {
+					require.True(t, r.Member(away.id).Unchecked, "nothing shows that its disk is not old")
+					require.Empty(t, r.Doubts, "the other two ran throughout")
+				}
 			})
 		})
 	}

@@ -26,8 +26,8 @@ type term struct {
 	metrics *metrics
 	// state is the last that was committed. Nothing else is ever shown to a node.
 	state atomic.Pointer[state]
-	// queued wakes the committer, and replan the planner.
-	queued, replan sched.Signal
+	// queued wakes the committer, replan the planner, and counted the task that stores commit counts.
+	queued, replan, counted sched.Signal
 
 	mu    sync.Mutex
 	ended bool
@@ -69,7 +69,7 @@ func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &term{Config: cfg, metrics: m, queued: sched.NewSignal(), replan: sched.NewSignal(), nodes: map[quorum.NodeID]*presence{}}
+	t := &term{Config: cfg, metrics: m, queued: sched.NewSignal(), replan: sched.NewSignal(), counted: sched.NewSignal(), nodes: map[quorum.NodeID]*presence{}}
 	t.clock = calendar.NewClock(cfg.Runtime.Uptime())
 	t.state.Store(s)
 	for _, id := range s.ids {
@@ -92,6 +92,7 @@ func (t *term) run(ctx context.Context) error {
 	defer cancel()
 	tasks := sched.NewGroup(t.Runtime)
 	tasks.Go(func() { newSteward(t).run(ctx) })
+	tasks.Go(func() { t.storeCounts(ctx) })
 	var err error
 	for err == nil && ctx.Err() == nil && t.KV.Leader() == t.Addr {
 		if t.Runtime.Wait(ctx, t.queued, tick) {

@@ -5,7 +5,6 @@ package quorum
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -68,6 +67,10 @@ type Member struct {
 	// Displaced says that the node has come on a new machine, and the old one may be
 	// running still. It is set and cleared with Forgetful.
 	Displaced bool `cbor:"8,keyasint,omitempty"`
+	// Unchecked says that the member is Forgetful only because control cannot tell whether its disk is old.
+	Unchecked bool `cbor:"9,keyasint,omitempty"`
+	// Lost is the disk that a forgetful or forgotten member had, if control can name it.
+	Lost Disk `cbor:"10,keyasint,omitzero"`
 }
 
 // startBits is how many bits of a start count are for the starts since the last rebuild.
@@ -92,19 +95,6 @@ type Move struct {
 	// For becomes the joiner's Member.For.
 	For NodeID `cbor:"3,keyasint,omitempty"`
 }
-
-// Doubt says that writes with rows up to a time may be saved and yet known to no member.
-type Doubt struct {
-	// ID is the epoch that recorded it.
-	ID    Epoch    `cbor:"1,keyasint"`
-	Until int64    `cbor:"2,keyasint"` // Unix milliseconds, inclusive
-	Nodes []NodeID `cbor:"3,keyasint"`
-	Cause string   `cbor:"4,keyasint"`
-}
-
-// Endless is the Until of a doubt that halts its shard: the old machines of two displaced
-// members could be a quorum that no fence reaches. They must then be the only one (rule 13).
-const Endless = math.MaxInt64
 
 // Loss is a hole or a doubt that an operator has accepted. Queries that overlap
 // it are answered and marked partial.

@@ -73,9 +73,32 @@ func (p *ControlPlane) Kill() {
 // Wipe kills every process and destroys the store, so that control has to be rebuilt from the nodes.
 func (p *ControlPlane) Wipe() {
 	p.cluster.note("control wiped")
-	p.cluster.forgetAgain = p.cluster.forgotten
+	p.replaceStore(nil)
+}
+
+// Backup returns a copy of the store.
+func (p *ControlPlane) Backup() []control.Entry {
+	entries, _ := p.store.Load(context.Background()) // a map cannot fail
+	return entries
+}
+
+// Restore restarts every process on an earlier copy of the store.
+func (p *ControlPlane) Restore(backup []control.Entry) {
+	p.cluster.note("control restored from a backup")
+	p.replaceStore(backup)
+	p.Start()
+}
+
+func (p *ControlPlane) replaceStore(entries []control.Entry) {
+	c := p.cluster
+	c.forgetAgain, c.harm.controlLost = c.forgotten, true
+	for _, h := range c.Hosts {
+		if !h.Serving() {
+			c.harm.unchecked |= h.bit()
+		}
+	}
 	p.Kill()
-	p.store = control.NewMemoryKV()
+	p.store = control.NewMemoryKV(entries...)
 }
 
 // Elect tells the processes that are awake that one of them leads. One that is paused does not hear.

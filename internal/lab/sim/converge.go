@@ -155,8 +155,8 @@ func (c *Cluster) acceptLosses(via *Host) {
 	for _, doubt := range holes.Doubts {
 		// A node that has not heard of an acceptance, and reaches no member, still lists the doubt.
 		if !slices.Contains(c.doubts, doubt.ID) {
-			if c.harm.forgetful.len() < 2 && !c.harm.forgotten {
-				c.Failf("a doubt, though at most one node lost its memory: %+v", doubt)
+			if (c.harm.forgetful|c.harm.unchecked).len() < 2 && !c.harm.forgotten {
+				c.Failf("a doubt, though at most one node lost its memory or restarted while control had lost its own: %+v", doubt)
 			}
 			c.doubts = append(c.doubts, doubt.ID)
 		}

@@ -38,6 +38,9 @@ type harm struct {
 	unreliable hostSet
 	// failing is the hosts whose disks have given errors, so that a write may be on one although its commit failed.
 	failing hostSet
+	// controlLost says that control has lost data, and unchecked is the hosts that have not run ever since.
+	controlLost bool
+	unchecked   hostSet
 	// forgotten says that an operator has declared a node gone.
 	forgotten bool
 	// parts has the names of the part files that were damaged or deleted while perhaps not listed, by node.

@@ -93,6 +93,9 @@ func (h *Host) Start() {
 	}
 	c := h.cluster
 	c.note("start", h)
+	if c.harm.controlLost {
+		c.harm.unchecked |= h.bit()
+	}
 	p := c.newProcess(h.Addr)
 	p.OnKill(h.Disk.Detach)
 	p.OnKill(h.Memory.Detach)

@@ -44,6 +44,9 @@ func (c *census) status() Status {
 	} else if !c.table.Complete() {
 		s.Reasons = append(s.Reasons, "the cluster has not formed, or this node has not heard from control")
 	}
+	if o := c.overview; o != nil && o.Rebuilding {
+		s.Reasons = append(s.Reasons, "control is being rebuilt from the nodes: "+o.Obstacle)
+	}
 	if bound := c.bound(); len(bound) > 0 {
 		s.Reasons = append(s.Reasons, fmt.Sprintf("control has yet to tell %s that its rebuild is over", inline(bound, maxInline)))
 	}

@@ -36,9 +36,11 @@ func (s *Session) testimony() *control.Testimony {
 	if s.View.sealed().Start == 0 {
 		t := s.remembered
 		t.Node, t.Start, t.Cluster = s.Self.ID, 0, s.View.endpoint.Cluster()
+		t.Commits = 0 // the count on a disk is as old as the disk
 		return &t
 	}
 	t := &control.Testimony{Identity: s.identity(), Disk: s.disk, Calendar: s.View.Clock.Calendar(), Records: s.View.Mine()}
+	t.Commits = s.Store.Commits()
 	for _, r := range t.Records {
 		t.Seen = max(t.Seen, r.Epoch)
 	}

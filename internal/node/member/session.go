@@ -116,7 +116,7 @@ func (s *Session) Join(ctx context.Context) error {
 func (s *Session) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	tasks := sched.NewGroup(s.rt)
-	for _, task := range []func(context.Context){s.beat, s.route, s.propose, s.remember, s.mirror, s.meet, s.watchBucket} {
+	for _, task := range []func(context.Context){s.beat, s.count, s.route, s.propose, s.remember, s.mirror, s.meet, s.watchBucket} {
 		tasks.Go(func() { task(ctx) })
 	}
 	err := s.View.changed.Until(ctx, s.rt, func() bool { return !s.View.Active() })

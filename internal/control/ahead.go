@@ -1,0 +1,56 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// A node that has seen more than control remembers usually shows that control has lost records.
+// But one disk can be wrong by itself: it may come from a copy of the cluster, or be the only one that
+// was not restored from a backup. So one disk's word casts doubt on its own shards, and rewrites nothing.
+
+// ahead returns the witnesses that have seen history which the state lacks.
+func (h hearing) ahead(s *state) []*Testimony {
+	return slices.DeleteFunc(h.witnesses(), func(t *Testimony) bool { return !s.behind(t.Identity) })
+}
+
+// contradicts reports whether the witnesses show that the state must be rebuilt. A running
+// node is enough, since it has its epoch from a controller of this cluster and not from a disk.
+func (h hearing) contradicts(s *state) bool {
+	ahead := h.ahead(s)
+	return len(s.table) == 0 || len(ahead) > 1 || (len(ahead) == 1 && ahead[0].Start > 0)
+}
+
+// judge returns the verdict that the hearing supports, which is the state itself unless that is contradicted.
+func (h hearing) judge(s *state) verdict {
+	if h.contradicts(s) {
+		return h.weigh(s)
+	}
+	return hearing{}.weigh(s)
+}
+
+// uphold ends a hearing that does not contradict the state. A node that is ahead may then register, unproven.
+// Its shards are in doubt, because their other members may have gone back in time along with control.
+func (d *draft) uphold(h hearing) {
+	d.Rebuilding = false
+	for _, t := range h.ahead(&d.state) {
+		d.editNode(t.Node).Ahead = t.Seen
+		cause := fmt.Sprintf("the disk of %s has seen more than control and the other nodes remember", t.Node)
+		for _, r := range slices.Clone(d.table) {
+			if !r.Involves(t.Node) && len(quorum.Table(t.Records).Overlapping(r.Keys)) == 0 {
+				continue
+			}
+			d.edit(r, func(r *quorum.Record) {
+				if !r.Involves(t.Node) {
+					r.Former = append(r.Former, t.Node) // so that the members fetch its rows
+				}
+				d.doubtRecord(r, cause, t.Node)
+			})
+		}
+	}
+}
+
+// wasAhead reports whether seen is the epoch of a disk that a hearing has already dealt with.
+func (n *nodeEntry) wasAhead(seen quorum.Epoch) bool { return seen != 0 && seen == n.Ahead }

@@ -1,0 +1,74 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// A disk is known to be old when it has fewer commits than control has witnessed (rule 9). A
+// rollback to after the last count that control stored goes unseen, so counts are stored promptly.
+
+const (
+	// storeCountsGap is the least time between two transactions that store counts.
+	storeCountsGap = 500 * time.Millisecond
+	// storeCountsGapPerNode lengthens that in a large fleet, to at most 200 entries written a second.
+	storeCountsGapPerNode = 5 * time.Millisecond
+)
+
+// Count tells control a node's commit count, sooner than its next heartbeat would.
+var Count = rpc.NewMethod[CommitCount, Empty]("control.count")
+
+// CommitCount is how many commits a start's disk has made.
+type CommitCount struct {
+	Identity
+	Commits uint64
+}
+
+// count ignores a start that it cannot admit, whose heartbeat is told why.
+func (t *term) count(_ context.Context, c *CommitCount) (*Empty, error) {
+	s := t.state.Load()
+	if !s.Rebuilding && !s.behind(c.Identity) && s.admit(c.Identity) == nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.noteCommits(c.Node, c.Commits)
+	}
+	return &Empty{}, nil
+}
+
+// noteCommits takes a count that a node has reported. The caller holds t.mu.
+func (t *term) noteCommits(id quorum.NodeID, commits uint64) {
+	if p := t.presence(id); commits > p.commits {
+		p.commits = commits
+		t.counted.Notify()
+	}
+}
+
+// storeCounts makes the reported counts durable until ctx ends.
+func (t *term) storeCounts(ctx context.Context) {
+	for t.Runtime.Wait(ctx, t.counted, sched.Forever) && ctx.Err() == nil {
+		// A failure means that the term has ended, or that a rebuild will take the counts from its witnesses.
+		_, _ = t.amend(ctx, func(d *draft) error {
+			for _, id := range d.ids {
+				d.witness(id, t.presence(id).commits)
+			}
+			return nil
+		})
+		nodes := len(t.state.Load().ids)
+		sched.Sleep(ctx, t.Runtime, max(storeCountsGap, time.Duration(nodes)*storeCountsGapPerNode))
+	}
+}
+
+// witness notes a commit count that a node has reported.
+func (d *draft) witness(id quorum.NodeID, commits uint64) {
+	if entry := d.nodes[id]; entry != nil && commits > entry.Commits {
+		entry = d.editNode(id)
+		entry.Commits, entry.Proofs = commits, nil // a start that commits has had its answer
+	}
+}
+
+// uncounted reports whether the node's count was lost with control's data, and no running start has given it since.
+func (n *nodeEntry) uncounted() bool { return n.rebuilt() && n.Commits == 0 }

@@ -1,0 +1,125 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// lapse is why a member may know less than it did.
+type lapse struct {
+	// cause completes a sentence that begins with the node's id. It is empty if there is no lapse.
+	cause string
+	// lost is the disk that knew more, if control can name it.
+	lost quorum.Disk
+	// displaced and unchecked are those of quorum.Member.
+	displaced, unchecked bool
+}
+
+// lastDisk names the disk of the node's latest start.
+func (n *nodeEntry) lastDisk() quorum.Disk {
+	if n.Disk == 0 || n.uncounted() {
+		return quorum.Disk{}
+	}
+	return quorum.Disk{Node: n.Node.ID, ID: n.Disk, Start: n.Start, Commits: n.Commits}
+}
+
+// lapseOf judges a start against the one before it (rules 8 and 9).
+func (n *nodeEntry) lapseOf(reg *Registration) lapse {
+	l := lapse{cause: n.forgetting(reg), lost: n.lastDisk(), displaced: n.displacedBy(reg)}
+	switch {
+	case l.cause != "":
+		return l
+	case n.wasAhead(reg.Seen):
+		return lapse{cause: "had seen more than control remembers", displaced: l.displaced, unchecked: true}
+	case n.uncounted():
+		return lapse{cause: "started on a disk that control, having lost its data, cannot tell from an old copy", unchecked: true}
+	}
+	return lapse{}
+}
+
+// mark makes a member forgetful, and records a doubt if another already is (rule 9).
+// If both are displaced, the doubt halts the shard (rule 13).
+func (d *draft) mark(r *quorum.Record, id quorum.NodeID, l lapse) {
+	me := r.Member(id)
+	noteLoss(me, l.lost)
+	me.Unchecked = l.unchecked && (me.Unchecked || !me.Forgetful)
+	me.Forgetful, me.Excused, me.Displaced = true, false, me.Displaced || l.displaced
+	for _, other := range r.Members {
+		if other.Node == id || !other.Forgetful {
+			continue
+		}
+		cause := fmt.Sprintf("%s %s before %s had recovered from losing data", id, l.cause, other.Node)
+		if other.Unchecked {
+			cause = fmt.Sprintf("%s %s, and the disk of %s may be old", id, l.cause, other.Node)
+		}
+		d.doubt(r, cause, id, other.Node)
+		if me.Displaced && other.Displaced {
+			r.Doubts[0].Until = quorum.Endless
+		}
+	}
+}
+
+// noteLoss records which disk a seat has lost. After two losses in a row, neither disk knows enough by itself.
+func noteLoss(m *quorum.Member, lost quorum.Disk) {
+	switch {
+	case m.Forgetful:
+		m.Lost = quorum.Disk{}
+	case m.Lost == quorum.Disk{}: // or the node was forgotten, and its id is now used again
+		m.Lost = lost
+	}
+}
+
+// doubt records that writes up to now may have been on the given nodes alone. It
+// takes the place of any open doubt, whose times, nodes and disks it includes.
+func (d *draft) doubt(r *quorum.Record, cause string, nodes ...quorum.NodeID) {
+	doubt := quorum.Doubt{
+		ID: r.Epoch, Until: d.lastRowTime(), Nodes: nodes, Cause: cause,
+		Incident:   d.Writer + d.Serial, // random for each controller, and new for each of its transactions
+		Remembered: slices.ContainsFunc(r.Members[:], keptKnowledge),
+	}
+	for seat, m := range r.Members {
+		if m.Forgetful || m.Forgotten {
+			doubt.Lost = append(doubt.Lost, quorum.LostDisk{Seat: seat, Disk: m.Lost})
+		}
+	}
+	for _, open := range r.Doubts {
+		doubt.Until, doubt.Nodes = max(doubt.Until, open.Until), append(doubt.Nodes, open.Nodes...)
+		doubt.Remembered = doubt.Remembered && open.Remembered
+		if len(open.Lost) == 0 { // an earlier release recorded it
+			open.Lost = unnamedDisks()
+		}
+		addLost(&doubt, open.Lost)
+	}
+	slices.Sort(doubt.Nodes)
+	doubt.Nodes = slices.Compact(doubt.Nodes)
+	r.Doubts = []quorum.Doubt{doubt}
+}
+
+// doubtRecord is doubt for a record that may not be its shard's last. Nobody can say which disks would settle that.
+func (d *draft) doubtRecord(r *quorum.Record, cause string, nodes ...quorum.NodeID) {
+	d.doubt(r, cause, nodes...)
+	addLost(&r.Doubts[0], unnamedDisks())
+}
+
+func keptKnowledge(m quorum.Member) bool {
+	return m.For == "" && !m.Forgotten && (!m.Forgetful || m.Unchecked)
+}
+
+// unnamedDisks returns a loss in every seat that no disk can make good.
+func unnamedDisks() []quorum.LostDisk {
+	disks := make([]quorum.LostDisk, quorum.Replicas)
+	for seat := range disks {
+		disks[seat].Seat = seat
+	}
+	return disks
+}
+
+func addLost(doubt *quorum.Doubt, disks []quorum.LostDisk) {
+	for _, disk := range disks {
+		if !slices.Contains(doubt.Lost, disk) {
+			doubt.Lost = append(doubt.Lost, disk)
+		}
+	}
+}

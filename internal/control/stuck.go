@@ -1,0 +1,57 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// maxNamed is how many nodes a message names.
+const maxNamed = 10
+
+// obstacle says, for an operator, what a rebuild is waiting for.
+func (h hearing) obstacle(v verdict) string {
+	if len(h) == 0 {
+		return "no node has told it what it remembers; start the nodes"
+	}
+	absent := h.absent(v)
+	whole := v.table.Complete() && !slices.ContainsFunc(v.table, (*quorum.Record).IsHint)
+	switch {
+	case whole:
+		return awaiting(h.needed(v, absent), absent)
+	case len(absent) > 0:
+		return fmt.Sprintf("none of the nodes heard so far remembers some of the shards; start %s on the disks that they had", nameNodes(absent))
+	}
+	return "no node remembers some of the shards, so it cannot finish until one of their members is started on the disk that it had"
+}
+
+// needed returns the absent nodes whose testimony could attest a record that lacks witnesses.
+func (h hearing) needed(v verdict, absent []quorum.NodeID) []quorum.NodeID {
+	unattested := slices.DeleteFunc(slices.Clone(v.table), func(r *quorum.Record) bool { return h.attests(v, r) })
+	return slices.DeleteFunc(slices.Clone(absent), func(id quorum.NodeID) bool {
+		return !slices.ContainsFunc(unattested, func(r *quorum.Record) bool { return r.Involves(id) })
+	})
+}
+
+func awaiting(needed, absent []quorum.NodeID) string {
+	switch {
+	case len(needed) > 0:
+		return fmt.Sprintf("some shards have fewer than two members that remember them; start %s, or `stemma forget` those that are gone for good", nameNodes(needed))
+	case len(absent) > 0:
+		return fmt.Sprintf("it has yet to hear %s; start them, or `stemma forget` those that are gone for good", nameNodes(absent))
+	}
+	return "it has heard every node, and is about to finish"
+}
+
+func nameNodes(ids []quorum.NodeID) string {
+	var names []string
+	for _, id := range ids[:min(len(ids), maxNamed)] {
+		names = append(names, string(id))
+	}
+	if more := len(ids) - len(names); more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(names, ", ")
+}

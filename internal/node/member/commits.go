@@ -1,0 +1,30 @@
+package member
+
+import (
+	"context"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// countGap is the least time between two reports of the commit count.
+const countGap = 500 * time.Millisecond
+
+// count tells control how many commits the disk has made, soon after each. Control can
+// recognise an old copy of the disk only by a higher count, and heartbeats are seconds apart.
+func (s *Session) count(ctx context.Context) {
+	var told uint64
+	for ctx.Err() == nil {
+		grown := s.Store.Changes()
+		report := &control.CommitCount{Identity: s.identity(), Commits: s.Store.Commits()}
+		if report.Commits == told {
+			s.rt.Wait(ctx, grown, sched.Forever)
+			continue
+		}
+		if _, err := ask(ctx, s, control.Count, report, callTimeout); err == nil {
+			told = report.Commits
+		}
+		sched.Sleep(ctx, s.rt, countGap)
+	}
+}

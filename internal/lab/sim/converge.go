@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
@@ -128,16 +129,20 @@ func (c *Cluster) checkReplicas(asked time.Duration, via *Host) {
 			continue
 		}
 		// A move may have ended since the call, so a former holder can count for a member.
-		var holders hostSet
-		for _, id := range table.At(r.series.Key).Holders() {
-			if h := c.Host(id); h != nil {
-				holders |= h.bit()
-			}
-		}
+		holders := c.holdersOf(table.At(r.series.Key))
 		if (copies[r] & holders).len() < 3 {
 			c.Failf("P5: %s says that the cluster has converged, but of %v only %v have %v", via, c.hostsIn(holders), c.hostsIn(copies[r]), r)
 		}
 	}
+}
+
+func (c *Cluster) holdersOf(rec *quorum.Record) (holders hostSet) {
+	for _, id := range rec.Holders() {
+		if h := c.Host(id); h != nil {
+			holders |= h.bit()
+		}
+	}
+	return holders
 }
 
 // acceptLosses does what an operator would, after checking that faults explain each hole and doubt.
@@ -160,14 +165,15 @@ func (c *Cluster) acceptLosses(via *Host) {
 			}
 			c.doubts = append(c.doubts, doubt.ID)
 		}
+		if c.World.Chance(0.6) {
+			c.narrow(via, doubt)
+			continue
+		}
 		c.note("doubt accepted", doubt.Cause)
 		ids = append(ids, doubt.ID)
 	}
 	if len(ids) > 0 {
-		err := via.Do(func(ctx context.Context, n *node.Node) error {
-			_, err := n.Admin.Accept(ctx, admin.AcceptRequest{IDs: ids, Reason: "destroyed by the simulator"})
-			return err
-		})
+		err := c.Accept(via, admin.AcceptRequest{IDs: ids})
 		c.World.Tracef("accepted: %v", err) // what is still open is accepted at the next poll
 	}
 }
@@ -216,7 +222,7 @@ func (c *Cluster) mess() string {
 func knowsDay(h *Host, day extent.Day) bool { return len(h.Node.Store.Cells(extent.All, day, day)) > 0 }
 
 func (c *Cluster) lossAccepted() bool {
-	return c.Stats.Events["hole accepted"]+c.Stats.Events["doubt accepted"] > 0
+	return c.Stats.Events[acceptance] > 0
 }
 
 // verify has the nodes compare their rows, as an operator would. The disks have

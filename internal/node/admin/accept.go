@@ -84,6 +84,11 @@ func (c *census) planAccept(req AcceptRequest, first extent.Day) ([]control.Acce
 				return nil, nil, refuse(http.StatusBadRequest, "the time range lies outside %s, which runs from the oldest day that is kept to %s",
 					doubtID(d), timeAt(d.Until).Format(time.RFC3339))
 			}
+			if loss.MinTime > first.Start() || loss.MaxTime < d.Until {
+				if err := c.checkNarrowing(r, d); err != nil {
+					return nil, nil, err
+				}
+			}
 			add(doubtID(d), r, d.ID, loss)
 		}
 	}

@@ -83,7 +83,7 @@ func (f *fleet) lose(node int, first, last uint32, cause string) {
 
 func (f *fleet) doubt(cause string, shards ...int) {
 	for _, i := range shards {
-		f.shards[i].Doubts = []quorum.Doubt{{ID: quorum.Epoch(7 + i), Until: noon, Nodes: []quorum.NodeID{"n1", "n2"}, Cause: cause}}
+		f.shards[i].Doubts = []quorum.Doubt{{ID: quorum.Epoch(7 + i), Until: noon, Nodes: []quorum.NodeID{"n1", "n2"}, Cause: cause, Remembered: true}}
 	}
 }
 

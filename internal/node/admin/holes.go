@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -134,19 +133,14 @@ func (c *census) doubts() []Doubt {
 
 // doubtID names a doubt after its incident, since each shard records that at an epoch of its own.
 func doubtID(d quorum.Doubt) string {
-	digest := extent.DigestOf(fmt.Append(nil, d.Until, sortedSet(d.Nodes), d.Cause))
+	digest := extent.DigestOf(fmt.Append(nil, d.Incident, d.Until, sortedSet(d.Nodes), d.Cause))
 	return fmt.Sprintf("doubt-%x", digest[:6])
 }
 
 func describeDoubt(d quorum.Doubt) Doubt {
-	doubt := Doubt{ID: doubtID(d), Halts: d.Until == quorum.Endless, To: timeAt(d.Until), Cause: d.Cause, Nodes: sortedSet(d.Nodes), Next: []Step{{
-		"Find the times of the rows that only these nodes may have had, usually the last seconds before " +
-			"they failed. Accept the doubt for those times; only queries over them are then marked partial",
-		fmt.Sprintf("stemma holes accept %s --from TIME --to TIME --reason WHY", doubtID(d)),
-	}}}
-	if doubt.Halts {
-		doubt.To = time.Time{}
-		doubt.Next[0].Why = "Make sure that the machines which these nodes ran on before are off for good. " + doubt.Next[0].Why
+	doubt := Doubt{ID: doubtID(d), Halts: d.Until == quorum.Endless, Cause: d.Cause, Nodes: sortedSet(d.Nodes), Next: doubtAdvice(d)}
+	if !doubt.Halts {
+		doubt.To = timeAt(d.Until)
 	}
 	return doubt
 }

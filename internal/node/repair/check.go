@@ -127,6 +127,9 @@ func (r *Repairer) judge(status *ShardStatus, f *finding, due []extent.DayExtent
 		status.Reason = fmt.Sprintf("%s lacks writes on %d key ranges", f.own.node, status.Wants)
 	}
 	status.Converged = status.Reason == ""
+	if len(f.record.Doubts) > 0 {
+		status.Uninformed = f.uninformed(due)
+	}
 }
 
 func (r *Repairer) describe(f *finding, day extent.Day, lost extent.Extent) Hole {

@@ -25,6 +25,8 @@ type ShardStatus struct {
 	Converged bool
 	// Reason says why a member has not converged.
 	Reason string
+	// Uninformed says why a member of a shard in doubt may not know of every write that a holder has. It is empty if it does.
+	Uninformed string
 	// Wants counts the key ranges, day by day, on which the node lacks writes. Deferred ones are included.
 	Wants int
 	// OneCopy counts those of them that only one answering holder has.

@@ -11,7 +11,7 @@ type bug struct {
 
 type edit struct{ file, from, to string }
 
-var bugs = slices.Concat(promiseBugs, repairBugs, identityBugs)
+var bugs = slices.Concat(promiseBugs, repairBugs, identityBugs, recoveryBugs)
 
 // promiseBugs break the rules of docs/guarantees.md, and the durability beneath them.
 var promiseBugs = []bug{
@@ -72,7 +72,7 @@ var promiseBugs = []bug{
 		{"core/quorum/record.go", "(m != nil && m.Displaced)", "(m != nil && false)"},
 	}},
 	{"rule 9: two marks are no doubt", "TestRule9TwoLostDisksAreADoubt", []edit{
-		{"control/register.go", "other.Node != id && other.Forgetful", "false"},
+		{"control/doubts.go", "other.Node == id || !other.Forgetful", "true"},
 	}},
 	{"rule 9: a record with one witness is no doubt", "TestRule9ARecordWithOneWitnessIsADoubt", []edit{
 		{"control/rebuild.go", "!h.attests(v, old)", "false"},

@@ -1,0 +1,35 @@
+package main
+
+// recoveryBugs each remove one safeguard of control's rebuild, or of an operator's dealings with a doubt.
+var recoveryBugs = []bug{
+	{"rule 9: a rebuilt control trusts a disk that it cannot check", "TestRule9TwoOldDisksUnderARebuiltControlAreADoubt", []edit{
+		{"control/doubts.go", "case n.uncounted():", "case false:"},
+	}},
+	{"rule 9: a disk's own count is evidence", "TestRule9TwoOldDisksUnderARebuiltControlAreADoubt", []edit{
+		{"node/member/memory.go", "t.Commits = 0 ", ""},
+	}},
+	{"rule 9: a start under an old control is evidence", "TestRule9StartsUnderAnOldControlAreNoEvidence", []edit{
+		{"control/rebuild.go", "slices.Contains(unchecked, m.Node)", "len(unchecked) < 0"},
+	}},
+	{"rule 9: counts wait for a heartbeat", "TestRule9ARestartOfControlHidesLittleOfARollback", []edit{
+		{"node/member/session.go", "s.count, ", ""},
+	}},
+	{"one disk that is ahead rebuilds control", "TestOneDiskThatIsAheadPutsOnlyItsOwnShardsInDoubt", []edit{
+		{"control/ahead.go", "ahead[0].Start > 0", "true"},
+	}},
+	{"one disk that is ahead is no doubt", "TestOneDiskThatIsAheadPutsOnlyItsOwnShardsInDoubt", []edit{
+		{"control/ahead.go", "d.doubtRecord(r, cause, t.Node)", "_ = cause"},
+	}},
+	{"narrowing: no member need have kept its knowledge", "TestADoubtIsNotNarrowedIfNoMemberKeptItsKnowledge", []edit{
+		{"control/doubts.go", "(!m.Forgetful || m.Unchecked)", "true"},
+	}},
+	{"narrowing: a stand-in's knowledge will do", "TestADoubtIsNotNarrowedIfNoMemberKeptItsKnowledge", []edit{
+		{"control/doubts.go", `m.For == "" && `, ""},
+	}},
+	{"narrowing: a silent holder has nothing", "TestADoubtIsNarrowedOnlyOnceTheMembersKnowWhatEveryHolderHas", []edit{
+		{"node/repair/informed.go", "len(f.silent) > 0", "false"},
+	}},
+	{"narrowing: the members need not know what holders have", "TestADoubtIsNarrowedOnlyOnceTheMembersKnowWhatEveryHolderHas", []edit{
+		{"node/repair/informed.go", "if unknown {", "if unknown && false {"},
+	}},
+}

@@ -75,7 +75,13 @@ func TestAnotherClustersFilesAreRefusedAndUntouched(t *testing.T) {
 	}
 	require.Equal(t, before, []map[string]string{contents(t, foreign.Dir), contents(t, foreign.Seal), contents(t, released)})
 
-	f.must(f.victim.Start())
+	// A control process's disk is refused too, and still has its own cluster's records.
+	f.must(other.Control[0].Stop(f.ctx))
+	f.must(f.Control[0].Stop(f.ctx))
+	f.must(f.victim.Run(f.ctx)) // so the other two are active
+	records := succeed(t, stemma(f.ctx, "dump", other.Control[0].Dir))
+	refuse(t, amended(f.ctx, f.Control[0].Process, "--dir="+other.Control[0].Dir), "--dir has the records of the cluster")
+	require.Equal(t, records, succeed(t, stemma(f.ctx, "dump", other.Control[0].Dir)))
 	f.must(f.Prove(f.ctx, f.d, f.victim))
 }
 

@@ -23,10 +23,20 @@ func drawCluster(random uint64) quorum.ClusterID { return quorum.ClusterID(max(r
 
 // adoptRecords gives an identity to records that were written without one. It is derived from
 // them, so that a backup from before the upgrade gets the identity that the nodes have by then.
-func (d *draft) adoptRecords() {
-	if d.Cluster == 0 && len(d.table) > 0 {
-		d.Cluster = drawCluster(xxh3.Hash(binary.LittleEndian.AppendUint64(nil, d.Generation)))
+func (s *state) adoptRecords() {
+	if s.Cluster == 0 && len(s.table) > 0 {
+		s.Cluster = drawCluster(xxh3.Hash(binary.LittleEndian.AppendUint64(nil, s.Generation)))
 	}
+}
+
+// ClusterOf returns the identity in a copy of a KV, or 0 if that is damaged or its cluster has not formed.
+func ClusterOf(entries []Entry) quorum.ClusterID {
+	s, err := decodeState(entries)
+	if err != nil {
+		return 0
+	}
+	s.adoptRecords()
+	return s.Cluster
 }
 
 // recognizes reports whether a disk that remembers a cluster, but no identity, is this cluster's.

@@ -26,6 +26,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
@@ -40,8 +41,9 @@ const (
 // copyOnDisk is what a stopped member's files hold, with every transaction in its
 // log applied, whether or not the member knew it to be committed.
 type copyOnDisk struct {
-	serial  uint64
-	entries []control.Entry
+	serial   uint64
+	identity quorum.ClusterID
+	entries  []control.Entry
 }
 
 // ReadDir returns the entries in the directory of a control process that is not running.
@@ -135,7 +137,7 @@ func readCopy(dir string) (held *copyOnDisk, err error) {
 			return nil, err
 		}
 		if serial > held.serial {
-			held = &copyOnDisk{serial, entries}
+			held = &copyOnDisk{serial, control.ClusterOf(entries), entries}
 		}
 	}
 	return held, nil

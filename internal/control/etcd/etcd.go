@@ -68,6 +68,8 @@ type Store struct {
 	// member is nil while the process waits. Only then is waiting set, to what its disk holds.
 	member  atomic.Pointer[member]
 	waiting atomic.Pointer[copyOnDisk]
+	// identity is that of the cluster whose records the disk had when the process last waited.
+	identity atomic.Uint64
 	// founding says that the member, running or about to, began its cluster.
 	founding atomic.Bool
 	// unreached says why some processes did not answer the last canvass.

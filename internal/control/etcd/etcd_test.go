@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 func TestFounder(t *testing.T) {
@@ -29,6 +30,26 @@ func TestFounder(t *testing.T) {
 		"another is founding":              {[]standing{{Phase: founding}, disk(1), disk(7), disk(7), disk(3)}, 4, -1},
 	} {
 		require.Equal(t, c.want, founder(c.all, c.enough), name)
+	}
+}
+
+func TestAnotherClustersDiskNeitherFoundsNorJoins(t *testing.T) {
+	disk := func(id quorum.ClusterID) standing { return standing{Phase: waiting, Identity: id} }
+	for name, c := range map[string]struct {
+		all     []standing // the first is this process
+		refused bool
+		founder int
+	}{
+		"empty disks are anybody's": {all: []standing{disk(1), disk(0), disk(0)}},
+		"the odd one out":           {all: []standing{disk(2), disk(1), disk(1)}, refused: true},
+		"beside the odd one":        {all: []standing{disk(1), disk(1), disk(2)}, founder: -1},
+		"one against one":           {all: []standing{disk(1), disk(2), disk(0)}, founder: -1},
+		"against a quorum":          {all: []standing{disk(2), {Phase: leading, Identity: 1}, {Phase: following}}, refused: true},
+	} {
+		err := excludeStrangers(c.all, c.all[0].Identity)
+		if require.Equal(t, c.refused, err != nil, name); err == nil {
+			require.Equal(t, c.founder, founder(c.all, 3), name)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -41,6 +43,8 @@ type standing struct {
 	Serial uint64
 	// Cluster is the id of the etcd cluster that it leads.
 	Cluster uint64
+	// Identity is that of the records that it has, if it knows it.
+	Identity quorum.ClusterID
 }
 
 type applicant struct {
@@ -81,6 +85,12 @@ func shouldYield(all []standing, cluster uint64, enough int, stalledLong bool) b
 }
 
 func (s *Store) standing() standing {
+	own := s.progress()
+	own.Identity = cmp.Or(s.cfg.Endpoint.Cluster(), quorum.ClusterID(s.identity.Load()))
+	return own
+}
+
+func (s *Store) progress() standing {
 	if held := s.waiting.Load(); held != nil {
 		return standing{Phase: waiting, Serial: held.serial}
 	}
@@ -119,12 +129,16 @@ func (s *Store) canvass(ctx context.Context) []standing {
 // enter waits until this process can join a cluster or found one, and starts its
 // member. It returns nil if it should be called again.
 func (s *Store) enter(ctx context.Context, held *copyOnDisk) (*member, error) {
+	s.identity.Store(uint64(held.identity))
 	s.waiting.Store(held)
 	s.founding.Store(false)
 	defer s.waiting.Store(nil)
 	began, reminded := time.Now(), time.Now()
 	for ctx.Err() == nil {
 		all := s.canvass(ctx)
+		if err := excludeStrangers(all, held.identity); err != nil {
+			return nil, err
+		}
 		if i := slices.IndexFunc(all, func(s standing) bool { return s.Phase == leading }); i >= 0 {
 			if admitted := s.apply(ctx, s.cfg.Peers[i], held); admitted != nil {
 				s.waiting.Store(nil)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
 )
 
 const (
@@ -173,7 +174,7 @@ func (s *session) verify(ctx context.Context) error {
 			return err
 		}
 		err = fmt.Errorf("%.*s", errorBytes, fmt.Sprintf("%+v", result.Problems))
-		if slices.ContainsFunc(result.Problems, func(p admin.Problem) bool { return p.Kind == admin.Mismatch }) {
+		if slices.ContainsFunc(result.Problems, func(p verify.Problem) bool { return p.Kind == verify.Mismatch }) {
 			mismatch, err = err, nil
 		}
 		return err

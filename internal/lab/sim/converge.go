@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -233,7 +234,7 @@ func (c *Cluster) verify() {
 		result = n.Admin.Verify(ctx, func(admin.Verification) {})
 		return nil
 	})
-	if !result.Done || slices.ContainsFunc(result.Problems, func(p admin.Problem) bool { return p.Kind == admin.Mismatch }) {
+	if !result.Done || slices.ContainsFunc(result.Problems, func(p verify.Problem) bool { return p.Kind == verify.Mismatch }) {
 		c.Failf("verify: %+v", result)
 	}
 }

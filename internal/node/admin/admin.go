@@ -17,6 +17,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -47,56 +49,29 @@ type Config struct {
 
 // Admin is one node's end of the admin API. It is safe for concurrent use.
 type Admin struct {
+	Verifier *verify.Verifier
+
 	cfg      Config
+	peers    ask.Peers
 	overview overviewCache
 	meter    meter
-	scanRows int64
 }
 
 // New returns an Admin, and registers the calls that it serves for other nodes.
 func New(cfg Config) *Admin {
-	a := &Admin{cfg: cfg, scanRows: scanRows}
+	peers := ask.Peers{Runtime: cfg.Runtime, Endpoint: cfg.Endpoint, View: cfg.View}
+	a := &Admin{Verifier: verify.New(peers, cfg.Store), cfg: cfg, peers: peers}
 	pingMethod.Handle(cfg.Endpoint, func(context.Context, *empty) (*empty, error) { return &empty{}, nil })
 	reportMethod.Handle(cfg.Endpoint, a.serveReport)
 	partsMethod.Handle(cfg.Endpoint, a.serveParts)
 	jobMethod.Handle(cfg.Endpoint, a.serveJob)
 	locateMethod.Handle(cfg.Endpoint, a.serveLocate)
 	familyMethod.Handle(cfg.Endpoint, a.serveFamily)
-	daysMethod.Handle(cfg.Endpoint, a.serveDays)
-	sumsMethod.Handle(cfg.Endpoint, a.serveSums)
-	rowsMethod.Handle(cfg.Endpoint, a.serveRows)
-	compareMethod.Handle(cfg.Endpoint, a.serveCompare)
 	a.register(cfg.Metrics)
 	return a
 }
 
 type empty struct{}
-
-// ask calls one node, for at most limit.
-func ask[Req, Reply any](ctx context.Context, a *Admin, m rpc.Method[Req, Reply], node quorum.NodeID, req *Req, limit time.Duration) (*Reply, error) {
-	bounded, cancel := a.cfg.Runtime.WithTimeout(ctx, limit)
-	defer cancel()
-	reply, err := m.Call(bounded, a.cfg.Endpoint, a.cfg.View.Addr(node), req)
-	if err != nil && bounded.Err() != nil && ctx.Err() == nil {
-		err = fmt.Errorf("no answer in %v", limit.Round(time.Millisecond))
-	}
-	return reply, err
-}
-
-// askAll calls the nodes at once. For each it returns a reply or an error.
-func askAll[Req, Reply any](ctx context.Context, a *Admin, m rpc.Method[Req, Reply], nodes []quorum.NodeID, req *Req, limit time.Duration) ([]*Reply, []error) {
-	replies, errs := make([]*Reply, len(nodes)), make([]error, len(nodes))
-	a.each(len(nodes), len(nodes), func(i int) { replies[i], errs[i] = ask(ctx, a, m, nodes[i], req, limit) })
-	return replies, errs
-}
-
-// each runs f(0) to f(n-1), width at a time.
-func (a *Admin) each(n, width int, f func(i int)) {
-	_ = sched.Each(a.cfg.Runtime, n, width, func(i int) error {
-		f(i)
-		return nil
-	})
-}
 
 // nodes returns the cluster's nodes, less the forgotten, by id.
 func (a *Admin) nodes() []quorum.Node {

@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -118,22 +119,22 @@ func (a *Admin) takeCensus(ctx context.Context) *census {
 	nodes := a.nodes()
 	witnesses := make([]witness, len(nodes))
 	allowance := time.Duration(len(nodes)) * timeoutPerNode
-	a.each(len(nodes), len(nodes), func(i int) {
+	a.peers.Each(len(nodes), len(nodes), func(i int) {
 		limit := pingTimeout
 		if a.cfg.View.Suspect(nodes[i].ID) {
 			limit = suspectPingTimeout
 		}
 		witnesses[i].Node = nodes[i]
-		_, witnesses[i].err = ask(ctx, a, pingMethod, nodes[i].ID, &empty{}, limit+allowance)
+		_, witnesses[i].err = ask.One(ctx, a.peers, pingMethod, nodes[i].ID, &empty{}, limit+allowance)
 	})
 
 	req := &reportRequest{checkTimeout + allowance}
 	if slices.ContainsFunc(witnesses, func(w witness) bool { return w.err != nil }) {
 		req.Within = shortCheckTimeout + allowance
 	}
-	a.each(len(nodes), len(nodes), func(i int) {
+	a.peers.Each(len(nodes), len(nodes), func(i int) {
 		if w := &witnesses[i]; w.err == nil {
-			w.report, w.err = ask(ctx, a, reportMethod, w.ID, req, req.Within+pingTimeout+allowance)
+			w.report, w.err = ask.One(ctx, a.peers, reportMethod, w.ID, req, req.Within+pingTimeout+allowance)
 		}
 	})
 

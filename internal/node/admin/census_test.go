@@ -15,6 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 )
 
@@ -310,7 +311,7 @@ func TestUsersTextCannotControlTheTerminal(t *testing.T) {
 	f.lose(0, 1, 1, escape)
 	f.shards[0].Losses = []quorum.Loss{{Reason: escape}}
 	f.nodes[0].report.DiskError = escape
-	out := printed(f.census().holes()) + printed(f.census().status()) + printed(Verification{Problems: []Problem{{Detail: escape}}})
+	out := printed(f.census().holes()) + printed(f.census().status()) + printed(Verification{Problems: []verify.Problem{{Detail: escape}}})
 	require.NotContains(t, out, "\x1b")
 	require.Equal(t, 4, strings.Count(out, `\x1b[2J\nconverged`))
 }

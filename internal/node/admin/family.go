@@ -8,6 +8,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
@@ -42,7 +43,7 @@ func (a *Admin) Lineage(ctx context.Context, id lineage.PartID) (Lineage, error)
 	}
 	nodes = sortedSet(nodes)
 	result := Lineage{Part: id, Day: at.Day, Extent: at.Extent}
-	families, errs := askAll(ctx, a, familyMethod, nodes, at, callTimeout)
+	families, errs := ask.All(ctx, a.peers, familyMethod, nodes, at, callTimeout)
 	for i, family := range families {
 		if errs[i] != nil {
 			family = &Family{Node: nodes[i], Error: errs[i].Error()}
@@ -59,7 +60,7 @@ func (a *Admin) locate(ctx context.Context, id lineage.PartID) (*location, quoru
 		everyone = append(everyone, n.ID)
 	}
 	for _, nodes := range [][]quorum.NodeID{{a.cfg.View.Self()}, everyone} {
-		replies, errs := askAll(ctx, a, locateMethod, nodes, &id, callTimeout)
+		replies, errs := ask.All(ctx, a.peers, locateMethod, nodes, &id, callTimeout)
 		for i, at := range replies {
 			if errs[i] != nil {
 				silent = append(silent, nodes[i])

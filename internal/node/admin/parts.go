@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -26,7 +27,7 @@ func (a *Admin) Parts(ctx context.Context, node quorum.NodeID) (Parts, error) {
 	if err != nil {
 		return Parts{}, err
 	}
-	listed, err := ask(ctx, a, partsMethod, node, &empty{}, callTimeout)
+	listed, err := ask.One(ctx, a.peers, partsMethod, node, &empty{}, callTimeout)
 	if err != nil {
 		return Parts{}, fmt.Errorf("%s: %w", node, err)
 	}

@@ -239,47 +239,6 @@ type StopCheck struct {
 	Reasons []string        `json:"reasons"`
 }
 
-// Verification is the progress of a comparison of replicas, and at last its result.
-type Verification struct {
-	Done bool `json:"done"`
-	// OK says that it is done, and that every member of every shard has every row.
-	OK bool `json:"ok"`
-	// Fraction runs from 0 to 1.
-	Fraction float64 `json:"fraction"`
-	Shards   int     `json:"shards"`
-	Rows     int64   `json:"rows"` // counting each once, not once a replica
-	// Problems is set once done. Long lists are cut short.
-	Problems []Problem `json:"problems"`
-}
-
-// ProblemKind classifies a Problem.
-type ProblemKind string
-
-// The kinds of problem.
-const (
-	// Mismatch: the node's index claims writes whose rows it lacks. Repair will not notice.
-	Mismatch ProblemKind = "mismatch"
-	// Behind: the node lacks rows and knows it. Repair should bring them.
-	Behind ProblemKind = "behind"
-	// Damaged: a part failed its checksum. The node has been told, and repairs it.
-	Damaged ProblemKind = "damaged"
-	// Missing: no replica has the rows. It is a hole.
-	Missing ProblemKind = "missing"
-	// Unchecked: the comparison could not be made.
-	Unchecked ProblemKind = "unchecked"
-)
-
-// Problem is one node's shortfall in one shard on one day.
-type Problem struct {
-	Kind  ProblemKind   `json:"kind"`
-	Node  quorum.NodeID `json:"node,omitempty"`
-	Shard extent.Range  `json:"shard"`
-	Day   extent.Day    `json:"day,omitzero"`
-	Rows  int64         `json:"rows"`
-	// Detail is one of the missing rows, or the error.
-	Detail string `json:"detail"`
-}
-
 // Done is the reply to a request that changes something.
 type Done struct {
 	Node    quorum.NodeID `json:"node,omitempty"`

@@ -1,4 +1,4 @@
-package admin_test
+package verify_test
 
 import (
 	"context"
@@ -16,6 +16,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -23,14 +24,14 @@ import (
 func play(t *testing.T, seed uint64, settings sim.Settings, story func(*sim.Cluster)) {
 	_, err := sim.Play(seed, settings, sim.Options{}, func(c *sim.Cluster) {
 		for _, h := range c.Hosts {
-			h.Node.Admin.SetScanRows(300)
+			h.Node.Admin.Verifier.SetScanRows(300)
 		}
 		story(c)
 	})
 	require.NoError(t, err, "seed %d", seed)
 }
 
-func verify(t *testing.T, via *sim.Host) (v admin.Verification) {
+func check(t *testing.T, via *sim.Host) (v admin.Verification) {
 	require.NoError(t, via.Do(func(ctx context.Context, n *node.Node) error {
 		v = n.Admin.Verify(ctx, nil)
 		return nil
@@ -76,7 +77,7 @@ func TestVerifyRaisesNoAlarmThroughIngestMergesSplitsAndMoves(t *testing.T) {
 				for round := range 4 {
 					c.Sleep(time.Second)
 					require.NoError(t, c.Drain(c.Hosts[4].ID, round%2 == 1))
-					require.Empty(t, verify(t, c.Hosts[round]).Problems)
+					require.Empty(t, check(t, c.Hosts[round]).Problems)
 				}
 			})
 		})
@@ -108,11 +109,11 @@ func TestVerifyFindsAnIndexThatLies(t *testing.T) {
 		require.True(t, c.Status(a).Converged)
 
 		for range 2 { // in memory, and then in parts
-			v := verify(t, b)
+			v := check(t, b)
 			require.False(t, v.OK)
 			require.Len(t, v.Problems, 1)
 			problem := v.Problems[0]
-			require.Equal(t, []any{admin.Mismatch, liar.ID, int64(2)}, []any{problem.Kind, problem.Node, problem.Rows})
+			require.Equal(t, []any{verify.Mismatch, liar.ID, int64(2)}, []any{problem.Kind, problem.Node, problem.Rows})
 			require.Contains(t, problem.Detail, `tenant "stranger"`)
 			require.Contains(t, problem.Detail, series.Key.String())
 			require.NotContains(t, problem.Detail, rows.MetricName, "an admin token may not see labels")
@@ -129,12 +130,12 @@ func TestVerifyTellsAReplicaThatIsBehindFromOneThatLies(t *testing.T) {
 		a, _, full := c.Members()
 		full.Disk.SetFaults(simdisk.Faults{WriteError: 1})
 		require.NoError(t, c.Write(a, c.Scrape()))
-		v := verify(t, a)
+		v := check(t, a)
 		require.Len(t, v.Problems, 1)
-		require.Equal(t, []any{admin.Behind, full.ID}, []any{v.Problems[0].Kind, v.Problems[0].Node})
+		require.Equal(t, []any{verify.Behind, full.ID}, []any{v.Problems[0].Kind, v.Problems[0].Node})
 
 		full.Disk.SetFaults(simdisk.Faults{})
 		c.Settle()
-		require.True(t, verify(t, a).OK)
+		require.True(t, check(t, a).OK)
 	})
 }

@@ -1,4 +1,4 @@
-package admin
+package verify
 
 import (
 	"cmp"
@@ -36,9 +36,9 @@ const (
 var errDamaged = errors.New("repair has been told")
 
 var (
-	daysMethod = rpc.NewMethod[scanRequest, []dayWrites]("admin.days")
-	sumsMethod = rpc.NewMethod[scanRequest, sumsReply]("admin.sums", errDamaged)
-	rowsMethod = rpc.NewMethod[scanRequest, rowsReply]("admin.rows", errDamaged).On(rpc.Rows)
+	daysMethod = rpc.NewMethod[scanRequest, []dayWrites]("verify.days")
+	sumsMethod = rpc.NewMethod[scanRequest, sumsReply]("verify.sums", errDamaged)
+	rowsMethod = rpc.NewMethod[scanRequest, rowsReply]("verify.rows", errDamaged).On(rpc.Rows)
 )
 
 type scanRequest struct {
@@ -86,12 +86,12 @@ type seriesRows struct {
 	Samples rows.Samples
 }
 
-func (a *Admin) serveDays(_ context.Context, req *scanRequest) (*[]dayWrites, error) {
-	if err := a.checkSeat(req); err != nil {
+func (v *Verifier) serveDays(_ context.Context, req *scanRequest) (*[]dayWrites, error) {
+	if err := v.checkSeat(req); err != nil {
 		return nil, err
 	}
 	var days []dayWrites
-	for _, cell := range a.cfg.Store.Cells(req.Shard.Keys, a.cfg.View.Horizon(), extent.MaxDay) {
+	for _, cell := range v.store.Cells(req.Shard.Keys, v.View.Horizon(), extent.MaxDay) {
 		days = append(days, dayWrites{cell.Day, cell.Known.Extent.IDs().Count()})
 	}
 	return &days, nil
@@ -99,13 +99,13 @@ func (a *Admin) serveDays(_ context.Context, req *scanRequest) (*[]dayWrites, er
 
 // checkSeat fails if this node has left the shard since the request's epoch, as it
 // may have released its rows. Splits and other members' moves do not spoil a scan.
-func (a *Admin) checkSeat(req *scanRequest) error {
-	self := a.cfg.View.Self()
+func (v *Verifier) checkSeat(req *scanRequest) error {
+	self := v.View.Self()
 	if req.Shard == nil || req.Shard.Member(self) == nil || len(req.Keys) == 0 {
 		return errors.New("the request names no shard of this node, or no keys")
 	}
-	a.cfg.View.Adopt(req.Shard)
-	current := a.cfg.View.Shards(req.Shard.Keys)
+	v.View.Adopt(req.Shard)
+	current := v.View.Shards(req.Shard.Keys)
 	if len(current) == 0 {
 		return quorum.ErrUnproven
 	}
@@ -117,14 +117,14 @@ func (a *Admin) checkSeat(req *scanRequest) error {
 	return nil
 }
 
-func (a *Admin) serveSums(ctx context.Context, req *scanRequest) (*sumsReply, error) {
-	s, err := a.openScan(ctx, req)
+func (v *Verifier) serveSums(ctx context.Context, req *scanRequest) (*sumsReply, error) {
+	s, err := v.openScan(ctx, req)
 	if err != nil {
 		return nil, err
 	}
 	defer s.snapshot.Close()
 	reply := &sumsReply{}
-	reply.Last, reply.Share = s.limit(a.scanRows)
+	reply.Last, reply.Share = s.limit(v.scanRows)
 	var buf []byte
 	err = s.each(ctx, req.Day.Start(), req.Day.End(), func(series *rows.Series, samples *rows.Samples) {
 		for from := 0; from < samples.Len(); {
@@ -135,7 +135,7 @@ func (a *Admin) serveSums(ctx context.Context, req *scanRequest) (*sumsReply, er
 			from = to
 		}
 	})
-	return reply, cmp.Or(err, a.checkSeat(req))
+	return reply, cmp.Or(err, v.checkSeat(req))
 }
 
 // add includes one series' sum. Series that share a key share their sums.
@@ -161,12 +161,12 @@ func appendRows(b []byte, series *rows.Series, samples *rows.Samples, from, to i
 	return b
 }
 
-func (a *Admin) serveRows(ctx context.Context, req *scanRequest) (*rowsReply, error) {
-	if err := a.checkSeat(req); err != nil {
+func (v *Verifier) serveRows(ctx context.Context, req *scanRequest) (*rowsReply, error) {
+	if err := v.checkSeat(req); err != nil {
 		return nil, err
 	}
-	a.awaitHeld(ctx, req)
-	s, err := a.openScan(ctx, req)
+	v.awaitHeld(ctx, req)
+	s, err := v.openScan(ctx, req)
 	if err != nil {
 		return nil, err
 	}
@@ -179,24 +179,24 @@ func (a *Admin) serveRows(ctx context.Context, req *scanRequest) (*rowsReply, er
 	if err != nil {
 		return nil, err
 	}
-	err = a.cfg.Store.Sync(ctx)
-	reply.Held = a.held(req).Union(s.claimed)
-	return reply, cmp.Or(err, a.checkSeat(req))
+	err = v.store.Sync(ctx)
+	reply.Held = v.held(req).Union(s.claimed)
+	return reply, cmp.Or(err, v.checkSeat(req))
 }
 
-func (a *Admin) held(req *scanRequest) extent.Extent {
-	for _, cell := range a.cfg.Store.Cells(req.Shard.Keys, req.Day, req.Day) {
+func (v *Verifier) held(req *scanRequest) extent.Extent {
+	for _, cell := range v.store.Cells(req.Shard.Keys, req.Day, req.Day) {
 		return cell.Held
 	}
 	return extent.Extent{}
 }
 
-func (a *Admin) awaitHeld(ctx context.Context, req *scanRequest) {
-	ctx, cancel := a.cfg.Runtime.WithTimeout(ctx, req.Patience)
+func (v *Verifier) awaitHeld(ctx context.Context, req *scanRequest) {
+	ctx, cancel := v.Runtime.WithTimeout(ctx, req.Patience)
 	defer cancel()
 	for {
-		grown := a.cfg.Store.Changes()
-		if a.held(req).Contains(req.Await) || !a.cfg.Runtime.Wait(ctx, grown, sched.Forever) {
+		grown := v.store.Changes()
+		if v.held(req).Contains(req.Await) || !v.Runtime.Wait(ctx, grown, sched.Forever) {
 			return
 		}
 	}
@@ -223,11 +223,11 @@ type source struct {
 	read   func(minT, maxT int64, into *rows.Samples) error
 }
 
-func (a *Admin) openScan(ctx context.Context, req *scanRequest) (*scan, error) {
-	if err := a.checkSeat(req); err != nil {
+func (v *Verifier) openScan(ctx context.Context, req *scanRequest) (*scan, error) {
+	if err := v.checkSeat(req); err != nil {
 		return nil, err
 	}
-	s := &scan{store: a.cfg.Store, snapshot: a.cfg.Store.Snapshot(req.Shard.Keys, req.Day, req.Day), keys: req.Keys}
+	s := &scan{store: v.store, snapshot: v.store.Snapshot(req.Shard.Keys, req.Day, req.Day), keys: req.Keys}
 	var extents []extent.Extent
 	for _, day := range s.snapshot.Days {
 		for _, p := range day.Parts {

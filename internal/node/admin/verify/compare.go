@@ -1,4 +1,4 @@
-package admin
+package verify
 
 import (
 	"cmp"
@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
@@ -29,7 +30,7 @@ const (
 	detailRows = 1 << 19
 )
 
-var compareMethod = rpc.NewMethod[compareRequest, comparison]("admin.compare")
+var compareMethod = rpc.NewMethod[compareRequest, comparison]("verify.compare")
 
 // compareRequest asks a member to compare Nodes on one day, on as many of Keys as fit in one scan.
 type compareRequest struct {
@@ -50,18 +51,18 @@ type comparison struct {
 
 // comparer makes one comparison.
 type comparer struct {
-	*Admin
+	*Verifier
 	comparison
 	req *compareRequest
 	// stale is set if a replica has left the shard.
 	stale error
 }
 
-func (a *Admin) serveCompare(ctx context.Context, req *compareRequest) (*comparison, error) {
+func (v *Verifier) serveCompare(ctx context.Context, req *compareRequest) (*comparison, error) {
 	if req.Shard == nil || len(req.Nodes) == 0 {
 		return nil, errors.New("the request names no shard or no nodes")
 	}
-	c := &comparer{Admin: a, req: req}
+	c := &comparer{Verifier: v, req: req}
 	if sums, ok := scanAll(ctx, c, sumsMethod, req.Nodes, scanRequest{Keys: extent.Ranges{req.Keys}}); ok {
 		shortest := slices.MinFunc(sums, func(a, b *sumsReply) int { return a.Last.Compare(b.Last) })
 		total, batches := differingKeys(sums, shortest.Last)
@@ -78,7 +79,7 @@ func (a *Admin) serveCompare(ctx context.Context, req *compareRequest) (*compari
 // scanAll has the nodes read the comparison's day, and reports whether all did.
 func scanAll[Reply any](ctx context.Context, c *comparer, m rpc.Method[scanRequest, Reply], nodes []quorum.NodeID, req scanRequest) ([]*Reply, bool) {
 	req.Shard, req.Day = c.req.Shard, c.req.Day
-	replies, errs := askAll(ctx, c.Admin, m, nodes, &req, scanTimeout)
+	replies, errs := ask.All(ctx, c.Peers, m, nodes, &req, scanTimeout)
 	return replies, c.succeeded(nodes, errs)
 }
 
@@ -172,7 +173,7 @@ func (c *comparer) compareRows(ctx context.Context, batch scanRequest) bool {
 	for i, reply := range shown {
 		missing, example := missingRows(expected, reply.Series)
 		switch {
-		case missing == 0 || c.req.Day < c.cfg.View.Horizon():
+		case missing == 0 || c.req.Day < c.View.Horizon():
 		case reply.Claimed.Contains(held.ClipTo(batch.Keys)):
 			c.Problems = append(c.Problems, c.problem(Mismatch, lacking[i], missing, example))
 		default:
@@ -221,7 +222,7 @@ func missingRows(expected, got []seriesRows) (missing int64, example string) {
 			i++
 		}
 		// An admin token may not read rows, so the series is named by its key and not by its labels.
-		at := timeAt(both.Times[i]).Format(time.RFC3339Nano)
+		at := time.UnixMilli(both.Times[i]).UTC().Format(time.RFC3339Nano)
 		example = fmt.Sprintf("tenant %q: the series with key %v at %s", want.Series.Tenant, want.Series.Key, at)
 	}
 	return missing, example

@@ -6,20 +6,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/model/vouching"
 )
 
-// Three epochs and one restart are the fewest with which every rule is needed.
-// CI also runs the command itself, which explores more.
-const testEpochs, testRestarts = 3, 1
-
-func TestAllRulesGiveNoShortAnswer(t *testing.T) {
-	_, path := checker{epochs: testEpochs, restarts: testRestarts}.search()
-	require.Empty(t, path)
-}
-
-func TestEachRuleIsNeeded(t *testing.T) {
-	for _, dropped := range rules {
-		_, path := checker{dropped, testEpochs, testRestarts}.search()
-		require.NotEmpty(t, path, "without %q", dropped)
+// CI also runs the command itself, which has the other models and explores more.
+func TestTheRulesOfVouchingSufficeAndEachIsNeeded(t *testing.T) {
+	for _, check := range vouching.Checks(vouching.FewestEpochs, vouching.FewestRestarts) {
+		_, err := check.Run()
+		require.NoError(t, err)
 	}
 }

@@ -1,0 +1,71 @@
+// Package starts models what control makes of a node's start: seals, new disks, old
+// machines that run on, and doubts. These are rules 7 to 9 and 13 of docs/guarantees.md.
+//
+// A read that starts after the write was saved must learn of it, unless the record
+// at which the read is answered has a doubt that covers the write.
+//
+// There is one shard, whose three members never move. A write is saved in one
+// step, which package vouching justifies. Control never loses its own data.
+package starts
+
+import "github.com/corvane-telemetry/stemma/internal/lab/model/search"
+
+const (
+	mirrorBeforeAck search.Clause = "7: the mirror is updated before each ack"
+	mirrorMerged    search.Clause = "7: a start merges the mirror into known"
+	mirrorIsLatest  search.Clause = "7: a mirror counts only from the start just before"
+	digestMatches   search.Clause = "7: a clean stop counts only if the disk has its digest"
+	digestIsLatest  search.Clause = "7: a clean stop counts only for the next start"
+	sealListsProof  search.Clause = "7: a seal proves only what its start had proven"
+	newDiskNewEpoch search.Clause = "8: a new disk is a new epoch"
+	fence           search.Clause = "8: an earlier start stops at that epoch"
+	bothBeforeAck   search.Clause = "8: a forgetful member commits only after merging from both peers"
+	markUnproven    search.Clause = "9: a seal without proof does not spare a member its mark"
+	markUntilProven search.Clause = "9: a mark stays until the member is proven"
+	twoMarksDoubt   search.Clause = "9: two marks are a doubt"
+	forgetDoubt     search.Clause = "9: doing without a forgotten peer is a doubt"
+	halt            search.Clause = "13: two displaced members halt the shard"
+)
+
+// A scenario bounds one search.
+type scenario struct {
+	name string
+	// starts is how many there may be, on all nodes together.
+	starts int8
+	// seals lets a start find a mirror or follow a clean stop. twins lets it be on a
+	// new machine while the old one runs on. forgets lets an operator forget one node.
+	seals, twins, forgets bool
+}
+
+var (
+	sealed    = scenario{name: "three starts with seals and lost disks", starts: 3, seals: true}
+	replaced  = scenario{name: "three starts, with old machines that run on", starts: 3, twins: true}
+	mixed     = scenario{name: "two starts, with seals and old machines", starts: 2, seals: true, twins: true}
+	forgotten = scenario{name: "two starts and a forgotten node", starts: 2, seals: true, forgets: true}
+)
+
+// Checks returns a search of each scenario, and one without each clause.
+func Checks() (checks []search.Check) {
+	for _, s := range []scenario{sealed, replaced, mixed, forgotten} {
+		checks = append(checks, search.Holds(s.name, model{scenario: s}, search.WholeAnswer, search.Doubted))
+	}
+	needs := func(s scenario, clauses ...search.Clause) {
+		for _, clause := range clauses {
+			checks = append(checks, search.Needs(s.name, model{s, clause}, clause, search.ShortAnswer))
+		}
+	}
+	needs(sealed, mirrorBeforeAck, mirrorMerged, mirrorIsLatest, digestMatches, digestIsLatest, sealListsProof)
+	needs(mixed, newDiskNewEpoch, fence, bothBeforeAck)
+	needs(sealed, markUnproven)
+	needs(mixed, markUntilProven, twoMarksDoubt)
+	needs(forgotten, forgetDoubt)
+	needs(mixed, halt)
+	return checks
+}
+
+type model struct {
+	scenario
+	without search.Clause
+}
+
+func (m model) keeps(c search.Clause) bool { return m.without != c }

@@ -98,17 +98,3 @@ func TestSeedReplaysExactly(t *testing.T) {
 		})
 	}
 }
-
-// failedSeeds have each found a bug, in the product or in the simulator. Any
-// change to either gives a seed another history, so each bug in the product also has a story.
-var failedSeeds = []uint64{
-	17, 18, 28, 35, 55, 69, 95, 183, 246, 317, 331, 726, 888, 1161, 2898, 3911, 10569, 20241, 40519,
-	100617, 100897, 112381, 112659, 112867, 114564, 114689, 202131,
-	304597, 310128, 329068, 336267, 336449, 337382,
-	403146, 423115, 423320, 424361, 424480, 425538, 426393, 426593, 426745, 428131, 500281, 517297, 518847, 523113,
-	600047, 600486, 601876, 617113, 621427, 720303, 821410, 827172, 842496, 911418, 1141395,
-}
-
-func TestSeedsThatOnceFailed(t *testing.T) {
-	explore(t, len(failedSeeds), func(i int) uint64 { return failedSeeds[i] })
-}

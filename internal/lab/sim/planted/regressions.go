@@ -1,0 +1,12 @@
+package main
+
+// regressionBugs put back bugs that random seeds once found.
+var regressionBugs = []bug{
+	{"a start deletes retired segments before it has synced the index", "TestAStartKeepsASegmentThatOnlyAnUnsyncedEditRetired", []edit{
+		{"storage/store/lifecycle.go", "if err := s.secureFound()", "s.dropRetired()\nif err := s.secureFound()"},
+		{"storage/store/open.go", "s.cfg.Dir.Sync, s.index.Secure}", "s.cfg.Dir.Sync}"},
+	}},
+	{"a lookup waits for the one before", "TestALostLookupDoesNotHoldUpTheNext", []edit{
+		{"node/member/heartbeat.go", "reads.Go(func() {", "reads.Wait()\nreads.Go(func() {"},
+	}},
+}

@@ -4,7 +4,7 @@ Each page records one decision: the problem, the options with their numbers, why
 are those of the code at the time. The [manual](../README.md#manual) states the present.
 
 *The design study* is the set of prototypes and measurements made before the first commit. Only its model of who may vouch is in this
-repository, as [`internal/lab/model`](../internal/lab/model).
+repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 
 | Area | Decision |
 |---|---|
@@ -14,6 +14,7 @@ repository, as [`internal/lab/model`](../internal/lab/model).
 | | [Whose rows a hole has](tenants-of-a-hole.md) |
 | | [Rows as a set, not retry tokens](rows-as-a-set.md) |
 | Cluster | [Who may vouch](who-may-vouch.md) |
+| | [Inheriting an undecided write with its rows](undecided-writes.md) |
 | | [Old machines, and a control that forgets](twins-and-rebuilds.md) |
 | | [Everything stored has an owner, and an id has one holder](owners-and-holders.md) |
 | | [Two of three, without a leader](two-of-three.md) |
@@ -48,6 +49,7 @@ repository, as [`internal/lab/model`](../internal/lab/model).
 | | [A cut export must not look whole](cut-exports.md) |
 | Testing | [Ordinary blocking code under a deterministic simulator](blocking-code-under-a-simulator.md) |
 | | [A simulator that runs the real node](simulator.md) |
+| | [Four small models, and a story for each guard](models.md) |
 | | [A history checker with bounds](history-checker.md) |
 | | [Testing an upgrade from an archive](released-data.md) |
 | | [Load that checks every answer](checked-load.md) |

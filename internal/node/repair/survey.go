@@ -158,7 +158,7 @@ func (r *Repairer) ask(ctx context.Context, peer quorum.NodeID, records []*quoru
 			continue
 		}
 		h := &holding{
-			node: peer, record: records[i], proven: shard.Proven, differing: shard.Cells, same: true,
+			node: peer, record: records[i], purpose: comparison, proven: shard.Proven, differing: shard.Cells, same: true,
 			inFlight: reply.InFlight, undecided: shard.Undecided, damage: shard.Damage, abandoned: shard.Abandoned,
 		}
 		for w, theirs := range windowsOf(shard.Cells, req.Recent) {

@@ -82,7 +82,10 @@ const (
 )
 
 // FewestEpochs and FewestRestarts are the bounds within which every clause is needed.
-const FewestEpochs, FewestRestarts = 3, 1
+const (
+	FewestEpochs   = 3
+	FewestRestarts = 1
+)
 
 // Checks returns a search of so many epochs and restarts, and a small one without each clause.
 func Checks(epochs, restarts int8) []search.Check {

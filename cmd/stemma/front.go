@@ -53,7 +53,7 @@ func (c *frontFlags) handler(f front, tenants *limits.Registry) http.Handler {
 	n := f.node
 	return api.New(api.Config{
 		Writer: n.Router, Table: n.Table, Horizon: n.View.Horizon, Now: n.View.Clock.Now,
-		Ready: n.View.Unready, Overloaded: f.guard.Err, Admitter: n.Router, Healthy: n.Unhealthy,
+		Ready: n.Unready, Overloaded: f.guard.Err, Admitter: n.Router, Healthy: n.Unhealthy,
 		Reads: prom.New(prom.Config{Reader: n.Reader, Now: n.View.Clock.Now, Version: version(), Limits: queryLimits(tenants), MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics}),
 		Admin: n.Admin.Handler(),
 		Auth:  f.credentials, Limits: tenants, WriteMemoryBytes: int64(c.WriteMemoryBytes), Log: f.log, Metrics: f.metrics,

@@ -181,6 +181,7 @@ func (n *Node) Start(ctx context.Context) error {
 	}
 	n.tasks.Go(func() { n.Fetcher.Run(n.life, n.Repairer) })
 	n.tasks.Go(func() { n.Repairer.Run(n.life) })
+	n.tasks.Go(n.awaitRefill)
 	n.tasks.Go(func() { n.Compactor.Run(n.life) })
 	n.tasks.Go(func() { n.gauge.Run(n.life) })
 	n.tasks.Go(func() { n.watchdog.run(n.life) })

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node"
 )
 
@@ -150,4 +151,114 @@ func TestForgettingOneDeadNodeNeedsNoForce(t *testing.T) {
 		stop()
 		s.unaided()
 	}, nodes(6))
+}
+
+func ready(h *sim.Host) bool { return h.Serving() && h.Node.Unready() == nil }
+
+func TestANodeIsNotReadyUntilItsLostRowsAreBack(t *testing.T) {
+	losses := map[string]func(*sim.Host, *simdisk.Disk){
+		"empty disk": func(h *sim.Host, _ *simdisk.Disk) { h.Wipe() },
+		"old disk":   (*sim.Host).RollBack,
+	}
+	for name, lose := range losses {
+		for sealed, seals := range map[string]setting{"sealed": func(*sim.Settings) {}, "unsealed": noSeals} {
+			t.Run(name+", "+sealed, func(t *testing.T) {
+				play(t, func(s *story) {
+					s.saveParts(1, s.Hosts...)
+					old := s.a.Disk.Durable()
+					s.saveParts(2, s.Hosts...)
+					s.Sleep(10 * time.Second) // for a heartbeat
+					lose(s.a, old)
+					lift := s.drop(fetches(s.a))
+					for range 2 { // a restart does not end the wait
+						s.a.AwaitServing()
+						s.Sleep(5 * time.Second)
+						s.False(ready(s.a))
+						s.save(s.a)
+						s.whole(s.a)
+						s.a.Kill()
+					}
+					stop := s.StartClients()
+					lift()
+					s.a.Start()
+					s.Await("a is ready", func() bool { return ready(s.a) })
+					stop()
+					s.Sleep(time.Second)
+
+					s.a.Kill()
+					s.cut(s.a, s.b, s.c)
+					s.a.AwaitServing()
+					s.True(ready(s.a), "the wait is over for later starts too")
+				}, seals)
+			})
+		}
+	}
+}
+
+func TestANodeWhoseSeatsAreKeptForItIsNotReadyUntilItsRowsAreBack(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(2, s.a, s.b, s.c)
+		s.a.Wipe()
+		s.Await("a has a stand-in", func() bool { return !s.seated(s.a) })
+		lift := s.drop(fetches(s.a))
+		s.a.AwaitServing()
+		for range 500 {
+			s.False(ready(s.a))
+			s.Sleep(20 * time.Millisecond)
+		}
+		lift()
+		s.Await("a is ready", func() bool { return ready(s.a) })
+		s.True(holdsAll(s.a, s.b))
+	}, nodes(6))
+}
+
+func TestANodeIsReadyOnceItsLostRowsAreRestoredElsewhere(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(2, s.a, s.b, s.c)
+		mate := s.zoneMate(s.a)
+		s.drop(fetches(s.a))
+		lift := s.drop(fetches(mate))
+		s.NoError(s.Drain(s.a.ID, false))
+		s.Await("a has left", func() bool { return s.seated(mate) })
+		s.a.Wipe()
+		s.a.AwaitServing()
+		s.Sleep(time.Minute)
+		s.False(ready(s.a), "though it has nothing left to release")
+		lift()
+		s.Await("a is ready", func() bool { return ready(s.a) })
+		s.True(holdsAll(mate, s.b))
+	}, nodes(6))
+}
+
+func TestHolesKeepNoNodeUnreadyButSilenceDoes(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(1, s.Hosts...)
+		s.a.Wipe()
+		s.b.DeleteParts()
+		s.c.DeleteParts()
+		s.NoError(s.b.Scrub())
+		s.NoError(s.c.Scrub())
+		s.c.Kill()
+		s.a.AwaitServing()
+		s.Sleep(time.Minute)
+		s.False(ready(s.a), "c may have the rows")
+		s.c.Start()
+		s.Await("a is ready", func() bool { return ready(s.a) })
+		s.NotEmpty(s.Holes(s.a).Holes)
+	}, partsOnly)
+}
+
+func TestRotAndMissedWritesLeaveANodeReady(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(1, s.Hosts...)
+		s.a.PowerCut()
+		s.a.DeleteParts()
+		s.save(s.b)
+		s.drop(fetches(s.a))
+		s.a.AwaitServing()
+		s.True(ready(s.a))
+		s.Sleep(5 * time.Second)
+		s.True(ready(s.a))
+		s.False(holdsAll(s.a, s.b))
+	}, partsOnly)
 }

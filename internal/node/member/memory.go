@@ -13,17 +13,26 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
+// memo is what a node keeps on its disk for its next start.
+type memo struct {
+	control.Testimony
+	// Refilling is what Session.Refilling returned.
+	Refilling extent.Ranges `cbor:",omitempty"`
+}
+
 // recall reads what an earlier start stored. It is evidence for rebuilding
 // control, and never a source of records or proof (rule 2).
 func (s *Session) recall(meta []byte) {
 	if len(meta) == 0 {
 		return
 	}
-	if err := cbor.Unmarshal(meta, &s.remembered); err != nil {
+	var stored memo
+	if err := cbor.Unmarshal(meta, &stored); err != nil {
 		s.Log.Warn("ignoring the stored shard records", "error", err)
-		s.remembered = control.Testimony{}
 		return
 	}
+	s.remembered = stored.Testimony
+	s.addRefilling(stored.Refilling)
 	// An earlier release stored its purge line under this name, and no calendar.
 	var released struct{ Horizon extent.Day }
 	if cbor.Unmarshal(meta, &released) == nil && released.Horizon > 0 {
@@ -97,7 +106,7 @@ func (s *Session) remember(ctx context.Context) {
 	v := s.View
 	for v.changed.Until(ctx, s.rt, func() bool { return v.stored.Load() < v.revision.Load() }) == nil {
 		revision := v.revision.Load()
-		meta, err := cbor.Marshal(s.testimony())
+		meta, err := cbor.Marshal(memo{*s.testimony(), s.Refilling()})
 		if err == nil { // acks wait for this too, so no row is saved in a place that has no identity
 			err = s.persevere(ctx, "label the disk and the bucket", func() error { return s.claim(ctx) })
 		}

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -100,6 +102,13 @@ func (s *Session) Join(ctx context.Context) error {
 		return err
 	}
 	start := store.Start{Disk: req.NewDisk, Commits: registered.Commits, UseMirror: registered.UseMirror, Seal: registered.Seal}
+	if lost := s.lostKeys(boot, registered); len(lost) > 0 {
+		// After Begin the disk no longer looks empty or old, so the same step has to store this.
+		s.addRefilling(lost)
+		if start.Meta, err = cbor.Marshal(memo{s.remembered, s.Refilling()}); err != nil {
+			return err
+		}
+	}
 	if err := s.persevere(ctx, "write to the disk", func() error { return s.Store.Begin(ctx, start) }); err != nil {
 		return err
 	}

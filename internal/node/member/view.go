@@ -43,6 +43,8 @@ type View struct {
 	seal     quorum.Seal // this start's generation and count
 	active   bool        // registered, and neither stopping nor superseded
 	bulk     Bulk
+	// refilling is the keys whose rows were lost with a disk, and are not restored yet.
+	refilling extent.Ranges
 	// fence is the highest that has kept this start from adopting a record.
 	fence uint64
 	// testified counts this start's testimonies, and answered those that control has since acted on.

@@ -22,6 +22,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Placement](placement.md) |
 | | [Four hundred nodes](fleet-at-400.md) |
 | | [Frames on TCP between processes](peer-transport.md) |
+| | [Making the obvious operation safe](safe-operations.md) |
 | | [Status and verify](status-and-verify.md) |
 | Writing | [Finding a row's series](series-identity.md) |
 | | [An OTLP source is a series](otlp-sources.md) |

@@ -262,3 +262,19 @@ func TestRotAndMissedWritesLeaveANodeReady(t *testing.T) {
 		s.False(holdsAll(s.a, s.b))
 	}, partsOnly)
 }
+
+func TestForgettingAHolderOfAShardInDoubtIsRefused(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.b.Wipe()
+		s.c.Wipe()
+		s.a.Kill()
+		s.b.AwaitServing()
+		s.c.AwaitServing()
+		s.a.AwaitServing()
+		s.Await("b and c are proven", func() bool { return s.proven(s.b) && s.proven(s.c) })
+		s.Sleep(5 * time.Second)
+		s.a.Kill()
+		s.ErrorContains(s.forgetUnforced(s.b, s.a), "writes that are in doubt")
+	}, noSeals)
+}

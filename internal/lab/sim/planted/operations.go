@@ -1,0 +1,23 @@
+package main
+
+// operationBugs each remove one thing that makes a routine operation safe.
+var operationBugs = []bug{
+	{"ready: a restart ends the wait for a refill", "TestANodeIsNotReadyUntilItsLostRowsAreBack", []edit{
+		{"node/member/memory.go", "s.addRefilling(stored.Refilling)", ""},
+	}},
+	{"ready: a silent holder counts as having nothing", "TestHolesKeepNoNodeUnreadyButSilenceDoes", []edit{
+		{"node/repair/restore.go", "if len(f.silent) > 0 {", "if false {"},
+	}},
+	{"ready: only the node's own seats count", "TestANodeIsReadyOnceItsLostRowsAreRestoredElsewhere", []edit{
+		{"node/member/refill.go", "rec.Involves(s.Self.ID)", "rec.Member(s.Self.ID) != nil"},
+	}},
+	{"forget: one other member is enough", "TestForgettingTheNodeThatAnUnprovenMemberNeedsIsRefused", []edit{
+		{"node/admin/forget.go", "witnesses >= 2", "witnesses >= 1"},
+	}},
+	{"forget: knowing a write is holding it", "TestForgettingTheLastCopyIsRefused", []edit{
+		{"node/admin/forget.go", ".NoCopy > 0", ".NoCopy < 0"},
+	}},
+	{"forget: a doubt is no obstacle", "TestForgettingAHolderOfAShardInDoubtIsRefused", []edit{
+		{"node/admin/forget.go", "len(r.Doubts) > 0", "false"},
+	}},
+}

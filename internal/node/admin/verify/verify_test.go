@@ -103,9 +103,15 @@ func TestVerifyFindsAnIndexThatLies(t *testing.T) {
 				return done.Err()
 			}))
 		}
+		// Connected, a replica could fetch the write from another before it has committed its own.
+		for _, h := range c.Hosts {
+			h.Isolate()
+		}
 		commit(liar, 1)
 		commit(a, 1, 2, 3)
 		commit(b, 1, 2, 3)
+		c.Net.Heal()
+		c.Converge()
 		require.True(t, c.Status(a).Converged)
 
 		for range 2 { // in memory, and then in parts

@@ -24,7 +24,7 @@ func (s *server) awaitTurn(q *request, rows int) error {
 		return nil
 	}
 	mayWait := s.memory.inUse() < s.memory.limit/2
-	admitted, leave, err := s.Admitter.Admit(q.Context(), q.lease.tenant, rows, mayWait)
+	admitted, leave, err := s.Admitter.Admit(senderContext(q.Context()), q.lease.tenant, rows, mayWait)
 	if err != nil {
 		return unavailable("%v", err)
 	}

@@ -79,3 +79,9 @@ func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 	}
 	return context.WithValue(ctx, socketKey{}, conn)
 }
+
+// Socket returns the connection that ConnContext has put in a request's context, beneath any TLS, or nil.
+func Socket(ctx context.Context) net.Conn {
+	conn, _ := ctx.Value(socketKey{}).(net.Conn)
+	return conn
+}

@@ -75,7 +75,7 @@ type shardReply struct {
 	// Damage is what the peer lacks because its own copy went bad.
 	Damage []extent.DayExtent `cbor:"6,keyasint,omitempty"`
 	// Abandoned is the writes that the peer has given up on, if the asker is catching up or lacking (rule 12).
-	Abandoned store.Testimony `cbor:"7,keyasint,omitempty"`
+	Abandoned extent.ByDay `cbor:"7,keyasint,omitempty"`
 	// Undecided is the ids that the peer may yet deliver to any member, if the asker is catching up or lacking.
 	Undecided extent.IDs `cbor:"8,keyasint,omitzero"`
 }
@@ -102,7 +102,7 @@ type holding struct {
 	same                bool // both windows matched
 	inFlight, undecided extent.IDs
 	damage              []extent.DayExtent
-	abandoned           store.Testimony
+	abandoned           extent.ByDay
 }
 
 func lacking(c store.Cell) bool { return !c.Held.Equal(c.Known.Extent) }

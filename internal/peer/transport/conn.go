@@ -69,7 +69,7 @@ func (c *conn) receive(socket net.Conn) error {
 	for {
 		reply, err := readFrame(reader)
 		if errors.Is(err, io.EOF) && !c.heard.Load() {
-			return fmt.Errorf("it hung up without a reply: it has stopped, or only one end has credentials: %w", err)
+			return fmt.Errorf("it hung up without a reply: it has stopped, it speaks another version of messages (see `stemma version`), or only one end has credentials: %w", err)
 		}
 		if err != nil {
 			return err

@@ -84,6 +84,9 @@ func serveConn(ctx context.Context, raw net.Conn, cfg Config, h rpc.Handler) err
 	}
 	for {
 		request, err := readFrame(reader)
+		if errors.Is(err, errNotAPeer) {
+			c.send(frame{label: err.Error()}) // its magic tells a build of another version what is wrong
+		}
 		if err != nil {
 			return err
 		}

@@ -277,3 +277,18 @@ func BenchmarkCall(b *testing.B) {
 		}
 	}
 }
+
+// A caller of another version cannot read the reply, but its first bytes show that the versions differ.
+func TestAnotherVersionIsAnsweredBeforeItIsHungUpOn(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = transport.Serve(t.Context(), l, transport.Config{}, handler(echo), quiet) }()
+	conn, err := net.Dial("tcp", l.Addr().String())
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = conn.Write(append([]byte("STP\x01"), make([]byte, 64)...))
+	require.NoError(t, err)
+	reply, err := io.ReadAll(conn)
+	require.NoError(t, err)
+	require.Regexp(t, "(?s)^STP\x02.*does not speak this version", string(reply))
+}

@@ -106,13 +106,15 @@ func (k *docket) file(h hearing, t *Testimony, now time.Duration) bool {
 // weight ranks a running member above a disk that waits to register, and that above an empty one.
 func (t *Testimony) weight() int {
 	switch {
-	case !t.Formed:
-		return 0
-	case t.Start == 0:
+	case t.runsAsMember():
+		return 2
+	case t.Formed:
 		return 1
 	}
-	return 2
+	return 0
 }
+
+func (t *Testimony) runsAsMember() bool { return t.Formed && t.Start > 0 }
 
 // cluster returns the identity that the witnesses have, or a new one if they are all from before identities.
 func (h hearing) cluster(random uint64) quorum.ClusterID {

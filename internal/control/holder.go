@@ -141,3 +141,40 @@ func (d *draft) revive(id quorum.NodeID) {
 		}
 	}
 }
+
+// An empty control gives any start the id that it asks for. The rebuild takes it back if the holder is heard.
+
+// account returns the latest that the witnesses know of a node.
+func (h hearing) account(id quorum.NodeID) (latest quorum.Node) {
+	for _, t := range h.witnesses() {
+		for _, n := range t.Nodes {
+			if n.ID == id && (latest.ID == "" || outdates(n, latest)) {
+				latest = n
+			}
+		}
+	}
+	return latest
+}
+
+// keepHolders changes the verdict on each node that is running where the witnesses know it,
+// and whose id another start has registered with the empty control.
+func (h hearing) keepHolders(s *state, v *verdict) {
+	if len(s.table) > 0 {
+		return
+	}
+	for _, id := range s.ids {
+		if t := h[id]; t == nil || !t.runsAsMember() || s.nodes[id].Node.Forgotten {
+			continue
+		}
+		if n := h.account(id); h.of(n) != nil {
+			v.nodes[id], v.held = n, append(v.held, id)
+		}
+	}
+}
+
+// awaitsHolder reports whether an empty disk has testified for a node that the witnesses know at another address.
+func (h hearing) awaitsHolder() bool {
+	return slices.ContainsFunc(h.witnesses(), func(t *Testimony) bool {
+		return !t.Formed && t.Start > 0 && h.placesElsewhere(quorum.Node{ID: t.Node, Addr: t.Addr})
+	})
+}

@@ -18,6 +18,8 @@ type hearing map[quorum.NodeID]*Testimony
 type verdict struct {
 	table quorum.Table
 	nodes map[quorum.NodeID]quorum.Node
+	// held lists the nodes that keep their ids, although another start has registered with the empty control.
+	held []quorum.NodeID
 }
 
 func (h hearing) witnesses() []*Testimony {
@@ -42,6 +44,7 @@ func (h hearing) weigh(s *state) verdict {
 			}
 		}
 	}
+	h.keepHolders(s, &v)
 	// Oldest first, so that a parent is in place before the children that retire it.
 	slices.SortStableFunc(records, func(a, b *quorum.Record) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	v.table = v.table.Adopt(records...)
@@ -74,7 +77,7 @@ func (h hearing) sound(v verdict, patient bool) bool {
 	}
 	everyone := len(h.absent(v)) == 0
 	if everyone || patient {
-		return everyone
+		return everyone && (!patient || !h.awaitsHolder())
 	}
 	return !slices.ContainsFunc(v.table, func(r *quorum.Record) bool { return !h.attests(v, r) })
 }
@@ -162,7 +165,7 @@ func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 		node, heir := v.nodes[id], uint64(0)
 		// An empty disk may have registered with the empty control, which had no shard
 		// to mark or fence. That start is later than any that the witnesses remember.
-		if len(d.table) == 0 && !entry.rebuilt() && !node.Forgotten {
+		if len(d.table) == 0 && !entry.rebuilt() && !node.Forgotten && !slices.Contains(v.held, id) {
 			node, heir = entry.Node, entry.Nonces[0]
 			node.Reuses = v.nodes[id].Reuses
 		}

@@ -23,6 +23,15 @@ var identityBugs = []bug{
 	{"identity: the holder's heartbeats do not count", "TestAnIDIsRefusedWhileItsHolderIsHeard", []edit{
 		{"control/holder.go", "case p.live(now):", "case false:"},
 	}},
+	{"identity: a rebuild prefers a newcomer to the holder", "TestARebuildLeavesIDsWithTheirHolders", []edit{
+		{"control/rebuild.go", "h.keepHolders(s, &v)", ""},
+	}},
+	{"identity: a rebuild does not wait for the holder", "TestARebuildLeavesIDsWithTheirHolders", []edit{
+		{"control/rebuild.go", "!h.awaitsHolder()", "true"},
+	}},
+	{"identity: a newcomer's testimony replaces the holder's", "TestARebuildLeavesIDsWithTheirHolders", []edit{
+		{"control/cluster.go", "old.weight() > t.weight()", "false"},
+	}},
 	{"identity: a displaced disk gets in while its successor restarts", "TestADisplacedDiskWaitsUntilItsSuccessorIsGone", []edit{
 		{"control/holder.go", "now-p.heard < t.Policy.StandInAfter", "false"},
 	}},

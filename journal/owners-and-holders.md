@@ -56,6 +56,16 @@ Heartbeats still count for a start at another address. A displaced disk also wai
 its successor's first restart. An empty disk does not, since that is how a dead machine is replaced. So an empty machine that keeps trying
 does take an id whose holder is down. That costs a refill, and no row.
 
+An empty control knows of no holder, and its rebuild used to treat whatever had registered with it as the latest start. Two copied machines
+that retry every second would have used any loss of control to halt shards. A running witness now keeps its id. It costs a replacement
+at a new address up to 10 s, if control is lost at the same time.
+
+## Control's own directory
+
+Control processes found etcd from the disk with the highest serial. Another cluster's disk would have replaced the records if it was older in
+service, and been overwritten if not. They now compare identities first. With one disk against one and the third empty, nothing tells which is
+right, so they wait.
+
 ## A forgotten id
 
 Write ids needed nothing: their streams are random, and last one start. Three things did. The old seal must not prove the new disk, so a

@@ -44,7 +44,7 @@ func (a *Admin) register(registry prometheus.Registerer) {
 
 // countHoles asks the node's partners only if it lacks something that it knows of.
 func (a *Admin) countHoles() (holes float64) {
-	cells := a.cfg.Store.Cells(extent.All, a.cfg.View.Horizon(), extent.MaxDay)
+	cells := a.cfg.Store.Cells(extent.All, a.cfg.View.PurgeLine(), extent.MaxDay)
 	if !slices.ContainsFunc(cells, func(c store.Cell) bool { return !c.Held.Contains(c.Known.Extent) }) {
 		return 0
 	}

@@ -40,8 +40,8 @@ func (r *Router) nextID(c cell) extent.WriteID {
 		if r.streams.byCell == nil {
 			r.streams.byCell = map[cell]*stream{}
 		}
-		horizon := r.view.Horizon()
-		maps.DeleteFunc(r.streams.byCell, func(old cell, _ *stream) bool { return old.day < horizon })
+		purgeLine := r.view.PurgeLine()
+		maps.DeleteFunc(r.streams.byCell, func(old cell, _ *stream) bool { return old.day < purgeLine })
 		s = &stream{last: extent.WriteID{Stream: extent.StreamID(r.rt.Uint64())}}
 		r.streams.byCell[c] = s
 	}

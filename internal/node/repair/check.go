@@ -31,7 +31,7 @@ func (r *Repairer) Check(ctx context.Context) Report {
 	for i, f := range findings {
 		report.Shards[i] = ShardStatus{Record: f.record, Proven: f.own.proven, Reason: f.obstacle(), Bytes: r.store.Size(f.record.Keys)}
 		if f.record.Member(f.own.node) != nil {
-			due[i] = f.due(r.view.Horizon())
+			due[i] = f.due(r.view.PurgeLine())
 		}
 	}
 	// Waiting is worth it only if it can make the whole node converged.
@@ -71,10 +71,10 @@ func (f *finding) obstacle() string {
 
 // due returns what this node should hold and did not: every write that may be
 // saved, and every other that some holder has and that is not in flight.
-func (f *finding) due(horizon extent.Day) []extent.DayExtent {
+func (f *finding) due(purgeLine extent.Day) []extent.DayExtent {
 	inFlight, voters := f.inFlight(), f.voters()
 	var due []extent.DayExtent
-	for _, day := range f.days(horizon) {
+	for _, day := range f.days(purgeLine) {
 		own := store.CellOn(f.own.cells, day)
 		required := own.Known.Extent
 		if len(voters) == quorum.Replicas {
@@ -112,7 +112,7 @@ func (r *Repairer) awaitArrival(ctx context.Context, due [][]extent.DayExtent, p
 // judge completes a member's status from what it still lacks.
 func (r *Repairer) judge(status *ShardStatus, f *finding, due []extent.DayExtent) {
 	for _, w := range due {
-		if w.Extent.IsEmpty() || w.Day < r.view.Horizon() {
+		if w.Extent.IsEmpty() || w.Day < r.view.PurgeLine() {
 			continue
 		}
 		copies := f.heldElsewhere(w.Day)

@@ -97,12 +97,12 @@ func (f *finding) undecided() extent.IDs {
 }
 
 // days returns the retained days that anyone knows.
-func (f *finding) days(horizon extent.Day) []extent.Day {
+func (f *finding) days(purgeLine extent.Day) []extent.Day {
 	lists := [][]store.Cell{f.own.cells}
 	for _, h := range f.others {
 		lists = append(lists, h.cells)
 	}
-	return daysOf(horizon, lists...)
+	return daysOf(purgeLine, lists...)
 }
 
 // heldElsewhere counts the copies that the other holders have.

@@ -44,7 +44,7 @@ func (r *Repairer) restored(ctx context.Context, keys extent.Ranges) extent.Rang
 	}
 	if !r.cfg.Fetcher.Fetching() { // while rows are coming, asking would only slow their sources
 		for _, f := range r.inquire(ctx, unsure) {
-			if f.restored(r.view.Horizon()) {
+			if f.restored(r.view.PurgeLine()) {
 				done = append(done, f.record.Keys)
 			}
 		}
@@ -56,14 +56,14 @@ func (r *Repairer) restored(ctx context.Context, keys extent.Ranges) extent.Rang
 // done filling it: the node itself if it is a member, and otherwise the members.
 // Only writes that they know count. Those that they merely missed are not in known,
 // so neither live writes nor a slow link can keep a node waiting.
-func (f *finding) restored(horizon extent.Day) bool {
+func (f *finding) restored(purgeLine extent.Day) bool {
 	fillers := []*holding{f.own}
 	if f.record.Member(f.own.node) == nil {
 		if fillers = f.voters(); len(fillers) < quorum.Replicas {
 			return false
 		}
 	}
-	for _, day := range f.days(horizon) {
+	for _, day := range f.days(purgeLine) {
 		var lacked extent.Extent
 		for _, h := range fillers {
 			cell := store.CellOn(h.cells, day)

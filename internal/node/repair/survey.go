@@ -126,14 +126,15 @@ func digest(cells []store.Cell) extent.Digest {
 
 // cells returns this node's retained cells on keys.
 func (r *Repairer) cells(keys extent.Range) []store.Cell {
-	return r.store.Cells(keys, r.view.Horizon(), extent.MaxDay)
+	return r.store.Cells(keys, r.view.PurgeLine(), extent.MaxDay)
 }
 
 // ask surveys one peer. It returns an entry for each record, which is nil if the two are at different epochs.
 func (r *Repairer) ask(ctx context.Context, peer quorum.NodeID, records []*quorum.Record, tell news) ([]*holding, error) {
 	ctx, cancel := r.rt.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	req := &surveyRequest{From: r.view.Horizon(), Recent: extent.DayOf(r.view.Now().UnixMilli()) - 1, news: tell}
+	now, _ := r.view.Clock.Now() // an early time only makes more days recent
+	req := &surveyRequest{From: r.view.PurgeLine(), Recent: extent.DayOf(now.UnixMilli()) - 1, news: tell}
 	own := make([][windows][]store.Cell, len(records))
 	for i, rec := range records {
 		query := shardQuery{Shard: rec.Ref(), CatchUp: slices.Contains(r.view.Awaited(rec), peer)}

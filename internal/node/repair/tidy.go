@@ -23,9 +23,9 @@ func (r *Repairer) tidyLoop(ctx context.Context) {
 			pause = 10 * firstRetry
 		}
 		var errs []error
-		if horizon := r.view.Horizon(); horizon > expired {
-			if errs = append(errs, r.store.Expire(ctx, horizon)); errs[0] == nil {
-				expired = horizon
+		if purgeLine := r.view.PurgeLine(); purgeLine > expired {
+			if errs = append(errs, r.store.Expire(ctx, purgeLine)); errs[0] == nil {
+				expired = purgeLine
 				r.reconsider()
 			}
 		}
@@ -64,7 +64,7 @@ func (r *Repairer) refill(ctx context.Context, findings []*finding) error {
 // disown drops from known the writes that nobody holds, and that were never saved and never will be.
 func (r *Repairer) disown(ctx context.Context, findings []*finding) error {
 	for _, f := range findings {
-		for _, day := range f.days(r.view.Horizon()) {
+		for _, day := range f.days(r.view.PurgeLine()) {
 			phantom := f.unheld(day).Intersect(f.unsaved(day)).WithoutIDs(f.sending)
 			if phantom.IsEmpty() {
 				continue
@@ -93,10 +93,10 @@ func (r *Repairer) release(ctx context.Context) error {
 	}
 	var changes []control.Change
 	for _, f := range r.inquire(ctx, records) {
-		if f.stray(r.view.Horizon()) {
+		if f.stray(r.view.PurgeLine()) {
 			changes = append(changes, control.Change{Kind: control.Stray, Shard: f.record.Ref()})
 		}
-		if !f.redundant(r.view.Horizon()) {
+		if !f.redundant(r.view.PurgeLine()) {
 			continue
 		}
 		released, err := r.releaseAt(ctx, f.record, f.own.cells)
@@ -133,18 +133,18 @@ func (r *Repairer) left() []*quorum.Record {
 
 // stray reports whether this node, which the record does not name, has rows that no holder
 // has. They came on an old disk, or in a block that was fetched for a neighbouring shard.
-func (f *finding) stray(horizon extent.Day) bool {
+func (f *finding) stray(purgeLine extent.Day) bool {
 	return len(f.silent) == 0 && !f.record.Involves(f.own.node) && slices.ContainsFunc(f.own.cells, func(c store.Cell) bool {
-		return c.Day >= horizon && !f.heldElsewhere(c.Day).Once.Contains(c.Held)
+		return c.Day >= purgeLine && !f.heldElsewhere(c.Day).Once.Contains(c.Held)
 	})
 }
 
 // redundant reports whether three proven members each hold all that this node holds.
-func (f *finding) redundant(horizon extent.Day) bool {
+func (f *finding) redundant(purgeLine extent.Day) bool {
 	voters := f.voters()
 	return len(voters) == quorum.Replicas && !slices.ContainsFunc(voters, func(h *holding) bool {
 		return slices.ContainsFunc(f.own.cells, func(own store.Cell) bool {
-			return own.Day >= horizon && !store.CellOn(h.cells, own.Day).Held.Contains(own.Held)
+			return own.Day >= purgeLine && !store.CellOn(h.cells, own.Day).Held.Contains(own.Held)
 		})
 	})
 }

@@ -82,7 +82,7 @@ func (r *Repairer) Wants(ctx context.Context) []fetch.Want {
 		r.mu.Lock()
 		copies := r.copies(rec)
 		r.mu.Unlock()
-		wants, l := wantsOf(rec, self, r.cells(rec.Keys), copies, r.view.Horizon())
+		wants, l := wantsOf(rec, self, r.cells(rec.Keys), copies, r.view.PurgeLine())
 		if lags[rec.Keys] = l; len(wants) > 0 {
 			all, still = append(all, wants...), append(still, rec.Keys)
 		}
@@ -119,7 +119,7 @@ func (r *Repairer) noteLags(mine []*quorum.Record, examined map[extent.Range]lag
 }
 
 // wantsOf compares a node's cells with its partners'.
-func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []copyOf, horizon extent.Day) (wants []fetch.Want, l lag) {
+func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []copyOf, purgeLine extent.Day) (wants []fetch.Want, l lag) {
 	var inFlight extent.IDs
 	all := [][]store.Cell{own}
 	for _, c := range copies {
@@ -128,7 +128,7 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 			inFlight = inFlight.Union(c.inFlight)
 		}
 	}
-	for _, day := range daysOf(horizon, all...) {
+	for _, day := range daysOf(purgeLine, all...) {
 		mine := store.CellOn(own, day)
 		var supply extent.Extent
 		var live extent.Tally
@@ -199,11 +199,11 @@ func sinceFirstHeld(held extent.Extent) extent.Extent {
 }
 
 // daysOf returns the retained days that any of the lists has, in order.
-func daysOf(horizon extent.Day, lists ...[]store.Cell) []extent.Day {
+func daysOf(purgeLine extent.Day, lists ...[]store.Cell) []extent.Day {
 	var days []extent.Day
 	for _, cells := range lists {
 		for _, c := range cells {
-			if c.Day >= horizon {
+			if c.Day >= purgeLine {
 				days = append(days, c.Day)
 			}
 		}

@@ -173,7 +173,7 @@ func (c *comparer) compareRows(ctx context.Context, batch scanRequest) bool {
 	for i, reply := range shown {
 		missing, example := missingRows(expected, reply.Series)
 		switch {
-		case missing == 0 || c.req.Day < c.View.Horizon():
+		case missing == 0 || c.req.Day < c.View.PurgeLine():
 		case reply.Claimed.Contains(held.ClipTo(batch.Keys)):
 			c.Problems = append(c.Problems, c.problem(Mismatch, lacking[i], missing, example))
 		default:

@@ -91,7 +91,7 @@ func (v *Verifier) serveDays(_ context.Context, req *scanRequest) (*[]dayWrites,
 		return nil, err
 	}
 	var days []dayWrites
-	for _, cell := range v.store.Cells(req.Shard.Keys, v.View.Horizon(), extent.MaxDay) {
+	for _, cell := range v.store.Cells(req.Shard.Keys, v.View.PurgeLine(), extent.MaxDay) {
 		days = append(days, dayWrites{cell.Day, cell.Known.Extent.IDs().Count()})
 	}
 	return &days, nil

@@ -111,8 +111,7 @@ func TestVerifyFindsAnIndexThatLies(t *testing.T) {
 		commit(a, 1, 2, 3)
 		commit(b, 1, 2, 3)
 		c.Net.Heal()
-		c.Converge()
-		require.True(t, c.Status(a).Converged)
+		c.Await("status says converged", func() bool { return c.Status(a).Converged })
 
 		for range 2 { // in memory, and then in parts
 			v := check(t, b)

@@ -77,7 +77,7 @@ func (c *Cluster) Converge() {
 			c.traceNodes()
 			c.Failf("P5: not converged %v after the faults stopped: %q", Deadline, status.Reasons)
 		}
-		if status.Holes+status.Doubts > 0 {
+		if status.Holes+status.Doubts > 0 && (c.World.Chance(0.4) || !c.salvageOne(via)) {
 			c.acceptLosses(via)
 		}
 		// A forget that no node had stored went with control's store, and the operator repeats it.

@@ -41,6 +41,8 @@ type harm struct {
 	// controlLost says that control has lost data, and unchecked is the hosts that have not run ever since.
 	controlLost bool
 	unchecked   hostSet
+	// lostDisks has what was on disks when they were wiped or rolled back.
+	lostDisks []*simdisk.Disk
 	// forgotten says that an operator has declared a node gone.
 	forgotten bool
 	// parts has the names of the part files that were damaged or deleted while perhaps not listed, by node.
@@ -93,6 +95,7 @@ func (h *Host) strikeAll() {
 func (h *Host) Wipe() {
 	h.cluster.note("wipe", h)
 	h.Process.Kill()
+	h.keepDisk()
 	h.Disk.Wipe()
 	h.strikeAll()
 }
@@ -101,6 +104,7 @@ func (h *Host) Wipe() {
 func (h *Host) RollBack(image *simdisk.Disk) {
 	h.cluster.note("rollback", h)
 	h.Process.Kill()
+	h.keepDisk()
 	h.Disk.Restore(image)
 	h.strikeAll()
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
@@ -50,6 +51,7 @@ type Config struct {
 // Admin is one node's end of the admin API. It is safe for concurrent use.
 type Admin struct {
 	Verifier *verify.Verifier
+	Salvager *salvage.Receiver
 
 	cfg      Config
 	peers    ask.Peers
@@ -61,6 +63,7 @@ type Admin struct {
 func New(cfg Config) *Admin {
 	peers := ask.Peers{Runtime: cfg.Runtime, Endpoint: cfg.Endpoint, View: cfg.View}
 	a := &Admin{Verifier: verify.New(peers, cfg.Store), cfg: cfg, peers: peers}
+	a.Salvager = salvage.NewReceiver(peers, cfg.Session, cfg.Store)
 	pingMethod.Handle(cfg.Endpoint, func(context.Context, *empty) (*empty, error) { return &empty{}, nil })
 	reportMethod.Handle(cfg.Endpoint, a.serveReport)
 	partsMethod.Handle(cfg.Endpoint, a.serveParts)

@@ -200,7 +200,11 @@ func (c *Client) send(ctx context.Context, method, path string, form url.Values)
 	if len(form) > 0 {
 		path += "?" + form.Encode()
 	}
-	req, err := http.NewRequestWithContext(ctx, method, c.base+path, nil)
+	return c.sendBody(ctx, method, path, nil)
+}
+
+func (c *Client) sendBody(ctx context.Context, method, path string, body io.Reader) (io.ReadCloser, error) {
+	req, err := http.NewRequestWithContext(ctx, method, c.base+path, body)
 	if err != nil {
 		return nil, err
 	}

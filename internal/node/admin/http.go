@@ -44,6 +44,7 @@ func (a *Admin) Handler() http.Handler {
 		route("POST", string(job), func(ctx context.Context, f *form) (any, error) { return a.Run(ctx, job, f.node()) })
 	}
 	mux.HandleFunc("POST "+Prefix+"verify", a.postVerify)
+	a.routeSalvage(mux)
 	servePage(mux)
 	return mux
 }
@@ -136,19 +137,24 @@ func serveJSON(serve func(context.Context, *form) (any, error)) http.HandlerFunc
 		} else {
 			reply, err = serve(r.Context(), &form{Request: r})
 		}
-		w.Header().Set("Content-Type", "application/json")
-		w.Header().Set("X-Content-Type-Options", "nosniff")
-		w.Header().Set("Cache-Control", "no-store")
-		if err != nil {
-			failure, ok := errors.AsType[*Error](err)
-			if !ok {
-				failure = &Error{http.StatusServiceUnavailable, err.Error()}
-			}
-			w.WriteHeader(failure.Code)
-			reply = failure
-		}
-		_ = json.NewEncoder(w).Encode(reply) // fails only if the client has gone
+		writeJSON(w, reply, err)
 	}
+}
+
+// writeJSON writes a reply, or an error if there is one.
+func writeJSON(w http.ResponseWriter, reply any, err error) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	if err != nil {
+		failure, ok := errors.AsType[*Error](err)
+		if !ok {
+			failure = &Error{http.StatusServiceUnavailable, err.Error()}
+		}
+		w.WriteHeader(failure.Code)
+		reply = failure
+	}
+	_ = json.NewEncoder(w).Encode(reply) // fails only if the client has gone
 }
 
 // form is a request's parameters, from its query or its body, and the first that was bad.

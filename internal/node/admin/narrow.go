@@ -46,6 +46,7 @@ func doubtAdvice(d quorum.Doubt) []Step {
 	}
 	if d.Until == quorum.Endless {
 		accept.Why = "Make sure that the machines which these nodes ran on before are off for good. " + accept.Why
+		return []Step{accept}
 	}
-	return []Step{accept}
+	return []Step{{"If a disk that one of these nodes had before turns up, give the cluster its rows. That may settle the doubt", "stemma salvage DIR"}, accept}
 }

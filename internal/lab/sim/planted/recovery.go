@@ -32,4 +32,22 @@ var recoveryBugs = []bug{
 	{"narrowing: the members need not know what holders have", "TestADoubtIsNarrowedOnlyOnceTheMembersKnowWhatEveryHolderHas", []edit{
 		{"node/repair/informed.go", "if unknown {", "if unknown && false {"},
 	}},
+	{"salvage: a disk with fewer commits settles a doubt", "TestAnOlderCopyGivesItsRowsAndLeavesTheDoubt", []edit{
+		{"core/quorum/doubt.go", " && d.Commits >= lost.Commits", ""},
+	}},
+	{"salvage: a disk from an earlier start settles a doubt", "TestAnOlderCopyGivesItsRowsAndLeavesTheDoubt", []edit{
+		{"core/quorum/doubt.go", " && d.Start == lost.Start", ""},
+	}},
+	{"salvage: a damaged disk settles a doubt", "TestADamagedDiskGivesItsRowsAndLeavesTheDoubt", []edit{
+		{"node/admin/salvage/settle.go", "k.Damaged || ", ""},
+	}},
+	{"salvage: any one disk settles a doubt", "TestThreeLostDisksNeedTwoSalvaged", []edit{
+		{"core/quorum/doubt.go", "return d, !severalSeats", "return d, severalSeats || true"},
+	}},
+	{"salvage: the members inherit nothing", "TestSalvageGivesTheKnowledgeToo", []edit{
+		{"node/admin/salvage/settle.go", "r.store.Inherit(ctx, req.Cells)", "ctx.Err()"},
+	}},
+	{"salvage: a disk ends a halt", "TestSalvageDoesNotEndAHalt", []edit{
+		{"core/quorum/doubt.go", "d.Until != Endless && ", ""},
+	}},
 }

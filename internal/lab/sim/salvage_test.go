@@ -1,0 +1,188 @@
+package sim_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
+)
+
+// In these stories a lost disk turns up.
+
+// saveOnlyOnAAndB saves writes that c never hears of, some in parts and some in the log.
+func (s *story) saveOnlyOnAAndB() {
+	s.c.Kill()
+	s.saveParts(2, s.a, s.b)
+	s.save(s.a)
+	s.Sleep(2 * time.Second) // for control to store the counts
+}
+
+// loseDisks replaces the hosts' disks with empty ones, and returns what was on them.
+func (s *story) loseDisks(hosts ...*sim.Host) map[*sim.Host]*simdisk.Disk {
+	lost := images(hosts...)
+	for _, h := range hosts {
+		h.Wipe()
+	}
+	s.awaitAllProven()
+	return lost
+}
+
+func (s *story) salvage(image *simdisk.Disk) salvage.Report {
+	report, err := s.Salvage(s.c, image)
+	s.NoError(err)
+	return report
+}
+
+func TestSalvageSettlesADoubt(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.saveOnlyOnAAndB()
+		lost := s.loseDisks(s.a, s.b)
+		s.refused(s.Hosts...)
+
+		report := s.salvage(lost[s.a])
+		s.Positive(report.Settled)
+		s.Empty(report.Open)
+		s.unaided()
+		s.Zero(s.salvage(lost[s.b]).Bytes, "the cluster lacks nothing more")
+	}, noSeals)
+}
+
+func TestSalvageFillsAHole(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(2, s.a, s.b, s.c)
+		s.save(s.a)
+		lost := s.loseDisks(s.a, s.b, s.c) // the seals remember the writes
+		s.NotEmpty(s.Holes(s.c).Holes)
+		s.salvage(lost[s.b])
+		s.unaided()
+	})
+}
+
+func TestAnOlderCopyGivesItsRowsAndLeavesTheDoubt(t *testing.T) {
+	for name, between := range map[string]func(*story){
+		"fewer commits": (*story).saveOnlyOnAAndB,
+		// The last start's commits were never witnessed, so only its count of starts shows that the copy is old.
+		"an earlier start": func(s *story) {
+			s.drop(calls(s.a, "control.count", "control.beat"))
+			s.a.Kill()
+			s.a.AwaitServing()
+			s.Sleep(time.Second)
+			s.save(s.b)
+			s.a.Kill()
+			s.heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.saveOnlyOnAAndB()
+				old := images(s.a)
+				between(s)
+				s.loseDisks(s.a, s.b)
+				report := s.salvage(old[s.a])
+				s.Positive(report.Bytes)
+				s.Equal(salvage.Outcome{Open: []string{"the disk is an older copy of the one that was lost"}}, report.Outcome)
+				s.refused(s.Hosts...)
+			}, noSeals)
+		})
+	}
+}
+
+func TestADamagedDiskGivesItsRowsAndLeavesTheDoubt(t *testing.T) {
+	for name, damage := range map[string]func(*simdisk.Disk){
+		"its log": func(image *simdisk.Disk) { flipFirst(image, sim.DataDir, ".log", 100) },
+		"a part":  func(image *simdisk.Disk) { flipFirst(image, sim.BucketDir, ".part", 20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.saveOnlyOnAAndB()
+				s.save(s.a) // so that the damage is not at the end of the log
+				lost := s.loseDisks(s.a, s.b)
+				damage(lost[s.a])
+				report := s.salvage(lost[s.a])
+				s.Positive(report.Bytes)
+				s.True(report.Damaged)
+				s.Zero(report.Settled)
+				s.refused(s.Hosts...)
+
+				s.salvage(lost[s.b])
+				s.unaided()
+			}, noSeals, partsOnly, idleCompactor)
+		})
+	}
+}
+
+// flipFirst flips a bit near the start of the first file of a kind.
+func flipFirst(image *simdisk.Disk, dir, suffix string, offset int64) {
+	for _, file := range image.Files(dir) {
+		if strings.HasSuffix(file.Name, suffix) {
+			image.Flip(dir, file.Name, offset)
+			return
+		}
+	}
+}
+
+func TestThreeLostDisksNeedTwoSalvaged(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.saveOnlyOnAAndB()
+		lost := s.loseDisks(s.a, s.b, s.c)
+		s.Equal([]string{"it needs another of the disks that were lost"}, s.salvage(lost[s.c]).Open)
+		s.refused(s.Hosts...)
+		s.salvage(lost[s.a])
+		s.unaided()
+	}, noSeals)
+}
+
+// The disk knows of writes whose rows it never had. They must become a hole, not a short answer.
+func TestSalvageGivesTheKnowledgeToo(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveOnlyOnAAndB()
+		s.a.Wipe() // its seal stays
+		s.drop(fetches(s.a))
+		s.a.AwaitServing()
+		s.Sleep(2 * time.Second)
+		s.a.Memory.Wipe()
+		s.b.Memory.Wipe()
+		lost := s.loseDisks(s.a, s.b)
+		s.heal()
+		s.Positive(s.salvage(lost[s.a]).Settled)
+		s.NotEmpty(s.Holes(s.c).Holes)
+		s.refused(s.Hosts...)
+		s.salvage(lost[s.b])
+		s.unaided()
+	})
+}
+
+func TestTheDiskOfAForgottenNodeSettlesItsDoubt(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveOnlyOnAAndB()
+		lost := images(s.a)
+		s.a.Destroy()
+		s.b.Wipe()
+		s.b.Start()
+		s.c.Start()
+		s.Forget(s.a.ID)
+		s.AddHost()
+		s.Sleep(time.Minute)
+		s.refused(s.c)
+		s.salvage(lost[s.a])
+		s.unaided()
+	}, noSeals)
+}
+
+func TestSalvageDoesNotEndAHalt(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveOnlyOnAAndB()
+		lost := images(s.a)
+		for _, twin := range []*sim.Host{s.a.Replace(), s.b.Replace()} {
+			twin.Scrap()
+		}
+		s.awaitAllProven()
+		s.Equal([]string{"old machines may still be saving writes, which no disk can rule out"}, s.salvage(lost[s.a]).Open)
+		s.refused(s.Hosts...)
+	})
+}

@@ -1,0 +1,154 @@
+package salvage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
+	"github.com/corvane-telemetry/stemma/internal/node/member"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+// callTimeout is how long one call to an owner may take.
+const callTimeout = 20 * time.Second
+
+var (
+	compare = rpc.NewMethod[Inventory, Shortfall]("salvage.compare")
+	install = rpc.NewMethod[Rows, Empty]("salvage.install").On(rpc.Bulk)
+)
+
+// Receiver is a node's end of a salvage, both as the node that the operator calls and as an owner.
+type Receiver struct {
+	peers   ask.Peers
+	view    *member.View
+	session *member.Session
+	store   *store.Store
+}
+
+// NewReceiver returns a Receiver that already answers those of other nodes.
+func NewReceiver(peers ask.Peers, session *member.Session, st *store.Store) *Receiver {
+	r := &Receiver{peers: peers, view: peers.View, session: session, store: st}
+	compare.Handle(peers.Endpoint, r.serveCompare)
+	install.Handle(peers.Endpoint, r.serveInstall)
+	inherit.Handle(peers.Endpoint, r.serveInherit)
+	return r
+}
+
+// share is some keys, and the nodes that should store their rows of one day.
+type share struct {
+	keys   extent.Range
+	owners []quorum.NodeID
+}
+
+// shares divides keys among the owners of a day's rows. Nothing else here decides where rows go.
+func (r *Receiver) shares(day extent.Day, keys extent.Ranges) ([]share, error) {
+	if err := r.view.Unready(); err != nil {
+		return nil, err
+	}
+	var shares []share
+	for _, rec := range r.view.Table() {
+		if day >= r.view.PurgeLine() && keys.Overlaps(rec.Keys) {
+			shares = append(shares, share{rec.Keys, rec.Voters()})
+		}
+	}
+	return shares, nil
+}
+
+// askEach calls the nodes at once. It returns the replies that came, and why others did not.
+func askEach[Req, Reply any](ctx context.Context, r *Receiver, m rpc.Method[Req, Reply], nodes []quorum.NodeID, req *Req) ([]*Reply, error) {
+	replies, errs := ask.All(ctx, r.peers, m, nodes, req, callTimeout)
+	for i, err := range errs {
+		if err != nil {
+			replies[i], errs[i] = nil, fmt.Errorf("%s: %w", nodes[i], err)
+		}
+	}
+	return slices.DeleteFunc(replies, func(reply *Reply) bool { return reply == nil }), errors.Join(errs...)
+}
+
+// askOwners needs a reply from one owner. Repair brings the others up to it.
+func askOwners[Req, Reply any](ctx context.Context, r *Receiver, m rpc.Method[Req, Reply], s share, req *Req) ([]*Reply, error) {
+	replies, silence := askEach(ctx, r, m, slices.DeleteFunc(slices.Clone(s.owners), r.view.Suspect), req)
+	if len(replies) == 0 {
+		replies, silence = askEach(ctx, r, m, s.owners, req)
+	}
+	if len(replies) == 0 {
+		return nil, fmt.Errorf("no owner of shard %v could take part: %w", s.keys, silence)
+	}
+	return replies, nil
+}
+
+// Compare implements Cluster.
+func (r *Receiver) Compare(ctx context.Context, inv *Inventory) (*Shortfall, error) {
+	shares, err := r.shares(inv.Day, inv.Known.Keys())
+	if err != nil {
+		return nil, err
+	}
+	if own := r.peers.Endpoint.Cluster(); inv.Cluster != 0 && inv.Cluster != own {
+		return nil, fmt.Errorf("%w: it belongs to the cluster with the identity %v, and this one has %v", ErrStranger, inv.Cluster, own)
+	}
+	all := new(Shortfall)
+	for _, s := range shares {
+		lacking := inv.Known.Clip(s.keys)
+		replies, err := askOwners(ctx, r, compare, s, &Inventory{Day: inv.Day, Known: lacking})
+		if err != nil {
+			return nil, err
+		}
+		for _, reply := range replies {
+			lacking, all.Familiar = lacking.Intersect(reply.Lacking), all.Familiar || reply.Familiar
+		}
+		all.Lacking = all.Lacking.Union(lacking)
+	}
+	return all, nil
+}
+
+func (r *Receiver) serveCompare(_ context.Context, inv *Inventory) (*Shortfall, error) {
+	shortfall := &Shortfall{Lacking: inv.Known}
+	for _, own := range r.store.Cells(extent.All, inv.Day, inv.Day) {
+		shortfall.Lacking, shortfall.Familiar = inv.Known.Subtract(own.Held), inv.Known.Overlaps(own.Known.Extent)
+	}
+	return shortfall, nil
+}
+
+// Give implements Cluster.
+func (r *Receiver) Give(ctx context.Context, rows *Rows) (*Empty, error) {
+	blocks := rows.Part.Blocks
+	misfit := func(b part.Block) bool { return b.Size <= 0 || b.Size > int64(len(rows.Bytes)) }
+	if len(blocks) == 0 || slices.ContainsFunc(blocks, misfit) || part.Bytes(blocks) != int64(len(rows.Bytes)) {
+		return nil, errors.New("the bytes that were sent are not those of the blocks listed")
+	}
+	shares, err := r.shares(rows.Part.Info.Day, rows.Part.Info.Extent.Clip(part.KeysOf(blocks)).Keys())
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range shares {
+		if _, err := askOwners(ctx, r, install, s, rows.within(s.keys)); err != nil {
+			return nil, err
+		}
+	}
+	return &Empty{}, nil
+}
+
+// within returns the blocks that overlap keys.
+func (rows Rows) within(keys extent.Range) *Rows {
+	blocks := rows.Part.Blocks
+	first := slices.IndexFunc(blocks, func(b part.Block) bool { return b.Keys.Overlaps(keys) })
+	first = max(first, 0) // blocks with a gap between them, which the owner refuses
+	end := first + 1
+	for end < len(blocks) && blocks[end].Keys.Overlaps(keys) {
+		end++
+	}
+	rows.Part.Blocks, rows.Bytes = blocks[first:end], rows.Bytes[part.Bytes(blocks[:first]):part.Bytes(blocks[:end])]
+	return &rows
+}
+
+func (r *Receiver) serveInstall(ctx context.Context, rows *Rows) (*Empty, error) {
+	raw := func(yield func([]byte, error) bool) { yield(rows.Bytes, nil) }
+	return &Empty{}, r.store.Install(ctx, store.Slice{Source: rows.Part, Raw: raw, Chain: rows.Chain, Times: rows.Times})
+}

@@ -1,0 +1,92 @@
+package salvage
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+// copyBytes is how much is copied at once, and so how much one read error costs.
+const copyBytes = 64 << 10
+
+// copyFiles copies a data directory, less any parts. A failing disk is worth salvaging too, so
+// what cannot be read is left as zeros, for the store to find as damage, and the copy is not whole.
+func copyFiles(to, from disk.Dir) (whole bool, err error) {
+	entries, err := from.List()
+	if err != nil {
+		return false, err
+	}
+	whole = true
+	for _, e := range entries {
+		if strings.HasSuffix(e.Name, part.Suffix) {
+			continue
+		}
+		readable, err := copyFile(to, from, e)
+		if err != nil {
+			return false, err
+		}
+		whole = whole && readable
+	}
+	return whole, nil
+}
+
+func copyFile(to, from disk.Dir, e disk.Entry) (readable bool, err error) {
+	source, err := from.Open(e.Name)
+	if err != nil {
+		return false, err
+	}
+	defer source.Close()
+	target, err := to.Create(e.Name)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, target.Close()) }()
+	readable = true
+	buf := make([]byte, copyBytes)
+	for at := int64(0); at < e.Size; at += copyBytes {
+		piece := buf[:min(copyBytes, e.Size-at)]
+		if n, err := source.ReadAt(piece, at); err != nil && (n < len(piece) || !errors.Is(err, io.EOF)) {
+			readable = false
+			clear(piece[n:])
+		}
+		if _, err := target.WriteAt(piece, at); err != nil {
+			return false, err
+		}
+	}
+	return readable, nil
+}
+
+// overlay is a bucket that reads base, and keeps its changes in added.
+type overlay struct{ base, added bucket.Bucket }
+
+func (o overlay) Create(ctx context.Context, name string) (bucket.Upload, error) {
+	return o.added.Create(ctx, name)
+}
+
+func (o overlay) Open(ctx context.Context, name string) (bucket.Object, error) {
+	object, err := o.added.Open(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return o.base.Open(ctx, name)
+	}
+	return object, err
+}
+
+// Delete leaves an object of base in place. The store has stopped listing it, which is enough.
+func (o overlay) Delete(ctx context.Context, name string) error { return o.added.Delete(ctx, name) }
+
+func (o overlay) List(ctx context.Context) ([]disk.Entry, error) {
+	base, baseErr := o.base.List(ctx)
+	added, addedErr := o.added.List(ctx)
+	all := slices.Concat(base, added)
+	slices.SortFunc(all, func(a, b disk.Entry) int { return strings.Compare(a.Name, b.Name) })
+	return all, errors.Join(baseErr, addedErr)
+}
+
+func (o overlay) DropUploads() error { return o.added.DropUploads() }

@@ -1,0 +1,140 @@
+package salvage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/owner"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// offerBytes is the most that is listed, and so sent in one request. It becomes one part on each owner.
+const offerBytes = 16 << 20
+
+// Places is where a disk's contents are.
+type Places struct {
+	// Dir and Bucket are only read.
+	Dir    disk.Dir
+	Bucket bucket.Bucket
+	// Scratch is empty, and takes a copy of the index and the log.
+	Scratch disk.Dir
+}
+
+// Source is a disk that is being salvaged. It is an ordinary store, whose changes all go to scratch space.
+type Source struct {
+	store   *store.Store
+	cluster quorum.ClusterID
+	disk    quorum.Disk
+	// damaged says that the index or the log is, so that the disk may know less than it did.
+	damaged bool
+}
+
+// Open reads a disk as a start would, and turns its log into parts.
+func Open(ctx context.Context, rt sched.Runtime, places Places) (*Source, error) {
+	label, err := owner.OfDisk(places.Dir)
+	if err != nil {
+		return nil, err
+	}
+	whole, err := copyFiles(places.Scratch, places.Dir)
+	if err != nil {
+		return nil, fmt.Errorf("copy the index and the log: %w", err)
+	}
+	parts := overlay{base: places.Bucket, added: bucket.InDir(places.Scratch)}
+	st, err := store.Open(ctx, store.Config{Node: string(label.Node), Runtime: rt, Dir: places.Scratch, Bucket: parts})
+	if err != nil {
+		return nil, err
+	}
+	boot := st.Boot()
+	var last control.Testimony
+	_ = cbor.Unmarshal(boot.Meta, &last) // without it the disk names no start, and settles no doubt
+	s := &Source{
+		store: st, cluster: cmp.Or(label.Cluster, last.Cluster), damaged: boot.Damaged || !whole,
+		disk: quorum.Disk{Node: cmp.Or(last.Node, label.Node), ID: boot.Disk, Start: last.Start, Commits: boot.Commits},
+	}
+	if err = st.Begin(ctx, store.Start{Disk: max(boot.Disk, 1)}); err == nil {
+		err = st.Flush(ctx, extent.All)
+	}
+	if err == nil && boot.Disk == 0 && len(s.cells()) == 0 {
+		err = errors.New("it has neither a node's index nor any parts")
+	}
+	if err != nil {
+		s.Close(ctx)
+		return nil, err
+	}
+	return s, nil
+}
+
+// Close ends the use of the disk and the scratch space.
+func (s *Source) Close(ctx context.Context) {
+	_, _ = s.store.Close(ctx) // it writes only to the scratch space
+}
+
+func (s *Source) cells() []store.Cell { return s.store.Cells(extent.All, extent.MinDay, extent.MaxDay) }
+
+// knowledge returns what a catch-up from the disk's node would have inherited (rule 12).
+func (s *Source) knowledge() []store.Cell {
+	cells, abandoned := s.cells(), s.store.Abandoned(extent.All)
+	for i, c := range cells {
+		c.Known.Extent = c.Known.Extent.Subtract(abandoned.On(c.Day))
+		cells[i] = store.Cell{Day: c.Day, Known: c.Known}
+	}
+	return cells
+}
+
+// hasLost reports whether damage has taken any of the writes from the disk.
+func (s *Source) hasLost(day extent.Day, writes extent.Extent) bool {
+	return slices.ContainsFunc(s.store.Lost(extent.All, day), func(p store.LostPart) bool { return p.Extent.Overlaps(writes) })
+}
+
+// give sends all that the disk can read of want, and returns how many bytes that was.
+func (s *Source) give(ctx context.Context, to Cluster, day extent.Day, want extent.Extent) (given int64, err error) {
+	for {
+		offer, err := s.store.Offer(ctx, day, want, offerBytes)
+		if err != nil || len(offer.Parts) == 0 {
+			return given, err
+		}
+		for _, p := range offer.Parts {
+			p.Blocks = firstRun(p.Blocks) // the next offer has the rest
+			rows := &Rows{Part: p, Chain: offer.Chain, Times: offer.Times, Bytes: make([]byte, part.Bytes(p.Blocks))}
+			writes := p.Info.Extent.Clip(part.KeysOf(p.Blocks))
+			if err := s.store.ReadBlocks(ctx, day, p.Info.ID, p.Blocks, rows.Bytes); err != nil {
+				if s.isLive(p) {
+					return given, fmt.Errorf("read part %v: %w", p.Info.ID, err)
+				}
+				break // the store has set the damage aside, and the next offer goes around it
+			}
+			if _, err := to.Give(ctx, rows); err != nil {
+				return given, err
+			}
+			given, want = given+int64(len(rows.Bytes)), want.Subtract(writes)
+		}
+	}
+}
+
+// isLive reports whether the store still lists a part as it offered it.
+func (s *Source) isLive(offered store.OfferedPart) bool {
+	return slices.ContainsFunc(s.store.Parts(), func(p store.PartStatus) bool {
+		return p.ID == offered.Info.ID && p.Extent.Equal(offered.Info.Extent)
+	})
+}
+
+// firstRun returns the leading blocks that follow one another in their file.
+func firstRun(blocks part.Blocks) part.Blocks {
+	n := 1
+	for n < len(blocks) && blocks[n].Offset == blocks[n-1].Offset+blocks[n-1].Size && blocks[n].Keys.First == blocks[n-1].Keys.Last.Next() {
+		n++
+	}
+	return blocks[:n]
+}

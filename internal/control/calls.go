@@ -50,6 +50,7 @@ func (t *term) amend(ctx context.Context, decide func(*draft) error) (*state, er
 // update returns news as of s: the given records, and the nodes that changed after since.
 func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *Update {
 	u := &Update{Epoch: s.Epoch, Cluster: s.Cluster, Records: records, Nodes: s.nodesSince(since)}
+	u.Open, u.Shelves = s.Open, Shelves(s.shelvesSince(since))
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	u.Time, u.Braked, u.BulkBytesPerSecond, u.Heavy = t.timeNews(s), t.braked, t.bulkShare, t.heavy
@@ -126,6 +127,7 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 
 func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 	id := hb.Identity
+	id.Seen = max(id.Seen, hb.NewestShelf)
 	for _, report := range hb.Shards {
 		id.Seen = max(id.Seen, report.Shard.Epoch) // it may have come from a peer
 	}
@@ -152,7 +154,7 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 			return nil, err
 		}
 		records, left := s.newsFor(hb), deadline-t.Runtime.Uptime()
-		if len(records) > 0 || retold || left <= 0 {
+		if len(records) > 0 || s.hasShelfNews(hb.Node, hb.Seen) || retold || left <= 0 {
 			return t.updateFor(hb.Identity, s, records), nil
 		}
 		t.Runtime.Wait(ctx, next, left)

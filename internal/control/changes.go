@@ -10,6 +10,10 @@ import (
 
 // change applies one of a node's proposals, unless it no longer fits.
 func (d *draft) change(id quorum.NodeID, c Change) {
+	if c.Kind >= LeftShelf {
+		d.changeShelf(id, c)
+		return
+	}
 	r := d.current(c.Shard)
 	if r == nil {
 		return
@@ -179,6 +183,7 @@ func (d *draft) forget(id quorum.NodeID, live bool) error {
 	for _, r := range d.involving[id] {
 		d.edit(r, func(r *quorum.Record) { strikeOff(r, id, entry.lastDisk()) })
 	}
+	d.forgetKeeper(id)
 	return nil
 }
 

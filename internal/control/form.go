@@ -64,6 +64,7 @@ func (t *term) form(ctx context.Context, req *FormRequest) (*Empty, error) {
 		d.found(records)
 		t.vote(&d.state)
 		t.keepCalendar(d)
+		d.shelve(t.Policy.CloseAfter)
 		t.Log.Info("formed the cluster", "identity", d.Cluster, "nodes", len(nodes), "shards", len(d.table))
 		return nil
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -19,6 +20,7 @@ const (
 	headKey     = "head"
 	nodePrefix  = "node/"
 	shardPrefix = "shard/"
+	shelfPrefix = "shelf/"
 
 	valueMagic    = "STMC"
 	formatVersion = 1
@@ -31,6 +33,7 @@ var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
 func nodeKey(id quorum.NodeID) string  { return nodePrefix + string(id) }
 func shardKey(r *quorum.Record) string { return shardPrefix + r.Keys.First.String() }
+func shelfKey(s *quorum.Shelf) string  { return shelfPrefix + s.Keys.First.String() }
 
 func encodeEntry(key string, v any) Entry {
 	body, err := cbor.Marshal(v)
@@ -41,7 +44,7 @@ func encodeEntry(key string, v any) Entry {
 	return Entry{key, binary.LittleEndian.AppendUint64(value, xxh3.HashSeed(value, xxh3.HashString(key)))}
 }
 
-// decodeEntry returns a *head, a *nodeEntry or a *quorum.Record.
+// decodeEntry returns a *head, a *nodeEntry, a *quorum.Record or a *quorum.Shelf.
 func decodeEntry(e Entry) (any, error) {
 	var v any
 	switch {
@@ -51,6 +54,8 @@ func decodeEntry(e Entry) (any, error) {
 		v = new(nodeEntry)
 	case strings.HasPrefix(e.Key, shardPrefix):
 		v = new(quorum.Record)
+	case strings.HasPrefix(e.Key, shelfPrefix):
+		v = new(quorum.Shelf)
 	default:
 		return nil, errors.New("unknown key")
 	}
@@ -85,10 +90,15 @@ func decodeState(entries []Entry) (*state, error) {
 			s.nodes[v.Node.ID], s.ids = v, append(s.ids, v.Node.ID)
 		case *quorum.Record:
 			table = append(table, v)
+		case *quorum.Shelf:
+			s.shelves = append(s.shelves, v)
 		}
 	}
 	if len(table) > 0 && !table.Complete() {
 		return nil, errors.New("control's records do not tile the keys")
+	}
+	if len(s.shelves) > 0 && !s.shelves.Keys().Covers(extent.All) {
+		return nil, errors.New("control's shelves do not tile the keys")
 	}
 	s.index(table)
 	return s, nil

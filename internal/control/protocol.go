@@ -121,6 +121,8 @@ type Heartbeat struct {
 	Time                  TimeReport
 	Commits               uint64
 	FreeBytes, TotalBytes int64
+	// NewestShelf is the highest version that the node has seen of any shelf.
+	NewestShelf quorum.Epoch
 	// Shards has an entry for each record that involves the node.
 	Shards []ShardReport
 }
@@ -150,6 +152,9 @@ type Update struct {
 	Cluster quorum.ClusterID
 	Records Records
 	Nodes   []quorum.Node
+	// Shelves has all that have changed, whomever they involve. Open is the first day that is not closed.
+	Shelves Shelves
+	Open    extent.Day
 	// Seal, if set, replaces the node's generation and start count after a rebuild.
 	Seal *quorum.Seal
 	Time TimeNews
@@ -177,6 +182,14 @@ const (
 	Released
 	// Stray lists as a former holder a node that has rows which no member holds.
 	Stray
+	// The rest are about shelves, and their Change.Shard names one.
+
+	// LeftShelf takes a former keeper that has deleted its copy off the shelf.
+	LeftShelf
+	// StrayOnShelf lists as a former keeper a node that has rows which no record says it has.
+	StrayOnShelf
+	// AllListed says that the node has no such rows. Its epoch is the lowest version of any shelf that the node has.
+	AllListed
 )
 
 // Change is one edit of one record.
@@ -210,4 +223,7 @@ type Testimony struct {
 	// Records are those that involve the node.
 	Records []*quorum.Record
 	Nodes   []quorum.Node
+	// Shelves are those that involve the node. Its disk keeps them apart from the rest, which changes more often.
+	Shelves Shelves `cbor:",omitempty"`
+	Open    extent.Day
 }

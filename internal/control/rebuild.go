@@ -48,11 +48,18 @@ func (h hearing) weigh(s *state) verdict {
 	// Oldest first, so that a parent is in place before the children that retire it.
 	slices.SortStableFunc(records, func(a, b *quorum.Record) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	v.table = v.table.Adopt(records...)
+	var named []quorum.NodeID
 	for _, r := range v.table {
-		for _, id := range involved(r) {
-			if _, ok := v.nodes[id]; !ok {
-				v.nodes[id] = quorum.Node{ID: id}
-			}
+		named = append(named, involved(r)...)
+	}
+	for _, t := range h.witnesses() {
+		for _, shelf := range t.Shelves {
+			named = append(named, shelf.Holders()...)
+		}
+	}
+	for _, id := range named {
+		if _, ok := v.nodes[id]; !ok {
+			v.nodes[id] = quorum.Node{ID: id}
 		}
 	}
 	return v
@@ -176,6 +183,7 @@ func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 		entry.Node.Epoch = d.Epoch + 1
 	}
 	d.found(records)
+	d.rebuildShelves(h.witnesses(), h.absent(v))
 	for at, r := range records {
 		if old := v.table[at]; !h.attests(v, old) {
 			lost := slices.DeleteFunc(involved(old), func(id quorum.NodeID) bool { return h.remembers(v, id, old) })

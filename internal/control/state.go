@@ -29,6 +29,9 @@ type head struct {
 	BulkBytesPerSecond int64 `cbor:"9,keyasint,omitempty"`
 	// Cluster is 0 until the cluster has formed.
 	Cluster quorum.ClusterID `cbor:"10,keyasint,omitempty"`
+	// Open is the first day that is not closed, and Shelved the highest version of any shelf.
+	Open    extent.Day   `cbor:"11,keyasint,omitempty"`
+	Shelved quorum.Epoch `cbor:"12,keyasint,omitempty"`
 }
 
 // nodeEntry is what control keeps of a node and its latest start.
@@ -54,6 +57,8 @@ type nodeEntry struct {
 	Fence uint64 `cbor:"12,keyasint,omitempty"`
 	// Ahead is the epoch that the node's disk had seen when it alone was found to be ahead of control.
 	Ahead quorum.Epoch `cbor:"20,keyasint,omitempty"`
+	// Unlisted, after a rebuild, says that the node may have rows on shelves that do not name it.
+	Unlisted bool `cbor:"30,keyasint,omitempty"`
 }
 
 type cleanStop struct {
@@ -73,6 +78,8 @@ type state struct {
 	ids   []quorum.NodeID
 	// table is empty until the cluster forms, and complete afterwards.
 	table quorum.Table
+	// shelves tile the keys, from soon after that.
+	shelves quorum.Shelves
 	// involving lists the records that involve each node, in key order.
 	involving map[quorum.NodeID][]*quorum.Record
 }

@@ -83,7 +83,7 @@ func (w *steward) round(ctx context.Context, s *state) {
 	steps := placement.Plan(fleet, w.Policy)
 	w.window = placement.NextWindow(w.window, steps)
 	w.shareBulk(s, fleet, steps)
-	if len(steps) == 0 && !due {
+	if len(steps) == 0 && !due && !s.needsShelving(w.Policy.CloseAfter) {
 		return
 	}
 	var taken []placement.Step
@@ -96,6 +96,7 @@ func (w *steward) round(ctx context.Context, s *state) {
 		if due {
 			w.keepCalendar(d)
 		}
+		d.shelve(w.Policy.CloseAfter)
 		return nil
 	})
 	if err != nil {

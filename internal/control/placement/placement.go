@@ -17,6 +17,8 @@ type Policy struct {
 	StandInAfter time.Duration
 	// ReplaceAfter is how long it may be quiet before the stand-in keeps the seat.
 	ReplaceAfter time.Duration
+	// CloseAfter is how long after its end a day is closed, and goes to the keepers. Zero closes none.
+	CloseAfter time.Duration
 	// MoveTimeout is how long a move may last before it is abandoned.
 	MoveTimeout time.Duration
 	// Settle is how long a shard must have been watched before it is split, and unchanged before it is moved for balance.
@@ -33,6 +35,7 @@ func (p Policy) WithDefaults() Policy {
 	return Policy{
 		StandInAfter:       cmp.Or(p.StandInAfter, 15*time.Second),
 		ReplaceAfter:       cmp.Or(p.ReplaceAfter, 6*time.Hour),
+		CloseAfter:         p.CloseAfter,
 		MoveTimeout:        cmp.Or(p.MoveTimeout, 3*time.Second),
 		Settle:             cmp.Or(p.Settle, 5*time.Second),
 		SplitBytes:         cmp.Or(p.SplitBytes, 256<<20),

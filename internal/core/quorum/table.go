@@ -33,9 +33,14 @@ type Table []*Record
 func (r *Record) IsHint() bool { return r.Epoch == 0 }
 
 func (t Table) span(keys extent.Range) (from, to int) {
-	from, _ = slices.BinarySearchFunc(t, keys.First, func(r *Record, k extent.Key) int { return r.Keys.Last.Compare(k) })
+	return spanOf(t, keys, func(r *Record) extent.Range { return r.Keys })
+}
+
+// spanOf returns the bounds of the items that overlap keys, in a list that is sorted and disjoint.
+func spanOf[T any](list []T, keys extent.Range, keysOf func(T) extent.Range) (from, to int) {
+	from, _ = slices.BinarySearchFunc(list, keys.First, func(item T, k extent.Key) int { return keysOf(item).Last.Compare(k) })
 	to = from
-	for to < len(t) && !keys.Last.Less(t[to].Keys.First) {
+	for to < len(list) && !keys.Last.Less(keysOf(list[to]).First) {
 		to++
 	}
 	return from, to

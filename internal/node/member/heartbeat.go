@@ -43,7 +43,7 @@ func (s *Session) beatOnce(ctx context.Context) error {
 	stats, answered := s.Store.Stats(), s.View.testimonies()
 	update, err := ask(ctx, s, control.Beat, &control.Heartbeat{
 		Identity: s.identity(), Serial: s.beats.Add(1), Wait: beatWait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
-		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, Shards: s.Reports(s.heavy), Time: s.timeReport(),
+		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, Shards: s.Reports(s.heavy), NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
 	}, beatWait+callTimeout)
 	if err == nil {
 		answered()

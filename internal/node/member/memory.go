@@ -50,6 +50,7 @@ func (s *Session) testimony() *control.Testimony {
 	}
 	t := &control.Testimony{Identity: s.identity(), Disk: s.disk, Calendar: s.View.Clock.Calendar(), Records: s.View.Mine()}
 	t.Commits = s.Store.Commits()
+	t.Open = s.View.History().Open
 	for _, r := range t.Records {
 		t.Seen = max(t.Seen, r.Epoch)
 	}
@@ -67,7 +68,11 @@ func (s *Session) testify() *control.Testimony {
 		v.testified++
 	}
 	v.mu.Unlock()
-	return s.testimony()
+	t := s.testimony()
+	if t.Start > 0 {
+		t.Shelves, t.Seen = control.Shelves(v.MyShelves()), max(t.Seen, v.newestShelf())
+	}
+	return t
 }
 
 // testimonies returns a function to call once control has answered a heartbeat that

@@ -74,6 +74,7 @@ func NewSession(cfg SessionConfig) *Session {
 func (s *Session) Join(ctx context.Context) error {
 	boot := s.Store.Boot()
 	s.recall(boot.Meta)
+	s.remembered.Shelves = s.recallShelves(boot.Shelves)
 	req := &control.Registration{
 		Node: s.Self, Seen: s.remembered.Seen, Formed: s.remembered.Formed, Forgetful: s.remembered.Forgetful,
 		Disk: boot.Disk, NewDisk: s.disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
@@ -125,7 +126,7 @@ func (s *Session) Join(ctx context.Context) error {
 func (s *Session) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	tasks := sched.NewGroup(s.rt)
-	for _, task := range []func(context.Context){s.beat, s.count, s.route, s.propose, s.remember, s.mirror, s.meet, s.watchBucket} {
+	for _, task := range []func(context.Context){s.beat, s.count, s.route, s.propose, s.remember, s.rememberShelves, s.mirror, s.meet, s.watchBucket} {
 		tasks.Go(func() { task(ctx) })
 	}
 	err := s.View.changed.Until(ctx, s.rt, func() bool { return !s.View.Active() })

@@ -34,6 +34,8 @@ type View struct {
 	revision, stored atomic.Uint64
 	storedChanged    sched.Broadcast
 
+	shelving shelving
+
 	// mu orders changes of epoch against commits and vouches, which hold it for reading.
 	mu       sync.RWMutex
 	table    quorum.Table
@@ -122,6 +124,13 @@ func (v *View) Addr(n quorum.NodeID) string {
 	}
 	node.ID = n
 	return rpc.Address(node)
+}
+
+// Zone returns the zone of a node, or "" if the node is unknown.
+func (v *View) Zone(n quorum.NodeID) string {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.nodes[n].Zone
 }
 
 // Nodes returns every node of the cluster, sorted by id.
@@ -225,6 +234,7 @@ func (v *View) apply(u *control.Update) {
 	if u.Cluster != 0 {
 		v.endpoint.SetCluster(u.Cluster)
 	}
+	v.adoptHistory(u.Open, quorum.Shelves(u.Shelves))
 	if v.Clock.hear(u.Time) {
 		v.revision.Add(1)
 		v.changed.Notify()

@@ -124,6 +124,9 @@ func (s *Store) apply(e *index.Edit) {
 	if e.Meta != nil {
 		s.meta = *e.Meta
 	}
+	if e.Shelves != nil {
+		s.shelves = *e.Shelves
+	}
 	if e.Scrubbed != 0 {
 		s.scrubbed = e.Scrubbed
 	}
@@ -188,9 +191,9 @@ func (s *Store) applyDay(d *day, e *index.Day) {
 // that so far only the log has made durable.
 func (s *Store) checkpoint() []*index.Edit {
 	s.mu.Lock()
-	meta, horizon, listed := s.meta, s.horizon, s.listed
+	meta, shelves, horizon, listed := s.meta, s.shelves, s.horizon, s.listed
 	edits := []*index.Edit{{
-		Count: s.editCount, Disk: s.disk, Meta: &meta, Horizon: &horizon, Scrubbed: s.scrubbed, Log: &listed,
+		Count: s.editCount, Disk: s.disk, Meta: &meta, Shelves: &shelves, Horizon: &horizon, Scrubbed: s.scrubbed, Log: &listed,
 	}}
 	days := slices.Clone(s.days)
 	s.mu.Unlock()

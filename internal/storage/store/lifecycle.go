@@ -164,6 +164,14 @@ func (s *Store) SetProofs(proofs []quorum.Proof) error {
 	return s.mirror.SetProofs(proofs)
 }
 
+// SetShelves is SetMeta for a second value, so that a change of either does not write both.
+func (s *Store) SetShelves(_ context.Context, shelves []byte) error {
+	if !s.isRunning() {
+		return ErrClosed
+	}
+	return s.edit(&pendingEdit{Edit: &index.Edit{Shelves: &shelves}})
+}
+
 // SetMeta durably stores bytes for the next Boot.
 func (s *Store) SetMeta(_ context.Context, meta []byte) error {
 	if !s.isRunning() {

@@ -33,8 +33,8 @@ type Boot struct {
 	Digest extent.Digest
 	// Mirror is nil unless an intact mirror was found.
 	Mirror *quorum.Seal
-	// Meta is what SetMeta last stored.
-	Meta []byte
+	// Meta and Shelves are what SetMeta and SetShelves last stored.
+	Meta, Shelves []byte
 }
 
 // found is what Open has read and Begin will act on.
@@ -78,6 +78,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
 	s.boot.Disk, s.boot.Commits, s.boot.Digest, s.boot.Meta = s.disk, s.Commits(), s.digest(), s.meta
+	s.boot.Shelves = s.shelves
 	s.metrics = newMetrics(s)
 	return s, nil
 }

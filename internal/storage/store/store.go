@@ -78,6 +78,7 @@ type Store struct {
 	// The fields of the index other than days.
 	disk      uint64
 	meta      []byte
+	shelves   []byte
 	horizon   extent.Day
 	scrubbed  int64
 	listed    index.Log

@@ -25,6 +25,8 @@ type Edit struct {
 	Scrubbed int64 `cbor:"5,keyasint,omitzero" json:"scrubbed,omitzero"`
 	Log      *Log  `cbor:"6,keyasint,omitzero" json:"log,omitzero"`
 	Days     []Day `cbor:"7,keyasint,omitzero" json:"days,omitzero"`
+	// Shelves is opaque to the store, like Meta.
+	Shelves *[]byte `cbor:"9,keyasint,omitzero" json:"shelves,omitzero"`
 }
 
 // Log is the whole list of the segments that a start must read.

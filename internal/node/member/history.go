@@ -1,0 +1,123 @@
+package member
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// shelving is a View's knowledge of where closed days belong. It is apart from the records of
+// shards, so that a change of seats costs nothing here, and a change of shelves holds up no commit.
+type shelving struct {
+	history atomic.Pointer[quorum.History]
+	changed sched.Broadcast
+	// revision counts changes to mine, and stored those that are on the disk.
+	revision, stored atomic.Uint64
+	storedChanged    sched.Broadcast
+
+	mu sync.Mutex
+	// mine has the shelves that involve this node, and newest is the highest version of any shelf.
+	mine   quorum.Shelves
+	newest quorum.Epoch
+}
+
+// History returns the newest shelves seen, and the first day that is not closed.
+func (v *View) History() quorum.History {
+	if h := v.shelving.history.Load(); h != nil {
+		return *h
+	}
+	return quorum.NoHistory
+}
+
+// HistoryChanged returns a channel that is closed when History next changes.
+func (v *View) HistoryChanged() <-chan struct{} { return v.shelving.changed.Next() }
+
+// AdoptHistory takes whatever of a peer's history is newer than this node's. A node that has
+// no shelves takes nothing: only control can give it all of them.
+func (v *View) AdoptHistory(open extent.Day, shelves ...*quorum.Shelf) {
+	if len(v.History().Shelves) > 0 {
+		v.adoptHistory(open, shelves)
+	}
+}
+
+func (v *View) adoptHistory(open extent.Day, shelves quorum.Shelves) {
+	old := v.History()
+	if open <= old.Open && !slices.ContainsFunc(shelves, old.Shelves.IsNews) {
+		return
+	}
+	s := &v.shelving
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old = v.History()
+	next := quorum.History{Open: max(old.Open, open), Shelves: old.Shelves.Adopt(shelves...)}
+	if len(old.Shelves) == 0 && !next.Shelves.Keys().Covers(extent.All) {
+		return
+	}
+	for _, shelf := range shelves {
+		s.newest = max(s.newest, shelf.Version)
+	}
+	// The revision rises first, so that whoever sees the new shelves also waits for them to be stored.
+	if mine := next.Shelves.Involving(v.Self()); !slices.Equal(mine, s.mine) {
+		s.mine = mine
+		s.revision.Add(1)
+	}
+	s.history.Store(&next)
+	s.changed.Notify()
+}
+
+// MyShelves returns the shelves of which this node is a keeper or a former one.
+func (v *View) MyShelves() quorum.Shelves {
+	v.shelving.mu.Lock()
+	defer v.shelving.mu.Unlock()
+	return v.shelving.mine
+}
+
+// newestShelf returns the highest version that this node has seen of any shelf.
+func (v *View) newestShelf() quorum.Epoch {
+	v.shelving.mu.Lock()
+	defer v.shelving.mu.Unlock()
+	return v.shelving.newest
+}
+
+// AwaitShelvesStored returns once this node's own shelves, as adopted so far, are on its disk.
+func (v *View) AwaitShelvesStored(ctx context.Context) error {
+	s := &v.shelving
+	revision := s.revision.Load()
+	return s.storedChanged.Until(ctx, v.rt, func() bool { return s.stored.Load() >= revision })
+}
+
+// rememberShelves keeps the node's own shelves on its disk, so that control can be rebuilt from them (rule H10).
+func (s *Session) rememberShelves(ctx context.Context) {
+	v := &s.View.shelving
+	for v.changed.Until(ctx, s.rt, func() bool { return v.stored.Load() < v.revision.Load() }) == nil {
+		revision := v.revision.Load()
+		encoded, err := cbor.Marshal([]*quorum.Shelf(s.View.MyShelves()))
+		if err == nil {
+			err = s.persevere(ctx, "store the shelves", func() error { return s.Store.SetShelves(ctx, encoded) })
+		}
+		if err != nil {
+			return // the node is stopping
+		}
+		v.stored.Store(revision)
+		v.storedChanged.Notify()
+	}
+}
+
+// recallShelves returns what an earlier start stored. Like its shard records, it is only evidence for a rebuild.
+func (s *Session) recallShelves(encoded []byte) (shelves []*quorum.Shelf) {
+	if len(encoded) == 0 {
+		return nil
+	}
+	if err := cbor.Unmarshal(encoded, &shelves); err != nil || slices.Contains(shelves, nil) {
+		s.Log.Warn("ignoring the stored shelves", "error", err)
+		return nil
+	}
+	return shelves
+}

@@ -244,7 +244,7 @@ func (c *Cluster) verify() {
 func (c *Cluster) Settle() {
 	c.Converge()
 	c.Await("every node serves and control answers", func() bool {
-		if slices.ContainsFunc(c.Hosts, func(h *Host) bool { return !h.Serving() || !h.Node.View.Ready() }) {
+		if slices.ContainsFunc(c.Hosts, func(h *Host) bool { return !h.Serving() || h.Node.Unready() != nil }) {
 			return false
 		}
 		control := c.Status(c.Hosts[0]).Control

@@ -107,7 +107,7 @@ func (p *plane) backUp(process harness.Process) (restore func()) {
 func (p *plane) commitOnce(via harness.Process) error {
 	ctx, cancel := context.WithTimeout(p.ctx, 2*time.Second)
 	defer cancel()
-	overview, err := control.Survey.Call(ctx, p.endpoint, via.Peer, &control.Empty{})
+	overview, err := control.GetOverview.Call(ctx, p.endpoint, via.Peer, &control.Empty{})
 	if err != nil {
 		return err
 	}

@@ -263,7 +263,7 @@ func (u *upgraded) checkReplicas() {
 // checkControl requires that control read its own records, and did not rebuild them from the nodes.
 func (u *upgraded) checkControl() {
 	u.t.Helper()
-	overview, err := u.plan.Survey(u.ctx)
+	overview, err := u.plan.Overview(u.ctx)
 	require.NoError(u.t, err)
 	require.Equal(u.t, u.plan.Generation, overview.Generation)
 	require.Equal(u.t, releasedRetention, overview.Retention)

@@ -49,7 +49,7 @@ func (c *initCmd) Run(ctx context.Context) error {
 	var before *control.Overview
 	pending, err := poll(ctx, c.Wait, func() (waitingFor, _ string, err error) {
 		if before == nil {
-			before, err = client.Survey(ctx)
+			before, err = client.Overview(ctx)
 		}
 		if err == nil && !before.Formed {
 			err = client.Form(ctx, control.FormRequest{Generation: before.Generation, Nodes: c.Nodes})

@@ -337,7 +337,7 @@ func (t *term) throttle(ctx context.Context, req *ThrottleRequest) (*Empty, erro
 	return &Empty{}, err
 }
 
-func (t *term) survey(context.Context, *Empty) (*Overview, error) {
+func (t *term) overview(context.Context, *Empty) (*Overview, error) {
 	s := t.state.Load()
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -19,8 +19,10 @@ type Client struct {
 	Addrs    []string
 }
 
-// Survey returns control's view of the fleet.
-func (c Client) Survey(ctx context.Context) (*Overview, error) { return ask(ctx, c, Survey, &Empty{}) }
+// Overview returns control's view of the fleet.
+func (c Client) Overview(ctx context.Context) (*Overview, error) {
+	return ask(ctx, c, GetOverview, &Empty{})
+}
 
 // Form makes one attempt to form a cluster.
 func (c Client) Form(ctx context.Context, req FormRequest) error {

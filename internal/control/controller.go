@@ -70,7 +70,7 @@ func New(cfg Config) *Controller {
 	serve(c, Propose, (*term).propose)
 	serve(c, Leave, (*term).leave)
 	serve(c, Testify, (*term).testify)
-	serve(c, Survey, (*term).survey)
+	serve(c, GetOverview, (*term).overview)
 	serve(c, Form, (*term).form)
 	serve(c, Drain, (*term).drain)
 	serve(c, Forget, (*term).forget)

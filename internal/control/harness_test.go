@@ -87,7 +87,7 @@ func (w *world) addNode() {
 }
 
 func (w *world) formRequest(nodes int) control.FormRequest {
-	return control.FormRequest{Generation: w.survey().Generation, Nodes: nodes}
+	return control.FormRequest{Generation: w.overview().Generation, Nodes: nodes}
 }
 
 func (w *world) startControl(addr string, kv control.KV) {
@@ -130,7 +130,7 @@ func (w *world) records() []*quorum.Record {
 
 func (w *world) first() *quorum.Record { return w.records()[0] }
 
-func (w *world) survey() *control.Overview { return call(w, control.Survey, control.Empty{}) }
+func (w *world) overview() *control.Overview { return call(w, control.GetOverview, control.Empty{}) }
 
 // run has the nodes beat and propose by themselves.
 func (w *world) run(nodes ...*node) {

@@ -13,8 +13,8 @@ var ErrRefused = errors.New("refused")
 
 // The calls that nodes make for an operator. All may be repeated.
 var (
-	// Survey returns what the controller knows of the fleet.
-	Survey = rpc.NewMethod[Empty, Overview]("control.survey")
+	// GetOverview returns what the controller knows of the fleet.
+	GetOverview = rpc.NewMethod[Empty, Overview]("control.overview")
 	// Drain moves every seat off a node, or stops doing so.
 	Drain = rpc.NewMethod[DrainRequest, Empty]("control.drain", ErrRefused)
 	// Forget declares a node that is down gone for good. Its id cannot be used again.

@@ -152,7 +152,7 @@ func TestAnyProcessTakesAnyCall(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		w.kv.SetLeader("c1")
 		w.startControl("c1", w.kv)
-		require.Equal(t, "c1", w.survey().Active)
+		require.Equal(t, "c1", w.overview().Active)
 		require.NotEmpty(t, w.nodes[0].start().Seal.Proofs)
 		_, err := try(w, control.Drain, control.DrainRequest{Node: "n0"})
 		require.ErrorIs(t, err, control.ErrRefused)

@@ -11,7 +11,7 @@ import (
 )
 
 func (w *world) seats(i int) (seats, former int) {
-	n := w.survey().Nodes[i]
+	n := w.overview().Nodes[i]
 	return n.Seats, n.Former
 }
 
@@ -20,13 +20,13 @@ func TestStandInAndMoveBack(t *testing.T) {
 		w.run(w.nodes...)
 		w.nodes[0].beating.Kill()
 		w.sleep(10 * time.Second)
-		require.Zero(t, w.survey().StandIns)
+		require.Zero(t, w.overview().StandIns)
 		w.sleep(7 * time.Second)
-		require.Equal(t, 3, w.survey().StandIns)
+		require.Equal(t, 3, w.overview().StandIns)
 
 		w.nodes[0].start()
 		w.run(w.nodes[0])
-		require.Zero(t, w.survey().StandIns)
+		require.Zero(t, w.overview().StandIns)
 		for _, r := range w.nodes[0].mine() {
 			require.Positive(t, r.Member("n0").Since, "it is a new stay")
 			require.Empty(t, r.Former)
@@ -35,7 +35,7 @@ func TestStandInAndMoveBack(t *testing.T) {
 		w.nodes[0].beating.Kill()
 		w.sleep(11 * time.Minute)
 		seats, former := w.seats(0)
-		require.Equal(t, []int{0, 0, 3}, []int{w.survey().StandIns, seats, former}, "it is replaced, but may yet have rows")
+		require.Equal(t, []int{0, 0, 3}, []int{w.overview().StandIns, seats, former}, "it is replaced, but may yet have rows")
 	})
 }
 
@@ -151,7 +151,7 @@ func TestRebuild(t *testing.T) {
 				}
 				w.loseControl(backup...)
 				w.sleep(9 * time.Second)
-				require.True(t, w.survey().Rebuilding, "it waits a while for every node")
+				require.True(t, w.overview().Rebuilding, "it waits a while for every node")
 				_, err := try(w, control.Register, away.registration())
 				require.ErrorIs(t, err, control.ErrBehind)
 
@@ -175,7 +175,7 @@ func TestRebuildNeedsTwoVotersOfEveryShard(t *testing.T) {
 		w.loseControl()
 		w.run(w.nodes[0])
 		w.sleep(time.Minute)
-		require.True(t, w.survey().Rebuilding)
+		require.True(t, w.overview().Rebuilding)
 		w.run(w.nodes[1])
 		w.sleep(time.Second)
 		require.Len(t, w.records(), 3)

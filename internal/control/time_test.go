@@ -106,7 +106,7 @@ func TestRebuildKeepsTheCalendar(t *testing.T) {
 		w.loseControl()
 		w.run(w.nodes...)
 		w.sleep(30 * time.Second)
-		require.False(t, w.survey().Rebuilding)
+		require.False(t, w.overview().Rebuilding)
 		after := w.time().Calendar
 		require.Equal(t, before.Horizon, after.Horizon)
 		require.Equal(t, before.Retention, after.Retention)

@@ -41,7 +41,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 	}
 	var overview *control.Overview
 	err := c.until(ctx, c.Control, func() (err error) {
-		overview, err = c.Survey(ctx)
+		overview, err = c.Overview(ctx)
 		return err
 	})
 	if err != nil {
@@ -128,7 +128,7 @@ func (c *Cluster) until(ctx context.Context, processes []Process, check func() e
 
 // settled says why not every node is live and proven in all its seats, or returns nil.
 func (c *Cluster) settled(ctx context.Context) error {
-	overview, err := c.Survey(ctx)
+	overview, err := c.Overview(ctx)
 	if err != nil {
 		return err
 	}
@@ -163,10 +163,10 @@ func (c *Cluster) credentials() (*creds.Credentials, error) {
 	return creds.Load(creds.Authority(c.Config.Credentials).NodeDir(), slog.New(slog.DiscardHandler))
 }
 
-// Survey asks control for its view of the fleet.
-func (c *Cluster) Survey(ctx context.Context) (overview *control.Overview, err error) {
+// Overview asks control for its view of the fleet.
+func (c *Cluster) Overview(ctx context.Context) (overview *control.Overview, err error) {
 	err = c.ask(func(client control.Client) error {
-		overview, err = client.Survey(ctx)
+		overview, err = client.Overview(ctx)
 		return err
 	})
 	return overview, err

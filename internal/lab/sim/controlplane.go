@@ -176,7 +176,7 @@ func (p *ControlPlane) Init() (err error) {
 	process.Do(func() {
 		if p.generation == 0 {
 			var overview *control.Overview
-			if overview, err = client.Survey(context.Background()); err != nil {
+			if overview, err = client.Overview(context.Background()); err != nil {
 				return
 			}
 			p.generation = overview.Generation

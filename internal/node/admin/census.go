@@ -220,7 +220,7 @@ func (a *Admin) refreshOverview() <-chan struct{} {
 	done := make(chan struct{})
 	c.asking = done
 	rt.Go(func() {
-		overview, err := a.survey(context.Background())
+		overview, err := a.askControl(context.Background())
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.overview, c.err, c.expires, c.asking = overview, err, rt.Uptime()+overviewLifetime, nil
@@ -232,8 +232,8 @@ func (a *Admin) refreshOverview() <-chan struct{} {
 	return done
 }
 
-func (a *Admin) survey(ctx context.Context) (*control.Overview, error) {
+func (a *Admin) askControl(ctx context.Context) (*control.Overview, error) {
 	ctx, cancel := a.cfg.Runtime.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
-	return member.CallControl(ctx, a.cfg.Session, control.Survey, &control.Empty{})
+	return member.CallControl(ctx, a.cfg.Session, control.GetOverview, &control.Empty{})
 }

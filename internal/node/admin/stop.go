@@ -34,7 +34,7 @@ func (a *Admin) OkToStop(ctx context.Context, nodes []quorum.NodeID, zone string
 	}
 	c := a.takeCensus(ctx)
 	if c.overview == nil { // the census does not wait for control, and this decision should
-		c.overview, c.controlErr = a.survey(ctx)
+		c.overview, c.controlErr = a.askControl(ctx)
 	}
 	return c.okToStop(sortedSet(stopping)), nil
 }

@@ -118,7 +118,7 @@ func (c *Compactor) round(ctx context.Context) (again bool) {
 	}
 	defer c.turn.Release()
 	now := c.cfg.Runtime.Uptime()
-	for _, t := range c.survey(c.policy(), func(p store.PartStatus) bool { return c.notes[p.ID].shunnedTill <= now }) {
+	for _, t := range c.findTasks(c.policy(), func(p store.PartStatus) bool { return c.notes[p.ID].shunnedTill <= now }) {
 		_, err := c.attempt(ctx, t)
 		if ctx.Err() != nil || c.callers.Load() > 0 || errors.Is(err, syscall.ENOSPC) {
 			return false
@@ -149,9 +149,9 @@ func (c *Compactor) All(ctx context.Context) error {
 	for conflicts := 0; ; {
 		p := c.policy()
 		p.all = true
-		tasks := c.survey(p, eligible)
+		tasks := c.findTasks(p, eligible)
 		if len(tasks) == 0 {
-			if p.maxJobBytes = math.MaxInt64; len(c.survey(p, eligible)) > 0 {
+			if p.maxJobBytes = math.MaxInt64; len(c.findTasks(p, eligible)) > 0 {
 				return ErrNoRoom
 			}
 			return nil
@@ -187,8 +187,8 @@ type task struct {
 	policy policy
 }
 
-// survey plans jobs for the eligible parts, the newest day first.
-func (c *Compactor) survey(p policy, eligible func(store.PartStatus) bool) (tasks []task) {
+// findTasks plans jobs for the eligible parts, the newest day first.
+func (c *Compactor) findTasks(p policy, eligible func(store.PartStatus) bool) (tasks []task) {
 	now, parts := c.cfg.Runtime.Uptime(), c.cfg.Store.Parts()
 	notes := make(map[lineage.PartID]*note, len(parts))
 	for _, s := range parts {

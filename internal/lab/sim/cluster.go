@@ -47,6 +47,8 @@ type Cluster struct {
 	// Series is what clients write to.
 	Series []*rows.Series
 	Stats  Stats
+	// Purged is the first day that a story has not had purged. A longer retention is not held to earlier ones.
+	Purged extent.Day
 
 	// forgotten lists the nodes that an operator has forgotten. forgetAgain is those
 	// of them that control may not remember, because it has since lost its store.
@@ -64,8 +66,8 @@ type Cluster struct {
 	// methods are the kinds of call seen so far.
 	methods      []string
 	interceptors []*Interceptor
-	skews        map[string]time.Duration // of wrong clocks, by address
-	values       uint64                   // counts the values written, so that they differ
+	clocks
+	values uint64 // counts the values written, so that they differ
 }
 
 // Play runs a story on a cluster that has formed. It returns the first broken promise.
@@ -73,7 +75,7 @@ func Play(seed uint64, settings Settings, opts Options, story func(*Cluster)) (S
 	w := simsched.New(seed)
 	w.Epoch = w.Epoch.Truncate(day).Add(day - settings.ToMidnight)
 	w.Trace, w.StallChance, w.MaxStall = opts.Trace, settings.StallChance, maxStall
-	c := &Cluster{Settings: settings, World: w, Net: simnet.New(w), rand: w.Rand, ledger: newLedger(), skews: map[string]time.Duration{}, Stats: Stats{Events: map[string]int{}}}
+	c := &Cluster{Settings: settings, World: w, Net: simnet.New(w), rand: w.Rand, ledger: newLedger(), clocks: clocks{skews: map[string]time.Duration{}}, Stats: Stats{Events: map[string]int{}}}
 	c.Net.Faults, c.Net.Intercept, c.Net.Verbose = settings.Network, c.onPacket, opts.Packets
 	c.Series = makeSeries(c.rand, settings)
 	w.Tracef("seed %d: %+v", seed, settings)
@@ -167,11 +169,6 @@ func (c *Cluster) anyServing() *Host {
 	return pick(c.rand, serving...)
 }
 
-// horizon is the first day that retention must still keep, by the true time.
-func (c *Cluster) horizon() extent.Day {
-	return extent.DayOf(c.World.Now().Add(-c.Retention).UnixMilli())
-}
-
 // An Interceptor may hold a packet for longer, or drop it.
 type Interceptor func(simnet.Packet) (delay time.Duration, drop bool)
 
@@ -194,20 +191,9 @@ func (c *Cluster) onPacket(p simnet.Packet) (delay time.Duration, drop bool) {
 	return delay, drop
 }
 
-// SetSkew sets how far ahead the clock of the machine at addr is.
-func (c *Cluster) SetSkew(addr string, skew time.Duration) {
-	c.skews[addr] = skew
-	for _, h := range c.Hosts {
-		h.Process.SetSkew(c.skews[h.Addr])
-	}
-	for _, m := range c.Control.Members {
-		m.Process.SetSkew(c.skews[m.Addr])
-	}
-}
-
 func (c *Cluster) newProcess(addr string) *simsched.Process {
 	p := c.World.NewProcess(addr)
-	p.SetSkew(c.skews[addr])
+	p.SetSkew(c.skew(addr))
 	return p
 }
 

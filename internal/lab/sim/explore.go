@@ -21,7 +21,7 @@ func Explore(seed uint64, opts Options, tweaks ...func(*Settings)) (Stats, error
 		tweak(&settings)
 	}
 	return Play(seed, settings, opts, func(c *Cluster) {
-		badClock := pick(c.rand, c.addrs()...)
+		badClock := c.anyMachine()
 		for range pick(c.rand, 1, 1, 2) {
 			stopClients := c.StartClients()
 			newStorm(c, badClock).rage()
@@ -43,12 +43,12 @@ type storm struct {
 	faults []fault
 	// victims are the hosts that may lose data.
 	victims  []*Host
-	badClock string
+	badClock []string
 	// For length, faults come up to gap apart, and each lasts up to longest.
 	length, gap, longest time.Duration
 }
 
-func newStorm(c *Cluster, badClock string) *storm {
+func newStorm(c *Cluster, badClock []string) *storm {
 	s := &storm{
 		Cluster: c, badClock: badClock, length: spread(c.rand, 5*time.Second, 40*time.Second),
 		gap: pick(c.rand, 500*time.Millisecond, 2*time.Second, 6*time.Second), longest: pick(c.rand, time.Second, 10*time.Second, time.Minute),

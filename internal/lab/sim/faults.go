@@ -20,7 +20,7 @@ type fault func(*storm)
 var passing = []fault{
 	(*storm).crash, (*storm).crashInside, (*storm).crashOnPacket, (*storm).restart, (*storm).blackout, (*storm).freeze,
 	(*storm).partition, (*storm).cutLink, (*storm).badNetwork, (*storm).starveMethod,
-	(*storm).badDisk, (*storm).badStart, (*storm).fullDisk, (*storm).badMemory, (*storm).wrongClock,
+	(*storm).badDisk, (*storm).badStart, (*storm).fullDisk, (*storm).badMemory, (*storm).wrongClock, (*storm).allClocksAhead,
 	(*storm).controlCrash, (*storm).controlFreeze, (*storm).controlOutage, (*storm).controlErrors,
 	(*storm).maintenance, (*storm).drain, (*storm).grow, (*storm).foreignDisk, (*storm).shareBucket,
 }
@@ -226,16 +226,6 @@ func (s *storm) badMemory() {
 	memory.SetFaults(simdisk.Faults{Capacity: 1 + s.rand.Int64N(memory.Used()+1)})
 	s.linger()
 	memory.SetFaults(simdisk.Faults{})
-}
-
-// wrongClock sets one machine's clock up to a year off. It is the same machine all through a run.
-func (s *storm) wrongClock() {
-	skew := spread(s.rand, time.Second, 365*day)
-	skew = pick(s.rand, skew, -skew)
-	s.note("wrong clock", s.badClock, skew)
-	s.SetSkew(s.badClock, skew)
-	s.linger()
-	s.SetSkew(s.badClock, 0)
 }
 
 func (s *storm) controlCrash() {

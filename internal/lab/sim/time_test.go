@@ -1,0 +1,230 @@
+package sim_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+)
+
+const (
+	oneDay  = 24 * time.Hour
+	oneYear = 365 * oneDay
+)
+
+func oneControl(s *sim.Settings) { s.Controls = 1 }
+
+// hastyPurge leaves only the horizon between a wrong clock and the rows.
+func hastyPurge(s *sim.Settings) { s.PurgeAfter = time.Second }
+
+// saveAged gives every host a part with rows of the given age.
+func (s *story) saveAged(age time.Duration) extent.Day {
+	at := s.World.Now().Add(-age)
+	s.NoError(s.Write(s.a, s.NewRows(at, s.Series...)))
+	s.Converge()
+	for _, h := range s.Hosts {
+		s.NoError(h.Flush())
+	}
+	return extent.DayOf(at.UnixMilli())
+}
+
+// onTime requires each of the hosts to be sure of the true time.
+func (s *story) onTime(hosts ...*sim.Host) {
+	for _, h := range hosts {
+		now, doubt := h.Now()
+		s.NoError(doubt)
+		s.WithinDuration(s.World.Now(), now, time.Second)
+	}
+}
+
+func (s *story) unsureOfTime(hosts ...*sim.Host) {
+	for _, h := range hosts {
+		_, doubt := h.Now()
+		s.Error(doubt)
+	}
+}
+
+// retain restarts control with another retention. The audit goes by the same setting.
+func (s *story) retain(retention time.Duration) {
+	s.Control.Kill()
+	s.Retention, s.ShortenRetention = retention, true
+	s.Control.Start()
+	s.Sleep(5 * time.Second)
+}
+
+// visible counts the series that a query finds on a day.
+func (s *story) visible(day extent.Day) (series int) {
+	s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) error {
+		answer, err := n.Reader.Select(ctx, query.Request{Tenant: s.Series[0].Tenant, MinTime: day.Start(), MaxTime: day.End()})
+		series = len(answer.Series)
+		return err
+	}))
+	return series
+}
+
+func TestAMachineWithControlAndANodeBootsAYearAhead(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveAged(89 * oneDay)
+		s.Control.Kill()
+		s.a.Kill()
+		s.c.Kill() // so that the machine's two processes would be most of the clocks
+		s.SetSkew(s.a.Addr, oneYear)
+		s.SetSkew("c0", oneYear)
+		s.Control.Start()
+		s.a.AwaitServing()
+		s.Sleep(12 * time.Minute)
+		s.onTime(s.a, s.b)
+		s.c.AwaitServing()
+		s.unaided()
+		s.onTime(s.Hosts...)
+	}, oneControl, hastyPurge)
+}
+
+func TestAllClocksAreAYearAheadForTenSeconds(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveAged(89 * oneDay)
+		s.SetCommonSkew(oneYear)
+		s.Sleep(10 * time.Second)
+		s.unsureOfTime(s.Hosts...)
+		s.SetCommonSkew(0)
+		s.Sleep(10 * time.Second)
+		s.onTime(s.Hosts...)
+		s.whole(s.Hosts...)
+	}, oneControl, hastyPurge)
+}
+
+func TestAllMachinesBootAYearAhead(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveAged(89 * oneDay)
+		s.Control.Kill()
+		for _, h := range s.Hosts {
+			h.PowerCut()
+		}
+		s.SetCommonSkew(oneYear)
+		s.Control.Start()
+		for _, h := range s.Hosts {
+			h.Start()
+		}
+		s.Sleep(5 * time.Minute)
+		s.whole(s.Hosts...)
+		s.Contains(s.Status(s.a).Warnings[0], "ahead of the committed time")
+		s.WithinDuration(s.World.Now(), s.a.Node.View.Clock.Committed(), 6*time.Minute)
+	}, oneControl, hastyPurge)
+}
+
+func TestANodeThatWaitsForControlHasNoTime(t *testing.T) {
+	play(t, func(s *story) {
+		s.Control.Kill()
+		s.a.Stop()
+		s.SetSkew(s.a.Addr, -time.Hour)
+		s.a.Start()
+		s.Sleep(5 * time.Second)
+		s.unsureOfTime(s.a)
+		s.onTime(s.b, s.c)
+		s.Control.Start()
+		s.a.AwaitServing()
+		s.Sleep(time.Second)
+		s.onTime(s.Hosts...)
+	})
+}
+
+// To the node this looks like a suspension, during which its monotonic clock would have stood still.
+func TestANodeWhoseClockJumpsIsUnsureUntilItHearsControl(t *testing.T) {
+	play(t, func(s *story) {
+		s.Control.Kill()
+		s.Sleep(time.Second)
+		s.SetSkew(s.a.Addr, time.Hour)
+		s.unsureOfTime(s.a)
+		s.Control.Start()
+		s.Sleep(10 * time.Second)
+		s.onTime(s.Hosts...)
+	})
+}
+
+func TestAReplyThatWaitedForAPausedNodeDoesNotSetItsTimeBack(t *testing.T) {
+	play(t, func(s *story) {
+		s.Sleep(2 * time.Second)
+		s.a.Process.Pause()
+		s.Sleep(12 * time.Minute)
+		s.Control.Kill()
+		s.a.Process.Resume()
+		s.Sleep(time.Second)
+		now, _ := s.a.Now()
+		s.WithinDuration(s.World.Now(), now, time.Second)
+		s.Control.Start()
+	})
+}
+
+func TestAShortenedRetentionCanBeUndone(t *testing.T) {
+	play(t, func(s *story) {
+		old := s.saveAged(80 * oneDay)
+		s.retain(oneDay)
+		s.Zero(s.visible(old))
+		status := s.Status(s.a)
+		s.Equal("1d", status.Period)
+		s.Contains(status.Warnings[0], "will be deleted for good in 1d")
+
+		// Hidden rows are still repaired.
+		s.a.Wipe()
+		s.a.AwaitServing()
+		s.Converge()
+		s.True(holdsAll(s.a, s.b))
+
+		s.retain(90 * oneDay)
+		s.Equal(len(s.Series), s.visible(old))
+		s.Empty(s.Status(s.a).Warnings)
+		s.whole(s.Hosts...)
+	})
+}
+
+func TestALongerRetentionTakesOlderRowsUnlessTheirDayWasPurged(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.Sleep(time.Minute)
+		s.retain(oneYear)
+		old := s.saveAged(200 * oneDay)
+		s.Equal(len(s.Series), s.visible(old))
+		s.Nil(s.Status(s.a).PurgeLine)
+
+		s.retain(90 * oneDay)
+		s.Await("the day is purged", func() bool { return s.a.Node.Store.PurgeLine() > old })
+		s.Purged = old + 1
+		s.retain(oneYear)
+		status := s.Status(s.a)
+		s.Equal(old+1, *status.Horizon)
+		s.Equal(old+1+365, *status.AppliesFrom)
+	}, hastyPurge)
+}
+
+func TestADoubtDoesNotEndByControlsSlowClock(t *testing.T) {
+	play(t, func(s *story) {
+		s.SetSkew("c0", -time.Hour)
+		joiner := s.outsiders()[0]
+		s.delay(time.Second, calls(joiner, "control.propose"))
+		s.NoError(s.Drain(s.a.ID, false))
+		s.Sleep(500 * time.Millisecond)
+		s.a.Isolate()
+		s.c.Isolate()
+		s.Await("the joiner is seated", func() bool { return s.proven(joiner) })
+		s.save(joiner)
+		s.b.Wipe()
+		joiner.Wipe()
+		s.loseControl()
+		s.heal()
+		s.Sleep(2 * time.Second)
+		s.b.Start()
+		joiner.Start()
+		s.awaitRebuilt(s.a)
+		s.awaitRebuilt(s.c)
+		s.Sleep(5 * time.Second)
+		now := s.World.Now()
+		s.WithinDuration(now.Add(10*time.Minute), time.UnixMilli(s.Table().At(s.Series[0].Key).Doubts[0].Until), time.Minute)
+		s.Error(s.Query(s.c, query.Request{
+			Tenant: s.Series[0].Tenant, MinTime: now.Add(-5 * time.Minute).UnixMilli(), MaxTime: now.UnixMilli(),
+		}))
+	}, nodes(4), oneControl)
+}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -80,14 +79,6 @@ func (v *View) PurgeLine() extent.Day { return v.Clock.PurgeLine() }
 
 // Suspect reports whether n has lately failed to answer, and should be tried last.
 func (v *View) Suspect(n quorum.NodeID) bool { return v.endpoint.Suspect(n) }
-
-// Now returns the cluster's time, or this machine's while that is in doubt.
-func (v *View) Now() time.Time {
-	if now, err := v.Clock.Now(); err == nil {
-		return now
-	}
-	return v.rt.Now()
-}
 
 // Changed returns a channel that is closed when a record that involves this
 // node, or its standing in one, next changes.

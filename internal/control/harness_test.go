@@ -196,7 +196,7 @@ func (n *node) heartbeat(wait time.Duration) control.Heartbeat {
 		if r.Keys.First == extent.All.First {
 			report.Load = &placement.Load{
 				Steady: n.rowsPerSecond, Recent: n.rowsPerSecond, Watched: placement.SteadySpan,
-				Marks: []extent.Key{{Hi: r.Keys.Last.Hi / 4}, {Hi: r.Keys.Last.Hi / 2}},
+				Quantiles: []extent.Key{{Hi: r.Keys.Last.Hi / 4}, {Hi: r.Keys.Last.Hi / 2}},
 			}
 		}
 		hb.Shards = append(hb.Shards, report)

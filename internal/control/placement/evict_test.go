@@ -60,7 +60,7 @@ func TestShardTooLargeForAnyDiskStillGetsAStandInAndIsDrained(t *testing.T) {
 	}
 	large := &f.Shards[0]
 	large.Load, f.Rested = steady(11e9, 0), 0
-	large.Marks = spreadOver(extent.Range{Last: extent.Key{Hi: 1 << 31}})
+	large.Quantiles = spreadOver(extent.Range{Last: extent.Key{Hi: 1 << 31}})
 	member := large.Members[0].Node
 	actionOn := func() placement.Action {
 		steps := f.plan()

@@ -55,14 +55,14 @@ func steady(bytes, rowsPerSecond int64) placement.Load {
 	return placement.Load{Bytes: bytes, Steady: rowsPerSecond, Recent: rowsPerSecond, Watched: placement.SteadySpan}
 }
 
-// spreadOver returns the marks of a load that lies evenly on keys.
-func spreadOver(keys extent.Range) (marks []extent.Key) {
+// spreadOver returns the quantiles of a load that lies evenly on keys.
+func spreadOver(keys extent.Range) (quantiles []extent.Key) {
 	for i, r := range keys.Split(128) {
 		if i%2 == 1 {
-			marks = append(marks, r.First)
+			quantiles = append(quantiles, r.First)
 		}
 	}
-	return marks
+	return quantiles
 }
 
 func (f *fleet) node(id quorum.NodeID) *placement.Node {
@@ -98,8 +98,8 @@ func (f *fleet) settle(t *testing.T) (all []placement.Step) {
 		for i, s := range f.Shards {
 			if f.measure != nil {
 				f.Shards[i].Load = f.measure(s.Keys)
-			} else if s.Marks == nil {
-				f.Shards[i].Marks = spreadOver(s.Keys)
+			} else if s.Quantiles == nil {
+				f.Shards[i].Quantiles = spreadOver(s.Keys)
 			}
 		}
 		steps := f.plan()

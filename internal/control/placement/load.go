@@ -21,9 +21,9 @@ type Load struct {
 	// Balance goes by the first. Splits, which copy nothing, and relief go by the second.
 	Steady, Recent int64
 	Watched        time.Duration
-	// Marks are sorted keys, each the middle of an equal share of whichever of the
+	// Quantiles are sorted keys, each the middle of an equal share of whichever of the
 	// rate and the bytes is heavier. Only a shard that is Heavy has any.
-	Marks []extent.Key
+	Quantiles []extent.Key
 }
 
 // Heavy is the load above which a shard may be split. Its zero value makes none heavy.
@@ -37,15 +37,15 @@ func (h Heavy) Times(l Load) (bytes, rate float64) {
 	return float64(l.Bytes) / float64(h.Bytes), float64(l.Recent) / float64(h.RowsPerSecond)
 }
 
-// Share estimates the load on some of a shard's keys. It has no marks.
+// Share estimates the load on some of a shard's keys. It has no quantiles.
 func (l Load) Share(keys extent.Range) Load {
 	var inside int64
-	for _, mark := range l.Marks {
-		if keys.Contains(mark) {
+	for _, quantile := range l.Quantiles {
+		if keys.Contains(quantile) {
 			inside++
 		}
 	}
-	of := func(n int64) int64 { return n * inside / int64(max(len(l.Marks), 1)) }
+	of := func(n int64) int64 { return n * inside / int64(max(len(l.Quantiles), 1)) }
 	return Load{Bytes: of(l.Bytes), Steady: of(l.Steady), Recent: of(l.Recent)}
 }
 

@@ -21,13 +21,13 @@ const (
 )
 
 const (
-	// maxPieces bounds one split, since marks are only a sample.
+	// maxPieces bounds one split, since quantiles are only a sample.
 	maxPieces = 16
 	// maxShardsPerNode stops splitting, since shards never join again.
 	maxShardsPerNode = 20
 )
 
-// Heavy returns the load above which shards should report their marks.
+// Heavy returns the load above which shards should report their quantiles.
 func (f Fleet) Heavy(policy Policy) Heavy {
 	// Shards never join again, so the first tenants of a large fleet must not be cut as if they were all it will get.
 	wholeBytes := float64(policy.SplitBytes)
@@ -64,16 +64,16 @@ func (p *planner) split(s *shard) {
 	}
 	size, why := p.size(s.Load)
 	pieces, whole := 2, math.Inf(1)
-	if sure*largestTenant(s.Marks) > wholeShare {
+	if sure*largestTenant(s.Quantiles) > wholeShare {
 		pieces, whole = min(max(int(math.Round(size/pieceShare)), pieces), maxPieces), wholeShare
 	}
-	p.cut(s, cuts(s.Marks, size, pieces, whole), why)
+	p.cut(s, cuts(s.Quantiles, size, pieces, whole), why)
 }
 
 // halve splits a shard that is within the limits, and yet fits nowhere. It reports whether it could.
 func (p *planner) halve(s *shard) bool {
 	size, _ := p.size(s.Load)
-	return p.mayHalve(s) && p.cut(s, cuts(s.Marks, size, 2, halvedAbove), "the shard fits nowhere")
+	return p.mayHalve(s) && p.cut(s, cuts(s.Quantiles, size, 2, halvedAbove), "the shard fits nowhere")
 }
 
 func (p *planner) mayHalve(s *shard) bool {
@@ -93,7 +93,7 @@ func (p *planner) size(l Load) (share float64, why string) {
 func (p *planner) maySplit(s *shard) bool {
 	// With three nodes, each holds every shard however they are cut.
 	return p.serving > quorum.Replicas && len(p.shards)+p.splits < p.serving*maxShardsPerNode &&
-		len(s.Marks) > 0 && s.Watched >= p.Settle && !s.planned && s.Move == nil
+		len(s.Quantiles) > 0 && s.Watched >= p.Settle && !s.planned && s.Move == nil
 }
 
 // cut plans a split at those of the keys that are inside the shard, and reports whether there were any.
@@ -106,24 +106,24 @@ func (p *planner) cut(s *shard, at []extent.Key, why string) bool {
 	return len(at) > 0
 }
 
-// largestTenant returns the largest share of the marks that one tenant has.
-func largestTenant(marks []extent.Key) float64 {
+// largestTenant returns the largest share of the quantiles that one tenant has.
+func largestTenant(quantiles []extent.Key) float64 {
 	var most int
-	for at := 0; at < len(marks); {
-		from, to := tenantRun(marks, at)
+	for at := 0; at < len(quantiles); {
+		from, to := tenantRun(quantiles, at)
 		most, at = max(most, to-from), to
 	}
-	return float64(most) / float64(len(marks))
+	return float64(most) / float64(len(quantiles))
 }
 
 // cuts returns rising keys that divide a shard of some size into up to that many even pieces.
 // A cut that would fall inside a tenant no larger than whole goes to that tenant's nearer end.
-func cuts(marks []extent.Key, size float64, pieces int, whole float64) (keys []extent.Key) {
-	sizeOf := func(count int) float64 { return size * float64(count) / float64(len(marks)) }
+func cuts(quantiles []extent.Key, size float64, pieces int, whole float64) (keys []extent.Key) {
+	sizeOf := func(count int) float64 { return size * float64(count) / float64(len(quantiles)) }
 	last := 0
 	for i := 1; i < pieces; i++ {
-		at := len(marks) * i / pieces
-		from, to := tenantRun(marks, at)
+		at := len(quantiles) * i / pieces
+		from, to := tenantRun(quantiles, at)
 		if sizeOf(to-from) <= whole {
 			if at-from <= to-at {
 				at = from
@@ -131,10 +131,10 @@ func cuts(marks []extent.Key, size float64, pieces int, whole float64) (keys []e
 				at = to
 			}
 		}
-		if min(sizeOf(at-last), sizeOf(len(marks)-at)) < sliverShare || !marks[last].Less(marks[at]) {
+		if min(sizeOf(at-last), sizeOf(len(quantiles)-at)) < sliverShare || !quantiles[last].Less(quantiles[at]) {
 			continue
 		}
-		key := marks[at]
+		key := quantiles[at]
 		if at == from || at == to {
 			key = tenantStart(key)
 		}
@@ -143,11 +143,11 @@ func cuts(marks []extent.Key, size float64, pieces int, whole float64) (keys []e
 	return keys
 }
 
-// tenantRun returns the marks, from from to to-1, that have the same tenant as the one at an index.
-func tenantRun(marks []extent.Key, at int) (from, to int) {
-	tenant := tenantStart(marks[at])
-	from, _ = slices.BinarySearchFunc(marks, tenant, extent.Key.Compare)
-	for to = at; to < len(marks) && tenantStart(marks[to]) == tenant; {
+// tenantRun returns the quantiles, from from to to-1, that have the same tenant as the one at an index.
+func tenantRun(quantiles []extent.Key, at int) (from, to int) {
+	tenant := tenantStart(quantiles[at])
+	from, _ = slices.BinarySearchFunc(quantiles, tenant, extent.Key.Compare)
+	for to = at; to < len(quantiles) && tenantStart(quantiles[to]) == tenant; {
 		to++
 	}
 	return from, to

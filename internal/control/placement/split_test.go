@@ -52,7 +52,7 @@ func (p *population) measure(keys extent.Range) placement.Load {
 		load.Bytes += 10_000 * int64(bytesPerRow) * p.rowsPerSecond / int64(len(p.keys))
 	}
 	for i := 0; i < 64 && from < to; i++ {
-		load.Marks = append(load.Marks, p.keys[from+(to-from)*(2*i+1)/128])
+		load.Quantiles = append(load.Quantiles, p.keys[from+(to-from)*(2*i+1)/128])
 	}
 	return load
 }
@@ -81,29 +81,29 @@ func TestGiantTenantGetsASeatOnEachNodeAndFewMore(t *testing.T) {
 
 func TestWhereAShardIsCut(t *testing.T) {
 	key := func(tenant, series uint64) extent.Key { return extent.Key{Hi: tenant<<32 | series} }
-	marks := func(tenants ...uint64) (keys []extent.Key) {
+	quantiles := func(tenants ...uint64) (keys []extent.Key) {
 		for i, tenant := range tenants {
 			keys = append(keys, key(tenant, uint64(i)))
 		}
 		return keys
 	}
 	for name, c := range map[string]struct {
-		rowsPerSecond int64 // the mean node counts as having 1,000
-		marks, want   []extent.Key
+		rowsPerSecond   int64 // the mean node counts as having 1,000
+		quantiles, want []extent.Key
 	}{
-		"light":                     {100, marks(1, 2, 3, 4, 5, 6), nil},
-		"between tenants":           {200, marks(1, 2, 3, 4, 5, 6), []extent.Key{key(4, 0)}},
-		"at a tenant's start":       {200, marks(1, 2, 3, 3, 3, 3), []extent.Key{key(3, 0)}},
-		"at a tenant's end":         {200, marks(1, 1, 1, 1, 2, 3), []extent.Key{key(2, 0)}},
-		"not to shed a sliver":      {150, marks(1, 1, 1, 1, 1, 2), nil},
-		"not inside a tenant":       {380, marks(1, 1, 1, 1, 1, 1), nil},
-		"unless that is too heavy":  {600, marks(1, 1, 1, 1, 1, 1), []extent.Key{key(1, 3)}},
-		"into many pieces at once":  {1000, marks(1, 1, 1, 1, 1, 1), []extent.Key{key(1, 2), key(1, 4)}},
-		"never inside a hot series": {1000, slices.Repeat(marks(1), 6), nil},
+		"light":                     {100, quantiles(1, 2, 3, 4, 5, 6), nil},
+		"between tenants":           {200, quantiles(1, 2, 3, 4, 5, 6), []extent.Key{key(4, 0)}},
+		"at a tenant's start":       {200, quantiles(1, 2, 3, 3, 3, 3), []extent.Key{key(3, 0)}},
+		"at a tenant's end":         {200, quantiles(1, 1, 1, 1, 2, 3), []extent.Key{key(2, 0)}},
+		"not to shed a sliver":      {150, quantiles(1, 1, 1, 1, 1, 2), nil},
+		"not inside a tenant":       {380, quantiles(1, 1, 1, 1, 1, 1), nil},
+		"unless that is too heavy":  {600, quantiles(1, 1, 1, 1, 1, 1), []extent.Key{key(1, 3)}},
+		"into many pieces at once":  {1000, quantiles(1, 1, 1, 1, 1, 1), []extent.Key{key(1, 2), key(1, 4)}},
+		"never inside a hot series": {1000, slices.Repeat(quantiles(1), 6), nil},
 	} {
 		f := newFleet(30)
 		f.Rested, f.Shards[0].Load = 0, steady(0, c.rowsPerSecond)
-		f.Shards[0].Marks = c.marks
+		f.Shards[0].Quantiles = c.quantiles
 		var got []extent.Key
 		for _, step := range f.plan() {
 			got = append(got, step.At...)
@@ -116,7 +116,7 @@ func TestAWobbleSplitsNothingAndASurgeDoesAtOnce(t *testing.T) {
 	f := newFleet(30)
 	s := &f.Shards[0]
 	f.Rested, s.Load = 0, steady(0, 100)
-	s.Marks, s.Recent = spreadOver(s.Keys), 160
+	s.Quantiles, s.Recent = spreadOver(s.Keys), 160
 	require.Empty(t, f.plan())
 	s.Recent = 240
 	require.Equal(t, placement.Split, f.plan()[0].Action)

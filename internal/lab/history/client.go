@@ -233,8 +233,8 @@ func (q Query) path(run string) string {
 	return "/api/v1/" + endpoint + "?" + form.Encode()
 }
 
-// marks are the fields by which an answer says that it is not whole.
-type marks struct {
+// caveats are the fields by which an answer says that it is not whole.
+type caveats struct {
 	Error     string   `json:"error"`
 	IsPartial bool     `json:"isPartial"`
 	Warnings  []string `json:"warnings"`
@@ -244,7 +244,7 @@ func (r *Read) parseExport(body []byte) error {
 	for text := range bytes.Lines(body) {
 		var line struct {
 			Series
-			marks
+			caveats
 			ByIndex map[string]exportedHistogram `json:"histograms"`
 		}
 		switch err := json.Unmarshal(text, &line); {
@@ -271,7 +271,7 @@ func (r *Read) parseEnvelope(body []byte, succeeded bool) error {
 	var envelope struct {
 		Status string
 		Data   json.RawMessage
-		marks
+		caveats
 	}
 	if err := json.Unmarshal(body, &envelope); err != nil {
 		return err

@@ -15,8 +15,8 @@ const (
 	steadySeconds = int64(placement.SteadySpan / time.Second)
 	// sampleKeys is how many rows' keys are kept. They turn over once in placement.RecentSpan.
 	sampleKeys = 512
-	// marksLast is how long marks are reused, since sorting the sample is most of the cost of a report.
-	marksLast = time.Second
+	// quantilesLast is how long quantiles are reused, since sorting the sample is most of the cost of a report.
+	quantilesLast = time.Second
 )
 
 // flow is the rows that one shard has lately taken. Its times are whole seconds of uptime.
@@ -32,8 +32,8 @@ type flow struct {
 	owed   float64
 	random rand.PCG
 
-	marked   []extent.Key
-	markedAt time.Duration
+	cached   []extent.Key
+	cachedAt time.Duration
 }
 
 func newFlow(now time.Duration) *flow {
@@ -91,16 +91,16 @@ func (f *flow) rates(now time.Duration) placement.Load {
 	return placement.Load{Steady: (weighted + weights/2) / weights, Recent: recent, Watched: time.Duration(watched) * time.Second}
 }
 
-// marks returns the marks of the recent rows, of which there must be some.
-func (f *flow) marks(now time.Duration) []extent.Key {
-	if f.marked == nil || now-f.markedAt >= marksLast {
+// quantiles returns the quantiles of the recent rows, of which there must be some.
+func (f *flow) quantiles(now time.Duration) []extent.Key {
+	if f.cached == nil || now-f.cachedAt >= quantilesLast {
 		spots := make([]spot, len(f.sample))
 		for i, key := range f.sample {
 			spots[i] = spot{key, 1}
 		}
-		f.marked, f.markedAt = marksOf(spots), now
+		f.cached, f.cachedAt = quantilesOf(spots), now
 	}
-	return f.marked
+	return f.cached
 }
 
 // spot is some load at a key.
@@ -109,16 +109,16 @@ type spot struct {
 	amount int64
 }
 
-// marksOf returns the middles of equal shares of the spots, which it sorts.
-func marksOf(spots []spot) []extent.Key {
+// quantilesOf returns the middles of equal shares of the spots, which it sorts.
+func quantilesOf(spots []spot) []extent.Key {
 	slices.SortFunc(spots, func(a, b spot) int { return a.key.Compare(b.key) })
 	var total, passed int64
 	for _, s := range spots {
 		total += s.amount
 	}
-	keys := make([]extent.Key, 0, marks)
+	keys := make([]extent.Key, 0, quantiles)
 	for _, s := range spots {
-		for passed += s.amount; len(keys) < marks && passed*2*marks > total*int64(2*len(keys)+1); {
+		for passed += s.amount; len(keys) < quantiles && passed*2*quantiles > total*int64(2*len(keys)+1); {
 			keys = append(keys, s.key)
 		}
 	}

@@ -54,8 +54,8 @@ func TestMarksCoverAWholeScrapeInterval(t *testing.T) {
 		}
 	}
 	shares := make([]float64, 3)
-	for _, mark := range f.marks(now) {
-		shares[mark.Hi>>32] += 1.0 / marks
+	for _, quantile := range f.quantiles(now) {
+		shares[quantile.Hi>>32] += 1.0 / quantiles
 	}
 	require.InDeltaSlice(t, []float64{0.25, 0.5, 0.25}, shares, 0.1)
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// marks is how many of them a heavy shard has.
-const marks = 64
+// quantiles is how many keys describe where a heavy shard's load lies.
+const quantiles = 64
 
 // Gauge measures one node. It is safe for concurrent use.
 type Gauge struct {
@@ -86,9 +86,9 @@ func (g *Gauge) Read(shards []extent.Range, seated func(int) bool, heavy placeme
 		l.Bytes, loads[i] = size.bytes, &l
 		switch bytes, rate := heavy.Times(l); {
 		case rate > max(bytes, 1):
-			l.Marks = f.marks(now)
+			l.Quantiles = f.quantiles(now)
 		case bytes > 1:
-			l.Marks, stale = size.marks, stale || size.marks == nil
+			l.Quantiles, stale = size.quantiles, stale || size.quantiles == nil
 		}
 	}
 	if g.flows = flows; stale {

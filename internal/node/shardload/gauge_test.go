@@ -41,7 +41,7 @@ func TestASharedPartIsWeighedByItsBlocks(t *testing.T) {
 			h.Process.Wait(ctx, nil, time.Second)
 			loads := read()
 			require.InEpsilon(t, loads[0].Bytes+loads[2].Bytes, loads[1].Bytes, 0.1)
-			require.Empty(t, loads[0].Marks)
+			require.Empty(t, loads[0].Quantiles)
 			lowerHalf := extent.Range{First: middle.First, Last: series[200].Key}
 			require.InEpsilon(t, loads[1].Bytes/2, loads[1].Share(lowerHalf).Bytes, 0.1)
 			return nil

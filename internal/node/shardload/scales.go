@@ -21,10 +21,10 @@ const (
 	maxSlices = 64
 )
 
-// size is a shard's bytes, and their marks if they are heavy.
+// size is a shard's bytes, and their quantiles if they are heavy.
 type size struct {
-	bytes int64
-	marks []extent.Key
+	bytes     int64
+	quantiles []extent.Key
 }
 
 // slice is the bytes that a part has on some keys.
@@ -82,7 +82,7 @@ func (s *scales) weigh(ctx context.Context, q question) map[extent.Range]size {
 	byKeys := make(map[extent.Range]size, len(sizes))
 	for i, size := range sizes {
 		if heavy[i] {
-			size.marks = marksOf(spots[i])
+			size.quantiles = quantilesOf(spots[i])
 		}
 		byKeys[q.shards[i]] = size
 	}

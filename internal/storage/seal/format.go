@@ -23,13 +23,13 @@ const (
 	kindSeal      = 'S'
 	kindKnown     = 'K'
 	kindAbandoned = 'A'
-	kindMark      = 'M'
+	kindPromise   = 'M'
 )
 
-// The sizes of a kind with a day, and of a whole mark.
+// The sizes of a kind with a day, and of a whole promise.
 const (
-	datedBytes = 1 + 4
-	markBytes  = datedBytes + 8 + 4 + 32
+	datedBytes   = 1 + 4
+	promiseBytes = datedBytes + 8 + 4 + 32
 )
 
 var errRecord = errors.New("malformed mirror record")
@@ -44,7 +44,7 @@ func encodeSeal(seal quorum.Seal) []byte {
 
 // dated starts a record of one day.
 func dated(kind byte, day extent.Day) []byte {
-	return binary.LittleEndian.AppendUint32(append(make([]byte, 0, markBytes), kind), uint32(day))
+	return binary.LittleEndian.AppendUint32(append(make([]byte, 0, promiseBytes), kind), uint32(day))
 }
 
 func encodeDays(days []Day) [][]byte {
@@ -61,16 +61,16 @@ func encodeDays(days []Day) [][]byte {
 	return records
 }
 
-func encodeMarks(marks []Mark) [][]byte {
-	records := make([][]byte, len(marks))
-	for i, m := range marks {
-		record := binary.LittleEndian.AppendUint64(dated(kindMark, m.Day), uint64(m.Last.Stream))
-		records[i] = m.Keys.Append(binary.LittleEndian.AppendUint32(record, m.Last.Seq))
+func encodePromises(promises []Promise) [][]byte {
+	records := make([][]byte, len(promises))
+	for i, p := range promises {
+		record := binary.LittleEndian.AppendUint64(dated(kindPromise, p.Day), uint64(p.Last.Stream))
+		records[i] = p.Keys.Append(binary.LittleEndian.AppendUint32(record, p.Last.Seq))
 	}
 	return records
 }
 
-// decode returns a quorum.Seal, a Day or a Mark.
+// decode returns a quorum.Seal, a Day or a Promise.
 func decode(record []byte) (any, error) {
 	if record[0] == kindSeal {
 		var seal quorum.Seal
@@ -88,10 +88,10 @@ func decode(record []byte) (any, error) {
 	case record[0] == kindAbandoned:
 		err := d.Abandoned.UnmarshalBinary(rest)
 		return d, err
-	case record[0] == kindMark && len(record) == markBytes:
-		m := Mark{Day: d.Day, Last: extent.WriteID{Stream: extent.StreamID(binary.LittleEndian.Uint64(rest)), Seq: binary.LittleEndian.Uint32(rest[8:])}}
-		err := m.Keys.UnmarshalBinary(rest[12:])
-		return m, err
+	case record[0] == kindPromise && len(record) == promiseBytes:
+		p := Promise{Day: d.Day, Last: extent.WriteID{Stream: extent.StreamID(binary.LittleEndian.Uint64(rest)), Seq: binary.LittleEndian.Uint32(rest[8:])}}
+		err := p.Keys.UnmarshalBinary(rest[12:])
+		return p, err
 	}
 	return nil, errRecord
 }
@@ -100,7 +100,7 @@ func decode(record []byte) (any, error) {
 type Contents struct {
 	Seal quorum.Seal
 	// Days is sorted and lists each day once. The mirror's start has ended, so
-	// the writes after its marks are among the abandoned.
+	// the writes after its promises are among the abandoned.
 	Days []Day
 }
 
@@ -116,7 +116,7 @@ func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) {
 		return nil, fmt.Errorf("mirror: %w", wal.ErrCorrupt)
 	}
 	var c Contents
-	days, highest := map[extent.Day][]Day{}, marks{}
+	days, highest := map[extent.Day][]Day{}, promises{}
 	for _, r := range file.Records {
 		value, err := decode(r.Head)
 		if err != nil {
@@ -127,7 +127,7 @@ func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) {
 			c.Seal = value
 		case Day:
 			days[value.Day] = append(days[value.Day], value)
-		case Mark:
+		case Promise:
 			highest.raise(value)
 		}
 	}

@@ -40,33 +40,33 @@ type Day struct {
 	Abandoned extent.Extent
 }
 
-// Mark says that no write of one of this start's streams, after Last, has been reported as saved.
-type Mark struct {
+// Promise says that no write of one of this start's streams, after Last, has been reported as saved.
+type Promise struct {
 	Day  extent.Day
 	Keys extent.Range
 	Last extent.WriteID
 }
 
-// marks has the highest Mark of each stream.
-type marks map[extent.StreamID]Mark
+// promises has the highest Promise of each stream.
+type promises map[extent.StreamID]Promise
 
-func (ms marks) raise(m Mark) {
-	if m.Last.Seq >= ms[m.Last.Stream].Last.Seq {
-		ms[m.Last.Stream] = m
+func (ps promises) raise(p Promise) {
+	if p.Last.Seq >= ps[p.Last.Stream].Last.Seq {
+		ps[p.Last.Stream] = p
 	}
 }
 
-func (ms marks) sorted() []Mark {
-	return slices.SortedFunc(maps.Values(ms), func(a, b Mark) int { return cmp.Compare(a.Last.Stream, b.Last.Stream) })
+func (ps promises) sorted() []Promise {
+	return slices.SortedFunc(maps.Values(ps), func(a, b Promise) int { return cmp.Compare(a.Last.Stream, b.Last.Stream) })
 }
 
 // Mirror keeps one start's mirror up to date. It is not safe for concurrent use.
 type Mirror struct {
-	dir   disk.Dir
-	rt    sched.Runtime
-	known func() []Day
-	seal  quorum.Seal
-	marks marks
+	dir      disk.Dir
+	rt       sched.Runtime
+	known    func() []Day
+	seal     quorum.Seal
+	promises promises
 
 	file    *wal.Writer // nil while there is no complete mirror
 	absent  bool        // file is nil, and what was left of it has been removed
@@ -78,7 +78,7 @@ type Mirror struct {
 // given to Add so far, less what the node has since dropped. If dir is nil, the
 // Mirror does nothing.
 func NewMirror(dir disk.Dir, rt sched.Runtime, seal quorum.Seal, known func() []Day) *Mirror {
-	return &Mirror{dir: dir, rt: rt, seal: seal, known: known, marks: marks{}}
+	return &Mirror{dir: dir, rt: rt, seal: seal, known: known, promises: promises{}}
 }
 
 // Intact reports whether a complete mirror exists.
@@ -88,20 +88,20 @@ func (m *Mirror) Intact() bool { return m.file != nil }
 // and the writes must not be acknowledged.
 func (m *Mirror) Add(days []Day) error { return m.update(encodeDays(days)) }
 
-// Raise mirrors marks. If it fails, their writes must not be reported as saved.
-func (m *Mirror) Raise(marks []Mark) error {
+// Raise mirrors promises. If it fails, their writes must not be reported as saved.
+func (m *Mirror) Raise(promises []Promise) error {
 	if m.dir == nil {
 		return nil
 	}
-	for _, mark := range marks {
-		m.marks.raise(mark)
+	for _, promise := range promises {
+		m.promises.raise(promise)
 	}
-	return m.update(encodeMarks(marks))
+	return m.update(encodePromises(promises))
 }
 
-// Expire leaves the marks of the days before horizon out of the next Rewrite.
+// Expire leaves the promises of the days before horizon out of the next Rewrite.
 func (m *Mirror) Expire(horizon extent.Day) {
-	maps.DeleteFunc(m.marks, func(_ extent.StreamID, mark Mark) bool { return mark.Day < horizon })
+	maps.DeleteFunc(m.promises, func(_ extent.StreamID, promise Promise) bool { return promise.Day < horizon })
 }
 
 // SetProofs replaces the list of proven shards.
@@ -147,7 +147,7 @@ func (m *Mirror) rewrite(more [][]byte) (err error) {
 		return nil
 	}
 	m.Close()
-	records := slices.Concat(encodeDays(m.known()), encodeMarks(m.marks.sorted()), [][]byte{encodeSeal(m.seal)}, more)
+	records := slices.Concat(encodeDays(m.known()), encodePromises(m.promises.sorted()), [][]byte{encodeSeal(m.seal)}, more)
 	if m.file, err = wal.Create(m.dir, FileName, Magic, m.rt.Uint64(), records...); err != nil {
 		return m.remove(err)
 	}

@@ -47,11 +47,11 @@ func read(d *simdisk.Disk) (*seal.Contents, error) {
 func TestWritesAfterTheHighestMarkAreAbandoned(t *testing.T) {
 	disk := simdisk.New(1)
 	mirror := seal.NewMirror(disk.Dir(sched.Real, ""), sched.Real, quorum.Seal{}, func() []seal.Day { return nil })
-	mark := func(day extent.Day, stream extent.StreamID, seq uint32) seal.Mark {
-		return seal.Mark{Day: day, Keys: extent.All, Last: extent.WriteID{Stream: stream, Seq: seq}}
+	promise := func(day extent.Day, stream extent.StreamID, seq uint32) seal.Promise {
+		return seal.Promise{Day: day, Keys: extent.All, Last: extent.WriteID{Stream: stream, Seq: seq}}
 	}
-	require.NoError(t, mirror.Raise([]seal.Mark{mark(1, 0xa, 7), mark(1, 0xb, 0), mark(0, 0xc, 1)}))
-	require.NoError(t, mirror.Raise([]seal.Mark{mark(1, 0xa, 5)}))
+	require.NoError(t, mirror.Raise([]seal.Promise{promise(1, 0xa, 7), promise(1, 0xb, 0), promise(0, 0xc, 1)}))
+	require.NoError(t, mirror.Raise([]seal.Promise{promise(1, 0xa, 5)}))
 	want := extent.Of(extent.All, extent.IDsOf(
 		extent.Run{Stream: 0xa, First: 8, Last: math.MaxUint32}, extent.Run{Stream: 0xb, First: 1, Last: math.MaxUint32}))
 

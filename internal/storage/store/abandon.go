@@ -34,7 +34,7 @@ func (s *Store) Promise(w rows.Write) error {
 	if !s.isRunning() {
 		return ErrClosed // the mirror may be closed already, and would outlive the promise
 	}
-	return s.mirror.Raise([]seal.Mark{{Day: w.Day, Keys: w.Keys, Last: w.ID}})
+	return s.mirror.Raise([]seal.Promise{{Day: w.Day, Keys: w.Keys, Last: w.ID}})
 }
 
 // Abandoned returns the writes within keys that this node has abandoned.

@@ -36,7 +36,7 @@ func TestAFlipAnywhereIsReportedOrHarmless(t *testing.T) {
 		for _, series := range []int{4, 6, 2, 6} {
 			require.NoError(t, n.append(w.newWrite(today, extent.All, series)))
 		}
-		n.start() // which syncs the last mark too
+		n.start() // which syncs the last sync point too
 		n.kill()
 		image := n.disk.Durable()
 		for _, dir := range []string{"data", "bucket"} {

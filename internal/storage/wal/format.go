@@ -2,7 +2,7 @@
 // write log, the index and the mirror all use it; docs/formats/log.md gives the bytes.
 //
 // Every record states how much of the file was durable when it was written.
-// Bad bytes below the highest such mark are damage, and bad bytes above it are
+// Bad bytes below the highest such offset are damage, and bad bytes above it are
 // the torn tail of a commit that nobody was told about. Checksums depend on the
 // file and the offset, so a reader can find the next record after damage and is
 // not fooled by a record's image inside another's payload.
@@ -83,7 +83,7 @@ func (p Place) End() int64 { return p.Offset + p.Size }
 
 // recordHeader is the fixed part of a record. A record's head and body have
 // separate checksums, so the head survives damage to the much larger body.
-// A record with neither is a bare mark.
+// A record with neither is a sync point.
 type recordHeader []byte
 
 func (h recordHeader) durable() int64 { return int64(le.Uint64(h[20:])) }

@@ -36,7 +36,7 @@ type Record struct {
 // Contents is what a scan found in a file.
 type Contents struct {
 	*Reader
-	// Records are in file order. Bare marks and the torn tail are left out.
+	// Records are in file order. Sync points and the torn tail are left out.
 	Records []Record
 	// Damage lists the bytes that were once durable and are now bad or gone.
 	Damage []Place
@@ -45,7 +45,7 @@ type Contents struct {
 	// Size is the size of the file, and Base the size that Create gave it.
 	Size, Base int64
 
-	unsure []byte // the bytes before End that no mark says are durable
+	unsure []byte // the bytes before End that no sync point says are durable
 }
 
 // Scanner reads whole files.

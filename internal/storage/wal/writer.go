@@ -83,7 +83,7 @@ func (c *Contents) Secure() error {
 	return c.file.Sync()
 }
 
-// rewriteUnsure writes the bytes past the last mark again. If their writer saw
+// rewriteUnsure writes the bytes past the last sync point again. If their writer saw
 // an fsync fail, the kernel may hold them as clean pages that are on no disk.
 func (c *Contents) rewriteUnsure() error {
 	_, err := c.file.WriteAt(c.unsure, c.End-int64(len(c.unsure)))
@@ -149,14 +149,14 @@ func (w *Writer) sync() error {
 }
 
 // Commit makes the buffered records durable, with one write and one fsync.
-// It then leaves a mark, so that damage to them is not taken for a torn tail.
+// It then leaves a sync point, so that damage to them is not taken for a torn tail.
 func (w *Writer) Commit() error {
 	if err := w.sync(); err != nil {
 		return err
 	}
-	mark := appendRecord(w.pending, w.salt, w.written, w.durable, nil, nil)
-	if _, err := w.file.WriteAt(mark, w.written); err == nil { // otherwise the next record serves
-		w.written += int64(len(mark))
+	point := appendRecord(w.pending, w.salt, w.written, w.durable, nil, nil)
+	if _, err := w.file.WriteAt(point, w.written); err == nil { // otherwise the next record serves
+		w.written += int64(len(point))
 	}
 	return nil
 }

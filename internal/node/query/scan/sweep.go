@@ -19,8 +19,8 @@ const (
 	stepRows = 4
 	// headRows is a guess at the rows that a head has for one series.
 	headRows = 40
-	// headMarkSeries is how many of a head's series share a mark.
-	headMarkSeries = 256
+	// seriesPerEstimate is how many of a head's series share an estimate.
+	seriesPerEstimate = 256
 	// minSliceRows is the least work that is worth a task of its own.
 	minSliceRows = 16 << 10
 	// maxSlices ends a page, so that no page takes long however little it finds.
@@ -123,21 +123,21 @@ func (sc *scan) assemble(done []*gather, cuts []extent.Range) *Page {
 	return p
 }
 
-// mark estimates the work, in rows, that one source has from a key up to its next mark.
-type mark struct {
+// estimate is the work, in rows, that one source has from a key up to its next estimate.
+type estimate struct {
 	key          extent.Key
 	rows, series int64
 }
 
 // slice tiles keys, or their lower end, with ranges of about equal work. It also estimates the work in all.
 func (sc *scan) slice(keys extent.Range) (cuts []extent.Range, total int64) {
-	var marks []mark
+	var estimates []estimate
 	for _, src := range sc.sources {
-		marks = sc.appendMarks(marks, src)
+		estimates = sc.appendEstimates(estimates, src)
 	}
-	// No source has more series than this between two marks. Finer slices would be empty, and still read blocks.
+	// No source has more series than this between two estimates. Finer slices would be empty, and still read blocks.
 	var series int64
-	for _, m := range marks {
+	for _, m := range estimates {
 		total, series = total+m.rows, max(series, m.series)
 	}
 	workers, pageRows := int64(sc.cfg.Workers), sc.cfg.PageRows
@@ -148,10 +148,10 @@ func (sc *scan) slice(keys extent.Range) (cuts []extent.Range, total int64) {
 	if total < 2*target {
 		return []extent.Range{keys}, total
 	}
-	slices.SortFunc(marks, func(a, b mark) int { return a.key.Compare(b.key) })
+	slices.SortFunc(estimates, func(a, b estimate) int { return a.key.Compare(b.key) })
 
 	var work int64
-	for _, m := range marks {
+	for _, m := range estimates {
 		if work >= target && keys.First.Less(m.key) && !keys.Last.Less(m.key) {
 			cuts = append(cuts, evenly(extent.Range{First: keys.First, Last: m.key.Prev()}, min(work/target, series))...)
 			if keys.First, work = m.key, 0; len(cuts) >= maxSlices {
@@ -168,13 +168,13 @@ func evenly(keys extent.Range, n int64) []extent.Range {
 	return keys.Split(int(min(max(n, 1), maxSlices/8)))
 }
 
-func (sc *scan) appendMarks(marks []mark, src *source) []mark {
+func (sc *scan) appendEstimates(estimates []estimate, src *source) []estimate {
 	overhead := int64(seriesRows)
 	if sc.table != nil {
 		overhead += stepRows * int64(sc.sel.Plan.Steps)
 	}
-	for run := range slices.Chunk(src.series, headMarkSeries) {
-		marks = append(marks, mark{run[0].Key, int64(len(run)) * (overhead + headRows), int64(len(run))})
+	for run := range slices.Chunk(src.series, seriesPerEstimate) {
+		estimates = append(estimates, estimate{run[0].Key, int64(len(run)) * (overhead + headRows), int64(len(run))})
 	}
 	perBlock := min(blockRows, sc.cfg.PageRows/maxSlices) // it takes time, but no room in the page
 	for _, b := range src.blocks {
@@ -186,9 +186,9 @@ func (sc *scan) appendMarks(marks []mark, src *source) []mark {
 			during := min(b.MaxTime, sc.sel.MaxTime) - max(b.MinTime, sc.sel.MinTime) + 1
 			perSeries += b.Rows / max(b.Series, 1) * during / (b.MaxTime - b.MinTime + 1)
 		}
-		marks = append(marks, mark{b.Keys.First, perBlock + series*perSeries, series})
+		estimates = append(estimates, estimate{b.Keys.First, perBlock + series*perSeries, series})
 	}
-	return marks
+	return estimates
 }
 
 // rolledRows is how many rows a page may roll up for each row that it could hold.

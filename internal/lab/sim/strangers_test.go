@@ -149,20 +149,22 @@ func TestAnIDIsRefusedWhileItsHolderIsHeard(t *testing.T) {
 func TestARebuildLeavesIDsWithTheirHolders(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)
-		a, b := s.a.Process, s.b.Process
-		late := []func(){s.drop(calls(s.a, "control.")), s.drop(calls(s.b, "control."))}
-		lift := s.drop(calls(s.c, "control."))
+		a, b, c := s.a.Process, s.b.Process, s.c.Process
+		a.Pause()
+		b.Pause()
+		c.Pause()
 		s.loseControl()
 		strangers := []*sim.Host{s.Stranger(s.a.ID), s.Stranger(s.b.ID)}
 		for _, stranger := range strangers {
 			stranger.AwaitServing() // the empty control knows no better
 		}
-		lift()
-		s.Await("the rebuild has begun", func() bool { return s.Status(s.c).Control.Rebuilding })
-		s.Sleep(2 * time.Second)
-		for _, lift := range late {
-			lift()
+		// Each stranger testifies before its holder does, and that of a after it too.
+		for _, step := range []func(){c.Resume, a.Resume, a.Pause, b.Resume} {
+			step()
+			s.Sleep(2 * time.Second)
 		}
+		s.awaitRebuilt(s.b)
+		a.Resume()
 		s.Await("the strangers have stopped", func() bool { return !strangers[0].Running() && !strangers[1].Running() })
 		s.False(a.Dead() || b.Dead())
 		s.unaided()

@@ -61,7 +61,10 @@ func TestAnotherClustersFilesAreRefusedAndUntouched(t *testing.T) {
 	f.write(5)
 	f.must(f.victim.Stop(f.ctx))
 
-	const stranger = " belongs to node n2 of the cluster with the identity"
+	status, err := other.Nodes[0].Admin.Status(f.ctx)
+	f.must(err)
+	require.Len(t, status.Identity, 16)
+	stranger := " belongs to node n2 of the cluster with the identity " + status.Identity
 	before := []map[string]string{contents(t, foreign.Dir), contents(t, foreign.Seal), contents(t, released)}
 	for cause, flags := range map[string][]string{
 		"the data directory" + stranger:           inDir(foreign.Dir),

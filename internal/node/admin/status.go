@@ -14,6 +14,9 @@ func (a *Admin) Status(ctx context.Context) Status {
 	s := a.takeCensus(ctx).status()
 	calendar := a.cfg.View.Clock.Calendar()
 	now, doubt := a.cfg.View.Clock.Now()
+	if id := a.cfg.Endpoint.Cluster(); id != 0 {
+		s.Identity = id.String()
+	}
 	s.Retention = describeRetention(calendar)
 	s.Warnings = append(s.Warnings, timeWarnings(calendar, now, doubt)...)
 	return s

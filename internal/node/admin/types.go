@@ -31,6 +31,8 @@ type Status struct {
 	Moves    int `json:"moves"`
 	StandIns int `json:"stand_ins"`
 
+	// Identity is the cluster's, once it has formed.
+	Identity string `json:"identity,omitempty"`
 	Retention
 	Progress Progress      `json:"progress"`
 	Control  ControlStatus `json:"control"`

@@ -16,6 +16,7 @@ import (
 
 type benchCmd struct {
 	Heal    benchHeal    `cmd:"" default:"withargs" help:"Time how long a replica takes to heal under load. This is the default."`
+	Recover benchRecover `cmd:"" help:"Time one of the hard recoveries, with history stored and under uneven load."`
 	Ingest  benchIngest  `cmd:"" help:"Measure CPU, memory and bytes for a row, and time queries."`
 	Compare benchCompare `cmd:"" help:"Run the heal and ingest benchmarks on Stemma and its peers, and print one table."`
 	Fleet   benchFleet   `cmd:"" help:"Put a cluster of many nodes through one event, under checked load."`

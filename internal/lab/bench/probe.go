@@ -13,20 +13,26 @@ import (
 
 // probe is a read that is timed, and whose answer is checked.
 type probe struct {
-	name  string
-	call  string // under /api/v1/
-	form  url.Values
-	check func(ctx context.Context, d *loadgen.Driver, reply []byte) error
+	name   string
+	call   string // under /api/v1/
+	form   url.Values
+	series int // one of the tenant that asks
+	check  func(ctx context.Context, d *loadgen.Driver, reply []byte) error
 }
 
 // time records the first run, and the median of those after it. It checks the first answer and the last.
 func (p probe) time(ctx context.Context, r *Report, d *loadgen.Driver) error {
-	const minRuns, maxRuns, enough = 6, 200, 3 * time.Second
+	return p.timeFor(ctx, r, d, 3*time.Second)
+}
+
+// timeFor is time with a limit, which yields to a least number of runs.
+func (p probe) timeFor(ctx context.Context, r *Report, d *loadgen.Driver, enough time.Duration) error {
+	const minRuns, maxRuns = 6, 200
 	var took []time.Duration
 	var replies [2][]byte
 	for began := time.Now(); len(took) < minRuns || len(took) < maxRuns && time.Since(began) < enough; {
 		start := time.Now()
-		reply, err := d.Client.Get(ctx, d.Client.Reads.Next(), d.Workload.Tenant(0), p.call, p.form)
+		reply, err := d.Client.Get(ctx, d.Client.Reads.Next(), d.Workload.Tenant(p.series), p.call, p.form)
 		if err != nil {
 			return fmt.Errorf("%s: %w", p.name, err)
 		}
@@ -51,9 +57,7 @@ func rangeProbe(name, expr string, w *loadgen.Workload, steps int, span, step ti
 	return probe{
 		name: name,
 		call: "query_range",
-		form: url.Values{
-			"query": {expr}, "start": {loadgen.Seconds(start)}, "end": {loadgen.Seconds(end)}, "step": {loadgen.Seconds(step.Milliseconds())},
-		},
+		form: rangeForm(expr, start, end, step),
 		check: func(ctx context.Context, d *loadgen.Driver, reply []byte) error {
 			got, err := loadgen.ParseResult(reply)
 			if err == nil && want == nil {
@@ -69,6 +73,12 @@ func rangeProbe(name, expr string, w *loadgen.Workload, steps int, span, step ti
 			}
 			return nil
 		},
+	}
+}
+
+func rangeForm(expr string, start, end int64, step time.Duration) url.Values {
+	return url.Values{
+		"query": {expr}, "start": {loadgen.Seconds(start)}, "end": {loadgen.Seconds(end)}, "step": {loadgen.Seconds(step.Milliseconds())},
 	}
 }
 

@@ -20,6 +20,8 @@ type Report struct {
 	Figures []Figure
 	// Misses names the guards and targets that the run did not meet.
 	Misses []string
+	// Timeline is what clients saw in each second, if the benchmark keeps that.
+	Timeline Timeline
 }
 
 // Figure is one measurement.
@@ -87,7 +89,7 @@ func format(v float64) string {
 func (r *Report) Print(w io.Writer) {
 	fmt.Fprintln(w, r.Name)
 	for _, f := range r.Figures {
-		fmt.Fprintf(w, "  %-36s %12s\n", f.Name, format(f.Value))
+		fmt.Fprintf(w, "  %-48s %12s\n", f.Name, format(f.Value))
 	}
 	for _, miss := range r.Misses {
 		fmt.Fprintln(w, "  missed:", miss)

@@ -142,7 +142,8 @@ func (c *Cluster) slowLinks() error {
 		c.cleanups = append(c.cleanups, func() { _ = listener.Close() })
 		p := &c.plan.Nodes[i]
 		p.Command = append(p.Command, "--advertise="+listener.Addr().String())
-		r := &relay{listener: listener, target: p.Peer, delay: link.RoundTrip / 2, requests: link.limiter(), replies: replies}
+		r := &Relay{listener: listener, target: p.Peer, requests: link.limiter(), replies: replies}
+		r.SetRoundTrip(link.RoundTrip)
 		go r.serve()
 	}
 	return nil
@@ -185,7 +186,7 @@ func (c *Cluster) Close() (err error) {
 		for _, p := range c.processes() {
 			_ = p.Signal(syscall.SIGKILL) // it may be down; Stop waits for all, and names any that lives
 		}
-		err = c.plan.Stop()
+		err = errors.Join(c.plan.Stop(), c.CapDisks(DiskCap{}))
 	}
 	for _, cleanup := range c.cleanups {
 		cleanup()
@@ -293,7 +294,7 @@ func (c *Cluster) ReplicaBytes(ctx context.Context) (int64, error) {
 
 // Chill restarts every node with none of its files in the page cache.
 func (c *Cluster) Chill(ctx context.Context) error {
-	err := Each(c.Nodes, func(n *Node) error { return errors.Join(n.Stop(ctx), evict(n.Dir), n.Start()) })
+	err := Each(c.Nodes, func(n *Node) error { return errors.Join(n.Stop(ctx), Evict(n.Dir), n.Start()) })
 	if err != nil {
 		return err
 	}
@@ -320,16 +321,26 @@ func (c *Cluster) Prove(ctx context.Context, d *loadgen.Driver, witness *Node) e
 	if _, err := c.Converge(ctx, witness); err != nil {
 		return err
 	}
-	if err := Each(c.Nodes, func(n *Node) error { return n.Kill(ctx) }); err != nil {
-		return err
-	}
-	if err := Each(c.Without(witness), func(n *Node) error { return n.Wipe(ctx) }); err != nil {
-		return err
-	}
-	if err := Each(c.Nodes, (*Node).Start); err != nil {
+	if err := c.WipeOtherZones(ctx, witness.Zone); err != nil {
 		return err
 	}
 	return c.Check(ctx, d)
+}
+
+// WipeOtherZones kills every node, wipes those outside a zone but leaves their seals, and starts all.
+func (c *Cluster) WipeOtherZones(ctx context.Context, zone string) error {
+	if err := Each(c.Nodes, func(n *Node) error { return n.Kill(ctx) }); err != nil {
+		return err
+	}
+	if err := Each(c.Without(c.InZone(zone)...), func(n *Node) error { return n.Wipe(ctx) }); err != nil {
+		return err
+	}
+	return Each(c.Nodes, (*Node).Start)
+}
+
+// InZone returns the nodes of a zone.
+func (c *Cluster) InZone(zone string) []*Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.Zone != zone })
 }
 
 // Check waits for convergence, and then verifies every row in d's ledger through all nodes.

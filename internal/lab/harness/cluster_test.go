@@ -49,7 +49,8 @@ func TestRelayDelaysBytesAndKeepsThem(t *testing.T) {
 		}
 	}()
 	link := Link{RoundTrip: 20 * time.Millisecond, BytesPerSecond: 100e6}
-	r := &relay{listener: front, target: echo.Addr().String(), delay: link.RoundTrip / 2, requests: link.limiter(), replies: link.limiter()}
+	r := &Relay{listener: front, target: echo.Addr().String(), requests: link.limiter(), replies: link.limiter()}
+	r.SetRoundTrip(link.RoundTrip)
 	go r.serve()
 
 	conn, err := net.Dial("tcp", front.Addr().String())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,16 +22,36 @@ const (
 	chunksInFlight = 64 // in one direction of one connection
 )
 
-// relay stands before one node's peer port, and passes connections on over a Link.
+// Relay stands before a port, such as a node's for its peers, and passes connections on over a Link.
 //
 // It cannot tell which node is calling, so it charges replies to a limiter that
 // all relays share. That is exact while one node does most of the fetching, as in a heal.
-type relay struct {
+type Relay struct {
 	listener          net.Listener
 	target            string
-	delay             time.Duration
+	delay             atomic.Int64 // each way, in nanoseconds
 	requests, replies *rate.Limiter
 }
+
+// NewRelay returns a relay to a port, with no cap and as yet no delay.
+func NewRelay(target string) (*Relay, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	r := &Relay{listener: listener, target: target, requests: Link{}.limiter(), replies: Link{}.limiter()}
+	go r.serve()
+	return r, nil
+}
+
+// Addr returns the address that stands for the target's.
+func (r *Relay) Addr() string { return r.listener.Addr().String() }
+
+// SetRoundTrip sets the delay, for open connections too.
+func (r *Relay) SetRoundTrip(d time.Duration) { r.delay.Store(int64(d / 2)) }
+
+// Close takes no more connections.
+func (r *Relay) Close() error { return r.listener.Close() }
 
 func (l Link) limiter() *rate.Limiter {
 	if l.BytesPerSecond == 0 {
@@ -40,7 +61,7 @@ func (l Link) limiter() *rate.Limiter {
 }
 
 // serve relays connections until the listener is closed.
-func (r *relay) serve() {
+func (r *Relay) serve() {
 	for {
 		caller, err := r.listener.Accept()
 		if err != nil {
@@ -61,7 +82,7 @@ func (r *relay) serve() {
 }
 
 // carry copies from src to dst until either fails, and then closes dst.
-func (r *relay) carry(dst, src net.Conn, limiter *rate.Limiter) {
+func (r *Relay) carry(dst, src net.Conn, limiter *rate.Limiter) {
 	type chunk struct {
 		data []byte
 		due  time.Time
@@ -75,7 +96,7 @@ func (r *relay) carry(dst, src net.Conn, limiter *rate.Limiter) {
 			if err != nil || limiter.WaitN(context.Background(), n) != nil {
 				return
 			}
-			chunks <- chunk{append([]byte(nil), buf[:n]...), time.Now().Add(r.delay)}
+			chunks <- chunk{append([]byte(nil), buf[:n]...), time.Now().Add(time.Duration(r.delay.Load()))}
 		}
 	}()
 	defer dst.Close()

@@ -8,7 +8,6 @@ import (
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/corvane-telemetry/stemma/internal/launch"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
@@ -49,6 +48,7 @@ type Node struct {
 
 	cluster *Cluster
 	s3      bucket.Bucket // opened when first needed
+	diskCap DiskCap
 }
 
 // Each calls f for nodes, many at once, and returns the first error.
@@ -65,6 +65,14 @@ func Each(nodes []*Node, f func(*Node) error) error {
 		})
 	}
 	return group.Wait()
+}
+
+// Start runs the node again, under the cap that its disk has.
+func (n *Node) Start() error {
+	if err := n.Process.Start(); err != nil || n.diskCap == (DiskCap{}) {
+		return err
+	}
+	return n.CapDisk(n.diskCap)
 }
 
 // Run starts the node, and waits until it is ready.
@@ -113,18 +121,4 @@ func Flip(path string, offset int64, count int) error {
 		_, err = f.WriteAt(buf, offset)
 	}
 	return errors.Join(err, f.Close())
-}
-
-// evict drops the files under dir from the page cache.
-func evict(dir string) error {
-	for path := range FileSizes(dir) {
-		f, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(f.Sync(), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -24,8 +24,14 @@ func (n *Node) In(status admin.Status) admin.NodeStatus {
 	return admin.NodeStatus{}
 }
 
-func (n *Node) get(ctx context.Context, path string) ([]byte, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+path, nil)
+// ForceCompact has the node merge all that it has, whatever its partners lack.
+func (n *Node) ForceCompact(ctx context.Context) error {
+	_, err := n.call(ctx, http.MethodPost, admin.Prefix+"compact?force=true")
+	return err
+}
+
+func (n *Node) call(ctx context.Context, method, path string) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, method, n.URL+path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +54,7 @@ func (n *Node) get(ctx context.Context, path string) ([]byte, error) {
 func (n *Node) AwaitReady(ctx context.Context) error {
 	return n.Watch(ctx, func(ctx context.Context) error {
 		return Await(ctx, n.ID+" to be ready", 10*time.Millisecond, func(ctx context.Context) error {
-			_, err := n.get(ctx, "/-/ready")
+			_, err := n.call(ctx, http.MethodGet, "/-/ready")
 			return err
 		})
 	})

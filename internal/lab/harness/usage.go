@@ -12,6 +12,8 @@ type Usage struct {
 	CPUSeconds float64
 	PeakBytes  int64 // the sum of each one's highest resident size
 	IOBytes    int64 // read and written, on sockets and files alike
+	// DiskRead and DiskWritten are the bytes that came from a disk, and that were left for one.
+	DiskRead, DiskWritten int64
 }
 
 // UsageOf adds up the usage of processes. One that has ended counts for nothing.
@@ -23,11 +25,22 @@ func UsageOf(pids ...int) Usage {
 		}
 		if io, err := p.IO(); err == nil {
 			u.IOBytes += int64(io.RChar + io.WChar)
+			u.DiskRead += int64(io.ReadBytes)
+			u.DiskWritten += int64(io.WriteBytes)
 		}
 		if status, err := p.NewStatus(); err == nil {
 			u.PeakBytes += int64(status.VmHWM)
 		}
 	}
+	return u
+}
+
+// Since returns what the same processes have used after an earlier reading. The peak stays as it is.
+func (u Usage) Since(before Usage) Usage {
+	u.CPUSeconds -= before.CPUSeconds
+	u.IOBytes -= before.IOBytes
+	u.DiskRead -= before.DiskRead
+	u.DiskWritten -= before.DiskWritten
 	return u
 }
 

@@ -36,6 +36,9 @@ func (d *Driver) question(rng *rand.Rand) question {
 	series := first + rng.IntN(end-first)
 	group := d.Workload.GroupOf(series)
 	to := d.Ledger.view(group, group)[0].sent.end() + 1
+	if last := d.Workload.cfg.Steps; last > 0 {
+		to = min(to, last)
+	}
 	if rng.IntN(10) == 0 {
 		to = 1 + rng.IntN(to)
 	}
@@ -58,7 +61,7 @@ func (d *Driver) ask(ctx context.Context, j job[question]) error {
 		expr = "sum(count_over_time(" + expr + "))"
 	}
 	c := d.newCheck(q.selection)
-	req := Request{Due: j.wait()}
+	req := Request{Due: j.wait(), Largest: q.tenant == w.Tenant(0)}
 	c.before = c.ledger() // as late as possible, to demand the most
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), d.Timeout)
 	defer cancel()

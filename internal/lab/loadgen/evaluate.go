@@ -20,8 +20,25 @@ import (
 // of the first tenant's rows before step end. It runs Prometheus's engine
 // straight on the workload.
 func (w *Workload) Evaluate(ctx context.Context, end int, expr string, minT, maxT int64, step time.Duration) ([]Series, error) {
+	all := steps{{0, end}}
+	return w.evaluate(ctx, w.selectTenant(0, 0, end), func(int) steps { return all }, expr, minT, maxT, step)
+}
+
+// Evaluate returns the right answer to a range query of the tenant that owns a series, on a store
+// that holds the rows saved so far and no others.
+func (d *Driver) Evaluate(ctx context.Context, series int, expr string, minT, maxT int64, step time.Duration) ([]Series, error) {
+	w := d.Workload
+	ledger := d.Ledger.view(0, len(w.groups)-1)
+	saved := func(series int) steps { return ledger[w.GroupOf(series)].saved }
+	return w.evaluate(ctx, w.selectTenant(series, 0, d.Ledger.End()), saved, expr, minT, maxT, step)
+}
+
+// evaluate runs a query on a selection, in which each series has the steps that held returns.
+func (w *Workload) evaluate(
+	ctx context.Context, s selection, held func(series int) steps, expr string, minT, maxT int64, step time.Duration,
+) ([]Series, error) {
 	querier := &storage.MockQuerier{SelectMockFunction: func(_ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-		return w.matching(end, matchers)
+		return w.matching(s, held, matchers)
 	}}
 	engine := promql.NewEngine(promql.EngineOpts{MaxSamples: math.MaxInt, Timeout: time.Hour})
 	query, err := engine.NewRangeQuery(ctx, &storage.MockQueryable{MockQuerier: querier}, nil, expr, time.UnixMilli(minT), time.UnixMilli(maxT), step)
@@ -40,15 +57,16 @@ func (w *Workload) Evaluate(ctx context.Context, end int, expr string, minT, max
 	return result, err
 }
 
-func (w *Workload) matching(end int, matchers []*labels.Matcher) storage.SeriesSet {
+func (w *Workload) matching(s selection, held func(series int) steps, matchers []*labels.Matcher) storage.SeriesSet {
 	set := &seriesSet{SeriesSet: storage.EmptySeriesSet()}
-	for e, shared := range w.members(w.selectTenant(0, 0, end)) {
+	for e, shared := range w.members(s) {
 		ls := shared.with(e.series)
 		if slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(ls.Get(m.Name)) }) {
 			continue
 		}
 		set.rest = append(set.rest, &storage.SeriesEntry{Lset: ls, SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
-			return storage.NewListSeriesIterator(&samples{w: w, e: e, signal: w.signal(e.series, e.life)})
+			at := held(e.series).list(e.steps.from, e.steps.to)
+			return storage.NewListSeriesIterator(&samples{w: w, e: e, steps: at, signal: w.signal(e.series, e.life)})
 		}})
 	}
 	return set
@@ -74,14 +92,15 @@ func (s *seriesSet) Next() bool {
 type samples struct {
 	w      *Workload
 	e      *expected
+	steps  []int
 	signal signal
 	step   int
 }
 
-func (s *samples) Len() int { return s.e.steps.to - s.e.steps.from }
+func (s *samples) Len() int { return len(s.steps) }
 
 func (s *samples) Get(i int) chunks.Sample {
-	s.step = s.e.steps.from + i
+	s.step = s.steps[i]
 	return s
 }
 

@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"slices"
+	"sort"
 	"sync"
 )
 
@@ -84,10 +85,22 @@ func (s steps) with(from, to int) steps {
 // count returns how many of the steps from from to to-1 are in the set.
 func (s steps) count(from, to int) int {
 	n := 0
-	for _, sp := range s {
-		n += max(0, min(to, sp.to)-max(from, sp.from))
+	first := sort.Search(len(s), func(i int) bool { return s[i].to > from })
+	for i := first; i < len(s) && s[i].from < to; i++ {
+		n += min(to, s[i].to) - max(from, s[i].from)
 	}
 	return n
+}
+
+// list returns those of the steps from from to to-1 that are in the set.
+func (s steps) list(from, to int) []int {
+	found := make([]int, 0, s.count(from, to))
+	for _, sp := range s {
+		for step := max(from, sp.from); step < min(to, sp.to); step++ {
+			found = append(found, step)
+		}
+	}
+	return found
 }
 
 // end returns the first step after all in the set.

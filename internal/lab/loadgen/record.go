@@ -12,7 +12,9 @@ type Request struct {
 	Took time.Duration // from then to the last reply, waiting and retries included
 	URL  string        // of the first attempt
 	Rows int           // saved by a write
-	Err  error         // of the first attempt; nil means served whole
+	// Largest says that it was the largest tenant's.
+	Largest bool
+	Err     error // of the first attempt; nil means served whole
 }
 
 // Record collects requests. It is safe for concurrent use.
@@ -54,10 +56,13 @@ func (s Summary) Served() float64 {
 }
 
 // Summarize describes the finished requests that keep accepts, or all if it is nil.
-func (r *Record) Summarize(keep func(Request) bool) Summary {
+func (r *Record) Summarize(keep func(Request) bool) Summary { return Summarize(r.All(), keep) }
+
+// Summarize describes the requests that keep accepts, or all if it is nil.
+func Summarize(requests []Request, keep func(Request) bool) Summary {
 	var s Summary
 	var took []time.Duration
-	for _, req := range r.All() {
+	for _, req := range requests {
 		if keep != nil && !keep(req) {
 			continue
 		}

@@ -105,7 +105,7 @@ func (d *Driver) write(ctx context.Context, j job[Batch]) error {
 	}
 
 	d.Ledger.Sent(j.item)
-	req := Request{Due: j.wait()}
+	req := Request{Due: j.wait(), Largest: tenant == d.Workload.Tenant(0)}
 	first := d.Client.Writes.Next()
 	if d.Sticky {
 		first = d.Client.Writes.of(j.item.Group)

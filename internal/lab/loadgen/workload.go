@@ -33,6 +33,7 @@ type Config struct {
 	Even        bool          // all tenants are the same size instead
 	Start       time.Time     // when step 0 begins
 	Interval    time.Duration // between two steps
+	Steps       int           // after which another workload's time begins; zero means never
 	RequestRows int           // the most series in one request
 	// Lifetime is the number of steps after which a pod is replaced by one with
 	// another name, and so with new series. Zero means no churn.
@@ -111,6 +112,14 @@ func (w *Workload) GroupOf(series int) int {
 
 // Tenant returns the tenant that owns a series.
 func (w *Workload) Tenant(series int) string { return w.groups[w.GroupOf(series)].Tenant }
+
+// FirstOfTenant returns the first series of a tenant, counting from the largest.
+func (w *Workload) FirstOfTenant(rank int) (first int) {
+	for range rank {
+		first = w.groups[w.GroupOf(first)].tenantEnd
+	}
+	return first
+}
 
 // StepStart returns the first millisecond of a step.
 func (w *Workload) StepStart(step int) int64 {

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/bench"
+)
+
+// timelineFlag keeps what clients saw second by second.
+type timelineFlag struct {
+	Timeline string `help:"Write each second's requests, failures and latencies to this file, as CSV." type:"path"`
+}
+
+// save passes a benchmark's results on, once their timeline is in the file.
+func (f timelineFlag) save(r *bench.Report, err error) (*bench.Report, error) {
+	if r != nil && f.Timeline != "" {
+		err = errors.Join(err, r.Timeline.Save(f.Timeline))
+	}
+	return r, err
+}
+
+type benchRecover struct {
+	localFlags
+	timelineFlag
+	Case      string  `arg:"" help:"One of ${enum}." enum:"cells,parts,slow-source,s3,compacted,past-barrier,rot,frozen-zone,zone-return,lost-disk,old-queries"`
+	Size      float64 `help:"Share of the full case: its rows, tenants, nodes and waits. 0.05 is a quick look." default:"1"`
+	SkipProof bool    `help:"Read every row back without first wiping two zones."`
+
+	Nodes    int           `group:"In place of the case's own" help:"Nodes, in a case for a fleet."`
+	Tenants  int           `group:"In place of the case's own" help:"Tenants, of very uneven size."`
+	Series   int           `group:"In place of the case's own" help:"Series in the history."`
+	Days     int           `group:"In place of the case's own" help:"Days stored, today included."`
+	Live     float64       `group:"In place of the case's own" help:"Rows a second that keep arriving."`
+	Queries  float64       `group:"In place of the case's own" help:"Checked queries a second."`
+	DiskRate byteSize      `group:"In place of the case's own" help:"Cap on what each node reads, and writes, in a second. Needs root."`
+	Calm     time.Duration `group:"In place of the case's own" help:"How long to watch before the fault."`
+	Hold     time.Duration `group:"In place of the case's own" help:"How long the fault lasts."`
+}
+
+func (c *benchRecover) Validate() error {
+	switch {
+	case c.Size <= 0:
+		return errors.New("--size must be above 0")
+	case c.Days > 90:
+		return errors.New("--days must be at most 90, the default retention")
+	}
+	return notNegative(float64(c.Nodes), float64(c.Tenants), float64(c.Series), float64(c.Days), c.Live, c.Queries,
+		float64(c.Calm), float64(c.Hold))
+}
+
+func (c *benchRecover) Run(ctx context.Context) error {
+	recovery := bench.Recovery{
+		Case: c.Case, Size: c.Size, SkipProof: c.SkipProof, Nodes: c.Nodes, Tenants: c.Tenants, Series: c.Series, Days: c.Days,
+		Live: c.Live, Queries: c.Queries, DiskRate: int64(c.DiskRate), Calm: c.Calm, Hold: c.Hold,
+	}
+	return c.print(c.save(recovery.Run(ctx, c.env())))
+}

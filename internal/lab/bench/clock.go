@@ -1,0 +1,58 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+)
+
+// goal is a state of a cluster that a clock runs until.
+type goal struct {
+	name    string
+	reached func(admin.AnyStatus) bool
+}
+
+var (
+	converged = goal{"converged", func(s admin.AnyStatus) bool { return s.Converged }}
+	// threeCopies takes the word "converged" from a build that does not have this one.
+	threeCopies = goal{"three copies", func(s admin.AnyStatus) bool {
+		if s.ThreeCopies == nil {
+			return s.Converged
+		}
+		return *s.ThreeCopies
+	}}
+	atRest = goal{"at rest", func(s admin.AnyStatus) bool {
+		return settled(s.Status) == nil && (s.BytesToMove == nil || *s.BytesToMove == 0)
+	}}
+)
+
+// await asks for the status until the goal is reached, and returns that status. Each call costs every node
+// some work, so the pause grows with the cluster and with the wait, of which it stays a small share.
+func (g goal) await(ctx context.Context, client *admin.Client) (status admin.AnyStatus, err error) {
+	const pausesInWait, pausePerNode = 40, 2 * time.Millisecond
+	began := time.Now()
+	err = harness.Await(ctx, "the status "+g.name, 0, func(ctx context.Context) error {
+		if status, err = client.AnyStatus(ctx); err == nil && g.reached(status) {
+			return nil
+		}
+		loadgen.Sleep(ctx, max(time.Since(began)/pausesInWait, time.Duration(max(1, len(status.Nodes)))*pausePerNode))
+		return errors.Join(err, fmt.Errorf("%d moves; %s", status.Moves, strings.Join(status.Reasons, "; ")))
+	})
+	return status, err
+}
+
+// addDiskSpeeds records the rate of a rebuild in units of one disk's, beside its roofline: every other disk
+// of the lost one's zone writing, with a third of each left to requests.
+func (r *Report) addDiskSpeeds(lostBytes, diskRate int64, zoneNodes int, seconds float64) {
+	const shareForRebuild, fullDiskBytes, fullDiskRate = 2.0 / 3, 5e12, 150 * mebibyte
+	speeds := float64(lostBytes) / seconds / float64(diskRate)
+	r.add("disk_speeds", speeds)
+	r.add("roofline_disk_speeds", float64(max(1, zoneNodes-1))*shareForRebuild)
+	r.add("implied_minutes_for_5_tb", fullDiskBytes/(speeds*fullDiskRate)/time.Minute.Seconds())
+}

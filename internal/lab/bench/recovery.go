@@ -1,0 +1,151 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// Recovery is one of the hard cases: a cluster with history stored loses or misses something, under the load of
+// many uneven tenants. Every field but Case and Size may be zero, for the case's own value.
+type Recovery struct {
+	Case string
+	// Size is the share of the full case to run. It scales the rows, tenants, nodes and waits.
+	Size float64
+
+	Nodes, Tenants, Series, Days int
+	Live, Queries                float64       // rows and queries a second
+	DiskRate                     int64         // the cap on each disk, in bytes a second
+	Calm, Hold                   time.Duration // how long the calm is watched, and how long a fault lasts
+	// SkipProof only reads every row back, without first wiping two zones.
+	SkipProof bool
+}
+
+// recoveryCase is a Recovery at full size, and what happens in it.
+type recoveryCase struct {
+	Recovery
+	daySteps, backlog int  // as in loadgen.HistoryConfig
+	compressible      bool // values are of the usual mix, and not noise
+	nodeFlags         []string
+	event             func(*recoveryRun, context.Context) error
+}
+
+// smallParts makes parts of about 130 kB.
+const smallParts = "--max-part-bytes=180000"
+
+var recoveryCases = map[string]recoveryCase{
+	"cells": {
+		Recovery: Recovery{Series: 10_000}, daySteps: 8, backlog: 1800, compressible: true, event: (*recoveryRun).missCells,
+	},
+	"parts": {
+		Recovery: Recovery{Series: 30_000}, daySteps: 120, nodeFlags: []string{smallParts}, event: (*recoveryRun).refill,
+	},
+	"slow-source": {
+		Recovery: Recovery{Series: 8000, DiskRate: 20e6}, daySteps: 48, event: (*recoveryRun).refillFromSlowSource,
+	},
+	"s3": {
+		Recovery: Recovery{Series: 3000, Days: 30}, daySteps: 360, nodeFlags: []string{smallParts},
+		event: (*recoveryRun).refillOnS3,
+	},
+	"compacted": {
+		Recovery: Recovery{Series: 30_000, Days: 1, Live: 4000}, daySteps: 2400, event: (*recoveryRun).missUntilCompacted,
+	},
+	"past-barrier": {
+		Recovery: Recovery{Series: 30_000, Days: 2, Live: 4000}, daySteps: 1200, backlog: 60,
+		nodeFlags: []string{"--keep-log=1s"}, event: (*recoveryRun).missPastBarrier,
+	},
+	"rot": {
+		Recovery: Recovery{Series: 30_000, Days: 2}, daySteps: 1200, event: (*recoveryRun).rot,
+	},
+	"frozen-zone": {
+		Recovery: Recovery{Nodes: 60, Tenants: 2000, Series: 10_000, Days: 88, Hold: 45 * time.Second}, daySteps: 4,
+		event: (*recoveryRun).freezeZone,
+	},
+	"zone-return": {
+		Recovery: Recovery{Nodes: 24, Tenants: 720, Series: 30_000, Live: 10_000, DiskRate: 10e6}, daySteps: 4, backlog: 4000,
+		event: (*recoveryRun).returnZone,
+	},
+	"lost-disk": {
+		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 20_000, Live: 10_000, DiskRate: 1e6}, daySteps: 48,
+		event: (*recoveryRun).loseDisk,
+	},
+	"old-queries": {
+		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 20_000}, daySteps: 48,
+	},
+}
+
+// sized returns the case at the size asked for, with the fields that were given in place of its own.
+func (rc Recovery) sized() (recoveryCase, error) {
+	c, ok := recoveryCases[rc.Case]
+	if !ok {
+		return c, fmt.Errorf("no case is named %q", rc.Case)
+	}
+	const minFleet, minTenants, minLive, minWait = 12, 30, 4000, 3 * time.Second
+	scale := func(full, least int) int { return max(least, int(float64(full)*rc.Size)) }
+	scaleWait := func(full time.Duration) time.Duration { return time.Duration(scale(int(full), int(minWait))) }
+
+	nodes := quorum.Replicas
+	if c.Nodes > 0 {
+		nodes = scale(c.Nodes, minFleet) / quorum.Replicas * quorum.Replicas
+	}
+	tenants := cmp.Or(rc.Tenants, scale(cmp.Or(c.Tenants, 300), minTenants))
+	c.Recovery = Recovery{
+		Case: rc.Case, Size: rc.Size, SkipProof: rc.SkipProof,
+		Nodes:    cmp.Or(rc.Nodes, nodes),
+		Tenants:  tenants,
+		Series:   cmp.Or(rc.Series, scale(c.Series, 3*tenants)),
+		Days:     cmp.Or(rc.Days, c.Days, 90),
+		Live:     cmp.Or(rc.Live, float64(scale(int(cmp.Or(c.Live, 20_000)), minLive))),
+		Queries:  cmp.Or(rc.Queries, 100),
+		DiskRate: cmp.Or(rc.DiskRate, c.DiskRate),
+		Calm:     cmp.Or(rc.Calm, scaleWait(20*time.Second)),
+		Hold:     cmp.Or(rc.Hold, scaleWait(cmp.Or(c.Hold, 5*time.Second))),
+	}
+	return c, nil
+}
+
+// Run runs the benchmark.
+func (rc Recovery) Run(ctx context.Context, env Env) (*Report, error) {
+	c, err := rc.sized()
+	if err != nil {
+		return nil, err
+	}
+	env.Cluster.NodeFlags = slices.Concat(c.nodeFlags, env.Cluster.NodeFlags)
+	r := &Report{Name: "recover: " + rc.Case}
+	run := &recoveryRun{recoveryCase: c, env: env, report: r}
+	switch rc.Case {
+	case "s3":
+		return r, run.onS3(ctx)
+	case "frozen-zone":
+		// A shorter freeze must still seat stand-ins.
+		standIn := min(15*time.Second, c.Hold/3)
+		run.env.Cluster.ControlFlags = append(env.Cluster.ControlFlags, fmt.Sprint("--stand-in-after=", standIn))
+		if rc.Days == 0 {
+			return r, run.besideOneDay(ctx)
+		}
+	}
+	return r, run.run(ctx)
+}
+
+// besideOneDay runs the case with one day stored and then as it is, and compares the CPU that the fault cost.
+func (r *recoveryRun) besideOneDay(ctx context.Context) error {
+	const maxRatio = 1.25
+	short := &recoveryRun{recoveryCase: r.recoveryCase, env: r.env, report: &Report{}}
+	short.Days = 1
+	if err := inOrder(ctx, short.run, r.run); err != nil {
+		return err
+	}
+	withOneDay, _ := short.report.Get(extraCPUFigure)
+	withAll, _ := r.report.Get(extraCPUFigure)
+	r.report.add("one_day_"+extraCPUFigure, withOneDay)
+	if withOneDay <= 0 {
+		r.report.Misses = append(r.report.Misses, "with one day stored, the fault's CPU is lost in the noise: use a larger size")
+		return nil
+	}
+	r.report.atMost("extra_cpu_over_one_day", withAll/withOneDay, maxRatio)
+	return nil
+}

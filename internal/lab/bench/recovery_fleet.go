@@ -1,0 +1,110 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+)
+
+// This file has the recoveries of a fleet.
+
+const extraCPUFigure = "extra_cpu_seconds"
+
+// loseDisk has the victim come back with an empty disk, and times the way back to three copies.
+func (r *recoveryRun) loseDisk(ctx context.Context) error {
+	calmRate := float64(r.calmUsed.DiskWritten) / r.calm.seconds() / float64(r.Nodes)
+	r.report.add("calm_share_of_disk_writes", calmRate/float64(r.DiskRate))
+	lost, err := r.wipe(ctx)
+	if err != nil {
+		return err
+	}
+	before, err := r.status(ctx)
+	if err != nil {
+		return err
+	}
+	seconds, healed, err := r.timeUntil(ctx, "healing", threeCopies, r.victim.Start)
+	if err != nil {
+		return err
+	}
+	receivers := 0
+	for _, n := range r.c.Nodes {
+		if n.In(healed).RepairBytesIn-n.In(before).RepairBytesIn > lost/int64(10*r.Nodes) {
+			receivers++
+		}
+	}
+	r.report.add("lost_mb", float64(lost)/megabyte)
+	r.report.add("fetched_mb", float64(fetchedBytes(healed)-fetchedBytes(before))/megabyte)
+	r.report.add("receivers", float64(receivers))
+	r.report.add("heal_seconds", seconds)
+	r.report.addDiskSpeeds(lost, r.DiskRate, len(r.c.InZone(r.victim.Zone)), seconds)
+	return nil
+}
+
+// freezeZone freezes the victim's zone for the hold. Its cost is the CPU used beyond the calm's rate, until
+// half a hold after convergence, since stand-ins give up their copies after that.
+func (r *recoveryRun) freezeZone(ctx context.Context) error {
+	zone, pids := r.c.InZone(r.victim.Zone), r.c.Pids()
+	r.env.say("freezing %d nodes for %v", len(zone), r.Hold)
+	before, began := harness.UsageOf(pids...), time.Now()
+	if err := harness.Each(zone, (*harness.Node).Pause); err != nil {
+		return err
+	}
+	away := wait(ctx, r.Hold)
+	r.phases = append(r.phases, phase{"away", away})
+	seconds, healed, err := r.timeUntil(ctx, "healing", converged, func() error { return harness.Each(zone, (*harness.Node).Resume) })
+	if err != nil {
+		return err
+	}
+	r.phases = append(r.phases, phase{"after", wait(ctx, r.Hold/2)})
+	calmCores := r.calmUsed.CPUSeconds / r.calm.seconds()
+	used := harness.UsageOf(pids...).Since(before).CPUSeconds
+	r.report.add("calm_cores", calmCores)
+	r.report.add(extraCPUFigure, used-calmCores*time.Since(began).Seconds())
+	r.addHeal(fetchedBytes(healed), seconds)
+	r.report.add("fetched_mb", float64(fetchedBytes(healed))/megabyte)
+	return nil
+}
+
+// returnZone has the victim's zone miss a backlog, and return to it on capped disks.
+func (r *recoveryRun) returnZone(ctx context.Context) error {
+	const minShareOfDisks = 0.7
+	zone := r.c.InZone(r.victim.Zone)
+	rest := r.c.Without(zone...)
+	r.env.say("killing %d nodes", len(zone))
+	if err := harness.Each(zone, func(n *harness.Node) error { return n.Kill(ctx) }); err != nil {
+		return err
+	}
+	// The backlog stands for hours of rows, so it is not held to the caps.
+	err := inOrder(ctx,
+		func(context.Context) error { return r.c.CapDisks(harness.DiskCap{}) },
+		r.history.SendBacklog,
+		func(ctx context.Context) error {
+			return harness.Each(rest, func(n *harness.Node) error { return n.Settle(ctx) })
+		},
+		func(context.Context) error {
+			return errors.Join(r.c.CapDisks(harness.DiskCap{Read: r.DiskRate, Write: r.DiskRate}), r.chill())
+		},
+	)
+	if err != nil {
+		return err
+	}
+	wait(ctx, r.Hold)
+	r.env.say("the zone returns")
+	seconds, healed, err := r.timeUntil(ctx, "healing", converged, func() error { return harness.Each(zone, (*harness.Node).Start) })
+	if err != nil {
+		return err
+	}
+	var fetched, most float64
+	for _, n := range zone {
+		bytes := float64(n.In(healed).RepairBytesIn)
+		fetched, most = fetched+bytes, max(most, bytes)
+	}
+	r.report.add("heal_seconds", seconds)
+	r.report.add("fetched_mb", fetched/megabyte)
+	r.report.add("roofline_seconds", most/float64(r.DiskRate))
+	r.report.add("share_of_all_disks_rate", fetched/seconds/float64(r.DiskRate)/float64(len(zone)))
+	r.report.atLeast("share_of_busiest_disks_rate", most/seconds/float64(r.DiskRate), minShareOfDisks)
+	return nil
+}

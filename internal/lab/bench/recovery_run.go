@@ -1,0 +1,273 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/lab/bench/peer"
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+)
+
+// The shape of the live load.
+const (
+	liveSeriesPerTenant = 30
+	liveRequestRows     = 120
+	liveLifetime        = 40 // steps
+	liveSenders         = 200
+	// lateRequests is how many requests a second go to past days.
+	lateRequests = 2
+	// oldQueryShare is the share of queries that read past days.
+	oldQueryShare = 0.1
+)
+
+// recoveryRun has what all cases share: the cluster, its history, the live load, the clock and the proof.
+type recoveryRun struct {
+	recoveryCase
+	env    Env
+	report *Report
+
+	c       *harness.Cluster
+	history *loadgen.History
+	live    *loadgen.Driver
+	// victim is the node that the fault strikes. Its zone is the one that must have every row in the end.
+	victim *harness.Node
+	s3     *harness.Relay // before the object store, in the case that has one
+
+	calm     window
+	calmUsed harness.Usage // by all processes, in the calm
+	phases   []phase       // after the calm: those in which clients are judged
+	// healBytes and healSeconds describe the heal that a plain copy is set beside, if there is one.
+	healBytes   int64
+	healSeconds float64
+}
+
+func (r *recoveryRun) run(ctx context.Context) error {
+	// The live rows keep to the clock, and the history ends where they begin.
+	series, now := r.Tenants*liveSeriesPerTenant, time.Now().Truncate(time.Second)
+	interval := max(time.Millisecond, time.Duration(float64(series)/r.Live*1000)*time.Millisecond)
+	live := r.env.workload(loadgen.Config{
+		Series: series, Tenants: r.Tenants, Start: now, Interval: interval, RequestRows: liveRequestRows,
+		Lifetime: liveLifetime, Noise: !r.compressible,
+	}, 0)
+	return r.env.onCluster(ctx, r.Nodes, live, func(c *harness.Cluster, d *loadgen.Driver) error {
+		r.c, r.live = c, d
+		r.history = loadgen.NewHistory(loadgen.HistoryConfig{
+			Seed: r.env.Seed, Series: r.Series, Tenants: r.Tenants, Noise: !r.compressible,
+			Days: r.Days, DaySteps: r.daySteps, Backlog: r.backlog, Until: now,
+		}, d.Client, 0, 1)
+		if r.event == nil {
+			return inOrder(ctx, r.fill, r.timeOldQueries)
+		}
+		return inOrder(ctx, r.fill, r.watch, r.prove, r.timePlainCopy)
+	})
+}
+
+// fill writes the history, lets the cluster merge and place it, and chooses the victim.
+func (r *recoveryRun) fill(ctx context.Context) error {
+	const senders = 64
+	r.env.say("writing %d days of %d series and %d tenants", r.Days, r.Series, r.Tenants)
+	if err := r.history.Fill(ctx, senders); err != nil {
+		return err
+	}
+	r.env.say("merging %d rows, and waiting for them to stay where they are", r.rows())
+	if err := inOrder(ctx, r.c.Settle, r.awaitRest, r.c.Settle); err != nil {
+		return err
+	}
+	status, err := r.status(ctx)
+	if err != nil {
+		return err
+	}
+	// The first node gives the status, so its zone is spared. Of the last zone, the middling node is typical.
+	zone := r.c.InZone(r.c.Nodes[2].Zone)
+	slices.SortFunc(zone, func(a, b *harness.Node) int { return cmp.Compare(a.In(status).Bytes, b.In(status).Bytes) })
+	r.victim = zone[len(zone)/2]
+	r.report.add("nodes", float64(r.Nodes))
+	r.report.add("days", float64(r.Days))
+	r.report.add("shards", float64(status.Shards))
+	r.report.add("node_parts", float64(r.victim.In(status).Parts))
+	r.report.add("node_mb", float64(r.victim.In(status).Bytes)/megabyte)
+	return nil
+}
+
+// awaitRest waits until the cluster is at rest, and in a fleet until nothing has been copied for half a calm.
+func (r *recoveryRun) awaitRest(ctx context.Context) error {
+	copied := int64(-1)
+	return harness.Await(ctx, "copying to end", r.Calm/2, func(ctx context.Context) error {
+		status, err := atRest.await(ctx, r.c.Nodes[0].Admin)
+		before := copied
+		if copied = fetchedBytes(status.Status); err == nil && copied != before && r.Nodes > quorum.Replicas {
+			err = errors.New("rows are still being copied")
+		}
+		return err
+	})
+}
+
+func (r *recoveryRun) timeOldQueries(ctx context.Context) error {
+	r.env.say("timing queries of old days")
+	if err := r.chill(); err != nil {
+		return err
+	}
+	return timeOldQueries(ctx, r.report, r.history, r.Calm/10)
+}
+
+// watch runs the event under load, after a calm, and reports what clients felt.
+func (r *recoveryRun) watch(ctx context.Context) error {
+	// As behind a load balancer, clients stay away from what fails. They do so in the calm too, to compare like with like.
+	r.live.Client.Use(harness.URLs(r.c.Without(r.c.InZone(r.victim.Zone)...)...)...)
+	if r.DiskRate > 0 {
+		if err := errors.Join(r.capDisks(), r.chill()); err != nil {
+			return err
+		}
+	}
+	ctx, stop := r.startLoad(ctx)
+	r.env.say("watching the calm")
+	wait(ctx, r.Calm/2) // a slow calm would flatter every ratio to it
+	before := harness.UsageOf(r.c.Pids()...)
+	r.calm = wait(ctx, r.Calm)
+	r.calmUsed = harness.UsageOf(r.c.Pids()...).Since(before)
+	err := r.event(r, ctx)
+	if failure := stop(); failure != nil || err != nil {
+		return cmp.Or(failure, err)
+	}
+
+	t := traffic{writes: requestsOf(&r.live.Writes), queries: requestsOf(&r.live.Queries)}
+	if past := r.history.Past; past != nil {
+		t.queries = requestsOf(&r.live.Queries, &past.Queries)
+	}
+	r.report.addCalm(t, r.calm)
+	for _, p := range r.phases {
+		r.report.addFelt(p.name, t, p.window, r.calm)
+	}
+	r.report.Timeline = t.timeline(slices.Concat([]phase{{"calm", r.calm}}, r.phases)...)
+	return nil
+}
+
+// startLoad sends live and late rows and checked queries until stop, which returns any rejected write or
+// wrong answer. Either also ends the context that it returns.
+func (r *recoveryRun) startLoad(parent context.Context) (_ context.Context, stop func() error) {
+	ctx, cancel := context.WithCancel(parent)
+	load, ctx := errgroup.WithContext(ctx)
+	plan := loadgen.Plan{
+		To: loadgen.Forever, Rate: r.Live, Senders: liveSenders, Disorder: loadgen.Disorder{Late: 0.01, Repeated: 0.01},
+	}
+	load.Go(func() error { return r.live.Send(ctx, plan) })
+	load.Go(func() error { return r.live.Ask(ctx, r.Queries*(1-oldQueryShare)) })
+	if past := r.history.Past; past != nil {
+		load.Go(func() error { return r.history.SendLate(ctx, lateRequests) })
+		load.Go(func() error { return past.Ask(ctx, r.Queries*oldQueryShare) })
+	}
+	return ctx, func() error {
+		cancel()
+		return load.Wait()
+	}
+}
+
+func (r *recoveryRun) capDisks() error {
+	r.report.add("disk_mb_per_second", float64(r.DiskRate)/megabyte)
+	return r.c.CapDisks(harness.DiskCap{Read: r.DiskRate, Write: r.DiskRate})
+}
+
+// chill empties the page cache of every node's parts.
+func (r *recoveryRun) chill() error {
+	return harness.Each(r.c.Nodes, func(n *harness.Node) error { return harness.Evict(n.Bucket) })
+}
+
+// timeUntil calls begin, and returns the seconds from then until a goal, and the status that showed it.
+// Clients are judged over that time, or minHealWindow if that is longer, as the phase that it names.
+func (r *recoveryRun) timeUntil(ctx context.Context, name string, g goal, begin func() error) (float64, admin.Status, error) {
+	var status admin.AnyStatus
+	healing := window{from: time.Now()}
+	err := begin()
+	if err == nil {
+		err = r.victim.Watch(ctx, func(ctx context.Context) (err error) {
+			status, err = g.await(ctx, r.c.Nodes[0].Admin)
+			return err
+		})
+	}
+	healing.to = time.Now()
+	if err != nil {
+		return 0, status.Status, err
+	}
+	r.env.say("%s after %.3f s", g.name, healing.seconds())
+	judged := window{healing.from, wait(ctx, minHealWindow-healing.to.Sub(healing.from)).to}
+	r.phases = append(r.phases, phase{name, judged})
+	return healing.seconds(), status.Status, nil
+}
+
+// prove shows that the victim's zone alone has every row, as soon as the status says that there are three copies.
+func (r *recoveryRun) prove(ctx context.Context) error {
+	if !r.SkipProof {
+		if _, err := threeCopies.await(ctx, r.c.Nodes[0].Admin); err != nil {
+			return err
+		}
+		r.env.say("wiping every zone but %s", r.victim.Zone)
+		killAll := func(ctx context.Context) error {
+			return harness.Each(r.c.Nodes, func(n *harness.Node) error { return n.Kill(ctx) })
+		}
+		// The caps go only once the nodes are dead, or a copy that was still under way could end in time.
+		if err := errors.Join(killAll(ctx), r.c.CapDisks(harness.DiskCap{})); err != nil {
+			return err
+		}
+		if err := r.c.WipeOtherZones(ctx, r.victim.Zone); err != nil {
+			return err
+		}
+	}
+	if err := r.c.CapDisks(harness.DiskCap{}); err != nil {
+		return err
+	}
+	r.env.say("checking %d rows", r.rows())
+	for _, d := range r.drivers() {
+		if err := r.c.Check(ctx, d); err != nil {
+			return err
+		}
+	}
+	name := "proven_rows"
+	if r.SkipProof {
+		name = "verified_rows"
+	}
+	r.report.add(name, float64(r.rows()))
+	return nil
+}
+
+func (r *recoveryRun) drivers() []*loadgen.Driver { return append(r.history.Drivers(), r.live) }
+
+// rows returns the number saved so far.
+func (r *recoveryRun) rows() (rows int64) {
+	for _, d := range r.drivers() {
+		rows += d.Ledger.Rows()
+	}
+	return rows
+}
+
+func (r *recoveryRun) status(ctx context.Context) (admin.Status, error) {
+	return r.c.Nodes[0].Admin.Status(ctx)
+}
+
+// addHeal records a heal's time, and asks for a plain copy of its bytes: the roofline of disks that have no cap.
+func (r *recoveryRun) addHeal(bytes int64, seconds float64) {
+	r.healBytes, r.healSeconds = bytes, seconds
+	r.report.add("heal_seconds", seconds)
+}
+
+// timePlainCopy comes last, so that neither the load nor the proof shares the machine with it.
+func (r *recoveryRun) timePlainCopy(context.Context) error {
+	if r.healBytes <= 0 {
+		return nil
+	}
+	took, err := peer.PlainCopy(r.env.Cluster.Dir, r.healBytes)
+	if err != nil {
+		return fmt.Errorf("plain copy: %w", err)
+	}
+	r.report.add("plain_copy_seconds", took.Seconds())
+	r.report.add("share_of_plain_copy_rate", took.Seconds()/r.healSeconds)
+	return nil
+}

@@ -12,11 +12,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"math"
 	"net"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
@@ -27,7 +28,7 @@ const (
 	// A header is the magic, the call's number, the lengths of the label, the head and the body,
 	// and the checksum of those three. It ends with a checksum of its own, so that a damaged
 	// length is noticed at once, and not after a wait for bytes that never come.
-	checkedBytes = len(magic) + 4 + 2 + 4 + 4 + 4
+	checkedBytes = len(magic) + 4 + 2 + 4 + 4 + 8
 	headerBytes  = checkedBytes + 4
 	// copyBelow is the size under which a body is copied next to its head, to be sent in one piece.
 	copyBelow = 32 << 10
@@ -43,14 +44,9 @@ var errNotAPeer = errors.New("the other end does not speak this version of Stemm
 // errDamaged ends a connection, and its calls are made again. TCP's own checksum lets through about one error in 65,536.
 var errDamaged = errors.New("a message was damaged on its way: its checksum is wrong")
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+func checksum(labelAndHead, body []byte) uint64 { return xxh3.HashSeed(body, xxh3.Hash(labelAndHead)) }
 
-func checksum(pieces ...[]byte) (sum uint32) {
-	for _, piece := range pieces {
-		sum = crc32.Update(sum, castagnoli, piece)
-	}
-	return sum
-}
+func headerChecksum(header []byte) uint32 { return uint32(xxh3.Hash(header[:checkedBytes])) }
 
 // Config says who a process is to its peers.
 type Config struct {
@@ -94,8 +90,8 @@ func (f frame) write(w io.Writer) error {
 	start = binary.LittleEndian.AppendUint32(start, uint32(len(f.Head)))
 	start = binary.LittleEndian.AppendUint32(start, uint32(len(f.Body)))
 	start = append(append(start[:headerBytes], f.label...), f.Head...)
-	binary.LittleEndian.PutUint32(start[checkedBytes-4:], checksum(start[headerBytes:], f.Body))
-	binary.LittleEndian.PutUint32(start[checkedBytes:], checksum(start[:checkedBytes]))
+	binary.LittleEndian.PutUint64(start[checkedBytes-8:], checksum(start[headerBytes:], f.Body))
+	binary.LittleEndian.PutUint32(start[checkedBytes:], headerChecksum(start))
 	if len(f.Body) < copyBelow {
 		_, err := w.Write(append(start, f.Body...))
 		return err
@@ -113,7 +109,7 @@ func readFrame(r io.Reader) (frame, error) {
 	if string(header[:len(magic)]) != magic {
 		return frame{}, errNotAPeer
 	}
-	if checksum(header[:checkedBytes]) != binary.LittleEndian.Uint32(header[checkedBytes:]) {
+	if headerChecksum(header[:]) != binary.LittleEndian.Uint32(header[checkedBytes:]) {
 		return frame{}, errDamaged
 	}
 	call, lengths := binary.LittleEndian.Uint32(header[len(magic):]), header[len(magic)+4:]
@@ -134,7 +130,7 @@ func readFrame(r io.Reader) (frame, error) {
 			return frame{}, err
 		}
 	}
-	if checksum(start, f.Body) != binary.LittleEndian.Uint32(header[checkedBytes-4:]) {
+	if checksum(start, f.Body) != binary.LittleEndian.Uint64(header[checkedBytes-8:]) {
 		rpc.FreeBuffer(f.Body)
 		return frame{}, errDamaged
 	}

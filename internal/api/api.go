@@ -36,7 +36,7 @@ type Writer interface {
 // Config is what the front needs. Only Writer and Table are required.
 type Config struct {
 	Writer Writer
-	Table  *rows.Table
+	Table  *rows.SeriesTable
 	// Horizon returns the oldest day that takes rows.
 	Horizon func() extent.Day
 	// Now returns the time that rows may be at most ten minutes ahead of. With an error that is

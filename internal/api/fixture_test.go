@@ -49,7 +49,7 @@ type front struct {
 
 func newFront(cfg api.Config) *front {
 	f := new(front)
-	cfg.Writer, cfg.Table = f, rows.NewTable(0)
+	cfg.Writer, cfg.Table = f, rows.NewSeriesTable(0)
 	cfg.Now = func() (time.Time, error) { return time.UnixMilli(now), f.timeDoubt }
 	cfg.Horizon = func() extent.Day { return horizon }
 	f.handler = api.New(cfg)

@@ -67,7 +67,7 @@ func TestALongImportIsSavedInPieces(t *testing.T) {
 func TestASlowImportIsJudgedByThePresentTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := new(front)
-		f.handler = api.New(api.Config{Writer: f, Table: rows.NewTable(0)})
+		f.handler = api.New(api.Config{Writer: f, Table: rows.NewSeriesTable(0)})
 		body, stream := io.Pipe()
 		go func() {
 			defer stream.Close()

@@ -82,7 +82,7 @@ func (s shape) sender(t testing.TB, n int) func() {
 	body := s.body(t, n)
 	return func() {
 		f := front{handler: api.New(api.Config{
-			Writer: discard{}, Table: rows.NewTable(0),
+			Writer: discard{}, Table: rows.NewSeriesTable(0),
 			Now: func() (time.Time, error) { return time.UnixMilli(now), nil }, Horizon: func() extent.Day { return horizon },
 		})}
 		w := f.post(s.path, body, "Content-Type", s.contentType)

@@ -87,7 +87,7 @@ type Tuning struct {
 // Node is one storage node. Its Endpoint is the handler of its peer port.
 type Node struct {
 	Endpoint  *rpc.Endpoint
-	Table     *rows.Table
+	Table     *rows.SeriesTable
 	Store     *store.Store
 	View      *member.View
 	Session   *member.Session
@@ -113,7 +113,7 @@ type Node struct {
 // Open reads the node's disk and builds the node. It writes nothing and serves nobody until Start.
 func Open(ctx context.Context, cfg Config) (*Node, error) {
 	rt, log := cfg.Runtime, cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	n := &Node{rt: rt, tasks: sched.NewGroup(rt), failed: make(chan struct{}), Table: rows.NewTable(cfg.SeriesBytes)}
+	n := &Node{rt: rt, tasks: sched.NewGroup(rt), failed: make(chan struct{}), Table: rows.NewSeriesTable(cfg.SeriesBytes)}
 	n.Endpoint = rpc.NewEndpoint(rt, cfg.Transport, cfg.Cluster, cfg.Self.ID)
 	n.View = member.NewView(rt, n.Endpoint)
 	n.Endpoint.Open, n.Table.Stores = n.View.Active, n.stores

@@ -56,7 +56,7 @@ func BenchmarkRowPath(b *testing.B) {
 			watch := stopwatch{spent: map[string]time.Duration{}}
 			var total, wireBytes, headBytes int64
 			for b.Loop() {
-				table, encoder, decoder, h := rows.NewTable(0), rows.NewEncoder(), rows.NewDecoder(rows.NewTable(0)), head.New()
+				table, encoder, decoder, h := rows.NewSeriesTable(0), rows.NewEncoder(), rows.NewDecoder(rows.NewSeriesTable(0)), head.New()
 				raw, wire := make([]byte, 4<<20), make([]byte, 1<<20)
 				watch.last = time.Now()
 				for i, body := range bodies {
@@ -104,7 +104,7 @@ func BenchmarkRowPath(b *testing.B) {
 func TestKnownSeriesCostNoAllocations(t *testing.T) {
 	w := loadgen.New(loadgen.Config{Series: 2000, Start: time.UnixMilli(1_800_000_000_000)})
 	body := w.AppendRequest(nil, loadgen.Batch{To: 1})
-	c := parse.NewCollector(rows.NewTable(0), anyTime)
+	c := parse.NewCollector(rows.NewSeriesTable(0), anyTime)
 	allocations := testing.AllocsPerRun(10, func() {
 		c.Clear()
 		require.NoError(t, c.RemoteWrite1(body))

@@ -68,7 +68,7 @@ func (r *Rules) activeSince() int64 { return r.MaxTime - (MaxAhead + limits.Acti
 // interned if new. Only series with a good row are, so rejected input leaves
 // nothing behind.
 type Collector struct {
-	table *rows.Table
+	table *rows.SeriesTable
 	rules Rules
 	// extraLabels are set on every series.
 	extraLabels []labels.Label
@@ -96,7 +96,7 @@ var collectors = sync.Pool{New: func() any { return new(Collector) }}
 
 // NewCollector returns an empty collector that interns series in table.
 // Calling Close afterwards lets its buffers be used again.
-func NewCollector(table *rows.Table, rules Rules) *Collector {
+func NewCollector(table *rows.SeriesTable, rules Rules) *Collector {
 	c := collectors.Get().(*Collector)
 	c.table, c.rules = table, rules
 	return c

@@ -19,7 +19,7 @@ import (
 // checkParser requires that whatever a parser lets through is canonical, and
 // that knowing the series, which takes the fast path, changes nothing.
 func checkParser(t *testing.T, read parser, body []byte) ([]rowstest.Row, bool) {
-	table := rows.NewTable(0)
+	table := rows.NewSeriesTable(0)
 	got, rejects, err := collect(table, read, body)
 	again, rejectsAgain, errAgain := collect(table, read, body)
 	require.Equal(t, err == nil, errAgain == nil)

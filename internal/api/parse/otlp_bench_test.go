@@ -51,7 +51,7 @@ func BenchmarkOTLP(b *testing.B) {
 	body, err := pmetricotlp.NewExportRequestFromMetrics(all).MarshalProto()
 	require.NoError(b, err)
 
-	table, total := rows.NewTable(0), 0
+	table, total := rows.NewSeriesTable(0), 0
 	for b.Loop() {
 		c := parse.NewCollector(table, parse.Rules{Tenant: "a", MaxTime: math.MaxInt64})
 		require.NoError(b, c.OTLP(b.Context(), body, false))

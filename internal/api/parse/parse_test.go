@@ -27,7 +27,7 @@ var (
 )
 
 // collect parses a copy of body, which it then overwrites as a server would.
-func collect(table *rows.Table, read parser, body []byte) ([]rowstest.Row, parse.Rejects, error) {
+func collect(table *rows.SeriesTable, read parser, body []byte) ([]rowstest.Row, parse.Rejects, error) {
 	c := parse.NewCollector(table, anyTime)
 	defer c.Close()
 	body = slices.Clone(body)
@@ -104,7 +104,7 @@ var exchanges = rapid.Custom(func(t *rapid.T) (e exchange) {
 
 func TestRemoteWriteReadsWhatPrometheusWrites(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		e, table := exchanges.Draw(t, "exchange"), rows.NewTable(0)
+		e, table := exchanges.Draw(t, "exchange"), rows.NewSeriesTable(0)
 		for range 2 { // first the series are new, then known
 			got, rejects, err := collect(table, version1, marshal(t, &e.request1))
 			require.NoError(t, err)
@@ -137,7 +137,7 @@ func TestBadSeriesAreRejectedAndNotInterned(t *testing.T) {
 		`label "\xff" is not valid UTF-8`:    series("__name__", "up", "\xff", "a"),
 		"observations found in buckets, but": badCount,
 	} {
-		table := rows.NewTable(0)
+		table := rows.NewSeriesTable(0)
 		got, rejects, err := collect(table, version1, marshal(t, &prompb.WriteRequest{Timeseries: []prompb.TimeSeries{s}}))
 		require.NoError(t, err)
 		require.Empty(t, got)
@@ -152,7 +152,7 @@ func TestBadSymbolReferencesRejectOnlyTheirSeries(t *testing.T) {
 	for _, refs := range [][]uint32{{1, 2, 1}, {1, 2, 3, 2}, {1, 2}} {
 		request.Timeseries = append(request.Timeseries, writev2.TimeSeries{LabelsRefs: refs, Samples: []writev2.Sample{{}}})
 	}
-	got, rejects, err := collect(rows.NewTable(0), version2, marshal(t, &request))
+	got, rejects, err := collect(rows.NewSeriesTable(0), version2, marshal(t, &request))
 	require.NoError(t, err)
 	require.Equal(t, []rowstest.Row{{Tenant: "a", Labels: rowstest.Labels("up")}}, got)
 	require.Equal(t, 2, rejects.Len())
@@ -162,7 +162,7 @@ func TestBadSymbolReferencesRejectOnlyTheirSeries(t *testing.T) {
 // Protobuf lets fields come in any order, so labels that start like a known
 // series may go on after the samples. The sample here is -0.
 func TestLabelsMayFollowSamples(t *testing.T) {
-	table := rows.NewTable(0)
+	table := rows.NewSeriesTable(0)
 	known := table.Intern("a", rowstest.Labels("up"))
 	body := rows.AppendLabel([]byte(known.Labels+"\x12\x09\x09\x00\x00\x00\x00\x00\x00\x00\x80"), "job", "late")
 	got, _, err := collect(table, version1, append([]byte{0x0a, byte(len(body))}, body...))

@@ -24,7 +24,7 @@ func TestReadingASeriesFromTheBackChangesNothing(t *testing.T) {
 	})
 	names := rapid.OneOf(rapid.StringMatching("[a-c]{1,2}"), rapid.StringMatching("x{100,130}"))
 	rapid.Check(t, func(t *rapid.T) {
-		table := rows.NewTable(0)
+		table := rows.NewSeriesTable(0)
 		for range 3 {
 			var request prompb.WriteRequest
 			var want []rowstest.Row

@@ -49,7 +49,7 @@ func BenchmarkSet(b *testing.B) {
 // BenchmarkDecode reads one scrape whose series the decoder already knows.
 func BenchmarkDecode(b *testing.B) {
 	const count = 2000
-	table, batch := rows.NewTable(0), new(rows.Batch)
+	table, batch := rows.NewSeriesTable(0), new(rows.Batch)
 	for i := range count {
 		series := table.Intern("t", string(rows.AppendLabel(nil, "i", strconv.Itoa(i))))
 		batch.Add(series, int64(i/10), math.Float64bits(float64(i)), "")

@@ -13,7 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 )
 
-func batches(table *rows.Table) *rapid.Generator[*rows.Batch] {
+func batches(table *rows.SeriesTable) *rapid.Generator[*rows.Batch] {
 	return rowstest.Batches(rapid.Custom(func(t *rapid.T) *rows.Series {
 		tenant := rapid.SampledFrom([]string{"a", "aa", "b"}).Draw(t, "tenant")
 		labels := rowstest.Labels("up", "x", strings.Repeat("x", rapid.IntRange(0, 150).Draw(t, "length")))
@@ -34,8 +34,8 @@ func TestCodecOverAnUnreliableLink(t *testing.T) {
 		restarts int // of the decoder, when the encoder was last reset
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		table := rows.NewTable(0)
-		encoder, decoder := rows.NewEncoder(), rows.NewDecoder(rows.NewTable(0))
+		table := rows.NewSeriesTable(0)
+		encoder, decoder := rows.NewEncoder(), rows.NewDecoder(rows.NewSeriesTable(0))
 		var sent []message
 		var restarts, resetAt int
 		t.Repeat(map[string]func(*rapid.T){
@@ -61,7 +61,7 @@ func TestCodecOverAnUnreliableLink(t *testing.T) {
 				encoder.Confirm(m.defined)
 			},
 			"restart the decoder": func(*rapid.T) {
-				decoder = rows.NewDecoder(rows.NewTable(0))
+				decoder = rows.NewDecoder(rows.NewSeriesTable(0))
 				restarts++
 			},
 			"age the table": func(*rapid.T) { table.Age() },
@@ -71,7 +71,7 @@ func TestCodecOverAnUnreliableLink(t *testing.T) {
 
 // This is the example in docs/formats/batch.md.
 func TestBatchLayout(t *testing.T) {
-	table := rows.NewTable(0)
+	table := rows.NewSeriesTable(0)
 	b := new(rows.Batch)
 	b.Add(table.Intern("t", rowstest.Labels("up")), 1000, math.Float64bits(1), "")
 	b.Add(table.Intern("t", rowstest.Labels("uq")), 1000, 0, rows.EncodeExtra(rows.Extra{Start: 5}))
@@ -95,7 +95,7 @@ func TestBatchLayout(t *testing.T) {
 }
 
 func TestOnlyALinkDecoderForgets(t *testing.T) {
-	table, encoder := rows.NewTable(0), rows.NewEncoder()
+	table, encoder := rows.NewSeriesTable(0), rows.NewEncoder()
 	log, link := rows.NewDecoder(table), rows.NewLinkDecoder(table, 100)
 	encode := func(i int) []byte {
 		b := new(rows.Batch)
@@ -117,16 +117,16 @@ func TestOnlyALinkDecoderForgets(t *testing.T) {
 
 func FuzzDecodeBatch(f *testing.F) {
 	for seed := range 8 {
-		bytes, _ := rows.NewEncoder().Append(nil, batches(rows.NewTable(0)).Example(seed).Pack())
+		bytes, _ := rows.NewEncoder().Append(nil, batches(rows.NewSeriesTable(0)).Example(seed).Pack())
 		f.Add(bytes)
 	}
 	f.Fuzz(func(t *testing.T, bytes []byte) {
-		b, err := rows.NewDecoder(rows.NewTable(0)).Decode(bytes)
+		b, err := rows.NewDecoder(rows.NewSeriesTable(0)).Decode(bytes)
 		if err != nil {
 			return
 		}
 		bytes, _ = rows.NewEncoder().Append(nil, b)
-		again, err := rows.NewDecoder(rows.NewTable(0)).Decode(bytes)
+		again, err := rows.NewDecoder(rows.NewSeriesTable(0)).Decode(bytes)
 		require.NoError(t, err)
 		require.Equal(t, rowstest.List(b.Unpack()), rowstest.List(again.Unpack()))
 	})

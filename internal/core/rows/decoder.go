@@ -11,10 +11,10 @@ import (
 var ErrUnknownSeries = errors.New("batch refers to an undefined series")
 
 // Decoder decodes the batches of one [Encoder], or of several that use the
-// same [Table]. Defining a series twice is harmless, so batches may be doubled
+// same [SeriesTable]. Defining a series twice is harmless, so batches may be doubled
 // or reordered. It is safe for concurrent use.
 type Decoder struct {
-	table    *Table
+	table    *SeriesTable
 	maxPages int // 0: no bound
 
 	mu    sync.RWMutex
@@ -24,13 +24,13 @@ type Decoder struct {
 
 // NewDecoder returns a decoder that interns series in table and never forgets
 // a definition, as replaying a log segment requires.
-func NewDecoder(table *Table) *Decoder {
+func NewDecoder(table *SeriesTable) *Decoder {
 	return &Decoder{table: table, began: table.eras.current.Load()}
 }
 
 // NewLinkDecoder returns a decoder for a sender that can be asked to start
 // again. It forgets every definition once it is stale, or has room for over maxSeries.
-func NewLinkDecoder(table *Table, maxSeries int) *Decoder {
+func NewLinkDecoder(table *SeriesTable, maxSeries int) *Decoder {
 	d := NewDecoder(table)
 	d.maxPages = maxSeries/pageRefs + pagesASection + 1
 	return d

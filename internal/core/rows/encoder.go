@@ -19,7 +19,7 @@ const (
 
 // Encoder encodes batches for one [Decoder], spelling out a series only until
 // the decoder is known to have it. Every series with a Ref must come from the
-// same [Table]. The zero value is ready, and it is safe for concurrent use.
+// same [SeriesTable]. The zero value is ready, and it is safe for concurrent use.
 type Encoder struct {
 	mu        sync.RWMutex
 	confirmed refSet

@@ -29,12 +29,12 @@ type Series struct {
 	Tenant string
 	// Labels is in the canonical encoding; see [EncodeLabels].
 	Labels string
-	// Ref is the number that a Table gave the series, or 0 if none did. A
-	// Table never gives one number to two series.
+	// Ref is the number that a SeriesTable gave the series, or 0 if none did. A
+	// SeriesTable never gives one number to two series.
 	Ref uint64
 }
 
-// NewSeries returns a series that belongs to no [Table].
+// NewSeries returns a series that belongs to no [SeriesTable].
 func NewSeries(tenant, labels string) *Series {
 	return &Series{Key: KeyOf(tenant, labels), Tenant: tenant, Labels: labels}
 }

@@ -12,7 +12,7 @@ import (
 
 func TestASpelledBatchNeedsNothingElse(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		sent := batches(rows.NewTable(0)).Draw(t, "batch")
+		sent := batches(rows.NewSeriesTable(0)).Draw(t, "batch")
 		encoded := sent.Pack().AppendSpelled(nil)
 		_, err := rows.DecodeSpelled(encoded[:len(encoded)-1])
 		require.ErrorIs(t, err, rows.ErrMalformed)

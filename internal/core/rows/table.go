@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// DefaultTableBytes is the bound of a Table that was given none.
+	// DefaultTableBytes is the bound of a SeriesTable that was given none.
 	DefaultTableBytes = 1 << 30
 	// ChunkSeries is a good number of series to look up or intern in one call.
 	ChunkSeries = 128
@@ -21,17 +21,17 @@ const (
 	usualSeriesBytes    = 384
 )
 
-// Table interns series, so that the rows of one series share one copy of its
+// SeriesTable interns series, so that the rows of one series share one copy of its
 // labels and can be named by its Ref. It is safe for concurrent use, and
 // finding a series takes no lock and allocates nothing.
 //
 // It holds two generations. Series enter the young one, and move there from
 // the old one when they are used. The old one is dropped when the young one
-// reaches half of the bound, or at [Table.Age]. A dropped series stays valid;
+// reaches half of the bound, or at [SeriesTable.Age]. A dropped series stays valid;
 // interning it again makes a second *Series with a new Ref.
 //
 // The [Decoder]s of a table keep series too, and together have the same bound.
-type Table struct {
+type SeriesTable struct {
 	// Stores, if set before any use, reports whether this node keeps a key's rows.
 	Stores func(extent.Key) bool
 
@@ -46,13 +46,13 @@ type Table struct {
 	passed     sightings
 }
 
-// NewTable returns an empty table that keeps at most about maxBytes of series,
+// NewSeriesTable returns an empty table that keeps at most about maxBytes of series,
 // or [DefaultTableBytes] if maxBytes is 0.
-func NewTable(maxBytes int64) *Table {
+func NewSeriesTable(maxBytes int64) *SeriesTable {
 	if maxBytes <= 0 {
 		maxBytes = DefaultTableBytes
 	}
-	return &Table{
+	return &SeriesTable{
 		maxBytes: maxBytes,
 		eras:     eras{shareBytes: maxBytes / 2},
 		passed:   sightings{capacity: int(maxBytes / 2 / usualSeriesBytes)},
@@ -61,7 +61,7 @@ func NewTable(maxBytes int64) *Table {
 
 // Lookup returns the interned series with exactly these encoded labels, or nil.
 // Only canonical labels are interned, so a hit also proves that labels is.
-func (t *Table) Lookup(tenant string, labels []byte) *Series {
+func (t *SeriesTable) Lookup(tenant string, labels []byte) *Series {
 	var found [1]*Series
 	t.LookupAll(tenant, [][]byte{labels}, found[:])
 	return found[0]
@@ -69,7 +69,7 @@ func (t *Table) Lookup(tenant string, labels []byte) *Series {
 
 // Intern returns the table's series for canonical labels, adding it if need
 // be. It keeps a copy of labels, never labels itself.
-func (t *Table) Intern(tenant, labels string) *Series {
+func (t *SeriesTable) Intern(tenant, labels string) *Series {
 	var found [1]*Series
 	t.InternAll(tenant, [][]byte{unsafe.Slice(unsafe.StringData(labels), len(labels))}, found[:])
 	return found[0]
@@ -78,34 +78,34 @@ func (t *Table) Intern(tenant, labels string) *Series {
 // LookupAll sets each found[i] that is nil to Lookup(tenant, labels[i]),
 // passing over nil labels. It is several times faster than separate calls,
 // which spend most of their time waiting for memory: here the waits overlap.
-func (t *Table) LookupAll(tenant string, labels [][]byte, found []*Series) {
+func (t *SeriesTable) LookupAll(tenant string, labels [][]byte, found []*Series) {
 	t.resolve(tenant, labels, found, lookUp, nil)
 }
 
-// InternAll is [Table.LookupAll] that adds what is missing. New series get
+// InternAll is [SeriesTable.LookupAll] that adds what is missing. New series get
 // consecutive Refs, which keeps encoded batches and their dictionaries small.
-func (t *Table) InternAll(tenant string, labels [][]byte, found []*Series) {
+func (t *SeriesTable) InternAll(tenant string, labels [][]byte, found []*Series) {
 	t.resolve(tenant, labels, found, intern, nil)
 }
 
-// AdmitAll is [Table.InternAll] for series that may only be passing through.
+// AdmitAll is [SeriesTable.InternAll] for series that may only be passing through.
 // Behind a load balancer a node sees most series once in hours, and keeping them
 // would push out its own. So one that it does not store gets a place, and a Ref,
 // only when it comes a second time.
-func (t *Table) AdmitAll(tenant string, labels [][]byte, found []*Series) {
+func (t *SeriesTable) AdmitAll(tenant string, labels [][]byte, found []*Series) {
 	t.resolve(tenant, labels, found, intern, t.Stores)
 }
 
 // Age drops the series that were not looked up since the previous call. Call
 // it every few minutes, so that series that have ended stop taking memory.
-func (t *Table) Age() {
+func (t *SeriesTable) Age() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.ageLocked()
 }
 
 // Ration starts or ends a shortage of memory, in which the series that are numbered from then on are unwelcome.
-func (t *Table) Ration(on bool) {
+func (t *SeriesTable) Ration(on bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.unwelcomeFrom.Store(0); on {
@@ -114,12 +114,12 @@ func (t *Table) Ration(on bool) {
 }
 
 // Welcomes reports false if memory is rationed and any of the series is new since then.
-func (t *Table) Welcomes(series []*Series) bool {
+func (t *SeriesTable) Welcomes(series []*Series) bool {
 	from := t.unwelcomeFrom.Load()
 	return from == 0 || !slices.ContainsFunc(series, func(s *Series) bool { return s.Ref >= from })
 }
 
-func (t *Table) ageLocked() {
+func (t *SeriesTable) ageLocked() {
 	t.old.Store(t.young.Load())
 	t.young.Store(nil)
 	t.youngBytes = 0
@@ -145,7 +145,7 @@ const (
 )
 
 // resolve fills found. With stores set, a new series that is not stored here is interned only when it comes again.
-func (t *Table) resolve(tenant string, labels [][]byte, found []*Series, miss onMiss, stores func(extent.Key) bool) {
+func (t *SeriesTable) resolve(tenant string, labels [][]byte, found []*Series, miss onMiss, stores func(extent.Key) bool) {
 	tenantHash := tenantBits(tenant)
 	var scratch [ChunkSeries]probe
 	next := 0
@@ -181,7 +181,7 @@ func (t *Table) resolve(tenant string, labels [][]byte, found []*Series, miss on
 }
 
 // withoutPassing drops the probes of new series that are neither stored here nor seen lately.
-func (t *Table) withoutPassing(probes []probe, found []*Series, stores func(extent.Key) bool) []probe {
+func (t *SeriesTable) withoutPassing(probes []probe, found []*Series, stores func(extent.Key) bool) []probe {
 	var foreign [ChunkSeries]bool
 	for i, p := range probes {
 		foreign[i] = found[p.index].Ref == 0 && !stores(found[p.index].Key)
@@ -199,7 +199,7 @@ func (t *Table) withoutPassing(probes []probe, found []*Series, stores func(exte
 
 // addAll puts the probes' series in the young generation, numbering new ones.
 // Where an equal series got there first, it takes the other's place in found.
-func (t *Table) addAll(probes []probe, found []*Series) {
+func (t *SeriesTable) addAll(probes []probe, found []*Series) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, p := range probes {

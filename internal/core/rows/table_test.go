@@ -15,7 +15,7 @@ import (
 func numbered(i int) string { return rowstest.Labels("up", "i", strconv.Itoa(i)) }
 
 func TestTableKeepsTenantsApart(t *testing.T) {
-	table := rows.NewTable(0)
+	table := rows.NewSeriesTable(0)
 	a := table.Intern("a", numbered(1))
 	require.Nil(t, table.Lookup("b", []byte(numbered(1))))
 	require.NotEqual(t, a.Ref, table.Intern("b", numbered(1)).Ref)
@@ -25,7 +25,7 @@ func TestTableKeepsTenantsApart(t *testing.T) {
 func TestTableCopiesLabels(t *testing.T) {
 	buf := []byte(numbered(1))
 	found := make([]*rows.Series, 3)
-	rows.NewTable(0).InternAll("a", [][]byte{buf, nil, buf}, found)
+	rows.NewSeriesTable(0).InternAll("a", [][]byte{buf, nil, buf}, found)
 	clear(buf)
 	require.Equal(t, numbered(1), found[0].Labels)
 	require.Nil(t, found[1])
@@ -35,7 +35,7 @@ func TestTableCopiesLabels(t *testing.T) {
 // Whatever the order, a lookup of many agrees with a map.
 func TestLookupAllMatchesAMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		table := rows.NewTable(0)
+		table := rows.NewSeriesTable(0)
 		model := map[[2]string]*rows.Series{}
 		for range 12 {
 			tenant := rapid.SampledFrom([]string{"a", "b"}).Draw(t, "tenant")
@@ -68,7 +68,7 @@ func TestLookupAllMatchesAMap(t *testing.T) {
 }
 
 func TestAgeDropsOnlyIdleSeries(t *testing.T) {
-	table := rows.NewTable(0)
+	table := rows.NewSeriesTable(0)
 	busy, idle := table.Intern("a", numbered(1)), table.Intern("a", numbered(2))
 	for range 2 {
 		table.Age()
@@ -80,7 +80,7 @@ func TestAgeDropsOnlyIdleSeries(t *testing.T) {
 
 func TestTableStaysBoundedUnderChurn(t *testing.T) {
 	const maxBytes, total = 100_000, 20_000
-	table := rows.NewTable(maxBytes)
+	table := rows.NewSeriesTable(maxBytes)
 	busy := table.Intern("a", numbered(-1))
 	for i := range total {
 		table.Intern("a", numbered(i))
@@ -92,7 +92,7 @@ func TestTableStaysBoundedUnderChurn(t *testing.T) {
 }
 
 func TestAPassingSeriesIsKeptOnlyWhenItReturns(t *testing.T) {
-	table := rows.NewTable(0)
+	table := rows.NewSeriesTable(0)
 	table.Stores = rows.TenantRange("own").Contains
 	admit := func(tenant string) *rows.Series {
 		found := make([]*rows.Series, 1)
@@ -107,7 +107,7 @@ func TestAPassingSeriesIsKeptOnlyWhenItReturns(t *testing.T) {
 
 func TestDecodersGoStaleUnderChurnAlone(t *testing.T) {
 	const tableBytes = 1 << 20
-	table := rows.NewTable(tableBytes)
+	table := rows.NewSeriesTable(tableBytes)
 	take := func(d *rows.Decoder, from, to int) {
 		for i := from; i < to; i++ {
 			d.Remember([]*rows.Series{table.Intern("a", numbered(i))})
@@ -126,7 +126,7 @@ func TestDecodersGoStaleUnderChurnAlone(t *testing.T) {
 }
 
 func TestRationingSparesKnownSeries(t *testing.T) {
-	table := rows.NewTable(0)
+	table := rows.NewSeriesTable(0)
 	known := table.Intern("a", numbered(1))
 	table.Ration(true)
 	fresh := table.Intern("a", numbered(2))
@@ -137,7 +137,7 @@ func TestRationingSparesKnownSeries(t *testing.T) {
 }
 
 func TestConcurrentInternsAgree(t *testing.T) {
-	table := rows.NewTable(0)
+	table := rows.NewSeriesTable(0)
 	results := make([][]*rows.Series, 4)
 	var group sync.WaitGroup
 	for worker := range results {

@@ -72,7 +72,7 @@ func (a auditor) run(p *simsched.Process, h *Host) error {
 	if err != nil {
 		return err
 	}
-	s, err := store.Open(ctx, store.Config{Runtime: p, Dir: image.Dir(p, DataDir), Bucket: parts, Table: rows.NewTable(0), Workers: 1})
+	s, err := store.Open(ctx, store.Config{Runtime: p, Dir: image.Dir(p, DataDir), Bucket: parts, Table: rows.NewSeriesTable(0), Workers: 1})
 	if err != nil {
 		return err
 	}

@@ -71,7 +71,7 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	View     *member.View
 	Store    *store.Store
-	Table    *rows.Table
+	Table    *rows.SeriesTable
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
 	// CycleBytes is what one cycle may fetch. A cycle moves at least one block, and

@@ -39,7 +39,7 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	View     *member.View
 	Store    *store.Store
-	Table    *rows.Table
+	Table    *rows.SeriesTable
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
 	// SpanShards is the most of a large tenant's shards that share a relay. Zero means the default.

@@ -13,7 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-func seriesOf(table *rows.Table, n int) *rows.Series {
+func seriesOf(table *rows.SeriesTable, n int) *rows.Series {
 	return table.Intern(fmt.Sprint("tenant", n%7), rows.EncodeLabels(labels.FromStrings("__name__", fmt.Sprint("m", n))))
 }
 
@@ -26,7 +26,7 @@ func shards(n int) (table quorum.Table) {
 
 func TestCutPutsEachRowInItsCellOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		interned, batch := rows.NewTable(0), new(rows.Batch)
+		interned, batch := rows.NewSeriesTable(0), new(rows.Batch)
 		midnight := extent.Day(20000).Start()
 		for i := range rapid.IntRange(1, 40).Draw(t, "rows") {
 			batch.Add(seriesOf(interned, rapid.IntRange(0, 20).Draw(t, "series")), midnight+rapid.Int64Range(-1, 1).Draw(t, "time"), uint64(i), "")
@@ -79,7 +79,7 @@ func TestARelayStaysWhenAnotherMemberComesBack(t *testing.T) {
 	}
 }
 
-func shipmentOf(encoder *rows.Encoder, interned *rows.Table) (*shipment, []rows.Defined) {
+func shipmentOf(encoder *rows.Encoder, interned *rows.SeriesTable) (*shipment, []rows.Defined) {
 	var parcels []*parcel
 	for i, record := range shards(2) {
 		batch := new(rows.Batch)
@@ -90,8 +90,8 @@ func shipmentOf(encoder *rows.Encoder, interned *rows.Table) (*shipment, []rows.
 }
 
 func TestLabelsCrossALinkOnce(t *testing.T) {
-	encoder, interned := rows.NewEncoder(), rows.NewTable(0)
-	decoder := rows.NewDecoder(rows.NewTable(0))
+	encoder, interned := rows.NewEncoder(), rows.NewSeriesTable(0)
+	decoder := rows.NewDecoder(rows.NewSeriesTable(0))
 	first, defined := shipmentOf(encoder, interned)
 	_, err := unpack(decoder, first)
 	require.NoError(t, err)
@@ -107,17 +107,17 @@ func TestLabelsCrossALinkOnce(t *testing.T) {
 	require.Equal(t, shards(2)[1].Keys, parcels[1].write.Keys)
 	require.True(t, rows.Same(seriesOf(interned, 1), parcels[1].write.Batch.Series[0]))
 
-	_, err = unpack(rows.NewDecoder(rows.NewTable(0)), second)
+	_, err = unpack(rows.NewDecoder(rows.NewSeriesTable(0)), second)
 	require.ErrorIs(t, err, rows.ErrUnknownSeries, "a restarted peer asks for the labels again")
 }
 
 func FuzzUnpack(f *testing.F) {
-	valid, _ := shipmentOf(rows.NewEncoder(), rows.NewTable(0))
+	valid, _ := shipmentOf(rows.NewEncoder(), rows.NewSeriesTable(0))
 	f.Add(valid.Bytes, 0, valid.Items[0].Size)
 	f.Fuzz(func(t *testing.T, payload []byte, record, size int) {
 		msg := &shipment{Records: shards(1), Items: []item{{Record: record, Size: size}}}
 		msg.Bytes = payload
-		if parcels, err := unpack(rows.NewDecoder(rows.NewTable(0)), msg); err == nil {
+		if parcels, err := unpack(rows.NewDecoder(rows.NewSeriesTable(0)), msg); err == nil {
 			require.NotContains(t, parcels[0].write.Batch.Series, (*rows.Series)(nil))
 		}
 	})

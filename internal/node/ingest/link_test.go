@@ -10,7 +10,7 @@ import (
 )
 
 func TestAStallNeedsRowsAndTimeAndIsReportedOnce(t *testing.T) {
-	batch, series := new(rows.Batch), seriesOf(rows.NewTable(0), 0)
+	batch, series := new(rows.Batch), seriesOf(rows.NewSeriesTable(0), 0)
 	shared := &transit{rt: sched.Real, maxQueuedRows: DefaultLinkRows}
 	for i := range shared.maxMessageRows() / 2 {
 		batch.Add(series, int64(i), 0, "")

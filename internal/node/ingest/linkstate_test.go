@@ -22,7 +22,7 @@ func TestALinkHasOneProbeForEachStop(t *testing.T) {
 
 func TestAWriteThatNobodyWaitsForIsNotForwarded(t *testing.T) {
 	batch := new(rows.Batch)
-	batch.Add(seriesOf(rows.NewTable(0), 0), 0, 0, "")
+	batch.Add(seriesOf(rows.NewSeriesTable(0), 0), 0, 0, "")
 	ctx, giveUp := context.WithCancel(t.Context())
 	// The test plays the link's one sender. The link has no endpoint, so a call would panic.
 	l := &link{transit: &transit{rt: sched.Real, maxQueuedRows: DefaultLinkRows}, lanes: 1, senders: 1}

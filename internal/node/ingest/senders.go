@@ -42,7 +42,7 @@ func (r *Router) receive(from quorum.NodeID, msg *shipment) ([]parcel, error) {
 	return unpack(r.senders.labels(r.rt, r.cfg.Table, from, msg.Session), msg)
 }
 
-func (s *senders) labels(rt sched.Runtime, table *rows.Table, from quorum.NodeID, session uint64) *rows.Decoder {
+func (s *senders) labels(rt sched.Runtime, table *rows.SeriesTable, from quorum.NodeID, session uint64) *rows.Decoder {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := rt.Uptime()

@@ -31,7 +31,7 @@ type realNode struct {
 	*store.Store
 	b          *testing.B
 	path, seal string
-	table      *rows.Table
+	table      *rows.SeriesTable
 	written    int // requests
 }
 
@@ -50,7 +50,7 @@ func (n *realNode) dir(path ...string) disk.Dir {
 func (n *realNode) start(sealed bool) *realNode {
 	objects, err := bucket.Local(n.dir(n.path, "bucket"))
 	require.NoError(n.b, err)
-	n.table = rows.NewTable(0)
+	n.table = rows.NewSeriesTable(0)
 	cfg := store.Config{Runtime: sched.Real, Dir: n.dir(n.path), Bucket: objects, Table: n.table, Workers: benchWorkers, SegmentRows: 1 << 30}
 	if sealed {
 		cfg.Seal = n.dir(n.seal)

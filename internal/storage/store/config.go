@@ -35,7 +35,7 @@ type Config struct {
 	// Dir holds the index and the log. Seal holds the mirror, and may be nil.
 	Dir, Seal disk.Dir
 	Bucket    bucket.Bucket
-	Table     *rows.Table
+	Table     *rows.SeriesTable
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
 
@@ -82,7 +82,7 @@ func (c Config) withDefaults() Config {
 	c.Workers = cmp.Or(c.Workers, DefaultWorkers)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	if c.Table == nil {
-		c.Table = rows.NewTable(0)
+		c.Table = rows.NewSeriesTable(0)
 	}
 	if c.Busy == nil {
 		c.Busy = func() bool { return false }

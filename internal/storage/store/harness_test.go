@@ -85,7 +85,7 @@ func (n *node) tryOpen() error {
 
 func (n *node) openOn(rt sched.Runtime) (err error) {
 	cfg := &n.cfg
-	cfg.Runtime, cfg.Table, cfg.Changed = rt, rows.NewTable(0), func() { n.changes.Add(1) }
+	cfg.Runtime, cfg.Table, cfg.Changed = rt, rows.NewSeriesTable(0), func() { n.changes.Add(1) }
 	cfg.Dir, cfg.Seal = n.disk.Dir(rt, "data"), n.seal.Dir(rt, "seal")
 	if cfg.Bucket, err = bucket.Local(n.disk.Dir(rt, "bucket")); err != nil {
 		return err

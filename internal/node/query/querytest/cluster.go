@@ -90,7 +90,7 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 		parts, err := bucket.Local(dir("bucket"))
 		require.NoError(t, err)
 		n.Store, err = store.Open(context.Background(), store.Config{
-			Node: id, Runtime: rt, Dir: dir("data"), Bucket: parts, Table: rows.NewTable(1 << 30),
+			Node: id, Runtime: rt, Dir: dir("data"), Bucket: parts, Table: rows.NewSeriesTable(1 << 30),
 			Log: slog.New(slog.DiscardHandler), BlockBytes: options.BlockBytes, FlushInterval: time.Hour, KeepLog: time.Millisecond,
 			Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Scanner.Flushed(day, h) },
 		})

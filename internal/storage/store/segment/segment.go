@@ -44,7 +44,7 @@ type located struct {
 	seq, size, rows uint32
 }
 
-func newSegment(number uint64, file *wal.Reader, table *rows.Table) *Segment {
+func newSegment(number uint64, file *wal.Reader, table *rows.SeriesTable) *Segment {
 	return &Segment{Number: number, file: file, decoder: rows.NewDecoder(table), byKey: map[laneKey]*lane{}}
 }
 
@@ -62,7 +62,7 @@ type Scanned struct {
 // Scan opens a segment and verifies it, without writing. length is as for
 // wal.Scanner.Scan. Rows are decoded only if there is damage, to find out
 // which of them have lost their labels.
-func Scan(scanner wal.Scanner, dir disk.Dir, number uint64, length int64, table *rows.Table) (*Scanned, error) {
+func Scan(scanner wal.Scanner, dir disk.Dir, number uint64, length int64, table *rows.SeriesTable) (*Scanned, error) {
 	scanner.Magic = Magic
 	contents, err := scanner.Open(dir, Name(number), length)
 	if err != nil {
@@ -211,7 +211,7 @@ type Writer struct {
 }
 
 // Create durably makes an empty segment.
-func Create(dir disk.Dir, number, salt uint64, table *rows.Table) (*Writer, error) {
+func Create(dir disk.Dir, number, salt uint64, table *rows.SeriesTable) (*Writer, error) {
 	log, err := wal.Create(dir, Name(number), Magic, salt)
 	if err != nil {
 		return nil, err

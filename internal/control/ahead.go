@@ -50,6 +50,20 @@ func (d *draft) uphold(h hearing) {
 			})
 		}
 	}
+	d.finishForgetting()
+}
+
+// finishForgetting strikes off the nodes that were forgotten during a hearing, which changes no record while it lasts.
+func (d *draft) finishForgetting() {
+	for _, id := range d.ids {
+		if !d.nodes[id].Node.Forgotten {
+			continue
+		}
+		d.editNode(id).Node.Epoch = d.nextEpoch()
+		for _, r := range d.involving[id] {
+			d.edit(r, func(r *quorum.Record) { strikeOff(r, id, quorum.Disk{}) })
+		}
+	}
 }
 
 // wasAhead reports whether seen is the epoch of a disk that a hearing has already dealt with.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -46,7 +47,9 @@ func (d *draft) mark(r *quorum.Record, id quorum.NodeID, l lapse) {
 	noteLoss(me, l.lost)
 	me.Unchecked = l.unchecked && (me.Unchecked || !me.Forgetful)
 	me.Forgetful, me.Excused, me.Displaced = true, false, me.Displaced || l.displaced
-	for _, other := range r.Members {
+	// In the order of their ids, so that shards with the same members give one incident the same cause.
+	byID := func(a, b quorum.Member) int { return cmp.Compare(a.Node, b.Node) }
+	for _, other := range slices.SortedFunc(slices.Values(r.Members[:]), byID) {
 		if other.Node == id || !other.Forgetful {
 			continue
 		}

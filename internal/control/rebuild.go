@@ -130,7 +130,7 @@ func (h hearing) placesElsewhere(n quorum.Node) bool {
 
 // forgetAbsent forgets a node during a rebuild, which then waits for it no longer.
 func (d *draft) forgetAbsent(h hearing, id quorum.NodeID) error {
-	node, ok := h.weigh(&d.state).nodes[id]
+	node, ok := h.judge(&d.state).nodes[id]
 	if !ok {
 		return ErrBehind // a witness may yet name it
 	}
@@ -207,16 +207,16 @@ func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 	}
 }
 
-// unchecked returns the running witnesses whose disks may have been checked against an old copy of
-// control's data, and so may be as old. One that is ahead of that copy has run since before it came back.
-func (h hearing) unchecked(s *state) (ids []quorum.NodeID) {
-	for _, t := range h.witnesses() {
-		entry := s.nodes[t.Node]
-		if len(s.table) > 0 && t.Start > 0 && !s.behind(t.Identity) && !entry.rebuilt() {
-			ids = append(ids, t.Node)
-		}
+// unchecked returns the nodes whose disks may have been checked against an old copy of control's data,
+// and so may be as old. A start that is ahead of that copy has run since before it came back.
+func (h hearing) unchecked(s *state) []quorum.NodeID {
+	if len(s.table) == 0 {
+		return nil
 	}
-	return ids
+	return slices.DeleteFunc(slices.Clone(s.ids), func(id quorum.NodeID) bool {
+		entry, t := s.nodes[id], h[id]
+		return entry.rebuilt() || entry.Node.Forgotten || (t != nil && t.Start > 0 && s.behind(t.Identity))
+	})
 }
 
 // markAgain gives a rebuilt record the mark that a member has earned without its peers' knowledge.

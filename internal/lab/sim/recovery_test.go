@@ -112,24 +112,28 @@ func TestAWitnessMayRestartAsARebuildEnds(t *testing.T) {
 	})
 }
 
-// Everything but a is restored from a backup. Only a's disk shows that time has passed.
+// restoreAllButA puts control and every other disk back to a backup, so that only a's disk shows that time has passed.
+func (s *story) restoreAllButA() {
+	s.Sleep(time.Second)
+	backup, old := s.Control.Backup(), images(s.Hosts...)
+	for range 2 * len(s.Hosts) { // each start is a new epoch
+		s.a.Stop()
+		s.a.AwaitServing()
+	}
+	s.save(s.a)
+	s.a.PowerCut()
+	for _, h := range s.Hosts {
+		if h != s.a {
+			h.RollBack(old[h])
+		}
+	}
+	s.Control.Restore(backup)
+}
+
 func TestOneDiskThatIsAheadPutsOnlyItsOwnShardsInDoubt(t *testing.T) {
 	play(t, func(s *story) {
-		s.Sleep(time.Second)
-		backup, old := s.Control.Backup(), images(s.Hosts...)
 		before := s.Table()
-		for range 2 * len(s.Hosts) { // each start is a new epoch
-			s.a.Stop()
-			s.a.AwaitServing()
-		}
-		s.save(s.a)
-		s.a.PowerCut()
-		for _, h := range s.Hosts {
-			if h != s.a {
-				h.RollBack(old[h])
-			}
-		}
-		s.Control.Restore(backup)
+		s.restoreAllButA()
 		for _, h := range s.Hosts {
 			h.Start()
 		}
@@ -146,30 +150,54 @@ func TestOneDiskThatIsAheadPutsOnlyItsOwnShardsInDoubt(t *testing.T) {
 	}, nodes(6), noSeals)
 }
 
+func TestAForgetCountsAlthoughControlKeepsItsRecords(t *testing.T) {
+	play(t, func(s *story) {
+		s.restoreAllButA()
+		s.c.Destroy()
+		s.b.AwaitServing()
+		s.a.Start()
+		s.Sleep(3 * time.Second)
+		s.True(s.Status(s.b).Control.Rebuilding)
+		s.Forget(s.c.ID)
+		s.AddHost()
+		s.Await("c has lost its seat", func() bool { return s.a.Serving() && !s.seated(s.c) })
+	}, noSeals)
+}
+
 // a and b have registered with the old control, which found nothing wrong with their old disks.
 func TestRule9StartsUnderAnOldControlAreNoEvidence(t *testing.T) {
-	play(t, func(s *story) {
-		s.Sleep(time.Second)
-		backup, old := s.Control.Backup(), images(s.a, s.b)
-		for range 5 {
-			s.c.Stop()
-			s.c.AwaitServing()
-		}
-		s.c.Isolate()
-		s.save(s.a)
-		s.a.RollBack(old[s.a])
-		s.b.RollBack(old[s.b])
-		s.Control.Restore(backup)
-		s.a.AwaitServing()
-		s.b.AwaitServing()
-		for _, m := range s.Control.Members {
-			s.link(s.c, m.Addr)
-		}
-		s.awaitRebuilt(s.c)
-		s.heal()
-		s.awaitAllProven()
-		s.refused(s.Hosts...)
-	}, noSeals)
+	for name, meanwhile := range map[string]func(*story){
+		"both testify":   func(*story) {},
+		"one restarts":   func(s *story) { s.b.Kill() },
+		"one is cut off": func(s *story) { s.keepFromControl(s.b) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.Sleep(time.Second)
+				backup, old := s.Control.Backup(), images(s.a, s.b)
+				for range 5 {
+					s.c.Stop()
+					s.c.AwaitServing()
+				}
+				s.c.Isolate()
+				s.save(s.a)
+				s.a.RollBack(old[s.a])
+				s.b.RollBack(old[s.b])
+				s.Control.Restore(backup)
+				s.a.AwaitServing()
+				s.b.AwaitServing()
+				s.Sleep(time.Second)
+				meanwhile(s)
+				for _, m := range s.Control.Members {
+					s.link(s.c, m.Addr)
+				}
+				s.awaitRebuilt(s.c)
+				s.heal()
+				s.awaitAllProven()
+				s.refused(s.Hosts...)
+			}, noSeals)
+		})
+	}
 }
 
 func TestAStuckRebuildSaysWhy(t *testing.T) {

@@ -225,6 +225,8 @@ ID: no replica has 90 writes at keys 0000-7fff. Queries that overlap them are re
              stemma lineage 0000000000000001
            If a backup has 2027-01-05_*.part files of any of these nodes, put them in its bucket and scrub:
              stemma scrub n0
+           If a disk that one of them had before turns up, give the cluster its rows:
+             stemma salvage DIR
            Or give the rows up. Queries over them are then answered, and marked partial:
              stemma holes accept ID --reason WHY
 `, "ID", holes.Holes[0].ID), printed(holes))

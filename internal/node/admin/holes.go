@@ -101,6 +101,7 @@ func (h *Hole) finish() {
 			"stemma scrub " + string(h.Answers[0].Node),
 		})
 	}
+	h.Next = append(h.Next, Step{"If a disk that one of them had before turns up, give the cluster its rows", "stemma salvage DIR"})
 	h.Next = append(h.Next, Step{
 		"Or give the rows up. Queries over them are then answered, and marked partial",
 		fmt.Sprintf("stemma holes accept %s --reason WHY", h.ID),

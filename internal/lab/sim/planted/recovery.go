@@ -20,6 +20,9 @@ var recoveryBugs = []bug{
 	{"one disk that is ahead is no doubt", "TestOneDiskThatIsAheadPutsOnlyItsOwnShardsInDoubt", []edit{
 		{"control/ahead.go", "d.doubtRecord(r, cause, t.Node)", "_ = cause"},
 	}},
+	{"a forget is lost if one disk was ahead", "TestAForgetCountsAlthoughControlKeepsItsRecords", []edit{
+		{"control/ahead.go", "\td.finishForgetting()", ""},
+	}},
 	{"narrowing: no member need have kept its knowledge", "TestADoubtIsNotNarrowedIfNoMemberKeptItsKnowledge", []edit{
 		{"control/doubts.go", "(!m.Forgetful || m.Unchecked)", "true"},
 	}},

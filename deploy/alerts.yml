@@ -95,7 +95,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
-          description: Add nodes, or shorten the retention.
+          description: Add nodes. Shortening the retention frees space only a day later.
       - alert: StemmaDamage
         expr: increase(stemma_store_damage_total[1h]) > 0
         labels: { severity: warning }

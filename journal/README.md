@@ -19,6 +19,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Everything stored has an owner, and an id has one holder](owners-and-holders.md) |
 | | [Two of three, without a leader](two-of-three.md) |
 | | [Control in its own processes](control-processes.md) |
+| | [Hide, then purge, on the word of most machines](hide-then-purge.md) |
 | | [Placement](placement.md) |
 | | [Four hundred nodes](fleet-at-400.md) |
 | | [Frames on TCP between processes](peer-transport.md) |

@@ -1,0 +1,71 @@
+# Hide, then purge, on the word of most machines
+
+**Problem.** At a10462f the horizon was the median of the *processes'* clocks less the retention. It only advanced, rode on every
+message, and nodes deleted at once what lay before it. Each of these was reproduced, and the first four deleted rows on every replica:
+
+| Accident | Why it worked |
+|---|---|
+| A machine with control and a node boots a year ahead | Two processes were two clocks, and the unheard did not count |
+| All clocks are a year ahead for ten seconds | Nothing bounded the speed |
+| A bit flips in one node's horizon | Every receiver took the higher value, and frames had no checksum |
+| `--retention 3m`, meant as months | Nothing came between the flag and the unlink |
+| A node with a slow clock waits for control | It judged rows by its own clock, and a 400 makes Prometheus drop them |
+| Control's clock is slow during a rebuild | Its clock was the only one heard, and dated the doubt |
+
+The common root is that one number meant three things: what time it is, what clients may see, and what may be destroyed. They need
+different evidence, so there are now a cluster's time, a committed time with its horizon, and a purge line ([manual](../docs/deletion.md)).
+
+## Options
+
+Only the chosen ones were built. The others were rejected by the case beside them.
+
+| Question | Option | Fails when |
+|---|---|---|
+| Who votes | Every process, as before | Control shares a machine with a node |
+| | Machines by the kernel's boot id | It is unknown for a node that is down after a rebuild, and a majority needs the count of the silent. It would see containers that share a host, which the address does not |
+| | **Nodes, grouped by advertised host; the silent count against** | Most pods run on one host. The pace and the hidden day still hold |
+| Age from | The newest row, as Prometheus does with blocks | Senders share the wrong time server; or writes stop, and nothing expires |
+| | **A committed time, at most twice as fast as a monotonic clock** | Only by being late: a stop of a week takes a week to make up |
+| Limit on new rows | The committed time | After a weekend's stop it refuses current rows for a weekend |
+| | **The majority's time, with a jump on probation for a minute** | All machines boot ahead: rows with such times are taken, so doubts must reach that far (`Latest`) |
+| The hidden day | A day of committed time | Wrong clocks halve it, and a shortening needs a second rule |
+| | One pending line with one timer | The horizon moves daily too, so a day waits between 24 and 48 hours |
+| | **A countdown for each run of hidden days** | |
+| Spreading the lines | On every message, with a checksum | A flip in memory comes before the checksum |
+| | **In control's replies; a change ends a heartbeat's wait** | A node that is cut off from control expires nothing |
+| Dating a doubt with no agreed time | The latest clock heard | All that were heard are one slow machine; or one is a year ahead, and so is the doubt |
+| | **No end, narrowed once the time is known** | It costs one more epoch |
+
+## What each part gains by itself
+
+| Part | Alone, it |
+|---|---|
+| Votes by machine | Stops the shared machine, and nothing else |
+| The pace | Turns a year's error for *t* seconds into *t* seconds, whoever voted |
+| The hidden day | Is the only defence against a wrong flag, and gives an operator a day against any other cause |
+| No gossip | Keeps a damaged value on its node, where the next heartbeat overwrites it |
+| A purge line that moves only to end something | Lets a young cluster lengthen its retention and backfill |
+| Frame checksums | Catch every single flipped bit (`TestEveryFlippedBitIsNoticed`). |
+
+Writing and reading a frame of 1 MiB in memory (`BenchmarkFrame`, three alternating runs on a busy machine, so only the ratios count):
+
+| Checksum | µs |
+|---|---|
+| None | 157 to 180 |
+| CRC-32C | 499 to 573 |
+| **XXH3** | 244 to 310 |
+
+## Wrong guesses
+
+- That CRC-32C, being an instruction, would be the cheapest checksum. XXH3 costs a third as much.
+- That a node can always take control's time. A reply that waits in the socket of a paused node is as old as the pause, and after
+  ten minutes that gives `too_new`. A node now puts a large step on probation too.
+- That the horizon can follow the committed time alone. A cluster formed a year ahead would then refuse current rows for nine months
+  after its clocks were put right. It follows the earlier of the two times.
+- That a rebuild should take the highest purge line that any node remembers. That is the flipped bit again. It is capped by the median
+  horizon, and a node's own line can only stop the horizon from going back.
+
+## What remains
+
+A lost control, rebuilt without the one node that had heard its last purge line, and given a longer retention before that node
+returns, shows a day which that node has deleted. The node then acknowledges writes to that day without storing them.

@@ -12,30 +12,30 @@ import (
 // was not restored from a backup. So one disk's word casts doubt on its own shards, and rewrites nothing.
 
 // ahead returns the witnesses that have seen history which the state lacks.
-func (h hearing) ahead(s *state) []*Testimony {
-	return slices.DeleteFunc(h.witnesses(), func(t *Testimony) bool { return !s.behind(t.Identity) })
+func (ts testimonies) ahead(s *state) []*Testimony {
+	return slices.DeleteFunc(ts.witnesses(), func(t *Testimony) bool { return !s.behind(t.Identity) })
 }
 
 // contradicts reports whether the witnesses show that the state must be rebuilt. A running
 // node is enough, since it has its epoch from a controller of this cluster and not from a disk.
-func (h hearing) contradicts(s *state) bool {
-	ahead := h.ahead(s)
+func (ts testimonies) contradicts(s *state) bool {
+	ahead := ts.ahead(s)
 	return len(s.table) == 0 || len(ahead) > 1 || (len(ahead) == 1 && ahead[0].Start > 0)
 }
 
-// judge returns the verdict that the hearing supports, which is the state itself unless that is contradicted.
-func (h hearing) judge(s *state) verdict {
-	if h.contradicts(s) {
-		return h.weigh(s)
+// judge returns the verdict that the testimonies support, which is the state itself unless that is contradicted.
+func (ts testimonies) judge(s *state) verdict {
+	if ts.contradicts(s) {
+		return ts.weigh(s)
 	}
-	return hearing{}.weigh(s)
+	return testimonies{}.weigh(s)
 }
 
-// uphold ends a hearing that does not contradict the state. A node that is ahead may then register, unproven.
+// uphold ends a rebuild whose testimonies do not contradict the state. A node that is ahead may then register, unproven.
 // Its shards are in doubt, because their other members may have gone back in time along with control.
-func (d *draft) uphold(h hearing) {
+func (d *draft) uphold(ts testimonies) {
 	d.Rebuilding = false
-	for _, t := range h.ahead(&d.state) {
+	for _, t := range ts.ahead(&d.state) {
 		d.editNode(t.Node).Ahead = t.Seen
 		cause := fmt.Sprintf("the disk of %s has seen more than control and the other nodes remember", t.Node)
 		for _, r := range slices.Clone(d.table) {
@@ -53,7 +53,7 @@ func (d *draft) uphold(h hearing) {
 	d.finishForgetting()
 }
 
-// finishForgetting strikes off the nodes that were forgotten during a hearing, which changes no record while it lasts.
+// finishForgetting strikes off the nodes that were forgotten during a rebuild, which changes no record while it lasts.
 func (d *draft) finishForgetting() {
 	for _, id := range d.ids {
 		if !d.nodes[id].Node.Forgotten {
@@ -66,5 +66,5 @@ func (d *draft) finishForgetting() {
 	}
 }
 
-// wasAhead reports whether seen is the epoch of a disk that a hearing has already dealt with.
+// wasAhead reports whether seen is the epoch of a disk that a rebuild has already dealt with.
 func (n *nodeEntry) wasAhead(seen quorum.Epoch) bool { return seen != 0 && seen == n.Ahead }

@@ -279,11 +279,11 @@ func (t *term) testify(_ context.Context, testimony *Testimony) (*Empty, error) 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if s := t.state.Load(); s.Rebuilding && s.recognizes(testimony.Identity, testimony.Disk) {
-		if t.hearing == nil {
-			t.hearing, t.hearingSince, t.docket = hearing{}, t.Runtime.Uptime(), newDocket()
+		if t.testimonies == nil {
+			t.testimonies, t.firstTestimony, t.inbox = testimonies{}, t.Runtime.Uptime(), newInbox()
 		}
-		first := t.hearing[testimony.Node] == nil
-		if !t.docket.file(t.hearing, testimony, t.Runtime.Uptime()) {
+		first := t.testimonies[testimony.Node] == nil
+		if !t.inbox.file(t.testimonies, testimony, t.Runtime.Uptime()) {
 			return &Empty{}, nil
 		}
 		if first {
@@ -306,7 +306,7 @@ func (t *term) forget(ctx context.Context, req *ForgetRequest) (*Empty, error) {
 		p := t.nodes[req.Node]
 		live := p != nil && p.live(t.Runtime.Uptime())
 		if d.Rebuilding && !live {
-			return d.forgetAbsent(t.hearing, req.Node)
+			return d.forgetAbsent(t.testimonies, req.Node)
 		}
 		return d.forget(req.Node, live)
 	})
@@ -346,8 +346,8 @@ func (t *term) overview(context.Context, *Empty) (*Overview, error) {
 		Braked: t.braked, Unsteady: t.unsteady, Retention: s.Retention, BulkBytesPerSecond: s.bulkRate(), Shards: len(s.table),
 	}
 	if s.Rebuilding {
-		v := t.hearing.judge(s)
-		o.Absent, o.Obstacle = t.hearing.absent(v), t.hearing.obstacle(v)
+		v := t.testimonies.judge(s)
+		o.Absent, o.Obstacle = t.testimonies.absent(v), t.testimonies.obstacle(v)
 	}
 	o.Moves, o.StandIns = s.unsettled()
 	for _, id := range s.ids {

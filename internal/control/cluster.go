@@ -68,38 +68,38 @@ func (s *state) checkCluster(reg *Registration) error {
 	return nil
 }
 
-// docket has every testimony for a rebuild. An empty control cannot know its identity, so it
+// inbox has every testimony for a rebuild. An empty control cannot know its identity, so it
 // believes the cluster that has the most witnesses.
-type docket struct {
-	byCluster map[quorum.ClusterID]hearing
+type inbox struct {
+	byCluster map[quorum.ClusterID]testimonies
 	leading   quorum.ClusterID
 	// heard is when the testimony that counts for each node arrived.
 	heard map[quorum.NodeID]time.Duration
 }
 
-func newDocket() *docket {
-	return &docket{byCluster: map[quorum.ClusterID]hearing{0: {}}, heard: map[quorum.NodeID]time.Duration{}}
+func newInbox() *inbox {
+	return &inbox{byCluster: map[quorum.ClusterID]testimonies{0: {}}, heard: map[quorum.NodeID]time.Duration{}}
 }
 
-// file notes a testimony, and changes h to have those that count. It reports whether this one does.
-func (k *docket) file(h hearing, t *Testimony, now time.Duration) bool {
-	if old := h[t.Node]; old != nil && old.Disk != t.Disk && old.weight() > t.weight() && now-k.heard[t.Node] < testimonyLifetime {
+// file notes a testimony, and changes ts to have those that count. It reports whether this one does.
+func (b *inbox) file(ts testimonies, t *Testimony, now time.Duration) bool {
+	if old := ts[t.Node]; old != nil && old.Disk != t.Disk && old.weight() > t.weight() && now-b.heard[t.Node] < testimonyLifetime {
 		return false // a rival does not speak for a node whose holder is heard
 	}
-	if k.byCluster[t.Cluster] == nil {
-		k.byCluster[t.Cluster] = hearing{}
+	if b.byCluster[t.Cluster] == nil {
+		b.byCluster[t.Cluster] = testimonies{}
 	}
-	k.byCluster[t.Cluster][t.Node] = t
-	if t.Cluster != 0 && (k.leading == 0 || len(k.byCluster[t.Cluster]) > len(k.byCluster[k.leading])) {
-		k.leading = t.Cluster
-		clear(h)
-		maps.Copy(h, k.byCluster[0])
-		maps.Copy(h, k.byCluster[k.leading])
+	b.byCluster[t.Cluster][t.Node] = t
+	if t.Cluster != 0 && (b.leading == 0 || len(b.byCluster[t.Cluster]) > len(b.byCluster[b.leading])) {
+		b.leading = t.Cluster
+		clear(ts)
+		maps.Copy(ts, b.byCluster[0])
+		maps.Copy(ts, b.byCluster[b.leading])
 	}
-	if t.Cluster.Differs(k.leading) {
+	if t.Cluster.Differs(b.leading) {
 		return false
 	}
-	h[t.Node], k.heard[t.Node] = t, now
+	ts[t.Node], b.heard[t.Node] = t, now
 	return true
 }
 
@@ -117,8 +117,8 @@ func (t *Testimony) weight() int {
 func (t *Testimony) runsAsMember() bool { return t.Formed && t.Start > 0 }
 
 // cluster returns the identity that the witnesses have, or a new one if they are all from before identities.
-func (h hearing) cluster(random uint64) quorum.ClusterID {
-	witnesses := h.witnesses()
+func (ts testimonies) cluster(random uint64) quorum.ClusterID {
+	witnesses := ts.witnesses()
 	if i := slices.IndexFunc(witnesses, func(t *Testimony) bool { return t.Cluster != 0 }); i >= 0 {
 		return witnesses[i].Cluster
 	}

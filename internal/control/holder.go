@@ -145,8 +145,8 @@ func (d *draft) revive(id quorum.NodeID) {
 // An empty control gives any start the id that it asks for. The rebuild takes it back if the holder is heard.
 
 // account returns the latest that the witnesses know of a node.
-func (h hearing) account(id quorum.NodeID) (latest quorum.Node) {
-	for _, t := range h.witnesses() {
+func (ts testimonies) account(id quorum.NodeID) (latest quorum.Node) {
+	for _, t := range ts.witnesses() {
 		for _, n := range t.Nodes {
 			if n.ID == id && (latest.ID == "" || outdates(n, latest)) {
 				latest = n
@@ -158,23 +158,23 @@ func (h hearing) account(id quorum.NodeID) (latest quorum.Node) {
 
 // keepHolders changes the verdict on each node that is running where the witnesses know it,
 // and whose id another start has registered with the empty control.
-func (h hearing) keepHolders(s *state, v *verdict) {
+func (ts testimonies) keepHolders(s *state, v *verdict) {
 	if len(s.table) > 0 {
 		return
 	}
 	for _, id := range s.ids {
-		if t := h[id]; t == nil || !t.runsAsMember() || s.nodes[id].Node.Forgotten {
+		if t := ts[id]; t == nil || !t.runsAsMember() || s.nodes[id].Node.Forgotten {
 			continue
 		}
-		if n := h.account(id); h.of(n) != nil {
+		if n := ts.account(id); ts.of(n) != nil {
 			v.nodes[id], v.held = n, append(v.held, id)
 		}
 	}
 }
 
 // awaitsHolder reports whether an empty disk has testified for a node that the witnesses know at another address.
-func (h hearing) awaitsHolder() bool {
-	return slices.ContainsFunc(h.witnesses(), func(t *Testimony) bool {
-		return !t.Formed && t.Start > 0 && h.placesElsewhere(quorum.Node{ID: t.Node, Addr: t.Addr})
+func (ts testimonies) awaitsHolder() bool {
+	return slices.ContainsFunc(ts.witnesses(), func(t *Testimony) bool {
+		return !t.Formed && t.Start > 0 && ts.placesElsewhere(quorum.Node{ID: t.Node, Addr: t.Addr})
 	})
 }

@@ -11,8 +11,8 @@ import (
 // rebuildGap puts a rebuild's epoch above any that the lost control issued and no witness saw.
 const rebuildGap = 1_000_000
 
-// hearing is the testimony gathered for a rebuild, by node.
-type hearing map[quorum.NodeID]*Testimony
+// testimonies are those gathered for a rebuild, by node.
+type testimonies map[quorum.NodeID]*Testimony
 
 // verdict is the newest of everything that the witnesses, or control itself, remember.
 type verdict struct {
@@ -22,21 +22,21 @@ type verdict struct {
 	held []quorum.NodeID
 }
 
-func (h hearing) witnesses() []*Testimony {
-	list := make([]*Testimony, 0, len(h))
-	for _, id := range slices.Sorted(maps.Keys(h)) {
-		list = append(list, h[id])
+func (ts testimonies) witnesses() []*Testimony {
+	list := make([]*Testimony, 0, len(ts))
+	for _, id := range slices.Sorted(maps.Keys(ts)) {
+		list = append(list, ts[id])
 	}
 	return list
 }
 
-func (h hearing) weigh(s *state) verdict {
+func (ts testimonies) weigh(s *state) verdict {
 	v := verdict{nodes: map[quorum.NodeID]quorum.Node{}}
 	for id, entry := range s.nodes {
 		v.nodes[id] = entry.Node
 	}
 	records := slices.Clone(s.table)
-	for _, t := range h.witnesses() {
+	for _, t := range ts.witnesses() {
 		records = append(records, t.Records...)
 		for _, n := range append(slices.Clip(t.Nodes), quorum.Node{ID: t.Node}) {
 			if old, ok := v.nodes[n.ID]; !ok || outdates(n, old) {
@@ -44,7 +44,7 @@ func (h hearing) weigh(s *state) verdict {
 			}
 		}
 	}
-	h.keepHolders(s, &v)
+	ts.keepHolders(s, &v)
 	// Oldest first, so that a parent is in place before the children that retire it.
 	slices.SortStableFunc(records, func(a, b *quorum.Record) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	v.table = v.table.Adopt(records...)
@@ -52,7 +52,7 @@ func (h hearing) weigh(s *state) verdict {
 	for _, r := range v.table {
 		named = append(named, involved(r)...)
 	}
-	for _, t := range h.witnesses() {
+	for _, t := range ts.witnesses() {
 		for _, shelf := range t.Shelves {
 			named = append(named, shelf.Holders()...)
 		}
@@ -74,28 +74,28 @@ func outdates(n, old quorum.Node) bool {
 }
 
 // sound reports whether no record can be newer than the verdict's, or there is no more to learn.
-func (h hearing) sound(v verdict, patient bool) bool {
+func (ts testimonies) sound(v verdict, patient bool) bool {
 	if len(v.table) == 0 {
 		// The cluster never formed, unless a witness has a calendar, which only forming begins.
-		return !patient && len(h) > 0 && !slices.ContainsFunc(h.witnesses(), func(t *Testimony) bool { return t.Calendar.Begun() })
+		return !patient && len(ts) > 0 && !slices.ContainsFunc(ts.witnesses(), func(t *Testimony) bool { return t.Calendar.Begun() })
 	}
 	if !v.table.Complete() || slices.ContainsFunc(v.table, (*quorum.Record).IsHint) {
 		return false
 	}
-	everyone := len(h.absent(v)) == 0
+	everyone := len(ts.absent(v)) == 0
 	if everyone || patient {
-		return everyone && (!patient || !h.awaitsHolder())
+		return everyone && (!patient || !ts.awaitsHolder())
 	}
-	return !slices.ContainsFunc(v.table, func(r *quorum.Record) bool { return !h.attests(v, r) })
+	return !slices.ContainsFunc(v.table, func(r *quorum.Record) bool { return !ts.attests(v, r) })
 }
 
 // attests reports whether r is its shard's last record that anyone acted on. Whatever followed it took
 // two of its voters, so two that know of nothing newer rule that out: a witness adopts no more from its peers.
-func (h hearing) attests(v verdict, r *quorum.Record) bool {
-	witnesses := len(slices.DeleteFunc(r.Voters(), func(id quorum.NodeID) bool { return !h.remembers(v, id, r) }))
+func (ts testimonies) attests(v verdict, r *quorum.Record) bool {
+	witnesses := len(slices.DeleteFunc(r.Voters(), func(id quorum.NodeID) bool { return !ts.remembers(v, id, r) }))
 	// Whichever way a move ended, the third voter was its leaver or its joiner.
-	if move := r.Move; move != nil && h.remembers(v, move.Leaving, r) {
-		if joiner := h.of(v.nodes[move.Joining]); joiner != nil && joiner.Formed {
+	if move := r.Move; move != nil && ts.remembers(v, move.Leaving, r) {
+		if joiner := ts.of(v.nodes[move.Joining]); joiner != nil && joiner.Formed {
 			witnesses++
 		}
 	}
@@ -103,34 +103,34 @@ func (h hearing) attests(v verdict, r *quorum.Record) bool {
 }
 
 // absent returns the nodes that have neither testified nor been forgotten.
-func (h hearing) absent(v verdict) []quorum.NodeID {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(v.nodes)), func(id quorum.NodeID) bool { return v.nodes[id].Forgotten || h[id] != nil })
+func (ts testimonies) absent(v verdict) []quorum.NodeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(v.nodes)), func(id quorum.NodeID) bool { return v.nodes[id].Forgotten || ts[id] != nil })
 }
 
 // of returns a node's testimony, unless that is from a machine which it has since left.
-func (h hearing) of(n quorum.Node) *Testimony {
-	if t := h[n.ID]; t != nil && t.Addr == n.Addr {
+func (ts testimonies) of(n quorum.Node) *Testimony {
+	if t := ts[n.ID]; t != nil && t.Addr == n.Addr {
 		return t
 	}
 	return nil
 }
 
 // remembers reports whether a node has testified to some record of r's keys.
-func (h hearing) remembers(v verdict, id quorum.NodeID, r *quorum.Record) bool {
-	t := h.of(v.nodes[id])
+func (ts testimonies) remembers(v verdict, id quorum.NodeID, r *quorum.Record) bool {
+	t := ts.of(v.nodes[id])
 	return t != nil && len(quorum.Table(t.Records).Overlapping(r.Keys)) > 0
 }
 
 // placesElsewhere reports whether any witness knows the node at another address.
-func (h hearing) placesElsewhere(n quorum.Node) bool {
-	return slices.ContainsFunc(h.witnesses(), func(t *Testimony) bool {
+func (ts testimonies) placesElsewhere(n quorum.Node) bool {
+	return slices.ContainsFunc(ts.witnesses(), func(t *Testimony) bool {
 		return slices.ContainsFunc(t.Nodes, func(o quorum.Node) bool { return o.ID == n.ID && o.Addr != n.Addr })
 	})
 }
 
 // forgetAbsent forgets a node during a rebuild, which then waits for it no longer.
-func (d *draft) forgetAbsent(h hearing, id quorum.NodeID) error {
-	node, ok := h.judge(&d.state).nodes[id]
+func (d *draft) forgetAbsent(ts testimonies, id quorum.NodeID) error {
+	node, ok := ts.judge(&d.state).nodes[id]
 	if !ok {
 		return ErrBehind // a witness may yet name it
 	}
@@ -146,9 +146,9 @@ func (d *draft) newGeneration(random uint64) {
 }
 
 // rebuild replaces the state with the verdict. The new generation voids every seal.
-func (d *draft) rebuild(h hearing, v verdict, random uint64) {
-	unchecked := h.unchecked(&d.state)
-	for _, t := range h {
+func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
+	unchecked := ts.unchecked(&d.state)
+	for _, t := range ts {
 		d.Epoch = max(d.Epoch, t.Seen)
 	}
 	records := make([]*quorum.Record, len(v.table))
@@ -164,29 +164,29 @@ func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 	d.Epoch += rebuildGap
 	d.newGeneration(random)
 	if len(v.table) > 0 && d.Cluster == 0 {
-		d.Cluster = h.cluster(random)
+		d.Cluster = ts.cluster(random)
 	}
 	d.Rebuilding = false
 	for _, id := range slices.Sorted(maps.Keys(v.nodes)) {
 		entry := d.editNode(id)
-		node, heir := v.nodes[id], uint64(0)
+		node, successor := v.nodes[id], uint64(0)
 		// An empty disk may have registered with the empty control, which had no shard
 		// to mark or fence. That start is later than any that the witnesses remember.
 		if len(d.table) == 0 && !entry.rebuilt() && !node.Forgotten && !slices.Contains(v.held, id) {
-			node, heir = entry.Node, entry.Nonces[0]
+			node, successor = entry.Node, entry.Nonces[0]
 			node.Reuses = v.nodes[id].Reuses
 		}
-		*entry = nodeEntry{Node: node, Start: quorum.RebuiltStart(d.Epoch), Draining: entry.Draining, Heir: heir, Fence: entry.Fence}
-		if t := h.of(node); t != nil && heir == 0 {
+		*entry = nodeEntry{Node: node, Start: quorum.RebuiltStart(d.Epoch), Draining: entry.Draining, Successor: successor, Fence: entry.Fence}
+		if t := ts.of(node); t != nil && successor == 0 {
 			entry.Disk, entry.Commits = t.Disk, t.Commits
 		}
 		entry.Node.Epoch = d.Epoch + 1
 	}
 	d.found(records)
-	d.rebuildShelves(h.witnesses(), h.absent(v))
+	d.rebuildShelves(ts.witnesses(), ts.absent(v))
 	for at, r := range records {
-		if old := v.table[at]; !h.attests(v, old) {
-			lost := slices.DeleteFunc(involved(old), func(id quorum.NodeID) bool { return h.remembers(v, id, old) })
+		if old := v.table[at]; !ts.attests(v, old) {
+			lost := slices.DeleteFunc(involved(old), func(id quorum.NodeID) bool { return ts.remembers(v, id, old) })
 			d.doubtRecord(r, "they were lost together with control's data", lost...)
 		}
 		for i, m := range r.Members {
@@ -195,7 +195,7 @@ func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 			if r.Members[i].Fence = entry.Start; !m.Rebuilt() {
 				entry.Fence = max(entry.Fence, m.Fence)
 			}
-			d.markAgain(h, r, m)
+			d.markAgain(ts, r, m)
 			if slices.Contains(unchecked, m.Node) && !r.Members[i].Forgetful {
 				d.mark(r, m.Node, lapse{cause: "may have started after control went back in time", unchecked: true})
 			}
@@ -209,22 +209,22 @@ func (d *draft) rebuild(h hearing, v verdict, random uint64) {
 
 // unchecked returns the nodes whose disks may have been checked against an old copy of control's data,
 // and so may be as old. A start that is ahead of that copy has run since before it came back.
-func (h hearing) unchecked(s *state) []quorum.NodeID {
+func (ts testimonies) unchecked(s *state) []quorum.NodeID {
 	if len(s.table) == 0 {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(s.ids), func(id quorum.NodeID) bool {
-		entry, t := s.nodes[id], h[id]
+		entry, t := s.nodes[id], ts[id]
 		return entry.rebuilt() || entry.Node.Forgotten || (t != nil && t.Start > 0 && s.behind(t.Identity))
 	})
 }
 
 // markAgain gives a rebuilt record the mark that a member has earned without its peers' knowledge.
-func (d *draft) markAgain(h hearing, r *quorum.Record, m quorum.Member) {
-	entry, t := d.nodes[m.Node], h[m.Node]
-	if entry.Heir != 0 || (t != nil && t.Start > 0 && len(t.Records) == 0) {
-		d.mark(r, m.Node, lapse{cause: "started on an empty disk", displaced: h.placesElsewhere(entry.Node)})
-	} else if t = h.of(entry.Node); t != nil && !m.Forgetful {
+func (d *draft) markAgain(ts testimonies, r *quorum.Record, m quorum.Member) {
+	entry, t := d.nodes[m.Node], ts[m.Node]
+	if entry.Successor != 0 || (t != nil && t.Start > 0 && len(t.Records) == 0) {
+		d.mark(r, m.Node, lapse{cause: "started on an empty disk", displaced: ts.placesElsewhere(entry.Node)})
+	} else if t = ts.of(entry.Node); t != nil && !m.Forgetful {
 		for _, own := range quorum.Table(t.Records).Overlapping(r.Keys) {
 			if seat := own.Member(m.Node); seat != nil && seat.Forgetful {
 				d.mark(r, m.Node, lapse{cause: "was recovering when control lost its data", displaced: seat.Displaced, unchecked: seat.Unchecked})

@@ -46,8 +46,8 @@ func (s *state) admit(id Identity) error {
 // inherits reports whether a start from before a rebuild may take the count that
 // the rebuild gave its node. That would lift rule 8's fence from a frozen twin.
 func (s *state) inherits(id Identity, entry *nodeEntry) bool {
-	if entry.Heir != 0 {
-		return id.Nonce == entry.Heir
+	if entry.Successor != 0 {
+		return id.Nonce == entry.Successor
 	}
 	// A start elsewhere is one that no witness heard of, or one that was replaced. An unformed one may have
 	// registered with an empty control that was lost in turn. A mark that only the start knows would be lost.

@@ -51,8 +51,8 @@ type nodeEntry struct {
 	// Stop is set if the start stopped cleanly.
 	Stop     *cleanStop `cbor:"9,keyasint,omitempty"`
 	Draining bool       `cbor:"10,keyasint,omitempty"`
-	// Heir, after a rebuild, is the nonce of the start that registered with the empty control, if one did.
-	Heir uint64 `cbor:"11,keyasint,omitempty"`
+	// Successor, after a rebuild, is the nonce of the start that registered with the empty control, if one did.
+	Successor uint64 `cbor:"11,keyasint,omitempty"`
 	// Fence, after a rebuild, is the highest that a start of the node had put on its seats.
 	Fence uint64 `cbor:"12,keyasint,omitempty"`
 	// Ahead is the epoch that the node's disk had seen when it alone was found to be ahead of control.

@@ -12,15 +12,15 @@ import (
 const maxNamed = 10
 
 // obstacle says, for an operator, what a rebuild is waiting for.
-func (h hearing) obstacle(v verdict) string {
-	if len(h) == 0 {
+func (ts testimonies) obstacle(v verdict) string {
+	if len(ts) == 0 {
 		return "no node has told it what it remembers; start the nodes"
 	}
-	absent := h.absent(v)
+	absent := ts.absent(v)
 	whole := v.table.Complete() && !slices.ContainsFunc(v.table, (*quorum.Record).IsHint)
 	switch {
 	case whole:
-		return awaiting(h.needed(v, absent), absent)
+		return awaiting(ts.needed(v, absent), absent)
 	case len(absent) > 0:
 		return fmt.Sprintf("none of the nodes heard so far remembers some of the shards; start %s on the disks that they had", nameNodes(absent))
 	}
@@ -28,8 +28,8 @@ func (h hearing) obstacle(v verdict) string {
 }
 
 // needed returns the absent nodes whose testimony could attest a record that lacks witnesses.
-func (h hearing) needed(v verdict, absent []quorum.NodeID) []quorum.NodeID {
-	unattested := slices.DeleteFunc(slices.Clone(v.table), func(r *quorum.Record) bool { return h.attests(v, r) })
+func (ts testimonies) needed(v verdict, absent []quorum.NodeID) []quorum.NodeID {
+	unattested := slices.DeleteFunc(slices.Clone(v.table), func(r *quorum.Record) bool { return ts.attests(v, r) })
 	return slices.DeleteFunc(slices.Clone(absent), func(id quorum.NodeID) bool {
 		return !slices.ContainsFunc(unattested, func(r *quorum.Record) bool { return r.Involves(id) })
 	})

@@ -42,10 +42,10 @@ type term struct {
 	heavy     placement.Heavy
 	// unsteady says that balancing waits for the rates to settle.
 	unsteady bool
-	// hearing holds testimony while the state says Rebuilding.
-	hearing      hearing
-	hearingSince time.Duration
-	docket       *docket
+	// testimonies are gathered while the state says Rebuilding.
+	testimonies    testimonies
+	firstTestimony time.Duration
+	inbox          *inbox
 }
 
 // transaction is a decision that waits to be made and committed, along with any others that wait.
@@ -91,7 +91,7 @@ func (t *term) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks := sched.NewGroup(t.Runtime)
-	tasks.Go(func() { newSteward(t).run(ctx) })
+	tasks.Go(func() { newUpkeep(t).run(ctx) })
 	tasks.Go(func() { t.storeCounts(ctx) })
 	var err error
 	for err == nil && ctx.Err() == nil && t.KV.Leader() == t.Addr {

@@ -75,7 +75,7 @@ var promiseBugs = []bug{
 		{"control/doubts.go", "other.Node == id || !other.Forgetful", "true"},
 	}},
 	{"rule 9: a record with one witness is no doubt", "TestRule9ARecordWithOneWitnessIsADoubt", []edit{
-		{"control/rebuild.go", "!h.attests(v, old)", "false"},
+		{"control/rebuild.go", "!ts.attests(v, old)", "false"},
 	}},
 	{"rule 10: a child of a split answers for its parent", "TestRule10ASplitRetiresTheParent", []edit{
 		{"core/quorum/table.go", "if r.Ref() == ref && !r.IsHint() {", "if (r.Ref() == ref || r.Keys != ref.Keys && ref.Keys.Covers(r.Keys)) && !r.IsHint() {"},

@@ -15,7 +15,7 @@ var identityBugs = []bug{
 		{"control/cluster.go", "reg.Cluster != 0 || reg.UnlabelledParts", "reg.Cluster != 0"},
 	}},
 	{"identity: a rebuild believes its first witness", "TestAnEmptyControlIsNotRebuiltFromAnotherClustersDisk", []edit{
-		{"control/cluster.go", " || len(k.byCluster[t.Cluster]) > len(k.byCluster[k.leading])", ""},
+		{"control/cluster.go", " || len(b.byCluster[t.Cluster]) > len(b.byCluster[b.leading])", ""},
 	}},
 	{"identity: peers are not asked for the holder", "TestAnIDIsRefusedWhileItsHolderIsHeard", []edit{
 		{"control/holder.go", "if peer != id {", "if false {"},
@@ -24,10 +24,10 @@ var identityBugs = []bug{
 		{"control/holder.go", "case p.live(now):", "case false:"},
 	}},
 	{"identity: a rebuild prefers a newcomer to the holder", "TestARebuildLeavesIDsWithTheirHolders", []edit{
-		{"control/rebuild.go", "h.keepHolders(s, &v)", ""},
+		{"control/rebuild.go", "ts.keepHolders(s, &v)", ""},
 	}},
 	{"identity: a rebuild does not wait for the holder", "TestARebuildLeavesIDsWithTheirHolders", []edit{
-		{"control/rebuild.go", "!h.awaitsHolder()", "true"},
+		{"control/rebuild.go", "!ts.awaitsHolder()", "true"},
 	}},
 	{"identity: a newcomer's testimony replaces the holder's", "TestARebuildLeavesIDsWithTheirHolders", []edit{
 		{"control/cluster.go", "old.weight() > t.weight()", "false"},

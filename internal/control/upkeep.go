@@ -26,8 +26,8 @@ const (
 	defaultBulkRate = 32 << 20
 )
 
-// steward does what no call asks for, in rounds: placement, retention and rebuilding.
-type steward struct {
+// upkeep does what no call asks for, in rounds: placement, retention and rebuilding.
+type upkeep struct {
 	*term
 	lastRound, lastRoutine time.Duration
 	// lastArrival is when a move was last seen to have finished, and lastSurge when the fleet last was surging, grew, or had a mass failure to mend.
@@ -45,7 +45,7 @@ type steward struct {
 	notes map[extent.Key]*note
 }
 
-// note is what a steward remembers of a shard.
+// note is what upkeep remembers of a shard.
 type note struct {
 	// The shard has been at epoch since the time changed.
 	epoch   quorum.Epoch
@@ -57,73 +57,73 @@ type note struct {
 	load   estimate
 }
 
-func newSteward(t *term) *steward {
-	return &steward{term: t, window: placement.MaxWindow, lastSurge: t.Runtime.Uptime(), lastUneven: -time.Hour, lastRound: t.Runtime.Uptime(), notes: map[extent.Key]*note{}}
+func newUpkeep(t *term) *upkeep {
+	return &upkeep{term: t, window: placement.MaxWindow, lastSurge: t.Runtime.Uptime(), lastUneven: -time.Hour, lastRound: t.Runtime.Uptime(), notes: map[extent.Key]*note{}}
 }
 
-func (w *steward) run(ctx context.Context) {
+func (u *upkeep) run(ctx context.Context) {
 	for {
-		w.Runtime.Wait(ctx, w.replan, tick)
+		u.Runtime.Wait(ctx, u.replan, tick)
 		if ctx.Err() != nil {
 			return
 		}
-		s := w.state.Load()
+		s := u.state.Load()
 		if s.Rebuilding {
-			w.tryRebuild(ctx)
+			u.tryRebuild(ctx)
 		} else {
-			w.round(ctx, s)
+			u.round(ctx, s)
 		}
-		sched.Sleep(ctx, w.Runtime, time.Duration(len(s.ids))*restPerNode)
+		sched.Sleep(ctx, u.Runtime, time.Duration(len(s.ids))*restPerNode)
 	}
 }
 
-func (w *steward) round(ctx context.Context, s *state) {
-	fleet, due := w.observe(s)
-	fleet.Window, fleet.Ahead = w.window, max(w.paidUntil-w.lastRound, 0)
-	steps := placement.Plan(fleet, w.Policy)
-	w.window = placement.NextWindow(w.window, steps)
-	w.shareBulk(s, fleet, steps)
-	if len(steps) == 0 && !due && !s.needsShelving(w.Policy.CloseAfter) {
+func (u *upkeep) round(ctx context.Context, s *state) {
+	fleet, due := u.observe(s)
+	fleet.Window, fleet.Ahead = u.window, max(u.paidUntil-u.lastRound, 0)
+	steps := placement.Plan(fleet, u.Policy)
+	u.window = placement.NextWindow(u.window, steps)
+	u.shareBulk(s, fleet, steps)
+	if len(steps) == 0 && !due && !s.needsShelving(u.Policy.CloseAfter) {
 		return
 	}
 	var taken []placement.Step
-	_, err := w.amend(ctx, func(d *draft) error {
+	_, err := u.amend(ctx, func(d *draft) error {
 		for _, step := range steps {
 			if d.take(step) {
 				taken = append(taken, step)
 			}
 		}
 		if due {
-			w.keepCalendar(d)
+			u.keepCalendar(d)
 		}
-		d.shelve(w.Policy.CloseAfter)
+		d.shelve(u.Policy.CloseAfter)
 		return nil
 	})
 	if err != nil {
 		return // the term has ended, or a rebuild has begun
 	}
 	for _, step := range taken {
-		n := w.notes[step.Shard.Keys.First]
+		n := u.notes[step.Shard.Keys.First]
 		if n.failed = ""; step.Action == placement.Abandon {
 			n.failed = step.Shard.Move.Joining
 		}
-		w.paidUntil = max(w.paidUntil, w.lastRound) + step.Cost
+		u.paidUntil = max(u.paidUntil, u.lastRound) + step.Cost
 		if step.StartsEpisode() {
-			w.lastUneven = w.lastRound
+			u.lastUneven = u.lastRound
 		}
 		if step.Action == placement.Split {
 			for _, keys := range step.Pieces() {
-				w.notes[keys.First] = &note{load: inherited(n.load.last.Share(keys))}
+				u.notes[keys.First] = &note{load: inherited(n.load.last.Share(keys))}
 			}
 		}
-		w.metrics.steps.WithLabelValues(string(step.Action), step.Why).Inc()
-		w.Log.Info("placement", "action", step.Action, "why", step.Why, "shard", step.Shard, "from", step.Move.Leaving, "to", step.Move.Joining)
+		u.metrics.steps.WithLabelValues(string(step.Action), step.Why).Inc()
+		u.Log.Info("placement", "action", step.Action, "why", step.Why, "shard", step.Shard, "from", step.Move.Leaving, "to", step.Move.Joining)
 	}
 }
 
 // shareBulk divides the rate of bulk copying among the nodes that are filling seats. It counts those
 // that the steps will set to it, or each would begin at the whole fleet's rate.
-func (w *steward) shareBulk(s *state, fleet placement.Fleet, steps []placement.Step) {
+func (u *upkeep) shareBulk(s *state, fleet placement.Fleet, steps []placement.Step) {
 	filling := map[quorum.NodeID]bool{}
 	for _, shard := range fleet.Shards {
 		for seat, m := range shard.Members {
@@ -140,21 +140,21 @@ func (w *steward) shareBulk(s *state, fleet placement.Fleet, steps []placement.S
 			filling[step.Move.Joining] = true
 		}
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.bulkShare = max(s.bulkRate()/int64(max(len(filling), 1)), 1)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.bulkShare = max(s.bulkRate()/int64(max(len(filling), 1)), 1)
 }
 
 // observe describes the fleet, and says whether there is routine work to commit.
-func (w *steward) observe(s *state) (fleet placement.Fleet, due bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	now := w.Runtime.Uptime()
-	w.countConfirmedTime(s, now-w.lastRound)
-	w.excuseOutage(s, now)
+func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	now := u.Runtime.Uptime()
+	u.countConfirmedTime(s, now-u.lastRound)
+	u.excuseOutage(s, now)
 	var quiet, cramped int
 	for _, id := range s.ids {
-		p, entry := w.presence(id), s.nodes[id]
+		p, entry := u.presence(id), s.nodes[id]
 		n := placement.Node{
 			ID: id, Zone: entry.Node.Zone, Live: p.live(now) && p.beat != nil, Overdue: max(now-p.liveUntil, 0), Quiet: now - p.heard,
 			Draining: entry.Draining, Forgotten: entry.Node.Forgotten,
@@ -162,7 +162,7 @@ func (w *steward) observe(s *state) (fleet placement.Fleet, due bool) {
 		if p.beat != nil {
 			n.FreeBytes, n.TotalBytes = p.beat.FreeBytes, p.beat.TotalBytes
 		}
-		if n.Quiet >= w.Policy.StandInAfter && !n.Forgotten {
+		if n.Quiet >= u.Policy.StandInAfter && !n.Forgotten {
 			quiet++
 		}
 		if n.Live && n.Cramped() {
@@ -172,59 +172,59 @@ func (w *steward) observe(s *state) (fleet placement.Fleet, due bool) {
 	}
 	fleet.Shards = make([]placement.Shard, len(s.table))
 	for i, r := range s.table {
-		fleet.Shards[i] = w.describe(r, now)
+		fleet.Shards[i] = u.describe(r, now)
 	}
 	// Nodes join in batches, and the first must not be filled as if it were the only one.
 	// After a mass failure, moves for balance would compete with those back.
-	if w.braked = placement.Braked(fleet.Nodes, w.Policy); w.braked || w.paidUntil > now || fleet.Surging() || len(s.ids) != w.registered {
-		w.lastSurge, w.registered = now, len(s.ids)
+	if u.braked = placement.Braked(fleet.Nodes, u.Policy); u.braked || u.paidUntil > now || fleet.Surging() || len(s.ids) != u.registered {
+		u.lastSurge, u.registered = now, len(s.ids)
 	}
-	fleet.Rested, fleet.Even, fleet.Stalled = now-w.lastSurge, now-w.lastUneven, now-w.lastArrival
-	w.heavy, w.unsteady = fleet.Heavy(w.Policy), !fleet.Steady(w.Policy)
+	fleet.Rested, fleet.Even, fleet.Stalled = now-u.lastSurge, now-u.lastUneven, now-u.lastArrival
+	u.heavy, u.unsteady = fleet.Heavy(u.Policy), !fleet.Steady(u.Policy)
 
 	_, standIns := s.unsettled()
-	w.metrics.quiet.Set(float64(quiet))
-	w.metrics.cramped.Set(float64(cramped))
-	w.metrics.shards.Set(float64(len(s.table)))
-	w.metrics.standIns.Set(float64(standIns))
-	if due = w.calendarDue(s) || now-w.lastRoutine >= routineEvery; due {
-		if cramped > w.cramped {
-			w.Log.Warn("nodes with under a tenth of their disk free take no seats in a drain or for balance", "nodes", cramped, "of", len(s.ids))
+	u.metrics.quiet.Set(float64(quiet))
+	u.metrics.cramped.Set(float64(cramped))
+	u.metrics.shards.Set(float64(len(s.table)))
+	u.metrics.standIns.Set(float64(standIns))
+	if due = u.calendarDue(s) || now-u.lastRoutine >= routineEvery; due {
+		if cramped > u.cramped {
+			u.Log.Warn("nodes with under a tenth of their disk free take no seats in a drain or for balance", "nodes", cramped, "of", len(s.ids))
 		}
-		w.lastRoutine, w.cramped = now, cramped
+		u.lastRoutine, u.cramped = now, cramped
 	}
 	return fleet, due
 }
 
 // excuseOutage restarts every node's timer if control itself was paused, or is cut off from most nodes.
-func (w *steward) excuseOutage(s *state, now time.Duration) {
+func (u *upkeep) excuseOutage(s *state, now time.Duration) {
 	var live, all int
 	for _, id := range s.ids {
 		if !s.nodes[id].Node.Forgotten {
 			all++
-			if w.presence(id).live(now) {
+			if u.presence(id).live(now) {
 				live++
 			}
 		}
 	}
-	if now-w.lastRound > outageGap || live*2 < all {
-		for _, p := range w.nodes {
+	if now-u.lastRound > outageGap || live*2 < all {
+		for _, p := range u.nodes {
 			p.heard = now
 		}
 	}
-	w.lastRound = now
+	u.lastRound = now
 }
 
 // describe gathers what the holders of a shard have said of it.
-func (w *steward) describe(r *quorum.Record, now time.Duration) placement.Shard {
-	n := w.notes[r.Keys.First]
+func (u *upkeep) describe(r *quorum.Record, now time.Duration) placement.Shard {
+	n := u.notes[r.Keys.First]
 	if n == nil {
 		n = &note{}
-		w.notes[r.Keys.First] = n
+		u.notes[r.Keys.First] = n
 	}
 	if n.epoch != r.Epoch {
 		if r.Member(n.joining) != nil {
-			w.lastArrival = now
+			u.lastArrival = now
 		}
 		if n.epoch, n.changed, n.joining = r.Epoch, now, ""; r.Move != nil {
 			n.joining = r.Move.Joining
@@ -233,8 +233,8 @@ func (w *steward) describe(r *quorum.Record, now time.Duration) placement.Shard 
 	shard := placement.Shard{Record: r, Age: now - n.changed, Failed: n.failed}
 	loads := make([]*placement.Load, 0, quorum.Replicas)
 	for seat, m := range r.Members {
-		report := w.presence(m.Node).report(r.Keys)
-		if report == nil || !w.presence(m.Node).live(now) {
+		report := u.presence(m.Node).report(r.Keys)
+		if report == nil || !u.presence(m.Node).live(now) {
 			continue
 		}
 		current := report.Shard.Epoch == r.Epoch
@@ -248,26 +248,26 @@ func (w *steward) describe(r *quorum.Record, now time.Duration) placement.Shard 
 }
 
 // tryRebuild ends a rebuild if the testimony so far is enough.
-func (w *steward) tryRebuild(ctx context.Context) {
+func (u *upkeep) tryRebuild(ctx context.Context) {
 	// A failure ends the term, and the next one hears the nodes again.
-	_, _ = w.transact(ctx, func(d *draft) error {
-		h, now := w.hearing, w.Runtime.Uptime()
-		switch v := h.judge(&d.state); {
+	_, _ = u.transact(ctx, func(d *draft) error {
+		ts, now := u.testimonies, u.Runtime.Uptime()
+		switch v := ts.judge(&d.state); {
 		case !d.Rebuilding:
-		case !h.sound(v, now-w.hearingSince < rebuildPatience):
-			if now-max(w.lastRoutine, w.hearingSince) > routineEvery {
-				w.lastRoutine = now
-				w.Log.Warn("still rebuilding control from the nodes", "why", h.obstacle(v))
+		case !ts.sound(v, now-u.firstTestimony < rebuildPatience):
+			if now-max(u.lastRoutine, u.firstTestimony) > routineEvery {
+				u.lastRoutine = now
+				u.Log.Warn("still rebuilding control from the nodes", "why", ts.obstacle(v))
 			}
-		case !h.contradicts(&d.state):
-			d.uphold(h)
-			w.hearing = nil
-			w.Log.Warn("kept control's records, since no more than one disk contradicts them; that node's shards are in doubt")
+		case !ts.contradicts(&d.state):
+			d.uphold(ts)
+			u.testimonies = nil
+			u.Log.Warn("kept control's records, since no more than one disk contradicts them; that node's shards are in doubt")
 		default:
-			d.rebuild(h, v, w.Runtime.Uint64())
-			w.hearing = nil
-			w.recoverCalendar(d, h.witnesses())
-			w.Log.Warn("rebuilt control from the nodes; every seal is void", "witnesses", len(h), "nodes", len(d.ids), "shards", len(d.table))
+			d.rebuild(ts, v, u.Runtime.Uint64())
+			u.testimonies = nil
+			u.recoverCalendar(d, ts.witnesses())
+			u.Log.Warn("rebuilt control from the nodes; every seal is void", "witnesses", len(ts), "nodes", len(d.ids), "shards", len(d.table))
 		}
 		return nil
 	})

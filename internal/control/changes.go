@@ -35,6 +35,8 @@ func (d *draft) change(id quorum.NodeID, c Change) {
 			peer := r.Members[gone].Node
 			d.doubt(r, fmt.Sprintf("%s was forgotten while %s needed it to catch up", peer, id), id, peer)
 		})
+	case c.Kind == Completed && me != nil && me.Partial:
+		d.edit(r, func(r *quorum.Record) { r.Member(id).Partial = false })
 	case c.Kind == Stray && !r.Involves(id):
 		d.edit(r, func(r *quorum.Record) { r.Former = append(r.Former, id) })
 	case c.Kind == Released && slices.Contains(r.Former, id) && !r.Awaits(id) && !r.Joining(id):

@@ -182,6 +182,8 @@ const (
 	Released
 	// Stray lists as a former holder a node that has rows which no member holds.
 	Stray
+	// Completed clears Partial for a member that has inherited all that the other two know.
+	Completed
 	// The rest are about shelves, and their Change.Shard names one.
 
 	// LeftShelf takes a former keeper that has deleted its copy off the shelf.

@@ -161,7 +161,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Compactor = compact.New(compact.Config{
 		Runtime: rt, Store: n.Store, Log: log, Metrics: cfg.Metrics,
 		MaxPartBytes: cfg.MaxPartBytes, Workers: cfg.Workers, Interval: cfg.CompactInterval, RemoteBucket: cfg.RemoteBucket,
-		Shards: n.shardKeys, Lacking: n.Repairer.Lacking, Busy: n.Fetcher.Busy,
+		Shards: n.ownedKeys, Lacking: n.Repairer.Lacking, Busy: n.Fetcher.Busy,
 	})
 	n.Reader = query.New(query.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Metrics: cfg.Metrics,
@@ -225,8 +225,16 @@ func (n *Node) stores(key extent.Key) bool {
 	return rec != nil && rec.Member(n.View.Self()) != nil
 }
 
-func (n *Node) shardKeys() []extent.Range {
-	var keys []extent.Range
+// ownedKeys returns the key ranges whose rows of a day this node should hold.
+func (n *Node) ownedKeys(day extent.Day) (keys []extent.Range) {
+	if n.View.History().Closed(day) {
+		for _, shelf := range n.View.MyShelves() {
+			if shelf.Keeps(n.View.Self()) {
+				keys = append(keys, shelf.Keys)
+			}
+		}
+		return keys
+	}
 	for _, rec := range n.View.Mine() {
 		keys = append(keys, rec.Keys)
 	}

@@ -2,6 +2,7 @@ package extent
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 )
 
@@ -116,3 +117,20 @@ func UnionByDay(all ...ByDay) ByDay { return Combine(all, UnionAll) }
 
 // UpTo returns every key up to and including last.
 func UpTo(last Key) Range { return Range{Last: last} }
+
+// ClipTo returns c on the given keys.
+func (c ByDay) ClipTo(keys Ranges) ByDay {
+	return c.Apply(func(_ Day, e Extent) Extent { return e.ClipTo(keys) })
+}
+
+// Before drops the given day and all later ones.
+func (c ByDay) Before(day Day) ByDay { return slices.Clip(c[:len(c)-len(c.Since(day))]) }
+
+// Digest returns a hash that is equal for equal values.
+func (c ByDay) Digest() Digest {
+	var buf []byte
+	for _, d := range c {
+		buf = d.Extent.Append(binary.AppendVarint(buf, int64(d.Day)))
+	}
+	return DigestOf(buf)
+}

@@ -71,6 +71,9 @@ type Member struct {
 	Unchecked bool `cbor:"9,keyasint,omitempty"`
 	// Lost is the disk that a forgetful or forgotten member had, if control can name it.
 	Lost Disk `cbor:"10,keyasint,omitzero"`
+	// Partial says that the node came as a stand-in, and so of closed days inherited only the writes that
+	// just one of the other two knew. It stays until the node has inherited the rest.
+	Partial bool `cbor:"20,keyasint,omitempty"`
 }
 
 // startBits is how many bits of a start count are for the starts since the last rebuild.
@@ -191,6 +194,14 @@ func (r *Record) Involves(n NodeID) bool {
 // Awaits reports whether a stand-in is keeping a seat for n.
 func (r *Record) Awaits(n NodeID) bool {
 	return slices.ContainsFunc(r.Members[:], func(m Member) bool { return m.For == n })
+}
+
+// Unaccepted returns those of the writes whose loss has not been accepted.
+func (r *Record) Unaccepted(writes extent.ByDay) extent.ByDay {
+	if len(r.Losses) == 0 {
+		return writes
+	}
+	return writes.Apply(func(day extent.Day, e extent.Extent) extent.Extent { return e.Subtract(r.Accepted(day)) })
 }
 
 // Accepted returns the writes of one day whose loss has been accepted.

@@ -30,7 +30,7 @@ func (r *Repairer) tidyLoop(ctx context.Context) {
 			}
 		}
 		unheld := r.inquire(ctx, r.withUnheld())
-		errs = append(errs, r.refill(ctx, unheld), r.disown(ctx, unheld), r.release(ctx), r.store.Sweep(ctx, r.everywhere))
+		errs = append(errs, r.refill(ctx, unheld), r.disown(ctx, unheld), r.release(ctx), r.store.Sweep(ctx, r.view.History().Open, r.everywhere))
 		if err := errors.Join(errs...); err != nil && ctx.Err() == nil {
 			r.cfg.Log.Warn("could not tidy up", "error", err)
 		}

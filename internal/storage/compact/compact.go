@@ -56,8 +56,8 @@ type Config struct {
 	// RemoteBucket says that outputs take no room on the store's disk.
 	RemoteBucket bool
 
-	// Shards returns the key ranges of this node's shards.
-	Shards func() []extent.Range
+	// Shards returns the key ranges that this node should hold on a day: its shards, or for a closed day its shelves.
+	Shards func(extent.Day) []extent.Range
 	// Lacking returns a bit for each partner that is not known to hold all of an extent.
 	Lacking func(extent.Day, extent.Extent) uint32
 	// Busy reports whether repair or ingest needs the machine. Jobs that are not urgent then pause.
@@ -90,7 +90,7 @@ func New(cfg Config) *Compactor {
 	cfg.Interval = cmp.Or(cfg.Interval, DefaultInterval)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	if cfg.Shards == nil {
-		cfg.Shards = func() []extent.Range { return []extent.Range{extent.All} }
+		cfg.Shards = func(extent.Day) []extent.Range { return []extent.Range{extent.All} }
 	}
 	if cfg.Lacking == nil {
 		cfg.Lacking = func(extent.Day, extent.Extent) uint32 { return 0 }
@@ -171,9 +171,9 @@ func (c *Compactor) All(ctx context.Context) error {
 	}
 }
 
-// policy returns the policy for this moment, for a day that is not past.
+// policy returns the policy for this moment, for no day in particular.
 func (c *Compactor) policy() policy {
-	p := policy{maxPartBytes: c.cfg.MaxPartBytes, maxJobBytes: math.MaxInt64, shards: slices.Clone(c.cfg.Shards())}
+	p := policy{maxPartBytes: c.cfg.MaxPartBytes, maxJobBytes: math.MaxInt64}
 	if stats := c.cfg.Store.Stats(); stats.TotalBytes > 0 && !c.cfg.RemoteBucket {
 		p.maxJobBytes = stats.FreeBytes / 2 // the other half is for the log and flushes
 	}
@@ -210,6 +210,7 @@ func (c *Compactor) findTasks(p policy, eligible func(store.PartStatus) bool) (t
 		if i > 0 && parts[i-1].Day == s.Day {
 			continue
 		}
+		p.shards = c.cfg.Shards(s.Day)
 		p.pastDay = c.cfg.Runtime.Now().Add(-lateRows).UnixMilli() > s.Day.End()
 		for _, j := range c.planDay(p, s.Day, day) {
 			tasks = append(tasks, task{j, s.Day, p})

@@ -50,7 +50,7 @@ func TestAnyHistoryKeepsItsRowsAndSettles(t *testing.T) {
 				r.keys, r.seeds = append(r.keys, drawRange()), append(r.seeds, rapid.IntRange(0, 9).Draw(t, "seed"))
 			}
 			r.config.MaxPartBytes = rapid.SampledFrom([]int64{1, 300, 1000, 3000, 0}).Draw(t, "max")
-			r.config.Shards = func() []extent.Range { return []extent.Range{shard} }
+			r.config.Shards = func(extent.Day) []extent.Range { return []extent.Range{shard} }
 		}
 		simulate(t, rapid.SampledFrom([]int64{1, 200, 0}).Draw(t, "block"), func(n *node) {
 			for _, r := range rounds {
@@ -68,7 +68,7 @@ func TestAnyHistoryKeepsItsRowsAndSettles(t *testing.T) {
 				n.requireAllRows()
 				require.True(t, held.Equal(n.held()))
 
-				parts, shard := n.Parts(), r.config.Shards()[0]
+				parts, shard := n.Parts(), r.config.Shards(0)[0]
 				var covered extent.Ranges
 				for _, p := range parts {
 					require.False(t, covered.Overlaps(p.Extent.Hull()), "parts overlap")

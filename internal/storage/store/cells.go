@@ -49,6 +49,21 @@ func (s *Store) Days(keys extent.Range, from, to extent.Day) []Cell {
 	return cells
 }
 
+// Known returns the Known of Cells, without time bounds.
+func (s *Store) Known(keys extent.Range, from, to extent.Day) (known extent.ByDay) {
+	for _, c := range s.Days(keys, from, to) {
+		known = known.With(c.Day, c.Known.Extent.Clip(keys))
+	}
+	return known
+}
+
+// Losses returns a count that rises whenever held may have shrunk, by damage or by deletion.
+func (s *Store) Losses() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.losses
+}
+
 // Held returns the Held of Cells.
 func (s *Store) Held(keys extent.Range, from, to extent.Day) (held extent.ByDay) {
 	for _, c := range s.Days(keys, from, to) {

@@ -157,6 +157,9 @@ func (s *Store) applyDay(d *day, e *index.Day) {
 	d.abandoned = d.abandoned.Union(e.Abandoned)
 	d.addTenants(e.Tenants)
 	d.totals = nil
+	if len(e.Lost)+len(e.Tombstones) > 0 {
+		s.losses++
+	}
 	if e.Claims != nil {
 		d.catalog.encoded = append(d.catalog.encoded, e.Claims)
 	}

@@ -3,10 +3,8 @@ package store
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 )
 
@@ -68,54 +66,6 @@ func (s *Store) shrinkKnown(p *pendingEdit) error {
 		s.mirror.Expire(*p.Horizon)
 	}
 	return errors.Join(err, s.mirror.Rewrite())
-}
-
-// Release gives up a former holder's copy: within keys, each cell's Known.Extent
-// leaves known, and the parts lose the keys at which it covers them. Whatever
-// else is held there stays, and so stays known.
-func (s *Store) Release(ctx context.Context, keys extent.Range, upTo []Cell) error {
-	if err := s.Flush(ctx, keys); err != nil {
-		return err
-	}
-	defer hold(s.shrinking)()
-	edit := new(index.Edit)
-	s.locked(func() {
-		for _, c := range upTo {
-			d, e := s.dayIfAny(c.Day).settle(extent.All), c.Known.Extent.Clip(keys)
-			if d.known.Extent.Overlaps(e) {
-				edit.Days = append(edit.Days, s.releasing(d, e))
-			}
-		}
-	})
-	return s.shrinkKnown(&pendingEdit{Edit: edit})
-}
-
-func (s *Store) releasing(d *day, e extent.Extent) index.Day {
-	var edit index.Day
-	var claims []lineage.Claim
-	staying := []extent.Extent{d.unflushed()}
-	for _, p := range d.parts {
-		keep := p.whole().Subtract(e).Keys()
-		entry := p.entry()
-		entry.Extent = p.Extent.ClipTo(keep)
-		staying = append(staying, entry.Extent)
-		switch {
-		case slices.Equal(keep, p.whole().Keys()):
-		case len(keep) == 0:
-			edit.Removed = append(edit.Removed, p.file.id)
-		default:
-			if p.Quarantined {
-				entry.Damage = &index.Damage{Cause: p.damage.Cause, Whole: p.whole().ClipTo(keep)}
-			}
-			if !entry.Extent.Equal(p.Extent) {
-				entry.ID = s.newID()
-				claims = append(claims, s.claim(lineage.Release, []lineage.PartID{p.ID}, lineage.Output{Part: entry.ID, Keys: keep}))
-			}
-			edit.Parts = append(edit.Parts, entry)
-		}
-	}
-	edit.Claims = index.EncodeClaims(claims...)
-	return s.forgetting(d, edit, e.Subtract(extent.UnionAll(staying...)))
 }
 
 // Expire drops the days before horizon with their parts and claims, and makes

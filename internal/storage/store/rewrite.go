@@ -76,9 +76,9 @@ func (s *Store) allLive(parts ...*Part) bool {
 }
 
 // Sweep deletes the quarantined files that can no longer have the last copy of
-// anything: everywhere reports whether all three members hold an extent. Good
-// blocks that are not also in other parts here are first copied into new parts.
-func (s *Store) Sweep(ctx context.Context, everywhere func(extent.Day, extent.Extent) bool) error {
+// anything: everywhere reports whether all three owners hold an extent. On the days from
+// open on, this node is one of them. Good blocks that are not also in other parts here are first copied into new parts.
+func (s *Store) Sweep(ctx context.Context, open extent.Day, everywhere func(extent.Day, extent.Extent) bool) error {
 	if !s.isRunning() {
 		return ErrClosed
 	}
@@ -97,7 +97,7 @@ func (s *Store) Sweep(ctx context.Context, everywhere func(extent.Day, extent.Ex
 				held = d.held.Contains(whole)
 			}
 		})
-		if held && everywhere(p.Day, whole) {
+		if (held || (p.Day < open && !whole.IsEmpty())) && everywhere(p.Day, whole) {
 			errs = append(errs, s.discard(ctx, p))
 		}
 	}

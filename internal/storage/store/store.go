@@ -83,6 +83,8 @@ type Store struct {
 	scrubbed  int64
 	listed    index.Log
 	editCount uint64
+	// losses is what Losses returns.
+	losses uint64
 
 	edits    []*pendingEdit // waiting for editing
 	segments []*logSegment  // oldest first

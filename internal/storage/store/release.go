@@ -1,0 +1,83 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+)
+
+// Release gives up a former holder's copy: within keys, each cell's Known.Extent
+// leaves known, and the parts lose the keys at which it covers them. Whatever
+// else is held there stays, and so stays known.
+func (s *Store) Release(ctx context.Context, keys extent.Range, upTo []Cell) error {
+	if err := s.Flush(ctx, keys); err != nil {
+		return err
+	}
+	defer hold(s.shrinking)()
+	edit := new(index.Edit)
+	s.locked(func() {
+		for _, c := range upTo {
+			d, e := s.dayIfAny(c.Day).settle(extent.All), c.Known.Extent.Clip(keys)
+			if d.known.Extent.Overlaps(e) {
+				day, staying := s.dropping(d, e)
+				edit.Days = append(edit.Days, s.forgetting(d, day, e.Subtract(staying)))
+			}
+		}
+	})
+	return s.shrinkKnown(&pendingEdit{Edit: edit})
+}
+
+// Drop deletes rows that other nodes now keep. Each part loses the keys at which writes covers it. Known
+// stays as it is, since a member vouches for writes whoever has their rows. Unflushed rows stay too.
+func (s *Store) Drop(_ context.Context, writes extent.ByDay) error {
+	if !s.isRunning() {
+		return ErrClosed
+	}
+	defer hold(s.shrinking)()
+	edit := new(index.Edit)
+	s.locked(func() {
+		for _, w := range writes {
+			day, _ := s.dropping(s.dayIfAny(w.Day), w.Extent)
+			if len(day.Removed)+len(day.Parts) > 0 {
+				day.Tombstones = []index.Tombstone{{Files: day.Removed}}
+				edit.Days = append(edit.Days, day)
+			}
+		}
+	})
+	if len(edit.Days) == 0 {
+		return nil
+	}
+	return s.edit(&pendingEdit{Edit: edit})
+}
+
+// dropping returns the edit that takes from a day's parts the keys at which e covers them, and what then stays held.
+func (s *Store) dropping(d *day, e extent.Extent) (index.Day, extent.Extent) {
+	edit := index.Day{Day: d.number}
+	var claims []lineage.Claim
+	staying := []extent.Extent{d.unflushed()}
+	for _, p := range d.parts {
+		keep := p.whole().Subtract(e).Keys()
+		entry := p.entry()
+		entry.Extent = p.Extent.ClipTo(keep)
+		staying = append(staying, entry.Extent)
+		switch {
+		case slices.Equal(keep, p.whole().Keys()):
+		case len(keep) == 0:
+			edit.Removed = append(edit.Removed, p.file.id)
+		default:
+			if p.Quarantined {
+				entry.Damage = &index.Damage{Cause: p.damage.Cause, Whole: p.whole().ClipTo(keep)}
+			}
+			if !entry.Extent.Equal(p.Extent) {
+				entry.ID = s.newID()
+				claims = append(claims, s.claim(lineage.Release, []lineage.PartID{p.ID}, lineage.Output{Part: entry.ID, Keys: keep}))
+			}
+			edit.Parts = append(edit.Parts, entry)
+		}
+	}
+	edit.Claims = index.EncodeClaims(claims...)
+	return edit, extent.UnionAll(staying...)
+}

@@ -147,12 +147,12 @@ func (p *pushedQuery) finish(groups []*pushdown.Group) (promql.Matrix, error) {
 	start := p.plan.Start + p.selector.OriginalOffset.Milliseconds()
 	result := make(promql.Matrix, len(groups))
 	for i, g := range groups {
-		points := make([]promql.FPoint, 0, len(g.Cells))
-		for j, cell := range g.Cells {
-			if cell.Count == 0 {
+		points := make([]promql.FPoint, 0, len(g.Aggregates))
+		for j, aggregate := range g.Aggregates {
+			if aggregate.Count == 0 {
 				continue
 			}
-			v, err := p.plan.Value(cell)
+			v, err := p.plan.Value(aggregate)
 			if err != nil {
 				return nil, err
 			}

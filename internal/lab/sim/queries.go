@@ -86,7 +86,7 @@ func (c *Cluster) count(via *Host, req query.Request) {
 		}
 		counts := map[string]int{}
 		for _, g := range table.Groups() {
-			counts[rows.LabelValue(g.Labels, idLabel)] += int(g.Cells[0].Value)
+			counts[rows.LabelValue(g.Labels, idLabel)] += int(g.Aggregates[0].Value)
 		}
 		if err := c.ledger.checkCounts(req, asked, c.horizon(), counts, gaps); err != nil {
 			c.Failf("count %+v via %s, asked at %.6f: %w", req, via, asked.Seconds(), err)

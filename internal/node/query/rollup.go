@@ -14,11 +14,11 @@ import (
 // sets the times. A replica that alone covers some keys evaluates them itself.
 // Where none does, the rows are merged here first, as for Select. It may fail with
 // rollup.ErrDeclined.
-func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (*pushdown.Table, Gaps, error) {
+func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (*pushdown.Accumulator, Gaps, error) {
 	req.MinTime, req.MaxTime = plan.Times()
 	sel := req.selection()
 	sel.Plan = plan
-	table := pushdown.NewTable(plan)
+	table := pushdown.NewAccumulator(plan)
 	var chargedCells, chargedBytes atomic.Int64
 	chargeGrowth := func() error {
 		cells, bytes := table.Size()

@@ -25,8 +25,8 @@ func (x *Index) AddBlock(block *part.Contents, keys extent.Range) error {
 	if err != nil {
 		return err
 	}
-	// places[spans[n][0]:spans[n][1]] are those of cell n, once a series has needed it.
-	spans, places, cells := make([][2]int, table.Len()), []place(nil), []int(nil)
+	// places[spans[n][0]:spans[n][1]] are those of entry n, once a series has needed it.
+	spans, places, entries := make([][2]int, table.Len()), []place(nil), []int(nil)
 	for chunk := range slices.Chunk(series, chunkSeries) {
 		x.mu.RLock()
 		chunk = slices.DeleteFunc(chunk, func(s numbered) bool { return x.has(s.identity) })
@@ -40,12 +40,12 @@ func (x *Index) AddBlock(block *part.Contents, keys extent.Range) error {
 			if !fresh {
 				continue
 			}
-			cells = table.AppendCellsOf(cells[:0], s.number)
-			for _, n := range cells {
+			entries = table.AppendEntriesOf(entries[:0], s.number)
+			for _, n := range entries {
 				span := &spans[n]
 				if span[1] == 0 {
 					span[0] = len(places)
-					for name, value := range rows.AllLabels(table.Cell(n)) {
+					for name, value := range rows.AllLabels(table.Entry(n)) {
 						places = append(places, x.place(name, value))
 					}
 					span[1] = len(places)

@@ -50,10 +50,10 @@ func (e *blockEncoder) add(s *rows.Series, samples *rows.Samples) {
 // size estimates the finished block's bytes.
 func (e *blockEncoder) size() int64 {
 	const (
-		seriesBytes     = 14 // a key, a size and references to cells
-		cellCompression = 3
+		seriesBytes      = 14 // a key, a size and references to entries
+		entryCompression = 3
 	)
-	return int64(len(e.samples) + seriesBytes*len(e.keys) + e.names.cellBytes/cellCompression)
+	return int64(len(e.samples) + seriesBytes*len(e.keys) + e.names.entryBytes/entryCompression)
 }
 
 // finish returns the block, with the range from its first key to its last, and

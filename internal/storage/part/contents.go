@@ -130,35 +130,35 @@ func (c *Contents) AllSeries() ([]rows.Series, error) {
 	return all, nil
 }
 
-// Labels is the labels of a block's series, cut into numbered cells that series share.
+// Labels is the labels of a block's series, cut into numbered entries that series share.
 type Labels struct{ table *table }
 
-// Labels returns the block's cells.
+// Labels returns the block's entries.
 func (c *Contents) Labels() (Labels, error) { return Labels{&c.names}, c.expandNames() }
 
-// Len returns the number of cells.
+// Len returns the number of entries.
 func (l Labels) Len() int { return l.table.count - l.tenants() }
 
-// Cell returns encoded labels: usually one, but perhaps none or several. The result refers to the block.
-func (l Labels) Cell(n int) string {
-	cell := l.table.cells[l.tenants()+n]
-	return fields.View(l.table.plain[cell.from:cell.to])
+// Entry returns encoded labels: usually one, but perhaps none or several. The result refers to the block.
+func (l Labels) Entry(n int) string {
+	entry := l.table.entries[l.tenants()+n]
+	return fields.View(l.table.plain[entry.from:entry.to])
 }
 
-// AppendCellsOf appends the numbers of the cells that make up the labels of series i.
-func (l Labels) AppendCellsOf(cells []int, i int) []int {
+// AppendEntriesOf appends the numbers of the entries that make up the labels of series i.
+func (l Labels) AppendEntriesOf(entries []int, i int) []int {
 	for column := 1; column < len(l.table.columns); column++ {
-		cells = append(cells, l.table.columns[column].cellOf(i)-l.tenants())
+		entries = append(entries, l.table.columns[column].entryOf(i)-l.tenants())
 	}
-	return cells
+	return entries
 }
 
-// tenants returns how many cells of the table come before those of labels.
+// tenants returns how many entries of the table come before those of labels.
 func (l Labels) tenants() int {
 	if len(l.table.columns) == 0 {
 		return 0
 	}
-	return l.table.columns[0].cells
+	return l.table.columns[0].entries
 }
 
 func (c *Contents) expandNames() error {
@@ -184,6 +184,6 @@ func (c *Contents) Samples(i int, minT, maxT int64, into *rows.Samples) error {
 
 // memory estimates the bytes that c holds once its labels are expanded.
 func (c *Contents) memory() int64 {
-	const fixedBytes, seriesBytes, cellBytes = 1024, 24, 8
-	return c.Block.Size + int64(fixedBytes+seriesBytes*len(c.keys)+cellBytes*c.names.count+c.names.text.size)
+	const fixedBytes, seriesBytes, entryBytes = 1024, 24, 8
+	return c.Block.Size + int64(fixedBytes+seriesBytes*len(c.keys)+entryBytes*c.names.count+c.names.text.size)
 }

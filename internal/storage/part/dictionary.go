@@ -6,58 +6,58 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
 
-const minCellSlots = 64
+const minEntrySlots = 64
 
-// cellSeed decides only where a cell is looked for, and so nothing that is written.
-var cellSeed = maphash.MakeSeed()
+// entrySeed decides only where an entry is looked for, and so nothing that is written.
+var entrySeed = maphash.MakeSeed()
 
-// columnEncoder builds one column of a table. It copies the cells, so that looking
+// columnEncoder builds one column of a table. It copies the entries, so that looking
 // one up stays within the processor's cache and the collector has nothing to follow.
 type columnEncoder struct {
-	plain []byte // the distinct cells, as they are stored
-	cells []span // in plain
+	plain   []byte // the distinct entries, as they are stored
+	entries []span // in plain
 	// slots is a hash table with linear probing, a power of two long and at most half full.
-	slots []cellSlot
+	slots []entrySlot
 	refs  []int64
 }
 
-type cellSlot struct {
+type entrySlot struct {
 	hash uint32
-	next uint32 // the cell's index plus one; 0 in an empty slot
+	next uint32 // the entry's index plus one; 0 in an empty slot
 }
 
-// add appends one series' cell, and returns the bytes that the dictionary grew by.
-func (c *columnEncoder) add(cell string) (grown int) {
-	if len(c.cells) == 1 && c.is(0, cell) { // many columns have one value
+// add appends one series' entry, and returns the bytes that the dictionary grew by.
+func (c *columnEncoder) add(entry string) (grown int) {
+	if len(c.entries) == 1 && c.is(0, entry) { // many columns have one value
 		c.refs = append(c.refs, 0)
 		return 0
 	}
-	if 2*len(c.cells) >= len(c.slots) {
+	if 2*len(c.entries) >= len(c.slots) {
 		c.grow()
 	}
-	hash := uint32(maphash.String(cellSeed, cell))
+	hash := uint32(maphash.String(entrySeed, entry))
 	slot := c.slot(hash)
-	for i := hash + 1; slot.next != 0 && (slot.hash != hash || !c.is(slot.next-1, cell)); i++ {
+	for i := hash + 1; slot.next != 0 && (slot.hash != hash || !c.is(slot.next-1, entry)); i++ {
 		slot = c.slot(i)
 	}
 	if slot.next == 0 {
-		c.plain, grown = fields.AppendSized(c.plain, cell), len(cell)
-		c.cells = append(c.cells, span{uint32(len(c.plain) - len(cell)), uint32(len(c.plain))})
-		*slot = cellSlot{hash, uint32(len(c.cells))}
+		c.plain, grown = fields.AppendSized(c.plain, entry), len(entry)
+		c.entries = append(c.entries, span{uint32(len(c.plain) - len(entry)), uint32(len(c.plain))})
+		*slot = entrySlot{hash, uint32(len(c.entries))}
 	}
 	c.refs = append(c.refs, int64(slot.next-1))
 	return grown
 }
 
-func (c *columnEncoder) is(index uint32, cell string) bool {
-	return string(c.plain[c.cells[index].from:c.cells[index].to]) == cell
+func (c *columnEncoder) is(index uint32, entry string) bool {
+	return string(c.plain[c.entries[index].from:c.entries[index].to]) == entry
 }
 
-func (c *columnEncoder) slot(i uint32) *cellSlot { return &c.slots[i&uint32(len(c.slots)-1)] }
+func (c *columnEncoder) slot(i uint32) *entrySlot { return &c.slots[i&uint32(len(c.slots)-1)] }
 
 func (c *columnEncoder) grow() {
 	old := c.slots
-	c.slots = make([]cellSlot, max(2*len(old), minCellSlots))
+	c.slots = make([]entrySlot, max(2*len(old), minEntrySlots))
 	for _, slot := range old {
 		if slot.next == 0 {
 			continue
@@ -73,5 +73,5 @@ func (c *columnEncoder) grow() {
 // reset empties the column and keeps its memory.
 func (c *columnEncoder) reset() {
 	clear(c.slots)
-	c.plain, c.cells, c.refs = c.plain[:0], c.cells[:0], c.refs[:0]
+	c.plain, c.entries, c.refs = c.plain[:0], c.entries[:0], c.refs[:0]
 }

@@ -8,13 +8,13 @@ import (
 
 // A block stores names as a table with a row for each series. Column 0 is the
 // tenant, and column i is the series' i-th encoded label, or empty if it has
-// fewer. Each column is a dictionary of its distinct cells and a fixed-width
+// fewer. Each column is a dictionary of its distinct entries and a fixed-width
 // reference for each series, so one series' name is read without the others'.
 
 // maxColumns bounds the table's width. The last column takes all remaining labels.
 const maxColumns = 64
 
-// cutLabel splits off the first field of a canonical label encoding. Cells are
+// cutLabel splits off the first field of a canonical label encoding. Entries are
 // only ever joined again, so a cut in the wrong place would lose nothing.
 func cutLabel(labels string) (first, rest string) {
 	if len(labels) > 1 && labels[1] < 0x80 {
@@ -34,21 +34,21 @@ func cutLabel(labels string) (first, rest string) {
 
 // tableEncoder builds one block's table after another.
 type tableEncoder struct {
-	columns   []*columnEncoder // the first width are in use
-	width     int
-	series    int
-	cellBytes int
-	plain     []byte
+	columns    []*columnEncoder // the first width are in use
+	width      int
+	series     int
+	entryBytes int
+	plain      []byte
 }
 
 func (t *tableEncoder) add(tenant, labels string) {
-	t.cellBytes += t.column(0).add(tenant)
+	t.entryBytes += t.column(0).add(tenant)
 	for i := 1; labels != "" || i < t.width; i++ {
-		cell := labels
+		entry := labels
 		if labels = ""; i < maxColumns-1 {
-			cell, labels = cutLabel(cell)
+			entry, labels = cutLabel(entry)
 		}
-		t.cellBytes += t.column(i).add(cell)
+		t.entryBytes += t.column(i).add(entry)
 	}
 	t.series++
 }
@@ -67,51 +67,51 @@ func (t *tableEncoder) column(i int) *columnEncoder {
 	return t.columns[i]
 }
 
-func refWidth(cells int) uint { return uint(bits.Len(uint(cells - 1))) }
+func refWidth(entries int) uint { return uint(bits.Len(uint(entries - 1))) }
 
 // finish appends the table to dst and starts a new one.
 func (t *tableEncoder) finish(dst []byte) []byte {
 	dst, t.plain = fields.AppendCount(dst, t.width), t.plain[:0]
 	for _, c := range t.columns[:t.width] {
-		dst = appendPacked(fields.AppendCount(dst, len(c.cells)), c.refs, 0, 0, refWidth(len(c.cells)))
+		dst = appendPacked(fields.AppendCount(dst, len(c.entries)), c.refs, 0, 0, refWidth(len(c.entries)))
 		t.plain = append(t.plain, c.plain...)
 		c.reset()
 	}
-	t.width, t.series, t.cellBytes = 0, 0, 0
+	t.width, t.series, t.entryBytes = 0, 0, 0
 	return appendText(dst, t.plain)
 }
 
 type column struct {
-	first, cells int // the column's place among the table's cells
-	width        uint
-	refs         []byte
+	first, entries int // the column's place among the table's entries
+	width          uint
+	refs           []byte
 }
 
-// table is a stored table. Its cells are read by expand.
+// table is a stored table. Its entries are read by expand.
 type table struct {
 	columns []column
-	count   int // of cells, in all columns
+	count   int // of entries, in all columns
 	text    text
 
-	plain []byte
-	cells []span
+	plain   []byte
+	entries []span
 }
 
-// span is the place of a cell among the bytes of a dictionary.
+// span is the place of an entry among the bytes of a dictionary.
 type span struct{ from, to uint32 }
 
 func (c *cursor) table(series int) (t table) {
 	t.columns = make([]column, c.Count(maxColumns))
 	for i := range t.columns {
-		cells := c.Count(series)
-		if cells == 0 {
+		entries := c.Count(series)
+		if entries == 0 {
 			c.Fail()
 			return table{}
 		}
-		width, refs := refWidth(cells), c.Rest
+		width, refs := refWidth(entries), c.Rest
 		c.Take(packedBytes(series, width))
-		t.columns[i] = column{first: t.count, cells: cells, width: width, refs: refs}
-		t.count += cells
+		t.columns[i] = column{first: t.count, entries: entries, width: width, refs: refs}
+		t.count += entries
 	}
 	if t.text = c.text(); series > 0 && len(t.columns) == 0 {
 		c.Fail()
@@ -125,35 +125,35 @@ func (t *table) expand() bool {
 	if t.count > len(c.Rest) {
 		return false
 	}
-	t.plain, t.cells = c.Rest, make([]span, t.count)
-	for i := range t.cells {
+	t.plain, t.entries = c.Rest, make([]span, t.count)
+	for i := range t.entries {
 		size := len(c.Sized())
 		end := len(t.plain) - len(c.Rest)
-		t.cells[i] = span{uint32(end - size), uint32(end)}
+		t.entries[i] = span{uint32(end - size), uint32(end)}
 	}
 	return c.Done()
 }
 
-// cellOf returns the place of a series' cell among the table's. A reference past
-// the dictionary's end reads as its last cell.
-func (c *column) cellOf(series int) int {
+// entryOf returns the place of a series' entry among the table's. A reference past
+// the dictionary's end reads as its last entry.
+func (c *column) entryOf(series int) int {
 	if c.width == 0 {
 		return c.first
 	}
-	return c.first + min(int(packedAt(c.refs, series, c.width)), c.cells-1)
+	return c.first + min(int(packedAt(c.refs, series, c.width)), c.entries-1)
 }
 
-// cell returns a series' cell in one column.
-func (t *table) cell(series int, c *column) []byte {
-	at := c.cellOf(series)
-	return t.plain[t.cells[at].from:t.cells[at].to]
+// entry returns a series' entry in one column.
+func (t *table) entry(series int, c *column) []byte {
+	at := c.entryOf(series)
+	return t.plain[t.entries[at].from:t.entries[at].to]
 }
 
-func (t *table) tenant(series int) []byte { return t.cell(series, &t.columns[0]) }
+func (t *table) tenant(series int) []byte { return t.entry(series, &t.columns[0]) }
 
 func (t *table) appendLabels(dst []byte, series int) []byte {
 	for i := 1; i < len(t.columns); i++ {
-		dst = append(dst, t.cell(series, &t.columns[i])...)
+		dst = append(dst, t.entry(series, &t.columns[i])...)
 	}
 	return dst
 }
@@ -161,11 +161,11 @@ func (t *table) appendLabels(dst []byte, series int) []byte {
 // is reports whether a series has this tenant and these labels.
 func (t *table) is(series int, tenant, labels string) bool {
 	for i := 1; i < len(t.columns); i++ {
-		cell := t.cell(series, &t.columns[i])
-		if len(cell) > len(labels) || labels[:len(cell)] != string(cell) {
+		entry := t.entry(series, &t.columns[i])
+		if len(entry) > len(labels) || labels[:len(entry)] != string(entry) {
 			return false
 		}
-		labels = labels[len(cell):]
+		labels = labels[len(entry):]
 	}
 	return labels == "" && string(t.tenant(series)) == tenant
 }

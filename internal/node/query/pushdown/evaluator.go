@@ -22,21 +22,21 @@ var functions = []string{
 // tasks do not queue for the lock of a query's only group.
 const ownGroups = 4
 
-// Evaluator adds series to a Table. Each task needs its own.
+// Evaluator adds series to a Accumulator. Each task needs its own.
 type Evaluator struct {
 	plan  *Plan
-	table *Table
+	table *Accumulator
 	own   []Group
 
 	// Scratch space for one series.
-	labels []byte
-	cells  []Cell
-	points []promql.FPoint
-	resets []int
+	labels     []byte
+	aggregates []Aggregate
+	points     []promql.FPoint
+	resets     []int
 }
 
 // NewEvaluator returns an Evaluator. Its work is in the table only after Flush.
-func (t *Table) NewEvaluator() *Evaluator { return &Evaluator{plan: t.plan, table: t} }
+func (acc *Accumulator) NewEvaluator() *Evaluator { return &Evaluator{plan: acc.plan, table: acc} }
 
 // Add evaluates a series, given all its rows within the plan's times, normalized. It changes them.
 func (e *Evaluator) Add(labels string, s *rows.Samples) (err error) {
@@ -56,8 +56,8 @@ func (e *Evaluator) Add(labels string, s *rows.Samples) (err error) {
 		return nil
 	}
 	from, to := e.plan.stepsBefore(s.Times[0]), e.plan.stepsBefore(s.Times[s.Len()-1]+e.plan.Window)
-	e.cells = slices.Grow(e.cells[:0], to-from)[:to-from]
-	clear(e.cells)
+	e.aggregates = slices.Grow(e.aggregates[:0], to-from)[:to-from]
+	clear(e.aggregates)
 	switch w := (window{times: s.Times, plan: e.plan, end: e.plan.at(from - 1)}); e.plan.Func {
 	case "":
 		e.latest(w, s.Values)
@@ -66,7 +66,7 @@ func (e *Evaluator) Add(labels string, s *rows.Samples) (err error) {
 	default:
 		e.callUpstream(w, s.Values)
 	}
-	if slices.ContainsFunc(e.cells, func(c Cell) bool { return c.Count > 0 }) {
+	if slices.ContainsFunc(e.aggregates, func(c Aggregate) bool { return c.Count > 0 }) {
 		e.collect(from)
 	}
 	return nil
@@ -78,10 +78,10 @@ func (e *Evaluator) collect(from int) {
 		i, e.own = len(e.own), append(e.own, Group{Labels: string(e.labels)})
 	}
 	if i < 0 {
-		e.table.merge(e.labels, from, e.cells)
+		e.table.merge(e.labels, from, e.aggregates)
 		return
 	}
-	e.own[i].merge(e.plan.Op, from, e.cells)
+	e.own[i].merge(e.plan.Op, from, e.aggregates)
 }
 
 // Flush moves what the evaluator has kept to itself into the table.
@@ -133,9 +133,9 @@ func (w *window) advance() {
 }
 
 func (e *Evaluator) latest(w window, values []uint64) {
-	for i := range e.cells {
+	for i := range e.aggregates {
 		if w.advance(); w.low < w.high && values[w.high-1] != value.StaleNaN {
-			e.cells[i] = Cell{Value: math.Float64frombits(values[w.high-1]), Count: 1}
+			e.aggregates[i] = Aggregate{Value: math.Float64frombits(values[w.high-1]), Count: 1}
 		}
 	}
 }
@@ -148,14 +148,14 @@ func (e *Evaluator) callUpstream(w window, values []uint64) {
 	}
 	call, input, helper := promql.FunctionCalls[e.plan.Func], make(promql.Matrix, 1), &promql.EvalNodeHelper{}
 	args := parser.Expressions{&parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: time.Duration(e.plan.Window) * time.Millisecond}}
-	for i := range e.cells {
+	for i := range e.aggregates {
 		if w.advance(); w.low == w.high {
 			continue
 		}
 		input[0].Floats, helper.Ts = e.points[w.low:w.high], w.end
 		out, _ := call(nil, input, args, helper)
 		if len(out) > 0 {
-			e.cells[i] = Cell{Value: out[0].F, Count: 1}
+			e.aggregates[i] = Aggregate{Value: out[0].F, Count: 1}
 		}
 		helper.Out = out[:0]
 	}

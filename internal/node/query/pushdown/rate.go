@@ -22,7 +22,7 @@ func (e *Evaluator) extrapolate(w window, values []uint64) {
 	}
 	resets := e.resets
 	var fit stretch
-	for i := range e.cells {
+	for i := range e.aggregates {
 		if w.advance(); w.high-w.low < 2 {
 			continue
 		}
@@ -48,7 +48,7 @@ func (e *Evaluator) extrapolate(w window, values []uint64) {
 				factor = (fit.covered + sinceZero + fit.after) / fit.covered / per
 			}
 		}
-		e.cells[i] = Cell{Value: change * factor, Count: 1}
+		e.aggregates[i] = Aggregate{Value: change * factor, Count: 1}
 	}
 }
 

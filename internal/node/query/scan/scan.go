@@ -43,7 +43,7 @@ type scan struct {
 	// quiet is the wanted writes held in parts that have no row in the time range.
 	quiet extent.ByDay
 	// table takes the series if the selection has a plan.
-	table *pushdown.Table
+	table *pushdown.Accumulator
 	// foundWords takes the words if the selection asks for them.
 	foundWords foundWords
 	// optional is Request.Optional.
@@ -76,7 +76,7 @@ func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 		if len(req.Want.Subtract(sc.extentRead())) > 0 {
 			return &Page{Last: extent.All.Last, Rolled: &Rolled{}}, nil // it claims nothing: the work would be thrown away
 		}
-		sc.table = pushdown.NewTable(plan)
+		sc.table = pushdown.NewAccumulator(plan)
 	}
 	sc.eachSource(func(src *source) {
 		var err error

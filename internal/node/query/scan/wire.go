@@ -66,19 +66,19 @@ func DecodeSeries(buf []byte, tenant string) (series []Series, err error) {
 
 // A page's groups cross it as:
 //
-//	labels (length, bytes), first step, cells
-//	per cell: twice the count, plus 1 if it has a carry; unless that is 0, 8 bytes of value; then any carry
+//	labels (length, bytes), first step, aggregates
+//	per aggregate: twice the count, plus 1 if it has a carry; unless that is 0, 8 bytes of value; then any carry
 
 // EncodeGroups returns a page's groups in that form.
 func EncodeGroups(groups []*pushdown.Group) []byte {
 	size := 0
 	for _, g := range groups {
-		size += len(g.Labels) + 3*binary.MaxVarintLen32 + len(g.Cells)*(binary.MaxVarintLen32+16)
+		size += len(g.Labels) + 3*binary.MaxVarintLen32 + len(g.Aggregates)*(binary.MaxVarintLen32+16)
 	}
 	buf := rpc.NewBuffer(size)[:0]
 	for _, g := range groups {
-		buf = binary.AppendUvarint(binary.AppendUvarint(fields.AppendSized(buf, g.Labels), uint64(g.From)), uint64(len(g.Cells)))
-		for _, c := range g.Cells {
+		buf = binary.AppendUvarint(binary.AppendUvarint(fields.AppendSized(buf, g.Labels), uint64(g.From)), uint64(len(g.Aggregates)))
+		for _, c := range g.Aggregates {
 			switch {
 			case c.Count == 0:
 				buf = append(buf, 0)
@@ -99,20 +99,20 @@ func appendFloat(buf []byte, f float64) []byte {
 // DecodeGroups is the inverse of EncodeGroups. The result shares no memory with buf.
 func DecodeGroups(buf []byte, plan *pushdown.Plan) (groups []*pushdown.Group, err error) {
 	for d := (fields.Cursor{Rest: buf}); len(d.Rest) > 0; {
-		labels, from, cells := string(d.Sized()), d.Uvarint(), make([]pushdown.Cell, d.Items())
-		for i := range cells {
+		labels, from, aggregates := string(d.Sized()), d.Uvarint(), make([]pushdown.Aggregate, d.Items())
+		for i := range aggregates {
 			tag := d.Uvarint()
-			if cells[i].Count = uint32(tag / 2); tag > 0 {
-				cells[i].Value = math.Float64frombits(d.Uint64())
+			if aggregates[i].Count = uint32(tag / 2); tag > 0 {
+				aggregates[i].Value = math.Float64frombits(d.Uint64())
 			}
 			if tag%2 == 1 {
-				cells[i].Carry = math.Float64frombits(d.Uint64())
+				aggregates[i].Carry = math.Float64frombits(d.Uint64())
 			}
 		}
-		if d.Failed || from > uint64(plan.Steps) || int(from)+len(cells) > plan.Steps {
+		if d.Failed || from > uint64(plan.Steps) || int(from)+len(aggregates) > plan.Steps {
 			return nil, ErrMalformed
 		}
-		groups = append(groups, &pushdown.Group{Labels: labels, From: int(from), Cells: cells})
+		groups = append(groups, &pushdown.Group{Labels: labels, From: int(from), Aggregates: aggregates})
 	}
 	return groups, nil
 }

@@ -33,7 +33,7 @@ func FuzzSeries(f *testing.F) {
 
 func FuzzGroups(f *testing.F) {
 	plan := &pushdown.Plan{Steps: 10}
-	seed := []*pushdown.Group{{Labels: "labels", From: 7, Cells: []pushdown.Cell{{Value: 1, Count: 1}, {}, {Value: 1e100, Carry: 1, Count: 200}}}}
+	seed := []*pushdown.Group{{Labels: "labels", From: 7, Aggregates: []pushdown.Aggregate{{Value: 1, Count: 1}, {}, {Value: 1e100, Carry: 1, Count: 200}}}}
 	decoded, err := DecodeGroups(EncodeGroups(seed), plan)
 	require.NoError(f, err)
 	require.Equal(f, seed, decoded)
@@ -42,7 +42,7 @@ func FuzzGroups(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		groups, _ := DecodeGroups(data, plan)
 		for _, g := range groups {
-			require.True(t, g.From >= 0 && g.From+len(g.Cells) <= plan.Steps)
+			require.True(t, g.From >= 0 && g.From+len(g.Aggregates) <= plan.Steps)
 		}
 	})
 }

@@ -48,14 +48,14 @@ func (s *Selection) wordsIn(labels string) iter.Seq[string] {
 // hasNews reports whether a block has a word that has not been found yet. That
 // takes a look at each distinct label, and at no series.
 func (g *gather) hasNews(block *part.Contents) bool {
-	cells, err := block.Labels()
+	entries, err := block.Labels()
 	if err != nil {
 		return true // the error recurs when the block is read
 	}
 	g.foundWords.mu.RLock()
 	defer g.foundWords.mu.RUnlock()
-	for n := range cells.Len() {
-		for word := range g.sel.wordsIn(cells.Cell(n)) {
+	for n := range entries.Len() {
+		for word := range g.sel.wordsIn(entries.Entry(n)) {
 			if _, found := g.foundWords.words[word]; !found {
 				if _, found = g.words[word]; !found {
 					return true

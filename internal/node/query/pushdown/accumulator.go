@@ -1,0 +1,182 @@
+package pushdown
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+// The memory that an aggregate takes, and a group without its aggregates and labels.
+const aggregateBytes, groupBytes = 24, 128
+
+// Aggregate combines Count series at one step. With none, the rest means nothing.
+type Aggregate struct {
+	Value float64
+	// Carry is what rounding has taken from a sum.
+	Carry float64
+	Count uint32
+}
+
+// Group is a partial result: the aggregates of one label set, for the steps from From on.
+type Group struct {
+	// Labels is in the encoding of package rows.
+	Labels     string
+	From       int
+	Aggregates []Aggregate
+}
+
+// merge adds the aggregates of other series, and returns how many aggregates g grew by.
+func (g *Group) merge(op Op, from int, aggregates []Aggregate) (grown int) {
+	if len(g.Aggregates) == 0 {
+		g.From, g.Aggregates = from, slices.Clone(aggregates)
+		return len(aggregates)
+	}
+	before, after := max(g.From-from, 0), max(from+len(aggregates)-g.From-len(g.Aggregates), 0)
+	if grown = before + after; grown > 0 {
+		g.From, g.Aggregates = g.From-before, slices.Concat(make([]Aggregate, before), g.Aggregates, make([]Aggregate, after))
+	}
+	into := g.Aggregates[from-g.From:][:len(aggregates)]
+	if op == Sum || op == Avg {
+		add(into, aggregates)
+	} else {
+		choose(into, aggregates, op)
+	}
+	return grown
+}
+
+// add sums with Knuth's error-free addition, which has the result of the engine's
+// compensated sum and none of its branches. An overflow leaves a Carry of NaN.
+func add(into, aggregates []Aggregate) {
+	for i := range aggregates {
+		c, total := &aggregates[i], &into[i]
+		if c.Count == 0 || total.Count == 0 {
+			if c.Count > 0 {
+				*total = *c
+			}
+			continue
+		}
+		sum := total.Value + c.Value
+		taken := sum - total.Value
+		total.Carry += c.Carry + ((total.Value - (sum - taken)) + (c.Value - taken))
+		total.Value, total.Count = sum, total.Count+c.Count
+	}
+}
+
+// choose counts series, and keeps the least or the greatest value. Any number beats NaN.
+func choose(into, aggregates []Aggregate, op Op) {
+	least := op == Min
+	for i, c := range aggregates {
+		total := &into[i]
+		if c.Count > 0 && (total.Count == 0 || math.IsNaN(total.Value) || (least && c.Value < total.Value) || (!least && c.Value > total.Value)) {
+			total.Value = c.Value
+		}
+		total.Count += c.Count
+	}
+}
+
+// Value returns the result of an aggregate that has all its series, of which there is at least one.
+func (p *Plan) Value(c Aggregate) (float64, error) {
+	switch n := float64(c.Count); p.Op {
+	case Sum:
+		if math.IsNaN(c.Carry) {
+			return c.Value, nil
+		}
+		return c.Value + c.Carry, nil
+	case Avg:
+		if math.IsNaN(c.Carry) {
+			return 0, ErrDeclined
+		}
+		return c.Value/n + c.Carry/n, nil
+	case Count:
+		return n, nil
+	case Present:
+		return 1, nil
+	default:
+		return c.Value, nil
+	}
+}
+
+// Accumulator collects the groups of one plan. It is safe for concurrent use.
+type Accumulator struct {
+	plan                   *Plan
+	aggregates, labelBytes atomic.Int64
+
+	mu        sync.RWMutex
+	groups    map[string]*lockedGroup
+	conflicts rows.Conflicts
+}
+
+type lockedGroup struct {
+	sync.Mutex
+	Group
+}
+
+// NewAccumulator returns an empty Accumulator.
+func NewAccumulator(plan *Plan) *Accumulator {
+	return &Accumulator{plan: plan, groups: map[string]*lockedGroup{}}
+}
+
+// Merge adds a partial result. Its series must not have been added before.
+func (acc *Accumulator) Merge(g *Group) { acc.merge([]byte(g.Labels), g.From, g.Aggregates) }
+
+func (acc *Accumulator) merge(labels []byte, from int, aggregates []Aggregate) {
+	acc.mu.RLock()
+	g := acc.groups[string(labels)]
+	acc.mu.RUnlock()
+	if g == nil {
+		g = acc.create(string(labels))
+	}
+	g.Lock()
+	defer g.Unlock()
+	if grown := g.merge(acc.plan.Op, from, aggregates); grown > 0 {
+		acc.aggregates.Add(int64(grown))
+	}
+}
+
+func (acc *Accumulator) create(labels string) *lockedGroup {
+	acc.mu.Lock()
+	defer acc.mu.Unlock()
+	if acc.groups[labels] == nil {
+		acc.groups[labels] = &lockedGroup{Group: Group{Labels: labels}}
+		acc.labelBytes.Add(int64(len(labels) + groupBytes))
+	}
+	return acc.groups[labels]
+}
+
+// NoteConflicts records values that were passed over in making the groups.
+func (acc *Accumulator) NoteConflicts(conflicts rows.Conflicts) {
+	if conflicts.Count == 0 {
+		return
+	}
+	acc.mu.Lock()
+	defer acc.mu.Unlock()
+	acc.conflicts.Merge(conflicts)
+}
+
+// Conflicts returns all that were noted.
+func (acc *Accumulator) Conflicts() rows.Conflicts {
+	acc.mu.RLock()
+	defer acc.mu.RUnlock()
+	return acc.conflicts
+}
+
+// Size returns the table's aggregates, and an estimate of its memory.
+func (acc *Accumulator) Size() (aggregates, bytes int64) {
+	aggregates = acc.aggregates.Load()
+	return aggregates, aggregates*aggregateBytes + acc.labelBytes.Load()
+}
+
+// Groups returns the groups, in a fixed order. Nothing may be added afterwards.
+func (acc *Accumulator) Groups() []*Group {
+	groups := make([]*Group, 0, len(acc.groups))
+	for g := range maps.Values(acc.groups) {
+		groups = append(groups, &g.Group)
+	}
+	slices.SortFunc(groups, func(a, b *Group) int { return strings.Compare(a.Labels, b.Labels) })
+	return groups
+}

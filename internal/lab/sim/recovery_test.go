@@ -70,13 +70,19 @@ func TestRule9AnUncheckedDiskAndALostOneAreADoubt(t *testing.T) {
 }
 
 func TestRule9ARestartOfControlHidesLittleOfARollback(t *testing.T) {
-	play(t, func(s *story) {
-		s.rollBackTwo(1100 * time.Millisecond)
-		s.Control.Kill()
-		s.Control.Start()
-		s.awaitAllProven()
-		s.refused(s.Hosts...)
-	}, noSeals)
+	// Heartbeats carry the count too, so the rollback comes at different points between two.
+	for _, lead := range []time.Duration{0, 2 * time.Second} {
+		t.Run(lead.String(), func(t *testing.T) {
+			play(t, func(s *story) {
+				s.Sleep(lead)
+				s.rollBackTwo(1100 * time.Millisecond)
+				s.Control.Kill()
+				s.Control.Start()
+				s.awaitAllProven()
+				s.refused(s.Hosts...)
+			}, noSeals)
+		})
+	}
 }
 
 func TestMembersThatRanThroughARebuildAreEvidence(t *testing.T) {

@@ -40,9 +40,11 @@ func (s *Store) Drop(_ context.Context, writes extent.ByDay) error {
 	edit := new(index.Edit)
 	s.locked(func() {
 		for _, w := range writes {
-			day, _ := s.dropping(s.dayIfAny(w.Day), w.Extent)
+			d := s.dayIfAny(w.Day).settle(extent.All)
+			day, staying := s.dropping(d, w.Extent)
 			if len(day.Removed)+len(day.Parts) > 0 {
-				day.Tombstones = []index.Tombstone{{Files: day.Removed}}
+				// The log may still have these writes, and a start must not replay them.
+				day.Tombstones = []index.Tombstone{{Extent: d.held.Subtract(staying), Commit: s.lastCommit, Files: day.Removed}}
 				edit.Days = append(edit.Days, day)
 			}
 		}

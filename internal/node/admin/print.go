@@ -39,7 +39,7 @@ func (s Status) Print(w io.Writer) {
 	for _, warning := range s.Warnings {
 		fmt.Fprintf(w, "warning: %s\n", warning)
 	}
-	fmt.Fprintf(w, "retention: %s\n", s.Retention.line())
+	fmt.Fprintf(w, "retention: %s\n", s.retentionLine())
 	fmt.Fprintf(w, "control: %v\n\n", s.Control)
 
 	t := newTable(w, "NODE", "ZONE", "STATE", "SHARDS", "PARTS", "SIZE", "FREE", "CLAIMS", "WANTS", "FETCHED", "")

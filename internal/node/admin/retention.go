@@ -54,8 +54,8 @@ func formatPeriod(d time.Duration) string {
 	return model.Duration(d).String()
 }
 
-// line describes the retention for people.
-func (r Retention) line() string {
+// retentionLine describes the retention for people.
+func (r Retention) retentionLine() string {
 	if r.Horizon == nil {
 		return "not heard from control yet"
 	}

@@ -70,11 +70,11 @@ func (f *frame) key(depth int) string {
 	if f == nil || depth == 0 {
 		return "-"
 	}
-	key := fmt.Sprintf("%p %t(", f.fn, f.args == nil)
-	for _, arg := range f.args {
-		key += arg.key(depth - 1)
+	args := make([]string, len(f.args))
+	for i, arg := range f.args {
+		args[i] = arg.key(depth - 1)
 	}
-	return key + ")" + f.maker.key(depth-1)
+	return fmt.Sprintf("%p %t %v %s", f.fn, f.args == nil, args, f.maker.key(depth-1))
 }
 
 // resolve returns the function that a value holds, or nil if it came from a field or the like.

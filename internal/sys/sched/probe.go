@@ -6,6 +6,6 @@ import "sync"
 func ProbeLocks(locks ...sync.Locker) {
 	for _, l := range locks {
 		l.Lock()
-		l.Unlock() //nolint:staticcheck,gocritic // getting the lock is the whole test
+		l.Unlock() //nolint:staticcheck // getting the lock is the whole test
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -85,20 +84,7 @@ func (q *querier) readPending() {
 
 // together calls f(0) to f(n-1), a few at a time. After a failure it begins no more, and returns that one.
 func together(n int, f func(i int) error) error {
-	var first atomic.Pointer[error]
-	_ = sched.Each(sched.Real, n, selectorWidth, func(i int) error {
-		if first.Load() != nil {
-			return nil
-		}
-		if err := f(i); err != nil {
-			first.CompareAndSwap(nil, &err)
-		}
-		return nil
-	})
-	if err := first.Load(); err != nil {
-		return *err
-	}
-	return nil
+	return new(sched.FirstError).Each(sched.Real, n, selectorWidth, f)
 }
 
 func (*querier) LabelValues(context.Context, string, *storage.LabelHints, ...*labels.Matcher) ([]string, annotations.Annotations, error) {

@@ -20,9 +20,11 @@ type run struct {
 	// is 1 they come in order, and otherwise from several tasks at once.
 	deliver func(*scan.Page) error
 
+	// failure stops the other shards.
+	failure sched.FirstError
+
 	mu   sync.Mutex
 	gaps Gaps
-	err  error // the first failure, which stops the other shards
 }
 
 func (r *Reader) run(ctx context.Context, req Request, sel *scan.Selection, width int, deliver func(*scan.Page) error) (Gaps, error) {
@@ -51,29 +53,9 @@ func (q *run) cover(ctx context.Context, keys extent.Ranges) error {
 	}
 	if len(unplaced) > 0 {
 		q.cfg.View.Refresh()
-		q.fail(q.report(q.gap(unplaced.Hull(), "this node has not yet learnt the shard's members from control", nil)))
+		q.failure.Set(q.report(q.gap(unplaced.Hull(), "this node has not yet learnt the shard's members from control", nil)))
 	}
-	_ = sched.Each(q.rt, len(shards), q.width, func(i int) error {
-		if q.failure() == nil {
-			q.fail(shards[i].read(ctx, len(shards) > 1))
-		}
-		return nil
-	})
-	return q.failure()
-}
-
-func (q *run) fail(err error) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.err == nil {
-		q.err = err
-	}
-}
-
-func (q *run) failure() error {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.err
+	return q.failure.Each(q.rt, len(shards), q.width, func(i int) error { return shards[i].read(ctx, len(shards) > 1) })
 }
 
 // gap returns a gap over all the selection's times.
@@ -101,7 +83,7 @@ func (q *run) report(gaps ...Gap) error {
 
 // accept charges for a page, and delivers it.
 func (q *run) accept(p *scan.Page) error {
-	if err := q.failure(); err != nil {
+	if err := q.failure.Err(); err != nil {
 		return err
 	}
 	if err := q.req.charge(p.Cost()); err != nil {

@@ -191,7 +191,7 @@ func TestControlSurvivesADamagedDisk(t *testing.T) {
 	p.kill(p.all...)
 	dump, err := exec.Command(binary, "dump", p.all[0].Dir).Output()
 	require.NoError(t, err)
-	require.Contains(t, string(dump), fmt.Sprintf(`"BulkBytesPerSecond":%d}`, p.acknowledged.Load()))
+	require.Regexp(t, fmt.Sprintf(`"BulkBytesPerSecond":%d\b`, p.acknowledged.Load()), string(dump))
 	for path, size := range harness.FileSizes(filepath.Join(p.all[0].Dir, "etcd")) {
 		for offset := int64(9000); offset < min(size, 200_000); offset += 1000 {
 			require.NoError(t, harness.Flip(path, offset, 1))

@@ -34,7 +34,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Making a commit cost one short fsync](log-commit.md) |
 | | [When to flush, and how long a segment lives](segments-and-flushes.md) |
 | | [Relays for a large tenant's writes](relays.md) |
-| | [Shedding at the router](overload.md) |
+| | [Holding requests back at the router](overload.md) |
 | | [Keeping one tenant from hurting the rest](limits.md) |
 | Storage | [A store that knows nothing of shards](a-store-without-shards.md) |
 | | [Our own log for the index](own-index-log.md) |
@@ -53,6 +53,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | Testing | [Ordinary blocking code under a deterministic simulator](blocking-code-under-a-simulator.md) |
 | | [A simulator that runs the real node](simulator.md) |
 | | [Four small models, and a story for each guard](models.md) |
+| | [Checking the order of locks from the source](lock-order.md) |
 | | [A history checker with bounds](history-checker.md) |
 | | [Testing an upgrade from an archive](released-data.md) |
 | | [Load that checks every answer](checked-load.md) |

@@ -1,4 +1,4 @@
-# Shedding at the router
+# Holding requests back at the router
 
 ## Problem
 
@@ -40,7 +40,49 @@ The budget of hedges used to be all that let a write leave a frozen coordinator,
 spend it and wait for a timeout. A large budget is also what starts a collapse. Now a write with no budget pings the coordinator,
 which a slow one answers and a frozen one does not, and leaves a silent one for free.
 
+## Thousands of tenants: a queue in place of refusals
+
+The rule above exempted a tenant with nothing under way, which with 9,000 tenants is nearly every request. It also acted only after slow
+successes, and after an outage there are none. Removing the exemption alone was reported to hold the backlog flat: a refused agent is back
+in 30 ms, and refusing it takes the CPU that saving needs.
+
+Now the window always applies, and begins at 32,768 rows. What does not fit waits, read but unparsed, which costs no CPU and stops its sender from
+retrying. `stemma bench backlog`, as the share of capacity saved until the backlog is gone (median and range):
+
+| Nodes frozen for 30 s | 9,000 tenants | 20 tenants | Worst 5 s | Runs of each |
+|---|---|---|---|---|
+| a10462f | 54% (48 to 65) | 61% (59 to 71) | 0% in the two runs looked at | 3 |
+| Window and queue (f368874) | 94% (87 to 116), 6 runs | 82 and 90% | 0 to 5% | |
+| A parser only for a request whose turn has come | 96% (74 to 108) | 89% (65 to 102) | 0 to 9% in the runs looked at | 10 |
+| Asking the kernel whether the sender has hung up (725372d) | 106% (76 to 151) | 107% (88 to 153) | 12 to 148% | 10 |
+
+| Nodes killed for 30 s | 9,000 tenants | 20 tenants |
+|---|---|---|
+| a10462f | 57 and 78%, with 1,000 refusals or fewer | 67% twice, with 50,000 refusals |
+| f368874 | 71% | 59% |
+| 725372d | 94% (87 to 104) | 81% (74 to 88) |
+
+The runs were on ten virtual machines at once, one build after another, and other changes landed between builds. The machines differ by
+a factor of two, so the parser's own gain is within the noise. Four of the six runs of f368874 measured the capacity for 5 s rather than 10.
+With requests of 100 rows a10462f recovers slowly, and does not collapse as it did for the load that was first reported.
+
+Decided without building the alternative:
+
+- **Oldest first, by turns of tenants.** Newest first serves fresher requests, but an agent that has just been served is always the newest, and
+  the others would starve. A wait of at most 3 s keeps requests fresh enough.
+- **The body is read before the wait.** Left in the socket it would cost no memory, but a slow upload would then hold a place in the window.
+- **A request that a later one has overtaken stops counting after 2 s.** Otherwise those for a dead shard fill the window. Age alone would
+  reopen the window of a cluster that is saving nothing.
+
+The price is that writes which take over a second for any other reason are held to a few dozen under way.
+
 ## Wrong guesses
+
+- **That a request's context tells when its sender has gone.** It does, but Go's server reads the hang-up in another goroutine, which on a busy core
+  runs after the handler. After a freeze each node's accept queue holds thousands of dead requests, and for five seconds almost nothing
+  was saved. One `poll` for each request gave the largest gain after the queue.
+- **That only failures are slowed by a dead shard.** A relay answered when its whole pool had ended, so healthy rows were saved slowly too, and the
+  window shrank. A request now waits only for its own shards.
 
 - **That refusing in the write path was early enough.** A refused request had been decompressed and parsed, and its client sent it
   again. The router is now asked before the body is read.

@@ -43,7 +43,7 @@ func (c *Cluster) audit() map[*Row]hostSet { return c.auditWith(auditor{}) }
 func (c *Cluster) auditWith(a auditor) map[*Row]hostSet {
 	copies := make(map[*Row]hostSet, len(c.ledger.rows))
 	// The old machine of a node may save writes, and has them until it is scrapped.
-	for _, h := range slices.Concat(c.Hosts, slices.DeleteFunc(slices.Clone(c.twins), func(h *Host) bool { return !h.Running() })) {
+	for _, h := range slices.Concat(c.Hosts, slices.DeleteFunc(slices.Clone(c.twins), func(h *Host) bool { return h.scrapped })) {
 		a.ledger, a.struck, a.found = c.ledger, c.harm.struck&h.bit() != 0, func(r *Row) { copies[r] |= h.bit() }
 		var err error
 		failure := simsched.New(0).Run(func(p *simsched.Process) { err = a.run(p, h) })

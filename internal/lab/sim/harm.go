@@ -128,6 +128,7 @@ func (h *Host) Replace() (twin *Host) {
 func (h *Host) Scrap() {
 	h.cluster.note("old machine scrapped", h)
 	h.Process.Kill()
+	h.scrapped = true
 	h.strikeAll()
 }
 

@@ -60,6 +60,8 @@ type Host struct {
 	stop context.CancelFunc
 	// busy says that a fault is deciding when the node runs.
 	busy bool
+	// scrapped says that the machine was replaced, and its disk has since been thrown away.
+	scrapped bool
 }
 
 func (h *Host) String() string { return h.Addr }

@@ -23,6 +23,9 @@ var recoveryBugs = []bug{
 	{"a forget is lost if one disk was ahead", "TestAForgetCountsAlthoughControlKeepsItsRecords", []edit{
 		{"control/ahead.go", "\td.finishForgetting()", ""},
 	}},
+	{"a doubt's id leaves out its incident", "TestTwoIncidentsHaveDifferentIDs", []edit{
+		{"node/admin/holes.go", "d.Incident, ", ""},
+	}},
 	{"narrowing: no member need have kept its knowledge", "TestADoubtIsNotNarrowedIfNoMemberKeptItsKnowledge", []edit{
 		{"control/doubts.go", "(!m.Forgetful || m.Unchecked)", "true"},
 	}},

@@ -12,7 +12,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/peer/transport"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 type initCmd struct {
@@ -42,9 +41,9 @@ func (c *initCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	peers := transport.NewClient(transport.Config{Cluster: c.Cluster, TLS: credentials.PeerTLS()})
-	defer peers.Close()
-	client := control.Client{Runtime: sched.Real, Endpoint: rpc.NewEndpoint(sched.Real, peers, c.Cluster, "(init)"), Addrs: c.Control}
+	cfg := transport.Config{Cluster: c.Cluster, TLS: credentials.PeerTLS()}
+	client, closeAll := control.NewClient(cfg, "(init)", c.Control)
+	defer closeAll()
 
 	var before *control.Overview
 	pending, err := poll(ctx, c.Wait, func() (waitingFor, _ string, err error) {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,6 +27,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/api/parse"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory/memorytest"
 )
 
 // endless yields one byte for ever.
@@ -55,14 +55,12 @@ func TestInputFarPastEachLimit(t *testing.T) {
 	f := newFront(api.Config{WriteMemoryBytes: budget})
 	check := func(name, path string, body io.Reader, headers []string, status int, phrase string) {
 		t.Run(name, func(t *testing.T) {
-			var before, after runtime.MemStats
-			runtime.ReadMemStats(&before)
-			w := f.do(http.MethodPost, path, body, headers...)
-			runtime.ReadMemStats(&after)
+			var w *httptest.ResponseRecorder
+			allocated := memorytest.Allocated(func() { w = f.do(http.MethodPost, path, body, headers...) })
 
 			requireReply(t, w, status, phrase)
 			require.Less(t, w.Body.Len(), 1024)
-			require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(budget/2))
+			require.Less(t, allocated, uint64(budget/2))
 			requireReply(t, f.do(http.MethodGet, "/metrics", nil), http.StatusOK, "stemma_http_write_memory_bytes 0\n")
 			requireReply(t, f.write(v1(t, one(now, "up"))), http.StatusNoContent)
 		})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -17,6 +16,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/api"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory/memorytest"
 )
 
 // shape is one way in which a valid request can grow. At its most it is still below every limit.
@@ -94,14 +94,7 @@ func (s shape) sender(t testing.TB, n int) func() {
 func TestMemoryGrowsInProportionToTheInput(t *testing.T) {
 	for _, s := range shapes {
 		allocated := func(n int) uint64 {
-			send := s.sender(t, n)
-			runtime.GC() // twice empties the pools
-			runtime.GC()
-			var before, after runtime.MemStats
-			runtime.ReadMemStats(&before)
-			send()
-			runtime.ReadMemStats(&after)
-			return after.TotalAlloc - before.TotalAlloc
+			return memorytest.Allocated(s.sender(t, n))
 		}
 		tenth, whole := allocated(s.most/10), allocated(s.most)
 		t.Logf("%s: %d kB, then %d kB", s.name, tenth/1000, whole/1000)

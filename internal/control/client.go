@@ -5,7 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/peer/transport"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -17,6 +19,13 @@ type Client struct {
 	Runtime  sched.Runtime
 	Endpoint *rpc.Endpoint
 	Addrs    []string
+}
+
+// NewClient returns a Client on the real network, and a function that closes its connections.
+func NewClient(cfg transport.Config, name quorum.NodeID, addrs []string) (_ Client, closeAll func()) {
+	peers := transport.NewClient(cfg)
+	endpoint := rpc.NewEndpoint(sched.Real, peers, cfg.Cluster, name)
+	return Client{Runtime: sched.Real, Endpoint: endpoint, Addrs: addrs}, peers.Close
 }
 
 // Overview returns control's view of the fleet.

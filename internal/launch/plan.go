@@ -152,19 +152,7 @@ func (c *Cluster) Save() error {
 	if err != nil {
 		return err
 	}
-	dir, err := disk.OpenDir(c.Config.Dir)
-	if err != nil {
-		return err
-	}
-	f, err := dir.Create(clusterFile + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = f.WriteAt(append(text, '\n'), 0)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return errors.Join(dir.Rename(clusterFile+".new", clusterFile), dir.Sync())
+	return disk.ReplaceFile(filepath.Join(c.Config.Dir, clusterFile), append(text, '\n'), 0o640)
 }
 
 // complete fills cfg's zero fields from an earlier Config and the defaults, and checks it.

@@ -14,7 +14,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
-	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/peer/transport"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -178,9 +177,10 @@ func (c *Cluster) ask(f func(control.Client) error) error {
 	if err != nil {
 		return err
 	}
-	peers := transport.NewClient(transport.Config{Cluster: c.ID, TLS: credentials.PeerTLS()})
-	defer peers.Close()
-	return f(control.Client{Runtime: sched.Real, Endpoint: rpc.NewEndpoint(sched.Real, peers, c.ID, "(launch)"), Addrs: c.controlAddrs()})
+	cfg := transport.Config{Cluster: c.ID, TLS: credentials.PeerTLS()}
+	client, closeAll := control.NewClient(cfg, "(launch)", c.controlAddrs())
+	defer closeAll()
+	return f(client)
 }
 
 // Stop ends every process of the cluster, whoever started it, and removes the

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -16,6 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory/memorytest"
 )
 
 // grid writes series of the metric m, each with a row every second from time 0.
@@ -111,15 +111,12 @@ func TestMemoryGrowsInProportionToTheQuery(t *testing.T) {
 					}
 					return nil
 				}
-				runtime.GC() // twice empties the pools
-				runtime.GC()
-				var before, after runtime.MemStats
-				runtime.ReadMemStats(&before)
-				status, body := f.ask(request)
-				runtime.ReadMemStats(&after)
+				var status int
+				var body string
+				bytes := memorytest.Allocated(func() { status, body = f.ask(request) })
 				require.Equal(t, http.StatusOK, status, "%.500s", body)
 				require.NotContains(t, body, "[]", "the answer is empty")
-				return after.TotalAlloc - before.TotalAlloc
+				return bytes
 			}
 			tenth, whole := allocated(shape.most/10), allocated(shape.most)
 			t.Logf("%d kB, then %d kB", tenth/1000, whole/1000)

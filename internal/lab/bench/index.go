@@ -96,11 +96,14 @@ func (f *fleetRun) measureIndex(ctx context.Context) error {
 // rest waits for half the hold, and returns what the processes use in the whole hold after that.
 func rest(ctx context.Context, hold time.Duration, pids ...int) (harness.Usage, window) {
 	wait(ctx, hold/2)
+	return usageDuring(ctx, hold, pids...)
+}
+
+// usageDuring waits, and returns what the processes have used meanwhile.
+func usageDuring(ctx context.Context, hold time.Duration, pids ...int) (harness.Usage, window) {
 	before := harness.UsageOf(pids...)
 	w := wait(ctx, hold)
-	used := harness.UsageOf(pids...)
-	used.CPUSeconds, used.IOBytes = used.CPUSeconds-before.CPUSeconds, used.IOBytes-before.IOBytes
-	return used, w
+	return harness.UsageOf(pids...).Since(before), w
 }
 
 // timeStarts kills a node and times its proof: first with its seal, and then as after a reboot.

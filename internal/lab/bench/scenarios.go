@@ -20,9 +20,8 @@ const drainTime = 200 * time.Millisecond
 // steady measures what the load costs when nothing fails.
 func (f *fleetRun) steady(ctx context.Context) error {
 	pids := f.c.Pids()
-	before := harness.UsageOf(pids...)
-	w := wait(ctx, f.Hold)
-	cpu := harness.UsageOf(pids...).CPUSeconds - before.CPUSeconds
+	used, w := usageDuring(ctx, f.Hold, pids...)
+	cpu := used.CPUSeconds
 	f.report.add("cores", cpu/w.seconds())
 	f.report.add("rows_per_cpu_second", float64(f.d.Writes.Between(w.from, w.to).Rows)/cpu)
 	f.report.add("memory_per_node_mib", float64(harness.MemoryOf(pids...))/mebibyte/float64(f.Nodes))

@@ -8,7 +8,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,7 +50,6 @@ type Cluster struct {
 	authority  creds.Authority // empty without TLS
 	tls        *tls.Config
 	adminToken string
-	http       *http.Client
 	cleanups   []func()
 }
 
@@ -73,8 +71,6 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 			return nil, err
 		}
 	}
-	c.http = &http.Client{Transport: &http.Transport{TLSClientConfig: c.tls}}
-	c.cleanups = append(c.cleanups, c.http.CloseIdleConnections)
 	layout := launch.Config{
 		Binary: cfg.Binary, Dir: cfg.Dir, Nodes: cfg.Nodes, Port: port, Bucket: cfg.Bucket, DieWithParent: true,
 		NodeFlags: cfg.NodeFlags, ControlFlags: cfg.ControlFlags, Credentials: string(c.authority),

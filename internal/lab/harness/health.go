@@ -7,6 +7,5 @@ import (
 
 // Healthy fails unless the node passes its liveness probe.
 func (n *Node) Healthy(ctx context.Context) error {
-	_, err := n.call(ctx, http.MethodGet, "/-/healthy")
-	return err
+	return n.Admin.Request(ctx, http.MethodGet, "/-/healthy")
 }

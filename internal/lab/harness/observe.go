@@ -1,10 +1,8 @@
 package harness
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -26,36 +24,14 @@ func (n *Node) In(status admin.Status) admin.NodeStatus {
 
 // ForceCompact has the node merge all that it has, whatever its partners lack.
 func (n *Node) ForceCompact(ctx context.Context) error {
-	_, err := n.call(ctx, http.MethodPost, admin.Prefix+"compact?force=true")
-	return err
-}
-
-func (n *Node) call(ctx context.Context, method, path string) ([]byte, error) {
-	req, err := http.NewRequestWithContext(ctx, method, n.URL+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	if token := n.cluster.adminToken; token != "" {
-		req.Header.Set("Authorization", "Bearer "+token)
-	}
-	resp, err := n.cluster.http.Do(req)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	body, err := io.ReadAll(resp.Body)
-	if resp.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s: %s: %s", path, resp.Status, bytes.TrimSpace(body))
-	}
-	return body, err
+	return n.Admin.Request(ctx, http.MethodPost, admin.Prefix+"compact?force=true")
 }
 
 // AwaitReady waits until the node says that it takes requests. It fails if the node exits.
 func (n *Node) AwaitReady(ctx context.Context) error {
 	return n.Watch(ctx, func(ctx context.Context) error {
 		return Await(ctx, n.ID+" to be ready", 10*time.Millisecond, func(ctx context.Context) error {
-			_, err := n.call(ctx, http.MethodGet, "/-/ready")
-			return err
+			return n.Admin.Request(ctx, http.MethodGet, "/-/ready")
 		})
 	})
 }

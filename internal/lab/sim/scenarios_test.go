@@ -129,7 +129,9 @@ func TestMovingTarget(t *testing.T) {
 		s.c.AwaitServing()
 		for _, maxPartBytes := range []int64{1500, 400} {
 			s.Sleep(time.Second)
+			before := len(s.a.Node.Store.Parts())
 			s.resize(s.a, maxPartBytes)
+			s.Greater(len(s.a.Node.Store.Parts()), before, "parts of %d bytes", maxPartBytes)
 		}
 		s.Greater(len(s.a.Node.Store.Parts()), 4)
 		s.False(holdsAll(s.c, s.a), "the repair is still under way")

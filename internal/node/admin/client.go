@@ -178,6 +178,17 @@ func (c *Client) Verify(ctx context.Context, progress func(Verification)) (Verif
 	}
 }
 
+// Request calls any path of the node, such as its health check, and fails unless the reply is a 200.
+func (c *Client) Request(ctx context.Context, method, path string) error {
+	body, err := c.send(ctx, method, path, nil)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(io.Discard, body)
+	return err
+}
+
 func call[Reply any](ctx context.Context, c *Client, method, path string, form url.Values) (Reply, error) {
 	var reply Reply
 	body, err := c.send(ctx, method, Prefix+path, form)

@@ -217,18 +217,5 @@ func (a Authority) locked(f func() error) error {
 
 // writeFile durably replaces a file in one step. Only its owner can read it.
 func writeFile(path string, data []byte) error {
-	dir, err := disk.OpenDir(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	_, err = f.Write(data)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(f.Name(), path), dir.Sync())
+	return disk.ReplaceFile(path, data, 0o600)
 }

@@ -65,7 +65,7 @@ func (p *planner) balance(f Fleet) {
 func (p *planner) groups() [][]*node {
 	groups := make([][]*node, quorum.Replicas)
 	for _, n := range p.nodes {
-		if n.Live && n.serves() {
+		if n.works() && n.serves() {
 			group := 0
 			if len(p.zones) == quorum.Replicas {
 				group = slices.Index(p.zones, n.Zone)

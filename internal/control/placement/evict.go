@@ -23,7 +23,7 @@ func (p *planner) evict(s *shard) {
 		fits := func(bytes int64) func(*node) bool {
 			return func(n *node) bool { return n.accepts(s, bytes, takesSeatsAbove) && s.crowd(seat, n.Zone) <= crowd }
 		}
-		if to := p.bestFor(s, seat, func(n *node) bool { return n.fills < maxFills && fits(s.Bytes)(n) }); to != nil {
+		if to := p.bestFor(s, seat, func(n *node) bool { return n.Well() && n.fills < maxFills && fits(s.Bytes)(n) }); to != nil {
 			p.begin(s, seat, to, s.Members[seat].For, why)
 		} else if !slices.ContainsFunc(p.nodes, (*node).isFilling) && slices.ContainsFunc(p.nodes, fits(0)) {
 			p.halve(s)

@@ -38,7 +38,7 @@ func (p *planner) whyAbandon(s *shard) string {
 	}
 	// In such a rush, nodes that are only busy also beat late.
 	grace := min(p.MoveTimeout/2, p.MoveTimeout*time.Duration(p.moving/movesPerTimeout)/maxTimeouts)
-	if !p.byID[s.Move.Leaving].Live {
+	if leaver := p.byID[s.Move.Leaving]; !leaver.Live || !leaver.Health.Works() {
 		timeouts *= deadLeaverPatience
 	} else if slices.ContainsFunc(s.members[:], func(n *node) bool { return !n.Live && n.Overdue >= grace }) {
 		return "a staying member is down"
@@ -66,19 +66,23 @@ func (p *planner) reseat(s *shard, seat int) {
 
 // moveBack returns a seat to the node that it was kept for.
 func (p *planner) moveBack(s *shard, seat int) {
-	if owner := p.byID[s.Members[seat].For]; owner != nil && owner.Live && !owner.Draining && p.mayLeave(s, seat) &&
-		(!s.members[seat].Live || (p.hasRoom(1) && p.pace.admits())) {
+	if owner := p.byID[s.Members[seat].For]; owner != nil && owner.works() && !owner.Draining && p.mayLeave(s, seat) &&
+		(!s.members[seat].works() || (p.hasRoom(1) && p.pace.admits())) {
 		p.beginPaced(s, seat, owner, "", "the member is back", returnSpread)
 	}
 }
 
-// cover finds another node for the seat of a member that is quiet or forgotten.
+// cover finds another node for the seat of a member that is quiet, evicted or forgotten.
 func (p *planner) cover(s *shard, seat int) {
 	away := s.members[seat]
-	if (away.Quiet < p.StandInAfter && !away.Forgotten) || !p.mayLeave(s, seat) || !p.pace.admits() {
+	gone := away.Quiet >= p.StandInAfter || away.Forgotten
+	if (!gone && !away.Evicted) || !p.mayLeave(s, seat) || !p.pace.admits() {
 		return
 	}
 	standsFor, why := s.Members[seat].For, "the member is quiet"
+	if !gone {
+		why = "the member cannot do its work"
+	}
 	if away.Forgotten {
 		why = "the member is forgotten"
 	} else if standsFor == "" {
@@ -92,7 +96,8 @@ func (p *planner) cover(s *shard, seat int) {
 			to = p.bestFor(s, seat, func(n *node) bool { return n.accepts(s, bytes, standsInAbove) })
 		}
 	}
-	if to != nil {
+	// A slow stand-in is better than no member, but no better than a slow one.
+	if to != nil && (to.Well() || gone || !away.Health.Works()) {
 		if to.ID == standsFor {
 			standsFor = ""
 		}
@@ -100,10 +105,10 @@ func (p *planner) cover(s *shard, seat int) {
 	}
 }
 
-// keep ends the wait for a member that stays away or is being drained. The stand-in then fills the seat.
+// keep ends the wait for a member that stays away, stays evicted or is being drained. The stand-in then fills the seat.
 func (p *planner) keep(s *shard, seat int) {
 	owner := p.byID[s.Members[seat].For]
-	if owner != nil && (owner.Quiet >= p.ReplaceAfter || owner.Draining) {
+	if owner != nil && (max(owner.Quiet, owner.EvictedFor) >= p.ReplaceAfter || owner.Draining) {
 		p.add(s, Step{Action: Keep, Move: quorum.Move{Leaving: owner.ID, Joining: s.Members[seat].Node}, Why: "the member is not coming back"})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -72,6 +73,10 @@ type Node struct {
 	// A draining or forgotten node gives up its seats and takes no others.
 	Draining, Forgotten   bool
 	FreeBytes, TotalBytes int64
+	// Health is how well it works, if it runs. An Evicted node gives its seats to stand-ins, and has been so for EvictedFor.
+	Health     health.State
+	Evicted    bool
+	EvictedFor time.Duration
 }
 
 // Shard is a record and what its members last said of it.
@@ -127,6 +132,12 @@ func (s Step) Pieces() []extent.Range {
 }
 
 func (n Node) serves() bool { return !n.Draining && !n.Forgotten }
+
+// Well reports whether the node is in touch, and nothing is known to be wrong with it. Only such a node is given work by choice.
+func (n Node) Well() bool { return n.Live && n.Health == health.OK }
+
+// works reports whether the node can take part in saving a write.
+func (n Node) works() bool { return n.Live && n.Health.Works() && !n.Evicted }
 
 // HoldsZone reports whether shards should have a member in the node's zone. A node that is away still counts
 // until it is given up on. Otherwise a drain during its restart would move the zone's copies into other zones.

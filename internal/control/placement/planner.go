@@ -159,6 +159,10 @@ func (p *planner) mayLeave(s *shard, seat int) bool {
 		if i != seat && (!n.Live || !s.Proven[i]) {
 			return false
 		}
+		// Muting a live leaver beside a member that does not work would leave the shard with one.
+		if i != seat && s.members[seat].Live && !n.Health.Works() {
+			return false
+		}
 	}
 	// While a live leaver is muted the shard has no member to spare, so failures are not repeated at once.
 	rested := s.Failed == "" || s.Age >= p.MoveTimeout || !s.members[seat].Live
@@ -171,7 +175,7 @@ func (p *planner) calm(s *shard) bool { return p.whole(s) && s.Age >= p.Settle }
 // whole reports whether a shard has its own three members, and nothing under way.
 func (p *planner) whole(s *shard) bool {
 	for i, n := range s.members {
-		if !n.Live || !s.Proven[i] || s.Members[i].For != "" {
+		if !n.works() || !s.Proven[i] || s.Members[i].For != "" {
 			return false
 		}
 	}
@@ -191,13 +195,13 @@ func (s *shard) crowd(seat int, zone string) int {
 }
 
 // isAiling reports whether n fails to keep up with the seats that it has.
-func (n *node) isAiling() bool { return n.behind*ailingShare > len(n.seats) }
+func (n *node) isAiling() bool { return !n.Well() || n.behind*ailingShare > len(n.seats) }
 
 func (n *node) isFilling() bool { return n.fills > 0 }
 
 // accepts reports whether n can take a seat of s, copy some bytes, and keep the given share of its disk free.
 func (n *node) accepts(s *shard, bytes int64, free float64) bool {
-	return n.Live && n.serves() && !slices.Contains(s.members[:], n) && n.hasFree(free, bytes)
+	return n.works() && n.serves() && !slices.Contains(s.members[:], n) && n.hasFree(free, bytes)
 }
 
 func (n *node) hasFree(share float64, afterBytes int64) bool {

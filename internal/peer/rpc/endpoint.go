@@ -52,7 +52,7 @@ type served struct {
 // NewEndpoint returns the endpoint of the process named self.
 func NewEndpoint(rt sched.Runtime, transport Transport, cluster string, self quorum.NodeID) *Endpoint {
 	e := &Endpoint{cluster: cluster, self: self, transport: transport, methods: map[string]served{}}
-	e.health = health{rt: rt, silent: map[quorum.NodeID]silence{}}
+	e.health = health{rt: rt, silent: map[quorum.NodeID]silence{}, late: map[quorum.NodeID]struct{}{}}
 	return e
 }
 

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,17 +13,22 @@ import (
 const (
 	// suspectAfter is how long a node may leave every call unanswered before others are preferred.
 	suspectAfter = 30 * time.Millisecond
+	// lateAfter is how long a small call must take for its node to be worth a closer look.
+	lateAfter = 15 * time.Millisecond
 	// unreachableAfter is how long before callers stop expecting an answer.
 	unreachableAfter = 5 * time.Second
 	// forgiveAfter is how long suspicion lasts once nobody calls the node.
 	forgiveAfter = 20 * time.Second
 )
 
-// health tracks which nodes have stopped answering. It only orders choices; no promise rests on it.
+// health tracks which nodes have stopped answering, or are slow. It only orders choices; no promise rests on it.
 type health struct {
 	rt     sched.Runtime
 	mu     sync.Mutex
 	silent map[quorum.NodeID]silence
+	// late has the nodes that have lately taken long over a small call, and slow those that are known to be slow.
+	late map[quorum.NodeID]struct{}
+	slow []quorum.NodeID
 }
 
 // silence spans the calls made to a node since its last reply.
@@ -30,7 +37,8 @@ type silence struct {
 	failed      bool
 }
 
-func (h *health) asked(n quorum.NodeID) {
+// asked notes a call, and returns the uptime.
+func (h *health) asked(n quorum.NodeID) time.Duration {
 	now := h.rt.Uptime()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -40,6 +48,7 @@ func (h *health) asked(n quorum.NodeID) {
 	}
 	s.last = now
 	h.silent[n] = s
+	return now
 }
 
 func (h *health) failed(n quorum.NodeID) {
@@ -51,10 +60,45 @@ func (h *health) failed(n quorum.NodeID) {
 	}
 }
 
-func (h *health) answered(n quorum.NodeID) {
+func (h *health) answered(n quorum.NodeID, late bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.silent, n)
+	if late {
+		h.late[n] = struct{}{}
+	}
+}
+
+// TakeLate returns, sorted, the nodes that have answered a small call late since it was last called, or
+// that are overdue. The cause may be the call, the caller or a third node, so it is only a reason to look.
+func (e *Endpoint) TakeLate() []quorum.NodeID {
+	h := &e.health
+	now := h.rt.Uptime()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for n, s := range h.silent {
+		if now-s.first > suspectAfter && now-s.last < unreachableAfter {
+			h.late[n] = struct{}{}
+		}
+	}
+	late := slices.Sorted(maps.Keys(h.late))
+	clear(h.late)
+	return late
+}
+
+// SetSlow replaces the nodes that Slow reports.
+func (e *Endpoint) SetSlow(nodes []quorum.NodeID) {
+	e.health.mu.Lock()
+	defer e.health.mu.Unlock()
+	e.health.slow = nodes
+}
+
+// Slow reports whether n, which may be this node, is known to have a slow or failed disk or network.
+// Whoever has a choice of nodes chooses it last.
+func (e *Endpoint) Slow(n quorum.NodeID) bool {
+	e.health.mu.Lock()
+	defer e.health.mu.Unlock()
+	return slices.Contains(e.health.slow, n)
 }
 
 // Silence returns how long n has left every call unanswered, and whether any of them failed.

@@ -109,7 +109,7 @@ func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, 
 	if err != nil {
 		return nil, err
 	}
-	e.health.asked(to)
+	began := e.health.asked(to)
 	msg, err = e.transport.Call(ctx, hostPort, m.name, Message{Head: msg.Head, Body: msg.Body, Lane: m.lane})
 	if err != nil {
 		if ctx.Err() == nil {
@@ -117,7 +117,7 @@ func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, 
 		}
 		return nil, err
 	}
-	e.health.answered(to)
+	e.health.answered(to, m.lane == Small && e.health.rt.Uptime()-began > lateAfter)
 	env, rest, err := e.open(msg.Head, cluster)
 	if err == nil && env.refused {
 		err = failure(rest, m.sentinels)

@@ -8,9 +8,9 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/etcd"
+	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
-	"github.com/corvane-telemetry/stemma/internal/storage/seal"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
@@ -50,7 +50,7 @@ func (c *dumpCmd) dump(w io.Writer, path string) error {
 	}
 	defer opened.Close()
 	file := readOnlyFile{opened}
-	dumpers := map[wal.Magic]func(io.Writer, disk.File) error{segment.Magic: segment.Dump, index.Magic: index.Dump, seal.Magic: seal.Dump, owner.Magic: owner.Dump}
+	dumpers := map[wal.Magic]func(io.Writer, disk.File) error{segment.Magic: segment.Dump, index.Magic: index.Dump, mirror.Magic: mirror.Dump, owner.Magic: owner.Dump}
 	for _, offset := range []int64{0, wal.HeaderBytes / 2} { // the header is stored twice
 		magic := make([]byte, len(index.Magic))
 		_, _ = file.ReadAt(magic, offset) // a file that cannot be read fails below

@@ -3,7 +3,7 @@ package store
 import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	"github.com/corvane-telemetry/stemma/internal/storage/seal"
+	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 )
 
@@ -34,7 +34,7 @@ func (s *Store) Promise(w rows.Write) error {
 	if !s.isRunning() {
 		return ErrClosed // the mirror may be closed already, and would outlive the promise
 	}
-	return s.mirror.Raise([]seal.Promise{{Day: w.Day, Keys: w.Keys, Last: w.ID}})
+	return s.mirror.Raise([]mirror.Promise{{Day: w.Day, Keys: w.Keys, Last: w.ID}})
 }
 
 // Abandoned returns the writes within keys that this node has abandoned.

@@ -8,7 +8,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/head"
-	"github.com/corvane-telemetry/stemma/internal/storage/seal"
+	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/commit"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -91,7 +91,7 @@ func (s *Store) commit(writes []rows.Write) commit.Outcome {
 		return commit.Outcome{Unlogged: fmt.Errorf("commit to the log: %w", err)}
 	}
 	s.metrics.commitSeconds.Observe((s.rt.Uptime() - start).Seconds())
-	var grown []seal.Day
+	var grown []mirror.Day
 	if s.cfg.Seal != nil {
 		grown = knownOf(entries)
 	}
@@ -143,7 +143,7 @@ func (s *Store) addToHead(segment uint64, e *segment.Entry, batch *rows.Packed) 
 }
 
 // knownOf returns the entries' writes, with their time bounds, cell by cell.
-func knownOf(entries []segment.Entry) []seal.Day {
+func knownOf(entries []segment.Entry) []mirror.Day {
 	type cell struct {
 		day  extent.Day
 		keys extent.Range
@@ -165,9 +165,9 @@ func knownOf(entries []segment.Entry) []seal.Day {
 		g.runs = append(g.runs, extent.Run{Stream: e.ID.Stream, First: e.ID.Seq, Last: e.ID.Seq})
 		g.times.Add(e.ID, e.MinTime, e.MaxTime)
 	}
-	days := make([]seal.Day, len(cells))
+	days := make([]mirror.Day, len(cells))
 	for i, g := range cells {
-		days[i] = seal.Day{Day: g.day, Known: extent.Known{Extent: extent.Of(g.keys, extent.IDsOf(g.runs...)), Times: g.times.Build()}}
+		days[i] = mirror.Day{Day: g.day, Known: extent.Known{Extent: extent.Of(g.keys, extent.IDsOf(g.runs...)), Times: g.times.Build()}}
 	}
 	return days
 }

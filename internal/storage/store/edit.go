@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/storage/seal"
+	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 )
 
@@ -45,16 +45,16 @@ func (s *Store) commitEdits() {
 	s.mu.Unlock()
 
 	edits := slices.Clone(s.unsaved)
-	var grown []seal.Day
+	var grown []mirror.Day
 	for _, p := range group {
 		count = max(count, p.Count)
 		p.Count, edits = count, append(edits, p.Edit)
 		for _, d := range p.Days {
 			if d.Known != nil && d.Forget == nil {
-				grown = append(grown, seal.Day{Day: d.Day, Known: *d.Known})
+				grown = append(grown, mirror.Day{Day: d.Day, Known: *d.Known})
 			}
 			if !d.Abandoned.IsEmpty() {
-				grown = append(grown, seal.Day{Day: d.Day, Abandoned: d.Abandoned})
+				grown = append(grown, mirror.Day{Day: d.Day, Abandoned: d.Abandoned})
 			}
 		}
 	}
@@ -85,7 +85,7 @@ func (s *Store) commitEdits() {
 
 // publish mirrors what has just become durable and then runs apply under s.mu.
 // After an error apply has still run, but nothing may be acknowledged.
-func (s *Store) publish(grown []seal.Day, apply func()) error {
+func (s *Store) publish(grown []mirror.Day, apply func()) error {
 	defer hold(s.mirroring)()
 	err := s.mirror.Add(grown)
 	s.locked(apply)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/storage/seal"
+	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -52,12 +52,12 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	if _, err := s.reconcile(ctx, s.found.objects, s.pinParts(func(*Part) bool { return true }), false); err != nil {
 		return fmt.Errorf("check the bucket: %w", err)
 	}
-	mirror := seal.NewMirror(s.cfg.Seal, s.rt, start.Seal, s.allKnown)
-	if err := mirror.Rewrite(); err != nil {
+	writer := mirror.NewWriter(s.cfg.Seal, s.rt, start.Seal, s.allKnown)
+	if err := writer.Rewrite(); err != nil {
 		return err
 	}
 	release := hold(s.mirroring)
-	s.mirror = mirror
+	s.mirror = writer
 	release()
 
 	s.planReplay(s.found.replay)
@@ -155,7 +155,7 @@ func (s *Store) closeFiles() {
 	s.closeReaders(0)
 	defer hold(s.mirroring)()
 	s.mirror.Close()
-	s.mirror = seal.NewMirror(nil, s.rt, quorum.Seal{}, nil)
+	s.mirror = mirror.NewWriter(nil, s.rt, quorum.Seal{}, nil)
 }
 
 // SetProofs records in the mirror which shards are proven.

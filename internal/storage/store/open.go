@@ -12,8 +12,8 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
-	"github.com/corvane-telemetry/stemma/internal/storage/seal"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/commit"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
@@ -40,7 +40,7 @@ type Boot struct {
 // found is what Open has read and Begin will act on.
 type found struct {
 	objects   []disk.Entry // the bucket's listing
-	mirror    []seal.Day
+	mirror    []mirror.Day
 	scanned   []*segment.Scanned
 	replay    []replayJob      // parallel to scanned
 	retired   []index.Segment  // the segments that the index no longer lists, oldest first
@@ -62,7 +62,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		wakeIndexer: sched.NewSignal(), wakeFlusher: sched.NewSignal(), wakeJanitor: sched.NewSignal(),
 		wakeRechecker: sched.NewSignal(),
 		horizon:       extent.MinDay, files: map[fileKey]*file{}, aliases: map[fileKey]*file{},
-		mirror: seal.NewMirror(nil, rt, quorum.Seal{}, nil),
+		mirror: mirror.NewWriter(nil, rt, quorum.Seal{}, nil),
 	}
 	s.pipeline = commit.NewPipeline(rt, storeLog{s})
 	steps := []func() error{
@@ -101,7 +101,7 @@ func (s *Store) readMirror() error {
 	if s.cfg.Seal == nil {
 		return nil
 	}
-	contents, err := seal.Read(s.cfg.Seal, s.rt)
+	contents, err := mirror.Read(s.cfg.Seal, s.rt)
 	if err == nil {
 		s.boot.Mirror, s.found.mirror = &contents.Seal, contents.Days
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -219,12 +219,12 @@ func (s *Store) addScanned(file *segment.Scanned) {
 }
 
 // allKnown returns the known and abandoned writes of every day that has any.
-func (s *Store) allKnown() (days []seal.Day) {
+func (s *Store) allKnown() (days []mirror.Day) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, d := range s.days {
 		if known := d.settle(extent.All).known; !known.Extent.IsEmpty() || !d.abandoned.IsEmpty() {
-			days = append(days, seal.Day{Day: d.number, Known: known, Abandoned: d.abandoned})
+			days = append(days, mirror.Day{Day: d.number, Known: known, Abandoned: d.abandoned})
 		}
 	}
 	return days

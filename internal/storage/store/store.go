@@ -21,8 +21,8 @@ import (
 	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
-	"github.com/corvane-telemetry/stemma/internal/storage/seal"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/commit"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
@@ -63,7 +63,7 @@ type Store struct {
 	writerShare float64         // of the limit on rows, at which this segment ends
 	index       *index.File
 	unsaved     []*index.Edit // applied, though their commit failed
-	mirror      *seal.Mirror
+	mirror      *mirror.Writer
 
 	tasks *sched.Group
 	stop  context.CancelFunc

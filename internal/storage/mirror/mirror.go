@@ -1,10 +1,10 @@
-// Package seal mirrors what a node knows, and which shards it has proven, into
+// Package mirror copies what a node knows, and which shards it has proven, into
 // memory that outlives the process. It is the evidence of rule 7 of "Who may
-// vouch"; docs/formats/seal.md gives the bytes.
+// vouch"; docs/formats/mirror.md gives the bytes.
 //
-// A mirror is either complete or absent: after any method of Mirror returns
+// A mirror is either complete or absent: after any method of Writer returns
 // nil, Read finds everything it was ever given, or finds nothing.
-package seal
+package mirror
 
 import (
 	"cmp"
@@ -60,8 +60,8 @@ func (ps promises) sorted() []Promise {
 	return slices.SortedFunc(maps.Values(ps), func(a, b Promise) int { return cmp.Compare(a.Last.Stream, b.Last.Stream) })
 }
 
-// Mirror keeps one start's mirror up to date. It is not safe for concurrent use.
-type Mirror struct {
+// Writer keeps one start's mirror up to date. It is not safe for concurrent use.
+type Writer struct {
 	dir      disk.Dir
 	rt       sched.Runtime
 	known    func() []Day
@@ -74,93 +74,93 @@ type Mirror struct {
 	skipped int         // updates since file became nil
 }
 
-// NewMirror returns a Mirror that Rewrite must start. known returns everything
+// NewWriter returns a Writer that Rewrite must start. known returns everything
 // given to Add so far, less what the node has since dropped. If dir is nil, the
-// Mirror does nothing.
-func NewMirror(dir disk.Dir, rt sched.Runtime, seal quorum.Seal, known func() []Day) *Mirror {
-	return &Mirror{dir: dir, rt: rt, seal: seal, known: known, promises: promises{}}
+// Writer does nothing.
+func NewWriter(dir disk.Dir, rt sched.Runtime, seal quorum.Seal, known func() []Day) *Writer {
+	return &Writer{dir: dir, rt: rt, seal: seal, known: known, promises: promises{}}
 }
 
 // Intact reports whether a complete mirror exists.
-func (m *Mirror) Intact() bool { return m.file != nil }
+func (w *Writer) Intact() bool { return w.file != nil }
 
 // Add mirrors newly durable writes. If it fails, a stale mirror may be left,
 // and the writes must not be acknowledged.
-func (m *Mirror) Add(days []Day) error { return m.update(encodeDays(days)) }
+func (w *Writer) Add(days []Day) error { return w.update(encodeDays(days)) }
 
 // Raise mirrors promises. If it fails, their writes must not be reported as saved.
-func (m *Mirror) Raise(promises []Promise) error {
-	if m.dir == nil {
+func (w *Writer) Raise(promises []Promise) error {
+	if w.dir == nil {
 		return nil
 	}
 	for _, promise := range promises {
-		m.promises.raise(promise)
+		w.promises.raise(promise)
 	}
-	return m.update(encodePromises(promises))
+	return w.update(encodePromises(promises))
 }
 
 // Expire leaves the promises of the days before horizon out of the next Rewrite.
-func (m *Mirror) Expire(horizon extent.Day) {
-	maps.DeleteFunc(m.promises, func(_ extent.StreamID, promise Promise) bool { return promise.Day < horizon })
+func (w *Writer) Expire(horizon extent.Day) {
+	maps.DeleteFunc(w.promises, func(_ extent.StreamID, promise Promise) bool { return promise.Day < horizon })
 }
 
 // SetProofs replaces the list of proven shards.
-func (m *Mirror) SetProofs(proofs []quorum.Proof) error {
-	m.seal.Proofs = proofs
-	return m.update([][]byte{encodeSeal(m.seal)})
+func (w *Writer) SetProofs(proofs []quorum.Proof) error {
+	w.seal.Proofs = proofs
+	return w.update([][]byte{encodeSeal(w.seal)})
 }
 
 // Rewrite atomically replaces the mirror with the current state. It is how
 // writes that the node has dropped leave the mirror.
-func (m *Mirror) Rewrite() error { return m.rewrite(nil) }
+func (w *Writer) Rewrite() error { return w.rewrite(nil) }
 
 // Close leaves the mirror for the next start.
-func (m *Mirror) Close() {
-	if m.file != nil {
-		_ = m.file.Close() // nothing is buffered
-		m.file = nil
+func (w *Writer) Close() {
+	if w.file != nil {
+		_ = w.file.Close() // nothing is buffered
+		w.file = nil
 	}
 }
 
-func (m *Mirror) update(records [][]byte) error {
-	if m.file == nil {
-		if m.skipped++; m.absent && m.skipped < retryUpdates {
+func (w *Writer) update(records [][]byte) error {
+	if w.file == nil {
+		if w.skipped++; w.absent && w.skipped < retryUpdates {
 			return nil
 		}
 	}
-	if m.file == nil || m.file.Size() > m.limit {
-		return m.rewrite(records)
+	if w.file == nil || w.file.Size() > w.limit {
+		return w.rewrite(records)
 	}
 	for _, record := range records {
-		if _, err := m.file.Add(record, nil); err != nil {
-			return m.remove(err)
+		if _, err := w.file.Add(record, nil); err != nil {
+			return w.remove(err)
 		}
 	}
-	if err := m.file.Write(); err != nil {
-		return m.remove(err)
+	if err := w.file.Write(); err != nil {
+		return w.remove(err)
 	}
 	return nil
 }
 
-func (m *Mirror) rewrite(more [][]byte) (err error) {
-	if m.dir == nil {
+func (w *Writer) rewrite(more [][]byte) (err error) {
+	if w.dir == nil {
 		return nil
 	}
-	m.Close()
-	records := slices.Concat(encodeDays(m.known()), encodePromises(m.promises.sorted()), [][]byte{encodeSeal(m.seal)}, more)
-	if m.file, err = wal.Create(m.dir, FileName, Magic, m.rt.Uint64(), records...); err != nil {
-		return m.remove(err)
+	w.Close()
+	records := slices.Concat(encodeDays(w.known()), encodePromises(w.promises.sorted()), [][]byte{encodeSeal(w.seal)}, more)
+	if w.file, err = wal.Create(w.dir, FileName, Magic, w.rt.Uint64(), records...); err != nil {
+		return w.remove(err)
 	}
-	m.absent, m.limit = false, 2*m.file.Size()+slackBytes
+	w.absent, w.limit = false, 2*w.file.Size()+slackBytes
 	return nil
 }
 
 // remove gives up a mirror that cause kept from being updated.
-func (m *Mirror) remove(cause error) error {
-	m.Close()
-	err := m.dir.Remove(FileName)
-	m.absent, m.skipped = err == nil || errors.Is(err, fs.ErrNotExist), 0
-	if m.absent {
+func (w *Writer) remove(cause error) error {
+	w.Close()
+	err := w.dir.Remove(FileName)
+	w.absent, w.skipped = err == nil || errors.Is(err, fs.ErrNotExist), 0
+	if w.absent {
 		return nil
 	}
 	return fmt.Errorf("mirror can be neither updated nor removed: %w", errors.Join(cause, err))

@@ -1,4 +1,4 @@
-package seal_test
+package mirror_test
 
 import (
 	"io/fs"
@@ -11,26 +11,26 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
-	"github.com/corvane-telemetry/stemma/internal/storage/seal"
+	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // owner plays the store: it knows writes 1 to count of one stream.
 type owner struct {
-	*seal.Mirror
+	*mirror.Writer
 	disk  *simdisk.Disk
 	count uint32
 }
 
-func writes(first, last uint32) []seal.Day {
+func writes(first, last uint32) []mirror.Day {
 	ids := extent.IDsOf(extent.Run{Stream: 1, First: first, Last: last})
-	return []seal.Day{{Day: 0, Known: extent.Known{Extent: extent.Of(extent.All, ids), Times: extent.Times{}.With(ids, 5, 5)}}}
+	return []mirror.Day{{Day: 0, Known: extent.Known{Extent: extent.Of(extent.All, ids), Times: extent.Times{}.With(ids, 5, 5)}}}
 }
 
 func start(t *testing.T, seed uint64) *owner {
 	o := &owner{disk: simdisk.New(seed), count: 1}
-	o.Mirror = seal.NewMirror(o.disk.Dir(sched.Real, ""), sched.Real, quorum.Seal{Start: 9}, func() []seal.Day { return writes(1, o.count) })
+	o.Writer = mirror.NewWriter(o.disk.Dir(sched.Real, ""), sched.Real, quorum.Seal{Start: 9}, func() []mirror.Day { return writes(1, o.count) })
 	require.NoError(t, o.Rewrite())
 	return o
 }
@@ -40,18 +40,18 @@ func (o *owner) commit() error {
 	return o.Add(writes(o.count+1, o.count+1))
 }
 
-func read(d *simdisk.Disk) (*seal.Contents, error) {
-	return seal.Read(d.Dir(sched.Real, ""), sched.Real)
+func read(d *simdisk.Disk) (*mirror.Contents, error) {
+	return mirror.Read(d.Dir(sched.Real, ""), sched.Real)
 }
 
 func TestWritesAfterTheHighestMarkAreAbandoned(t *testing.T) {
 	disk := simdisk.New(1)
-	mirror := seal.NewMirror(disk.Dir(sched.Real, ""), sched.Real, quorum.Seal{}, func() []seal.Day { return nil })
-	promise := func(day extent.Day, stream extent.StreamID, seq uint32) seal.Promise {
-		return seal.Promise{Day: day, Keys: extent.All, Last: extent.WriteID{Stream: stream, Seq: seq}}
+	writer := mirror.NewWriter(disk.Dir(sched.Real, ""), sched.Real, quorum.Seal{}, func() []mirror.Day { return nil })
+	promise := func(day extent.Day, stream extent.StreamID, seq uint32) mirror.Promise {
+		return mirror.Promise{Day: day, Keys: extent.All, Last: extent.WriteID{Stream: stream, Seq: seq}}
 	}
-	require.NoError(t, mirror.Raise([]seal.Promise{promise(1, 0xa, 7), promise(1, 0xb, 0), promise(0, 0xc, 1)}))
-	require.NoError(t, mirror.Raise([]seal.Promise{promise(1, 0xa, 5)}))
+	require.NoError(t, writer.Raise([]mirror.Promise{promise(1, 0xa, 7), promise(1, 0xb, 0), promise(0, 0xc, 1)}))
+	require.NoError(t, writer.Raise([]mirror.Promise{promise(1, 0xa, 5)}))
 	want := extent.Of(extent.All, extent.IDsOf(
 		extent.Run{Stream: 0xa, First: 8, Last: math.MaxUint32}, extent.Run{Stream: 0xb, First: 1, Last: math.MaxUint32}))
 
@@ -60,11 +60,11 @@ func TestWritesAfterTheHighestMarkAreAbandoned(t *testing.T) {
 	require.Len(t, c.Days, 2)
 	require.Equal(t, want, c.Days[1].Abandoned)
 
-	mirror.Expire(1)
-	require.NoError(t, mirror.Rewrite())
+	writer.Expire(1)
+	require.NoError(t, writer.Rewrite())
 	c, err = read(disk)
 	require.NoError(t, err)
-	require.Equal(t, []seal.Day{{Day: 1, Abandoned: want}}, c.Days)
+	require.Equal(t, []mirror.Day{{Day: 1, Abandoned: want}}, c.Days)
 }
 
 func TestTheMirrorHasEverythingAndStaysSmall(t *testing.T) {
@@ -77,12 +77,12 @@ func TestTheMirrorHasEverythingAndStaysSmall(t *testing.T) {
 	require.Less(t, o.disk.Used(), int64(300<<10))
 	c, err := read(o.disk)
 	require.NoError(t, err)
-	require.Equal(t, &seal.Contents{Seal: quorum.Seal{Start: 9, Proofs: proofs}, Days: writes(1, o.count)}, c)
+	require.Equal(t, &mirror.Contents{Seal: quorum.Seal{Start: 9, Proofs: proofs}, Days: writes(1, o.count)}, c)
 
-	file, err := o.disk.Dir(sched.Real, "").Open(seal.FileName)
+	file, err := o.disk.Dir(sched.Real, "").Open(mirror.FileName)
 	require.NoError(t, err)
 	var dump strings.Builder
-	require.NoError(t, seal.Dump(&dump, file))
+	require.NoError(t, mirror.Dump(&dump, file))
 	require.Contains(t, dump.String(), "Start:9")
 }
 
@@ -126,10 +126,10 @@ func TestARemovedMirrorComesBack(t *testing.T) {
 func TestAnyFlipVoidsTheMirror(t *testing.T) {
 	o := start(t, 1)
 	require.NoError(t, o.commit())
-	data := o.disk.Bytes("", seal.FileName)
+	data := o.disk.Bytes("", mirror.FileName)
 	for offset := range int64(len(data)) {
-		o.disk.Put("", seal.FileName, data)
-		o.disk.Flip("", seal.FileName, offset)
+		o.disk.Put("", mirror.FileName, data)
+		o.disk.Flip("", mirror.FileName, offset)
 		_, err := read(o.disk)
 		require.Error(t, err, "offset %d", offset)
 	}
@@ -143,7 +143,7 @@ func FuzzRead(f *testing.F) {
 	f.Add([]byte("S\xa1\x02\x09"))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		d := simdisk.New(1)
-		_, err := wal.Create(d.Dir(sched.Real, ""), seal.FileName, seal.Magic, 1, record, record)
+		_, err := wal.Create(d.Dir(sched.Real, ""), mirror.FileName, mirror.Magic, 1, record, record)
 		require.NoError(t, err)
 		if c, err := read(d); err == nil {
 			require.LessOrEqual(t, len(c.Days), 1)

@@ -1,4 +1,4 @@
-package seal
+package mirror
 
 import (
 	"encoding/binary"

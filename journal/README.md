@@ -50,6 +50,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [The label index](label-index.md) |
 | | [Evaluating on the replica](pushdown.md) |
 | | [A cut export must not look whole](cut-exports.md) |
+| Design | [Four mechanisms that looked spare](what-could-go.md) |
 | Testing | [Ordinary blocking code under a deterministic simulator](blocking-code-under-a-simulator.md) |
 | | [A simulator that runs the real node](simulator.md) |
 | | [Four small models, and a story for each guard](models.md) |

@@ -51,7 +51,7 @@ func finishMove(r *quorum.Record, since quorum.Epoch, start uint64) {
 	if !seat.Forgotten {
 		r.Former = append(r.Former, move.Leaving)
 	}
-	*seat = quorum.Member{Node: move.Joining, Since: since, For: move.For, Fence: start}
+	*seat = quorum.Member{Node: move.Joining, Since: since, For: move.For, Fence: start, Partial: move.For != ""}
 	// A joiner that another seat was kept for is home; that seat now waits for the leaver.
 	for i := range r.Members {
 		if m := &r.Members[i]; m.For == move.Joining {

@@ -16,6 +16,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 	"github.com/corvane-telemetry/stemma/internal/node/ingest"
+	"github.com/corvane-telemetry/stemma/internal/node/keep"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
@@ -93,6 +94,7 @@ type Node struct {
 	Session   *member.Session
 	Router    *ingest.Router
 	Fetcher   *fetch.Fetcher
+	Keeper    *keep.Keeper
 	Repairer  *repair.Repairer
 	Compactor *compact.Compactor
 	Reader    *query.Reader
@@ -154,8 +156,12 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,
 		CycleBytes: cfg.RepairCycleBytes, FlushRows: cfg.RepairFlushRows, ShareBytes: cfg.RepairShareBytes,
 	})
+	n.Keeper = keep.New(keep.Config{
+		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Log: log,
+		Propose: n.Session.Propose, Untidy: sched.NewSignal(), SyncInterval: cmp.Or(cfg.SyncInterval, repair.DefaultSyncInterval),
+	})
 	n.Repairer = repair.New(repair.Config{
-		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Log: log, Metrics: cfg.Metrics,
+		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Keeper: n.Keeper, Log: log, Metrics: cfg.Metrics,
 		Writes: n.Router, Propose: n.Session.Propose, StoreChanged: changed, SyncInterval: cfg.SyncInterval,
 	})
 	n.Compactor = compact.New(compact.Config{
@@ -179,7 +185,8 @@ func (n *Node) Start(ctx context.Context) error {
 	if err := n.Session.Join(ctx); err != nil {
 		return err
 	}
-	n.tasks.Go(func() { n.Fetcher.Run(n.life, n.Repairer) })
+	n.tasks.Go(func() { n.Fetcher.Run(n.life, n.Repairer, n.Keeper) })
+	n.tasks.Go(func() { n.Keeper.Run(n.life) })
 	n.tasks.Go(func() { n.Repairer.Run(n.life) })
 	n.tasks.Go(n.awaitRefill)
 	n.tasks.Go(func() { n.Compactor.Run(n.life) })

@@ -41,6 +41,7 @@ func (n *Node) probes() []probe {
 		{"the store", n.Store.ProbeLocks},
 		{"the write path", n.Router.ProbeLocks},
 		{"fetching", n.Fetcher.ProbeLocks},
+		{"the keeping of past days", n.Keeper.ProbeLocks},
 		{"repair", n.Repairer.ProbeLocks},
 	}
 }

@@ -12,3 +12,6 @@ func (t *Tally) Add(e Extent) {
 	t.Twice = t.Twice.Union(t.Once.Intersect(e))
 	t.Once = t.Once.Union(e)
 }
+
+// AtLeast returns what n or more of the extents have, for n from 1 to 3.
+func (t *Tally) AtLeast(n int) Extent { return [...]Extent{t.Once, t.Twice, t.Thrice}[n-1] }

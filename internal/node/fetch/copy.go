@@ -11,6 +11,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -45,7 +46,11 @@ func (f *Fetcher) askOffers(ctx context.Context, from quorum.NodeID, req *offerR
 func (f *Fetcher) run(ctx context.Context, j job) error {
 	switch {
 	case j.slice != nil:
-		return f.store.Install(ctx, store.Slice{Source: *j.slice, Raw: f.readBlocks(ctx, j), Within: j.from.within, Chain: j.from.Chain, Times: j.from.Times})
+		slice := store.Slice{Source: *j.slice, Raw: f.readBlocks(ctx, j), Within: j.from.want.Within, Chain: j.from.Chain, Times: j.from.Times}
+		if j.from.want.Unvouched {
+			slice.Times = extent.AllDay(j.slice.Info.Extent).Times
+		}
+		return f.store.Install(ctx, slice)
 	case !j.flush.IsEmpty():
 		return f.flushAndCopy(ctx, j)
 	default:

@@ -197,7 +197,7 @@ func (f *Fetcher) collectOffers(ctx context.Context, wants []Want) [][]*source {
 		}
 		for k, i := range asked[nodes[n]] {
 			s := templates[nodes[n]]
-			s.Offer, s.within = reply.Offers[k], wants[i].Within
+			s.Offer, s.want = reply.Offers[k], &wants[i]
 			sources[i] = append(sources[i], &s)
 		}
 	}

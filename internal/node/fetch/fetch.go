@@ -52,9 +52,11 @@ type Want struct {
 	Day    extent.Day
 	Extent extent.Extent
 	// Within is the shard or shelf. Rows beyond it that share a block with wanted ones are not claimed.
-	Within  extent.Range
-	Urgency Urgency
-	Holders []quorum.NodeID
+	Within extent.Range
+	// Unvouched says that this node will not vouch for the writes, and so needs no exact bounds on their times.
+	Unvouched bool
+	Urgency   Urgency
+	Holders   []quorum.NodeID
 }
 
 // Wanter decides what a node should hold.

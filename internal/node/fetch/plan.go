@@ -27,7 +27,7 @@ const (
 type source struct {
 	store.Offer
 	node       quorum.NodeID
-	within     extent.Range // the want's
+	want       *Want
 	sliceBytes int64
 	flushRows  int64
 	shareBytes int64

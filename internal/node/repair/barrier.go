@@ -52,7 +52,7 @@ func (r *Repairer) cutOnSilence(p *partner) {
 		for _, rec := range shared {
 			r.store.BeginOutage(rec.Keys)
 		}
-		cut := r.cells(extent.All)
+		cut := r.openCells(extent.All)
 		r.mu.Lock()
 		p.cut = cut
 		r.mu.Unlock()
@@ -62,6 +62,7 @@ func (r *Repairer) cutOnSilence(p *partner) {
 
 // Lacking sorts extents for the merge barrier. It has a bit for each seat whose
 // member, or the node awaited for it, is not known to hold all of e. It is 0 if all do.
+// On a closed day the keepers take the place of the members.
 func (r *Repairer) Lacking(day extent.Day, e extent.Extent) uint32 {
 	return r.lacking(day, e, func(seat quorum.Member) quorum.NodeID {
 		if seat.For != "" {
@@ -79,6 +80,9 @@ func (r *Repairer) everywhere(day extent.Day, e extent.Extent) bool {
 func (r *Repairer) lacking(day extent.Day, e extent.Extent, holder func(quorum.Member) quorum.NodeID) (mask uint32) {
 	if e.IsEmpty() {
 		return 0
+	}
+	if r.view.History().Closed(day) {
+		return r.cfg.Keeper.Lacking(day, e)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
@@ -19,28 +20,92 @@ import (
 // undecidedPatience is how long a catch-up waits for the rows of those writes.
 const undecidedPatience = time.Second
 
-// catchUps returns the answers that this node may inherit now.
-func (r *Repairer) catchUps(holdings []*holding) []*holding {
+// purposeOf says why a peer is to be surveyed about a shard now.
+func (r *Repairer) purposeOf(rec *quorum.Record, peer quorum.NodeID) purpose {
+	self := r.view.Self()
 	r.mu.Lock()
-	releasing := r.releasing
+	releasing, completed := r.releasing, slices.Contains(r.completing[rec.Ref()], peer)
 	r.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(holdings), func(h *holding) bool {
-		if h == nil || h.purpose != catchUp {
-			return true
+	switch {
+	case !slices.Contains(r.view.Awaited(rec), peer):
+		if mustComplete(rec, self) && rec.Member(peer) != nil && !completed {
+			return catchUp
 		}
-		// A release that is under way would take what a joiner inherits out of known again.
-		return h.record.Joining(r.view.Self()) && (releasing || !h.proven)
-	})
+		return comparison
+	case !rec.Joining(self):
+		return catchUp
+	case releasing:
+		// The release would take what a joiner inherits, or relies on having, out of known again.
+		return comparison
+	case rec.Move.For == "":
+		return catchUp
+	case rec.Counts(peer):
+		return standIn
+	}
+	return comparison
 }
 
-// legacy returns the cells to inherit from a catch-up. They leave out what the peer has abandoned (rule 12).
-func (h *holding) legacy() []store.Cell {
-	if h.purpose != catchUp {
-		panic("repair: inheriting an answer that has no time bounds and no abandoned writes")
+// mustComplete reports whether a node that came as a stand-in has to inherit the rest of the closed days:
+// it keeps the seat, or there is a doubt, and the members that knew them may no longer.
+func mustComplete(rec *quorum.Record, self quorum.NodeID) bool {
+	seat := rec.Member(self)
+	return seat != nil && seat.Partial && (seat.For == "" || len(rec.Doubts) > 0)
+}
+
+// bequest is a catch-up with the cells to inherit from it.
+type bequest struct {
+	*holding
+	legacy []store.Cell
+}
+
+// bequests returns what this node may inherit now, given a partner's answers.
+func (r *Repairer) bequests(holdings []*holding) (all []bequest) {
+	for _, h := range holdings {
+		switch {
+		case h == nil || h.purpose < catchUp || (h.record.Joining(r.view.Self()) && !h.proven):
+		case h.purpose == catchUp:
+			all = append(all, h.bequeath(h.differing))
+		default:
+			if other := r.otherStaying(h); other != nil {
+				all = append(all, h.bequeath(h.unsharedWith(other)), other.bequeath(other.unsharedWith(h)))
+			}
+		}
 	}
-	cells := slices.Clone(h.differing)
+	return all
+}
+
+// bequeath leaves out of cells what the peer has abandoned (rule 12).
+func (h *holding) bequeath(cells []store.Cell) bequest {
+	cells = slices.Clone(cells)
 	for i, c := range cells {
 		cells[i].Known.Extent = c.Known.Extent.Subtract(h.abandoned.On(c.Day))
+	}
+	return bequest{h, cells}
+}
+
+// otherStaying returns the answer for a stand-in of the move's other staying member, if that has come.
+func (r *Repairer) otherStaying(h *holding) *holding {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, c := range r.copies(h.record) {
+		if c.node != h.node && c.record == h.record && c.purpose == standIn && c.proven && c.open == h.open {
+			return c.holding
+		}
+	}
+	return nil
+}
+
+// unsharedWith returns what a stand-in inherits from h: the open days, and of the closed ones only the writes
+// that the other staying member does not know. Those that both know are known to two of the three without it,
+// so a seat costs what has changed. It would not do to compare with the leaver, whose word no longer counts.
+func (h *holding) unsharedWith(other *holding) (cells []store.Cell) {
+	for _, c := range h.differing {
+		if c.Day < h.open {
+			c.Known = extent.AllDay(c.Known.Extent.Subtract(store.CellOn(other.cells, c.Day).Known.Extent))
+		}
+		if !c.Known.Extent.IsEmpty() {
+			cells = append(cells, c)
+		}
 	}
 	return cells
 }
@@ -48,10 +113,10 @@ func (h *holding) legacy() []store.Cell {
 // fetchUndecided copies the rows of the writes that a peer is still sending, before they are inherited.
 // Such a write may exist only on the peer's disk. If that disk were lost, a write inherited without
 // its rows would be a hole, since nothing would be left to show that it was never saved.
-func (r *Repairer) fetchUndecided(ctx context.Context, catchUps []*holding) error {
+func (r *Repairer) fetchUndecided(ctx context.Context, bequests []bequest) error {
 	var wants []fetch.Want
-	for _, h := range catchUps {
-		for _, c := range h.legacy() {
+	for _, h := range bequests {
+		for _, c := range h.legacy {
 			undecided := c.Known.Extent.Intersect(c.Held).Intersect(extent.Of(extent.All, h.undecided))
 			if !undecided.IsEmpty() {
 				wants = append(wants, fetch.Want{Day: c.Day, Extent: undecided, Within: h.record.Keys, Holders: []quorum.NodeID{h.node}})
@@ -72,18 +137,47 @@ func (r *Repairer) stillUnheld(day extent.Day, e extent.Extent) extent.Extent {
 }
 
 // inherit merges the known of some catch-ups into this node's.
-func (r *Repairer) inherit(ctx context.Context, catchUps []*holding) error {
+func (r *Repairer) inherit(ctx context.Context, bequests []bequest) error {
 	var cells []store.Cell
-	for _, h := range catchUps {
-		cells = append(cells, h.legacy()...)
+	for _, h := range bequests {
+		cells = append(cells, h.legacy...)
 	}
 	if len(cells) > 0 {
 		if err := r.store.Inherit(ctx, cells); err != nil {
 			return fmt.Errorf("merge the peer's known: %w", err)
 		}
 	}
-	for _, h := range catchUps {
+	for _, h := range bequests {
 		r.view.Merged(h.record, h.node, h.proven)
 	}
-	return nil
+	return r.complete(ctx, bequests)
+}
+
+// complete tells control of the seats in which a former stand-in has now inherited all that the others know.
+func (r *Repairer) complete(ctx context.Context, bequests []bequest) error {
+	var changes []control.Change
+	for _, h := range bequests {
+		if ref := h.record.Ref(); h.purpose == catchUp && mustComplete(h.record, r.view.Self()) && r.noteCompleting(h.holding) {
+			changes = append(changes, control.Change{Kind: control.Completed, Shard: ref})
+		}
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	return r.cfg.Propose(ctx, changes)
+}
+
+// noteCompleting reports whether h is from the last member whose known was missing. That one is not
+// noted, so that it is asked again if control does not hear of it.
+func (r *Repairer) noteCompleting(h *holding) (last bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	heard := r.completing[h.record.Ref()]
+	last = !slices.ContainsFunc(h.record.Members[:], func(m quorum.Member) bool {
+		return m.Node != r.view.Self() && m.Node != h.node && !m.Forgotten && !slices.Contains(heard, m.Node)
+	})
+	if !last {
+		r.completing[h.record.Ref()] = append(heard, h.node)
+	}
+	return last
 }

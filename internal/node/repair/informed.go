@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 // uninformed says why a member may not know of every write that a holder has, or returns "".
 // due is what it has yet to fetch. A doubt cannot be narrowed until all three members know, since a
 // query looks only for the writes that two of them do.
-func (f *finding) uninformed(due []extent.DayExtent) string {
+func (r *Repairer) uninformed(ctx context.Context, f *finding, due extent.ByDay) string {
 	if obstacle := f.obstacle(); obstacle != "" {
 		return obstacle
 	}
@@ -24,6 +25,16 @@ func (f *finding) uninformed(due []extent.DayExtent) string {
 	})
 	if unknown {
 		return fmt.Sprintf("%s has yet to fetch rows that it did not know of", f.own.node)
+	}
+	known := func() extent.ByDay { return r.store.Known(f.record.Keys, extent.MinDay, extent.MaxDay) }
+	search, err := r.cfg.Keeper.Search(ctx, f.history, f.record, extent.Ranges{f.record.Keys}, known())
+	if err != nil {
+		return fmt.Sprintf("there may be rows that no member knows of: %v", err)
+	}
+	for _, d := range search.Found.Since(r.view.PurgeLine()).Before(f.history.Open).Subtract(known()) {
+		if !d.Extent.WithoutIDs(f.undecided()).IsEmpty() {
+			return fmt.Sprintf("%s has yet to learn of rows of past days", f.own.node)
+		}
 	}
 	return ""
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/keep"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -14,7 +15,8 @@ import (
 // finding is what every holder of one shard said when asked together, at one epoch.
 // Conclusions that cannot be taken back rest on findings, never on remembered answers.
 type finding struct {
-	record *quorum.Record
+	record  *quorum.Record
+	history quorum.History
 	// own is this node's state before the others were asked.
 	own *holding
 	// others are the holders that answered, and silent those that did not.
@@ -22,15 +24,18 @@ type finding struct {
 	silent []quorum.NodeID
 	// sending is the writes that this node had in flight before it asked.
 	sending extent.IDs
+	// closed is what every holder has of the closed days, this node included. Only takeCensus fills it in.
+	closed keep.Census
 }
 
 // inquire asks all other holders of the records, with one call to each.
 func (r *Repairer) inquire(ctx context.Context, records []*quorum.Record) []*finding {
 	findings := make([]*finding, len(records))
+	history := r.view.History()
 	asked := map[quorum.NodeID][]*finding{}
 	for i, rec := range records {
-		f := &finding{record: rec, own: &holding{node: r.view.Self(), record: rec, proven: r.view.Proven(rec)}}
-		f.own.cells, f.own.abandoned = r.cells(rec.Keys), r.store.Abandoned(rec.Keys)
+		f := &finding{record: rec, history: history, own: &holding{node: r.view.Self(), record: rec, proven: r.view.Proven(rec)}}
+		f.own.cells, f.own.abandoned = r.summarize(rec.Keys, r.view.PurgeLine(), history.Open).cells, r.store.Abandoned(rec.Keys)
 		f.sending = r.sending(rec)
 		for _, n := range rec.Holders() {
 			if n != r.view.Self() {
@@ -46,12 +51,12 @@ func (r *Repairer) inquire(ctx context.Context, records []*quorum.Record) []*fin
 		for _, f := range asked[nodes[n]] {
 			records = append(records, f.record)
 		}
-		answers[n], err = r.ask(ctx, nodes[n], records, news{})
+		answers[n], err = r.ask(ctx, nodes[n], records, func(*quorum.Record) purpose { return inquiry }, news{})
 		return err // which leaves the node silent
 	})
 	for n, node := range nodes {
 		for i, f := range asked[node] {
-			if answers[n] == nil || answers[n][i] == nil {
+			if answers[n] == nil || answers[n][i] == nil || answers[n][i].open != history.Open {
 				f.silent = append(f.silent, node)
 			} else {
 				f.others = append(f.others, answers[n][i])
@@ -59,6 +64,24 @@ func (r *Repairer) inquire(ctx context.Context, records []*quorum.Record) []*fin
 		}
 	}
 	return findings
+}
+
+// takeCensus adds to findings what is held of the closed days. Called again, it adds what is held by then:
+// rows that change hands between one node's answer and another's are seen by one of two rounds.
+func (r *Repairer) takeCensus(ctx context.Context, findings []*finding) {
+	if len(findings) == 0 {
+		return
+	}
+	records := make([]*quorum.Record, len(findings))
+	for i, f := range findings {
+		records[i] = f.record
+	}
+	for i, census := range r.cfg.Keeper.Census(ctx, findings[0].history, records) {
+		for node, held := range findings[i].closed.Held {
+			census.Held[node] = extent.UnionByDay(census.Held[node], held)
+		}
+		findings[i].closed = census
+	}
 }
 
 // sending returns the writes that this node may yet deliver to any other holder of a shard.
@@ -102,10 +125,31 @@ func (f *finding) days(purgeLine extent.Day) []extent.Day {
 	for _, h := range f.others {
 		lists = append(lists, h.cells)
 	}
-	return daysOf(purgeLine, lists...)
+	days := daysOf(purgeLine, lists...)
+	for _, held := range f.closed.Held {
+		for _, d := range held.Since(purgeLine) {
+			days = append(days, d.Day)
+		}
+	}
+	slices.Sort(days)
+	return slices.Compact(days)
 }
 
-// heldElsewhere counts the copies that the other holders have.
+// copies counts the copies that all holders have of some writes of a day.
+func (f *finding) copies(day extent.Day, writes extent.Extent) (copies extent.Tally) {
+	if f.history.Closed(day) {
+		for _, held := range f.closed.Held { // the order makes no difference
+			copies.Add(held.On(day).Intersect(writes))
+		}
+		return copies
+	}
+	for _, h := range append([]*holding{f.own}, f.others...) {
+		copies.Add(store.CellOn(h.cells, day).Held.Intersect(writes))
+	}
+	return copies
+}
+
+// heldElsewhere counts the copies that the other holders have of an open day.
 func (f *finding) heldElsewhere(day extent.Day) (copies extent.Tally) {
 	for _, h := range f.others {
 		copies.Add(store.CellOn(h.cells, day).Held)
@@ -137,12 +181,28 @@ func (f *finding) denied(day extent.Day) extent.Extent {
 	return denied
 }
 
-// unheld returns the writes that this node knows and that nobody holds. It is
-// empty unless every holder answered: silence is never absence.
-func (f *finding) unheld(day extent.Day) extent.Extent {
-	if len(f.silent) > 0 {
-		return extent.Extent{}
+// unheld returns the writes that this node knows, and that no holder that answered has.
+func (f *finding) unheld(purgeLine extent.Day) (unheld extent.ByDay) {
+	for _, own := range since(f.own.cells, purgeLine) {
+		known := own.Known.Extent
+		unheld = unheld.With(own.Day, known.Subtract(f.copies(own.Day, known).Once))
 	}
-	own := store.CellOn(f.own.cells, day)
-	return own.Known.Extent.Subtract(own.Held).Subtract(f.heldElsewhere(day).Once)
+	return unheld
+}
+
+// absent returns those of some writes, which this node knows, that no holder has at all. The search that shows it
+// comes with them. There are none unless every holder answers.
+func (r *Repairer) absent(ctx context.Context, f *finding, writes extent.ByDay) (extent.ByDay, *keep.Search) {
+	if len(writes) == 0 {
+		return nil, nil
+	}
+	var known extent.ByDay
+	for _, c := range f.own.cells {
+		known = known.With(c.Day, c.Known.Extent)
+	}
+	search, err := r.cfg.Keeper.Search(ctx, f.history, f.record, writes.Before(f.history.Open).Keys(), known.Subtract(writes))
+	if err != nil {
+		return nil, nil
+	}
+	return writes.Subtract(search.Found), search
 }

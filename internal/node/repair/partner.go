@@ -96,7 +96,7 @@ func (r *Repairer) sync(p *partner) bool {
 	if err != nil {
 		return false
 	}
-	catchUps := r.catchUps(holdings)
+	catchUps := r.bequests(holdings)
 	if err := r.fetchUndecided(p.life, catchUps); err != nil {
 		// The partner may have lost its disk just now, so its answer is dropped. If it gives
 		// another, that is inherited without rows: proof must not depend on a working transfer.
@@ -104,7 +104,7 @@ func (r *Repairer) sync(p *partner) bool {
 		if holdings, err = r.surveyPartner(p, shared); err != nil {
 			return false
 		}
-		catchUps = r.catchUps(holdings)
+		catchUps = r.bequests(holdings)
 	}
 	if err := r.inherit(p.life, catchUps); err != nil {
 		r.cfg.Log.Warn("could not catch up", "peer", p.id, "error", err)
@@ -120,9 +120,34 @@ func (r *Repairer) surveyPartner(p *partner, shared []*quorum.Record) ([]*holdin
 	p.untold = news{}
 	r.mu.Unlock()
 
-	holdings, err := r.ask(p.life, p.id, shared, tell)
+	holdings, err := r.ask(p.life, p.id, shared, func(rec *quorum.Record) purpose { return r.purposeOf(rec, p.id) }, tell)
 	r.file(p, holdings, err, tell)
+	r.cfg.Keeper.Survey(r.closedNews(holdings))
 	return holdings, err
+}
+
+// closedNews returns the keys on which just one of two members knows of some closed writes.
+// One of them has missed late rows, which are then short of a copy until the keepers have them.
+func (r *Repairer) closedNews(holdings []*holding) (keys extent.Ranges) {
+	for _, h := range holdings {
+		if h == nil || !knowsAll(h.record, h.node) || !knowsAll(h.record, r.view.Self()) {
+			continue
+		}
+		for _, c := range h.differing {
+			if c.Day < h.open {
+				own, theirs := r.store.Known(h.record.Keys, c.Day, c.Day).On(c.Day), c.Known.Extent
+				unshared := own.Subtract(theirs).Union(theirs.Subtract(own))
+				keys = keys.Union(unshared.WithoutIDs(h.inFlight.Union(r.sending(h.record))).Keys())
+			}
+		}
+	}
+	return keys
+}
+
+// knowsAll reports whether a node is a member that has inherited the closed days.
+func knowsAll(rec *quorum.Record, node quorum.NodeID) bool {
+	seat := rec.Member(node)
+	return seat != nil && !seat.Partial
 }
 
 // file keeps the outcome of a survey, and wakes the fetch loop if it may have work.
@@ -153,7 +178,7 @@ func (r *Repairer) file(p *partner, holdings []*holding, err error, told news) {
 			continue
 		}
 		keys := h.record.Keys
-		if _, lagging := r.lagging[keys]; lagging || !h.same || kept[keys] == nil {
+		if _, lagging := r.lagging[keys]; lagging || len(since(h.differing, h.open)) > 0 || kept[keys] == nil {
 			r.markDirty(keys)
 		}
 		kept[keys] = h

@@ -19,6 +19,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
+	"github.com/corvane-telemetry/stemma/internal/node/keep"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -43,6 +44,7 @@ type Config struct {
 	View     *member.View
 	Store    *store.Store
 	Fetcher  *fetch.Fetcher
+	Keeper   *keep.Keeper
 	Writes   Writes
 	// Propose asks control for changes to records.
 	Propose func(context.Context, []control.Change) error
@@ -66,8 +68,9 @@ type Repairer struct {
 	// untidy wakes the loop that disowns and releases.
 	untidy sched.Signal
 	// work is the Fetcher's signal that there may be new wants.
-	work     sched.Signal
-	surveyed sched.Broadcast
+	work      sched.Signal
+	surveyed  sched.Broadcast
+	summaries summaries
 
 	mu       sync.Mutex
 	partners map[quorum.NodeID]*partner
@@ -75,6 +78,8 @@ type Repairer struct {
 	dirty extent.Ranges
 	// lagging has the shards that had wants when last examined.
 	lagging map[extent.Range]lag
+	// completing has the members whose closed days this node, a former stand-in, has inherited at an epoch.
+	completing map[quorum.Ref][]quorum.NodeID
 	// releasing is set while a former copy is being deleted. No move may inherit meanwhile.
 	releasing bool
 }
@@ -84,9 +89,10 @@ func New(cfg Config) *Repairer {
 	cfg.SyncInterval = cmp.Or(cfg.SyncInterval, DefaultSyncInterval)
 	r := &Repairer{
 		cfg: cfg, rt: cfg.Runtime, view: cfg.View, store: cfg.Store,
-		untidy: sched.NewSignal(), work: cfg.Fetcher.Work(),
-		partners: map[quorum.NodeID]*partner{}, lagging: map[extent.Range]lag{},
+		untidy: cfg.Keeper.Untidy, work: cfg.Fetcher.Work(),
+		partners: map[quorum.NodeID]*partner{}, lagging: map[extent.Range]lag{}, completing: map[quorum.Ref][]quorum.NodeID{},
 	}
+	r.summaries.last = map[extent.Range]*summary{}
 	r.phase = time.Duration(r.rt.Uint64() % uint64(cfg.SyncInterval))
 	r.register(cfg.Metrics)
 	survey.Handle(cfg.Endpoint, r.serveSurvey)
@@ -113,7 +119,9 @@ func (r *Repairer) Run(ctx context.Context) {
 // meetPartners gives each holder of this node's shards a task, and wakes those whose records have changed.
 func (r *Repairer) meetPartners(ctx context.Context, tasks *sched.Group) {
 	shared := map[quorum.NodeID][]*quorum.Record{}
-	for _, rec := range r.view.Mine() {
+	mine := quorum.Table(r.view.Mine())
+	r.summaries.keepOnly(mine)
+	for _, rec := range mine {
 		for _, n := range rec.Holders() {
 			if n != r.view.Self() {
 				shared[n] = append(shared[n], rec)
@@ -122,6 +130,10 @@ func (r *Repairer) meetPartners(ctx context.Context, tasks *sched.Group) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	maps.DeleteFunc(r.completing, func(ref quorum.Ref, _ []quorum.NodeID) bool {
+		_, err := mine.Match(ref)
+		return err != nil
+	})
 	for _, id := range slices.Sorted(maps.Keys(shared)) {
 		if r.partners[id] == nil {
 			p := newPartner(ctx, id)
@@ -154,6 +166,7 @@ func (r *Repairer) Missed(peer quorum.NodeID) {
 
 // reconsider surveys every partner, has each survey this node, and looks for wants everywhere.
 func (r *Repairer) reconsider() {
+	r.cfg.Keeper.Recheck()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.partners {

@@ -15,8 +15,10 @@ import (
 // another disk could take their last copy. It fails only if ctx ends.
 func (r *Repairer) AwaitRestored(ctx context.Context, keys extent.Ranges) error {
 	for pause := firstRetry; ; pause = min(pause+pause/4, urgentRetry) {
-		keys = keys.Subtract(r.restored(ctx, keys))
-		if len(keys) == 0 {
+		if len(keys) > 0 {
+			keys = keys.Subtract(r.restored(ctx, keys))
+		}
+		if len(keys) == 0 && r.cfg.Keeper.Restored() {
 			return nil
 		}
 		if !sched.Sleep(ctx, r.rt, pause) {
@@ -35,7 +37,7 @@ func (r *Repairer) restored(ctx context.Context, keys extent.Ranges) extent.Rang
 		case seat == nil:
 			unsure = append(unsure, rec)
 		case !r.view.Proven(rec): // it does not know yet what it lost
-		case seat.For != "", !slices.ContainsFunc(r.cells(rec.Keys), lacking):
+		case seat.For != "", !slices.ContainsFunc(r.openCells(rec.Keys), lacking):
 			// A stand-in never fetches history, and would wait for as long as the seat's owner is away.
 			done = append(done, rec.Keys)
 		default:
@@ -63,25 +65,19 @@ func (f *finding) restored(purgeLine extent.Day) bool {
 			return false
 		}
 	}
-	for _, day := range f.days(purgeLine) {
+	for _, day := range f.days(max(purgeLine, f.history.Open)) {
 		var lacked extent.Extent
 		for _, h := range fillers {
 			cell := store.CellOn(h.cells, day)
 			lacked = lacked.Union(cell.Known.Extent.Subtract(cell.Held))
 		}
-		var copies extent.Tally
-		var thrice extent.Extent
-		for _, h := range append([]*holding{f.own}, f.others...) {
-			held := store.CellOn(h.cells, day).Held.Intersect(lacked)
-			thrice = thrice.Union(copies.Twice.Intersect(held))
-			copies.Add(held)
-		}
+		copies := f.copies(day, lacked)
 		// What no answering holder has is a hole, unless a silent one may have it.
 		recoverable := copies.Once
 		if len(f.silent) > 0 {
 			recoverable = recoverable.Union(lacked.Subtract(f.record.Accepted(day)))
 		}
-		if !thrice.Contains(recoverable) {
+		if !copies.Thrice.Contains(recoverable) {
 			return false
 		}
 	}

@@ -1,9 +1,7 @@
 package repair
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,19 +20,11 @@ const surveyTimeout = 3 * time.Second
 // after every write that the peer has sent is in its own log (rule 5).
 var survey = rpc.NewMethod[surveyRequest, surveyReply]("repair.survey")
 
-// A shard's days are compared in two windows, so that the writes in flight to
-// the recent days do not make the others differ.
-const (
-	older = iota
-	recent
-	windows
-)
-
 type surveyRequest struct {
 	Shards []shardQuery `cbor:"1,keyasint"`
-	// From and Recent are the first days of the two windows.
-	From   extent.Day `cbor:"2,keyasint"`
-	Recent extent.Day `cbor:"3,keyasint"`
+	// From is the first day to compare, and Open the first that is not closed.
+	From extent.Day `cbor:"2,keyasint"`
+	Open extent.Day `cbor:"3,keyasint"`
 	// Records are sent to a peer that was behind.
 	Records []*quorum.Record `cbor:"4,keyasint,omitempty"`
 	news
@@ -51,18 +41,17 @@ type news struct {
 type shardQuery struct {
 	_     struct{} `cbor:",toarray"`
 	Shard quorum.Ref
-	// Digests are of the asker's own cells. A window with the same digest is not sent.
-	Digests [windows]extent.Digest
-	// CatchUp asks for time bounds too, because the asker will inherit the answer.
-	CatchUp bool
-	// Lacking says that the asker knows of writes that it does not hold.
-	Lacking bool
+	// Digests are of the asker's own cells, day by day. A day with the same digest is not sent.
+	Digests []byte
+	Purpose purpose
 }
 
 type surveyReply struct {
 	Shards []shardReply `cbor:"1,keyasint"`
 	// InFlight is the ids that the peer may yet deliver to the asker.
 	InFlight extent.IDs `cbor:"2,keyasint"`
+	// Open is the peer's own. Unless it is the asker's, no shard is Current (rule H6).
+	Open extent.Day `cbor:"3,keyasint"`
 }
 
 type shardReply struct {
@@ -70,13 +59,11 @@ type shardReply struct {
 	Current bool             `cbor:"1,keyasint,omitempty"`
 	Newer   []*quorum.Record `cbor:"2,keyasint,omitempty"`
 	Proven  bool             `cbor:"3,keyasint,omitempty"`
-	Differs [windows]bool    `cbor:"4,keyasint"`
-	Cells   []store.Cell     `cbor:"5,keyasint,omitempty"`
-	// Damage is what the peer lacks because its own copy went bad.
-	Damage []extent.DayExtent `cbor:"6,keyasint,omitempty"`
-	// Abandoned is the writes that the peer has given up on, if the asker is catching up or lacking (rule 12).
+	// Cells has the days that differ from the asker's.
+	Cells []store.Cell `cbor:"5,keyasint,omitempty"`
+	// Abandoned is the writes that the peer has given up on (rule 12). A comparison has neither this nor Undecided.
 	Abandoned extent.ByDay `cbor:"7,keyasint,omitempty"`
-	// Undecided is the ids that the peer may yet deliver to any member, if the asker is catching up or lacking.
+	// Undecided is the ids that the peer may yet deliver to any member.
 	Undecided extent.IDs `cbor:"8,keyasint,omitzero"`
 }
 
@@ -86,9 +73,13 @@ type purpose uint8
 const (
 	// comparison only finds out what the peer holds.
 	comparison purpose = iota
+	// inquiry is for conclusions that cannot be taken back.
+	inquiry
 	// catchUp is for an asker that needs the peer's known to become proven. Only such an answer
-	// is sure to have time bounds and abandoned writes, so no other may be inherited.
+	// is sure to have time bounds and abandoned writes, so no comparison or inquiry may be inherited.
 	catchUp
+	// standIn is a catchUp for a node that takes a seat only for a while. It has no time bounds for closed days.
+	standIn
 )
 
 // holding is one holder's answer for one shard, at one epoch.
@@ -97,81 +88,47 @@ type holding struct {
 	record  *quorum.Record
 	proven  bool
 	purpose purpose
-	// cells is everything that it knows and holds, by day. differing is the part that the asker did not match.
+	// open is the first day that was not closed.
+	open extent.Day
+	// cells is its summary, and differing the days of that which the asker did not match.
 	cells, differing    []store.Cell
-	same                bool // both windows matched
 	inFlight, undecided extent.IDs
-	damage              []extent.DayExtent
 	abandoned           extent.ByDay
 }
 
 func lacking(c store.Cell) bool { return !c.Held.Equal(c.Known.Extent) }
 
-func compareDay(c store.Cell, day extent.Day) int { return cmp.Compare(c.Day, day) }
-
-// windowsOf divides sorted cells at the first recent day.
-func windowsOf(cells []store.Cell, first extent.Day) [windows][]store.Cell {
-	at, _ := slices.BinarySearchFunc(cells, first, compareDay)
-	return [windows][]store.Cell{older: cells[:at], recent: cells[at:]}
-}
-
-// digest is equal for equal coverage, whatever the shapes of the parts.
-func digest(cells []store.Cell) extent.Digest {
-	var buf []byte
-	for _, c := range cells {
-		buf = c.Held.Append(c.Known.Extent.Append(binary.AppendVarint(buf, int64(c.Day))))
-	}
-	return extent.DigestOf(buf)
-}
-
-// cells returns this node's retained cells on keys.
-func (r *Repairer) cells(keys extent.Range) []store.Cell {
-	return r.store.Cells(keys, r.view.PurgeLine(), extent.MaxDay)
+// openCells returns this node's cells on keys, of the retained days that are not closed.
+func (r *Repairer) openCells(keys extent.Range) []store.Cell {
+	return r.store.Cells(keys, max(r.view.PurgeLine(), r.view.History().Open), extent.MaxDay)
 }
 
 // ask surveys one peer. It returns an entry for each record, which is nil if the two are at different epochs.
-func (r *Repairer) ask(ctx context.Context, peer quorum.NodeID, records []*quorum.Record, tell news) ([]*holding, error) {
+func (r *Repairer) ask(ctx context.Context, peer quorum.NodeID, records []*quorum.Record, why func(*quorum.Record) purpose, tell news) ([]*holding, error) {
 	ctx, cancel := r.rt.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	now, _ := r.view.Clock.Now() // an early time only makes more days recent
-	req := &surveyRequest{From: r.view.PurgeLine(), Recent: extent.DayOf(now.UnixMilli()) - 1, news: tell}
-	own := make([][windows][]store.Cell, len(records))
+	req := &surveyRequest{From: r.view.PurgeLine(), Open: r.view.History().Open, news: tell}
+	own := make([]*summary, len(records))
 	for i, rec := range records {
-		query := shardQuery{Shard: rec.Ref(), CatchUp: slices.Contains(r.view.Awaited(rec), peer)}
-		// A joiner may be deleting an old copy, so it relies on nothing that it has.
-		if !rec.Joining(r.view.Self()) {
-			own[i] = windowsOf(r.store.Cells(rec.Keys, req.From, extent.MaxDay), req.Recent)
-		}
-		for w, cells := range own[i] {
-			query.Digests[w] = digest(cells)
-			query.Lacking = query.Lacking || slices.ContainsFunc(cells, lacking)
-		}
+		query := shardQuery{Shard: rec.Ref(), Purpose: why(rec)}
+		own[i] = r.summarize(rec.Keys, req.From, req.Open)
+		query.Digests = own[i].encodeDigests()
 		req.Shards = append(req.Shards, query)
 	}
 	reply, err := r.callSurvey(ctx, peer, req, records)
 	if err != nil {
 		return nil, err
 	}
+	r.view.AdoptHistory(reply.Open)
 	holdings := make([]*holding, len(records))
 	for i, shard := range reply.Shards {
-		r.view.Adopt(shard.Newer...)
-		if !shard.Current {
-			continue
-		}
-		h := &holding{
-			node: peer, record: records[i], purpose: comparison, proven: shard.Proven, differing: shard.Cells, same: true,
-			inFlight: reply.InFlight, undecided: shard.Undecided, damage: shard.Damage, abandoned: shard.Abandoned,
-		}
-		for w, theirs := range windowsOf(shard.Cells, req.Recent) {
-			if shard.Differs[w] {
-				own[i][w], h.same = theirs, false
+		if r.view.Adopt(shard.Newer...); shard.Current {
+			holdings[i] = &holding{
+				node: peer, record: records[i], purpose: req.Shards[i].Purpose, proven: shard.Proven,
+				open: req.Open, cells: overlay(own[i].cells, shard.Cells), differing: shard.Cells,
+				inFlight: reply.InFlight, undecided: shard.Undecided, abandoned: shard.Abandoned,
 			}
 		}
-		h.cells = slices.Concat(own[i][:]...)
-		if req.Shards[i].CatchUp {
-			h.purpose = catchUp
-		}
-		holdings[i] = h
 	}
 	return holdings, nil
 }
@@ -196,6 +153,7 @@ func (r *Repairer) callSurvey(ctx context.Context, peer quorum.NodeID, req *surv
 func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*surveyReply, error) {
 	asker := rpc.Caller(ctx)
 	r.view.Adopt(req.Records...)
+	r.view.AdoptHistory(req.Open)
 	r.heard(asker, req.news)
 
 	// The epoch and the proof are taken before the wait, so that the answer has every
@@ -206,7 +164,7 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 	for i, query := range req.Shards {
 		if rec, err := table.Match(query.Shard); err == nil {
 			reply.Shards[i] = shardReply{Current: true, Proven: r.view.Proven(rec)}
-			keys, moving = append(keys, rec.Keys), moving || (query.CatchUp && rec.Entering(asker))
+			keys, moving = append(keys, rec.Keys), moving || (query.Purpose >= catchUp && rec.Entering(asker))
 		}
 	}
 	if err := r.store.Sync(ctx); err != nil {
@@ -218,23 +176,21 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 		}
 	}
 	for i, query := range req.Shards {
-		if reply.Shards[i].Current {
-			cells := r.store.Cells(query.Shard.Keys, req.From, extent.MaxDay)
-			reply.Shards[i].describe(query, windowsOf(cells, req.Recent))
-			reply.Shards[i].Damage = r.damageIn(query.Shard.Keys, cells)
-			if query.CatchUp || query.Lacking {
-				reply.Shards[i].Undecided = r.sending(table.At(query.Shard.Keys.First))
-				reply.Shards[i].Abandoned = r.store.Abandoned(query.Shard.Keys)
-			}
+		if !reply.Shards[i].Current {
+			continue
+		}
+		if err := r.describeShard(&reply.Shards[i], req, query, table.At(query.Shard.Keys.First)); err != nil {
+			return nil, err
 		}
 	}
-	// A later epoch may have let this node release the rows that it has just described.
+	// A later epoch, or the closing of a day, may have let this node release the rows that it has just described.
 	table = r.view.Table()
+	reply.Open = r.view.History().Open
 	for i, query := range req.Shards {
 		_, err := table.Match(query.Shard)
 		if stale, ok := errors.AsType[*quorum.StaleError](err); ok {
 			reply.Shards[i] = shardReply{Newer: stale.Records}
-		} else if err != nil {
+		} else if err != nil || reply.Open != req.Open {
 			reply.Shards[i] = shardReply{}
 		}
 	}
@@ -242,17 +198,27 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 	return reply, nil
 }
 
-// describe adds the windows that differ from the asker's.
-func (s *shardReply) describe(query shardQuery, own [windows][]store.Cell) {
-	for w, cells := range own {
-		if s.Differs[w] = digest(cells) != query.Digests[w]; !s.Differs[w] {
-			continue
-		}
-		for _, c := range cells {
-			if !query.CatchUp {
-				c.Known.Times = extent.Times{}
-			}
-			s.Cells = append(s.Cells, c)
+// describeShard adds the days that differ from the asker's, and what else the query's purpose calls for.
+func (r *Repairer) describeShard(s *shardReply, req *surveyRequest, query shardQuery, rec *quorum.Record) error {
+	var ok bool
+	if s.Cells, ok = r.summarize(rec.Keys, req.From, req.Open).differing(query.Digests); !ok {
+		return errors.New("malformed digests")
+	}
+	if query.Purpose == comparison {
+		return nil
+	}
+	s.Undecided = r.sending(rec)
+	for i, c := range s.Cells {
+		switch closed := c.Day < req.Open; {
+		case query.Purpose == catchUp, query.Purpose == standIn && !closed:
+			s.Cells[i] = store.CellOn(r.store.Cells(rec.Keys, c.Day, c.Day), c.Day)
+		case query.Purpose == standIn && c.Known.Extent.IDs().Overlaps(s.Undecided):
+			s.Cells[i].Held = r.store.Held(rec.Keys, c.Day, c.Day).On(c.Day).Intersect(c.Known.Extent)
 		}
 	}
+	if query.Purpose >= catchUp { // the cells have just been read again
+		s.Undecided = s.Undecided.Union(r.sending(rec))
+	}
+	s.Abandoned = r.store.Abandoned(rec.Keys)
+	return nil
 }

@@ -82,7 +82,7 @@ func (r *Repairer) Wants(ctx context.Context) []fetch.Want {
 		r.mu.Lock()
 		copies := r.copies(rec)
 		r.mu.Unlock()
-		wants, l := wantsOf(rec, self, r.cells(rec.Keys), copies, r.view.PurgeLine())
+		wants, l := wantsOf(rec, self, r.openCells(rec.Keys), copies, max(r.view.PurgeLine(), r.view.History().Open))
 		if lags[rec.Keys] = l; len(wants) > 0 {
 			all, still = append(all, wants...), append(still, rec.Keys)
 		}
@@ -118,8 +118,8 @@ func (r *Repairer) noteLags(mine []*quorum.Record, examined map[extent.Range]lag
 	r.lagging = lagging
 }
 
-// wantsOf compares a node's cells with its partners'.
-func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []copyOf, purgeLine extent.Day) (wants []fetch.Want, l lag) {
+// wantsOf compares a node's cells with its partners', from a day on.
+func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []copyOf, from extent.Day) (wants []fetch.Want, l lag) {
 	var inFlight extent.IDs
 	all := [][]store.Cell{own}
 	for _, c := range copies {
@@ -128,7 +128,7 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 			inFlight = inFlight.Union(c.inFlight)
 		}
 	}
-	for _, day := range daysOf(purgeLine, all...) {
+	for _, day := range daysOf(from, all...) {
 		mine := store.CellOn(own, day)
 		var supply extent.Extent
 		var live extent.Tally
@@ -198,12 +198,12 @@ func sinceFirstHeld(held extent.Extent) extent.Extent {
 	return extent.UnionAll(since...)
 }
 
-// daysOf returns the retained days that any of the lists has, in order.
-func daysOf(purgeLine extent.Day, lists ...[]store.Cell) []extent.Day {
+// daysOf returns the days that any of the lists has, from a given one on, in order.
+func daysOf(from extent.Day, lists ...[]store.Cell) []extent.Day {
 	var days []extent.Day
 	for _, cells := range lists {
 		for _, c := range cells {
-			if c.Day >= purgeLine {
+			if c.Day >= from {
 				days = append(days, c.Day)
 			}
 		}

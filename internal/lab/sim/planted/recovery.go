@@ -34,6 +34,7 @@ var recoveryBugs = []bug{
 	}},
 	{"narrowing: a silent holder has nothing", "TestADoubtIsNarrowedOnlyOnceTheMembersKnowWhatEveryHolderHas", []edit{
 		{"node/repair/informed.go", "len(f.silent) > 0", "false"},
+		{"node/repair/informed.go", "if err != nil {", "if err != nil {\nreturn \"\""},
 	}},
 	{"narrowing: the members need not know what holders have", "TestADoubtIsNarrowedOnlyOnceTheMembersKnowWhatEveryHolderHas", []edit{
 		{"node/repair/informed.go", "if unknown {", "if unknown && false {"},

@@ -12,22 +12,23 @@ var repairBugs = []bug{
 		{"node/repair/inquiry.go", "deniers < 2", "deniers < 1"},
 	}},
 	{"repair: a silent holder has nothing", "TestSilenceIsNeverAbsence", []edit{
-		{"node/repair/inquiry.go", "len(f.silent) > 0", "false"},
+		{"node/repair/check.go", "len(f.silent) == 0", "true"},
+		{"node/repair/inquiry.go", "if err != nil {\n\t\treturn nil, nil", "if err != nil {\nreturn writes, &keep.Search{}"},
 	}},
 	{"repair: a write in flight is disowned", "TestAWriteInFlightIsNotDisowned", []edit{
 		{"node/repair/tidy.go", ".WithoutIDs(f.sending)", ""},
 	}},
 	{"repair: two answers allow a release", "TestAReleaseNeedsThreeAnswers", []edit{
-		{"node/repair/tidy.go", "len(voters) == quorum.Replicas", "len(voters) >= 2"},
+		{"node/repair/release.go", "len(voters) == quorum.Replicas", "len(voters) >= 2"},
 	}},
 	{"repair: a release overtakes the node's last writes", "TestAReleaseWaitsForTheLastWrites", []edit{
-		{"node/repair/tidy.go", "r.store.Sync(ctx)", "ctx.Err()"},
+		{"node/repair/release.go", "r.store.Sync(ctx)", "ctx.Err()"},
 	}},
 	{"repair: a release outlives its epoch", "TestAReleaseEndsWithItsEpoch", []edit{
-		{"node/repair/tidy.go", "r.view.Table().At(rec.Keys.First) != rec", "false"},
+		{"node/repair/release.go", "r.view.Table().At(rec.Keys.First) != rec", "false"},
 	}},
 	{"repair: a joiner inherits during its release", "TestAJoinerWaitsOutItsRelease", []edit{
-		{"node/repair/tidy.go", "r.releasing = true", ""},
+		{"node/repair/release.go", "r.releasing = true", ""},
 	}},
 	{"repair: a survey does not check its epoch again", "TestAnAnswerThatOutlivesItsEpochDoesNotCount", []edit{
 		{"node/repair/survey.go", "table = r.view.Table()", ""},

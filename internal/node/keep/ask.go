@@ -1,0 +1,248 @@
+package keep
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// askTimeout is how long a node may take to answer before it counts as silent.
+	askTimeout = 3 * time.Second
+	// stragglerWait is how long the first answers about a shelf wait for the others. Without
+	// those, rows that have three copies would seem to have one, and be fetched as urgent.
+	stragglerWait = 200 * time.Millisecond
+)
+
+// inventoryMethod asks a node what it holds of the closed days of some shelves.
+var inventoryMethod = rpc.NewMethod[inventoryRequest, inventoryReply]("keep.inventory")
+
+type inventoryRequest struct {
+	// From is the first day to describe, and Open the first not to.
+	From      extent.Day `cbor:"1,keyasint"`
+	Open      extent.Day `cbor:"2,keyasint"`
+	Questions []question `cbor:"3,keyasint"`
+}
+
+type question struct {
+	_     struct{} `cbor:",toarray"`
+	Shelf *quorum.Shelf
+	// Guess is the digest of what the asker expects to hear. If it is right, no extents are sent.
+	Guess extent.Digest
+	// Lacking tells a keeper that the asker holds or knows of rows which it seems to lack.
+	Lacking bool
+}
+
+type inventoryReply struct {
+	// Open is the node's own, after it has adopted the asker's. If they differ, nothing is answered.
+	Open    extent.Day  `cbor:"1,keyasint"`
+	Answers []inventory `cbor:"2,keyasint"`
+}
+
+// inventory answers one question: with newer shelves, as guessed, or with what the node holds.
+type inventory struct {
+	Newer   quorum.Shelves `cbor:"1,keyasint,omitempty"`
+	Guessed bool           `cbor:"2,keyasint,omitempty"`
+	Held    extent.ByDay   `cbor:"3,keyasint,omitempty"`
+}
+
+// query is a question before it is sent.
+type query struct {
+	heard
+	lacking bool
+}
+
+// dispatch sends the questions that are due, in one call to each node. It returns the uptime at which more will be.
+func (k *Keeper) dispatch(ctx context.Context, tasks *sched.Group) (next time.Duration) {
+	now, self, shards := k.rt.Uptime(), k.View.Self(), k.View.Table()
+	calls := map[quorum.NodeID][]query{}
+	next = never
+	k.mu.Lock()
+	for _, s := range k.shelves {
+		if s.askAt > now {
+			next = min(next, s.askAt)
+			continue
+		}
+		if s.everyone {
+			s.toAsk, s.everyone = include(s.toAsk, s.respondents(self, shards)...), false
+		}
+		// A node that is being called is asked when that call ends, which wakes this loop.
+		s.toAsk = slices.DeleteFunc(s.toAsk, func(node quorum.NodeID) bool {
+			if !k.calling[node] {
+				calls[node] = append(calls[node], query{s.heard, slices.Contains(s.lacking, node)})
+				s.asking, s.lastAsked = append(s.asking, node), now
+			}
+			return !k.calling[node]
+		})
+		if len(s.toAsk) == 0 {
+			s.askAt, s.pause = never, min(2*s.pause, k.SyncInterval)
+		}
+	}
+	for node := range calls {
+		k.calling[node] = true
+	}
+	k.mu.Unlock()
+	for _, node := range slices.Sorted(maps.Keys(calls)) {
+		tasks.Go(func() { k.file(node, calls[node], k.ask(ctx, node, calls[node])) })
+	}
+	return next
+}
+
+// respondents returns whom to ask about a shelf. Only keepers fetch (rule H3), so only
+// they ask every holder, and those that have spoken up without being listed.
+func (h heard) respondents(self quorum.NodeID, shards quorum.Table) []quorum.NodeID {
+	if !h.Keeps(self) {
+		return h.Owners()
+	}
+	nodes := holdersOf(h.Shelf, shards)
+	for _, a := range h.answers {
+		if len(a.held) > 0 && !a.failing {
+			nodes = include(nodes, a.node)
+		}
+	}
+	return exclude(nodes, self)
+}
+
+// holdersOf returns every node that the records name as a holder of a shelf's closed days.
+func holdersOf(s *quorum.Shelf, shards quorum.Table) []quorum.NodeID {
+	nodes := s.Holders()
+	for _, rec := range shards.Overlapping(s.Keys) {
+		nodes = include(nodes, rec.Holders()...)
+	}
+	return nodes
+}
+
+// ask returns a node's answer to each query. It is marked as failing if the call
+// failed, or if the two nodes were not at one version (rule H6).
+func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) []answer {
+	history, asked := k.View.History(), k.rt.Uptime()
+	req := &inventoryRequest{From: k.View.PurgeLine(), Open: history.Open}
+	answers, guesses := make([]answer, len(queries)), make([]extent.ByDay, len(queries))
+	for i, q := range queries {
+		answers[i] = q.of(node)
+		guesses[i] = k.guess(history, q.Shelf, answers[i]).Since(req.From)
+		req.Questions = append(req.Questions, question{Shelf: q.Shelf, Guess: guesses[i].Digest(), Lacking: q.lacking})
+		answers[i].failing = true
+	}
+	ctx, cancel := k.rt.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	reply, err := inventoryMethod.Call(ctx, k.Endpoint, k.View.Addr(node), req)
+	if err != nil {
+		return answers
+	}
+	if reply.Open != req.Open || len(reply.Answers) != len(queries) {
+		k.View.AdoptHistory(reply.Open)
+		return answers
+	}
+	for i, got := range reply.Answers {
+		if len(got.Newer) > 0 {
+			k.View.AdoptHistory(reply.Open, got.Newer...)
+			continue
+		}
+		if got.Guessed {
+			got.Held = guesses[i]
+		}
+		answers[i] = answer{node: node, held: got.Held, version: queries[i].Version, open: req.Open, asked: asked}
+	}
+	return answers
+}
+
+// guess returns what a node probably holds: what it said last, or else, if it is a keeper, all that this node knows.
+func (k *Keeper) guess(history quorum.History, s *quorum.Shelf, last answer) extent.ByDay {
+	if last.version == 0 && s.Keeps(last.node) {
+		return k.Store.Known(s.Keys, k.View.PurgeLine(), history.Open-1)
+	}
+	return last.held
+}
+
+// file keeps a node's answers, and has their shelves examined.
+func (k *Keeper) file(node quorum.NodeID, queries []query, answers []answer) {
+	now := k.rt.Uptime()
+	for i, q := range queries {
+		k.update(q.Keys, func(s *shelf) {
+			s.answers, s.asking = append(s.without(node), answers[i]), exclude(s.asking, node)
+			s.untended = true
+			if len(s.asking) == 0 {
+				s.examineAt = now
+			} else {
+				s.examineAt = min(s.examineAt, max(now, s.lastAsked+stragglerWait))
+			}
+		})
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	delete(k.calling, node)
+	k.wake.Notify()
+}
+
+func (k *Keeper) serveInventory(ctx context.Context, req *inventoryRequest) (*inventoryReply, error) {
+	shelves := make([]*quorum.Shelf, len(req.Questions))
+	for i, q := range req.Questions {
+		if shelves[i] = q.Shelf; q.Shelf == nil {
+			return nil, fmt.Errorf("question %d names no shelf", i)
+		}
+	}
+	if err := k.catchUp(ctx, req.Open, shelves); err != nil {
+		return nil, err
+	}
+	reply := &inventoryReply{Answers: make([]inventory, len(req.Questions))}
+	for i, q := range req.Questions {
+		held := k.Store.Held(q.Shelf.Keys, req.From, req.Open-1)
+		if held.Digest() == q.Guess {
+			reply.Answers[i].Guessed = true
+		} else {
+			reply.Answers[i].Held = held
+		}
+	}
+	// The versions are read last: a newer one may have let this node delete what it has just described.
+	history := k.View.History()
+	reply.Open = history.Open
+	for i, q := range req.Questions {
+		if !history.Shelves.Current(q.Shelf) {
+			reply.Answers[i] = inventory{Newer: history.Shelves.Overlapping(q.Shelf.Keys)}
+		}
+	}
+	k.noteAsker(rpc.Caller(ctx), req.Questions)
+	return reply, nil
+}
+
+// catchUp adopts an asker's records, and waits out any deletion that an older version allowed (rule H6).
+// Otherwise two nodes could each delete their copy because the other has one. It also waits until
+// the records are stored, so that a rebuilt control hears of every keeper that others have relied on.
+func (k *Keeper) catchUp(ctx context.Context, open extent.Day, shelves []*quorum.Shelf) error {
+	if k.View.AdoptHistory(open, shelves...); len(k.View.History().Shelves) == 0 {
+		return quorum.ErrUnproven
+	}
+	if err := k.deleting.Acquire(ctx); err != nil {
+		return err
+	}
+	k.deleting.Release()
+	return k.View.AwaitShelvesStored(ctx)
+}
+
+// noteAsker acts on being told that this node lacks something, and on a sign of life from a silent node.
+func (k *Keeper) noteAsker(asker quorum.NodeID, questions []question) {
+	now, self := k.rt.Uptime(), k.View.Self()
+	for _, q := range questions {
+		k.update(q.Shelf.Keys, func(s *shelf) {
+			told := q.Lacking && s.Keeps(self)
+			switch {
+			case told && !s.wanting:
+				s.toAsk = include(s.toAsk, asker)
+				s.askEveryone(now)
+			case told, s.of(asker).failing:
+				s.askSoon(now, asker)
+			default:
+				return
+			}
+			k.wake.Notify()
+		})
+	}
+}

@@ -1,0 +1,147 @@
+package keep
+
+import (
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/fetch"
+)
+
+// verdict is what the answers about a shelf leave this node to do.
+type verdict struct {
+	// wanting says that it is a keeper, and lacks rows that a holder has.
+	wanting bool
+	// exposed says that some of those rows are short of a copy until it has them.
+	exposed bool
+	// lacking is the other keepers that lack rows which it holds or knows of.
+	lacking []quorum.NodeID
+	// leaving says that it is no keeper, and still has rows or is still listed.
+	leaving bool
+	// unkept says that, as a member, it knows of writes that neither it nor any keeper holds.
+	unkept bool
+}
+
+// examine judges the shelves that are due, and returns the uptime at which more will be.
+func (k *Keeper) examine() (next time.Duration) {
+	now, history, shards := k.rt.Uptime(), k.View.History(), k.View.Table()
+	next = never
+	due := k.snapshot(extent.All, func(s *shelf) bool {
+		if s.examineAt > now {
+			next = min(next, s.examineAt)
+			return false
+		}
+		s.examineAt = never
+		return true
+	})
+	var wanting, unkept bool
+	for _, h := range due {
+		v := k.judge(history, h)
+		wanting, unkept = wanting || v.wanting, unkept || v.unkept
+		k.update(h.Keys, func(s *shelf) { s.plan(now, v, k.View.Self(), shards) })
+	}
+	if len(due) > 0 {
+		k.chores.Notify()
+	}
+	if wanting {
+		k.Fetcher.Work().Notify()
+	}
+	if unkept {
+		k.Untidy.Notify()
+	}
+	return next
+}
+
+func (k *Keeper) judge(history quorum.History, h heard) (v verdict) {
+	self, own := k.View.Self(), k.held(history, h.Keys)
+	vouched := k.vouched(history, h.Keys)
+	expected, kept := extent.UnionByDay(own, vouched), h.kept(self, own)
+	for i, node := range h.Keepers {
+		if node != "" && len(expected.Subtract(kept[i])) > 0 {
+			v.lacking = append(v.lacking, node)
+		}
+	}
+	v.unkept = len(h.answers) > 0 && len(vouched.Subtract(own).Subtract(extent.UnionByDay(kept[:]...))) > 0
+	if h.Keeps(self) {
+		wants := k.wantsOf(history, h, own)
+		v.wanting = len(wants) > 0
+		v.exposed = slices.ContainsFunc(wants, func(w fetch.Want) bool { return w.Urgency != fetch.Bulk })
+	} else {
+		v.leaving = len(own) > 0 || h.Involves(self)
+	}
+	return v
+}
+
+// vouched returns the closed writes on keys that this node knows as a member, and that have not been given up for lost.
+func (k *Keeper) vouched(history quorum.History, keys extent.Range) (writes extent.ByDay) {
+	for _, rec := range k.View.Shards(keys) {
+		if shared, _ := rec.Keys.Intersect(keys); rec.Member(k.View.Self()) != nil {
+			writes = extent.UnionByDay(writes, rec.Unaccepted(k.Store.Known(shared, k.View.PurgeLine(), history.Open-1)))
+		}
+	}
+	return writes
+}
+
+// plan decides whom to ask next, if anyone.
+func (s *shelf) plan(now time.Duration, v verdict, self quorum.NodeID, shards quorum.Table) {
+	respondents := s.respondents(self, shards)
+	s.answers = slices.DeleteFunc(slices.Clone(s.answers), func(a answer) bool { return !slices.Contains(respondents, a.node) })
+	s.wanting, s.unkept = v.wanting, v.unkept
+	// A keeper that has not answered yet is only asked.
+	s.lacking = slices.DeleteFunc(slices.Clone(v.lacking), func(node quorum.NodeID) bool { return s.of(node).version == 0 })
+	if s.Keeps(self) && !v.exposed && slices.ContainsFunc(s.Keepers[:], func(node quorum.NodeID) bool { return s.of(node).version != 0 }) {
+		s.filled = s.filled || len(s.asking) == 0
+	}
+	switch {
+	case v.wanting || v.leaving || slices.Contains(v.lacking, self):
+		s.askAgain(now, respondents...)
+	case len(v.lacking) > 0:
+		s.askAgain(now, v.lacking...)
+	}
+	for _, a := range s.answers {
+		if a.failing {
+			s.askAgain(now, a.node)
+		}
+	}
+	if len(s.toAsk)+len(s.asking) == 0 {
+		s.pause = firstPause
+	}
+}
+
+// Lagging reports whether this node, as a keeper of a shelf, lacked rows that a holder had when it last looked.
+func (k *Keeper) Lagging(keys extent.Range) bool {
+	return len(k.snapshot(keys, func(s *shelf) bool { return s.wanting })) > 0
+}
+
+// Lacking has a bit for each place among the keepers whose node is not known to hold all of e,
+// which is some writes of a closed day. It is zero if they all do.
+func (k *Keeper) Lacking(day extent.Day, e extent.Extent) (mask uint32) {
+	const all = 1<<quorum.Replicas - 1
+	self := k.View.Self()
+	for _, h := range k.snapshot(e.Hull(), func(*shelf) bool { return true }) {
+		for i, held := range h.kept(self, k.Store.Held(h.Keys, day, day)) {
+			if !held.On(day).Contains(e.Clip(h.Keys)) {
+				mask |= 1 << i
+			}
+		}
+		e = e.Without(h.Keys)
+	}
+	if !e.IsEmpty() {
+		return all
+	}
+	return mask
+}
+
+// Unkept reports whether this node knows of closed writes on keys that it has seen on no keeper, and does not hold.
+func (k *Keeper) Unkept(keys extent.Range) bool {
+	return len(k.snapshot(keys, func(s *shelf) bool { return s.unkept })) > 0
+}
+
+// Restored reports whether the closed days that this node had, before it lost its disk, have their copies
+// again. It has refilled the shelves that it still keeps, and has gone off the record of the others.
+func (k *Keeper) Restored() bool {
+	mine := k.View.MyShelves()
+	filled := k.snapshot(extent.All, func(s *shelf) bool { return s.filled && s.Keeps(k.View.Self()) })
+	return len(filled) == len(mine)
+}

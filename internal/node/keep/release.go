@@ -1,0 +1,182 @@
+package keep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+const (
+	// confirmedFor is how long after a question its answer may be a reason to delete (rule H5).
+	confirmedFor = 2 * askTimeout
+	// quietIntervals, times the sync interval, is how long a member must have had no late row on a shelf
+	// before it flushes to delete them. Until then the usual flush is awaited, which makes fewer parts.
+	quietIntervals = 2
+)
+
+// releaser deletes what this node holds of shelves that it does not keep, and
+// keeps control's lists of former keepers true. Only tendLoop uses it.
+type releaser struct {
+	*Keeper
+	leaving map[extent.Range]*departure
+}
+
+// departure is what a releaser remembers of a shelf on which this node has rows, or is listed, without keeping it.
+type departure struct {
+	// held is what it had when last seen, and since the uptime at which that changed.
+	held  extent.ByDay
+	since time.Duration
+	// owed is all that the keepers held between them when they first answered at version.
+	owed    extent.ByDay
+	version quorum.Epoch
+}
+
+// confirmed returns what all three keepers have just said that they hold, at the present version of the shelf.
+func (h heard) confirmed(history quorum.History, now time.Duration) (held extent.ByDay, ok bool) {
+	for i, node := range h.Keepers {
+		a := h.of(node)
+		if a.version != h.Version || a.open != history.Open || now-a.asked > confirmedFor {
+			return nil, false
+		}
+		if i == 0 {
+			held = a.held
+		}
+		held = held.Intersect(a.held)
+	}
+	return held, history.Shelves.Current(h.Shelf)
+}
+
+func (r *releaser) release(ctx context.Context, shelves []heard) error {
+	self := r.View.Self()
+	shelves = slices.DeleteFunc(slices.Clone(shelves), func(h heard) bool { return h.Keeps(self) })
+	err := errors.Join(r.flush(ctx, shelves), r.drop(ctx, shelves))
+
+	var changes []control.Change
+	history := r.View.History()
+	for _, h := range shelves {
+		ref := h.Ref()
+		switch {
+		case h.Involves(self) && r.mayLeave(history, h):
+			changes = append(changes, control.Change{Kind: control.LeftShelf, Shard: ref})
+		case len(r.unlisted(history, h.Keys)) > 0:
+			changes = append(changes, control.Change{Kind: control.StrayOnShelf, Shard: ref})
+		}
+	}
+	if len(history.Shelves) > 0 && history.Shelves[0].Unsure && len(r.unlisted(history, extent.All)) == 0 {
+		oldest := slices.MinFunc(history.Shelves, func(a, b *quorum.Shelf) int { return cmp.Compare(a.Version, b.Version) })
+		changes = append(changes, control.Change{Kind: control.AllListed, Shard: quorum.Ref{Epoch: oldest.Version}})
+	}
+	if len(changes) == 0 {
+		return err
+	}
+	return errors.Join(err, r.Propose(ctx, changes))
+}
+
+// note returns the departure from a shelf, brought up to date with what this node holds there.
+func (r *releaser) note(h heard, held extent.ByDay) *departure {
+	if r.leaving == nil {
+		r.leaving = map[extent.Range]*departure{}
+	}
+	d := r.leaving[h.Keys]
+	if d == nil {
+		d = &departure{}
+		r.leaving[h.Keys] = d
+	}
+	if len(held.Subtract(d.held)) > 0 {
+		d.since = r.rt.Uptime()
+	}
+	d.held = held
+	return d
+}
+
+// flush puts confirmed rows that are still in the log into parts, since only parts can be deleted.
+func (r *releaser) flush(ctx context.Context, shelves []heard) error {
+	history, seats := r.View.History(), r.seatedKeys()
+	var errs []error
+	for _, h := range shelves {
+		held := r.held(history, h.Keys)
+		if len(held) == 0 && !h.Involves(r.View.Self()) {
+			delete(r.leaving, h.Keys)
+			continue
+		}
+		quiet := r.rt.Uptime()-r.note(h, held).since >= quietIntervals*r.SyncInterval
+		if confirmed, ok := h.confirmed(history, r.rt.Uptime()); ok && (quiet || !seats.Overlaps(h.Keys)) {
+			for _, d := range held.Intersect(confirmed) {
+				errs = append(errs, r.Store.FlushWrites(ctx, d.Day, d.Extent))
+			}
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// drop deletes, in one edit, the writes that all three keepers of their shelves have confirmed (rules H5 and H7).
+func (r *releaser) drop(ctx context.Context, shelves []heard) error {
+	if len(shelves) == 0 {
+		return nil
+	}
+	return r.Delete(ctx, func(history quorum.History) error {
+		var doomed []extent.ByDay
+		for _, h := range shelves {
+			if confirmed, ok := h.confirmed(history, r.rt.Uptime()); ok && r.held(history, h.Keys).Overlaps(confirmed) {
+				doomed = append(doomed, confirmed)
+			}
+		}
+		if len(doomed) == 0 {
+			return nil
+		}
+		defer r.Untidy.Notify()
+		return r.Store.Drop(ctx, extent.UnionByDay(doomed...))
+	})
+}
+
+// Delete runs f, which deletes rows if their owners have confirmed them as of the history that it
+// is given. No question about a shelf is answered meanwhile, so rows on their way out confirm nothing (rule H6).
+func (k *Keeper) Delete(ctx context.Context, f func(quorum.History) error) error {
+	if err := k.deleting.Acquire(ctx); err != nil {
+		return err
+	}
+	defer k.deleting.Release()
+	return f(k.View.History())
+}
+
+// mayLeave reports whether a former keeper may go off the record: it has no rows, none are on their way
+// (rule H8), and the keepers have made up its copy. So a shelf with no former keeper is not being moved.
+func (r *releaser) mayLeave(history quorum.History, h heard) bool {
+	confirmed, ok := h.confirmed(history, r.rt.Uptime())
+	if !ok || len(r.Fetcher.Arriving(h.Keys).Before(history.Open)) > 0 || len(r.held(history, h.Keys)) > 0 {
+		return false
+	}
+	kept := h.kept("", nil)
+	d, somewhere := r.note(h, nil), extent.UnionByDay(kept[:]...)
+	if d.version != h.Version {
+		d.owed, d.version = somewhere, h.Version
+	}
+	return len(d.owed.Intersect(somewhere).Subtract(confirmed)) == 0
+}
+
+// unlisted returns the closed rows on keys that this node holds although no record names it as a holder
+// of them. They came on an old disk, or control has been rebuilt from older records.
+func (k *Keeper) unlisted(history quorum.History, keys extent.Range) extent.ByDay {
+	held := k.Unshelved(history, keys)
+	for _, rec := range k.View.Mine() {
+		if len(held) > 0 && slices.Contains(rec.Holders(), k.View.Self()) {
+			held = held.Without(rec.Keys)
+		}
+	}
+	return held
+}
+
+// Unshelved returns the closed rows on keys that this node holds outside the shelves that name it.
+func (k *Keeper) Unshelved(history quorum.History, keys extent.Range) extent.ByDay {
+	held := k.held(history, keys)
+	if len(held) == 0 {
+		return nil
+	}
+	return held.ClipTo(extent.Ranges{keys}.Subtract(history.Shelves.Overlapping(keys).Involving(k.View.Self()).Keys()))
+}

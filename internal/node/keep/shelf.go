@@ -1,0 +1,123 @@
+package keep
+
+import (
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// answer is what one node last said that it holds of a shelf's closed days.
+type answer struct {
+	node quorum.NodeID
+	held extent.ByDay
+	// version and open are those at which it answered, and asked is the uptime of that
+	// question. The version is zero if it has never answered.
+	version quorum.Epoch
+	open    extent.Day
+	asked   time.Duration
+	// failing says that a later question went unanswered.
+	failing bool
+}
+
+// heard is a shelf with the answers about it. It is a value: answers is replaced, never changed.
+type heard struct {
+	*quorum.Shelf
+	answers []answer
+}
+
+// of returns a node's answer, which holds nothing if there is none.
+func (h heard) of(node quorum.NodeID) answer {
+	for _, a := range h.answers {
+		if a.node == node {
+			return a
+		}
+	}
+	return answer{node: node}
+}
+
+// without returns the answers of all other nodes.
+func (h heard) without(node quorum.NodeID) []answer {
+	return slices.DeleteFunc(slices.Clone(h.answers), func(a answer) bool { return a.node == node })
+}
+
+// kept returns what each keeper holds: own for this node, and the last answer for the others.
+func (h heard) kept(self quorum.NodeID, own extent.ByDay) (held [quorum.Replicas]extent.ByDay) {
+	for i, node := range h.Keepers {
+		if node == self {
+			held[i] = own
+		} else {
+			held[i] = h.of(node).held
+		}
+	}
+	return held
+}
+
+// shelf is this node's dealings with the other holders of one shelf. Keeper.mu guards it.
+//
+// It goes round in a cycle. Nodes are put in toAsk, and at askAt their questions are sent.
+// The answers are examined at examineAt, which puts nodes in toAsk again unless all is well.
+type shelf struct {
+	heard
+	toAsk, asking []quorum.NodeID
+	// everyone says that toAsk is to be completed with all who may hold something.
+	everyone bool
+	// lacking is the keepers that will be told that they lack something.
+	lacking []quorum.NodeID
+
+	askAt, examineAt, lastAsked time.Duration
+	// pause is how long the next round of questions waits.
+	pause time.Duration
+
+	// wanting says that this node is a keeper, and that some holder has rows which it lacks.
+	wanting bool
+	// filled says that at some time since its start it had, as a keeper, all the rows that were short of a copy.
+	filled bool
+	// unkept is that of the last verdict.
+	unkept bool
+	// untended says that there are answers on which the store has yet to be changed.
+	untended bool
+}
+
+func newShelf(record *quorum.Shelf) *shelf {
+	return &shelf{heard: heard{Shelf: record}, askAt: never, examineAt: never, lastAsked: -firstPause, pause: firstPause}
+}
+
+// askEveryone begins a new round of questions as soon as the last one allows.
+func (s *shelf) askEveryone(now time.Duration) {
+	s.everyone, s.pause = true, firstPause
+	s.askAt = min(s.askAt, max(now, s.lastAsked+firstPause))
+}
+
+// askSoon has one node asked as soon as the last round allows.
+func (s *shelf) askSoon(now time.Duration, node quorum.NodeID) {
+	s.toAsk, s.askAt = include(s.toAsk, node), min(s.askAt, max(now, s.lastAsked+firstPause))
+}
+
+// askAgain has some nodes asked after the present pause, unless they are being asked now.
+func (s *shelf) askAgain(now time.Duration, nodes ...quorum.NodeID) {
+	for _, node := range nodes {
+		if !slices.Contains(s.asking, node) {
+			s.toAsk = include(s.toAsk, node)
+		}
+	}
+	if len(s.toAsk) > 0 {
+		s.askAt = min(s.askAt, now+s.pause)
+	}
+}
+
+// include returns the list with those of the nodes that it lacks.
+func include(list []quorum.NodeID, nodes ...quorum.NodeID) []quorum.NodeID {
+	for _, node := range nodes {
+		if !slices.Contains(list, node) {
+			list = append(list, node)
+		}
+	}
+	return list
+}
+
+// exclude returns the list less a node.
+func exclude(list []quorum.NodeID, node quorum.NodeID) []quorum.NodeID {
+	return slices.DeleteFunc(list, func(n quorum.NodeID) bool { return n == node })
+}

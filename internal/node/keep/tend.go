@@ -1,0 +1,39 @@
+package keep
+
+import (
+	"context"
+	"errors"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// tendLoop changes the store and the records as new answers allow. It is a task of its own
+// because it waits for the disk and for control, and questions should not wait for those.
+func (k *Keeper) tendLoop(ctx context.Context) {
+	r := &releaser{Keeper: k}
+	for ctx.Err() == nil {
+		k.rt.Wait(ctx, k.chores, sched.Jitter(k.rt, k.SyncInterval))
+		shelves := k.snapshot(extent.All, func(s *shelf) bool {
+			untended := s.untended
+			s.untended = false
+			return untended
+		})
+		err := errors.Join(k.learn(ctx, shelves), r.release(ctx, shelves))
+		if err != nil && ctx.Err() == nil {
+			k.Log.Warn("could not hand over or learn of past days", "error", err)
+			k.askLater(shelves)
+		}
+	}
+}
+
+// askLater has the keepers of the shelves asked again, so that what failed is tried again.
+func (k *Keeper) askLater(shelves []heard) {
+	for _, h := range shelves {
+		k.update(h.Keys, func(s *shelf) {
+			s.pause = max(s.pause, k.SyncInterval/4)
+			s.askAgain(k.rt.Uptime(), exclude(s.Owners(), k.View.Self())...)
+		})
+	}
+	k.wake.Notify()
+}

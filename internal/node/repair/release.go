@@ -1,0 +1,131 @@
+package repair
+
+import (
+	"context"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+// release deletes this node's copy of the open days of shards that it has left, once three proven members
+// hold all of it at one epoch (rule 11). Closed days go only on the keepers' word, in package keep (rule H7).
+func (r *Repairer) release(ctx context.Context) error {
+	records := r.left()
+	if len(records) == 0 {
+		return nil
+	}
+	// Writes of the node's last epoch as a member may still be on their way to its disk.
+	if err := r.store.Sync(ctx); err != nil {
+		return err
+	}
+	var changes []control.Change
+	for _, f := range r.inquire(ctx, records) {
+		if f.stray(r.view.PurgeLine()) {
+			changes = append(changes, control.Change{Kind: control.Stray, Shard: f.record.Ref()})
+		}
+		if !f.redundant(r.view.PurgeLine()) {
+			continue
+		}
+		released, err := r.releaseAt(ctx, f)
+		if err != nil {
+			return err
+		}
+		// Queries find closed rows that have yet to be handed over only while the record names this node.
+		if released && f.record.Involves(r.view.Self()) && len(r.cfg.Keeper.Unshelved(f.history, f.record.Keys)) == 0 {
+			changes = append(changes, control.Change{Kind: control.Released, Shard: f.record.Ref()})
+		}
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	return r.cfg.Propose(ctx, changes)
+}
+
+// left returns the shards in which this node has no seat and none is kept for it, but
+// of which it is a former holder, or has something from an old disk or an abandoned move.
+func (r *Repairer) left() []*quorum.Record {
+	self := r.view.Self()
+	open := r.view.History().Open
+	var stored, closed extent.Ranges
+	for _, c := range r.store.Days(extent.All, r.view.PurgeLine(), extent.MaxDay) {
+		if c.Day < open {
+			closed = closed.Union(c.Known.Extent.Keys())
+		} else {
+			stored = stored.Union(c.Known.Extent.Keys())
+		}
+	}
+	stored = stored.Union(closed.Subtract(r.view.MyShelves().Keys()))
+	var left []*quorum.Record
+	for _, rec := range r.view.Table() {
+		if (slices.Contains(rec.Former, self) || stored.Overlaps(rec.Keys)) &&
+			rec.Member(self) == nil && rec.Move == nil && !rec.Awaits(self) && !rec.IsHint() {
+			left = append(left, rec)
+		}
+	}
+	return left
+}
+
+// stray reports whether this node, which the record does not name, has rows that no holder
+// has. They came on an old disk, or in a block that was fetched for a neighbouring shard.
+func (f *finding) stray(purgeLine extent.Day) bool {
+	return len(f.silent) == 0 && !f.record.Involves(f.own.node) && slices.ContainsFunc(f.own.cells, func(c store.Cell) bool {
+		return c.Day >= purgeLine && !f.heldElsewhere(c.Day).Once.Contains(c.Held)
+	})
+}
+
+// redundant reports whether three proven members each hold all that this node holds.
+func (f *finding) redundant(purgeLine extent.Day) bool {
+	voters := f.voters()
+	return len(voters) == quorum.Replicas && !slices.ContainsFunc(voters, func(h *holding) bool {
+		return slices.ContainsFunc(f.own.cells, func(own store.Cell) bool {
+			return own.Day >= purgeLine && !store.CellOn(h.cells, own.Day).Held.Contains(own.Held)
+		})
+	})
+}
+
+// releaseAt deletes what the members have confirmed, and forgets the shard's writes, unless the epoch has
+// passed or a day has closed. A move that begins later sees r.releasing, and inherits only after the deletion.
+func (r *Repairer) releaseAt(ctx context.Context, f *finding) (released bool, err error) {
+	r.mu.Lock()
+	r.releasing = true
+	r.mu.Unlock()
+	defer func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.releasing = false
+	}()
+	rec := f.record
+	err = r.cfg.Keeper.Delete(ctx, func(history quorum.History) error {
+		if r.view.Table().At(rec.Keys.First) != rec || history.Open != f.history.Open {
+			return nil
+		}
+		released = true
+		cells := r.releasable(f)
+		if len(cells) == 0 {
+			return nil
+		}
+		r.cfg.Log.Info("releasing a former copy", "keys", rec.Keys)
+		return r.store.Release(ctx, rec.Keys, cells)
+	})
+	return released, err
+}
+
+// releasable returns the open days as the members were asked about them. Of the closed days it has
+// only knowledge: the writes that this node does not hold, outside the shelves that involve it.
+func (r *Repairer) releasable(f *finding) (cells []store.Cell) {
+	shelved := r.view.MyShelves().Overlapping(f.record.Keys).Keys()
+	others := extent.Ranges{f.record.Keys}.Subtract(shelved)
+	held := r.store.Held(f.record.Keys, extent.MinDay, f.history.Open-1)
+	for _, c := range f.own.cells {
+		if f.history.Closed(c.Day) {
+			c.Known.Extent = c.Known.Extent.ClipTo(others).Subtract(held.On(c.Day))
+		}
+		if !c.Known.Extent.IsEmpty() {
+			cells = append(cells, c)
+		}
+	}
+	return cells
+}

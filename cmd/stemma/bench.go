@@ -23,6 +23,8 @@ type benchCmd struct {
 	Backlog benchBacklog `cmd:"" help:"Stop a loaded cluster, and measure how fast it works off the backlog."`
 	Load    benchLoad    `cmd:"" help:"Send load to a running remote-write store, and check its answers."`
 	Watch   benchWatch   `cmd:"" help:"Measure a running cluster's CPU, memory and convergence while others load it."`
+	Past    benchPast    `cmd:"" help:"Fill a running cluster with days of history, send it late rows, query it or check it."`
+	Cap     benchCap     `cmd:"" help:"Cap the disk of a node on this machine, and empty its page cache."`
 	Tokens  benchTokens  `cmd:"" help:"Create tokens for the tenants of 'bench load', and print them."`
 	History benchHistory `cmd:"" help:"Record what clients see under faults, and check it against the promises."`
 }

@@ -17,14 +17,20 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/textfile"
 )
 
-type benchLoad struct {
-	reportFlags
-	workloadFlags
-	disorderFlags
+// remoteFlags name a store that is already running.
+type remoteFlags struct {
 	URL     []string `help:"Base URLs, before /api/v1/write, used in turn. {tenant} stands for a tenant's number." required:""`
 	ReadURL []string `help:"Base URLs for queries, if they differ."`
 	Tokens  string   `help:"A file from 'bench tokens'." type:"existingfile"`
 	CA      string   `help:"The certificate authority to trust." type:"existingfile"`
+}
+
+type benchLoad struct {
+	reportFlags
+	timelineFlag
+	workloadFlags
+	disorderFlags
+	remoteFlags
 
 	Series      int           `help:"Active series, over all shares." default:"300000"`
 	Interval    time.Duration `help:"Time between a series' rows." default:"15s"`
@@ -36,6 +42,7 @@ type benchLoad struct {
 	Rate      float64       `help:"Rows a second from this process. 0 is as fast as they are taken." default:"20000"`
 	Queries   float64       `help:"Checked queries a second from this process."`
 	Duration  time.Duration `help:"When to stop." default:"1m"`
+	Calm      time.Duration `help:"How long nothing fails at first. The worst ten seconds after that are set against its second half."`
 	Steps     int           `help:"Stop sooner, after this many steps."`
 	Span      int           `help:"Steps in one request." default:"1"`
 	Senders   int           `help:"Writes in flight." default:"30"`
@@ -56,7 +63,7 @@ func (c *benchLoad) Validate() error {
 	case c.Rate == 0 && c.Steps == 0 && c.Start.IsZero():
 		return errors.New("--rate 0 needs --steps or --start, or rows would soon be from the future")
 	}
-	return notNegative(c.Rate, c.Queries, c.Verify, float64(c.Steps), float64(c.Lifetime), float64(c.History))
+	return notNegative(c.Rate, c.Queries, c.Verify, float64(c.Calm), float64(c.Steps), float64(c.Lifetime), float64(c.History))
 }
 
 func (c *benchLoad) Run(ctx context.Context) error {
@@ -81,11 +88,11 @@ func (c *benchLoad) Run(ctx context.Context) error {
 	if c.Steps > 0 {
 		plan.To = plan.From + c.Steps
 	}
-	remote := bench.Remote{Plan: plan, Queries: c.Queries, Duration: c.Duration, Verify: c.Verify}
-	return c.print(remote.Run(ctx, bench.Env{Progress: os.Stderr}, d))
+	remote := bench.Remote{Plan: plan, Queries: c.Queries, Duration: c.Duration, Verify: c.Verify, Calm: c.Calm}
+	return c.print(c.save(remote.Run(ctx, bench.Env{Progress: os.Stderr}, d)))
 }
 
-func (c *benchLoad) client() (_ *loadgen.Client, err error) {
+func (c remoteFlags) client() (_ *loadgen.Client, err error) {
 	var tlsConfig *tls.Config
 	if c.CA != "" {
 		if tlsConfig, err = creds.ClientTLS(c.CA); err != nil {

@@ -5,13 +5,17 @@ import (
 	"os"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/bench"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
 type benchWatch struct {
 	operator
 	Duration    time.Duration `help:"When to stop." default:"1m"`
 	Convergence bool          `help:"Also ask for the status every 2 seconds, which costs every node some CPU."`
+	Lost        string        `placeholder:"NODE" help:"Instead, time the way back to three copies. Start this, and then wipe or forget that node."`
+	DiskRate    byteSize      `help:"With --lost, the disks' cap in a second, to give the result in units of it."`
 }
 
 func (c *benchWatch) Run(ctx context.Context) error {
@@ -19,6 +23,14 @@ func (c *benchWatch) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	report, err := bench.Watch(ctx, bench.Env{Progress: os.Stderr}, client, c.Duration, c.Convergence)
+	report, err := c.watch(ctx, client)
 	return reportFlags{JSON: c.JSON}.print(report, c.explain(err))
+}
+
+func (c *benchWatch) watch(ctx context.Context, client *admin.Client) (*bench.Report, error) {
+	env := bench.Env{Progress: os.Stderr}
+	if c.Lost != "" {
+		return bench.WatchLoss(ctx, env, client, quorum.NodeID(c.Lost), int64(c.DiskRate), c.Duration)
+	}
+	return bench.Watch(ctx, env, client, c.Duration, c.Convergence)
 }

@@ -14,13 +14,14 @@ const extraCPUFigure = "extra_cpu_seconds"
 
 // loseDisk has the victim come back with an empty disk, and times the way back to three copies.
 func (r *recoveryRun) loseDisk(ctx context.Context) error {
-	calmRate := float64(r.calmUsed.DiskWritten) / r.calm.seconds() / float64(r.Nodes)
-	r.report.add("calm_share_of_disk_writes", calmRate/float64(r.DiskRate))
-	lost, err := r.wipe(ctx)
-	if err != nil {
+	if err := r.measureCalmWrites(ctx); err != nil {
 		return err
 	}
 	before, err := r.status(ctx)
+	if err != nil {
+		return err
+	}
+	lost, err := r.wipe(ctx)
 	if err != nil {
 		return err
 	}
@@ -28,18 +29,18 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	receivers := 0
-	for _, n := range r.c.Nodes {
-		if n.In(healed).RepairBytesIn-n.In(before).RepairBytesIn > lost/int64(10*r.Nodes) {
-			receivers++
-		}
-	}
-	r.report.add("lost_mb", float64(lost)/megabyte)
-	r.report.add("fetched_mb", float64(fetchedBytes(healed)-fetchedBytes(before))/megabyte)
-	r.report.add("receivers", float64(receivers))
-	r.report.add("heal_seconds", seconds)
+	r.report.addRebuild(r.victim.In(before), before, healed, seconds)
 	r.report.addDiskSpeeds(lost, r.DiskRate, len(r.c.InZone(r.victim.Zone)), seconds)
 	return nil
+}
+
+// measureCalmWrites records how much of the caps the live load takes. The roofline allows it a third.
+func (r *recoveryRun) measureCalmWrites(ctx context.Context) error {
+	before, errBefore := r.c.CappedWrites()
+	w := wait(ctx, r.Calm/3)
+	after, errAfter := r.c.CappedWrites()
+	r.report.add("calm_share_of_disk_rate", float64(after-before)/w.seconds()/float64(r.Nodes)/float64(r.DiskRate))
+	return errors.Join(errBefore, errAfter)
 }
 
 // freezeZone freezes the victim's zone for the hold. Its cost is the CPU used beyond the calm's rate, until
@@ -58,10 +59,9 @@ func (r *recoveryRun) freezeZone(ctx context.Context) error {
 		return err
 	}
 	r.phases = append(r.phases, phase{"after", wait(ctx, r.Hold/2)})
-	calmCores := r.calmUsed.CPUSeconds / r.calm.seconds()
 	used := harness.UsageOf(pids...).Since(before).CPUSeconds
-	r.report.add("calm_cores", calmCores)
-	r.report.add(extraCPUFigure, used-calmCores*time.Since(began).Seconds())
+	r.report.add("calm_cores", r.calmCores)
+	r.report.add(extraCPUFigure, used-r.calmCores*time.Since(began).Seconds())
 	r.addHeal(fetchedBytes(healed), seconds)
 	r.report.add("fetched_mb", float64(fetchedBytes(healed))/megabyte)
 	return nil

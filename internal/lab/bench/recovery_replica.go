@@ -3,11 +3,9 @@ package bench
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
 
 // This file has the recoveries of one replica of three.
@@ -110,7 +108,7 @@ func (r *recoveryRun) missUntilCompacted(ctx context.Context) error {
 // missPastBarrier stands for an outage of many hours: the log is gone, and what was missed is merged with all else.
 func (r *recoveryRun) missPastBarrier(ctx context.Context) error {
 	return r.miss(ctx, r.history.SendBacklog, func(ctx context.Context) error {
-		err := harness.Each(r.peers(), func(n *harness.Node) error { return n.ForceCompact(ctx) })
+		err := harness.Each(r.peers(), func(n *harness.Node) error { return inOrder(ctx, n.Admin.Flush, n.ForceCompact) })
 		wait(ctx, r.Hold)
 		return errors.Join(err, r.chill())
 	})
@@ -159,46 +157,5 @@ func (r *recoveryRun) miss(ctx context.Context, send, merge func(context.Context
 	r.report.add("fetched_mb", fetched/megabyte)
 	r.report.atMost("fetched_over_missing", fetched/missing, maxFetchedRatio)
 	r.report.add("sources_disk_read_mb", float64(harness.UsageOf(r.peerPids()...).Since(sources).DiskRead)/megabyte)
-	return nil
-}
-
-// rot inverts one byte in each of the victim's parts, and has a scrub find them. What mending them writes is what the
-// victim writes beyond a peer, which takes the same live rows. It is counted for some calms more, to catch a later rewrite.
-func (r *recoveryRun) rot(ctx context.Context) error {
-	const maxWrittenShare, calmsAfter = 0.1, 4
-	sizes, err := r.victim.PartSizes(ctx)
-	if err != nil {
-		return err
-	}
-	r.env.say("inverting one byte in each of %d parts", len(sizes))
-	var stored int64
-	for name, size := range sizes {
-		if err := r.victim.FlipPart(ctx, name, size/2, 1); err != nil && !errors.Is(err, fs.ErrNotExist) { // merged since
-			return err
-		}
-		stored += size
-	}
-	if err := harness.Evict(r.victim.Bucket); err != nil { // or the flipped pages would be written back with the rest
-		return err
-	}
-	before, err := r.status(ctx)
-	if err != nil {
-		return err
-	}
-	written := func() int64 {
-		return harness.UsageOf(r.victim.Pid()).DiskWritten - harness.UsageOf(r.peers()[0].Pid()).DiskWritten
-	}
-	writtenBefore := written()
-	seconds, healed, err := r.timeUntil(ctx, "healing", converged, func() error { return r.victim.Admin.Scrub(ctx) })
-	if err != nil {
-		return err
-	}
-	wait(ctx, calmsAfter*r.Calm)
-	extra := float64(written() - writtenBefore)
-	r.addHeal(stored, seconds) // the scrub must read it all
-	r.report.add("fetched_mb", float64(r.victim.In(healed).RepairBytesIn-r.victim.In(before).RepairBytesIn)/megabyte)
-	r.report.add("written_mb", extra/megabyte)
-	r.report.atMost("written_over_stored", extra/float64(stored), maxWrittenShare)
-	r.report.add("roofline_written_over_stored", float64(len(sizes))*part.DefaultBlockBytes/float64(stored))
 	return nil
 }

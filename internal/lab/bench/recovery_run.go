@@ -42,9 +42,9 @@ type recoveryRun struct {
 	victim *harness.Node
 	s3     *harness.Relay // before the object store, in the case that has one
 
-	calm     window
-	calmUsed harness.Usage // by all processes, in the calm
-	phases   []phase       // after the calm: those in which clients are judged
+	calm      window
+	calmCores float64 // used by all processes
+	phases    []phase // after the calm: those in which clients are judged
 	// healBytes and healSeconds describe the heal that a plain copy is set beside, if there is one.
 	healBytes   int64
 	healSeconds float64
@@ -116,7 +116,20 @@ func (r *recoveryRun) timeOldQueries(ctx context.Context) error {
 	if err := r.chill(); err != nil {
 		return err
 	}
-	return timeOldQueries(ctx, r.report, r.history, r.Calm/10)
+	if err := timeOldQueries(ctx, r.report, r.history, r.Calm/10); err != nil {
+		return err
+	}
+	var evaluated, scanned float64 // pages, of which there were none before these queries
+	for _, n := range r.c.Nodes {
+		metrics, err := n.Admin.Metrics(ctx)
+		if err != nil {
+			return err
+		}
+		evaluated += metrics["stemma_query_rolled_pages_total"]
+		scanned += metrics["stemma_query_pages_total"]
+	}
+	r.report.add("share_evaluated_on_replicas", evaluated/scanned)
+	return nil
 }
 
 // watch runs the event under load, after a calm, and reports what clients felt.
@@ -133,7 +146,7 @@ func (r *recoveryRun) watch(ctx context.Context) error {
 	wait(ctx, r.Calm/2) // a slow calm would flatter every ratio to it
 	before := harness.UsageOf(r.c.Pids()...)
 	r.calm = wait(ctx, r.Calm)
-	r.calmUsed = harness.UsageOf(r.c.Pids()...).Since(before)
+	r.calmCores = harness.UsageOf(r.c.Pids()...).Since(before).CPUSeconds / r.calm.seconds()
 	err := r.event(r, ctx)
 	if failure := stop(); failure != nil || err != nil {
 		return cmp.Or(failure, err)
@@ -225,7 +238,7 @@ func (r *recoveryRun) prove(ctx context.Context) error {
 		return err
 	}
 	r.env.say("checking %d rows", r.rows())
-	for _, d := range r.drivers() {
+	for _, d := range append(r.history.Drivers(), r.live) {
 		if err := r.c.Check(ctx, d); err != nil {
 			return err
 		}
@@ -238,15 +251,8 @@ func (r *recoveryRun) prove(ctx context.Context) error {
 	return nil
 }
 
-func (r *recoveryRun) drivers() []*loadgen.Driver { return append(r.history.Drivers(), r.live) }
-
 // rows returns the number saved so far.
-func (r *recoveryRun) rows() (rows int64) {
-	for _, d := range r.drivers() {
-		rows += d.Ledger.Rows()
-	}
-	return rows
-}
+func (r *recoveryRun) rows() int64 { return r.history.Rows() + r.live.Ledger.Rows() }
 
 func (r *recoveryRun) status(ctx context.Context) (admin.Status, error) {
 	return r.c.Nodes[0].Admin.Status(ctx)

@@ -4,13 +4,37 @@ import (
 	"context"
 	"errors"
 	"net/url"
+	"os"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket/s3test/seaweed"
 )
 
-// onS3 runs the case with a relay before the object store.
+// onS3 runs the case on the bucket that was named, or else on a SeaweedFS of its own.
 func (r *recoveryRun) onS3(ctx context.Context) error {
+	if r.env.Cluster.Bucket != "" {
+		return r.behindRelay(ctx)
+	}
+	return r.env.inDir(ctx, func(dir string) error {
+		r.env.say("starting SeaweedFS in %s", dir)
+		server, err := seaweed.Start(ctx, dir)
+		if err != nil {
+			return err
+		}
+		defer server.Stop()
+		for name, value := range seaweed.Environment() {
+			if err := os.Setenv(name, value); err != nil {
+				return err
+			}
+		}
+		r.env.Cluster.Bucket = server.URL
+		return r.behindRelay(ctx)
+	})
+}
+
+// behindRelay runs the case with a relay before the object store.
+func (r *recoveryRun) behindRelay(ctx context.Context) error {
 	bucket, err := url.Parse(r.env.Cluster.Bucket)
 	if err != nil {
 		return err

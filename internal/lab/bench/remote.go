@@ -19,6 +19,8 @@ type Remote struct {
 	Duration time.Duration
 	// Verify is the share of all rows to export and check at the end.
 	Verify float64
+	// Calm, if not zero, is the time at the start in which nothing fails. Its second half is what the rest is set against.
+	Calm time.Duration
 }
 
 // Run sends until the plan or the duration ends. It fails on a wrong answer.
@@ -50,23 +52,42 @@ func (rm Remote) Run(ctx context.Context, env Env, d *loadgen.Driver) (*Report, 
 	r.addRequests("write", d.Writes.Summarize(nil), minServedShare)
 	r.addRequests("query", d.Queries.Summarize(nil), minServedShare)
 	r.addFailures(d)
+	r.addTimeline(traffic{requestsOf(&d.Writes), requestsOf(&d.Queries)}, w, rm.Calm)
 	if err != nil || rm.Verify == 0 {
 		return r, err
 	}
+	rows, err := verifyRemote(ctx, env, d, rm.Verify)
+	r.add("verified_rows", float64(rows))
+	return r, err
+}
 
+// addTimeline records each second of a run and, if it began with a calm, the worst ten seconds after that.
+func (r *Report) addTimeline(t traffic, whole window, calmFor time.Duration) {
+	calm := window{whole.from.Add(calmFor / 2), whole.from.Add(calmFor)}
+	if calmFor == 0 || !calm.to.Before(whole.to) {
+		r.Timeline = t.timeline(phase{"", whole})
+		return
+	}
+	event := window{calm.to, whole.to}
+	r.addCalm(t, calm)
+	r.addFelt("event", t, event, calm)
+	r.Timeline = t.timeline(phase{"calm", calm}, phase{"event", event})
+}
+
+// verifyRemote checks a share of a driver's rows, and waits for a store that refuses to export them.
+func verifyRemote(ctx context.Context, env Env, d *loadgen.Driver, share float64) (rows int64, err error) {
 	env.say("checking rows")
 	var wrong error
-	err = harness.Await(ctx, "whole exports", time.Second, func(ctx context.Context) error {
-		rows, err := d.VerifySome(ctx, rm.Verify)
+	err = harness.Await(ctx, "whole exports", time.Second, func(ctx context.Context) (err error) {
+		rows, err = d.VerifySome(ctx, share)
 		if err != nil && !loadgen.IsWrong(err) {
 			env.say("%v", err)
 			return err
 		}
-		r.add("verified_rows", float64(rows))
 		wrong = err
 		return nil
 	})
-	return r, errors.Join(err, wrong)
+	return rows, errors.Join(err, wrong)
 }
 
 // narrate reports progress until ctx ends.

@@ -24,7 +24,7 @@ type DiskCap struct{ Read, Write int64 }
 // Apply puts a process under the cap, on the disk that holds dir. There is one cgroup for each dir.
 // The zero cap frees the process, if pid is not 0, and removes the cgroup.
 func (c DiskCap) Apply(dir string, pid int) error {
-	group := filepath.Join(blkioRoot, fmt.Sprintf("stemma-%016x", xxh3.HashString(dir)))
+	group := cgroupOf(dir)
 	if c == (DiskCap{}) {
 		return removeCgroup(group, pid)
 	}
@@ -40,6 +40,10 @@ func (c DiskCap) Apply(dir string, pid int) error {
 		setCgroup(group, "blkio.throttle.write_bps_device", fmt.Sprint(device, " ", c.Write)),
 		joinCgroup(group, pid),
 	)
+}
+
+func cgroupOf(dir string) string {
+	return filepath.Join(blkioRoot, fmt.Sprintf("stemma-%016x", xxh3.HashString(dir)))
 }
 
 func setCgroup(group, file, value string) error {
@@ -95,6 +99,24 @@ func (n *Node) CapDisk(c DiskCap) error {
 // CapDisks gives every node the same cap.
 func (c *Cluster) CapDisks(limit DiskCap) error {
 	return Each(c.Nodes, func(n *Node) error { return n.CapDisk(limit) })
+}
+
+// CappedWrites returns the bytes that the nodes have written under their caps, the file system's own blocks included.
+func (c *Cluster) CappedWrites() (total int64, err error) {
+	for _, n := range c.Nodes {
+		text, err := os.ReadFile(filepath.Join(cgroupOf(n.Dir), "blkio.throttle.io_service_bytes"))
+		if err != nil {
+			return 0, err
+		}
+		for line := range strings.Lines(string(text)) {
+			var device string
+			var bytes int64
+			if _, err := fmt.Sscanf(line, "%s Write %d", &device, &bytes); err == nil {
+				total += bytes
+			}
+		}
+	}
+	return total, nil
 }
 
 // Evict drops the files under dir from the page cache. The directory may be in use.

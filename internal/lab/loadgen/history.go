@@ -83,6 +83,14 @@ func (h *History) Drivers() []*Driver {
 	return []*Driver{h.Past, h.Today}
 }
 
+// Rows returns the number of rows saved.
+func (h *History) Rows() (rows int64) {
+	for _, d := range h.Drivers() {
+		rows += d.Ledger.Rows()
+	}
+	return rows
+}
+
 // filling yields what Fill sends through one of the drivers.
 func (h *History) filling(d *Driver) iter.Seq[Batch] {
 	steps := h.cfg.DaySteps

@@ -1,0 +1,106 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+)
+
+// lossStatusEvery is the pause between two statuses of a fleet that has lost a disk.
+const lossStatusEvery = 500 * time.Millisecond
+
+// WatchLoss times the way back to three copies, while something else loads a running cluster and wipes or forgets
+// one of its nodes. diskRate is the cap on each disk, or 0 if there is none.
+func WatchLoss(
+	ctx context.Context, env Env, client *admin.Client, lost quorum.NodeID, diskRate int64, patience time.Duration,
+) (*Report, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	clock := lossClock{lost: lost}
+	for ; ctx.Err() == nil; loadgen.Sleep(ctx, lossStatusEvery) {
+		asked := time.Now()
+		status, err := client.AnyStatus(ctx)
+		switch {
+		case err != nil && clock.stage == unseen:
+			return nil, err
+		case err != nil:
+			env.say("no status: %v", err)
+			continue
+		case clock.stage == unseen && !slices.ContainsFunc(status.Nodes, clock.isLost):
+			return nil, fmt.Errorf("the cluster has no node %q", lost)
+		}
+		before := clock.stage
+		clock.note(status, window{asked, time.Now()})
+		if clock.stage != before {
+			env.say("%s", clock.stage)
+		}
+		if clock.stage == rebuilt {
+			return clock.report(diskRate), nil
+		}
+	}
+	return nil, fmt.Errorf("%w: %s", ctx.Err(), clock.stage)
+}
+
+// lossStage is how far a lost disk has come.
+type lossStage string
+
+const (
+	unseen     lossStage = ""
+	unsettled  lossStage = "waiting for three copies, before the fault"
+	whole      lossStage = "there are three copies: now wipe or forget the node"
+	away       lossStage = "the node is away"
+	rebuilding lossStage = "the clock runs: there are not three copies"
+	rebuilt    lossStage = "there are three copies again"
+)
+
+// lossClock follows a lost disk through statuses. Where it cannot know a time, it errs toward the slower result.
+type lossClock struct {
+	lost  quorum.NodeID
+	stage lossStage
+	// before is the last status with three copies, and after the first one with them again.
+	before, after admin.Status
+	// onset is when before was asked for. The rebuild runs from the last time that the node was not yet back, or forgotten.
+	onset   time.Time
+	rebuild window
+}
+
+func (c *lossClock) isLost(n admin.NodeStatus) bool { return n.ID == c.lost }
+
+// note takes in a status, with the time from its call to its answer.
+func (c *lossClock) note(status admin.AnyStatus, call window) {
+	struck := c.stage == away || c.stage == rebuilding
+	i := slices.IndexFunc(status.Nodes, c.isLost)
+	down := i >= 0 && !status.Nodes[i].Up
+	switch copies := threeCopies.reached(status); {
+	case copies && struck:
+		if c.stage == away { // it was replaced without coming back
+			c.rebuild.from = c.onset
+		}
+		c.stage, c.after, c.rebuild.to = rebuilt, status.Status, call.to
+	case copies:
+		c.stage, c.before, c.onset, c.rebuild.from = whole, status.Status, call.from, call.from
+	case c.stage == unseen || c.stage == unsettled:
+		c.stage = unsettled
+	case down && c.stage != rebuilding:
+		c.stage, c.rebuild.from = away, call.from
+	default:
+		c.stage = rebuilding
+	}
+}
+
+func (c *lossClock) report(diskRate int64) *Report {
+	node := c.before.Nodes[slices.IndexFunc(c.before.Nodes, c.isLost)]
+	zone := slices.DeleteFunc(slices.Clone(c.before.Nodes), func(n admin.NodeStatus) bool { return n.Zone != node.Zone })
+	r := &Report{Name: "watch: lost disk"}
+	r.add("seconds_from_onset", c.rebuild.to.Sub(c.onset).Seconds())
+	r.addRebuild(node, c.before, c.after, c.rebuild.seconds())
+	if diskRate > 0 {
+		r.addDiskSpeeds(node.Bytes, diskRate, len(zone), c.rebuild.seconds())
+	}
+	return r
+}

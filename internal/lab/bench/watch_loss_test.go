@@ -1,0 +1,53 @@
+package bench
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+)
+
+func TestOnlyABuildWithoutThreeCopiesIsTimedByConvergence(t *testing.T) {
+	for reply, want := range map[string]bool{
+		`{"converged": true}`:                        true,
+		`{"converged": false}`:                       false,
+		`{"converged": true, "three_copies": false}`: false,
+		`{"converged": false, "three_copies": true}`: true,
+	} {
+		var status admin.AnyStatus
+		require.NoError(t, json.Unmarshal([]byte(reply), &status))
+		require.Equal(t, want, threeCopies.reached(status), reply)
+	}
+}
+
+func TestTheClockOfALostDisk(t *testing.T) {
+	// A letter is one second's status: Whole, Short of copies with the node up, Down, or Forgotten.
+	for statuses, want := range map[string]struct{ heal, fromOnset float64 }{
+		"SWWDDDSSSW": {4.5, 7.5}, // wiped: from the last time that it was down
+		"WSSSW":      {4.5, 4.5}, // back too soon to be seen down
+		"WDDFFW":     {3.5, 5.5}, // forgotten
+		"WDDDW":      {4.5, 4.5}, // replaced while down
+		"WDSDSW":     {4.5, 5.5}, // too busy to answer once, which does not start the clock again
+	} {
+		clock := lossClock{lost: "n1"}
+		for i, letter := range statuses {
+			require.NotEqual(t, rebuilt, clock.stage, statuses)
+			status := admin.AnyStatus{ThreeCopies: new(letter == 'W')}
+			status.Nodes = []admin.NodeStatus{{ID: "n0", Up: true}}
+			if letter != 'F' {
+				status.Nodes = append(status.Nodes, admin.NodeStatus{ID: "n1", Up: letter != 'D', Bytes: 90e6})
+			}
+			clock.note(status, window{second(float64(i)), second(float64(i) + 0.5)})
+		}
+		require.Equal(t, rebuilt, clock.stage, statuses)
+		r := clock.report(1e6)
+		for name, value := range map[string]float64{
+			"heal_seconds": want.heal, "seconds_from_onset": want.fromOnset, "disk_speeds": 90 / want.heal,
+		} {
+			got, _ := r.Get(name)
+			require.InDelta(t, value, got, 1e-9, "%s: %s", statuses, name)
+		}
+	}
+}

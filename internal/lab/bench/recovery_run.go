@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/bench/peer"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/lab/proxy"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
@@ -40,7 +41,7 @@ type recoveryRun struct {
 	live    *loadgen.Driver
 	// victim is the node that the fault strikes. Its zone is the one that must have every row in the end.
 	victim *harness.Node
-	s3     *harness.Relay // before the object store, in the case that has one
+	s3     *proxy.Proxy // before the object store, in the case that has one
 
 	calm      window
 	calmCores float64 // used by all processes

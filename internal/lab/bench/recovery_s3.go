@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/proxy"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket/s3test/seaweed"
 )
 
@@ -33,7 +33,7 @@ func (r *recoveryRun) onS3(ctx context.Context) error {
 	})
 }
 
-// behindRelay runs the case with a relay before the object store.
+// behindRelay runs the case with a proxy before the object store.
 func (r *recoveryRun) behindRelay(ctx context.Context) error {
 	bucket, err := url.Parse(r.env.Cluster.Bucket)
 	if err != nil {
@@ -44,7 +44,7 @@ func (r *recoveryRun) behindRelay(ctx context.Context) error {
 	if err != nil || endpoint.Scheme != "http" || endpoint.Port() == "" {
 		return errors.New("this case needs a --bucket with an endpoint of the form http://HOST:PORT, to put a delay before")
 	}
-	if r.s3, err = harness.NewRelay(endpoint.Host); err != nil {
+	if r.s3, err = proxy.New(endpoint.Host, proxy.Config{}); err != nil {
 		return err
 	}
 	defer r.s3.Close()

@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -121,28 +120,6 @@ func (c *Cluster) createCredentials() error {
 	c.adminToken = strings.TrimSpace(string(token))
 	c.tls, err = creds.ClientTLS(filepath.Join(c.authority.NodeDir(), creds.CAFile))
 	return err
-}
-
-// slowLinks has each node advertise a relay in place of its own peer port.
-func (c *Cluster) slowLinks() error {
-	link := c.cfg.Link
-	if link == (Link{}) {
-		return nil
-	}
-	replies := link.limiter()
-	for i := range c.plan.Nodes {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return err
-		}
-		c.cleanups = append(c.cleanups, func() { _ = listener.Close() })
-		p := &c.plan.Nodes[i]
-		p.Command = append(p.Command, "--advertise="+listener.Addr().String())
-		r := &Relay{listener: listener, target: p.Peer, requests: link.limiter(), replies: replies}
-		r.SetRoundTrip(link.RoundTrip)
-		go r.serve()
-	}
-	return nil
 }
 
 func (c *Cluster) process(p *launch.Process) Process {

@@ -1,17 +1,13 @@
 package harness
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -32,38 +28,6 @@ func TestReservedPortsAreNotGivenOutTwice(t *testing.T) {
 
 	_, _, err = ReservePorts(10_000)
 	require.Error(t, err)
-}
-
-func TestRelayDelaysBytesAndKeepsThem(t *testing.T) {
-	listen := func() net.Listener {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = l.Close() })
-		return l
-	}
-	echo, front := listen(), listen()
-	go func() {
-		if conn, err := echo.Accept(); err == nil {
-			defer conn.Close()
-			_, _ = io.Copy(conn, conn)
-		}
-	}()
-	link := Link{RoundTrip: 20 * time.Millisecond, BytesPerSecond: 100e6}
-	r := &Relay{listener: front, target: echo.Addr().String(), requests: link.limiter(), replies: link.limiter()}
-	r.SetRoundTrip(link.RoundTrip)
-	go r.serve()
-
-	conn, err := net.Dial("tcp", front.Addr().String())
-	require.NoError(t, err)
-	defer conn.Close()
-	sent, got := make([]byte, 1<<20), make([]byte, 1<<20)
-	_, _ = rand.Read(sent)
-	began := time.Now()
-	go func() { _, _ = conn.Write(sent) }()
-	_, err = io.ReadFull(conn, got)
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, time.Since(began), link.RoundTrip)
-	require.True(t, bytes.Equal(sent, got))
 }
 
 func TestAwaitGivesTheLastRealReason(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/proxy"
 )
 
 // fault is one kind of harm. Its function inflicts it, holds it, and ends it.
@@ -206,47 +207,47 @@ func (b *blow) scrub() error {
 	return harness.Await(b.ctx, b.node.ID+" to scrub", retryEvery, b.node.Admin.Scrub)
 }
 
-func (b *blow) cut(blocks func(leg) bool) error {
-	defer b.network.partition(blocks, b.coin())()
+func (b *blow) cut(blocks func(proxy.Leg) bool) error {
+	defer b.network.Partition(blocks, b.coin())()
 	b.hold()
 	return nil
 }
 
 func (b *blow) isolate() error {
-	return b.cut(func(l leg) bool { return l.caller == b.node.ID || l.callee == b.node.ID })
+	return b.cut(func(l proxy.Leg) bool { return l.Caller == b.node.ID || l.Callee == b.node.ID })
 }
 
 func (b *blow) cutOneWay() error {
 	id, way := b.node.ID, b.random.IntN(4)
 	b.log("  %s cannot %s", id, []string{"send", "hear", "call", "be called"}[way])
-	return b.cut(func(l leg) bool {
-		from, to := l.ends()
-		return id == []string{from, to, l.caller, l.callee}[way]
+	return b.cut(func(l proxy.Leg) bool {
+		from, to := l.Ends()
+		return id == []string{from, to, l.Caller, l.Callee}[way]
 	})
 }
 
 func (b *blow) cutInTwo() error {
 	var side []string
-	for _, p := range b.network.processes {
+	for _, p := range b.network.Processes {
 		if b.coin() {
 			side = append(side, p.ID)
 		}
 	}
 	b.log("  one side is %v", side)
-	return b.cut(func(l leg) bool { return slices.Contains(side, l.caller) != slices.Contains(side, l.callee) })
+	return b.cut(func(l proxy.Leg) bool { return slices.Contains(side, l.Caller) != slices.Contains(side, l.Callee) })
 }
 
 // cutLinks blocks a random eighth of all legs, so that who can reach whom is not transitive.
 func (b *blow) cutLinks() error {
-	blocked := map[leg]bool{}
-	for _, caller := range b.network.processes {
-		for _, callee := range b.network.processes {
+	blocked := map[proxy.Leg]bool{}
+	for _, caller := range b.network.Processes {
+		for _, callee := range b.network.Processes {
 			for _, reply := range []bool{false, true} {
-				blocked[leg{caller.ID, callee.ID, reply}] = b.random.IntN(8) == 0
+				blocked[proxy.Leg{Caller: caller.ID, Callee: callee.ID, Reply: reply}] = b.random.IntN(8) == 0
 			}
 		}
 	}
-	return b.cut(func(l leg) bool { return blocked[l] })
+	return b.cut(func(l proxy.Leg) bool { return blocked[l] })
 }
 
 func (b *blow) anyControl() harness.Process {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/proxy"
 	"github.com/corvane-telemetry/stemma/internal/launch"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
@@ -46,7 +47,7 @@ type trial struct {
 	*session
 	cluster *harness.Cluster
 	roster  admin.Status // from before any fault
-	network *network
+	network *proxy.Network
 	dir     string
 	random  *rand.Rand
 }
@@ -55,8 +56,8 @@ type trial struct {
 // Each must end in convergence. It then proves that each zone alone has every row.
 // What the cluster got wrong is in the record, not in the error.
 func Inflict(ctx context.Context, local Local, load Load) (err error) {
-	t := &trial{network: &network{}, dir: local.Cluster.Dir, random: rand.New(rand.NewPCG(load.Seed, 2))}
-	defer t.network.close()
+	t := &trial{network: &proxy.Network{}, dir: local.Cluster.Dir, random: rand.New(rand.NewPCG(load.Seed, 2))}
+	defer t.network.Close()
 	if t.cluster, err = t.launch(ctx, local.Cluster); err != nil {
 		return err
 	}
@@ -89,11 +90,11 @@ func (t *trial) launch(ctx context.Context, cfg harness.Config) (*harness.Cluste
 		pick("--repair-cycle-bytes", "64KiB", "1GiB"),
 	}, cfg.NodeFlags)
 	cfg.ControlFlags = slices.Concat([]string{"--stand-in-after=" + standInAfter.String()}, cfg.ControlFlags)
-	var relayErr error
-	cfg.Edit = func(plan *launch.Cluster) { relayErr = errors.Join(t.network.interpose(plan), plan.Save()) }
+	var proxyErr error
+	cfg.Edit = func(plan *launch.Cluster) { proxyErr = errors.Join(t.network.Interpose(plan), plan.Save()) }
 	c, err := harness.Start(ctx, cfg)
-	if err == nil && relayErr != nil {
-		return nil, errors.Join(relayErr, c.Close())
+	if err == nil && proxyErr != nil {
+		return nil, errors.Join(proxyErr, c.Close())
 	}
 	return c, err
 }

@@ -1,4 +1,4 @@
-package history
+package proxy
 
 import (
 	"io"
@@ -23,11 +23,11 @@ func TestOneWayCutHoldsRepliesUntilItHeals(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	plan.Nodes[1].Peer = listener.Addr().String()
-	var n network
-	require.NoError(t, n.interpose(plan))
-	defer n.close()
+	var n Network
+	require.NoError(t, n.Interpose(plan))
+	defer n.Close()
 
-	heal := n.partition(func(l leg) bool { return l == leg{"n0", "n1", true} }, false)
+	heal := n.Partition(func(l Leg) bool { return l == Leg{"n0", "n1", true} }, false)
 	caller, err := net.Dial("tcp", *flagValue(&plan.Nodes[1], "--advertise"))
 	require.NoError(t, err)
 	defer caller.Close()

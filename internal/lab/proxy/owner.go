@@ -1,4 +1,4 @@
-package history
+package proxy
 
 import (
 	"bytes"
@@ -13,7 +13,7 @@ import (
 
 // owner returns the id of the process at the far end of a loopback connection, or ""
 // if it has gone. All share one address, so it is found by who has the socket open.
-func (n *network) owner(conn net.Conn) string {
+func (n *Network) owner(conn net.Conn) string {
 	inode, err := socketInode(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
 	if err != nil || inode == 0 {
 		return ""
@@ -23,7 +23,7 @@ func (n *network) owner(conn net.Conn) string {
 	defer n.scanning.Unlock()
 	if n.owners[socket] == "" { // in a burst of connections, one scan serves all that waited for it
 		n.owners = map[string]string{}
-		for _, p := range n.processes {
+		for _, p := range n.Processes {
 			if proc, err := procfs.NewProc(p.Pid()); err == nil {
 				open, _ := proc.FileDescriptorTargets() // it may be ending
 				for _, file := range open {

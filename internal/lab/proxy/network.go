@@ -1,0 +1,130 @@
+package proxy
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/corvane-telemetry/stemma/internal/launch"
+)
+
+// Leg is one direction of the connections that one process makes to another.
+type Leg struct {
+	Caller, Callee string
+	Reply          bool
+}
+
+// Ends returns who sends the leg's bytes, and who gets them.
+func (l Leg) Ends() (from, to string) {
+	if l.Reply {
+		return l.Callee, l.Caller
+	}
+	return l.Caller, l.Callee
+}
+
+// cut is a partition: it says which legs carry nothing.
+type cut struct {
+	blocks func(Leg) bool
+	// drop breaks the blocked connections when the cut heals. Otherwise their bytes arrive late.
+	drop   bool
+	healed chan struct{}
+}
+
+// Network puts a proxy before every port that the cluster's processes call each
+// other on, etcd's too. Clients' ports have none.
+type Network struct {
+	// Processes is set by Interpose.
+	Processes []launch.Process
+	proxies   []*Proxy
+
+	mu   sync.Mutex
+	cuts []*cut
+
+	scanning sync.Mutex
+	owners   map[string]string // process ids, by the files that they had open at the last scan
+}
+
+// Interpose opens the proxies, and edits the processes' commands to use them.
+func (n *Network) Interpose(plan *launch.Cluster) error {
+	n.Processes = slices.Concat(plan.Nodes, plan.Control)
+	var failure error
+	front := func(id, target string) string {
+		p, err := New(target, Config{Gates: func(caller net.Conn) (Gate, Gate) { return n.gates(n.owner(caller), id) }})
+		if err != nil {
+			failure = errors.Join(failure, err)
+			return target
+		}
+		n.proxies = append(n.proxies, p)
+		return p.Addr()
+	}
+	var controls []string
+	for i := range plan.Control {
+		p := &plan.Control[i]
+		controls = append(controls, front(p.ID, p.Peer))
+		p.Command = append(p.Command, "--advertise", controls[i], "--etcd-advertise", front(p.ID, *flagValue(p, "--etcd-listen")))
+	}
+	for i := range plan.Nodes {
+		p := &plan.Nodes[i]
+		p.Command = append(p.Command, "--advertise", front(p.ID, p.Peer))
+	}
+	for _, group := range [][]launch.Process{plan.Nodes, plan.Control} {
+		for i := range group {
+			*flagValue(&group[i], "--control") = strings.Join(controls, ",")
+		}
+	}
+	return failure
+}
+
+func flagValue(p *launch.Process, flag string) *string {
+	return &p.Command[slices.Index(p.Command, flag)+1]
+}
+
+// Close stops the proxies.
+func (n *Network) Close() {
+	for _, p := range n.proxies {
+		_ = p.Close()
+	}
+}
+
+// Partition blocks legs until heal is called. With drop set their connections then break,
+// and otherwise their bytes arrive late.
+func (n *Network) Partition(blocks func(Leg) bool, drop bool) (heal func()) {
+	c := &cut{blocks, drop, make(chan struct{})}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cuts = append(n.cuts, c)
+	return func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.cuts = slices.DeleteFunc(n.cuts, func(other *cut) bool { return other == c })
+		close(c.healed)
+	}
+}
+
+func (n *Network) blocking(l Leg) *cut {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if i := slices.IndexFunc(n.cuts, func(c *cut) bool { return c.blocks(l) }); i >= 0 {
+		return n.cuts[i]
+	}
+	return nil
+}
+
+// pass waits until a leg is open, and says whether its connection survived.
+func (n *Network) pass(l Leg) bool {
+	for c := n.blocking(l); c != nil; c = n.blocking(l) {
+		if <-c.healed; c.drop {
+			return false
+		}
+	}
+	return true
+}
+
+// gates returns those of a connection. A caller that has gone gets no further.
+func (n *Network) gates(caller, callee string) (request, reply Gate) {
+	request = func() bool { return caller != "" && n.pass(Leg{caller, callee, false}) }
+	reply = func() bool { return n.pass(Leg{caller, callee, true}) }
+	return request, reply
+}

@@ -18,7 +18,8 @@ import (
 
 // CheckDisks checks what a power cut of every host would leave at this instant.
 // Each saved row must be on two disks (P1), less those that faults struck, and
-// on one in any case unless it was destroyed (P2, P6). It takes no virtual time.
+// on one in any case unless it was destroyed (P2, P6). One that has been on three
+// stays on three, since nobody deletes a copy before three others exist. It takes no virtual time.
 func (c *Cluster) CheckDisks() {
 	copies, horizon := c.audit(), c.horizon()
 	for _, r := range c.ledger.rows {
@@ -29,7 +30,10 @@ func (c *Cluster) CheckDisks() {
 			c.Failf("P2: no disk has %v", r)
 		} else if (copies[r] | r.struck).len() < 2 {
 			c.Failf("P1: only %v has a durable copy of %v", c.hostsIn(copies[r]), r)
+		} else if r.tripled && (copies[r]|r.struck).len() < quorum.Replicas {
+			c.Failf("P6: %v had three copies, and now only %v have one", r, c.hostsIn(copies[r]))
 		}
+		r.tripled = r.tripled || (copies[r]&^c.harm.failing).len() >= quorum.Replicas
 	}
 }
 

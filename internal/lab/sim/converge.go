@@ -113,6 +113,9 @@ func (c *Cluster) traceNodes() {
 			continue
 		}
 		view := h.Node.View
+		for _, shelf := range view.MyShelves() {
+			c.World.Tracef("%s has %+v, and holds %v", h, *shelf, h.Node.Store.Held(shelf.Keys, extent.MinDay, view.History().Open-1))
+		}
 		for _, rec := range view.Mine() {
 			c.World.Tracef("%s has %v: members %+v, move %+v, former %v; awaits %v", h, rec, rec.Members, rec.Move, rec.Former, view.Awaited(rec))
 			for _, cell := range h.Node.Store.Cells(rec.Keys, extent.MinDay, extent.MaxDay) {
@@ -124,13 +127,13 @@ func (c *Cluster) traceNodes() {
 
 // checkReplicas checks that the members have every row that was saved before a status call.
 func (c *Cluster) checkReplicas(asked time.Duration, via *Host) {
-	copies, horizon, table := c.audit(), c.horizon(), c.Table()
+	copies, horizon, table, history := c.audit(), c.horizon(), c.Table(), c.History()
 	for _, r := range c.ledger.rows {
 		if r.saved >= asked || r.destroyed || r.day() < horizon {
 			continue
 		}
 		// A move may have ended since the call, so a former holder can count for a member.
-		holders := c.holdersOf(table.At(r.series.Key))
+		holders := c.holdersOf(table.At(r.series.Key)) | c.shelfHolders(history, r)
 		if (copies[r] & holders).len() < 3 {
 			c.Failf("P5: %s says that the cluster has converged, but of %v only %v have %v", via, c.hostsIn(holders), c.hostsIn(copies[r]), r)
 		}
@@ -179,8 +182,8 @@ func (c *Cluster) acceptLosses(via *Host) {
 	}
 }
 
-// AwaitTidy waits until nothing is left over: no former holder, no move, and no
-// file in a bucket that its node does not list.
+// AwaitTidy waits until nothing is left over: no former holder, no move, no closed row
+// away from its keepers, and no file in a bucket that its node does not list.
 func (c *Cluster) AwaitTidy() {
 	for began := c.World.Elapsed(); ; c.Sleep(time.Second) {
 		mess := c.mess()
@@ -215,7 +218,7 @@ func (c *Cluster) mess() string {
 			}
 		}
 	}
-	return ""
+	return c.misplaced()
 }
 
 // knowsDay reports whether a node knows of any write on a day. If not, it cannot

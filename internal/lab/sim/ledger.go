@@ -28,6 +28,8 @@ type Row struct {
 	struck hostSet
 	// destroyed says that faults took every copy, so the row may be lost, though never silently.
 	destroyed bool
+	// tripled says that it has been seen on three disks at once.
+	tripled bool
 }
 
 type sample struct {

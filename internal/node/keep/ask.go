@@ -38,6 +38,9 @@ type question struct {
 	Guess extent.Digest
 	// Lacking tells a keeper that the asker holds or knows of rows which it seems to lack.
 	Lacking bool
+	// Own is the digest of what the asker holds, if it is a keeper and the node asked is none.
+	// That is how members hear of rows that have reached the keepers from elsewhere.
+	Own extent.Digest
 }
 
 type inventoryReply struct {
@@ -56,7 +59,8 @@ type inventory struct {
 // query is a question before it is sent.
 type query struct {
 	heard
-	lacking bool
+	// lacking and telling say whether to set Lacking and Own.
+	lacking, telling bool
 }
 
 // dispatch sends the questions that are due, in one call to each node. It returns the uptime at which more will be.
@@ -76,7 +80,7 @@ func (k *Keeper) dispatch(ctx context.Context, tasks *sched.Group) (next time.Du
 		// A node that is being called is asked when that call ends, which wakes this loop.
 		s.toAsk = slices.DeleteFunc(s.toAsk, func(node quorum.NodeID) bool {
 			if !k.calling[node] {
-				calls[node] = append(calls[node], query{s.heard, slices.Contains(s.lacking, node)})
+				calls[node] = append(calls[node], query{s.heard, slices.Contains(s.lacking, node), s.Keeps(self) && !s.Keeps(node)})
 				s.asking, s.lastAsked = append(s.asking, node), now
 			}
 			return !k.calling[node]
@@ -128,7 +132,11 @@ func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) [
 	for i, q := range queries {
 		answers[i] = q.of(node)
 		guesses[i] = k.guess(history, q.Shelf, answers[i]).Since(req.From)
-		req.Questions = append(req.Questions, question{Shelf: q.Shelf, Guess: guesses[i].Digest(), Lacking: q.lacking})
+		next := question{Shelf: q.Shelf, Guess: guesses[i].Digest(), Lacking: q.lacking}
+		if q.telling {
+			next.Own = k.held(history, q.Keys).Digest()
+		}
+		req.Questions = append(req.Questions, next)
 		answers[i].failing = true
 	}
 	ctx, cancel := k.rt.WithTimeout(ctx, askTimeout)
@@ -227,7 +235,7 @@ func (k *Keeper) catchUp(ctx context.Context, open extent.Day, shelves []*quorum
 	return k.View.AwaitShelvesStored(ctx)
 }
 
-// noteAsker acts on being told that this node lacks something, and on a sign of life from a silent node.
+// noteAsker acts on being told that this node lacks something, on a keeper's news, and on a sign of life from a silent node.
 func (k *Keeper) noteAsker(asker quorum.NodeID, questions []question) {
 	now, self := k.rt.Uptime(), k.View.Self()
 	for _, q := range questions {
@@ -237,7 +245,7 @@ func (k *Keeper) noteAsker(asker quorum.NodeID, questions []question) {
 			case told && !s.wanting:
 				s.toAsk = include(s.toAsk, asker)
 				s.askEveryone(now)
-			case told, s.of(asker).failing:
+			case told, s.of(asker).failing, q.Own != extent.Digest{} && q.Own != s.of(asker).held.Digest():
 				s.askSoon(now, asker)
 			default:
 				return

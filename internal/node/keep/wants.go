@@ -36,7 +36,11 @@ func (k *Keeper) Wants(context.Context) (wants []fetch.Want) {
 			more = k.wantsOf(history, h, k.held(history, h.Keys))
 		}
 		if wants = append(wants, more...); len(more) == 0 {
-			k.update(h.Keys, func(s *shelf) { s.examineAt = min(s.examineAt, k.rt.Uptime()) })
+			k.update(h.Keys, func(s *shelf) {
+				// The other holders are told, so that those who are no keepers can delete their copies.
+				s.wanting = false
+				s.askEveryone(k.rt.Uptime())
+			})
 			k.wake.Notify()
 		}
 	}

@@ -52,6 +52,9 @@ func (w *watch) look() time.Duration {
 	for _, keys := range changes.any {
 		for _, s := range w.overlapping(keys) {
 			s.examineAt = min(s.examineAt, now)
+			if s.Keeps(w.View.Self()) && !s.wanting && changes.gained.Overlaps(s.Keys) {
+				s.askEveryone(now) // which tells them
+			}
 		}
 	}
 	for _, keys := range ask {
@@ -76,8 +79,8 @@ func (k *Keeper) seatedKeys() extent.Ranges {
 
 // storeChanges is where the closed days differ from what the last look saw.
 type storeChanges struct {
-	// any is where known or held differs, and lost where held has shrunk.
-	any, lost extent.Ranges
+	// any is where known or held differs, lost where held has shrunk, and gained where it has grown.
+	any, lost, gained extent.Ranges
 }
 
 // compareStore costs little for a day that has not changed, whose extents are the very same values.
@@ -88,12 +91,12 @@ func (w *watch) compareStore(history quorum.History) (changes storeChanges) {
 		if now.Held.Equal(before.Held) && now.Known.Extent.Equal(before.Known.Extent) {
 			continue
 		}
-		lost := before.Held.Subtract(now.Held).Keys()
-		changes.lost = changes.lost.Union(lost)
-		changes.any = changes.any.Union(lost).Union(now.Held.Subtract(before.Held).Keys())
+		changes.lost = changes.lost.Union(before.Held.Subtract(now.Held).Keys())
+		changes.gained = changes.gained.Union(now.Held.Subtract(before.Held).Keys())
 		changes.any = changes.any.Union(now.Known.Extent.Subtract(before.Known.Extent).Keys())
 		changes.any = changes.any.Union(before.Known.Extent.Subtract(now.Known.Extent).Keys())
 	}
+	changes.any = changes.any.Union(changes.lost).Union(changes.gained)
 	if len(days) < len(w.days) { // days have been purged
 		changes.any = changes.any.Union(w.stored)
 	}

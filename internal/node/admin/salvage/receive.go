@@ -52,12 +52,20 @@ func (r *Receiver) shares(day extent.Day, keys extent.Ranges) ([]share, error) {
 	if err := r.view.Unready(); err != nil {
 		return nil, err
 	}
+	if day < r.view.PurgeLine() || len(keys) == 0 {
+		return nil, nil
+	}
 	var shares []share
-	for _, rec := range r.view.Table() {
-		if day >= r.view.PurgeLine() && keys.Overlaps(rec.Keys) {
+	if history := r.view.History(); history.Closed(day) {
+		for _, shelf := range history.Shelves.Overlapping(keys.Hull()) {
+			shares = append(shares, share{shelf.Keys, shelf.Owners()})
+		}
+	} else {
+		for _, rec := range r.view.Shards(keys.Hull()) {
 			shares = append(shares, share{rec.Keys, rec.Voters()})
 		}
 	}
+	shares = slices.DeleteFunc(shares, func(s share) bool { return !keys.Overlaps(s.keys) })
 	return shares, nil
 }
 
@@ -79,7 +87,7 @@ func askOwners[Req, Reply any](ctx context.Context, r *Receiver, m rpc.Method[Re
 		replies, silence = askEach(ctx, r, m, s.owners, req)
 	}
 	if len(replies) == 0 {
-		return nil, fmt.Errorf("no owner of shard %v could take part: %w", s.keys, silence)
+		return nil, fmt.Errorf("no owner of the keys %v could take part: %w", s.keys, silence)
 	}
 	return replies, nil
 }

@@ -54,6 +54,7 @@ func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *U
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	u.Time, u.Braked, u.BulkBytesPerSecond, u.Heavy = t.timeNews(s), t.braked, t.bulkShare, t.heavy
+	u.Verdicts = t.verdicts
 	return u
 }
 

@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	active, quiet, cramped, shards, standIns prometheus.Gauge
 	steps                                    *prometheus.CounterVec
+	evictions                                prometheus.Counter
 	commitSeconds                            prometheus.Histogram
 }
 
@@ -25,6 +26,9 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		steps: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "stemma_control_steps_total", Help: "Changes that placement made to records.",
 		}, []string{"action", "why"}),
+		evictions: with.NewCounter(prometheus.CounterOpts{
+			Name: "stemma_control_evictions_total", Help: "Times that a running node lost its seats because it could not do its work.",
+		}),
 		commitSeconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "stemma_control_commit_seconds", Help: "Time to commit one transaction.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),

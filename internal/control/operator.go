@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
@@ -79,6 +80,8 @@ type NodeOverview struct {
 	Live     bool
 	Quiet    time.Duration // since it was last heard
 	Draining bool
+	// Health is how well it works. It says nothing of a node that is not Live, unless that was evicted.
+	Health health.Verdict
 	// HoldsZone says that shards should have a member in its zone.
 	HoldsZone bool
 	// Seats counts the shards of which it is a member or the joiner, Proven the seats

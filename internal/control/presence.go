@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -30,6 +31,8 @@ type presence struct {
 	beat *Heartbeat
 	// commits is the highest count that it has reported.
 	commits uint64
+	// verdict is how well the node works.
+	verdict health.Verdict
 	// news is notified when a record that involves it changes.
 	news sched.Broadcast
 }
@@ -52,6 +55,7 @@ func (p *presence) report(keys extent.Range) *ShardReport {
 
 func (p *presence) overview(s *state, id quorum.NodeID, now time.Duration) NodeOverview {
 	o := NodeOverview{Node: s.nodes[id].Node, Live: p.live(now), Quiet: now - p.heard, Draining: s.nodes[id].Draining}
+	o.Health = p.verdict
 	if p.beat != nil {
 		o.FreeBytes, o.TotalBytes = p.beat.FreeBytes, p.beat.TotalBytes
 	}

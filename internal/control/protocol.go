@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -123,6 +124,7 @@ type Heartbeat struct {
 	FreeBytes, TotalBytes int64
 	// NewestShelf is the highest version that the node has seen of any shelf.
 	NewestShelf quorum.Epoch
+	Health      health.Report
 	// Shards has an entry for each record that involves the node.
 	Shards []ShardReport
 }
@@ -165,6 +167,8 @@ type Update struct {
 	Braked bool
 	// Heavy says which shards' loads should have marks.
 	Heavy placement.Heavy
+	// Verdicts has the nodes that are unwell, or have lately been evicted.
+	Verdicts []health.Verdict
 }
 
 // ChangeKind is something that a node may do to a record.

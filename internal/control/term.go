@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -40,6 +41,8 @@ type term struct {
 	braked    bool
 	bulkShare int64
 	heavy     placement.Heavy
+	// verdicts are the latest of upkeep's judge. Every Update has them too.
+	verdicts []health.Verdict
 	// unsteady says that balancing waits for the rates to settle.
 	unsteady bool
 	// testimonies are gathered while the state says Rebuilding.

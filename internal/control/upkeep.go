@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -43,6 +44,7 @@ type upkeep struct {
 	cramped int
 	// notes has one for each shard, by its first key.
 	notes map[extent.Key]*note
+	judge health.Judge
 }
 
 // note is what upkeep remembers of a shard.
@@ -150,7 +152,8 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	now := u.Runtime.Uptime()
-	u.countConfirmedTime(s, now-u.lastRound)
+	passed := now - u.lastRound
+	u.countConfirmedTime(s, passed)
 	u.excuseOutage(s, now)
 	var quiet, cramped int
 	for _, id := range s.ids {
@@ -170,6 +173,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 		}
 		fleet.Nodes = append(fleet.Nodes, n)
 	}
+	u.review(fleet.Nodes, passed)
 	fleet.Shards = make([]placement.Shard, len(s.table))
 	for i, r := range s.table {
 		fleet.Shards[i] = u.describe(r, now)

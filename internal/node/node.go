@@ -22,6 +22,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 	"github.com/corvane-telemetry/stemma/internal/node/shardload"
+	"github.com/corvane-telemetry/stemma/internal/node/vitals"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/compact"
@@ -99,6 +100,7 @@ type Node struct {
 	Compactor *compact.Compactor
 	Reader    *query.Reader
 	Admin     *admin.Admin
+	Vitals    *vitals.Monitor
 
 	rt sched.Runtime
 	// life is the context of the background tasks, and halt ends it.
@@ -140,7 +142,11 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	}
 	n.life, n.halt = context.WithCancel(context.WithoutCancel(ctx))
 	n.gauge = shardload.New(rt, n.Store)
-	n.Session = member.NewSession(member.SessionConfig{View: n.View, Store: n.Store, Places: places, Log: log, Self: cfg.Self, Controls: cfg.Controls, Reports: n.reports})
+	n.Vitals = vitals.New(vitals.Config{
+		Runtime: rt, Endpoint: n.Endpoint, Nodes: n.View.Nodes, Store: n.Store, Dir: cfg.Dir, RemoteBucket: cfg.RemoteBucket,
+		Metrics: cfg.Metrics,
+	})
+	n.Session = member.NewSession(member.SessionConfig{View: n.View, Store: n.Store, Places: places, Log: log, Self: cfg.Self, Controls: cfg.Controls, Reports: n.reports, Vitals: n.Vitals})
 	n.Router = ingest.New(n.life, ingest.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,
 		OnCommit: func(w rows.Write) {
@@ -191,6 +197,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.tasks.Go(n.awaitRefill)
 	n.tasks.Go(func() { n.Compactor.Run(n.life) })
 	n.tasks.Go(func() { n.gauge.Run(n.life) })
+	n.tasks.Go(func() { n.Vitals.Run(n.life) })
 	n.tasks.Go(func() { n.watchdog.run(n.life) })
 	n.tasks.Go(func() {
 		if n.failure = n.Session.Run(n.life); n.failure != nil {

@@ -15,7 +15,7 @@ func (n *Node) Unready() error {
 	if len(n.Session.Refilling()) > 0 {
 		return errRefilling
 	}
-	return nil
+	return n.Vitals.Unready()
 }
 
 // awaitRefill makes the node ready once the rows that it lost with its disk are restored.

@@ -173,7 +173,7 @@ func TestStatusNeedsNeitherControlNorNodesWithoutShards(t *testing.T) {
 	require.True(t, status.Converged)
 	require.Equal(t, 1, status.Losses)
 	require.Contains(t, printed(status), "control: DOWN (connection refused)")
-	require.Equal(t, NodeStatus{ID: "n5", Zone: "c", Error: "connection refused"}, status.Nodes[5])
+	require.Equal(t, NodeStatus{ID: "n5", Zone: "c", Error: "connection refused", Health: "unreachable", HealthReason: "connection refused"}, status.Nodes[5])
 }
 
 func TestProgress(t *testing.T) {

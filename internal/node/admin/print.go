@@ -75,7 +75,9 @@ func (n NodeStatus) notes() string {
 		}
 	}
 	note(n.Error != "", n.Error)
-	note(n.DiskError != "", "disk: "+n.DiskError)
+	note(n.HealthReason != n.Error, n.Health+": "+n.HealthReason)
+	note(n.Evicted, "evicted")
+	note(n.DiskError != "" && !strings.Contains(n.HealthReason, n.DiskError), "disk: "+n.DiskError)
 	note(n.Draining, choose(n.Shards+n.Former > 0, "draining", "drained"))
 	note(n.Former > 0, count(n.Former, "former shard"))
 	note(n.Progress.BytesLeft > 0, n.Progress.String())

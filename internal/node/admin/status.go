@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -130,11 +131,13 @@ func (c *census) nodeStatuses() []NodeStatus {
 	byID := make(map[quorum.NodeID]*NodeStatus, len(nodes))
 	for i, w := range c.nodes {
 		nodes[i], byID[w.ID] = w.status(), &nodes[i]
+		nodes[i].setHealth(health.Verdict{})
 	}
 	if c.overview != nil {
 		for _, o := range c.overview.Nodes {
 			if n := byID[o.Node.ID]; n != nil {
 				n.Draining = o.Draining
+				n.setHealth(o.Health)
 			}
 		}
 	}

@@ -69,6 +69,11 @@ type NodeStatus struct {
 	URL   string        `json:"url"`
 	Up    bool          `json:"up"`
 	Error string        `json:"error,omitempty"`
+	// Health is ok, slow, failed or unreachable, and HealthReason says why it is not ok.
+	// Evicted says that others stand in for it until it has been well for a while.
+	Health       string `json:"health"`
+	HealthReason string `json:"health_reason"`
+	Evicted      bool   `json:"evicted"`
 	// Proven says that it is up, and proven in every shard of which it is a member.
 	Proven   bool `json:"proven"`
 	Draining bool `json:"draining"`

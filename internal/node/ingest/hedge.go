@@ -152,13 +152,16 @@ func inTurn(rec *quorum.Record) []quorum.NodeID {
 // rank moves those nodes last that a write would have to be hedged from.
 func (r *Router) rank(nodes []quorum.NodeID, h *hedging) []quorum.NodeID {
 	patience := h.delay()
-	var answering, silent []quorum.NodeID
+	var answering, slow, silent []quorum.NodeID
 	for _, n := range nodes {
-		if silence, failed := r.endpoint.Silence(n); failed || silence > patience {
+		switch silence, failed := r.endpoint.Silence(n); {
+		case failed || silence > patience:
 			silent = append(silent, n)
-		} else {
+		case r.endpoint.Slow(n):
+			slow = append(slow, n)
+		default:
 			answering = append(answering, n)
 		}
 	}
-	return append(answering, silent...)
+	return slices.Concat(answering, slow, silent)
 }

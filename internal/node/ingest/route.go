@@ -105,13 +105,14 @@ func (r *Router) cutOff(rec *quorum.Record) bool {
 	return len(slices.DeleteFunc(rec.Voters(), r.endpoint.Unreachable)) < 2
 }
 
-// save hands a piece to a member of its shard, which coordinates. This node comes first, since that saves a hop.
+// save hands a piece to a member of its shard, which coordinates. This node comes first, since that saves a hop,
+// unless it is slow itself.
 func (r *Router) save(ctx context.Context, p piece) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	self, members := r.view.Self(), r.rank(inTurn(p.record), &r.forwarding)
-	if at := slices.Index(members, self); at > 0 {
+	if at := slices.Index(members, self); at > 0 && !r.endpoint.Slow(self) {
 		members = slices.Insert(slices.Delete(members, at, at+1), 0, self)
 	}
 	write := rows.Write{Keys: p.record.Keys, Day: p.day, Batch: p.batch.Pack()}

@@ -14,6 +14,8 @@ import (
 const (
 	// beatWait is how long control may hold a heartbeat for want of news.
 	beatWait = 4 * time.Second
+	// watchfulBeatWait takes its place while this node, or one that it watches, seems unwell.
+	watchfulBeatWait = time.Second
 	// beatGap is the least time between heartbeats, so that a run of changes makes few.
 	beatGap = 20 * time.Millisecond
 	// routeEvery is how often the routing records are read although nothing has failed.
@@ -41,15 +43,22 @@ func (s *Session) beatOnce(ctx context.Context) error {
 		}
 	})
 	stats, answered := s.Store.Stats(), s.View.testimonies()
+	report, amiss := s.Vitals.Report()
+	wait := beatWait
+	if amiss {
+		wait = watchfulBeatWait
+	}
 	update, err := ask(ctx, s, control.Beat, &control.Heartbeat{
-		Identity: s.identity(), Serial: s.beats.Add(1), Wait: beatWait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
+		Identity: s.identity(), Serial: s.beats.Add(1), Wait: wait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
 		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, Shards: s.Reports(s.heavy), NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
+		Health: report,
 	}, beatWait+callTimeout)
 	if err == nil {
 		answered()
 		s.View.apply(update)
 		s.seen.Store(uint64(update.Epoch))
 		s.heavy = update.Heavy
+		s.Vitals.Hear(update.Verdicts)
 		sched.Sleep(ctx, s.rt, beatGap)
 	} else if ctx.Err() != nil {
 		return nil // and beat again at once, since a node that hangs up is soon taken for dead

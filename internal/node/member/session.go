@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/vitals"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -32,6 +33,8 @@ type SessionConfig struct {
 	Self   quorum.Node
 	// Controls are the addresses of the control processes.
 	Controls []string
+	// Vitals has the evidence of health for a heartbeat, and takes the verdicts.
+	Vitals *vitals.Monitor
 	// Reports describes the node's shards for a heartbeat.
 	Reports func(placement.Heavy) []control.ShardReport
 }

@@ -120,6 +120,7 @@ type answer struct {
 	held  extent.ByDay
 	err   error // of the latest call that ended, unless that timed out
 	busy  bool  // a call is under way
+	slow  bool  // the node is known to be slow
 }
 
 func (a answer) vouched() bool { return a.reply != nil && a.reply.Vouched }
@@ -184,7 +185,7 @@ func (as answers) sources(want extent.ByDay, self quorum.NodeID) []quorum.NodeID
 		} else if cost[self] <= 2*scan.FewInFlight && a.reply.isCurrent(want) {
 			cost[self] = 0
 		}
-		if a.reply.Replaying {
+		if a.reply.Replaying || a.slow {
 			cost[a.node] += 2 * scan.MaxInFlight
 		}
 	}
@@ -245,7 +246,7 @@ type poll struct {
 func (r *Reader) newPoll(rec *quorum.Record, req askRequest, nodes []quorum.NodeID) *poll {
 	p := &poll{Reader: r, rec: rec, req: req, changed: sched.NewSignal(), state: make(answers, len(nodes))}
 	for i, n := range nodes {
-		p.state[i].node = n
+		p.state[i] = answer{node: n, slow: r.cfg.Endpoint.Slow(n)}
 	}
 	return p
 }

@@ -39,12 +39,14 @@ func (s *shardRead) askInTurn(ctx context.Context) bool {
 }
 
 // turns picks two of the poll's nodes. Every node picks the same reader, so that
-// one replica's caches serve the shard. Stand-ins, which lack history, and suspects come last.
+// one replica's caches serve the shard. Stand-ins, which lack history, slow nodes and suspects come last.
 func (s *shardRead) turns() (reader, witness int) {
 	voters := s.rec.Voters()
 	ranks := map[quorum.NodeID]int{}
 	for _, n := range voters {
 		if s.cfg.Endpoint.Suspect(n) {
+			ranks[n] = 3
+		} else if s.cfg.Endpoint.Slow(n) {
 			ranks[n] = 2
 		} else if s.rec.Member(n).For != "" {
 			ranks[n] = 1

@@ -90,6 +90,7 @@ type Pipeline struct {
 	// bytes is the memory of the commits that are queued or being written.
 	bytes  int64
 	closed bool
+	meter  pulseMeter
 }
 
 // NewPipeline returns a pipeline whose commits wait for Run.
@@ -144,6 +145,9 @@ func (p *Pipeline) nextGroup() (group []*Commit) {
 		bytes += p.queue[n].bytes
 	}
 	group, p.queue = p.queue[:n:n], p.queue[n:]
+	if n > 0 {
+		p.meter.begin(p.rt.Uptime())
+	}
 	return group
 }
 
@@ -157,6 +161,7 @@ func (p *Pipeline) write(group []*Commit) {
 	outcome := p.log.Write(writes)
 	p.mu.Lock()
 	p.bytes -= bytes
+	p.meter.end(p.rt.Uptime(), len(writes))
 	p.mu.Unlock()
 	for _, c := range group {
 		if len(c.writes) > 0 && outcome.Unlogged != nil {

@@ -1,0 +1,120 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+const (
+	// A node is not slow unless a sync takes SlowSync, or a round trip slowRoundTrip, however quick the others are.
+	SlowSync      = 25 * time.Millisecond
+	slowRoundTrip = 40 * time.Millisecond
+	// minWatchers is how many nodes must have seen the same, so that one with a fault of its own convicts nobody.
+	minWatchers = 2
+	// arrivalGrace is how long a node that has just come back may still be reported silent.
+	arrivalGrace = 5 * time.Second
+)
+
+// Node is what control knows of one node that is not forgotten.
+type Node struct {
+	ID   quorum.NodeID
+	Zone string
+	// Report is nil unless the node is in touch with control.
+	Report *Report
+	// Full says that its disk has next to no room, which keeps an evicted node out although it is asked to write nothing.
+	Full bool
+}
+
+// finding is what the evidence of one moment says of a node.
+type finding struct {
+	state  State
+	reason string
+}
+
+// evidence is the reports of one moment, sorted by whom they are about.
+type evidence struct {
+	sightings map[quorum.NodeID][]Sighting
+	// usualSync and usualRoundTrip are those of the median node.
+	usualSync, usualRoundTrip time.Duration
+}
+
+func gather(nodes []Node) evidence {
+	e := evidence{sightings: map[quorum.NodeID][]Sighting{}}
+	var syncs, roundTrips []time.Duration
+	for _, n := range nodes {
+		if n.Report == nil {
+			continue
+		}
+		if n.Report.Disk.Failure == "" {
+			syncs = append(syncs, n.Report.Disk.Sync)
+		}
+		for _, s := range n.Report.Sightings {
+			if credible(s, n.Report.Sightings) {
+				e.sightings[s.Node] = append(e.sightings[s.Node], s)
+			}
+		}
+	}
+	for _, n := range nodes {
+		if roundTrip, ok := e.roundTrip(n.ID); ok {
+			roundTrips = append(roundTrips, roundTrip)
+		}
+	}
+	e.usualSync, e.usualRoundTrip = Usual(syncs), Usual(roundTrips)
+	return e
+}
+
+// credible reports whether a sighting is about the node that was seen. A watcher
+// that reaches nobody, or nobody quickly, has only shown something about itself.
+func credible(s Sighting, all []Sighting) bool {
+	if !s.Silent && s.RoundTrip < slowRoundTrip {
+		return true
+	}
+	return slices.ContainsFunc(all, func(other Sighting) bool {
+		return !other.Silent && (s.Silent || StandsOut(s.RoundTrip, other.RoundTrip, 0))
+	})
+}
+
+// roundTrip returns a time that most of the watchers whom a node answers have seen it take, if there are enough.
+func (e evidence) roundTrip(id quorum.NodeID) (time.Duration, bool) {
+	var times []time.Duration
+	for _, s := range e.sightings[id] {
+		if !s.Silent {
+			times = append(times, s.RoundTrip)
+		}
+	}
+	return Usual(times), len(times) >= minWatchers
+}
+
+// unanswered counts the watchers that get no answer from a node.
+func (e evidence) unanswered(id quorum.NodeID) (count int) {
+	for _, s := range e.sightings[id] {
+		if s.Silent {
+			count++
+		}
+	}
+	return count
+}
+
+// weigh returns what is wrong with a node that has been in touch for some time.
+func (e evidence) weigh(n Node, inTouchFor time.Duration) finding {
+	disk, unanswered, watchers := n.Report.Disk, e.unanswered(n.ID), len(e.sightings[n.ID])
+	roundTrip, timed := e.roundTrip(n.ID)
+	switch {
+	case disk.Failure != "":
+		return finding{Failed, disk.Failure}
+	case unanswered >= minWatchers && 2*unanswered > watchers && inTouchFor >= arrivalGrace:
+		return finding{Unreachable, fmt.Sprintf("%d of the %d nodes that watch it get no answer at its address", unanswered, watchers)}
+	case StandsOut(disk.Sync, e.usualSync, SlowSync):
+		return finding{Slow, "its disk takes " + against(disk.Sync, e.usualSync) + " to sync"}
+	case timed && StandsOut(roundTrip, e.usualRoundTrip, slowRoundTrip):
+		return finding{Slow, "it takes " + against(roundTrip, e.usualRoundTrip) + " to answer other nodes"}
+	}
+	return finding{}
+}
+
+func against(took, usual time.Duration) string {
+	return fmt.Sprintf("%v (the usual is %v)", took.Round(time.Millisecond), usual.Round(100*time.Microsecond))
+}

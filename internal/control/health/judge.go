@@ -1,0 +1,182 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+const (
+	// confirmAfter is how long a fault must have lasted to be reported, and clearAfter how long it must be over.
+	confirmAfter, clearAfter = 3 * time.Second, 5 * time.Second
+	// maxStep is the most time that one look at the evidence stands for. Control itself may have been paused.
+	maxStep = 2 * time.Second
+	// At most one node in evictOneIn is evicted, or one in a smaller cluster.
+	evictOneIn = 10
+	// maxStrikes ends the doubling of the time for which an evicted node must be well.
+	maxStrikes = 5
+	// pardonAfter is how long a node must have been well for its strikes to be forgotten.
+	pardonAfter = time.Hour
+)
+
+// Judge turns the evidence of many moments into verdicts. Its zero value has found every node OK.
+type Judge struct {
+	cases map[quorum.NodeID]*nodeCase
+}
+
+// nodeCase is what the judge remembers of a node.
+//
+//	ok ──confirmAfter──► unwell ──evictAfter──► evicted
+//	 ▲◄────clearAfter──────┘                       │
+//	 └◄──────evictAfter, doubled for each strike───┘
+type nodeCase struct {
+	Verdict
+	zone string
+	// inTouchFor is 0 while the node is not in touch with control.
+	inTouchFor time.Duration
+	// unwellFor grows while there is a fault, and shrinks half as fast while there is none, so that one which comes and goes adds up.
+	unwellFor  time.Duration
+	wellFor    time.Duration
+	evictedFor time.Duration
+}
+
+// Review takes in the evidence after some more time has passed. A node is evicted once it has been unwell for evictAfter.
+// The result has the nodes that are not OK or have strikes, in the order of nodes.
+func (j *Judge) Review(nodes []Node, passed, evictAfter time.Duration) []Verdict {
+	e, known := gather(nodes), j.cases
+	j.cases = make(map[quorum.NodeID]*nodeCase, len(nodes))
+	var inTouch []*nodeCase
+	for _, n := range nodes {
+		c := known[n.ID]
+		if c == nil && n.Report == nil {
+			continue
+		}
+		if c == nil {
+			c = resume(n, evictAfter)
+		}
+		j.cases[n.ID], c.zone = c, n.Zone
+		if c.Evicted {
+			c.evictedFor += passed
+		}
+		if n.Report == nil {
+			c.lose()
+			continue
+		}
+		f := e.weigh(n, c.inTouchFor)
+		if f.state == OK && n.Full && c.Evicted && c.State == Failed {
+			f = finding{Failed, c.Reason}
+		}
+		c.hear(f, min(passed, maxStep), evictAfter)
+		inTouch = append(inTouch, c)
+	}
+	evict(inTouch, len(nodes), evictAfter)
+
+	var verdicts []Verdict
+	for _, n := range nodes {
+		if c := j.cases[n.ID]; c != nil && (c.State != OK || c.Strikes > 0) {
+			verdicts = append(verdicts, c.Verdict)
+		}
+	}
+	return verdicts
+}
+
+// Of returns the verdict on a node, and for how long it has been evicted.
+func (j *Judge) Of(id quorum.NodeID) (v Verdict, evictedFor time.Duration) {
+	if c := j.cases[id]; c != nil {
+		return c.Verdict, c.evictedFor
+	}
+	return Verdict{Node: id}, 0
+}
+
+// resume opens a case where the last controller left it, so that a takeover does not give a broken node its seats back.
+func resume(n Node, evictAfter time.Duration) *nodeCase {
+	c := &nodeCase{Verdict: n.Report.Told}
+	c.Node = n.ID
+	if c.Evicted {
+		c.unwellFor = evictAfter
+	}
+	return c
+}
+
+// lose notes that the node is out of touch. That is dealt with as any death is, and only an eviction outlasts it.
+func (c *nodeCase) lose() {
+	c.inTouchFor, c.wellFor = 0, 0
+	if !c.Evicted {
+		c.State, c.Reason = OK, ""
+		c.unwellFor = 0
+	}
+}
+
+func (c *nodeCase) hear(f finding, step, evictAfter time.Duration) {
+	c.inTouchFor += step
+	if f.state != OK {
+		c.unwellFor, c.wellFor = min(c.unwellFor+step, max(evictAfter, confirmAfter)), 0
+		if c.unwellFor >= confirmAfter || c.State != OK {
+			c.State, c.Reason = f.state, f.reason
+		}
+		return
+	}
+	c.unwellFor, c.wellFor = max(c.unwellFor-step/2, 0), c.wellFor+step
+	needed := clearAfter
+	if c.Evicted {
+		needed = max(evictAfter<<c.Strikes, clearAfter)
+	}
+	if c.wellFor >= needed {
+		c.Verdict = Verdict{Node: c.Node, Strikes: c.Strikes}
+		c.unwellFor, c.evictedFor = 0, 0
+	}
+	if c.wellFor >= pardonAfter && !c.Evicted {
+		c.Strikes = 0
+	}
+}
+
+// evict chooses which of the nodes in touch are out. If there are too many, those that do not work at all come first.
+func evict(cases []*nodeCase, nodes int, evictAfter time.Duration) {
+	var due []*nodeCase
+	for _, c := range cases {
+		if c.Evicted || (c.State != OK && c.unwellFor >= evictAfter && !c.sharesFault(cases)) {
+			due = append(due, c)
+		}
+	}
+	slices.SortStableFunc(due, func(a, b *nodeCase) int { return cmp.Compare(b.urgency(), a.urgency()) })
+	limit := min(max(nodes/evictOneIn, 1), nodes-quorum.Replicas)
+	for i, c := range due {
+		switch {
+		case i >= limit:
+			c.Evicted, c.evictedFor = false, 0
+		case !c.Evicted:
+			c.Evicted, c.Strikes = true, min(c.Strikes+1, maxStrikes)
+		}
+	}
+}
+
+// urgency orders the nodes that deserve eviction. Of two alike, the one that is out already stays out.
+func (c *nodeCase) urgency() (urgency int) {
+	if !c.State.Works() && c.wellFor < clearAfter {
+		urgency += 2
+	}
+	if c.Evicted {
+		urgency++
+	}
+	return urgency
+}
+
+// sharesFault reports whether the trouble is not the node's own: half of all nodes have it, or it is
+// as slow as the whole of its zone, which is merely far away. Other nodes would then do no better.
+func (c *nodeCase) sharesFault(cases []*nodeCase) bool {
+	var alike, neighbours, neighboursAlike int
+	for _, other := range cases {
+		if other.State == c.State {
+			alike++
+		}
+		if other != c && other.zone == c.zone {
+			neighbours++
+			if other.State == c.State {
+				neighboursAlike++
+			}
+		}
+	}
+	return 2*alike >= len(cases) || (c.State == Slow && neighbours > 0 && neighboursAlike == neighbours)
+}

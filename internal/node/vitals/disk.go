@@ -1,0 +1,126 @@
+package vitals
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+const (
+	// trialName is the file that a trial writes in the store's directory, and then removes.
+	trialName  = "disk-trial"
+	trialBytes = 512
+	// idleTrialEvery is how often a disk with no commits is tried.
+	idleTrialEvery = 5 * time.Second
+	// hardTrialSyncs is how many syncs a trial makes on an evicted node. With no other
+	// work, a disk that allows only a few operations a second would pass a single one.
+	hardTrialSyncs = 8
+	// hungAfter is how long one write may take before the disk counts as hung.
+	hungAfter = 3 * time.Second
+	// failureLife is how long one of the store's failures counts, unless it is repeated.
+	failureLife = 3 * time.Second
+	// unreadyAfter is how long the disk must have been failing for the node not to be ready.
+	unreadyAfter = 3 * time.Second
+)
+
+// diskWatch is what is known of the node's own disk. Quick commits show that it is well. Slow ones
+// may only be large, so then, and when there are none, a trial of a fixed size decides.
+type diskWatch struct {
+	found health.Disk
+	// wellAt is the uptime at which no failure was last found.
+	wellAt time.Duration
+	sync   samples
+	// steppedAt is when the trial under way last made progress, or when the last one ended, with trialErr.
+	trying    bool
+	steppedAt time.Duration
+	trialErr  error
+}
+
+func (d *diskWatch) hasFailed(now time.Duration) bool {
+	return d.found.Failure != "" && now-d.wellAt >= unreadyAfter
+}
+
+// checkDisk renews what is known of the disk, and begins a trial if one is needed.
+func (m *Monitor) checkDisk() {
+	pulse, storeErr := m.cfg.Store.Pulse(), m.cfg.Store.WriteFailure(failureLife, !m.cfg.RemoteBucket)
+	now := m.rt.Uptime()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	d, evicted := &m.disk, m.ownVerdict().Evicted
+
+	commitTime := pulse.Took / time.Duration(max(pulse.Groups, 1))
+	doubted := max(commitTime, pulse.UnderWay) >= detourAbove || d.trialErr != nil || storeErr != nil || evicted
+	stalled := pulse.UnderWay
+	switch {
+	case d.trying:
+		stalled = max(stalled, now-d.steppedAt)
+	case pulse.Groups > 0 && !doubted:
+		d.sync.add(commitTime)
+		d.steppedAt = now
+	case doubted || now-d.steppedAt >= idleTrialEvery:
+		d.trying, d.steppedAt = true, now
+		m.rt.Go(func() { m.tryDisk(evicted) })
+	}
+
+	d.found = health.Disk{Sync: d.sync.least()}
+	if stalled >= tick {
+		d.found.Sync = stalled
+	}
+	switch {
+	case stalled >= hungAfter:
+		d.found.Failure = fmt.Sprintf("a write to its disk has hung for %v", stalled.Round(time.Second))
+	case storeErr != nil:
+		d.found.Failure = fmt.Sprint("it cannot write to its disk: ", storeErr)
+	case d.trialErr != nil:
+		d.found.Failure = fmt.Sprint("it cannot write to its disk: ", d.trialErr)
+	default:
+		d.wellAt = now
+	}
+}
+
+// tryDisk makes one trial, and notes its outcome.
+func (m *Monitor) tryDisk(hard bool) {
+	syncs := 1
+	if hard {
+		syncs = hardTrialSyncs
+	}
+	var took time.Duration
+	err := withTrialFile(m.cfg.Dir, func(f disk.File) error {
+		for i := range syncs {
+			began := m.rt.Uptime()
+			if _, err := f.WriteAt(make([]byte, trialBytes), int64(i*trialBytes)); err != nil {
+				return err
+			}
+			if err := f.Sync(); err != nil {
+				return err
+			}
+			m.mu.Lock()
+			m.disk.steppedAt = m.rt.Uptime()
+			took += m.disk.steppedAt - began
+			m.mu.Unlock()
+		}
+		return nil
+	})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.disk.trying, m.disk.trialErr = false, err
+	if err == nil {
+		m.disk.sync.add(took / time.Duration(syncs))
+		m.disk.found.Sync = m.disk.sync.least()
+	}
+}
+
+func withTrialFile(dir disk.Dir, use func(disk.File) error) error {
+	f, err := dir.Create(trialName)
+	if err != nil {
+		return err
+	}
+	if err := use(f); err != nil {
+		_ = errors.Join(f.Close(), dir.Remove(trialName)) // the first failure says enough
+		return err
+	}
+	return errors.Join(f.Close(), dir.Remove(trialName))
+}

@@ -1,0 +1,32 @@
+package vitals
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/corvane-telemetry/stemma/internal/control/health"
+)
+
+func (m *Monitor) register(registry prometheus.Registerer) {
+	for _, state := range health.States {
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "stemma_node_health", Help: "1 for the node's health, and 0 for the others: ok, slow, unreachable and failed.",
+			ConstLabels: prometheus.Labels{"health": state.String()},
+		}, func() float64 {
+			if m.State() == state {
+				return 1
+			}
+			return 0
+		})
+	}
+}
+
+// State returns this node's health: control's last verdict, unless its own disk says worse.
+func (m *Monitor) State() health.State {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.disk.hasFailed(m.rt.Uptime()) {
+		return health.Failed
+	}
+	return m.ownVerdict().State
+}

@@ -1,0 +1,160 @@
+package vitals
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+)
+
+const (
+	// watchedNodes is how many nodes that answer each node watches for control, and so about how many watch it.
+	// It calls one of them in each tick, so the cost to a node does not grow with the fleet.
+	watchedNodes = 4
+	// maxWatched bounds them together with the silent ones, and maxExamined the others that it calls because they were late.
+	maxWatched, maxExamined = 8, 8
+	// pingTimeout is how long a ping waits. After silentAfter in a row with no answer, the node is silent.
+	pingTimeout = 1500 * time.Millisecond
+	silentAfter = 2
+)
+
+// ping times the way to a node, and asks about its disk. The answer waits for nothing.
+var ping = rpc.NewMethod[struct{}, health.Disk]("vitals.ping")
+
+func (m *Monitor) servePing(context.Context, *struct{}) (*health.Disk, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return new(m.disk.found), nil
+}
+
+// peer is what pings have shown of another node.
+type peer struct {
+	node quorum.Node
+	// watched says that control is told of it. Any other is dropped as soon as it is found well.
+	watched bool
+	calling bool
+	// answered counts its answers, and missed the pings since the last.
+	answered, missed int
+	roundTrip        samples
+	disk             health.Disk
+}
+
+func (p *peer) isSilent() bool { return p.missed >= silentAfter }
+
+func (p *peer) isKnown() bool { return p.answered > 0 || p.isSilent() }
+
+// checkPeers pings the watched node whose turn it is, and every node that is in doubt.
+func (m *Monitor) checkPeers(ctx context.Context, round int) {
+	others, late := ring(m.cfg.Nodes(), m.cfg.Endpoint.Self()), m.cfg.Endpoint.TakeLate()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	usualSync, usualRoundTrip := m.usualSync(), m.usualRoundTrip()
+	inDoubt := func(p *peer) bool {
+		return p.answered == 0 || p.missed > 0 || p.disk.Failure != "" ||
+			health.StandsOut(p.disk.Sync, usualSync, detourAbove) || health.StandsOut(p.roundTrip.last, usualRoundTrip, detourAbove)
+	}
+	known := make(map[quorum.NodeID]*peer, len(m.peers))
+	for _, p := range m.peers {
+		known[p.node.ID] = p
+	}
+	var watched, examined, newlyLate []*peer
+	var answering int
+	for _, n := range others {
+		p := known[n.ID]
+		if p == nil || p.node.Addr != n.Addr {
+			p = &peer{node: n}
+		}
+		p.watched = answering < watchedNodes && len(watched) < maxWatched
+		switch {
+		case p.watched:
+			watched = append(watched, p)
+			if !p.isSilent() {
+				answering++
+			}
+		case p == known[n.ID] && !p.isSilent() && inDoubt(p):
+			examined = append(examined, p)
+		case slices.Contains(late, n.ID):
+			newlyLate = append(newlyLate, p)
+		}
+	}
+	// Under an overload every node is late, and they take turns.
+	first := round * maxExamined % max(len(newlyLate), 1)
+	examined = slices.Concat(examined, newlyLate[first:], newlyLate[:first])
+	m.peers, m.nodes = slices.Concat(watched, examined[:min(len(examined), maxExamined)]), len(others)+1
+
+	for i, p := range m.peers {
+		if !p.calling && (i == round%len(watched) || inDoubt(p) || slices.Contains(late, p.node.ID)) {
+			p.calling = true
+			m.rt.Go(func() { m.call(ctx, p) })
+		}
+	}
+}
+
+// ring returns the other nodes, beginning with those after self in an order that all nodes share, and that mixes zones.
+func ring(nodes []quorum.Node, self quorum.NodeID) []quorum.Node {
+	own := xxh3.HashString(string(self))
+	nodes = slices.DeleteFunc(nodes, func(n quorum.Node) bool { return n.Forgotten || n.ID == self })
+	distance := func(n quorum.Node) uint64 { return xxh3.HashString(string(n.ID)) - own }
+	slices.SortFunc(nodes, func(a, b quorum.Node) int { return cmp.Compare(distance(a), distance(b)) })
+	return nodes
+}
+
+// call pings a node once.
+func (m *Monitor) call(ctx context.Context, p *peer) {
+	ctx, cancel := m.rt.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	began := m.rt.Uptime()
+	disk, err := ping.Call(ctx, m.cfg.Endpoint, rpc.Address(p.node), &struct{}{})
+	took := m.rt.Uptime() - began
+	defer m.steer()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p.calling = false
+	if err != nil {
+		p.missed++
+		return
+	}
+	p.answered, p.missed, p.disk = p.answered+1, 0, *disk
+	p.roundTrip.add(took)
+}
+
+// usualSync returns the median over this node's disk and those of the nodes that it watches. The caller holds m.mu.
+func (m *Monitor) usualSync() time.Duration {
+	times := []time.Duration{m.disk.found.Sync}
+	for _, p := range m.witnesses() {
+		times = append(times, p.disk.Sync)
+	}
+	return health.Usual(times)
+}
+
+// usualRoundTrip returns the median over the nodes that it watches. The caller holds m.mu.
+func (m *Monitor) usualRoundTrip() time.Duration {
+	var times []time.Duration
+	for _, p := range m.witnesses() {
+		times = append(times, p.roundTrip.least())
+	}
+	return health.Usual(times)
+}
+
+// peersFailToo reports whether the disks of half the nodes that it watches have failed. The caller holds m.mu.
+func (m *Monitor) peersFailToo() bool {
+	witnesses := m.witnesses()
+	var failed int
+	for _, p := range witnesses {
+		if p.disk.Failure != "" {
+			failed++
+		}
+	}
+	return failed > 0 && 2*failed >= len(witnesses)
+}
+
+// witnesses returns the watched nodes that answer. The others were picked for being late, and show nothing of what is usual.
+func (m *Monitor) witnesses() []*peer {
+	return slices.DeleteFunc(slices.Clone(m.peers), func(p *peer) bool { return !p.watched || p.answered == 0 || p.isSilent() })
+}

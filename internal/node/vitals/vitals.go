@@ -1,0 +1,175 @@
+// Package vitals gathers the evidence from which control judges health: how this node's disk is doing, and how
+// a few other nodes answer. It also acts on that evidence by itself, sooner than control can and while control
+// is away: it tells the endpoint which nodes to go round, and says when this node is not ready.
+package vitals
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// tick is how often the evidence is renewed.
+	tick = time.Second
+	// verdictLife is how long control's verdicts hold once it no longer repeats them.
+	verdictLife = time.Minute
+	// detourAbove is the least time, to sync or to answer, for which a node is gone round.
+	// It is below control's limits, since a detour costs next to nothing.
+	detourAbove = 15 * time.Millisecond
+)
+
+// Config is what a Monitor needs from its node.
+type Config struct {
+	Runtime  sched.Runtime
+	Endpoint *rpc.Endpoint
+	// Nodes returns every node of the cluster.
+	Nodes func() []quorum.Node
+	Store *store.Store
+	// Dir is the store's directory. RemoteBucket says that its bucket is no disk of this node, and so no evidence about it.
+	Dir          disk.Dir
+	RemoteBucket bool
+	Metrics      prometheus.Registerer
+}
+
+// Monitor is safe for concurrent use.
+type Monitor struct {
+	cfg Config
+	rt  sched.Runtime
+
+	mu   sync.Mutex
+	disk diskWatch
+	// peers has the nodes that are being called, the watched ones first.
+	peers []*peer
+	// nodes counts those of the cluster.
+	nodes int
+	// verdicts are control's, as of the uptime toldAt.
+	verdicts []health.Verdict
+	toldAt   time.Duration
+}
+
+// New returns a Monitor that answers other nodes' calls, and finds nothing amiss until it is run.
+func New(cfg Config) *Monitor {
+	m := &Monitor{cfg: cfg, rt: cfg.Runtime}
+	ping.Handle(cfg.Endpoint, m.servePing)
+	m.register(cfg.Metrics)
+	return m
+}
+
+// Run renews the evidence until ctx ends. It leaves a check of a hung disk behind.
+func (m *Monitor) Run(ctx context.Context) {
+	for round := 0; sched.Sleep(ctx, m.rt, tick); round++ {
+		m.checkDisk()
+		m.checkPeers(ctx, round)
+		m.steer()
+	}
+}
+
+// Report returns the evidence for a heartbeat. While anything is amiss, control should have it often.
+func (m *Monitor) Report() (report health.Report, amiss bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	report = health.Report{Disk: m.disk.found, Told: m.ownVerdict()}
+	amiss = report.Told.State != health.OK || m.disk.found.Failure != "" || slices.Contains(m.slow(), m.cfg.Endpoint.Self())
+	for _, p := range m.peers {
+		if p.watched && p.isKnown() {
+			report.Sightings = append(report.Sightings, health.Sighting{Node: p.node.ID, RoundTrip: p.roundTrip.least(), Silent: p.isSilent()})
+			amiss = amiss || p.isSilent() || health.StandsOut(p.roundTrip.least(), m.usualRoundTrip(), detourAbove)
+		}
+	}
+	return report, amiss
+}
+
+// Hear takes control's verdicts.
+func (m *Monitor) Hear(verdicts []health.Verdict) {
+	m.mu.Lock()
+	m.verdicts, m.toldAt = verdicts, m.rt.Uptime()
+	m.mu.Unlock()
+	m.steer()
+}
+
+// Unready says why clients should use other nodes, or returns nil. A fault that most
+// nodes have is no such reason, or a load balancer would be left with none.
+func (m *Monitor) Unready() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.disk.hasFailed(m.rt.Uptime()) && !m.peersFailToo() {
+		return fmt.Errorf("the node has failed: %s", m.disk.found.Failure)
+	}
+	var alike int
+	own := m.ownVerdict()
+	for _, v := range m.current() {
+		if v.State == own.State {
+			alike++
+		}
+	}
+	switch {
+	case alike == 0:
+	case own.Evicted:
+		return fmt.Errorf("others stand in for the node until it has been well for a while; it was found %v: %s", own.State, own.Reason)
+	case own.State == health.Unreachable && 2*alike < m.nodes:
+		return fmt.Errorf("the node is unreachable: %s", own.Reason)
+	}
+	return nil
+}
+
+// steer tells the endpoint which nodes to go round.
+func (m *Monitor) steer() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.cfg.Endpoint.SetSlow(m.slow())
+}
+
+// slow returns the nodes that control finds unwell, and those that stand out from here. The caller holds m.mu.
+func (m *Monitor) slow() (slow []quorum.NodeID) {
+	for _, v := range m.current() {
+		if v.State != health.OK {
+			slow = append(slow, v.Node)
+		}
+	}
+	usualSync, usualRoundTrip := m.usualSync(), m.usualRoundTrip()
+	limps := func(d health.Disk) bool { return d.Failure != "" || health.StandsOut(d.Sync, usualSync, detourAbove) }
+	if limps(m.disk.found) {
+		slow = append(slow, m.cfg.Endpoint.Self())
+	}
+	for _, p := range m.peers {
+		if p.isSilent() || limps(p.disk) || health.StandsOut(p.roundTrip.least(), usualRoundTrip, detourAbove) {
+			slow = append(slow, p.node.ID)
+		}
+	}
+	return slow
+}
+
+// current returns the verdicts, unless they are too old to act on. The caller holds m.mu.
+func (m *Monitor) current() []health.Verdict {
+	if m.rt.Uptime()-m.toldAt > verdictLife {
+		return nil
+	}
+	return m.verdicts
+}
+
+// ownVerdict returns the last on this node, however old. The caller holds m.mu.
+func (m *Monitor) ownVerdict() health.Verdict {
+	if i := slices.IndexFunc(m.verdicts, func(v health.Verdict) bool { return v.Node == m.cfg.Endpoint.Self() }); i >= 0 {
+		return m.verdicts[i]
+	}
+	return health.Verdict{}
+}
+
+// samples is the last two times that something took. One alone may be chance.
+type samples struct{ last, before time.Duration }
+
+func (s *samples) add(took time.Duration) { s.last, s.before = took, s.last }
+
+func (s samples) least() time.Duration { return min(s.last, s.before) }

@@ -77,6 +77,7 @@ func New(cfg Config) *Controller {
 	serve(c, Accept, (*term).accept)
 	serve(c, Salvaged, (*term).salvaged)
 	serve(c, Throttle, (*term).throttle)
+	serve(c, Reshelve, (*term).reshelve)
 	return c
 }
 

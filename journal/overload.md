@@ -64,7 +64,17 @@ retrying. `stemma bench backlog`, as the share of capacity saved until the backl
 
 The runs were on ten virtual machines at once, one build after another, and other changes landed between builds. The machines differ by
 a factor of two, so the parser's own gain is within the noise. Four of the six runs of f368874 measured the capacity for 5 s rather than 10.
-With requests of 100 rows a10462f recovers slowly, and does not collapse as it did for the load that was first reported.
+
+With requests of 100 rows a10462f only recovers slowly. It collapses with 6,000 agents of 500 rows each and a restart, and that case is not solved:
+
+| 3 million series, three runs | Saved | Links stopped |
+|---|---|---|
+| a10462f | 0 to 13% in every 5 s, and the backlog grows | about 500 |
+| 725372d | 32, 34 and 50%. Only the last caught up within 100 s. | 80 and 88 in the first two |
+
+The cause has not been profiled. Links still stop and some 90 fetches fail, so repair adds to the load, and the two worse runs fell to nearly nothing
+after 80 s. Flushes and merges of so many series, which the 10 s that measure the capacity hardly include, are one suspect. Memory is the
+other: six nodes shared 16 GB, and a run with 4.5 million series ran its machine out of it.
 
 Decided without building the alternative:
 

@@ -52,7 +52,7 @@ linters:
           files:
             - "**/internal/**"
             - "!**/internal/lab/**"
-            - "!**/querytest/*.go"
+            - "!**/*test/*.go" # packages that only tests import
             - "!$test"
           deny:
             - { pkg: github.com/corvane-telemetry/stemma/internal/lab, desc: only tests and commands use the lab }

@@ -64,7 +64,7 @@ func (k *Keeper) judge(history quorum.History, h heard) (v verdict) {
 	}
 	v.unkept = len(h.answers) > 0 && len(vouched.Subtract(own).Subtract(extent.UnionByDay(kept[:]...))) > 0
 	if h.Keeps(self) {
-		wants := k.wantsOf(history, h, own)
+		wants := k.wantsOf(h, own)
 		v.wanting = len(wants) > 0
 		v.exposed = slices.ContainsFunc(wants, func(w fetch.Want) bool { return w.Urgency != fetch.Bulk })
 	} else {

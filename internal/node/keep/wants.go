@@ -33,7 +33,7 @@ func (k *Keeper) Wants(context.Context) (wants []fetch.Want) {
 	for _, h := range k.snapshot(extent.All, func(s *shelf) bool { return s.wanting }) {
 		var more []fetch.Want
 		if history.Shelves.Current(h.Shelf) && h.Keeps(self) {
-			more = k.wantsOf(history, h, k.held(history, h.Keys))
+			more = k.wantsOf(h, k.held(history, h.Keys))
 		}
 		if wants = append(wants, more...); len(more) == 0 {
 			k.update(h.Keys, func(s *shelf) {
@@ -48,7 +48,7 @@ func (k *Keeper) Wants(context.Context) (wants []fetch.Want) {
 }
 
 // wantsOf compares what this node holds of a shelf with the answers of the other holders.
-func (k *Keeper) wantsOf(history quorum.History, h heard, own extent.ByDay) (wants []fetch.Want) {
+func (k *Keeper) wantsOf(h heard, own extent.ByDay) (wants []fetch.Want) {
 	var supply extent.ByDay
 	surplus := make([]extent.ByDay, len(h.answers))
 	for i, a := range h.answers {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	pingEvery, pingTimeout, hedgeAfter = 50 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second
 	// fetchTimeout is how long all replicas together may work on a page.
 	fetchTimeout = 30 * time.Second
+	// unheardPatience takes its place if they are keepers that have answered neither a poll nor a ping.
+	unheardPatience = time.Second
 	// maxPageBytes bounds an encoded page. Only a single series can come near it.
 	maxPageBytes = rpc.MaxMessageBytes
 )
@@ -45,6 +48,9 @@ type readRequest struct {
 	scan.Request
 	// Ask, if set, is answered first, and what the replica knows is then wanted too.
 	Ask *askRequest `cbor:"4,keyasint,omitempty"`
+	// MayBorrow lets a replica that evaluates a plan read what it lacks from Lenders and from keepers.
+	MayBorrow bool     `cbor:"10,keyasint,omitempty"`
+	Lenders   []lender `cbor:"11,keyasint,omitempty"`
 }
 
 // readReply is a page, with its series or its groups in the payload.
@@ -63,7 +69,7 @@ func (r *Reader) serveRead(ctx context.Context, req *readRequest) (*readReply, e
 	if req.Ask != nil {
 		return r.serveAskAndRead(ctx, req)
 	}
-	p, err := r.Scanner.Scan(ctx, &req.Request)
+	p, err := r.scan(ctx, req)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +85,7 @@ func (r *Reader) serveRead(ctx context.Context, req *readRequest) (*readReply, e
 
 func (r *Reader) readFrom(ctx context.Context, node quorum.NodeID, req *readRequest) (*scan.Page, error) {
 	if node == r.cfg.View.Self() {
-		return r.Scanner.Scan(ctx, &req.Request)
+		return r.scan(ctx, req)
 	}
 	reply, err := readMethod.Call(ctx, r.cfg.Endpoint, r.cfg.View.Addr(node), req)
 	if err != nil {
@@ -111,9 +117,10 @@ type fetch struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	asked   int
-	hedgeAt time.Duration
-	ended   sched.Signal
+	asked int
+	// hedgeAt is when the next replica is asked anyway, and heardAt when one was last asked or showed life.
+	hedgeAt, heardAt time.Duration
+	ended            sched.Signal
 
 	mu       sync.Mutex
 	outcomes []outcome
@@ -144,7 +151,7 @@ func (f *fetch) ask(node quorum.NodeID, req *readRequest) {
 }
 
 func (f *fetch) start(node quorum.NodeID, read func() (*scan.Page, error)) {
-	f.asked, f.hedgeAt = f.asked+1, f.rt.Uptime()+hedgeAfter
+	f.asked, f.heardAt, f.hedgeAt = f.asked+1, f.rt.Uptime(), f.rt.Uptime()+hedgeAfter
 	f.rt.Go(func() {
 		p, err := read()
 		f.mu.Lock()
@@ -155,17 +162,21 @@ func (f *fetch) start(node quorum.NodeID, read func() (*scan.Page, error)) {
 }
 
 // finish returns the page. It asks the next of the sources, which begin with the one
-// already asked, for want when one fails or stalls. It also returns those that there
+// already asked, for req when one fails or stalls. It also returns those that there
 // is no point in asking again.
-func (f *fetch) finish(sources []quorum.NodeID, want extent.ByDay) (p *scan.Page, spent []quorum.NodeID, err error) {
+func (f *fetch) finish(list sourceList, req *readRequest) (p *scan.Page, spent []quorum.NodeID, err error) {
 	defer f.cancel()
-	binding := &readRequest{Request: scan.Request{Selection: f.req.Selection, Want: want}} // only the first may decline
+	sources, binding := list.nodes(), new(*req)
+	binding.Optional = false // only the first may decline
 	for len(spent) < len(sources) {
 		quiet := !f.rt.Wait(f.ctx, f.ended, max(pingEvery, f.overdue()))
 		f.mu.Lock()
 		fresh := f.outcomes[len(spent):]
 		f.mu.Unlock()
 		for _, o := range fresh {
+			if o.err == nil {
+				f.noteSupply(&req.Selection, list[slices.Index(sources, o.node)], o.page)
+			}
 			if spent = append(spent, o.node); o.err == nil || isFinal(o.err) {
 				return o.page, spent, o.err
 			}
@@ -175,6 +186,9 @@ func (f *fetch) finish(sources []quorum.NodeID, want extent.ByDay) (p *scan.Page
 		case f.ctx.Err() != nil:
 			return nil, sources, fmt.Errorf("%s sent no rows within %v", joinNodes(sources[:f.asked]), fetchTimeout)
 		case f.asked == len(sources):
+			if quiet && f.areAway(slices.Clone(list).without(spent)) {
+				return nil, sources, fmt.Errorf("no answer from %s", joinNodes(slices.Clone(list).without(spent).nodes()))
+			}
 		case len(fresh) > 0:
 			f.ask(sources[f.asked], binding)
 		case quiet && (f.rt.Uptime() > f.hedgeAt || !f.answersPing(f.ctx, sources[f.asked-1])):
@@ -183,6 +197,17 @@ func (f *fetch) finish(sources []quorum.NodeID, want extent.ByDay) (p *scan.Page
 		}
 	}
 	return nil, spent, err
+}
+
+// areAway reports whether the sources are all keepers that were never heard, and have been silent for too long.
+func (f *fetch) areAway(sources sourceList) bool {
+	if slices.ContainsFunc(sources, func(src source) bool { return src.presumed == nil }) {
+		return false
+	}
+	if slices.ContainsFunc(sources, func(src source) bool { return f.answersPing(f.ctx, src.node) }) {
+		f.heardAt = f.rt.Uptime()
+	}
+	return f.rt.Uptime()-f.heardAt > unheardPatience
 }
 
 func (r *Reader) answersPing(ctx context.Context, node quorum.NodeID) bool {

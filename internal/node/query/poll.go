@@ -51,6 +51,8 @@ type askRequest struct {
 	// Record is Shard's, for a node that has another. It would be most of the message.
 	Record *quorum.Record `cbor:"6,keyasint,omitempty"`
 	Tenant string         `cbor:"7,keyasint"`
+	// Shelves is the stamp of the asker's shelves on Keys.
+	Shelves uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 type askReply struct {
@@ -66,12 +68,16 @@ type askReply struct {
 	// Unrelated is writes that the node has lost, and that had no row of the request's tenant.
 	// A write spans all the keys of its shard, so their loss would otherwise refuse every tenant there.
 	Unrelated extent.ByDay `cbor:"6,keyasint,omitempty"`
+	// Open is the first day that is not closed. Shelves are the node's own, if they matter and the asker has others.
+	Open    extent.Day      `cbor:"7,keyasint"`
+	Shelves []*quorum.Shelf `cbor:"8,keyasint,omitempty"`
 }
 
 // isCurrent reports whether the node holds all of want, but for writes in flight.
+// Those of closed days are never taken to be: a stand-in neither holds nor knows them.
 func (a *askReply) isCurrent(want extent.ByDay) bool {
 	lacks := want.Subtract(a.Held)
-	return !a.Replaying && !a.Known.Overlaps(lacks) && lacks.Writes() <= scan.MaxInFlight
+	return !a.Replaying && len(lacks.Before(a.Open)) == 0 && !a.Known.Overlaps(lacks) && lacks.Writes() <= scan.MaxInFlight
 }
 
 func (r *Reader) serveAsk(_ context.Context, req *askRequest) (*askReply, error) {
@@ -90,12 +96,13 @@ func (r *Reader) serveAsk(_ context.Context, req *askRequest) (*askReply, error)
 	switch err := r.cfg.View.Vouch(rec, func() { reply = r.describe(req) }); {
 	case err == nil:
 		reply.Vouched = true
-		return reply, nil
 	case errors.Is(err, quorum.ErrUnproven):
-		return r.describe(req), nil // anyone may supply rows
+		reply = r.describe(req) // anyone may supply rows
 	default:
 		return nil, err
 	}
+	r.tellHistory(req, reply)
+	return reply, nil
 }
 
 func (r *Reader) describe(req *askRequest) *askReply {
@@ -129,6 +136,16 @@ func (a answer) silent() bool { return a.busy || (a.reply == nil && a.err == nil
 
 // answers is a poll's state at one moment. Every reply in it is from one epoch.
 type answers []answer
+
+// of returns a node's answer, or nil if the node is not in the poll.
+func (as answers) of(node quorum.NodeID) *answer {
+	for i := range as {
+		if as[i].node == node {
+			return &as[i]
+		}
+	}
+	return nil
+}
 
 // required returns what may have been saved, if two proven members have said.
 func (as answers) required() (extent.ByDay, bool) {
@@ -195,7 +212,8 @@ func (as answers) sources(want extent.ByDay, self quorum.NodeID) []quorum.NodeID
 
 // isCurrent reports whether a node holds all of want, but for writes in flight.
 func (as answers) isCurrent(node quorum.NodeID, want extent.ByDay) bool {
-	return slices.ContainsFunc(as, func(a answer) bool { return a.node == node && a.reply != nil && a.reply.isCurrent(want) })
+	a := as.of(node)
+	return a != nil && a.reply != nil && a.reply.isCurrent(want)
 }
 
 // awaited returns the nodes whose word is still missing, and says why for each.
@@ -346,6 +364,9 @@ func (p *poll) call(ctx context.Context, i int, node quorum.NodeID) bool {
 func (p *poll) note(ctx context.Context, i int, reply *askReply, err error, own bool) {
 	if stale, ok := errors.AsType[*quorum.StaleError](err); ok {
 		p.cfg.View.Adopt(stale.Records...)
+	}
+	if err == nil {
+		p.cfg.View.AdoptHistory(reply.Open, reply.Shelves...)
 	}
 	p.update(i, func(a *answer) {
 		a.busy = a.busy && !own

@@ -4,12 +4,17 @@
 // (poll.go, turns.go). The rows come from one replica, a page at a time (fetch.go), and
 // each page ends with the extent that was actually read (package scan). Coverage is
 // judged on that alone. A remainder comes from whoever holds it, and what nobody
-// supplies is a Gap (shard.go).
+// supplies is a Gap (shard.go, page.go).
+//
+// The rows of closed days are with keepers, who vouch for nothing and are read without
+// being polled (history.go, sources.go). A shard's keys are dealt to them (portions.go),
+// and one that evaluates PromQL reads the open days from a member (borrow.go).
 package query
 
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -31,6 +36,8 @@ type View interface {
 	Adopt(...*quorum.Record)
 	Refresh()
 	Horizon() extent.Day
+	History() quorum.History
+	AdoptHistory(open extent.Day, shelves ...*quorum.Shelf)
 	Vouch(rec *quorum.Record, read func()) error
 }
 
@@ -54,11 +61,14 @@ type Reader struct {
 	Scanner *scan.Scanner
 	// toAnswer is how long another node takes to answer a poll.
 	toAnswer latency.Estimate
-	metrics  metrics
+	short    shortfalls
+	// borrowers is held while a page of borrowed rows is.
+	borrowers *sched.Semaphore
+	metrics   metrics
 }
 
 type metrics struct {
-	rolled, remainders, hedges, refused, partial prometheus.Counter
+	rolled, borrowed, remainders, hedges, refused, partial prometheus.Counter
 }
 
 // New returns a Reader, and registers its peer calls with the endpoint.
@@ -68,12 +78,14 @@ func New(cfg Config) *Reader {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: "stemma_query_" + name + "_total", Help: help})
 	}
 	r := &Reader{cfg: cfg, rt: cfg.Runtime, Scanner: scan.New(cfg.Runtime, cfg.Store, cfg.Metrics, cfg.Limits), metrics: metrics{
-		rolled:     counter("rolled_pages", "Pages that one replica covered alone, and so evaluated itself."),
+		rolled:     counter("rolled_pages", "Pages that were evaluated on a replica."),
+		borrowed:   counter("borrowed_pages", "Pages for whose evaluation this node read rows from others."),
 		remainders: counter("remainders", "Reads of what the first replica did not cover."),
 		hedges:     counter("hedges", "Reads sent to another replica because one was slow."),
-		refused:    counter("refused", "Selections refused for lack of extent.ByDay."),
+		refused:    counter("refused", "Selections refused for lack of coverage."),
 		partial:    counter("partial", "Selections answered in part."),
 	}}
+	r.short.until, r.borrowers = map[quorum.NodeID]time.Duration{}, sched.NewSemaphore(r.rt, maxBorrowers)
 	askMethod.Handle(cfg.Endpoint, r.serveAsk)
 	readMethod.Handle(cfg.Endpoint, r.serveRead)
 	pingMethod.Handle(cfg.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })

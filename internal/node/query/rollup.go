@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -11,8 +12,8 @@ import (
 )
 
 // Rollup evaluates a valid plan over the series that a request selects; the plan
-// sets the times. A replica that alone covers some keys evaluates them itself.
-// Where none does, the rows are merged here first, as for Select. It may fail with
+// sets the times. The replica that has most of the rows of some keys evaluates them.
+// Where none can, the rows are merged here first, as for Select. It may fail with
 // rollup.ErrDeclined.
 func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (*pushdown.Accumulator, Gaps, error) {
 	req.MinTime, req.MaxTime = plan.Times()
@@ -44,15 +45,21 @@ func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (
 }
 
 // nextRolledPage has one replica roll up the lowest keys of want. It returns no
-// page unless a replica read all of want on those keys.
+// page unless a replica read all of want on those keys, its own or borrowed.
 func (s *shardRead) nextRolledPage(ctx context.Context) (*scan.Page, error) {
 	var tried []quorum.NodeID
 	for {
 		sources := s.untried(s.want, tried)
+		sources = slices.DeleteFunc(sources, func(src source) bool { return src.lacks > maxBorrowedShare })
 		if len(sources) == 0 {
 			return nil, nil
 		}
-		p, spent, err := s.fetch(ctx, sources, &readRequest{Request: scan.Request{Selection: *s.sel, Want: s.want}})
+		req := s.request(s.sel, s.want)
+		// Of open days, the next member is likelier to have everything than a loan is to be cheap.
+		if req.MayBorrow = s.want[0].Day < req.Open; req.MayBorrow {
+			req.Lenders = s.poll.answers().lenders(s.want, "")
+		}
+		p, spent, err := s.fetch(ctx, sources, req)
 		switch tried = append(tried, spent...); {
 		case isFinal(err):
 			return nil, err

@@ -70,7 +70,7 @@ func (q *run) report(gaps ...Gap) error {
 	var refusal GapError
 	for _, gap := range gaps {
 		q.gaps.add(gap)
-		if !gap.Accepted && !q.req.Partial {
+		if q.refuses(gap) {
 			refusal.add(gap)
 		}
 	}
@@ -80,6 +80,8 @@ func (q *run) report(gaps ...Gap) error {
 	q.metrics.refused.Inc()
 	return &refusal
 }
+
+func (q *run) refuses(gap Gap) bool { return !gap.Accepted && !q.req.Partial }
 
 // accept charges for a page, and delivers it.
 func (q *run) accept(p *scan.Page) error {

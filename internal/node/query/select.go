@@ -66,9 +66,18 @@ func (r *Reader) Select(ctx context.Context, req Request) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	slices.SortFunc(pages, func(a, b []scan.Series) int { return rows.Compare(a[0].Series, b[0].Series) })
-	return Result{Series: slices.Concat(pages...), Gaps: gaps}, nil
+	slices.SortFunc(pages, func(a, b []scan.Series) int { return bySeries(a[0], b[0]) })
+	series := slices.Concat(pages...)
+	for i := 1; i < len(pages); i++ {
+		if bySeries(pages[i-1][len(pages[i-1])-1], pages[i][0]) > 0 { // one keeper's shelves lie between another's
+			slices.SortFunc(series, bySeries)
+			break
+		}
+	}
+	return Result{Series: series, Gaps: gaps}, nil
 }
+
+func bySeries(a, b scan.Series) int { return rows.Compare(a.Series, b.Series) }
 
 // Stream is Select in bounded memory. It hands over the series in order, each
 // once and only after its coverage was checked. It may fail after some of them.

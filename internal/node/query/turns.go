@@ -20,13 +20,16 @@ var errDeclined = errors.New("the replica answered the poll, and sent no page")
 func (s *shardRead) askInTurn(ctx context.Context) bool {
 	p := s.poll
 	reader, witness := s.turns()
+	if !s.keepsAll(p.state[reader].node) {
+		return false // the rows will come from keepers
+	}
 	p.send(ctx, witness, p.state[witness].node)
 	first := p.hearFrom(ctx, witness)
 	if !first.vouched() {
 		return false
 	}
 	known, node := first.reply.Known, p.state[reader].node
-	f := s.newFetch(ctx, node, &readRequest{Request: scan.Request{Selection: *s.sel, Want: known, Optional: first.reply.isCurrent(known)}, Ask: &p.req})
+	f := s.newFetch(ctx, node, &readRequest{Request: scan.Request{Selection: *s.sel, Want: known, Open: first.reply.Open, Optional: first.reply.isCurrent(known)}, Ask: &p.req})
 	f.start(node, func() (*scan.Page, error) { return p.askAndRead(f.ctx, reader, f.req) })
 	s.ahead = f
 
@@ -48,7 +51,7 @@ func (s *shardRead) turns() (reader, witness int) {
 			ranks[n] = 3
 		} else if s.cfg.Endpoint.Slow(n) {
 			ranks[n] = 2
-		} else if s.rec.Member(n).For != "" {
+		} else if seat := s.rec.Member(n); seat.For != "" || seat.Partial {
 			ranks[n] = 1
 		}
 	}
@@ -89,7 +92,7 @@ func (r *Reader) serveAskAndRead(ctx context.Context, req *readRequest) (*readRe
 		return nil, err
 	}
 	if want := extent.UnionByDay(req.Want, answer.Known); len(want) > 0 && answer.isCurrent(want) {
-		if reply, err := r.serveRead(ctx, &readRequest{Request: scan.Request{Selection: req.Selection, Want: want, Optional: req.Optional}}); err == nil {
+		if reply, err := r.serveRead(ctx, &readRequest{Request: scan.Request{Selection: req.Selection, Want: want, Open: answer.Open, Optional: req.Optional}}); err == nil {
 			reply.Answer = answer
 			return reply, nil
 		}

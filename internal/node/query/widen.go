@@ -8,10 +8,10 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// askOtherHolders adds to the poll the holders that do not vouch, such as former ones, and returns what they hold.
+// askOtherHolders adds to the poll the holders that do not vouch, keepers and former ones, and returns what they hold.
 // It is for an answer with a gap. The members may then know nothing of rows that are saved and can be read.
 func (s *shardRead) askOtherHolders(ctx context.Context) (extent.ByDay, error) {
-	others := slices.DeleteFunc(s.rec.Holders(), s.rec.Counts)
+	others := s.unasked(s.poll.answers())
 	if len(others) == 0 {
 		return nil, nil
 	}

@@ -122,6 +122,6 @@ var promiseBugs = []bug{
 		{"storage/store/rewrite.go", ", Tombstones: []index.Tombstone{{Files: file}}", ""},
 	}},
 	{"a query ignores coverage", "TestNoWholeCopyAnywhere", []edit{
-		{"node/query/shard.go", "got.Merge(p)", "got.Merge(p)\nreturn got, nil"},
+		{"node/query/page.go", "default:\n\t\t\t\tgot.Merge(p)", "default:\ngot.Merge(p)\nreturn got, nil"},
 	}},
 }

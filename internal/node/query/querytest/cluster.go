@@ -4,6 +4,7 @@
 package querytest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,13 +31,13 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// Size is the number of nodes. The first three are the members of the only shard.
+// Size is the default number of nodes. The first three are the members of the only shard.
 const Size = 5
 
 // Options are the settings of every node. Zero means the default.
 type Options struct {
 	BlockBytes, PageRows, ScanBytes int64
-	Workers, PageBytes              int
+	Nodes, Workers, PageBytes       int
 	// Dir, if set, puts the files under a real directory, in place of each Node's Disk.
 	Dir string
 }
@@ -71,14 +72,15 @@ type Node struct {
 	cluster *Cluster
 	mu      sync.Mutex
 	table   quorum.Table
+	history quorum.History
 }
 
 // New starts a cluster. The caller must Close it.
 func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 	c := &Cluster{Horizon: extent.MinDay, t: t, rt: rt, sequence: map[extent.StreamID]uint32{}}
-	for i := range Size {
+	for i := range cmp.Or(options.Nodes, Size) {
 		id := fmt.Sprintf("n%d", i)
-		n := &Node{Disk: simdisk.New(uint64(i)), Metrics: prometheus.NewRegistry(), cluster: c}
+		n := &Node{Disk: simdisk.New(uint64(i)), Metrics: prometheus.NewRegistry(), cluster: c, history: quorum.NoHistory}
 		dir := func(name string) disk.Dir {
 			if options.Dir == "" {
 				return n.Disk.Dir(rt, name)
@@ -134,6 +136,26 @@ func (c *Cluster) Publish(told []*Node, records ...*quorum.Record) {
 	c.control = c.control.Adopt(records...)
 	for _, n := range told {
 		n.Adopt(records...)
+	}
+}
+
+// Shelf returns the record of a shelf with the given keepers.
+func Shelf(keys extent.Range, keepers ...*Node) *quorum.Shelf {
+	shelf := &quorum.Shelf{Keys: keys}
+	for i, n := range keepers {
+		shelf.Keepers[i] = n.Self()
+	}
+	return shelf
+}
+
+// Shelve closes the days before open, gives shelves a new version, and tells only the given nodes.
+func (c *Cluster) Shelve(told []*Node, open extent.Day, shelves ...*quorum.Shelf) {
+	c.epoch++
+	for _, shelf := range shelves {
+		shelf.Version = c.epoch
+	}
+	for _, n := range told {
+		n.adoptHistory(open, shelves)
 	}
 }
 
@@ -203,6 +225,12 @@ func (n *Node) Commit(writes []rows.Write) {
 // Flush puts all the node's rows into parts.
 func (n *Node) Flush() { require.NoError(n.cluster.t, n.Store.Flush(context.Background(), extent.All)) }
 
+// Drop deletes the node's rows of some keys before a day. It goes on knowing their writes.
+func (n *Node) Drop(keys extent.Range, open extent.Day) {
+	n.Flush()
+	require.NoError(n.cluster.t, n.Store.Drop(context.Background(), n.Store.Held(keys, extent.MinDay, open-1)))
+}
+
 // Inherit makes the node know what the others do, and hold none of it.
 func (n *Node) Inherit(from ...*Node) {
 	for _, peer := range from {
@@ -234,6 +262,26 @@ func (n *Node) Adopt(records ...*quorum.Record) {
 
 // Horizon implements query.View.
 func (n *Node) Horizon() extent.Day { return n.cluster.Horizon }
+
+// History implements query.View.
+func (n *Node) History() quorum.History {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.history
+}
+
+// AdoptHistory implements query.View. Like the real one, it takes nothing until control has sent shelves.
+func (n *Node) AdoptHistory(open extent.Day, shelves ...*quorum.Shelf) {
+	if len(n.History().Shelves) > 0 {
+		n.adoptHistory(open, shelves)
+	}
+}
+
+func (n *Node) adoptHistory(open extent.Day, shelves quorum.Shelves) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.history = quorum.History{Open: max(n.history.Open, open), Shelves: n.history.Shelves.Adopt(shelves...)}
+}
 
 // Refresh implements query.View.
 func (n *Node) Refresh() { n.Adopt(n.cluster.control...) }

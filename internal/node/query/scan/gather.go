@@ -56,6 +56,9 @@ func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 	for i, src := range sc.sources {
 		cursors[i] = src.cursor(slice)
 	}
+	if sc.borrowed != nil {
+		cursors = append(cursors, sc.borrowed.cursor(slice))
+	}
 	ended := func(c *cursor) bool { return len(c.hits) == 0 && !g.advance(ctx, c) }
 	cursors = slices.DeleteFunc(cursors, ended)
 	for n := 0; len(cursors) > 0 && (n%64 > 0 || !sc.abandoned(ctx)); n++ {
@@ -212,9 +215,13 @@ func (g *gather) hasRows(ctx context.Context, hits []sourceHit) bool {
 }
 
 func (g *gather) load(ctx context.Context, h sourceHit, minT int64, into *rows.Samples) {
-	if h.block == nil {
+	switch {
+	case h.src.lent != nil:
+		into.Reset()
+		into.Merge(h.src.lent[h.series])
+	case h.block == nil:
 		h.src.head.Read(h.series, minT, g.sel.MaxTime, into)
-	} else if !g.check(ctx, h, h.block.Samples(h.index, minT, g.sel.MaxTime, into)) {
+	case !g.check(ctx, h, h.block.Samples(h.index, minT, g.sel.MaxTime, into)):
 		into.Reset()
 	}
 }

@@ -23,6 +23,9 @@ type Page struct {
 	Rolled *Rolled
 }
 
+// NothingRolled returns the page of a replica that cannot evaluate a plan. It claims to have read nothing.
+func NothingRolled() *Page { return &Page{Last: extent.All.Last, Rolled: &Rolled{}} }
+
 // Merge makes p the set union of both pages, on the keys that both reach.
 func (p *Page) Merge(o *Page) {
 	if o.Last.Less(p.Last) {

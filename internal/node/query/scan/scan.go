@@ -42,6 +42,8 @@ type scan struct {
 	sources []*source // by day, and within a day roughly by time
 	// quiet is the wanted writes held in parts that have no row in the time range.
 	quiet extent.ByDay
+	// borrowed has the rows of Request.Borrowed. It belongs to no day.
+	borrowed *source
 	// table takes the series if the selection has a plan.
 	table *pushdown.Accumulator
 	// foundWords takes the words if the selection asks for them.
@@ -58,8 +60,14 @@ func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 	if len(req.Want.Keys()) == 0 || (plan != nil && !plan.Valid()) {
 		return nil, ErrMalformed
 	}
-	keys, from, to := req.Want.Keys().Hull(), req.Want[0].Day, req.Want[len(req.Want)-1].Day
-	r.awaitFlight(ctx, req, keys, from, to)
+	want, loan := req.Want, req.Borrowed
+	if loan == nil {
+		loan = &Page{Last: extent.All.Last}
+		r.awaitFlight(ctx, req)
+	} else {
+		want = want.Clip(extent.UpTo(loan.Last))
+	}
+	keys, from, to := bounds(want)
 	turn, err := r.pool.admit(ctx, req.Optional)
 	if err != nil {
 		return nil, err
@@ -69,12 +77,15 @@ func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 	sc := &scan{Scanner: r, turn: turn, sel: &req.Selection, optional: req.Optional, snapshot: r.store.Snapshot(keys, from, to)}
 	sc.users.Store(1)
 	defer sc.release()
+	if req.Borrowed != nil {
+		sc.borrowed, want = borrowedSource(loan), want.Subtract(loan.Read)
+	}
 	for _, day := range sc.snapshot.Days {
-		sc.pick(day, req.Want.On(day.Day))
+		sc.pick(day, want.On(day.Day))
 	}
 	if plan != nil {
-		if len(req.Want.Subtract(sc.extentRead())) > 0 {
-			return &Page{Last: extent.All.Last, Rolled: &Rolled{}}, nil // it claims nothing: the work would be thrown away
+		if len(want.Subtract(sc.extentRead())) > 0 {
+			return NothingRolled(), nil // the work would be thrown away
 		}
 		sc.table = pushdown.NewAccumulator(plan)
 	}
@@ -92,10 +103,24 @@ func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 		return nil, *err
 	}
 	if p.Last == keys.Last {
-		p.Last = extent.All.Last // nothing further was asked for
+		p.Last = loan.Last // nothing before that is left to read
 	}
-	p.Read = sc.extentRead().Clip(extent.UpTo(p.Last))
+	if p.Read = sc.extentRead(); req.Borrowed != nil {
+		p.Read = extent.UnionByDay(p.Read, loan.Read)
+	}
+	p.Read = p.Read.Clip(extent.UpTo(p.Last))
 	return p, ctx.Err()
+}
+
+// bounds returns the keys and the days that some writes span. There must be some.
+func bounds(want extent.ByDay) (keys extent.Range, from, to extent.Day) {
+	return want.Keys().Hull(), want[0].Day, want[len(want)-1].Day
+}
+
+// Lacks returns the wanted writes that this node does not hold, once those in flight have had time to arrive.
+func (r *Scanner) Lacks(ctx context.Context, req *Request) extent.ByDay {
+	r.awaitFlight(ctx, req)
+	return req.Want.Subtract(r.store.Held(bounds(req.Want)))
 }
 
 func (sc *scan) abandon(err error) { sc.failure.Store(&err) }
@@ -112,18 +137,19 @@ func (sc *scan) release() {
 }
 
 // awaitFlight waits briefly for wanted writes that may be on their way here.
-func (r *Scanner) awaitFlight(ctx context.Context, req *Request, keys extent.Range, from, to extent.Day) {
+func (r *Scanner) awaitFlight(ctx context.Context, req *Request) {
+	want := req.Want.Since(req.Open)
+	if len(want) == 0 {
+		return
+	}
+	keys, from, to := bounds(want)
 	wait := flightWait
 	if req.Optional {
 		wait = shortFlightWait
 	}
 	for deadline := r.rt.Uptime() + wait; ; {
 		changed := r.store.Changes()
-		var known extent.ByDay
-		for _, cell := range r.store.Cells(keys, from, to) {
-			known = known.With(cell.Day, cell.Known.Extent)
-		}
-		unheard, left := req.Want.Subtract(known).Writes(), deadline-r.rt.Uptime()
+		unheard, left := want.Subtract(r.store.Known(keys, from, to)).Writes(), deadline-r.rt.Uptime()
 		if unheard == 0 || unheard > MaxInFlight || left <= 0 || !r.rt.Wait(ctx, changed, left) {
 			return
 		}

@@ -78,4 +78,8 @@ type Request struct {
 	Want      extent.ByDay `cbor:"2,keyasint"`
 	// Optional says that another replica can be read, so this one may decline if it is busy or its index is cold.
 	Optional bool `cbor:"3,keyasint,omitempty"`
+	// Open is the first day that is not closed. Writes of earlier days are not waited for.
+	Open extent.Day `cbor:"5,keyasint"`
+	// Borrowed, if set, is a page of rows from other nodes, to be evaluated with this node's own.
+	Borrowed *Page `cbor:"-"`
 }

@@ -71,3 +71,36 @@ func (s *Selection) matches(series *rows.Series) bool {
 
 // Overlaps reports whether the selection has any of the given times.
 func (s *Selection) Overlaps(minT, maxT int64) bool { return minT <= s.MaxTime && s.MinTime <= maxT }
+
+// Raw returns the selection of the rows that s would evaluate.
+func (s *Selection) Raw() *Selection {
+	if s.Plan == nil {
+		return s
+	}
+	raw := *s
+	raw.Plan = nil
+	return &raw
+}
+
+// Share estimates how many of the selected rows of some writes are in a part of them, from 0 to 1.
+// Days count by their selected time, since one backfill may have more rows than a day of live writes.
+func (s *Selection) Share(part, whole extent.ByDay) float64 {
+	if len(part) == 0 {
+		return 0
+	}
+	var some, all float64
+	for _, d := range whole {
+		millis := float64(min(s.MaxTime, d.Day.End()) - max(s.MinTime, d.Day.Start()) + 1)
+		some += millis * area(part.On(d.Day)) / area(d.Extent)
+		all += millis
+	}
+	return some / all
+}
+
+// area measures an extent, in writes times keys.
+func area(e extent.Extent) (sum float64) {
+	for _, span := range e.Spans() {
+		sum += span.Keys.Fraction() * float64(span.IDs.Count())
+	}
+	return sum
+}

@@ -15,7 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
-// source is a part or a head, and the keys at which a scan reads it.
+// source is a part, a head or a borrowed page, and the keys at which a scan reads it.
 type source struct {
 	day  extent.Day
 	keys extent.Ranges
@@ -24,6 +24,8 @@ type source struct {
 	head   *head.Head
 	part   *store.Part
 	reader *part.Reader // nil for a head, and for a part that did not open
+	// lent has the rows of a borrowed page.
+	lent map[*rows.Series]*rows.Samples
 
 	// index, if set, has every series that the part has on the tenant's keys.
 	index *labelindex.Index
@@ -37,6 +39,16 @@ type source struct {
 	mu sync.Mutex
 	// unread is where reading failed. The source supplies nothing there.
 	unread extent.Ranges
+}
+
+func borrowedSource(p *Page) *source {
+	src := &source{lent: make(map[*rows.Series]*rows.Samples, len(p.Series))}
+	for i := range p.Series {
+		s := &p.Series[i]
+		src.series = append(src.series, s.Series)
+		src.lent[s.Series] = &s.Samples
+	}
+	return src
 }
 
 // hit is one series of one source: series, or else the index-th of a block.

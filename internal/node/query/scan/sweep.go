@@ -135,6 +135,9 @@ func (sc *scan) slice(keys extent.Range) (cuts []extent.Range, total int64) {
 	for _, src := range sc.sources {
 		estimates = sc.appendEstimates(estimates, src)
 	}
+	if sc.borrowed != nil {
+		estimates = sc.appendEstimates(estimates, sc.borrowed)
+	}
 	// No source has more series than this between two estimates. Finer slices would be empty, and still read blocks.
 	var series int64
 	for _, m := range estimates {

@@ -1,0 +1,164 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
+)
+
+const (
+	// A keeper that lacks more than shortShare of a read is probably being refilled,
+	// and is read last for shortFor. One that lacks less is waiting for late rows.
+	shortShare = 0.1
+	shortFor   = 10 * time.Second
+)
+
+// source is a node that can be read for some wanted writes.
+type source struct {
+	node quorum.NodeID
+	// lacks is the share of the wanted rows that it does not hold.
+	lacks float64
+	// presumed is what a node that has not been polled should hold, going by its shelves. It is nil for any other.
+	presumed extent.ByDay
+	// current says that it holds all that is wanted, but for writes in flight.
+	current bool
+	// doubtful says that it is likely to be slow, or to lack what is presumed.
+	doubtful bool
+}
+
+// sourceList has the best source first.
+type sourceList []source
+
+func (l sourceList) nodes() []quorum.NodeID {
+	nodes := make([]quorum.NodeID, len(l))
+	for i, src := range l {
+		nodes[i] = src.node
+	}
+	return nodes
+}
+
+func (l sourceList) without(nodes []quorum.NodeID) sourceList {
+	return slices.DeleteFunc(l, func(src source) bool { return slices.Contains(nodes, src.node) })
+}
+
+// hasSpare reports whether the second source would do as well as the first.
+func (l sourceList) hasSpare() bool {
+	return len(l) > 1 && (l[1].current || (l[1].presumed != nil && !l[1].doubtful && l[1].lacks <= l[0].lacks))
+}
+
+// directory is what a read knows of who holds what.
+type directory struct {
+	*Reader
+	sel   *scan.Selection
+	heard answers
+	// history adds keepers that have not been heard. They are read without being polled first.
+	history quorum.History
+	// lead is the keeper to prefer, other things being equal.
+	lead quorum.NodeID
+}
+
+// sources returns the nodes that hold some of want, or should.
+func (d directory) sources(want extent.ByDay) (list sourceList) {
+	for _, n := range d.heard.sources(want, d.cfg.View.Self()) {
+		list = append(list, source{node: n, current: d.heard.of(n).reply.isCurrent(want)})
+	}
+	closed := want.Before(d.history.Open)
+	if len(closed) == 0 {
+		return list
+	}
+	for i, src := range list {
+		a := d.heard.of(src.node)
+		list[i].doubtful = a.reply.Replaying
+		if !src.current {
+			list[i].lacks = d.sel.Share(want.Subtract(a.held), want)
+		}
+	}
+	for _, src := range d.unheardKeepers(closed) {
+		src.lacks = d.sel.Share(want.Subtract(src.presumed), want)
+		list = append(list, src)
+	}
+	slices.SortStableFunc(list, func(a, b source) int {
+		return cmp.Or(falseFirst(a.doubtful, b.doubtful), cmp.Compare(a.lacks, b.lacks))
+	})
+	return list
+}
+
+// unheardKeepers returns the keepers and former keepers of some closed days that have not said
+// what they hold. It leaves out those that seem to be away, which a recount still asks.
+func (d directory) unheardKeepers(closed extent.ByDay) (list sourceList) {
+	keys := closed.Keys()
+	kept := map[quorum.NodeID]extent.Ranges{}
+	for _, shelf := range d.history.Shelves.Overlapping(keys.Hull()) {
+		if !keys.Overlaps(shelf.Keys) {
+			continue
+		}
+		for _, n := range append(inTurn(shelf), shelf.Former...) {
+			if a := d.heard.of(n); d.cfg.Endpoint.Suspect(n) || (a != nil && (a.reply != nil || a.err != nil)) {
+				continue
+			}
+			if kept[n] == nil {
+				list = append(list, source{node: n, doubtful: !shelf.Keeps(n) || d.isDoubtful(n)})
+			}
+			kept[n] = kept[n].Union(extent.Ranges{shelf.Keys})
+		}
+	}
+	for i := range list {
+		list[i].presumed = closed.ClipTo(kept[list[i].node])
+	}
+	slices.SortStableFunc(list, func(a, b source) int { return falseFirst(a.node != d.lead, b.node != d.lead) })
+	return list
+}
+
+// inTurn returns a shelf's keepers in an order that every node agrees on, so that one
+// keeper's caches serve the shelf. Different shelves begin with different zones.
+func inTurn(shelf *quorum.Shelf) []quorum.NodeID {
+	keepers := shelf.Owners()
+	if len(keepers) == 0 {
+		return nil
+	}
+	first := (shelf.Keys.First.Hi ^ shelf.Keys.First.Lo) % uint64(len(keepers))
+	return slices.Concat(keepers[first:], keepers[:first])
+}
+
+func falseFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
+}
+
+// shortfalls remembers which keepers have lately lacked rows, so that one that
+// is being refilled does not cost every query a call.
+type shortfalls struct {
+	mu    sync.Mutex
+	until map[quorum.NodeID]time.Duration
+}
+
+// noteSupply compares a page with what its source was presumed to hold.
+func (r *Reader) noteSupply(sel *scan.Selection, src source, p *scan.Page) {
+	due := src.presumed.Clip(extent.UpTo(p.Last))
+	if sel.Share(due.Subtract(p.Read), due) <= shortShare {
+		return
+	}
+	r.short.mu.Lock()
+	defer r.short.mu.Unlock()
+	r.short.until[src.node] = r.rt.Uptime() + shortFor
+}
+
+// isDoubtful reports whether another keeper is likely to serve better.
+func (r *Reader) isDoubtful(node quorum.NodeID) bool {
+	if r.cfg.Endpoint.Suspect(node) || r.cfg.Endpoint.Slow(node) {
+		return true
+	}
+	r.short.mu.Lock()
+	defer r.short.mu.Unlock()
+	return r.rt.Uptime() < r.short.until[node]
+}

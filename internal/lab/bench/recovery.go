@@ -45,7 +45,7 @@ var recoveryCases = map[string]recoveryCase{
 		Recovery: Recovery{Series: 30_000}, daySteps: 120, nodeFlags: []string{smallParts}, event: (*recoveryRun).refill,
 	},
 	"slow-source": {
-		Recovery: Recovery{Series: 8000, DiskRate: 20e6}, daySteps: 48, event: (*recoveryRun).refillFromSlowSource,
+		Recovery: Recovery{Series: 8000, Days: 10, DiskRate: 20e6}, daySteps: 480, event: (*recoveryRun).refillFromSlowSource,
 	},
 	"s3": {
 		Recovery: Recovery{Series: 3000, Days: 30}, daySteps: 360, nodeFlags: []string{smallParts},
@@ -56,7 +56,8 @@ var recoveryCases = map[string]recoveryCase{
 	},
 	"past-barrier": {
 		Recovery: Recovery{Series: 30_000, Days: 2, Live: 4000}, daySteps: 1200, backlog: 60,
-		nodeFlags: []string{"--keep-log=1s"}, event: (*recoveryRun).missPastBarrier,
+		// A segment of the log lasts for two flush intervals, however short its keep.
+		nodeFlags: []string{"--keep-log=1s", "--flush-interval=1s"}, event: (*recoveryRun).missPastBarrier,
 	},
 	"rot": {
 		Recovery: Recovery{Series: 30_000, Days: 2}, daySteps: 1200, event: (*recoveryRun).rot,
@@ -91,6 +92,9 @@ func (rc Recovery) sized() (recoveryCase, error) {
 	nodes := quorum.Replicas
 	if c.Nodes > 0 {
 		nodes = scale(c.Nodes, minFleet) / quorum.Replicas * quorum.Replicas
+	}
+	if rc.Case == "slow-source" { // or the faster source's time would be lost beside the victim's start
+		c.DiskRate = int64(scale(int(c.DiskRate), int(c.DiskRate/5)))
 	}
 	tenants := cmp.Or(rc.Tenants, scale(cmp.Or(c.Tenants, 300), minTenants))
 	c.Recovery = Recovery{

@@ -14,7 +14,8 @@ const extraCPUFigure = "extra_cpu_seconds"
 
 // loseDisk has the victim come back with an empty disk, and times the way back to three copies.
 func (r *recoveryRun) loseDisk(ctx context.Context) error {
-	if err := r.measureCalmWrites(ctx); err != nil {
+	calmRate, err := r.measureCalmWrites(ctx)
+	if err != nil {
 		return err
 	}
 	before, err := r.status(ctx)
@@ -25,28 +26,42 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	writtenBefore, err := r.c.CappedWrites()
+	if err != nil {
+		return err
+	}
+	began := time.Now()
 	seconds, healed, err := r.timeUntil(ctx, "healing", threeCopies, r.victim.Start)
 	if err != nil {
 		return err
 	}
+	written, err := r.c.CappedWrites()
+	// A cap counts whole blocks, and the file system's own. With small parts that is much of it.
+	beyondCalm := float64(written-writtenBefore) - calmRate*time.Since(began).Seconds()
+	r.report.add("disk_written_over_lost", beyondCalm/float64(lost))
 	r.report.addRebuild(r.victim.In(before), before, healed, seconds)
 	r.report.addDiskSpeeds(lost, r.DiskRate, len(r.c.InZone(r.victim.Zone)), seconds)
-	return nil
+	return err
 }
 
-// measureCalmWrites records how much of the caps the live load takes. The roofline allows it a third.
-func (r *recoveryRun) measureCalmWrites(ctx context.Context) error {
+// measureCalmWrites returns the bytes a second that the load writes to all disks. The roofline allows it a third of the caps.
+func (r *recoveryRun) measureCalmWrites(ctx context.Context) (float64, error) {
 	before, errBefore := r.c.CappedWrites()
 	w := wait(ctx, r.Calm/3)
 	after, errAfter := r.c.CappedWrites()
-	r.report.add("calm_share_of_disk_rate", float64(after-before)/w.seconds()/float64(r.Nodes)/float64(r.DiskRate))
-	return errors.Join(errBefore, errAfter)
+	rate := float64(after-before) / w.seconds()
+	r.report.add("calm_share_of_disk_rate", rate/float64(r.Nodes)/float64(r.DiskRate))
+	return rate, errors.Join(errBefore, errAfter)
 }
 
 // freezeZone freezes the victim's zone for the hold. Its cost is the CPU used beyond the calm's rate, until
 // half a hold after convergence, since stand-ins give up their copies after that.
 func (r *recoveryRun) freezeZone(ctx context.Context) error {
 	zone, pids := r.c.InZone(r.victim.Zone), r.c.Pids()
+	whole, err := r.status(ctx)
+	if err != nil {
+		return err
+	}
 	r.env.say("freezing %d nodes for %v", len(zone), r.Hold)
 	before, began := harness.UsageOf(pids...), time.Now()
 	if err := harness.Each(zone, (*harness.Node).Pause); err != nil {
@@ -62,8 +77,9 @@ func (r *recoveryRun) freezeZone(ctx context.Context) error {
 	used := harness.UsageOf(pids...).Since(before).CPUSeconds
 	r.report.add("calm_cores", r.calmCores)
 	r.report.add(extraCPUFigure, used-r.calmCores*time.Since(began).Seconds())
-	r.addHeal(fetchedBytes(healed), seconds)
-	r.report.add("fetched_mb", float64(fetchedBytes(healed))/megabyte)
+	fetched := fetchedBytes(healed) - fetchedBytes(whole)
+	r.addHeal(fetched, seconds)
+	r.report.add("fetched_mb", float64(fetched)/megabyte)
 	return nil
 }
 

@@ -39,6 +39,7 @@ type recoveryRun struct {
 	c       *harness.Cluster
 	history *loadgen.History
 	live    *loadgen.Driver
+	load    *errgroup.Group // of all that sends and asks meanwhile
 	// victim is the node that the fault strikes. Its zone is the one that must have every row in the end.
 	victim *harness.Node
 	s3     *proxy.Proxy // before the object store, in the case that has one
@@ -66,15 +67,39 @@ func (r *recoveryRun) run(ctx context.Context) error {
 			Days: r.Days, DaySteps: r.daySteps, Backlog: r.backlog, Until: now,
 		}, d.Client, 0, 1)
 		if r.event == nil {
-			return inOrder(ctx, r.fill, r.timeOldQueries)
+			return r.underLoad(ctx, r.fill, r.timeOldQueries)
 		}
-		return inOrder(ctx, r.fill, r.watch, r.prove, r.timePlainCopy)
+		if err := r.underLoad(ctx, r.fill, r.watch); err != nil {
+			return err
+		}
+		r.addTraffic()
+		return inOrder(ctx, r.prove, r.timePlainCopy)
 	})
+}
+
+// underLoad runs steps while live rows arrive. They may add to the load, whose first rejected write or wrong answer
+// ends them.
+func (r *recoveryRun) underLoad(ctx context.Context, steps ...func(context.Context) error) error {
+	ctx, stop := context.WithCancel(ctx)
+	r.load, ctx = errgroup.WithContext(ctx)
+	plan := loadgen.Plan{
+		To: loadgen.Forever, Rate: r.Live, Senders: liveSenders, Disorder: loadgen.Disorder{Late: 0.01, Repeated: 0.01},
+	}
+	r.load.Go(func() error { return r.live.Send(ctx, plan) })
+	err := inOrder(ctx, steps...)
+	stop()
+	return cmp.Or(r.load.Wait(), err)
 }
 
 // fill writes the history, lets the cluster merge and place it, and chooses the victim.
 func (r *recoveryRun) fill(ctx context.Context) error {
 	const senders = 64
+	if r.Nodes > quorum.Replicas {
+		r.env.say("letting the live load spread the shards")
+		if err := r.awaitRest(ctx); err != nil {
+			return err
+		}
+	}
 	r.env.say("writing %d days of %d series and %d tenants", r.Days, r.Series, r.Tenants)
 	if err := r.history.Fill(ctx, senders); err != nil {
 		return err
@@ -99,16 +124,25 @@ func (r *recoveryRun) fill(ctx context.Context) error {
 	return nil
 }
 
-// awaitRest waits until the cluster is at rest, and in a fleet until nothing has been copied for half a calm.
+// awaitRest waits until the cluster is at rest and, in a fleet, no seat has moved for a calm. Control balances only
+// once the rate is steady, which takes minutes. A quick run does not wait for that, and is over before it.
 func (r *recoveryRun) awaitRest(ctx context.Context) error {
-	copied := int64(-1)
-	return harness.Await(ctx, "copying to end", r.Calm/2, func(ctx context.Context) error {
+	const leastPatientSize = 0.5
+	var last admin.Status
+	var moved time.Time
+	return harness.Await(ctx, "shards to stop moving", r.Calm/10, func(ctx context.Context) error {
 		status, err := atRest.await(ctx, r.c.Nodes[0].Admin)
-		before := copied
-		if copied = fetchedBytes(status.Status); err == nil && copied != before && r.Nodes > quorum.Replicas {
-			err = errors.New("rows are still being copied")
+		if err != nil || r.Nodes == quorum.Replicas {
+			return err
 		}
-		return err
+		unsteady := status.Control.Unsteady && r.Size >= leastPatientSize
+		if unsteady || !slices.EqualFunc(status.Nodes, last.Nodes, sameSeats) {
+			moved = time.Now()
+		}
+		if last = status.Status; time.Since(moved) < r.Calm {
+			return errors.New("seats still move, or the rate is not steady")
+		}
+		return nil
 	})
 }
 
@@ -133,7 +167,7 @@ func (r *recoveryRun) timeOldQueries(ctx context.Context) error {
 	return nil
 }
 
-// watch runs the event under load, after a calm, and reports what clients felt.
+// watch adds late rows and checked queries to the load, and runs the event after a calm.
 func (r *recoveryRun) watch(ctx context.Context) error {
 	// As behind a load balancer, clients stay away from what fails. They do so in the calm too, to compare like with like.
 	r.live.Client.Use(harness.URLs(r.c.Without(r.c.InZone(r.victim.Zone)...)...)...)
@@ -142,17 +176,21 @@ func (r *recoveryRun) watch(ctx context.Context) error {
 			return err
 		}
 	}
-	ctx, stop := r.startLoad(ctx)
+	r.load.Go(func() error { return r.live.Ask(ctx, r.Queries*(1-oldQueryShare)) })
+	if past := r.history.Past; past != nil {
+		r.load.Go(func() error { return r.history.SendLate(ctx, lateRequests) })
+		r.load.Go(func() error { return past.Ask(ctx, r.Queries*oldQueryShare) })
+	}
 	r.env.say("watching the calm")
 	wait(ctx, r.Calm/2) // a slow calm would flatter every ratio to it
 	before := harness.UsageOf(r.c.Pids()...)
 	r.calm = wait(ctx, r.Calm)
 	r.calmCores = harness.UsageOf(r.c.Pids()...).Since(before).CPUSeconds / r.calm.seconds()
-	err := r.event(r, ctx)
-	if failure := stop(); failure != nil || err != nil {
-		return cmp.Or(failure, err)
-	}
+	return r.event(r, ctx)
+}
 
+// addTraffic reports what clients felt.
+func (r *recoveryRun) addTraffic() {
 	t := traffic{writes: requestsOf(&r.live.Writes), queries: requestsOf(&r.live.Queries)}
 	if past := r.history.Past; past != nil {
 		t.queries = requestsOf(&r.live.Queries, &past.Queries)
@@ -162,27 +200,6 @@ func (r *recoveryRun) watch(ctx context.Context) error {
 		r.report.addFelt(p.name, t, p.window, r.calm)
 	}
 	r.report.Timeline = t.timeline(slices.Concat([]phase{{"calm", r.calm}}, r.phases)...)
-	return nil
-}
-
-// startLoad sends live and late rows and checked queries until stop, which returns any rejected write or
-// wrong answer. Either also ends the context that it returns.
-func (r *recoveryRun) startLoad(parent context.Context) (_ context.Context, stop func() error) {
-	ctx, cancel := context.WithCancel(parent)
-	load, ctx := errgroup.WithContext(ctx)
-	plan := loadgen.Plan{
-		To: loadgen.Forever, Rate: r.Live, Senders: liveSenders, Disorder: loadgen.Disorder{Late: 0.01, Repeated: 0.01},
-	}
-	load.Go(func() error { return r.live.Send(ctx, plan) })
-	load.Go(func() error { return r.live.Ask(ctx, r.Queries*(1-oldQueryShare)) })
-	if past := r.history.Past; past != nil {
-		load.Go(func() error { return r.history.SendLate(ctx, lateRequests) })
-		load.Go(func() error { return past.Ask(ctx, r.Queries*oldQueryShare) })
-	}
-	return ctx, func() error {
-		cancel()
-		return load.Wait()
-	}
 }
 
 func (r *recoveryRun) capDisks() error {

@@ -165,13 +165,14 @@ func settled(status admin.Status) error {
 	return nil
 }
 
+func sameSeats(a, b admin.NodeStatus) bool { return a.Shards == b.Shards && a.Former == b.Former }
+
 func leaveRoom(cfg *harness.Config, f Fleet) { cfg.Room = f.Nodes / 4 }
 
 // awaitStill waits until no shard has moved or split for the hold, although control was free to. It returns
 // the status then, and when the last one did.
 func (f *fleetRun) awaitStill(ctx context.Context) (last admin.Status, lastMove time.Time, err error) {
 	f.env.say("waiting until no shard has moved for %v", f.Hold)
-	sameSeats := func(a, b admin.NodeStatus) bool { return a.Shards == b.Shards && a.Former == b.Former }
 	err = harness.Await(ctx, "shards to stop moving", time.Second, func(ctx context.Context) error {
 		status, err := f.status(ctx)
 		if err != nil {

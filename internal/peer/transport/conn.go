@@ -33,6 +33,10 @@ type conn struct {
 	used  time.Time
 	// heard says that a reply has come.
 	heard atomic.Bool
+	// dial makes another like it, and patience is knockAfter, except in tests. With hearing, they serve its checks.
+	dial     func() (net.Conn, error)
+	patience time.Duration
+	hearing  hearing
 	// turn holds the right to write, from the moment the dial succeeds.
 	turn chan net.Conn
 	// broken ends, with the cause, when the connection does.
@@ -44,8 +48,8 @@ type conn struct {
 	waiting map[uint32]chan frame
 }
 
-func newConn(dial func() (net.Conn, error)) *conn {
-	c := &conn{turn: make(chan net.Conn, 1), waiting: map[uint32]chan frame{}, used: time.Now()}
+func newConn(dial func() (net.Conn, error), patience time.Duration) *conn {
+	c := &conn{dial: dial, patience: patience, turn: make(chan net.Conn, 1), waiting: map[uint32]chan frame{}, used: time.Now()}
 	c.broken, c.fail = context.WithCancelCause(context.Background())
 	go func() {
 		socket, err := dial()
@@ -65,7 +69,7 @@ func (c *conn) isBroken() bool { return c.broken.Err() != nil }
 
 // receive hands replies to their calls until the connection ends.
 func (c *conn) receive(socket net.Conn) error {
-	reader := bufio.NewReaderSize(socket, bufferBytes)
+	reader := bufio.NewReaderSize(hearingReader{socket, &c.hearing}, bufferBytes)
 	for {
 		reply, err := readFrame(reader)
 		if errors.Is(err, io.EOF) && !c.heard.Load() {
@@ -93,6 +97,11 @@ func (c *conn) forget(call uint32) chan frame {
 }
 
 func (c *conn) exchange(ctx context.Context, request frame) (frame, error) {
+	c.expect(request)
+	return c.roundTrip(ctx, request)
+}
+
+func (c *conn) roundTrip(ctx context.Context, request frame) (frame, error) {
 	arrived := make(chan frame, 1)
 	c.mu.Lock()
 	c.last++

@@ -1,0 +1,75 @@
+package transport_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/peer/transport"
+)
+
+// forgetful is a listener whose connections discard what they receive once it has forgotten them.
+type forgetful struct {
+	net.Listener
+	era atomic.Int64
+}
+
+type forgettable struct {
+	net.Conn
+	from *forgetful
+	era  int64
+}
+
+func (l *forgetful) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return forgettable{conn, l, l.era.Load()}, err
+}
+
+func (c forgettable) Read(p []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(p); err != nil || c.era == c.from.era.Load() {
+			return n, err
+		}
+	}
+}
+
+func TestAConnectionThatDiscardsRequestsIsReplaced(t *testing.T) {
+	for _, cfg := range []transport.Config{{Cluster: "c"}, {Cluster: "c", TLS: newTLS(t)}} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		proxy := &forgetful{Listener: listener}
+		go func() { _ = transport.Serve(t.Context(), proxy, cfg, handler(echo), quiet) }()
+		c := client(t, cfg)
+		c.SetPatience(20 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for _, lane := range []rpc.Lane{rpc.Small, rpc.Rows, rpc.Bulk} {
+			for range 3 {
+				_, err = c.Call(ctx, listener.Addr().String(), "a.b", rpc.Message{Lane: lane})
+				require.NoError(t, err)
+				proxy.era.Add(1)
+			}
+		}
+	}
+}
+
+func TestALongCallKeepsItsConnection(t *testing.T) {
+	const patience = 100 * time.Millisecond
+	var calls atomic.Int64
+	cfg := transport.Config{Cluster: "c"}
+	addr := serve(t, cfg, func(context.Context, string, rpc.Message) rpc.Message {
+		calls.Add(1)
+		time.Sleep(6 * patience)
+		return rpc.Message{}
+	})
+	c := client(t, cfg)
+	c.SetPatience(patience)
+	_, err := c.Call(t.Context(), addr, "a.b", rpc.Message{})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, calls.Load())
+}

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// cutGap is the least time between two cuts for one partner, so that a flapping link makes few parts.
-	cutGap = 10 * time.Second
 	// beforeCut is the bit of Lacking for rows written before a partner fell silent.
 	beforeCut = 1 << quorum.Replicas
 )
@@ -41,6 +39,7 @@ func (r *Repairer) Stopped(peer quorum.NodeID) {
 // cutOnSilence ends the shared shards' heads when a partner begins to miss writes, so
 // that the parts it will fetch hold little that it already has.
 func (r *Repairer) cutOnSilence(p *partner) {
+	var gap time.Duration
 	for cutAt := time.Duration(-1); r.rt.Wait(p.life, p.silence, sched.Forever) && p.life.Err() == nil; {
 		r.mu.Lock()
 		shared, answered := p.shared, p.contact.answeredAt
@@ -48,6 +47,7 @@ func (r *Repairer) cutOnSilence(p *partner) {
 		if answered < cutAt {
 			continue // each member reports the same outage, and each cut is one more part to fetch
 		}
+		gap = nextCutGap(gap, r.rt.Uptime()-cutAt)
 		cutAt = r.rt.Uptime()
 		for _, rec := range shared {
 			r.store.BeginOutage(rec.Keys)
@@ -56,7 +56,7 @@ func (r *Repairer) cutOnSilence(p *partner) {
 		r.mu.Lock()
 		p.cut = cut
 		r.mu.Unlock()
-		sched.Sleep(p.life, r.rt, cutGap)
+		sched.Sleep(p.life, r.rt, gap)
 	}
 }
 

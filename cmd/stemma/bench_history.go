@@ -67,6 +67,7 @@ type historyLocal struct {
 	Dir      string   `help:"Where to make the run's directory, which is kept if it fails. Default: the system's temporary directory." type:"existingdir"`
 	Binary   string   `help:"The stemma binary to test. Default: this one." type:"existingfile"`
 	NodeFlag []string `help:"A flag for every node, such as --node-flag=--keep-log=1m." sep:"none"`
+	Volumes  bool     `help:"Also hang, fill and throttle disks, on file systems made for that. Needs root."`
 }
 
 func (c *historyLocal) Run(ctx context.Context) error {
@@ -77,7 +78,7 @@ func (c *historyLocal) Run(ctx context.Context) error {
 	record := filepath.Join(dir, "history.jsonl.zst")
 	local := history.Local{
 		Cluster: harness.Config{Binary: c.Binary, Dir: dir, Nodes: c.Nodes, TLS: c.TLS, NodeFlags: c.NodeFlag},
-		Tenants: c.Tenants, Timeout: c.Timeout,
+		Tenants: c.Tenants, Timeout: c.Timeout, Volumes: c.Volumes,
 	}
 	if err = history.Inflict(ctx, local, c.load(record)); err == nil {
 		err = c.check(record)

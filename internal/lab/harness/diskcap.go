@@ -19,7 +19,11 @@ const blkioRoot = "/sys/fs/cgroup/blkio"
 //
 // The kernel enforces it, so it holds for any build and a node cannot see round it. It needs root.
 // What is read from the page cache does not count: see Evict.
-type DiskCap struct{ Read, Write int64 }
+type DiskCap struct {
+	Read, Write int64
+	// Operations limits the number of reads in a second, and that of writes.
+	Operations int64
+}
 
 // Apply puts a process under the cap, on the disk that holds dir. There is one cgroup for each dir.
 // The zero cap frees the process, if pid is not 0, and removes the cgroup.
@@ -38,6 +42,8 @@ func (c DiskCap) Apply(dir string, pid int) error {
 	return errors.Join(
 		setCgroup(group, "blkio.throttle.read_bps_device", fmt.Sprint(device, " ", c.Read)),
 		setCgroup(group, "blkio.throttle.write_bps_device", fmt.Sprint(device, " ", c.Write)),
+		setCgroup(group, "blkio.throttle.read_iops_device", fmt.Sprint(device, " ", c.Operations)),
+		setCgroup(group, "blkio.throttle.write_iops_device", fmt.Sprint(device, " ", c.Operations)),
 		joinCgroup(group, pid),
 	)
 }

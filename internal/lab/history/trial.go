@@ -40,6 +40,8 @@ type Local struct {
 	Cluster harness.Config
 	Tenants int
 	Timeout time.Duration
+	// Volumes adds the faults that need root.
+	Volumes bool
 }
 
 // trial is a session with a cluster of its own.
@@ -50,6 +52,7 @@ type trial struct {
 	network *proxy.Network
 	dir     string
 	random  *rand.Rand
+	faults  []fault
 }
 
 // Inflict starts a cluster, and records it under load through seeded episodes of faults.
@@ -58,6 +61,9 @@ type trial struct {
 func Inflict(ctx context.Context, local Local, load Load) (err error) {
 	t := &trial{network: &proxy.Network{}, dir: local.Cluster.Dir, random: rand.New(rand.NewPCG(load.Seed, 2))}
 	defer t.network.Close()
+	if t.faults = faults; local.Volumes {
+		t.faults = slices.Concat(faults, volumeFaults)
+	}
 	if t.cluster, err = t.launch(ctx, local.Cluster); err != nil {
 		return err
 	}
@@ -122,7 +128,7 @@ func (t *trial) run(ctx context.Context) error {
 	var deck []fault // each fault leads an episode before any leads a second
 	for sleep(ctx, calm); t.record.now() < t.load.Duration; sleep(ctx, calm) {
 		if len(deck) == 0 {
-			deck = slices.Clone(faults)
+			deck = slices.Clone(t.faults)
 			t.random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 		}
 		if err := t.episode(ctx, t.accompany(deck[0])); err != nil {
@@ -137,7 +143,7 @@ func (t *trial) run(ctx context.Context) error {
 func (t *trial) accompany(first fault) []fault {
 	chosen := []fault{first}
 	for size := 1 + t.random.IntN(maxFaults); len(chosen) < size && !first.alone; {
-		next := faults[t.random.IntN(len(faults))]
+		next := t.faults[t.random.IntN(len(t.faults))]
 		if !next.alone && !slices.ContainsFunc(chosen, func(f fault) bool { return f.destroys && next.destroys || f.control && next.control }) {
 			chosen = append(chosen, next)
 		}

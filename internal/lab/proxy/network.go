@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/launch"
 )
@@ -38,6 +39,8 @@ type Network struct {
 	// Processes is set by Interpose.
 	Processes []launch.Process
 	proxies   []*Proxy
+
+	delays sync.Map // each way, by process id
 
 	mu   sync.Mutex
 	cuts []*cut
@@ -124,7 +127,8 @@ func (n *Network) pass(l Leg) bool {
 
 // gates returns those of a connection. A caller that has gone gets no further.
 func (n *Network) gates(caller, callee string) (request, reply Gate) {
-	request = func() bool { return caller != "" && n.pass(Leg{caller, callee, false}) }
-	reply = func() bool { return n.pass(Leg{caller, callee, true}) }
-	return request, reply
+	gate := func(l Leg) Gate {
+		return func() (time.Duration, bool) { return n.delay(l), caller != "" && n.pass(l) }
+	}
+	return gate(Leg{caller, callee, false}), gate(Leg{caller, callee, true})
 }

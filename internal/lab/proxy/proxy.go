@@ -27,9 +27,10 @@ type Config struct {
 }
 
 // Gate waits until bytes may pass, and reports whether their connection survived the wait.
-type Gate func() bool
+// They then take delay more to arrive, without holding up those behind them.
+type Gate func() (delay time.Duration, survived bool)
 
-func open() bool { return true }
+func open() (time.Duration, bool) { return 0, true }
 
 // Cap returns a limiter for a Config. Zero is no cap.
 func Cap(bytesPerSecond int64) *rate.Limiter {
@@ -83,7 +84,7 @@ func (p *Proxy) serve(caller net.Conn) {
 	if p.cfg.Gates != nil {
 		request, reply = p.cfg.Gates(caller)
 	}
-	if !request() {
+	if _, survived := request(); !survived {
 		return
 	}
 	callee, err := net.Dial("tcp", p.target)
@@ -120,12 +121,13 @@ func (p *Proxy) read(src net.Conn, gate Gate, limiter *rate.Limiter, chunks chan
 	buf := make([]byte, chunkBytes)
 	for {
 		n, err := src.Read(buf)
-		if !gate() || err != nil { // a shut gate hides the end of a connection too
+		delay, survived := gate()
+		if !survived || err != nil { // a shut gate hides the end of a connection too
 			return
 		}
 		if limiter != nil && limiter.WaitN(context.Background(), n) != nil {
 			return
 		}
-		chunks <- chunk{bytes.Clone(buf[:n]), time.Now().Add(time.Duration(p.delay.Load()))}
+		chunks <- chunk{bytes.Clone(buf[:n]), time.Now().Add(delay + time.Duration(p.delay.Load()))}
 	}
 }

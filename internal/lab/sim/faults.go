@@ -20,6 +20,7 @@ type fault func(*storm)
 var passing = []fault{
 	(*storm).crash, (*storm).crashInside, (*storm).crashOnPacket, (*storm).restart, (*storm).blackout, (*storm).freeze,
 	(*storm).partition, (*storm).cutLink, (*storm).badNetwork, (*storm).starveMethod,
+	(*storm).ail, (*storm).ail,
 	(*storm).badDisk, (*storm).badStart, (*storm).fullDisk, (*storm).badMemory, (*storm).wrongClock, (*storm).allClocksAhead,
 	(*storm).controlCrash, (*storm).controlFreeze, (*storm).controlOutage, (*storm).controlErrors,
 	(*storm).maintenance, (*storm).drain, (*storm).grow, (*storm).foreignDisk, (*storm).shareBucket,

@@ -29,6 +29,10 @@ type Faults struct {
 	ReadError, WriteError, SyncError float64
 	// Capacity is the size in bytes beyond which writes fail with ENOSPC.
 	Capacity int64
+	// SyncDelay is added to every sync.
+	SyncDelay time.Duration
+	// With ReadOnly every change fails with EROFS, and with Hung it waits until that is no longer set.
+	ReadOnly, Hung bool
 }
 
 // Op describes an operation that is about to happen.

@@ -49,10 +49,17 @@ func (h *dirHandle) do(kind Kind, name string, apply func(fail bool) error) erro
 		h.rt.Wait(context.Background(), nil, delay)
 	}
 
+	for kind.Changes() && h.hangs() {
+		h.rt.Wait(context.Background(), nil, hangPoll)
+	}
+
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if h.mount != d.mount {
 		err = ErrDetached
+	}
+	if err == nil && kind.Changes() && d.faults.ReadOnly {
+		err = syscall.EROFS
 	}
 	if err == nil {
 		err = apply(fail)
@@ -63,15 +70,25 @@ func (h *dirHandle) do(kind Kind, name string, apply func(fail bool) error) erro
 	return nil
 }
 
+// hangPoll is how often an operation on a hung disk looks whether it may go on.
+const hangPoll = 100 * time.Millisecond
+
+func (h *dirHandle) hangs() bool {
+	h.disk.mu.Lock()
+	defer h.disk.mu.Unlock()
+	return h.disk.faults.Hung && h.mount == h.disk.mount
+}
+
 func (d *Disk) draw(kind Kind) (delay time.Duration, fail bool) {
 	longest, chance := d.faults.Latency, d.faults.ReadError
 	if kind == Sync || kind == SyncDir {
 		longest, chance = d.faults.SyncLatency, d.faults.SyncError
+		delay = d.faults.SyncDelay
 	} else if kind.Changes() {
 		chance = d.faults.WriteError
 	}
 	if longest > 0 {
-		delay = 1 + time.Duration(d.rand.Int64N(int64(longest)))
+		delay += 1 + time.Duration(d.rand.Int64N(int64(longest)))
 	}
 	return delay, chance > 0 && d.rand.Float64() < chance
 }

@@ -1,0 +1,228 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+)
+
+var ailments = []struct {
+	name    string
+	afflict sim.Ailment
+	health  string
+}{
+	{"read-only disk", (*sim.Host).ReadOnlyDisk, "failed"},
+	{"full disk", (*sim.Host).FullDisk, "failed"},
+	{"hung disk", (*sim.Host).HungDisk, "failed"},
+	{"slow disk", (*sim.Host).SlowDisk, "slow"},
+	{"wrong address", (*sim.Host).WrongAddress, "unreachable"},
+	{"slow link", (*sim.Host).SlowLink, "slow"},
+}
+
+// seats counts the shards of which a host is a member.
+func (s *story) seats(h *sim.Host) (seats int) {
+	for _, rec := range s.Table() {
+		if rec.Member(h.ID) != nil {
+			seats++
+		}
+	}
+	return seats
+}
+
+// statusOf returns what another node's status says of a host.
+func (s *story) statusOf(h, via *sim.Host) admin.NodeStatus {
+	nodes := s.Status(via).Nodes
+	return nodes[slices.IndexFunc(nodes, func(n admin.NodeStatus) bool { return n.ID == h.ID })]
+}
+
+// timed returns how long f took.
+func (s *story) timed(f func()) time.Duration {
+	began := s.World.Elapsed()
+	f()
+	return s.World.Elapsed() - began
+}
+
+func (s *story) awaitEviction(h *sim.Host) time.Duration {
+	return s.timed(func() { s.Await("others hold its seats", func() bool { return s.seats(h) == 0 }) })
+}
+
+func (s *story) awaitReturn(h *sim.Host) time.Duration {
+	return s.timed(func() { s.Await("it has a seat again", func() bool { return s.seats(h) > 0 }) })
+}
+
+// keepsSeats requires that no host loses a seat for some time.
+func (s *story) keepsSeats(length time.Duration) {
+	before := s.Table()
+	s.Sleep(length)
+	s.Equal(before, s.Table())
+}
+
+// settled leaves seats where they are, unless their members fail.
+func settled(s *sim.Settings) { s.Policy.Settle = time.Hour }
+
+func TestANodeThatCannotWorkLosesItsSeatsUntilItIsWell(t *testing.T) {
+	t.Parallel()
+	for _, ailment := range ailments {
+		t.Run(ailment.name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.save(s.b)
+				stop, cure := s.StartClients(), ailment.afflict(s.a)
+				s.Less(s.awaitEviction(s.a), 30*time.Second)
+				stop()
+				s.Sleep(2 * time.Second)
+				s.Error(s.a.Node.Unready())
+				status := s.statusOf(s.a, s.b)
+				s.Equal(ailment.health, status.Health)
+				s.NotEmpty(status.HealthReason)
+				s.Equal("ok", s.statusOf(s.c, s.b).Health)
+
+				s.Sleep(time.Minute)
+				s.Zero(s.seats(s.a), "it is no better for having no work")
+				s.c.Kill()
+				s.save(s.b)
+				s.whole(s.b)
+				s.c.AwaitServing()
+
+				cure()
+				s.Greater(s.awaitReturn(s.a), 25*time.Second)
+				s.unaided()
+				s.NoError(s.a.Node.Unready())
+			}, nodes(6), settled)
+		})
+	}
+}
+
+func TestAnIdleNodeFindsThatItsDiskHasFailed(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		defer s.a.HungDisk()()
+		s.Less(s.awaitEviction(s.a), 30*time.Second)
+	}, nodes(6), settled)
+}
+
+func TestANodeThatFailsAgainWaitsLonger(t *testing.T) {
+	play(t, func(s *story) {
+		var waits []time.Duration
+		for range 3 {
+			cure := s.a.ReadOnlyDisk()
+			s.awaitEviction(s.a)
+			cure()
+			waits = append(waits, s.awaitReturn(s.a))
+		}
+		s.Greater(waits[1], waits[0]*3/2)
+		s.Greater(waits[2], waits[1]*3/2)
+	}, nodes(4), settled)
+}
+
+func TestANewControllerKeepsAnEvictedNodeOut(t *testing.T) {
+	play(t, func(s *story) {
+		defer s.a.SlowDisk()()
+		s.awaitEviction(s.a)
+		s.Sleep(5 * time.Second)
+		s.Control.Kill()
+		s.Control.Start()
+		s.keepsSeats(time.Minute)
+	}, nodes(6), settled)
+}
+
+func TestOnlyOneOfSixIsEvictedAndAFailedOneComesFirst(t *testing.T) {
+	play(t, func(s *story) {
+		defer s.a.SlowDisk()()
+		s.awaitEviction(s.a)
+		defer s.b.SlowDisk()()
+		s.keepsSeats(time.Minute)
+		defer s.b.ReadOnlyDisk()()
+		s.Less(s.awaitEviction(s.b), 30*time.Second)
+		s.awaitReturn(s.a)
+	}, nodes(6), settled)
+}
+
+func TestAFaultThatAllNodesShareEvictsNone(t *testing.T) {
+	t.Parallel()
+	for _, ailment := range ailments {
+		t.Run(ailment.name, func(t *testing.T) {
+			play(t, func(s *story) {
+				for _, h := range s.Hosts {
+					defer ailment.afflict(h)()
+				}
+				s.keepsSeats(time.Minute)
+				for _, h := range s.Hosts {
+					s.NoError(h.Node.Unready())
+				}
+			}, nodes(6), settled)
+		})
+	}
+}
+
+func TestWatchersWithBadLinksEvictNobody(t *testing.T) {
+	play(t, func(s *story) {
+		s.drop(calls(s.a, "vitals."))
+		s.delay(200*time.Millisecond, calls(s.b, "vitals."))
+		s.keepsSeats(time.Minute)
+		s.heal()
+		s.drop(calls(s.a, "vitals."))
+		s.drop(calls(s.b, "vitals."))
+		s.keepsSeats(time.Minute)
+	}, nodes(4), settled)
+}
+
+// With control away, each node has only its own evidence. Hedging alone would cost every request its delay.
+func TestRequestsGoRoundASlowMember(t *testing.T) {
+	t.Parallel()
+	for name, afflict := range map[string]sim.Ailment{"disk": (*sim.Host).SlowDisk, "link": (*sim.Host).SlowLink} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				routers := s.outsiders()
+				s.Control.Kill()
+				defer s.Control.Start()
+				for _, slow := range []*sim.Host{s.a, s.b, s.c} {
+					cure := afflict(slow)
+					var chosen int
+					for round := range 50 {
+						if round == 25 {
+							s.drop(func(p simnet.Packet) bool {
+								if p.To == slow.Addr && !p.Reply && (p.Method == "ingest.forward" || p.Method == "query.read") {
+									chosen++
+								}
+								return false
+							})
+						}
+						for _, via := range routers {
+							s.save(via)
+							s.whole(via)
+						}
+						s.Sleep(100 * time.Millisecond)
+					}
+					s.Zero(chosen)
+					s.heal()
+					cure()
+					s.Sleep(5 * time.Second)
+				}
+			}, nodes(9), settled, func(s *sim.Settings) { s.SeriesPerTenant = 2 })
+		})
+	}
+}
+
+func TestAFlappingPeerCostsItsPartnersFewFlushes(t *testing.T) {
+	play(t, func(s *story) {
+		var parts int
+		s.a.Disk.SetHook(func(op simdisk.Op) error {
+			if op.Kind == simdisk.Create && op.Dir == sim.BucketDir {
+				parts++
+			}
+			return nil
+		})
+		cure := s.c.Flap()
+		for range 600 {
+			s.save(s.a)
+			s.Sleep(time.Second)
+		}
+		cure()
+		s.LessOrEqual(parts, 5)
+	}, idleCompactor, func(s *sim.Settings) { s.SeriesPerTenant = 2 })
+}

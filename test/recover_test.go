@@ -3,6 +3,7 @@ package test
 import (
 	"bufio"
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -10,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 )
@@ -45,7 +48,7 @@ func TestBenchTimesALostDiskOfARunningCluster(t *testing.T) {
 		}, flags...)...)
 	}
 	filled := past("fill", "--shares=2", "--share=0")["rows"].(float64) + past("fill", "--shares=2", "--share=1")["rows"].(float64)
-	require.EqualValues(t, 600*(4*12-3), filled)
+	require.InDelta(t, 600*(4*12-3), filled, 0)
 	require.Positive(t, past("query")["small_old_hour_ms"])
 	f.settle(f.Nodes...)
 
@@ -76,6 +79,22 @@ func TestBenchTimesALostDiskOfARunningCluster(t *testing.T) {
 
 	f.must(f.WipeOtherZones(f.ctx, f.victim.Zone))
 	f.must(f.AwaitCalm(f.ctx))
-	require.Equal(t, filled, past("check")["verified_rows"])
+	require.InDelta(t, filled, past("check")["verified_rows"], 0)
 	require.Positive(t, past("late", "--late=50", "--duration=1s")["write_count"])
+}
+
+func TestBenchCapsADiskAndLiftsTheCap(t *testing.T) {
+	if unix.Access("/sys/fs/cgroup/blkio/cgroup.procs", unix.W_OK) != nil {
+		t.Skip("needs root, and the blkio controller of cgroup v1")
+	}
+	f := start(t, harness.Config{}, uneven)
+	cgroups := func() string {
+		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", f.victim.Pid()))
+		f.must(err)
+		return string(text)
+	}
+	succeed(t, stemma(f.ctx, "bench", "cap", f.victim.Dir, "--disk-rate=50MB", "--cold"))
+	assert.Contains(t, cgroups(), "blkio:/stemma-")
+	succeed(t, stemma(f.ctx, "bench", "cap", f.victim.Dir, "--lift"))
+	require.NotContains(t, cgroups(), "blkio:/stemma-")
 }

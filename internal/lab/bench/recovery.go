@@ -127,7 +127,7 @@ func (rc Recovery) Run(ctx context.Context, env Env) (*Report, error) {
 	case "frozen-zone":
 		// A shorter freeze must still seat stand-ins.
 		standIn := min(15*time.Second, c.Hold/3)
-		run.env.Cluster.ControlFlags = append(env.Cluster.ControlFlags, fmt.Sprint("--stand-in-after=", standIn))
+		run.env.Cluster.ControlFlags = append(run.env.Cluster.ControlFlags, fmt.Sprint("--stand-in-after=", standIn))
 		if rc.Days == 0 {
 			return r, run.besideOneDay(ctx)
 		}

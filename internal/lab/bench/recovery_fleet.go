@@ -44,7 +44,8 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 	return err
 }
 
-// measureCalmWrites returns the bytes a second that the load writes to all disks. The roofline allows it a third of the caps.
+// measureCalmWrites returns the bytes a second that the load writes to all disks.
+// The roofline allows it a third of the caps.
 func (r *recoveryRun) measureCalmWrites(ctx context.Context) (float64, error) {
 	before, errBefore := r.c.CappedWrites()
 	w := wait(ctx, r.Calm/3)
@@ -69,7 +70,8 @@ func (r *recoveryRun) freezeZone(ctx context.Context) error {
 	}
 	away := wait(ctx, r.Hold)
 	r.phases = append(r.phases, phase{"away", away})
-	seconds, healed, err := r.timeUntil(ctx, "healing", converged, func() error { return harness.Each(zone, (*harness.Node).Resume) })
+	wake := func() error { return harness.Each(zone, (*harness.Node).Resume) }
+	seconds, healed, err := r.timeUntil(ctx, "healing", converged, wake)
 	if err != nil {
 		return err
 	}
@@ -108,7 +110,8 @@ func (r *recoveryRun) returnZone(ctx context.Context) error {
 	}
 	wait(ctx, r.Hold)
 	r.env.say("the zone returns")
-	seconds, healed, err := r.timeUntil(ctx, "healing", converged, func() error { return harness.Each(zone, (*harness.Node).Start) })
+	start := func() error { return harness.Each(zone, (*harness.Node).Start) }
+	seconds, healed, err := r.timeUntil(ctx, "healing", converged, start)
 	if err != nil {
 		return err
 	}

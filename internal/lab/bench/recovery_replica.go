@@ -38,7 +38,9 @@ func (r *recoveryRun) wipe(ctx context.Context) (int64, error) {
 }
 
 // timeRefill wipes the victim, and returns the bytes lost and the seconds from its start to convergence.
-func (r *recoveryRun) timeRefill(ctx context.Context, name string, start func() error) (lost int64, seconds float64, err error) {
+func (r *recoveryRun) timeRefill(
+	ctx context.Context, name string, start func() error,
+) (lost int64, seconds float64, err error) {
 	if lost, err = r.wipe(ctx); err == nil {
 		seconds, _, err = r.timeUntil(ctx, name, converged, start)
 	}

@@ -107,7 +107,7 @@ func (d *draft) doubtRecord(r *quorum.Record, cause string, nodes ...quorum.Node
 }
 
 func keptKnowledge(m quorum.Member) bool {
-	return m.For == "" && !m.Partial && !m.Forgotten && (!m.Forgetful || m.Unchecked)
+	return !m.Partial && !m.Forgotten && (!m.Forgetful || m.Unchecked)
 }
 
 // unnamedDisks returns a loss in every seat that no disk can make good.

@@ -97,7 +97,10 @@ func (s *shelved) search(via *sim.Host) (search *keep.Search, err error) {
 
 func TestH2MembersVouchForWhatTheyHaveHandedOver(t *testing.T) {
 	playShelved(t, func(s *shelved) {
-		s.handOver()
+		s.shelve(s.x, s.y, s.z)
+		for writes := known(s.a); len(s.shelf().Former) > 0; s.Sleep(time.Millisecond) {
+			s.Equal(writes, known(s.a))
+		}
 		s.CheckVouchers()
 		s.whole(s.Hosts...)
 		s.a.Kill()
@@ -344,6 +347,7 @@ func TestH9RowsOnTheirWayAreNoHole(t *testing.T) {
 		s.Await("the blocks are on their way", func() bool { return sent })
 		s.Sleep(100 * time.Millisecond)
 		s.loseEveryPart()
+		s.Sleep(3 * time.Second)
 		s.Empty(s.Holes(s.a).Holes)
 		s.Await("they have come", func() bool { return held(s.z) > 0 })
 		s.unaided()
@@ -377,6 +381,7 @@ func TestH10NoHoleUntilEveryNodeIsHeard(t *testing.T) {
 		for _, h := range []*sim.Host{s.a, s.b, s.c} {
 			s.loseParts(h)
 		}
+		s.Sleep(time.Minute)
 		s.Empty(s.Holes(s.a).Holes, "x may have been made a keeper, and have the rows")
 		s.x.AwaitServing()
 		s.Await("there is a hole", func() bool { return len(s.Holes(s.a).Holes) > 0 })

@@ -30,7 +30,7 @@ var recoveryBugs = []bug{
 		{"control/doubts.go", "(!m.Forgetful || m.Unchecked)", "true"},
 	}},
 	{"narrowing: a stand-in's knowledge will do", "TestADoubtIsNotNarrowedIfNoMemberKeptItsKnowledge", []edit{
-		{"control/doubts.go", `m.For == "" && `, ""},
+		{"control/doubts.go", "!m.Partial && ", ""},
 	}},
 	{"narrowing: a silent holder has nothing", "TestADoubtIsNarrowedOnlyOnceTheMembersKnowWhatEveryHolderHas", []edit{
 		{"node/repair/informed.go", "len(f.silent) > 0", "false"},

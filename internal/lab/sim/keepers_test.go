@@ -346,8 +346,19 @@ func TestH9RowsOnTheirWayAreNoHole(t *testing.T) {
 		s.shelve(s.a, s.b, s.z)
 		s.Await("the blocks are on their way", func() bool { return sent })
 		s.Sleep(100 * time.Millisecond)
-		s.loseEveryPart()
+		members := []*sim.Host{s.a, s.b, s.c}
+		for _, h := range members {
+			for _, f := range h.Parts() {
+				for i := range f.Blocks {
+					f.RotBlock(i)
+				}
+			}
+		}
+		for _, h := range members {
+			s.NoError(h.Scrub())
+		}
 		s.Sleep(3 * time.Second)
+		s.requireHolders()
 		s.Empty(s.Holes(s.a).Holes)
 		s.Await("they have come", func() bool { return held(s.z) > 0 })
 		s.unaided()

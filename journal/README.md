@@ -43,6 +43,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Compaction is planned in layers](compaction-policy.md) |
 | | [Every replica compacts](who-compacts.md) |
 | Repair | [Heal time](heal-time.md) |
+| | [Handing past days to keepers](keepers.md) |
 | | [A short outage is one part a day](fetched-bytes.md) |
 | | [Copying at the disk's speed](heal-pipeline.md) |
 | | [A merge barrier, and no write id on rows](barrier-or-row-ids.md) |

@@ -1,0 +1,131 @@
+package health_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+const ms, evictAfter = time.Millisecond, 15 * time.Second
+
+// fleet is nodes in three zones, each of which watches the four after it.
+type fleet struct {
+	health.Judge
+	nodes []health.Node
+}
+
+func newFleet(size int) *fleet {
+	f, id := &fleet{}, func(i int) quorum.NodeID { return quorum.NodeID(fmt.Sprint("n", i%size)) }
+	for i := range size {
+		report := &health.Report{Disk: health.Disk{Sync: ms}}
+		for next := 1; next <= min(4, size-1); next++ {
+			report.Sightings = append(report.Sightings, health.Sighting{Node: id(i + next), RoundTrip: ms})
+		}
+		f.nodes = append(f.nodes, health.Node{ID: id(i), Zone: fmt.Sprint(i % 3), Report: report})
+	}
+	return f
+}
+
+func (f *fleet) disk(i int) *health.Disk { return &f.nodes[i].Report.Disk }
+
+// after lets some seconds pass, and returns who is evicted.
+func (f *fleet) after(seconds int) (evicted []quorum.NodeID) {
+	var verdicts []health.Verdict
+	for range seconds {
+		verdicts = f.Review(f.nodes, time.Second, evictAfter)
+	}
+	for _, v := range verdicts {
+		if v.Evicted {
+			evicted = append(evicted, v.Node)
+		}
+	}
+	return evicted
+}
+
+func TestAtMostATenthAreEvicted(t *testing.T) {
+	for size, want := range map[int]int{3: 0, 4: 1, 19: 1, 20: 2, 400: 40} {
+		f := newFleet(size)
+		for i := range size / 3 {
+			f.disk(i).Failure = "read-only"
+		}
+		require.Len(t, f.after(60), want, "of %d", size)
+	}
+}
+
+func TestAPassingFaultEvictsNobodyUnlessItKeepsComing(t *testing.T) {
+	episodes := func(bad, good int) []quorum.NodeID {
+		f := newFleet(6)
+		var evicted []quorum.NodeID
+		for range 20 {
+			f.disk(0).Sync = time.Second
+			evicted = append(evicted, f.after(bad)...)
+			f.disk(0).Sync = ms
+			f.after(good)
+		}
+		return evicted
+	}
+	require.Empty(t, episodes(10, 10))
+	require.Empty(t, episodes(1, 3))
+	require.NotEmpty(t, episodes(3, 3))
+}
+
+func TestSlownessIsJudgedAgainstTheOthers(t *testing.T) {
+	f := newFleet(9)
+	f.disk(0).Sync = 20 * ms
+	require.Empty(t, f.after(60), "twenty times the others, but no harm")
+	for i := range f.nodes {
+		f.disk(i).Sync = 200 * ms
+	}
+	f.disk(0).Sync = 800 * ms
+	require.Empty(t, f.after(60), "all are overloaded")
+	f.disk(0).Sync = 2 * time.Second
+	require.Equal(t, []quorum.NodeID{"n0"}, f.after(60))
+}
+
+func TestAZoneThatIsSlowAsAWholeIsOnlyGoneRound(t *testing.T) {
+	f := newFleet(9)
+	for _, i := range []int{0, 3, 6} {
+		f.disk(i).Sync = time.Second
+	}
+	require.Empty(t, f.after(60))
+	verdict, _ := f.Of("n3")
+	require.Equal(t, health.Slow, verdict.State)
+}
+
+func TestOneWatcherIsNotEnough(t *testing.T) {
+	f := newFleet(9)
+	for _, i := range []int{0, 1, 2} { // which leaves n3 to watch n4
+		f.nodes[i].Report = nil
+	}
+	seen := &f.nodes[3].Report.Sightings[0]
+	seen.RoundTrip = time.Second
+	require.Empty(t, f.after(60))
+	seen.Silent = true
+	require.Empty(t, f.after(60))
+}
+
+func TestAFullDiskIsNotWellForHavingNothingToWrite(t *testing.T) {
+	f := newFleet(6)
+	f.disk(0).Failure, f.nodes[0].Full = "no space", true
+	require.NotEmpty(t, f.after(20))
+	f.disk(0).Failure = ""
+	require.NotEmpty(t, f.after(600))
+	f.nodes[0].Full = false
+	require.Empty(t, f.after(30))
+}
+
+func TestStrikesAreForgottenAfterAnHour(t *testing.T) {
+	f := newFleet(6)
+	for range 2 {
+		f.disk(0).Failure = "read-only"
+		require.NotEmpty(t, f.after(20))
+		f.disk(0).Failure = ""
+		require.Empty(t, f.after(30))
+		f.after(3600)
+	}
+}

@@ -1,0 +1,35 @@
+package main
+
+// healthBugs each remove one guard against a node that runs and cannot work, or against a wrong eviction.
+var healthBugs = []bug{
+	{"health: an evicted node keeps its seats", "TestANodeThatCannotWorkLosesItsSeatsUntilItIsWell", []edit{
+		{"control/placement/mend.go", "(!gone && !away.Evicted)", "!gone"},
+	}},
+	{"health: an idle disk is never tried", "TestAnIdleNodeFindsThatItsDiskHasFailed", []edit{
+		{"node/vitals/disk.go", "doubted || now-d.steppedAt >= idleTrialEvery", "doubted"},
+	}},
+	{"health: there is no back-off", "TestANodeThatFailsAgainWaitsLonger", []edit{
+		{"control/health/judge.go", "evictAfter<<c.Strikes", "evictAfter"},
+	}},
+	{"health: a takeover forgets evictions", "TestANewControllerKeepsAnEvictedNodeOut", []edit{
+		{"control/health/judge.go", "&nodeCase{Verdict: n.Report.Told}", "&nodeCase{}"},
+	}},
+	{"health: any number are evicted", "TestOnlyOneOfSixIsEvictedAndAFailedOneComesFirst", []edit{
+		{"control/health/judge.go", "case i >= limit:", "case i >= limit && false:"},
+	}},
+	{"health: a fault of all is held against one", "TestAFaultThatAllNodesShareEvictsNone", []edit{
+		{"control/health/judge.go", " && !c.sharesFault(cases)", ""},
+	}},
+	{"health: any watcher is believed", "TestWatchersWithBadLinksEvictNobody", []edit{
+		{"control/health/evidence.go", "if credible(s, n.Report.Sightings) {", "if true {"},
+	}},
+	{"health: writes go to a slow member", "TestRequestsGoRoundASlowMember", []edit{
+		{"node/ingest/hedge.go", "case r.endpoint.Slow(n):", "case false:"},
+	}},
+	{"health: queries go to a slow member", "TestRequestsGoRoundASlowMember", []edit{
+		{"node/query/turns.go", "s.cfg.Endpoint.Slow(n)", "false"},
+	}},
+	{"health: every flap is cut for", "TestAFlappingPeerCostsItsPartnersFewFlushes", []edit{
+		{"node/repair/flap.go", "min(cutGapFactor*last, lastCutGap)", "last"},
+	}},
+}

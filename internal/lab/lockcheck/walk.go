@@ -65,7 +65,7 @@ func (w *walker) walk(f *frame, held []lock, calls path) {
 // held to the function's end, and any other deferred call counts as made where it is deferred.
 func (w *walker) step(f *frame, held []lock, calls path) []lock {
 	call := calls[len(calls)-1]
-	if _, newTask := call.(*ssa.Go); newTask {
+	if startsTask(call) {
 		w.follow(f, nil, calls)
 		return held
 	}
@@ -91,6 +91,13 @@ func (w *walker) step(f *frame, held []lock, calls path) []lock {
 		w.follow(f, held, calls)
 	}
 	return held
+}
+
+// startsTask reports whether a call is a go statement, or the Go of a sched.Runtime.
+func startsTask(call ssa.CallInstruction) bool {
+	_, isGo := call.(*ssa.Go)
+	method := call.Common().Method
+	return isGo || (method != nil && strings.HasSuffix(method.FullName(), "sched.Runtime).Go"))
 }
 
 func nameOf(fn *ssa.Function) string {

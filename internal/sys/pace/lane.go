@@ -1,0 +1,119 @@
+package pace
+
+import (
+	"context"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// A disk is one queue, and a commit waits for whatever is in it. So background work reaches it in pieces,
+	// of which piecesAtOnce keep it busy. They start small, in case the disk is slow, and grow by an eighth each.
+	minPieceBytes, maxPieceBytes = 16 << 10, 1 << 20
+	piecesAtOnce                 = 3
+	// pieceTime is how much of a limited rate one piece takes, on a disk that answers sooner than that.
+	pieceTime = 2 * time.Millisecond
+
+	// period is how long a lane watches its disk before it steers.
+	period = 100 * time.Millisecond
+	// A commit or a piece is late if it takes lateFactor times as long as the quickest, and lateMargin more.
+	lateFactor = 3
+	lateMargin = 5 * time.Millisecond
+)
+
+// lane is the gate for one direction of a disk. It measures each period, and its rate decides what follows.
+type lane struct {
+	gate
+	rate  rate
+	grown int64 // the size that pieces have reached
+
+	quickestCommit, quickestPiece quickest
+	// seen is the period that began at the uptime began.
+	seen  observation
+	began time.Duration
+	// lastEnd and lastLateEnd are the uptimes at which a piece, and a late one, last ended.
+	lastEnd, lastLateEnd time.Duration
+}
+
+func newLane(rt sched.Runtime) *lane { return &lane{gate: gate{rt: rt}, grown: 2 * minPieceBytes} }
+
+func (l *lane) committed(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.quickestCommit.isLate(took) {
+		l.seen.felt = true
+	}
+}
+
+func (l *lane) pieceBytes(d demand) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.piece(d)
+}
+
+func (l *lane) piece(d demand) int64 {
+	if l.rate.limit == 0 || !d.any() {
+		return l.grown
+	}
+	bytes := int64(l.rate.limit * max(pieceTime, l.quickestPiece.took).Seconds())
+	return min(max(bytes, minPieceBytes), l.grown)
+}
+
+// enter waits until a piece may go to the disk. The limit applies only while there are requests to spare.
+func (l *lane) enter(ctx context.Context, class Class, bytes int64, d demand) (done func(), err error) {
+	s := &step{class: class, cost: max(bytes, minPieceBytes)} // disks also cap the number of operations
+	l.mu.Lock()
+	s.room = piecesAtOnce * l.piece(d)
+	if l.rate.limit > 0 && class != Blocking && d.any() {
+		s.spacing = time.Duration(float64(s.cost) / l.rate.limit * float64(time.Second))
+	}
+	if now := l.rt.Uptime(); l.underWay == 0 && !l.timing && now-l.lastEnd > period {
+		l.restart(now) // time without work says nothing of the disk
+		l.rate.interrupt()
+	}
+	l.mu.Unlock()
+	if err := l.pass(ctx, s); err != nil {
+		return nil, err
+	}
+	began := l.rt.Uptime()
+	return func() { l.leave(s, began, d) }, nil
+}
+
+func (l *lane) leave(s *step, began time.Duration, d demand) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := l.rt.Uptime()
+	l.lastEnd = now
+	l.seen.bytes += s.cost
+	if l.quickestPiece.isLate(now - began) {
+		l.seen.stalled += now - max(began, l.lastLateEnd, l.began)
+		l.lastLateEnd = now
+		l.seen.felt = l.seen.felt || d.queries // a query's read would have waited as long
+	}
+	l.grown = min(l.grown+min(s.cost, l.grown)/8, maxPieceBytes)
+	if now-l.began >= period {
+		l.seen.length, l.seen.held = now-l.began, l.holds > 0
+		l.rate.steer(l.seen)
+		l.quickestCommit.age()
+		l.quickestPiece.age()
+		l.restart(now)
+	}
+	l.release(s)
+}
+
+func (l *lane) restart(now time.Duration) { l.seen, l.began, l.holds = observation{}, now, 0 }
+
+// quickest is the shortest time that something has taken lately, which is what it takes with nothing in its way.
+type quickest struct{ took time.Duration }
+
+// isLate takes in one time, and judges it.
+func (q *quickest) isLate(took time.Duration) bool {
+	if q.took == 0 || took < q.took {
+		q.took = max(took, 1)
+	}
+	return took > lateFactor*q.took+lateMargin
+}
+
+// age lets the time double in about seven seconds, so that a disk that has become slower is not late for ever.
+func (q *quickest) age() { q.took += q.took / 100 }

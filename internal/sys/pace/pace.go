@@ -1,0 +1,210 @@
+// Package pace shares a node's disk and processors between requests and background work.
+//
+// Requests never wait here. Background work labels its context with a Class, and then reads, writes and
+// computes in small steps. Each step waits at a gate (gate.go), which serves the classes by urgency. How far
+// the gates open is steered by what requests feel: for the disk in rate.go, and for processors in width.go.
+package pace
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// Class is the urgency of some background work.
+type Class uint8
+
+// The classes, the most urgent first.
+const (
+	// Blocking work is about to hold up requests, like a flush when memory is short. It is not slowed for their sake.
+	Blocking Class = iota
+	// OneCopy and TwoCopies restore rows that have that many copies.
+	OneCopy
+	TwoCopies
+	Flush
+	Merge
+	Scrub
+	// Balance moves rows that have all their copies.
+	Balance
+	classes
+)
+
+var classNames = [classes]string{"blocking", "one_copy", "two_copies", "flush", "merge", "scrub", "balance"}
+
+// weights are the classes' shares of a gate at which they all wait. None is zero, so none starves.
+var weights = [classes]float64{256, 64, 16, 8, 4, 2, 1}
+
+func (c Class) String() string { return classNames[c] }
+
+// requestGap is how long after a request a node still expects others.
+const requestGap = 2 * time.Second
+
+// Config is what a Budget needs.
+type Config struct {
+	Runtime sched.Runtime
+	// Processors is how many tasks the node can run at once.
+	Processors int
+	// RemoteBucket says that parts are read over a network, and not from the disk that requests use.
+	RemoteBucket bool
+	Metrics      prometheus.Registerer
+}
+
+// Budget is what one node can spare for background work. It is safe for concurrent use.
+type Budget struct {
+	cfg           Config
+	reads, writes *lane
+	processors    *processors
+	metrics       metrics
+	// These are the uptimes until which more commits, and more queries, are expected.
+	commitsTill, queriesTill atomic.Int64
+}
+
+// New returns a Budget that knows nothing of its disk yet. It has no task while there is no background work.
+func New(cfg Config) *Budget {
+	b := &Budget{cfg: cfg}
+	// Reads and writes are steered apart, because cloud disks cap them apart and many reads come from memory.
+	b.reads, b.writes = newLane(cfg.Runtime), newLane(cfg.Runtime)
+	b.processors = newProcessors(cfg.Runtime, max(cfg.Processors, 1))
+	b.metrics = newMetrics(b)
+	return b
+}
+
+// Committed notes how long a commit to the log took.
+func (b *Budget) Committed(took time.Duration) {
+	b.commitsTill.Store(int64(b.cfg.Runtime.Uptime() + requestGap))
+	b.reads.committed(took)
+	b.writes.committed(took)
+}
+
+// Queried notes that a query is about to read this node's rows.
+func (b *Budget) Queried() { b.queriesTill.Store(int64(b.cfg.Runtime.Uptime() + requestGap)) }
+
+// demand is the kinds of requests that a node is serving.
+type demand struct{ commits, queries bool }
+
+func (d demand) any() bool { return d.commits || d.queries }
+
+func (b *Budget) demand() demand {
+	now := int64(b.cfg.Runtime.Uptime())
+	return demand{commits: now < b.commitsTill.Load(), queries: now < b.queriesTill.Load()}
+}
+
+// writeDemand leaves out queries, because nothing here can tell whether a write has delayed one.
+func (b *Budget) writeDemand() demand { return demand{commits: b.demand().commits} }
+
+// label is what a context says of its background work.
+type label struct {
+	*Budget
+	class func() Class
+}
+
+type labelKey struct{}
+
+// For labels ctx as background work of a class. A nil Budget paces nothing.
+func (b *Budget) For(ctx context.Context, class Class) context.Context {
+	return b.ForChanging(ctx, func() Class { return class })
+}
+
+// ForChanging is For for work whose urgency changes. It calls class before each step, with no lock held.
+func (b *Budget) ForChanging(ctx context.Context, class func() Class) context.Context {
+	if b == nil {
+		return ctx
+	}
+	return context.WithValue(ctx, labelKey{}, &label{b, class})
+}
+
+// labelOf returns nil for the context of a request.
+func labelOf(ctx context.Context) *label {
+	l, _ := ctx.Value(labelKey{}).(*label)
+	return l
+}
+
+// Width returns how many tasks the work of ctx can usefully give to Compute now.
+func Width(ctx context.Context) int {
+	l := labelOf(ctx)
+	if l == nil {
+		return 1
+	}
+	return l.processors.widthFor(l.class(), l.demand().any())
+}
+
+// Compute runs step once a processor can be spared. Each class can always have one.
+// A step should take some milliseconds, and must not call Compute.
+func Compute(ctx context.Context, step func() error) error {
+	l := labelOf(ctx)
+	if l == nil {
+		return step()
+	}
+	class, rt := l.class(), l.cfg.Runtime
+	asked := rt.Uptime()
+	done, err := l.processors.enter(ctx, class, l.demand().any())
+	if err != nil {
+		return err
+	}
+	defer done()
+	l.metrics.waited[class].Add((rt.Uptime() - asked).Seconds())
+	return step()
+}
+
+// WriteBytes returns how much the work of ctx should hand to the disk at a time.
+func WriteBytes(ctx context.Context) int64 {
+	l := labelOf(ctx)
+	if l == nil {
+		return maxPieceBytes
+	}
+	return l.writes.pieceBytes(l.writeDemand())
+}
+
+// Write waits until so many bytes may go to the disk. The caller calls done once they are on it.
+func Write(ctx context.Context, bytes int64) (done func(), err error) {
+	l := labelOf(ctx)
+	if l == nil {
+		return func() {}, nil
+	}
+	return l.use(ctx, l.writes, bytes, l.writeDemand())
+}
+
+func (l *label) use(ctx context.Context, lane *lane, bytes int64, d demand) (done func(), err error) {
+	class, rt := l.class(), l.cfg.Runtime
+	asked := rt.Uptime()
+	if done, err = lane.enter(ctx, class, bytes, d); err != nil {
+		return nil, err
+	}
+	l.metrics.waited[class].Add((rt.Uptime() - asked).Seconds())
+	l.metrics.bytes[class].Add(float64(bytes))
+	return done, nil
+}
+
+// ReaderAt returns a part's file for the work of ctx to read. A read fails if ctx ends while it waits.
+func ReaderAt(ctx context.Context, file io.ReaderAt) io.ReaderAt {
+	l := labelOf(ctx)
+	if l == nil || l.cfg.RemoteBucket {
+		return file
+	}
+	return readFunc(func(p []byte, offset int64) (read int, err error) {
+		for read < len(p) && err == nil {
+			piece := p[read:min(len(p), read+int(l.reads.pieceBytes(l.demand())))]
+			done, refusal := l.use(ctx, l.reads, int64(len(piece)), l.demand())
+			if refusal != nil {
+				return read, refusal
+			}
+			var n int
+			n, err = file.ReadAt(piece, offset+int64(read))
+			read += n
+			done()
+		}
+		return read, err
+	})
+}
+
+type readFunc func([]byte, int64) (int, error)
+
+func (f readFunc) ReadAt(p []byte, offset int64) (int, error) { return f(p, offset) }
+
+// ProbeLocks returns unless the budget is deadlocked.
+func (b *Budget) ProbeLocks() { sched.ProbeLocks(&b.reads.mu, &b.writes.mu, &b.processors.mu) }

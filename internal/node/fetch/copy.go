@@ -5,15 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -23,8 +17,11 @@ import (
 const (
 	// transferTimeout is how long one call to a source may take.
 	transferTimeout = 10 * time.Second
-	// callsAhead is how many calls a copy has under way, so that it never waits a round trip for the next.
-	callsAhead = 2
+	// callBytes is the most that one call brings, unless a single block is larger.
+	callBytes = 1 << 20
+	// A copy has callsAhead calls under way, so that it never waits a round trip for the next. Small
+	// slices get more: each is a file to open, or a request to S3, and so is slow for its size.
+	callsAhead, smallCallsAhead = 2, 4
 )
 
 // call makes one call to a source.
@@ -42,108 +39,133 @@ func (f *Fetcher) askOffers(ctx context.Context, from quorum.NodeID, req *offerR
 	return reply, err
 }
 
-// run does one job. Whatever it fetches is committed on its own.
-func (f *Fetcher) run(ctx context.Context, j job) error {
-	switch {
-	case j.slice != nil:
-		slice := store.Slice{Source: *j.slice, Raw: f.readBlocks(ctx, j), Within: j.from.want.Within, Chain: j.from.Chain, Times: j.from.Times}
-		if j.from.want.Unvouched {
-			slice.Times = extent.AllDay(j.slice.Info.Extent).Times
+// copySlices does a batch of slices. Whatever has come is committed, even if the source then fails.
+func (f *Fetcher) copySlices(ctx, reading context.Context, b *batch) error {
+	intake := f.store.NewIntake()
+	var err error
+	for at := 0; at < len(b.jobs) && err == nil; {
+		end := at
+		for end < len(b.jobs) && b.jobs[end].bytes <= callBytes {
+			end++
 		}
-		return f.store.Install(ctx, slice)
-	case !j.flush.IsEmpty():
-		return f.flushAndCopy(ctx, j)
-	default:
-		return f.copyWrites(ctx, j)
+		if end > at {
+			err = f.copySmall(ctx, reading, b, intake, at, end)
+		} else {
+			err = f.copyLarge(ctx, reading, b, intake, at)
+		}
+		at = max(end, at+1)
 	}
+	if failure := intake.Commit(); failure != nil {
+		for i := range b.errs {
+			b.errs[i] = failure
+		}
+		return failure
+	}
+	return err
 }
 
-// readBlocks yields the bytes of a job's slice. The next runs of blocks are on their way while one is written.
-func (f *Fetcher) readBlocks(ctx context.Context, j job) iter.Seq2[[]byte, error] {
-	return func(yield func([]byte, error) bool) {
-		runs := slices.Collect(part.Runs(j.slice.Blocks))
-		read := func(ctx context.Context, i int) (*blocksReply, error) {
-			return call(ctx, f, fetchBlocks, j.from.node, &blocksRequest{j.day, j.slice.Info.ID, runs[i]})
+// copySmall adds the jobs from first up to end, several to a call. It fails only if a call does.
+func (f *Fetcher) copySmall(ctx, reading context.Context, b *batch, intake *store.Intake, first, end int) error {
+	var requests []*blocksRequest
+	var room int64
+	for _, j := range b.jobs[first:end] {
+		if room -= j.bytes; room < 0 {
+			requests, room = append(requests, new(blocksRequest)), callBytes-j.bytes
 		}
-		for reply, err := range sched.Ahead(ctx, f.rt, len(runs), callsAhead, read) {
+		last := requests[len(requests)-1]
+		last.Reads = append(last.Reads, j.read(j.slice.Blocks))
+	}
+	at := first
+	for reply, err := range f.readBlocks(reading, b, requests, smallCallsAhead, &at) {
+		if err != nil {
+			return err
+		}
+		rest := reply.Bytes
+		for _, r := range reply.Results {
+			b.errs[at] = b.jobs[at].addInOnePiece(ctx, intake, r, rest[:r.Size])
+			rest, at = rest[r.Size:], at+1
+		}
+	}
+	return nil
+}
+
+// copyLarge adds one job, a call's worth at a time. It fails only if a call does.
+func (f *Fetcher) copyLarge(ctx, reading context.Context, b *batch, intake *store.Intake, at int) (callErr error) {
+	j := b.jobs[at]
+	var requests []*blocksRequest
+	for run := range part.Runs(j.slice.Blocks) {
+		requests = append(requests, &blocksRequest{[]read{j.read(run)}})
+	}
+	b.errs[at] = j.add(ctx, intake, *j.slice, func(yield func([]byte, error) bool) {
+		for reply, err := range f.readBlocks(reading, b, requests, callsAhead, &at) {
+			if callErr = err; err != nil {
+				yield(nil, err)
+			} else if !yield(reply.Bytes, reply.Results[0].err()) {
+				return
+			}
+		}
+	})
+	return callErr
+}
+
+// readBlocks yields the replies to requests, or one error. The next are on their way while one is written.
+// done is the number of jobs that the caller has finished.
+func (f *Fetcher) readBlocks(ctx context.Context, b *batch, requests []*blocksRequest, ahead int, done *int) iter.Seq2[*blocksReply, error] {
+	read := func(ctx context.Context, i int) (*blocksReply, error) {
+		reply, err := call(ctx, f, fetchBlocks, b.node, requests[i])
+		if err != nil {
+			return new(blocksReply), err
+		}
+		f.bytesIn.Add(int64(len(reply.Bytes)))
+		if !reply.answers(requests[i]) {
+			return reply, errors.New("the blocks that came are not those asked for")
+		}
+		return reply, nil
+	}
+	return func(yield func(*blocksReply, error) bool) {
+		err, left := f.awaiting(b, *done), len(requests)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for reply, err := range sched.Ahead(ctx, f.rt, len(requests), ahead, read) {
+			if err = f.answered(b, int64(len(reply.Bytes)), err); err == nil {
+				more := yield(reply, nil)
+				rpc.FreeBuffer(reply.Bytes)
+				if left--; !more || left == 0 {
+					return
+				}
+				err = f.awaiting(b, *done)
+			}
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			f.bytesIn.Add(int64(len(reply.Bytes)))
-			more := yield(reply.Bytes, nil)
-			if rpc.FreeBuffer(reply.Bytes); !more {
-				return
-			}
 		}
 	}
 }
 
-// flushAndCopy copies the new parts at once, beside the cycle's other jobs. Like
-// those, it starts no more after a failure, or after cycleTime.
-func (f *Fetcher) flushAndCopy(ctx context.Context, j job) error {
-	flushed, err := call(ctx, f, flush, j.from.node, &flushRequest{cellWant{j.day, j.flush}, f.cfg.CycleBytes})
-	if err != nil {
-		return err
-	}
-	from := *j.from
-	from.Offer = *flushed
-	copies, end := cover(j.flush, &from), f.rt.Uptime()+cycleTime
-	var failed atomic.Bool
-	return sched.Each(f.rt, len(copies), jobsPerSource, func(i int) error {
-		if failed.Load() || f.rt.Uptime() > end {
-			return nil
-		}
-		copies[i].day = j.day
-		err := f.run(ctx, copies[i])
-		failed.CompareAndSwap(false, err != nil)
-		return err
-	})
+// read returns the request for some of a job's blocks.
+func (j job) read(blocks []part.Block) read {
+	return read{Day: j.from.want.Day, Part: j.slice.Info.ID, Blocks: blocks, Whole: j.slice.Whole}
 }
 
-func (f *Fetcher) copyWrites(ctx context.Context, j job) error {
-	reply, err := call(ctx, f, fetchWrites, j.from.node, &writesRequest{cellWant{j.day, j.writes}, max(j.from.sliceBytes/logRowBytes, 1)})
-	if err != nil {
+func (j job) addInOnePiece(ctx context.Context, intake *store.Intake, r result, raw []byte) error {
+	if err := r.err(); err != nil {
 		return err
 	}
-	f.bytesIn.Add(int64(len(reply.Bytes)))
-	if len(reply.Writes) == 0 {
-		return errors.New("the writes have left the peer's log")
+	source := *j.slice
+	if source.Whole {
+		source.Blocks, source.Tenants = r.Blocks, r.Tenants
 	}
-	if size, _ := s2.DecodedLen(reply.Bytes); size > rpc.MaxMessageBytes { // Decode reports a bad header
-		return fmt.Errorf("%d bytes of writes is over the limit of %d", size, rpc.MaxMessageBytes)
-	}
-	rest, err := s2.Decode(nil, reply.Bytes)
-	if err != nil {
-		return err
-	}
-	labels := rows.NewDecoder(f.cfg.Table)
-	writes := make([]rows.Write, len(reply.Writes))
-	for i, w := range reply.Writes {
-		if w.Size < 0 || w.Size > len(rest) {
-			return fmt.Errorf("write %v overruns the reply", w.ID)
-		}
-		batch, err := labels.Decode(rest[:w.Size])
-		if err != nil {
-			return err
-		}
-		writes[i], rest = rows.Write{ID: w.ID, Keys: w.Keys, Day: j.day, Batch: batch}, rest[w.Size:]
-	}
-	return f.store.Commit(ctx, writes)
+	return j.add(ctx, intake, source, func(yield func([]byte, error) bool) { yield(raw, nil) })
 }
 
-// CopyLogged fetches wants by write id, from the log of the first holder of each, and returns once all are held.
-func (f *Fetcher) CopyLogged(ctx context.Context, wants []Want) error {
-	return sched.Each(f.rt, len(wants), maxJobsAtOnce, func(i int) error {
-		w := wants[i]
-		for j := (job{from: &source{node: w.Holders[0], sliceBytes: maxSliceBytes}, day: w.Day}); ; {
-			j.writes = w.Extent.Subtract(f.store.Held(w.Within, w.Day, w.Day).On(w.Day))
-			if j.writes.IsEmpty() {
-				return nil
-			}
-			if err := f.copyWrites(ctx, j); err != nil {
-				return err
-			}
-		}
-	})
+// add writes a job's slice. Every block that is fetched reaches the disk through here.
+func (j job) add(ctx context.Context, intake *store.Intake, source store.OfferedPart, raw iter.Seq2[[]byte, error]) error {
+	origin, err := j.from.origin()
+	if err != nil {
+		return err
+	}
+	return intake.Add(ctx, store.Slice{Source: source, Raw: raw, Origin: origin, Within: j.from.want.Within})
 }

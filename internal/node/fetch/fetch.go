@@ -1,8 +1,9 @@
 // Package fetch copies rows from the nodes that hold them, and supplies this node's rows to others.
 //
-// It does not decide what a node should hold. Others tell it what is wanted and who has it, and it
-// asks those holders for offers (cycle.go), picks the cheapest source of each piece (plan.go), and
-// copies the pieces (copy.go). supply.go is the other end.
+// It does not decide what a node should hold. Others tell it what is wanted and who has it (list.go).
+// For each want it asks those holders for offers (cycle.go), and picks the cheapest source of each piece
+// (plan.go). The pieces of many wants are copied together (queue.go, batch.go, copy.go, byid.go), and
+// a source that has room takes work from one that is behind (relieve.go). supply.go is the other end.
 package fetch
 
 import (
@@ -76,8 +77,8 @@ type Config struct {
 	Table    *rows.SeriesTable
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
-	// CycleBytes is what one cycle may fetch. A cycle moves at least one block, and
-	// the next starts at once, so this bounds the work between plans and is not a rate.
+	// CycleBytes is what one cycle may fetch, and the most that is planned ahead or under way.
+	// A cycle moves at least one block, and the next starts at once, so this is not a rate.
 	CycleBytes int64
 	// FlushRows is how many unflushed rows are cheaper to flush and copy as blocks than to send by id.
 	FlushRows int64
@@ -92,20 +93,18 @@ type Fetcher struct {
 	view  *member.View
 	store *store.Store
 
-	work              sched.Signal
-	serving           *sched.Semaphore
+	// work has the wants listed again, and changed has the queue looked at.
+	work, changed     sched.Signal
+	serving, offering *sched.Semaphore
 	bytesIn, bytesOut atomic.Int64
 	// supplyingTill is the uptime until which a peer counts as fetching from here.
 	supplyingTill atomic.Int64
-	// Only Run uses wanters and throttle.
-	wanters  []Wanter
-	throttle throttle
+	roomForBulk   atomic.Bool
+	// Only the tasks of Run use wanters.
+	wanters []Wanter
 
-	mu sync.Mutex
-	// underWay has the wants of the cycle that is running.
-	underWay []Want
-	// records has an entry for each source that has been used.
-	records map[quorum.NodeID]record
+	mu    sync.Mutex
+	queue queue
 }
 
 // New returns a Fetcher that already supplies its peers.
@@ -115,7 +114,9 @@ func New(cfg Config) *Fetcher {
 	cfg.CycleBytes = cmp.Or(cfg.CycleBytes, DefaultCycleBytes)
 	f := &Fetcher{
 		cfg: cfg, rt: cfg.Runtime, view: cfg.View, store: cfg.Store,
-		work: sched.NewSignal(), serving: sched.NewSemaphore(cfg.Runtime, servedAtOnce), records: map[quorum.NodeID]record{},
+		work: sched.NewSignal(), changed: sched.NewSignal(),
+		serving: sched.NewSemaphore(cfg.Runtime, servedAtOnce), offering: sched.NewSemaphore(cfg.Runtime, servedAtOnce),
+		queue: queue{budget: cfg.CycleBytes, records: map[quorum.NodeID]*record{}},
 	}
 	counter := func(name, help string, bytes *atomic.Int64) {
 		promauto.With(cfg.Metrics).NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(bytes.Load()) })
@@ -139,7 +140,8 @@ func (f *Fetcher) BytesIn() int64 { return f.bytesIn.Load() }
 func (f *Fetcher) Fetching() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return len(f.underWay) > 0
+	q := &f.queue
+	return q.asks+len(q.batches) > 0 || len(q.cycles) > 0 && q.cycles[0].want.Urgency != Bulk
 }
 
 // Busy reports whether this node is fetching rows now, or supplying a peer with them.
@@ -149,14 +151,26 @@ func (f *Fetcher) Busy() bool {
 
 // Arriving returns the wanted writes on keys that are being fetched now. Each stays in it until it is
 // held or given up, so whoever calls this and then reads the store cannot miss rows that are changing hands.
-func (f *Fetcher) Arriving(keys extent.Range) (arriving extent.ByDay) {
+func (f *Fetcher) Arriving(keys extent.Range) extent.ByDay {
+	var all []extent.ByDay
 	f.mu.Lock()
-	wants := slices.Clone(f.underWay)
-	f.mu.Unlock()
-	for _, w := range wants {
-		arriving = extent.UnionByDay(arriving, extent.ByDay{}.With(w.Day, w.Extent.Clip(keys)))
+	for _, c := range f.queue.cycles {
+		if e := c.want.Extent.Clip(keys); !e.IsEmpty() {
+			all = append(all, extent.ByDay{}.With(c.want.Day, e))
+		}
 	}
-	return arriving
+	f.mu.Unlock()
+	return extent.UnionByDay(all...)
+}
+
+// Pending reports whether any rows on keys, of the days before a given one, are being fetched or are waiting to be.
+// A want waits until the next listing, even if its reason has gone.
+func (f *Fetcher) Pending(keys extent.Range, before extent.Day) bool {
+	matches := func(w *Want) bool { return w.Day < before && w.Extent.Hull().Overlaps(keys) }
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	q := &f.queue
+	return slices.ContainsFunc(q.waiting, matches) || slices.ContainsFunc(q.cycles, func(c *cycle) bool { return matches(&c.want) })
 }
 
 // ProbeLocks returns unless fetching is deadlocked. It waits for no disk and no peer.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// maxSliceBytes is the most that one job copies, and so the size of a fetched part. Each part costs three fsyncs.
+	// maxSliceBytes is the most that one batch copies, and so the largest size of a fetched part.
 	maxSliceBytes = 16 << 20
 	// sparseShare: a part of whose writes less than one in this many is wanted is
 	// passed over for the log, where a row is about that much larger.
@@ -33,21 +34,61 @@ type source struct {
 	shareBytes int64
 	// mayFlush is false for a source whose last job failed.
 	mayFlush bool
+	// slow says that the fleet knows it to be slow.
+	slow bool
+	// origin checks the offer's chain, once for all its jobs.
+	origin func() (*store.Origin, error)
+}
+
+// terms returns the limits on an offer of at most maxBytes from the source.
+func (s *source) terms(maxBytes int64) store.Terms {
+	return store.Terms{MaxBytes: maxBytes, WholeBytes: min(s.sliceBytes, callBytes)}
+}
+
+// offering returns the source with another offer.
+func (s source) offering(o store.Offer) *source {
+	s.Offer = o
+	s.origin = sync.OnceValues(func() (*store.Origin, error) {
+		if s.want.Unvouched {
+			return store.NewOrigin(o.Chain, extent.AllDay(s.covered()).Times)
+		}
+		return store.NewOrigin(o.Chain, o.Times)
+	})
+	return &s
 }
 
 // job is one piece of work for one source. Exactly one of slice, writes and flush is set.
 type job struct {
 	from   *source
-	day    extent.Day
+	cycle  *cycle
 	bytes  int64
 	slice  *store.OfferedPart // with the adjacent blocks to copy
 	writes extent.Extent
 	flush  extent.Extent // to have flushed, and then copy
 }
 
+type jobKind string
+
+const (
+	copying  jobKind = "blocks"
+	byID     jobKind = "writes"
+	flushing jobKind = "flush"
+)
+
+func (j job) kind() jobKind {
+	switch {
+	case j.slice != nil:
+		return copying
+	case j.flush.IsEmpty():
+		return byID
+	default:
+		return flushing
+	}
+}
+
 // plan chooses how to fetch a want from sources, which are in order of preference.
 // It may leave some of the want to the next cycle, but always makes progress if it can.
-func plan(day extent.Day, want extent.Extent, sources []*source) []job {
+func plan(want extent.Extent, sources []*source) []job {
 	jobs := flushes(want, sources)
 	for _, j := range jobs {
 		want = want.Subtract(j.flush)
@@ -70,12 +111,17 @@ func plan(day extent.Day, want extent.Extent, sources []*source) []job {
 		// A remainder that is a small share of its parts may come cheaper in the next cycle.
 		jobs, sources = append(jobs, shared...), richIn(want, sources)
 	}
-	jobs = append(jobs, cover(want, sources...)...)
-	for i := range jobs {
-		jobs[i].day = day
+	cheapest := cover(want, sources...)
+	if len(sources) > 1 && sources[0].covered().Contains(broughtBy(cheapest).Intersect(want)) {
+		if preferred := cover(want, sources[0]); aboutAsCheap(bytesOf(preferred), bytesOf(cheapest)) {
+			return append(jobs, preferred...)
+		}
 	}
-	return jobs
+	return append(jobs, cheapest...)
 }
+
+// aboutAsCheap reports whether fetching so many bytes in place of least is a fair price for sharing the work.
+func aboutAsCheap(bytes, least int64) bool { return bytes <= least+least/8 }
 
 // flushes picks the sources that have too much of want unflushed to send it by
 // id. A flush costs far more than a copy, so a source is spared if others have
@@ -143,18 +189,20 @@ func supplied(p *store.OfferedPart) extent.Extent {
 // parts are cut differently, so only whole key ranges can be divided without
 // fetching rows twice. It returns nil if one source alone is as good.
 func share(want extent.Extent, sources []*source) []job {
-	if len(sources) < 2 {
+	if len(sources) < 2 || sources[1].slow {
 		return nil
 	}
 	a, b := sources[0], sources[1]
 	common := want.Intersect(a.covered()).Intersect(b.covered())
 	fromA := cover(common, a)
-	bytesA, bytesB := bytesOf(fromA), bytesOf(cover(common, b))
-	if least := min(bytesA, bytesB); least < a.shareBytes || max(bytesA, bytesB) > least+least/4 {
+	if len(fromA) == 0 || bytesOf(fromA) < a.shareBytes {
 		return nil
 	}
 	lower := extent.Range{First: extent.All.First, Last: middleKey(fromA)}
 	low, high := cover(common.Clip(lower), a), cover(common.Without(lower), b)
+	if !aboutAsCheap(bytesOf(low)+bytesOf(high), min(bytesOf(fromA), bytesOf(cover(common, b)))) {
+		return nil
+	}
 	// The two work toward each other, so a cycle that is cut short leaves one range in the middle.
 	slices.Reverse(high)
 	var jobs []job

@@ -31,7 +31,7 @@ func offered(first, last uint32, blocks int) store.OfferedPart {
 
 func sourceOf(node quorum.NodeID, parts ...store.OfferedPart) *source {
 	return &source{
-		Offer: store.Offer{Parts: parts}, node: node,
+		Offer: store.Offer{Parts: parts}, node: node, want: &Want{Extent: writes(1, 1000)},
 		sliceBytes: maxSliceBytes, flushRows: DefaultFlushRows, shareBytes: DefaultShareBytes, mayFlush: true,
 	}
 }
@@ -52,7 +52,7 @@ func fetched(jobs []job) (extent.Extent, map[quorum.NodeID]int64) {
 func TestDifferentShapesShareTheWorkWithoutOverlap(t *testing.T) {
 	b := sourceOf("b", offered(1, 100, 400))
 	c := sourceOf("c", offered(1, 60, 240), offered(61, 100, 170))
-	got, bytes := fetched(plan(0, writes(1, 100), []*source{b, c}))
+	got, bytes := fetched(plan(writes(1, 100), []*source{b, c}))
 	require.Equal(t, writes(1, 100), got)
 	require.InDelta(t, 50*mebibyte, bytes["b"], mebibyte)
 	require.InDelta(t, 50*mebibyte, bytes["c"], mebibyte)
@@ -60,7 +60,7 @@ func TestDifferentShapesShareTheWorkWithoutOverlap(t *testing.T) {
 
 func TestASourceThatMergedTooMuchIsPassedOver(t *testing.T) {
 	merged, apart := sourceOf("b", offered(1, 100, 400)), sourceOf("c", offered(81, 100, 80))
-	got, bytes := fetched(plan(0, writes(81, 100), []*source{merged, apart}))
+	got, bytes := fetched(plan(writes(81, 100), []*source{merged, apart}))
 	require.Equal(t, writes(81, 100), got)
 	require.Zero(t, bytes["b"])
 }
@@ -68,7 +68,7 @@ func TestASourceThatMergedTooMuchIsPassedOver(t *testing.T) {
 func TestAFewWritesOfALargePartComeFromTheLog(t *testing.T) {
 	b := sourceOf("b", offered(1, 100, 400))
 	b.Logged, b.LoggedRows = writes(7, 8), 4000
-	jobs := plan(0, writes(7, 8), []*source{b})
+	jobs := plan(writes(7, 8), []*source{b})
 	require.Len(t, jobs, 1)
 	require.Equal(t, writes(7, 8), jobs[0].writes)
 }
@@ -76,12 +76,12 @@ func TestAFewWritesOfALargePartComeFromTheLog(t *testing.T) {
 func TestManyUnflushedRowsAreFlushedFirstUnlessThatFailed(t *testing.T) {
 	b := sourceOf("b")
 	b.Unflushed, b.Logged, b.LoggedRows = writes(1, 900), writes(1, 900), 2*DefaultFlushRows
-	jobs := plan(0, writes(1, 900), []*source{b})
+	jobs := plan(writes(1, 900), []*source{b})
 	require.Len(t, jobs, 1)
 	require.Equal(t, writes(1, 900), jobs[0].flush)
 
 	b.mayFlush = false
-	got, _ := fetched(plan(0, writes(1, 900), []*source{b}))
+	got, _ := fetched(plan(writes(1, 900), []*source{b}))
 	require.Equal(t, writes(1, 900), got)
 }
 
@@ -94,7 +94,8 @@ func TestTwoDaysAreFlushedByDifferentSources(t *testing.T) {
 		}
 		return sources
 	}
-	plans := planEach([]Want{{Day: 1, Extent: writes(1, 900)}, {Day: 2, Extent: writes(1, 900)}}, [][]*source{day(), day()})
+	load := map[quorum.NodeID]int64{}
+	plans := [][]job{planBeside(load, writes(1, 900), day()), planBeside(load, writes(1, 900), day())}
 	require.Len(t, slices.Concat(plans...), 2)
 	require.NotEqual(t, plans[0][0].from.node, plans[1][0].from.node)
 }
@@ -113,7 +114,7 @@ func TestEveryPlanMakesProgress(t *testing.T) {
 			sources = append(sources, s)
 		}
 		for want := writes(rapid.Uint32Range(1, 24).Draw(t, "first"), 24); !want.IsEmpty(); {
-			got, _ := fetched(plan(0, want, sources)[:1])
+			got, _ := fetched(plan(want, sources)[:1])
 			require.True(t, got.Overlaps(want))
 			want = want.Subtract(got)
 		}

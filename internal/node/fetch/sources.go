@@ -1,41 +1,63 @@
 package fetch
 
 import (
-	"context"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// shunFor is how long other sources are preferred to one that failed.
-const shunFor = 5 * time.Second
+const (
+	// shunFor is how long other sources are preferred to one that failed.
+	shunFor = 5 * time.Second
+	// callCostBytes is what a batch counts for beside its bytes, so that a tiny one does not make its source look slow.
+	callCostBytes = 128 << 10
+	// farSlower is how many times as slow as another a source must be for its work to be taken away.
+	farSlower = 4
+)
 
 // record is how a source has been doing.
 type record struct {
-	// sliceBytes is how much to fetch from it in one job.
+	// sliceBytes is how much to fetch from it in one batch.
 	sliceBytes int64
-	// shunned is the uptime until which other sources are preferred.
-	shunned time.Duration
+	// shunned is the uptime until which other sources are preferred, and failedAt that of its last failed call.
+	shunned, failedAt time.Duration
+	pace              pace
 }
 
-// recordOf returns a source's record. The caller holds f.mu.
-func (f *Fetcher) recordOf(node quorum.NodeID) record {
-	if r, ok := f.records[node]; ok {
-		return r
+// pace is how long recent batches took, and how much of that they waited for their source.
+type pace struct {
+	bytes        int64
+	took, waited time.Duration
+}
+
+func (p *pace) add(more pace) {
+	*p = pace{p.bytes/2 + more.bytes, p.took/2 + more.took, p.waited/2 + more.waited}
+}
+
+// outruns reports whether whole batches at this pace take far less time than the
+// other's source alone. This node's own disk therefore never makes a source look slow.
+func (p pace) outruns(o pace) bool {
+	return p.bytes > 0 && o.waited.Seconds()*float64(p.bytes) > farSlower*p.took.Seconds()*float64(o.bytes)
+}
+
+func (q *queue) recordOf(node quorum.NodeID) *record {
+	if q.records[node] == nil {
+		q.records[node] = &record{sliceBytes: maxSliceBytes}
 	}
-	return record{sliceBytes: maxSliceBytes}
+	return q.records[node]
 }
 
 // sourcesFor returns the holders to ask for a want. Those that have lately failed are asked only if there is no other.
 func (f *Fetcher) sourcesFor(w Want) []source {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	now := f.rt.Uptime()
 	var good, shunned []source
 	for _, node := range w.Holders {
-		r := f.recordOf(node)
+		f.mu.Lock()
+		r := *f.queue.recordOf(node)
+		f.mu.Unlock()
 		s := source{
 			node: node, sliceBytes: min(r.sliceBytes, f.cfg.CycleBytes), shareBytes: f.cfg.ShareBytes,
-			flushRows: f.cfg.FlushRows, mayFlush: r.shunned <= f.rt.Uptime(),
+			flushRows: f.cfg.FlushRows, mayFlush: r.shunned <= now, slow: f.cfg.Endpoint.Slow(node),
 		}
 		if s.mayFlush {
 			good = append(good, s)
@@ -49,23 +71,40 @@ func (f *Fetcher) sourcesFor(w Want) []source {
 	return shunned
 }
 
-// noteOutcome shrinks the slices fetched from a source after a failure, so that
-// a slow link still makes progress, and lets them grow again.
-func (f *Fetcher) noteOutcome(ctx context.Context, node quorum.NodeID, err error) {
-	if ctx.Err() != nil {
-		return
-	}
+// sourceFailed ends a source's share of every cycle. It also shrinks the slices
+// fetched from there, so that a slow link still makes progress.
+func (f *Fetcher) sourceFailed(node quorum.NodeID, err error) {
+	const oneFault = time.Second // which fails all the calls under way, and counts once
+	now := f.rt.Uptime()
 	f.mu.Lock()
-	r := f.recordOf(node)
-	if err == nil {
-		r.sliceBytes = min(r.sliceBytes+r.sliceBytes/4+1<<10, maxSliceBytes)
-	} else {
-		r.sliceBytes, r.shunned = r.sliceBytes/4, f.rt.Uptime()+shunFor
+	if r := f.queue.recordOf(node); r.failedAt == 0 || now > r.failedAt+oneFault {
+		r.sliceBytes, r.failedAt = r.sliceBytes/4, now
 	}
-	f.records[node] = r
+	for _, c := range f.queue.cycles {
+		c.dropJobsOf(node)
+	}
 	f.mu.Unlock()
-	if err != nil {
-		f.cfg.Log.Info("a fetch failed", "peer", node, "error", err)
-		f.unsupplied(node)
-	}
+	f.jobFailed(node, err)
+}
+
+// jobFailed notes that a source has not supplied something that it offered.
+func (f *Fetcher) jobFailed(node quorum.NodeID, err error) {
+	f.shun(node)
+	f.cfg.Log.Info("a fetch failed", "peer", node, "error", err)
+	f.unsupplied(node)
+}
+
+func (f *Fetcher) shun(node quorum.NodeID) {
+	until := f.rt.Uptime() + shunFor
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.queue.recordOf(node).shunned = until
+}
+
+// sourceServed lets the slices fetched from a source grow again.
+func (f *Fetcher) sourceServed(node quorum.NodeID) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	r := f.queue.recordOf(node)
+	r.sliceBytes = min(r.sliceBytes+r.sliceBytes/4+1<<10, maxSliceBytes)
 }

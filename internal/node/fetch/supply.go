@@ -1,65 +1,105 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
-	// servedAtOnce bounds the reads that a node does for all askers together. Others wait.
+	// servedAtOnce bounds the calls that a node serves for all askers together. Others wait.
 	servedAtOnce = 16
+	// readsAtOnce is how many of one call's cells or parts are read side by side, since each may be a round trip to S3.
+	readsAtOnce = 16
 	// supplyGap is the longest pause between the reads of a partner that is still fetching.
 	supplyGap = 100 * time.Millisecond
 	// maxRowsByID is the most rows that one call sends from the log, after its first write.
 	maxRowsByID = 1 << 19
 )
 
+// serveOffer takes no turn behind reads of blocks, since a slow disk would then keep the asker from planning.
 func (f *Fetcher) serveOffer(ctx context.Context, req *offerRequest) (*offerReply, error) {
-	if err := f.serving.Acquire(ctx); err != nil {
+	if err := f.offering.Acquire(ctx); err != nil {
 		return nil, err
 	}
-	defer f.serving.Release()
-	reply := &offerReply{Offers: make([]store.Offer, len(req.Wants))}
-	var failure error
-	served := false
-	for i, w := range req.Wants {
-		// One cell that cannot be read must not hold up the others.
-		if o, err := f.store.Offer(ctx, w.Day, w.Extent, req.MaxBytes); err != nil {
-			failure = err
-		} else {
-			reply.Offers[i], served = o, true
-		}
-	}
-	if !served && failure != nil {
-		return nil, failure
+	defer f.offering.Release()
+	reply, errs := &offerReply{Offers: make([]store.Offer, len(req.Wants))}, make([]error, len(req.Wants))
+	_ = sched.Each(f.rt, len(req.Wants), readsAtOnce, func(i int) error {
+		reply.Offers[i], errs[i] = f.offerFor(ctx, req.Wants[i], req.Terms)
+		return nil
+	})
+	// One cell that cannot be read must not hold up the others.
+	if len(errs) > 0 && !slices.Contains(errs, nil) {
+		return nil, errs[0]
 	}
 	return reply, nil
 }
 
+func (f *Fetcher) offerFor(ctx context.Context, w cellWant, terms store.Terms) (store.Offer, error) {
+	o, err := f.store.Offer(ctx, w.Day, w.Extent, terms)
+	if w.Unvouched {
+		o.Times = extent.Times{}
+	}
+	return o, err
+}
+
+// serveBlocks reads every block that this node supplies.
 func (f *Fetcher) serveBlocks(ctx context.Context, req *blocksRequest) (*blocksReply, error) {
-	size := part.Bytes(req.Blocks)
-	if size < 0 || size > rpc.MaxMessageBytes {
-		return nil, fmt.Errorf("%d bytes of blocks is over the limit of %d", size, rpc.MaxMessageBytes)
+	ends := make([]int64, len(req.Reads)+1)
+	for i, r := range req.Reads {
+		size := part.Bytes(r.Blocks)
+		if ends[i+1] = ends[i] + size; size < 0 || size > rpc.MaxMessageBytes-ends[i] {
+			return nil, fmt.Errorf("the blocks asked for are over the limit of %d bytes", rpc.MaxMessageBytes)
+		}
 	}
 	if err := f.serving.Acquire(ctx); err != nil {
 		return nil, err
 	}
 	defer f.serving.Release()
 	f.supplyingTill.Store(int64(f.rt.Uptime() + supplyGap))
-	buf := rpc.NewBuffer(int(size))
-	if err := f.store.ReadBlocks(ctx, req.Day, req.Part, req.Blocks, buf); err != nil {
-		return nil, err
+	buf, results := rpc.NewBuffer(int(ends[len(req.Reads)])), make([]result, len(req.Reads))
+	_ = sched.Each(f.rt, len(req.Reads), readsAtOnce, func(i int) (err error) {
+		if results[i], err = f.read(ctx, req.Reads[i], buf[ends[i]:ends[i+1]]); err != nil {
+			results[i] = result{Failure: strings.ToValidUTF8(err.Error(), "?")}
+		}
+		return nil
+	})
+	var size int64
+	for i, r := range results {
+		if size < ends[i] {
+			copy(buf[size:], buf[ends[i]:][:r.Size])
+		}
+		size += r.Size
 	}
-	f.bytesOut.Add(int64(len(buf)))
-	return &blocksReply{rpc.Payload{Bytes: buf, Recycle: true}}, nil
+	f.bytesOut.Add(size)
+	return &blocksReply{rpc.Payload{Bytes: buf[:size], Recycle: true}, results}, nil
+}
+
+// read puts the blocks at the start of buf.
+func (f *Fetcher) read(ctx context.Context, r read, buf []byte) (result, error) {
+	if err := ctx.Err(); err != nil {
+		return result{}, err
+	}
+	if !r.Whole {
+		return result{Size: int64(len(buf))}, f.store.ReadBlocks(ctx, r.Day, r.Part, r.Blocks, buf)
+	}
+	footer, err := f.store.ReadWhole(ctx, r.Day, r.Part, buf)
+	if err != nil {
+		return result{}, err
+	}
+	return result{Size: part.Bytes(footer.Blocks), Blocks: footer.Blocks, Tenants: footer.Tenants}, nil
 }
 
 func (f *Fetcher) serveWrites(ctx context.Context, req *writesRequest) (*writesReply, error) {
@@ -67,12 +107,18 @@ func (f *Fetcher) serveWrites(ctx context.Context, req *writesRequest) (*writesR
 		return nil, err
 	}
 	defer f.serving.Release()
-	writes, err := f.store.ReadWrites(ctx, req.Day, req.Extent, min(req.MaxRows, maxRowsByID))
-	if err != nil {
-		return nil, err
+	var writes []rows.Write
+	var failures error
+	room := min(req.MaxRows, maxRowsByID)
+	for _, w := range req.Wants {
+		more, err := f.store.ReadWrites(ctx, w.Day, w.Extent, room)
+		writes, failures = append(writes, more...), cmp.Or(failures, err)
+		if room -= countRows(more); room <= 0 && len(writes) > 0 {
+			break
+		}
 	}
 	if len(writes) == 0 {
-		return &writesReply{}, nil
+		return &writesReply{}, failures
 	}
 	reply, labels := &writesReply{}, rows.NewEncoder()
 	for _, w := range writes {
@@ -80,7 +126,7 @@ func (f *Fetcher) serveWrites(ctx context.Context, req *writesRequest) (*writesR
 		var defined rows.Defined
 		reply.Bytes, defined = labels.Append(reply.Bytes, w.Batch)
 		labels.Confirm(defined)
-		reply.Writes = append(reply.Writes, loggedWrite{ID: w.ID, Keys: w.Keys, Size: len(reply.Bytes) - start})
+		reply.Writes = append(reply.Writes, loggedWrite{ID: w.ID, Keys: w.Keys, Day: w.Day, Size: len(reply.Bytes) - start})
 	}
 	reply.Bytes = s2.Encode(nil, reply.Bytes) // few rows of each series are mostly labels
 	f.bytesOut.Add(int64(len(reply.Bytes)))
@@ -91,6 +137,6 @@ func (f *Fetcher) serveFlush(ctx context.Context, req *flushRequest) (*store.Off
 	if err := f.store.FlushWrites(ctx, req.Day, req.Extent); err != nil {
 		return nil, err
 	}
-	flushed, err := f.store.Offer(ctx, req.Day, req.Extent, req.MaxBytes)
+	flushed, err := f.offerFor(ctx, req.cellWant, req.Terms)
 	return &flushed, err
 }

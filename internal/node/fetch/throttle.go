@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// bulkBurst is how much of the bulk rate may start at once.
+const bulkBurst = 500 * time.Millisecond
+
 // throttle paces bulk copying. It keeps the bytes that are owed rather than a time to sleep until,
 // so that a new rate from control also applies to what was copied under the old one.
 type throttle struct {
@@ -22,7 +25,7 @@ func (t *throttle) settle(now time.Duration, rate int64) {
 	}
 }
 
-// burst returns how many bytes one cycle may copy.
+// burst returns how many bytes may start at once.
 func (t *throttle) burst() int64 {
 	if t.rate == 0 {
 		return math.MaxInt64
@@ -41,6 +44,6 @@ func (t *throttle) wait() time.Duration {
 	if t.owed == 0 {
 		return 0
 	}
-	seconds := min(t.owed/float64(t.rate), urgentRetry.Seconds())
+	seconds := min(t.owed/float64(t.rate), maxRetry.Seconds())
 	return time.Duration(math.Ceil(seconds * float64(time.Second)))
 }

@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"errors"
+
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -20,24 +22,41 @@ type (
 	cellWant struct {
 		Day    extent.Day
 		Extent extent.Extent
+		// Unvouched spares the offer its bounds on times.
+		Unvouched bool `cbor:",omitempty"`
 	}
 	offerRequest struct {
-		Wants    []cellWant
-		MaxBytes int64 // of blocks, for each want
+		Wants []cellWant
+		Terms store.Terms // for each want
 	}
 	offerReply struct{ Offers []store.Offer }
 
-	blocksRequest struct {
+	blocksRequest struct{ Reads []read }
+	// read is adjacent blocks of an offered part, or the whole of its file.
+	read struct {
+		_      struct{} `cbor:",toarray"`
 		Day    extent.Day
 		Part   lineage.PartID
 		Blocks part.Blocks
+		Whole  bool
 	}
+	// blocksReply's payload is the bytes of the reads, one after another.
 	blocksReply struct {
 		rpc.Payload `cbor:"-"`
+		Results     []result // one for each read
+	}
+	result struct {
+		_    struct{} `cbor:",toarray"`
+		Size int64
+		// Blocks and Tenants are set if the offer did not have them.
+		Blocks  part.Blocks
+		Tenants []string
+		// Failure is the text of an error, or empty.
+		Failure string
 	}
 
 	writesRequest struct {
-		cellWant
+		Wants   []cellWant
 		MaxRows int64
 	}
 	// writesReply's payload is the writes' batches, encoded one after another and then compressed as one S2 block.
@@ -49,12 +68,34 @@ type (
 		_    struct{} `cbor:",toarray"`
 		ID   extent.WriteID
 		Keys extent.Range
+		Day  extent.Day
 		Size int
 	}
 
 	// flushRequest asks for a want to be flushed, and then offered.
 	flushRequest struct {
 		cellWant
-		MaxBytes int64
+		Terms store.Terms
 	}
 )
+
+func (w *Want) asked() cellWant { return cellWant{w.Day, w.Extent, w.Unvouched} }
+
+// answers reports whether the reply has the shape that req calls for.
+func (r *blocksReply) answers(req *blocksRequest) bool {
+	left := int64(len(r.Bytes))
+	for _, result := range r.Results {
+		if result.Size < 0 || result.Size > left {
+			return false
+		}
+		left -= result.Size
+	}
+	return left == 0 && len(r.Results) == len(req.Reads)
+}
+
+func (r *result) err() error {
+	if r.Failure == "" {
+		return nil
+	}
+	return errors.New(r.Failure)
+}

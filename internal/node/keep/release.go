@@ -149,7 +149,7 @@ func (k *Keeper) Delete(ctx context.Context, f func(quorum.History) error) error
 // (rule H8), and the keepers have made up its copy. So a shelf with no former keeper is not being moved.
 func (r *releaser) mayLeave(history quorum.History, h heard) bool {
 	confirmed, ok := h.confirmed(history, r.rt.Uptime())
-	if !ok || len(r.Fetcher.Arriving(h.Keys).Before(history.Open)) > 0 || len(r.held(history, h.Keys)) > 0 {
+	if !ok || r.Fetcher.Pending(h.Keys, history.Open) || len(r.held(history, h.Keys)) > 0 {
 		return false
 	}
 	kept := h.kept("", nil)

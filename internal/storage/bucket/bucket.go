@@ -17,6 +17,8 @@ type Bucket interface {
 	Create(ctx context.Context, name string) (Upload, error)
 	// Open returns an object for reading. The object outlives ctx.
 	Open(ctx context.Context, name string) (Object, error)
+	// Sync makes durable every object that has been placed.
+	Sync() error
 	// Delete durably removes an object. Removing a missing one succeeds.
 	Delete(ctx context.Context, name string) error
 	// List returns every committed object, sorted by name. All of them are durable.
@@ -33,7 +35,9 @@ type Upload interface {
 	// Commit makes the whole object durable and visible. After an error the
 	// object is either whole or absent.
 	Commit() error
-	// Abort discards the upload. After Commit it does nothing, so it may be deferred.
+	// Place is Commit, except that a power cut may take the object away until Bucket.Sync, which many can share.
+	Place() error
+	// Abort discards the upload. After Commit or Place it does nothing, so it may be deferred.
 	Abort()
 }
 

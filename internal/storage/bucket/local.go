@@ -40,6 +40,8 @@ type local struct{ dir disk.Dir }
 
 func (b local) DropUploads() error { return clearUploads(b.dir) }
 
+func (b local) Sync() error { return b.dir.Sync() }
+
 func (b local) Create(_ context.Context, name string) (Upload, error) {
 	file, err := b.dir.Create(name + uploadSuffix)
 	if err != nil {
@@ -80,9 +82,16 @@ type localUpload struct {
 
 func (u *localUpload) SkipCache() { disk.SkipCache(u.file) }
 
-// Commit syncs the bytes before the rename, so that no crash leaves the final
-// name on a torn file.
 func (u *localUpload) Commit() error {
+	if err := u.Place(); err != nil {
+		return err
+	}
+	return u.dir.Sync()
+}
+
+// Place syncs the bytes before the rename, so that no crash leaves the final
+// name on a torn file.
+func (u *localUpload) Place() error {
 	if u.file == nil {
 		return fs.ErrClosed
 	}
@@ -93,9 +102,8 @@ func (u *localUpload) Commit() error {
 	}
 	if err != nil {
 		u.discard()
-		return err
 	}
-	return u.dir.Sync()
+	return err
 }
 
 func (u *localUpload) Abort() {

@@ -69,6 +69,9 @@ func (b *s3) missing(ctx context.Context, name string, err error) bool {
 
 func (b *s3) DropUploads() error { return clearUploads(b.spool) }
 
+// Sync does nothing, since an object is durable once the server has taken it.
+func (b *s3) Sync() error { return nil }
+
 func (b *s3) Delete(ctx context.Context, name string) error {
 	ctx, cancel := withTimeout(ctx, 0)
 	defer cancel()
@@ -188,6 +191,8 @@ type s3Upload struct {
 func (u *s3Upload) SkipCache() {}
 
 func (u *s3Upload) Abort() { u.close() }
+
+func (u *s3Upload) Place() error { return u.Commit() }
 
 func (u *s3Upload) Commit() error {
 	defer u.close()

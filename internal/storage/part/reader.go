@@ -111,6 +111,14 @@ func (r *Reader) ReadRaw(blocks []Block, buf []byte) error {
 	return nil
 }
 
+// Check verifies every block, given the bytes of the whole file. A CorruptError names the first bad one.
+func (r *Reader) Check(file []byte) error {
+	if bad := check(r.name, r.footer.Blocks, file); len(bad) > 0 {
+		return bad[0]
+	}
+	return nil
+}
+
 // adjacent reports whether blocks lie end to end.
 func adjacent(blocks []Block) bool {
 	for i, b := range blocks {

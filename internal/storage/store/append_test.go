@@ -264,7 +264,7 @@ func TestTheLogIsKeptAWhileAndThenGoes(t *testing.T) {
 		n.write(10)
 		w.sleep(store.DefaultFlushInterval)
 		require.Zero(t, n.Stats().HeadBytes, "an idle head must be flushed")
-		offer, err := n.Offer(ctx, today, ids(2, 20), 1)
+		offer, err := n.Offer(ctx, today, ids(2, 20), store.Terms{MaxBytes: 1})
 		require.NoError(t, err)
 		requireExtent(t, ids(2, 10), offer.Logged)
 

@@ -162,10 +162,10 @@ func BenchmarkInstall(b *testing.B) {
 	defer source.stop()
 	source.fill(source.requests(), 48)
 	require.NoError(b, source.Flush(ctx, extent.All))
-	offer, err := source.Offer(ctx, today, source.Cells(extent.All, today, today)[0].Held, sliceBytes)
+	offer, err := source.Offer(ctx, today, source.Cells(extent.All, today, today)[0].Held, store.Terms{MaxBytes: sliceBytes})
 	require.NoError(b, err)
 	raw := make([]byte, part.Bytes(offer.Parts[0].Blocks))
-	slice := store.Slice{Source: offer.Parts[0], Raw: inOnePiece(raw), Chain: offer.Chain, Times: offer.Times}
+	slice := store.Slice{Source: offer.Parts[0], Raw: inOnePiece(raw), Origin: originOf(offer)}
 	require.NoError(b, source.ReadBlocks(ctx, today, slice.Source.Info.ID, slice.Source.Blocks, raw))
 	count := total / len(raw)
 	b.SetBytes(int64(count * len(raw)))

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"io"
 	"slices"
 	"time"
 
@@ -191,15 +192,21 @@ func (s *Store) openFile(ctx context.Context, f *file, size int64) (*part.Reader
 	if err != nil {
 		return nil, nil, err
 	}
-	r, err := part.Open(f.name(), object, size, s.cache)
-	if err == nil && (r.Footer().ID != f.id || r.Footer().Day != f.day) {
-		err = &part.CorruptError{Name: f.name(), Keys: extent.All, Reason: "the footer is that of another part"}
-	}
+	r, err := s.openObject(f, object, size)
 	if err != nil {
 		_ = object.Close() // only read
 		return nil, nil, err
 	}
 	return r, object, nil
+}
+
+// openObject reads the footer from a file's bytes, and checks that it is that file's.
+func (s *Store) openObject(f *file, object io.ReaderAt, size int64) (*part.Reader, error) {
+	r, err := part.Open(f.name(), object, size, s.cache)
+	if err == nil && (r.Footer().ID != f.id || r.Footer().Day != f.day) {
+		return nil, &part.CorruptError{Name: f.name(), Keys: extent.All, Reason: "the footer is that of another part"}
+	}
+	return r, err
 }
 
 // closeReaders closes the unpinned readers that are no longer listed, and then

@@ -343,10 +343,18 @@ func mergeInto(w *part.Writer, inputs []*store.Part, keys extent.Range) error {
 	return nil
 }
 
+func originOf(offer store.Offer) *store.Origin {
+	origin, err := store.NewOrigin(offer.Chain, offer.Times)
+	if err != nil {
+		panic(err)
+	}
+	return origin
+}
+
 // fetch copies what one offer of at most maxBytes has of want, a run of blocks
 // at a time, and returns the bytes copied.
 func (n *node) fetch(from *node, want extent.Extent, maxBytes int64) (bytes int64, err error) {
-	offer, err := from.Offer(ctx, today, want, maxBytes)
+	offer, err := from.Offer(ctx, today, want, store.Terms{MaxBytes: maxBytes})
 	if err != nil {
 		return 0, err
 	}
@@ -357,7 +365,7 @@ func (n *node) fetch(from *node, want extent.Extent, maxBytes int64) (bytes int6
 			if err := from.ReadBlocks(ctx, today, source.Info.ID, run, raw); err != nil {
 				return bytes, err
 			}
-			if err := n.Install(ctx, store.Slice{Source: source, Raw: inOnePiece(raw), Chain: offer.Chain, Times: offer.Times}); err != nil {
+			if err := n.Install(ctx, store.Slice{Source: source, Raw: inOnePiece(raw), Origin: originOf(offer)}); err != nil {
 				return bytes, err
 			}
 			bytes += int64(len(raw))

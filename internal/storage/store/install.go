@@ -7,12 +7,32 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
+
+// placedAtOnce is how many parts of an Intake are synced, or sent to S3, side by side.
+const placedAtOnce = 64
+
+// Origin is what an Offer says of where its parts come from. All their slices share it.
+type Origin struct {
+	history *lineage.Catalog
+	times   extent.Times
+}
+
+// NewOrigin checks the Chain of an Offer. With no times, each slice is bounded by its own rows.
+func NewOrigin(chain []lineage.Claim, times extent.Times) (*Origin, error) {
+	history, err := lineage.Replay(chain)
+	if err != nil {
+		return nil, fmt.Errorf("check the offered claims: %w", err)
+	}
+	return &Origin{history, times}, nil
+}
 
 // Slice is a run of adjacent blocks to copy from a peer's part.
 type Slice struct {
@@ -20,22 +40,44 @@ type Slice struct {
 	// time, and each piece need only last until the next is asked for.
 	Source OfferedPart
 	Raw    iter.Seq2[[]byte, error]
+	Origin *Origin
 	// Within, if set, is the keys to claim. Blocks may reach beyond them, into what other nodes should hold.
 	Within extent.Range
-	// Chain and Times are those of the Offer.
-	Chain []lineage.Claim
-	Times extent.Times
 }
 
-// Install checks a slice's chain and checksums, writes it as a new part, and claims
-// the source's extent over its keys. It decodes nothing. If Raw fails, the blocks that
-// came before are installed all the same. Concurrent calls share the index's fsyncs.
+// Install takes in one slice. If Raw fails, the blocks that came before are installed all the same.
 func (s *Store) Install(ctx context.Context, slice Slice) error {
+	in := s.NewIntake()
+	err := in.Add(ctx, slice)
+	return errors.Join(err, in.Commit())
+}
+
+// Intake installs slices of any days together, so that they share one sync of the bucket and one edit of
+// the index. Those cost more than copying a small part. It is for one task, which must end with Commit.
+type Intake struct {
+	store  *Store
+	jobs   []*job // one for each day
+	copies []copied
+}
+
+// copied is a slice that has been written as a draft.
+type copied struct {
+	*draft
+	job    *job
+	origin *Origin
+}
+
+// NewIntake returns an empty Intake.
+func (s *Store) NewIntake() *Intake { return &Intake{store: s} }
+
+// Add checks a slice's chain and checksums, and writes it as a new part that claims the source's extent
+// over its keys. It decodes nothing. If Raw fails, it keeps the blocks that came before.
+func (in *Intake) Add(ctx context.Context, slice Slice) error {
+	s := in.store
 	if !s.isRunning() {
 		return ErrClosed
 	}
-	history, err := slice.check()
-	if err != nil {
+	if err := slice.check(); err != nil {
 		return fmt.Errorf("install: %w", err)
 	}
 	source := slice.Source.Info
@@ -48,54 +90,126 @@ func (s *Store) Install(ctx context.Context, slice Slice) error {
 		return nil
 	}
 
-	id, job := s.newID(), s.newJob(source.Day)
-	defer job.close()
-	job.skipCache = true
-	var fetch lineage.Claim
+	id, job := s.newID(), in.jobOn(source.Day)
 	var cutShort error
-	err = job.write(ctx, id, func(w *part.Writer, _ func() int64) (part.Footer, error) {
-		var copied []part.Block
-		if copied, cutShort = slice.copyTo(w); len(copied) == 0 {
+	d, err := job.draft(ctx, id, func(w *part.Writer, _ func() int64) (part.Footer, error) {
+		var blocks []part.Block
+		if blocks, cutShort = slice.copyTo(w); len(blocks) == 0 {
 			return part.Footer{}, cutShort
 		}
-		keys := part.KeysOf(copied)
-		e = e.Clip(keys)
-		fetch = s.claim(lineage.Fetch, []lineage.PartID{source.ID}, lineage.Output{Part: id, Keys: extent.Ranges{keys}.Intersect(extent.Ranges{within})})
-		return part.Footer{Info: part.Info{Keys: keys, Extent: e}, Claim: fetch, Tenants: slice.Source.Tenants}, nil
+		keys := part.KeysOf(blocks)
+		output := lineage.Output{Part: id, Keys: extent.Ranges{keys}.Intersect(extent.Ranges{within})}
+		claim := s.claim(lineage.Fetch, []lineage.PartID{source.ID}, output)
+		return part.Footer{Info: part.Info{Keys: keys, Extent: e.Clip(keys)}, Claim: claim, Tenants: slice.Source.Tenants}, nil
 	})
 	if err != nil {
 		return fmt.Errorf("install: %w", err)
 	}
-	chain := history.Chain(source.ID)
-	s.locked(func() { chain = s.claims(s.dayIfAny(source.Day)).Lacks(chain) })
-	job.edit.Claims = index.EncodeClaims(append(chain, fetch)...)
-	job.edit.Known = &extent.Known{Extent: e, Times: slice.Times.Only(e.IDs())}
-	if slice.Times.IsEmpty() {
-		job.edit.Known = boundedBy(job.edit.Parts[0], e)
-	}
-	if err := s.editDay(job.edit); err != nil {
-		return err
-	}
-	s.dropCovered(source.Day, e)
+	in.copies = append(in.copies, copied{d, job, slice.Origin})
 	return cutShort
 }
 
-// check returns the catalog of the slice's chain, if that bears out the source's extent.
-func (slice *Slice) check() (*lineage.Catalog, error) {
+func (in *Intake) jobOn(day extent.Day) *job {
+	if i := slices.IndexFunc(in.jobs, func(j *job) bool { return j.edit.Day == day }); i >= 0 {
+		return in.jobs[i]
+	}
+	j := in.store.newJob(day)
+	j.skipCache = true
+	in.jobs = append(in.jobs, j)
+	return j
+}
+
+// Commit makes the slices durable and held. A part that cannot be written does not keep the others out.
+func (in *Intake) Commit() error {
+	s := in.store
+	for _, j := range in.jobs {
+		defer j.close()
+	}
+	placed, failure := in.place()
+	if len(placed) == 0 {
+		return failure
+	}
+	edit := new(index.Edit)
+	for _, j := range in.jobs {
+		if ofDay := slices.DeleteFunc(slices.Clone(placed), func(c copied) bool { return c.job != j }); len(ofDay) > 0 {
+			j.listCopies(ofDay)
+			edit.Days = append(edit.Days, j.edit)
+		}
+	}
+	if err := s.edit(&pendingEdit{Edit: edit}); err != nil {
+		return err
+	}
+	for _, d := range edit.Days {
+		s.dropCovered(d.Day, d.Known.Extent)
+	}
+	return failure
+}
+
+// place returns the copies that are durable in the bucket, and why if they are not all.
+func (in *Intake) place() (placed []copied, err error) {
+	s := in.store
+	if len(in.copies) == 0 {
+		return nil, nil
+	}
+	errs := make([]error, len(in.copies))
+	_ = sched.Each(s.rt, len(in.copies), placedAtOnce, func(i int) error {
+		errs[i] = in.copies[i].upload.Place()
+		return nil
+	})
+	for i, c := range in.copies {
+		if errs[i] == nil {
+			placed = append(placed, c)
+		}
+	}
+	if err = s.cfg.Bucket.Sync(); err != nil {
+		placed = nil
+	}
+	err = cmp.Or(err, cmp.Or(errs...))
+	if s.noteDisk(bucketTrouble, err); err != nil {
+		err = fmt.Errorf("install: %w", err)
+	}
+	return placed, err
+}
+
+// listCopies adds durable copies to the edit, with their writes and the claims that lead to them.
+func (j *job) listCopies(copies []copied) {
+	var claims []lineage.Claim
+	var extents []extent.Extent
+	var times extent.TimesBuilder
+	for len(copies) > 0 {
+		origin, first := copies[0].origin, len(extents)
+		var sources []lineage.PartID
+		var fetches []lineage.Claim
+		for ; len(copies) > 0 && copies[0].origin == origin; copies = copies[1:] {
+			footer := &copies[0].footer
+			j.list(footer)
+			extents = append(extents, footer.Extent)
+			sources, fetches = append(sources, footer.Claim.Inputs...), append(fetches, footer.Claim)
+			if origin.times.IsEmpty() {
+				times.Merge(extent.Times{}.With(footer.Extent.IDs(), footer.MinTime, footer.MaxTime))
+			}
+		}
+		times.Merge(origin.times.Only(extent.UnionAll(extents[first:]...).IDs()))
+		claims = slices.Concat(claims, origin.history.Chain(sources...), fetches)
+	}
+	s := j.store
+	s.locked(func() { claims = s.claims(s.dayIfAny(j.edit.Day)).Lacks(claims) })
+	j.edit.Claims = index.EncodeClaims(claims...)
+	j.edit.Known = &extent.Known{Extent: extent.UnionAll(extents...), Times: times.Build()}
+}
+
+// check fails unless the slice's chain bears out the source's extent.
+func (slice *Slice) check() error {
 	source, blocks := slice.Source.Info, slice.Source.Blocks
 	if len(blocks) == 0 {
-		return nil, errors.New("the slice has no blocks")
+		return errors.New("the slice has no blocks")
 	}
 	for i := range blocks[1:] {
 		if blocks[i+1].Keys.First != blocks[i].Keys.Last.Next() { // the claim would cover keys that were not copied
-			return nil, fmt.Errorf("the blocks of part %v are not adjacent", source.ID)
+			return fmt.Errorf("the blocks of part %v are not adjacent", source.ID)
 		}
 	}
-	history, err := lineage.Replay(slice.Chain)
-	if err != nil {
-		return nil, err
-	}
-	return history, history.Check(source.ID, source.Extent)
+	return slice.Origin.history.Check(source.ID, source.Extent)
 }
 
 // copyTo returns the blocks that w has taken, and why if they are not all. If w itself fails, none count.

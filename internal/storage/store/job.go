@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 )
@@ -38,6 +39,27 @@ type filler func(w *part.Writer, written func() int64) (part.Footer, error)
 
 // write makes one durable part.
 func (j *job) write(ctx context.Context, id lineage.PartID, fill filler) error {
+	d, err := j.draft(ctx, id, fill)
+	if err != nil {
+		return err
+	}
+	defer d.upload.Abort()
+	err = d.upload.Commit()
+	if j.store.noteDisk(bucketTrouble, err); err != nil {
+		return err
+	}
+	j.list(&d.footer)
+	return nil
+}
+
+// draft is a part whose bytes have all been written, but are not durable.
+type draft struct {
+	upload bucket.Upload
+	footer part.Footer
+}
+
+// draft writes a part. The caller must commit or abort its upload.
+func (j *job) draft(ctx context.Context, id lineage.PartID, fill filler) (*draft, error) {
 	s := j.store
 	var f *file
 	s.locked(func() {
@@ -49,9 +71,8 @@ func (j *job) write(ctx context.Context, id lineage.PartID, fill filler) error {
 	upload, err := s.cfg.Bucket.Create(ctx, f.name())
 	if err != nil {
 		s.noteDisk(bucketTrouble, err)
-		return fmt.Errorf("create part: %w", err)
+		return nil, fmt.Errorf("create part: %w", err)
 	}
-	defer upload.Abort()
 	if j.skipCache {
 		upload.SkipCache()
 	}
@@ -61,26 +82,28 @@ func (j *job) write(ctx context.Context, id lineage.PartID, fill filler) error {
 	if footer.ID, footer.Day = id, f.day; err == nil {
 		footer, err = w.Finish(footer)
 	}
-	if err == nil {
-		err = upload.Commit()
-		s.noteDisk(bucketTrouble, err)
-	} else if out.err != nil {
-		s.noteDisk(bucketTrouble, out.err)
-	}
 	if err != nil {
-		return err
+		if upload.Abort(); out.err != nil {
+			s.noteDisk(bucketTrouble, out.err)
+		}
+		return nil, err
 	}
+	return &draft{upload, footer}, nil
+}
+
+// list adds a durable part to the edit.
+func (j *job) list(footer *part.Footer) {
+	s := j.store
 	s.metrics.partBytes.WithLabelValues(footer.Claim.Kind.String()).Add(float64(footer.Size))
-	j.edit.Parts = append(j.edit.Parts, entryOf(&footer))
+	j.edit.Parts = append(j.edit.Parts, entryOf(footer))
 	s.locked(func() {
-		listed := s.dayIfAny(f.day).tenants
+		listed := s.dayIfAny(j.edit.Day).tenants
 		for _, tenant := range footer.Tenants {
 			if _, ok := slices.BinarySearch(listed, tenant); !ok {
 				j.edit.Tenants = append(j.edit.Tenants, tenant)
 			}
 		}
 	})
-	return nil
 }
 
 type meteredWriter struct {

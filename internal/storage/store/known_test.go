@@ -62,7 +62,7 @@ func TestNoCallChangesTheDiskBeforeBegin(t *testing.T) {
 		})
 		_, scrub := n.Scrub(ctx)
 		_, install := n.fetch(peer, ids(1, 3), 1<<20)
-		_, offer := n.Offer(ctx, today, ids(1, 9), 1)
+		_, offer := n.Offer(ctx, today, ids(1, 9), store.Terms{MaxBytes: 1})
 		_, readWrites := n.ReadWrites(ctx, today, ids(1, 9), 1)
 		for i, err := range []error{
 			scrub, install, offer, readWrites, n.Sync(ctx), n.Flush(ctx, extent.All), n.Sweep(ctx, extent.MinDay, always),

@@ -1,9 +1,12 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -12,10 +15,15 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// leaseTime is how long after an offer, or its last read, a part outlives a merge.
-const leaseTime = 30 * time.Second
+const (
+	// leaseTime is how long after an offer, or its last read, a part outlives a merge.
+	leaseTime = 30 * time.Second
+	// footersAtOnce is how many footers an offer reads side by side, since each may be a round trip to S3.
+	footersAtOnce = 8
+)
 
 // Offer is how this node can supply a want.
 type Offer struct {
@@ -35,17 +43,27 @@ type OfferedPart struct {
 	Info    part.Info
 	Tenants []string
 	Blocks  part.Blocks
+	// Whole says that the part is small and all of it is needed, so its footer has not been read.
+	// One block stands for the whole file, and ReadWhole returns the real ones.
+	Whole bool
 }
 
-// Offer covers as much of want as it can with blocks of at most maxBytes in
-// all, though at least one, and leases their parts. It never flushes.
-func (s *Store) Offer(ctx context.Context, day extent.Day, want extent.Extent, maxBytes int64) (Offer, error) {
+// Terms are an asker's limits on an Offer.
+type Terms struct {
+	// MaxBytes bounds the offered blocks, though there is always at least one.
+	MaxBytes int64
+	// WholeBytes is the size of the largest part to offer as Whole.
+	WholeBytes int64
+}
+
+// Offer covers as much of want as the terms allow with blocks, and leases their parts. It never flushes.
+func (s *Store) Offer(ctx context.Context, day extent.Day, want extent.Extent, terms Terms) (Offer, error) {
 	if !s.isRunning() {
 		return Offer{}, ErrClosed
 	}
 	for {
 		offer, parts, picks := s.cover(day, want)
-		failed, err := s.listBlocks(ctx, &offer, parts, picks, maxBytes)
+		failed, err := s.listBlocks(ctx, &offer, parts, picks, terms)
 		if err != nil {
 			s.Fail(ctx, failed, err)
 		}
@@ -99,34 +117,53 @@ func (s *Store) fileByLiveID(key fileKey) *file {
 	return s.files[key]
 }
 
-// listBlocks adds the picked blocks to offer until room bytes are used. It stops at a part that it cannot open.
-func (s *Store) listBlocks(ctx context.Context, offer *Offer, parts []*Part, picks []lineage.Pick, room int64) (failed *Part, err error) {
-	for i, p := range parts {
-		r, err := p.Reader(ctx)
+// listBlocks adds the picked blocks to offer until the terms allow no more. It stops at a part that it cannot open.
+func (s *Store) listBlocks(ctx context.Context, offer *Offer, parts []*Part, picks []lineage.Pick, terms Terms) (failed *Part, err error) {
+	list := func(ctx context.Context, i int) (OfferedPart, error) {
+		return parts[i].offered(ctx, picks[i].Keys, terms)
+	}
+	room, width := terms.MaxBytes, 1
+	if slices.ContainsFunc(parts, func(p *Part) bool { return p.Size > terms.WholeBytes }) {
+		width = footersAtOnce
+	}
+	for o, err := range sched.Ahead(ctx, s.rt, len(parts), width, list) {
+		p := parts[len(offer.Parts)]
 		if err != nil {
 			return p, err
 		}
-		var blocks []part.Block
-		full := false
-		for _, keys := range picks[i].Keys {
-			for _, b := range r.Footer().BlocksIn(keys) {
-				if len(blocks) > 0 && blocks[len(blocks)-1].Offset == b.Offset {
-					continue
-				}
-				if full = full || b.Size > room && len(blocks)+len(offer.Parts) > 0; !full {
-					blocks, room = append(blocks, b), room-b.Size
-				}
-			}
+		all, fit := len(o.Blocks), 0
+		for ; fit < all && (o.Blocks[fit].Size <= room || fit+len(offer.Parts) == 0); fit++ {
+			room -= o.Blocks[fit].Size
 		}
-		if len(blocks) > 0 {
-			offer.Parts = append(offer.Parts, OfferedPart{Info: p.Info, Tenants: r.Footer().Tenants, Blocks: blocks})
+		if o.Blocks = o.Blocks[:fit]; fit > 0 {
+			offer.Parts = append(offer.Parts, o)
 			s.locked(func() { p.file.lease(p, s.rt.Uptime()) })
 		}
-		if full {
+		if fit < all || fit == 0 {
 			break
 		}
 	}
 	return nil, nil
+}
+
+// offered returns the part with its blocks that overlap keys.
+func (p *Part) offered(ctx context.Context, keys extent.Ranges, terms Terms) (OfferedPart, error) {
+	if p.Size <= terms.WholeBytes && !p.Quarantined && keys.Covers(p.Keys) {
+		return OfferedPart{Info: p.Info, Blocks: part.Blocks{{Keys: p.Keys, Size: p.Size}}, Whole: true}, nil
+	}
+	r, err := p.Reader(ctx)
+	if err != nil {
+		return OfferedPart{}, err
+	}
+	var blocks []part.Block
+	for _, k := range keys {
+		in := r.Footer().BlocksIn(k)
+		if len(blocks) > 0 && len(in) > 0 && blocks[len(blocks)-1].Offset == in[0].Offset {
+			in = in[1:]
+		}
+		blocks = append(blocks, in...)
+	}
+	return OfferedPart{Info: p.Info, Tenants: r.Footer().Tenants, Blocks: blocks}, nil
 }
 
 func (f *file) lease(p *Part, now time.Duration) { f.leased, f.offered = now+leaseTime, p }
@@ -134,35 +171,66 @@ func (f *file) lease(p *Part, now time.Duration) { f.leased, f.offered = now+lea
 // ReadBlocks fills buf with the verified bytes of adjacent blocks of an offered
 // part. A bad block is recorded as damage.
 func (s *Store) ReadBlocks(ctx context.Context, day extent.Day, id lineage.PartID, blocks []part.Block, buf []byte) error {
+	return s.readOffered(ctx, fileKey{day, id}, func(p *Part) error {
+		r, err := p.Reader(ctx)
+		if err != nil {
+			return err
+		}
+		// The blocks come from a peer. Were one wrong, a good part would look damaged.
+		if len(blocks) == 0 || !slices.Equal(blocks, r.Footer().BlocksIn(part.KeysOf(blocks))) || part.Bytes(blocks) > int64(len(buf)) {
+			return fmt.Errorf("part %v has no such run of blocks, or it does not fit in %d bytes", id, len(buf))
+		}
+		return r.ReadRaw(blocks, buf)
+	})
+}
+
+// ReadWhole fills buf with the verified file of an offered part, in one read, and returns its footer.
+// Whatever is bad is recorded as damage.
+func (s *Store) ReadWhole(ctx context.Context, day extent.Day, id lineage.PartID, buf []byte) (footer *part.Footer, err error) {
+	err = s.readOffered(ctx, fileKey{day, id}, func(p *Part) error {
+		if int64(len(buf)) != p.Size {
+			return fmt.Errorf("part %v has %d bytes, not %d", id, p.Size, len(buf))
+		}
+		object, err := s.cfg.Bucket.Open(ctx, p.file.name())
+		if err != nil {
+			return err
+		}
+		defer object.Close()
+		n, err := object.ReadAt(buf, 0)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return fmt.Errorf("read part %s: %w", p.file.name(), err)
+		}
+		r, err := s.openObject(p.file, bytes.NewReader(buf[:n]), p.Size)
+		if err != nil {
+			return err
+		}
+		footer = r.Footer()
+		return r.Check(buf)
+	})
+	return footer, err
+}
+
+// readOffered runs read while the part is pinned, renews its lease, and reports a failure to Fail.
+func (s *Store) readOffered(ctx context.Context, key fileKey, read func(*Part) error) error {
 	if !s.isRunning() {
 		return ErrClosed
 	}
 	var p *Part
 	s.locked(func() {
-		f := s.fileByLiveID(fileKey{day, id})
+		f := s.fileByLiveID(key)
 		if f == nil {
 			return
 		}
-		if p = f.part; p == nil {
-			p = f.offered
-		}
-		if p != nil {
+		if p = cmp.Or(f.part, f.offered); p != nil {
 			s.pin(f)
 			f.lease(p, s.rt.Uptime())
 		}
 	})
 	if p == nil {
-		return fmt.Errorf("part %v: %w", id, ErrGone)
+		return fmt.Errorf("part %v: %w", key.id, ErrGone)
 	}
 	defer s.unpinAll([]*Part{p})
-	r, err := p.Reader(ctx)
-	if err == nil {
-		// The blocks come from a peer. Were one wrong, a good part would look damaged.
-		if len(blocks) == 0 || !slices.Equal(blocks, r.Footer().BlocksIn(part.KeysOf(blocks))) || part.Bytes(blocks) > int64(len(buf)) {
-			return fmt.Errorf("part %v has no such run of blocks, or it does not fit in %d bytes", id, len(buf))
-		}
-		err = r.ReadRaw(blocks, buf)
-	}
+	err := read(p)
 	if err != nil {
 		s.Fail(ctx, p, err)
 	}

@@ -41,7 +41,7 @@ func TestABudgetBelowOneBlockStillHeals(t *testing.T) {
 func TestAnOfferedPartOutlivesAMergeForAWhile(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		n, _, blocks := w.onePart()
-		offer, err := n.Offer(ctx, today, ids(1, 1).Clip(blocks[2].Keys), 1<<20)
+		offer, err := n.Offer(ctx, today, ids(1, 1).Clip(blocks[2].Keys), store.Terms{MaxBytes: 1 << 20})
 		require.NoError(t, err)
 		require.Equal(t, part.Blocks(blocks[2:3]), offer.Parts[0].Blocks)
 		require.NoError(t, n.compact(2))
@@ -83,7 +83,7 @@ func TestAPeersWrongBlocksDoNotDamageAPart(t *testing.T) {
 func TestInstallRefusesABadSlice(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		source, name, blocks := w.onePart()
-		offer, err := source.Offer(ctx, today, ids(1, 3), 1<<20)
+		offer, err := source.Offer(ctx, today, ids(1, 3), store.Terms{MaxBytes: 1 << 20})
 		require.NoError(t, err)
 		n := w.started(store.Config{})
 		var raw []byte
@@ -92,7 +92,7 @@ func TestInstallRefusesABadSlice(t *testing.T) {
 			"short":         func(*store.Slice) { raw = raw[1:] },
 			"long":          func(*store.Slice) { raw = append(slices.Clip(raw), 0) },
 			"empty":         func(*store.Slice) { raw = nil },
-			"no chain":      func(s *store.Slice) { s.Chain = nil },
+			"no chain":      func(s *store.Slice) { s.Origin = originOf(store.Offer{}) },
 			"larger extent": func(s *store.Slice) { s.Source.Info.Extent = ids(1, 4) },
 			"no blocks":     func(s *store.Slice) { s.Source.Blocks, raw = nil, nil },
 			"a block left out": func(s *store.Slice) {
@@ -100,7 +100,7 @@ func TestInstallRefusesABadSlice(t *testing.T) {
 				raw = slices.Delete(raw, int(blocks[1].Offset), int(blocks[2].Offset))
 			},
 		} {
-			slice := store.Slice{Source: offer.Parts[0], Chain: offer.Chain, Times: offer.Times}
+			slice := store.Slice{Source: offer.Parts[0], Origin: originOf(offer)}
 			raw = source.disk.Bytes("bucket", name)[:part.Bytes(blocks)]
 			spoil(&slice)
 			slice.Raw = inOnePiece(raw)
@@ -115,10 +115,10 @@ func TestInstallRefusesABadSlice(t *testing.T) {
 func TestASliceThatBreaksOffKeepsWhatCameAndClaimsNoMore(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		source, name, blocks := w.onePart()
-		offer, err := source.Offer(ctx, today, ids(1, 3), 1<<20)
+		offer, err := source.Offer(ctx, today, ids(1, 3), store.Terms{MaxBytes: 1 << 20})
 		require.NoError(t, err)
 		raw, n := source.disk.Bytes("bucket", name), w.started(store.Config{})
-		err = n.Install(ctx, store.Slice{Source: offer.Parts[0], Chain: offer.Chain, Times: offer.Times, Raw: func(yield func([]byte, error) bool) {
+		err = n.Install(ctx, store.Slice{Source: offer.Parts[0], Origin: originOf(offer), Raw: func(yield func([]byte, error) bool) {
 			_ = yield(raw[:blocks[1].Offset], nil) && yield(raw[blocks[1].Offset:blocks[2].Offset], nil) && yield(nil, store.ErrGone)
 		}})
 		require.ErrorIs(t, err, store.ErrGone)
@@ -138,7 +138,7 @@ func TestWantsAreServedByIDFromTheLog(t *testing.T) {
 		half := extent.All.Split(2)[1]
 		want := ids(3, 4).Union(ids(6, 9).Clip(half))
 		for range 2 { // from this process's log, then from an earlier one's
-			offer, err := source.Offer(ctx, today, want, 1<<20)
+			offer, err := source.Offer(ctx, today, want, store.Terms{MaxBytes: 1 << 20})
 			require.NoError(t, err)
 			requireExtent(t, want.Intersect(ids(1, 6)), offer.Logged)
 			requireExtent(t, want.Intersect(ids(4, 6)), offer.Unflushed)
@@ -167,7 +167,7 @@ func TestABadLogRecordIsNotOfferedAgain(t *testing.T) {
 		_, err := n.ReadWrites(ctx, today, ids(1, 1), 100)
 		require.Error(t, err)
 		w.sleep(time.Second)
-		offer, err := n.Offer(ctx, today, ids(1, 1), 1<<20)
+		offer, err := n.Offer(ctx, today, ids(1, 1), store.Terms{MaxBytes: 1 << 20})
 		require.NoError(t, err)
 		require.True(t, offer.Logged.IsEmpty())
 		require.Len(t, offer.Parts, 1, "its rows should have been flushed from memory")

@@ -157,6 +157,10 @@ func (rows Rows) within(keys extent.Range) *Rows {
 }
 
 func (r *Receiver) serveInstall(ctx context.Context, rows *Rows) (*Empty, error) {
+	origin, err := store.NewOrigin(rows.Chain, rows.Times)
+	if err != nil {
+		return nil, err
+	}
 	raw := func(yield func([]byte, error) bool) { yield(rows.Bytes, nil) }
-	return &Empty{}, r.store.Install(ctx, store.Slice{Source: rows.Part, Raw: raw, Chain: rows.Chain, Times: rows.Times})
+	return &Empty{}, r.store.Install(ctx, store.Slice{Source: rows.Part, Raw: raw, Origin: origin})
 }

@@ -89,4 +89,6 @@ func (o overlay) List(ctx context.Context) ([]disk.Entry, error) {
 	return all, errors.Join(baseErr, addedErr)
 }
 
+func (o overlay) Sync() error { return o.added.Sync() }
+
 func (o overlay) DropUploads() error { return o.added.DropUploads() }

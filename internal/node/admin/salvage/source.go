@@ -101,7 +101,7 @@ func (s *Source) hasLost(day extent.Day, writes extent.Extent) bool {
 // give sends all that the disk can read of want, and returns how many bytes that was.
 func (s *Source) give(ctx context.Context, to Cluster, day extent.Day, want extent.Extent) (given int64, err error) {
 	for {
-		offer, err := s.store.Offer(ctx, day, want, offerBytes)
+		offer, err := s.store.Offer(ctx, day, want, store.Terms{MaxBytes: offerBytes})
 		if err != nil || len(offer.Parts) == 0 {
 			return given, err
 		}

@@ -1,0 +1,131 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// batchTime is how long a batch goes on, and so about how long a more urgent want can wait for its source.
+const batchTime = 5 * time.Second
+
+// errStopped ends the jobs of a batch that has run long enough, or has been overtaken. It is nobody's failure.
+var errStopped = errors.New("the batch was stopped")
+
+// batch is jobs of one kind for one source. They share their calls, and are committed together.
+type batch struct {
+	node  quorum.NodeID
+	kind  jobKind
+	jobs  []job
+	bytes int64
+	began time.Duration
+	// cancel ends its calls. What has come by then is kept.
+	cancel context.CancelFunc
+	// errs has the outcome of each job. Only the batch's task uses it until the end.
+	errs []error
+
+	// Fetcher.mu guards the rest. got is the bytes that have come, and done the number of jobs that they complete.
+	state batchState
+	got   int64
+	done  int
+	// waited is how long the source has held it up, before the wait that began at waitingSince.
+	waited, waitingSince time.Duration
+}
+
+type batchState uint8
+
+const (
+	working batchState = iota
+	waiting            // for the source
+	stopped
+)
+
+func (b *batch) stop() {
+	b.state = stopped
+	b.cancel()
+}
+
+// runBatch does a batch's jobs. Its calls end with reading.
+func (f *Fetcher) runBatch(ctx, reading context.Context, b *batch) {
+	defer b.cancel()
+	b.errs = slices.Repeat([]error{errStopped}, len(b.jobs))
+	var err error
+	switch b.kind {
+	case copying:
+		err = f.copySlices(ctx, reading, b)
+	case byID:
+		err = f.copyBatchOfWrites(ctx, reading, b)
+	case flushing:
+		err = f.flushFor(reading, b)
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	if err != nil && !errors.Is(err, errStopped) {
+		for i := range b.errs {
+			if errors.Is(b.errs[i], errStopped) {
+				b.errs[i] = err
+			}
+		}
+		f.sourceFailed(b.node, err)
+	} else if i := slices.IndexFunc(b.errs, func(err error) bool { return err != nil && !errors.Is(err, errStopped) }); i >= 0 {
+		f.jobFailed(b.node, b.errs[i])
+	} else {
+		f.sourceServed(b.node)
+	}
+	now := f.rt.Uptime()
+	f.mu.Lock()
+	f.queue.endBatch(b, now)
+	f.mu.Unlock()
+	f.changed.Notify()
+	f.cfg.Log.Debug("repair batch", "peer", b.node, "kind", b.kind, "jobs", len(b.jobs), "bytes", b.got, "took", now-b.began, "waited", b.waited)
+}
+
+// awaiting notes that the batch has done so many jobs, and now waits for its source.
+// It returns errStopped if the batch should end instead.
+func (f *Fetcher) awaiting(b *batch, done int) error {
+	now := f.rt.Uptime()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if b.state == stopped || now > b.began+batchTime && b.got > 0 {
+		return errStopped
+	}
+	b.state, b.done, b.waitingSince = waiting, done, now
+	return nil
+}
+
+// answered ends that wait. It returns the call's error, or errStopped if that is why it failed.
+func (f *Fetcher) answered(b *batch, bytes int64, err error) error {
+	now := f.rt.Uptime()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	b.got, b.waited = b.got+bytes, b.waited+now-b.waitingSince
+	if b.state != stopped {
+		b.state = working
+	} else if err != nil {
+		return errStopped
+	}
+	return err
+}
+
+// flushFor has a source flush, and queues the copying of the new parts.
+func (f *Fetcher) flushFor(ctx context.Context, b *batch) error {
+	j := b.jobs[0]
+	want := j.from.want.asked()
+	want.Extent = j.flush
+	flushed, err := call(ctx, f, flush, b.node, &flushRequest{want, j.from.terms(f.cfg.CycleBytes)})
+	if err != nil && ctx.Err() != nil {
+		return errStopped
+	} else if err != nil {
+		return err
+	}
+	copies, now := cover(j.flush, j.from.offering(*flushed)), f.rt.Uptime()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	j.cycle.add(copies, f.cfg.CycleBytes)
+	j.cycle.ends, b.errs[0] = now+cycleTime, nil
+	return nil
+}

@@ -1,0 +1,114 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// listEvery is how often the wanters are asked while anything is wanted, and so how long a want outlives its reason.
+	listEvery = time.Second
+	// restPerWant is the least pause after a listing, for each want in it. A long list is dear to make, and lasts long.
+	restPerWant = 25 * time.Microsecond
+	// minFreePercent is the share of the disk that bulk copying leaves free.
+	minFreePercent = 5
+)
+
+// cell names a want from one listing to the next.
+type cell struct {
+	day  extent.Day
+	keys extent.Range
+}
+
+func (w *Want) cell() cell { return cell{w.Day, w.Within} }
+
+// keepListing asks the wanters whenever their answer may have changed. Copying goes on meanwhile.
+func (f *Fetcher) keepListing(ctx context.Context) {
+	for ctx.Err() == nil {
+		// A peer may hold a write that this node has sent and not yet committed.
+		if err := f.store.Sync(ctx); err != nil {
+			sched.Sleep(ctx, f.rt, maxRetry)
+		}
+		wants := f.wanted(ctx)
+		f.mu.Lock()
+		f.queue.setWants(wants)
+		f.mu.Unlock()
+		f.changed.Notify()
+		if len(wants) == 0 {
+			f.rt.Wait(ctx, f.work, sched.Forever)
+			continue
+		}
+		if wants[len(wants)-1].Urgency == Bulk {
+			stats := f.store.Stats()
+			f.roomForBulk.Store(stats.FreeBytes >= stats.TotalBytes/100*minFreePercent)
+			f.changed.Notify()
+		}
+		rest := min(time.Duration(len(wants))*restPerWant, listEvery)
+		sched.Sleep(ctx, f.rt, rest)
+		f.rt.Wait(ctx, f.work, listEvery-rest)
+	}
+}
+
+// wanted returns all wants, the most urgent first. Those of one day stay together, since they can share its entry in
+// an edit of the index. Otherwise the order is random, which spreads the work over many sources and starves no cell.
+func (f *Fetcher) wanted(ctx context.Context) (wants []*Want) {
+	for _, w := range f.wanters {
+		more := w.Wants(ctx)
+		for i := range more {
+			wants = append(wants, &more[i])
+		}
+	}
+	dayRank := map[extent.Day]uint64{}
+	for i, w := range wants {
+		if _, ok := dayRank[w.Day]; !ok {
+			dayRank[w.Day] = f.rt.Uint64()
+		}
+		j := f.rt.Uint64() % uint64(i+1)
+		wants[i], wants[j] = wants[j], wants[i]
+	}
+	slices.SortFunc(wants, func(a, b *Want) int {
+		if order := byUrgency(a, b); order != 0 || a.Day == b.Day {
+			return order
+		}
+		return cmp.Compare(dayRank[a.Day], dayRank[b.Day])
+	})
+	return wants
+}
+
+// byUrgency orders wants as they must be served.
+func byUrgency(a, b *Want) int {
+	if a.Urgency == Bulk && b.Urgency == Bulk {
+		return cmp.Compare(a.Day, b.Day)
+	}
+	return cmp.Compare(a.Urgency, b.Urgency)
+}
+
+// setWants replaces the waiting wants, and drops the waiting jobs of any that are no longer listed.
+// Their batches go on: if the holders have just lost the rows, what is on its way is the last copy.
+func (q *queue) setWants(wants []*Want) {
+	unlisted := make(map[cell]*cycle, len(q.cycles))
+	for _, c := range q.cycles {
+		unlisted[c.want.cell()] = c
+	}
+	q.waiting = make([]*Want, 0, len(wants))
+	for _, w := range wants {
+		c := unlisted[w.cell()]
+		if c == nil {
+			q.waiting = append(q.waiting, w)
+		} else if (w.Urgency == Bulk) == (c.want.Urgency == Bulk) && w.Extent.Overlaps(c.want.Extent) {
+			c.want.Urgency = w.Urgency
+			delete(unlisted, w.cell())
+		}
+	}
+	for _, c := range q.cycles {
+		if unlisted[c.want.cell()] == c {
+			c.withdrawn, c.jobs = true, nil
+		}
+	}
+	q.sortCycles()
+}

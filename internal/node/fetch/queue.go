@@ -1,0 +1,227 @@
+package fetch
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+const (
+	// wantsPerAsk is the most cells that one call for offers covers, and asksAtOnce how many of those are under way.
+	wantsPerAsk, asksAtOnce = 64, 4
+	// More wants are begun while there are fewer than minCycles, so that many sources
+	// have work, or while the jobs ahead of them are within both of the other bounds.
+	minCycles, jobsAhead, bytesAhead = 64, 1024, 256 << 20
+	// A source runs batchesPerSource batches at once, or more until minBatches run in all. A few
+	// keep the disk busy, and more only take cores and fsyncs from requests.
+	batchesPerSource, minBatches, maxBatches = 2, 4, 16
+	// jobsPerBatch is the most jobs that share their calls and syncs.
+	jobsPerBatch = 64
+	// After a cycle that got nowhere, no other begins for a time that doubles between these.
+	minRetry, maxRetry = 10 * time.Millisecond, time.Second
+)
+
+// queue is the work from its listing to its end, and decides what starts next. It does no I/O.
+type queue struct {
+	// budget is the bytes of jobs above which no more are planned, or started.
+	budget int64
+	// waiting and cycles have the most urgent first.
+	waiting []*Want
+	cycles  []*cycle
+	asks    int
+	batches []*batch
+	records map[quorum.NodeID]*record
+
+	throttle          throttle
+	retry, pausedTill time.Duration
+}
+
+func (q *queue) sortCycles() {
+	slices.SortStableFunc(q.cycles, func(a, b *cycle) int { return byUrgency(&a.want, &b.want) })
+}
+
+// endCycles removes the cycles that have nothing left to do. It returns the holders
+// that have supplied nothing, and whether the wants should be listed again at once.
+func (q *queue) endCycles(now time.Duration) (unsupplied []quorum.NodeID, relist bool) {
+	q.cycles = slices.DeleteFunc(q.cycles, func(c *cycle) bool {
+		if now > c.ends {
+			c.jobs = nil
+		}
+		if c.underWay > 0 || len(c.jobs) > 0 {
+			return false
+		}
+		if c.outcome == fruitless && !c.withdrawn {
+			unsupplied = append(unsupplied, c.want.Holders...)
+		}
+		relist = relist || c.withdrawn || len(q.waiting) == 0 || byUrgency(&c.want, q.waiting[0]) < 0
+		return true
+	})
+	if len(unsupplied) > 0 && now >= q.pausedTill {
+		q.retry = min(max(2*q.retry, minRetry), maxRetry)
+		q.pausedTill = now + q.retry
+	}
+	slices.Sort(unsupplied)
+	return slices.Compact(unsupplied), relist
+}
+
+// nextAsk begins cycles for the next wants that are at least as urgent as least, if their jobs will soon be needed.
+func (q *queue) nextAsk(now time.Duration, least Urgency) (cycles []*cycle) {
+	if q.asks == asksAtOnce || now < q.pausedTill || len(q.waiting) == 0 || q.waiting[0].Urgency > least || !q.runsShort(q.waiting[0]) {
+		return nil
+	}
+	for ; len(q.waiting) > 0 && q.waiting[0].Urgency <= least && len(cycles) < wantsPerAsk; q.waiting = q.waiting[1:] {
+		cycles = append(cycles, &cycle{want: *q.waiting[0], underWay: 1})
+	}
+	q.asks++
+	q.cycles = append(q.cycles, cycles...)
+	q.sortCycles()
+	return cycles
+}
+
+// runsShort reports whether there is little to do that would go before next.
+func (q *queue) runsShort(next *Want) bool {
+	var cycles, jobs int
+	var bytes int64
+	for _, c := range q.cycles {
+		if byUrgency(&c.want, next) > 0 {
+			break
+		}
+		cycles, jobs, bytes = cycles+1, jobs+len(c.jobs)+c.underWay, bytes+bytesOf(c.jobs)
+		if bytes >= q.budget || cycles >= minCycles && (jobs >= jobsAhead || bytes >= bytesAhead) {
+			return false
+		}
+	}
+	return true
+}
+
+// load returns the bytes that each source has yet to supply.
+func (q *queue) load() map[quorum.NodeID]int64 {
+	load := map[quorum.NodeID]int64{}
+	for _, c := range q.cycles {
+		for _, j := range c.jobs {
+			load[j.from.node] += j.bytes
+		}
+	}
+	for _, b := range q.batches {
+		load[b.node] += b.bytes
+	}
+	return load
+}
+
+// nextBatches returns the batches to start. Each source that has room takes its own
+// jobs, the most urgent first, and then those that others have not got round to.
+func (q *queue) nextBatches(now time.Duration, least Urgency) []*batch {
+	d := q.newDeal(least)
+	d.hand(batchesPerSource, maxBatches)
+	if q.relieve(now, d) {
+		d.hand(batchesPerSource, maxBatches)
+	}
+	d.hand(minBatches, minBatches)
+	q.throttle.charge(d.bulkBytes)
+	q.batches = append(q.batches, d.batches...)
+	return d.batches
+}
+
+// deal is the batches that are about to start together.
+type deal struct {
+	*queue
+	batches []*batch
+	// least is the least urgency that may start, and bulkBytes what has been given of Bulk.
+	least     Urgency
+	bulkBytes int64
+	// These count the running batches too. A flush is only waited for, and so is counted apart.
+	copies, flushes map[quorum.NodeID]int
+	allCopies       int
+	bytes           int64
+}
+
+func (q *queue) newDeal(least Urgency) *deal {
+	d := &deal{queue: q, least: least, copies: map[quorum.NodeID]int{}, flushes: map[quorum.NodeID]int{}}
+	for _, b := range q.batches {
+		d.count(b)
+		if b.kind != flushing {
+			d.bytes += b.bytes
+		}
+	}
+	return d
+}
+
+func (d *deal) count(b *batch) {
+	if b.kind == flushing {
+		d.flushes[b.node]++
+		return
+	}
+	d.copies[b.node]++
+	d.allCopies++
+}
+
+// allows reports whether jobs of the cycle may start.
+func (d *deal) allows(c *cycle) bool {
+	return c.want.Urgency <= d.least && (c.want.Urgency != Bulk || d.bulkBytes <= d.throttle.burst()) && d.bytes < d.budget
+}
+
+// hand gives jobs to their sources, within limits on the batches of one source and of all.
+func (d *deal) hand(perSource, inAll int) {
+	for _, c := range d.cycles {
+		c.jobs = slices.DeleteFunc(c.jobs, func(j job) bool {
+			if !d.allows(c) {
+				return false
+			}
+			b := d.batchFor(j, perSource, inAll)
+			if b == nil {
+				return false
+			}
+			b.jobs, b.bytes = append(b.jobs, j), b.bytes+j.bytes
+			c.underWay++
+			if b.kind != flushing {
+				d.bytes += j.bytes
+			}
+			if c.want.Urgency == Bulk && b.kind != flushing {
+				d.bulkBytes += j.bytes
+			}
+			return true
+		})
+	}
+}
+
+// batchFor returns a new batch that can take j, if there is or may be one.
+func (d *deal) batchFor(j job, perSource, inAll int) *batch {
+	node, kind := j.from.node, j.kind()
+	for _, b := range d.batches {
+		if b.node == node && b.kind == kind && kind != flushing && len(b.jobs) < jobsPerBatch && b.bytes+j.bytes <= j.from.sliceBytes {
+			return b
+		}
+	}
+	if kind == flushing && d.flushes[node] >= batchesPerSource || kind != flushing && (d.copies[node] >= perSource || d.allCopies >= inAll) {
+		return nil
+	}
+	b := &batch{node: node, kind: kind}
+	d.count(b)
+	d.batches = append(d.batches, b)
+	return b
+}
+
+// endBatch records how each job of a batch has ended.
+func (q *queue) endBatch(b *batch, now time.Duration) {
+	q.batches = slices.DeleteFunc(q.batches, func(o *batch) bool { return o == b })
+	for i, j := range b.jobs {
+		c := j.cycle
+		c.underWay--
+		if err := b.errs[i]; err == nil {
+			c.outcome, q.retry, q.pausedTill = progressed, 0, 0
+		} else if !errors.Is(err, errStopped) {
+			c.outcome = max(c.outcome, fruitless)
+			c.dropJobsOf(b.node)
+		}
+	}
+	if b.kind != flushing {
+		q.recordOf(b.node).pace.add(pace{b.got + callCostBytes, now - b.began, b.waited})
+	}
+}
+
+// dropJobsOf leaves what a source has yet to do to a later cycle.
+func (c *cycle) dropJobsOf(node quorum.NodeID) {
+	c.jobs = slices.DeleteFunc(c.jobs, func(j job) bool { return j.from.node == node })
+}

@@ -1,0 +1,149 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// A plan shares the work before anyone knows which source is the faster. So one that has
+// room takes over jobs from the others, and a slow source does only what it can.
+
+const (
+	// reliefEvery is how often a cycle's jobs are considered for another source, and running batches for being too slow.
+	reliefEvery = 50 * time.Millisecond
+	// slowCost is how many times the bytes it is worth fetching to get round a source that is far slower.
+	slowCost = 3
+)
+
+// relieve gives sources that have room up to a batch of others' jobs each, and reports whether it gave any.
+func (q *queue) relieve(now time.Duration, d *deal) (gave bool) {
+	if d.allCopies >= maxBatches {
+		return false
+	}
+	taken := map[quorum.NodeID]int64{} // in bytes, of which a job counts for at least its share of a batch
+	for _, c := range q.cycles {
+		if len(c.jobs) == 0 || now < c.settledTill || !d.allows(c) {
+			continue
+		}
+		for _, s := range c.sources {
+			if d.copies[s.node] >= batchesPerSource || taken[s.node] >= maxSliceBytes || !q.mayRelieve(s, now) {
+				continue
+			}
+			c.settledTill = now + reliefEvery
+			for _, j := range q.takeOver(c, s) {
+				taken[s.node] += max(j.bytes, maxSliceBytes/jobsPerBatch)
+			}
+		}
+	}
+	return q.overtake(now, d) || len(taken) > 0
+}
+
+func (q *queue) mayRelieve(s *source, now time.Duration) bool {
+	return !s.slow && q.recordOf(s.node).shunned <= now
+}
+
+// takeOver gives s the waiting jobs of other sources that it can do about as cheaply, or half if they are many.
+func (q *queue) takeOver(c *cycle, s *source) (mine []job) {
+	own, offered, fromSlow := q.recordOf(s.node).pace, s.covered(), true
+	var theirs, kept []job
+	for _, j := range c.jobs {
+		other := q.recordOf(j.from.node).pace
+		if j.from.node == s.node || j.slice == nil || other.outruns(own) || !offered.Contains(j.brings()) {
+			kept = append(kept, j)
+			continue
+		}
+		theirs, fromSlow = append(theirs, j), fromSlow && (j.from.slow || own.outruns(other))
+	}
+	if len(theirs) == 0 {
+		return nil
+	}
+	needed, before := broughtBy(theirs), bytesOf(theirs)
+	var left []job
+	if !fromSlow && before > s.shareBytes {
+		lower := extent.UpTo(middleKey(theirs))
+		for _, j := range theirs {
+			left = j.appendSlices(left, extent.Ranges{lower})
+		}
+		mine = cover(needed.Subtract(broughtBy(left)), s)
+	}
+	if len(mine) == 0 || !aboutAsCheap(bytesOf(left)+bytesOf(mine), before) {
+		left, mine = nil, cover(needed, s)
+	}
+	if after := bytesOf(left) + bytesOf(mine); !aboutAsCheap(after, before) && (!fromSlow || after > slowCost*before) {
+		return nil
+	}
+	c.jobs = kept
+	c.add(slices.Concat(left, mine), q.budget)
+	return mine
+}
+
+// overtake stops the batches whose rest an idle source would bring far sooner, and gives it that.
+func (q *queue) overtake(now time.Duration, d *deal) (gave bool) {
+	for _, b := range q.batches {
+		if b.state != waiting {
+			continue
+		}
+		soFar := pace{bytes: b.got + min(b.bytes-b.got, callBytes), waited: b.waited + now - b.waitingSince - reliefEvery}
+		canHelp := func(s *source) bool {
+			return d.copies[s.node] == 0 && q.mayRelieve(s, now) && q.recordOf(s.node).pace.outruns(soFar)
+		}
+		if jobs, ok := replace(b.jobs[b.done:], canHelp); ok {
+			b.stop()
+			for _, j := range jobs {
+				j.cycle.ends = max(j.cycle.ends, now+reliefEvery)
+				j.cycle.add([]job{j}, q.budget)
+			}
+			gave = true
+		}
+	}
+	return gave
+}
+
+// replace returns jobs that bring the same as old from other sources, if all can be had at a fair price.
+func replace(old []job, usable func(*source) bool) (jobs []job, ok bool) {
+	for len(old) > 0 {
+		c, n := old[0].cycle, 1
+		for n < len(old) && old[n].cycle == c {
+			n++
+		}
+		i := slices.IndexFunc(c.sources, usable)
+		if i < 0 {
+			return nil, false
+		}
+		s, needed := c.sources[i], broughtBy(old[:n])
+		instead := []job{{from: s, writes: needed, bytes: s.rowsOf(needed) * logRowBytes}}
+		if s.covered().Contains(needed) && (old[0].slice != nil || !s.Logged.Contains(needed)) {
+			instead = cover(needed, s)
+		} else if !s.Logged.Contains(needed) {
+			return nil, false
+		}
+		if bytesOf(instead) > slowCost*bytesOf(old[:n])+callBytes {
+			return nil, false
+		}
+		for _, j := range instead {
+			j.cycle = c
+			jobs = append(jobs, j)
+		}
+		old = old[n:]
+	}
+	return jobs, true
+}
+
+// brings returns the wanted writes that a job fetches.
+func (j job) brings() extent.Extent {
+	if j.slice == nil {
+		return j.writes
+	}
+	return supplied(j.slice).Intersect(j.from.want.Extent)
+}
+
+func broughtBy(jobs []job) extent.Extent {
+	extents := make([]extent.Extent, len(jobs))
+	for i, j := range jobs {
+		extents[i] = j.brings()
+	}
+	return extent.UnionAll(extents...)
+}

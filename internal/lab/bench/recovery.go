@@ -31,7 +31,10 @@ type recoveryCase struct {
 	daySteps, backlog int  // as in loadgen.HistoryConfig
 	compressible      bool // values are of the usual mix, and not noise
 	nodeFlags         []string
-	event             func(*recoveryRun, context.Context) error
+	// proxied puts a proxy before every process, onVolume gives the victim a disk of its own,
+	// and sparesSecond keeps clients away from one more node.
+	proxied, onVolume, sparesSecond bool
+	event                           func(*recoveryRun, context.Context) error
 }
 
 // smallParts makes parts of about 130 kB.
@@ -73,6 +76,22 @@ var recoveryCases = map[string]recoveryCase{
 	"lost-disk": {
 		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 20_000, Live: 10_000, DiskRate: 1e6}, daySteps: 48,
 		event: (*recoveryRun).loseDisk,
+	},
+	"read-only":   ailing((*recoveryRun).refuseWrites, false),
+	"full-disk":   ailing((*recoveryRun).fillDisk, true),
+	"hung-disk":   ailing((*recoveryRun).hangDisk, true),
+	"slow-disk":   ailing((*recoveryRun).slowDisk, true),
+	"unreachable": ailing((*recoveryRun).hideAddress, false),
+	"slow-link":   ailing((*recoveryRun).slowLink, false),
+	"two-slow-links": {
+		Recovery: Recovery{Nodes: 21, Tenants: 40, Series: 4000, Days: 2, Hold: time.Minute}, daySteps: 48,
+		proxied: true, sparesSecond: true, event: (*recoveryRun).slowTwoLinks,
+	},
+	"flap": {
+		Recovery: Recovery{Series: 4000, Days: 2, Hold: 10 * time.Minute}, daySteps: 48, proxied: true, event: (*recoveryRun).flap,
+	},
+	"strain": {
+		Recovery: Recovery{Nodes: 12, Series: 10_000, Days: 10, Hold: time.Hour}, daySteps: 48, event: (*recoveryRun).strain,
 	},
 	"old-queries": {
 		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 20_000}, daySteps: 48,

@@ -15,6 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/lab/proxy"
+	"github.com/corvane-telemetry/stemma/internal/launch"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
@@ -41,8 +42,10 @@ type recoveryRun struct {
 	live    *loadgen.Driver
 	load    *errgroup.Group // of all that sends and asks meanwhile
 	// victim is the node that the fault strikes. Its zone is the one that must have every row in the end.
-	victim *harness.Node
-	s3     *proxy.Proxy // before the object store, in the case that has one
+	victim  *harness.Node
+	s3      *proxy.Proxy    // before the object store, in the case that has one
+	network *proxy.Network  // in a case that is proxied
+	volume  *harness.Volume // the victim's, in a case that has one
 
 	calm      window
 	calmCores float64 // used by all processes
@@ -60,7 +63,21 @@ func (r *recoveryRun) run(ctx context.Context) error {
 		Series: series, Tenants: r.Tenants, Start: now, Interval: interval, RequestRows: liveRequestRows,
 		Lifetime: liveLifetime, Noise: !r.compressible,
 	}, 0)
-	return r.env.onCluster(ctx, r.Nodes, live, func(c *harness.Cluster, d *loadgen.Driver) error {
+	var proxyErr error
+	if r.proxied {
+		r.network = &proxy.Network{}
+		defer r.network.Close()
+		r.env.Cluster.Edit = func(plan *launch.Cluster) { proxyErr = errors.Join(r.network.Interpose(plan), plan.Save()) }
+	}
+	return r.env.onCluster(ctx, r.Nodes, live, func(c *harness.Cluster, d *loadgen.Driver) (err error) {
+		if proxyErr != nil {
+			return proxyErr
+		}
+		defer func() {
+			if r.volume != nil {
+				err = errors.Join(err, r.volume.Unmount(ctx))
+			}
+		}()
 		r.c, r.live = c, d
 		r.history = loadgen.NewHistory(loadgen.HistoryConfig{
 			Seed: r.env.Seed, Series: r.Series, Tenants: r.Tenants, Noise: !r.compressible,
@@ -170,7 +187,16 @@ func (r *recoveryRun) timeOldQueries(ctx context.Context) error {
 // watch adds late rows and checked queries to the load, and runs the event after a calm.
 func (r *recoveryRun) watch(ctx context.Context) error {
 	// As behind a load balancer, clients stay away from what fails. They do so in the calm too, to compare like with like.
-	r.live.Client.Use(harness.URLs(r.c.Without(r.c.InZone(r.victim.Zone)...)...)...)
+	avoided := r.c.InZone(r.victim.Zone)
+	if r.sparesSecond {
+		avoided = append(avoided, r.second())
+	}
+	r.live.Client.Use(harness.URLs(r.c.Without(avoided...)...)...)
+	if r.onVolume {
+		if err := r.mountVolume(ctx); err != nil {
+			return err
+		}
+	}
 	if r.DiskRate > 0 {
 		if err := errors.Join(r.capDisks(), r.chill()); err != nil {
 			return err

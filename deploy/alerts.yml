@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           description: Start it again. If it is gone for good, run `stemma forget`.
+      - alert: StemmaNodeUnwell
+        expr: stemma_node_health{health!="ok"} == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but its health is {{ $labels.health }}."
+          description: "`stemma status` gives the reason. Requests go round it, and others may be standing in."
       - alert: StemmaUnproven
         expr: stemma_node_unproven_shards > 0
         for: 5m

@@ -33,6 +33,15 @@ tests:
       - eval_time: 5m
         expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
         exp_samples: [{ labels: '{alertname="StemmaRowsOnOneCopy"}', value: 1 }]
+  - name: a node that stays unwell warns
+    interval: 1m
+    input_series:
+      - { series: 'stemma_node_health{instance="n0",health="slow"}', values: '1x10' }
+      - { series: 'stemma_node_health{instance="n1",health="ok"}', values: '1x10' }
+    promql_expr_test:
+      - eval_time: 5m
+        expr: count by (instance) (ALERTS{alertstate="firing", alertname="StemmaNodeUnwell"})
+        exp_samples: [{ labels: '{instance="n0"}', value: 1 }]
   - name: an old want warns
     interval: 1m
     input_series:

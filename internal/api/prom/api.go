@@ -19,6 +19,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
 
 // MaxRequestBytes bounds a request's form, and so the text of a query.
@@ -29,8 +30,8 @@ type Config struct {
 	Reader *query.Reader
 	// Limits returns a tenant's current limits.
 	Limits func(tenant string) Limits
-	// MemoryBytes bounds the rows that all running queries hold. A query that
-	// would exceed it gets a 503. Zero means DefaultMemoryBytes.
+	// MemoryBytes bounds the rows that all running queries hold. Past it, the
+	// younger ones queue. Zero means DefaultMemoryBytes.
 	MemoryBytes int64
 	// Now is the time of a query that names none. With an error it is in doubt, and such a query gets a 503.
 	Now func() (time.Time, error)
@@ -97,7 +98,9 @@ func (a *API) handle(path string, serve func(*call) error) {
 		c, err := a.newCall(w, r)
 		if err == nil {
 			defer c.release()
-			err = serve(c)
+			for err = serve(c); err != nil && c.requeue(); err = serve(c) {
+				c.findings = findings{}
+			}
 		}
 		if err != nil {
 			respondError(w, err)
@@ -116,10 +119,18 @@ type call struct {
 	partial bool
 	filters filters
 	*budget
+	// mu guards the findings' gaps and conflicts.
+	mu sync.Mutex
+	findings
+}
+
+// findings belong to one attempt at a call.
+type findings struct {
+	// windows has those of the selectors that need only some rows, by their first matchers.
+	windows map[*labels.Matcher]*scan.Windows
 	// computed has the series of the selectors that stand for pushed-down results.
 	computed map[*labels.Matcher][]series
 
-	mu              sync.Mutex
 	gaps            query.Gaps
 	conflicts       rows.Conflicts
 	warnings, infos []string
@@ -144,18 +155,21 @@ func (a *API) newCall(w http.ResponseWriter, r *http.Request) (*call, error) {
 	}, nil
 }
 
-// begin admits a call that reads rows, and starts its clock.
-func (c *call) begin() (context.Context, context.CancelFunc, error) {
-	timeout, err := param(c.r, "timeout", c.limits.Timeout, parseDuration)
-	if err != nil {
-		return nil, nil, err
+// begin starts an attempt at a call that reads rows. The first admits the call, and starts its clock.
+func (c *call) begin() (context.Context, error) {
+	if !c.admitted {
+		timeout, err := param(c.r, "timeout", c.limits.Timeout, parseDuration)
+		if err != nil {
+			return nil, err
+		}
+		if err := c.admit(); err != nil {
+			return nil, err
+		}
+		timeout = min(timeout, c.limits.Timeout)
+		c.life, c.stop = context.WithTimeoutCause(c.r.Context(), timeout, timeoutError(timeout))
 	}
-	timeout = min(timeout, c.limits.Timeout)
-	if err := c.admit(); err != nil {
-		return nil, nil, err
-	}
-	ctx, cancel := context.WithTimeoutCause(c.r.Context(), timeout, timeoutError(timeout))
-	return ctx, cancel, nil
+	ctx := c.beginAttempt()
+	return ctx, context.Cause(ctx)
 }
 
 // request returns a selection of the call's tenant, on its budget.

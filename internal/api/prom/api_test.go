@@ -20,7 +20,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
-	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -215,17 +214,6 @@ func TestTheEnginesPointsCountAsMemory(t *testing.T) {
 	f.writeSample()
 	f.fails("query_range?query=-up&start=0&end=1000&step=1", http.StatusUnprocessableEntity, "10 KiB in memory")
 	f.fails("query?query=vector(1)[1s:1ms]", http.StatusUnprocessableEntity, "10 KiB in memory")
-}
-
-func TestLargeQueriesCannotStarveSmallOnes(t *testing.T) {
-	node := newUsage(1<<30, nil)
-	hog, large := node.newBudget("a", Limits{}), node.newBudget("b", Limits{})
-	require.NoError(t, hog.charge(query.Cost{Bytes: 1 << 30}))
-	require.Equal(t, http.StatusServiceUnavailable, classify(large.charge(query.Cost{Bytes: 1 << 20})).status)
-	large.release()
-	require.NoError(t, node.newBudget("b", Limits{}).charge(query.Cost{Bytes: 1 << 10}))
-	hog.release()
-	require.NoError(t, node.newBudget("b", Limits{}).charge(query.Cost{Bytes: 1 << 20}))
 }
 
 func TestLimitsOnTimeAndConcurrency(t *testing.T) {

@@ -2,8 +2,10 @@ package prom
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // The limits that hold unless others are configured.
@@ -26,7 +29,7 @@ const (
 
 // Limits bounds one tenant's queries on one node. Zero means the default, or no limit if there is none.
 type Limits struct {
-	// MaxSamples and MaxSeries bound what one query reads. Past them it gets a 422.
+	// MaxSamples bounds what one query holds, and MaxSeries what it reads. Past them it gets a 422.
 	MaxSamples, MaxSeries int64
 	// MaxConcurrent bounds the queries that run at once. Further ones get a 429.
 	MaxConcurrent int
@@ -37,14 +40,23 @@ type Limits struct {
 // usage is what the running queries take of the node.
 type usage struct {
 	maxBytes int64
+	queued   prometheus.Counter
+	// freed is notified when a heavy query gives back its memory.
+	freed sched.Broadcast
 
 	mu      sync.Mutex
 	bytes   int64
 	running map[string]int // by tenant; never zero
+	// arrivals counts the queries so far. heavy has those that are not small, oldest first.
+	arrivals int
+	heavy    []*budget
 }
 
 func newUsage(maxBytes int64, metrics prometheus.Registerer) *usage {
 	u := &usage{maxBytes: maxBytes, running: map[string]int{}}
+	u.queued = promauto.With(metrics).NewCounter(prometheus.CounterOpts{
+		Name: "stemma_query_queued_total", Help: "Times that a query gave its memory to older ones, and waited to start again.",
+	})
 	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_memory_bytes", Help: "Memory of the rows that running queries hold."},
 		func() float64 {
 			u.mu.Lock()
@@ -62,12 +74,20 @@ type budget struct {
 	admitted bool
 	spent    query.Cost
 	reserved int64 // points
+	arrival  int
+	state    attemptState
+	// life lasts as long as the query may, and attempt until it gives way.
+	life, attempt context.Context
+	stop          context.CancelFunc
+	end           context.CancelCauseFunc
 }
 
 func (u *usage) newBudget(tenant string, limits Limits) *budget {
 	limits.MaxSamples = cmp.Or(limits.MaxSamples, DefaultMaxSamples)
 	limits.Timeout = min(cmp.Or(limits.Timeout, DefaultTimeout), maxTimeout)
-	return &budget{usage: u, owner: tenant, limits: limits}
+	b := &budget{usage: u, owner: tenant, limits: limits, life: context.Background(), stop: func() {}}
+	b.beginAttempt()
+	return b
 }
 
 func (b *budget) admit() error {
@@ -77,25 +97,31 @@ func (b *budget) admit() error {
 		return &apiError{http.StatusTooManyRequests, "unavailable", fmt.Errorf("tenant %q is at its limit of %d queries at once on this node", b.owner, limit)}
 	}
 	b.usage.running[b.owner]++
-	b.admitted = true
+	b.usage.arrivals++
+	b.admitted, b.arrival = true, b.usage.arrivals
 	return nil
 }
 
-func (b *budget) charge(cost query.Cost) error {
+// add changes what the query holds, and returns the total.
+func (b *budget) add(cost query.Cost) query.Cost {
 	b.usage.mu.Lock()
 	defer b.usage.mu.Unlock()
 	b.spent.Add(cost)
 	b.usage.bytes += cost.Bytes
-	switch {
-	case max(b.spent.Samples, b.spent.Points) > b.limits.MaxSamples:
+	return b.spent
+}
+
+// charge adds a cost, and returns why the query may not go on, if so. It may wait for memory.
+func (b *budget) charge(cost query.Cost) error {
+	switch spent := b.add(cost); {
+	case max(spent.Samples, spent.Points) > b.limits.MaxSamples:
 		return tooLarge(fmt.Sprintf("%d samples", b.limits.MaxSamples))
-	case b.limits.MaxSeries > 0 && b.spent.Series > b.limits.MaxSeries:
+	case b.limits.MaxSeries > 0 && spent.Series > b.limits.MaxSeries:
 		return tooLarge(fmt.Sprintf("%d series", b.limits.MaxSeries))
-	case b.spent.Bytes > b.usage.maxBytes:
+	case spent.Bytes > b.usage.maxBytes:
 		return tooLarge(humanize.IBytes(uint64(b.usage.maxBytes)) + " in memory")
-	case b.usage.bytes > b.usage.maxBytes && b.spent.Bytes > b.usage.maxBytes/smallShare:
-		return &apiError{http.StatusServiceUnavailable, "unavailable",
-			fmt.Errorf("the queries on this node hold their limit of %s; try again", humanize.IBytes(uint64(b.usage.maxBytes)))}
+	case cost.Bytes > 0 && spent.Bytes > b.usage.maxBytes/smallShare:
+		return b.makeRoom()
 	}
 	return nil
 }
@@ -110,14 +136,13 @@ func (b *budget) reserve(points int64) error {
 	return b.charge(query.Cost{Bytes: points * pointBytes})
 }
 
-// smallShare is the fraction of the memory limit below which a query runs however
-// much the others hold, so that large queries cannot starve alerts.
-const smallShare = 4096
-
 func (b *budget) release() {
+	b.stop()
+	defer b.usage.freed.Notify()
 	b.usage.mu.Lock()
 	defer b.usage.mu.Unlock()
 	b.usage.bytes -= b.spent.Bytes
+	b.usage.heavy = slices.DeleteFunc(b.usage.heavy, func(o *budget) bool { return o == b })
 	if !b.admitted {
 		return
 	}
@@ -142,7 +167,7 @@ func (s *share) charge(cost query.Cost) error {
 }
 
 func (s *share) refund() {
-	_ = s.budget.charge(query.Cost{Samples: -s.taken.Samples, Series: -s.taken.Series, Points: -s.taken.Points, Bytes: -s.taken.Bytes})
+	s.add(query.Cost{Samples: -s.taken.Samples, Series: -s.taken.Series, Points: -s.taken.Points, Bytes: -s.taken.Bytes})
 }
 
 func tooLarge(limit string) error {

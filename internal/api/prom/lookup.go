@@ -53,11 +53,10 @@ func (a *API) series(c *call) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel, err := c.begin()
+	ctx, err := c.begin()
 	if err != nil {
 		return err
 	}
-	defer cancel()
 	req := c.request(l.minT, l.maxT)
 	req.LabelsOnly = true
 	read := c.atOnce
@@ -100,11 +99,10 @@ func (a *API) words(c *call, read func(context.Context, query.Request) ([]string
 	if err != nil {
 		return err
 	}
-	ctx, cancel, err := c.begin()
+	ctx, err := c.begin()
 	if err != nil {
 		return err
 	}
-	defer cancel()
 	req := c.request(l.minT, l.maxT)
 	var all []string
 	for _, req.Matchers = range l.selectors {

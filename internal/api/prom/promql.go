@@ -22,6 +22,10 @@ const (
 func (a *API) instantQuery(c *call) error {
 	now, doubt := a.cfg.Now()
 	if doubt != nil && c.r.Form.Get("time") == "" {
+		c.reader.AwaitStart(c.r.Context())
+		now, doubt = a.cfg.Now()
+	}
+	if doubt != nil && c.r.Form.Get("time") == "" {
 		return &apiError{http.StatusServiceUnavailable, "unavailable", fmt.Errorf("%w; try again, or give the query a time", doubt)}
 	}
 	at, err := param(c.r, "time", now, parseEvalTime)
@@ -59,11 +63,10 @@ func (a *API) evaluate(c *call, prepare func(context.Context, *promql.Engine, pr
 	if err := errors.Join(errLookback, errLimit, checkOperators(text, MaxOperators)); err != nil {
 		return err
 	}
-	ctx, cancel, err := c.begin()
+	ctx, err := c.begin()
 	if err != nil {
 		return err
 	}
-	defer cancel()
 	q, err := prepare(ctx, a.engine(c.limits.MaxSamples), promql.NewPrometheusQueryOpts(false, lookback, nil), text)
 	if err != nil {
 		return badParam("query", err)

@@ -33,6 +33,7 @@ type pushedQuery struct {
 // of their results as a selector whose series have a sample at every step.
 func (c *call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	stmt := q.Statement().(*parser.EvalStmt)
+	c.windows = findWindows(stmt)
 	found := findPushdowns(stmt, &stmt.Expr)
 	if err := together(len(found), func(i int) error { return c.push(ctx, found[i]) }); err != nil {
 		return &promql.Result{Err: err}

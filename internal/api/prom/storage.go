@@ -47,6 +47,9 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 	if req.LeadIn = true; hints != nil {
 		req.MinTime, req.MaxTime = hints.Start, hints.End
 	}
+	if len(matchers) > 0 {
+		req.Windows = q.windows[matchers[0]]
+	}
 	set.read = func() error {
 		err := q.stream(ctx, q.atOnce, req, q.filters.narrow(matchers), func(s query.Series) error {
 			if conflicts := rows.FindConflicts(s.Labels, &s.Samples); conflicts.Count > 0 {

@@ -17,6 +17,7 @@ import (
 // rollup.ErrDeclined.
 func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (*pushdown.Accumulator, Gaps, error) {
 	req.MinTime, req.MaxTime = plan.Times()
+	req.Windows = scan.SparseWindows(plan.Start, plan.Step, plan.Window)
 	sel := req.selection()
 	sel.Plan = plan
 	table := pushdown.NewAccumulator(plan)

@@ -28,6 +28,7 @@ type run struct {
 }
 
 func (r *Reader) run(ctx context.Context, req Request, sel *scan.Selection, width int, deliver func(*scan.Page) error) (Gaps, error) {
+	r.AwaitStart(ctx)
 	sel.MinTime = max(sel.MinTime, r.cfg.View.Horizon().Start())
 	keys := sel.Keys()
 	if sel.MinTime > sel.MaxTime || len(keys) == 0 {
@@ -88,7 +89,13 @@ func (q *run) accept(p *scan.Page) error {
 	if err := q.failure.Err(); err != nil {
 		return err
 	}
-	if err := q.req.charge(p.Cost()); err != nil {
+	cost := p.Cost()
+	if q.sel.Plan != nil {
+		// Rows are evaluated and dropped page by page, so they take memory only meanwhile.
+		cost.Samples = 0
+		defer func() { _ = q.req.charge(scan.Cost{Bytes: -cost.Bytes}) }()
+	}
+	if err := q.req.charge(cost); err != nil {
 		return err
 	}
 	return q.deliver(p)

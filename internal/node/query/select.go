@@ -29,6 +29,8 @@ type Request struct {
 	// LeadIn asks for one more row of each native histogram series: the last before
 	// MinTime, if it is recent and at hand. It shows whether the first is a counter reset.
 	LeadIn bool
+	// Windows, if set, lets the rows that are in none of them be left out.
+	Windows *scan.Windows
 	// Charge, if set, is told the cost of each page, perhaps by several tasks at
 	// once. An error from it ends the selection.
 	Charge func(scan.Cost) error
@@ -121,7 +123,9 @@ func (r *Reader) words(ctx context.Context, req Request, sel *scan.Selection) ([
 }
 
 func (req Request) selection() *scan.Selection {
-	sel := &scan.Selection{Tenant: req.Tenant, Matchers: req.Matchers, MinTime: req.MinTime, MaxTime: req.MaxTime, LeadIn: req.LeadIn}
+	sel := &scan.Selection{
+		Tenant: req.Tenant, Matchers: req.Matchers, MinTime: req.MinTime, MaxTime: req.MaxTime, LeadIn: req.LeadIn, Windows: req.Windows,
+	}
 	if req.LabelsOnly {
 		sel.Yield = scan.YieldSeries
 	}

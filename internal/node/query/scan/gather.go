@@ -37,7 +37,9 @@ type gather struct {
 	held int64
 	// With a plan, series go to the evaluator, and are only counted here.
 	evaluator *pushdown.Evaluator
-	spent     Cost
+	evaluated int64
+	// decoded counts the rows that were read, whether or not they were kept.
+	decoded int64
 }
 
 type sourceHit struct {
@@ -148,7 +150,7 @@ func (g *gather) take(ctx context.Context, series *rows.Series, hits []sourceHit
 			g.series = append(g.series, Series{series, g.merged.Clone()})
 			g.held += sizeInRows(series, &g.merged)
 		default:
-			g.spent.Add(Cost{Samples: int64(g.merged.Len()), Series: 1})
+			g.evaluated++
 			if err := g.evaluator.Add(series.Labels, &g.merged); err != nil {
 				g.abandon(err)
 			}
@@ -224,6 +226,8 @@ func (g *gather) load(ctx context.Context, h sourceHit, minT int64, into *rows.S
 	case !g.check(ctx, h, h.block.Samples(h.index, minT, g.sel.MaxTime, into)):
 		into.Reset()
 	}
+	g.decoded += int64(into.Len())
+	g.sel.Windows.thin(into)
 }
 
 // check reports whether a hit was decoded, and fails its block if not.

@@ -42,7 +42,7 @@ func (p *Page) Merge(o *Page) {
 // Cost returns what the page counts toward a query's limits.
 func (p *Page) Cost() Cost {
 	if p.Rolled != nil {
-		return Cost{Samples: p.Rolled.Samples, Series: p.Rolled.Series}
+		return Cost{Series: p.Rolled.Series}
 	}
 	cost := Cost{Series: int64(len(p.Series) + len(p.Words))}
 	for i := range p.Series {
@@ -87,7 +87,7 @@ func unionSeries(a, b []Series) []Series {
 
 // Cost is the size of a share of a selection.
 type Cost struct {
-	// Samples and Series were read. A label name or value counts as a series.
+	// Samples are held, and Series were read. A label name or value counts as a series.
 	Samples, Series int64
 	// Points were computed by a rollup.
 	Points int64
@@ -110,9 +110,8 @@ type Series struct {
 // cannot be merged as a set, so it is used only if its page covers all that is wanted.
 type Rolled struct {
 	Groups []*pushdown.Group `cbor:"-"`
-	// Samples and Series count what went into it.
-	Samples int64 `cbor:"1,keyasint"`
-	Series  int64 `cbor:"2,keyasint"`
+	// Series counts those that went into it.
+	Series int64 `cbor:"2,keyasint"`
 	// Conflicts are the values that were passed over.
 	Conflicts rows.Conflicts `cbor:"3,keyasint,omitzero"`
 }

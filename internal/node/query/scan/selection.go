@@ -33,6 +33,8 @@ type Selection struct {
 	LeadIn   bool     `cbor:"7,keyasint,omitempty"`
 	// Plan, if set, asks for the rows to be rolled up.
 	Plan *pushdown.Plan `cbor:"8,keyasint,omitempty"`
+	// Windows, if set, are the only times in range whose rows are wanted.
+	Windows *Windows `cbor:"9,keyasint,omitempty"`
 }
 
 // Keys returns where matching series can lie: in the metrics that the matchers
@@ -70,7 +72,9 @@ func (s *Selection) matches(series *rows.Series) bool {
 }
 
 // Overlaps reports whether the selection has any of the given times.
-func (s *Selection) Overlaps(minT, maxT int64) bool { return minT <= s.MaxTime && s.MinTime <= maxT }
+func (s *Selection) Overlaps(minT, maxT int64) bool {
+	return minT <= s.MaxTime && s.MinTime <= maxT && s.Windows.touch(minT, maxT)
+}
 
 // Raw returns the selection of the rows that s would evaluate.
 func (s *Selection) Raw() *Selection {

@@ -78,7 +78,7 @@ func (sc *scan) locate(src *source) {
 		case src.reader != nil:
 			for b := range src.blocksIn(keys) {
 				repeated := len(src.blocks) > 0 && src.blocks[len(src.blocks)-1].Offset == b.Offset
-				if !repeated && b.During(sc.sel.MinTime, sc.sel.MaxTime) {
+				if !repeated && b.During(sc.sel.MinTime, sc.sel.MaxTime) && sc.sel.Windows.touch(b.MinTime, b.MaxTime) {
 					src.blocks = append(src.blocks, b)
 				}
 			}

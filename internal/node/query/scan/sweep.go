@@ -76,7 +76,7 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *Page {
 		done[i] = sc.gather(ctx, cuts[i])
 		mu.Lock()
 		defer mu.Unlock()
-		held += done[i].held + done[i].spent.Samples/rolledRows
+		held += max(done[i].held, done[i].decoded/rolledRows)
 		return begun < len(cuts)
 	})
 	return sc.assemble(done[:begun], cuts)
@@ -114,7 +114,7 @@ func (sc *scan) assemble(done []*gather, cuts []extent.Range) *Page {
 		p.Last, size = g.last, size+g.held
 		p.Series = append(p.Series, g.series...)
 		if p.Rolled != nil {
-			p.Rolled.Samples, p.Rolled.Series = p.Rolled.Samples+g.spent.Samples, p.Rolled.Series+g.spent.Series
+			p.Rolled.Series += g.evaluated
 		}
 		if g.last != cuts[i].Last || size >= pageSlack*sc.cfg.PageRows {
 			break

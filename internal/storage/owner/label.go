@@ -94,7 +94,7 @@ func read(ctx context.Context, place bucket.Bucket, name string) (l Label, err e
 		defer object.Close()
 		l, err = decode(object)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) && !disk.BadInode(err) {
 		return Label{}, fmt.Errorf("read %s: %w", name, err)
 	}
 	return l, nil

@@ -72,7 +72,7 @@ func (l storeLog) Write(writes []rows.Write) commit.Outcome {
 
 func (l storeLog) Prepare() {
 	defer hold(l.logging)()
-	if l.writer != nil {
+	if l.writer != nil && !l.reserveIsShort() {
 		l.writer.Reserve()
 	}
 }
@@ -108,6 +108,9 @@ func (s *Store) commit(writes []rows.Write) commit.Outcome {
 }
 
 func (s *Store) log(writes []rows.Write) ([]segment.Entry, error) {
+	if err := s.fillReserve(); err != nil {
+		return nil, err
+	}
 	if err := s.ensureWriter(); err != nil {
 		return nil, err
 	}

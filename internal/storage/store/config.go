@@ -19,13 +19,16 @@ import (
 const (
 	DefaultFlushInterval = 10 * time.Minute
 	DefaultKeepLog       = 15 * time.Minute
-	DefaultScrubInterval = 7 * 24 * time.Hour
-	DefaultMaxHeadBytes  = 1 << 30
-	DefaultMaxPartBytes  = 256 << 20
-	DefaultKeepLogBytes  = 2 << 30
-	DefaultCacheBytes    = 128 << 20
-	DefaultCatalogClaims = 512
-	DefaultWorkers       = 4
+	// DefaultScrubInterval finds rot in a mean of half a day. On 5 TB it reads 55 MiB/s.
+	DefaultScrubInterval = 24 * time.Hour
+	// DefaultRemoteScrubInterval is longer because S3 checks its own disks, and charges for reads.
+	DefaultRemoteScrubInterval = 7 * 24 * time.Hour
+	DefaultMaxHeadBytes        = 1 << 30
+	DefaultMaxPartBytes        = 256 << 20
+	DefaultKeepLogBytes        = 2 << 30
+	DefaultCacheBytes          = 128 << 20
+	DefaultCatalogClaims       = 512
+	DefaultWorkers             = 4
 )
 
 // Config is what a Store needs. A zero limit means its default.
@@ -35,9 +38,12 @@ type Config struct {
 	// Dir holds the index and the log. Seal holds the mirror, and may be nil.
 	Dir, Seal disk.Dir
 	Bucket    bucket.Bucket
-	Table     *rows.SeriesTable
-	Log       *slog.Logger
-	Metrics   prometheus.Registerer
+	// RemoteBucket says that Bucket is on S3. Otherwise it is in BucketDir, which by default is on the disk of Dir.
+	RemoteBucket bool
+	BucketDir    disk.Dir
+	Table        *rows.SeriesTable
+	Log          *slog.Logger
+	Metrics      prometheus.Registerer
 
 	// FlushInterval is the longest that rows wait in a head, except at the start of a peer's outage.
 	FlushInterval time.Duration
@@ -47,8 +53,11 @@ type Config struct {
 	KeepLogBytes int64
 	// SegmentRows is the number of rows by which a segment ends and its heads are
 	// flushed. The default grows with the number of series.
-	SegmentRows   int64
+	SegmentRows int64
+	// ScrubInterval is the time in which the continuous scrub reads everything once.
 	ScrubInterval time.Duration
+	// ReserveBytes is the least room that Dir keeps for when its disk is full. With zero it keeps none.
+	ReserveBytes int64
 	// MaxHeadBytes bounds unflushed rows. Flushing starts at half of it, and at all of it Append fails.
 	MaxHeadBytes int64
 	// MaxPartBytes is the size at which a flush starts another part.
@@ -73,6 +82,12 @@ func (c Config) withDefaults() Config {
 	c.FlushInterval = cmp.Or(c.FlushInterval, DefaultFlushInterval)
 	c.KeepLog = cmp.Or(c.KeepLog, DefaultKeepLog)
 	c.KeepLogBytes = cmp.Or(c.KeepLogBytes, DefaultKeepLogBytes)
+	if c.RemoteBucket {
+		c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultRemoteScrubInterval)
+	}
+	if c.BucketDir == nil {
+		c.BucketDir = c.Dir
+	}
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
 	c.MaxHeadBytes = cmp.Or(c.MaxHeadBytes, DefaultMaxHeadBytes)
 	c.MaxPartBytes = cmp.Or(c.MaxPartBytes, DefaultMaxPartBytes)

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"syscall"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // finding is what somebody learnt about a listed file.
@@ -37,22 +37,27 @@ func findingOf(p *Part, err error) (finding, bool) {
 }
 
 // Fail reports an error met while reading p. A bad checksum or a missing file
-// durably takes those keys out of held. Any other error may pass: EIO has the
-// file checked in the background, and the rest are ignored.
+// durably takes those keys out of held. Any other error may pass: one from the
+// disk has the file checked in the background, and the rest are ignored.
 func (s *Store) Fail(_ context.Context, p *Part, err error) {
 	if !s.isRunning() {
 		return
 	}
 	if f, ok := findingOf(p, err); ok {
 		_, _ = s.record([]finding{f}) // held shrinks even if the edit cannot be saved yet
-	} else if errors.Is(err, syscall.EIO) {
-		s.locked(func() {
-			if !slices.Contains(s.suspects, p.file) {
-				s.suspects = append(s.suspects, p.file)
-			}
-		})
-		s.wakeJanitor.Notify()
+	} else if disk.Unreadable(err) {
+		s.suspect(p.file)
 	}
+}
+
+// suspect has a file checked in the background.
+func (s *Store) suspect(f *file) {
+	s.locked(func() {
+		if !slices.Contains(s.suspects, f) {
+			s.suspects = append(s.suspects, f)
+		}
+	})
+	s.wakeJanitor.Notify()
 }
 
 // record changes the index to match the findings, and returns how many parts lost keys.

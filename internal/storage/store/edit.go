@@ -60,7 +60,8 @@ func (s *Store) commitEdits() {
 	}
 	err := ErrClosed
 	if !isClosed {
-		err = s.index.Commit(edits, s.checkpoint)
+		err = s.withReserve(0, func() error { return s.index.Commit(edits, s.checkpoint) })
+		s.locked(func() { s.reserve.indexBytes = s.index.Size() })
 		s.noteDisk(indexTrouble, err)
 	}
 	if err != nil {
@@ -130,6 +131,9 @@ func (s *Store) apply(e *index.Edit) {
 	if e.Scrubbed != 0 {
 		s.scrubbed = e.Scrubbed
 	}
+	if e.ScrubStep != nil && s.state == opened { // later, memory is ahead of the index
+		s.scrubStep = *e.ScrubStep % scrubSteps
+	}
 	if e.Log != nil {
 		s.listed = *e.Log
 	}
@@ -194,9 +198,10 @@ func (s *Store) applyDay(d *day, e *index.Day) {
 // that so far only the log has made durable.
 func (s *Store) checkpoint() []*index.Edit {
 	s.mu.Lock()
-	meta, shelves, horizon, listed := s.meta, s.shelves, s.horizon, s.listed
+	meta, shelves, horizon, listed, step := s.meta, s.shelves, s.horizon, s.listed, s.scrubStep
 	edits := []*index.Edit{{
-		Count: s.editCount, Disk: s.disk, Meta: &meta, Shelves: &shelves, Horizon: &horizon, Scrubbed: s.scrubbed, Log: &listed,
+		Count: s.editCount, Disk: s.disk, Meta: &meta, Shelves: &shelves, Horizon: &horizon, Log: &listed,
+		Scrubbed: s.scrubbed, ScrubStep: &step,
 	}}
 	days := slices.Clone(s.days)
 	s.mu.Unlock()

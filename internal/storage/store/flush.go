@@ -173,7 +173,9 @@ func (s *Store) flush(ctx context.Context, choose func() []*dayHead) error {
 		}
 	})
 	return sched.Each(s.rt, len(heads), s.cfg.Workers, func(i int) error {
-		return s.flushHead(ctx, heads[i], float64(heads[i].Rows())/float64(total+1))
+		return s.withReserve(s.cfg.ReserveBytes/flushFloorShare, func() error {
+			return s.flushHead(ctx, heads[i], float64(heads[i].Rows())/float64(total+1))
+		})
 	})
 }
 

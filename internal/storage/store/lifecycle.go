@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -37,7 +37,7 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 		return errors.New("store has already begun")
 	}
 	defer func() {
-		if errors.Is(err, syscall.ENOSPC) {
+		if disk.Full(err) {
 			s.dropRetired() // to make room for the next call
 		}
 	}()
@@ -62,10 +62,13 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 
 	s.planReplay(s.found.replay)
 	s.keepRetired()
+	_ = s.fillReserve() // a full disk takes no commits, but does all else
 	jobs := s.found.replay
 	ctx, stop := context.WithCancel(context.Background())
 	s.locked(func() { s.found, s.stop, s.state, s.replaying = nil, stop, running, len(jobs) > 0 })
-	for _, task := range []func(context.Context){s.pipeline.Run, s.runIndexer, s.runFlusher, s.runJanitor, s.runRechecker, s.runScrubber} {
+	for _, task := range []func(context.Context){
+		s.pipeline.Run, s.runIndexer, s.runFlusher, s.runJanitor, s.runRechecker, s.runScrubber, s.runOpener,
+	} {
 		s.tasks.Go(func() { task(ctx) })
 	}
 	s.tasks.Go(func() { s.replay(ctx, jobs) })
@@ -141,7 +144,7 @@ func (s *Store) endLog() error {
 		s.endSegment(unhurried)
 	}
 	edit := new(index.Edit)
-	s.locked(func() { edit.Log = s.logList() })
+	s.locked(func() { edit.Log, edit.ScrubStep = s.logList(), new(s.scrubStep) })
 	return s.edit(&pendingEdit{Edit: edit})
 }
 

@@ -59,6 +59,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		cfg: cfg, rt: rt, cache: part.NewCache(cfg.CacheBytes), tasks: sched.NewGroup(rt),
 		found:     &found{removed: map[fileKey]bool{}},
 		scrubbing: lock(), flushing: lock(), logging: lock(), shrinking: lock(), editing: lock(), mirroring: lock(),
+		reserving:   lock(),
 		wakeIndexer: sched.NewSignal(), wakeFlusher: sched.NewSignal(), wakeJanitor: sched.NewSignal(),
 		wakeRechecker: sched.NewSignal(),
 		horizon:       extent.MinDay, files: map[fileKey]*file{}, aliases: map[fileKey]*file{},
@@ -154,6 +155,8 @@ func (s *Store) readLog(entries []disk.Entry, loaded index.Loaded) error {
 	for _, e := range entries {
 		number, isSegment := segment.ParseName(e.Name)
 		switch {
+		case isSegment && e.Size == disk.UnknownSize && number > s.listed.Last:
+			s.listed.Last, s.boot.Damaged = number, true // its name cannot be used again
 		case isSegment && slices.ContainsFunc(toScan, func(o index.Segment) bool { return o.Number == number }):
 		case isSegment && e.Size > wal.HeaderBytes && (loaded.Damaged || number > s.listed.Last):
 			// A segment is listed before it is written to, so the index has lost edits.
@@ -168,7 +171,7 @@ func (s *Store) readLog(entries []disk.Entry, loaded index.Loaded) error {
 	scanned := make([]*segment.Scanned, len(toScan))
 	err := sched.Each(s.rt, len(toScan), s.cfg.Workers, func(i int) (err error) {
 		scanned[i], err = s.scan(toScan[i])
-		if errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, wal.ErrUnreadable) {
 			return nil
 		}
 		return err

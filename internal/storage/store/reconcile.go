@@ -35,7 +35,7 @@ func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*P
 	s.locked(func() {
 		for _, o := range objects {
 			day, id, ok := part.ParseName(o.Name)
-			if key := (fileKey{day, id}); ok && s.files[key] == nil {
+			if key := (fileKey{day, id}); ok && s.files[key] == nil && o.Size != disk.UnknownSize {
 				strays = append(strays, &stray{file: &file{fileKey: key}, size: o.Size})
 			} else if ok {
 				sizes[key] = o.Size
@@ -48,6 +48,9 @@ func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*P
 		switch size, ok := sizes[p.file.fileKey]; {
 		case !ok:
 			findings = append(findings, missingFile(p))
+		case size == disk.UnknownSize:
+			s.suspect(p.file)
+			present = append(present, p.file)
 		case p.whole().IsEmpty(): // its footer could not be read before, but it may have been replaced
 			strays = append(strays, &stray{file: p.file, size: size})
 		case size != p.Size:

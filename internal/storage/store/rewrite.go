@@ -40,6 +40,9 @@ func (s *Store) Rewrite(ctx context.Context, day extent.Day, inputs []*Part, cut
 		if e.IsEmpty() {
 			continue
 		}
+		if s.Room() == 0 {
+			return ErrNoRoom
+		}
 		// A footer names only its own output, so a wide split does not cost the square of its width.
 		own := group
 		own.Outputs = []lineage.Output{{Part: s.newID(), Keys: extent.Ranges{keys}}}

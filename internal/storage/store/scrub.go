@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -15,11 +14,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
-	// readAttempts is how often EIO must repeat, with pauses that start at
+	// readAttempts is how often an error of the disk must repeat, with pauses that start at
 	// readPause and double, before the bytes count as damaged.
 	readAttempts = 8
 	readPause    = 5 * time.Millisecond
@@ -27,8 +27,8 @@ const (
 	lastRecheck = 10 * time.Minute
 	// Unreadable is the cause of such damage.
 	Unreadable = "the disk cannot read it"
-	// scrubBytesPerSecond paces the scrubs that nobody is waiting for.
-	scrubBytesPerSecond = 64 << 20
+	// suspectsAtOnce is how many files that gave errors are checked together. Most of a check is pauses.
+	suspectsAtOnce = 16
 )
 
 // ScrubReport is what a scrub read and found.
@@ -44,59 +44,44 @@ type ScrubReport struct {
 	IndexRewritten bool `json:"index_rewritten"`
 }
 
-// Scrub verifies every part, the unflushed log, the index and the catalog. It
+// Scrub verifies, at full speed, every part, the unflushed log, the index and the catalog. It
 // records damage, and adopts part files that were put into the bucket.
 func (s *Store) Scrub(ctx context.Context) (ScrubReport, error) {
 	if !s.isRunning() {
 		return ScrubReport{}, ErrClosed
 	}
-	s.locked(func() { s.scrubsWaiting++ })
-	defer s.locked(func() { s.scrubsWaiting-- })
-	return s.scrub(ctx)
-}
-
-func (s *Store) scrub(ctx context.Context) (ScrubReport, error) {
 	if err := s.scrubbing.Acquire(ctx); err != nil {
 		return ScrubReport{}, err
 	}
 	defer s.scrubbing.Release()
 	report, err := s.checkBucket(ctx, true)
-	err = errors.Join(err, s.scrubLog(ctx, &report), s.scrubIndex(&report), s.scrubCatalogs())
-	edit := new(index.Edit)
-	if err == nil {
-		edit.Scrubbed = s.rt.Now().UnixMilli()
-	}
-	return report, errors.Join(err, s.edit(&pendingEdit{Edit: edit}))
+	err = errors.Join(err, s.scrubRecords(ctx, &report))
+	return report, errors.Join(err, s.saveScrub(err == nil))
 }
 
-// runScrubber scrubs every ScrubInterval, counting from the last scrub of any start.
-func (s *Store) runScrubber(ctx context.Context) {
-	interval := s.cfg.ScrubInterval
-	wait := time.Duration(s.rt.Uint64() % uint64(interval))
-	if last := s.Stats().LastScrub; !last.IsZero() {
-		wait = min(interval, interval-s.rt.Now().Sub(last))
+// scrubRecords verifies all that is not a part.
+func (s *Store) scrubRecords(ctx context.Context, report *ScrubReport) error {
+	return errors.Join(s.scrubLog(ctx, report), s.scrubIndex(report), s.scrubCatalogs())
+}
+
+// saveScrub records the position of the continuous scrub, and whether everything has now been read.
+// Like any edit, it replaces an index that was found damaged.
+func (s *Store) saveScrub(finished bool) error {
+	edit := new(index.Edit)
+	s.locked(func() { edit.ScrubStep = new(s.scrubStep) })
+	if finished {
+		edit.Scrubbed = s.rt.Now().UnixMilli()
 	}
-	for sched.Sleep(ctx, s.rt, max(wait, interval/100)) {
-		wait = sched.Jitter(s.rt, interval)
-		if _, err := s.scrub(ctx); err != nil && ctx.Err() == nil {
-			s.cfg.Log.Warn("scrub did not finish", "err", err)
-			wait = 0
-		}
-	}
+	return s.edit(&pendingEdit{Edit: edit})
 }
 
 // verifyFiles reads those of the files that are still listed, and records what it finds.
 func (s *Store) verifyFiles(ctx context.Context, files []*file, report *ScrubReport) error {
 	return sched.Each(s.rt, len(files), s.cfg.Workers, func(i int) error {
 		size, damaged, err := s.verifyFile(ctx, files[i])
-		var paced bool
 		s.locked(func() {
 			report.Parts, report.Bytes, report.Damaged = report.Parts+1, report.Bytes+size, report.Damaged+damaged
-			paced = s.scrubsWaiting == 0
 		})
-		if paced {
-			sched.Sleep(ctx, s.rt, time.Duration(float64(size)*float64(s.cfg.Workers)/scrubBytesPerSecond*float64(time.Second)))
-		}
 		return err
 	})
 }
@@ -131,9 +116,10 @@ func (s *Store) verifyFile(ctx context.Context, f *file) (size int64, damaged in
 func (s *Store) checkSuspects(ctx context.Context) {
 	var suspects []*file
 	s.locked(func() { suspects, s.suspects = s.suspects, nil })
-	for _, f := range suspects {
-		_, _, _ = s.verifyFile(ctx, f) // if it still fails, a reader will report it again
-	}
+	_ = sched.Each(s.rt, len(suspects), suspectsAtOnce, func(i int) error {
+		_, _, _ = s.verifyFile(ctx, suspects[i]) // if it still fails, a reader will report it again
+		return nil
+	})
 }
 
 // runRechecker gives back the parts that a disk could not read for a while, as
@@ -160,14 +146,18 @@ type inspection struct {
 	err    error
 }
 
-// inspect opens a file afresh and, with verify, reads all its blocks.
+// inspect opens a file afresh and, with verify, reads all its blocks from the disk itself.
 func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool) (seen inspection) {
 	// try reports whether read worked, and notes the keys as bad if it never will.
 	try := func(keys extent.Range, read func() error) bool {
-		err := s.patiently(ctx, read)
+		pause := readPause
+		if seen.cause == Unreadable {
+			pause = 0 // the disk has had its time, and a file has thousands of blocks
+		}
+		err := s.patiently(ctx, pause, read)
 		if corrupt, ok := errors.AsType[*part.CorruptError](err); ok {
 			seen.bad, seen.cause = seen.bad.Union(extent.Ranges{keys}), corrupt.Reason
-		} else if errors.Is(err, syscall.EIO) {
+		} else if disk.Unreadable(err) {
 			seen.bad, seen.cause = seen.bad.Union(extent.Ranges{keys}), Unreadable
 		} else if err != nil {
 			seen.err = err
@@ -177,7 +167,7 @@ func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool) (
 	var r *part.Reader
 	var object io.Closer
 	if !try(extent.All, func() (err error) {
-		r, object, err = s.openFile(ctx, f, size)
+		r, object, err = s.openUncached(ctx, f, size)
 		return err
 	}) {
 		return seen
@@ -201,13 +191,30 @@ func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool) (
 	return seen
 }
 
-// patiently calls read until it gives anything but EIO, at most readAttempts times.
-func (s *Store) patiently(ctx context.Context, read func() error) error {
+// openUncached is openFile for reads that go to the disk itself.
+func (s *Store) openUncached(ctx context.Context, f *file, size int64) (*part.Reader, io.Closer, error) {
+	object, err := s.cfg.Bucket.Open(ctx, f.name())
+	if err != nil {
+		return nil, nil, err
+	}
+	if local, ok := object.(disk.File); ok {
+		object = disk.Uncached(local)
+	}
+	r, err := s.openObject(f, object, size)
+	if err != nil {
+		_ = object.Close() // only read
+		return nil, nil, err
+	}
+	return r, object, nil
+}
+
+// patiently calls read again, after pauses that double, while the disk gives errors that may pass.
+func (s *Store) patiently(ctx context.Context, pause time.Duration, read func() error) error {
 	for attempt := 1; ; attempt++ {
-		if err := read(); attempt == readAttempts || !errors.Is(err, syscall.EIO) {
+		if err := read(); attempt == readAttempts || !disk.Unreadable(err) || disk.BadInode(err) {
 			return err
 		}
-		if !sched.Sleep(ctx, s.rt, readPause<<(attempt-1)) {
+		if !sched.Sleep(ctx, s.rt, pause<<(attempt-1)) {
 			return ctx.Err()
 		}
 	}

@@ -3,13 +3,13 @@ package store
 import (
 	"errors"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // PartStatus describes a listed part to an operator.
@@ -218,4 +218,4 @@ func (s *Store) diskError() error {
 	return errors.Join(errs...)
 }
 
-func (s *Store) diskIsFull() bool { return errors.Is(s.diskError(), syscall.ENOSPC) }
+func (s *Store) diskIsFull() bool { return s.reserve.short || disk.Full(s.diskError()) }

@@ -58,6 +58,7 @@ type Store struct {
 	shrinking *sched.Semaphore // held from planning to applying any edit that takes something away
 	editing   *sched.Semaphore // guards index and unsaved
 	mirroring *sched.Semaphore // guards mirror; held until what was mirrored shows in memory
+	reserving *sched.Semaphore // guards the file of the reserve
 
 	writer      *segment.Writer // nil until a write needs a segment
 	writerShare float64         // of the limit on rows, at which this segment ends
@@ -81,6 +82,7 @@ type Store struct {
 	shelves   []byte
 	horizon   extent.Day
 	scrubbed  int64
+	scrubStep uint64
 	listed    index.Log
 	editCount uint64
 	// losses is what Losses returns.
@@ -104,9 +106,10 @@ type Store struct {
 	// deletesPending says that listed parts may yet vanish, by DELETEs that this disk knows nothing of (relist.go).
 	deletesPending bool
 
+	reserve  reserve
 	troubles [troubleSources]trouble
-	// These count calls of Flush and Scrub, and those that need replay. While there are any, that work runs at full speed.
-	flushesWaiting, scrubsWaiting, replayWaiting int
+	// These count calls of Flush, and those that need replay. While there are any, that work runs at full speed.
+	flushesWaiting, replayWaiting int
 }
 
 type state uint8

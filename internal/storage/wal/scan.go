@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"time"
@@ -56,12 +57,33 @@ type Scanner struct {
 	Workers int
 }
 
+// ErrUnreadable means that a file is there, but the disk cannot open it.
+var ErrUnreadable = errors.New("the file cannot be opened")
+
 // Open scans the named file, which stays open until Contents.Close. length is as for Scan.
 func (s Scanner) Open(dir disk.Dir, name string, length int64) (*Contents, error) {
-	file, err := dir.Open(name)
+	file, err := s.open(dir, name)
 	if err != nil {
 		return nil, err
 	}
+	return s.scanOrClose(file, length)
+}
+
+// open gives a failing disk some time. A lack of permission is the operator's to mend, and is not ErrUnreadable.
+func (s Scanner) open(dir disk.Dir, name string) (disk.File, error) {
+	for attempt := 1; ; attempt++ {
+		file, err := dir.Open(name)
+		if !disk.Unreadable(err) || errors.Is(err, fs.ErrPermission) {
+			return file, err
+		}
+		if attempt == readAttempts {
+			return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
+		}
+		sched.Sleep(context.Background(), s.Runtime, headerPause)
+	}
+}
+
+func (s Scanner) scanOrClose(file disk.File, length int64) (*Contents, error) {
 	c, err := s.Scan(file, length)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -69,12 +91,16 @@ func (s Scanner) Open(dir disk.Dir, name string, length int64) (*Contents, error
 	return c, nil
 }
 
-// Verify reports whether the named file exists and has length intact bytes.
+// Verify reports whether the named file exists and has length intact bytes on the disk itself.
 func (s Scanner) Verify(dir disk.Dir, name string, length int64) (bool, error) {
-	c, err := s.Open(dir, name, length)
-	if errors.Is(err, fs.ErrNotExist) {
+	file, err := s.open(dir, name)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrUnreadable) {
 		return false, nil
 	} else if err != nil {
+		return false, err
+	}
+	c, err := s.scanOrClose(disk.Uncached(file), length)
+	if err != nil {
 		return false, err
 	}
 	return len(c.Damage) == 0, c.Close()

@@ -29,7 +29,7 @@ func Acquire(dir string) (release func(), err error) {
 		return nil, err
 	}
 	path := filepath.Join(dir, pidFile)
-	if err := os.WriteFile(path, []byte(strconv.Itoa(os.Getpid())+"\n"), 0o600); err != nil {
+	if err := writePid(dir); err != nil {
 		unlock()
 		return nil, err
 	}
@@ -37,6 +37,20 @@ func Acquire(dir string) (release func(), err error) {
 		_ = os.Remove(path) // Holder does not believe one that is left
 		unlock()
 	}, nil
+}
+
+// writePid takes its room from the directory's reserve, if the disk is full.
+func writePid(path string) error {
+	dir, err := disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	for {
+		err := os.WriteFile(filepath.Join(path, pidFile), []byte(strconv.Itoa(os.Getpid())+"\n"), 0o600)
+		if !disk.Full(err) || !disk.HalveReserve(dir, 0) {
+			return err
+		}
+	}
 }
 
 // Lock creates dir if needed and locks it, until release is called or the process ends.

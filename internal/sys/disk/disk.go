@@ -38,5 +38,9 @@ type File interface {
 // Entry is a file's name and size.
 type Entry struct {
 	Name string
+	// Size is UnknownSize if the file's inode cannot be read.
 	Size int64
 }
+
+// UnknownSize lets a listing name a file that cannot be looked up, where it would otherwise fail as a whole.
+const UnknownSize = -1

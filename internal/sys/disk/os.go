@@ -56,7 +56,7 @@ func (d osDir) Open(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readOnlyFile{file, refusal}, nil
+	return readOnlyFile{file.(osFile), refusal}, nil
 }
 
 // namesPerTask is how many files one goroutine of List looks up. A start lists
@@ -82,6 +82,8 @@ func (d osDir) List() ([]Entry, error) {
 			case errors.Is(err, unix.EINTR):
 				i--
 			case errors.Is(err, fs.ErrNotExist): // removed since it was listed
+			case Unreadable(err) && !errors.Is(err, fs.ErrPermission): // permission is the directory's
+				entries[i] = Entry{names[i], UnknownSize}
 			case err != nil:
 				return &fs.PathError{Op: "stat", Path: d.path(names[i]), Err: err}
 			case st.Mode&unix.S_IFMT == unix.S_IFREG:
@@ -121,7 +123,7 @@ func (f osFile) Size() (int64, error) {
 
 // readOnlyFile answers every change with the reason why it could not be opened for writing.
 type readOnlyFile struct {
-	File
+	osFile
 	refusal error
 }
 

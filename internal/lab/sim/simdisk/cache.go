@@ -33,6 +33,20 @@ func (b *backlog[T]) settle(end int) []T {
 type inode struct {
 	cached, synced []byte
 	dirty          backlog[edit]
+	// bad is the error of every look-up, once the inode itself is corrupt.
+	bad error
+}
+
+// onPlatter returns what a read that goes round the cache finds. It first writes back what is dirty.
+func (f *inode) onPlatter() []byte {
+	if len(f.dirty.changes) == 0 {
+		return f.synced
+	}
+	data := slices.Clone(f.synced)
+	for _, e := range f.dirty.changes {
+		data = e.apply(data)
+	}
+	return data
 }
 
 // An edit writes data at offset or, if data is nil, sets the size to offset.
@@ -133,7 +147,7 @@ func (d *directory) survivor(luck *rand.Rand) *directory {
 	}
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		data := tear(luck, slices.Clone(names[name].synced), names[name].dirty.changes)
-		names[name] = &inode{cached: data, synced: slices.Clone(data)}
+		names[name] = &inode{cached: data, synced: slices.Clone(data), bad: names[name].bad}
 	}
 	return &directory{names: names, synced: maps.Clone(names)}
 }

@@ -190,6 +190,25 @@ func (d *Disk) Flip(dir, name string, offset int64) bool {
 	return true
 }
 
+// FlipBeneath inverts one bit of a synced byte on the platter alone. The cache hides it until a power cut.
+func (d *Disk) FlipBeneath(dir, name string, offset int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if f := d.directory(dir).names[name]; f != nil && offset < int64(len(f.synced)) {
+		f.synced[offset] ^= 1 << d.rand.IntN(8)
+	}
+}
+
+// SpoilInode has a file fail with err when it is opened, renamed or removed, and be listed
+// with no size. Those that have it open can still read it. A nil err mends it, as fsck might.
+func (d *Disk) SpoilInode(dir, name string, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if f := d.directory(dir).names[name]; f != nil {
+		f.bad = err
+	}
+}
+
 // Put durably sets a file's bytes, in place, behind the back of any process.
 func (d *Disk) Put(dir, name string, data []byte) {
 	d.mu.Lock()

@@ -109,6 +109,8 @@ func (h *dirHandle) onFile(kind Kind, name string, apply func(*inode)) error {
 		f := h.dir.names[name]
 		if f == nil {
 			return syscall.ENOENT
+		} else if f.bad != nil {
+			return f.bad
 		}
 		apply(f)
 		return nil
@@ -121,6 +123,8 @@ func (h *dirHandle) Create(name string) (file disk.File, err error) {
 		if f == nil {
 			f = &inode{}
 			h.dir.change(link{to: name, file: f})
+		} else if f.bad != nil {
+			return f.bad
 		} else {
 			f.change(edit{})
 		}
@@ -146,6 +150,11 @@ func (h *dirHandle) Remove(name string) error {
 func (h *dirHandle) List() (entries []disk.Entry, err error) {
 	err = h.do(List, "", whole(func() error {
 		entries = h.dir.list()
+		for i, e := range entries {
+			if h.dir.names[e.Name].bad != nil {
+				entries[i].Size = disk.UnknownSize
+			}
+		}
 		return nil
 	}))
 	return entries, err
@@ -175,6 +184,14 @@ type fileHandle struct {
 	name   string
 	inode  *inode
 	closed bool
+	// uncached reads go to the platter.
+	uncached bool
+}
+
+// Uncached is for disk.Uncached.
+func (h *fileHandle) Uncached() disk.File {
+	h.uncached = true
+	return h
 }
 
 func (h *fileHandle) do(kind Kind, apply func(fail bool) error) error {
@@ -192,7 +209,11 @@ func (h *fileHandle) ReadAt(p []byte, offset int64) (n int, err error) {
 		if offset < 0 {
 			return syscall.EINVAL
 		}
-		n = copy(p, h.inode.cached[min(offset, int64(len(h.inode.cached))):])
+		data := h.inode.cached
+		if h.uncached {
+			data = h.inode.onPlatter()
+		}
+		n = copy(p, data[min(offset, int64(len(data))):])
 		return nil
 	}))
 	if err == nil && n < len(p) {

@@ -27,6 +27,8 @@ type Edit struct {
 	Days     []Day `cbor:"7,keyasint,omitzero" json:"days,omitzero"`
 	// Shelves is opaque to the store, like Meta.
 	Shelves *[]byte `cbor:"9,keyasint,omitzero" json:"shelves,omitzero"`
+	// ScrubStep is the step of its turn with which the continuous scrub goes on.
+	ScrubStep *uint64 `cbor:"10,keyasint,omitzero" json:"scrub_step,omitzero"`
 }
 
 // Log is the whole list of the segments that a start must read.

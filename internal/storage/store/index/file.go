@@ -48,6 +48,8 @@ func Load(dir disk.Dir, rt sched.Runtime, workers int) (*File, Loaded, error) {
 	found, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers}.Open(dir, FileName, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return f, Loaded{Missing: true}, nil
+	} else if errors.Is(err, wal.ErrUnreadable) {
+		return f, Loaded{Damaged: true}, nil
 	} else if err != nil {
 		return nil, Loaded{}, fmt.Errorf("read index: %w", err)
 	}
@@ -125,6 +127,14 @@ func (f *File) replace(edits []*Edit) error {
 		f.writer, f.base = w, w.Size()
 	}
 	return err
+}
+
+// Size returns the bytes in the file, once a Commit has succeeded.
+func (f *File) Size() int64 {
+	if f.writer == nil {
+		return f.base
+	}
+	return f.writer.Size()
 }
 
 // Verify reads the file again. If it is damaged or gone, the next Commit replaces it.

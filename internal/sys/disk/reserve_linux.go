@@ -1,0 +1,56 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// ReserveName is the file that keeps room for a directory. Only its size matters. No count of
+// free bytes could do its job, because any other program may take those.
+const ReserveName = "reserve"
+
+// Full reports whether err means that a disk has no room.
+func Full(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// SetReserve has dir's reserve take size bytes of the disk.
+func SetReserve(dir Dir, size int64) error {
+	f, err := dir.Open(ReserveName)
+	if errors.Is(err, fs.ErrNotExist) {
+		f, err = dir.Create(ReserveName)
+	}
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	had, err := f.Size()
+	if err != nil {
+		return err
+	}
+	if size <= had {
+		return f.Truncate(size)
+	}
+	if f, ok := f.(osFile); ok {
+		return f.call(func(fd int) error { return unix.Fallocate(fd, 0, 0, size) })
+	}
+	_, err = f.WriteAt(make([]byte, size-had), had)
+	return err
+}
+
+// HalveReserve gives half of dir's reserve back to the disk, unless less than keep would be left, and reports whether
+// it did. Whoever filled the disk may take that room too, so it is not all given at once.
+func HalveReserve(dir Dir, keep int64) bool {
+	f, err := dir.Open(ReserveName)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil || size == 0 || size/2 < keep {
+		return false
+	}
+	// Freed blocks can be used again only once the journal has recorded that.
+	return errors.Join(f.Truncate(size/2), f.Sync()) == nil
+}

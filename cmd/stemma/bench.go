@@ -201,11 +201,13 @@ func (c *benchCompare) Run(ctx context.Context) error {
 
 type benchFleet struct {
 	localFlags
+	timelineFlag
 	Scenario string        `arg:"" help:"One of ${enum}." enum:"idle,index,steady,second-failure,replace,grow,restart,control-down,partition,storm"`
 	Nodes    int           `help:"Nodes to start with. The default depends on the scenario."`
 	Hold     time.Duration `help:"How long the fault lasts. The default depends on the scenario."`
 	Calm     time.Duration `help:"How long to watch before the event." default:"10s"`
 	Before   int           `help:"Steps that are sent first. The default depends on the scenario."`
+	Days     int           `help:"Days of history, today included, except in 'idle' and 'index'. 0 is none." default:"90"`
 	Parts    int           `help:"Parts on each node, for the scenario 'index'." default:"20000"`
 	Series   int           `help:"Active series." default:"600000"`
 	Tenants  int           `help:"Tenants, of very uneven size." default:"2000"`
@@ -218,7 +220,7 @@ func (c *benchFleet) Validate() error {
 	if c.Series < 1 || c.Parts < 1 || c.Live <= 0 {
 		return errors.New("--series, --parts and --live must be above 0")
 	}
-	return notNegative(float64(c.Nodes), float64(c.Hold), float64(c.Before), c.Queries)
+	return notNegative(float64(c.Nodes), float64(c.Hold), float64(c.Before), float64(c.Days), c.Queries)
 }
 
 func (c *benchFleet) Run(ctx context.Context) error {
@@ -229,9 +231,9 @@ func (c *benchFleet) Run(ctx context.Context) error {
 	}
 	fleet := bench.Fleet{
 		Scenario: c.Scenario, Nodes: c.Nodes, Calm: c.Calm, Hold: c.Hold, Before: c.Before, Parts: c.Parts, Sticky: c.Sticky,
-		Series: c.Series, Tenants: c.Tenants, Live: c.Live, Queries: c.Queries,
+		Series: c.Series, Tenants: c.Tenants, Days: c.Days, Live: c.Live, Queries: c.Queries,
 	}
 	env := c.env()
 	env.Cluster.OtherBuild = false // the scenarios ask control directly, and time the first start
-	return c.print(fleet.Run(ctx, env))
+	return c.print(c.save(fleet.Run(ctx, env)))
 }

@@ -20,6 +20,7 @@ type Fleet struct {
 	Series   int
 	Tenants  int
 	Parts    int           // on each node, in the scenario "index"
+	Days     int           // of history, today included; 0 is none
 	Before   int           // steps that are sent first
 	Live     float64       // rows a second
 	Queries  float64       // a second
@@ -75,7 +76,7 @@ func (f Fleet) Run(ctx context.Context, env Env) (*Report, error) {
 	return r, env.onCluster(ctx, f.Nodes, w, func(c *harness.Cluster, d *loadgen.Driver) error {
 		d.Sticky = f.Sticky
 		run := &fleetRun{Fleet: f, scenario: s, env: env, report: r, c: c, d: d}
-		return inOrder(ctx, run.fill, run.watch, run.check)
+		return inOrder(ctx, run.writeHistory, run.fill, run.watch, run.check)
 	})
 }
 
@@ -102,6 +103,24 @@ type fleetRun struct {
 	report   *Report
 	c        *harness.Cluster
 	d        *loadgen.Driver
+	history  *loadgen.History // nil if there is none
+}
+
+// writeHistory gives every tenant a few rows on each day before the live ones. What a fault costs for
+// the days stored depends on the number of cells, and not on their size.
+func (f *fleetRun) writeHistory(ctx context.Context) error {
+	const day, seriesPerTenant, daySteps = 24 * time.Hour, 5, 4
+	cfg := f.d.Workload.Config()
+	liveDays := int(time.Now().Truncate(day).Sub(cfg.Start.Truncate(day)) / day) // after the one on which they begin
+	days := f.Days - liveDays
+	if days < 1 {
+		return nil
+	}
+	f.env.say("writing %d days", days)
+	f.history = loadgen.NewHistory(loadgen.HistoryConfig{
+		Seed: cfg.Seed, Series: seriesPerTenant * cfg.Tenants, Tenants: cfg.Tenants, Days: days, DaySteps: daySteps, Until: cfg.Start,
+	}, f.d.Client, 0, 1)
+	return f.history.Fill(ctx, loadgen.DefaultSenders)
 }
 
 func (f *fleetRun) fill(ctx context.Context) error {
@@ -132,6 +151,9 @@ func (f *fleetRun) watch(ctx context.Context) error {
 	r.addRequests("calm_query", f.d.Queries.Between(calm.from, calm.to), 1)
 	r.addRequests("write", f.d.Writes.Between(event.from, event.to), f.scenario.minServed)
 	r.addRequests("query", f.d.Queries.Between(event.from, event.to), f.scenario.minServed)
+	t := traffic{requestsOf(&f.d.Writes), requestsOf(&f.d.Queries)}
+	r.addFelt("event", t, event, calm)
+	r.Timeline = t.timeline(phase{"calm", calm}, phase{"event", event})
 	return err
 }
 
@@ -148,9 +170,20 @@ func (f *fleetRun) narrate(ctx context.Context) {
 
 func (f *fleetRun) check(ctx context.Context) error {
 	f.env.say("checking %d rows", f.d.Ledger.Rows())
-	rows, err := f.d.Verify(ctx)
-	f.report.add("verified_rows", float64(rows))
-	return err
+	drivers := []*loadgen.Driver{f.d}
+	if f.history != nil {
+		drivers = append(drivers, f.history.Drivers()...)
+	}
+	var total int64
+	for _, d := range drivers {
+		rows, err := d.Verify(ctx)
+		if err != nil {
+			return err
+		}
+		total += rows
+	}
+	f.report.add("verified_rows", float64(total))
+	return nil
 }
 
 // avoid sends clients to all nodes but some, as a load balancer would.

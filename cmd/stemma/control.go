@@ -30,7 +30,8 @@ type clusterFlags struct {
 	Retention        retention `placeholder:"90d" help:"How long rows are kept: a day or more."`
 	ShortenRetention bool      `help:"Confirm a --retention shorter than the cluster has now. The older rows are hidden at once, and deleted a day later."`
 	StandInAfter     duration  `placeholder:"15s" help:"How long a node may be quiet before others stand in for it."`
-	ReplaceAfter     duration  `placeholder:"6h" help:"How long it may be quiet before they copy its rows and keep its seats."`
+	ReplaceAfter     duration  `placeholder:"3h" help:"How long it may be quiet before they copy its rows, and keep its seats and shelves."`
+	CloseAfter       duration  `placeholder:"2h" help:"How long after its end a UTC day is closed, and its rows are spread over the cluster."`
 }
 
 // args spells out the flags that are set.
@@ -44,6 +45,7 @@ func (f clusterFlags) args() []string {
 	add("--retention", duration(f.Retention))
 	add("--stand-in-after", f.StandInAfter)
 	add("--replace-after", f.ReplaceAfter)
+	add("--close-after", f.CloseAfter)
 	if f.ShortenRetention {
 		args = append(args, "--shorten-retention")
 	}
@@ -101,7 +103,9 @@ func (c *controlCmd) Run(ctx context.Context) error {
 	controller := control.New(control.Config{
 		Runtime: sched.Real, Endpoint: endpoint, KV: store, Addr: addr, Log: log, Metrics: metrics,
 		Retention: time.Duration(c.Retention), ShortenRetention: c.ShortenRetention,
-		Policy: placement.Policy{StandInAfter: time.Duration(c.StandInAfter), ReplaceAfter: time.Duration(c.ReplaceAfter)},
+		Policy: placement.Policy{
+			StandInAfter: time.Duration(c.StandInAfter), ReplaceAfter: time.Duration(c.ReplaceAfter), CloseAfter: time.Duration(c.CloseAfter),
+		},
 	})
 
 	tasks, ctx := errgroup.WithContext(ctx)

@@ -44,15 +44,15 @@ func (c *drainCmd) left(status admin.Status) (string, error) {
 		return "", fmt.Errorf("%s is no longer in the cluster", c.Node)
 	}
 	n := status.Nodes[i]
+	left := fmt.Sprintf("%d shards and %d shelves to hand over, and %d to release", n.Shards, n.Shelves, n.Former+n.FormerShelves)
 	switch {
-	case n.Shards+n.Former == 0:
-		return "", nil
 	case !status.Control.Up:
 		return "waiting for control", nil
+	case !n.Holds():
+		return "", nil
 	case !n.Up:
-		return fmt.Sprintf("%s is down, and has %d shards to hand over and %d to release", n.ID, n.Shards, n.Former), nil
+		return fmt.Sprintf("%s is down, and has %s", n.ID, left), nil
 	}
-	left := fmt.Sprintf("%d shards to hand over and %d to release", n.Shards, n.Former)
 	if status.Progress.BytesLeft > 0 {
 		left += "; " + status.Progress.String()
 	}

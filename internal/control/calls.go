@@ -54,6 +54,7 @@ func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *U
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	u.Time, u.Braked, u.BulkBytesPerSecond, u.Heavy = t.timeNews(s), t.braked, t.bulkShare, t.heavy
+	u.Heavy.ShelfBytes = t.shelfBytes
 	u.Verdicts = t.verdicts
 	return u
 }
@@ -110,6 +111,10 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 		if entry = d.nodes[id]; before == nil || before.Start != entry.Start {
 			p.hear(now)
 			p.beat, p.waiting = nil, false
+			if entry.Wiped {
+				p.shelves = nil
+				t.replan.Notify()
+			}
 			p.news.Notify() // ends a beat of the start before
 		}
 		return nil
@@ -156,7 +161,9 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 		}
 		records, left := s.newsFor(hb), deadline-t.Runtime.Uptime()
 		if len(records) > 0 || s.hasShelfNews(hb.Node, hb.Seen) || retold || left <= 0 {
-			return t.updateFor(hb.Identity, s, records), nil
+			u := t.updateFor(hb.Identity, s, records)
+			u.ShelvesHeard = t.shelvesHeard(hb.Identity)
+			return u, nil
 		}
 		t.Runtime.Wait(ctx, next, left)
 	}
@@ -179,6 +186,7 @@ func (t *term) arrive(s *state, hb *Heartbeat) *presence {
 	p.hear(t.Runtime.Uptime())
 	p.clocks = reading{wall: hb.Clock, carried: hb.Time.Carried, at: t.Runtime.Uptime()}
 	p.beat, p.waiting = hb, true
+	t.hearShelves(p, hb)
 	return p
 }
 
@@ -351,9 +359,12 @@ func (t *term) overview(context.Context, *Empty) (*Overview, error) {
 		o.Absent, o.Obstacle = t.testimonies.absent(v), t.testimonies.obstacle(v)
 	}
 	o.Moves, o.StandIns = s.unsettled()
+	o.Shelves, o.Stuck = len(s.shelves), t.stuckShelves
+	kept, former := s.shelvesByNode()
 	for _, id := range s.ids {
 		n := t.presence(id).overview(s, id, t.Runtime.Uptime())
 		n.HoldsZone = placement.Node{Quiet: n.Quiet, Draining: n.Draining, Forgotten: n.Node.Forgotten}.HoldsZone(t.Policy)
+		n.Shelves, n.FormerShelves = kept[id], former[id]
 		o.Nodes = append(o.Nodes, n)
 	}
 	return o, nil

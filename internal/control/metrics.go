@@ -6,10 +6,10 @@ import (
 )
 
 type metrics struct {
-	active, quiet, cramped, shards, standIns prometheus.Gauge
-	steps                                    *prometheus.CounterVec
-	evictions                                prometheus.Counter
-	commitSeconds                            prometheus.Histogram
+	active, quiet, cramped, shards, shelves, standIns prometheus.Gauge
+	steps                                             *prometheus.CounterVec
+	evictions                                         prometheus.Counter
+	commitSeconds                                     prometheus.Histogram
 }
 
 func newMetrics(reg prometheus.Registerer) *metrics {
@@ -22,6 +22,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 		quiet:    gauge("quiet_nodes", "Nodes that have been quiet for long enough to get a stand-in."),
 		cramped:  gauge("cramped_nodes", "Live nodes with too little free space to be given seats."),
 		shards:   gauge("shards", "Shards in the cluster."),
+		shelves:  gauge("shelves", "Shelves in the cluster."),
 		standIns: gauge("stand_ins", "Seats held by a stand-in."),
 		steps: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "stemma_control_steps_total", Help: "Changes that placement made to records.",
@@ -37,7 +38,7 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 }
 
 func (m *metrics) reset() {
-	for _, g := range []prometheus.Gauge{m.active, m.quiet, m.cramped, m.shards, m.standIns} {
+	for _, g := range []prometheus.Gauge{m.active, m.quiet, m.cramped, m.shards, m.shelves, m.standIns} {
 		g.Set(0)
 	}
 }

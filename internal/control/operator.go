@@ -16,7 +16,7 @@ var ErrRefused = errors.New("refused")
 var (
 	// GetOverview returns what the controller knows of the fleet.
 	GetOverview = rpc.NewMethod[Empty, Overview]("control.overview")
-	// Drain moves every seat off a node, or stops doing so.
+	// Drain moves every seat and shelf off a node, or stops doing so.
 	Drain = rpc.NewMethod[DrainRequest, Empty]("control.drain", ErrRefused)
 	// Forget declares a node that is down gone for good. Its id cannot be used again.
 	Forget = rpc.NewMethod[ForgetRequest, Empty]("control.forget", ErrRefused)
@@ -70,6 +70,9 @@ type Overview struct {
 	// BulkBytesPerSecond is the fleet's rate of bulk copying.
 	BulkBytesPerSecond      int64
 	Shards, Moves, StandIns int
+	Shelves                 int
+	// Stuck says why something that should leave a node cannot. The empty id stands for forgotten nodes.
+	Stuck map[quorum.NodeID]string
 	// Nodes is sorted by id.
 	Nodes []NodeOverview
 }
@@ -86,7 +89,8 @@ type NodeOverview struct {
 	HoldsZone bool
 	// Seats counts the shards of which it is a member or the joiner, Proven the seats
 	// that it reports proven, and Former the shards whose rows it has yet to release.
-	// A drained node may be removed once Seats and Former are zero.
 	Seats, Proven, Former int
-	FreeBytes, TotalBytes int64
+	// Shelves counts those that it keeps, and FormerShelves those whose rows it has yet to release.
+	Shelves, FormerShelves int
+	FreeBytes, TotalBytes  int64
 }

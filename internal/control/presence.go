@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/control/shelving"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -29,6 +30,9 @@ type presence struct {
 	clocks reading
 	// beat is the latest of its current start, with Shards in key order, or nil.
 	beat *Heartbeat
+	// shelves is its last report on those, from shelvesStart. It still tells their sizes when the node is gone.
+	shelves      *shelving.Report
+	shelvesStart uint64
 	// commits is the highest count that it has reported.
 	commits uint64
 	// verdict is how well the node works.

@@ -7,6 +7,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/shelving"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -122,12 +123,19 @@ type Heartbeat struct {
 	Time                  TimeReport
 	Commits               uint64
 	FreeBytes, TotalBytes int64
+	// RemoteBucket says that the node's parts take no room on that disk.
+	RemoteBucket bool
 	// NewestShelf is the highest version that the node has seen of any shelf.
 	NewestShelf quorum.Epoch
 	Health      health.Report
 	// Shards has an entry for each record that involves the node.
 	Shards []ShardReport
+	// Shelves is nil if control has said that it has the node's latest.
+	Shelves *ShelfReport
 }
+
+// ShelfReport is what one node has of all shelves.
+type ShelfReport = shelving.Report
 
 // ShardReport is one node's view of one shard.
 type ShardReport struct {
@@ -165,8 +173,10 @@ type Update struct {
 	BulkBytesPerSecond int64
 	// Braked says that so many nodes are quiet that bulk copying runs only for rows on one live copy.
 	Braked bool
-	// Heavy says which shards' loads should have marks.
+	// Heavy says for which shards and shelves a node should report where their load lies.
 	Heavy placement.Heavy
+	// ShelvesHeard, in the answer to a heartbeat, is the serial of the last report on shelves that control has from this start.
+	ShelvesHeard uint64
 	// Verdicts has the nodes that are unwell, or have lately been evicted.
 	Verdicts []health.Verdict
 }

@@ -116,6 +116,7 @@ func (d *draft) register(reg *Registration, live bool) error {
 	entry.Start++
 	entry.Nonces = append([]uint64{reg.Nonce}, old.Nonces[:min(len(old.Nonces), keptNonces-1)]...)
 	entry.Clock, entry.Disk = reg.Clock, reg.NewDisk
+	entry.Wiped = old.Wiped || (reg.Disk == 0 && len(d.shelves.Involving(id)) > 0)
 	if !reg.Unsynced {
 		entry.Commits = max(old.Commits, reg.Commits)
 	}

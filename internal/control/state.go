@@ -59,6 +59,8 @@ type nodeEntry struct {
 	Ahead quorum.Epoch `cbor:"20,keyasint,omitempty"`
 	// Unlisted, after a rebuild, says that the node may have rows on shelves that do not name it.
 	Unlisted bool `cbor:"30,keyasint,omitempty"`
+	// Wiped says that the node has come back with an empty disk, and that what it held has yet to be dealt out.
+	Wiped bool `cbor:"31,keyasint,omitempty"`
 }
 
 type cleanStop struct {

@@ -43,8 +43,9 @@ type upkeep struct {
 	// cramped is how many nodes were short of space when that was last logged.
 	cramped int
 	// notes has one for each shard, by its first key.
-	notes map[extent.Key]*note
-	judge health.Judge
+	notes   map[extent.Key]*note
+	judge   health.Judge
+	keepers keepers
 }
 
 // note is what upkeep remembers of a shard.
@@ -60,7 +61,10 @@ type note struct {
 }
 
 func newUpkeep(t *term) *upkeep {
-	return &upkeep{term: t, window: placement.MaxWindow, lastSurge: t.Runtime.Uptime(), lastUneven: -time.Hour, lastRound: t.Runtime.Uptime(), notes: map[extent.Key]*note{}}
+	return &upkeep{
+		term: t, window: placement.MaxWindow, lastSurge: t.Runtime.Uptime(), lastUneven: -time.Hour, lastRound: t.Runtime.Uptime(), notes: map[extent.Key]*note{},
+		keepers: keepers{away: map[quorum.NodeID]bool{}},
+	}
 }
 
 func (u *upkeep) run(ctx context.Context) {
@@ -84,7 +88,14 @@ func (u *upkeep) round(ctx context.Context, s *state) {
 	fleet.Window, fleet.Ahead = u.window, max(u.paidUntil-u.lastRound, 0)
 	steps := placement.Plan(fleet, u.Policy)
 	u.window = placement.NextWindow(u.window, steps)
+	shelves, plan := u.planShelves(s, fleet)
 	u.shareBulk(s, fleet, steps)
+	u.takeSeats(ctx, s, steps, due)
+	u.takeShelves(ctx, s, shelves, plan)
+}
+
+// takeSeats commits the steps for shards, along with the routine work if that is due.
+func (u *upkeep) takeSeats(ctx context.Context, s *state, steps []placement.Step, due bool) {
 	if len(steps) == 0 && !due && !s.needsShelving(u.Policy.CloseAfter) {
 		return
 	}
@@ -123,10 +134,13 @@ func (u *upkeep) round(ctx context.Context, s *state) {
 	}
 }
 
-// shareBulk divides the rate of bulk copying among the nodes that are filling seats. It counts those
+// shareBulk divides the rate of bulk copying among the nodes that are filling seats or shelves. It counts those
 // that the steps will set to it, or each would begin at the whole fleet's rate.
 func (u *upkeep) shareBulk(s *state, fleet placement.Fleet, steps []placement.Step) {
 	filling := map[quorum.NodeID]bool{}
+	for _, id := range u.keepers.filling {
+		filling[id] = true
+	}
 	for _, shard := range fleet.Shards {
 		for seat, m := range shard.Members {
 			if shard.Lagging[seat] && m.Since > 0 && m.For == "" {
@@ -163,7 +177,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 			Draining: entry.Draining, Forgotten: entry.Node.Forgotten,
 		}
 		if p.beat != nil {
-			n.FreeBytes, n.TotalBytes = p.beat.FreeBytes, p.beat.TotalBytes
+			n.FreeBytes, n.TotalBytes, n.RemoteBucket = p.beat.FreeBytes, p.beat.TotalBytes, p.beat.RemoteBucket
 		}
 		if n.Quiet >= u.Policy.StandInAfter && !n.Forgotten {
 			quiet++

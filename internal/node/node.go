@@ -146,7 +146,10 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Runtime: rt, Endpoint: n.Endpoint, Nodes: n.View.Nodes, Store: n.Store, Dir: cfg.Dir, RemoteBucket: cfg.RemoteBucket,
 		Metrics: cfg.Metrics,
 	})
-	n.Session = member.NewSession(member.SessionConfig{View: n.View, Store: n.Store, Places: places, Log: log, Self: cfg.Self, Controls: cfg.Controls, Reports: n.reports, Vitals: n.Vitals})
+	n.Session = member.NewSession(member.SessionConfig{
+		View: n.View, Store: n.Store, Places: places, Log: log, Self: cfg.Self, Controls: cfg.Controls,
+		RemoteBucket: cfg.RemoteBucket, Reports: n.reports, Vitals: n.Vitals,
+	})
 	n.Router = ingest.New(n.life, ingest.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,
 		OnCommit: func(w rows.Write) {

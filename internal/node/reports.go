@@ -4,19 +4,21 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/node/shardload"
 )
 
-// reports describes this node's shards to control.
-func (n *Node) reports(heavy placement.Heavy) []control.ShardReport {
+// reports describes this node's shards and shelves to control.
+func (n *Node) reports(heavy placement.Heavy) ([]control.ShardReport, *control.ShelfReport) {
 	mine := n.View.Mine()
 	shards := make([]extent.Range, len(mine))
 	for i, rec := range mine {
 		shards[i] = rec.Keys
 	}
-	loads := n.gauge.Read(shards, func(i int) bool { return mine[i].Member(n.View.Self()) != nil }, heavy)
+	layout := shardload.Layout{Self: n.View.Self(), Shards: shards, History: n.View.History(), Heavy: heavy}
+	loads := n.gauge.Read(layout, func(i int) bool { return mine[i].Member(n.View.Self()) != nil })
 	reports := make([]control.ShardReport, len(mine))
 	for i, rec := range mine {
 		reports[i] = control.ShardReport{Shard: rec.Ref(), Proven: n.View.Proven(rec), Lagging: n.Repairer.Lagging(rec), Load: loads[i]}
 	}
-	return reports
+	return reports, n.gauge.Shelves(n.Keeper.Lagging)
 }

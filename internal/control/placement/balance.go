@@ -60,16 +60,12 @@ func (p *planner) balance(f Fleet) {
 	}
 }
 
-// groups returns the nodes that are compared with each other. With three zones each
-// holds one whole copy, and is a group; with any other number, all are one.
+// groups returns the nodes that are compared with each other.
 func (p *planner) groups() [][]*node {
 	groups := make([][]*node, quorum.Replicas)
 	for _, n := range p.nodes {
-		if n.works() && n.serves() {
-			group := 0
-			if len(p.zones) == quorum.Replicas {
-				group = slices.Index(p.zones, n.Zone)
-			}
+		if n.Works() && n.Serves() {
+			group := p.zones.Group(n.Zone)
 			groups[group] = append(groups[group], n)
 		}
 	}
@@ -180,6 +176,6 @@ func narrows(w, excess weight, gives bool) bool {
 
 func (l *leveller) mayShift(s *shard, from, to *node, why string) bool {
 	seat := slices.Index(s.members[:], from)
-	return l.whole(s) && (why == whySwamped || s.Age >= l.Settle) && l.mayLeave(s, seat) && to.accepts(s, s.Bytes, takesSeatsAbove) &&
+	return l.whole(s) && (why == whySwamped || s.Age >= l.Settle) && l.mayLeave(s, seat) && to.accepts(s, s.Bytes, takesAbove) &&
 		to.ID != s.Failed && !to.isAiling() && !slices.Contains(s.Former, to.ID) && s.crowd(seat, to.Zone) <= s.crowd(seat, from.Zone)
 }

@@ -21,7 +21,7 @@ func (p *planner) evict(s *shard) {
 			continue
 		}
 		fits := func(bytes int64) func(*node) bool {
-			return func(n *node) bool { return n.accepts(s, bytes, takesSeatsAbove) && s.crowd(seat, n.Zone) <= crowd }
+			return func(n *node) bool { return n.accepts(s, bytes, takesAbove) && s.crowd(seat, n.Zone) <= crowd }
 		}
 		if to := p.bestFor(s, seat, func(n *node) bool { return n.Well() && n.fills < maxFills && fits(s.Bytes)(n) }); to != nil {
 			p.begin(s, seat, to, s.Members[seat].For, why)
@@ -33,11 +33,7 @@ func (p *planner) evict(s *shard) {
 
 // leastCrowd returns the fewest other members that a seat must share its zone with.
 func (p *planner) leastCrowd(s *shard, seat int) int {
-	least := len(s.members)
-	for _, zone := range p.zones {
-		least = min(least, s.crowd(seat, zone))
-	}
-	return least
+	return p.zones.LeastCrowd(func(zone string) int { return s.crowd(seat, zone) })
 }
 
 // sheds reports whether n must give s away for lack of space: its largest shard,

@@ -51,11 +51,11 @@ func Form(nodes []quorum.Node, shardsPerNode int, seed uint64) []*quorum.Record 
 func tenantRanges(n int) []extent.Range {
 	ranges := extent.All.Split(n)
 	for i := 1; i < len(ranges); i++ {
-		ranges[i].First = tenantStart(ranges[i].First)
+		ranges[i].First = TenantStart(ranges[i].First)
 		ranges[i-1].Last = ranges[i].First.Prev()
 	}
 	return ranges
 }
 
-// tenantStart returns the first key of k's tenant.
-func tenantStart(k extent.Key) extent.Key { return extent.Key{Hi: k.Hi >> 32 << 32} }
+// TenantStart returns the first key of k's tenant.
+func TenantStart(k extent.Key) extent.Key { return extent.Key{Hi: k.Hi >> 32 << 32} }

@@ -27,11 +27,15 @@ type Load struct {
 }
 
 // Heavy is the load above which a shard may be split. Its zero value makes none heavy.
-type Heavy struct{ Bytes, RowsPerSecond int64 }
+type Heavy struct {
+	Bytes, RowsPerSecond int64
+	// ShelfBytes is the same for a shelf.
+	ShelfBytes int64
+}
 
 // Times returns how many times heavier than h a load is, in bytes and in rate.
 func (h Heavy) Times(l Load) (bytes, rate float64) {
-	if h == (Heavy{}) {
+	if h.Bytes == 0 {
 		return 0, 0
 	}
 	return float64(l.Bytes) / float64(h.Bytes), float64(l.Recent) / float64(h.RowsPerSecond)

@@ -66,8 +66,8 @@ func (p *planner) reseat(s *shard, seat int) {
 
 // moveBack returns a seat to the node that it was kept for.
 func (p *planner) moveBack(s *shard, seat int) {
-	if owner := p.byID[s.Members[seat].For]; owner != nil && owner.works() && !owner.Draining && p.mayLeave(s, seat) &&
-		(!s.members[seat].works() || (p.hasRoom(1) && p.pace.admits())) {
+	if owner := p.byID[s.Members[seat].For]; owner != nil && owner.Works() && !owner.Draining && p.mayLeave(s, seat) &&
+		(!s.members[seat].Works() || (p.hasRoom(1) && p.pace.admits())) {
 		p.beginPaced(s, seat, owner, "", "the member is back", returnSpread)
 	}
 }

@@ -16,7 +16,7 @@ import (
 type Policy struct {
 	// StandInAfter is how long a member may be quiet before another node takes its seat.
 	StandInAfter time.Duration
-	// ReplaceAfter is how long it may be quiet before the stand-in keeps the seat.
+	// ReplaceAfter is how long it may be quiet before the stand-in keeps the seat, and other nodes its shelves.
 	ReplaceAfter time.Duration
 	// CloseAfter is how long after its end a day is closed, and goes to the keepers. Zero closes none.
 	CloseAfter time.Duration
@@ -27,6 +27,8 @@ type Policy struct {
 	// SplitBytes and SplitRowsPerSecond are how much of a tenant one shard may hold, however light
 	// the mean node is. The first is lowered once many shards hold something.
 	SplitBytes, SplitRowsPerSecond int64
+	// ShelfBytes is the size under which no shelf is split, however light the mean node is.
+	ShelfBytes int64
 	// ShardsPerNode, times the nodes, is how many shards a new cluster has.
 	ShardsPerNode int
 }
@@ -35,12 +37,13 @@ type Policy struct {
 func (p Policy) WithDefaults() Policy {
 	return Policy{
 		StandInAfter:       cmp.Or(p.StandInAfter, 15*time.Second),
-		ReplaceAfter:       cmp.Or(p.ReplaceAfter, 6*time.Hour),
+		ReplaceAfter:       cmp.Or(p.ReplaceAfter, 3*time.Hour),
 		CloseAfter:         p.CloseAfter,
 		MoveTimeout:        cmp.Or(p.MoveTimeout, 3*time.Second),
 		Settle:             cmp.Or(p.Settle, 5*time.Second),
 		SplitBytes:         cmp.Or(p.SplitBytes, 256<<20),
 		SplitRowsPerSecond: cmp.Or(p.SplitRowsPerSecond, 400),
+		ShelfBytes:         cmp.Or(p.ShelfBytes, 256<<10),
 		ShardsPerNode:      cmp.Or(p.ShardsPerNode, 8),
 	}
 }
@@ -73,6 +76,8 @@ type Node struct {
 	// A draining or forgotten node gives up its seats and takes no others.
 	Draining, Forgotten   bool
 	FreeBytes, TotalBytes int64
+	// RemoteBucket says that its parts are elsewhere, so that its disk limits only its log.
+	RemoteBucket bool
 	// Health is how well it works, if it runs. An Evicted node gives its seats to stand-ins, and has been so for EvictedFor.
 	Health     health.State
 	Evicted    bool
@@ -131,20 +136,18 @@ func (s Step) Pieces() []extent.Range {
 	return pieces
 }
 
-func (n Node) serves() bool { return !n.Draining && !n.Forgotten }
+// Serves reports whether the node is to stay in the cluster.
+func (n Node) Serves() bool { return !n.Draining && !n.Forgotten }
 
 // Well reports whether the node is in touch, and nothing is known to be wrong with it. Only such a node is given work by choice.
 func (n Node) Well() bool { return n.Live && n.Health == health.OK }
 
-// works reports whether the node can take part in saving a write.
-func (n Node) works() bool { return n.Live && n.Health.Works() && !n.Evicted }
+// Works reports whether the node can take part in saving a write.
+func (n Node) Works() bool { return n.Live && n.Health.Works() && !n.Evicted }
 
 // HoldsZone reports whether shards should have a member in the node's zone. A node that is away still counts
 // until it is given up on. Otherwise a drain during its restart would move the zone's copies into other zones.
-func (n Node) HoldsZone(p Policy) bool { return n.serves() && n.Quiet < p.ReplaceAfter }
-
-// Cramped reports whether the node has too little free space to be given a seat by choice.
-func (n Node) Cramped() bool { return float64(n.FreeBytes) < takesSeatsAbove*float64(n.TotalBytes) }
+func (n Node) HoldsZone(p Policy) bool { return n.Serves() && n.Quiet < p.ReplaceAfter }
 
 // Braked reports whether so many nodes are quiet that bulk copying should wait:
 // over a tenth of them, and more than one.

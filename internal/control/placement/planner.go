@@ -17,16 +17,6 @@ const (
 	ailingShare = 4
 )
 
-// The disk watermarks, as the share of a node's disk that is free.
-const (
-	// takesSeatsAbove: with less, it is given a seat only in an emergency.
-	takesSeatsAbove = 0.10
-	// shedsBelow: with less, it gives seats away.
-	shedsBelow = 0.05
-	// standsInAbove: with less, it is not even a stand-in.
-	standsInAbove = 0.02
-)
-
 // Plan returns the steps to take now, at most one for each shard, most urgent first.
 func Plan(f Fleet, policy Policy) []Step {
 	p := newPlanner(f, policy)
@@ -55,10 +45,9 @@ type planner struct {
 	shards []*shard
 	// serving counts the nodes that are neither draining nor forgotten.
 	serving int
-	// zones lists the zones over which shards are to be spread.
-	zones []string
-	pace  pacer
-	heavy Heavy
+	zones   Zones
+	pace    pacer
+	heavy   Heavy
 	// moving counts the moves under way or planned.
 	moving, window int
 	stalled        time.Duration
@@ -92,13 +81,11 @@ func newPlanner(f Fleet, policy Policy) *planner {
 	for _, n := range f.Nodes {
 		p.byID[n.ID] = &node{Node: n}
 		p.nodes = append(p.nodes, p.byID[n.ID])
-		if n.serves() {
+		if n.Serves() {
 			p.serving++
 		}
-		if n.HoldsZone(policy) && !slices.Contains(p.zones, n.Zone) {
-			p.zones = append(p.zones, n.Zone)
-		}
 	}
+	p.zones = ZonesOf(f.Nodes, policy)
 	shards, scale := make([]shard, len(f.Shards)), f.scale()
 	for i := range shards {
 		s := &shards[i]
@@ -175,7 +162,7 @@ func (p *planner) calm(s *shard) bool { return p.whole(s) && s.Age >= p.Settle }
 // whole reports whether a shard has its own three members, and nothing under way.
 func (p *planner) whole(s *shard) bool {
 	for i, n := range s.members {
-		if !n.works() || !s.Proven[i] || s.Members[i].For != "" {
+		if !n.Works() || !s.Proven[i] || s.Members[i].For != "" {
 			return false
 		}
 	}
@@ -201,11 +188,14 @@ func (n *node) isFilling() bool { return n.fills > 0 }
 
 // accepts reports whether n can take a seat of s, copy some bytes, and keep the given share of its disk free.
 func (n *node) accepts(s *shard, bytes int64, free float64) bool {
-	return n.works() && n.serves() && !slices.Contains(s.members[:], n) && n.hasFree(free, bytes)
+	return n.Works() && n.Serves() && !slices.Contains(s.members[:], n) && n.hasFree(free, bytes)
 }
 
 func (n *node) hasFree(share float64, afterBytes int64) bool {
-	return n.TotalBytes == 0 || float64(n.FreeBytes-n.incoming-afterBytes) >= share*float64(n.TotalBytes)
+	if !n.PartsOnDisk() {
+		return n.freeAbove(share) >= 0
+	}
+	return n.freeAbove(share) >= n.incoming+afterBytes
 }
 
 // bestFor returns the node that should take a seat, or nil. It prefers, in this

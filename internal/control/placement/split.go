@@ -136,7 +136,7 @@ func cuts(quantiles []extent.Key, size float64, pieces int, whole float64) (keys
 		}
 		key := quantiles[at]
 		if at == from || at == to {
-			key = tenantStart(key)
+			key = TenantStart(key)
 		}
 		keys, last = append(keys, key), at
 	}
@@ -145,9 +145,9 @@ func cuts(quantiles []extent.Key, size float64, pieces int, whole float64) (keys
 
 // tenantRun returns the quantiles, from from to to-1, that have the same tenant as the one at an index.
 func tenantRun(quantiles []extent.Key, at int) (from, to int) {
-	tenant := tenantStart(quantiles[at])
+	tenant := TenantStart(quantiles[at])
 	from, _ = slices.BinarySearchFunc(quantiles, tenant, extent.Key.Compare)
-	for to = at; to < len(quantiles) && tenantStart(quantiles[to]) == tenant; {
+	for to = at; to < len(quantiles) && TenantStart(quantiles[to]) == tenant; {
 		to++
 	}
 	return from, to

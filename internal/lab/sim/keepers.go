@@ -41,7 +41,7 @@ func (c *Cluster) shelfHolders(history quorum.History, r *Row) hostSet {
 func (c *Cluster) misplaced() string {
 	history := c.History()
 	for _, shelf := range history.Shelves {
-		if len(shelf.Former) > 0 || shelf.Unsure {
+		if len(shelf.Former) > 0 || shelf.Unsure || len(shelf.Owners()) < quorum.Replicas {
 			return fmt.Sprintf("%v is not settled: %+v", shelf, *shelf)
 		}
 		held := func(h *Host) extent.ByDay {

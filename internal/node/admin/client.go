@@ -142,7 +142,7 @@ func (c *Client) OkToStopZone(ctx context.Context, zone string) (StopCheck, erro
 }
 
 // Drain starts moving every shard off a node, or with undo lets it take shards again.
-// The node is drained once its status has no Shards and no Former.
+// The node is drained once its status no longer Holds anything.
 func (c *Client) Drain(ctx context.Context, node quorum.NodeID, undo bool) (Done, error) {
 	return call[Done](ctx, c, http.MethodPost, "drain", url.Values{"node": {string(node)}, "undo": {strconv.FormatBool(undo)}})
 }

@@ -136,7 +136,7 @@ func (c *census) nodeStatuses() []NodeStatus {
 	if c.overview != nil {
 		for _, o := range c.overview.Nodes {
 			if n := byID[o.Node.ID]; n != nil {
-				n.Draining = o.Draining
+				n.Draining, n.Shelves, n.FormerShelves = o.Draining, o.Shelves, o.FormerShelves
 				n.setHealth(o.Health)
 			}
 		}

@@ -81,6 +81,9 @@ type NodeStatus struct {
 	// whose rows it has yet to release.
 	Shards int `json:"shards"`
 	Former int `json:"former"`
+	// Shelves and FormerShelves are the same for closed days. Only control knows them.
+	Shelves       int `json:"shelves"`
+	FormerShelves int `json:"former_shelves"`
 
 	Parts         int      `json:"parts"`
 	Bytes         int64    `json:"bytes"`
@@ -261,3 +264,6 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return e.Message }
+
+// Holds reports whether any shard or shelf still names the node.
+func (n NodeStatus) Holds() bool { return n.Shards+n.Former+n.Shelves+n.FormerShelves > 0 }

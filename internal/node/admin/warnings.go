@@ -1,7 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -9,7 +12,7 @@ import (
 
 // warnings says what the cluster cannot put right by itself, or has not yet.
 func (c *census) warnings() []string {
-	return shortened(append(c.crampedNodes(), c.sharedZones()...))
+	return shortened(slices.Concat(c.crampedNodes(), c.stuckNodes(), c.sharedZones()))
 }
 
 func (c *census) crampedNodes() []string {
@@ -24,6 +27,22 @@ func (c *census) crampedNodes() []string {
 	}
 	return []string{fmt.Sprintf("under 10%% of the disk is free on %d of %s (%s), so no shard moves there for balance or a drain: add space or nodes",
 		len(cramped), count(len(c.nodes), "node"), inline(cramped, maxInline))}
+}
+
+// stuckNodes says why control cannot move what it should.
+func (c *census) stuckNodes() (lines []string) {
+	if c.overview == nil {
+		return nil
+	}
+	byCause := map[string][]quorum.NodeID{}
+	for _, id := range slices.Sorted(maps.Keys(c.overview.Stuck)) {
+		why := c.overview.Stuck[id]
+		byCause[why] = append(byCause[why], cmp.Or(id, "forgotten nodes"))
+	}
+	for _, why := range slices.Sorted(maps.Keys(byCause)) {
+		lines = append(lines, fmt.Sprintf("the rows of %s have nowhere to go: %s", inline(byCause[why], maxInline), why))
+	}
+	return lines
 }
 
 // sharedZones counts, for each zone, the shards that would lose their quorum with it.

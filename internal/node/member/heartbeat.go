@@ -48,16 +48,21 @@ func (s *Session) beatOnce(ctx context.Context) error {
 	if amiss {
 		wait = watchfulBeatWait
 	}
+	shards, shelves := s.Reports(s.heavy)
+	if shelves != nil && shelves.Serial == s.shelvesHeard {
+		shelves = nil
+	}
 	update, err := ask(ctx, s, control.Beat, &control.Heartbeat{
 		Identity: s.identity(), Serial: s.beats.Add(1), Wait: wait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
-		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, Shards: s.Reports(s.heavy), NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
+		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, RemoteBucket: s.RemoteBucket,
+		Shards: shards, Shelves: shelves, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
 		Health: report,
 	}, beatWait+callTimeout)
 	if err == nil {
 		answered()
 		s.View.apply(update)
 		s.seen.Store(uint64(update.Epoch))
-		s.heavy = update.Heavy
+		s.heavy, s.shelvesHeard = update.Heavy, update.ShelvesHeard
 		s.Vitals.Hear(update.Verdicts)
 		sched.Sleep(ctx, s.rt, beatGap)
 	} else if ctx.Err() != nil {

@@ -35,8 +35,10 @@ type SessionConfig struct {
 	Controls []string
 	// Vitals has the evidence of health for a heartbeat, and takes the verdicts.
 	Vitals *vitals.Monitor
-	// Reports describes the node's shards for a heartbeat.
-	Reports func(placement.Heavy) []control.ShardReport
+	// RemoteBucket says that Store's parts are not on its disk.
+	RemoteBucket bool
+	// Reports describes the node's shards and shelves for a heartbeat.
+	Reports func(placement.Heavy) ([]control.ShardReport, *control.ShelfReport)
 }
 
 // Session is one start's dealings with control: it registers, beats, proposes
@@ -55,8 +57,9 @@ type Session struct {
 	seen atomic.Uint64
 	// beats counts heartbeats.
 	beats atomic.Uint64
-	// heavy is what the last heartbeat was told. Only heartbeats use it.
-	heavy placement.Heavy
+	// heavy and shelvesHeard are what the last heartbeat was told. Only heartbeats use them.
+	heavy        placement.Heavy
+	shelvesHeard uint64
 	// remembered is what the disk held of control's state at the start.
 	remembered control.Testimony
 }

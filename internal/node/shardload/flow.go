@@ -2,7 +2,6 @@ package shardload
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
@@ -96,31 +95,9 @@ func (f *flow) quantiles(now time.Duration) []extent.Key {
 	if f.cached == nil || now-f.cachedAt >= quantilesLast {
 		spots := make([]spot, len(f.sample))
 		for i, key := range f.sample {
-			spots[i] = spot{key, 1}
+			spots[i] = spot{Key: key, Bytes: 1}
 		}
-		f.cached, f.cachedAt = quantilesOf(spots), now
+		f.cached, f.cachedAt = quantilesOf(spots, quantiles), now
 	}
 	return f.cached
-}
-
-// spot is some load at a key.
-type spot struct {
-	key    extent.Key
-	amount int64
-}
-
-// quantilesOf returns the middles of equal shares of the spots, which it sorts.
-func quantilesOf(spots []spot) []extent.Key {
-	slices.SortFunc(spots, func(a, b spot) int { return a.key.Compare(b.key) })
-	var total, passed int64
-	for _, s := range spots {
-		total += s.amount
-	}
-	keys := make([]extent.Key, 0, quantiles)
-	for _, s := range spots {
-		for passed += s.amount; len(keys) < quantiles && passed*2*quantiles > total*int64(2*len(keys)+1); {
-			keys = append(keys, s.key)
-		}
-	}
-	return keys
 }

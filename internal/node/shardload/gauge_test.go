@@ -34,8 +34,9 @@ func TestASharedPartIsWeighedByItsBlocks(t *testing.T) {
 			defer stop()
 			g, total := shardload.New(h.Process, n.Store), n.Store.Stats().Bytes
 			h.Process.Go(func() { g.Run(ctx) })
+			layout := shardload.Layout{Shards: shards, Heavy: placement.Heavy{Bytes: total / 3, RowsPerSecond: 1}}
 			read := func() []*placement.Load {
-				return g.Read(shards, func(int) bool { return true }, placement.Heavy{Bytes: total / 3, RowsPerSecond: 1})
+				return g.Read(layout, func(int) bool { return true })
 			}
 			require.Nil(t, read()[1], "it has not been weighed")
 			h.Process.Wait(ctx, nil, time.Second)

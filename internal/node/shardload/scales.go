@@ -1,11 +1,12 @@
 package shardload
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"time"
+	"sort"
 
-	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/shelving"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -13,120 +14,210 @@ import (
 )
 
 const (
-	// weighGap is the least time between two weighings.
-	weighGap = time.Second
-	// A part with under 1/slightShare of the node's bytes is never opened, which bounds those that are.
-	slightShare = 2048
-	// maxSlices is how finely the bytes of an opened part are remembered.
-	maxSlices = 64
+	// nodeSpots is how finely a node's bytes are located: a few dozen spots for each shelf.
+	// A pile that would have under two is never opened, which bounds those that are.
+	nodeSpots = 8192
+	// minSpots is the fewest that an opened part is remembered by.
+	minSpots = 32
+	// sampledParts is how many of a pile's parts are opened.
+	sampledParts = 3
 )
 
-// size is a shard's bytes, and their quantiles if they are heavy.
-type size struct {
-	bytes     int64
-	quantiles []extent.Key
-}
+// spot is some load at a key.
+type spot = shelving.Spot
 
-// slice is the bytes that a part has on some keys.
-type slice struct {
-	keys  extent.Range
+// pile is parts that have the same keys, as a shard's do from day to day. Their bytes are taken to lie alike.
+type pile struct {
+	pileKeys
+	parts []*store.Part
 	bytes int64
 }
 
-// scales divide the parts' bytes among shards. Bytes lie unevenly over keys: a tenant is 2^-32 of
-// them, whatever its size. So a part that shards share is divided by its blocks, not by its range.
-type scales struct {
-	store *store.Store
-	// opened has the slices of the parts that the last weighing needed them of, and kept those of this one.
-	opened, kept map[lineage.PartID][]slice
-}
+// pileKeys are the keys of a part's file, and those of them that have not been released.
+type pileKeys struct{ stored, live extent.Range }
 
-func (s *scales) weigh(ctx context.Context, q question) map[extent.Range]size {
-	snapshot := s.store.SnapshotParts(extent.All, extent.MinDay, extent.MaxDay)
-	defer snapshot.Close()
-	s.opened, s.kept = s.kept, map[lineage.PartID][]slice{}
-
-	// spread calls add with each share of a part. It looks inside those that shards share, or that are in a chosen one.
-	spread := func(chosen func(shard int) bool, add func(shard int, at spot)) {
-		for _, day := range snapshot.Days {
-			for _, p := range day.Parts {
-				pieces, live := []slice{{p.Keys, p.Size}}, p.Extent.Hull()
-				from, to := overlapping(q.shards, p.Keys)
-				if from < to && p.Size >= q.bytes/slightShare && (live != p.Keys || !q.shards[from].Covers(p.Keys) || chosen(from)) {
-					pieces = s.slicesOf(ctx, p, pieces)
-				}
-				for _, piece := range pieces {
-					if keys, ok := piece.keys.Intersect(live); ok {
-						share(q.shards, keys, piece.bytes, add)
-					}
-				}
+func pilesOf(days []store.DayView) (piles []*pile) {
+	byKeys := map[pileKeys]*pile{}
+	for _, day := range days {
+		for _, p := range day.Parts {
+			keys := pileKeys{p.Keys, p.Extent.Hull()}
+			if byKeys[keys] == nil {
+				byKeys[keys] = &pile{pileKeys: keys}
+				piles = append(piles, byKeys[keys])
 			}
+			found := byKeys[keys]
+			found.parts, found.bytes = append(found.parts, p), found.bytes+p.Size
 		}
 	}
-
-	sizes := make([]size, len(q.shards))
-	spread(func(int) bool { return false }, func(shard int, at spot) { sizes[shard].bytes += at.amount })
-	heavy := make([]bool, len(sizes))
-	for i, size := range sizes {
-		times, _ := q.heavy.Times(placement.Load{Bytes: size.bytes})
-		heavy[i] = times > 1
-	}
-	spots := make([][]spot, len(sizes))
-	if slices.Contains(heavy, true) {
-		spread(func(shard int) bool { return heavy[shard] }, func(shard int, at spot) {
-			if heavy[shard] {
-				spots[shard] = append(spots[shard], at)
-			}
-		})
-	}
-	byKeys := make(map[extent.Range]size, len(sizes))
-	for i, size := range sizes {
-		if heavy[i] {
-			size.quantiles = quantilesOf(spots[i])
-		}
-		byKeys[q.shards[i]] = size
-	}
-	return byKeys
+	return piles
 }
 
-// share divides bytes equally among the shards that their keys overlap.
-func share(shards []extent.Range, keys extent.Range, bytes int64, add func(shard int, at spot)) {
-	from, to := overlapping(shards, keys)
-	for i := from; i < to; i++ {
-		both, _ := keys.Intersect(shards[i])
-		add(i, spot{both.First, bytes / int64(to-from)})
-	}
+// bins are sorted, disjoint ranges: a node's shards, or all shelves.
+type bins struct {
+	count int
+	keys  func(int) extent.Range
 }
 
-// overlapping returns the sorted shards, from from to to-1, that overlap keys.
-func overlapping(shards []extent.Range, keys extent.Range) (from, to int) {
-	from, _ = slices.BinarySearchFunc(shards, keys.First, func(r extent.Range, k extent.Key) int { return r.Last.Compare(k) })
-	for to = from; to < len(shards) && shards[to].Overlaps(keys); {
+// overlapping returns the bins, from from to to-1, that overlap keys.
+func (b bins) overlapping(keys extent.Range) (from, to int) {
+	from = sort.Search(b.count, func(i int) bool { return !b.keys(i).Last.Less(keys.First) })
+	for to = from; to < b.count && b.keys(to).Overlaps(keys); {
 		to++
 	}
 	return from, to
 }
 
-// slicesOf returns a part's bytes by runs of blocks, or whole if it cannot be read. That is for the scrubber to act on.
-func (s *scales) slicesOf(ctx context.Context, p *store.Part, whole []slice) []slice {
-	pieces := s.kept[p.ID]
-	if pieces == nil {
-		pieces = s.opened[p.ID]
-	}
-	if pieces == nil {
-		reader, err := p.Reader(ctx)
-		if err != nil {
-			return whole
-		}
-		pieces = sliceBlocks(reader.Footer().Blocks)
-	}
-	s.kept[p.ID] = pieces
-	return pieces
+// scales divide the parts' bytes among bins. Bytes lie unevenly over keys: a tenant is 2^-32 of
+// them, whatever its size. So a part that bins share is divided by what is in it, not by its range.
+type scales struct {
+	// total is the bytes of all the node's parts.
+	total int64
+	// opened has the samples that the last weighing used, and kept those of this one.
+	opened, kept map[lineage.PartID]sample
 }
 
-func sliceBlocks(blocks []part.Block) (pieces []slice) {
-	for run := range slices.Chunk(blocks, len(blocks)/maxSlices+1) {
-		pieces = append(pieces, slice{part.KeysOf(run), part.Bytes(run)})
+// sample is where one part's bytes lie, and how many spots were asked for.
+type sample struct {
+	spots  []spot
+	wanted int64
+}
+
+// begin starts a weighing, and forgets the parts that the last one did not open.
+func (s *scales) begin(total int64) {
+	s.total, s.opened, s.kept = total, s.kept, map[lineage.PartID]sample{}
+}
+
+// weigh returns the bytes in each bin that has any.
+func (s *scales) weigh(ctx context.Context, piles []*pile, into bins) map[int]int64 {
+	bytes := map[int]int64{}
+	for _, p := range piles {
+		from, to := into.overlapping(p.live)
+		if from < to && p.live == p.stored && into.keys(from).Covers(p.live) {
+			bytes[from] += p.bytes
+		} else if from < to {
+			s.scatter(ctx, p, into, func(bin int, at spot) { bytes[bin] += at.Bytes })
+		}
 	}
-	return pieces
+	return bytes
+}
+
+// locate returns where the bytes of the chosen bins lie.
+func (s *scales) locate(ctx context.Context, piles []*pile, into bins, chosen func(bin int) bool) map[int][]spot {
+	spots := map[int][]spot{}
+	for _, p := range piles {
+		from, to := into.overlapping(p.live)
+		for from < to && !chosen(from) {
+			from++
+		}
+		if from == to {
+			continue
+		}
+		s.scatter(ctx, p, into, func(bin int, at spot) {
+			if chosen(bin) {
+				spots[bin] = append(spots[bin], at)
+			}
+		})
+	}
+	return spots
+}
+
+// scatter calls add with each spot of a pile. One that is too slight to open, or
+// cannot be read, is divided equally. Damage is for the scrubber to act on.
+func (s *scales) scatter(ctx context.Context, p *pile, into bins, add func(bin int, at spot)) {
+	var samples []sample
+	var sampled int64
+	if wanted := p.bytes * nodeSpots / max(s.total, 1); wanted > 1 {
+		slices.SortStableFunc(p.parts, func(a, b *store.Part) int { return cmp.Compare(b.Size, a.Size) })
+		for _, largest := range p.parts[:min(len(p.parts), sampledParts)] {
+			if found := s.sampleOf(ctx, largest, max(wanted/sampledParts, minSpots)); len(found.spots) > 0 {
+				samples, sampled = append(samples, found), sampled+largest.Size
+			}
+		}
+	}
+	if sampled == 0 {
+		from, to := into.overlapping(p.live)
+		for bin := from; bin < to; bin++ {
+			both, _ := p.live.Intersect(into.keys(bin))
+			add(bin, spot{Key: both.First, Bytes: p.bytes / int64(to-from)})
+		}
+		return
+	}
+	scale := float64(p.bytes) / float64(sampled)
+	for _, found := range samples {
+		for _, at := range found.spots {
+			if bin, next := into.overlapping(extent.Range{First: at.Key, Last: at.Key}); bin < next && p.live.Contains(at.Key) {
+				add(bin, spot{Key: at.Key, Bytes: int64(scale * float64(at.Bytes))})
+			}
+		}
+	}
+}
+
+func (s *scales) sampleOf(ctx context.Context, p *store.Part, wanted int64) sample {
+	found, ok := s.kept[p.ID]
+	if !ok {
+		found = s.opened[p.ID]
+	}
+	if 2*found.wanted < wanted {
+		spots, err := spotsOf(ctx, p, wanted)
+		if err != nil {
+			return sample{}
+		}
+		found = sample{thin(spots, p.Size, wanted), wanted}
+	}
+	s.kept[p.ID] = found
+	return found
+}
+
+// spotsOf returns a part's blocks, or its series if those are too few, in order.
+func spotsOf(ctx context.Context, p *store.Part, wanted int64) (spots []spot, err error) {
+	const fewShare = 4
+	reader, err := p.Reader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	blocks := slices.DeleteFunc(slices.Clone(reader.Footer().Blocks), func(b part.Block) bool { return b.Series == 0 })
+	if int64(len(blocks))*fewShare >= wanted {
+		for _, b := range blocks {
+			spots = append(spots, spot{Key: b.Keys.First, Bytes: b.Size})
+		}
+		return spots, nil
+	}
+	for contents, err := range reader.Scan(blocks) {
+		if err != nil {
+			return nil, err
+		}
+		for i := range contents.Len() {
+			spots = append(spots, spot{Key: contents.Key(i), Bytes: max(contents.Block.Size/int64(contents.Len()), 1)})
+		}
+	}
+	return spots, nil
+}
+
+// thin returns at most some number of spots, which lie as the given ones do and have size bytes between them.
+func thin(spots []spot, size, wanted int64) (few []spot) {
+	var drawn int64
+	for _, key := range quantilesOf(spots, int(wanted)) {
+		if len(few) == 0 || few[len(few)-1].Key != key {
+			few = append(few, spot{Key: key})
+		}
+		few[len(few)-1].Bytes += size*(drawn+1)/wanted - size*drawn/wanted
+		drawn++
+	}
+	return few
+}
+
+// quantilesOf returns the middles of some number of equal shares of the spots, which it sorts.
+func quantilesOf(spots []spot, count int) []extent.Key {
+	slices.SortFunc(spots, func(a, b spot) int { return a.Key.Compare(b.Key) })
+	var total, passed int64
+	for _, s := range spots {
+		total += s.Bytes
+	}
+	keys := make([]extent.Key, 0, count)
+	for _, s := range spots {
+		for passed += s.Bytes; len(keys) < count && passed*2*int64(count) > total*int64(2*len(keys)+1); {
+			keys = append(keys, s.Key)
+		}
+	}
+	return keys
 }

@@ -1,0 +1,170 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/control/shelving"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// restPerShelf, times the shelves, is the least time between two plans for them, unless a node's standing
+// has changed. It bounds the CPU that they take. With no news at all, they are planned every routineEvery times idlePlans.
+const restPerShelf, idlePlans = 50 * time.Microsecond, 6
+
+// keepers is what upkeep remembers between its plans for shelves.
+type keepers struct {
+	// The last plan was made at the time planned, from these.
+	planned   time.Duration
+	standings []shelving.Standing
+	news      shelfNews
+	// changed is when the fleet last gained a node or was braked.
+	changed time.Duration
+	// away has the nodes that have been quiet, until a plan has seen them back.
+	away map[quorum.NodeID]bool
+	// filling is that of the last plan.
+	filling []quorum.NodeID
+}
+
+// shelfNews changes whenever a plan for shelves might, for reasons that can wait.
+type shelfNews struct {
+	shelved quorum.Epoch
+	reports uint64
+	rested  bool
+	cramped int
+}
+
+// hearShelves takes a heartbeat's report on shelves. The caller holds t.mu.
+func (t *term) hearShelves(p *presence, hb *Heartbeat) {
+	if hb.Shelves != nil {
+		p.shelves, p.shelvesStart = hb.Shelves, hb.Start
+		t.shelfReports++
+	}
+}
+
+// shelvesHeard returns the serial of the last report that a start has made.
+func (t *term) shelvesHeard(id Identity) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.presence(id.Node); p.shelves != nil && p.shelvesStart == id.Start {
+		return p.shelves.Serial
+	}
+	return 0
+}
+
+// observeShelves describes the fleet for a plan for shelves, and says whether one is due.
+func (u *upkeep) observeShelves(s *state, seats placement.Fleet) (fleet shelving.Fleet, due bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	k, now := &u.keepers, u.lastRound
+	if u.braked || len(seats.Nodes) != len(k.standings) {
+		k.changed = now
+	}
+	fleet = shelving.Fleet{Shelves: s.shelves, Shards: s.table, Rested: now - k.changed}
+	news := shelfNews{shelved: s.Shelved, reports: u.shelfReports, rested: fleet.IsRested(u.Policy)}
+	var standings []shelving.Standing
+	for _, plain := range seats.Nodes {
+		p := u.presence(plain.ID)
+		n := shelving.Node{Node: plain, Report: p.shelves, Wiped: s.nodes[plain.ID].Wiped}
+		if n.Quiet >= u.Policy.StandInAfter {
+			k.away[n.ID] = true
+		}
+		n.Returned = k.away[n.ID] && n.Live && p.shelvesStart == s.nodes[n.ID].Start
+		if n.Cramped() {
+			news.cramped++
+		}
+		fleet.Nodes, standings = append(fleet.Nodes, n), append(standings, n.Standing(u.Policy))
+	}
+	waited := now - k.planned
+	due = !slices.Equal(standings, k.standings) || waited >= idlePlans*routineEvery ||
+		(news != k.news && waited >= restPerShelf*time.Duration(len(s.shelves)))
+	if due {
+		k.planned, k.standings, k.news = now, standings, news
+	}
+	return fleet, due && len(s.shelves) > 0
+}
+
+// planShelves returns a plan for shelves, and the fleet that it is for. It is empty unless one is due.
+func (u *upkeep) planShelves(s *state, seats placement.Fleet) (shelving.Fleet, shelving.Plan) {
+	fleet, due := u.observeShelves(s, seats)
+	if !due {
+		return shelving.Fleet{}, shelving.Plan{}
+	}
+	plan := shelving.Decide(fleet, u.Policy)
+	u.keepers.filling = plan.Filling
+	u.metrics.shelves.Set(float64(len(s.shelves)))
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.stuckShelves = plan.Stuck; plan.Weighed {
+		u.shelfBytes = plan.Limit
+	}
+	return fleet, plan
+}
+
+// takeShelves commits a plan for shelves.
+func (u *upkeep) takeShelves(ctx context.Context, s *state, fleet shelving.Fleet, plan shelving.Plan) {
+	var dealt []quorum.NodeID
+	for _, n := range fleet.Nodes {
+		if n.Returned && plan.Weighed {
+			delete(u.keepers.away, n.ID)
+		}
+		if n.Wiped && plan.Weighed {
+			dealt = append(dealt, n.ID)
+		}
+	}
+	if len(plan.Steps)+len(dealt) == 0 {
+		return
+	}
+	var taken map[string]int
+	_, err := u.amend(ctx, func(d *draft) error {
+		taken = d.takeShelves(plan.Steps)
+		for _, id := range dealt {
+			if d.nodes[id].Start == s.nodes[id].Start {
+				d.editNode(id).Wiped = false
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return // the term has ended, or a rebuild has begun
+	}
+	for _, why := range slices.Sorted(maps.Keys(taken)) {
+		u.metrics.steps.WithLabelValues("shelve", why).Add(float64(taken[why]))
+		u.Log.Info("placement", "action", "shelve", "why", why, "shelves", taken[why])
+	}
+}
+
+// takeShelves applies the planned steps that still fit, at one new version, and counts them by their reason.
+func (d *draft) takeShelves(steps []shelving.Step) map[string]int {
+	var shelves quorum.Shelves
+	taken := map[string]int{}
+	for _, step := range steps {
+		replaced := slices.ContainsFunc(step.Old, func(old *quorum.Shelf) bool { return d.currentShelf(old.Ref()) == nil })
+		forgotten := slices.ContainsFunc(step.New[0].Owners(), func(id quorum.NodeID) bool { return d.nodes[id].Node.Forgotten })
+		if !replaced && !forgotten {
+			shelves = append(shelves, step.New...)
+			taken[step.Why]++
+		}
+	}
+	if len(shelves) > 0 {
+		d.putShelves(shelves...)
+	}
+	return taken
+}
+
+// shelvesByNode counts the shelves that each node keeps, and those of which it is a former keeper.
+func (s *state) shelvesByNode() (kept, former map[quorum.NodeID]int) {
+	kept, former = map[quorum.NodeID]int{}, map[quorum.NodeID]int{}
+	for _, shelf := range s.shelves {
+		for _, id := range shelf.Keepers {
+			kept[id]++
+		}
+		for _, id := range shelf.Former {
+			former[id]++
+		}
+	}
+	return kept, former
+}

@@ -1,0 +1,74 @@
+package shelving
+
+import "slices"
+
+// evict moves the shelves that should not stay where they are, although their copies there are sound.
+// There is no hurry, so a set stays together and goes where there is most room, and need not move again.
+func (p *planner) evict() {
+	for _, from := range slices.Clone(p.sets) {
+		for place, n := range from.keepers {
+			if n != nil && len(from.shelves) > 0 && p.whyLeave(from.keepers, place) != "" {
+				p.evictSet(from, n)
+			}
+		}
+	}
+}
+
+const (
+	whyDraining = "the node is draining"
+	whyFull     = "the disk is nearly full"
+	whyCrowded  = "two keepers share a zone"
+)
+
+// whyLeave says why the keeper in a place should give it up, or returns "".
+func (p *planner) whyLeave(t trio, place int) string {
+	n := t[place]
+	switch crowd := t.crowd(place, n.Zone); {
+	case n.Draining:
+		return whyDraining
+	case n.Works() && n.PartsOnDisk() && n.Sheds(n.outgoing):
+		return whyFull
+	case crowd > 0 && crowd > p.leastCrowd(t, place):
+		return whyCrowded
+	}
+	return ""
+}
+
+func (p *planner) evictSet(from *set, leaver *node) {
+	var to *node
+	for _, s := range slices.Clone(from.shelves) {
+		place := slices.Index(s.keepers[:], leaver)
+		why := p.whyLeave(s.keepers, place)
+		if why == "" || s.planned || p.full() || (why != whyDraining && !s.calm()) || (why == whyFull && s.closed == 0) {
+			continue
+		}
+		crowd := p.leastCrowd(s.keepers, place)
+		if why == whyFull {
+			crowd = s.keepers.crowd(place, leaver.Zone)
+		}
+		inZone := func(n *node) bool {
+			return n.Works() && n.Serves() && !s.keepers.has(n) && s.keepers.crowd(place, n.Zone) <= crowd
+		}
+		fits := func(n *node) bool { return inZone(n) && n.hasRoom(s.closed) }
+		if to == nil || !fits(to) || to.load+s.bytes > to.share+p.band(to) {
+			to = p.best(p.afterTaking(s), fits)
+		}
+		switch {
+		case to == nil:
+			p.stuck(leaver, whyNowhere(slices.ContainsFunc(p.nodes, inZone)))
+		case !p.swamped(to):
+			p.move(s, s.keepers.with(place, to), why)
+		}
+	}
+}
+
+// afterTaking ranks nodes by how full they would be with a shelf. Those that are unwell come last.
+func (p *planner) afterTaking(s *shelf) func(*node) float64 {
+	return func(n *node) float64 {
+		score := n.fill(s.bytes) + float64(len(n.sets))
+		if !n.Well() {
+			score += float64(p.mean) + maxSets
+		}
+		return score
+	}
+}

@@ -1,0 +1,241 @@
+package shelving
+
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// A node is given more shelves only while it has under 1/pendingShare of the mean node's bytes
+// to copy, or under minPending. The rest can then go to nodes that join in the meantime.
+const pendingShare, minPending = 8, 256 << 20
+
+// planner is a Fleet with the steps so far taken into account.
+type planner struct {
+	Plan
+	policy  placement.Policy
+	nodes   []*node
+	byID    map[quorum.NodeID]*node
+	shelves []*shelf
+	layout
+	zones  placement.Zones
+	braked bool
+	// serving counts the nodes that are neither draining nor forgotten, and mean is the bytes of each.
+	serving int
+	mean    int64
+}
+
+type node struct {
+	Node
+	standing Standing
+	// index is its place in planner.nodes, from 1.
+	index int32
+	// size is that of its disk, in units of the mean node's.
+	size float64
+	// load is the bytes of the shelves that it keeps, and share what it should be.
+	load, share int64
+	// incoming is the bytes that it has yet to copy, and outgoing those that it has yet to delete.
+	incoming, outgoing int64
+	// mending says that it keeps a shelf which is short of a copy, and so is a source or a receiver of a rebuild.
+	mending bool
+	// dealt counts the vacancies that the plan has given it.
+	dealt int
+	sets  []*set
+}
+
+// trio is three keepers by place. An empty place is nil.
+type trio [quorum.Replicas]*node
+
+type shelf struct {
+	*quorum.Shelf
+	keepers trio
+	set     *set
+	// closed is what a new keeper has to copy, and bytes adds the days that are still open.
+	closed, bytes int64
+	holdings      []holding
+	// unweighed says that a running node has yet to report on the shelf as it is now cut.
+	unweighed bool
+	// filling says that a keeper lacks much of it, and leaving that a working former keeper has yet to delete its copy.
+	filling, leaving bool
+	planned          bool
+}
+
+// holding is a Holding, or the share of one that falls on a shelf.
+type holding struct {
+	node         *node
+	closed, open int64
+	lagging      bool
+	cuts         []extent.Key
+}
+
+func newPlanner(f Fleet, policy placement.Policy) *planner {
+	p := &planner{policy: policy, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
+	p.Weighed, p.Stuck = true, map[quorum.NodeID]string{}
+	plain := make([]placement.Node, len(f.Nodes))
+	for i, n := range f.Nodes {
+		plain[i], p.byID[n.ID] = n.Node, &node{Node: n, standing: n.Standing(policy), index: int32(i + 1)}
+		p.nodes = append(p.nodes, p.byID[n.ID])
+		if n.Serves() {
+			p.serving++
+		}
+		if n.Well() && n.Report == nil && !n.Wiped {
+			p.Weighed = false
+		}
+	}
+	p.zones, p.braked = placement.ZonesOf(plain, policy), placement.Braked(plain, policy)
+
+	shelves := make([]shelf, len(f.Shelves))
+	p.shelves = make([]*shelf, len(shelves))
+	for i, record := range f.Shelves {
+		shelves[i].Shelf, p.shelves[i] = record, &shelves[i]
+		for place, id := range record.Keepers {
+			shelves[i].keepers[place] = p.byID[id]
+		}
+	}
+	for _, n := range p.nodes {
+		p.file(n)
+	}
+	var total int64
+	for _, s := range p.shelves {
+		s.weigh()
+		p.count(s)
+		total += s.bytes
+	}
+	p.mean = total * quorum.Replicas / int64(max(p.serving, 1))
+	p.Limit = p.limit()
+	p.measureDisks()
+	p.apportion()
+	p.findSets()
+	return p
+}
+
+// count adds a shelf to the nodes that it names.
+func (p *planner) count(s *shelf) {
+	var spare int64 // the most that a former keeper can supply
+	for _, id := range s.Former {
+		if n := p.byID[id]; n.Works() {
+			held := s.holdingOf(n).closed
+			n.outgoing += held
+			s.leaving, spare = true, max(spare, held)
+		}
+	}
+	var short bool
+	for _, n := range s.keepers {
+		if n == nil {
+			continue
+		}
+		n.load += s.bytes
+		if missing := s.missing(n); missing > 0 {
+			n.incoming += missing
+			s.filling, short = true, short || missing-spare > s.closed/2
+		}
+	}
+	for _, n := range s.keepers {
+		if n != nil && short {
+			n.mending = true
+		}
+	}
+}
+
+// measureDisks gives each node its size. One whose parts are in a bucket counts as the mean node.
+func (p *planner) measureDisks() {
+	var sum, count float64
+	for _, n := range p.nodes {
+		if n.Serves() && n.PartsOnDisk() {
+			sum, count = sum+float64(n.TotalBytes), count+1
+		}
+	}
+	for _, n := range p.nodes {
+		if n.size = 1; n.PartsOnDisk() && sum > 0 {
+			n.size = float64(n.TotalBytes) * count / sum
+		}
+	}
+}
+
+// move plans to give a shelf other keepers. The old ones stay on its record until they have deleted their copies (rule H8).
+func (p *planner) move(s *shelf, to trio, why string) {
+	record := s.Clone()
+	for place, n := range to {
+		if old := s.keepers[place]; old != nil && !to.has(old) {
+			record.Former = append(record.Former, old.ID)
+			old.load, old.outgoing = old.load-s.bytes, old.outgoing+s.holdingOf(old).closed
+		}
+		if n != nil && !s.keepers.has(n) {
+			n.load, n.incoming = n.load+s.bytes, n.incoming+s.closed-s.holdingOf(n).closed
+		}
+		if record.Keepers[place] = ""; n != nil {
+			record.Keepers[place] = n.ID
+		}
+	}
+	record.Former = slices.DeleteFunc(record.Former, record.Keeps)
+	s.keepers = to
+	p.regroup(s)
+	p.add(why, []*shelf{s}, record)
+}
+
+func (p *planner) add(why string, old []*shelf, records ...*quorum.Shelf) {
+	step := Step{New: records, Why: why}
+	for _, s := range old {
+		s.planned, step.Old = true, append(step.Old, s.Shelf)
+	}
+	p.Steps = append(p.Steps, step)
+}
+
+// full reports whether the plan has no room for more steps that can wait.
+func (p *planner) full() bool { return len(p.Steps) >= maxSteps }
+
+// calm reports whether a shelf may move by choice: it has three working keepers with nothing more urgent to do.
+func (s *shelf) calm() bool {
+	return !s.planned && !s.filling && !s.leaving && !s.unweighed &&
+		!slices.ContainsFunc(s.keepers[:], func(n *node) bool { return n == nil || !n.Works() || n.mending })
+}
+
+// hasRoom reports whether a node can copy some more bytes, and still leave the room that writes need.
+func (n *node) hasRoom(bytes int64) bool { return n.HasRoom(n.incoming + n.SeatBytes + bytes) }
+
+// swamped reports whether a node has enough to copy for now.
+func (p *planner) swamped(n *node) bool { return n.incoming > max(p.mean/pendingShare, minPending) }
+
+// welcomes reports whether a node may be given some bytes by choice.
+func (p *planner) welcomes(n *node, bytes int64) bool {
+	return n.Well() && n.Works() && n.Serves() && !n.mending && !p.swamped(n) && n.hasRoom(bytes)
+}
+
+// fill returns the node's load for its size, with some more bytes.
+func (n *node) fill(more int64) float64 { return float64(n.load+more) / n.size }
+
+func (t trio) has(n *node) bool { return slices.Contains(t[:], n) }
+
+// with returns the trio with a node in one place.
+func (t trio) with(place int, n *node) trio {
+	t[place] = n
+	return t
+}
+
+// crowd counts the keepers, other than the one in a place, that are in a zone.
+func (t trio) crowd(place int, zone string) (count int) {
+	for i, n := range t {
+		if i != place && n != nil && n.Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// leastCrowd returns the fewest other keepers with which a place must share its zone.
+func (p *planner) leastCrowd(t trio, place int) int {
+	return p.zones.LeastCrowd(func(zone string) int { return t.crowd(place, zone) })
+}
+
+// best returns the eligible node with the lowest score, or nil.
+func (p *planner) best(score func(*node) float64, eligible func(*node) bool) (best *node) {
+	var lowest float64
+	for _, n := range p.nodes {
+		if s := score(n); (best == nil || s < lowest) && eligible(n) {
+			best, lowest = n, s
+		}
+	}
+	return best
+}

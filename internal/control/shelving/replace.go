@@ -1,0 +1,229 @@
+package shelving
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// aloneAfter, times Policy.StandInAfter, is how long a shelf may be left with one working keeper.
+const aloneAfter = 3
+
+// The reasons to replace a keeper.
+const (
+	whyForgotten = "the keeper is forgotten"
+	whyWiped     = "the keeper has lost its disk"
+	whyFailed    = "the keeper cannot do its work"
+	whyGone      = "the keeper is not coming back"
+	whyAlone     = "one keeper is left"
+)
+
+// vacancy is a place on a shelf whose copy is lost, or is taken to be.
+type vacancy struct {
+	*shelf
+	place int
+	why   string
+}
+
+// Standing is all about a node's state that decides whether its shelves should leave it, and whether it
+// may take others. While no node's changes, a new plan has nothing urgent that the last one lacked.
+type Standing struct {
+	Works, Well, Serves, HoldsZone, Wiped, Returned bool
+	// Away says that it no longer counts as one of a shelf's last two keepers. Failed and Gone say that it is to be replaced.
+	Away, Failed, Gone bool
+}
+
+// Standing returns the node's.
+func (n Node) Standing(policy placement.Policy) Standing {
+	out := max(n.Quiet, n.EvictedFor)
+	return Standing{
+		Works: n.Works(), Well: n.Well(), Serves: n.Serves(), HoldsZone: n.HoldsZone(policy), Wiped: n.Wiped, Returned: n.Returned,
+		Away: n.Quiet >= aloneAfter*policy.StandInAfter, Failed: n.Evicted && n.Health == health.Failed, Gone: out >= policy.ReplaceAfter,
+	}
+}
+
+// whyVacant says why a keeper is to be replaced, or returns "". The brake spares those that are only
+// quiet: a zone that is away will most likely return, and the others have no room for its history.
+func (p *planner) whyVacant(s *shelf, n *node) string {
+	switch {
+	case n == nil:
+		return whyForgotten
+	case n.Wiped && p.Weighed && s.closed > 0:
+		return whyWiped
+	case n.standing.Failed:
+		return whyFailed
+	case n.standing.Gone && !p.braked:
+		return whyGone
+	}
+	return ""
+}
+
+// vacancies returns a shelf's places that are to be filled.
+func (p *planner) vacancies(s *shelf) (vacant []vacancy) {
+	var away []vacancy
+	for place, n := range s.keepers {
+		if why := p.whyVacant(s, n); why != "" {
+			vacant = append(vacant, vacancy{s, place, why})
+		} else if n.standing.Away {
+			away = append(away, vacancy{s, place, whyAlone})
+		}
+	}
+	if len(vacant)+len(away) < quorum.Replicas-1 {
+		return vacant
+	}
+	for i := range vacant {
+		if vacant[i].why != whyWiped {
+			vacant[i].why = whyAlone
+		}
+	}
+	if len(vacant) > 0 || len(away) == quorum.Replicas {
+		return vacant
+	}
+	// One more copy is enough. The node that went last is the likelier to be a lost disk, and not part of an outage.
+	return []vacancy{slices.MinFunc(away, func(a, b vacancy) int { return cmp.Compare(s.keepers[a.place].Quiet, s.keepers[b.place].Quiet) })}
+}
+
+// replace fills the vacancies. It deals them, largest first, each to the node with the
+// least to copy, so that a whole zone shares the rebuild and all its nodes finish together.
+func (p *planner) replace() {
+	var vacant []vacancy
+	var needed int64
+	for _, s := range p.shelves {
+		if !s.planned {
+			vacant = append(vacant, p.vacancies(s)...)
+		}
+	}
+	for _, v := range vacant {
+		if needed += v.closed; v.why == whyWiped {
+			v.keepers[v.place].incoming -= v.missing(v.keepers[v.place]) // it is dealt its share like any other
+		}
+	}
+	slices.SortStableFunc(vacant, func(a, b vacancy) int { return cmp.Compare(b.closed, a.closed) })
+	allFit := len(vacant) > 0 && p.hasRoomFor(needed)
+	for _, v := range vacant {
+		// A shelf's second vacancy waits for the next plan, unless it is a wiped node's: that one fills itself.
+		if v.planned {
+			continue
+		}
+		from, to := v.keepers[v.place], p.successor(v, allFit)
+		switch {
+		case to != nil && to != from:
+			p.move(v.shelf, v.keepers.with(v.place, to), v.why)
+			to.dealt++
+		case v.why == whyWiped:
+			from.incoming += v.closed
+			from.dealt++
+		}
+		for _, n := range v.keepers {
+			if n != nil && v.closed > 0 && to != nil {
+				n.mending = true
+			}
+		}
+	}
+}
+
+// hasRoomFor reports whether the working nodes could take some bytes between them.
+func (p *planner) hasRoomFor(bytes int64) bool {
+	for _, n := range p.nodes {
+		if n.Works() && n.Serves() {
+			bytes -= min(max(n.Room()-n.incoming, 0), bytes)
+		}
+	}
+	return bytes == 0
+}
+
+// successor returns the node that should fill a vacancy now, or nil. allFit says that the fleet has room for every vacancy.
+//
+// A second copy in one zone is a last resort, since it has to be moved again. If there is not even room
+// for all of them, it would only fill the disks that are left, so the shelves wait for new nodes.
+func (p *planner) successor(v vacancy, allFit bool) *node {
+	from, least := v.keepers[v.place], p.leastCrowd(v.keepers, v.place)
+	mayCrowd := allFit || v.why == whyAlone
+	usable := func(n *node) bool {
+		if n == from && v.why == whyWiped {
+			return true // it has registered, and may have yet to send a heartbeat
+		}
+		return n.Works() && n.Serves() && !v.keepers.has(n)
+	}
+	inZone := func(n *node) bool { return usable(n) && v.keepers.crowd(v.place, n.Zone) <= least }
+	fits := func(n *node) bool { return n == from || n.hasRoom(v.closed) }
+	score := func(n *node) float64 { return p.toCopy(n, from) }
+
+	var to *node
+	if mayCrowd || !p.zones.Lost || v.why == whyWiped {
+		to = p.best(score, func(n *node) bool { return inZone(n) && fits(n) })
+	}
+	// A zone whose nodes are all away is waited for, but not one whose nodes are all full.
+	if to == nil && mayCrowd && (v.why == whyAlone || slices.ContainsFunc(p.nodes, inZone)) {
+		to = p.best(score, func(n *node) bool { return usable(n) && fits(n) })
+	}
+	switch {
+	case to == nil && p.zones.Lost && !mayCrowd:
+		p.stuck(from, "the other zones have too little room for the history of a lost one; start new nodes")
+	case to == nil:
+		p.stuck(from, whyNowhere(slices.ContainsFunc(p.nodes, inZone)))
+	case p.swamped(to) && v.why != whyWiped:
+		return nil
+	}
+	return to
+}
+
+// toCopy ranks the nodes that could fill a vacancy of another. Among those with as much to
+// copy, it prefers the one that has been dealt fewest, then the keeper itself, then the emptiest.
+func (p *planner) toCopy(n, from *node) float64 {
+	score := float64(n.incoming+n.SeatBytes) + float64(n.dealt)
+	if n != from {
+		score += (1 + n.fill(0)) / (2 + n.fill(0) + float64(p.mean))
+	}
+	if !n.Well() && n != from {
+		score += float64(p.mean) + 1
+	}
+	return score
+}
+
+// welcomeBack stops the replacement of a keeper that has returned, wherever it has more than its successor.
+func (p *planner) welcomeBack() {
+	if !p.Weighed || !slices.ContainsFunc(p.nodes, func(n *node) bool { return n.Returned }) {
+		return
+	}
+	for _, s := range p.shelves {
+		for _, id := range s.Former {
+			if back := p.byID[id]; back.Returned && back.Works() && back.Serves() && !s.planned {
+				p.reinstate(s, back)
+			}
+		}
+	}
+}
+
+func (p *planner) reinstate(s *shelf, back *node) {
+	for place, n := range s.keepers {
+		if n == nil || s.missing(n) == 0 || s.keepers.crowd(place, back.Zone) > s.keepers.crowd(place, n.Zone) {
+			continue
+		}
+		if s.holdingOf(back).closed > s.holdingOf(n).closed {
+			n.incoming -= s.missing(n)
+			p.move(s, s.keepers.with(place, back), "the keeper is back")
+			return
+		}
+	}
+}
+
+// stuck notes why shelves cannot leave a node, which is nil for a forgotten one.
+func (p *planner) stuck(n *node, why string) {
+	var id quorum.NodeID
+	if n != nil {
+		id = n.ID
+	}
+	p.Stuck[id] = cmp.Or(p.Stuck[id], why)
+}
+
+// whyNowhere says why no node takes a shelf, given whether any in the right zone could be asked.
+func whyNowhere(candidates bool) string {
+	if candidates {
+		return placement.NoRoom
+	}
+	return placement.NoNode
+}

@@ -1,0 +1,132 @@
+// Package shelving decides where closed days live: how the keys are cut into shelves, and
+// which nodes keep each. It is pure, as package placement is for shards.
+//
+// Three aims pull against each other. A lost disk is rebuilt fast if its shelves are small and
+// have many different partners. A few machines destroyed together lose nothing unless they
+// are a set, the three keepers of some shelf, so sets should be few. And every change of
+// keeper copies rows, so the layout should come to rest. docs/control.md has the rules.
+package shelving
+
+import (
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// Report is what one node has weighed.
+type Report struct {
+	// Serial counts the reports of one start, so that each is sent only once.
+	Serial uint64
+	// Seen is the highest version of any shelf that named the node.
+	Seen quorum.Epoch
+	// Holdings are in key order. A shelf on which the node neither has nor lacks rows has none.
+	Holdings []Holding
+}
+
+// Holding is what a node has of one shelf, as a keeper or in any other way.
+type Holding struct {
+	_    struct{} `cbor:",toarray"`
+	Keys extent.Range
+	// Closed and Open are the bytes of such days. Open ones count so that a shelf
+	// is cut and placed before they close, while that copies nothing.
+	Closed, Open int64
+	// Lagging says that the node is a keeper, and lacks rows that another holder has.
+	Lagging bool
+	// Cuts would divide a holding that is over the limit into even pieces. See CutsFor.
+	Cuts []extent.Key
+}
+
+// Fleet is everything that a plan depends on.
+type Fleet struct {
+	// Nodes includes every node that a shelf names.
+	Nodes   []Node
+	Shelves quorum.Shelves
+	Shards  quorum.Table
+	// Rested is for how long the fleet has had the same nodes, and the brake has been off.
+	Rested time.Duration
+}
+
+// Node is what the controller knows of a node.
+type Node struct {
+	placement.Node
+	// Report is its last, which outlasts the node, or nil.
+	Report *Report
+	// Wiped says that it has come back with an empty disk, and Returned that it has come
+	// back with its own after being quiet. Each is to be acted on once: see Plan.Weighed.
+	Wiped, Returned bool
+	// SeatBytes is what it has yet to copy as a member of shards.
+	SeatBytes int64
+}
+
+// Plan is what to do now.
+type Plan struct {
+	// Steps are most urgent first. No shelf is in two.
+	Steps []Step
+	// Limit is the size above which a shelf is split.
+	Limit int64
+	// Weighed says that the nodes had reported their bytes. Only then are Wiped and Returned acted on.
+	Weighed bool
+	// Filling lists the keepers that are copying shelves, or will be after the steps.
+	Filling []quorum.NodeID
+	// Stuck says, for each node with shelves that should leave it and cannot, why not.
+	// The empty id stands for the places of forgotten nodes.
+	Stuck map[quorum.NodeID]string
+}
+
+// Step puts shelves in the place of others with the same keys. It applies only if those are still current.
+type Step struct {
+	Old, New quorum.Shelves
+	// Why is one of a few fixed phrases, for logs and metrics.
+	Why string
+}
+
+// maxSteps bounds the steps of a plan that can wait, and so what every node is sent at once.
+const maxSteps = 2048
+
+// restedAfter, times Policy.Settle, is how long a fleet must have had the same nodes before shelves
+// move by choice. Nodes join in batches, and the first must not be filled as if it were the only one.
+const restedAfter = 4
+
+// IsRested reports whether shelves may move by choice.
+func (f Fleet) IsRested(policy placement.Policy) bool { return f.Rested >= restedAfter*policy.Settle }
+
+// Decide returns the plan for a fleet.
+func Decide(f Fleet, policy placement.Policy) Plan {
+	p := newPlanner(f, policy)
+	p.welcomeBack()
+	p.replace()
+	if !p.braked {
+		p.evict()
+	}
+	// With three nodes, each keeps every shelf however they are cut.
+	if p.Weighed && !p.braked && p.serving > quorum.Replicas {
+		p.improve(f)
+	}
+	for _, n := range p.nodes {
+		if n.incoming > 0 {
+			p.Filling = append(p.Filling, n.ID)
+		}
+	}
+	return p.Plan
+}
+
+// improve plans what makes a sound layout better. Each kind of step waits until there
+// are none of the kind before it, which would change what it has to do.
+func (p *planner) improve(f Fleet) {
+	kinds := []func(){func() { p.split(f.Shards) }}
+	if f.IsRested(p.policy) {
+		kinds = append(kinds, p.spread, p.balance, p.join)
+	}
+	// A lost machine is usually replaced, and balance then restores the sets at no further cost.
+	if f.Rested >= p.policy.ReplaceAfter {
+		kinds = append(kinds, p.gather)
+	}
+	for _, plan := range kinds {
+		plan()
+		if len(p.Steps) > 0 {
+			return
+		}
+	}
+}

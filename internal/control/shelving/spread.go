@@ -1,0 +1,169 @@
+package shelving
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A set has two sources, so the largest one bounds how fast any of its nodes is rebuilt.
+// These are multiples of the fair size.
+const (
+	// While any set is over spreadAbove, all are trimmed to trimTo. The gap
+	// between them lets a fleet grow by a quarter and move nothing for this.
+	spreadAbove, trimTo = 1.6, 1.2
+)
+
+// gatherAbove is how many times its budget of sets a fleet may have before rows are copied only to have fewer.
+const gatherAbove = 1.03
+
+// spread moves shelves out of sets that have too much: into new sets while the budget allows, and then
+// into the emptiest. Neighbours go together, so that a query reads few nodes.
+func (p *planner) spread() {
+	over := func(factor float64) func(*set) bool {
+		return func(s *set) bool { return s.bytes > p.times(factor) && p.divisible(s) }
+	}
+	if !slices.ContainsFunc(p.sets, over(spreadAbove)) {
+		return
+	}
+	// The largest come last, so that the others are not forgotten when those are done.
+	bySize := p.bySize()
+	rooms := &rooms{planner: p, sets: bySize}
+	for _, from := range bySize {
+		var to trio
+		for _, s := range slices.Backward(slices.Clone(from.shelves)) {
+			if !over(trimTo)(from) || p.full() {
+				break
+			}
+			if !s.calm() || s.bytes == 0 || s.bytes > p.times(trimTo) {
+				continue
+			}
+			if to == (trio{}) || p.bytesOf(to)+s.bytes/2 > p.fair || !p.takes(to, s, trimTo) {
+				to = rooms.find(s)
+			}
+			if to != (trio{}) {
+				p.move(s, to, "the set is large")
+			}
+		}
+	}
+}
+
+// divisible reports whether a set has a shelf that could leave it for another.
+func (p *planner) divisible(s *set) bool {
+	return slices.ContainsFunc(s.shelves, func(o *shelf) bool { return o.bytes > 0 && o.bytes < s.bytes && o.bytes <= p.times(trimTo) })
+}
+
+func (p *planner) bySize() []*set {
+	return slices.SortedStableFunc(slices.Values(p.sets), func(a, b *set) int { return cmp.Compare(a.bytes, b.bytes) })
+}
+
+// takes reports whether a shelf may move to another set, and leave that within a multiple of the fair size.
+func (p *planner) takes(to trio, s *shelf, factor float64) bool {
+	if to.name() == s.keepers.name() || p.bytesOf(to)+s.bytes > p.times(factor) || !p.allWelcome(to, s) {
+		return false
+	}
+	for place, n := range to {
+		if to.crowd(place, n.Zone) > p.leastCrowd(to, place) {
+			return false
+		}
+	}
+	return true
+}
+
+// allWelcome reports whether each of three nodes keeps a shelf already, or may be given it by choice.
+func (p *planner) allWelcome(to trio, s *shelf) bool {
+	return !slices.ContainsFunc(to[:], func(n *node) bool { return !s.keepers.has(n) && (n == nil || !p.welcomes(n, s.closed)) })
+}
+
+// rooms finds sets with room for a shelf.
+type rooms struct {
+	*planner
+	// sets are those that have not been tried, emptiest first.
+	sets []*set
+}
+
+// find returns a new set or the emptiest that takes a shelf, or the zero trio.
+func (r *rooms) find(s *shelf) trio {
+	if r.used < r.budget {
+		if drawn := r.draw(s); drawn != (trio{}) && r.takes(drawn, s, trimTo) {
+			return drawn
+		}
+	}
+	for len(r.sets) > 0 && r.sets[0].bytes+s.bytes <= r.times(trimTo) {
+		next := r.sets[0]
+		r.sets = r.sets[1:]
+		if len(next.shelves) > 0 && r.takes(next.keepers, s, trimTo) {
+			return next.keepers
+		}
+	}
+	return trio{}
+}
+
+// draw returns a new set for a shelf, or the zero trio. It takes the nodes in fewest sets for their
+// size, but avoids those that are partners already. It keeps one keeper if it can, which saves a copy.
+func (p *planner) draw(s *shelf) (drawn trio) {
+	const repeatCost = 8 // in sets
+	crowded := func(n *node) float64 { return float64(len(n.sets)+1) / n.size }
+	var chosen []*node
+	if kept := slices.MinFunc(s.keepers[:], func(a, b *node) int { return cmp.Compare(crowded(a), crowded(b)) }); kept.Serves() &&
+		crowded(kept)*float64(p.serving) <= float64(p.budget*len(drawn)) {
+		drawn[0], chosen = kept, append(chosen, kept)
+	}
+	for place := len(chosen); place < len(drawn); place++ {
+		partners, least := p.partners(chosen...), p.leastCrowd(drawn, place)
+		drawn[place] = p.best(
+			func(n *node) float64 { return crowded(n) + repeatCost*float64(partners[n.index]) + scatter(n, s) },
+			func(n *node) bool {
+				return !drawn.has(n) && drawn.crowd(place, n.Zone) <= least && p.welcomes(n, s.closed)
+			},
+		)
+		if drawn[place] == nil {
+			return trio{}
+		}
+		chosen = append(chosen, drawn[place])
+	}
+	return drawn
+}
+
+// scatter returns a number from 0 to 1 that breaks ties between nodes differently for each shelf.
+func scatter(n *node, s *shelf) float64 {
+	const golden = 0x9e3779b97f4a7c15
+	mixed := (s.Keys.First.Hi ^ s.Keys.First.Lo ^ uint64(n.index)) * golden
+	return float64((mixed^mixed>>32)*golden>>32) / (1 << 32)
+}
+
+// gather empties the smallest sets into others while there are too many, as there are after a
+// lost node's shelves were dealt out and no new node came. Each set is a way to lose rows.
+func (p *planner) gather() {
+	if float64(p.used) <= gatherAbove*float64(p.budget) {
+		return
+	}
+	for _, from := range p.bySize() {
+		if p.used <= p.budget || p.full() {
+			return
+		}
+		if !from.calm() {
+			continue
+		}
+		if to := p.neighbour(from); to != nil {
+			for _, s := range slices.Clone(from.shelves) {
+				p.move(s, to.keepers, "there are too many sets")
+			}
+		}
+	}
+}
+
+// neighbour returns the set that has room for all of another and shares most keepers with it, or nil.
+func (p *planner) neighbour(from *set) (best *set) {
+	whole := &shelf{keepers: from.keepers, bytes: from.bytes, closed: from.bytes}
+	var bestShared int
+	for _, n := range from.keepers {
+		for _, to := range n.sets {
+			shared := len(slices.DeleteFunc(slices.Clone(to.keepers[:]), func(o *node) bool { return !from.keepers.has(o) }))
+			better := best == nil || shared > bestShared || (shared == bestShared && to.bytes < best.bytes)
+			if better && p.takes(to.keepers, whole, mergedUpTo) {
+				best, bestShared = to, shared
+			}
+		}
+	}
+	return best
+}

@@ -1,0 +1,70 @@
+package shelving
+
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// file gives each shelf its share of a node's report. One from before a split is divided equally.
+func (p *planner) file(n *node) {
+	if n.Report == nil || n.Forgotten {
+		return
+	}
+	for _, h := range n.Report.Holdings {
+		from, _ := slices.BinarySearchFunc(p.shelves, h.Keys.First, func(s *shelf, k extent.Key) int { return s.Keys.Last.Compare(k) })
+		to := from
+		for to < len(p.shelves) && p.shelves[to].Keys.Overlaps(h.Keys) {
+			to++
+		}
+		for _, s := range p.shelves[from:to] {
+			last := len(s.holdings) - 1
+			if last < 0 || s.holdings[last].node != n {
+				s.holdings, last = append(s.holdings, holding{node: n}), last+1
+			}
+			own, pieces := &s.holdings[last], int64(to-from)
+			own.closed, own.open, own.lagging = own.closed+h.Closed/pieces, own.open+h.Open/pieces, own.lagging || h.Lagging
+			if s.Keys == h.Keys {
+				own.cuts = h.Cuts
+			} else if n.Well() {
+				s.unweighed = true
+			}
+		}
+	}
+}
+
+// weigh estimates a shelf's bytes. A keeper has all of them, once they are handed over.
+// Until then they lie, three times, on the members of however many shards the shelf spans.
+func (s *shelf) weigh() {
+	var open, allOpen, awaited int64
+	for _, h := range s.holdings {
+		s.closed, open, allOpen = max(s.closed, h.closed), max(open, h.open), allOpen+h.open
+		if !s.Involves(h.node.ID) {
+			awaited += h.closed
+		}
+	}
+	s.closed = max(s.closed, awaited/quorum.Replicas)
+	s.bytes = s.closed + max(open, allOpen/quorum.Replicas)
+}
+
+func (s *shelf) holdingOf(n *node) holding {
+	for _, h := range s.holdings {
+		if h.node == n {
+			return h
+		}
+	}
+	return holding{}
+}
+
+// missing returns the bytes that a keeper has yet to copy, if they are more than late rows or the day that
+// has just closed. Keepers merge on their own, so fewer bytes alone do not show that one lacks anything.
+func (s *shelf) missing(n *node) int64 {
+	const slightShare = 4
+	h := s.holdingOf(n)
+	mayLack := h.lagging || s.leaving || n.Report == nil || n.Report.Seen < s.Version
+	if missing := s.closed - h.closed; mayLack && missing > s.closed/slightShare {
+		return missing
+	}
+	return 0
+}

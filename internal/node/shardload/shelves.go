@@ -1,0 +1,74 @@
+package shardload
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/control/shelving"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// weighShelves returns what the node has of each shelf. It lists those that it keeps, even if it has nothing.
+func (s *scales) weighShelves(ctx context.Context, q question, closed, open []*pile) *shelving.Report {
+	shelves := q.History.Shelves
+	into := bins{len(shelves), func(i int) extent.Range { return shelves[i].Keys }}
+	closedBytes, openBytes := s.weigh(ctx, closed, into), s.weigh(ctx, open, into)
+
+	report, listed := &shelving.Report{}, maps.Clone(closedBytes)
+	for i, bytes := range openBytes {
+		listed[i] += bytes
+	}
+	for i, shelf := range shelves {
+		if shelf.Keeps(q.Self) {
+			report.Seen, listed[i] = max(report.Seen, shelf.Version), listed[i]
+		}
+	}
+	spots := s.locate(ctx, slices.Concat(closed, open), into, func(i int) bool { return q.Heavy.ShelfBytes > 0 && listed[i] > q.Heavy.ShelfBytes })
+	for _, i := range slices.Sorted(maps.Keys(listed)) {
+		h := shelving.Holding{Keys: shelves[i].Keys, Closed: closedBytes[i], Open: openBytes[i]}
+		if len(spots[i]) > 0 {
+			h.Cuts = shelving.CutsFor(spots[i], q.Heavy.ShelfBytes)
+		}
+		report.Holdings = append(report.Holdings, h)
+	}
+	return report
+}
+
+// Shelves returns the node's report on shelves as of the last weighing, or nil if there has been none. lagging says
+// whether it lacks rows as a keeper. The same report is returned until there is enough news to be worth sending.
+func (g *Gauge) Shelves(lagging func(extent.Range) bool) *shelving.Report {
+	g.mu.Lock()
+	weighed, last := g.weighed, g.reported
+	g.mu.Unlock()
+	if weighed == nil {
+		return nil
+	}
+	next := &shelving.Report{Seen: weighed.Seen, Serial: last.Serial + 1}
+	for _, h := range weighed.Holdings {
+		if h.Lagging = lagging(h.Keys); h.Lagging || h.Closed+h.Open > 0 {
+			next.Holdings = append(next.Holdings, h)
+		}
+	}
+	if last.Serial > 0 && next.Seen == last.Seen && slices.EqualFunc(next.Holdings, last.Holdings, alike) {
+		return last
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.reported = next
+	return next
+}
+
+// alike reports whether two holdings differ too little to change a plan. A flush adds a little to hundreds of them.
+func alike(a, b shelving.Holding) bool {
+	const slightShare = 16
+	slight := max(a.Closed+a.Open, b.Closed+b.Open) / slightShare
+	near := func(x, y int64) bool { return max(x-y, y-x) <= slight }
+	return a.Keys == b.Keys && a.Lagging == b.Lagging && len(a.Cuts) == len(b.Cuts) && near(a.Closed, b.Closed) && near(a.Open, b.Open)
+}
+
+// sameHistory reports whether two are the same value. A table of shelves never changes, so its address identifies it.
+func sameHistory(a, b quorum.History) bool {
+	return a.Open == b.Open && len(a.Shelves) == len(b.Shelves) && (len(a.Shelves) == 0 || &a.Shelves[0] == &b.Shelves[0])
+}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A node is not slow unless a sync takes SlowSync, or a round trip slowRoundTrip, however quick the others are.
-	SlowSync      = 25 * time.Millisecond
+	// A node is not slow unless a sync takes slowSync, or a round trip slowRoundTrip, however quick the others are.
+	slowSync      = 25 * time.Millisecond
 	slowRoundTrip = 40 * time.Millisecond
 	// minWatchers is how many nodes must have seen the same, so that one with a fault of its own convicts nobody.
 	minWatchers = 2
@@ -107,7 +107,7 @@ func (e evidence) weigh(n Node, inTouchFor time.Duration) finding {
 		return finding{Failed, disk.Failure}
 	case unanswered >= minWatchers && 2*unanswered > watchers && inTouchFor >= arrivalGrace:
 		return finding{Unreachable, fmt.Sprintf("%d of the %d nodes that watch it get no answer at its address", unanswered, watchers)}
-	case StandsOut(disk.Sync, e.usualSync, SlowSync):
+	case StandsOut(disk.Sync, e.usualSync, slowSync):
 		return finding{Slow, "its disk takes " + against(disk.Sync, e.usualSync) + " to sync"}
 	case timed && StandsOut(roundTrip, e.usualRoundTrip, slowRoundTrip):
 		return finding{Slow, "it takes " + against(roundTrip, e.usualRoundTrip) + " to answer other nodes"}

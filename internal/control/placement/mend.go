@@ -96,6 +96,9 @@ func (p *planner) cover(s *shard, seat int) {
 			to = p.bestFor(s, seat, func(n *node) bool { return n.accepts(s, bytes, standsInAbove) })
 		}
 	}
+	if to == nil {
+		to = p.bestFor(s, seat, func(n *node) bool { return n.couldTake(s, 0, standsInAbove) })
+	}
 	// A slow stand-in is better than no member, but no better than a slow one.
 	if to != nil && (to.Well() || gone || !away.Health.Works()) {
 		if to.ID == standsFor {

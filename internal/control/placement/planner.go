@@ -188,7 +188,12 @@ func (n *node) isFilling() bool { return n.fills > 0 }
 
 // accepts reports whether n can take a seat of s, copy some bytes, and keep the given share of its disk free.
 func (n *node) accepts(s *shard, bytes int64, free float64) bool {
-	return n.Works() && n.Serves() && !slices.Contains(s.members[:], n) && n.hasFree(free, bytes)
+	return !n.Evicted && n.couldTake(s, bytes, free)
+}
+
+// couldTake is accepts for when there is no choice, and a node that was evicted as slow will do.
+func (n *node) couldTake(s *shard, bytes int64, free float64) bool {
+	return n.Live && n.Health.Works() && n.Serves() && !slices.Contains(s.members[:], n) && n.hasFree(free, bytes)
 }
 
 func (n *node) hasFree(share float64, afterBytes int64) bool {

@@ -55,10 +55,10 @@ func (s *story) awaitReturn(h *sim.Host) time.Duration {
 	return s.timed(func() { s.Await("it has a seat again", func() bool { return s.seats(h) > 0 }) })
 }
 
-// keepsSeats requires that no host loses a seat for some time.
-func (s *story) keepsSeats(length time.Duration) {
+// keepsSeats requires that no host loses a seat for a minute.
+func (s *story) keepsSeats() {
 	before := s.Table()
-	s.Sleep(length)
+	s.Sleep(time.Minute)
 	s.Equal(before, s.Table())
 }
 
@@ -126,7 +126,7 @@ func TestANewControllerKeepsAnEvictedNodeOut(t *testing.T) {
 		s.Sleep(5 * time.Second)
 		s.Control.Kill()
 		s.Control.Start()
-		s.keepsSeats(time.Minute)
+		s.keepsSeats()
 	}, nodes(6), settled)
 }
 
@@ -135,11 +135,24 @@ func TestOnlyOneOfSixIsEvictedAndAFailedOneComesFirst(t *testing.T) {
 		defer s.a.SlowDisk()()
 		s.awaitEviction(s.a)
 		defer s.b.SlowDisk()()
-		s.keepsSeats(time.Minute)
+		s.keepsSeats()
 		defer s.b.ReadOnlyDisk()()
 		s.Less(s.awaitEviction(s.b), 30*time.Second)
 		s.awaitReturn(s.a)
 	}, nodes(6), settled)
+}
+
+func TestASlowNodeStandsInWhenNoOtherCan(t *testing.T) {
+	play(t, func(s *story) {
+		defer s.a.SlowDisk()()
+		s.awaitEviction(s.a)
+		s.b.Kill()
+		s.awaitEviction(s.b)
+		s.c.Kill()
+		s.save(s.a)
+		s.b.Start()
+		s.c.Start()
+	}, nodes(4), settled)
 }
 
 func TestAFaultThatAllNodesShareEvictsNone(t *testing.T) {
@@ -150,7 +163,7 @@ func TestAFaultThatAllNodesShareEvictsNone(t *testing.T) {
 				for _, h := range s.Hosts {
 					defer ailment.afflict(h)()
 				}
-				s.keepsSeats(time.Minute)
+				s.keepsSeats()
 				for _, h := range s.Hosts {
 					s.NoError(h.Node.Unready())
 				}
@@ -163,11 +176,11 @@ func TestWatchersWithBadLinksEvictNobody(t *testing.T) {
 	play(t, func(s *story) {
 		s.drop(calls(s.a, "vitals."))
 		s.delay(200*time.Millisecond, calls(s.b, "vitals."))
-		s.keepsSeats(time.Minute)
+		s.keepsSeats()
 		s.heal()
 		s.drop(calls(s.a, "vitals."))
 		s.drop(calls(s.b, "vitals."))
-		s.keepsSeats(time.Minute)
+		s.keepsSeats()
 	}, nodes(4), settled)
 }
 

@@ -22,6 +22,8 @@ const (
 	// pingTimeout is how long a ping waits. After silentAfter in a row with no answer, the node is silent.
 	pingTimeout = 1500 * time.Millisecond
 	silentAfter = 2
+	// oldNewsAfter is how many it takes for that to be no reason to hurry to control, since the node is probably down.
+	oldNewsAfter = 10
 )
 
 // ping times the way to a node, and asks about its disk. The answer waits for nothing.
@@ -46,6 +48,8 @@ type peer struct {
 }
 
 func (p *peer) isSilent() bool { return p.missed >= silentAfter }
+
+func (p *peer) isNewlySilent() bool { return p.isSilent() && p.missed < oldNewsAfter }
 
 func (p *peer) isKnown() bool { return p.answered > 0 || p.isSilent() }
 

@@ -81,11 +81,11 @@ func (m *Monitor) Report() (report health.Report, amiss bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	report = health.Report{Disk: m.disk.found, Told: m.ownVerdict()}
-	amiss = report.Told.State != health.OK || m.disk.found.Failure != "" || slices.Contains(m.slow(), m.cfg.Endpoint.Self())
+	amiss = slices.Contains(m.slow(), m.cfg.Endpoint.Self())
 	for _, p := range m.peers {
 		if p.watched && p.isKnown() {
 			report.Sightings = append(report.Sightings, health.Sighting{Node: p.node.ID, RoundTrip: p.roundTrip.least(), Silent: p.isSilent()})
-			amiss = amiss || p.isSilent() || health.StandsOut(p.roundTrip.least(), m.usualRoundTrip(), detourAbove)
+			amiss = amiss || p.isNewlySilent() || m.isUnwell(p.node.ID) || health.StandsOut(p.roundTrip.least(), m.usualRoundTrip(), detourAbove)
 		}
 	}
 	return report, amiss
@@ -122,6 +122,11 @@ func (m *Monitor) Unready() error {
 		return fmt.Errorf("the node is unreachable: %s", own.Reason)
 	}
 	return nil
+}
+
+// isUnwell reports whether control has found fault with a node. The caller holds m.mu.
+func (m *Monitor) isUnwell(id quorum.NodeID) bool {
+	return slices.ContainsFunc(m.current(), func(v health.Verdict) bool { return v.Node == id && v.State != health.OK })
 }
 
 // steer tells the endpoint which nodes to go round.

@@ -156,7 +156,7 @@ func (c *Cluster) readOnce() {
 	if via := c.anyServing(); via != nil && len(all) > 0 {
 		recent := all[max(len(all)-pick(c.rand, 50, len(all)), 0):]
 		if req := c.randomQuery(pick(c.rand, recent...)); c.World.Chance(0.3) {
-			c.count(via, req)
+			_ = c.Count(via, req)
 		} else {
 			_ = c.Query(via, req) // as above
 		}

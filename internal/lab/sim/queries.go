@@ -71,8 +71,8 @@ func (c *Cluster) listIDs(ctx context.Context, n *node.Node, req query.Request) 
 	return answer, err
 }
 
-// count has a node evaluate sum by (id) (count_over_time(...)), and checks the answer.
-func (c *Cluster) count(via *Host, req query.Request) {
+// Count has a node evaluate sum by (id) (count_over_time(...)), and checks the answer. It returns an error unless that is whole.
+func (c *Cluster) Count(via *Host, req query.Request) error {
 	plan := &pushdown.Plan{
 		Start: req.MaxTime, Step: 1, Steps: 1, Window: req.MaxTime - req.MinTime + 1,
 		Func: "count_over_time", Op: pushdown.Sum, Grouping: []string{idLabel},
@@ -95,6 +95,7 @@ func (c *Cluster) count(via *Host, req query.Request) {
 	})
 	c.Stats.Queries.count(err == nil)
 	c.World.Tracef("client counted %s via %s: %v", req.Tenant, via, err)
+	return err
 }
 
 func partial(gaps query.Gaps) error {

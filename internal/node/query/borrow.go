@@ -65,7 +65,9 @@ func (r *Reader) borrow(ctx context.Context, req *readRequest, want extent.ByDay
 	raw := req.Selection.Raw()
 	dir := directory{Reader: r, sel: raw, history: r.shelvesOn(want.Keys())}
 	for _, l := range req.Lenders {
-		dir.heard = append(dir.heard, answer{node: l.Node, held: l.Held, reply: &askReply{Held: l.Held, Open: dir.history.Open}})
+		if !r.cfg.Endpoint.Suspect(l.Node) {
+			dir.heard = append(dir.heard, answer{node: l.Node, held: l.Held, reply: &askReply{Held: l.Held, Open: dir.history.Open}})
+		}
 	}
 	got, tried := &scan.Page{Last: extent.All.Last}, []quorum.NodeID{r.cfg.View.Self()}
 	for {
@@ -73,6 +75,9 @@ func (r *Reader) borrow(ctx context.Context, req *readRequest, want extent.ByDay
 		sources := dir.sources(rest).without(tried)
 		if len(sources) == 0 {
 			return got, nil
+		}
+		for i := range sources {
+			sources[i].unheard = true // the asker may reach nodes that this one cannot
 		}
 		read := &readRequest{Request: scan.Request{Selection: *raw, Want: rest, Open: req.Open, Optional: sources.hasSpare()}}
 		p, spent, err := r.beginFetch(ctx, sources[0].node, read).finish(sources, read)

@@ -35,6 +35,22 @@ func TestAMemberReadsItsOwnRows(t *testing.T) {
 	})
 }
 
+func TestAStartingNodeAnswersOnceItHasRegistered(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(scrape("up", 5, noon))
+		s.d.Unregister()
+		s.rt.Go(func() {
+			sched.Sleep(context.Background(), s.rt, time.Second)
+			s.d.Refresh()
+		})
+		require.Less(t, s.exact(s.d), 1100*time.Millisecond)
+
+		s.d.Unregister()
+		_, err := s.d.Reader.Select(context.Background(), everything())
+		require.ErrorContains(t, err, "has not yet learnt the shard's members from control")
+	})
+}
+
 func TestAReplicaThatIsCatchingUpIsNotRead(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(scrape("up", 5, noon))

@@ -24,7 +24,7 @@ const (
 	pingEvery, pingTimeout, hedgeAfter = 50 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second
 	// fetchTimeout is how long all replicas together may work on a page.
 	fetchTimeout = 30 * time.Second
-	// unheardPatience takes its place if they are keepers that have answered neither a poll nor a ping.
+	// unheardPatience takes its place if they have answered neither a poll nor a ping.
 	unheardPatience = time.Second
 	// maxPageBytes bounds an encoded page. Only a single series can come near it.
 	maxPageBytes = rpc.MaxMessageBytes
@@ -199,9 +199,9 @@ func (f *fetch) finish(list sourceList, req *readRequest) (p *scan.Page, spent [
 	return nil, spent, err
 }
 
-// areAway reports whether the sources are all keepers that were never heard, and have been silent for too long.
+// areAway reports whether the sources were never heard, and have been silent for too long.
 func (f *fetch) areAway(sources sourceList) bool {
-	if slices.ContainsFunc(sources, func(src source) bool { return src.presumed == nil }) {
+	if slices.ContainsFunc(sources, func(src source) bool { return !src.unheard }) {
 		return false
 	}
 	if slices.ContainsFunc(sources, func(src source) bool { return f.answersPing(f.ctx, src.node) }) {

@@ -25,6 +25,8 @@ type source struct {
 	lacks float64
 	// presumed is what a node that has not been polled should hold, going by its shelves. It is nil for any other.
 	presumed extent.ByDay
+	// unheard says that it has not answered this node during the query, and so may be away.
+	unheard bool
 	// current says that it holds all that is wanted, but for writes in flight.
 	current bool
 	// doubtful says that it is likely to be slow, or to lack what is presumed.
@@ -102,7 +104,7 @@ func (d directory) unheardKeepers(closed extent.ByDay) (list sourceList) {
 				continue
 			}
 			if kept[n] == nil {
-				list = append(list, source{node: n, doubtful: !shelf.Keeps(n) || d.isDoubtful(n)})
+				list = append(list, source{node: n, unheard: true, doubtful: !shelf.Keeps(n) || d.isDoubtful(n)})
 			}
 			kept[n] = kept[n].Union(extent.Ranges{shelf.Keys})
 		}

@@ -238,6 +238,13 @@ func (n *Node) Inherit(from ...*Node) {
 	}
 }
 
+// Unregister makes the node forget all records, as if it had just started. Refresh gives them back.
+func (n *Node) Unregister() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.table = nil
+}
+
 // Self implements query.View.
 func (n *Node) Self() quorum.NodeID { return n.Endpoint.Self() }
 

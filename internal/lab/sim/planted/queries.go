@@ -1,0 +1,20 @@
+package main
+
+// queryBugs each remove one thing that keeps answers whole when rows are on keepers.
+var queryBugs = []bug{
+	{"query: a failed loan counts as read", "TestAKeeperEvaluatesOnlyWithAllTheOpenRows", []edit{
+		{"node/query/borrow.go", "if len(sources) == 0 {", "if len(sources) == 0 {\ngot.Read = want"},
+	}},
+	{"query: borrowed rows are not evaluated", "TestAKeeperEvaluatesOnlyWithAllTheOpenRows", []edit{
+		{"node/query/scan/gather.go", "if sc.borrowed != nil {", "if false {"},
+	}},
+	{"query: a keeper is taken to hold what it should", "TestQueriesAreWholeWhileRowsChangeHands", []edit{
+		{"node/query/fetch.go", "if o.err == nil {\n", "if o.err == nil {\no.page.Read = extent.UnionByDay(o.page.Read, list[slices.Index(sources, o.node)].presumed)\n"},
+	}},
+	{"query: members do not name the keepers", "TestARouterThatIsCutOffFromControlFindsTheKeepers", []edit{
+		{"node/query/history.go", "reply.Shelves = h.Shelves", ""},
+	}},
+	{"query: a recount leaves out the keepers", "TestARefusalWaitsForEveryKeeper", []edit{
+		{"node/query/history.go", "if !slices.Contains(nodes, n) {", "if false {"},
+	}},
+}

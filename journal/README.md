@@ -59,4 +59,5 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [A history checker with bounds](history-checker.md) |
 | | [Testing an upgrade from an archive](released-data.md) |
 | | [Load that checks every answer](checked-load.md) |
+| | [Benchmarks that look like the user](hard-recoveries.md) |
 | | [The baseline: v0.1.0](baseline.md) |

@@ -95,9 +95,14 @@ func (p *planner) replace() {
 		if !s.planned {
 			vacant = append(vacant, p.vacancies(s)...)
 		}
+		for _, n := range s.keepers {
+			if n == nil || n.standing.Away || n.standing.Failed {
+				needed += s.closed
+			}
+		}
 	}
 	for _, v := range vacant {
-		if needed += v.closed; v.why == whyWiped {
+		if v.why == whyWiped {
 			v.keepers[v.place].incoming -= v.missing(v.keepers[v.place]) // it is dealt its share like any other
 		}
 	}
@@ -135,7 +140,7 @@ func (p *planner) hasRoomFor(bytes int64) bool {
 	return bytes == 0
 }
 
-// successor returns the node that should fill a vacancy now, or nil. allFit says that the fleet has room for every vacancy.
+// successor returns the node that should fill a vacancy now, or nil. allFit says that the fleet has room for every copy that is missing.
 //
 // A second copy in one zone is a last resort, since it has to be moved again. If there is not even room
 // for all of them, it would only fill the disks that are left, so the shelves wait for new nodes.

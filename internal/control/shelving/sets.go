@@ -100,6 +100,25 @@ func (l *layout) bytesOf(t trio) int64 {
 	return 0
 }
 
+// strain returns the size that a set would seem to have to a rebuild, with some more bytes. It has two sources.
+// But two sets that share two keepers have only three between them, and each then seems a third larger.
+func (l *layout) strain(t trio, more int64) (worst int64) {
+	own := l.byName[t.name()]
+	for place, n := range t {
+		bytes, sources := l.bytesOf(t)+more, int64(2)
+		if n == nil {
+			continue
+		}
+		for _, s := range n.sets {
+			if s != own && s.keepers.has(t[(place+1)%len(t)]) {
+				bytes, sources = bytes+s.bytes, sources+1
+			}
+		}
+		worst = max(worst, 2*bytes/sources)
+	}
+	return max(worst, l.bytesOf(t)+more)
+}
+
 // times returns a multiple of a set's fair size.
 func (l *layout) times(factor float64) int64 { return int64(factor * float64(l.fair)) }
 

@@ -8,7 +8,7 @@ import (
 // A set has two sources, so the largest one bounds how fast any of its nodes is rebuilt.
 // These are multiples of the fair size.
 const (
-	// While any set is over spreadAbove, all are trimmed to trimTo. The gap
+	// While any set is over spreadAbove, the strain of all is trimmed to trimTo. The gap
 	// between them lets a fleet grow by a quarter and move nothing for this.
 	spreadAbove, trimTo = 1.6, 1.2
 )
@@ -19,37 +19,42 @@ const gatherAbove = 1.03
 // spread moves shelves out of sets that have too much: into new sets while the budget allows, and then
 // into the emptiest. Neighbours go together, so that a query reads few nodes.
 func (p *planner) spread() {
-	over := func(factor float64) func(*set) bool {
-		return func(s *set) bool { return s.bytes > p.times(factor) && p.divisible(s) }
-	}
-	if !slices.ContainsFunc(p.sets, over(spreadAbove)) {
-		return
-	}
-	// The largest come last, so that the others are not forgotten when those are done.
 	bySize := p.bySize()
 	rooms := &rooms{planner: p, sets: bySize}
-	for _, from := range bySize {
-		var to trio
-		for _, s := range slices.Backward(slices.Clone(from.shelves)) {
-			if !over(trimTo)(from) || p.full() {
-				break
-			}
-			if !s.calm() || s.bytes == 0 || s.bytes > p.times(trimTo) {
-				continue
-			}
-			if to == (trio{}) || p.bytesOf(to)+s.bytes/2 > p.fair || !p.takes(to, s, trimTo) {
-				to = rooms.find(s)
-			}
-			if to != (trio{}) {
-				p.move(s, to, "the set is large")
-			}
+	// Nothing is trimmed unless a large set can be. Otherwise this and balance could undo each other for ever.
+	for _, from := range slices.Backward(bySize) {
+		if from.bytes <= p.times(spreadAbove) {
+			return
 		}
+		if rooms.trim(from, 1) > 0 {
+			break
+		}
+	}
+	// The largest come last, so that the others are not forgotten when those are done.
+	for _, from := range bySize {
+		rooms.trim(from, maxSteps)
 	}
 }
 
-// divisible reports whether a set has a shelf that could leave it for another.
-func (p *planner) divisible(s *set) bool {
-	return slices.ContainsFunc(s.shelves, func(o *shelf) bool { return o.bytes > 0 && o.bytes < s.bytes && o.bytes <= p.times(trimTo) })
+// trim moves up to some number of shelves out of a set that has too much, and returns how many.
+func (r *rooms) trim(from *set, most int) (moved int) {
+	var to trio
+	for _, s := range slices.Backward(slices.Clone(from.shelves)) {
+		if moved == most || r.full() || r.strain(from.keepers, 0) <= r.times(trimTo) {
+			break
+		}
+		if !s.calm() || s.bytes == 0 || s.bytes > r.times(trimTo) {
+			continue
+		}
+		if to == (trio{}) || r.bytesOf(to)+s.bytes/2 > r.fair || !r.takes(to, s, trimTo) {
+			to = r.find(s)
+		}
+		if to != (trio{}) {
+			r.move(s, to, "the set is large")
+			moved++
+		}
+	}
+	return moved
 }
 
 func (p *planner) bySize() []*set {
@@ -58,7 +63,7 @@ func (p *planner) bySize() []*set {
 
 // takes reports whether a shelf may move to another set, and leave that within a multiple of the fair size.
 func (p *planner) takes(to trio, s *shelf, factor float64) bool {
-	if to.name() == s.keepers.name() || p.bytesOf(to)+s.bytes > p.times(factor) || !p.allWelcome(to, s) {
+	if to.name() == s.keepers.name() || p.strain(to, s.bytes) > p.times(factor) || !p.allWelcome(to, s) {
 		return false
 	}
 	for place, n := range to {

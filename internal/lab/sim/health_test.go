@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 var ailments = []struct {
@@ -40,19 +41,18 @@ func (s *story) statusOf(h, via *sim.Host) admin.NodeStatus {
 	return nodes[slices.IndexFunc(nodes, func(n admin.NodeStatus) bool { return n.ID == h.ID })]
 }
 
-// timed returns how long f took.
-func (s *story) timed(f func()) time.Duration {
-	began := s.World.Elapsed()
-	f()
-	return s.World.Elapsed() - began
+// awaitEviction requires that others hold all of a host's seats within half a minute.
+func (s *story) awaitEviction(h *sim.Host) {
+	for began := s.World.Elapsed(); s.seats(h) > 0; s.Sleep(100 * time.Millisecond) {
+		s.Less(s.World.Elapsed()-began, 30*time.Second, "%s still has seats", h)
+	}
 }
 
-func (s *story) awaitEviction(h *sim.Host) time.Duration {
-	return s.timed(func() { s.Await("others hold its seats", func() bool { return s.seats(h) == 0 }) })
-}
-
+// awaitReturn returns how long it takes until a host has a seat again.
 func (s *story) awaitReturn(h *sim.Host) time.Duration {
-	return s.timed(func() { s.Await("it has a seat again", func() bool { return s.seats(h) > 0 }) })
+	began := s.World.Elapsed()
+	s.Await("it has a seat again", func() bool { return s.seats(h) > 0 })
+	return s.World.Elapsed() - began
 }
 
 // keepsSeats requires that no host loses a seat for a minute.
@@ -72,7 +72,7 @@ func TestANodeThatCannotWorkLosesItsSeatsUntilItIsWell(t *testing.T) {
 			play(t, func(s *story) {
 				s.save(s.b)
 				stop, cure := s.StartClients(), ailment.afflict(s.a)
-				s.Less(s.awaitEviction(s.a), 30*time.Second)
+				s.awaitEviction(s.a)
 				stop()
 				s.Sleep(2 * time.Second)
 				s.Error(s.a.Node.Unready())
@@ -101,7 +101,7 @@ func TestAnIdleNodeFindsThatItsDiskHasFailed(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)
 		defer s.a.HungDisk()()
-		s.Less(s.awaitEviction(s.a), 30*time.Second)
+		s.awaitEviction(s.a)
 	}, nodes(6), settled)
 }
 
@@ -137,7 +137,7 @@ func TestOnlyOneOfSixIsEvictedAndAFailedOneComesFirst(t *testing.T) {
 		defer s.b.SlowDisk()()
 		s.keepsSeats()
 		defer s.b.ReadOnlyDisk()()
-		s.Less(s.awaitEviction(s.b), 30*time.Second)
+		s.awaitEviction(s.b)
 		s.awaitReturn(s.a)
 	}, nodes(6), settled)
 }
@@ -174,14 +174,14 @@ func TestAFaultThatAllNodesShareEvictsNone(t *testing.T) {
 
 func TestWatchersWithBadLinksEvictNobody(t *testing.T) {
 	play(t, func(s *story) {
-		s.drop(calls(s.a, "vitals."))
-		s.delay(200*time.Millisecond, calls(s.b, "vitals."))
-		s.keepsSeats()
-		s.heal()
-		s.drop(calls(s.a, "vitals."))
-		s.drop(calls(s.b, "vitals."))
-		s.keepsSeats()
-	}, nodes(4), settled)
+		for _, delay := range []time.Duration{200 * time.Millisecond, sched.Forever} {
+			for _, watcher := range s.Hosts[:3] {
+				s.delay(delay, calls(watcher, "vitals."))
+				s.keepsSeats()
+			}
+			s.heal()
+		}
+	}, nodes(5), settled)
 }
 
 // With control away, each node has only its own evidence. Hedging alone would cost every request its delay.

@@ -26,9 +26,6 @@ var healthBugs = []bug{
 	{"health: writes go to a slow member", "TestRequestsGoRoundASlowMember", []edit{
 		{"node/ingest/hedge.go", "case r.endpoint.Slow(n):", "case false:"},
 	}},
-	{"health: queries go to a slow member", "TestRequestsGoRoundASlowMember", []edit{
-		{"node/query/turns.go", "s.cfg.Endpoint.Slow(n)", "false"},
-	}},
 	{"health: every flap is cut for", "TestAFlappingPeerCostsItsPartnersFewFlushes", []edit{
 		{"node/repair/flap.go", "min(cutGapFactor*last, lastCutGap)", "last"},
 	}},

@@ -29,6 +29,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -90,6 +91,7 @@ type Tuning struct {
 type Node struct {
 	Endpoint  *rpc.Endpoint
 	Table     *rows.SeriesTable
+	Budget    *pace.Budget
 	Store     *store.Store
 	View      *member.View
 	Session   *member.Session
@@ -128,13 +130,16 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.Budget = pace.New(pace.Config{
+		Runtime: rt, Processors: cmp.Or(cfg.Workers, store.DefaultWorkers), RemoteBucket: cfg.RemoteBucket, Metrics: cfg.Metrics,
+	})
 	changed := sched.NewSignal()
 	n.Store, err = store.Open(ctx, store.Config{
 		Node: string(cfg.Self.ID), Runtime: rt, Dir: cfg.Dir, Seal: cfg.Seal, Bucket: places.Bucket(), Table: n.Table, Log: log, Metrics: cfg.Metrics,
 		FlushInterval: cfg.FlushInterval, KeepLog: cfg.KeepLog, ScrubInterval: cfg.ScrubInterval,
 		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
 		CacheBytes: cfg.CacheBytes, CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
-		Busy:    func() bool { return n.Fetcher.Busy() },
+		Budget: n.Budget, Busy: func() bool { return n.Fetcher.Fetching() },
 		Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Scanner.Flushed(day, h) },
 	})
 	if err != nil {
@@ -175,8 +180,8 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	})
 	n.Compactor = compact.New(compact.Config{
 		Runtime: rt, Store: n.Store, Log: log, Metrics: cfg.Metrics,
-		MaxPartBytes: cfg.MaxPartBytes, Workers: cfg.Workers, Interval: cfg.CompactInterval, RemoteBucket: cfg.RemoteBucket,
-		Shards: n.ownedKeys, Lacking: n.Repairer.Lacking, Busy: n.Fetcher.Busy,
+		MaxPartBytes: cfg.MaxPartBytes, Interval: cfg.CompactInterval, RemoteBucket: cfg.RemoteBucket,
+		Shards: n.ownedKeys, Lacking: n.Repairer.Lacking, Budget: n.Budget,
 	})
 	n.Reader = query.New(query.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Metrics: cfg.Metrics,
@@ -194,6 +199,7 @@ func (n *Node) Start(ctx context.Context) error {
 	if err := n.Session.Join(ctx); err != nil {
 		return err
 	}
+	n.tasks.Go(func() { n.Budget.Run(n.life) })
 	n.tasks.Go(func() { n.Fetcher.Run(n.life, n.Repairer, n.Keeper) })
 	n.tasks.Go(func() { n.Keeper.Run(n.life) })
 	n.tasks.Go(func() { n.Repairer.Run(n.life) })

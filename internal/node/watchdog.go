@@ -39,6 +39,7 @@ func (n *Node) probes() []probe {
 	return []probe{
 		{"membership", func() { n.View.Active() }},
 		{"the store", n.Store.ProbeLocks},
+		{"the pacing of background work", n.Budget.ProbeLocks},
 		{"the write path", n.Router.ProbeLocks},
 		{"fetching", n.Fetcher.ProbeLocks},
 		{"the keeping of past days", n.Keeper.ProbeLocks},

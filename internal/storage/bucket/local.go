@@ -42,12 +42,12 @@ func (b local) DropUploads() error { return clearUploads(b.dir) }
 
 func (b local) Sync() error { return b.dir.Sync() }
 
-func (b local) Create(_ context.Context, name string) (Upload, error) {
+func (b local) Create(ctx context.Context, name string) (Upload, error) {
 	file, err := b.dir.Create(name + uploadSuffix)
 	if err != nil {
 		return nil, err
 	}
-	file = disk.Bulk(file)
+	file = disk.Bulk(ctx, file)
 	return &localUpload{Writer: io.NewOffsetWriter(file, 0), dir: b.dir, name: name, file: file}, nil
 }
 

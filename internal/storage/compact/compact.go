@@ -19,6 +19,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -49,8 +50,8 @@ type Config struct {
 
 	// MaxPartBytes is the size above which a part is split.
 	MaxPartBytes int64
-	// Workers is the number of tasks that share an urgent job. Other jobs get one.
-	Workers int
+	// Budget paces the jobs.
+	Budget *pace.Budget
 	// Interval is how often Run looks for work.
 	Interval time.Duration
 	// RemoteBucket says that outputs take no room on the store's disk.
@@ -60,8 +61,6 @@ type Config struct {
 	Shards func(extent.Day) []extent.Range
 	// Lacking returns a bit for each partner that is not known to hold all of an extent.
 	Lacking func(extent.Day, extent.Extent) uint32
-	// Busy reports whether repair or ingest needs the machine. Jobs that are not urgent then pause.
-	Busy func() bool
 }
 
 // Compactor compacts one store.
@@ -86,7 +85,6 @@ type note struct {
 // New returns a Compactor that does nothing until Run or All.
 func New(cfg Config) *Compactor {
 	cfg.MaxPartBytes = cmp.Or(cfg.MaxPartBytes, store.DefaultMaxPartBytes)
-	cfg.Workers = cmp.Or(cfg.Workers, store.DefaultWorkers)
 	cfg.Interval = cmp.Or(cfg.Interval, DefaultInterval)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	if cfg.Shards == nil {
@@ -94,9 +92,6 @@ func New(cfg Config) *Compactor {
 	}
 	if cfg.Lacking == nil {
 		cfg.Lacking = func(extent.Day, extent.Extent) uint32 { return 0 }
-	}
-	if cfg.Busy == nil {
-		cfg.Busy = func() bool { return false }
 	}
 	return &Compactor{cfg: cfg, metrics: newMetrics(cfg.Metrics), turn: sched.NewSemaphore(cfg.Runtime, 1)}
 }

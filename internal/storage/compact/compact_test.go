@@ -254,12 +254,11 @@ func TestPowerCutAtAnyStepKeepsEveryRow(t *testing.T) {
 	}
 }
 
-func TestRunObeysTheBarrierAndYieldsForAWhile(t *testing.T) {
+func TestRunObeysTheBarrier(t *testing.T) {
 	simulate(t, 0, func(n *node) {
-		away, busy := true, false
+		away := true
 		defer n.background(n.compactor(compact.Config{
 			Interval: time.Second,
-			Busy:     func() bool { return busy },
 			Lacking: func(_ extent.Day, e extent.Extent) uint32 {
 				if away && e.IDs().Runs()[0].Last > 4 {
 					return 1
@@ -270,9 +269,7 @@ func TestRunObeysTheBarrierAndYieldsForAWhile(t *testing.T) {
 		n.flushSteps(8)
 		n.sleep(5 * time.Minute)
 		require.Len(t, n.Parts(), 8)
-		away, busy = false, true
-		n.sleep(20 * time.Second)
-		require.Len(t, n.Parts(), 8)
+		away = false
 		n.sleep(20 * time.Second)
 		require.Len(t, n.Parts(), 1)
 		n.requireAllRows()

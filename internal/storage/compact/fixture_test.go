@@ -16,6 +16,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/compact"
 	"github.com/corvane-telemetry/stemma/internal/storage/part/parttest"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -69,6 +70,9 @@ func (n *node) start() {
 
 func (n *node) compactor(cfg compact.Config) *compact.Compactor {
 	cfg.Store, cfg.Runtime = n.Store, n.rt
+	if cfg.Budget == nil {
+		cfg.Budget = pace.New(pace.Config{Runtime: n.rt, Processors: store.DefaultWorkers})
+	}
 	return compact.New(cfg)
 }
 
@@ -162,7 +166,7 @@ func BenchmarkMerge(b *testing.B) {
 			n.flush(extent.All, parttest.Workload(series, i*steps, (i+1)*steps))
 		}
 		b.StartTimer()
-		require.NoError(b, n.compactor(compact.Config{Workers: 1}).All(n.ctx))
+		require.NoError(b, n.compactor(compact.Config{Budget: pace.New(pace.Config{Runtime: n.rt, Processors: 1})}).All(n.ctx))
 		b.StopTimer()
 		_, err := n.Close(n.ctx)
 		require.NoError(b, err)

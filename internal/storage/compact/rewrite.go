@@ -7,19 +7,11 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
-)
-
-// While the node is busy, a job that is not urgent pauses before each step,
-// looking again every pausePoll. After maxPause in all it carries on regardless.
-const (
-	pausePoll = 100 * time.Millisecond
-	maxPause  = 30 * time.Second
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 // errIndivisible means that a split would not help: the part is one key, or only its footer is over the limit.
@@ -28,6 +20,11 @@ var errIndivisible = errors.New("the part cannot be split")
 
 // rewrite replaces the task's inputs, or changes nothing but to record their damage.
 func (c *Compactor) rewrite(ctx context.Context, t task) error {
+	class := pace.Merge
+	if t.urgent {
+		class = pace.Flush // queries pay for the parts, as writes would for heads
+	}
+	ctx = c.cfg.Budget.For(ctx, class)
 	snapshot := c.cfg.Store.SnapshotParts(t.hull(), t.day, t.day)
 	defer snapshot.Close()
 	inputs, ok := pick(snapshot, t.inputs)
@@ -72,7 +69,7 @@ func (c *Compactor) rewritePinned(ctx context.Context, t task, inputs []*store.P
 	if len(inputs) == 1 && len(cuts) == 1 && t.kind != trim {
 		return errIndivisible
 	}
-	r := rewriter{Compactor: c, sources: sources, urgent: t.urgent, pauseTill: c.cfg.Runtime.Uptime() + maxPause}
+	r := rewriter{Compactor: c, sources: sources}
 	return c.cfg.Store.Rewrite(ctx, t.day, inputs, cuts, func(i int, w *part.Writer) error {
 		if err := r.fill(ctx, cuts[i], w); err != nil {
 			return err
@@ -105,13 +102,9 @@ func open(ctx context.Context, inputs []*store.Part) (sources []*source, rows in
 // rewriter fills the outputs of one job.
 type rewriter struct {
 	*Compactor
-	sources   []*source
-	urgent    bool
-	pauseTill time.Duration
-	rowsIn    atomic.Int64
+	sources []*source
+	rowsIn  atomic.Int64
 }
-
-func (r *rewriter) hurried() bool { return r.urgent || r.callers.Load() > 0 }
 
 func (r *rewriter) fill(ctx context.Context, cut extent.Range, w *part.Writer) error {
 	sources := slices.DeleteFunc(slices.Clone(r.sources), func(s *source) bool { return !s.keys.Overlaps(cut) })
@@ -122,17 +115,7 @@ func (r *rewriter) fill(ctx context.Context, cut extent.Range, w *part.Writer) e
 	for _, s := range sources {
 		w.AddTenants(s.reader.Footer().Tenants)
 	}
-	rt, width := r.cfg.Runtime, 1
-	if r.hurried() {
-		width = r.cfg.Workers
-	}
-	return w.AddPieces(rt, width, len(steps), func(i int) (*part.Piece, error) {
-		for !r.hurried() && rt.Uptime() < r.pauseTill && r.cfg.Busy() && ctx.Err() == nil {
-			sched.Sleep(ctx, rt, pausePoll)
-		}
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
+	return w.AddPieces(ctx, r.cfg.Runtime, len(steps), func(i int) (*part.Piece, error) {
 		piece, rows, err := steps[i].run(sources, w)
 		r.rowsIn.Add(rows)
 		return piece, err

@@ -2,10 +2,12 @@ package part
 
 import (
 	"bytes"
+	"context"
 	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -57,20 +59,23 @@ func (p *Piece) Scan(yield func(*Contents, error) bool) {
 	(&Reader{name: "being written", file: bytes.NewReader(p.raw)}).Scan(p.blocks)(yield)
 }
 
-// AddPieces calls encode(0) to encode(n-1), width at a time, and writes the pieces
-// in that order. It holds only a few pieces for each task.
-func (w *Writer) AddPieces(rt sched.Runtime, width, n int, encode func(i int) (*Piece, error)) error {
+// AddPieces calls encode(0) to encode(n-1), as many at a time as the work of ctx may, and writes
+// the pieces in that order. It holds only a few pieces for each task.
+func (w *Writer) AddPieces(ctx context.Context, rt sched.Runtime, n int, encode func(i int) (*Piece, error)) error {
 	if err := w.endBlock(); err != nil {
 		return err
 	}
 	const piecesPerTask = 4
-	width = max(width, 1)
-	for first := 0; first < n; first += width * piecesPerTask {
+	for first := 0; first < n; {
+		width := pace.Width(ctx)
 		pieces := make([]*Piece, min(width*piecesPerTask, n-first))
-		err := sched.Each(rt, len(pieces), width, func(i int) (err error) {
-			pieces[i], err = encode(first + i)
-			return err
+		err := sched.Each(rt, len(pieces), width, func(i int) error {
+			return pace.Compute(ctx, func() (err error) {
+				pieces[i], err = encode(first + i)
+				return err
+			})
 		})
+		first += len(pieces)
 		if err != nil {
 			return err
 		}
@@ -84,10 +89,9 @@ func (w *Writer) AddPieces(rt sched.Runtime, width, n int, encode func(i int) (*
 	return nil
 }
 
-// Parallel calls fill for each of the sorted, disjoint cuts, width at a time,
-// and writes the results in order.
-func (w *Writer) Parallel(rt sched.Runtime, width int, cuts []extent.Range, fill func(extent.Range, *Writer) error) error {
-	return w.AddPieces(rt, width, len(cuts), func(i int) (*Piece, error) {
+// Parallel calls fill for each of the sorted, disjoint cuts, as AddPieces does.
+func (w *Writer) Parallel(ctx context.Context, rt sched.Runtime, cuts []extent.Range, fill func(extent.Range, *Writer) error) error {
+	return w.AddPieces(ctx, rt, len(cuts), func(i int) (*Piece, error) {
 		return w.Encode(func(sub *Writer) error { return fill(cuts[i], sub) })
 	})
 }

@@ -2,6 +2,7 @@ package part_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/part/parttest"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -36,7 +38,8 @@ func addParallel(w *part.Writer, rt sched.Runtime, width int, all []parttest.Ser
 	for i := range all {
 		series[i] = &all[i].Series
 	}
-	return w.Parallel(rt, width, part.Cuts(extent.All, series), func(keys extent.Range, w *part.Writer) error {
+	ctx := pace.New(pace.Config{Runtime: rt, Processors: width}).For(context.Background(), pace.Flush)
+	return w.Parallel(ctx, rt, part.Cuts(extent.All, series), func(keys extent.Range, w *part.Writer) error {
 		from := sort.Search(len(all), func(i int) bool { return !all[i].Key.Less(keys.First) })
 		to := sort.Search(len(all), func(i int) bool { return keys.Last.Less(all[i].Key) })
 		return add(w, all[from:to])

@@ -90,7 +90,9 @@ func (s *Store) commit(writes []rows.Write) commit.Outcome {
 	if s.noteDisk(logTrouble, err); err != nil {
 		return commit.Outcome{Unlogged: fmt.Errorf("commit to the log: %w", err)}
 	}
-	s.metrics.commitSeconds.Observe((s.rt.Uptime() - start).Seconds())
+	took := s.rt.Uptime() - start
+	s.metrics.commitSeconds.Observe(took.Seconds())
+	s.cfg.Budget.Committed(took)
 	var grown []mirror.Day
 	if s.cfg.Seal != nil {
 		grown = knownOf(entries)

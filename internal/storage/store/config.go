@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -67,8 +68,10 @@ type Config struct {
 	CacheBytes int64
 	// CatalogClaims is the number of claims beyond which a day's catalog is folded.
 	CatalogClaims int
-	// Workers is the number of tasks that share a start or a flush.
+	// Workers is the number of tasks that share a start or a scrub.
 	Workers int
+	// Budget paces flushes, replay and scrubs, and is told what requests feel. The default is one of the store's own.
+	Budget *pace.Budget
 
 	// Busy, if set, reports whether repair needs the machine. It must not block.
 	Busy func() bool
@@ -101,6 +104,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Busy == nil {
 		c.Busy = func() bool { return false }
+	}
+	if c.Budget == nil {
+		c.Budget = pace.New(pace.Config{Runtime: c.Runtime, Processors: c.Workers})
 	}
 	if c.Changed == nil {
 		c.Changed = func() {}

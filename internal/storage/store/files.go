@@ -158,8 +158,16 @@ func (s *Store) collect(f *file) {
 }
 
 // Reader returns the part's reader, which stays usable while a Snapshot pins
-// the part. Report its errors, and those of its reads, to Store.Fail.
+// the part. Report its errors, and those of its reads, to Store.Fail. It is paced if ctx is background work.
 func (p *Part) Reader(ctx context.Context) (*part.Reader, error) {
+	r, err := p.sharedReader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.For(ctx), nil
+}
+
+func (p *Part) sharedReader(ctx context.Context) (*part.Reader, error) {
 	s, f := p.store, p.file
 	s.mu.Lock()
 	r := f.reader

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -38,8 +38,15 @@ func (s *Store) FlushWrites(ctx context.Context, day extent.Day, e extent.Extent
 
 // flushNow flushes the heads for which chosen, which runs under s.mu, is true.
 func (s *Store) flushNow(ctx context.Context, chosen func(*dayHead) bool) error {
-	s.locked(func() { s.flushesWaiting++ })
-	defer s.locked(func() { s.flushesWaiting-- })
+	class, background := pace.ClassOf(ctx)
+	if !background {
+		class = pace.Flush
+	}
+	s.locked(func() { s.flushesWaiting = append(s.flushesWaiting, class) })
+	defer s.locked(func() {
+		i := slices.Index(s.flushesWaiting, class)
+		s.flushesWaiting = slices.Delete(s.flushesWaiting, i, i+1)
+	})
 	defer s.wakeFlusher.Notify() // segments may be free now
 	return s.flush(ctx, func() []*dayHead {
 		return slices.DeleteFunc(s.allHeads(), func(h *dayHead) bool { return !chosen(h) })
@@ -57,17 +64,21 @@ func (s *Store) Cut(keys extent.Range) {
 	s.wakeFlusher.Notify()
 }
 
-// flushWidth returns how many workers flushing should use now. It takes every
-// core only when memory is short: with none idle, requests wait for a time slice.
-func (s *Store) flushWidth() int {
-	switch {
-	case s.headBytes >= s.cfg.MaxHeadBytes/2:
-		return s.cfg.Workers
-	case s.flushesWaiting > 0:
-		return (s.cfg.Workers + 1) / 2
-	default:
-		return (s.cfg.Workers + 7) / 8
-	}
+// flushContext labels a flush. One runs at a time, so it is as urgent as any that waits for it,
+// and once memory is short it is about to block writes.
+func (s *Store) flushContext(ctx context.Context) context.Context {
+	return s.cfg.Budget.ForChanging(ctx, func() pace.Class {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.headBytes >= s.cfg.MaxHeadBytes/2 {
+			return pace.Blocking
+		}
+		class := pace.Flush
+		for _, waiting := range s.flushesWaiting {
+			class = min(class, waiting)
+		}
+		return class
+	})
 }
 
 // runIndexer moves queued batches into their heads' columns, where they take
@@ -106,9 +117,10 @@ func (s *Store) recountHeads() {
 func (s *Store) runFlusher(ctx context.Context) {
 	for ctx.Err() == nil {
 		var next time.Duration
+		width := pace.Width(s.flushContext(ctx))
 		flushErr := s.flush(ctx, func() (due []*dayHead) {
 			due, next = s.dueHeads()
-			if width := s.flushWidth(); len(due) > width { // the rest take their turn after any Flush
+			if len(due) > width { // the rest take their turn after any Flush
 				due, next = due[:width], 0
 			}
 			return due
@@ -165,22 +177,22 @@ func (s *Store) flush(ctx context.Context, choose func() []*dayHead) error {
 	}
 	defer s.flushing.Release()
 	var heads []*dayHead
-	var total int64
 	s.locked(func() {
 		heads = choose()
 		for _, h := range heads {
-			h.frozen, total = true, total+h.Rows()
+			h.frozen = true
 		}
 	})
+	ctx = s.flushContext(ctx)
 	return sched.Each(s.rt, len(heads), s.cfg.Workers, func(i int) error {
 		return s.withReserve(s.cfg.ReserveBytes/flushFloorShare, func() error {
-			return s.flushHead(ctx, heads[i], float64(heads[i].Rows())/float64(total+1))
+			return s.flushHead(ctx, heads[i])
 		})
 	})
 }
 
-// flushHead writes one frozen head, with the given share of the workers.
-func (s *Store) flushHead(ctx context.Context, h *dayHead, share float64) error {
+// flushHead writes one frozen head.
+func (s *Store) flushHead(ctx context.Context, h *dayHead) error {
 	start := s.rt.Uptime()
 	var known extent.Known
 	s.locked(func() { known = h.known() })
@@ -188,7 +200,7 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead, share float64) error 
 	defer job.close()
 
 	var claims []lineage.Claim
-	w := headWriter{store: s, head: h, share: share, keys: h.keys, series: h.SeriesIn(h.keys)}
+	w := headWriter{store: s, head: h, keys: h.keys, series: h.SeriesIn(h.keys)}
 	w.waveSeries = int(max(1, s.cfg.MaxPartBytes/4/(h.Bytes()/int64(len(w.series)+1)+1)))
 	for !w.done {
 		id := s.newID()
@@ -224,7 +236,6 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead, share float64) error 
 type headWriter struct {
 	store      *Store
 	head       *dayHead
-	share      float64
 	waveSeries int
 
 	keys   extent.Range   // what is left to write
@@ -236,9 +247,7 @@ type headWriter struct {
 func (w *headWriter) fill(ctx context.Context, out *part.Writer, written func() int64) (extent.Range, error) {
 	keys, limit := w.keys, w.store.cfg.MaxPartBytes
 	for !w.done && written() < limit-limit/2 {
-		var workers int
-		w.store.locked(func() { workers = max(1, int(math.Ceil(w.share*float64(w.store.flushWidth())))) })
-		n := min(w.waveSeries, workers*workerSeries, len(w.series))
+		n := min(w.waveSeries, pace.Width(ctx)*workerSeries, len(w.series))
 		for n < len(w.series) && w.series[n].Key == w.series[n-1].Key {
 			n++
 		}
@@ -246,13 +255,13 @@ func (w *headWriter) fill(ctx context.Context, out *part.Writer, written func() 
 		if w.done = n == len(w.series); !w.done {
 			wave.Last, w.keys.First = w.series[n].Key.Prev(), w.series[n].Key
 		}
-		err := out.Parallel(w.store.rt, workers, part.Cuts(wave, w.series[:n]), func(cut extent.Range, out *part.Writer) error {
+		err := out.Parallel(ctx, w.store.rt, part.Cuts(wave, w.series[:n]), func(cut extent.Range, out *part.Writer) error {
 			for series, samples := range w.head.Sorted(cut) {
 				if err := out.Add(series, samples); err != nil {
 					return err
 				}
 			}
-			return ctx.Err()
+			return nil
 		})
 		if err != nil {
 			return keys, err

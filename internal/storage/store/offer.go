@@ -15,6 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -196,7 +197,7 @@ func (s *Store) ReadWhole(ctx context.Context, day extent.Day, id lineage.PartID
 			return err
 		}
 		defer object.Close()
-		n, err := object.ReadAt(buf, 0)
+		n, err := pace.ReaderAt(ctx, object).ReadAt(buf, 0)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return fmt.Errorf("read part %s: %w", p.file.name(), err)
 		}

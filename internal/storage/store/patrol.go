@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -29,6 +30,7 @@ const (
 
 // runScrubber scrubs without end, from where the last start left off.
 func (s *Store) runScrubber(ctx context.Context) {
+	ctx = s.cfg.Budget.For(ctx, pace.Scrub)
 	for ctx.Err() == nil {
 		if err := s.scrubTurn(ctx); err != nil && ctx.Err() == nil {
 			s.cfg.Log.Warn("a scrub could not check everything", "err", err)

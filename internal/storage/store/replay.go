@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -56,6 +57,7 @@ func (s *Store) counts(e *segment.Entry) bool {
 // replay decodes the planned writes into heads. It also learns the labels of
 // flushed writes, so that the segments can serve wants.
 func (s *Store) replay(ctx context.Context, jobs []replayJob) {
+	ctx = s.cfg.Budget.ForChanging(ctx, s.replayClass)
 	failures := sched.Each(s.rt, len(jobs), s.cfg.Workers, func(i int) error { return s.replaySegment(ctx, jobs[i]) })
 	if ctx.Err() != nil {
 		return
@@ -80,8 +82,8 @@ func (s *Store) replaySegment(ctx context.Context, job replayJob) (failure error
 	}
 	var scratch []byte
 	yieldTill := s.rt.Uptime() + maxYield
-	for i := 0; i < len(job.entries) && ctx.Err() == nil; i++ {
-		for s.mayYield() && s.rt.Uptime() < yieldTill && ctx.Err() == nil {
+	for i := range job.entries {
+		for s.replayClass() != pace.Blocking && s.cfg.Busy() && s.rt.Uptime() < yieldTill && ctx.Err() == nil {
 			sched.Sleep(ctx, s.rt, yieldPoll)
 		}
 		e := &job.entries[i]
@@ -91,12 +93,18 @@ func (s *Store) replaySegment(ctx context.Context, job replayJob) (failure error
 			if s.drained.Until(ctx, s.rt, hasRoom) != nil {
 				return nil
 			}
-			batch, readErr := job.segment.Read(e.Place, &scratch)
-			if err = readErr; err == nil {
-				s.locked(func() { s.addToHead(job.segment.Number, e, batch) })
-			}
+			err = pace.Compute(ctx, func() error {
+				batch, err := job.segment.Read(e.Place, &scratch)
+				if err == nil {
+					s.locked(func() { s.addToHead(job.segment.Number, e, batch) })
+				}
+				return err
+			})
 		case e.Defines && !e.Lost:
-			err = job.segment.Learn(e.Place, &scratch)
+			err = pace.Compute(ctx, func() error { return job.segment.Learn(e.Place, &scratch) })
+		}
+		if ctx.Err() != nil {
+			return nil
 		}
 		if err != nil && failure == nil {
 			failure = err
@@ -106,11 +114,14 @@ func (s *Store) replaySegment(ctx context.Context, job replayJob) (failure error
 	return failure
 }
 
-// mayYield reports whether repair needs the machine and nobody waits for replay. A node
-// that is still fetching what it missed could not answer a query by itself anyway.
-func (s *Store) mayYield() (ok bool) {
-	s.locked(func() { ok = s.replaying && s.replayWaiting == 0 })
-	return ok && s.cfg.Busy()
+// replayClass makes replay as urgent as a flush, until a query or a peer waits for it.
+func (s *Store) replayClass() pace.Class {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.replayWaiting > 0 {
+		return pace.Blocking
+	}
+	return pace.Flush
 }
 
 // Replayed reports whether every held write in the keys and days can be read.

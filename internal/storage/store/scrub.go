@@ -15,6 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -44,7 +45,7 @@ type ScrubReport struct {
 	IndexRewritten bool `json:"index_rewritten"`
 }
 
-// Scrub verifies, at full speed, every part, the unflushed log, the index and the catalog. It
+// Scrub verifies, as fast as requests allow, every part, the unflushed log, the index and the catalog. It
 // records damage, and adopts part files that were put into the bucket.
 func (s *Store) Scrub(ctx context.Context) (ScrubReport, error) {
 	if !s.isRunning() {
@@ -54,6 +55,7 @@ func (s *Store) Scrub(ctx context.Context) (ScrubReport, error) {
 		return ScrubReport{}, err
 	}
 	defer s.scrubbing.Release()
+	ctx = s.cfg.Budget.For(ctx, pace.Scrub)
 	report, err := s.checkBucket(ctx, true)
 	err = errors.Join(err, s.scrubRecords(ctx, &report))
 	return report, errors.Join(err, s.saveScrub(err == nil))
@@ -173,6 +175,7 @@ func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool) (
 		return seen
 	}
 	defer object.Close()
+	r = r.For(ctx)
 	if seen.footer = r.Footer(); !verify {
 		return seen
 	}

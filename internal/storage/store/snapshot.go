@@ -40,6 +40,7 @@ type HeadView struct {
 // Snapshot pins what is held in keys on the days from from to to. Just after a
 // start it waits for any of that which is still being replayed from the log.
 func (s *Store) Snapshot(keys extent.Range, from, to extent.Day) *Snapshot {
+	s.cfg.Budget.Queried()
 	if !s.Replayed(keys, from, to) {
 		ctx, cancel := s.rt.WithTimeout(context.Background(), replayPatience)
 		_ = s.awaitReplay(ctx, keys, from, to)

@@ -26,6 +26,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store/commit"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -108,8 +109,9 @@ type Store struct {
 
 	reserve  reserve
 	troubles [troubleSources]trouble
-	// These count calls of Flush, and those that need replay. While there are any, that work runs at full speed.
-	flushesWaiting, replayWaiting int
+	// flushesWaiting has the class of each call that waits for a flush, and replayWaiting counts those that need replay.
+	flushesWaiting []pace.Class
+	replayWaiting  int
 }
 
 type state uint8

@@ -1,29 +1,29 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 const (
-	// unitBytes is the size of the pieces in which a bulk file is handed to the disk.
-	unitBytes = 1 << 20
-	// unitsInFlight is how many of them a process has at the disk at once. It is
-	// enough to keep the disk busy, and all that a commit to the log can find ahead of it.
-	unitsInFlight = 3
+	// pageBytes is the unit in which the kernel writes a file back.
+	pageBytes = 4 << 10
+	// syncBytes is about what a new file's inode and name cost the disk.
+	syncBytes = 16 << 10
 )
 
-var inFlight = make(chan struct{}, unitsInFlight)
-
-// Bulk returns f for being written from start to end, by one task, and then synced. Left
-// to that fsync, megabytes would reach the disk in a burst and the log's commits would queue
-// behind them, so the file is written back as it grows, and a write waits if the disk is behind.
-func Bulk(f File) File {
+// Bulk returns f for being written from start to end, by one task, and then synced. Left to that fsync,
+// megabytes would reach the disk in a burst and the log's commits would queue behind them. So the file is
+// written back as it grows, at the pace of the background work of ctx.
+func Bulk(ctx context.Context, f File) File {
 	if f, ok := f.(osFile); ok {
-		return &bulkFile{osFile: f}
+		return &bulkFile{osFile: f, ctx: ctx}
 	}
 	return f
 }
@@ -38,37 +38,55 @@ func SkipCache(f File) {
 
 type bulkFile struct {
 	osFile
+	ctx       context.Context //nolint:containedctx // a File's methods take none
 	skipCache bool
-	// handed is the length that has been given to units.
-	handed int64
-	units  errgroup.Group
+	// length has been written, and handed of it given to pieces.
+	length, handed int64
+	pieces         errgroup.Group
 }
 
-func (f *bulkFile) WriteAt(p []byte, offset int64) (int, error) {
-	n, err := f.osFile.WriteAt(p, offset)
-	for ; f.handed+unitBytes <= offset+int64(n); f.handed += unitBytes {
-		f.writeBack(f.handed)
+// WriteAt writes a piece at a time, because the kernel writes back together what was written together.
+func (f *bulkFile) WriteAt(p []byte, offset int64) (written int, err error) {
+	for written < len(p) && err == nil {
+		at := offset + int64(written)
+		end := max(f.handed+pace.WriteBytes(f.ctx), at+pageBytes) / pageBytes * pageBytes
+		var n int
+		n, err = f.osFile.WriteAt(p[written:min(len(p), int(end-offset))], at)
+		written, f.length = written+n, at+int64(n)
+		if f.length == end && err == nil {
+			err = f.writeBack(f.handed, end-f.handed)
+			f.handed = end
+		}
 	}
-	return n, err
+	return written, err
 }
 
-func (f *bulkFile) writeBack(offset int64) {
-	inFlight <- struct{}{}
-	f.units.Go(func() error {
+func (f *bulkFile) writeBack(offset, bytes int64) error {
+	done, err := pace.Write(f.ctx, bytes)
+	if err != nil {
+		return err
+	}
+	f.pieces.Go(func() error {
 		err := f.call(func(fd int) error {
-			return unix.SyncFileRange(fd, offset, unitBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+			return unix.SyncFileRange(fd, offset, bytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 		})
-		if <-inFlight; f.skipCache {
-			_ = f.call(func(fd int) error { return unix.Fadvise(fd, offset, unitBytes, unix.FADV_DONTNEED) }) // only advice
+		if done(); f.skipCache {
+			_ = f.call(func(fd int) error { return unix.Fadvise(fd, offset, bytes, unix.FADV_DONTNEED) }) // only advice
 		}
 		return err
 	})
+	return nil
 }
 
-// Sync also fails if a unit did: the kernel reports a failed write once, to whoever waits first.
+// Sync also fails if a piece did: the kernel reports a failed write once, to whoever waits first.
 func (f *bulkFile) Sync() error {
-	if err := f.units.Wait(); err != nil && !errors.Is(err, unix.ENOSYS) { // some sandboxes lack the call
+	if err := f.pieces.Wait(); err != nil && !errors.Is(err, unix.ENOSYS) { // some sandboxes lack the call
 		return &fs.PathError{Op: "write back", Path: f.Name(), Err: err}
 	}
+	done, err := pace.Write(f.ctx, f.length-f.handed+syncBytes)
+	if err != nil {
+		return err
+	}
+	defer done()
 	return f.osFile.Sync()
 }

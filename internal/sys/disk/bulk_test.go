@@ -13,15 +13,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// There are more files than units in flight, so one that kept its turn would hang the rest.
+// There are more files than pieces in flight, so one that kept its turn would hang the rest.
 func TestBulkFilesShareTheDiskThoughSomeAreAbandoned(t *testing.T) {
 	const files = 12
 	path := t.TempDir()
 	dir, err := disk.OpenDir(path)
 	require.NoError(t, err)
+	ctx := pace.New(pace.Config{Runtime: sched.Real}).For(t.Context(), pace.Merge)
 	want := make([]byte, 5<<19)
 	_, _ = rand.Read(want)
 
@@ -30,7 +32,7 @@ func TestBulkFilesShareTheDiskThoughSomeAreAbandoned(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		file = disk.Bulk(file)
+		file = disk.Bulk(ctx, file)
 		defer file.Close()
 		if i%3 == 0 {
 			disk.SkipCache(file)

@@ -45,7 +45,7 @@ func TestEverySyncReachesTheKernelAndReportsItsFailure(t *testing.T) {
 	for name, sync := range map[string]func() error{
 		"a new file":  created.Sync,
 		"an old file": opened.Sync,
-		"a bulk file": disk.Bulk(created).Sync,
+		"a bulk file": disk.Bulk(t.Context(), created).Sync,
 		"a directory": dir.Sync,
 		"the parent of a new directory": func() error {
 			_, err := disk.OpenDir(filepath.Join(path, "new"))

@@ -48,6 +48,9 @@ type gate struct {
 
 // pass waits until s may begin. Unless it fails, the caller must later call release.
 func (g *gate) pass(ctx context.Context, s *step) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	s.admitted = make(chan struct{})
 	g.mu.Lock()
 	g.served[s.class] = max(g.served[s.class], g.front)

@@ -11,6 +11,7 @@ const (
 	// A disk is one queue, and a commit waits for whatever is in it. So background work reaches it in pieces,
 	// of which piecesAtOnce keep it busy. They start small, in case the disk is slow, and grow by an eighth each.
 	minPieceBytes, maxPieceBytes = 16 << 10, 1 << 20
+	firstPieceBytes              = 32 << 10
 	piecesAtOnce                 = 3
 	// pieceTime is how much of a limited rate one piece takes, on a disk that answers sooner than that.
 	pieceTime = 2 * time.Millisecond
@@ -18,8 +19,8 @@ const (
 	// period is how long a lane watches its disk before it steers.
 	period = 100 * time.Millisecond
 	// A commit or a piece is late if it takes lateFactor times as long as the quickest, and lateMargin more.
-	lateFactor = 3
-	lateMargin = 5 * time.Millisecond
+	lateFactor = 2
+	lateMargin = 4 * time.Millisecond
 )
 
 // lane is the gate for one direction of a disk. It measures each period, and its rate decides what follows.
@@ -36,7 +37,7 @@ type lane struct {
 	lastEnd, lastLateEnd time.Duration
 }
 
-func newLane(rt sched.Runtime) *lane { return &lane{gate: gate{rt: rt}, grown: 2 * minPieceBytes} }
+func newLane(rt sched.Runtime) *lane { return &lane{gate: gate{rt: rt}, grown: firstPieceBytes} }
 
 func (l *lane) committed(took time.Duration) {
 	l.mu.Lock()
@@ -64,14 +65,15 @@ func (l *lane) piece(d demand) int64 {
 func (l *lane) enter(ctx context.Context, class Class, bytes int64, d demand) (done func(), err error) {
 	s := &step{class: class, cost: max(bytes, minPieceBytes)} // disks also cap the number of operations
 	l.mu.Lock()
-	s.room = piecesAtOnce * l.piece(d)
 	if l.rate.limit > 0 && class != Blocking && d.any() {
 		s.spacing = time.Duration(float64(s.cost) / l.rate.limit * float64(time.Second))
 	}
 	if now := l.rt.Uptime(); l.underWay == 0 && !l.timing && now-l.lastEnd > period {
 		l.restart(now) // time without work says nothing of the disk
 		l.rate.interrupt()
+		l.grown = firstPieceBytes
 	}
+	s.room = piecesAtOnce * l.piece(d)
 	l.mu.Unlock()
 	if err := l.pass(ctx, s); err != nil {
 		return nil, err
@@ -86,7 +88,8 @@ func (l *lane) leave(s *step, began time.Duration, d demand) {
 	now := l.rt.Uptime()
 	l.lastEnd = now
 	l.seen.bytes += s.cost
-	if l.quickestPiece.isLate(now - began) {
+	behind := s.spacing > 0 && l.underWay >= s.room && now > l.opensAt // the disk, and not the limit, sets the pace
+	if l.quickestPiece.isLate(now-began) || behind {
 		l.seen.stalled += now - max(began, l.lastLateEnd, l.began)
 		l.lastLateEnd = now
 		l.seen.felt = l.seen.felt || d.queries // a query's read would have waited as long

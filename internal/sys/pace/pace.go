@@ -64,7 +64,7 @@ type Budget struct {
 	commitsTill, queriesTill atomic.Int64
 }
 
-// New returns a Budget that knows nothing of its disk yet. It has no task while there is no background work.
+// New returns a Budget that knows nothing of its disk yet.
 func New(cfg Config) *Budget {
 	b := &Budget{cfg: cfg}
 	// Reads and writes are steered apart, because cloud disks cap them apart and many reads come from memory.
@@ -73,6 +73,9 @@ func New(cfg Config) *Budget {
 	b.metrics = newMetrics(b)
 	return b
 }
+
+// Run steers the number of processors until ctx ends. Without it, routine work gets one beside requests.
+func (b *Budget) Run(ctx context.Context) { b.processors.steer(ctx) }
 
 // Committed notes how long a commit to the log took.
 func (b *Budget) Committed(took time.Duration) {
@@ -122,6 +125,15 @@ func (b *Budget) ForChanging(ctx context.Context, class func() Class) context.Co
 func labelOf(ctx context.Context) *label {
 	l, _ := ctx.Value(labelKey{}).(*label)
 	return l
+}
+
+// ClassOf returns the class of the work of ctx, if it is background work.
+func ClassOf(ctx context.Context) (class Class, background bool) {
+	l := labelOf(ctx)
+	if l == nil {
+		return 0, false
+	}
+	return l.class(), true
 }
 
 // Width returns how many tasks the work of ctx can usefully give to Compute now.

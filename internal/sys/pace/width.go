@@ -22,12 +22,12 @@ type processors struct {
 	count int
 	// width is how many of them routine work may have beside requests.
 	width int
-	// watching says that a task is measuring wakes, and stepped that a step has come since its last nap.
-	watching, stepped bool
+	// stepped is set by each step that begins beside requests.
+	stepped sched.Signal
 }
 
 func newProcessors(rt sched.Runtime, count int) *processors {
-	return &processors{gate: gate{rt: rt}, count: count, width: 1}
+	return &processors{gate: gate{rt: rt}, count: count, width: 1, stepped: sched.NewSignal()}
 }
 
 // half is the most that work gets beside requests, unless it blocks them. With no processor
@@ -49,13 +49,9 @@ func (p *processors) widthFor(class Class, requests bool) int {
 
 func (p *processors) enter(ctx context.Context, class Class, requests bool) (done func(), err error) {
 	s := &step{class: class, cost: 1, room: int64(p.widthFor(class, requests)), alone: true}
-	p.mu.Lock()
-	p.stepped = true
-	if requests && !p.watching && p.half() > 1 {
-		p.watching = true
-		p.rt.Go(p.watch)
+	if requests {
+		p.stepped.Notify()
 	}
-	p.mu.Unlock()
 	if err := p.pass(ctx, s); err != nil {
 		return nil, err
 	}
@@ -66,29 +62,28 @@ func (p *processors) enter(ctx context.Context, class Class, requests bool) (don
 	}, nil
 }
 
-// watch steers the width until the work ends. The next starts narrow again, so only long work grows wide.
-func (p *processors) watch() {
-	calm, idle := 0, 0
-	for watching := true; watching; {
-		due := p.rt.Uptime() + nap
-		sched.Sleep(context.Background(), p.rt, nap)
-		late := p.rt.Uptime()-due > lateWake
-
-		p.mu.Lock()
-		switch {
-		case p.underWay == 0 && !p.stepped:
-			idle++
-		case late:
-			p.width, calm, idle = (p.width+1)/2, 0, 0
-		case calm == calmNaps:
-			p.width, calm, idle = min(p.width+1, p.half()), 0, 0
-		default:
-			calm, idle = calm+1, 0
+// steer watches each spell of work. The next starts narrow again, so only long work grows wide.
+func (p *processors) steer(ctx context.Context) {
+	for p.half() > 1 && ctx.Err() == nil && p.rt.Wait(ctx, p.stepped, sched.Forever) {
+		for calm, idle := 0, 0; idle < calmNaps && ctx.Err() == nil; {
+			due := p.rt.Uptime() + nap
+			sched.Sleep(ctx, p.rt, nap)
+			late, stepped := p.rt.Uptime()-due > lateWake, p.rt.Wait(ctx, p.stepped, 0)
+			p.mu.Lock()
+			switch {
+			case p.underWay == 0 && !stepped:
+				idle++
+			case late:
+				p.width, calm, idle = (p.width+1)/2, 0, 0
+			case calm == calmNaps:
+				p.width, calm, idle = min(p.width+1, p.half()), 0, 0
+			default:
+				calm, idle = calm+1, 0
+			}
+			if idle == calmNaps {
+				p.width = 1
+			}
+			p.mu.Unlock()
 		}
-		if idle == calmNaps {
-			p.width, p.watching = 1, false
-		}
-		watching, p.stepped = p.watching, false
-		p.mu.Unlock()
 	}
 }

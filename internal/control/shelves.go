@@ -93,7 +93,7 @@ func (s *state) shelvesFor(keys extent.Ranges) (shelves []*quorum.Shelf) {
 
 // openAt returns the first day that is not closed, at the committed time.
 func (s *state) openAt(closeAfter time.Duration) extent.Day {
-	if s.Time == 0 || closeAfter == 0 {
+	if s.Time == 0 {
 		return s.Open
 	}
 	return max(s.Open, extent.DayOf(s.Time-closeAfter.Milliseconds()))

@@ -18,7 +18,7 @@ type Policy struct {
 	StandInAfter time.Duration
 	// ReplaceAfter is how long it may be quiet before the stand-in keeps the seat, and other nodes its shelves.
 	ReplaceAfter time.Duration
-	// CloseAfter is how long after its end a day is closed, and goes to the keepers. Zero closes none.
+	// CloseAfter is how long after its end a day is closed, and goes to the keepers.
 	CloseAfter time.Duration
 	// MoveTimeout is how long a move may last before it is abandoned.
 	MoveTimeout time.Duration
@@ -38,7 +38,7 @@ func (p Policy) WithDefaults() Policy {
 	return Policy{
 		StandInAfter:       cmp.Or(p.StandInAfter, 15*time.Second),
 		ReplaceAfter:       cmp.Or(p.ReplaceAfter, 3*time.Hour),
-		CloseAfter:         p.CloseAfter,
+		CloseAfter:         cmp.Or(p.CloseAfter, 2*time.Hour),
 		MoveTimeout:        cmp.Or(p.MoveTimeout, 3*time.Second),
 		Settle:             cmp.Or(p.Settle, 5*time.Second),
 		SplitBytes:         cmp.Or(p.SplitBytes, 256<<20),

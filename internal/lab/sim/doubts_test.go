@@ -38,6 +38,9 @@ func (s *story) wipeTogether(hosts ...*sim.Host) {
 
 func TestADoubtIsNarrowedOnlyOnceTheMembersKnowWhatEveryHolderHas(t *testing.T) {
 	play(t, func(s *story) {
+		if s.zoneMate(s.outsiders()[0]) == s.c { // it would be a mere stand-in on another shard, whose doubt cannot be narrowed
+			s.b, s.c = s.c, s.b
+		}
 		lift := s.drop(fetches(s.c))
 		s.saveOnTwo()
 		s.Net.Heal()

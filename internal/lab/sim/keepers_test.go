@@ -27,7 +27,6 @@ type shelved struct {
 
 func playShelved(t *testing.T, tell func(*shelved), changes ...setting) {
 	t.Helper()
-	closing := func(s *sim.Settings) { s.Policy.CloseAfter = 2 * time.Hour }
 	play(t, func(s *story) {
 		sh := &shelved{s, s.zoneMate(s.a), s.zoneMate(s.b), s.zoneMate(s.c)}
 		sh.saveLate(s.a)
@@ -37,7 +36,7 @@ func playShelved(t *testing.T, tell func(*shelved), changes ...setting) {
 		s.Sleep(time.Second)
 		s.CheckDisks()
 		tell(sh)
-	}, append([]setting{nodes(6), partsOnly, closing}, changes...)...)
+	}, append([]setting{nodes(6), partsOnly}, changes...)...)
 }
 
 // saveLate writes a row to every series on a day that is closed.

@@ -83,6 +83,7 @@ func randomSettings(r *rand.Rand) Settings {
 		LateChance: pick(r, 0, 0.05, 0.3), MaxLate: pick(r, time.Hour, 3*day),
 		Writers: 1 + r.IntN(3), Readers: 1 + r.IntN(2), Rest: pick(r, 200*ms, 500*ms, s),
 	}
+	set.Policy.CloseAfter = pick(r, s, 0) // so that a midnight in the run closes a day
 	set.Tuning.SeriesBytes, set.Tuning.RepairFlushRows = pick[int64](r, 1000, 8000, 0, 0, 0), pick[int64](r, 5, 0, 0)
 	set.Tuning.RepairShareBytes, set.Tuning.LinkRows = pick[int64](r, 1, 1, 0), pick(r, 16, 64, 0, 0)
 	set.PurgeAfter = pick(r, ms, 5*s, 0)

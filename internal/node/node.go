@@ -188,7 +188,8 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Limits: scan.Limits{Workers: cfg.Workers, PageRows: cfg.PageRows, IndexBytes: cfg.IndexBytes, ScanBytes: cfg.ScanBytes},
 	})
 	n.Admin = admin.New(admin.Config{
-		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
+		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
+		Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
 	})
 	n.watchdog = &watchdog{rt: rt, log: log, probes: n.probes()}
 	return n, nil

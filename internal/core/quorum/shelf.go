@@ -91,6 +91,17 @@ func (t Shelves) Keys() extent.Ranges {
 	return extent.RangesOf(keys...)
 }
 
+// KeptBy returns the keys of the shelves of which n is a keeper.
+func (t Shelves) KeptBy(n NodeID) extent.Ranges {
+	var keys []extent.Range
+	for _, s := range t {
+		if s.Keeps(n) {
+			keys = append(keys, s.Keys)
+		}
+	}
+	return extent.RangesOf(keys...)
+}
+
 // Current reports whether s is the newest version seen on all of its keys.
 func (t Shelves) Current(s *Shelf) bool {
 	found := t.Overlapping(s.Keys)

@@ -26,8 +26,9 @@ const (
 	lastPoll  = 5 * time.Second
 )
 
-// Status asks a node about the whole cluster. If the answer is that it has converged, that is checked.
+// Status asks a node about the whole cluster. If the answer is that every row has three copies, that is checked.
 func (c *Cluster) Status(via *Host) (status admin.Status) {
+	asked := c.World.Elapsed()
 	if err := via.operate(func(ctx context.Context, n *node.Node) error {
 		status = n.Admin.Status(ctx)
 		return nil
@@ -35,6 +36,11 @@ func (c *Cluster) Status(via *Host) (status admin.Status) {
 		return admin.Status{Reasons: []string{err.Error()}}
 	}
 	c.World.Tracef("status via %s: converged=%t wants=%d %q", via, status.Converged, status.Wants, status.Reasons)
+	if status.ThreeCopies {
+		c.checkThreeCopies(asked, via, status)
+	} else if status.Converged {
+		c.Failf("%s says that the cluster has converged without three copies", via)
+	}
 	return status
 }
 

@@ -110,6 +110,7 @@ func (s *storm) rage() {
 			s.CheckDisks()
 		}
 	})
+	tasks.Go(func() { s.watch(ctx) })
 	if s.World.Chance(0.5) {
 		tasks.Go(s.lag)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
@@ -43,6 +44,8 @@ type harm struct {
 	unchecked   hostSet
 	// lostDisks has what was on disks when they were wiped or rolled back.
 	lostDisks []*simdisk.Disk
+	// wiped has, by number, when each host was wiped, unless it has been struck since.
+	wiped map[int]time.Duration
 	// forgotten says that an operator has declared a node gone.
 	forgotten bool
 	// parts has the names of the part files that were damaged or deleted while perhaps not listed, by node.
@@ -70,6 +73,7 @@ func (h *Host) notePart(name string) {
 func (h *Host) strike(hit func(*Row) bool) {
 	c := h.cluster
 	c.harm.struck |= h.bit()
+	delete(c.harm.wiped, h.number)
 	var endangered []*Row
 	for _, r := range c.ledger.rows {
 		if hit(r) {
@@ -98,6 +102,10 @@ func (h *Host) Wipe() {
 	h.keepDisk()
 	h.Disk.Wipe()
 	h.strikeAll()
+	if h.cluster.harm.wiped == nil {
+		h.cluster.harm.wiped = map[int]time.Duration{}
+	}
+	h.cluster.harm.wiped[h.number] = h.cluster.World.Elapsed()
 }
 
 // RollBack kills the node and puts back an earlier image of its disk. The seal stays.

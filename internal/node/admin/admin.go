@@ -20,6 +20,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
+	"github.com/corvane-telemetry/stemma/internal/node/keep"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -43,6 +44,7 @@ type Config struct {
 	Session   *member.Session
 	Store     *store.Store
 	Repairer  *repair.Repairer
+	Keeper    *keep.Keeper
 	Compactor *compact.Compactor
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer // may be nil
@@ -57,6 +59,7 @@ type Admin struct {
 	peers    ask.Peers
 	overview overviewCache
 	meter    meter
+	surplus  surplus
 }
 
 // New returns an Admin, and registers the calls that it serves for other nodes.
@@ -64,7 +67,7 @@ func New(cfg Config) *Admin {
 	peers := ask.Peers{Runtime: cfg.Runtime, Endpoint: cfg.Endpoint, View: cfg.View}
 	a := &Admin{Verifier: verify.New(peers, cfg.Store), cfg: cfg, peers: peers}
 	a.Salvager = salvage.NewReceiver(peers, cfg.Session, cfg.Store)
-	pingMethod.Handle(cfg.Endpoint, func(context.Context, *empty) (*empty, error) { return &empty{}, nil })
+	pingMethod.Handle(cfg.Endpoint, func(context.Context, *empty) (*uint64, error) { return new(cfg.Keeper.Stamp()), nil })
 	reportMethod.Handle(cfg.Endpoint, a.serveReport)
 	partsMethod.Handle(cfg.Endpoint, a.serveParts)
 	jobMethod.Handle(cfg.Endpoint, a.serveJob)

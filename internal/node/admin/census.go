@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -11,21 +10,24 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
+	"github.com/corvane-telemetry/stemma/internal/node/keep"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
-// A census has two rounds, so that a frozen node costs little time and a slow one
-// is still heard. A ping finds who is there. If everyone is, their checks may take
-// long; if not, the cluster has not converged anyway, and they are cut short.
+// A census has two rounds, so that a frozen node costs little time and a slow one is still heard.
+// A ping finds who is there. Those that are then check their shards, without calling the others.
 const (
 	pingTimeout        = time.Second
 	suspectPingTimeout = 200 * time.Millisecond // for a node that has lately been silent
 	checkTimeout       = 10 * time.Second
-	shortCheckTimeout  = 300 * time.Millisecond
 	// timeoutPerNode is added to each of those, since all nodes are asked at once.
 	timeoutPerNode = 5 * time.Millisecond
+
+	// For up to movePatience, a census looks again at the shards that it caught in the middle of a move.
+	movePatience   = 2 * time.Second
+	firstMovePause = 20 * time.Millisecond
 
 	// overviewLifetime is how long control's answer, or its silence, is reused.
 	overviewLifetime = 500 * time.Millisecond
@@ -35,13 +37,15 @@ const (
 )
 
 var (
-	pingMethod   = rpc.NewMethod[empty, empty]("admin.ping")
+	// pingMethod returns the node's keep.Keeper.Stamp.
+	pingMethod   = rpc.NewMethod[empty, uint64]("admin.ping")
 	reportMethod = rpc.NewMethod[reportRequest, report]("admin.report")
 )
 
 type reportRequest struct {
 	// Within is how long the node may spend asking its partners.
 	Within time.Duration
+	Terms  repair.Terms
 }
 
 // report is one node's account of itself.
@@ -49,8 +53,13 @@ type report struct {
 	// Registered says that this start has heard from control, and knows every shard.
 	Registered bool
 	// Bound says that it has yet to hear the end of a rebuild of control.
-	Bound   bool
-	Shards  []repair.ShardStatus
+	Bound  bool
+	Shards []repair.ShardStatus
+	// Kept is what it lacks as a keeper, and Shelves counts those that name it, as a keeper or a former one.
+	Kept    keep.Backlog
+	Shelves int
+	// Surplus is the size of what it holds and does not own.
+	Surplus int64
 	BytesIn int64
 	// Healed is what it has fetched since it last had no want, and Rate how fast, in bytes a second.
 	Healed, Rate int64
@@ -67,17 +76,18 @@ func (a *Admin) serveReport(ctx context.Context, req *reportRequest) (*report, e
 	ctx, cancel := a.cfg.Runtime.WithTimeout(ctx, req.Within)
 	defer cancel()
 	registered := a.cfg.View.Ready()
-	check, stats := a.cfg.Repairer.Check(ctx), a.cfg.Store.Stats()
+	check, stats := a.cfg.Repairer.Check(ctx, &req.Terms), a.cfg.Store.Stats()
 	r := &report{
 		Registered: registered, Bound: a.cfg.View.Bound(),
 		Shards: check.Shards, BytesIn: check.BytesIn, Tenants: make([][]string, len(check.Shards)),
+		Kept: check.Kept, Shelves: len(a.cfg.View.MyShelves()), Surplus: a.surplusBytes(),
 		Parts: stats.Parts, Claims: stats.Claims, Bytes: stats.Bytes,
 		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, DiskError: stats.DiskError,
 	}
 	if stats.Quarantined > 0 {
 		r.Quarantined = a.quarantined()
 	}
-	wanting := false
+	wanting := check.Kept.Wants+check.Kept.Moving > 0
 	for i, s := range check.Shards {
 		wanting = wanting || s.Wants > 0
 		if len(s.Record.Doubts) > 0 {
@@ -88,12 +98,19 @@ func (a *Admin) serveReport(ctx context.Context, req *reportRequest) (*report, e
 	return r, nil
 }
 
+// keepsHistory reports whether any day has closed. Until then the shelves hold nothing.
+func (a *Admin) keepsHistory() bool { return a.cfg.View.History().Open > 0 }
+
 // census is what every node said at about one moment. Status, holes and
 // ok-to-stop are pure functions of it.
 type census struct {
 	nodes []witness // sorted by id
 	// table has the newest record that anyone showed, for every key.
 	table quorum.Table
+	// shelves is empty until a day has closed.
+	shelves quorum.Shelves
+	// unwell lists the nodes that answer, but whose copies do not count.
+	unwell []quorum.NodeID
 	// overview is nil, and controlErr set, if control did not answer.
 	overview   *control.Overview
 	controlErr error
@@ -114,42 +131,80 @@ type seat struct {
 	shard extent.Range
 }
 
-func (a *Admin) takeCensus(ctx context.Context) *census {
+// takeCensus asks every node how it stands, as if those that are leaving had no copies.
+func (a *Admin) takeCensus(ctx context.Context, leaving ...quorum.NodeID) *census {
 	refreshed := a.refreshOverview()
-	nodes := a.nodes()
-	witnesses := make([]witness, len(nodes))
-	allowance := time.Duration(len(nodes)) * timeoutPerNode
-	a.peers.Each(len(nodes), len(nodes), func(i int) {
-		limit := pingTimeout
-		if a.cfg.View.Suspect(nodes[i].ID) {
-			limit = suspectPingTimeout
-		}
-		witnesses[i].Node = nodes[i]
-		_, witnesses[i].err = ask.One(ctx, a.peers, pingMethod, nodes[i].ID, &empty{}, limit+allowance)
-	})
-
-	req := &reportRequest{checkTimeout + allowance}
-	if slices.ContainsFunc(witnesses, func(w witness) bool { return w.err != nil }) {
-		req.Within = shortCheckTimeout + allowance
+	witnesses, terms := a.callRoll(ctx)
+	if refreshed != nil {
+		a.cfg.Runtime.Wait(ctx, refreshed, overviewPatience)
 	}
+	overview, controlErr := a.overview.get()
+	terms.Leaving, terms.Unwell, terms.Zones = leaving, unwell(overview), zonesOf(witnesses, overview).wanted
+
+	a.collect(ctx, witnesses, terms)
+	c := newCensus(witnesses, a.cfg.View.Table())
+	c.overview, c.controlErr, c.unwell = overview, controlErr, terms.Unwell
+	a.awaitMoves(ctx, c, terms)
+	if a.keepsHistory() {
+		c.shelves = a.cfg.View.History().Shelves
+	}
+	return c
+}
+
+// callRoll finds which nodes answer, and returns terms for a check of all keys among those.
+func (a *Admin) callRoll(ctx context.Context) ([]witness, repair.Terms) {
+	nodes := a.nodes()
+	witnesses, stamps := make([]witness, len(nodes)), make([]*uint64, len(nodes))
 	a.peers.Each(len(nodes), len(nodes), func(i int) {
+		limit := choose(a.cfg.View.Suspect(nodes[i].ID), suspectPingTimeout, pingTimeout)
+		witnesses[i].Node = nodes[i]
+		stamps[i], witnesses[i].err = ask.One(ctx, a.peers, pingMethod, nodes[i].ID, &empty{}, limit+allowanceFor(len(nodes)))
+	})
+	terms := repair.Terms{Keys: extent.Ranges{extent.All}}
+	for i, w := range witnesses {
+		if w.err == nil {
+			terms.Nodes, terms.Stamps = append(terms.Nodes, w.ID), append(terms.Stamps, *stamps[i])
+		}
+	}
+	return witnesses, terms
+}
+
+func allowanceFor(nodes int) time.Duration { return time.Duration(nodes) * timeoutPerNode }
+
+// unwell returns the nodes that control has found to have failed.
+func unwell(overview *control.Overview) (nodes []quorum.NodeID) {
+	if overview == nil {
+		return nil
+	}
+	for _, n := range overview.Nodes {
+		if !n.Health.State.Works() {
+			nodes = append(nodes, n.Node.ID)
+		}
+	}
+	return nodes
+}
+
+// collect gets a report from each witness that has not failed to answer.
+func (a *Admin) collect(ctx context.Context, witnesses []witness, terms repair.Terms) {
+	allowance := allowanceFor(len(terms.Nodes))
+	req := &reportRequest{checkTimeout + allowance, terms}
+	a.peers.Each(len(witnesses), len(witnesses), func(i int) {
 		if w := &witnesses[i]; w.err == nil {
 			w.report, w.err = ask.One(ctx, a.peers, reportMethod, w.ID, req, req.Within+pingTimeout+allowance)
 		}
 	})
-
-	c := newCensus(witnesses, a.cfg.View.Table())
-	if refreshed != nil {
-		a.cfg.Runtime.Wait(ctx, refreshed, overviewPatience)
-	}
-	c.overview, c.controlErr = a.overview.get()
-	return c
 }
 
 func newCensus(nodes []witness, table quorum.Table) *census {
-	c := &census{nodes: nodes, seats: map[seat]*repair.ShardStatus{}, down: map[quorum.NodeID]bool{}}
-	var records []*quorum.Record
-	for _, w := range nodes {
+	c := &census{nodes: nodes}
+	c.table = table.Adopt(c.index()...)
+	return c
+}
+
+// index fills in seats and down, and returns the records that the nodes showed.
+func (c *census) index() (records []*quorum.Record) {
+	c.seats, c.down = map[seat]*repair.ShardStatus{}, map[quorum.NodeID]bool{}
+	for _, w := range c.nodes {
 		if c.down[w.ID] = w.err != nil; w.err != nil {
 			continue
 		}
@@ -158,8 +213,7 @@ func newCensus(nodes []witness, table quorum.Table) *census {
 			c.seats[seat{w.ID, s.Record.Keys}], records = s, append(records, s.Record)
 		}
 	}
-	c.table = table.Adopt(records...)
-	return c
+	return records
 }
 
 // seat returns what the node said of the shard, perhaps at an earlier epoch, or nil.

@@ -40,7 +40,7 @@ func newFleet(nodes, shards int) *fleet {
 		for seat := range r.Members {
 			w := f.nodes[(i+seat)%nodes]
 			r.Members[seat].Node = w.ID
-			w.report.Shards = append(w.report.Shards, repair.ShardStatus{Record: r, Proven: true, Converged: true, Bytes: 1000})
+			w.report.Shards = append(w.report.Shards, repair.ShardStatus{Record: r, Proven: true, Converged: true, Copies: repair.Shared, Bytes: 1000})
 			w.report.Tenants = append(w.report.Tenants, []string{fmt.Sprint("tenant", i)})
 		}
 		f.shards = append(f.shards, r)
@@ -63,7 +63,7 @@ func (f *fleet) kill(node int) {
 
 func (f *fleet) lag(node, shard int) {
 	s := f.seat(node, shard)
-	s.Converged, s.Wants, s.Bytes = false, 1, 400
+	s.Converged, s.Wants, s.Bytes, s.Copies, s.OnTwo = false, 1, 400, repair.Short, 0.6
 }
 
 // lose has a member of the first shard report a hole.
@@ -133,7 +133,7 @@ func TestCopiesInTooFewZonesHaveNotConverged(t *testing.T) {
 	require.True(t, c.status().Converged, "the third zone has no node left")
 
 	c.overview, c.controlErr = nil, errors.New("timeout")
-	require.False(t, c.status().Converged, "without control, the nodes that are up show that there are three")
+	require.False(t, c.status().Converged, "without control, the nodes show that there are three")
 }
 
 func TestWhatKeepsAClusterFromConverging(t *testing.T) {

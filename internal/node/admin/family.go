@@ -35,10 +35,17 @@ func (a *Admin) Lineage(ctx context.Context, id lineage.PartID) (Lineage, error)
 	if err != nil {
 		return Lineage{}, err
 	}
-	nodes := []quorum.NodeID{finder}
+	nodes, history := []quorum.NodeID{finder}, a.cfg.View.History()
+	var keepers []quorum.NodeID
 	for _, keys := range at.Extent.Keys() {
 		for _, r := range a.cfg.View.Shards(keys) {
 			nodes = append(nodes, r.Holders()...)
+		}
+		if history.Closed(at.Day) {
+			for _, shelf := range history.Shelves.Overlapping(keys) {
+				keepers = append(keepers, shelf.Owners()...)
+				nodes = append(nodes, shelf.Holders()...)
+			}
 		}
 	}
 	nodes = sortedSet(nodes)
@@ -48,6 +55,7 @@ func (a *Admin) Lineage(ctx context.Context, id lineage.PartID) (Lineage, error)
 		if errs[i] != nil {
 			family = &Family{Node: nodes[i], Error: errs[i].Error()}
 		}
+		family.Keeper = slices.Contains(keepers, nodes[i])
 		result.Replicas = append(result.Replicas, *family)
 	}
 	return result, nil

@@ -18,7 +18,7 @@ import (
 // tellTimeout bounds a change made through control.
 const tellTimeout = 15 * time.Second
 
-// Drain starts moving every shard off a node, or with undo lets it take shards again.
+// Drain starts moving every shard and shelf off a node, or with undo lets it take shards again.
 func (a *Admin) Drain(ctx context.Context, node quorum.NodeID, undo bool) (Done, error) {
 	done := Done{Node: node, Message: fmt.Sprintf("%s is draining", node)}
 	if undo {

@@ -22,7 +22,7 @@ const (
 // A forgotten node's disk is never read again, even if it turns out to be intact.
 func (a *Admin) checkForget(ctx context.Context, node quorum.NodeID) error {
 	for look := 1; ; look++ {
-		c := a.takeCensus(ctx)
+		c := a.takeCensus(ctx, node)
 		if down, listed := c.down[node]; listed && !down {
 			return refuse(http.StatusConflict, "%s is running; drain it and stop it first", node)
 		}
@@ -44,8 +44,11 @@ func (c *census) risksOfForgetting(node quorum.NodeID) []string {
 	}
 	var risks tally
 	for _, r := range c.table {
-		if slices.Contains(r.Holders(), node) {
+		if slices.Contains(r.Holders(), node) || c.keepsAny(r, node) {
 			risks.add(c.risksIn(r, node)...)
+		}
+		if c.copiesOf(r).past.Stranded {
+			risks.add("it may have the last copy of rows of past days")
 		}
 	}
 	return shortened(risks.lines())
@@ -66,7 +69,7 @@ func (c *census) risksIn(r *quorum.Record, node quorum.NodeID) []string {
 			absent = append(absent, c.unfit(m, r))
 		case !r.Counts(m.Node):
 			absent = append(absent, fmt.Sprintf("%s is handing over to %s", m.Node, r.Move.Joining))
-		case c.seat(m.Node, r).NoCopy > 0:
+		case c.seat(m.Node, r).NoCopy > 0 && r.Involves(node):
 			return []string{"it may have the last copy of writes that no running node holds"}
 		default:
 			witnesses++

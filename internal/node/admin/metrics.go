@@ -2,15 +2,12 @@ package admin
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
 // scrapeCheckTimeout bounds the look for holes that a scrape may cause.
@@ -42,16 +39,8 @@ func (a *Admin) register(registry prometheus.Registerer) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_node_holes", Help: "Open holes in this node's shards."}, a.countHoles)
 }
 
-// countHoles asks the node's partners only if it lacks something that it knows of.
-func (a *Admin) countHoles() (holes float64) {
-	cells := a.cfg.Store.Cells(extent.All, a.cfg.View.PurgeLine(), extent.MaxDay)
-	if !slices.ContainsFunc(cells, func(c store.Cell) bool { return !c.Held.Contains(c.Known.Extent) }) {
-		return 0
-	}
+func (a *Admin) countHoles() float64 {
 	ctx, cancel := a.cfg.Runtime.WithTimeout(context.Background(), scrapeCheckTimeout)
 	defer cancel()
-	for _, shard := range a.cfg.Repairer.Check(ctx).Shards {
-		holes += float64(len(shard.Holes))
-	}
-	return holes
+	return float64(a.cfg.Repairer.CountHoles(ctx))
 }

@@ -27,6 +27,10 @@ func (s Status) Print(w io.Writer) {
 	fmt.Fprintf(w, "%s: %s, %s, %s, %s, %s\n", choose(s.Converged, "converged", "NOT CONVERGED"),
 		count(len(s.Nodes), "node"), count(s.Shards, "shard"), count(s.Wants, "want"), count(s.Holes, "hole"), count(s.Doubts, "doubt"))
 	printIndented(w, s.Reasons)
+	fmt.Fprintf(w, "copies: %s\n", s.copiesLine())
+	if s.BytesToMove > 0 {
+		fmt.Fprintf(w, "moving: about %s to hand over or release\n", size(s.BytesToMove))
+	}
 	if s.Progress.BytesLeft > 0 {
 		fmt.Fprintf(w, "healing: %v\n", s.Progress)
 	}
@@ -51,6 +55,16 @@ func (s Status) Print(w io.Writer) {
 		}
 	}
 	t.flush()
+}
+
+func (s Status) copiesLine() string {
+	switch {
+	case s.ThreeCopies:
+		return "every saved row has three"
+	case s.BytesOnTwoCopies+s.BytesOnOneCopy == 0:
+		return "some rows MAY LACK a third, or a zone"
+	}
+	return fmt.Sprintf("about %s has TWO, and %s has ONE", size(s.BytesOnTwoCopies), size(s.BytesOnOneCopy))
 }
 
 func (n NodeStatus) state() string {
@@ -137,7 +151,7 @@ func (p Parts) Print(w io.Writer) {
 func (l Lineage) Print(w io.Writer) {
 	fmt.Fprintf(w, "part %v (*): %s on %v\n", l.Part, describe(l.Extent), l.Day)
 	for _, f := range l.Replicas {
-		fmt.Fprintf(w, "\n%s %s\n", f.Node, f.summary(l))
+		fmt.Fprintf(w, "\n%s%s %s\n", f.Node, choose(f.Keeper, " (keeper)", ""), f.summary(l))
 		if len(f.Claims) > 0 {
 			f.printClaims(w, l.Part)
 		}
@@ -342,6 +356,8 @@ func between(from, to time.Time) string {
 }
 
 func count[N int | int64](n N, noun string) string { return english.Plural(int(n), noun, "") }
+
+func countShelves(n int) string { return english.Plural(n, "shelf", "shelves") }
 
 func size(bytes int64) string { return humanize.Bytes(uint64(max(bytes, 0))) }
 

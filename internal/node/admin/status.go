@@ -27,18 +27,26 @@ func (c *census) status() Status {
 	holes := c.holes()
 	s := Status{
 		Holes: len(holes.Holes), Doubts: len(holes.Doubts), Losses: len(holes.Accepted), Shards: len(c.table),
+		Shelves: len(c.shelves), ThreeCopies: c.table.Complete(),
 		Control: c.controlStatus(), Nodes: c.nodeStatuses(),
 	}
 	for _, n := range s.Nodes {
 		s.Wants += n.Wants
+		s.BytesToMove += n.BytesToMove
 		s.Progress.BytesDone += n.Progress.BytesDone
 		s.Progress.BytesLeft += n.Progress.BytesLeft
 		s.Progress.BytesPerSecond += n.Progress.BytesPerSecond
 		s.Progress.ETASeconds = max(s.Progress.ETASeconds, n.Progress.ETASeconds)
 	}
 
+	for _, w := range c.nodes {
+		if w.err == nil {
+			s.OneCopy += w.report.Kept.OneCopy
+		}
+	}
+
 	var blockers tally
-	zones := c.zones()
+	zones := zonesOf(c.nodes, c.overview)
 	if s.Holes+s.Doubts > 0 {
 		s.Reasons = append(s.Reasons, fmt.Sprintf("%s and %s are open: see `stemma holes`",
 			count(s.Holes, "hole"), count(s.Doubts, "doubt")))
@@ -68,12 +76,18 @@ func (c *census) status() Status {
 				s.OneCopy += seat.OneCopy
 			}
 		}
-		blockers.add(c.unconverged(r)...)
-		if spread := zones.spread(r); spread < zones.wanted {
+		unconverged, counted := c.unconverged(r), c.copiesOf(r)
+		blockers.add(unconverged...)
+		s.ThreeCopies = s.ThreeCopies && counted.three
+		s.BytesOnTwoCopies += counted.bytesOnTwo
+		s.BytesOnOneCopy += counted.bytesOnOne
+		spread := zones.spread(membersOf(r))
+		if spread < zones.wanted {
 			blockers.add(fmt.Sprintf("the copies are in %d of %d zones", spread, zones.wanted))
 		}
+		blockers.add(c.shortOfCopies(r, counted, len(unconverged) > 0 || spread < zones.wanted)...)
 	}
-	s.Reasons = shortened(append(s.Reasons, blockers.lines()...))
+	s.Reasons = shortened(slices.Concat(s.Reasons, blockers.lines(), c.misplacedShelves(zones)))
 	s.Converged, s.Warnings = len(s.Reasons) == 0, c.warnings()
 	return s
 }
@@ -138,6 +152,9 @@ func (c *census) nodeStatuses() []NodeStatus {
 			if n := byID[o.Node.ID]; n != nil {
 				n.Draining, n.Shelves, n.FormerShelves = o.Draining, o.Shelves, o.FormerShelves
 				n.setHealth(o.Health)
+				if o.Draining {
+					n.BytesToMove = max(n.BytesToMove, n.Bytes)
+				}
 			}
 		}
 	}
@@ -152,6 +169,7 @@ func (c *census) nodeStatuses() []NodeStatus {
 			}
 		}
 	}
+	c.addShelves(byID)
 	for i := range nodes {
 		if p := &nodes[i].Progress; p.BytesPerSecond > 0 {
 			p.ETASeconds = float64(p.BytesLeft) / float64(p.BytesPerSecond)
@@ -170,6 +188,7 @@ func (w witness) status() NodeStatus {
 	n.Up, n.Proven = true, r.Registered
 	n.Parts, n.Bytes, n.Claims, n.RepairBytesIn = r.Parts, r.Bytes, r.Claims, r.BytesIn
 	n.FreeBytes, n.TotalBytes, n.DiskError, n.Quarantined = r.FreeBytes, r.TotalBytes, r.DiskError, r.Quarantined
+	n.Wants, n.BytesToMove = r.Kept.Wants, r.Surplus
 	n.Progress = Progress{BytesDone: r.Healed, BytesPerSecond: r.Rate}
 	for _, s := range r.Shards {
 		n.Wants, n.Holes = n.Wants+s.Wants, n.Holes+len(s.Holes)
@@ -189,13 +208,24 @@ func (c *census) addShard(n *NodeStatus, r *quorum.Record) {
 	if seat == nil || seat.Wants <= len(seat.Holes) {
 		return
 	}
-	fullest := seat.Bytes
-	for _, holder := range r.Holders() {
-		if peer := c.seat(holder, r); peer != nil {
-			fullest = max(fullest, peer.Bytes)
+	n.Progress.BytesLeft += c.fullest(r) - seat.Bytes
+}
+
+// addShelves counts toward the nodes' status the shelves that name them, and what they lack of those.
+func (c *census) addShelves(byID map[quorum.NodeID]*NodeStatus) {
+	for _, w := range c.nodes {
+		if n := byID[w.ID]; w.err == nil { // control's word may be missing, or older than the node's own
+			n.Shelves = choose(c.overview == nil, w.report.Shelves, n.Shelves)
+			n.FormerShelves = max(n.FormerShelves, w.report.Shelves-n.Shelves)
 		}
 	}
-	n.Progress.BytesLeft += fullest - seat.Bytes
+	for _, r := range c.table {
+		for _, lack := range c.copiesOf(r).past.Lacking {
+			if n := byID[lack.Keeper]; n != nil && n.Up && !slices.Contains(c.unwell, n.ID) {
+				n.Progress.BytesLeft += lack.Bytes
+			}
+		}
+	}
 }
 
 func (c *census) controlStatus() ControlStatus {

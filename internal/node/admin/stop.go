@@ -32,7 +32,7 @@ func (a *Admin) OkToStop(ctx context.Context, nodes []quorum.NodeID, zone string
 	if len(stopping) == 0 || slices.Contains(stopping, "") {
 		return StopCheck{}, refuse(http.StatusBadRequest, "name a node or a zone")
 	}
-	c := a.takeCensus(ctx)
+	c := a.takeCensus(ctx, stopping...)
 	if c.overview == nil { // the census does not wait for control, and this decision should
 		c.overview, c.controlErr = a.askControl(ctx)
 	}
@@ -40,7 +40,7 @@ func (a *Admin) OkToStop(ctx context.Context, nodes []quorum.NodeID, zone string
 }
 
 // okToStop requires that every shard that involves a stopping node keeps two
-// members that count, are proven and lack nothing.
+// members that count, are proven and lack nothing, and that past days keep two copies.
 func (c *census) okToStop(stopping []quorum.NodeID) StopCheck {
 	var reasons []string
 	if c.overview == nil {
@@ -55,6 +55,12 @@ func (c *census) okToStop(stopping []quorum.NodeID) StopCheck {
 	for _, r := range c.table {
 		if slices.ContainsFunc(stopping, r.Involves) {
 			blockers.add(c.shortOfQuorum(r, stopping)...)
+		}
+		switch counted := c.copiesOf(r); {
+		case counted.past.Scarce:
+			blockers.add("rows of past days would have fewer than two copies")
+		case !counted.counted && c.keepsAny(r, stopping...):
+			blockers.add("too few members answer to count the copies of past days")
 		}
 	}
 	reasons = shortened(append(reasons, blockers.lines()...))

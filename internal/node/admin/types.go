@@ -13,11 +13,19 @@ import (
 
 // Status is the whole cluster, as one node found it.
 type Status struct {
-	// Converged says that every shard's three members are up and proven, none is
-	// a stand-in, each durably holds every row saved before the call, and no hole
-	// or doubt is open. Accepted losses do not count against it.
+	// Converged says that every shard's three members are up and proven, none is a
+	// stand-in, no hole or doubt is open, and ThreeCopies holds. Accepted losses, a
+	// hand-over and a move for balance do not count against it.
 	Converged bool `json:"converged"`
-	// Reasons says why not, gravest first. Long lists are cut short.
+	// ThreeCopies says that every row saved before the call is readable on three
+	// healthy nodes, in three zones where there are three.
+	ThreeCopies bool `json:"three_copies"`
+	// BytesOnTwoCopies and BytesOnOneCopy estimate one copy of the rows that have no more than that.
+	BytesOnTwoCopies int64 `json:"bytes_on_two_copies"`
+	BytesOnOneCopy   int64 `json:"bytes_on_one_copy"`
+	// BytesToMove estimates what hand-overs, drains and balancing have yet to copy or release.
+	BytesToMove int64 `json:"bytes_to_move"`
+	// Reasons says why it has not converged, gravest first. Long lists are cut short.
 	Reasons []string `json:"reasons"`
 	// Warnings name what puts rows or balance at risk, converged or not.
 	Warnings []string `json:"warnings"`
@@ -28,6 +36,7 @@ type Status struct {
 	Doubts   int `json:"doubts"`
 	Losses   int `json:"accepted_losses"`
 	Shards   int `json:"shards"`
+	Shelves  int `json:"shelves"`
 	Moves    int `json:"moves"`
 	StandIns int `json:"stand_ins"`
 
@@ -81,9 +90,11 @@ type NodeStatus struct {
 	// whose rows it has yet to release.
 	Shards int `json:"shards"`
 	Former int `json:"former"`
-	// Shelves and FormerShelves are the same for closed days. Only control knows them.
+	// Shelves and FormerShelves are the same for closed days.
 	Shelves       int `json:"shelves"`
 	FormerShelves int `json:"former_shelves"`
+	// BytesToMove is the size of the rows that it is handing over.
+	BytesToMove int64 `json:"bytes_to_move"`
 
 	Parts         int      `json:"parts"`
 	Bytes         int64    `json:"bytes"`
@@ -146,6 +157,8 @@ type Lineage struct {
 type Family struct {
 	Node  quorum.NodeID `json:"node"`
 	Error string        `json:"error,omitempty"`
+	// Keeper says that the day has closed, and that some of the rows belong on this node.
+	Keeper bool `json:"keeper"`
 	// Claims lead from the roots to the part and to the live parts that have its rows.
 	Claims []lineage.Claim `json:"claims"`
 	// Parts are the outputs of Claims, in order.

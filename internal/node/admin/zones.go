@@ -1,6 +1,11 @@
 package admin
 
-import "github.com/corvane-telemetry/stemma/internal/core/quorum"
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
 
 // zoning says where the nodes are, and in how many zones each shard should be.
 type zoning struct {
@@ -8,17 +13,16 @@ type zoning struct {
 	wanted int
 }
 
-// zones takes control's word for which zones count. While control is down, those of the nodes that are up do.
-func (c *census) zones() zoning {
+// zonesOf takes control's word for which zones count. While control is down, all do.
+func zonesOf(nodes []witness, overview *control.Overview) zoning {
 	z, counted := zoning{of: map[quorum.NodeID]string{}}, map[string]bool{}
-	for _, w := range c.nodes {
-		z.of[w.ID] = w.Zone
-		if c.overview == nil && w.err == nil {
+	for _, w := range nodes {
+		if z.of[w.ID] = w.Zone; overview == nil {
 			counted[w.Zone] = true
 		}
 	}
-	if c.overview != nil {
-		for _, n := range c.overview.Nodes {
+	if overview != nil {
+		for _, n := range overview.Nodes {
 			z.of[n.Node.ID] = n.Node.Zone
 			if n.HoldsZone {
 				counted[n.Node.Zone] = true
@@ -29,15 +33,24 @@ func (c *census) zones() zoning {
 	return z
 }
 
-// spread returns in how many zones a shard has members. One that is not in the census counts as a zone of its own.
-func (z zoning) spread(r *quorum.Record) (zones int) {
-	seen := map[string]bool{}
-	for _, m := range r.Members {
-		zone, known := z.of[m.Node]
-		if !known || !seen[zone] {
+// spread returns in how many zones three nodes are. One that is not in the census counts as a zone of its own, and an empty place as none.
+func (z zoning) spread(nodes [quorum.Replicas]quorum.NodeID) (zones int) {
+	seen := make([]string, 0, quorum.Replicas)
+	for _, node := range nodes {
+		zone, known := z.of[node]
+		if node != "" && (!known || !slices.Contains(seen, zone)) {
 			zones++
 		}
-		seen[zone] = seen[zone] || known
+		if known {
+			seen = append(seen, zone)
+		}
 	}
 	return zones
+}
+
+func membersOf(r *quorum.Record) (nodes [quorum.Replicas]quorum.NodeID) {
+	for i, m := range r.Members {
+		nodes[i] = m.Node
+	}
+	return nodes
 }

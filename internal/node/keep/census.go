@@ -2,63 +2,166 @@ package keep
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// Census is what the holders of one shard's closed days said when asked together.
-type Census struct {
-	// Held has the closed days of each node that answered, this one included, on the shard's keys.
-	Held map[quorum.NodeID]extent.ByDay
-	// Silent lists the holders that did not answer, or were at another version.
-	Silent []quorum.NodeID
+// censusMethod asks a node what it holds of some closed days. Unlike an inventory it
+// starts no repair and allows no deletion, so the two nodes need not be at one version.
+var censusMethod = rpc.NewMethod[censusRequest, []censusAnswer]("keep.census")
+
+type censusRequest struct {
+	// Open is the first day not to describe.
+	Open      extent.Day       `cbor:"1,keyasint"`
+	Questions []censusQuestion `cbor:"2,keyasint"`
 }
 
-// Census asks every other holder of the shards' closed days what it has, with one call to
-// each. The answers are not filed, so that looking at a cluster never helps it to heal.
-func (k *Keeper) Census(ctx context.Context, history quorum.History, shards []*quorum.Record) []Census {
-	type item struct {
-		shard int
-		query query
+type censusQuestion struct {
+	_       struct{} `cbor:",toarray"`
+	Keys    extent.Range
+	Version quorum.Epoch
+	From    extent.Day
+	// Guess is the digest of what the asker expects to hear. If it is right, no extents are sent.
+	Guess extent.Digest
+	Sized bool
+}
+
+type censusAnswer struct {
+	Guessed bool           `cbor:"1,keyasint,omitempty"`
+	Held    extent.ByDay   `cbor:"2,keyasint,omitempty"`
+	Keeps   bool           `cbor:"3,keyasint,omitempty"`
+	Bytes   int64          `cbor:"4,keyasint,omitempty"`
+	Newer   quorum.Shelves `cbor:"5,keyasint,omitempty"`
+}
+
+// Piece is the closed days, from one on, of the keys that a shard and a shelf share.
+type Piece struct {
+	Shard *quorum.Record
+	Shelf *quorum.Shelf
+	Keys  extent.Range
+	From  extent.Day
+	// Expected is what a holder that lacks nothing probably has.
+	Expected extent.ByDay
+	// Sized asks for the sizes of the copies too, which cost more to find.
+	Sized bool
+}
+
+// Pieces cuts a shard at the edges of its shelves.
+func Pieces(history quorum.History, shard *quorum.Record, from extent.Day) []Piece {
+	shelves := history.Shelves.Overlapping(shard.Keys)
+	pieces := make([]Piece, len(shelves))
+	for i, shelf := range shelves {
+		pieces[i] = Piece{Shard: shard, Shelf: shelf, From: from}
+		pieces[i].Keys, _ = shelf.Keys.Intersect(shard.Keys)
 	}
-	items := map[quorum.NodeID][]item{}
-	for i, rec := range shards {
-		for _, record := range history.Shelves.Overlapping(rec.Keys) {
-			q := query{heard: heard{Shelf: record}}
-			k.update(record.Keys, func(s *shelf) { q.answers = s.answers })
-			for _, node := range exclude(include(record.Holders(), rec.Holders()...), k.View.Self()) {
-				items[node] = append(items[node], item{i, q})
+	return pieces
+}
+
+// Holders returns every node that the records name as a holder of the piece.
+func (p Piece) Holders() []quorum.NodeID { return include(p.Shelf.Holders(), p.Shard.Holders()...) }
+
+// Copy is what one node holds of a piece.
+type Copy struct {
+	Node quorum.NodeID
+	Held extent.ByDay
+	// Keeps says that the node is a keeper by its own records, and so holds all of this until its Stamp changes.
+	Keeps bool
+	Bytes int64
+}
+
+// Stamp stays the same for as long as this node holds all that it ever held of the shelves that it keeps.
+// It lets a member that has once seen its rows on three keepers vouch for them later without asking again.
+// It is never zero.
+func (k *Keeper) Stamp() uint64 {
+	var b []byte
+	for _, n := range []uint64{k.start, k.Store.Mishaps(), k.View.ShelvesLeft()} {
+		b = binary.LittleEndian.AppendUint64(b, n)
+	}
+	return xxh3.Hash(b) | 1
+}
+
+// Census asks the holders of some pieces what they have, with one call to each, and returns for each piece
+// the copies of those that answered, this node's included. It does not call the nodes that are absent.
+// The answers are not filed, so that looking at a cluster never helps it to heal.
+func (k *Keeper) Census(ctx context.Context, open extent.Day, pieces []Piece, absent func(quorum.NodeID) bool) [][]Copy {
+	requests, asked := map[quorum.NodeID]*censusRequest{}, map[quorum.NodeID][]int{}
+	for i, p := range pieces {
+		q := censusQuestion{Keys: p.Keys, Version: p.Shelf.Version, From: p.From, Guess: p.Expected.Digest(), Sized: p.Sized}
+		for _, node := range slices.DeleteFunc(p.Holders(), absent) {
+			if requests[node] == nil {
+				requests[node] = &censusRequest{Open: open}
 			}
+			requests[node].Questions, asked[node] = append(requests[node].Questions, q), append(asked[node], i)
 		}
 	}
-	nodes := slices.Sorted(maps.Keys(items))
-	answers := make([][]answer, len(nodes))
+	nodes := slices.Sorted(maps.Keys(requests))
+	answers := make([][]censusAnswer, len(nodes))
 	_ = sched.Each(k.rt, len(nodes), len(nodes), func(n int) error {
-		queries := make([]query, len(items[nodes[n]]))
-		for i, item := range items[nodes[n]] {
-			queries[i] = item.query
-		}
-		answers[n] = k.ask(ctx, nodes[n], queries)
+		answers[n], _ = k.callCensus(ctx, nodes[n], requests[nodes[n]]) // a node that fails has no copy to count
 		return nil
 	})
 
-	all := make([]Census, len(shards))
-	for i := range all {
-		all[i].Held = map[quorum.NodeID]extent.ByDay{k.View.Self(): k.held(history, shards[i].Keys)}
-	}
+	copies := make([][]Copy, len(pieces))
 	for n, node := range nodes {
-		for i, item := range items[node] {
-			c, a := &all[item.shard], answers[n][i]
-			if a.failing || a.open != history.Open {
-				c.Silent = include(c.Silent, node)
-			} else {
-				c.Held[node] = extent.UnionByDay(c.Held[node], a.held.Clip(shards[item.shard].Keys))
+		for j, a := range answers[n] {
+			i := asked[node][j]
+			if a.Guessed {
+				a.Held = pieces[i].Expected
 			}
+			if len(a.Newer) > 0 && !slices.Contains(a.Newer, nil) {
+				k.View.AdoptHistory(open, a.Newer...)
+			}
+			copies[i] = append(copies[i], Copy{Node: node, Held: a.Held, Keeps: a.Keeps, Bytes: a.Bytes})
 		}
 	}
-	return all
+	return copies
+}
+
+func (k *Keeper) callCensus(ctx context.Context, node quorum.NodeID, req *censusRequest) ([]censusAnswer, error) {
+	ctx, cancel := k.rt.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	reply, err := censusMethod.Call(ctx, k.Endpoint, k.View.Addr(node), req)
+	if err != nil {
+		return nil, err
+	}
+	if len(*reply) != len(req.Questions) {
+		return nil, errors.New("the answers do not match the questions")
+	}
+	return *reply, nil
+}
+
+func (k *Keeper) serveCensus(ctx context.Context, req *censusRequest) (*[]censusAnswer, error) {
+	// A deletion that an older version of a shelf allowed must end before its rows can be called kept.
+	if err := k.deleting.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	shelves := k.View.History().Shelves
+	k.deleting.Release()
+
+	answers := make([]censusAnswer, len(req.Questions))
+	for i, q := range req.Questions {
+		a, own := &answers[i], shelves.Overlapping(q.Keys)
+		a.Keeps = len(own) > 0 && !slices.ContainsFunc(own, func(s *quorum.Shelf) bool { return !s.Keeps(k.View.Self()) })
+		if slices.ContainsFunc(own, func(s *quorum.Shelf) bool { return s.Version > q.Version }) {
+			a.Newer = own
+		}
+		if held := k.Store.Held(q.Keys, q.From, req.Open-1); held.Digest() == q.Guess {
+			a.Guessed = true
+		} else {
+			a.Held = held
+		}
+		if q.Sized {
+			a.Bytes = k.Store.SizeOn(q.Keys, q.From, req.Open-1)
+		}
+	}
+	return &answers, nil
 }

@@ -15,6 +15,8 @@ type verdict struct {
 	wanting bool
 	// exposed says that some of those rows are short of a copy until it has them.
 	exposed bool
+	// backlog counts what it lacks.
+	backlog Backlog
 	// lacking is the other keepers that lack rows which it holds or knows of.
 	lacking []quorum.NodeID
 	// leaving says that it is no keeper, and still has rows or is still listed.
@@ -65,7 +67,7 @@ func (k *Keeper) judge(history quorum.History, h heard) (v verdict) {
 	v.unkept = len(h.answers) > 0 && len(vouched.Subtract(own).Subtract(extent.UnionByDay(kept[:]...))) > 0
 	if h.Keeps(self) {
 		wants := k.wantsOf(h, own)
-		v.wanting = len(wants) > 0
+		v.wanting, v.backlog = len(wants) > 0, backlogOf(wants)
 		v.exposed = slices.ContainsFunc(wants, func(w fetch.Want) bool { return w.Urgency != fetch.Bulk })
 	} else {
 		v.leaving = len(own) > 0 || h.Involves(self)
@@ -88,6 +90,7 @@ func (s *shelf) plan(now time.Duration, v verdict, self quorum.NodeID, shards qu
 	respondents := s.respondents(self, shards)
 	s.answers = slices.DeleteFunc(slices.Clone(s.answers), func(a answer) bool { return !slices.Contains(respondents, a.node) })
 	s.wanting, s.unkept = v.wanting, v.unkept
+	s.noteBacklog(now, v.backlog)
 	// A keeper that has not answered yet is only asked.
 	s.lacking = slices.DeleteFunc(slices.Clone(v.lacking), func(node quorum.NodeID) bool { return s.of(node).version == 0 })
 	if s.Keeps(self) && !v.exposed && slices.ContainsFunc(s.Keepers[:], func(node quorum.NodeID) bool { return s.of(node).version != 0 }) {

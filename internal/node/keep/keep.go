@@ -79,6 +79,7 @@ func New(cfg Config) *Keeper {
 		start: cfg.Runtime.Uint64(), calling: map[quorum.NodeID]bool{},
 	}
 	inventoryMethod.Handle(cfg.Endpoint, k.serveInventory)
+	censusMethod.Handle(cfg.Endpoint, k.serveCensus)
 	searchMethod.Handle(cfg.Endpoint, k.serveSearch)
 	return k
 }

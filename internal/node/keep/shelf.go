@@ -72,6 +72,9 @@ type shelf struct {
 
 	// wanting says that this node is a keeper, and that some holder has rows which it lacks.
 	wanting bool
+	// backlog is that of the last verdict, and laggingSince the uptime since which it has had Wants.
+	backlog      Backlog
+	laggingSince time.Duration
 	// filled says that at some time since its start it had, as a keeper, all the rows that were short of a copy.
 	filled bool
 	// unkept is that of the last verdict.

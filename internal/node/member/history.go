@@ -21,6 +21,8 @@ type shelving struct {
 	// revision counts changes to mine, and stored those that are on the disk.
 	revision, stored atomic.Uint64
 	storedChanged    sched.Broadcast
+	// left is what ShelvesLeft returns.
+	left atomic.Uint64
 
 	mu sync.Mutex
 	// mine has the shelves that involve this node, and newest is the highest version of any shelf.
@@ -65,6 +67,9 @@ func (v *View) adoptHistory(open extent.Day, shelves quorum.Shelves) {
 	}
 	// The revision rises first, so that whoever sees the new shelves also waits for them to be stored.
 	if mine := next.Shelves.Involving(v.Self()); !slices.Equal(mine, s.mine) {
+		if len(s.mine.KeptBy(v.Self()).Subtract(mine.KeptBy(v.Self()))) > 0 {
+			s.left.Add(1)
+		}
 		s.mine = mine
 		s.revision.Add(1)
 	}
@@ -78,6 +83,9 @@ func (v *View) MyShelves() quorum.Shelves {
 	defer v.shelving.mu.Unlock()
 	return v.shelving.mine
 }
+
+// ShelvesLeft returns a count that rises before this node ceases to be the keeper of any keys.
+func (v *View) ShelvesLeft() uint64 { return v.shelving.left.Load() }
 
 // newestShelf returns the highest version that this node has seen of any shelf.
 func (v *View) newestShelf() quorum.Epoch {

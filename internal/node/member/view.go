@@ -124,6 +124,13 @@ func (v *View) Zone(n quorum.NodeID) string {
 	return v.nodes[n].Zone
 }
 
+// Forgotten reports whether an operator has declared a node gone for good.
+func (v *View) Forgotten(n quorum.NodeID) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.nodes[n].Forgotten
+}
+
 // Nodes returns every node of the cluster, sorted by id.
 func (v *View) Nodes() []quorum.Node {
 	v.mu.RLock()

@@ -8,78 +8,92 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/node/keep"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
-	// checkTimeout is how long Check waits for other holders.
+	// checkTimeout is how long Check waits for the other holders of its shards.
 	checkTimeout = 2 * time.Second
 	// arrivalWait is how long Check waits for saved writes that are still on their way to this node.
 	arrivalWait = 50 * time.Millisecond
 )
 
-// Check asks every holder of this node's shards, and reports how the node stands.
+// Check asks the holders of this node's shards, and reports how the node stands and how many copies their rows have.
 // It starts no repair, so that looking at a cluster never helps it to heal.
-func (r *Repairer) Check(ctx context.Context) Report {
+func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 	asking, cancel := r.rt.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	findings := r.inquire(asking, r.view.Mine())
-	seated := slices.DeleteFunc(slices.Clone(findings), func(f *finding) bool { return f.record.Member(f.own.node) == nil })
-	r.takeCensus(asking, seated)
-	r.takeCensus(asking, slices.DeleteFunc(seated, func(f *finding) bool { return f.obstacle() != "" || len(r.exposed(f)) == 0 }))
+	records := slices.DeleteFunc(r.view.Mine(), func(rec *quorum.Record) bool { return !t.Keys.Overlaps(rec.Keys) })
+	report := Report{Shards: make([]ShardStatus, len(records)), Kept: r.cfg.Keeper.Backlog(), BytesIn: r.cfg.Fetcher.BytesIn()}
+	open, purgeLine := r.view.History().Open, r.view.PurgeLine()
+	var seats []*ShardStatus
+	var seated []*quorum.Record
+	for i, rec := range records {
+		report.Shards[i] = ShardStatus{Record: rec, Bytes: r.store.SizeOn(rec.Keys, open, extent.MaxDay)}
+		if rec.Member(r.view.Self()) != nil {
+			seats, seated = append(seats, &report.Shards[i]), append(seated, rec)
+		}
+	}
 
-	report := Report{Shards: make([]ShardStatus, len(findings))}
-	due := make([][]extent.DayExtent, len(findings))
+	findings := r.inquireOf(asking, seated, t.absent)
+	due, late := make([][]extent.DayExtent, len(findings)), make([][]extent.DayExtent, len(findings))
 	for i, f := range findings {
-		report.Shards[i] = ShardStatus{Record: f.record, Proven: f.own.proven, Reason: f.obstacle(), Bytes: r.store.Size(f.record.Keys)}
-		if f.record.Member(f.own.node) != nil {
-			due[i] = f.due(r.view.PurgeLine())
-		}
+		seats[i].Proven, seats[i].Reason = f.own.proven, f.obstacle()
+		seats[i].Changing = r.outdated(f)
+		due[i], late[i] = f.due(purgeLine), f.lateRows(purgeLine)
 	}
-	// Waiting is worth it only if it can make the whole node converged.
-	patience := arrivalWait
-	if slices.ContainsFunc(report.Shards, func(s ShardStatus) bool { return s.Reason != "" && s.Record.Member(r.view.Self()) != nil }) {
-		patience = 0
+	r.awaitArrival(ctx, slices.Concat(due, late))
+	for i, past := range r.countPast(ctx, t, findings) {
+		r.judge(ctx, t, seats[i], past, due[i])
 	}
-	r.awaitArrival(ctx, due, patience)
-	for i, f := range findings {
-		if f.record.Member(f.own.node) != nil {
-			r.judge(ctx, &report.Shards[i], f, due[i])
-		}
-	}
-	report.BytesIn = r.cfg.Fetcher.BytesIn()
 	return report
+}
+
+// outdated reports whether the records have changed since the holders were asked, so that some may not have answered.
+func (r *Repairer) outdated(f *finding) bool {
+	_, err := r.view.Table().Match(f.record.Ref())
+	return err != nil || r.view.History().Open != f.history.Open
 }
 
 // obstacle says what keeps the answers from showing convergence, whatever the node holds.
 func (f *finding) obstacle() string {
-	if f.record.Member(f.own.node) == nil {
-		return ""
-	}
 	if move := f.record.Move; move != nil {
 		return fmt.Sprintf("moving from %s to %s", move.Leaving, move.Joining)
 	}
-	voters := f.voters()
+	proven := f.proven()
 	for _, n := range f.record.Voters() {
 		if slices.Contains(f.silent, n) {
 			return fmt.Sprintf("%s does not answer", n)
 		}
-		if !slices.ContainsFunc(voters, func(h *holding) bool { return h.node == n }) {
+		if !slices.Contains(proven, n) {
 			return fmt.Sprintf("%s is not proven", n)
 		}
 	}
 	return ""
 }
 
+// proven returns the names of the voters.
+func (f *finding) proven() (nodes []quorum.NodeID) {
+	for _, h := range f.voters() {
+		nodes = append(nodes, h.node)
+	}
+	return nodes
+}
+
 // required returns the writes of a day that may have been saved, and have not been given up for lost.
 func (f *finding) required(day extent.Day) extent.Extent {
-	required := store.CellOn(f.own.cells, day).Known.Extent
-	if voters := f.voters(); len(voters) == quorum.Replicas {
-		required = quorum.Required(required, store.CellOn(voters[1].cells, day).Known.Extent, store.CellOn(voters[2].cells, day).Known.Extent)
+	var buf [quorum.Replicas]extent.Extent
+	known := append(buf[:0], store.CellOn(f.own.cells, day).Known.Extent)
+	for _, h := range f.others {
+		if h.proven && f.record.Counts(h.node) {
+			known = append(known, store.CellOn(h.cells, day).Known.Extent)
+		}
 	}
-	return required.Subtract(f.record.Accepted(day))
+	if !f.own.proven || !f.record.Counts(f.own.node) {
+		return extent.UnionAll(known...).Subtract(f.record.Accepted(day))
+	}
+	return quorum.Required(known...).Subtract(f.record.Accepted(day))
 }
 
 // due returns what this node should hold of the open days and did not: every write
@@ -94,42 +108,9 @@ func (f *finding) due(purgeLine extent.Day) []extent.DayExtent {
 	return due
 }
 
-// exposed is due for the closed days. It has the writes that lack a third copy, or a copy in one of
-// the members' zones, whoever holds the others. It also has those that this node has yet to learn of (rule H4).
-func (r *Repairer) exposed(f *finding) (exposed extent.ByDay) {
-	zones, undecided := map[string]extent.ByDay{}, f.undecided()
-	var somewhere extent.ByDay
-	for node, held := range f.closed.Held { // the order makes no difference
-		zone := r.view.Zone(node)
-		zones[zone], somewhere = extent.UnionByDay(zones[zone], held), extent.UnionByDay(somewhere, held)
-	}
-	var spread []string
-	for _, m := range f.record.Members {
-		spread = append(spread, r.view.Zone(m.Node))
-	}
-	slices.Sort(spread)
-	for _, day := range f.days(r.view.PurgeLine()) {
-		if !f.history.Closed(day) {
-			break
-		}
-		known, required := store.CellOn(f.own.cells, day).Known.Extent, f.required(day)
-		writes := required.Union(somewhere.On(day).WithoutIDs(undecided))
-		var inZones extent.Tally
-		for _, held := range zones {
-			inZones.Add(held.On(day))
-		}
-		safe := f.copies(day, writes).Thrice.Intersect(inZones.AtLeast(len(slices.Compact(slices.Clone(spread)))))
-		if knowsAll(f.record, f.own.node) {
-			safe = safe.Intersect(known.Union(required))
-		}
-		exposed = exposed.With(day, writes.Subtract(safe))
-	}
-	return exposed
-}
-
-// awaitArrival takes what the node comes to hold within patience out of due.
-func (r *Repairer) awaitArrival(ctx context.Context, due [][]extent.DayExtent, patience time.Duration) {
-	ctx, cancel := r.rt.WithTimeout(ctx, patience)
+// awaitArrival takes what the node comes to hold within arrivalWait out of due.
+func (r *Repairer) awaitArrival(ctx context.Context, due [][]extent.DayExtent) {
+	ctx, cancel := r.rt.WithTimeout(ctx, arrivalWait)
 	defer cancel()
 	for {
 		grown, waiting := r.store.Changes(), false
@@ -141,35 +122,40 @@ func (r *Repairer) awaitArrival(ctx context.Context, due [][]extent.DayExtent, p
 				}
 			}
 		}
-		if !waiting || patience == 0 || !r.rt.Wait(ctx, grown, sched.Forever) || ctx.Err() != nil {
+		if !waiting || !r.rt.Wait(ctx, grown, sched.Forever) || ctx.Err() != nil {
 			return
 		}
 	}
 }
 
-// judge completes a member's status from what it still lacks, and what the keepers do.
-func (r *Repairer) judge(ctx context.Context, status *ShardStatus, f *finding, due extent.ByDay) {
-	exposed, unheld := r.exposed(f), f.unheld(r.view.PurgeLine())
-	var suspected extent.ByDay
-	for _, w := range slices.Concat(exposed, due).Since(r.view.PurgeLine()) {
-		copies, unsaved := f.copies(w.Day, w.Extent), f.unsaved(w.Day)
+// judge completes a member's status from what it still lacks, and from the count of the closed days.
+func (r *Repairer) judge(ctx context.Context, t *Terms, status *ShardStatus, past *pastTally, due extent.ByDay) {
+	f, purgeLine := past.finding, r.view.PurgeLine()
+	due = due.Since(purgeLine)
+	suspected := past.unheld.Since(purgeLine)
+	for _, w := range due {
+		copies := f.copies(w.Day, w.Extent)
+		missing := w.Extent.Subtract(copies.Once).Subtract(f.unsaved(w.Day))
 		status.Wants += len(w.Extent.Keys())
 		status.OneCopy += len(copies.Once.Subtract(copies.Twice).Keys())
-		status.NoCopy += len(w.Extent.Subtract(copies.Once).Subtract(unsaved).Keys())
+		status.NoCopy += len(missing.Keys())
 		if len(f.silent) == 0 {
-			suspected = suspected.With(w.Day, w.Extent.Intersect(unheld.On(w.Day)).Subtract(unsaved).WithoutIDs(f.undecided()))
+			suspected = suspected.With(w.Day, missing)
 		}
 	}
-	holes, search := r.absent(ctx, f, suspected)
-	for _, hole := range holes {
-		status.Holes = append(status.Holes, r.describe(f, search, hole.Day, hole.Extent))
-	}
+	status.Holes = r.holes(ctx, f, suspected)
+	status.Past = past.Past
+	exposed := r.countOpen(t, status, past, due)
+
+	// A node that was moved to its seat may take its time over rows that are safe without it.
+	moved := f.record.Member(f.own.node).Since != 0 && len(f.record.Former) > 0 && len(f.silent) == 0 && !r.returned(f.record)
 	switch {
-	case status.Reason != "" || status.Wants == 0:
-	case len(due.Keys()) > 0:
-		status.Reason = fmt.Sprintf("%s lacks writes on %d key ranges", f.own.node, status.Wants)
-	default:
-		status.Reason = "past days are short of a copy"
+	case status.Reason != "":
+	case status.Wants > 0 && (!moved || exposed):
+		status.Reason = fmt.Sprintf("%s lacks writes", f.own.node)
+		status.Changing = status.Changing || moved
+	case past.Unlearnt:
+		status.Reason = fmt.Sprintf("%s has yet to learn of rows of past days", f.own.node)
 	}
 	status.Converged = status.Reason == ""
 	if len(f.record.Doubts) > 0 {
@@ -177,28 +163,60 @@ func (r *Repairer) judge(ctx context.Context, status *ShardStatus, f *finding, d
 	}
 }
 
-func (r *Repairer) describe(f *finding, search *keep.Search, day extent.Day, lost extent.Extent) Hole {
-	hole := Hole{Day: day, Extent: lost, Cause: "no holder has a copy: the nodes that committed these writes have lost their disks or logs"}
-	hole.MinTime, hole.MaxTime = store.CellOn(r.store.Cells(f.record.Keys, day, day), day).Known.Bounds(lost, day)
-	for _, keys := range lost.Keys() {
-		hole.Tenants = append(hole.Tenants, r.store.Tenants(keys)...)
+// countOpen counts the copies of the open days' saved rows, and gives the verdict on all days.
+// It reports whether any of the open ones are short of a copy.
+func (r *Repairer) countOpen(t *Terms, status *ShardStatus, past *pastTally, due extent.ByDay) (exposed bool) {
+	f := past.finding
+	var total, onTwo, onOne float64
+	for _, day := range f.days(max(r.view.PurgeLine(), f.history.Open)) {
+		required := f.required(day)
+		total += weight(required)
+		writes := required
+		if past.shared {
+			writes = required.Intersect(due.On(day))
+		}
+		if writes.IsEmpty() {
+			continue
+		}
+		shares := []share{{f.own.node, writes.Subtract(due.On(day))}}
+		for _, h := range f.others {
+			shares = append(shares, share{h.node, store.CellOn(h.cells, day).Held})
+		}
+		copies, safe := r.count(t, writes, shares)
+		exposed = exposed || !safe.Contains(writes)
+		onTwo += weight(copies.Twice.Subtract(copies.Thrice))
+		onOne += weight(copies.Once.Subtract(copies.Twice))
 	}
-	slices.Sort(hole.Tenants)
-	hole.Tenants = slices.DeleteFunc(slices.Compact(hole.Tenants), func(tenant string) bool {
-		return r.store.LostWithout(tenant, day, day).On(day).Contains(lost)
-	})
+	if total > 0 {
+		status.OnTwo, status.OnOne = onTwo/total, onOne/total
+	}
+	switch {
+	case len(f.voters()) < 2:
+		status.Copies = Uncounted
+	case exposed || past.Short:
+		status.Copies = Short
+	case past.shared:
+		status.Copies = Shared
+	default:
+		status.Copies = Safe
+	}
+	return exposed
+}
 
-	for _, p := range r.store.Lost(f.record.Keys, day) {
-		if p.Extent.Overlaps(lost) {
-			hole.Parts, hole.Cause = append(hole.Parts, p.ID), p.Cause
+// returned reports whether this node has got its seat back from a stand-in, which has yet to release its copy.
+func (r *Repairer) returned(rec *quorum.Record) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.reclaimed.Overlaps(rec.Keys)
+}
+
+// noteStandIns keeps reclaimed up to date with this node's records. The caller holds r.mu.
+func (r *Repairer) noteStandIns(mine quorum.Table) {
+	var keys []extent.Range
+	for _, rec := range mine {
+		if rec.Awaits(r.view.Self()) || (len(rec.Former) > 0 && r.reclaimed.Overlaps(rec.Keys)) {
+			keys = append(keys, rec.Keys)
 		}
 	}
-	for i, node := range search.Holders {
-		answer := Answer{node, Absent}
-		if search.Damaged[i].On(day).Overlaps(lost) {
-			answer.Verdict = Damaged
-		}
-		hole.Answers = append(hole.Answers, answer)
-	}
-	return hole
+	r.reclaimed = extent.RangesOf(keys...)
 }

@@ -25,11 +25,16 @@ type finding struct {
 	// sending is the writes that this node had in flight before it asked.
 	sending extent.IDs
 	// closed is what every holder has of the closed days, this node included. Only takeCensus fills it in.
-	closed keep.Census
+	closed map[quorum.NodeID]extent.ByDay
 }
 
 // inquire asks all other holders of the records, with one call to each.
 func (r *Repairer) inquire(ctx context.Context, records []*quorum.Record) []*finding {
+	return r.inquireOf(ctx, records, nobody)
+}
+
+// inquireOf is inquire, but takes the nodes that are absent to be silent without waiting for them.
+func (r *Repairer) inquireOf(ctx context.Context, records []*quorum.Record, absent func(quorum.NodeID) bool) []*finding {
 	findings := make([]*finding, len(records))
 	history := r.view.History()
 	asked := map[quorum.NodeID][]*finding{}
@@ -47,6 +52,9 @@ func (r *Repairer) inquire(ctx context.Context, records []*quorum.Record) []*fin
 	nodes := slices.Sorted(maps.Keys(asked))
 	answers := make([][]*holding, len(nodes))
 	_ = sched.Each(r.rt, len(nodes), len(nodes), func(n int) (err error) {
+		if absent(nodes[n]) {
+			return nil
+		}
 		var records []*quorum.Record
 		for _, f := range asked[nodes[n]] {
 			records = append(records, f.record)
@@ -66,21 +74,24 @@ func (r *Repairer) inquire(ctx context.Context, records []*quorum.Record) []*fin
 	return findings
 }
 
-// takeCensus adds to findings what is held of the closed days. Called again, it adds what is held by then:
-// rows that change hands between one node's answer and another's are seen by one of two rounds.
+// takeCensus adds to findings what is held of the closed days.
 func (r *Repairer) takeCensus(ctx context.Context, findings []*finding) {
-	if len(findings) == 0 {
+	var pieces []keep.Piece
+	var owners []*finding
+	for _, f := range findings {
+		f.closed = map[quorum.NodeID]extent.ByDay{}
+		for _, p := range keep.Pieces(f.history, f.record, r.view.PurgeLine()) {
+			p.Expected = r.store.Known(p.Keys, p.From, f.history.Open-1)
+			pieces, owners = append(pieces, p), append(owners, f)
+		}
+	}
+	if len(pieces) == 0 {
 		return
 	}
-	records := make([]*quorum.Record, len(findings))
-	for i, f := range findings {
-		records[i] = f.record
-	}
-	for i, census := range r.cfg.Keeper.Census(ctx, findings[0].history, records) {
-		for node, held := range findings[i].closed.Held {
-			census.Held[node] = extent.UnionByDay(census.Held[node], held)
+	for i, copies := range r.cfg.Keeper.Census(ctx, findings[0].history.Open, pieces, nobody) {
+		for _, c := range copies {
+			owners[i].closed[c.Node] = extent.UnionByDay(owners[i].closed[c.Node], c.Held)
 		}
-		findings[i].closed = census
 	}
 }
 
@@ -126,7 +137,7 @@ func (f *finding) days(purgeLine extent.Day) []extent.Day {
 		lists = append(lists, h.cells)
 	}
 	days := daysOf(purgeLine, lists...)
-	for _, held := range f.closed.Held {
+	for _, held := range f.closed {
 		for _, d := range held.Since(purgeLine) {
 			days = append(days, d.Day)
 		}
@@ -138,7 +149,7 @@ func (f *finding) days(purgeLine extent.Day) []extent.Day {
 // copies counts the copies that all holders have of some writes of a day.
 func (f *finding) copies(day extent.Day, writes extent.Extent) (copies extent.Tally) {
 	if f.history.Closed(day) {
-		for _, held := range f.closed.Held { // the order makes no difference
+		for _, held := range f.closed { // the order makes no difference
 			copies.Add(held.On(day).Intersect(writes))
 		}
 		return copies

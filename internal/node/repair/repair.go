@@ -71,6 +71,7 @@ type Repairer struct {
 	work      sched.Signal
 	surveyed  sched.Broadcast
 	summaries summaries
+	sightings sightings
 
 	mu       sync.Mutex
 	partners map[quorum.NodeID]*partner
@@ -80,6 +81,8 @@ type Repairer struct {
 	lagging map[extent.Range]lag
 	// completing has the members whose closed days this node, a former stand-in, has inherited at an epoch.
 	completing map[quorum.Ref][]quorum.NodeID
+	// reclaimed is the keys of the seats that a stand-in has kept for this node, until it has released its copy.
+	reclaimed extent.Ranges
 	// releasing is set while a former copy is being deleted. No move may inherit meanwhile.
 	releasing bool
 }
@@ -130,6 +133,7 @@ func (r *Repairer) meetPartners(ctx context.Context, tasks *sched.Group) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.noteStandIns(mine)
 	maps.DeleteFunc(r.completing, func(ref quorum.Ref, _ []quorum.NodeID) bool {
 		_, err := mine.Match(ref)
 		return err != nil

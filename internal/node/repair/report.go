@@ -1,15 +1,20 @@
 package repair
 
 import (
+	"slices"
+
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/keep"
 )
 
 // Report is one node's account of its shards.
 type Report struct {
 	// Shards has an entry for each record that involves the node.
 	Shards []ShardStatus
+	// Kept is what the node lacks as a keeper.
+	Kept keep.Backlog
 	// BytesIn is what repair has fetched since the node started.
 	BytesIn int64
 }
@@ -19,23 +24,85 @@ type ShardStatus struct {
 	Record *quorum.Record
 	// Proven says that the node is a proven member.
 	Proven bool
-	// Converged says that all three members answered as proven at this epoch, and
-	// that this one holds every row saved before the check, accepted losses aside.
-	// It does not speak of stand-ins, moves or doubts, which are in Record.
+	// Converged says that all three members answered as proven at this epoch, and that this one holds every row
+	// of the open days saved before the check, accepted losses aside. If it was moved to its seat, it may lack
+	// those that have three copies without it. It does not speak of stand-ins or doubts, which are in Record.
 	Converged bool
 	// Reason says why a member has not converged.
 	Reason string
+	// Changing says that the shard is in the middle of a move, and may converge in a moment.
+	Changing bool
 	// Uninformed says why a member of a shard in doubt may not know of every write that a holder has. It is empty if it does.
 	Uninformed string
-	// Wants counts the key ranges, day by day, on which the node lacks writes. Deferred ones are included.
+	// Wants counts the key ranges, on each open day, on which the node lacks writes. Deferred ones are included.
 	Wants int
 	// OneCopy counts those of them that only one answering holder has.
 	OneCopy int
 	// NoCopy counts those that may have been saved, and that no answering holder has.
 	NoCopy int
-	// Bytes is the size of the node's parts in the shard.
+	// Bytes is the size of the node's parts of the open days.
 	Bytes int64
 	Holes []Hole
+
+	// Copies is the member's count of all days.
+	Copies Copies
+	// OnTwo and OnOne are the shares of the open days' rows that it found on two nodes and on one.
+	OnTwo, OnOne float64
+	Past         Past
+}
+
+// Copies says whether a shard's saved rows are on three nodes that count, in enough zones.
+type Copies uint8
+
+// What a member can find.
+const (
+	// Uncounted: it has not heard two proven members, and so cannot tell which rows are saved.
+	Uncounted Copies = iota
+	// Short: some are not.
+	Short
+	// Shared: those that it lacks are, and the rest are if both other members say the same.
+	Shared
+	// Safe: all are.
+	Safe
+)
+
+// Past is what a member found amiss with closed days.
+type Past struct {
+	// Short says that some rows lack a copy, or a zone.
+	Short bool
+	// Unlearnt says that holders have rows of which the member has yet to learn.
+	Unlearnt bool
+	// Scarce says that without the nodes that are leaving some saved rows have fewer than two copies, and Stranded none.
+	Scarce, Stranded bool
+	// BytesOnTwo and BytesOnOne estimate one copy of the rows that have so many.
+	BytesOnTwo, BytesOnOne int64
+	// Lacking has the keepers that lack any of the rows that are short.
+	Lacking []Lack
+}
+
+// Lack is about how much a keeper has yet to fetch. Its id is empty if its place is.
+type Lack struct {
+	Keeper quorum.NodeID
+	Bytes  int64
+}
+
+// add includes what was found on other keys.
+func (p *Past) add(o Past) { p.combine(o, func(a, b int64) int64 { return a + b }) }
+
+// Join includes another member's account of the same keys.
+func (p *Past) Join(o Past) { p.combine(o, func(a, b int64) int64 { return max(a, b) }) }
+
+func (p *Past) combine(o Past, bytes func(a, b int64) int64) {
+	p.Short, p.Unlearnt = p.Short || o.Short, p.Unlearnt || o.Unlearnt
+	p.Scarce, p.Stranded = p.Scarce || o.Scarce, p.Stranded || o.Stranded
+	p.BytesOnTwo, p.BytesOnOne = bytes(p.BytesOnTwo, o.BytesOnTwo), bytes(p.BytesOnOne, o.BytesOnOne)
+	for _, lack := range o.Lacking {
+		if i := slices.IndexFunc(p.Lacking, func(l Lack) bool { return l.Keeper == lack.Keeper }); i >= 0 {
+			p.Lacking[i].Bytes = bytes(p.Lacking[i].Bytes, lack.Bytes)
+		} else {
+			p.Lacking = append(p.Lacking, lack)
+		}
+	}
 }
 
 // Hole is writes that may have been saved, and that every holder has answered it lacks.

@@ -64,6 +64,13 @@ func (s *Store) Losses() uint64 {
 	return s.losses
 }
 
+// Mishaps returns a count that rises whenever held may have shrunk other than by Drop or Expire.
+func (s *Store) Mishaps() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mishaps
+}
+
 // Held returns the Held of Cells.
 func (s *Store) Held(keys extent.Range, from, to extent.Day) (held extent.ByDay) {
 	for _, c := range s.Days(keys, from, to) {

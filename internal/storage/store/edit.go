@@ -164,6 +164,9 @@ func (s *Store) applyDay(d *day, e *index.Day) {
 	if len(e.Lost)+len(e.Tombstones) > 0 {
 		s.losses++
 	}
+	if len(e.Lost) > 0 || e.Forget != nil {
+		s.mishaps++
+	}
 	if e.Claims != nil {
 		d.catalog.encoded = append(d.catalog.encoded, e.Claims)
 	}

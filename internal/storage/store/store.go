@@ -86,8 +86,8 @@ type Store struct {
 	scrubStep uint64
 	listed    index.Log
 	editCount uint64
-	// losses is what Losses returns.
-	losses uint64
+	// losses and mishaps are what Losses and Mishaps return.
+	losses, mishaps uint64
 
 	edits    []*pendingEdit // waiting for editing
 	segments []*logSegment  // oldest first

@@ -12,7 +12,7 @@ var repairBugs = []bug{
 		{"node/repair/inquiry.go", "deniers < 2", "deniers < 1"},
 	}},
 	{"repair: a silent holder has nothing", "TestSilenceIsNeverAbsence", []edit{
-		{"node/repair/check.go", "len(f.silent) == 0", "true"},
+		{"node/repair/check.go", "if len(f.silent) == 0 {", "if true {"},
 		{"node/repair/inquiry.go", "if err != nil {\n\t\treturn nil, nil", "if err != nil {\nreturn writes, &keep.Search{}"},
 	}},
 	{"repair: a write in flight is disowned", "TestAWriteInFlightIsNotDisowned", []edit{

@@ -34,10 +34,14 @@ var compareMethod = rpc.NewMethod[compareRequest, comparison]("verify.compare")
 
 // compareRequest asks a member to compare Nodes on one day, on as many of Keys as fit in one scan.
 type compareRequest struct {
-	Shard *quorum.Record
-	Day   extent.Day
-	Keys  extent.Range
-	Nodes []quorum.NodeID
+	// Shard is nil for a closed day, whose holders need no seat. Within is the keys that problems name.
+	Shard  *quorum.Record
+	Within extent.Range
+	Day    extent.Day
+	Keys   extent.Range
+	Nodes  []quorum.NodeID
+	// Patience is how long a node has to get the rows that another showed.
+	Patience time.Duration
 }
 
 // comparison covers the keys up to Last, unless it has Failures: then it must be made again.
@@ -59,8 +63,8 @@ type comparer struct {
 }
 
 func (v *Verifier) serveCompare(ctx context.Context, req *compareRequest) (*comparison, error) {
-	if req.Shard == nil || len(req.Nodes) == 0 {
-		return nil, errors.New("the request names no shard or no nodes")
+	if len(req.Nodes) == 0 {
+		return nil, errors.New("the request names no nodes")
 	}
 	c := &comparer{Verifier: v, req: req}
 	if sums, ok := scanAll(ctx, c, sumsMethod, req.Nodes, scanRequest{Keys: extent.Ranges{req.Keys}}); ok {
@@ -98,7 +102,7 @@ func (c *comparer) succeeded(nodes []quorum.NodeID, errs []error) bool {
 }
 
 func (c *comparer) problem(kind ProblemKind, node quorum.NodeID, missing int64, detail string) Problem {
-	return Problem{Kind: kind, Node: node, Shard: c.req.Shard.Keys, Day: c.req.Day, Rows: missing, Detail: detail}
+	return Problem{Kind: kind, Node: node, Shard: c.req.Within, Day: c.req.Day, Rows: missing, Detail: detail}
 }
 
 // differingKeys returns the rows up to last, and in batches the keys and hours
@@ -165,7 +169,7 @@ func (c *comparer) compareRows(ctx context.Context, batch scanRequest) bool {
 			lacking = append(lacking, nodes[i])
 		}
 	}
-	batch.Await, batch.Patience = held, catchUpPatience
+	batch.Await, batch.Patience = held, c.req.Patience
 	shown, ok = scanAll(ctx, c, rowsMethod, lacking, batch)
 	if !ok {
 		return false

@@ -42,6 +42,7 @@ var (
 )
 
 type scanRequest struct {
+	// Shard is nil for a closed day.
 	Shard *quorum.Record
 	Day   extent.Day
 	Keys  extent.Ranges
@@ -91,7 +92,7 @@ func (v *Verifier) serveDays(_ context.Context, req *scanRequest) (*[]dayWrites,
 		return nil, err
 	}
 	var days []dayWrites
-	for _, cell := range v.store.Cells(req.Shard.Keys, v.View.PurgeLine(), extent.MaxDay) {
+	for _, cell := range v.store.Cells(req.Keys.Hull(), v.View.PurgeLine(), extent.MaxDay) {
 		days = append(days, dayWrites{cell.Day, cell.Known.Extent.IDs().Count()})
 	}
 	return &days, nil
@@ -101,8 +102,13 @@ func (v *Verifier) serveDays(_ context.Context, req *scanRequest) (*[]dayWrites,
 // may have released its rows. Splits and other members' moves do not spoil a scan.
 func (v *Verifier) checkSeat(req *scanRequest) error {
 	self := v.View.Self()
-	if req.Shard == nil || req.Shard.Member(self) == nil || len(req.Keys) == 0 {
-		return errors.New("the request names no shard of this node, or no keys")
+	switch {
+	case len(req.Keys) == 0:
+		return errors.New("the request names no keys")
+	case req.Shard == nil:
+		return nil
+	case req.Shard.Member(self) == nil:
+		return errors.New("the request names no shard of this node")
 	}
 	v.View.Adopt(req.Shard)
 	current := v.View.Shards(req.Shard.Keys)
@@ -180,12 +186,16 @@ func (v *Verifier) serveRows(ctx context.Context, req *scanRequest) (*rowsReply,
 		return nil, err
 	}
 	err = v.store.Sync(ctx)
-	reply.Held = v.held(req).Union(s.claimed)
+	held := v.held(req)
+	if req.Shard == nil && !held.Contains(s.claimed.ClipTo(req.Keys)) {
+		return nil, errHandedOver
+	}
+	reply.Held = held.Union(s.claimed)
 	return reply, cmp.Or(err, v.checkSeat(req))
 }
 
 func (v *Verifier) held(req *scanRequest) extent.Extent {
-	for _, cell := range v.store.Cells(req.Shard.Keys, req.Day, req.Day) {
+	for _, cell := range v.store.Cells(req.Keys.Hull(), req.Day, req.Day) {
 		return cell.Held
 	}
 	return extent.Extent{}
@@ -227,7 +237,7 @@ func (v *Verifier) openScan(ctx context.Context, req *scanRequest) (*scan, error
 	if err := v.checkSeat(req); err != nil {
 		return nil, err
 	}
-	s := &scan{store: v.store, snapshot: v.store.Snapshot(req.Shard.Keys, req.Day, req.Day), keys: req.Keys}
+	s := &scan{store: v.store, snapshot: v.store.Snapshot(req.Keys.Hull(), req.Day, req.Day), keys: req.Keys}
 	var extents []extent.Extent
 	for _, day := range s.snapshot.Days {
 		for _, p := range day.Parts {
@@ -243,7 +253,7 @@ func (v *Verifier) openScan(ctx context.Context, req *scanRequest) (*scan, error
 			s.heads, extents = append(s.heads, h), append(extents, h.Extent)
 		}
 	}
-	s.claimed = extent.UnionAll(extents...).Clip(req.Shard.Keys)
+	s.claimed = extent.UnionAll(extents...).Clip(req.Keys.Hull())
 	return s, nil
 }
 

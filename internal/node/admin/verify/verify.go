@@ -2,7 +2,7 @@
 // Repair trusts each replica's index, so only reading the rows finds one that is wrong.
 //
 // The node that the operator calls walks the shards (walk.go). For each, one member
-// compares (compare.go) what every member reads (scan.go).
+// compares (compare.go) what every member reads (scan.go). Closed days are compared among their keepers (past.go).
 package verify
 
 import (
@@ -23,6 +23,7 @@ type Verifier struct {
 func New(peers ask.Peers, store *store.Store) *Verifier {
 	v := &Verifier{Peers: peers, store: store, scanRows: scanRows}
 	daysMethod.Handle(peers.Endpoint, v.serveDays)
+	heldMethod.Handle(peers.Endpoint, v.serveHeld)
 	sumsMethod.Handle(peers.Endpoint, v.serveSums)
 	rowsMethod.Handle(peers.Endpoint, v.serveRows)
 	compareMethod.Handle(peers.Endpoint, v.serveCompare)
@@ -32,7 +33,7 @@ func New(peers ask.Peers, store *store.Store) *Verifier {
 // Result is the progress of a comparison of replicas, and at last its result.
 type Result struct {
 	Done bool `json:"done"`
-	// OK says that it is done, and that every member of every shard has every row.
+	// OK says that it is done, and that every row is intact on the three nodes that should have it, or are handing it over.
 	OK bool `json:"ok"`
 	// Fraction runs from 0 to 1.
 	Fraction float64 `json:"fraction"`

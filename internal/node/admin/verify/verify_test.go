@@ -111,7 +111,13 @@ func TestVerifyFindsAnIndexThatLies(t *testing.T) {
 		commit(a, 1, 2, 3)
 		commit(b, 1, 2, 3)
 		c.Net.Heal()
-		c.Await("status says converged", func() bool { return c.Status(a).Converged })
+		c.Await("status says converged", func() (converged bool) { // unaudited, since no client sent these rows
+			require.NoError(t, a.Do(func(ctx context.Context, n *node.Node) error {
+				converged = n.Admin.Status(ctx).Converged
+				return nil
+			}))
+			return converged
+		})
 
 		for range 2 { // in memory, and then in parts
 			v := check(t, b)

@@ -113,7 +113,7 @@ type walk struct {
 func (w *walk) findDays(ctx context.Context) {
 	w.days = map[extent.Day]int64{}
 	ok := w.sweep(ctx, func(r *quorum.Record, nodes []quorum.NodeID, keys extent.Range) (*comparison, error) {
-		c := &comparer{Verifier: w.Verifier, req: &compareRequest{Shard: r}, comparison: comparison{Last: keys.Last}}
+		c := &comparer{Verifier: w.Verifier, req: &compareRequest{Shard: r, Within: r.Keys}, comparison: comparison{Last: keys.Last}}
 		replies, errs := ask.All(ctx, w.Peers, daysMethod, nodes, &scanRequest{Shard: r, Keys: extent.Ranges{keys}}, daysTimeout)
 		if c.succeeded(nodes, errs) {
 			for _, reply := range replies {
@@ -130,18 +130,35 @@ func (w *walk) findDays(ctx context.Context) {
 }
 
 func (w *walk) compare(ctx context.Context) {
+	history := w.View.History()
+	var closed int64
+	for day, writes := range w.days { // the order makes no difference
+		if history.Closed(day) {
+			closed += writes
+		}
+	}
+	if closed > 0 {
+		w.comparePast(ctx, history.Open, closed)
+	}
 	for _, day := range slices.Sorted(maps.Keys(w.days)) {
+		if history.Closed(day) {
+			continue
+		}
 		w.left = w.days[day]
 		ok := w.sweep(ctx, func(r *quorum.Record, nodes []quorum.NodeID, keys extent.Range) (*comparison, error) {
-			// Sums travel only among the members; one of them does the comparing.
-			lead := nodes[max(slices.IndexFunc(nodes, func(n quorum.NodeID) bool { return !w.View.Suspect(n) }), 0)]
-			return ask.One(ctx, w.Peers, compareMethod, lead, &compareRequest{r, day, keys, nodes}, compareTimeout)
+			return w.compareOn(ctx, &compareRequest{Shard: r, Within: r.Keys, Day: day, Keys: keys, Nodes: nodes, Patience: catchUpPatience})
 		})
 		if !ok {
 			return
 		}
 		w.advance(0, w.left)
 	}
+}
+
+// compareOn has one of the nodes do the comparing, so that sums travel only among them.
+func (w *walk) compareOn(ctx context.Context, req *compareRequest) (*comparison, error) {
+	lead := req.Nodes[max(slices.IndexFunc(req.Nodes, func(n quorum.NodeID) bool { return !w.View.Suspect(n) }), 0)]
+	return ask.One(ctx, w.Peers, compareMethod, lead, req, compareTimeout)
 }
 
 // sweep repeats step until it has covered the walk's keys, and reports whether it got there.
@@ -187,14 +204,20 @@ func (w *walk) sweep(ctx context.Context, step func(*quorum.Record, []quorum.Nod
 func (w *walk) members(r *quorum.Record) []quorum.NodeID {
 	var nodes []quorum.NodeID
 	for _, m := range r.Members {
-		if !slices.Contains(w.excused, m.Node) {
+		if !m.Forgotten {
 			nodes = append(nodes, m.Node)
 		}
 	}
-	return nodes
+	return w.askable(nodes)
+}
+
+// askable returns those of the nodes that are neither excused nor forgotten.
+func (w *walk) askable(nodes []quorum.NodeID) []quorum.NodeID {
+	return slices.DeleteFunc(nodes, func(n quorum.NodeID) bool { return slices.Contains(w.excused, n) || w.View.Forgotten(n) })
 }
 
 func (w *walk) record(c *comparison) {
+	c.Problems = w.faults(c.Problems)
 	w.note(c.Problems...)
 	done := int64(c.Share * float64(w.left))
 	w.left -= done

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+)
+
+// longestWatch is the longest time between two looks at status during a storm.
+const longestWatch = 4 * time.Second
+
+// watch polls status until ctx ends, as an operator would. Status checks each answer.
+func (c *Cluster) watch(ctx context.Context) {
+	for c.rest(ctx, longestWatch) {
+		if via := c.anyServing(); via != nil {
+			c.Status(via)
+		}
+	}
+}
+
+// checkThreeCopies checks a claim that every row saved before asked is on three nodes, in three zones where there are three.
+// It excuses the copies that a fault took unnoticed or after the question, and not those of a disk that was wiped before it.
+func (c *Cluster) checkThreeCopies(asked time.Duration, via *Host, status admin.Status) {
+	c.Stats.Events["three copies claimed"]++
+	var empty hostSet
+	for _, number := range slices.Sorted(maps.Keys(c.harm.wiped)) {
+		if c.harm.wiped[number] < asked {
+			empty |= 1 << number
+		}
+	}
+	empty &^= c.harm.unreliable
+
+	serving := map[string]bool{}
+	for _, n := range status.Nodes {
+		if n.Up && !n.Draining {
+			serving[n.Zone] = true
+		}
+	}
+	copies, horizon := c.audit(), c.horizon()
+	for _, r := range c.ledger.rows {
+		if r.saved >= asked || r.destroyed || r.day() < horizon {
+			continue
+		}
+		holders := copies[r] | r.struck&^empty
+		if holders.len() < quorum.Replicas {
+			c.Failf("%s says that every row has three copies, but only %v have %v", via, c.hostsIn(copies[r]), r)
+		}
+		if zones := c.zonesOf(holders); zones < min(len(serving), quorum.Replicas) {
+			c.Failf("%s says that every row has three copies, but %v is on %v, in %d zones", via, r, c.hostsIn(copies[r]), zones)
+		}
+	}
+}
+
+// zonesOf counts the zones of some hosts. One that has left the cluster counts as a zone of its own.
+func (c *Cluster) zonesOf(set hostSet) int {
+	hosts, zones := c.hostsIn(set), map[int]bool{}
+	for _, h := range hosts {
+		zones[h.number%quorum.Replicas] = true
+	}
+	return len(zones) + set.len() - len(hosts)
+}

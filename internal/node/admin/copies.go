@@ -1,0 +1,104 @@
+package admin
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/repair"
+)
+
+// copies is how well one shard's saved rows are kept, by the joint account of its members.
+type copies struct {
+	// counted says that a member has heard from two that know every saved write between them.
+	counted bool
+	// three says that each of the rows is on three healthy nodes, in enough zones.
+	three                  bool
+	bytesOnTwo, bytesOnOne int64
+	// past has the gravest of what the members say of the closed days.
+	past repair.Past
+}
+
+// copiesOf joins the members' counts. Each sees a part of any shortage, or all of it, so the largest stands.
+func (c *census) copiesOf(r *quorum.Record) (all copies) {
+	openBytes, content := float64(max(c.fullest(r), 1)), 0
+	for _, m := range r.Members {
+		seat := c.seat(m.Node, r)
+		if seat == nil {
+			continue
+		}
+		all.past.Join(seat.Past)
+		all.bytesOnTwo = max(all.bytesOnTwo, seat.Past.BytesOnTwo+int64(math.Ceil(seat.OnTwo*openBytes)))
+		all.bytesOnOne = max(all.bytesOnOne, seat.Past.BytesOnOne+int64(math.Ceil(seat.OnOne*openBytes)))
+		if seat.Record.Epoch != r.Epoch {
+			continue
+		}
+		all.counted = all.counted || seat.Copies != repair.Uncounted
+		all.three = all.three || seat.Copies == repair.Safe
+		if seat.Copies == repair.Shared {
+			content++
+		}
+	}
+	all.three = (all.three || content == quorum.Replicas) && len(r.Doubts) == 0
+	if all.three {
+		return copies{counted: true, three: true}
+	}
+	return all
+}
+
+// fullest returns the size of the largest copy of a shard's open days.
+func (c *census) fullest(r *quorum.Record) (bytes int64) {
+	for _, holder := range r.Holders() {
+		if seat := c.seat(holder, r); seat != nil {
+			bytes = max(bytes, seat.Bytes)
+		}
+	}
+	return bytes
+}
+
+// shortOfCopies says why a shard's rows are not on three nodes, if its members' own state does not.
+func (c *census) shortOfCopies(r *quorum.Record, counted copies, explained bool) (why []string) {
+	for _, lack := range counted.past.Lacking {
+		switch {
+		case lack.Keeper == "":
+			why = append(why, "past days have lost a keeper, which is not yet replaced")
+		case c.down[lack.Keeper]:
+			why = append(why, fmt.Sprintf("%s keeps past days, and is down", lack.Keeper))
+		case slices.Contains(c.unwell, lack.Keeper):
+			why = append(why, fmt.Sprintf("%s keeps past days, and is not healthy", lack.Keeper))
+		default:
+			why = append(why, fmt.Sprintf("%s lacks rows of past days", lack.Keeper))
+		}
+	}
+	for _, m := range r.Members {
+		if !counted.three && !c.down[m.Node] && slices.Contains(c.unwell, m.Node) {
+			why = append(why, fmt.Sprintf("%s is not healthy", m.Node))
+		}
+	}
+	if !counted.three && !explained && len(why) == 0 && len(r.Doubts) == 0 {
+		why = append(why, "some rows are not on three nodes in different zones")
+	}
+	return why
+}
+
+// misplacedShelves says how many shelves lack a keeper, or have theirs in too few zones.
+func (c *census) misplacedShelves(zones zoning) (why []string) {
+	var short int
+	for _, shelf := range c.shelves {
+		if zones.spread(shelf.Keepers) < zones.wanted {
+			short++
+		}
+	}
+	if short > 0 {
+		why = append(why, fmt.Sprintf("past days are kept in fewer than %s (%s)", count(zones.wanted, "zone"), countShelves(short)))
+	}
+	return why
+}
+
+// keepsAny reports whether any of the nodes may have closed days of a shard, as a keeper or a former one.
+func (c *census) keepsAny(r *quorum.Record, nodes ...quorum.NodeID) bool {
+	return slices.ContainsFunc(c.shelves.Overlapping(r.Keys), func(s *quorum.Shelf) bool {
+		return s.Unsure || slices.ContainsFunc(nodes, s.Involves)
+	})
+}

@@ -1,0 +1,373 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/keep"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+// Counting the copies of closed days, for Check. A node's shards lie on hundreds of shelves, so it
+// cannot ask their keepers at every poll. It remembers which writes it has seen on three keepers,
+// and relies on that for as long as their stamps, which every poll collects afresh, stay the same.
+
+// stuckFor is how long a shortage that only a new keeper can end is reported without counting again.
+const stuckFor = time.Minute
+
+// sightings has what was last seen of the closed days of each of this node's shards.
+type sightings struct {
+	mu   sync.Mutex
+	last map[extent.Range]*sighting
+}
+
+// sighting is what is remembered of one shard. It does not change once it is stored.
+type sighting struct {
+	// kept is the writes that were seen on all three keepers.
+	kept extent.ByDay
+	// pieces says, by their keys, what kept rests on.
+	pieces map[extent.Range]*sightedPiece
+	// losses is the number of the shard's accepted losses.
+	losses int
+}
+
+// sightedPiece is the keepers of one piece when it was last counted.
+type sightedPiece struct {
+	keepers [quorum.Replicas]quorum.NodeID
+	stamps  [quorum.Replicas]uint64
+	// stuck is set, in the place of anything in kept, if a keeper was away. It holds at one version, until an uptime.
+	stuck   *Past
+	version quorum.Epoch
+	until   time.Duration
+}
+
+// recall returns a copy of what is remembered of a shard, less what the terms have put out of date.
+func (r *Repairer) recall(t *Terms, rec *quorum.Record, pieces []keep.Piece) *sighting {
+	r.sightings.mu.Lock()
+	old := r.sightings.last[rec.Keys]
+	r.sightings.mu.Unlock()
+	s := &sighting{pieces: make(map[extent.Range]*sightedPiece, len(pieces)), losses: len(rec.Losses)}
+	// Around a doubt the keepers may hold rows that no member knows of, and only asking finds those.
+	if old == nil || len(t.Nodes) == 0 || len(rec.Doubts) > 0 || old.losses != s.losses {
+		return s
+	}
+	var valid []extent.Range
+	for _, p := range pieces {
+		seen := old.pieces[p.Keys]
+		switch {
+		case seen == nil || seen.stamps != t.stampsOf(seen.keepers):
+		case seen.stuck == nil && r.sound(t, seen.keepers[:]):
+			s.pieces[p.Keys], valid = seen, append(valid, p.Keys)
+		case seen.stuck != nil && seen.version == p.Shelf.Version && r.rt.Uptime() < seen.until && len(t.Leaving) == 0:
+			s.pieces[p.Keys] = seen
+		}
+	}
+	if s.kept = old.kept.Since(r.view.PurgeLine()); len(valid) < len(pieces) {
+		s.kept = s.kept.ClipTo(extent.RangesOf(valid...))
+	}
+	return s
+}
+
+func (t *Terms) stampsOf(nodes [quorum.Replicas]quorum.NodeID) (stamps [quorum.Replicas]uint64) {
+	for i, node := range nodes {
+		stamps[i] = t.stamp(node)
+	}
+	return stamps
+}
+
+// remember stores the sightings of some shards, and forgets those of shards that the node has left.
+func (r *Repairer) remember(tallies []*pastTally) {
+	mine := quorum.Table(r.view.Mine())
+	r.sightings.mu.Lock()
+	defer r.sightings.mu.Unlock()
+	if r.sightings.last == nil {
+		r.sightings.last = map[extent.Range]*sighting{}
+	}
+	for _, pt := range tallies {
+		r.sightings.last[pt.record.Keys] = pt.seen
+	}
+	maps.DeleteFunc(r.sightings.last, func(keys extent.Range, _ *sighting) bool {
+		rec := mine.At(keys.First)
+		return rec == nil || rec.Keys != keys
+	})
+}
+
+// pastTally is the count, under way, of one shard's closed days.
+type pastTally struct {
+	*finding
+	seen *sighting
+	// required is the closed writes that may have been saved.
+	required extent.ByDay
+	// shared says that rows which this node holds need no counting: a member that lacks them counts them.
+	shared bool
+
+	Past
+	// unheld is the writes that no holder has shown, on pieces whose holders have all answered.
+	unheld extent.ByDay
+	// nowKept is what is to be added to seen.kept.
+	nowKept []extent.ByDay
+}
+
+// countPast counts the copies of the closed days of shards of which this node is a member.
+func (r *Repairer) countPast(ctx context.Context, t *Terms, findings []*finding) []*pastTally {
+	tallies := make([]*pastTally, len(findings))
+	owners := map[extent.Range]*pastTally{}
+	var pieces []keep.Piece
+	for i, f := range findings {
+		pt := &pastTally{finding: f, required: f.requiredOfPast(r.view.PurgeLine()), shared: r.sound(t, f.proven())}
+		tallies[i], owners[f.record.Keys] = pt, pt
+		pieces = append(pieces, r.uncounted(t, pt)...)
+	}
+	// Rows that change hands between one node's answer and another's seem short of a copy, so those are counted twice.
+	for last := false; len(pieces) > 0; last = true {
+		var again []keep.Piece
+		for i, copies := range r.cfg.Keeper.Census(ctx, findings[0].history.Open, pieces, t.absent) {
+			p, pt := pieces[i], owners[pieces[i].Shard.Keys]
+			if c := r.countPiece(t, pt, p, copies); last || !c.Short {
+				r.fileCount(t, pt, p, c)
+			} else {
+				again = append(again, r.recut(pt, p)...)
+			}
+		}
+		pieces = again
+	}
+	for _, pt := range tallies {
+		if len(pt.nowKept) > 0 {
+			pt.seen.kept = extent.UnionByDay(append(pt.nowKept, pt.seen.kept)...)
+		}
+	}
+	if len(t.Nodes) > 0 && len(t.Leaving) == 0 {
+		r.remember(tallies)
+	}
+	return tallies
+}
+
+// uncounted returns the pieces of a shard about which its holders have to be asked, and adds those that are stuck to its tally.
+func (r *Repairer) uncounted(t *Terms, pt *pastTally) (ask []keep.Piece) {
+	purgeLine := r.view.PurgeLine()
+	var pieces []keep.Piece
+	if purgeLine < pt.history.Open {
+		pieces = keep.Pieces(pt.history, pt.record, purgeLine)
+	}
+	pt.seen = r.recall(t, pt.record, pieces)
+	var sighted []extent.Range
+	for _, p := range pieces {
+		switch seen := pt.seen.pieces[p.Keys]; {
+		case seen == nil:
+			ask = append(ask, pt.expecting(p))
+		case seen.stuck != nil:
+			pt.add(*seen.stuck)
+		default:
+			sighted = append(sighted, p.Keys)
+		}
+	}
+	unseen := r.unseen(pt, extent.RangesOf(sighted...))
+	for _, p := range pieces {
+		if lacking := unseen.Clip(p.Keys); len(lacking) > 0 {
+			p.From = lacking[0].Day
+			ask = append(ask, pt.expecting(p))
+		}
+	}
+	return ask
+}
+
+// unseen returns the required writes on keys that have not been seen on the keepers, nor left to another member to count.
+func (r *Repairer) unseen(pt *pastTally, keys extent.Ranges) extent.ByDay {
+	if len(keys) == 0 {
+		return nil
+	}
+	return pt.required.Apply(func(day extent.Day, required extent.Extent) extent.Extent {
+		required, kept := required.ClipTo(keys), pt.seen.kept.On(day)
+		if kept.Contains(required) {
+			return extent.Extent{}
+		}
+		if pt.shared {
+			return r.stillUnheld(day, required.Subtract(kept))
+		}
+		return required.Subtract(kept)
+	})
+}
+
+func (pt *pastTally) expecting(p keep.Piece) keep.Piece {
+	p.Expected = pt.required.Since(p.From).Clip(p.Keys)
+	return p
+}
+
+// recut returns a piece as the newest shelves have it, to be counted afresh.
+func (r *Repairer) recut(pt *pastTally, old keep.Piece) (pieces []keep.Piece) {
+	if pt.seen.pieces[old.Keys] != nil {
+		delete(pt.seen.pieces, old.Keys)
+		pt.seen.kept = pt.seen.kept.Without(old.Keys)
+	}
+	for _, p := range keep.Pieces(r.view.History(), old.Shard, r.view.PurgeLine()) {
+		if keys, ok := p.Keys.Intersect(old.Keys); ok {
+			p.Keys, p.Sized = keys, true
+			pieces = append(pieces, pt.expecting(p))
+		}
+	}
+	return pieces
+}
+
+// pieceCount is the outcome of asking about one piece.
+type pieceCount struct {
+	Past
+	// kept is what all three keepers hold and will go on holding, and unheld what no holder has.
+	kept, unheld extent.ByDay
+	// hopeless says that a keeper is away, and that some rows cannot have three copies until it is back or replaced.
+	hopeless bool
+}
+
+func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []keep.Copy) (c pieceCount) {
+	self, undecided := pt.own.node, pt.undecided()
+	held := make([]extent.ByDay, len(copies))
+	var bytes int64
+	for i, one := range copies {
+		held[i], bytes = one.Held, max(bytes, one.Bytes)
+	}
+	// Whatever a holder has is counted too, unless it is still on its way: the members may have forgotten it.
+	unrequired := extent.UnionByDay(held...).Subtract(p.Expected).Apply(func(_ extent.Day, e extent.Extent) extent.Extent {
+		return e.WithoutIDs(undecided)
+	})
+	writes := extent.UnionByDay(p.Expected, unrequired)
+	if len(unrequired) > 0 && knowsAll(pt.record, self) {
+		c.Unlearnt = len(unrequired.Subtract(r.store.Known(p.Keys, p.From, pt.history.Open-1))) > 0 // rule H4
+	}
+
+	var total, onTwo, onOne float64
+	var lacked [quorum.Replicas]float64
+	shares := make([]share, len(copies))
+	for _, d := range writes {
+		var own, spare extent.Extent
+		for i, one := range copies {
+			shares[i] = share{one.Node, one.Held.On(d.Day)}
+			if one.Node == self {
+				own = shares[i].held
+			}
+			if !p.Shelf.Keeps(one.Node) {
+				spare = spare.Union(shares[i].held)
+			}
+		}
+		total += weight(d.Extent)
+		tally, safe := r.count(t, d.Extent, shares)
+		if safe.Contains(d.Extent) {
+			continue
+		}
+		exposed := d.Extent.Subtract(safe)
+		if pt.shared {
+			exposed = exposed.Subtract(own.Intersect(p.Expected.On(d.Day)))
+		}
+		if exposed.IsEmpty() {
+			continue
+		}
+		c.Short = true
+		saved := exposed.Intersect(p.Expected.On(d.Day)).Subtract(pt.unsaved(d.Day))
+		if p.Shelf.Unsure || slices.ContainsFunc(p.Holders(), t.leaves) {
+			c.Scarce = c.Scarce || !tally.Twice.Contains(saved)
+			c.Stranded = c.Stranded || !tally.Once.Contains(saved)
+		}
+		c.unheld = c.unheld.With(d.Day, saved.Subtract(tally.Once))
+		c.hopeless = c.hopeless || !spare.Contains(saved)
+		onTwo += weight(exposed.Intersect(tally.Twice).Subtract(tally.Thrice))
+		onOne += weight(exposed.Intersect(tally.Once).Subtract(tally.Twice))
+		for place, keeper := range p.Shelf.Keepers {
+			lacked[place] += weight(exposed.Subtract(heldBy(t, shares, keeper)))
+		}
+	}
+	sizeOf := func(w float64) int64 {
+		if w == 0 {
+			return 0
+		}
+		return int64(math.Ceil(float64(max(bytes, 1)) * w / total))
+	}
+	c.BytesOnTwo, c.BytesOnOne = sizeOf(onTwo), sizeOf(onOne)
+	for place, keeper := range p.Shelf.Keepers {
+		if lacked[place] > 0 {
+			c.add(Past{Lacking: []Lack{{Keeper: keeper, Bytes: sizeOf(lacked[place])}}})
+		}
+	}
+	if len(copies) < len(p.Holders()) {
+		c.unheld = nil // silence is never absence
+	}
+	// A holder that should have answered and did not may do so next time.
+	heard := len(copies) == len(slices.DeleteFunc(p.Holders(), t.absent))
+	stamps := t.stampsOf(p.Shelf.Keepers)
+	c.hopeless = c.hopeless && heard && len(c.unheld) == 0 && slices.Contains(stamps[:], 0)
+	c.kept = keptBy(p.Shelf, copies)
+	return c
+}
+
+// heldBy returns a node's share, which is empty if it did not answer or does not count.
+func heldBy(t *Terms, shares []share, node quorum.NodeID) extent.Extent {
+	if i := slices.IndexFunc(shares, func(s share) bool { return s.node == node }); i >= 0 && !t.excludes(node) {
+		return shares[i].held
+	}
+	return extent.Extent{}
+}
+
+// keptBy returns what all three keepers of a shelf hold as keepers.
+func keptBy(shelf *quorum.Shelf, copies []keep.Copy) (kept extent.ByDay) {
+	for place, keeper := range shelf.Keepers {
+		i := slices.IndexFunc(copies, func(c keep.Copy) bool { return c.Node == keeper && c.Keeps })
+		if i < 0 {
+			return nil
+		}
+		if place == 0 {
+			kept = copies[i].Held
+		}
+		kept = kept.Intersect(copies[i].Held)
+	}
+	return kept
+}
+
+// fileCount adds a piece's count to its shard's, and notes what later checks can rely on.
+func (r *Repairer) fileCount(t *Terms, pt *pastTally, p keep.Piece, c pieceCount) {
+	pt.add(c.Past)
+	if len(c.unheld) > 0 {
+		pt.unheld = extent.UnionByDay(pt.unheld, c.unheld)
+	}
+	seen := &sightedPiece{keepers: p.Shelf.Keepers, stamps: t.stampsOf(p.Shelf.Keepers), version: p.Shelf.Version}
+	if old := pt.seen.pieces[p.Keys]; old != nil && old.keepers != seen.keepers {
+		delete(pt.seen.pieces, p.Keys) // what was kept rests on other keepers, so the next check starts afresh
+		return
+	}
+	switch {
+	case c.hopeless:
+		seen.stuck, seen.until = &c.Past, r.rt.Uptime()+stuckFor
+		pt.seen.pieces[p.Keys] = seen
+	case c.Short || c.Unlearnt || !r.sound(t, p.Shelf.Keepers[:]):
+		delete(pt.seen.pieces, p.Keys)
+	default:
+		pt.seen.pieces[p.Keys], pt.nowKept = seen, append(pt.nowKept, c.kept)
+	}
+}
+
+// requiredOfPast returns required for each closed day.
+func (f *finding) requiredOfPast(purgeLine extent.Day) (required extent.ByDay) {
+	for _, day := range f.days(purgeLine) {
+		if f.history.Closed(day) {
+			required = required.With(day, f.required(day))
+		}
+	}
+	return required
+}
+
+// lateRows returns the closed writes that may be saved, and that are on their way to this node.
+func (f *finding) lateRows(purgeLine extent.Day) (late extent.ByDay) {
+	inFlight := f.inFlight()
+	if inFlight.IsEmpty() {
+		return nil
+	}
+	for _, day := range f.days(purgeLine) {
+		known := store.CellOn(f.own.cells, day).Known.Extent
+		if required := f.required(day); f.history.Closed(day) && !known.Contains(required) {
+			late = late.With(day, required.Subtract(known).Intersect(extent.Of(f.record.Keys, inFlight)))
+		}
+	}
+	return late
+}

@@ -1,0 +1,95 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// Terms says what a Check is to look at, and whose copies count.
+type Terms struct {
+	// Keys selects the shards.
+	Keys extent.Ranges
+	// Nodes, which is sorted, has those that have just answered, and Stamps the keep.Keeper.Stamp of each.
+	// No other node is called. If it is empty, all are called, and no earlier answer is relied on.
+	Nodes  []quorum.NodeID
+	Stamps []uint64
+	// Unwell lists the nodes whose copies do not count.
+	Unwell []quorum.NodeID
+	// Leaving lists the nodes that may be about to stop or be forgotten. Their copies do not count either.
+	Leaving []quorum.NodeID
+	// Zones is in how many zones each row should be.
+	Zones int
+}
+
+// stamp returns a node's stamp, or zero if it has none or its copies do not count.
+func (t *Terms) stamp(node quorum.NodeID) uint64 {
+	if i, found := slices.BinarySearch(t.Nodes, node); found && i < len(t.Stamps) && !t.excludes(node) {
+		return t.Stamps[i]
+	}
+	return 0
+}
+
+func (t *Terms) absent(node quorum.NodeID) bool {
+	_, found := slices.BinarySearch(t.Nodes, node)
+	return len(t.Nodes) > 0 && !found
+}
+
+func (t *Terms) excludes(node quorum.NodeID) bool {
+	return slices.Contains(t.Unwell, node) || t.leaves(node)
+}
+
+func (t *Terms) leaves(node quorum.NodeID) bool { return slices.Contains(t.Leaving, node) }
+
+func nobody(quorum.NodeID) bool { return false }
+
+// share is what one node holds of one day.
+type share struct {
+	node quorum.NodeID
+	held extent.Extent
+}
+
+// count tallies the copies of some writes that count. safe is those that have three, in enough zones.
+func (r *Repairer) count(t *Terms, writes extent.Extent, shares []share) (copies extent.Tally, safe extent.Extent) {
+	var zones []string
+	var inZone []extent.Extent
+	for _, s := range shares {
+		if t.excludes(s.node) {
+			continue
+		}
+		held, zone := writes.Intersect(s.held), r.view.Zone(s.node)
+		copies.Add(held)
+		if i := slices.Index(zones, zone); i >= 0 {
+			inZone[i] = inZone[i].Union(held)
+		} else {
+			zones, inZone = append(zones, zone), append(inZone, held)
+		}
+	}
+	var spread extent.Tally
+	for _, held := range inZone {
+		spread.Add(held)
+	}
+	return copies, copies.Thrice.Intersect(spread.AtLeast(min(max(t.Zones, 1), quorum.Replicas)))
+}
+
+// sound reports whether a row that all of the nodes hold is safe: they are three, they count, and they are in enough zones.
+func (r *Repairer) sound(t *Terms, nodes []quorum.NodeID) bool {
+	var zones []string
+	for _, node := range nodes {
+		if t.absent(node) || t.excludes(node) {
+			return false
+		}
+		zones = append(zones, r.view.Zone(node))
+	}
+	slices.Sort(zones)
+	return len(nodes) == quorum.Replicas && len(slices.Compact(zones)) >= t.Zones
+}
+
+// weight is a measure of how many rows some writes have, for estimates.
+func weight(writes extent.Extent) (w float64) {
+	for _, span := range writes.Spans() {
+		w += float64(span.IDs.Count()) * span.Keys.Fraction()
+	}
+	return w
+}

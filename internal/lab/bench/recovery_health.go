@@ -123,14 +123,21 @@ func (r *recoveryRun) victimHasNoSeats(ctx context.Context) error {
 // flap cuts the victim off for three seconds in every six, and compares what its partners write with the calm.
 func (r *recoveryRun) flap(ctx context.Context) error {
 	const half, maxRatio = 3 * time.Second, 2
-	var pids []int
-	for _, n := range r.c.Without(r.victim) {
-		pids = append(pids, n.Pid())
+	var failure error
+	// The kernel's count is of whole pages, written again at every sync, which would drown the parts.
+	// The log's size is all that was written to it for as long as --keep-log lasts.
+	written := func() (bytes float64) {
+		for _, n := range r.c.Without(r.victim) {
+			metrics, err := n.Admin.Metrics(ctx)
+			bytes += metrics["stemma_store_log_bytes"] + metrics["stemma_store_written_bytes_total"]
+			failure = errors.Join(failure, err)
+		}
+		return bytes
 	}
 	writeRate := func(during func()) float64 {
-		before, began := harness.UsageOf(pids...), time.Now()
+		before, began := written(), time.Now()
 		during()
-		return float64(harness.UsageOf(pids...).Since(before).DiskWritten) / time.Since(began).Seconds()
+		return (written() - before) / time.Since(began).Seconds()
 	}
 	calm := writeRate(func() { wait(ctx, r.Calm) })
 	flapping := writeRate(func() {
@@ -143,7 +150,7 @@ func (r *recoveryRun) flap(ctx context.Context) error {
 	})
 	r.report.add("calm_partners_mb_per_second", calm/megabyte)
 	r.report.atMost("partners_written_over_calm", flapping/calm, maxRatio)
-	return nil
+	return failure
 }
 
 // strain merges on one node after another and keeps wiping the victim, under whatever load was asked for. Nobody is to be evicted.

@@ -45,6 +45,8 @@ type ticket struct {
 	// admitted is closed, and began set to the uptime, when it has waited for its turn and got it.
 	admitted chan struct{}
 	began    time.Duration
+	// amongFew says that it began with too few others under way to queue behind them.
+	amongFew bool
 }
 
 type ticketState uint8

@@ -12,6 +12,9 @@ const (
 	// windowTime is how much work a router keeps under way. It is well below replicateTimeout,
 	// at which links stop and repair adds to the load.
 	windowTime = time.Second
+	// Where even the quickest request takes long, it keeps quickestFactor times that much, up to maxWindowTime.
+	quickestFactor = 2
+	maxWindowTime  = 2 * time.Second
 	// slowWrite is the usual time for a request above which the cluster counts as overloaded.
 	slowWrite = 500 * time.Millisecond
 	// burstRows more may be under way while it is not, so that a burst after a calm need not wait.
@@ -30,8 +33,10 @@ const (
 type window struct {
 	// toSave counts only successes. Slow failures speak of faults, not of load.
 	toSave latency.Estimate
-	saved  float64       // cost, fading with a time constant of windowTime
-	faded  time.Duration // the uptime for which saved holds
+	// quickest is what a request takes without a queue. Any success may lower it, but only one that began among few raises it.
+	quickest time.Duration
+	saved    float64       // cost, fading with a time constant of windowTime
+	faded    time.Duration // the uptime for which saved holds
 	// tickets are the counted ones, oldest first, and pending is their cost.
 	tickets list.List
 	pending int
@@ -45,10 +50,19 @@ func (t *ticket) cost() int { return t.rows + requestRows }
 
 func (w *window) isSlow() bool { return w.toSave.Usual() > slowWrite }
 
+// stretch is how many windowTimes of work may be under way. With just one, requests
+// that take longer than that for a slow disk or peer would shrink the window without end.
+func (w *window) stretch() float64 {
+	if w.toSave.Usual() > maxWindowTime {
+		return 1 // whatever the cause, any more would stop links
+	}
+	return float64(min(max(quickestFactor*w.quickest, windowTime), maxWindowTime)) / float64(windowTime)
+}
+
 // hasRoom reports whether a request of a tenant may begin.
 func (w *window) hasRoom(tenant string, now time.Duration) bool {
 	w.age(now)
-	size := w.saved
+	size := w.saved * w.stretch()
 	if !w.isSlow() {
 		size += burstRows
 	}
@@ -77,6 +91,7 @@ func (w *window) age(now time.Duration) {
 }
 
 func (w *window) add(t *ticket, now time.Duration) {
+	t.amongFew = w.tickets.Len() < fewRequests
 	t.state, t.began, t.place = counted, now, w.tickets.PushBack(t)
 	w.pending += t.cost()
 	w.byTenant[t.tenant]++
@@ -106,6 +121,10 @@ func (w *window) remove(t *ticket, now time.Duration, saved bool) {
 		w.age(now)
 		w.saved += float64(t.cost())
 		w.newestSaved = max(w.newestSaved, t.began)
-		w.toSave.Observe(now-t.began, latency.Short)
+		took := now - t.began
+		w.toSave.Observe(took, latency.Short)
+		if t.amongFew || took < w.quickest {
+			w.quickest = min(took, (w.quickest+took)/2)
+		}
 	}
 }

@@ -27,24 +27,11 @@ func (k Known) During(minT, maxT int64) Extent {
 // Bounds returns times within day between which every row of the writes in of
 // lies. If of is empty, maxT is before minT.
 func (k Known) Bounds(of Extent, day Day) (minT, maxT int64) {
-	ids := of.IDs()
-	times := k.Times.Only(ids)
-	if !times.bounded().Contains(ids) {
-		return day.Start(), day.End()
+	periods := k.Periods(of, day)
+	if len(periods) == 0 {
+		return day.End(), day.Start()
 	}
-	minT, maxT = day.End(), day.Start()
-	for _, st := range times.streams {
-		for _, s := range st.slots {
-			if !ids.Overlaps(IDs{[]Run{{st.stream, s.first, s.last}}}) {
-				continue
-			}
-			if s.index < slotOf(day.Start()) || slotOf(day.End()) < s.index {
-				return day.Start(), day.End()
-			}
-			minT, maxT = min(minT, s.index*SlotMillis), max(maxT, (s.index+1)*SlotMillis-1)
-		}
-	}
-	return minT, maxT
+	return periods[0].MinTime, periods[len(periods)-1].MaxTime
 }
 
 // String returns the extent followed by the bounds.

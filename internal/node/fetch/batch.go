@@ -15,13 +15,14 @@ const batchTime = 5 * time.Second
 // errStopped ends the jobs of a batch that has run long enough, or has been overtaken. It is nobody's failure.
 var errStopped = errors.New("the batch was stopped")
 
-// batch is jobs of one kind for one source. They share their calls, and are committed together.
+// batch is jobs of one kind and urgency for one source. They share their calls, and are committed together.
 type batch struct {
-	node  quorum.NodeID
-	kind  jobKind
-	jobs  []job
-	bytes int64
-	began time.Duration
+	node    quorum.NodeID
+	kind    jobKind
+	urgency Urgency
+	jobs    []job
+	bytes   int64
+	began   time.Duration
 	// cancel ends its calls. What has come by then is kept.
 	cancel context.CancelFunc
 	// errs has the outcome of each job. Only the batch's task uses it until the end.
@@ -55,7 +56,7 @@ func (f *Fetcher) runBatch(ctx, reading context.Context, b *batch) {
 	var err error
 	switch b.kind {
 	case copying:
-		err = f.copySlices(ctx, reading, b)
+		err = f.copySlices(f.paced(ctx, b.urgency), reading, b)
 	case byID:
 		err = f.copyBatchOfWrites(ctx, reading, b)
 	case flushing:

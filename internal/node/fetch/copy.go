@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,9 +49,12 @@ func (f *Fetcher) copySlices(ctx, reading context.Context, b *batch) error {
 		for end < len(b.jobs) && b.jobs[end].bytes <= callBytes {
 			end++
 		}
-		if end > at {
+		switch {
+		case end > at:
 			err = f.copySmall(ctx, reading, b, intake, at, end)
-		} else {
+		case b.jobs[at].slice.Sieve != nil:
+			err = f.copySifted(ctx, reading, b, intake, at)
+		default:
 			err = f.copyLarge(ctx, reading, b, intake, at)
 		}
 		at = max(end, at+1)
@@ -92,12 +96,8 @@ func (f *Fetcher) copySmall(ctx, reading context.Context, b *batch, intake *stor
 // copyLarge adds one job, a call's worth at a time. It fails only if a call does.
 func (f *Fetcher) copyLarge(ctx, reading context.Context, b *batch, intake *store.Intake, at int) (callErr error) {
 	j := b.jobs[at]
-	var requests []*blocksRequest
-	for run := range part.Runs(j.slice.Blocks) {
-		requests = append(requests, &blocksRequest{[]read{j.read(run)}})
-	}
 	b.errs[at] = j.add(ctx, intake, *j.slice, func(yield func([]byte, error) bool) {
-		for reply, err := range f.readBlocks(reading, b, requests, callsAhead, &at) {
+		for reply, err := range f.readBlocks(reading, b, j.requests(), callsAhead, &at) {
 			if callErr = err; err != nil {
 				yield(nil, err)
 			} else if !yield(reply.Bytes, reply.Results[0].err()) {
@@ -108,13 +108,43 @@ func (f *Fetcher) copyLarge(ctx, reading context.Context, b *batch, intake *stor
 	return callErr
 }
 
+// copySifted is copyLarge for blocks that the source makes as it goes. They are few, so they are gathered first.
+func (f *Fetcher) copySifted(ctx, reading context.Context, b *batch, intake *store.Intake, at int) (callErr error) {
+	j := b.jobs[at]
+	var all result
+	var raw []byte
+	var cutShort error
+	for reply, err := range f.readBlocks(reading, b, j.requests(), smallCallsAhead, &at) {
+		if callErr, cutShort = err, err; err == nil {
+			cutShort = reply.Results[0].err()
+		}
+		if cutShort != nil {
+			break
+		}
+		all.Blocks, raw = append(all.Blocks, reply.Results[0].Blocks...), append(raw, reply.Bytes...)
+	}
+	if b.errs[at] = cutShort; len(all.Blocks) > 0 {
+		b.errs[at] = cmp.Or(j.addInOnePiece(ctx, intake, all, raw), cutShort)
+	}
+	return callErr
+}
+
+// requests returns the calls that read a large job.
+func (j job) requests() (requests []*blocksRequest) {
+	for run := range part.Runs(j.slice.Blocks) {
+		requests = append(requests, &blocksRequest{Reads: []read{j.read(run)}})
+	}
+	return requests
+}
+
 // readBlocks yields the replies to requests, or one error. The next are on their way while one is written.
 // done is the number of jobs that the caller has finished.
 func (f *Fetcher) readBlocks(ctx context.Context, b *batch, requests []*blocksRequest, ahead int, done *int) iter.Seq2[*blocksReply, error] {
 	read := func(ctx context.Context, i int) (*blocksReply, error) {
+		requests[i].Urgency = b.urgency
 		reply, err := call(ctx, f, fetchBlocks, b.node, requests[i])
 		if err != nil {
-			return new(blocksReply), err
+			return nil, err
 		}
 		f.bytesIn.Add(int64(len(reply.Bytes)))
 		if !reply.answers(requests[i]) {
@@ -129,7 +159,11 @@ func (f *Fetcher) readBlocks(ctx context.Context, b *batch, requests []*blocksRe
 			return
 		}
 		for reply, err := range sched.Ahead(ctx, f.rt, len(requests), ahead, read) {
-			if err = f.answered(b, int64(len(reply.Bytes)), err); err == nil {
+			var size int64 // as the source read it
+			if err == nil {
+				size = requests[len(requests)-left].bytes()
+			}
+			if err = f.answered(b, size, err); err == nil {
 				more := yield(reply, nil)
 				rpc.FreeBuffer(reply.Bytes)
 				if left--; !more || left == 0 {
@@ -147,7 +181,7 @@ func (f *Fetcher) readBlocks(ctx context.Context, b *batch, requests []*blocksRe
 
 // read returns the request for some of a job's blocks.
 func (j job) read(blocks []part.Block) read {
-	return read{Day: j.from.want.Day, Part: j.slice.Info.ID, Blocks: blocks, Whole: j.slice.Whole}
+	return read{Day: j.from.want.Day, Part: j.slice.Info.ID, Blocks: blocks, Whole: j.slice.Whole, Sieve: j.slice.Sieve}
 }
 
 func (j job) addInOnePiece(ctx context.Context, intake *store.Intake, r result, raw []byte) error {
@@ -157,6 +191,8 @@ func (j job) addInOnePiece(ctx context.Context, intake *store.Intake, r result, 
 	source := *j.slice
 	if source.Whole {
 		source.Blocks, source.Tenants = r.Blocks, r.Tenants
+	} else if source.Sieve != nil {
+		source.Blocks = r.Blocks
 	}
 	return j.add(ctx, intake, source, func(yield func([]byte, error) bool) { yield(raw, nil) })
 }

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -24,6 +23,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -47,6 +47,12 @@ const (
 	// so that all who receive a day have it at about the same time and its old copies can go.
 	Bulk
 )
+
+// paced labels ctx, so that the node's budget admits the work by its urgency.
+func (f *Fetcher) paced(ctx context.Context, u Urgency) context.Context {
+	classes := [...]pace.Class{OneCopy: pace.OneCopy, TwoCopies: pace.TwoCopies, Bulk: pace.Balance}
+	return f.cfg.Budget.For(ctx, classes[min(u, Bulk)])
+}
 
 // Want is some writes of one day that this node lacks, and that other nodes hold.
 type Want struct {
@@ -75,6 +81,7 @@ type Config struct {
 	View     *member.View
 	Store    *store.Store
 	Table    *rows.SeriesTable
+	Budget   *pace.Budget
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
 	// CycleBytes is what one cycle may fetch, and the most that is planned ahead or under way.
@@ -94,12 +101,12 @@ type Fetcher struct {
 	store *store.Store
 
 	// work has the wants listed again, and changed has the queue looked at.
-	work, changed     sched.Signal
-	serving, offering *sched.Semaphore
-	bytesIn, bytesOut atomic.Int64
-	// supplyingTill is the uptime until which a peer counts as fetching from here.
-	supplyingTill atomic.Int64
-	roomForBulk   atomic.Bool
+	work, changed sched.Signal
+	// Calls take turns only with their like, so that none waits behind those that the budget holds back.
+	serving              [Bulk + 1]*sched.Semaphore
+	servingLog, offering *sched.Semaphore
+	bytesIn, bytesOut    atomic.Int64
+	roomForBulk          atomic.Bool
 	// Only the tasks of Run use wanters.
 	wanters []Wanter
 
@@ -115,8 +122,11 @@ func New(cfg Config) *Fetcher {
 	f := &Fetcher{
 		cfg: cfg, rt: cfg.Runtime, view: cfg.View, store: cfg.Store,
 		work: sched.NewSignal(), changed: sched.NewSignal(),
-		serving: sched.NewSemaphore(cfg.Runtime, servedAtOnce), offering: sched.NewSemaphore(cfg.Runtime, servedAtOnce),
+		servingLog: sched.NewSemaphore(cfg.Runtime, servedAtOnce), offering: sched.NewSemaphore(cfg.Runtime, servedAtOnce),
 		queue: queue{budget: cfg.CycleBytes, records: map[quorum.NodeID]*record{}},
+	}
+	for u := range f.serving {
+		f.serving[u] = sched.NewSemaphore(cfg.Runtime, servedAtOnce)
 	}
 	counter := func(name, help string, bytes *atomic.Int64) {
 		promauto.With(cfg.Metrics).NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(bytes.Load()) })
@@ -142,11 +152,6 @@ func (f *Fetcher) Fetching() bool {
 	defer f.mu.Unlock()
 	q := &f.queue
 	return q.asks+len(q.batches) > 0 || len(q.cycles) > 0 && q.cycles[0].want.Urgency != Bulk
-}
-
-// Busy reports whether this node is fetching rows now, or supplying a peer with them.
-func (f *Fetcher) Busy() bool {
-	return f.Fetching() || f.rt.Uptime() < time.Duration(f.supplyingTill.Load())
 }
 
 // Arriving returns the wanted writes on keys that are being fetched now. Each stays in it until it is

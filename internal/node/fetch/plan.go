@@ -16,7 +16,7 @@ import (
 const (
 	// maxSliceBytes is the most that one batch copies, and so the largest size of a fetched part.
 	maxSliceBytes = 16 << 20
-	// sparseShare: a part of whose writes less than one in this many is wanted is
+	// sparseShare: a part of whose rows less than one in this many is wanted is
 	// passed over for the log, where a row is about that much larger.
 	sparseShare = 8
 	// logRowBytes is the usual size of a row that is sent by id, and partRowBytes that of one just flushed.
@@ -42,7 +42,7 @@ type source struct {
 
 // terms returns the limits on an offer of at most maxBytes from the source.
 func (s *source) terms(maxBytes int64) store.Terms {
-	return store.Terms{MaxBytes: maxBytes, WholeBytes: min(s.sliceBytes, callBytes)}
+	return store.Terms{MaxBytes: maxBytes, WholeBytes: min(s.sliceBytes, callBytes), Sift: true}
 }
 
 // offering returns the source with another offer.
@@ -146,17 +146,36 @@ func flushes(want extent.Extent, sources []*source) (jobs []job) {
 	return jobs
 }
 
-// richIn returns the sources with only those parts of which e is a fair share.
+// richIn returns the sources with only those parts that are a cheaper way to their share of e than the log would be.
 func richIn(e extent.Extent, sources []*source) []*source {
 	rich := make([]*source, len(sources))
 	for i, s := range sources {
+		// Parts that were cut from one another have the same writes, and a write's rows are spread over them all.
+		siblingRows := map[string]int64{}
+		for _, p := range s.Parts {
+			siblingRows[writesOf(&p)] += rowsOffered(&p)
+		}
 		rich[i] = new(*s)
 		rich[i].Parts = slices.DeleteFunc(slices.Clone(s.Parts), func(p store.OfferedPart) bool {
 			has := supplied(&p)
-			return has.Intersect(e).IDs().Count()*sparseShare < has.IDs().Count()
+			wanted := has.Intersect(e)
+			if at := slices.IndexFunc(sources, func(o *source) bool { return o.Logged.Contains(wanted) }); at >= 0 {
+				return sources[at].rowsOf(wanted)*sparseShare < siblingRows[writesOf(&p)]
+			}
+			return wanted.IDs().Count()*sparseShare < has.IDs().Count()
 		})
 	}
 	return rich
+}
+
+func writesOf(p *store.OfferedPart) string { return string(p.Info.Extent.IDs().Append(nil)) }
+
+// rowsOffered returns the rows that a source would read for a part's offered blocks.
+func rowsOffered(p *store.OfferedPart) (rows int64) {
+	for i := range p.Blocks {
+		rows += p.Blocks[i].Rows
+	}
+	return rows
 }
 
 // rowsOf estimates the rows of some of the logged writes.

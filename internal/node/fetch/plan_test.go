@@ -24,7 +24,7 @@ func offered(first, last uint32, blocks int) store.OfferedPart {
 	p := store.OfferedPart{Info: part.Info{Keys: extent.All, Extent: writes(first, last)}}
 	size := int64(last-first+1) * mebibyte / int64(blocks)
 	for i, keys := range extent.All.Split(blocks) {
-		p.Blocks = append(p.Blocks, part.Block{Keys: keys, Offset: int64(i) * size, Size: size})
+		p.Blocks = append(p.Blocks, part.Block{Keys: keys, Offset: int64(i) * size, Size: size, Rows: size / partRowBytes})
 	}
 	return p
 }

@@ -27,6 +27,8 @@ const (
 type queue struct {
 	// budget is the bytes of jobs above which no more are planned, or started.
 	budget int64
+	// room is the bytes of parts that the disk can take.
+	room int64
 	// waiting and cycles have the most urgent first.
 	waiting []*Want
 	cycles  []*cycle
@@ -188,16 +190,20 @@ func (d *deal) hand(perSource, inAll int) {
 
 // batchFor returns a new batch that can take j, if there is or may be one.
 func (d *deal) batchFor(j job, perSource, inAll int) *batch {
-	node, kind := j.from.node, j.kind()
+	node, kind, urgency := j.from.node, j.kind(), j.cycle.want.Urgency
+	if kind != byID && d.bytes+j.bytes > d.room {
+		return nil
+	}
 	for _, b := range d.batches {
-		if b.node == node && b.kind == kind && kind != flushing && len(b.jobs) < jobsPerBatch && b.bytes+j.bytes <= j.from.sliceBytes {
+		alike := b.node == node && b.kind == kind && b.urgency == urgency
+		if alike && kind != flushing && len(b.jobs) < jobsPerBatch && b.bytes+j.bytes <= j.from.sliceBytes {
 			return b
 		}
 	}
 	if kind == flushing && d.flushes[node] >= batchesPerSource || kind != flushing && (d.copies[node] >= perSource || d.allCopies >= inAll) {
 		return nil
 	}
-	b := &batch{node: node, kind: kind}
+	b := &batch{node: node, kind: kind, urgency: urgency}
 	d.count(b)
 	d.batches = append(d.batches, b)
 	return b
@@ -217,7 +223,7 @@ func (q *queue) endBatch(b *batch, now time.Duration) {
 		}
 	}
 	if b.kind != flushing {
-		q.recordOf(b.node).pace.add(pace{b.got + callCostBytes, now - b.began, b.waited})
+		q.recordOf(b.node).speed.add(speed{b.got + callCostBytes, now - b.began, b.waited})
 	}
 }
 

@@ -47,10 +47,10 @@ func (q *queue) mayRelieve(s *source, now time.Duration) bool {
 
 // takeOver gives s the waiting jobs of other sources that it can do about as cheaply, or half if they are many.
 func (q *queue) takeOver(c *cycle, s *source) (mine []job) {
-	own, offered, fromSlow := q.recordOf(s.node).pace, s.covered(), true
+	own, offered, fromSlow := q.recordOf(s.node).speed, s.covered(), true
 	var theirs, kept []job
 	for _, j := range c.jobs {
-		other := q.recordOf(j.from.node).pace
+		other := q.recordOf(j.from.node).speed
 		if j.from.node == s.node || j.slice == nil || other.outruns(own) || !offered.Contains(j.brings()) {
 			kept = append(kept, j)
 			continue
@@ -86,9 +86,9 @@ func (q *queue) overtake(now time.Duration, d *deal) (gave bool) {
 		if b.state != waiting {
 			continue
 		}
-		soFar := pace{bytes: b.got + min(b.bytes-b.got, callBytes), waited: b.waited + now - b.waitingSince - reliefEvery}
+		soFar := speed{bytes: b.got + min(b.bytes-b.got, callBytes), waited: b.waited + now - b.waitingSince - reliefEvery}
 		canHelp := func(s *source) bool {
-			return d.copies[s.node] == 0 && q.mayRelieve(s, now) && q.recordOf(s.node).pace.outruns(soFar)
+			return d.copies[s.node] == 0 && q.mayRelieve(s, now) && q.recordOf(s.node).speed.outruns(soFar)
 		}
 		if jobs, ok := replace(b.jobs[b.done:], canHelp); ok {
 			b.stop()

@@ -21,6 +21,7 @@ func (f *Fetcher) Run(ctx context.Context, wanters ...Wanter) {
 
 // dispatch starts all that may start, and returns how soon to look again if nothing changes.
 func (f *Fetcher) dispatch(ctx context.Context, tasks *sched.Group) time.Duration {
+	room := f.store.Room()
 	now, bulk := f.rt.Uptime(), f.view.Bulk()
 	toAsk, toCopy := Bulk, Bulk
 	if bulk.Braked || !f.roomForBulk.Load() {
@@ -29,6 +30,7 @@ func (f *Fetcher) dispatch(ctx context.Context, tasks *sched.Group) time.Duratio
 
 	f.mu.Lock()
 	q := &f.queue
+	q.room = room
 	if q.throttle.settle(now, bulk.BytesPerSecond); q.throttle.wait() > 0 {
 		toCopy = TwoCopies
 	}

@@ -21,22 +21,22 @@ type record struct {
 	sliceBytes int64
 	// shunned is the uptime until which other sources are preferred, and failedAt that of its last failed call.
 	shunned, failedAt time.Duration
-	pace              pace
+	speed             speed
 }
 
-// pace is how long recent batches took, and how much of that they waited for their source.
-type pace struct {
+// speed is how long recent batches took, and how much of that they waited for their source.
+type speed struct {
 	bytes        int64
 	took, waited time.Duration
 }
 
-func (p *pace) add(more pace) {
-	*p = pace{p.bytes/2 + more.bytes, p.took/2 + more.took, p.waited/2 + more.waited}
+func (p *speed) add(more speed) {
+	*p = speed{p.bytes/2 + more.bytes, p.took/2 + more.took, p.waited/2 + more.waited}
 }
 
-// outruns reports whether whole batches at this pace take far less time than the
+// outruns reports whether whole batches at this speed take far less time than the
 // other's source alone. This node's own disk therefore never makes a source look slow.
-func (p pace) outruns(o pace) bool {
+func (p speed) outruns(o speed) bool {
 	return p.bytes > 0 && o.waited.Seconds()*float64(p.bytes) > farSlower*p.took.Seconds()*float64(o.bytes)
 }
 

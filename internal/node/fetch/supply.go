@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -19,17 +18,14 @@ import (
 )
 
 const (
-	// servedAtOnce bounds the calls that a node serves for all askers together. Others wait.
+	// servedAtOnce bounds the calls of one kind and urgency that a node serves for all askers together. Others wait.
 	servedAtOnce = 16
 	// readsAtOnce is how many of one call's cells or parts are read side by side, since each may be a round trip to S3.
 	readsAtOnce = 16
-	// supplyGap is the longest pause between the reads of a partner that is still fetching.
-	supplyGap = 100 * time.Millisecond
 	// maxRowsByID is the most rows that one call sends from the log, after its first write.
 	maxRowsByID = 1 << 19
 )
 
-// serveOffer takes no turn behind reads of blocks, since a slow disk would then keep the asker from planning.
 func (f *Fetcher) serveOffer(ctx context.Context, req *offerRequest) (*offerReply, error) {
 	if err := f.offering.Acquire(ctx); err != nil {
 		return nil, err
@@ -64,11 +60,12 @@ func (f *Fetcher) serveBlocks(ctx context.Context, req *blocksRequest) (*blocksR
 			return nil, fmt.Errorf("the blocks asked for are over the limit of %d bytes", rpc.MaxMessageBytes)
 		}
 	}
-	if err := f.serving.Acquire(ctx); err != nil {
+	turns := f.serving[min(req.Urgency, Bulk)]
+	if err := turns.Acquire(ctx); err != nil {
 		return nil, err
 	}
-	defer f.serving.Release()
-	f.supplyingTill.Store(int64(f.rt.Uptime() + supplyGap))
+	defer turns.Release()
+	ctx = f.paced(ctx, req.Urgency)
 	buf, results := rpc.NewBuffer(int(ends[len(req.Reads)])), make([]result, len(req.Reads))
 	_ = sched.Each(f.rt, len(req.Reads), readsAtOnce, func(i int) (err error) {
 		if results[i], err = f.read(ctx, req.Reads[i], buf[ends[i]:ends[i+1]]); err != nil {
@@ -92,6 +89,10 @@ func (f *Fetcher) read(ctx context.Context, r read, buf []byte) (result, error) 
 	if err := ctx.Err(); err != nil {
 		return result{}, err
 	}
+	if r.Sieve != nil {
+		blocks, err := f.store.ReadSifted(ctx, r.Day, r.Sieve, r.Blocks, buf)
+		return result{Size: part.Bytes(blocks), Blocks: blocks}, err
+	}
 	if !r.Whole {
 		return result{Size: int64(len(buf))}, f.store.ReadBlocks(ctx, r.Day, r.Part, r.Blocks, buf)
 	}
@@ -103,10 +104,10 @@ func (f *Fetcher) read(ctx context.Context, r read, buf []byte) (result, error) 
 }
 
 func (f *Fetcher) serveWrites(ctx context.Context, req *writesRequest) (*writesReply, error) {
-	if err := f.serving.Acquire(ctx); err != nil {
+	if err := f.servingLog.Acquire(ctx); err != nil {
 		return nil, err
 	}
-	defer f.serving.Release()
+	defer f.servingLog.Release()
 	var writes []rows.Write
 	var failures error
 	room := min(req.MaxRows, maxRowsByID)

@@ -31,7 +31,10 @@ type (
 	}
 	offerReply struct{ Offers []store.Offer }
 
-	blocksRequest struct{ Reads []read }
+	blocksRequest struct {
+		Reads   []read
+		Urgency Urgency
+	}
 	// read is adjacent blocks of an offered part, or the whole of its file.
 	read struct {
 		_      struct{} `cbor:",toarray"`
@@ -39,6 +42,7 @@ type (
 		Part   lineage.PartID
 		Blocks part.Blocks
 		Whole  bool
+		Sieve  *store.Sieve
 	}
 	// blocksReply's payload is the bytes of the reads, one after another.
 	blocksReply struct {
@@ -48,7 +52,7 @@ type (
 	result struct {
 		_    struct{} `cbor:",toarray"`
 		Size int64
-		// Blocks and Tenants are set if the offer did not have them.
+		// Blocks, and Tenants too for a whole part, are set if the offer did not have the real ones.
 		Blocks  part.Blocks
 		Tenants []string
 		// Failure is the text of an error, or empty.
@@ -80,6 +84,13 @@ type (
 )
 
 func (w *Want) asked() cellWant { return cellWant{w.Day, w.Extent, w.Unvouched} }
+
+func (r *blocksRequest) bytes() (size int64) {
+	for _, read := range r.Reads {
+		size += part.Bytes(read.Blocks)
+	}
+	return size
+}
 
 // answers reports whether the reply has the shape that req calls for.
 func (r *blocksReply) answers(req *blocksRequest) bool {

@@ -80,6 +80,18 @@ func (f *Footer) BlocksIn(keys extent.Range) []Block {
 	return rest[:n:n]
 }
 
+// MostlyIn reports whether the blocks that overlap keys are so much of the part that dropping the rest would not pay.
+func (f *Footer) MostlyIn(keys extent.Ranges) bool {
+	const deadShare = 8
+	var dead int64
+	for _, b := range f.Blocks {
+		if !keys.Overlaps(b.Keys) {
+			dead += b.Size
+		}
+	}
+	return dead*deadShare < Bytes(f.Blocks)
+}
+
 // total derives the part's row counts and time bounds from its blocks.
 func (f *Footer) total() {
 	f.MinTime, f.MaxTime, f.Rows, f.Series = math.MaxInt64, math.MinInt64, 0, 0

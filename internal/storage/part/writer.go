@@ -117,21 +117,26 @@ func (w *Writer) write(blocks []Block, raw []byte) error {
 	return err
 }
 
-// Finish writes the footer and returns it complete. The caller gives ID, Day,
-// Keys, Extent, Claim, and the Tenants of any copied blocks.
-func (w *Writer) Finish(f Footer) (Footer, error) {
+// endBlocks writes the last block, and has the blocks answer for all of keys.
+func (w *Writer) endBlocks(keys extent.Range) error {
 	if err := w.endBlock(); err != nil {
-		return Footer{}, err
+		return err
 	}
 	if len(w.blocks) == 0 {
 		// A range with no rows still needs a block, for repair to copy its coverage.
 		b, raw := new(blockEncoder).finish()
-		b.Keys = f.Keys
+		b.Keys = keys
 		if err := w.write([]Block{b}, raw); err != nil {
-			return Footer{}, err
+			return err
 		}
 	}
-	if err := tile(w.blocks, f.Keys); err != nil {
+	return tile(w.blocks, keys)
+}
+
+// Finish writes the footer and returns it complete. The caller gives ID, Day,
+// Keys, Extent, Claim, and the Tenants of any copied blocks.
+func (w *Writer) Finish(f Footer) (Footer, error) {
+	if err := w.endBlocks(f.Keys); err != nil {
 		return Footer{}, err
 	}
 	f.Blocks = w.blocks

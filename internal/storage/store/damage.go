@@ -103,7 +103,7 @@ func (s *Store) losing(f finding) (index.Day, bool) {
 		return index.Day{}, false
 	}
 	lost := p.Extent.ClipTo(f.bad)
-	if lost.IsEmpty() && p.Quarantined && !f.missing {
+	if lost.IsEmpty() && !f.missing { // those keys were given up before
 		return index.Day{}, false
 	}
 	s.cfg.Log.Error("part is damaged", "part", p.file.name(), "keys", f.bad.String(), "cause", f.cause)

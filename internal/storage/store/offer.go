@@ -47,6 +47,8 @@ type OfferedPart struct {
 	// Whole says that the part is small and all of it is needed, so its footer has not been read.
 	// One block stands for the whole file, and ReadWhole returns the real ones.
 	Whole bool
+	// Sieve, if set, says that Blocks are those of a part with many more rows, and ReadSifted returns the real ones.
+	Sieve *Sieve `cbor:",omitempty"`
 }
 
 // Terms are an asker's limits on an Offer.
@@ -55,6 +57,8 @@ type Terms struct {
 	MaxBytes int64
 	// WholeBytes is the size of the largest part to offer as Whole.
 	WholeBytes int64
+	// Sift allows parts that are made by a Sieve.
+	Sift bool
 }
 
 // Offer covers as much of want as the terms allow with blocks, and leases their parts. It never flushes.
@@ -64,7 +68,12 @@ func (s *Store) Offer(ctx context.Context, day extent.Day, want extent.Extent, t
 	}
 	for {
 		offer, parts, picks := s.cover(day, want)
-		failed, err := s.listBlocks(ctx, &offer, parts, picks, terms)
+		var sieves map[lineage.PartID]*Sieve
+		if terms.Sift {
+			sieves = sievesFor(parts, want, offer.Times)
+		}
+		failed, err := s.listBlocks(ctx, &offer, parts, picks, sieves, terms)
+		s.sift(&offer, want, sieves)
 		if err != nil {
 			s.Fail(ctx, failed, err)
 		}
@@ -119,9 +128,15 @@ func (s *Store) fileByLiveID(key fileKey) *file {
 }
 
 // listBlocks adds the picked blocks to offer until the terms allow no more. It stops at a part that it cannot open.
-func (s *Store) listBlocks(ctx context.Context, offer *Offer, parts []*Part, picks []lineage.Pick, terms Terms) (failed *Part, err error) {
+func (s *Store) listBlocks(
+	ctx context.Context, offer *Offer, parts []*Part, picks []lineage.Pick, sieves map[lineage.PartID]*Sieve, terms Terms,
+) (failed *Part, err error) {
 	list := func(ctx context.Context, i int) (OfferedPart, error) {
-		return parts[i].offered(ctx, picks[i].Keys, terms)
+		p, keys := parts[i], picks[i].Keys
+		if p.Size <= terms.WholeBytes && !p.Quarantined && keys.Covers(p.Keys) && sieves[p.ID] == nil {
+			return OfferedPart{Info: p.Info, Blocks: part.Blocks{{Keys: p.Keys, Size: p.Size, Rows: p.Rows}}, Whole: true}, nil
+		}
+		return p.offered(ctx, keys)
 	}
 	room, width := terms.MaxBytes, 1
 	if slices.ContainsFunc(parts, func(p *Part) bool { return p.Size > terms.WholeBytes }) {
@@ -148,10 +163,7 @@ func (s *Store) listBlocks(ctx context.Context, offer *Offer, parts []*Part, pic
 }
 
 // offered returns the part with its blocks that overlap keys.
-func (p *Part) offered(ctx context.Context, keys extent.Ranges, terms Terms) (OfferedPart, error) {
-	if p.Size <= terms.WholeBytes && !p.Quarantined && keys.Covers(p.Keys) {
-		return OfferedPart{Info: p.Info, Blocks: part.Blocks{{Keys: p.Keys, Size: p.Size}}, Whole: true}, nil
-	}
+func (p *Part) offered(ctx context.Context, keys extent.Ranges) (OfferedPart, error) {
 	r, err := p.Reader(ctx)
 	if err != nil {
 		return OfferedPart{}, err
@@ -173,16 +185,21 @@ func (f *file) lease(p *Part, now time.Duration) { f.leased, f.offered = now+lea
 // part. A bad block is recorded as damage.
 func (s *Store) ReadBlocks(ctx context.Context, day extent.Day, id lineage.PartID, blocks []part.Block, buf []byte) error {
 	return s.readOffered(ctx, fileKey{day, id}, func(p *Part) error {
-		r, err := p.Reader(ctx)
-		if err != nil {
-			return err
-		}
-		// The blocks come from a peer. Were one wrong, a good part would look damaged.
-		if len(blocks) == 0 || !slices.Equal(blocks, r.Footer().BlocksIn(part.KeysOf(blocks))) || part.Bytes(blocks) > int64(len(buf)) {
-			return fmt.Errorf("part %v has no such run of blocks, or it does not fit in %d bytes", id, len(buf))
-		}
-		return r.ReadRaw(blocks, buf)
+		_, err := p.readRun(ctx, blocks, buf)
+		return err
 	})
+}
+
+func (p *Part) readRun(ctx context.Context, blocks []part.Block, buf []byte) (*part.Reader, error) {
+	r, err := p.Reader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The blocks come from a peer. Were one wrong, a good part would look damaged.
+	if len(blocks) == 0 || !slices.Equal(blocks, r.Footer().BlocksIn(part.KeysOf(blocks))) || part.Bytes(blocks) > int64(len(buf)) {
+		return nil, fmt.Errorf("part %v has no such run of blocks, or it does not fit in %d bytes", p.ID, len(buf))
+	}
+	return r, r.ReadRaw(blocks, buf)
 }
 
 // ReadWhole fills buf with the verified file of an offered part, in one read, and returns its footer.

@@ -80,7 +80,8 @@ func (s *Store) allLive(parts ...*Part) bool {
 
 // Sweep deletes the quarantined files that can no longer have the last copy of
 // anything: everywhere reports whether all three owners hold an extent. On the days from
-// open on, this node is one of them. Good blocks that are not also in other parts here are first copied into new parts.
+// open on, this node is one of them. Good blocks that are not also in other parts here are first copied into new parts,
+// unless they are nearly all of the file: that one is kept, and goes back into use.
 func (s *Store) Sweep(ctx context.Context, open extent.Day, everywhere func(extent.Day, extent.Extent) bool) error {
 	if !s.isRunning() {
 		return ErrClosed
@@ -109,6 +110,9 @@ func (s *Store) Sweep(ctx context.Context, open extent.Day, everywhere func(exte
 
 func (s *Store) discard(ctx context.Context, p *Part) error {
 	if !s.redundant(p.file) {
+		if s.slightlyDamaged(ctx, p) {
+			return s.keepUsing(p)
+		}
 		if err := s.salvage(ctx, p); err != nil {
 			s.Fail(ctx, p, err)
 			return err
@@ -122,6 +126,23 @@ func (s *Store) discard(ctx context.Context, p *Part) error {
 	// for the writes that have been fetched into the log, and not replay those.
 	file := []lineage.PartID{p.file.id}
 	return s.editDay(index.Day{Day: p.Day, Removed: file, Tombstones: []index.Tombstone{{Files: file}}})
+}
+
+// slightlyDamaged reports whether so little of a quarantined part is bad that copying the rest would not pay.
+func (s *Store) slightlyDamaged(ctx context.Context, p *Part) bool {
+	r, err := p.Reader(ctx)
+	return err == nil && r.Footer().MostlyIn(p.Extent.Keys())
+}
+
+// keepUsing ends a part's quarantine. Its bad blocks stay in the file, but outside its extent, and so are never read.
+func (s *Store) keepUsing(p *Part) error {
+	defer hold(s.shrinking)()
+	if !s.allLive(p) {
+		return ErrConflict
+	}
+	entry := p.entry()
+	entry.Damage = nil
+	return s.editDay(index.Day{Day: p.Day, Parts: []index.Part{entry}})
 }
 
 // redundant reports whether the other parts have all that the file still offers.

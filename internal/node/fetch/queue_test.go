@@ -1,0 +1,148 @@
+package fetch
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+func newQueue() *queue {
+	return &queue{budget: DefaultCycleBytes, room: math.MaxInt64, records: map[quorum.NodeID]*record{}}
+}
+
+// planned gives the queue a cycle that has planned writes 1 to last from the first of its sources alone.
+func (q *queue) planned(day extent.Day, u Urgency, last uint32, sources ...*source) *cycle {
+	c := &cycle{want: Want{Day: day, Urgency: u, Extent: writes(1, last)}, sources: sources, ends: cycleTime}
+	c.add(cover(c.want.Extent, sources[0]), math.MaxInt64)
+	q.cycles = append(q.cycles, c)
+	q.sortCycles()
+	return c
+}
+
+// start returns the next batches, as if they had been given tasks.
+func (q *queue) start(now time.Duration) []*batch {
+	batches := q.nextBatches(now, Bulk)
+	for _, b := range batches {
+		b.cancel, b.began, b.errs = func() {}, now, make([]error, len(b.jobs))
+	}
+	return batches
+}
+
+func jobsOf(batches []*batch) (jobs []job) {
+	for _, b := range batches {
+		jobs = append(jobs, b.jobs...)
+	}
+	return jobs
+}
+
+func daysOf(batches []*batch) (days []extent.Day) {
+	for _, j := range jobsOf(batches) {
+		days = append(days, j.cycle.want.Day)
+	}
+	return days
+}
+
+func TestJobsStartByUrgencyAndBulkByDayAtTheThrottle(t *testing.T) {
+	fill := func() *queue {
+		q := newQueue()
+		for day, u := range []Urgency{Bulk, TwoCopies, Bulk, OneCopy} {
+			q.planned(extent.Day(9-day), u, 1, sourceOf("b", offered(1, 1, 1)))
+		}
+		return q
+	}
+	batches := fill().start(0)
+	require.Len(t, batches, 3, "cells of one urgency share a batch")
+	require.Equal(t, []extent.Day{6, 8, 7, 9}, daysOf(batches))
+
+	require.Equal(t, []extent.Day{6, 8}, daysOf(fill().nextBatches(0, TwoCopies)), "the brake holds back only bulk")
+
+	q := fill()
+	q.throttle.settle(0, 1000)
+	require.Equal(t, []extent.Day{6, 8, 7}, daysOf(q.start(0)), "any rate allows one job")
+	require.Positive(t, q.throttle.wait())
+
+	q = fill()
+	q.room = 2 * mebibyte
+	require.Equal(t, []extent.Day{6, 8}, daysOf(q.start(0)), "only what fits on the disk")
+
+	q = fill()
+	q.budget = 1
+	require.Equal(t, []extent.Day{6}, daysOf(q.start(0)), "any budget allows one job")
+	require.Empty(t, q.start(0))
+}
+
+func TestAnUrgentWantIsAskedForHoweverMuchElseIsPlanned(t *testing.T) {
+	q := newQueue()
+	for day := range extent.Day(minCycles) {
+		q.planned(day, TwoCopies, 16, sourceOf("b", offered(1, 16, 1)))
+	}
+	q.waiting = []*Want{{Day: 100, Urgency: TwoCopies}}
+	require.Empty(t, q.nextAsk(0, Bulk))
+	q.waiting[0].Urgency = OneCopy
+	require.Len(t, q.nextAsk(0, Bulk), 1)
+}
+
+func TestAWantThatIsNoLongerListedStartsNoMoreJobs(t *testing.T) {
+	q := newQueue()
+	kept := q.planned(1, TwoCopies, 1, sourceOf("b", offered(1, 1, 1)))
+	q.planned(2, TwoCopies, 1, sourceOf("b", offered(1, 1, 1)))
+	q.setWants([]*Want{new(kept.want), {Day: 3}})
+	require.Equal(t, []extent.Day{1}, daysOf(q.start(0)))
+	require.Equal(t, []*Want{{Day: 3}}, q.waiting, "a want has one cycle at a time")
+}
+
+func TestOnlyFruitlessCyclesPauseTheAsking(t *testing.T) {
+	q := newQueue()
+	q.planned(1, TwoCopies, 1, sourceOf("b", offered(1, 1, 1))).want.Holders = []quorum.NodeID{"b"}
+	b := q.start(0)[0]
+	b.errs[0] = errors.New("gone")
+	q.endBatch(b, 0)
+	unsupplied, _ := q.endCycles(0)
+	require.Equal(t, []quorum.NodeID{"b"}, unsupplied)
+	q.waiting = []*Want{{Day: 1}}
+	require.Empty(t, q.nextAsk(0, Bulk))
+
+	q.planned(2, TwoCopies, 1, sourceOf("c", offered(1, 1, 1)))
+	q.endBatch(q.start(0)[0], 0)
+	require.Len(t, q.nextAsk(0, Bulk), 1)
+}
+
+func TestASourceWithRoomTakesOverWithoutOverlap(t *testing.T) {
+	q := newQueue()
+	c := q.planned(1, TwoCopies, 400, sourceOf("b", offered(1, 400, 1600)), sourceOf("c", offered(1, 240, 960), offered(241, 400, 700)))
+	running := jobsOf(q.start(0))
+	_, started := fetched(running)
+	require.Positive(t, started["c"])
+	got, bytes := fetched(slices.Concat(running, c.jobs))
+	require.Equal(t, writes(1, 400), got)
+	require.InDelta(t, 400*mebibyte, bytes["b"]+bytes["c"], mebibyte)
+}
+
+func TestASourceThatMergedTooMuchTakesNothingOver(t *testing.T) {
+	q := newQueue()
+	q.planned(1, TwoCopies, 100, sourceOf("b", offered(1, 100, 400)), sourceOf("c", offered(1, 900, 400)))
+	_, bytes := fetched(jobsOf(q.start(0)))
+	require.Zero(t, bytes["c"])
+}
+
+func TestABatchIsOvertakenOnlyIfItsSourceHoldsItUp(t *testing.T) {
+	q := newQueue()
+	q.recordOf("c").speed = speed{bytes: 100 * mebibyte, took: time.Second}
+	q.planned(1, TwoCopies, 16, sourceOf("b", offered(1, 16, 64)), sourceOf("c", offered(1, 16, 64)))
+	slow := q.start(0)[0]
+	require.Empty(t, q.start(time.Second), "it is writing to this node's own disk")
+
+	slow.state, slow.waitingSince = waiting, time.Second
+	require.Empty(t, q.start(time.Second+reliefEvery))
+	got, bytes := fetched(jobsOf(q.start(2 * time.Second)))
+	require.Equal(t, stopped, slow.state)
+	require.Equal(t, writes(1, 16), got)
+	require.Zero(t, bytes["b"])
+}

@@ -1,0 +1,68 @@
+package store
+
+import (
+	"context"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+)
+
+// A part does not say which of its rows came from which write, so a write that has been merged can be had only with
+// others. But known bounds each write's times, and what a peer missed usually lies in a few hours. The rows of those
+// hours are all of the wanted writes and little else, so they are offered as a part of their own that claims just those.
+
+// maxSiftedShare is the largest share of a part's time that is worth decoding the part to pick out.
+const maxSiftedShare = 0.5
+
+// Sieve says how to make an offered part, which is not stored anywhere, from one that is.
+type Sieve struct {
+	Part    lineage.PartID
+	Periods extent.Periods
+}
+
+// sift turns each offered part that has mostly rows of other times than want's into one that is made by a Sieve.
+func (s *Store) sift(offer *Offer, want extent.Extent, sieves map[lineage.PartID]*Sieve) {
+	for i := range offer.Parts {
+		p := &offer.Parts[i]
+		if p.Sieve = sieves[p.Info.ID]; p.Sieve != nil {
+			p.Info.ID, p.Info.Extent = s.newID(), p.Info.Extent.Intersect(want)
+			offer.Chain = append(offer.Chain, s.rootClaim(lineage.Split, p.Info.ID, p.Info.Extent))
+		}
+	}
+}
+
+// sievesFor returns a Sieve for each of the parts that is worth one, given the bounds of their writes.
+func sievesFor(parts []*Part, want extent.Extent, times extent.Times) map[lineage.PartID]*Sieve {
+	sieves := map[lineage.PartID]*Sieve{}
+	for _, p := range parts {
+		if p.Rows == 0 || want.Contains(p.Extent.ClipTo(want.Keys())) {
+			continue
+		}
+		periods := extent.Known{Times: times}.Periods(p.Extent.Intersect(want), p.Day)
+		if periods.ShareOf(p.MinTime, p.MaxTime) <= maxSiftedShare {
+			sieves[p.ID] = &Sieve{p.ID, periods}
+		}
+	}
+	return sieves
+}
+
+// ReadSifted is ReadBlocks for a part that a sieve makes. It returns the blocks that it has put at the start of buf.
+func (s *Store) ReadSifted(ctx context.Context, day extent.Day, sieve *Sieve, blocks []part.Block, buf []byte) ([]part.Block, error) {
+	err := s.readOffered(ctx, fileKey{day, sieve.Part}, func(p *Part) error {
+		r, err := p.readRun(ctx, blocks, buf)
+		if err != nil {
+			return err
+		}
+		return pace.Compute(ctx, func() error {
+			sifted, raw, err := r.Sift(blocks, buf, sieve.Periods, s.cfg.BlockBytes)
+			if err == nil && int64(len(raw)) < part.Bytes(blocks) { // or the stored blocks, which have those rows too, are cheaper
+				blocks = sifted
+				copy(buf, raw)
+			}
+			return err
+		})
+	})
+	return blocks, err
+}

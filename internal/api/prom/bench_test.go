@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
@@ -65,10 +66,19 @@ func benchmarkRequest(b *testing.B, api *API, name, request string) {
 			serve(b)
 		}
 		b.ReportAllocs()
+		before := cpuTime(b)
 		for b.Loop() {
 			serve(b)
 		}
+		b.ReportMetric((cpuTime(b)-before).Seconds()*1000/float64(b.N), "cpu-ms/op")
 	})
+}
+
+// cpuTime returns what all the nodes have used, since they share the process.
+func cpuTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // BenchmarkHour reads an hour at 15 s steps from three parts and the log.

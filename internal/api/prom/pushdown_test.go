@@ -95,7 +95,7 @@ func drawQuery(t *rapid.T) string {
 }
 
 // TestPushdownAgreesWithTheEngine spreads rows over shards, parts, heads and replicas,
-// so that some keys are covered by one replica and others by none alone.
+// so that some keys are covered by one replica and others by none alone. Often the first day is with a keeper.
 func TestPushdownAgreesWithTheEngine(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		cluster := querytest.New(t, sched.Real, querytest.Options{BlockBytes: 256, PageRows: pick[int64](t, "page", 0, 0, 10)})
@@ -104,17 +104,28 @@ func TestPushdownAgreesWithTheEngine(t *testing.T) {
 		cluster.Publish(cluster.Nodes, querytest.Record(extent.Range{Last: cut.Prev()}, members...),
 			querytest.Record(extent.Range{First: cut, Last: extent.All.Last}, members...))
 		gappy := rapid.IntRange(0, 5).Draw(t, "gappy") == 3
+		keeper, shelved := cluster.Nodes[3], rapid.Bool().Draw(t, "shelved")
 		for range rapid.IntRange(1, 20).Draw(t, "writes") {
 			on := slices.Clone(members)
 			if i := rapid.IntRange(0, 2).Draw(t, "member"); gappy {
 				on = slices.Delete(on, i, i+1)
 			}
-			if cluster.Write(drawSeries(t), on...); rapid.Bool().Draw(t, "flush") {
+			writes := cluster.Write(drawSeries(t), on...)
+			if shelved {
+				keeper.Commit(slices.DeleteFunc(writes, func(w rows.Write) bool { return w.Day > 0 }))
+			}
+			if rapid.Bool().Draw(t, "flush") {
 				on[0].Flush()
 			}
 		}
 		for _, n := range members {
 			n.Inherit(members...)
+		}
+		if shelved {
+			cluster.Shelve(cluster.Nodes, 1, querytest.Shelf(extent.All, keeper))
+			for _, n := range members {
+				n.Drop(extent.All, 1)
+			}
 		}
 
 		api := New(Config{Reader: pick(t, "through", cluster.Nodes...).Reader})

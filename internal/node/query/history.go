@@ -78,7 +78,6 @@ func (s *shardRead) unasked(heard answers) []quorum.NodeID {
 	return slices.DeleteFunc(s.holders(heard), func(n quorum.NodeID) bool { return heard.of(n) != nil })
 }
 
-// keepsAll reports whether a node should hold every closed day of the selection.
-func (s *shardRead) keepsAll(node quorum.NodeID) bool {
-	return !slices.ContainsFunc(s.closedShelves(nil), func(shelf *quorum.Shelf) bool { return !shelf.Keeps(node) })
+func keepsAll(node quorum.NodeID, shelves quorum.Shelves) bool {
+	return !slices.ContainsFunc(shelves, func(shelf *quorum.Shelf) bool { return !shelf.Keeps(node) })
 }

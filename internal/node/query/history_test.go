@@ -161,6 +161,31 @@ func TestTheNodeWithMostOfTheRowsEvaluates(t *testing.T) {
 	})
 }
 
+func TestARangeQueryIsCutWhereTheOpenDaysBegin(t *testing.T) {
+	for window, loans := range map[int64]int{hour: 0, 4 * hour: 2} { // only the longer crosses midnight
+		playShelved(t, func(s *shelved) {
+			plan := &pushdown.Plan{Start: noon - 6*day + 2*hour, Step: 12 * hour, Steps: 13, Window: window, Func: "count_over_time", Op: pushdown.Sum}
+			s.save(scrape("up", pods, plan.Start+12*plan.Step))
+			s.closed = s.save(scrape("up", pods, noon-13*hour))
+			s.handOver()
+			var series int64
+			req := only("up", 0, 0)
+			req.Charge = func(cost query.Cost) error {
+				series += cost.Series
+				return nil
+			}
+			table, _, err := s.router.Reader.Rollup(context.Background(), req, plan)
+			require.NoError(t, err)
+			group := table.Groups()[0]
+			require.Equal(t, plan.Steps, group.From+len(group.Aggregates))
+			require.EqualValues(t, pods, group.Aggregates[len(group.Aggregates)-1].Count)
+			require.EqualValues(t, pods, series)
+			require.Equal(t, loans, s.total(s.Nodes[:3], "borrowed_pages"))
+			require.Zero(t, s.total(s.Nodes[3:], "borrowed_pages"))
+		})
+	}
+}
+
 func TestLateRowsAreReadBeforeTheKeepersHaveThem(t *testing.T) {
 	playShelved(t, func(s *shelved) {
 		s.save(scrape("up", pods, noon-day+1))

@@ -8,7 +8,7 @@
 //
 // The rows of closed days are with keepers, who vouch for nothing and are read without
 // being polled (history.go, sources.go). A shard's keys are dealt to them (portions.go),
-// and one that evaluates PromQL reads the open days from a member (borrow.go).
+// and one that evaluates PromQL reads what it lacks from a member (legs.go, borrow.go).
 package query
 
 import (

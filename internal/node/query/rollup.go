@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // Rollup evaluates a valid plan over the series that a request selects; the plan
@@ -16,33 +17,71 @@ import (
 // Where none can, the rows are merged here first, as for Select. It may fail with
 // rollup.ErrDeclined.
 func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (*pushdown.Accumulator, Gaps, error) {
-	req.MinTime, req.MaxTime = plan.Times()
-	req.Windows = scan.SparseWindows(plan.Start, plan.Step, plan.Window)
-	sel := req.selection()
-	sel.Plan = plan
-	table := pushdown.NewAccumulator(plan)
-	var chargedCells, chargedBytes atomic.Int64
-	chargeGrowth := func() error {
-		cells, bytes := table.Size()
-		return cmp.Or(req.charge(scan.Cost{Points: cells - chargedCells.Swap(cells), Bytes: bytes - chargedBytes.Swap(bytes)}), ctx.Err())
+	ru := &rollup{Reader: r, req: req, table: pushdown.NewAccumulator(plan)}
+	legs := r.legs(req, plan)
+	if len(legs) == 1 {
+		gaps, err := ru.evaluate(ctx, req, legs[0])
+		return ru.table, gaps, err
 	}
-	gaps, err := r.run(ctx, req, sel, shardWidth, func(p *scan.Page) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		gaps    [2]Gaps
+		series  seriesTally
+		failure sched.FirstError
+	)
+	_ = sched.Each(r.rt, len(legs), len(legs), func(i int) (err error) {
+		own := req
+		own.Charge = func(cost scan.Cost) error {
+			cost.Series = series.add(i, cost.Series)
+			return req.charge(cost)
+		}
+		if gaps[i], err = ru.evaluate(ctx, own, legs[i]); err != nil {
+			failure.Set(err)
+			cancel()
+		}
+		return nil
+	})
+	gaps[0].Merge(gaps[1])
+	return ru.table, gaps[0], failure.Err()
+}
+
+// rollup collects the results of a plan's legs.
+type rollup struct {
+	*Reader
+	req   Request
+	table *pushdown.Accumulator
+	// chargedPoints and chargedBytes are the size of the table when it was last charged for.
+	chargedPoints, chargedBytes atomic.Int64
+}
+
+func (ru *rollup) evaluate(ctx context.Context, req Request, l leg) (Gaps, error) {
+	req.MinTime, req.MaxTime = l.plan.Times()
+	req.Windows = scan.SparseWindows(l.plan.Start, l.plan.Step, l.plan.Window)
+	sel := req.selection()
+	sel.Plan = l.plan
+	return ru.run(ctx, req, sel, shardWidth, func(p *scan.Page) error {
 		if p.Rolled != nil {
 			for _, g := range p.Rolled.Groups {
-				table.Merge(g)
+				g.From += l.first
+				ru.table.Merge(g)
 			}
-			table.NoteConflicts(p.Rolled.Conflicts)
+			ru.table.NoteConflicts(p.Rolled.Conflicts)
 		}
-		evaluator := table.NewEvaluator()
+		evaluator := ru.table.NewEvaluatorOf(l.first, l.first+l.plan.Steps)
 		for i := range p.Series {
-			if err := cmp.Or(evaluator.Add(p.Series[i].Labels, &p.Series[i].Samples), chargeGrowth()); err != nil {
+			if err := cmp.Or(evaluator.Add(p.Series[i].Labels, &p.Series[i].Samples), ru.chargeGrowth(), ctx.Err()); err != nil {
 				return err
 			}
 		}
 		evaluator.Flush()
-		return chargeGrowth()
+		return cmp.Or(ru.chargeGrowth(), ctx.Err())
 	})
-	return table, gaps, err
+}
+
+func (ru *rollup) chargeGrowth() error {
+	points, bytes := ru.table.Size()
+	return ru.req.charge(scan.Cost{Points: points - ru.chargedPoints.Swap(points), Bytes: bytes - ru.chargedBytes.Swap(bytes)})
 }
 
 // nextRolledPage has one replica roll up the lowest keys of want. It returns no

@@ -20,7 +20,7 @@ var errDeclined = errors.New("the replica answered the poll, and sent no page")
 func (s *shardRead) askInTurn(ctx context.Context) bool {
 	p := s.poll
 	reader, witness := s.turns()
-	if !s.keepsAll(p.state[reader].node) {
+	if !keepsAll(p.state[reader].node, s.closedShelves(nil)) {
 		return false // the rows will come from keepers
 	}
 	p.send(ctx, witness, p.state[witness].node)

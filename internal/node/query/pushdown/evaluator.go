@@ -22,9 +22,11 @@ var functions = []string{
 // tasks do not queue for the lock of a query's only group.
 const ownGroups = 4
 
-// Evaluator adds series to a Accumulator. Each task needs its own.
+// Evaluator adds series to an Accumulator. Each task needs its own.
 type Evaluator struct {
+	// plan has the steps of the table's plan from first on.
 	plan  *Plan
+	first int
 	table *Accumulator
 	own   []Group
 
@@ -37,6 +39,11 @@ type Evaluator struct {
 
 // NewEvaluator returns an Evaluator. Its work is in the table only after Flush.
 func (acc *Accumulator) NewEvaluator() *Evaluator { return &Evaluator{plan: acc.plan, table: acc} }
+
+// NewEvaluatorOf is NewEvaluator for the steps from one up to, but not including, another.
+func (acc *Accumulator) NewEvaluatorOf(from, to int) *Evaluator {
+	return &Evaluator{plan: acc.plan.Slice(from, to), first: from, table: acc}
+}
 
 // Add evaluates a series, given all its rows within the plan's times, normalized. It changes them.
 func (e *Evaluator) Add(labels string, s *rows.Samples) (err error) {
@@ -55,7 +62,7 @@ func (e *Evaluator) Add(labels string, s *rows.Samples) (err error) {
 	if s.Len() == 0 {
 		return nil
 	}
-	from, to := e.plan.stepsBefore(s.Times[0]), e.plan.stepsBefore(s.Times[s.Len()-1]+e.plan.Window)
+	from, to := e.plan.StepsBefore(s.Times[0]), e.plan.StepsBefore(s.Times[s.Len()-1]+e.plan.Window)
 	e.aggregates = slices.Grow(e.aggregates[:0], to-from)[:to-from]
 	clear(e.aggregates)
 	switch w := (window{times: s.Times, plan: e.plan, end: e.plan.at(from - 1)}); e.plan.Func {
@@ -67,7 +74,7 @@ func (e *Evaluator) Add(labels string, s *rows.Samples) (err error) {
 		e.callUpstream(w, s.Values)
 	}
 	if slices.ContainsFunc(e.aggregates, func(c Aggregate) bool { return c.Count > 0 }) {
-		e.collect(from)
+		e.collect(e.first + from)
 	}
 	return nil
 }

@@ -73,9 +73,16 @@ func (p *Plan) DropsName() bool { return p.Func != "" && p.Func != "last_over_ti
 
 func (p *Plan) at(step int) int64 { return p.Start + int64(step)*p.Step }
 
-// stepsBefore counts the steps that come before t.
-func (p *Plan) stepsBefore(t int64) int {
+// StepsBefore counts the steps that come before t.
+func (p *Plan) StepsBefore(t int64) int {
 	return int(min(max(t-p.Start+p.Step-1, 0)/p.Step, int64(p.Steps)))
+}
+
+// Slice returns the plan for the steps from one up to, but not including, another.
+func (p *Plan) Slice(from, to int) *Plan {
+	part := *p
+	part.Start, part.Steps = p.at(from), to-from
+	return &part
 }
 
 // appendGroup appends the encoded labels of the result that a series counts toward.

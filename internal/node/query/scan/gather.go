@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -24,8 +25,7 @@ type gather struct {
 		index  *labelindex.Index
 		series *rows.Series
 	}
-	// merged is the current series' rows, and next one more source's.
-	merged, next rows.Samples
+	*scratch
 	// histograms is set once a series has needed a lead-in, since its neighbours will too.
 	histograms bool
 
@@ -42,6 +42,12 @@ type gather struct {
 	decoded int64
 }
 
+// scratch has the current series' rows in merged, and one more source's in next.
+type scratch struct{ merged, next rows.Samples }
+
+// scratches spares each slice the growing of buffers, which for a long series costs as much as reading a few.
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
 type sourceHit struct {
 	*hit
 	src *source
@@ -49,7 +55,7 @@ type sourceHit struct {
 
 // gather reads a slice until it ends or fills a page by itself.
 func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
-	g := &gather{scan: sc, last: slice.Last, words: map[string]struct{}{}}
+	g := &gather{scan: sc, scratch: scratches.Get().(*scratch), last: slice.Last, words: map[string]struct{}{}}
 	if sc.table != nil {
 		g.evaluator = sc.table.NewEvaluator()
 		defer g.evaluator.Flush()
@@ -83,7 +89,8 @@ func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 		}
 	}
 	sc.foundWords.add(g.words)
-	g.words, g.found = nil, nil // the gather outlives its slice, and its blocks must not
+	scratches.Put(g.scratch)
+	g.words, g.found, g.scratch = nil, nil, nil // the gather outlives its slice, and its blocks must not
 	return g
 }
 

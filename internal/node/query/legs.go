@@ -1,0 +1,66 @@
+package query
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
+)
+
+// Sending a row costs several times as much as evaluating it. So a range query that crosses from closed days to
+// open ones is cut in two legs, one for the keepers and one for the members. Only a window of rows is borrowed.
+
+// leg is some consecutive steps of a plan.
+type leg struct {
+	plan *pushdown.Plan
+	// first is the number of its first step in the whole plan.
+	first int
+}
+
+// legs cuts a plan where the open days begin, unless that would gain nothing.
+func (r *Reader) legs(req Request, plan *pushdown.Plan) []leg {
+	whole, open := []leg{{plan, 0}}, r.cfg.View.History().Open
+	minT, maxT := plan.Times()
+	if open <= extent.DayOf(minT) || extent.DayOf(maxT) < open {
+		return whole
+	}
+	line := open.Start()
+	closedMillis, openMillis := line-minT, maxT-line
+	// Steps whose windows cross the line go with the shorter leg, which has time to spare for borrowing.
+	cut := plan.StepsBefore(line)
+	if closedMillis < openMillis {
+		cut = plan.StepsBefore(line + plan.Window - 1)
+	}
+	if cut == 0 || cut == plan.Steps || 2*plan.Window > min(closedMillis, openMillis) || r.membersKeep(req.selection().Keys()) {
+		return whole
+	}
+	return []leg{{plan.Slice(0, cut), 0}, {plan.Slice(cut, plan.Steps), cut}}
+}
+
+// membersKeep reports whether each shard on keys has a member that keeps all its closed days there.
+func (r *Reader) membersKeep(keys extent.Ranges) bool {
+	if len(keys) == 0 {
+		return true
+	}
+	shelves := r.shelvesOn(keys).Shelves
+	return !slices.ContainsFunc(r.cfg.View.Shards(keys.Hull()), func(rec *quorum.Record) bool {
+		return !slices.ContainsFunc(rec.Voters(), func(n quorum.NodeID) bool { return keepsAll(n, shelves.Overlapping(rec.Keys)) })
+	})
+}
+
+// seriesTally counts the series of a query's legs, which mostly read the same ones. The leg with most decides.
+type seriesTally struct {
+	mu    sync.Mutex
+	byLeg [2]int64
+}
+
+// add notes that a leg has read more series, and returns by how much the query's count has risen.
+func (t *seriesTally) add(leg int, series int64) int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	before := slices.Max(t.byLeg[:])
+	t.byLeg[leg] += series
+	return slices.Max(t.byLeg[:]) - before
+}

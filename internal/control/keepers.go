@@ -25,8 +25,13 @@ type keepers struct {
 	changed time.Duration
 	// away has the nodes that have been quiet, until a plan has seen them back.
 	away map[quorum.NodeID]bool
-	// filling is that of the last plan.
-	filling []quorum.NodeID
+	// wiped has the time at which each node that is Wiped was first seen to be.
+	wiped map[quorum.NodeID]time.Duration
+	// These are from the last plan.
+	filling   []quorum.NodeID
+	mending   map[quorum.NodeID]bool
+	stuck     map[quorum.NodeID]string
+	nodeBytes int64
 }
 
 // shelfNews changes whenever a plan for shelves might, for reasons that can wait.
@@ -56,7 +61,7 @@ func (t *term) shelvesHeard(id Identity) uint64 {
 }
 
 // observeShelves describes the fleet for a plan for shelves, and says whether one is due.
-func (u *upkeep) observeShelves(s *state, seats placement.Fleet) (fleet shelving.Fleet, due bool) {
+func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quorum.NodeID]int64) (fleet shelving.Fleet, due bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	k, now := &u.keepers, u.lastRound
@@ -68,7 +73,8 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet) (fleet shelving
 	var standings []shelving.Standing
 	for _, plain := range seats.Nodes {
 		p := u.presence(plain.ID)
-		n := shelving.Node{Node: plain, Report: p.shelves, Wiped: s.nodes[plain.ID].Wiped}
+		n := shelving.Node{Node: plain, Report: p.shelves, SeatBytes: copying[plain.ID]}
+		n.Wiped = n.Wiped && u.seatsDealt(seats, n.ID)
 		if n.Quiet >= u.Policy.StandInAfter {
 			k.away[n.ID] = true
 		}
@@ -87,18 +93,28 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet) (fleet shelving
 	return fleet, due && len(s.shelves) > 0
 }
 
+// seatsDealt reports whether a wiped node's surplus seats have gone to others, or have been waited for
+// long enough. Its shelves are dealt after those, so that whoever took a seat gets fewer.
+func (u *upkeep) seatsDealt(seats placement.Fleet, id quorum.NodeID) bool {
+	if _, seen := u.keepers.wiped[id]; !seen {
+		u.keepers.wiped[id] = u.lastRound
+	}
+	return len(seats.Surplus(id)) == 0 || u.lastRound-u.keepers.wiped[id] >= u.Policy.Settle/2
+}
+
 // planShelves returns a plan for shelves, and the fleet that it is for. It is empty unless one is due.
-func (u *upkeep) planShelves(s *state, seats placement.Fleet) (shelving.Fleet, shelving.Plan) {
-	fleet, due := u.observeShelves(s, seats)
+func (u *upkeep) planShelves(s *state, seats placement.Fleet, copying map[quorum.NodeID]int64) (shelving.Fleet, shelving.Plan) {
+	fleet, due := u.observeShelves(s, seats, copying)
 	if !due {
 		return shelving.Fleet{}, shelving.Plan{}
 	}
 	plan := shelving.Decide(fleet, u.Policy)
-	u.keepers.filling = plan.Filling
+	k := &u.keepers
+	k.filling, k.mending, k.stuck, k.nodeBytes = plan.Filling, plan.Mending, plan.Stuck, plan.NodeBytes
 	u.metrics.shelves.Set(float64(len(s.shelves)))
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.stuckShelves = plan.Stuck; plan.Weighed {
+	if plan.Weighed {
 		u.shelfBytes = plan.Limit
 	}
 	return fleet, plan
@@ -113,6 +129,7 @@ func (u *upkeep) takeShelves(ctx context.Context, s *state, fleet shelving.Fleet
 		}
 		if n.Wiped && plan.Weighed {
 			dealt = append(dealt, n.ID)
+			delete(u.keepers.wiped, n.ID)
 		}
 	}
 	if len(plan.Steps)+len(dealt) == 0 {

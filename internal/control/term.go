@@ -43,10 +43,11 @@ type term struct {
 	heavy     placement.Heavy
 	// verdicts are the latest of upkeep's judge. Every Update has them too.
 	verdicts []health.Verdict
-	// shelfBytes and stuckShelves are from the last plan for shelves. shelfReports counts the nodes' reports on them.
+	// shelfBytes is the size above which a shelf is split, and shelfReports counts the nodes' reports on them.
 	shelfBytes   int64
-	stuckShelves map[quorum.NodeID]string
 	shelfReports uint64
+	// stuck says why something that should leave a node cannot. It is replaced, never changed.
+	stuck map[quorum.NodeID]string
 	// unsteady says that balancing waits for the rates to settle.
 	unsteady bool
 	// testimonies are gathered while the state says Rebuilding.

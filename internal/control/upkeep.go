@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"maps"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
@@ -33,9 +34,7 @@ type upkeep struct {
 	lastRound, lastRoutine time.Duration
 	// lastArrival is when a move was last seen to have finished, and lastSurge when the fleet last was surging, grew, or had a mass failure to mend.
 	lastArrival, lastSurge time.Duration
-	// lastUneven is when an episode of balancing last started.
-	lastUneven time.Duration
-	window     int
+	window                 int
 	// paidUntil is when the cost of the paced moves so far will have passed.
 	paidUntil time.Duration
 	// registered is how many nodes the last round saw.
@@ -62,8 +61,8 @@ type note struct {
 
 func newUpkeep(t *term) *upkeep {
 	return &upkeep{
-		term: t, window: placement.MaxWindow, lastSurge: t.Runtime.Uptime(), lastUneven: -time.Hour, lastRound: t.Runtime.Uptime(), notes: map[extent.Key]*note{},
-		keepers: keepers{away: map[quorum.NodeID]bool{}},
+		term: t, window: placement.MaxWindow, lastSurge: t.Runtime.Uptime(), lastRound: t.Runtime.Uptime(), notes: map[extent.Key]*note{},
+		keepers: keepers{away: map[quorum.NodeID]bool{}, wiped: map[quorum.NodeID]time.Duration{}},
 	}
 }
 
@@ -86,10 +85,13 @@ func (u *upkeep) run(ctx context.Context) {
 func (u *upkeep) round(ctx context.Context, s *state) {
 	fleet, due := u.observe(s)
 	fleet.Window, fleet.Ahead = u.window, max(u.paidUntil-u.lastRound, 0)
-	steps := placement.Plan(fleet, u.Policy)
+	fleet.NodeBytes = u.keepers.nodeBytes
+	steps, stuck := placement.Plan(fleet, u.Policy)
 	u.window = placement.NextWindow(u.window, steps)
-	shelves, plan := u.planShelves(s, fleet)
-	u.shareBulk(s, fleet, steps)
+	copying := fleet.Copying(steps)
+	shelves, plan := u.planShelves(s, fleet, copying)
+	u.shareBulk(s, copying)
+	u.noteStuck(stuck)
 	u.takeSeats(ctx, s, steps, due)
 	u.takeShelves(ctx, s, shelves, plan)
 }
@@ -121,9 +123,6 @@ func (u *upkeep) takeSeats(ctx context.Context, s *state, steps []placement.Step
 			n.failed = step.Shard.Move.Joining
 		}
 		u.paidUntil = max(u.paidUntil, u.lastRound) + step.Cost
-		if step.StartsEpisode() {
-			u.lastUneven = u.lastRound
-		}
 		if step.Action == placement.Split {
 			for _, keys := range step.Pieces() {
 				u.notes[keys.First] = &note{load: inherited(n.load.last.Share(keys))}
@@ -136,29 +135,24 @@ func (u *upkeep) takeSeats(ctx context.Context, s *state, steps []placement.Step
 
 // shareBulk divides the rate of bulk copying among the nodes that are filling seats or shelves. It counts those
 // that the steps will set to it, or each would begin at the whole fleet's rate.
-func (u *upkeep) shareBulk(s *state, fleet placement.Fleet, steps []placement.Step) {
-	filling := map[quorum.NodeID]bool{}
+func (u *upkeep) shareBulk(s *state, copying map[quorum.NodeID]int64) {
+	filling := len(copying)
 	for _, id := range u.keepers.filling {
-		filling[id] = true
-	}
-	for _, shard := range fleet.Shards {
-		for seat, m := range shard.Members {
-			if shard.Lagging[seat] && m.Since > 0 && m.For == "" {
-				filling[m.Node] = true
-			}
-		}
-		if shard.Move != nil && shard.Move.For == "" {
-			filling[shard.Move.Joining] = true
-		}
-	}
-	for _, step := range steps {
-		if step.Move.Joining != "" && step.Move.For == "" {
-			filling[step.Move.Joining] = true
+		if _, counted := copying[id]; !counted {
+			filling++
 		}
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.bulkShare = max(s.bulkRate()/int64(max(len(filling), 1)), 1)
+	u.bulkShare = max(s.bulkRate()/int64(max(filling, 1)), 1)
+}
+
+// noteStuck publishes why seats cannot move, which it then owns, along with the same for shelves.
+func (u *upkeep) noteStuck(stuck map[quorum.NodeID]string) {
+	maps.Copy(stuck, u.keepers.stuck)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.stuck = stuck
 }
 
 // observe describes the fleet, and says whether there is routine work to commit.
@@ -174,7 +168,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 		p, entry := u.presence(id), s.nodes[id]
 		n := placement.Node{
 			ID: id, Zone: entry.Node.Zone, Live: p.live(now) && p.beat != nil, Overdue: max(now-p.liveUntil, 0), Quiet: now - p.heard,
-			Draining: entry.Draining, Forgotten: entry.Node.Forgotten,
+			Draining: entry.Draining, Forgotten: entry.Node.Forgotten, Wiped: entry.Wiped, Mending: u.keepers.mending[id],
 		}
 		if p.beat != nil {
 			n.FreeBytes, n.TotalBytes, n.RemoteBucket = p.beat.FreeBytes, p.beat.TotalBytes, p.beat.RemoteBucket
@@ -197,7 +191,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	if u.braked = placement.Braked(fleet.Nodes, u.Policy); u.braked || u.paidUntil > now || fleet.Surging() || len(s.ids) != u.registered {
 		u.lastSurge, u.registered = now, len(s.ids)
 	}
-	fleet.Rested, fleet.Even, fleet.Stalled = now-u.lastSurge, now-u.lastUneven, now-u.lastArrival
+	fleet.Rested, fleet.Stalled = now-u.lastSurge, now-u.lastArrival
 	u.heavy, u.unsteady = fleet.Heavy(u.Policy), !fleet.Steady(u.Policy)
 
 	_, standIns := s.unsettled()

@@ -8,11 +8,9 @@ import (
 )
 
 const (
-	// A node further than tolerance from its group's mean starts an episode of balancing. While that
-	// lasts, all further than tidyAbove are brought within goal. So none is left where a ripple starts the next.
-	tolerance, tidyAbove, goal = 0.15, 0.115, 0.09
-	// episode, times Policy.Settle, is how long one lasts.
-	episode = 12
+	// While any node is further than tolerance from its group's mean, all that are further than
+	// tidyAbove are brought within goal. Otherwise they are left where every ripple moves a seat.
+	tolerance, tidyAbove, goal = 0.15, 0.11, 0.09
 	// swamped is the recent rate, in units of the mean node's, at which a node is relieved without delay.
 	swamped = 2
 	// sureAfter, times Policy.Settle, is how long the pieces of a split are watched before their nodes count as uneven.
@@ -31,11 +29,7 @@ const (
 const (
 	whySwamped = "the node is swamped"
 	whyUneven  = "the load is uneven"
-	whyTidying = "the load could be more even"
 )
-
-// StartsEpisode reports whether the step resets Fleet.Even.
-func (s Step) StartsEpisode() bool { return s.Why == whyUneven }
 
 // balance relieves swamped nodes. If there is nothing to do for those, it evens out the rest.
 func (p *planner) balance(f Fleet) {
@@ -48,15 +42,17 @@ func (p *planner) balance(f Fleet) {
 	}
 	var levellers []*leveller
 	for _, nodes := range groups {
-		l := p.level(nodes, weight{byBytes: 1, bySteady: 1, bySeats: 1})
-		l.even(whyUneven, func(n *node) bool { return l.excess(n).worst() > tolerance && l.sureOf(n) })
-		if f.Even < episode*p.Settle {
-			l.even(whyTidying, func(n *node) bool { return l.excess(n).worst() > tidyAbove && l.sureOf(n) })
+		l := p.level(nodes, weight{bySteady: 1, bySeats: 1})
+		beyond := func(limit float64) func(*node) bool {
+			return func(n *node) bool { return l.excess(n).worst() > limit && l.sureOf(n) }
+		}
+		if slices.ContainsFunc(nodes, beyond(tolerance)) {
+			l.even(whyUneven, beyond(tidyAbove))
 		}
 		levellers = append(levellers, l)
 	}
 	if p.moving+len(p.steps) == 0 {
-		unstick(levellers, f.Even < episode*p.Settle)
+		unstick(levellers)
 	}
 }
 
@@ -132,7 +128,7 @@ func (l *leveller) help(n *node, why string) bool {
 		}
 		for _, s := range from.seats {
 			w := s.weight.times(l.by)
-			yield := gain(w, from, to) / (max(s.weight[byBytes], w[bySteady]) + moveCost)
+			yield := gain(w, from, to) / (s.weight[bySteady] + moveCost)
 			if yield > bestYield && narrows(w, excess, gives) && l.mayShift(s, from, to, why) {
 				best, bestFrom, bestTo, bestYield = s, from, to, yield
 			}
@@ -177,5 +173,6 @@ func narrows(w, excess weight, gives bool) bool {
 func (l *leveller) mayShift(s *shard, from, to *node, why string) bool {
 	seat := slices.Index(s.members[:], from)
 	return l.whole(s) && (why == whySwamped || s.Age >= l.Settle) && l.mayLeave(s, seat) && to.accepts(s, s.Bytes, takesAbove) &&
-		to.ID != s.Failed && !to.isAiling() && !slices.Contains(s.Former, to.ID) && s.crowd(seat, to.Zone) <= s.crowd(seat, from.Zone)
+		to.ID != s.Failed && !to.isAiling() && !to.Wiped && !to.Mending &&
+		!slices.Contains(s.Former, to.ID) && s.crowd(seat, to.Zone) <= s.crowd(seat, from.Zone)
 }

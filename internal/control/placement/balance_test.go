@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 )
 
 func TestGrowthMovesLittleAndEndsEven(t *testing.T) {
@@ -36,17 +38,15 @@ func testGrowth(t *testing.T, f *fleet) {
 	f.movedBytes = 0
 	f.settle(t)
 	moved := float64(f.movedBytes) / (float64(total) * 25 / 125)
-	t.Logf("moved %.2f times the ideal; bytes within %.2f of even, rate within %.2f", moved, f.unevenness(bytesOf), f.unevenness(rateOf))
+	t.Logf("moved %.2f times the ideal; rate within %.2f of even", moved, f.unevenness(rateOf))
 	require.Less(t, moved, 1.3)
-	require.Less(t, f.unevenness(bytesOf), 0.2)
 	require.Less(t, f.unevenness(rateOf), 0.2)
 }
 
-func TestRipplesMoveNothingAfterAnEpisode(t *testing.T) {
+func TestRipplesMoveNothing(t *testing.T) {
 	f := newFleet(99)
 	f.weigh()
 	f.settle(t)
-	f.Even = time.Hour
 	level, random := slices.Clone(f.Shards), rand.New(rand.NewPCG(5, 6))
 	for range 50 {
 		for i, s := range level {
@@ -94,5 +94,36 @@ func BenchmarkPlan(b *testing.B) {
 		for i := 0; i < len(f.Nodes); i += 3 {
 			f.silence(f.Nodes[i].ID, time.Minute)
 		}
+	}
+}
+
+// A seat has a day or two of the 90 that are stored. So at most 2% of all bytes move if no more than the open days do.
+func TestASpikeMovesFewSeats(t *testing.T) {
+	f, tenants := newFleet(99), unevenTenants(3000, 99*7500)
+	f.measure = tenants.measure
+	f.settle(t)
+	var open int64
+	for _, s := range f.Shards {
+		open += 3 * s.Bytes
+	}
+	small := slices.DeleteFunc(slices.Clone(f.Shards), func(s placement.Shard) bool { return s.Keys.Overlaps(tenants.giant) })
+	second := slices.MaxFunc(small, func(a, b placement.Shard) int { return cmp.Compare(a.Steady, b.Steady) })
+	for _, spiking := range []extent.Range{tenants.giant, second.Keys} {
+		f.movedBytes, f.Rested = 0, 0
+		f.measure = func(keys extent.Range) placement.Load {
+			load := tenants.measure(keys)
+			if keys.Overlaps(spiking) {
+				load.Recent, load.Steady = 20*load.Recent, 10*load.Steady
+			}
+			return load
+		}
+		f.settle(t)
+		f.Rested = time.Hour
+		f.settle(t)
+		f.measure = tenants.measure
+		f.settle(t)
+		moved := float64(f.movedBytes) / float64(open) * 2 / 90
+		t.Logf("%.2f%% of all bytes moved", 100*moved)
+		require.Less(t, moved, 0.02)
 	}
 }

@@ -25,8 +25,17 @@ func (p *planner) evict(s *shard) {
 		}
 		if to := p.bestFor(s, seat, func(n *node) bool { return n.Well() && n.fills < maxFills && fits(s.Bytes)(n) }); to != nil {
 			p.begin(s, seat, to, s.Members[seat].For, why)
-		} else if !slices.ContainsFunc(p.nodes, (*node).isFilling) && slices.ContainsFunc(p.nodes, fits(0)) {
-			p.halve(s)
+			continue
+		}
+		switch {
+		case slices.ContainsFunc(p.nodes, (*node).isFilling): // the next plan may find a place
+		case slices.ContainsFunc(p.nodes, fits(0)) && p.halve(s):
+		case slices.ContainsFunc(p.nodes, func(n *node) bool {
+			return n.Well() && n.Serves() && !slices.Contains(s.members[:], n) && s.crowd(seat, n.Zone) <= crowd
+		}):
+			p.stuck[from.ID] = NoRoom
+		default:
+			p.stuck[from.ID] = NoNode
 		}
 	}
 }

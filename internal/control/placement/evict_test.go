@@ -36,6 +36,27 @@ func TestADrainWaitsForTheOtherNodeOfItsZone(t *testing.T) {
 	require.Zero(t, f.seats("n0"), "a zone that is gone for good holds nothing up")
 }
 
+func TestADrainThatIsStuckSaysWhy(t *testing.T) {
+	f := newFleet(6)
+	for i := range f.Shards {
+		f.Shards[i].Bytes = 1e9
+	}
+	f.node("n0").Draining = true
+	stuck := func() map[quorum.NodeID]string {
+		_, stuck := placement.Plan(f.Fleet, policy)
+		return stuck
+	}
+	f.silence("n3", time.Second)
+	require.Equal(t, map[quorum.NodeID]string{"n0": placement.NoNode}, stuck())
+	f.silence("n3", 0)
+	f.node("n3").FreeBytes, f.node("n3").TotalBytes = 0.5e9, 1e9
+	require.Equal(t, map[quorum.NodeID]string{"n0": placement.NoRoom}, stuck())
+
+	f.node("n3").RemoteBucket = true
+	f.settle(t)
+	require.Zero(t, f.seats("n0"), "a disk does not limit what is in a bucket")
+}
+
 func TestDiskWatermarks(t *testing.T) {
 	f := newFleet(6)
 	for i := range f.Shards {

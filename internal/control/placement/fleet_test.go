@@ -90,7 +90,10 @@ func (f *fleet) zones(s placement.Shard) int {
 	return len(zones)
 }
 
-func (f *fleet) plan() []placement.Step { return placement.Plan(f.Fleet, policy) }
+func (f *fleet) plan() []placement.Step {
+	steps, _ := placement.Plan(f.Fleet, policy)
+	return steps
+}
 
 // settle takes steps until there are none, and returns them.
 func (f *fleet) settle(t *testing.T) (all []placement.Step) {
@@ -156,5 +159,4 @@ func (f *fleet) unevenness(of func(placement.Shard) int64) (worst float64) {
 	return worst
 }
 
-func bytesOf(s placement.Shard) int64 { return s.Bytes }
-func rateOf(s placement.Shard) int64  { return s.Steady }
+func rateOf(s placement.Shard) int64 { return s.Steady }

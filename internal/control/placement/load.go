@@ -15,7 +15,8 @@ const (
 
 // Load is what a node has measured of one shard.
 type Load struct {
-	_     struct{} `cbor:",toarray"`
+	_ struct{} `cbor:",toarray"`
+	// Bytes is that of the open days, which are all that a new member copies.
 	Bytes int64
 	// Steady and Recent are rows a second, over their spans or as much of them as was Watched.
 	// Balance goes by the first. Splits, which copy nothing, and relief go by the second.

@@ -94,13 +94,13 @@ func TestZoneOutageGetsStandInsButNoRebalancing(t *testing.T) {
 	for i := 0; i < 30; i += 3 {
 		f.silence(f.Nodes[i].ID, policy.ReplaceAfter)
 	}
-	f.settle(t)
+	require.Empty(t, f.settle(t), "however long it lasts, the stand-ins copy nothing")
 	for i := 0; i < 30; i += 3 {
 		f.silence(f.Nodes[i].ID, 0)
 	}
 	f.settle(t)
 	for _, s := range f.Shards {
-		require.Equal(t, 3, f.zones(s), "seats return to a zone that was given up on")
+		require.Equal(t, 3, f.zones(s), "seats return to a zone that was long away")
 	}
 }
 
@@ -217,4 +217,19 @@ func TestRushOfMovesIsGivenTime(t *testing.T) {
 	require.Empty(t, f.plan(), "others are still finishing")
 	age(8 * policy.MoveTimeout)
 	require.Len(t, f.plan(), 1)
+}
+
+func TestAWipedNodeCopiesNoMoreOfItsOpenDaysThanItsShareOfTheRebuild(t *testing.T) {
+	f := newFleet(300)
+	for i := range f.Shards {
+		f.Shards[i].Bytes = 1e9
+	}
+	f.NodeBytes = 45 * 24e9
+	f.node("n0").Wiped = true
+	steps := f.plan()
+	copying := f.Copying(steps)
+	require.EqualValues(t, 10e9, copying["n0"], "a hundredth of the node")
+	require.Len(t, copying, 1+14, "each of the other seats goes to a node of its own")
+	require.Len(t, f.settle(t), 14, "and balance gives it none meanwhile")
+	require.Empty(t, f.Surplus("n0"))
 }

@@ -55,8 +55,8 @@ type Fleet struct {
 	Shards []Shard
 	// Rested is for how long the fleet has had the same nodes, and been seen neither Surging nor Braked.
 	Rested time.Duration
-	// Even is the time since a step started an episode of balancing.
-	Even time.Duration
+	// NodeBytes is what the mean node stores, closed days included.
+	NodeBytes int64
 	// Window is how many moves may be under way before those that can wait do. See NextWindow.
 	Window int
 	// Ahead is the Cost of earlier steps, less the time that has passed since.
@@ -76,6 +76,8 @@ type Node struct {
 	// A draining or forgotten node gives up its seats and takes no others.
 	Draining, Forgotten   bool
 	FreeBytes, TotalBytes int64
+	// Wiped says that it has just come back with an empty disk, and Mending that it is part of the rebuilding of one.
+	Wiped, Mending bool
 	// RemoteBucket says that its parts are elsewhere, so that its disk limits only its log.
 	RemoteBucket bool
 	// Health is how well it works, if it runs. An Evicted node gives its seats to stand-ins, and has been so for EvictedFor.

@@ -18,23 +18,29 @@ const (
 )
 
 // Plan returns the steps to take now, at most one for each shard, most urgent first.
-func Plan(f Fleet, policy Policy) []Step {
+// stuck says, for each node with seats that should leave it and cannot, why not.
+func Plan(f Fleet, policy Policy) (steps []Step, stuck map[quorum.NodeID]string) {
 	p := newPlanner(f, policy)
 	// The busiest go first, since the most requests depend on them.
 	for _, s := range slices.SortedStableFunc(slices.Values(p.shards), func(a, b *shard) int { return cmp.Compare(b.Steady, a.Steady) }) {
 		p.mend(s)
 	}
+	for _, n := range p.nodes {
+		if n.Wiped {
+			p.dealOut(f, n)
+		}
+	}
 	// Splits come before moves, since a piece that moves after every cut is copied many times.
 	for _, s := range p.shards {
 		p.split(s)
 	}
-	if !Braked(f.Nodes, policy) && !p.pace.held {
+	if !p.braked && !p.pace.held {
 		for _, s := range p.shards {
 			p.evict(s)
 		}
 		p.balance(f)
 	}
-	return p.steps[:min(len(p.steps), maxSteps)]
+	return p.steps[:min(len(p.steps), maxSteps)], p.stuck
 }
 
 // planner is a Fleet with the steps so far taken into account.
@@ -46,6 +52,8 @@ type planner struct {
 	// serving counts the nodes that are neither draining nor forgotten.
 	serving int
 	zones   Zones
+	braked  bool
+	stuck   map[quorum.NodeID]string
 	pace    pacer
 	heavy   Heavy
 	// moving counts the moves under way or planned.
@@ -85,7 +93,7 @@ func newPlanner(f Fleet, policy Policy) *planner {
 			p.serving++
 		}
 	}
-	p.zones = ZonesOf(f.Nodes, policy)
+	p.zones, p.braked, p.stuck = ZonesOf(f.Nodes, policy), Braked(f.Nodes, policy), map[quorum.NodeID]string{}
 	shards, scale := make([]shard, len(f.Shards)), f.scale()
 	for i := range shards {
 		s := &shards[i]

@@ -70,10 +70,9 @@ func TestGiantTenantGetsASeatOnEachNodeAndFewMore(t *testing.T) {
 				cutTenants++
 			}
 		}
-		t.Logf("%d nodes: %d shards, %d of them the giant's and %d more inside tenants; bytes within %.2f of even, rate within %.2f",
-			nodes, len(f.Shards), giants, cutTenants, f.unevenness(bytesOf), f.unevenness(rateOf))
+		t.Logf("%d nodes: %d shards, %d of them the giant's and %d more inside tenants; rate within %.2f of even",
+			nodes, len(f.Shards), giants, cutTenants, f.unevenness(rateOf))
 		require.Less(t, f.unevenness(rateOf), 0.2)
-		require.Less(t, f.unevenness(bytesOf), 0.2)
 		require.LessOrEqual(t, giants, nodes/2+4, "a third for its rate, more for the bytes of its costly metrics, and a few to fit")
 		require.LessOrEqual(t, len(f.Shards), 10*nodes)
 	}

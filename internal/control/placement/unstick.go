@@ -2,36 +2,28 @@ package placement
 
 import "slices"
 
-const (
-	// stuckAbove takes the place of tidyAbove for trades and splits, which cost more than moves.
-	stuckAbove = 0.13
-	// minTrade is the least that a trade must lighten a node.
-	minTrade = 0.03
-)
+// minTrade is the least that a trade must lighten a node.
+const minTrade = 0.03
 
 // unstick helps the nodes that are too heavy although no move helps them: by trading a shard for
 // a lighter one if it can, and otherwise by splitting one. That may help others too, so it splits no more.
-func unstick(levellers []*leveller, tidying bool) {
-	limit := tolerance
-	if tidying {
-		limit = stuckAbove
-	}
+func unstick(levellers []*leveller) {
 	var traded bool
 	for _, l := range levellers {
 		for _, n := range l.group {
-			traded = (l.isStuck(n, limit) && l.hasRoom(balanceShare) && l.trade(n)) || traded
+			traded = (l.isStuck(n) && l.hasRoom(balanceShare) && l.trade(n)) || traded
 		}
 	}
 	for _, l := range levellers {
-		if traded || slices.ContainsFunc(l.group, func(n *node) bool { return l.isStuck(n, limit) && l.breakUp(n) }) {
+		if traded || slices.ContainsFunc(l.group, func(n *node) bool { return l.isStuck(n) && l.breakUp(n) }) {
 			return
 		}
 	}
 }
 
-// isStuck reports whether nothing but the size of its shards keeps n over a limit. A slight load does not count.
-func (l *leveller) isStuck(n *node, limit float64) bool {
-	return l.excess(n).most() > limit && l.mean.times(l.by).most() >= 1-tolerance && l.sureOf(n) &&
+// isStuck reports whether nothing but the size of its shards keeps n over the tolerance. A slight load does not count.
+func (l *leveller) isStuck(n *node) bool {
+	return l.excess(n).most() > tolerance && l.mean.times(l.by).most() >= 1-tolerance && l.sureOf(n) &&
 		!slices.ContainsFunc(n.seats, func(s *shard) bool { return !l.calm(s) }) &&
 		!slices.ContainsFunc(l.group, func(o *node) bool { return o.Cramped() || o.fills >= maxFills })
 }
@@ -43,10 +35,7 @@ func (l *leveller) trade(n *node) bool {
 		with         *node
 		bestGain     float64
 	)
-	excess, why := l.excess(n), whyTidying
-	if excess.most() > tolerance {
-		why = whyUneven
-	}
+	excess, why := l.excess(n), whyUneven
 	for _, partner := range l.partners(n, true) {
 		for _, out := range n.seats {
 			for _, in := range partner.seats {

@@ -20,39 +20,37 @@ const (
 
 // The parts of a weight.
 const (
-	byBytes = iota
-	bySteady
+	bySteady = iota
 	byRecent
 	bySeats
 )
 
-// weight is a load, in units of the mean node's.
-type weight [4]float64
+// weight is a load, in units of the mean node's. Bytes are no part of it: shelves balance those.
+type weight [3]float64
 
 func (w weight) plus(o weight) weight {
-	return weight{w[0] + o[0], w[1] + o[1], w[2] + o[2], w[3] + o[3]}
+	return weight{w[0] + o[0], w[1] + o[1], w[2] + o[2]}
 }
 
 func (w weight) minus(o weight) weight {
-	return weight{w[0] - o[0], w[1] - o[1], w[2] - o[2], w[3] - o[3]}
+	return weight{w[0] - o[0], w[1] - o[1], w[2] - o[2]}
 }
 
 func (w weight) times(o weight) weight {
-	return weight{w[0] * o[0], w[1] * o[1], w[2] * o[2], w[3] * o[3]}
+	return weight{w[0] * o[0], w[1] * o[1], w[2] * o[2]}
 }
 
-func (w weight) dot(o weight) float64 { return w[0]*o[0] + w[1]*o[1] + w[2]*o[2] + w[3]*o[3] }
+func (w weight) dot(o weight) float64 { return w[0]*o[0] + w[1]*o[1] + w[2]*o[2] }
 func (w weight) length() float64      { return math.Sqrt(w.dot(w)) }
-func (w weight) most() float64        { return max(w[0], w[1], w[2], w[3]) }
+func (w weight) most() float64        { return max(w[0], w[1], w[2]) }
 func (w weight) worst() float64       { return max(w.most(), weight{}.minus(w).most()) }
 
-// scale returns what a byte, a row a second and a seat weigh.
+// scale returns what a row a second and a seat weigh.
 func (f Fleet) scale() weight {
-	bytes, recent := f.meanNode()
+	_, recent := f.meanNode()
 	steady := f.perNode(f.total().Steady)
-	busy := max(bytes/slightBytes, steady/slightRowsPerSecond)
+	busy := steady / slightRowsPerSecond
 	return weight{
-		byBytes:  1 / max(bytes, slightBytes),
 		bySteady: 1 / max(steady, slightRowsPerSecond),
 		byRecent: 1 / max(recent, slightRowsPerSecond),
 		bySeats:  max(idleSeatShare*(1-busy), busySeatShare) / max(f.perNode(int64(len(f.Shards))), 1),
@@ -67,7 +65,7 @@ func (f Fleet) meanNode() (bytes, rate float64) {
 }
 
 func (l Load) weigh(scale weight) weight {
-	return scale.times(weight{byBytes: float64(l.Bytes), bySteady: float64(l.Steady), byRecent: float64(l.Recent), bySeats: 1})
+	return scale.times(weight{bySteady: float64(l.Steady), byRecent: float64(l.Recent), bySeats: 1})
 }
 
 // perNode returns the mean node's share of a sum over the shards.

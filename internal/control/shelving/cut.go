@@ -33,7 +33,7 @@ func (p *planner) limit() int64 {
 	if p.serving <= quorum.Replicas || !p.Weighed {
 		return 0
 	}
-	limit := int64(overMean * float64(p.mean) / float64(p.shelvesPerNode()))
+	limit := int64(overMean * float64(p.NodeBytes) / float64(p.shelvesPerNode()))
 	dropped := max(bits.Len64(uint64(limit))-keptBits, 0)
 	return max(limit>>dropped<<dropped, p.policy.ShelfBytes)
 }

@@ -67,7 +67,7 @@ func (p *planner) afterTaking(s *shelf) func(*node) float64 {
 	return func(n *node) float64 {
 		score := n.fill(s.bytes) + float64(len(n.sets))
 		if !n.Well() {
-			score += float64(p.mean) + maxSets
+			score += float64(p.NodeBytes) + maxSets
 		}
 		return score
 	}

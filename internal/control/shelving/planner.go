@@ -22,9 +22,8 @@ type planner struct {
 	layout
 	zones  placement.Zones
 	braked bool
-	// serving counts the nodes that are neither draining nor forgotten, and mean is the bytes of each.
+	// serving counts the nodes that are neither draining nor forgotten.
 	serving int
-	mean    int64
 }
 
 type node struct {
@@ -72,7 +71,7 @@ type holding struct {
 
 func newPlanner(f Fleet, policy placement.Policy) *planner {
 	p := &planner{policy: policy, byID: make(map[quorum.NodeID]*node, len(f.Nodes))}
-	p.Weighed, p.Stuck = true, map[quorum.NodeID]string{}
+	p.Weighed, p.Mending, p.Stuck = true, map[quorum.NodeID]bool{}, map[quorum.NodeID]string{}
 	plain := make([]placement.Node, len(f.Nodes))
 	for i, n := range f.Nodes {
 		plain[i], p.byID[n.ID] = n.Node, &node{Node: n, standing: n.Standing(policy), index: int32(i + 1)}
@@ -103,7 +102,7 @@ func newPlanner(f Fleet, policy placement.Policy) *planner {
 		p.count(s)
 		total += s.bytes
 	}
-	p.mean = total * quorum.Replicas / int64(max(p.serving, 1))
+	p.NodeBytes = total * quorum.Replicas / int64(max(p.serving, 1))
 	p.Limit = p.limit()
 	p.measureDisks()
 	p.apportion()
@@ -196,7 +195,9 @@ func (s *shelf) calm() bool {
 func (n *node) hasRoom(bytes int64) bool { return n.HasRoom(n.incoming + n.SeatBytes + bytes) }
 
 // swamped reports whether a node has enough to copy for now.
-func (p *planner) swamped(n *node) bool { return n.incoming > max(p.mean/pendingShare, minPending) }
+func (p *planner) swamped(n *node) bool {
+	return n.incoming > max(p.NodeBytes/pendingShare, minPending)
+}
 
 // welcomes reports whether a node may be given some bytes by choice.
 func (p *planner) welcomes(n *node, bytes int64) bool {

@@ -181,10 +181,10 @@ func (p *planner) successor(v vacancy, allFit bool) *node {
 func (p *planner) toCopy(n, from *node) float64 {
 	score := float64(n.incoming+n.SeatBytes) + float64(n.dealt)
 	if n != from {
-		score += (1 + n.fill(0)) / (2 + n.fill(0) + float64(p.mean))
+		score += (1 + n.fill(0)) / (2 + n.fill(0) + float64(p.NodeBytes))
 	}
 	if !n.Well() && n != from {
-		score += float64(p.mean) + 1
+		score += float64(p.NodeBytes) + 1
 	}
 	return score
 }

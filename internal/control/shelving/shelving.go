@@ -53,9 +53,8 @@ type Node struct {
 	placement.Node
 	// Report is its last, which outlasts the node, or nil.
 	Report *Report
-	// Wiped says that it has come back with an empty disk, and Returned that it has come
-	// back with its own after being quiet. Each is to be acted on once: see Plan.Weighed.
-	Wiped, Returned bool
+	// Returned says that it has come back after being quiet. That, like Wiped, is to be acted on once: see Plan.Weighed.
+	Returned bool
 	// SeatBytes is what it has yet to copy as a member of shards.
 	SeatBytes int64
 }
@@ -66,10 +65,14 @@ type Plan struct {
 	Steps []Step
 	// Limit is the size above which a shelf is split.
 	Limit int64
+	// NodeBytes is what the mean node keeps.
+	NodeBytes int64
 	// Weighed says that the nodes had reported their bytes. Only then are Wiped and Returned acted on.
 	Weighed bool
 	// Filling lists the keepers that are copying shelves, or will be after the steps.
 	Filling []quorum.NodeID
+	// Mending has the sources and receivers of shelves that are short of a copy.
+	Mending map[quorum.NodeID]bool
 	// Stuck says, for each node with shelves that should leave it and cannot, why not.
 	// The empty id stands for the places of forgotten nodes.
 	Stuck map[quorum.NodeID]string
@@ -107,6 +110,9 @@ func Decide(f Fleet, policy placement.Policy) Plan {
 	for _, n := range p.nodes {
 		if n.incoming > 0 {
 			p.Filling = append(p.Filling, n.ID)
+		}
+		if n.mending {
+			p.Mending[n.ID] = true
 		}
 	}
 	return p.Plan

@@ -1,0 +1,92 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// A whole zone shares the rebuilding of a lost disk's closed days. Its open days are a
+// fiftieth of its bytes, but on one disk they would take three times as long as all the rest.
+
+// Surplus returns the shards whose seats a wiped node should give to others, so that it has no
+// more to copy than they will. It keeps the largest, which would take as long anywhere.
+func (f Fleet) Surplus(id quorum.NodeID) (surplus []*quorum.Record) {
+	var seats []Shard
+	for _, s := range f.Shards {
+		if m := s.Member(id); m != nil && m.For == "" && s.Move == nil && s.Bytes > 0 {
+			seats = append(seats, s)
+		}
+	}
+	slices.SortStableFunc(seats, func(a, b Shard) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	room := max(f.NodeBytes*quorum.Replicas/int64(len(f.Nodes)), slightBytes)
+	for i, s := range seats {
+		if i > 0 && s.Bytes > room {
+			surplus = append(surplus, s.Record)
+		} else {
+			room -= s.Bytes
+		}
+	}
+	return surplus
+}
+
+// dealOut moves a wiped node's surplus seats, each to the node of its zone that has the least to copy.
+func (p *planner) dealOut(f Fleet, wiped *node) {
+	for _, record := range f.Surplus(wiped.ID) {
+		s := wiped.seats[slices.IndexFunc(wiped.seats, func(s *shard) bool { return s.Record == record })]
+		seat := slices.Index(s.members[:], wiped)
+		if !p.mayLeave(s, seat) {
+			continue
+		}
+		var to *node
+		for _, n := range p.nodes {
+			fits := n.Zone == wiped.Zone && !n.isAiling() && n.accepts(s, s.Bytes, takesAbove) && n.incoming < wiped.seatBytes()
+			if fits && (to == nil || cmp.Or(cmp.Compare(n.incoming, to.incoming), cmp.Compare(n.load[bySteady], to.load[bySteady])) < 0) {
+				to = n
+			}
+		}
+		if to != nil {
+			p.begin(s, seat, to, "", "the member has lost its disk")
+		}
+	}
+}
+
+// seatBytes returns the size of the seats that the node has, and is not leaving.
+func (n *node) seatBytes() (bytes int64) {
+	for _, s := range n.seats {
+		if !s.planned && s.Move == nil {
+			bytes += s.Bytes
+		}
+	}
+	return bytes
+}
+
+// Copying returns the nodes that are filling seats, or will be after some steps, and at most how many bytes each has to copy.
+func (f Fleet) Copying(steps []Step) map[quorum.NodeID]int64 {
+	moves := make(map[*quorum.Record]*quorum.Move, len(steps))
+	for _, step := range steps {
+		if step.Move.Joining != "" {
+			moves[step.Shard] = &step.Move
+		}
+	}
+	wiped := map[quorum.NodeID]bool{}
+	for _, n := range f.Nodes {
+		wiped[n.ID] = n.Wiped
+	}
+	copying := map[quorum.NodeID]int64{}
+	for _, s := range f.Shards {
+		move := cmp.Or(moves[s.Record], s.Move)
+		if move != nil && move.For == "" {
+			copying[move.Joining] += s.Bytes
+		}
+		for seat, m := range s.Members {
+			// One that has only just been seated has yet to say that it lags.
+			seated := m.Since > 0 && (s.Lagging[seat] || (!s.Proven[seat] && s.Age < RecentSpan))
+			if (seated || wiped[m.Node]) && m.For == "" && (move == nil || move.Leaving != m.Node) {
+				copying[m.Node] += s.Bytes
+			}
+		}
+	}
+	return copying
+}

@@ -10,13 +10,22 @@ import (
 
 type (
 	flushCmd   struct{ jobCmd }
-	compactCmd struct{ jobCmd }
-	scrubCmd   struct{ jobCmd }
+	compactCmd struct {
+		jobCmd
+		Force bool `help:"Also merge what another replica lacks with what it has, which makes its repair dearer."`
+	}
+	scrubCmd struct{ jobCmd }
 )
 
-func (c *flushCmd) Run(ctx context.Context) error   { return c.run(ctx, admin.Flush) }
-func (c *compactCmd) Run(ctx context.Context) error { return c.run(ctx, admin.Compact) }
-func (c *scrubCmd) Run(ctx context.Context) error   { return c.run(ctx, admin.Scrub) }
+func (c *flushCmd) Run(ctx context.Context) error { return c.run(ctx, admin.Flush) }
+func (c *scrubCmd) Run(ctx context.Context) error { return c.run(ctx, admin.Scrub) }
+
+func (c *compactCmd) Run(ctx context.Context) error {
+	if c.Force {
+		return c.run(ctx, admin.ForcedCompact)
+	}
+	return c.run(ctx, admin.Compact)
+}
 
 // jobProgressInterval is how often a job's node is looked at while it works.
 const jobProgressInterval = 5 * time.Second

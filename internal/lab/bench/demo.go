@@ -77,7 +77,7 @@ func (dm *demoRun) diverge(ctx context.Context) error {
 		if err := dm.send(ctx, dm.peers); err != nil {
 			return err
 		}
-		if err := harness.Each(dm.peers, func(n *harness.Node) error { return n.Admin.Compact(ctx) }); err != nil {
+		if err := harness.Each(dm.peers, func(n *harness.Node) error { return n.ForceCompact(ctx) }); err != nil {
 			return err
 		}
 	}

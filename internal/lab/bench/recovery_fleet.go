@@ -99,7 +99,7 @@ func (r *recoveryRun) returnZone(ctx context.Context) error {
 		func(context.Context) error { return r.c.CapDisks(harness.DiskCap{}) },
 		r.history.SendBacklog,
 		func(ctx context.Context) error {
-			return harness.Each(rest, func(n *harness.Node) error { return n.Settle(ctx) })
+			return harness.Each(rest, func(n *harness.Node) error { return n.Compact(ctx) })
 		},
 		func(context.Context) error {
 			return errors.Join(r.c.CapDisks(harness.DiskCap{Read: r.DiskRate, Write: r.DiskRate}), r.chill())

@@ -84,18 +84,18 @@ func (r *recoveryRun) missCells(ctx context.Context) error {
 		go func() {
 			var err error
 			for err == nil && sending.Err() == nil {
-				err = r.settlePeers(ctx)
+				err = r.compactPeers(ctx)
 			}
 			compacted <- err
 		}()
 		err := errors.Join(r.history.SendLate(ctx, 0), r.history.SendBacklog(ctx))
 		sent()
 		return errors.Join(err, <-compacted)
-	}, r.settlePeers)
+	}, r.compactPeers)
 }
 
-func (r *recoveryRun) settlePeers(ctx context.Context) error {
-	return harness.Each(r.peers(), func(n *harness.Node) error { return n.Settle(ctx) })
+func (r *recoveryRun) compactPeers(ctx context.Context) error {
+	return harness.Each(r.peers(), func(n *harness.Node) error { return n.Compact(ctx) })
 }
 
 // missUntilCompacted has the victim miss a few live rows of a large day, which an operator then compacts.
@@ -104,7 +104,7 @@ func (r *recoveryRun) missUntilCompacted(ctx context.Context) error {
 		wait(ctx, r.Hold)
 		return nil
 	}
-	return r.miss(ctx, hold, func(ctx context.Context) error { return errors.Join(r.settlePeers(ctx), r.chill()) })
+	return r.miss(ctx, hold, func(ctx context.Context) error { return errors.Join(r.compactPeers(ctx), r.chill()) })
 }
 
 // missPastBarrier stands for an outage of many hours: the log is gone, and what was missed is merged with all else.

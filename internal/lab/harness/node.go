@@ -83,12 +83,17 @@ func (n *Node) Run(ctx context.Context) error {
 	return n.AwaitReady(ctx)
 }
 
-// Settle has the node flush, and merge all that it can.
-func (n *Node) Settle(ctx context.Context) error {
+// Settle has the node flush, and merge all that it has, whatever its partners lack.
+func (n *Node) Settle(ctx context.Context) error { return n.flushThen(ctx, n.ForceCompact) }
+
+// Compact has the node flush, and merge as an operator's plain command does.
+func (n *Node) Compact(ctx context.Context) error { return n.flushThen(ctx, n.Admin.Compact) }
+
+func (n *Node) flushThen(ctx context.Context, merge func(context.Context) error) error {
 	if err := n.Admin.Flush(ctx); err != nil {
 		return err
 	}
-	return n.Admin.Compact(ctx)
+	return merge(ctx)
 }
 
 // Wipe gives the node an empty disk and an empty bucket. Its seal stays.

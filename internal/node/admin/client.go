@@ -109,17 +109,24 @@ const (
 	Flush   Job = "flush"
 	Compact Job = "compact"
 	Scrub   Job = "scrub"
+	// ForcedCompact also merges what another replica lacks with what it has.
+	ForcedCompact Job = "forced compact"
 )
 
 // Run has a node do a job, and returns when it is done. The empty node is the one called.
 func (c *Client) Run(ctx context.Context, job Job, node quorum.NodeID) (Done, error) {
-	return call[Done](ctx, c, http.MethodPost, string(job), url.Values{"node": {string(node)}})
+	form := url.Values{"node": {string(node)}}
+	if job == ForcedCompact {
+		job = Compact
+		form.Set("force", "true")
+	}
+	return call[Done](ctx, c, http.MethodPost, string(job), form)
 }
 
 // Flush returns once every row that the node has committed is in a part.
 func (c *Client) Flush(ctx context.Context) error { return dropReply(c.Run(ctx, Flush, "")) }
 
-// Compact returns once the node has merged all it can, and split what is too large.
+// Compact returns once the node has merged all that the barrier allows, and split what is too large.
 func (c *Client) Compact(ctx context.Context) error { return dropReply(c.Run(ctx, Compact, "")) }
 
 // Scrub returns once the node has checked every part.

@@ -40,7 +40,8 @@ func (a *Admin) Handler() http.Handler {
 	route("POST", "drain", a.postDrain)
 	route("POST", "forget", a.postForget)
 	route("POST", "throttle", a.postThrottle)
-	for _, job := range []Job{Flush, Compact, Scrub} {
+	route("POST", string(Compact), a.postCompact)
+	for _, job := range []Job{Flush, Scrub} {
 		route("POST", string(job), func(ctx context.Context, f *form) (any, error) { return a.Run(ctx, job, f.node()) })
 	}
 	mux.HandleFunc("POST "+Prefix+"verify", a.postVerify)
@@ -92,6 +93,17 @@ func (a *Admin) postForget(ctx context.Context, f *form) (any, error) {
 		return nil, f.err
 	}
 	return a.Forget(ctx, f.node(), force)
+}
+
+func (a *Admin) postCompact(ctx context.Context, f *form) (any, error) {
+	job := Compact
+	if optional(f, "force", strconv.ParseBool) {
+		job = ForcedCompact
+	}
+	if f.err != nil {
+		return nil, f.err
+	}
+	return a.Run(ctx, job, f.node())
 }
 
 func (a *Admin) postThrottle(ctx context.Context, f *form) (any, error) {

@@ -91,6 +91,9 @@ func (a *Admin) serveJob(ctx context.Context, job *Job) (done *Done, err error) 
 	case Flush:
 		err = a.cfg.Store.Flush(ctx, extent.All)
 	case Compact:
+		a.cfg.Repairer.Resurvey(ctx)
+		err = a.cfg.Compactor.AllWithinBarrier(ctx)
+	case ForcedCompact:
 		err = a.cfg.Compactor.All(ctx)
 	case Scrub:
 		found, err := a.cfg.Store.Scrub(ctx)

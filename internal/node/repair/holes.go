@@ -11,8 +11,9 @@ import (
 
 // holes returns those of some writes, which no holder has shown, that this node knows and that are in truth nowhere.
 func (r *Repairer) holes(ctx context.Context, f *finding, suspected extent.ByDay) (holes []Hole) {
+	undecided := f.undecided()
 	suspected = suspected.Apply(func(day extent.Day, e extent.Extent) extent.Extent {
-		return e.Intersect(store.CellOn(f.own.cells, day).Known.Extent).WithoutIDs(f.undecided())
+		return e.Intersect(store.CellOn(f.own.cells, day).Known.Extent).WithoutIDs(undecided)
 	})
 	lost, search := r.absent(ctx, f, suspected)
 	for _, d := range lost {

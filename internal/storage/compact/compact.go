@@ -126,7 +126,12 @@ func (c *Compactor) round(ctx context.Context) (again bool) {
 // All merges all that it can of the parts that exist when it gets its turn,
 // barrier or not, and splits those that are too large or cross a shard's edge.
 // It goes around a part that cannot be read, and fails if it cannot write.
-func (c *Compactor) All(ctx context.Context) error {
+func (c *Compactor) All(ctx context.Context) error { return c.doAll(ctx, regardless) }
+
+// AllWithinBarrier is All, except that what a partner lacks stays apart from what it has.
+func (c *Compactor) AllWithinBarrier(ctx context.Context) error { return c.doAll(ctx, thorough) }
+
+func (c *Compactor) doAll(ctx context.Context, e effort) error {
 	c.callers.Add(1)
 	defer c.callers.Add(-1)
 	if err := c.turn.Acquire(ctx); err != nil {
@@ -143,7 +148,7 @@ func (c *Compactor) All(ctx context.Context) error {
 	eligible := func(p store.PartStatus) bool { return !unreadable[p.ID] && held[p.Day].Contains(p.Extent) }
 	for conflicts := 0; ; {
 		p := c.policy()
-		p.all = true
+		p.effort = e
 		tasks := c.findTasks(p, eligible)
 		if len(tasks) == 0 {
 			if p.maxJobBytes = math.MaxInt64; len(c.findTasks(p, eligible)) > 0 {
@@ -218,8 +223,8 @@ func (c *Compactor) findTasks(p policy, eligible func(store.PartStatus) bool) (t
 // planDay asks about partners only if there is anything to merge, which on most days there is not.
 func (c *Compactor) planDay(p policy, day extent.Day, parts []*candidate) []job {
 	utmost := p
-	utmost.all = true
-	if jobs := utmost.plan(parts); p.all || len(jobs) == 0 {
+	utmost.effort = regardless
+	if jobs := utmost.plan(parts); p.effort == regardless || len(jobs) == 0 {
 		return jobs
 	}
 	for _, part := range parts {

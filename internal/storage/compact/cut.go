@@ -72,13 +72,6 @@ func (p policy) fits(s *source) bool {
 		slices.ContainsFunc(zonesOf(p.shards), func(zone extent.Range) bool { return zone.Covers(hull) })
 }
 
-// mostlyLive reports whether a source's released blocks are too few to be worth a rewrite.
-func mostlyLive(s *source) bool {
-	const deadShare = 8
-	all := part.Bytes(s.reader.Footer().Blocks)
-	return (all-part.Bytes(s.blocksIn(extent.All)))*deadShare < all
-}
-
 // cuts returns the key ranges of a job's outputs. They cover the sources' live
 // keys, each has some, and none crosses the edge of a shard.
 func (p policy) cuts(sources []*source) (cuts []extent.Range, err error) {

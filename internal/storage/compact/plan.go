@@ -64,8 +64,17 @@ type policy struct {
 	maxJobBytes  int64          // the room on the disk
 	shards       []extent.Range // disjoint
 	pastDay      bool
-	all          bool // do all that can be done, whether or not it pays
+	effort       effort
 }
+
+// effort is how much of what can be done is done.
+type effort uint8
+
+const (
+	thrifty    effort = iota // what pays
+	thorough                 // all that the barrier allows
+	regardless               // all
+)
 
 // targetBytes is the size that outputs aim for. It leaves room below the limit
 // for errors of estimate.
@@ -116,7 +125,7 @@ func (p policy) plan(parts []*candidate) (jobs []job) {
 			switch {
 			case zones[zone].Covers(c.hull()):
 				cells[zone] = append(cells[zone], c)
-			case p.all || len(group) > 1 || p.oversized(c):
+			case p.effort != thrifty || len(group) > 1 || p.oversized(c):
 				// Otherwise shards share it, so that splitting one does not rewrite its history.
 				jobs = append(jobs, job{kind: split, inputs: []*candidate{c}})
 			}
@@ -146,7 +155,7 @@ func (p policy) oversized(c *candidate) bool { return c.bytes > p.maxPartBytes &
 // planCell plans for the sorted parts of one zone. A zone that is not one of
 // this node's shards may hold several of other nodes', so nothing is joined there.
 func (p policy) planCell(cell []*candidate, isShard bool) (jobs []job) {
-	finished := p.all || p.pastDay && !slices.ContainsFunc(cell, func(c *candidate) bool { return c.age < finishedRest })
+	finished := p.effort != thrifty || p.pastDay && !slices.ContainsFunc(cell, func(c *candidate) bool { return c.age < finishedRest })
 	crowded := len(cell) > maxLayers && len(layersOf(cell)) > maxLayers
 	taken := map[*candidate]bool{}
 	take := func(kind jobKind, inputs []*candidate) {
@@ -156,8 +165,10 @@ func (p policy) planCell(cell []*candidate, isShard bool) (jobs []job) {
 		}
 	}
 	classes := [][]*candidate{cell}
-	if !p.all && !crowded {
+	if p.effort == thorough {
 		classes = barrier(cell)
+	} else if p.effort == thrifty && !crowded {
+		classes = barrier(slices.DeleteFunc(slices.Clone(cell), func(c *candidate) bool { return c.fetched && c.age < fetchedRest }))
 	}
 	for _, class := range classes {
 		layers, planned := layersOf(class), len(jobs)
@@ -168,7 +179,9 @@ func (p policy) planCell(cell []*candidate, isShard bool) (jobs []job) {
 		}
 		if len(layers) == 1 && len(jobs) == planned && finished && isShard {
 			for _, group := range smallNeighbours(class, p.targetBytes()) {
-				take(join, group)
+				if p.effort != thrifty || !isPatch(group) {
+					take(join, group)
+				}
 			}
 		}
 	}
@@ -183,8 +196,7 @@ func (p policy) planCell(cell []*candidate, isShard bool) (jobs []job) {
 // barrier groups parts by the partners that lack them. Merging only within a
 // group lets a returning partner fetch little beyond what it missed.
 func barrier(cell []*candidate) [][]*candidate {
-	rested := slices.DeleteFunc(slices.Clone(cell), func(c *candidate) bool { return c.fetched && c.age < fetchedRest })
-	return groupBy(rested, func(c *candidate) uint32 {
+	return groupBy(cell, func(c *candidate) uint32 {
 		if c.age >= maxBarrierTime {
 			return 0
 		}
@@ -199,7 +211,7 @@ func (p policy) choose(layers []layer, finished bool) []layer {
 	}
 	if finished {
 		n := min(len(layers), maxFanIn)
-		for !p.all && n > 1 && bytesOf(layers[:n-1])*finalShare < layers[n-1].bytes {
+		for p.effort == thrifty && n > 1 && bytesOf(layers[:n-1])*finalShare < layers[n-1].bytes {
 			n--
 		}
 		return layers[:n]
@@ -230,6 +242,12 @@ func smallNeighbours(parts []*candidate, maxBytes int64) (runs [][]*candidate) {
 		parts = parts[n:]
 	}
 	return runs
+}
+
+// isPatch reports whether parts are one and a few crumbs, such as the blocks that mended it, and so not worth joining.
+func isPatch(parts []*candidate) bool {
+	largest := slices.MaxFunc(parts, func(a, b *candidate) int { return cmp.Compare(a.bytes, b.bytes) }).bytes
+	return len(parts) < fanIn && (job{inputs: parts}.bytes()-largest)*finalShare < largest
 }
 
 // zonesOf tiles the key space with the shards and the gaps between them.

@@ -84,7 +84,7 @@ func TestMergesWaitForEnoughLayersOfLikeSize(t *testing.T) {
 	require.Empty(t, s.String())
 	s.flush(1, 10)
 	require.Equal(t, "merge 2-9", s.String())
-	s.all = true
+	s.effort = regardless
 	require.Equal(t, "merge 1-9", s.String())
 	s.maxJobBytes = 50
 	require.Equal(t, "merge 5-9", s.String(), "a fuller disk gets smaller merges")
@@ -151,6 +151,17 @@ func TestSmallNeighboursAreJoinedOnlyWithinAShardOnAFinishedDay(t *testing.T) {
 	require.Equal(t, "join 1-2; join 3-4", s.String())
 }
 
+func TestAPatchIsNotJoinedToItsPartUnasked(t *testing.T) {
+	s := newStory()
+	s.pastDay = true
+	s.add(1, keys(0, 89), 500)
+	s.add(1, keys(90, 99), 5)
+	each(s.parts, func(c *candidate) { c.age = finishedRest })
+	require.Empty(t, s.String())
+	s.effort = thorough
+	require.Equal(t, "join 1-2", s.String())
+}
+
 func TestSplits(t *testing.T) {
 	s := newStory()
 	straddler := s.add(1, keys(0, 199), 10)
@@ -187,7 +198,7 @@ func TestWriteAmplificationAndLayersStayLow(t *testing.T) {
 // BenchmarkPlan plans one day of a full node: 40 shards of 6 settled parts.
 func BenchmarkPlan(b *testing.B) {
 	s := newStory()
-	s.all, s.shards = true, nil
+	s.effort, s.shards = regardless, nil
 	for shard := range uint64(40) {
 		s.shards = append(s.shards, keys(shard*60, shard*60+59))
 		for i := range uint64(6) {

@@ -1,0 +1,20 @@
+package keep
+
+import (
+	"context"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// Resurvey asks the keepers of this node's shelves now, and returns once each has answered or failed to, or ctx ends.
+func (k *Keeper) Resurvey(ctx context.Context) {
+	began, self := k.rt.Uptime(), k.View.Self()
+	k.Survey(extent.Ranges{extent.All})
+	stale := func(s *shelf) bool {
+		return s.Keeps(self) && slices.ContainsFunc(s.answers, func(a answer) bool { return s.Keeps(a.node) && !a.failing && a.asked < began })
+	}
+	for len(k.snapshot(extent.All, stale)) > 0 && sched.Sleep(ctx, k.rt, firstPause) {
+	}
+}

@@ -19,7 +19,7 @@ import (
 // Head is a growing set of rows. It is safe for concurrent use, and a reader
 // sees at least every batch that was added before its call.
 type Head struct {
-	rows, bytes atomic.Int64
+	rows, bytes, indexedSeries atomic.Int64
 
 	queueMu sync.Mutex
 	queue   []*rows.Packed
@@ -47,6 +47,9 @@ func (h *Head) Add(b *rows.Packed) {
 // Rows returns how many rows were added, counting a repeated row each time.
 func (h *Head) Rows() int64 { return h.rows.Load() }
 
+// SeriesCount returns how many series have been indexed. It waits for nobody.
+func (h *Head) SeriesCount() int64 { return h.indexedSeries.Load() }
+
 // Bytes estimates the memory that the head keeps alive, labels included. It
 // usually falls when queued batches are indexed.
 func (h *Head) Bytes() int64 { return h.bytes.Load() }
@@ -69,6 +72,7 @@ func (h *Head) Index() {
 		b.Visit(h.columns.addBatch)
 		h.bytes.Add(h.columns.bytes() - before - b.Bytes())
 	}
+	h.indexedSeries.Store(int64(h.columns.count()))
 	h.unindexed.Add(-int64(len(queue)))
 }
 

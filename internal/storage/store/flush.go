@@ -56,10 +56,15 @@ func (s *Store) flushNow(ctx context.Context, chosen func(*dayHead) bool) error 
 // Cut ends the heads that overlap keys, so that later writes reach other parts.
 // They are flushed in the background.
 func (s *Store) Cut(keys extent.Range) {
+	s.cut(func(h *dayHead) bool { return h.keys.Overlaps(keys) })
+}
+
+// cut ends the heads for which chosen, which runs under s.mu, is true.
+func (s *Store) cut(chosen func(*dayHead) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, h := range s.allHeads() {
-		h.frozen = h.frozen || h.keys.Overlaps(keys)
+		h.frozen = h.frozen || chosen(h)
 	}
 	s.wakeFlusher.Notify()
 }

@@ -27,7 +27,15 @@ func (s *Store) BeginOutage(keys extent.Range) {
 			seg.rowsBeforeOutage, seg.startAt = seg.rows, s.rt.Uptime()
 		}
 	})
-	s.Cut(keys)
+	s.cut(func(h *dayHead) bool { return h.keys.Overlaps(keys) && paysToCut(h) })
+}
+
+// paysToCut is false for a head of many series with few rows each. A peer would be spared little, as it needs
+// the labels anyway, and encoding and indexing them all again would slow this node until more links stop.
+func paysToCut(h *dayHead) bool {
+	const manySeries, fewRows = 4096, 16
+	series := h.SeriesCount()
+	return series < manySeries || h.Rows() >= fewRows*series
 }
 
 // rowLimit returns the rows at which the segment ends, given the usual number.

@@ -49,3 +49,21 @@ func TestAFlappingPeerDoesNotKeepASegmentFromEnding(t *testing.T) {
 		require.Len(t, n.files("data", ".log"), 2)
 	})
 }
+
+func TestAnOutageCutsAHeadOfManySeriesOnlyOnceEachHasSomeRows(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		outageAfter := func(scrapes int) {
+			for range scrapes {
+				require.NoError(t, n.append(n.newWrite(today, extent.All, 5000)))
+			}
+			n.checkWhole() // indexes the head
+			n.BeginOutage(extent.All)
+			w.sleep(time.Second)
+		}
+		outageAfter(3)
+		require.Empty(t, n.Parts())
+		outageAfter(13)
+		require.Len(t, n.Parts(), 1)
+	})
+}

@@ -50,7 +50,7 @@ type nodeCmd struct {
 	KeepLog          duration `group:"Tuning" placeholder:"${keep_log}" help:"How long flushed log is kept, to repair small gaps from."`
 	CompactInterval  duration `group:"Tuning" placeholder:"${compact_interval}" help:"How often to look for merges and splits."`
 	SyncInterval     duration `group:"Tuning" placeholder:"${sync_interval}" help:"How often to compare with partners when no event calls for it."`
-	ScrubInterval    duration `group:"Tuning" placeholder:"${scrub_interval}" help:"How often to read and verify everything."`
+	ScrubInterval    duration `group:"Tuning" placeholder:"${scrub_interval}" help:"Time in which the scrub, which never stops, reads everything once. On S3 the default is 1w."`
 	MaxHeadBytes     byteSize `group:"Tuning" placeholder:"${max_head_bytes}" help:"Memory for unflushed rows. Past it, writes get a 503."`
 	MaxPartBytes     byteSize `group:"Tuning" placeholder:"${max_part_bytes}" help:"Size above which a part is split."`
 	BlockBytes       byteSize `group:"Tuning" placeholder:"${block_bytes}" help:"Size of a block, the unit of checksums and of repair."`
@@ -129,6 +129,7 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 func (c *nodeCmd) tuning() node.Tuning {
 	return node.Tuning{
 		FlushInterval: time.Duration(c.FlushInterval), KeepLog: time.Duration(c.KeepLog), ScrubInterval: time.Duration(c.ScrubInterval),
+		ReserveBytes:    reserveBytes,
 		CompactInterval: time.Duration(c.CompactInterval), SyncInterval: time.Duration(c.SyncInterval),
 		MaxHeadBytes: int64(c.MaxHeadBytes), MaxPartBytes: int64(c.MaxPartBytes), BlockBytes: int64(c.BlockBytes),
 		CacheBytes: int64(c.BlockCacheBytes), IndexBytes: int64(c.LabelIndexBytes), SeriesBytes: int64(seriesShare.of(c.MemoryBytes)),

@@ -16,6 +16,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
+// reserveBytes is the least room that a node keeps for when its disk is full. The store adds what its index and log need.
+const reserveBytes = 4 << 20
+
 // openStorage fills in cfg's directories and bucket. The caller has locked --dir.
 // The function that it returns unlocks the bucket and the seal.
 func (c *nodeCmd) openStorage(cfg *node.Config, log *slog.Logger) (release func(), err error) {
@@ -43,6 +46,9 @@ func (c *nodeCmd) openBucket(cfg *node.Config) (release func(), err error) {
 	location := cmp.Or(c.Bucket, filepath.Join(c.Dir, "bucket"))
 	release = func() {}
 	if bucket.IsDir(location) && !sameFile(location, c.Dir) {
+		if cfg.BucketDir, err = disk.OpenDir(location); err != nil {
+			return nil, err
+		}
 		if release, err = dirlock.Lock(location); err != nil {
 			return nil, err
 		}

@@ -52,8 +52,10 @@ type Config struct {
 	BucketPlace string
 	// RemoteBucket says that every read of the bucket crosses a network.
 	RemoteBucket bool
-	Log          *slog.Logger
-	Metrics      prometheus.Registerer
+	// BucketDir is the directory of a local Bucket. It may be nil if that is on the disk of Dir.
+	BucketDir disk.Dir
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer
 	// OnCommit, if set, sees each write that this node has queued in its log. It must not block.
 	OnCommit func(rows.Write)
 	// Overloaded, if set, returns an error while the process has no memory for more rows.
@@ -85,6 +87,8 @@ type Tuning struct {
 	ScanBytes int64
 	// SeriesBytes bounds the labels that are kept for writes.
 	SeriesBytes int64
+	// ReserveBytes is the least room that Dir keeps for when its disk is full. With zero it keeps none.
+	ReserveBytes int64
 }
 
 // Node is one storage node. Its Endpoint is the handler of its peer port.
@@ -137,6 +141,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Store, err = store.Open(ctx, store.Config{
 		Node: string(cfg.Self.ID), Runtime: rt, Dir: cfg.Dir, Seal: cfg.Seal, Bucket: places.Bucket(), Table: n.Table, Log: log, Metrics: cfg.Metrics,
 		FlushInterval: cfg.FlushInterval, KeepLog: cfg.KeepLog, ScrubInterval: cfg.ScrubInterval,
+		RemoteBucket: cfg.RemoteBucket, BucketDir: cfg.BucketDir, ReserveBytes: cfg.ReserveBytes,
 		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
 		CacheBytes: cfg.CacheBytes, CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
 		Budget: n.Budget, Busy: func() bool { return n.Fetcher.Fetching() },

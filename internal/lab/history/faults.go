@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/proxy"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // fault is one kind of harm. Its function inflicts it, holds it, and ends it.
@@ -39,6 +40,8 @@ var faults = []fault{
 	{name: "roll back", inflict: (*blow).rollBack, destroys: true, tolerated: true},
 	{name: "damage parts", inflict: (*blow).damageParts, destroys: true, tolerated: true},
 	{name: "damage any file", inflict: (*blow).damageAny, destroys: true, tolerated: true},
+	{name: "spoil parts", inflict: (*blow).spoilParts, destroys: true, tolerated: true},
+	{name: "no descriptors", inflict: (*blow).noDescriptors, tolerated: true},
 	{name: "isolate", inflict: (*blow).isolate, tolerated: true},
 	{name: "cut one way", inflict: (*blow).cutOneWay},
 	{name: "cut in two", inflict: (*blow).cutInTwo},
@@ -171,7 +174,7 @@ func (b *blow) damageParts() (err error) {
 func (b *blow) damageAny() error {
 	err := b.restart(b.endSomehow, func() (err error) {
 		paths := slices.DeleteFunc(slices.Concat(filesUnder(b.node.Dir), filesUnder(b.node.Seal)), func(path string) bool {
-			return filepath.Dir(path) == b.node.Bucket || filepath.Base(path) == "pid"
+			return filepath.Dir(path) == b.node.Bucket || filepath.Base(path) == "pid" || filepath.Base(path) == disk.ReserveName
 		})
 		for range min(1+b.random.IntN(3), len(paths)) {
 			path := paths[b.random.IntN(len(paths))]

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -24,11 +25,13 @@ var passing = []fault{
 	(*storm).badDisk, (*storm).badStart, (*storm).fullDisk, (*storm).badMemory, (*storm).wrongClock, (*storm).allClocksAhead,
 	(*storm).controlCrash, (*storm).controlFreeze, (*storm).controlOutage, (*storm).controlErrors,
 	(*storm).maintenance, (*storm).drain, (*storm).grow, (*storm).foreignDisk, (*storm).shareBucket,
+	(*storm).noDescriptors, (*storm).fullStart,
 }
 
 // noticed are the faults that destroy data in a way that the node always finds out. Any hosts may suffer them together.
 var noticed = []fault{
 	(*storm).wipe, (*storm).harmPart, (*storm).harmPart, (*storm).replace, (*storm).forget, (*storm).usurp, (*storm).bootDisplaced,
+	(*storm).hiddenHarm,
 }
 
 // unnoticed are those that can pass for a clean past. The fault model allows them only while no other host loses anything.
@@ -355,7 +358,8 @@ func (s *storm) rollBack() {
 
 func (s *storm) rotData() {
 	h := pick(s.rand, s.victims...)
-	if files := h.Disk.Files(DataDir); len(files) > 0 {
+	files := slices.DeleteFunc(h.Disk.Files(DataDir), func(f disk.Entry) bool { return f.Name == disk.ReserveName })
+	if len(files) > 0 {
 		f := pick(s.rand, files...)
 		h.RotData(f.Name, s.rand.Int64N(f.Size+1))
 	}

@@ -32,11 +32,15 @@ func SetReserve(dir Dir, size int64) error {
 	if size <= had {
 		return f.Truncate(size)
 	}
-	if f, ok := f.(osFile); ok {
-		return f.call(func(fd int) error { return unix.Fallocate(fd, 0, 0, size) })
+	if local, ok := f.(osFile); ok {
+		err = local.call(func(fd int) error { return unix.Fallocate(fd, 0, 0, size) })
+	} else {
+		_, err = f.WriteAt(make([]byte, size-had), had)
 	}
-	_, err = f.WriteAt(make([]byte, size-had), had)
-	return err
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), dir.Sync()) // or a power cut could give the room away
 }
 
 // HalveReserve gives half of dir's reserve back to the disk, unless less than keep would be left, and reports whether

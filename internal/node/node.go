@@ -26,6 +26,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/compact"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -117,6 +118,8 @@ type Node struct {
 	failed   chan struct{}
 	failure  error
 	gauge    *shardload.Gauge
+	archive  *labelindex.Archive
+	labeller *labelindex.Builder
 	watchdog *watchdog
 }
 
@@ -188,9 +191,10 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		MaxPartBytes: cfg.MaxPartBytes, Interval: cfg.CompactInterval, RemoteBucket: cfg.RemoteBucket,
 		Shards: n.ownedKeys, Lacking: n.Repairer.Lacking, Budget: n.Budget,
 	})
+	indexBytes := n.openLabels(cfg, log)
 	n.Reader = query.New(query.Config{
-		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Metrics: cfg.Metrics,
-		Limits: scan.Limits{Workers: cfg.Workers, PageRows: cfg.PageRows, IndexBytes: cfg.IndexBytes, ScanBytes: cfg.ScanBytes},
+		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Archive: n.archive, Metrics: cfg.Metrics,
+		Limits: scan.Limits{Workers: cfg.Workers, PageRows: cfg.PageRows, IndexBytes: indexBytes, ScanBytes: cfg.ScanBytes},
 	})
 	n.Admin = admin.New(admin.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
@@ -211,6 +215,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.tasks.Go(func() { n.Repairer.Run(n.life) })
 	n.tasks.Go(n.awaitRefill)
 	n.tasks.Go(func() { n.Compactor.Run(n.life) })
+	n.tasks.Go(func() { n.labeller.Run(n.life) })
 	n.tasks.Go(func() { n.gauge.Run(n.life) })
 	n.tasks.Go(func() { n.Vitals.Run(n.life) })
 	n.tasks.Go(func() { n.watchdog.run(n.life) })

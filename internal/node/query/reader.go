@@ -23,6 +23,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/latency"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -47,6 +48,7 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	View     View
 	Store    *store.Store
+	Archive  *labelindex.Archive
 	Metrics  prometheus.Registerer
 	// PageBytes lowers the limit on an encoded page, so that a test can reach it.
 	PageBytes int
@@ -77,7 +79,7 @@ func New(cfg Config) *Reader {
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: "stemma_query_" + name + "_total", Help: help})
 	}
-	r := &Reader{cfg: cfg, rt: cfg.Runtime, Scanner: scan.New(cfg.Runtime, cfg.Store, cfg.Metrics, cfg.Limits), metrics: metrics{
+	r := &Reader{cfg: cfg, rt: cfg.Runtime, Scanner: scan.New(cfg.Runtime, cfg.Store, cfg.Archive, cfg.Metrics, cfg.Limits), metrics: metrics{
 		rolled:     counter("rolled_pages", "Pages that were evaluated on a replica."),
 		borrowed:   counter("borrowed_pages", "Pages for whose evaluation this node read rows from others."),
 		remainders: counter("remainders", "Reads of what the first replica did not cover."),

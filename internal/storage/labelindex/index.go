@@ -1,6 +1,7 @@
 // Package labelindex maps labels to the keys of the series that have them.
 //
-// An index lives only in memory and is filled by the queries that use it. It
+// Closed days have label files (package labelfile), which an Archive keeps and a Builder
+// writes. Other rows have an Index in memory, filled by the queries that use it. That
 // narrows a read and matches nothing: it may name keys that do not match, and the
 // reader checks each series that it finds. What it must never do is omit one, so
 // it records the extent whose series it has seen, and may be used only for rows

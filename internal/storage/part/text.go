@@ -35,6 +35,16 @@ type text struct {
 	stored []byte
 }
 
+// AppendText appends bytes in the form that docs/formats/part.md calls text.
+func AppendText(dst, plain []byte) []byte { return appendText(dst, plain) }
+
+// ExpandText is the inverse of AppendText. The result may refer to stored.
+func ExpandText(stored []byte) (plain []byte, ok bool) {
+	c := cursorAt(stored)
+	expanded := c.text().open()
+	return expanded.Rest, c.Done() && !expanded.Failed
+}
+
 func appendText(dst, plain []byte) []byte {
 	if len(plain) >= minCompressBytes && len(plain) <= maxCompressBytes {
 		enc := compressors.Get().(*zstd.Encoder)

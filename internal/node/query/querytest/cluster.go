@@ -26,6 +26,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -63,6 +64,7 @@ type Cluster struct {
 type Node struct {
 	Disk     *simdisk.Disk
 	Store    *store.Store
+	Archive  *labelindex.Archive
 	Endpoint *rpc.Endpoint
 	Reader   *query.Reader
 	Metrics  *prometheus.Registry
@@ -70,6 +72,7 @@ type Node struct {
 	Down, Frozen, Unproven bool
 
 	cluster *Cluster
+	builder *labelindex.Builder
 	mu      sync.Mutex
 	table   quorum.Table
 	history quorum.History
@@ -99,8 +102,13 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 		require.NoError(t, err)
 		require.NoError(t, n.Store.Begin(context.Background(), store.Start{Disk: 1}))
 		n.Endpoint = rpc.NewEndpoint(rt, c, "test", quorum.NodeID(id))
+		n.Archive = labelindex.NewArchive(labelindex.ArchiveConfig{Runtime: rt, Dir: dir("data"), Metrics: n.Metrics})
+		n.builder = labelindex.NewBuilder(labelindex.BuilderConfig{
+			Archive: n.Archive, Store: n.Store, MinBytes: 1, Healing: func() bool { return false },
+			Owned: func(extent.Day) extent.Ranges { return extent.Ranges{extent.All} },
+		})
 		n.Reader = query.New(query.Config{
-			Runtime: rt, Endpoint: n.Endpoint, View: n, Store: n.Store, Metrics: n.Metrics,
+			Runtime: rt, Endpoint: n.Endpoint, View: n, Store: n.Store, Archive: n.Archive, Metrics: n.Metrics,
 			PageBytes: options.PageBytes,
 			Limits:    scan.Limits{PageRows: options.PageRows, Workers: options.Workers, ScanBytes: options.ScanBytes},
 		})
@@ -305,4 +313,10 @@ func (n *Node) Vouch(rec *quorum.Record, read func()) error {
 	}
 	read()
 	return nil
+}
+
+// Index brings the node's label files up to date, as if every day were closed.
+func (n *Node) Index() {
+	n.builder.Step(context.Background())
+	n.builder.Step(context.Background())
 }

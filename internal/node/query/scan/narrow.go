@@ -23,15 +23,19 @@ func (sc *scan) read(ctx context.Context, keys extent.Range) *Page {
 	if sc.sel.readsWords() {
 		return sc.readWords(ctx, keys)
 	}
-	if slices.ContainsFunc(sc.sel.Matchers, narrows) {
-		for _, index := range sc.indexes(ctx) {
-			if candidates, ok := index.Keys(sc.sel.Matchers); ok {
-				narrow(index.sources, candidates)
-			}
-			for _, src := range index.sources {
-				if src.reader != nil && !src.reader.SharesKeys(sc.sel.Tenant) {
-					src.index = index.Index
-				}
+	if !slices.ContainsFunc(sc.sel.Matchers, narrows) {
+		sc.open(ctx)
+		return sc.sweep(ctx, keys)
+	}
+	sc.narrowByFiles(ctx)
+	sc.open(ctx)
+	for _, index := range sc.indexes(ctx) {
+		if candidates, ok := index.Keys(sc.sel.Matchers); ok {
+			narrow(index.sources, candidates)
+		}
+		for _, src := range index.sources {
+			if src.reader != nil && !src.reader.SharesKeys(sc.sel.Tenant) {
+				src.index = index.Index
 			}
 		}
 	}
@@ -41,12 +45,15 @@ func (sc *scan) read(ctx context.Context, keys extent.Range) *Page {
 // narrows reports whether a matcher says more than the selection's keys do.
 func narrows(m *labels.Matcher) bool { return len(metricsNamed(m)) == 0 }
 
-// readWords reads one series for each label name or value that an index lists.
+// readWords takes what words it can from label files, and reads one series for each other that an index lists.
 // Where that series has no row in range, it reads all the others with the word.
 func (sc *scan) readWords(ctx context.Context, keys extent.Range) *Page {
+	filed := sc.takeWordsFromFiles(ctx)
+	sc.open(ctx)
 	indexes := sc.indexes(ctx)
-	wording := labelindex.Wording{Matchers: sc.sel.Matchers, Name: sc.sel.Label}
+	wording := labelindex.Wording{Matchers: sc.sel.Matchers, Name: sc.sel.Label, Found: sc.foundWords.sorted()}
 	choose := func(all bool) (some bool) {
+		some = filed.chooseWitnesses(all)
 		for _, index := range indexes {
 			wording.Within = nil
 			for _, src := range index.sources {
@@ -56,6 +63,7 @@ func (sc *scan) readWords(ctx context.Context, keys extent.Range) *Page {
 			narrow(index.sources, witnesses)
 			some = some || len(witnesses) > 0
 		}
+		sc.open(ctx)
 		return some
 	}
 	choose(false)
@@ -73,15 +81,15 @@ func narrow(sources []*source, candidates []extent.Key) {
 	}
 }
 
-// indexes returns each day's label index with the sources that it covers, after a
-// short wait for it to take in the others.
+// indexes returns each day's label index in memory with the sources that it covers, after
+// a short wait for it to take in the others. It leaves out those that label files have narrowed.
 func (sc *scan) indexes(ctx context.Context) (all []indexed) {
 	scope := labelindex.Scope{Tenant: sc.sel.Tenant, Keys: rows.TenantRange(sc.sel.Tenant)}
 	if keys := sc.sel.Keys(); len(keys) == 1 {
 		scope.Keys = keys[0]
 	}
 	var behind []indexed
-	for day := range byDay(sc.sources) {
+	for day := range byDay(slices.DeleteFunc(slices.Clone(sc.sources), func(src *source) bool { return src.narrowed })) {
 		scope.Day = day[0].day
 		index := sc.labels.Get(scope)
 		if index == nil || slices.ContainsFunc(day, func(src *source) bool { return !scope.Keys.Covers(src.keys.Hull()) }) {

@@ -89,15 +89,6 @@ func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 		}
 		sc.table = pushdown.NewAccumulator(plan)
 	}
-	sc.eachSource(func(src *source) {
-		var err error
-		if src.part == nil {
-			return
-		}
-		if src.reader, err = src.part.Reader(ctx); err != nil {
-			sc.fail(ctx, src, extent.All, err)
-		}
-	})
 	p := sc.read(ctx, keys)
 	if err := sc.failure.Load(); err != nil {
 		return nil, *err
@@ -110,6 +101,22 @@ func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 	}
 	p.Read = p.Read.Clip(extent.UpTo(p.Last))
 	return p, ctx.Err()
+}
+
+// open reads the footers of the parts that may have a match, unless that has been tried.
+func (sc *scan) open(ctx context.Context) {
+	sc.eachSource(func(src *source) {
+		if src.part == nil || src.reader != nil || len(src.unread) > 0 {
+			return
+		}
+		if src.narrowed && len(keysIn(src.candidates, src.keys.Hull())) == 0 {
+			return
+		}
+		var err error
+		if src.reader, err = src.part.Reader(ctx); err != nil {
+			sc.fail(ctx, src, extent.All, err)
+		}
+	})
 }
 
 // bounds returns the keys and the days that some writes span. There must be some.

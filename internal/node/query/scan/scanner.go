@@ -37,7 +37,7 @@ type Limits struct {
 	Workers int
 	// PageRows is the size at which a replica ends a page. The rest comes in the next.
 	PageRows int64
-	// IndexBytes bounds the memory of all label indexes. Past it, queries scan.
+	// IndexBytes bounds the label indexes that are built in memory. Past it, queries scan.
 	IndexBytes int64
 	// ScanBytes bounds the blocks and pages that all scans hold. Past it, they wait.
 	ScanBytes int64
@@ -45,25 +45,26 @@ type Limits struct {
 
 // Scanner reads pages from a store. It is safe for concurrent use.
 type Scanner struct {
-	cfg    Limits
-	rt     sched.Runtime
-	store  *store.Store
-	labels *labelindex.Cache
-	pool   *pool
-	fills  atomic.Int32 // of label indexes, under way
-	pages  prometheus.Counter
+	cfg     Limits
+	rt      sched.Runtime
+	store   *store.Store
+	labels  *labelindex.Cache
+	archive *labelindex.Archive
+	pool    *pool
+	fills   atomic.Int32 // of label indexes, under way
+	pages   prometheus.Counter
 }
 
 // New returns a Scanner, and registers its metrics.
-func New(rt sched.Runtime, st *store.Store, reg prometheus.Registerer, cfg Limits) *Scanner {
+func New(rt sched.Runtime, st *store.Store, archive *labelindex.Archive, reg prometheus.Registerer, cfg Limits) *Scanner {
 	cfg.ScanBytes = cmp.Or(cfg.ScanBytes, defaultScanBytes)
 	cfg.Workers = min(cmp.Or(cfg.Workers, defaultWorkers), 1+int(cfg.ScanBytes/workerBytes))
 	cfg.PageRows = cmp.Or(cfg.PageRows, min(defaultPageRows, cfg.ScanBytes/pagesInBudget/rowBytes))
-	r := &Scanner{cfg: cfg, rt: rt, store: st, pool: newPool(rt, cfg.Workers, cfg.ScanBytes)}
+	r := &Scanner{cfg: cfg, rt: rt, store: st, archive: archive, pool: newPool(rt, cfg.Workers, cfg.ScanBytes)}
 	r.labels = labelindex.NewCache(cmp.Or(cfg.IndexBytes, DefaultIndexBytes))
 	r.pages = promauto.With(reg).NewCounter(prometheus.CounterOpts{Name: "stemma_query_pages_total", Help: "Pages of rows that this node scanned."})
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_index_bytes", Help: "Memory taken by label indexes."},
-		func() float64 { return float64(r.labels.Bytes()) })
+		func() float64 { return float64(r.labels.Bytes() + archive.CachedBytes()) })
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_scan_bytes", Help: "Memory reserved by running scans."},
 		func() float64 { return float64(r.pool.budget.held.Load()) })
 	return r

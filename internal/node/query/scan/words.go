@@ -26,6 +26,13 @@ func (l *foundWords) add(words map[string]struct{}) {
 	}
 }
 
+func (l *foundWords) has(word string) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	_, found := l.words[word]
+	return found
+}
+
 func (l *foundWords) sorted() []string {
 	l.mu.RLock()
 	defer l.mu.RUnlock()

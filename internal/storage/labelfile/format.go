@@ -1,0 +1,150 @@
+// Package labelfile reads, writes and searches label files: immutable inverted indexes of the
+// series that some writes of one day have. docs/formats/labels.md gives the bytes.
+//
+// A file is a run of sections, each an index of a few tens of thousands of series with
+// neighbouring keys. So a writer needs memory for only one, and a search reads a few small
+// pieces of the sections at its keys.
+package labelfile
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/sys/fields"
+)
+
+// A file ends with a trailer: the footer's size (4 bytes), the version (4), the
+// magic (8), and a checksum of the footer and those three fields (8).
+const (
+	magic         = "STEMLABL"
+	version       = 1
+	trailerBytes  = 24
+	checksumBytes = 8
+)
+
+// keysPerPage is how many series' keys are read together.
+const keysPerPage = 512
+
+// ErrDamaged is the cause of every error about a file's contents, one of a later version included.
+var ErrDamaged = errors.New("the label file is damaged")
+
+// ErrOtherFormat means that a file does not end as a label file does.
+var ErrOtherFormat = fmt.Errorf("%w: it has no trailer", ErrDamaged)
+
+func damaged(reason string) error { return fmt.Errorf("%w: %s", ErrDamaged, reason) }
+
+// Suffix ends the name of every label file.
+const Suffix = ".labels"
+
+// Name returns the name of a day's file, such as 2027-01-05_3.labels.
+func Name(day extent.Day, number uint64) string {
+	return time.UnixMilli(day.Start()).UTC().Format(time.DateOnly) + "_" + strconv.FormatUint(number, 10) + Suffix
+}
+
+// ParseName is the inverse of Name. It reports false for any other string.
+func ParseName(name string) (day extent.Day, number uint64, ok bool) {
+	date, digits, _ := strings.Cut(strings.TrimSuffix(name, Suffix), "_")
+	start, dateErr := time.Parse(time.DateOnly, date)
+	number, numberErr := strconv.ParseUint(digits, 10, 64)
+	day = extent.DayOf(start.UnixMilli())
+	return day, number, dateErr == nil && numberErr == nil && name == Name(day, number)
+}
+
+// Footer is all that a file says about itself.
+type Footer struct {
+	Day extent.Day
+	// Extent is the writes whose series the file lists: all of them, and no others.
+	Extent   extent.Extent
+	Sections []Section
+}
+
+// Section describes one section of a file. Sections may overlap, and then may list the same series.
+type Section struct {
+	Keys extent.Range
+	// MinTime and MaxTime bound the rows of its series, inclusively.
+	MinTime, MaxTime int64
+	Series           int
+
+	head piece
+}
+
+// Series counts the series of all sections.
+func (f *Footer) Series() (n int64) {
+	for _, s := range f.Sections {
+		n += int64(s.Series)
+	}
+	return n
+}
+
+// piece locates the bytes that one read returns and one checksum covers.
+type piece struct {
+	offset, size int64
+	checksum     uint64
+}
+
+func (p piece) append(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(p.offset)), uint64(p.size))
+	return binary.LittleEndian.AppendUint64(dst, p.checksum)
+}
+
+// cursor reads the fields of a file.
+type cursor struct{ fields.Cursor }
+
+func cursorAt(b []byte) *cursor { return &cursor{fields.Cursor{Rest: b}} }
+
+func (c *cursor) piece() piece { return piece{int64(c.Uvarint()), int64(c.Uvarint()), c.Uint64()} }
+
+func (c *cursor) key() extent.Key { return extent.Key{Hi: c.Uint64(), Lo: c.Uint64()} }
+
+func appendKey(dst []byte, k extent.Key) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, k.Hi), k.Lo)
+}
+
+// encode returns the footer and the trailer.
+func (f *Footer) encode() []byte {
+	dst := fields.AppendSized(binary.AppendVarint(nil, int64(f.Day)), f.Extent.Append(nil))
+	dst = fields.AppendCount(dst, len(f.Sections))
+	for _, s := range f.Sections {
+		dst = appendKey(appendKey(dst, s.Keys.First), s.Keys.Last)
+		dst = binary.AppendVarint(binary.AppendVarint(dst, s.MinTime-f.Day.Start()), s.MaxTime-s.MinTime)
+		dst = s.head.append(fields.AppendCount(dst, s.Series))
+	}
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(dst)))
+	dst = append(binary.LittleEndian.AppendUint32(dst, version), magic...)
+	return binary.LittleEndian.AppendUint64(dst, xxh3.Hash(dst))
+}
+
+// decodeFooter decodes exactly a footer and its trailer.
+func decodeFooter(tail []byte) (Footer, error) {
+	summed := len(tail) - checksumBytes
+	if xxh3.Hash(tail[:summed]) != binary.LittleEndian.Uint64(tail[summed:]) {
+		return Footer{}, damaged("footer checksum mismatch")
+	}
+	if v := binary.LittleEndian.Uint32(tail[len(tail)-trailerBytes+4:]); v != version {
+		return Footer{}, damaged(fmt.Sprintf("it has version %d, and this release reads %d", v, version))
+	}
+	c := cursorAt(tail[:len(tail)-trailerBytes])
+	f := Footer{Day: extent.Day(c.Varint())}
+	if f.Extent.UnmarshalBinary(c.Sized()) != nil {
+		c.Fail()
+	}
+	for n := c.Items(); n > 0 && !c.Failed; n-- {
+		s := Section{Keys: extent.Range{First: c.key(), Last: c.key()}, MinTime: f.Day.Start() + c.Varint()}
+		s.MaxTime, s.Series, s.head = s.MinTime+c.Varint(), c.Count(maxSectionSeries), c.piece()
+		if s.Keys.Last.Less(s.Keys.First) {
+			c.Fail()
+		}
+		f.Sections = append(f.Sections, s)
+	}
+	if !c.Done() {
+		return Footer{}, damaged("malformed footer")
+	}
+	return f, nil
+}

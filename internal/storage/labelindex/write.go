@@ -1,0 +1,135 @@
+package labelindex
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+)
+
+const (
+	// usualSeriesBytes is what a series takes in a file, by a generous guess.
+	usualSeriesBytes = 32
+	// freePercent of the disk is never taken by label files, since rows need it more.
+	freePercent = 5
+)
+
+var errNoRoom = fmt.Errorf("label files leave the last %d%% of the disk free: %w", freePercent, syscall.ENOSPC)
+
+// write adds a file that lists the series of some parts. A crash leaves it without a
+// trailer or without a name, so it needs no other name first, and no sync of the directory.
+func (b *Builder) write(ctx context.Context, day extent.Day, parts []*store.Part) error {
+	if err := b.checkRoom(usualSeriesBytes * seriesIn(parts)); err != nil {
+		return err
+	}
+	archive := b.cfg.Archive
+	number := archive.nextNumber()
+	name := labelfile.Name(day, number)
+	created, err := archive.cfg.Dir.Create(name)
+	if err != nil {
+		return err
+	}
+	file := disk.Bulk(ctx, created)
+	out := &output{builder: b, file: file, writer: labelfile.NewWriter(day, extentOf(parts))}
+	if err := errors.Join(out.fill(ctx, parts), file.Close()); err != nil {
+		archive.delete(name)
+		return err
+	}
+	archive.add(day, number, out.size)
+	b.written.Inc()
+	return nil
+}
+
+// checkRoom asks the disk as well as the store, whose parts may be elsewhere.
+func (b *Builder) checkRoom(bytes int64) error {
+	free, total, err := b.cfg.Archive.cfg.Dir.Space()
+	if err == nil && bytes > min(b.cfg.Store.Room(), free-total/100*freePercent) {
+		return errNoRoom
+	}
+	return err
+}
+
+func extentOf(parts []*store.Part) extent.Extent {
+	extents := make([]extent.Extent, len(parts))
+	for i, p := range parts {
+		extents[i] = p.Extent
+	}
+	return extent.UnionAll(extents...)
+}
+
+// output is a file that is being written.
+type output struct {
+	builder *Builder
+	writer  *labelfile.Writer
+	file    disk.File
+	size    int64
+}
+
+func (o *output) fill(ctx context.Context, parts []*store.Part) error {
+	for _, p := range parts {
+		if err := o.addPart(ctx, p); err != nil {
+			return err
+		}
+	}
+	err := o.step(ctx, func() error {
+		o.writer.Finish()
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return o.file.Sync()
+}
+
+// addPart reads only the keys of the part's extent, which leaves out its damaged blocks.
+func (o *output) addPart(ctx context.Context, p *store.Part) error {
+	unreadable := func(err error) error {
+		if ctx.Err() == nil {
+			o.builder.cfg.Store.Fail(ctx, p, err)
+		}
+		return err
+	}
+	reader, err := p.Reader(ctx)
+	if err != nil {
+		return unreadable(err)
+	}
+	for _, keys := range p.Extent.Keys() {
+		for block, err := range reader.Scan(reader.Footer().BlocksIn(keys)) {
+			if err != nil {
+				return unreadable(err)
+			}
+			err = o.step(ctx, func() error { return o.writer.AddBlock(block, extent.Ranges{keys}) })
+			if _, corrupt := errors.AsType[*part.CorruptError](err); corrupt {
+				return unreadable(err)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// step does a little encoding, and writes out whatever that completes.
+func (o *output) step(ctx context.Context, encode func() error) error {
+	if err := errors.Join(ctx.Err(), pace.Compute(ctx, encode)); err != nil {
+		return err
+	}
+	ready := o.writer.Take()
+	if len(ready) == 0 {
+		return nil
+	}
+	if err := o.builder.checkRoom(int64(len(ready))); err != nil {
+		return err
+	}
+	n, err := o.file.WriteAt(ready, o.size)
+	o.size += int64(n)
+	return err
+}

@@ -117,7 +117,7 @@ func (f *Fetcher) flushFor(ctx context.Context, b *batch) error {
 	j := b.jobs[0]
 	want := j.from.want.asked()
 	want.Extent = j.flush
-	flushed, err := call(ctx, f, flush, b.node, &flushRequest{want, j.from.terms(f.cfg.CycleBytes)})
+	flushed, err := call(ctx, f, flush, b.node, &flushRequest{want, j.from.terms(f.cfg.CycleBytes), b.urgency})
 	if err != nil && ctx.Err() != nil {
 		return errStopped
 	} else if err != nil {

@@ -135,7 +135,7 @@ func (f *Fetcher) serveWrites(ctx context.Context, req *writesRequest) (*writesR
 }
 
 func (f *Fetcher) serveFlush(ctx context.Context, req *flushRequest) (*store.Offer, error) {
-	if err := f.store.FlushWrites(ctx, req.Day, req.Extent); err != nil {
+	if err := f.store.FlushWrites(f.paced(ctx, req.Urgency), req.Day, req.Extent); err != nil {
 		return nil, err
 	}
 	flushed, err := f.offerFor(ctx, req.cellWant, req.Terms)

@@ -79,7 +79,8 @@ type (
 	// flushRequest asks for a want to be flushed, and then offered.
 	flushRequest struct {
 		cellWant
-		Terms store.Terms
+		Terms   store.Terms
+		Urgency Urgency
 	}
 )
 

@@ -15,6 +15,9 @@ import (
 // has changed. It bounds the CPU that they take. With no news at all, they are planned every routineEvery times idlePlans.
 const restPerShelf, idlePlans = 50 * time.Microsecond, 6
 
+// The fleet's bytes are steady while they change by less than 1/steadyShare.
+const steadyShare = 20
+
 // keepers is what upkeep remembers between its plans for shelves.
 type keepers struct {
 	// The last plan was made at the time planned, from these.
@@ -23,6 +26,9 @@ type keepers struct {
 	news      shelfNews
 	// changed is when the fleet last gained a node or was braked.
 	changed time.Duration
+	// The mean node has had about steadyBytes since the time shifted.
+	steadyBytes int64
+	shifted     time.Duration
 	// away has the nodes that have been quiet, until a plan has seen them back.
 	away map[quorum.NodeID]bool
 	// wiped has the time at which each node that is Wiped was first seen to be.
@@ -36,10 +42,10 @@ type keepers struct {
 
 // shelfNews changes whenever a plan for shelves might, for reasons that can wait.
 type shelfNews struct {
-	shelved quorum.Epoch
-	reports uint64
-	rested  bool
-	cramped int
+	shelved        quorum.Epoch
+	reports        uint64
+	rested, steady bool
+	cramped        int
 }
 
 // hearShelves takes a heartbeat's report on shelves. The caller holds t.mu.
@@ -68,8 +74,8 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quo
 	if u.braked || len(seats.Nodes) != len(k.standings) {
 		k.changed = now
 	}
-	fleet = shelving.Fleet{Shelves: s.shelves, Shards: s.table, Rested: now - k.changed}
-	news := shelfNews{shelved: s.Shelved, reports: u.shelfReports, rested: fleet.IsRested(u.Policy)}
+	fleet = shelving.Fleet{Shelves: s.shelves, Shards: s.table, Rested: now - k.changed, Steady: now - k.shifted}
+	news := shelfNews{shelved: s.Shelved, reports: u.shelfReports, rested: fleet.IsRested(u.Policy), steady: fleet.IsSteady(u.Policy)}
 	var standings []shelving.Standing
 	for _, plain := range seats.Nodes {
 		p := u.presence(plain.ID)
@@ -111,6 +117,9 @@ func (u *upkeep) planShelves(s *state, seats placement.Fleet, copying map[quorum
 	plan := shelving.Decide(fleet, u.Policy)
 	k := &u.keepers
 	k.filling, k.mending, k.stuck, k.nodeBytes = plan.Filling, plan.Mending, plan.Stuck, plan.NodeBytes
+	if change := plan.NodeBytes - k.steadyBytes; max(change, -change) > k.steadyBytes/steadyShare {
+		k.steadyBytes, k.shifted = plan.NodeBytes, u.lastRound
+	}
 	u.metrics.shelves.Set(float64(len(s.shelves)))
 	u.mu.Lock()
 	defer u.mu.Unlock()

@@ -43,7 +43,7 @@ func (p Policy) WithDefaults() Policy {
 		Settle:             cmp.Or(p.Settle, 5*time.Second),
 		SplitBytes:         cmp.Or(p.SplitBytes, 256<<20),
 		SplitRowsPerSecond: cmp.Or(p.SplitRowsPerSecond, 400),
-		ShelfBytes:         cmp.Or(p.ShelfBytes, 256<<10),
+		ShelfBytes:         cmp.Or(p.ShelfBytes, 1<<20),
 		ShardsPerNode:      cmp.Or(p.ShardsPerNode, 8),
 	}
 }

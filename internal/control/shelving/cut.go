@@ -100,7 +100,12 @@ func coarseness(edge extent.Key) int {
 func (p *planner) split(shards quorum.Table) {
 	var made int
 	for _, s := range p.shelves {
-		if s.bytes <= p.Limit || s.planned || s.unweighed || made >= maxSteps {
+		// The size of one that is being copied is less sure, and a new version interrupts the copy.
+		limit := p.Limit
+		if s.filling || s.leaving {
+			limit *= 2
+		}
+		if s.bytes <= limit || s.planned || s.unweighed || made >= maxSteps {
 			continue
 		}
 		var pieces quorum.Shelves

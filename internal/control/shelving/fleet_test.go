@@ -83,7 +83,7 @@ func newFleet(t testing.TB, nodes int, nodeBytes float64) *fleet {
 		n := f.add(string(rune('a'+len(f.Nodes)%3)), 2*nodeBytes)
 		founders = append(founders, quorum.Node{ID: n.ID, Zone: n.Zone})
 	}
-	f.Rested, f.Shards = time.Hour, placement.Form(founders, policy.ShardsPerNode, 1)
+	f.Rested, f.Steady, f.Shards = time.Hour, time.Hour, placement.Form(founders, policy.ShardsPerNode, 1)
 	for _, r := range f.Shards {
 		f.Shelves = append(f.Shelves, &quorum.Shelf{Keys: r.Keys, Version: 1, Keepers: [3]quorum.NodeID{r.Members[0].Node, r.Members[1].Node, r.Members[2].Node}})
 	}

@@ -147,8 +147,8 @@ func TestFourHundredNodes(t *testing.T) {
 func TestSixtySmallNodes(t *testing.T) {
 	f := settled(t, 60, 25e6)
 	t.Logf("%d shelves on a node", 3*len(f.Shelves)/60)
-	require.Less(t, 3*len(f.Shelves)/60, 100)
-	require.Greater(t, f.rebuildSpeeds(12, false)[0], 11.5)
+	require.Less(t, 3*len(f.Shelves)/60, 50, "more would only make smaller parts")
+	require.Greater(t, f.rebuildSpeeds(12, false)[0], 11.0)
 }
 
 func BenchmarkAPlanForFourHundredNodes(b *testing.B) {

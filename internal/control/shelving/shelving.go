@@ -46,6 +46,8 @@ type Fleet struct {
 	Shards  quorum.Table
 	// Rested is for how long the fleet has had the same nodes, and the brake has been off.
 	Rested time.Duration
+	// Steady is for how long its bytes have been about the same. They are not while history is backfilled or merged.
+	Steady time.Duration
 }
 
 // Node is what the controller knows of a node.
@@ -95,6 +97,11 @@ const restedAfter = 4
 // IsRested reports whether shelves may move by choice.
 func (f Fleet) IsRested(policy placement.Policy) bool { return f.Rested >= restedAfter*policy.Settle }
 
+// IsSteady reports whether the shelves' sizes are also fit to balance by.
+func (f Fleet) IsSteady(policy placement.Policy) bool {
+	return min(f.Rested, f.Steady) >= restedAfter*policy.Settle
+}
+
 // Decide returns the plan for a fleet.
 func Decide(f Fleet, policy placement.Policy) Plan {
 	p := newPlanner(f, policy)
@@ -123,10 +130,13 @@ func Decide(f Fleet, policy placement.Policy) Plan {
 func (p *planner) improve(f Fleet) {
 	kinds := []func(){func() { p.split(f.Shards) }}
 	if f.IsRested(p.policy) {
-		kinds = append(kinds, p.spread, p.balance, p.join)
+		kinds = append(kinds, p.spread)
+	}
+	if f.IsSteady(p.policy) {
+		kinds = append(kinds, p.balance, p.join)
 	}
 	// A lost machine is usually replaced, and balance then restores the sets at no further cost.
-	if f.Rested >= p.policy.ReplaceAfter {
+	if f.IsSteady(p.policy) && f.Rested >= p.policy.ReplaceAfter {
 		kinds = append(kinds, p.gather)
 	}
 	for _, plan := range kinds {

@@ -273,3 +273,20 @@ func TestAnyFleetComesToRest(t *testing.T) {
 }
 
 var seeds = flag.Int("seeds", 60, "how many random fleets to settle")
+
+func TestOneOddCopyChangesNothing(t *testing.T) {
+	f := settled(t, 12, terabyte)
+	for i := range f.node("n0").Report.Holdings {
+		h := &f.node("n0").Report.Holdings[i]
+		h.Closed, h.Cuts = h.Closed*3/2, []extent.Key{h.Keys.Last}
+	}
+	require.Empty(t, f.plan().Steps)
+}
+
+func TestBalanceWaitsUntilTheBytesAreSteady(t *testing.T) {
+	f := settled(t, 30, terabyte)
+	f.add("a", 2*terabyte)
+	f.Steady = 0
+	f.settle()
+	require.Zero(t, f.totalCopied())
+}

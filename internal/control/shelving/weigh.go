@@ -34,15 +34,24 @@ func (p *planner) file(n *node) {
 	}
 }
 
-// weigh estimates a shelf's bytes. A keeper has all of them, once they are handed over.
-// Until then they lie, three times, on the members of however many shards the shelf spans.
+// weigh estimates a shelf's bytes. A copy that has just arrived, or is not yet merged, may be far
+// larger or smaller than the others. So it goes by the middle one of the three largest that the holders
+// have. Rows that await hand-over lie, three times, on the members of however many shards the shelf spans.
 func (s *shelf) weigh() {
+	var largest [quorum.Replicas]int64
 	var open, allOpen, awaited int64
 	for _, h := range s.holdings {
-		s.closed, open, allOpen = max(s.closed, h.closed), max(open, h.open), allOpen+h.open
+		open, allOpen = max(open, h.open), allOpen+h.open
 		if !s.Involves(h.node.ID) {
 			awaited += h.closed
+		} else if h.closed > largest[0] {
+			largest[0] = h.closed
+			slices.Sort(largest[:])
 		}
+	}
+	// The middle one will not do if it is itself being filled.
+	if s.closed = largest[1]; 2*largest[1] < largest[2] {
+		s.closed = largest[2]
 	}
 	s.closed = max(s.closed, awaited/quorum.Replicas)
 	s.bytes = s.closed + max(open, allOpen/quorum.Replicas)

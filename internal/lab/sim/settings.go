@@ -87,7 +87,8 @@ func randomSettings(r *rand.Rand) Settings {
 	set.Tuning.SeriesBytes, set.Tuning.RepairFlushRows = pick[int64](r, 1000, 8000, 0, 0, 0), pick[int64](r, 5, 0, 0)
 	set.Tuning.RepairShareBytes, set.Tuning.LinkRows = pick[int64](r, 1, 1, 0), pick(r, 16, 64, 0, 0)
 	set.PurgeAfter = pick(r, ms, 5*s, 0)
-	set.Tuning.ReserveBytes = pick[int64](r, 0, 8<<10) // with none, the index and flushes meet a full disk sooner
+	set.Policy.ShelfBytes = pick[int64](r, 300, 2000, 0) // so that shelves split, move and join
+	set.Tuning.ReserveBytes = pick[int64](r, 0, 8<<10)   // with none, the index and flushes meet a full disk sooner
 	// Runs cost what their rows do, and far more when repair moves one block at a time.
 	rowsPerSecond := 100
 	if set.Tuning.RepairCycleBytes == 1 {

@@ -187,7 +187,7 @@ func spotsOf(ctx context.Context, p *store.Part, wanted int64) (spots []spot, er
 			return nil, err
 		}
 		for i := range contents.Len() {
-			spots = append(spots, spot{Key: contents.Key(i), Bytes: max(contents.Block.Size/int64(contents.Len()), 1)})
+			spots = append(spots, spot{Key: contents.Key(i), Bytes: max(contents.Size(i), 1)})
 		}
 	}
 	return spots, nil

@@ -62,6 +62,15 @@ func (c *Contents) Len() int { return len(c.keys) }
 // Key returns the key of series i.
 func (c *Contents) Key(i int) extent.Key { return c.keys[i] }
 
+// Size returns the bytes that series i takes: its samples, and an equal share of the rest of the block.
+func (c *Contents) Size(i int) int64 {
+	var start int64
+	if i > 0 {
+		start = c.ends[i-1]
+	}
+	return c.ends[i] - start + (c.Block.Size-c.ends[len(c.ends)-1])/int64(len(c.ends))
+}
+
 // Search returns the first series whose key is not below key, or Len if there is none.
 func (c *Contents) Search(key extent.Key) int {
 	i, _ := slices.BinarySearchFunc(c.keys, key, extent.Key.Compare)

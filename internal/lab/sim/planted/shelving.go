@@ -1,0 +1,23 @@
+package main
+
+// shelvingBugs each remove one of the rules by which control places shelves.
+var shelvingBugs = []bug{
+	{"shelves: a wiped node refills itself", "TestAWipedKeeperIsRebuiltByItsWholeZone", []edit{
+		{"control/register.go", "(reg.Disk == 0 && len(", "(false && len("},
+	}},
+	{"shelves: a drain leaves them", "TestADrainedNodeIsLeftWithNoShelf", []edit{
+		{"control/shelving/evict.go", "case n.Draining:", "case false:"},
+	}},
+	{"shelves: a zone that is away is replaced", "TestAZoneThatIsLongAwayKeepsItsShelvesAndSeats", []edit{
+		{"control/shelving/replace.go", "n.standing.Gone && !p.braked", "n.standing.Gone"},
+	}},
+	{"shelves: a zone that is away loses its seats", "TestAZoneThatIsLongAwayKeepsItsShelvesAndSeats", []edit{
+		{"control/placement/mend.go", "p.ReplaceAfter && !p.braked", "p.ReplaceAfter"},
+	}},
+	{"shelves: one keeper is enough under the brake", "TestAZoneThatIsLongAwayKeepsItsShelvesAndSeats", []edit{
+		{"control/shelving/replace.go", "} else if n.standing.Away {", "} else if false {"},
+	}},
+	{"shelves: open days are not weighed", "TestShelvesAreCutAndPlacedBeforeTheirFirstDayCloses", []edit{
+		{"node/shardload/shelves.go", "Open: openBytes[i]}", "Open: 0}"},
+	}},
+}

@@ -3,9 +3,29 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-const minMemoryBytes = 256 << 20
+const (
+	minMemoryBytes = 256 << 20
+	// programBytes of the budget go to the program's own file, which the collector does not count.
+	programBytes = 32 << 20
+	// usualMemoryBytes is the budget of a node that no cgroup limits.
+	usualMemoryBytes = 4 << 30
+)
+
+// memoryBudget returns the budget, given --memory-bytes and the cgroup's limit. Either may be 0, for none.
+func memoryBudget(flag, limit byteSize) (byteSize, error) {
+	switch {
+	case limit == 0:
+		return cmp.Or(flag, usualMemoryBytes), nil
+	case limit < minMemoryBytes:
+		return 0, fmt.Errorf("a node needs at least %dMiB, and its container allows %dMiB", minMemoryBytes>>20, limit>>20)
+	}
+	return min(cmp.Or(flag, limit), limit), nil
+}
 
 // share is a fraction of --memory-bytes, by its denominator.
 type share byteSize
@@ -26,12 +46,22 @@ func (s share) String() string { return fmt.Sprintf("MEMORY/%d", s) }
 
 func (s share) of(memory byteSize) byteSize { return memory / byteSize(s) }
 
-// shareMemory sets each bound that has no flag of its own.
-func (c *nodeCmd) shareMemory() {
+// shareMemory settles the budget, and sets each bound that has no flag of its own.
+func (c *nodeCmd) shareMemory(log *slog.Logger) error {
+	limit, _ := memlimit.FromCgroup() // 0 if there is none
+	budget, err := memoryBudget(c.MemoryBytes, byteSize(limit))
+	if err != nil {
+		return err
+	}
+	if budget < c.MemoryBytes {
+		log.Warn("--memory-bytes is more than the container allows, and has been lowered", "bytes", int64(budget))
+	}
+	c.MemoryBytes = budget
 	for bound, s := range map[*byteSize]share{
 		&c.MaxHeadBytes: headShare, &c.WriteMemoryBytes: writeShare, &c.QueryMemoryBytes: queryShare,
 		&c.LabelIndexBytes: indexShare, &c.BlockCacheBytes: cacheShare,
 	} {
 		*bound = cmp.Or(*bound, s.of(c.MemoryBytes))
 	}
+	return nil
 }

@@ -45,7 +45,7 @@ type nodeCmd struct {
 	Credentials string `type:"path" help:"Directory from 'stemma credentials'. Needed to listen beyond loopback."`
 
 	Cores            uint16   `group:"Tuning" placeholder:"N" help:"Most cores to use at once (default: all)."`
-	MemoryBytes      byteSize `group:"Tuning" default:"4GiB" help:"Memory for the whole process (MEMORY below). Near it, writes get a 503."`
+	MemoryBytes      byteSize `group:"Tuning" placeholder:"MEMORY" help:"Memory for the whole process (default: the container's limit, or 4GiB if there is none). Near it, writes get a 503."`
 	FlushInterval    duration `group:"Tuning" placeholder:"${flush_interval}" help:"Longest time that rows stay only in the log; three times as long when a peer has just gone away."`
 	KeepLog          duration `group:"Tuning" placeholder:"${keep_log}" help:"How long flushed log is kept, to repair small gaps from."`
 	CompactInterval  duration `group:"Tuning" placeholder:"${compact_interval}" help:"How often to look for merges and splits."`
@@ -54,7 +54,7 @@ type nodeCmd struct {
 	MaxHeadBytes     byteSize `group:"Tuning" placeholder:"${max_head_bytes}" help:"Memory for unflushed rows. Past it, writes get a 503."`
 	MaxPartBytes     byteSize `group:"Tuning" placeholder:"${max_part_bytes}" help:"Size above which a part is split."`
 	BlockBytes       byteSize `group:"Tuning" placeholder:"${block_bytes}" help:"Size of a block, the unit of checksums and of repair."`
-	BlockCacheBytes  byteSize `group:"Tuning" placeholder:"${block_cache_bytes}" help:"Memory for blocks that queries have read."`
+	BlockCacheBytes  byteSize `group:"Tuning" placeholder:"${block_cache_bytes}" help:"Memory for blocks that queries have read. Footers get as much again."`
 	LabelIndexBytes  byteSize `group:"Tuning" placeholder:"${label_index_bytes}" help:"Memory for label indexes. Past it, queries scan."`
 	RepairCycleBytes byteSize `group:"Tuning" placeholder:"${repair_cycle_bytes}" help:"Most that one repair cycle fetches. It always moves one block."`
 	CatalogClaims    uint32   `group:"Tuning" placeholder:"${catalog_claims}" help:"Claims kept for each day before old chains are folded."`
@@ -71,7 +71,7 @@ func (c *nodeCmd) Validate() error {
 		}
 	}
 	c.Zone = strings.ToLower(c.Zone) // or zones A and a would count as two, and hold two replicas of a shard
-	if c.MemoryBytes < minMemoryBytes {
+	if c.MemoryBytes != 0 && c.MemoryBytes < minMemoryBytes {
 		return fmt.Errorf("--memory-bytes: a node needs at least %dMiB", minMemoryBytes>>20)
 	}
 	return nil
@@ -82,8 +82,10 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 	if c.Cores > 0 {
 		runtime.GOMAXPROCS(int(c.Cores))
 	}
-	c.shareMemory()
-	guard := memory.NewGuard(int64(c.MemoryBytes))
+	if err := c.shareMemory(log); err != nil {
+		return err
+	}
+	guard := memory.NewGuard(int64(c.MemoryBytes - programBytes))
 	if c.RequireMount {
 		if err := c.checkMounts(); err != nil {
 			return err

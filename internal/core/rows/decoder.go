@@ -44,6 +44,17 @@ func (d *Decoder) Stale() bool {
 	return d.table.eras.isStale(d.began)
 }
 
+// ForgetIfStale is Stale, and also lets go of a stale decoder's series. It stays stale.
+func (d *Decoder) ForgetIfStale() bool {
+	if !d.Stale() {
+		return false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.known = dictionary{}
+	return true
+}
+
 // Room returns how many series the decoder has room for. Each takes 16 bytes, defined or not.
 func (d *Decoder) Room() int {
 	d.mu.RLock()
@@ -122,15 +133,9 @@ func (d *Decoder) name(c *cursor, series, unnumbered []*Series) ([]byte, error) 
 // learn reads the version and definitions. It returns the series defined with
 // ref 0, which serve one row each and are not remembered.
 func (d *Decoder) learn(c *cursor) (unnumbered []*Series, err error) {
-	if version := c.Byte(); version != batchVersion {
-		return nil, fmt.Errorf("%w: batch version %d, want %d", ErrMalformed, version, batchVersion)
-	}
-	count := c.Items()
-	if c.Failed {
-		return nil, fmt.Errorf("%w: count of definitions", ErrMalformed)
-	}
+	count, err := c.definitions()
 	if count == 0 {
-		return nil, nil
+		return nil, err
 	}
 
 	d.mu.Lock()
@@ -159,6 +164,18 @@ func (d *Decoder) learn(c *cursor) (unnumbered []*Series, err error) {
 		labels = chunk.add(ref)
 	}
 	return d.define(tenant, chunk, unnumbered), nil
+}
+
+// definitions reads a batch's version, and returns how many definitions follow.
+func (c *cursor) definitions() (int, error) {
+	if version := c.Byte(); version != batchVersion {
+		return 0, fmt.Errorf("%w: batch version %d, want %d", ErrMalformed, version, batchVersion)
+	}
+	count := c.Items()
+	if c.Failed {
+		return 0, fmt.Errorf("%w: count of definitions", ErrMalformed)
+	}
+	return count, nil
 }
 
 // definitionChunk is definitions of one tenant that wait to be interned

@@ -30,6 +30,11 @@ func (s *refSet) add(ref uint64) bool {
 	return !had
 }
 
+func (s *refSet) has(ref uint64) bool {
+	block := s.blocks[ref/blockRefs]
+	return block != nil && block[ref%blockRefs/64]>>(ref%64)&1 != 0
+}
+
 // missing yields those of count refs, from first on, that are not in the set.
 func (s *refSet) missing(first uint64, count int) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {

@@ -1,55 +1,184 @@
 package part
 
 import (
+	"io"
 	"math"
+	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 )
 
-// Cache keeps recently used blocks of many parts. It is safe for concurrent
-// use, and a nil Cache keeps nothing.
+// Cache keeps what was recently read of many parts. It is safe for concurrent use, and with a nil one Open keeps nothing.
 type Cache struct {
+	// A long scan sweeps through ofBlocks, which also has sections. It must not push out the outlines that it needs.
+	ofBlocks, ofFooters *lru
+}
+
+// The keys of a Cache.
+type (
+	blockID struct {
+		part   lineage.PartID
+		offset int64
+	}
+	sectionID struct {
+		part     lineage.PartID
+		offset   int64
+		checksum uint64
+	}
+	footerID struct {
+		name string
+		size int64
+	}
+	outlineID footerID
+)
+
+// NewCache returns a Cache that keeps maxBytes of blocks, and as much of footers and outlines.
+func NewCache(maxBytes int64) *Cache { return &Cache{newLRU(maxBytes), newLRU(maxBytes)} }
+
+// Bytes estimates the memory in use.
+func (c *Cache) Bytes() int64 { return c.ofBlocks.used() + c.ofFooters.used() }
+
+func (c *Cache) blocks() *lru {
+	if c == nil {
+		return nil
+	}
+	return c.ofBlocks
+}
+
+// Reader is OpenNamed, but reads the footer only if the cache lacks it. The Reader holds the whole block table.
+func (c *Cache) Reader(name string, file io.ReaderAt, size int64) (*Reader, error) {
+	footer, err := cached(c.ofFooters, footerID{name, size}, func() (*Footer, error) { return readFooter(name, file, size) })
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{name: name, file: file, footer: footer, cache: c}, nil
+}
+
+// Outline is Reader for one who has many parts open at once.
+func (c *Cache) Outline(name string, file io.ReaderAt, size int64) (*Outline, error) {
+	o, err := cached(c.ofFooters, outlineID{name, size}, func() (*outline, error) {
+		footer, err := readFooter(name, file, size)
+		if err != nil {
+			return nil, err
+		}
+		o := outlineOf(footer)
+		c.keepSections(o, footer.Blocks)
+		return o, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Outline{o, Reader{name: name, file: file, footer: &o.identity, cache: c}}, nil
+}
+
+// keepSections saves the first reader of a small part from reading its table twice. A large one would push out too much.
+func (c *Cache) keepSections(o *outline, blocks []Block) {
+	const fewSections = 16
+	if o.only != nil || len(o.sections) > fewSections {
+		return
+	}
+	for _, s := range o.sections {
+		c.ofBlocks.put(sectionID{o.identity.ID, s.offset, s.checksum}, blockList(slices.Clone(blocks[:s.Blocks])))
+		blocks = blocks[s.Blocks:]
+	}
+}
+
+// OpenNamed is Open, and also requires that the file is the part that its name says.
+func OpenNamed(name string, file io.ReaderAt, size int64, cache *Cache) (*Reader, error) {
+	r, err := Open(name, file, size, cache)
+	if err == nil && Name(r.footer.Day, r.footer.ID) != name {
+		return nil, &CorruptError{Name: name, Keys: extent.All, Reason: "the footer is that of another part"}
+	}
+	return r, err
+}
+
+func readFooter(name string, file io.ReaderAt, size int64) (*Footer, error) {
+	r, err := OpenNamed(name, file, size, nil)
+	if err != nil {
+		return nil, err
+	}
+	return r.footer, nil
+}
+
+// sized is a value that can estimate its memory, and always gives the same answer.
+type sized interface{ memory() int64 }
+
+type blockList []Block
+
+func (l blockList) memory() int64 { return int64(len(l)) * int64(unsafe.Sizeof(Block{})) }
+
+func (f *Footer) memory() int64 {
+	// Decoded, the extent and the claim take a few times what they do in the file, which has 29 bytes or more for a block.
+	const growth, entryBytes = 3, 29
+	rest := f.Size - Bytes(f.Blocks) - entryBytes*int64(len(f.Blocks))
+	return blockList(f.Blocks).memory() + textMemory(f.Tenants) + growth*max(rest, 0)
+}
+
+func textMemory(texts []string) (bytes int64) {
+	for _, text := range texts {
+		bytes += int64(unsafe.Sizeof(text)) + int64(len(text))
+	}
+	return bytes
+}
+
+// lru drops the least recently used values beyond maxBytes. A nil lru keeps nothing.
+type lru struct {
 	mu              sync.Mutex
-	blocks          *simplelru.LRU[blockID, *Contents]
+	entries         *simplelru.LRU[any, lruEntry]
 	bytes, maxBytes int64
 }
 
-type blockID struct {
-	part   lineage.PartID
-	offset int64
+type lruEntry struct {
+	value any
+	bytes int64
 }
 
-// NewCache returns a Cache that drops the least recently used blocks beyond maxBytes.
-func NewCache(maxBytes int64) *Cache {
-	c := &Cache{maxBytes: maxBytes}
-	c.blocks, _ = simplelru.NewLRU(math.MaxInt, func(_ blockID, old *Contents) { c.bytes -= old.memory() }) // fails only for a size below 1
+func newLRU(maxBytes int64) *lru {
+	c := &lru{maxBytes: maxBytes}
+	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ any, old lruEntry) { c.bytes -= old.bytes }) // fails only for a size below 1
 	return c
 }
 
-func (c *Cache) get(id blockID) (*Contents, bool) {
+// cached returns the value of a key, from load if c lacks it.
+func cached[Key comparable, V sized](c *lru, key Key, load func() (V, error)) (V, error) {
 	if c == nil {
-		return nil, false
+		return load()
 	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.blocks.Get(id)
+	e, ok := c.entries.Get(key)
+	c.mu.Unlock()
+	if ok {
+		return e.value.(V), nil
+	}
+	value, err := load()
+	if err == nil {
+		c.put(key, value)
+	}
+	return value, err
 }
 
-func (c *Cache) put(id blockID, contents *Contents) {
-	if c == nil {
-		return
-	}
+func (c *lru) put(key any, value sized) {
+	const overheadBytes = 200
+	e := lruEntry{value, value.memory() + overheadBytes}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.blocks.Contains(id) {
+	if c.entries.Contains(key) {
 		return
 	}
-	c.blocks.Add(id, contents)
-	c.bytes += contents.memory()
-	for c.bytes > c.maxBytes && c.blocks.Len() > 0 {
-		c.blocks.RemoveOldest()
+	c.entries.Add(key, e)
+	c.bytes += e.bytes
+	for c.bytes > c.maxBytes && c.entries.Len() > 0 {
+		c.entries.RemoveOldest()
 	}
+}
+
+func (c *lru) used() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes
 }

@@ -47,18 +47,24 @@ func encodeFooter(f *Footer) ([]byte, error) {
 		dst = fields.AppendSized(dst, tenant)
 	}
 	dst = fields.AppendCount(appendKey(dst, f.Keys.First), len(f.Blocks))
-	for _, b := range f.Blocks {
-		dst = binary.LittleEndian.AppendUint64(appendKey(dst, b.Keys.Last), b.Checksum)
-		for _, n := range [...]int64{b.Size, b.Rows, b.Series, b.MinTime - f.Day.Start(), b.MaxTime - b.MinTime} {
-			dst = binary.AppendVarint(dst, n)
-		}
-	}
+	dst = appendEntries(dst, f.Blocks, f.Day)
 	if len(dst) > math.MaxUint32 {
 		return nil, fmt.Errorf("a footer of %d bytes is over the format's limit of 4 GiB", len(dst))
 	}
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(dst)))
 	dst = append(binary.LittleEndian.AppendUint32(dst, version), magic...)
 	return binary.LittleEndian.AppendUint64(dst, xxh3.Hash(dst)), nil
+}
+
+// appendEntries appends entries of the block table.
+func appendEntries(dst []byte, blocks []Block, day extent.Day) []byte {
+	for _, b := range blocks {
+		dst = binary.LittleEndian.AppendUint64(appendKey(dst, b.Keys.Last), b.Checksum)
+		for _, n := range [...]int64{b.Size, b.Rows, b.Series, b.MinTime - day.Start(), b.MaxTime - b.MinTime} {
+			dst = binary.AppendVarint(dst, n)
+		}
+	}
+	return dst
 }
 
 // tailBytes returns the size of the footer and trailer, given bytes that end with the trailer.
@@ -101,20 +107,25 @@ func (c *cursor) blocks(f *Footer, size int64) {
 	const minEntryBytes = 29
 	f.Keys.First = c.key()
 	f.Blocks = make([]Block, c.Count(len(c.Rest)/minEntryBytes))
-	first, offset := f.Keys.First, int64(0)
-	for i := range f.Blocks {
+	if c.entries(f.Blocks, f.Day, f.Keys.First, 0, size); len(f.Blocks) == 0 || Bytes(f.Blocks) != size {
+		c.Fail()
+		return
+	}
+	f.Keys = KeysOf(f.Blocks)
+}
+
+// entries fills blocks, of which the first begins at a key and an offset. It fails unless all lie before end.
+func (c *cursor) entries(blocks []Block, day extent.Day, first extent.Key, offset, end int64) {
+	for i := range blocks {
 		b := Block{Keys: extent.Range{First: first, Last: c.key()}, Offset: offset, Checksum: c.Uint64()}
-		b.Size, b.Rows, b.Series, b.MinTime = c.Varint(), c.Varint(), c.Varint(), f.Day.Start()+c.Varint()
+		b.Size, b.Rows, b.Series, b.MinTime = c.Varint(), c.Varint(), c.Varint(), day.Start()+c.Varint()
 		b.MaxTime = b.MinTime + c.Varint()
-		wrapped := i > 0 && f.Keys.Last == extent.All.Last
-		if wrapped || b.Keys.Last.Less(first) || b.Size <= 0 || b.Size > size-offset || b.Series < 0 || b.Rows < b.Series {
+		wrapped := i > 0 && blocks[i-1].Keys.Last == extent.All.Last
+		if wrapped || b.Keys.Last.Less(first) || b.Size <= 0 || b.Size > end-offset || b.Series < 0 || b.Rows < b.Series {
 			c.Fail()
 			return
 		}
-		f.Blocks[i], f.Keys.Last, first, offset = b, b.Keys.Last, b.Keys.Last.Next(), offset+b.Size
-	}
-	if len(f.Blocks) == 0 || offset != size {
-		c.Fail()
+		blocks[i], first, offset = b, b.Keys.Last.Next(), offset+b.Size
 	}
 }
 

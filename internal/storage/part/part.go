@@ -73,9 +73,10 @@ type Footer struct {
 }
 
 // BlocksIn returns the blocks whose ranges overlap keys, as a slice of f.Blocks.
-func (f *Footer) BlocksIn(keys extent.Range) []Block {
-	first := sort.Search(len(f.Blocks), func(i int) bool { return !f.Blocks[i].Keys.Last.Less(keys.First) })
-	rest := f.Blocks[first:]
+func (f *Footer) BlocksIn(keys extent.Range) []Block { return blocksIn(f.Blocks, keys) }
+
+func blocksIn(blocks []Block, keys extent.Range) []Block {
+	rest := blocks[sort.Search(len(blocks), func(i int) bool { return !blocks[i].Keys.Last.Less(keys.First) }):]
 	n := sort.Search(len(rest), func(i int) bool { return keys.Last.Less(rest[i].Keys.First) })
 	return rest[:n:n]
 }

@@ -5,12 +5,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"slices"
-	"sync"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
 const (
@@ -26,10 +22,6 @@ type Reader struct {
 	file   io.ReaderAt
 	footer *Footer
 	cache  *Cache
-
-	// tenantKeys has the high half of the first key of each of the footer's tenants, sorted.
-	tenantKeys  []uint64
-	hashTenants sync.Once
 }
 
 // Open reads the footer of a part of size bytes. The name appears in errors, and cache may be nil.
@@ -74,23 +66,6 @@ func (r *Reader) read(buf []byte, offset int64) (int, error) {
 
 // Footer returns the part's footer, which the caller must not change.
 func (r *Reader) Footer() *Footer { return r.footer }
-
-// SharesKeys reports whether the part has another tenant whose keys are those of this one.
-func (r *Reader) SharesKeys(tenant string) bool {
-	keysOf := func(tenant string) uint64 { return rows.TenantRange(tenant).First.Hi }
-	r.hashTenants.Do(func() {
-		for _, t := range r.footer.Tenants {
-			r.tenantKeys = append(r.tenantKeys, keysOf(t))
-		}
-		slices.Sort(r.tenantKeys)
-	})
-	keys := keysOf(tenant)
-	at, _ := slices.BinarySearch(r.tenantKeys, keys)
-	if _, listed := slices.BinarySearch(r.footer.Tenants, tenant); listed {
-		at++
-	}
-	return at < len(r.tenantKeys) && r.tenantKeys[at] == keys
-}
 
 // ReadRaw fills the first Bytes(blocks) bytes of buf with adjacent blocks, and
 // verifies them. A CorruptError names the first bad one.
@@ -162,19 +137,13 @@ func Runs(blocks []Block) iter.Seq[[]Block] {
 
 // Block opens one of the footer's blocks, through the cache.
 func (r *Reader) Block(b Block) (*Contents, error) {
-	id := blockID{r.footer.ID, b.Offset}
-	if contents, ok := r.cache.get(id); ok {
-		return contents, nil
-	}
-	raw := make([]byte, b.Size)
-	if err := r.ReadRaw([]Block{b}, raw); err != nil {
-		return nil, err
-	}
-	contents, err := Decode(r.name, b, raw)
-	if err == nil {
-		r.cache.put(id, contents)
-	}
-	return contents, err
+	return cached(r.cache.blocks(), blockID{r.footer.ID, b.Offset}, func() (*Contents, error) {
+		raw := make([]byte, b.Size)
+		if err := r.ReadRaw([]Block{b}, raw); err != nil {
+			return nil, err
+		}
+		return Decode(r.name, b, raw)
+	})
 }
 
 // Scan opens some of the footer's blocks in order, with few reads and without

@@ -122,10 +122,10 @@ func (s *Store) log(writes []rows.Write) ([]segment.Entry, error) {
 	return s.writer.Commit(writes, first)
 }
 
-// addToHead makes a durable write readable.
-func (s *Store) addToHead(segment uint64, e *segment.Entry, batch *rows.Packed) {
+// addToHead makes a durable write readable. It returns the head, or nil if the day has expired.
+func (s *Store) addToHead(segment uint64, e *segment.Entry, batch *rows.Packed) *dayHead {
 	if e.Day < s.horizon {
-		return
+		return nil
 	}
 	d := s.day(e.Day)
 	i := slices.IndexFunc(d.heads, func(h *dayHead) bool { return h.keys == e.Keys && !h.frozen })
@@ -145,6 +145,7 @@ func (s *Store) addToHead(segment uint64, e *segment.Entry, batch *rows.Packed) 
 		s.wakeIndexer.Notify()
 	}
 	s.metrics.rows.Add(float64(e.Rows))
+	return h
 }
 
 // knownOf returns the entries' writes, with their time bounds, cell by cell.

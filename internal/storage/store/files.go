@@ -13,9 +13,10 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
-// maxOpenParts bounds the cached readers, each a file descriptor and a footer.
+// maxOpenParts bounds the files that are kept open.
 // Pinned ones stay open beyond it.
 const maxOpenParts = 512
 
@@ -46,8 +47,8 @@ type file struct {
 	aliases []fileKey
 	doomed  bool // it is in Store.garbage
 
-	reader  *part.Reader
-	objects []bucket.Object // the reader's, and any that earlier readers may still be using
+	object  bucket.Object   // nil unless it is open
+	objects []bucket.Object // that one, and any that earlier readers may still be using
 	used    uint64
 }
 
@@ -157,64 +158,53 @@ func (s *Store) collect(f *file) {
 	}
 }
 
-// Reader returns the part's reader, which stays usable while a Snapshot pins
-// the part. Report its errors, and those of its reads, to Store.Fail. It is paced if ctx is background work.
+// Reader returns a reader of the part, which stays usable while a Snapshot pins the part. It holds the whole block
+// table, so keep few. Report its errors, and those of its reads, to Store.Fail. It is paced if ctx is background work.
 func (p *Part) Reader(ctx context.Context) (*part.Reader, error) {
-	r, err := p.sharedReader(ctx)
+	object, err := p.open(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return r.For(ctx), nil
+	return p.store.cache.Reader(p.file.name(), pace.ReaderAt(ctx, object), p.Size)
 }
 
-func (p *Part) sharedReader(ctx context.Context) (*part.Reader, error) {
-	s, f := p.store, p.file
-	s.mu.Lock()
-	r := f.reader
-	s.mu.Unlock()
-	if r != nil {
-		return r, nil
+// Outline is Reader for one who has many parts open at once.
+func (p *Part) Outline(ctx context.Context) (*part.Outline, error) {
+	object, err := p.open(ctx)
+	if err != nil {
+		return nil, err
 	}
-	r, object, err := s.openFile(ctx, f, p.Size)
+	return p.store.cache.Outline(p.file.name(), pace.ReaderAt(ctx, object), p.Size)
+}
+
+// open returns the part's file, which all its readers share.
+func (p *Part) open(ctx context.Context) (bucket.Object, error) {
+	s, f := p.store, p.file
+	var first bucket.Object
+	if s.locked(func() { first = f.object }); first != nil {
+		return first, nil
+	}
+	object, err := s.cfg.Bucket.Open(ctx, f.name())
 	if err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
-	first := f.reader
-	if first == nil {
+	if first = f.object; first == nil {
 		if len(f.objects) == 0 {
 			s.opened = append(s.opened, f)
 		}
-		f.reader, f.objects = r, append(f.objects, object)
+		f.object, f.objects = object, append(f.objects, object)
 	}
 	s.mu.Unlock()
 	if first != nil {
 		return first, object.Close()
 	}
-	return r, nil
+	return object, nil
 }
 
-// openFile reads a file's footer afresh.
-func (s *Store) openFile(ctx context.Context, f *file, size int64) (*part.Reader, bucket.Object, error) {
-	object, err := s.cfg.Bucket.Open(ctx, f.name())
-	if err != nil {
-		return nil, nil, err
-	}
-	r, err := s.openObject(f, object, size)
-	if err != nil {
-		_ = object.Close() // only read
-		return nil, nil, err
-	}
-	return r, object, nil
-}
-
-// openObject reads the footer from a file's bytes, and checks that it is that file's.
+// openObject reads the footer afresh from a file's bytes, and checks that it is that file's.
 func (s *Store) openObject(f *file, object io.ReaderAt, size int64) (*part.Reader, error) {
-	r, err := part.Open(f.name(), object, size, s.cache)
-	if err == nil && (r.Footer().ID != f.id || r.Footer().Day != f.day) {
-		return nil, &part.CorruptError{Name: f.name(), Keys: extent.All, Reason: "the footer is that of another part"}
-	}
-	return r, err
+	return part.OpenNamed(f.name(), object, size, s.cache)
 }
 
 // closeReaders closes the unpinned readers that are no longer listed, and then
@@ -230,7 +220,7 @@ func (s *Store) closeReaders(keep int) {
 		if f.pins > 0 || (f.part != nil && excess <= 0) {
 			return false
 		}
-		objects, f.objects, f.reader = append(objects, f.objects...), nil, nil
+		objects, f.objects, f.object = append(objects, f.objects...), nil, nil
 		excess--
 		return true
 	})

@@ -93,13 +93,7 @@ func (s *Store) replaySegment(ctx context.Context, job replayJob) (failure error
 			if s.drained.Until(ctx, s.rt, hasRoom) != nil {
 				return nil
 			}
-			err = pace.Compute(ctx, func() error {
-				batch, err := job.segment.Read(e.Place, &scratch)
-				if err == nil {
-					s.locked(func() { s.addToHead(job.segment.Number, e, batch) })
-				}
-				return err
-			})
+			err = pace.Compute(ctx, func() error { return s.replayWrite(job.segment, e, &scratch) })
 		case e.Defines && !e.Lost:
 			err = pace.Compute(ctx, func() error { return job.segment.Learn(e.Place, &scratch) })
 		}
@@ -112,6 +106,21 @@ func (s *Store) replaySegment(ctx context.Context, job replayJob) (failure error
 		}
 	}
 	return failure
+}
+
+func (s *Store) replayWrite(seg *logSegment, e *segment.Entry, scratch *[]byte) error {
+	batch, err := seg.Read(e.Place, scratch)
+	if err != nil {
+		return err
+	}
+	var h *dayHead
+	s.locked(func() { h = s.addToHead(seg.Number, e, batch) })
+	// A head counts labels only once it has indexed them, and replay would outrun the indexer.
+	if h != nil && (e.Defines || seg.Stale()) {
+		h.Index()
+		s.locked(s.recountHeads)
+	}
+	return nil
 }
 
 // replayClass makes replay as urgent as a flush, until a query or a peer waits for it.

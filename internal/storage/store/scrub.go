@@ -175,7 +175,6 @@ func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool) (
 		return seen
 	}
 	defer object.Close()
-	r = r.For(ctx)
 	if seen.footer = r.Footer(); !verify {
 		return seen
 	}
@@ -194,7 +193,7 @@ func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool) (
 	return seen
 }
 
-// openUncached is openFile for reads that go to the disk itself.
+// openUncached opens a file afresh, for reads that go to the disk itself.
 func (s *Store) openUncached(ctx context.Context, f *file, size int64) (*part.Reader, io.Closer, error) {
 	object, err := s.cfg.Bucket.Open(ctx, f.name())
 	if err != nil {
@@ -203,7 +202,7 @@ func (s *Store) openUncached(ctx context.Context, f *file, size int64) (*part.Re
 	if local, ok := object.(disk.File); ok {
 		object = disk.Uncached(local)
 	}
-	r, err := s.openObject(f, object, size)
+	r, err := s.openObject(f, pace.ReaderAt(ctx, object), size)
 	if err != nil {
 		_ = object.Close() // only read
 		return nil, nil, err

@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"errors"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -70,30 +71,41 @@ func (sc *scan) fill(ctx context.Context, behind []indexed) {
 	switch {
 	case !sc.optional:
 		sc.rt.Wait(ctx, done, fillWait)
-	case !slices.ContainsFunc(behind, func(index indexed) bool { return seriesInParts(index.sources) > fewSeries }):
+	case !slices.ContainsFunc(behind, func(index indexed) bool { return manySeriesIn(index.sources) }):
 		sc.rt.Wait(ctx, done, coldWait)
 	}
 }
 
-// seriesInParts counts the series in the blocks that a scan of the sources would read.
-func seriesInParts(sources []*source) (n int64) {
+// manySeriesIn reports whether the blocks that a scan of the sources would read have more than fewSeries.
+func manySeriesIn(sources []*source) bool {
+	var series int64
 	for _, src := range sources {
-		for _, b := range src.allBlocks() {
-			n += b.Series
+		for blocks := range src.allBlocks() {
+			for _, b := range blocks {
+				series += b.Series
+			}
+			if series > fewSeries {
+				return true
+			}
 		}
 	}
-	return n
+	return false
 }
 
-// allBlocks returns the blocks at the source's keys, whatever their times.
-func (src *source) allBlocks() (blocks []part.Block) {
-	if src.reader == nil {
-		return nil
+// allBlocks yields the blocks at the source's keys, whatever their times, some at a time.
+func (src *source) allBlocks() iter.Seq2[[]part.Block, error] {
+	return func(yield func([]part.Block, error) bool) {
+		if src.reader == nil {
+			return
+		}
+		for _, keys := range src.keys {
+			for blocks, err := range src.reader.BlocksIn(keys) {
+				if !yield(blocks, err) {
+					return
+				}
+			}
+		}
 	}
-	for _, keys := range src.keys {
-		blocks = append(blocks, src.reader.Footer().BlocksIn(keys)...)
-	}
-	return blocks
 }
 
 // addSource reports whether it added every series of a source.
@@ -104,7 +116,15 @@ func (sc *scan) addSource(ctx context.Context, index *labelindex.Index, src *sou
 	if src.reader == nil {
 		return false
 	}
-	blocks := src.allBlocks()
+	for blocks, err := range src.allBlocks() {
+		if err != nil || sc.addBlocks(ctx, index, src, blocks) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (sc *scan) addBlocks(ctx context.Context, index *labelindex.Index, src *source, blocks []part.Block) error {
 	return sched.Each(sc.rt, len(blocks), min(fillWidth, sc.cfg.Workers), func(i int) error {
 		if ctx.Err() != nil || !sc.labels.Keep(index) {
 			return errIndexDropped
@@ -114,5 +134,5 @@ func (sc *scan) addSource(ctx context.Context, index *labelindex.Index, src *sou
 			return err // which the scan itself reports, if it needs the block
 		}
 		return index.AddBlock(block, src.keys.Hull())
-	}) == nil
+	})
 }

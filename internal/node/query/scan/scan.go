@@ -89,7 +89,8 @@ func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 		}
 		sc.table = pushdown.NewAccumulator(plan)
 	}
-	p := sc.read(ctx, keys)
+	reach := sc.fewerSources(keys)
+	p := sc.read(ctx, reach)
 	if err := sc.failure.Load(); err != nil {
 		return nil, *err
 	}
@@ -113,7 +114,7 @@ func (sc *scan) open(ctx context.Context) {
 			return
 		}
 		var err error
-		if src.reader, err = src.part.Reader(ctx); err != nil {
+		if src.reader, err = src.part.Outline(ctx); err != nil {
 			sc.fail(ctx, src, extent.All, err)
 		}
 	})

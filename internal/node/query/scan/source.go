@@ -23,7 +23,7 @@ type source struct {
 	extent extent.Extent
 	head   *head.Head
 	part   *store.Part
-	reader *part.Reader // nil for a head, and for a part that did not open
+	reader *part.Outline // nil for a head, and for a part that did not open
 	// lent has the rows of a borrowed page.
 	lent map[*rows.Series]*rows.Samples
 
@@ -70,44 +70,60 @@ func (sc *scan) fail(ctx context.Context, src *source, keys extent.Range, err er
 	}
 }
 
-// locate finds the blocks or series of a source that can match.
-func (sc *scan) locate(src *source) {
+// locate finds the blocks or series of a source that can match, up to the end of reach.
+func (sc *scan) locate(ctx context.Context, src *source, reach extent.Range) {
 	src.blocks, src.series = nil, nil
-	for _, keys := range src.keys {
-		switch {
-		case src.reader != nil:
-			for b := range src.blocksIn(keys) {
-				repeated := len(src.blocks) > 0 && src.blocks[len(src.blocks)-1].Offset == b.Offset
-				if !repeated && b.During(sc.sel.MinTime, sc.sel.MaxTime) && sc.sel.Windows.touch(b.MinTime, b.MaxTime) {
-					src.blocks = append(src.blocks, b)
-				}
+	if src.head != nil {
+		src.locateSeries(reach)
+	}
+	for section, keys := range sc.sections(src, reach) {
+		blocks, err := src.reader.Blocks(section, keys)
+		if err != nil {
+			sc.fail(ctx, src, extent.All, err)
+			return
+		}
+		for _, b := range blocks {
+			repeated := len(src.blocks) > 0 && src.blocks[len(src.blocks)-1].Offset == b.Offset
+			wanted, _ := b.Keys.Intersect(keys)
+			if !repeated && b.Rows > 0 && sc.sel.Overlaps(b.MinTime, b.MaxTime) && src.mayMatch(wanted) {
+				src.blocks = append(src.blocks, b)
 			}
-		case src.head != nil && src.narrowed:
-			for _, key := range keysIn(src.candidates, keys) {
-				src.series = append(src.series, src.head.SeriesIn(extent.Range{First: key, Last: key})...)
-			}
-		case src.head != nil:
-			src.series = append(src.series, src.head.SeriesIn(keys)...)
 		}
 	}
 }
 
-// blocksIn yields the part's blocks in keys, less those that have no candidate.
-func (src *source) blocksIn(keys extent.Range) iter.Seq[part.Block] {
-	footer := src.reader.Footer()
-	if !src.narrowed {
-		return slices.Values(footer.BlocksIn(keys))
+func (src *source) locateSeries(reach extent.Range) {
+	for _, keys := range src.keys.Intersect(extent.Ranges{reach}) {
+		if !src.narrowed {
+			src.series = append(src.series, src.head.SeriesIn(keys)...)
+			continue
+		}
+		for _, key := range keysIn(src.candidates, keys) {
+			src.series = append(src.series, src.head.SeriesIn(extent.Range{First: key, Last: key})...)
+		}
 	}
-	return func(yield func(part.Block) bool) {
-		for rest := keysIn(src.candidates, keys); len(rest) > 0; {
-			blocks := footer.BlocksIn(extent.Range{First: rest[0], Last: rest[0]})
-			if len(blocks) == 0 {
-				rest = rest[1:]
-			} else if rest = rest[len(keysIn(rest, blocks[0].Keys)):]; !yield(blocks[0]) {
-				return
+}
+
+// sections yields the sections of a part's block table that can match within reach, and the keys wanted of each.
+func (sc *scan) sections(src *source, reach extent.Range) iter.Seq2[part.Section, extent.Range] {
+	return func(yield func(part.Section, extent.Range) bool) {
+		for _, keys := range src.keys {
+			keys, ok := keys.Intersect(reach)
+			if !ok || src.reader == nil {
+				continue
+			}
+			for _, s := range src.reader.SectionsIn(keys) {
+				wanted, _ := s.Keys.Intersect(keys)
+				if sc.sel.Overlaps(s.MinTime, s.MaxTime) && src.mayMatch(wanted) && !yield(s, wanted) {
+					return
+				}
 			}
 		}
 	}
+}
+
+func (src *source) mayMatch(keys extent.Range) bool {
+	return !src.narrowed || len(keysIn(src.candidates, keys)) > 0
 }
 
 // cursor steps through the series of a source that lie in a slice and can match.
@@ -139,7 +155,7 @@ func (g *gather) advance(ctx context.Context, c *cursor) bool {
 			break
 		}
 		wanted := src.keys.Intersect(extent.Ranges{overlap})
-		if len(wanted) == 0 || (src.narrowed && len(keysIn(src.candidates, wanted.Hull())) == 0) {
+		if len(wanted) == 0 || !src.mayMatch(wanted.Hull()) {
 			continue
 		}
 		block, err := src.reader.Block(b)

@@ -36,13 +36,17 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *Page {
 	if sc.abandoned(ctx) {
 		return &Page{}
 	}
-	sc.eachSource(sc.locate)
+	keys, blocks := sc.reach(keys)
+	if blocks*locatedBytes > sc.cfg.ScanBytes/fewLocatedShare && sc.turn.take(ctx, sc.pool.large) != nil {
+		return &Page{}
+	}
+	sc.eachSource(func(src *source) { sc.locate(ctx, src, keys) })
 	cuts, work := sc.slice(keys)
 	if work >= largeRows && sc.turn.take(ctx, sc.pool.large) != nil {
 		return &Page{}
 	}
 	taskBytes := sc.taskBytes()
-	bytes := taskBytes + rowBytes*min(work, pageOverrun*sc.cfg.PageRows)
+	bytes := taskBytes + locatedBytes*sc.located() + rowBytes*min(work, pageOverrun*sc.cfg.PageRows)
 	if sc.pool.budget.reserve(ctx, bytes) != nil {
 		return &Page{}
 	}

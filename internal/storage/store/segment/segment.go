@@ -18,8 +18,10 @@ import (
 type Segment struct {
 	Number uint64
 
-	file    *wal.Reader
-	decoder *rows.Decoder
+	file     *wal.Reader
+	table    *rows.SeriesTable
+	decoder  *rows.Decoder
+	definers *definers // nil unless an earlier process wrote the segment
 
 	mu    sync.Mutex
 	lanes []*lane // in order of first use
@@ -45,7 +47,7 @@ type located struct {
 }
 
 func newSegment(number uint64, file *wal.Reader, table *rows.SeriesTable) *Segment {
-	return &Segment{Number: number, file: file, decoder: rows.NewDecoder(table), byKey: map[laneKey]*lane{}}
+	return &Segment{Number: number, file: file, table: table, decoder: rows.NewDecoder(table), byKey: map[laneKey]*lane{}}
 }
 
 // Scanned is a segment that an earlier process wrote.
@@ -74,6 +76,7 @@ func Scan(scanner wal.Scanner, dir disk.Dir, number uint64, length int64, table 
 		Damaged:  len(contents.Damage) > 0,
 		contents: contents,
 	}
+	s.definers = new(definers)
 	var scratch []byte
 	for _, r := range contents.Records {
 		e, err := parseEntry(r)
@@ -181,13 +184,27 @@ func (s *Segment) Read(p wal.Place, scratch *[]byte) (*rows.Packed, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.decoder.Decode(body)
+	outgrown, err := s.outgrown(p, body)
+	if err != nil {
+		return nil, err
+	}
+	if outgrown {
+		return s.recall(body)
+	}
+	batch, err := s.decoder.Decode(body)
+	if errors.Is(err, rows.ErrUnknownSeries) && s.definers != nil && s.Stale() { // another reader has just emptied it
+		return s.recall(body)
+	}
+	return batch, err
 }
 
 // Learn reads only the labels of the write at p.
 func (s *Segment) Learn(p wal.Place, scratch *[]byte) error {
 	body, err := s.file.Body(p, scratch)
 	if err != nil {
+		return err
+	}
+	if outgrown, err := s.outgrown(p, body); outgrown || err != nil {
 		return err
 	}
 	return s.decoder.Learn(body)

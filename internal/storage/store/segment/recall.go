@@ -1,0 +1,57 @@
+package segment
+
+import (
+	"sync"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
+)
+
+// definers lets a scanned segment be read without its series in memory. The process that wrote
+// it may have had far more. Once they no longer fit, each write's labels are read again from the log.
+type definers struct {
+	mu     sync.Mutex
+	refs   rows.Definers
+	places []wal.Place // of the writes that refs has noted, in log order
+}
+
+// note reads which series a write defines, unless it or a later one has been noted.
+func (d *definers) note(p wal.Place, body []byte) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if n := len(d.places); n > 0 && p.Offset <= d.places[n-1].Offset {
+		return nil
+	}
+	d.places = append(d.places, p)
+	return d.refs.Note(len(d.places)-1, body)
+}
+
+// outgrown notes a write of a scanned segment, and reports whether the decoder can no longer be used.
+func (s *Segment) outgrown(p wal.Place, body []byte) (bool, error) {
+	if s.definers == nil {
+		return false, nil
+	}
+	return s.decoder.ForgetIfStale(), s.definers.note(p, body)
+}
+
+// recall decodes a write with the labels that it needs from earlier ones.
+func (s *Segment) recall(body []byte) (*rows.Packed, error) {
+	s.definers.mu.Lock()
+	r, err := s.definers.refs.Recall(s.table, body)
+	places := s.definers.places
+	s.definers.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	var scratch []byte
+	for _, n := range r.Batches {
+		earlier, err := s.file.Body(places[n], &scratch)
+		if err == nil {
+			err = r.Skim(earlier)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return r.Decode(body)
+}

@@ -18,12 +18,35 @@ groups:
           summary: Two members of a shard lost their memory together. Queries on it are refused, and perhaps writes.
           description: Run `stemma holes`.
       - alert: StemmaRowsOnOneCopy
-        expr: stemma_repair_one_copy_wants > 0
+        # Every node exports the same stemma_cluster_ figures. A node's own wants count too, in case it has none of those.
+        expr: max by (job) (stemma_cluster_bytes_on_one_copy) > 0 or max by (job) (stemma_repair_one_copy_wants) > 0
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} lacks rows that only one live node has."
+          summary: Some rows are on only one live node.
           description: Stop nothing. Run `stemma status`, and bring back any node that is down.
+      - alert: StemmaRowsOnTwoCopies
+        expr: min by (job) (stemma_cluster_three_copies) == 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: Some rows have lacked their third copy, or their third zone, for half an hour.
+          description: "`stemma status` says how much, and what the heal is waiting for."
+      - alert: StemmaHealStalled
+        expr: max by (job) (stemma_cluster_heal_bytes_left) > 0 and max by (job) (stemma_cluster_heal_eta_seconds) == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: A node has {{ $value | humanize1024 }}B of rows to fetch, and is not fetching them.
+          description: "`stemma status` names the node and the cause."
+      - alert: StemmaMoveStuck
+        # Late rows always leave a little to move, so that alone is no sign of trouble.
+        expr: min by (job) (stemma_cluster_bytes_to_move) > 0 and max by (job) (stemma_cluster_warnings) > 0
+        for: 6h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanize1024 }}B is still to be moved, and status has had a warning for six hours."
+          description: "`stemma status` says what has nowhere to go."
       - alert: StemmaOldWant
         # A stand-in defers its wants on purpose, and StemmaStandIn covers it.
         expr: stemma_repair_oldest_want_seconds > 600 unless stemma_node_stand_in_shards > 0
@@ -79,6 +102,19 @@ groups:
         annotations:
           summary: Stand-ins hold {{ $value }} seats, so older rows there have two copies.
           description: Start the node that is away, or run `stemma forget` to replace it now.
+      - alert: StemmaMixedVersions
+        expr: count(count by (version) (stemma_build_info)) > 1
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} versions have been running for a day."
+          description: Finish the upgrade. `stemma status` says which nodes run which.
+      - alert: StemmaCertificateExpiring
+        expr: min by (job) (stemma_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: A certificate expires in {{ $value | humanizeDuration }}. No process will then reach another.
+          description: Run `stemma credentials renew`, and copy the directory to every machine.
       - alert: StemmaControlDown
         expr: absent(stemma_control_active == 1)
         for: 5m

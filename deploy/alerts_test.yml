@@ -105,3 +105,71 @@ tests:
       - eval_time: 16m
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples: [{ labels: '{alertname="StemmaControlDown"}', value: 1 }]
+  - name: rows on one copy page once, though no node wants them
+    interval: 1m
+    input_series:
+      - { series: 'stemma_cluster_bytes_on_one_copy{instance="n0"}', values: '9x10' }
+      - { series: 'stemma_cluster_bytes_on_one_copy{instance="n1"}', values: '9x10' }
+    promql_expr_test:
+      - eval_time: 5m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: [{ labels: '{alertname="StemmaRowsOnOneCopy"}', value: 1 }]
+  - name: rows on two copies warn after half an hour
+    interval: 1m
+    input_series:
+      - { series: 'stemma_cluster_three_copies{instance="n0"}', values: '0x40' }
+    promql_expr_test:
+      - eval_time: 29m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: []
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: [{ labels: '{alertname="StemmaRowsOnTwoCopies"}', value: 1 }]
+  - name: a heal warns only while it does not run
+    interval: 1m
+    input_series:
+      - { series: 'stemma_cluster_heal_bytes_left{instance="n0"}', values: '9x60' }
+      - { series: 'stemma_cluster_heal_eta_seconds{instance="n0"}', values: '5x20 0x39' }
+    promql_expr_test:
+      - eval_time: 20m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: []
+      - eval_time: 40m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: [{ labels: '{alertname="StemmaHealStalled"}', value: 1 }]
+  - name: rows to move warn only together with a warning
+    interval: 1m
+    input_series:
+      - { series: 'stemma_cluster_bytes_to_move{instance="n0"}', values: '9x800' }
+      - { series: 'stemma_cluster_warnings{instance="n0"}', values: '0x400 1x399' }
+    promql_expr_test:
+      - eval_time: 400m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: []
+      - eval_time: 770m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: [{ labels: '{alertname="StemmaMoveStuck"}', value: 1 }]
+  - name: an upgrade that is left half done warns
+    interval: 1m
+    input_series:
+      - { series: 'stemma_build_info{instance="n0",version="v1"}', values: '1x1500' }
+      - { series: 'stemma_build_info{instance="n1",version="v2"}', values: '1x1500' }
+    promql_expr_test:
+      - eval_time: 23h
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: []
+      - eval_time: 24h
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: [{ labels: '{alertname="StemmaMixedVersions"}', value: 1 }]
+  - name: a certificate warns thirty days ahead, and no certificate never does
+    interval: 1m
+    input_series:
+      - { series: 'stemma_certificate_expiry_timestamp_seconds{instance="n0"}', values: '2592300x10' }
+      - { series: 'stemma_certificate_expiry_timestamp_seconds{instance="n1"}', values: '0x10' }
+    promql_expr_test:
+      - eval_time: 4m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: []
+      - eval_time: 6m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        exp_samples: [{ labels: '{alertname="StemmaCertificateExpiring"}', value: 1 }]

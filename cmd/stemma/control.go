@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
@@ -98,8 +97,7 @@ func (c *controlCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics := processMetrics(credentials)
 	controller := control.New(control.Config{
 		Runtime: sched.Real, Endpoint: endpoint, KV: store, Addr: addr, Log: log, Metrics: metrics,
 		Retention: time.Duration(c.Retention), ShortenRetention: c.ShortenRetention,

@@ -8,9 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
@@ -106,14 +103,14 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 	}
 	defer ports.close()
 
-	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics := processMetrics(credentials)
 	peers := transport.Config{Cluster: c.Cluster, TLS: credentials.PeerTLS()}
 	client := transport.NewClient(peers)
 	defer client.Close()
 	cfg := node.Config{
 		Cluster: c.Cluster, Self: quorum.Node{ID: quorum.NodeID(c.ID), Zone: c.Zone, Addr: ports.advertise, URL: ports.url}, Controls: c.Control,
 		Runtime: sched.Reusing, Transport: client, Log: log, Metrics: metrics, Overloaded: guard.Err, Tuning: c.tuning(),
+		Version: version(), CertificateExpiry: credentials.Expiry,
 	}
 	releaseStorage, err := c.openStorage(&cfg, log)
 	if err != nil {

@@ -20,6 +20,8 @@ func (c *statusCmd) Run(ctx context.Context) error {
 			switch {
 			case err != nil || s.Converged:
 				return s, "", err
+			case len(s.Waiting) > 0:
+				return s, s.Waiting[0].For, nil
 			case s.Progress.BytesLeft > 0:
 				return s, s.Progress.String(), nil
 			}

@@ -359,6 +359,7 @@ func (t *term) overview(context.Context, *Empty) (*Overview, error) {
 		o.Absent, o.Obstacle = t.testimonies.absent(v), t.testimonies.obstacle(v)
 	}
 	o.Moves, o.StandIns = s.unsettled()
+	o.ReplaceAfter = t.Policy.ReplaceAfter
 	o.Shelves, o.Stuck = len(s.shelves), t.stuck
 	kept, former := s.shelvesByNode()
 	for _, id := range s.ids {

@@ -32,7 +32,7 @@ func (u *upkeep) review(nodes []placement.Node, passed time.Duration) {
 		if verdict.State != p.verdict.State || verdict.Evicted != p.verdict.Evicted {
 			u.announce(verdict, p.verdict)
 		}
-		p.verdict = verdict
+		p.verdict, p.evictedFor = verdict, evictedFor
 	}
 }
 

@@ -67,6 +67,8 @@ type Overview struct {
 	// Unsteady says that balancing waits for the fleet's rate to settle.
 	Unsteady  bool
 	Retention time.Duration
+	// ReplaceAfter is how long a node may be quiet or evicted before others copy its rows.
+	ReplaceAfter time.Duration
 	// BulkBytesPerSecond is the fleet's rate of bulk copying.
 	BulkBytesPerSecond      int64
 	Shards, Moves, StandIns int
@@ -84,7 +86,8 @@ type NodeOverview struct {
 	Quiet    time.Duration // since it was last heard
 	Draining bool
 	// Health is how well it works. It says nothing of a node that is not Live, unless that was evicted.
-	Health health.Verdict
+	Health     health.Verdict
+	EvictedFor time.Duration
 	// HoldsZone says that shards should have a member in its zone.
 	HoldsZone bool
 	// Seats counts the shards of which it is a member or the joiner, Proven the seats

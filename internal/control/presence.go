@@ -36,7 +36,8 @@ type presence struct {
 	// commits is the highest count that it has reported.
 	commits uint64
 	// verdict is how well the node works.
-	verdict health.Verdict
+	verdict    health.Verdict
+	evictedFor time.Duration
 	// news is notified when a record that involves it changes.
 	news sched.Broadcast
 }
@@ -59,7 +60,7 @@ func (p *presence) report(keys extent.Range) *ShardReport {
 
 func (p *presence) overview(s *state, id quorum.NodeID, now time.Duration) NodeOverview {
 	o := NodeOverview{Node: s.nodes[id].Node, Live: p.live(now), Quiet: now - p.heard, Draining: s.nodes[id].Draining}
-	o.Health = p.verdict
+	o.Health, o.EvictedFor = p.verdict, p.evictedFor
 	if p.beat != nil {
 		o.FreeBytes, o.TotalBytes = p.beat.FreeBytes, p.beat.TotalBytes
 	}

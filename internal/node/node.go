@@ -57,6 +57,9 @@ type Config struct {
 	BucketDir disk.Dir
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
+	// Version and CertificateExpiry, which may be nil, are only shown in status.
+	Version           string
+	CertificateExpiry func() time.Time
 	// OnCommit, if set, sees each write that this node has queued in its log. It must not block.
 	OnCommit func(rows.Write)
 	// Overloaded, if set, returns an error while the process has no memory for more rows.
@@ -198,7 +201,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	})
 	n.Admin = admin.New(admin.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
-		Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
+		Version: cfg.Version, CertificateExpiry: cfg.CertificateExpiry, Fetcher: n.Fetcher, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
 	})
 	n.watchdog = &watchdog{rt: rt, log: log, probes: n.probes()}
 	return n, nil

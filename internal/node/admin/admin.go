@@ -16,10 +16,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
+	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 	"github.com/corvane-telemetry/stemma/internal/node/keep"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
@@ -44,10 +46,14 @@ type Config struct {
 	Session   *member.Session
 	Store     *store.Store
 	Repairer  *repair.Repairer
+	Fetcher   *fetch.Fetcher
 	Keeper    *keep.Keeper
 	Compactor *compact.Compactor
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer // may be nil
+	Version   string
+	// CertificateExpiry, if set, returns when the node's certificate expires, or the zero time if it has none.
+	CertificateExpiry func() time.Time
 }
 
 // Admin is one node's end of the admin API. It is safe for concurrent use.
@@ -55,9 +61,11 @@ type Admin struct {
 	Verifier *verify.Verifier
 	Salvager *salvage.Receiver
 
-	cfg      Config
-	peers    ask.Peers
-	overview overviewCache
+	cfg   Config
+	peers ask.Peers
+	// overview keeps control off the path of status, which is polled hard and must answer while control is down.
+	overview cache[control.Overview]
+	summary  cache[summary]
 	meter    meter
 	surplus  surplus
 }
@@ -67,7 +75,11 @@ func New(cfg Config) *Admin {
 	peers := ask.Peers{Runtime: cfg.Runtime, Endpoint: cfg.Endpoint, View: cfg.View}
 	a := &Admin{Verifier: verify.New(peers, cfg.Store), cfg: cfg, peers: peers}
 	a.Salvager = salvage.NewReceiver(peers, cfg.Session, cfg.Store)
-	pingMethod.Handle(cfg.Endpoint, func(context.Context, *empty) (*uint64, error) { return new(cfg.Keeper.Stamp()), nil })
+	a.overview = cache[control.Overview]{rt: cfg.Runtime, ask: a.askControl, lifetime: overviewLifetime}
+	a.summary = cache[summary]{rt: cfg.Runtime, ask: a.summarize, lifetime: summaryLifetime}
+	summaryMethod.Handle(cfg.Endpoint, a.serveSummary)
+	pingMethod.Handle(cfg.Endpoint, func(context.Context, *empty) (*empty, error) { return &empty{}, nil })
+	rollMethod.Handle(cfg.Endpoint, a.serveRoll)
 	reportMethod.Handle(cfg.Endpoint, a.serveReport)
 	partsMethod.Handle(cfg.Endpoint, a.serveParts)
 	jobMethod.Handle(cfg.Endpoint, a.serveJob)

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
@@ -17,7 +16,7 @@ import (
 )
 
 // A census has two rounds, so that a frozen node costs little time and a slow one is still heard.
-// A ping finds who is there. Those that are then check their shards, without calling the others.
+// A roll call finds who is there. Those that are then check their shards, without calling the others.
 const (
 	pingTimeout        = time.Second
 	suspectPingTimeout = 200 * time.Millisecond // for a node that has lately been silent
@@ -37,10 +36,20 @@ const (
 )
 
 var (
-	// pingMethod returns the node's keep.Keeper.Stamp.
-	pingMethod   = rpc.NewMethod[empty, uint64]("admin.ping")
+	rollMethod   = rpc.NewMethod[empty, presence]("admin.roll")
+	pingMethod   = rpc.NewMethod[empty, empty]("admin.ping")
 	reportMethod = rpc.NewMethod[reportRequest, report]("admin.report")
 )
+
+// presence is a node's answer to the roll call.
+type presence struct {
+	Stamp   uint64
+	Glances []repair.Glance
+}
+
+func (a *Admin) serveRoll(context.Context, *empty) (*presence, error) {
+	return &presence{a.cfg.Keeper.Stamp(), a.cfg.Repairer.Glances()}, nil
+}
 
 type reportRequest struct {
 	// Within is how long the node may spend asking its partners.
@@ -52,6 +61,9 @@ type reportRequest struct {
 type report struct {
 	// Registered says that this start has heard from control, and knows every shard.
 	Registered bool
+	Version    string
+	// CertificateExpiry is in Unix seconds, and 0 if it has no certificate.
+	CertificateExpiry int64
 	// Bound says that it has yet to hear the end of a rebuild of control.
 	Bound  bool
 	Shards []repair.ShardStatus
@@ -78,11 +90,14 @@ func (a *Admin) serveReport(ctx context.Context, req *reportRequest) (*report, e
 	registered := a.cfg.View.Ready()
 	check, stats := a.cfg.Repairer.Check(ctx, &req.Terms), a.cfg.Store.Stats()
 	r := &report{
-		Registered: registered, Bound: a.cfg.View.Bound(),
+		Registered: registered, Bound: a.cfg.View.Bound(), Version: a.cfg.Version,
 		Shards: check.Shards, BytesIn: check.BytesIn, Tenants: make([][]string, len(check.Shards)),
 		Kept: check.Kept, Shelves: len(a.cfg.View.MyShelves()), Surplus: a.surplusBytes(),
 		Parts: stats.Parts, Claims: stats.Claims, Bytes: stats.Bytes,
 		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, DiskError: stats.DiskError,
+	}
+	if a.cfg.CertificateExpiry != nil {
+		r.CertificateExpiry = max(a.cfg.CertificateExpiry().Unix(), 0)
 	}
 	if stats.Quarantined > 0 {
 		r.Quarantined = a.quarantined()
@@ -94,7 +109,7 @@ func (a *Admin) serveReport(ctx context.Context, req *reportRequest) (*report, e
 			r.Tenants[i] = a.cfg.Store.Tenants(s.Record.Keys)
 		}
 	}
-	r.Healed, r.Rate = a.meter.read(a.cfg.Runtime.Uptime(), check.BytesIn, wanting)
+	r.Healed, r.Rate = a.meter.read(a.cfg.Runtime.Uptime(), check.BytesIn, wanting, a.cfg.Fetcher.Fetching())
 	return r, nil
 }
 
@@ -122,6 +137,8 @@ type census struct {
 // witness is a node with its report, or with the reason that it has none.
 type witness struct {
 	quorum.Node
+	// agreed is the shards that it may check the short way.
+	agreed []repair.Glance
 	report *report
 	err    error
 }
@@ -133,11 +150,9 @@ type seat struct {
 
 // takeCensus asks every node how it stands, as if those that are leaving had no copies.
 func (a *Admin) takeCensus(ctx context.Context, leaving ...quorum.NodeID) *census {
-	refreshed := a.refreshOverview()
+	awaitOverview := a.overview.refresh()
 	witnesses, terms := a.callRoll(ctx)
-	if refreshed != nil {
-		a.cfg.Runtime.Wait(ctx, refreshed, overviewPatience)
-	}
+	awaitOverview(ctx, overviewPatience)
 	overview, controlErr := a.overview.get()
 	terms.Leaving, terms.Unwell, terms.Zones = leaving, unwell(overview), zonesOf(witnesses, overview).wanted
 
@@ -154,17 +169,22 @@ func (a *Admin) takeCensus(ctx context.Context, leaving ...quorum.NodeID) *censu
 // callRoll finds which nodes answer, and returns terms for a check of all keys among those.
 func (a *Admin) callRoll(ctx context.Context) ([]witness, repair.Terms) {
 	nodes := a.nodes()
-	witnesses, stamps := make([]witness, len(nodes)), make([]*uint64, len(nodes))
+	witnesses, present := make([]witness, len(nodes)), make([]*presence, len(nodes))
 	a.peers.Each(len(nodes), len(nodes), func(i int) {
 		limit := choose(a.cfg.View.Suspect(nodes[i].ID), suspectPingTimeout, pingTimeout)
 		witnesses[i].Node = nodes[i]
-		stamps[i], witnesses[i].err = ask.One(ctx, a.peers, pingMethod, nodes[i].ID, &empty{}, limit+allowanceFor(len(nodes)))
+		present[i], witnesses[i].err = ask.One(ctx, a.peers, rollMethod, nodes[i].ID, &empty{}, limit+allowanceFor(len(nodes)))
 	})
 	terms := repair.Terms{Keys: extent.Ranges{extent.All}}
+	glances := make([][]repair.Glance, len(nodes))
 	for i, w := range witnesses {
 		if w.err == nil {
-			terms.Nodes, terms.Stamps = append(terms.Nodes, w.ID), append(terms.Stamps, *stamps[i])
+			terms.Nodes, terms.Stamps = append(terms.Nodes, w.ID), append(terms.Stamps, present[i].Stamp)
+			glances[i] = present[i].Glances
 		}
+	}
+	for i, agreed := range repair.Agree(glances) {
+		witnesses[i].agreed = agreed
 	}
 	return witnesses, terms
 }
@@ -187,9 +207,10 @@ func unwell(overview *control.Overview) (nodes []quorum.NodeID) {
 // collect gets a report from each witness that has not failed to answer.
 func (a *Admin) collect(ctx context.Context, witnesses []witness, terms repair.Terms) {
 	allowance := allowanceFor(len(terms.Nodes))
-	req := &reportRequest{checkTimeout + allowance, terms}
 	a.peers.Each(len(witnesses), len(witnesses), func(i int) {
 		if w := &witnesses[i]; w.err == nil {
+			req := &reportRequest{checkTimeout + allowance, terms}
+			req.Terms.Agreed = w.agreed
 			w.report, w.err = ask.One(ctx, a.peers, reportMethod, w.ID, req, req.Within+pingTimeout+allowance)
 		}
 	})
@@ -234,56 +255,6 @@ func (c *census) tenantsInDoubt() map[extent.Range][]string {
 		}
 	}
 	return tenants
-}
-
-// overviewCache keeps control off the path of status, which is polled hard and
-// must answer while control is down.
-type overviewCache struct {
-	mu       sync.Mutex
-	overview *control.Overview
-	err      error
-	expires  time.Duration
-	// asking is closed when the call under way ends. It is nil if there is none.
-	asking chan struct{}
-}
-
-func (c *overviewCache) get() (*control.Overview, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.overview == nil && c.err == nil {
-		return nil, context.DeadlineExceeded
-	}
-	return c.overview, c.err
-}
-
-func (c *overviewCache) expire() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.expires = 0
-}
-
-// refreshOverview asks control again if the last answer is old. It returns a
-// channel that is worth waiting for, or nil.
-func (a *Admin) refreshOverview() <-chan struct{} {
-	c, rt := &a.overview, a.cfg.Runtime
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.asking != nil || rt.Uptime() < c.expires {
-		return nil
-	}
-	done := make(chan struct{})
-	c.asking = done
-	rt.Go(func() {
-		overview, err := a.askControl(context.Background())
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.overview, c.err, c.expires, c.asking = overview, err, rt.Uptime()+overviewLifetime, nil
-		close(done)
-	})
-	if c.err != nil {
-		return nil
-	}
-	return done
 }
 
 func (a *Admin) askControl(ctx context.Context) (*control.Overview, error) {

@@ -189,13 +189,15 @@ func TestProgress(t *testing.T) {
 
 func TestMeterFollowsTheRecentRateOfOneHeal(t *testing.T) {
 	var m meter
-	m.read(time.Minute, 5000, false)
+	m.read(time.Minute, 5000, false, false)
 	var healed, rate int64
 	for second := range int64(60) {
-		healed, rate = m.read(time.Minute+time.Duration(second)*time.Second, 5000+100*second+900*max(second-30, 0), true)
+		healed, rate = m.read(time.Minute+time.Duration(second)*time.Second, 5000+100*second+900*max(second-30, 0), true, false)
 	}
 	require.Equal(t, []int64{32000, 1000}, []int64{healed, rate})
-	healed, rate = m.read(3*time.Minute, 40000, false)
+	_, rate = m.read(150*time.Second, 39000, true, false)
+	require.Zero(t, rate, "what was fetched at some time since the last look says nothing of now")
+	healed, rate = m.read(3*time.Minute, 40000, false, false)
 	require.Equal(t, []int64{0, 0}, []int64{healed, rate})
 }
 
@@ -327,4 +329,57 @@ func BenchmarkStatusOfAThousandNodes(b *testing.B) {
 		c.overview = &control.Overview{}
 		c.status()
 	}
+}
+
+func TestStatusSaysWhatAHealWaitsFor(t *testing.T) {
+	now := timeAt(noon)
+	waits := func(spoil func(*fleet), overview func(*control.Overview) *control.Overview) (Status, string) {
+		f := newFleet(6, 6)
+		spoil(f)
+		c := f.census()
+		c.overview.ReplaceAfter = 3 * time.Hour
+		c.overview.Nodes = []control.NodeOverview{{Node: f.nodes[1].Node, Quiet: time.Hour}}
+		c.overview, c.controlErr = overview(c.overview), errors.New("timeout")
+		status := c.status()
+		return status, fmt.Sprint(c.waits(&status, now))
+	}
+	up := func(o *control.Overview) *control.Overview { return o }
+	standIn := func(f *fleet) {
+		f.kill(1)
+		f.shards[3].Members[1].For, f.shards[3].Former = "n1", []quorum.NodeID{"n1"}
+		f.lag(4, 3)
+		f.nodes[4].report.Rate = 10
+	}
+
+	_, text := waits(func(*fleet) {}, up)
+	require.Equal(t, "[]", text)
+
+	status, text := waits(standIn, up)
+	require.Contains(t, text, "waiting until 2027-01-05T14:00:00Z for n1 to be back and well")
+	require.Zero(t, status.Progress.BytesLeft+int64(status.Progress.ETASeconds), "a stand-in copies nothing yet")
+	require.EqualValues(t, 600, status.BytesOnTwoCopies)
+
+	_, text = waits(standIn, func(o *control.Overview) *control.Overview { o.Braked = true; return o })
+	require.Contains(t, text, "waiting for n1 to be back and well: so many nodes are away")
+	_, text = waits(standIn, func(*control.Overview) *control.Overview { return nil })
+	require.Contains(t, text, "waiting for n1 to be back and well, or for control")
+
+	status, text = waits(func(f *fleet) {
+		f.lag(1, 0)
+		f.lag(4, 3)
+		f.nodes[1].report.Rate, f.nodes[4].report.DiskError = 100, "no space left"
+	}, up)
+	require.Equal(t, "[waiting for n4 to fetch about 600 B: it cannot write to its disk: no space left]", text)
+	require.Zero(t, status.Progress.ETASeconds, "one node's copying is not running")
+}
+
+func TestStatusShowsVersionsAndWarnsOfCertificates(t *testing.T) {
+	f, now := newFleet(3, 1), timeAt(noon)
+	for i, version := range []string{"v1", "v2", "v1"} {
+		f.nodes[i].report.Version, f.nodes[i].report.CertificateExpiry = version, now.AddDate(0, 0, 29+2*i).Unix()
+	}
+	status := f.census().status()
+	require.Contains(t, printed(status), "version: v1 on n0, n2; v2 on n1\n")
+	require.Contains(t, certificateWarnings(status.Nodes, now)[0], "the certificate of n0 expires on 2027-02-03")
+	require.Empty(t, certificateWarnings(status.Nodes[1:], now))
 }

@@ -21,6 +21,9 @@ type meter struct {
 	// The rate is taken from older, which newer replaces once it is a window old.
 	// Both begin at the node's start, when the count was zero.
 	older, newer reading
+	// last is the latest reading, and moved the time of the one before the count last rose.
+	last  reading
+	moved time.Duration
 }
 
 type reading struct {
@@ -29,7 +32,8 @@ type reading struct {
 }
 
 // read returns the bytes fetched in the present heal, and the recent bytes a second.
-func (m *meter) read(now time.Duration, bytes int64, wanting bool) (healed, rate int64) {
+// The rate is zero unless the node is fetching, or is known to have been within the window.
+func (m *meter) read(now time.Duration, bytes int64, wanting, fetching bool) (healed, rate int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !wanting {
@@ -38,7 +42,11 @@ func (m *meter) read(now time.Duration, bytes int64, wanting bool) (healed, rate
 	if now-m.newer.at >= rateWindow {
 		m.older, m.newer = m.newer, reading{now, bytes}
 	}
-	if span := now - m.older.at; span >= minRateSpan {
+	if bytes != m.last.bytes {
+		m.moved = m.last.at
+	}
+	m.last = reading{now, bytes}
+	if span := now - m.older.at; span >= minRateSpan && (fetching || now-m.moved < rateWindow) {
 		rate = int64(float64(bytes-m.older.bytes) / span.Seconds())
 	}
 	return max(bytes-m.calm, 0), max(rate, 0)

@@ -13,8 +13,12 @@ import (
 // scrapeCheckTimeout bounds the look for holes that a scrape may cause.
 const scrapeCheckTimeout = 2 * time.Second
 
-// register exports what status says of this node's own shards, for alerts.
+// register exports what status says of this node's own shards, and of the cluster, for alerts.
 func (a *Admin) register(registry prometheus.Registerer) {
+	if registry == nil {
+		return
+	}
+	registry.MustRegister(clusterCollector{a})
 	factory := promauto.With(registry)
 	perShard := func(name, help string, count func(*quorum.Record, *quorum.Member) int) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_node_" + name, Help: help}, func() (total float64) {

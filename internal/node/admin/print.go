@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 // This file prints replies for people. Scripts should read the JSON.
@@ -34,6 +36,9 @@ func (s Status) Print(w io.Writer) {
 	if s.Progress.BytesLeft > 0 {
 		fmt.Fprintf(w, "healing: %v\n", s.Progress)
 	}
+	for _, wait := range s.Waiting {
+		fmt.Fprintln(w, printable(wait.String()))
+	}
 	if s.OneCopy > 0 {
 		fmt.Fprintf(w, "at risk: %s with one live copy\n", count(s.OneCopy, "range"))
 	}
@@ -44,14 +49,15 @@ func (s Status) Print(w io.Writer) {
 		fmt.Fprintf(w, "warning: %s\n", warning)
 	}
 	fmt.Fprintf(w, "retention: %s\n", s.retentionLine())
+	fmt.Fprintf(w, "version: %s\n", printable(s.versionLine()))
 	fmt.Fprintf(w, "control: %v\n\n", s.Control)
 
-	t := newTable(w, "NODE", "ZONE", "STATE", "SHARDS", "PARTS", "SIZE", "FREE", "CLAIMS", "WANTS", "FETCHED", "")
+	t := newTable(w, "NODE", "ZONE", "STATE", "SHARDS", "SHELVES", "PARTS", "SIZE", "FREE", "CLAIMS", "WANTS", "FETCHED", "")
 	for _, n := range s.Nodes {
 		if n.Up {
-			t.row(n.ID, n.Zone, n.state(), n.Shards, n.Parts, size(n.Bytes), size(n.FreeBytes), n.Claims, n.Wants, size(n.RepairBytesIn), n.notes())
+			t.row(n.ID, n.Zone, n.state(), n.Shards, n.Shelves, n.Parts, size(n.Bytes), size(n.FreeBytes), n.Claims, n.Wants, size(n.RepairBytesIn), n.notes())
 		} else {
-			t.row(n.ID, n.Zone, n.state(), n.Shards, "-", "-", "-", "-", "-", "-", n.notes())
+			t.row(n.ID, n.Zone, n.state(), n.Shards, n.Shelves, "-", "-", "-", "-", "-", "-", n.notes())
 		}
 	}
 	t.flush()
@@ -65,6 +71,30 @@ func (s Status) copiesLine() string {
 		return "some rows MAY LACK a third, or a zone"
 	}
 	return fmt.Sprintf("about %s has TWO, and %s has ONE", size(s.BytesOnTwoCopies), size(s.BytesOnOneCopy))
+}
+
+// versionLine names the version of the nodes that are up, or says which nodes have which.
+func (s Status) versionLine() string {
+	nodes := map[string][]quorum.NodeID{}
+	for _, n := range s.Nodes {
+		if n.Up {
+			nodes[n.Version] = append(nodes[n.Version], n.ID)
+		}
+	}
+	versions := slices.Sorted(maps.Keys(nodes))
+	if len(versions) > 1 {
+		for i, version := range versions {
+			versions[i] += " on " + inline(nodes[version], maxInline)
+		}
+	}
+	return strings.Join(versions, "; ")
+}
+
+func (w Wait) String() string {
+	if w.Until.IsZero() {
+		return "waiting for " + w.For
+	}
+	return fmt.Sprintf("waiting until %s for %s", w.Until.Format(time.RFC3339), w.For)
 }
 
 func (n NodeStatus) state() string {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/health"
@@ -12,12 +13,15 @@ import (
 
 // Status asks every node how it stands. It takes bounded time whatever is down.
 func (a *Admin) Status(ctx context.Context) Status {
-	s := a.takeCensus(ctx).status()
+	c := a.takeCensus(ctx)
+	s := c.status()
 	calendar := a.cfg.View.Clock.Calendar()
 	now, doubt := a.cfg.View.Clock.Now()
 	if id := a.cfg.Endpoint.Cluster(); id != 0 {
 		s.Identity = id.String()
 	}
+	s.Waiting = c.waits(&s, a.cfg.Runtime.Now())
+	s.Warnings = append(s.Warnings, certificateWarnings(s.Nodes, a.cfg.Runtime.Now())...)
 	s.Retention = describeRetention(calendar)
 	s.Warnings = append(s.Warnings, timeWarnings(calendar, now, doubt)...)
 	return s
@@ -39,6 +43,9 @@ func (c *census) status() Status {
 		s.Progress.ETASeconds = max(s.Progress.ETASeconds, n.Progress.ETASeconds)
 	}
 
+	if slices.ContainsFunc(s.Nodes, NodeStatus.stalled) {
+		s.Progress.ETASeconds = 0
+	}
 	for _, w := range c.nodes {
 		if w.err == nil {
 			s.OneCopy += w.report.Kept.OneCopy
@@ -185,7 +192,10 @@ func (w witness) status() NodeStatus {
 		return n
 	}
 	r := w.report
-	n.Up, n.Proven = true, r.Registered
+	n.Up, n.Proven, n.Version = true, r.Registered, r.Version
+	if r.CertificateExpiry != 0 {
+		n.CertificateExpiry = time.Unix(r.CertificateExpiry, 0).UTC()
+	}
 	n.Parts, n.Bytes, n.Claims, n.RepairBytesIn = r.Parts, r.Bytes, r.Claims, r.BytesIn
 	n.FreeBytes, n.TotalBytes, n.DiskError, n.Quarantined = r.FreeBytes, r.TotalBytes, r.DiskError, r.Quarantined
 	n.Wants, n.BytesToMove = r.Kept.Wants, r.Surplus
@@ -205,7 +215,8 @@ func (c *census) addShard(n *NodeStatus, r *quorum.Record) {
 	}
 	n.Shards++
 	seat := c.seat(n.ID, r)
-	if seat == nil || seat.Wants <= len(seat.Holes) {
+	// A stand-in leaves older rows where they are, until it is told to keep its seat.
+	if m := r.Member(n.ID); seat == nil || seat.Wants <= len(seat.Holes) || m == nil || m.For != "" {
 		return
 	}
 	n.Progress.BytesLeft += c.fullest(r) - seat.Bytes

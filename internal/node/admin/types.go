@@ -27,6 +27,8 @@ type Status struct {
 	BytesToMove int64 `json:"bytes_to_move"`
 	// Reasons says why it has not converged, gravest first. Long lists are cut short.
 	Reasons []string `json:"reasons"`
+	// Waiting says what keeps rows from getting their third copy, other than the time that copying takes.
+	Waiting []Wait `json:"waiting"`
 	// Warnings name what puts rows or balance at risk, converged or not.
 	Warnings []string `json:"warnings"`
 	Wants    int      `json:"wants"`
@@ -48,13 +50,22 @@ type Status struct {
 	Nodes    []NodeStatus  `json:"nodes"`
 }
 
+// Wait is something that a heal is waiting for.
+type Wait struct {
+	// For completes the words "waiting for".
+	For   string          `json:"for"`
+	Nodes []quorum.NodeID `json:"nodes,omitempty"`
+	// Until is when the cluster stops waiting by itself. It is absent if it never does.
+	Until time.Time `json:"until,omitzero"`
+}
+
 // Progress estimates the copying that is left, from the sizes of the replicas
 // that lack nothing and the recent rate.
 type Progress struct {
 	BytesDone      int64 `json:"bytes_done"`
 	BytesLeft      int64 `json:"bytes_left"`
 	BytesPerSecond int64 `json:"bytes_per_second"`
-	// ETASeconds is absent if nothing is left, or nothing is being copied.
+	// ETASeconds is absent if nothing is left, or a node that should be copying is not.
 	ETASeconds float64 `json:"eta_seconds,omitempty"`
 }
 
@@ -73,11 +84,14 @@ type ControlStatus struct {
 
 // NodeStatus is one node. If it is not up, only the cluster's view of it is filled in.
 type NodeStatus struct {
-	ID    quorum.NodeID `json:"id"`
-	Zone  string        `json:"zone"`
-	URL   string        `json:"url"`
-	Up    bool          `json:"up"`
-	Error string        `json:"error,omitempty"`
+	ID      quorum.NodeID `json:"id"`
+	Zone    string        `json:"zone"`
+	URL     string        `json:"url"`
+	Up      bool          `json:"up"`
+	Error   string        `json:"error,omitempty"`
+	Version string        `json:"version"`
+	// CertificateExpiry is absent in a cluster without credentials.
+	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 	// Health is ok, slow, failed or unreachable, and HealthReason says why it is not ok.
 	// Evicted says that others stand in for it until it has been well for a while.
 	Health       string `json:"health"`

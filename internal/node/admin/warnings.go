@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -67,4 +68,19 @@ func (c *census) sharedZones() []string {
 		}
 	}
 	return shared.lines()
+}
+
+// certificateNotice is how long before a certificate expires status warns of it.
+const certificateNotice = 30 * 24 * time.Hour
+
+func certificateWarnings(nodes []NodeStatus, now time.Time) []string {
+	expiring := slices.DeleteFunc(slices.Clone(nodes), func(n NodeStatus) bool {
+		return n.CertificateExpiry.IsZero() || n.CertificateExpiry.Sub(now) > certificateNotice
+	})
+	if len(expiring) == 0 {
+		return nil
+	}
+	first := slices.MinFunc(expiring, func(a, b NodeStatus) int { return a.CertificateExpiry.Compare(b.CertificateExpiry) })
+	return []string{fmt.Sprintf("the certificate of %s expires on %s, and no process will then reach another: run `stemma credentials renew`, and copy it out",
+		inline(idsOf(expiring...), maxInline), first.CertificateExpiry.Format(time.DateOnly))}
 }

@@ -27,11 +27,14 @@ func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 	records := slices.DeleteFunc(r.view.Mine(), func(rec *quorum.Record) bool { return !t.Keys.Overlaps(rec.Keys) })
 	report := Report{Shards: make([]ShardStatus, len(records)), Kept: r.cfg.Keeper.Backlog(), BytesIn: r.cfg.Fetcher.BytesIn()}
 	open, purgeLine := r.view.History().Open, r.view.PurgeLine()
+	inOrder := r.inOrder(t)
 	var seats []*ShardStatus
 	var seated []*quorum.Record
 	for i, rec := range records {
 		report.Shards[i] = ShardStatus{Record: rec, Bytes: r.store.SizeOn(rec.Keys, open, extent.MaxDay)}
-		if rec.Member(r.view.Self()) != nil {
+		if status := &report.Shards[i]; inOrder[rec.Ref()] {
+			status.Proven, status.Converged, status.Copies = true, true, Shared
+		} else if rec.Member(r.view.Self()) != nil {
 			seats, seated = append(seats, &report.Shards[i]), append(seated, rec)
 		}
 	}

@@ -47,24 +47,41 @@ type sightedPiece struct {
 	until   time.Duration
 }
 
+// of returns what is remembered of a shard, or nil. Around a doubt
+// the keepers may hold rows that no member knows of, and only asking finds those.
+func (s *sightings) of(rec *quorum.Record) *sighting {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seen := s.last[rec.Keys]; seen != nil && len(rec.Doubts) == 0 && seen.losses == len(rec.Losses) {
+		return seen
+	}
+	return nil
+}
+
+// stillKept reports whether the keepers on which a piece was seen, if it was, still hold all that they did, and count.
+func (r *Repairer) stillKept(t *Terms, seen *sightedPiece) bool {
+	return seen != nil && seen.stuck == nil && seen.stamps == t.stampsOf(seen.keepers) && r.sound(t, seen.keepers[:])
+}
+
+// stillStuck reports whether a piece was found short of a keeper, and nothing can have changed that.
+func (r *Repairer) stillStuck(t *Terms, seen *sightedPiece, shelf *quorum.Shelf) bool {
+	return seen != nil && seen.stuck != nil && seen.stamps == t.stampsOf(seen.keepers) &&
+		seen.version == shelf.Version && r.rt.Uptime() < seen.until && len(t.Leaving) == 0
+}
+
 // recall returns a copy of what is remembered of a shard, less what the terms have put out of date.
 func (r *Repairer) recall(t *Terms, rec *quorum.Record, pieces []keep.Piece) *sighting {
-	r.sightings.mu.Lock()
-	old := r.sightings.last[rec.Keys]
-	r.sightings.mu.Unlock()
+	old := r.sightings.of(rec)
 	s := &sighting{pieces: make(map[extent.Range]*sightedPiece, len(pieces)), losses: len(rec.Losses)}
-	// Around a doubt the keepers may hold rows that no member knows of, and only asking finds those.
-	if old == nil || len(t.Nodes) == 0 || len(rec.Doubts) > 0 || old.losses != s.losses {
+	if old == nil || len(t.Nodes) == 0 {
 		return s
 	}
 	var valid []extent.Range
 	for _, p := range pieces {
-		seen := old.pieces[p.Keys]
-		switch {
-		case seen == nil || seen.stamps != t.stampsOf(seen.keepers):
-		case seen.stuck == nil && r.sound(t, seen.keepers[:]):
+		switch seen := old.pieces[p.Keys]; {
+		case r.stillKept(t, seen):
 			s.pieces[p.Keys], valid = seen, append(valid, p.Keys)
-		case seen.stuck != nil && seen.version == p.Shelf.Version && r.rt.Uptime() < seen.until && len(t.Leaving) == 0:
+		case r.stillStuck(t, seen, p.Shelf):
 			s.pieces[p.Keys] = seen
 		}
 	}

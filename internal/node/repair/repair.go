@@ -72,6 +72,7 @@ type Repairer struct {
 	surveyed  sched.Broadcast
 	summaries summaries
 	sightings sightings
+	glancing  glancing
 
 	mu       sync.Mutex
 	partners map[quorum.NodeID]*partner

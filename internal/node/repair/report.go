@@ -21,34 +21,35 @@ type Report struct {
 
 // ShardStatus is one node's account of one shard.
 type ShardStatus struct {
-	Record *quorum.Record
+	Record *quorum.Record `cbor:"1,keyasint,omitempty"`
 	// Proven says that the node is a proven member.
-	Proven bool
+	Proven bool `cbor:"2,keyasint,omitempty"`
 	// Converged says that all three members answered as proven at this epoch, and that this one holds every row
 	// of the open days saved before the check, accepted losses aside. If it was moved to its seat, it may lack
 	// those that have three copies without it. It does not speak of stand-ins or doubts, which are in Record.
-	Converged bool
+	Converged bool `cbor:"3,keyasint,omitempty"`
 	// Reason says why a member has not converged.
-	Reason string
+	Reason string `cbor:"4,keyasint,omitempty"`
 	// Changing says that the shard is in the middle of a move, and may converge in a moment.
-	Changing bool
+	Changing bool `cbor:"5,keyasint,omitempty"`
 	// Uninformed says why a member of a shard in doubt may not know of every write that a holder has. It is empty if it does.
-	Uninformed string
+	Uninformed string `cbor:"6,keyasint,omitempty"`
 	// Wants counts the key ranges, on each open day, on which the node lacks writes. Deferred ones are included.
-	Wants int
+	Wants int `cbor:"7,keyasint,omitempty"`
 	// OneCopy counts those of them that only one answering holder has.
-	OneCopy int
+	OneCopy int `cbor:"8,keyasint,omitempty"`
 	// NoCopy counts those that may have been saved, and that no answering holder has.
-	NoCopy int
+	NoCopy int `cbor:"9,keyasint,omitempty"`
 	// Bytes is the size of the node's parts of the open days.
-	Bytes int64
-	Holes []Hole
+	Bytes int64  `cbor:"10,keyasint,omitempty"`
+	Holes []Hole `cbor:"11,keyasint,omitempty"`
 
 	// Copies is the member's count of all days.
-	Copies Copies
+	Copies Copies `cbor:"12,keyasint,omitempty"`
 	// OnTwo and OnOne are the shares of the open days' rows that it found on two nodes and on one.
-	OnTwo, OnOne float64
-	Past         Past
+	OnTwo float64 `cbor:"13,keyasint,omitempty"`
+	OnOne float64 `cbor:"14,keyasint,omitempty"`
+	Past  Past    `cbor:"15,keyasint,omitzero"`
 }
 
 // Copies says whether a shard's saved rows are on three nodes that count, in enough zones.

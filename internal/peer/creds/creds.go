@@ -104,6 +104,14 @@ func Load(dir string, log *slog.Logger) (*Credentials, error) {
 // Path returns the path of one of the directory's files.
 func (c *Credentials) Path(file string) string { return filepath.Join(c.dir, file) }
 
+// Expiry returns when the certificate in use expires, or the zero time if there are no credentials.
+func (c *Credentials) Expiry() time.Time {
+	if c == nil {
+		return time.Time{}
+	}
+	return c.fresh().peer.Leaf.NotAfter
+}
+
 // Check returns what a token allows, or false if it is not one of the cluster's.
 func (c *Credentials) Check(token string) (Grant, bool) {
 	grant, ok := c.fresh().grants[hashToken(token)]

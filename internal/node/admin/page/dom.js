@@ -43,7 +43,7 @@ export const partLink = (id) => html("a", { href: linkTo("part", id), class: "id
 
 export const number = (n) => n.toLocaleString("en");
 
-export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+export const count = (n, noun, plural = `${noun}s`) => `${number(n)} ${n === 1 ? noun : plural}`;
 
 export function size(bytes) {
   const power = Math.min(Math.floor(Math.log10(Math.max(bytes, 1)) / 3), 5);

@@ -39,18 +39,35 @@ function showSummary(status) {
   show("summary",
     html("div", { class: "figures" },
       figure(`${up} / ${nodes.length}`, "nodes up", up < nodes.length && "bad"),
-      figure(number(status.shards), "shards"),
+      figure(status.three_copies ? "3" : "Under 3", "copies of every row", status.three_copies ? "good" : "warn"),
+      figure(size(status.bytes_on_two_copies), "on two copies", status.bytes_on_two_copies > 0 && "warn"),
+      figure(size(status.bytes_on_one_copy), "on one copy", status.bytes_on_one_copy > 0 && "bad"),
+      figure(size(status.bytes_to_move), "to move"),
       figure(size(nodes.reduce((sum, node) => sum + node.bytes, 0)), "stored"),
       figure(number(status.wants), "wants", status.wants > 0 && "warn"),
-      figure(number(status.one_copy), "on one copy", status.one_copy > 0 && "warn"),
       figure(number(status.stand_ins), "stand-ins", status.stand_ins > 0 && "warn"),
       figure(number(status.holes), "holes", status.holes > 0 && "bad"),
       figure(number(status.doubts), "doubts", status.doubts > 0 && "bad")),
     progress.bytes_left > 0 && [bar(progress), html("p", {},
       `${size(progress.bytes_done)} fetched, about ${size(progress.bytes_left)} left, at ${size(progress.bytes_per_second)}/s`,
       progress.eta_seconds > 0 && `. Done in about ${duration(progress.eta_seconds)}.`)],
+    status.waiting.map((wait) => html("p", {},
+      html("span", { class: "badge warn" }, wait.until ? `waiting until ${time(wait.until)}` : "waiting"), ` for ${wait.for}`)),
     status.reasons.length > 0 && html("ul", { class: "muted" }, status.reasons.map((reason) => html("li", {}, reason))),
-    status.warnings.map((warning) => html("p", {}, html("span", { class: "badge warn" }, "warning"), ` ${warning}`)));
+    status.warnings.map((warning) => html("p", {}, html("span", { class: "badge warn" }, "warning"), ` ${warning}`)),
+    html("p", { class: "muted" }, particulars(status)));
+}
+
+// particulars lists what seldom changes.
+function particulars({ nodes, shards, shelves }) {
+  const versions = [...Map.groupBy(nodes.filter((node) => node.up), (node) => node.version)];
+  const expiry = nodes.map((node) => node.certificate_expiry).filter(Boolean).sort()[0];
+  return [
+    count(shards, "shard"),
+    count(shelves, "shelf", "shelves"),
+    ...versions.map(([version, on]) => `version ${version}${versions.length > 1 ? ` on ${count(on.length, "node")}` : ""}`),
+    expiry && `certificate valid until ${time(expiry)}`,
+  ].filter(Boolean).join(" · ");
 }
 
 const bar = ({ bytes_done, bytes_left }) =>
@@ -59,6 +76,7 @@ const bar = ({ bytes_done, bytes_left }) =>
 function stateOf(node) {
   if (!node.up) return ["down", "bad"];
   if (node.disk_error) return ["disk error", "bad"];
+  if (node.health !== "ok") return [node.health, node.health === "slow" ? "warn" : "bad"];
   if (!node.proven) return ["unproven", "warn"];
   if (node.holes > 0) return ["holes", "bad"];
   if (node.wants > 0) return ["healing", "warn"];
@@ -68,12 +86,13 @@ function stateOf(node) {
 function drawNode(node, crowded) {
   const [state, tone] = stateOf(node);
   const href = linkTo("node", node.id);
-  const holdings = `${count(node.shards, "shard")} · ${count(node.parts, "part")} · ${size(node.bytes)}`;
-  if (crowded && tone === "good") return html("a", { href, class: "tile good", title: holdings }, node.id);
-  return html("a", { href, class: `node ${tone}` },
+  const holdings = `${count(node.shards, "shard")} · ${count(node.shelves, "shelf", "shelves")} · ${count(node.parts, "part")} · ${size(node.bytes)}`;
+  const trouble = node.disk_error || node.health_reason;
+  if (crowded && tone === "good") return html("a", { href, class: "tile good", title: `${holdings} · ${node.version}` }, node.id);
+  return html("a", { href, class: `node ${tone}`, title: node.version },
     html("div", {}, html("b", {}, node.id), html("span", { class: `badge ${tone}` }, state)),
     html("p", { class: "muted" }, node.up ? `${holdings} · ${size(node.free_bytes)} free` : node.error),
-    node.disk_error && html("p", {}, node.disk_error),
+    node.up && Boolean(trouble) && html("p", {}, trouble),
     node.quarantined && html("p", {}, `${count(node.quarantined.length, "part")} in quarantine`),
     node.progress.bytes_left > 0 && bar(node.progress));
 }
@@ -131,7 +150,7 @@ function drawLineage({ part, day, extent, replicas }) {
     html("h2", {}, "Lineage of ", html("span", { class: "id" }, part)),
     html("p", { class: "muted" }, `${count(writes(extent), "write")} at keys ${keysOf(extent)} on ${day}. Green parts have its rows now.`),
     html("div", { class: "families" }, replicas.map((family) => html("div", {},
-      html("h3", {}, `${family.node} ${holds(family)}`),
+      html("h3", {}, `${family.node}${family.keeper ? " (keeper)" : ""} ${holds(family)}`),
       family.claims?.length > 0 && html("div", { class: "scroll" }, drawFamily(family, part))))),
   ];
 }

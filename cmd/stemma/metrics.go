@@ -1,0 +1,23 @@
+package main
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+)
+
+// processMetrics returns a registry with what every node and control process exports about itself.
+func processMetrics(credentials *creds.Credentials) *prometheus.Registry {
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory := promauto.With(metrics)
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "stemma_build_info", Help: "Always 1, with the version as a label.", ConstLabels: prometheus.Labels{"version": version()},
+	}).Set(1)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "stemma_certificate_expiry_timestamp_seconds", Help: "When this process's certificate expires, or 0 if it has none.",
+	}, func() float64 { return float64(max(credentials.Expiry().Unix(), 0)) })
+	return metrics
+}

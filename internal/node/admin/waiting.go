@@ -1,0 +1,88 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// waits says what keeps rows from getting their third copy, other than the time that copying takes.
+func (c *census) waits(s *Status, now time.Time) []Wait {
+	waits := []Wait{}
+	if s.ThreeCopies {
+		return waits
+	}
+	if s.Holes+s.Doubts > 0 {
+		waits = append(waits, Wait{For: "an operator to salvage or accept what `stemma holes` lists"})
+	}
+	var away, stalled []NodeStatus
+	for _, n := range s.Nodes {
+		switch {
+		case (!n.Up || n.Evicted) && n.Holds():
+			away = append(away, n)
+		case n.stalled():
+			stalled = append(stalled, n)
+		}
+	}
+	if len(away) > 0 {
+		waits = append(waits, c.awaitReturn(away, now))
+	}
+	for _, n := range stalled[:min(len(stalled), maxListed)] {
+		waits = append(waits, Wait{For: fmt.Sprintf("%s to fetch about %s: %s", n.ID, size(n.Progress.BytesLeft), c.whyStalled(n)), Nodes: idsOf(n)})
+	}
+	for _, why := range c.stuckNodes() {
+		waits = append(waits, Wait{For: "room or a node, since " + why})
+	}
+	return waits
+}
+
+// awaitReturn says how long the rows of some nodes that are down or evicted are left as they are.
+func (c *census) awaitReturn(away []NodeStatus, now time.Time) Wait {
+	w := Wait{Nodes: idsOf(away...)}
+	w.For = inline(w.Nodes, maxInline) + " to be back and well"
+	switch {
+	case c.overview == nil:
+		w.For += ", or for control, which alone can give their rows to other nodes"
+		return w
+	case c.overview.Braked:
+		w.For += ": so many nodes are away that their rows are not copied. `stemma forget` those that are gone for good"
+		return w
+	}
+	left := c.overview.ReplaceAfter
+	for _, n := range c.overview.Nodes {
+		if slices.Contains(w.Nodes, n.Node.ID) {
+			left = min(left, c.overview.ReplaceAfter-max(n.Quiet, n.EvictedFor))
+		}
+	}
+	if left <= 0 {
+		w.For += ", or for other nodes to take over, which is due"
+		return w
+	}
+	w.For += ". After that other nodes copy the rows; `stemma forget` has them begin now"
+	w.Until = now.Add(left).Truncate(time.Second).UTC()
+	return w
+}
+
+// whyStalled says why a node that is up and lacks rows has fetched none lately.
+func (c *census) whyStalled(n NodeStatus) string {
+	switch {
+	case n.DiskError != "":
+		return "it cannot write to its disk: " + n.DiskError
+	case !n.Proven:
+		return "it has yet to hear from its partners"
+	case c.overview != nil && c.overview.Braked:
+		return "so many nodes are away that only rows on one copy are being copied"
+	}
+	return "it has fetched nothing in the last few seconds. If that lasts, its log says which source fails"
+}
+
+func idsOf(nodes ...NodeStatus) (ids []quorum.NodeID) {
+	for _, n := range nodes {
+		ids = append(ids, n.ID)
+	}
+	return ids
+}
+
+func (n NodeStatus) stalled() bool { return n.Progress.BytesLeft > 0 && n.Progress.BytesPerSecond == 0 }

@@ -24,7 +24,7 @@ func (f timelineFlag) save(r *bench.Report, err error) (*bench.Report, error) {
 type benchRecover struct {
 	localFlags
 	timelineFlag
-	Case      string  `arg:"" help:"One of ${enum}." enum:"cells,parts,slow-source,s3,compacted,past-barrier,rot,frozen-zone,zone-return,lost-disk,read-only,full-disk,hung-disk,unreachable,slow-disk,slow-link,two-slow-links,flap,strain,old-queries"`
+	Case      string  `arg:"" help:"One of ${enum}." enum:"cells,parts,slow-source,s3,compacted,past-barrier,rot,scrub,frozen-zone,zone-return,lost-disk,read-only,full-disk,hung-disk,unreachable,slow-disk,slow-link,two-slow-links,flap,strain,old-queries"`
 	Size      float64 `help:"Share of the full case: its rows, tenants, nodes and waits. 0.05 is a quick look." default:"1"`
 	SkipProof bool    `help:"Read every row back without first wiping two zones."`
 

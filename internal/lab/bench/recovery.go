@@ -65,6 +65,9 @@ var recoveryCases = map[string]recoveryCase{
 	"rot": {
 		Recovery: Recovery{Series: 30_000, Days: 2}, daySteps: 1200, event: (*recoveryRun).rot,
 	},
+	"scrub": {
+		Recovery: Recovery{Series: 30_000, Days: 2, DiskRate: 150 << 20}, daySteps: 1200, event: (*recoveryRun).scrub,
+	},
 	"frozen-zone": {
 		Recovery: Recovery{Nodes: 60, Tenants: 2000, Series: 10_000, Days: 88, Hold: 45 * time.Second}, daySteps: 4,
 		event: (*recoveryRun).freezeZone,

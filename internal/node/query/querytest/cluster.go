@@ -37,8 +37,8 @@ const Size = 5
 
 // Options are the settings of every node. Zero means the default.
 type Options struct {
-	BlockBytes, PageRows, ScanBytes int64
-	Nodes, Workers, PageBytes       int
+	BlockBytes, MaxPartBytes, PageRows, ScanBytes int64
+	Nodes, Workers, PageBytes                     int
 	// Dir, if set, puts the files under a real directory, in place of each Node's Disk.
 	Dir string
 }
@@ -96,7 +96,7 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 		require.NoError(t, err)
 		n.Store, err = store.Open(context.Background(), store.Config{
 			Node: id, Runtime: rt, Dir: dir("data"), Bucket: parts, Table: rows.NewSeriesTable(1 << 30),
-			Log: slog.New(slog.DiscardHandler), BlockBytes: options.BlockBytes, FlushInterval: time.Hour, KeepLog: time.Millisecond,
+			Log: slog.New(slog.DiscardHandler), BlockBytes: options.BlockBytes, MaxPartBytes: options.MaxPartBytes, FlushInterval: time.Hour, KeepLog: time.Millisecond,
 			Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Scanner.Flushed(day, h) },
 		})
 		require.NoError(t, err)

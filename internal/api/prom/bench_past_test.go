@@ -50,6 +50,7 @@ func BenchmarkPast(b *testing.B) {
 			benchmarkRequest(b, api, q.name+" on a "+layout,
 				fmt.Sprintf("query_range?query=sum by(mode)(rate(cpu_total[5m]))&start=%d&end=%d&step=%d", days*day-q.span, days*day, q.step))
 		}
+		benchmarkRequest(b, api, "one window of 2 days on a "+layout, fmt.Sprintf("query?query=sum(rate(cpu_total[2d]))&time=%d", days*day))
 	}
 	run("member")
 	cluster.Shelve(cluster.Nodes, days-1, querytest.Shelf(extent.All, keeper))

@@ -74,8 +74,10 @@ func (r *Reader) serveRead(ctx context.Context, req *readRequest) (*readReply, e
 		return nil, err
 	}
 	reply := &readReply{Last: p.Last, Read: p.Read, Words: p.Words, Rolled: p.Rolled}
-	if reply.Bytes = scan.EncodeSeries(p.Series); p.Rolled != nil {
-		reply.Bytes, reply.Recycle = scan.EncodeGroups(p.Rolled.Groups), true
+	if reply.Recycle = true; p.Rolled == nil {
+		reply.Bytes = scan.EncodeSeries(p.Series)
+	} else {
+		reply.Bytes = scan.EncodeGroups(p.Rolled.Groups)
 	}
 	if len(reply.Bytes) > r.cfg.PageBytes {
 		return nil, ErrSeriesTooLong

@@ -22,7 +22,13 @@ import (
 // Round values differ in their high bytes, so reversed they make short varints.
 
 // EncodeSeries returns a page's series in that form.
-func EncodeSeries(series []Series) (buf []byte) {
+func EncodeSeries(series []Series) []byte {
+	const usualSeriesBytes, usualRowBytes = 32, 6
+	size := 0
+	for i := range series {
+		size += usualSeriesBytes + len(series[i].Labels) + usualRowBytes*series[i].Len()
+	}
+	buf := rpc.NewBuffer(size)[:0]
 	for i := range series {
 		s := &series[i]
 		buf = fields.AppendSized(binary.AppendUvarint(binary.AppendUvarint(buf, s.Key.Hi), s.Key.Lo), s.Labels)

@@ -24,8 +24,9 @@ type source struct {
 	head   *head.Head
 	part   *store.Part
 	reader *part.Outline // nil for a head, and for a part that did not open
-	// lent has the rows of a borrowed page.
-	lent map[*rows.Series]*rows.Samples
+	// lent has the rows of a borrowed page, which take lentBytes.
+	lent      map[*rows.Series]*rows.Samples
+	lentBytes int64
 
 	// index, if set, has every series that the part has on the tenant's keys.
 	index *labelindex.Index
@@ -42,7 +43,7 @@ type source struct {
 }
 
 func borrowedSource(p *Page) *source {
-	src := &source{lent: make(map[*rows.Series]*rows.Samples, len(p.Series))}
+	src := &source{lent: make(map[*rows.Series]*rows.Samples, len(p.Series)), lentBytes: p.Cost().Bytes}
 	for i := range p.Series {
 		s := &p.Series[i]
 		src.series = append(src.series, s.Series)

@@ -47,6 +47,9 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *Page {
 	}
 	taskBytes := sc.taskBytes()
 	bytes := taskBytes + locatedBytes*sc.located() + rowBytes*min(work, pageOverrun*sc.cfg.PageRows)
+	if sc.borrowed != nil {
+		bytes += sc.borrowed.lentBytes
+	}
 	if sc.pool.budget.reserve(ctx, bytes) != nil {
 		return &Page{}
 	}

@@ -46,7 +46,12 @@ func BenchmarkPast(b *testing.B) {
 		for _, q := range []struct {
 			name       string
 			span, step int
-		}{{"89 days by 2 h", days * day, 2 * hour}, {"7 days by 10 min", 7 * day, 600}, {"7 days by 5 min", 7 * day, 300}, {"2 days by 1 min", 2 * day, 60}} {
+		}{
+			{"89 days by 2 h", days * day, 2 * hour},
+			{"7 days by 10 min", 7 * day, 600},
+			{"7 days by 5 min", 7 * day, 300},
+			{"2 days by 1 min", 2 * day, 60},
+		} {
 			benchmarkRequest(b, api, q.name+" on a "+layout,
 				fmt.Sprintf("query_range?query=sum by(mode)(rate(cpu_total[5m]))&start=%d&end=%d&step=%d", days*day-q.span, days*day, q.step))
 		}

@@ -155,7 +155,7 @@ func TestTheNodeWithMostOfTheRowsEvaluates(t *testing.T) {
 		plan := &pushdown.Plan{Start: noon + 6*hour, Step: 1, Steps: 1, Window: 30*hour + 1, Func: "count_over_time", Op: pushdown.Sum}
 		table, _, err := s.router.Reader.Rollup(context.Background(), only("up", 0, 0), plan)
 		require.NoError(t, err)
-		require.EqualValues(t, 2*pods, table.Groups()[0].Aggregates[0].Value)
+		require.Equal(t, pushdown.Aggregate{Value: 2 * pods, Count: pods}, table.Groups()[0].Aggregates[0])
 		require.Equal(t, 4, s.count(s.router, "rolled_pages"))
 		require.Equal(t, 2, s.total(s.Nodes[:3], "borrowed_pages"), "most of these hours are open")
 	})
@@ -164,7 +164,9 @@ func TestTheNodeWithMostOfTheRowsEvaluates(t *testing.T) {
 func TestARangeQueryIsCutWhereTheOpenDaysBegin(t *testing.T) {
 	for window, loans := range map[int64]int{hour: 0, 4 * hour: 2} { // only the longer crosses midnight
 		playShelved(t, func(s *shelved) {
-			plan := &pushdown.Plan{Start: noon - 6*day + 2*hour, Step: 12 * hour, Steps: 13, Window: window, Func: "count_over_time", Op: pushdown.Sum}
+			plan := &pushdown.Plan{
+				Start: noon - 6*day + 2*hour, Step: 12 * hour, Steps: 13, Window: window, Func: "count_over_time", Op: pushdown.Sum,
+			}
 			s.save(scrape("up", pods, plan.Start+12*plan.Step))
 			s.closed = s.save(scrape("up", pods, noon-13*hour))
 			s.handOver()

@@ -29,7 +29,9 @@ func (s *shardRead) askInTurn(ctx context.Context) bool {
 		return false
 	}
 	known, node := first.reply.Known, p.state[reader].node
-	f := s.newFetch(ctx, node, &readRequest{Request: scan.Request{Selection: *s.sel, Want: known, Open: first.reply.Open, Optional: first.reply.isCurrent(known)}, Ask: &p.req})
+	req := s.request(s.sel, known)
+	req.Ask, req.Optional = &p.req, first.reply.isCurrent(known)
+	f := s.newFetch(ctx, node, req)
 	f.start(node, func() (*scan.Page, error) { return p.askAndRead(f.ctx, reader, f.req) })
 	s.ahead = f
 
@@ -92,7 +94,9 @@ func (r *Reader) serveAskAndRead(ctx context.Context, req *readRequest) (*readRe
 		return nil, err
 	}
 	if want := extent.UnionByDay(req.Want, answer.Known); len(want) > 0 && answer.isCurrent(want) {
-		if reply, err := r.serveRead(ctx, &readRequest{Request: scan.Request{Selection: req.Selection, Want: want, Open: answer.Open, Optional: req.Optional}}); err == nil {
+		read := &readRequest{Request: req.Request}
+		read.Want = want
+		if reply, err := r.serveRead(ctx, read); err == nil {
 			reply.Answer = answer
 			return reply, nil
 		}

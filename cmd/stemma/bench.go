@@ -144,13 +144,13 @@ func (c *benchHeal) Run(ctx context.Context) error {
 // scaleFlags size the benchmarks that have a reference size, and name VictoriaMetrics.
 type scaleFlags struct {
 	Scale    float64 `help:"Share of the reference number of series." default:"1"`
-	Victoria string  `help:"A directory with VictoriaMetrics' vminsert, vmselect and vmstorage, to measure." type:"existingdir"`
+	Victoria string  `help:"A directory with VictoriaMetrics' vminsert, vmselect and vmstorage, or else its victoria-metrics, to measure." type:"existingdir"`
 }
 
 type benchIngest struct {
 	localFlags
 	scaleFlags
-	Case string `arg:"" help:"One of ${enum}." enum:"reference,small-tenants,churn,backfill,cold,lookups" default:"reference"`
+	Case string `arg:"" help:"One of ${enum}." enum:"reference,small-tenants,churn,backfill,closed,cold,cold-churn,lookups" default:"reference"`
 }
 
 func (c *benchIngest) Run(ctx context.Context) error {

@@ -21,7 +21,9 @@ type Ingest struct {
 	// Disorder applies to all steps. Those before its History are sent only as backfill.
 	Disorder loadgen.Disorder
 	// Cold restarts the nodes, and drops their files from the page cache, before each query.
-	Cold   bool
+	Cold bool
+	// Beside also times live queries while the probes are asked over and over.
+	Beside bool
 	probes func(w *loadgen.Workload, steps int) []probe
 }
 
@@ -30,17 +32,14 @@ type store interface {
 	Pids() []int
 	Settle(context.Context) error
 	ReplicaBytes(context.Context) (int64, error)
+	Chill(context.Context) error
 }
 
 // Run runs the benchmark on Stemma.
 func (in Ingest) Run(ctx context.Context, env Env) (*Report, error) {
 	r := &Report{Name: "ingest: " + in.Name}
 	return r, env.onCluster(ctx, 3, env.workload(in.Workload, in.Steps+1), func(c *harness.Cluster, d *loadgen.Driver) error {
-		before := func() error { return nil }
-		if in.Cold {
-			before = func() error { return c.Chill(ctx) }
-		}
-		if err := in.measure(ctx, env, r, c, d, before); err != nil {
+		if err := in.measure(ctx, env, r, labelled{c}, d); err != nil {
 			return err
 		}
 		status, err := c.Nodes[0].Admin.Status(ctx)
@@ -59,8 +58,7 @@ func (in Ingest) Run(ctx context.Context, env Env) (*Report, error) {
 	})
 }
 
-// RunVictoria runs the benchmark on the VictoriaMetrics cluster whose programs are
-// in a directory. Its queries are never cold.
+// RunVictoria runs the benchmark on the VictoriaMetrics whose programs are in a directory.
 func (in Ingest) RunVictoria(ctx context.Context, env Env, binaries string) (*Report, error) {
 	r := &Report{Name: "VictoriaMetrics: ingest: " + in.Name}
 	return r, env.inDir(ctx, func(dir string) error {
@@ -70,11 +68,11 @@ func (in Ingest) RunVictoria(ctx context.Context, env Env, binaries string) (*Re
 			return err
 		}
 		d := v.Driver(env.workload(in.Workload, in.Steps+1))
-		return errors.Join(in.measure(ctx, env, r, v, d, func() error { return nil }), v.Close())
+		return errors.Join(in.measure(ctx, env, r, v, d), v.Close())
 	})
 }
 
-func (in Ingest) measure(ctx context.Context, env Env, r *Report, s store, d *loadgen.Driver, beforeProbe func() error) error {
+func (in Ingest) measure(ctx context.Context, env Env, r *Report, s store, d *loadgen.Driver) error {
 	if err := in.send(ctx, env, r, d); err != nil {
 		return err
 	}
@@ -93,12 +91,21 @@ func (in Ingest) measure(ctx context.Context, env Env, r *Report, s store, d *lo
 	r.add("peak_memory_mib", float64(usage.PeakBytes)/mebibyte)
 
 	if in.probes != nil {
-		for _, p := range in.probes(d.Workload, in.Steps) {
+		probes := in.probes(d.Workload, in.Steps)
+		for _, p := range probes {
 			env.say("timing %s", p.name)
-			if err := beforeProbe(); err != nil {
+			if in.Cold {
+				err = p.timeCold(ctx, r, d, s, bytes)
+			} else {
+				err = p.time(ctx, r, d)
+			}
+			if err != nil {
 				return err
 			}
-			if err := p.time(ctx, r, d); err != nil {
+		}
+		if in.Beside {
+			env.say("timing live queries beside those")
+			if err := timeBeside(ctx, r, d, probes); err != nil {
 				return err
 			}
 		}
@@ -140,7 +147,7 @@ func (in Ingest) send(ctx context.Context, env Env, r *Report, d *loadgen.Driver
 // IngestCases returns the ingest benchmarks. A scale below 1 shrinks them for a quick look.
 func IngestCases(scale float64) []Ingest {
 	n := func(full int) int { return max(1, int(float64(full)*scale)) }
-	const rate = 250_000
+	const rate, oneDay = 250_000, 24 * time.Hour
 	return []Ingest{
 		{
 			Name: "reference", Workload: loadgen.Config{Series: n(300_000)},
@@ -155,6 +162,12 @@ func IngestCases(scale float64) []Ingest {
 			Name: "backfill", Workload: loadgen.Config{Series: n(300_000)},
 			Steps: 12_060, Paced: 10, Rate: rate,
 			Disorder: loadgen.Disorder{Late: 0.2, Repeated: 0.05, Backfill: 0.25, History: 12_000},
+		}, {
+			Name: "closed", Workload: loadgen.Config{Series: n(300_000), Start: time.Now().Add(-2 * oneDay).Truncate(oneDay)},
+			Steps: 264, probes: hourProbes,
+		}, {
+			Name: "cold-churn", Workload: loadgen.Config{Series: max(n(30_000), 60), Interval: 5 * time.Minute, Lifetime: 8 * 12},
+			Steps: 89 * 24 * 12, Span: 48, Cold: true, Beside: true, probes: churnedProbes,
 		}, {
 			Name: "cold", Workload: loadgen.Config{Series: max(n(600), 60), Interval: time.Minute},
 			Steps: 89 * 24 * 60, Span: 60, Cold: true, probes: historyProbes,

@@ -18,6 +18,12 @@ type probe struct {
 	form   url.Values
 	series int // one of the tenant that asks
 	check  func(ctx context.Context, d *loadgen.Driver, reply []byte) error
+	// afterFirst, if set, is called once the first run has been timed.
+	afterFirst func()
+}
+
+func (p probe) ask(ctx context.Context, d *loadgen.Driver) ([]byte, error) {
+	return d.Client.Get(ctx, d.Client.Reads.Next(), d.Workload.Tenant(p.series), p.call, p.form)
 }
 
 // time records the first run, and the median of those after it. It checks the first answer and the last.
@@ -32,12 +38,14 @@ func (p probe) timeFor(ctx context.Context, r *Report, d *loadgen.Driver, enough
 	var replies [2][]byte
 	for began := time.Now(); len(took) < minRuns || len(took) < maxRuns && time.Since(began) < enough; {
 		start := time.Now()
-		reply, err := d.Client.Get(ctx, d.Client.Reads.Next(), d.Workload.Tenant(p.series), p.call, p.form)
+		reply, err := p.ask(ctx, d)
 		if err != nil {
 			return fmt.Errorf("%s: %w", p.name, err)
 		}
 		replies[min(len(took), 1)] = reply
-		took = append(took, time.Since(start))
+		if took = append(took, time.Since(start)); len(took) == 1 && p.afterFirst != nil {
+			p.afterFirst()
+		}
 	}
 	r.add(p.name+"_first_ms", loadgen.Quantile(took[:1], 0))
 	r.add(p.name+"_ms", loadgen.Quantile(took[1:], 0.5))
@@ -126,24 +134,27 @@ func lookupProbes(w *loadgen.Workload, steps int) []probe {
 			byRegexp++
 		}
 	}
-	list := func(name, call, match string, want int) probe {
-		form := url.Values{"start": {loadgen.Seconds(w.StepStart(0))}, "end": {loadgen.Seconds(w.StepStart(steps))}}
-		if match != "" {
-			form.Set("match[]", match)
-		}
-		return probe{name: name, call: call, form: form, check: func(_ context.Context, _ *loadgen.Driver, reply []byte) error {
-			var got struct{ Data []json.RawMessage }
-			err := json.Unmarshal(reply, &got)
-			if err == nil && len(got.Data) != want {
-				err = fmt.Errorf("%d entries, not %d", len(got.Data), want)
-			}
-			return err
-		}}
-	}
+	list := func(name, call, match string, want int) probe { return listProbe(name, call, match, w, steps, want) }
 	return []probe{
 		list("label_names", "labels", "", len(names)),
 		list("label_values", "label/pod/values", "", len(pods)),
 		list("series_by_label", "series", fmt.Sprintf(`{pod=%q}`, pod), inPod),
 		list("series_by_regexp", "series", `{instance=~".*\\.7:8080",handler=~".*order.*"}`, byRegexp),
 	}
+}
+
+// listProbe asks for labels, values or series over all of a workload's steps, and checks how many there are.
+func listProbe(name, call, match string, w *loadgen.Workload, steps, want int) probe {
+	form := url.Values{"start": {loadgen.Seconds(w.StepStart(0))}, "end": {loadgen.Seconds(w.StepStart(steps))}}
+	if match != "" {
+		form.Set("match[]", match)
+	}
+	return probe{name: name, call: call, form: form, check: func(_ context.Context, _ *loadgen.Driver, reply []byte) error {
+		var got struct{ Data []json.RawMessage }
+		err := json.Unmarshal(reply, &got)
+		if err == nil && len(got.Data) != want {
+			err = fmt.Errorf("%d entries, not %d", len(got.Data), want)
+		}
+		return err
+	}}
 }

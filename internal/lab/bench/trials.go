@@ -110,9 +110,10 @@ func (c Compare) forHeals(env Env) Env {
 func (c Compare) ingestTrials() []trial {
 	const cost = "rows_per_cpu_second write_p99_ms bytes_per_row peak_memory_mib"
 	figures := map[string]string{
-		"reference": cost + " write_p50_ms one_series_ms job_rate_ms wide_rate_ms scrub_mb_per_second",
-		"cold":      "one_series_first_ms wide_rate_first_ms wide_rate_ms",
-		"lookups":   "label_names_ms label_values_ms series_by_label_ms series_by_regexp_ms series_by_regexp_first_ms",
+		"reference":  cost + " write_p50_ms one_series_ms job_rate_ms wide_rate_ms scrub_mb_per_second",
+		"cold":       "one_series_first_ms wide_rate_first_ms wide_rate_ms",
+		"cold-churn": "label_names_first_ms pod_series_first_ms one_series_first_ms one_series_first_read_share beside_query_p99_over_calm",
+		"lookups":    "label_names_ms label_values_ms series_by_label_ms series_by_regexp_ms series_by_regexp_first_ms",
 	}
 	var trials []trial
 	for _, in := range IngestCases(c.Scale) {
@@ -120,7 +121,7 @@ func (c Compare) ingestTrials() []trial {
 		if in.Name == "reference" {
 			t.group = targets
 		}
-		if c.Victoria != "" && !in.Cold {
+		if c.Victoria != "" {
 			t.runPeer = func(ctx context.Context, env Env) (*Report, error) { return in.RunVictoria(ctx, env, c.Victoria) }
 		}
 		trials = append(trials, t)

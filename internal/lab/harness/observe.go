@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // In returns the node's entry in a status, or zeros if it has none.
@@ -59,10 +60,11 @@ func (n *Node) AwaitDamage(ctx context.Context) (time.Time, error) {
 
 const damageCounter = "stemma_store_damage_total"
 
-// IndexBytes returns the size of the node's files other than its parts and its log.
+// IndexBytes returns the size of the node's files other than its parts, its log and the room that it keeps in reserve.
 func (n *Node) IndexBytes() (bytes int64) {
 	for path, size := range FileSizes(n.Dir) {
-		if _, isLog := segment.ParseName(filepath.Base(path)); !isLog && !strings.HasPrefix(path, n.Bucket) {
+		name := filepath.Base(path)
+		if _, isLog := segment.ParseName(name); !isLog && name != disk.ReserveName && !strings.HasPrefix(path, n.Bucket) {
 			bytes += size
 		}
 	}

@@ -1,5 +1,5 @@
 // Package peer runs the systems that Stemma is compared with, on loopback only:
-// VictoriaMetrics' cluster version, ClickHouse, and a plain copy of files.
+// VictoriaMetrics, ClickHouse, and a plain copy of files.
 package peer
 
 import (
@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 type process struct {
 	dir     string
 	command []string
+	ready   string    // a URL that answers once it serves, if there is one
 	cmd     *exec.Cmd // nil once it is killed
 	ended   chan struct{}
 }
@@ -73,6 +75,14 @@ func (p *process) kill() {
 	}
 }
 
+// stop ends the server cleanly, so that it saves what it has in memory.
+func (p *process) stop() error {
+	err := p.cmd.Process.Signal(os.Interrupt)
+	<-p.ended
+	p.cmd = nil
+	return err
+}
+
 // group is the servers of one peer.
 type group struct {
 	cpus         string
@@ -82,17 +92,37 @@ type group struct {
 
 // start runs a server. If ready is a URL, it waits until that answers.
 func (g *group) start(ctx context.Context, dir, ready string, command ...string) (*process, error) {
-	const startPatience = time.Minute
-	p := &process{dir: dir, command: harness.Pinned(g.cpus, command)}
+	p := &process{dir: dir, ready: ready, command: harness.Pinned(g.cpus, command)}
 	g.processes = append(g.processes, p)
-	if err := p.start(); err != nil || ready == "" {
-		return p, err
+	return p, p.serve(ctx)
+}
+
+// Chill restarts every server with none of its files in the page cache.
+func (g *group) Chill(ctx context.Context) error {
+	for _, p := range slices.Backward(g.processes) {
+		if err := errors.Join(p.stop(), harness.Evict(p.dir)); err != nil {
+			return err
+		}
+	}
+	for _, p := range g.processes {
+		if err := p.serve(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// serve starts the process, and waits until it is ready.
+func (p *process) serve(ctx context.Context) error {
+	const startPatience = time.Minute
+	if err := p.start(); err != nil || p.ready == "" {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
-	return p, p.await(ctx, func(ctx context.Context) error {
-		return harness.Await(ctx, "the server in "+dir, 20*time.Millisecond, func(ctx context.Context) error {
-			_, err := call(ctx, ready, nil)
+	return p.await(ctx, func(ctx context.Context) error {
+		return harness.Await(ctx, "the server in "+p.dir, 20*time.Millisecond, func(ctx context.Context) error {
+			_, err := call(ctx, p.ready, nil)
 			return err
 		})
 	})

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,7 +16,8 @@ import (
 )
 
 // Victoria is a VictoriaMetrics cluster that keeps three copies of each row:
-// three vmstorage processes, one vminsert and one vmselect.
+// three vmstorage processes, one vminsert and one vmselect. Or else it is the
+// single-node version, which keeps one copy and has one tenant.
 type Victoria struct {
 	group
 	client   *loadgen.Client
@@ -43,11 +46,18 @@ func StartVictoria(ctx context.Context, binaries, dir, cpus string) (_ *Victoria
 	}
 
 	const dedup, replication = "-dedup.minScrapeInterval=1ms", "-replicationFactor=3"
+	storing := []string{dedup, "-storageDataPath=data", "-retentionPeriod=100d"}
+	searching := []string{"-search.disableCache", "-search.latencyOffset=0s", "-search.maxSeries=20000000", "-search.maxUniqueTimeseries=20000000"}
+	if _, err := os.Stat(filepath.Join(binaries, "vmstorage")); err != nil {
+		v.storages = []string{next()}
+		v.client = loadgen.NewClient(nil, "http://"+v.storages[0])
+		return v, start("victoria-metrics", "storage0", v.storages[0], slices.Concat(storing, searching)...)
+	}
 	var inserts, selects []string
 	for i := range replicas {
 		v.storages, inserts, selects = append(v.storages, next()), append(inserts, next()), append(selects, next())
-		err := start("vmstorage", fmt.Sprint("storage", i), v.storages[i], dedup,
-			"-storageDataPath=data", "-retentionPeriod=100d", "-vminsertAddr="+inserts[i], "-vmselectAddr="+selects[i])
+		err := start("vmstorage", fmt.Sprint("storage", i), v.storages[i],
+			append(storing, "-vminsertAddr="+inserts[i], "-vmselectAddr="+selects[i])...)
 		if err != nil {
 			return nil, err
 		}
@@ -56,8 +66,7 @@ func StartVictoria(ctx context.Context, binaries, dir, cpus string) (_ *Victoria
 	if err := start("vminsert", "insert", writes, replication, "-storageNode="+strings.Join(inserts, ",")); err != nil {
 		return nil, err
 	}
-	err = start("vmselect", "select", reads, replication, dedup, "-storageNode="+strings.Join(selects, ","),
-		"-search.disableCache", "-search.latencyOffset=0s", "-search.maxSeries=2000000", "-search.maxUniqueTimeseries=2000000")
+	err = start("vmselect", "select", reads, append(searching, replication, dedup, "-storageNode="+strings.Join(selects, ","))...)
 	if err != nil {
 		return nil, err
 	}

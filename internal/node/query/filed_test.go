@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -144,4 +145,29 @@ func TestADamagedLabelFileChangesNoAnswerAndIsRebuilt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheLabelsOfADroppedWriteAreNotTakenFromItsFile(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(scrape("up", 50, noon))
+		s.a.Flush()
+		unsaved := s.Write(scrape("up", 51, noon+1), s.a)[0]
+		s.a.Flush()
+		s.a.Index()
+		dropped := extent.OfWrite(unsaved.Keys, unsaved.ID)
+		require.NoError(t, s.a.Store.Drop(context.Background(), extent.ByDay{}.With(unsaved.Day, dropped)))
+		require.NoError(t, s.a.Store.Disown(context.Background(), unsaved.Day, dropped))
+		require.Len(t, s.pods(everything()), 50)
+	})
+}
+
+func TestAnswersAreWholeWhenFilesListMoreThanAPageHolds(t *testing.T) {
+	tell(t, querytest.Options{BlockBytes: 256, PageRows: 100}, func(s *story) {
+		all := s.churn()
+		require.Len(t, s.pods(all), filedDays*podsADay)
+		all.MinTime = noon - hour
+		require.Len(t, s.pods(all), filedDays*podsADay-podsADay/2)
+		all.Matchers = []*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, "pod", "999")}
+		require.Len(t, s.whole(s.a, all), filedDays*podsADay-podsADay/2-1)
+	})
 }

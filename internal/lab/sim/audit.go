@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // CheckDisks checks what a power cut of every host would leave at this instant.
@@ -183,7 +184,7 @@ func (a auditor) credit(day extent.Day, claimed extent.Extent, found rowSet) err
 }
 
 func (a auditor) excuse(err error) error {
-	if _, corrupt := errors.AsType[*part.CorruptError](err); corrupt && a.struck {
+	if _, corrupt := errors.AsType[*part.CorruptError](err); (corrupt || disk.BadInode(err)) && a.struck {
 		return nil
 	}
 	return err

@@ -17,11 +17,10 @@ func (f PartFile) RotBeneath(i int) {
 
 // SpoilInode has every look-up of the file fail with err, until mend is called.
 func (f PartFile) SpoilInode(err error) (mend func()) {
-	disk := f.host.Disk
 	f.host.cluster.note("bad inode", f.host, f.Name, err)
-	disk.SpoilInode(BucketDir, f.Name, err)
+	mend = f.host.Disk.SpoilInode(BucketDir, f.Name, err)
 	f.strike()
-	return func() { disk.SpoilInode(BucketDir, f.Name, nil) }
+	return mend
 }
 
 // FillDisk has another program take all the room that the disk has, and all that was freed since it last did.

@@ -33,8 +33,16 @@ func (b *backlog[T]) settle(end int) []T {
 type inode struct {
 	cached, synced []byte
 	dirty          backlog[edit]
-	// bad is the error of every look-up, once the inode itself is corrupt.
-	bad error
+	// spoiled, if set, says how the inode itself is corrupt. Images of the disk share it, and so are mended together.
+	spoiled *error
+}
+
+// fault returns the error of every look-up of the file, if it has one.
+func (f *inode) fault() error {
+	if f.spoiled == nil {
+		return nil
+	}
+	return *f.spoiled
 }
 
 // onPlatter returns what a read that goes round the cache finds. It first writes back what is dirty.
@@ -147,7 +155,7 @@ func (d *directory) survivor(luck *rand.Rand) *directory {
 	}
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		data := tear(luck, slices.Clone(names[name].synced), names[name].dirty.changes)
-		names[name] = &inode{cached: data, synced: slices.Clone(data), bad: names[name].bad}
+		names[name] = &inode{cached: data, synced: slices.Clone(data), spoiled: names[name].spoiled}
 	}
 	return &directory{names: names, synced: maps.Clone(names)}
 }

@@ -200,12 +200,17 @@ func (d *Disk) FlipBeneath(dir, name string, offset int64) {
 }
 
 // SpoilInode has a file fail with err when it is opened, renamed or removed, and be listed
-// with no size. Those that have it open can still read it. A nil err mends it, as fsck might.
-func (d *Disk) SpoilInode(dir, name string, err error) {
+// with no size. Those that have it open can still read it. It lasts until mend is called.
+func (d *Disk) SpoilInode(dir, name string, err error) (mend func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if f := d.directory(dir).names[name]; f != nil {
-		f.bad = err
+		f.spoiled = &err
+	}
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		err = nil
 	}
 }
 

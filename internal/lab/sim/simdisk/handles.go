@@ -109,8 +109,8 @@ func (h *dirHandle) onFile(kind Kind, name string, apply func(*inode)) error {
 		f := h.dir.names[name]
 		if f == nil {
 			return syscall.ENOENT
-		} else if f.bad != nil {
-			return f.bad
+		} else if f.fault() != nil {
+			return f.fault()
 		}
 		apply(f)
 		return nil
@@ -123,8 +123,8 @@ func (h *dirHandle) Create(name string) (file disk.File, err error) {
 		if f == nil {
 			f = &inode{}
 			h.dir.change(link{to: name, file: f})
-		} else if f.bad != nil {
-			return f.bad
+		} else if f.fault() != nil {
+			return f.fault()
 		} else {
 			f.change(edit{})
 		}
@@ -151,7 +151,7 @@ func (h *dirHandle) List() (entries []disk.Entry, err error) {
 	err = h.do(List, "", whole(func() error {
 		entries = h.dir.list()
 		for i, e := range entries {
-			if h.dir.names[e.Name].bad != nil {
+			if h.dir.names[e.Name].fault() != nil {
 				entries[i].Size = disk.UnknownSize
 			}
 		}

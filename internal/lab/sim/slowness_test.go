@@ -36,3 +36,17 @@ func TestRequestsThatAreSlowWithoutBeingTooManyAreNotHeldBack(t *testing.T) {
 		})
 	}
 }
+
+func TestAWriteThatWaitsForSilentPeersIsTriedAgainOnceItsShardHasMoved(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.drop(func(p simnet.Packet) bool {
+			return p.Method == "ingest.replicate" && !p.Reply && (p.To == s.b.Addr || p.To == s.c.Addr)
+		})
+		began := s.World.Elapsed()
+		saved := s.Go(func() { s.NoError(s.Write(s.a, s.Scrape())) })
+		s.NoError(s.Drain(s.c.ID, false))
+		saved()
+		s.Less(s.World.Elapsed()-began, 2500*time.Millisecond, "calls to peers time out after 3 s")
+	}, nodes(4))
+}

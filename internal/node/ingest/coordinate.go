@@ -20,7 +20,8 @@ var errNoRoom = errors.New("overloaded: no new series while the node's memory is
 // coordination is a write that this node coordinates. It is saved once the
 // node's own commit and one peer's have succeeded (rule 4).
 type coordination struct {
-	store *store.Store
+	store  *store.Store
+	record *quorum.Record
 	// write has no rows, so that it does not keep them in memory.
 	write rows.Write
 	own   *store.Commit
@@ -39,7 +40,7 @@ func (r *Router) coordinate(rec *quorum.Record, day extent.Day, batch *rows.Pack
 	if !r.cfg.Table.Welcomes(batch.Series) {
 		return nil, errNoRoom
 	}
-	c := &coordination{store: r.cfg.Store, decided: make(chan struct{})}
+	c := &coordination{store: r.cfg.Store, record: rec, decided: make(chan struct{})}
 	var replicas []*replica
 	for _, n := range rec.Voters() {
 		if n != r.view.Self() {
@@ -125,8 +126,8 @@ func (r *Router) saved(ctx context.Context, c *coordination) error {
 		c.store.Abandon(c.write) // rule 12: a peer may have it
 		return fmt.Errorf("%s: %w", r.view.Self(), err)
 	}
-	if !r.rt.Wait(ctx, c.decided, sched.Forever) {
-		return errors.New("no second replica committed in time")
+	if err := r.awaitPeers(ctx, c); err != nil {
+		return err
 	}
 	c.mu.Lock()
 	acked, refusal := c.acked, errors.Join(c.refusals...)
@@ -136,6 +137,24 @@ func (r *Router) saved(ctx context.Context, c *coordination) error {
 	}
 	r.learn(refusal)
 	return refusal
+}
+
+// awaitPeers waits until the write is decided, or is late and its shard has a newer record. The one peer that could
+// still take it under the old record may be lost, and under the new one its router can save the rows without that peer.
+func (r *Router) awaitPeers(ctx context.Context, c *coordination) error {
+	for !r.rt.Wait(ctx, c.decided, max(r.forwarding.delay(), pingPatience)) {
+		if ctx.Err() != nil {
+			return errors.New("no second replica committed in time")
+		}
+		c.mu.Lock()
+		refusal := errors.Join(c.refusals...)
+		c.mu.Unlock()
+		r.learn(refusal)
+		if err := r.view.Admit(c.record, func() {}); r.learn(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *Router) committed(ctx context.Context, c *store.Commit) error {

@@ -150,7 +150,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		RemoteBucket: cfg.RemoteBucket, BucketDir: cfg.BucketDir, ReserveBytes: cfg.ReserveBytes,
 		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
 		CacheBytes: cfg.CacheBytes, CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
-		Budget: n.Budget, Busy: func() bool { return n.Fetcher.Fetching() },
+		Budget:  n.Budget,
 		Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Scanner.Flushed(day, h) },
 	})
 	if err != nil {

@@ -53,10 +53,11 @@ func (b *batch) stop() {
 func (f *Fetcher) runBatch(ctx, reading context.Context, b *batch) {
 	defer b.cancel()
 	b.errs = slices.Repeat([]error{errStopped}, len(b.jobs))
+	ctx = f.paced(ctx, b.urgency)
 	var err error
 	switch b.kind {
 	case copying:
-		err = f.copySlices(f.paced(ctx, b.urgency), reading, b)
+		err = f.copySlices(ctx, reading, b)
 	case byID:
 		err = f.copyBatchOfWrites(ctx, reading, b)
 	case flushing:

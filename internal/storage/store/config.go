@@ -73,8 +73,6 @@ type Config struct {
 	// Budget paces flushes, replay and scrubs, and is told what requests feel. The default is one of the store's own.
 	Budget *pace.Budget
 
-	// Busy, if set, reports whether repair needs the machine. It must not block.
-	Busy func() bool
 	// Changed, if set, is called when damage is found or a part is adopted. It must not block.
 	Changed func()
 	// Flushed, if set, gets the last look at a head, just before parts take its place.
@@ -101,9 +99,6 @@ func (c Config) withDefaults() Config {
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	if c.Table == nil {
 		c.Table = rows.NewSeriesTable(0)
-	}
-	if c.Busy == nil {
-		c.Busy = func() bool { return false }
 	}
 	if c.Budget == nil {
 		c.Budget = pace.New(pace.Config{Runtime: c.Runtime, Processors: c.Workers})

@@ -3,18 +3,11 @@ package store
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
-)
-
-// Replay gives way to repair, looking again every yieldPoll, until maxYield after it began.
-const (
-	yieldPoll = 10 * time.Millisecond
-	maxYield  = 2 * time.Second
 )
 
 // replayJob is one segment that an earlier process wrote.
@@ -81,11 +74,7 @@ func (s *Store) replaySegment(ctx context.Context, job replayJob) (failure error
 		return ok
 	}
 	var scratch []byte
-	yieldTill := s.rt.Uptime() + maxYield
 	for i := range job.entries {
-		for s.replayClass() != pace.Blocking && s.cfg.Busy() && s.rt.Uptime() < yieldTill && ctx.Err() == nil {
-			sched.Sleep(ctx, s.rt, yieldPoll)
-		}
 		e := &job.entries[i]
 		var err error
 		switch {

@@ -41,6 +41,8 @@ var weights = [classes]float64{256, 64, 16, 8, 4, 2, 1}
 
 func (c Class) String() string { return classNames[c] }
 
+func (c Class) isRepair() bool { return c == OneCopy || c == TwoCopies }
+
 // requestGap is how long after a request a node still expects others.
 const requestGap = 2 * time.Second
 
@@ -110,6 +112,9 @@ type labelKey struct{}
 
 // For labels ctx as background work of a class. A nil Budget paces nothing.
 func (b *Budget) For(ctx context.Context, class Class) context.Context {
+	if b != nil && class.isRepair() {
+		b.processors.noteRepair()
+	}
 	return b.ForChanging(ctx, func() Class { return class })
 }
 
@@ -154,6 +159,9 @@ func Compute(ctx context.Context, step func() error) error {
 	}
 	class, rt := l.class(), l.cfg.Runtime
 	asked := rt.Uptime()
+	if class >= Flush && l.processors.repairIsYoung() {
+		sched.Sleep(ctx, rt, yieldTime)
+	}
 	done, err := l.processors.enter(ctx, class, l.demand().any())
 	if err != nil {
 		return err

@@ -14,6 +14,12 @@ const (
 	// lateWake halves the width, and calmNaps in a row without one add a processor.
 	lateWake = 3 * time.Millisecond
 	calmNaps = 40
+
+	// Most repairs are over within headStart, and their copying needs processors without ever calling Compute.
+	// So for that long, each routine step first waits yieldTime. A repair is a new one after repairGap without any.
+	headStart = 2 * time.Second
+	yieldTime = 20 * time.Millisecond
+	repairGap = 10 * time.Second
 )
 
 // processors is the gate for computing. Each step costs one processor.
@@ -22,6 +28,8 @@ type processors struct {
 	count int
 	// width is how many of them routine work may have beside requests.
 	width int
+	// These are the uptimes until which the latest repair has its head start, and until which it counts as going on.
+	headStartTill, repairTill time.Duration
 	// stepped is set by each step that begins beside requests.
 	stepped sched.Signal
 }
@@ -34,13 +42,29 @@ func newProcessors(rt sched.Runtime, count int) *processors {
 // idle, a request waits for the end of a time slice, which is far longer than it takes.
 func (p *processors) half() int { return (p.count + 1) / 2 }
 
+func (p *processors) noteRepair() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := p.rt.Uptime()
+	if now >= p.repairTill {
+		p.headStartTill = now + headStart
+	}
+	p.repairTill = now + repairGap
+}
+
+func (p *processors) repairIsYoung() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.rt.Uptime() < p.headStartTill
+}
+
 func (p *processors) widthFor(class Class, requests bool) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
 	case class == Blocking || !requests:
 		return p.count
-	case class <= TwoCopies:
+	case class.isRepair():
 		return p.half()
 	default:
 		return p.width

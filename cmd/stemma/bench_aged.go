@@ -9,7 +9,7 @@ import (
 
 type benchAged struct {
 	localFlags
-	Size   float64  `help:"Share of 5 TB. All of it takes about 100 GB of disk." default:"0.01"`
+	Size   float64  `help:"Share of 5 TB. All of it takes about 250 GB of disk." default:"0.01"`
 	Memory byteSize `help:"Each node's memory budget. Default: that share of 8GiB, and at least 256MiB."`
 }
 

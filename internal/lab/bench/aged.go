@@ -20,13 +20,13 @@ import (
 )
 
 // A node with 5 TB of 90 days has about 9.6 M series a day, 11 to a block, and 3,500 blocks to a part. With one row
-// of each series a day, these sizes give it the same numbers of series, blocks and parts in a 150th of the bytes.
+// of each series a day, these sizes give it the same numbers of series, blocks and parts in a 70th of the bytes.
 const (
 	agedDays       = 90
 	agedSeries     = 9_600_000
 	agedTenants    = 20
-	agedBlockBytes = 384
-	agedPartBytes  = 2 << 20
+	agedBlockBytes = 768
+	agedPartBytes  = 4 << 20
 	agedMemory     = 8 << 30
 	leastMemory    = 256 << 20
 	heavyQueries   = 10

@@ -84,6 +84,7 @@ func newFleet(t testing.TB, nodes int, nodeBytes float64) *fleet {
 		founders = append(founders, quorum.Node{ID: n.ID, Zone: n.Zone})
 	}
 	f.Rested, f.Steady, f.Shards = time.Hour, time.Hour, placement.Form(founders, policy.ShardsPerNode, 1)
+	f.placeSeats()
 	for _, r := range f.Shards {
 		f.Shelves = append(f.Shelves, &quorum.Shelf{Keys: r.Keys, Version: 1, Keepers: [3]quorum.NodeID{r.Members[0].Node, r.Members[1].Node, r.Members[2].Node}})
 	}
@@ -287,5 +288,34 @@ func (f *fleet) requireZones(want int) {
 		zones := map[string]bool{zoneOf[keepers[0]]: true, zoneOf[keepers[1]]: true, zoneOf[keepers[2]]: true}
 		require.NotContains(f.t, keepers, quorum.NodeID(""))
 		require.Len(f.t, zones, want, "%v", keepers)
+	}
+}
+
+// placeSeats cuts the shards into pieces of at most 40% of a node, and seats them evenly.
+func (f *fleet) placeSeats() {
+	most := int64(0.4 * f.stored() / float64(len(f.Nodes)))
+	for i := 0; i < len(f.Shards); {
+		r := f.Shards[i]
+		from, to := f.span(r.Keys)
+		if f.bytes(r.Keys) <= most {
+			i++
+			continue
+		}
+		rest := r.Clone()
+		rest.Keys.First = f.spots[(from+to)/2].Key
+		r.Keys.Last = rest.Keys.First.Prev()
+		f.Shards = slices.Insert(f.Shards, i+1, rest)
+	}
+	load, random := make([]float64, len(f.Nodes)), rand.New(rand.NewPCG(7, 7))
+	for _, r := range slices.SortedFunc(slices.Values(f.Shards), func(a, b *quorum.Record) int { return int(f.bytes(b.Keys) - f.bytes(a.Keys)) }) {
+		for zone := range r.Members {
+			best, least := 0, math.Inf(1)
+			for n := zone; n < len(f.Nodes); n += 3 {
+				if score := load[n] + random.Float64()*float64(most)/4; score < least {
+					best, least = n, score
+				}
+			}
+			r.Members[zone].Node, load[best] = f.Nodes[best].ID, load[best]+float64(f.bytes(r.Keys))
+		}
 	}
 }

@@ -199,7 +199,7 @@ func (p *planner) portion(o offer, to *node) (shelves []*shelf) {
 // mayShift reports whether a node may take a place in a set, and leave it in as many zones.
 func (p *planner) mayShift(o offer, to *node) bool {
 	place := o.place()
-	return !o.isHome() && !o.keepers.has(to) && o.keepers.crowd(place, to.Zone) <= o.keepers.crowd(place, o.from.Zone)
+	return !o.keepers.has(to) && o.keepers.crowd(place, to.Zone) <= o.keepers.crowd(place, o.from.Zone)
 }
 
 func (p *planner) shift(shelves []*shelf, from, to *node, why string) {

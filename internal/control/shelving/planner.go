@@ -50,7 +50,6 @@ type trio [quorum.Replicas]*node
 type shelf struct {
 	*quorum.Shelf
 	keepers trio
-	home    *node
 	set     *set
 	// closed is what a new keeper has to copy, and bytes adds the days that are still open.
 	closed, bytes int64
@@ -108,7 +107,6 @@ func newPlanner(f Fleet, policy placement.Policy) *planner {
 	p.measureDisks()
 	p.apportion()
 	p.findSets()
-	p.findHomes(f.Shards)
 	return p
 }
 

@@ -130,7 +130,7 @@ func Decide(f Fleet, policy placement.Policy) Plan {
 func (p *planner) improve(f Fleet) {
 	kinds := []func(){func() { p.split(f.Shards) }}
 	if f.IsRested(p.policy) {
-		kinds = append(kinds, p.follow, p.spread)
+		kinds = append(kinds, p.spread)
 	}
 	if f.IsSteady(p.policy) {
 		kinds = append(kinds, p.balance, p.join)

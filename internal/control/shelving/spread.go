@@ -93,11 +93,10 @@ func (r *rooms) find(s *shelf) trio {
 			return drawn
 		}
 	}
-	if s.home == nil {
-		return trio{}
-	}
-	for _, next := range slices.SortedStableFunc(slices.Values(s.home.sets), func(a, b *set) int { return cmp.Compare(a.bytes, b.bytes) }) {
-		if r.takes(next.keepers, s, trimTo) {
+	for len(r.sets) > 0 && r.sets[0].bytes+s.bytes <= r.times(trimTo) {
+		next := r.sets[0]
+		r.sets = r.sets[1:]
+		if len(next.shelves) > 0 && r.takes(next.keepers, s, trimTo) {
 			return next.keepers
 		}
 	}
@@ -110,8 +109,9 @@ func (p *planner) draw(s *shelf) (drawn trio) {
 	const repeatCost = 8 // in sets
 	crowded := func(n *node) float64 { return float64(len(n.sets)+1) / n.size }
 	var chosen []*node
-	if s.home != nil {
-		drawn[0], chosen = s.home, append(chosen, s.home)
+	if kept := slices.MinFunc(s.keepers[:], func(a, b *node) int { return cmp.Compare(crowded(a), crowded(b)) }); kept.Serves() &&
+		crowded(kept)*float64(p.serving) <= float64(p.budget*len(drawn)) {
+		drawn[0], chosen = kept, append(chosen, kept)
 	}
 	for place := len(chosen); place < len(drawn); place++ {
 		partners, least := p.partners(chosen...), p.leastCrowd(drawn, place)

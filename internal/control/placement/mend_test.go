@@ -228,7 +228,7 @@ func TestAWipedNodeCopiesNoMoreOfItsOpenDaysThanItsShareOfTheRebuild(t *testing.
 	f.node("n0").Wiped = true
 	steps := f.plan()
 	copying := f.Copying(steps)
-	require.EqualValues(t, 10e9, copying["n0"], "a hundredth of the node")
+	require.Equal(t, int64(10e9), copying["n0"], "a hundredth of the node")
 	require.Len(t, copying, 1+14, "each of the other seats goes to a node of its own")
 	require.Len(t, f.settle(t), 14, "and balance gives it none meanwhile")
 	require.Empty(t, f.Surplus("n0"))

@@ -75,7 +75,7 @@ type fleet struct {
 	other map[quorum.NodeID]int64
 }
 
-// newFleet returns one that has just formed, on disks that its rows will half fill.
+// newFleet returns one whose shelves are still copies of its shards, as after an upgrade. Its disks are half full.
 func newFleet(t testing.TB, nodes int, nodeBytes float64) *fleet {
 	f := &fleet{t: t, world: newWorld(nodes, nodeBytes*float64(nodes)/3, 1), copied: map[quorum.NodeID]int64{}, other: map[quorum.NodeID]int64{}}
 	var founders []quorum.Node

@@ -79,7 +79,9 @@ func newPlanner(f Fleet, policy placement.Policy) *planner {
 		if n.Serves() {
 			p.serving++
 		}
-		if n.Well() && n.Report == nil && !n.Wiped {
+		// A controller that has just taken over has yet to hear most nodes.
+		expected := n.Well() || (!n.Live && !n.Forgotten && n.Quiet < policy.StandInAfter)
+		if expected && n.Report == nil && !n.Wiped {
 			p.Weighed = false
 		}
 	}

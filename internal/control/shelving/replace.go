@@ -92,7 +92,7 @@ func (p *planner) replace() {
 	var vacant []vacancy
 	var needed int64
 	for _, s := range p.shelves {
-		if !s.planned {
+		if !s.planned && (p.Weighed || !s.awaitsReport()) {
 			vacant = append(vacant, p.vacancies(s)...)
 		}
 		for _, n := range s.keepers {

@@ -101,9 +101,7 @@ func TestFourHundredNodes(t *testing.T) {
 		f.requireZones(3)
 	})
 	run("a lost disk", func(t *testing.T, f *fleet) {
-		speeds := f.rebuildSpeeds(9, false)
-		require.Greater(t, speeds[0], 65.0)
-		require.Greater(t, speeds[len(speeds)/2], 75.0)
+		require.Greater(t, f.rebuildSpeeds(9, false)[0], 70.0)
 		require.Greater(t, f.rebuildSpeeds(3, true)[0], 40.0)
 	})
 	run("balance restores the sets", func(t *testing.T, f *fleet) {

@@ -48,7 +48,7 @@ func (p *planner) zoneSize() int { return max(p.serving/quorum.Replicas, 1) }
 func (p *planner) findSets() {
 	perNode := min(p.zoneSize(), maxSets)
 	p.budget = max(perNode, minSets) * p.serving / quorum.Replicas
-	p.fair = max(p.NodeBytes/int64(perNode), 2*p.Limit)
+	p.fair = max(p.NodeBytes/int64(perNode), 3*p.Limit/2)
 	p.byName = make(map[setName]*set, p.budget)
 	for _, s := range p.shelves {
 		p.regroup(s)

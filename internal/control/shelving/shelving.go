@@ -107,7 +107,7 @@ func Decide(f Fleet, policy placement.Policy) Plan {
 	p := newPlanner(f, policy)
 	p.welcomeBack()
 	p.replace()
-	if !p.braked {
+	if p.Weighed && !p.braked {
 		p.evict()
 	}
 	// With three nodes, each keeps every shelf however they are cut.

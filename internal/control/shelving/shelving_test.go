@@ -168,6 +168,16 @@ func TestARebuildLeavesRoomForWrites(t *testing.T) {
 	}
 }
 
+func TestANewControllerMovesNothingOfUnknownSize(t *testing.T) {
+	f := settled(t, 12, terabyte)
+	f.forget("n0")
+	f.node("n1").Draining = true
+	for i := range f.Nodes {
+		f.Nodes[i].Report, f.Nodes[i].Live = nil, i > 0 && i < 8
+	}
+	require.Empty(t, f.plan().Steps)
+}
+
 func TestADrainCopiesOnlyTheNodesShelves(t *testing.T) {
 	f := settled(t, 30, terabyte)
 	kept, successor := f.loads()["n0"], f.add("a", 2*terabyte).ID

@@ -72,8 +72,14 @@ func (s *shelf) missing(n *node) int64 {
 	const slightShare = 4
 	h := s.holdingOf(n)
 	mayLack := h.lagging || s.leaving || n.Report == nil || n.Report.Seen < s.Version
-	if missing := s.closed - h.closed; mayLack && missing > s.closed/slightShare {
+	if missing := s.closed - h.closed; mayLack && (n.Live || n.Wiped) && missing > s.closed/slightShare {
 		return missing
 	}
 	return 0
+}
+
+// awaitsReport reports whether no keeper has told a shelf's size.
+// To move it now might fill a disk that has no room for it.
+func (s *shelf) awaitsReport() bool {
+	return !slices.ContainsFunc(s.keepers[:], func(n *node) bool { return n != nil && n.Report != nil })
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -45,6 +46,47 @@ func TestASharedPartIsWeighedByItsBlocks(t *testing.T) {
 			require.Empty(t, loads[0].Quantiles)
 			lowerHalf := extent.Range{First: middle.First, Last: series[200].Key}
 			require.InEpsilon(t, loads[1].Bytes/2, loads[1].Share(lowerHalf).Bytes, 0.1)
+			return nil
+		}))
+	})
+	require.NoError(t, err)
+}
+
+// The tenant's rows of many days lie on two shelves, in parts of one block each.
+func TestShelvesAreWeighedAndCutInsideBlocks(t *testing.T) {
+	settings := sim.PlainSettings()
+	settings.SeriesPerTenant, settings.Tuning.BlockBytes = 400, 0
+	_, err := sim.Play(1, settings, sim.Options{}, func(c *sim.Cluster) {
+		h, _, _ := c.Members()
+		for day := range 10 {
+			require.NoError(t, c.Write(h, c.NewRows(c.World.Now().AddDate(0, 0, -day), c.Series...)))
+		}
+		require.NoError(t, h.Flush())
+		series := slices.SortedFunc(slices.Values(c.Series), rows.Compare)
+		history := quorum.History{Open: extent.DayOf(c.World.Now().UnixMilli()), Shelves: quorum.Shelves{
+			{Keys: extent.Range{Last: series[100].Key.Prev()}},
+			{Keys: extent.Range{First: series[100].Key, Last: extent.All.Last}},
+		}}
+
+		require.NoError(t, h.Do(func(ctx context.Context, n *node.Node) error {
+			ctx, stop := context.WithCancel(ctx)
+			defer stop()
+			g, total := shardload.New(h.Process, n.Store), n.Store.Stats().Bytes
+			h.Process.Go(func() { g.Run(ctx) })
+			g.Read(shardload.Layout{History: history, Heavy: placement.Heavy{ShelfBytes: total / 3}}, nil)
+			h.Process.Wait(ctx, nil, time.Second)
+
+			whole := func(extent.Range) bool { return false }
+			report := g.Shelves(whole)
+			small, large := report.Holdings[0], report.Holdings[1]
+			require.InEpsilon(t, total*9/40, small.Closed, 0.1)
+			require.InEpsilon(t, total*3/40, large.Open, 0.1)
+			require.Empty(t, small.Cuts)
+			require.Len(t, large.Cuts, 2)
+			require.InDelta(t, 200, slices.IndexFunc(series, func(s *rows.Series) bool { return !s.Key.Less(large.Cuts[0]) }), 15)
+
+			require.Same(t, report, g.Shelves(whole), "there is no news")
+			require.Greater(t, g.Shelves(func(extent.Range) bool { return true }).Serial, report.Serial)
 			return nil
 		}))
 	})

@@ -22,7 +22,7 @@ func (s *scales) weighShelves(ctx context.Context, q question, closed, open []*p
 	}
 	for i, shelf := range shelves {
 		if shelf.Keeps(q.Self) {
-			report.Seen, listed[i] = max(report.Seen, shelf.Version), listed[i]
+			report.Seen, listed[i] = max(report.Seen, shelf.Version), closedBytes[i]+openBytes[i]
 		}
 	}
 	spots := s.locate(ctx, slices.Concat(closed, open), into, func(i int) bool { return q.Heavy.ShelfBytes > 0 && listed[i] > q.Heavy.ShelfBytes })

@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/etcd"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -19,8 +20,8 @@ import (
 )
 
 type dumpCmd struct {
-	Files []string `arg:"" name:"file" help:"A part, a log segment, an index, a seal's mirror, an owner's label, or the directory of a stopped control process."`
-	Rows  bool     `help:"Print every row of a part, not only its footer and blocks."`
+	Files []string `arg:"" name:"file" help:"A part, a label file, a log segment, an index, a seal's mirror, an owner's label, or the directory of a stopped control process."`
+	Rows  bool     `help:"Print every row of a part, and every term of a label file."`
 }
 
 func (c *dumpCmd) Run() error { return c.dumpAll(os.Stdout) }
@@ -62,9 +63,14 @@ func (c *dumpCmd) dump(w io.Writer, path string) error {
 	if err != nil {
 		return err
 	}
+	if labels, err := labelfile.Open(file, size, nil); err == nil {
+		return labelfile.Dump(w, labels, file, c.Rows)
+	} else if !errors.Is(err, labelfile.ErrOtherFormat) {
+		return err
+	}
 	r, err := part.Open(path, file, size, nil)
 	if err != nil {
-		return fmt.Errorf("not a log segment, an index, a mirror or a readable part: %w", err)
+		return fmt.Errorf("not a log segment, an index, a mirror, a label file or a readable part: %w", err)
 	}
 	return part.Dump(w, r, c.Rows)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/part/parttest"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -36,8 +37,15 @@ func TestDumpReadsEveryFileOfARunningStore(t *testing.T) {
 	<-commit.Done()
 	require.NoError(t, commit.Err())
 	require.NoError(t, s.Flush(t.Context(), extent.All))
+	labels := labelindex.NewBuilder(labelindex.BuilderConfig{
+		Archive: labelindex.NewArchive(labelindex.ArchiveConfig{Runtime: sched.Real, Dir: data}), Store: s, MinBytes: 1,
+		Owned: func(extent.Day) extent.Ranges { return extent.Ranges{extent.All} }, Healing: func() bool { return false },
+	})
+	labels.Step(t.Context())
+	labels.Step(t.Context())
 
 	for pattern, want := range map[string]string{
+		"data/*.labels": `"__name__"="http_server_requests_total": 1`,
 		"bucket/*.part": "http_server_requests_total", "data/*.log": "STLG", "data/index": "STIX", "seal/mirror": "STSL",
 	} {
 		files, err := filepath.Glob(filepath.Join(root, pattern))

@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/proxy"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
@@ -170,12 +171,18 @@ func (b *blow) damageParts() (err error) {
 	return errors.Join(err, b.scrub())
 }
 
-// damageAny hurts the log, the index and the seal of a node that is down.
+// damageAny hurts the log, the index and the seal of a node that is down, and all its label files.
 func (b *blow) damageAny() error {
 	err := b.restart(b.endSomehow, func() (err error) {
 		paths := slices.DeleteFunc(slices.Concat(filesUnder(b.node.Dir), filesUnder(b.node.Seal)), func(path string) bool {
-			return filepath.Dir(path) == b.node.Bucket || filepath.Base(path) == "pid" || filepath.Base(path) == disk.ReserveName
+			return isLabelFile(path) || filepath.Dir(path) == b.node.Bucket || filepath.Base(path) == "pid" || filepath.Base(path) == disk.ReserveName
 		})
+		for _, path := range filesUnder(b.node.Dir) {
+			if isLabelFile(path) {
+				_, failure := b.damage(path)
+				err = errors.Join(err, failure)
+			}
+		}
 		for range min(1+b.random.IntN(3), len(paths)) {
 			path := paths[b.random.IntN(len(paths))]
 			how, failure := b.damage(path)
@@ -186,6 +193,8 @@ func (b *blow) damageAny() error {
 	})
 	return errors.Join(err, b.scrub())
 }
+
+func isLabelFile(path string) bool { return strings.HasSuffix(path, labelfile.Suffix) }
 
 func filesUnder(dir string) []string { return slices.Sorted(maps.Keys(harness.FileSizes(dir))) }
 

@@ -24,6 +24,7 @@ var passing = []fault{
 	(*storm).ail, (*storm).ail,
 	(*storm).badDisk, (*storm).badStart, (*storm).fullDisk, (*storm).badMemory, (*storm).wrongClock, (*storm).allClocksAhead,
 	(*storm).controlCrash, (*storm).controlFreeze, (*storm).controlOutage, (*storm).controlErrors,
+	(*storm).harmLabels,
 	(*storm).maintenance, (*storm).drain, (*storm).grow, (*storm).foreignDisk, (*storm).shareBucket,
 	(*storm).noDescriptors, (*storm).fullStart,
 }
@@ -358,7 +359,7 @@ func (s *storm) rollBack() {
 
 func (s *storm) rotData() {
 	h := pick(s.rand, s.victims...)
-	files := slices.DeleteFunc(h.Disk.Files(DataDir), func(f disk.Entry) bool { return f.Name == disk.ReserveName })
+	files := slices.DeleteFunc(h.Disk.Files(DataDir), func(f disk.Entry) bool { return f.Name == disk.ReserveName || isLabelFile(f) })
 	if len(files) > 0 {
 		f := pick(s.rand, files...)
 		h.RotData(f.Name, s.rand.Int64N(f.Size+1))

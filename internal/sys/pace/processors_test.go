@@ -1,0 +1,125 @@
+package pace_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simsched"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// crowded is a runtime whose timers fire late, as when every processor is taken.
+type crowded struct {
+	sched.Runtime
+	by *time.Duration
+}
+
+func (c crowded) Wait(ctx context.Context, ch <-chan struct{}, limit time.Duration) bool {
+	if limit > 0 {
+		limit += *c.by
+	}
+	return c.Runtime.Wait(ctx, ch, limit)
+}
+
+// machine is a budget of eight processors, in virtual time.
+type machine struct {
+	node
+	lateness time.Duration
+	running  [pace.Balance + 1]int
+}
+
+func onMachine(t *testing.T, test func(m *machine)) {
+	t.Helper()
+	require.NoError(t, simsched.New(1).Run(func(p *simsched.Process) {
+		ctx, stop := context.WithCancel(t.Context())
+		m := &machine{node: node{rt: p, ctx: ctx, tasks: sched.NewGroup(p), disk: cappedDisk}}
+		m.Budget = pace.New(pace.Config{Runtime: crowded{p, &m.lateness}, Processors: 8})
+		m.tasks.Go(func() { m.Run(ctx) })
+		test(m)
+		stop()
+		m.tasks.Wait()
+	}))
+}
+
+// compute has a class want twice as many processors as there are.
+func (m *machine) compute(class pace.Class) (stop func()) {
+	ctx, stop := context.WithCancel(m.For(m.ctx, class))
+	step := func() error {
+		m.running[class]++
+		m.sleep(sched.Jitter(m.rt, 10*time.Millisecond))
+		m.running[class]--
+		return nil
+	}
+	for range 16 {
+		m.tasks.Go(func() {
+			for pace.Compute(ctx, step) == nil {
+				continue
+			}
+		})
+	}
+	return stop
+}
+
+// runningAfter returns how many processors a class has after some time.
+func (m *machine) runningAfter(d time.Duration, class pace.Class) int {
+	m.sleep(d)
+	return m.running[class]
+}
+
+func TestWorkGetsEveryProcessorUntilRequestsCome(t *testing.T) {
+	onMachine(t, func(m *machine) {
+		m.compute(pace.Merge)
+		require.Equal(t, 8, m.runningAfter(time.Second, pace.Merge))
+		m.Queried()
+		require.Equal(t, 1, m.runningAfter(100*time.Millisecond, pace.Merge))
+		require.Equal(t, 8, m.runningAfter(3*time.Second, pace.Merge))
+	})
+}
+
+func TestRoutineWorkGrowsWideOnlyWhileTasksWakeInTime(t *testing.T) {
+	onMachine(t, func(m *machine) {
+		m.commit()
+		m.sleep(time.Second)
+		stop := m.compute(pace.Merge)
+		require.Equal(t, 1, m.runningAfter(100*time.Millisecond, pace.Merge))
+		require.Equal(t, 4, m.runningAfter(time.Second, pace.Merge))
+		m.lateness = 10 * time.Millisecond
+		require.Equal(t, 1, m.runningAfter(100*time.Millisecond, pace.Merge))
+		m.lateness = 0
+		require.Equal(t, 4, m.runningAfter(time.Second, pace.Merge))
+
+		stop()
+		m.sleep(time.Second)
+		m.compute(pace.Merge)
+		require.Equal(t, 1, m.runningAfter(100*time.Millisecond, pace.Merge), "the next job starts narrow")
+	})
+}
+
+func TestUrgentWorkKeepsItsProcessorsOnACrowdedMachineAndTheRestKeepsOne(t *testing.T) {
+	for class, least := range map[pace.Class]int{pace.Blocking: 7, pace.OneCopy: 3, pace.TwoCopies: 3} {
+		onMachine(t, func(m *machine) {
+			m.lateness = 10 * time.Millisecond
+			m.commit()
+			m.compute(class)
+			m.compute(pace.Scrub)
+			require.GreaterOrEqual(t, m.runningAfter(3*time.Second, class), least)
+			require.Equal(t, 1, m.running[pace.Scrub])
+		})
+	}
+}
+
+func TestWorkThatIsGivenUpFreesItsPlace(t *testing.T) {
+	onMachine(t, func(m *machine) {
+		for range 50 {
+			stop := m.compute(pace.Merge)
+			m.sleep(sched.Jitter(m.rt, 20*time.Millisecond))
+			stop()
+		}
+		m.compute(pace.Merge)
+		require.Equal(t, 8, m.runningAfter(time.Second, pace.Merge))
+	})
+}

@@ -1,6 +1,7 @@
 package lineage
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -133,6 +134,29 @@ func BenchmarkCoverWideGroup(b *testing.B) {
 	}
 	for name, live := range map[string][]Piece{"disjoint": live, "overlapping": append(live, Piece{500, writes(1, 10), 9000})} {
 		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				Cover(want, live)
+			}
+		})
+	}
+}
+
+// BenchmarkCoverOfOverlappingParts covers parts that all differ in their keys, and each repeat writes of the next few.
+func BenchmarkCoverOfOverlappingParts(b *testing.B) {
+	for _, n := range []int{200, 2000} {
+		b.Run(strconv.Itoa(n), func(b *testing.B) {
+			var live []Piece
+			var extents []extent.Extent
+			for i := range uint32(n) {
+				keys := extent.Range{First: extent.Key{Hi: uint64(i * 7919 % uint32(n))}, Last: extent.Key{Hi: uint64(n) + uint64(i)}}
+				var runs []extent.Run
+				for stream := range extent.StreamID(3) {
+					runs = append(runs, extent.Run{Stream: stream, First: 10*i + 1, Last: 10*i + 4}, extent.Run{Stream: stream, First: 10*i + 21, Last: 10*i + 26})
+				}
+				extents = append(extents, extent.Of(keys, extent.IDsOf(runs...)))
+				live = append(live, Piece{Part: PartID(i + 1), Extent: extents[i], Bytes: int64(1000 + i*31%97)})
+			}
+			want := extent.Of(extent.All, extent.UnionAll(extents...).IDs())
 			for b.Loop() {
 				Cover(want, live)
 			}

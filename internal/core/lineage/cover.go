@@ -33,8 +33,11 @@ func Cover(want extent.Extent, live []Piece) (picks []Pick, rest extent.Extent) 
 // are scratch space that one cover leaves to the next.
 type coverer struct {
 	spans  []pieceSpan
-	offers []offer
 	active []*pieceSpan
+	chosen []*pieceSpan
+	// grid is made when two spans first compete. taken is a dense set of its atoms, and is empty between uses.
+	grid  grid
+	taken []uint64
 }
 
 // pieceSpan is one span of the extent of live[piece].
@@ -43,14 +46,14 @@ type pieceSpan struct {
 	piece int
 	// density is the part's bytes per unit of key space, as if spread evenly.
 	density float64
-}
 
-// offer is the wanted writes that one piece has on the current stretch.
-type offer struct {
-	from *pieceSpan
-	ids  extent.IDs
-	size float64    // the number of ids
-	gain extent.IDs // those that no cheaper offer has
+	// The rest is about the wanted writes that it has. It holds for the span of the want that pricedFor counts up to.
+	pricedFor   int
+	ids         extent.IDs
+	size, price float64
+	// set is ids as atoms, if that has been needed, and gain has for each word those that no cheaper span has.
+	set  []word
+	gain []uint64
 }
 
 func (c *coverer) cover(want extent.Extent, live []Piece) ([]Pick, extent.Extent) {
@@ -59,23 +62,29 @@ func (c *coverer) cover(want extent.Extent, live []Piece) ([]Pick, extent.Extent
 		return nil, want
 	}
 	picks := make([]Pick, len(live))
-	var rest []extent.Extent
-	c.active = c.active[:0]
-	for _, wanted := range want.Spans() {
+	c.active, c.grid = c.active[:0], nil
+	for n, wanted := range want.Spans() {
 		for keys := wanted.Keys; ; keys = (extent.Range{First: keys.Last.Next(), Last: wanted.Keys.Last}) {
 			keys, pending = c.advance(keys, pending)
-			if missing := c.choose(wanted.IDs); !missing.IsEmpty() {
-				rest = append(rest, extent.Of(keys, missing))
+			c.rank(wanted.IDs, n+1)
+			if len(c.chosen) > 1 {
+				c.dropRedundant(want)
 			}
-			for _, o := range c.offers {
-				picks[o.from.piece].add(live[o.from.piece].Part, keys)
+			for _, s := range c.chosen {
+				picks[s.piece].add(live[s.piece].Part, keys)
 			}
 			if keys.Last == wanted.Keys.Last {
 				break
 			}
 		}
 	}
-	return slices.DeleteFunc(picks, func(p Pick) bool { return p.Keys == nil }), extent.UnionAll(rest...)
+	var have []extent.Extent
+	for i := range picks {
+		if picks[i].Keys != nil {
+			have = append(have, live[i].Extent)
+		}
+	}
+	return slices.DeleteFunc(picks, func(p Pick) bool { return p.Keys == nil }), want.Subtract(extent.UnionAll(have...))
 }
 
 // sortedSpans returns the spans of the pieces that overlap want, by first key.
@@ -90,7 +99,7 @@ func (c *coverer) sortedSpans(want extent.Extent, live []Piece) []pieceSpan {
 			width += s.Keys.Fraction()
 		}
 		for _, s := range p.Extent.Spans() {
-			c.spans = append(c.spans, pieceSpan{s, i, float64(p.Bytes) / width})
+			c.spans = append(c.spans, pieceSpan{Span: s, piece: i, density: float64(p.Bytes) / width})
 		}
 	}
 	slices.SortFunc(c.spans, func(a, b pieceSpan) int {
@@ -115,41 +124,66 @@ func (c *coverer) advance(keys extent.Range, pending []pieceSpan) (extent.Range,
 	return keys, pending
 }
 
-// choose leaves in c.offers the active spans to read for the wanted writes, and
-// returns the writes that none has.
-func (c *coverer) choose(wanted extent.IDs) (missing extent.IDs) {
-	c.offers = c.offers[:0]
+// rank leaves in c.chosen the active spans that have any wanted writes, the cheapest first.
+func (c *coverer) rank(wanted extent.IDs, wantedSpan int) {
+	repriced := false
 	for _, s := range c.active {
-		if ids := s.IDs.Intersect(wanted); !ids.IsEmpty() {
-			c.offers = append(c.offers, offer{from: s, ids: ids, size: float64(ids.Count())})
+		if s.pricedFor != wantedSpan {
+			s.pricedFor, s.ids, s.set, repriced = wantedSpan, s.IDs.Intersect(wanted), nil, true
+			s.size = float64(s.ids.Count())
+			s.price = s.density / max(s.size, 1)
 		}
 	}
-	slices.SortStableFunc(c.offers, func(a, b offer) int {
-		return cmp.Or(cmp.Compare(a.from.density/a.size, b.from.density/b.size), cmp.Compare(b.size, a.size))
-	})
+	if repriced { // it is nearly in order from the last stretch, which a stable sort is quick to mend
+		slices.SortStableFunc(c.active, func(a, b *pieceSpan) int {
+			if a.price != b.price {
+				return cmp.Compare(a.price, b.price)
+			}
+			return cmp.Or(cmp.Compare(b.size, a.size), a.Keys.First.Compare(b.Keys.First), cmp.Compare(a.piece, b.piece))
+		})
+	}
+	c.chosen = c.chosen[:0]
+	for _, s := range c.active {
+		if s.size > 0 {
+			c.chosen = append(c.chosen, s)
+		}
+	}
+}
 
-	// Cheapest first, each offer takes what is still missing.
-	missing = wanted
-	overlap := false
-	for i := range c.offers {
-		o := &c.offers[i]
-		o.gain = o.ids.Intersect(missing)
-		missing = missing.Subtract(o.gain)
-		overlap = overlap || !o.gain.Equal(o.ids)
+// dropRedundant leaves in c.chosen only spans that each supply a write that no other does.
+func (c *coverer) dropRedundant(want extent.Extent) {
+	if c.grid == nil {
+		c.grid = gridOf(want.Spans(), c.spans)
+		c.taken = make([]uint64, c.grid.words())
 	}
-	if !overlap {
-		return missing
-	}
-	// Dearest first, an offer is dropped if dearer ones bring its gain anyway.
-	var brought extent.IDs
-	for i, o := range slices.Backward(c.offers) {
-		if brought.Contains(o.gain) {
-			c.offers = slices.Delete(c.offers, i, i+1)
-		} else {
-			brought = brought.Union(o.ids)
+	// Cheapest first, each span gains what is still missing.
+	for _, s := range c.chosen {
+		if s.set == nil {
+			s.set = c.grid.set(s.ids)
+			s.gain = make([]uint64, len(s.set))
+		}
+		for i, w := range s.set {
+			s.gain[i] = w.bits &^ c.taken[w.at]
+			c.taken[w.at] |= w.bits
 		}
 	}
-	return missing
+	clear(c.taken)
+	// Dearest first, a span is dropped if dearer ones bring its gain anyway.
+	for i, s := range slices.Backward(c.chosen) {
+		var needed uint64
+		for k, w := range s.set {
+			needed |= s.gain[k] &^ c.taken[w.at]
+		}
+		if needed == 0 {
+			c.chosen[i] = nil
+			continue
+		}
+		for _, w := range s.set {
+			c.taken[w.at] |= w.bits
+		}
+	}
+	clear(c.taken)
+	c.chosen = slices.DeleteFunc(c.chosen, func(s *pieceSpan) bool { return s == nil })
 }
 
 // add extends the pick by keys, which lie after those it has.

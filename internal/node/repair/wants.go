@@ -169,7 +169,8 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 
 // historyIn returns the share of lacked that a node which was moved to its seat need not hurry over:
 // what was written before it came. That is what it inherited, less what was written during the move.
-// Neither the leaver nor the joiner got those writes, so they are on two disks only.
+// Neither the leaver nor the joiner got those writes, so they are on two disks only. Nor did a leaver that has
+// left the record get anything that is still lacked, or it has been lost: either way there are only two copies.
 func historyIn(lacked extent.Extent, rec *quorum.Record, seat *quorum.Member, mine store.Cell, copies []copyOf) extent.Extent {
 	history := lacked.Intersect(mine.Known.Extent).Subtract(sinceFirstHeld(mine.Held))
 	var left extent.Extent
@@ -179,7 +180,7 @@ func historyIn(lacked extent.Extent, rec *quorum.Record, seat *quorum.Member, mi
 			left, heard = left.Union(store.CellOn(c.cells, mine.Day).Held), heard+1
 		}
 	}
-	if seat.For != "" || heard == 0 || heard < len(rec.Former) {
+	if seat.For != "" || heard < len(rec.Former) {
 		return history // the leaver is away, and all that it had is on two disks too
 	}
 	return history.Intersect(left)

@@ -37,8 +37,13 @@ func TestWants(t *testing.T) {
 		require.Equal(t, []fetch.Want{{Extent: writes(11, 15), Urgency: fetch.TwoCopies, Holders: []quorum.NodeID{"b", "c"}}}, wants)
 	})
 	t.Run("a new member copies history in bulk", func(t *testing.T) {
-		wants, _ := wantsWith(newcomer, joined, b, c)
+		moved := &quorum.Record{Members: [3]quorum.Member{newcomer, {Node: "b"}, {Node: "c"}}, Former: []quorum.NodeID{"z"}}
+		wants, _ := wantsOf(moved, "a", joined, []copyOf{b, c}, 0)
 		require.Equal(t, []fetch.Want{{Extent: writes(1, 10), Urgency: fetch.Bulk, Holders: []quorum.NodeID{"b", "c"}}}, wants)
+	})
+	t.Run("once the leaver has gone, what is left has only two copies", func(t *testing.T) {
+		wants, _ := wantsWith(newcomer, joined, b, c)
+		require.Equal(t, []fetch.Want{{Extent: writes(1, 10), Urgency: fetch.TwoCopies, Holders: []quorum.NodeID{"b", "c"}}}, wants)
 	})
 	t.Run("a stand-in defers history until it is down to one copy", func(t *testing.T) {
 		wants, l := wantsWith(standIn, joined, b, c)

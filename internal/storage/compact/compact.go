@@ -54,8 +54,6 @@ type Config struct {
 	Budget *pace.Budget
 	// Interval is how often Run looks for work.
 	Interval time.Duration
-	// RemoteBucket says that outputs take no room on the store's disk.
-	RemoteBucket bool
 
 	// Shards returns the key ranges that this node should hold on a day: its shards, or for a closed day its shelves.
 	Shards func(extent.Day) []extent.Range
@@ -173,11 +171,7 @@ func (c *Compactor) doAll(ctx context.Context, e effort) error {
 
 // policy returns the policy for this moment, for no day in particular.
 func (c *Compactor) policy() policy {
-	p := policy{maxPartBytes: c.cfg.MaxPartBytes, maxJobBytes: math.MaxInt64}
-	if stats := c.cfg.Store.Stats(); stats.TotalBytes > 0 && !c.cfg.RemoteBucket {
-		p.maxJobBytes = stats.FreeBytes / 2 // the other half is for the log and flushes
-	}
-	return p
+	return policy{maxPartBytes: c.cfg.MaxPartBytes, maxJobBytes: c.cfg.Store.Room() / 2} // the other half is for the log and flushes
 }
 
 // task is a job with all that is needed to run it.

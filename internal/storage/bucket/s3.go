@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -32,6 +33,9 @@ const (
 	// is atomic, and a crash leaves no half-made upload to pay for.
 	maxPutBytes = 5 << 30
 )
+
+// errArchived is S3's one lasting refusal of an object that it has. As with a disk's, that copy does not count.
+var errArchived = fmt.Errorf("the object has been moved to an archive: %w", syscall.ENOMEDIUM)
 
 type s3 struct {
 	client minio.Core
@@ -136,6 +140,8 @@ func (o *s3Object) ReadAt(p []byte, offset int64) (int, error) {
 		body, size, err := o.get(ctx, offset, len(p))
 		if o.bucket.missing(ctx, o.name, err) {
 			return 0, o.bucket.pathError("read", o.name, fs.ErrNotExist)
+		} else if minio.ToErrorResponse(err).Code == "InvalidObjectState" {
+			return 0, o.bucket.pathError("read", o.name, errArchived)
 		} else if err != nil {
 			return 0, o.bucket.fail("read", o.name, err)
 		}

@@ -81,8 +81,17 @@ func TestS3TroubleIsNeverTakenForDamage(t *testing.T) {
 			require.ErrorContains(t, err, "s3://bucket/prefix/n0/a")
 			require.NotErrorIs(t, err, io.EOF)
 			require.NotErrorIs(t, err, fs.ErrNotExist)
+			require.False(t, disk.Unreadable(err))
 		})
 	}
+}
+
+func TestAnArchivedObjectIsUnreadable(t *testing.T) {
+	_, err := get(t, scripted(t, "", func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusForbidden)
+		fmt.Fprint(w, "<Error><Code>InvalidObjectState</Code></Error>")
+	}), "a", 2, 4)
+	require.True(t, disk.Unreadable(err), err)
 }
 
 func TestS3UploadIsRetriedWholeWithItsSizeAndChecksum(t *testing.T) {

@@ -34,7 +34,7 @@ type BuilderConfig struct {
 	Budget  *pace.Budget
 	// Owned returns the keys whose rows of a day are to be indexed: none unless it is closed.
 	Owned func(extent.Day) extent.Ranges
-	// Healing reports whether the node is fetching rows of closed days. It must not block.
+	// Healing reports whether the node is fetching rows. It must not block.
 	Healing func() bool
 	// Interval is how often the days are looked at.
 	Interval time.Duration

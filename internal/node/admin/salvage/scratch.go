@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
@@ -16,7 +17,7 @@ import (
 // copyBytes is how much is copied at once, and so how much one read error costs.
 const copyBytes = 64 << 10
 
-// copyFiles copies a data directory, less any parts. A failing disk is worth salvaging too, so
+// copyFiles copies a data directory, less any parts and label files. A failing disk is worth salvaging too, so
 // what cannot be read is left as zeros, for the store to find as damage, and the copy is not whole.
 func copyFiles(to, from disk.Dir) (whole bool, err error) {
 	entries, err := from.List()
@@ -25,7 +26,7 @@ func copyFiles(to, from disk.Dir) (whole bool, err error) {
 	}
 	whole = true
 	for _, e := range entries {
-		if strings.HasSuffix(e.Name, part.Suffix) {
+		if strings.HasSuffix(e.Name, part.Suffix) || strings.HasSuffix(e.Name, labelfile.Suffix) {
 			continue
 		}
 		readable, err := copyFile(to, from, e)

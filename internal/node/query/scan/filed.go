@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -14,7 +13,7 @@ import (
 )
 
 // filedDay is a day's label files, and the parts of a scan that they cover between them.
-// If a search of them fails or finds too much, the parts are read as if there were no files.
+// If a search of them fails or finds too much, all the blocks of those parts are read.
 type filedDay struct {
 	day     extent.Day
 	stored  []*labelindex.Stored
@@ -55,6 +54,7 @@ func (d *filedDay) load() bool {
 	})
 	var keys []extent.Range
 	for _, src := range d.sources {
+		src.filed = true
 		keys = append(keys, src.keys...)
 	}
 	d.keys = extent.RangesOf(keys...)
@@ -80,17 +80,6 @@ func (d *filedDay) narrow(search func(*labelfile.File, *labelindex.Reader) ([]ex
 	return true
 }
 
-// allowance bounds the keys and words that one scan takes from label files, to the memory of a page of rows.
-type allowance struct{ left atomic.Int64 }
-
-func (sc *scan) newAllowance() *allowance {
-	a := new(allowance)
-	a.left.Store(sc.cfg.PageRows)
-	return a
-}
-
-func (a *allowance) take(rows int) bool { return a.left.Add(-int64(rows)) >= 0 || rows == 0 }
-
 // selector leaves out the matchers that only name metrics, unless exact is set. The keys say as much, barring collisions.
 func (sc *scan) selector(d *filedDay, exact bool) labelfile.Selector {
 	sel := labelfile.Selector{Tenant: sc.sel.Tenant, Matchers: sc.sel.Matchers, Within: d.keys}
@@ -102,11 +91,10 @@ func (sc *scan) selector(d *filedDay, exact bool) labelfile.Selector {
 
 // narrowByFiles has the parts that label files cover read only at the series that match.
 func (sc *scan) narrowByFiles(ctx context.Context) {
-	allowed := sc.newAllowance()
 	sc.eachFiledDay(ctx, func(d *filedDay) {
 		sel := sc.selector(d, false)
 		d.narrow(func(file *labelfile.File, from *labelindex.Reader) ([]extent.Key, error) {
-			return file.Keys(from, sel, allowed.take)
+			return file.Keys(from, sel, sc.allowed.take)
 		})
 	})
 }

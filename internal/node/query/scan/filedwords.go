@@ -15,7 +15,6 @@ import (
 // filedWords is the use that a call for label names or values makes of label files.
 type filedWords struct {
 	*scan
-	allowed *allowance
 
 	mu sync.Mutex
 	// unsettled has, for each day, the sections whose words must be borne out by rows.
@@ -30,7 +29,7 @@ type unsettled struct {
 // takeWordsFromFiles takes the words of every section that answers for itself. That is one whose rows
 // are all in the time range, and all still held here: a write that was dropped leaves its labels in the file.
 func (sc *scan) takeWordsFromFiles(ctx context.Context) *filedWords {
-	w := &filedWords{scan: sc, allowed: sc.newAllowance(), unsettled: map[extent.Day]*unsettled{}}
+	w := &filedWords{scan: sc, unsettled: map[extent.Day]*unsettled{}}
 	sc.eachFiledDay(ctx, func(d *filedDay) {
 		held := sc.store.Held(d.keys.Hull(), d.day, d.day).On(d.day)
 		rest := &unsettled{d, map[*labelfile.File][]labelfile.Section{}}
@@ -63,7 +62,8 @@ func (w *filedWords) wording(d *filedDay) labelfile.Wording {
 }
 
 func (w *filedWords) take(word string) bool {
-	if !w.allowed.take(1 + len(word)/rowBytes) {
+	const wordBytes = 64 // in a map, and then in a page
+	if !w.allowed.take((wordBytes + len(word)) / keyBytes) {
 		return false
 	}
 	w.foundWords.add(map[string]struct{}{word: {}})

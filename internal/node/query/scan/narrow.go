@@ -82,14 +82,14 @@ func narrow(sources []*source, candidates []extent.Key) {
 }
 
 // indexes returns each day's label index in memory with the sources that it covers, after
-// a short wait for it to take in the others. It leaves out those that label files have narrowed.
+// a short wait for it to take in the others. It leaves out those that label files cover.
 func (sc *scan) indexes(ctx context.Context) (all []indexed) {
 	scope := labelindex.Scope{Tenant: sc.sel.Tenant, Keys: rows.TenantRange(sc.sel.Tenant)}
 	if keys := sc.sel.Keys(); len(keys) == 1 {
 		scope.Keys = keys[0]
 	}
 	var behind []indexed
-	for day := range byDay(slices.DeleteFunc(slices.Clone(sc.sources), func(src *source) bool { return src.narrowed })) {
+	for day := range byDay(slices.DeleteFunc(slices.Clone(sc.sources), func(src *source) bool { return src.filed })) {
 		scope.Day = day[0].day
 		index := sc.labels.Get(scope)
 		if index == nil || slices.ContainsFunc(day, func(src *source) bool { return !scope.Keys.Covers(src.keys.Hull()) }) {

@@ -48,6 +48,8 @@ type scan struct {
 	table *pushdown.Accumulator
 	// foundWords takes the words if the selection asks for them.
 	foundWords foundWords
+	// allowed counts what has been taken from label files.
+	allowed allowance
 	// optional is Request.Optional.
 	optional bool
 	// failure is why the scan was abandoned.
@@ -77,6 +79,8 @@ func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 	sc := &scan{Scanner: r, turn: turn, sel: &req.Selection, optional: req.Optional, snapshot: r.store.Snapshot(keys, from, to)}
 	sc.users.Store(1)
 	defer sc.release()
+	sc.allowed.shared, sc.allowed.most = &r.allowances, r.cfg.PageRows
+	defer sc.allowed.release()
 	if req.Borrowed != nil {
 		sc.borrowed, want = borrowedSource(loan), want.Subtract(loan.Read)
 	}

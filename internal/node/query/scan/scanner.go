@@ -37,7 +37,7 @@ type Limits struct {
 	Workers int
 	// PageRows is the size at which a replica ends a page. The rest comes in the next.
 	PageRows int64
-	// IndexBytes bounds the label indexes that are built in memory. Past it, queries scan.
+	// IndexBytes bounds the label indexes that are built in memory, and what scans take from label files. Past it, queries scan.
 	IndexBytes int64
 	// ScanBytes bounds the blocks and pages that all scans hold. Past it, they wait.
 	ScanBytes int64
@@ -52,7 +52,9 @@ type Scanner struct {
 	archive *labelindex.Archive
 	pool    *pool
 	fills   atomic.Int32 // of label indexes, under way
-	pages   prometheus.Counter
+	// allowances is how many more keys scans may take from label files.
+	allowances atomic.Int64
+	pages      prometheus.Counter
 }
 
 // New returns a Scanner, and registers its metrics.
@@ -61,7 +63,9 @@ func New(rt sched.Runtime, st *store.Store, archive *labelindex.Archive, reg pro
 	cfg.Workers = min(cmp.Or(cfg.Workers, defaultWorkers), 1+int(cfg.ScanBytes/workerBytes))
 	cfg.PageRows = cmp.Or(cfg.PageRows, min(defaultPageRows, cfg.ScanBytes/pagesInBudget/rowBytes))
 	r := &Scanner{cfg: cfg, rt: rt, store: st, archive: archive, pool: newPool(rt, cfg.Workers, cfg.ScanBytes)}
-	r.labels = labelindex.NewCache(cmp.Or(cfg.IndexBytes, DefaultIndexBytes))
+	indexBytes := cmp.Or(cfg.IndexBytes, DefaultIndexBytes)
+	r.labels = labelindex.NewCache(indexBytes - indexBytes/allowanceShare)
+	r.allowances.Store(indexBytes / allowanceShare / keyBytes)
 	r.pages = promauto.With(reg).NewCounter(prometheus.CounterOpts{Name: "stemma_query_pages_total", Help: "Pages of rows that this node scanned."})
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_index_bytes", Help: "Memory taken by label indexes."},
 		func() float64 { return float64(r.labels.Bytes() + archive.CachedBytes()) })

@@ -30,6 +30,8 @@ type source struct {
 
 	// index, if set, has every series that the part has on the tenant's keys.
 	index *labelindex.Index
+	// filed says that label files cover the part, so that it is worth no index in memory.
+	filed bool
 	// If narrowed is set, only these keys can match. They are sorted.
 	narrowed   bool
 	candidates []extent.Key

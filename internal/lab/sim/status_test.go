@@ -188,3 +188,13 @@ func TestVerifyLeavesOutAForgottenNode(t *testing.T) {
 		s.AddHost().Start()
 	})
 }
+
+func TestLateRowsKeepNoMemberOnAShelfThatItHasLeft(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.shelve(s.x, s.y, s.z)
+		for began := s.World.Elapsed(); len(s.shelf().Former) > 0; s.Sleep(time.Second) {
+			s.Less(s.World.Elapsed()-began, 5*time.Minute)
+			s.saveLate(s.a)
+		}
+	})
+}

@@ -32,6 +32,9 @@ type departure struct {
 	// held is what it had when last seen, and since the uptime at which that changed.
 	held  extent.ByDay
 	since time.Duration
+	// brought is what it held when it was first seen to be a former keeper at the version leftAt.
+	brought extent.ByDay
+	leftAt  quorum.Epoch
 	// owed is all that the keepers held between them when they first answered at version.
 	owed    extent.ByDay
 	version quorum.Epoch
@@ -145,15 +148,22 @@ func (k *Keeper) Delete(ctx context.Context, f func(quorum.History) error) error
 	return f(k.View.History())
 }
 
-// mayLeave reports whether a former keeper may go off the record: it has no rows, none are on their way
+// mayLeave reports whether a former keeper may go off the record: it has no rows of its own, none are on their way
 // (rule H8), and the keepers have made up its copy. So a shelf with no former keeper is not being moved.
 func (r *releaser) mayLeave(history quorum.History, h heard) bool {
 	confirmed, ok := h.confirmed(history, r.rt.Uptime())
-	if !ok || r.Fetcher.Pending(h.Keys, history.Open) || len(r.held(history, h.Keys)) > 0 {
+	held := r.held(history, h.Keys)
+	d := r.note(h, held)
+	if d.leftAt != h.Version {
+		d.brought, d.leftAt = held, h.Version
+	}
+	// A member may never be without late rows. Its shard's record answers for those, so they keep it on no shelf.
+	unconfirmed := held.Intersect(d.brought).Subtract(confirmed)
+	if !ok || r.Fetcher.Pending(h.Keys, history.Open) || len(unconfirmed) > 0 || len(r.offRecord(held)) > 0 {
 		return false
 	}
 	kept := h.kept("", nil)
-	d, somewhere := r.note(h, nil), extent.UnionByDay(kept[:]...)
+	somewhere := extent.UnionByDay(kept[:]...)
 	if d.version != h.Version {
 		d.owed, d.version = somewhere, h.Version
 	}
@@ -163,7 +173,11 @@ func (r *releaser) mayLeave(history quorum.History, h heard) bool {
 // unlisted returns the closed rows on keys that this node holds although no record names it as a holder
 // of them. They came on an old disk, or control has been rebuilt from older records.
 func (k *Keeper) unlisted(history quorum.History, keys extent.Range) extent.ByDay {
-	held := k.Unshelved(history, keys)
+	return k.offRecord(k.Unshelved(history, keys))
+}
+
+// offRecord returns those of some rows that are outside the shards which name this node as a holder.
+func (k *Keeper) offRecord(held extent.ByDay) extent.ByDay {
 	for _, rec := range k.View.Mine() {
 		if len(held) > 0 && slices.Contains(rec.Holders(), k.View.Self()) {
 			held = held.Without(rec.Keys)

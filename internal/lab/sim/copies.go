@@ -22,9 +22,18 @@ func (c *Cluster) watch(ctx context.Context) {
 	}
 }
 
+// auditAfterDrains is audit, or nil if no node has been drained. A drain may put two owners in one
+// zone, and the copy in the third is then deleted, perhaps just after status has rightly counted it.
+func (c *Cluster) auditAfterDrains() map[*Row]hostSet {
+	if c.Stats.Events["drain"] == 0 {
+		return nil
+	}
+	return c.audit()
+}
+
 // checkThreeCopies checks a claim that every row saved before asked is on three nodes, in three zones where there are three.
 // It excuses the copies that a fault took unnoticed or after the question, and not those of a disk that was wiped before it.
-func (c *Cluster) checkThreeCopies(asked time.Duration, via *Host, status admin.Status) {
+func (c *Cluster) checkThreeCopies(asked time.Duration, before map[*Row]hostSet, via *Host, status admin.Status) {
 	c.Stats.Events["three copies claimed"]++
 	var empty hostSet
 	for _, number := range slices.Sorted(maps.Keys(c.harm.wiped)) {
@@ -49,7 +58,7 @@ func (c *Cluster) checkThreeCopies(asked time.Duration, via *Host, status admin.
 		if holders.len() < quorum.Replicas {
 			c.Failf("%s says that every row has three copies, but only %v have %v", via, c.hostsIn(copies[r]), r)
 		}
-		if zones := c.zonesOf(holders); zones < min(len(serving), quorum.Replicas) {
+		if zones := c.zonesOf(holders | before[r]); zones < min(len(serving), quorum.Replicas) {
 			c.Failf("%s says that every row has three copies, but %v is on %v, in %d zones", via, r, c.hostsIn(copies[r]), zones)
 		}
 	}

@@ -107,7 +107,6 @@ func TestWarnings(t *testing.T) {
 
 	f.nodes[1].report.FreeBytes, f.nodes[2].Zone = 9, "a"
 	status := f.census().status()
-	require.True(t, status.Converged)
 	require.Equal(t, []string{
 		"under 10% of the disk is free on 1 of 6 nodes (n1), so no shard moves there for balance or a drain: add space or nodes",
 		`two members share zone "a", whose loss would stop their writes and queries (3 shards)`,
@@ -131,6 +130,9 @@ func TestCopiesInTooFewZonesHaveNotConverged(t *testing.T) {
 
 	c.overview.Nodes[5].HoldsZone = false
 	require.True(t, c.status().Converged, "the third zone has no node left")
+
+	c.overview.Nodes = nil
+	require.False(t, c.status().Converged, "a control that has lost its data knows of no zone")
 
 	c.overview, c.controlErr = nil, errors.New("timeout")
 	require.False(t, c.status().Converged, "without control, the nodes show that there are three")

@@ -13,20 +13,21 @@ type zoning struct {
 	wanted int
 }
 
-// zonesOf takes control's word for which zones count. While control is down, all do.
+// zonesOf counts the zone of every node, but for those that control says are leaving or long gone.
 func zonesOf(nodes []witness, overview *control.Overview) zoning {
-	z, counted := zoning{of: map[quorum.NodeID]string{}}, map[string]bool{}
+	z, holds := zoning{of: map[quorum.NodeID]string{}}, map[quorum.NodeID]bool{}
 	for _, w := range nodes {
-		if z.of[w.ID] = w.Zone; overview == nil {
-			counted[w.Zone] = true
+		z.of[w.ID], holds[w.ID] = w.Zone, true
+	}
+	if overview != nil && !overview.Rebuilding {
+		for _, n := range overview.Nodes {
+			z.of[n.Node.ID], holds[n.Node.ID] = n.Node.Zone, n.HoldsZone
 		}
 	}
-	if overview != nil {
-		for _, n := range overview.Nodes {
-			z.of[n.Node.ID] = n.Node.Zone
-			if n.HoldsZone {
-				counted[n.Node.Zone] = true
-			}
+	counted := map[string]bool{}
+	for id, zone := range z.of { // the order makes no difference
+		if holds[id] {
+			counted[zone] = true
 		}
 	}
 	z.wanted = min(len(counted), quorum.Replicas)

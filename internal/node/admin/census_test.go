@@ -150,7 +150,7 @@ func TestWhatKeepsAClusterFromConverging(t *testing.T) {
 		"control has yet to tell n1 that its rebuild is over":                                             func(f *fleet) { f.nodes[1].report.Bound = true },
 		"n1 lacks writes (2 shards)":                                                                      func(f *fleet) { f.lag(1, 0); f.lag(1, 1) },
 		"n1 says: n2 is silent (1 shard)":                                                                 func(f *fleet) { f.seat(1, 0).Converged, f.seat(1, 0).Reason = false, "n2 is silent" },
-		"n0 stands in for n5 (1 shard)":                                                                   func(f *fleet) { f.shards[0].Members[0].For = "n5" },
+		"another node stands in for n5 (1 shard)":                                                         func(f *fleet) { f.shards[0].Members[0].For = "n5" },
 		"n0 is handing over to n3 (1 shard)":                                                              func(f *fleet) { f.shards[0].Move = &quorum.Move{Leaving: "n0", Joining: "n3"} },
 		"n0 is forgotten and not yet replaced (1 shard)":                                                  func(f *fleet) { f.shards[0].Members[0].Forgotten = true },
 		"0 holes and 1 doubt are open: see `stemma holes`":                                                func(f *fleet) { f.doubt("two disks", 0, 1) },

@@ -105,8 +105,10 @@ func (n NodeStatus) state() string {
 		return "unproven"
 	case n.Holes > 0:
 		return "holes"
-	case n.Wants > 0:
+	case n.Progress.BytesLeft > 0:
 		return "healing"
+	case n.Wants > 0:
+		return "behind"
 	}
 	return "up"
 }

@@ -77,7 +77,7 @@ func (c *census) status() Status {
 		for _, m := range r.Members {
 			if m.For != "" {
 				s.StandIns++
-				blockers.add(fmt.Sprintf("%s stands in for %s", m.Node, m.For))
+				blockers.add(fmt.Sprintf("another node stands in for %s", m.For))
 			}
 			if seat := c.seat(m.Node, r); seat != nil {
 				s.OneCopy += seat.OneCopy
@@ -92,11 +92,15 @@ func (c *census) status() Status {
 		if spread < zones.wanted {
 			blockers.add(fmt.Sprintf("the copies are in %d of %d zones", spread, zones.wanted))
 		}
-		blockers.add(c.shortOfCopies(r, counted, len(unconverged) > 0 || spread < zones.wanted)...)
+		blockers.add(c.shortOfCopies(r, counted, len(unconverged) > 0 || spread < zones.wanted || hasStandIn(r))...)
 	}
 	s.Reasons = shortened(slices.Concat(s.Reasons, blockers.lines(), c.misplacedShelves(zones)))
 	s.Converged, s.Warnings = len(s.Reasons) == 0, c.warnings()
 	return s
+}
+
+func hasStandIn(r *quorum.Record) bool {
+	return slices.ContainsFunc(r.Members[:], func(m quorum.Member) bool { return m.For != "" })
 }
 
 // bound returns the nodes that are up and bound by a testimony. Members or not, they may refuse requests.
@@ -117,7 +121,7 @@ func (c *census) unconverged(r *quorum.Record) []string {
 		switch why, seat := c.unfit(m, r), c.seat(m.Node, r); {
 		case why != "":
 			unfit = append(unfit, why)
-		case seat.Converged:
+		case seat.Converged, m.For != "" && seat.Wants > 0: // a stand-in is not meant to have the older rows
 		case seat.Wants > 0:
 			lagging = append(lagging, fmt.Sprintf("%s lacks writes", m.Node))
 		default:

@@ -32,10 +32,14 @@ func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 	var seated []*quorum.Record
 	for i, rec := range records {
 		report.Shards[i] = ShardStatus{Record: rec, Bytes: r.store.SizeOn(rec.Keys, open, extent.MaxDay)}
-		if status := &report.Shards[i]; inOrder[rec.Ref()] {
+		status := &report.Shards[i]
+		switch last, short := r.shortages.standing(t, rec, r.rt.Uptime()); {
+		case inOrder[rec.Ref()]:
 			status.Proven, status.Converged, status.Copies = true, true, Shared
-		} else if rec.Member(r.view.Self()) != nil {
-			seats, seated = append(seats, &report.Shards[i]), append(seated, rec)
+		case short:
+			*status = last
+		case rec.Member(r.view.Self()) != nil:
+			seats, seated = append(seats, status), append(seated, rec)
 		}
 	}
 
@@ -49,6 +53,7 @@ func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 	r.awaitArrival(ctx, slices.Concat(due, late))
 	for i, past := range r.countPast(ctx, t, findings) {
 		r.judge(ctx, t, seats[i], past, due[i])
+		r.shortages.note(t, *seats[i], past.stuck(), r.rt.Uptime())
 	}
 	return report
 }

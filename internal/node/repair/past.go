@@ -131,6 +131,16 @@ type pastTally struct {
 	nowKept []extent.ByDay
 }
 
+// stuck reports whether some of the shard's closed days wait for a keeper that is away.
+func (pt *pastTally) stuck() bool {
+	for _, seen := range pt.seen.pieces {
+		if seen.stuck != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // countPast counts the copies of the closed days of shards of which this node is a member.
 func (r *Repairer) countPast(ctx context.Context, t *Terms, findings []*finding) []*pastTally {
 	tallies := make([]*pastTally, len(findings))

@@ -72,6 +72,7 @@ type Repairer struct {
 	surveyed  sched.Broadcast
 	summaries summaries
 	sightings sightings
+	shortages shortages
 	glancing  glancing
 
 	mu       sync.Mutex

@@ -3,7 +3,7 @@ import { drawFamily } from "./graph.js";
 
 const refreshMillis = 2000;
 // Status asks every node, so a large cluster is left alone for this many times as long as it took.
-const restFactor = 10;
+const restFactor = 4;
 const timeoutMillis = 60000;
 // Above this many nodes, those with nothing to report shrink to tiles.
 const maxCards = 24;
@@ -52,11 +52,14 @@ function showSummary(status) {
       `${size(progress.bytes_done)} fetched, about ${size(progress.bytes_left)} left, at ${size(progress.bytes_per_second)}/s`,
       progress.eta_seconds > 0 && `. Done in about ${duration(progress.eta_seconds)}.`)],
     status.waiting.map((wait) => html("p", {},
-      html("span", { class: "badge warn" }, wait.until ? `waiting until ${time(wait.until)}` : "waiting"), ` for ${wait.for}`)),
-    status.reasons.length > 0 && html("ul", { class: "muted" }, status.reasons.map((reason) => html("li", {}, reason))),
-    status.warnings.map((warning) => html("p", {}, html("span", { class: "badge warn" }, "warning"), ` ${warning}`)),
+      html("span", { class: "badge warn" }, wait.until ? `waiting until ${time(wait.until)}` : "waiting"), " for ", withCommands(wait.for))),
+    status.reasons.length > 0 && html("ul", { class: "muted" }, status.reasons.map((reason) => html("li", {}, withCommands(reason)))),
+    status.warnings.map((warning) => html("p", {}, html("span", { class: "badge warn" }, "warning"), " ", withCommands(warning))),
     html("p", { class: "muted" }, particulars(status)));
 }
+
+// withCommands shows what a message has in backquotes as code.
+const withCommands = (text) => text.split("`").map((piece, i) => (i % 2 ? html("code", {}, piece) : piece));
 
 // particulars lists what seldom changes.
 function particulars({ nodes, shards, shelves }) {
@@ -79,7 +82,7 @@ function stateOf(node) {
   if (node.health !== "ok") return [node.health, node.health === "slow" ? "warn" : "bad"];
   if (!node.proven) return ["unproven", "warn"];
   if (node.holes > 0) return ["holes", "bad"];
-  if (node.wants > 0) return ["healing", "warn"];
+  if (node.wants > 0) return [node.progress.bytes_left > 0 ? "healing" : "behind", "warn"];
   return node.draining ? ["draining", "warn"] : ["up", "good"];
 }
 

@@ -1,0 +1,58 @@
+package repair
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// shortageStands is how long a shard that waits for an absent node is reported as it was last found.
+const shortageStands = 15 * time.Second
+
+// shortages remembers the shards that cannot have three copies until a node is back or replaced. With a zone
+// away that is all of them, for hours. Only good news needs fresh answers, so they are not checked at every poll.
+type shortages struct {
+	mu sync.Mutex
+	// nodes and unwell are those of the terms under which all were found.
+	nodes, unwell []quorum.NodeID
+	shards        map[quorum.Ref]shortage
+}
+
+type shortage struct {
+	status ShardStatus
+	until  time.Duration
+}
+
+// standing returns the last status of a shard, if it was a shortage and nothing can have ended that.
+func (s *shortages) standing(t *Terms, rec *quorum.Record, now time.Duration) (ShardStatus, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last, ok := s.shards[rec.Ref()]
+	return last.status, ok && now < last.until && len(t.Leaving) == 0 && s.under(t)
+}
+
+func (s *shortages) under(t *Terms) bool {
+	return slices.Equal(s.nodes, t.Nodes) && slices.Equal(s.unwell, t.Unwell)
+}
+
+// note remembers a shard's status, if it is such a shortage.
+func (s *shortages) note(t *Terms, status ShardStatus, stuck bool, now time.Duration) {
+	rec := status.Record
+	waits := stuck || slices.ContainsFunc(rec.Members[:], func(m quorum.Member) bool { return m.For != "" && t.absent(m.For) })
+	if !waits || status.Copies != Short || status.Changing || len(rec.Doubts)+len(status.Holes)+len(t.Leaving) > 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.shards == nil || !s.under(t) {
+		s.nodes, s.unwell, s.shards = t.Nodes, t.Unwell, map[quorum.Ref]shortage{}
+	}
+	for ref, old := range s.shards { // the order makes no difference
+		if old.until <= now {
+			delete(s.shards, ref)
+		}
+	}
+	s.shards[rec.Ref()] = shortage{status, now + shortageStands}
+}

@@ -20,7 +20,7 @@ func Forge(series uint16, keys, terms, postings, moreHead []byte) []byte {
 		head = w.put(keys).append(appendKey(head, extent.Key{}))
 	}
 	head = w.put(postings).append(w.put(terms).append(append(head, 0)))
-	w.footer.Sections = []Section{{Keys: extent.All, Series: int(series), head: w.put(append(head, moreHead...))}}
+	w.footer.Sections = []Section{{Keys: extent.All, Series: int(series), headAt: w.put(append(head, moreHead...))}}
 	w.Finish()
 	return w.Take()
 }

@@ -63,8 +63,8 @@ func read(from io.ReaderAt, offset, size int64) ([]byte, error) {
 
 // load returns a piece, checked and expanded. The caller must not change it.
 func (f *File) load(from io.ReaderAt, p piece) ([]byte, error) {
-	if plain, ok := f.cache.get(p); ok {
-		return plain, nil
+	if entry, ok := f.cache.get(p); ok {
+		return entry.plain, nil
 	}
 	if p.offset < 0 || p.size <= 0 || p.size > f.Size-p.offset {
 		return nil, damaged("a piece lies outside it")
@@ -80,6 +80,6 @@ func (f *File) load(from io.ReaderAt, p piece) ([]byte, error) {
 	if !ok {
 		return nil, damaged(fmt.Sprintf("malformed piece at byte %d", p.offset))
 	}
-	f.cache.put(p, plain)
+	f.cache.put(p, cached{plain: plain})
 	return plain, nil
 }

@@ -72,7 +72,7 @@ type Section struct {
 	MinTime, MaxTime int64
 	Series           int
 
-	head piece
+	headAt piece
 }
 
 // Series counts the series of all sections.
@@ -114,7 +114,7 @@ func (f *Footer) encode() []byte {
 	for _, s := range f.Sections {
 		dst = appendKey(appendKey(dst, s.Keys.First), s.Keys.Last)
 		dst = binary.AppendVarint(binary.AppendVarint(dst, s.MinTime-f.Day.Start()), s.MaxTime-s.MinTime)
-		dst = s.head.append(fields.AppendCount(dst, s.Series))
+		dst = s.headAt.append(fields.AppendCount(dst, s.Series))
 	}
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(dst)))
 	dst = append(binary.LittleEndian.AppendUint32(dst, version), magic...)
@@ -137,7 +137,7 @@ func decodeFooter(tail []byte) (Footer, error) {
 	}
 	for n := c.Items(); n > 0 && !c.Failed; n-- {
 		s := Section{Keys: extent.Range{First: c.key(), Last: c.key()}, MinTime: f.Day.Start() + c.Varint()}
-		s.MaxTime, s.Series, s.head = s.MinTime+c.Varint(), c.Count(maxSectionSeries), c.piece()
+		s.MaxTime, s.Series, s.headAt = s.MinTime+c.Varint(), c.Count(maxSectionSeries), c.piece()
 		if s.Keys.Last.Less(s.Keys.First) {
 			c.Fail()
 		}

@@ -16,15 +16,20 @@ import (
 // everything reads as empty from then on, so callers check only once.
 type section struct {
 	Section
+	*head
 	file *File
 	from io.ReaderAt
 	err  error
 
-	keyPages  []keyPage
-	termPages []termPage
 	// keys are those of the page that was decoded last, whose number is keysOf.
 	keys   []extent.Key
 	keysOf int
+}
+
+// head lists the pages of a section. It is immutable.
+type head struct {
+	keyPages  []keyPage
+	termPages []termPage
 }
 
 type keyPage struct {
@@ -40,16 +45,27 @@ type termPage struct {
 // open reads a section's head.
 func (f *File) open(from io.ReaderAt, described Section) *section {
 	s := &section{Section: described, file: f, from: from, keysOf: -1}
-	c := cursorAt(s.load(s.head))
-	s.keyPages = make([]keyPage, (s.Series+keysPerPage-1)/keysPerPage)
+	keyPages := (s.Series + keysPerPage - 1) / keysPerPage
+	if entry, _ := f.cache.get(s.headAt); entry.head != nil && len(entry.head.keyPages) == keyPages {
+		s.head = entry.head
+		return s
+	}
+	plain := s.load(s.headAt)
+	c := cursorAt(plain)
+	s.head = &head{keyPages: make([]keyPage, keyPages)}
 	for i := range s.keyPages {
 		s.keyPages[i] = keyPage{c.key(), c.piece()}
 	}
+	const usualEntryBytes = 40
+	s.termPages = make([]termPage, 0, len(c.Rest)/usualEntryBytes)
 	for len(c.Rest) > 0 {
 		s.termPages = append(s.termPages, termPage{c.Sized(), c.piece(), c.piece()})
 	}
 	if c.Failed {
 		s.fail(damaged("malformed head of a section"))
+	}
+	if s.err == nil {
+		f.cache.put(s.headAt, cached{plain, s.head})
 	}
 	return s
 }

@@ -179,7 +179,7 @@ func (w *Writer) endSection() {
 	}
 	w.footer.Sections = append(w.footer.Sections, Section{
 		Keys:    extent.Range{First: d.keys[0], Last: d.keys[len(d.keys)-1]},
-		MinTime: d.minTime, MaxTime: d.maxTime, Series: len(d.keys), head: w.put(head),
+		MinTime: d.minTime, MaxTime: d.maxTime, Series: len(d.keys), headAt: w.put(head),
 	})
 }
 

@@ -27,6 +27,8 @@ type Ingest struct {
 	probes func(w *loadgen.Workload, steps int) []probe
 }
 
+const oneDay = 24 * time.Hour
+
 // store is a three-replica cluster of any make.
 type store interface {
 	Pids() []int
@@ -39,7 +41,11 @@ type store interface {
 func (in Ingest) Run(ctx context.Context, env Env) (*Report, error) {
 	r := &Report{Name: "ingest: " + in.Name}
 	return r, env.onCluster(ctx, 3, env.workload(in.Workload, in.Steps+1), func(c *harness.Cluster, d *loadgen.Driver) error {
-		if err := in.measure(ctx, env, r, labelled{c}, d); err != nil {
+		var measured store = c
+		if time.Since(d.Workload.Config().Start) > oneDay {
+			measured = labelled{c}
+		}
+		if err := in.measure(ctx, env, r, measured, d); err != nil {
 			return err
 		}
 		status, err := c.Nodes[0].Admin.Status(ctx)
@@ -147,7 +153,7 @@ func (in Ingest) send(ctx context.Context, env Env, r *Report, d *loadgen.Driver
 // IngestCases returns the ingest benchmarks. A scale below 1 shrinks them for a quick look.
 func IngestCases(scale float64) []Ingest {
 	n := func(full int) int { return max(1, int(float64(full)*scale)) }
-	const rate, oneDay = 250_000, 24 * time.Hour
+	const rate = 250_000
 	return []Ingest{
 		{
 			Name: "reference", Workload: loadgen.Config{Series: n(300_000)},

@@ -9,7 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// batchTime is how long a batch goes on, and so about how long a more urgent want can wait for its source.
+// batchTime is how long a batch goes on making calls, and so about how long a more urgent want can wait for its source.
 const batchTime = 5 * time.Second
 
 // errStopped ends the jobs of a batch that has run long enough, or has been overtaken. It is nobody's failure.
@@ -23,6 +23,8 @@ type batch struct {
 	jobs    []job
 	bytes   int64
 	began   time.Duration
+	// window is how its calls are made.
+	window window
 	// cancel ends its calls. What has come by then is kept.
 	cancel context.CancelFunc
 	// errs has the outcome of each job. Only the batch's task uses it until the end.
@@ -43,6 +45,9 @@ const (
 	waiting            // for the source
 	stopped
 )
+
+// callBytes returns about how much the awaited call brings.
+func (b *batch) callBytes() int64 { return min(max(b.window.bytes, b.jobs[b.done].bytes), callBytes) }
 
 func (b *batch) stop() {
 	b.state = stopped
@@ -92,7 +97,7 @@ func (f *Fetcher) awaiting(b *batch, done int) error {
 	now := f.rt.Uptime()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if b.state == stopped || now > b.began+batchTime && b.got > 0 {
+	if b.state == stopped {
 		return errStopped
 	}
 	b.state, b.done, b.waitingSince = waiting, done, now

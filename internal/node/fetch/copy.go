@@ -74,13 +74,13 @@ func (f *Fetcher) copySmall(ctx, reading context.Context, b *batch, intake *stor
 	var room int64
 	for _, j := range b.jobs[first:end] {
 		if room -= j.bytes; room < 0 {
-			requests, room = append(requests, new(blocksRequest)), callBytes-j.bytes
+			requests, room = append(requests, new(blocksRequest)), b.window.bytes-j.bytes
 		}
 		last := requests[len(requests)-1]
 		last.Reads = append(last.Reads, j.read(j.slice.Blocks))
 	}
 	at := first
-	for reply, err := range f.readBlocks(reading, b, requests, smallCallsAhead, &at) {
+	for reply, err := range f.readBlocks(reading, b, requests, b.window.calls, &at) {
 		if err != nil {
 			return err
 		}
@@ -97,7 +97,7 @@ func (f *Fetcher) copySmall(ctx, reading context.Context, b *batch, intake *stor
 func (f *Fetcher) copyLarge(ctx, reading context.Context, b *batch, intake *store.Intake, at int) (callErr error) {
 	j := b.jobs[at]
 	b.errs[at] = j.add(ctx, intake, *j.slice, func(yield func([]byte, error) bool) {
-		for reply, err := range f.readBlocks(reading, b, j.requests(), callsAhead, &at) {
+		for reply, err := range f.readBlocks(reading, b, j.requests(), min(b.window.calls, callsAhead), &at) {
 			if callErr = err; err != nil {
 				yield(nil, err)
 			} else if !yield(reply.Bytes, reply.Results[0].err()) {
@@ -114,7 +114,7 @@ func (f *Fetcher) copySifted(ctx, reading context.Context, b *batch, intake *sto
 	var all result
 	var raw []byte
 	var cutShort error
-	for reply, err := range f.readBlocks(reading, b, j.requests(), smallCallsAhead, &at) {
+	for reply, err := range f.readBlocks(reading, b, j.requests(), b.window.calls, &at) {
 		if callErr, cutShort = err, err; err == nil {
 			cutShort = reply.Results[0].err()
 		}
@@ -140,7 +140,11 @@ func (j job) requests() (requests []*blocksRequest) {
 // readBlocks yields the replies to requests, or one error. The next are on their way while one is written.
 // done is the number of jobs that the caller has finished.
 func (f *Fetcher) readBlocks(ctx context.Context, b *batch, requests []*blocksRequest, ahead int, done *int) iter.Seq2[*blocksReply, error] {
+	first := *done
 	read := func(ctx context.Context, i int) (*blocksReply, error) {
+		if f.rt.Uptime() > b.began+batchTime && (i > 0 || first > 0) {
+			return nil, errStopped // the calls before this one are still awaited
+		}
 		requests[i].Urgency = b.urgency
 		reply, err := call(ctx, f, fetchBlocks, b.node, requests[i])
 		if err != nil {

@@ -34,7 +34,7 @@ type source struct {
 	shareBytes int64
 	// mayFlush is false for a source whose last job failed.
 	mayFlush bool
-	// slow says that the fleet knows it to be slow.
+	// slow says that it is known to be slow, here or by the fleet.
 	slow bool
 	// origin checks the offer's chain, once for all its jobs.
 	origin func() (*store.Origin, error)

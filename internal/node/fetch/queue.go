@@ -203,7 +203,7 @@ func (d *deal) batchFor(j job, perSource, inAll int) *batch {
 	if kind == flushing && d.flushes[node] >= batchesPerSource || kind != flushing && (d.copies[node] >= perSource || d.allCopies >= inAll) {
 		return nil
 	}
-	b := &batch{node: node, kind: kind, urgency: urgency}
+	b := &batch{node: node, kind: kind, urgency: urgency, window: d.recordOf(node).speed.window()}
 	d.count(b)
 	d.batches = append(d.batches, b)
 	return b
@@ -223,7 +223,9 @@ func (q *queue) endBatch(b *batch, now time.Duration) {
 		}
 	}
 	if b.kind != flushing {
-		q.recordOf(b.node).speed.add(speed{b.got + callCostBytes, now - b.began, b.waited})
+		r := q.recordOf(b.node)
+		r.speed.add(speed{b.got + callCostBytes, now - b.began, b.waited})
+		r.measuredAt = now
 	}
 }
 

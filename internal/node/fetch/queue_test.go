@@ -132,6 +132,12 @@ func TestASourceThatMergedTooMuchTakesNothingOver(t *testing.T) {
 	require.Zero(t, bytes["c"])
 }
 
+func TestASlowSourceHasFewerAndSmallerCalls(t *testing.T) {
+	at := func(bytesPerSecond int64) window { return speed{bytesPerSecond, time.Second, time.Second}.window() }
+	require.Equal(t, window{callBytes, smallCallsAhead}, at(100*mebibyte))
+	require.Equal(t, window{callBytes / 4, 1}, at(100<<10))
+}
+
 func TestABatchIsOvertakenOnlyIfItsSourceHoldsItUp(t *testing.T) {
 	q := newQueue()
 	q.recordOf("c").speed = speed{bytes: 100 * mebibyte, took: time.Second}

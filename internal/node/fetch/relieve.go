@@ -80,15 +80,15 @@ func (q *queue) takeOver(c *cycle, s *source) (mine []job) {
 	return mine
 }
 
-// overtake stops the batches whose rest an idle source would bring far sooner, and gives it that.
+// overtake stops the batches whose rest a source with room would bring far sooner, and gives it that.
 func (q *queue) overtake(now time.Duration, d *deal) (gave bool) {
 	for _, b := range q.batches {
 		if b.state != waiting {
 			continue
 		}
-		soFar := speed{bytes: b.got + min(b.bytes-b.got, callBytes), waited: b.waited + now - b.waitingSince - reliefEvery}
+		soFar := speed{bytes: b.got + min(b.bytes-b.got, b.callBytes()), waited: b.waited + now - b.waitingSince - reliefEvery}
 		canHelp := func(s *source) bool {
-			return d.copies[s.node] == 0 && q.mayRelieve(s, now) && q.recordOf(s.node).speed.outruns(soFar)
+			return s.node != b.node && d.copies[s.node] < batchesPerSource && q.mayRelieve(s, now) && q.recordOf(s.node).speed.outruns(soFar)
 		}
 		if jobs, ok := replace(b.jobs[b.done:], canHelp); ok {
 			b.stop()

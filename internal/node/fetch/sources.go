@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -13,6 +14,8 @@ const (
 	callCostBytes = 128 << 10
 	// farSlower is how many times as slow as another a source must be for its work to be taken away.
 	farSlower = 4
+	// slowFor is how long such a source is then given no work that another can do.
+	slowFor = 30 * time.Second
 )
 
 // record is how a source has been doing.
@@ -22,6 +25,7 @@ type record struct {
 	// shunned is the uptime until which other sources are preferred, and failedAt that of its last failed call.
 	shunned, failedAt time.Duration
 	speed             speed
+	measuredAt        time.Duration
 }
 
 // speed is how long recent batches took, and how much of that they waited for their source.
@@ -40,6 +44,30 @@ func (p speed) outruns(o speed) bool {
 	return p.bytes > 0 && o.waited.Seconds()*float64(p.bytes) > farSlower*p.took.Seconds()*float64(o.bytes)
 }
 
+// window is how many bytes of small slices share a call, and how many calls a batch has under way.
+type window struct {
+	bytes int64
+	calls int
+}
+
+// window keeps each call short at this speed. A source serves its calls side by side, so if it has
+// too many, all of them end late or time out together. One that is not known yet starts small.
+func (p speed) window() window {
+	const callTime, leastBytes = 100 * time.Millisecond, 256 << 10
+	if p.bytes == 0 {
+		return window{leastBytes, smallCallsAhead}
+	}
+	perSecond := float64(p.bytes) / max(p.waited, time.Millisecond).Seconds()
+	bytes := min(max(perSecond*callTime.Seconds(), leastBytes), callBytes)
+	return window{int64(bytes), int(min(max(perSecond/bytes, 1), smallCallsAhead))}
+}
+
+// isOutrun reports whether a node has lately been far slower than any of the others.
+func (q *queue) isOutrun(node quorum.NodeID, others []quorum.NodeID, now time.Duration) bool {
+	r := q.recordOf(node)
+	return now < r.measuredAt+slowFor && slices.ContainsFunc(others, func(o quorum.NodeID) bool { return q.recordOf(o).speed.outruns(r.speed) })
+}
+
 func (q *queue) recordOf(node quorum.NodeID) *record {
 	if q.records[node] == nil {
 		q.records[node] = &record{sliceBytes: maxSliceBytes}
@@ -53,11 +81,11 @@ func (f *Fetcher) sourcesFor(w Want) []source {
 	var good, shunned []source
 	for _, node := range w.Holders {
 		f.mu.Lock()
-		r := *f.queue.recordOf(node)
+		r, outrun := *f.queue.recordOf(node), f.queue.isOutrun(node, w.Holders, now)
 		f.mu.Unlock()
 		s := source{
 			node: node, sliceBytes: min(r.sliceBytes, f.cfg.CycleBytes), shareBytes: f.cfg.ShareBytes,
-			flushRows: f.cfg.FlushRows, mayFlush: r.shunned <= now, slow: f.cfg.Endpoint.Slow(node),
+			flushRows: f.cfg.FlushRows, mayFlush: r.shunned <= now, slow: outrun || f.cfg.Endpoint.Slow(node),
 		}
 		if s.mayFlush {
 			good = append(good, s)

@@ -25,7 +25,7 @@ func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 	asking, cancel := r.rt.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	records := slices.DeleteFunc(r.view.Mine(), func(rec *quorum.Record) bool { return !t.Keys.Overlaps(rec.Keys) })
-	report := Report{Shards: make([]ShardStatus, len(records)), Kept: r.cfg.Keeper.Backlog(), BytesIn: r.cfg.Fetcher.BytesIn()}
+	report := Report{Shards: make([]ShardStatus, len(records)), Kept: r.cfg.Keeper.Backlog()}
 	open, purgeLine := r.view.History().Open, r.view.PurgeLine()
 	inOrder := r.inOrder(t)
 	var seats []*ShardStatus
@@ -55,6 +55,7 @@ func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 		r.judge(ctx, t, seats[i], past, due[i])
 		r.shortages.note(t, *seats[i], past.stuck(), r.rt.Uptime())
 	}
+	report.BytesIn = r.cfg.Fetcher.BytesIn() // last, so that it counts what has come meanwhile
 	return report
 }
 

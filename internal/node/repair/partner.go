@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -133,11 +134,12 @@ func (r *Repairer) closedNews(holdings []*holding) (keys extent.Ranges) {
 		if h == nil || !knowsAll(h.record, h.node) || !knowsAll(h.record, r.view.Self()) {
 			continue
 		}
+		inFlight := sync.OnceValue(func() extent.IDs { return h.inFlight.Union(r.sending(h.record)) })
 		for _, c := range h.differing {
 			if c.Day < h.open {
 				own, theirs := r.store.Known(h.record.Keys, c.Day, c.Day).On(c.Day), c.Known.Extent
 				unshared := own.Subtract(theirs).Union(theirs.Subtract(own))
-				keys = keys.Union(unshared.WithoutIDs(h.inFlight.Union(r.sending(h.record))).Keys())
+				keys = keys.Union(unshared.WithoutIDs(inFlight()).Keys())
 			}
 		}
 	}

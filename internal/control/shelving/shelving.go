@@ -125,10 +125,11 @@ func Decide(f Fleet, policy placement.Policy) Plan {
 	return p.Plan
 }
 
-// improve plans what makes a sound layout better. Each kind of step waits until there
-// are none of the kind before it, which would change what it has to do.
+// improve plans what makes a sound layout better. Each kind of move waits until there are none of the kind before
+// it, which would change what it has to do. None waits for splits, which never stop while a large fleet is backfilled.
 func (p *planner) improve(f Fleet) {
-	kinds := []func(){func() { p.split(f.Shards) }}
+	p.split(f.Shards)
+	var kinds []func()
 	if f.IsRested(p.policy) {
 		kinds = append(kinds, p.spread)
 	}
@@ -140,8 +141,9 @@ func (p *planner) improve(f Fleet) {
 		kinds = append(kinds, p.gather)
 	}
 	for _, plan := range kinds {
+		before := len(p.Steps)
 		plan()
-		if len(p.Steps) > 0 {
+		if len(p.Steps) > before {
 			return
 		}
 	}

@@ -27,11 +27,11 @@ func (p *planner) groups() (groups [quorum.Replicas][]*node) {
 }
 
 // apportion gives each node its share of its group's bytes, in proportion to its disk.
-// What a draining node has is shared out too.
+// What a draining node has is shared out too. One that is briefly away still counts, so that a restart moves nothing.
 func (p *planner) apportion() {
 	var load, size [quorum.Replicas]float64
 	for _, n := range p.nodes {
-		if group := p.zones.Group(n.Zone); n.Works() && n.Serves() {
+		if group := p.zones.Group(n.Zone); n.Serves() && (n.Works() || (!n.standing.Gone && !n.standing.Failed)) {
 			load[group], size[group] = load[group]+float64(n.load), size[group]+n.size
 		} else if n.Draining {
 			load[group] += float64(n.load)

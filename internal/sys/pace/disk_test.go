@@ -21,6 +21,8 @@ type disk struct {
 	latency time.Duration
 	// limit, if set, is a cap in bytes a second that is enforced for each tenth of a second, as Linux does.
 	limit float64
+	// noise is the most that others who share the machine add to each operation.
+	noise time.Duration
 
 	free, slice time.Duration
 	spent       float64
@@ -68,7 +70,10 @@ func simulate(t *testing.T, d disk, test func(n *node)) {
 
 func (n *node) sleep(d time.Duration) bool { return sched.Sleep(n.ctx, n.rt, d) }
 
-func (n *node) use(bytes int64) { n.sleep(n.finish(n.rt.Uptime(), bytes) - n.rt.Uptime()) }
+func (n *node) use(bytes int64) {
+	luck := float64(n.rt.Uint64()%1000) / 1000
+	n.sleep(n.finish(n.rt.Uptime(), bytes) - n.rt.Uptime() + time.Duration(luck*luck*float64(n.noise)))
+}
 
 // commit has requests arrive a hundred times a second, however slow the last was.
 func (n *node) commit() {
@@ -219,6 +224,49 @@ func TestADiskThatHiccupsIsNotTakenForASlowOne(t *testing.T) {
 			})
 			speeds, _ := n.watch(time.Minute)
 			require.Greater(t, speeds[pace.TwoCopies], 0.55*150*mib, hiccup)
+		})
+	}
+}
+
+func TestDelaysThatTheWorkDoesNotCauseDoNotStarveIt(t *testing.T) {
+	for _, noise := range []time.Duration{10 * time.Millisecond, 40 * time.Millisecond, 200 * time.Millisecond} {
+		d := disk{speed: 2000 * mib, latency: time.Millisecond, limit: 150 * mib, noise: noise}
+		var alone float64
+		simulate(t, d, func(n *node) {
+			n.write(pace.TwoCopies)
+			speeds, _ := n.watch(30 * time.Second)
+			alone = speeds[pace.TwoCopies]
+		})
+		simulate(t, d, func(n *node) {
+			n.commit()
+			n.write(pace.TwoCopies)
+			speeds, _ := n.watch(30 * time.Second)
+			t.Logf("noise of %v: %.0f%% of the speed without requests", noise, 100*speeds[pace.TwoCopies]/alone)
+			require.Greater(t, speeds[pace.TwoCopies], alone/2)
+		})
+	}
+}
+
+type diskFile struct{ *node }
+
+func (f diskFile) ReadAt(p []byte, _ int64) (int, error) {
+	f.use(int64(len(p)))
+	return len(p), nil
+}
+
+func TestOneReaderLeavesRoomForQueries(t *testing.T) {
+	for _, noise := range []time.Duration{0, 15 * time.Millisecond} {
+		simulate(t, disk{speed: 2000 * mib, latency: time.Millisecond, limit: 20 * mib, noise: noise}, func(n *node) {
+			file, buf := pace.ReaderAt(n.For(n.ctx, pace.Merge), diskFile{n}), make([]byte, 4*mib)
+			for range 100 {
+				for piece := range slices.Chunk(buf, mib) {
+					n.Queried()
+					read, err := file.ReadAt(piece, 0)
+					require.NoError(t, err)
+					require.Len(t, piece, read)
+				}
+			}
+			require.InDelta(t, 0.72, 400/n.rt.Uptime().Seconds()/20, 0.15, noise)
 		})
 	}
 }

@@ -42,8 +42,8 @@ type gate struct {
 	opensAt time.Duration
 	// timing says that a task is waiting for opensAt.
 	timing bool
-	// holds counts the times that a step has had to wait for opensAt.
-	holds int
+	// held adds up the time for which one has, counting the present wait up to the uptime heldAt.
+	held, heldAt time.Duration
 }
 
 // pass waits until s may begin. Unless it fails, the caller must later call release.
@@ -111,9 +111,8 @@ func (g *gate) next() (next *step) {
 func (g *gate) fits(s *step) bool { return g.underWay < s.room || (s.alone && g.byClass[s.class] == 0) }
 
 func (g *gate) hold() {
-	g.holds++
 	if !g.timing {
-		g.timing = true
+		g.timing, g.heldAt = true, g.rt.Uptime()
 		opensAt := g.opensAt
 		g.rt.Go(func() { g.reopen(opensAt) })
 	}
@@ -123,6 +122,13 @@ func (g *gate) reopen(at time.Duration) {
 	sched.Sleep(context.Background(), g.rt, at-g.rt.Uptime())
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.countHeld()
 	g.timing = false
 	g.admit()
+}
+
+func (g *gate) countHeld() {
+	if now := g.rt.Uptime(); g.timing {
+		g.held, g.heldAt = g.held+now-g.heldAt, now
+	}
 }

@@ -13,8 +13,11 @@ const (
 	minPieceBytes, maxPieceBytes = 16 << 10, 1 << 20
 	firstPieceBytes              = 32 << 10
 	piecesAtOnce                 = 3
-	// pieceTime is how much of a limited rate one piece takes, on a disk that answers sooner than that.
-	pieceTime = 2 * time.Millisecond
+	// These are how much of a limited rate one piece takes.
+	// Reads get more, because a task waits for each before it asks for the next.
+	writeTime, readTime = 2 * time.Millisecond, 20 * time.Millisecond
+	// slackTime is how much of a limited rate may be at the disk, so that one which answers unevenly still keeps up.
+	slackTime = 250 * time.Millisecond
 
 	// period is how long a lane watches its disk before it steers.
 	period = 100 * time.Millisecond
@@ -26,8 +29,9 @@ const (
 // lane is the gate for one direction of a disk. It measures each period, and its rate decides what follows.
 type lane struct {
 	gate
-	rate  rate
-	grown int64 // the size that pieces have reached
+	pieceTime time.Duration
+	rate      rate
+	grown     int64 // the size that pieces have reached
 
 	quickestCommit, quickestPiece quickest
 	// seen is the period that began at the uptime began.
@@ -37,7 +41,9 @@ type lane struct {
 	lastEnd, lastLateEnd time.Duration
 }
 
-func newLane(rt sched.Runtime) *lane { return &lane{gate: gate{rt: rt}, grown: firstPieceBytes} }
+func newLane(rt sched.Runtime, pieceTime time.Duration) *lane {
+	return &lane{gate: gate{rt: rt}, pieceTime: pieceTime, grown: firstPieceBytes}
+}
 
 func (l *lane) committed(took time.Duration) {
 	l.mu.Lock()
@@ -57,7 +63,7 @@ func (l *lane) piece(d demand) int64 {
 	if l.rate.limit == 0 || !d.any() {
 		return l.grown
 	}
-	bytes := int64(l.rate.limit * max(pieceTime, l.quickestPiece.took).Seconds())
+	bytes := int64(l.rate.limit * l.pieceTime.Seconds())
 	return min(max(bytes, minPieceBytes), l.grown)
 }
 
@@ -65,15 +71,18 @@ func (l *lane) piece(d demand) int64 {
 func (l *lane) enter(ctx context.Context, class Class, bytes int64, d demand) (done func(), err error) {
 	s := &step{class: class, cost: max(bytes, minPieceBytes)} // disks also cap the number of operations
 	l.mu.Lock()
-	if l.rate.limit > 0 && class != Blocking && d.any() {
-		s.spacing = time.Duration(float64(s.cost) / l.rate.limit * float64(time.Second))
-	}
 	if now := l.rt.Uptime(); l.underWay == 0 && !l.timing && now-l.lastEnd > period {
 		l.restart(now) // time without work says nothing of the disk
 		l.rate.interrupt()
 		l.grown = firstPieceBytes
 	}
 	s.room = piecesAtOnce * l.piece(d)
+	if l.rate.limit > 0 && d.any() {
+		s.room = max(s.room, min(int64(l.rate.limit*slackTime.Seconds()), piecesAtOnce*maxPieceBytes))
+		if class != Blocking {
+			s.spacing = time.Duration(float64(s.cost) / l.rate.limit * float64(time.Second))
+		}
+	}
 	l.mu.Unlock()
 	if err := l.pass(ctx, s); err != nil {
 		return nil, err
@@ -88,15 +97,15 @@ func (l *lane) leave(s *step, began time.Duration, d demand) {
 	now := l.rt.Uptime()
 	l.lastEnd = now
 	l.seen.bytes += s.cost
-	behind := s.spacing > 0 && l.underWay >= s.room && now > l.opensAt // the disk, and not the limit, sets the pace
-	if l.quickestPiece.isLate(now-began) || behind {
+	if l.quickestPiece.isLate(now - began) {
 		l.seen.stalled += now - max(began, l.lastLateEnd, l.began)
 		l.lastLateEnd = now
 		l.seen.felt = l.seen.felt || d.queries // a query's read would have waited as long
 	}
 	l.grown = min(l.grown+min(s.cost, l.grown)/8, maxPieceBytes)
 	if now-l.began >= period {
-		l.seen.length, l.seen.held = now-l.began, l.holds > 0
+		l.countHeld()
+		l.seen.length, l.seen.held = now-l.began, l.held
 		l.rate.steer(l.seen)
 		l.quickestCommit.age()
 		l.quickestPiece.age()
@@ -105,7 +114,7 @@ func (l *lane) leave(s *step, began time.Duration, d demand) {
 	l.release(s)
 }
 
-func (l *lane) restart(now time.Duration) { l.seen, l.began, l.holds = observation{}, now, 0 }
+func (l *lane) restart(now time.Duration) { l.seen, l.began, l.held = observation{}, now, 0 }
 
 // quickest is the shortest time that something has taken lately, which is what it takes with nothing in its way.
 type quickest struct{ took time.Duration }

@@ -70,7 +70,7 @@ type Budget struct {
 func New(cfg Config) *Budget {
 	b := &Budget{cfg: cfg}
 	// Reads and writes are steered apart, because cloud disks cap them apart and many reads come from memory.
-	b.reads, b.writes = newLane(cfg.Runtime), newLane(cfg.Runtime)
+	b.reads, b.writes = newLane(cfg.Runtime, readTime), newLane(cfg.Runtime, writeTime)
 	b.processors = newProcessors(cfg.Runtime, max(cfg.Processors, 1))
 	b.metrics = newMetrics(b)
 	return b

@@ -1,87 +1,111 @@
 package pace
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
-	// The limit is one of these shares of what the disk can do: the usual, and the least while requests stay slow.
-	usualShare, leastShare = 2.0 / 3, 1.0 / 2
-	// Above nearShare, one late commit is taken to mean that the disk is full. Below, it has some other cause.
+	// usualShare of what the disk can do is the limit.
+	usualShare = 2.0 / 3
+	// Above nearShare, a late commit after a calm means that the disk is full. Below, it has some other cause.
 	nearShare = 0.8
 	// minCapacity, in bytes a second, keeps work moving after a disk has hung.
 	minCapacity = 256 << 10
 
-	// The limit climbs each period by a step that starts at firstStep and grows by stepGrowth. It so comes back
-	// to the disk's capacity after about eight seconds, slowly enough that the overshoot delays few requests.
-	firstStep, maxStep = 0.0005, 0.25
-	stepGrowth         = 1.05
+	// The limit climbs each period by a step that grows by stepGrowth. From a capacity that has been met only once
+	// it starts at boldStep. Otherwise it starts at shyStep, and so comes back to the capacity after about
+	// eight seconds, slowly enough that the overshoot delays few requests.
+	shyStep, boldStep, maxStep = 0.0005, 0.02, 0.25
+	stepGrowth                 = 1.05
+
+	// After a disk was full, the limit waits for its queue to drain: until a calm, or for drainPeriods.
+	drainPeriods = 15
 
 	// memory is how many periods a measurement spans. Caps are enforced in bursts, so one period can mislead.
 	memory = 4
+	// A disk counts as full after fullPeriods in a row, so that a hiccup does not. One above fastDisk bytes
+	// a second does only after fastFullPeriods: it delays requests little, and most work is over sooner.
+	fullPeriods, fastFullPeriods = 2, 10
+	fastDisk                     = 250 << 20
 )
 
 // observation is what a lane saw in one period.
 type observation struct {
 	length time.Duration
 	bytes  int64
-	// stalled is how long late pieces were at the disk.
-	stalled time.Duration
-	// felt says that a request was late too, and held that the limit kept a piece waiting.
-	felt, held bool
+	// stalled is how long late pieces were at the disk, and held how long the limit kept pieces waiting.
+	stalled, held time.Duration
+	// felt says that a request was late.
+	felt bool
 }
 
 // hurt reports whether background work may have delayed a request.
 func (o observation) hurt() bool { return o.felt && o.stalled > 0 }
 
-// saturated reports whether the disk was given more than it could do.
-func (o observation) saturated() bool { return o.stalled >= o.length/4 }
-
 // rate decides how fast background work may use a disk. There is no limit until it has filled the disk and a
-// request has felt that. What the disk did then is its capacity, and the limit moves around two thirds of it.
+// request has felt that. What the disk did then is its capacity, and the limit moves between two thirds of it and all.
 type rate struct {
 	// Both are in bytes a second, and zero until then.
 	limit, capacity float64
 	step            float64
-	// recent has the latest periods of unbroken work, the newest last.
+	// draining is how many more periods the limit may wait before it climbs.
+	draining int
+	// recent has the latest periods of unbroken work, the newest last, and full counts the last that were saturated.
 	recent []observation
+	full   int
 }
 
 // interrupt says that the next period does not follow on from the last.
-func (r *rate) interrupt() { r.recent = nil }
+func (r *rate) interrupt() { r.recent, r.full = nil, 0 }
 
 func (r *rate) steer(o observation) {
+	calm := len(r.recent) == memory && !slices.ContainsFunc(r.recent, observation.hurt)
 	r.recent = append(r.recent[max(0, len(r.recent)-memory+1):], o)
-	full := r.latest(observation.saturated)
+	if r.full++; !r.saturated(o) {
+		r.full = 0
+	}
 	if r.limit > 0 && len(r.recent) == memory {
 		r.capacity = max(r.capacity, speedOf(r.recent))
 	}
-	switch {
-	case r.isFull(full):
-		r.capacity = max(speedOf(full), minCapacity)
-		r.limit, r.step = usualShare*r.capacity, firstStep
+	switch speed, full := r.speedIfFull(); {
+	case full:
+		r.step = boldStep
+		if speed > nearShare*r.capacity && r.capacity > nearShare*speed {
+			r.step = shyStep
+		}
+		r.capacity = max(speed, minCapacity)
+		r.limit, r.draining = usualShare*r.capacity, drainPeriods
 		r.interrupt()
 	case r.limit == 0:
-	case o.hurt() && r.limit > nearShare*r.capacity:
-		r.limit, r.step = usualShare*r.capacity, firstStep
-	case len(r.latest(observation.hurt)) == memory:
-		r.limit = max(0.9*r.limit, leastShare*r.capacity)
-	case o.held:
+	case r.draining > 0 && !calm:
+		r.draining--
+	case calm && o.hurt() && r.limit > nearShare*r.capacity:
+		r.limit, r.step = usualShare*r.capacity, shyStep
+	case o.held > 0:
+		r.draining = 0
 		r.limit *= 1 + r.step
 		r.step = min(r.step*stepGrowth, maxStep)
 	}
 }
 
-// isFull reports whether a run of saturated periods has hurt, and is too long to be a hiccup of the disk.
-func (r *rate) isFull(run []observation) bool {
-	return len(run) >= 2 && (run[len(run)-1].felt || run[len(run)-2].felt)
+// saturated reports whether the disk was given more than it could do. Late pieces alone do not show that: others may
+// share the disk or the processors. As long as it keeps up with the limit, lowering that would only starve the work.
+func (r *rate) saturated(o observation) bool {
+	if r.limit == 0 {
+		return o.stalled >= o.length/4
+	}
+	return o.stalled >= o.length/2 && o.held < o.length*4/5
 }
 
-// latest returns the longest run of periods, up to the newest, of which all are so.
-func (r *rate) latest(so func(observation) bool) []observation {
-	first := len(r.recent)
-	for first > 0 && so(r.recent[first-1]) {
-		first--
+// speedIfFull returns what the disk has been doing, if it has been saturated for long enough and that has hurt.
+func (r *rate) speedIfFull() (speed float64, full bool) {
+	run := r.recent[max(0, len(r.recent)-r.full):]
+	if r.full < fullPeriods || !slices.ContainsFunc(run, observation.hurt) {
+		return 0, false
 	}
-	return r.recent[first:]
+	speed = speedOf(run)
+	return speed, speed < fastDisk || r.full >= fastFullPeriods
 }
 
 func speedOf(periods []observation) float64 {

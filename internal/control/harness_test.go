@@ -145,7 +145,10 @@ func (n *node) self() quorum.Node {
 }
 
 func (n *node) identity() control.Identity {
-	return control.Identity{Node: n.id, Start: n.mirror.Start, Seen: n.seen, Addr: string(n.id), Formed: len(n.table) > 0, Cluster: n.cluster}
+	return control.Identity{
+		Node: n.id, Start: n.mirror.Start, Generation: n.mirror.Generation, Seen: n.seen,
+		Addr: string(n.id), Formed: len(n.table) > 0, Cluster: n.cluster,
+	}
 }
 
 func (n *node) clock() int64 { return n.w.p.Now().Add(n.skew).UnixMilli() }

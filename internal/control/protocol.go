@@ -50,6 +50,8 @@ type Identity struct {
 	Node  quorum.NodeID
 	Start uint64
 	Seen  quorum.Epoch
+	// Generation is that of the control that gave out Start.
+	Generation uint64
 	// Nonce is that of the start's Registration. Unlike Start, it means the same after a rebuild.
 	Nonce uint64
 	// Formed says that the start has seen records, and Forgetful that one of them marks it.

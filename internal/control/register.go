@@ -39,6 +39,9 @@ func (s *state) admit(id Identity) error {
 		return fmt.Errorf("%w, or rather: an operator has forgotten %s", ErrSuperseded, id.Node)
 	case id.Start != entry.Start && (!entry.rebuilt() || !s.inherits(id, entry)):
 		return ErrSuperseded
+	case id.Start == entry.Start && id.Generation != s.Generation:
+		// A control that has been lost gave out the same count, with other records and perhaps to another machine.
+		return ErrSuperseded
 	}
 	return nil
 }

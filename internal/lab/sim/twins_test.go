@@ -38,6 +38,15 @@ func (s *story) keepFromControl(h *sim.Host) (lift func()) {
 	})
 }
 
+// muteOnceTestified drops the calls to control that follow a host's testimony.
+func (s *story) muteOnceTestified(h *sim.Host) (lift func()) {
+	testified, testimony, call := false, calls(h, "control.testify"), calls(h, "control.")
+	return s.drop(func(p simnet.Packet) bool {
+		testified = testified || testimony(p)
+		return testified && call(p) && !testimony(p)
+	})
+}
+
 func (s *story) loseControl() {
 	s.Control.Wipe()
 	s.Control.Start()
@@ -306,4 +315,32 @@ func TestAClusterWithABoundWitnessHasNotConverged(t *testing.T) {
 		s.Converge()
 		s.save(s.a)
 	}, nodes(4))
+}
+
+// Two rebuilds from the same testimony give out the same counts. Only b's new machine hears of the first,
+// and the second puts b back at its old address. Control must not take the new machine for the start it expects.
+func TestAStartThatALostRebuildSeatedRegistersAgain(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.Converge()
+		s.replace(s.b).Scrap()
+		s.cut(s.b, s.a, s.c)
+		lifts := []func(){s.keepFromControl(s.a), s.keepFromControl(s.c)}
+		s.loseControl()
+		s.b.AwaitServing()
+		for _, lift := range lifts {
+			lift()
+		}
+		lifts = []func(){s.muteOnceTestified(s.a), s.muteOnceTestified(s.c)}
+		s.awaitRebuilt(s.b)
+
+		s.keepFromControl(s.b)
+		s.loseControl()
+		for _, lift := range lifts {
+			lift()
+		}
+		s.awaitRebuilt(s.a)
+		s.awaitRebuilt(s.c)
+		s.unaided()
+	})
 }

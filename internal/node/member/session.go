@@ -163,8 +163,9 @@ func (s *Session) Leave(ctx context.Context) error {
 }
 
 func (s *Session) identity() control.Identity {
+	seal := s.View.sealed()
 	return control.Identity{
-		Node: s.Self.ID, Start: s.View.sealed().Start, Seen: quorum.Epoch(s.seen.Load()),
+		Node: s.Self.ID, Start: seal.Start, Generation: seal.Generation, Seen: quorum.Epoch(s.seen.Load()),
 		Nonce: s.nonce, Addr: s.Self.Addr, Formed: len(s.View.Table()) > 0, Forgetful: s.View.forgetful(),
 		Cluster: s.View.endpoint.Cluster(),
 	}

@@ -6,6 +6,9 @@ var regressionBugs = []bug{
 		{"storage/store/lifecycle.go", "if err := s.secureFound()", "s.dropRetired()\nif err := s.secureFound()"},
 		{"storage/store/open.go", "s.cfg.Dir.Sync, s.index.Secure}", "s.cfg.Dir.Sync}"},
 	}},
+	{"a count from a lost rebuild passes for the next one's", "TestAStartThatALostRebuildSeatedRegistersAgain", []edit{
+		{"control/register.go", "id.Generation != s.Generation", "false"},
+	}},
 	{"a lookup waits for the one before", "TestALostLookupDoesNotHoldUpTheNext", []edit{
 		{"node/member/heartbeat.go", "reads.Go(func() {", "reads.Wait()\nreads.Go(func() {"},
 	}},

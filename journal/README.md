@@ -47,6 +47,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Handing past days to keepers](keepers.md) |
 | | [A short outage is one part a day](fetched-bytes.md) |
 | | [Copying at the disk's speed](heal-pipeline.md) |
+| | [One budget for background work](background-budget.md) |
 | | [A merge barrier, and no write id on rows](barrier-or-row-ids.md) |
 | Querying | [Reading one replica, vouched for by two](reading-one-replica.md) |
 | | [The label index](label-index.md) |

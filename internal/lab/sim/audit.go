@@ -27,11 +27,12 @@ func (c *Cluster) CheckDisks() {
 		if r.saved == never || r.destroyed || r.day() < horizon {
 			continue
 		}
-		if copies[r] == 0 {
+		switch {
+		case copies[r] == 0:
 			c.Failf("P2: no disk has %v", r)
-		} else if (copies[r] | r.struck).len() < 2 {
+		case (copies[r] | r.struck).len() < 2:
 			c.Failf("P1: only %v has a durable copy of %v", c.hostsIn(copies[r]), r)
-		} else if r.tripled && (copies[r]|r.struck).len() < quorum.Replicas {
+		case r.tripled && (copies[r]|r.struck).len() < quorum.Replicas:
 			c.Failf("P6: %v had three copies, and now only %v have one", r, c.hostsIn(copies[r]))
 		}
 		r.tripled = r.tripled || (copies[r]&^c.harm.failing).len() >= quorum.Replicas

@@ -124,7 +124,7 @@ func TestLabelFilesFollowTheirRows(t *testing.T) {
 		s.handOver()
 		s.Sleep(indexWait)
 		for _, h := range s.Hosts {
-			s.Equal(len(closedRows(h)), len(h.LabelFiles()), h)
+			s.Len(h.LabelFiles(), len(closedRows(h)), h)
 		}
 	})
 }

@@ -272,17 +272,17 @@ func cover(want extent.Extent, sources ...*source) []job {
 	return jobs
 }
 
-// appendSlices appends jobs for those of whole's blocks that overlap keys.
-func (whole job) appendSlices(jobs []job, keys extent.Ranges) []job {
-	for rest := whole.slice.Blocks; len(rest) > 0; {
+// appendSlices appends jobs for those of j's blocks that overlap keys.
+func (j job) appendSlices(jobs []job, keys extent.Ranges) []job {
+	for rest := j.slice.Blocks; len(rest) > 0; {
 		n, size := 1, rest[0].Size
 		if keys.Overlaps(rest[0].Keys) {
-			for ; n < len(rest) && size+rest[n].Size <= whole.from.sliceBytes && follows(&rest[n], &rest[n-1]) && keys.Overlaps(rest[n].Keys); n++ {
+			for ; n < len(rest) && size+rest[n].Size <= j.from.sliceBytes && follows(&rest[n], &rest[n-1]) && keys.Overlaps(rest[n].Keys); n++ {
 				size += rest[n].Size
 			}
-			slice := *whole.slice
+			slice := *j.slice
 			slice.Blocks = rest[:n:n]
-			jobs = append(jobs, job{from: whole.from, slice: &slice, bytes: size})
+			jobs = append(jobs, job{from: j.from, slice: &slice, bytes: size})
 		}
 		rest = rest[n:]
 	}

@@ -15,6 +15,9 @@ func (k *Keeper) Resurvey(ctx context.Context) {
 	stale := func(s *shelf) bool {
 		return s.Keeps(self) && slices.ContainsFunc(s.answers, func(a answer) bool { return s.Keeps(a.node) && !a.failing && a.asked < began })
 	}
-	for len(k.snapshot(extent.All, stale)) > 0 && sched.Sleep(ctx, k.rt, firstPause) {
+	for len(k.snapshot(extent.All, stale)) > 0 {
+		if !sched.Sleep(ctx, k.rt, firstPause) {
+			return
+		}
 	}
 }

@@ -138,11 +138,12 @@ func (o *s3Object) ReadAt(p []byte, offset int64) (int, error) {
 	defer cancel()
 	for attempt := 1; ; attempt++ {
 		body, size, err := o.get(ctx, offset, len(p))
-		if o.bucket.missing(ctx, o.name, err) {
+		switch {
+		case o.bucket.missing(ctx, o.name, err):
 			return 0, o.bucket.pathError("read", o.name, fs.ErrNotExist)
-		} else if minio.ToErrorResponse(err).Code == "InvalidObjectState" {
+		case minio.ToErrorResponse(err).Code == "InvalidObjectState":
 			return 0, o.bucket.pathError("read", o.name, errArchived)
-		} else if err != nil {
+		case err != nil:
 			return 0, o.bucket.fail("read", o.name, err)
 		}
 		_, err = io.ReadFull(body, p[:size])

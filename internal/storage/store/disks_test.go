@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"errors"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -171,7 +170,7 @@ func TestANodeThatFillsItsOwnDiskCanStillFlush(t *testing.T) {
 		n.start()
 		for refusals := 0; refusals < 20; {
 			if err := n.append(w.newWrite(today, extent.All, 40)); err != nil {
-				require.True(t, strings.Contains(err.Error(), "no space"), err)
+				require.ErrorContains(t, err, "no space")
 				refusals++
 				w.sleep(time.Second)
 			}

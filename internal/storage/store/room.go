@@ -77,7 +77,7 @@ func (s *Store) fillReserve() error {
 	defer hold(s.reserving)()
 	size := need + need/4 // so that it seldom grows
 	// A draw leaves have at 0. All of it must then be free, or the room would be taken from the work that drew it.
-	var err error = errReserved
+	err := errReserved
 	if free, _, _ := s.cfg.Dir.Space(); free >= size-have {
 		err = disk.SetReserve(s.cfg.Dir, size)
 	}

@@ -48,7 +48,7 @@ func onMachine(t *testing.T, test func(m *machine)) {
 // compute has a class want twice as many processors as there are.
 func (m *machine) compute(class pace.Class) (stop func()) {
 	ctx, stop := context.WithCancel(m.For(m.ctx, class))
-	step := func() error {
+	step := func() error { //nolint:unparam // the signature is Compute's
 		m.running[class]++
 		m.sleep(sched.Jitter(m.rt, 10*time.Millisecond))
 		m.running[class]--

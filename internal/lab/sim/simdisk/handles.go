@@ -120,12 +120,13 @@ func (h *dirHandle) onFile(kind Kind, name string, apply func(*inode)) error {
 func (h *dirHandle) Create(name string) (file disk.File, err error) {
 	err = h.do(Create, name, whole(func() error {
 		f := h.dir.names[name]
-		if f == nil {
+		switch {
+		case f == nil:
 			f = &inode{}
 			h.dir.change(link{to: name, file: f})
-		} else if f.fault() != nil {
+		case f.fault() != nil:
 			return f.fault()
-		} else {
+		default:
 			f.change(edit{})
 		}
 		file = &fileHandle{in: h, name: name, inode: f}

@@ -80,7 +80,10 @@ func (sc *scan) fill(ctx context.Context, behind []indexed) {
 func manySeriesIn(sources []*source) bool {
 	var series int64
 	for _, src := range sources {
-		for blocks := range src.allBlocks() {
+		for blocks, err := range src.allBlocks() {
+			if err != nil {
+				break // the scan meets it too, and reports it
+			}
 			for _, b := range blocks {
 				series += b.Series
 			}

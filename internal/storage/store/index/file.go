@@ -46,11 +46,12 @@ type Loaded struct {
 func Load(dir disk.Dir, rt sched.Runtime, workers int) (*File, Loaded, error) {
 	f := &File{dir: dir, rt: rt}
 	found, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers}.Open(dir, FileName, 0)
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return f, Loaded{Missing: true}, nil
-	} else if errors.Is(err, wal.ErrUnreadable) {
+	case errors.Is(err, wal.ErrUnreadable):
 		return f, Loaded{Damaged: true}, nil
-	} else if err != nil {
+	case err != nil:
 		return nil, Loaded{}, fmt.Errorf("read index: %w", err)
 	}
 	edits := make([]*Edit, len(found.Records))

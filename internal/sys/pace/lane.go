@@ -97,6 +97,7 @@ func (l *lane) leave(s *step, began time.Duration, d demand) {
 	now := l.rt.Uptime()
 	l.lastEnd = now
 	l.seen.bytes += s.cost
+	l.seen.longest = max(l.seen.longest, now-began)
 	if l.quickestPiece.isLate(now - began) {
 		l.seen.stalled += now - max(began, l.lastLateEnd, l.began)
 		l.lastLateEnd = now

@@ -24,10 +24,12 @@ const (
 
 	// memory is how many periods a measurement spans. Caps are enforced in bursts, so one period can mislead.
 	memory = 4
-	// A disk counts as full after fullPeriods in a row, so that a hiccup does not. One above fastDisk bytes
-	// a second does only after fastFullPeriods: it delays requests little, and most work is over sooner.
+	// A disk counts as full after fullPeriods in a row, so that a hiccup does not. One that delays requests
+	// little does only after fastFullPeriods, and most work is over sooner. That is a disk that does more
+	// than fastDisk bytes a second, or on which no piece takes longStall.
 	fullPeriods, fastFullPeriods = 2, 10
 	fastDisk                     = 250 << 20
+	longStall                    = 15 * time.Millisecond
 )
 
 // observation is what a lane saw in one period.
@@ -36,6 +38,8 @@ type observation struct {
 	bytes  int64
 	// stalled is how long late pieces were at the disk, and held how long the limit kept pieces waiting.
 	stalled, held time.Duration
+	// longest is the time of the slowest piece.
+	longest time.Duration
 	// felt says that a request was late.
 	felt bool
 }
@@ -105,7 +109,8 @@ func (r *rate) speedIfFull() (speed float64, full bool) {
 		return 0, false
 	}
 	speed = speedOf(run)
-	return speed, speed < fastDisk || r.full >= fastFullPeriods
+	mild := speed > fastDisk || slices.ContainsFunc(run, func(o observation) bool { return o.longest < longStall })
+	return speed, !mild || r.full >= fastFullPeriods
 }
 
 func speedOf(periods []observation) float64 {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/launch"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
 func TestAlertsAndDashboardNameOnlyRealMetrics(t *testing.T) {
@@ -65,4 +66,30 @@ func TestDashboardQueriesParse(t *testing.T) {
 			require.NoError(t, err, target.Expr)
 		}
 	}
+}
+
+func TestStatusShowsWhenTheCertificateExpires(t *testing.T) {
+	f := start(t, harness.Config{TLS: true}, oneTenant)
+	status, err := f.victim.Admin.Status(f.ctx)
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().AddDate(5, 0, 0), status.Nodes[0].CertificateExpiry, 72*time.Hour)
+}
+
+func TestANodeExportsTheStatusOfTheCluster(t *testing.T) {
+	f := start(t, harness.Config{}, oneTenant)
+	f.write(1)
+	version := ask[admin.Status](f, "status").Nodes[0].Version
+	require.NotEmpty(t, version)
+	f.must(f.victim.Kill(f.ctx))
+	f.must(harness.Await(f.ctx, "the metrics show the loss", 100*time.Millisecond, func(context.Context) error {
+		_, exported := f.call(http.MethodGet, "/metrics", "")
+		for _, line := range []string{
+			"stemma_cluster_three_copies 0", "stemma_cluster_heal_waits 1", fmt.Sprintf("stemma_build_info{version=%q} 1", version),
+		} {
+			if !strings.Contains(exported, "\n"+line+"\n") {
+				return fmt.Errorf("no line %q", line)
+			}
+		}
+		return nil
+	}))
 }

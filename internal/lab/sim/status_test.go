@@ -198,3 +198,51 @@ func TestLateRowsKeepNoMemberOnAShelfThatItHasLeft(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusOfAQuietClusterMakesNoCallsBetweenMembers(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		s.save(s.a)
+		s.requireSafe(s.a)
+		defer s.drop(func(p simnet.Packet) bool { return p.Method == "keep.census" || p.Method == "repair.survey" })()
+		s.save(s.a)
+		s.requireSafe(s.x)
+	})
+}
+
+func TestStatusNoticesAMemberThatHasMissedAWrite(t *testing.T) {
+	for name, save := range map[string]func(*shelved){
+		"today": func(s *shelved) { s.save(s.a) },
+		"late":  func(s *shelved) { s.saveLate(s.a) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playShelved(t, func(s *shelved) {
+				s.handOver()
+				s.requireSafe(s.a)
+				s.starve(s.Hosts...)
+				s.drop(func(p simnet.Packet) bool { return p.To == s.c.Addr && p.Method == "ingest.replicate" })
+				save(s)
+				status := s.Status(s.a)
+				s.False(status.ThreeCopies)
+				s.Positive(status.BytesOnTwoCopies)
+			})
+		})
+	}
+}
+
+func TestAMemberBackFromAStandInConvergesOnlyWithItsRows(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(1, s.a, s.b, s.c)
+		s.c.Kill()
+		s.Await("a stand-in has the seat", func() bool { return s.Table().At(s.Series[0].Key).Awaits(s.c.ID) })
+		s.Sleep(time.Second)
+		s.saveParts(1, s.a, s.b)
+		s.drop(fetches(s.c))
+		s.c.AwaitServing()
+		s.Await("the stand-ins have gone", func() bool { return s.Status(s.a).StandIns == 0 && s.proven(s.c) })
+		s.Sleep(5 * time.Second)
+		status := s.Status(s.a)
+		s.True(status.ThreeCopies, "the stand-in's copy counts")
+		s.False(status.Converged)
+	}, nodes(6))
+}

@@ -199,6 +199,9 @@ func (r *Repairer) countOpen(t *Terms, status *ShardStatus, past *pastTally, due
 	if total > 0 {
 		status.OnTwo, status.OnOne = onTwo/total, onOne/total
 	}
+	if status.Changing { // a holder at another epoch has not answered, and most likely has its copy
+		status.OnTwo, status.OnOne = status.OnTwo+status.OnOne, 0
+	}
 	switch {
 	case len(f.voters()) < 2:
 		status.Copies = Uncounted

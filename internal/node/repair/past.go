@@ -41,6 +41,8 @@ type sighting struct {
 type sightedPiece struct {
 	keepers [quorum.Replicas]quorum.NodeID
 	stamps  [quorum.Replicas]uint64
+	// short says that some rows were short of a copy, so that nothing in kept rests on it.
+	short bool
 	// stuck is set, in the place of anything in kept, if a keeper was away. It holds at one version, until an uptime.
 	stuck   *Past
 	version quorum.Epoch
@@ -60,7 +62,7 @@ func (s *sightings) of(rec *quorum.Record) *sighting {
 
 // stillKept reports whether the keepers on which a piece was seen, if it was, still hold all that they did, and count.
 func (r *Repairer) stillKept(t *Terms, seen *sightedPiece) bool {
-	return seen != nil && seen.stuck == nil && seen.stamps == t.stampsOf(seen.keepers) && r.sound(t, seen.keepers[:])
+	return seen != nil && !seen.short && seen.stamps == t.stampsOf(seen.keepers) && r.sound(t, seen.keepers[:])
 }
 
 // stillStuck reports whether a piece was found short of a keeper, and nothing can have changed that.
@@ -70,6 +72,7 @@ func (r *Repairer) stillStuck(t *Terms, seen *sightedPiece, shelf *quorum.Shelf)
 }
 
 // recall returns a copy of what is remembered of a shard, less what the terms have put out of date.
+// It marks as Sized the pieces that were short of a copy.
 func (r *Repairer) recall(t *Terms, rec *quorum.Record, pieces []keep.Piece) *sighting {
 	old := r.sightings.of(rec)
 	s := &sighting{pieces: make(map[extent.Range]*sightedPiece, len(pieces)), losses: len(rec.Losses)}
@@ -77,12 +80,14 @@ func (r *Repairer) recall(t *Terms, rec *quorum.Record, pieces []keep.Piece) *si
 		return s
 	}
 	var valid []extent.Range
-	for _, p := range pieces {
+	for i, p := range pieces {
 		switch seen := old.pieces[p.Keys]; {
 		case r.stillKept(t, seen):
 			s.pieces[p.Keys], valid = seen, append(valid, p.Keys)
 		case r.stillStuck(t, seen, p.Shelf):
 			s.pieces[p.Keys] = seen
+		default:
+			pieces[i].Sized = seen != nil && seen.short
 		}
 	}
 	if s.kept = old.kept.Since(r.view.PurgeLine()); len(valid) < len(pieces) {
@@ -151,12 +156,13 @@ func (r *Repairer) countPast(ctx context.Context, t *Terms, findings []*finding)
 		tallies[i], owners[f.record.Keys] = pt, pt
 		pieces = append(pieces, r.uncounted(t, pt)...)
 	}
-	// Rows that change hands between one node's answer and another's seem short of a copy, so those are counted twice.
-	for last := false; len(pieces) > 0; last = true {
+	// Rows that change hands between one node's answer and another's seem short of a copy.
+	// So a new shortage is counted again, this time with sizes.
+	for len(pieces) > 0 {
 		var again []keep.Piece
 		for i, copies := range r.cfg.Keeper.Census(ctx, findings[0].history.Open, pieces, t.absent) {
 			p, pt := pieces[i], owners[pieces[i].Shard.Keys]
-			if c := r.countPiece(t, pt, p, copies); last || !c.Short {
+			if c := r.countPiece(t, pt, p, copies); p.Sized || !c.Short {
 				r.fileCount(t, pt, p, c)
 			} else {
 				again = append(again, r.recut(pt, p)...)
@@ -358,7 +364,7 @@ func (r *Repairer) fileCount(t *Terms, pt *pastTally, p keep.Piece, c pieceCount
 	if len(c.unheld) > 0 {
 		pt.unheld = extent.UnionByDay(pt.unheld, c.unheld)
 	}
-	seen := &sightedPiece{keepers: p.Shelf.Keepers, stamps: t.stampsOf(p.Shelf.Keepers), version: p.Shelf.Version}
+	seen := &sightedPiece{keepers: p.Shelf.Keepers, stamps: t.stampsOf(p.Shelf.Keepers), version: p.Shelf.Version, short: c.Short}
 	if old := pt.seen.pieces[p.Keys]; old != nil && old.keepers != seen.keepers {
 		delete(pt.seen.pieces, p.Keys) // what was kept rests on other keepers, so the next check starts afresh
 		return
@@ -367,7 +373,9 @@ func (r *Repairer) fileCount(t *Terms, pt *pastTally, p keep.Piece, c pieceCount
 	case c.hopeless:
 		seen.stuck, seen.until = &c.Past, r.rt.Uptime()+stuckFor
 		pt.seen.pieces[p.Keys] = seen
-	case c.Short || c.Unlearnt || !r.sound(t, p.Shelf.Keepers[:]):
+	case c.Short:
+		pt.seen.pieces[p.Keys] = seen
+	case c.Unlearnt || !r.sound(t, p.Shelf.Keepers[:]):
 		delete(pt.seen.pieces, p.Keys)
 	default:
 		pt.seen.pieces[p.Keys], pt.nowKept = seen, append(pt.nowKept, c.kept)

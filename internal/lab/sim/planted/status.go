@@ -1,0 +1,26 @@
+package main
+
+// statusBugs each let status, or a command that rests on it, count a copy that is not there.
+var statusBugs = []bug{
+	{"status: a keeper's damage leaves its stamp", "TestStatusNoticesWhatAKeeperLosesAfterItWasSeen", []edit{
+		{"node/keep/census.go", "k.Store.Mishaps(), ", ""},
+	}},
+	{"status: leaving a shelf leaves the stamp", "TestStatusDoesNotCountACopyThatAFormerKeeperHasDeleted", []edit{
+		{"node/keep/census.go", ", k.View.ShelvesLeft()", ""},
+	}},
+	{"status: a member need not hold what the others know", "TestStatusNoticesAMemberThatHasMissedAWrite", []edit{
+		{"node/repair/glance.go", "extent.UnionByDay(a.Open, g.Open)", "a.Open.Intersect(g.Open)"},
+	}},
+	{"status: members need not know the same closed writes", "TestStatusNoticesAMemberThatHasMissedAWrite", []edit{
+		{"node/repair/glance.go", "a.Closed == g.Closed", "true"},
+	}},
+	{"status: a return is a move for balance", "TestAMemberBackFromAStandInConvergesOnlyWithItsRows", []edit{
+		{"node/repair/check.go", " && !r.returned(f.record)", ""},
+	}},
+	{"ok-to-stop: keepers do not count", "TestCommandsCountKeepers", []edit{
+		{"node/admin/stop.go", "case counted.past.Scarce:", "case false:"},
+	}},
+	{"forget: keepers do not count", "TestCommandsCountKeepers", []edit{
+		{"node/admin/forget.go", "c.copiesOf(r).past.Stranded", "false"},
+	}},
+}

@@ -27,6 +27,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Frames on TCP between processes](peer-transport.md) |
 | | [Making the obvious operation safe](safe-operations.md) |
 | | [Status and verify](status-and-verify.md) |
+| | [Counting copies cheaply](counting-copies.md) |
 | Writing | [Finding a row's series](series-identity.md) |
 | | [An OTLP source is a series](otlp-sources.md) |
 | | [The head's layout](head-layout.md) |

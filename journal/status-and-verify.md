@@ -9,7 +9,8 @@ and a long one stalls every poll behind a frozen node.
 A first round of pings separates the cases. If anyone is silent the cluster cannot have converged, so the checks get 300 ms;
 otherwise they get 10 s. Control is asked beside this and its answer is cached, so it never holds status up for more than 250 ms.
 On six nodes with one frozen, `stemma status` took 0.6 s. Under 150,000 rows/s with no fault, 200 polls in a row all said
-converged, in 9 ms at the median on a machine busy with other work.
+converged, in 9 ms at the median on a machine busy with other work. The short limit went when status began to [count copies](counting-copies.md)
+with a node down: members are now told who was silent, and do not call them.
 
 A wrong first version took a node's proof and holes only from its report at the newest epoch. During a drain, healthy nodes
 flickered to unproven for having answered a moment before a change. Now only `converged` needs the epochs to match.

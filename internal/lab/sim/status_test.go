@@ -118,16 +118,19 @@ func TestStatusNoticesWhatAKeeperLosesAfterItWasSeen(t *testing.T) {
 	}
 }
 
+// The keeper that leaves is a member, so it forgets nothing, and only leaving changes its stamp.
 func TestStatusDoesNotCountACopyThatAFormerKeeperHasDeleted(t *testing.T) {
 	playShelved(t, func(s *shelved) {
-		s.handOver()
-		s.requireSafe(s.a)
-		s.shelve(s.x, s.y, s.c)
-		s.Await("the rows have changed hands", func() bool { return len(s.shelf().Former) == 0 })
+		for _, third := range []*sim.Host{s.c, s.z} {
+			s.Sleep(2 * time.Second) // for former holders of other shards to let go
+			s.requireSafe(s.a)
+			s.shelve(s.x, s.y, third)
+			s.Await("the rows have changed hands", func() bool { return len(s.shelf().Former) == 0 })
+		}
 		feed := s.starve(s.Hosts...)
-		s.c.DeleteParts()
-		s.NoError(s.c.Scrub())
-		s.requireExposed(s.a, string(s.c.ID)+" lacks rows of past days (1 shard)")
+		s.z.DeleteParts()
+		s.NoError(s.z.Scrub())
+		s.requireExposed(s.a, string(s.z.ID)+" lacks rows of past days (1 shard)")
 		feed()
 	})
 }

@@ -35,6 +35,8 @@ type View struct {
 
 	shelving shelving
 
+	// adopting is held, before mu, by the one caller of Adopt that may wait for mu.
+	adopting sync.Mutex
 	// mu orders changes of epoch against commits and vouches, which hold it for reading.
 	mu       sync.RWMutex
 	table    quorum.Table
@@ -181,11 +183,21 @@ func (v *View) Adopt(records ...*quorum.Record) {
 		v.outdated.Notify()
 		return
 	}
-	if slices.ContainsFunc(records, func(r *quorum.Record) bool { return r != nil && table.IsNews(r) }) {
+	if !hasNews(table, records) {
+		return
+	}
+	// Thousands of messages may bring the same record at once. If each then took mu, they would hold up every commit.
+	v.adopting.Lock()
+	defer v.adopting.Unlock()
+	if hasNews(v.Table(), records) {
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		v.adoptLocked(v.admissibleLocked(records))
 	}
+}
+
+func hasNews(table quorum.Table, records []*quorum.Record) bool {
+	return slices.ContainsFunc(records, func(r *quorum.Record) bool { return r != nil && table.IsNews(r) })
 }
 
 // admissibleLocked returns the records that this start may adopt. It stays behind

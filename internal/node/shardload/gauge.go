@@ -136,9 +136,9 @@ func (g *Gauge) Run(ctx context.Context) {
 func (g *Gauge) weigh(ctx context.Context, s *scales, q question) {
 	snapshot := g.store.SnapshotParts(extent.All, extent.MinDay, extent.MaxDay)
 	defer snapshot.Close()
-	s.begin(q.bytes)
 	firstOpen := sort.Search(len(snapshot.Days), func(i int) bool { return !q.History.Closed(snapshot.Days[i].Day) })
 	closed, open := pilesOf(snapshot.Days[:firstOpen]), pilesOf(snapshot.Days[firstOpen:])
+	s.begin(slices.Concat(closed, open))
 	sizes, shelves := s.weighShards(ctx, q, open), s.weighShelves(ctx, q, closed, open)
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -2,6 +2,7 @@ package shardload_test
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -87,6 +88,39 @@ func TestShelvesAreWeighedAndCutInsideBlocks(t *testing.T) {
 
 			require.Same(t, report, g.Shelves(whole), "there is no news")
 			require.Greater(t, g.Shelves(func(extent.Range) bool { return true }).Serial, report.Serial)
+			return nil
+		}))
+	})
+	require.NoError(t, err)
+}
+
+// The spots of a part are its share of the node's bytes, which must not be taken from before the part was made.
+func TestAFlushJustBeforeAWeighingCostsNoExtraMemory(t *testing.T) {
+	settings := sim.PlainSettings()
+	settings.SeriesPerTenant = 40
+	_, err := sim.Play(1, settings, sim.Options{}, func(c *sim.Cluster) {
+		h, _, _ := c.Members()
+		middle := slices.SortedFunc(slices.Values(c.Series), rows.Compare)[20].Key
+		layout := shardload.Layout{Shards: []extent.Range{{Last: middle.Prev()}, {First: middle, Last: extent.All.Last}}}
+		var g *shardload.Gauge
+		require.NoError(t, h.Do(func(_ context.Context, n *node.Node) error {
+			g = shardload.New(h.Process, n.Store)
+			g.Read(layout, func(int) bool { return true })
+			return nil
+		}))
+		require.NoError(t, c.Write(h, c.Scrape()))
+		require.NoError(t, h.Flush())
+
+		require.NoError(t, h.Do(func(ctx context.Context, _ *node.Node) error {
+			ctx, stop := context.WithCancel(ctx)
+			defer stop()
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			h.Process.Go(func() { g.Run(ctx) })
+			h.Process.Wait(ctx, nil, time.Second)
+			runtime.ReadMemStats(&after)
+			require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(16<<20))
+			require.Positive(t, g.Read(layout, func(int) bool { return true })[0].Bytes)
 			return nil
 		}))
 	})

@@ -82,9 +82,12 @@ type sample struct {
 	wanted int64
 }
 
-// begin starts a weighing, and forgets the parts that the last one did not open.
-func (s *scales) begin(total int64) {
-	s.total, s.opened, s.kept = total, s.kept, map[lineage.PartID]sample{}
+// begin starts a weighing of all the node's piles, and forgets the parts that the last one did not open.
+func (s *scales) begin(all []*pile) {
+	s.total, s.opened, s.kept = 0, s.kept, map[lineage.PartID]sample{}
+	for _, p := range all {
+		s.total += p.bytes
+	}
 }
 
 // weigh returns the bytes in each bin that has any.

@@ -25,7 +25,7 @@ type guarded struct {
 }
 
 func (g guarded) Create(ctx context.Context, name string) (bucket.Upload, error) {
-	if err := g.places.confirm(ctx); err != nil {
+	if err := bucket.CheckOnce(ctx, g.places.confirm); err != nil {
 		return nil, err
 	}
 	return g.Bucket.Create(ctx, name)

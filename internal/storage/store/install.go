@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -55,9 +56,10 @@ func (s *Store) Install(ctx context.Context, slice Slice) error {
 // Intake installs slices of any days together, so that they share one sync of the bucket and one edit of
 // the index. Those cost more than copying a small part. It is for one task, which must end with Commit.
 type Intake struct {
-	store  *Store
-	jobs   []*job // one for each day
-	copies []copied
+	store   *Store
+	jobs    []*job // one for each day
+	copies  []copied
+	uploads bucket.Series
 }
 
 // copied is a slice that has been written as a draft.
@@ -92,7 +94,7 @@ func (in *Intake) Add(ctx context.Context, slice Slice) error {
 
 	id, job := s.newID(), in.jobOn(source.Day)
 	var cutShort error
-	d, err := job.draft(ctx, id, func(w *part.Writer, _ func() int64) (part.Footer, error) {
+	d, err := job.draft(in.uploads.Context(ctx), id, func(w *part.Writer, _ func() int64) (part.Footer, error) {
 		var blocks []part.Block
 		if blocks, cutShort = slice.copyTo(w); len(blocks) == 0 {
 			return part.Footer{}, cutShort

@@ -118,19 +118,18 @@ func TestStatusNoticesWhatAKeeperLosesAfterItWasSeen(t *testing.T) {
 	}
 }
 
-// The keeper that leaves is a member, so it forgets nothing, and only leaving changes its stamp.
 func TestStatusDoesNotCountACopyThatAFormerKeeperHasDeleted(t *testing.T) {
 	playShelved(t, func(s *shelved) {
-		for _, third := range []*sim.Host{s.c, s.z} {
-			s.Sleep(2 * time.Second) // for former holders of other shards to let go
+		s.handOver()
+		for range 2 { // the first look at new keepers only discards what was seen on the old
 			s.requireSafe(s.a)
-			s.shelve(s.x, s.y, third)
-			s.Await("the rows have changed hands", func() bool { return len(s.shelf().Former) == 0 })
 		}
+		s.shelve(s.x, s.y, s.c)
+		s.Await("the rows have changed hands", func() bool { return len(s.shelf().Former) == 0 })
 		feed := s.starve(s.Hosts...)
-		s.z.DeleteParts()
-		s.NoError(s.z.Scrub())
-		s.requireExposed(s.a, string(s.z.ID)+" lacks rows of past days (1 shard)")
+		s.c.DeleteParts()
+		s.NoError(s.c.Scrub())
+		s.requireExposed(s.a, string(s.c.ID)+" lacks rows of past days (1 shard)")
 		feed()
 	})
 }
@@ -248,4 +247,21 @@ func TestAMemberBackFromAStandInConvergesOnlyWithItsRows(t *testing.T) {
 		s.True(status.ThreeCopies, "the stand-in's copy counts")
 		s.False(status.Converged)
 	}, nodes(6))
+}
+
+func TestLineageNamesTheKeepers(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		var keepers []quorum.NodeID
+		s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) error {
+			found, err := n.Admin.Lineage(ctx, s.x.Node.Store.Parts()[0].ID)
+			for _, family := range found.Replicas {
+				if family.Keeper && family.Missing.IsEmpty() {
+					keepers = append(keepers, family.Node)
+				}
+			}
+			return err
+		}))
+		s.ElementsMatch([]quorum.NodeID{s.x.ID, s.y.ID, s.z.ID}, keepers)
+	})
 }

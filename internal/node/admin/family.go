@@ -56,6 +56,9 @@ func (a *Admin) Lineage(ctx context.Context, id lineage.PartID) (Lineage, error)
 			family = &Family{Node: nodes[i], Error: errs[i].Error()}
 		}
 		family.Keeper = slices.Contains(keepers, nodes[i])
+		if len(keepers) > 0 && !family.Keeper && family.Error == "" && len(family.Claims) == 0 && family.Missing.Equal(at.Extent) {
+			continue // a member that is not meant to have the rows, and never had them
+		}
 		result.Replicas = append(result.Replicas, *family)
 	}
 	return result, nil

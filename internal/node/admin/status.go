@@ -31,7 +31,7 @@ func (c *census) status() Status {
 	holes := c.holes()
 	s := Status{
 		Holes: len(holes.Holes), Doubts: len(holes.Doubts), Losses: len(holes.Accepted), Shards: len(c.table),
-		Shelves: len(c.shelves), ThreeCopies: c.table.Complete(),
+		Shelves: len(c.shelves), ThreeCopies: c.table.Complete(), Waiting: []Wait{},
 		Control: c.controlStatus(), Nodes: c.nodeStatuses(),
 	}
 	for _, n := range s.Nodes {

@@ -22,8 +22,10 @@ const (
 	shardPrefix = "shard/"
 	shelfPrefix = "shelf/"
 
-	valueMagic    = "STMC"
-	formatVersion = 1
+	valueMagic = "STMC"
+	// Version 1 lacks the shelves and the committed time. Its other fields mean the same.
+	oldestVersion, formatVersion = 1, 2
+
 	headerBytes   = len(valueMagic) + 1
 	checksumBytes = 8
 )
@@ -65,8 +67,8 @@ func decodeEntry(e Entry) (any, error) {
 		return nil, errors.New("bad magic")
 	case binary.LittleEndian.Uint64(e.Value[end:]) != xxh3.HashSeed(e.Value[:end], xxh3.HashString(e.Key)):
 		return nil, errors.New("bad checksum")
-	case e.Value[len(valueMagic)] != formatVersion:
-		return nil, fmt.Errorf("version %d; this release reads %d", e.Value[len(valueMagic)], formatVersion)
+	case e.Value[len(valueMagic)] < oldestVersion || e.Value[len(valueMagic)] > formatVersion:
+		return nil, fmt.Errorf("version %d; this release reads up to %d", e.Value[len(valueMagic)], formatVersion)
 	}
 	return v, decoding.Unmarshal(e.Value[headerBytes:end], v)
 }

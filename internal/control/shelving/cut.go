@@ -18,8 +18,9 @@ const (
 	overMean = 1.4
 	// maxPieces bounds one split, since a node's cuts come from a sample.
 	maxPieces = 64
-	// Small neighbours are joined while there are joinAbove times the shelves aimed for.
-	joinAbove = 1.25
+	// Small neighbours are joined while a node has spareShelves more than is aimed for.
+	// A join may copy rows, and many of the shelves that a cluster starts with stay small.
+	spareShelves = 48
 )
 
 func (p *planner) shelvesPerNode() int {
@@ -140,7 +141,7 @@ func (p *planner) cutsOf(s *shelf, shards quorum.Table) (cuts []extent.Key) {
 // join makes one shelf of two small neighbours, so that shelves do not multiply as tenants come and go.
 // The result is too small to be split again soon. It has the keepers of the larger.
 func (p *planner) join() {
-	surplus := len(p.shelves) - int(joinAbove*float64(p.shelvesPerNode()*p.serving)/quorum.Replicas)
+	surplus := len(p.shelves) - (p.shelvesPerNode()+spareShelves)*p.serving/quorum.Replicas
 	for i := 1; i < len(p.shelves) && surplus > 0 && !p.full(); i++ {
 		low, high := p.shelves[i-1], p.shelves[i]
 		if low.bytes+high.bytes > p.Limit/2 || !low.calm() || !high.calm() || low.Unsure != high.Unsure {

@@ -48,6 +48,8 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Handing past days to keepers](keepers.md) |
 | | [A short outage is one part a day](fetched-bytes.md) |
 | | [Copying at the disk's speed](heal-pipeline.md) |
+| | [Repair as a stream](heal-stream.md) |
+| | [Fetching and writing only what was lost](only-what-was-lost.md) |
 | | [One budget for background work](background-budget.md) |
 | | [A merge barrier, and no write id on rows](barrier-or-row-ids.md) |
 | Querying | [Reading one replica, vouched for by two](reading-one-replica.md) |

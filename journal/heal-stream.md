@@ -1,0 +1,70 @@
+# Repair as a stream
+
+## Problem
+
+Repair worked in rounds: ask about 64 cells, plan, copy, wait for the last job. Each slice had its own call, a sync of its file and of the directory,
+an index edit, and a replay of its chain. Both sources read every footer to make their offers, and each was given half whatever its speed.
+[The hard recoveries](hard-recoveries.md) showed the cost: many small parts healed at 1 to 4% of a plain copy's rate, and one slow source set the pace.
+
+## Design
+
+| Change | Why |
+|---|---|
+| Each want has its own cycle. Listing, asking and copying are separate tasks | Nothing stops to plan. The list is made again each second, or sooner by 25 µs a want, since 22,000 wants are dear to list |
+| 64 slices share their calls, one directory sync and one edit | A small part cost three syncs, and now one |
+| A small part is offered from the index and read whole | One read on one source, where there were three on two. A slow disk answers an offer at once |
+| An idle source takes over unstarted jobs, and overtakes a stalled batch | The split follows the speeds without knowing them |
+
+These landed together, so the figures below do not say what each gains alone.
+
+Two sources cut their parts differently, so only key ranges can be divided without fetching rows twice. Dealing single slices from both ends was
+rejected on paper: a stripe across 40 layers is 40 small parts, and a slice of one layer costs two at the other source. Taking over therefore halves by key,
+and is refused if it costs an eighth more, or three times as much from a source that is far slower.
+
+A source is judged by the time spent waiting for it, against another's whole time for a batch. Otherwise the receiver's own slow disk makes each source look slow in turn.
+
+## Figures
+
+`stemma bench recover CASE --size S --skip-proof`, one run each unless there are more. The new build also has the [budget](background-budget.md).
+
+| Case | Machine | a10462f | Now | Limit |
+|---|---|---|---|---|
+| `cells`, 0.3: 2,160 cells | 32 cores, idle | | 0.95 s | 0.01 s for a plain copy |
+| | 8 cores, with the load | 3.9 s | 2.6, 3.2 s | |
+| `parts`, 0.2: 4,950 parts, 475 MB | 32 cores, idle | | 1.5 s: 14% of a plain copy's rate | See below |
+| | 8 cores, with the load | 4.2 s | 3.0 s | |
+| `slow-source`, 0.2, ÷ the faster alone | 8 cores, no queries | | 1.00 | 1 |
+| | 8 cores, with queries | 9.3, at size 0.05 on 32 busy cores | 4.1 to 4.3 | |
+| `s3`, 0.3: with delay ÷ without | 32 cores, busy | 4.1 and 4.8, at size 0.05 | 3.4 s ÷ 3.3 s | 1 |
+| The reference heal | 8 of 32 idle cores | 0.34, 0.35, 0.36 s | 0.37, 0.91, 0.56 s | |
+
+All but the `s3` row were measured before a fix to the budget, which could hold a disk far below its speed after one stall. With queries, the faster source of `slow-source` gave about a quarter
+of its 4 MB/s. In the two slow reference heals, batches waited for the receiver's writes, or the source's flush took twice as long. In the quick one the copy took 285 ms, against 273 to 281.
+
+## The roofline of small parts
+
+A plain copy writes four files. A test program that only creates, writes, syncs and renames files, 64 at a time in four tasks, reached 1,500 to 4,400 a second on this
+ext4 disk, on a busy machine. The heal of `parts` ran at 3,900 a second on the idle one. At 130 kB a part, 40% of a plain copy needs 7,400. So what is left is the cost of a file, and
+only fewer files would remove it. One file for a batch's slices of a day was not built: it would span shelves, and sizes are estimated from a part's share of keys.
+
+| 9 kB files, two runs | Disk writes a file | Bytes a file |
+|---|---|---|
+| Sync and rename each, 64 at once: as built | 3.6, 3.9 | 18,600, 19,800 |
+| Sync all, then rename all | 3.3, 3.0 | 17,700, 16,400 |
+| Write all back, then sync all, then rename all | 2.8, 2.5 | 15,300, 14,400 |
+
+The last would save a fifth, and was not built. Just after a wipe, creating a file took 0.5 ms of CPU, under the directory's lock. That looks like ext4 without a journal skipping recently freed inodes.
+
+## What went wrong
+
+- **Cancelling the calls of a want that was no longer listed.** A story in which every holder loses its part while the blocks are on their way caught it: those were the last copy.
+- **Counting listed wants as arriving** kept a hole from being reported. Only a release needs them.
+- **Sending a small part's whole file** sent its footer too, a third more bytes for tiny parts. The source now sends the blocks and their list.
+- **Ending a batch after five seconds** dropped three calls in four, all nearly served, because a source serves its calls side by side. The simulator has no slow reads that share a disk, and did not show it.
+- **A check that was cheap on a disk.** Each new object first reads the bucket's label, so on S3 a batch of 64 took 2.4 s of round trips in a row. Once for a batch took the delayed refill from 15.5 s to 3.4.
+
+## Covers
+
+`lineage.Cover` subtracted each part's ids from a set with as many runs as all of them, on each stretch of keys: cubic for parts that overlap and differ in their keys.
+Parts now compete as sparse sets of bits, which is quadratic. `BenchmarkCoverOfOverlappingParts` took 1.4 s for 200 parts and takes 26 ms; 2,000 take 1.1 s.
+`BenchmarkCoverWideGroup` went from 0.35 and 0.44 ms to 0.70 and 1.6 ms, on a busy machine on which unchanged benchmarks were 1.3 to 1.5 times slower.

@@ -54,6 +54,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [A merge barrier, and no write id on rows](barrier-or-row-ids.md) |
 | Querying | [Reading one replica, vouched for by two](reading-one-replica.md) |
 | | [The label index](label-index.md) |
+| | [Label files](label-files.md) |
 | | [Evaluating on the replica](pushdown.md) |
 | | [A cut export must not look whole](cut-exports.md) |
 | Design | [Four mechanisms that looked spare](what-could-go.md) |

@@ -109,7 +109,4 @@ it covers. So if it has seen no two with one key, and the part's footer names no
 
 ## What it does not do
 
-It is not kept on disk, and a block's labels are not read apart from its samples. So the first query on a day reads every block of its
-metric. For 89 days of 600 series, cold, one series took 120 to 131 ms the first time and 9 to 11 ms after, and `rate` over 102 series
-took 246 to 290 ms and then 123 to 135 ms (`stemma bench ingest cold`, 15 cores). For a metric of 51,000 series it would be several
-hundred times the bytes. An index written when a day is last merged would fix that, at a price in bytes a row.
+It is not kept on disk, so the first query on a day reads every block of its metric. Closed days have [label files](label-files.md) for that.

@@ -29,7 +29,7 @@ type Contents struct {
 
 // Decode opens a block whose checksum has been verified. The result refers to raw.
 func Decode(name string, b Block, raw []byte) (*Contents, error) {
-	c := cursorAt(raw)
+	c := cursorAt(slices.Clip(raw)) // a frame reads on to the capacity, and what follows the block may be another task's
 	if version := c.Byte(); version > blockVersion {
 		return nil, fmt.Errorf("part %s has a block of version %d: %w", name, version, ErrVersion)
 	}

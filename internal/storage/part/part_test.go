@@ -184,6 +184,21 @@ func TestCopiedBlocksKeepTheirRangesAndRows(t *testing.T) {
 	require.Equal(t, blocks[2].Keys, damage.Keys)
 }
 
+// A node that supplies blocks has several tasks fill one buffer. The race detector is this test's judge.
+func TestDecodingReadsNothingPastTheBlock(t *testing.T) {
+	source := parttest.Open(t, parttest.Write(t, parttest.Workload(600, 0, 20), 2000))
+	for _, b := range source.Footer().Blocks {
+		buf := make([]byte, b.Size+8)
+		require.NoError(t, source.ReadRaw([]part.Block{b}, buf[:b.Size]))
+		neighbour := sched.NewGroup(sched.Real)
+		neighbour.Go(func() { copy(buf[b.Size:], "the next") })
+		contents, err := part.Decode("part", b, buf[:b.Size])
+		require.NoError(t, err)
+		require.NoError(t, contents.Samples(contents.Len()-1, math.MinInt64, math.MaxInt64, &rows.Samples{}))
+		neighbour.Wait()
+	}
+}
+
 func TestParallelWriteHoldsTheSameRows(t *testing.T) {
 	all := parttest.Workload(40_000, 0, 2)
 	var file bytes.Buffer

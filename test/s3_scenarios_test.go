@@ -3,6 +3,7 @@
 package test
 
 import (
+	"flag"
 	"os"
 	"os/exec"
 	"strings"
@@ -27,8 +28,9 @@ func TestScenariosOnS3WithTLS(t *testing.T) {
 		"TestSecondFailureStopsNothingOnceStandInsSit",
 	}
 	url := s3test.Start(t)
+	width := flag.Lookup("test.parallel").Value.String() // no other test runs meanwhile
 	output := succeed(t, exec.CommandContext(t.Context(), os.Args[0], "-tls", "-bucket="+url,
-		"-test.v", "-test.parallel=2", "-test.run=^("+strings.Join(scenarios, "|")+")$"))
+		"-test.v", "-test.parallel="+width, "-test.run=^("+strings.Join(scenarios, "|")+")$"))
 	t.Log(output)
 	for _, name := range scenarios {
 		require.Contains(t, output, "--- PASS: "+name)

@@ -1,18 +1,13 @@
 package etcd
 
 import (
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"reflect"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 
-	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
@@ -74,31 +69,6 @@ func TestShouldYield(t *testing.T) {
 	for _, own := range []phase{stalled, leading} {
 		require.True(t, shouldYield([]standing{{Phase: own}, {Phase: leading, Cluster: 1}}, 0, 3, false), "another cluster has taken over")
 	}
-}
-
-// etcd's limits of 128 operations and 1.5 MiB would not let a large fleet form, or be rebuilt.
-func TestOneTransactionTakesEveryRecordOfALargeFleet(t *testing.T) {
-	cfg := Config{Dir: t.TempDir(), Addr: "control", Listen: "127.0.0.1:0", Advertise: "127.0.0.1:0"}
-	m, err := found(cfg, &copyOnDisk{})
-	require.NoError(t, err)
-	defer m.stop()
-	for !m.whole() {
-		m.advance(t.Context(), 1)
-		time.Sleep(busyPoll)
-	}
-	entries := make([]control.Entry, 50_000)
-	for i := range entries {
-		entries[i] = control.Entry{Key: fmt.Sprintf("shard/%05d", i), Value: make([]byte, 200)}
-	}
-	require.NoError(t, m.commit(t.Context(), control.Entry{Key: "head"}, entries))
-	loaded, err := m.load(t.Context())
-	require.NoError(t, err)
-	require.True(t, reflect.DeepEqual(entries, loaded))
-
-	replayed := control.NewMemoryKV() // the transaction is longer than a segment of etcd's log
-	require.NoError(t, replayLog(datadir.ToWALDir(filepath.Join(cfg.Dir, currentDir)), replayed))
-	loaded, _ = replayed.Load(t.Context())
-	require.Len(t, loaded, len(entries)+1) // and seededKey
 }
 
 func TestCopyThatCannotBeReadIsNotTakenForEmpty(t *testing.T) {

@@ -159,8 +159,11 @@ func Compute(ctx context.Context, step func() error) error {
 	}
 	class, rt := l.class(), l.cfg.Runtime
 	asked := rt.Uptime()
-	if class >= Flush && l.processors.repairIsYoung() {
-		sched.Sleep(ctx, rt, yieldTime)
+	for range maxYields {
+		if class < Flush || !l.processors.repairIsYoung() || !sched.Sleep(ctx, rt, yieldTime) {
+			break
+		}
+		class = l.class()
 	}
 	done, err := l.processors.enter(ctx, class, l.demand().any())
 	if err != nil {
@@ -206,6 +209,10 @@ func ReaderAt(ctx context.Context, file io.ReaderAt) io.ReaderAt {
 	if l == nil || l.cfg.RemoteBucket {
 		return file
 	}
+	readAt := file.ReadAt
+	if exact, ok := file.(exactReader); ok {
+		readAt = exact.ReadExactly
+	}
 	return readFunc(func(p []byte, offset int64) (read int, err error) {
 		for read < len(p) && err == nil {
 			piece := p[read:min(len(p), read+int(l.reads.pieceBytes(l.demand())))]
@@ -214,12 +221,17 @@ func ReaderAt(ctx context.Context, file io.ReaderAt) io.ReaderAt {
 				return read, refusal
 			}
 			var n int
-			n, err = file.ReadAt(piece, offset+int64(read))
+			n, err = readAt(piece, offset+int64(read))
 			read += n
 			done()
 		}
 		return read, err
 	})
+}
+
+// exactReader is a file whose ordinary reads may take more from the disk than they ask for, unseen by the budget.
+type exactReader interface {
+	ReadExactly(p []byte, offset int64) (int, error)
 }
 
 type readFunc func([]byte, int64) (int, error)

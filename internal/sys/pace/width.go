@@ -16,9 +16,11 @@ const (
 	calmNaps = 40
 
 	// Most repairs are over within headStart, and their copying needs processors without ever calling Compute.
-	// So for that long, each routine step first waits yieldTime. A repair is a new one after repairGap without any.
+	// So for that long, routine work has one processor, and each step first waits yieldTime, up to maxYields times
+	// unless it becomes urgent. A repair is a new one after repairGap without any.
 	headStart = 2 * time.Second
 	yieldTime = 20 * time.Millisecond
+	maxYields = 10
 	repairGap = 10 * time.Second
 )
 
@@ -62,6 +64,8 @@ func (p *processors) widthFor(class Class, requests bool) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
+	case class >= Flush && p.rt.Uptime() < p.headStartTill:
+		return 1
 	case class == Blocking || !requests:
 		return p.count
 	case class.isRepair():

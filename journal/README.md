@@ -44,6 +44,8 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Blocks are 64 KiB](block-size.md) |
 | | [Compaction is planned in layers](compaction-policy.md) |
 | | [Every replica compacts](who-compacts.md) |
+| | [Disks that cannot be read, rot, or are full](bad-and-full-disks.md) |
+| | [Footers and replay within the budget](paged-footers.md) |
 | Repair | [Heal time](heal-time.md) |
 | | [Handing past days to keepers](keepers.md) |
 | | [A short outage is one part a day](fetched-bytes.md) |

@@ -1,0 +1,45 @@
+# Footers and replay within the budget
+
+## The problem
+
+A node of 5 TB has 76 million blocks. An open part kept 88 bytes for each, and a scan copied them and added an estimate: 190 bytes a block,
+or 15 GB, outside every budget. One look-up of metric names killed a node, and its hedge the other two.
+
+A restart with a smaller budget was killed too. Replay bounded its heads, but a segment's decoder kept every series that the segment defined.
+
+## Block tables
+
+The released format has one checksum for the whole footer, and entries of varying length.
+
+| Option | |
+|---|---|
+| A new format with a paged table | Not built. Every stored part would still need the old path. |
+| Only a cache of whole footers | Not enough. A scan holds a reader of each of its parts, so the cache's bound would not hold, and each page of a wide scan would read gigabytes of footers again. |
+| An outline, made when the footer is first verified | Chosen. It keeps the keys, times, place and a checksum of each 64 entries: 1.4 bytes a block, or about 110 MB for 5 TB. |
+
+Merges, repair and `verify` open few parts at once, and still take whole footers, from the same cache.
+
+Paging alone does not bound a scan, which listed every block before it read one. A page now ends where its list would pass a 64th of the
+scans' memory, and takes at most 1,024 parts. A test fails without each limit.
+
+The first version read the table of a small part twice, once for the outline and once for its section. Two tests that count reads caught it. Tables of up to
+1,024 blocks now go into the cache when the footer is read.
+
+## Replay
+
+| Option | |
+|---|---|
+| Replay a range of keys at a time | Not built. Keys are too uneven to cut without another pass, and the segment could serve no wants afterwards. |
+| Remember which write defines each series, and read its labels again | Chosen. It takes about a byte a series, and is used only once the decoder has outgrown its share. |
+
+Heads also counted labels only once they had indexed them, and replay outran the indexer. It now indexes such writes itself. The two changes were
+not measured apart. With 800,000 series in the log and a budget of 256 MiB, the peak fell from 529 MiB to 239. Leaving 32 MiB of the budget to the program's own
+file, which the collector does not see, took it to 221.
+
+## An aged node
+
+`stemma bench aged` at a hundredth of 5 TB, with 256 MiB, peaked at 411 MiB before these changes and at 228 after, one run each. The earlier build had reached 407 by the end of its
+restart and scrub, so that run does not show what the outlines gain by themselves. The [manual](../docs/benchmarks.md#aged) has the present figures.
+
+Memory is bounded, but time is not: with no label files yet written, a look-up reads every block of its tenant.
+A flood of new series still took one node of three to 283 MiB resident with a budget of 256.

@@ -65,16 +65,21 @@ retrying. `stemma bench backlog`, as the share of capacity saved until the backl
 The runs were on ten virtual machines at once, one build after another, and other changes landed between builds. The machines differ by
 a factor of two, so the parser's own gain is within the noise. Four of the six runs of f368874 measured the capacity for 5 s rather than 10.
 
-With requests of 100 rows a10462f only recovers slowly. It collapses with 6,000 agents of 500 rows each and a restart, and that case is not solved:
+With requests of 100 rows a10462f only recovers slowly. It collapses with 6,000 agents of 500 rows each and a restart, and that case still misses its target:
 
 | 3 million series, three runs | Saved | Links stopped |
 |---|---|---|
 | a10462f | 0 to 13% in every 5 s, and the backlog grows | about 500 |
 | 725372d | 32, 34 and 50%. Only the last caught up within 100 s. | 80 and 88 in the first two |
+| After ea71a9a, one run on a machine of eight cores | 55%, and caught up in 54 s | Not counted |
 
-The cause has not been profiled. Links still stop and some 90 fetches fail, so repair adds to the load, and the two worse runs fell to nearly nothing
-after 80 s. Flushes and merges of so many series, which the 10 s that measure the capacity hardly include, are one suspect. Memory is the
-other: six nodes shared 16 GB, and a run with 4.5 million series ran its machine out of it.
+A profile showed slowness and no hang. Requests had about a quarter of a node's CPU, and flushing, indexing and replay most of the rest. In 100 s
+a node flushed its 24 shards 154 times, with under three rows to a series. A log of each flush's cause showed a loop: a link stalls, its heads are cut,
+1.5 M series are encoded and indexed anew, and another link stalls. Once the cuts paused, the same run saved 65 to 101%. A head of many series is now
+cut only when it has 16 rows for each, since below that the labels are most of what a peer would fetch anyway.
+
+That still misses 60%. The first five seconds, while labels are sent and the log is replayed, save 22%. And 1.5 M series just fill the half of
+`--max-head-bytes` at which flushing starts, so the largest heads are flushed every few seconds even in the calm.
 
 Decided without building the alternative:
 
@@ -84,7 +89,15 @@ Decided without building the alternative:
 - **A request that a later one has overtaken stops counting after 2 s.** Otherwise those for a dead shard fill the window. Age alone would
   reopen the window of a cluster that is saving nothing.
 
-The price is that writes which take over a second for any other reason are held to a few dozen under way.
+## Slow is not overloaded
+
+A window of one second's work shrinks without end if a request takes longer than that for any other reason. In a story with 0.7 s added to every
+sync, 60 requests a second were shed that group commits could have saved. One slow disk, or peers 1.1 s away, shed nothing. The window is now twice
+the quickest request's time, from one second to two. That alone made the overload's story time out, because 24 requests are already a queue there
+and the quickest takes seconds. So it does not stretch while requests usually take over 2 s, and disks that slow are still held to a few dozen.
+
+A write could also wait 3 s for a lost node, in about one seed in a hundred of the story of a lost zone. It had begun under a record that was about
+to change, when only the lost peer could still take it. A coordinator now gives a late write back to its router once the shard has a newer record.
 
 ## Wrong guesses
 

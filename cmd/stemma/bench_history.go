@@ -45,6 +45,7 @@ type recordFlags struct {
 	Duration time.Duration `help:"How long to send load." default:"1m"`
 	Rate     float64       `help:"Rows a second." default:"10000"`
 	Queries  float64       `help:"Queries a second." default:"50"`
+	Backfill float64       `help:"The share of writes that fill closed days, one day after another, up to 63 days back."`
 	Tenants  int           `help:"Tenants. One has a third of the rows." default:"12"`
 	Timeout  time.Duration `help:"Limit on one request." default:"10s"`
 }
@@ -53,21 +54,28 @@ func (f recordFlags) Validate() error {
 	if f.Rate < 1 || f.Queries < 1 || f.Tenants < 1 || f.Duration <= 0 || f.Timeout <= 0 {
 		return errors.New("--rate, --queries and --tenants must be at least 1, and --duration and --timeout above 0")
 	}
+	if f.Backfill < 0 || f.Backfill > 1 {
+		return errors.New("--backfill must be from 0 to 1")
+	}
 	return nil
 }
 
 func (f recordFlags) load(record string) history.Load {
-	return history.Load{Seed: f.Seed, Duration: f.Duration, Rows: f.Rate, Queries: f.Queries, Record: record, Progress: os.Stderr}
+	return history.Load{
+		Seed: f.Seed, Duration: f.Duration, Rows: f.Rate, Queries: f.Queries, Backfill: f.Backfill,
+		Record: record, Progress: os.Stderr,
+	}
 }
 
 type historyLocal struct {
 	recordFlags
-	Nodes    int      `help:"Nodes, in three zones." default:"6"`
-	TLS      bool     `help:"Use TLS and tokens on every connection."`
-	Dir      string   `help:"Where to make the run's directory, which is kept if it fails. Default: the system's temporary directory." type:"existingdir"`
-	Binary   string   `help:"The stemma binary to test. Default: this one." type:"existingfile"`
-	NodeFlag []string `help:"A flag for every node, such as --node-flag=--keep-log=1m." sep:"none"`
-	Volumes  bool     `help:"Also hang, fill and throttle disks, on file systems made for that. Needs root."`
+	Nodes       int      `help:"Nodes, in three zones." default:"6"`
+	TLS         bool     `help:"Use TLS and tokens on every connection."`
+	Dir         string   `help:"Where to make the run's directory, which is kept if it fails. Default: the system's temporary directory." type:"existingdir"`
+	Binary      string   `help:"The stemma binary to test. Default: this one." type:"existingfile"`
+	NodeFlag    []string `help:"A flag for every node, such as --node-flag=--keep-log=1m." sep:"none"`
+	ControlFlag []string `help:"A flag for every control process, such as --control-flag=--replace-after=5s." sep:"none"`
+	Volumes     bool     `help:"Also hang, fill and throttle disks, on file systems made for that. Needs root."`
 }
 
 func (c *historyLocal) Run(ctx context.Context) error {
@@ -77,7 +85,9 @@ func (c *historyLocal) Run(ctx context.Context) error {
 	}
 	record := filepath.Join(dir, "history.jsonl.zst")
 	local := history.Local{
-		Cluster: harness.Config{Binary: c.Binary, Dir: dir, Nodes: c.Nodes, TLS: c.TLS, NodeFlags: c.NodeFlag},
+		Cluster: harness.Config{
+			Binary: c.Binary, Dir: dir, Nodes: c.Nodes, TLS: c.TLS, NodeFlags: c.NodeFlag, ControlFlags: c.ControlFlag,
+		},
 		Tenants: c.Tenants, Timeout: c.Timeout, Volumes: c.Volumes,
 	}
 	if err = history.Inflict(ctx, local, c.load(record)); err == nil {

@@ -193,8 +193,11 @@ func (c *checker) status(e Event) {
 		c.report.FirstShards = s.Shards
 	}
 	c.report.MostShards, c.report.MostStandIns = max(c.report.MostShards, s.Shards), max(c.report.MostStandIns, s.StandIns)
+	c.report.MostShelves = max(c.report.MostShelves, s.Shelves)
+	c.report.Moving.count(s.BytesToMove > 0)
 	switch {
-	case s.Converged && s.Holes+s.Doubts+s.StandIns+s.Moves > 0, s.Converged != (len(s.Reasons) == 0):
+	case s.ThreeCopies && s.Holes+s.Doubts > 0,
+		s.Converged && s.Holes+s.Doubts+s.StandIns+s.Moves > 0, s.Converged != (len(s.Reasons) == 0):
 		c.violate(e, HonestStatus, "it contradicts itself: %+v", *s)
 	case c.run.Faults && s.Holes+s.Doubts > 0:
 		c.violate(e, HonestStatus, "it reports a loss, though a copy of every row survives: %+v", *s)

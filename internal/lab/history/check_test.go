@@ -236,6 +236,7 @@ func TestDoctoredHistories(t *testing.T) {
 		{"converged with an empty node down", Export, func(s *story) { s.convergeWithout("n3") }, none},
 		{"converged with too few members", Export, func(s *story) { s.say(Status{Converged: true, Shards: 1, Nodes: []Seats{{"n0", 1}}}) }, HonestStatus},
 		{"converged with a stand-in", Export, func(s *story) { s.say(Status{Converged: true, StandIns: 1}) }, HonestStatus},
+		{"three copies with a hole", Export, func(s *story) { s.say(Status{ThreeCopies: true, Holes: 1, Reasons: []string{"a hole"}}) }, HonestStatus},
 		{"a needless hole", Export, func(s *story) { s.episode(Fault{}); s.say(Status{Holes: 1, Reasons: []string{"a hole"}}) }, HonestStatus},
 		{"never converged", Export, func(s *story) { s.events = slices.Delete(s.events, 7, 8) }, Converges},
 		{"never read back", Export, func(s *story) { s.events = s.events[:8] }, NeverLost},

@@ -88,6 +88,10 @@ type Status struct {
 	Moves     int      `json:"moves"`
 	StandIns  int      `json:"stand_ins"`
 	Nodes     []Seats  `json:"nodes,omitempty"`
+
+	ThreeCopies bool  `json:"three_copies"`
+	Shelves     int   `json:"shelves"`
+	BytesToMove int64 `json:"bytes_to_move"`
 }
 
 // Seats is the number of shards of which a node is a member.

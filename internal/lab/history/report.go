@@ -36,6 +36,9 @@ type Report struct {
 	FirstShards  int             `json:"first_shards"`
 	MostShards   int             `json:"most_shards"`
 	MostStandIns int             `json:"most_stand_ins"`
+	MostShelves  int             `json:"most_shelves"`
+	// Moving counts the statuses that had rows changing hands, among all.
+	Moving Share `json:"moving"`
 
 	// Broken counts all violations, and Violations has the first few of each promise.
 	Broken     map[Promise]int `json:"broken"`
@@ -104,6 +107,7 @@ func (r *Report) Print(w io.Writer) {
 	}
 	line("rows", "%d saved, %d checked in answers; complete read-backs: %d", r.RowsSaved, r.RowsChecked, r.Sweeps)
 	line("shards", "%d, then up to %d; up to %d stand-ins", r.FirstShards, r.MostShards, r.MostStandIns)
+	line("shelves", "up to %d; rows were changing hands in %v of statuses", r.MostShelves, r.Moving)
 	if len(r.Convergences) > 0 {
 		line("convergences", "%d, the slowest in %v", len(r.Convergences), slices.Max(r.Convergences))
 	}

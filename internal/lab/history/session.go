@@ -34,6 +34,8 @@ type Load struct {
 	Duration time.Duration
 	// Rows and Queries are rates, in a second.
 	Rows, Queries float64
+	// Backfill is the share of writes that fill closed days, one after another. Retention must be over 64 days.
+	Backfill float64
 	// Record is the path of the file to write.
 	Record   string
 	Progress io.Writer
@@ -53,7 +55,7 @@ func record(target Target, load Load, faults bool, do func(*session) error) erro
 	if err != nil {
 		return err
 	}
-	s := &session{newClient(target, run.ID, recorder), load, newWorkload(load.Seed, slices.Sorted(maps.Keys(target.Tenants)))}
+	s := &session{newClient(target, run.ID, recorder), load, newWorkload(load, slices.Sorted(maps.Keys(target.Tenants)), run.Began)}
 	defer s.http.CloseIdleConnections()
 	return errors.Join(do(s), recorder.close())
 }

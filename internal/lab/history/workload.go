@@ -18,6 +18,9 @@ const (
 	dayMillis = 24 * 60 * 60 * 1000
 	// pastDays is how far back rows go. The cluster's retention must be longer.
 	pastDays = 3
+	// A backfill goes back through backfillDays, and spends backfillTurn on each. A day that it
+	// has left stays quiet for long enough to be merged and to get label files.
+	backfillDays, backfillTurn = 60, 10 * time.Second
 	// One job in histogramJobs has histograms.
 	histogramJobs = 4
 	// recentWrites is how many of the latest saved writes most queries aim at.
@@ -26,14 +29,22 @@ const (
 
 // workload chooses writes and queries. It is safe for concurrent use.
 type workload struct {
-	tenants []string
+	tenants  []string
+	backfill float64 // the share of writes that go to it
+	began    time.Time
 
 	mu      sync.Mutex
 	random  *rand.Rand
-	owners  []string       // each job's tenant
-	current map[string]job // by tenant
-	saved   []Write        // in the order of their replies
-	turn    int            // counts the protocols that have been chosen
+	owners  []string // each job's tenant
+	current map[stream]job
+	saved   []Write // in the order of their replies
+	turn    int     // counts the protocols that have been chosen
+}
+
+// stream is a succession of jobs. Those of a backfill have rows on closed days only.
+type stream struct {
+	tenant   string
+	backfill bool
 }
 
 type job struct {
@@ -41,8 +52,11 @@ type job struct {
 	latest     Scrape
 }
 
-func newWorkload(seed uint64, tenants []string) *workload {
-	return &workload{tenants: tenants, random: rand.New(rand.NewPCG(seed, 1)), current: map[string]job{}}
+func newWorkload(load Load, tenants []string, began time.Time) *workload {
+	return &workload{
+		tenants: tenants, backfill: load.Backfill, began: began,
+		random: rand.New(rand.NewPCG(load.Seed, 1)), current: map[stream]job{},
+	}
 }
 
 func (w *workload) oneIn(n int) bool { return w.random.IntN(n) == 0 }
@@ -58,7 +72,11 @@ func (w *workload) write(now time.Time) Write {
 	if !w.oneIn(3) {
 		tenant = w.tenants[w.random.IntN(len(w.tenants))]
 	}
-	j := w.current[tenant]
+	from, moment := stream{tenant: tenant}, w.moment
+	if w.backfill > 0 && w.random.Float64() < w.backfill {
+		from.backfill, moment = true, w.pastMoment
+	}
+	j := w.current[from]
 	if j.writes%jobWrites == 0 {
 		j = job{id: len(w.owners)}
 		w.owners = append(w.owners, tenant)
@@ -69,12 +87,12 @@ func (w *workload) write(now time.Time) Write {
 		j.latest.Version++
 		next.Scrapes = append(next.Scrapes, j.latest)
 	}
-	for around := w.moment(now.UnixMilli()); len(next.Scrapes) < writeScrapes; {
+	for around := moment(now.UnixMilli()); len(next.Scrapes) < writeScrapes; {
 		j.latest = Scrape{Job: j.id, Time: around - w.random.Int64N(1000), Histogram: histogram}
 		next.Scrapes = append(next.Scrapes, j.latest)
 	}
 	j.writes++
-	w.current[tenant] = j
+	w.current[from] = j
 	return w.withProtocol(next)
 }
 
@@ -101,6 +119,16 @@ func (w *workload) moment(now int64) int64 {
 		return now - w.random.Int64N(time.Hour.Milliseconds())
 	}
 	return now
+}
+
+// pastMoment is moment for the backfill. Now and then it returns to a day that it has left.
+func (w *workload) pastMoment(now int64) int64 {
+	turn := (now - w.began.UnixMilli()) / backfillTurn.Milliseconds()
+	if turn > 0 && w.oneIn(50) {
+		turn = w.random.Int64N(turn)
+	}
+	day := w.began.UnixMilli()/dayMillis - pastDays - turn%backfillDays
+	return day*dayMillis + w.random.Int64N(dayMillis)
 }
 
 func (w *workload) noteSaved(write Write) {
@@ -130,6 +158,9 @@ func (w *workload) query() (Query, bool) {
 	reaches := []int64{1, 1000, 60_000, (pastDays + 1) * dayMillis}
 	reach := reaches[w.random.IntN(len(reaches))]
 	q.From, q.To = aim.Time-w.random.Int64N(reach), aim.Time+w.random.Int64N(min(reach, 60_000))
+	if w.backfill > 0 && reach > dayMillis && w.oneIn(2) { // label files answer alone for a day that is included whole
+		q.To += w.random.Int64N(pastDays * dayMillis)
+	}
 	switch other := w.random.IntN(len(w.owners)); {
 	case q.Kind == JobNames, reach <= 1000 && q.Kind != Instant && w.oneIn(2):
 		q.Jobs = nil

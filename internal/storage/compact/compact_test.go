@@ -153,6 +153,17 @@ func TestPartIsTrimmedOnceMuchOfItIsReleased(t *testing.T) {
 	})
 }
 
+func TestASliceOfOneBlockIsTrimmed(t *testing.T) {
+	simulate(t, 0, func(n *node) {
+		series := parttest.Workload(100, 0, 10)
+		n.flush(extent.All, series)
+		whole, keys := n.Stats().Bytes, extent.Range{Last: series[80].Key}
+		require.NoError(t, n.Release(n.ctx, keys, n.Cells(keys, extent.MinDay, extent.MaxDay)))
+		require.NoError(t, n.compactor(compact.Config{}).All(n.ctx))
+		require.Less(t, n.Stats().Bytes, whole/2)
+	})
+}
+
 func TestMergeGoesAroundDamage(t *testing.T) {
 	simulate(t, 1000, func(n *node) {
 		n.flushSteps(5)

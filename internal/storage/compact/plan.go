@@ -30,6 +30,9 @@ const (
 	// this fraction of it, so that each late row does not rewrite the day.
 	finalShare = 8
 
+	// coarseBytes is the size of 16 blocks.
+	coarseBytes = 1 << 20
+
 	// The barrier gives way in a cell of more than maxLayers, and for a
 	// part older than maxBarrierTime.
 	maxLayers      = 64
@@ -125,7 +128,7 @@ func (p policy) plan(parts []*candidate) (jobs []job) {
 			switch {
 			case zones[zone].Covers(c.hull()):
 				cells[zone] = append(cells[zone], c)
-			case p.effort != thrifty || len(group) > 1 || p.oversized(c):
+			case p.effort != thrifty || len(group) > 1 || p.oversized(c) || p.coarse(c):
 				// Otherwise shards share it, so that splitting one does not rewrite its history.
 				jobs = append(jobs, job{kind: split, inputs: []*candidate{c}})
 			}
@@ -148,6 +151,12 @@ func trims(parts []*candidate, others []job) (jobs []job) {
 		}
 	}
 	return jobs
+}
+
+// coarse reports whether a finished day's part has so few blocks that the shelves in it share most of them.
+// Blocks are fetched whole, so a rebuild would copy each several times.
+func (p policy) coarse(c *candidate) bool {
+	return p.pastDay && c.age >= finishedRest && c.bytes < coarseBytes && !c.indivisible
 }
 
 func (p policy) oversized(c *candidate) bool { return c.bytes > p.maxPartBytes && !c.indivisible }

@@ -176,6 +176,16 @@ func TestSplits(t *testing.T) {
 	require.Empty(t, s.String())
 }
 
+func TestASmallPartOfAFinishedDayIsCutAtTheShelvesEdges(t *testing.T) {
+	s := newStory()
+	shared := s.add(1, keys(50, 150), 100)
+	require.Empty(t, s.String())
+	s.pastDay = true
+	require.Equal(t, "split 1", s.String())
+	shared.bytes, s.maxPartBytes = coarseBytes, coarseBytes
+	require.Empty(t, s.String())
+}
+
 func TestWriteAmplificationAndLayersStayLow(t *testing.T) {
 	for flushes, want := range map[int]struct{ rewrites, layers int }{144: {3, 16}, 1440: {4, 22}} {
 		s := newStory()

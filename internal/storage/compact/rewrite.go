@@ -59,7 +59,7 @@ func (c *Compactor) rewritePinned(ctx context.Context, t task, inputs []*store.P
 	if err != nil {
 		return err
 	}
-	if (t.kind == split && t.policy.fits(sources[0])) || (t.kind == trim && sources[0].reader.Footer().MostlyIn(sources[0].keys)) {
+	if (t.kind == split && t.policy.fits(sources[0])) || (t.kind == trim && !sources[0].worthTrimming()) {
 		return errIndivisible
 	}
 	cuts, err := t.policy.cuts(sources)

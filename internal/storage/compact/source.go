@@ -66,3 +66,17 @@ func (s *source) entries(keys extent.Range) iter.Seq2[entry, error] {
 		}
 	}
 }
+
+// worthTrimming reports whether much of the part has been released. A block that reaches past
+// either end of the live keys may be nearly all dead: a small shelf's day is a slice of one block.
+func (s *source) worthTrimming() bool {
+	const cutShare = 4
+	footer, live := s.reader.Footer(), s.keys.Hull()
+	var cut int64
+	for _, b := range footer.BlocksIn(live) {
+		if !live.Covers(b.Keys) {
+			cut += b.Size
+		}
+	}
+	return !footer.MostlyIn(s.keys) || cut*cutShare >= part.Bytes(footer.Blocks)
+}

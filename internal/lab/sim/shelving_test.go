@@ -84,7 +84,9 @@ func TestAWipedKeeperIsRebuiltByItsWholeZone(t *testing.T) {
 func TestADrainedNodeIsLeftWithNoShelf(t *testing.T) {
 	playSpread(t, func(s *spread) {
 		s.NoError(s.Drain(s.x.ID, false))
+		began := s.World.Elapsed()
 		s.Await("it is drained", func() bool {
+			s.Less(s.World.Elapsed()-began, time.Minute)
 			for _, n := range s.Status(s.a).Nodes {
 				if n.ID == s.x.ID {
 					return !n.Holds()

@@ -17,14 +17,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// bugsAtOnce is how many builds run together.
-const bugsAtOnce = 4
+// bugsAtOnce is how many builds run together. Each keeps about two processors busy.
+var bugsAtOnce = max(runtime.GOMAXPROCS(0)/2, 1)
 
 var (
 	failedSeed = regexp.MustCompile(`(?m)^\s+\S+ seed \d+: `)

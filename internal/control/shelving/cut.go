@@ -106,7 +106,7 @@ func (p *planner) split(shards quorum.Table) {
 		if s.filling || s.leaving {
 			limit *= 2
 		}
-		if s.bytes <= limit || s.planned || s.unweighed || made >= maxSteps {
+		if s.bytes <= limit || s.planned || made >= maxSteps {
 			continue
 		}
 		var pieces quorum.Shelves
@@ -128,8 +128,14 @@ func (p *planner) split(shards quorum.Table) {
 // cutsOf returns the cuts of the node that has most of a shelf. If none has much of
 // it, it lies on the members of many shards, and is cut where those are.
 func (p *planner) cutsOf(s *shelf, shards quorum.Table) (cuts []extent.Key) {
-	most := slices.MaxFunc(s.holdings, func(a, b holding) int { return cmp.Compare(a.closed+a.open, b.closed+b.open) })
-	if 2*(most.closed+most.open) >= s.bytes {
+	var most holding
+	for _, h := range s.holdings {
+		if len(h.cuts) > 0 && h.closed+h.open > most.closed+most.open {
+			most = h
+		}
+	}
+	widespread := !slices.ContainsFunc(s.holdings, func(h holding) bool { return 2*(h.closed+h.open) >= s.bytes })
+	if s.unweighed || !widespread {
 		return most.cuts
 	}
 	for _, r := range shards.Overlapping(s.Keys) {

@@ -78,17 +78,29 @@ type fleet struct {
 // newFleet returns one whose shelves are still copies of its shards, as after an upgrade. Its disks are half full.
 func newFleet(t testing.TB, nodes int, nodeBytes float64) *fleet {
 	f := &fleet{t: t, world: newWorld(nodes, nodeBytes*float64(nodes)/3, 1), copied: map[quorum.NodeID]int64{}, other: map[quorum.NodeID]int64{}}
-	var founders []quorum.Node
 	for range nodes {
-		n := f.add(string(rune('a'+len(f.Nodes)%3)), 2*nodeBytes)
+		f.add(string(rune('a'+len(f.Nodes)%3)), 2*nodeBytes)
+	}
+	f.Rested, f.Steady, f.Shards = time.Hour, time.Hour, f.formed()
+	f.placeSeats()
+	f.Shelves = shelvesOf(f.Shards)
+	return f
+}
+
+// formed returns the shards with which the fleet began.
+func (f *fleet) formed() quorum.Table {
+	var founders []quorum.Node
+	for _, n := range f.Nodes {
 		founders = append(founders, quorum.Node{ID: n.ID, Zone: n.Zone})
 	}
-	f.Rested, f.Steady, f.Shards = time.Hour, time.Hour, placement.Form(founders, policy.ShardsPerNode, 1)
-	f.placeSeats()
-	for _, r := range f.Shards {
-		f.Shelves = append(f.Shelves, &quorum.Shelf{Keys: r.Keys, Version: 1, Keepers: [3]quorum.NodeID{r.Members[0].Node, r.Members[1].Node, r.Members[2].Node}})
+	return placement.Form(founders, policy.ShardsPerNode, 1)
+}
+
+func shelvesOf(shards quorum.Table) (shelves quorum.Shelves) {
+	for _, r := range shards {
+		shelves = append(shelves, &quorum.Shelf{Keys: r.Keys, Version: 1, Keepers: [3]quorum.NodeID(r.Voters())})
 	}
-	return f
+	return shelves
 }
 
 // settled returns a fleet that has come to rest.

@@ -22,6 +22,8 @@ type planner struct {
 	layout
 	zones  placement.Zones
 	braked bool
+	// hurried is set while shelves are taken off keepers that cannot cope. Being busy then excuses nobody.
+	hurried bool
 	// serving counts the nodes that are neither draining nor forgotten.
 	serving int
 }
@@ -53,7 +55,9 @@ type shelf struct {
 	set     *set
 	// closed is what a new keeper has to copy, and bytes adds the days that are still open.
 	closed, bytes int64
-	holdings      []holding
+	// awaited is what the members have yet to hand over.
+	awaited  int64
+	holdings []holding
 	// unweighed says that a running node has yet to report on the shelf as it is now cut.
 	unweighed bool
 	// filling says that a keeper lacks much of it, and leaving that a working former keeper has yet to delete its copy.
@@ -114,12 +118,15 @@ func newPlanner(f Fleet, policy placement.Policy) *planner {
 
 // count adds a shelf to the nodes that it names.
 func (p *planner) count(s *shelf) {
-	var spare int64 // the most that a former keeper can supply
+	spare := s.awaited // the most that there is of a copy which is no keeper's
+	for _, h := range s.holdings {
+		if h.node.Works() && !s.keepers.has(h.node) {
+			spare = max(spare, h.closed)
+		}
+	}
 	for _, id := range s.Former {
 		if n := p.byID[id]; n.Works() {
-			held := s.holdingOf(n).closed
-			n.outgoing += held
-			s.leaving, spare = true, max(spare, held)
+			n.outgoing, s.leaving = n.outgoing+s.holdingOf(n).closed, true
 		}
 	}
 	var short bool
@@ -187,11 +194,14 @@ func (p *planner) add(why string, old []*shelf, records ...*quorum.Shelf) {
 // full reports whether the plan has no room for more steps that can wait.
 func (p *planner) full() bool { return len(p.Steps) >= maxSteps }
 
-// calm reports whether a shelf may move by choice: it has three working keepers with nothing more urgent to do.
-func (s *shelf) calm() bool {
-	return !s.planned && !s.filling && !s.leaving && !s.unweighed &&
+// movable reports whether a shelf has three working keepers with nothing more urgent to do, and is not moving already.
+func (s *shelf) movable() bool {
+	return !s.planned && !s.leaving && !s.unweighed &&
 		!slices.ContainsFunc(s.keepers[:], func(n *node) bool { return n == nil || !n.Works() || n.mending })
 }
+
+// calm reports whether a shelf is movable, and its keepers have most of it.
+func (s *shelf) calm() bool { return s.movable() && !s.filling }
 
 // hasRoom reports whether a node can copy some more bytes, and still leave the room that writes need.
 func (n *node) hasRoom(bytes int64) bool { return n.HasRoom(n.incoming + n.SeatBytes + bytes) }
@@ -203,7 +213,8 @@ func (p *planner) swamped(n *node) bool {
 
 // welcomes reports whether a node may be given some bytes by choice.
 func (p *planner) welcomes(n *node, bytes int64) bool {
-	return n.Well() && n.Works() && n.Serves() && !n.mending && !p.swamped(n) && n.hasRoom(bytes)
+	busy := n.mending || p.swamped(n)
+	return n.Well() && n.Works() && n.Serves() && (p.hurried || !busy) && n.hasRoom(bytes)
 }
 
 // fill returns the node's load for its size, with some more bytes.

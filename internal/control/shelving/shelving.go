@@ -129,6 +129,7 @@ func Decide(f Fleet, policy placement.Policy) Plan {
 // it, which would change what it has to do. None waits for splits, which never stop while a large fleet is backfilled.
 func (p *planner) improve(f Fleet) {
 	p.split(f.Shards)
+	p.relieve()
 	var kinds []func()
 	if f.IsRested(p.policy) {
 		kinds = append(kinds, p.spread)

@@ -16,6 +16,25 @@ const (
 // gatherAbove is how many times its budget of sets a fleet may have before rows are copied only to have fewer.
 const gatherAbove = 1.03
 
+// relieve trims the sets that have several times their share and half a node's bytes, as when a large tenant is
+// backfilled onto the one shelf that it began with. Their keepers would never catch up, so this waits for nothing.
+func (p *planner) relieve() {
+	const grossly = 4
+	gross := func(s *set) bool { return s.bytes > max(p.times(grossly), p.NodeBytes/2) }
+	if !slices.ContainsFunc(p.sets, gross) {
+		return
+	}
+	bySize := p.bySize()
+	rooms := &rooms{planner: p, sets: bySize}
+	p.hurried = true
+	for _, from := range slices.Backward(bySize) {
+		if gross(from) {
+			rooms.trim(from, maxSteps)
+		}
+	}
+	p.hurried = false
+}
+
 // spread moves shelves out of sets that have too much: into new sets while the budget allows, and then
 // into the emptiest. Neighbours go together, so that a query reads few nodes.
 func (p *planner) spread() {
@@ -43,7 +62,8 @@ func (r *rooms) trim(from *set, most int) (moved int) {
 		if moved == most || r.full() || r.strain(from.keepers, 0) <= r.times(trimTo) {
 			break
 		}
-		if !s.calm() || s.bytes == 0 || s.bytes > r.times(trimTo) {
+		// One that is still being handed over moves too: the sooner, the less is copied twice.
+		if s.planned || (!r.hurried && !s.movable()) || s.bytes == 0 || s.bytes > r.times(trimTo) {
 			continue
 		}
 		if to == (trio{}) || r.bytesOf(to)+s.bytes/2 > r.fair || !r.takes(to, s, trimTo) {
@@ -76,7 +96,7 @@ func (p *planner) takes(to trio, s *shelf, factor float64) bool {
 
 // allWelcome reports whether each of three nodes keeps a shelf already, or may be given it by choice.
 func (p *planner) allWelcome(to trio, s *shelf) bool {
-	return !slices.ContainsFunc(to[:], func(n *node) bool { return !s.keepers.has(n) && (n == nil || !p.welcomes(n, s.closed)) })
+	return !slices.ContainsFunc(to[:], func(n *node) bool { return n == nil || !n.Works() || (!s.keepers.has(n) && !p.welcomes(n, s.closed)) })
 }
 
 // rooms finds sets with room for a shelf.
@@ -109,9 +129,12 @@ func (p *planner) draw(s *shelf) (drawn trio) {
 	const repeatCost = 8 // in sets
 	crowded := func(n *node) float64 { return float64(len(n.sets)+1) / n.size }
 	var chosen []*node
-	if kept := slices.MinFunc(s.keepers[:], func(a, b *node) int { return cmp.Compare(crowded(a), crowded(b)) }); kept.Serves() &&
-		crowded(kept)*float64(p.serving) <= float64(p.budget*len(drawn)) {
-		drawn[0], chosen = kept, append(chosen, kept)
+	quota := float64(p.budget*len(drawn)) / float64(p.serving)
+	for _, n := range s.keepers {
+		fit := n != nil && n.Works() && n.Serves() && n.load < 2*n.share && crowded(n) <= quota
+		if fit && (chosen == nil || crowded(n) < crowded(chosen[0])) {
+			drawn[0], chosen = n, []*node{n}
+		}
 	}
 	for place := len(chosen); place < len(drawn); place++ {
 		partners, least := p.partners(chosen...), p.leastCrowd(drawn, place)

@@ -53,7 +53,8 @@ func (s *shelf) weigh() {
 	if s.closed = largest[1]; 2*largest[1] < largest[2] {
 		s.closed = largest[2]
 	}
-	s.closed = max(s.closed, awaited/quorum.Replicas)
+	s.awaited = awaited / quorum.Replicas
+	s.closed = max(s.closed, s.awaited)
 	s.bytes = s.closed + max(open, allOpen/quorum.Replicas)
 }
 

@@ -29,17 +29,21 @@ A source is judged by the time spent waiting for it, against another's whole tim
 
 | Case | Machine | a10462f | Now | Limit |
 |---|---|---|---|---|
-| `cells`, 0.3: 2,160 cells | 32 cores, idle | | 0.95 s | 0.01 s for a plain copy |
-| | 8 cores, with the load | 3.9 s | 2.6, 3.2 s | |
-| `parts`, 0.2: 4,950 parts, 475 MB | 32 cores, idle | | 1.5 s: 14% of a plain copy's rate | See below |
-| | 8 cores, with the load | 4.2 s | 3.0 s | |
-| `slow-source`, 0.2, ÷ the faster alone | 8 cores, no queries | | 1.00 | 1 |
-| | 8 cores, with queries | 9.3, at size 0.05 on 32 busy cores | 4.1 to 4.3 | |
+| `cells`, 0.3: 2,160 cells | 32 cores, idle | 4.2 s | 0.95*, 1.09 s | 0.02 s for a plain copy |
+| | 8 cores, with the load | 3.9 s | 2.6*, 3.2*, 1.9 s | |
+| `parts`, 0.2: 4,950 parts, 475 MB | 32 cores, idle | | 1.47*, 1.50 s: 13% of a plain copy's rate | See below |
+| | 8 cores, with the load | 4.2 s | 3.0*, 3.3 s | |
+| `slow-source`, 0.2, ÷ the faster alone | 8 cores, no queries | | 1.00* | 1 |
+| | 8 cores, with queries | 9.3, at size 0.05 on 32 busy cores | 4.1* to 4.3*, 2.6 | |
 | `s3`, 0.3: with delay ÷ without | 32 cores, busy | 4.1 and 4.8, at size 0.05 | 3.4 s ÷ 3.3 s | 1 |
-| The reference heal | 8 of 32 idle cores | 0.34, 0.35, 0.36 s | 0.37, 0.91, 0.56 s | |
+| The reference heal | 8 of 32 idle cores | 0.34, 0.35, 0.36 s | 0.37*, 0.91*, 0.56* s | |
+| | The same, with a plain copy two to four times slower | | 0.39, 0.74, 0.61 s | |
 
-All but the `s3` row were measured before a fix to the budget, which could hold a disk far below its speed after one stall. With queries, the faster source of `slow-source` gave about a quarter
-of its 4 MB/s. In the two slow reference heals, batches waited for the receiver's writes, or the source's flush took twice as long. In the quick one the copy took 285 ms, against 273 to 281.
+Figures marked * are from before a fix to the budget, which could hold a disk far below its speed after one stall. With queries, the faster source of `slow-source` gives
+under half of its 4 MB/s. In the two slow reference heals marked *, batches waited for the receiver's writes, or the source's flush took twice as long. In the quick one the copy
+took 285 ms, against 273 to 281. The stream was not timed without the budget.
+
+Writes feel the quicker heal more: their worst p99 in `cells` was 10 times the calm, and 2.5 times on a10462f. The three nodes share one disk, and a batch syncs 64 files at once.
 
 ## The roofline of small parts
 

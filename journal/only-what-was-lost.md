@@ -26,7 +26,7 @@ One cover that prices blocks, log and flush together was not built. The choices 
 | Case | a10462f, at size 0.05 | Now | Target |
 |---|---|---|---|
 | `compacted`: fetched ÷ missing | 132, 95 | 0.79 | 2 |
-| `past-barrier`: fetched ÷ missing | 16 | 2.15. Two earlier runs gave 1.35 and 1.48, with a count that could miss the last bytes | 2 |
+| `past-barrier`: fetched ÷ missing | 16; 19 at size 0.2 | 2.15. Two earlier runs gave 1.35 and 1.48, with a count that could miss the last bytes | 2 |
 | `past-barrier`: read by the sources | 19 MB of 26 | 93 MB of 104 | |
 | `rot`: written ÷ stored | 1 | 0.021, 0.024 | 0.1 |
 

@@ -29,6 +29,8 @@ of all rows at least as many shards as there are nodes. Now cuts between tenants
 tenant is cut only above 40% of a node, up to 16 ways at once. With made-up tenants on 399 nodes, pieces of a third gave it 128
 shards. With costly metrics and today's limits it has 198.
 
+Seats have since stopped balancing bytes, and lost their episodes: see [Where shelves go](shelves.md#seats).
+
 ## Growth
 
 These replay the 866 shards of a real 100-node fleet, with 20 to 30 nodes added. Each row includes those above it, unless it lost.

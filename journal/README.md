@@ -56,6 +56,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [One budget for background work](background-budget.md) |
 | | [A merge barrier, and no write id on rows](barrier-or-row-ids.md) |
 | Querying | [Reading one replica, vouched for by two](reading-one-replica.md) |
+| | [Reading closed days from keepers](reading-keepers.md) |
 | | [The label index](label-index.md) |
 | | [Label files](label-files.md) |
 | | [Evaluating on the replica](pushdown.md) |

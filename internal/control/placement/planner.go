@@ -68,6 +68,8 @@ type node struct {
 	// load and seats count a move as finished. Load also counts seats kept for the node.
 	load  weight
 	seats []*shard
+	// pieces counts the seats that the planned splits will add.
+	pieces int
 	// fills counts seats whose rows it has yet to copy, and incoming is their size.
 	fills    int
 	incoming int64

@@ -25,6 +25,9 @@ const (
 	maxPieces = 16
 	// maxShardsPerNode stops splitting, since shards never join again.
 	maxShardsPerNode = 20
+	// crowdedSeats is how many more seats than the mean node a member may have while its shards are still split.
+	// Pieces stay on the same three nodes until they move, and each is one more write for them.
+	crowdedSeats = 48
 )
 
 // Heavy returns the load above which shards should report their quantiles.
@@ -93,7 +96,13 @@ func (p *planner) size(l Load) (share float64, why string) {
 func (p *planner) maySplit(s *shard) bool {
 	// With three nodes, each holds every shard however they are cut.
 	return p.serving > quorum.Replicas && len(p.shards)+p.splits < p.serving*maxShardsPerNode &&
-		len(s.Quantiles) > 0 && s.Watched >= p.Settle && !s.planned && s.Move == nil
+		len(s.Quantiles) > 0 && s.Watched >= p.Settle && !s.planned && s.Move == nil &&
+		!slices.ContainsFunc(s.members[:], p.crowded)
+}
+
+// crowded reports whether a node should shed seats before any of its shards is cut into more.
+func (p *planner) crowded(n *node) bool {
+	return n != nil && len(n.seats)+n.pieces > len(p.shards)*quorum.Replicas/p.serving+crowdedSeats
 }
 
 // cut plans a split at those of the keys that are inside the shard, and reports whether there were any.
@@ -102,6 +111,11 @@ func (p *planner) cut(s *shard, at []extent.Key, why string) bool {
 	if len(at) > 0 {
 		p.add(s, Step{Action: Split, At: at, Why: why})
 		p.splits += len(at)
+		for _, n := range s.members {
+			if n != nil {
+				n.pieces += len(at)
+			}
+		}
 	}
 	return len(at) > 0
 }

@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 // population is sorted keys that each stand for an equal share of a fleet's rate.
@@ -134,4 +136,24 @@ func TestShardThatFitsNowhereIsSplit(t *testing.T) {
 	f.settle(t)
 	require.Less(t, f.unevenness(rateOf), 0.13)
 	require.LessOrEqual(t, len(f.Shards), 5+3, "at most one split for each zone")
+}
+
+// Hundreds of pieces on the same three nodes would overload them before any could move.
+func TestAGiantTenantThatArrivesAtOnceIsMovedWhileItIsCut(t *testing.T) {
+	const nodes = 399
+	f, tenants := newFleet(nodes), unevenTenants(30*nodes, 7500*nodes)
+	f.measure = func(keys extent.Range) placement.Load {
+		if keys.First == (extent.Key{}) { // once for each plan
+			seats := map[quorum.NodeID]int{}
+			for _, s := range f.Shards {
+				for _, m := range s.Members {
+					seats[m.Node]++
+				}
+			}
+			require.Less(t, slices.Max(slices.Collect(maps.Values(seats))), 100)
+		}
+		return tenants.measure(keys)
+	}
+	f.settle(t)
+	require.Less(t, f.unevenness(rateOf), 0.2)
 }

@@ -60,6 +60,8 @@ Writing and reading a frame of 1 MiB in memory (`BenchmarkFrame`, three alternat
 - That CRC-32C, being an instruction, would be the cheapest checksum. XXH3 costs a third as much.
 - That a node can always take control's time. A reply that waits in the socket of a paused node is as old as the pause, and after
   ten minutes that gives `too_new`. A node now puts a large step on probation too.
+- That the pace can be applied at each commit. Commits are up to 10 s apart, so the seconds before a jump counted twice: in a simulated
+  storm, clocks that were ahead for 1.3 s hid a day 2.1 s early. The pace is now applied in every round, and a jump counts from the next.
 - That the horizon can follow the committed time alone. A cluster formed a year ahead would then refuse current rows for nine months
   after its clocks were put right. It follows the earlier of the two times.
 - That a rebuild should take the highest purge line that any node remembers. That is the flipped bit again. It is capped by the median

@@ -45,9 +45,11 @@ func expiring(c calendar.Calendar, retention time.Duration) string {
 func (t *term) countConfirmedTime(s *state, round time.Duration) {
 	before := t.clock.Status()
 	t.vote(s)
-	if before == calendar.Confirmed && t.clock.Status() == calendar.Confirmed {
-		t.confirmedFor += round
+	if before != calendar.Confirmed || t.clock.Status() != calendar.Confirmed {
+		round = 0
 	}
+	t.confirmedFor += round
+	t.pacer.Round(s.Time, t.clock.Now(t.Runtime.Uptime()), round)
 }
 
 // nextCalendar returns the calendar that the evidence so far allows. The caller holds t.mu.
@@ -58,7 +60,9 @@ func (t *term) nextCalendar(s *state) calendar.Calendar {
 		next.Latest = max(next.Latest, now)
 		return next
 	}
-	e := calendar.Evidence{Now: now, Elapsed: t.confirmedFor, Oldest: extent.MaxDay, Purged: extent.MinDay}
+	e := calendar.Evidence{
+		Now: now, Reached: t.pacer.Reached(), Elapsed: t.confirmedFor, Oldest: extent.MaxDay, Purged: extent.MinDay,
+	}
 	note := func(day extent.Day) {
 		if day >= s.PurgeLine {
 			e.Oldest = min(e.Oldest, day)

@@ -37,6 +37,7 @@ type term struct {
 	// clock is the cluster's time, and confirmedFor how long most machines have borne it out since the calendar last advanced.
 	clock        *calendar.Clock
 	confirmedFor time.Duration
+	pacer        calendar.Pacer
 	// braked, bulkShare and heavy are what every Update says.
 	braked    bool
 	bulkShare int64

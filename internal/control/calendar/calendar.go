@@ -18,9 +18,6 @@ const (
 	MinRetention = 24 * time.Hour
 	// DefaultPurgeAfter is how long a day stays hidden before it may be purged.
 	DefaultPurgeAfter = 24 * time.Hour
-	// maxPace is how many times faster than real time the committed time may run. It has to exceed 1
-	// to catch up after an outage. Clocks that are a year ahead for ten seconds gain ten seconds.
-	maxPace = 2
 )
 
 // Calendar is the committed time and what follows from it. Times are Unix milliseconds.
@@ -68,6 +65,8 @@ func (c Calendar) HorizonFor(now int64) extent.Day {
 type Evidence struct {
 	// Now is a time that most machines agree on.
 	Now int64
+	// Reached is how far a Pacer lets the committed time go.
+	Reached int64
 	// Elapsed is for how long they have agreed since the last advance, by a monotonic clock.
 	Elapsed time.Duration
 	// Oldest is the first day, from the purge line on, of which anything is left. It is MaxDay if nothing is.
@@ -82,7 +81,7 @@ func (c Calendar) Advance(e Evidence, purgeAfter time.Duration) Calendar {
 	if c.Time == 0 {
 		c.Time = e.Now
 	}
-	c.Time = max(c.Time, min(e.Now, c.Time+maxPace*e.Elapsed.Milliseconds()))
+	c.Time = max(c.Time, min(e.Now, e.Reached))
 	c.Latest = max(c.Latest, e.Now)
 
 	// A node's word can stop the horizon from going back to days that it has deleted, but never hides more.

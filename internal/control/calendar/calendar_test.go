@@ -29,14 +29,17 @@ func TestNothingIsPurgedEarly(t *testing.T) {
 		c, passed := formed(), time.Duration(0)
 		oldest := c.Horizon
 		lastVisible := map[extent.Day]time.Duration{}
+		var pacer calendar.Pacer
 		for range 60 {
 			elapsed := rapid.SampledFrom([]time.Duration{0, time.Second, 5 * time.Hour, day}).Draw(t, "elapsed")
 			skew := rapid.SampledFrom([]time.Duration{0, 0, 0, year, -year}).Draw(t, "skew")
 			c.Retention = rapid.SampledFrom([]time.Duration{c.Retention, c.Retention, day, 60 * day, year}).Draw(t, "retention")
 			passed += elapsed
 			before := c
+			now := noon + (passed + skew).Milliseconds()
+			pacer.Round(c.Time, now, elapsed)
 			c = c.Advance(calendar.Evidence{
-				Now: noon + (passed + skew).Milliseconds(), Elapsed: elapsed, Oldest: max(oldest, c.PurgeLine),
+				Now: now, Reached: pacer.Reached(), Elapsed: elapsed, Oldest: max(oldest, c.PurgeLine),
 				Purged: rapid.SampledFrom([]extent.Day{c.PurgeLine, c.PurgeLine, extent.MaxDay}).Draw(t, "a node's line"),
 			}, day)
 			for d := before.Horizon; d < oldest+400; d++ {
@@ -54,12 +57,24 @@ func TestNothingIsPurgedEarly(t *testing.T) {
 	})
 }
 
+func TestAJumpGainsOnlyTheTimeSinceTheRoundThatSawIt(t *testing.T) {
+	var pacer calendar.Pacer
+	for second := range int64(20) {
+		now := noon + second*1000
+		if second >= 10 {
+			now += year.Milliseconds()
+		}
+		pacer.Round(noon, now, time.Second)
+		require.Equal(t, noon+(second+max(second-10, 0))*1000, pacer.Reached())
+	}
+}
+
 func TestADayIsPurgedADayAfterItIsHidden(t *testing.T) {
 	c := formed()
 	first := c.Horizon
 	for hour := int64(1); hour <= 10*24; hour++ {
 		now := noon + hour*time.Hour.Milliseconds()
-		c = c.Advance(calendar.Evidence{Now: now, Elapsed: time.Hour, Oldest: max(first, c.PurgeLine)}, day)
+		c = c.Advance(calendar.Evidence{Now: now, Reached: now, Elapsed: time.Hour, Oldest: max(first, c.PurgeLine)}, day)
 		require.Equal(t, c.HorizonFor(now), c.Horizon)
 		require.Equal(t, max(first, c.Horizon-1), max(first, c.PurgeLine))
 	}
@@ -67,7 +82,7 @@ func TestADayIsPurgedADayAfterItIsHidden(t *testing.T) {
 
 func TestThePurgeLineMovesOnlyToEndSomething(t *testing.T) {
 	now := noon + (3 * day).Milliseconds()
-	c := formed().Advance(calendar.Evidence{Now: now, Elapsed: 3 * day, Oldest: extent.DayOf(noon)}, day)
+	c := formed().Advance(calendar.Evidence{Now: now, Reached: now, Elapsed: 3 * day, Oldest: extent.DayOf(noon)}, day)
 	c.Retention = year
 	c = c.Advance(calendar.Evidence{Now: now, Oldest: extent.DayOf(noon)}, day)
 	require.Equal(t, extent.MinDay, c.PurgeLine)

@@ -16,6 +16,8 @@ type clocks struct {
 	commonSkew time.Duration
 	// misledAt is the true time at which all clocks were first ahead, or zero.
 	misledAt time.Time
+	// furthest is the most that they have all been ahead.
+	furthest time.Duration
 }
 
 // SetSkew sets how far ahead the clock of the process at addr is.
@@ -29,7 +31,7 @@ func (c *Cluster) SetCommonSkew(skew time.Duration) {
 	if skew > 0 && c.misledAt.IsZero() {
 		c.misledAt = c.World.Now()
 	}
-	c.commonSkew = skew
+	c.commonSkew, c.furthest = skew, max(c.furthest, skew)
 	c.setClocks()
 }
 
@@ -45,11 +47,11 @@ func (c *Cluster) setClocks() {
 }
 
 // horizon is the first day that retention must still keep. It goes by the true
-// time, which may be taken to pass twice as fast once all clocks have been ahead.
+// time. Once all clocks have been ahead, that may be taken to pass twice as fast, until it has caught up with them.
 func (c *Cluster) horizon() extent.Day {
 	now := c.World.Now()
 	if !c.misledAt.IsZero() {
-		now = now.Add(now.Sub(c.misledAt))
+		now = now.Add(min(now.Sub(c.misledAt), c.furthest))
 	}
 	return max(extent.DayOf(now.Add(-c.Retention).UnixMilli()), c.Purged)
 }

@@ -97,6 +97,24 @@ func TestAllClocksAreAYearAheadForTenSeconds(t *testing.T) {
 	}, oneControl, hastyPurge)
 }
 
+// A step of under a minute is believed at once. The seconds before it must not count twice.
+func TestClocksThatStepAheadGainNoMoreTimeThanHasPassedSince(t *testing.T) {
+	const midnight = 20 * time.Second
+	for step := 10 * time.Second; step < midnight; step += 2 * time.Second {
+		t.Run(step.String(), func(t *testing.T) {
+			play(t, func(s *story) {
+				s.saveAged(oneDay)
+				s.Sleep(step - s.World.Elapsed())
+				s.SetCommonSkew(50 * time.Second)
+				for s.World.Elapsed() < midnight {
+					s.whole(s.a) // the audit knows when the day may expire
+					s.Sleep(100 * time.Millisecond)
+				}
+			}, oneControl, func(s *sim.Settings) { s.Retention, s.ToMidnight = oneDay, midnight })
+		})
+	}
+}
+
 func TestAllMachinesBootAYearAhead(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveAged(89 * oneDay)

@@ -6,7 +6,10 @@ var timeBugs = []bug{
 		{"node/repair/tidy.go", "purgeLine := r.view.PurgeLine()", "purgeLine := r.view.Horizon()"},
 	}},
 	{"time: the committed time may leap", "TestAllMachinesBootAYearAhead", []edit{
-		{"control/calendar/calendar.go", "min(e.Now, c.Time+maxPace*e.Elapsed.Milliseconds())", "e.Now"},
+		{"control/calendar/calendar.go", "min(e.Now, e.Reached)", "e.Now"},
+	}},
+	{"time: the seconds before a jump count twice", "TestClocksThatStepAheadGainNoMoreTimeThanHasPassedSince", []edit{
+		{"control/retention.go", "Reached: t.pacer.Reached()", "Reached: s.Time + 2*t.confirmedFor.Milliseconds()"},
 	}},
 	{"time: the purge line passes empty days", "TestALongerRetentionTakesOlderRowsUnlessTheirDayWasPurged", []edit{
 		{"control/calendar/calendar.go", "if e.Oldest < c.Purgeable {", "if c.PurgeLine = c.Purgeable; false {"},

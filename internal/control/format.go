@@ -116,6 +116,15 @@ func Serial(entries []Entry) (uint64, error) {
 	return s.Serial, nil
 }
 
+// StoredCommits returns the count of a node's commits in a copy of a KV, or 0 if it has none.
+func StoredCommits(entries []Entry, id quorum.NodeID) (uint64, error) {
+	s, err := decodeState(entries)
+	if err != nil || s.nodes[id] == nil {
+		return 0, err
+	}
+	return s.nodes[id].Commits, nil
+}
+
 // Dump prints a KV's entries, one to a line. It goes on past those that are damaged.
 func Dump(w io.Writer, entries []Entry) error {
 	var damage error

@@ -28,6 +28,8 @@ type ControlPlane struct {
 	store   *control.MemoryKV
 	// generation is the one that Init first found.
 	generation uint64
+	// restored says that the store was last replaced by a backup, whose counts may be too low.
+	restored bool
 }
 
 // Controller is one control process.
@@ -98,7 +100,16 @@ func (p *ControlPlane) replaceStore(entries []control.Entry) {
 		}
 	}
 	p.Kill()
-	p.store = control.NewMemoryKV(entries...)
+	p.store, p.restored = control.NewMemoryKV(entries...), len(entries) > 0
+}
+
+// hasCounted reports whether a store that was lost has a host's count of commits again (rule 9).
+func (p *ControlPlane) hasCounted(h *Host) bool {
+	commits, err := control.StoredCommits(p.Backup(), h.ID)
+	if err != nil {
+		p.cluster.Failf("control's store: %w", err)
+	}
+	return commits > 0 && !p.restored
 }
 
 // Elect tells the processes that are awake that one of them leads. One that is paused does not hear.

@@ -21,6 +21,7 @@ func TestAPartWithABadInodeIsReplaced(t *testing.T) {
 		s.a.AwaitServing()
 		s.Sleep(2 * time.Minute)
 		s.False(slices.ContainsFunc(s.a.Node.Store.Parts(), func(p store.PartStatus) bool { return p.File == bad.Name && !p.Quarantined }))
+		s.True(s.Status(s.a).Converged, "though the file can never be removed")
 		// The node's own copy must be whole again, with no scrub and no reader.
 		mend()
 		s.a.Disk.Delete(sim.BucketDir, bad.Name)

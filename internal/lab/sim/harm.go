@@ -39,7 +39,7 @@ type harm struct {
 	unreliable hostSet
 	// failing is the hosts whose disks have given errors, so that a write may be on one although its commit failed.
 	failing hostSet
-	// controlLost says that control has lost data, and unchecked is the hosts that have not run ever since.
+	// controlLost says that control has lost data, and unchecked is the hosts that started before it had their counts again.
 	controlLost bool
 	unchecked   hostSet
 	// lostDisks has what was on disks when they were wiped or rolled back.

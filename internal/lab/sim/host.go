@@ -95,7 +95,7 @@ func (h *Host) Start() {
 	}
 	c := h.cluster
 	c.note("start", h)
-	if c.harm.controlLost {
+	if c.harm.controlLost && !c.Control.hasCounted(h) {
 		c.harm.unchecked |= h.bit()
 	}
 	p := c.newProcess(h.Addr)

@@ -47,6 +47,7 @@ type Network struct {
 
 	scanning sync.Mutex
 	owners   map[string]string // process ids, by the files that they had open at the last scan
+	scanned  time.Time         // when that began
 }
 
 // Interpose opens the proxies, and edits the processes' commands to use them.

@@ -48,3 +48,13 @@ func TestOneWayCutHoldsRepliesUntilItHeals(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "ping", string(reply))
 }
+
+func TestOneScanServesCallersThatHungUpWhileTheyWaited(t *testing.T) {
+	n, seen := &Network{}, time.Now()
+	require.Empty(t, n.ownerOf("socket:[1]", seen))
+	first := n.scanned
+	require.Empty(t, n.ownerOf("socket:[2]", seen))
+	require.Equal(t, first, n.scanned)
+	require.Empty(t, n.ownerOf("socket:[3]", time.Now()))
+	require.NotEqual(t, first, n.scanned, "a later connection needs a new scan")
+}

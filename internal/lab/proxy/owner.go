@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -18,11 +19,16 @@ func (n *Network) owner(conn net.Conn) string {
 	if err != nil || inode == 0 {
 		return ""
 	}
-	socket := fmt.Sprintf("socket:[%d]", inode)
+	return n.ownerOf(fmt.Sprintf("socket:[%d]", inode), time.Now())
+}
+
+// ownerOf finds who has a socket that was open at the time seen. One scan serves all that waited for it, those that have
+// closed meanwhile too. With a scan for each of those, the queue would grow until every new connection timed out in it.
+func (n *Network) ownerOf(socket string, seen time.Time) string {
 	n.scanning.Lock()
 	defer n.scanning.Unlock()
-	if n.owners[socket] == "" { // in a burst of connections, one scan serves all that waited for it
-		n.owners = map[string]string{}
+	if !n.scanned.After(seen) {
+		n.owners, n.scanned = map[string]string{}, time.Now()
 		for _, p := range n.Processes {
 			if proc, err := procfs.NewProc(p.Pid()); err == nil {
 				open, _ := proc.FileDescriptorTargets() // it may be ending

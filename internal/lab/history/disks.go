@@ -48,6 +48,6 @@ func (b *blow) noDescriptors() error {
 	if err := unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Max: usual.Max}, nil); err != nil {
 		return err
 	}
-	b.hold(b.node)
+	b.hold() // it is not down: its open connections and its log go on working
 	return unix.Prlimit(pid, unix.RLIMIT_NOFILE, &usual, nil)
 }

@@ -97,12 +97,8 @@ func (o *Outline) Blocks(s Section, keys extent.Range) ([]Block, error) {
 	r := &o.reader
 	all, err := cached(r.cache.blocks(), sectionID{r.footer.ID, s.offset, s.checksum}, func() (blockList, error) {
 		entries := make([]byte, s.size)
-		n, err := r.read(entries, s.offset)
-		if err != nil {
+		if err := Reread(r.file, func() error { return r.readSection(s, entries) }); err != nil {
 			return nil, err
-		}
-		if xxh3.Hash(entries[:n]) != s.checksum {
-			return nil, corruptFooter(r.name, s.offset, "footer checksum mismatch")
 		}
 		blocks := make([]Block, s.Blocks)
 		c := cursorAt(entries)
@@ -110,6 +106,15 @@ func (o *Outline) Blocks(s Section, keys extent.Range) ([]Block, error) {
 		return blocks, nil
 	})
 	return blocksIn(all, keys), err
+}
+
+// readSection fills entries with the verified bytes of a section.
+func (r *Reader) readSection(s Section, entries []byte) error {
+	n, err := r.read(entries, s.offset)
+	if err == nil && xxh3.Hash(entries[:n]) != s.checksum {
+		return corruptFooter(r.name, s.offset, "footer checksum mismatch")
+	}
+	return err
 }
 
 // BlocksIn yields the blocks whose ranges overlap keys, a section at a time. It ends after an error.

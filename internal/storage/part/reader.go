@@ -27,23 +27,31 @@ type Reader struct {
 // Open reads the footer of a part of size bytes. The name appears in errors, and cache may be nil.
 func Open(name string, file io.ReaderAt, size int64, cache *Cache) (*Reader, error) {
 	r := &Reader{name: name, file: file, cache: cache}
+	err := Reread(file, func() (err error) {
+		r.footer, err = r.readFooter(size)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Reader) readFooter(size int64) (*Footer, error) {
 	tail, err := r.readTail(size, min(size, tailGuessBytes))
 	if err != nil {
 		return nil, err
 	}
 	n, ok := tailBytes(tail)
 	if !ok || n > size {
-		return nil, corruptFooter(name, max(size-trailerBytes, 0), "no part trailer")
+		return nil, corruptFooter(r.name, max(size-trailerBytes, 0), "no part trailer")
 	}
 	if n > int64(len(tail)) {
 		if tail, err = r.readTail(size, n); err != nil {
 			return nil, err
 		}
 	}
-	if r.footer, err = decodeFooter(name, tail[int64(len(tail))-n:], size); err != nil {
-		return nil, err
-	}
-	return r, nil
+	return decodeFooter(r.name, tail[int64(len(tail))-n:], size)
 }
 
 func (r *Reader) readTail(size, n int64) ([]byte, error) {
@@ -76,14 +84,16 @@ func (r *Reader) ReadRaw(blocks []Block, buf []byte) error {
 	if size := Bytes(blocks); !adjacent(blocks) || size > int64(len(buf)) {
 		return fmt.Errorf("read part %s: %d blocks are not adjacent, or do not fit in %d bytes", r.name, len(blocks), len(buf))
 	}
-	n, err := r.read(buf[:Bytes(blocks)], blocks[0].Offset)
-	if err != nil {
-		return err
-	}
-	if bad := check(r.name, blocks, buf[:n]); len(bad) > 0 {
-		return bad[0]
-	}
-	return nil
+	return Reread(r.file, func() error {
+		n, err := r.read(buf[:Bytes(blocks)], blocks[0].Offset)
+		if err != nil {
+			return err
+		}
+		if bad := check(r.name, blocks, buf[:n]); len(bad) > 0 {
+			return bad[0]
+		}
+		return nil
+	})
 }
 
 // Check verifies every block, given the bytes of the whole file. A CorruptError names the first bad one.

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
@@ -165,7 +166,7 @@ func (p *Part) Reader(ctx context.Context) (*part.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.store.cache.Reader(p.file.name(), pace.ReaderAt(ctx, object), p.Size)
+	return p.store.cache.Reader(p.file.name(), readerOf(ctx, object), p.Size)
 }
 
 // Outline is Reader for one who has many parts open at once.
@@ -174,7 +175,16 @@ func (p *Part) Outline(ctx context.Context) (*part.Outline, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.store.cache.Outline(p.file.name(), pace.ReaderAt(ctx, object), p.Size)
+	return p.store.cache.Outline(p.file.name(), readerOf(ctx, object), p.Size)
+}
+
+// readerOf returns an object for the work of ctx to read, through the page cache if it has one.
+func readerOf(ctx context.Context, object bucket.Object) io.ReaderAt {
+	paced := pace.ReaderAt(ctx, object)
+	if local, ok := object.(disk.Evicter); ok {
+		return part.CachedFile{ReaderAt: paced, Evict: local.Evict}
+	}
+	return paced
 }
 
 // open returns the part's file, which all its readers share.

@@ -15,7 +15,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
-	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -214,18 +213,25 @@ func (s *Store) ReadWhole(ctx context.Context, day extent.Day, id lineage.PartID
 			return err
 		}
 		defer object.Close()
-		n, err := pace.ReaderAt(ctx, object).ReadAt(buf, 0)
-		if err != nil && !errors.Is(err, io.EOF) {
-			return fmt.Errorf("read part %s: %w", p.file.name(), err)
-		}
-		r, err := s.openObject(p.file, bytes.NewReader(buf[:n]), p.Size)
-		if err != nil {
+		file := readerOf(ctx, object)
+		return part.Reread(file, func() (err error) {
+			footer, err = p.readWhole(file, buf)
 			return err
-		}
-		footer = r.Footer()
-		return r.Check(buf)
+		})
 	})
 	return footer, err
+}
+
+func (p *Part) readWhole(file io.ReaderAt, buf []byte) (*part.Footer, error) {
+	n, err := file.ReadAt(buf, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("read part %s: %w", p.file.name(), err)
+	}
+	r, err := p.store.openObject(p.file, bytes.NewReader(buf[:n]), p.Size)
+	if err != nil {
+		return nil, err
+	}
+	return r.Footer(), r.Check(buf)
 }
 
 // readOffered runs read while the part is pinned, renews its lease, and reports a failure to Fail.

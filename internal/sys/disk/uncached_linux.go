@@ -44,6 +44,9 @@ var directBuffers = sync.Pool{New: func() any {
 	return (*[directBytes]byte)(buf[skip:])
 }}
 
+// ReadExactly replaces that of osFile, whose reads are not aligned. No uncached read goes ahead.
+func (f directFile) ReadExactly(p []byte, offset int64) (int, error) { return f.ReadAt(p, offset) }
+
 func (f directFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	buf := directBuffers.Get().(*[directBytes]byte)
 	defer directBuffers.Put(buf)

@@ -34,6 +34,16 @@ func TestUncachedReadsAnyRange(t *testing.T) {
 			}
 		}
 	}
+
+	// A scrub's reads are paced, and those take another method.
+	exact, ok := f.(interface {
+		ReadExactly(p []byte, offset int64) (int, error)
+	})
+	require.True(t, ok)
+	buf := make([]byte, 77)
+	_, err = exact.ReadExactly(buf, 5)
+	require.NoError(t, err)
+	require.Equal(t, data[5:82], buf)
 }
 
 func TestTheReserveIsGivenBackByHalves(t *testing.T) {

@@ -149,7 +149,10 @@ func (c *Compactor) doAll(ctx context.Context, e effort) error {
 		p.effort = e
 		tasks := c.findTasks(p, eligible)
 		if len(tasks) == 0 {
-			if p.maxJobBytes = math.MaxInt64; len(c.findTasks(p, eligible)) > 0 {
+			// A part may have arrived or shrunk since that search, so not every task of this one was too large.
+			room := p.maxJobBytes
+			p.maxJobBytes = math.MaxInt64
+			if slices.ContainsFunc(c.findTasks(p, eligible), func(t task) bool { return t.bytes() > room }) {
 				return ErrNoRoom
 			}
 			return nil

@@ -94,6 +94,7 @@ func (k *Keeper) serveSearch(ctx context.Context, req *searchRequest) (*searchRe
 	}
 	k.View.Adopt(req.Shard)
 	k.View.AdoptHistory(req.Open, req.Shelves...)
+	k.Fetcher.AwaitOffers(ctx, req.Shard.Keys, req.Ignore) // or a question that nobody can answer would hide a hole
 	if err := k.Store.Sync(ctx); err != nil {
 		return nil, err
 	}

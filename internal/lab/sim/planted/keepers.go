@@ -50,6 +50,9 @@ var keeperBugs = []bug{
 	{"H9: rows that are being fetched do not count", "TestH9RowsOnTheirWayAreNoHole", []edit{
 		{"node/keep/search.go", "extent.UnionByDay(arriving, held)", "extent.UnionByDay(arriving[:0], held)"},
 	}},
+	{"H9: asking in vain hides a hole", "TestH9AHoleIsListedWhileKeepersAskInVain", []edit{
+		{"node/keep/search.go", "k.Fetcher.AwaitOffers(ctx, req.Shard.Keys, req.Ignore)", ""},
+	}},
 	{"H10: nodes do not remember their shelves", "TestH10NodesRememberTheirShelves", []edit{
 		{"node/member/history.go", "if len(encoded) == 0 {", "if true {"},
 	}},

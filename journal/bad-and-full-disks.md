@@ -27,6 +27,16 @@ Waiting 0.6 s for each block would take 35 minutes for one part of 3,500. Only t
 | Drop the file's pages, then read | Not built. It evicts the parts that queries use, once a day, and read-ahead fills the cache again. |
 | `O_DIRECT` | Chosen. The cache is neither read nor changed. |
 
+That left the opposite case open: a bad page above a sound file. Readers failed on it and quarantined the part, and the scrub gave the part back.
+`TestEverythingAtOnceOnGoroutines` failed 10 runs of 30, since a bit that it flips in a file not yet synced reaches only the simulated cache.
+The suspects were paged footers, batched installs and mending in place, and all were innocent: in each of 12 failures examined, the file's cache and platter differed.
+
+| A bad page above a sound file | |
+|---|---|
+| Make the simulated flip reach the platter too | Not built. The test would pass, and bad memory would still condemn sound parts. |
+| The scrub reads the cache as well | Not built. It costs a second read, and readers fail until the scrub comes round. |
+| On a bad checksum, evict the file's pages and read once more | Chosen. It costs nothing until a checksum fails. No failure in 290 runs, 50 of them with the race detector. |
+
 | Order | |
 |---|---|
 | By day and age, at stored bytes ÷ interval | Not built. Merges and expiry change both the order and the total under the position. |

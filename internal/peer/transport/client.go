@@ -70,7 +70,7 @@ func (c *Client) Call(ctx context.Context, addr, method string, req rpc.Message)
 func (c *Client) exchange(ctx context.Context, addr string, request frame) (reply frame, proven bool, err error) {
 	conn := c.take(addr, request.Lane)
 	defer conn.users.Add(-1)
-	reply, err = conn.exchange(ctx, request)
+	reply, err = conn.roundTrip(ctx, request)
 	return reply, conn.heard.Load(), err
 }
 

@@ -79,6 +79,7 @@ func (c *conn) receive(socket net.Conn) error {
 			return err
 		}
 		c.heard.Store(true)
+		c.confirm(reply.call)
 		if arrived := c.forget(reply.call); arrived != nil {
 			arrived <- reply
 		} else {
@@ -96,16 +97,14 @@ func (c *conn) forget(call uint32) chan frame {
 	return arrived
 }
 
-func (c *conn) exchange(ctx context.Context, request frame) (frame, error) {
-	c.expect(request)
-	return c.roundTrip(ctx, request)
-}
-
 func (c *conn) roundTrip(ctx context.Context, request frame) (frame, error) {
 	arrived := make(chan frame, 1)
 	c.mu.Lock()
 	c.last++
 	request.call, c.waiting[c.last] = c.last, arrived
+	if request.label != knockLabel {
+		c.expect(request)
+	}
 	c.mu.Unlock()
 	defer c.forget(request.call)
 

@@ -30,7 +30,7 @@ var errDiscarded = errors.New("the connection brings no answers, though a new on
 type hearing struct {
 	// reads counts the reads that brought bytes.
 	reads atomic.Uint64
-	// largest is the size of the largest request since the last of them, or 0 if there has been none.
+	// largest is the size of the largest request since the newest was last answered, or 0 if there has been none.
 	largest atomic.Int64
 	// watched says that a check is scheduled or under way.
 	watched atomic.Bool
@@ -46,17 +46,25 @@ func (r hearingReader) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
 	if n > 0 {
 		r.reads.Add(1)
-		r.largest.Store(0)
 	}
 	return n, err
 }
 
-// expect notes a request that is about to be sent, and schedules a check unless there is one.
+// expect notes a request that is about to be sent, and schedules a check unless there is one. The caller holds c.mu.
 func (c *conn) expect(request frame) {
 	if size := int64(headerBytes + len(request.Head) + len(request.Body)); size > c.hearing.largest.Load() {
 		c.hearing.largest.Store(size)
 	}
 	c.schedule()
+}
+
+// confirm notes a reply. Only one to the newest request shows that none has been discarded.
+func (c *conn) confirm(call uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if call == c.last {
+		c.hearing.largest.Store(0)
+	}
 }
 
 func (c *conn) schedule() {

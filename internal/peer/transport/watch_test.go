@@ -3,6 +3,7 @@ package transport_test
 import (
 	"context"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -56,6 +57,32 @@ func TestAConnectionThatDiscardsRequestsIsReplaced(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnEarlierAnswerDoesNotHideADiscardedRequest(t *testing.T) {
+	cfg := transport.Config{Cluster: "c"}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	proxy := &forgetful{Listener: listener}
+	forgotten := make(chan struct{})
+	forget := sync.OnceFunc(func() {
+		proxy.era.Add(1)
+		close(forgotten)
+		time.Sleep(50 * time.Millisecond) // for the second request to be sent
+	})
+	answer := func(context.Context, string, rpc.Message) rpc.Message {
+		forget()
+		return rpc.Message{}
+	}
+	go func() { _ = transport.Serve(t.Context(), proxy, cfg, handler(answer), quiet) }()
+	c := client(t, cfg)
+	c.SetPatience(200 * time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	go func() { _, _ = c.Call(ctx, listener.Addr().String(), "a.b", rpc.Message{}) }()
+	<-forgotten
+	_, err = c.Call(ctx, listener.Addr().String(), "a.b", rpc.Message{})
+	require.NoError(t, err)
 }
 
 func TestALongCallKeepsItsConnection(t *testing.T) {

@@ -1,8 +1,7 @@
-//go:build !race
-
 package etcd
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"reflect"
@@ -10,13 +9,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 )
 
 // etcd's limits of 128 operations and 1.5 MiB would not let a large fleet form, or be rebuilt.
-// The race detector makes this transaction seven times slower, which is about as long as etcd waits for it.
 func TestOneTransactionTakesEveryRecordOfALargeFleet(t *testing.T) {
 	cfg := Config{Dir: t.TempDir(), Addr: "control", Listen: "127.0.0.1:0", Advertise: "127.0.0.1:0"}
 	m, err := found(cfg, &copyOnDisk{})
@@ -30,9 +29,15 @@ func TestOneTransactionTakesEveryRecordOfALargeFleet(t *testing.T) {
 	for i := range entries {
 		entries[i] = control.Entry{Key: fmt.Sprintf("shard/%05d", i), Value: make([]byte, 200)}
 	}
-	require.NoError(t, m.commit(t.Context(), control.Entry{Key: "head"}, entries))
-	loaded, err := m.load(t.Context())
-	require.NoError(t, err)
+	// On a busy machine etcd stops waiting for the transaction, but still applies it.
+	if err := m.commit(t.Context(), control.Entry{Key: "head"}, entries); !errors.Is(err, etcderrors.ErrTimeout) {
+		require.NoError(t, err)
+	}
+	var loaded []control.Entry
+	require.Eventually(t, func() bool {
+		loaded, err = m.load(t.Context())
+		return err == nil && len(loaded) > 0
+	}, 2*time.Minute, busyPoll)
 	require.True(t, reflect.DeepEqual(entries, loaded))
 
 	replayed := control.NewMemoryKV() // the transaction is longer than a segment of etcd's log

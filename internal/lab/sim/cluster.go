@@ -68,6 +68,8 @@ type Cluster struct {
 	interceptors []*Interceptor
 	clocks
 	values uint64 // counts the values written, so that they differ
+	// undrained is where the rows were when the first drain was asked for.
+	undrained map[*Row]hostSet
 }
 
 // Play runs a story on a cluster that has formed. It returns the first broken promise.

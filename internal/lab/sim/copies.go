@@ -35,6 +35,9 @@ func (c *Cluster) auditAfterDrains() map[*Row]hostSet {
 // It excuses the copies that a fault took unnoticed or after the question, and not those of a disk that was wiped before it.
 func (c *Cluster) checkThreeCopies(asked time.Duration, before map[*Row]hostSet, via *Host, status admin.Status) {
 	c.Stats.Events["three copies claimed"]++
+	if before == nil {
+		before = c.undrained // the first drain may have begun since the question
+	}
 	var empty hostSet
 	for _, number := range slices.Sorted(maps.Keys(c.harm.wiped)) {
 		if c.harm.wiped[number] < asked {

@@ -27,6 +27,9 @@ func (c *Cluster) Operate(command func(context.Context, *node.Node) error) (err 
 
 // Drain moves every seat off a node, or with undo lets it take seats again.
 func (c *Cluster) Drain(id quorum.NodeID, undo bool) error {
+	if c.undrained == nil {
+		c.undrained = c.audit()
+	}
 	c.note("drain", id, "undo:", undo)
 	return c.Operate(func(ctx context.Context, n *node.Node) error {
 		_, err := n.Admin.Drain(ctx, id, undo)

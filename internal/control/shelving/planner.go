@@ -22,6 +22,8 @@ type planner struct {
 	layout
 	zones  placement.Zones
 	braked bool
+	// manyFailed spares the shelves of nodes whose disks have failed.
+	manyFailed bool
 	// hurried is set while shelves are taken off keepers that cannot cope. Being busy then excuses nobody.
 	hurried bool
 	// serving counts the nodes that are neither draining nor forgotten.
@@ -90,6 +92,7 @@ func newPlanner(f Fleet, policy placement.Policy) *planner {
 		}
 	}
 	p.zones, p.braked = placement.ZonesOf(plain, policy), placement.Braked(plain, policy)
+	p.manyFailed = manyFailed(f.Nodes)
 
 	shelves := make([]shelf, len(f.Shelves))
 	p.shelves = make([]*shelf, len(shelves))

@@ -74,6 +74,18 @@ func TestAKeeperThatIsBrieflyAwayOrSlowIsLeftAlone(t *testing.T) {
 	require.Zero(t, f.totalCopied())
 }
 
+func TestDisksThatFailTogetherAreNotRebuiltUntilFewAreLeft(t *testing.T) {
+	f := settled(t, 30, terabyte)
+	f.node("n0").Health, f.node("n0").Evicted = health.Failed, true
+	f.node("n1").Health, f.node("n2").Health = health.Failed, health.Failed
+	f.settle()
+	require.Zero(t, f.totalCopied())
+
+	f.node("n1").Health, f.node("n2").Health = health.OK, health.OK
+	f.settle()
+	require.Zero(t, f.keeps("n0"))
+}
+
 func TestAKeeperThatReturnsMidwayKeepsItsShelves(t *testing.T) {
 	f := settled(t, 30, terabyte)
 	kept := f.keeps("n0")

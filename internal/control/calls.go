@@ -122,6 +122,9 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 	if err != nil {
 		return nil, err
 	}
+	if old := sought.nodes[id]; old != nil && old.Node.Addr != entry.Node.Addr {
+		t.announceAddress(s, entry.Node.Epoch)
+	}
 	t.Log.Info("node registered", "node", id, "start", entry.Start, "sealed_shards", len(entry.Proofs))
 	return &Registered{
 		Seal:      quorum.Seal{Generation: s.Generation, Start: entry.Start, Proofs: entry.Proofs},
@@ -129,6 +132,16 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 		Commits:   entry.Commits,
 		Update:    *t.update(s, s.table, 0),
 	}, nil
+}
+
+// announceAddress ends every waiting beat. No record need change when a node moves, yet any node may have to call it.
+func (t *term) announceAddress(s *state, epoch quorum.Epoch) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.readdressed = max(t.readdressed, epoch)
+	for _, id := range s.ids {
+		t.presence(id).news.Notify()
+	}
 }
 
 func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
@@ -152,6 +165,7 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 		s = t.state.Load()
 		t.mu.Lock()
 		ended, retold := t.ended, t.timeNews(s).Gist() != hb.Time.Told
+		readdressed := hb.Seen < t.readdressed
 		t.mu.Unlock()
 		if ended || ctx.Err() != nil {
 			return nil, ErrNoLeader
@@ -160,7 +174,7 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 			return nil, err
 		}
 		records, left := s.newsFor(hb), deadline-t.Runtime.Uptime()
-		if len(records) > 0 || s.hasShelfNews(hb.Node, hb.Seen) || retold || left <= 0 {
+		if len(records) > 0 || s.hasShelfNews(hb.Node, hb.Seen) || retold || readdressed || left <= 0 {
 			u := t.updateFor(hb.Identity, s, records)
 			u.ShelvesHeard = t.shelvesHeard(hb.Identity)
 			return u, nil

@@ -55,6 +55,8 @@ type term struct {
 	testimonies    testimonies
 	firstTestimony time.Duration
 	inbox          *inbox
+	// readdressed is the last epoch at which a node changed its address. mu guards it.
+	readdressed quorum.Epoch
 }
 
 // transaction is a decision that waits to be made and committed, along with any others that wait.

@@ -344,3 +344,17 @@ func TestAStartThatALostRebuildSeatedRegistersAgain(t *testing.T) {
 		s.unaided()
 	})
 }
+
+// Status can be converged at once, and an operator's next command may have any node call the one that moved.
+func TestEveryNodeSoonHearsOfANewAddress(t *testing.T) {
+	play(t, func(s *story) {
+		s.Converge()
+		s.replace(s.b).Scrap()
+		s.b.AwaitServing()
+		s.Sleep(300 * time.Millisecond)
+		for _, h := range s.Hosts {
+			at := slices.IndexFunc(h.Node.View.Nodes(), func(n quorum.Node) bool { return n.ID == s.b.ID })
+			s.Equal(s.b.Addr, h.Node.View.Nodes()[at].Addr, h)
+		}
+	}, nodes(9))
+}

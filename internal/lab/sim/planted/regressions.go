@@ -9,6 +9,9 @@ var regressionBugs = []bug{
 	{"a count from a lost rebuild passes for the next one's", "TestAStartThatALostRebuildSeatedRegistersAgain", []edit{
 		{"control/register.go", "id.Generation != s.Generation", "false"},
 	}},
+	{"a new address waits for the next beat", "TestEveryNodeSoonHearsOfANewAddress", []edit{
+		{"control/calls.go", "hb.Seen < t.readdressed", "false"},
+	}},
 	{"a lookup waits for the one before", "TestALostLookupDoesNotHoldUpTheNext", []edit{
 		{"node/member/heartbeat.go", "reads.Go(func() {", "reads.Wait()\nreads.Go(func() {"},
 	}},

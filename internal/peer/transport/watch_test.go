@@ -70,11 +70,11 @@ func TestAnEarlierAnswerDoesNotHideADiscardedRequest(t *testing.T) {
 		close(forgotten)
 		time.Sleep(50 * time.Millisecond) // for the second request to be sent
 	})
-	answer := func(context.Context, string, rpc.Message) rpc.Message {
+	answer := handler(func(context.Context, string, rpc.Message) rpc.Message {
 		forget()
 		return rpc.Message{}
-	}
-	go func() { _ = transport.Serve(t.Context(), proxy, cfg, handler(answer), quiet) }()
+	})
+	go func() { _ = transport.Serve(t.Context(), proxy, cfg, answer, quiet) }()
 	c := client(t, cfg)
 	c.SetPatience(200 * time.Millisecond)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -38,10 +38,13 @@ func (p *planner) whyAbandon(s *shard) string {
 	}
 	// In such a rush, nodes that are only busy also beat late.
 	grace := min(p.MoveTimeout/2, p.MoveTimeout*time.Duration(p.moving/movesPerTimeout)/maxTimeouts)
-	if leaver := p.byID[s.Move.Leaving]; !leaver.Live || !leaver.Health.Works() {
-		timeouts *= deadLeaverPatience
-	} else if slices.ContainsFunc(s.members[:], func(n *node) bool { return !n.Live && n.Overdue >= grace }) {
+	// Without both staying members the move cannot finish. Even an unwell leaver is then needed: it may have recovered.
+	leaver := p.byID[s.Move.Leaving]
+	if leaver.Live && slices.ContainsFunc(s.members[:], func(n *node) bool { return !n.Live && n.Overdue >= grace }) {
 		return "a staying member is down"
+	}
+	if !leaver.Live || !leaver.Health.Works() {
+		timeouts *= deadLeaverPatience
 	}
 	if s.Age >= p.MoveTimeout*time.Duration(min(timeouts, maxTimeouts)) {
 		return tookTooLong

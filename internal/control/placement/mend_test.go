@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -73,6 +74,19 @@ func TestMoveIsAbandoned(t *testing.T) {
 	s.Age = 0
 	f.silence("n1", time.Second)
 	require.Equal(t, placement.Abandon, f.plan()[0].Action, "the muted leaver is needed at once")
+}
+
+func TestAnUnwellLeaverIsNeededOnceAStayingMemberIsDown(t *testing.T) {
+	f := newFleet(4)
+	f.Shards = f.Shards[:1]
+	s := &f.Shards[0]
+	s.Members, s.Move = [3]quorum.Member{{Node: "n0"}, {Node: "n1"}, {Node: "n2"}}, &quorum.Move{Leaving: "n0", Joining: "n3"}
+	f.Nodes[0].Health, f.Nodes[0].Evicted, s.Age = health.Failed, true, policy.MoveTimeout
+	require.Empty(t, f.plan(), "a move that can finish has more time")
+	f.silence("n1", time.Second)
+	steps := f.plan()
+	require.Len(t, steps, 1)
+	require.Equal(t, placement.Abandon, steps[0].Action)
 }
 
 func TestZoneOutageGetsStandInsButNoRebalancing(t *testing.T) {

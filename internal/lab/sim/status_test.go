@@ -265,3 +265,15 @@ func TestLineageNamesTheKeepers(t *testing.T) {
 		s.ElementsMatch([]quorum.NodeID{s.x.ID, s.y.ID, s.z.ID}, keepers)
 	})
 }
+
+func TestAZoneCountsWhileItsOnlyNodeAnswersThoughControlHasGivenUpOnIt(t *testing.T) {
+	play(t, func(s *story) {
+		lone, via := s.Hosts[1], s.Hosts[0]
+		s.drop(calls(lone, "control."))
+		s.Await("its seat has gone to another zone", func() bool { return !s.seated(lone) })
+		s.Sleep(30 * time.Second)
+		s.save(via)
+		status := s.Status(via)
+		s.False(status.ThreeCopies || status.Converged)
+	}, nodes(4), func(s *sim.Settings) { s.Policy.StandInAfter, s.Policy.ReplaceAfter = 2*time.Second, 6*time.Second })
+}

@@ -129,7 +129,14 @@ func TestCopiesInTooFewZonesHaveNotConverged(t *testing.T) {
 	require.Equal(t, []string{"the copies are in 2 of 3 zones (3 shards)"}, c.status().Reasons)
 
 	c.overview.Nodes[5].HoldsZone = false
+	require.False(t, c.status().Converged, "control has given up on the third zone's last node, but it answers")
+
+	c.overview.Nodes[5].Draining = true
 	require.True(t, c.status().Converged, "the third zone has no node left")
+
+	c.overview.Nodes[5].Draining, c.nodes[5].err = false, errors.New("timeout")
+	require.Equal(t, 2, zonesOf(c.nodes, c.overview).wanted, "its last node is long gone")
+	c.nodes[5].err = nil
 
 	c.overview.Nodes = nil
 	require.False(t, c.status().Converged, "a control that has lost its data knows of no zone")

@@ -13,15 +13,18 @@ type zoning struct {
 	wanted int
 }
 
-// zonesOf counts the zone of every node, but for those that control says are leaving or long gone.
+// zonesOf counts the zone of every node, but for those that control says are leaving or long gone. A node that
+// has just answered is not gone, whatever control last heard of it.
 func zonesOf(nodes []witness, overview *control.Overview) zoning {
 	z, holds := zoning{of: map[quorum.NodeID]string{}}, map[quorum.NodeID]bool{}
+	answered := map[quorum.NodeID]bool{}
 	for _, w := range nodes {
-		z.of[w.ID], holds[w.ID] = w.Zone, true
+		z.of[w.ID], holds[w.ID], answered[w.ID] = w.Zone, true, w.err == nil
 	}
 	if overview != nil && !overview.Rebuilding {
 		for _, n := range overview.Nodes {
-			z.of[n.Node.ID], holds[n.Node.ID] = n.Node.Zone, n.HoldsZone
+			back := answered[n.Node.ID] && !n.Draining && !n.Node.Forgotten
+			z.of[n.Node.ID], holds[n.Node.ID] = n.Node.Zone, n.HoldsZone || back
 		}
 	}
 	counted := map[string]bool{}

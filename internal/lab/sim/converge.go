@@ -28,7 +28,7 @@ const (
 
 // Status asks a node about the whole cluster. If the answer is that every row has three copies, that is checked.
 func (c *Cluster) Status(via *Host) (status admin.Status) {
-	asked, before := c.World.Elapsed(), c.auditAfterDrains()
+	asked, before, crowded := c.World.Elapsed(), c.auditAfterDrains(), c.auditIfCrowded()
 	if err := via.operate(func(ctx context.Context, n *node.Node) error {
 		status = n.Admin.Status(ctx)
 		return nil
@@ -37,7 +37,7 @@ func (c *Cluster) Status(via *Host) (status admin.Status) {
 	}
 	c.World.Tracef("status via %s: converged=%t wants=%d %q", via, status.Converged, status.Wants, status.Reasons)
 	if status.ThreeCopies {
-		c.checkThreeCopies(asked, before, via, status)
+		c.checkThreeCopies(asked, before, crowded, via, status)
 	} else if status.Converged {
 		c.Failf("%s says that the cluster has converged without three copies", via)
 	}

@@ -31,9 +31,26 @@ func (c *Cluster) auditAfterDrains() map[*Row]hostSet {
 	return c.audit()
 }
 
+// auditIfCrowded is audit, or nil unless a shard has members in one zone and a holder that is leaving or has left.
+// That holder may have the only copy in the third zone, and delete it just after status has rightly counted it.
+func (c *Cluster) auditIfCrowded() map[*Row]hostSet {
+	for _, rec := range c.Table() {
+		var members hostSet
+		for _, m := range rec.Members {
+			if h := c.Host(m.Node); h != nil {
+				members |= h.bit()
+			}
+		}
+		if c.zonesOf(members) < members.len() && (rec.Move != nil || len(rec.Former) > 0) {
+			return c.audit()
+		}
+	}
+	return nil
+}
+
 // checkThreeCopies checks a claim that every row saved before asked is on three nodes, in three zones where there are three.
 // It excuses the copies that a fault took unnoticed or after the question, and not those of a disk that was wiped before it.
-func (c *Cluster) checkThreeCopies(asked time.Duration, before map[*Row]hostSet, via *Host, status admin.Status) {
+func (c *Cluster) checkThreeCopies(asked time.Duration, before, crowded map[*Row]hostSet, via *Host, status admin.Status) {
 	c.Stats.Events["three copies claimed"]++
 	if before == nil {
 		before = c.undrained // the first drain may have begun since the question
@@ -61,7 +78,7 @@ func (c *Cluster) checkThreeCopies(asked time.Duration, before map[*Row]hostSet,
 		if holders.len() < quorum.Replicas {
 			c.Failf("%s says that every row has three copies, but only %v have %v", via, c.hostsIn(copies[r]), r)
 		}
-		if zones := c.zonesOf(holders | before[r]); zones < min(len(serving), quorum.Replicas) {
+		if zones := max(c.zonesOf(holders|before[r]), c.zonesOf(crowded[r])); zones < min(len(serving), quorum.Replicas) {
 			c.Failf("%s says that every row has three copies, but %v is on %v, in %d zones", via, r, c.hostsIn(copies[r]), zones)
 		}
 	}

@@ -191,3 +191,22 @@ func TestBackgroundWorkLeavesTheLastOfTheDisk(t *testing.T) {
 		n.flush()
 	})
 }
+
+func TestAStrayThatAStartCouldNotOpenIsAdoptedWithoutAScrub(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{ScrubInterval: 1000 * 24 * time.Hour})
+		n.flushed(3)
+		n.kill()
+		for _, name := range append(n.files("data", ".log"), "index") {
+			n.disk.Delete("data", name)
+		}
+		n.failParts(simdisk.Open, syscall.EMFILE)
+		n.start()
+		w.sleep(time.Hour) // past the listings that follow a start on an empty disk
+		require.Empty(t, n.Parts())
+
+		n.disk.SetHook(nil)
+		w.sleep(15 * time.Minute)
+		requireExtent(t, ids(1, 3), n.cell(today).Held)
+	})
+}

@@ -73,7 +73,7 @@ func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report 
 	if len(strays) == 0 {
 		return nil
 	}
-	// One that cannot be read now is left alone for the next scrub.
+	// One that cannot be read now is left to the rechecker.
 	_ = sched.Each(s.rt, len(strays), s.cfg.Workers, func(i int) error {
 		st := strays[i]
 		s.locked(func() { st.dropped = s.state == opened && s.dayIfAny(st.file.day).dropped(st.file.id) })
@@ -91,6 +91,8 @@ func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report 
 		for _, st := range strays {
 			if st.err != nil && !errors.Is(st.err, fs.ErrNotExist) {
 				s.cfg.Log.Warn("an unlisted part cannot be read", "part", st.file.name(), "err", st.err)
+				s.strayUnread = true
+				s.wakeRechecker.Notify()
 			}
 			untracked := s.files[st.file.fileKey] == nil
 			replaced := st.file.part != nil && st.footer != nil

@@ -124,7 +124,7 @@ func (s *Store) checkSuspects(ctx context.Context) {
 	})
 }
 
-// runRechecker gives back the parts that a disk could not read for a while, as
+// runRechecker gives back the parts and strays that could not be read for a while, as
 // after a loose cable. They may be the last copies, so this cannot wait for a scrub.
 func (s *Store) runRechecker(ctx context.Context) {
 	for pause := retryInterval; sched.Sleep(ctx, s.rt, pause); pause = min(2*pause, lastRecheck) {
@@ -133,7 +133,11 @@ func (s *Store) runRechecker(ctx context.Context) {
 			_, _, _ = s.verifyFile(ctx, p.file) // it is tried again after the pause
 		}
 		s.unpinAll(parts)
-		if len(parts) == 0 {
+		var strays bool
+		if s.locked(func() { strays, s.strayUnread = s.strayUnread, false }); strays && s.relist(ctx) != nil {
+			s.locked(func() { s.strayUnread = true })
+		}
+		if len(parts) == 0 && !strays {
 			s.rt.Wait(ctx, s.wakeRechecker, sched.Forever)
 			pause = retryInterval / 2
 		}

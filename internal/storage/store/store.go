@@ -106,6 +106,8 @@ type Store struct {
 
 	// deletesPending says that listed parts may yet vanish, by DELETEs that this disk knows nothing of (relist.go).
 	deletesPending bool
+	// strayUnread says that a passing error kept a file in the bucket from being adopted.
+	strayUnread bool
 
 	reserve  reserve
 	troubles [troubleSources]trouble

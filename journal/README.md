@@ -71,4 +71,5 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Testing an upgrade from an archive](released-data.md) |
 | | [Load that checks every answer](checked-load.md) |
 | | [Benchmarks that look like the user](hard-recoveries.md) |
+| | [Measuring against the release](against-the-release.md) |
 | | [The baseline: v0.1.0](baseline.md) |

@@ -1,0 +1,52 @@
+# Measuring against the release
+
+Keepers, the budget, health checks and label files all add work to a node. These runs asked what that costs beside a10462f, and whether the hard recoveries
+gained. [The manual](../docs/performance.md#beside-the-last-release) has the commands and each run. Nothing was changed as a result, and no miss is explained yet.
+
+| Target | Commit | Result |
+|---|---|---|
+| The reference heal, a tenth longer at most | ef94684 | Met: both medians are 0.36 s. The slowest run, 0.46 s, fetched the most: 511 MB. |
+| CPU for a row, a tenth more at most | ef94684 | 1.10 by the medians, and 1.05, 1.10 and 1.01 by pairs. Not profiled. |
+| A frozen zone costs 1.25 times as much with 88 days as with one | db07eb5 | Missed: 7.3, against 5.0 for a10462f, at a quarter of the size |
+| 1,000 idle nodes take 5 cores and 20 MiB each | 3053e74 | Missed in the one run that gave figures: 5.8 cores and 25 MiB, against 2.9 and 14 |
+| A lost disk is rebuilt at 8 disk speeds, and the aim is 12 | db07eb5 | No figure: the fleet never came to rest before the fault |
+
+## The reference heal
+
+[The budget](background-budget.md) had made it 1.7 times slower. That is gone since a58b4da, which pauses merges at a repair's start, though other commits came between the two measurements.
+ef94684 has the fault in a scrub's reads that 16905b3 fixed. `bench ingest` scrubs after it has counted the CPU.
+
+## A frozen zone
+
+| Extra CPU-seconds, 15 nodes | One day | 88 days |
+|---|---|---|
+| a10462f | 6.1, 5.2, 4.4 | 29, 26, 28 |
+| db07eb5 | 3.7, 5.4, 7.0 | 43, 40, 31 |
+
+[A seat that inherits only what changed](keepers.md#a-seat-costs-what-changed) should have closed this gap, and here the cost rose. Both builds fetched under 2 MB, so it is not copying.
+The worst p99s while the zone healed were 170 to 530 ms for a10462f, and 200 to 290 ms now.
+
+At this size the freeze comes about ten seconds after the history is in place. Work that follows a backfill, such as label files, may therefore be counted as the fault's.
+That is a guess. The run that was to be profiled shared a machine with a load average of 400 to 600, and did not reach its fault.
+
+## Idle nodes
+
+Each run was allowed a minute, on the strength of an earlier start of 11 s. That was too little: starts took 21 to 38 s, and two runs of the new build and one of the old were not ready at all.
+The virtual machine waited 140 to 510 CPU-seconds for its host in those three.
+
+A CPU profile of 30 idle nodes had one second of samples. Waking tasks was a quarter of it, the collector a quarter, and beats a twelfth. Neither it nor the heap profile showed one cause,
+and no profile of a10462f was taken to set beside them. Health's pings are new, and are the first thing to rule out.
+
+## A lost disk
+
+Two runs at full size, 60 nodes and 87 M rows, were stopped while they waited for rows to stay where they are. The machine's load average was 300 to 670.
+
+The first met the scrub's fault, and quarantined about 500 healthy parts. In the second, status said this after the history had been written:
+
+| Minutes after | Fetched | Still to hand over or release | Parts on a node |
+|---|---|---|---|
+| 7 | 4.5 GB | 539 MB | 2,700 to 3,800 |
+| 14 | 5.6 GB | 816 MB | 4,000 to 4,600, on the six that were fetching |
+
+Nodes held 24 to 68 MB each, so the fleet had fetched about twice what it stored, and what was left to move had grown. Whether shelves also keep moving on an idle machine is not known.
+Parts were 10 to 20 kB. At that size [a file costs several times its bytes](hard-recoveries.md#capping-a-disk) under a cap, which alone would keep the figure below 8.

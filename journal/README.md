@@ -68,6 +68,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Four small models, and a story for each guard](models.md) |
 | | [Checking the order of locks from the source](lock-order.md) |
 | | [A history checker with bounds](history-checker.md) |
+| | [Checking the promises from outside](promises.md) |
 | | [Testing an upgrade from an archive](released-data.md) |
 | | [Load that checks every answer](checked-load.md) |
 | | [Benchmarks that look like the user](hard-recoveries.md) |

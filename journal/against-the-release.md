@@ -35,7 +35,7 @@ Each run was allowed a minute, on the strength of an earlier start of 11 s. That
 The virtual machine waited 140 to 510 CPU-seconds for its host in those three.
 
 A CPU profile of 30 idle nodes had one second of samples. Waking tasks was a quarter of it, the collector a quarter, and beats a twelfth. Neither it nor the heap profile showed one cause,
-and no profile of a10462f was taken to set beside them. Health's pings are new, and are the first thing to rule out.
+and no profile of a10462f was taken to set beside them. Those nodes took 13 MiB each, so the excess may grow with the fleet. Health's pings are new, and are the first thing to rule out.
 
 ## A lost disk
 

@@ -9,7 +9,7 @@ gained. [The manual](../docs/performance.md#beside-the-last-release) has the com
 | CPU for a row, a tenth more at most | ef94684 | 1.10 by the medians, and 1.05, 1.10 and 1.01 by pairs. Not profiled. |
 | A frozen zone costs 1.25 times as much with 88 days as with one | db07eb5 | Missed: 7.3, against 5.0 for a10462f, at a quarter of the size |
 | 1,000 idle nodes take 5 cores and 20 MiB each | 3053e74 | Missed in the one run that gave figures: 5.8 cores and 25 MiB, against 2.9 and 14 |
-| A lost disk is rebuilt at 8 disk speeds, and the aim is 12 | db07eb5 | No figure: the fleet never came to rest before the fault |
+| A lost disk is rebuilt at 8 disk speeds, and the aim is 12 | db07eb5 | No figure: neither run reached its fault |
 
 ## The reference heal
 
@@ -39,7 +39,7 @@ and no profile of a10462f was taken to set beside them. Those nodes took 13 MiB 
 
 ## A lost disk
 
-Two runs at full size, 60 nodes and 87 M rows, were stopped while they waited for rows to stay where they are. The machine's load average was 300 to 670.
+Two runs at full size, 60 nodes and 87 M rows, were stopped in the step that merges the history and waits for it to rest; the second was in a forced `compact`. The machine's load average was 300 to 670.
 
 The first met the scrub's fault, and quarantined about 500 healthy parts. In the second, status said this after the history had been written:
 

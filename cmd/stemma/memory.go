@@ -33,13 +33,14 @@ type share byteSize
 // The shares add up to more than the whole, because they are rarely full together
 // and heads hold the same labels as the series table. The guard covers the rest.
 const (
-	headShare   share = 3
-	seriesShare share = 4
-	writeShare  share = 4
-	queryShare  share = 4
-	scanShare   share = 8
-	indexShare  share = 16
-	cacheShare  share = 32
+	headShare       share = 3
+	seriesShare     share = 4
+	writeShare      share = 4
+	queryShare      share = 4
+	backgroundShare share = 4
+	scanShare       share = 8
+	indexShare      share = 16
+	cacheShare      share = 32
 )
 
 func (s share) String() string { return fmt.Sprintf("MEMORY/%d", s) }

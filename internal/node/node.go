@@ -89,6 +89,8 @@ type Tuning struct {
 	CacheBytes, IndexBytes int64
 	// ScanBytes bounds the blocks and pages that running scans hold.
 	ScanBytes int64
+	// BackgroundBytes bounds what flushes and merges hold while they compute.
+	BackgroundBytes int64
 	// SeriesBytes bounds the labels that are kept for writes.
 	SeriesBytes int64
 	// ReserveBytes is the least room that Dir keeps for when its disk is full. With zero it keeps none.
@@ -141,7 +143,8 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n.Budget = pace.New(pace.Config{
-		Runtime: rt, Processors: cmp.Or(cfg.Workers, store.DefaultWorkers), RemoteBucket: cfg.RemoteBucket, Metrics: cfg.Metrics,
+		Runtime: rt, Processors: cmp.Or(cfg.Workers, store.DefaultWorkers), MemoryBytes: cfg.BackgroundBytes,
+		RemoteBucket: cfg.RemoteBucket, Metrics: cfg.Metrics,
 	})
 	changed := sched.NewSignal()
 	n.Store, err = store.Open(ctx, store.Config{

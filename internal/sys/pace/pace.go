@@ -51,6 +51,8 @@ type Config struct {
 	Runtime sched.Runtime
 	// Processors is how many tasks the node can run at once.
 	Processors int
+	// MemoryBytes bounds what the steps of Compute hold together, by how many run at once. Zero is no bound.
+	MemoryBytes int64
 	// RemoteBucket says that parts are read over a network, and not from the disk that requests use.
 	RemoteBucket bool
 	Metrics      prometheus.Registerer
@@ -71,7 +73,7 @@ func New(cfg Config) *Budget {
 	b := &Budget{cfg: cfg}
 	// Reads and writes are steered apart, because cloud disks cap them apart and many reads come from memory.
 	b.reads, b.writes = newLane(cfg.Runtime, readTime), newLane(cfg.Runtime, writeTime)
-	b.processors = newProcessors(cfg.Runtime, max(cfg.Processors, 1))
+	b.processors = newProcessors(cfg.Runtime, max(cfg.Processors, 1), cfg.MemoryBytes)
 	b.metrics = newMetrics(b)
 	return b
 }

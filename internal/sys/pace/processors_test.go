@@ -70,6 +70,20 @@ func (m *machine) runningAfter(d time.Duration, class pace.Class) int {
 	return m.running[class]
 }
 
+func TestWorkGetsNoMoreProcessorsThanItHasMemoryFor(t *testing.T) {
+	for memory, want := range map[int64]int{1: 1, 64 << 20: 2, 1 << 30: 8} {
+		for _, class := range []pace.Class{pace.Blocking, pace.OneCopy, pace.Merge} {
+			onMachine(t, func(m *machine) {
+				m.Budget = pace.New(pace.Config{Runtime: m.rt, Processors: 8, MemoryBytes: memory})
+				m.compute(class)
+				require.Equal(t, want, m.runningAfter(time.Second, class))
+				m.Queried()
+				require.LessOrEqual(t, m.runningAfter(time.Second, class), want)
+			})
+		}
+	}
+}
+
 func TestWorkGetsEveryProcessorUntilRequestsCome(t *testing.T) {
 	onMachine(t, func(m *machine) {
 		m.compute(pace.Merge)

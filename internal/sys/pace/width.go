@@ -22,12 +22,18 @@ const (
 	yieldTime = 20 * time.Millisecond
 	maxYields = 10
 	repairGap = 10 * time.Second
+
+	// stepBytes is the memory of the largest kind of step, a merge's: its decoded input,
+	// an encoder, and the output that waits for its turn to be written.
+	stepBytes = 24 << 20
 )
 
 // processors is the gate for computing. Each step costs one processor.
 type processors struct {
 	gate
 	count int
+	// affordable is how many of them there is memory to keep busy.
+	affordable int
 	// width is how many of them routine work may have beside requests.
 	width int
 	// These are the uptimes until which the latest repair has its head start, and until which it counts as going on.
@@ -36,13 +42,17 @@ type processors struct {
 	stepped sched.Signal
 }
 
-func newProcessors(rt sched.Runtime, count int) *processors {
-	return &processors{gate: gate{rt: rt}, count: count, width: 1, stepped: sched.NewSignal()}
+func newProcessors(rt sched.Runtime, count int, memoryBytes int64) *processors {
+	p := &processors{gate: gate{rt: rt}, count: count, affordable: count, width: 1, stepped: sched.NewSignal()}
+	if memoryBytes > 0 {
+		p.affordable = min(count, max(int(memoryBytes/stepBytes), 1))
+	}
+	return p
 }
 
 // half is the most that work gets beside requests, unless it blocks them. With no processor
 // idle, a request waits for the end of a time slice, which is far longer than it takes.
-func (p *processors) half() int { return (p.count + 1) / 2 }
+func (p *processors) half() int { return min((p.count+1)/2, p.affordable) }
 
 func (p *processors) noteRepair() {
 	p.mu.Lock()
@@ -67,7 +77,7 @@ func (p *processors) widthFor(class Class, requests bool) int {
 	case class >= Flush && p.rt.Uptime() < p.headStartTill:
 		return 1
 	case class == Blocking || !requests:
-		return p.count
+		return p.affordable
 	case class.isRepair():
 		return p.half()
 	default:

@@ -36,6 +36,16 @@ Heads also counted labels only once they had indexed them, and replay outran the
 not measured apart. With 800,000 series in the log and a budget of 256 MiB, the peak fell from 529 MiB to 239. Leaving 32 MiB of the budget to the program's own
 file, which the collector does not see, took it to 221.
 
+## Merges
+
+The replay test later peaked at 290 MiB on an 8-core machine, while twelve runs on another stayed between 210 and 233. Replay was the wrong suspect. It leaves 18 parts, and
+the first merge comes about 10 s after a start, which on the second machine was after the test's measurement. Waiting for it gave 275 MiB on 8 cores and 406 on 32.
+A heap profile showed about 15 MiB for each step of the merge, with a step on every core and no share of the budget.
+
+The gate for processors now admits one step for each 24 MiB of a quarter of the budget, which covers flushes too. The peak through the merge is 233 to 236 MiB on 2, 8
+and 32 cores, with at most 131 live; the rest is garbage up to the collector's limit, and the program's file. Smaller steps were not tried, since their sum would still grow
+with the cores. The cost is slower merges on a node with under 96 MiB a core, and was not measured.
+
 ## An aged node
 
 `stemma bench aged` at a hundredth of 5 TB, with 256 MiB, peaked at 411 MiB before these changes and at 228 after, one run each. The earlier build had reached 407 by the end of its

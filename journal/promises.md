@@ -28,11 +28,14 @@ From seed 103 on they had `--backfill 0.6`, `--replace-after=4s`, and a day that
 | a96113e | 101 | 6 | 2.5 M | 99.3% | 99.6% | 6 s | Held |
 | a96113e | 102 | 9, volumes | 2.3 M | 98.5% | 98.9% | 8 s | Held |
 | a96113e | 103 | 9 | 2.4 M | 99.3% | 99.4% | 20 s | Held |
-| 948337b | 104 | 6, volumes | 2.4 M | | | 17 s | Refused too much; see below |
+| 948337b | 104 | 6, volumes | 2.4 M | 95.5% | 98.1% | 17 s | Refused too much; see below |
 | 948337b | 105 | 7, TLS | 2.3 M | 98.9% | 98.7% | 9 s | Held |
 | 948337b | 106 | 12 | 1.3 M | 98.9% | 98.7% | 9 s | Held |
 | 948337b | 201 | 9 on three machines | 3.2 M | 96.2% | 96.7% | | Held |
 | 83ddde7 | 201 | 9 on three machines | 3.3 M | 98.2% | 98.6% | | Held |
+| 23e18ea | 104 | 6, volumes | 2.3 M | 96.3% | 98.7% | 19 s | Held |
+| 23e18ea | 105 | 7, TLS | 2.4 M | 98.7% | 98.3% | 13 s | Held |
+| 23e18ea | 106 | 12 | 1.4 M | 99.1% | 99.1% | 10 s | Held |
 
 The runs on three machines lasted 6 minutes, with TLS and the default `--replace-after`. Each machine was a zone, with three nodes and a control process. A power
 loss dropped unsynced writes, and the seals were removed before the restart. In turn:
@@ -46,7 +49,8 @@ loss dropped unsynced writes, and the seals were removed before the restart. In 
 **A move that could not finish was kept.** Control evicted a node that had recovered a second earlier, just as another member was killed.
 The leaver counted for nothing, and since it was judged failed the move had three times the usual patience. Its shards refused requests
 for 5 s, so 99.33% were served where 99.9% must be. Since 23e18ea such a move is abandoned once a staying member is down. A member that dies within any
-move still costs 503s until control misses it.
+move still costs 503s until control misses it. The race did not recur when seed 104 ran again, since the kill came 6 s later,
+so only a test of the planner shows the fix.
 
 **The checker had two faults of its own.** The first attempt ran seeds 101 to 103 together on one VM, at a load of 120. All three stalled without converging and were
 interrupted, with no wrong answer in their records. The background budget was the first suspect, since it had fallen to 185 kB/s. But 925 dead connections were

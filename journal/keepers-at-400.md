@@ -32,3 +32,18 @@ The fleet took 8 to 18 M rows a second of past days with its processors full, an
 as soon as they hear of them. So each row is logged six times and flushed six times, in heads that are cut by shard and by day. Logs reached 1 GB on a node.
 
 For a steady backfill it would be cheaper to let the members flush first, and copy blocks. That has not been tried.
+
+## A zone cut off, with 90 days stored
+
+One run, at 3053e74. [Performance](../docs/performance.md#on-separate-machines) has the set-up and the figures. The history was thin, 8 MB on a node.
+
+| | a10462f, with 88 days | Now | Target |
+|---|---|---|---|
+| Converged after | 42 to 66 s | Over 69 s | 20 s: missed |
+| The largest tenant's worst write p99 | 19 to 43 s | 9.7 s | 1 s: missed |
+| Its writes that failed, in the worst ten seconds | 38% | 0.4% | 0.1%: missed |
+| Others' worst write p99 ÷ calm | 50 to 100 | 21 to 53 | 5: missed |
+
+No profile was taken. The seats were back after 37 s, and what remained was "lacks rows of past days" on a few nodes. One of those was on a machine
+whose disk was slow all morning, and counted as down at that moment. The likely cause is the rule that gives a shelf with one keeper left another: while a zone is away, any
+node that is quiet for 45 s sets it off. Look there first, and then at the returning zone's surveys.

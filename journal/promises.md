@@ -64,3 +64,8 @@ that node answered the status call.
 - PromQL beyond selectors, counts and sums, and label calls without `match[]`.
 - Size: a node held about 10 MB, so rebuilds took seconds.
 - A build without its fsyncs was not run, so nothing here shows how surely the power losses would catch one.
+
+## Repeated on a20bde3
+
+`stemma bench history --duration 3m --backfill 0.3` ran once more after the last changes to the product, each on an 8-core machine of its own:
+seeds 107, 108 and 109, with 7, 8 and 9 nodes. Every promise held, over 5.3 M saved rows. Power loss was not repeated.

@@ -3,6 +3,7 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -42,6 +43,7 @@ type View struct {
 	table    quorum.Table
 	mine     quorum.Table // the records and hints that involve this node
 	nodes    map[quorum.NodeID]quorum.Node
+	roster   []quorum.Node // the same, sorted by id
 	standing *quorum.Standing
 	seal     quorum.Seal // this start's generation and count
 	active   bool        // registered, and neither stopping nor superseded
@@ -133,16 +135,15 @@ func (v *View) Forgotten(n quorum.NodeID) bool {
 	return v.nodes[n].Forgotten
 }
 
-// Nodes returns every node of the cluster, sorted by id.
-func (v *View) Nodes() []quorum.Node {
+// Roster returns every node of the cluster, sorted by id. It is the very same slice until a node changes.
+func (v *View) Roster() []quorum.Node {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	nodes := make([]quorum.Node, 0, len(v.nodes))
-	for _, id := range slices.Sorted(maps.Keys(v.nodes)) {
-		nodes = append(nodes, v.nodes[id])
-	}
-	return nodes
+	return v.roster
 }
+
+// Nodes returns a copy of the Roster, which the caller may change.
+func (v *View) Nodes() []quorum.Node { return slices.Clone(v.Roster()) }
 
 // Bulk returns the current limit on bulk copying.
 func (v *View) Bulk() Bulk {
@@ -267,9 +268,13 @@ func (v *View) apply(u *control.Update) {
 }
 
 func (v *View) learnLocked(nodes []quorum.Node) {
+	var learnt bool
 	for _, n := range nodes {
-		if old, ok := v.nodes[n.ID]; !ok || n.Epoch >= old.Epoch {
-			v.nodes[n.ID] = n
+		if old, ok := v.nodes[n.ID]; !ok || (n.Epoch >= old.Epoch && n != old) {
+			v.nodes[n.ID], learnt = n, true
 		}
+	}
+	if learnt {
+		v.roster = slices.SortedFunc(maps.Values(v.nodes), func(a, b quorum.Node) int { return cmp.Compare(a.ID, b.ID) })
 	}
 }

@@ -55,7 +55,7 @@ func (p *peer) isKnown() bool { return p.answered > 0 || p.isSilent() }
 
 // checkPeers pings the watched node whose turn it is, and every node that is in doubt.
 func (m *Monitor) checkPeers(ctx context.Context, round int) {
-	others, late := ring(m.cfg.Nodes(), m.cfg.Endpoint.Self()), m.cfg.Endpoint.TakeLate()
+	others, late := m.ring.of(m.cfg.Nodes(), m.cfg.Endpoint.Self()), m.cfg.Endpoint.TakeLate()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	usualSync, usualRoundTrip := m.usualSync(), m.usualRoundTrip()
@@ -70,11 +70,15 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 	var watched, examined, newlyLate []*peer
 	var answering int
 	for _, n := range others {
-		p := known[n.ID]
-		if p == nil || p.node.Addr != n.Addr {
-			p = &peer{node: n}
+		p, watching := known[n.ID], answering < watchedNodes && len(watched) < maxWatched
+		_, isLate := slices.BinarySearch(late, n.ID)
+		if p == nil && !watching && !isLate {
+			continue
 		}
-		p.watched = answering < watchedNodes && len(watched) < maxWatched
+		if p == nil || p.node.Addr != n.Addr {
+			p = &peer{node: *n}
+		}
+		p.watched = watching
 		switch {
 		case p.watched:
 			watched = append(watched, p)
@@ -83,7 +87,7 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 			}
 		case p == known[n.ID] && !p.isSilent() && inDoubt(p):
 			examined = append(examined, p)
-		case slices.Contains(late, n.ID):
+		case isLate:
 			newlyLate = append(newlyLate, p)
 		}
 	}
@@ -100,13 +104,27 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 	}
 }
 
-// ring returns the other nodes, beginning with those after self in an order that all nodes share, and that mixes zones.
-func ring(nodes []quorum.Node, self quorum.NodeID) []quorum.Node {
+// ring remembers the order in which nodes are watched, since sorting a large fleet at every tick would be most of an idle node's work.
+type ring struct {
+	nodes  []quorum.Node
+	others []*quorum.Node
+}
+
+// of returns the other nodes, beginning with those after self in an order that all nodes share, and that mixes zones.
+func (r *ring) of(nodes []quorum.Node, self quorum.NodeID) []*quorum.Node {
+	if len(nodes) == len(r.nodes) && (len(nodes) == 0 || &nodes[0] == &r.nodes[0]) {
+		return r.others
+	}
+	r.nodes, r.others = nodes, nil
+	for i, n := range nodes {
+		if !n.Forgotten && n.ID != self {
+			r.others = append(r.others, &nodes[i])
+		}
+	}
 	own := xxh3.HashString(string(self))
-	nodes = slices.DeleteFunc(nodes, func(n quorum.Node) bool { return n.Forgotten || n.ID == self })
-	distance := func(n quorum.Node) uint64 { return xxh3.HashString(string(n.ID)) - own }
-	slices.SortFunc(nodes, func(a, b quorum.Node) int { return cmp.Compare(distance(a), distance(b)) })
-	return nodes
+	distance := func(n *quorum.Node) uint64 { return xxh3.HashString(string(n.ID)) - own }
+	slices.SortFunc(r.others, func(a, b *quorum.Node) int { return cmp.Compare(distance(a), distance(b)) })
+	return r.others
 }
 
 // call pings a node once.

@@ -34,7 +34,7 @@ const (
 type Config struct {
 	Runtime  sched.Runtime
 	Endpoint *rpc.Endpoint
-	// Nodes returns every node of the cluster.
+	// Nodes returns every node of the cluster, in a slice that is replaced and never changed.
 	Nodes func() []quorum.Node
 	Store *store.Store
 	// Dir is the store's directory. RemoteBucket says that its bucket is no disk of this node, and so no evidence about it.
@@ -47,6 +47,9 @@ type Config struct {
 type Monitor struct {
 	cfg Config
 	rt  sched.Runtime
+
+	// ring is used only by Run.
+	ring ring
 
 	mu   sync.Mutex
 	disk diskWatch

@@ -64,6 +64,8 @@ type controlCmd struct {
 	MetricsListen string `placeholder:"HOST:PORT" help:"Serve /metrics here. With credentials it takes any token."`
 	Credentials   string `type:"path" help:"Directory from 'stemma credentials'. Needed to listen beyond loopback."`
 
+	RehearsalDate string `hidden:"" type:"path" help:"For 'stemma bench soak': a file with the date to which a new cluster's days have passed."`
+
 	clusterFlags
 	logFlags
 }
@@ -72,6 +74,10 @@ func (c *controlCmd) Run(ctx context.Context) error {
 	addr := cmp.Or(c.Advertise, c.Listen)
 	log := c.logger().With("control", cmp.Or(c.ID, addr))
 	credentials, err := creds.Load(c.Credentials, log)
+	if err != nil {
+		return err
+	}
+	rehearsal, err := c.rehearsal(log)
 	if err != nil {
 		return err
 	}
@@ -100,7 +106,7 @@ func (c *controlCmd) Run(ctx context.Context) error {
 	metrics := processMetrics(credentials)
 	controller := control.New(control.Config{
 		Runtime: sched.Real, Endpoint: endpoint, KV: store, Addr: addr, Log: log, Metrics: metrics,
-		Retention: time.Duration(c.Retention), ShortenRetention: c.ShortenRetention,
+		Retention: time.Duration(c.Retention), ShortenRetention: c.ShortenRetention, Rehearsal: rehearsal,
 		Policy: placement.Policy{
 			StandInAfter: time.Duration(c.StandInAfter), ReplaceAfter: time.Duration(c.ReplaceAfter), CloseAfter: time.Duration(c.CloseAfter),
 		},

@@ -42,9 +42,12 @@ type Config struct {
 	ShortenRetention bool
 	// PurgeAfter is how long expired rows stay hidden before they are deleted.
 	PurgeAfter time.Duration
-	Policy     placement.Policy
-	Log        *slog.Logger
-	Metrics    prometheus.Registerer
+	// Rehearsal, which only a soak sets, returns the date to which a new cluster's days have passed.
+	// It must not wait. See calendar.Rehearse.
+	Rehearsal func() time.Time
+	Policy    placement.Policy
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer
 }
 
 // Controller is one control process.

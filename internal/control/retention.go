@@ -84,6 +84,9 @@ func (t *term) nextCalendar(s *state) calendar.Calendar {
 			note(lastDay(loss))
 		}
 	}
+	if t.Rehearsal != nil {
+		return s.Rehearse(t.Rehearsal(), e, t.PurgeAfter)
+	}
 	return s.Advance(e, t.PurgeAfter)
 }
 
@@ -91,6 +94,7 @@ func (t *term) nextCalendar(s *state) calendar.Calendar {
 func (t *term) calendarDue(s *state) bool {
 	next := t.nextCalendar(s)
 	return next.Horizon != s.Horizon || next.PurgeLine != s.PurgeLine || !calendar.Agree(next.Latest, s.Latest) ||
+		(next.RehearsalLeft() > 0 && next.Time != s.Time) ||
 		(t.latest(s) != undated && slices.ContainsFunc(s.table, hasUndated))
 }
 

@@ -35,7 +35,7 @@ type Config struct {
 	TLS                     bool   // creates credentials, which also turns authentication on
 	Bucket                  string // an s3:// URL; empty means local directories
 	Link                    Link
-	// Edit, if set, may change the processes' commands before they first run.
+	// Edit, if set, may change the processes' commands before they first run. Grow calls it again.
 	Edit func(*launch.Cluster)
 }
 
@@ -139,6 +139,9 @@ func (c *Cluster) adoptNodes() {
 func (c *Cluster) Grow(ctx context.Context, n int) ([]*Node, error) {
 	if _, err := c.plan.Grow(n); err != nil {
 		return nil, err
+	}
+	if c.cfg.Edit != nil {
+		c.cfg.Edit(c.plan)
 	}
 	c.adoptNodes()
 	added := c.Nodes[len(c.Nodes)-n:]

@@ -52,6 +52,16 @@ func MemoryOf(pids ...int) (bytes int64) {
 	return bytes
 }
 
+// DescriptorsOf returns the number of files and sockets that processes have open.
+func DescriptorsOf(pids ...int) (open int) {
+	for _, p := range processes(pids) {
+		if n, err := p.FileDescriptorsLen(); err == nil {
+			open += n
+		}
+	}
+	return open
+}
+
 func processes(pids []int) []procfs.Proc {
 	var live []procfs.Proc
 	for _, pid := range pids {

@@ -53,12 +53,26 @@ type trial struct {
 	dir     string
 	random  *rand.Rand
 	faults  []fault
+	// deck has the faults that are yet to lead an episode. Each leads one before any leads a second.
+	deck []fault
+	// spared, if set, is no episode's victim.
+	spared *harness.Node
 }
 
 // Inflict starts a cluster, and records it under load through seeded episodes of faults.
 // Each must end in convergence. It then proves that each zone alone has every row.
 // What the cluster got wrong is in the record, not in the error.
-func Inflict(ctx context.Context, local Local, load Load) (err error) {
+func Inflict(ctx context.Context, local Local, load Load) error {
+	return withTrial(ctx, local, load, func(t *trial) error {
+		// A failure here is the cluster's: a process that is gone, or a call that never succeeds.
+		_ = t.record.step("get through the faults", Converges, func() error { return t.run(ctx) })
+		_ = t.record.step("read the logs", StaysUp, t.inspectLogs)
+		return ctx.Err()
+	})
+}
+
+// withTrial calls run with a new cluster that has converged.
+func withTrial(ctx context.Context, local Local, load Load, run func(*trial) error) (err error) {
 	t := &trial{network: &proxy.Network{}, dir: local.Cluster.Dir, random: rand.New(rand.NewPCG(load.Seed, 2))}
 	defer t.network.Close()
 	if t.faults = faults; local.Volumes {
@@ -77,10 +91,7 @@ func Inflict(ctx context.Context, local Local, load Load) (err error) {
 	}
 	return record(target, load, true, func(s *session) error {
 		t.session = s
-		// A failure here is the cluster's: a process that is gone, or a call that never succeeds.
-		_ = s.record.step("get through the faults", Converges, func() error { return t.run(ctx) })
-		_ = s.record.step("read the logs", StaysUp, t.inspectLogs)
-		return ctx.Err()
+		return run(t)
 	})
 }
 
@@ -125,18 +136,22 @@ func (t *trial) target(ctx context.Context, local Local) (Target, error) {
 func (t *trial) run(ctx context.Context) error {
 	stop := t.start(ctx)
 	defer stop()
-	var deck []fault // each fault leads an episode before any leads a second
 	for sleep(ctx, calm); t.record.now() < t.load.Duration; sleep(ctx, calm) {
-		if len(deck) == 0 {
-			deck = slices.Clone(t.faults)
-			t.random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
-		}
-		if err := t.episode(ctx, t.accompany(deck[0])); err != nil {
+		if err := t.nextEpisode(ctx); err != nil {
 			return err
 		}
-		deck = deck[1:]
 	}
 	return t.prove(ctx, stop)
+}
+
+func (t *trial) nextEpisode(ctx context.Context) error {
+	if len(t.deck) == 0 {
+		t.deck = slices.Clone(t.faults)
+		t.random.Shuffle(len(t.deck), func(i, j int) { t.deck[i], t.deck[j] = t.deck[j], t.deck[i] })
+	}
+	first := t.deck[0]
+	t.deck = t.deck[1:]
+	return t.episode(ctx, t.accompany(first))
 }
 
 // accompany returns a fault, with up to maxFaults-1 others that may happen together with it.
@@ -160,9 +175,10 @@ func (t *trial) episode(ctx context.Context, chosen []fault) error {
 	span := Event{Start: t.record.now(), Fault: &Fault{Episode: true, Tolerated: len(chosen) == 1 && chosen[0].tolerated}}
 	defer func() { t.record.add(span) }()
 	var blows errgroup.Group
-	victims := t.random.Perm(len(t.cluster.Nodes))
+	exposed := t.cluster.Without(t.spared)
+	victims := t.random.Perm(len(exposed))
 	for i, f := range chosen {
-		b := &blow{t, ctx, f.name, rand.New(rand.NewPCG(t.random.Uint64(), 0)), t.cluster.Nodes[victims[i]], t.between(shortestFault, longestFault)}
+		b := &blow{t, ctx, f.name, rand.New(rand.NewPCG(t.random.Uint64(), 0)), exposed[victims[i]], t.between(shortestFault, longestFault)}
 		title, delay := f.name, t.between(0, stagger)*time.Duration(min(i, 1))
 		if !f.control && !f.alone {
 			title, span.Fault.Victims = title+" "+b.node.ID, append(span.Fault.Victims, b.node.URL)

@@ -39,10 +39,15 @@ func (d *Driver) question(rng *rand.Rand) question {
 	if last := d.Workload.cfg.Steps; last > 0 {
 		to = min(to, last)
 	}
+	steps := windowSteps
 	if rng.IntN(10) == 0 {
-		to = 1 + rng.IntN(to)
+		kept := min(d.Ledger.Kept(), to-1)
+		to = kept + 1 + rng.IntN(to-kept)
+		if d.LongSteps > 0 {
+			steps = 1 + rng.IntN(d.LongSteps)
+		}
 	}
-	s := d.Workload.selectTenant(series, max(0, to-windowSteps), to)
+	s := d.Workload.selectTenant(series, max(0, to-steps), to)
 	switch n := rng.IntN(10); {
 	case n < 7:
 		return question{selection: s.only(series)}

@@ -110,7 +110,7 @@ func (w *Workload) members(s selection) iter.Seq2[*expected, podLabels] {
 }
 
 // check judges one answer. The answer must hold, once each, the rows saved before
-// the check was made. It may also hold those sent before the check ends.
+// the check was made, unless they expire before it ends. It may also hold those sent before the check ends.
 type check struct {
 	d *Driver
 	selection
@@ -183,12 +183,12 @@ func (c *check) bounds(e *expected, after []entry) (must, may steps) {
 
 // finish judges the answer once all its rows are added.
 func (c *check) finish() error {
-	w, after := c.d.Workload, c.ledger()
+	w, after, kept := c.d.Workload, c.ledger(), c.d.Ledger.Kept()
 	for _, e := range c.series {
 		must, may := c.bounds(e, after)
 		for step := e.steps.from; step < e.steps.to; step++ {
 			switch seen := e.seen.Bit(step-e.steps.from) == 1; {
-			case !seen && must.count(step, step+1) == 1:
+			case !seen && step >= kept && must.count(step, step+1) == 1:
 				return c.wrong("%s lacks its saved row at %d", w.Labels(e.series, step), w.Time(e.series, step))
 			case seen && may.count(step, step+1) == 0:
 				return c.wrong("%s has a row at %d that was never sent", w.Labels(e.series, step), w.Time(e.series, step))
@@ -200,11 +200,11 @@ func (c *check) finish() error {
 
 // finishCount judges an answer that is only the number of rows.
 func (c *check) finishCount(got float64) error {
-	after := c.ledger()
+	after, kept := c.ledger(), c.d.Ledger.Kept()
 	var least, most int
 	for _, e := range c.series {
 		must, may := c.bounds(e, after)
-		least += must.count(e.steps.from, e.steps.to)
+		least += must.count(min(max(e.steps.from, kept), e.steps.to), e.steps.to)
 		most += may.count(e.steps.from, e.steps.to)
 	}
 	if got < float64(least) || got > float64(most) {

@@ -20,6 +20,8 @@ type Driver struct {
 	Timeout time.Duration
 	// Sticky sends each group of series to one URL for as long as that works, as an agent does.
 	Sticky bool
+	// LongSteps, if set, is the most steps that one of Ask's queries of older steps reads.
+	LongSteps int
 	// Tolerance is the relative error allowed in a value, for a store that rounds.
 	// Zero demands the same bits.
 	Tolerance float64

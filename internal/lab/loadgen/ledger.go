@@ -13,6 +13,7 @@ type Ledger struct {
 	groups []entry
 	rows   int64 // saved, each counted once
 	end    int   // one past the highest step sent
+	kept   int   // the first step that has not expired
 	w      *Workload
 }
 
@@ -55,6 +56,20 @@ func (l *Ledger) End() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.end
+}
+
+// Expire records, before the store can know it, that the steps before kept may be gone.
+func (l *Ledger) Expire(kept int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.kept = max(l.kept, kept)
+}
+
+// Kept returns the first step that has not expired.
+func (l *Ledger) Kept() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.kept
 }
 
 // view returns the present state of the groups from first to last.

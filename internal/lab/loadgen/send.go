@@ -26,20 +26,22 @@ type Plan struct {
 	Rate     float64 // rows a second; 0 means as fast as the store takes them
 	Senders  int
 	Disorder Disorder
+	// LateSteps is the most by which a request is late. 0 means 40.
+	LateSteps int
 }
 
 // Disorder is how far a plan strays from sending each row once, in order. The
 // first three fields are shares of requests.
 type Disorder struct {
-	Late     float64 // held back for up to maxLateSteps
+	Late     float64 // held back for up to Plan.LateSteps
 	Repeated float64 // sent again that much later, as after a lost reply
 	Backfill float64 // followed by backfillSteps of some group, from anywhere before step History
 	History  int
 }
 
 const (
-	maxLateSteps  = 40
-	backfillSteps = 4
+	defaultLateSteps = 40
+	backfillSteps    = 4
 )
 
 // Send offers a plan's rows. Like Prometheus it retries a failed write, through
@@ -67,7 +69,7 @@ func (d *Driver) batches(p Plan) iter.Seq2[Batch, int] {
 				b := Batch{Group: d.first + i, From: from, To: min(from+span, p.To)}
 				late := rng.Float64() < p.Disorder.Late
 				if late || rng.Float64() < p.Disorder.Repeated {
-					after := min(round+rng.IntN(maxLateSteps/span+1), rounds-1)
+					after := min(round+rng.IntN(cmp.Or(p.LateSteps, defaultLateSteps)/span+1), rounds-1)
 					held[after] = append(held[after], b)
 				}
 				if !late {

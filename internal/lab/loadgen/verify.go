@@ -22,8 +22,17 @@ func (d *Driver) Verify(ctx context.Context) (int64, error) { return d.VerifySom
 
 // VerifySome is Verify for an evenly spaced share of the exports that it would make.
 func (d *Driver) VerifySome(ctx context.Context, share float64) (int64, error) {
+	return d.verify(ctx, d.exports(share, span{d.Ledger.Kept(), d.Ledger.End()}))
+}
+
+// VerifySteps is Verify for the steps from from to to-1, even if they have expired.
+func (d *Driver) VerifySteps(ctx context.Context, from, to int) (int64, error) {
+	return d.verify(ctx, d.exports(1, span{max(from, 0), min(to, d.Ledger.End())}))
+}
+
+func (d *Driver) verify(ctx context.Context, exports iter.Seq2[selection, int]) (int64, error) {
 	var rows atomic.Int64
-	err := pace(ctx, d.exports(share), 0, exportWorkers, func(j job[selection]) error {
+	err := pace(ctx, exports, 0, exportWorkers, func(j job[selection]) error {
 		s, w := j.item, d.Workload
 		c := d.newCheck(s)
 		base, err := d.Client.Reads.try(func(base string) error {
@@ -41,10 +50,9 @@ func (d *Driver) VerifySome(ctx context.Context, share float64) (int64, error) {
 	return rows.Load(), err
 }
 
-// exports yields a share of some selections that cover the driver's series, at all steps sent.
-func (d *Driver) exports(share float64) iter.Seq2[selection, int] {
+// exports yields a share of some selections that cover the driver's series, at some steps.
+func (d *Driver) exports(share float64, at span) iter.Seq2[selection, int] {
 	return func(yield func(selection, int) bool) {
-		end := d.Ledger.End()
 		owed := 1.0 // the first is made, however small the share
 		for _, s := range d.seriesSets() {
 			series := s.end - s.first
@@ -52,8 +60,8 @@ func (d *Driver) exports(share float64) iter.Seq2[selection, int] {
 				series = series*wideSeries/PodSeries + 1 // no metric has more
 			}
 			span := max(1, maxExportRows/series)
-			for s.from = 0; s.from < end; s.from = s.to {
-				s.to = min(s.from+span, end)
+			for s.from = at.from; s.from < at.to; s.from = s.to {
+				s.to = min(s.from+span, at.to)
 				if owed >= 1 {
 					if owed--; !yield(s, 1) {
 						return

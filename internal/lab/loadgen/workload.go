@@ -30,6 +30,7 @@ type Config struct {
 	// Tenants share the series unevenly: the first has a third of them, and the
 	// sizes of the others follow Zipf's law. A lone tenant is named "default".
 	Tenants     int
+	Lone        string        // another name for a lone tenant
 	Even        bool          // all tenants are the same size instead
 	Start       time.Time     // when step 0 begins
 	Interval    time.Duration // between two steps
@@ -66,7 +67,7 @@ func New(cfg Config) *Workload {
 	w := &Workload{cfg: cfg}
 	first := 0
 	for i, size := range tenantSizes(cfg.Series, cfg.Tenants, cfg.Even) {
-		tenant := "default"
+		tenant := cmp.Or(cfg.Lone, "default")
 		if cfg.Tenants > 1 {
 			tenant = fmt.Sprintf("tenant-%d", i)
 		}

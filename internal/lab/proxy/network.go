@@ -39,6 +39,9 @@ type Network struct {
 	// Processes is set by Interpose.
 	Processes []launch.Process
 	proxies   []*Proxy
+	// controls has the control processes' proxies, and nodes counts the nodes that have one.
+	controls []string
+	nodes    int
 
 	delays sync.Map // each way, by process id
 
@@ -51,7 +54,10 @@ type Network struct {
 }
 
 // Interpose opens the proxies, and edits the processes' commands to use them.
+// After the plan has grown, it does the same for the new nodes.
 func (n *Network) Interpose(plan *launch.Cluster) error {
+	n.scanning.Lock()
+	defer n.scanning.Unlock()
 	n.Processes = slices.Concat(plan.Nodes, plan.Control)
 	var failure error
 	front := func(id, target string) string {
@@ -63,19 +69,18 @@ func (n *Network) Interpose(plan *launch.Cluster) error {
 		n.proxies = append(n.proxies, p)
 		return p.Addr()
 	}
-	var controls []string
-	for i := range plan.Control {
+	for i := len(n.controls); i < len(plan.Control); i++ {
 		p := &plan.Control[i]
-		controls = append(controls, front(p.ID, p.Peer))
-		p.Command = append(p.Command, "--advertise", controls[i], "--etcd-advertise", front(p.ID, *flagValue(p, "--etcd-listen")))
+		n.controls = append(n.controls, front(p.ID, p.Peer))
+		p.Command = append(p.Command, "--advertise", n.controls[i], "--etcd-advertise", front(p.ID, *flagValue(p, "--etcd-listen")))
 	}
-	for i := range plan.Nodes {
-		p := &plan.Nodes[i]
+	for ; n.nodes < len(plan.Nodes); n.nodes++ {
+		p := &plan.Nodes[n.nodes]
 		p.Command = append(p.Command, "--advertise", front(p.ID, p.Peer))
 	}
 	for _, group := range [][]launch.Process{plan.Nodes, plan.Control} {
 		for i := range group {
-			*flagValue(&group[i], "--control") = strings.Join(controls, ",")
+			*flagValue(&group[i], "--control") = strings.Join(n.controls, ",")
 		}
 	}
 	return failure

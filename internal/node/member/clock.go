@@ -55,6 +55,10 @@ func (c *Clock) Calendar() calendar.Calendar { return *c.calendar.Load() }
 // cannot be undone. It trails Now by seconds, stands still while control is down, and then catches up.
 func (c *Clock) Committed() time.Time { return time.UnixMilli(c.Calendar().Time) }
 
+// Age is a monotonic clock for waits that are a share of a day. It is the uptime, except that in a rehearsal
+// the rehearsed days pass on it too.
+func (c *Clock) Age() time.Duration { return c.rt.Uptime() - c.Calendar().RehearsalLeft() }
+
 // Horizon returns the first day that clients can read and write. A longer retention moves it back.
 func (c *Clock) Horizon() extent.Day { return c.Calendar().Horizon }
 

@@ -55,11 +55,27 @@ type Config struct {
 	// Interval is how often Run looks for work.
 	Interval time.Duration
 
+	// Calendar says which days are over, and how old parts are. The default is the Runtime's clocks.
+	Calendar Calendar
+
 	// Shards returns the key ranges that this node should hold on a day: its shards, or for a closed day its shelves.
 	Shards func(extent.Day) []extent.Range
 	// Lacking returns a bit for each partner that is not known to hold all of an extent.
 	Lacking func(extent.Day, extent.Extent) uint32
 }
+
+// Calendar is the cluster's time.
+type Calendar interface {
+	// Committed returns a time that has passed.
+	Committed() time.Time
+	// Age is a monotonic clock.
+	Age() time.Duration
+}
+
+type ownClocks struct{ rt sched.Runtime }
+
+func (c ownClocks) Committed() time.Time { return c.rt.Now() }
+func (c ownClocks) Age() time.Duration   { return c.rt.Uptime() }
 
 // Compactor compacts one store.
 type Compactor struct {
@@ -74,7 +90,7 @@ type Compactor struct {
 
 // note is what the compactor remembers of a live part. Losing it costs only time.
 type note struct {
-	seen        time.Duration
+	seen        time.Duration // by Calendar.Age
 	indivisible bool
 	shun        time.Duration // the length of the last one
 	shunnedTill time.Duration
@@ -85,6 +101,9 @@ func New(cfg Config) *Compactor {
 	cfg.MaxPartBytes = cmp.Or(cfg.MaxPartBytes, store.DefaultMaxPartBytes)
 	cfg.Interval = cmp.Or(cfg.Interval, DefaultInterval)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	if cfg.Calendar == nil {
+		cfg.Calendar = ownClocks{cfg.Runtime}
+	}
 	if cfg.Shards == nil {
 		cfg.Shards = func(extent.Day) []extent.Range { return []extent.Range{extent.All} }
 	}
@@ -186,7 +205,7 @@ type task struct {
 
 // findTasks plans jobs for the eligible parts, the newest day first.
 func (c *Compactor) findTasks(p policy, eligible func(store.PartStatus) bool) (tasks []task) {
-	now, parts := c.cfg.Runtime.Uptime(), c.cfg.Store.Parts()
+	now, parts := c.cfg.Calendar.Age(), c.cfg.Store.Parts()
 	notes := make(map[lineage.PartID]*note, len(parts))
 	for _, s := range parts {
 		if notes[s.ID] = c.notes[s.ID]; notes[s.ID] == nil {
@@ -208,7 +227,7 @@ func (c *Compactor) findTasks(p policy, eligible func(store.PartStatus) bool) (t
 			continue
 		}
 		p.shards = c.cfg.Shards(s.Day)
-		p.pastDay = c.cfg.Runtime.Now().Add(-lateRows).UnixMilli() > s.Day.End()
+		p.pastDay = c.cfg.Calendar.Committed().Add(-lateRows).UnixMilli() > s.Day.End()
 		for _, j := range c.planDay(p, s.Day, day) {
 			tasks = append(tasks, task{j, s.Day, p})
 		}

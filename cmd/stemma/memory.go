@@ -38,6 +38,7 @@ const (
 	writeShare      share = 4
 	queryShare      share = 4
 	backgroundShare share = 4
+	relayShare      share = 4
 	scanShare       share = 8
 	indexShare      share = 16
 	cacheShare      share = 32

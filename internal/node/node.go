@@ -81,6 +81,8 @@ type Tuning struct {
 	LinkRows int
 	// SpanShards is the most of a large tenant's shards that share a relay.
 	SpanShards int
+	// RelayBytes bounds the rows that the node relays.
+	RelayBytes int64
 	// Workers is how many tasks one flush, merge or scan may use.
 	Workers int
 	// PageRows is the most rows in one reply to a query.
@@ -176,7 +178,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 				cfg.OnCommit(w)
 			}
 		},
-		SpanShards: cfg.SpanShards, LinkRows: cfg.LinkRows, Overloaded: cfg.Overloaded,
+		SpanShards: cfg.SpanShards, RelayBytes: cfg.RelayBytes, LinkRows: cfg.LinkRows, Overloaded: cfg.Overloaded,
 		Missed:  func(peer quorum.NodeID) { n.Repairer.Missed(peer) },
 		Stopped: func(peer quorum.NodeID) { n.Repairer.Stopped(peer) },
 	})

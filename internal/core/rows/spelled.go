@@ -29,8 +29,8 @@ func (p *Packed) AppendSpelled(buf []byte) []byte {
 
 // DecodeSpelled is the inverse of [Packed.AppendSpelled], and keeps no reference to buf. The
 // series have no Ref. They share their memory, so one that is to be kept must be interned.
-func DecodeSpelled(buf []byte) (*Batch, error) {
-	const usualLabelBytes = 256
+// With labelBytes as the length of all rows' labels, it allocates for them only once.
+func DecodeSpelled(buf []byte, labelBytes int) (*Batch, error) {
 	c := newCursor(buf)
 	if version := c.Byte(); version != batchVersion {
 		return nil, fmt.Errorf("%w: batch version %d, want %d", ErrMalformed, version, batchVersion)
@@ -42,7 +42,7 @@ func DecodeSpelled(buf []byte) (*Batch, error) {
 		edited   []byte
 		labels   strings.Builder
 	)
-	labels.Grow(len(series) * usualLabelBytes)
+	labels.Grow(max(labelBytes, 0))
 	for i := range series {
 		s := previous
 		if edited = edit(c, edited, s.Tenant); string(edited) != s.Tenant {

@@ -14,10 +14,10 @@ func TestASpelledBatchNeedsNothingElse(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		sent := batches(rows.NewSeriesTable(0)).Draw(t, "batch")
 		encoded := sent.Pack().AppendSpelled(nil)
-		_, err := rows.DecodeSpelled(encoded[:len(encoded)-1])
+		_, err := rows.DecodeSpelled(encoded[:len(encoded)-1], 0)
 		require.ErrorIs(t, err, rows.ErrMalformed)
 
-		got, err := rows.DecodeSpelled(encoded)
+		got, err := rows.DecodeSpelled(encoded, rapid.IntRange(0, 1000).Draw(t, "labelBytes"))
 		require.NoError(t, err)
 		clear(encoded)
 		require.Equal(t, rowstest.List(sent), rowstest.List(got))
@@ -34,8 +34,8 @@ func FuzzDecodeSpelled(f *testing.F) {
 	seed.Add(rows.NewSeries("t", rowstest.Labels("uq")), 1, 0, "extra")
 	f.Add(seed.Pack().AppendSpelled(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if got, err := rows.DecodeSpelled(encoded); err == nil {
-			again, err := rows.DecodeSpelled(got.Pack().AppendSpelled(nil))
+		if got, err := rows.DecodeSpelled(encoded, 0); err == nil {
+			again, err := rows.DecodeSpelled(got.Pack().AppendSpelled(nil), 0)
 			require.NoError(t, err)
 			require.Equal(t, rowstest.List(got), rowstest.List(again))
 		}

@@ -44,6 +44,8 @@ type Config struct {
 	Metrics  prometheus.Registerer
 	// SpanShards is the most of a large tenant's shards that share a relay. Zero means the default.
 	SpanShards int
+	// RelayBytes bounds the memory of the rows that this node relays. Zero means the default.
+	RelayBytes int64
 	// LinkRows bounds what waits for one peer on one link. A write past it overflows the link. Zero means the default.
 	LinkRows int
 	// Missed is told that this node lacks writes that peer coordinated. It must not block.
@@ -85,9 +87,10 @@ type Router struct {
 	streams              streams
 	forwarding, relaying hedging
 	pools                pools
+	relayRoom            relayRoom
 	senders              senders
 
-	rowsCommitted, coordinated, hedges, dropped, shed, givenUp prometheus.Counter
+	rowsCommitted, coordinated, hedges, dropped, shed, givenUp, relayRefusals prometheus.Counter
 
 	mu    sync.Mutex
 	peers map[quorum.NodeID]*peer
@@ -113,6 +116,7 @@ func New(life context.Context, cfg Config) *Router {
 		peers:     map[quorum.NodeID]*peer{},
 		relaying:  hedging{linger: relayTick},
 		pools:     pools{byTenant: map[string]*pool{}},
+		relayRoom: relayRoom{limit: cmp.Or(cfg.RelayBytes, DefaultRelayBytes), byTenant: map[string]int64{}},
 
 		rowsCommitted: counter("replica_rows_total", "Rows that this node took as one of their replicas."),
 		coordinated:   counter("coordinated_writes_total", "Writes that this node coordinated. Each costs two calls and three commits."),
@@ -120,7 +124,11 @@ func New(life context.Context, cfg Config) *Router {
 		givenUp:       counter("given_up_requests_total", "Requests dropped before any work because their senders had hung up."),
 		hedges:        counter("hedges_total", "Writes also handed to a second coordinator or relay because the first was slow."),
 		dropped:       counter("dropped_writes_total", "Writes not sent to a slow or absent replica, which repair will fill."),
+		relayRefusals: counter("relay_refusals_total", "Calls that this node did not relay, for lack of memory."),
 	}
+	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "stemma_ingest_relay_memory_bytes", Help: "Memory of the rows that this node is relaying.",
+	}, func() float64 { return float64(r.RelayedBytes()) })
 	relay.Handle(cfg.Endpoint, r.serveRelay)
 	forward.Handle(cfg.Endpoint, r.serveForward)
 	replicate.Handle(cfg.Endpoint, r.serveReplicate)

@@ -37,6 +37,10 @@ var errUnsaved = errors.New("the relay could not save the rows")
 
 type relayRequest struct {
 	rpc.Payload `cbor:"-"`
+	// These describe the payload, so that the relay can find room for it before it decodes it.
+	Tenant     string `cbor:"1,keyasint"`
+	Rows       int    `cbor:"2,keyasint"`
+	LabelBytes int    `cbor:"3,keyasint"`
 }
 
 // spans groups the shards of one tenant into even runs of at most size, and returns a hint for each,
@@ -76,7 +80,7 @@ func (r *Router) spansFor(table quorum.Table, batch *rows.Batch) quorum.Table {
 
 // relay saves the rows of one span through a relay, or by itself if none of the three takes them on.
 func (r *Router) relay(ctx context.Context, p piece) error {
-	req := &relayRequest{rpc.Payload{Bytes: p.batch.Pack().AppendSpelled(nil)}}
+	req := newRelayRequest(p.batch)
 	hand := func(a *attempt, report func(error)) error {
 		to := r.view.Addr(a.node)
 		r.rt.Go(func() {
@@ -114,6 +118,8 @@ type pools struct {
 // pool is rows from any number of routers that are saved together.
 type pool struct {
 	batch rows.Batch
+	// charged is its share of the relay's room. It holds that until it is done, even if its routers have given up.
+	charged int64
 	// begun is closed once pieces is set, and done once each of them has ended.
 	begun, done chan struct{}
 	pieces      []pooledPiece
@@ -152,8 +158,7 @@ func (r *Router) outcome(ctx context.Context, p *pool, batch *rows.Batch) error 
 }
 
 // gather adds a batch, which must not be empty, to the pool that is saved at the next tick. A full pool gets a successor.
-func (r *Router) gather(batch *rows.Batch) *pool {
-	tenant := batch.Series[0].Tenant
+func (r *Router) gather(tenant string, batch *rows.Batch, charged int64) *pool {
 	r.pools.mu.Lock()
 	defer r.pools.mu.Unlock()
 	p := r.pools.byTenant[tenant]
@@ -163,6 +168,7 @@ func (r *Router) gather(batch *rows.Batch) *pool {
 		r.rt.Go(func() { r.empty(tenant, p) })
 	}
 	p.batch.AddAll(batch)
+	p.charged += charged
 	return p
 }
 
@@ -186,6 +192,7 @@ func (r *Router) empty(tenant string, p *pool) {
 		close(in.done)
 		return nil
 	})
+	r.relayRoom.giveBack(tenant, p.charged)
 	close(p.done)
 }
 
@@ -196,9 +203,15 @@ func (r *Router) serveRelay(ctx context.Context, req *relayRequest) (*struct{}, 
 	if len(r.view.Table()) == 0 {
 		return nil, ErrNotReady
 	}
-	batch, err := rows.DecodeSpelled(req.Bytes)
+	memory := req.memory()
+	if err := r.relayRoom.take(req.Tenant, memory); err != nil {
+		r.relayRefusals.Inc()
+		return nil, err
+	}
+	batch, err := rows.DecodeSpelled(req.Bytes, req.LabelBytes)
 	if err != nil || batch.Len() == 0 {
+		r.relayRoom.giveBack(req.Tenant, memory)
 		return &struct{}{}, err
 	}
-	return &struct{}{}, r.outcome(ctx, r.gather(batch), batch)
+	return &struct{}{}, r.outcome(ctx, r.gather(req.Tenant, batch, memory), batch)
 }

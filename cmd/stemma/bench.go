@@ -150,7 +150,7 @@ type scaleFlags struct {
 type benchIngest struct {
 	localFlags
 	scaleFlags
-	Case string `arg:"" help:"One of ${enum}." enum:"reference,small-tenants,churn,backfill,closed,cold,cold-churn,lookups" default:"reference"`
+	Case string `arg:"" help:"One of ${enum}." enum:"reference,small-tenants,small-requests,churn,backfill,closed,cold,cold-churn,lookups" default:"reference"`
 }
 
 func (c *benchIngest) Run(ctx context.Context) error {

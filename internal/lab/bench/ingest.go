@@ -162,6 +162,9 @@ func IngestCases(scale float64) []Ingest {
 			Name: "small-tenants", Workload: loadgen.Config{Series: n(600_000), Tenants: n(12_000), Even: true},
 			Steps: 24, Paced: 4, Rate: rate,
 		}, {
+			Name: "small-requests", Workload: loadgen.Config{Series: n(120_000), Tenants: n(400), RequestRows: 140, Lifetime: 100},
+			Steps: 80, Paced: 4, Rate: rate / 2, Disorder: loadgen.Disorder{Late: 0.05, Repeated: 0.01},
+		}, {
 			Name: "churn", Workload: loadgen.Config{Series: n(300_000), Lifetime: 10},
 			Steps: 100, Paced: 10, Rate: rate,
 		}, {

@@ -52,8 +52,12 @@ type applicant struct {
 	Serial    uint64
 }
 
-// admission lists etcd's members, the applicant included, as address=URL.
-type admission struct{ Members []string }
+type admission struct {
+	// Members lists etcd's members, the applicant included, as address=URL.
+	Members []string
+	// Index is how much of etcd's log the leader had applied once it had added the applicant.
+	Index uint64
+}
 
 func count(all []standing, phases ...phase) int {
 	return len(slices.DeleteFunc(slices.Clone(all), func(s standing) bool { return !slices.Contains(phases, s.Phase) }))
@@ -176,7 +180,7 @@ func (s *Store) join(ctx context.Context, admitted *admission) (*member, error) 
 	var err error
 	for range tries {
 		var m *member
-		if m, err = start(s.cfg, admitted.Members, false); err == nil || errors.Is(err, errCannotListen) {
+		if m, err = startLearner(s.cfg, admitted); err == nil || errors.Is(err, errCannotListen) {
 			return m, err
 		}
 		sched.Sleep(ctx, sched.Real, busyPoll)
@@ -201,6 +205,5 @@ func (s *Store) admit(ctx context.Context, a *applicant) (*admission, error) {
 		m.outdone.Store(true)
 		return nil, errors.New("the applicant's disk is ahead of the founder's")
 	}
-	members, err := m.admit(ctx, a, s.cfg.Peers)
-	return &admission{members}, err
+	return m.admit(ctx, a, s.cfg.Peers)
 }

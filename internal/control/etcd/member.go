@@ -55,6 +55,9 @@ type member struct {
 	seed    atomic.Pointer[copyOnDisk]
 	seeded  atomic.Bool
 	outdone atomic.Bool
+	// arrival is a place in etcd's log after the entry that made this member a learner. Until it has applied
+	// that much, it lists the members that it was started with, all as voters, and so cannot tell if it is whole.
+	arrival uint64
 	// admitted is when the last learner was added. Store.admitting guards it.
 	admitted time.Time
 }
@@ -105,6 +108,15 @@ func found(cfg Config, seed *copyOnDisk) (*member, error) {
 	m, err := start(cfg, []string{cfg.Addr + "=" + cfg.raftURL(cfg.Advertise).String()}, true)
 	if err == nil {
 		m.seed.Store(seed)
+	}
+	return m, err
+}
+
+// startLearner starts the empty member that a leader has admitted.
+func startLearner(cfg Config, admitted *admission) (*member, error) {
+	m, err := start(cfg, admitted.Members, false)
+	if err == nil {
+		m.arrival = admitted.Index
 	}
 	return m, err
 }
@@ -171,7 +183,7 @@ func (m *member) advance(ctx context.Context, enoughVoters int) (learning bool) 
 	if seed != nil && m.leader() != "" && m.voters() >= enoughVoters {
 		_ = m.commit(ctx, control.Entry{Key: seededKey}, append(slices.Clip(seed.entries), control.Entry{Key: seededKey, Value: []byte{1}}))
 	}
-	if !m.seeded.Load() {
+	if !m.seeded.Load() && m.server.AppliedIndex() >= m.arrival {
 		if got, err := m.server.Range(ctx, &pb.RangeRequest{Key: []byte(seededKey), Serializable: true}); err == nil && got.Count > 0 {
 			m.seeded.Store(true)
 			m.seed.Store(nil)
@@ -181,7 +193,7 @@ func (m *member) advance(ctx context.Context, enoughVoters int) (learning bool) 
 }
 
 // admit removes the applicant's old member, and any whose address is no longer a peer's, and adds a learner.
-func (m *member) admit(ctx context.Context, a *applicant, peers []string) ([]string, error) {
+func (m *member) admit(ctx context.Context, a *applicant, peers []string) (*admission, error) {
 	for _, o := range m.server.Cluster().Members() {
 		stranger := o.Name != a.Addr && slices.Contains(peers, o.Name)
 		if stranger && o.IsLearner && time.Since(m.admitted) < changeTimeout {
@@ -206,7 +218,7 @@ func (m *member) admit(ctx context.Context, a *applicant, peers []string) ([]str
 		}
 		list = append(list, o.Name+"="+o.PeerURLs[0])
 	}
-	return list, err
+	return &admission{Members: list, Index: m.server.AppliedIndex()}, err
 }
 
 func (m *member) load(ctx context.Context) ([]control.Entry, error) {

@@ -62,6 +62,7 @@ func (t *term) nextCalendar(s *state) calendar.Calendar {
 	}
 	e := calendar.Evidence{
 		Now: now, Reached: t.pacer.Reached(), Elapsed: t.confirmedFor, Oldest: extent.MaxDay, Purged: extent.MinDay,
+		Noticed: t.noticeIsStored(s), Generation: s.Generation,
 	}
 	note := func(day extent.Day) {
 		if day >= s.PurgeLine {
@@ -93,7 +94,7 @@ func (t *term) nextCalendar(s *state) calendar.Calendar {
 // calendarDue reports whether keepCalendar has something to commit that should not wait. The caller holds t.mu.
 func (t *term) calendarDue(s *state) bool {
 	next := t.nextCalendar(s)
-	return next.Horizon != s.Horizon || next.PurgeLine != s.PurgeLine || !calendar.Agree(next.Latest, s.Latest) ||
+	return !next.SameLines(s.Calendar) || !calendar.Agree(next.Latest, s.Latest) ||
 		(next.RehearsalLeft() > 0 && next.Time != s.Time) ||
 		(t.latest(s) != undated && slices.ContainsFunc(s.table, hasUndated))
 }
@@ -115,7 +116,7 @@ func (t *term) announceCalendar(before, after calendar.Calendar) {
 	if after.PurgeLine != before.PurgeLine {
 		t.Log.Info("moved the purge line; nodes delete the rows before it", "purge_line", after.PurgeLine)
 	}
-	if after.Horizon != before.Horizon || after.PurgeLine != before.PurgeLine {
+	if !after.SameLines(before) {
 		t.wakeBeats()
 	}
 }
@@ -151,7 +152,7 @@ func (t *term) recoverCalendar(d *draft, witnesses []*Testimony) {
 	if len(remembered) == 0 {
 		return
 	}
-	c := calendar.Recover(remembered, t.PurgeAfter)
+	c := calendar.Recover(remembered, t.PurgeAfter, d.Generation)
 	if c.Retention == 0 {
 		// Nodes of an earlier release remember only the purge line, which shows roughly what they kept.
 		if kept := t.Runtime.Now().Sub(time.UnixMilli(c.PurgeLine.Start())); kept > t.Retention+purgeLineSlack {

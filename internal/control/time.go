@@ -34,12 +34,14 @@ type TimeNews struct {
 type TimeGist struct {
 	_                  struct{} `cbor:",toarray"`
 	Horizon, PurgeLine extent.Day
+	Notice             calendar.Notice
 	Known, Disputed    bool
 }
 
 // Gist returns the news without what changes all the time.
 func (n TimeNews) Gist() TimeGist {
-	return TimeGist{Horizon: n.Calendar.Horizon, PurgeLine: n.Calendar.PurgeLine, Known: n.Now != 0, Disputed: n.Disputed}
+	c := n.Calendar
+	return TimeGist{Horizon: c.Horizon, PurgeLine: c.PurgeLine, Notice: c.Notice, Known: n.Now != 0, Disputed: n.Disputed}
 }
 
 // TimeReport is what a Heartbeat says of the time.
@@ -48,6 +50,8 @@ type TimeReport struct {
 	Carried int64
 	// Told is the gist of the last news that the node took.
 	Told TimeGist
+	// Stored is the notice that the node would remember after a restart.
+	Stored calendar.Notice
 	// Purged is the first day that its store has not purged.
 	Purged extent.Day
 	// Oldest is the first day, from the purge line on, of which it has anything.

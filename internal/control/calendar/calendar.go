@@ -38,6 +38,8 @@ type Calendar struct {
 	Purgeable extent.Day `cbor:"23,keyasint"`
 	// Hidden has the days from Purgeable to Horizon, oldest first.
 	Hidden []Hidden `cbor:"24,keyasint,omitempty"`
+	// Notice is where the purge line is about to move, or has moved.
+	Notice Notice `cbor:"25,keyasint,omitzero"`
 }
 
 // Hidden is a run of days that were hidden together.
@@ -55,6 +57,11 @@ func At(line extent.Day) Calendar { return Calendar{PurgeLine: line, Purgeable: 
 // Begun reports whether the calendar is that of a cluster which has formed. One that
 // an earlier release left has a purge line and no time.
 func (c Calendar) Begun() bool { return c.Time != 0 || c.PurgeLine > 0 }
+
+// SameLines reports whether two calendars hide, give notice of and purge the same days.
+func (c Calendar) SameLines(o Calendar) bool {
+	return c.Horizon == o.Horizon && c.Floor() == o.Floor() && c.PurgeLine == o.PurgeLine
+}
 
 // HorizonFor returns the first day that the retention asks for at a time.
 func (c Calendar) HorizonFor(now int64) extent.Day {
@@ -74,6 +81,10 @@ type Evidence struct {
 	// Purged is the highest purge line that a node has acted on. It exceeds the calendar's
 	// only if control has lost its data.
 	Purged extent.Day
+	// Noticed says that enough nodes have stored the calendar's notice.
+	Noticed bool
+	// Generation is control's.
+	Generation uint64
 }
 
 // Advance returns the calendar that follows c. Newly hidden days wait for purgeAfter.
@@ -85,7 +96,7 @@ func (c Calendar) Advance(e Evidence, purgeAfter time.Duration) Calendar {
 	c.Latest = max(c.Latest, e.Now)
 
 	// A node's word can stop the horizon from going back to days that it has deleted, but never hides more.
-	floor := max(c.PurgeLine, min(e.Purged, c.Horizon))
+	floor := max(c.Floor(), min(e.Purged, c.Horizon))
 	horizon := max(c.HorizonFor(min(c.Time, e.Now)), floor)
 	c.countDown(e.Elapsed, horizon)
 	if horizon > c.Horizon {
@@ -98,9 +109,14 @@ func (c Calendar) Advance(e Evidence, purgeAfter time.Duration) Calendar {
 	c.Horizon = horizon
 
 	// Passing days that have nothing would only keep a longer retention from taking their rows.
+	next := c.Floor()
 	if e.Oldest < c.Purgeable {
-		c.PurgeLine = max(c.PurgeLine, e.Oldest+1)
+		if e.Noticed && e.Oldest < next {
+			c.PurgeLine = max(c.PurgeLine, e.Oldest+1)
+		}
+		next = max(next, e.Oldest+1)
 	}
+	c.Notice = Notice{Line: next, Generation: e.Generation}
 	return c
 }
 
@@ -124,12 +140,18 @@ func (c *Calendar) countDown(elapsed time.Duration, horizon extent.Day) {
 
 // Recover returns the calendar that nodes remember, for a control that has lost its own. It takes
 // the middle of each value, so that one damaged memory hides and purges nothing that the others
-// show. The hidden days begin their wait again. There must be at least one calendar.
-func Recover(remembered []Calendar, purgeAfter time.Duration) Calendar {
-	horizon := lowerMedian(remembered, func(c Calendar) extent.Day { return c.Horizon })
+// show. Only the latest notice counts by itself, since it may have been acted on, and control's
+// new generation repeats it. The hidden days begin their wait again. There must be at least one calendar.
+func Recover(remembered []Calendar, purgeAfter time.Duration, generation uint64) Calendar {
+	noticed := At(extent.MinDay)
+	for _, c := range remembered {
+		noticed.Heed(c.SoundNotice())
+	}
+	horizon := max(lowerMedian(remembered, func(c Calendar) extent.Day { return c.Horizon }), noticed.Floor())
 	purged := slices.MaxFunc(remembered, func(a, b Calendar) int { return cmp.Compare(a.PurgeLine, b.PurgeLine) })
 	c := At(min(purged.PurgeLine, horizon))
 	c.Horizon = horizon
+	c.Notice = Notice{Line: max(c.PurgeLine, noticed.Floor()), Generation: generation}
 	c.Time = lowerMedian(remembered, func(c Calendar) int64 { return c.Time })
 	// For these two it is the higher of the middle pair that is safe.
 	c.Latest = -lowerMedian(remembered, func(c Calendar) int64 { return -c.Latest })

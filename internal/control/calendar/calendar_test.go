@@ -40,17 +40,19 @@ func TestNothingIsPurgedEarly(t *testing.T) {
 			pacer.Round(c.Time, now, elapsed)
 			c = c.Advance(calendar.Evidence{
 				Now: now, Reached: pacer.Reached(), Elapsed: elapsed, Oldest: max(oldest, c.PurgeLine),
+				Noticed: rapid.Bool().Draw(t, "noticed"), Generation: 1,
 				Purged: rapid.SampledFrom([]extent.Day{c.PurgeLine, c.PurgeLine, extent.MaxDay}).Draw(t, "a node's line"),
 			}, day)
 			for d := before.Horizon; d < oldest+400; d++ {
 				lastVisible[d] = passed
 			}
 			require.GreaterOrEqual(t, c.PurgeLine, before.PurgeLine)
-			require.GreaterOrEqual(t, c.Horizon, c.PurgeLine)
+			require.GreaterOrEqual(t, c.Horizon, before.Floor())
+			require.LessOrEqual(t, c.PurgeLine, before.Floor())
 			require.GreaterOrEqual(t, c.Time, before.Time)
 			require.LessOrEqual(t, c.Time-before.Time, 2*elapsed.Milliseconds())
 			require.LessOrEqual(t, c.Horizon, max(before.Horizon, c.HorizonFor(c.Time)))
-			for d := oldest; d < c.PurgeLine; d++ {
+			for d := oldest; d < c.Floor(); d++ {
 				require.GreaterOrEqual(t, passed-lastVisible[d], day, "%v", d)
 			}
 		}
@@ -74,7 +76,8 @@ func TestADayIsPurgedADayAfterItIsHidden(t *testing.T) {
 	first := c.Horizon
 	for hour := int64(1); hour <= 10*24; hour++ {
 		now := noon + hour*time.Hour.Milliseconds()
-		c = c.Advance(calendar.Evidence{Now: now, Reached: now, Elapsed: time.Hour, Oldest: max(first, c.PurgeLine)}, day)
+		c = c.Advance(calendar.Evidence{Now: now, Reached: now, Elapsed: time.Hour, Oldest: max(first, c.PurgeLine), Generation: 1}, day)
+		c = c.Advance(calendar.Evidence{Now: now, Reached: now, Oldest: max(first, c.PurgeLine), Noticed: true, Generation: 1}, day)
 		require.Equal(t, c.HorizonFor(now), c.Horizon)
 		require.Equal(t, max(first, c.Horizon-1), max(first, c.PurgeLine))
 	}

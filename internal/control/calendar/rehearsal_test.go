@@ -17,7 +17,10 @@ func TestARehearsalHidesAndPurgesAtItsOwnPace(t *testing.T) {
 	c.Retention = 3 * oneDay
 	for days := range 7 {
 		date := RehearsalStart.Add(time.Duration(days) * oneDay)
-		c = c.Rehearse(date, Evidence{Now: present, Oldest: max(first, c.PurgeLine), Purged: extent.MinDay}, oneDay)
+		e := Evidence{Now: present, Oldest: max(first, c.PurgeLine), Purged: extent.MinDay, Generation: 1}
+		c = c.Rehearse(date, e, oneDay)
+		e.Noticed = true
+		c = c.Rehearse(date, e, oneDay)
 		require.Equal(t, date.UnixMilli(), c.Time)
 	}
 	require.Equal(t, first+3, c.Horizon)

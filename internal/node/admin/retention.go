@@ -39,8 +39,8 @@ func describeRetention(c calendar.Calendar) Retention {
 	if c.PurgeLine > extent.MinDay {
 		r.PurgeLine = &c.PurgeLine
 	}
-	if c.HorizonFor(c.Time) < c.PurgeLine {
-		r.AppliesFrom = new(extent.DayOf(c.PurgeLine.Start() + c.Retention.Milliseconds()))
+	if c.HorizonFor(c.Time) < c.Floor() {
+		r.AppliesFrom = new(extent.DayOf(c.Floor().Start() + c.Retention.Milliseconds()))
 	}
 	return r
 }

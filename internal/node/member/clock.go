@@ -118,8 +118,9 @@ func (c *Clock) hear(news control.TimeNews) (changed bool) {
 	old, next := c.Calendar(), news.Calendar
 	next.PurgeLine = max(next.PurgeLine, purgeLine(old)) // replies overtake each other
 	next.Horizon = max(next.Horizon, purgeLine(old))
+	next.Heed(old.SoundNotice())
 	c.calendar.Store(&next)
-	return next.Horizon != old.Horizon || next.PurgeLine != old.PurgeLine || next.Retention != old.Retention ||
+	return !next.SameLines(old) || next.Notice != old.Notice || next.Retention != old.Retention ||
 		extent.DayOf(next.Latest) != extent.DayOf(old.Latest)
 }
 

@@ -74,6 +74,9 @@ func (s *Session) beatOnce(ctx context.Context) error {
 // timeReport tells control what the node has to say on the time, and on what could be purged.
 func (s *Session) timeReport() control.TimeReport {
 	report := s.View.Clock.report()
+	if stored := s.noticed.Load(); stored != nil {
+		report.Stored = *stored
+	}
 	report.Purged = s.Store.PurgeLine()
 	if oldest, ok := s.Store.OldestDay(s.View.PurgeLine()); ok {
 		report.Oldest = &oldest

@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -111,12 +112,13 @@ func (s *Session) remember(ctx context.Context) {
 	v := s.View
 	for v.changed.Until(ctx, s.rt, func() bool { return v.stored.Load() < v.revision.Load() }) == nil {
 		revision := v.revision.Load()
-		meta, err := cbor.Marshal(memo{*s.testimony(), s.Refilling()})
+		testimony := s.testimony()
+		meta, err := cbor.Marshal(memo{*testimony, s.Refilling()})
 		if err == nil { // acks wait for this too, so no row is saved in a place that has no identity
 			err = s.persevere(ctx, "label the disk and the bucket", func() error { return s.claim(ctx) })
 		}
 		if err == nil {
-			err = s.persevere(ctx, "store the shard records", func() error { return s.Store.SetMeta(ctx, meta) })
+			err = s.persevere(ctx, "store the shard records", func() error { return s.storeMemo(ctx, meta, testimony.Calendar.Notice) })
 		}
 		if err != nil {
 			return // the node is stopping
@@ -124,6 +126,20 @@ func (s *Session) remember(ctx context.Context) {
 		v.stored.Store(revision)
 		v.storedChanged.Notify()
 	}
+}
+
+// storeMemo stores an encoded memo, and has the next heartbeat report the notice in it.
+func (s *Session) storeMemo(ctx context.Context, meta []byte, notice calendar.Notice) error {
+	err := s.Store.SetMeta(ctx, meta)
+	if disk.Full(err) {
+		notice = s.View.Clock.Calendar().Notice // memory must do, or full disks would keep off the purge that frees them
+	} else if err != nil {
+		return err
+	}
+	if old := s.noticed.Swap(&notice); old != nil && *old != notice {
+		s.View.changed.Notify()
+	}
+	return err
 }
 
 // AwaitStored returns once the records adopted so far are on the node's disk.

@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/vitals"
@@ -60,6 +61,8 @@ type Session struct {
 	// heavy and shelvesHeard are what the last heartbeat was told. Only heartbeats use them.
 	heavy        placement.Heavy
 	shelvesHeard uint64
+	// noticed is the notice of a purge line that the node has last stored.
+	noticed atomic.Pointer[calendar.Notice]
 	// remembered is what the disk held of control's state at the start.
 	remembered control.Testimony
 }

@@ -14,6 +14,19 @@ var timeBugs = []bug{
 	{"time: the purge line passes empty days", "TestALongerRetentionTakesOlderRowsUnlessTheirDayWasPurged", []edit{
 		{"control/calendar/calendar.go", "if e.Oldest < c.Purgeable {", "if c.PurgeLine = c.Purgeable; false {"},
 	}},
+	{"time: a purge does not wait for its notice to be stored", "TestANodeThatAloneHearsOfAPurgeDeletesNothing", []edit{
+		{"control/notice.go", "return 2*shards > len(s.table)", "return shards >= 0"},
+	}},
+	{"time: a rebuild outvotes the witness of a notice", "TestOneWitnessOfAPurgeKeepsItsDayClosed", []edit{
+		{"control/calendar/calendar.go", "noticed.Heed(c.SoundNotice())", "_ = c"},
+	}},
+	{"time: an overruled notice counts", "TestAnOverruledNoticeHidesNothingAfterTheNextRebuild", []edit{
+		{"control/calendar/notice.go", "cmp.Compare(n.Generation, o.Generation), cmp.Compare(n.Line, o.Line)",
+			"cmp.Compare(n.Line, o.Line), cmp.Compare(n.Generation, o.Generation)"},
+	}},
+	{"time: a full disk never reports a notice", "TestFullDisksDoNotHoldUpAPurge", []edit{
+		{"node/member/memory.go", "if disk.Full(err) {", "if disk.Full(err) && false {"},
+	}},
 	{"time: a node takes any step at once", "TestAReplyThatWaitedForAPausedNodeDoesNotSetItsTimeBack", []edit{
 		{"node/member/clock.go", "uptime-c.outOfStepSince < stepProbation", "false"},
 	}},

@@ -8,9 +8,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// rebuildGap puts a rebuild's epoch above any that the lost control issued and no witness saw.
-const rebuildGap = 1_000_000
-
 // testimonies are those gathered for a rebuild, by node.
 type testimonies map[quorum.NodeID]*Testimony
 
@@ -139,11 +136,7 @@ func (d *draft) forgetAbsent(ts testimonies, id quorum.NodeID) error {
 	return nil
 }
 
-// newGeneration picks a generation above those of earlier epochs, and unlike another control's at this one.
-func (d *draft) newGeneration(random uint64) {
-	const randomBits = 20
-	d.Generation = uint64(d.Epoch)<<randomBits | max(random>>(64-randomBits), 1)
-}
+func (d *draft) newGeneration(random uint64) { d.Generation = quorum.NewGeneration(d.Epoch, random) }
 
 // rebuild replaces the state with the verdict. The new generation voids every seal.
 func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
@@ -161,7 +154,7 @@ func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
 			}
 		}
 	}
-	d.Epoch += rebuildGap
+	d.Epoch += quorum.RebuildGap
 	d.newGeneration(random)
 	if len(v.table) > 0 && d.Cluster == 0 {
 		d.Cluster = ts.cluster(random)

@@ -69,6 +69,7 @@ func (v *View) Merged(rec *quorum.Record, peer quorum.NodeID, peerProven bool) {
 func (v *View) begin(r *control.Registered) {
 	v.mu.Lock()
 	v.seal = quorum.Seal{Generation: r.Seal.Generation, Start: r.Seal.Start}
+	v.endpoint.SetGeneration(r.Seal.Generation)
 	v.standing = quorum.NewStanding(v.Self(), r.Seal.Proofs)
 	v.active = true
 	v.mu.Unlock()

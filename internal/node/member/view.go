@@ -255,6 +255,7 @@ func (v *View) apply(u *control.Update) {
 	v.bulk = Bulk{u.BulkBytesPerSecond, u.Braked}
 	if u.Seal != nil && u.Seal.Generation > v.seal.Generation {
 		v.seal.Generation, v.seal.Start = u.Seal.Generation, u.Seal.Start
+		v.endpoint.SetGeneration(u.Seal.Generation)
 		v.changed.Notify()
 	}
 	v.learnLocked(u.Nodes)

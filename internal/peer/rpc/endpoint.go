@@ -32,11 +32,12 @@ type Endpoint struct {
 	// Open, if set before any call arrives, says whether the process serves others yet, or still.
 	Open func() bool
 
-	cluster   string
-	identity  atomic.Uint64
-	self      quorum.NodeID
-	transport Transport
-	health    health
+	cluster    string
+	identity   atomic.Uint64
+	generation atomic.Uint64
+	self       quorum.NodeID
+	transport  Transport
+	health     health
 
 	mu      sync.RWMutex
 	methods map[string]served
@@ -64,6 +65,9 @@ func (e *Endpoint) Cluster() quorum.ClusterID { return quorum.ClusterID(e.identi
 
 // SetCluster has every message carry an identity, and those that carry another refused.
 func (e *Endpoint) SetCluster(id quorum.ClusterID) { e.identity.Store(uint64(id)) }
+
+// SetGeneration has every message carry the generation of the control that seated this start, and those of a rival refused.
+func (e *Endpoint) SetGeneration(generation uint64) { e.generation.Store(generation) }
 
 // speaksFor returns the identity that a call carries. A process that has none of its own passes
 // on that of the request it is serving, so that forwarding does not let a stranger in.

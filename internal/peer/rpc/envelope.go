@@ -41,6 +41,7 @@ func (e *Endpoint) seal(env envelope, msg any) (Message, error) {
 	start := fields.AppendCount(make([]byte, 0, usualHeadBytes), Version)
 	start = fields.AppendSized(fields.AppendSized(fields.AppendSized(start, e.cluster), string(e.self)), string(env.to))
 	start = binary.LittleEndian.AppendUint64(start, uint64(env.cluster))
+	start = binary.AppendUvarint(start, e.generation.Load())
 	head := bytes.NewBuffer(append(start, refused))
 	err := cbor.MarshalToBuffer(msg, head)
 	out := Message{Head: head.Bytes()}
@@ -56,6 +57,7 @@ func (e *Endpoint) open(head []byte, own quorum.ClusterID) (env envelope, rest [
 	version, cluster := c.Uvarint(), c.Sized()
 	env.from, env.to = quorum.NodeID(c.Sized()), quorum.NodeID(c.Sized())
 	env.cluster = quorum.ClusterID(c.Uint64())
+	generation := c.Uvarint()
 	env.refused = c.Byte() != 0
 	switch {
 	case version != Version:
@@ -66,6 +68,8 @@ func (e *Endpoint) open(head []byte, own quorum.ClusterID) (env envelope, rest [
 		err = fmt.Errorf("%w: %s is in %q, and %s in %q", ErrOtherCluster, env.from, cluster, e.self, e.cluster)
 	case env.cluster.Differs(own):
 		err = fmt.Errorf("%w, both named %q: %s has the identity %v, not %v", ErrOtherCluster, cluster, env.from, env.cluster, own)
+	case quorum.Rivals(generation, e.generation.Load()):
+		err = fmt.Errorf("%s and %s were seated by different rebuilds of control; one stops when it reaches control", env.from, e.self)
 	case env.to != "" && env.to != e.self:
 		err = fmt.Errorf("the address of %s now belongs to %s", env.to, e.self)
 	}

@@ -165,7 +165,7 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 		s = t.state.Load()
 		t.mu.Lock()
 		ended, retold := t.ended, t.timeNews(s).Gist() != hb.Time.Told
-		readdressed := hb.Seen < t.readdressed
+		readdressed, spared := hb.Seen < t.readdressed, t.spared[hb.Node]
 		t.mu.Unlock()
 		if ended || ctx.Err() != nil {
 			return nil, ErrNoLeader
@@ -176,7 +176,7 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 		records, left := s.newsFor(hb), deadline-t.Runtime.Uptime()
 		if len(records) > 0 || s.hasShelfNews(hb.Node, hb.Seen) || retold || readdressed || left <= 0 {
 			u := t.updateFor(hb.Identity, s, records)
-			u.ShelvesHeard = t.shelvesHeard(hb.Identity)
+			u.ShelvesHeard, u.Spared = t.shelvesHeard(hb.Identity), spared
 			return u, nil
 		}
 		t.Runtime.Wait(ctx, next, left)

@@ -179,6 +179,8 @@ type Update struct {
 	Heavy placement.Heavy
 	// ShelvesHeard, in the answer to a heartbeat, is the serial of the last report on shelves that control has from this start.
 	ShelvesHeard uint64
+	// Spared, in the answer to a heartbeat, lets the node delete a former copy that is the last in its zone.
+	Spared bool
 	// Verdicts has the nodes that are unwell, or have lately been evicted.
 	Verdicts []health.Verdict
 }

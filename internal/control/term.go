@@ -49,6 +49,8 @@ type term struct {
 	shelfReports uint64
 	// stuck says why something that should leave a node cannot. It is replaced, never changed.
 	stuck map[quorum.NodeID]string
+	// spared is the latest result of placement.Spared.
+	spared map[quorum.NodeID]bool
 	// unsteady says that balancing waits for the rates to settle.
 	unsteady bool
 	// testimonies are gathered while the state says Rebuilding.

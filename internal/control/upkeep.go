@@ -193,6 +193,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	}
 	fleet.Rested, fleet.Stalled = now-u.lastSurge, now-u.lastArrival
 	u.heavy, u.unsteady = fleet.Heavy(u.Policy), !fleet.Steady(u.Policy)
+	u.spared = placement.Spared(fleet.Nodes, u.Policy)
 
 	_, standIns := s.unsettled()
 	u.metrics.quiet.Set(float64(quiet))

@@ -34,6 +34,9 @@ type View struct {
 	revision, stored atomic.Uint64
 	storedChanged    sched.Broadcast
 
+	// spared is what control last said in Update.Spared.
+	spared atomic.Bool
+
 	shelving shelving
 
 	// adopting is held, before mu, by the one caller of Adopt that may wait for mu.

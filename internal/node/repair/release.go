@@ -26,7 +26,7 @@ func (r *Repairer) release(ctx context.Context) error {
 		if f.stray(r.view.PurgeLine()) {
 			changes = append(changes, control.Change{Kind: control.Stray, Shard: f.record.Ref()})
 		}
-		if !f.redundant(r.view.PurgeLine()) {
+		if !f.redundant(r.view.PurgeLine()) || r.staysForZone(f) {
 			continue
 		}
 		released, err := r.releaseAt(ctx, f)
@@ -84,6 +84,11 @@ func (f *finding) redundant(purgeLine extent.Day) bool {
 			return own.Day >= purgeLine && !store.CellOn(h.cells, own.Day).Held.Contains(own.Held)
 		})
 	})
+}
+
+// staysForZone reports whether this node has rows of open days that would be in fewer zones without it.
+func (r *Repairer) staysForZone(f *finding) bool {
+	return r.view.StaysForZone(f.record.Voters()...) && len(r.store.Held(f.record.Keys, f.history.Open, extent.MaxDay)) > 0
 }
 
 // releaseAt deletes what the members have confirmed, and forgets the shard's writes, unless the epoch has

@@ -11,6 +11,10 @@ import (
 // retryInterval is how soon background work is tried again after it fails.
 const retryInterval = time.Second
 
+// deletesAtOnce is how many files are deleted together. Each deletion waits for a sync or for S3, and one merge
+// can free hundreds of files, so one at a time would fall ever further behind.
+const deletesAtOnce = 16
+
 // runJanitor deletes garbage, closes readers, checks files that gave I/O errors, and records abandoned writes.
 func (s *Store) runJanitor(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -46,17 +50,23 @@ func (s *Store) deleteGarbage(ctx context.Context) (next time.Duration) {
 	s.mu.Unlock()
 
 	s.closeReaders(maxOpenParts)
-	for _, f := range due {
-		err := s.cfg.Bucket.Delete(ctx, f.name())
-		s.mu.Lock()
-		if err == nil {
-			s.untrack(f)
-		} else {
-			s.garbage, next = append(s.garbage, f), sooner(next, retryInterval)
-		}
-		s.mu.Unlock()
+	if err := sched.Each(s.rt, len(due), deletesAtOnce, func(i int) error { return s.deleteFile(ctx, due[i]) }); err != nil {
+		return sooner(next, retryInterval)
 	}
 	return next
+}
+
+// deleteFile deletes a file, or else leaves it in the garbage.
+func (s *Store) deleteFile(ctx context.Context, f *file) error {
+	err := s.cfg.Bucket.Delete(ctx, f.name())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		s.garbage = append(s.garbage, f)
+		return err
+	}
+	s.untrack(f)
+	return nil
 }
 
 // sooner returns the shorter of two waits, of which the first may be sched.Forever.

@@ -29,7 +29,8 @@ type clusterFlags struct {
 	Retention        retention `placeholder:"90d" help:"How long rows are kept: a day or more."`
 	ShortenRetention bool      `help:"Confirm a --retention shorter than the cluster has now. The older rows are hidden at once, and deleted a day later."`
 	StandInAfter     duration  `placeholder:"15s" help:"How long a node may be quiet before others stand in for it."`
-	ReplaceAfter     duration  `placeholder:"3h" help:"How long it may be quiet before they copy its rows, and keep its seats and shelves."`
+	ZoneWait         duration  `placeholder:"5m" help:"Takes the place of --stand-in-after when a whole zone of a large, busy cluster is quiet and no other node has lately failed."`
+	ReplaceAfter     duration  `placeholder:"3h" help:"How long a node may be quiet before its stand-ins copy its rows, and keep its seats and shelves."`
 	CloseAfter       duration  `placeholder:"2h" help:"How long after its end a UTC day is closed, and its rows are spread over the cluster."`
 }
 
@@ -43,6 +44,7 @@ func (f clusterFlags) args() []string {
 	}
 	add("--retention", duration(f.Retention))
 	add("--stand-in-after", f.StandInAfter)
+	add("--zone-wait", f.ZoneWait)
 	add("--replace-after", f.ReplaceAfter)
 	add("--close-after", f.CloseAfter)
 	if f.ShortenRetention {
@@ -108,7 +110,8 @@ func (c *controlCmd) Run(ctx context.Context) error {
 		Runtime: sched.Real, Endpoint: endpoint, KV: store, Addr: addr, Log: log, Metrics: metrics,
 		Retention: time.Duration(c.Retention), ShortenRetention: c.ShortenRetention, Rehearsal: rehearsal,
 		Policy: placement.Policy{
-			StandInAfter: time.Duration(c.StandInAfter), ReplaceAfter: time.Duration(c.ReplaceAfter), CloseAfter: time.Duration(c.CloseAfter),
+			StandInAfter: time.Duration(c.StandInAfter), ZoneWait: time.Duration(c.ZoneWait),
+			ReplaceAfter: time.Duration(c.ReplaceAfter), CloseAfter: time.Duration(c.CloseAfter),
 		},
 	})
 

@@ -44,6 +44,7 @@ type upkeep struct {
 	// notes has one for each shard, by its first key.
 	notes   map[extent.Key]*note
 	judge   health.Judge
+	outages placement.Outages
 	keepers keepers
 }
 
@@ -169,6 +170,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 		n := placement.Node{
 			ID: id, Zone: entry.Node.Zone, Live: p.live(now) && p.beat != nil, Overdue: max(now-p.liveUntil, 0), Quiet: now - p.heard,
 			Draining: entry.Draining, Forgotten: entry.Node.Forgotten, Wiped: entry.Wiped, Mending: u.keepers.mending[id],
+			Start: entry.Start,
 		}
 		if p.beat != nil {
 			n.FreeBytes, n.TotalBytes, n.RemoteBucket = p.beat.FreeBytes, p.beat.TotalBytes, p.beat.RemoteBucket
@@ -182,6 +184,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 		fleet.Nodes = append(fleet.Nodes, n)
 	}
 	u.review(fleet.Nodes, passed)
+	u.outages.Spare(fleet.Nodes, now, u.Policy)
 	fleet.Shards = make([]placement.Shard, len(s.table))
 	for i, r := range s.table {
 		fleet.Shards[i] = u.describe(r, now)

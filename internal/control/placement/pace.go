@@ -21,6 +21,8 @@ const (
 
 // pacer charges moves for their shares of the fleet's seats and rate, half each.
 type pacer struct {
+	// strain is 1 for a fleet that is large and busy, and less for others.
+	strain          float64
 	perSeat, perRow float64 // as shares of a spread
 	ahead           time.Duration
 	// held says that a move has had to wait.
@@ -30,7 +32,10 @@ type pacer struct {
 func (f Fleet) pacer() pacer {
 	rate := f.total().Steady
 	strain := min(float64(len(f.Nodes))/pacedNodes, 1) * min(f.perNode(rate)/pacedRowsPerSecond, 1)
-	return pacer{perSeat: strain / 2 / float64(max(len(f.Shards), 1)), perRow: strain / 2 / float64(max(rate, 1)), ahead: f.Ahead}
+	return pacer{
+		strain: strain, ahead: f.Ahead,
+		perSeat: strain / 2 / float64(max(len(f.Shards), 1)), perRow: strain / 2 / float64(max(rate, 1)),
+	}
 }
 
 // admits reports whether another paced move may begin.

@@ -16,6 +16,8 @@ import (
 type Policy struct {
 	// StandInAfter is how long a member may be quiet before another node takes its seat.
 	StandInAfter time.Duration
+	// ZoneWait takes its place while a whole zone of a large, busy fleet is away. See Outages.
+	ZoneWait time.Duration
 	// ReplaceAfter is how long it may be quiet before the stand-in keeps the seat, and other nodes its shelves.
 	ReplaceAfter time.Duration
 	// CloseAfter is how long after its end a day is closed, and goes to the keepers.
@@ -37,6 +39,7 @@ type Policy struct {
 func (p Policy) WithDefaults() Policy {
 	return Policy{
 		StandInAfter:       cmp.Or(p.StandInAfter, 15*time.Second),
+		ZoneWait:           cmp.Or(p.ZoneWait, 5*time.Minute),
 		ReplaceAfter:       cmp.Or(p.ReplaceAfter, 3*time.Hour),
 		CloseAfter:         cmp.Or(p.CloseAfter, 2*time.Hour),
 		MoveTimeout:        cmp.Or(p.MoveTimeout, 3*time.Second),
@@ -73,6 +76,9 @@ type Node struct {
 	// Quiet is the time since it was last heard.
 	Live           bool
 	Overdue, Quiet time.Duration
+	// Start counts its starts. Spared says that its zone is away, and that its seats may wait for it.
+	Start  uint64
+	Spared bool
 	// A draining or forgotten node gives up its seats and takes no others.
 	Draining, Forgotten   bool
 	FreeBytes, TotalBytes int64
@@ -163,5 +169,7 @@ func Braked(nodes []Node, p Policy) bool {
 			}
 		}
 	}
-	return quiet > 1 && quiet*10 > all
+	return isMass(quiet, all)
 }
+
+func isMass(some, all int) bool { return some > 1 && some*10 > all }

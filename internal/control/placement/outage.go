@@ -1,0 +1,90 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// Outages follows the zones that are away as a whole. Its zero value has seen none.
+//
+// Most such outages are brief, and two members still save and vouch. Moving a seat of every shard out and back
+// would cost every client seconds, twice over. So a zone's seats are spared for Policy.ZoneWait. That is a bet
+// that no other node fails meanwhile, and it is off as soon as one has: failures come in runs.
+type Outages struct {
+	// out has the time at which each zone was last seen to be away.
+	out map[string]time.Duration
+	// starts has the last start of each node.
+	starts map[quorum.NodeID]start
+}
+
+type start struct {
+	count uint64
+	// worriesUntil is for how long it is a sign of trouble that the node has restarted.
+	worriesUntil time.Duration
+}
+
+// Spare sets Spared for those of the nodes whose seats may wait for them.
+func (o *Outages) Spare(nodes []Node, now time.Duration, p Policy) {
+	if o.out == nil {
+		o.out, o.starts = map[string]time.Duration{}, map[quorum.NodeID]start{}
+	}
+	for _, zone := range zonesAway(nodes) {
+		o.out[zone] = now
+	}
+	// A zone's nodes come back one by one, and the last must not lose their seats for being the last.
+	inOutage := func(n Node) bool {
+		at, ok := o.out[n.Zone]
+		return ok && now-at < p.StandInAfter
+	}
+	var troubled bool
+	for _, n := range nodes {
+		restarted := o.restartedLately(n, now, p)
+		fell := n.Quiet >= p.StandInAfter && n.Quiet < p.StandInAfter+p.ZoneWait
+		troubled = troubled || (!n.Forgotten && !inOutage(n) && (restarted || fell))
+	}
+	for i, n := range nodes {
+		nodes[i].Spared = !troubled && inOutage(n)
+	}
+}
+
+// restartedLately notes a node's start, and reports whether it replaced another within ZoneWait.
+func (o *Outages) restartedLately(n Node, now time.Duration, p Policy) bool {
+	last, seen := o.starts[n.ID]
+	if seen && last.count != n.Start {
+		last.worriesUntil = now + p.ZoneWait
+	}
+	last.count = n.Start
+	o.starts[n.ID] = last
+	return now < last.worriesUntil
+}
+
+// zonesAway returns, in no order, the zones that have lost most of their nodes, if those are enough to set the brake.
+func zonesAway(nodes []Node) (zones []string) {
+	size, away := map[string]int{}, map[string]int{}
+	var all int
+	for _, n := range nodes {
+		if n.Forgotten {
+			continue
+		}
+		all++
+		if size[n.Zone]++; !n.Live {
+			away[n.Zone]++
+		}
+	}
+	for zone, count := range away {
+		if 2*count > size[zone] && isMass(count, all) {
+			zones = append(zones, zone)
+		}
+	}
+	return zones
+}
+
+// patience returns how long a node may be quiet before others stand in for it. The wait for
+// a zone is in proportion to what moving its seats would cost, so a small or idle fleet has next to none.
+func (p *planner) patience(n *node) time.Duration {
+	if !n.Spared {
+		return p.StandInAfter
+	}
+	return max(p.StandInAfter, time.Duration(p.pace.strain*float64(p.ZoneWait)))
+}

@@ -1,0 +1,99 @@
+package placement_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
+)
+
+// outage is a fleet whose first zone can be taken away, watched as control does.
+type outage struct {
+	*fleet
+	outages placement.Outages
+	now     time.Duration
+}
+
+func newOutage(nodes int, rowsPerShard int64) *outage {
+	o := &outage{fleet: newFleet(nodes)}
+	o.Rested = 0
+	for i := range o.Shards {
+		o.Shards[i].Load = steady(0, rowsPerShard)
+	}
+	o.pass(time.Second)
+	return o
+}
+
+func (o *outage) cutZone() {
+	for n := 0; n < len(o.Nodes); n += 3 {
+		o.Nodes[n].Live = false
+	}
+}
+
+// pass lets time go by, and returns the steps that are then planned.
+func (o *outage) pass(d time.Duration) []placement.Step {
+	for end := o.now + d; o.now < end; o.now += time.Second {
+		for i := range o.Nodes {
+			if o.Nodes[i].Quiet += time.Second; o.Nodes[i].Live {
+				o.Nodes[i].Quiet = 0
+			}
+		}
+		o.outages.Spare(o.Nodes, o.now, policy)
+	}
+	return o.plan()
+}
+
+func TestABusyZoneKeepsItsSeatsThroughABriefOutage(t *testing.T) {
+	o := newOutage(201, 1000)
+	o.cutZone()
+	require.Empty(t, o.pass(policy.ZoneWait-time.Second))
+	require.NotEmpty(t, o.pass(time.Second))
+}
+
+func TestSeatsThatAreCheapToMoveDoNotWaitForTheirZone(t *testing.T) {
+	for name, o := range map[string]*outage{"idle": newOutage(201, 10), "small": newOutage(6, 500)} {
+		o.cutZone()
+		require.NotEmpty(t, o.pass(20*time.Second), name)
+	}
+}
+
+func TestOneNodeIsNotWaitedFor(t *testing.T) {
+	o := newOutage(201, 1000)
+	o.Nodes[0].Live = false
+	require.NotEmpty(t, o.pass(policy.StandInAfter))
+}
+
+func TestTheLastNodesOfAZoneToReturnKeepTheirSeats(t *testing.T) {
+	o := newOutage(201, 1000)
+	o.cutZone()
+	o.pass(time.Minute)
+	for n := 3; n < len(o.Nodes); n++ {
+		o.Nodes[n].Live = true
+	}
+	require.Empty(t, o.pass(policy.StandInAfter-time.Second))
+	require.NotEmpty(t, o.pass(time.Second), "but not for ever")
+}
+
+func TestTroubleElsewhereEndsTheWaitForAZone(t *testing.T) {
+	for name, trouble := range map[string]func(*placement.Node){
+		"a restart": func(n *placement.Node) { n.Start++ },
+		"a death":   func(n *placement.Node) { n.Live = false },
+	} {
+		during := newOutage(201, 1000)
+		during.cutZone()
+		during.pass(time.Minute)
+		trouble(&during.Nodes[1])
+		require.NotEmpty(t, during.pass(policy.StandInAfter), "%s during the outage", name)
+
+		for ago, waits := range map[time.Duration]bool{time.Minute: false, 2 * policy.ZoneWait: true} {
+			before := newOutage(201, 1000)
+			trouble(&before.Nodes[1])
+			before.pass(ago)
+			before.settle(t)
+			before.cutZone()
+			require.Equal(t, waits, len(before.pass(time.Minute)) == 0, "%s %v before it", name, ago)
+		}
+	}
+}

@@ -83,7 +83,7 @@ type Compactor struct {
 	metrics metrics
 	callers atomic.Int64 // calls of All that are running or waiting
 
-	// turn lets one job run at a time, and guards notes.
+	// turn lets one batch of jobs run at a time, and guards notes.
 	turn  *sched.Semaphore
 	notes map[lineage.PartID]*note
 }
@@ -130,12 +130,14 @@ func (c *Compactor) round(ctx context.Context) (again bool) {
 	}
 	defer c.turn.Release()
 	now := c.cfg.Runtime.Uptime()
-	for _, t := range c.findTasks(c.policy(), func(p store.PartStatus) bool { return c.notes[p.ID].shunnedTill <= now }) {
-		_, err := c.attempt(ctx, t)
-		if ctx.Err() != nil || c.callers.Load() > 0 || errors.Is(err, syscall.ENOSPC) {
-			return false
+	tasks := c.findTasks(c.policy(), func(p store.PartStatus) bool { return c.notes[p.ID].shunnedTill <= now })
+	for batch := range batches(tasks) {
+		for _, o := range c.attempt(ctx, batch) {
+			if ctx.Err() != nil || c.callers.Load() > 0 || errors.Is(o.err, syscall.ENOSPC) {
+				return false
+			}
+			again = again || o.err == nil
 		}
-		again = again || err == nil
 	}
 	return again
 }
@@ -176,16 +178,18 @@ func (c *Compactor) doAll(ctx context.Context, e effort) error {
 			}
 			return nil
 		}
-		for _, t := range tasks {
-			switch culprit, err := c.attempt(ctx, t); {
-			case ctx.Err() != nil:
-				return ctx.Err()
-			case culprit != nil:
-				unreadable[culprit.id] = true
-			case errors.Is(err, store.ErrConflict) && conflicts < maxConflicts:
-				conflicts++
-			case err != nil:
-				return err
+		for batch := range batches(tasks) {
+			for _, o := range c.attempt(ctx, batch) {
+				switch {
+				case ctx.Err() != nil:
+					return ctx.Err()
+				case o.culprit != nil:
+					unreadable[o.culprit.id] = true
+				case errors.Is(o.err, store.ErrConflict) && conflicts < maxConflicts:
+					conflicts++
+				case o.err != nil:
+					return o.err
+				}
 			}
 		}
 	}
@@ -249,21 +253,20 @@ func (c *Compactor) planDay(p policy, day extent.Day, parts []*candidate) []job 
 	return p.plan(parts)
 }
 
-// attempt runs a task and learns from how it ends. It returns the input that could not be read, if any.
-func (c *Compactor) attempt(ctx context.Context, t task) (culprit *candidate, err error) {
-	start := c.cfg.Runtime.Uptime()
-	err = c.rewrite(ctx, t)
+// learn notes how a task has ended, so that what cannot work is not soon tried again.
+func (c *Compactor) learn(ctx context.Context, t task, took time.Duration, err error) outcome {
+	var culprit *candidate
 	now, blamed := c.cfg.Runtime.Uptime(), t.inputs
 	switch {
 	case errors.Is(err, errIndivisible):
 		c.notes[t.inputs[0].id].indivisible = true
-		return nil, nil
+		return outcome{}
 	case err == nil:
-		c.metrics.done(t.job, now-start)
-		c.cfg.Log.Debug("compacted", "kind", t.kind, "day", t.day, "parts", len(t.inputs), "bytes", t.bytes(), "took", now-start)
-		return nil, nil
+		c.metrics.done(t.job, took)
+		c.cfg.Log.Debug("compacted", "kind", t.kind, "day", t.day, "parts", len(t.inputs), "bytes", t.bytes(), "took", took)
+		return outcome{}
 	case ctx.Err() != nil || errors.Is(err, store.ErrConflict):
-		return nil, err
+		return outcome{err: err}
 	}
 	if unreadable, ok := errors.AsType[*inputError](err); ok {
 		culprit = t.inputs[unreadable.index]
@@ -276,5 +279,5 @@ func (c *Compactor) attempt(ctx context.Context, t task) (culprit *candidate, er
 	}
 	c.metrics.failed(err)
 	c.cfg.Log.Warn("compaction failed, and its inputs stay", "kind", t.kind, "day", t.day, "parts", len(t.inputs), "err", err)
-	return culprit, err
+	return outcome{culprit, err}
 }

@@ -18,20 +18,18 @@ import (
 // A trim would not if little of the part has been released.
 var errIndivisible = errors.New("the part cannot be split")
 
-// rewrite replaces the task's inputs, or changes nothing but to record their damage.
-func (c *Compactor) rewrite(ctx context.Context, t task) error {
+// rewrite adds a task, whose inputs a snapshot has pinned, to a Rewriting. Or it changes nothing but to record their damage.
+func (c *Compactor) rewrite(ctx context.Context, t task, snapshot *store.Snapshot, into *store.Rewriting) error {
 	class := pace.Merge
 	if t.urgent {
 		class = pace.Flush // queries pay for the parts, as writes would for heads
 	}
 	ctx = c.cfg.Budget.For(ctx, class)
-	snapshot := c.cfg.Store.SnapshotParts(t.hull(), t.day, t.day)
-	defer snapshot.Close()
 	inputs, ok := pick(snapshot, t.inputs)
 	if !ok {
 		return store.ErrConflict
 	}
-	err := c.rewritePinned(ctx, t, inputs)
+	err := c.rewritePinned(ctx, t, inputs, into)
 	if unreadable, ok := errors.AsType[*inputError](err); ok && ctx.Err() == nil {
 		c.cfg.Store.Fail(ctx, inputs[unreadable.index], unreadable.error)
 	}
@@ -54,7 +52,7 @@ func pick(snapshot *store.Snapshot, planned []*candidate) (inputs []*store.Part,
 	return inputs, true
 }
 
-func (c *Compactor) rewritePinned(ctx context.Context, t task, inputs []*store.Part) error {
+func (c *Compactor) rewritePinned(ctx context.Context, t task, inputs []*store.Part, into *store.Rewriting) error {
 	sources, promised, err := open(ctx, inputs)
 	if err != nil {
 		return err
@@ -70,7 +68,7 @@ func (c *Compactor) rewritePinned(ctx context.Context, t task, inputs []*store.P
 		return errIndivisible
 	}
 	r := rewriter{Compactor: c, sources: sources}
-	return c.cfg.Store.Rewrite(ctx, t.day, inputs, cuts, func(i int, w *part.Writer) error {
+	return into.Add(ctx, t.day, inputs, cuts, func(i int, w *part.Writer) error {
 		if err := r.fill(ctx, cuts[i], w); err != nil {
 			return err
 		}

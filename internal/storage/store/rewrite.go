@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -11,65 +10,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 )
-
-// Rewrite replaces inputs, which the caller has pinned, with one part for each
-// cut that has any of their extent. The cuts are sorted and disjoint, and must
-// cover the inputs' live keys. fill(i, w) writes every row of the inputs in cuts[i].
-//
-// The outputs become durable first, then the claim, and only then do the inputs
-// go. A quarantined input's file stays until Sweep.
-func (s *Store) Rewrite(ctx context.Context, day extent.Day, inputs []*Part, cuts []extent.Range, fill func(i int, w *part.Writer) error) error {
-	if !s.isRunning() {
-		return ErrClosed
-	}
-	pool := extentOf(inputs)
-	if left := pool.Keys().Subtract(extent.RangesOf(cuts...)); len(left) > 0 || pool.IsEmpty() {
-		return fmt.Errorf("rewrite: the inputs are empty, or the cuts leave out their keys %v", left)
-	}
-	group := s.claim(lineage.Merge, nil)
-	if len(inputs) == 1 {
-		group.Kind = lineage.Split
-	}
-	for _, p := range inputs {
-		group.Inputs = append(group.Inputs, p.ID)
-	}
-	job := s.newJob(day)
-	defer job.close()
-	for i, keys := range cuts {
-		e := pool.Clip(keys)
-		if e.IsEmpty() {
-			continue
-		}
-		if s.Room() == 0 {
-			return ErrNoRoom
-		}
-		// A footer names only its own output, so a wide split does not cost the square of its width.
-		own := group
-		own.Outputs = []lineage.Output{{Part: s.newID(), Keys: extent.Ranges{keys}}}
-		group.Outputs = append(group.Outputs, own.Outputs[0])
-		err := job.write(ctx, own.Outputs[0].Part, func(w *part.Writer, _ func() int64) (part.Footer, error) {
-			return part.Footer{Info: part.Info{Keys: keys, Extent: e}, Claim: own}, errors.Join(fill(i, w), ctx.Err())
-		})
-		if err != nil {
-			return err
-		}
-	}
-	job.edit.Claims = index.EncodeClaims(group)
-	for _, p := range inputs {
-		if p.Quarantined {
-			spent := p.entry()
-			spent.Extent = extent.Extent{}
-			job.edit.Parts = append(job.edit.Parts, spent)
-		} else {
-			job.edit.Removed = append(job.edit.Removed, p.file.id)
-		}
-	}
-	defer hold(s.shrinking)()
-	if !s.allLive(inputs...) {
-		return ErrConflict
-	}
-	return s.editDay(job.edit)
-}
 
 // allLive reports whether the index still lists the parts just as they are.
 func (s *Store) allLive(parts ...*Part) bool {

@@ -108,12 +108,12 @@ var promiseBugs = []bug{
 		{"storage/store/append.go", "h.ids.Add(e.ID)", "h.ids.Union(extent.IDsOf(extent.Run{Stream: e.ID.Stream, First: 1, Last: e.ID.Seq}))"},
 	}},
 	{"inputs are deleted before outputs are durable", "TestCrashInsideAJob", []edit{
-		{"storage/store/rewrite.go", "job := s.newJob(day)", `
-			for _, p := range inputs {
+		{"storage/store/rewriting.go", "group := s.claim(lineage.Merge, nil)", `
+			for _, p := range w.inputs {
 				_, _ = p.Reader(ctx)
 				_ = s.cfg.Bucket.Delete(ctx, p.file.name())
 			}
-			job := s.newJob(day)`},
+			group := s.claim(lineage.Merge, nil)`},
 	}},
 	{"trimming drops an outer claim", "TestALostPartIsFoundBehindFoldedClaims", []edit{
 		{"core/lineage/fold.go", "c.folded(e.claim, needed))", "Claim{Kind: Fold, Outputs: e.claim.Outputs, Roots: c.parts[e.claim.Inputs[0]].extent})"},

@@ -139,18 +139,23 @@ func (p policy) plan(parts []*candidate) (jobs []job) {
 			jobs = append(jobs, p.planCell(cell, slices.Contains(p.shards, zones[zone]))...)
 		}
 	}
-	return slices.DeleteFunc(append(jobs, trims(parts, jobs)...), func(j job) bool { return j.bytes() > p.maxJobBytes })
+	return slices.DeleteFunc(append(jobs, p.trims(parts, jobs)...), func(j job) bool { return j.bytes() > p.maxJobBytes })
 }
 
 // trims returns a job for each shrunk part that no other job takes. Without it, a shard that
 // moves away would free none of the parts that it shared.
-func trims(parts []*candidate, others []job) (jobs []job) {
+func (p policy) trims(parts []*candidate, others []job) (jobs []job) {
 	for _, c := range parts {
-		if c.shrunk && !c.indivisible && !slices.ContainsFunc(others, func(j job) bool { return slices.Contains(j.inputs, c) }) {
+		if c.shrunk && !p.shrinking(c) && !c.indivisible && !slices.ContainsFunc(others, func(j job) bool { return slices.Contains(j.inputs, c) }) {
 			jobs = append(jobs, job{kind: trim, inputs: []*candidate{c}})
 		}
 	}
 	return jobs
+}
+
+// shrinking reports whether a part has just lost keys and is about to lose more, as one does while its day is handed over.
+func (p policy) shrinking(c *candidate) bool {
+	return p.effort == thrifty && c.age < fetchedRest && len(c.keys.Subtract(extent.RangesOf(p.shards...))) > 0
 }
 
 // coarse reports whether a finished day's part has so few blocks that the shelves in it share most of them.

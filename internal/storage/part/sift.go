@@ -2,14 +2,19 @@ package part
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-// Sift returns new blocks, and their bytes, that answer for the same keys as adjacent blocks but have only their
-// rows of some periods. raw is the verified bytes of those blocks. Pages outside the periods are not decoded.
-func (r *Reader) Sift(blocks []Block, raw []byte, periods extent.Periods, blockBytes int64) ([]Block, []byte, error) {
+// Sift returns new blocks, and their bytes, that answer for those of some keys which adjacent blocks answer for, and
+// have only their rows of some periods. raw is the verified bytes of those blocks. Other rows are not decoded.
+func (r *Reader) Sift(blocks []Block, raw []byte, keys extent.Range, periods extent.Periods, blockBytes int64) ([]Block, []byte, error) {
+	keys, ok := keys.Intersect(KeysOf(blocks))
+	if !ok {
+		return nil, nil, fmt.Errorf("sift part %s: the blocks have none of the keys", r.name)
+	}
 	var out bytes.Buffer
 	w := NewWriter(&out, blockBytes)
 	var names Borrower
@@ -19,7 +24,7 @@ func (r *Reader) Sift(blocks []Block, raw []byte, periods extent.Periods, blockB
 		if raw = raw[b.Size:]; err != nil {
 			return nil, nil, err
 		}
-		for i := range contents.Len() {
+		for i := contents.Search(keys.First); i < contents.Len() && keys.Contains(contents.Key(i)); i++ {
 			kept.Reset()
 			for _, p := range periods {
 				if err := contents.Samples(i, p.MinTime, p.MaxTime, &more); err != nil {
@@ -39,6 +44,6 @@ func (r *Reader) Sift(blocks []Block, raw []byte, periods extent.Periods, blockB
 			}
 		}
 	}
-	err := w.endBlocks(KeysOf(blocks))
+	err := w.endBlocks(keys)
 	return w.blocks, out.Bytes(), err
 }

@@ -72,7 +72,9 @@ func (s *Store) Offer(ctx context.Context, day extent.Day, want extent.Extent, t
 			sieves = sievesFor(parts, want, offer.Times)
 		}
 		failed, err := s.listBlocks(ctx, &offer, parts, picks, sieves, terms)
-		s.sift(&offer, want, sieves)
+		if terms.Sift {
+			s.sift(&offer, want, sieves)
+		}
 		if err != nil {
 			s.Fail(ctx, failed, err)
 		}

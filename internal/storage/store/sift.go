@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"math"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
@@ -12,23 +13,32 @@ import (
 // A part does not say which of its rows came from which write, so a write that has been merged can be had only with
 // others. But known bounds each write's times, and what a peer missed usually lies in a few hours. The rows of those
 // hours are all of the wanted writes and little else, so they are offered as a part of their own that claims just those.
+//
+// Likewise a small shelf's day is a sliver of a block or two. Whole blocks would have to be trimmed by each who got them.
 
-// maxSiftedShare is the largest share of a part's time that is worth decoding the part to pick out.
-const maxSiftedShare = 0.5
+const (
+	// maxSiftedShare is the largest share of a part's time that is worth decoding the part to pick out.
+	maxSiftedShare = 0.5
+	// maxCutBlocks is the most blocks that are worth decoding to be rid of the unwanted keys in the first and last.
+	maxCutBlocks = 8
+)
 
 // Sieve says how to make an offered part, which is not stored anywhere, from one that is.
 type Sieve struct {
 	Part    lineage.PartID
+	Keys    extent.Range
 	Periods extent.Periods
 }
 
-// sift turns each offered part that has mostly rows of other times than want's into one that is made by a Sieve.
+// sift turns each offered part that has mostly rows of other times or keys than want's into one that is made by a Sieve.
 func (s *Store) sift(offer *Offer, want extent.Extent, sieves map[lineage.PartID]*Sieve) {
 	for i := range offer.Parts {
 		p := &offer.Parts[i]
 		if p.Sieve = sieves[p.Info.ID]; p.Sieve != nil {
 			p.Info.ID, p.Info.Extent = s.newID(), p.Info.Extent.Intersect(want)
 			offer.Chain = append(offer.Chain, s.rootClaim(lineage.Split, p.Info.ID, p.Info.Extent))
+		} else if len(p.Blocks) <= maxCutBlocks && !want.Hull().Covers(part.KeysOf(p.Blocks)) {
+			p.Sieve = &Sieve{p.Info.ID, want.Hull(), extent.Periods{{MinTime: math.MinInt64, MaxTime: math.MaxInt64}}}
 		}
 	}
 }
@@ -42,7 +52,7 @@ func sievesFor(parts []*Part, want extent.Extent, times extent.Times) map[lineag
 		}
 		periods := extent.Known{Times: times}.Periods(p.Extent.Intersect(want), p.Day)
 		if periods.ShareOf(p.MinTime, p.MaxTime) <= maxSiftedShare {
-			sieves[p.ID] = &Sieve{p.ID, periods}
+			sieves[p.ID] = &Sieve{p.ID, extent.All, periods}
 		}
 	}
 	return sieves
@@ -56,7 +66,7 @@ func (s *Store) ReadSifted(ctx context.Context, day extent.Day, sieve *Sieve, bl
 			return err
 		}
 		return pace.Compute(ctx, func() error {
-			sifted, raw, err := r.Sift(blocks, buf, sieve.Periods, s.cfg.BlockBytes)
+			sifted, raw, err := r.Sift(blocks, buf, sieve.Keys, sieve.Periods, s.cfg.BlockBytes)
 			if err == nil && int64(len(raw)) < part.Bytes(blocks) { // or the stored blocks, which have those rows too, are cheaper
 				blocks = sifted
 				copy(buf, raw)

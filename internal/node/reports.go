@@ -20,5 +20,5 @@ func (n *Node) reports(heavy placement.Heavy) ([]control.ShardReport, *control.S
 	for i, rec := range mine {
 		reports[i] = control.ShardReport{Shard: rec.Ref(), Proven: n.View.Proven(rec), Lagging: n.Repairer.Lagging(rec), Load: loads[i]}
 	}
-	return reports, n.gauge.Shelves(n.Keeper.Lagging)
+	return reports, n.gauge.Shelves(n.Keeper.Progress)
 }

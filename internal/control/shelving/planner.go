@@ -69,10 +69,10 @@ type shelf struct {
 
 // holding is a Holding, or the share of one that falls on a shelf.
 type holding struct {
-	node         *node
-	closed, open int64
-	lagging      bool
-	cuts         []extent.Key
+	node             *node
+	closed, open     int64
+	lagging, waiting bool
+	cuts             []extent.Key
 }
 
 func newPlanner(f Fleet, policy placement.Policy) *planner {
@@ -147,6 +147,10 @@ func (p *planner) count(s *shelf) {
 		if n != nil && short {
 			n.mending = true
 		}
+	}
+	// A move that waits for a backfill has copied nothing, so now is the time to change it.
+	if !s.filling && slices.ContainsFunc(s.holdings, func(h holding) bool { return h.waiting }) {
+		s.leaving = false
 	}
 }
 

@@ -34,6 +34,8 @@ type Holding struct {
 	Closed, Open int64
 	// Lagging says that the node is a keeper, and lacks rows that another holder has.
 	Lagging bool
+	// Waiting says that it is a keeper with nothing to copy until a backfill pauses.
+	Waiting bool
 	// Cuts would divide a holding that is over the limit into even pieces. See CutsFor.
 	Cuts []extent.Key
 }

@@ -24,7 +24,8 @@ func (p *planner) file(n *node) {
 				s.holdings, last = append(s.holdings, holding{node: n}), last+1
 			}
 			own, pieces := &s.holdings[last], int64(to-from)
-			own.closed, own.open, own.lagging = own.closed+h.Closed/pieces, own.open+h.Open/pieces, own.lagging || h.Lagging
+			own.closed, own.open = own.closed+h.Closed/pieces, own.open+h.Open/pieces
+			own.lagging, own.waiting = own.lagging || h.Lagging, own.waiting || h.Waiting
 			if s.Keys == h.Keys {
 				own.cuts = h.Cuts
 			} else if n.Well() {
@@ -72,7 +73,7 @@ func (s *shelf) holdingOf(n *node) holding {
 func (s *shelf) missing(n *node) int64 {
 	const slightShare = 4
 	h := s.holdingOf(n)
-	mayLack := h.lagging || s.leaving || n.Report == nil || n.Report.Seen < s.Version
+	mayLack := h.lagging || (s.leaving && !h.waiting) || n.Report == nil || n.Report.Seen < s.Version
 	if missing := s.closed - h.closed; mayLack && (n.Live || n.Wiped) && missing > s.closed/slightShare {
 		return missing
 	}

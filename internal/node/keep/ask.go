@@ -19,6 +19,8 @@ const (
 	// stragglerWait is how long the first answers about a shelf wait for the others. Without
 	// those, rows that have three copies would seem to have one, and be fetched as urgent.
 	stragglerWait = 200 * time.Millisecond
+	// retoldGap is the least time between rounds of questions that are set off by telling a keeper what it knows.
+	retoldGap = 500 * time.Millisecond
 )
 
 // inventoryMethod asks a node what it holds of the closed days of some shelves.
@@ -29,6 +31,8 @@ type inventoryRequest struct {
 	From      extent.Day `cbor:"1,keyasint"`
 	Open      extent.Day `cbor:"2,keyasint"`
 	Questions []question `cbor:"3,keyasint"`
+	// Backfilling says that the asker is taking many late rows, so it is no news that keepers lack some.
+	Backfilling bool `cbor:"4,keyasint,omitempty"`
 }
 
 type question struct {
@@ -47,6 +51,8 @@ type inventoryReply struct {
 	// Open is the node's own, after it has adopted the asker's. If they differ, nothing is answered.
 	Open    extent.Day  `cbor:"1,keyasint"`
 	Answers []inventory `cbor:"2,keyasint"`
+	// Backfilling says that the node is taking many late rows.
+	Backfilling bool `cbor:"3,keyasint,omitempty"`
 }
 
 // inventory answers one question: with newer shelves, as guessed, or with what the node holds.
@@ -54,6 +60,8 @@ type inventory struct {
 	Newer   quorum.Shelves `cbor:"1,keyasint,omitempty"`
 	Guessed bool           `cbor:"2,keyasint,omitempty"`
 	Held    extent.ByDay   `cbor:"3,keyasint,omitempty"`
+	// Unflushed is sent only by a member of a shard on these keys.
+	Unflushed extent.ByDay `cbor:"4,keyasint,omitempty"`
 }
 
 // query is a question before it is sent.
@@ -127,7 +135,7 @@ func holdersOf(s *quorum.Shelf, shards quorum.Table) []quorum.NodeID {
 // failed, or if the two nodes were not at one version (rule H6).
 func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) []answer {
 	history, asked := k.View.History(), k.rt.Uptime()
-	req := &inventoryRequest{From: k.View.PurgeLine(), Open: history.Open}
+	req := &inventoryRequest{From: k.View.PurgeLine(), Open: history.Open, Backfilling: k.Store.Backfilling(history.Open)}
 	answers, guesses := make([]answer, len(queries)), make([]extent.ByDay, len(queries))
 	for i, q := range queries {
 		answers[i] = q.of(node)
@@ -157,7 +165,10 @@ func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) [
 		if got.Guessed {
 			got.Held = guesses[i]
 		}
-		answers[i] = answer{node: node, held: got.Held, version: queries[i].Version, open: req.Open, asked: asked}
+		answers[i] = answer{
+			node: node, held: got.Held, unflushed: got.Unflushed, newest: got.Unflushed.Subtract(answers[i].held),
+			backfilling: reply.Backfilling && len(got.Unflushed) > 0, version: queries[i].Version, open: req.Open, asked: asked,
+		}
 	}
 	return answers
 }
@@ -200,13 +211,17 @@ func (k *Keeper) serveInventory(ctx context.Context, req *inventoryRequest) (*in
 	if err := k.catchUp(ctx, req.Open, shelves); err != nil {
 		return nil, err
 	}
-	reply := &inventoryReply{Answers: make([]inventory, len(req.Questions))}
+	reply := &inventoryReply{Answers: make([]inventory, len(req.Questions)), Backfilling: k.Store.Backfilling(req.Open)}
+	seats := k.seatedKeys()
 	for i, q := range req.Questions {
 		held := k.Store.Held(q.Shelf.Keys, req.From, req.Open-1)
 		if held.Digest() == q.Guess {
 			reply.Answers[i].Guessed = true
 		} else {
 			reply.Answers[i].Held = held
+		}
+		if len(held) > 0 && seats.Overlaps(q.Shelf.Keys) {
+			reply.Answers[i].Unflushed = k.Store.Unflushed(q.Shelf.Keys, req.Open)
 		}
 	}
 	// The versions are read last: a newer one may have let this node delete what it has just described.
@@ -217,7 +232,7 @@ func (k *Keeper) serveInventory(ctx context.Context, req *inventoryRequest) (*in
 			reply.Answers[i] = inventory{Newer: history.Shelves.Overlapping(q.Shelf.Keys)}
 		}
 	}
-	k.noteAsker(rpc.Caller(ctx), req.Questions)
+	k.noteAsker(rpc.Caller(ctx), req)
 	return reply, nil
 }
 
@@ -236,16 +251,20 @@ func (k *Keeper) catchUp(ctx context.Context, open extent.Day, shelves []*quorum
 }
 
 // noteAsker acts on being told that this node lacks something, on a keeper's news, and on a sign of life from a silent node.
-func (k *Keeper) noteAsker(asker quorum.NodeID, questions []question) {
+func (k *Keeper) noteAsker(asker quorum.NodeID, req *inventoryRequest) {
 	now, self := k.rt.Uptime(), k.View.Self()
-	for _, q := range questions {
+	for _, q := range req.Questions {
 		k.update(q.Shelf.Keys, func(s *shelf) {
 			told := q.Lacking && s.Keeps(self)
 			switch {
-			case told && !s.wanting:
+			case told && !s.wanting() && !s.waiting:
 				s.toAsk = include(s.toAsk, asker)
 				s.askEveryone(now)
-			case told, s.of(asker).failing, q.Own != extent.Digest{} && q.Own != s.of(asker).held.Digest():
+			case told && !req.Backfilling:
+				// One holder's news, beside the others' old answers, would seem short of a copy.
+				s.toAsk = include(s.toAsk, asker)
+				s.askEveryoneAfter(now, retoldGap)
+			case s.of(asker).failing, q.Own != extent.Digest{} && q.Own != s.of(asker).held.Digest():
 				s.askSoon(now, asker)
 			default:
 				return

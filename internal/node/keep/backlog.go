@@ -45,7 +45,7 @@ func (k *Keeper) Backlog() (total Backlog) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, s := range k.overlapping(extent.All) {
-		if !s.wanting {
+		if !s.wanting() {
 			continue
 		}
 		total.Wants += s.backlog.Wants

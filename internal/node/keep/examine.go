@@ -6,17 +6,12 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 )
 
 // verdict is what the answers about a shelf leave this node to do.
 type verdict struct {
-	// wanting says that it is a keeper, and lacks rows that a holder has.
-	wanting bool
-	// exposed says that some of those rows are short of a copy until it has them.
-	exposed bool
-	// backlog counts what it lacks.
-	backlog Backlog
+	// shortfall is empty unless it is a keeper.
+	shortfall
 	// lacking is the other keepers that lack rows which it holds or knows of.
 	lacking []quorum.NodeID
 	// leaving says that it is no keeper, and still has rows or is still listed.
@@ -38,10 +33,17 @@ func (k *Keeper) examine() (next time.Duration) {
 		return true
 	})
 	var wanting, unkept bool
+	backfilling := len(due) > 0 && k.Store.Backfilling(history.Open)
 	for _, h := range due {
 		v := k.judge(history, h)
-		wanting, unkept = wanting || v.wanting, unkept || v.unkept
-		k.update(h.Keys, func(s *shelf) { s.plan(now, v, k.View.Self(), shards) })
+		wanting, unkept = wanting || len(v.wants) > 0, unkept || v.unkept
+		k.update(h.Keys, func(s *shelf) {
+			s.noteShortfall(now, v.shortfall, patienceIntervals*k.SyncInterval)
+			if !s.wanting() && (v.lengthy || backfilling && len(s.lacking) > 0) {
+				s.pause = k.SyncInterval
+			}
+			s.plan(now, v, k.View.Self(), shards)
+		})
 	}
 	if len(due) > 0 {
 		k.chores.Notify()
@@ -66,9 +68,7 @@ func (k *Keeper) judge(history quorum.History, h heard) (v verdict) {
 	}
 	v.unkept = len(h.answers) > 0 && len(vouched.Subtract(own).Subtract(extent.UnionByDay(kept[:]...))) > 0
 	if h.Keeps(self) {
-		wants := k.wantsOf(h, own)
-		v.wanting, v.backlog = len(wants) > 0, backlogOf(wants)
-		v.exposed = slices.ContainsFunc(wants, func(w fetch.Want) bool { return w.Urgency != fetch.Bulk })
+		v.shortfall = k.shortfallOf(h, own)
 	} else {
 		v.leaving = len(own) > 0 || h.Involves(self)
 	}
@@ -85,19 +85,27 @@ func (k *Keeper) vouched(history quorum.History, keys extent.Range) (writes exte
 	return writes
 }
 
+// noteShortfall keeps what a keeper lacks. Its patience starts afresh once it has caught up with the members' parts.
+func (s *shelf) noteShortfall(now time.Duration, short shortfall, patience time.Duration) {
+	if caughtUp := s.impatient && len(short.wants) == 0; caughtUp || !s.waiting {
+		s.waitingSince = now
+	}
+	s.wants, s.waiting, s.impatient = short.wants, short.waiting, now-s.waitingSince >= patience
+	s.noteBacklog(now, backlogOf(short.wants))
+}
+
 // plan decides whom to ask next, if anyone.
 func (s *shelf) plan(now time.Duration, v verdict, self quorum.NodeID, shards quorum.Table) {
 	respondents := s.respondents(self, shards)
 	s.answers = slices.DeleteFunc(slices.Clone(s.answers), func(a answer) bool { return !slices.Contains(respondents, a.node) })
-	s.wanting, s.unkept = v.wanting, v.unkept
-	s.noteBacklog(now, v.backlog)
+	s.unkept = v.unkept
 	// A keeper that has not answered yet is only asked.
 	s.lacking = slices.DeleteFunc(slices.Clone(v.lacking), func(node quorum.NodeID) bool { return s.of(node).version == 0 })
 	if s.Keeps(self) && !v.exposed && slices.ContainsFunc(s.Keepers[:], func(node quorum.NodeID) bool { return s.of(node).version != 0 }) {
 		s.filled = s.filled || len(s.asking) == 0
 	}
 	switch {
-	case v.wanting || v.leaving || slices.Contains(v.lacking, self):
+	case s.wanting() || s.waiting || v.leaving || slices.Contains(v.lacking, self):
 		s.askAgain(now, respondents...)
 	case len(v.lacking) > 0:
 		s.askAgain(now, v.lacking...)
@@ -112,9 +120,14 @@ func (s *shelf) plan(now time.Duration, v verdict, self quorum.NodeID, shards qu
 	}
 }
 
-// Lagging reports whether this node, as a keeper of a shelf, lacked rows that a holder had when it last looked.
-func (k *Keeper) Lagging(keys extent.Range) bool {
-	return len(k.snapshot(keys, func(s *shelf) bool { return s.wanting })) > 0
+// Progress reports whether this node, as a keeper of a shelf, has rows to fetch, or else is waiting for late rows to end.
+func (k *Keeper) Progress(keys extent.Range) (lagging, waiting bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, s := range k.overlapping(keys) {
+		lagging, waiting = lagging || s.wanting(), waiting || s.waiting
+	}
+	return lagging, waiting && !lagging
 }
 
 // Lacking has a bit for each place among the keepers whose node is not known to hold all of e,

@@ -47,7 +47,7 @@ type Config struct {
 	// Untidy is set when this node has deleted closed rows, or knows of some that it has seen on no keeper.
 	Untidy sched.Signal
 	Log    *slog.Logger
-	// SyncInterval is how long late rows may wait before the keepers hear of them.
+	// SyncInterval is how long late rows may wait before the keepers hear of them, and how long they must pause to be flushed.
 	SyncInterval time.Duration
 }
 

@@ -155,7 +155,7 @@ func (r *releaser) mayLeave(history quorum.History, h heard) bool {
 	held := r.held(history, h.Keys)
 	d := r.note(h, held)
 	if d.leftAt != h.Version {
-		d.brought, d.leftAt = held, h.Version
+		d.brought, d.leftAt = held.Subtract(r.Store.Unflushed(h.Keys, history.Open)), h.Version
 	}
 	// A member may never be without late rows. Its shard's record answers for those, so they keep it on no shelf.
 	unconfirmed := held.Intersect(d.brought).Subtract(confirmed)

@@ -6,12 +6,18 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 )
 
 // answer is what one node last said that it holds of a shelf's closed days.
 type answer struct {
 	node quorum.NodeID
 	held extent.ByDay
+	// unflushed is the late rows that it has taken as a member, and has in no part yet.
+	// newest is those of them that its previous answer did not have.
+	unflushed, newest extent.ByDay
+	// backfilling says that many more are likely to follow.
+	backfilling bool
 	// version and open are those at which it answered, and asked is the uptime of that
 	// question. The version is zero if it has never answered.
 	version quorum.Epoch
@@ -21,11 +27,17 @@ type answer struct {
 	failing bool
 }
 
-// heard is a shelf with the answers about it. It is a value: answers is replaced, never changed.
+// heard is a shelf with the answers about it. It is a value: its slices are replaced, never changed.
 type heard struct {
 	*quorum.Shelf
 	answers []answer
+	// wants is what this node was to fetch, as a keeper, when it last examined the answers.
+	wants []fetch.Want
+	// impatient says that it has waited long enough for the members to stop taking late rows.
+	impatient bool
 }
+
+func (h heard) wanting() bool { return len(h.wants) > 0 }
 
 // of returns a node's answer, which holds nothing if there is none.
 func (h heard) of(node quorum.NodeID) answer {
@@ -70,8 +82,9 @@ type shelf struct {
 	// pause is how long the next round of questions waits.
 	pause time.Duration
 
-	// wanting says that this node is a keeper, and that some holder has rows which it lacks.
-	wanting bool
+	// waiting is that of the last verdict, and waitingSince the uptime from which its patience runs.
+	waiting      bool
+	waitingSince time.Duration
 	// backlog is that of the last verdict, and laggingSince the uptime since which it has had Wants.
 	backlog      Backlog
 	laggingSince time.Duration
@@ -91,6 +104,11 @@ func newShelf(record *quorum.Shelf) *shelf {
 func (s *shelf) askEveryone(now time.Duration) {
 	s.everyone, s.pause = true, firstPause
 	s.askAt = min(s.askAt, max(now, s.lastAsked+firstPause))
+}
+
+// askEveryoneAfter brings the next round of questions forward, but to no sooner than a gap after the last.
+func (s *shelf) askEveryoneAfter(now, gap time.Duration) {
+	s.everyone, s.askAt = true, min(s.askAt, max(now, s.lastAsked+gap))
 }
 
 // askSoon has one node asked as soon as the last round allows.

@@ -10,8 +10,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 )
 
-// liveFor is how long a silent node's copy still counts, so that a restart makes nothing urgent.
-const liveFor = time.Minute
+const (
+	// liveFor is how long a silent node's copy still counts, so that a restart makes nothing urgent.
+	liveFor = time.Minute
+	// patienceIntervals, times the sync interval, is the longest that a keeper waits for a backfill to pause.
+	patienceIntervals = 20
+)
 
 // Unsupplied has a holder asked again about the shelves that are being filled. It implements fetch.Wanter.
 func (k *Keeper) Unsupplied(node quorum.NodeID) {
@@ -19,7 +23,7 @@ func (k *Keeper) Unsupplied(node quorum.NodeID) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	for _, s := range k.shelves {
-		if a := s.of(node); s.wanting && len(a.held) > 0 && !a.failing {
+		if a := s.of(node); s.wanting() && len(a.held) > 0 && !a.failing {
 			s.askSoon(now, node)
 		}
 	}
@@ -30,25 +34,51 @@ func (k *Keeper) Unsupplied(node quorum.NodeID) {
 // of a day that has closed, its late rows, and the rebuilding of a lost disk. It implements fetch.Wanter.
 func (k *Keeper) Wants(context.Context) (wants []fetch.Want) {
 	history, self := k.View.History(), k.View.Self()
-	for _, h := range k.snapshot(extent.All, func(s *shelf) bool { return s.wanting }) {
-		var more []fetch.Want
+	for _, h := range k.snapshot(extent.All, func(s *shelf) bool { return s.wanting() }) {
+		var left []fetch.Want
 		if history.Shelves.Current(h.Shelf) && h.Keeps(self) {
-			more = k.wantsOf(h, k.held(history, h.Keys))
+			left = k.stillWanted(h.wants, k.held(history, h.Keys))
 		}
-		if wants = append(wants, more...); len(more) == 0 {
-			k.update(h.Keys, func(s *shelf) {
-				// The other holders are told, so that those who are no keepers can delete their copies.
-				s.wanting = false
-				s.askEveryone(k.rt.Uptime())
-			})
-			k.wake.Notify()
+		if wants = append(wants, left...); len(left) > 0 {
+			continue
 		}
+		k.update(h.Keys, func(s *shelf) {
+			// The other holders are told, so that those who are no keepers can delete their copies.
+			s.wants = nil
+			s.askEveryone(k.rt.Uptime())
+		})
+		k.wake.Notify()
 	}
 	return wants
 }
 
-// wantsOf compares what this node holds of a shelf with the answers of the other holders.
-func (k *Keeper) wantsOf(h heard, own extent.ByDay) (wants []fetch.Want) {
+// stillWanted returns some wants, less what has been fetched or purged since they were found.
+func (k *Keeper) stillWanted(wants []fetch.Want, own extent.ByDay) (left []fetch.Want) {
+	purgeLine := k.View.PurgeLine()
+	for _, w := range wants {
+		if w.Extent = w.Extent.Subtract(own.On(w.Day)); w.Day >= purgeLine && !w.Extent.IsEmpty() {
+			left = append(left, w)
+		}
+	}
+	return left
+}
+
+// shortfall is what a keeper lacks of a shelf, by what it should do about it.
+type shortfall struct {
+	wants []fetch.Want
+	// waiting says that it also lacks late rows which it leaves with the members for now.
+	waiting bool
+	// lengthy says that those are of a backfill, so that there is no point in asking again soon.
+	lengthy bool
+	// exposed says that some of what it lacks is short of a copy, or may be.
+	exposed bool
+}
+
+// shortfallOf compares what this node holds of a shelf with the answers of the other holders.
+//
+// Late rows that have three copies are taken only from parts, and only once a member is no longer taking many.
+// A backfill is then copied once, in blocks, and after control has cut and placed the shelves by its size.
+func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 	var supply extent.ByDay
 	surplus := make([]extent.ByDay, len(h.answers))
 	for i, a := range h.answers {
@@ -57,39 +87,49 @@ func (k *Keeper) wantsOf(h heard, own extent.ByDay) (wants []fetch.Want) {
 		}
 	}
 	if len(supply) == 0 {
-		return nil
+		return s
 	}
 	now, zone, zoned := k.rt.Uptime(), k.View.Zone(k.View.Self()), k.spansZones(h.Shelf)
 	seated := k.seatedKeys().Overlaps(h.Keys)
 	for _, d := range supply {
-		want := fetch.Want{Day: d.Day, Extent: d.Extent, Within: h.Keys, Unvouched: !seated}
+		want := fetch.Want{Day: d.Day, Within: h.Keys, Unvouched: !seated}
 		var copies extent.Tally
-		var nearby extent.Extent
+		var nearby, ripe, settled extent.Extent
 		for i, a := range h.answers {
 			theirs := surplus[i].On(d.Day)
-			if !a.failing && !theirs.IsEmpty() {
-				want.Holders = append(want.Holders, a.node)
-			}
-			if a.failing && now-a.asked > liveFor {
+			if theirs.IsEmpty() || (a.failing && now-a.asked > liveFor) {
 				continue
 			}
 			if copies.Add(theirs); !zoned || k.View.Zone(a.node) == zone {
 				nearby = nearby.Union(theirs)
 			}
+			if a.failing {
+				continue
+			}
+			want.Holders = append(want.Holders, a.node)
+			settled = settled.Union(theirs.Subtract(a.newest.On(d.Day)))
+			if h.impatient || !a.backfilling {
+				ripe = ripe.Union(theirs.Subtract(a.unflushed.On(d.Day)))
+			}
 		}
 		// Rows are safe if they have three copies without this one, and its zone is not left out.
-		safe := d.Extent.Intersect(copies.Thrice).Intersect(nearby)
-		switch {
-		case !copies.Twice.Contains(d.Extent):
-			want.Urgency, want.Extent = fetch.OneCopy, d.Extent.Subtract(safe)
-		case !safe.Equal(d.Extent):
-			want.Urgency, want.Extent = fetch.TwoCopies, d.Extent.Subtract(safe)
+		// The newest may only seem not to be, because they were still on their way to a member.
+		unsafe := d.Extent.Subtract(copies.Thrice.Intersect(nearby))
+		switch urgent := unsafe.Intersect(settled); {
+		case urgent.IsEmpty():
+			want.Urgency, want.Extent = fetch.Bulk, ripe
+		case copies.Twice.Contains(urgent):
+			want.Urgency, want.Extent = fetch.TwoCopies, urgent
 		default:
-			want.Urgency = fetch.Bulk
+			want.Urgency, want.Extent = fetch.OneCopy, urgent
 		}
-		wants = append(wants, want)
+		if !want.Extent.IsEmpty() {
+			s.wants = append(s.wants, want)
+		}
+		s.waiting, s.exposed = s.waiting || !want.Extent.Equal(d.Extent), s.exposed || !unsafe.IsEmpty()
 	}
-	return wants
+	s.lengthy = s.waiting && slices.ContainsFunc(h.answers, func(a answer) bool { return a.backfilling })
+	return s
 }
 
 // spansZones reports whether each keeper of a shelf is in a zone of its own.

@@ -21,7 +21,7 @@ type watch struct {
 	// stored is the keys on which days has anything.
 	stored extent.Ranges
 
-	nextLook, nextBackstop time.Duration
+	nextLook, nextCut, nextBackstop time.Duration
 }
 
 // look brings the shelves of concern up to date, and returns the uptime at which to look again.
@@ -33,6 +33,10 @@ func (w *watch) look() time.Duration {
 	w.mu.Unlock()
 
 	var changes storeChanges
+	if now >= w.nextCut {
+		w.Store.CutIdle(history.Open) // keepers take late rows from parts
+		w.nextCut = now + w.SyncInterval
+	}
 	if recheck || now >= w.nextLook || history.Open != w.history.Open {
 		changes = w.compareStore(history)
 		w.nextLook = now + sched.Jitter(w.rt, w.SyncInterval)
@@ -52,7 +56,7 @@ func (w *watch) look() time.Duration {
 	for _, keys := range changes.any {
 		for _, s := range w.overlapping(keys) {
 			s.examineAt = min(s.examineAt, now)
-			if s.Keeps(w.View.Self()) && !s.wanting && changes.gained.Overlaps(s.Keys) {
+			if s.Keeps(w.View.Self()) && !s.wanting() && changes.gained.Overlaps(s.Keys) {
 				s.askEveryone(now) // which tells them
 			}
 		}

@@ -77,7 +77,7 @@ func TestShelvesAreWeighedAndCutInsideBlocks(t *testing.T) {
 			g.Read(shardload.Layout{History: history, Heavy: placement.Heavy{ShelfBytes: total / 3}}, nil)
 			h.Process.Wait(ctx, nil, time.Second)
 
-			whole := func(extent.Range) bool { return false }
+			whole := func(extent.Range) (bool, bool) { return false, false }
 			report := g.Shelves(whole)
 			small, large := report.Holdings[0], report.Holdings[1]
 			require.InEpsilon(t, total*9/40, small.Closed, 0.1)
@@ -87,7 +87,7 @@ func TestShelvesAreWeighedAndCutInsideBlocks(t *testing.T) {
 			require.InDelta(t, 200, slices.IndexFunc(series, func(s *rows.Series) bool { return !s.Key.Less(large.Cuts[0]) }), 15)
 
 			require.Same(t, report, g.Shelves(whole), "there is no news")
-			require.Greater(t, g.Shelves(func(extent.Range) bool { return true }).Serial, report.Serial)
+			require.Greater(t, g.Shelves(func(extent.Range) (bool, bool) { return true, false }).Serial, report.Serial)
 			return nil
 		}))
 	})

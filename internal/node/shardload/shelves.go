@@ -36,9 +36,9 @@ func (s *scales) weighShelves(ctx context.Context, q question, closed, open []*p
 	return report
 }
 
-// Shelves returns the node's report on shelves as of the last weighing, or nil if there has been none. lagging says
-// whether it lacks rows as a keeper. The same report is returned until there is enough news to be worth sending.
-func (g *Gauge) Shelves(lagging func(extent.Range) bool) *shelving.Report {
+// Shelves returns the node's report on shelves as of the last weighing, or nil if there has been none. progress says
+// how it is doing as a keeper. The same report is returned until there is enough news to be worth sending.
+func (g *Gauge) Shelves(progress func(extent.Range) (lagging, waiting bool)) *shelving.Report {
 	g.mu.Lock()
 	weighed, last := g.weighed, g.reported
 	g.mu.Unlock()
@@ -47,7 +47,7 @@ func (g *Gauge) Shelves(lagging func(extent.Range) bool) *shelving.Report {
 	}
 	next := &shelving.Report{Seen: weighed.Seen, Serial: last.Serial + 1}
 	for _, h := range weighed.Holdings {
-		if h.Lagging = lagging(h.Keys); h.Lagging || h.Closed+h.Open > 0 {
+		if h.Lagging, h.Waiting = progress(h.Keys); h.Lagging || h.Waiting || h.Closed+h.Open > 0 {
 			next.Holdings = append(next.Holdings, h)
 		}
 	}
@@ -65,7 +65,8 @@ func alike(a, b shelving.Holding) bool {
 	const slightShare = 16
 	slight := max(a.Closed+a.Open, b.Closed+b.Open) / slightShare
 	near := func(x, y int64) bool { return max(x-y, y-x) <= slight }
-	return a.Keys == b.Keys && a.Lagging == b.Lagging && len(a.Cuts) == len(b.Cuts) && near(a.Closed, b.Closed) && near(a.Open, b.Open)
+	return a.Keys == b.Keys && a.Lagging == b.Lagging && a.Waiting == b.Waiting &&
+		len(a.Cuts) == len(b.Cuts) && near(a.Closed, b.Closed) && near(a.Open, b.Open)
 }
 
 // sameHistory reports whether two are the same value. A table of shelves never changes, so its address identifies it.

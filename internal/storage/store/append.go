@@ -138,6 +138,7 @@ func (s *Store) addToHead(segment uint64, e *segment.Entry, batch *rows.Packed) 
 	h.Add(batch)
 	h.ids, h.dirty, h.segment = h.ids.Add(e.ID), true, min(h.segment, segment)
 	h.times.Add(e.ID, e.MinTime, e.MaxTime)
+	h.idle = false
 
 	bytes := batch.Bytes()
 	s.headBytes, s.unindexedBytes = s.headBytes+bytes, s.unindexedBytes+bytes

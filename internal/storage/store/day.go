@@ -47,6 +47,7 @@ type dayHead struct {
 	ids   extent.IDs
 	times extent.TimesBuilder
 	dirty bool // has writes that its day's known and held lack
+	idle  bool // has taken no write since the last CutIdle
 	// frozen heads take no more writes. They stay readable until their parts are listed.
 	frozen bool
 	// segment is the oldest segment with any of its writes.

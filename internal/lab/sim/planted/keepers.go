@@ -6,7 +6,7 @@ var keeperBugs = []bug{
 		{"storage/store/release.go", "edit.Days = append(edit.Days, day)", "edit.Days = append(edit.Days, s.forgetting(d, day, w.Extent))"},
 	}},
 	{"H3: a member fetches closed days", "TestH3OnlyKeepersFetch", []edit{
-		{"node/keep/examine.go", "if h.Keeps(self) {\n\t\twants", "if true {\nwants"},
+		{"node/keep/examine.go", "if h.Keeps(self) {\n\t\tv.shortfall", "if true {\nv.shortfall"},
 		{"node/keep/wants.go", " && h.Keeps(self)", " && self != \"\""},
 	}},
 	{"H4: members learn nothing from keepers", "TestH4MembersLearnOfHistoryFromTheKeepers", []edit{

@@ -78,6 +78,9 @@ func (d *draft) take(step placement.Step) bool {
 	if old == nil || (move.Joining != "" && d.nodes[move.Joining].Node.Forgotten) {
 		return false
 	}
+	if step.Action == placement.Join {
+		return d.join(old.Ref(), step.With.Ref())
+	}
 	if step.Action == placement.Split { // rule 10
 		var children []*quorum.Record
 		for _, keys := range step.Pieces() {
@@ -104,7 +107,7 @@ func (d *draft) take(step placement.Step) bool {
 			*r.Member(move.Leaving) = quorum.Member{Node: move.Joining, Since: r.Epoch, Fence: d.nodes[move.Joining].Start}
 			dropFormer(r, move.Joining)
 			d.mark(r, move.Joining, lapse{cause: "took the seat of forgotten " + string(move.Leaving), lost: lost})
-		case placement.Split:
+		case placement.Split, placement.Join:
 		}
 	})
 	return true

@@ -17,7 +17,7 @@ type estimate struct {
 	prior placement.Load
 }
 
-// inherited returns the estimate for one of the shards that a split makes.
+// inherited returns the estimate for a shard that a split or a join makes.
 func inherited(share placement.Load) estimate { return estimate{last: share, prior: share} }
 
 // update takes the members' loads, and returns the shard's.

@@ -129,6 +129,11 @@ func (u *upkeep) takeSeats(ctx context.Context, s *state, steps []placement.Step
 				u.notes[keys.First] = &note{load: inherited(n.load.last.Share(keys))}
 			}
 		}
+		if step.Action == placement.Join {
+			high := step.With.Keys.First
+			n.load = inherited(n.load.last.Plus(u.notes[high].load.last))
+			delete(u.notes, high)
+		}
 		u.metrics.steps.WithLabelValues(string(step.Action), step.Why).Inc()
 		u.Log.Info("placement", "action", step.Action, "why", step.Why, "shard", step.Shard, "from", step.Move.Leaving, "to", step.Move.Joining)
 	}

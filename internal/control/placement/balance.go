@@ -140,8 +140,8 @@ func (l *leveller) help(n *node, why string) bool {
 	return best != nil
 }
 
-func (l *leveller) shiftTo(s *shard, from, to *node, why string) {
-	l.begin(s, slices.Index(s.members[:], from), to, "", why)
+func (p *planner) shiftTo(s *shard, from, to *node, why string) {
+	p.begin(s, slices.Index(s.members[:], from), to, "", why)
 }
 
 // partners returns the nodes whose loads are most unlike n's. If they are to take seats, they have room to fill them.
@@ -170,9 +170,9 @@ func narrows(w, excess weight, gives bool) bool {
 	return after.length() <= excess.length()-minProgress
 }
 
-func (l *leveller) mayShift(s *shard, from, to *node, why string) bool {
+func (p *planner) mayShift(s *shard, from, to *node, why string) bool {
 	seat := slices.Index(s.members[:], from)
-	return l.whole(s) && (why == whySwamped || s.Age >= l.Settle) && l.mayLeave(s, seat) && to.accepts(s, s.Bytes, takesAbove) &&
+	return p.whole(s) && (why == whySwamped || s.Age >= p.Settle) && p.mayLeave(s, seat) && to.accepts(s, s.Bytes, takesAbove) &&
 		to.ID != s.Failed && !to.isAiling() && !to.Wiped && !to.Mending &&
 		!slices.Contains(s.Former, to.ID) && s.crowd(seat, to.Zone) <= s.crowd(seat, from.Zone)
 }

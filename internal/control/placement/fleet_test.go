@@ -124,6 +124,12 @@ func (f *fleet) take(t *testing.T, step placement.Step) {
 	s := &f.Shards[i]
 	s.Record = s.Clone()
 	switch step.Action {
+	case placement.Join:
+		high := f.Shards[i+1]
+		require.Same(t, step.With, high.Record, "two steps for one shard")
+		s.Record, s.Load = quorum.Join(s.Record, high.Record), s.Plus(high.Load)
+		s.Watched = high.Watched
+		f.Shards = slices.Delete(f.Shards, i+1, i+2)
 	case placement.Begin, placement.Reseat:
 		require.Nil(t, s.Member(step.Move.Joining))
 		*s.Member(step.Move.Leaving) = quorum.Member{Node: step.Move.Joining, For: step.Move.For}

@@ -54,9 +54,14 @@ func (l Load) Share(keys extent.Range) Load {
 	return Load{Bytes: of(l.Bytes), Steady: of(l.Steady), Recent: of(l.Recent)}
 }
 
+// Plus returns the bytes and the rates of two loads together.
+func (l Load) Plus(o Load) Load {
+	return Load{Bytes: l.Bytes + o.Bytes, Steady: l.Steady + o.Steady, Recent: l.Recent + o.Recent}
+}
+
 func (f Fleet) total() (sum Load) {
 	for _, s := range f.Shards {
-		sum.Bytes, sum.Steady, sum.Recent = sum.Bytes+s.Bytes, sum.Steady+s.Steady, sum.Recent+s.Recent
+		sum = sum.Plus(s.Load)
 	}
 	return sum
 }

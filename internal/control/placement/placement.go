@@ -33,6 +33,8 @@ type Policy struct {
 	ShelfBytes int64
 	// ShardsPerNode, times the nodes, is how many shards a new cluster has.
 	ShardsPerNode int
+	// JoinAbove, times the nodes, is how many it may have before light ones are joined.
+	JoinAbove int
 }
 
 // WithDefaults returns p with every zero field set to its default.
@@ -48,6 +50,7 @@ func (p Policy) WithDefaults() Policy {
 		SplitRowsPerSecond: cmp.Or(p.SplitRowsPerSecond, 400),
 		ShelfBytes:         cmp.Or(p.ShelfBytes, 1<<20),
 		ShardsPerNode:      cmp.Or(p.ShardsPerNode, 8),
+		JoinAbove:          cmp.Or(p.JoinAbove, 10),
 	}
 }
 
@@ -120,6 +123,8 @@ const (
 	Reseat Action = "reseat"
 	// Split cuts the shard. Step.At has the first key of each piece but the first.
 	Split Action = "split"
+	// Join makes one shard of it and Step.With, the next in key order.
+	Join Action = "join"
 )
 
 // Step is one change to one record. It applies only if that is still the current one.
@@ -128,6 +133,7 @@ type Step struct {
 	Action Action
 	Move   quorum.Move
 	At     []extent.Key
+	With   *quorum.Record
 	// Cost is for how long the step holds back other paced moves.
 	Cost time.Duration
 	// Why is one of a few fixed phrases, for logs and metrics.

@@ -39,6 +39,7 @@ func Plan(f Fleet, policy Policy) (steps []Step, stuck map[quorum.NodeID]string)
 			p.evict(s)
 		}
 		p.balance(f)
+		p.join()
 	}
 	return p.steps[:min(len(p.steps), maxSteps)], p.stuck
 }

@@ -23,7 +23,7 @@ const (
 const (
 	// maxPieces bounds one split, since quantiles are only a sample.
 	maxPieces = 16
-	// maxShardsPerNode stops splitting, since shards never join again.
+	// maxShardsPerNode stops splitting until some have joined.
 	maxShardsPerNode = 20
 	// crowdedSeats is how many more seats than the mean node a member may have while its shards are still split.
 	// Pieces stay on the same three nodes until they move, and each is one more write for them.
@@ -32,7 +32,7 @@ const (
 
 // Heavy returns the load above which shards should report their quantiles.
 func (f Fleet) Heavy(policy Policy) Heavy {
-	// Shards never join again, so the first tenants of a large fleet must not be cut as if they were all it will get.
+	// Each cut costs its tenant a write for every request, so the first tenants of a large fleet must not be cut as if they were all it will get.
 	wholeBytes := float64(policy.SplitBytes)
 	if f.populated() {
 		wholeBytes = min(wholeBytes, wholeShare*slightBytes)
@@ -57,7 +57,7 @@ func (f Fleet) populated() bool {
 
 // split cuts a shard that is too heavy to be placed evenly.
 func (p *planner) split(s *shard) {
-	// The recent rate wobbles, and a split is for good. So it counts only as far as
+	// The recent rate wobbles, and a split is slow to undo. So it counts only as far as
 	// the steady one bears it out, or else by half.
 	confirmed := s.Load
 	confirmed.Recent = min(s.Recent, max(s.Steady, s.Recent/2))

@@ -34,7 +34,7 @@ type Node struct {
 }
 
 // Record is a shard at one epoch. It never changes once published; edit a Clone.
-// Key ranges only ever split, so two records' ranges are nested or disjoint.
+// Shards split and join, so the ranges of records from different epochs may overlap in any way.
 type Record struct {
 	Keys    extent.Range     `cbor:"1,keyasint"`
 	Epoch   Epoch            `cbor:"2,keyasint"`
@@ -44,6 +44,9 @@ type Record struct {
 	Former []NodeID `cbor:"5,keyasint,omitempty"`
 	Doubts []Doubt  `cbor:"6,keyasint,omitempty"`
 	Losses []Loss   `cbor:"7,keyasint,omitempty"`
+
+	// retired, in a hint, is the epoch of the record that it remains of.
+	retired Epoch
 }
 
 // Member is one of a shard's three seats.
@@ -74,6 +77,8 @@ type Member struct {
 	// Partial says that the node came as a stand-in, and so of closed days inherited only the writes that
 	// just one of the other two knew. It stays until the node has inherited the rest.
 	Partial bool `cbor:"20,keyasint,omitempty"`
+	// Earlier, after a Join, is the stay that began before Since, on the keys of one of the two shards.
+	Earlier *Proof `cbor:"30,keyasint,omitempty"`
 }
 
 // startBits is how many bits of a start count are for the starts since the last rebuild.

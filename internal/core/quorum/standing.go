@@ -22,10 +22,27 @@ type Seal struct {
 }
 
 // Proves reports whether the proofs make n a proven member of r. The children
-// of a split inherit their parent's proof.
+// of a split inherit their parent's proof, and a joined shard that of both its parents.
 func Proves(proofs []Proof, r *Record, n NodeID) bool {
 	m := r.Member(n)
-	return m != nil && hasProof(proofs, r.Keys, m.Since)
+	return m != nil && (hasProof(proofs, r.Keys, m.Since) || m.provenKeys(proofs, r.Keys).Covers(r.Keys))
+}
+
+// provenKeys returns keys on which the proofs are of this member's stay. It may leave out those beyond within.
+func (m *Member) provenKeys(proofs []Proof, within extent.Range) extent.Ranges {
+	var proven []extent.Range
+	for _, p := range proofs {
+		switch {
+		case !p.Keys.Overlaps(within):
+		case p.Since == m.Since:
+			proven = append(proven, p.Keys)
+		case m.Earlier != nil && p.Since == m.Earlier.Since:
+			if keys, ok := p.Keys.Intersect(m.Earlier.Keys); ok {
+				proven = append(proven, keys)
+			}
+		}
+	}
+	return extent.RangesOf(proven...)
 }
 
 func hasProof(proofs []Proof, keys extent.Range, since Epoch) bool {

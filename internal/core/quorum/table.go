@@ -75,7 +75,7 @@ func (t Table) Complete() bool {
 
 // IsNews reports whether r is newer than every record that it overlaps.
 func (t Table) IsNews(r *Record) bool {
-	return !r.IsHint() && !slices.ContainsFunc(t.Overlapping(r.Keys), func(old *Record) bool { return old.Epoch >= r.Epoch })
+	return !r.IsHint() && !slices.ContainsFunc(t.Overlapping(r.Keys), func(old *Record) bool { return old.newest() >= r.Epoch })
 }
 
 // Adopt returns the table with those of the records that are news.
@@ -99,8 +99,12 @@ func (t Table) Adopt(records ...*Record) Table {
 }
 
 func (r *Record) hint(first, last extent.Key) *Record {
-	return &Record{Keys: extent.Range{First: first, Last: last}, Members: r.Members}
+	return &Record{Keys: extent.Range{First: first, Last: last}, Members: r.Members, retired: r.newest()}
 }
+
+// newest returns the highest epoch that has been seen on the record's keys. A hint must
+// remember it, or a delayed message could bring back a record that a join has retired.
+func (r *Record) newest() Epoch { return max(r.Epoch, r.retired) }
 
 // Match returns the record that ref names if it is the current one. Otherwise
 // it fails with a *StaleError if the table has newer ones, or with ErrUnproven

@@ -27,7 +27,7 @@ const (
 	livesPerDay = 3
 	// These shares of requests come late or again, by up to a quarter of the retention.
 	soakLate, soakRepeated = 0.02, 0.005
-	soakSenders            = 8
+	soakSenders            = 24
 	// soakServed is the least share of requests to be served at once, though faults overlap and no node is avoided.
 	soakServed = 0.9
 )

@@ -1,0 +1,103 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// joinedShare is the most that two shards may add up to and be joined. It is well under heavyShare, so the
+// result is not cut again soon. All shards together have a third of a mean node's rate for each node, and as much of
+// its bytes. So with 18 shards for each node some two neighbours are this light, and maxShardsPerNode is never a dead end.
+const joinedShare = heavyShare * 2 / 3
+
+const whyJoined = "the shards are light"
+
+// pair is two neighbours that could be one shard.
+type pair struct {
+	low, high *shard
+	// moves is how many members they do not share.
+	moves int
+	size  float64
+}
+
+// join makes one shard of two light neighbours, so that shards do not multiply as tenants come and go.
+// It first gives both the same members, one move at a time. Pairs that need the fewest moves
+// come first, so one that has been begun stays among the chosen until it is joined.
+func (p *planner) join() {
+	surplus := len(p.shards) - p.JoinAbove*p.serving
+	if surplus <= 0 {
+		return
+	}
+	chosen := map[*shard]bool{}
+	for _, c := range p.lightPairs() {
+		if chosen[c.low] || chosen[c.high] {
+			continue
+		}
+		chosen[c.low], chosen[c.high] = true, true
+		p.unite(c)
+		if surplus--; surplus == 0 {
+			return
+		}
+	}
+}
+
+func (p *planner) lightPairs() (pairs []pair) {
+	for i := 1; i < len(p.shards); i++ {
+		c := pair{low: p.shards[i-1], high: p.shards[i]}
+		c.size = p.peak(c.low.Plus(c.high.Load))
+		for _, n := range c.low.members {
+			if !slices.Contains(c.high.members[:], n) {
+				c.moves++
+			}
+		}
+		lasting := len(c.low.Doubts) + len(c.low.Losses) + len(c.high.Doubts) + len(c.high.Losses)
+		if c.size <= joinedShare && lasting == 0 {
+			pairs = append(pairs, c)
+		}
+	}
+	slices.SortStableFunc(pairs, func(a, b pair) int { return cmp.Or(cmp.Compare(a.moves, b.moves), cmp.Compare(a.size, b.size)) })
+	return pairs
+}
+
+// peak is size, by the higher of the two rates.
+func (p *planner) peak(l Load) float64 {
+	l.Recent = max(l.Recent, l.Steady)
+	size, _ := p.size(l)
+	return size
+}
+
+// unite plans a pair's next step, if both shards are ready for one.
+func (p *planner) unite(c pair) {
+	for _, s := range []*shard{c.low, c.high} {
+		if !p.calm(s) || s.Watched < p.Settle {
+			return
+		}
+	}
+	if c.moves > 0 {
+		p.gather(c)
+	} else if quorum.Join(c.low.Record, c.high.Record) != nil {
+		p.add(c.low, Step{Action: Join, With: c.high.Record, Why: whyJoined})
+		c.high.planned = true
+	}
+}
+
+// gather moves one seat of the lighter shard to a member of the other.
+func (p *planner) gather(c pair) {
+	light, heavy := c.low, c.high
+	if p.peak(light.Load) > p.peak(heavy.Load) {
+		light, heavy = heavy, light
+	}
+	if !p.hasRoom(balanceShare) {
+		return
+	}
+	for _, from := range light.members {
+		for _, to := range heavy.members {
+			if !slices.Contains(heavy.members[:], from) && to.fills < maxFills && p.mayShift(light, from, to, whyJoined) {
+				p.shiftTo(light, from, to, whyJoined)
+				return
+			}
+		}
+	}
+}

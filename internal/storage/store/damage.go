@@ -71,8 +71,12 @@ func (s *Store) record(findings []finding) (damaged int, err error) {
 		for _, f := range findings {
 			if edit, ok := s.losing(f); ok {
 				losses.Days = append(losses.Days, edit)
+				damaged++
 			} else if edit, ok := s.regaining(f); ok {
 				gains.Days = append(gains.Days, edit)
+			}
+			if edit, ok := s.branding(f); ok {
+				losses.Days = append(losses.Days, edit)
 			}
 		}
 	})
@@ -84,7 +88,7 @@ func (s *Store) record(findings []finding) (damaged int, err error) {
 				}
 			}
 		}})
-		s.metrics.damaged.Add(float64(len(losses.Days)))
+		s.metrics.damaged.Add(float64(damaged))
 		s.wakeRechecker.Notify()
 	}
 	if len(gains.Days) > 0 {
@@ -93,7 +97,7 @@ func (s *Store) record(findings []finding) (damaged int, err error) {
 	if len(losses.Days)+len(gains.Days) > 0 {
 		s.cfg.Changed()
 	}
-	return len(losses.Days), err
+	return damaged, err
 }
 
 // losing returns the edit that takes a finding's bad keys from its part, if it changes anything.
@@ -121,6 +125,17 @@ func (s *Store) losing(f finding) (index.Day, bool) {
 		edit.Parts = []index.Part{entry}
 	}
 	return edit, true
+}
+
+// branding returns the edit that names a file with bad blocks in a tombstone, unless one does already. The file may
+// stay in use for its good blocks, until a merge takes it. A start that then found it undeleted would believe its
+// footer, and take the bad blocks for held.
+func (s *Store) branding(f finding) (index.Day, bool) {
+	file := f.part.file
+	if file.part == nil || len(f.bad) == 0 || f.missing || s.dayIfAny(file.day).dropped(file.id) {
+		return index.Day{}, false
+	}
+	return index.Day{Day: file.day, Tombstones: []index.Tombstone{{Files: []lineage.PartID{file.id}}}}, true
 }
 
 // regaining returns the edit that gives a quarantined part back the keys that

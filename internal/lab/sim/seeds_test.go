@@ -21,6 +21,7 @@ var (
 	seedCount = flag.Int("seeds", steadySeeds, "how many seeds to run")
 	trace     = flag.Bool("story", false, "print the faults, requests and logs of each run")
 	packets   = flag.Bool("packets", false, "with -story, print every message too")
+	overdue   = flag.Duration("overdue", time.Minute, "name each seed that is still running after this long")
 )
 
 const (
@@ -49,6 +50,9 @@ func explore(t *testing.T, count int, seed func(i int) uint64, tweaks ...func(*s
 	runs := make([]sim.Stats, count)
 	require.NoError(t, sched.Each(sched.Real, count, runtime.GOMAXPROCS(0), func(i int) error {
 		began := time.Now()
+		// Printed at once, since the test's own log is lost if the run is killed.
+		alarm := time.AfterFunc(*overdue, func() { fmt.Printf("seed %d is still running after %v\n", seed(i), *overdue) })
+		defer alarm.Stop()
 		stats, err := sim.Explore(seed(i), options(), tweaks...)
 		if took := time.Since(began); took > slowRun {
 			t.Logf("seed %d took %v for %d steps and %v", seed(i), took, stats.Steps, stats.Elapsed)

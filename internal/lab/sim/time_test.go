@@ -219,6 +219,13 @@ func TestALongerRetentionTakesOlderRowsUnlessTheirDayWasPurged(t *testing.T) {
 }
 
 func TestADoubtDoesNotEndByControlsSlowClock(t *testing.T) {
+	// The wiped nodes start soon after control, or so late that it has long had only the old members' word.
+	for _, late := range []time.Duration{2 * time.Second, 20 * time.Second} {
+		t.Run(late.String(), func(t *testing.T) { playDoubtUnderASlowClock(t, late) })
+	}
+}
+
+func playDoubtUnderASlowClock(t *testing.T, late time.Duration) {
 	play(t, func(s *story) {
 		s.SetSkew("c0", -time.Hour)
 		joiner := s.outsiders()[0]
@@ -233,7 +240,7 @@ func TestADoubtDoesNotEndByControlsSlowClock(t *testing.T) {
 		joiner.Wipe()
 		s.loseControl()
 		s.heal()
-		s.Sleep(2 * time.Second)
+		s.Sleep(late)
 		s.b.Start()
 		joiner.Start()
 		s.awaitRebuilt(s.a)

@@ -22,6 +22,7 @@ type benchCmd struct {
 	Fleet   benchFleet   `cmd:"" help:"Put a cluster of many nodes through one event, under checked load."`
 	Backlog benchBacklog `cmd:"" help:"Stop a loaded cluster, and measure how fast it works off the backlog."`
 	Aged    benchAged    `cmd:"" help:"Hold nodes with the blocks, parts and series of 5 TB to their memory budget."`
+	Soak    benchSoak    `cmd:"" help:"Put a cluster through months of days, load and faults, and check that nothing grows."`
 	Load    benchLoad    `cmd:"" help:"Send load to a running remote-write store, and check its answers."`
 	Watch   benchWatch   `cmd:"" help:"Measure a running cluster's CPU, memory and convergence while others load it."`
 	Past    benchPast    `cmd:"" help:"Fill a running cluster with days of history, send it late rows, query it or check it."`

@@ -7,8 +7,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// joinedShare is the most that two shards may add up to and be joined. It is well under heavyShare, so the
-// result is not cut again soon. All shards together have a third of a mean node's rate for each node, and as much of
+// joinedShare is the default of Policy.JoinedShare. It is well under heavyShare, so that a joined
+// shard is not cut again soon. All shards together have a third of a mean node's rate for each node, and as much of
 // its bytes. So with 18 shards for each node some two neighbours are this light, and maxShardsPerNode is never a dead end.
 const joinedShare = heavyShare * 2 / 3
 
@@ -53,7 +53,7 @@ func (p *planner) lightPairs() (pairs []pair) {
 			}
 		}
 		lasting := len(c.low.Doubts) + len(c.low.Losses) + len(c.high.Doubts) + len(c.high.Losses)
-		if c.size <= joinedShare && lasting == 0 {
+		if c.size <= p.JoinedShare && lasting == 0 {
 			pairs = append(pairs, c)
 		}
 	}

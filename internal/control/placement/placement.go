@@ -35,6 +35,8 @@ type Policy struct {
 	ShardsPerNode int
 	// JoinAbove, times the nodes, is how many it may have before light ones are joined.
 	JoinAbove int
+	// JoinedShare, of the mean node's rate and bytes, is the most that two shards may have and be joined.
+	JoinedShare float64
 }
 
 // WithDefaults returns p with every zero field set to its default.
@@ -51,6 +53,7 @@ func (p Policy) WithDefaults() Policy {
 		ShelfBytes:         cmp.Or(p.ShelfBytes, 1<<20),
 		ShardsPerNode:      cmp.Or(p.ShardsPerNode, 8),
 		JoinAbove:          cmp.Or(p.JoinAbove, 10),
+		JoinedShare:        cmp.Or(p.JoinedShare, joinedShare),
 	}
 }
 

@@ -228,3 +228,19 @@ func TestOTLPNamesKeepTheirLetters(t *testing.T) {
 		`{__name__="时间_seconds_total"} 1`,
 	}, saved)
 }
+
+// A point over a limit is found only when its chunk is settled, and others at once.
+func TestOTLPCountsEachRejectedPointOnceWheneverItIsFound(t *testing.T) {
+	all := pmetric.NewMetrics()
+	scope := newScope(all)
+	addGauge(scope, "g")
+	for i := range 100 {
+		addHistogram(scope, "h"+strconv.Itoa(i))
+		if i%40 == 0 {
+			addExponential(scope, "coarse", -5)
+		}
+	}
+	saved, rejected := limitedFront(t, "default: {active_series: 1}").translate(t, all)
+	require.Len(t, saved, 1)
+	require.EqualValues(t, 103, rejected.RejectedDataPoints())
+}

@@ -64,17 +64,20 @@ func addPoints[P point](
 		if t.err = cmp.Or(t.err, t.ctx.Err()); t.err != nil {
 			return
 		}
-		rejectedBefore := t.rejects.Len()
+		t.point++
 		if err != nil {
 			t.rejectPoint(m.Name(), err.Error())
 		} else if t.beginPoint(name, p) {
 			addRows(name, p)
 		}
-		t.settle() // only then is it known whether this point's series are accepted
-		if t.rejects.Len() > rejectedBefore {
-			t.rejects.points++
-		}
 	}
+}
+
+// countRejected counts the current point, which has lost its row before that was settled.
+// The earlier points are settled first, since points are counted in order.
+func (t *translator) countRejected() {
+	t.settle()
+	t.rejects.addPoint(t.point)
 }
 
 // beginPoint makes p the current point, or rejects it and returns false.
@@ -84,10 +87,12 @@ func (t *translator) beginPoint(name string, p point) bool {
 		t.rejectPoint(name, "a point with an attribute whose name has no letter or digit")
 		return false
 	}
+	t.mergeLabels()
 	at := millis(p)
 	if at < t.rules.MinTime || at > t.rules.MaxTime {
 		t.startPointSeries(name, labels.Label{})
 		t.rejectTime(at)
+		t.countRejected()
 		return false
 	}
 	t.first, t.last = min(t.first, at), max(t.last, at)
@@ -96,6 +101,7 @@ func (t *translator) beginPoint(name string, p point) bool {
 
 func (t *translator) rejectPoint(metric, fault string) {
 	t.rejects.add(Untranslatable, 1, func() string { return fmt.Sprintf("metric %.60q has %s", metric, fault) })
+	t.countRejected()
 }
 
 // addRow adds one float of a point. It drops the start time, as Prometheus does
@@ -168,7 +174,11 @@ func (t *translator) addExponential(name string, p pmetric.ExponentialHistogramD
 	h.PositiveSpans, h.PositiveBuckets = nativeBuckets(p.Positive())
 	h.NegativeSpans, h.NegativeBuckets = nativeBuckets(p.Negative())
 	t.startPointSeries(name, labels.Label{})
+	before := t.rejects.Len()
 	t.addHistogram(millis(p), rows.Extra{Histogram: h})
+	if t.rejects.Len() > before {
+		t.countRejected()
+	}
 }
 
 // nativeBuckets lists the buckets that are not empty, each as the difference from the one before.

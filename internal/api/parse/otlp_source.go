@@ -17,8 +17,9 @@ import (
 
 const (
 	// resourceLabel tells apart the resources that job and instance do not, such as the processes of one host.
-	resourceLabel = "otel_resource"
-	scopePrefix   = "otel_scope_"
+	resourceLabel  = "otel_resource"
+	scopePrefix    = "otel_scope_"
+	exportedPrefix = "exported_"
 	// targetInfoStep is half of PromQL's lookback, so that a join finds target_info at the time of every point.
 	targetInfoStep = 150 * time.Second
 )
@@ -34,6 +35,9 @@ type translator struct {
 	source []labels.Label
 	// attributes is the labels of the current point.
 	attributes []labels.Label
+	// merged is both of those, and point numbers the current point, from 1.
+	merged []labels.Label
+	point  int
 	// first and last are the earliest and latest time among the current resource's points.
 	first, last int64
 }
@@ -56,6 +60,8 @@ func (t *translator) addResource(resource pmetric.ResourceMetrics) {
 func (t *translator) setSource(source []labels.Label) {
 	t.source = slices.DeleteFunc(source, func(l labels.Label) bool { return l.Value == "" })
 	slices.SortFunc(t.source, byName)
+	// With this many, each series is refused for its size. The rest would only cost time at every point.
+	t.source = t.source[:min(len(t.source), MaxLabelsBytes/labelOverheadBytes)]
 }
 
 // describeResource returns the labels that all of a resource's series have, and its remaining attributes.
@@ -117,7 +123,10 @@ func (t *translator) addTargetInfo(description []labels.Label) {
 	if t.attributes[0].Name == "" {
 		t.attributes = t.attributes[1:] // the fingerprint still covers it
 	}
+	t.settle() // or the points' series would be interned with one that has many rows
+	t.mergeLabels()
 	t.startPointSeries("target_info", labels.Label{})
+	t.pending.points[t.pending.count-1] = 0
 	for at := t.first; at < t.last && t.err == nil; at += targetInfoStep.Milliseconds() {
 		t.add(at, math.Float64bits(1), "")
 	}
@@ -125,26 +134,42 @@ func (t *translator) addTargetInfo(description []labels.Label) {
 	t.settle()
 }
 
-// startPointSeries starts a series with the labels of the source and the point. The part
-// is the le or quantile label, if there is one. An attribute that would be overwritten
+// mergeLabels sets t.merged from the source and the attributes. An attribute that would be overwritten
 // is renamed, as Prometheus does in a scrape, since points may differ in nothing else.
+func (t *translator) mergeLabels() {
+	merged, source := t.merged[:0], t.source
+	for _, l := range t.attributes {
+		for len(source) > 0 && source[0].Name < l.Name {
+			merged, source = append(merged, source[0]), source[1:]
+		}
+		switch {
+		case len(source) == 0 || source[0].Name != l.Name:
+			merged = append(merged, l)
+		case source[0].Value != l.Value:
+			merged = append(merged, labels.Label{Name: exportedPrefix + l.Name, Value: l.Value})
+		}
+	}
+	t.merged = append(merged, source...)
+}
+
+// startPointSeries starts a series of the current point. The part is the le or quantile label, if there is one.
+// Labels are added nearly in order, since sorting them would be most of a series' cost.
 func (t *translator) startPointSeries(name string, part labels.Label) {
 	t.beginLabels()
 	t.addLabel(rows.MetricName, name)
-	t.addLabel(part.Name, part.Value)
-	for i := 0; i < len(t.source) && !t.labelsOverflow(); i++ {
-		t.addLabel(t.source[i].Name, t.source[i].Value)
-	}
-	for i := 0; i < len(t.attributes) && !t.labelsOverflow(); i++ {
-		l := t.attributes[i]
-		at, inSource := slices.BinarySearchFunc(t.source, l, byName)
-		switch {
-		case inSource && t.source[at].Value == l.Value:
-		case inSource || l.Name == rows.MetricName || l.Name == part.Name:
-			t.addLabel("exported_"+l.Name, l.Value)
-		default:
-			t.addLabel(l.Name, l.Value)
+	unplaced := part
+	for i := 0; i < len(t.merged) && !t.labelsOverflow(); i++ {
+		l := t.merged[i]
+		if unplaced.Value != "" && unplaced.Name < l.Name {
+			t.addLabel(unplaced.Name, unplaced.Value)
+			unplaced = labels.Label{}
 		}
+		if l.Name == rows.MetricName || l.Name == part.Name {
+			l.Name = exportedPrefix + l.Name
+		}
+		t.addLabel(l.Name, l.Value)
 	}
+	t.addLabel(unplaced.Name, unplaced.Value)
 	t.startSeries()
+	t.pending.points[t.pending.count-1] = t.point
 }

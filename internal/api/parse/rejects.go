@@ -47,11 +47,20 @@ type Rejects struct {
 	rows      [reasonCount]int
 	described [reasonCount]uint8
 	examples  []string
-	points    int
+	// points counts the OTLP points that lost a row, and lastPoint is the number of the latest counted.
+	points, lastPoint int
 }
 
 // Points returns how many OTLP data points lost a row. One point of a histogram or a summary is several rows.
 func (r *Rejects) Points() int { return r.points }
+
+// addPoint notes that a point lost a row. Points must come in order. Number 0 is no point.
+func (r *Rejects) addPoint(point int) {
+	if point > r.lastPoint {
+		r.points++
+		r.lastPoint = point
+	}
+}
 
 // Len returns the number of rejected rows.
 func (r *Rejects) Len() int {

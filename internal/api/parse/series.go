@@ -11,8 +11,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
 
-// maxArenaBytes ends a chunk of very long labels early.
-const maxArenaBytes = 256 << 10
+const (
+	// maxArenaBytes ends a chunk of very long labels early.
+	maxArenaBytes = 256 << 10
+	// labelOverheadBytes is the least that a label's encoding adds to its name and value.
+	labelOverheadBytes = 6
+)
 
 // chunk is the series that wait to be settled. The last is the current one.
 type chunk struct {
@@ -24,6 +28,8 @@ type chunk struct {
 	rows   [rows.ChunkSeries]int
 	// newest is the time of each series' latest row.
 	newest [rows.ChunkSeries]int64
+	// points has the number of the OTLP point that each series is for, or 0.
+	points [rows.ChunkSeries]int
 	arena  []byte
 }
 
@@ -55,7 +61,7 @@ func (c *Collector) makeRoom() {
 
 func (p *chunk) push(labels []byte, raw bool) {
 	p.labels[p.count], p.raw[p.count], p.rows[p.count] = labels, raw, 0
-	p.newest[p.count] = math.MinInt64
+	p.newest[p.count], p.points[p.count] = math.MinInt64, 0
 	p.count++
 }
 
@@ -99,6 +105,7 @@ func (c *Collector) settle() {
 		}
 		if reason, why := c.check(fields.View(encoded), series[i] == nil, p.newest[i]); why != nil {
 			c.rejects.add(reason, p.rows[i], func() string { return describeSeries(fields.View(encoded)) + ": " + why() })
+			c.rejects.addPoint(p.points[i])
 			labels[i], series[i] = nil, nil
 		} else if series[i] == nil {
 			c.charge(seriesMemoryBytes + len(encoded))
@@ -174,13 +181,12 @@ func (c *Collector) beginLabels() {
 // addLabel adds to c.pairs. It keeps only enough of oversized labels for them
 // to be refused, however many or long they are.
 func (c *Collector) addLabel(name, value string) {
-	const leastOverheadBytes = 6
 	if value == "" || c.labelsOverflow() {
 		return
 	}
 	name, value = name[:min(len(name), MaxLabelsBytes)], value[:min(len(value), MaxLabelsBytes)]
 	c.pairs = append(c.pairs, labels.Label{Name: name, Value: value})
-	c.pairBytes += leastOverheadBytes + len(name) + len(value)
+	c.pairBytes += labelOverheadBytes + len(name) + len(value)
 }
 
 // labelsOverflow reports whether c.pairs is already over the limit for one series.

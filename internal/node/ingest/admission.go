@@ -47,6 +47,8 @@ type ticket struct {
 	began    time.Duration
 	// amongFew says that it began with too few others under way to queue behind them.
 	amongFew bool
+	// behind is the cost that was under way once it had begun, its own included.
+	behind int
 }
 
 type ticketState uint8

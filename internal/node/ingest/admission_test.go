@@ -129,3 +129,22 @@ func TestRequestsForAShardThatIsDownStopTakingRoom(t *testing.T) {
 		require.GreaterOrEqual(t, len(d.fill(1000, eachItsOwn)), len(leaves))
 	})
 }
+
+// The cluster saves a fixed number of rows a second, and answers all that are under way at once.
+func TestRequestsThatEndTogetherDoNotGrowTheWindowUntilLinksStop(t *testing.T) {
+	const rows, requestsASecond = 1000, 100
+	w, now := &window{byTenant: map[string]int{}}, time.Duration(0)
+	for range 30 {
+		var call []*ticket
+		for w.hasRoom("tenant", now) {
+			call = append(call, &ticket{tenant: "tenant", rows: rows})
+			w.add(call[len(call)-1], now)
+		}
+		took := time.Duration(len(call)) * time.Second / requestsASecond
+		require.Less(t, took, replicateTimeout)
+		now += took
+		for _, saved := range call {
+			w.remove(saved, now, true)
+		}
+	}
+}

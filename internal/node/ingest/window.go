@@ -44,6 +44,9 @@ type window struct {
 	byTenant map[string]int
 	// newestSaved is the uptime at which the latest request to be saved began.
 	newestSaved time.Duration
+	// ceiling is the cost under way with which that request would have taken maxWindowTime. Requests that share
+	// a call end together, and saved then overstates the rate: alone, it would grow the window until links stop.
+	ceiling float64
 }
 
 func (t *ticket) cost() int { return t.rows + requestRows }
@@ -63,7 +66,9 @@ func (w *window) stretch() float64 {
 func (w *window) hasRoom(tenant string, now time.Duration) bool {
 	w.age(now)
 	size := w.saved * w.stretch()
-	if !w.isSlow() {
+	if w.isSlow() {
+		size = min(size, w.ceiling)
+	} else {
 		size += burstRows
 	}
 	if float64(w.pending) < size || w.tickets.Len() < fewRequests {
@@ -94,6 +99,7 @@ func (w *window) add(t *ticket, now time.Duration) {
 	t.amongFew = w.tickets.Len() < fewRequests
 	t.state, t.began, t.place = counted, now, w.tickets.PushBack(t)
 	w.pending += t.cost()
+	t.behind = w.pending
 	w.byTenant[t.tenant]++
 }
 
@@ -120,8 +126,10 @@ func (w *window) remove(t *ticket, now time.Duration, saved bool) {
 	if saved {
 		w.age(now)
 		w.saved += float64(t.cost())
-		w.newestSaved = max(w.newestSaved, t.began)
 		took := now - t.began
+		if t.began >= w.newestSaved {
+			w.newestSaved, w.ceiling = t.began, float64(t.behind)*float64(maxWindowTime)/float64(max(took, 1))
+		}
 		w.toSave.Observe(took, latency.Short)
 		if t.amongFew || took < w.quickest {
 			w.quickest = min(took, (w.quickest+took)/2)

@@ -27,6 +27,8 @@ const (
 	// coalesce more; forwarded writes wait on other nodes, and so get more.
 	replicateLanes = 4
 	forwardLanes   = 16
+	// replicateHold is the longest that small writes wait to share a call. It is well below minHedgeDelay.
+	replicateHold = 5 * time.Millisecond
 	// replicateTimeout is how long a peer may take to commit before the link to it stops.
 	replicateTimeout = 3 * time.Second
 	// forwardTimeout covers a coordinator's wait for its peers.
@@ -65,6 +67,7 @@ type transit struct {
 	endpoint *rpc.Endpoint
 	view     *member.View
 	session  uint64
+	records  recordCache
 	// maxQueuedRows is Config.LinkRows.
 	maxQueuedRows int
 }
@@ -143,7 +146,7 @@ func (r *Router) peer(id quorum.NodeID) *peer {
 		labels := rows.NewEncoder()
 		p = &peer{
 			forwarding: &link{transit: &r.transit, peer: id, method: forward, lanes: forwardLanes, timeout: forwardTimeout, labels: labels},
-			replica:    newReplica(&link{transit: &r.transit, peer: id, method: replicate, lanes: replicateLanes, timeout: replicateTimeout, labels: labels}, r.cfg),
+			replica:    newReplica(&link{transit: &r.transit, peer: id, method: replicate, lanes: replicateLanes, hold: replicateHold, timeout: replicateTimeout, labels: labels}, r.cfg),
 		}
 		r.peers[id] = p
 	}

@@ -86,14 +86,14 @@ func shipmentOf(encoder *rows.Encoder, interned *rows.SeriesTable) (*shipment, [
 		batch.Add(seriesOf(interned, i), 5, 6, "")
 		parcels = append(parcels, &parcel{record: record, write: rows.Write{ID: extent.WriteID{Stream: 3, Seq: uint32(i + 1)}, Day: 4, Batch: batch.Pack()}})
 	}
-	return pack(encoder, parcels)
+	return pack(encoder, new(recordCache), parcels)
 }
 
 func TestLabelsCrossALinkOnce(t *testing.T) {
 	encoder, interned := rows.NewEncoder(), rows.NewSeriesTable(0)
 	decoder := rows.NewDecoder(rows.NewSeriesTable(0))
 	first, defined := shipmentOf(encoder, interned)
-	_, err := unpack(decoder, first)
+	_, err := unpack(decoder, new(recordCache), first)
 	require.NoError(t, err)
 	for _, d := range defined {
 		encoder.Confirm(d)
@@ -101,13 +101,13 @@ func TestLabelsCrossALinkOnce(t *testing.T) {
 
 	second, _ := shipmentOf(encoder, interned)
 	require.NotContains(t, string(second.Bytes), "__name__")
-	parcels, err := unpack(decoder, second)
+	parcels, err := unpack(decoder, new(recordCache), second)
 	require.NoError(t, err)
 	require.Equal(t, extent.WriteID{Stream: 3, Seq: 2}, parcels[1].write.ID)
 	require.Equal(t, shards(2)[1].Keys, parcels[1].write.Keys)
 	require.True(t, rows.Same(seriesOf(interned, 1), parcels[1].write.Batch.Series[0]))
 
-	_, err = unpack(rows.NewDecoder(rows.NewSeriesTable(0)), second)
+	_, err = unpack(rows.NewDecoder(rows.NewSeriesTable(0)), new(recordCache), second)
 	require.ErrorIs(t, err, rows.ErrUnknownSeries, "a restarted peer asks for the labels again")
 }
 
@@ -115,9 +115,9 @@ func FuzzUnpack(f *testing.F) {
 	valid, _ := shipmentOf(rows.NewEncoder(), rows.NewSeriesTable(0))
 	f.Add(valid.Bytes, 0, valid.Items[0].Size)
 	f.Fuzz(func(t *testing.T, payload []byte, record, size int) {
-		msg := &shipment{Records: shards(1), Items: []item{{Record: record, Size: size}}}
+		msg := &shipment{Records: valid.Records, Items: []item{{Record: record, Size: size}}}
 		msg.Bytes = payload
-		if parcels, err := unpack(rows.NewDecoder(rows.NewSeriesTable(0)), msg); err == nil {
+		if parcels, err := unpack(rows.NewDecoder(rows.NewSeriesTable(0)), new(recordCache), msg); err == nil {
 			require.NotContains(t, parcels[0].write.Batch.Series, (*rows.Series)(nil))
 		}
 	})

@@ -22,6 +22,8 @@ const (
 	messagesPerLink = 16
 	// stallTime is how long a whole message must wait for the link to count as stalled.
 	stallTime = time.Second
+	// worthACallRows is the number of rows that cost about as much as the call that carries them.
+	worthACallRows = 1500
 )
 
 var errOverflow = errors.New("too many rows are waiting for the peer")
@@ -45,7 +47,9 @@ type link struct {
 	method  rpc.Method[shipment, receipt]
 	lanes   int
 	timeout time.Duration
-	labels  *rows.Encoder
+	// hold is the longest that a few rows wait for the call in flight to end, so that others can share theirs.
+	hold   time.Duration
+	labels *rows.Encoder
 	// failed, if set, is told of each call that the peer did not answer.
 	failed  func()
 	pinging atomic.Bool
@@ -56,6 +60,10 @@ type link struct {
 	queuedRows int
 	sent       [][]*parcel // one entry for each call in flight
 	senders    int         // tasks that are draining the queue
+	// holding says that one of those tasks sleeps until the queue has been held long enough.
+	holding bool
+	// queuedAt is the uptime since which the queue has not been empty.
+	queuedAt time.Duration
 	// takenAt is the uptime at which a call last began.
 	takenAt time.Duration
 }
@@ -68,9 +76,12 @@ func (l *link) send(p *parcel) error {
 	if l.queuedRows >= l.maxQueuedRows {
 		return errOverflow
 	}
+	if len(l.queue) == 0 {
+		l.queuedAt = l.rt.Uptime()
+	}
 	l.queue = append(l.queue, p)
 	l.queuedRows += p.write.Batch.Len()
-	if l.senders < l.lanes {
+	if held := l.holding && l.holdLeft() > 0; !held && l.senders < l.lanes {
 		l.senders++
 		l.rt.Go(l.drain)
 	}
@@ -99,7 +110,7 @@ func (l *link) outstanding(f func(extent.WriteID)) {
 }
 
 func (l *link) drain() {
-	for parcels := l.take(); len(parcels) > 0; parcels = l.take() {
+	for parcels := l.next(); len(parcels) > 0; parcels = l.next() {
 		wanted := dropUnwanted(parcels)
 		if len(wanted) == 0 {
 			l.finish(parcels, false)
@@ -137,11 +148,41 @@ func dropUnwanted(parcels []*parcel) []*parcel {
 	return wanted
 }
 
-// take returns the parcels for the next call. If there are none, the caller's lane is closed.
-func (l *link) take() []*parcel {
+// next returns the parcels for the next call. If there are none, the caller's lane is closed.
+func (l *link) next() []*parcel {
+	parcels, pause := l.take(false)
+	for pause > 0 {
+		l.rt.Wait(context.Background(), nil, pause)
+		parcels, pause = l.take(true)
+	}
+	return parcels
+}
+
+// holdLeft returns how much longer the queue should wait for company. The caller holds l.mu.
+// An idle link never waits, and a busy one sends what has gathered as soon as its call ends.
+func (l *link) holdLeft() time.Duration {
+	if len(l.sent) == 0 || len(l.queue) == 0 || l.queuedRows >= min(worthACallRows, l.maxMessageRows()) {
+		return 0
+	}
+	return max(l.queuedAt+l.hold-l.rt.Uptime(), 0)
+}
+
+// take is next, except that it may instead return a pause, after which the caller must come back with paused set.
+func (l *link) take(paused bool) (parcels []*parcel, pause time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer l.assertInvariants()
+	if paused {
+		l.holding = false
+	}
+	if left := l.holdLeft(); left > 0 {
+		if l.holding {
+			l.senders--
+			return nil, 0
+		}
+		l.holding = true
+		return nil, left
+	}
 	count, size := 0, 0
 	for ; count < len(l.queue) && size < l.maxMessageRows(); count++ {
 		size += l.queue[count].write.Batch.Len()
@@ -149,15 +190,15 @@ func (l *link) take() []*parcel {
 	if count == 0 {
 		l.senders--
 		l.queue = nil
-		return nil
+		return nil, 0
 	}
-	parcels := slices.Clone(l.queue[:count])
+	parcels = slices.Clone(l.queue[:count])
 	l.queue, l.queuedRows = slices.Delete(l.queue, 0, count), l.queuedRows-size
 	l.sent, l.takenAt = append(l.sent, parcels), l.rt.Uptime()
 	if l.state == stalled {
 		l.become(flowing)
 	}
-	return parcels
+	return parcels, 0
 }
 
 // finish ends a call, and empties the queue too if asked.
@@ -186,7 +227,7 @@ func (l *link) call(parcels []*parcel, gap bool) (*receipt, error) {
 }
 
 func (l *link) callWith(ctx context.Context, labels *rows.Encoder, parcels []*parcel, gap bool) (*receipt, error) {
-	msg, defined := pack(labels, parcels)
+	msg, defined := pack(labels, &l.records, parcels)
 	msg.Session, msg.Gap = l.session, gap
 	answer, err := l.method.Call(ctx, l.endpoint, l.view.Addr(l.peer), msg)
 	if err != nil {

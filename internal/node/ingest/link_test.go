@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,7 +21,7 @@ func TestAStallNeedsRowsAndTimeAndIsReportedOnce(t *testing.T) {
 	sendHalfAMessage := func() { require.NoError(t, l.send(&parcel{write: rows.Write{Batch: batch.Pack()}})) }
 	sendHalfAMessage()
 	for range 2 {
-		call := l.take()
+		call := l.next()
 		l.takenAt -= stallTime
 		sendHalfAMessage()
 		require.False(t, l.newlyStalled(), "few rows wait")
@@ -32,4 +33,38 @@ func TestAStallNeedsRowsAndTimeAndIsReportedOnce(t *testing.T) {
 		require.False(t, l.newlyStalled())
 		l.finish(call, false)
 	}
+}
+
+func TestSmallWritesShareACallOnlyWhileOneIsInFlight(t *testing.T) {
+	series := seriesOf(rows.NewSeriesTable(0), 0)
+	// The test plays the link's senders.
+	l := &link{transit: &transit{rt: sched.Real, maxQueuedRows: DefaultLinkRows}, lanes: 3, hold: time.Hour}
+	send := func(count int) {
+		batch := new(rows.Batch)
+		for i := range count {
+			batch.Add(series, int64(i), 0, "")
+		}
+		l.senders = l.lanes
+		require.NoError(t, l.send(&parcel{write: rows.Write{Batch: batch.Pack()}}))
+	}
+	send(1)
+	first := l.next()
+	require.Len(t, first, 1, "an idle link holds nothing back")
+
+	send(1)
+	send(1)
+	_, pause := l.take(false)
+	require.Positive(t, pause)
+	require.Empty(t, l.next(), "only one task waits")
+	l.finish(first, false)
+	require.Len(t, l.next(), 2, "the end of the call ends the wait")
+
+	send(1)
+	l.queuedAt -= l.hold
+	overdue, _ := l.take(true)
+	require.Len(t, overdue, 1, "a call that is stuck delays the next by no more than the hold")
+
+	l.finish(overdue, false)
+	send(worthACallRows)
+	require.Len(t, l.next(), 1, "many rows wait for nothing")
 }

@@ -39,7 +39,7 @@ func (r *Router) receive(from quorum.NodeID, msg *shipment) ([]parcel, error) {
 	if err := r.cfg.Overloaded(); err != nil {
 		return nil, err
 	}
-	return unpack(r.senders.labels(r.rt, r.cfg.Table, from, msg.Session), msg)
+	return unpack(r.senders.labels(r.rt, r.cfg.Table, from, msg.Session), &r.records, msg)
 }
 
 func (s *senders) labels(rt sched.Runtime, table *rows.SeriesTable, from quorum.NodeID, session uint64) *rows.Decoder {

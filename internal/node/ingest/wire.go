@@ -22,9 +22,10 @@ var (
 type shipment struct {
 	rpc.Payload `cbor:"-"`
 	// Session names the sending process, whose series numbers the batches use.
-	Session uint64           `cbor:"1,keyasint"`
-	Records []*quorum.Record `cbor:"2,keyasint"`
-	Items   []item           `cbor:"3,keyasint"`
+	Session uint64 `cbor:"1,keyasint"`
+	// Records has the encoding of each shard record that the items name.
+	Records [][]byte `cbor:"2,keyasint"`
+	Items   []item   `cbor:"3,keyasint"`
 	// Gap says that the sender has dropped writes that were meant for the receiver.
 	Gap bool `cbor:"4,keyasint,omitempty"`
 }
@@ -74,7 +75,7 @@ func (r *receipt) outcome(peer quorum.NodeID, item int) error {
 }
 
 // pack encodes parcels, and returns the series that the encoding defines.
-func pack(labels *rows.Encoder, parcels []*parcel) (*shipment, []rows.Defined) {
+func pack(labels *rows.Encoder, cache *recordCache, parcels []*parcel) (*shipment, []rows.Defined) {
 	const usualRowBytes = 12
 	size := 0
 	for _, p := range parcels {
@@ -83,10 +84,12 @@ func pack(labels *rows.Encoder, parcels []*parcel) (*shipment, []rows.Defined) {
 	msg := &shipment{Items: make([]item, len(parcels))}
 	msg.Bytes = rpc.NewBuffer(size)[:0]
 	defined := make([]rows.Defined, len(parcels))
+	var records []*quorum.Record
 	for i, p := range parcels {
-		record := slices.Index(msg.Records, p.record)
+		record := slices.Index(records, p.record)
 		if record < 0 {
-			record, msg.Records = len(msg.Records), append(msg.Records, p.record)
+			record, records = len(records), append(records, p.record)
+			msg.Records = append(msg.Records, cache.encode(p.record))
 		}
 		start := len(msg.Bytes)
 		msg.Bytes, defined[i] = labels.Append(msg.Bytes, p.write.Batch)
@@ -96,18 +99,21 @@ func pack(labels *rows.Encoder, parcels []*parcel) (*shipment, []rows.Defined) {
 }
 
 // unpack is the inverse of pack. The parcels have no done function.
-func unpack(labels *rows.Decoder, msg *shipment) ([]parcel, error) {
+func unpack(labels *rows.Decoder, cache *recordCache, msg *shipment) ([]parcel, error) {
 	parcels := make([]parcel, len(msg.Items))
 	rest := msg.Bytes
 	for i, it := range msg.Items {
-		if it.Record < 0 || it.Record >= len(msg.Records) || msg.Records[it.Record] == nil || it.Size < 0 || it.Size > len(rest) {
+		if it.Record < 0 || it.Record >= len(msg.Records) || it.Size < 0 || it.Size > len(rest) {
 			return nil, fmt.Errorf("malformed shipment: item %d", i)
 		}
 		batch, err := labels.Decode(rest[:it.Size])
 		if err != nil {
 			return nil, err
 		}
-		record := msg.Records[it.Record]
+		record, err := cache.decode(msg.Records[it.Record])
+		if err != nil {
+			return nil, err
+		}
 		id := extent.WriteID{Stream: it.Stream, Seq: it.Seq}
 		parcels[i] = parcel{record: record, write: rows.Write{ID: id, Keys: record.Keys, Day: it.Day, Batch: batch}}
 		rest = rest[it.Size:]

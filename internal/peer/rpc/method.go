@@ -138,3 +138,9 @@ func decode[T any](head, body []byte) (*T, error) {
 	}
 	return msg, nil
 }
+
+// Encode encodes a value as a message would. It is for a field that many messages repeat, and carry as bytes.
+func Encode(v any) ([]byte, error) { return cbor.Marshal(v) }
+
+// Decode is the inverse of Encode.
+func Decode[T any](encoded []byte) (*T, error) { return decode[T](encoded, nil) }

@@ -11,7 +11,7 @@ import (
 const (
 	minMemoryBytes = 256 << 20
 	// programBytes of the budget go to the program's own file, which the collector does not count.
-	programBytes = 32 << 20
+	programBytes = 40 << 20
 	// usualMemoryBytes is the budget of a node that no cgroup limits.
 	usualMemoryBytes = 4 << 30
 )

@@ -24,6 +24,11 @@ const (
 	tightPercent   = 70
 	easedPercent   = 65
 
+	// While memory is tight, rows are also refused whenever the runtime holds overrunPercent,
+	// garbage included. That is measured at most once in checkInterval.
+	overrunPercent = 94
+	checkInterval  = time.Millisecond
+
 	leastGrowthBytes = 256 << 20
 
 	// A process that refuses work makes little garbage, so a short one collects every measureInterval.
@@ -47,8 +52,11 @@ type Process interface {
 // Guard watches the live heap. When memory is tight it has the process ration it,
 // and only when it is nearly full does it refuse all rows.
 type Guard struct {
-	budget int64
-	full   atomic.Bool
+	budget      int64
+	tight, full atomic.Bool
+	// overrun says that the runtime held more than overrunPercent at the uptime checked.
+	overrun atomic.Bool
+	checked atomic.Int64
 }
 
 // NewGuard returns a guard, and tells the collector of the budget unless GOMEMLIMIT is lower.
@@ -59,10 +67,21 @@ func NewGuard(budget int64) *Guard {
 
 // Err returns ErrOverloaded while the process should take on no more rows.
 func (g *Guard) Err() error {
-	if g.full.Load() {
+	if g.full.Load() || (g.tight.Load() && g.isOverrun()) {
 		return ErrOverloaded
 	}
 	return nil
+}
+
+// isOverrun reports whether the collector is failing to keep to its limit. What is live is known only
+// when a collection ends, and during one a flood can add a sixth of a small budget. The
+// caller measures, because a task of the guard's own would run late just when it matters.
+func (g *Guard) isOverrun() bool {
+	now, last := int64(sched.Real.Uptime()), g.checked.Load()
+	if now-last >= int64(checkInterval) && g.checked.CompareAndSwap(last, now) {
+		g.overrun.Store(heldBytes() >= g.budget/100*overrunPercent)
+	}
+	return g.overrun.Load()
 }
 
 // Run measures after every collection, until ctx ends.
@@ -80,6 +99,7 @@ func (g *Guard) Run(ctx context.Context, log *slog.Logger, p Process) {
 		percent := liveBytes() / (g.budget / 100)
 		if now := percent >= tightPercent || tight && percent >= easedPercent; now != tight {
 			tight = now
+			g.tight.Store(tight)
 			p.Ration(tight)
 			log.Warn("memory", "new_series_refused", tight, "live_percent", percent)
 		}
@@ -112,6 +132,13 @@ func nextCollection() <-chan struct{} {
 
 // liveBytes returns what the last collection kept.
 func liveBytes() int64 { return read("/gc/heap/live:bytes") }
+
+// heldBytes returns what the runtime has taken from the system and not given back.
+func heldBytes() int64 {
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64() - samples[1].Value.Uint64())
+}
 
 func read(metric string) int64 {
 	sample := []metrics.Sample{{Name: metric}}

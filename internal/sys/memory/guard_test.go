@@ -3,6 +3,7 @@ package memory
 import (
 	"log/slog"
 	"runtime"
+	"runtime/debug"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,7 +27,7 @@ func TestNewSeriesAreRefusedFirstAndAllWritesLast(t *testing.T) {
 	hold := func(percent int, rationed, full bool) {
 		hoard.Store(new(make([]byte, budget/100*percent)))
 		require.Eventually(t, func() bool {
-			runtime.GC()
+			debug.FreeOSMemory()
 			return p.rationed.Load() == rationed && (g.Err() != nil) == full
 		}, time.Minute, time.Millisecond)
 	}
@@ -38,4 +39,18 @@ func TestNewSeriesAreRefusedFirstAndAllWritesLast(t *testing.T) {
 	hoard.Store(nil)
 	require.Eventually(t, func() bool { return !p.rationed.Load() && g.Err() == nil }, time.Minute, time.Millisecond)
 	require.Positive(t, p.reliefs.Load())
+}
+
+func TestRowsAreRefusedBetweenCollectionsOnceTheRuntimeIsOverItsLimit(t *testing.T) {
+	const room = 64 << 20
+	debug.FreeOSMemory()
+	g := &Guard{budget: heldBytes() + room}
+	g.tight.Store(true)
+	require.NoError(t, g.Err())
+
+	flood := make([]byte, room)
+	require.Eventually(t, func() bool { return g.Err() != nil }, time.Minute, time.Millisecond)
+	g.tight.Store(false)
+	require.NoError(t, g.Err(), "with little live, it is garbage that the collector will free")
+	runtime.KeepAlive(flood)
 }

@@ -54,7 +54,7 @@ func (c *frontFlags) handler(f front, tenants *limits.Registry) http.Handler {
 	return api.New(api.Config{
 		Writer: n.Router, Table: n.Table, Horizon: n.View.Horizon, Now: n.View.Clock.Now,
 		Ready: n.Unready, Overloaded: f.guard.Err, Admitter: n.Router, Healthy: n.Unhealthy,
-		Reads: prom.New(prom.Config{Reader: n.Reader, Now: n.View.Clock.Now, Version: version(), Limits: queryLimits(tenants), MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics}),
+		Reads: prom.New(prom.Config{Reader: n.Reader, Now: n.Session.Routes.Now, Version: version(), Limits: queryLimits(tenants), MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics}),
 		Admin: n.Admin.Handler(),
 		Auth:  f.credentials, Limits: tenants, WriteMemoryBytes: int64(c.WriteMemoryBytes), Log: f.log, Metrics: f.metrics,
 	})

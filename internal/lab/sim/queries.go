@@ -20,7 +20,7 @@ var errPartial = errors.New("the answer is partial")
 
 // Query asks a node, and checks the answer against the ledger. It returns an error unless the answer is whole.
 func (c *Cluster) Query(via *Host, req query.Request) error {
-	err := via.Do(func(ctx context.Context, n *node.Node) error {
+	err := via.operate(func(ctx context.Context, n *node.Node) error {
 		asked := c.World.Elapsed()
 		read := pick(c.rand, selectRows, selectRows, streamRows)
 		if req.LabelsOnly {

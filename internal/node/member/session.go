@@ -47,6 +47,9 @@ type SessionConfig struct {
 // while control is away.
 type Session struct {
 	SessionConfig
+	// Routes is what the node's queries go by.
+	Routes *Routes
+
 	rt sched.Runtime
 	// nonce tells this start from every other.
 	nonce uint64
@@ -73,6 +76,7 @@ func NewSession(cfg SessionConfig) *Session {
 	if s.disk == 0 {
 		s.disk = s.rt.Uint64() | 1
 	}
+	s.Routes = newRoutes(cfg.View, cfg.Self.Addr)
 	control.Hello.Handle(cfg.View.endpoint, s.serveHello)
 	control.Inquire.Handle(cfg.View.endpoint, s.serveInquire)
 	return s
@@ -91,6 +95,7 @@ func (s *Session) Join(ctx context.Context) error {
 	if err := s.declare(ctx, req); err != nil {
 		return err
 	}
+	defer s.borrowRoutes(ctx)()
 	if err := s.Store.SecureBoot(); err != nil {
 		s.Log.Warn("could not sync what the last start wrote", "error", err)
 		req.Unsynced = true

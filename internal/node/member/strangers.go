@@ -44,22 +44,30 @@ func (v *View) strangers() (ids []quorum.NodeID) {
 func (s *Session) meet(ctx context.Context) {
 	v := s.View
 	for s.rt.Wait(ctx, v.unmet, sched.Forever) && ctx.Err() == nil {
-		ids := v.strangers()
-		others := slices.DeleteFunc(v.Nodes(), func(n quorum.Node) bool { return n.ID == v.Self() || n.Forgotten })
-		if len(ids) > 0 && len(others) > 0 {
-			first := int(s.rt.Uint64() % uint64(len(others)))
+		if ids := v.strangers(); len(ids) > 0 {
 			asking, cancel := s.rt.WithTimeout(ctx, introductionTimeout)
-			_ = sched.Each(s.rt, min(introducers, len(others)), introducers, func(i int) error { // the next miss asks again
-				nodes, err := introduce.Call(asking, v.endpoint, rpc.Address(others[(first+i)%len(others)]), &ids)
-				if err == nil {
+			s.askSome(v.Nodes(), func(addr string) { // the next miss asks again
+				if nodes, err := introduce.Call(asking, v.endpoint, addr, &ids); err == nil {
 					v.mu.Lock()
 					defer v.mu.Unlock()
 					v.learnLocked(*nodes)
 				}
-				return err
 			})
 			cancel()
 		}
 		sched.Sleep(ctx, s.rt, beatGap)
 	}
+}
+
+// askSome runs ask for a few of the other nodes at once, chosen at random.
+func (s *Session) askSome(nodes []quorum.Node, ask func(addr string)) {
+	others := slices.DeleteFunc(slices.Clone(nodes), func(n quorum.Node) bool { return n.ID == s.Self.ID || n.Forgotten })
+	if len(others) == 0 {
+		return
+	}
+	first := int(s.rt.Uint64() % uint64(len(others)))
+	_ = sched.Each(s.rt, min(introducers, len(others)), introducers, func(i int) error {
+		ask(rpc.Address(others[(first+i)%len(others)]))
+		return nil
+	})
 }

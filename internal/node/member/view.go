@@ -25,6 +25,7 @@ type View struct {
 
 	rt       sched.Runtime
 	endpoint *rpc.Endpoint
+	self     quorum.NodeID
 	changed  sched.Broadcast
 	// outdated asks the session to read the routing records again.
 	outdated sched.Signal
@@ -67,16 +68,20 @@ type Bulk struct {
 
 // NewView returns the view of a node that has not registered, and so may do nothing.
 func NewView(rt sched.Runtime, endpoint *rpc.Endpoint) *View {
-	v := &View{
-		Clock: newClock(rt), rt: rt, endpoint: endpoint, outdated: sched.NewSignal(), unmet: sched.NewSignal(),
-		nodes: map[quorum.NodeID]quorum.Node{}, standing: quorum.NewStanding(endpoint.Self(), nil),
-	}
+	v := newView(rt, endpoint, endpoint.Self())
 	introduce.Handle(endpoint, v.serveIntroduce)
 	return v
 }
 
+func newView(rt sched.Runtime, endpoint *rpc.Endpoint, self quorum.NodeID) *View {
+	return &View{
+		Clock: newClock(rt), rt: rt, endpoint: endpoint, self: self, outdated: sched.NewSignal(), unmet: sched.NewSignal(),
+		nodes: map[quorum.NodeID]quorum.Node{}, standing: quorum.NewStanding(self, nil),
+	}
+}
+
 // Self returns this node's id.
-func (v *View) Self() quorum.NodeID { return v.endpoint.Self() }
+func (v *View) Self() quorum.NodeID { return v.self }
 
 // Horizon returns the first day that clients can read and write.
 func (v *View) Horizon() extent.Day { return v.Clock.Horizon() }

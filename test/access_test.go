@@ -99,6 +99,6 @@ func TestAHoleAndItsReasonStayWithTheTenantThatLostRows(t *testing.T) {
 	require.Contains(t, expect(twin, "query?query=up", "", http.StatusOK), `"777"`)
 	require.Equal(t, []string{unlucky}, ask[admin.Holes](f, "holes").Holes[0].Tenants)
 	succeed(t, f.operator("holes", "accept", "--all", "--reason=disk fire"))
-	require.Contains(t, expect(unlucky, "query?query=up", "", http.StatusOK), "disk fire")
-	require.NotContains(t, expect(twin, "query?query=up", "", http.StatusOK), "disk fire")
+	require.Contains(t, expect(unlucky, "query?query=up", "", http.StatusOK), "an operator accepted")
+	require.NotContains(t, expect(twin, "query?query=up", "", http.StatusOK), "an operator accepted")
 }

@@ -392,7 +392,7 @@ func TestAnAcceptedLossIsAnsweredAndMarked(t *testing.T) {
 			result, err := s.a.Reader.Select(context.Background(), req)
 			require.NoError(t, err)
 			require.Len(t, result.Gaps.List, 1)
-			require.Contains(t, result.Gaps.List[0].Cause, "flood")
+			require.Contains(t, result.Gaps.List[0].Cause, "an operator accepted")
 			return spellResult(result)
 		}
 		require.Equal(t, s.saved, marked(everything()))

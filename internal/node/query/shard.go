@@ -199,7 +199,8 @@ func (s *shardRead) recordedGaps(heard answers) (gaps []Gap) {
 		if s.sel.Overlaps(loss.MinTime, loss.MaxTime) && (loss.Extent.IsEmpty() || !ours.IsEmpty()) {
 			gaps = append(gaps, Gap{
 				Shard: s.rec.Keys, MinTime: loss.MinTime, MaxTime: loss.MaxTime,
-				Cause: "an operator accepted their loss: " + loss.Reason, Accepted: true,
+				// The reason is left out: it may be about another tenant of the shard.
+				Cause: "an operator accepted their loss; see `stemma holes`", Accepted: true,
 			})
 		}
 	}

@@ -55,6 +55,7 @@ func TestALostPartTroublesOnlyTheTenantsThatItHeld(t *testing.T) {
 		othersAreWhole()
 		result, err := s.a.Reader.Select(context.Background(), ofUnlucky)
 		require.NoError(t, err)
-		require.Contains(t, result.Gaps.List[0].Cause, "flood")
+		require.True(t, result.Gaps.List[0].Accepted)
+		require.NotContains(t, result.Gaps.List[0].Cause, "flood", "the reason may name another tenant")
 	})
 }

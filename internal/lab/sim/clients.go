@@ -151,9 +151,17 @@ func (c *Cluster) writeOnce(ctx context.Context) {
 	}
 }
 
+// anyReader returns a host to query. It may still be waiting for control.
+func (c *Cluster) anyReader() *Host {
+	if h := pick(c.rand, c.Hosts...); h.Running() && !h.Serving() {
+		return h
+	}
+	return c.anyServing()
+}
+
 func (c *Cluster) readOnce() {
 	all := c.ledger.rows
-	if via := c.anyServing(); via != nil && len(all) > 0 {
+	if via := c.anyReader(); via != nil && len(all) > 0 {
 		recent := all[max(len(all)-pick(c.rand, 50, len(all)), 0):]
 		if req := c.randomQuery(pick(c.rand, recent...)); c.World.Chance(0.3) {
 			_ = c.Count(via, req)

@@ -93,3 +93,23 @@ func TestFullDisksDoNotHoldUpAPurge(t *testing.T) {
 		}
 	}, oneControl, hastyPurge)
 }
+
+func TestANodeThatIsCutOffFromControlFollowsALongerRetention(t *testing.T) {
+	play(t, func(s *story) {
+		s.keepFromControl(s.a)
+		s.retain(oneYear)
+		at := s.World.Now().Add(-200 * oneDay)
+		s.NoError(s.Write(s.b, s.NewRows(at, s.Series...)))
+		s.Sleep(10 * time.Second)
+		s.Equal(len(s.Series), s.visible(extent.DayOf(at.UnixMilli())))
+
+		// A peer's word hides nothing.
+		s.retain(90 * oneDay)
+		s.Sleep(15 * time.Second)
+		s.Equal(s.b.Node.View.Horizon(), s.a.Node.View.Horizon())
+		before := s.a.Node.View.Horizon()
+		s.retain(oneDay)
+		s.Sleep(15 * time.Second)
+		s.Equal(before, s.a.Node.View.Horizon())
+	}, oneControl)
+}

@@ -29,6 +29,8 @@ type Clock struct {
 	rt sched.Runtime
 	// calendar changes under mu, and is read without it.
 	calendar atomic.Pointer[calendar.Calendar]
+	// hearsay is the latest calendar that a peer has told since control last did, or nil. It changes under mu too.
+	hearsay atomic.Pointer[calendar.Calendar]
 
 	mu   sync.Mutex
 	told control.TimeGist
@@ -60,7 +62,14 @@ func (c *Clock) Committed() time.Time { return time.UnixMilli(c.Calendar().Time)
 func (c *Clock) Age() time.Duration { return c.rt.Uptime() - c.Calendar().RehearsalLeft() }
 
 // Horizon returns the first day that clients can read and write. A longer retention moves it back.
-func (c *Clock) Horizon() extent.Day { return c.Calendar().Horizon }
+// A peer's word can do that too, but never hides a day.
+func (c *Clock) Horizon() extent.Day {
+	own, heard := c.calendar.Load(), c.hearsay.Load()
+	if heard == nil || heard.Time <= own.Time {
+		return own.Horizon
+	}
+	return min(own.Horizon, max(heard.Horizon, own.Floor()))
+}
 
 // PurgeLine returns the first day that the node keeps and repairs. It never moves back.
 func (c *Clock) PurgeLine() extent.Day { return purgeLine(c.Calendar()) }
@@ -120,6 +129,7 @@ func (c *Clock) hear(news control.TimeNews) (changed bool) {
 	next.Horizon = max(next.Horizon, purgeLine(old))
 	next.Heed(old.SoundNotice())
 	c.calendar.Store(&next)
+	c.hearsay.Store(nil)
 	return !next.SameLines(old) || next.Notice != old.Notice || next.Retention != old.Retention ||
 		extent.DayOf(next.Latest) != extent.DayOf(old.Latest)
 }

@@ -60,6 +60,7 @@ func (s *Session) beatOnce(ctx context.Context) error {
 	}, beatWait+callTimeout)
 	if err == nil {
 		answered()
+		s.answers.Add(1)
 		s.View.apply(update)
 		s.seen.Store(uint64(update.Epoch))
 		s.heavy, s.shelvesHeard = update.Heavy, update.ShelvesHeard

@@ -59,8 +59,8 @@ type Session struct {
 	preferred atomic.Int64
 	// seen is the epoch up to which control has sent every record that involves this node.
 	seen atomic.Uint64
-	// beats counts heartbeats.
-	beats atomic.Uint64
+	// beats counts heartbeats, and answers those that control has answered.
+	beats, answers atomic.Uint64
 	// heavy and shelvesHeard are what the last heartbeat was told. Only heartbeats use them.
 	heavy        placement.Heavy
 	shelvesHeard uint64
@@ -140,7 +140,9 @@ func (s *Session) Join(ctx context.Context) error {
 func (s *Session) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	tasks := sched.NewGroup(s.rt)
-	for _, task := range []func(context.Context){s.beat, s.count, s.route, s.propose, s.remember, s.rememberShelves, s.mirror, s.meet, s.watchBucket} {
+	for _, task := range []func(context.Context){
+		s.beat, s.count, s.route, s.propose, s.remember, s.rememberShelves, s.mirror, s.meet, s.overhear, s.watchBucket,
+	} {
 		tasks.Go(func() { task(ctx) })
 	}
 	err := s.View.changed.Until(ctx, s.rt, func() bool { return !s.View.Active() })

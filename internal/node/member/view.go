@@ -70,6 +70,7 @@ type Bulk struct {
 func NewView(rt sched.Runtime, endpoint *rpc.Endpoint) *View {
 	v := newView(rt, endpoint, endpoint.Self())
 	introduce.Handle(endpoint, v.serveIntroduce)
+	tellCalendar.Handle(endpoint, v.Clock.serveCalendar)
 	return v
 }
 

@@ -27,6 +27,12 @@ var timeBugs = []bug{
 	{"time: a full disk never reports a notice", "TestFullDisksDoNotHoldUpAPurge", []edit{
 		{"node/member/memory.go", "if disk.Full(err) {", "if disk.Full(err) && false {"},
 	}},
+	{"time: a node that is cut off from control keeps its horizon", "TestANodeThatIsCutOffFromControlFollowsALongerRetention", []edit{
+		{"node/member/hearsay.go", "s.View.Clock.overhear(heard)", "_ = heard"},
+	}},
+	{"time: a peer's word hides days", "TestANodeThatIsCutOffFromControlFollowsALongerRetention", []edit{
+		{"node/member/clock.go", "min(own.Horizon, max(heard.Horizon, own.Floor()))", "max(heard.Horizon, own.Floor())"},
+	}},
 	{"time: a node takes any step at once", "TestAReplyThatWaitedForAPausedNodeDoesNotSetItsTimeBack", []edit{
 		{"node/member/clock.go", "uptime-c.outOfStepSince < stepProbation", "false"},
 	}},

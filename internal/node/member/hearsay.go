@@ -1,0 +1,49 @@
+package member
+
+import (
+	"context"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// A longer retention opens older days. A node that is cut off from control would go on hiding
+// them, and so leave saved rows out of its answers. It therefore asks its peers for their horizon.
+
+// hearsayAfter is how long a node goes without an answer from control before it asks, and then between questions.
+const hearsayAfter = beatWait + beatWait/4
+
+// tellCalendar asks a node for the calendar that it last had from control.
+var tellCalendar = rpc.NewMethod[control.Empty, calendar.Calendar]("member.calendar")
+
+func (c *Clock) serveCalendar(context.Context, *control.Empty) (*calendar.Calendar, error) {
+	return c.calendar.Load(), nil
+}
+
+// overhear notes a peer's calendar, if it is the latest so far.
+func (c *Clock) overhear(heard *calendar.Calendar) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if old := c.hearsay.Load(); old == nil || heard.Time > old.Time {
+		c.hearsay.Store(heard)
+	}
+}
+
+// overhear asks peers for their calendar for as long as control does not answer.
+func (s *Session) overhear(ctx context.Context) {
+	for last := s.answers.Load(); sched.Sleep(ctx, s.rt, hearsayAfter); {
+		if answers := s.answers.Load(); answers != last {
+			last = answers
+			continue
+		}
+		asking, cancel := s.rt.WithTimeout(ctx, borrowTimeout)
+		s.askSome(s.View.Nodes(), func(addr string) {
+			if heard, err := tellCalendar.Call(asking, s.View.endpoint, addr, &control.Empty{}); err == nil {
+				s.View.Clock.overhear(heard)
+			}
+		})
+		cancel()
+	}
+}

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -13,7 +14,9 @@ import (
 
 func TestANodeThatStartsWhileControlIsDownAnswersQueries(t *testing.T) {
 	f := start(t, harness.Config{}, oneTenant)
-	f.write(2)
+	code, reply := f.call(http.MethodPost, "/api/v1/import", fmt.Sprintf(
+		`{"metric":{"__name__":"up"},"values":[777],"timestamps":[%d]}`, time.Now().Add(-time.Second).UnixMilli()))
+	require.Equal(t, http.StatusNoContent, code, reply)
 	f.converge()
 	for _, control := range f.Control {
 		f.must(control.Kill(f.ctx))
@@ -23,9 +26,9 @@ func TestANodeThatStartsWhileControlIsDownAnswersQueries(t *testing.T) {
 	f.must(n.Start())
 	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoError(t, n.Healthy(f.ctx)) }, time.Minute, 10*time.Millisecond)
 
-	code, reply := f.call(http.MethodGet, "/api/v1/query?query=count(last_over_time(up[1d]))", "")
+	code, reply = f.call(http.MethodGet, "/api/v1/query?query=up", "")
 	require.Equal(t, http.StatusOK, code, reply)
-	require.Contains(t, reply, `"value"`)
+	require.Contains(t, reply, `"777"`)
 	code, _ = f.call(http.MethodGet, "/-/ready", "")
 	require.Equal(t, http.StatusServiceUnavailable, code)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -84,6 +85,8 @@ func (c *Cluster) WriteEarly(via *Host, sent []*Row) error { return c.write(via,
 
 func (c *Cluster) write(via *Host, do func(func(context.Context, *node.Node) error) error, sent []*Row) error {
 	err := do(func(ctx context.Context, n *node.Node) error {
+		// The HTTP front, which these writes bypass, would reject the rows of purged days.
+		sent := slices.DeleteFunc(slices.Clone(sent), func(r *Row) bool { return r.day() < n.View.PurgeLine() })
 		batch := rows.NewBatch(len(sent))
 		for _, r := range sent {
 			r.struck |= c.harm.unreliable

@@ -1,12 +1,14 @@
 package sim_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/node"
 )
 
 // purgeHeardBy has a day of rows become due for purging while only some hosts are in touch with control.
@@ -112,4 +114,17 @@ func TestANodeThatIsCutOffFromControlFollowsALongerRetention(t *testing.T) {
 		s.Sleep(15 * time.Second)
 		s.Equal(before, s.a.Node.View.Horizon())
 	}, oneControl)
+}
+
+// Only a control that is put back to an old copy of its data can open a day that a node has purged.
+func TestANodeSavesNoWriteToADayThatItHasPurged(t *testing.T) {
+	play(t, func(s *story) {
+		at := s.World.Now().Add(-80 * oneDay)
+		day := extent.DayOf(at.UnixMilli())
+		s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) error { return n.Store.Expire(ctx, day+1) }))
+		s.cut(s.c, s.a, s.b)
+		s.Error(s.Write(s.a, s.NewRows(at, s.Series...)))
+		s.retain(30 * oneDay)
+		s.Sleep(time.Minute)
+	}, oneControl, hastyPurge)
 }

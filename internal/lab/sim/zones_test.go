@@ -10,7 +10,7 @@ import (
 
 // Zone 2 has one node. It is away for so long that its rows go to the other two zones, and then cannot get them back.
 func TestAFormerHolderKeepsTheOnlyCopyInItsZone(t *testing.T) {
-	for name, age := range map[string]time.Duration{"of an open day": 0} {
+	for name, age := range map[string]time.Duration{"of an open day": 0, "of a closed day": 5 * oneDay} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *story) {
 				s.saveAged(age)

@@ -126,7 +126,8 @@ func (r *releaser) drop(ctx context.Context, shelves []heard) error {
 	return r.Delete(ctx, func(history quorum.History) error {
 		var doomed []extent.ByDay
 		for _, h := range shelves {
-			if confirmed, ok := h.confirmed(history, r.rt.Uptime()); ok && r.held(history, h.Keys).Overlaps(confirmed) {
+			confirmed, ok := h.confirmed(history, r.rt.Uptime())
+			if ok && r.held(history, h.Keys).Overlaps(confirmed) && !r.View.StaysForZone(h.Keepers[:]...) {
 				doomed = append(doomed, confirmed)
 			}
 		}

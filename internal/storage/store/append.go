@@ -21,8 +21,7 @@ const indexBytes = 2 << 20
 type Commit = commit.Commit
 
 // Append commits writes to the log. It never blocks, and they have their place
-// in the log's order when it returns. A write that is already held, or is older
-// than the horizon, succeeds without being logged.
+// in the log's order when it returns. A write that is already held succeeds without being logged.
 func (s *Store) Append(writes []rows.Write) *Commit {
 	c := commit.New(writes)
 	s.mu.Lock()
@@ -30,6 +29,8 @@ func (s *Store) Append(writes []rows.Write) *Commit {
 	switch {
 	case s.state != running:
 		return commit.Refused(ErrClosed)
+	case slices.ContainsFunc(writes, func(w rows.Write) bool { return w.Day < s.horizon }):
+		return commit.Refused(ErrPurged)
 	case len(writes) > 0 && s.pipeline.Bytes()+s.headBytes >= s.cfg.MaxHeadBytes:
 		s.metrics.busy.Inc()
 		return commit.Refused(ErrBusy)

@@ -198,7 +198,7 @@ func TestExpiredDaysAreNotRevived(t *testing.T) {
 		require.NoError(t, n.SetMeta(ctx, nil))
 
 		for range 2 {
-			n.write(1)
+			require.ErrorIs(t, n.append(w.newWrite(today, extent.All, 4)), store.ErrPurged)
 			require.NoError(t, n.Inherit(ctx, cellOf(ids(1, 9))))
 			_, err := n.fetch(peer, ids(1, 3), 1<<20)
 			require.NoError(t, err)

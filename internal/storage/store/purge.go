@@ -1,6 +1,13 @@
 package store
 
-import "github.com/corvane-telemetry/stemma/internal/core/extent"
+import (
+	"errors"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+)
+
+// ErrPurged refuses a write that the store would drop, so that it never counts as a copy.
+var ErrPurged = errors.New("this node has purged the day of the rows")
 
 // PurgeLine returns the first day that the store has not purged.
 func (s *Store) PurgeLine() extent.Day {

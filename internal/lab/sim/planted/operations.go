@@ -2,6 +2,15 @@ package main
 
 // operationBugs each remove one thing that makes a routine operation safe.
 var operationBugs = []bug{
+	{"zones: a former member deletes its zone's last copy", "TestAFormerHolderKeepsTheOnlyCopyInItsZone", []edit{
+		{"node/repair/release.go", " || r.staysForZone(f)", ""},
+	}},
+	{"zones: a former keeper deletes its zone's last copy", "TestAFormerHolderKeepsTheOnlyCopyInItsZone", []edit{
+		{"node/keep/release.go", " && !r.View.StaysForZone(h.Keepers[:]...)", ""},
+	}},
+	{"zones: the last node of a drained zone keeps its rows", "TestAZoneCanBeDrainedAway", []edit{
+		{"node/member/zones.go", " && !v.spared.Load()", ""},
+	}},
 	{"ready: a restart ends the wait for a refill", "TestANodeIsNotReadyUntilItsLostRowsAreBack", []edit{
 		{"node/member/memory.go", "s.addRefilling(stored.Refilling)", ""},
 	}},

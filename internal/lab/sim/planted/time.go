@@ -33,6 +33,9 @@ var timeBugs = []bug{
 	{"time: a peer's word hides days", "TestANodeThatIsCutOffFromControlFollowsALongerRetention", []edit{
 		{"node/member/clock.go", "min(own.Horizon, max(heard.Horizon, own.Floor()))", "max(heard.Horizon, own.Floor())"},
 	}},
+	{"time: a write to a purged day counts as stored", "TestANodeSavesNoWriteToADayThatItHasPurged", []edit{
+		{"storage/store/append.go", "return w.Day < s.horizon }", "return false }"},
+	}},
 	{"time: a node takes any step at once", "TestAReplyThatWaitedForAPausedNodeDoesNotSetItsTimeBack", []edit{
 		{"node/member/clock.go", "uptime-c.outOfStepSince < stepProbation", "false"},
 	}},

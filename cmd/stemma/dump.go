@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/etcd"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
@@ -20,7 +22,7 @@ import (
 )
 
 type dumpCmd struct {
-	Files []string `arg:"" name:"file" help:"A part, a label file, a log segment, an index, a seal's mirror, an owner's label, or the directory of a stopped control process."`
+	Files []string `arg:"" name:"file" help:"A part, a pack, a label file, a log segment, an index, a seal's mirror, an owner's label, or the directory of a stopped control process."`
 	Rows  bool     `help:"Print every row of a part, and every term of a label file."`
 }
 
@@ -45,12 +47,11 @@ func (c *dumpCmd) dump(w io.Writer, path string) error {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		return dumpControl(w, path)
 	}
-	opened, err := os.Open(path)
+	file, err := openToDump(path)
 	if err != nil {
 		return err
 	}
-	defer opened.Close()
-	file := readOnlyFile{opened}
+	defer file.Close()
 	dumpers := map[wal.Magic]func(io.Writer, disk.File) error{segment.Magic: segment.Dump, index.Magic: index.Dump, mirror.Magic: mirror.Dump, owner.Magic: owner.Dump}
 	for _, offset := range []int64{0, wal.HeaderBytes / 2} { // the header is stored twice
 		magic := make([]byte, len(index.Magic))
@@ -63,6 +64,11 @@ func (c *dumpCmd) dump(w io.Writer, path string) error {
 	if err != nil {
 		return err
 	}
+	if table, err := pack.ReadTable(file, size); err == nil {
+		return pack.Dump(w, table, file, c.Rows)
+	} else if strings.HasSuffix(path, pack.Suffix) {
+		return err
+	}
 	if labels, err := labelfile.Open(file, size, nil); err == nil {
 		return labelfile.Dump(w, labels, file, c.Rows)
 	} else if !errors.Is(err, labelfile.ErrOtherFormat) {
@@ -73,6 +79,19 @@ func (c *dumpCmd) dump(w io.Writer, path string) error {
 		return fmt.Errorf("not a log segment, an index, a mirror, a label file or a readable part: %w", err)
 	}
 	return part.Dump(w, r, c.Rows)
+}
+
+// openToDump opens a file, or a part that has that name in a pack.
+func openToDump(path string) (disk.File, error) {
+	at, err := pack.Locate(path)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Open(at.Path)
+	if err != nil {
+		return nil, err
+	}
+	return disk.Section(readOnlyFile{file}, at.Offset, at.Size), nil
 }
 
 func dumpControl(w io.Writer, dir string) error {

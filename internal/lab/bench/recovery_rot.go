@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
 
@@ -75,7 +76,7 @@ func followParts(ctx context.Context, n *harness.Node) (gained func() int64) {
 		}
 		var bytes int64
 		for path, size := range seen {
-			if strings.HasSuffix(path, ".part") {
+			if strings.HasSuffix(path, part.Suffix) || strings.HasSuffix(path, pack.Suffix) {
 				bytes += max(0, size-old[path])
 			}
 		}

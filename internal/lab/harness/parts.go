@@ -10,9 +10,11 @@ import (
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
 
-// These methods reach a node's part files by name, in a directory or on S3. One node
+// These methods reach a node's parts by name, in a directory, a pack or S3. One node
 // takes one such call at a time.
 
 // PartSizes returns the size of each of the node's part files.
@@ -20,8 +22,16 @@ func (n *Node) PartSizes(ctx context.Context) (map[string]int64, error) {
 	sizes := map[string]int64{}
 	if !bucket.IsS3(n.Bucket) {
 		for path, size := range FileSizes(n.Bucket) {
-			if strings.HasSuffix(path, ".part") {
+			if strings.HasSuffix(path, part.Suffix) {
 				sizes[filepath.Base(path)] = size
+			} else if strings.HasSuffix(path, pack.Suffix) {
+				table, err := pack.ReadFile(path)
+				if err != nil {
+					continue // it has just been deleted, or a test has damaged it
+				}
+				for m := range table.Members() {
+					sizes[m.Name()] = m.Size
+				}
 			}
 		}
 		return sizes, nil
@@ -54,7 +64,15 @@ func (n *Node) LargestPart(ctx context.Context) (name string, size int64, err er
 // ReadPart returns the bytes of a part file.
 func (n *Node) ReadPart(ctx context.Context, name string) ([]byte, error) {
 	if !bucket.IsS3(n.Bucket) {
-		return os.ReadFile(filepath.Join(n.Bucket, name))
+		at, err := pack.Locate(filepath.Join(n.Bucket, name))
+		if err != nil {
+			return nil, err
+		}
+		content, err := os.ReadFile(at.Path)
+		if err != nil {
+			return nil, err
+		}
+		return content[at.Offset:][:at.Size], nil
 	}
 	sizes, err := n.PartSizes(ctx)
 	if err != nil {
@@ -95,7 +113,14 @@ func (n *Node) WritePart(ctx context.Context, name string, content []byte) error
 // RemovePart deletes a part file.
 func (n *Node) RemovePart(ctx context.Context, name string) error {
 	if !bucket.IsS3(n.Bucket) {
-		return os.Remove(filepath.Join(n.Bucket, name))
+		if _, err := pack.Locate(filepath.Join(n.Bucket, name)); err != nil {
+			return err
+		}
+		local, err := bucket.Open(n.Bucket, "", "")
+		if err != nil {
+			return err
+		}
+		return local.Delete(ctx, name)
 	}
 	return n.onS3(func(b bucket.Bucket) error { return b.Delete(ctx, name) })
 }
@@ -103,7 +128,11 @@ func (n *Node) RemovePart(ctx context.Context, name string) error {
 // FlipPart inverts count bytes of a part file from offset on. The node may be running.
 func (n *Node) FlipPart(ctx context.Context, name string, offset int64, count int) error {
 	if !bucket.IsS3(n.Bucket) {
-		return Flip(filepath.Join(n.Bucket, name), offset, count)
+		at, err := pack.Locate(filepath.Join(n.Bucket, name))
+		if err != nil {
+			return err
+		}
+		return Flip(at.Path, at.Offset+offset, count)
 	}
 	content, err := n.ReadPart(ctx, name)
 	if err != nil {

@@ -9,8 +9,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
 )
+
+func holdsParts(path string) bool {
+	return strings.HasSuffix(path, part.Suffix) || strings.HasSuffix(path, pack.Suffix)
+}
 
 // spoilParts has a share of a running node's parts fail to open. Each becomes a link to itself,
 // which gives an error that is neither EIO nor ENOENT, to any user.
@@ -18,7 +24,7 @@ func (b *blow) spoilParts() (err error) {
 	share := b.random.Float64()
 	var links []string
 	for _, path := range filesUnder(b.node.Bucket) {
-		if strings.HasSuffix(path, ".part") && b.random.Float64() < share {
+		if holdsParts(path) && b.random.Float64() < share {
 			link := path + ".link"
 			err = errors.Join(err, os.Symlink(filepath.Base(path), link), os.Rename(link, path))
 			links = append(links, path)

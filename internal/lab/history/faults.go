@@ -162,7 +162,7 @@ func replaceDir(dir, source string) error {
 func (b *blow) damageParts() (err error) {
 	share := b.random.Float64()
 	for _, path := range filesUnder(b.node.Bucket) {
-		if strings.HasSuffix(path, ".part") && b.random.Float64() < share {
+		if holdsParts(path) && b.random.Float64() < share {
 			_, failure := b.damage(path)
 			err = errors.Join(err, failure)
 		}

@@ -86,9 +86,13 @@ func (a auditor) run(p *simsched.Process, h *Host) error {
 		return errors.New("its index or log is damaged, though no fault touched it")
 	}
 	if listed := s.Parts(); a.listedOnly {
-		for _, file := range image.Files(BucketDir) {
-			if !slices.ContainsFunc(listed, func(p store.PartStatus) bool { return p.File == file.Name }) {
-				image.Delete(BucketDir, file.Name)
+		for _, o := range objectsOn(image) {
+			switch {
+			case slices.ContainsFunc(listed, func(p store.PartStatus) bool { return o.mayHold(p.File) }):
+			case o.file == o.Name:
+				image.Delete(BucketDir, o.Name)
+			default:
+				_ = parts.Delete(ctx, o.Name) // if its pack cannot be opened, nor can the part
 			}
 		}
 	}

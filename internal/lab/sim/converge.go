@@ -15,9 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
-	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
-	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // Status polls begin firstPoll apart, and slow down to lastPoll.
@@ -105,7 +103,7 @@ func (h *Host) scrubHarm() (seen bool) {
 		}
 		_, err := n.Store.Scrub(ctx)
 		seen = !slices.ContainsFunc(n.Store.Parts(), func(p store.PartStatus) bool { return unseen[p.File] }) &&
-			!slices.ContainsFunc(h.Disk.Files(BucketDir), func(e disk.Entry) bool { return unseen[e.Name] })
+			!slices.ContainsFunc(objectsOn(h.Disk), func(o object) bool { return unseen[o.Name] })
 		return err
 	})
 	return err == nil && seen
@@ -211,14 +209,14 @@ func (c *Cluster) mess() string {
 	}
 	for _, h := range c.Hosts {
 		listed := h.Node.Store.Parts()
-		for _, file := range h.Disk.Files(BucketDir) {
+		for _, file := range objectsOn(h.Disk) {
 			if file.Name == owner.BucketFile {
 				continue
 			}
-			if c.Stats.Events["bad disk"] > 0 && !strings.HasSuffix(file.Name, part.Suffix) && slices.Contains(h.found, file) {
+			if c.Stats.Events["bad disk"] > 0 && strings.HasSuffix(file.Name, ".upload") && slices.Contains(h.found, file.Entry) {
 				continue // an upload that a start could not remove waits for the next
 			}
-			i := slices.IndexFunc(listed, func(p store.PartStatus) bool { return p.File == file.Name })
+			i := slices.IndexFunc(listed, func(p store.PartStatus) bool { return file.mayHold(p.File) })
 			if i < 0 || (listed[i].Quarantined && !c.lossAccepted() && knowsDay(h, listed[i].Day)) {
 				return fmt.Sprintf("%s still has %s", h, file.Name)
 			}

@@ -10,7 +10,7 @@ import (
 func (f PartFile) RotBeneath(i int) {
 	b, c := f.Blocks[i], f.host.cluster
 	c.note("rot beneath the cache", f.host, f.Name, b.Keys)
-	f.host.Disk.FlipBeneath(BucketDir, f.Name, b.Offset+c.rand.Int64N(b.Size))
+	f.host.Disk.FlipBeneath(BucketDir, f.file, f.offset+b.Offset+c.rand.Int64N(b.Size))
 	f.host.notePart(f.Name)
 	f.host.strike(func(r *Row) bool { return r.day() == f.Day && b.Keys.Contains(r.series.Key) })
 }
@@ -18,9 +18,8 @@ func (f PartFile) RotBeneath(i int) {
 // SpoilInode has every look-up of the file fail with err, until mend is called.
 func (f PartFile) SpoilInode(err error) (mend func()) {
 	f.host.cluster.note("bad inode", f.host, f.Name, err)
-	mend = f.host.Disk.SpoilInode(BucketDir, f.Name, err)
-	f.strike()
-	return mend
+	f.strikeFile()
+	return f.host.Disk.SpoilInode(BucketDir, f.file, err)
 }
 
 // FillDisk has another program take all the room that the disk has, and all that was freed since it last did.

@@ -161,16 +161,19 @@ type PartFile struct {
 	*part.Footer
 	Name string
 	host *Host
+	// file is Name or a pack, and has the part from offset on.
+	file   string
+	offset int64
 }
 
-// Parts returns the files in the host's bucket whose footers can be read, by name.
+// Parts returns the parts in the host's bucket whose footers can be read, by name.
 func (h *Host) Parts() (files []PartFile) {
-	for _, e := range h.Disk.Files(BucketDir) {
+	for _, e := range objectsOn(h.Disk) {
 		if _, _, ok := part.ParseName(e.Name); !ok {
 			continue
 		}
-		if r, err := part.Open(e.Name, bytes.NewReader(h.Disk.Bytes(BucketDir, e.Name)), e.Size, nil); err == nil {
-			files = append(files, PartFile{r.Footer(), e.Name, h})
+		if r, err := part.Open(e.Name, bytes.NewReader(h.Disk.Bytes(BucketDir, e.file)[e.offset:]), e.Size, nil); err == nil {
+			files = append(files, PartFile{r.Footer(), e.Name, h, e.file, e.offset})
 		}
 	}
 	return files
@@ -180,7 +183,7 @@ func (h *Host) Parts() (files []PartFile) {
 func (f PartFile) RotBlock(i int) {
 	b, c := f.Blocks[i], f.host.cluster
 	c.note("rot in a block", f.host, f.Name, b.Keys)
-	f.host.Disk.Flip(BucketDir, f.Name, b.Offset+c.rand.Int64N(b.Size))
+	f.host.Disk.Flip(BucketDir, f.file, f.offset+b.Offset+c.rand.Int64N(b.Size))
 	f.host.notePart(f.Name)
 	f.host.strike(func(r *Row) bool { return r.day() == f.Day && b.Keys.Contains(r.series.Key) })
 }
@@ -189,7 +192,7 @@ func (f PartFile) RotBlock(i int) {
 func (f PartFile) RotFooter() {
 	c, blocks := f.host.cluster, part.Bytes(f.Blocks)
 	c.note("rot in a footer", f.host, f.Name)
-	f.host.Disk.Flip(BucketDir, f.Name, blocks+c.rand.Int64N(f.Size-blocks))
+	f.host.Disk.Flip(BucketDir, f.file, f.offset+blocks+c.rand.Int64N(f.Size-blocks))
 	f.strike()
 }
 
@@ -197,15 +200,15 @@ func (f PartFile) RotFooter() {
 func (f PartFile) Truncate() {
 	c, disk := f.host.cluster, f.host.Disk
 	c.note("part truncated", f.host, f.Name)
-	disk.Put(BucketDir, f.Name, disk.Bytes(BucketDir, f.Name)[:c.rand.Int64N(f.Size)])
-	f.strike()
+	f.strikeFile()
+	disk.Put(BucketDir, f.file, disk.Bytes(BucketDir, f.file)[:f.offset+c.rand.Int64N(f.Size)])
 }
 
 // Delete removes the file.
 func (f PartFile) Delete() {
 	f.host.cluster.note("part deleted", f.host, f.Name)
-	f.host.Disk.Delete(BucketDir, f.Name)
-	f.strike()
+	f.strikeFile()
+	f.host.Disk.Delete(BucketDir, f.file)
 }
 
 func (f PartFile) strike() {
@@ -216,8 +219,8 @@ func (f PartFile) strike() {
 // DeleteParts empties the host's bucket.
 func (h *Host) DeleteParts() {
 	h.cluster.note("bucket emptied", h)
-	for _, e := range h.Disk.Files(BucketDir) {
-		if h.Disk.Delete(BucketDir, e.Name); e.Name != owner.BucketFile {
+	for _, e := range objectsOn(h.Disk) {
+		if h.Disk.Delete(BucketDir, e.file); e.Name != owner.BucketFile {
 			h.notePart(e.Name)
 		}
 	}

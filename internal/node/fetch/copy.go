@@ -42,7 +42,13 @@ func (f *Fetcher) askOffers(ctx context.Context, from quorum.NodeID, req *offerR
 
 // copySlices does a batch of slices. Whatever has come is committed, even if the source then fails.
 func (f *Fetcher) copySlices(ctx, reading context.Context, b *batch) error {
-	intake := f.store.NewIntake()
+	var small int
+	for _, j := range b.jobs {
+		if j.bytes <= store.MaxPackedBytes {
+			small++
+		}
+	}
+	intake := f.store.NewIntake(small)
 	var err error
 	for at := 0; at < len(b.jobs) && err == nil; {
 		end := at

@@ -16,7 +16,7 @@ import (
 const uploadSuffix = ".upload"
 
 // InDir returns the bucket in dir. It changes nothing there, since the directory may turn out to be another node's.
-func InDir(dir disk.Dir) Bucket { return local{dir} }
+func InDir(dir disk.Dir) Bucket { return packed{local{dir}} }
 
 // Local returns the bucket in a directory that is known to be the caller's, and clears uploads that a crash left there.
 func Local(dir disk.Dir) (Bucket, error) { return InDir(dir), clearUploads(dir) }

@@ -17,7 +17,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// placedAtOnce is how many parts of an Intake are synced, or sent to S3, side by side.
+// placedAtOnce is how many files of an Intake are synced, or sent to S3, side by side.
 const placedAtOnce = 64
 
 // Origin is what an Offer says of where its parts come from. All their slices share it.
@@ -48,7 +48,7 @@ type Slice struct {
 
 // Install takes in one slice. If Raw fails, the blocks that came before are installed all the same.
 func (s *Store) Install(ctx context.Context, slice Slice) error {
-	in := s.NewIntake()
+	in := s.NewIntake(0)
 	err := in.Add(ctx, slice)
 	return errors.Join(err, in.Commit())
 }
@@ -60,6 +60,9 @@ type Intake struct {
 	jobs    []*job // one for each day
 	copies  []copied
 	uploads bucket.Series
+	// packing says that small slices go into packs, of which the last may have room.
+	packing bool
+	packs   []*packDraft
 }
 
 // copied is a slice that has been written as a draft.
@@ -69,8 +72,10 @@ type copied struct {
 	origin *Origin
 }
 
-// NewIntake returns an empty Intake.
-func (s *Store) NewIntake() *Intake { return &Intake{store: s} }
+// NewIntake returns an empty Intake that expects so many slices of at most MaxPackedBytes.
+func (s *Store) NewIntake(small int) *Intake {
+	return &Intake{store: s, packing: small >= minPacked && !s.cfg.RemoteBucket}
+}
 
 // Add checks a slice's chain and checksums, and writes it as a new part that claims the source's extent
 // over its keys. It decodes nothing. If Raw fails, it keeps the blocks that came before.
@@ -92,9 +97,9 @@ func (in *Intake) Add(ctx context.Context, slice Slice) error {
 		return nil
 	}
 
-	id, job := s.newID(), in.jobOn(source.Day)
+	job := in.jobOn(source.Day)
 	var cutShort error
-	d, err := job.draft(in.uploads.Context(ctx), id, func(w *part.Writer, _ func() int64) (part.Footer, error) {
+	d, err := in.draft(ctx, job, part.Bytes(slice.Source.Blocks), func(w *part.Writer, id lineage.PartID) (part.Footer, error) {
 		var blocks []part.Block
 		if blocks, cutShort = slice.copyTo(w); len(blocks) == 0 {
 			return part.Footer{}, cutShort
@@ -109,6 +114,29 @@ func (in *Intake) Add(ctx context.Context, slice Slice) error {
 	}
 	in.copies = append(in.copies, copied{d, job, slice.Origin})
 	return cutShort
+}
+
+// draft writes a part of about so many bytes, in a pack or in a file of its own.
+func (in *Intake) draft(
+	ctx context.Context, j *job, bytes int64, copyAs func(*part.Writer, lineage.PartID) (part.Footer, error),
+) (*draft, error) {
+	ctx = in.uploads.Context(ctx)
+	as := func(id lineage.PartID) filler {
+		return func(w *part.Writer, _ func() int64) (part.Footer, error) { return copyAs(w, id) }
+	}
+	if !in.packing || bytes > MaxPackedBytes {
+		id := in.store.newID()
+		return j.draft(ctx, id, as(id))
+	}
+	if len(in.packs) == 0 || !in.packs[len(in.packs)-1].hasRoom() {
+		p, err := in.store.newPack(ctx)
+		if err != nil {
+			return nil, err
+		}
+		in.packs = append(in.packs, p)
+	}
+	p := in.packs[len(in.packs)-1]
+	return p.draft(j, as(p.nextID()))
 }
 
 func (in *Intake) jobOn(day extent.Day) *job {
@@ -126,6 +154,9 @@ func (in *Intake) Commit() error {
 	s := in.store
 	for _, j := range in.jobs {
 		defer j.close()
+	}
+	for _, p := range in.packs {
+		defer p.Abort() // if none of its parts could be written
 	}
 	placed, failure := in.place()
 	if len(placed) == 0 {
@@ -153,13 +184,19 @@ func (in *Intake) place() (placed []copied, err error) {
 	if len(in.copies) == 0 {
 		return nil, nil
 	}
-	errs := make([]error, len(in.copies))
-	_ = sched.Each(s.rt, len(in.copies), placedAtOnce, func(i int) error {
-		errs[i] = in.copies[i].upload.Place()
+	var uploads []bucket.Upload
+	for _, c := range in.copies {
+		if !slices.Contains(uploads, c.upload) {
+			uploads = append(uploads, c.upload)
+		}
+	}
+	errs := make([]error, len(uploads))
+	_ = sched.Each(s.rt, len(uploads), placedAtOnce, func(i int) error {
+		errs[i] = uploads[i].Place()
 		return nil
 	})
-	for i, c := range in.copies {
-		if errs[i] == nil {
+	for _, c := range in.copies {
+		if errs[slices.Index(uploads, c.upload)] == nil {
 			placed = append(placed, c)
 		}
 	}

@@ -58,7 +58,7 @@ func (s *Store) deleteGarbage(ctx context.Context) (next time.Duration) {
 
 // deleteFile deletes a file, or else leaves it in the garbage.
 func (s *Store) deleteFile(ctx context.Context, f *file) error {
-	err := s.cfg.Bucket.Delete(ctx, f.name())
+	err := s.deleteObject(ctx, f)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {

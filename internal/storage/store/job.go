@@ -60,35 +60,45 @@ type draft struct {
 
 // draft writes a part. The caller must commit or abort its upload.
 func (j *job) draft(ctx context.Context, id lineage.PartID, fill filler) (*draft, error) {
-	s := j.store
-	var f *file
-	s.locked(func() {
-		f = s.fileOf(j.edit.Day, id)
-		s.pin(f)
-	})
-	j.files = append(j.files, f)
-
-	upload, err := s.cfg.Bucket.Create(ctx, f.name())
+	f := j.track(id)
+	upload, err := j.store.cfg.Bucket.Create(ctx, f.name())
 	if err != nil {
-		s.noteDisk(bucketTrouble, err)
+		j.store.noteDisk(bucketTrouble, err)
 		return nil, fmt.Errorf("create part: %w", err)
 	}
 	if j.skipCache {
 		upload.SkipCache()
 	}
-	out := &meteredWriter{Writer: upload}
-	w := part.NewWriter(out, s.cfg.BlockBytes)
-	footer, err := fill(w, func() int64 { return out.bytes })
-	if footer.ID, footer.Day = id, f.day; err == nil {
-		footer, err = w.Finish(footer)
-	}
+	footer, err := j.fill(f, &meteredWriter{Writer: upload}, fill)
 	if err != nil {
-		if upload.Abort(); out.err != nil {
-			s.noteDisk(bucketTrouble, out.err)
-		}
+		upload.Abort()
 		return nil, err
 	}
 	return &draft{upload, footer}, nil
+}
+
+// track pins a file that is about to be written.
+func (j *job) track(id lineage.PartID) (f *file) {
+	s := j.store
+	s.locked(func() {
+		f = s.fileOf(j.edit.Day, id)
+		s.pin(f)
+	})
+	j.files = append(j.files, f)
+	return f
+}
+
+// fill writes the bytes of f after those that out has had.
+func (j *job) fill(f *file, out *meteredWriter, fill filler) (part.Footer, error) {
+	start, w := out.bytes, part.NewWriter(out, j.store.cfg.BlockBytes)
+	footer, err := fill(w, func() int64 { return out.bytes - start })
+	if footer.ID, footer.Day = f.id, f.day; err == nil {
+		footer, err = w.Finish(footer)
+	}
+	if out.err != nil {
+		j.store.noteDisk(bucketTrouble, out.err)
+	}
+	return footer, err
 }
 
 // list adds a durable part to the edit.

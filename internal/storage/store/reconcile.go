@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -42,13 +43,14 @@ func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*P
 			}
 		}
 	})
+	unread := s.unreadPacks(objects)
 	var findings []finding
 	var present []*file
 	for _, p := range listed {
 		switch size, ok := sizes[p.file.fileKey]; {
-		case !ok:
+		case !ok && !unread[pack.Of(p.file.id)]:
 			findings = append(findings, missingFile(p))
-		case size == disk.UnknownSize:
+		case !ok || size == disk.UnknownSize:
 			s.suspect(p.file)
 			present = append(present, p.file)
 		case p.whole().IsEmpty(): // its footer could not be read before, but it may have been replaced
@@ -62,6 +64,7 @@ func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*P
 	}
 	report.Damaged, err = s.record(findings)
 	s.unpinAll(listed)
+	s.dropUselessPacks(ctx, objects)
 	if verify {
 		err = errors.Join(err, s.verifyFiles(ctx, present, &report))
 	}

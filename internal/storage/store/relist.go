@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -35,7 +36,8 @@ func (s *Store) mayOutliveCover(f *file) bool {
 
 func isPart(object disk.Entry) bool {
 	_, _, ok := part.ParseName(object.Name)
-	return ok
+	_, isPack := pack.ParseName(object.Name)
+	return ok || isPack
 }
 
 // runRelister notices parts that vanish soon after a start on an empty or old disk. The process

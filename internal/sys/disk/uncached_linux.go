@@ -33,19 +33,20 @@ func (f osFile) Uncached() File {
 	if err != nil {
 		return f // a file system in memory has nothing beneath its cache
 	}
-	return directFile{f}
+	return directFile{File: f, os: f}
 }
 
-type directFile struct{ osFile }
+// directFile has only the methods of File, so that no other way of reading gets past its alignment.
+type directFile struct {
+	File
+	os osFile
+}
 
 var directBuffers = sync.Pool{New: func() any {
 	buf := make([]byte, directBytes+alignBytes)
 	skip := -uintptr(unsafe.Pointer(&buf[0])) % alignBytes
 	return (*[directBytes]byte)(buf[skip:])
 }}
-
-// ReadExactly replaces that of osFile, whose reads are not aligned. No uncached read goes ahead.
-func (f directFile) ReadExactly(p []byte, offset int64) (int, error) { return f.ReadAt(p, offset) }
 
 func (f directFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	buf := directBuffers.Get().(*[directBytes]byte)
@@ -55,12 +56,12 @@ func (f directFile) ReadAt(p []byte, offset int64) (n int, err error) {
 		skip := int(at % alignBytes)
 		size := min((skip+len(p)-n+alignBytes-1)/alignBytes*alignBytes, directBytes)
 		var got int
-		err := f.call(func(fd int) (err error) {
+		err := f.os.call(func(fd int) (err error) {
 			got, err = unix.Pread(fd, buf[:size], at-int64(skip))
 			return err
 		})
 		if err != nil {
-			return n, &fs.PathError{Op: "read", Path: f.Name(), Err: err}
+			return n, &fs.PathError{Op: "read", Path: f.os.Name(), Err: err}
 		}
 		if got <= skip {
 			return n, io.EOF

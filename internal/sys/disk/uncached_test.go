@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 func TestUncachedReadsAnyRange(t *testing.T) {
@@ -35,13 +37,13 @@ func TestUncachedReadsAnyRange(t *testing.T) {
 		}
 	}
 
-	// A scrub's reads are paced, and those take another method.
-	exact, ok := f.(interface {
-		ReadExactly(p []byte, offset int64) (int, error)
-	})
-	require.True(t, ok)
+	// A scrub's reads are paced, and those take another method if the file has it.
+	scrub := pace.New(pace.Config{Runtime: sched.Real}).For(t.Context(), pace.Scrub)
 	buf := make([]byte, 77)
-	_, err = exact.ReadExactly(buf, 5)
+	_, err = pace.ReaderAt(scrub, f).ReadAt(buf, 5)
+	require.NoError(t, err)
+	require.Equal(t, data[5:82], buf)
+	_, err = pace.ReaderAt(scrub, disk.Section(f, 3, 80)).ReadAt(buf, 2)
 	require.NoError(t, err)
 	require.Equal(t, data[5:82], buf)
 }

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"path"
 	"slices"
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
@@ -26,7 +28,7 @@ func copyFiles(to, from disk.Dir) (whole bool, err error) {
 	}
 	whole = true
 	for _, e := range entries {
-		if strings.HasSuffix(e.Name, part.Suffix) || strings.HasSuffix(e.Name, labelfile.Suffix) {
+		if slices.Contains([]string{part.Suffix, pack.Suffix, labelfile.Suffix}, path.Ext(e.Name)) {
 			continue
 		}
 		readable, err := copyFile(to, from, e)

@@ -1,0 +1,152 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+// packed is a local bucket that shows each part in a pack as an object of its own.
+// A file with the part's name comes first, so a good copy can be put in the place of a bad one.
+type packed struct{ local }
+
+// openPack is a pack and its table.
+type openPack struct {
+	disk.File
+	*pack.Table
+}
+
+func (b packed) openPack(id pack.ID) (openPack, error) {
+	file, err := b.dir.Open(id.Name())
+	if disk.BadInode(err) {
+		return openPack{}, fmt.Errorf("%w: %w", pack.ErrDamaged, err)
+	} else if err != nil {
+		return openPack{}, err
+	}
+	table, err := readTable(file)
+	if err == nil && table.ID != id {
+		err = fmt.Errorf("it is %s: %w", table.ID.Name(), pack.ErrDamaged)
+	}
+	if err != nil {
+		_ = file.Close() // only read
+		return openPack{}, fmt.Errorf("read %s: %w", id.Name(), err)
+	}
+	return openPack{file, table}, nil
+}
+
+func readTable(file disk.File) (*pack.Table, error) {
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	return pack.ReadTable(file, size)
+}
+
+func (b packed) Open(ctx context.Context, name string) (Object, error) {
+	object, missing := b.local.Open(ctx, name)
+	if !errors.Is(missing, fs.ErrNotExist) {
+		return object, missing
+	}
+	day, id, isPart := part.ParseName(name)
+	if !isPart {
+		return nil, missing
+	}
+	p, err := b.openPack(pack.Of(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, missing
+	} else if err != nil {
+		return nil, err
+	}
+	if m, ok := p.Find(day, id); ok {
+		return disk.Section(p.File, m.Offset, m.Size), nil
+	}
+	_ = p.Close() // only read
+	return nil, missing
+}
+
+// Delete fails for a part whose pack is damaged. Only the pack as a whole can then be deleted, by its own name.
+func (b packed) Delete(ctx context.Context, name string) error {
+	day, id, isPart := part.ParseName(name)
+	if err := b.local.Delete(ctx, name); err != nil || !isPart {
+		return err
+	}
+	p, err := b.openPack(pack.Of(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return b.dropUploadOf(pack.Of(id))
+	} else if err != nil {
+		return err
+	}
+	defer p.Close()
+	if p.HasOthers(id) {
+		// The mark is written even if it is there, since its sync may have failed.
+		if err := errors.Join(p.MarkDeleted(p, id), p.Sync()); err != nil {
+			return err
+		}
+		if m, ok := p.Find(day, id); ok {
+			disk.Discard(p.File, m.Offset, m.Size)
+		}
+		// The others may have been deleted meanwhile.
+		if now, err := readTable(p.File); err != nil || now.HasOthers(id) {
+			return err
+		}
+	}
+	return b.local.Delete(ctx, p.ID.Name())
+}
+
+// dropUploadOf removes what an abort may have failed to.
+func (b packed) dropUploadOf(id pack.ID) error {
+	if err := b.dir.Remove(id.Name() + uploadSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// List names a pack itself only if it finds no part there.
+// The size is disk.UnknownSize unless that is for good: the pack is damaged, or a crash has left it empty.
+func (b packed) List(ctx context.Context) ([]disk.Entry, error) {
+	files, err := b.local.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var members []disk.Entry
+	objects := files[:0]
+	for _, file := range files {
+		id, isPack := pack.ParseName(file.Name)
+		if !isPack {
+			objects = append(objects, file)
+			continue
+		}
+		switch p, err := b.openPack(id); {
+		case err == nil:
+			for m := range p.Members() {
+				members = append(members, disk.Entry{Name: m.Name(), Size: m.Size})
+			}
+			if _ = p.Close(); p.IsEmpty() {
+				objects = append(objects, file)
+			}
+		case errors.Is(err, fs.ErrNotExist): // deleted since it was listed
+		case errors.Is(err, pack.ErrDamaged):
+			objects = append(objects, file)
+		default:
+			objects = append(objects, disk.Entry{Name: file.Name, Size: disk.UnknownSize})
+		}
+	}
+	if len(members) == 0 {
+		return objects, nil
+	}
+	byName := func(a, b disk.Entry) int { return strings.Compare(a.Name, b.Name) }
+	members = slices.DeleteFunc(members, func(m disk.Entry) bool {
+		_, hasFile := slices.BinarySearchFunc(objects, m, byName)
+		return hasFile
+	})
+	objects = append(objects, members...)
+	slices.SortFunc(objects, byName)
+	return objects, nil
+}

@@ -1,0 +1,38 @@
+package disk
+
+import (
+	"io"
+	"io/fs"
+)
+
+// Section returns some bytes of f as a file of their own, which may only be read. Closing it closes f.
+func Section(f File, offset, size int64) File { return section{f, offset, size} }
+
+type section struct {
+	whole        File
+	offset, size int64
+}
+
+func (s section) ReadAt(p []byte, offset int64) (int, error) {
+	return io.NewSectionReader(s.whole, s.offset, s.size).ReadAt(p, offset)
+}
+
+func (s section) ReadExactly(p []byte, offset int64) (int, error) {
+	if f, ok := s.whole.(osFile); ok {
+		f.willNeed(s.offset+offset, int64(len(p)))
+	}
+	return s.ReadAt(p, offset)
+}
+
+func (s section) Evict() {
+	if f, ok := s.whole.(Evicter); ok {
+		f.Evict()
+	}
+}
+
+func (s section) Uncached() File                   { return section{Uncached(s.whole), s.offset, s.size} }
+func (s section) Size() (int64, error)             { return s.size, nil }
+func (s section) Close() error                     { return s.whole.Close() }
+func (section) Sync() error                        { return nil }
+func (section) WriteAt([]byte, int64) (int, error) { return 0, fs.ErrPermission }
+func (section) Truncate(int64) error               { return fs.ErrPermission }

@@ -67,7 +67,30 @@ Writing and reading a frame of 1 MiB in memory (`BenchmarkFrame`, three alternat
 - That a rebuild should take the highest purge line that any node remembers. That is the flipped bit again. It is capped by the median
   horizon, and a node's own line can only stop the horizon from going back.
 
+## A purge that control forgets
+
+Committing the line was not enough. Control could lose its data and be rebuilt without the one node that had heard the line. A longer
+retention then reopened a day which that node had deleted. The node acknowledged writes to it without storing them, and in the stories the
+cluster had not converged ten minutes later. The median has the same effect if one of two witnesses has been away since before the day was hidden.
+
+| Option | |
+|---|---|
+| The node refuses writes behind its own line | Built. Alone it ends the loss, since a saved write is then on two members that keep it. The cluster still never converges. |
+| Control adopts the line when the node returns | It would hide the rows that the other two have saved meanwhile. |
+| No longer retention until every node has been heard | One dead node would then stop an operator from undoing a shortening. |
+| The node takes its line back, and repairs | The index, the mirror and replay all rely on a line that only advances. |
+| **Control gives notice, and purges once witnesses have stored it** | Built. A rebuild hears two voters of each shard, so it meets one of any two. |
+
+Two details each have a story. A notice carries control's generation: otherwise one that a single node heard, and a rebuild rightly ignored, would
+hide saved rows at the rebuild after. And a full disk cannot store a notice, so there memory counts, or nothing would ever free the disk.
+
+## A horizon that only control could tell
+
+"Nodes take it from control alone" is right for hiding, and wrong for showing. A node cut off from control kept its horizon through a longer
+retention, and left rows that others had saved out of whole answers. It now asks its peers, and believes only a horizon that shows more.
+Putting the horizon in each answer to a poll would not do: a query that lies wholly before the horizon polls nobody.
+
 ## What remains
 
-A lost control, rebuilt without the one node that had heard its last purge line, and given a longer retention before that node
-returns, shows a day which that node has deleted. The node then acknowledges writes to that day without storing them.
+Between control's commit of a longer retention and a node's hearing of it, that node still hides the reopened days. That is a heartbeat's reply,
+or about ten seconds for a node that is cut off from control.

@@ -57,3 +57,9 @@ inherited, and a leaver that is away cannot say what it holds.
 A zone counts until its last node is drained, forgotten or quiet for `--replace-after`. Letting the drain go on and moving the seats back later
 would copy everything twice, and leave two copies in one zone meanwhile. Two stories had relied on the old behaviour without meaning to: one drained a node
 whose zone's other node it had cut off from control.
+
+## The last copy in a zone
+
+Release counted copies and not zones. A zone's only node that came back after its seats had gone to the other two deleted its rows, and then
+fetched them again; meanwhile they were in two zones. It now keeps them while the owners share a zone. Keeping them always would stop a zone from being
+drained away, and a full disk from shedding, so control excuses those two cases in the heartbeat's reply. A node that has heard nothing keeps its copy.

@@ -69,3 +69,16 @@ old record and refused writes, while status, which judged only members, said `co
 
 The wait itself remains, at up to 7 s for each lost reply. Waking the heartbeat at each testimony did not help. Letting a lookup end it was
 not built: a lookup does not report the epochs that the node has seen, as a heartbeat does.
+
+## Two rebuilds from one testimony
+
+They give out the same epochs and the same counts. If the first seats a node's new machine, which alone hears of it, and the second seats the
+twin, each passes the other's fence. Control would stop the stale one, and that was thought to be enough. A story in which it cannot
+reach control gave a short answer at the first seed.
+
+| Option | |
+|---|---|
+| A random offset in the rebuild's epoch | The lost rebuild may then have the higher one, and outrank at a third rebuild records that were acted on. |
+| Witnesses promise an epoch first, as in Paxos | One more round, and a node that has not registered may not write to its disk. |
+| A random tag in the fence | A stale start that already has its record adopts nothing, and so meets no fence. |
+| **Each message carries the generation, and rivals refuse each other** | A later rebuild is a million epochs on, so two generations closer than that knew nothing of each other. It costs up to ten bytes a message. |

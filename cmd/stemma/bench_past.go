@@ -21,6 +21,7 @@ type benchPast struct {
 	Series   int       `group:"The history: the same in every run" help:"Series, over all shares." default:"20000"`
 	Tenants  int       `group:"The history: the same in every run" help:"Tenants, of very uneven size." default:"600"`
 	Noise    bool      `group:"The history: the same in every run" help:"Send values that barely compress."`
+	Padding  int       `group:"The history: the same in every run" help:"Characters of a random label on each series, which fills disks for little CPU."`
 
 	Share   int     `help:"Which share of the series to work on, from 0."`
 	Shares  int     `help:"The number of processes that share the series." default:"1"`
@@ -43,7 +44,7 @@ func (c *benchPast) Validate() error {
 	case c.Action == "query" && c.Shares > 1:
 		return errors.New("query reads whole tenants: run it once, without --shares")
 	}
-	return notNegative(c.Verify, c.Late, c.Queries, float64(c.Calm))
+	return notNegative(c.Verify, c.Late, c.Queries, float64(c.Calm), float64(c.Padding))
 }
 
 func (c *benchPast) Run(ctx context.Context) error {
@@ -53,7 +54,8 @@ func (c *benchPast) Run(ctx context.Context) error {
 	}
 	defer client.Close()
 	history := loadgen.NewHistory(loadgen.HistoryConfig{
-		Seed: c.Seed, Series: c.Series, Tenants: c.Tenants, Noise: c.Noise, Days: c.Days, DaySteps: c.DaySteps, Until: c.Until,
+		Seed: c.Seed, Series: c.Series, Tenants: c.Tenants, Noise: c.Noise, Padding: c.Padding,
+		Days: c.Days, DaySteps: c.DaySteps, Until: c.Until,
 	}, client, c.Share, c.Shares)
 	if history == nil {
 		return errors.New("this share has no series: use fewer --shares")

@@ -123,7 +123,7 @@ type check struct {
 func (d *Driver) newCheck(s selection) *check {
 	c := &check{d: d, selection: s, series: map[string]*expected{}, firstGroup: d.Workload.GroupOf(s.first)}
 	for e, shared := range d.Workload.members(s) {
-		c.series[string(shared.with(e.series).Bytes(nil))] = e
+		c.series[string(d.Workload.seriesLabels(shared, e.series).Bytes(nil))] = e
 	}
 	c.before = c.ledger()
 	return c

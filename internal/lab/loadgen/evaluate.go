@@ -60,7 +60,7 @@ func (w *Workload) evaluate(
 func (w *Workload) matching(s selection, held func(series int) steps, matchers []*labels.Matcher) storage.SeriesSet {
 	set := &seriesSet{SeriesSet: storage.EmptySeriesSet()}
 	for e, shared := range w.members(s) {
-		ls := shared.with(e.series)
+		ls := w.seriesLabels(shared, e.series)
 		if slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(ls.Get(m.Name)) }) {
 			continue
 		}

@@ -23,6 +23,7 @@ type HistoryConfig struct {
 	Seed            uint64
 	Series, Tenants int
 	Noise           bool
+	Padding         int
 	// Days counts the day of Until too. That one has as many rows as the others, closer together.
 	Days     int
 	DaySteps int // rows of a series in a day: at least 2
@@ -51,7 +52,7 @@ func NewHistory(cfg HistoryConfig, client *Client, index, count int) *History {
 	midnight := cfg.Until.Add(-time.Second).Truncate(day)
 	shape := Config{
 		Seed: cfg.Seed, Series: cfg.Series, Tenants: cfg.Tenants, Noise: cfg.Noise, RequestRows: historyRequestRows,
-		Lifetime: podDays * cfg.DaySteps,
+		Lifetime: podDays * cfg.DaySteps, Padding: cfg.Padding,
 	}
 	between := func(from, to time.Time, steps int) *Driver {
 		shape.Start, shape.Steps = from, steps

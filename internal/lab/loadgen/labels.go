@@ -111,12 +111,15 @@ func newSlot(kind Kind, own labels.Labels) slot {
 
 // encodeLabel returns one `labels` field of a remote-write TimeSeries.
 func encodeLabel(name, value string) string {
-	b := make([]byte, 0, 6+len(name)+len(value))
+	return string(append(appendLabelHead(make([]byte, 0, 6+len(name)+len(value)), name, len(value)), value...))
+}
+
+// appendLabelHead appends all of such a field that comes before a value of some size.
+func appendLabelHead(b []byte, name string, size int) []byte {
 	b = protowire.AppendTag(b, 1, protowire.BytesType)
-	b = protowire.AppendVarint(b, uint64(2+protowire.SizeBytes(len(name))+protowire.SizeBytes(len(value))))
+	b = protowire.AppendVarint(b, uint64(2+protowire.SizeBytes(len(name))+protowire.SizeBytes(size)))
 	b = protowire.AppendString(protowire.AppendTag(b, 1, protowire.BytesType), name)
-	b = protowire.AppendString(protowire.AppendTag(b, 2, protowire.BytesType), value)
-	return string(b)
+	return protowire.AppendVarint(protowire.AppendTag(b, 2, protowire.BytesType), uint64(size))
 }
 
 var services = strings.Fields(`checkout catalogue payments gateway search accounts shipping billing
@@ -160,17 +163,17 @@ func (p podLabels) encode() podLabels {
 	return p
 }
 
-// with returns the labels of one of the pod's series.
-func (p podLabels) with(series int) labels.Labels {
+// seriesLabels returns the labels of one of a pod's series.
+func (w *Workload) seriesLabels(p podLabels, series int) labels.Labels {
 	b := labels.NewBuilder(slots()[series%PodSeries].own)
 	for i, value := range p {
 		b.Set(podLabelNames[i], value)
 	}
-	return b.Labels()
+	return b.Set(paddingName, string(w.appendPadding(nil, series))).Labels() // an empty value is no label
 }
 
 // Labels returns a row's labels. They depend on the step only under churn.
 func (w *Workload) Labels(series, step int) labels.Labels {
 	pod := series / PodSeries
-	return w.podLabels(pod, w.lifeAt(pod, step)).with(series)
+	return w.seriesLabels(w.podLabels(pod, w.lifeAt(pod, step)), series)
 }

@@ -61,6 +61,7 @@ func (w *Workload) appendSeries(buf []byte, series int, shared *podLabels, s sig
 			buf = append(buf, shared[f.shared]...)
 		}
 	}
+	buf = w.appendPaddingLabel(buf, series)
 	for step := from; step < to; step++ {
 		buf = append(buf, tagSample, 0)
 		sample := len(buf)

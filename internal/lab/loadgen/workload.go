@@ -41,6 +41,8 @@ type Config struct {
 	Lifetime int
 	// Noise makes every value a full-precision random float, which barely compresses.
 	Noise bool
+	// Padding gives each series one more label, of so many random characters. That fills a disk for little CPU.
+	Padding int
 }
 
 // Group is the run of one tenant's series, First to End-1, that travels in one request.
@@ -163,6 +165,7 @@ const (
 	saltNode
 	saltDisorder
 	saltQuery
+	saltPadding
 )
 
 func (w *Workload) hash(s salt, a, b int) uint64 {

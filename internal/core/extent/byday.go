@@ -128,7 +128,8 @@ func (c ByDay) Before(day Day) ByDay { return slices.Clip(c[:len(c)-len(c.Since(
 
 // Digest returns a hash that is equal for equal values.
 func (c ByDay) Digest() Digest {
-	var buf []byte
+	const usualDayBytes = 96
+	buf := make([]byte, 0, len(c)*usualDayBytes)
 	for _, d := range c {
 		buf = d.Extent.Append(binary.AppendVarint(buf, int64(d.Day)))
 	}

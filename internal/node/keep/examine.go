@@ -8,6 +8,10 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
+// restPerShelf, times the unsettled shelves, is the least pause before one is asked about again without
+// news. A round of questions on 90 days takes some milliseconds, and a hand-over unsettles hundreds at once.
+const restPerShelf = 40 * time.Millisecond
+
 // verdict is what the answers about a shelf leave this node to do.
 type verdict struct {
 	// shortfall is empty unless it is a keeper.
@@ -24,12 +28,16 @@ type verdict struct {
 func (k *Keeper) examine() (next time.Duration) {
 	now, history, shards := k.rt.Uptime(), k.View.History(), k.View.Table()
 	next = never
+	var rest time.Duration
 	due := k.snapshot(extent.All, func(s *shelf) bool {
+		if s.examineAt != never || s.askAt != never || len(s.asking) > 0 {
+			rest = min(rest+restPerShelf, k.SyncInterval)
+		}
 		if s.examineAt > now {
 			next = min(next, s.examineAt)
 			return false
 		}
-		s.examineAt = never
+		s.examineAt, s.awaited = never, len(s.asking) > 0 || (len(s.toAsk) > 0 && s.askAt <= now)
 		return true
 	})
 	var wanting, unkept bool
@@ -39,6 +47,7 @@ func (k *Keeper) examine() (next time.Duration) {
 		wanting, unkept = wanting || len(v.wants) > 0, unkept || v.unkept
 		k.update(h.Keys, func(s *shelf) {
 			s.noteShortfall(now, v.shortfall, patienceIntervals*k.SyncInterval)
+			s.pause = max(s.pause, rest)
 			if !s.wanting() && (v.lengthy || backfilling && len(s.lacking) > 0) {
 				s.pause = k.SyncInterval
 			}

@@ -35,6 +35,8 @@ type heard struct {
 	wants []fetch.Want
 	// impatient says that it has waited long enough for the members to stop taking late rows.
 	impatient bool
+	// awaited says that some questions were unanswered when the answers were taken to be examined.
+	awaited bool
 }
 
 func (h heard) wanting() bool { return len(h.wants) > 0 }

@@ -76,7 +76,7 @@ type shortfall struct {
 
 // shortfallOf compares what this node holds of a shelf with the answers of the other holders.
 //
-// Late rows that have three copies are taken only from parts, and only once a member is no longer taking many.
+// Late rows that have three copies are taken only from parts, and only once the members are no longer taking many.
 // A backfill is then copied once, in blocks, and after control has cut and placed the shelves by its size.
 func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 	var supply extent.ByDay
@@ -91,6 +91,15 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 	}
 	now, zone, zoned := k.rt.Uptime(), k.View.Zone(k.View.Self()), k.spansZones(h.Shelf)
 	seated := k.seatedKeys().Overlaps(h.Keys)
+	backfill := slices.ContainsFunc(h.answers, func(a answer) bool { return a.backfilling && !a.failing })
+	// A backfill makes members slow to answer. Until all have, whatever is new would seem short of a copy.
+	unsure := backfill && h.awaited
+	var spared []quorum.NodeID
+	if backfill && !h.impatient {
+		for _, rec := range k.View.Table().Overlapping(h.Keys) {
+			spared = include(spared, rec.Holders()...)
+		}
+	}
 	for _, d := range supply {
 		want := fetch.Want{Day: d.Day, Within: h.Keys, Unvouched: !seated}
 		var copies extent.Tally
@@ -108,7 +117,7 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 			}
 			want.Holders = append(want.Holders, a.node)
 			settled = settled.Union(theirs.Subtract(a.newest.On(d.Day)))
-			if h.impatient || !a.backfilling {
+			if !slices.Contains(spared, a.node) {
 				ripe = ripe.Union(theirs.Subtract(a.unflushed.On(d.Day)))
 			}
 		}
@@ -116,7 +125,7 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 		// The newest may only seem not to be, because they were still on their way to a member.
 		unsafe := d.Extent.Subtract(copies.Thrice.Intersect(nearby))
 		switch urgent := unsafe.Intersect(settled); {
-		case urgent.IsEmpty():
+		case urgent.IsEmpty() || unsure:
 			want.Urgency, want.Extent = fetch.Bulk, ripe
 		case copies.Twice.Contains(urgent):
 			want.Urgency, want.Extent = fetch.TwoCopies, urgent
@@ -128,7 +137,7 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 		}
 		s.waiting, s.exposed = s.waiting || !want.Extent.Equal(d.Extent), s.exposed || !unsafe.IsEmpty()
 	}
-	s.lengthy = s.waiting && slices.ContainsFunc(h.answers, func(a answer) bool { return a.backfilling })
+	s.lengthy = s.waiting && backfill
 	return s
 }
 

@@ -50,11 +50,29 @@ func (s *Store) Days(keys extent.Range, from, to extent.Day) []Cell {
 }
 
 // Known returns the Known of Cells, without time bounds.
-func (s *Store) Known(keys extent.Range, from, to extent.Day) (known extent.ByDay) {
-	for _, c := range s.Days(keys, from, to) {
-		known = known.With(c.Day, c.Known.Extent.Clip(keys))
+func (s *Store) Known(keys extent.Range, from, to extent.Day) extent.ByDay {
+	return s.clipped(keys, from, to, func(d *day) extent.Extent { return d.known.Extent })
+}
+
+// clipped returns an extent of each day, on keys. It clips them once the lock is free.
+func (s *Store) clipped(keys extent.Range, from, to extent.Day, of func(*day) extent.Extent) (found extent.ByDay) {
+	var whole extent.ByDay
+	s.locked(func() {
+		days := s.daysIn(from, to)
+		for i, d := range days {
+			if e := of(d.settle(keys)); !e.IsEmpty() {
+				whole = slices.Grow(whole, len(days)-i).With(d.number, e)
+			}
+		}
+	})
+	found = whole[:0]
+	for _, d := range whole {
+		found = found.With(d.Day, d.Extent.Clip(keys))
 	}
-	return known
+	if len(found) == 0 {
+		return nil
+	}
+	return slices.Clip(found)
 }
 
 // Losses returns a count that rises whenever held may have shrunk, by damage or by deletion.
@@ -72,11 +90,13 @@ func (s *Store) Mishaps() uint64 {
 }
 
 // Held returns the Held of Cells.
-func (s *Store) Held(keys extent.Range, from, to extent.Day) (held extent.ByDay) {
-	for _, c := range s.Days(keys, from, to) {
-		held = held.With(c.Day, c.Held.Clip(keys))
-	}
-	return held
+func (s *Store) Held(keys extent.Range, from, to extent.Day) extent.ByDay {
+	return s.clipped(keys, from, to, func(d *day) extent.Extent {
+		if s.state == opened {
+			return extent.Extent{}
+		}
+		return d.held
+	})
 }
 
 // Changes returns a channel that is closed when held next grows.

@@ -28,7 +28,7 @@ func (s *Store) CutIdle(before extent.Day) {
 
 // Backfilling reports whether the heads of the days before a given one have more than a trickle of late rows would leave.
 func (s *Store) Backfilling(before extent.Day) bool {
-	const trickleBlocks = 16
+	const trickleBlocks = 4
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var bytes int64

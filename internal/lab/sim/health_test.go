@@ -221,6 +221,36 @@ func TestRequestsGoRoundASlowMember(t *testing.T) {
 	}
 }
 
+// Pings take seconds to find a slow member. Until then every write would be hedged, and the hedges would run out.
+func TestOneLostRaceTurnsWritesAwayFromAMember(t *testing.T) {
+	t.Parallel()
+	for name, afflict := range map[string]sim.Ailment{"disk": (*sim.Host).SlowDisk, "link": (*sim.Host).SlowLink} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				via := s.outsiders()[0]
+				for _, slow := range []*sim.Host{s.a, s.b, s.c} {
+					s.save(via)
+					var chosen int
+					s.drop(func(p simnet.Packet) bool {
+						if p.To == slow.Addr && !p.Reply && p.Method == "ingest.forward" {
+							chosen++
+						}
+						return false
+					})
+					cure := afflict(slow)
+					for range 40 {
+						s.save(via)
+					}
+					s.LessOrEqual(chosen, 1)
+					s.heal()
+					cure()
+					s.Sleep(15 * time.Second)
+				}
+			}, nodes(9), settled, func(s *sim.Settings) { s.SeriesPerTenant = 2 })
+		})
+	}
+}
+
 func TestAFlappingPeerCostsItsPartnersFewFlushes(t *testing.T) {
 	play(t, func(s *story) {
 		var parts int

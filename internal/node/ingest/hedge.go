@@ -69,6 +69,7 @@ type attempt struct {
 // one fails, and as well when one is slow. hand must not block. It fails, or has report called once.
 func (r *Router) race(ctx context.Context, h *hedging, untried []quorum.NodeID, hand func(a *attempt, report func(error)) error) error {
 	type outcome struct {
+		node  quorum.NodeID
 		err   error
 		began time.Duration
 	}
@@ -76,13 +77,15 @@ func (r *Router) race(ctx context.Context, h *hedging, untried []quorum.NodeID, 
 	var (
 		errs []error
 		last attempt
+		// running has the nodes that are at work on the write, in the order in which they got it.
+		running []quorum.NodeID
 	)
-	for running := 0; len(untried) > 0 || running > 0; {
+	for len(untried) > 0 || len(running) > 0 {
 		if len(untried) > 0 {
-			last, untried, running = attempt{node: untried[0]}, untried[1:], running+1
-			began := r.rt.Uptime()
+			node, began := untried[0], r.rt.Uptime()
+			last, untried, running = attempt{node: node}, untried[1:], append(running, node)
 			report := func(err error) {
-				outcomes <- outcome{err, began}
+				outcomes <- outcome{node, err, began}
 				arrived <- struct{}{}
 			}
 			if err := hand(&last, report); err != nil {
@@ -96,13 +99,16 @@ func (r *Router) race(ctx context.Context, h *hedging, untried []quorum.NodeID, 
 			r.hedges.Inc()
 			continue
 		}
-		running--
 		o := <-outcomes // sent before arrived, so this does not block
 		if o.err == nil {
 			// The wait for a node that was left does not count, or each hedge would delay the next.
 			h.observe(r.rt.Uptime() - o.began)
+			if first := running[0]; first != o.node {
+				r.endpoint.NoteOutrun(first)
+			}
 			return nil
 		}
+		running = slices.DeleteFunc(running, func(n quorum.NodeID) bool { return n == o.node })
 		if r.learn(o.err) {
 			return o.err
 		}

@@ -337,7 +337,8 @@ func (p *poll) send(ctx context.Context, i int, node quorum.NodeID) {
 		// The slowest call outlives most queries, and cancelling it would cost a connection.
 		ctx, cancel := p.rt.WithTimeout(context.WithoutCancel(ctx), askTimeout)
 		defer cancel()
-		if began := p.rt.Uptime(); p.call(ctx, i, node) {
+		// A slow node's answers do not count, or they would put off the moment at which it is gone round.
+		if began := p.rt.Uptime(); p.call(ctx, i, node) && !p.cfg.Endpoint.Slow(node) {
 			p.toAnswer.Observe(min(p.rt.Uptime()-began, p.overdue()), latency.Long)
 		}
 	})

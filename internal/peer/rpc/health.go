@@ -15,6 +15,9 @@ const (
 	suspectAfter = 30 * time.Millisecond
 	// lateAfter is how long a small call must take for its node to be worth a closer look.
 	lateAfter = 15 * time.Millisecond
+	// outrunFor is how long a node counts as slow once another has done its work sooner.
+	// By then pings have shown whether it is.
+	outrunFor = 3 * time.Second
 	// unreachableAfter is how long before callers stop expecting an answer.
 	unreachableAfter = 5 * time.Second
 	// forgiveAfter is how long suspicion lasts once nobody calls the node.
@@ -29,6 +32,15 @@ type health struct {
 	// late has the nodes that have lately taken long over a small call, and slow those that are known to be slow.
 	late map[quorum.NodeID]struct{}
 	slow []quorum.NodeID
+	// outrun has the last nodes that others overtook, the latest first.
+	// It is short so that an overload, in which many are overtaken, does not move everybody's work.
+	outrun [2]overtaking
+}
+
+// overtaking is a node that was outrun, and the uptime at which that is forgotten.
+type overtaking struct {
+	node  quorum.NodeID
+	until time.Duration
 }
 
 // silence spans the calls made to a node since its last reply.
@@ -93,12 +105,31 @@ func (e *Endpoint) SetSlow(nodes []quorum.NodeID) {
 	e.health.slow = nodes
 }
 
-// Slow reports whether n, which may be this node, is known to have a slow or failed disk or network.
+// NoteOutrun notes that n was still at work on something when another node, asked later, had finished it.
+// Pings take seconds to find a slow node, and all that time each request to it would have to be hedged.
+func (e *Endpoint) NoteOutrun(n quorum.NodeID) {
+	h := &e.health
+	now := h.rt.Uptime()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.outrun[0].node != n {
+		h.outrun[1] = h.outrun[0]
+	}
+	h.outrun[0] = overtaking{n, now + outrunFor}
+	if n != e.self {
+		h.late[n] = struct{}{}
+	}
+}
+
+// Slow reports whether n, which may be this node, has a slow or failed disk or network, or has just been outrun.
 // Whoever has a choice of nodes chooses it last.
 func (e *Endpoint) Slow(n quorum.NodeID) bool {
-	e.health.mu.Lock()
-	defer e.health.mu.Unlock()
-	return slices.Contains(e.health.slow, n)
+	h := &e.health
+	now := h.rt.Uptime()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	isOutrun := func(o overtaking) bool { return o.node == n && now < o.until }
+	return slices.Contains(h.slow, n) || slices.ContainsFunc(h.outrun[:], isOutrun)
 }
 
 // Silence returns how long n has left every call unanswered, and whether any of them failed.

@@ -26,6 +26,9 @@ var healthBugs = []bug{
 	{"health: writes go to a slow member", "TestRequestsGoRoundASlowMember", []edit{
 		{"node/ingest/hedge.go", "case r.endpoint.Slow(n):", "case false:"},
 	}},
+	{"health: a lost race is forgotten", "TestOneLostRaceTurnsWritesAwayFromAMember", []edit{
+		{"node/ingest/hedge.go", "first != o.node {", "first != o.node && false {"},
+	}},
 	{"health: every flap is cut for", "TestAFlappingPeerCostsItsPartnersFewFlushes", []edit{
 		{"node/repair/flap.go", "min(cutGapFactor*last, lastCutGap)", "last"},
 	}},

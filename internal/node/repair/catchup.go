@@ -66,8 +66,12 @@ func (r *Repairer) bequests(holdings []*holding) (all []bequest) {
 		case h.purpose == catchUp:
 			all = append(all, h.bequeath(h.differing))
 		default:
-			if other := r.otherStaying(h); other != nil {
+			switch other := r.otherStaying(h); {
+			case other == nil:
+			case h.closed == other.closed, h.scope == everyDay && other.scope == everyDay:
 				all = append(all, h.bequeath(h.unsharedWith(other)), other.bequeath(other.unsharedWith(h)))
+			case other.scope != everyDay:
+				r.Missed(other.node)
 			}
 		}
 	}
@@ -95,11 +99,22 @@ func (r *Repairer) otherStaying(h *holding) *holding {
 	return nil
 }
 
+// stayingMembersDiffer reports whether two answers for a stand-in had different digests of the closed days.
+func (r *Repairer) stayingMembersDiffer(rec *quorum.Record) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	answers := slices.DeleteFunc(r.copies(rec), func(c copyOf) bool { return c.record != rec || c.purpose != standIn })
+	return slices.ContainsFunc(answers, func(c copyOf) bool { return c.closed != answers[0].closed })
+}
+
 // unsharedWith returns what a stand-in inherits from h: the open days, and of the closed ones only the writes
 // that the other staying member does not know. Those that both know are known to two of the three without it,
 // so a seat costs what has changed. It would not do to compare with the leaver, whose word no longer counts.
 func (h *holding) unsharedWith(other *holding) (cells []store.Cell) {
 	for _, c := range h.differing {
+		if c.Day < h.open && h.closed == other.closed {
+			continue
+		}
 		if c.Day < h.open {
 			c.Known = extent.AllDay(c.Known.Extent.Subtract(store.CellOn(other.cells, c.Day).Known.Extent))
 		}

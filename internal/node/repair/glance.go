@@ -1,11 +1,7 @@
 package repair
 
 import (
-	"encoding/binary"
 	"slices"
-	"sync/atomic"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -24,18 +20,6 @@ type Glance struct {
 	// Open is what it knows of the open days. Closed is a digest of which days are closed, and of what it knows of them.
 	Open   extent.ByDay
 	Closed uint64
-}
-
-// glancing remembers the closed days as they were at the last glance, so that the next costs only what has changed.
-type glancing struct {
-	digests atomic.Pointer[pastDigests]
-	covered atomic.Pointer[pastCovered]
-}
-
-// pastDigests has, for each shard, a digest of what is known on each of days. It does not change once it is stored.
-type pastDigests struct {
-	days    []store.Cell
-	byShard map[extent.Range][]uint64
 }
 
 // pastCovered has the shards whose known writes on days were all held here or in a sighting. It does not change once it is stored.
@@ -74,31 +58,16 @@ func (r *Repairer) Glances() []Glance {
 	// The proof is taken before the store is read, so that the answer has all that it rests on.
 	records := slices.DeleteFunc(r.view.Mine(), func(rec *quorum.Record) bool { return !quiet(rec) || !r.view.Proven(rec) })
 	history := r.view.History()
-	closed, open := r.retained(history)
-	last := r.glancing.digests.Load()
-	if last == nil {
-		last = &pastDigests{}
-	}
-	unchanged, next := unchangedDays(last.days, closed), &pastDigests{closed, map[extent.Range][]uint64{}}
+	purgeLine := r.view.PurgeLine()
+	closed, open := r.closedDays(purgeLine, history.Open), r.store.Days(extent.All, max(purgeLine, history.Open), extent.MaxDay)
 
 	glances := make([]Glance, len(records))
 	for i, rec := range records {
-		g := Glance{Shard: rec.Ref(), Closed: uint64(history.Open)}
+		glances[i] = Glance{Shard: rec.Ref(), Closed: uint64(history.Open) + r.summarizeClosed(closed, rec.Keys).sum}
 		for _, day := range open {
-			g.Open = g.Open.With(day.Day, day.Known.Extent.Clip(rec.Keys))
+			glances[i].Open = glances[i].Open.With(day.Day, day.Known.Extent.Clip(rec.Keys))
 		}
-		digests, old := make([]uint64, len(closed)), last.byShard[rec.Keys]
-		for d, day := range closed {
-			if len(old) > 0 && unchanged[d] >= 0 {
-				digests[d] = old[unchanged[d]]
-			} else if known := day.Known.Extent.Clip(rec.Keys); !known.IsEmpty() {
-				digests[d] = xxh3.Hash(known.Append(binary.AppendVarint(nil, int64(day.Day))))
-			}
-			g.Closed += digests[d]
-		}
-		glances[i], next.byShard[rec.Keys] = g, digests
 	}
-	r.glancing.digests.Store(next)
 	return glances
 }
 
@@ -137,7 +106,7 @@ func (r *Repairer) inOrder(t *Terms) map[quorum.Ref]bool {
 	}
 	history, table := r.view.History(), r.view.Table()
 	closed, open := r.retained(history)
-	last := r.glancing.covered.Load()
+	last := r.covered.Load()
 	if last == nil {
 		last = &pastCovered{}
 	}
@@ -166,7 +135,7 @@ func (r *Repairer) inOrder(t *Terms) map[quorum.Ref]bool {
 			return !store.CellOn(open, d.Day).Held.Contains(d.Extent)
 		})
 	}
-	r.glancing.covered.Store(next)
+	r.covered.Store(next)
 	return shards
 }
 

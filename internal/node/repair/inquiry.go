@@ -38,9 +38,12 @@ func (r *Repairer) inquireOf(ctx context.Context, records []*quorum.Record, abse
 	findings := make([]*finding, len(records))
 	history := r.view.History()
 	asked := map[quorum.NodeID][]*finding{}
+	purgeLine := r.view.PurgeLine()
 	for i, rec := range records {
 		f := &finding{record: rec, history: history, own: &holding{node: r.view.Self(), record: rec, proven: r.view.Proven(rec)}}
-		f.own.cells, f.own.abandoned = r.summarize(rec.Keys, r.view.PurgeLine(), history.Open).cells, r.store.Abandoned(rec.Keys)
+		closed := r.summarizeClosed(r.closedDays(purgeLine, history.Open), rec.Keys)
+		f.own.cells = slices.Concat(closed.cells, r.summarizeOpen(rec.Keys, purgeLine, history.Open).cells)
+		f.own.abandoned = r.store.Abandoned(rec.Keys)
 		f.sending = r.sending(rec)
 		for _, n := range rec.Holders() {
 			if n != r.view.Self() {

@@ -49,15 +49,10 @@ func (r *Repairer) release(ctx context.Context) error {
 func (r *Repairer) left() []*quorum.Record {
 	self := r.view.Self()
 	open := r.view.History().Open
-	var stored, closed extent.Ranges
-	for _, c := range r.store.Days(extent.All, r.view.PurgeLine(), extent.MaxDay) {
-		if c.Day < open {
-			closed = closed.Union(c.Known.Extent.Keys())
-		} else {
-			stored = stored.Union(c.Known.Extent.Keys())
-		}
+	stored := r.closedDays(r.view.PurgeLine(), open).keys.Subtract(r.view.MyShelves().Keys())
+	for _, c := range r.store.Days(extent.All, max(r.view.PurgeLine(), open), extent.MaxDay) {
+		stored = stored.Union(c.Known.Extent.Keys())
 	}
-	stored = stored.Union(closed.Subtract(r.view.MyShelves().Keys()))
 	var left []*quorum.Record
 	for _, rec := range r.view.Table() {
 		if (slices.Contains(rec.Former, self) || stored.Overlaps(rec.Keys)) &&

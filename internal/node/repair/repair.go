@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -70,10 +71,11 @@ type Repairer struct {
 	// work is the Fetcher's signal that there may be new wants.
 	work      sched.Signal
 	surveyed  sched.Broadcast
-	summaries summaries
+	closed    closedMemory
 	sightings sightings
 	shortages shortages
-	glancing  glancing
+	// covered is from the last check, so that the next costs only what has changed.
+	covered atomic.Pointer[pastCovered]
 
 	mu       sync.Mutex
 	partners map[quorum.NodeID]*partner
@@ -97,7 +99,7 @@ func New(cfg Config) *Repairer {
 		untidy: cfg.Keeper.Untidy, work: cfg.Fetcher.Work(),
 		partners: map[quorum.NodeID]*partner{}, lagging: map[extent.Range]lag{}, completing: map[quorum.Ref][]quorum.NodeID{},
 	}
-	r.summaries.last = map[extent.Range]*summary{}
+	r.closed.days, r.closed.shards = &closedDays{}, map[extent.Range]*closedSummary{}
 	r.phase = time.Duration(r.rt.Uint64() % uint64(cfg.SyncInterval))
 	r.register(cfg.Metrics)
 	survey.Handle(cfg.Endpoint, r.serveSurvey)
@@ -125,7 +127,7 @@ func (r *Repairer) Run(ctx context.Context) {
 func (r *Repairer) meetPartners(ctx context.Context, tasks *sched.Group) {
 	shared := map[quorum.NodeID][]*quorum.Record{}
 	mine := quorum.Table(r.view.Mine())
-	r.summaries.keepOnly(mine)
+	r.closed.keepOnly(mine)
 	for _, rec := range mine {
 		for _, n := range rec.Holders() {
 			if n != r.view.Self() {

@@ -3,66 +3,40 @@ package repair
 import (
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"slices"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
 
-// summary is one shard's cells as surveys compare them, with a digest of each. They have no time bounds.
-// Closed days have no held either: that is the keepers' business, and differs from member to member.
+// summary is some of one shard's cells as surveys compare them, with a digest of each. They have no time bounds.
 type summary struct {
 	cells   []store.Cell
 	digests []uint64
-	// sources has the store's whole day from which each cell was cut, and open the first day that was not closed.
-	sources []store.Cell
-	open    extent.Day
 }
 
-// summaries remembers the last summary of each shard, so that a survey costs what has changed, not what is stored.
-type summaries struct {
-	mu   sync.Mutex
-	last map[extent.Range]*summary
-}
-
-// summarize returns this node's retained cells on a shard's keys. The result must not be changed.
-func (r *Repairer) summarize(keys extent.Range, from, open extent.Day) *summary {
-	r.summaries.mu.Lock()
-	last := cmp.Or(r.summaries.last[keys], &summary{})
-	r.summaries.mu.Unlock()
-
-	days := r.store.Days(keys, from, extent.MaxDay)
-	s := &summary{sources: days, open: open, cells: make([]store.Cell, len(days)), digests: make([]uint64, len(days))}
-	for i, day := range days {
-		at, found := slices.BinarySearchFunc(last.sources, day.Day, compareDay)
-		if found && day.Day < min(open, last.open) && last.sources[at].Known.Extent.Equal(day.Known.Extent) {
-			s.cells[i], s.digests[i] = last.cells[at], last.digests[at]
-			continue
-		}
-		cell := store.Cell{Day: day.Day, Known: extent.Known{Extent: day.Known.Extent.Clip(keys)}}
-		if day.Day >= open {
-			cell.Held = day.Held.Clip(keys)
-		}
-		s.cells[i], s.digests[i] = cell, digestOf(cell)
+// add appends a later day, unless nothing is known of it.
+func (s *summary) add(c store.Cell) {
+	if !c.Known.Extent.IsEmpty() {
+		s.cells, s.digests = append(s.cells, c), append(s.digests, digestOf(c))
 	}
-
-	r.summaries.mu.Lock()
-	defer r.summaries.mu.Unlock()
-	r.summaries.last[keys] = s
-	return s
 }
 
-// keepOnly forgets the summaries of all other shards.
-func (s *summaries) keepOnly(records quorum.Table) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	maps.DeleteFunc(s.last, func(keys extent.Range, _ *summary) bool { return len(records.Overlapping(keys)) == 0 })
+// followedBy returns the days of s and then those of later.
+func (s *summary) followedBy(later *summary) *summary {
+	return &summary{slices.Concat(s.cells, later.cells), slices.Concat(s.digests, later.digests)}
+}
+
+// summarizeOpen returns this node's retained cells on a shard's keys, of the days that are not closed.
+func (r *Repairer) summarizeOpen(keys extent.Range, from, open extent.Day) *summary {
+	s := &summary{}
+	for _, day := range r.store.Days(keys, max(from, open), extent.MaxDay) {
+		s.add(store.Cell{Day: day.Day, Known: extent.Known{Extent: day.Known.Extent.Clip(keys)}, Held: day.Held.Clip(keys)})
+	}
+	return s
 }
 
 // digestOf is equal for equal coverage, whatever the shapes of the parts. It is zero for a cell with nothing known.

@@ -44,7 +44,20 @@ type shardQuery struct {
 	// Digests are of the asker's own cells, day by day. A day with the same digest is not sent.
 	Digests []byte
 	Purpose purpose
+	Scope   scope
 }
+
+// scope is how a survey treats a shard's closed days.
+type scope uint8
+
+const (
+	// openDays leaves them out.
+	openDays scope = iota
+	// closedSum asks for one digest of them all. That is enough unless they differ, which is rare.
+	closedSum
+	// everyDay compares them one by one, like the open days.
+	everyDay
+)
 
 type surveyReply struct {
 	Shards []shardReply `cbor:"1,keyasint"`
@@ -65,6 +78,8 @@ type shardReply struct {
 	Abandoned extent.ByDay `cbor:"7,keyasint,omitempty"`
 	// Undecided is the ids that the peer may yet deliver to any member.
 	Undecided extent.IDs `cbor:"8,keyasint,omitzero"`
+	// Closed is the peer's closedSummary.sum, unless the scope is openDays.
+	Closed uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 // purpose is why a shard was surveyed.
@@ -90,7 +105,11 @@ type holding struct {
 	purpose purpose
 	// open is the first day that was not closed.
 	open extent.Day
+	// scope is what was asked about, and closed the digest of the holder's closed days.
+	scope  scope
+	closed uint64
 	// cells is its summary, and differing the days of that which the asker did not match.
+	// Closed days are among them if they were compared one by one, or an inquiry found them all the same.
 	cells, differing    []store.Cell
 	inFlight, undecided extent.IDs
 	abandoned           extent.ByDay
@@ -107,30 +126,89 @@ func (r *Repairer) openCells(keys extent.Range) []store.Cell {
 func (r *Repairer) ask(ctx context.Context, peer quorum.NodeID, records []*quorum.Record, why func(*quorum.Record) purpose, tell news) ([]*holding, error) {
 	ctx, cancel := r.rt.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	req := &surveyRequest{From: r.view.PurgeLine(), Open: r.view.History().Open, news: tell}
-	own := make([]*summary, len(records))
+	holdings := make([]*holding, len(records))
+	questions := make([]question, len(records))
 	for i, rec := range records {
-		query := shardQuery{Shard: rec.Ref(), Purpose: why(rec)}
-		own[i] = r.summarize(rec.Keys, req.From, req.Open)
-		query.Digests = own[i].encodeDigests()
-		req.Shards = append(req.Shards, query)
+		purpose := why(rec)
+		questions[i] = question{rec, purpose, r.scopeOf(rec, peer, purpose), &holdings[i]}
+	}
+	questions, err := r.put(ctx, peer, questions, tell)
+	if len(questions) > 0 {
+		_, err = r.put(ctx, peer, questions, news{})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return holdings, nil
+}
+
+// question is one shard of a survey, and where its answer goes.
+type question struct {
+	record  *quorum.Record
+	purpose purpose
+	scope   scope
+	answer  **holding
+}
+
+// scopeOf says how much a survey needs to know of a peer's closed days. Only members vouch for those.
+func (r *Repairer) scopeOf(rec *quorum.Record, peer quorum.NodeID, why purpose) scope {
+	self := r.view.Self()
+	switch {
+	case why == standIn && r.stayingMembersDiffer(rec):
+		return everyDay
+	case why >= catchUp, knowsAll(rec, self) && knowsAll(rec, peer):
+		return closedSum
+	case why == inquiry && rec.Member(self) != nil && rec.Member(peer) != nil:
+		return everyDay
+	}
+	return openDays
+}
+
+// put makes one survey, and returns the questions that have to be put again for every day.
+func (r *Repairer) put(ctx context.Context, peer quorum.NodeID, questions []question, tell news) (again []question, err error) {
+	req := &surveyRequest{From: r.view.PurgeLine(), Open: r.view.History().Open, news: tell}
+	days := r.closedDays(req.From, req.Open)
+	records := make([]*quorum.Record, len(questions))
+	own, closed := make([]*summary, len(questions)), make([]*closedSummary, len(questions))
+	for i := range questions {
+		q := &questions[i]
+		records[i], own[i] = q.record, r.summarizeOpen(q.record.Keys, req.From, req.Open)
+		closed[i] = r.summarizeClosed(days, q.record.Keys)
+		if q.scope == closedSum && q.purpose != standIn && closed[i].sum == 0 {
+			q.scope = everyDay // which for a node that knows of none costs no more, and saves a call
+		}
+		if q.scope == everyDay {
+			own[i] = closed[i].followedBy(own[i])
+		}
+		req.Shards = append(req.Shards, shardQuery{Shard: q.record.Ref(), Digests: own[i].encodeDigests(), Purpose: q.purpose, Scope: q.scope})
 	}
 	reply, err := r.callSurvey(ctx, peer, req, records)
 	if err != nil {
 		return nil, err
 	}
 	r.view.AdoptHistory(reply.Open)
-	holdings := make([]*holding, len(records))
 	for i, shard := range reply.Shards {
-		if r.view.Adopt(shard.Newer...); shard.Current {
-			holdings[i] = &holding{
-				node: peer, record: records[i], purpose: req.Shards[i].Purpose, proven: shard.Proven,
-				open: req.Open, cells: overlay(own[i].cells, shard.Cells), differing: shard.Cells,
-				inFlight: reply.InFlight, undecided: shard.Undecided, abandoned: shard.Abandoned,
-			}
+		q := questions[i]
+		if r.view.Adopt(shard.Newer...); !shard.Current {
+			continue
+		}
+		// A stand-in compares the digest with the other staying member's, and not with its own.
+		if q.scope == closedSum && q.purpose != standIn && shard.Closed != closed[i].sum {
+			q.scope = everyDay
+			again = append(again, q)
+			continue
+		}
+		cells := overlay(own[i].cells, shard.Cells)
+		if q.scope == closedSum && q.purpose == inquiry {
+			cells = slices.Concat(closed[i].cells, cells)
+		}
+		*q.answer = &holding{
+			node: peer, record: q.record, purpose: q.purpose, proven: shard.Proven,
+			open: req.Open, scope: q.scope, closed: shard.Closed, cells: cells, differing: shard.Cells,
+			inFlight: reply.InFlight, undecided: shard.Undecided, abandoned: shard.Abandoned,
 		}
 	}
-	return holdings, nil
+	return again, nil
 }
 
 // callSurvey makes the call, and once more with the records if the peer was behind.
@@ -175,11 +253,12 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 			return nil, err
 		}
 	}
+	closed := r.closedDays(req.From, req.Open)
 	for i, query := range req.Shards {
 		if !reply.Shards[i].Current {
 			continue
 		}
-		if err := r.describeShard(&reply.Shards[i], req, query, table.At(query.Shard.Keys.First)); err != nil {
+		if err := r.describeShard(&reply.Shards[i], req, closed, query, table.At(query.Shard.Keys.First)); err != nil {
 			return nil, err
 		}
 	}
@@ -199,9 +278,16 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 }
 
 // describeShard adds the days that differ from the asker's, and what else the query's purpose calls for.
-func (r *Repairer) describeShard(s *shardReply, req *surveyRequest, query shardQuery, rec *quorum.Record) error {
+func (r *Repairer) describeShard(s *shardReply, req *surveyRequest, days *closedDays, query shardQuery, rec *quorum.Record) error {
+	own := r.summarizeOpen(rec.Keys, req.From, req.Open)
+	if query.Scope != openDays {
+		closed := r.summarizeClosed(days, rec.Keys)
+		if s.Closed = closed.sum; query.Scope == everyDay {
+			own = closed.followedBy(own)
+		}
+	}
 	var ok bool
-	if s.Cells, ok = r.summarize(rec.Keys, req.From, req.Open).differing(query.Digests); !ok {
+	if s.Cells, ok = own.differing(query.Digests); !ok {
 		return errors.New("malformed digests")
 	}
 	if query.Purpose == comparison {

@@ -3,11 +3,17 @@ package store
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 )
+
+// mirrorTrimGap is the least time between two releases that write the mirror afresh. That holds up every commit
+// for as long as all days take, and a zone's return ends dozens of seats on each node. A mirror that knows
+// too much is safe: a start then knows the other releases' writes again, and releases them once more.
+const mirrorTrimGap = time.Minute
 
 // Release gives up a former holder's copy: within keys, each cell's Known.Extent
 // leaves known, and the parts lose the keys at which it covers them. Whatever
@@ -27,7 +33,14 @@ func (s *Store) Release(ctx context.Context, keys extent.Range, upTo []Cell) err
 			}
 		}
 	})
-	return s.shrinkKnown(&pendingEdit{Edit: edit})
+	if len(edit.Days) == 0 {
+		return nil
+	}
+	if now := s.rt.Uptime(); now >= s.trimMirrorAfter {
+		s.trimMirrorAfter = now + mirrorTrimGap
+		return s.shrinkKnown(&pendingEdit{Edit: edit})
+	}
+	return s.edit(&pendingEdit{Edit: edit})
 }
 
 // Drop deletes rows that other nodes now keep. Each part loses the keys at which writes covers it. Known

@@ -19,6 +19,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
@@ -66,6 +67,8 @@ type Store struct {
 	index       *index.File
 	unsaved     []*index.Edit // applied, though their commit failed
 	mirror      *mirror.Writer
+	// trimMirrorAfter is the uptime from which a release writes the mirror afresh. shrinking guards it.
+	trimMirrorAfter time.Duration
 
 	tasks *sched.Group
 	stop  context.CancelFunc

@@ -15,6 +15,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 const (
@@ -210,6 +211,11 @@ func (u *s3Upload) Commit() error {
 	if body.Size() > maxPutBytes {
 		return fmt.Errorf("object %s has %d bytes, and S3 takes at most %d", u.name, body.Size(), int64(maxPutBytes))
 	}
+	done, err := pace.Request(u.ctx, body.Size())
+	if err != nil {
+		return err
+	}
+	defer done()
 	ctx, cancel := withTimeout(u.ctx, body.Size())
 	defer cancel()
 	// The server checks the body against its MD5 before it acknowledges, which

@@ -166,7 +166,7 @@ func (p *Part) Reader(ctx context.Context) (*part.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.store.cache.Reader(p.file.name(), readerOf(ctx, object), p.Size)
+	return p.store.cache.Reader(p.file.name(), p.store.readerOf(ctx, object), p.Size)
 }
 
 // Outline is Reader for one who has many parts open at once.
@@ -175,12 +175,12 @@ func (p *Part) Outline(ctx context.Context) (*part.Outline, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.store.cache.Outline(p.file.name(), readerOf(ctx, object), p.Size)
+	return p.store.cache.Outline(p.file.name(), p.store.readerOf(ctx, object), p.Size)
 }
 
 // readerOf returns an object for the work of ctx to read, through the page cache if it has one.
-func readerOf(ctx context.Context, object bucket.Object) io.ReaderAt {
-	paced := pace.ReaderAt(ctx, object)
+func (s *Store) readerOf(ctx context.Context, object bucket.Object) io.ReaderAt {
+	paced := pace.ReaderAt(ctx, s.cfg.Budget.Watch(ctx, object))
 	if local, ok := object.(disk.Evicter); ok {
 		return part.CachedFile{ReaderAt: paced, Evict: local.Evict}
 	}

@@ -215,7 +215,7 @@ func (s *Store) ReadWhole(ctx context.Context, day extent.Day, id lineage.PartID
 			return err
 		}
 		defer object.Close()
-		file := readerOf(ctx, object)
+		file := s.readerOf(ctx, object)
 		return part.Reread(file, func() (err error) {
 			footer, err = p.readWhole(file, buf)
 			return err

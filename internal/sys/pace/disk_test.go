@@ -266,7 +266,7 @@ func TestOneReaderLeavesRoomForQueries(t *testing.T) {
 					require.Len(t, piece, read)
 				}
 			}
-			require.InDelta(t, 0.72, 400/n.rt.Uptime().Seconds()/20, 0.15, noise)
+			require.InDelta(t, 0.87, 400/n.rt.Uptime().Seconds()/20, 0.07, noise)
 		})
 	}
 }

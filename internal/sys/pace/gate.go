@@ -9,8 +9,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// lateCredit is how much of a delay the steps after it may make up. Timers fire about a millisecond late.
-const lateCredit = 4 * time.Millisecond
+// Steps may make up a delay of lateCredit, since timers fire about a millisecond late.
+// When processors are starved they may make up more, but never more than maxCredit.
+const lateCredit, maxCredit = 4 * time.Millisecond, 200 * time.Millisecond
 
 // step is one piece of background work at a gate. What it may have is decided as it arrives.
 type step struct {
@@ -21,6 +22,8 @@ type step struct {
 	alone bool
 	// spacing is how long after it begins the gate stays shut.
 	spacing time.Duration
+	// lag is how long its task may lately have waited for a processor.
+	lag time.Duration
 	// admitted is closed when it may begin.
 	admitted chan struct{}
 }
@@ -87,7 +90,7 @@ func (g *gate) admit() {
 				g.hold()
 				return
 			}
-			g.opensAt = max(g.opensAt, now-lateCredit) + s.spacing
+			g.opensAt = max(g.opensAt, now-min(lateCredit+s.lag, maxCredit)) + s.spacing
 		}
 		g.lines[s.class] = g.lines[s.class][1:]
 		g.front = max(g.front, g.served[s.class])

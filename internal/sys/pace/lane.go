@@ -31,6 +31,7 @@ type lane struct {
 	gate
 	pieceTime time.Duration
 	rate      rate
+	lag       *lag
 	grown     int64 // the size that pieces have reached
 
 	quickestCommit, quickestPiece quickest
@@ -41,14 +42,14 @@ type lane struct {
 	lastEnd, lastLateEnd time.Duration
 }
 
-func newLane(rt sched.Runtime, pieceTime time.Duration) *lane {
-	return &lane{gate: gate{rt: rt}, pieceTime: pieceTime, grown: firstPieceBytes}
+func newLane(rt sched.Runtime, pieceTime time.Duration, s shares, lag *lag) *lane {
+	return &lane{gate: gate{rt: rt}, pieceTime: pieceTime, rate: rate{shares: s}, lag: lag, grown: firstPieceBytes}
 }
 
 func (l *lane) committed(took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.quickestCommit.isLate(took) {
+	if l.quickestCommit.isLate(took, 0) {
 		l.seen.felt = true
 	}
 }
@@ -70,8 +71,12 @@ func (l *lane) piece(d demand) int64 {
 // enter waits until a piece may go to the disk. The limit applies only while there are requests to spare.
 func (l *lane) enter(ctx context.Context, class Class, bytes int64, d demand) (done func(), err error) {
 	s := &step{class: class, cost: max(bytes, minPieceBytes)} // disks also cap the number of operations
+	if d.any() {
+		l.lag.watch()
+		s.lag = l.lagOfAStep()
+	}
 	l.mu.Lock()
-	if now := l.rt.Uptime(); l.underWay == 0 && !l.timing && now-l.lastEnd > period {
+	if now := l.rt.Uptime(); l.underWay == 0 && !l.timing && now-l.lastEnd > period+s.lag {
 		l.restart(now) // time without work says nothing of the disk
 		l.rate.interrupt()
 		l.grown = firstPieceBytes
@@ -91,14 +96,20 @@ func (l *lane) enter(ctx context.Context, class Class, bytes int64, d demand) (d
 	return func() { l.leave(s, began, d) }, nil
 }
 
+// lagOfAStep returns the time that a step may lose to starved processors: its task wakes once to begin and once to end.
+// The usual lateness of timers, which the margins allow for, does not count.
+func (l *lane) lagOfAStep() time.Duration { return max(2*l.lag.lately()-lateMargin, 0) }
+
 func (l *lane) leave(s *step, began time.Duration, d demand) {
+	lag := l.lagOfAStep()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.rt.Uptime()
 	l.lastEnd = now
 	l.seen.bytes += s.cost
 	l.seen.longest = max(l.seen.longest, now-began)
-	if l.quickestPiece.isLate(now - began) {
+	l.seen.piled = max(l.seen.piled, l.underWay-s.cost)
+	if l.quickestPiece.isLate(now-began, lag) {
 		l.seen.stalled += now - max(began, l.lastLateEnd, l.began)
 		l.lastLateEnd = now
 		l.seen.felt = l.seen.felt || d.queries // a query's read would have waited as long
@@ -120,12 +131,12 @@ func (l *lane) restart(now time.Duration) { l.seen, l.began, l.held = observatio
 // quickest is the shortest time that something has taken lately, which is what it takes with nothing in its way.
 type quickest struct{ took time.Duration }
 
-// isLate takes in one time, and judges it.
-func (q *quickest) isLate(took time.Duration) bool {
+// isLate takes in one time, and judges it. So much of it is excused.
+func (q *quickest) isLate(took, excused time.Duration) bool {
 	if q.took == 0 || took < q.took {
 		q.took = max(took, 1)
 	}
-	return took > lateFactor*q.took+lateMargin
+	return took > lateFactor*q.took+lateMargin+excused
 }
 
 // age lets the time double in about seven seconds, so that a disk that has become slower is not late for ever.

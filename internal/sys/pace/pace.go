@@ -2,7 +2,8 @@
 //
 // Requests never wait here. Background work labels its context with a Class, and then reads, writes and
 // computes in small steps. Each step waits at a gate (gate.go), which serves the classes by urgency. How far
-// the gates open is steered by what requests feel: for the disk in rate.go, and for processors in width.go.
+// the gates open is steered by what requests feel: for the disk in rate.go, for S3 in remote.go,
+// and for processors in width.go.
 package pace
 
 import (
@@ -62,6 +63,8 @@ type Config struct {
 type Budget struct {
 	cfg           Config
 	reads, writes *lane
+	remote        *remote
+	lag           lag
 	processors    *processors
 	metrics       metrics
 	// These are the uptimes until which more commits, and more queries, are expected.
@@ -70,9 +73,10 @@ type Budget struct {
 
 // New returns a Budget that knows nothing of its disk yet.
 func New(cfg Config) *Budget {
-	b := &Budget{cfg: cfg}
+	b := &Budget{cfg: cfg, remote: newRemote(cfg.Runtime), lag: lag{rt: cfg.Runtime}}
 	// Reads and writes are steered apart, because cloud disks cap them apart and many reads come from memory.
-	b.reads, b.writes = newLane(cfg.Runtime, readTime), newLane(cfg.Runtime, writeTime)
+	b.reads = newLane(cfg.Runtime, readTime, readShares, &b.lag)
+	b.writes = newLane(cfg.Runtime, writeTime, writeShares, &b.lag)
 	b.processors = newProcessors(cfg.Runtime, max(cfg.Processors, 1), cfg.MemoryBytes)
 	b.metrics = newMetrics(b)
 	return b
@@ -194,10 +198,15 @@ func Write(ctx context.Context, bytes int64) (done func(), err error) {
 	return l.use(ctx, l.writes, bytes, l.writeDemand())
 }
 
-func (l *label) use(ctx context.Context, lane *lane, bytes int64, d demand) (done func(), err error) {
+// way is the gate to one direction of the disk, or to S3.
+type way interface {
+	enter(ctx context.Context, class Class, bytes int64, d demand) (done func(), err error)
+}
+
+func (l *label) use(ctx context.Context, w way, bytes int64, d demand) (done func(), err error) {
 	class, rt := l.class(), l.cfg.Runtime
 	asked := rt.Uptime()
-	if done, err = lane.enter(ctx, class, bytes, d); err != nil {
+	if done, err = w.enter(ctx, class, bytes, d); err != nil {
 		return nil, err
 	}
 	l.metrics.waited[class].Add((rt.Uptime() - asked).Seconds())
@@ -208,8 +217,11 @@ func (l *label) use(ctx context.Context, lane *lane, bytes int64, d demand) (don
 // ReaderAt returns a part's file for the work of ctx to read. A read fails if ctx ends while it waits.
 func ReaderAt(ctx context.Context, file io.ReaderAt) io.ReaderAt {
 	l := labelOf(ctx)
-	if l == nil || l.cfg.RemoteBucket {
+	if l == nil {
 		return file
+	}
+	if l.cfg.RemoteBucket {
+		return remoteReader(ctx, file)
 	}
 	readAt := file.ReadAt
 	if exact, ok := file.(exactReader); ok {
@@ -241,4 +253,6 @@ type readFunc func([]byte, int64) (int, error)
 func (f readFunc) ReadAt(p []byte, offset int64) (int, error) { return f(p, offset) }
 
 // ProbeLocks returns unless the budget is deadlocked.
-func (b *Budget) ProbeLocks() { sched.ProbeLocks(&b.reads.mu, &b.writes.mu, &b.processors.mu) }
+func (b *Budget) ProbeLocks() {
+	sched.ProbeLocks(&b.reads.mu, &b.writes.mu, &b.remote.mu, &b.processors.mu)
+}

@@ -6,10 +6,8 @@ import (
 )
 
 const (
-	// usualShare of what the disk can do is the limit.
-	usualShare = 2.0 / 3
-	// Above nearShare, a late commit after a calm means that the disk is full. Below, it has some other cause.
-	nearShare = 0.8
+	// Two measurements are of one capacity if each is above alikeShare of the other.
+	alikeShare = 0.8
 	// minCapacity, in bytes a second, keeps work moving after a disk has hung.
 	minCapacity = 256 << 10
 
@@ -22,6 +20,13 @@ const (
 	// After a disk was full, the limit waits for its queue to drain: until a calm, or for drainPeriods.
 	drainPeriods = 15
 
+	// Requests that are late well below the capacity show that something else delays them. For noisePeriods after
+	// that, only a full disk lowers the limit. Otherwise a neighbour's hiccups would keep a low one for ever.
+	noisePeriods = 100
+	// Work that waits for each piece is slow on a disk that answers late, however little it asks of it.
+	// So after maxFutileCuts that have brought no calm, the limit falls only if pieces pile up at the disk.
+	maxFutileCuts = 2
+
 	// memory is how many periods a measurement spans. Caps are enforced in bursts, so one period can mislead.
 	memory = 4
 	// A disk counts as full after fullPeriods in a row, so that a hiccup does not. One that delays requests
@@ -32,6 +37,17 @@ const (
 	longStall                    = 15 * time.Millisecond
 )
 
+// shares are of what a disk can do.
+type shares struct {
+	// usual is where the limit starts, and falls back to.
+	usual float64
+	// Above near, a late request after a calm means that the disk is full. Below, it has some other cause.
+	near float64
+}
+
+// Every commit writes, and few queries read from the disk itself, so reads leave less room.
+var writeShares, readShares = shares{2.0 / 3, 0.8}, shares{0.8, 0.87}
+
 // observation is what a lane saw in one period.
 type observation struct {
 	length time.Duration
@@ -40,6 +56,8 @@ type observation struct {
 	stalled, held time.Duration
 	// longest is the time of the slowest piece.
 	longest time.Duration
+	// piled is the most bytes that were at the disk beside a piece as it ended.
+	piled int64
 	// felt says that a request was late.
 	felt bool
 }
@@ -48,13 +66,18 @@ type observation struct {
 func (o observation) hurt() bool { return o.felt && o.stalled > 0 }
 
 // rate decides how fast background work may use a disk. There is no limit until it has filled the disk and a
-// request has felt that. What the disk did then is its capacity, and the limit moves between two thirds of it and all.
+// request has felt that. What the disk did then is its capacity, and the limit moves between a share of it and all.
 type rate struct {
+	shares
 	// Both are in bytes a second, and zero until then.
 	limit, capacity float64
 	step            float64
 	// draining is how many more periods the limit may wait before it climbs.
 	draining int
+	// noisy is for how many more periods a late request says nothing.
+	noisy int
+	// futileCuts counts the times that the disk has been full since the last calm.
+	futileCuts int
 	// recent has the latest periods of unbroken work, the newest last, and full counts the last that were saturated.
 	recent []observation
 	full   int
@@ -72,20 +95,27 @@ func (r *rate) steer(o observation) {
 	if r.limit > 0 && len(r.recent) == memory {
 		r.capacity = max(r.capacity, speedOf(r.recent))
 	}
+	if r.noisy = max(r.noisy-1, 0); calm && o.hurt() && r.limit > 0 && r.limit <= r.near*r.capacity {
+		r.noisy = noisePeriods
+	}
+	if calm {
+		r.futileCuts = 0
+	}
 	switch speed, full := r.speedIfFull(); {
 	case full:
+		r.futileCuts++
 		r.step = boldStep
-		if speed > nearShare*r.capacity && r.capacity > nearShare*speed {
+		if speed > alikeShare*r.capacity && r.capacity > alikeShare*speed {
 			r.step = shyStep
 		}
 		r.capacity = max(speed, minCapacity)
-		r.limit, r.draining = usualShare*r.capacity, drainPeriods
+		r.limit, r.draining = r.usual*r.capacity, drainPeriods
 		r.interrupt()
 	case r.limit == 0:
 	case r.draining > 0 && !calm:
 		r.draining--
-	case calm && o.hurt() && r.limit > nearShare*r.capacity:
-		r.limit, r.step = usualShare*r.capacity, shyStep
+	case calm && o.hurt() && r.noisy == 0 && r.limit > r.near*r.capacity:
+		r.limit, r.step = r.usual*r.capacity, shyStep
 	case o.held > 0:
 		r.draining = 0
 		r.limit *= 1 + r.step
@@ -98,6 +128,9 @@ func (r *rate) steer(o observation) {
 func (r *rate) saturated(o observation) bool {
 	if r.limit == 0 {
 		return o.stalled >= o.length/4
+	}
+	if r.futileCuts >= maxFutileCuts && float64(o.piled) < r.limit*period.Seconds() {
+		return false
 	}
 	return o.stalled >= o.length/2 && o.held < o.length*4/5
 }

@@ -8,6 +8,15 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
+const (
+	// A node counts as healing while repairs of healingBytes are under way, and for healingFor
+	// after that or after its start. Others then send it no request that they can send elsewhere.
+	healingBytes = 512 << 10
+	healingFor   = 2 * time.Second
+	// jobCostBytes is the least that a job counts for in that.
+	jobCostBytes = 16 << 10
+)
+
 // Run fetches what the wanters want until ctx ends. Listing, asking and copying are tasks of their own, so none waits for another.
 func (f *Fetcher) Run(ctx context.Context, wanters ...Wanter) {
 	f.wanters = wanters
@@ -48,14 +57,27 @@ func (f *Fetcher) dispatch(ctx context.Context, tasks *sched.Group) time.Duratio
 		}
 		tasks.Go(func() { f.begin(ctx, cycles, wants) })
 	}
-	wait := q.nextLook(now)
+	wait, healing := q.nextLook(now), q.isHealing()
 	f.mu.Unlock()
 
+	if healing {
+		f.cfg.Endpoint.SayHealing(healingFor)
+	}
 	f.unsupplied(unsupplied...)
 	if relist {
 		f.work.Notify()
 	}
 	return wait
+}
+
+func (q *queue) isHealing() bool {
+	var bytes int64
+	for _, b := range q.batches {
+		if b.urgency != Bulk {
+			bytes += max(b.bytes, int64(len(b.jobs))*jobCostBytes)
+		}
+	}
+	return bytes >= healingBytes
 }
 
 // nextLook returns how long it is until time alone may let more work start.

@@ -157,7 +157,7 @@ func (r *Reader) noteSupply(sel *scan.Selection, src source, p *scan.Page) {
 
 // isDoubtful reports whether another keeper is likely to serve better.
 func (r *Reader) isDoubtful(node quorum.NodeID) bool {
-	if r.cfg.Endpoint.Suspect(node) || r.cfg.Endpoint.Slow(node) {
+	if r.cfg.Endpoint.Suspect(node) || r.cfg.Endpoint.Slow(node) || r.cfg.Endpoint.Healing(node) {
 		return true
 	}
 	r.short.mu.Lock()

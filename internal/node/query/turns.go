@@ -44,7 +44,7 @@ func (s *shardRead) askInTurn(ctx context.Context) bool {
 }
 
 // turns picks two of the poll's nodes. Every node picks the same reader, so that
-// one replica's caches serve the shard. Stand-ins, which lack history, slow nodes and suspects come last.
+// one replica's caches serve the shard. Stand-ins, which lack history, come last, with nodes that are healing, slow or suspect.
 func (s *shardRead) turns() (reader, witness int) {
 	voters := s.rec.Voters()
 	ranks := map[quorum.NodeID]int{}
@@ -53,7 +53,7 @@ func (s *shardRead) turns() (reader, witness int) {
 			ranks[n] = 3
 		} else if s.cfg.Endpoint.Slow(n) {
 			ranks[n] = 2
-		} else if seat := s.rec.Member(n); seat.For != "" || seat.Partial {
+		} else if seat := s.rec.Member(n); seat.For != "" || seat.Partial || s.cfg.Endpoint.Healing(n) {
 			ranks[n] = 1
 		}
 	}

@@ -38,6 +38,7 @@ type Endpoint struct {
 	self       quorum.NodeID
 	transport  Transport
 	health     health
+	healers    healers
 
 	mu      sync.RWMutex
 	methods map[string]served
@@ -54,6 +55,7 @@ type served struct {
 func NewEndpoint(rt sched.Runtime, transport Transport, cluster string, self quorum.NodeID) *Endpoint {
 	e := &Endpoint{cluster: cluster, self: self, transport: transport, methods: map[string]served{}}
 	e.health = health{rt: rt, silent: map[quorum.NodeID]silence{}, late: map[quorum.NodeID]struct{}{}}
+	e.healers.rt = rt
 	return e
 }
 

@@ -15,6 +15,12 @@ import (
 // usualHeadBytes is room for an envelope and a message with a shard record or two.
 const usualHeadBytes = 512
 
+// The bits of an envelope's flags.
+const (
+	refusedFlag = 1 << iota
+	healingFlag
+)
+
 // envelope begins the head of every request and reply. It is read and written four
 // times in each call, and so by hand; docs/formats/messages.md has the bytes.
 type envelope struct {
@@ -34,15 +40,18 @@ type refusal struct {
 
 // seal encodes an envelope and the message that follows it.
 func (e *Endpoint) seal(env envelope, msg any) (Message, error) {
-	var refused byte
+	var flags byte
 	if env.refused {
-		refused = 1
+		flags |= refusedFlag
+	}
+	if e.healers.includeSelf() {
+		flags |= healingFlag
 	}
 	start := fields.AppendCount(make([]byte, 0, usualHeadBytes), Version)
 	start = fields.AppendSized(fields.AppendSized(fields.AppendSized(start, e.cluster), string(e.self)), string(env.to))
 	start = binary.LittleEndian.AppendUint64(start, uint64(env.cluster))
 	start = binary.AppendUvarint(start, e.generation.Load())
-	head := bytes.NewBuffer(append(start, refused))
+	head := bytes.NewBuffer(append(start, flags))
 	err := cbor.MarshalToBuffer(msg, head)
 	out := Message{Head: head.Bytes()}
 	if carrier, ok := msg.(payloadCarrier); ok {
@@ -58,7 +67,8 @@ func (e *Endpoint) open(head []byte, own quorum.ClusterID) (env envelope, rest [
 	env.from, env.to = quorum.NodeID(c.Sized()), quorum.NodeID(c.Sized())
 	env.cluster = quorum.ClusterID(c.Uint64())
 	generation := c.Uvarint()
-	env.refused = c.Byte() != 0
+	flags := c.Byte()
+	env.refused = flags&refusedFlag != 0
 	switch {
 	case version != Version:
 		err = fmt.Errorf("%q speaks message version %d, and %s speaks %d", env.from, version, e.self, Version)
@@ -72,6 +82,8 @@ func (e *Endpoint) open(head []byte, own quorum.ClusterID) (env envelope, rest [
 		err = fmt.Errorf("%s and %s were seated by different rebuilds of control; one stops when it reaches control", env.from, e.self)
 	case env.to != "" && env.to != e.self:
 		err = fmt.Errorf("the address of %s now belongs to %s", env.to, e.self)
+	default:
+		e.healers.heard(env.from, flags&healingFlag != 0)
 	}
 	return env, c.Rest, err
 }

@@ -1,0 +1,52 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+)
+
+func TestANodeSaysThatItIsHealingUntilItHasCaughtUp(t *testing.T) {
+	play(t, func(s *story) {
+		s.missDays(80)
+		s.delay(5*time.Second, fetches(s.c))
+		s.c.AwaitServing()
+		s.Sleep(4 * time.Second)
+		s.save(s.a)
+		s.True(s.a.Node.Endpoint.Healing(s.c.ID))
+		s.False(s.a.Node.Endpoint.Healing(s.b.ID), "a source is not healing")
+		s.heal()
+		s.awaitHealed()
+		s.Sleep(5 * time.Second)
+		s.save(s.a)
+		s.False(s.a.Node.Endpoint.Healing(s.c.ID))
+	}, partsOnly, idleCompactor)
+}
+
+func TestRequestsGoRoundAHealingMember(t *testing.T) {
+	play(t, func(s *story) {
+		s.Sleep(5 * time.Second)
+		router := s.outsiders()[0]
+		for _, healing := range []*sim.Host{s.a, s.b, s.c} {
+			healing.Node.Endpoint.SayHealing(5 * time.Second)
+			s.save(router) // a node that the router calls tells it so
+			s.whole(router)
+			var chosen int
+			s.drop(func(p simnet.Packet) bool {
+				if p.To == healing.Addr && !p.Reply && p.Method == "ingest.forward" {
+					chosen++
+				}
+				return false
+			})
+			for range 10 {
+				s.save(router)
+				s.whole(router)
+			}
+			s.Zero(chosen)
+			s.heal()
+			s.Sleep(20 * time.Second)
+		}
+	}, nodes(9), settled, func(s *sim.Settings) { s.SeriesPerTenant = 2 })
+}

@@ -12,8 +12,8 @@ import (
 
 // Planning is pure: it takes one day's parts and returns jobs.
 //
-// It cannot loop. A merge takes parts that overlap and leaves none that do. A
-// split takes a part over the size limit, or across shards, and leaves narrower
+// It cannot loop. A merge takes parts that overlap, or cross shards, and leaves none that do.
+// A split takes a part over the size limit, or across shards, and leaves narrower
 // ones. A join takes several parts and leaves one that is neither. A trim leaves fewer bytes.
 
 const (
@@ -123,6 +123,7 @@ func (p policy) plan(parts []*candidate) (jobs []job) {
 	zones := zonesOf(p.shards)
 	cells := make([][]*candidate, len(zones))
 	for _, group := range overlapping(parts) {
+		var crossing []*candidate
 		for _, c := range group {
 			zone := sort.Search(len(zones), func(i int) bool { return !zones[i].Last.Less(c.hull().First) })
 			switch {
@@ -130,9 +131,10 @@ func (p policy) plan(parts []*candidate) (jobs []job) {
 				cells[zone] = append(cells[zone], c)
 			case p.effort != thrifty || len(group) > 1 || p.oversized(c) || p.coarse(c):
 				// Otherwise shards share it, so that splitting one does not rewrite its history.
-				jobs = append(jobs, job{kind: split, inputs: []*candidate{c}})
+				crossing = append(crossing, c)
 			}
 		}
+		jobs = append(jobs, p.planCrossing(crossing)...)
 	}
 	for zone, cell := range cells {
 		if len(cell) > 0 {
@@ -140,6 +142,41 @@ func (p policy) plan(parts []*candidate) (jobs []job) {
 		}
 	}
 	return slices.DeleteFunc(append(jobs, p.trims(parts, jobs)...), func(j job) bool { return j.bytes() > p.maxJobBytes })
+}
+
+// planCrossing plans for sorted parts that must be cut at the edges of zones. Small ones are merged as they are cut.
+// Split one by one, each flush of late rows would become a file for every shelf, and thousands would pile up.
+func (p policy) planCrossing(parts []*candidate) (jobs []job) {
+	var small []*candidate
+	for _, c := range parts {
+		if c.bytes < min(coarseBytes, p.maxJobBytes/maxFanIn) {
+			small = append(small, c)
+		} else {
+			jobs = append(jobs, job{kind: split, inputs: []*candidate{c}})
+		}
+	}
+	classes := [][]*candidate{small}
+	if p.effort != regardless {
+		classes = barrier(small)
+	}
+	for _, class := range classes {
+		for inputs := range slices.Chunk(class, maxFanIn) {
+			switch {
+			case p.awaitsMore(inputs):
+			case len(inputs) == 1:
+				jobs = append(jobs, job{kind: split, inputs: inputs})
+			default:
+				jobs = append(jobs, job{kind: merge, inputs: inputs})
+			}
+		}
+	}
+	return jobs
+}
+
+// awaitsMore reports whether small parts of a past day are too few to be worth cutting while late rows still come.
+func (p policy) awaitsMore(parts []*candidate) bool {
+	overdue := func(c *candidate) bool { return c.age >= finishedRest || p.oversized(c) }
+	return p.effort == thrifty && p.pastDay && len(parts) < fanIn && !slices.ContainsFunc(parts, overdue)
 }
 
 // trims returns a job for each shrunk part that no other job takes. Without it, a shard that

@@ -186,6 +186,29 @@ func TestASmallPartOfAFinishedDayIsCutAtTheShelvesEdges(t *testing.T) {
 	require.Empty(t, s.String())
 }
 
+func TestSmallPartsThatCrossShelvesAreCutTogether(t *testing.T) {
+	s := newStory()
+	s.pastDay = true
+	late := func(n int) {
+		for range n {
+			s.add(uint32(len(s.parts)+1), keys(0, 199), 10).age = time.Second
+		}
+	}
+	late(fanIn - 1)
+	require.Empty(t, s.String(), "more may be coming")
+	s.parts[0].age = finishedRest
+	require.Equal(t, "merge 1-7", s.String())
+	late(maxFanIn + 1)
+	require.Equal(t, "merge 1-32; merge 33-40", s.String())
+
+	each(s.parts[:10], func(c *candidate) { c.lacking = 1 })
+	require.Equal(t, "merge 1-10; merge 11-40", s.String(), "the barrier holds")
+	s.parts[39].bytes = coarseBytes
+	require.Equal(t, "split 40; merge 1-10; merge 11-39", s.String())
+	s.parts, s.maxJobBytes = s.parts[:2], 15
+	require.Equal(t, "split 1; split 2", s.String(), "a full disk has room for one at a time")
+}
+
 func TestWriteAmplificationAndLayersStayLow(t *testing.T) {
 	for flushes, want := range map[int]struct{ rewrites, layers int }{144: {3, 16}, 1440: {4, 22}} {
 		s := newStory()

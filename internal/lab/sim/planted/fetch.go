@@ -1,0 +1,23 @@
+package main
+
+// fetchBugs each remove one thing that makes copying safe, or keeps it from stalling.
+var fetchBugs = []bug{
+	{"fetch: each small slice has a call of its own", "TestManyCellsShareTheirCallsAndEdits", []edit{
+		{"node/fetch/copy.go", "room -= j.bytes; room < 0", "true"},
+	}},
+	{"fetch: a slow source keeps its batch", "TestASlowSourceHoldsNothingUp", []edit{
+		{"node/fetch/relieve.go", "if b.state != waiting {", "if true {"},
+	}},
+	{"fetch: a throttled copy sleeps through a new rate", "TestAThrottledCopyWakesAtANewRate", []edit{
+		{"node/fetch/throttle.go", "if rate == 0 {\n\t\tt.owed = 0", "if rate == 0 && t.owed > 0 {\nt.rate = 1"},
+	}},
+	{"fetch: rows on their way are not reported", "TestH9RowsOnTheirWayAreNoHole", []edit{
+		{"node/fetch/fetch.go", "e := c.want.Extent.Clip(keys); !e.IsEmpty()", "e := c.want.Extent.Clip(keys); false"},
+	}},
+	{"fetch: a copy from the log ends before the writes are held", "TestRule12AnUndecidedWriteIsInheritedWithItsRows", []edit{
+		{"node/fetch/byid.go", "if lacking.IsEmpty() {", "if true {"},
+	}},
+	{"fetch: a failed copy from the log counts as done", "TestRule12NothingIsInheritedFromAPeerThatDiesBeforeItsRowsCome", []edit{
+		{"node/fetch/byid.go", "if err != nil {\n\t\t\t\treturn err", "if err != nil {\nreturn nil"},
+	}},
+}

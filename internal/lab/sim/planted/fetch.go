@@ -3,13 +3,17 @@ package main
 // fetchBugs each remove one thing that makes copying safe, or keeps it from stalling.
 var fetchBugs = []bug{
 	{"fetch: each small slice has a call of its own", "TestManyCellsShareTheirCallsAndEdits", []edit{
-		{"node/fetch/copy.go", "room -= j.bytes; room < 0", "true"},
+		{"node/fetch/copy.go", "room -= j.bytes; room < 0", "room -= j.bytes; true"},
 	}},
 	{"fetch: a slow source keeps its batch", "TestASlowSourceHoldsNothingUp", []edit{
 		{"node/fetch/relieve.go", "if b.state != waiting {", "if true {"},
 	}},
 	{"fetch: a throttled copy sleeps through a new rate", "TestAThrottledCopyWakesAtANewRate", []edit{
-		{"node/fetch/throttle.go", "if rate == 0 {\n\t\tt.owed = 0", "if rate == 0 && t.owed > 0 {\nt.rate = 1"},
+		{"node/fetch/throttle.go", "t.owed = max(t.owed-float64(t.rate)*(now-t.paid).Seconds(), 0)", `
+			if t.owed = max(t.owed-float64(t.rate)*(now-t.paid).Seconds(), 0); t.owed > 0 {
+				t.paid = now
+				return
+			}`},
 	}},
 	{"fetch: rows on their way are not reported", "TestH9RowsOnTheirWayAreNoHole", []edit{
 		{"node/fetch/fetch.go", "e := c.want.Extent.Clip(keys); !e.IsEmpty()", "e := c.want.Extent.Clip(keys); false"},

@@ -64,7 +64,7 @@ type controlCmd struct {
 	EtcdListen    string `default:"127.0.0.1:9411" help:"Address for the embedded etcd's own traffic."`
 	EtcdAdvertise string `placeholder:"HOST:PORT" help:"Where the others reach that (default: the advertised host, at the port of --etcd-listen)."`
 	MetricsListen string `placeholder:"HOST:PORT" help:"Serve /metrics here. With credentials it takes any token."`
-	Credentials   string `type:"path" help:"Directory from 'stemma credentials'. Needed to listen beyond loopback."`
+	secureFlags
 
 	RehearsalDate string `hidden:"" type:"path" help:"For 'stemma bench soak': a file with the date to which a new cluster's days have passed."`
 
@@ -75,7 +75,7 @@ type controlCmd struct {
 func (c *controlCmd) Run(ctx context.Context) error {
 	addr := cmp.Or(c.Advertise, c.Listen)
 	log := c.logger().With("control", cmp.Or(c.ID, addr))
-	credentials, err := creds.Load(c.Credentials, log)
+	credentials, err := c.credentials(log)
 	if err != nil {
 		return err
 	}

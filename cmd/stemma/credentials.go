@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -43,8 +46,9 @@ func (c *credentialsInitCmd) Run() error {
 
 type credentialsTokenCmd struct {
 	authorityArg
-	Access creds.Access `required:"" enum:"read,write,admin" help:"What it allows: read, write or admin."`
-	Tenant string       `help:"The tenant that a read or write token is bound to."`
+	Access     creds.Access `help:"What it allows: read, write, read-write or admin. With --all-tenants the default is read-write."`
+	Tenant     string       `help:"The one tenant whose rows it reads or writes."`
+	AllTenants bool         `help:"For a gateway: it is for whichever tenant the X-Scope-OrgID header names."`
 }
 
 func (c *credentialsTokenCmd) Run() error {
@@ -53,12 +57,17 @@ func (c *credentialsTokenCmd) Run() error {
 			return err
 		}
 	}
-	token, grant, err := c.Dir.AddToken(c.Access, c.Tenant)
+	if c.Access == "" && !c.AllTenants {
+		return errors.New("--access is needed: read, write, read-write or admin")
+	}
+	access := creds.Access(strings.ToLower(string(c.Access)))
+	grants := []creds.Grant{{Access: cmp.Or(access, creds.ReadWrite), Tenant: c.Tenant, AllTenants: c.AllTenants}}
+	tokens, err := c.Dir.AddTokens(grants)
 	if err != nil {
 		return err
 	}
-	fmt.Println(token)
-	c.done(fmt.Sprintf("Its id is %s.", grant.ID))
+	fmt.Println(tokens[0])
+	c.done(fmt.Sprintf("Its id is %s.", grants[0].ID))
 	return nil
 }
 
@@ -72,6 +81,9 @@ func (c *credentialsListCmd) Run() error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ID\tACCESS\tTENANT\tCREATED")
 	for _, g := range grants {
+		if g.AllTenants {
+			g.Tenant = "<all>"
+		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", g.ID, g.Access, g.Tenant, g.Created.Format(time.RFC3339))
 	}
 	return table.Flush()

@@ -10,7 +10,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node"
-	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/peer/transport"
 	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory"
@@ -35,11 +34,11 @@ type nodeCmd struct {
 
 	RequireMount bool `help:"Refuse to start if --dir, or a local --bucket, is on the root file system, as it is when its disk is not mounted."`
 
-	Listen      string `default:"127.0.0.1:9400" help:"Address for clients."`
-	URL         string `help:"The URL at which clients reach this node (default: from --listen)."`
-	PeerListen  string `default:"127.0.0.1:9401" help:"Address for other nodes."`
-	Advertise   string `placeholder:"HOST:PORT" help:"The address at which other nodes reach this one (default: --peer-listen)."`
-	Credentials string `type:"path" help:"Directory from 'stemma credentials'. Needed to listen beyond loopback."`
+	Listen     string `default:"127.0.0.1:9400" help:"Address for clients."`
+	URL        string `help:"The URL at which clients reach this node (default: from --listen)."`
+	PeerListen string `default:"127.0.0.1:9401" help:"Address for other nodes."`
+	Advertise  string `placeholder:"HOST:PORT" help:"The address at which other nodes reach this one (default: --peer-listen)."`
+	secureFlags
 
 	Cores            uint16   `group:"Tuning" placeholder:"N" help:"Most cores to use at once (default: all)."`
 	MemoryBytes      byteSize `group:"Tuning" placeholder:"MEMORY" help:"Memory for the whole process (default: the container's limit, or 4GiB if there is none). Near it, writes get a 503."`
@@ -93,7 +92,7 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer release()
-	credentials, err := creds.Load(c.Credentials, log)
+	credentials, err := c.credentials(log)
 	if err != nil {
 		return err
 	}

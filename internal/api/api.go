@@ -102,7 +102,7 @@ func New(cfg Config) http.Handler {
 	route(s.allow(creds.Admin, http.HandlerFunc(pprof.Profile)), "GET /debug/pprof/profile")
 	route(s.allow(creds.Admin, http.HandlerFunc(pprof.Trace)), "GET /debug/pprof/trace")
 	route(s.allow(anyAccess, promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})), "GET /metrics")
-	route(http.HandlerFunc(s.healthy), "GET /-/healthy")
+	route(http.HandlerFunc(s.healthy), "GET /-/healthy", "GET /health")
 	route(http.HandlerFunc(s.ready), "GET /-/ready", "GET /ready")
 	return mux
 }

@@ -46,7 +46,7 @@ func (s *server) authorize(r *http.Request, need creds.Access) (string, *statusE
 		if grant, valid = s.Auth.Check(creds.TokenOf(r)); !valid {
 			return "", fail(http.StatusUnauthorized, "a valid token is needed, as a bearer token or a basic-auth password")
 		}
-		if need != anyAccess && grant.Access != need {
+		if need != anyAccess && !grant.Access.Includes(need) {
 			return "", fail(http.StatusForbidden, "this call needs %s access, and the token has %s access", need, grant.Access)
 		}
 	}
@@ -55,11 +55,15 @@ func (s *server) authorize(r *http.Request, need creds.Access) (string, *statusE
 	}
 
 	named := strings.Join(r.Header[tenantHeader], "|")
+	if named == "" && grant.AllTenants {
+		// A default would merge the rows of every customer whose name the gateway left out.
+		return "", fail(http.StatusBadRequest, "the token is for all tenants, so the header %s must name one", tenant.Header)
+	}
 	name := cmp.Or(named, grant.Tenant, tenant.Default)
 	if err := tenant.Check(name); err != nil {
 		return "", fail(http.StatusBadRequest, "%s: %v", tenant.Header, err)
 	}
-	if s.Auth != nil && name != grant.Tenant {
+	if s.Auth != nil && name != grant.Tenant && !grant.AllTenants {
 		return "", fail(http.StatusForbidden, "the token is not for tenant %q", name)
 	}
 	return name, nil

@@ -142,3 +142,30 @@ func TestTokensComeAndGoWithoutARestart(t *testing.T) {
 		require.Equal(t, http.StatusOK, get("/api/v1/query", renewed))
 	})
 }
+
+func TestAGatewaysTokenServesTheTenantThatItNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGuarded(t)
+		tokens, err := g.authority.AddTokens([]creds.Grant{{Access: creds.ReadWrite, AllTenants: true}, {Access: creds.Read, AllTenants: true}})
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		gateway, reader := tokens[0], tokens[1]
+		send := func(token, named, method, path string) int {
+			return g.do(method, path, strings.NewReader(upLine), "Authorization", "Bearer "+token, tenant.Header, named).Code
+		}
+		for _, name := range []string{"a", "b"} {
+			g.saved, g.served = nil, nil
+			require.Equal(t, http.StatusNoContent, send(gateway, name, "POST", "/api/v1/import"))
+			require.Equal(t, name, g.saved[0].Tenant)
+			require.Equal(t, http.StatusOK, send(gateway, name, "GET", "/api/v1/query"))
+			require.Equal(t, []string{"read " + name}, g.served)
+		}
+		g.saved, g.served = nil, nil
+		require.Equal(t, http.StatusBadRequest, send(gateway, "", "POST", "/api/v1/import"))
+		require.Equal(t, http.StatusBadRequest, send(gateway, "a|b", "GET", "/api/v1/query"))
+		require.Equal(t, http.StatusForbidden, send(gateway, "a", "GET", "/admin/v1/status"))
+		require.Equal(t, http.StatusForbidden, send(reader, "a", "POST", "/api/v1/import"))
+		require.Empty(t, g.saved)
+		require.Empty(t, g.served)
+	})
+}

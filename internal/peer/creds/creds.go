@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,24 +33,32 @@ const (
 // ReloadEvery is how long loaded credentials are used before the files are looked at again.
 const ReloadEvery = 2 * time.Second
 
-// Access is what a token allows. None includes another.
+// Access is what a token allows.
 type Access string
 
 // The kinds of Access.
 const (
 	Read  Access = "read"
 	Write Access = "write"
-	Admin Access = "admin"
+	// ReadWrite is for a gateway, which passes on both kinds of request.
+	ReadWrite Access = "read-write"
+	Admin     Access = "admin"
 )
+
+// Includes reports whether a allows what needs the given access. Admin includes neither reading nor writing.
+func (a Access) Includes(need Access) bool {
+	return a == need || a == ReadWrite && (need == Read || need == Write)
+}
 
 // Grant describes a token. It holds no secret.
 type Grant struct {
 	// ID names the token in listings and logs: the start of its hash.
 	ID     string `json:"id"`
 	Access Access `json:"access"`
-	// Tenant is empty exactly when Access is Admin.
-	Tenant  string    `json:"tenant,omitempty"`
-	Created time.Time `json:"created"`
+	// A token that reads or writes is for one Tenant, or for AllTenants. An admin token has neither.
+	Tenant     string    `json:"tenant,omitempty"`
+	AllTenants bool      `json:"all_tenants,omitempty"`
+	Created    time.Time `json:"created"`
 	// Hash is the token's SHA-256 in hex. Tokens are random, so no salt is needed.
 	Hash string `json:"sha256"`
 }
@@ -57,7 +66,9 @@ type Grant struct {
 // Credentials are a process's view of its credentials directory, which follows
 // changes to the files. A nil *Credentials means that the cluster has none.
 type Credentials struct {
-	dir     string
+	dir string
+	// public, if not nil, names the certificate that clients see.
+	public  *PublicFiles
 	log     *slog.Logger
 	current atomic.Pointer[loaded]
 	readAt  atomic.Pointer[time.Time]
@@ -65,18 +76,27 @@ type Credentials struct {
 }
 
 type loaded struct {
-	roots  *x509.CertPool
-	peer   tls.Certificate
+	roots *x509.CertPool
+	// authorities has the name of each of the roots.
+	authorities []string
+	peer        tls.Certificate
+	// public is nil unless the operator has supplied one.
+	public *tls.Certificate
 	grants map[string]Grant // by Hash
 	// files is the size and time of each file, as found before it was read.
-	files [3]fileStamp
+	files []fileStamp
 }
 
 type fileStamp struct{ size, modified int64 }
 
-func stampFiles(dir string) (stamps [3]fileStamp) {
-	for i, name := range []string{CAFile, PeerFile, TokensFile} {
-		if info, err := os.Stat(filepath.Join(dir, name)); err == nil {
+func (c *Credentials) stampFiles() []fileStamp {
+	paths := []string{c.Path(CAFile), c.Path(PeerFile), c.Path(TokensFile)}
+	if c.public != nil {
+		paths = append(paths, c.public.Certificate, c.public.Key)
+	}
+	stamps := make([]fileStamp, len(paths))
+	for i, path := range paths {
+		if info, err := os.Stat(path); err == nil {
 			stamps[i] = fileStamp{info.Size(), info.ModTime().UnixNano()}
 		}
 	}
@@ -91,11 +111,11 @@ func Load(dir string, log *slog.Logger) (*Credentials, error) {
 	if _, err := os.Stat(filepath.Join(dir, authorityFile)); err == nil {
 		return nil, fmt.Errorf("credentials: %s holds the authority's key; give processes only %s", dir, Authority(dir).NodeDir())
 	}
-	first, err := read(dir)
+	c := &Credentials{dir: dir, log: log}
+	first, err := c.read()
 	if err != nil {
 		return nil, fmt.Errorf("credentials (create them with \"stemma credentials init\"): %w", err)
 	}
-	c := &Credentials{dir: dir, log: log}
 	c.current.Store(first)
 	c.readAt.Store(new(time.Now()))
 	return c, nil
@@ -104,12 +124,24 @@ func Load(dir string, log *slog.Logger) (*Credentials, error) {
 // Path returns the path of one of the directory's files.
 func (c *Credentials) Path(file string) string { return filepath.Join(c.dir, file) }
 
-// Expiry returns when the certificate in use expires, or the zero time if there are no credentials.
+// Expiry returns when the first of the certificates in use expires, or the zero time if there are no credentials.
 func (c *Credentials) Expiry() time.Time {
 	if c == nil {
 		return time.Time{}
 	}
-	return c.fresh().peer.Leaf.NotAfter
+	l := c.fresh()
+	if l.public != nil && l.public.Leaf.NotAfter.Before(l.peer.Leaf.NotAfter) {
+		return l.public.Leaf.NotAfter
+	}
+	return l.peer.Leaf.NotAfter
+}
+
+// Authorities returns the names of the authorities that are trusted: two during a rotation, and none without credentials.
+func (c *Credentials) Authorities() []string {
+	if c == nil {
+		return nil
+	}
+	return c.fresh().authorities
 }
 
 // Check returns what a token allows, or false if it is not one of the cluster's.
@@ -132,8 +164,8 @@ func (c *Credentials) fresh() *loaded {
 		return c.current.Load()
 	}
 	defer c.readAt.Store(new(time.Now()))
-	if stampFiles(c.dir) != c.current.Load().files {
-		if next, err := read(c.dir); err != nil {
+	if !slices.Equal(c.stampFiles(), c.current.Load().files) {
+		if next, err := c.read(); err != nil {
 			c.log.Warn("keeping the previous credentials", "err", err)
 		} else {
 			c.current.Store(next)
@@ -142,26 +174,31 @@ func (c *Credentials) fresh() *loaded {
 	return c.current.Load()
 }
 
-func read(dir string) (*loaded, error) {
-	files := stampFiles(dir)
-	roots, err := readRoots(filepath.Join(dir, CAFile))
+func (c *Credentials) read() (*loaded, error) {
+	files := c.stampFiles()
+	roots, authorities, err := readRoots(c.Path(CAFile))
 	if err != nil {
 		return nil, err
 	}
-	peer, err := readKeyPair(filepath.Join(dir, PeerFile))
+	peer, err := readKeyPair(c.Path(PeerFile))
 	if err != nil {
 		return nil, err
 	}
 	if err := verifyPeer(roots, peer.Leaf); err != nil {
-		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, PeerFile), err)
+		return nil, fmt.Errorf("%s: %w", c.Path(PeerFile), err)
 	}
-	grants, err := readGrants(filepath.Join(dir, TokensFile))
+	grants, err := readGrants(c.Path(TokensFile))
 	if err != nil {
 		return nil, err
 	}
-	l := &loaded{roots: roots, peer: peer, grants: make(map[string]Grant, len(grants)), files: files}
+	l := &loaded{roots: roots, authorities: authorities, peer: peer, grants: make(map[string]Grant, len(grants)), files: files}
 	for _, g := range grants {
 		l.grants[g.Hash] = g
+	}
+	if c.public != nil {
+		if l.public, err = c.public.read(); err != nil {
+			return nil, err
+		}
 	}
 	return l, nil
 }

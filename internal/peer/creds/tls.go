@@ -3,6 +3,7 @@ package creds
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
@@ -20,8 +21,8 @@ func (c *Credentials) PeerTLS() *tls.Config {
 	if c == nil {
 		return nil
 	}
-	cfg := c.ServerTLS()
-	cfg.MinVersion = tls.VersionTLS13
+	cfg := &tls.Config{MinVersion: tls.VersionTLS13}
+	cfg.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.fresh().peer, nil }
 	// A call is of no use in part, so small first records would only cost a system call and a packet each. Peers never resume.
 	cfg.DynamicRecordSizingDisabled, cfg.SessionTicketsDisabled = true, true
 	cfg.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.fresh().peer, nil }
@@ -43,15 +44,22 @@ func (c *Credentials) ServerTLS() *tls.Config {
 		return nil
 	}
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.fresh().peer, nil },
+		MinVersion: tls.VersionTLS12,
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			l := c.fresh()
+			// Stemma's own commands ask for PeerName, and trust only the cluster's authority.
+			if l.public != nil && hello.ServerName != PeerName {
+				return l.public, nil
+			}
+			return &l.peer, nil
+		},
 	}
 }
 
 // ClientTLS returns the settings with which a command reaches any node's public
 // port, given the cluster's CAFile.
 func ClientTLS(caFile string) (*tls.Config, error) {
-	roots, err := readRoots(caFile)
+	roots, _, err := readRoots(caFile)
 	if err != nil {
 		return nil, err
 	}
@@ -88,16 +96,24 @@ func verifyPeer(roots *x509.CertPool, leaf *x509.Certificate) error {
 	return nil
 }
 
-func readRoots(path string) (*x509.CertPool, error) {
+// readRoots returns the authorities in a file, and their names.
+func readRoots(path string) (*x509.CertPool, []string, error) {
 	text, err := textfile.Read(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("%s holds no certificate", path)
+	var names []string
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
+			roots.AddCert(authority)
+			names = append(names, authority.Subject.CommonName)
+		}
 	}
-	return roots, nil
+	if len(names) == 0 {
+		return nil, nil, fmt.Errorf("%s holds no certificate", path)
+	}
+	return roots, names, nil
 }
 
 // readKeyPair reads a certificate and its key from one file.

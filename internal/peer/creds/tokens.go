@@ -47,7 +47,7 @@ func (a Authority) AddToken(access Access, tenant string) (string, Grant, error)
 	return tokens[0], grants[0], nil
 }
 
-// AddTokens creates a token for the Access and Tenant of each grant, and fills in the grants' other fields.
+// AddTokens creates a token for the access and tenants of each grant, and fills in the grants' other fields.
 func (a Authority) AddTokens(grants []Grant) ([]string, error) {
 	tokens := make([]string, len(grants))
 	for i := range grants {
@@ -122,12 +122,14 @@ func readGrants(path string) ([]Grant, error) {
 
 func (g Grant) validate() error {
 	switch {
-	case g.Access != Read && g.Access != Write && g.Access != Admin:
-		return fmt.Errorf("access is %q, not read, write or admin", g.Access)
-	case g.Access == Admin && g.Tenant != "":
+	case !slices.Contains([]Access{Read, Write, ReadWrite, Admin}, g.Access):
+		return fmt.Errorf("access is %q, not read, write, read-write or admin", g.Access)
+	case g.Access == Admin && (g.Tenant != "" || g.AllTenants):
 		return errors.New("an admin token has no tenant")
-	case g.Access != Admin && g.Tenant == "":
+	case g.Access != Admin && g.Tenant == "" && !g.AllTenants:
 		return fmt.Errorf("a %s token needs a tenant", g.Access)
+	case g.Tenant != "" && g.AllTenants:
+		return errors.New("a token is for one tenant or for all, not both")
 	}
 	return nil
 }

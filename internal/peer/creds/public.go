@@ -1,0 +1,40 @@
+package creds
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/textfile"
+)
+
+// PublicFiles are the paths of a certificate chain from an authority that clients already trust, and of its key.
+type PublicFiles struct{ Certificate, Key string }
+
+// ShowClients makes ServerTLS present the operator's certificate, which is then read again whenever its files change.
+// It must be called before the credentials are in use.
+func (c *Credentials) ShowClients(files PublicFiles) error {
+	if c == nil {
+		return errors.New("a certificate for clients needs --credentials too")
+	}
+	c.public = &files
+	next, err := c.read()
+	if err != nil {
+		return err
+	}
+	c.current.Store(next)
+	return nil
+}
+
+func (f *PublicFiles) read() (*tls.Certificate, error) {
+	chain, chainErr := textfile.Read(f.Certificate)
+	key, keyErr := textfile.Read(f.Key)
+	if err := errors.Join(chainErr, keyErr); err != nil {
+		return nil, err
+	}
+	pair, err := tls.X509KeyPair(chain, key)
+	if err != nil {
+		return nil, fmt.Errorf("%s and %s: %w", f.Certificate, f.Key, err)
+	}
+	return &pair, nil
+}

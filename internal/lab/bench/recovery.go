@@ -28,9 +28,11 @@ type Recovery struct {
 // recoveryCase is a Recovery at full size, and what happens in it.
 type recoveryCase struct {
 	Recovery
-	daySteps, backlog int  // as in loadgen.HistoryConfig
-	compressible      bool // values are of the usual mix, and not noise
-	nodeFlags         []string
+	daySteps, backlog, padding int // as in loadgen.HistoryConfig
+	// hasty does not wait for the fleet's rate to be steady, since seats have nothing to do with past days.
+	hasty        bool
+	compressible bool // values are of the usual mix, and not noise
+	nodeFlags    []string
 	// proxied puts a proxy before every process, onVolume gives the victim a disk of its own,
 	// and sparesSecond keeps clients away from one more node.
 	proxied, onVolume, sparesSecond bool
@@ -77,8 +79,8 @@ var recoveryCases = map[string]recoveryCase{
 		event: (*recoveryRun).returnZone,
 	},
 	"lost-disk": {
-		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 20_000, Live: 10_000, DiskRate: 1e6}, daySteps: 48,
-		event: (*recoveryRun).loseDisk,
+		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 8000, Live: 6000, DiskRate: 500e3}, daySteps: 24, padding: 3000,
+		hasty: true, event: (*recoveryRun).loseDisk,
 	},
 	"read-only":   ailing((*recoveryRun).refuseWrites, false),
 	"full-disk":   ailing((*recoveryRun).fillDisk, true),
@@ -97,7 +99,7 @@ var recoveryCases = map[string]recoveryCase{
 		Recovery: Recovery{Nodes: 12, Series: 10_000, Days: 10, Hold: time.Hour}, daySteps: 48, event: (*recoveryRun).strain,
 	},
 	"old-queries": {
-		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 20_000}, daySteps: 48,
+		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 20_000}, daySteps: 48, hasty: true,
 	},
 }
 

@@ -81,7 +81,7 @@ func (r *recoveryRun) run(ctx context.Context) error {
 		r.c, r.live = c, d
 		r.history = loadgen.NewHistory(loadgen.HistoryConfig{
 			Seed: r.env.Seed, Series: r.Series, Tenants: r.Tenants, Noise: !r.compressible,
-			Days: r.Days, DaySteps: r.daySteps, Backlog: r.backlog, Until: now,
+			Days: r.Days, DaySteps: r.daySteps, Backlog: r.backlog, Padding: r.padding, Until: now,
 		}, d.Client, 0, 1)
 		if r.event == nil {
 			return r.underLoad(ctx, r.fill, r.timeOldQueries)
@@ -122,7 +122,7 @@ func (r *recoveryRun) fill(ctx context.Context) error {
 		return err
 	}
 	r.env.say("merging %d rows, and waiting for them to stay where they are", r.rows())
-	if err := inOrder(ctx, r.c.Settle, r.awaitRest, r.c.Settle); err != nil {
+	if err := inOrder(ctx, r.flush, r.awaitRest, r.c.Settle); err != nil {
 		return err
 	}
 	status, err := r.status(ctx)
@@ -141,6 +141,11 @@ func (r *recoveryRun) fill(ctx context.Context) error {
 	return nil
 }
 
+// flush has every node flush. Merging would be wasted on rows that are about to be handed over.
+func (r *recoveryRun) flush(ctx context.Context) error {
+	return harness.Each(r.c.Nodes, func(n *harness.Node) error { return n.Admin.Flush(ctx) })
+}
+
 // awaitRest waits until the cluster is at rest and, in a fleet, no seat has moved for a calm. Control balances only
 // once the rate is steady, which takes minutes. A quick run does not wait for that, and is over before it.
 func (r *recoveryRun) awaitRest(ctx context.Context) error {
@@ -152,7 +157,7 @@ func (r *recoveryRun) awaitRest(ctx context.Context) error {
 		if err != nil || r.Nodes == quorum.Replicas {
 			return err
 		}
-		unsteady := status.Control.Unsteady && r.Size >= leastPatientSize
+		unsteady := status.Control.Unsteady && r.Size >= leastPatientSize && !r.hasty
 		if unsteady || !slices.EqualFunc(status.Nodes, last.Nodes, sameSeats) {
 			moved = time.Now()
 		}

@@ -12,8 +12,9 @@ import (
 
 const (
 	day = 24 * time.Hour
-	// historyRequestRows is the most series in one request of a history.
-	historyRequestRows = 500
+	// historyRequestRows is the most series in one request of a history. With
+	// padding there are fewer, so that their labels, of labelBytes without, take no more.
+	historyRequestRows, labelBytes = 500, 300
 	// podDays is how long a pod of a history lives.
 	podDays = 10
 )
@@ -51,8 +52,8 @@ func NewHistory(cfg HistoryConfig, client *Client, index, count int) *History {
 	h := &History{cfg: cfg}
 	midnight := cfg.Until.Add(-time.Second).Truncate(day)
 	shape := Config{
-		Seed: cfg.Seed, Series: cfg.Series, Tenants: cfg.Tenants, Noise: cfg.Noise, RequestRows: historyRequestRows,
-		Lifetime: podDays * cfg.DaySteps, Padding: cfg.Padding,
+		Seed: cfg.Seed, Series: cfg.Series, Tenants: cfg.Tenants, Noise: cfg.Noise, Padding: cfg.Padding,
+		RequestRows: max(historyRequestRows*labelBytes/(labelBytes+cfg.Padding), 1), Lifetime: podDays * cfg.DaySteps,
 	}
 	between := func(from, to time.Time, steps int) *Driver {
 		shape.Start, shape.Steps = from, steps

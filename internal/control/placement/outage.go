@@ -73,7 +73,7 @@ func zonesAway(nodes []Node) (zones []string) {
 		}
 	}
 	for zone, count := range away {
-		if 2*count > size[zone] && isMass(count, all) {
+		if 2*count > size[zone] && massSilence.reachedBy(count, all) {
 			zones = append(zones, zone)
 		}
 	}

@@ -165,20 +165,3 @@ func (n Node) Works() bool { return n.Live && n.Health.Works() && !n.Evicted }
 // HoldsZone reports whether shards should have a member in the node's zone. A node that is away still counts
 // until it is given up on. Otherwise a drain during its restart would move the zone's copies into other zones.
 func (n Node) HoldsZone(p Policy) bool { return n.Serves() && n.Quiet < p.ReplaceAfter }
-
-// Braked reports whether so many nodes are quiet that bulk copying should wait:
-// over a tenth of them, and more than one.
-func Braked(nodes []Node, p Policy) bool {
-	var quiet, all int
-	for _, n := range nodes {
-		if !n.Forgotten {
-			all++
-			if n.Quiet >= p.StandInAfter {
-				quiet++
-			}
-		}
-	}
-	return isMass(quiet, all)
-}
-
-func isMass(some, all int) bool { return some > 1 && some*10 > all }

@@ -92,7 +92,7 @@ func newPlanner(f Fleet, policy placement.Policy) *planner {
 		}
 	}
 	p.zones, p.braked = placement.ZonesOf(plain, policy), placement.Braked(plain, policy)
-	p.manyFailed = manyFailed(f.Nodes)
+	p.manyFailed = placement.ManyFailed(plain)
 
 	shelves := make([]shelf, len(f.Shelves))
 	p.shelves = make([]*shelf, len(shelves))

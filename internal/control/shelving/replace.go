@@ -45,19 +45,6 @@ func (n Node) Standing(policy placement.Policy) Standing {
 	}
 }
 
-// manyFailed reports whether more disks have failed at once than chance explains. They are then most likely
-// overloaded, and their rows still readable. Rebuilding those would overload the next ones, and so on without end.
-func manyFailed(nodes []Node) bool {
-	const least, share = 3, 20
-	var failed int
-	for _, n := range nodes {
-		if n.Serves() && n.Health == health.Failed {
-			failed++
-		}
-	}
-	return failed >= least && failed*share > len(nodes)
-}
-
 // whyVacant says why a keeper is to be replaced, or returns "". The brake spares those that are only
 // quiet: a zone that is away will most likely return, and the others have no room for its history.
 func (p *planner) whyVacant(s *shelf, n *node) string {

@@ -78,31 +78,38 @@ func (k *Keeper) dispatch(ctx context.Context, tasks *sched.Group) (next time.Du
 	next = never
 	k.mu.Lock()
 	for _, s := range k.shelves {
-		if s.askAt > now {
-			next = min(next, s.askAt)
-			continue
-		}
-		if s.everyone {
-			s.toAsk, s.everyone = include(s.toAsk, s.respondents(self, shards)...), false
+		if s.askAt <= now {
+			if s.everyone {
+				s.toAsk, s.everyone = include(s.toAsk, s.respondents(self, shards)...), false
+			}
+			s.due, s.toAsk = include(s.due, s.toAsk...), nil
+			s.askAt, s.lastAsked, s.pause = never, now, min(2*s.pause, k.SyncInterval)
 		}
 		// A node that is being called is asked when that call ends, which wakes this loop.
-		s.toAsk = slices.DeleteFunc(s.toAsk, func(node quorum.NodeID) bool {
-			if !k.calling[node] {
+		s.due = slices.DeleteFunc(s.due, func(node quorum.NodeID) bool {
+			c := k.calling[node]
+			if c == nil {
 				calls[node] = append(calls[node], query{s.heard, slices.Contains(s.lacking, node), s.Keeps(self) && !s.Keeps(node)})
 				s.asking, s.lastAsked = append(s.asking, node), now
 			}
-			return !k.calling[node]
+			return c == nil
 		})
-		if len(s.toAsk) == 0 {
-			s.askAt, s.pause = never, min(2*s.pause, k.SyncInterval)
+		for _, node := range s.due {
+			if last := s.of(node); k.calling[node].silent && !last.failing {
+				last.failing = true
+				s.file(now, last)
+			}
 		}
+		next = min(next, s.askAt, s.examineAt)
 	}
+	begun := map[quorum.NodeID]*call{}
 	for node := range calls {
-		k.calling[node] = true
+		begun[node] = &call{heard: sched.NewSignal()}
 	}
+	maps.Copy(k.calling, begun)
 	k.mu.Unlock()
 	for _, node := range slices.Sorted(maps.Keys(calls)) {
-		tasks.Go(func() { k.file(node, calls[node], k.ask(ctx, node, calls[node])) })
+		tasks.Go(func() { k.converse(ctx, node, begun[node], calls[node]) })
 	}
 	return next
 }
@@ -133,7 +140,7 @@ func holdersOf(s *quorum.Shelf, shards quorum.Table) []quorum.NodeID {
 
 // ask returns a node's answer to each query. It is marked as failing if the call
 // failed, or if the two nodes were not at one version (rule H6).
-func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) []answer {
+func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) ([]answer, error) {
 	history, asked := k.View.History(), k.rt.Uptime()
 	req := &inventoryRequest{From: k.View.PurgeLine(), Open: history.Open, Backfilling: k.Store.Backfilling(history.Open)}
 	answers, guesses := make([]answer, len(queries)), make([]extent.ByDay, len(queries))
@@ -151,11 +158,11 @@ func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) [
 	defer cancel()
 	reply, err := inventoryMethod.Call(ctx, k.Endpoint, k.View.Addr(node), req)
 	if err != nil {
-		return answers
+		return answers, err
 	}
 	if reply.Open != req.Open || len(reply.Answers) != len(queries) {
 		k.View.AdoptHistory(reply.Open)
-		return answers
+		return answers, nil
 	}
 	for i, got := range reply.Answers {
 		if len(got.Newer) > 0 {
@@ -170,7 +177,7 @@ func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) [
 			backfilling: reply.Backfilling && len(got.Unflushed) > 0, version: queries[i].Version, open: req.Open, asked: asked,
 		}
 	}
-	return answers
+	return answers, nil
 }
 
 // guess returns what a node probably holds: what it said last, or else, if it is a keeper, all that this node knows.
@@ -182,23 +189,11 @@ func (k *Keeper) guess(history quorum.History, s *quorum.Shelf, last answer) ext
 }
 
 // file keeps a node's answers, and has their shelves examined.
-func (k *Keeper) file(node quorum.NodeID, queries []query, answers []answer) {
+func (k *Keeper) file(queries []query, answers []answer) {
 	now := k.rt.Uptime()
 	for i, q := range queries {
-		k.update(q.Keys, func(s *shelf) {
-			s.answers, s.asking = append(s.without(node), answers[i]), exclude(s.asking, node)
-			s.untended = true
-			if len(s.asking) == 0 {
-				s.examineAt = now
-			} else {
-				s.examineAt = min(s.examineAt, max(now, s.lastAsked+stragglerWait))
-			}
-		})
+		k.update(q.Keys, func(s *shelf) { s.file(now, answers[i]) })
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	delete(k.calling, node)
-	k.wake.Notify()
 }
 
 func (k *Keeper) serveInventory(ctx context.Context, req *inventoryRequest) (*inventoryReply, error) {
@@ -252,6 +247,7 @@ func (k *Keeper) catchUp(ctx context.Context, open extent.Day, shelves []*quorum
 
 // noteAsker acts on being told that this node lacks something, on a keeper's news, and on a sign of life from a silent node.
 func (k *Keeper) noteAsker(asker quorum.NodeID, req *inventoryRequest) {
+	k.noteAlive(asker)
 	now, self := k.rt.Uptime(), k.View.Self()
 	for _, q := range req.Questions {
 		k.update(q.Shelf.Keys, func(s *shelf) {

@@ -37,7 +37,7 @@ func (k *Keeper) examine() (next time.Duration) {
 			next = min(next, s.examineAt)
 			return false
 		}
-		s.examineAt, s.awaited = never, len(s.asking) > 0 || (len(s.toAsk) > 0 && s.askAt <= now)
+		s.examineAt, s.awaited = never, s.awaits(now)
 		return true
 	})
 	var wanting, unkept bool
@@ -106,6 +106,7 @@ func (s *shelf) noteShortfall(now time.Duration, short shortfall, patience time.
 // plan decides whom to ask next, if anyone.
 func (s *shelf) plan(now time.Duration, v verdict, self quorum.NodeID, shards quorum.Table) {
 	respondents := s.respondents(self, shards)
+	s.due = slices.DeleteFunc(s.due, func(node quorum.NodeID) bool { return s.fails(node) && !slices.Contains(respondents, node) })
 	s.answers = slices.DeleteFunc(slices.Clone(s.answers), func(a answer) bool { return !slices.Contains(respondents, a.node) })
 	s.unkept = v.unkept
 	// A keeper that has not answered yet is only asked.
@@ -113,8 +114,10 @@ func (s *shelf) plan(now time.Duration, v verdict, self quorum.NodeID, shards qu
 	if s.Keeps(self) && !v.exposed && slices.ContainsFunc(s.Keepers[:], func(node quorum.NodeID) bool { return s.of(node).version != 0 }) {
 		s.filled = s.filled || len(s.asking) == 0
 	}
+	// Nothing can be deleted until all three keepers answer, so while one does not, the others are left alone.
+	mayLeave := v.leaving && !slices.ContainsFunc(s.Keepers[:], s.fails)
 	switch {
-	case s.wanting() || s.waiting || v.leaving || slices.Contains(v.lacking, self):
+	case s.wanting() || s.waiting || mayLeave || slices.Contains(v.lacking, self):
 		s.askAgain(now, respondents...)
 	case len(v.lacking) > 0:
 		s.askAgain(now, v.lacking...)

@@ -66,8 +66,8 @@ type Keeper struct {
 	mu sync.Mutex
 	// shelves has those that concern this node, in key order.
 	shelves []*shelf
-	// calling has the nodes to which a question is on its way.
-	calling map[quorum.NodeID]bool
+	// calling has the nodes to which a question is on its way, and those that have left one unanswered.
+	calling map[quorum.NodeID]*call
 	// recheck asks for the store to be looked at now, and not at the next interval.
 	recheck bool
 }
@@ -76,7 +76,7 @@ type Keeper struct {
 func New(cfg Config) *Keeper {
 	k := &Keeper{
 		Config: cfg, rt: cfg.Runtime, wake: sched.NewSignal(), chores: sched.NewSignal(), deleting: sched.NewSemaphore(cfg.Runtime, 1),
-		start: cfg.Runtime.Uint64(), calling: map[quorum.NodeID]bool{},
+		start: cfg.Runtime.Uint64(), calling: map[quorum.NodeID]*call{},
 	}
 	inventoryMethod.Handle(cfg.Endpoint, k.serveInventory)
 	censusMethod.Handle(cfg.Endpoint, k.serveCensus)

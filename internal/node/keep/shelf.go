@@ -51,6 +51,8 @@ func (h heard) of(node quorum.NodeID) answer {
 	return answer{node: node}
 }
 
+func (h heard) fails(node quorum.NodeID) bool { return h.of(node).failing }
+
 // without returns the answers of all other nodes.
 func (h heard) without(node quorum.NodeID) []answer {
 	return slices.DeleteFunc(slices.Clone(h.answers), func(a answer) bool { return a.node == node })
@@ -70,11 +72,11 @@ func (h heard) kept(self quorum.NodeID, own extent.ByDay) (held [quorum.Replicas
 
 // shelf is this node's dealings with the other holders of one shelf. Keeper.mu guards it.
 //
-// It goes round in a cycle. Nodes are put in toAsk, and at askAt their questions are sent.
-// The answers are examined at examineAt, which puts nodes in toAsk again unless all is well.
+// It goes round in a cycle. Nodes are put in toAsk, and at askAt they are due, and are asked as soon as
+// no other call to them is under way. The answers are examined at examineAt, which puts nodes in toAsk again unless all is well.
 type shelf struct {
 	heard
-	toAsk, asking []quorum.NodeID
+	toAsk, due, asking []quorum.NodeID
 	// everyone says that toAsk is to be completed with all who may hold something.
 	everyone bool
 	// lacking is the keepers that will be told that they lack something.
@@ -102,6 +104,23 @@ func newShelf(record *quorum.Shelf) *shelf {
 	return &shelf{heard: heard{Shelf: record}, askAt: never, examineAt: never, lastAsked: -firstPause, pause: firstPause}
 }
 
+// file keeps an answer, and has the shelf examined once the others have come or are late.
+func (s *shelf) file(now time.Duration, a answer) {
+	s.answers, s.asking = append(s.without(a.node), a), exclude(s.asking, a.node)
+	s.untended = true
+	if len(s.asking) == 0 {
+		s.examineAt = now
+	} else {
+		s.examineAt = min(s.examineAt, max(now, s.lastAsked+stragglerWait))
+	}
+}
+
+// awaits reports whether answers are to come from nodes that gave their last.
+func (s *shelf) awaits(now time.Duration) bool {
+	answers := func(node quorum.NodeID) bool { return !s.fails(node) }
+	return len(s.asking) > 0 || slices.ContainsFunc(s.due, answers) || (len(s.toAsk) > 0 && s.askAt <= now)
+}
+
 // askEveryone begins a new round of questions as soon as the last one allows.
 func (s *shelf) askEveryone(now time.Duration) {
 	s.everyone, s.pause = true, firstPause
@@ -121,7 +140,7 @@ func (s *shelf) askSoon(now time.Duration, node quorum.NodeID) {
 // askAgain has some nodes asked after the present pause, unless they are being asked now.
 func (s *shelf) askAgain(now time.Duration, nodes ...quorum.NodeID) {
 	for _, node := range nodes {
-		if !slices.Contains(s.asking, node) {
+		if !slices.Contains(s.asking, node) && !slices.Contains(s.due, node) {
 			s.toAsk = include(s.toAsk, node)
 		}
 	}

@@ -68,8 +68,8 @@ func (s *Store) shrinkKnown(p *pendingEdit) error {
 	return errors.Join(err, s.mirror.Rewrite())
 }
 
-// Expire drops the days before horizon with their parts and claims, and makes
-// later writes to them no-ops. It frees their space even if the disk is too full to record it.
+// Expire drops the days before horizon with their parts and claims, and refuses
+// later writes to them. It frees their space even if the disk is too full to record it.
 func (s *Store) Expire(_ context.Context, horizon extent.Day) error {
 	if !s.isRunning() {
 		return ErrClosed

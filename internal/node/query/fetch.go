@@ -178,6 +178,9 @@ func (f *fetch) finish(list sourceList, req *readRequest) (p *scan.Page, spent [
 		for _, o := range fresh {
 			if o.err == nil {
 				f.noteSupply(&req.Selection, list[slices.Index(sources, o.node)], o.page)
+				if o.node != f.first && len(spent) == 0 {
+					f.putLast(f.first) // it was asked long before, and has still not answered
+				}
 			}
 			if spent = append(spent, o.node); o.err == nil || isFinal(o.err) {
 				return o.page, spent, o.err

@@ -75,7 +75,7 @@ func (d directory) sources(want extent.ByDay) (list sourceList) {
 	}
 	for i, src := range list {
 		a := d.heard.of(src.node)
-		list[i].doubtful = a.reply.Replaying
+		list[i].doubtful = a.reply.Replaying || d.isPutLast(src.node)
 		if !src.current {
 			list[i].lacks = d.sel.Share(want.Subtract(a.held), want)
 		}
@@ -137,8 +137,8 @@ func falseFirst(a, b bool) int {
 	return 1
 }
 
-// shortfalls remembers which keepers have lately lacked rows, so that one that
-// is being refilled does not cost every query a call.
+// shortfalls remembers which keepers have lately lacked rows or been overtaken, so that
+// one that is being refilled or has a slow disk does not cost every query a call.
 type shortfalls struct {
 	mu    sync.Mutex
 	until map[quorum.NodeID]time.Duration
@@ -150,9 +150,14 @@ func (r *Reader) noteSupply(sel *scan.Selection, src source, p *scan.Page) {
 	if sel.Share(due.Subtract(p.Read), due) <= shortShare {
 		return
 	}
+	r.putLast(src.node)
+}
+
+// putLast has closed days read from other nodes for a while.
+func (r *Reader) putLast(node quorum.NodeID) {
 	r.short.mu.Lock()
 	defer r.short.mu.Unlock()
-	r.short.until[src.node] = r.rt.Uptime() + shortFor
+	r.short.until[node] = r.rt.Uptime() + shortFor
 }
 
 // isDoubtful reports whether another keeper is likely to serve better.
@@ -160,6 +165,10 @@ func (r *Reader) isDoubtful(node quorum.NodeID) bool {
 	if r.cfg.Endpoint.Suspect(node) || r.cfg.Endpoint.Slow(node) || r.cfg.Endpoint.Healing(node) {
 		return true
 	}
+	return r.isPutLast(node)
+}
+
+func (r *Reader) isPutLast(node quorum.NodeID) bool {
 	r.short.mu.Lock()
 	defer r.short.mu.Unlock()
 	return r.rt.Uptime() < r.short.until[node]

@@ -44,6 +44,7 @@ const (
 	working batchState = iota
 	waiting            // for the source
 	stopped
+	committing // it has done with the source
 )
 
 // callBytes returns about how much the awaited call brings.
@@ -116,6 +117,14 @@ func (f *Fetcher) answered(b *batch, bytes int64, err error) error {
 		return errStopped
 	}
 	return err
+}
+
+// startCommit lets the batch's source begin the next, while this one waits for its syncs.
+func (f *Fetcher) startCommit(b *batch) {
+	f.mu.Lock()
+	b.state = committing
+	f.mu.Unlock()
+	f.changed.Notify()
 }
 
 // flushFor has a source flush, and queues the copying of the new parts.

@@ -44,7 +44,7 @@ func (f *Fetcher) askOffers(ctx context.Context, from quorum.NodeID, req *offerR
 func (f *Fetcher) copySlices(ctx, reading context.Context, b *batch) error {
 	var small int
 	for _, j := range b.jobs {
-		if j.bytes <= store.MaxPackedBytes {
+		if j.bytes <= store.MaxPackedBytes || j.slice.Sieve != nil {
 			small++
 		}
 	}
@@ -65,6 +65,7 @@ func (f *Fetcher) copySlices(ctx, reading context.Context, b *batch) error {
 		}
 		at = max(end, at+1)
 	}
+	f.startCommit(b)
 	if failure := intake.Commit(); failure != nil {
 		for i := range b.errs {
 			b.errs[i] = failure

@@ -17,6 +17,8 @@ const (
 	// A source runs batchesPerSource batches at once, or more until minBatches run in all. A few
 	// keep the disk busy, and more only take cores and fsyncs from requests.
 	batchesPerSource, minBatches, maxBatches = 2, 4, 16
+	// So many batches may be committing beside those, so that copying does not stop for syncs.
+	overlappedCommits = 4
 	// jobsPerBatch is the most jobs that share their calls and syncs.
 	jobsPerBatch = 64
 	// After a cycle that got nowhere, no other begins for a time that doubles between these.
@@ -136,7 +138,9 @@ type deal struct {
 	// These count the running batches too. A flush is only waited for, and so is counted apart.
 	copies, flushes map[quorum.NodeID]int
 	allCopies       int
-	bytes           int64
+	// commits counts the batches that have done with their sources, apart from the rest.
+	commits int
+	bytes   int64
 }
 
 func (q *queue) newDeal(least Urgency) *deal {
@@ -153,6 +157,10 @@ func (q *queue) newDeal(least Urgency) *deal {
 func (d *deal) count(b *batch) {
 	if b.kind == flushing {
 		d.flushes[b.node]++
+		return
+	}
+	if b.state == committing && d.commits < overlappedCommits {
+		d.commits++
 		return
 	}
 	d.copies[b.node]++

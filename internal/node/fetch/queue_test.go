@@ -132,6 +132,18 @@ func TestASourceThatMergedTooMuchTakesNothingOver(t *testing.T) {
 	require.Zero(t, bytes["c"])
 }
 
+func TestABatchThatIsCommittingMakesRoomForTheNext(t *testing.T) {
+	q := newQueue()
+	q.planned(1, TwoCopies, 400, sourceOf("b", offered(1, 400, 1600)))
+	var started int
+	for batches := q.start(0); len(batches) > 0; batches = q.start(0) {
+		for _, b := range batches {
+			b.state, started = committing, started+1
+		}
+	}
+	require.Equal(t, minBatches+overlappedCommits, started)
+}
+
 func TestASlowSourceHasFewerAndSmallerCalls(t *testing.T) {
 	at := func(bytesPerSecond int64) window { return speed{bytesPerSecond, time.Second, time.Second}.window() }
 	require.Equal(t, window{callBytes, smallCallsAhead}, at(100*mebibyte))

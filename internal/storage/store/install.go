@@ -162,7 +162,7 @@ func (in *Intake) Commit() error {
 	if len(placed) == 0 {
 		return failure
 	}
-	edit := new(index.Edit)
+	edit := &index.Edit{Bulk: true}
 	for _, j := range in.jobs {
 		if ofDay := slices.DeleteFunc(slices.Clone(placed), func(c copied) bool { return c.job != j }); len(ofDay) > 0 {
 			j.listCopies(ofDay)

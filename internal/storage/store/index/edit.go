@@ -29,6 +29,9 @@ type Edit struct {
 	Shelves *[]byte `cbor:"9,keyasint,omitzero" json:"shelves,omitzero"`
 	// ScrubStep is the step of its turn with which the continuous scrub goes on.
 	ScrubStep *uint64 `cbor:"10,keyasint,omitzero" json:"scrub_step,omitzero"`
+
+	// Bulk is not stored. It says that the edit only adds parts, and that many like it may follow.
+	Bulk bool `cbor:"-" json:"-"`
 }
 
 // Log is the whole list of the segments that a start must read.

@@ -23,6 +23,8 @@ const (
 	// minTailBytes and 1/tailShare of its size.
 	minTailBytes = 256 << 10
 	tailShare    = 4
+	// A checkpoint drops nothing of edits that only add parts, so those may make the tail this much longer.
+	addedTailBytes = 32 << 20
 )
 
 // File is the index on disk. It is not safe for concurrent use.
@@ -94,7 +96,11 @@ func (f *File) Commit(edits []*Edit, checkpoint func() []*Edit) error {
 			f.Close()
 		}
 	}
-	if f.writer == nil || f.writer.Size() > f.base+max(minTailBytes, f.base/tailShare) {
+	tail := max(minTailBytes, f.base/tailShare)
+	if !slices.ContainsFunc(edits, func(e *Edit) bool { return !e.Bulk }) {
+		tail += addedTailBytes
+	}
+	if f.writer == nil || f.writer.Size() > f.base+tail {
 		err := f.replace(append(checkpoint(), edits...))
 		if f.writer == nil || err == nil {
 			return err

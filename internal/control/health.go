@@ -10,6 +10,9 @@ import (
 // fullBelow is the share of a disk that is free, under which a node whose disk has failed stays evicted.
 const fullBelow = 0.02
 
+// exhaustedBelow is the free bytes under which such a disk counts as failed before any write has.
+const exhaustedBelow = 64 << 10
+
 // review has the judge weigh the nodes' latest reports, and sets each node's health. The caller holds u.mu.
 func (u *upkeep) review(nodes []placement.Node, passed time.Duration) {
 	var evidence []health.Node
@@ -18,6 +21,7 @@ func (u *upkeep) review(nodes []placement.Node, passed time.Duration) {
 			continue
 		}
 		e := health.Node{ID: n.ID, Zone: n.Zone, Full: float64(n.FreeBytes) < fullBelow*float64(n.TotalBytes)}
+		e.Exhausted = e.Full && n.FreeBytes < exhaustedBelow
 		if n.Live {
 			e.Report = &u.presence(n.ID).beat.Health
 		}

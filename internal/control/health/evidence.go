@@ -26,6 +26,8 @@ type Node struct {
 	Report *Report
 	// Full says that its disk has next to no room, which keeps an evicted node out although it is asked to write nothing.
 	Full bool
+	// Exhausted says that it has none at all. Commits go on only until the room that the log has set aside is used.
+	Exhausted bool
 }
 
 // finding is what the evidence of one moment says of a node.
@@ -105,6 +107,8 @@ func (e evidence) weigh(n Node, inTouchFor time.Duration) finding {
 	switch {
 	case disk.Failure != "":
 		return finding{Failed, disk.Failure}
+	case n.Exhausted:
+		return finding{Failed, "its disk is full"}
 	case unanswered >= minWatchers && 2*unanswered > watchers && inTouchFor >= arrivalGrace:
 		return finding{Unreachable, fmt.Sprintf("%d of the %d nodes that watch it get no answer at its address", unanswered, watchers)}
 	case StandsOut(disk.Sync, e.usualSync, slowSync):

@@ -61,7 +61,7 @@ func (j *Judge) Review(nodes []Node, passed, evictAfter time.Duration) []Verdict
 			c.evictedFor += passed
 		}
 		if n.Report == nil {
-			c.lose()
+			c.lose(min(passed, maxStep))
 			continue
 		}
 		f := e.weigh(n, c.inTouchFor)
@@ -101,11 +101,12 @@ func resume(n Node, evictAfter time.Duration) *nodeCase {
 }
 
 // lose notes that the node is out of touch. That is dealt with as any death is, and only an eviction outlasts it.
-func (c *nodeCase) lose() {
+// Its time unwell only fades, or a node that is so slow as to beat late now and then would never be evicted.
+func (c *nodeCase) lose(step time.Duration) {
 	c.inTouchFor, c.wellFor = 0, 0
 	if !c.Evicted {
 		c.State, c.Reason = OK, ""
-		c.unwellFor = 0
+		c.unwellFor = max(c.unwellFor-step/2, 0)
 	}
 }
 

@@ -129,3 +129,24 @@ func TestStrikesAreForgottenAfterAnHour(t *testing.T) {
 		f.after(3600)
 	}
 }
+
+func TestASlowNodeThatSometimesBeatsLateIsEvicted(t *testing.T) {
+	f := newFleet(6)
+	f.disk(0).Sync = time.Second
+	report := f.nodes[0].Report
+	for range 3 {
+		f.nodes[0].Report = report
+		f.after(7)
+		f.nodes[0].Report = nil
+		f.after(1)
+	}
+	require.Equal(t, []quorum.NodeID{"n0"}, f.after(1))
+}
+
+func TestADiskWithNoRoomHasFailedBeforeAnyWriteHas(t *testing.T) {
+	f := newFleet(6)
+	f.nodes[0].Full = true
+	require.Empty(t, f.after(60))
+	f.nodes[0].Exhausted = true
+	require.Equal(t, []quorum.NodeID{"n0"}, f.after(15))
+}

@@ -79,7 +79,7 @@ func (p *planner) moveBack(s *shard, seat int) {
 func (p *planner) cover(s *shard, seat int) {
 	away := s.members[seat]
 	gone := away.Quiet >= p.patience(away) || away.Forgotten
-	if (!gone && !away.Evicted) || !p.mayLeave(s, seat) || !p.pace.admits() {
+	if (!gone && !away.Evicted) || (!gone && p.waitsItsTurn(s, away)) || !p.mayLeave(s, seat) || !p.pace.admits() {
 		return
 	}
 	standsFor, why := s.Members[seat].For, "the member is quiet"

@@ -1,7 +1,11 @@
 package placement
 
 import (
+	"math"
+	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -55,4 +59,18 @@ func (p *pacer) charge(s *shard, spread time.Duration) time.Duration {
 func (p *planner) beginPaced(s *shard, seat int, to *node, standsFor quorum.NodeID, why string, spread time.Duration) {
 	p.begin(s, seat, to, standsFor, why)
 	p.steps[len(p.steps)-1].Cost = p.pace.charge(s, spread)
+}
+
+// slowSpread is the share of StandInAfter over which the seats of a node that is only slow are moved.
+const slowSpread = 0.3
+
+// waitsItsTurn reports whether an evicted member keeps its seat a little longer. Requests go round a slow member,
+// so there is no hurry, and they would feel all its seats moving at once. They cannot go round two.
+func (p *planner) waitsItsTurn(s *shard, away *node) bool {
+	otherUnwell := slices.ContainsFunc(s.members[:], func(n *node) bool { return n != away && !n.Well() })
+	if otherUnwell || !away.Live || !away.Health.Works() {
+		return false
+	}
+	turn := float64(xxh3.HashSeed(nil, s.Keys.First.Hi^s.Keys.First.Lo)) / math.MaxUint64
+	return away.EvictedFor.Seconds() < turn*slowSpread*p.StandInAfter.Seconds()
 }

@@ -53,6 +53,8 @@ func (m *Monitor) checkDisk() {
 
 	commitTime := pulse.Took / time.Duration(max(pulse.Groups, 1))
 	doubted := max(commitTime, pulse.UnderWay) >= detourAbove || d.trialErr != nil || storeErr != nil || evicted
+	// One slow trial shows nothing, so an idle disk does not wait for its second.
+	unconfirmed := d.sync.last >= detourAbove && d.sync.before < detourAbove
 	stalled := pulse.UnderWay
 	switch {
 	case d.trying:
@@ -60,7 +62,7 @@ func (m *Monitor) checkDisk() {
 	case pulse.Groups > 0 && !doubted:
 		d.sync.add(commitTime)
 		d.steppedAt = now
-	case doubted || now-d.steppedAt >= idleTrialEvery:
+	case unconfirmed || doubted || now-d.steppedAt >= idleTrialEvery:
 		d.trying, d.steppedAt = true, now
 		m.rt.Go(func() { m.tryDisk(evicted) })
 	}

@@ -8,6 +8,9 @@ var healthBugs = []bug{
 	{"health: an idle disk is never tried", "TestAnIdleNodeFindsThatItsDiskHasFailed", []edit{
 		{"node/vitals/disk.go", "doubted || now-d.steppedAt >= idleTrialEvery", "doubted"},
 	}},
+	{"health: an idle disk waits for its second trial", "TestASlowNodeStandsInWhenNoOtherCan", []edit{
+		{"node/vitals/disk.go", "case unconfirmed || doubted", "case (unconfirmed && false) || doubted"},
+	}},
 	{"health: there is no back-off", "TestANodeThatFailsAgainWaitsLonger", []edit{
 		{"control/health/judge.go", "evictAfter<<c.Strikes", "evictAfter"},
 	}},

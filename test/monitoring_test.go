@@ -73,6 +73,8 @@ func TestStatusShowsWhenTheCertificateExpires(t *testing.T) {
 	status, err := f.victim.Admin.Status(f.ctx)
 	require.NoError(t, err)
 	require.WithinDuration(t, time.Now().AddDate(5, 0, 0), status.Nodes[0].CertificateExpiry, 72*time.Hour)
+	require.Len(t, status.Nodes[0].Authorities, 1)
+	require.Contains(t, status.Nodes[0].Authorities[0], "Stemma cluster authority")
 }
 
 func TestANodeExportsTheStatusOfTheCluster(t *testing.T) {

@@ -23,6 +23,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 	"github.com/corvane-telemetry/stemma/internal/node/shardload"
 	"github.com/corvane-telemetry/stemma/internal/node/vitals"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/compact"
@@ -57,9 +58,9 @@ type Config struct {
 	BucketDir disk.Dir
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
-	// Version and CertificateExpiry, which may be nil, are only shown in status.
-	Version           string
-	CertificateExpiry func() time.Time
+	// Version and Credentials, which may be nil, are only shown in status.
+	Version     string
+	Credentials *creds.Credentials
 	// OnCommit, if set, sees each write that this node has queued in its log. It must not block.
 	OnCommit func(rows.Write)
 	// Overloaded, if set, returns an error while the process has no memory for more rows.
@@ -206,7 +207,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	})
 	n.Admin = admin.New(admin.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
-		Version: cfg.Version, CertificateExpiry: cfg.CertificateExpiry, Fetcher: n.Fetcher, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
+		Version: cfg.Version, Credentials: cfg.Credentials, Fetcher: n.Fetcher, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
 	})
 	n.watchdog = &watchdog{rt: rt, log: log, probes: n.probes()}
 	return n, nil

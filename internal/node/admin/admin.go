@@ -25,6 +25,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/keep"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/compact"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -40,20 +41,19 @@ const (
 
 // Config is the parts of a node that Admin looks at.
 type Config struct {
-	Runtime   sched.Runtime
-	Endpoint  *rpc.Endpoint
-	View      *member.View
-	Session   *member.Session
-	Store     *store.Store
-	Repairer  *repair.Repairer
-	Fetcher   *fetch.Fetcher
-	Keeper    *keep.Keeper
-	Compactor *compact.Compactor
-	Log       *slog.Logger
-	Metrics   prometheus.Registerer // may be nil
-	Version   string
-	// CertificateExpiry, if set, returns when the node's certificate expires, or the zero time if it has none.
-	CertificateExpiry func() time.Time
+	Runtime     sched.Runtime
+	Endpoint    *rpc.Endpoint
+	View        *member.View
+	Session     *member.Session
+	Store       *store.Store
+	Repairer    *repair.Repairer
+	Fetcher     *fetch.Fetcher
+	Keeper      *keep.Keeper
+	Compactor   *compact.Compactor
+	Log         *slog.Logger
+	Metrics     prometheus.Registerer // may be nil
+	Version     string
+	Credentials *creds.Credentials // may be nil
 }
 
 // Admin is one node's end of the admin API. It is safe for concurrent use.

@@ -64,6 +64,7 @@ type report struct {
 	Version    string
 	// CertificateExpiry is in Unix seconds, and 0 if it has no certificate.
 	CertificateExpiry int64
+	Authorities       []string
 	// Bound says that it has yet to hear the end of a rebuild of control.
 	Bound  bool
 	Shards []repair.ShardStatus
@@ -96,9 +97,7 @@ func (a *Admin) serveReport(ctx context.Context, req *reportRequest) (*report, e
 		Parts: stats.Parts, Claims: stats.Claims, Bytes: stats.Bytes,
 		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, DiskError: stats.DiskError,
 	}
-	if a.cfg.CertificateExpiry != nil {
-		r.CertificateExpiry = max(a.cfg.CertificateExpiry().Unix(), 0)
-	}
+	r.CertificateExpiry, r.Authorities = max(a.cfg.Credentials.Expiry().Unix(), 0), a.cfg.Credentials.Authorities()
 	if stats.Quarantined > 0 {
 		r.Quarantined = a.quarantined()
 	}

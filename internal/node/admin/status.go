@@ -197,6 +197,7 @@ func (w witness) status() NodeStatus {
 	}
 	r := w.report
 	n.Up, n.Proven, n.Version = true, r.Registered, r.Version
+	n.Authorities = r.Authorities
 	if r.CertificateExpiry != 0 {
 		n.CertificateExpiry = time.Unix(r.CertificateExpiry, 0).UTC()
 	}

@@ -90,8 +90,9 @@ type NodeStatus struct {
 	Up      bool          `json:"up"`
 	Error   string        `json:"error,omitempty"`
 	Version string        `json:"version"`
-	// CertificateExpiry is absent in a cluster without credentials.
+	// CertificateExpiry and the names of the Authorities that it trusts are absent in a cluster without credentials.
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
+	Authorities       []string  `json:"authorities,omitempty"`
 	// Health is ok, slow, failed or unreachable, and HealthReason says why it is not ok.
 	// Evicted says that others stand in for it until it has been well for a while.
 	Health       string `json:"health"`

@@ -81,6 +81,7 @@ func certificateWarnings(nodes []NodeStatus, now time.Time) []string {
 		return nil
 	}
 	first := slices.MinFunc(expiring, func(a, b NodeStatus) int { return a.CertificateExpiry.Compare(b.CertificateExpiry) })
-	return []string{fmt.Sprintf("the certificate of %s expires on %s, and no process will then reach another: run `stemma credentials renew`, and copy it out",
+	return []string{fmt.Sprintf("the certificate of %s expires on %s, and it cannot be reached after that: "+
+		"run `stemma credentials renew` and copy it out, or replace the files of --tls-cert",
 		inline(idsOf(expiring...), maxInline), first.CertificateExpiry.Format(time.DateOnly))}
 }

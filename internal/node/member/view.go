@@ -286,5 +286,6 @@ func (v *View) learnLocked(nodes []quorum.Node) {
 	}
 	if learnt {
 		v.roster = slices.SortedFunc(maps.Values(v.nodes), func(a, b quorum.Node) int { return cmp.Compare(a.ID, b.ID) })
+		v.endpoint.SetZones(v.roster)
 	}
 }

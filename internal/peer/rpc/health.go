@@ -29,6 +29,7 @@ type health struct {
 	rt     sched.Runtime
 	mu     sync.Mutex
 	silent map[quorum.NodeID]silence
+	zones  zoneSilences
 	// late has the nodes that have lately taken long over a small call, and slow those that are known to be slow.
 	late map[quorum.NodeID]struct{}
 	slow []quorum.NodeID
@@ -60,6 +61,7 @@ func (h *health) asked(n quorum.NodeID) time.Duration {
 	}
 	s.last = now
 	h.silent[n] = s
+	h.zones.asked(n, now)
 	return now
 }
 
@@ -76,6 +78,7 @@ func (h *health) answered(n quorum.NodeID, late bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.silent, n)
+	h.zones.answered(n)
 	if late {
 		h.late[n] = struct{}{}
 	}
@@ -132,16 +135,16 @@ func (e *Endpoint) Slow(n quorum.NodeID) bool {
 	return slices.Contains(h.slow, n) || slices.ContainsFunc(h.outrun[:], isOutrun)
 }
 
-// Silence returns how long n has left every call unanswered, and whether any of them failed.
+// Silence returns how long n, or all of its zone, has left every call unanswered, and whether any call to n failed.
 func (e *Endpoint) Silence(n quorum.NodeID) (length time.Duration, failed bool) {
 	h := &e.health
 	now := h.rt.Uptime()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if s, ok := h.silent[n]; ok && now-s.last < forgiveAfter {
-		return now - s.first, s.failed
+		length, failed = now-s.first, s.failed
 	}
-	return 0, false
+	return max(length, h.zones.length(n, now)), failed
 }
 
 // Suspect reports whether calls to n have lately failed or gone unanswered.

@@ -3,6 +3,7 @@ package ingest
 import (
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,8 +23,11 @@ type cell struct {
 // stream numbers the writes that this process coordinates in one cell. It lives
 // only in memory, under a random id, so no restart or old disk can reuse a write id.
 type stream struct {
+	keys extent.Range
 	last extent.WriteID
 	used time.Duration
+	// busy says that it is in streams.busy.
+	busy bool
 }
 
 // streams is this process's streams. Its lock is held from drawing an id until
@@ -31,19 +35,33 @@ type stream struct {
 type streams struct {
 	sync.Mutex
 	byCell map[cell]*stream
+	// busy has those that InFlight has yet to find quiet. After a backfill they are few among many.
+	busy []*stream
+	// purged is the day before which there are none.
+	purged extent.Day
+}
+
+// begin starts a stream, and forgets those of the days that are no longer kept.
+func (ss *streams) begin(c cell, id extent.StreamID, purgeLine extent.Day) *stream {
+	if ss.byCell == nil {
+		ss.byCell = map[cell]*stream{}
+	}
+	if purgeLine != ss.purged {
+		maps.DeleteFunc(ss.byCell, func(old cell, _ *stream) bool { return old.day < purgeLine })
+		ss.purged = purgeLine
+	}
+	ss.byCell[c] = &stream{keys: c.keys, last: extent.WriteID{Stream: id}}
+	return ss.byCell[c]
 }
 
 // nextID draws the id of a write. The caller holds r.streams.
 func (r *Router) nextID(c cell) extent.WriteID {
 	s := r.streams.byCell[c]
 	if s == nil || s.last.Seq == math.MaxUint32-1 {
-		if r.streams.byCell == nil {
-			r.streams.byCell = map[cell]*stream{}
-		}
-		purgeLine := r.view.PurgeLine()
-		maps.DeleteFunc(r.streams.byCell, func(old cell, _ *stream) bool { return old.day < purgeLine })
-		s = &stream{last: extent.WriteID{Stream: extent.StreamID(r.rt.Uint64())}}
-		r.streams.byCell[c] = s
+		s = r.streams.begin(c, extent.StreamID(r.rt.Uint64()), r.view.PurgeLine())
+	}
+	if !s.busy {
+		s.busy, r.streams.busy = true, append(r.streams.busy, s)
 	}
 	s.last.Seq++
 	s.used = r.rt.Uptime()
@@ -61,8 +79,12 @@ func (r *Router) InFlight(peer quorum.NodeID, keys extent.Ranges) extent.IDs {
 		runs = append(runs, extent.Run{Stream: id.Stream, First: id.Seq, Last: math.MaxUint32})
 	}
 	now := r.rt.Uptime()
-	for c, s := range r.streams.byCell {
-		if now-s.used < quietStream && keys.Overlaps(c.keys) {
+	r.streams.busy = slices.DeleteFunc(r.streams.busy, func(s *stream) bool {
+		s.busy = now-s.used < quietStream
+		return !s.busy
+	})
+	for _, s := range r.streams.busy {
+		if keys.Overlaps(s.keys) {
 			from(extent.WriteID{Stream: s.last.Stream, Seq: s.last.Seq + 1})
 		}
 	}

@@ -31,8 +31,8 @@ type censusQuestion struct {
 	Version quorum.Epoch
 	From    extent.Day
 	// Guess is the digest of what the asker expects to hear. If it is right, no extents are sent.
-	Guess extent.Digest
-	Sized bool
+	Guess           extent.Digest
+	Sized, OnlySize bool
 }
 
 type censusAnswer struct {
@@ -53,6 +53,8 @@ type Piece struct {
 	Expected extent.ByDay
 	// Sized asks for the sizes of the copies too, which cost more to find.
 	Sized bool
+	// OnlySize asks one keeper for that alone.
+	OnlySize bool
 }
 
 // Pieces cuts a shard at the edges of its shelves.
@@ -68,6 +70,17 @@ func Pieces(history quorum.History, shard *quorum.Record, from extent.Day) []Pie
 
 // Holders returns every node that the records name as a holder of the piece.
 func (p Piece) Holders() []quorum.NodeID { return include(p.Shelf.Holders(), p.Shard.Holders()...) }
+
+// question returns what to ask about the piece, and whom.
+func (p Piece) question(absent func(quorum.NodeID) bool) (censusQuestion, []quorum.NodeID) {
+	q := censusQuestion{Keys: p.Keys, Version: p.Shelf.Version, From: p.From, Sized: p.Sized, OnlySize: p.OnlySize}
+	if p.OnlySize {
+		keepers := slices.DeleteFunc(p.Shelf.Owners(), absent)
+		return q, keepers[:min(len(keepers), 1)]
+	}
+	q.Guess = p.Expected.Digest()
+	return q, slices.DeleteFunc(p.Holders(), absent)
+}
 
 // Copy is what one node holds of a piece.
 type Copy struct {
@@ -95,8 +108,8 @@ func (k *Keeper) Stamp() uint64 {
 func (k *Keeper) Census(ctx context.Context, open extent.Day, pieces []Piece, absent func(quorum.NodeID) bool) [][]Copy {
 	requests, asked := map[quorum.NodeID]*censusRequest{}, map[quorum.NodeID][]int{}
 	for i, p := range pieces {
-		q := censusQuestion{Keys: p.Keys, Version: p.Shelf.Version, From: p.From, Guess: p.Expected.Digest(), Sized: p.Sized}
-		for _, node := range slices.DeleteFunc(p.Holders(), absent) {
+		q, holders := p.question(absent)
+		for _, node := range holders {
 			if requests[node] == nil {
 				requests[node] = &censusRequest{Open: open}
 			}
@@ -154,13 +167,16 @@ func (k *Keeper) serveCensus(ctx context.Context, req *censusRequest) (*[]census
 		if slices.ContainsFunc(own, func(s *quorum.Shelf) bool { return s.Version > q.Version }) {
 			a.Newer = own
 		}
+		if q.Sized {
+			a.Bytes = k.Store.SizeOn(q.Keys, q.From, req.Open-1)
+		}
+		if q.OnlySize {
+			continue
+		}
 		if held := k.Store.Held(q.Keys, q.From, req.Open-1); held.Digest() == q.Guess {
 			a.Guessed = true
 		} else {
 			a.Held = held
-		}
-		if q.Sized {
-			a.Bytes = k.Store.SizeOn(q.Keys, q.From, req.Open-1)
 		}
 	}
 	return &answers, nil

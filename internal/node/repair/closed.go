@@ -32,11 +32,41 @@ type closedSummary struct {
 	source *closedDays
 }
 
+func newClosedMemory() *closedMemory {
+	return &closedMemory{days: &closedDays{}, shards: map[extent.Range]*closedSummary{}, heard: map[extent.Range]heardDays{}}
+}
+
 // closedMemory has the last of each.
 type closedMemory struct {
 	mu     sync.Mutex
 	days   *closedDays
 	shards map[extent.Range]*closedSummary
+	// heard has, for a shard, the last closed days of a peer that differed from this node's.
+	heard map[extent.Range]heardDays
+}
+
+type heardDays struct {
+	sum   uint64
+	cells []store.Cell
+}
+
+// recognize returns the closed days of a shard that have a digest, if this node has those or has just heard them.
+// A stand-in's differ from the other members' for as long as it sits, and status asks about them at every poll.
+func (m *closedMemory) recognize(keys extent.Range, own *closedSummary, sum uint64) (cells []store.Cell, ok bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, known := range []heardDays{{}, {own.sum, own.cells}, m.heard[keys]} {
+		if known.sum == sum {
+			return known.cells, true
+		}
+	}
+	return nil, false
+}
+
+func (m *closedMemory) hear(keys extent.Range, sum uint64, cells []store.Cell) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.heard[keys] = heardDays{sum, cells}
 }
 
 // closedDays returns the days from from that are before open.
@@ -115,8 +145,10 @@ func (s *closedSummary) next(days *closedDays, keys extent.Range) *closedSummary
 func (m *closedMemory) keepOnly(records quorum.Table) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	maps.DeleteFunc(m.shards, func(keys extent.Range, _ *closedSummary) bool {
+	gone := func(keys extent.Range) bool {
 		rec := records.At(keys.First)
 		return rec == nil || rec.Keys != keys
-	})
+	}
+	maps.DeleteFunc(m.shards, func(keys extent.Range, _ *closedSummary) bool { return gone(keys) })
+	maps.DeleteFunc(m.heard, func(keys extent.Range, _ heardDays) bool { return gone(keys) })
 }

@@ -47,6 +47,9 @@ type sightedPiece struct {
 	stuck   *Past
 	version quorum.Epoch
 	until   time.Duration
+	// whole is set while a keeper is away. It is from before that, and kept rests on it, so
+	// that neither the keeper's absence nor its return has all the days counted again.
+	whole *sightedPiece
 }
 
 // of returns what is remembered of a shard, or nil. Around a doubt
@@ -71,6 +74,22 @@ func (r *Repairer) stillStuck(t *Terms, seen *sightedPiece, shelf *quorum.Shelf)
 		seen.version == shelf.Version && r.rt.Uptime() < seen.until && len(t.Leaving) == 0
 }
 
+// lacksOnlyKeepers reports whether a piece is as it was seen, but that one or two of its keepers are away or unwell.
+func (t *Terms) lacksOnlyKeepers(seen *sightedPiece, shelf *quorum.Shelf) bool {
+	if seen == nil || seen.short || seen.keepers != shelf.Keepers || len(shelf.Former)+len(t.Leaving) > 0 || shelf.Unsure {
+		return false
+	}
+	var away int
+	for i, stamp := range t.stampsOf(seen.keepers) {
+		if stamp == 0 {
+			away++
+		} else if stamp != seen.stamps[i] {
+			return false
+		}
+	}
+	return away > 0 && away < quorum.Replicas
+}
+
 // recall returns a copy of what is remembered of a shard, less what the terms have put out of date.
 // It marks as Sized the pieces that were short of a copy.
 func (r *Repairer) recall(t *Terms, rec *quorum.Record, pieces []keep.Piece) *sighting {
@@ -81,10 +100,20 @@ func (r *Repairer) recall(t *Terms, rec *quorum.Record, pieces []keep.Piece) *si
 	}
 	var valid []extent.Range
 	for i, p := range pieces {
-		switch seen := old.pieces[p.Keys]; {
-		case r.stillKept(t, seen):
-			s.pieces[p.Keys], valid = seen, append(valid, p.Keys)
-		case r.stillStuck(t, seen, p.Shelf):
+		seen := old.pieces[p.Keys]
+		whole := seen
+		if seen != nil && seen.whole != nil {
+			whole = seen.whole
+		}
+		switch stuck := r.stillStuck(t, seen, p.Shelf); {
+		case r.stillKept(t, whole):
+			s.pieces[p.Keys], valid = whole, append(valid, p.Keys)
+		case t.lacksOnlyKeepers(whole, p.Shelf):
+			if !stuck {
+				seen = &sightedPiece{keepers: whole.keepers, short: true, whole: whole}
+			}
+			s.pieces[p.Keys], valid, pieces[i].Sized = seen, append(valid, p.Keys), true
+		case stuck && seen.whole == nil:
 			s.pieces[p.Keys] = seen
 		default:
 			pieces[i].Sized = seen != nil && seen.short
@@ -196,6 +225,11 @@ func (r *Repairer) uncounted(t *Terms, pt *pastTally) (ask []keep.Piece) {
 			ask = append(ask, pt.expecting(p))
 		case seen.stuck != nil:
 			pt.add(*seen.stuck)
+		case seen.whole != nil:
+			p = pt.expecting(p)
+			if p.OnlySize = len(p.Expected.Subtract(pt.seen.kept)) == 0; len(p.Expected) > 0 {
+				ask = append(ask, p)
+			}
 		default:
 			sighted = append(sighted, p.Keys)
 		}
@@ -257,6 +291,9 @@ type pieceCount struct {
 }
 
 func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []keep.Copy) (c pieceCount) {
+	if p.OnlySize {
+		return countWithoutKeepers(t, p, copies)
+	}
 	self, undecided := pt.own.node, pt.undecided()
 	held := make([]extent.ByDay, len(copies))
 	var bytes int64
@@ -335,6 +372,25 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 	return c
 }
 
+// countWithoutKeepers counts a piece that was seen on three keepers, of which some are now away.
+func countWithoutKeepers(t *Terms, p keep.Piece, copies []keep.Copy) (c pieceCount) {
+	bytes := int64(1)
+	for _, one := range copies {
+		bytes = max(bytes, one.Bytes)
+	}
+	for _, keeper := range p.Shelf.Keepers {
+		if t.stamp(keeper) == 0 {
+			c.Lacking = append(c.Lacking, Lack{Keeper: keeper, Bytes: bytes})
+		}
+	}
+	if c.Short, c.hopeless = true, len(copies) > 0; len(c.Lacking) == 1 {
+		c.BytesOnTwo = bytes
+	} else {
+		c.BytesOnOne = bytes
+	}
+	return c
+}
+
 // heldBy returns a node's share, which is empty if it did not answer or does not count.
 func heldBy(t *Terms, shares []share, node quorum.NodeID) extent.Extent {
 	if i := slices.IndexFunc(shares, func(s share) bool { return s.node == node }); i >= 0 && !t.excludes(node) {
@@ -365,9 +421,12 @@ func (r *Repairer) fileCount(t *Terms, pt *pastTally, p keep.Piece, c pieceCount
 		pt.unheld = extent.UnionByDay(pt.unheld, c.unheld)
 	}
 	seen := &sightedPiece{keepers: p.Shelf.Keepers, stamps: t.stampsOf(p.Shelf.Keepers), version: p.Shelf.Version, short: c.Short}
-	if old := pt.seen.pieces[p.Keys]; old != nil && old.keepers != seen.keepers {
-		delete(pt.seen.pieces, p.Keys) // what was kept rests on other keepers, so the next check starts afresh
-		return
+	if old := pt.seen.pieces[p.Keys]; old != nil {
+		if old.keepers != seen.keepers {
+			delete(pt.seen.pieces, p.Keys) // what was kept rests on other keepers, so the next check starts afresh
+			return
+		}
+		seen.whole = old.whole
 	}
 	switch {
 	case c.hopeless:

@@ -71,7 +71,7 @@ type Repairer struct {
 	// work is the Fetcher's signal that there may be new wants.
 	work      sched.Signal
 	surveyed  sched.Broadcast
-	closed    closedMemory
+	closed    *closedMemory
 	sightings sightings
 	shortages shortages
 	// covered is from the last check, so that the next costs only what has changed.
@@ -99,7 +99,7 @@ func New(cfg Config) *Repairer {
 		untidy: cfg.Keeper.Untidy, work: cfg.Fetcher.Work(),
 		partners: map[quorum.NodeID]*partner{}, lagging: map[extent.Range]lag{}, completing: map[quorum.Ref][]quorum.NodeID{},
 	}
-	r.closed.days, r.closed.shards = &closedDays{}, map[extent.Range]*closedSummary{}
+	r.closed = newClosedMemory()
 	r.phase = time.Duration(r.rt.Uint64() % uint64(cfg.SyncInterval))
 	r.register(cfg.Metrics)
 	survey.Handle(cfg.Endpoint, r.serveSurvey)

@@ -109,7 +109,7 @@ type holding struct {
 	scope  scope
 	closed uint64
 	// cells is its summary, and differing the days of that which the asker did not match.
-	// Closed days are among them if they were compared one by one, or an inquiry found them all the same.
+	// Closed days are among them if they were compared one by one, or in an inquiry between members.
 	cells, differing    []store.Cell
 	inFlight, undecided extent.IDs
 	abandoned           extent.ByDay
@@ -156,10 +156,8 @@ func (r *Repairer) scopeOf(rec *quorum.Record, peer quorum.NodeID, why purpose) 
 	switch {
 	case why == standIn && r.stayingMembersDiffer(rec):
 		return everyDay
-	case why >= catchUp, knowsAll(rec, self) && knowsAll(rec, peer):
+	case why >= catchUp, knowsAll(rec, self) && knowsAll(rec, peer), why == inquiry && rec.Member(self) != nil && rec.Member(peer) != nil:
 		return closedSum
-	case why == inquiry && rec.Member(self) != nil && rec.Member(peer) != nil:
-		return everyDay
 	}
 	return openDays
 }
@@ -174,7 +172,7 @@ func (r *Repairer) put(ctx context.Context, peer quorum.NodeID, questions []ques
 		q := &questions[i]
 		records[i], own[i] = q.record, r.summarizeOpen(q.record.Keys, req.From, req.Open)
 		closed[i] = r.summarizeClosed(days, q.record.Keys)
-		if q.scope == closedSum && q.purpose != standIn && closed[i].sum == 0 {
+		if q.scope == closedSum && q.purpose == catchUp && closed[i].sum == 0 {
 			q.scope = everyDay // which for a node that knows of none costs no more, and saves a call
 		}
 		if q.scope == everyDay {
@@ -192,15 +190,11 @@ func (r *Repairer) put(ctx context.Context, peer quorum.NodeID, questions []ques
 		if r.view.Adopt(shard.Newer...); !shard.Current {
 			continue
 		}
-		// A stand-in compares the digest with the other staying member's, and not with its own.
-		if q.scope == closedSum && q.purpose != standIn && shard.Closed != closed[i].sum {
+		cells, enough := r.withClosed(q, closed[i], shard.Closed, overlay(own[i].cells, shard.Cells), req.Open)
+		if !enough {
 			q.scope = everyDay
 			again = append(again, q)
 			continue
-		}
-		cells := overlay(own[i].cells, shard.Cells)
-		if q.scope == closedSum && q.purpose == inquiry {
-			cells = slices.Concat(closed[i].cells, cells)
 		}
 		*q.answer = &holding{
 			node: peer, record: q.record, purpose: q.purpose, proven: shard.Proven,
@@ -209,6 +203,21 @@ func (r *Repairer) put(ctx context.Context, peer quorum.NodeID, questions []ques
 		}
 	}
 	return again, nil
+}
+
+// withClosed completes the cells of a peer whose closed days have the digest sum, or reports that the digest is not enough.
+func (r *Repairer) withClosed(q question, own *closedSummary, sum uint64, cells []store.Cell, open extent.Day) (_ []store.Cell, enough bool) {
+	switch {
+	case q.scope == everyDay && q.purpose == inquiry:
+		r.closed.hear(q.record.Keys, sum, cells[:len(cells)-len(since(cells, open))])
+	case q.scope != closedSum:
+	case q.purpose == inquiry:
+		closed, ok := r.closed.recognize(q.record.Keys, own, sum)
+		return slices.Concat(closed, cells), ok
+	case q.purpose != standIn: // which compares the digest with the other staying member's
+		return cells, sum == own.sum
+	}
+	return cells, true
 }
 
 // callSurvey makes the call, and once more with the records if the peer was behind.

@@ -21,6 +21,10 @@ const (
 	stragglerWait = 200 * time.Millisecond
 	// retoldGap is the least time between rounds of questions that are set off by telling a keeper what it knows.
 	retoldGap = 500 * time.Millisecond
+	// A round of questions on 90 days takes some milliseconds, and a hand-over unsettles hundreds of shelves at once.
+	// So each shelf's round earns the node a rest, of at most 1/maxRestShare of the sync interval, and those
+	// that come due meanwhile share their calls. Without news, a shelf waits as long as a round of all would earn, twice.
+	restPerShelf, maxRestShare = 20 * time.Millisecond, 3
 )
 
 // inventoryMethod asks a node what it holds of the closed days of some shelves.
@@ -42,7 +46,7 @@ type question struct {
 	Guess extent.Digest
 	// Lacking tells a keeper that the asker holds or knows of rows which it seems to lack.
 	Lacking bool
-	// Own is the digest of what the asker holds, if it is a keeper and the node asked is none.
+	// Own is the digest of what the asker holds, if it is a keeper with nothing to fetch and the node asked is none.
 	// That is how members hear of rows that have reached the keepers from elsewhere.
 	Own extent.Digest
 }
@@ -77,8 +81,15 @@ func (k *Keeper) dispatch(ctx context.Context, tasks *sched.Group) (next time.Du
 	calls := map[quorum.NodeID][]query{}
 	next = never
 	k.mu.Lock()
+	restTill := k.restTill
 	for _, s := range k.shelves {
+		// Only a keeper's first round at a version cuts the rest short: it may have a lost disk to rebuild.
+		if s.askAt <= now && (s.askedAt == s.Version || !s.Keeps(self)) {
+			s.askAt = max(s.askAt, restTill)
+		}
 		if s.askAt <= now {
+			k.restTill = min(max(k.restTill, now)+restPerShelf, now+k.SyncInterval/maxRestShare)
+			s.askedAt = s.Version
 			if s.everyone {
 				s.toAsk, s.everyone = include(s.toAsk, s.respondents(self, shards)...), false
 			}
@@ -89,7 +100,8 @@ func (k *Keeper) dispatch(ctx context.Context, tasks *sched.Group) (next time.Du
 		s.due = slices.DeleteFunc(s.due, func(node quorum.NodeID) bool {
 			c := k.calling[node]
 			if c == nil {
-				calls[node] = append(calls[node], query{s.heard, slices.Contains(s.lacking, node), s.Keeps(self) && !s.Keeps(node)})
+				telling := s.Keeps(self) && !s.Keeps(node) && !s.wanting()
+				calls[node] = append(calls[node], query{s.heard, slices.Contains(s.lacking, node), telling})
 				s.asking, s.lastAsked = append(s.asking, node), now
 			}
 			return c == nil

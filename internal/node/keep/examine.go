@@ -8,10 +8,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// restPerShelf, times the unsettled shelves, is the least pause before one is asked about again without
-// news. A round of questions on 90 days takes some milliseconds, and a hand-over unsettles hundreds at once.
-const restPerShelf = 40 * time.Millisecond
-
 // verdict is what the answers about a shelf leave this node to do.
 type verdict struct {
 	// shortfall is empty unless it is a keeper.
@@ -31,13 +27,13 @@ func (k *Keeper) examine() (next time.Duration) {
 	var rest time.Duration
 	due := k.snapshot(extent.All, func(s *shelf) bool {
 		if s.examineAt != never || s.askAt != never || len(s.asking) > 0 {
-			rest = min(rest+restPerShelf, k.SyncInterval)
+			rest = min(rest+2*restPerShelf, k.SyncInterval)
 		}
 		if s.examineAt > now {
 			next = min(next, s.examineAt)
 			return false
 		}
-		s.examineAt, s.awaited = never, s.awaits(now)
+		s.examineAt, s.pending = never, s.awaited()
 		return true
 	})
 	var wanting, unkept bool

@@ -68,6 +68,8 @@ type Keeper struct {
 	shelves []*shelf
 	// calling has the nodes to which a question is on its way, and those that have left one unanswered.
 	calling map[quorum.NodeID]*call
+	// restTill is the uptime before which rounds of questions wait.
+	restTill time.Duration
 	// recheck asks for the store to be looked at now, and not at the next interval.
 	recheck bool
 }

@@ -35,8 +35,8 @@ type heard struct {
 	wants []fetch.Want
 	// impatient says that it has waited long enough for the members to stop taking late rows.
 	impatient bool
-	// awaited says that some questions were unanswered when the answers were taken to be examined.
-	awaited bool
+	// pending is the nodes whose answers were still to come when the others were taken to be examined.
+	pending []quorum.NodeID
 }
 
 func (h heard) wanting() bool { return len(h.wants) > 0 }
@@ -83,6 +83,8 @@ type shelf struct {
 	lacking []quorum.NodeID
 
 	askAt, examineAt, lastAsked time.Duration
+	// askedAt is the version at which the last round began.
+	askedAt quorum.Epoch
 	// pause is how long the next round of questions waits.
 	pause time.Duration
 
@@ -115,10 +117,9 @@ func (s *shelf) file(now time.Duration, a answer) {
 	}
 }
 
-// awaits reports whether answers are to come from nodes that gave their last.
-func (s *shelf) awaits(now time.Duration) bool {
-	answers := func(node quorum.NodeID) bool { return !s.fails(node) }
-	return len(s.asking) > 0 || slices.ContainsFunc(s.due, answers) || (len(s.toAsk) > 0 && s.askAt <= now)
+// awaited returns the nodes from which answers are to come, but for those that failed to give their last.
+func (s *shelf) awaited() []quorum.NodeID {
+	return slices.DeleteFunc(slices.Concat(s.asking, s.due), s.fails)
 }
 
 // askEveryone begins a new round of questions as soon as the last one allows.

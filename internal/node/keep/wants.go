@@ -92,8 +92,8 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 	now, zone, zoned := k.rt.Uptime(), k.View.Zone(k.View.Self()), k.spansZones(h.Shelf)
 	seated := k.seatedKeys().Overlaps(h.Keys)
 	backfill := slices.ContainsFunc(h.answers, func(a answer) bool { return a.backfilling && !a.failing })
-	// A backfill makes members slow to answer. Until all have, whatever is new would seem short of a copy.
-	unsure := backfill && h.awaited
+	// Rows seem short of a copy while a holder has yet to give its first answer, or in a backfill its latest.
+	unsure := slices.ContainsFunc(h.pending, func(node quorum.NodeID) bool { return backfill || h.of(node).version == 0 })
 	var spared []quorum.NodeID
 	if backfill && !h.impatient {
 		for _, rec := range k.View.Table().Overlapping(h.Keys) {

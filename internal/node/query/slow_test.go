@@ -1,12 +1,15 @@
 package query_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 func TestASlowMemberIsNotRead(t *testing.T) {
@@ -30,4 +33,23 @@ func TestASlowMemberIsNotRead(t *testing.T) {
 			avoid(s)
 		})
 	}
+}
+
+func TestASlowMemberDoesNotMakeQueriesMorePatient(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(scrape("up", 20, noon))
+		s.a.Endpoint.SetSlow([]quorum.NodeID{s.c.Self()})
+		s.Intercept = func(n *querytest.Node, _ string) error {
+			if n == s.c {
+				sched.Sleep(context.Background(), s.rt, 120*time.Millisecond)
+			}
+			return nil
+		}
+		before := s.a.Reader.Overdue()
+		for range 100 {
+			s.exact(s.a)
+			sched.Sleep(context.Background(), s.rt, 200*time.Millisecond)
+		}
+		require.Equal(t, before, s.a.Reader.Overdue())
+	})
 }

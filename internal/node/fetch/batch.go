@@ -50,6 +50,11 @@ const (
 // callBytes returns about how much the awaited call brings.
 func (b *batch) callBytes() int64 { return min(max(b.window.bytes, b.jobs[b.done].bytes), callBytes) }
 
+// bestSpeed returns the speed of a waiting batch's source, were the awaited call about to end.
+func (b *batch) bestSpeed(now time.Duration) speed {
+	return speed{bytes: b.got + min(b.bytes-b.got, b.callBytes()), waited: b.waited + now - b.waitingSince - reliefEvery}
+}
+
 func (b *batch) stop() {
 	b.state = stopped
 	b.cancel()

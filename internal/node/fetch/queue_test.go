@@ -150,6 +150,20 @@ func TestASlowSourceHasFewerAndSmallerCalls(t *testing.T) {
 	require.Equal(t, window{callBytes / 4, 1}, at(100<<10))
 }
 
+func TestOneCellThatOnlyASlowSourceHasDoesNotKeepItsBatch(t *testing.T) {
+	q := newQueue()
+	q.recordOf("c").speed = speed{bytes: 100 * mebibyte, took: time.Second}
+	q.planned(1, TwoCopies, 1, sourceOf("b", offered(1, 1, 1)))
+	logging := sourceOf("c", offered(1, 7, 7))
+	logging.Logged, logging.Unflushed = writes(8, 8), writes(8, 8)
+	q.planned(2, TwoCopies, 8, sourceOf("b", offered(1, 8, 8)), logging)
+	slow := q.start(0)[0]
+	slow.state = waiting
+	require.True(t, q.isOutrun("b", []quorum.NodeID{"b", "c"}, 3*time.Second), "it gets no more work meanwhile")
+	require.Equal(t, writes(1, 8), broughtBy(jobsOf(q.start(3*time.Second))))
+	require.Equal(t, stopped, slow.state)
+}
+
 func TestABatchIsOvertakenOnlyIfItsSourceHoldsItUp(t *testing.T) {
 	q := newQueue()
 	q.recordOf("c").speed = speed{bytes: 100 * mebibyte, took: time.Second}

@@ -86,7 +86,7 @@ func (q *queue) overtake(now time.Duration, d *deal) (gave bool) {
 		if b.state != waiting {
 			continue
 		}
-		soFar := speed{bytes: b.got + min(b.bytes-b.got, b.callBytes()), waited: b.waited + now - b.waitingSince - reliefEvery}
+		soFar := b.bestSpeed(now)
 		canHelp := func(s *source) bool {
 			return s.node != b.node && d.copies[s.node] < batchesPerSource && q.mayRelieve(s, now) && q.recordOf(s.node).speed.outruns(soFar)
 		}
@@ -102,34 +102,44 @@ func (q *queue) overtake(now time.Duration, d *deal) (gave bool) {
 	return gave
 }
 
-// replace returns jobs that bring the same as old from other sources, if all can be had at a fair price.
+// replace returns jobs that bring the same as old from other sources, if most of it can be had at a fair price.
+// The rest is left to a later cycle.
 func replace(old []job, usable func(*source) bool) (jobs []job, ok bool) {
+	total, replaced := bytesOf(old), int64(0)
 	for len(old) > 0 {
 		c, n := old[0].cycle, 1
 		for n < len(old) && old[n].cycle == c {
 			n++
 		}
-		i := slices.IndexFunc(c.sources, usable)
-		if i < 0 {
-			return nil, false
-		}
-		s, needed := c.sources[i], broughtBy(old[:n])
-		instead := []job{{from: s, writes: needed, bytes: s.rowsOf(needed) * logRowBytes}}
-		if s.covered().Contains(needed) && (old[0].slice != nil || !s.Logged.Contains(needed)) {
-			instead = cover(needed, s)
-		} else if !s.Logged.Contains(needed) {
-			return nil, false
-		}
-		if bytesOf(instead) > slowCost*bytesOf(old[:n])+callBytes {
-			return nil, false
-		}
-		for _, j := range instead {
-			j.cycle = c
-			jobs = append(jobs, j)
+		if i := slices.IndexFunc(c.sources, usable); i >= 0 {
+			instead := c.sources[i].inPlaceOf(old[:n])
+			for _, j := range instead {
+				j.cycle = c
+				jobs = append(jobs, j)
+			}
+			if len(instead) > 0 {
+				replaced += bytesOf(old[:n])
+			}
 		}
 		old = old[n:]
 	}
-	return jobs, true
+	return jobs, len(jobs) > 0 && 2*replaced >= total
+}
+
+// inPlaceOf returns jobs for s that bring all that some jobs of one cycle do, or nil if it cannot at a fair price.
+// It may have in its log what the other source has flushed.
+func (s *source) inPlaceOf(old []job) (jobs []job) {
+	needed := broughtBy(old)
+	if old[0].slice != nil || !s.Logged.Contains(needed) {
+		jobs, needed = cover(needed.Intersect(s.covered()), s), needed.Subtract(s.covered())
+	}
+	if !needed.IsEmpty() {
+		jobs = append(jobs, job{from: s, writes: needed, bytes: s.rowsOf(needed) * logRowBytes})
+	}
+	if !s.Logged.Contains(needed) || bytesOf(jobs) > slowCost*bytesOf(old)+callBytes {
+		return nil
+	}
+	return jobs
 }
 
 // brings returns the wanted writes that a job fetches.

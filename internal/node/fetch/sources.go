@@ -14,6 +14,8 @@ const (
 	callCostBytes = 128 << 10
 	// farSlower is how many times as slow as another a source must be for its work to be taken away.
 	farSlower = 4
+	// stalledAfter is how long a call must be awaited to show that by itself.
+	stalledAfter = 2 * time.Second
 	// slowFor is how long such a source is then given no work that another can do.
 	slowFor = 30 * time.Second
 )
@@ -62,10 +64,15 @@ func (p speed) window() window {
 	return window{int64(bytes), int(min(max(perSecond/bytes, 1), smallCallsAhead))}
 }
 
-// isOutrun reports whether a node has lately been far slower than any of the others.
+// isOutrun reports whether a node is, or has lately been, far slower than any of the others.
 func (q *queue) isOutrun(node quorum.NodeID, others []quorum.NodeID, now time.Duration) bool {
+	outrun := func(p speed) bool {
+		return slices.ContainsFunc(others, func(o quorum.NodeID) bool { return o != node && q.recordOf(o).speed.outruns(p) })
+	}
 	r := q.recordOf(node)
-	return now < r.measuredAt+slowFor && slices.ContainsFunc(others, func(o quorum.NodeID) bool { return q.recordOf(o).speed.outruns(r.speed) })
+	return now < r.measuredAt+slowFor && outrun(r.speed) || slices.ContainsFunc(q.batches, func(b *batch) bool {
+		return b.node == node && b.state == waiting && now > b.waitingSince+stalledAfter && outrun(b.bestSpeed(now))
+	})
 }
 
 func (q *queue) recordOf(node quorum.NodeID) *record {

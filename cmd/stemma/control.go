@@ -3,21 +3,15 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/etcd"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
-	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/peer/transport"
 	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
@@ -63,7 +57,7 @@ type controlCmd struct {
 	Advertise     string `placeholder:"HOST:PORT" help:"This process's entry in --control (default: --listen)."`
 	EtcdListen    string `default:"127.0.0.1:9411" help:"Address for the embedded etcd's own traffic."`
 	EtcdAdvertise string `placeholder:"HOST:PORT" help:"Where the others reach that (default: the advertised host, at the port of --etcd-listen)."`
-	MetricsListen string `placeholder:"HOST:PORT" help:"Serve /metrics here. With credentials it takes any token."`
+	MetricsListen string `placeholder:"HOST:PORT" help:"Serve /metrics, /-/healthy and /-/ready here. With credentials, /metrics takes any token."`
 	secureFlags
 
 	RehearsalDate string `hidden:"" type:"path" help:"For 'stemma bench soak': a file with the date to which a new cluster's days have passed."`
@@ -107,7 +101,7 @@ func (c *controlCmd) Run(ctx context.Context) error {
 	}
 	metrics := processMetrics(credentials)
 	controller := control.New(control.Config{
-		Runtime: sched.Real, Endpoint: endpoint, KV: store, Addr: addr, Log: log, Metrics: metrics,
+		Runtime: sched.Real, Endpoint: endpoint, KV: store, Addr: addr, Peers: c.Control, Log: log, Metrics: metrics,
 		Retention: time.Duration(c.Retention), ShortenRetention: c.ShortenRetention, Rehearsal: rehearsal,
 		Policy: placement.Policy{
 			StandInAfter: time.Duration(c.StandInAfter), ZoneWait: time.Duration(c.ZoneWait),
@@ -120,34 +114,7 @@ func (c *controlCmd) Run(ctx context.Context) error {
 	tasks.Go(func() error { return store.Run(ctx) })
 	tasks.Go(func() error { controller.Run(ctx); return nil })
 	if c.MetricsListen != "" {
-		tasks.Go(func() error { return c.serveMetrics(ctx, credentials, metrics) })
+		tasks.Go(func() error { return c.serveHTTP(ctx, credentials, metrics, store.Ready) })
 	}
 	return tasks.Wait()
-}
-
-func (c *controlCmd) serveMetrics(ctx context.Context, credentials *creds.Credentials, metrics prometheus.Gatherer) error {
-	listener, err := credentials.Listen(c.MetricsListen)
-	if err != nil {
-		return fmt.Errorf("--metrics-listen: %w", err)
-	}
-	if credentials != nil {
-		listener = tls.NewListener(listener, credentials.ServerTLS())
-	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
-		if credentials != nil {
-			if _, ok := credentials.Check(creds.TokenOf(r)); !ok {
-				w.Header().Set("WWW-Authenticate", `Basic realm="Stemma"`)
-				http.Error(w, "a valid token is needed, as a bearer token or a basic-auth password", http.StatusUnauthorized)
-				return
-			}
-		}
-		promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}).ServeHTTP(w, r)
-	})
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
 }

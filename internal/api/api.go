@@ -102,8 +102,8 @@ func New(cfg Config) http.Handler {
 	route(s.allow(creds.Admin, http.HandlerFunc(pprof.Profile)), "GET /debug/pprof/profile")
 	route(s.allow(creds.Admin, http.HandlerFunc(pprof.Trace)), "GET /debug/pprof/trace")
 	route(s.allow(anyAccess, promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})), "GET /metrics")
-	route(http.HandlerFunc(s.healthy), "GET /-/healthy", "GET /health")
-	route(http.HandlerFunc(s.ready), "GET /-/ready", "GET /ready")
+	route(Probe("healthy", cfg.Healthy), "GET /-/healthy", "GET /health")
+	route(Probe("ready", cfg.Ready), "GET /-/ready", "GET /ready")
 	return mux
 }
 
@@ -137,20 +137,15 @@ func (cfg Config) withDefaults() Config {
 	return cfg
 }
 
-func (s *server) healthy(w http.ResponseWriter, _ *http.Request) {
-	if err := s.Healthy(); err != nil {
-		http.Error(w, "Stemma is not healthy: "+err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(w, "Stemma is healthy.")
-}
-
-func (s *server) ready(w http.ResponseWriter, _ *http.Request) {
-	if err := s.Ready(); err != nil {
-		http.Error(w, "Stemma is not ready: "+err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(w, "Stemma is ready.")
+// Probe answers whether the process is in some state, such as "ready". check returns why it is not.
+func Probe(state string, check func() error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(w, fmt.Sprintf("Stemma is not %s: %v", state, err), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintf(w, "Stemma is %s.\n", state)
+	})
 }
 
 // limitsStatus shows a tenant its limits, and the metrics that fill them.

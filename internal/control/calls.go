@@ -176,7 +176,7 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 		records, left := s.newsFor(hb), deadline-t.Runtime.Uptime()
 		if len(records) > 0 || s.hasShelfNews(hb.Node, hb.Seen) || retold || readdressed || left <= 0 {
 			u := t.updateFor(hb.Identity, s, records)
-			u.ShelvesHeard, u.Spared = t.shelvesHeard(hb.Identity), spared
+			u.ShelvesHeard, u.Spared, u.Controls = t.shelvesHeard(hb.Identity), spared, t.Peers
 			return u, nil
 		}
 		t.Runtime.Wait(ctx, next, left)

@@ -37,6 +37,8 @@ type Config struct {
 	KV       KV
 	// Addr is what KV.Leader returns when this process should be active.
 	Addr string
+	// Peers has the address of every control process, which nodes are told.
+	Peers []string
 	// Retention replaces the cluster's stored one if it is longer, or with ShortenRetention.
 	Retention        time.Duration
 	ShortenRetention bool

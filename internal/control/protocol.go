@@ -181,6 +181,8 @@ type Update struct {
 	ShelvesHeard uint64
 	// Spared, in the answer to a heartbeat, lets the node delete a former copy that is the last in its zone.
 	Spared bool
+	// Controls, in the answer to a heartbeat, has the addresses of the control processes.
+	Controls []string
 	// Verdicts has the nodes that are unwell, or have lately been evicted.
 	Verdicts []health.Verdict
 }

@@ -14,6 +14,7 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -168,6 +169,17 @@ func (s *Store) Leader() string {
 		return m.leader()
 	}
 	return ""
+}
+
+// Ready returns why this process is not a voting member of a quorum, or nil.
+func (s *Store) Ready() error {
+	switch m := s.member.Load(); {
+	case m == nil:
+		return errors.New("it is waiting for the other control processes")
+	case !m.whole():
+		return errors.New("it is joining the other control processes, or cannot reach most of them")
+	}
+	return nil
 }
 
 // Load implements control.KV.

@@ -65,6 +65,7 @@ func (s *Session) beatOnce(ctx context.Context) error {
 		s.seen.Store(uint64(update.Epoch))
 		s.heavy, s.shelvesHeard = update.Heavy, update.ShelvesHeard
 		s.View.spared.Store(update.Spared)
+		s.learnControls(update.Controls)
 		s.Vitals.Hear(update.Verdicts)
 		sched.Sleep(ctx, s.rt, beatGap)
 	} else if ctx.Err() != nil {

@@ -19,6 +19,11 @@ type memo struct {
 	control.Testimony
 	// Refilling is what Session.Refilling returned.
 	Refilling extent.Ranges `cbor:",omitempty"`
+	Controls  *controlAddrs `cbor:",omitempty"`
+}
+
+func (s *Session) memo(testimony control.Testimony) memo {
+	return memo{Testimony: testimony, Refilling: s.Refilling(), Controls: s.controls.Load()}
 }
 
 // recall reads what an earlier start stored. It is evidence for rebuilding
@@ -34,6 +39,7 @@ func (s *Session) recall(meta []byte) {
 	}
 	s.remembered = stored.Testimony
 	s.addRefilling(stored.Refilling)
+	s.recallControls(stored.Controls)
 	// An earlier release stored its purge line under this name, and no calendar.
 	var released struct{ Horizon extent.Day }
 	if cbor.Unmarshal(meta, &released) == nil && released.Horizon > 0 {
@@ -113,7 +119,7 @@ func (s *Session) remember(ctx context.Context) {
 	for v.changed.Until(ctx, s.rt, func() bool { return v.stored.Load() < v.revision.Load() }) == nil {
 		revision := v.revision.Load()
 		testimony := s.testimony()
-		meta, err := cbor.Marshal(memo{*testimony, s.Refilling()})
+		meta, err := cbor.Marshal(s.memo(*testimony))
 		if err == nil { // acks wait for this too, so no row is saved in a place that has no identity
 			err = s.persevere(ctx, "label the disk and the bucket", func() error { return s.claim(ctx) })
 		}

@@ -54,7 +54,8 @@ type Session struct {
 	// nonce tells this start from every other.
 	nonce uint64
 	// disk is the id of the data disk.
-	disk uint64
+	disk     uint64
+	controls atomic.Pointer[controlAddrs]
 	// preferred is the index of the control process that answered last.
 	preferred atomic.Int64
 	// seen is the epoch up to which control has sent every record that involves this node.
@@ -76,6 +77,7 @@ func NewSession(cfg SessionConfig) *Session {
 	if s.disk == 0 {
 		s.disk = s.rt.Uint64() | 1
 	}
+	s.controls.Store(&controlAddrs{Given: cfg.Controls})
 	s.Routes = newRoutes(cfg.View, cfg.Self.Addr)
 	control.Hello.Handle(cfg.View.endpoint, s.serveHello)
 	control.Inquire.Handle(cfg.View.endpoint, s.serveInquire)
@@ -120,7 +122,7 @@ func (s *Session) Join(ctx context.Context) error {
 	if lost := s.lostKeys(boot, registered); len(lost) > 0 {
 		// After Begin the disk no longer looks empty or old, so the same step has to store this.
 		s.addRefilling(lost)
-		if start.Meta, err = cbor.Marshal(memo{s.remembered, s.Refilling()}); err != nil {
+		if start.Meta, err = cbor.Marshal(s.memo(s.remembered)); err != nil {
 			return err
 		}
 	}
@@ -218,13 +220,13 @@ func (s *Session) hopeless(err error) bool {
 
 // ask makes one call to control, trying each process once.
 func ask[Req, Reply any](ctx context.Context, s *Session, m rpc.Method[Req, Reply], req *Req, timeout time.Duration) (reply *Reply, err error) {
-	first := int(s.preferred.Load())
-	for i := range s.Controls {
-		at := (first + i) % len(s.Controls)
+	addrs, first := s.controls.Load().all(), int(s.preferred.Load())
+	for i := range addrs {
+		at := (first + i) % len(addrs)
 		callCtx, cancel := s.rt.WithTimeout(ctx, timeout)
-		reply, err = m.Call(callCtx, s.View.endpoint, s.Controls[at], req)
+		reply, err = m.Call(callCtx, s.View.endpoint, addrs[at], req)
 		if errors.Is(err, control.ErrBehind) {
-			_, _ = control.Testify.Call(callCtx, s.View.endpoint, s.Controls[at], s.testify()) // repeated with the call
+			_, _ = control.Testify.Call(callCtx, s.View.endpoint, addrs[at], s.testify()) // repeated with the call
 		}
 		cancel()
 		if errors.Is(err, control.ErrSuperseded) {

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/corvane-telemetry/stemma/internal/api"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+)
+
+// serveHTTP serves a control process's metrics and probes.
+func (c *controlCmd) serveHTTP(ctx context.Context, credentials *creds.Credentials, metrics *prometheus.Registry, ready func() error) error {
+	exportMembership(metrics, len(c.Control), ready)
+	listener, err := credentials.Listen(c.MetricsListen)
+	if err != nil {
+		return fmt.Errorf("--metrics-listen: %w", err)
+	}
+	if credentials != nil {
+		listener = tls.NewListener(listener, credentials.ServerTLS())
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
+		if credentials != nil {
+			if _, ok := credentials.Check(creds.TokenOf(r)); !ok {
+				w.Header().Set("WWW-Authenticate", `Basic realm="Stemma"`)
+				http.Error(w, "a valid token is needed, as a bearer token or a basic-auth password", http.StatusUnauthorized)
+				return
+			}
+		}
+		promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	})
+	mux.Handle("GET /-/healthy", api.Probe("healthy", func() error { return nil }))
+	mux.Handle("GET /-/ready", api.Probe("ready", ready))
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// exportMembership lets an alert see that a process is missing, even if it has left service discovery.
+func exportMembership(metrics prometheus.Registerer, processes int, ready func() error) {
+	factory := promauto.With(metrics)
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "stemma_control_processes", Help: "How many control processes --control names.",
+	}).Set(float64(processes))
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "stemma_control_ready", Help: "1 while this process is a voting member of a quorum.",
+	}, func() float64 {
+		if ready() != nil {
+			return 0
+		}
+		return 1
+	})
+}

@@ -14,8 +14,13 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// indexBytes is how much of heads may wait to be indexed before the indexer is woken.
-const indexBytes = 2 << 20
+const (
+	// indexBytes is how much of heads may wait to be indexed before the indexer is woken.
+	indexBytes = 2 << 20
+	// indexGrowth is how many times its bytes a batch takes once indexed, if all its series are new.
+	// Heads are charged for labels only then, so what waits must be small beside their bound.
+	indexGrowth = 32
+)
 
 // Commit is the outcome of an Append. Success means that the writes are in known and held.
 type Commit = commit.Commit
@@ -143,7 +148,7 @@ func (s *Store) addToHead(segment uint64, e *segment.Entry, batch *rows.Packed) 
 
 	bytes := batch.Bytes()
 	s.headBytes, s.unindexedBytes = s.headBytes+bytes, s.unindexedBytes+bytes
-	if s.unindexedBytes >= min(indexBytes, s.cfg.MaxHeadBytes/8) {
+	if s.unindexedBytes >= min(indexBytes, s.cfg.MaxHeadBytes/8/indexGrowth) {
 		s.wakeIndexer.Notify()
 	}
 	s.metrics.rows.Add(float64(e.Rows))

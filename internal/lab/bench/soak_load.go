@@ -22,7 +22,7 @@ const (
 
 	soakTenants, soakRequestRows = 20, 500
 	// A visiting tenant writes for visitDays, and then the next one comes. Each is the largest while it stays.
-	visitDays = 5
+	visitDays = 3
 	// Pods are replaced this often.
 	livesPerDay = 3
 	// These shares of requests come late or again, by up to a quarter of the retention.

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/proxy"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
@@ -121,7 +122,7 @@ func (b *blow) drain() error {
 	ask := func(ctx context.Context, undo bool) error {
 		ctx, cancel := context.WithTimeout(ctx, b.Timeout)
 		defer cancel()
-		_, err := b.node.Admin.Drain(ctx, b.node.In(b.roster).ID, undo)
+		_, err := b.node.Admin.Drain(ctx, quorum.NodeID(b.node.ID), undo)
 		return err
 	}
 	if err := ask(b.ctx, false); err != nil {

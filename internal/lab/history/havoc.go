@@ -55,11 +55,10 @@ func (h Havoc) Heal(ctx context.Context, n *harness.Node) (time.Duration, error)
 }
 
 // Grow adds nodes.
-func (h Havoc) Grow(ctx context.Context, nodes int) (err error) {
+func (h Havoc) Grow(ctx context.Context, nodes int) error {
 	h.t.log("adding %d nodes", nodes)
-	if _, err = h.t.cluster.Grow(ctx, nodes); err != nil {
+	if _, err := h.t.cluster.Grow(ctx, nodes); err != nil {
 		return fmt.Errorf("adding nodes: %w", err)
 	}
-	h.t.roster, err = h.t.cluster.Converge(ctx, h.t.cluster.Nodes[0])
-	return err
+	return h.t.recover(ctx)
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/proxy"
 	"github.com/corvane-telemetry/stemma/internal/launch"
-	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
@@ -48,7 +47,6 @@ type Local struct {
 type trial struct {
 	*session
 	cluster *harness.Cluster
-	roster  admin.Status // from before any fault
 	network *proxy.Network
 	dir     string
 	random  *rand.Rand
@@ -82,7 +80,7 @@ func withTrial(ctx context.Context, local Local, load Load, run func(*trial) err
 		return err
 	}
 	defer func() { err = errors.Join(err, t.cluster.Close()) }()
-	if t.roster, err = t.cluster.Converge(ctx, t.cluster.Nodes[0]); err != nil {
+	if _, err = t.cluster.Converge(ctx, t.cluster.Nodes[0]); err != nil {
 		return err
 	}
 	target, err := t.target(ctx, local)

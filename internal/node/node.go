@@ -165,7 +165,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.life, n.halt = context.WithCancel(context.WithoutCancel(ctx))
 	n.gauge = shardload.New(rt, n.Store)
 	n.Vitals = vitals.New(vitals.Config{
-		Runtime: rt, Endpoint: n.Endpoint, Nodes: n.View.Nodes, Store: n.Store, Dir: cfg.Dir, RemoteBucket: cfg.RemoteBucket,
+		Runtime: rt, Endpoint: n.Endpoint, Nodes: n.View.Roster, Store: n.Store, Dir: cfg.Dir, RemoteBucket: cfg.RemoteBucket,
 		Metrics: cfg.Metrics,
 	})
 	n.Session = member.NewSession(member.SessionConfig{

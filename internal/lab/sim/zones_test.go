@@ -1,45 +1,159 @@
 package sim_test
 
 import (
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/stretchr/testify/require"
+
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 )
 
-// Zone 2 has one node. It is away for so long that its rows go to the other two zones, and then cannot get them back.
-func TestAFormerHolderKeepsTheOnlyCopyInItsZone(t *testing.T) {
-	for name, age := range map[string]time.Duration{"of an open day": 0, "of a closed day": 5 * oneDay} {
-		t.Run(name, func(t *testing.T) {
-			play(t, func(s *story) {
-				s.saveAged(age)
-				s.Converge()
-				lone := s.Hosts[2]
-				had := lone.Node.Store.Held(extent.All, extent.MinDay, extent.MaxDay)
-				s.NotEmpty(had)
-				lone.Stop()
-				s.Sleep(3 * time.Minute)
-				s.False(s.seated(lone))
+// These stories are of a whole zone's outage, which must cost what was missed and not what is stored.
 
-				// Control does not count it as live, and so gives it nothing.
-				s.drop(calls(lone, "control.beat"))
-				lone.AwaitServing()
-				s.Sleep(3 * time.Minute)
-				s.False(s.seated(lone))
-				s.Empty(had.Subtract(lone.Node.Store.Held(extent.All, extent.MinDay, extent.MaxDay)))
-				s.unaided()
-			}, nodes(5), func(s *sim.Settings) { s.Policy.ReplaceAfter = time.Minute })
-		})
+func manyShards(s *sim.Settings) {
+	s.Nodes, s.Policy.ShardsPerNode, s.Tenants, s.SeriesPerTenant = 6, 2, 16, 1
+}
+
+// fillDays writes a row to every series on each of some days, the last of which is today, and lets them settle.
+func (s *story) fillDays(days int) {
+	for ago := range days {
+		s.NoError(s.Write(s.a, s.NewRows(s.World.Now().AddDate(0, 0, -ago), s.Series...)))
+	}
+	for _, h := range s.Hosts {
+		s.NoError(h.Flush())
+	}
+	s.Sleep(2 * time.Minute)
+	s.True(s.Status(s.a).Converged)
+}
+
+// cutZone cuts off the zone of a host.
+func (s *story) cutZone(of *sim.Host) {
+	for _, h := range s.Hosts {
+		if s.a.Node.View.Zone(h.ID) == s.a.Node.View.Zone(of.ID) {
+			h.Isolate()
+		}
 	}
 }
 
-func TestAZoneCanBeDrainedAway(t *testing.T) {
-	play(t, func(s *story) {
-		s.saveAged(0)
-		s.saveAged(5 * oneDay)
-		lone := s.Hosts[2]
-		s.NoError(s.Drain(lone.ID, false))
-		s.Await("it holds nothing", func() bool { return held(lone) == 0 })
-	}, nodes(5))
+// traffic counts the calls of the methods that start with any of some prefixes, and their bytes both ways.
+type traffic struct{ calls, bytes int }
+
+func (s *story) countTraffic(prefixes ...string) *traffic {
+	t := &traffic{}
+	s.Intercept(func(p simnet.Packet) (time.Duration, bool) {
+		if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(p.Method, prefix) }) {
+			if t.bytes += p.Bytes; !p.Reply {
+				t.calls++
+			}
+		}
+		return 0, false
+	})
+	return t
+}
+
+func TestAZonesOutageCostsNoMoreWithManyDaysStored(t *testing.T) {
+	t.Parallel()
+	costs := map[int]traffic{2: {}, 88: {}}
+	for _, days := range slices.Sorted(maps.Keys(costs)) {
+		playSeed(t, *firstSeed, func(s *story) {
+			s.fillDays(days)
+			cost := s.countTraffic("repair.", "keep.")
+			s.cutZone(s.c)
+			for range 9 {
+				s.Sleep(5 * time.Second)
+				s.save(s.a)
+			}
+			s.NotZero(s.Status(s.a).StandIns)
+			s.heal()
+			for !s.Status(s.a).Converged {
+				s.Sleep(500 * time.Millisecond)
+			}
+			s.Sleep(20 * time.Second) // for the stand-ins to release their copies
+			costs[days] = *cost
+		}, manyShards)
+	}
+	t.Logf("%+v", costs)
+	require.Less(t, costs[88].calls, costs[2].calls*5/4)
+	require.Less(t, costs[88].bytes, costs[2].bytes*5/4)
+}
+
+func TestLateRowsWaitQuietlyForAKeeperThatIsAway(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		s.drop(func(p simnet.Packet) bool { return p.From == s.z.Addr || p.To == s.z.Addr })
+		s.saveLate(s.a)
+		s.Sleep(time.Minute)
+		var probes, others int
+		stop := s.Intercept(func(p simnet.Packet) (time.Duration, bool) {
+			switch {
+			case p.Method != "keep.inventory" || p.Reply || p.From == s.z.Addr:
+			case p.To == s.z.Addr:
+				probes++
+				s.Less(p.Bytes, 60, "a probe has no questions")
+			default:
+				others++
+			}
+			return 0, false
+		})
+		s.Sleep(time.Minute)
+		stop()
+		s.NotZero(probes)
+		s.Zero(others)
+
+		s.heal()
+		s.Sleep(10 * time.Second)
+		s.Equal(known(s.a), held(s.z))
+	})
+}
+
+func TestStatusDoesNotCountAgainWhatAnAbsentKeeperHad(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		s.True(s.Status(s.a).ThreeCopies)
+		s.z.Isolate()
+		status := s.Status(s.a)
+		s.False(status.ThreeCopies)
+		s.Positive(status.BytesOnTwoCopies)
+
+		s.heal()
+		s.Sleep(10 * time.Second)
+		census := s.countTraffic("keep.census")
+		s.True(s.Status(s.a).ThreeCopies)
+		s.Zero(census.calls)
+	})
+}
+
+func TestStatusNoticesWhatAKeeperLostWhileAnotherWasAway(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		s.True(s.Status(s.a).ThreeCopies)
+		s.z.Isolate()
+		s.Zero(s.Status(s.a).BytesOnOneCopy)
+		s.starve(s.y)
+		for _, part := range s.y.Parts() {
+			part.Truncate()
+		}
+		s.NoError(s.y.Scrub())
+		s.Sleep(20 * time.Second)
+		s.Positive(s.Status(s.a).BytesOnOneCopy)
+	})
+}
+
+// The stand-in lacks the rows and does not count them, so the members that hold them must.
+func TestStatusCountsLateRowsThatOnlyAStandInsPartnersHold(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		s.c.Kill()
+		s.starve(s.x, s.y, s.z)
+		s.saveLate(s.a)
+		s.Await("z stands in", func() bool { return s.seated(s.z) })
+		s.Sleep(time.Second)
+		s.Equal(s.c.ID, s.Table().At(s.Series[0].Key).Member(s.z.ID).For)
+		s.False(s.Status(s.a).ThreeCopies)
+	})
 }

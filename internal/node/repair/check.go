@@ -43,7 +43,12 @@ func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 		}
 	}
 
-	findings := r.inquireOf(asking, seated, t.absent)
+	findings := r.inquireOf(asking, seated, t.absent, func(rec *quorum.Record) purpose {
+		if t.leavesPastToOthers(rec, r.view.Self()) {
+			return openInquiry
+		}
+		return inquiry
+	})
 	due, late := make([][]extent.DayExtent, len(findings)), make([][]extent.DayExtent, len(findings))
 	for i, f := range findings {
 		seats[i].Proven, seats[i].Reason = f.own.proven, f.obstacle()
@@ -203,11 +208,11 @@ func (r *Repairer) countOpen(t *Terms, status *ShardStatus, past *pastTally, due
 		status.OnTwo, status.OnOne = status.OnTwo+status.OnOne, 0
 	}
 	switch {
-	case len(f.voters()) < 2:
+	case len(f.voters()) < 2, past.skipped && !slices.ContainsFunc(f.proven(), func(n quorum.NodeID) bool { return knowsAll(f.record, n) }):
 		status.Copies = Uncounted
 	case exposed || past.Short:
 		status.Copies = Short
-	case past.shared:
+	case past.shared, past.skipped:
 		status.Copies = Shared
 	default:
 		status.Copies = Safe

@@ -30,11 +30,11 @@ type finding struct {
 
 // inquire asks all other holders of the records, with one call to each.
 func (r *Repairer) inquire(ctx context.Context, records []*quorum.Record) []*finding {
-	return r.inquireOf(ctx, records, nobody)
+	return r.inquireOf(ctx, records, nobody, func(*quorum.Record) purpose { return inquiry })
 }
 
 // inquireOf is inquire, but takes the nodes that are absent to be silent without waiting for them.
-func (r *Repairer) inquireOf(ctx context.Context, records []*quorum.Record, absent func(quorum.NodeID) bool) []*finding {
+func (r *Repairer) inquireOf(ctx context.Context, records []*quorum.Record, absent func(quorum.NodeID) bool, why func(*quorum.Record) purpose) []*finding {
 	findings := make([]*finding, len(records))
 	history := r.view.History()
 	asked := map[quorum.NodeID][]*finding{}
@@ -62,7 +62,7 @@ func (r *Repairer) inquireOf(ctx context.Context, records []*quorum.Record, abse
 		for _, f := range asked[nodes[n]] {
 			records = append(records, f.record)
 		}
-		answers[n], err = r.ask(ctx, nodes[n], records, func(*quorum.Record) purpose { return inquiry }, news{})
+		answers[n], err = r.ask(ctx, nodes[n], records, why, news{})
 		return err // which leaves the node silent
 	})
 	for n, node := range nodes {

@@ -156,7 +156,8 @@ type pastTally struct {
 	// required is the closed writes that may have been saved.
 	required extent.ByDay
 	// shared says that rows which this node holds need no counting: a member that lacks them counts them.
-	shared bool
+	// closedShared says the same of closed days, and skipped that this node leaves all of those to the others.
+	shared, closedShared, skipped bool
 
 	Past
 	// unheld is the writes that no holder has shown, on pieces whose holders have all answered.
@@ -175,14 +176,29 @@ func (pt *pastTally) stuck() bool {
 	return false
 }
 
+func isStandIn(m quorum.Member) bool { return m.Partial && m.For != "" }
+
+// leavesPastToOthers reports whether a node counts no closed day of a shard. A stand-in has seen none of them, and would
+// have to count them all. It does so only if no other member can, or if an operator's decision may rest on its word.
+// Its shard is never quiet, so the others do not check it the short way, which relies on all three.
+func (t *Terms) leavesPastToOthers(rec *quorum.Record, node quorum.NodeID) bool {
+	return isStandIn(*rec.Member(node)) && !quiet(rec) && len(rec.Doubts)+len(t.Leaving) == 0 &&
+		slices.ContainsFunc(rec.Voters(), func(n quorum.NodeID) bool { return knowsAll(rec, n) })
+}
+
 // countPast counts the copies of the closed days of shards of which this node is a member.
 func (r *Repairer) countPast(ctx context.Context, t *Terms, findings []*finding) []*pastTally {
 	tallies := make([]*pastTally, len(findings))
 	owners := map[extent.Range]*pastTally{}
 	var pieces []keep.Piece
 	for i, f := range findings {
-		pt := &pastTally{finding: f, required: f.requiredOfPast(r.view.PurgeLine()), shared: r.sound(t, f.proven())}
+		pt := &pastTally{finding: f, seen: &sighting{}, shared: r.sound(t, f.proven())}
 		tallies[i], owners[f.record.Keys] = pt, pt
+		if pt.skipped = t.leavesPastToOthers(f.record, f.own.node); pt.skipped {
+			continue
+		}
+		pt.required = f.requiredOfPast(r.view.PurgeLine())
+		pt.closedShared = pt.shared && !slices.ContainsFunc(f.record.Members[:], isStandIn)
 		pieces = append(pieces, r.uncounted(t, pt)...)
 	}
 	// Rows that change hands between one node's answer and another's seem short of a copy.
@@ -254,7 +270,7 @@ func (r *Repairer) unseen(pt *pastTally, keys extent.Ranges) extent.ByDay {
 		if kept.Contains(required) {
 			return extent.Extent{}
 		}
-		if pt.shared {
+		if pt.closedShared {
 			return r.stillUnheld(day, required.Subtract(kept))
 		}
 		return required.Subtract(kept)
@@ -329,7 +345,7 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 			continue
 		}
 		exposed := d.Extent.Subtract(safe)
-		if pt.shared {
+		if pt.closedShared {
 			exposed = exposed.Subtract(own.Intersect(p.Expected.On(d.Day)))
 		}
 		if exposed.IsEmpty() {

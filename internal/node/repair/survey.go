@@ -90,6 +90,8 @@ const (
 	comparison purpose = iota
 	// inquiry is for conclusions that cannot be taken back.
 	inquiry
+	// openInquiry is an inquiry about the open days alone.
+	openInquiry
 	// catchUp is for an asker that needs the peer's known to become proven. Only such an answer
 	// is sure to have time bounds and abandoned writes, so no comparison or inquiry may be inherited.
 	catchUp

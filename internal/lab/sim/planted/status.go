@@ -17,6 +17,12 @@ var statusBugs = []bug{
 	{"status: a return is a move for balance", "TestAMemberBackFromAStandInConvergesOnlyWithItsRows", []edit{
 		{"node/repair/check.go", " && !r.returned(f.record)", ""},
 	}},
+	{"status: one keeper's absence hides another's damage", "TestStatusNoticesWhatAKeeperLostWhileAnotherWasAway", []edit{
+		{"node/repair/past.go", "stamp != seen.stamps[i]", "seen.stamps[i] == 0"},
+	}},
+	{"status: members leave closed days to a stand-in", "TestStatusCountsLateRowsThatOnlyAStandInsPartnersHold", []edit{
+		{"node/repair/past.go", " && !slices.ContainsFunc(f.record.Members[:], isStandIn)", ""},
+	}},
 	{"ok-to-stop: keepers do not count", "TestCommandsCountKeepers", []edit{
 		{"node/admin/stop.go", "case counted.past.Scarce:", "case false:"},
 	}},

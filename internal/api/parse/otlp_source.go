@@ -137,19 +137,20 @@ func (t *translator) addTargetInfo(description []labels.Label) {
 // mergeLabels sets t.merged from the source and the attributes. An attribute that would be overwritten
 // is renamed, as Prometheus does in a scrape, since points may differ in nothing else.
 func (t *translator) mergeLabels() {
-	merged, source := t.merged[:0], t.source
+	t.merged = t.merged[:0]
+	source := t.source
 	for _, l := range t.attributes {
 		for len(source) > 0 && source[0].Name < l.Name {
-			merged, source = append(merged, source[0]), source[1:]
+			t.merged, source = append(t.merged, source[0]), source[1:]
 		}
 		switch {
 		case len(source) == 0 || source[0].Name != l.Name:
-			merged = append(merged, l)
+			t.merged = append(t.merged, l)
 		case source[0].Value != l.Value:
-			merged = append(merged, labels.Label{Name: exportedPrefix + l.Name, Value: l.Value})
+			t.merged = append(t.merged, labels.Label{Name: exportedPrefix + l.Name, Value: l.Value})
 		}
 	}
-	t.merged = append(merged, source...)
+	t.merged = append(t.merged, source...)
 }
 
 // startPointSeries starts a series of the current point. The part is the le or quantile label, if there is one.

@@ -11,6 +11,7 @@ type benchAged struct {
 	localFlags
 	Size   float64  `help:"Share of 5 TB. All of it takes about 250 GB of disk." default:"0.01"`
 	Memory byteSize `help:"Each node's memory budget. Default: that share of 8GiB, and at least 256MiB."`
+	Cap    bool     `help:"Run each node in a cgroup that has only that much memory. Needs root."`
 }
 
 func (c *benchAged) Validate() error {
@@ -24,5 +25,5 @@ func (c *benchAged) Validate() error {
 }
 
 func (c *benchAged) Run(ctx context.Context) error {
-	return c.print(bench.Aged{Size: c.Size, Memory: int64(c.Memory)}.Run(ctx, c.env()))
+	return c.print(bench.Aged{Size: c.Size, Memory: int64(c.Memory), Capped: c.Cap}.Run(ctx, c.env()))
 }

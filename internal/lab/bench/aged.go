@@ -37,6 +37,8 @@ type Aged struct {
 	// Size is the share of 5 TB. It scales the series, and the budget unless Memory is set.
 	Size   float64
 	Memory int64
+	// Capped has the kernel enforce the budget, which the nodes then take from their cgroups. It needs root.
+	Capped bool
 }
 
 type agedRun struct {
@@ -53,7 +55,8 @@ func (a Aged) Run(ctx context.Context, env Env) (*Report, error) {
 	if a.Memory == 0 {
 		a.Memory = max(int64(a.Size*agedMemory), leastMemory)
 	}
-	sizes := []string{fmt.Sprint("--block-bytes=", agedBlockBytes), fmt.Sprint("--max-part-bytes=", agedPartBytes)}
+	// Days pass in seconds here, so a log that was kept as usual would take as much disk as the parts.
+	sizes := []string{fmt.Sprint("--block-bytes=", agedBlockBytes), fmt.Sprint("--max-part-bytes=", agedPartBytes), "--keep-log=1s"}
 	env.Cluster.NodeFlags = slices.Concat(sizes, env.Cluster.NodeFlags)
 	r := &agedRun{Aged: a, env: env, report: &Report{Name: "aged"}}
 	names := env.workload(loadgen.Config{Series: agedTenants, Tenants: agedTenants}, 0)
@@ -64,7 +67,8 @@ func (a Aged) Run(ctx context.Context, env Env) (*Report, error) {
 		}, d.Client, 0, 1)
 		return inOrder(ctx, r.fill, r.describe, r.shrink, r.restart,
 			r.measured("scrub", r.victim.Admin.Scrub), r.measured("heal", r.heal),
-			r.measured("look_ups", r.lookUp), r.askHeavily)
+			r.measured("early_look_ups", r.lookUp("early_")), r.measured("label_files", labelled{r.c}.awaitLabelFiles),
+			r.c.Chill, r.measured("look_ups", r.lookUp("")), r.askHeavily)
 	})
 }
 
@@ -74,8 +78,8 @@ func (r *agedRun) fill(ctx context.Context) error {
 	if err := r.history.Fill(ctx, senders); err != nil {
 		return err
 	}
-	r.env.say("merging")
-	return r.c.Settle(ctx)
+	r.env.say("merging, and writing label files")
+	return labelled{r.c}.Settle(ctx)
 }
 
 // describe counts what the victim has, from its files.
@@ -105,13 +109,20 @@ func (r *agedRun) describe(context.Context) error {
 // shrink restarts every node with the budget, and with none of its parts in the page cache.
 func (r *agedRun) shrink(ctx context.Context) error {
 	for _, n := range r.c.Nodes {
-		n.Command = append(n.Command, fmt.Sprint("--memory-bytes=", r.Memory))
-		if err := errors.Join(n.Stop(ctx), harness.Evict(n.Bucket), n.Run(ctx)); err != nil {
+		if err := errors.Join(n.Stop(ctx), r.limit(n), harness.Evict(n.Bucket), n.Run(ctx)); err != nil {
 			return err
 		}
 	}
 	_, err := converged.await(ctx, r.c.Nodes[0].Admin)
 	return err
+}
+
+func (r *agedRun) limit(n *harness.Node) error {
+	if r.Capped {
+		return n.CapMemory(r.Memory)
+	}
+	n.Command = append(n.Command, fmt.Sprint("--memory-bytes=", r.Memory))
+	return nil
 }
 
 // restart times a start after a reboot, until the node is proven.
@@ -165,8 +176,13 @@ func (r *agedRun) heal(ctx context.Context) error {
 	return err
 }
 
-// lookUp fills a dashboard's menus, for the largest tenant over all its whole days.
-func (r *agedRun) lookUp(ctx context.Context) error {
+// lookUp fills a dashboard's menus through the victim, for the largest tenant over all its whole days.
+// The names of its figures begin with a prefix.
+func (r *agedRun) lookUp(prefix string) func(context.Context) error {
+	return func(ctx context.Context) error { return r.askMenus(ctx, prefix) }
+}
+
+func (r *agedRun) askMenus(ctx context.Context, prefix string) error {
 	d := r.history.Past
 	w, steps := d.Workload, d.Workload.Config().Steps
 	names, metrics, pods := map[string]bool{}, map[string]bool{}, map[string]bool{}
@@ -200,12 +216,12 @@ func (r *agedRun) lookUp(ctx context.Context) error {
 			form.Set("match[]", list.match)
 		}
 		began := time.Now()
-		reply, err := d.Client.Get(ctx, d.Client.Reads.Next(), w.Tenant(0), list.call, form)
+		reply, err := d.Client.Get(ctx, r.victim.URL, w.Tenant(0), list.call, form)
 		if err != nil {
-			r.report.Misses = append(r.report.Misses, fmt.Sprintf("%s was not answered: %v", list.name, err))
+			r.report.Misses = append(r.report.Misses, fmt.Sprintf("%s was not answered: %v", prefix+list.name, err))
 			continue
 		}
-		r.report.add(list.name+"_seconds", time.Since(began).Seconds())
+		r.report.add(prefix+list.name+"_seconds", time.Since(began).Seconds())
 		var got struct{ Data []json.RawMessage }
 		if err := json.Unmarshal(reply, &got); err != nil || len(got.Data) != list.want {
 			return errors.Join(err, fmt.Errorf("wrong answer to %s: %d entries, not %d", list.name, len(got.Data), list.want))

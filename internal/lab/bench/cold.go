@@ -15,11 +15,12 @@ import (
 type labelled struct{ *harness.Cluster }
 
 func (c labelled) Settle(ctx context.Context) error {
+	return inOrder(ctx, c.Cluster.Settle, c.awaitLabelFiles)
+}
+
+func (c labelled) awaitLabelFiles(ctx context.Context) error {
 	// A node notices new parts within this long.
 	const look = 11 * time.Second
-	if err := c.Cluster.Settle(ctx); err != nil {
-		return err
-	}
 	wait(ctx, look)
 	return harness.Each(c.Nodes, func(n *harness.Node) error {
 		return harness.Await(ctx, n.ID+" to write its label files", time.Second, func(ctx context.Context) error {

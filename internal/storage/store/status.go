@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -195,6 +196,10 @@ type trouble struct {
 
 // noteDisk records the outcome of a write.
 func (s *Store) noteDisk(source int, err error) {
+	// A write that its caller gave up says nothing of the disk. Only a remote bucket has deadlines of its own.
+	if errors.Is(err, context.Canceled) || (errors.Is(err, context.DeadlineExceeded) && !s.cfg.RemoteBucket) {
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil {

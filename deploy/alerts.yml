@@ -1,39 +1,40 @@
 # Prometheus rules for a Stemma cluster. Scrape the nodes as job "stemma" and the
 # control processes as job "stemma-control". Evaluate these in a Prometheus that
-# does not depend on the cluster. docs/operations.md says what to do about each.
+# does not depend on the cluster, and give every target a "cluster" label, which each
+# alert then has. docs/monitoring.md has the scrape configuration, and what to do about each.
 groups:
   - name: stemma-rows
     rules:
       - alert: StemmaHole
         # A hole drops to zero while one of its holders is silent, so look back a while.
-        expr: max by (job) (max_over_time(stemma_node_holes[5m])) > 0
+        expr: max by (cluster, job) (max_over_time(stemma_node_holes[5m])) > 0
         labels: { severity: critical }
         annotations:
           summary: No replica has some rows that may have been saved. Queries over them are refused.
           description: Run `stemma holes`.
       - alert: StemmaDoubt
-        expr: max by (job) (stemma_node_doubts) > 0
+        expr: max by (cluster, job) (stemma_node_doubts) > 0
         labels: { severity: critical }
         annotations:
           summary: Two members of a shard lost their memory together. Queries on it are refused, and perhaps writes.
           description: Run `stemma holes`.
       - alert: StemmaRowsOnOneCopy
         # Every node exports the same stemma_cluster_ figures. A node's own wants count too, in case it has none of those.
-        expr: max by (job) (stemma_cluster_bytes_on_one_copy) > 0 or max by (job) (stemma_repair_one_copy_wants) > 0
+        expr: max by (cluster, job) (stemma_cluster_bytes_on_one_copy) > 0 or max by (cluster, job) (stemma_repair_one_copy_wants) > 0
         for: 5m
         labels: { severity: critical }
         annotations:
           summary: Some rows are on only one live node.
           description: Stop nothing. Run `stemma status`, and bring back any node that is down.
       - alert: StemmaRowsOnTwoCopies
-        expr: min by (job) (stemma_cluster_three_copies) == 0
+        expr: min by (cluster, job) (stemma_cluster_three_copies) == 0
         for: 30m
         labels: { severity: warning }
         annotations:
           summary: Some rows have lacked their third copy, or their third zone, for half an hour.
           description: "`stemma status` says how much, and what the heal is waiting for."
       - alert: StemmaHealStalled
-        expr: max by (job) (stemma_cluster_heal_bytes_left) > 0 and max by (job) (stemma_cluster_heal_eta_seconds) == 0
+        expr: max by (cluster, job) (stemma_cluster_heal_bytes_left) > 0 and max by (cluster, job) (stemma_cluster_heal_eta_seconds) == 0
         for: 15m
         labels: { severity: warning }
         annotations:
@@ -41,7 +42,7 @@ groups:
           description: "`stemma status` names the node and the cause."
       - alert: StemmaMoveStuck
         # Late rows always leave a little to move, so that alone is no sign of trouble.
-        expr: min by (job) (stemma_cluster_bytes_to_move) > 0 and max by (job) (stemma_cluster_warnings) > 0
+        expr: min by (cluster, job) (stemma_cluster_bytes_to_move) > 0 and max by (cluster, job) (stemma_cluster_warnings) > 0
         for: 6h
         labels: { severity: warning }
         annotations:
@@ -55,8 +56,56 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has lacked rows for {{ $value | humanizeDuration }}."
           description: Run `stemma status` for the rate and the time left. Refilling a disk takes longer than this.
+
+  - name: stemma-clients
+    rules:
+      - alert: StemmaAbsent
+        # A node that has left service discovery has no `up` at all, so compare with the last day.
+        expr: |
+          group by (cluster) (max_over_time(up{job="stemma"}[1d])) unless max by (cluster) (up{job="stemma"}) == 1
+            or absent_over_time(up{job="stemma"}[1d])
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: No node of the cluster answers, or none is being scraped.
+          description: Start the nodes, or correct the scrape configuration.
+      - alert: StemmaNoRowsSaved
+        expr: |
+          sum by (cluster, job) (rate(stemma_http_rows_saved_total[5m])) == 0
+            and sum by (cluster, job) (rate(stemma_http_rows_saved_total[1d])) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The cluster has saved no row for ten minutes.
+          description: If nothing else fires, writes do not arrive. Look at the load balancer and at the senders' logs.
+      - alert: StemmaWritesDenied
+        # More than half, so that one customer's old token pages nobody.
+        expr: |
+          sum by (cluster, job) (rate(stemma_http_denied_requests_total{access="write"}[5m]))
+            > sum by (cluster, job) (rate(stemma_http_write_requests_total[5m]))
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Most writes are refused for their token or tenant. Prometheus drops such rows.
+          description: Compare `stemma credentials list` with the nodes' tokens.json, and check the gateway's token.
+      - alert: StemmaWritesSlow
+        expr: histogram_quantile(0.9, sum by (cluster, job, le) (rate(stemma_http_write_duration_seconds_bucket{protocol!="import"}[5m]))) > 2
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: A tenth of the writes take {{ $value | humanizeDuration }} or more.
+          description: Run `stemma status`. If it has converged, the nodes are overloaded.
+      - alert: StemmaQueriesFailing
+        expr: |
+          sum by (cluster, job) (rate(stemma_http_read_requests_total{code="503"}[5m]))
+            / sum by (cluster, job) (rate(stemma_http_read_requests_total[5m])) > 0.05
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of queries time out or are told to retry."
+          description: Run `stemma status`, and look for "slow query" in the nodes' logs.
       - alert: StemmaQueriesRefused
-        expr: sum by (job) (rate(stemma_query_refused_total[5m])) > 0
+        expr: sum by (cluster, job) (rate(stemma_query_refused_total[5m])) > 0
         for: 10m
         labels: { severity: critical }
         annotations:
@@ -64,8 +113,8 @@ groups:
           description: Each refusal names its cause. Run `stemma status`.
       - alert: StemmaWritesFailing
         expr: |
-          sum by (job) (rate(stemma_http_write_requests_total{code="503"}[5m]))
-            / sum by (job) (rate(stemma_http_write_requests_total[5m])) > 0.01
+          sum by (cluster, job) (rate(stemma_http_write_requests_total{code="503"}[5m]))
+            / sum by (cluster, job) (rate(stemma_http_write_requests_total[5m])) > 0.01
         for: 10m
         labels: { severity: critical }
         annotations:
@@ -81,6 +130,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           description: Start it again. If it is gone for good, run `stemma forget`.
+      - alert: StemmaNodeLostRows
+        # The heal may be over in seconds, but a node whose disk does not outlast a restart will lose them again.
+        expr: stemma_node_started_without_rows == 1 and time() - process_start_time_seconds < 3600
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} started on an empty or old disk."
+          description: If nobody replaced the disk, make sure that --dir and --bucket are on a volume that lasts.
       - alert: StemmaNodeUnwell
         expr: stemma_node_health{health!="ok"} == 1
         for: 5m
@@ -96,32 +152,41 @@ groups:
           summary: "{{ $labels.instance }} may not vouch for {{ $value }} shards."
           description: It waits for a partner. `stemma status` names it.
       - alert: StemmaStandIn
-        expr: sum by (job) (stemma_node_stand_in_shards) > 0
+        expr: sum by (cluster, job) (stemma_node_stand_in_shards) > 0
         for: 1h
         labels: { severity: warning }
         annotations:
           summary: Stand-ins hold {{ $value }} seats, so older rows there have two copies.
           description: Start the node that is away, or run `stemma forget` to replace it now.
       - alert: StemmaMixedVersions
-        expr: count(count by (version) (stemma_build_info)) > 1
+        expr: count by (cluster) (count by (cluster, version) (stemma_build_info)) > 1
         for: 1d
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} versions have been running for a day."
           description: Finish the upgrade. `stemma status` says which nodes run which.
       - alert: StemmaCertificateExpiring
-        expr: min by (job) (stemma_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        expr: min by (cluster, job) (stemma_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
         labels: { severity: warning }
         annotations:
-          summary: A certificate expires in {{ $value | humanizeDuration }}. No process will then reach another.
-          description: Run `stemma credentials renew`, and copy the directory to every machine.
+          summary: A certificate expires in {{ $value | humanizeDuration }}. Nobody can reach its process after that.
+          description: Run `stemma credentials renew`, and copy the directory to every machine; or replace the files of --tls-cert.
       - alert: StemmaControlDown
-        expr: absent(stemma_control_active == 1)
+        expr: |
+          group by (cluster) (stemma_node_shards or stemma_control_active)
+            unless max by (cluster) (stemma_control_active) == 1
         for: 5m
         labels: { severity: critical }
         annotations:
           summary: No control process is active. Running nodes carry on, but none can start.
           description: Restart no node until control is back.
+      - alert: StemmaControlProcessDown
+        expr: sum by (cluster) (stemma_control_ready) < max by (cluster) (stemma_control_processes)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Only {{ $value }} control processes are ready. The loss of another may stop control.
+          description: Start the missing one, on an empty directory if its disk is gone.
 
   - name: stemma-disks
     rules:
@@ -140,7 +205,10 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
           description: Add nodes. Shortening the retention frees space only a day later.
       - alert: StemmaDamage
-        expr: increase(stemma_store_damage_total[1h]) > 0
+        # Damage that is found at a start comes before the first scrape, so there is no increase to see.
+        expr: |
+          increase(stemma_store_damage_total[1h]) > 0
+            or stemma_store_damage_total > 0 and on (cluster, job, instance) time() - process_start_time_seconds < 3600
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found damaged parts, which repair replaces."

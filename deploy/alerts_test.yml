@@ -8,10 +8,10 @@ tests:
       - { series: 'stemma_node_holes{job="stemma",instance="n0"}', values: '0 1 0 0 0 0 0 0' }
     promql_expr_test:
       - eval_time: 3m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaHole"}', value: 1 }]
       - eval_time: 7m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: []
   - name: a doubt pages once, however many members see it
     interval: 1m
@@ -20,7 +20,7 @@ tests:
       - { series: 'stemma_node_doubts{job="stemma",instance="n1"}', values: '1' }
     promql_expr_test:
       - eval_time: 0m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaDoubt"}', value: 1 }]
   - name: rows on one copy page only if they stay so
     interval: 1m
@@ -28,10 +28,10 @@ tests:
       - { series: 'stemma_repair_one_copy_wants{instance="n0"}', values: '1x10' }
     promql_expr_test:
       - eval_time: 4m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: []
       - eval_time: 5m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaRowsOnOneCopy"}', value: 1 }]
   - name: a node that stays unwell warns
     interval: 1m
@@ -49,10 +49,10 @@ tests:
       - { series: 'stemma_node_stand_in_shards{instance="n0"}', values: '0x20' }
     promql_expr_test:
       - eval_time: 10m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: []
       - eval_time: 12m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaOldWant"}', value: 1 }]
   - name: a stand-in's wants do not, though the stand-in does in time
     interval: 1m
@@ -61,10 +61,10 @@ tests:
       - { series: 'stemma_node_stand_in_shards{instance="n0"}', values: '2x70' }
     promql_expr_test:
       - eval_time: 30m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: []
       - eval_time: 61m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaStandIn"}', value: 1 }]
   - name: a filling disk warns
     interval: 1m
@@ -75,10 +75,10 @@ tests:
       - { series: 'stemma_store_disk_total_bytes{instance="n1"}', values: '100x40' }
     promql_expr_test:
       - eval_time: 14m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: []
       - eval_time: 15m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaDiskSpace"}', value: 1 }]
   - name: a new node is not overdue for a scrub, but one that never finishes is
     interval: 1m
@@ -89,10 +89,10 @@ tests:
       - { series: 'process_start_time_seconds{instance="old"}', values: '-1300000x70' }
     promql_expr_test:
       - eval_time: 59m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: []
       - eval_time: 61m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaScrubOverdue"}', value: 1 }]
   - name: control is down once no process is active
     interval: 1m
@@ -100,10 +100,10 @@ tests:
       - { series: 'stemma_control_active{instance="c0"}', values: '1x9 0x10' }
     promql_expr_test:
       - eval_time: 9m
-        expr: count by (alertname) (ALERTS)
+        expr: count by (alertname) (ALERTS{alertname!="StemmaAbsent"})
         exp_samples: []
       - eval_time: 16m
-        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaControlDown"}', value: 1 }]
   - name: rows on one copy page once, though no node wants them
     interval: 1m
@@ -112,7 +112,7 @@ tests:
       - { series: 'stemma_cluster_bytes_on_one_copy{instance="n1"}', values: '9x10' }
     promql_expr_test:
       - eval_time: 5m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaRowsOnOneCopy"}', value: 1 }]
   - name: rows on two copies warn after half an hour
     interval: 1m
@@ -120,10 +120,10 @@ tests:
       - { series: 'stemma_cluster_three_copies{instance="n0"}', values: '0x40' }
     promql_expr_test:
       - eval_time: 29m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: []
       - eval_time: 30m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaRowsOnTwoCopies"}', value: 1 }]
   - name: a heal warns only while it does not run
     interval: 1m
@@ -132,10 +132,10 @@ tests:
       - { series: 'stemma_cluster_heal_eta_seconds{instance="n0"}', values: '5x20 0x39' }
     promql_expr_test:
       - eval_time: 20m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: []
       - eval_time: 40m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaHealStalled"}', value: 1 }]
   - name: rows to move warn only together with a warning
     interval: 1m
@@ -144,10 +144,10 @@ tests:
       - { series: 'stemma_cluster_warnings{instance="n0"}', values: '0x400 1x399' }
     promql_expr_test:
       - eval_time: 400m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: []
       - eval_time: 770m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaMoveStuck"}', value: 1 }]
   - name: an upgrade that is left half done warns
     interval: 1m
@@ -156,10 +156,10 @@ tests:
       - { series: 'stemma_build_info{instance="n1",version="v2"}', values: '1x1500' }
     promql_expr_test:
       - eval_time: 23h
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: []
       - eval_time: 24h
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaMixedVersions"}', value: 1 }]
   - name: a certificate warns thirty days ahead, and no certificate never does
     interval: 1m
@@ -168,8 +168,44 @@ tests:
       - { series: 'stemma_certificate_expiry_timestamp_seconds{instance="n1"}', values: '0x10' }
     promql_expr_test:
       - eval_time: 4m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: []
       - eval_time: 6m
-        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaControlDown"})
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaCertificateExpiring"}', value: 1 }]
+  - name: of two clusters, the one that leaves service discovery pages
+    interval: 1m
+    input_series:
+      - { series: 'up{job="stemma",cluster="east",instance="n0"}', values: '1x20' }
+      - { series: 'up{job="stemma",cluster="west",instance="n0"}', values: '1x9 stale' }
+    promql_expr_test:
+      - eval_time: 9m
+        expr: count by (alertname, cluster) (ALERTS)
+        exp_samples: []
+      - eval_time: 13m
+        expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="StemmaAbsent", cluster="west"}', value: 1 }]
+  - name: queries that fail and writes that are slow
+    interval: 1m
+    input_series:
+      - { series: 'stemma_http_read_requests_total{code="200"}', values: '0+90x20' }
+      - { series: 'stemma_http_read_requests_total{code="503"}', values: '0+10x20' }
+      - { series: 'stemma_http_write_duration_seconds_bucket{protocol="otlp",le="2"}', values: '0+50x20' }
+      - { series: 'stemma_http_write_duration_seconds_bucket{protocol="otlp",le="5"}', values: '0+100x20' }
+      - { series: 'stemma_http_write_duration_seconds_bucket{protocol="otlp",le="+Inf"}', values: '0+100x20' }
+    promql_expr_test:
+      - eval_time: 12m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
+        exp_samples: [{ labels: '{alertname="StemmaQueriesFailing"}', value: 1 }, { labels: '{alertname="StemmaWritesSlow"}', value: 1 }]
+  - name: damage that was found before the first scrape warns for an hour
+    interval: 1m
+    input_series:
+      - { series: 'stemma_store_damage_total{instance="n9"}', values: '40x70' }
+      - { series: 'process_start_time_seconds{instance="n9"}', values: '0x70' }
+    promql_expr_test:
+      - eval_time: 1m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
+        exp_samples: [{ labels: '{alertname="StemmaDamage"}', value: 1 }]
+      - eval_time: 61m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
+        exp_samples: []

@@ -41,7 +41,7 @@ func TestAlertsAndDashboardNameOnlyRealMetrics(t *testing.T) {
 		exported += string(text)
 		return err
 	}))
-	for _, path := range []string{"../deploy/alerts.yml", "../deploy/grafana-dashboard.json", "../docs/operations.md"} {
+	for _, path := range []string{"../deploy/alerts.yml", "../deploy/grafana-dashboard.json", "../docs/monitoring.md"} {
 		text, err := os.ReadFile(path)
 		require.NoError(t, err)
 		names := regexp.MustCompile(`\bstemma_[a-z_]*[a-z]\b`).FindAllString(string(text), -1)

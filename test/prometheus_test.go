@@ -104,15 +104,23 @@ func TestPrometheusAgreesThroughANodesDeath(t *testing.T) {
 
 // startPrometheus returns the URL of a Prometheus that writes to a node.
 func startPrometheus(f *fixture, receiver *harness.Node) string {
-	port, release, err := harness.ReservePorts(1)
-	f.must(err)
-	f.t.Cleanup(release)
-	addr, dir := fmt.Sprint("127.0.0.1:", port), f.t.TempDir()
+	addr, dir := reserveAddr(f), f.t.TempDir()
 	targets, err := json.Marshal(harness.URLs(f.Nodes...))
 	f.must(err)
 	config := fmt.Appendf(nil, prometheusConfig, addr, strings.ReplaceAll(string(targets), "http://", ""), receiver.URL)
 	f.must(os.WriteFile(filepath.Join(dir, "prometheus.yml"), config, 0o600))
+	return runPrometheus(f, dir, addr)
+}
 
+func reserveAddr(f *fixture) string {
+	port, release, err := harness.ReservePorts(1)
+	f.must(err)
+	f.t.Cleanup(release)
+	return fmt.Sprint("127.0.0.1:", port)
+}
+
+// runPrometheus starts a Prometheus on the prometheus.yml in dir, and returns its URL.
+func runPrometheus(f *fixture, dir, addr string) string {
 	cmd := exec.CommandContext(f.ctx, "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data",
 		"--web.listen-address="+addr, "--log.level=error")
 	cmd.Dir, cmd.Stderr = dir, f.t.Output()

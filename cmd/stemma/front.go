@@ -36,6 +36,7 @@ type frontFlags struct {
 	Limits           string   `group:"Limits" type:"path" placeholder:"FILE" help:"YAML file of per-tenant limits. Changes apply without a restart."`
 	WriteMemoryBytes byteSize `group:"Limits" placeholder:"${write_memory_bytes}" help:"Memory for all writes in progress. Past it, writes get a 503."`
 	QueryMemoryBytes byteSize `group:"Limits" placeholder:"${query_memory_bytes}" help:"Memory for the rows of all running queries."`
+	SlowQuery        duration `group:"Limits" placeholder:"5s" help:"Log the queries and look-ups that take this long, with their tenant and text."`
 }
 
 // front is a node with everything needed to serve it.
@@ -54,7 +55,10 @@ func (c *frontFlags) handler(f front, tenants *limits.Registry) http.Handler {
 	return api.New(api.Config{
 		Writer: n.Router, Table: n.Table, Horizon: n.View.Horizon, Now: n.View.Clock.Now,
 		Ready: n.Unready, Overloaded: f.guard.Err, Admitter: n.Router, Healthy: n.Unhealthy,
-		Reads: prom.New(prom.Config{Reader: n.Reader, Now: n.Session.Routes.Now, Version: version(), Limits: queryLimits(tenants), MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics}),
+		Reads: prom.New(prom.Config{
+			Reader: n.Reader, Now: n.Session.Routes.Now, Version: version(), Limits: queryLimits(tenants),
+			MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics, Log: f.log, SlowAfter: time.Duration(c.SlowQuery),
+		}),
 		Admin: n.Admin.Handler(),
 		Auth:  f.credentials, Limits: tenants, WriteMemoryBytes: int64(c.WriteMemoryBytes), Log: f.log, Metrics: f.metrics,
 	})

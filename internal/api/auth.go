@@ -22,7 +22,8 @@ func (s *server) allow(need creds.Access, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name, denied := s.authorize(r, need)
 		if denied != nil {
-			s.deny(w, r, denied)
+			s.metrics.denied.WithLabelValues(statusLabel(denied.status), string(need)).Inc()
+			deny(w, r, denied)
 			return
 		}
 		if name != "" {
@@ -70,8 +71,7 @@ func (s *server) authorize(r *http.Request, need creds.Access) (string, *statusE
 }
 
 // deny answers in Prometheus's error envelope, which its clients can show.
-func (s *server) deny(w http.ResponseWriter, r *http.Request, f *statusError) {
-	s.metrics.denied.WithLabelValues(statusLabel(f.status)).Inc()
+func deny(w http.ResponseWriter, r *http.Request, f *statusError) {
 	if f.status == http.StatusUnauthorized {
 		w.Header().Set("WWW-Authenticate", `Basic realm="Stemma"`)
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
 // metrics carry no tenant names: any token may read them, and there may be
@@ -25,17 +27,21 @@ func newMetrics(registry prometheus.Registerer, memory *memoryBudget) *metrics {
 		Name: "stemma_http_write_memory_bytes",
 		Help: "Memory reserved by the write requests in progress.",
 	}, func() float64 { return float64(memory.inUse()) })
-	return &metrics{
+	m := &metrics{
 		requests: counter("stemma_http_write_requests_total", "Write requests. The code is ok, partial (some rows were rejected) or the status of a failure.", "protocol", "code"),
 		saved:    counter("stemma_http_rows_saved_total", "Rows that this node reported as saved.", "protocol"),
 		rejected: counter("stemma_http_rows_rejected_total", "Rows that were refused for good.", "reason"),
-		denied:   counter("stemma_http_denied_requests_total", "Requests with a bad token or tenant.", "code"),
+		denied:   counter("stemma_http_denied_requests_total", "Requests with a bad token or tenant, by the access that they needed.", "code", "access"),
 		duration: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "stemma_http_write_duration_seconds",
 			Help:    "Time from a write request's headers to its reply.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2.5, 12),
 		}, []string{"protocol"}),
 	}
+	for _, status := range []int{http.StatusUnauthorized, http.StatusForbidden} {
+		m.denied.WithLabelValues(statusLabel(status), string(creds.Write)) // so that an alert sees the first one
+	}
+	return m
 }
 
 // protocolMetrics has one protocol's series looked up in advance.

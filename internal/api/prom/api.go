@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strconv"
 	"sync"
@@ -37,7 +38,10 @@ type Config struct {
 	Now func() (time.Time, error)
 	// Version is Stemma's own.
 	Version string
-	Metrics prometheus.Registerer
+	// Log gets the queries that take SlowAfter or longer. Zero means DefaultSlowAfter.
+	Log       *slog.Logger
+	SlowAfter time.Duration
+	Metrics   prometheus.Registerer
 }
 
 // API is an http.Handler for the paths under /api/v1/ that read. It takes the
@@ -50,6 +54,7 @@ type API struct {
 	engines sync.Map // by sample limit, which is fixed when an engine is made
 
 	conflicts prometheus.Counter
+	observer  *observer
 }
 
 // New returns an API.
@@ -61,7 +66,7 @@ func New(cfg Config) *API {
 		cfg.Now = func() (time.Time, error) { return time.Now(), nil }
 	}
 	a := &API{cfg: cfg, mux: http.NewServeMux(), usage: newUsage(cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes), cfg.Metrics)}
-	a.conflicts = newConflictCounter(cfg.Metrics)
+	a.conflicts, a.observer = newConflictCounter(cfg.Metrics), newObserver(cfg)
 	a.options = promql.EngineOpts{
 		Timeout:                  maxTimeout,
 		NoStepSubqueryIntervalFn: func(int64) int64 { return defaultSubqueryStep.Milliseconds() },
@@ -95,7 +100,9 @@ func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) { a.mux.ServeHTT
 
 func (a *API) handle(path string, serve func(*call) error) {
 	handler := func(w http.ResponseWriter, r *http.Request) {
+		began := time.Now()
 		c, err := a.newCall(w, r)
+		defer func() { a.observer.observe(path, r, began, err) }()
 		if err == nil {
 			defer c.release()
 			for err = serve(c); err != nil && c.requeue(); err = serve(c) {

@@ -44,3 +44,6 @@ func (s *Session) Refilled() {
 	v.revision.Add(1)
 	v.changed.Notify()
 }
+
+// LostRows reports whether this start found its disk empty or old, though the rows may be back by now.
+func (s *Session) LostRows() bool { return s.lostRows.Load() }

@@ -65,6 +65,8 @@ type Session struct {
 	// heavy and shelvesHeard are what the last heartbeat was told. Only heartbeats use them.
 	heavy        placement.Heavy
 	shelvesHeard uint64
+	// lostRows says that this start found its disk empty or old.
+	lostRows atomic.Bool
 	// noticed is the notice of a purge line that the node has last stored.
 	noticed atomic.Pointer[calendar.Notice]
 	// remembered is what the disk held of control's state at the start.
@@ -122,6 +124,7 @@ func (s *Session) Join(ctx context.Context) error {
 	if lost := s.lostKeys(boot, registered); len(lost) > 0 {
 		// After Begin the disk no longer looks empty or old, so the same step has to store this.
 		s.addRefilling(lost)
+		s.lostRows.Store(true)
 		if start.Meta, err = cbor.Marshal(s.memo(s.remembered)); err != nil {
 			return err
 		}

@@ -198,7 +198,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Compactor = compact.New(compact.Config{
 		Runtime: rt, Store: n.Store, Log: log, Metrics: cfg.Metrics,
 		MaxPartBytes: cfg.MaxPartBytes, Interval: cfg.CompactInterval,
-		Shards: n.ownedKeys, Lacking: n.Repairer.Lacking, Budget: n.Budget,
+		Shards: n.ownedKeys, Lacking: n.Repairer.Lacking, Budget: n.Budget, Calendar: n.View.Clock,
 	})
 	indexBytes := n.openLabels(cfg, log)
 	n.Reader = query.New(query.Config{

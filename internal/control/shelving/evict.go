@@ -1,6 +1,10 @@
 package shelving
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
 
 // evict moves the shelves that should not stay where they are, although their copies there are sound.
 // There is no hurry, so a set stays together and goes where there is most room, and need not move again.
@@ -34,12 +38,21 @@ func (p *planner) whyLeave(t trio, place int) string {
 	return ""
 }
 
+// mayBeLeft reports whether a keeper may give a shelf up now, for the given reason.
+func (s *shelf) mayBeLeft(why string) bool {
+	if why == whyCrowded && s.leaving {
+		// A former keeper with the last copy in its zone stays until the crowding ends, so it cannot be waited for.
+		return s.sound()
+	}
+	return why == whyDraining || s.calm()
+}
+
 func (p *planner) evictSet(from *set, leaver *node) {
 	var to *node
 	for _, s := range slices.Clone(from.shelves) {
 		place := slices.Index(s.keepers[:], leaver)
 		why := p.whyLeave(s.keepers, place)
-		if why == "" || s.planned || p.full() || (why != whyDraining && !s.calm()) || (why == whyFull && s.closed == 0) {
+		if why == "" || s.planned || p.full() || !s.mayBeLeft(why) || (why == whyFull && s.closed == 0) {
 			continue
 		}
 		crowd := p.leastCrowd(s.keepers, place)
@@ -52,6 +65,10 @@ func (p *planner) evictSet(from *set, leaver *node) {
 		fits := func(n *node) bool { return inZone(n) && n.hasRoom(s.closed) }
 		if to == nil || !fits(to) || to.load+s.bytes > to.share+p.band(to) {
 			to = p.best(p.afterTaking(s), fits)
+		}
+		if i := slices.IndexFunc(s.Former, func(id quorum.NodeID) bool { return fits(p.byID[id]) }); why == whyCrowded && i >= 0 {
+			p.move(s, s.keepers.with(place, p.byID[s.Former[i]]), why) // it still has its copy
+			continue
 		}
 		switch {
 		case to == nil:

@@ -201,9 +201,12 @@ func (p *planner) add(why string, old []*shelf, records ...*quorum.Shelf) {
 // full reports whether the plan has no room for more steps that can wait.
 func (p *planner) full() bool { return len(p.Steps) >= maxSteps }
 
-// movable reports whether a shelf has three working keepers with nothing more urgent to do, and is not moving already.
-func (s *shelf) movable() bool {
-	return !s.planned && !s.leaving && !s.unweighed &&
+// movable reports whether a shelf is sound, and is not moving already.
+func (s *shelf) movable() bool { return s.sound() && !s.leaving }
+
+// sound reports whether a shelf has three working keepers with nothing more urgent to do.
+func (s *shelf) sound() bool {
+	return !s.planned && !s.unweighed &&
 		!slices.ContainsFunc(s.keepers[:], func(n *node) bool { return n == nil || !n.Works() || n.mending })
 }
 

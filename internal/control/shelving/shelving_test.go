@@ -157,6 +157,19 @@ func TestTheHistoryOfAZoneThatIsGoneGoesStraightToNewNodes(t *testing.T) {
 	}
 }
 
+func TestAFormerKeeperWithTheLastCopyInItsZoneIsSeatedAgain(t *testing.T) {
+	f := settled(t, 12, terabyte)
+	sound, crowded := f.Shelves[0], f.Shelves[0].Clone()
+	zone := f.zone(f.node(sound.Keepers[1]).Zone)
+	crowded.Keepers[0] = zone[slices.IndexFunc(zone, func(id quorum.NodeID) bool { return !sound.Keeps(id) })]
+	f.Shelves[0] = crowded
+	f.finish()
+	crowded.Former = []quorum.NodeID{sound.Keepers[0]}
+	f.plan()
+	f.requireZones(3)
+	require.True(t, f.Shelves[0].Keeps(sound.Keepers[0]))
+}
+
 func TestTwoZonesWithRoomTakeTheCopiesOfALostOne(t *testing.T) {
 	f := settled(t, 12, terabyte)
 	f.forget(f.zone("a")...)

@@ -69,6 +69,8 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Checking the order of locks from the source](lock-order.md) |
 | | [A history checker with bounds](history-checker.md) |
 | | [Checking the promises from outside](promises.md) |
+| | [Running the new tests on the release](tests-against-the-release.md) |
+| | [What slow and failing seeds showed](slow-seeds.md) |
 | | [Testing an upgrade from an archive](released-data.md) |
 | | [Load that checks every answer](checked-load.md) |
 | | [Benchmarks that look like the user](hard-recoveries.md) |

@@ -22,6 +22,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Control in its own processes](control-processes.md) |
 | | [Hide, then purge, on the word of most machines](hide-then-purge.md) |
 | | [Placement](placement.md) |
+| | [Joining shards](joining-shards.md) |
 | | [Where shelves go](shelves.md) |
 | | [Health from evidence](health.md) |
 | | [Four hundred nodes](fleet-at-400.md) |

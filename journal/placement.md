@@ -53,7 +53,7 @@ node had 1.13 times the mean, and the busiest 1.16.
 Five later runs on 8-core machines were less tidy. Bytes moved stayed within 1.16 times the ideal, but one run's busiest node had
 1.26 times the mean, which was not traced. Two never had a quiet minute. In the one that was looked at, copying was over within two
 minutes, and then a shard was split two or three times a minute, mostly for its size. More nodes lower the limit, so many shards
-lie near it, and probably cross it one by one as they grow. A split copies nothing, but shards never join again.
+lie near it, and probably cross it one by one as they grow. A split copies nothing, but shards did not then [join again](joining-shards.md).
 
 ## Coming to rest
 

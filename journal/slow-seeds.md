@@ -1,8 +1,8 @@
 # What slow and failing seeds showed
 
-Three runs of 250 seeds had been cut off after six minutes, and seed 1012594 ended with an unlisted file in a bucket. No seed was
-seen to hang. Of the first 411 of those 750, 19 took over 30 s on a crowded machine; six of them were stopped unfinished. Those that were profiled showed a real cost.
-Seeds are given with their commit, since any change gives them another history.
+Three runs of 250 seeds had been cut off after six minutes, and seed 1012594 ended with an unlisted file in a bucket. Of the first
+411 of those 750, 19 took over 30 s on a crowded machine; six of them were stopped unfinished. Those that were profiled showed a
+real cost. Seeds are given with their commit, since any change gives them another history.
 
 ## Thousands of parts (1012594, 1003259 and 1019063 at 3053e74)
 

@@ -17,6 +17,8 @@ const (
 	// not the time, so that a process which was paused or starved of CPU is not taken for deadlocked.
 	watchdogTick  = time.Second
 	deadlockTicks = 60
+	// watchdogRest is the time between two rounds of probes. Each wakes the process, which is most of what an idle node costs.
+	watchdogRest = 10 * time.Second
 )
 
 // probe takes the mutexes of one component and lets them go. No mutex is held across a call to a disk,
@@ -59,20 +61,27 @@ func (w *watchdog) err() error {
 
 // run probes one component after another until ctx ends.
 func (w *watchdog) run(ctx context.Context) {
-	for i := 0; sched.Sleep(ctx, w.rt, watchdogTick); i++ {
-		p, returned := &w.probes[i%len(w.probes)], make(chan struct{})
-		w.rt.Go(func() {
-			p.run()
-			close(returned)
-		})
-		for ticks := 1; !w.rt.Wait(ctx, returned, watchdogTick) && ctx.Err() == nil; ticks++ {
-			if ticks == deadlockTicks {
-				w.deadlocked.Store(p)
-				w.log.Error("the node is deadlocked", "component", p.component, "stacks", stacks())
-			}
+	for sched.Sleep(ctx, w.rt, watchdogRest) {
+		for i := range w.probes {
+			w.await(ctx, &w.probes[i])
 		}
-		w.deadlocked.Store(nil)
 	}
+}
+
+// await runs a probe, and reports a deadlock for as long as it is overdue.
+func (w *watchdog) await(ctx context.Context, p *probe) {
+	returned := make(chan struct{})
+	w.rt.Go(func() {
+		p.run()
+		close(returned)
+	})
+	for ticks := 1; !w.rt.Wait(ctx, returned, watchdogTick) && ctx.Err() == nil; ticks++ {
+		if ticks == deadlockTicks {
+			w.deadlocked.Store(p)
+			w.log.Error("the node is deadlocked", "component", p.component, "stacks", stacks())
+		}
+	}
+	w.deadlocked.Store(nil)
 }
 
 // stacks returns where every goroutine is, with those at one place counted together.

@@ -19,6 +19,9 @@ const (
 	urgentRetry = time.Second
 	// surveyGap is the least time between two surveys of one partner.
 	surveyGap = 5 * time.Millisecond
+	// idleIntervals, times the sync interval, is how often two partners that agree, and commit nothing, survey each other.
+	// It is within liveFor.
+	idleIntervals = 3
 )
 
 // partner is another holder of this node's shards. Repairer.mu guards the fields that change.
@@ -38,6 +41,9 @@ type partner struct {
 	untold news
 	// cut is what this node held when the partner last began to miss writes.
 	cut []store.Cell
+	// commits is this node's count at the last survey. idle says that the count had not changed, and that the two agreed.
+	commits uint64
+	idle    bool
 }
 
 func newPartner(ctx context.Context, id quorum.NodeID) *partner {
@@ -52,7 +58,7 @@ func newPartner(ctx context.Context, id quorum.NodeID) *partner {
 // follow surveys a partner whenever an event calls for it, and on a slow timer.
 func (r *Repairer) follow(p *partner) {
 	wait, retry, last := sched.Forever, firstRetry, -surveyGap
-	for r.rt.Wait(p.life, p.wake, wait); p.life.Err() == nil; r.rt.Wait(p.life, p.wake, wait) {
+	for r.awaitTurn(p, wait); p.life.Err() == nil; r.awaitTurn(p, wait) {
 		if early := last + surveyGap - r.rt.Uptime(); early > 0 {
 			sched.Sleep(p.life, r.rt, early)
 		}
@@ -61,9 +67,11 @@ func (r *Repairer) follow(p *partner) {
 		p.followUp = onTimer
 		r.mu.Unlock()
 		settled := r.sync(p)
+		r.mu.Lock()
+		p.idle = p.idle && settled && next == onTimer
+		r.mu.Unlock()
 		if last = r.rt.Uptime(); settled {
-			// All partners fall due together: waking an idle process costs more than a survey.
-			wait, retry = r.cfg.SyncInterval-(last+r.phase)%r.cfg.SyncInterval, firstRetry
+			wait, retry = r.untilTimer(), firstRetry
 			if next == soon {
 				wait = min(wait, urgentRetry)
 			}
@@ -71,6 +79,26 @@ func (r *Repairer) follow(p *partner) {
 			wait, retry = sched.Jitter(r.rt, retry), min(2*retry, r.longestRetry(p))
 		}
 	}
+}
+
+// awaitTurn waits for an event or the timer, and lets the timer pass a few times while there can be no news.
+// A partner that has committed something says so when it surveys this node, which is an event.
+func (r *Repairer) awaitTurn(p *partner, wait time.Duration) {
+	for turns := 1; !r.rt.Wait(p.life, p.wake, wait) && turns < idleIntervals; turns++ {
+		commits := r.store.Commits()
+		r.mu.Lock()
+		idle := p.idle && p.commits == commits
+		r.mu.Unlock()
+		if !idle {
+			return
+		}
+		wait = r.untilTimer()
+	}
+}
+
+// untilTimer returns the time until the next interval. All partners fall due together: waking an idle process costs more than a survey.
+func (r *Repairer) untilTimer() time.Duration {
+	return r.cfg.SyncInterval - (r.rt.Uptime()+r.phase)%r.cfg.SyncInterval
 }
 
 func (r *Repairer) longestRetry(p *partner) time.Duration {
@@ -116,9 +144,11 @@ func (r *Repairer) sync(p *partner) bool {
 
 // surveyPartner asks a partner once, tells it the news, and files the outcome.
 func (r *Repairer) surveyPartner(p *partner, shared []*quorum.Record) ([]*holding, error) {
+	commits := r.store.Commits()
 	r.mu.Lock()
 	tell := p.untold
-	p.untold = news{}
+	tell.Busy = tell.Busy || commits != p.commits
+	p.untold, p.commits = news{}, commits
 	r.mu.Unlock()
 
 	holdings, err := r.ask(p.life, p.id, shared, func(rec *quorum.Record) purpose { return r.purposeOf(rec, p.id) }, tell)
@@ -158,7 +188,7 @@ func (r *Repairer) file(p *partner, holdings []*holding, err error, told news) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err != nil {
-		p.untold.Poke = p.untold.Poke || told.Poke
+		p.untold.Poke, p.untold.Busy = p.untold.Poke || told.Poke, told.Busy
 		if p.contact.state != failing {
 			// Its writes in flight will not arrive by themselves.
 			for _, rec := range p.shared {
@@ -169,6 +199,7 @@ func (r *Repairer) file(p *partner, holdings []*holding, err error, told news) {
 		return
 	}
 	p.contact.answer(r.rt.Uptime())
+	p.idle = !told.Busy && !slices.ContainsFunc(holdings, func(h *holding) bool { return h == nil || len(h.differing) > 0 })
 	kept := map[extent.Range]*holding{}
 	for _, rec := range p.shared {
 		if h := p.holdings[rec.Keys]; h != nil {
@@ -193,7 +224,7 @@ func (r *Repairer) heard(from quorum.NodeID, told news) {
 	r.cfg.Writes.Heard(from)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if p := r.partners[from]; p != nil && (told.Poke || p.contact.state == failing) {
+	if p := r.partners[from]; p != nil && (told.Poke || (told.Busy && p.idle) || p.contact.state == failing) {
 		p.wake.Notify()
 	}
 	for _, n := range told.Silent {

@@ -36,6 +36,8 @@ type news struct {
 	Poke bool `cbor:"5,keyasint,omitempty"`
 	// Silent lists nodes that have just begun to miss writes.
 	Silent []quorum.NodeID `cbor:"6,keyasint,omitempty"`
+	// Busy says that the asker has committed something since its last survey.
+	Busy bool `cbor:"7,keyasint,omitempty"`
 }
 
 type shardQuery struct {

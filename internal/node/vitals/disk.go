@@ -37,6 +37,8 @@ type diskWatch struct {
 	trying    bool
 	steppedAt time.Duration
 	trialErr  error
+	// idle says that the last tick found no commit, and no reason for doubt.
+	idle bool
 }
 
 func (d *diskWatch) hasFailed(now time.Duration) bool {
@@ -55,6 +57,7 @@ func (m *Monitor) checkDisk() {
 	doubted := max(commitTime, pulse.UnderWay) >= detourAbove || d.trialErr != nil || storeErr != nil || evicted
 	// One slow trial shows nothing, so an idle disk does not wait for its second.
 	unconfirmed := d.sync.last >= detourAbove && d.sync.before < detourAbove
+	d.idle = pulse.Groups == 0 && !doubted && !unconfirmed && !d.trying
 	stalled := pulse.UnderWay
 	switch {
 	case d.trying:

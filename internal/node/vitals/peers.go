@@ -95,6 +95,7 @@ func (m *Monitor) checkPeers(ctx context.Context, round int) {
 	first := round * maxExamined % max(len(newlyLate), 1)
 	examined = slices.Concat(examined, newlyLate[first:], newlyLate[:first])
 	m.peers, m.nodes = slices.Concat(watched, examined[:min(len(examined), maxExamined)]), len(others)+1
+	m.peersWell = len(late) == 0 && !slices.ContainsFunc(m.peers, inDoubt)
 
 	for i, p := range m.peers {
 		if !p.calling && (i == round%len(watched) || inDoubt(p) || slices.Contains(late, p.node.ID)) {

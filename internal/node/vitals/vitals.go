@@ -23,6 +23,8 @@ import (
 const (
 	// tick is how often the evidence is renewed.
 	tick = time.Second
+	// idleTick takes its place while the node commits nothing and has no doubt. Waking is most of what an idle node costs.
+	idleTick = 3 * time.Second
 	// verdictLife is how long control's verdicts hold once it no longer repeats them.
 	verdictLife = time.Minute
 	// detourAbove is the least time, to sync or to answer, for which a node is gone round.
@@ -55,6 +57,8 @@ type Monitor struct {
 	disk diskWatch
 	// peers has the nodes that are being called, the watched ones first.
 	peers []*peer
+	// peersWell says that none of them was in doubt, or late, at the last tick.
+	peersWell bool
 	// nodes counts those of the cluster.
 	nodes int
 	// verdicts are control's, as of the uptime toldAt.
@@ -72,11 +76,23 @@ func New(cfg Config) *Monitor {
 
 // Run renews the evidence until ctx ends. It leaves a check of a hung disk behind.
 func (m *Monitor) Run(ctx context.Context) {
-	for round := 0; sched.Sleep(ctx, m.rt, tick); round++ {
+	for round := 0; m.rest(ctx); round++ {
 		m.checkDisk()
 		m.checkPeers(ctx, round)
 		m.steer()
 	}
+}
+
+// rest waits for the next tick, and reports whether ctx is still live.
+func (m *Monitor) rest(ctx context.Context) bool {
+	grown := m.cfg.Store.Changes()
+	m.mu.Lock()
+	idle := m.disk.idle && m.peersWell && len(m.slow()) == 0
+	m.mu.Unlock()
+	if idle && !m.rt.Wait(ctx, grown, idleTick) {
+		return ctx.Err() == nil
+	}
+	return sched.Sleep(ctx, m.rt, tick)
 }
 
 // Report returns the evidence for a heartbeat. While anything is amiss, control should have it often.

@@ -45,6 +45,8 @@ func TestRequestsGoRoundAHealingMember(t *testing.T) {
 				s.whole(router)
 			}
 			s.Zero(chosen)
+			s.drop(func(p simnet.Packet) bool { return calls(healing, "ingest.replicate")(p) })
+			s.save(healing) // it could not be saved if the node coordinated it
 			s.heal()
 			s.Sleep(20 * time.Second)
 		}

@@ -133,7 +133,6 @@ func New(cfg Config) *Fetcher {
 	}
 	counter("stemma_repair_fetched_bytes_total", "Bytes that repair has fetched.", &f.bytesIn)
 	counter("stemma_repair_served_bytes_total", "Bytes served to the repairs of others.", &f.bytesOut)
-	cfg.Endpoint.SayHealing(healingFor)
 	offer.Handle(cfg.Endpoint, f.serveOffer)
 	fetchBlocks.Handle(cfg.Endpoint, f.serveBlocks)
 	fetchWrites.Handle(cfg.Endpoint, f.serveWrites)

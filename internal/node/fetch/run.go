@@ -10,7 +10,7 @@ import (
 
 const (
 	// A node counts as healing while repairs of healingBytes are under way, and for healingFor
-	// after that or after its start. Others then send it no request that they can send elsewhere.
+	// after that. Others then send it no request that they can send elsewhere.
 	healingBytes = 512 << 10
 	healingFor   = 2 * time.Second
 	// jobCostBytes is the least that a job counts for in that.
@@ -62,6 +62,7 @@ func (f *Fetcher) dispatch(ctx context.Context, tasks *sched.Group) time.Duratio
 
 	if healing {
 		f.cfg.Endpoint.SayHealing(healingFor)
+		f.cfg.Budget.Spared(healingFor)
 	}
 	f.unsupplied(unsupplied...)
 	if relist {

@@ -106,13 +106,13 @@ func (r *Router) cutOff(rec *quorum.Record) bool {
 }
 
 // save hands a piece to a member of its shard, which coordinates. This node comes first, since that saves a hop,
-// unless it is slow itself.
+// unless it is slow or healing.
 func (r *Router) save(ctx context.Context, p piece) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	self, members := r.view.Self(), r.rank(r.healingLast(inTurn(p.record)), &r.forwarding)
-	if at := slices.Index(members, self); at > 0 && !r.endpoint.Slow(self) {
+	if at := slices.Index(members, self); at > 0 && !r.endpoint.Slow(self) && !r.endpoint.Healing(self) {
 		members = slices.Insert(slices.Delete(members, at, at+1), 0, self)
 	}
 	write := rows.Write{Keys: p.record.Keys, Day: p.day, Batch: p.batch.Pack()}

@@ -162,7 +162,7 @@ func (r *Reader) putLast(node quorum.NodeID) {
 
 // isDoubtful reports whether another keeper is likely to serve better.
 func (r *Reader) isDoubtful(node quorum.NodeID) bool {
-	if r.cfg.Endpoint.Suspect(node) || r.cfg.Endpoint.Slow(node) || r.cfg.Endpoint.Healing(node) {
+	if r.cfg.Endpoint.Suspect(node) || r.cfg.Endpoint.Slow(node) {
 		return true
 	}
 	return r.isPutLast(node)

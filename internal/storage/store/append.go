@@ -79,7 +79,9 @@ func (l storeLog) Write(writes []rows.Write) commit.Outcome {
 func (l storeLog) Prepare() {
 	defer hold(l.logging)()
 	if l.writer != nil && !l.reserveIsShort() {
-		l.writer.Reserve()
+		if began := l.rt.Uptime(); l.writer.Reserve(l.zeros.size()) {
+			l.zeros.took(l.rt.Uptime() - began)
+		}
 	}
 }
 

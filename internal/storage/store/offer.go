@@ -98,6 +98,7 @@ func (s *Store) Offer(ctx context.Context, day extent.Day, want extent.Extent, t
 
 // cover picks and pins parts for want.
 func (s *Store) cover(day extent.Day, want extent.Extent) (offer Offer, parts []*Part, picks []lineage.Pick) {
+	defer hold(s.covering)()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d := s.dayIfAny(day).settle(extent.All)

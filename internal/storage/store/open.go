@@ -59,7 +59,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		cfg: cfg, rt: rt, cache: part.NewCache(cfg.CacheBytes), tasks: sched.NewGroup(rt),
 		found:     &found{removed: map[fileKey]bool{}},
 		scrubbing: lock(), flushing: lock(), logging: lock(), shrinking: lock(), editing: lock(), mirroring: lock(),
-		reserving:   lock(),
+		reserving: lock(), covering: lock(),
 		wakeIndexer: sched.NewSignal(), wakeFlusher: sched.NewSignal(), wakeJanitor: sched.NewSignal(),
 		wakeRechecker: sched.NewSignal(),
 		horizon:       extent.MinDay, files: map[fileKey]*file{}, aliases: map[fileKey]*file{},

@@ -61,9 +61,12 @@ type Store struct {
 	editing   *sched.Semaphore // guards index and unsaved
 	mirroring *sched.Semaphore // guards mirror; held until what was mirrored shows in memory
 	reserving *sched.Semaphore // guards the file of the reserve
+	// covering has offers take mu one at a time. A heal asks for dozens at once, and commits would queue behind them all.
+	covering *sched.Semaphore
 
 	writer      *segment.Writer // nil until a write needs a segment
 	writerShare float64         // of the limit on rows, at which this segment ends
+	zeros       zerosStep
 	index       *index.File
 	unsaved     []*index.Edit // applied, though their commit failed
 	mirror      *mirror.Writer

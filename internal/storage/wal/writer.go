@@ -10,11 +10,11 @@ import (
 const (
 	// keptBufferBytes is the largest buffer that a Writer keeps between commits.
 	keptBufferBytes = 4 << 20
-	// reserveBytes is the most that Reserve writes at once.
-	reserveBytes = 1 << 20
+	// MaxReserveBytes is the most that Reserve writes at once.
+	MaxReserveBytes = 1 << 20
 )
 
-var zeros [reserveBytes]byte
+var zeros [MaxReserveBytes]byte
 
 // Writer appends records to one file. It is not safe for concurrent use.
 type Writer struct {
@@ -165,16 +165,18 @@ func (w *Writer) Commit() error {
 // likely to run out of them. A commit that overwrites them changes no metadata,
 // and so takes about half as long. Call it when nobody is waiting. A short file
 // gets few zeros, and commits too large to gain from them get none.
-func (w *Writer) Reserve() {
-	size := min(w.written, reserveBytes)
+// It writes at most limit bytes, and reports whether it wrote any.
+func (w *Writer) Reserve(limit int64) bool {
+	size := min(w.written, limit, MaxReserveBytes)
 	if w.broken != nil || w.reserved-w.written > 2*w.last || 4*w.last > size {
-		return
+		return false
 	}
 	start := max(w.reserved, w.written)
 	w.reserved = start + size
 	if _, err := w.file.WriteAt(zeros[:size], start); err == nil { // otherwise commits go on without
 		_ = w.sync() // Broken tells of a failure
 	}
+	return true
 }
 
 // Broken reports whether an fsync has failed. Nothing past Durable can be

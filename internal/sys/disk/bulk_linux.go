@@ -16,6 +16,8 @@ const (
 	pageBytes = 4 << 10
 	// syncBytes is about what a new file's inode and name cost the disk.
 	syncBytes = 16 << 10
+	// maxRestBytes is the most that is left for the sync to write. More would hold room at the disk while it flushes.
+	maxRestBytes = 128 << 10
 )
 
 // Bulk returns f for being written from start to end, by one task, and then synced. Left to that fsync,
@@ -80,6 +82,12 @@ func (f *bulkFile) writeBack(offset, bytes int64) error {
 
 // Sync also fails if a piece did: the kernel reports a failed write once, to whoever waits first.
 func (f *bulkFile) Sync() error {
+	if rest := f.length - f.handed; rest > maxRestBytes {
+		if err := f.writeBack(f.handed, rest); err != nil {
+			return err
+		}
+		f.handed = f.length
+	}
 	if err := f.pieces.Wait(); err != nil && !errors.Is(err, unix.ENOSYS) { // some sandboxes lack the call
 		return &fs.PathError{Op: "write back", Path: f.Name(), Err: err}
 	}

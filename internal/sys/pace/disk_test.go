@@ -155,6 +155,21 @@ func TestAHealTakesMostOfAnyDiskAndCommitsStayFast(t *testing.T) {
 	}
 }
 
+func TestANodeThatRequestsGoRoundHealsWithNearlyAllOfItsDisk(t *testing.T) {
+	for _, limit := range []float64{150 * mib, 10 * mib, 3 * mib} {
+		simulate(t, disk{speed: 2000 * mib, latency: time.Millisecond, limit: limit}, func(n *node) {
+			n.commit()
+			n.Spared(time.Hour)
+			n.write(pace.TwoCopies)
+			n.write(pace.Merge)
+			speeds, p99 := n.watch(20 * time.Second)
+			t.Logf("%.0f%% of the disk, and a p99 of %v", 100*speeds[pace.TwoCopies]/limit, p99)
+			require.Greater(t, speeds[pace.TwoCopies], 0.75*limit)
+			require.Less(t, p99, time.Second)
+		})
+	}
+}
+
 func TestNothingIsHeldBackThatNoRequestWouldFeel(t *testing.T) {
 	t.Run("no requests", func(t *testing.T) {
 		simulate(t, cappedDisk, func(n *node) {

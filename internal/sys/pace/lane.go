@@ -13,6 +13,8 @@ const (
 	minPieceBytes, maxPieceBytes = 16 << 10, 1 << 20
 	firstPieceBytes              = 32 << 10
 	piecesAtOnce                 = 3
+	// A fast disk needs more than that for its full speed, and gets them while requests go round its node.
+	sparedPiecesAtOnce = 8
 	// These are how much of a limited rate one piece takes.
 	// Reads get more, because a task waits for each before it asks for the next.
 	writeTime, readTime = 2 * time.Millisecond, 20 * time.Millisecond
@@ -30,6 +32,7 @@ const (
 type lane struct {
 	gate
 	pieceTime time.Duration
+	shares    shares
 	rate      rate
 	lag       *lag
 	grown     int64 // the size that pieces have reached
@@ -43,7 +46,7 @@ type lane struct {
 }
 
 func newLane(rt sched.Runtime, pieceTime time.Duration, s shares, lag *lag) *lane {
-	return &lane{gate: gate{rt: rt}, pieceTime: pieceTime, rate: rate{shares: s}, lag: lag, grown: firstPieceBytes}
+	return &lane{gate: gate{rt: rt}, pieceTime: pieceTime, shares: s, lag: lag, grown: firstPieceBytes}
 }
 
 func (l *lane) committed(took time.Duration) {
@@ -88,6 +91,9 @@ func (l *lane) enter(ctx context.Context, class Class, bytes int64, d demand) (d
 			s.spacing = time.Duration(float64(s.cost) / l.rate.limit * float64(time.Second))
 		}
 	}
+	if d.spared && l.piece(d) == maxPieceBytes {
+		s.room = sparedPiecesAtOnce * maxPieceBytes
+	}
 	l.mu.Unlock()
 	if err := l.pass(ctx, s); err != nil {
 		return nil, err
@@ -118,7 +124,11 @@ func (l *lane) leave(s *step, began time.Duration, d demand) {
 	if now-l.began >= period {
 		l.countHeld()
 		l.seen.length, l.seen.held = now-l.began, l.held
-		l.rate.steer(l.seen)
+		if d.spared {
+			l.rate.steer(l.seen, sparedShares)
+		} else {
+			l.rate.steer(l.seen, l.shares)
+		}
 		l.quickestCommit.age()
 		l.quickestPiece.age()
 		l.restart(now)

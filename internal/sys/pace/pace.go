@@ -38,7 +38,7 @@ const (
 var classNames = [classes]string{"blocking", "one_copy", "two_copies", "flush", "merge", "scrub", "balance"}
 
 // weights are the classes' shares of a gate at which they all wait. None is zero, so none starves.
-var weights = [classes]float64{256, 64, 16, 8, 4, 2, 1}
+var weights = [classes]float64{256, 128, 48, 8, 4, 2, 1}
 
 func (c Class) String() string { return classNames[c] }
 
@@ -69,6 +69,8 @@ type Budget struct {
 	metrics       metrics
 	// These are the uptimes until which more commits, and more queries, are expected.
 	commitsTill, queriesTill atomic.Int64
+	// sparedTill is the uptime until which other nodes take this one's requests.
+	sparedTill atomic.Int64
 }
 
 // New returns a Budget that knows nothing of its disk yet.
@@ -95,8 +97,16 @@ func (b *Budget) Committed(took time.Duration) {
 // Queried notes that a query is about to read this node's rows.
 func (b *Budget) Queried() { b.queriesTill.Store(int64(b.cfg.Runtime.Uptime() + requestGap)) }
 
+// Spared notes that for so long other nodes will coordinate the writes that they can.
+// Few clients then wait for this node's commits, so background work may take more of its disk.
+func (b *Budget) Spared(d time.Duration) {
+	if b != nil {
+		b.sparedTill.Store(int64(b.cfg.Runtime.Uptime() + d))
+	}
+}
+
 // demand is the kinds of requests that a node is serving.
-type demand struct{ commits, queries bool }
+type demand struct{ commits, queries, spared bool }
 
 func (d demand) any() bool { return d.commits || d.queries }
 
@@ -106,7 +116,9 @@ func (b *Budget) demand() demand {
 }
 
 // writeDemand leaves out queries, because nothing here can tell whether a write has delayed one.
-func (b *Budget) writeDemand() demand { return demand{commits: b.demand().commits} }
+func (b *Budget) writeDemand() demand {
+	return demand{commits: b.demand().commits, spared: int64(b.cfg.Runtime.Uptime()) < b.sparedTill.Load()}
+}
 
 // label is what a context says of its background work.
 type label struct {

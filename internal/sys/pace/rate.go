@@ -48,6 +48,9 @@ type shares struct {
 // Every commit writes, and few queries read from the disk itself, so reads leave less room.
 var writeShares, readShares = shares{2.0 / 3, 0.8}, shares{0.8, 0.87}
 
+// sparedShares are for the writes of a node that requests go round. Its commits need only keep up.
+var sparedShares = shares{0.9, 0.95}
+
 // observation is what a lane saw in one period.
 type observation struct {
 	length time.Duration
@@ -68,7 +71,6 @@ func (o observation) hurt() bool { return o.felt && o.stalled > 0 }
 // rate decides how fast background work may use a disk. There is no limit until it has filled the disk and a
 // request has felt that. What the disk did then is its capacity, and the limit moves between a share of it and all.
 type rate struct {
-	shares
 	// Both are in bytes a second, and zero until then.
 	limit, capacity float64
 	step            float64
@@ -86,7 +88,7 @@ type rate struct {
 // interrupt says that the next period does not follow on from the last.
 func (r *rate) interrupt() { r.recent, r.full = nil, 0 }
 
-func (r *rate) steer(o observation) {
+func (r *rate) steer(o observation, s shares) {
 	calm := len(r.recent) == memory && !slices.ContainsFunc(r.recent, observation.hurt)
 	r.recent = append(r.recent[max(0, len(r.recent)-memory+1):], o)
 	if r.full++; !r.saturated(o) {
@@ -95,7 +97,7 @@ func (r *rate) steer(o observation) {
 	if r.limit > 0 && len(r.recent) == memory {
 		r.capacity = max(r.capacity, speedOf(r.recent))
 	}
-	if r.noisy = max(r.noisy-1, 0); calm && o.hurt() && r.limit > 0 && r.limit <= r.near*r.capacity {
+	if r.noisy = max(r.noisy-1, 0); calm && o.hurt() && r.limit > 0 && r.limit <= s.near*r.capacity {
 		r.noisy = noisePeriods
 	}
 	if calm {
@@ -109,13 +111,13 @@ func (r *rate) steer(o observation) {
 			r.step = shyStep
 		}
 		r.capacity = max(speed, minCapacity)
-		r.limit, r.draining = r.usual*r.capacity, drainPeriods
+		r.limit, r.draining = s.usual*r.capacity, drainPeriods
 		r.interrupt()
 	case r.limit == 0:
 	case r.draining > 0 && !calm:
 		r.draining--
-	case calm && o.hurt() && r.noisy == 0 && r.limit > r.near*r.capacity:
-		r.limit, r.step = r.usual*r.capacity, shyStep
+	case calm && o.hurt() && r.noisy == 0 && r.limit > s.near*r.capacity:
+		r.limit, r.step = s.usual*r.capacity, shyStep
 	case o.held > 0:
 		r.draining = 0
 		r.limit *= 1 + r.step

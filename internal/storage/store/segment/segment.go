@@ -277,7 +277,7 @@ func (w *Writer) Commit(writes []rows.Write, first uint64) ([]Entry, error) {
 }
 
 // Reserve makes the next commits faster; see wal.Writer.Reserve.
-func (w *Writer) Reserve() { w.log.Reserve() }
+func (w *Writer) Reserve(limit int64) bool { return w.log.Reserve(limit) }
 
 // Counts returns how many rows, and of how many series, have been appended.
 func (w *Writer) Counts() (rows, series int64) { return w.rows, w.series }

@@ -26,7 +26,9 @@ func (n *Node) openLabels(cfg Config, log *slog.Logger) (indexBytes int64) {
 			}
 			return extent.RangesOf(n.ownedKeys(day)...)
 		},
-		Healing: func() bool { return n.Fetcher.Pending(extent.All, extent.MaxDay) },
+		Healing: func() bool {
+			return n.Fetcher.Pending(extent.All, extent.MaxDay) || n.Store.Backfilling(n.View.History().Open)
+		},
 	})
 	return indexBytes - indexBytes/fileCacheShare
 }

@@ -28,7 +28,7 @@ type Recovery struct {
 // recoveryCase is a Recovery at full size, and what happens in it.
 type recoveryCase struct {
 	Recovery
-	daySteps, backlog, padding int // as in loadgen.HistoryConfig
+	daySteps, backlog int // as in loadgen.HistoryConfig
 	// hasty does not wait for the fleet's rate to be steady, since seats have nothing to do with past days.
 	hasty        bool
 	compressible bool // values are of the usual mix, and not noise
@@ -79,7 +79,7 @@ var recoveryCases = map[string]recoveryCase{
 		event: (*recoveryRun).returnZone,
 	},
 	"lost-disk": {
-		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 8000, Live: 6000, DiskRate: 500e3}, daySteps: 24, padding: 3000,
+		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 12_000, Live: 4000, DiskRate: 400e3}, daySteps: 192,
 		hasty: true, event: (*recoveryRun).loseDisk,
 	},
 	"read-only":   ailing((*recoveryRun).refuseWrites, false),

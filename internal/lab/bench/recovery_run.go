@@ -81,7 +81,7 @@ func (r *recoveryRun) run(ctx context.Context) error {
 		r.c, r.live = c, d
 		r.history = loadgen.NewHistory(loadgen.HistoryConfig{
 			Seed: r.env.Seed, Series: r.Series, Tenants: r.Tenants, Noise: !r.compressible,
-			Days: r.Days, DaySteps: r.daySteps, Backlog: r.backlog, Padding: r.padding, Until: now,
+			Days: r.Days, DaySteps: r.daySteps, Backlog: r.backlog, Until: now,
 		}, d.Client, 0, 1)
 		if r.event == nil {
 			return r.underLoad(ctx, r.fill, r.timeOldQueries)
@@ -110,7 +110,7 @@ func (r *recoveryRun) underLoad(ctx context.Context, steps ...func(context.Conte
 
 // fill writes the history, lets the cluster merge and place it, and chooses the victim.
 func (r *recoveryRun) fill(ctx context.Context) error {
-	const senders = 64
+	const senders = 32
 	if r.Nodes > quorum.Replicas {
 		r.env.say("letting the live load spread the shards")
 		if err := r.awaitRest(ctx); err != nil {

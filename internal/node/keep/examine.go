@@ -16,6 +16,8 @@ type verdict struct {
 	lacking []quorum.NodeID
 	// leaving says that it is no keeper, and still has rows or is still listed.
 	leaving bool
+	// unripe says that it has only late rows which the keepers will not take until it has flushed them.
+	unripe bool
 	// unkept says that, as a member, it knows of writes that neither it nor any keeper holds.
 	unkept bool
 }
@@ -34,6 +36,9 @@ func (k *Keeper) examine() (next time.Duration) {
 			return false
 		}
 		s.examineAt, s.pending = never, s.awaited()
+		if len(s.suspects) > 0 && now-s.suspectedAt >= k.SyncInterval {
+			s.longUnsafe, s.suspects = s.suspects, nil
+		}
 		return true
 	})
 	var wanting, unkept bool
@@ -44,7 +49,7 @@ func (k *Keeper) examine() (next time.Duration) {
 		k.update(h.Keys, func(s *shelf) {
 			s.noteShortfall(now, v.shortfall, patienceIntervals*k.SyncInterval)
 			s.pause = max(s.pause, rest)
-			if !s.wanting() && (v.lengthy || backfilling && len(s.lacking) > 0) {
+			if !s.wanting() && (v.lengthy || v.unripe || backfilling && len(s.lacking) > 0) {
 				s.pause = k.SyncInterval
 			}
 			s.plan(now, v, k.View.Self(), shards)
@@ -76,6 +81,9 @@ func (k *Keeper) judge(history quorum.History, h heard) (v verdict) {
 		v.shortfall = k.shortfallOf(h, own)
 	} else {
 		v.leaving = len(own) > 0 || h.Involves(self)
+		if len(own) > 0 && len(vouched) > 0 && len(h.answers) > 0 && len(v.lacking) == quorum.Replicas && !v.unkept && !h.Involves(self) {
+			v.unripe = len(own.Subtract(k.Store.Unflushed(h.Keys, history.Open))) == 0
+		}
 	}
 	return v
 }
@@ -97,6 +105,11 @@ func (s *shelf) noteShortfall(now time.Duration, short shortfall, patience time.
 	}
 	s.wants, s.waiting, s.impatient = short.wants, short.waiting, now-s.waitingSince >= patience
 	s.noteBacklog(now, backlogOf(short.wants))
+	if len(short.unsafe) == 0 {
+		s.longUnsafe, s.suspects = nil, nil
+	} else if len(s.suspects) == 0 {
+		s.suspects, s.suspectedAt = short.unsafe, now
+	}
 }
 
 // plan decides whom to ask next, if anyone.
@@ -107,7 +120,7 @@ func (s *shelf) plan(now time.Duration, v verdict, self quorum.NodeID, shards qu
 	s.unkept = v.unkept
 	// A keeper that has not answered yet is only asked.
 	s.lacking = slices.DeleteFunc(slices.Clone(v.lacking), func(node quorum.NodeID) bool { return s.of(node).version == 0 })
-	if s.Keeps(self) && !v.exposed && slices.ContainsFunc(s.Keepers[:], func(node quorum.NodeID) bool { return s.of(node).version != 0 }) {
+	if s.Keeps(self) && len(v.unsafe) == 0 && slices.ContainsFunc(s.Keepers[:], func(node quorum.NodeID) bool { return s.of(node).version != 0 }) {
 		s.filled = s.filled || len(s.asking) == 0
 	}
 	// Nothing can be deleted until all three keepers answer, so while one does not, the others are left alone.

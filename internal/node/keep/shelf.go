@@ -35,6 +35,8 @@ type heard struct {
 	wants []fetch.Want
 	// impatient says that it has waited long enough for the members to stop taking late rows.
 	impatient bool
+	// longUnsafe is rows that seemed short of a copy a sync interval ago, or longer.
+	longUnsafe extent.ByDay
 	// pending is the nodes whose answers were still to come when the others were taken to be examined.
 	pending []quorum.NodeID
 }
@@ -91,6 +93,9 @@ type shelf struct {
 	// waiting is that of the last verdict, and waitingSince the uptime from which its patience runs.
 	waiting      bool
 	waitingSince time.Duration
+	// suspects is rows that have seemed short of a copy since the uptime suspectedAt. They become longUnsafe.
+	suspects    extent.ByDay
+	suspectedAt time.Duration
 	// backlog is that of the last verdict, and laggingSince the uptime since which it has had Wants.
 	backlog      Backlog
 	laggingSince time.Duration

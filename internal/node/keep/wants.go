@@ -68,10 +68,10 @@ type shortfall struct {
 	wants []fetch.Want
 	// waiting says that it also lacks late rows which it leaves with the members for now.
 	waiting bool
-	// lengthy says that those are of a backfill, so that there is no point in asking again soon.
+	// lengthy says that nothing will soon come of asking about those again.
 	lengthy bool
-	// exposed says that some of what it lacks is short of a copy, or may be.
-	exposed bool
+	// unsafe is those of the rows that it lacks which are short of a copy, or seem to be.
+	unsafe extent.ByDay
 }
 
 // shortfallOf compares what this node holds of a shelf with the answers of the other holders.
@@ -92,18 +92,19 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 	now, zone, zoned := k.rt.Uptime(), k.View.Zone(k.View.Self()), k.spansZones(h.Shelf)
 	seated := k.seatedKeys().Overlaps(h.Keys)
 	backfill := slices.ContainsFunc(h.answers, func(a answer) bool { return a.backfilling && !a.failing })
-	// Rows seem short of a copy while a holder has yet to give its first answer, or in a backfill its latest.
-	unsure := slices.ContainsFunc(h.pending, func(node quorum.NodeID) bool { return backfill || h.of(node).version == 0 })
-	var spared []quorum.NodeID
-	if backfill && !h.impatient {
+	// Rows seem short of a copy while a holder has yet to give its first answer.
+	unsure := slices.ContainsFunc(h.pending, func(node quorum.NodeID) bool { return h.of(node).version == 0 })
+	var busy []quorum.NodeID
+	if backfill {
 		for _, rec := range k.View.Table().Overlapping(h.Keys) {
-			spared = include(spared, rec.Holders()...)
+			busy = include(busy, rec.Holders()...)
 		}
 	}
 	for _, d := range supply {
 		want := fetch.Want{Day: d.Day, Within: h.Keys, Unvouched: !seated}
 		var copies extent.Tally
-		var nearby, ripe, settled extent.Extent
+		var nearby, ripe extent.Extent
+		settled := h.longUnsafe.On(d.Day)
 		for i, a := range h.answers {
 			theirs := surplus[i].On(d.Day)
 			if theirs.IsEmpty() || (a.failing && now-a.asked > liveFor) {
@@ -116,13 +117,17 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 				continue
 			}
 			want.Holders = append(want.Holders, a.node)
-			settled = settled.Union(theirs.Subtract(a.newest.On(d.Day)))
-			if !slices.Contains(spared, a.node) {
+			atRest := !slices.Contains(busy, a.node)
+			if atRest {
+				settled = settled.Union(theirs.Subtract(a.newest.On(d.Day)))
+			}
+			if atRest || h.impatient {
 				ripe = ripe.Union(theirs.Subtract(a.unflushed.On(d.Day)))
 			}
 		}
 		// Rows are safe if they have three copies without this one, and its zone is not left out.
 		// The newest may only seem not to be, because they were still on their way to a member.
+		// In a backfill that takes seconds and answers come late, so a shortage must last to be believed.
 		unsafe := d.Extent.Subtract(copies.Thrice.Intersect(nearby))
 		switch urgent := unsafe.Intersect(settled); {
 		case urgent.IsEmpty() || unsure:
@@ -135,9 +140,9 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 		if !want.Extent.IsEmpty() {
 			s.wants = append(s.wants, want)
 		}
-		s.waiting, s.exposed = s.waiting || !want.Extent.Equal(d.Extent), s.exposed || !unsafe.IsEmpty()
+		s.waiting, s.unsafe = s.waiting || !want.Extent.Equal(d.Extent), s.unsafe.With(d.Day, unsafe)
 	}
-	s.lengthy = s.waiting && backfill
+	s.lengthy = s.waiting && (backfill || len(s.unsafe) == 0)
 	return s
 }
 

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
@@ -56,26 +55,4 @@ func (r *Report) addDiskSpeeds(lostBytes, diskRate int64, zoneNodes int, seconds
 	r.add("disk_speeds", speeds)
 	r.add("roofline_disk_speeds", float64(max(1, zoneNodes-1))*shareForRebuild)
 	r.add("implied_minutes_for_5_tb", fullDiskBytes/(speeds*fullDiskRate)/time.Minute.Seconds())
-}
-
-// addRebuild records who fetched how much between two statuses, to replace a node's disk.
-func (r *Report) addRebuild(lost admin.NodeStatus, before, after admin.Status, seconds float64) {
-	earlier := map[quorum.NodeID]int64{}
-	for _, n := range before.Nodes {
-		earlier[n.ID] = n.RepairBytesIn
-	}
-	delete(earlier, lost.ID) // its count begins again
-	// A node that fetched under a tenth of an even share was only mending live writes.
-	least := lost.Bytes / int64(10*len(before.Nodes))
-	var fetched, receivers int64
-	for _, n := range after.Nodes {
-		bytes := max(0, n.RepairBytesIn-earlier[n.ID])
-		if fetched += bytes; bytes > least {
-			receivers++
-		}
-	}
-	r.add("lost_mb", float64(lost.Bytes)/megabyte)
-	r.add("fetched_mb", float64(fetched)/megabyte)
-	r.add("receivers", float64(receivers))
-	r.add("heal_seconds", seconds)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
 // This file has the recoveries of a fleet.
@@ -30,8 +31,12 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	began := time.Now()
-	seconds, healed, err := r.timeUntil(ctx, "healing", threeCopies, r.victim.Start)
+	trace, began := newRebuildTrace(r.victim.In(before), before), time.Now()
+	traced := goal{threeCopies.name, func(s admin.AnyStatus) bool {
+		trace.note(s.Status, time.Now())
+		return threeCopies.reached(s)
+	}}
+	seconds, _, err := r.timeUntil(ctx, "healing", traced, r.victim.Start)
 	if err != nil {
 		return err
 	}
@@ -39,7 +44,7 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 	// A cap counts whole blocks, and the file system's own. With small parts that is much of it.
 	beyondCalm := float64(written-writtenBefore) - calmRate*time.Since(began).Seconds()
 	r.report.add("disk_written_over_lost", beyondCalm/float64(lost))
-	r.report.addRebuild(r.victim.In(before), before, healed, seconds)
+	r.report.addRebuild(trace, began, seconds)
 	r.report.addDiskSpeeds(lost, r.DiskRate, len(r.c.InZone(r.victim.Zone)), seconds)
 	return err
 }

@@ -62,8 +62,9 @@ const (
 type lossClock struct {
 	lost  quorum.NodeID
 	stage lossStage
-	// before is the last status with three copies, and after the first one with them again.
-	before, after admin.Status
+	// before is the last status with three copies, and trace follows those after it.
+	before admin.Status
+	trace  *rebuildTrace
 	// onset is when before was asked for. The rebuild runs from the last time that the node was not yet back, or forgotten.
 	onset   time.Time
 	rebuild window
@@ -76,14 +77,20 @@ func (c *lossClock) note(status admin.AnyStatus, call window) {
 	struck := c.stage == away || c.stage == rebuilding
 	i := slices.IndexFunc(status.Nodes, c.isLost)
 	down := i >= 0 && !status.Nodes[i].Up
+	if struck {
+		c.trace.note(status.Status, call.to)
+	}
 	switch copies := threeCopies.reached(status); {
 	case copies && struck:
 		if c.stage == away { // it was replaced without coming back
 			c.rebuild.from = c.onset
 		}
-		c.stage, c.after, c.rebuild.to = rebuilt, status.Status, call.to
+		c.stage, c.rebuild.to = rebuilt, call.to
 	case copies:
 		c.stage, c.before, c.onset, c.rebuild.from = whole, status.Status, call.from, call.from
+		if i >= 0 {
+			c.trace = newRebuildTrace(status.Nodes[i], status.Status)
+		}
 	case c.stage == unseen || c.stage == unsettled:
 		c.stage = unsettled
 	case down && c.stage != rebuilding:
@@ -94,11 +101,11 @@ func (c *lossClock) note(status admin.AnyStatus, call window) {
 }
 
 func (c *lossClock) report(diskRate int64) *Report {
-	node := c.before.Nodes[slices.IndexFunc(c.before.Nodes, c.isLost)]
+	node := c.trace.lost
 	zone := slices.DeleteFunc(slices.Clone(c.before.Nodes), func(n admin.NodeStatus) bool { return n.Zone != node.Zone })
 	r := &Report{Name: "watch: lost disk"}
 	r.add("seconds_from_onset", c.rebuild.to.Sub(c.onset).Seconds())
-	r.addRebuild(node, c.before, c.after, c.rebuild.seconds())
+	r.addRebuild(c.trace, c.rebuild.from, c.rebuild.seconds())
 	if diskRate > 0 {
 		r.addDiskSpeeds(node.Bytes, diskRate, len(zone), c.rebuild.seconds())
 	}

@@ -54,6 +54,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [A short outage is one part a day](fetched-bytes.md) |
 | | [Copying at the disk's speed](heal-pipeline.md) |
 | | [Repair as a stream](heal-stream.md) |
+| | [Small parts share a file](packs.md) |
 | | [Fetching and writing only what was lost](only-what-was-lost.md) |
 | | [One budget for background work](background-budget.md) |
 | | [A merge barrier, and no write id on rows](barrier-or-row-ids.md) |

@@ -234,7 +234,7 @@ ID: no replica has 90 writes at keys 0000-7fff. Queries that overlap them are re
   answers  n0 damaged, n1 damaged, n2 absent
   next     See which files held these rows:
              stemma lineage 0000000000000001
-           If a backup has 2027-01-05_*.part files of any of these nodes, put them in its bucket and scrub:
+           If a backup has 2027-01-05_*.part or *.pack files of any of these nodes, put them in its bucket and scrub:
              stemma scrub n0
            If a disk that one of them had before turns up, give the cluster its rows:
              stemma salvage DIR

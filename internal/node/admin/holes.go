@@ -97,7 +97,7 @@ func (h *Hole) finish() {
 	}
 	if len(h.Answers) > 0 {
 		h.Next = append(h.Next, Step{
-			fmt.Sprintf("If a backup has %v_*.part files of any of these nodes, put them in its bucket and scrub", h.Day),
+			fmt.Sprintf("If a backup has %v_*.part or *.pack files of any of these nodes, put them in its bucket and scrub", h.Day),
 			"stemma scrub " + string(h.Answers[0].Node),
 		})
 	}

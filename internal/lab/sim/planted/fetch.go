@@ -5,6 +5,12 @@ var fetchBugs = []bug{
 	{"fetch: each small slice has a call of its own", "TestManyCellsShareTheirCallsAndEdits", []edit{
 		{"node/fetch/copy.go", "room -= j.bytes; room < 0", "room -= j.bytes; true"},
 	}},
+	{"fetch: a node does not say that it is healing", "TestANodeSaysThatItIsHealingUntilItHasCaughtUp", []edit{
+		{"node/fetch/run.go", "return bytes >= healingBytes", "return false"},
+	}},
+	{"fetch: a healing node is still asked to coordinate", "TestRequestsGoRoundAHealingMember", []edit{
+		{"node/ingest/route.go", "r.healingLast(inTurn(p.record))", "inTurn(p.record)"},
+	}},
 	{"fetch: a slow source keeps its batch", "TestASlowSourceHoldsNothingUp", []edit{
 		{"node/fetch/relieve.go", "if b.state != waiting {", "if true {"},
 	}},

@@ -55,6 +55,49 @@ and two separate clusters had their worst second at the same moment. In `two-slo
 `strain` offered six nodes on two cores 150,000 rows a second for eight minutes, with forced merges and a node wiped again and again. Nobody was
 evicted. Nodes were called slow a few times a minute at worst, for about five seconds each, which is why an eviction waits.
 
+## On separate machines
+
+The runs above could not say why a p99 rose. On machines of one core each, every request's time was kept, and the slow ones were listed by the moment.
+[The manual](../docs/performance.md#a-node-that-cannot-work) has the method and the final figures. Between its first seconds and its eviction, a slow node
+already cost only 1.0 to 1.2 times the calm. The harm came in two bursts.
+
+| Burst | What the list showed | Change |
+|---|---|---|
+| The onset | For 1.7 s each write to the slow coordinator was hedged, and took 60 to 80 ms. After the first second the hedges ran out, and writes took 250 ms. | A node that loses a race to a hedge counts as slow for 3 s, by when pings have judged it. Only the last two do. |
+| The eviction | About 25 seats moved in one round. For 0.15 to 0.5 s writes and queries took 50 to 300 ms. A profile of its start showed partners surveying each other. | A slow node's seats move over 4.5 s. |
+
+The worst kind's p99 ÷ calm, with twelve nodes. "Before" is two runs at 20,000 rows a second and then four at 12,000, and "after" is at 12,000.
+
+| | Before | After |
+|---|---|---|
+| The first ten seconds of a slow link | 8.6, 2.2, 1.5 | 1.5, 2.7 |
+| Of a slow disk | 2.8, 1.5, 1.1 | 1.1, 1.4 |
+| The worst ten after the first five, link | 2.1, 1.5, 1.6 | 1.3, 2.5 |
+| Disk | 1.3, 1.4, 1.3 | 1.8, 1.8 |
+| Seconds until its seats are gone | 17 to 20 | 23 to 26 |
+
+These are too few and too noisy to rank. The last three runs of "before" had a calm of 57 ms in place of 20, which flatters them. The 2.7 and 2.5 are one stall of half a second, whose cause
+was not found. One kind is left out of "after", because a split had it relayed from a second before the onset.
+
+- **The lost race, by itself.** In the simulator a router hands the slow member at most 1 of its first 40 writes, where it was 8. In the two onsets that were listed, 7 writes each were hedged.
+  What remains is one hedged write for each router, which at this rate is near a hundredth of ten seconds.
+- **The spread seats have no proven gain.** The burst at the eviction is gone from three of the four runs with twelve nodes, and was shorter in the fourth, but the worst ten seconds are no better, and it costs 5 s. Over 6 s it
+  took an idle slow disk past 30 s in the simulator. So it was shortened, and a slow trial is now confirmed at once, not 5 s later.
+- **While one member is slow, a shard has no spare.** Any pause of either other member is felt in full. That is the likely floor of the worst ten seconds.
+- Two runs with the first change, one of them also with the 6 s spread, had worst ten seconds of 1.6 and 4.1. Balancing moved 24 seats during the second. Their calm had doubled, which was
+  first blamed on the change. But a calm had almost no hedges, the load's machine lost 6% of its time to its host, and the unchanged build later did the same.
+
+Three faults were found on the way.
+
+| Fault | Fix |
+|---|---|
+| A disk was filled to the last byte, and the node committed for 30 s more, probably into room that its log had. It then failed for 7 s, was well again, and was never evicted. | Under 64 KiB free is `failed`. Its seats were gone in 20 s. |
+| A healthy node was `failed` for 5 s with "context canceled": a fetch had given up a paced write. | Such an error is not the disk's. |
+| One late beat cleared a node's time unwell, so a node slow enough to beat late could keep its seats. This was read in the code. | The time fades. |
+
+A slow disk that once kept its seats on one shared machine was not reproduced. The last fault may explain it. So may the shared disk: in a repeat, the calm's writes had a p99 of 5 s, and
+a node is slow only at five times the median. That machine also gave a scrub's write p99 as 1.8 times, and 124 at worst, at a load of 250.
+
 ## A peer that flaps
 
 Each outage cut every shared head, at most once in 10 s. The gap now grows eightfold with each cut, to 10 minutes. Over ten minutes in the
@@ -62,7 +105,7 @@ simulator a partner made 24 parts before, and makes at most 5. The price is that
 member fetches up to one flush's rows that it already has.
 
 In `stemma bench recover flap --size 0.3 --hold 10m`, the partners wrote 1.33 times the calm's bytes, and those of a10462f 2.31 times, in one run each.
-The calm was too short to have a flush, so both are a little high.
+The calm was too short to have a flush, so both are a little high. On separate machines it was 1.23 times, but the worst ten seconds' p99 through the partners was 4.5 to 6.8 times a short calm's. That was not traced.
 
 ## Wrong guesses
 

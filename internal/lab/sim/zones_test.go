@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 )
@@ -156,4 +157,52 @@ func TestStatusCountsLateRowsThatOnlyAStandInsPartnersHold(t *testing.T) {
 		s.Equal(s.c.ID, s.Table().At(s.Series[0].Key).Member(s.z.ID).For)
 		s.False(s.Status(s.a).ThreeCopies)
 	})
+}
+
+// A relay takes long even when all is well, so waiting out a multiple of that for each lost one would cost a second.
+func TestALargeTenantsWritesGoRoundAZoneAtOnce(t *testing.T) {
+	play(t, func(s *story) {
+		lost := s.spread()
+		zone := lost.Node.View.Zone
+		router := s.Hosts[slices.IndexFunc(s.Hosts, func(h *sim.Host) bool { return zone(h.ID) != zone(lost.ID) })]
+		s.delay(30*time.Millisecond, func(p simnet.Packet) bool { return strings.HasPrefix(p.Method, "ingest.") && !p.Reply })
+		slowest := func() (longest time.Duration) {
+			// The roll call stands for the router's other work, which in a fleet reaches every node.
+			defer s.Go(func() { s.Status(router) })()
+			for _, o := range s.offer(100, 20*time.Millisecond, func(int) error { return s.Write(router, s.Scrape()) }) {
+				s.NoError(o.err)
+				longest = max(longest, o.took)
+			}
+			return longest
+		}
+		calm := slowest()
+		s.cutZone(lost)
+		took := slowest()
+		t.Log(calm, took)
+		s.Less(took, 4*calm)
+	}, wide, nodes(9))
+}
+
+func TestAZoneThatIsJustBackIsGivenNoWritesToCoordinate(t *testing.T) {
+	play(t, func(s *story) {
+		zone := s.a.Node.View.Zone
+		router := s.zoneMate(s.a)
+		var forwarded int
+		s.Intercept(func(p simnet.Packet) (time.Duration, bool) {
+			if p.Method == "ingest.forward" && !p.Reply && zone(quorum.NodeID(p.To)) == zone(s.c.ID) {
+				forwarded++
+			}
+			return 0, false
+		})
+		s.cutZone(s.c)
+		s.Status(router)
+		s.Sleep(6 * time.Second)
+		s.heal()
+		s.Status(router)
+		s.save(router)
+		s.Zero(forwarded)
+		s.Sleep(20 * time.Second)
+		s.save(router)
+		s.NotZero(forwarded)
+	}, manyShards, nodes(9))
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/latency"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -120,8 +121,13 @@ func (r *Router) race(ctx context.Context, h *hedging, untried []quorum.NodeID, 
 // awaitOrHedge reports true when an outcome has arrived, and false when it is time to hedge or ctx has ended.
 func (r *Router) awaitOrHedge(ctx context.Context, h *hedging, arrived <-chan struct{}, last attempt, mayHedge bool) bool {
 	for delay, again := h.delay(), false; mayHedge; delay, again = max(delay, pingPatience), true {
-		if r.rt.Wait(ctx, arrived, delay) {
-			return true
+		for left := delay; left > 0; left -= rpc.CutOffAfter {
+			if r.rt.Wait(ctx, arrived, min(left, rpc.CutOffAfter)) {
+				return true
+			}
+			if last.own == nil && r.endpoint.CutOff(last.node) {
+				return false
+			}
 		}
 		if last.own != nil && ended(last.own) {
 			break // it waits for either peer's commit, and so would any other coordinator
@@ -161,7 +167,7 @@ func (r *Router) rank(nodes []quorum.NodeID, h *hedging) []quorum.NodeID {
 	var answering, slow, silent []quorum.NodeID
 	for _, n := range nodes {
 		switch silence, failed := r.endpoint.Silence(n); {
-		case failed || silence > patience:
+		case failed || silence > patience || (silence >= rpc.CutOffAfter && r.endpoint.CutOff(n)):
 			silent = append(silent, n)
 		case r.endpoint.Slow(n):
 			slow = append(slow, n)

@@ -75,10 +75,11 @@ func (h *health) failed(n quorum.NodeID) {
 }
 
 func (h *health) answered(n quorum.NodeID, late bool) {
+	now := h.rt.Uptime()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.silent, n)
-	h.zones.answered(n)
+	h.zones.answered(n, now)
 	if late {
 		h.late[n] = struct{}{}
 	}
@@ -124,15 +125,15 @@ func (e *Endpoint) NoteOutrun(n quorum.NodeID) {
 	}
 }
 
-// Slow reports whether n, which may be this node, has a slow or failed disk or network, or has just been outrun.
-// Whoever has a choice of nodes chooses it last.
+// Slow reports whether n, which may be this node, has a slow or failed disk or network, has just been outrun,
+// or is just back with its zone. Whoever has a choice of nodes chooses it last.
 func (e *Endpoint) Slow(n quorum.NodeID) bool {
 	h := &e.health
 	now := h.rt.Uptime()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	isOutrun := func(o overtaking) bool { return o.node == n && now < o.until }
-	return slices.Contains(h.slow, n) || slices.ContainsFunc(h.outrun[:], isOutrun)
+	return slices.Contains(h.slow, n) || slices.ContainsFunc(h.outrun[:], isOutrun) || h.zones.recovering(n, now)
 }
 
 // Silence returns how long n, or all of its zone, has left every call unanswered, and whether any call to n failed.

@@ -7,13 +7,22 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// zoneWitnesses is how many nodes of a zone must be silent, with no reply from any other, for all of it to seem so.
-const zoneWitnesses = 3
+const (
+	// zoneWitnesses is how many nodes of a zone must be silent, with no reply from any other, for all of it to seem so.
+	zoneWitnesses = 3
+	// CutOffAfter is for how long others must have gone on replying for a silent zone to count as cut off.
+	CutOffAfter = 150 * time.Millisecond
+	// recoverFor is how long a zone that was unreachable counts as slow. Its nodes answer
+	// before their own connections work again, and then have rows to fetch.
+	recoverFor = 15 * time.Second
+)
 
 // zoneSilences notices that a whole zone is cut off. A caller that had to find out about each
 // of its nodes by waiting for it would lose time on hundreds of requests. health.mu guards it.
 type zoneSilences struct {
 	of map[quorum.NodeID]*zoneSilence
+	// replied is the uptime of the last reply from any zone.
+	replied time.Duration
 }
 
 // zoneSilence spans the calls made to a zone since its last reply.
@@ -21,6 +30,8 @@ type zoneSilence struct {
 	// called has the first nodes that were called, and first is when the last of those was.
 	called      []quorum.NodeID
 	first, last time.Duration
+	// recovered is the uptime at which it ceases to count as slow.
+	recovered time.Duration
 }
 
 // SetZones tells the endpoint which zone each node is in.
@@ -37,7 +48,7 @@ func (e *Endpoint) SetZones(nodes []quorum.Node) {
 	e.health.zones.of = of
 }
 
-func (zs zoneSilences) asked(n quorum.NodeID, now time.Duration) {
+func (zs *zoneSilences) asked(n quorum.NodeID, now time.Duration) {
 	z := zs.of[n]
 	if z == nil {
 		return
@@ -51,14 +62,32 @@ func (zs zoneSilences) asked(n quorum.NodeID, now time.Duration) {
 	z.last = now
 }
 
-func (zs zoneSilences) answered(n quorum.NodeID) {
+// CutOff reports whether n's whole zone has been silent for a while in which others have replied. That is
+// no overload, of the fleet or of this node, so there is no point in waiting for n as long as the work usually takes.
+func (e *Endpoint) CutOff(n quorum.NodeID) bool {
+	h := &e.health
+	now := h.rt.Uptime()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.zones.length(n, now)-(now-h.zones.replied) >= CutOffAfter
+}
+
+func (zs *zoneSilences) answered(n quorum.NodeID, now time.Duration) {
 	if z := zs.of[n]; z != nil {
-		z.called = z.called[:0]
+		if zs.length(n, now) > unreachableAfter {
+			z.recovered = now + recoverFor
+		}
+		z.called, zs.replied = z.called[:0], now
 	}
 }
 
+func (zs *zoneSilences) recovering(n quorum.NodeID, now time.Duration) bool {
+	z := zs.of[n]
+	return z != nil && now < z.recovered
+}
+
 // length returns how long a node's zone has been silent.
-func (zs zoneSilences) length(n quorum.NodeID, now time.Duration) time.Duration {
+func (zs *zoneSilences) length(n quorum.NodeID, now time.Duration) time.Duration {
 	if z := zs.of[n]; z != nil && len(z.called) == zoneWitnesses && now-z.last < forgiveAfter {
 		return now - z.first
 	}

@@ -81,7 +81,7 @@ was not found. One kind is left out of "after", because a split had it relayed f
 
 - **The lost race, by itself.** In the simulator a router hands the slow member at most 1 of its first 40 writes, where it was 8. In the two onsets that were listed, 7 writes each were hedged.
   What remains is one hedged write for each router, which at this rate is near a hundredth of ten seconds.
-- **The spread seats have no proven gain.** The burst at the eviction is gone from three of the four runs with twelve nodes, and was shorter in the fourth, but the worst ten seconds are no better, and it costs 5 s. Over 6 s it
+- **The spread seats have no proven gain.** The burst at the eviction is gone from two of the four runs with twelve nodes, and was smaller in the others, but the worst ten seconds are no better, and it costs 5 s. Over 6 s it
   took an idle slow disk past 30 s in the simulator. So it was shortened, and a slow trial is now confirmed at once, not 5 s later.
 - **While one member is slow, a shard has no spare.** Any pause of either other member is felt in full. That is the likely floor of the worst ten seconds.
 - Two runs with the first change, one of them also with the 6 s spread, had worst ten seconds of 1.6 and 4.1. Balancing moved 24 seats during the second. Their calm had doubled, which was

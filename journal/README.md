@@ -27,6 +27,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Health from evidence](health.md) |
 | | [Four hundred nodes](fleet-at-400.md) |
 | | [Keepers on 405 nodes](keepers-at-400.md) |
+| | [What a zone's outage costs](zone-outage.md) |
 | | [Frames on TCP between processes](peer-transport.md) |
 | | [Making the obvious operation safe](safe-operations.md) |
 | | [Status and verify](status-and-verify.md) |

@@ -22,6 +22,8 @@ const (
 	// logRowBytes is the usual size of a row that is sent by id, and partRowBytes that of one just flushed.
 	logRowBytes  = 12
 	partRowBytes = 2
+	// minSavedBytes is the least that makes up for decoding rows, and flushing them again.
+	minSavedBytes = 8 << 10
 )
 
 // source is one partner's offer for one want.
@@ -151,21 +153,28 @@ func richIn(e extent.Extent, sources []*source) []*source {
 	rich := make([]*source, len(sources))
 	for i, s := range sources {
 		// Parts that were cut from one another have the same writes, and a write's rows are spread over them all.
-		siblingRows := map[string]int64{}
+		siblingRows, siblingBytes := map[string]int64{}, map[string]int64{}
 		for _, p := range s.Parts {
 			siblingRows[writesOf(&p)] += rowsOffered(&p)
+			siblingBytes[writesOf(&p)] += part.Bytes(p.Blocks)
 		}
 		rich[i] = new(*s)
 		rich[i].Parts = slices.DeleteFunc(slices.Clone(s.Parts), func(p store.OfferedPart) bool {
 			has := supplied(&p)
 			wanted := has.Intersect(e)
 			if at := slices.IndexFunc(sources, func(o *source) bool { return o.Logged.Contains(wanted) }); at >= 0 {
-				return sources[at].rowsOf(wanted)*sparseShare < siblingRows[writesOf(&p)]
+				return logIsCheaper(sources[at].rowsOf(wanted), siblingRows[writesOf(&p)], siblingBytes[writesOf(&p)])
 			}
 			return wanted.IDs().Count()*sparseShare < has.IDs().Count()
 		})
 	}
 	return rich
+}
+
+// logIsCheaper reports whether so many wanted rows are better sent by id than as a part of so many rows and bytes.
+// Rows that compress badly are about as large in a part as in the log, so even half of them may be.
+func logIsCheaper(wanted, rows, bytes int64) bool {
+	return wanted*sparseShare < rows || 2*wanted < rows && wanted*logRowBytes+minSavedBytes < bytes
 }
 
 func writesOf(p *store.OfferedPart) string { return string(p.Info.Extent.IDs().Append(nil)) }

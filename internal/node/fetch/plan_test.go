@@ -120,3 +120,10 @@ func TestEveryPlanMakesProgress(t *testing.T) {
 		}
 	})
 }
+
+func TestRowsThatCompressBadlyComeByIDIfMostOfTheirPartIsHeld(t *testing.T) {
+	const rows = 100_000
+	require.True(t, logIsCheaper(rows/4, rows, 10*rows))
+	require.False(t, logIsCheaper(rows/4, rows, 2*rows), "the whole part is smaller")
+	require.False(t, logIsCheaper(rows, rows, 50*rows), "a part that is mostly labels has them in the log too")
+}

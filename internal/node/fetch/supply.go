@@ -20,11 +20,19 @@ import (
 const (
 	// servedAtOnce bounds the calls of one kind and urgency that a node serves for all askers together. Others wait.
 	servedAtOnce = 16
-	// readsAtOnce is how many of one call's cells or parts are read side by side, since each may be a round trip to S3.
-	readsAtOnce = 16
+	// These are how many of one call's cells or parts are read side by side. On S3 each is a round trip.
+	// From a disk, more would only queue for the store's lock, ahead of commits.
+	remoteReadsAtOnce, localReadsAtOnce = 16, 2
 	// maxRowsByID is the most rows that one call sends from the log, after its first write.
 	maxRowsByID = 1 << 19
 )
+
+func (f *Fetcher) readsAtOnce() int {
+	if f.store.IsRemote() {
+		return remoteReadsAtOnce
+	}
+	return localReadsAtOnce
+}
 
 func (f *Fetcher) serveOffer(ctx context.Context, req *offerRequest) (*offerReply, error) {
 	if err := f.offering.Acquire(ctx); err != nil {
@@ -32,7 +40,7 @@ func (f *Fetcher) serveOffer(ctx context.Context, req *offerRequest) (*offerRepl
 	}
 	defer f.offering.Release()
 	reply, errs := &offerReply{Offers: make([]store.Offer, len(req.Wants))}, make([]error, len(req.Wants))
-	_ = sched.Each(f.rt, len(req.Wants), readsAtOnce, func(i int) error {
+	_ = sched.Each(f.rt, len(req.Wants), f.readsAtOnce(), func(i int) error {
 		reply.Offers[i], errs[i] = f.offerFor(ctx, req.Wants[i], req.Terms)
 		return nil
 	})
@@ -67,7 +75,7 @@ func (f *Fetcher) serveBlocks(ctx context.Context, req *blocksRequest) (*blocksR
 	defer turns.Release()
 	ctx = f.paced(ctx, req.Urgency)
 	buf, results := rpc.NewBuffer(int(ends[len(req.Reads)])), make([]result, len(req.Reads))
-	_ = sched.Each(f.rt, len(req.Reads), readsAtOnce, func(i int) (err error) {
+	_ = sched.Each(f.rt, len(req.Reads), f.readsAtOnce(), func(i int) (err error) {
 		if results[i], err = f.read(ctx, req.Reads[i], buf[ends[i]:ends[i+1]]); err != nil {
 			results[i] = result{Failure: strings.ToValidUTF8(err.Error(), "?")}
 		}

@@ -60,6 +60,9 @@ type Terms struct {
 	Sift bool
 }
 
+// IsRemote reports whether the parts are on S3.
+func (s *Store) IsRemote() bool { return s.cfg.RemoteBucket }
+
 // Offer covers as much of want as the terms allow with blocks, and leases their parts. It never flushes.
 func (s *Store) Offer(ctx context.Context, day extent.Day, want extent.Extent, terms Terms) (Offer, error) {
 	if !s.isRunning() {

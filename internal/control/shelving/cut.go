@@ -21,6 +21,8 @@ const (
 	// Small neighbours are joined while a node has spareShelves more than is aimed for.
 	// A join may copy rows, and many of the shelves that a cluster starts with stay small.
 	spareShelves = 48
+	// A shelf under 1/remnantShare of the limit is nearly empty.
+	remnantShare = 16
 )
 
 func (p *planner) shelvesPerNode() int {
@@ -148,8 +150,11 @@ func (p *planner) cutsOf(s *shelf, shards quorum.Table) (cuts []extent.Key) {
 // The result is too small to be split again soon. It has the keepers of the larger.
 func (p *planner) join() {
 	surplus := len(p.shelves) - (p.shelvesPerNode()+spareShelves)*p.serving/quorum.Replicas
-	for i := 1; i < len(p.shelves) && surplus > 0 && !p.full(); i++ {
+	for i := 1; i < len(p.shelves) && !p.full(); i++ {
 		low, high := p.shelves[i-1], p.shelves[i]
+		if surplus <= 0 && !p.outlived(low, high) {
+			continue
+		}
 		if low.bytes+high.bytes > p.Limit/2 || !low.calm() || !high.calm() || low.Unsure != high.Unsure {
 			continue
 		}
@@ -173,4 +178,11 @@ func (p *planner) join() {
 		p.add("the shelves are small", []*shelf{low, high}, joined)
 		surplus--
 	}
+}
+
+// outlived reports whether the edge between two neighbours was cut through a tenant whose rows
+// have since expired on one side. Joining there copies next to nothing, so it needs no surplus.
+func (p *planner) outlived(low, high *shelf) bool {
+	edge := high.Keys.First
+	return edge != placement.TenantStart(edge) && min(low.bytes, high.bytes) < p.Limit/remnantShare
 }

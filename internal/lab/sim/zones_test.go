@@ -206,3 +206,42 @@ func TestAZoneThatIsJustBackIsGivenNoWritesToCoordinate(t *testing.T) {
 		s.NotZero(forwarded)
 	}, manyShards, nodes(9))
 }
+
+// zoneWaits makes up for how small and idle a story's cluster is.
+func zoneWaits(s *sim.Settings) { s.Policy.ZoneWait = 10_000 * time.Hour }
+
+// keepWriting saves a row to every series each second.
+func (s *story) keepWriting(seconds int) {
+	for range seconds {
+		s.save(s.a)
+		s.Sleep(time.Second)
+	}
+}
+
+func TestABriefOutageOfAZoneMovesNoSeat(t *testing.T) {
+	play(t, func(s *story) {
+		s.keepWriting(30)
+		before := s.Table()
+		s.cutZone(s.c)
+		s.keepWriting(120)
+		s.whole(s.a, s.b)
+		s.Equal(before, s.Table())
+
+		s.heal()
+		s.keepWriting(10)
+		s.True(s.Status(s.a).Converged)
+	}, manyShards, zoneWaits)
+}
+
+func TestARestartElsewhereEndsTheWaitForAZone(t *testing.T) {
+	play(t, func(s *story) {
+		s.keepWriting(30)
+		s.cutZone(s.c)
+		s.keepWriting(30)
+		s.Zero(s.Status(s.a).StandIns)
+		s.b.Kill()
+		s.b.AwaitServing()
+		s.Sleep(5 * time.Second)
+		s.Equal(len(s.Table()), s.Status(s.a).StandIns)
+	}, manyShards, zoneWaits)
+}

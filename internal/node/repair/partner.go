@@ -198,6 +198,9 @@ func (r *Repairer) file(p *partner, holdings []*holding, err error, told news) {
 		p.contact.fail()
 		return
 	}
+	if p.contact.state == failing {
+		r.retryZoneOf(p)
+	}
 	p.contact.answer(r.rt.Uptime())
 	p.idle = !told.Busy && !slices.ContainsFunc(holdings, func(h *holding) bool { return h == nil || len(h.differing) > 0 })
 	kept := map[extent.Range]*holding{}
@@ -217,6 +220,17 @@ func (r *Repairer) file(p *partner, holdings []*holding, err error, told news) {
 		kept[keys] = h
 	}
 	p.holdings = kept
+}
+
+// retryZoneOf has the failing partners in the zone of one that is back surveyed now. They
+// have probably returned with it, and their pauses have grown long. The caller holds r.mu.
+func (r *Repairer) retryZoneOf(back *partner) {
+	zone := r.view.Zone(back.id)
+	for _, p := range r.partners {
+		if p != back && p.contact.state == failing && r.view.Zone(p.id) == zone {
+			p.wake.Notify()
+		}
+	}
 }
 
 // heard acts on a survey from another node.

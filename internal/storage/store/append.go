@@ -79,7 +79,9 @@ func (l storeLog) Write(writes []rows.Write) commit.Outcome {
 func (l storeLog) Prepare() {
 	defer hold(l.logging)()
 	if l.writer != nil && !l.reserveIsShort() {
-		if began := l.rt.Uptime(); l.writer.Reserve(l.zeros.size()) {
+		began := l.rt.Uptime()
+		if size := l.zeros.sizeAt(began); l.writer.Reserve(size) {
+			l.zeros.last, l.zeros.lastAt = size, began
 			l.zeros.took(l.rt.Uptime() - began)
 		}
 	}

@@ -17,6 +17,8 @@ const (
 	readsPerVerdict = 8
 	// Those reads are late if they take feltFactor times as long as without background work, and lateMargin more.
 	feltFactor = 1.25
+	// If they stay late for so many verdicts at the narrowest window, S3 itself has become slower.
+	maxFutileVerdicts = 2
 )
 
 // remote is the gate for a bucket across a network. S3 is no single queue, and needs many requests under
@@ -29,6 +31,8 @@ type remote struct {
 	// reads and took are those that ran beside such work since the last verdict.
 	reads int
 	took  time.Duration
+	// futile counts the late verdicts in a row at the narrowest window.
+	futile int
 }
 
 func newRemote(rt sched.Runtime) *remote { return &remote{gate: gate{rt: rt}, window: maxWindowBytes} }
@@ -69,10 +73,15 @@ func (r *remote) queried(took time.Duration) {
 }
 
 func (r *remote) steer(mean time.Duration) {
-	if mean > time.Duration(feltFactor*float64(r.calm))+lateMargin {
+	switch {
+	case mean <= time.Duration(feltFactor*float64(r.calm))+lateMargin:
+		r.window, r.futile = min(r.window+r.window/8, maxWindowBytes), 0
+	case r.window > minWindowBytes:
 		r.window = max(r.window/2, minWindowBytes)
-	} else {
-		r.window = min(r.window+r.window/8, maxWindowBytes)
+	case r.futile < maxFutileVerdicts:
+		r.futile++
+	default:
+		r.window, r.calm, r.futile = maxWindowBytes, mean, 0
 	}
 }
 

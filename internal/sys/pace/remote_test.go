@@ -11,7 +11,8 @@ import (
 )
 
 // onS3 returns a heal's bytes a second over a link to S3, and the median time of a query's read beside it.
-func onS3(t *testing.T, link disk) (speed float64, median time.Duration) {
+// The round trip grows by added as the heal begins.
+func onS3(t *testing.T, link disk, added time.Duration) (speed float64, median time.Duration) {
 	simulate(t, link, func(n *node) {
 		n.Budget = pace.New(pace.Config{Runtime: n.rt, RemoteBucket: true})
 		var reads []time.Duration
@@ -24,6 +25,7 @@ func onS3(t *testing.T, link disk) (speed float64, median time.Duration) {
 			}
 		})
 		n.sleep(time.Second)
+		n.latency += added
 		buf := make([]byte, mib)
 		for range 128 {
 			n.tasks.Go(func() {
@@ -44,11 +46,14 @@ func onS3(t *testing.T, link disk) (speed float64, median time.Duration) {
 
 func TestAHealLeavesALinkToS3FitForQueries(t *testing.T) {
 	const roundTrip = 30 * time.Millisecond
-	speed, median := onS3(t, disk{speed: 120 * mib, latency: roundTrip})
+	speed, median := onS3(t, disk{speed: 120 * mib, latency: roundTrip}, 0)
 	t.Logf("%.0f MiB/s, and reads of %v", speed/mib, median)
 	require.Greater(t, speed, 0.8*120*mib)
 	require.Less(t, median, roundTrip*3/2)
 
-	speed, _ = onS3(t, disk{speed: 10_000 * mib, latency: roundTrip})
+	speed, _ = onS3(t, disk{speed: 10_000 * mib, latency: roundTrip}, 0)
 	require.Greater(t, speed, 1900.0*mib, "a link with room to spare keeps the whole window")
+
+	speed, _ = onS3(t, disk{speed: 10_000 * mib, latency: time.Millisecond}, roundTrip)
+	require.Greater(t, speed, 1900.0*mib, "so does one that has become slower by itself")
 }

@@ -46,7 +46,9 @@ func (s *Store) commitEdits() {
 
 	edits := slices.Clone(s.unsaved)
 	var grown []mirror.Day
+	repairing := s.cfg.Budget.Repairing()
 	for _, p := range group {
+		p.Bulk = p.Bulk || repairing
 		count = max(count, p.Count)
 		p.Count, edits = count, append(edits, p.Edit)
 		for _, d := range p.Days {

@@ -172,7 +172,7 @@ func (s *Store) SetShelves(_ context.Context, shelves []byte) error {
 	if !s.isRunning() {
 		return ErrClosed
 	}
-	return s.edit(&pendingEdit{Edit: &index.Edit{Shelves: &shelves}})
+	return s.edit(&pendingEdit{Edit: &index.Edit{Shelves: &shelves, Bulk: true}}) // a rebuild begins with these
 }
 
 // SetMeta durably stores bytes for the next Boot.

@@ -30,7 +30,7 @@ type Edit struct {
 	// ScrubStep is the step of its turn with which the continuous scrub goes on.
 	ScrubStep *uint64 `cbor:"10,keyasint,omitzero" json:"scrub_step,omitzero"`
 
-	// Bulk is not stored. It says that the edit only adds parts, and that many like it may follow.
+	// Bulk is not stored. It says that the edit comes with a heal or a hand-over, which a checkpoint would hold up.
 	Bulk bool `cbor:"-" json:"-"`
 }
 

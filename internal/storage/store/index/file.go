@@ -23,7 +23,7 @@ const (
 	// minTailBytes and 1/tailShare of its size.
 	minTailBytes = 256 << 10
 	tailShare    = 4
-	// A checkpoint drops nothing of edits that only add parts, so those may make the tail this much longer.
+	// Bulk edits may make the tail this much longer. Most only add parts, of which a checkpoint drops nothing.
 	addedTailBytes = 32 << 20
 )
 

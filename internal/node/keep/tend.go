@@ -3,10 +3,14 @@ package keep
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
+
+// restAfterFailure keeps a failing disk from being tried again with every answer that comes.
+const restAfterFailure = time.Second
 
 // tendLoop changes the store and the records as new answers allow. It is a task of its own
 // because it waits for the disk and for control, and questions should not wait for those.
@@ -23,6 +27,7 @@ func (k *Keeper) tendLoop(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			k.Log.Warn("could not hand over or learn of past days", "error", err)
 			k.askLater(shelves)
+			sched.Sleep(ctx, k.rt, restAfterFailure)
 		}
 	}
 }

@@ -20,6 +20,8 @@ const (
 	// indexGrowth is how many times its bytes a batch takes once indexed, if all its series are new.
 	// Heads are charged for labels only then, so what waits must be small beside their bound.
 	indexGrowth = 32
+	// leastIndexBytes keeps that rule from waking the indexer for every write.
+	leastIndexBytes = 64 << 10
 )
 
 // Commit is the outcome of an Append. Success means that the writes are in known and held.
@@ -152,7 +154,8 @@ func (s *Store) addToHead(segment uint64, e *segment.Entry, batch *rows.Packed) 
 
 	bytes := batch.Bytes()
 	s.headBytes, s.unindexedBytes = s.headBytes+bytes, s.unindexedBytes+bytes
-	if s.unindexedBytes >= min(indexBytes, s.cfg.MaxHeadBytes/8/indexGrowth) {
+	share := s.cfg.MaxHeadBytes / 8
+	if s.unindexedBytes >= min(indexBytes, share, max(share/indexGrowth, leastIndexBytes)) {
 		s.wakeIndexer.Notify()
 	}
 	s.metrics.rows.Add(float64(e.Rows))

@@ -6,7 +6,7 @@ gained. [The manual](../docs/performance.md#beside-the-last-release) has the com
 | Target | Commit | Result |
 |---|---|---|
 | The reference heal, a tenth longer at most | ef94684 | Met: both medians are 0.36 s. The slowest run, 0.46 s, fetched the most: 511 MB. |
-| CPU for a row, a tenth more at most | ef94684 | 1.10 by the medians, and 1.05, 1.10 and 1.01 by pairs. Not profiled. |
+| CPU for a row, a tenth more at most | ef94684 | 1.10 by the medians, and 1.05, 1.10 and 1.01 by pairs. [Later](cheaper-calls.md#wrong-guesses) 1.01. |
 | A frozen zone costs 1.25 times as much with 88 days as with one | db07eb5 | Missed: 7.3, against 5.0 for a10462f, at a quarter of the size |
 | 1,000 idle nodes take 5 cores and 20 MiB each | 3053e74 | Missed in the one run that gave figures: 5.8 cores and 25 MiB, against 2.9 and 14 |
 | A lost disk is rebuilt at 8 disk speeds, and the aim is 12 | db07eb5 | No figure: neither run reached its fault |

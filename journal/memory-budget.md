@@ -38,6 +38,17 @@ as long as the load lasted.
 
 Since `15e3f4a` nothing is forgotten, and at 70% only a coordinator refuses, and only new series. All writes are refused at 85%.
 
+## Between two collections
+
+A flood of new series took nodes of 256 MiB to 261, 276 and 285 MiB resident. Heap profiles and the collector's trace showed three things that were not charged.
+
+- The guard knew what was live only when a collection ended. During one, the heap grew from 177 to 226 MB. While memory is tight, writes now check what the runtime holds.
+- A batch that waits to be indexed is charged about 15 bytes a row, though a new series takes 500. Small nodes now index sooner.
+- The program's own pages were 33 to 35 MiB, and 32 were set aside. It is now 40.
+
+With the first and the last, the same flood peaked at 231 to 273 MiB on a very busy machine. With all three, the flood test's 18 nodes peaked at 227 to 248 MiB on a quiet one,
+but for one at 259. The changes were not measured apart.
+
 ## Scans
 
 That was not enough. Fifteen nodes of 256 MiB were given 800,000 series, 2.5 times what the sizing rule allows, and 20 queries a

@@ -40,6 +40,11 @@ that a shard is stalled asks them again: at first it went direct then too, as di
 
 The price is latency: write p99 at 25 nodes went from 8 to 58 ms with a tick of 50 ms. Three nodes never split a tenant, and so never relay.
 
+## Memory
+
+A router's window bounds only its own rows, and all routers share a relay. A request now says how much its rows will take, and the relay finds room before it decodes them.
+A router that finds all three relays full waits, as for a stalled shard: relays fill together, so going direct would swamp the shards.
+
 ## Cheaper calls
 
 | Change | Share of a fleet node's CPU before it |

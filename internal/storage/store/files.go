@@ -166,21 +166,34 @@ func (p *Part) Reader(ctx context.Context) (*part.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.store.cache.Reader(p.file.name(), p.store.readerOf(ctx, object), p.Size)
+	return p.store.cache.Reader(p.file.name(), p.store.readerOf(ctx, object, asUsual), p.Size)
 }
 
 // Outline is Reader for one who has many parts open at once.
-func (p *Part) Outline(ctx context.Context) (*part.Outline, error) {
+func (p *Part) Outline(ctx context.Context) (*part.Outline, error) { return p.outline(ctx, asUsual) }
+
+// SparseOutline is Outline for one who wants only a few blocks. The kernel would take two that happen
+// to be neighbours for the start of a scan, and read megabytes ahead.
+func (p *Part) SparseOutline(ctx context.Context) (*part.Outline, error) {
+	return p.outline(ctx, disk.Exact)
+}
+
+func (p *Part) outline(ctx context.Context, how access) (*part.Outline, error) {
 	object, err := p.open(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return p.store.cache.Outline(p.file.name(), p.store.readerOf(ctx, object), p.Size)
+	return p.store.cache.Outline(p.file.name(), p.store.readerOf(ctx, object, how), p.Size)
 }
 
+// access is a way to read a file.
+type access func(io.ReaderAt) io.ReaderAt
+
+func asUsual(file io.ReaderAt) io.ReaderAt { return file }
+
 // readerOf returns an object for the work of ctx to read, through the page cache if it has one.
-func (s *Store) readerOf(ctx context.Context, object bucket.Object) io.ReaderAt {
-	paced := pace.ReaderAt(ctx, s.cfg.Budget.Watch(ctx, object))
+func (s *Store) readerOf(ctx context.Context, object bucket.Object, how access) io.ReaderAt {
+	paced := pace.ReaderAt(ctx, s.cfg.Budget.Watch(ctx, how(object)))
 	if local, ok := object.(disk.Evicter); ok {
 		return part.CachedFile{ReaderAt: paced, Evict: local.Evict}
 	}

@@ -219,7 +219,7 @@ func (s *Store) ReadWhole(ctx context.Context, day extent.Day, id lineage.PartID
 			return err
 		}
 		defer object.Close()
-		file := s.readerOf(ctx, object)
+		file := s.readerOf(ctx, object, asUsual)
 		return part.Reread(file, func() (err error) {
 			footer, err = p.readWhole(file, buf)
 			return err

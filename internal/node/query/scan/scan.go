@@ -108,17 +108,25 @@ func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 	return p, ctx.Err()
 }
 
+// sparseSeries is the most candidates in a part for which its blocks are read with no reading ahead.
+const sparseSeries = 1024
+
 // open reads the footers of the parts that may have a match, unless that has been tried.
 func (sc *scan) open(ctx context.Context) {
 	sc.eachSource(func(src *source) {
 		if src.part == nil || src.reader != nil || len(src.unread) > 0 {
 			return
 		}
-		if src.narrowed && len(keysIn(src.candidates, src.keys.Hull())) == 0 {
+		open := src.part.Outline
+		switch candidates := len(keysIn(src.candidates, src.keys.Hull())); {
+		case !src.narrowed:
+		case candidates == 0:
 			return
+		case candidates <= sparseSeries:
+			open = src.part.SparseOutline
 		}
 		var err error
-		if src.reader, err = src.part.Outline(ctx); err != nil {
+		if src.reader, err = open(ctx); err != nil {
 			sc.fail(ctx, src, extent.All, err)
 		}
 	})

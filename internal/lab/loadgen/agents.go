@@ -83,7 +83,7 @@ func (a *Agents) deliver(ctx context.Context, client *Client, b Batch) error {
 			d.Ledger.Saved(b)
 			a.saved.Add(int64(d.Workload.Rows(b)))
 			return nil
-		case !retryable(err):
+		case !Retryable(err):
 			return fmt.Errorf("write for %s rejected: %w", tenant, err)
 		case refused:
 			a.Refused.Add(1)

@@ -108,8 +108,8 @@ type StatusError struct {
 
 func (e *StatusError) Error() string { return fmt.Sprintf("HTTP %d: %s", e.Code, e.Body) }
 
-// retryable reports whether a well-behaved client would send the request again.
-func retryable(err error) bool {
+// Retryable reports whether a well-behaved client would send the request again.
+func Retryable(err error) bool {
 	status, ok := errors.AsType[*StatusError](err)
 	return !ok || status.Code >= http.StatusInternalServerError || status.Code == http.StatusTooManyRequests
 }
@@ -155,13 +155,14 @@ func (c *Client) Write(ctx context.Context, base, tenant string, body []byte) er
 	})
 }
 
-func (c *Client) get(ctx context.Context, target, tenant string, form url.Values, read func(io.Reader) error) error {
-	return c.do(ctx, http.MethodGet, target+"?"+form.Encode(), tenant, c.Tokens[tenant].Read, http.Header{}, nil, read)
+// Read hands read the reply to a call of the read API as it arrives.
+func (c *Client) Read(ctx context.Context, base, tenant, call string, form url.Values, read func(io.Reader) error) error {
+	return c.do(ctx, http.MethodGet, base+"/api/v1/"+call+"?"+form.Encode(), tenant, c.Tokens[tenant].Read, http.Header{}, nil, read)
 }
 
 // Get returns the reply to a call of the read API, such as "labels" or "query_range".
 func (c *Client) Get(ctx context.Context, base, tenant, call string, form url.Values) (reply []byte, err error) {
-	err = c.get(ctx, base+"/api/v1/"+call, tenant, form, func(r io.Reader) error {
+	err = c.Read(ctx, base, tenant, call, form, func(r io.Reader) error {
 		reply, err = io.ReadAll(r)
 		return err
 	})
@@ -179,7 +180,7 @@ type Series struct {
 // series may take several lines.
 func (c *Client) Export(ctx context.Context, base, tenant, selector string, minT, maxT int64, visit func(*Series) error) error {
 	form := url.Values{"match[]": {selector}, "start": {Seconds(minT)}, "end": {Seconds(maxT)}}
-	return c.get(ctx, base+"/api/v1/export", tenant, form, func(r io.Reader) error {
+	return c.Read(ctx, base, tenant, "export", form, func(r io.Reader) error {
 		const maxLineBytes = 1 << 30
 		lines := bufio.NewScanner(r)
 		lines.Buffer(make([]byte, 256<<10), maxLineBytes)

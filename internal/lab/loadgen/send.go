@@ -118,7 +118,7 @@ func (d *Driver) write(ctx context.Context, j job[Batch]) error {
 	}
 	const minBackoff, maxBackoff = 10 * time.Millisecond, time.Second
 	err := req.Err
-	for backoff := minBackoff; err != nil && retryable(err) && Sleep(ctx, backoff); backoff = min(2*backoff, maxBackoff) {
+	for backoff := minBackoff; err != nil && Retryable(err) && Sleep(ctx, backoff); backoff = min(2*backoff, maxBackoff) {
 		err = attempt(d.Client.Writes.Next())
 	}
 	req.Took = time.Since(req.Due)
@@ -127,7 +127,7 @@ func (d *Driver) write(ctx context.Context, j job[Batch]) error {
 		d.Ledger.Saved(j.item)
 	}
 	d.Writes.add(req)
-	if err != nil && !retryable(err) {
+	if err != nil && !Retryable(err) {
 		return fmt.Errorf("write for %s rejected: %w", tenant, err)
 	}
 	return nil

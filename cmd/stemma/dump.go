@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
@@ -22,7 +23,7 @@ import (
 )
 
 type dumpCmd struct {
-	Files []string `arg:"" name:"file" help:"A part, a pack, a label file, a log segment, an index, a seal's mirror, an owner's label, or the directory of a stopped control process."`
+	Files []string `arg:"" name:"file" help:"A part, a pack, a label file, a log segment, an index, a seal's mirror, an owner's label, a backup's manifest, or the directory of a stopped control process."`
 	Rows  bool     `help:"Print every row of a part, and every term of a label file."`
 }
 
@@ -52,7 +53,9 @@ func (c *dumpCmd) dump(w io.Writer, path string) error {
 		return err
 	}
 	defer file.Close()
-	dumpers := map[wal.Magic]func(io.Writer, disk.File) error{segment.Magic: segment.Dump, index.Magic: index.Dump, mirror.Magic: mirror.Dump, owner.Magic: owner.Dump}
+	dumpers := map[wal.Magic]func(io.Writer, disk.File) error{
+		segment.Magic: segment.Dump, index.Magic: index.Dump, mirror.Magic: mirror.Dump, owner.Magic: owner.Dump, place.Magic: place.Dump,
+	}
 	for _, offset := range []int64{0, wal.HeaderBytes / 2} { // the header is stored twice
 		magic := make([]byte, len(index.Magic))
 		_, _ = file.ReadAt(magic, offset) // a file that cannot be read fails below

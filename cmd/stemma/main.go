@@ -30,6 +30,8 @@ type commands struct {
 	Drain    drainCmd    `cmd:"" group:"Change" help:"Move every shard off a node."`
 	Forget   forgetCmd   `cmd:"" group:"Change" help:"Declare a node that is down gone for good."`
 	Salvage  salvageCmd  `cmd:"" group:"Change" help:"Give the cluster the rows on a disk that is no longer in use."`
+	Backup   backupCmd   `cmd:"" group:"Change" help:"Create, list, verify and expire backups."`
+	Restore  restoreCmd  `cmd:"" group:"Change" help:"Give a cluster the rows of a backup."`
 	Throttle throttleCmd `cmd:"" group:"Change" help:"Limit the cluster's rate of bulk copying."`
 	Flush    flushCmd    `cmd:"" group:"Change" help:"Have a node write its unflushed rows into parts."`
 	Compact  compactCmd  `cmd:"" group:"Change" help:"Have a node merge all it can, and split what is too large."`

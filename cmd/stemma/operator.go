@@ -43,13 +43,17 @@ func operate[Reply printer](o operator, request func(*admin.Client) (Reply, erro
 	if reply, err = request(client); err != nil {
 		return reply, o.explain(err)
 	}
+	return reply, o.print(reply)
+}
+
+func (o operator) print(reply printer) error {
 	if !o.JSON {
 		reply.Print(os.Stdout)
-		return reply, nil
+		return nil
 	}
 	out := json.NewEncoder(os.Stdout)
 	out.SetIndent("", "  ")
-	return reply, out.Encode(reply)
+	return out.Encode(reply)
 }
 
 func (o operator) client() (client *admin.Client, err error) {

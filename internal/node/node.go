@@ -208,6 +208,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Admin = admin.New(admin.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
 		Version: cfg.Version, Credentials: cfg.Credentials, Fetcher: n.Fetcher, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
+		Reader: n.Reader, Budget: n.Budget,
 	})
 	n.watchdog = &watchdog{rt: rt, log: log, probes: n.probes()}
 	return n, nil

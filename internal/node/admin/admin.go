@@ -19,16 +19,19 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 	"github.com/corvane-telemetry/stemma/internal/node/keep"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/compact"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -50,6 +53,8 @@ type Config struct {
 	Fetcher     *fetch.Fetcher
 	Keeper      *keep.Keeper
 	Compactor   *compact.Compactor
+	Reader      *query.Reader
+	Budget      *pace.Budget
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer // may be nil
 	Version     string
@@ -60,6 +65,7 @@ type Config struct {
 type Admin struct {
 	Verifier *verify.Verifier
 	Salvager *salvage.Receiver
+	Backups  *backup.Server
 
 	cfg   Config
 	peers ask.Peers
@@ -74,7 +80,8 @@ type Admin struct {
 func New(cfg Config) *Admin {
 	peers := ask.Peers{Runtime: cfg.Runtime, Endpoint: cfg.Endpoint, View: cfg.View}
 	a := &Admin{Verifier: verify.New(peers, cfg.Store), cfg: cfg, peers: peers}
-	a.Salvager = salvage.NewReceiver(peers, cfg.Session, cfg.Store)
+	a.Salvager = salvage.NewReceiver(peers, cfg.Session, cfg.Store, cfg.Budget)
+	a.Backups = backup.NewServer(peers, a.Salvager, cfg.Reader, cfg.Store, cfg.Budget)
 	a.overview = cache[control.Overview]{rt: cfg.Runtime, ask: a.askControl, lifetime: overviewLifetime}
 	a.summary = cache[summary]{rt: cfg.Runtime, ask: a.summarize, lifetime: summaryLifetime}
 	summaryMethod.Handle(cfg.Endpoint, a.serveSummary)

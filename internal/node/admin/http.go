@@ -46,6 +46,7 @@ func (a *Admin) Handler() http.Handler {
 	}
 	mux.HandleFunc("POST "+Prefix+"verify", a.postVerify)
 	a.routeSalvage(mux)
+	a.routeBackup(mux)
 	servePage(mux)
 	return mux
 }

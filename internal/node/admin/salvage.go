@@ -1,30 +1,21 @@
 package admin
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 
 	"github.com/dustin/go-humanize"
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
-	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
-// The steps of a salvage carry blocks and claims, so their bodies are CBOR, as between nodes.
 const (
 	comparePath = Prefix + "salvage/compare"
 	givePath    = Prefix + "salvage/give"
 	settlePath  = Prefix + "salvage/settle"
 )
-
-// A tenant's name may be any bytes, and a body's size is limited.
-var salvageDecoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
 func (a *Admin) routeSalvage(mux *http.ServeMux) {
 	mux.Handle("POST "+comparePath, serveStep(a.Salvager.Compare))
@@ -36,26 +27,6 @@ func (a *Admin) routeSalvage(mux *http.ServeMux) {
 		}
 		return outcome, err
 	}))
-}
-
-func serveStep[Req, Reply any](step func(context.Context, *Req) (*Reply, error)) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		req := new(Req)
-		if err := salvageDecoding.NewDecoder(http.MaxBytesReader(w, r.Body, rpc.MaxMessageBytes)).Decode(req); err != nil {
-			writeJSON(w, nil, refuse(http.StatusBadRequest, "the body is not one that this release's `stemma salvage` sends: %v", err))
-			return
-		}
-		reply, err := step(r.Context(), req)
-		if errors.Is(err, salvage.ErrStranger) {
-			err = refuse(http.StatusConflict, "%v", err)
-		}
-		if err != nil {
-			writeJSON(w, nil, err)
-			return
-		}
-		w.Header().Set("Content-Type", "application/cbor")
-		_ = cbor.NewEncoder(w).Encode(reply) // fails only if the client has gone
-	}
 }
 
 // Salvaged is the report of a salvage.
@@ -80,23 +51,6 @@ func (r remoteReceiver) Give(ctx context.Context, rows *salvage.Rows) (*salvage.
 
 func (r remoteReceiver) Settle(ctx context.Context, k *salvage.Knowledge) (*salvage.Outcome, error) {
 	return takeStep[salvage.Outcome](ctx, r.client, settlePath, k)
-}
-
-func takeStep[Reply any](ctx context.Context, c *Client, path string, req any) (*Reply, error) {
-	encoded, err := cbor.Marshal(req)
-	if err != nil {
-		return nil, err
-	}
-	body, err := c.sendBody(ctx, http.MethodPost, path, bytes.NewReader(encoded))
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	reply := new(Reply)
-	if err := salvageDecoding.NewDecoder(body).Decode(reply); err != nil {
-		return nil, fmt.Errorf("reading the reply of %s%s: %w", c.base, path, err)
-	}
-	return reply, nil
 }
 
 // Print writes the report for a person.

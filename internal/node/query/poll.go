@@ -237,16 +237,27 @@ func (as answers) awaited(rec *quorum.Record) (nodes []quorum.NodeID, why string
 
 // bounds returns times between which the rows of one day's writes lie.
 func (as answers) bounds(day extent.Day, writes extent.Extent) (minT, maxT int64) {
-	var known extent.Known
+	return unionOf(as.knownOn(day)).Bounds(writes, day)
+}
+
+// knownOn returns what each node that has sent time bounds knows of a day.
+func (as answers) knownOn(day extent.Day) (each []extent.Known) {
 	for _, a := range as {
 		if a.reply == nil || len(a.reply.Times) != len(a.reply.Known) {
 			continue
 		}
 		if i := slices.IndexFunc(a.reply.Known, func(d extent.DayExtent) bool { return d.Day == day }); i >= 0 {
-			known = known.Union(extent.Known{Extent: a.reply.Known[i].Extent, Times: a.reply.Times[i]})
+			each = append(each, extent.Known{Extent: a.reply.Known[i].Extent, Times: a.reply.Times[i]})
 		}
 	}
-	return known.Bounds(writes, day)
+	return each
+}
+
+func unionOf(each []extent.Known) (all extent.Known) {
+	for _, known := range each {
+		all = all.Union(known)
+	}
+	return all
 }
 
 // poll is one question, put to several nodes of a shard at one epoch.

@@ -113,8 +113,7 @@ func (s *shardRead) vouch(ctx context.Context, thrifty bool) error {
 	want, vouched := heard.required()
 	var unproven []Gap
 	if !vouched {
-		waiting, why := heard.awaited(s.rec)
-		unproven = []Gap{s.gap(s.rec.Keys, "fewer than two proven members answered ("+why+")", waiting)}
+		unproven = []Gap{s.unvouchedGap(heard)}
 		want = heard.held()
 	}
 	gaps := append(s.recordedGaps(heard), unproven...)
@@ -136,6 +135,11 @@ func (s *shardRead) vouch(ctx context.Context, thrifty bool) error {
 		s.want = extent.UnionByDay(s.want, s.unvouched)
 	}
 	return nil
+}
+
+func (s *shardRead) unvouchedGap(heard answers) Gap {
+	waiting, why := heard.awaited(s.rec)
+	return s.gap(s.rec.Keys, "fewer than two proven members answered ("+why+")", waiting)
 }
 
 // readAhead begins to read all that this node knows while the others are being

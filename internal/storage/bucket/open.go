@@ -76,7 +76,7 @@ func S3(location, owner string, spool disk.Dir) (Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("S3 bucket %q: %w", u.Host, err)
 	}
-	prefix := strings.TrimPrefix(path.Join(u.Path, owner)+"/", "/")
+	prefix := strings.TrimLeft(path.Join(u.Path, owner)+"/", "/")
 	return &s3{client: minio.Core{Client: client}, bucket: u.Host, prefix: prefix, spool: spool}, nil
 }
 

@@ -14,10 +14,11 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
-// callTimeout is how long one call to an owner may take.
-const callTimeout = 20 * time.Second
+// callTimeout is how long one call to an owner may take. A restore's rows wait behind all other work.
+const callTimeout = time.Minute
 
 var (
 	compare = rpc.NewMethod[Inventory, Shortfall]("salvage.compare")
@@ -30,11 +31,12 @@ type Receiver struct {
 	view    *member.View
 	session *member.Session
 	store   *store.Store
+	budget  *pace.Budget
 }
 
 // NewReceiver returns a Receiver that already answers those of other nodes.
-func NewReceiver(peers ask.Peers, session *member.Session, st *store.Store) *Receiver {
-	r := &Receiver{peers: peers, view: peers.View, session: session, store: st}
+func NewReceiver(peers ask.Peers, session *member.Session, st *store.Store, budget *pace.Budget) *Receiver {
+	r := &Receiver{peers: peers, view: peers.View, session: session, store: st, budget: budget}
 	compare.Handle(peers.Endpoint, r.serveCompare)
 	install.Handle(peers.Endpoint, r.serveInstall)
 	inherit.Handle(peers.Endpoint, r.serveInherit)
@@ -66,6 +68,13 @@ func (r *Receiver) shares(day extent.Day, keys extent.Ranges) ([]share, error) {
 		}
 	}
 	shares = slices.DeleteFunc(shares, func(s share) bool { return !keys.Overlaps(s.keys) })
+	for _, s := range shares {
+		keys = keys.Subtract(extent.Ranges{s.keys})
+	}
+	if len(keys) > 0 {
+		r.view.Refresh()
+		return nil, fmt.Errorf("this node has not yet learnt from control who owns the keys %v", keys.Hull())
+	}
 	return shares, nil
 }
 
@@ -80,14 +89,22 @@ func askEach[Req, Reply any](ctx context.Context, r *Receiver, m rpc.Method[Req,
 	return slices.DeleteFunc(replies, func(reply *Reply) bool { return reply == nil }), errors.Join(errs...)
 }
 
-// askOwners needs a reply from one owner. Repair brings the others up to it.
-func askOwners[Req, Reply any](ctx context.Context, r *Receiver, m rpc.Method[Req, Reply], s share, req *Req) ([]*Reply, error) {
+// ownersNeeded is how many owners must have rows. Repair brings the others up to them.
+func ownersNeeded(restoring bool) int {
+	if restoring {
+		return 2
+	}
+	return 1
+}
+
+// askOwners fails unless some number of the owners reply.
+func askOwners[Req, Reply any](ctx context.Context, r *Receiver, m rpc.Method[Req, Reply], s share, req *Req, needed int) ([]*Reply, error) {
 	replies, silence := askEach(ctx, r, m, slices.DeleteFunc(slices.Clone(s.owners), r.view.Suspect), req)
-	if len(replies) == 0 {
+	if len(replies) < needed {
 		replies, silence = askEach(ctx, r, m, s.owners, req)
 	}
-	if len(replies) == 0 {
-		return nil, fmt.Errorf("no owner of the keys %v could take part: %w", s.keys, silence)
+	if len(replies) < needed {
+		return nil, fmt.Errorf("too few owners of the keys %v could take part: %w", s.keys, silence)
 	}
 	return replies, nil
 }
@@ -102,17 +119,21 @@ func (r *Receiver) Compare(ctx context.Context, inv *Inventory) (*Shortfall, err
 		return nil, fmt.Errorf("%w: it belongs to the cluster with the identity %v, and this one has %v", ErrStranger, inv.Cluster, own)
 	}
 	all := new(Shortfall)
+	var lacking []extent.Extent
 	for _, s := range shares {
-		lacking := inv.Known.Clip(s.keys)
-		replies, err := askOwners(ctx, r, compare, s, &Inventory{Day: inv.Day, Known: lacking})
+		writes, needed := inv.Known.Clip(s.keys), ownersNeeded(inv.Restoring)
+		replies, err := askOwners(ctx, r, compare, s, &Inventory{Day: inv.Day, Known: writes}, needed)
 		if err != nil {
 			return nil, err
 		}
+		var held extent.Tally
 		for _, reply := range replies {
-			lacking, all.Familiar = lacking.Intersect(reply.Lacking), all.Familiar || reply.Familiar
+			held.Add(writes.Subtract(reply.Lacking))
+			all.Familiar = all.Familiar || reply.Familiar
 		}
-		all.Lacking = all.Lacking.Union(lacking)
+		lacking = append(lacking, writes.Subtract(held.AtLeast(needed)))
 	}
+	all.Lacking = extent.UnionAll(lacking...)
 	return all, nil
 }
 
@@ -136,7 +157,7 @@ func (r *Receiver) Give(ctx context.Context, rows *Rows) (*Empty, error) {
 		return nil, err
 	}
 	for _, s := range shares {
-		if _, err := askOwners(ctx, r, install, s, rows.within(s.keys)); err != nil {
+		if _, err := askOwners(ctx, r, install, s, rows.within(s.keys), ownersNeeded(rows.Restoring)); err != nil {
 			return nil, err
 		}
 	}
@@ -153,6 +174,7 @@ func (rows Rows) within(keys extent.Range) *Rows {
 		end++
 	}
 	rows.Part.Blocks, rows.Bytes = blocks[first:end], rows.Bytes[part.Bytes(blocks[:first]):part.Bytes(blocks[:end])]
+	rows.Within = keys
 	return &rows
 }
 
@@ -161,6 +183,12 @@ func (r *Receiver) serveInstall(ctx context.Context, rows *Rows) (*Empty, error)
 	if err != nil {
 		return nil, err
 	}
+	if r.store.Room() < int64(len(rows.Bytes)) {
+		return nil, store.ErrNoRoom
+	}
+	if rows.Restoring {
+		ctx = r.budget.For(ctx, pace.Balance)
+	}
 	raw := func(yield func([]byte, error) bool) { yield(rows.Bytes, nil) }
-	return &Empty{}, r.store.Install(ctx, store.Slice{Source: rows.Part, Raw: raw, Origin: origin})
+	return &Empty{}, r.store.Install(ctx, store.Slice{Source: rows.Part, Raw: raw, Origin: origin, Within: rows.Within})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
@@ -38,11 +39,13 @@ type Inventory struct {
 	Cluster quorum.ClusterID
 	Day     extent.Day
 	Known   extent.Extent
+	// Restoring is as in Rows.
+	Restoring bool
 }
 
 // Shortfall answers an Inventory.
 type Shortfall struct {
-	// Lacking is the writes that no owner holds.
+	// Lacking is the writes that no owner holds, or for a restore fewer than two.
 	Lacking extent.Extent
 	// Familiar says that an owner knows some of the writes, which no other cluster's disk could have.
 	Familiar bool
@@ -50,10 +53,14 @@ type Shortfall struct {
 
 // Rows is adjacent blocks of one part, with what store.Install needs to check them.
 type Rows struct {
-	Part  store.OfferedPart
-	Chain []lineage.Claim
-	Times extent.Times
-	Bytes []byte
+	rpc.Payload `cbor:"-"`
+	Part        store.OfferedPart
+	Chain       []lineage.Claim
+	Times       extent.Times
+	// Restoring says that the rows are a backup's. Like a write they then need two owners, and they give way to requests.
+	Restoring bool
+	// Within is the keys that an owner claims. Blocks may reach beyond them.
+	Within extent.Range
 }
 
 // Knowledge is which disk this is, and the writes that it knows and has not abandoned.

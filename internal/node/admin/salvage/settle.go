@@ -28,6 +28,8 @@ var inherit = rpc.NewMethod[inheritance, Empty]("salvage.inherit").On(rpc.Rows)
 type inheritance struct {
 	Record *quorum.Record
 	Cells  []store.Cell
+	// Unbounded says that the cells have no times.
+	Unbounded bool
 }
 
 // Settle implements Cluster.
@@ -89,7 +91,14 @@ func (r *Receiver) serveInherit(ctx context.Context, req *inheritance) (*Empty, 
 	if err := r.view.Vouch(req.Record, func() {}); err != nil {
 		return nil, err
 	}
-	return &Empty{}, r.store.Inherit(ctx, req.Cells)
+	if req.Unbounded {
+		req = &inheritance{Record: req.Record, Cells: r.unknown(req.Cells)}
+	}
+	if err := r.store.Inherit(ctx, req.Cells); err != nil {
+		return nil, err
+	}
+	// At a newer epoch, a joiner may have caught up from this node just before.
+	return &Empty{}, r.view.Vouch(req.Record, func() {})
 }
 
 // outcome describes the records after the doubts on some keys have been given the disk.

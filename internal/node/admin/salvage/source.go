@@ -106,8 +106,9 @@ func (s *Source) give(ctx context.Context, to Cluster, day extent.Day, want exte
 			return given, err
 		}
 		for _, p := range offer.Parts {
-			p.Blocks = firstRun(p.Blocks) // the next offer has the rest
-			rows := &Rows{Part: p, Chain: offer.Chain, Times: offer.Times, Bytes: make([]byte, part.Bytes(p.Blocks))}
+			p.Blocks = FirstRun(p.Blocks) // the next offer has the rest
+			rows := &Rows{Part: p, Chain: offer.Chain, Times: offer.Times}
+			rows.Bytes = make([]byte, part.Bytes(p.Blocks))
 			writes := p.Info.Extent.Clip(part.KeysOf(p.Blocks))
 			if err := s.store.ReadBlocks(ctx, day, p.Info.ID, p.Blocks, rows.Bytes); err != nil {
 				if s.isLive(p) {
@@ -130,8 +131,8 @@ func (s *Source) isLive(offered store.OfferedPart) bool {
 	})
 }
 
-// firstRun returns the leading blocks that follow one another in their file.
-func firstRun(blocks part.Blocks) part.Blocks {
+// FirstRun returns the leading blocks that follow one another in their file.
+func FirstRun(blocks part.Blocks) part.Blocks {
 	n := 1
 	for n < len(blocks) && blocks[n].Offset == blocks[n-1].Offset+blocks[n-1].Size && blocks[n].Keys.First == blocks[n-1].Keys.Last.Next() {
 		n++

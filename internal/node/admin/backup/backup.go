@@ -1,0 +1,78 @@
+// Package backup copies a running cluster's rows to a place, and back into any cluster.
+//
+// The operator's process does the work, through any one node. [Create] asks what a query of everything
+// would have to cover, less what the place has, and reads those writes as blocks (create.go, serve.go).
+// [Restore] gives blocks to their owners as a salvage does, and then tells the members (restore.go, selection.go).
+package backup
+
+import (
+	"context"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// sliceBytes is the most that one call carries, unless a single block is larger. It is also the size of a file.
+	sliceBytes = 8 << 20
+	// slicesAtOnce is how many are under way.
+	slicesAtOnce = 8
+	// A step that fails is taken again every pause, until it has failed for patience. That outlasts the seating of a stand-in.
+	patience = 30 * time.Second
+	pause    = 500 * time.Millisecond
+)
+
+// Cluster is the steps of a backup and of a restore. A Server takes them, and an admin client sends them to one.
+// All may be repeated.
+type Cluster interface {
+	Outline(context.Context, *salvage.Empty) (*Outline, error)
+	// Survey says which saved writes a backup still lacks.
+	Survey(context.Context, *Holdings) (*query.Needs, error)
+	// Read returns some of the writes, and at least one.
+	Read(context.Context, *query.Need) (*Slices, error)
+
+	Compare(context.Context, *salvage.Inventory) (*salvage.Shortfall, error)
+	Give(context.Context, *salvage.Rows) (*salvage.Empty, error)
+	Announce(context.Context, *salvage.Inventory) (*salvage.Empty, error)
+}
+
+// Outline is which cluster this is, and what it keeps.
+type Outline struct {
+	Cluster quorum.ClusterID
+	Horizon extent.Day
+	// Shards tile all keys.
+	Shards []extent.Range
+}
+
+// Holdings is what a backup has on some keys, of the days from Horizon on.
+type Holdings struct {
+	Keys    extent.Range
+	Horizon extent.Day
+	Held    extent.ByDay
+}
+
+// Slices has the bytes of its slices as its payload, one after another.
+type Slices struct {
+	rpc.Payload `cbor:"-"`
+	Slices      []place.Slice
+}
+
+// Progress is told the bytes that have been copied so far, perhaps by several tasks at once.
+type Progress func(bytes int64)
+
+// insist takes a step until it succeeds, or has failed for patience.
+func insist[Req, Reply any](
+	ctx context.Context, rt sched.Runtime, step func(context.Context, *Req) (*Reply, error), req *Req,
+) (*Reply, error) {
+	reply, err := step(ctx, req)
+	for deadline := rt.Uptime() + patience; err != nil && rt.Uptime() < deadline && sched.Sleep(ctx, rt, pause); {
+		reply, err = step(ctx, req)
+	}
+	return reply, err
+}

@@ -1,0 +1,174 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// creation is one backup being made.
+type creation struct {
+	rt       sched.Runtime
+	from     Cluster
+	outline  *Outline
+	draft    *place.Draft
+	progress Progress
+	copied   atomic.Int64
+	// turns is held by each cell that is being copied.
+	turns *sched.Semaphore
+	// failure ends the backup, and leaves it unfinished. Rows that the cluster cannot supply are only a gap.
+	failure sched.FirstError
+}
+
+// shard is how far the backup has got with some keys.
+type shard struct {
+	keys extent.Range
+	// owed is what the first vouched survey called for. Later writes are left to the next backup, or this would never end.
+	owed    extent.ByDay
+	vouched bool
+	// gaps are the latest round's, and done says that another round would not close them.
+	gaps []place.Gap
+	done bool
+	// advanced says that the round copied some of what is owed.
+	advanced bool
+}
+
+// Create backs a cluster up. If the cluster cannot supply every saved row, the backup is partial and names its gaps.
+func Create(ctx context.Context, from Cluster, to place.Place, progress Progress) (place.Summary, error) {
+	outline, err := from.Outline(ctx, &salvage.Empty{})
+	if err != nil {
+		return place.Summary{}, err
+	}
+	draft, err := to.Begin(ctx, outline.Cluster, outline.Horizon)
+	if err != nil {
+		return place.Summary{}, err
+	}
+	rt := to.Runtime
+	c := &creation{rt: rt, from: from, outline: outline, draft: draft, progress: progress, turns: sched.NewSemaphore(rt, slicesAtOnce)}
+	for {
+		gaps, err := c.copyAll(ctx)
+		if err != nil {
+			return place.Summary{}, err
+		}
+		if summary, err := draft.Finish(ctx, gaps); !errors.Is(err, place.ErrOvertaken) {
+			return summary, err
+		}
+	}
+}
+
+// copyAll goes over the shards until each is done, or nothing has come for patience.
+func (c *creation) copyAll(ctx context.Context) (gaps []place.Gap, err error) {
+	var all []*shard
+	for _, keys := range c.outline.Shards {
+		all = append(all, &shard{keys: keys})
+	}
+	var deadline time.Duration
+	for open := slices.Clone(all); ; {
+		held := c.draft.Held()
+		if err := c.failure.Each(c.rt, len(open), slicesAtOnce, func(i int) error { return c.copyShard(ctx, open[i], held) }); err != nil {
+			return nil, err
+		}
+		if deadline == 0 || slices.ContainsFunc(open, func(s *shard) bool { return s.advanced }) {
+			deadline = c.rt.Uptime() + patience
+		}
+		open = slices.DeleteFunc(open, func(s *shard) bool { return s.done })
+		if len(open) == 0 || c.rt.Uptime() > deadline || !sched.Sleep(ctx, c.rt, pause) {
+			break
+		}
+	}
+	for _, s := range all {
+		gaps = append(gaps, s.gaps...)
+	}
+	return gaps, ctx.Err()
+}
+
+func (c *creation) copyShard(ctx context.Context, s *shard, held extent.ByDay) error {
+	needs, err := insist(ctx, c.rt, c.from.Survey, &Holdings{Keys: s.keys, Horizon: c.outline.Horizon, Held: held.Clip(s.keys)})
+	if err != nil {
+		return err
+	}
+	cells := s.stillOwed(needs)
+	before := slices.Clone(cells)
+	s.gaps, s.done, s.advanced = nil, !needs.Unvouched, false
+	for _, g := range needs.Gaps {
+		s.gaps = append(s.gaps, place.Gap{Keys: g.Shard, MinTime: g.MinTime, MaxTime: g.MaxTime, Cause: g.Cause, Accepted: g.Accepted})
+	}
+	refusals := make([]error, len(cells))
+	err = c.failure.Each(c.rt, len(cells), slicesAtOnce, func(i int) error {
+		if err := c.turns.Acquire(ctx); err != nil {
+			return err
+		}
+		defer c.turns.Release()
+		refusals[i] = c.copyCell(ctx, &cells[i])
+		return c.failure.Err()
+	})
+	for i, cell := range cells {
+		s.advanced = s.advanced || (s.vouched && !cell.Extent.Equal(before[i].Extent))
+		if lacking := cell.Extent.Subtract(cell.Accepted); refusals[i] != nil && !lacking.IsEmpty() {
+			gap := place.Gap{Keys: lacking.Hull(), MinTime: cell.Day.Start(), MaxTime: cell.Day.End(), Cause: refusals[i].Error()}
+			if n := len(cell.Periods); n > 0 {
+				gap.MinTime, gap.MaxTime = cell.Periods[0].MinTime, cell.Periods[n-1].MaxTime
+			}
+			s.gaps, s.done = append(s.gaps, gap), false
+		}
+	}
+	return err
+}
+
+// stillOwed returns the needs that the backup must meet. A write that two members no longer know was never saved.
+func (s *shard) stillOwed(needs *query.Needs) []query.Need {
+	if !s.vouched {
+		var owed []extent.ByDay
+		for _, cell := range needs.Cells {
+			owed = append(owed, extent.ByDay{}.With(cell.Day, cell.Extent))
+		}
+		s.owed, s.vouched = extent.UnionByDay(owed...), !needs.Unvouched
+	}
+	for i, cell := range needs.Cells {
+		needs.Cells[i].Extent = cell.Extent.Intersect(s.owed.On(cell.Day))
+	}
+	return needs.Cells
+}
+
+// copyCell takes what it has copied out of the cell, and returns why the cluster did not supply the rest.
+func (c *creation) copyCell(ctx context.Context, cell *query.Need) (refusal error) {
+	for !cell.Extent.IsEmpty() && c.failure.Err() == nil {
+		reply, err := c.from.Read(ctx, cell)
+		if err != nil {
+			return err
+		}
+		before := cell.Extent
+		for _, slice := range reply.Slices {
+			cell.Extent = cell.Extent.Subtract(slice.Extent)
+		}
+		if cell.Extent.Equal(before) {
+			return errors.New("the rows that came are not those asked for")
+		}
+		c.failure.Set(c.store(ctx, reply))
+		c.progress(c.copied.Add(int64(len(reply.Bytes))))
+		rpc.FreeBuffer(reply.Bytes)
+	}
+	return nil
+}
+
+func (c *creation) store(ctx context.Context, reply *Slices) error {
+	ends := make([]int64, len(reply.Slices)+1)
+	for i, slice := range reply.Slices {
+		if ends[i+1] = ends[i] + part.Bytes(slice.Blocks); ends[i+1] <= ends[i] || ends[i+1] > int64(len(reply.Bytes)) {
+			return errors.New("the bytes that came are not those of the blocks listed")
+		}
+	}
+	return sched.Each(c.rt, len(reply.Slices), slicesAtOnce, func(i int) error {
+		return c.draft.Add(ctx, reply.Slices[i], reply.Bytes[ends[i]:ends[i+1]])
+	})
+}

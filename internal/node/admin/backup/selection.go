@@ -1,0 +1,113 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+)
+
+// selection is which of one day's rows a restore gives, and under which write ids.
+//
+// An extent promises every row of its writes. So the rows keep their ids, and can fill a hole, only if they go whole to
+// the cluster that they came from. Otherwise each write becomes a new one: the old write's rows that the selection
+// keeps. Its id follows from the old id and the selection, so a restore that is run again finds what it has already given.
+type selection struct {
+	// tenant is empty for all.
+	tenant           string
+	minTime, maxTime int64
+	// salt is what new ids are derived with, or 0 if the ids stay.
+	salt uint64
+}
+
+func newSelection(req Request, day extent.Day, sameCluster bool) selection {
+	s := selection{tenant: req.Tenant, minTime: max(req.MinTime, day.Start()), maxTime: min(req.MaxTime, day.End())}
+	if sameCluster && s.minTime == day.Start() && s.maxTime == day.End() {
+		return s
+	}
+	s.salt = max(xxh3.HashString(fmt.Sprintf("%q %d %d", s.tenant, s.minTime, s.maxTime)), 1)
+	return s
+}
+
+func (s selection) keys() extent.Range {
+	if s.tenant == "" {
+		return extent.All
+	}
+	return rows.TenantRange(s.tenant)
+}
+
+// writes returns what a backup's writes become.
+func (s selection) writes(old extent.Extent) extent.Extent {
+	if old = old.Clip(s.keys()); s.salt == 0 {
+		return old
+	}
+	var spans []extent.Extent
+	for _, span := range old.Spans() {
+		runs := slices.Clone(span.IDs.Runs())
+		for i, run := range runs {
+			runs[i].Stream = extent.StreamID(xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, uint64(run.Stream)), s.salt))
+		}
+		spans = append(spans, extent.Of(span.Keys, extent.IDsOf(runs...)))
+	}
+	return extent.UnionAll(spans...)
+}
+
+// keeps reports whether a tenant's rows are selected. Under the old ids, that includes any tenant that shares the keys.
+func (s selection) keeps(tenant string) bool {
+	return s.tenant == "" || s.tenant == tenant || (s.salt == 0 && rows.TenantRange(tenant) == s.keys())
+}
+
+// keepsAll reports whether a block can be given as it is. tenants are those of its part.
+func (s selection) keepsAll(b part.Block, tenants []string) bool {
+	unwanted := func(tenant string) bool { return !s.keeps(tenant) && rows.TenantRange(tenant).Overlaps(b.Keys) }
+	return b.Rows == 0 || (s.minTime <= b.MinTime && b.MaxTime <= s.maxTime && !slices.ContainsFunc(tenants, unwanted))
+}
+
+// cut returns blocks, and their bytes, that have only the selected rows of some adjacent blocks.
+func (s selection) cut(name string, blocks []part.Block, raw []byte, tenants []string) ([]part.Block, []byte, error) {
+	if !slices.ContainsFunc(blocks, func(b part.Block) bool { return !s.keepsAll(b, tenants) }) {
+		return blocks, raw, nil
+	}
+	var out bytes.Buffer
+	w := part.NewWriter(&out, 0)
+	for _, b := range blocks {
+		var err error
+		if s.keepsAll(b, tenants) {
+			err = w.AddBlocks([]part.Block{b}, raw[:b.Size])
+		} else if b.During(s.minTime, s.maxTime) {
+			err = s.addRows(w, name, b, raw[:b.Size])
+		}
+		if raw = raw[b.Size:]; err != nil {
+			return nil, nil, err
+		}
+	}
+	footer, err := w.Finish(part.Footer{Info: part.Info{Keys: part.KeysOf(blocks)}})
+	return footer.Blocks, out.Bytes()[:part.Bytes(footer.Blocks)], err
+}
+
+func (s selection) addRows(w *part.Writer, name string, b part.Block, raw []byte) error {
+	contents, err := part.Decode(name, b, raw)
+	if err != nil {
+		return err
+	}
+	var names part.Borrower
+	var samples rows.Samples
+	for i := range contents.Len() {
+		series, err := names.Borrow(contents, i)
+		if err == nil && s.keeps(series.Tenant) {
+			if err = contents.Samples(i, s.minTime, s.maxTime, &samples); err == nil {
+				err = w.Add(series, &samples)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

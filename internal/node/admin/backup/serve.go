@@ -1,0 +1,152 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+)
+
+const (
+	// readTimeout is how long a holder may take. Its reads wait behind all other work.
+	readTimeout = time.Minute
+	// maxSiftedShare is the largest share of a part's time that is worth decoding the part to pick out.
+	// It is higher than for a repair, because a backup keeps what it copies twice.
+	maxSiftedShare = 0.95
+	// maxCutBlocks is the most blocks that are worth decoding to be rid of the unwanted keys in the first and last.
+	maxCutBlocks = 16
+)
+
+var read = rpc.NewMethod[query.Need, Slices]("backup.read").On(rpc.Bulk)
+
+// Server is a node's end of a backup and of a restore, both as the node that the operator calls and as a holder.
+type Server struct {
+	*salvage.Receiver
+	peers  ask.Peers
+	reader *query.Reader
+	store  *store.Store
+	budget *pace.Budget
+}
+
+// NewServer returns a Server that already answers those of other nodes.
+func NewServer(peers ask.Peers, receiver *salvage.Receiver, reader *query.Reader, st *store.Store, budget *pace.Budget) *Server {
+	s := &Server{Receiver: receiver, peers: peers, reader: reader, store: st, budget: budget}
+	read.Handle(peers.Endpoint, s.serveRead)
+	return s
+}
+
+// Outline implements Cluster.
+func (s *Server) Outline(context.Context, *salvage.Empty) (*Outline, error) {
+	view := s.peers.View
+	if err := view.Unready(); err != nil {
+		return nil, err
+	}
+	outline := &Outline{Cluster: s.peers.Endpoint.Cluster(), Horizon: view.Horizon()}
+	unplaced := extent.Ranges{extent.All}
+	for _, rec := range view.Table() {
+		outline.Shards, unplaced = append(outline.Shards, rec.Keys), unplaced.Subtract(extent.Ranges{rec.Keys})
+	}
+	outline.Shards = append(outline.Shards, unplaced...)
+	return outline, nil
+}
+
+// Survey implements Cluster.
+func (s *Server) Survey(ctx context.Context, h *Holdings) (*query.Needs, error) {
+	return s.reader.Needs(ctx, h.Keys, h.Horizon, h.Held)
+}
+
+// Read implements Cluster.
+func (s *Server) Read(ctx context.Context, need *query.Need) (*Slices, error) {
+	if need.Extent.IsEmpty() {
+		return nil, errors.New("no write is asked for")
+	}
+	var likely, unlikely []quorum.NodeID
+	for _, n := range need.Holders {
+		if e := s.peers.Endpoint; e.Suspect(n) || e.Slow(n) {
+			unlikely = append(unlikely, n)
+		} else {
+			likely = append(likely, n)
+		}
+	}
+	reasons := []string{"no node that answered holds some writes that may have been saved; see `stemma holes`"}
+	for _, n := range slices.Concat(likely, unlikely) {
+		reply, err := ask.One(ctx, s.peers, read, n, need, readTimeout)
+		if err != nil {
+			reasons = append(reasons, fmt.Sprintf("%s: %v", n, err))
+		} else if len(reply.Slices) > 0 {
+			return reply, nil
+		}
+	}
+	return nil, errors.New(strings.Join(reasons, "; "))
+}
+
+// serveRead returns no slices if this node has none of the writes.
+func (s *Server) serveRead(ctx context.Context, need *query.Need) (*Slices, error) {
+	ctx = s.budget.For(ctx, pace.Balance)
+	terms := store.Terms{MaxBytes: sliceBytes}
+	offer, err := s.store.Offer(ctx, need.Day, need.Extent, terms)
+	if err == nil && len(offer.Parts) == 0 && !offer.Unflushed.IsEmpty() {
+		if err = s.store.FlushWrites(ctx, need.Day, offer.Unflushed); err == nil {
+			offer, err = s.store.Offer(ctx, need.Day, need.Extent, terms)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	var size int64
+	for i, p := range offer.Parts {
+		offer.Parts[i].Blocks = salvage.FirstRun(p.Blocks) // the next offer has the rest
+		size += part.Bytes(offer.Parts[i].Blocks)
+	}
+	buf, used := rpc.NewBuffer(int(size)), int64(0)
+	reply := new(Slices)
+	for _, p := range offer.Parts {
+		slice, err := s.readSlice(ctx, need, p, buf[used:])
+		if err != nil {
+			return nil, err
+		}
+		reply.Slices, used = append(reply.Slices, slice), used+part.Bytes(slice.Blocks)
+	}
+	reply.Payload = rpc.Payload{Bytes: buf[:used], Recycle: true}
+	return reply, nil
+}
+
+// readSlice puts an offered part's blocks at the start of buf, less the rows that plainly are not needed.
+// A part does not say which rows came from which write, but those of the needed writes lie in the need's periods.
+func (s *Server) readSlice(ctx context.Context, need *query.Need, p store.OfferedPart, buf []byte) (_ place.Slice, err error) {
+	keys, _ := need.Extent.Hull().Intersect(part.KeysOf(p.Blocks))
+	slice := place.Slice{Day: need.Day, Extent: p.Info.Extent.Clip(keys), Tenants: p.Tenants, Blocks: p.Blocks}
+	sieve := &store.Sieve{Part: p.Info.ID, Keys: keys}
+	switch {
+	case p.Info.Rows > 0 && !need.Extent.Contains(slice.Extent) && need.Periods.ShareOf(p.Info.MinTime, p.Info.MaxTime) <= maxSiftedShare:
+		slice.Extent, sieve.Periods = slice.Extent.Intersect(need.Extent), need.Periods
+	case len(p.Blocks) <= maxCutBlocks && keys != part.KeysOf(p.Blocks):
+		sieve.Periods = extent.Periods{{MinTime: math.MinInt64, MaxTime: math.MaxInt64}}
+	default:
+		return slice, s.store.ReadBlocks(ctx, need.Day, p.Info.ID, p.Blocks, buf)
+	}
+	// Each run is decoded in a step of its own, so that requests get the processors in between.
+	slice.Blocks = nil
+	for run := range part.Runs(p.Blocks) {
+		sifted, err := s.store.ReadSifted(ctx, need.Day, sieve, run, buf[part.Bytes(slice.Blocks):])
+		if err != nil {
+			return slice, err
+		}
+		slice.Blocks = append(slice.Blocks, sifted...)
+	}
+	return slice, nil
+}

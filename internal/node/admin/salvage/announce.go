@@ -1,0 +1,49 @@
+package salvage
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// shardsAtOnce is how many shards' members are told side by side.
+const shardsAtOnce = 16
+
+// Announce returns once two proven members of each shard know the writes, which their owners must hold.
+// From then on, as for a saved write, no query skips them.
+func (r *Receiver) Announce(ctx context.Context, inv *Inventory) (*Empty, error) {
+	if err := r.view.Unready(); err != nil || inv.Known.IsEmpty() {
+		return &Empty{}, err
+	}
+	records := r.view.Shards(inv.Known.Hull())
+	var failure sched.FirstError
+	return &Empty{}, failure.Each(r.peers.Runtime, len(records), shardsAtOnce, func(i int) error {
+		rec := records[i]
+		writes := inv.Known.Clip(rec.Keys)
+		if writes.IsEmpty() {
+			return nil
+		}
+		req := &inheritance{Record: rec, Cells: []store.Cell{{Day: inv.Day, Known: extent.Known{Extent: writes}}}, Unbounded: true}
+		if _, err := askOwners(ctx, r, inherit, share{rec.Keys, rec.Voters()}, req, ownersNeeded(true)); err != nil {
+			r.view.Refresh()
+			return fmt.Errorf("tell the members: %w", err)
+		}
+		return nil
+	})
+}
+
+// unknown returns the share of the cells that this node does not know, bounded by their days.
+// Bounding the rest too would blur the finer bounds that it has.
+func (r *Receiver) unknown(cells []store.Cell) (fresh []store.Cell) {
+	for _, c := range cells {
+		writes := c.Known.Extent
+		for _, own := range r.store.Cells(extent.All, c.Day, c.Day) {
+			writes = writes.Subtract(own.Known.Extent)
+		}
+		fresh = append(fresh, store.Cell{Day: c.Day, Known: extent.AllDay(writes)})
+	}
+	return fresh
+}

@@ -1,0 +1,85 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+)
+
+// The steps of a salvage, a backup and a restore carry blocks and claims, so their bodies are
+// messages, as between nodes: a length, a head in CBOR, and any bulk bytes.
+
+// stepTimeout ends a step whose node has frozen. It is longer than the node's own waits for its peers.
+const stepTimeout = 5 * time.Minute
+
+func encodeStep(msg any) (io.Reader, error) {
+	head, body, err := rpc.Split(msg)
+	length := binary.LittleEndian.AppendUint32(nil, uint32(len(head)+len(body)))
+	return io.MultiReader(bytes.NewReader(append(length, head...)), bytes.NewReader(body)), err
+}
+
+func decodeStep[T any](r io.Reader) (*T, error) {
+	var length uint32
+	if err := binary.Read(r, binary.LittleEndian, &length); err != nil {
+		return nil, err
+	} else if length > rpc.MaxMessageBytes {
+		return nil, fmt.Errorf("%d bytes is over the limit of %d", length, rpc.MaxMessageBytes)
+	}
+	encoded := rpc.NewBuffer(int(length))
+	if _, err := io.ReadFull(r, encoded); err != nil {
+		return nil, err
+	}
+	return rpc.Join[T](encoded)
+}
+
+func serveStep[Req, Reply any](step func(context.Context, *Req) (*Reply, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		req, err := decodeStep[Req](r.Body)
+		if err != nil {
+			writeJSON(w, nil, refuse(http.StatusBadRequest, "the body is not one that this release's commands send: %v", err))
+			return
+		}
+		reply, err := step(r.Context(), req)
+		if errors.Is(err, salvage.ErrStranger) {
+			err = refuse(http.StatusConflict, "%v", err)
+		}
+		var body io.Reader
+		if err == nil {
+			body, err = encodeStep(reply)
+		}
+		if err != nil {
+			writeJSON(w, nil, err)
+			return
+		}
+		w.Header().Set("Content-Type", "application/octet-stream")
+		_, _ = io.Copy(w, body) // fails only if the client has gone
+	}
+}
+
+func takeStep[Reply any](ctx context.Context, c *Client, path string, req any) (*Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	encoded, err := encodeStep(req)
+	if err != nil {
+		return nil, err
+	}
+	body, err := c.sendBody(ctx, http.MethodPost, path, encoded)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	reply, err := decodeStep[Reply](body)
+	if err != nil {
+		return nil, fmt.Errorf("reading the reply of %s%s: %w", c.base, path, err)
+	}
+	_, _ = io.Copy(io.Discard, body) // to its end, so that the connection is used again
+	return reply, nil
+}

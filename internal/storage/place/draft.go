@@ -1,0 +1,274 @@
+package place
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// ErrOvertaken says that an expiry may be deleting files that a draft uses. The draft
+// has dropped them, and can be finished once it has been given what it then lacks.
+var ErrOvertaken = errors.New("an expiry ran during the backup")
+
+// Draft is a backup that is being made. Add may be called concurrently.
+type Draft struct {
+	place Place
+	// floor is the place's at the time that the files were chosen.
+	floor ID
+
+	mu       sync.Mutex
+	manifest Manifest
+}
+
+// Begin starts a backup of the days from horizon on, with all the files that the place has of them.
+func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, horizon extent.Day) (*Draft, error) {
+	began := p.Runtime.Now()
+	l, err := p.claim(ctx, cluster)
+	if err != nil {
+		return nil, err
+	}
+	// A clock that has gone back must not make the newest backup seem old, and so expire.
+	at := began
+	if newest := slices.Max(append(l.backups, l.floor)).time(); !at.After(newest.Add(time.Millisecond)) {
+		at = newest.Add(time.Millisecond)
+	}
+	id := newID(at, p.Runtime.Uint64())
+	if err := p.put(ctx, string(id)+begunSuffix, nil); err != nil {
+		return nil, err
+	}
+	d := &Draft{place: p, manifest: Manifest{ID: id, Cluster: cluster, Began: began.UnixMilli(), Horizon: horizon}}
+	return d, d.reuse(ctx, l)
+}
+
+// claim marks the place as the cluster's. It looks again afterwards, so that of two clusters at most one succeeds.
+func (p Place) claim(ctx context.Context, cluster quorum.ClusterID) (*listing, error) {
+	l, err := p.list(ctx)
+	if err == nil && len(l.clusters) == 0 {
+		if err = p.put(ctx, cluster.String()+clusterSuffix, nil); err == nil {
+			l, err = p.list(ctx)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, other := range l.clusters {
+		if other != cluster.String() {
+			return nil, errStranger(other, cluster)
+		}
+	}
+	return l, nil
+}
+
+func errStranger(other string, own quorum.ClusterID) error {
+	return fmt.Errorf("the place has the backups of the cluster with the identity %s, and this one has %v; name another", other, own)
+}
+
+// reuse chooses the files that no expiry up to the listing's floor deletes: those of the
+// newest finished backup, and any that were written since the floor, as by an interrupted one.
+func (d *Draft) reuse(ctx context.Context, l *listing) error {
+	base, err := d.base(ctx, l)
+	if err != nil {
+		return err
+	}
+	files, listed := base, map[string]bool{}
+	for _, f := range base {
+		listed[f.Name] = true
+	}
+	for _, name := range l.names {
+		if writer, day, ok := parseRowsName(name); ok && writer >= l.floor && !listed[name] {
+			files = append(files, File{Name: name, Size: l.sizes[name], Day: day})
+		}
+	}
+	files = slices.DeleteFunc(files, func(f File) bool { return f.Day < d.manifest.Horizon || l.fault(f) != "" })
+	var failure sched.FirstError
+	err = failure.Each(d.place.Runtime, len(files), filesAtOnce, func(i int) error {
+		if listed[files[i].Name] {
+			return nil
+		}
+		return d.describe(ctx, &files[i])
+	})
+	d.floor, d.manifest.Files = l.floor, slices.DeleteFunc(files, func(f File) bool { return f.Extent.IsEmpty() })
+	return err
+}
+
+// base returns the files of the newest finished backup whose manifest is intact.
+func (d *Draft) base(ctx context.Context, l *listing) ([]File, error) {
+	for _, id := range slices.Backward(l.backups) {
+		if !l.finished(id) {
+			continue
+		}
+		switch m, err := d.place.manifest(ctx, l, id); {
+		case errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			return nil, err
+		case m.Cluster != d.manifest.Cluster:
+			return nil, errStranger(m.Cluster.String(), d.manifest.Cluster)
+		default:
+			return m.Files, nil
+		}
+	}
+	return nil, nil
+}
+
+// describe completes f from its footer. It leaves the extent empty if the file is of no use.
+func (d *Draft) describe(ctx context.Context, f *File) error {
+	object, err := d.place.Bucket.Open(ctx, f.Name)
+	var r *part.Reader
+	if err == nil {
+		defer object.Close()
+		r, err = part.Open(f.Name, object, f.Size, nil)
+	}
+	if isCorrupt(err) || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if found := fileOf(f.Name, r.Footer()); found.isDescribedBy(r.Footer()) && r.Footer().Claim.Node == d.manifest.Cluster.String() {
+		*f = found
+	}
+	return nil
+}
+
+func fileOf(name string, f *part.Footer) File {
+	return File{Name: name, Size: f.Size, Day: f.Day, Extent: f.Extent, MinTime: f.MinTime, MaxTime: f.MaxTime}
+}
+
+// Held returns the writes whose rows the backup has so far.
+func (d *Draft) Held() (held extent.ByDay) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, files := range ByDay(d.manifest.Files) {
+		held = held.With(files[0].Day, ExtentOf(files))
+	}
+	return held
+}
+
+// ByDay sorts files, and returns those of each day, the oldest first.
+func ByDay(files []File) (days [][]File) {
+	slices.SortFunc(files, func(a, b File) int { return cmp.Or(cmp.Compare(a.Day, b.Day), cmp.Compare(a.Name, b.Name)) })
+	for first, i := 0, 1; i <= len(files); i++ {
+		if i == len(files) || files[i].Day != files[first].Day {
+			days, first = append(days, files[first:i]), i
+		}
+	}
+	return days
+}
+
+// ExtentOf returns the writes in some files of one day.
+func ExtentOf(files []File) extent.Extent {
+	extents := make([]extent.Extent, len(files))
+	for i, f := range files {
+		extents[i] = f.Extent
+	}
+	return extent.UnionAll(extents...)
+}
+
+// Slice is adjacent blocks that have every row of some writes.
+type Slice struct {
+	Day     extent.Day
+	Extent  extent.Extent
+	Tenants []string
+	Blocks  part.Blocks
+}
+
+// Add checks the bytes of a slice against their checksums, and stores them.
+func (d *Draft) Add(ctx context.Context, s Slice, raw []byte) error {
+	id := lineage.PartID(max(d.place.Runtime.Uint64(), 1))
+	name := rowsName(d.manifest.ID, s.Day, id)
+	upload, err := d.place.Bucket.Create(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer upload.Abort()
+	upload.SkipCache()
+	w := part.NewWriter(upload, 0)
+	if err := w.AddBlocks(s.Blocks, raw); err != nil {
+		return err
+	}
+	footer, err := w.Finish(part.Footer{
+		Info:  part.Info{ID: id, Day: s.Day, Keys: part.KeysOf(s.Blocks), Extent: s.Extent},
+		Claim: RootClaim(id, s.Extent, d.manifest.Cluster.String()), Tenants: s.Tenants,
+	})
+	if err == nil {
+		err = upload.Place()
+	}
+	if err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.manifest.Files = append(d.manifest.Files, fileOf(name, &footer))
+	return nil
+}
+
+// RootClaim returns the claim of a part that has some writes, and whose history is elsewhere.
+func RootClaim(id lineage.PartID, writes extent.Extent, from string) lineage.Claim {
+	return lineage.Claim{Kind: lineage.Fold, Roots: writes, Outputs: []lineage.Output{{Part: id, Keys: writes.Keys()}}, Node: from}
+}
+
+// Finish makes the backup one that can be restored.
+func (d *Draft) Finish(ctx context.Context, gaps []Gap) (Summary, error) {
+	p, m := d.place, &d.manifest
+	m.Gaps, m.Files = gaps, withoutRedundant(m.Files)
+	encoded, err := m.encode()
+	if err == nil {
+		err = p.Bucket.Sync()
+	}
+	if err == nil {
+		err = p.put(ctx, string(m.ID)+manifestSuffix, encoded)
+	}
+	if err != nil {
+		return Summary{}, err
+	}
+	// An expiry whose floor this does not see will see the manifest.
+	l, err := p.list(ctx)
+	switch {
+	case err != nil:
+		return Summary{}, err
+	case m.ID < l.floor:
+		return Summary{}, fmt.Errorf("backup %s was expired before it finished, in favour of %s", m.ID, l.floor)
+	case l.floor != d.floor:
+		return Summary{}, cmp.Or(d.reuse(ctx, l), ErrOvertaken)
+	}
+	return l.summarize(m), p.Bucket.Delete(ctx, string(m.ID)+begunSuffix)
+}
+
+// withoutRedundant leaves out the files whose writes others have too, so that they go with the backups that use them.
+func withoutRedundant(all []File) (needed []File) {
+	for _, files := range ByDay(all) {
+		for _, pick := range Cover(ExtentOf(files), files) {
+			needed = append(needed, pick.File)
+		}
+	}
+	return needed
+}
+
+// Pick is a file, and the keys at which it is needed.
+type Pick struct {
+	File
+	Keys extent.Ranges
+}
+
+// Cover chooses among one day's files those that have as much of want as they all do.
+func Cover(want extent.Extent, files []File) (picks []Pick) {
+	pieces := make([]lineage.Piece, len(files))
+	for i, f := range files {
+		pieces[i] = lineage.Piece{Part: lineage.PartID(i + 1), Extent: f.Extent, Bytes: f.Size}
+	}
+	chosen, _ := lineage.Cover(want, pieces)
+	for _, c := range chosen {
+		picks = append(picks, Pick{files[c.Part-1], c.Keys})
+	}
+	return picks
+}

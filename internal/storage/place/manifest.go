@@ -1,0 +1,111 @@
+package place
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+const (
+	// Magic begins a manifest.
+	Magic = "STBK"
+	// Version is that of the manifest, and of the names in a place.
+	Version = 1
+
+	headerBytes   = len(Magic) + 4
+	checksumBytes = 8
+)
+
+// ErrDamaged says that stored bytes are wrong or gone, as opposed to unreadable for now.
+var ErrDamaged = errors.New("damaged")
+
+var decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
+
+// Manifest is all that a restore needs to know of one backup. It lists the files of earlier backups that it uses too.
+type Manifest struct {
+	ID      ID               `json:"id" cbor:"1,keyasint"`
+	Cluster quorum.ClusterID `json:"cluster" cbor:"2,keyasint"`
+	// The backup has every row that was saved before Began, in Unix milliseconds,
+	// for the days from Horizon on, except in its Gaps.
+	Began   int64      `json:"began" cbor:"3,keyasint"`
+	Horizon extent.Day `json:"horizon" cbor:"4,keyasint"`
+	Gaps    []Gap      `json:"gaps" cbor:"5,keyasint"`
+	// Files are sorted by day.
+	Files []File `json:"files" cbor:"6,keyasint"`
+}
+
+// File is a part in a place. It has every row of its Extent, and may have others.
+type File struct {
+	Name    string        `json:"name" cbor:"1,keyasint"`
+	Size    int64         `json:"size" cbor:"2,keyasint"`
+	Day     extent.Day    `json:"day" cbor:"3,keyasint"`
+	Extent  extent.Extent `json:"extent" cbor:"4,keyasint"`
+	MinTime int64         `json:"min_time" cbor:"5,keyasint"`
+	MaxTime int64         `json:"max_time" cbor:"6,keyasint"`
+}
+
+// Gap is a stretch of keys and times in which a backup may lack saved rows.
+type Gap struct {
+	Keys    extent.Range `json:"keys" cbor:"1,keyasint"`
+	MinTime int64        `json:"min_time" cbor:"2,keyasint"`
+	MaxTime int64        `json:"max_time" cbor:"3,keyasint"`
+	Cause   string       `json:"cause" cbor:"4,keyasint"`
+	// Accepted says that an operator had given the rows up, so the backup is whole without them.
+	Accepted bool `json:"accepted" cbor:"5,keyasint"`
+}
+
+func (m *Manifest) began() time.Time { return time.UnixMilli(m.Began).UTC() }
+
+func (m *Manifest) encode() ([]byte, error) {
+	body, err := cbor.Marshal(m)
+	encoded := append(binary.LittleEndian.AppendUint32([]byte(Magic), Version), body...)
+	return binary.LittleEndian.AppendUint64(encoded, xxh3.Hash(encoded)), err
+}
+
+// decodeManifest does not call an intact manifest of a later version damaged, so nothing that it lists is deleted.
+func decodeManifest(encoded []byte) (*Manifest, error) {
+	end := len(encoded) - checksumBytes
+	if end < headerBytes || string(encoded[:len(Magic)]) != Magic ||
+		xxh3.Hash(encoded[:end]) != binary.LittleEndian.Uint64(encoded[end:]) {
+		return nil, fmt.Errorf("%w: it fails its checksum", ErrDamaged)
+	}
+	if version := binary.LittleEndian.Uint32(encoded[len(Magic):]); version != Version {
+		return nil, fmt.Errorf("it has version %d, and this release reads %d", version, Version)
+	}
+	m := new(Manifest)
+	if err := decoding.Unmarshal(encoded[headerBytes:end], m); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	for _, f := range m.Files {
+		if _, day, ok := parseRowsName(f.Name); !ok || day != f.Day || f.Extent.IsEmpty() {
+			return nil, fmt.Errorf("%w: it lists %q", ErrDamaged, f.Name)
+		}
+	}
+	return m, nil
+}
+
+// Dump prints a manifest as JSON.
+func Dump(w io.Writer, file disk.File) error {
+	encoded, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64))
+	if err != nil {
+		return err
+	}
+	m, err := decodeManifest(encoded)
+	if err != nil {
+		return err
+	}
+	out := json.NewEncoder(w)
+	out.SetIndent("", "  ")
+	return out.Encode(m)
+}

@@ -1,0 +1,167 @@
+package place
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+)
+
+// State is how far a backup can be relied on.
+type State string
+
+// The states.
+const (
+	Whole State = "whole"
+	// Partial backups are intact, but the cluster could not supply every saved row.
+	Partial State = "partial"
+	Damaged State = "damaged"
+	// Unfinished backups are still being made, or were interrupted.
+	Unfinished State = "unfinished"
+)
+
+// Summary describes a backup. Without a manifest it has only an ID, a State and Began.
+type Summary struct {
+	ID      ID     `json:"id"`
+	State   State  `json:"state"`
+	Cluster string `json:"cluster,omitempty"`
+	// The backup has every row that was saved before Began, for the days from Horizon on, except in its Gaps.
+	Began   time.Time  `json:"began"`
+	Horizon extent.Day `json:"horizon,omitempty"`
+	Gaps    []Gap      `json:"gaps,omitempty"`
+	// From and To bound the times of its rows.
+	From time.Time `json:"from,omitzero"`
+	To   time.Time `json:"to,omitzero"`
+	// Bytes is the size of all its files, and Copied of those that it did not find in the place.
+	Bytes  int64 `json:"bytes"`
+	Copied int64 `json:"bytes_copied"`
+	// Damage says what is wrong with its files.
+	Damage []string `json:"damage,omitempty"`
+}
+
+// summarize describes a finished backup.
+func (l *listing) summarize(m *Manifest) Summary {
+	s := Summary{ID: m.ID, State: Whole, Cluster: m.Cluster.String(), Began: m.began(), Horizon: m.Horizon, Gaps: m.Gaps}
+	for _, f := range m.Files {
+		if s.Bytes += f.Size; strings.HasPrefix(f.Name, string(m.ID)) {
+			s.Copied += f.Size
+		}
+		if fault := l.fault(f); fault != "" {
+			s.Damage = append(s.Damage, fault)
+		}
+		if f.MinTime <= f.MaxTime {
+			s.include(time.UnixMilli(f.MinTime).UTC(), time.UnixMilli(f.MaxTime).UTC())
+		}
+	}
+	if len(s.Damage) > 0 {
+		s.State = Damaged
+	} else if slices.ContainsFunc(m.Gaps, func(g Gap) bool { return !g.Accepted }) {
+		s.State = Partial
+	}
+	return s
+}
+
+func (s *Summary) include(from, to time.Time) {
+	if s.From.IsZero() || from.Before(s.From) {
+		s.From = from
+	}
+	if to.After(s.To) {
+		s.To = to
+	}
+}
+
+// open describes a backup, and returns its manifest if it is finished and that is intact.
+func (p Place) open(ctx context.Context, l *listing, id ID) (Summary, *Manifest, error) {
+	if !l.finished(id) {
+		return Summary{ID: id, State: Unfinished, Began: id.time()}, nil, nil
+	}
+	m, err := p.manifest(ctx, l, id)
+	switch {
+	case errors.Is(err, ErrDamaged):
+		return Summary{ID: id, State: Damaged, Began: id.time(), Damage: []string{err.Error()}}, nil, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return Summary{}, nil, fmt.Errorf("backup %s has just been expired; run this again", id)
+	case err != nil:
+		return Summary{}, nil, err
+	}
+	return l.summarize(m), m, nil
+}
+
+// Backups is some of a place's backups, the oldest first.
+type Backups struct {
+	Backups []Summary `json:"backups"`
+}
+
+// List describes every backup. It reads no rows, so it knows only of missing files, and of damage that Verify has found.
+func (p Place) List(ctx context.Context) (Backups, error) {
+	l, err := p.list(ctx)
+	if err != nil {
+		return Backups{}, err
+	}
+	return p.describe(ctx, l, l.backups)
+}
+
+func (p Place) describe(ctx context.Context, l *listing, ids []ID) (Backups, error) {
+	all := Backups{make([]Summary, len(ids))}
+	for i, id := range ids {
+		var err error
+		if all.Backups[i], _, err = p.open(ctx, l, id); err != nil {
+			return Backups{}, err
+		}
+	}
+	return all, nil
+}
+
+// find returns the backup that an operator has named.
+func (l *listing) find(typed string) (ID, error) {
+	for _, id := range l.backups {
+		if strings.EqualFold(string(id), strings.TrimSpace(typed)) {
+			return id, nil
+		}
+	}
+	return "", fmt.Errorf("the place has no backup %q; see `stemma backup list`", typed)
+}
+
+// Choose returns the backup to restore. With no name that is the newest finished one, which must be whole.
+func (p Place) Choose(ctx context.Context, named string) (Summary, *Manifest, error) {
+	l, err := p.list(ctx)
+	if err != nil {
+		return Summary{}, nil, err
+	}
+	id, err := l.newest()
+	if named != "" {
+		id, err = l.find(named)
+	}
+	if err != nil {
+		return Summary{}, nil, err
+	}
+	s, m, err := p.open(ctx, l, id)
+	switch {
+	case err != nil:
+		return s, nil, err
+	case m == nil:
+		return s, nil, fmt.Errorf("backup %s is %s and cannot be restored; name another of `stemma backup list` with --backup", id, s.State)
+	case named == "" && s.State != Whole:
+		return s, nil, fmt.Errorf("the newest backup, %s, is %s; name it or another of `stemma backup list` with --backup", id, s.State)
+	}
+	return s, m, nil
+}
+
+func (l *listing) newest() (ID, error) {
+	for _, id := range slices.Backward(l.backups) {
+		if l.finished(id) {
+			return id, nil
+		}
+	}
+	if len(l.backups) > 0 {
+		return "", errors.New("every backup in the place is unfinished")
+	}
+	return "", errEmpty
+}
+
+var errEmpty = errors.New("the place has no backups")

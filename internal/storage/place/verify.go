@@ -1,0 +1,105 @@
+package place
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// Verify reads every file of the named backup, or of all, and checks it against its checksums and the manifest.
+// It marks a damaged file in the place, so that List names the damage and the next backup copies those rows again.
+// If only the marking fails, it returns the backups beside the error.
+func (p Place) Verify(ctx context.Context, named string) (Backups, error) {
+	l, err := p.list(ctx)
+	if err != nil {
+		return Backups{}, err
+	}
+	ids := l.backups
+	if named != "" {
+		id, err := l.find(named)
+		if err != nil {
+			return Backups{}, err
+		}
+		ids = []ID{id}
+	} else if len(ids) == 0 {
+		return Backups{}, errEmpty
+	}
+	files, err := p.filesOf(ctx, l, ids)
+	if err != nil {
+		return Backups{}, err
+	}
+	files = slices.DeleteFunc(files, func(f File) bool { return l.sizes[f.Name] != f.Size }) // the listing shows those
+	damage := make([]error, len(files))
+	var failure sched.FirstError
+	err = failure.Each(p.Runtime, len(files), filesAtOnce, func(i int) error {
+		if damage[i] = p.check(ctx, files[i]); errors.Is(damage[i], ErrDamaged) {
+			return nil
+		}
+		return damage[i]
+	})
+	if err != nil {
+		return Backups{}, err
+	}
+	var unmarked error
+	for i, f := range files {
+		if err := p.mark(ctx, l, f, damage[i]); err != nil {
+			unmarked = fmt.Errorf("what was found could not be noted in the place, so the next backup will not know: %w", err)
+		}
+	}
+	all, err := p.describe(ctx, l, ids)
+	return all, errors.Join(err, unmarked)
+}
+
+// filesOf returns each file of the backups once.
+func (p Place) filesOf(ctx context.Context, l *listing, ids []ID) (files []File, err error) {
+	seen := map[string]bool{}
+	for _, id := range ids {
+		if !l.has(string(id) + manifestSuffix) {
+			continue
+		}
+		m, err := p.manifest(ctx, l, id)
+		if errors.Is(err, ErrDamaged) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		for _, f := range m.Files {
+			if !seen[f.Name] {
+				seen[f.Name], files = true, append(files, f)
+			}
+		}
+	}
+	return files, nil
+}
+
+func (p Place) check(ctx context.Context, f File) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	buf := make([]byte, f.Size)
+	r, err := p.Read(ctx, f, buf)
+	if err != nil {
+		return err
+	}
+	if err := r.Check(buf); err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return nil
+}
+
+// mark notes whether a file is damaged, in the listing and in the place. A good copy may have replaced a bad one.
+func (p Place) mark(ctx context.Context, l *listing, f File, damage error) error {
+	name := f.Name + damagedSuffix
+	switch {
+	case damage != nil && !l.has(name):
+		l.sizes[name] = 0
+		return p.put(ctx, name, nil)
+	case damage == nil && l.has(name):
+		delete(l.sizes, name)
+		return p.Bucket.Delete(ctx, name)
+	}
+	return nil
+}

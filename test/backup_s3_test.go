@@ -1,0 +1,14 @@
+//go:build integration
+
+package test
+
+import (
+	"testing"
+
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket/s3test"
+)
+
+func TestBackupToS3(t *testing.T) {
+	url := s3test.Start(t)
+	t.Run("and restore into another cluster", func(t *testing.T) { backUpAndRestore(t, url) })
+}

@@ -117,7 +117,8 @@ func (u *upkeep) planShelves(s *state, seats placement.Fleet, copying map[quorum
 	plan := shelving.Decide(fleet, u.Policy)
 	k := &u.keepers
 	k.filling, k.mending, k.stuck, k.nodeBytes = plan.Filling, plan.Mending, plan.Stuck, plan.NodeBytes
-	if change := plan.NodeBytes - k.steadyBytes; max(change, -change) > k.steadyBytes/steadyShare {
+	// Balance waits for a rebuild too. It would refill the empty disk while that is still busy with its seats.
+	if change := plan.NodeBytes - k.steadyBytes; max(change, -change) > k.steadyBytes/steadyShare || len(plan.Mending) > 0 {
 		k.steadyBytes, k.shifted = plan.NodeBytes, u.lastRound
 	}
 	u.metrics.shelves.Set(float64(len(s.shelves)))

@@ -39,6 +39,8 @@ type Config struct {
 	Table  *rows.SeriesTable
 	// Horizon returns the oldest day that takes rows.
 	Horizon func() extent.Day
+	// Tenant returns the rule that may narrow that for a tenant.
+	Tenant func(name string) *tenant.Rule
 	// Now returns the time that rows may be at most ten minutes ahead of. With an error that is
 	// in doubt, and a later row gets a 503, since a client that gets a 400 drops its rows.
 	Now func() (time.Time, error)
@@ -110,6 +112,9 @@ func New(cfg Config) http.Handler {
 func (cfg Config) withDefaults() Config {
 	if cfg.Horizon == nil {
 		cfg.Horizon = func() extent.Day { return 0 }
+	}
+	if cfg.Tenant == nil {
+		cfg.Tenant = tenant.Rules{}.Of
 	}
 	if cfg.Now == nil {
 		cfg.Now = func() (time.Time, error) { return time.Now(), nil }

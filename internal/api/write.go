@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,7 +84,7 @@ func (s *server) writeHandler(p protocol) http.Handler {
 		defer q.endTurn()
 		q.quota = s.Limits.Quota(name, began)
 
-		err := q.readExtraLabels()
+		err := cmp.Or(s.checkDeleted(name), q.readExtraLabels())
 		if r.Method != http.MethodPost {
 			w.Header().Set("Allow", http.MethodPost)
 			err = fail(http.StatusMethodNotAllowed, "write with POST")
@@ -133,7 +134,7 @@ func (s *server) rules(q *request) parse.Rules {
 	}
 	return parse.Rules{
 		Tenant:    q.lease.tenant,
-		MinTime:   s.Horizon().Start(),
+		MinTime:   max(s.Horizon().Start(), s.Tenant(q.lease.tenant).From()),
 		MaxTime:   now.Add(parse.MaxAhead).UnixMilli(),
 		TimeDoubt: doubt,
 		Quota:     q.quota,
@@ -182,7 +183,7 @@ func (q *request) takeRows(count int) error {
 func (s *server) save(q *request) error {
 	batch, histograms := q.collector.Batch()
 	defer q.collector.Clear()
-	if err := s.checkRevoked(q.Request); err != nil {
+	if err := cmp.Or(s.checkRevoked(q.Request), s.checkDeleted(q.lease.tenant)); err != nil {
 		q.quota.ReturnRows(batch.Len())
 		return err
 	}

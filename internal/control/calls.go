@@ -62,7 +62,7 @@ func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *U
 // updateFor is update for a start that has been admitted, and may have to be told of a rebuild.
 func (t *term) updateFor(id Identity, s *state, records []*quorum.Record) *Update {
 	u := t.update(s, records, id.Seen)
-	u.Seal = s.newSeal(id.Node)
+	u.Seal, u.Tenants = s.newSeal(id.Node), s.tenants.After(id.TenantsVersion)
 	return u
 }
 
@@ -126,11 +126,13 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 		t.announceAddress(s, entry.Node.Epoch)
 	}
 	t.Log.Info("node registered", "node", id, "start", entry.Start, "sealed_shards", len(entry.Proofs))
+	update := t.update(s, s.table, 0)
+	update.Tenants = s.tenants.After(0)
 	return &Registered{
 		Seal:      quorum.Seal{Generation: s.Generation, Start: entry.Start, Proofs: entry.Proofs},
 		UseMirror: entry.UseMirror,
 		Commits:   entry.Commits,
-		Update:    *t.update(s, s.table, 0),
+		Update:    *update,
 	}, nil
 }
 
@@ -146,7 +148,7 @@ func (t *term) announceAddress(s *state, epoch quorum.Epoch) {
 
 func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 	id := hb.Identity
-	id.Seen = max(id.Seen, hb.NewestShelf)
+	id.Seen = max(id.Seen, hb.NewestShelf, hb.TenantsVersion)
 	for _, report := range hb.Shards {
 		id.Seen = max(id.Seen, report.Shard.Epoch) // it may have come from a peer
 	}
@@ -174,6 +176,7 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 			return nil, err
 		}
 		records, left := s.newsFor(hb), deadline-t.Runtime.Uptime()
+		retold = retold || hb.TenantsVersion < s.TenantsVersion
 		if len(records) > 0 || s.hasShelfNews(hb.Node, hb.Seen) || retold || readdressed || left <= 0 {
 			u := t.updateFor(hb.Identity, s, records)
 			u.ShelvesHeard, u.Spared, u.Controls = t.shelvesHeard(hb.Identity), spared, t.Peers
@@ -249,6 +252,7 @@ func (t *term) lookup(ctx context.Context, req *LookupRequest) (*Update, error) 
 		}
 	}
 	u := t.update(s, records, req.Since)
+	u.Tenants = s.tenants.After(req.TenantsVersion)
 	if err := s.admit(req.Identity); err == nil {
 		u.Seal = s.newSeal(req.Node) // or the records might fence the very start that they seat
 	} else if !req.Formed && errors.Is(err, ErrSuperseded) {
@@ -266,7 +270,10 @@ func (t *term) propose(ctx context.Context, p *Proposal) (*Update, error) {
 			return err
 		}
 		for _, c := range p.Changes {
-			d.change(p.Node, c)
+			// Queries learn of a tenant's new rule from two members, so nobody is seated without it. The reply brings it.
+			if c.Kind != FinishMove || p.TenantsVersion >= d.TenantsVersion {
+				d.change(p.Node, c)
+			}
 		}
 		return nil
 	})
@@ -304,6 +311,9 @@ func (t *term) testify(_ context.Context, testimony *Testimony) (*Empty, error) 
 	if s := t.state.Load(); s.Rebuilding && s.recognizes(testimony.Identity, testimony.Disk) {
 		if t.testimonies == nil {
 			t.testimonies, t.firstTestimony, t.inbox = testimonies{}, t.Runtime.Uptime(), newInbox()
+		}
+		if err := t.testimonies.completeRules(testimony); err != nil {
+			return nil, err
 		}
 		first := t.testimonies[testimony.Node] == nil
 		if !t.inbox.file(t.testimonies, testimony, t.Runtime.Uptime()) {

@@ -82,6 +82,8 @@ func New(cfg Config) *Controller {
 	serve(c, Accept, (*term).accept)
 	serve(c, Salvaged, (*term).salvaged)
 	serve(c, Throttle, (*term).throttle)
+	serve(c, ChangeTenants, (*term).changeTenants)
+	serve(c, GetTenantSpread, (*term).tenantSpread)
 	serve(c, Reshelve, (*term).reshelve)
 	return c
 }

@@ -13,14 +13,16 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
 // The keys and values of the KV, as docs/formats/control.md gives them.
 const (
-	headKey     = "head"
-	nodePrefix  = "node/"
-	shardPrefix = "shard/"
-	shelfPrefix = "shelf/"
+	headKey      = "head"
+	nodePrefix   = "node/"
+	shardPrefix  = "shard/"
+	shelfPrefix  = "shelf/"
+	tenantPrefix = "tenant/"
 
 	valueMagic = "STMC"
 	// Version 1 lacks the shelves and the committed time. Its other fields mean the same.
@@ -46,7 +48,7 @@ func encodeEntry(key string, v any) Entry {
 	return Entry{key, binary.LittleEndian.AppendUint64(value, xxh3.HashSeed(value, xxh3.HashString(key)))}
 }
 
-// decodeEntry returns a *head, a *nodeEntry, a *quorum.Record or a *quorum.Shelf.
+// decodeEntry returns a *head, a *nodeEntry, a *quorum.Record, a *quorum.Shelf or a *tenant.Rule.
 func decodeEntry(e Entry) (any, error) {
 	var v any
 	switch {
@@ -58,6 +60,8 @@ func decodeEntry(e Entry) (any, error) {
 		v = new(quorum.Record)
 	case strings.HasPrefix(e.Key, shelfPrefix):
 		v = new(quorum.Shelf)
+	case strings.HasPrefix(e.Key, tenantPrefix):
+		v = new(tenant.Rule)
 	default:
 		return nil, errors.New("unknown key")
 	}
@@ -94,8 +98,11 @@ func decodeState(entries []Entry) (*state, error) {
 			table = append(table, v)
 		case *quorum.Shelf:
 			s.shelves = append(s.shelves, v)
+		case *tenant.Rule:
+			s.tenants.List = append(s.tenants.List, v)
 		}
 	}
+	s.tenants.Version, s.tenants.Base = s.TenantsVersion, s.TenantsBase
 	if len(table) > 0 && !table.Complete() {
 		return nil, errors.New("control's records do not tile the keys")
 	}

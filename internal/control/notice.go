@@ -4,14 +4,24 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// noticeIsStored reports whether most shards have two voters that have stored the calendar's notice.
-// A rebuild hears two voters of every shard, so one of its witnesses will have it. The caller holds t.mu.
+// noticeIsStored reports whether a rebuilt control would hear of the calendar's notice. The caller holds t.mu.
 func (t *term) noticeIsStored(s *state) bool {
-	shards := 0
-	for _, r := range s.table {
+	return t.survivesRebuild(s, func(hb *Heartbeat) bool { return hb.Time.Stored.Compare(s.Notice) >= 0 })
+}
+
+// survivesRebuild reports whether most shards have two voters whose heartbeats say that they have stored something.
+// A rebuild hears two voters of every shard, so one of its witnesses will have it. The caller holds t.mu.
+func (t *term) survivesRebuild(s *state, has func(*Heartbeat) bool) bool {
+	shards := t.shardsWithTwo(s.table, has)
+	return 2*shards > len(s.table)
+}
+
+// shardsWithTwo counts the shards that have two voters whose heartbeats pass a test. The caller holds t.mu.
+func (t *term) shardsWithTwo(records []*quorum.Record, has func(*Heartbeat) bool) (shards int) {
+	for _, r := range records {
 		stored := 0
 		for _, id := range r.Voters() {
-			if hb := t.presence(id).beat; hb != nil && hb.Time.Stored.Compare(s.Notice) >= 0 {
+			if hb := t.presence(id).beat; hb != nil && has(hb) {
 				stored++
 			}
 		}
@@ -19,5 +29,5 @@ func (t *term) noticeIsStored(s *state) bool {
 			shards++
 		}
 	}
-	return 2*shards > len(s.table)
+	return shards
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/shelving"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
@@ -39,7 +40,7 @@ var (
 	// Leave records a clean stop (rule 7).
 	Leave = rpc.NewMethod[Farewell, Empty]("control.leave", ErrBehind, ErrSuperseded)
 	// Testify hands control what a node remembers, so that it can be rebuilt.
-	Testify = rpc.NewMethod[Testimony, Empty]("control.testify")
+	Testify = rpc.NewMethod[Testimony, Empty]("control.testify", ErrRulesWanted)
 )
 
 // Empty is a message with no fields.
@@ -60,6 +61,8 @@ type Identity struct {
 	Addr string
 	// Cluster is 0 if the start has seen no records, or only those of a release without identities.
 	Cluster quorum.ClusterID
+	// TenantsVersion is that of the tenants' rules that control has told the start.
+	TenantsVersion quorum.Epoch `cbor:",omitempty"`
 }
 
 // Registration is what a starting node found, before it changed anything.
@@ -129,7 +132,9 @@ type Heartbeat struct {
 	RemoteBucket bool
 	// NewestShelf is the highest version that the node has seen of any shelf.
 	NewestShelf quorum.Epoch
-	Health      health.Report
+	// TenantsStored is the version of the tenants' rules that the node would remember after a restart.
+	TenantsStored quorum.Epoch `cbor:",omitempty"`
+	Health        health.Report
 	// Shards has an entry for each record that involves the node.
 	Shards []ShardReport
 	// Shelves is nil if control has said that it has the node's latest.
@@ -185,6 +190,8 @@ type Update struct {
 	Controls []string
 	// Verdicts has the nodes that are unwell, or have lately been evicted.
 	Verdicts []health.Verdict
+	// Tenants is nil if the node has the latest rules.
+	Tenants *tenant.News `cbor:",omitempty"`
 }
 
 // ChangeKind is something that a node may do to a record.
@@ -248,4 +255,6 @@ type Testimony struct {
 	// Shelves are those that involve the node. Its disk keeps them apart from the rest, which changes more often.
 	Shelves Shelves `cbor:",omitempty"`
 	Open    extent.Day
+	// Tenants is nil unless control has asked for it with ErrRulesWanted. The disk keeps it apart too.
+	Tenants *tenant.Rules `cbor:",omitempty"`
 }

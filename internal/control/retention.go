@@ -94,7 +94,7 @@ func (t *term) nextCalendar(s *state) calendar.Calendar {
 // calendarDue reports whether keepCalendar has something to commit that should not wait. The caller holds t.mu.
 func (t *term) calendarDue(s *state) bool {
 	next := t.nextCalendar(s)
-	return !next.SameLines(s.Calendar) || !calendar.Agree(next.Latest, s.Latest) ||
+	return !next.SameLines(s.Calendar) || !calendar.Agree(next.Latest, s.Latest) || t.tenantsDue(s) ||
 		(next.RehearsalLeft() > 0 && next.Time != s.Time) ||
 		(t.latest(s) != undated && slices.ContainsFunc(s.table, hasUndated))
 }
@@ -102,6 +102,7 @@ func (t *term) calendarDue(s *state) bool {
 // keepCalendar advances the draft's calendar, and drops what that ends. The caller holds t.mu.
 func (t *term) keepCalendar(d *draft) {
 	d.Calendar = t.nextCalendar(&d.state)
+	t.keepTenants(d)
 	t.confirmedFor = 0
 	d.date()
 	d.dropPurged()

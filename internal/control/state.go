@@ -3,10 +3,12 @@ package control
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
 // head is the cluster-wide entry. Every transaction rewrites it and is guarded by its last value.
@@ -32,6 +34,11 @@ type head struct {
 	// Open is the first day that is not closed, and Shelved the highest version of any shelf.
 	Open    extent.Day   `cbor:"11,keyasint,omitempty"`
 	Shelved quorum.Epoch `cbor:"12,keyasint,omitempty"`
+	// TenantsVersion and TenantsBase are those of the table of tenants' rules.
+	TenantsVersion quorum.Epoch `cbor:"30,keyasint,omitempty"`
+	TenantsBase    quorum.Epoch `cbor:"31,keyasint,omitempty"`
+	// Waited counts the time for which most machines have confirmed the time, while any tenant had a rule.
+	Waited time.Duration `cbor:"32,keyasint,omitempty"`
 }
 
 // nodeEntry is what control keeps of a node and its latest start.
@@ -82,6 +89,7 @@ type state struct {
 	table quorum.Table
 	// shelves tile the keys, from soon after that.
 	shelves quorum.Shelves
+	tenants tenant.Rules
 	// involving lists the records that involve each node, in key order.
 	involving map[quorum.NodeID][]*quorum.Record
 }

@@ -288,6 +288,7 @@ func (u *upkeep) tryRebuild(ctx context.Context) {
 			d.rebuild(ts, v, u.Runtime.Uint64())
 			u.testimonies = nil
 			u.recoverCalendar(d, ts.witnesses())
+			d.recoverTenants(ts.witnesses())
 			u.Log.Warn("rebuilt control from the nodes; every seal is void", "witnesses", len(ts), "nodes", len(d.ids), "shards", len(d.table))
 		}
 		return nil

@@ -20,6 +20,7 @@ func (n *Node) openLabels(cfg Config, log *slog.Logger) (indexBytes int64) {
 	})
 	n.labeller = labelindex.NewBuilder(labelindex.BuilderConfig{
 		Archive: n.archive, Store: n.Store, Budget: n.Budget, Interval: cfg.CompactInterval, MinBytes: cfg.BlockBytes,
+		Tenants: n.View.ToldTenants,
 		Owned: func(day extent.Day) extent.Ranges {
 			if !n.View.History().Closed(day) {
 				return nil

@@ -31,7 +31,7 @@ func (c *Clock) overhear(heard *calendar.Calendar) {
 	}
 }
 
-// overhear asks peers for their calendar for as long as control does not answer.
+// overhear asks peers for their calendar and their tenants' rules for as long as control does not answer.
 func (s *Session) overhear(ctx context.Context) {
 	for last := s.answers.Load(); sched.Sleep(ctx, s.rt, hearsayAfter); {
 		if answers := s.answers.Load(); answers != last {
@@ -42,6 +42,7 @@ func (s *Session) overhear(ctx context.Context) {
 		s.askSome(s.View.Nodes(), func(addr string) {
 			if heard, err := tellCalendar.Call(asking, s.View.endpoint, addr, &control.Empty{}); err == nil {
 				s.View.Clock.overhear(heard)
+				s.View.askForTenants(asking, addr)
 			}
 		})
 		cancel()

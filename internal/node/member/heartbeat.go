@@ -56,7 +56,7 @@ func (s *Session) beatOnce(ctx context.Context) error {
 		Identity: s.identity(), Serial: s.beats.Add(1), Wait: wait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
 		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, RemoteBucket: s.RemoteBucket,
 		Shards: shards, Shelves: shelves, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
-		Health: report,
+		Health: report, TenantsStored: quorum.Epoch(s.View.tenancy.stored.Load()),
 	}, beatWait+callTimeout)
 	if err == nil {
 		answered()

@@ -95,7 +95,7 @@ func (v *View) serveLend(context.Context, *control.Empty) (*control.Update, erro
 	history := v.History()
 	u := &control.Update{
 		Records: control.Records(v.Table()), Nodes: v.Nodes(), Shelves: control.Shelves(history.Shelves), Open: history.Open,
-		Time: control.TimeNews{Calendar: v.Clock.Calendar()},
+		Time: control.TimeNews{Calendar: v.Clock.Calendar()}, Tenants: v.Tenants().After(0),
 	}
 	if now, doubt := v.Clock.Now(); doubt == nil {
 		u.Time.Now = now.UnixMilli()

@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/vitals"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
@@ -70,7 +71,8 @@ type Session struct {
 	// noticed is the notice of a purge line that the node has last stored.
 	noticed atomic.Pointer[calendar.Notice]
 	// remembered is what the disk held of control's state at the start.
-	remembered control.Testimony
+	remembered        control.Testimony
+	rememberedTenants tenant.Rules
 }
 
 // NewSession returns a session that has not registered.
@@ -92,6 +94,7 @@ func (s *Session) Join(ctx context.Context) error {
 	boot := s.Store.Boot()
 	s.recall(boot.Meta)
 	s.remembered.Shelves = s.recallShelves(boot.Shelves)
+	s.recallTenants(boot.TenantRules)
 	req := &control.Registration{
 		Node: s.Self, Seen: s.remembered.Seen, Formed: s.remembered.Formed, Forgetful: s.remembered.Forgetful,
 		Disk: boot.Disk, NewDisk: s.disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
@@ -147,6 +150,7 @@ func (s *Session) Run(ctx context.Context) error {
 	tasks := sched.NewGroup(s.rt)
 	for _, task := range []func(context.Context){
 		s.beat, s.count, s.route, s.propose, s.remember, s.rememberShelves, s.mirror, s.meet, s.overhear, s.watchBucket,
+		s.rememberTenants,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}
@@ -182,7 +186,7 @@ func (s *Session) identity() control.Identity {
 	return control.Identity{
 		Node: s.Self.ID, Start: seal.Start, Generation: seal.Generation, Seen: quorum.Epoch(s.seen.Load()),
 		Nonce: s.nonce, Addr: s.Self.Addr, Formed: len(s.View.Table()) > 0, Forgetful: s.View.forgetful(),
-		Cluster: s.View.endpoint.Cluster(),
+		Cluster: s.View.endpoint.Cluster(), TenantsVersion: s.View.ToldTenants().Version,
 	}
 }
 
@@ -229,7 +233,7 @@ func ask[Req, Reply any](ctx context.Context, s *Session, m rpc.Method[Req, Repl
 		callCtx, cancel := s.rt.WithTimeout(ctx, timeout)
 		reply, err = m.Call(callCtx, s.View.endpoint, addrs[at], req)
 		if errors.Is(err, control.ErrBehind) {
-			_, _ = control.Testify.Call(callCtx, s.View.endpoint, addrs[at], s.testify()) // repeated with the call
+			s.testifyAt(callCtx, addrs[at])
 		}
 		cancel()
 		if errors.Is(err, control.ErrSuperseded) {

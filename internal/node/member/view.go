@@ -39,6 +39,7 @@ type View struct {
 	spared atomic.Bool
 
 	shelving shelving
+	tenancy  tenancy
 
 	// adopting is held, before mu, by the one caller of Adopt that may wait for mu.
 	adopting sync.Mutex
@@ -71,6 +72,7 @@ func NewView(rt sched.Runtime, endpoint *rpc.Endpoint) *View {
 	v := newView(rt, endpoint, endpoint.Self())
 	introduce.Handle(endpoint, v.serveIntroduce)
 	tellCalendar.Handle(endpoint, v.Clock.serveCalendar)
+	tellTenants.Handle(endpoint, v.serveTenants)
 	return v
 }
 
@@ -254,6 +256,7 @@ func (v *View) apply(u *control.Update) {
 	if u.Cluster != 0 {
 		v.endpoint.SetCluster(u.Cluster)
 	}
+	v.hearTenants(u.Tenants)
 	v.adoptHistory(u.Open, quorum.Shelves(u.Shelves))
 	if v.Clock.hear(u.Time) {
 		v.revision.Add(1)

@@ -21,6 +21,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
@@ -37,6 +38,8 @@ type View interface {
 	Adopt(...*quorum.Record)
 	Refresh()
 	Horizon() extent.Day
+	Tenants() tenant.Rules
+	OverhearTenants(*tenant.News)
 	History() quorum.History
 	AdoptHistory(open extent.Day, shelves ...*quorum.Shelf)
 	Vouch(rec *quorum.Record, read func()) error

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -23,23 +24,12 @@ type run struct {
 	// failure stops the other shards.
 	failure sched.FirstError
 
-	mu   sync.Mutex
-	gaps Gaps
-}
+	// from is the earliest time that the tenant's rule allowed when the selection began.
+	from int64
 
-func (r *Reader) run(ctx context.Context, req Request, sel *scan.Selection, width int, deliver func(*scan.Page) error) (Gaps, error) {
-	r.AwaitStart(ctx)
-	sel.MinTime = max(sel.MinTime, r.cfg.View.Horizon().Start())
-	keys := sel.Keys()
-	if sel.MinTime > sel.MaxTime || len(keys) == 0 {
-		return Gaps{}, nil
-	}
-	q := &run{Reader: r, req: req, sel: sel, width: width, deliver: deliver}
-	err := q.cover(ctx, keys)
-	if err == nil && !q.gaps.IsEmpty() {
-		r.metrics.partial.Inc()
-	}
-	return q.gaps, err
+	mu        sync.Mutex
+	gaps      Gaps
+	ruleCheck ruleCheck
 }
 
 // cover reads keys from the shards that have them according to this node's records.
@@ -86,7 +76,7 @@ func (q *run) refuses(gap Gap) bool { return !gap.Accepted && !q.req.Partial }
 
 // accept charges for a page, and delivers it.
 func (q *run) accept(p *scan.Page) error {
-	if err := q.failure.Err(); err != nil {
+	if err := cmp.Or(q.failure.Err(), q.checkRule()); err != nil {
 		return err
 	}
 	cost := p.Cost()

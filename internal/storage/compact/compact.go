@@ -110,7 +110,7 @@ func New(cfg Config) *Compactor {
 	if cfg.Lacking == nil {
 		cfg.Lacking = func(extent.Day, extent.Extent) uint32 { return 0 }
 	}
-	return &Compactor{cfg: cfg, metrics: newMetrics(cfg.Metrics), turn: sched.NewSemaphore(cfg.Runtime, 1)}
+	return &Compactor{cfg: cfg, metrics: newMetrics(cfg.Metrics), turn: sched.NewSemaphore(cfg.Runtime, 1), notes: map[lineage.PartID]*note{}}
 }
 
 // Run does the jobs that pay, until ctx ends.

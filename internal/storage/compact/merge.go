@@ -115,6 +115,11 @@ func (m *merger) mergeKey(entries []entry, w *part.Writer) error {
 
 // mergeSeries sets m.sum to the union of the entries' rows, and notes what must be written.
 func (m *merger) mergeSeries(series *rows.Series, entries []entry) error {
+	if purges := entries[0].source.purges; len(purges) > 0 {
+		if p, purged := purges.Of(series.Tenant); purged {
+			return m.eraseSeries(series, entries[0], p.Before)
+		}
+	}
 	m.sum.Reset()
 	var hash uint64
 	var n int

@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
 // Planning is pure: it takes one day's parts and returns jobs.
@@ -86,8 +87,9 @@ func (p policy) targetBytes() int64 { return max(p.maxPartBytes-p.maxPartBytes/4
 // job is a set of parts to rewrite together.
 type job struct {
 	kind   jobKind
-	inputs []*candidate // sorted by first key
-	urgent bool         // compaction has fallen behind, and queries pay for it
+	inputs []*candidate  // sorted by first key
+	urgent bool          // compaction has fallen behind, and queries pay for it
+	purges tenant.Purges // the rows that an erase leaves out
 }
 
 func (j job) hull() extent.Range {
@@ -210,7 +212,7 @@ func (p policy) planCell(cell []*candidate, isShard bool) (jobs []job) {
 	crowded := len(cell) > maxLayers && len(layersOf(cell)) > maxLayers
 	taken := map[*candidate]bool{}
 	take := func(kind jobKind, inputs []*candidate) {
-		jobs = append(jobs, job{kind, inputs, crowded})
+		jobs = append(jobs, job{kind: kind, inputs: inputs, urgent: crowded})
 		for _, c := range inputs {
 			taken[c] = true
 		}

@@ -57,6 +57,7 @@ func (c *Compactor) rewritePinned(ctx context.Context, t task, inputs []*store.P
 	if err != nil {
 		return err
 	}
+	sources[0].purges = t.purges
 	if (t.kind == split && t.policy.fits(sources[0])) || (t.kind == trim && !sources[0].worthTrimming()) {
 		return errIndivisible
 	}
@@ -64,7 +65,7 @@ func (c *Compactor) rewritePinned(ctx context.Context, t task, inputs []*store.P
 	if err != nil {
 		return err
 	}
-	if len(inputs) == 1 && len(cuts) == 1 && t.kind != trim {
+	if len(inputs) == 1 && len(cuts) == 1 && t.kind != trim && t.kind != erase {
 		return errIndivisible
 	}
 	r := rewriter{Compactor: c, sources: sources}
@@ -111,7 +112,7 @@ func (r *rewriter) fill(ctx context.Context, cut extent.Range, w *part.Writer) e
 		return err
 	}
 	for _, s := range sources {
-		w.AddTenants(s.reader.Footer().Tenants)
+		w.AddTenants(s.keptTenants())
 	}
 	return w.AddPieces(ctx, r.cfg.Runtime, len(steps), func(i int) (*part.Piece, error) {
 		piece, rows, err := steps[i].run(sources, w)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
 
@@ -15,6 +16,8 @@ type source struct {
 	// keys are those of its live extent. Its other blocks are damaged or
 	// released, and are never read.
 	keys extent.Ranges
+	// purges are the rows to leave out. Only the one input of an erase has any.
+	purges tenant.Purges
 }
 
 // inputError blames one input for a job's failure.

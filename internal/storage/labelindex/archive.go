@@ -57,6 +57,8 @@ type Stored struct {
 	size    int64
 	// file is nil until the footer is first needed.
 	file atomic.Pointer[labelfile.File]
+	// cleanOf is the purges that it was last found to have nothing of. Only the Builder uses it.
+	cleanOf purging
 }
 
 // NewArchive returns an Archive, and registers its metrics. It reads nothing until it is used.

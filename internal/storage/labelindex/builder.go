@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -34,6 +35,8 @@ type BuilderConfig struct {
 	Budget  *pace.Budget
 	// Owned returns the keys whose rows of a day are to be indexed: none unless it is closed.
 	Owned func(extent.Day) extent.Ranges
+	// Tenants, if set, returns the rules by which rows are purged.
+	Tenants func() tenant.Rules
 	// Healing reports whether the node is fetching rows. It must not block.
 	Healing func() bool
 	// Interval is how often the days are looked at.
@@ -44,9 +47,10 @@ type BuilderConfig struct {
 
 // Builder writes the label files that a node's closed days lack, and deletes those that are of no more use.
 type Builder struct {
-	cfg  BuilderConfig
-	rt   sched.Runtime
-	days map[extent.Day]*dayState
+	cfg     BuilderConfig
+	rt      sched.Runtime
+	days    map[extent.Day]*dayState
+	purging purging
 
 	written, failed prometheus.Counter
 	unindexed       prometheus.Gauge
@@ -92,6 +96,7 @@ func (b *Builder) Step(ctx context.Context) {
 	if archive.list(ctx) != nil {
 		return
 	}
+	b.discardPurged(ctx)
 	due := b.survey(ctx)
 	archive.deleteDiscarded()
 	b.report()

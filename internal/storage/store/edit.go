@@ -130,6 +130,9 @@ func (s *Store) apply(e *index.Edit) {
 	if e.Shelves != nil {
 		s.shelves = *e.Shelves
 	}
+	if e.TenantRules != nil {
+		s.tenantRules = *e.TenantRules
+	}
 	if e.Scrubbed != 0 {
 		s.scrubbed = e.Scrubbed
 	}
@@ -208,6 +211,9 @@ func (s *Store) checkpoint() []*index.Edit {
 		Count: s.editCount, Disk: s.disk, Meta: &meta, Shelves: &shelves, Horizon: &horizon, Log: &listed,
 		Scrubbed: s.scrubbed, ScrubStep: &step,
 	}}
+	if rules := s.tenantRules; rules != nil {
+		edits[0].TenantRules = &rules
+	}
 	days := slices.Clone(s.days)
 	s.mu.Unlock()
 	for _, d := range days { // one at a time, so that commits are not held up

@@ -33,7 +33,7 @@ const (
 	unhurried haste = iota
 	// hurried heads are flushed as soon as the segment has ended.
 	hurried
-	// distrusted is hurried because the segment has bad bytes. It serves no wants.
+	// distrusted is hurried because the segment has bad bytes, or purged rows. It serves no wants.
 	distrusted
 )
 

@@ -33,8 +33,8 @@ type Boot struct {
 	Digest extent.Digest
 	// Mirror is nil unless an intact mirror was found.
 	Mirror *quorum.Seal
-	// Meta and Shelves are what SetMeta and SetShelves last stored.
-	Meta, Shelves []byte
+	// Meta, Shelves and TenantRules are what SetMeta, SetShelves and SetTenantRules last stored.
+	Meta, Shelves, TenantRules []byte
 }
 
 // found is what Open has read and Begin will act on.
@@ -79,7 +79,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
 	s.boot.Disk, s.boot.Commits, s.boot.Digest, s.boot.Meta = s.disk, s.Commits(), s.digest(), s.meta
-	s.boot.Shelves = s.shelves
+	s.boot.Shelves, s.boot.TenantRules = s.shelves, s.tenantRules
 	s.metrics = newMetrics(s)
 	return s, nil
 }

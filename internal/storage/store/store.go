@@ -84,14 +84,15 @@ type Store struct {
 	state state
 	days  []*day // sorted
 	// The fields of the index other than days.
-	disk      uint64
-	meta      []byte
-	shelves   []byte
-	horizon   extent.Day
-	scrubbed  int64
-	scrubStep uint64
-	listed    index.Log
-	editCount uint64
+	disk        uint64
+	meta        []byte
+	shelves     []byte
+	tenantRules []byte
+	horizon     extent.Day
+	scrubbed    int64
+	scrubStep   uint64
+	listed      index.Log
+	editCount   uint64
 	// losses and mishaps are what Losses and Mishaps return.
 	losses, mishaps uint64
 

@@ -165,7 +165,7 @@ func (c *comparer) compareRows(ctx context.Context, batch scanRequest) bool {
 	expected, held := unionOfRows(shown)
 	var lacking []quorum.NodeID
 	for i, reply := range shown {
-		if missing, _ := missingRows(expected, reply.Series); missing > 0 {
+		if missing, _ := missingRows(reply.Floors.above(expected), reply.Series); missing > 0 {
 			lacking = append(lacking, nodes[i])
 		}
 	}
@@ -175,7 +175,7 @@ func (c *comparer) compareRows(ctx context.Context, batch scanRequest) bool {
 		return false
 	}
 	for i, reply := range shown {
-		missing, example := missingRows(expected, reply.Series)
+		missing, example := missingRows(reply.Floors.above(expected), reply.Series)
 		switch {
 		case missing == 0 || c.req.Day < c.View.PurgeLine():
 		case reply.Claimed.Contains(held.ClipTo(batch.Keys)):

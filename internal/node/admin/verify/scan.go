@@ -80,6 +80,8 @@ type rowsReply struct {
 	// Claimed is what the index says that the rows read include. Held is taken after
 	// they were read, so it has every write that any of them came in.
 	Claimed, Held extent.Extent
+	// Floors are taken after that too, so they cover all that the replica had erased.
+	Floors floors
 }
 
 type seriesRows struct {
@@ -190,7 +192,7 @@ func (v *Verifier) serveRows(ctx context.Context, req *scanRequest) (*rowsReply,
 	if req.Shard == nil && !held.Contains(s.claimed.ClipTo(req.Keys)) {
 		return nil, errHandedOver
 	}
-	reply.Held = held.Union(s.claimed)
+	reply.Held, reply.Floors = held.Union(s.claimed), v.floorsIn(req.Keys)
 	return reply, cmp.Or(err, v.checkSeat(req))
 }
 
@@ -220,6 +222,7 @@ type scan struct {
 	parts    []openPart
 	heads    []store.HeadView
 	claimed  extent.Extent
+	floors   floors
 }
 
 type openPart struct {
@@ -238,6 +241,7 @@ func (v *Verifier) openScan(ctx context.Context, req *scanRequest) (*scan, error
 		return nil, err
 	}
 	s := &scan{store: v.store, snapshot: v.store.Snapshot(req.Keys.Hull(), req.Day, req.Day), keys: req.Keys}
+	s.floors = v.floorsIn(req.Keys)
 	var extents []extent.Extent
 	for _, day := range s.snapshot.Days {
 		for _, p := range day.Parts {
@@ -310,7 +314,14 @@ func (s *scan) each(ctx context.Context, minT, maxT int64, visit func(*rows.Seri
 	slices.SortStableFunc(sources, func(a, b source) int { return rows.Compare(a.series, b.series) })
 	var one, all rows.Samples
 	for i, src := range sources {
-		if err := src.read(minT, maxT, &one); err != nil {
+		from := minT
+		if floor, ok := s.floors[src.series.Tenant]; ok {
+			from = max(from, floor)
+		}
+		if from > maxT {
+			continue
+		}
+		if err := src.read(from, maxT, &one); err != nil {
 			return err
 		}
 		all.AppendAll(&one)

@@ -21,6 +21,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
@@ -274,6 +275,12 @@ func (n *Node) Adopt(records ...*quorum.Record) {
 	defer n.mu.Unlock()
 	n.table = n.table.Adopt(records...)
 }
+
+// Tenants implements query.View.
+func (*Node) Tenants() tenant.Rules { return tenant.Rules{} }
+
+// OverhearTenants implements query.View.
+func (*Node) OverhearTenants(*tenant.News) {}
 
 // Horizon implements query.View.
 func (n *Node) Horizon() extent.Day { return n.cluster.Horizon }

@@ -29,6 +29,8 @@ type Edit struct {
 	Shelves *[]byte `cbor:"9,keyasint,omitzero" json:"shelves,omitzero"`
 	// ScrubStep is the step of its turn with which the continuous scrub goes on.
 	ScrubStep *uint64 `cbor:"10,keyasint,omitzero" json:"scrub_step,omitzero"`
+	// TenantRules is opaque to the store too.
+	TenantRules *[]byte `cbor:"11,keyasint,omitzero" json:"tenant_rules,omitzero"`
 
 	// Bulk is not stored. It says that the edit comes with a heal or a hand-over, which a checkpoint would hold up.
 	Bulk bool `cbor:"-" json:"-"`

@@ -1,0 +1,131 @@
+package control
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+)
+
+// A tenant's rows go in the same steps as the cluster's days. They are hidden; after PurgeAfter of
+// confirmed time the floor rises past them; and once enough nodes have stored that, they are purged.
+
+var (
+	// ErrRulesWanted has a witness repeat its testimony, this time with the tenants' rules in it.
+	ErrRulesWanted = errors.New("control lacks the witness's rules for tenants")
+
+	errNoTime = errors.New("control does not know the cluster's time yet")
+)
+
+// waited returns the count of confirmed time by which hidden rows wait. The caller holds t.mu.
+func (t *term) waited(d *draft) time.Duration { return d.Waited + t.confirmedFor }
+
+// expiryTime returns the time that retentions go by. The caller holds t.mu.
+func (t *term) expiryTime(d *draft) int64 {
+	if t.clock.Status() != calendar.Confirmed {
+		return d.Time
+	}
+	return min(d.Time, t.clock.Now(t.Runtime.Uptime()))
+}
+
+// endGrace gives up a deleted tenant's rows: all that any node can have taken so far. The line is a time,
+// and not "everything", so that a node with old news cannot erase the rows of a name that was reopened.
+func (d *draft) endGrace(r *tenant.Rule, stage tenant.Stage) error {
+	if d.latest == undated {
+		return errNoTime
+	}
+	r.Deletion.Stage = stage
+	r.RaiseFloor(d.lastRowTime() + calendar.Tolerance.Milliseconds())
+	return nil
+}
+
+// keepTenants moves the lines that are due. Its caller must then
+// start t.confirmedFor again. The caller holds t.mu.
+func (t *term) keepTenants(d *draft) {
+	if len(d.tenants.List) == 0 {
+		return
+	}
+	d.Waited = t.waited(d)
+	now, ripe, stored := t.expiryTime(d), d.Waited-t.PurgeAfter, t.floorsStored(&d.state)
+	var changed []*tenant.Rule
+	for _, old := range d.tenants.List {
+		horizon, floor := old.HorizonAt(now), old.HiddenSince(ripe)
+		graceIsOver := old.Deletion != nil && old.Deletion.Stage == tenant.InGrace && old.Deletion.Since <= ripe
+		if horizon == old.Horizon && floor == 0 && !graceIsOver && !stored(old) {
+			continue
+		}
+		r := old.Clone()
+		if stored(old) {
+			r.Purged = old.Floor
+		}
+		r.MoveHorizon(horizon, d.Waited)
+		r.RaiseFloor(r.HiddenSince(ripe))
+		if graceIsOver && d.endGrace(r, tenant.Final) == nil {
+			t.Log.Info("the grace of a deleted tenant is over; its rows will be purged", "tenant", r.Name)
+		}
+		changed = append(changed, r)
+	}
+	if len(changed) > 0 {
+		d.putRules(changed)
+	}
+}
+
+// floorsStored returns a test of whether a rule's floor has yet to be purged, and may be. The caller holds t.mu.
+func (t *term) floorsStored(s *state) func(*tenant.Rule) bool {
+	answers := map[quorum.Epoch]bool{} // thousands of rules may share a version
+	return func(r *tenant.Rule) bool {
+		if r.Purged >= r.Floor {
+			return false
+		}
+		if _, asked := answers[r.Version]; !asked {
+			answers[r.Version] = t.survivesRebuild(s, func(hb *Heartbeat) bool { return hb.TenantsStored >= r.Version })
+		}
+		return answers[r.Version]
+	}
+}
+
+// tenantsDue reports whether a purge need wait no longer. The caller holds t.mu.
+func (t *term) tenantsDue(s *state) bool {
+	return slices.ContainsFunc(s.tenants.List, t.floorsStored(s))
+}
+
+// completeRules gives a testimony its table of rules, from another witness if it can.
+// Every node has the table, and it may be large, so a node sends it only when asked.
+func (ts testimonies) completeRules(t *Testimony) error {
+	if t.TenantsVersion == 0 || t.Tenants != nil {
+		return nil
+	}
+	for _, w := range ts.witnesses() {
+		if w.Cluster == t.Cluster && w.TenantsVersion == t.TenantsVersion {
+			t.Tenants = w.Tenants
+			return nil
+		}
+	}
+	return ErrRulesWanted
+}
+
+// recoverTenants gives a rebuilt control the newest table of rules, whole: it has every change that an operator was
+// told of or a node acted on. Its new version overrules whatever a silent node remembers. Hidden rows wait again.
+func (d *draft) recoverTenants(witnesses []*Testimony) {
+	newest := d.tenants
+	for _, w := range witnesses {
+		if w.Tenants != nil && w.Tenants.Version > newest.Version {
+			newest = *w.Tenants
+		}
+	}
+	for _, r := range d.tenants.List {
+		d.writes[tenantPrefix+r.Name] = nil
+	}
+	var rules []*tenant.Rule
+	for _, r := range newest.List {
+		r = r.Clone()
+		r.WaitAgain(d.Waited)
+		rules = append(rules, r)
+	}
+	d.tenants = tenant.Rules{}
+	d.putRules(rules)
+	d.TenantsBase, d.tenants.Base = d.TenantsVersion, d.TenantsVersion
+}

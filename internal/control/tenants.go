@@ -1,0 +1,162 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+)
+
+// An operator's changes to tenants' rules. What time does to them is in tenantlines.go.
+
+var (
+	// ChangeTenants changes the rules of some tenants, all or none. It may be repeated.
+	ChangeTenants = rpc.NewMethod[TenantChange, TenantsChanged]("control.tenants.change", ErrRefused)
+	// GetTenantSpread says how far a change has spread among the nodes.
+	GetTenantSpread = rpc.NewMethod[TenantsChanged, TenantSpread]("control.tenants.spread")
+)
+
+// TenantAction is something that an operator does to a tenant.
+type TenantAction uint8
+
+// The actions.
+const (
+	// DeleteTenant hides its rows and refuses its writes. The rows are purged after the grace.
+	DeleteTenant TenantAction = iota + 1
+	// DeleteTenantNow is DeleteTenant without the grace.
+	DeleteTenantNow
+	// UndoDeletion ends a deletion during its grace.
+	UndoDeletion
+	// ReopenTenant lets the name of a tenant that is deleted for good take new rows.
+	ReopenTenant
+	// SetTenantRetention gives it a retention of its own, or with 0 the cluster's.
+	SetTenantRetention
+)
+
+// TenantChange is one action on some tenants.
+type TenantChange struct {
+	Action    TenantAction
+	Names     []string
+	Reason    string
+	Retention time.Duration
+	// DryRun only says what the rules would be.
+	DryRun bool
+}
+
+// TenantsChanged has the rules after a change, and names the table that has them.
+type TenantsChanged struct {
+	Rules      []*tenant.Rule
+	Version    quorum.Epoch
+	Generation uint64
+	// Grace is how long rows stay hidden before they are purged.
+	Grace time.Duration
+}
+
+// TenantSpread says how far a change has spread.
+type TenantSpread struct {
+	// Lost says that control has been rebuilt since, and may not have the change.
+	Lost bool
+	// Safe says that every query of the tenants will hear of it, and so would a rebuilt control.
+	Safe bool
+	// Everywhere says that every node which control hears has stored it.
+	Everywhere bool
+}
+
+func (t *term) changeTenants(ctx context.Context, c *TenantChange) (*TenantsChanged, error) {
+	var rules []*tenant.Rule
+	s, err := t.amend(ctx, func(d *draft) error {
+		if len(d.table) == 0 {
+			return ErrBehind // it may have lost its data, and not have noticed yet
+		}
+		for _, name := range c.Names {
+			rule := d.tenants.Of(name).Clone()
+			if err := t.act(d, c, rule); err != nil {
+				return err
+			}
+			rules = append(rules, rule)
+		}
+		if !c.DryRun {
+			d.putRules(rules)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &TenantsChanged{Rules: rules, Version: s.tenants.Version, Generation: s.Generation, Grace: t.PurgeAfter}, nil
+}
+
+// act changes a copy of a rule. The caller holds t.mu.
+func (t *term) act(d *draft, c *TenantChange, r *tenant.Rule) error {
+	switch c.Action {
+	case DeleteTenant, DeleteTenantNow:
+		if r.Deletion == nil {
+			at := t.clock.Now(t.Runtime.Uptime())
+			r.Deletion = &tenant.Deletion{Stage: tenant.InGrace, Reason: c.Reason, At: at, Since: t.waited(d)}
+		}
+		if c.Action == DeleteTenantNow {
+			return d.endGrace(r, tenant.Hurried)
+		}
+	case UndoDeletion:
+		if r.DeletedForGood() {
+			return fmt.Errorf("%w: the rows of tenant %q are purged; `stemma tenants reopen` lets the name take new ones", ErrRefused, r.Name)
+		}
+		r.Deletion = nil
+	case ReopenTenant:
+		if r.Deletion != nil && !r.DeletedForGood() {
+			return fmt.Errorf("%w: tenant %q still has its rows; undo the deletion, or finish it with --now", ErrRefused, r.Name)
+		}
+		r.Deletion = nil
+	case SetTenantRetention:
+		if c.Retention != 0 && (c.Retention < calendar.MinRetention || c.Retention > d.Retention) {
+			return fmt.Errorf("%w: a tenant's retention must be from a day to the cluster's --retention of %v, not %v",
+				ErrRefused, model.Duration(d.Retention), model.Duration(c.Retention))
+		}
+		r.Retention = c.Retention
+		r.MoveHorizon(r.HorizonAt(t.expiryTime(d)), t.waited(d))
+	default:
+		return fmt.Errorf("%w: unknown action %d", ErrRefused, c.Action)
+	}
+	return nil
+}
+
+// putRules gives rules, which the draft then owns, a new version. Every node is told.
+func (d *draft) putRules(rules []*tenant.Rule) {
+	d.TenantsVersion = d.nextEpoch()
+	for _, r := range rules {
+		r.Version, d.writes[tenantPrefix+r.Name] = d.TenantsVersion, r
+	}
+	d.tenants = d.tenants.With(d.TenantsVersion, rules)
+	for _, id := range d.ids {
+		d.told[id] = true
+	}
+}
+
+func (t *term) tenantSpread(_ context.Context, c *TenantsChanged) (*TenantSpread, error) {
+	s := t.state.Load()
+	if s.Rebuilding || s.Generation != c.Generation {
+		return &TenantSpread{Lost: true}, nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	stored := func(hb *Heartbeat) bool { return hb.TenantsStored >= c.Version }
+	unheard := func(r *tenant.Rule) bool {
+		shards := s.table.Overlapping(rows.TenantRange(r.Name))
+		return t.shardsWithTwo(shards, stored) < len(shards)
+	}
+	return &TenantSpread{
+		Safe: t.survivesRebuild(s, stored) && !slices.ContainsFunc(c.Rules, unheard),
+		Everywhere: !slices.ContainsFunc(s.ids, func(id quorum.NodeID) bool {
+			p := t.presence(id)
+			return p.live(t.Runtime.Uptime()) && p.beat != nil && !stored(p.beat)
+		}),
+	}, nil
+}

@@ -1,0 +1,135 @@
+package tenant
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// Rule says which of one tenant's rows are hidden, and which are purged. Control commits it, and it never changes
+// afterwards: a change makes a new Rule. Times are Unix milliseconds, and a line of 0 is no line.
+type Rule struct {
+	Name string `cbor:"1,keyasint" json:"name"`
+	// Version is the epoch of its last change.
+	Version quorum.Epoch `cbor:"2,keyasint" json:"version"`
+	// Retention is the tenant's own, or 0. It hides the rows before Horizon.
+	Retention time.Duration `cbor:"3,keyasint,omitempty" json:"retention,omitempty"`
+	Horizon   int64         `cbor:"4,keyasint,omitempty" json:"horizon,omitempty"`
+	// Waiting has the horizons that have not stood long enough to become the floor, lowest first.
+	Waiting []Wait `cbor:"5,keyasint,omitempty" json:"waiting,omitempty"`
+	// Floor is the time before which nothing brings rows back. It never falls.
+	Floor int64 `cbor:"6,keyasint,omitempty" json:"floor,omitempty"`
+	// Purged is the time before which nodes erase rows. It follows Floor once
+	// so many nodes have stored that, that a rebuilt control would hear of it.
+	Purged   int64     `cbor:"7,keyasint,omitempty" json:"purged,omitempty"`
+	Deletion *Deletion `cbor:"8,keyasint,omitempty" json:"deletion,omitempty"`
+}
+
+// Wait says that the rows before Line have been hidden since control's count of confirmed time stood at Since.
+type Wait struct {
+	_     struct{}      `cbor:",toarray"`
+	Line  int64         `json:"line"`
+	Since time.Duration `json:"since"`
+}
+
+// Deletion hides all of a tenant's rows, and refuses its writes.
+type Deletion struct {
+	Stage  Stage  `cbor:"1,keyasint" json:"stage"`
+	Reason string `cbor:"2,keyasint" json:"reason"`
+	// At is when it was asked for, and is only shown. Since is as in a Wait.
+	At    int64         `cbor:"3,keyasint" json:"at"`
+	Since time.Duration `cbor:"4,keyasint" json:"since"`
+}
+
+// Stage is how far a Deletion has come. The numbers are stored.
+type Stage uint8
+
+const (
+	// InGrace can still be undone.
+	InGrace Stage = iota + 1
+	// Final has outlasted its grace, and raised the floor.
+	Final
+	// Hurried is Final without the grace. Nodes clear their logs too.
+	Hurried
+)
+
+// From returns the earliest time at which the rule lets rows be read and written.
+func (r *Rule) From() int64 {
+	if r.Deletion != nil {
+		return math.MaxInt64
+	}
+	return lineOrNone(max(r.Horizon, r.Floor))
+}
+
+// KeptFrom returns the earliest time at which no node may have erased a row.
+func (r *Rule) KeptFrom() int64 { return lineOrNone(r.Floor) }
+
+func lineOrNone(line int64) int64 {
+	if line == 0 {
+		return math.MinInt64
+	}
+	return line
+}
+
+// DeletedForGood reports whether the tenant is deleted, and that cannot be undone.
+func (r *Rule) DeletedForGood() bool { return r.Deletion != nil && r.Deletion.Stage != InGrace }
+
+// Clone returns a copy that can be changed.
+func (r *Rule) Clone() *Rule {
+	c := *r
+	c.Waiting = slices.Clone(r.Waiting)
+	if r.Deletion != nil {
+		c.Deletion = new(*r.Deletion)
+	}
+	return &c
+}
+
+// HorizonAt returns the horizon that the retention asks for at a time.
+func (r *Rule) HorizonAt(now int64) int64 {
+	if r.Retention == 0 {
+		return 0
+	}
+	return max(extent.DayOf(now-r.Retention.Milliseconds()).Start(), 0)
+}
+
+// MoveHorizon sets the horizon. Rows that it hides begin their wait, and those that it shows again end theirs.
+func (r *Rule) MoveHorizon(line int64, waited time.Duration) {
+	if line > max(r.Horizon, r.Floor) {
+		r.Waiting = append(r.Waiting, Wait{Line: line, Since: waited})
+	}
+	if i := slices.IndexFunc(r.Waiting, func(w Wait) bool { return w.Line >= line }); i >= 0 {
+		r.Waiting = r.Waiting[:i+1]
+		r.Waiting[i].Line = line
+	}
+	r.Horizon = line
+	r.RaiseFloor(0)
+}
+
+// RaiseFloor gives up for good the rows before a line.
+func (r *Rule) RaiseFloor(line int64) {
+	r.Floor = max(r.Floor, line)
+	r.Waiting = slices.DeleteFunc(r.Waiting, func(w Wait) bool { return w.Line <= r.Floor })
+}
+
+// HiddenSince returns the line before which the retention has hidden rows ever since a count of confirmed time.
+func (r *Rule) HiddenSince(waited time.Duration) (line int64) {
+	for _, w := range r.Waiting {
+		if w.Since <= waited {
+			line = w.Line
+		}
+	}
+	return line
+}
+
+// WaitAgain has all that is hidden begin its wait anew.
+func (r *Rule) WaitAgain(waited time.Duration) {
+	for i := range r.Waiting {
+		r.Waiting[i].Since = waited
+	}
+	if r.Deletion != nil {
+		r.Deletion.Since = waited
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 	"github.com/corvane-telemetry/stemma/internal/node/ingest"
@@ -128,6 +129,7 @@ type Node struct {
 	gauge    *shardload.Gauge
 	archive  *labelindex.Archive
 	labeller *labelindex.Builder
+	eraser   *eraser
 	watchdog *watchdog
 }
 
@@ -200,6 +202,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		MaxPartBytes: cfg.MaxPartBytes, Interval: cfg.CompactInterval,
 		Shards: n.ownedKeys, Lacking: n.Repairer.Lacking, Budget: n.Budget, Calendar: n.View.Clock,
 	})
+	n.eraser = &eraser{rt: rt, log: log, view: n.View, store: n.Store, parts: n.Compactor.NewEraser(), cleared: map[tenant.Purge]bool{}}
 	indexBytes := n.openLabels(cfg, log)
 	n.Reader = query.New(query.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.Session.Routes, Store: n.Store, Archive: n.archive, Metrics: cfg.Metrics,
@@ -225,6 +228,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.tasks.Go(func() { n.Repairer.Run(n.life) })
 	n.tasks.Go(n.awaitRefill)
 	n.tasks.Go(func() { n.Compactor.Run(n.life) })
+	n.tasks.Go(func() { n.eraser.run(n.life) })
 	n.tasks.Go(func() { n.labeller.Run(n.life) })
 	n.tasks.Go(func() { n.gauge.Run(n.life) })
 	n.tasks.Go(func() { n.Vitals.Run(n.life) })

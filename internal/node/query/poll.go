@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/latency"
@@ -53,6 +54,8 @@ type askRequest struct {
 	Tenant string         `cbor:"7,keyasint"`
 	// Shelves is the stamp of the asker's shelves on Keys.
 	Shelves uint64 `cbor:"8,keyasint,omitempty"`
+	// Tenants is the version of the asker's rules for tenants.
+	Tenants quorum.Epoch `cbor:"20,keyasint,omitempty"`
 }
 
 type askReply struct {
@@ -71,6 +74,8 @@ type askReply struct {
 	// Open is the first day that is not closed. Shelves are the node's own, if they matter and the asker has others.
 	Open    extent.Day      `cbor:"7,keyasint"`
 	Shelves []*quorum.Shelf `cbor:"8,keyasint,omitempty"`
+	// Tenants has the rules that the asker lacks, if any.
+	Tenants *tenant.News `cbor:"20,keyasint,omitempty"`
 }
 
 // isCurrent reports whether the node holds all of want, but for writes in flight.
@@ -102,6 +107,7 @@ func (r *Reader) serveAsk(_ context.Context, req *askRequest) (*askReply, error)
 		return nil, err
 	}
 	r.tellHistory(req, reply)
+	reply.Tenants = r.cfg.View.Tenants().After(req.Tenants)
 	return reply, nil
 }
 
@@ -273,6 +279,7 @@ type poll struct {
 
 // newPoll returns a poll of the nodes that has asked none of them yet.
 func (r *Reader) newPoll(rec *quorum.Record, req askRequest, nodes []quorum.NodeID) *poll {
+	req.Tenants = r.cfg.View.Tenants().Version
 	p := &poll{Reader: r, rec: rec, req: req, changed: sched.NewSignal(), state: make(answers, len(nodes))}
 	for i, n := range nodes {
 		p.state[i] = answer{node: n, slow: r.cfg.Endpoint.Slow(n)}
@@ -379,6 +386,7 @@ func (p *poll) note(ctx context.Context, i int, reply *askReply, err error, own 
 	}
 	if err == nil {
 		p.cfg.View.AdoptHistory(reply.Open, reply.Shelves...)
+		p.cfg.View.OverhearTenants(reply.Tenants)
 	}
 	p.update(i, func(a *answer) {
 		a.busy = a.busy && !own

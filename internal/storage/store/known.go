@@ -46,9 +46,10 @@ func (s *Store) Disown(_ context.Context, day extent.Day, e extent.Extent) error
 }
 
 // forgetting completes an edit that drops e from known. A start ignores any
-// logged write that overlaps the tombstone, so the edit restates the rest of known.
+// logged write that overlaps the tombstone, so the edit restates what is known of those writes at other keys.
 func (s *Store) forgetting(d *day, edit index.Day, e extent.Extent) index.Day {
-	known := d.known
+	ids := e.IDs()
+	known := extent.Known{Extent: d.known.Extent.Intersect(extent.Of(extent.All, ids)), Times: d.known.Times.Only(ids)}
 	edit.Day, edit.Known, edit.Forget = d.number, &known, &e
 	edit.Tombstones = []index.Tombstone{{Extent: e, Commit: s.lastCommit, Files: edit.Removed}}
 	return edit

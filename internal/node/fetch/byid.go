@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -22,14 +23,32 @@ func (f *Fetcher) copyBatchOfWrites(ctx, reading context.Context, b *batch) erro
 	if err := f.awaiting(b, 0); err != nil {
 		return err
 	}
-	writes, err := f.readWrites(reading, b.node, req)
+	writes, size, err := f.readWrites(reading, b.node, req)
 	if err = f.answered(b, countRows(writes)*logRowBytes, err); err == nil {
-		err = f.store.Commit(ctx, writes)
+		err = f.commitPaced(ctx, writes, size)
 	}
 	if err == nil {
 		clear(b.errs) // what did not fit, or has left the log, is still wanted afterwards
 	}
 	return err
+}
+
+// commitPaced logs writes of some size in all, a piece at a time. As one commit they would hang a slow disk for seconds.
+func (f *Fetcher) commitPaced(ctx context.Context, writes []rows.Write, size int64) error {
+	each := size/int64(len(writes)) + 1
+	for len(writes) > 0 {
+		n := min(max(pace.WriteBytes(ctx)/each, 1), int64(len(writes)))
+		done, err := pace.Write(ctx, n*each)
+		if err != nil {
+			return err
+		}
+		err = f.store.Commit(ctx, writes[:n])
+		if done(); err != nil {
+			return err
+		}
+		writes = writes[n:]
+	}
+	return nil
 }
 
 func countRows(writes []rows.Write) (n int64) {
@@ -39,36 +58,37 @@ func countRows(writes []rows.Write) (n int64) {
 	return n
 }
 
-// readWrites returns some of the requested writes from a node's log, and at least one.
-func (f *Fetcher) readWrites(ctx context.Context, from quorum.NodeID, req *writesRequest) ([]rows.Write, error) {
+// readWrites returns some of the requested writes from a node's log, and at least one, with about their size in a log.
+func (f *Fetcher) readWrites(ctx context.Context, from quorum.NodeID, req *writesRequest) ([]rows.Write, int64, error) {
 	reply, err := call(ctx, f, fetchWrites, from, req)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	f.bytesIn.Add(int64(len(reply.Bytes)))
 	if len(reply.Writes) == 0 {
-		return nil, errors.New("the writes have left the peer's log")
+		return nil, 0, errors.New("the writes have left the peer's log")
 	}
 	if size, _ := s2.DecodedLen(reply.Bytes); size > rpc.MaxMessageBytes { // Decode reports a bad header
-		return nil, fmt.Errorf("%d bytes of writes is over the limit of %d", size, rpc.MaxMessageBytes)
+		return nil, 0, fmt.Errorf("%d bytes of writes is over the limit of %d", size, rpc.MaxMessageBytes)
 	}
 	rest, err := s2.Decode(nil, reply.Bytes)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
+	size := int64(len(rest))
 	labels := rows.NewDecoder(f.cfg.Table)
 	writes := make([]rows.Write, len(reply.Writes))
 	for i, w := range reply.Writes {
 		if w.Size < 0 || w.Size > len(rest) {
-			return nil, fmt.Errorf("write %v overruns the reply", w.ID)
+			return nil, 0, fmt.Errorf("write %v overruns the reply", w.ID)
 		}
 		batch, err := labels.Decode(rest[:w.Size])
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		writes[i], rest = rows.Write{ID: w.ID, Keys: w.Keys, Day: w.Day, Batch: batch}, rest[w.Size:]
 	}
-	return writes, nil
+	return writes, size, nil
 }
 
 // CopyLogged fetches wants by write id, from the log of the first holder of each, and returns once all are held.
@@ -79,7 +99,7 @@ func (f *Fetcher) CopyLogged(ctx context.Context, wants []Want) error {
 			if lacking.IsEmpty() {
 				return nil
 			}
-			writes, err := f.readWrites(ctx, w.Holders[0], &writesRequest{[]cellWant{{Day: w.Day, Extent: lacking}}, maxRowsByID})
+			writes, _, err := f.readWrites(ctx, w.Holders[0], &writesRequest{[]cellWant{{Day: w.Day, Extent: lacking}}, maxRowsByID})
 			if err == nil {
 				err = f.store.Commit(ctx, writes)
 			}

@@ -80,7 +80,7 @@ func (e *eraser) clearLog(hurried []tenant.Purge, found tenant.Purges) {
 	for _, p := range hurried {
 		hadRows := !e.cleared[p] && slices.Contains(e.store.Tenants(p.Keys), p.Tenant)
 		e.cleared[p] = true
-		if hadRows || slices.Contains(found, p) || e.store.HasUnflushed(p.Tenant) {
+		if hadRows || slices.Contains(found, p) || slices.Contains(e.store.UnflushedTenants(p.Keys), p.Tenant) {
 			e.store.DropLog()
 		}
 	}

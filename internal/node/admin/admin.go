@@ -21,6 +21,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/usage"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 	"github.com/corvane-telemetry/stemma/internal/node/keep"
@@ -69,6 +70,7 @@ type Admin struct {
 
 	cfg   Config
 	peers ask.Peers
+	usage *usage.Counter
 	// overview keeps control off the path of status, which is polled hard and must answer while control is down.
 	overview cache[control.Overview]
 	summary  cache[summary]
@@ -82,6 +84,7 @@ func New(cfg Config) *Admin {
 	a := &Admin{Verifier: verify.New(peers, cfg.Store), cfg: cfg, peers: peers}
 	a.Salvager = salvage.NewReceiver(peers, cfg.Session, cfg.Store, cfg.Budget)
 	a.Backups = backup.NewServer(peers, a.Salvager, cfg.Reader, cfg.Store, cfg.Budget)
+	a.usage = usage.New(peers, cfg.Store)
 	a.overview = cache[control.Overview]{rt: cfg.Runtime, ask: a.askControl, lifetime: overviewLifetime}
 	a.summary = cache[summary]{rt: cfg.Runtime, ask: a.summarize, lifetime: summaryLifetime}
 	summaryMethod.Handle(cfg.Endpoint, a.serveSummary)

@@ -47,6 +47,7 @@ func (a *Admin) Handler() http.Handler {
 	mux.HandleFunc("POST "+Prefix+"verify", a.postVerify)
 	a.routeSalvage(mux)
 	a.routeBackup(mux)
+	a.routeTenants(mux)
 	servePage(mux)
 	return mux
 }

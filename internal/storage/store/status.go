@@ -80,21 +80,12 @@ func (s *Store) LostWithout(tenant string, from, to extent.Day) (lost extent.ByD
 
 // Tenants returns, sorted, the tenants that have or had rows here and whose range overlaps keys.
 func (s *Store) Tenants(keys extent.Range) []string {
-	var tenants []string
-	var heads []*dayHead
+	tenants := s.UnflushedTenants(keys)
 	s.locked(func() {
-		heads = s.allHeads()
 		for _, d := range s.days {
 			tenants = append(tenants, d.tenants...)
 		}
 	})
-	for _, h := range heads {
-		for _, series := range h.SeriesIn(keys) {
-			if len(tenants) == 0 || tenants[len(tenants)-1] != series.Tenant {
-				tenants = append(tenants, series.Tenant)
-			}
-		}
-	}
 	slices.Sort(tenants)
 	return slices.DeleteFunc(slices.Compact(tenants), func(t string) bool { return !rows.TenantRange(t).Overlaps(keys) })
 }

@@ -2,8 +2,8 @@ package store
 
 import (
 	"context"
-	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 )
@@ -21,14 +21,18 @@ func (p *Part) MayHave(tenant string) bool {
 	return rows.TenantRange(tenant).Overlaps(p.Keys) && !p.tenants.Lacks(tenant)
 }
 
-// HasUnflushed reports whether a head has a series of the tenant.
-func (s *Store) HasUnflushed(tenant string) bool {
+// UnflushedTenants returns the tenants that have series on keys in heads, in no order and with repeats.
+func (s *Store) UnflushedTenants(keys extent.Range) (tenants []string) {
 	var heads []*dayHead
 	s.locked(func() { heads = s.allHeads() })
-	keys := rows.TenantRange(tenant)
-	return slices.ContainsFunc(heads, func(h *dayHead) bool {
-		return h.keys.Overlaps(keys) && slices.ContainsFunc(h.SeriesIn(keys), func(s *rows.Series) bool { return s.Tenant == tenant })
-	})
+	for _, h := range heads {
+		for _, series := range h.SeriesIn(keys) {
+			if len(tenants) == 0 || tenants[len(tenants)-1] != series.Tenant {
+				tenants = append(tenants, series.Tenant)
+			}
+		}
+	}
+	return tenants
 }
 
 // DropLog has all that the log has so far flushed in the background, and its files then deleted instead of kept.

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+)
+
+type tenantsCmd struct {
+	operator
+	List      listTenantsCmd     `cmd:"" default:"1" help:"List tenants' rows a second, active series and stored bytes (the default)."`
+	Delete    deleteTenantCmd    `cmd:"" help:"Hide a tenant's rows and refuse its writes. The rows are purged a day later."`
+	Reopen    reopenTenantCmd    `cmd:"" help:"Let the name of a purged tenant take new rows."`
+	Retention tenantRetentionCmd `cmd:"" help:"Keep tenants' rows for less time than the cluster's --retention."`
+}
+
+// call makes one request about tenants, and prints the reply.
+func (c *tenantsCmd) call(request func(*admin.Client) (admin.Tenants, error)) error {
+	_, err := operate(c.operator, request)
+	return err
+}
+
+type listTenantsCmd struct {
+	Names []string `arg:"" name:"name" optional:"" help:"Only these tenants."`
+}
+
+func (c *listTenantsCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
+	return tenants.call(func(client *admin.Client) (admin.Tenants, error) { return client.Tenants(ctx, c.Names...) })
+}
+
+type deleteTenantCmd struct {
+	Name   string `arg:"" help:"The tenant's full name."`
+	Reason string `help:"Why. It is kept, and shown in the list of tenants."`
+	Now    bool   `help:"Purge the rows at once. This cannot be undone." xor:"grace"`
+	Undo   bool   `help:"Bring back a tenant whose rows have not been purged yet." xor:"grace"`
+	DryRun bool   `help:"Only show what would be deleted."`
+}
+
+func (c *deleteTenantCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
+	req := admin.DeleteRequest{Name: c.Name, Reason: c.Reason, Now: c.Now, Undo: c.Undo, DryRun: c.DryRun}
+	return tenants.call(func(client *admin.Client) (admin.Tenants, error) { return client.DeleteTenant(ctx, req) })
+}
+
+type reopenTenantCmd struct {
+	Name string `arg:"" help:"The tenant's full name."`
+}
+
+func (c *reopenTenantCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
+	return tenants.call(func(client *admin.Client) (admin.Tenants, error) { return client.ReopenTenant(ctx, c.Name) })
+}
+
+type tenantRetentionCmd struct {
+	Words  []string `arg:"" name:"name... duration" help:"One or more tenants, and then a retention such as 30d, or 'default'."`
+	DryRun bool     `help:"Only show which days would be hidden."`
+}
+
+func (c *tenantRetentionCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
+	if len(c.Words) < 2 {
+		return errors.New("give a tenant and a retention, as in: stemma tenants retention acme 30d")
+	}
+	names, last := c.Words[:len(c.Words)-1], c.Words[len(c.Words)-1]
+	var keep retention
+	if !strings.EqualFold(last, "default") {
+		if err := keep.UnmarshalText([]byte(last)); err != nil {
+			return err
+		}
+	}
+	return tenants.call(func(client *admin.Client) (admin.Tenants, error) {
+		return client.SetRetention(ctx, names, time.Duration(keep), c.DryRun)
+	})
+}

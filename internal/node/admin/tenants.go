@@ -1,0 +1,217 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/usage"
+	"github.com/corvane-telemetry/stemma/internal/node/member"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// A change to tenants is waited for until it is safe, for at most spreadTimeout.
+	// Nodes that it does not need are given spreadCourtesy.
+	spreadTimeout, spreadCourtesy = 15 * time.Second, 2 * time.Second
+	spreadPoll                    = 25 * time.Millisecond
+)
+
+// Tenants lists tenants, by name.
+type Tenants struct {
+	// Message says what a change has done.
+	Message string   `json:"message,omitempty"`
+	Tenants []Tenant `json:"tenants"`
+	// Uncounted says what the figures leave out, because nodes did not answer.
+	Uncounted []string `json:"uncounted"`
+}
+
+// Tenant is one that has rows, or a rule of its own.
+type Tenant struct {
+	Name string `json:"name"`
+	// Usage is nil in the reply to a change other than a deletion.
+	*usage.Usage
+	// State is "active", "hidden" during the grace of a deletion, or "deleted".
+	State string `json:"state"`
+	// Retention is the tenant's own, if it has one.
+	Retention string `json:"retention,omitempty"`
+	// Rows before RowsFrom cannot be read or written. Those before PurgedBefore cannot be brought back.
+	RowsFrom     time.Time `json:"rows_from,omitzero"`
+	PurgedBefore time.Time `json:"purged_before,omitzero"`
+	DeletedAt    time.Time `json:"deleted_at,omitzero"`
+	Reason       string    `json:"reason,omitempty"`
+}
+
+func describeTenant(r *tenant.Rule) Tenant {
+	t := Tenant{Name: r.Name, State: "active"}
+	if r.Retention != 0 {
+		t.Retention = formatPeriod(r.Retention)
+	}
+	if r.Floor != 0 {
+		t.PurgedBefore = timeAt(r.Floor)
+	}
+	if d := r.Deletion; d != nil {
+		t.State, t.Reason, t.DeletedAt = choose(r.DeletedForGood(), "deleted", "hidden"), d.Reason, timeAt(d.At)
+	} else if r.From() > 0 {
+		t.RowsFrom = timeAt(r.From())
+	}
+	return t
+}
+
+// Tenants returns the usage and the rules of the named tenants, or with no names of all.
+func (a *Admin) Tenants(ctx context.Context, names ...string) (Tenants, error) {
+	if err := cmp.Or(checkTenantNames(names), a.cfg.View.Unready()); err != nil {
+		return Tenants{}, err
+	}
+	totals, uncounted := a.usage.Count(ctx, names...)
+	rules := a.cfg.View.Tenants()
+	if len(names) == 0 {
+		names = slices.Collect(maps.Keys(totals))
+		for _, r := range rules.All() {
+			names = append(names, r.Name)
+		}
+	}
+	list := Tenants{Tenants: []Tenant{}, Uncounted: shortened(uncounted)}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if used, hasRows := totals[name]; hasRows || rules.Of(name).Version != 0 {
+			t := describeTenant(rules.Of(name))
+			t.Usage = &used
+			list.Tenants = append(list.Tenants, t)
+		}
+	}
+	return list, nil
+}
+
+func checkTenantNames(names []string) error {
+	for _, name := range names {
+		if err := tenant.Check(name); err != nil {
+			return refuse(http.StatusBadRequest, "%v", err)
+		}
+	}
+	return nil
+}
+
+// DeleteRequest is a deletion of one tenant, or with Undo its end.
+type DeleteRequest struct {
+	Name, Reason      string
+	Now, Undo, DryRun bool
+}
+
+// DeleteTenant hides a tenant's rows and refuses its writes. The rows are purged after the grace, or with Now at once.
+func (a *Admin) DeleteTenant(ctx context.Context, req DeleteRequest) (Tenants, error) {
+	change := control.TenantChange{Action: control.DeleteTenant, Names: []string{req.Name}, Reason: req.Reason, DryRun: req.DryRun}
+	switch {
+	case req.Undo && req.Now:
+		return Tenants{}, refuse(http.StatusBadRequest, "give undo or now, not both")
+	case req.Undo:
+		change.Action = control.UndoDeletion
+		return a.changeTenants(ctx, change)
+	case !req.DryRun && strings.TrimSpace(req.Reason) == "":
+		return Tenants{}, refuse(http.StatusBadRequest, "give a reason; it is kept, and shown in the list of tenants")
+	case len(req.Reason) > maxReasonBytes:
+		return Tenants{}, refuse(http.StatusBadRequest, "the reason has %d bytes, and the limit is %d", len(req.Reason), maxReasonBytes)
+	case req.Now:
+		change.Action = control.DeleteTenantNow
+	}
+	before, err := a.Tenants(ctx, req.Name)
+	if err != nil {
+		return Tenants{}, err
+	}
+	// A misspelt name must not pass for a deletion.
+	if len(before.Tenants) == 0 && len(before.Uncounted) == 0 {
+		return Tenants{}, refuse(http.StatusNotFound, "no node has rows of a tenant named %q; names are case-sensitive", req.Name)
+	}
+	after, err := a.changeTenants(ctx, change)
+	if err != nil {
+		return Tenants{}, err
+	}
+	if req.DryRun {
+		after.Tenants = before.Tenants
+	} else if len(before.Tenants) > 0 {
+		after.Tenants[0].Usage = before.Tenants[0].Usage
+	}
+	after.Uncounted = before.Uncounted
+	return after, nil
+}
+
+// ReopenTenant lets the name of a tenant that is deleted for good take new rows.
+func (a *Admin) ReopenTenant(ctx context.Context, name string) (Tenants, error) {
+	return a.changeTenants(ctx, control.TenantChange{Action: control.ReopenTenant, Names: []string{name}})
+}
+
+// SetRetention gives tenants a retention of their own, or with 0 the cluster's. They need not have rows yet.
+func (a *Admin) SetRetention(ctx context.Context, names []string, retention time.Duration, dryRun bool) (Tenants, error) {
+	return a.changeTenants(ctx, control.TenantChange{Action: control.SetTenantRetention, Names: names, Retention: retention, DryRun: dryRun})
+}
+
+// changeTenants has control make a change, and returns once it is safe.
+func (a *Admin) changeTenants(ctx context.Context, change control.TenantChange) (Tenants, error) {
+	change.Names = slices.Compact(slices.Sorted(slices.Values(change.Names)))
+	if len(change.Names) == 0 {
+		return Tenants{}, refuse(http.StatusBadRequest, "name a tenant")
+	}
+	if err := checkTenantNames(change.Names); err != nil {
+		return Tenants{}, err
+	}
+	changed, err := tell(ctx, a, control.ChangeTenants, &change)
+	if err != nil {
+		return Tenants{}, err
+	}
+	reply := Tenants{Message: outcomeOf(change, changed), Uncounted: []string{}}
+	for _, r := range changed.Rules {
+		reply.Tenants = append(reply.Tenants, describeTenant(r))
+	}
+	if change.DryRun {
+		reply.Message = "Dry run, so nothing has changed. Otherwise: " + reply.Message
+		return reply, nil
+	}
+	a.cfg.Log.Warn("changed the rules of tenants", "result", reply.Message, "reason", change.Reason)
+	return reply, a.awaitSpread(ctx, changed)
+}
+
+// awaitSpread waits until no query can miss a change, and no loss of control's data can undo it.
+func (a *Admin) awaitSpread(ctx context.Context, changed *control.TenantsChanged) error {
+	rt := a.cfg.Runtime
+	for began := rt.Uptime(); sched.Sleep(ctx, rt, spreadPoll); {
+		spread, err := member.CallControl(ctx, a.cfg.Session, control.GetTenantSpread, changed)
+		switch waited := rt.Uptime() - began; {
+		case err == nil && spread.Lost:
+			return errors.New("control lost its data just after the change, and may not have it; repeat the command")
+		case err == nil && spread.Safe && (spread.Everywhere || waited > spreadCourtesy):
+			return nil
+		case waited > spreadTimeout:
+			return errors.New("control has made the change, but too few nodes have stored it for it to be certain; " +
+				"see `stemma status`, and repeat the command")
+		}
+	}
+	return ctx.Err()
+}
+
+// outcomeOf says what a change has done.
+func outcomeOf(change control.TenantChange, changed *control.TenantsChanged) string {
+	r, grace := changed.Rules[0], formatPeriod(changed.Grace)
+	who := choose(len(changed.Rules) == 1, r.Name, count(len(changed.Rules), "tenant"))
+	switch {
+	case change.Action == control.SetTenantRetention && r.Retention == 0:
+		return fmt.Sprintf("The cluster's retention applies to %s. Rows that were hidden and not purged are back.", who)
+	case change.Action == control.SetTenantRetention:
+		return fmt.Sprintf("A retention of %s applies to %s. Rows before %s are hidden, and are purged once they have been for %s; "+
+			"until then a longer one brings them back.", formatPeriod(r.Retention), who, timeAt(r.Horizon).Format(time.DateOnly), grace)
+	case r.DeletedForGood():
+		return who + " is deleted for good. Its writes are refused, and nodes are erasing its rows. Backups keep theirs until they expire."
+	case r.Deletion != nil:
+		return fmt.Sprintf("%s is hidden, and its writes are refused. Its rows are purged %s after it was deleted; "+
+			"until then --undo brings them back.", who, grace)
+	case change.Action == control.ReopenTenant && r.Floor != 0:
+		return fmt.Sprintf("%s takes rows with times from %s on.", who, timeAt(r.Floor).Format(time.RFC3339))
+	}
+	return who + " is not deleted: it can be read and written."
+}

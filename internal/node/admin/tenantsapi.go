@@ -1,0 +1,130 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+)
+
+// This file carries the calls about tenants over HTTP, and prints their replies.
+
+// clustersRetention stands for a tenant's retention of 0.
+const clustersRetention = "default"
+
+func (a *Admin) routeTenants(mux *http.ServeMux) {
+	mux.Handle("GET "+Prefix+"tenants", serveJSON(func(ctx context.Context, f *form) (any, error) {
+		return a.Tenants(ctx, f.Form["tenant"]...)
+	}))
+	mux.Handle("POST "+Prefix+"tenants/delete", serveJSON(a.postDeleteTenant))
+	mux.Handle("POST "+Prefix+"tenants/reopen", serveJSON(a.postReopenTenant))
+	mux.Handle("POST "+Prefix+"tenants/retention", serveJSON(a.postRetention))
+}
+
+// tenant returns the one tenant that a request must name.
+func (f *form) tenant() string {
+	if f.err == nil && len(f.Form["tenant"]) != 1 {
+		f.err = refuse(http.StatusBadRequest, "give the parameter tenant exactly once")
+	}
+	return f.Form.Get("tenant")
+}
+
+func (a *Admin) postDeleteTenant(ctx context.Context, f *form) (any, error) {
+	req := DeleteRequest{
+		Name: f.tenant(), Reason: f.Form.Get("reason"), Now: optional(f, "now", strconv.ParseBool),
+		Undo: optional(f, "undo", strconv.ParseBool), DryRun: optional(f, "dry_run", strconv.ParseBool),
+	}
+	if f.err != nil {
+		return nil, f.err
+	}
+	return a.DeleteTenant(ctx, req)
+}
+
+func (a *Admin) postReopenTenant(ctx context.Context, f *form) (any, error) {
+	name := f.tenant()
+	if f.err != nil {
+		return nil, f.err
+	}
+	return a.ReopenTenant(ctx, name)
+}
+
+func (a *Admin) postRetention(ctx context.Context, f *form) (any, error) {
+	f.require("retention")
+	retention, dryRun := optional(f, "retention", parseRetention), optional(f, "dry_run", strconv.ParseBool)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return a.SetRetention(ctx, f.Form["tenant"], retention, dryRun)
+}
+
+func parseRetention(text string) (time.Duration, error) {
+	if text == clustersRetention {
+		return 0, nil
+	}
+	retention, err := model.ParseDuration(text)
+	if err != nil || retention == 0 {
+		return 0, errors.New(strconv.Quote(text) + " is neither a duration like 30d nor " + clustersRetention)
+	}
+	return time.Duration(retention), nil
+}
+
+// Tenants returns the usage and the rules of the named tenants, or with no names of all.
+func (c *Client) Tenants(ctx context.Context, names ...string) (Tenants, error) {
+	return call[Tenants](ctx, c, http.MethodGet, "tenants", url.Values{"tenant": names})
+}
+
+// DeleteTenant deletes a tenant, or undoes that.
+func (c *Client) DeleteTenant(ctx context.Context, req DeleteRequest) (Tenants, error) {
+	return call[Tenants](ctx, c, http.MethodPost, "tenants/delete", url.Values{
+		"tenant": {req.Name}, "reason": {req.Reason},
+		"now": {strconv.FormatBool(req.Now)}, "undo": {strconv.FormatBool(req.Undo)}, "dry_run": {strconv.FormatBool(req.DryRun)},
+	})
+}
+
+// ReopenTenant lets the name of a tenant that is deleted for good take new rows.
+func (c *Client) ReopenTenant(ctx context.Context, name string) (Tenants, error) {
+	return call[Tenants](ctx, c, http.MethodPost, "tenants/reopen", url.Values{"tenant": {name}})
+}
+
+// SetRetention gives tenants a retention of their own, or with 0 the cluster's.
+func (c *Client) SetRetention(ctx context.Context, names []string, retention time.Duration, dryRun bool) (Tenants, error) {
+	return call[Tenants](ctx, c, http.MethodPost, "tenants/retention", url.Values{
+		"tenant": names, "dry_run": {strconv.FormatBool(dryRun)},
+		"retention": {choose(retention == 0, clustersRetention, model.Duration(retention).String())},
+	})
+}
+
+// Print writes what a change has done, and a table of the tenants whose usage was counted.
+func (ts Tenants) Print(w io.Writer) {
+	if ts.Message != "" {
+		fmt.Fprintln(w, ts.Message)
+		if len(ts.Tenants) == 0 || ts.Tenants[0].Usage == nil {
+			return
+		}
+		fmt.Fprintln(w)
+	}
+	table := newTable(w, "TENANT", "ROWS/S", "ACTIVE SERIES", "STORED", "RETENTION", "STATE")
+	for _, t := range ts.Tenants {
+		rate := strconv.FormatFloat(t.RowsPerSecond, 'f', 1, 64)
+		table.row(t.Name, rate, t.ActiveSeries, size(t.StoredBytes), cmp.Or(t.Retention, clustersRetention), t.stateLine())
+	}
+	table.flush()
+	for _, line := range ts.Uncounted {
+		fmt.Fprintf(w, "warning: not counted: %s\n", printable(line))
+	}
+}
+
+func (t Tenant) stateLine() string {
+	if t.Reason == "" {
+		return t.State
+	}
+	return fmt.Sprintf("%s since %s: %s", t.State, t.DeletedAt.Format(time.RFC3339), strings.TrimSpace(t.Reason))
+}

@@ -1,0 +1,118 @@
+package usage
+
+import (
+	"context"
+	"math"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+// tally counts the recent rows of one range of keys. A series may be in several parts and heads, and a row too.
+type tally struct {
+	// Series are active if they have a row from activeFrom on. Rows give the rate if they are after rateFrom, up to now.
+	activeFrom, rateFrom, now int64
+	series                    map[seriesID]*rows.Samples
+	read                      rows.Samples
+}
+
+type seriesID struct {
+	tenant string
+	key    extent.Key
+}
+
+func (c *Counter) serveActivity(ctx context.Context, req *request) (*Totals, error) {
+	totals := Totals{}
+	for _, keys := range req.Keys {
+		t := &tally{
+			activeFrom: req.Now - activeFor.Milliseconds(), rateFrom: req.Now - rateSpan.Milliseconds(), now: req.Now,
+			series: map[seriesID]*rows.Samples{},
+		}
+		if err := t.count(ctx, c.store, keys); err != nil {
+			return nil, err
+		}
+		recentRows := map[string]int{}
+		for id, recent := range t.series {
+			totals.add(id.tenant, Usage{ActiveSeries: 1})
+			recentRows[id.tenant] += recent.Len()
+		}
+		for name, n := range recentRows {
+			totals.add(name, Usage{RowsPerSecond: float64(n) / rateSpan.Seconds()})
+		}
+	}
+	return &totals, nil
+}
+
+func (t *tally) count(ctx context.Context, s *store.Store, keys extent.Range) error {
+	snapshot := s.Snapshot(keys, extent.DayOf(t.activeFrom), extent.MaxDay)
+	defer snapshot.Close()
+	for _, day := range snapshot.Days {
+		for _, p := range day.Parts {
+			if err := t.countPart(ctx, p, keys); err != nil {
+				s.Fail(ctx, p, err)
+				return err
+			}
+		}
+		for _, h := range day.Heads {
+			for _, series := range h.SeriesIn(keys) {
+				h.Read(series, t.activeFrom, math.MaxInt64, &t.read)
+				t.note(series)
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func (t *tally) countPart(ctx context.Context, p *store.Part, keys extent.Range) error {
+	if p.MaxTime < t.activeFrom || ctx.Err() != nil {
+		return nil
+	}
+	reader, err := p.Reader(ctx)
+	if err != nil {
+		return err
+	}
+	live := p.Extent.Keys().Intersect(extent.Ranges{keys})
+	var blocks []part.Block
+	for _, b := range reader.Footer().BlocksIn(keys) {
+		if b.During(t.activeFrom, math.MaxInt64) && live.Overlaps(b.Keys) {
+			blocks = append(blocks, b)
+		}
+	}
+	var names part.Borrower
+	for contents, err := range reader.Scan(blocks) {
+		if err != nil {
+			return err
+		}
+		for i := range contents.Len() {
+			if !live.Contains(contents.Key(i)) {
+				continue
+			}
+			series, err := names.Borrow(contents, i)
+			if err == nil {
+				err = contents.Samples(i, t.activeFrom, math.MaxInt64, &t.read)
+			}
+			if err != nil {
+				return err
+			}
+			t.note(series)
+		}
+	}
+	return nil
+}
+
+// note counts the rows of a series that have just been read.
+func (t *tally) note(series *rows.Series) {
+	if t.read.Len() == 0 {
+		return
+	}
+	recent := t.series[seriesID{series.Tenant, series.Key}]
+	if recent == nil {
+		recent = new(rows.Samples)
+		t.series[seriesID{strings.Clone(series.Tenant), series.Key}] = recent
+	}
+	t.read.Trim(t.rateFrom+1, t.now)
+	recent.Merge(&t.read)
+}

@@ -1,0 +1,160 @@
+// Package usage adds up what each tenant writes and stores, across the cluster. It reads
+// the rows when an operator asks, so it costs writes, heartbeats and idle nodes nothing.
+package usage
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// activeFor is how long a series is active after the time of its last row, as for the limit on active series.
+	activeFor = 20 * time.Minute
+	// rateSpan is the time whose rows give the rate.
+	rateSpan = time.Minute
+	// pingTimeout is how long a node has to show that it runs, and countTimeout how long it then has to count.
+	pingTimeout, countTimeout = 2 * time.Second, 2 * time.Minute
+)
+
+var (
+	pingMethod     = rpc.NewMethod[struct{}, struct{}]("usage.ping")
+	storedMethod   = rpc.NewMethod[request, Totals]("usage.stored")
+	activityMethod = rpc.NewMethod[request, Totals]("usage.activity")
+)
+
+// request asks about the tenants on some keys. Now is in Unix milliseconds.
+type request struct {
+	Keys extent.Ranges
+	Now  int64
+}
+
+// Usage is one tenant's.
+type Usage struct {
+	// RowsPerSecond goes by the rows whose times are in the last minute. Each counts once, not once a replica.
+	RowsPerSecond float64 `json:"rows_per_second"`
+	// ActiveSeries have a row with a time in the last 20 minutes.
+	ActiveSeries int64 `json:"active_series"`
+	// StoredBytes is the tenant's share of all nodes' parts, so every copy counts. Rows that are only in logs do not.
+	StoredBytes int64 `json:"stored_bytes"`
+}
+
+// Totals has the usage of each tenant with rows, by name.
+type Totals map[string]Usage
+
+func (t Totals) add(name string, u Usage) {
+	sum := t[name]
+	t[name] = Usage{sum.RowsPerSecond + u.RowsPerSecond, sum.ActiveSeries + u.ActiveSeries, sum.StoredBytes + u.StoredBytes}
+}
+
+func (t Totals) addAll(other Totals) {
+	for name, u := range other {
+		t.add(name, u)
+	}
+}
+
+// Counter is one node's end of counting. It is safe for concurrent use.
+type Counter struct {
+	peers ask.Peers
+	store *store.Store
+	// weighing lets one count of bytes run at a time, and guards weights.
+	weighing *sched.Semaphore
+	weights  map[lineage.PartID][]weight
+}
+
+// New returns a Counter, and registers the calls that it serves for other nodes.
+func New(peers ask.Peers, store *store.Store) *Counter {
+	c := &Counter{peers: peers, store: store, weighing: sched.NewSemaphore(peers.Runtime, 1), weights: map[lineage.PartID][]weight{}}
+	pingMethod.Handle(peers.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
+	storedMethod.Handle(peers.Endpoint, c.serveStored)
+	activityMethod.Handle(peers.Endpoint, c.serveActivity)
+	return c
+}
+
+// Count returns the usage of the named tenants and any that share their keys, or with no names that of all.
+// It also says what it could not count.
+func (c *Counter) Count(ctx context.Context, names ...string) (totals Totals, missing []string) {
+	keys := extent.Ranges{extent.All}
+	if len(names) > 0 {
+		ranges := make([]extent.Range, len(names))
+		for i, name := range names {
+			ranges[i] = rows.TenantRange(name)
+		}
+		keys = extent.RangesOf(ranges...)
+	}
+	var nodes, running []quorum.NodeID
+	for _, n := range c.peers.View.Roster() {
+		if !n.Forgotten {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	_, errs := ask.All(ctx, c.peers, pingMethod, nodes, &struct{}{}, pingTimeout)
+	for i, err := range errs {
+		if err != nil {
+			missing = append(missing, fmt.Sprintf("the bytes on %s: %v", nodes[i], err))
+		} else {
+			running = append(running, nodes[i])
+		}
+	}
+	totals, uncounted := c.activity(ctx, keys, running)
+	if len(uncounted) > 0 {
+		missing = append(missing, "the rates and series of shards that no member could count")
+	}
+	stored, errs := ask.All(ctx, c.peers, storedMethod, running, &request{Keys: keys}, countTimeout)
+	for i, err := range errs {
+		if err != nil {
+			missing = append(missing, fmt.Sprintf("the bytes on %s: %v", running[i], err))
+		} else {
+			totals.addAll(*stored[i])
+		}
+	}
+	return totals, missing
+}
+
+// activity has one member of each shard count its recent rows, and the next if that fails. It returns the keys that none did.
+func (c *Counter) activity(ctx context.Context, keys extent.Ranges, running []quorum.NodeID) (Totals, extent.Ranges) {
+	totals, table := Totals{}, c.peers.View.Table()
+	now, _ := c.peers.View.Clock.Now() // a time that is in doubt will do
+	for turn := range quorum.Replicas {
+		shares := make([]extent.Ranges, len(running))
+		for _, rec := range table {
+			if i, runs := slices.BinarySearch(running, longestSeated(rec)[turn].Node); runs {
+				shares[i] = shares[i].Union(keys.Intersect(extent.Ranges{rec.Keys}))
+			}
+		}
+		replies := make([]*Totals, len(running))
+		c.peers.Each(len(running), len(running), func(i int) {
+			if len(shares[i]) == 0 {
+				return
+			}
+			if reply, err := ask.One(ctx, c.peers, activityMethod, running[i], &request{shares[i], now.UnixMilli()}, countTimeout); err == nil {
+				replies[i] = reply
+			}
+		})
+		for i, reply := range replies {
+			if reply != nil {
+				totals.addAll(*reply)
+				keys = keys.Subtract(shares[i])
+			}
+		}
+	}
+	return totals, keys
+}
+
+// longestSeated orders a shard's members by how long they have been ones. A new member may lack recent rows.
+func longestSeated(rec *quorum.Record) []quorum.Member {
+	members := slices.Clone(rec.Members[:])
+	slices.SortStableFunc(members, func(a, b quorum.Member) int { return cmp.Compare(a.Since, b.Since) })
+	return members
+}

@@ -67,8 +67,8 @@ func (a Aged) Run(ctx context.Context, env Env) (*Report, error) {
 		}, d.Client, 0, 1)
 		return inOrder(ctx, r.fill, r.describe, r.shrink, r.restart,
 			r.measured("scrub", r.victim.Admin.Scrub), r.measured("heal", r.heal),
-			r.measured("early_look_ups", r.lookUp("early_")), r.measured("label_files", labelled{r.c}.awaitLabelFiles),
-			r.c.Chill, r.measured("look_ups", r.lookUp("")), r.askHeavily)
+			r.measured("early_look_ups", r.lookUp("early_")), r.askHeavily,
+			r.measured("label_files", labelled{r.c}.awaitLabelFiles), r.c.Chill, r.measured("look_ups", r.lookUp("")))
 	})
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,13 +24,21 @@ func (c labelled) awaitLabelFiles(ctx context.Context) error {
 	const look = 11 * time.Second
 	wait(ctx, look)
 	return harness.Each(c.Nodes, func(n *harness.Node) error {
-		return harness.Await(ctx, n.ID+" to write its label files", time.Second, func(ctx context.Context) error {
-			bytes, err := n.Counter(ctx, "stemma_label_files_unindexed_bytes")
-			if err == nil && bytes > 0 {
-				err = fmt.Errorf("%.0f bytes of parts have none", bytes)
-			}
-			return err
-		})
+		// A large node takes longer than any one wait may, so each waits only for some progress.
+		var err error
+		for left := math.Inf(1); left > 0 && err == nil; {
+			err = harness.Await(ctx, n.ID+" to write a label file", time.Second, func(ctx context.Context) error {
+				bytes, err := n.Counter(ctx, "stemma_label_files_unindexed_bytes")
+				if err == nil && bytes == left {
+					err = fmt.Errorf("%.0f bytes of parts have none", bytes)
+				}
+				if err == nil {
+					left = bytes
+				}
+				return err
+			})
+		}
+		return err
 	})
 }
 

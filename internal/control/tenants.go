@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,9 +18,12 @@ import (
 
 // An operator's changes to tenants' rules. What time does to them is in tenantlines.go.
 
+// ErrRuleChanged refuses a change to a rule that is newer than the change's Basis.
+var ErrRuleChanged = errors.New("the tenant's rule has changed meanwhile")
+
 var (
 	// ChangeTenants changes the rules of some tenants, all or none. It may be repeated.
-	ChangeTenants = rpc.NewMethod[TenantChange, TenantsChanged]("control.tenants.change", ErrRefused)
+	ChangeTenants = rpc.NewMethod[TenantChange, TenantsChanged]("control.tenants.change", ErrRefused, ErrRuleChanged)
 	// GetTenantSpread says how far a change has spread among the nodes.
 	GetTenantSpread = rpc.NewMethod[TenantsChanged, TenantSpread]("control.tenants.spread")
 )
@@ -49,6 +53,9 @@ type TenantChange struct {
 	Retention time.Duration
 	// DryRun only says what the rules would be.
 	DryRun bool
+	// Basis is the Version that a dry run has just returned. Without it, a request that
+	// the network has delayed or repeated could overturn what an operator did afterwards.
+	Basis quorum.Epoch
 }
 
 // TenantsChanged has the rules after a change, and names the table that has them.
@@ -78,6 +85,9 @@ func (t *term) changeTenants(ctx context.Context, c *TenantChange) (*TenantsChan
 		}
 		for _, name := range c.Names {
 			rule := d.tenants.Of(name).Clone()
+			if !c.DryRun && max(rule.Version, d.TenantsBase) > c.Basis {
+				return ErrRuleChanged
+			}
 			if err := t.act(d, c, rule); err != nil {
 				return err
 			}

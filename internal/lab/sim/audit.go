@@ -24,7 +24,7 @@ import (
 func (c *Cluster) CheckDisks() {
 	copies, horizon := c.audit(), c.horizon()
 	for _, r := range c.ledger.rows {
-		if r.saved == never || r.destroyed || r.day() < horizon {
+		if r.saved == never || r.destroyed || r.mayBePurged() || r.day() < horizon {
 			continue
 		}
 		switch {

@@ -36,6 +36,9 @@ func makeSeries(r *rand.Rand, s Settings) (series []*rows.Series) {
 			series = append(series, rows.NewSeries(tenant, rows.EncodeLabels(set)))
 		}
 	}
+	if s.Namesakes {
+		return withNamesakes(series, s.SeriesPerTenant)
+	}
 	return series
 }
 

@@ -133,7 +133,7 @@ func (c *Cluster) traceNodes() {
 func (c *Cluster) checkReplicas(asked time.Duration, via *Host) {
 	copies, horizon, table, history := c.audit(), c.horizon(), c.Table(), c.History()
 	for _, r := range c.ledger.rows {
-		if r.saved >= asked || r.destroyed || r.day() < horizon {
+		if r.saved >= asked || r.destroyed || r.mayBePurged() || r.day() < horizon {
 			continue
 		}
 		// A move may have ended since the call, so a former holder can count for a member.

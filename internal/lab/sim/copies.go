@@ -71,7 +71,7 @@ func (c *Cluster) checkThreeCopies(asked time.Duration, before, crowded map[*Row
 	}
 	copies, horizon := c.audit(), c.horizon()
 	for _, r := range c.ledger.rows {
-		if r.saved >= asked || r.destroyed || r.day() < horizon {
+		if r.saved >= asked || r.destroyed || r.mayBePurged() || r.day() < horizon {
 			continue
 		}
 		holders := copies[r] | r.struck&^empty

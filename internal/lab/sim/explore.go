@@ -31,6 +31,9 @@ func Explore(seed uint64, opts Options, tweaks ...func(*Settings)) (Stats, error
 			stopClients()
 			c.Settle()
 		}
+		if c.Namesakes {
+			c.awaitErased()
+		}
 		c.countShapes()
 	})
 }
@@ -111,6 +114,9 @@ func (s *storm) rage() {
 		}
 	})
 	tasks.Go(func() { s.watch(ctx) })
+	if s.Namesakes {
+		tasks.Go(s.meddle)
+	}
 	if s.World.Chance(0.5) {
 		tasks.Go(s.lag)
 	}

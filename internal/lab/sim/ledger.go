@@ -30,6 +30,8 @@ type Row struct {
 	destroyed bool
 	// tripled says that it has been seen on three disks at once.
 	tripled bool
+	// fate is its tenant's.
+	fate *fate
 }
 
 type sample struct {
@@ -77,10 +79,11 @@ type ledger struct {
 	rows   []*Row
 	writes []write
 	byID   map[extent.WriteID]int
+	fates  map[string]*fate
 }
 
 func newLedger() *ledger {
-	return &ledger{byName: map[seriesName]*history{}, byID: map[extent.WriteID]int{}}
+	return &ledger{byName: map[seriesName]*history{}, byID: map[extent.WriteID]int{}, fates: map[string]*fate{}}
 }
 
 // enter notes that a client is about to send a row.
@@ -92,7 +95,7 @@ func (l *ledger) enter(s *rows.Series, x sample) *Row {
 	}
 	r := h.bySample[x]
 	if r == nil {
-		r = &Row{series: h.series, sample: x, saved: never}
+		r = &Row{series: h.series, sample: x, saved: never, fate: l.fateOf(s.Tenant)}
 		h.bySample[x], h.rows, l.rows = r, append(h.rows, r), append(l.rows, r)
 	}
 	return r
@@ -157,7 +160,7 @@ func (l *ledger) checkExtent(day extent.Day, claimed extent.Extent, found rowSet
 					return fmt.Errorf("claims write %v, which nobody made on %v", id, day)
 				}
 				for _, r := range l.writes[at].rows {
-					if span.Keys.Contains(r.series.Key) && !found[r] {
+					if span.Keys.Contains(r.series.Key) && !found[r] && !r.mayBePurged() {
 						return fmt.Errorf("claims write %v on %v but lacks its row %v", id, span.Keys, r)
 					}
 				}
@@ -196,7 +199,7 @@ func (l *ledger) checkAnswer(req query.Request, asked time.Duration, horizon ext
 			}
 		}
 	}
-	return nil
+	return l.checkHidden(req, asked, answer)
 }
 
 // checkCounts is checkAnswer for the number of times at which each series has a row.
@@ -228,9 +231,9 @@ func (h *history) matches(req query.Request) bool {
 }
 
 // due reports whether an answer must have the row: it was saved before the query
-// began, has not expired, and lies in none of the gaps that the answer admits.
+// began, has not expired or been hidden, and lies in none of the gaps that the answer admits.
 func (r *Row) due(asked time.Duration, horizon extent.Day, gaps query.Gaps) bool {
-	return r.saved < asked && r.day() >= horizon && gaps.Omitted == 0 && !slices.ContainsFunc(gaps.List, func(g query.Gap) bool {
+	return r.saved < asked && r.day() >= horizon && !r.mayBeHidden(asked) && gaps.Omitted == 0 && !slices.ContainsFunc(gaps.List, func(g query.Gap) bool {
 		return g.Shard.Contains(r.series.Key) && g.MinTime <= r.time && r.time <= g.MaxTime
 	})
 }

@@ -34,6 +34,8 @@ type Settings struct {
 	StallChance float64
 
 	Tenants, SeriesPerTenant int
+	// Namesakes makes the first two tenants Doomed and Namesake, and has storms delete the first.
+	Namesakes bool
 	// BatchRows is the most rows in a request.
 	BatchRows int
 	// LateChance is how often a request has rows from up to MaxLate ago.

@@ -23,6 +23,8 @@ const (
 	// Nodes that it does not need are given spreadCourtesy.
 	spreadTimeout, spreadCourtesy = 15 * time.Second, 2 * time.Second
 	spreadPoll                    = 25 * time.Millisecond
+	// changeAttempts is how often a change is tried while others overtake it.
+	changeAttempts = 3
 )
 
 // Tenants lists tenants, by name.
@@ -161,7 +163,7 @@ func (a *Admin) changeTenants(ctx context.Context, change control.TenantChange) 
 	if err := checkTenantNames(change.Names); err != nil {
 		return Tenants{}, err
 	}
-	changed, err := tell(ctx, a, control.ChangeTenants, &change)
+	changed, err := a.tellChange(ctx, change)
 	if err != nil {
 		return Tenants{}, err
 	}
@@ -175,6 +177,22 @@ func (a *Admin) changeTenants(ctx context.Context, change control.TenantChange) 
 	}
 	a.cfg.Log.Warn("changed the rules of tenants", "result", reply.Message, "reason", change.Reason)
 	return reply, a.awaitSpread(ctx, changed)
+}
+
+// tellChange rehearses a change, and then makes it on that basis.
+func (a *Admin) tellChange(ctx context.Context, change control.TenantChange) (changed *control.TenantsChanged, err error) {
+	rehearsal := change
+	rehearsal.DryRun = true
+	for range changeAttempts {
+		if changed, err = tell(ctx, a, control.ChangeTenants, &rehearsal); err != nil || change.DryRun {
+			break
+		}
+		change.Basis = changed.Version
+		if changed, err = tell(ctx, a, control.ChangeTenants, &change); !errors.Is(err, control.ErrRuleChanged) {
+			break
+		}
+	}
+	return changed, err
 }
 
 // awaitSpread waits until no query can miss a change, and no loss of control's data can undo it.

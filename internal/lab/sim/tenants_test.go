@@ -1,0 +1,488 @@
+package sim_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/member"
+)
+
+// In these stories the ledger fails any whole answer that has a hidden row, or lacks one that is not.
+
+var (
+	hide      = admin.DeleteRequest{Name: sim.Doomed}
+	undo      = admin.DeleteRequest{Name: sim.Doomed, Undo: true}
+	deleteNow = admin.DeleteRequest{Name: sim.Doomed, Now: true}
+)
+
+func namesakes(s *sim.Settings) { s.Namesakes, s.Tenants, s.SeriesPerTenant = true, 2, 12 }
+
+// playTenants tells a story of two tenants with the same keys, which have rows in parts of three days and in the log.
+func playTenants(t *testing.T, tell func(*story), changes ...setting) {
+	t.Helper()
+	play(t, func(s *story) {
+		s.Equal(rows.TenantRange(sim.Doomed), rows.TenantRange(sim.Namesake))
+		s.saveAged(40 * oneDay)
+		s.saveAged(3 * oneDay)
+		s.saveAged(0)
+		s.save(s.a)
+		tell(s)
+	}, append([]setting{namesakes, oneControl}, changes...)...)
+}
+
+func (s *story) doomedHolders() []*sim.Host { return s.Holders(sim.Doomed, math.MaxInt64) }
+
+// erasedInAMinute requires that no disk has a row of the doomed tenant a minute from now, and that all else is whole.
+func (s *story) erasedInAMinute() {
+	s.Sleep(time.Minute)
+	s.Empty(s.doomedHolders())
+	s.CheckDisks()
+	s.whole(s.Hosts...)
+}
+
+// try runs a command once through a node, without telling the ledger.
+func try(via *sim.Host, req admin.DeleteRequest) error {
+	req.Reason = "simulated"
+	return via.Do(func(ctx context.Context, n *node.Node) error {
+		_, err := n.Admin.DeleteTenant(ctx, req)
+		return err
+	})
+}
+
+func (s *story) reopen() error {
+	return s.Order(sim.Doomed, func(ctx context.Context, a *admin.Admin) (admin.Tenants, error) {
+		return a.ReopenTenant(ctx, sim.Doomed)
+	})
+}
+
+func (s *story) verifiedVia(via *sim.Host) (result admin.Verification) {
+	s.NoError(via.Do(func(ctx context.Context, n *node.Node) error {
+		result = n.Admin.Verify(ctx, nil)
+		return nil
+	}))
+	s.Empty(result.Problems)
+	return result
+}
+
+// deafen keeps every word of tenants' rules from a host, but for the answers to its own queries.
+func (s *story) deafen(h *sim.Host) (lift func()) {
+	fromControl, fromPeers := s.keepFromControl(h), s.drop(calls(h, "member.tenants"))
+	return func() {
+		fromControl()
+		fromPeers()
+	}
+}
+
+func patientControl(s *sim.Settings) { s.Policy.StandInAfter = time.Hour }
+
+func TestADeletedTenantIsHiddenAndPurgedOnlyAfterItsGrace(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.NoError(s.DeleteTenant(hide))
+		s.whole(s.Hosts...)
+		s.Error(s.reopen())
+		s.Sleep(45 * time.Second)
+		s.NoError(s.DeleteTenant(undo))
+		s.Sleep(2 * time.Minute)
+		s.CheckDisks()
+		s.whole(s.Hosts...)
+
+		known := s.a.Node.Store.Cells(extent.All, extent.MinDay, extent.MaxDay)
+		s.NoError(s.DeleteTenant(hide))
+		s.Sleep(80 * time.Second)
+		s.Error(s.DeleteTenant(undo))
+		for _, h := range s.Hosts {
+			s.NoError(h.Flush())
+		}
+		s.erasedInAMinute()
+		for i, cell := range s.a.Node.Store.Cells(extent.All, extent.MinDay, extent.MaxDay) {
+			s.True(cell.Held.Equal(known[i].Known.Extent), "erasing shrinks no extent")
+		}
+	}, purgeInAMinute)
+}
+
+func TestTheGraceDoesNotPassWhileControlIsDown(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.NoError(s.DeleteTenant(hide))
+		s.Control.Kill()
+		s.Sleep(5 * time.Minute)
+		s.Control.Start()
+		s.Sleep(20 * time.Second)
+		s.NoError(s.DeleteTenant(undo))
+		s.whole(s.Hosts...)
+	}, purgeInAMinute)
+}
+
+// filesNaming lists the logs, label files and parts of a host that have a text.
+func filesNaming(h *sim.Host, text string) (names []string) {
+	for _, dir := range []string{sim.DataDir, sim.BucketDir} {
+		for _, f := range h.Disk.Files(dir) {
+			if !strings.Contains(f.Name, "index") && bytes.Contains(h.Disk.Bytes(dir, f.Name), []byte(text)) {
+				names = append(names, f.Name)
+			}
+		}
+	}
+	return names
+}
+
+func TestDeletingNowClearsPartsLogsAndLabelFilesInAMinute(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.Sleep(indexWait)
+		s.NotEmpty(s.a.LabelFiles())
+		before := s.a.LabelFiles()
+		s.NoError(s.a.Flush()) // so that only the kept log has these rows
+		s.NotEmpty(filesNaming(s.a, sim.Doomed))
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.erasedInAMinute()
+		for _, h := range s.Hosts {
+			s.Empty(filesNaming(h, sim.Doomed))
+		}
+		s.NotEmpty(s.a.LabelFiles())
+		for _, f := range s.a.LabelFiles() {
+			s.NotContains(before, f)
+		}
+
+		s.save(s.a) // as from a node that had yet to hear
+		s.erasedInAMinute()
+		s.Empty(filesNaming(s.a, sim.Doomed))
+	})
+}
+
+func TestNothingBringsPurgedRowsBack(t *testing.T) {
+	playTenants(t, func(s *story) {
+		oldDisk, lostDisk := s.a.Disk.Durable(), s.b.Disk.Durable()
+		s.c.Kill()
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.Sleep(2 * time.Hour) // so that it is hurried no more
+
+		s.c.AwaitServing()
+		s.whole(s.c)
+		s.unaided()
+		s.a.Kill()
+		s.a.RollBack(oldDisk)
+		s.a.AwaitServing()
+		s.unaided()
+		_, err := s.Salvage(s.b, lostDisk)
+		s.NoError(err)
+		for _, h := range s.Hosts {
+			s.NoError(h.Flush())
+		}
+		s.erasedInAMinute()
+	})
+}
+
+func TestRowsThatAreFetchedAfterAPurgeAreErasedAgain(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.deafen(s.c)
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.Sleep(time.Minute)
+		s.Equal([]*sim.Host{s.c}, s.doomedHolders())
+		s.verifiedVia(s.a)
+		s.verifiedVia(s.c)
+
+		s.cut(s.a, s.b)
+		s.a.DeleteParts()
+		s.NoError(s.a.Scrub())
+		s.Await("a has its parts again", func() bool { return holdsAll(s.a, s.c) })
+		s.heal()
+		s.erasedInAMinute()
+	}, patientControl)
+}
+
+func TestANodeWithOldNewsNeitherShowsHiddenRowsNorHidesOthers(t *testing.T) {
+	playTenants(t, func(s *story) {
+		for _, deaf := range []*sim.Host{s.a, s.outsiders()[0]} {
+			for _, change := range []func() error{
+				func() error { return s.DeleteTenant(hide) },
+				func() error { return s.DeleteTenant(undo) },
+				func() error { return s.SetRetention(sim.Doomed, 2*oneDay) },
+				func() error { return s.SetRetention(sim.Doomed, 30*oneDay) },
+				func() error { return s.SetRetention(sim.Doomed, 0) },
+			} {
+				lift := s.deafen(deaf)
+				s.NoError(change())
+				s.Sleep(time.Millisecond)
+				s.whole(deaf)
+				lift()
+				s.Sleep(10 * time.Second)
+			}
+		}
+	}, nodes(4), patientControl)
+}
+
+// Such a node may serve no query, and must still take the writes of a tenant that is back.
+func TestANodeThatIsCutOffFromControlHearsOfTenantsFromItsPeers(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.keepFromControl(s.a)
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.Sleep(time.Minute)
+		s.NotNil(s.a.Node.View.Tenant(sim.Doomed).Deletion)
+		s.Equal([]*sim.Host{s.a}, s.doomedHolders(), "a peer's word erases nothing")
+	}, patientControl)
+}
+
+func TestANodeThatWaitsForControlHidesADeletedTenant(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.a.Kill()
+		s.NoError(s.DeleteTenant(hide))
+		s.Control.Kill()
+		s.a.Start()
+		s.Sleep(2 * time.Second)
+		s.whole(s.a)
+		s.Control.Start()
+	})
+}
+
+func TestNobodyTakesASeatWithoutTheTenantsRules(t *testing.T) {
+	playTenants(t, func(s *story) {
+		joiner := s.outsiders()[0]
+		s.drop(calls(joiner, "member.tenants"))
+		s.drop(func(p simnet.Packet) bool {
+			return p.To == joiner.Addr && p.Reply && strings.HasPrefix(p.Method, "control.")
+		})
+		s.NoError(s.DeleteTenant(hide))
+		s.NoError(s.Drain(s.a.ID, false))
+		for range 300 {
+			s.Sleep(100 * time.Millisecond)
+			s.False(s.seated(joiner))
+		}
+		s.heal()
+		s.Await("it is seated", func() bool { return s.seated(joiner) })
+	}, nodes(4), patientControl)
+}
+
+func TestADeletionSurvivesTheLossOfControlsData(t *testing.T) {
+	playTenants(t, func(s *story) {
+		lift := s.deafen(s.c)
+		s.NoError(s.DeleteTenant(hide))
+		s.Sleep(45 * time.Second)
+		s.a.Stop()
+		s.b.Stop()
+		s.b.AwaitServing()
+		s.Control.Wipe()
+		s.Control.Start()
+		lift()
+		s.awaitRebuilt(s.b)
+		s.awaitRebuilt(s.c)
+		s.whole(s.b, s.c)
+
+		s.Sleep(40 * time.Second) // the grace has begun again
+		s.NoError(s.DeleteTenant(undo))
+		s.a.AwaitServing()
+		s.unaided()
+	}, purgeInAMinute, patientControl)
+}
+
+func TestADeletionSurvivesAnOldCopyOfControlAndARestartOfEveryNode(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.Sleep(time.Minute)
+		backup := s.Control.Backup()
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.Sleep(time.Minute)
+		for _, h := range s.Hosts {
+			h.Kill()
+		}
+		s.Control.Restore(backup)
+		for _, h := range s.Hosts {
+			h.Start()
+		}
+		s.Converge()
+		s.True(s.a.Node.View.Tenant(sim.Doomed).DeletedForGood())
+	})
+}
+
+func TestANodeThatAloneHearsOfADeletionErasesNothing(t *testing.T) {
+	playTenants(t, func(s *story) {
+		lifts := []func(){s.deafen(s.b), s.deafen(s.c)}
+		s.ErrorContains(try(s.a, deleteNow), "too few nodes")
+		s.Sleep(time.Minute)
+		s.CheckDisks()
+		s.rebuildWithoutA(func() { lifts[0](); lifts[1]() })
+		s.whole(s.b, s.c)
+
+		// The first rebuild has overruled what a remembers.
+		s.Control.Wipe()
+		s.a.Start()
+		s.Control.Start()
+		s.awaitRebuilt(s.a)
+		s.Sleep(time.Minute)
+		s.unaided()
+	}, patientControl)
+}
+
+// With most shards told, a rebuild would hear of the deletion. A query of this tenant might not.
+func TestADeletionIsNotConfirmedWhileTwoMembersOfItsShardLackIt(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.deafen(s.b)
+		s.deafen(s.c)
+		s.ErrorContains(try(s.a, hide), "too few nodes")
+		s.heal()
+		s.NoError(s.DeleteTenant(undo))
+	}, nodes(9), patientControl)
+}
+
+func TestADelayedDeletionDoesNotOverturnItsUndo(t *testing.T) {
+	playTenants(t, func(s *story) {
+		var basis control.TenantChange
+		basis.Action, basis.Names, basis.Basis = control.DeleteTenantNow, []string{sim.Doomed}, s.a.Node.View.Tenants().Version
+		s.NoError(s.DeleteTenant(hide))
+		s.NoError(s.DeleteTenant(undo))
+		s.ErrorIs(s.a.Do(func(ctx context.Context, n *node.Node) error {
+			_, err := member.CallControl(ctx, n.Session, control.ChangeTenants, &basis)
+			return err
+		}), control.ErrRuleChanged)
+		s.whole(s.Hosts...)
+	})
+}
+
+func TestFullDisksDoNotHoldUpHidingATenant(t *testing.T) {
+	playTenants(t, func(s *story) {
+		for _, h := range s.Hosts {
+			h.Disk.SetFaults(simdisk.Faults{Capacity: 1})
+		}
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.whole(s.Hosts...)
+		s.Sleep(10 * time.Second)
+		for _, h := range s.Hosts {
+			h.Disk.SetFaults(s.Disk)
+		}
+		s.erasedInAMinute()
+	})
+}
+
+func TestATenantsRetentionHidesFirstAndPurgesOnlyItsOldDays(t *testing.T) {
+	playTenants(t, func(s *story) {
+		ago := func(age time.Duration) int64 { return s.World.Now().Add(-age).UnixMilli() }
+		s.Error(s.SetRetention(sim.Doomed, oneYear))
+		s.Error(s.SetRetention(sim.Doomed, time.Hour))
+		s.NoError(s.SetRetention(sim.Doomed, 30*oneDay))
+		s.Sleep(40 * time.Second)
+		s.NoError(s.SetRetention(sim.Doomed, oneDay))
+		s.whole(s.Hosts...)
+		s.Sleep(45 * time.Second) // over a minute for the oldest day, and not for the next
+		s.NoError(s.SetRetention(sim.Doomed, 0))
+		s.Sleep(2 * time.Minute)
+		s.Empty(s.Holders(sim.Doomed, ago(30*oneDay)))
+		s.Len(s.Holders(sim.Doomed, ago(oneDay)), 3)
+		s.Equal(s.SeriesPerTenant, s.visible(extent.DayOf(ago(3*oneDay))))
+		s.CheckDisks()
+		s.whole(s.Hosts...)
+		s.EqualValues(7*s.SeriesPerTenant, s.verifiedVia(s.a).Rows)
+	}, purgeInAMinute)
+}
+
+func TestATenantsHorizonMovesAtMidnight(t *testing.T) {
+	playTenants(t, func(s *story) {
+		old := extent.DayOf(s.World.Now().Add(-3 * oneDay).UnixMilli())
+		s.NoError(s.SetRetention(sim.Doomed, 3*oneDay))
+		s.Equal(s.SeriesPerTenant, s.visible(old))
+		s.Sleep(5*time.Minute + 15*time.Second - s.World.Elapsed())
+		s.Zero(s.visible(old))
+		s.NoError(s.SetRetention(sim.Doomed, 3*oneDay)) // for the ledger's sake
+		s.Len(s.Holders(sim.Doomed, (old+1).Start()), 3)
+		s.Sleep(2 * time.Minute)
+		s.Empty(s.Holders(sim.Doomed, (old + 1).Start()))
+	}, purgeInAMinute, func(s *sim.Settings) { s.ToMidnight = 5 * time.Minute })
+}
+
+func TestAReopenedNameKeepsItsNewRowsAndNoneOfTheOld(t *testing.T) {
+	playTenants(t, func(s *story) {
+		lift := s.deafen(s.c)
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.NoError(s.reopen())
+		floor := s.a.Node.View.Tenant(sim.Doomed).Floor
+		s.NoError(s.Write(s.a, slices.Concat(s.NewRows(time.UnixMilli(floor-1), s.Series...), s.NewRows(time.UnixMilli(floor), s.Series...))))
+		s.Sleep(time.Second)
+		s.NoError(s.c.Flush())
+		s.compact(s.c) // old and new rows in one series of one part
+		lift()
+		for _, h := range s.Hosts {
+			s.NoError(h.Flush())
+		}
+		s.Sleep(time.Minute)
+		s.Empty(s.Holders(sim.Doomed, floor))
+		s.CheckDisks()
+		s.whole(s.Hosts...)
+		parts := s.c.Node.Store.Parts()
+		s.c.Stop()
+		s.c.AwaitServing()
+		s.Sleep(time.Minute)
+		s.Equal(parts, s.c.Node.Store.Parts(), "a part is not erased twice")
+	}, patientControl, idleCompactor)
+}
+
+func TestKeepersAndFormerKeepersEraseADeletedTenant(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.AwaitTidy()
+		away := s.Keepers(s.Series[0].Key)[0]
+		away.Kill()
+		s.Await("it is replaced", func() bool { return !slices.Contains(s.Keepers(s.Series[0].Key), away) })
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.Sleep(time.Minute)
+		s.Equal([]*sim.Host{away}, s.doomedHolders())
+		away.AwaitServing()
+		s.erasedInAMinute()
+	}, nodes(6), func(s *sim.Settings) { s.Policy.ReplaceAfter = 20 * time.Second })
+}
+
+func TestUsageCountsEachRowAndSeriesOnceAndEveryCopysBytes(t *testing.T) {
+	playTenants(t, func(s *story) {
+		list := func() (list admin.Tenants) {
+			s.NoError(s.b.Do(func(ctx context.Context, n *node.Node) (err error) {
+				list, err = n.Admin.Tenants(ctx)
+				return err
+			}))
+			s.Len(list.Tenants, 2)
+			return list
+		}
+		s.Sleep(21 * time.Minute)
+		for range 6 {
+			scrape := s.NewRows(s.World.Now(), s.Series[:5]...)
+			s.NoError(s.Write(s.a, scrape))
+			s.NoError(s.a.Flush())
+			s.NoError(s.Write(s.b, scrape)) // a client's retry
+			s.Sleep(time.Second)
+		}
+		var stored int64
+		for _, h := range s.Hosts {
+			stored += h.Node.Store.Stats().Bytes
+		}
+		all := list()
+		namesake, doomed := all.Tenants[0], all.Tenants[1]
+		s.Empty(all.Uncounted)
+		s.Equal([]string{sim.Namesake, sim.Doomed}, []string{namesake.Name, doomed.Name})
+		s.Equal("0.5 5, 0 0", fmt.Sprintf("%v %v, %v %v", doomed.RowsPerSecond, doomed.ActiveSeries, namesake.RowsPerSecond, namesake.ActiveSeries))
+		s.Positive(namesake.StoredBytes)
+		s.Greater(doomed.StoredBytes, namesake.StoredBytes)
+		s.Less(doomed.StoredBytes+namesake.StoredBytes, stored)
+
+		s.a.Kill()
+		some := list()
+		s.Len(some.Uncounted, 1)
+		s.Equal(doomed.ActiveSeries, some.Tenants[1].ActiveSeries)
+		s.Less(some.Tenants[1].StoredBytes, doomed.StoredBytes)
+	})
+}
+
+// TestSeedsWithDeletions is TestSeeds with an operator who deletes a tenant, and undoes that, during every storm.
+func TestSeedsWithDeletions(t *testing.T) {
+	count := *seedCount
+	if count == steadySeeds {
+		count /= 5
+	}
+	explore(t, count, func(i int) uint64 { return *firstSeed + uint64(i) },
+		func(s *sim.Settings) { s.Namesakes, s.Tenants = true, max(s.Tenants, 2) })
+}

@@ -158,7 +158,7 @@ func (r *Reader) ReadAt(p []byte, offset int64) (n int, err error) {
 			return 0, err
 		}
 	}
-	return r.opened.ReadAt(p, offset)
+	return disk.Exact(r.opened).ReadAt(p, offset) // a search reads a few scattered pages
 }
 
 // Close ends a reading, and sets the file aside if its outcome shows that it is lost.

@@ -54,7 +54,7 @@ func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *U
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	u.Time, u.Braked, u.BulkBytesPerSecond, u.Heavy = t.timeNews(s), t.braked, t.bulkShare, t.heavy
-	u.Heavy.ShelfBytes = t.shelfBytes
+	u.Heavy.ShelfBytes, u.Reshaping = t.shelfBytes, t.reshaping
 	u.Verdicts = t.verdicts
 	return u
 }

@@ -29,6 +29,7 @@ type keepers struct {
 	// The mean node has had about steadyBytes since the time shifted.
 	steadyBytes int64
 	shifted     time.Duration
+	reshaping   reshaping
 	// away has the nodes that have been quiet, until a plan has seen them back.
 	away map[quorum.NodeID]bool
 	// wiped has the time at which each node that is Wiped was first seen to be.
@@ -42,10 +43,10 @@ type keepers struct {
 
 // shelfNews changes whenever a plan for shelves might, for reasons that can wait.
 type shelfNews struct {
-	shelved        quorum.Epoch
-	reports        uint64
-	rested, steady bool
-	cramped        int
+	shelved                  quorum.Epoch
+	reports                  uint64
+	rested, steady, mendOnly bool
+	cramped                  int
 }
 
 // hearShelves takes a heartbeat's report on shelves. The caller holds t.mu.
@@ -76,6 +77,8 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quo
 	}
 	fleet = shelving.Fleet{Shelves: s.shelves, Shards: s.table, Rested: now - k.changed, Steady: now - k.shifted}
 	news := shelfNews{shelved: s.Shelved, reports: u.shelfReports, rested: fleet.IsRested(u.Policy), steady: fleet.IsSteady(u.Policy)}
+	fleet.MendOnly = !k.reshaping.mayImprove(now, len(seats.Nodes))
+	news.mendOnly, u.reshaping = fleet.MendOnly, k.reshaping.holds(now)
 	var standings []shelving.Standing
 	for _, plain := range seats.Nodes {
 		p := u.presence(plain.ID)
@@ -121,6 +124,7 @@ func (u *upkeep) planShelves(s *state, seats placement.Fleet, copying map[quorum
 	if change := plan.NodeBytes - k.steadyBytes; max(change, -change) > k.steadyBytes/steadyShare || len(plan.Mending) > 0 {
 		k.steadyBytes, k.shifted = plan.NodeBytes, u.lastRound
 	}
+	k.reshaping.note(u.lastRound, fleet, plan, u.Policy)
 	u.metrics.shelves.Set(float64(len(s.shelves)))
 	u.mu.Lock()
 	defer u.mu.Unlock()

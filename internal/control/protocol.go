@@ -180,6 +180,8 @@ type Update struct {
 	BulkBytesPerSecond int64
 	// Braked says that so many nodes are quiet that bulk copying runs only for rows on one live copy.
 	Braked bool
+	// Reshaping says that a backfill has outgrown the shelves, so that rows should stay on their members for now.
+	Reshaping bool
 	// Heavy says for which shards and shelves a node should report where their load lies.
 	Heavy placement.Heavy
 	// ShelvesHeard, in the answer to a heartbeat, is the serial of the last report on shelves that control has from this start.

@@ -44,6 +44,8 @@ type term struct {
 	heavy     placement.Heavy
 	// verdicts are the latest of upkeep's judge. Every Update has them too.
 	verdicts []health.Verdict
+	// reshaping says that the shelves are about to be cut and placed anew.
+	reshaping bool
 	// shelfBytes is the size above which a shelf is split, and shelfReports counts the nodes' reports on them.
 	shelfBytes   int64
 	shelfReports uint64

@@ -50,6 +50,8 @@ type Fleet struct {
 	Rested time.Duration
 	// Steady is for how long its bytes have been about the same. They are not while history is backfilled or merged.
 	Steady time.Duration
+	// MendOnly leaves for a later plan all that only makes a sound layout better.
+	MendOnly bool
 }
 
 // Node is what the controller knows of a node.
@@ -67,6 +69,8 @@ type Node struct {
 type Plan struct {
 	// Steps are most urgent first. No shelf is in two.
 	Steps []Step
+	// Improved counts the last of them, which only make a sound layout better.
+	Improved int
 	// Limit is the size above which a shelf is split.
 	Limit int64
 	// NodeBytes is what the mean node keeps.
@@ -90,7 +94,7 @@ type Step struct {
 }
 
 // maxSteps bounds the steps of a plan that can wait, and so what every node is sent at once.
-const maxSteps = 2048
+const maxSteps = 8192
 
 // restedAfter, times Policy.Settle, is how long a fleet must have had the same nodes before shelves
 // move by choice. Nodes join in batches, and the first must not be filled as if it were the only one.
@@ -113,8 +117,10 @@ func Decide(f Fleet, policy placement.Policy) Plan {
 		p.evict()
 	}
 	// With three nodes, each keeps every shelf however they are cut.
-	if p.Weighed && !p.braked && p.serving > quorum.Replicas {
+	if p.Weighed && !p.braked && p.serving > quorum.Replicas && !f.MendOnly {
+		mending := len(p.Steps)
 		p.improve(f)
+		p.Improved = len(p.Steps) - mending
 	}
 	for _, n := range p.nodes {
 		if n.incoming > 0 {

@@ -43,6 +43,12 @@ func (s *Shelf) Keeps(n NodeID) bool { return slices.Contains(s.Keepers[:], n) }
 // Involves reports whether n is a keeper or a former one.
 func (s *Shelf) Involves(n NodeID) bool { return s.Keeps(n) || slices.Contains(s.Former, n) }
 
+// Shrinks reports whether s is old with fewer former keepers, and no other change.
+func (s *Shelf) Shrinks(old *Shelf) bool {
+	return s.Keys == old.Keys && s.Keepers == old.Keepers && s.Unsure == old.Unsure && len(s.Former) < len(old.Former) &&
+		!slices.ContainsFunc(s.Former, func(n NodeID) bool { return !old.Involves(n) })
+}
+
 // Owners returns the keepers, less any that is not yet replaced.
 func (s *Shelf) Owners() []NodeID {
 	return slices.DeleteFunc(slices.Clone(s.Keepers[:]), func(n NodeID) bool { return n == "" })
@@ -63,6 +69,9 @@ func (t Shelves) Overlapping(keys extent.Range) Shelves {
 	from, to := t.span(keys)
 	return t[from:to:to]
 }
+
+// Same reports whether two tables are one value. A table never changes, so its address identifies it.
+func (t Shelves) Same(o Shelves) bool { return len(t) == len(o) && (len(t) == 0 || &t[0] == &o[0]) }
 
 // At returns the shelf of a key, or nil.
 func (t Shelves) At(key extent.Key) *Shelf {

@@ -19,6 +19,8 @@ const (
 	// stragglerWait is how long the first answers about a shelf wait for the others. Without
 	// those, rows that have three copies would seem to have one, and be fetched as urgent.
 	stragglerWait = 200 * time.Millisecond
+	// maxCalls is how many nodes are asked at once. A keeper in a large fleet has hundreds of partners.
+	maxCalls = 48
 	// retoldGap is the least time between rounds of questions that are set off by telling a keeper what it knows.
 	retoldGap = 500 * time.Millisecond
 	// A round of questions on 90 days takes some milliseconds, and a hand-over unsettles hundreds of shelves at once.
@@ -81,7 +83,12 @@ func (k *Keeper) dispatch(ctx context.Context, tasks *sched.Group) (next time.Du
 	calls := map[quorum.NodeID][]query{}
 	next = never
 	k.mu.Lock()
-	restTill := k.restTill
+	restTill, room := k.restTill, maxCalls
+	for _, c := range k.calling {
+		if !c.silent {
+			room--
+		}
+	}
 	for _, s := range k.shelves {
 		// Only a keeper's first round at a version cuts the rest short: it may have a lost disk to rebuild.
 		if s.askAt <= now && (s.askedAt == s.Version || !s.Keeps(self)) {
@@ -96,18 +103,19 @@ func (k *Keeper) dispatch(ctx context.Context, tasks *sched.Group) (next time.Du
 			s.due, s.toAsk = include(s.due, s.toAsk...), nil
 			s.askAt, s.lastAsked, s.pause = never, now, min(2*s.pause, k.SyncInterval)
 		}
-		// A node that is being called is asked when that call ends, which wakes this loop.
+		// A node that cannot be called now is asked when a call ends, which wakes this loop.
 		s.due = slices.DeleteFunc(s.due, func(node quorum.NodeID) bool {
-			c := k.calling[node]
-			if c == nil {
+			_, begins := calls[node]
+			begins = begins || (k.calling[node] == nil && len(calls) < room)
+			if begins {
 				telling := s.Keeps(self) && !s.Keeps(node) && !s.wanting()
 				calls[node] = append(calls[node], query{s.heard, slices.Contains(s.lacking, node), telling})
 				s.asking, s.lastAsked = append(s.asking, node), now
 			}
-			return c == nil
+			return begins
 		})
 		for _, node := range s.due {
-			if last := s.of(node); k.calling[node].silent && !last.failing {
+			if last := s.of(node); k.calling[node] != nil && k.calling[node].silent && !last.failing {
 				last.failing = true
 				s.file(now, last)
 			}
@@ -154,7 +162,7 @@ func holdersOf(s *quorum.Shelf, shards quorum.Table) []quorum.NodeID {
 // failed, or if the two nodes were not at one version (rule H6).
 func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) ([]answer, error) {
 	history, asked := k.View.History(), k.rt.Uptime()
-	req := &inventoryRequest{From: k.View.PurgeLine(), Open: history.Open, Backfilling: k.Store.Backfilling(history.Open)}
+	req := &inventoryRequest{From: k.View.PurgeLine(), Open: history.Open, Backfilling: k.backfilling(history)}
 	answers, guesses := make([]answer, len(queries)), make([]extent.ByDay, len(queries))
 	for i, q := range queries {
 		answers[i] = q.of(node)

@@ -42,7 +42,7 @@ func (k *Keeper) examine() (next time.Duration) {
 		return true
 	})
 	var wanting, unkept bool
-	backfilling := len(due) > 0 && k.Store.Backfilling(history.Open)
+	backfilling := len(due) > 0 && k.backfilling(history)
 	for _, h := range due {
 		v := k.judge(history, h)
 		wanting, unkept = wanting || len(v.wants) > 0, unkept || v.unkept

@@ -9,8 +9,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// restAfterFailure keeps a failing disk from being tried again with every answer that comes.
-const restAfterFailure = time.Second
+// maxTendRest is the pause after a failure, which keeps a bad disk from being tried again with every answer.
+const maxTendRest = time.Second
 
 // tendLoop changes the store and the records as new answers allow. It is a task of its own
 // because it waits for the disk and for control, and questions should not wait for those.
@@ -27,8 +27,10 @@ func (k *Keeper) tendLoop(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			k.Log.Warn("could not hand over or learn of past days", "error", err)
 			k.askLater(shelves)
-			sched.Sleep(ctx, k.rt, restAfterFailure)
+			sched.Sleep(ctx, k.rt, maxTendRest)
 		}
+		// Hundreds of shelves then share their edits, and their changes to control's records.
+		sched.Sleep(ctx, k.rt, min(time.Duration(len(shelves)/2)*restPerShelf, maxTendRest))
 	}
 }
 

@@ -91,7 +91,7 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 	}
 	now, zone, zoned := k.rt.Uptime(), k.View.Zone(k.View.Self()), k.spansZones(h.Shelf)
 	seated := k.seatedKeys().Overlaps(h.Keys)
-	backfill := slices.ContainsFunc(h.answers, func(a answer) bool { return a.backfilling && !a.failing })
+	backfill := k.View.Bulk().Reshaping || slices.ContainsFunc(h.answers, func(a answer) bool { return a.backfilling && !a.failing })
 	// Rows seem short of a copy while a holder has yet to give its first answer.
 	unsure := slices.ContainsFunc(h.pending, func(node quorum.NodeID) bool { return h.of(node).version == 0 })
 	var busy []quorum.NodeID

@@ -42,7 +42,7 @@ func (w *watch) look() time.Duration {
 		w.nextLook = now + sched.Jitter(w.rt, w.SyncInterval)
 	}
 	newSeats := seats.Subtract(w.seats)
-	if len(changes.any) > 0 || !slices.Equal(seats, w.seats) || !slices.Equal(history.Shelves, w.history.Shelves) {
+	if len(changes.any) > 0 || !slices.Equal(seats, w.seats) || !history.Shelves.Same(w.history.Shelves) {
 		w.follow(w.ofConcern(history, seats), now)
 	}
 	w.history, w.seats = history, seats
@@ -115,16 +115,15 @@ func (w *watch) compareStore(history quorum.History) (changes storeChanges) {
 
 // ofConcern returns the shelves that involve this node, and those on which it has a seat or has stored anything.
 func (w *watch) ofConcern(history quorum.History, seats extent.Ranges) (shelves quorum.Shelves) {
-	self, keys := w.View.Self(), seats.Union(w.stored)
-	for _, s := range history.Shelves {
-		for len(keys) > 0 && keys[0].Last.Less(s.Keys.First) {
-			keys = keys[1:]
-		}
-		if s.Involves(self) || (len(keys) > 0 && keys[0].Overlaps(s.Keys)) {
-			shelves = append(shelves, s)
-		}
+	for _, keys := range seats.Union(w.stored).Union(w.View.MyShelves().Keys()) {
+		shelves = append(shelves, history.Shelves.Overlapping(keys)...)
 	}
-	return shelves
+	return slices.Compact(shelves)
+}
+
+// backfilling reports whether this node is taking many late rows, or control has the hand-over wait for a backfill.
+func (k *Keeper) backfilling(history quorum.History) bool {
+	return k.View.Bulk().Reshaping || k.Store.Backfilling(history.Open)
 }
 
 // follow makes records the shelves of concern.
@@ -139,6 +138,8 @@ func (k *Keeper) follow(records quorum.Shelves, now time.Duration) {
 			s = old[0]
 		}
 		switch changed := s.Version != record.Version || s.lastAsked < 0; {
+		case s.lastAsked >= 0 && record.Shrinks(s.Shelf) && !slices.Contains(record.Former, self):
+			s.examineAt = min(s.examineAt, now) // a former keeper's going changes nothing for the others
 		case changed && record.Involves(self), s.Version != record.Version:
 			s.askEveryone(now)
 		case changed:

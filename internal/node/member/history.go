@@ -66,7 +66,7 @@ func (v *View) adoptHistory(open extent.Day, shelves quorum.Shelves) {
 		s.newest = max(s.newest, shelf.Version)
 	}
 	// The revision rises first, so that whoever sees the new shelves also waits for them to be stored.
-	if mine := next.Shelves.Involving(v.Self()); !slices.Equal(mine, s.mine) {
+	if mine := involving(v.Self(), s.mine, old.Shelves, next.Shelves, shelves); !slices.Equal(mine, s.mine) {
 		if len(s.mine.KeptBy(v.Self()).Subtract(mine.KeptBy(v.Self()))) > 0 {
 			s.left.Add(1)
 		}
@@ -75,6 +75,25 @@ func (v *View) adoptHistory(open extent.Day, shelves quorum.Shelves) {
 	}
 	s.history.Store(&next)
 	s.changed.Notify()
+}
+
+// involving returns the shelves of next that involve a node, given those of old that did.
+// It looks only where the adopted ones lie, since a large fleet has tens of thousands.
+func involving(node quorum.NodeID, mine, old, next, adopted quorum.Shelves) quorum.Shelves {
+	touched := make([]extent.Range, 0, 3*len(adopted))
+	for _, shelf := range adopted {
+		touched = append(touched, shelf.Keys)
+		if cut := old.Overlapping(shelf.Keys); len(cut) > 0 {
+			touched = append(touched, cut[0].Keys, cut[len(cut)-1].Keys)
+		}
+	}
+	keys := extent.RangesOf(touched...)
+	mine = slices.DeleteFunc(slices.Clone(mine), func(shelf *quorum.Shelf) bool { return keys.Overlaps(shelf.Keys) })
+	for _, r := range keys {
+		mine = append(mine, next.Overlapping(r).Involving(node)...)
+	}
+	slices.SortFunc(mine, func(a, b *quorum.Shelf) int { return a.Keys.First.Compare(b.Keys.First) })
+	return mine
 }
 
 // MyShelves returns the shelves of which this node is a keeper or a former one.

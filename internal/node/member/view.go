@@ -65,6 +65,8 @@ type View struct {
 type Bulk struct {
 	BytesPerSecond int64 // 0 is unlimited
 	Braked         bool
+	// Reshaping holds back only the hand-over of closed days.
+	Reshaping bool
 }
 
 // NewView returns the view of a node that has not registered, and so may do nothing.
@@ -264,7 +266,7 @@ func (v *View) apply(u *control.Update) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.bulk = Bulk{u.BulkBytesPerSecond, u.Braked}
+	v.bulk = Bulk{u.BulkBytesPerSecond, u.Braked, u.Reshaping}
 	if u.Seal != nil && u.Seal.Generation > v.seal.Generation {
 		v.seal.Generation, v.seal.Start = u.Seal.Generation, u.Seal.Start
 		v.endpoint.SetGeneration(u.Seal.Generation)

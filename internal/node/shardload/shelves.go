@@ -69,7 +69,4 @@ func alike(a, b shelving.Holding) bool {
 		len(a.Cuts) == len(b.Cuts) && near(a.Closed, b.Closed) && near(a.Open, b.Open)
 }
 
-// sameHistory reports whether two are the same value. A table of shelves never changes, so its address identifies it.
-func sameHistory(a, b quorum.History) bool {
-	return a.Open == b.Open && len(a.Shelves) == len(b.Shelves) && (len(a.Shelves) == 0 || &a.Shelves[0] == &b.Shelves[0])
-}
+func sameHistory(a, b quorum.History) bool { return a.Open == b.Open && a.Shelves.Same(b.Shelves) }

@@ -26,10 +26,10 @@ type censusRequest struct {
 }
 
 type censusQuestion struct {
-	_       struct{} `cbor:",toarray"`
-	Keys    extent.Range
-	Version quorum.Epoch
-	From    extent.Day
+	_        struct{} `cbor:",toarray"`
+	Keys     extent.Range
+	Version  quorum.Epoch
+	From, To extent.Day
 	// Guess is the digest of what the asker expects to hear. If it is right, no extents are sent.
 	Guess           extent.Digest
 	Sized, OnlySize bool
@@ -43,12 +43,12 @@ type censusAnswer struct {
 	Newer   quorum.Shelves `cbor:"5,keyasint,omitempty"`
 }
 
-// Piece is the closed days, from one on, of the keys that a shard and a shelf share.
+// Piece is the closed days, from one to another, of the keys that a shard and a shelf share.
 type Piece struct {
-	Shard *quorum.Record
-	Shelf *quorum.Shelf
-	Keys  extent.Range
-	From  extent.Day
+	Shard    *quorum.Record
+	Shelf    *quorum.Shelf
+	Keys     extent.Range
+	From, To extent.Day
 	// Expected is what a holder that lacks nothing probably has.
 	Expected extent.ByDay
 	// Sized asks for the sizes of the copies too, which cost more to find.
@@ -62,7 +62,7 @@ func Pieces(history quorum.History, shard *quorum.Record, from extent.Day) []Pie
 	shelves := history.Shelves.Overlapping(shard.Keys)
 	pieces := make([]Piece, len(shelves))
 	for i, shelf := range shelves {
-		pieces[i] = Piece{Shard: shard, Shelf: shelf, From: from}
+		pieces[i] = Piece{Shard: shard, Shelf: shelf, From: from, To: extent.MaxDay}
 		pieces[i].Keys, _ = shelf.Keys.Intersect(shard.Keys)
 	}
 	return pieces
@@ -73,7 +73,7 @@ func (p Piece) Holders() []quorum.NodeID { return include(p.Shelf.Holders(), p.S
 
 // question returns what to ask about the piece, and whom.
 func (p Piece) question(absent func(quorum.NodeID) bool) (censusQuestion, []quorum.NodeID) {
-	q := censusQuestion{Keys: p.Keys, Version: p.Shelf.Version, From: p.From, Sized: p.Sized, OnlySize: p.OnlySize}
+	q := censusQuestion{Keys: p.Keys, Version: p.Shelf.Version, From: p.From, To: p.To, Sized: p.Sized, OnlySize: p.OnlySize}
 	if p.OnlySize {
 		keepers := slices.DeleteFunc(p.Shelf.Owners(), absent)
 		return q, keepers[:min(len(keepers), 1)]
@@ -167,13 +167,14 @@ func (k *Keeper) serveCensus(ctx context.Context, req *censusRequest) (*[]census
 		if slices.ContainsFunc(own, func(s *quorum.Shelf) bool { return s.Version > q.Version }) {
 			a.Newer = own
 		}
+		to := min(q.To, req.Open-1)
 		if q.Sized {
-			a.Bytes = k.Store.SizeOn(q.Keys, q.From, req.Open-1)
+			a.Bytes = k.Store.SizeOn(q.Keys, q.From, to)
 		}
 		if q.OnlySize {
 			continue
 		}
-		if held := k.Store.Held(q.Keys, q.From, req.Open-1); held.Digest() == q.Guess {
+		if held := k.Store.Held(q.Keys, q.From, to); held.Digest() == q.Guess {
 			a.Guessed = true
 		} else {
 			a.Held = held

@@ -47,8 +47,8 @@ type sightedPiece struct {
 	stuck   *Past
 	version quorum.Epoch
 	until   time.Duration
-	// whole is set while a keeper is away. It is from before that, and kept rests on it, so
-	// that neither the keeper's absence nor its return has all the days counted again.
+	// whole is set while a keeper is away or lacks late rows. It is from before that, and kept
+	// rests on it, so that neither the shortage nor its end has all the days counted again.
 	whole *sightedPiece
 }
 
@@ -253,7 +253,7 @@ func (r *Repairer) uncounted(t *Terms, pt *pastTally) (ask []keep.Piece) {
 	unseen := r.unseen(pt, extent.RangesOf(sighted...))
 	for _, p := range pieces {
 		if lacking := unseen.Clip(p.Keys); len(lacking) > 0 {
-			p.From = lacking[0].Day
+			p.From, p.To = lacking[0].Day, lacking[len(lacking)-1].Day
 			ask = append(ask, pt.expecting(p))
 		}
 	}
@@ -278,12 +278,20 @@ func (r *Repairer) unseen(pt *pastTally, keys extent.Ranges) extent.ByDay {
 }
 
 func (pt *pastTally) expecting(p keep.Piece) keep.Piece {
-	p.Expected = pt.required.Since(p.From).Clip(p.Keys)
+	required := pt.required.Since(p.From)
+	if p.To != extent.MaxDay {
+		required = required.Before(p.To + 1)
+	}
+	p.Expected = required.Clip(p.Keys)
 	return p
 }
 
-// recut returns a piece as the newest shelves have it, to be counted afresh.
+// recut returns a piece as the newest shelves have it, to be counted afresh. If its shelf is the same, what was seen of it stands.
 func (r *Repairer) recut(pt *pastTally, old keep.Piece) (pieces []keep.Piece) {
+	if r.view.History().Shelves.Current(old.Shelf) {
+		old.Sized = true
+		return []keep.Piece{old}
+	}
 	if pt.seen.pieces[old.Keys] != nil {
 		delete(pt.seen.pieces, old.Keys)
 		pt.seen.kept = pt.seen.kept.Without(old.Keys)
@@ -442,7 +450,9 @@ func (r *Repairer) fileCount(t *Terms, pt *pastTally, p keep.Piece, c pieceCount
 			delete(pt.seen.pieces, p.Keys) // what was kept rests on other keepers, so the next check starts afresh
 			return
 		}
-		seen.whole = old.whole
+		if seen.whole = old.whole; !old.short && c.Short {
+			seen.whole = old
+		}
 	}
 	switch {
 	case c.hopeless:

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -9,9 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/keep"
 )
 
 // These stories are of a whole zone's outage, which must cost what was missed and not what is stored.
@@ -244,4 +248,28 @@ func TestARestartElsewhereEndsTheWaitForAZone(t *testing.T) {
 		s.Sleep(5 * time.Second)
 		s.Equal(len(s.Table()), s.Status(s.a).StandIns)
 	}, manyShards, zoneWaits)
+}
+
+// A new stamp has every shelf of the node counted again, and a zone's return ends a seat on every node.
+func TestAKeepersStampOutlastsAReleaseAndCoversOnlyClosedDays(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		stamp := s.z.Node.Keeper.Stamp()
+		s.c.Kill()
+		s.Await("z stands in", func() bool { return s.seated(s.z) })
+		s.save(s.a)
+		s.c.AwaitServing()
+		s.Await("z has released its copy", func() bool { return !s.Table().At(s.Series[0].Key).Involves(s.z.ID) })
+		s.Equal(stamp, s.z.Node.Keeper.Stamp())
+
+		s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) error {
+			history := n.View.History()
+			pieces := keep.Pieces(history, n.View.Table().At(s.Series[0].Key), extent.MinDay)
+			for ahead := range extent.Day(2) {
+				copies := n.Keeper.Census(ctx, history.Open+ahead, pieces, func(id quorum.NodeID) bool { return id != s.z.ID })
+				s.Equal(ahead == 0, copies[0][0].Keeps)
+			}
+			return nil
+		}))
+	})
 }

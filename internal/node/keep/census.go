@@ -157,13 +157,16 @@ func (k *Keeper) serveCensus(ctx context.Context, req *censusRequest) (*[]census
 	if err := k.deleting.Acquire(ctx); err != nil {
 		return nil, err
 	}
-	shelves := k.View.History().Shelves
+	history := k.View.History()
 	k.deleting.Release()
 
 	answers := make([]censusAnswer, len(req.Questions))
 	for i, q := range req.Questions {
-		a, own := &answers[i], shelves.Overlapping(q.Keys)
+		a, own := &answers[i], history.Shelves.Overlapping(q.Keys)
 		a.Keeps = len(own) > 0 && !slices.ContainsFunc(own, func(s *quorum.Shelf) bool { return !s.Keeps(k.View.Self()) })
+		if history.Open < req.Open {
+			a.Keeps = false // a day that is still open here may yet be released to its members
+		}
 		if slices.ContainsFunc(own, func(s *quorum.Shelf) bool { return s.Version > q.Version }) {
 			a.Newer = own
 		}

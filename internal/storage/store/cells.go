@@ -82,7 +82,7 @@ func (s *Store) Losses() uint64 {
 	return s.losses
 }
 
-// Mishaps returns a count that rises whenever held may have shrunk other than by Drop or Expire.
+// Mishaps returns a count that rises whenever held may have shrunk other than by Drop, Release or Expire.
 func (s *Store) Mishaps() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -169,7 +169,7 @@ func (s *Store) applyDay(d *day, e *index.Day) {
 	if len(e.Lost)+len(e.Tombstones) > 0 {
 		s.losses++
 	}
-	if len(e.Lost) > 0 || e.Forget != nil {
+	if len(e.Lost) > 0 {
 		s.mishaps++
 	}
 	if e.Claims != nil {

@@ -23,6 +23,9 @@ var statusBugs = []bug{
 	{"status: members leave closed days to a stand-in", "TestStatusCountsLateRowsThatOnlyAStandInsPartnersHold", []edit{
 		{"node/repair/past.go", " && !slices.ContainsFunc(f.record.Members[:], isStandIn)", ""},
 	}},
+	{"status: a keeper answers for a day that it takes to be open", "TestAKeepersStampOutlastsAReleaseAndCoversOnlyClosedDays", []edit{
+		{"node/keep/census.go", "history.Open < req.Open", "false"},
+	}},
 	{"ok-to-stop: keepers do not count", "TestCommandsCountKeepers", []edit{
 		{"node/admin/stop.go", "case counted.past.Scarce:", "case false:"},
 	}},

@@ -11,7 +11,7 @@ import (
 
 type tenantsCmd struct {
 	operator
-	List      listTenantsCmd     `cmd:"" default:"1" help:"List tenants' rows a second, active series and stored bytes (the default)."`
+	List      listTenantsCmd     `cmd:"" default:"withargs" help:"List tenants' rows a second, active series and stored bytes (the default)."`
 	Delete    deleteTenantCmd    `cmd:"" help:"Hide a tenant's rows and refuse its writes. The rows are purged a day later."`
 	Reopen    reopenTenantCmd    `cmd:"" help:"Let the name of a purged tenant take new rows."`
 	Retention tenantRetentionCmd `cmd:"" help:"Keep tenants' rows for less time than the cluster's --retention."`

@@ -57,7 +57,9 @@ func (p *planner) lightPairs() (pairs []pair) {
 			pairs = append(pairs, c)
 		}
 	}
-	slices.SortStableFunc(pairs, func(a, b pair) int { return cmp.Or(cmp.Compare(a.moves, b.moves), cmp.Compare(a.size, b.size)) })
+	slices.SortStableFunc(pairs, func(a, b pair) int {
+		return cmp.Or(cmp.Compare(a.moves, b.moves), cmp.Compare(a.size, b.size))
+	})
 	return pairs
 }
 

@@ -135,7 +135,9 @@ func (r *soakRun) audit(ctx context.Context) error {
 	c := r.havoc.Cluster()
 	r.env.say("checking what has expired, and reading every other row")
 	err := harness.Each(c.Nodes, func(n *harness.Node) error {
-		return harness.Await(ctx, "old days to be purged", soakPoll, func(ctx context.Context) error { return r.purged(ctx, n) })
+		return harness.Await(ctx, "old days to be purged", soakPoll, func(ctx context.Context) error {
+			return r.purged(ctx, n)
+		})
 	})
 	if err != nil {
 		return err

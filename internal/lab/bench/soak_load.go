@@ -213,6 +213,7 @@ func (l *soakLoad) summarize(r *Report) {
 	r.add("days", l.day())
 	r.add("saved_rows", float64(saved))
 	r.add("exported_rows", float64(l.checked.Load()))
-	r.addRequests("write", loadgen.Summarize(writes, nil), soakServed)
-	r.addRequests("query", loadgen.Summarize(queries, nil), soakServed)
+	r.add("queries", float64(len(queries)))
+	r.atLeast("write_served_share", loadgen.Summarize(writes, nil).Served(), soakServed)
+	r.atLeast("query_served_share", loadgen.Summarize(queries, nil).Served(), soakServed)
 }

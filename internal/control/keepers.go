@@ -24,8 +24,10 @@ type keepers struct {
 	planned   time.Duration
 	standings []shelving.Standing
 	news      shelfNews
-	// changed is when the fleet last gained a node or was braked.
+	// changed is when the fleet last gained a node, was braked or was rebuilding.
 	changed time.Duration
+	// rebuilding says that keepers have been replaced, and that some shelves are still short of a copy.
+	rebuilding bool
 	// The mean node has had about steadyBytes since the time shifted.
 	steadyBytes int64
 	shifted     time.Duration
@@ -120,8 +122,11 @@ func (u *upkeep) planShelves(s *state, seats placement.Fleet, copying map[quorum
 	plan := shelving.Decide(fleet, u.Policy)
 	k := &u.keepers
 	k.filling, k.mending, k.stuck, k.nodeBytes = plan.Filling, plan.Mending, plan.Stuck, plan.NodeBytes
-	// Balance waits for a rebuild too. It would refill the empty disk while that is still busy with its seats.
-	if change := plan.NodeBytes - k.steadyBytes; max(change, -change) > k.steadyBytes/steadyShare || len(plan.Mending) > 0 {
+	// Moves by choice wait for a rebuild. They would compete with its last receivers, and with the empty disk's seats.
+	if k.rebuilding = plan.Replacing || (k.rebuilding && len(plan.Mending) > 0); k.rebuilding {
+		k.changed = u.lastRound
+	}
+	if change := plan.NodeBytes - k.steadyBytes; max(change, -change) > k.steadyBytes/steadyShare {
 		k.steadyBytes, k.shifted = plan.NodeBytes, u.lastRound
 	}
 	k.reshaping.note(u.lastRound, fleet, plan, u.Policy)

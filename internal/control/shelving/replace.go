@@ -124,7 +124,7 @@ func (p *planner) replace() {
 		}
 		for _, n := range v.keepers {
 			if n != nil && v.closed > 0 && to != nil {
-				n.mending = true
+				n.mending, p.Replacing = true, true
 			}
 		}
 	}

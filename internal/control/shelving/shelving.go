@@ -46,7 +46,7 @@ type Fleet struct {
 	Nodes   []Node
 	Shelves quorum.Shelves
 	Shards  quorum.Table
-	// Rested is for how long the fleet has had the same nodes, and the brake has been off.
+	// Rested is for how long the fleet has had the same nodes, the brake has been off, and no rebuild has run.
 	Rested time.Duration
 	// Steady is for how long its bytes have been about the same. They are not while history is backfilled or merged.
 	Steady time.Duration
@@ -79,6 +79,8 @@ type Plan struct {
 	Weighed bool
 	// Filling lists the keepers that are copying shelves, or will be after the steps.
 	Filling []quorum.NodeID
+	// Replacing says that the plan fills the places of lost keepers.
+	Replacing bool
 	// Mending has the sources and receivers of shelves that are short of a copy.
 	Mending map[quorum.NodeID]bool
 	// Stuck says, for each node with shelves that should leave it and cannot, why not.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -14,6 +15,9 @@ import (
 // lossStatusEvery is the pause between two statuses of a fleet that has lost a disk.
 const lossStatusEvery = 500 * time.Millisecond
 
+// lossReasonsEvery is how often the watch says what it is waiting for.
+const lossReasonsEvery = 4 * time.Second
+
 // WatchLoss times the way back to three copies, while something else loads a running cluster and wipes or forgets
 // one of its nodes. diskRate is the cap on each disk, or 0 if there is none.
 func WatchLoss(
@@ -21,7 +25,7 @@ func WatchLoss(
 ) (*Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	clock := lossClock{lost: lost}
+	clock, explained := lossClock{lost: lost}, time.Now()
 	for ; ctx.Err() == nil; loadgen.Sleep(ctx, lossStatusEvery) {
 		asked := time.Now()
 		status, err := client.AnyStatus(ctx)
@@ -38,6 +42,10 @@ func WatchLoss(
 		clock.note(status, window{asked, time.Now()})
 		if clock.stage != before {
 			env.say("%s", clock.stage)
+		}
+		if clock.stage != whole && time.Since(explained) >= lossReasonsEvery {
+			explained = time.Now()
+			env.say("%d bytes are on two copies; %s", status.BytesOnTwoCopies, strings.Join(status.Reasons[:min(len(status.Reasons), 3)], "; "))
 		}
 		if clock.stage == rebuilt {
 			return clock.report(diskRate), nil

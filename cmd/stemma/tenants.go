@@ -11,7 +11,8 @@ import (
 
 type tenantsCmd struct {
 	operator
-	List      listTenantsCmd     `cmd:"" default:"withargs" help:"List tenants' rows a second, active series and stored bytes (the default)."`
+	List      listTenantsCmd     `cmd:"" default:"1" help:"List tenants' rows a second, active series and stored bytes (the default)."`
+	Show      showTenantsCmd     `cmd:"" help:"List only some tenants."`
 	Delete    deleteTenantCmd    `cmd:"" help:"Hide a tenant's rows and refuse its writes. The rows are purged a day later."`
 	Reopen    reopenTenantCmd    `cmd:"" help:"Let the name of a purged tenant take new rows."`
 	Retention tenantRetentionCmd `cmd:"" help:"Keep tenants' rows for less time than the cluster's --retention."`
@@ -23,11 +24,17 @@ func (c *tenantsCmd) call(request func(*admin.Client) (admin.Tenants, error)) er
 	return err
 }
 
-type listTenantsCmd struct {
-	Names []string `arg:"" name:"name" optional:"" help:"Only these tenants."`
+type listTenantsCmd struct{}
+
+func (*listTenantsCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
+	return tenants.call(func(client *admin.Client) (admin.Tenants, error) { return client.Tenants(ctx) })
 }
 
-func (c *listTenantsCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
+type showTenantsCmd struct {
+	Names []string `arg:"" name:"name" help:"The tenants."`
+}
+
+func (c *showTenantsCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
 	return tenants.call(func(client *admin.Client) (admin.Tenants, error) { return client.Tenants(ctx, c.Names...) })
 }
 

@@ -42,12 +42,16 @@ func (e *eraser) run(ctx context.Context) {
 			e.rt.Wait(ctx, told, sched.Forever)
 			continue
 		}
-		hurried, rest := e.hurried(rules, purges), eraseRest
-		if len(hurried) > 0 {
-			rest = hurriedRest
-		}
 		found, err := e.parts.Erase(ctx, purges)
-		e.clearLog(hurried, found)
+		rest := eraseRest
+		for _, p := range purges {
+			if e.logHasRows(rules, p, found) {
+				e.store.DropLog()
+			}
+			if e.hurried(rules, p) {
+				rest = hurriedRest
+			}
+		}
 		if err != nil && ctx.Err() == nil {
 			e.log.Warn("could not erase all purged rows, and will try again", "error", err)
 			backoff = min(max(2*backoff, rest), maxEraseRest)
@@ -61,27 +65,25 @@ func (e *eraser) run(ctx context.Context) {
 	}
 }
 
-// hurried returns the purges of the deletions that have lately skipped their grace.
-func (e *eraser) hurried(rules tenant.Rules, purges tenant.Purges) (hurried []tenant.Purge) {
-	since := e.view.Clock.Committed().Add(-hurriedFor).UnixMilli()
-	for _, p := range purges {
-		if p.Before < since {
-			continue
-		}
-		if d := rules.Of(p.Tenant).Deletion; d != nil && d.Stage == tenant.Hurried {
-			hurried = append(hurried, p)
-		}
-	}
-	return hurried
+// hurried reports whether a purge is that of a deletion which has lately skipped its grace.
+func (e *eraser) hurried(rules tenant.Rules, p tenant.Purge) bool {
+	deletion := rules.Of(p.Tenant).Deletion
+	return deletion != nil && deletion.Stage == tenant.Hurried && p.Before > e.view.Clock.Committed().Add(-hurriedFor).UnixMilli()
 }
 
-// clearLog drops the log if it may have rows of a hurried purge. Rows that were just found in a part may have come through it.
-func (e *eraser) clearLog(hurried []tenant.Purge, found tenant.Purges) {
-	for _, p := range hurried {
-		hadRows := !e.cleared[p] && slices.Contains(e.store.Tenants(p.Keys), p.Tenant)
-		e.cleared[p] = true
-		if hadRows || slices.Contains(found, p) || slices.Contains(e.store.UnflushedTenants(p.Keys), p.Tenant) {
-			e.store.DropLog()
-		}
+// logHasRows reports whether the log may have rows of a purge that should not wait for it to age: those
+// of a deleted tenant in a head, and for a hurried deletion any. Rows just found in a part may have come through it.
+func (e *eraser) logHasRows(rules tenant.Rules, p tenant.Purge, found tenant.Purges) bool {
+	if !rules.Of(p.Tenant).DeletedForGood() {
+		return false
 	}
+	if slices.Contains(e.store.UnflushedTenants(p.Keys), p.Tenant) {
+		return true
+	}
+	if !e.hurried(rules, p) {
+		return false
+	}
+	first := !e.cleared[p]
+	e.cleared[p] = true
+	return slices.Contains(found, p) || (first && slices.Contains(e.store.Tenants(p.Keys), p.Tenant))
 }

@@ -104,9 +104,6 @@ func TestADeletedTenantIsHiddenAndPurgedOnlyAfterItsGrace(t *testing.T) {
 		s.NoError(s.DeleteTenant(hide))
 		s.Sleep(80 * time.Second)
 		s.Error(s.DeleteTenant(undo))
-		for _, h := range s.Hosts {
-			s.NoError(h.Flush())
-		}
 		s.erasedInAMinute()
 		for i, cell := range s.a.Node.Store.Cells(extent.All, extent.MinDay, extent.MaxDay) {
 			s.True(cell.Held.Equal(known[i].Known.Extent), "erasing shrinks no extent")
@@ -246,6 +243,17 @@ func TestANodeThatWaitsForControlHidesADeletedTenant(t *testing.T) {
 	})
 }
 
+// Otherwise two members that have just started could answer a poll, and neither know of a deletion.
+func TestAStartKnowsTheRulesBeforeItsFirstHeartbeat(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.NoError(s.DeleteTenant(hide))
+		s.a.Stop()
+		s.drop(calls(s.a, "control.beat", "control.lookup", "control.propose", "member.tenants"))
+		s.a.AwaitServing()
+		s.NotNil(s.a.Node.View.Tenant(sim.Doomed).Deletion)
+	})
+}
+
 func TestNobodyTakesASeatWithoutTheTenantsRules(t *testing.T) {
 	playTenants(t, func(s *story) {
 		joiner := s.outsiders()[0]
@@ -266,6 +274,8 @@ func TestNobodyTakesASeatWithoutTheTenantsRules(t *testing.T) {
 
 func TestADeletionSurvivesTheLossOfControlsData(t *testing.T) {
 	playTenants(t, func(s *story) {
+		s.NoError(s.SetRetention(sim.Namesake, 0))
+		s.Sleep(10 * time.Minute) // which control counts, and its successor does not
 		lift := s.deafen(s.c)
 		s.NoError(s.DeleteTenant(hide))
 		s.Sleep(45 * time.Second)
@@ -283,6 +293,12 @@ func TestADeletionSurvivesTheLossOfControlsData(t *testing.T) {
 		s.NoError(s.DeleteTenant(undo))
 		s.a.AwaitServing()
 		s.unaided()
+
+		s.NoError(s.DeleteTenant(hide))
+		s.Control.Wipe()
+		s.Control.Start()
+		s.Sleep(100 * time.Second)
+		s.True(s.a.Node.View.Tenant(sim.Doomed).DeletedForGood(), "and it ends")
 	}, purgeInAMinute, patientControl)
 }
 

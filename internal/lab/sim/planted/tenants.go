@@ -1,0 +1,87 @@
+package main
+
+// tenantBugs each remove one guard of deleting a tenant, or of its retention.
+var tenantBugs = []bug{
+	{"tenants: a deletion has no grace", "TestADeletedTenantIsHiddenAndPurgedOnlyAfterItsGrace", []edit{
+		{"control/tenantlines.go", " && old.Deletion.Since <= ripe", ""},
+	}},
+	{"tenants: a purge can be undone", "TestADeletedTenantIsHiddenAndPurgedOnlyAfterItsGrace", []edit{
+		{"control/tenants.go", "if r.DeletedForGood() {", "if false {"},
+	}},
+	{"tenants: heads keep a purged tenant", "TestADeletedTenantIsHiddenAndPurgedOnlyAfterItsGrace", []edit{
+		{"node/eraser.go", "if slices.Contains(e.store.UnflushedTenants(p.Keys), p.Tenant) {", "if false {"},
+	}},
+	{"tenants: the grace goes by the wall clock", "TestTheGraceDoesNotPassWhileControlIsDown", []edit{
+		{"control/tenantlines.go", "return d.Waited + t.confirmedFor", "return time.Duration(t.Runtime.Now().UnixNano())"},
+	}},
+	{"tenants: rows are erased by key", "TestDeletingNowClearsPartsLogsAndLabelFilesInAMinute", []edit{
+		{"core/tenant/purges.go", "if p.Tenant == name {", "if true {"},
+	}},
+	{"tenants: an erase copies blocks", "TestDeletingNowClearsPartsLogsAndLabelFilesInAMinute", []edit{
+		{"storage/compact/cut.go", " || len(s.purges.In(b.Keys)) > 0", ""},
+	}},
+	{"tenants: the kept log stays", "TestDeletingNowClearsPartsLogsAndLabelFilesInAMinute", []edit{
+		{"node/eraser.go", "	first := !e.cleared[p]\n", "	first := false\n	found = nil\n"},
+	}},
+	{"tenants: label files stay", "TestDeletingNowClearsPartsLogsAndLabelFilesInAMinute", []edit{
+		{"storage/labelindex/builder.go", "	b.discardPurged(ctx)\n", ""},
+	}},
+	{"tenants: a node erases only when a rule changes", "TestRowsThatAreFetchedAfterAPurgeAreErasedAgain", []edit{
+		{"node/eraser.go", "e.rt.Wait(ctx, grown, sched.Forever)", "_ = grown\ne.rt.Wait(ctx, told, sched.Forever)"},
+	}},
+	{"tenants: a start is not told the rules", "TestAStartKnowsTheRulesBeforeItsFirstHeartbeat", []edit{
+		{"control/calls.go", "	update.Tenants = s.tenants.After(0)\n", ""},
+	}},
+	{"tenants: verify expects purged rows", "TestRowsThatAreFetchedAfterAPurgeAreErasedAgain", []edit{
+		{"node/admin/verify/purged.go", "kept[i].Samples.Trim(floor, math.MaxInt64)", "_, _ = floor, math.MaxInt64"},
+	}},
+	{"tenants: a poll brings no rules", "TestANodeWithOldNewsNeitherShowsHiddenRowsNorHidesOthers", []edit{
+		{"node/query/poll.go", "p.cfg.View.OverhearTenants(reply.Tenants)", ""},
+	}},
+	{"tenants: a query of hidden rows asks nobody", "TestANodeWithOldNewsNeitherShowsHiddenRowsNorHidesOthers", []edit{
+		{"node/query/rules.go", "	err := q.cover(ctx, sel.Keys())\n",
+			"	if q.from > sel.MaxTime-1 {\nreturn Gaps{}, nil\n}\n	err := q.cover(ctx, sel.Keys())\n"},
+	}},
+	{"tenants: a node that is cut off from control keeps its rules", "TestANodeThatIsCutOffFromControlHearsOfTenantsFromItsPeers", []edit{
+		{"node/member/hearsay.go", "s.View.askForTenants(asking, addr)", ""},
+	}},
+	{"tenants: a peer's word erases rows", "TestANodeThatIsCutOffFromControlHearsOfTenantsFromItsPeers", []edit{
+		{"node/member/tenants.go", "v.OverhearTenants(*news)", "v.hearTenants(*news)"},
+	}},
+	{"tenants: a seat is taken without the rules", "TestNobodyTakesASeatWithoutTheTenantsRules", []edit{
+		{"control/calls.go", "c.Kind != FinishMove || p.TenantsVersion >= d.TenantsVersion", "true"},
+	}},
+	{"tenants: a rebuild forgets the rules", "TestADeletionSurvivesTheLossOfControlsData", []edit{
+		{"control/tenantlines.go", "newest = *w.Tenants", ""},
+	}},
+	{"tenants: a rebuild keeps an old count of the grace", "TestADeletionSurvivesTheLossOfControlsData", []edit{
+		{"control/tenantlines.go", "		r.WaitAgain(d.Waited)\n", ""},
+	}},
+	{"tenants: stored rules are no evidence against an old control", "TestADeletionSurvivesAnOldCopyOfControlAndARestartOfEveryNode", []edit{
+		{"node/member/tenants.go", "	s.remembered.Seen = max(s.remembered.Seen, rules.Version)\n", ""},
+	}},
+	{"tenants: a purge does not wait for its floor to be stored", "TestANodeThatAloneHearsOfADeletionErasesNothing", []edit{
+		{"control/tenantlines.go", "return answers[r.Version]", "return true"},
+	}},
+	{"tenants: a rebuild does not overrule a silent node", "TestANodeThatAloneHearsOfADeletionErasesNothing", []edit{
+		{"control/tenantlines.go", "	d.tenants = tenant.Rules{}\n", "	if len(rules) == 0 {\nreturn\n}\n	d.tenants = tenant.Rules{}\n"},
+	}},
+	{"tenants: a change is confirmed before its shard has it", "TestADeletionIsNotConfirmedWhileTwoMembersOfItsShardLackIt", []edit{
+		{"control/tenants.go", "return t.shardsWithTwo(shards, stored) < len(shards)", "return len(shards) < 0"},
+	}},
+	{"tenants: a delayed change is applied", "TestADelayedDeletionDoesNotOverturnItsUndo", []edit{
+		{"control/tenants.go", "if !c.DryRun && max(", "if false && max("},
+	}},
+	{"tenants: a full disk never reports a rule", "TestFullDisksDoNotHoldUpHidingATenant", []edit{
+		{"node/member/tenants.go", "if disk.Full(err) {", "if disk.Full(err) && false {"},
+	}},
+	{"tenants: days that were hidden later are purged with the first", "TestATenantsRetentionHidesFirstAndPurgesOnlyItsOldDays", []edit{
+		{"control/tenantlines.go", "r.RaiseFloor(r.HiddenSince(ripe))", "if floor != 0 {\nr.RaiseFloor(r.Horizon)\n}"},
+	}},
+	{"tenants: a longer retention leaves its days waiting", "TestATenantsRetentionHidesFirstAndPurgesOnlyItsOldDays", []edit{
+		{"core/tenant/rule.go", "return w.Line >= line }); i >= 0 {", "return false }); i >= 0 {"},
+	}},
+	{"tenants: an erase takes one row too many", "TestAReopenedNameKeepsItsNewRowsAndNoneOfTheOld", []edit{
+		{"storage/compact/merge.go", "entries[0], p.Before)", "entries[0], p.Before+1)"},
+	}},
+}

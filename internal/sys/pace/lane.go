@@ -13,8 +13,6 @@ const (
 	minPieceBytes, maxPieceBytes = 16 << 10, 1 << 20
 	firstPieceBytes              = 32 << 10
 	piecesAtOnce                 = 3
-	// A fast disk needs more than that for its full speed, and gets them while requests go round its node.
-	sparedPiecesAtOnce = 8
 	// These are how much of a limited rate one piece takes.
 	// Reads get more, because a task waits for each before it asks for the next.
 	writeTime, readTime = 2 * time.Millisecond, 20 * time.Millisecond
@@ -90,9 +88,6 @@ func (l *lane) enter(ctx context.Context, class Class, bytes int64, d demand) (d
 		if class != Blocking {
 			s.spacing = time.Duration(float64(s.cost) / l.rate.limit * float64(time.Second))
 		}
-	}
-	if d.spared && l.piece(d) == maxPieceBytes {
-		s.room = sparedPiecesAtOnce * maxPieceBytes
 	}
 	l.mu.Unlock()
 	if err := l.pass(ctx, s); err != nil {

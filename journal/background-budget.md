@@ -61,3 +61,40 @@ One run after it, on a busy machine, took 0.62 s.
 | Climbing straight after a measurement | The queue had not drained, so no lateness stood out, and the limit reached 1.7 times the cap: a p99 of 245 ms | It waits for a calm, or 1.5 s |
 | Plain reads of small pieces | The kernel read up to 8 MiB ahead, so the lane saw long stalls for few bytes. `slow-source` took 4.9 times the faster source alone. | The range is asked for first: 1.5 times, in one run on a busy machine. The two rows above also came between those runs. |
 | A repair's flush as routine work | It had one processor. This was found by reading, and not timed. | It has the repair's class |
+
+## Starvation
+
+On a machine with a load average above 200, a refill of 480 MB took 185 s, and a node's write limit stayed at 2.5 MB/s for minutes after the machine had calmed.
+There were three causes. Each was reproduced in a model first (`starved_test.go`), so each figure is that change alone.
+
+| Cause | Model | Before | After | Change |
+|---|---|---|---|---|
+| A piece's time included waiting for a processor, and a late timer let only 4 ms of the limit through | Every wake-up is up to 40 ms late | 1% of the unpaced speed | 88% | A task naps and measures the lag. Pieces are excused it, and the gate makes it up |
+| Any hiccup near the supposed capacity put the limit back, so a wrong capacity was never passed | A stall of 3 s, then 30 ms every 2 s | 9 of 150 MiB/s | 116 | A hiccup well below the capacity shows noise, and for 10 s only a full disk counts |
+| Work that waits for each sync is slow on a late disk at any limit, and each cut looked like a full disk | One writer, and up to 100 ms of noise | 24% | 91% | After two cuts without a calm, pieces must pile up |
+
+| What failed | Showed |
+|---|---|
+| A floor of some share of the best speed ever seen | Rejected on paper: a disk that is capped later, as a volume is when its burst credit ends, would never be paced |
+| Taking any late request below the capacity for noise | The queue that drains after each fall counted, so the limit stopped falling back: p99 of 18 to 312 ms on capped disks. It must follow a calm |
+| Four fifths of the disk for writes too | 88% of the disk, but p99 of 240 ms at 3 MiB/s; three quarters gave 9.5 ms. Reads keep it |
+| Measuring the lag only for 0.1 s after a piece | With a lag of 200 ms the next piece came later than that: 23%, where it is now 99% |
+
+## A healing node is spared
+
+`zone-return` wants 70% of the disk and calm requests. Two thirds of the disk, less a fifth for merges, cannot give that: it measured 49%.
+But a write needs its coordinator's disk and only one of the other two. So a healing node says so in its messages, its peers coordinate, and it
+starts at nine tenths. Repair's weight went from 16 to 48. In the model that gives a heal 83 to 89% beside a merge, while its own commits have a p99 of 15 to 285 ms.
+
+Reading closed days away from such a node was built and taken out. Its sources are the ones whose reads are capped, and its own are idle.
+Saying so from the start of the process was taken out too, so that a plain restart does not change who coordinates.
+
+With both, `zone-return` on 24 nodes went from 49 to 85%.
+
+The log's own zeros were another stall: a MiB of them is a tenth of a second of a disk capped at 10 MB/s, and the largest tenant's calm p99 was 85 ms. They now shrink when they are slow.
+
+## S3
+
+A rate with three small pieces in flight would be hopeless across 30 ms, so S3 has a window. In a model of a link of 120 MiB/s, a heal gets 113 and a query's read takes
+38 ms, against 30. The first version compared for ever with the calm before the work, so S3 becoming slower by itself held the window at its narrowest.
+Taking the first late verdict at that width as the new calm failed too, at 48 ms: the wider window's requests were still draining.

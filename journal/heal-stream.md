@@ -49,7 +49,7 @@ Writes feel the quicker heal more: their worst p99 in `cells` was 10 times the c
 
 A plain copy writes four files. A test program that only creates, writes, syncs and renames files, 64 at a time in four tasks, reached 1,500 to 4,400 a second on this
 ext4 disk, on a busy machine. The heal of `parts` ran at 3,900 a second on the idle one. At 130 kB a part, 40% of a plain copy needs 7,400. So what is left is the cost of a file, and
-only fewer files would remove it. One file for a batch's slices of a day was not built: it would span shelves, and sizes are estimated from a part's share of keys.
+only fewer files would remove it. [Packs](packs.md) came later, and did.
 
 | 9 kB files, two runs | Disk writes a file | Bytes a file |
 |---|---|---|
@@ -66,6 +66,21 @@ The last would save a fifth, and was not built. Just after a wipe, creating a fi
 - **Sending a small part's whole file** sent its footer too, a third more bytes for tiny parts. The source now sends the blocks and their list.
 - **Ending a batch after five seconds** dropped three calls in four, all nearly served, because a source serves its calls side by side. The simulator has no slow reads that share a disk, and did not show it.
 - **A check that was cheap on a disk.** Each new object first reads the bucket's label, so on S3 a batch of 64 took 2.4 s of round trips in a row. Once for a batch took the delayed refill from 15.5 s to 3.4.
+
+## After packs
+
+[Performance](../docs/performance.md#hard-recoveries) has the figures that resulted. These were found by profile or in the log of batches.
+
+| Found | Change | Alone |
+|---|---|---|
+| A batch of 64 small parts spent about half its time in syncs and in checkpoints of an index that had only grown | A batch that commits frees its source, and such edits put a checkpoint off | Not timed |
+| In one second of a trace, a source's offers waited 2.2 s for the store's lock, and with more batches its reads 5.6 s. Commits queued behind them | Offers take the lock one at a time, and a call reads two parts at once from a disk, not 16 | Not timed |
+| `slow-source`: one late row that the fast source had only in its log kept 28 cells with the slow one, until a call timed out | A batch is overtaken if most of it can be had elsewhere, from parts and log together | 1.47 to 1.15 times the faster alone, one run each on a busy machine |
+| Old queries chose the slow source again and again, and waited 2 s for the hedge each time | A node that is overtaken is read last for 10 s | 13 of 16 seconds had such a query, and now 6 of 16, on an idle machine. The p99 can still be 2 s |
+| `compacted` at size 0.6: a fifth of a part of noisy rows was fetched as the whole part, 2.8 times what was missing | A part is priced by its bytes too | 2.8 to 0.88, one run each |
+
+`past-barrier` stays near 1.8 because time bounds have a grain of 15 minutes. The missed rows span about 35 at noon, and less earlier in the day, when the ratio is worse.
+Each cell's offer also carries its day's time bounds, a tenth of the receiver's CPU in `cells`. Leaving them out was not tried: the index's edit must carry them, in case the log is lost.
 
 ## Covers
 

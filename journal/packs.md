@@ -39,3 +39,17 @@ block, because the table is stored twice. Opening a packed part costs a failed `
 
 - **Two deletions at once** each saw the other's part as live, and would have left an empty pack. Each now reads the marks again after its sync, and a listing removes what a crash leaves between the two.
 - **A mark whose sync failed** stays readable and is never written. A retry therefore writes it again, even if it seems to be there.
+
+## What it gave
+
+`recover parts` at full size took 2.9 s for 2.4 GB, where a10462f took 54 s for 2.6. That is 28% of a plain copy's 3 GB/s, against 8 to 13% with a file for each part.
+`cells` went from a quarter of a10462f's time to 15%. Overlapping commits with copying landed before those runs, so they are not the pack's alone.
+
+What is left is not the disk. In a profile at a quarter of the size, the receiver spent a fifth of its CPU writing parts, an eighth on commits, and the rest on offers, plans,
+status reports and garbage. Edits of the index are made one at a time.
+
+A second run at full size, on later code, took 17.9 s. It wiped the node 15 s after the history had been merged, and in between keepers had begun to doubt a shortage
+during a backfill until it has lasted a sync interval, 15 s. That fits 15 + 2.9, but the run kept no log to show it.
+
+The reference heal took 0.34 s beside a10462f's 0.42 in the first round, and 0.45 twice beside 0.34 in the second, when a plain copy also took 0.23 to 0.25 s beside 0.17. The second had 8 MiB at the
+disk in place of 3 (18bb323), and a write p99 of 4.5 and 5.9 times the calm in place of 1.8. That was taken out again, and the result has not been timed.

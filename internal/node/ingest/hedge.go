@@ -125,7 +125,7 @@ func (r *Router) awaitOrHedge(ctx context.Context, h *hedging, arrived <-chan st
 			if r.rt.Wait(ctx, arrived, min(left, rpc.CutOffAfter)) {
 				return true
 			}
-			if last.own == nil && r.endpoint.CutOff(last.node) {
+			if last.own == nil && r.isCutOff(last.node) {
 				return false
 			}
 		}
@@ -140,6 +140,14 @@ func (r *Router) awaitOrHedge(ctx context.Context, h *hedging, arrived <-chan st
 		}
 	}
 	return r.rt.Wait(ctx, arrived, sched.Forever)
+}
+
+// isCutOff reports whether a node's zone is known to be cut off, and finds out for next time if it may be.
+func (r *Router) isCutOff(node quorum.NodeID) bool {
+	for _, witness := range r.endpoint.Witnesses(node) {
+		r.peer(witness).forwarding.ping()
+	}
+	return r.endpoint.CutOff(node)
 }
 
 // isStuck tells a fault, which needs no budget to be left, from an overload: this node's

@@ -20,13 +20,15 @@ const (
 // zoneSilences notices that a whole zone is cut off. A caller that had to find out about each
 // of its nodes by waiting for it would lose time on hundreds of requests. health.mu guards it.
 type zoneSilences struct {
-	of map[quorum.NodeID]*zoneSilence
+	of  map[quorum.NodeID]*zoneSilence
+	all []*zoneSilence
 	// replied is the uptime of the last reply from any zone.
 	replied time.Duration
 }
 
 // zoneSilence spans the calls made to a zone since its last reply.
 type zoneSilence struct {
+	nodes []quorum.NodeID
 	// called has the first nodes that were called, and first is when the last of those was.
 	called      []quorum.NodeID
 	first, last time.Duration
@@ -37,15 +39,20 @@ type zoneSilence struct {
 // SetZones tells the endpoint which zone each node is in.
 func (e *Endpoint) SetZones(nodes []quorum.Node) {
 	of, zones := make(map[quorum.NodeID]*zoneSilence, len(nodes)), map[string]*zoneSilence{}
+	var all []*zoneSilence
 	for _, n := range nodes {
 		if zones[n.Zone] == nil {
 			zones[n.Zone] = &zoneSilence{}
+			all = append(all, zones[n.Zone])
 		}
-		of[n.ID] = zones[n.Zone]
+		z := zones[n.Zone]
+		if of[n.ID] = z; !n.Forgotten && n.ID != e.self {
+			z.nodes = append(z.nodes, n.ID)
+		}
 	}
 	e.health.mu.Lock()
 	defer e.health.mu.Unlock()
-	e.health.zones.of = of
+	e.health.zones.of, e.health.zones.all = of, all
 }
 
 func (zs *zoneSilences) asked(n quorum.NodeID, now time.Duration) {
@@ -70,6 +77,36 @@ func (e *Endpoint) CutOff(n quorum.NodeID) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.zones.length(n, now)-(now-h.zones.replied) >= CutOffAfter
+}
+
+// Witnesses returns the nodes to call in order to learn whether all of n's zone, and no other, is silent.
+// There are some only if the few that have been called there have been silent for a while.
+func (e *Endpoint) Witnesses(n quorum.NodeID) (nodes []quorum.NodeID) {
+	h := &e.health
+	now := h.rt.Uptime()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	z := h.zones.of[n]
+	if z == nil || len(z.called) == 0 || len(z.nodes) < zoneWitnesses || now-z.first < CutOffAfter/2 {
+		return nil
+	}
+	for _, other := range z.nodes {
+		if len(z.called)+len(nodes) == zoneWitnesses {
+			break
+		}
+		if !slices.Contains(z.called, other) {
+			nodes = append(nodes, other)
+		}
+	}
+	if now-h.zones.replied < CutOffAfter/2 {
+		return nodes
+	}
+	for _, other := range h.zones.all {
+		if other != z && len(other.nodes) > 0 {
+			nodes = append(nodes, other.nodes[0])
+		}
+	}
+	return nodes
 }
 
 func (zs *zoneSilences) answered(n quorum.NodeID, now time.Duration) {

@@ -71,6 +71,8 @@ type report struct {
 	// Kept is what it lacks as a keeper, and Shelves counts those that name it, as a keeper or a former one.
 	Kept    keep.Backlog
 	Shelves int
+	// Backfilling says that it is taking many late rows.
+	Backfilling bool
 	// Surplus is the size of what it holds and does not own.
 	Surplus int64
 	BytesIn int64
@@ -98,6 +100,7 @@ func (a *Admin) serveReport(ctx context.Context, req *reportRequest) (*report, e
 		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, DiskError: stats.DiskError,
 	}
 	r.CertificateExpiry, r.Authorities = max(a.cfg.Credentials.Expiry().Unix(), 0), a.cfg.Credentials.Authorities()
+	r.Backfilling = a.cfg.Store.Backfilling(a.cfg.View.History().Open)
 	if stats.Quarantined > 0 {
 		r.Quarantined = a.quarantined()
 	}

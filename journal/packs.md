@@ -48,8 +48,9 @@ block, because the table is stored twice. Opening a packed part costs a failed `
 What is left is not the disk. In a profile at a quarter of the size, the receiver spent a fifth of its CPU writing parts, an eighth on commits, and the rest on offers, plans,
 status reports and garbage. Edits of the index are made one at a time.
 
-A second run at full size, on later code, took 17.9 s. It wiped the node 15 s after the history had been merged, and in between keepers had begun to doubt a shortage
-during a backfill until it has lasted a sync interval, 15 s. That fits 15 + 2.9, but the run kept no log to show it.
+A second run at full size, on later code, took 17.9 s. The first guess was the write limit, and was wrong. A smaller run's log showed 14 s with no batch at all.
+Keepers had begun to doubt a shortage during a backfill until it had lasted 15 s, and a trickle of late rows counts as a backfill. A member with only two other
+holders now believes it at once. A story of that took 15.1 s, and takes under 5. The full size has not been run since.
 
 The reference heal took 0.34 s beside a10462f's 0.42 in the first round, and 0.45 twice beside 0.34 in the second, when a plain copy also took 0.23 to 0.25 s beside 0.17. The second had 8 MiB at the
 disk in place of 3 (18bb323), and a write p99 of 4.5 and 5.9 times the calm in place of 1.8. That was taken out again, and the result has not been timed.

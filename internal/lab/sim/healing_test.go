@@ -52,3 +52,21 @@ func TestRequestsGoRoundAHealingMember(t *testing.T) {
 		}
 	}, nodes(9), settled, func(s *sim.Settings) { s.SeriesPerTenant = 2 })
 }
+
+func TestAWipedNodeOfThreeIsRefilledAtOnceWhileLateRowsArrive(t *testing.T) {
+	play(t, func(s *story) {
+		s.missDays(10)
+		s.awaitHealed()
+		s.Sleep(time.Minute)
+		s.c.Kill()
+		s.c.Wipe()
+		s.saveHours(0, 3)
+		for day := range 20 {
+			s.NoError(s.Write(s.a, s.NewRows(s.World.Now().AddDate(0, 0, -3-day), s.Series...)))
+		}
+		s.True(s.a.Node.Store.Backfilling(s.a.Node.View.History().Open))
+		began := s.World.Now()
+		s.awaitHealed()
+		s.Less(s.World.Now().Sub(began), 5*time.Second)
+	}, idleCompactor, func(s *sim.Settings) { s.Tuning.SyncInterval, s.Tuning.BlockBytes = 15*time.Second, 200 })
+}

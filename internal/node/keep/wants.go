@@ -100,6 +100,8 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 			busy = include(busy, rec.Holders()...)
 		}
 	}
+	// A member with only two other holders need not wait to believe a shortage: no late answer could bring a third copy.
+	certain := seated && len(h.answers) < quorum.Replicas
 	for _, d := range supply {
 		want := fetch.Want{Day: d.Day, Within: h.Keys, Unvouched: !seated}
 		var copies extent.Tally
@@ -118,7 +120,7 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 			}
 			want.Holders = append(want.Holders, a.node)
 			atRest := !slices.Contains(busy, a.node)
-			if atRest {
+			if atRest || certain {
 				settled = settled.Union(theirs.Subtract(a.newest.On(d.Day)))
 			}
 			if atRest || h.impatient {

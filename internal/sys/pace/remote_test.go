@@ -35,9 +35,9 @@ func onS3(t *testing.T, link disk, added time.Duration) (speed float64, median t
 				}
 			})
 		}
-		n.sleep(20 * time.Second)
+		n.sleep(8 * time.Second)
 		reads = nil
-		speeds, _ := n.watch(20 * time.Second)
+		speeds, _ := n.watch(4 * time.Second)
 		slices.Sort(reads)
 		speed, median = speeds[pace.TwoCopies], reads[len(reads)/2]
 	})

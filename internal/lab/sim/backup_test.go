@@ -1,0 +1,204 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+)
+
+// Each backup in these stories is checked against the ledger.
+
+func (s *story) backUp(via *sim.Host, to place.Place, want place.State) place.Summary {
+	made, err := s.Backup(via, to)
+	s.NoError(err)
+	s.Equal(want, made.State, "%v", made.Gaps)
+	return made
+}
+
+func (s *story) restore(via *sim.Host, from place.Place) (bytes int64) {
+	restored, err := s.Restore(via, from)
+	s.NoError(err)
+	return restored.Bytes
+}
+
+func TestABackupHasWhatTheNodeThatIsCalledHasMissed(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.drop(replication(s.c))
+		s.drop(fetches(s.c))
+		s.save(s.a)
+		s.a.Kill()
+		s.a.Isolate()
+		s.backUp(s.c, s.NewPlace(), place.Whole)
+	})
+}
+
+func TestABackupThatTwoMembersCannotVouchForIsPartial(t *testing.T) {
+	play(t, func(s *story) {
+		at := s.NewPlace()
+		s.save(s.a)
+		s.cut(s.c, s.a, s.b)
+		s.save(s.a)
+		s.Positive(s.backUp(s.c, at, place.Partial).Bytes, "it has what c holds")
+		_, err := s.Restore(s.a, at)
+		s.ErrorContains(err, "is partial")
+
+		s.Go(func() {
+			s.Sleep(10 * time.Second)
+			s.heal()
+		})
+		s.backUp(s.c, at, place.Whole)
+	})
+}
+
+func TestABackupNamesADoubt(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.saveOnlyOnAAndB()
+		s.loseDisks(s.a, s.b)
+		s.backUp(s.c, s.NewPlace(), place.Partial)
+	}, noSeals)
+}
+
+func TestABackupNamesAHoleUnlessThePlaceHasItsRows(t *testing.T) {
+	play(t, func(s *story) {
+		earlier := s.NewPlace()
+		s.saveParts(2, s.Hosts...)
+		s.backUp(s.a, earlier, place.Whole)
+		s.loseEveryPart()
+		s.Await("there is a hole", func() bool { return len(s.Holes(s.a).Holes) > 0 })
+		s.save(s.a)
+		s.Empty(s.backUp(s.a, earlier, place.Whole).Gaps)
+		s.backUp(s.a, s.NewPlace(), place.Partial)
+		s.False(s.Status(s.a).ThreeCopies, "a backup is no copy")
+
+		s.NoError(s.Accept(s.a, admin.AcceptRequest{All: true, Reason: "lost"}))
+		s.Sleep(time.Second)
+		s.NotEmpty(s.backUp(s.a, s.NewPlace(), place.Whole).Gaps)
+	}, partsOnly)
+}
+
+func TestABackupReadsClosedDaysFromTheLastKeeper(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		s.saveLate(s.a)
+		s.save(s.a)
+		s.x.Isolate()
+		s.y.Isolate()
+		s.backUp(s.b, s.NewPlace(), place.Whole)
+	})
+}
+
+func TestALaterBackupCopiesOnlyNewRowsOfAMergedPart(t *testing.T) {
+	play(t, func(s *story) {
+		at, day := s.NewPlace(), s.World.Now().AddDate(0, 0, -2).Truncate(24*time.Hour)
+		saveHours := func(from, to int) {
+			for hour := from; hour < to; hour++ {
+				var made []*sim.Row
+				for range 60 {
+					made = append(made, s.NewRows(day.Add(time.Duration(hour)*time.Hour+s.World.Between(0, time.Hour-1)), s.Series[:5]...)...)
+				}
+				s.NoError(s.Write(s.a, made))
+			}
+			s.Sleep(time.Second)
+			for _, h := range s.Hosts {
+				s.NoError(h.Flush())
+			}
+			s.compact(s.Hosts...)
+		}
+		saveHours(0, 8)
+		first := s.backUp(s.a, at, place.Whole)
+		saveHours(8, 24)
+		s.Len(s.a.Parts(), 1)
+		grown := s.backUp(s.a, s.NewPlace(), place.Whole).Bytes - first.Bytes
+		s.Less(s.backUp(s.a, at, place.Whole).Copied, grown*13/10)
+		s.Zero(s.backUp(s.a, at, place.Whole).Copied)
+	}, idleCompactor)
+}
+
+func TestARestoreFillsAHoleInClosedDaysWithAKeeperAway(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		at := s.NewPlace()
+		s.handOver()
+		s.backUp(s.a, at, place.Whole)
+		s.Zero(s.restore(s.a, at), "the cluster lacks nothing")
+		s.loseEveryPart()
+		s.Await("there is a hole", func() bool { return len(s.Holes(s.a).Holes) > 0 })
+		s.z.Isolate()
+		s.Positive(s.restore(s.a, at))
+		s.whole(s.a)
+		s.unaided()
+	})
+}
+
+func TestARestoreNeedsTwoOwners(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		at := s.NewPlace()
+		s.handOver()
+		s.backUp(s.a, at, place.Whole)
+		s.loseEveryPart()
+		s.starve(s.y, s.z)
+		lift := s.drop(func(p simnet.Packet) bool { return p.Method == "salvage.install" && p.To != s.x.Addr && !p.Reply })
+		_, err := s.Restore(s.a, at)
+		s.Error(err)
+		lift()
+		s.Sleep(10 * time.Second)
+		s.Positive(held(s.x))
+		s.Positive(s.restore(s.a, at), "one copy is not enough to resume from")
+		s.Positive(held(s.y))
+		s.unaided()
+	})
+}
+
+func TestTheMembersKnowRestoredRowsAtOnce(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		at := s.NewPlace()
+		s.handOver()
+		s.backUp(s.a, at, place.Whole)
+		writes := known(s.a)
+		s.drop(func(p simnet.Packet) bool { return p.Method == "keep.inventory" })
+		s.loseEveryPart()
+		s.wipeTogether(s.a, s.b, s.c)
+		s.awaitAllProven()
+		s.Zero(known(s.a))
+		s.restore(s.x, at)
+		s.Equal(writes, known(s.a))
+	}, noSeals)
+}
+
+func TestBackupsWhileNodesFailAndRowsMove(t *testing.T) {
+	play(t, func(s *story) {
+		at := s.NewPlace()
+		stop := s.StartClients()
+		for round := range 12 {
+			victim := s.Hosts[1+round%(len(s.Hosts)-1)]
+			struck := s.Go(func() {
+				s.Sleep(s.World.Between(0, 100*time.Millisecond))
+				[]func(){victim.Kill, victim.Isolate, victim.PowerCut}[round%3]()
+			})
+			s.backUp(s.Hosts[0], at, place.Whole)
+			struck()
+			s.Sleep(s.World.Between(0, 3*time.Second))
+			s.heal()
+			victim.AwaitServing()
+			s.Sleep(2 * time.Second)
+		}
+		stop()
+		s.backUp(s.Hosts[0], at, place.Whole)
+		s.Converge()
+		for _, h := range s.Hosts {
+			s.NoError(h.Flush())
+		}
+		s.Sleep(time.Second)
+		s.loseEveryPart()
+		s.restore(s.Hosts[0], at)
+		s.unaided()
+	}, nodes(6), busyStore, restless, partsOnly, func(s *sim.Settings) {
+		s.Tenants, s.SeriesPerTenant, s.BatchRows, s.LateChance, s.MaxLate = 3, 12, 8, 0.3, 72*time.Hour
+		s.Policy.ShelfBytes, s.Policy.StandInAfter = 2000, 2*time.Second
+	})
+}

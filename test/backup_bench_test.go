@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"os"
 	"os/exec"
@@ -94,7 +95,7 @@ func BenchmarkBackupRate(b *testing.B) {
 	r := newRig(b, 3)
 	r.fill()
 	for range 3 {
-		at, empty := b.TempDir(), newRig(b, 3)
+		at, plainly, empty := b.TempDir(), b.TempDir(), newRig(b, 3)
 		rate := func(run func()) float64 {
 			require.NoError(b, harness.Evict(filepath.Dir(at)))
 			began := time.Now()
@@ -104,16 +105,15 @@ func BenchmarkBackupRate(b *testing.B) {
 		plain := func(copies string) func() {
 			return func() {
 				const script = `for i in $3; do (cp -r --reflink=never "$1" "$2/$i" && sync "$2/$i"/*) & done; wait`
-				to := b.TempDir()
-				succeed(b, exec.Command("sh", "-c", script, "sh", at, to, copies))
-				b.Cleanup(func() { require.NoError(b, os.RemoveAll(to)) })
+				succeed(b, exec.Command("sh", "-c", script, "sh", at, plainly, copies))
 			}
 		}
 		backup := rate(func() { r.backUp(at) })
-		one, three := rate(plain("1")), rate(plain("1 2 3"))
+		one, three := rate(plain("1")), rate(plain("2 3 4"))
+		require.NoError(b, os.RemoveAll(plainly))
 		restore := rate(func() { empty.run("restore", at) })
 		b.Logf("%d MB, in MB/s: backup %.0f, one copy %.0f; restore %.0f, three copies %.0f", harness.DirBytes(at)/1e6, backup, one, restore, three)
-		require.NoError(b, empty.Close())
+		require.NoError(b, errors.Join(empty.Close(), os.RemoveAll(filepath.Dir(empty.Nodes[0].Dir)), os.RemoveAll(at)))
 	}
 }
 

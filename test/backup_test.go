@@ -1,18 +1,27 @@
 package test
 
 import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // threeDays is a workload whose steps of 5 minutes begin three days ago. Its 864th is in the last hour.
@@ -38,6 +47,24 @@ func (f *fixture) verifyRows() {
 	rows, err := f.d.Verify(f.ctx)
 	f.must(err)
 	require.Equal(f.t, f.d.Ledger.Rows(), rows)
+}
+
+// interruptRestore ends a restore once it has given a quarter of the backup.
+func (f *fixture) interruptRestore(at string) {
+	b, err := bucket.Open(at, "", f.t.TempDir())
+	f.must(err)
+	from := place.Place{Runtime: sched.Real, Bucket: b}
+	newest, _, err := from.Choose(f.ctx, "")
+	f.must(err)
+	ctx, interrupt := context.WithCancel(f.ctx)
+	defer interrupt()
+	everything := backup.Request{MinTime: math.MinInt64, MaxTime: math.MaxInt64}
+	_, err = backup.Restore(ctx, from, f.peers[0].Admin.Backups(), everything, func(bytes int64) {
+		if bytes > newest.Bytes/4 {
+			interrupt()
+		}
+	})
+	require.ErrorContains(f.t, err, "resumes if it is run again")
 }
 
 func TestBackupAndRestoreIntoAnotherCluster(t *testing.T) {
@@ -67,11 +94,57 @@ func backUpAndRestore(t *testing.T, at string) {
 	refuse(t, other.operator("restore", at, "--tenant=nobody"), "no rows of the tenant")
 	f.must(other.victim.Kill(f.ctx))
 	other.d.Client.Use(harness.URLs(other.peers...)...)
-	midway := time.Now().Add(-36 * time.Hour).Unix()
-	succeed(t, other.operator("restore", at, "--to", strconv.FormatInt(midway, 10)))
-	require.Positive(t, ask[backup.Restored](other, "restore", at).Bytes)
+	other.interruptRestore(at)
+	resumed := ask[backup.Restored](other, "restore", at)
+	require.Positive(t, resumed.Bytes)
+	require.Less(t, resumed.Bytes, second.Bytes*9/10)
+	require.True(t, slices.IsSortedFunc(resumed.Days, func(a, b extent.Day) int { return int(b - a) }), "newest first")
 	other.verifyRows()
 	require.Zero(t, ask[backup.Restored](other, "restore", at).Bytes)
+}
+
+func TestRestoreOfOneTenantOrSomeHours(t *testing.T) {
+	const deleted, neighbour, third = "svc-5121", "svc-20830", "third" // the first two share their keys
+	f := start(t, harness.Config{}, uneven)
+	at, day := t.TempDir(), time.Now().Add(-72*time.Hour).Truncate(24*time.Hour)
+	hour := func(h int) time.Time { return day.Add(time.Duration(h) * time.Hour) }
+	for _, name := range []string{deleted, neighbour, third} {
+		for h := 0; h < 48; h += 8 {
+			line := fmt.Sprintf(`{"metric":{"__name__":"m"},"values":[%d],"timestamps":[%d]}`, h, hour(h).UnixMilli())
+			req, err := http.NewRequestWithContext(f.ctx, http.MethodPost, f.peers[0].URL+"/api/v1/import", strings.NewReader(line))
+			f.must(err)
+			req.Header.Set(tenant.Header, name)
+			resp, err := http.DefaultClient.Do(req)
+			f.must(err)
+			f.must(resp.Body.Close())
+			require.Less(t, resp.StatusCode, 300)
+		}
+	}
+	before := string(ask[place.Summary](f, "backup", "create", at).ID)
+	succeed(t, f.operator("tenants", "delete", deleted, "--reason=asked to"))
+	succeed(t, f.operator("backup", "create", at))
+	refuse(t, f.operator("restore", at, "--tenant", deleted), "this cluster has deleted")
+	refuse(t, f.operator("restore", at, "--tenant="), "is not a tenant name")
+
+	other := f.another(3)
+	requireRows := func(want ...int) {
+		t.Helper()
+		got := make([]int, len(want))
+		for i, name := range []string{deleted, neighbour, third} {
+			f.must(other.d.Client.Export(f.ctx, other.victim.URL, name, "m", day.UnixMilli(), hour(48).UnixMilli(), func(s *loadgen.Series) error {
+				got[i] += len(s.Times)
+				return nil
+			}))
+		}
+		require.Equal(t, want, got)
+	}
+	succeed(t, other.operator("restore", at, "--tenant", neighbour, "--from", hour(8).Format(time.RFC3339), "--to", hour(24).Format(time.RFC3339)))
+	requireRows(0, 3, 0)
+	require.Contains(t, succeed(t, other.operator("restore", at, "--backup", before)), "Left out the rows that were deleted")
+	requireRows(0, 6, 6)
+	refuse(t, other.operator("restore", at, "--tenant", deleted), "--include-deleted")
+	succeed(t, other.operator("restore", at, "--tenant", deleted, "--include-deleted"))
+	requireRows(6, 6, 6)
 }
 
 func TestABackupFillsAHole(t *testing.T) {

@@ -19,6 +19,8 @@ type restoreCmd struct {
 	Tenant *string  `placeholder:"NAME" help:"Restore only this tenant."`
 	From   timeFlag `placeholder:"TIME" help:"Restore only rows from this time (RFC 3339 or Unix seconds)."`
 	To     timeFlag `placeholder:"TIME" help:"Restore only rows up to this time."`
+
+	IncludeDeleted bool `help:"Into another cluster, also restore the rows of tenants that were deleted."`
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error {
@@ -43,7 +45,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 }
 
 func (c *restoreCmd) request() (backup.Request, error) {
-	req := backup.Request{Backup: c.Backup, MinTime: math.MinInt64, MaxTime: math.MaxInt64}
+	req := backup.Request{Backup: c.Backup, MinTime: math.MinInt64, MaxTime: math.MaxInt64, IncludeDeleted: c.IncludeDeleted}
 	if c.Tenant != nil { // an empty name, as from an unset variable, must not restore everyone
 		req.Tenant = *c.Tenant
 		if err := tenant.Check(req.Tenant); err != nil {

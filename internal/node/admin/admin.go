@@ -88,7 +88,7 @@ func New(cfg Config) *Admin {
 	a.overview = cache[control.Overview]{rt: cfg.Runtime, ask: a.askControl, lifetime: overviewLifetime}
 	a.summary = cache[summary]{rt: cfg.Runtime, ask: a.summarize, lifetime: summaryLifetime}
 	summaryMethod.Handle(cfg.Endpoint, a.serveSummary)
-	pingMethod.Handle(cfg.Endpoint, func(context.Context, *empty) (*empty, error) { return &empty{}, nil })
+	ask.Ping.Handle(cfg.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	rollMethod.Handle(cfg.Endpoint, a.serveRoll)
 	reportMethod.Handle(cfg.Endpoint, a.serveReport)
 	partsMethod.Handle(cfg.Endpoint, a.serveParts)

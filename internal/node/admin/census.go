@@ -37,7 +37,6 @@ const (
 
 var (
 	rollMethod   = rpc.NewMethod[empty, presence]("admin.roll")
-	pingMethod   = rpc.NewMethod[empty, empty]("admin.ping")
 	reportMethod = rpc.NewMethod[reportRequest, report]("admin.report")
 )
 

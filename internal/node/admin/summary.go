@@ -72,7 +72,7 @@ func (a *Admin) summarize(ctx context.Context) (*summary, error) {
 		if a.cfg.View.Suspect(n.ID) {
 			continue
 		}
-		if _, err := ask.One(ctx, a.peers, pingMethod, n.ID, &empty{}, pingTimeout); err != nil {
+		if _, err := ask.One(ctx, a.peers, ask.Ping, n.ID, &struct{}{}, pingTimeout); err != nil {
 			continue
 		}
 		if s, err := ask.One(ctx, a.peers, summaryMethod, n.ID, &empty{}, summaryTimeout); err == nil {

@@ -77,12 +77,14 @@ func errStranger(other string, own quorum.ClusterID) error {
 // reuse chooses the files that no expiry up to the listing's floor deletes: those of the
 // newest finished backup, and any that were written since the floor, as by an interrupted one.
 func (d *Draft) reuse(ctx context.Context, l *listing) error {
-	base, err := d.base(ctx, l)
+	base, err := d.place.latest(ctx, l)
 	if err != nil {
 		return err
+	} else if base.Cluster.Differs(d.manifest.Cluster) {
+		return errStranger(base.Cluster.String(), d.manifest.Cluster)
 	}
-	files, listed := base, map[string]bool{}
-	for _, f := range base {
+	files, listed := base.Files, map[string]bool{}
+	for _, f := range files {
 		listed[f.Name] = true
 	}
 	for _, name := range l.names {
@@ -100,25 +102,6 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 	})
 	d.floor, d.manifest.Files = l.floor, slices.DeleteFunc(files, func(f File) bool { return f.Extent.IsEmpty() })
 	return err
-}
-
-// base returns the files of the newest finished backup whose manifest is intact.
-func (d *Draft) base(ctx context.Context, l *listing) ([]File, error) {
-	for _, id := range slices.Backward(l.backups) {
-		if !l.finished(id) {
-			continue
-		}
-		switch m, err := d.place.manifest(ctx, l, id); {
-		case errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist):
-		case err != nil:
-			return nil, err
-		case m.Cluster != d.manifest.Cluster:
-			return nil, errStranger(m.Cluster.String(), d.manifest.Cluster)
-		default:
-			return m.Files, nil
-		}
-	}
-	return nil, nil
 }
 
 // describe completes f from its footer. It leaves the extent empty if the file is of no use.
@@ -218,9 +201,9 @@ func RootClaim(id lineage.PartID, writes extent.Extent, from string) lineage.Cla
 }
 
 // Finish makes the backup one that can be restored.
-func (d *Draft) Finish(ctx context.Context, gaps []Gap) (Summary, error) {
+func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut) (Summary, error) {
 	p, m := d.place, &d.manifest
-	m.Gaps, m.Files = gaps, withoutRedundant(m.Files)
+	m.Gaps, m.Cuts, m.Files = gaps, cuts, withoutRedundant(m.Files)
 	encoded, err := m.encode()
 	if err == nil {
 		err = p.Bucket.Sync()

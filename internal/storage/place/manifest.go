@@ -43,6 +43,14 @@ type Manifest struct {
 	Gaps    []Gap      `json:"gaps" cbor:"5,keyasint"`
 	// Files are sorted by day.
 	Files []File `json:"files" cbor:"6,keyasint"`
+	Cuts  []Cut  `json:"cuts" cbor:"7,keyasint"`
+}
+
+// Cut says that the cluster had deleted a tenant's rows before a time. Files may still have them.
+type Cut struct {
+	Tenant string `json:"tenant" cbor:"1,keyasint"`
+	// Before is math.MaxInt64 if the whole tenant was deleted.
+	Before int64 `json:"before" cbor:"2,keyasint"`
 }
 
 // File is a part in a place. It has every row of its Extent, and may have others.

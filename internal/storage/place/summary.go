@@ -152,6 +152,32 @@ func (p Place) Choose(ctx context.Context, named string) (Summary, *Manifest, er
 	return s, m, nil
 }
 
+// Cuts returns the latest that the place has heard of the cluster's deletions. They apply to older backups too.
+func (p Place) Cuts(ctx context.Context) ([]Cut, error) {
+	l, err := p.list(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m, err := p.latest(ctx, l)
+	if err != nil {
+		return nil, err
+	}
+	return m.Cuts, nil
+}
+
+// latest returns the newest intact manifest of a finished backup, or an empty one.
+func (p Place) latest(ctx context.Context, l *listing) (*Manifest, error) {
+	for _, id := range slices.Backward(l.backups) {
+		if !l.finished(id) {
+			continue
+		}
+		if m, err := p.manifest(ctx, l, id); !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+			return m, err
+		}
+	}
+	return new(Manifest), nil
+}
+
 func (l *listing) newest() (ID, error) {
 	for _, id := range slices.Backward(l.backups) {
 		if l.finished(id) {

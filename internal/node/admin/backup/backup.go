@@ -46,6 +46,7 @@ type Cluster interface {
 type Outline struct {
 	Cluster quorum.ClusterID
 	Horizon extent.Day
+	Cuts    []place.Cut
 	// Shards tile all keys.
 	Shards []extent.Range
 }

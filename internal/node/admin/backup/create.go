@@ -60,7 +60,7 @@ func Create(ctx context.Context, from Cluster, to place.Place, progress Progress
 		if err != nil {
 			return place.Summary{}, err
 		}
-		if summary, err := draft.Finish(ctx, gaps); !errors.Is(err, place.ErrOvertaken) {
+		if summary, err := draft.Finish(ctx, gaps, outline.Cuts); !errors.Is(err, place.ErrOvertaken) {
 			return summary, err
 		}
 	}

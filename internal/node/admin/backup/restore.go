@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync"
 
@@ -26,6 +27,8 @@ type Request struct {
 	Backup, Tenant string
 	// MinTime and MaxTime are inclusive Unix milliseconds.
 	MinTime, MaxTime int64
+	// IncludeDeleted asks for the rows that the backed-up cluster had deleted too.
+	IncludeDeleted bool
 }
 
 // Restored is the report of a restore.
@@ -37,6 +40,8 @@ type Restored struct {
 	// Days were restored, or the cluster had them. Expired are older than it keeps.
 	Days    []extent.Day `json:"days"`
 	Expired []extent.Day `json:"days_expired"`
+	// Cuts are the deletions whose rows were left out.
+	Cuts []place.Cut `json:"left_out,omitempty"`
 }
 
 // restoration is one restore under way.
@@ -66,14 +71,19 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	if err != nil {
 		return Restored{}, err
 	}
+	sameCluster := outline.Cluster == manifest.Cluster
+	cuts, err := req.cuts(ctx, from, outline, sameCluster)
+	if err != nil {
+		return Restored{}, err
+	}
 	summary.Damage = nil
 	rt := from.Runtime
 	r := &restoration{rt: rt, from: from, to: to, progress: progress, turns: sched.NewSemaphore(rt, slicesAtOnce)}
-	r.report = Restored{Backup: summary, Days: []extent.Day{}, Expired: []extent.Day{}}
+	r.report = Restored{Backup: summary, Days: []extent.Day{}, Expired: []extent.Day{}, Cuts: cuts}
 	days := sched.NewGroup(rt)
 	for _, files := range slices.Backward(place.ByDay(manifest.Files)) {
 		day := files[0].Day
-		sel := newSelection(req, day, outline.Cluster == manifest.Cluster)
+		sel := newSelection(req, day, sameCluster, cuts)
 		switch files = sel.among(files); {
 		case len(files) == 0 || r.failure.Err() != nil:
 		case day < outline.Horizon:
@@ -93,6 +103,26 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 		return r.report, fmt.Errorf("backup %s has no rows of the tenant %q at those times", summary.ID, req.Tenant)
 	}
 	return r.report, nil
+}
+
+// cuts returns the deletions that the restore must apply. A cluster applies its own to whatever it is given.
+func (req Request) cuts(ctx context.Context, from place.Place, to *Outline, sameCluster bool) ([]place.Cut, error) {
+	hidesAll := func(c place.Cut) bool {
+		return c.Tenant == req.Tenant && (c.Before > req.MaxTime || c.Before == math.MaxInt64)
+	}
+	switch {
+	case slices.ContainsFunc(to.Cuts, hidesAll):
+		return nil, fmt.Errorf("this cluster has deleted those rows of %q, and would hide them; see `stemma tenants`", req.Tenant)
+	case sameCluster && req.IncludeDeleted:
+		return nil, errors.New("a cluster hides the rows that it has deleted; restore them into another")
+	case sameCluster || req.IncludeDeleted:
+		return nil, nil
+	}
+	cuts, err := from.Cuts(ctx)
+	if slices.ContainsFunc(cuts, hidesAll) {
+		return nil, fmt.Errorf("those rows of %q were deleted; to have them all the same, add --include-deleted", req.Tenant)
+	}
+	return slices.DeleteFunc(cuts, func(c place.Cut) bool { return req.Tenant != "" && c.Tenant != req.Tenant }), err
 }
 
 // among returns the files that may have selected rows. One that has no rows at all still has writes, which a hole may need.
@@ -150,6 +180,10 @@ func (r *restoration) giveFile(ctx context.Context, sel selection, f place.File,
 		return given, err
 	}
 	footer := reader.Footer()
+	tenants := sel.kept(footer.Tenants)
+	if len(tenants) == 0 && sel.salt != 0 {
+		return given, nil
+	}
 	for _, run := range r.intactRuns(reader, buf, footer.BlocksIn(writes.Hull())) {
 		inRun := writes.Clip(part.KeysOf(run))
 		if inRun.IsEmpty() {
@@ -157,7 +191,6 @@ func (r *restoration) giveFile(ctx context.Context, sel selection, f place.File,
 		}
 		blocks, raw, err := sel.cut(f.Name, run, buf[run[0].Offset:][:part.Bytes(run)], footer.Tenants)
 		if err == nil {
-			tenants := slices.DeleteFunc(slices.Clone(footer.Tenants), func(t string) bool { return !sel.keeps(t) })
 			err = r.give(ctx, place.Slice{Day: f.Day, Extent: inRun, Tenants: tenants, Blocks: blocks}, raw)
 		}
 		if err != nil {
@@ -226,6 +259,9 @@ func (r Restored) Print(w io.Writer) {
 	}
 	if n := len(r.Expired); n > 0 {
 		fmt.Fprintf(w, "Left out the days from %v to %v, which are older than the cluster's --retention.\n", r.Expired[n-1], r.Expired[0])
+	}
+	if len(r.Cuts) > 0 {
+		fmt.Fprintf(w, "Left out the rows that were deleted, or past their tenant's retention. Tenants with such rows: %d (see --json).\n", len(r.Cuts))
 	}
 	r.Backup.PrintFaults(w)
 }

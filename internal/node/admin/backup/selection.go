@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
 // selection is which of one day's rows a restore gives, and under which write ids.
@@ -22,16 +23,26 @@ type selection struct {
 	// tenant is empty for all.
 	tenant           string
 	minTime, maxTime int64
+	// cuts has, for each tenant that was deleted, the time before which its rows are left out.
+	cuts map[string]int64
 	// salt is what new ids are derived with, or 0 if the ids stay.
 	salt uint64
 }
 
-func newSelection(req Request, day extent.Day, sameCluster bool) selection {
+func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cut) selection {
 	s := selection{tenant: req.Tenant, minTime: max(req.MinTime, day.Start()), maxTime: min(req.MaxTime, day.End())}
 	if sameCluster && s.minTime == day.Start() && s.maxTime == day.End() {
 		return s
 	}
-	s.salt = max(xxh3.HashString(fmt.Sprintf("%q %d %d", s.tenant, s.minTime, s.maxTime)), 1)
+	s.cuts = map[string]int64{}
+	description := fmt.Appendf(nil, "%q %d %d", s.tenant, s.minTime, s.maxTime)
+	for _, c := range cuts {
+		if c.Before > s.minTime && (s.tenant == "" || s.tenant == c.Tenant) {
+			s.cuts[c.Tenant] = min(c.Before, s.maxTime+1)
+			description = fmt.Appendf(description, " %q %d", c.Tenant, s.cuts[c.Tenant])
+		}
+	}
+	s.salt = max(xxh3.Hash(description), 1)
 	return s
 }
 
@@ -58,15 +69,27 @@ func (s selection) writes(old extent.Extent) extent.Extent {
 	return extent.UnionAll(spans...)
 }
 
-// keeps reports whether a tenant's rows are selected. Under the old ids, that includes any tenant that shares the keys.
-func (s selection) keeps(tenant string) bool {
-	return s.tenant == "" || s.tenant == tenant || (s.salt == 0 && rows.TenantRange(tenant) == s.keys())
+// from returns the time from which a tenant's rows are selected, which is after maxTime if none are.
+// Under the old ids, the rows of a tenant that shares the selected one's keys go with them.
+func (s selection) from(tenant string) int64 {
+	if s.tenant != "" && s.tenant != tenant && (s.salt != 0 || rows.TenantRange(tenant) != s.keys()) {
+		return s.maxTime + 1
+	}
+	if before, ok := s.cuts[tenant]; ok {
+		return before
+	}
+	return s.minTime
 }
 
-// keepsAll reports whether a block can be given as it is. tenants are those of its part.
+// kept returns those of the tenants that may have selected rows.
+func (s selection) kept(tenants []string) []string {
+	return slices.DeleteFunc(slices.Clone(tenants), func(t string) bool { return s.from(t) > s.maxTime })
+}
+
+// keepsAll reports whether a block can be given as it is, going by the tenants that it may have.
 func (s selection) keepsAll(b part.Block, tenants []string) bool {
-	unwanted := func(tenant string) bool { return !s.keeps(tenant) && rows.TenantRange(tenant).Overlaps(b.Keys) }
-	return b.Rows == 0 || (s.minTime <= b.MinTime && b.MaxTime <= s.maxTime && !slices.ContainsFunc(tenants, unwanted))
+	unwanted := func(t string) bool { return b.MinTime < s.from(t) && rows.TenantRange(t).Overlaps(b.Keys) }
+	return b.Rows == 0 || (b.MaxTime <= s.maxTime && !slices.ContainsFunc(tenants, unwanted))
 }
 
 // cut returns blocks, and their bytes, that have only the selected rows of some adjacent blocks.
@@ -100,8 +123,8 @@ func (s selection) addRows(w *part.Writer, name string, b part.Block, raw []byte
 	var samples rows.Samples
 	for i := range contents.Len() {
 		series, err := names.Borrow(contents, i)
-		if err == nil && s.keeps(series.Tenant) {
-			if err = contents.Samples(i, s.minTime, s.maxTime, &samples); err == nil {
+		if err == nil && s.from(series.Tenant) <= s.maxTime {
+			if err = contents.Samples(i, s.from(series.Tenant), s.maxTime, &samples); err == nil {
 				err = w.Add(series, &samples)
 			}
 		}

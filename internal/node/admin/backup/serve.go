@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -22,8 +21,6 @@ import (
 )
 
 const (
-	// readTimeout is how long a holder may take. Its reads wait behind all other work.
-	readTimeout = time.Minute
 	// maxSiftedShare is the largest share of a part's time that is worth decoding the part to pick out.
 	// It is higher than for a repair, because a backup keeps what it copies twice.
 	maxSiftedShare = 0.95
@@ -56,6 +53,11 @@ func (s *Server) Outline(context.Context, *salvage.Empty) (*Outline, error) {
 		return nil, err
 	}
 	outline := &Outline{Cluster: s.peers.Endpoint.Cluster(), Horizon: view.Horizon()}
+	for _, rule := range view.Tenants().All() {
+		if rule.From() > math.MinInt64 {
+			outline.Cuts = append(outline.Cuts, place.Cut{Tenant: rule.Name, Before: rule.From()})
+		}
+	}
 	unplaced := extent.Ranges{extent.All}
 	for _, rec := range view.Table() {
 		outline.Shards, unplaced = append(outline.Shards, rec.Keys), unplaced.Subtract(extent.Ranges{rec.Keys})
@@ -84,7 +86,7 @@ func (s *Server) Read(ctx context.Context, need *query.Need) (*Slices, error) {
 	}
 	reasons := []string{"no node that answered holds some writes that may have been saved; see `stemma holes`"}
 	for _, n := range slices.Concat(likely, unlikely) {
-		reply, err := ask.One(ctx, s.peers, read, n, need, readTimeout)
+		reply, err := ask.Long(ctx, s.peers, read, n, need)
 		if err != nil {
 			reasons = append(reasons, fmt.Sprintf("%s: %v", n, err))
 		} else if len(reply.Slices) > 0 {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -16,9 +15,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
-
-// callTimeout is how long one call to an owner may take. A restore's rows wait behind all other work.
-const callTimeout = time.Minute
 
 var (
 	compare = rpc.NewMethod[Inventory, Shortfall]("salvage.compare")
@@ -80,13 +76,20 @@ func (r *Receiver) shares(day extent.Day, keys extent.Ranges) ([]share, error) {
 
 // askEach calls the nodes at once. It returns the replies that came, and why others did not.
 func askEach[Req, Reply any](ctx context.Context, r *Receiver, m rpc.Method[Req, Reply], nodes []quorum.NodeID, req *Req) ([]*Reply, error) {
-	replies, errs := ask.All(ctx, r.peers, m, nodes, req, callTimeout)
+	replies, errs := make([]*Reply, len(nodes)), make([]error, len(nodes))
+	r.peers.Each(len(nodes), len(nodes), func(i int) { replies[i], errs[i] = ask.Long(ctx, r.peers, m, nodes[i], req) })
 	for i, err := range errs {
 		if err != nil {
 			replies[i], errs[i] = nil, fmt.Errorf("%s: %w", nodes[i], err)
 		}
 	}
 	return slices.DeleteFunc(replies, func(reply *Reply) bool { return reply == nil }), errors.Join(errs...)
+}
+
+// isAway is stricter than suspicion, which an owner earns merely by being busy with other rows.
+func (r *Receiver) isAway(n quorum.NodeID) bool {
+	_, failed := r.peers.Endpoint.Silence(n)
+	return failed || r.peers.Endpoint.Unreachable(n)
 }
 
 // ownersNeeded is how many owners must have rows. Repair brings the others up to them.
@@ -99,7 +102,7 @@ func ownersNeeded(restoring bool) int {
 
 // askOwners fails unless some number of the owners reply.
 func askOwners[Req, Reply any](ctx context.Context, r *Receiver, m rpc.Method[Req, Reply], s share, req *Req, needed int) ([]*Reply, error) {
-	replies, silence := askEach(ctx, r, m, slices.DeleteFunc(slices.Clone(s.owners), r.view.Suspect), req)
+	replies, silence := askEach(ctx, r, m, slices.DeleteFunc(slices.Clone(s.owners), r.isAway), req)
 	if len(replies) < needed {
 		replies, silence = askEach(ctx, r, m, s.owners, req)
 	}

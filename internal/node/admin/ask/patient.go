@@ -1,0 +1,44 @@
+package ask
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// longLimit bounds a call to a node that is at work.
+	longLimit = 2 * time.Minute
+	// Meanwhile the node is pinged after each pingPause, and has pingLimit to answer.
+	pingPause, pingLimit = time.Second, 5 * time.Second
+)
+
+var (
+	// Ping is answered by every node that is running.
+	Ping = rpc.NewMethod[struct{}, struct{}]("admin.ping")
+
+	errSilent = errors.New("it has stopped answering")
+)
+
+// Long is One for a call that may wait behind all the node's other work. It ends early if the node has frozen or is cut off.
+func Long[Req, Reply any](ctx context.Context, p Peers, m rpc.Method[Req, Reply], node quorum.NodeID, req *Req) (*Reply, error) {
+	ctx, cancel := p.Runtime.WithTimeout(ctx, longLimit+pingLimit)
+	silent, watcher := false, sched.NewGroup(p.Runtime)
+	watcher.Go(func() {
+		for !silent && sched.Sleep(ctx, p.Runtime, pingPause) {
+			_, err := One(ctx, p, Ping, node, &struct{}{}, pingLimit)
+			silent = err != nil && ctx.Err() == nil
+		}
+		cancel()
+	})
+	reply, err := One(ctx, p, m, node, req, longLimit)
+	cancel()
+	if watcher.Wait(); err != nil && silent {
+		err = errSilent
+	}
+	return reply, err
+}

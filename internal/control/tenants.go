@@ -18,6 +18,9 @@ import (
 
 // An operator's changes to tenants' rules. What time does to them is in tenantlines.go.
 
+// maxTenantRules bounds the table, which every node holds and stores whole.
+const maxTenantRules = 100_000
+
 // ErrRuleChanged refuses a change to a rule that is newer than the change's Basis.
 var ErrRuleChanged = errors.New("the tenant's rule has changed meanwhile")
 
@@ -93,6 +96,9 @@ func (t *term) changeTenants(ctx context.Context, c *TenantChange) (*TenantsChan
 			}
 			rules = append(rules, rule)
 		}
+		if added := len(slices.DeleteFunc(slices.Clone(rules), isStored)); len(d.tenants.List)+added > maxTenantRules {
+			return fmt.Errorf("%w: at most %d tenants can have a retention of their own, or have been deleted", ErrRefused, maxTenantRules)
+		}
 		if !c.DryRun {
 			d.putRules(rules)
 		}
@@ -103,6 +109,8 @@ func (t *term) changeTenants(ctx context.Context, c *TenantChange) (*TenantsChan
 	}
 	return &TenantsChanged{Rules: rules, Version: s.tenants.Version, Generation: s.Generation, Grace: t.PurgeAfter}, nil
 }
+
+func isStored(r *tenant.Rule) bool { return r.Version != 0 }
 
 // act changes a copy of a rule. The caller holds t.mu.
 func (t *term) act(d *draft, c *TenantChange, r *tenant.Rule) error {

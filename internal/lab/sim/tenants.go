@@ -129,15 +129,18 @@ func (c *Cluster) SetRetention(tenant string, retention time.Duration) error {
 	})
 }
 
-// Holders returns the hosts whose disks have a row of a tenant from before a time.
-func (c *Cluster) Holders(tenant string, before int64) []*Host {
+// Holders returns the addresses of the hosts whose disks have a row of a tenant from before a time.
+func (c *Cluster) Holders(tenant string, before int64) (addrs []string) {
 	var holders hostSet
 	for r, hosts := range c.audit() {
 		if r.series.Tenant == tenant && r.time < before {
 			holders |= hosts
 		}
 	}
-	return c.hostsIn(holders)
+	for _, h := range c.hostsIn(holders) {
+		addrs = append(addrs, h.Addr)
+	}
+	return addrs
 }
 
 // meddle deletes Doomed and brings it back, again and again while a storm lasts, and may end by deleting it for good.

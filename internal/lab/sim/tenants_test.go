@@ -19,6 +19,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
 // In these stories the ledger fails any whole answer that has a hidden row, or lacks one that is not.
@@ -44,7 +45,7 @@ func playTenants(t *testing.T, tell func(*story), changes ...setting) {
 	}, append([]setting{namesakes, oneControl}, changes...)...)
 }
 
-func (s *story) doomedHolders() []*sim.Host { return s.Holders(sim.Doomed, math.MaxInt64) }
+func (s *story) doomedHolders() []string { return s.Holders(sim.Doomed, math.MaxInt64) }
 
 // erasedInAMinute requires that no disk has a row of the doomed tenant a minute from now, and that all else is whole.
 func (s *story) erasedInAMinute() {
@@ -186,7 +187,7 @@ func TestRowsThatAreFetchedAfterAPurgeAreErasedAgain(t *testing.T) {
 		s.deafen(s.c)
 		s.NoError(s.DeleteTenant(deleteNow))
 		s.Sleep(time.Minute)
-		s.Equal([]*sim.Host{s.c}, s.doomedHolders())
+		s.Equal([]string{s.c.Addr}, s.doomedHolders())
 		s.verifiedVia(s.a)
 		s.verifiedVia(s.c)
 
@@ -227,7 +228,7 @@ func TestANodeThatIsCutOffFromControlHearsOfTenantsFromItsPeers(t *testing.T) {
 		s.NoError(s.DeleteTenant(deleteNow))
 		s.Sleep(time.Minute)
 		s.NotNil(s.a.Node.View.Tenant(sim.Doomed).Deletion)
-		s.Equal([]*sim.Host{s.a}, s.doomedHolders(), "a peer's word erases nothing")
+		s.Equal([]string{s.a.Addr}, s.doomedHolders(), "a peer's word erases nothing")
 	}, patientControl)
 }
 
@@ -254,21 +255,27 @@ func TestAStartKnowsTheRulesBeforeItsFirstHeartbeat(t *testing.T) {
 	})
 }
 
+// The joiner's request for its seat is on its way while the deletion is made.
 func TestNobodyTakesASeatWithoutTheTenantsRules(t *testing.T) {
 	playTenants(t, func(s *story) {
-		joiner := s.outsiders()[0]
+		joiner, asked := s.outsiders()[0], false
+		proposal := calls(joiner, "control.propose")
+		s.delay(time.Second, func(p simnet.Packet) bool {
+			asked = asked || (proposal(p) && joiner.Node.View.Table().At(s.Series[0].Key).Joining(joiner.ID))
+			return proposal(p)
+		})
 		s.drop(calls(joiner, "member.tenants"))
 		s.drop(func(p simnet.Packet) bool {
-			return p.To == joiner.Addr && p.Reply && strings.HasPrefix(p.Method, "control.")
+			return asked && p.To == joiner.Addr && strings.HasPrefix(p.Method, "control.")
 		})
-		s.NoError(s.DeleteTenant(hide))
 		s.NoError(s.Drain(s.a.ID, false))
-		for range 300 {
-			s.Sleep(100 * time.Millisecond)
-			s.False(s.seated(joiner))
-		}
+		s.Await("it asks for its seat", func() bool { return asked })
+		s.NoError(try(s.b, hide))
+		s.Sleep(5 * time.Second)
+		s.False(s.seated(joiner))
 		s.heal()
 		s.Await("it is seated", func() bool { return s.seated(joiner) })
+		s.NoError(s.DeleteTenant(undo))
 	}, nodes(4), patientControl)
 }
 
@@ -414,6 +421,60 @@ func TestATenantsHorizonMovesAtMidnight(t *testing.T) {
 	}, purgeInAMinute, func(s *sim.Settings) { s.ToMidnight = 5 * time.Minute })
 }
 
+func TestManyTenantsGetARetentionInOneChangeUpToTheLimit(t *testing.T) {
+	t.Parallel()
+	playSeed(t, *firstSeed, func(s *story) {
+		set := func(count int) error {
+			names := make([]string, count)
+			for i := range names {
+				names[i] = fmt.Sprint("customer-", i)
+			}
+			return s.a.Do(func(ctx context.Context, n *node.Node) error {
+				_, err := n.Admin.SetRetention(ctx, names, 30*oneDay, false)
+				return err
+			})
+		}
+		s.ErrorContains(set(100_001), "at most 100000 tenants")
+		s.NoError(set(12_000))
+		s.Sleep(time.Second)
+		lift := s.Intercept(func(p simnet.Packet) (time.Duration, bool) {
+			s.Less(p.Bytes, 2000, p.Method)
+			return 0, false
+		})
+		commits := s.b.Node.Store.Commits()
+		s.Sleep(2 * time.Minute)
+		s.Equal(commits, s.b.Node.Store.Commits(), "an idle node stores nothing")
+		lift()
+
+		s.Control.Wipe()
+		s.Control.Start()
+		s.awaitRebuilt(s.b)
+		s.Len(s.b.Node.View.ToldTenants().All(), 12_000)
+	}, oneControl)
+}
+
+// The parts that are left have no rows, and must still be merged, indexed and fetched, since they claim the writes.
+func TestPartsThatAPurgeHasEmptiedStillHeal(t *testing.T) {
+	playTenants(t, func(s *story) {
+		for range 3 {
+			s.saveClosed(s.Series[:s.SeriesPerTenant])
+			s.NoError(s.Write(s.a, s.NewRows(s.World.Now().Add(-9*oneDay), s.Series[:s.SeriesPerTenant]...)))
+			s.NoError(s.a.Flush())
+		}
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.erasedInAMinute()
+		s.True(slices.ContainsFunc(s.a.Node.Store.Parts(), func(p store.PartStatus) bool { return p.Rows == 0 }))
+		s.compact(s.a)
+		for _, h := range []*sim.Host{s.b, s.a, s.c} {
+			h.Kill()
+			h.Wipe()
+			h.AwaitServing()
+			s.unaided()
+		}
+		s.verifiedVia(s.a)
+	}, idleCompactor)
+}
+
 func TestAReopenedNameKeepsItsNewRowsAndNoneOfTheOld(t *testing.T) {
 	playTenants(t, func(s *story) {
 		lift := s.deafen(s.c)
@@ -448,7 +509,7 @@ func TestKeepersAndFormerKeepersEraseADeletedTenant(t *testing.T) {
 		s.Await("it is replaced", func() bool { return !slices.Contains(s.Keepers(s.Series[0].Key), away) })
 		s.NoError(s.DeleteTenant(deleteNow))
 		s.Sleep(time.Minute)
-		s.Equal([]*sim.Host{away}, s.doomedHolders())
+		s.Equal([]string{away.Addr}, s.doomedHolders())
 		away.AwaitServing()
 		s.erasedInAMinute()
 	}, nodes(6), func(s *sim.Settings) { s.Policy.ReplaceAfter = 20 * time.Second })

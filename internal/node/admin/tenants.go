@@ -224,7 +224,7 @@ func outcomeOf(change control.TenantChange, changed *control.TenantsChanged) str
 		return fmt.Sprintf("A retention of %s applies to %s. Rows before %s are hidden, and are purged once they have been for %s; "+
 			"until then a longer one brings them back.", formatPeriod(r.Retention), who, timeAt(r.Horizon).Format(time.DateOnly), grace)
 	case r.DeletedForGood():
-		return who + " is deleted for good. Its writes are refused, and nodes are erasing its rows. Backups keep theirs until they expire."
+		return who + " is deleted for good. Its writes are refused, and nodes are erasing its rows. Backups still have them."
 	case r.Deletion != nil:
 		return fmt.Sprintf("%s is hidden, and its writes are refused. Its rows are purged %s after it was deleted; "+
 			"until then --undo brings them back.", who, grace)

@@ -22,11 +22,19 @@ const clustersRetention = "default"
 
 func (a *Admin) routeTenants(mux *http.ServeMux) {
 	mux.Handle("GET "+Prefix+"tenants", serveJSON(func(ctx context.Context, f *form) (any, error) {
-		return a.Tenants(ctx, f.Form["tenant"]...)
+		return a.Tenants(ctx, f.tenants()...)
 	}))
 	mux.Handle("POST "+Prefix+"tenants/delete", serveJSON(a.postDeleteTenant))
 	mux.Handle("POST "+Prefix+"tenants/reopen", serveJSON(a.postReopenTenant))
 	mux.Handle("POST "+Prefix+"tenants/retention", serveJSON(a.postRetention))
+}
+
+// tenants returns those that a request names. One parameter may list several, with commas, since a form has at most 10,000.
+func (f *form) tenants() (names []string) {
+	for _, list := range f.Form["tenant"] {
+		names = append(names, strings.Split(list, ",")...)
+	}
+	return names
 }
 
 // tenant returns the one tenant that a request must name.
@@ -62,7 +70,7 @@ func (a *Admin) postRetention(ctx context.Context, f *form) (any, error) {
 	if f.err != nil {
 		return nil, f.err
 	}
-	return a.SetRetention(ctx, f.Form["tenant"], retention, dryRun)
+	return a.SetRetention(ctx, f.tenants(), retention, dryRun)
 }
 
 func parseRetention(text string) (time.Duration, error) {
@@ -97,7 +105,7 @@ func (c *Client) ReopenTenant(ctx context.Context, name string) (Tenants, error)
 // SetRetention gives tenants a retention of their own, or with 0 the cluster's.
 func (c *Client) SetRetention(ctx context.Context, names []string, retention time.Duration, dryRun bool) (Tenants, error) {
 	return call[Tenants](ctx, c, http.MethodPost, "tenants/retention", url.Values{
-		"tenant": names, "dry_run": {strconv.FormatBool(dryRun)},
+		"tenant": {strings.Join(names, ",")}, "dry_run": {strconv.FormatBool(dryRun)},
 		"retention": {choose(retention == 0, clustersRetention, model.Duration(retention).String())},
 	})
 }

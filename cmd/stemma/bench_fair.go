@@ -10,7 +10,7 @@ import (
 
 type benchFair struct {
 	localFlags
-	Customers   []string      `arg:"" optional:"" default:"exports,answers,dashboards,quantiles,series,burst,backfill" help:"The bad customers, each on a new cluster: ${default}."`
+	Customers   []string      `arg:"" optional:"" help:"The bad customers, each on a new cluster: exports, answers, dashboards, quantiles, series, burst or backfill. Default: all."`
 	NodeCPUs    []string      `name:"node-cpus" sep:"/" help:"CPUs for each of the three nodes, such as 0-3/4-7/8-11. Needs taskset."`
 	MemoryBytes byteSize      `help:"Each node's budget." default:"4GiB"`
 	Rate        float64       `help:"Rows a second that the other tenants send." default:"40000"`
@@ -31,6 +31,9 @@ func (c *benchFair) Validate() error {
 }
 
 func (c *benchFair) Run(ctx context.Context) error {
+	if len(c.Customers) == 0 {
+		c.Customers = bench.CustomerNames()
+	}
 	for _, customer := range c.Customers {
 		fair := bench.Fair{
 			Customer: customer, NodeCPUs: c.NodeCPUs, MemoryBytes: int64(c.MemoryBytes),

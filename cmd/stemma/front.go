@@ -56,7 +56,7 @@ func (c *frontFlags) handler(f front, tenants *limits.Registry) http.Handler {
 		Writer: n.Router, Table: n.Table, Horizon: n.View.Horizon, Tenant: n.View.Tenant, Now: n.View.Clock.Now,
 		Ready: n.Unready, Overloaded: f.guard.Err, Admitter: n.Router, Healthy: n.Unhealthy,
 		Reads: prom.New(prom.Config{
-			Reader: n.Reader, Now: n.Session.Routes.Now, Version: version(), Limits: queryLimits(tenants),
+			Reader: n.Reader, Shares: n.Budget.Shares, Now: n.Session.Routes.Now, Version: version(), Limits: queryLimits(tenants),
 			MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics, Log: f.log, SlowAfter: time.Duration(c.SlowQuery),
 		}),
 		Admin: n.Admin.Handler(),

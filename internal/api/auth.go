@@ -72,6 +72,7 @@ func (s *server) authorize(r *http.Request, need creds.Access) (string, *statusE
 
 // deny answers in Prometheus's error envelope, which its clients can show.
 func deny(w http.ResponseWriter, r *http.Request, f *statusError) {
+	discardBody(w, r)
 	if f.status == http.StatusUnauthorized {
 		w.Header().Set("WWW-Authenticate", `Basic realm="Stemma"`)
 	}

@@ -10,7 +10,8 @@ import (
 // memoryBudget bounds the memory of the writes in progress. Nothing waits for
 // it: a request that does not fit is refused, and its client keeps the rows.
 //
-// One tenant may hold half of the budget, so that it cannot shut out the rest.
+// A tenant with several requests may hold as much as it leaves free: half of the budget if it is alone, and a third
+// beside another like it. So no number of them can shut out the rest.
 type memoryBudget struct {
 	limit int64
 	// overloaded speaks for the memory of the whole process.
@@ -51,7 +52,8 @@ func (l *lease) grow(bytes int64) error {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.used+bytes > b.limit || b.byTenant[l.tenant]+bytes > share {
+	free, own := b.limit-b.used-bytes, b.byTenant[l.tenant]
+	if free < 0 || (own > l.bytes && own+bytes > free) {
 		return unavailable("overloaded: the writes in progress are at the limit set by --write-memory-bytes")
 	}
 	l.add(bytes)

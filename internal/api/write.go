@@ -98,6 +98,9 @@ func (s *server) writeHandler(p protocol) http.Handler {
 			q.collector.Close()
 		}
 		if f := result.failure; f != nil {
+			q.lease.release()
+			q.endTurn()
+			discardBody(w, r)
 			s.Log.Debug("write failed", "protocol", p.name, "tenant", name, "status", f.status, "error", f.text)
 			if f.retryAfter > 0 {
 				w.Header().Set("Retry-After", strconv.Itoa(int((f.retryAfter+time.Second-1)/time.Second)))
@@ -143,7 +146,7 @@ func (s *server) rules(q *request) parse.Rules {
 }
 
 // writeBody serves a protocol whose requests are read whole. A tenant that is over
-// its rate is refused before any work is done for it. The body is read before the wait for
+// its rate is refused before its body takes any memory. The body is read before the wait for
 // a turn, because only then does the server notice a sender that hangs up.
 func (s *server) writeBody(q *request, encoding string, parse func(body []byte) error) error {
 	if err := q.takeRows(0); err != nil {

@@ -181,7 +181,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 				cfg.OnCommit(w)
 			}
 		},
-		SpanShards: cfg.SpanShards, RelayBytes: cfg.RelayBytes, LinkRows: cfg.LinkRows, Overloaded: cfg.Overloaded,
+		Shares: n.Budget.Shares, SpanShards: cfg.SpanShards, RelayBytes: cfg.RelayBytes, LinkRows: cfg.LinkRows, Overloaded: cfg.Overloaded,
 		Missed:  func(peer quorum.NodeID) { n.Repairer.Missed(peer) },
 		Stopped: func(peer quorum.NodeID) { n.Repairer.Stopped(peer) },
 	})
@@ -206,7 +206,9 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	indexBytes := n.openLabels(cfg, log)
 	n.Reader = query.New(query.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.Session.Routes, Store: n.Store, Archive: n.archive, Metrics: cfg.Metrics,
-		Limits: scan.Limits{Workers: cfg.Workers, PageRows: cfg.PageRows, IndexBytes: indexBytes, ScanBytes: cfg.ScanBytes},
+		Limits: scan.Limits{
+			Workers: cfg.Workers, PageRows: cfg.PageRows, IndexBytes: indexBytes, ScanBytes: cfg.ScanBytes, Shares: n.Budget.Shares,
+		},
 	})
 	n.Admin = admin.New(admin.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,

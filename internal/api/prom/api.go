@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"strconv"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // MaxRequestBytes bounds a request's form, and so the text of a query.
@@ -34,6 +37,8 @@ type Config struct {
 	// MemoryBytes bounds the rows that all running queries hold. Past it, the
 	// younger ones queue. Zero means DefaultMemoryBytes.
 	MemoryBytes int64
+	// Shares divides the node's processors among tenants. By default, queries have all of them to themselves.
+	Shares *pace.Shares
 	// Now is the time of a query that names none. With an error it is in doubt, and such a query gets a 503.
 	Now func() (time.Time, error)
 	// Version is Stemma's own.
@@ -50,6 +55,7 @@ type API struct {
 	cfg     Config
 	mux     *http.ServeMux
 	usage   *usage
+	places  *pace.Places
 	options promql.EngineOpts
 	engines sync.Map // by sample limit, which is fixed when an engine is made
 
@@ -65,7 +71,11 @@ func New(cfg Config) *API {
 	if cfg.Now == nil {
 		cfg.Now = func() (time.Time, error) { return time.Now(), nil }
 	}
+	if cfg.Shares == nil {
+		cfg.Shares = pace.NewShares(sched.Real, runtime.GOMAXPROCS(0))
+	}
 	a := &API{cfg: cfg, mux: http.NewServeMux(), usage: newUsage(cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes), cfg.Metrics)}
+	a.places = newPlaces(cfg.Shares)
 	a.conflicts, a.observer = newConflictCounter(cfg.Metrics), newObserver(cfg)
 	a.options = promql.EngineOpts{
 		Timeout:                  maxTimeout,
@@ -104,10 +114,7 @@ func (a *API) handle(path string, serve func(*call) error) {
 		c, err := a.newCall(w, r)
 		defer func() { a.observer.observe(path, r, began, err) }()
 		if err == nil {
-			defer c.release()
-			for err = serve(c); err != nil && c.requeue(); err = serve(c) {
-				c.findings = findings{}
-			}
+			err = c.run(serve)
 		}
 		if err != nil {
 			respondError(w, err)
@@ -117,15 +124,42 @@ func (a *API) handle(path string, serve func(*call) error) {
 	a.mux.HandleFunc("POST /api/v1/"+path, handler)
 }
 
+// run makes attempts at the call until one does not give way. After an error, nothing has been sent.
+func (c *call) run(serve func(*call) error) (err error) {
+	defer c.release()
+	defer c.place.Leave()
+	compressed(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		c.w = w
+		for err = serve(c); err != nil && c.hasGivenWay(); err = serve(c) {
+			c.findings = findings{}
+			c.place.Leave()
+			c.requeue()
+		}
+	}))(c.client, c.r)
+	if c.isCutOff() {
+		panic(http.ErrAbortHandler) // so that the client cannot take what it has for all
+	}
+	return err
+}
+
 // call is one request. Its selections share one budget and one list of gaps.
 type call struct {
+	// w compresses what it passes on to client.
 	w       http.ResponseWriter
+	client  client
 	r       *http.Request
 	reader  *query.Reader
 	tenant  string
 	partial bool
 	filters filters
 	*budget
+	// place is one of places, and turn one of shares. They belong to the request's own task, as does sending.
+	shares *pace.Shares
+	places *pace.Places
+	place  pace.Place
+	turn   pace.Turn
+	// sending says that a large answer is on its way.
+	sending bool
 	// mu guards the findings' gaps and conflicts.
 	mu sync.Mutex
 	findings
@@ -156,10 +190,12 @@ func (a *API) newCall(w http.ResponseWriter, r *http.Request) (*call, error) {
 		return nil, err
 	}
 	name := tenant.From(r.Context())
-	return &call{
-		w: w, r: r, reader: a.cfg.Reader, tenant: name, partial: partial, filters: filters,
-		budget: a.usage.newBudget(name, a.cfg.Limits(name)),
-	}, nil
+	c := &call{
+		r: r, reader: a.cfg.Reader, tenant: name, partial: partial, filters: filters,
+		budget: a.usage.newBudget(name, a.cfg.Limits(name)), shares: a.cfg.Shares, places: a.places, turn: a.cfg.Shares.Turn(name),
+	}
+	c.client = client{w, c}
+	return c, nil
 }
 
 // begin starts an attempt at a call that reads rows. The first admits the call, and starts its clock.
@@ -174,6 +210,9 @@ func (c *call) begin() (context.Context, error) {
 		}
 		timeout = min(timeout, c.limits.Timeout)
 		c.life, c.stop = context.WithTimeoutCause(c.r.Context(), timeout, timeoutError(timeout))
+		if err := c.awaitPlace(); err != nil {
+			return nil, err
+		}
 	}
 	ctx := c.beginAttempt()
 	return ctx, context.Cause(ctx)

@@ -1,32 +1,89 @@
 package prom
 
 import (
+	"time"
+
 	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
-// exportChunkBytes is how much of an export is sent at a time. Until the first
-// chunk has gone, a failure still gets an error status.
-const exportChunkBytes = 1 << 20
+const (
+	// exportChunkBytes is how much of an export is sent at a time. Until the first
+	// chunk has gone, a failure still gets an error status.
+	exportChunkBytes = 1 << 20
+	// An export's pages have about the rows that its client takes in pageTime, and at least firstPageRows.
+	// They grow by at most pageGrowth at a time, since the first few vanish into buffers on the way.
+	firstPageRows = 64 << 10
+	pageTime      = time.Second
+	pageGrowth    = 4
+	// A page takes at most spareShare of the memory that is free, by its denominator, at rowBytes for a row.
+	spareShare, rowBytes = 16, 16
+)
 
-// export streams raw rows as JSON lines. It holds one page at a time, so only the limit on concurrency applies.
+// pager sizes an export's pages to its client, and charges for the one that it holds.
+type pager struct {
+	*call
+	rows int64
+	// taken is the size of the pages since the time sized.
+	taken int64
+	sized time.Time
+}
+
+func (p *pager) charge(page query.Cost) error {
+	p.taken += page.Bytes / rowBytes
+	return p.hold(page.Bytes + sendBytes)
+}
+
+// nextRows is called before each page is read.
+func (p *pager) nextRows() int64 {
+	if took := time.Since(p.sized); p.taken >= p.rows/2 || took > pageTime {
+		wanted := int64(float64(p.taken) * float64(pageTime) / float64(took+1))
+		p.rows = max(firstPageRows, min(wanted, pageGrowth*p.rows, p.usage.spare()/spareShare/rowBytes))
+		p.taken, p.sized = 0, time.Now()
+	}
+	return p.rows
+}
+
+// export streams raw rows as JSON lines. It holds one page at a time, so the limits on samples, series and time do not apply.
 func (a *API) export(c *call) error {
 	l, err := a.parseLookup(c, true)
 	if err != nil {
 		return err
 	}
-	if err := c.admit(); err != nil {
-		return err
-	}
-	out := lineStream{w: c.w, r: c.r}
-	req := c.request(l.minT, l.maxT)
-	req.Charge = nil
-	err = c.stream(c.r.Context(), c.reader.Stream, req, l.selectors, func(s query.Series) error {
-		if out.pending = jsonl.Append(out.pending, s.Series, &s.Samples); len(out.pending) >= exportChunkBytes {
-			return out.sendMost()
+	if !c.admitted {
+		if err := c.admit(); err != nil {
+			return err
 		}
-		return nil
+		c.life = c.r.Context()
+		if err := c.awaitPlace(); err != nil {
+			return err
+		}
+	}
+	ctx := c.beginAttempt()
+	out := lineStream{w: c.w, r: c.r}
+	pages := pager{call: c, rows: firstPageRows, sized: time.Now()}
+	req := c.request(l.minT, l.maxT)
+	req.Charge, req.PageRows = pages.charge, pages.nextRows
+	err = c.stream(ctx, c.reader.Stream, req, l.selectors, func(s query.Series) error {
+		if err := c.turn.Begin(ctx); err != nil {
+			return err
+		}
+		defer c.turn.End()
+		if out.pending = jsonl.Append(out.pending, s.Series, &s.Samples); len(out.pending) < exportChunkBytes {
+			return nil
+		}
+		if !out.begun {
+			if err := c.beginSending(); err != nil {
+				return err
+			}
+		}
+		return out.sendMost()
 	})
+	if err == nil && !out.begun {
+		if err = c.hold(int64(cap(out.pending))); err == nil {
+			err = c.beginSending()
+		}
+	}
 	switch {
 	case err != nil && !out.begun:
 		return err

@@ -39,8 +39,8 @@ type Limits struct {
 
 // usage is what the running queries take of the node.
 type usage struct {
-	maxBytes int64
-	queued   prometheus.Counter
+	maxBytes       int64
+	queued, cutOff prometheus.Counter
 	// freed is notified when a heavy query gives back its memory.
 	freed sched.Broadcast
 
@@ -55,15 +55,25 @@ type usage struct {
 func newUsage(maxBytes int64, metrics prometheus.Registerer) *usage {
 	u := &usage{maxBytes: maxBytes, running: map[string]int{}}
 	u.queued = promauto.With(metrics).NewCounter(prometheus.CounterOpts{
-		Name: "stemma_query_queued_total", Help: "Times that a query gave its memory to older ones, and waited to start again.",
+		Name: "stemma_query_queued_total", Help: "Times that a query gave its memory to others, and waited to start again.",
 	})
-	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_memory_bytes", Help: "Memory of the rows that running queries hold."},
+	u.cutOff = promauto.With(metrics).NewCounter(prometheus.CounterOpts{
+		Name: "stemma_query_cut_off_total", Help: "Answers and exports that were broken off, because a tenant with less needed their memory.",
+	})
+	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_memory_bytes", Help: "Memory of the rows and answers that queries and exports hold."},
 		func() float64 {
 			u.mu.Lock()
 			defer u.mu.Unlock()
 			return float64(u.bytes)
 		})
 	return u
+}
+
+// spare returns the memory that no query holds.
+func (u *usage) spare() int64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.maxBytes - u.bytes
 }
 
 // budget is one query's share of the usage. Its fields are guarded by usage.mu.
@@ -76,6 +86,10 @@ type budget struct {
 	reserved int64 // points
 	arrival  int
 	state    attemptState
+	// needs is the memory that it held when it last gave way.
+	needs int64
+	// cut breaks off its answer. It is set once that is on its way, when the query can no longer start again.
+	cut func()
 	// life lasts as long as the query may, and attempt until it gives way.
 	life, attempt context.Context
 	stop          context.CancelFunc

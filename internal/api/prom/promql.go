@@ -67,8 +67,11 @@ func (a *API) evaluate(c *call, prepare func(context.Context, *promql.Engine, pr
 	if err != nil {
 		return err
 	}
+	if c.turn.Begin(ctx) != nil {
+		return context.Cause(ctx)
+	}
 	q, err := prepare(ctx, a.engine(c.limits.MaxSamples), promql.NewPrometheusQueryOpts(false, lookback, nil), text)
-	if err != nil {
+	if c.turn.End(); err != nil {
 		return badParam("query", err)
 	}
 	defer q.Close()
@@ -81,13 +84,47 @@ func (a *API) evaluate(c *call, prepare func(context.Context, *promql.Engine, pr
 	}
 	c.warnings, c.infos = result.Warnings.AsStrings(text, maxNotes, maxNotes)
 	a.reportConflicts(c)
+	bytes := resultBytes(result.Value)
 	switch value := result.Value.(type) {
 	case promql.Matrix:
 		result.Value = truncate(c, value, limit)
 	case promql.Vector:
 		result.Value = truncate(c, value, limit)
 	}
-	return c.respondWith(func(out *jsoniter.Stream) { writeResult(out, result.Value) })
+	c.forgetRows(q.Statement().(*parser.EvalStmt))
+	return c.respondWith(bytes, func(out *jsoniter.Stream) { c.writeResult(out, result.Value) })
+}
+
+// forgetRows lets go of what a statement has read, so that only its result waits for the client.
+func (c *call) forgetRows(stmt *parser.EvalStmt) {
+	c.computed = nil
+	parser.Inspect(stmt.Expr, func(node parser.Node, _ []parser.Node) error {
+		if selector, ok := node.(*parser.VectorSelector); ok {
+			selector.Series, selector.UnexpandedSeriesSet = nil, nil
+		}
+		return nil
+	})
+}
+
+// resultBytes returns the memory that a result takes.
+func resultBytes(value parser.Value) (bytes int64) {
+	const seriesBytes, pointBytes = 64, 16
+	switch value := value.(type) {
+	case promql.Matrix:
+		for _, s := range value {
+			bytes += seriesBytes + int64(s.Metric.ByteSize()) + pointBytes*int64(cap(s.Floats))
+			for _, p := range s.Histograms {
+				bytes += pointBytes + int64(p.H.Size())
+			}
+		}
+	case promql.Vector:
+		for _, s := range value {
+			if bytes += seriesBytes + int64(s.Metric.ByteSize()); s.H != nil {
+				bytes += int64(s.H.Size())
+			}
+		}
+	}
+	return bytes
 }
 
 // engine returns an engine that holds at most maxSamples in one query.

@@ -54,7 +54,9 @@ func (c *call) exec(ctx context.Context, q promql.Query) *promql.Result {
 		*p.place = &parser.VectorSelector{LabelMatchers: []*labels.Matcher{name}, PosRange: (*p.place).PositionRange()}
 	}
 	if result == nil {
+		_ = c.turn.Begin(ctx) // if ctx has ended, the engine says so
 		result = q.Exec(ctx)
+		c.turn.End()
 	}
 	result.Warnings.Merge(notes)
 	return result
@@ -195,7 +197,7 @@ func asSeries(result promql.Matrix, step int64) []series {
 				samples.Append(p.T+step, value.StaleNaN, "")
 			}
 		}
-		all[i] = series{s.Metric, samples}
+		all[i] = series{labels: s.Metric, samples: samples}
 	}
 	return all
 }

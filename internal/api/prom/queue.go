@@ -10,11 +10,11 @@ import (
 )
 
 // What a query will hold is known only once it has read it. So all queries start at once, and
-// when memory runs out the younger heavy ones give way: they drop what they hold, wait for
-// the older ones to end, and start again. Waiting while holding memory could deadlock.
+// when memory runs out the younger heavy ones of the tenant that holds the most give way: they drop what they
+// hold, wait for its older ones to end, and start again. Waiting while holding memory could deadlock.
 
 // errGaveWay ends an attempt at a query that will be made again.
-var errGaveWay = errors.New("the query gave way to an older one")
+var errGaveWay = errors.New("the query gave its memory to another")
 
 // smallShare is the fraction of the memory limit below which a query runs however
 // much the others hold, so that large queries cannot starve alerts.
@@ -38,22 +38,45 @@ func (b *budget) enlist() {
 	}
 }
 
-// chooseLosers marks the youngest heavy queries to give way, until the rest
-// fit. It never chooses the oldest. The caller holds mu.
-func (u *usage) chooseLosers() (losers []*budget) {
+// chooseLosers marks heavy queries to give way to one of the asker's, until the rest fit. The caller holds mu.
+func (u *usage) chooseLosers(asker string) (losers []*budget) {
 	excess := u.bytes - u.maxBytes
+	if excess <= 0 {
+		return nil
+	}
+	held := map[string]int64{}
 	for _, b := range u.heavy {
 		if b.state == attemptGivingWay {
 			excess -= b.spent.Bytes
+		} else {
+			held[b.owner] += b.spent.Bytes
 		}
 	}
-	for i := len(u.heavy) - 1; i > 0 && excess > 0; i-- {
-		if b := u.heavy[i]; b.state == attemptRunning {
-			b.state, excess = attemptGivingWay, excess-b.spent.Bytes
-			losers = append(losers, b)
+	for excess > 0 {
+		b := u.nextLoser(asker, held)
+		if b == nil {
+			break
 		}
+		b.state, excess = attemptGivingWay, excess-b.spent.Bytes
+		held[b.owner] -= b.spent.Bytes
+		losers = append(losers, b)
 	}
 	return losers
+}
+
+// nextLoser returns the youngest query of the tenant that holds the most, or nil. An answer that is on its way goes
+// last, and only for a tenant that holds less. The oldest query never starts again, so that one always gets through.
+func (u *usage) nextLoser(asker string, held map[string]int64) (loser *budget) {
+	for i, b := range slices.Backward(u.heavy) {
+		switch {
+		case b.state != attemptRunning || held[b.owner] < held[asker]:
+		case b.cut == nil && i == 0:
+		case b.cut != nil && held[b.owner] == held[asker]:
+		case loser == nil || held[b.owner] > held[loser.owner] || (b.owner == loser.owner && b.cut == nil && loser.cut != nil):
+			loser = b
+		}
+	}
+	return loser
 }
 
 // makeRoom returns once a heavy query may go on, or else with the reason why it must end.
@@ -62,12 +85,19 @@ func (b *budget) makeRoom() error {
 	u.mu.Lock()
 	b.enlist()
 	var ends []context.CancelCauseFunc
-	for _, loser := range u.chooseLosers() {
-		ends = append(ends, loser.end)
+	var cuts []func()
+	for _, loser := range u.chooseLosers(b.owner) {
+		if ends = append(ends, loser.end); loser.cut != nil {
+			cuts = append(cuts, loser.cut)
+		}
 	}
 	u.mu.Unlock()
 	for _, end := range ends {
 		end(errGaveWay)
+	}
+	for _, cut := range cuts {
+		u.cutOff.Inc()
+		cut()
 	}
 	givingWay := func(o *budget) bool { return o.state == attemptGivingWay }
 	b.await(b.attempt, func() bool { return u.bytes <= u.maxBytes || !slices.ContainsFunc(u.heavy, givingWay) })
@@ -83,24 +113,45 @@ func (b *budget) await(ctx context.Context, done func() bool) {
 	})
 }
 
-// requeue reports whether the query has given way. If so, it first frees the
-// query's memory and waits until no heavy query is older, or the query's time is up.
-func (b *budget) requeue() bool {
+// commit notes that the query's answer is on its way, and can be broken off by cut. It fails if the query has given way.
+func (b *budget) commit(cut func()) error {
+	defer b.usage.freed.Notify() // its tenant's next query no longer waits for it
+	b.usage.mu.Lock()
+	defer b.usage.mu.Unlock()
+	if b.state == attemptGivingWay {
+		return errGaveWay
+	}
+	b.cut = cut
+	return nil
+}
+
+// hasGivenWay reports whether the query must start again.
+func (b *budget) hasGivenWay() bool {
+	b.usage.mu.Lock()
+	defer b.usage.mu.Unlock()
+	return b.state == attemptGivingWay && b.cut == nil
+}
+
+// isCutOff reports whether the query's answer must be broken off.
+func (b *budget) isCutOff() bool {
+	b.usage.mu.Lock()
+	defer b.usage.mu.Unlock()
+	return b.state == attemptGivingWay && b.cut != nil
+}
+
+// requeue frees the memory of a query that has given way, and waits until it may start again or its time is up.
+func (b *budget) requeue() {
 	u := b.usage
 	u.mu.Lock()
-	gaveWay := b.state == attemptGivingWay
-	if gaveWay {
-		u.bytes -= b.spent.Bytes
-		b.state, b.spent, b.reserved = attemptQueued, query.Cost{}, 0
-	}
+	u.bytes -= b.spent.Bytes
+	b.state, b.needs, b.spent, b.reserved = attemptQueued, b.spent.Bytes, query.Cost{}, 0
 	u.mu.Unlock()
-	if !gaveWay {
-		return false
-	}
 	u.freed.Notify()
 	u.queued.Inc()
-	b.await(b.life, func() bool { return u.heavy[0] == b })
-	return true
+	b.await(b.life, func() bool {
+		first := slices.IndexFunc(u.heavy, func(o *budget) bool { return o.owner == b.owner && o.cut == nil })
+		return u.heavy[first] == b && (first == 0 || u.bytes+b.needs <= u.maxBytes)
+	})
 }
 
 // beginAttempt returns the context of the query's next attempt.

@@ -53,7 +53,8 @@ func TestTheYoungestQueriesGiveWayAndStartAgainOldestFirst(t *testing.T) {
 		for _, i := range []int{3, 2} {
 			require.ErrorIs(t, context.Cause(q[i].attempt), errGaveWay)
 			go func() {
-				assert.True(t, q[i].requeue())
+				assert.True(t, q[i].hasGivenWay())
+				q[i].requeue()
 				went <- i
 			}()
 		}

@@ -2,10 +2,8 @@ package prom
 
 import (
 	"io"
-	"net/http"
 	"slices"
 	"strconv"
-	"time"
 
 	jsoniter "github.com/json-iterator/go"
 	"github.com/prometheus/prometheus/model/labels"
@@ -19,24 +17,11 @@ import (
 const (
 	// flushBytes is how much of an answer is encoded before it is sent.
 	flushBytes = 64 << 10
-	// stallTimeout is how long a client may take to accept that much.
-	stallTimeout = 2 * time.Minute
 	// runPoints is how many points one task encodes, and runWidth how many tasks do.
 	runPoints, runWidth = 2048, 8
 )
 
 var codec = jsoniter.ConfigCompatibleWithStandardLibrary
-
-// impatientWriter fails a large write that stalls, so that a client which has
-// stopped reading does not hold its query's memory for ever.
-type impatientWriter struct{ http.ResponseWriter }
-
-func (w impatientWriter) Write(p []byte) (int, error) {
-	if control := http.NewResponseController(w.ResponseWriter); len(p) >= flushBytes && control.SetWriteDeadline(time.Now().Add(stallTimeout)) == nil {
-		defer func() { _ = control.SetWriteDeadline(time.Time{}) }()
-	}
-	return w.ResponseWriter.Write(p)
-}
 
 type countingWriter struct {
 	io.Writer
@@ -50,12 +35,24 @@ func (w *countingWriter) Write(p []byte) (int, error) {
 
 // respond sends a successful answer. A partial one is marked, and says why in its warnings.
 func (c *call) respond(data any) error {
-	return c.respondWith(func(out *jsoniter.Stream) { out.WriteVal(data) })
+	text, _ := data.(string) // no other data is large
+	return c.respondWith(int64(len(text)), func(out *jsoniter.Stream) { out.WriteVal(data) })
 }
 
-func (c *call) respondWith(writeData func(*jsoniter.Stream)) error {
+// respondWith is respond for an answer that takes so many bytes of memory until it has been sent.
+func (c *call) respondWith(bytes int64, writeData func(*jsoniter.Stream)) error {
+	if bytes >= largeAnswerBytes/2 { // it grows as it is printed
+		if err := c.hold(bytes + min(2*bytes, sendBytes)); err != nil {
+			return err
+		}
+		if err := c.beginSending(); err != nil {
+			return err
+		}
+		_ = c.turn.Begin(c.r.Context()) // fails only if the client has gone
+		defer c.turn.End()
+	}
 	c.w.Header().Set("Content-Type", "application/json")
-	body := &countingWriter{Writer: impatientWriter{c.w}}
+	body := &countingWriter{Writer: c.w}
 	out := codec.BorrowStream(body)
 	defer codec.ReturnStream(out)
 	out.WriteRaw(`{"status":"success",`)
@@ -102,11 +99,11 @@ func writeList[T any](out *jsoniter.Stream, list []T, writeItem func(*jsoniter.S
 	out.WriteRaw("]")
 }
 
-func writeResult(out *jsoniter.Stream, value parser.Value) {
+func (c *call) writeResult(out *jsoniter.Stream, value parser.Value) {
 	out.WriteRaw(`{"resultType":"` + string(value.Type()) + `","result":`)
 	switch value := value.(type) {
 	case promql.Matrix:
-		writeMatrix(out, value)
+		c.writeMatrix(out, value)
 	case promql.Vector:
 		writeList(out, value, writeSample)
 	default:
@@ -117,7 +114,7 @@ func writeResult(out *jsoniter.Stream, value parser.Value) {
 
 // writeMatrix encodes several runs of series at once, since printing floats is
 // most of the work of a large answer that the replicas computed.
-func writeMatrix(out *jsoniter.Stream, matrix promql.Matrix) {
+func (c *call) writeMatrix(out *jsoniter.Stream, matrix promql.Matrix) {
 	var runs []promql.Matrix
 	for from, points, i := 0, 0, 0; i < len(matrix); i++ {
 		if points += len(matrix[i].Floats) + len(matrix[i].Histograms); points >= runPoints || i == len(matrix)-1 {
@@ -131,11 +128,16 @@ func writeMatrix(out *jsoniter.Stream, matrix promql.Matrix) {
 	separator := "["
 	for batch := range slices.Chunk(runs, 2*runWidth) {
 		encoded := make([]*jsoniter.Stream, len(batch))
+		resume := c.turn.Pause(c.r.Context())
 		_ = sched.Each(sched.Real, len(batch), runWidth, func(i int) error {
+			turn := c.shares.Turn(c.tenant)
+			_ = turn.Begin(c.r.Context()) // fails only if the client has gone
+			defer turn.End()
 			encoded[i] = codec.BorrowStream(nil)
 			writeList(encoded[i], batch[i], writeSeries)
 			return nil
 		})
+		resume()
 		for _, run := range encoded {
 			out.WriteRaw(separator)
 			out.SetBuffer(append(out.Buffer(), run.Buffer()[1:run.Buffered()-1]...)) // without its brackets

@@ -56,7 +56,7 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 				q.noteConflicts(conflicts)
 			}
 			s.OnePerTime()
-			set.series = append(set.series, series{rows.DecodeLabels(s.Labels), &s.Samples})
+			set.series = append(set.series, series{labels: rows.DecodeLabels(s.Labels), samples: &s.Samples})
 			return nil
 		})
 		if err == nil && hints != nil && hints.Step > 0 {
@@ -111,13 +111,19 @@ type seriesSet struct {
 
 func (s *seriesSet) Next() bool {
 	if s.at < 0 {
+		resume := s.querier.turn.Pause(s.querier.attempt)
 		s.querier.readPending()
+		resume()
 	}
 	s.at++
 	return s.err == nil && s.at < len(s.series)
 }
 
-func (s *seriesSet) At() storage.Series              { return &s.series[s.at] }
+func (s *seriesSet) At() storage.Series {
+	s.series[s.at].call = s.querier.call
+	return &s.series[s.at]
+}
+
 func (s *seriesSet) Err() error                      { return s.err }
 func (*seriesSet) Warnings() annotations.Annotations { return nil }
 
@@ -125,11 +131,15 @@ func (*seriesSet) Warnings() annotations.Annotations { return nil }
 type series struct {
 	labels  labels.Labels
 	samples *rows.Samples
+	// call is set when the engine takes the series.
+	call *call
 }
 
 func (s *series) Labels() labels.Labels { return s.labels }
 
+// Iterator is the one place at which the engine can be made to let others compute.
 func (s *series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	s.call.turn.Yield(s.call.attempt)
 	it, ok := reuse.(*iterator)
 	if !ok {
 		it = new(iterator)

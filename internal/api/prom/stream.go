@@ -50,7 +50,7 @@ func (s *lineStream) abort() {
 
 func (s *lineStream) send(text []byte) error {
 	s.w.Header().Set("Content-Type", "application/stream+json; charset=utf-8")
-	if _, err := (impatientWriter{s.w}).Write(text); err != nil {
+	if _, err := s.w.Write(text); err != nil {
 		return err
 	}
 	// Left in the server's buffer, the last few lines would be cut off at a place that we did not choose.

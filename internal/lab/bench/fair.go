@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
@@ -108,10 +107,10 @@ func (r *Report) addBeside(kind string, record *loadgen.Record, calm, beside win
 }
 
 // CustomerNames lists the bad customers.
-func CustomerNames() string {
+func CustomerNames() []string {
 	names := make([]string, len(customers))
 	for i, c := range customers {
 		names[i] = c.name
 	}
-	return strings.Join(names, ", ")
+	return names
 }

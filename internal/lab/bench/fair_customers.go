@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/url"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +47,7 @@ var customers = []behaviour{
 	{name: "dashboards", clients: 200, call: "query_range",
 		expr: fmt.Sprintf(`sum by(pod)(rate(%s{job=%q}[5m]))`, loadgen.WideMetric, loadgen.Job(0))},
 	{name: "quantiles", clients: 30, call: "query_range",
-		expr: fmt.Sprintf(`quantile(0.99, quantile_over_time(0.9, %s[10m]))`, loadgen.WideMetric)},
+		expr: fmt.Sprintf(`quantile(0.99, quantile_over_time(0.9, %s{job=%q}[10m]))`, loadgen.WideMetric, loadgen.Job(0))},
 	{name: "series", clients: 60, writes: loadgen.Config{Series: 1_000_000, Lifetime: 1, RequestRows: 5000}, steps: 1000, span: 1},
 	{name: "burst", clients: 200, writes: loadgen.Config{Series: 100_000, Interval: time.Second, RequestRows: 10_000}, steps: 20_000, span: 1},
 	{name: "backfill", clients: 30, writes: loadgen.Config{Series: 1_000_000, Interval: 6 * time.Hour, RequestRows: 100}, steps: 89 * 4, span: 89 * 4},
@@ -59,6 +61,9 @@ type customer struct {
 	served, refused atomic.Int64
 	// sent counts a writer's requests.
 	sent atomic.Int64
+	// encoding guards raw. It keeps a writer to one core, so that this process can still time the others' requests.
+	encoding sync.Mutex
+	raw      []byte
 	// asksLargePanel says that another tenant asks for a large answer at the end, to show that there is memory for one.
 	asksLargePanel bool
 }
@@ -67,7 +72,7 @@ type customer struct {
 func newCustomer(ctx context.Context, env Env, c *harness.Cluster, name string) (_ *customer, err error) {
 	i := slices.IndexFunc(customers, func(b behaviour) bool { return b.name == name })
 	if i < 0 {
-		return nil, fmt.Errorf("there is no customer %q; there are %s", name, CustomerNames())
+		return nil, fmt.Errorf("there is no customer %q; there are %s", name, strings.Join(CustomerNames(), ", "))
 	}
 	bad := &customer{behaviour: customers[i], asksLargePanel: customers[i].slow}
 	if bad.call == "" {
@@ -141,15 +146,17 @@ func (c *customer) read(ctx context.Context) error {
 // newWriter returns a function that sends the customer's next request, or again the last one if that failed.
 func (c *customer) newWriter() func(context.Context) error {
 	w, client := c.own.Workload, c.own.Client
-	var raw, body []byte
+	var body []byte
 	var rows int
 	return func(ctx context.Context) error {
 		if rows == 0 {
 			n, groups := int(c.sent.Add(1))-1, len(w.Groups())
 			from := n / groups * c.span % c.steps
 			batch := loadgen.Batch{Group: n % groups, From: from, To: from + c.span}
-			raw = w.AppendRequest(raw[:0], batch)
-			body, rows = s2.EncodeSnappy(body[:cap(body)], raw), w.Rows(batch)
+			c.encoding.Lock()
+			c.raw = w.AppendRequest(c.raw[:0], batch)
+			body, rows = s2.EncodeSnappy(body[:cap(body)], c.raw), w.Rows(batch)
+			c.encoding.Unlock()
 		}
 		err := client.Write(ctx, client.Writes.Next(), w.Tenant(0), body)
 		if err == nil {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 const (
@@ -49,6 +51,9 @@ type ticket struct {
 	amongFew bool
 	// behind is the cost that was under way once it had begun, its own included.
 	behind int
+	// door and turn are its tenant's share of the node. They belong to the request's own task.
+	door pace.Place
+	turn pace.Turn
 }
 
 type ticketState uint8
@@ -62,29 +67,50 @@ const (
 
 type ticketKey struct{}
 
-// Admit waits until the cluster has room for a request of about so many rows, which need not be parsed until
-// then. It fails once maxWait has passed or ctx has ended, which is when the sender has given up.
+// Admit waits until the cluster has room for a request of about so many rows, and the node a processor to parse it
+// on. It fails once maxWait has passed or ctx has ended, which is when the sender has given up.
 // The caller passes admitted to Write at most once, and then calls leave.
 func (r *Router) Admit(ctx context.Context, tenant string, rows int, mayWait bool) (admitted context.Context, leave func(), err error) {
-	a, t := &r.admission, &ticket{tenant: tenant, rows: rows}
+	a, t := &r.admission, &ticket{tenant: tenant, rows: rows, turn: r.cfg.Shares.Turn(tenant)}
 	if err := r.checkSender(ctx); err != nil {
 		return nil, nil, err
 	}
-	in := a.enter(t, r.rt.Uptime(), mayWait)
-	if !in && t.admitted != nil {
-		r.rt.Wait(ctx, t.admitted, maxWait)
-		in = a.stopWaiting(t, r.rt.Uptime())
+	leave = func() {
+		t.endTurn()
+		a.leave(t, r.rt.Uptime(), false)
 	}
-	leave = func() { a.leave(t, r.rt.Uptime(), false) }
+	refusal := r.await(ctx, t, mayWait)
 	if err := r.checkSender(ctx); err != nil {
 		leave()
 		return nil, nil, err
 	}
-	if !in {
+	if refusal != nil {
+		leave()
 		r.shed.Inc()
-		return nil, nil, ErrOverloaded
+		return nil, nil, refusal
 	}
 	return context.WithValue(ctx, ticketKey{}, t), leave, nil
+}
+
+// await takes a request through the door, into the window and to a processor.
+func (r *Router) await(ctx context.Context, t *ticket, mayWait bool) error {
+	var patience time.Duration
+	if mayWait {
+		patience = maxWait
+	}
+	a, deadline := &r.admission, r.rt.Uptime()+patience
+	if t.door, _ = r.door.TakeWithin(ctx, t.tenant, patience); !t.door.Held() {
+		return ErrOverShare
+	}
+	in := a.enter(t, r.rt.Uptime(), mayWait)
+	if !in && t.admitted != nil {
+		r.rt.Wait(ctx, t.admitted, max(deadline-r.rt.Uptime(), 0))
+		in = a.stopWaiting(t, r.rt.Uptime())
+	}
+	if !in {
+		return ErrOverloaded
+	}
+	return t.turn.Begin(ctx)
 }
 
 // checkSender fails if nobody waits for the outcome of a request any more. Its sender will send the rows again,
@@ -98,7 +124,7 @@ func (r *Router) checkSender(ctx context.Context) error {
 }
 
 // admitted calls save within the window, under the ticket in ctx if Admit has put one there.
-func (r *Router) admitted(ctx context.Context, tenant string, rows int, save func() error) error {
+func (r *Router) admitted(ctx context.Context, tenant string, rows int, save func(*ticket) error) error {
 	t, ok := ctx.Value(ticketKey{}).(*ticket)
 	if !ok {
 		ctx, leave, err := r.Admit(ctx, tenant, rows, true)
@@ -112,7 +138,7 @@ func (r *Router) admitted(ctx context.Context, tenant string, rows int, save fun
 		return err
 	}
 	r.admission.correct(t, rows)
-	err := save()
+	err := save(t)
 	r.admission.leave(t, r.rt.Uptime(), err == nil)
 	return err
 }

@@ -11,16 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
 )
-
-// bubbleTime is a runtime whose uptime is the clock of a synctest bubble.
-type bubbleTime struct {
-	sched.Runtime
-	began time.Time
-}
-
-func (b bubbleTime) Uptime() time.Duration { return time.Since(b.began) }
 
 // door is a router that does nothing but admit requests.
 type door struct {
@@ -32,7 +24,7 @@ func atDoor(t *testing.T, test func(door)) {
 	synctest.Test(t, func(t *testing.T) {
 		counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "unused"})
 		r := &Router{admission: newAdmission(), shed: counter, givenUp: counter}
-		r.rt = bubbleTime{sched.Real, time.Now()}
+		r.rt = schedtest.InBubble()
 		test(door{r, t})
 	})
 }
@@ -70,7 +62,7 @@ func TestTenantsTakeTurns(t *testing.T) {
 		var order []string
 		for _, tenant := range []string{"a", "a", "a", "b", "c"} {
 			go func() {
-				_ = d.admitted(d.t.Context(), tenant, 1, func() error {
+				_ = d.admitted(d.t.Context(), tenant, 1, func(*ticket) error {
 					order = append(order, tenant)
 					return errors.New("unsaved, so that the window stays as it is")
 				})
@@ -97,7 +89,7 @@ func TestAWaitEndsInARefusal(t *testing.T) {
 
 func TestNothingIsSavedForASenderThatHasGivenUp(t *testing.T) {
 	atDoor(t, func(d door) {
-		save := func() error { panic("the request was worked on") }
+		save := func(*ticket) error { panic("the request was worked on") }
 		// It hangs up while its request is being parsed.
 		ctx, hangUp := context.WithCancel(d.t.Context())
 		admitted, leave, err := d.Admit(ctx, "parsed", 1, true)
@@ -125,7 +117,7 @@ func TestRequestsForAShardThatIsDownStopTakingRoom(t *testing.T) {
 		time.Sleep(stuckAfter)
 		require.Empty(t, d.fill(1000, eachItsOwn), "while nothing is saved, the whole cluster may be overloaded")
 		leaves[0]()
-		require.NoError(t, d.admitted(d.t.Context(), "healthy", 1, func() error { return nil }))
+		require.NoError(t, d.admitted(d.t.Context(), "healthy", 1, func(*ticket) error { return nil }))
 		require.GreaterOrEqual(t, len(d.fill(1000, eachItsOwn)), len(leaves))
 	})
 }

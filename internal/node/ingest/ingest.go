@@ -19,6 +19,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -44,6 +45,8 @@ type Config struct {
 	Table    *rows.SeriesTable
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
+	// Shares divides the node's processors among tenants.
+	Shares *pace.Shares
 	// SpanShards is the most of a large tenant's shards that share a relay. Zero means the default.
 	SpanShards int
 	// RelayBytes bounds the memory of the rows that this node relays. Zero means the default.
@@ -87,6 +90,7 @@ type Router struct {
 	cfg                  Config
 	born                 time.Duration // uptime
 	admission            admission
+	door                 *pace.Places
 	streams              streams
 	forwarding, relaying hedging
 	pools                pools
@@ -116,6 +120,7 @@ func New(life context.Context, cfg Config) *Router {
 		born:      cfg.Runtime.Uptime(),
 		cfg:       cfg,
 		admission: newAdmission(),
+		door:      newDoor(cfg.Shares),
 		peers:     map[quorum.NodeID]*peer{},
 		relaying:  hedging{linger: relayTick},
 		pools:     pools{byTenant: map[string]*pool{}},

@@ -42,19 +42,20 @@ func (r *Router) Write(ctx context.Context, batch *rows.Batch) error {
 			return ErrNotReady
 		}
 	}
-	return r.admitted(ctx, batch.Series[0].Tenant, batch.Len(), func() error {
+	return r.admitted(ctx, batch.Series[0].Tenant, batch.Len(), func(t *ticket) error {
 		ctx, cancel := r.rt.WithTimeout(ctx, writeTimeout)
 		defer cancel()
-		return r.route(ctx, batch)
+		return r.route(ctx, t, batch)
 	})
 }
 
 // route saves a request through relays if it is spread thinly over a large tenant's shards, and otherwise by itself.
-func (r *Router) route(ctx context.Context, batch *rows.Batch) error {
+func (r *Router) route(ctx context.Context, t *ticket, batch *rows.Batch) error {
 	if spans := r.spansFor(r.view.Table(), batch); len(spans) > 0 {
-		return cmp.Or(r.each(cut(spans, batch), func(p piece) error { return r.relay(ctx, p) })...)
+		return cmp.Or(r.dispatch(ctx, t, cut(spans, batch), func(p piece) error { return r.relay(ctx, p) })...)
 	}
-	return r.write(ctx, batch, 0)
+	pieces := cut(r.view.Shards(hull(batch)), batch)
+	return cmp.Or(r.dispatch(ctx, t, pieces, func(p piece) error { return r.persist(ctx, p, 0) })...)
 }
 
 func (r *Router) write(ctx context.Context, batch *rows.Batch, round int) error {

@@ -46,13 +46,13 @@ func (r *Reader) scan(ctx context.Context, req *readRequest) (*scan.Page, error)
 	case req.Selection.Share(rest, req.Want) > maxBorrowedShare:
 		return scan.NothingRolled(), nil
 	}
-	// The scan takes its turn only afterwards, or nodes could wait for each other's turns.
-	if err := r.borrowers.Acquire(ctx); err != nil {
+	// The scan takes its place only afterwards, or nodes could wait for each other's places.
+	place, err := r.borrowers.Take(ctx, req.Selection.Tenant)
+	if err != nil {
 		return nil, err
 	}
-	defer r.borrowers.Release()
+	defer place.Leave()
 	own := req.Request
-	var err error
 	if own.Borrowed, err = r.borrow(ctx, req, rest); err != nil {
 		return nil, err
 	}

@@ -27,6 +27,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/latency"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -68,7 +69,7 @@ type Reader struct {
 	toAnswer latency.Estimate
 	short    shortfalls
 	// borrowers is held while a page of borrowed rows is.
-	borrowers *sched.Semaphore
+	borrowers *pace.Places
 	metrics   metrics
 }
 
@@ -79,6 +80,9 @@ type metrics struct {
 // New returns a Reader, and registers its peer calls with the endpoint.
 func New(cfg Config) *Reader {
 	cfg.PageBytes = cmp.Or(cfg.PageBytes, maxPageBytes)
+	if cfg.Shares == nil {
+		cfg.Shares = pace.NewShares(cfg.Runtime, max(cfg.Workers, 1))
+	}
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: "stemma_query_" + name + "_total", Help: help})
 	}
@@ -90,7 +94,7 @@ func New(cfg Config) *Reader {
 		refused:    counter("refused", "Selections refused for lack of coverage."),
 		partial:    counter("partial", "Selections answered in part."),
 	}}
-	r.short.until, r.borrowers = map[quorum.NodeID]time.Duration{}, sched.NewSemaphore(r.rt, maxBorrowers)
+	r.short.until, r.borrowers = map[quorum.NodeID]time.Duration{}, cfg.Shares.NewHalves(maxBorrowers)
 	askMethod.Handle(cfg.Endpoint, r.serveAsk)
 	readMethod.Handle(cfg.Endpoint, r.serveRead)
 	pingMethod.Handle(cfg.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })

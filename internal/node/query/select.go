@@ -31,6 +31,8 @@ type Request struct {
 	LeadIn bool
 	// Windows, if set, lets the rows that are in none of them be left out.
 	Windows *scan.Windows
+	// PageRows, if set, is asked by Stream before each page for the most rows that it should have.
+	PageRows func() int64
 	// Charge, if set, is told the cost of each page, perhaps by several tasks at
 	// once. An error from it ends the selection.
 	Charge func(scan.Cost) error
@@ -84,12 +86,20 @@ func bySeries(a, b scan.Series) int { return rows.Compare(a.Series, b.Series) }
 // Stream is Select in bounded memory. It hands over the series in order, each
 // once and only after its coverage was checked. It may fail after some of them.
 func (r *Reader) Stream(ctx context.Context, req Request, each func(scan.Series) error) (Gaps, error) {
-	return r.run(ctx, req, req.selection(), 1, func(p *scan.Page) error {
+	sel := req.selection()
+	sizePage := func() {
+		if req.PageRows != nil {
+			sel.PageRows = req.PageRows()
+		}
+	}
+	sizePage()
+	return r.run(ctx, req, sel, 1, func(p *scan.Page) error {
 		for _, s := range p.Series {
 			if err := each(s); err != nil {
 				return err
 			}
 		}
+		sizePage()
 		return nil
 	})
 }

@@ -1,9 +1,9 @@
 // Package pace shares a node's disk and processors between requests and background work.
 //
-// Requests never wait here. Background work labels its context with a Class, and then reads, writes and
-// computes in small steps. Each step waits at a gate (gate.go), which serves the classes by urgency. How far
-// the gates open is steered by what requests feel: for the disk in rate.go, for S3 in remote.go,
-// and for processors in width.go.
+// Requests never wait for background work, only for other tenants' (shares.go). Background work labels its context
+// with a Class, and then reads, writes and computes in small steps. Each step waits at a gate (gate.go), which serves
+// the classes by urgency. How far the gates open is steered by what requests feel: for the disk in rate.go, for S3
+// in remote.go, and for processors in width.go.
 package pace
 
 import (
@@ -61,6 +61,9 @@ type Config struct {
 
 // Budget is what one node can spare for background work. It is safe for concurrent use.
 type Budget struct {
+	// Shares divides what is left among tenants.
+	Shares *Shares
+
 	cfg           Config
 	reads, writes *lane
 	remote        *remote
@@ -80,6 +83,8 @@ func New(cfg Config) *Budget {
 	b.reads = newLane(cfg.Runtime, readTime, readShares, &b.lag)
 	b.writes = newLane(cfg.Runtime, writeTime, writeShares, &b.lag)
 	b.processors = newProcessors(cfg.Runtime, max(cfg.Processors, 1), cfg.MemoryBytes)
+	b.Shares = NewShares(cfg.Runtime, b.processors.count)
+	b.Shares.background = &b.processors.busy
 	b.metrics = newMetrics(b)
 	return b
 }
@@ -266,5 +271,5 @@ func (f readFunc) ReadAt(p []byte, offset int64) (int, error) { return f(p, offs
 
 // ProbeLocks returns unless the budget is deadlocked.
 func (b *Budget) ProbeLocks() {
-	sched.ProbeLocks(&b.reads.mu, &b.writes.mu, &b.remote.mu, &b.processors.mu)
+	sched.ProbeLocks(&b.reads.mu, &b.writes.mu, &b.remote.mu, &b.processors.mu, &b.Shares.mu)
 }

@@ -2,6 +2,7 @@ package pace
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -40,6 +41,8 @@ type processors struct {
 	headStartTill, repairTill time.Duration
 	// stepped is set by each step that begins beside requests.
 	stepped sched.Signal
+	// busy counts the steps under way, for those who do not hold mu.
+	busy atomic.Int32
 }
 
 func newProcessors(rt sched.Runtime, count int, memoryBytes int64) *processors {
@@ -93,7 +96,9 @@ func (p *processors) enter(ctx context.Context, class Class, requests bool) (don
 	if err := p.pass(ctx, s); err != nil {
 		return nil, err
 	}
+	p.busy.Add(1)
 	return func() {
+		p.busy.Add(-1)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.release(s)

@@ -13,6 +13,8 @@ const (
 	smallShare = 64
 	// Extra workers leave spareShare free, for scans that have yet to begin.
 	spareShare = 4
+	// Larger scans leave keptShare free for the small ones.
+	keptShare = 16
 )
 
 // budget is the memory that a node's scans share.
@@ -32,13 +34,15 @@ func newBudget(rt sched.Runtime, size int64) *budget {
 // reserve waits for bytes, which the caller must release. However many they
 // are, they are granted once the others hold no more than spareShare.
 func (r *budget) reserve(ctx context.Context, bytes int64) error {
+	limit := r.size
 	if bytes > r.size/smallShare {
+		limit -= r.size / keptShare
 		if err := r.queue.Acquire(ctx); err != nil {
 			return err
 		}
 		defer r.queue.Release()
 	}
-	return r.freed.Until(ctx, r.rt, func() bool { return r.take(bytes, max(r.size, bytes+r.size/spareShare)) })
+	return r.freed.Until(ctx, r.rt, func() bool { return r.take(bytes, max(limit, bytes+r.size/spareShare)) })
 }
 
 // lend is reserve for an extra worker, which never waits.

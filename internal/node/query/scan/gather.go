@@ -10,14 +10,19 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 // leadInMillis is how far before the time range a lead-in is looked for.
 const leadInMillis = 5 * 60 * 1000
 
+// yieldKeys is how many keys are read between looks at the clock.
+const yieldKeys = 16
+
 // gather merges the sources on one slice of keys, a series at a time.
 type gather struct {
 	*scan
+	turn pace.Turn
 	// found is the hits of the current key that have not been merged yet.
 	found []sourceHit
 	// only is the series that an index last showed to be alone on its key.
@@ -56,6 +61,9 @@ type sourceHit struct {
 // gather reads a slice until it ends or fills a page by itself.
 func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 	g := &gather{scan: sc, scratch: scratches.Get().(*scratch), last: slice.Last, words: map[string]struct{}{}}
+	g.turn = sc.cfg.Shares.Turn(sc.sel.Tenant)
+	_ = g.turn.Begin(ctx) // if ctx has ended, so does the loop
+	defer g.turn.End()
 	if sc.table != nil {
 		g.evaluator = sc.table.NewEvaluator()
 		defer g.evaluator.Flush()
@@ -82,8 +90,10 @@ func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 				g.found = append(g.found, sourceHit{&c.hits[0], c.src})
 			}
 		}
-		g.takeKey(ctx)
-		if cursors = slices.DeleteFunc(cursors, ended); g.held >= sc.cfg.PageRows && len(cursors) > 0 {
+		if g.takeKey(ctx); n%yieldKeys == yieldKeys-1 {
+			g.turn.Yield(ctx)
+		}
+		if cursors = slices.DeleteFunc(cursors, ended); g.held >= sc.pageRows && len(cursors) > 0 {
 			g.last = key
 			break
 		}

@@ -3,8 +3,10 @@ package scan
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -16,70 +18,89 @@ const largeScans, largeRows = 4, 4 << 20
 // wait for storage. A node refuses a scan when it has maxScans, running or waiting.
 const scansPerWorker, minScans, maxScans = 4, 16, 512
 
+// fewScans of one tenant are let in however many the others have, up to another maxScans.
+const fewScans = 8
+
 var errBusy = errors.New("too many reads at once")
 
 // pool shares a node's processors and memory among its scans. A quarter of the processors
 // is never lent, so that writes and small queries do not queue behind a large one.
+// While several tenants are present, each may have half of the places.
 type pool struct {
 	rt           sched.Runtime
-	large, small *sched.Semaphore
-	// scans counts those that run or wait, and places is the size of small.
-	scans  atomic.Int32
+	large, small *pace.Places
+	// places is the size of small.
 	places int
 	idle   atomic.Int32
 	budget *budget
+
+	mu sync.Mutex
+	// scans counts those that run or wait. No entry of byTenant is 0.
+	scans    int
+	byTenant map[string]int
 }
 
-func newPool(rt sched.Runtime, workers int, bytes int64) *pool {
-	c := &pool{rt: rt, large: sched.NewSemaphore(rt, largeScans), places: max(minScans, scansPerWorker*workers)}
-	c.small, c.budget = sched.NewSemaphore(rt, c.places), newBudget(rt, bytes)
+func newPool(rt sched.Runtime, shares *pace.Shares, workers int, bytes int64) *pool {
+	c := &pool{rt: rt, places: max(minScans, scansPerWorker*workers), budget: newBudget(rt, bytes), byTenant: map[string]int{}}
+	c.large, c.small = shares.NewHalves(largeScans), shares.NewHalves(c.places)
 	c.idle.Store(int32(workers - 1 - workers/4))
 	return c
 }
 
-// turn is a scan's place among those that run.
-type turn struct {
-	pool *pool
-	held *sched.Semaphore
+// place is a scan's place among those that run.
+type place struct {
+	pool   *pool
+	tenant string
+	// held is one of among.
+	held  pace.Place
+	among *pace.Places
 }
 
-// admit waits for a turn, which the caller must end. An optional scan is refused where it would wait long.
-func (c *pool) admit(ctx context.Context, optional bool) (*turn, error) {
-	t := &turn{pool: c}
-	err := errBusy
-	if n := int(c.scans.Add(1)); n <= maxScans && (!optional || n <= 2*c.places) {
-		err = t.take(ctx, c.small)
+// admit waits for a place, which the caller must end. An optional scan is refused where it would wait long.
+func (c *pool) admit(ctx context.Context, tenant string, optional bool) (*place, error) {
+	limit := maxScans
+	if optional {
+		limit = 2 * c.places
+	}
+	p, err := &place{pool: c, tenant: tenant}, errBusy
+	// A tenant with few scans is not refused for another's many.
+	if all, own := c.count(tenant, 1); all <= limit || (own <= fewScans && all <= limit+maxScans) {
+		err = p.take(ctx, c.small)
 	}
 	if err != nil {
-		t.end()
+		p.end()
 		return nil, err
 	}
-	return t, nil
+	return p, nil
 }
 
-// take gives up the turn's place for one of places.
-func (t *turn) take(ctx context.Context, places *sched.Semaphore) error {
-	if t.held == places {
+// count adds to a tenant's scans, and returns the number of all and of its own.
+func (c *pool) count(tenant string, add int) (all, own int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.scans += add
+	if c.byTenant[tenant] += add; c.byTenant[tenant] == 0 {
+		delete(c.byTenant, tenant)
+	}
+	return c.scans, c.byTenant[tenant]
+}
+
+// take gives up the place for one of places.
+func (p *place) take(ctx context.Context, places *pace.Places) (err error) {
+	if p.among == places {
 		return nil
 	}
-	t.leave()
-	if err := places.Acquire(ctx); err != nil {
+	p.held.Leave()
+	if p.held, err = places.Take(ctx, p.tenant); err != nil {
 		return err
 	}
-	t.held = places
+	p.among = places
 	return ctx.Err()
 }
 
-func (t *turn) leave() {
-	if t.held != nil {
-		t.held.Release()
-		t.held = nil
-	}
-}
-
-func (t *turn) end() {
-	t.leave()
-	t.pool.scans.Add(-1)
+func (p *place) end() {
+	p.held.Leave()
+	p.pool.count(p.tenant, -1)
 }
 
 // work calls step until it reports that nothing is left, on the caller's task and

@@ -37,7 +37,7 @@ type scan struct {
 	snapshot *store.Snapshot
 	users    atomic.Int32
 
-	turn    *turn
+	place   *place
 	sel     *Selection
 	sources []*source // by day, and within a day roughly by time
 	// quiet is the wanted writes held in parts that have no row in the time range.
@@ -50,6 +50,8 @@ type scan struct {
 	foundWords foundWords
 	// allowed counts what has been taken from label files.
 	allowed allowance
+	// pageRows is the size at which the page ends.
+	pageRows int64
 	// optional is Request.Optional.
 	optional bool
 	// failure is why the scan was abandoned.
@@ -70,13 +72,16 @@ func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 		want = want.Clip(extent.UpTo(loan.Last))
 	}
 	keys, from, to := bounds(want)
-	turn, err := r.pool.admit(ctx, req.Optional)
+	place, err := r.pool.admit(ctx, req.Selection.Tenant, req.Optional)
 	if err != nil {
 		return nil, err
 	}
-	defer turn.end()
+	defer place.end()
 	r.pages.Inc()
-	sc := &scan{Scanner: r, turn: turn, sel: &req.Selection, optional: req.Optional, snapshot: r.store.Snapshot(keys, from, to)}
+	sc := &scan{Scanner: r, place: place, sel: &req.Selection, optional: req.Optional, snapshot: r.store.Snapshot(keys, from, to)}
+	if sc.pageRows = r.cfg.PageRows; sc.sel.PageRows > 0 {
+		sc.pageRows = min(sc.pageRows, sc.sel.PageRows)
+	}
 	sc.users.Store(1)
 	defer sc.release()
 	sc.allowed.shared, sc.allowed.most = &r.allowances, r.cfg.PageRows

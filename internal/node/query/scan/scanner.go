@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -41,6 +42,8 @@ type Limits struct {
 	IndexBytes int64
 	// ScanBytes bounds the blocks and pages that all scans hold. Past it, they wait.
 	ScanBytes int64
+	// Shares divides all that among tenants.
+	Shares *pace.Shares
 }
 
 // Scanner reads pages from a store. It is safe for concurrent use.
@@ -62,7 +65,7 @@ func New(rt sched.Runtime, st *store.Store, archive *labelindex.Archive, reg pro
 	cfg.ScanBytes = cmp.Or(cfg.ScanBytes, defaultScanBytes)
 	cfg.Workers = min(cmp.Or(cfg.Workers, defaultWorkers), 1+int(cfg.ScanBytes/workerBytes))
 	cfg.PageRows = cmp.Or(cfg.PageRows, min(defaultPageRows, cfg.ScanBytes/pagesInBudget/rowBytes))
-	r := &Scanner{cfg: cfg, rt: rt, store: st, archive: archive, pool: newPool(rt, cfg.Workers, cfg.ScanBytes)}
+	r := &Scanner{cfg: cfg, rt: rt, store: st, archive: archive, pool: newPool(rt, cfg.Shares, cfg.Workers, cfg.ScanBytes)}
 	indexBytes := cmp.Or(cfg.IndexBytes, DefaultIndexBytes)
 	r.labels = labelindex.NewCache(indexBytes - indexBytes/allowanceShare)
 	r.allowances.Store(indexBytes / allowanceShare / keyBytes)

@@ -35,6 +35,8 @@ type Selection struct {
 	Plan *pushdown.Plan `cbor:"8,keyasint,omitempty"`
 	// Windows, if set, are the only times in range whose rows are wanted.
 	Windows *Windows `cbor:"9,keyasint,omitempty"`
+	// PageRows, if set, asks for pages shorter than Limits.PageRows.
+	PageRows int64 `cbor:"10,keyasint,omitempty"`
 }
 
 // Keys returns where matching series can lie: in the metrics that the matchers

@@ -161,8 +161,9 @@ func (g *gather) advance(ctx context.Context, c *cursor) bool {
 		if len(wanted) == 0 || !src.mayMatch(wanted.Hull()) {
 			continue
 		}
+		resume := g.turn.Pause(ctx) // storage may be slow, or away
 		block, err := src.reader.Block(b)
-		if err != nil {
+		if resume(); err != nil {
 			g.fail(ctx, src, b.Keys, err)
 			continue
 		}

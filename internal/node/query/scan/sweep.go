@@ -37,16 +37,16 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *Page {
 		return &Page{}
 	}
 	keys, blocks := sc.reach(keys)
-	if blocks*locatedBytes > sc.cfg.ScanBytes/fewLocatedShare && sc.turn.take(ctx, sc.pool.large) != nil {
+	if blocks*locatedBytes > sc.cfg.ScanBytes/fewLocatedShare && sc.place.take(ctx, sc.pool.large) != nil {
 		return &Page{}
 	}
 	sc.eachSource(func(src *source) { sc.locate(ctx, src, keys) })
 	cuts, work := sc.slice(keys)
-	if work >= largeRows && sc.turn.take(ctx, sc.pool.large) != nil {
+	if work >= largeRows && sc.place.take(ctx, sc.pool.large) != nil {
 		return &Page{}
 	}
 	taskBytes := sc.taskBytes()
-	bytes := taskBytes + locatedBytes*sc.located() + rowBytes*min(work, pageOverrun*sc.cfg.PageRows)
+	bytes := taskBytes + locatedBytes*sc.located() + rowBytes*min(work, pageOverrun*sc.pageRows)
 	if sc.borrowed != nil {
 		bytes += sc.borrowed.lentBytes
 	}
@@ -69,7 +69,7 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *Page {
 	next := func() (int, bool) {
 		mu.Lock()
 		defer mu.Unlock()
-		if begun == len(cuts) || held+sc.tableRows() >= sc.cfg.PageRows || sc.abandoned(ctx) {
+		if begun == len(cuts) || held+sc.tableRows() >= sc.pageRows || sc.abandoned(ctx) {
 			return 0, false
 		}
 		begun++
@@ -123,7 +123,7 @@ func (sc *scan) assemble(done []*gather, cuts []extent.Range) *Page {
 		if p.Rolled != nil {
 			p.Rolled.Series += g.evaluated
 		}
-		if g.last != cuts[i].Last || size >= pageSlack*sc.cfg.PageRows {
+		if g.last != cuts[i].Last || size >= pageSlack*sc.pageRows {
 			break
 		}
 	}
@@ -150,7 +150,7 @@ func (sc *scan) slice(keys extent.Range) (cuts []extent.Range, total int64) {
 	for _, m := range estimates {
 		total, series = total+m.rows, max(series, m.series)
 	}
-	workers, pageRows := int64(sc.cfg.Workers), sc.cfg.PageRows
+	workers, pageRows := int64(sc.cfg.Workers), sc.pageRows
 	if sc.table != nil {
 		pageRows *= rolledRows
 	}
@@ -186,7 +186,7 @@ func (sc *scan) appendEstimates(estimates []estimate, src *source) []estimate {
 	for run := range slices.Chunk(src.series, seriesPerEstimate) {
 		estimates = append(estimates, estimate{run[0].Key, int64(len(run)) * (overhead + headRows), int64(len(run))})
 	}
-	perBlock := min(blockRows, sc.cfg.PageRows/maxSlices) // it takes time, but no room in the page
+	perBlock := min(blockRows, sc.pageRows/maxSlices) // it takes time, but no room in the page
 	for _, b := range src.blocks {
 		series, perSeries := b.Series, overhead
 		if src.narrowed {

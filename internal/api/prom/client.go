@@ -1,0 +1,84 @@
+package prom
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/klauspost/compress/gzhttp"
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+)
+
+const (
+	// largeAnswerBytes is the size from which an answer is compressed, and may have to wait for its client.
+	largeAnswerBytes = 32 << 10
+	// sendBytes is the most memory that encoding and compressing an answer take.
+	sendBytes = 2 << 20
+	// stallTimeout is how long a client may take to accept one write.
+	stallTimeout = 2 * time.Minute
+)
+
+// compressed wraps a handler, for the clients that accept gzip. The options are valid.
+var compressed, _ = gzhttp.NewWrapper(gzhttp.MinSize(largeAnswerBytes), gzhttp.CompressionLevel(gzip.BestSpeed), gzhttp.EnableZstd(false))
+
+// client is the connection to which a call writes. While a write waits for it, the call holds nothing but
+// its answer's memory, and loses that if the client stalls or a tenant with less needs it.
+type client struct {
+	http.ResponseWriter
+	call *call
+}
+
+func (w client) Write(p []byte) (n int, err error) {
+	err = w.wait(func() error {
+		n, err = w.ResponseWriter.Write(p)
+		return err
+	})
+	return n, err
+}
+
+// FlushError is for http.ResponseController.
+func (w client) FlushError() error { return w.wait(http.NewResponseController(w.ResponseWriter).Flush) }
+
+func (w client) wait(send func() error) error {
+	c := w.call
+	if !c.sending {
+		return send() // a small answer fits in the socket
+	}
+	defer c.turn.Pause(c.r.Context())()
+	w.setDeadline(time.Now().Add(stallTimeout))
+	if c.isCutOff() { // only now, or the new deadline could undo the cut
+		return errGaveWay
+	}
+	return send()
+}
+
+func (w client) setDeadline(deadline time.Time) {
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline) // only test recorders lack deadlines
+}
+
+// beginSending is the last point at which a call with a large answer can start again. It leaves
+// its place to its tenant's next query.
+func (c *call) beginSending() error {
+	if err := c.commit(func() { c.client.setDeadline(time.Now()) }); err != nil {
+		return err
+	}
+	c.sending = true
+	c.place.Leave()
+	return nil
+}
+
+// held returns the memory that the query is charged for.
+func (b *budget) held() int64 { return b.add(query.Cost{}).Bytes }
+
+// hold sets the memory that the query is charged for, whatever its limits. It may wait for it.
+func (b *budget) hold(bytes int64) error {
+	more := bytes - b.held()
+	if b.add(query.Cost{Bytes: more}); more < 0 {
+		b.usage.freed.Notify()
+	}
+	if bytes <= b.usage.maxBytes/smallShare {
+		return nil
+	}
+	return b.makeRoom()
+}

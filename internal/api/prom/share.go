@@ -1,0 +1,37 @@
+package prom
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+)
+
+const (
+	// lightQueries is how many queries a light tenant may run at once beside others. They mostly wait for peers or storage.
+	lightQueries = 32
+	// maxPlaceWait is how long a query waits for its tenant's earlier ones.
+	maxPlaceWait = 10 * time.Second
+)
+
+// newPlaces returns the places of running queries. Those of a heavy tenant are just enough to keep its share of
+// the processors busy. Its other queries wait where they hold nothing, on this node or on any replica.
+func newPlaces(shares *pace.Shares) *pace.Places {
+	few := 2 * shares.Room()
+	return shares.NewPlaces(math.MaxInt, pace.Most{pace.Alone: math.MaxInt, pace.Light: max(lightQueries, few), pace.Heavy: few})
+}
+
+// awaitPlace waits until the call may run. Its life has begun.
+func (c *call) awaitPlace() (err error) {
+	if c.place, err = c.places.TakeWithin(c.life, c.tenant, maxPlaceWait); err != nil {
+		return context.Cause(c.life)
+	}
+	if !c.place.Held() {
+		return &apiError{http.StatusTooManyRequests, "unavailable",
+			fmt.Errorf("tenant %q is asking for more than its share of this node: the query waited %v for its earlier ones", c.tenant, maxPlaceWait)}
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package ingest
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+)
+
+// onTwoProcessors is atDoor with shares, in which the tenant "flood" has used much.
+func onTwoProcessors(t *testing.T, test func(door)) {
+	atDoor(t, func(d door) {
+		d.cfg.Shares = pace.NewShares(d.rt, 2)
+		d.door = newDoor(d.cfg.Shares)
+		turn := d.cfg.Shares.Turn("flood")
+		require.NoError(t, turn.Begin(d.t.Context()))
+		turn.Spend(d.t.Context(), time.Hour, nil)
+		turn.End()
+		test(d)
+	})
+}
+
+// send saves a request of so many rows in one cell, on a slow disk. It returns the size of each write, and when the last began.
+func (d door) send(tenant string, count int) (writes []int, last time.Duration) {
+	batch, began := rows.NewBatch(count), time.Now()
+	for i := range count {
+		batch.Add(&rows.Series{}, int64(i), 0, "")
+	}
+	var mu sync.Mutex
+	seen := map[int64]bool{}
+	require.NoError(d.t, d.admitted(d.t.Context(), tenant, count, func(t *ticket) error {
+		d.dispatch(d.t.Context(), t, []piece{{batch: batch}}, func(p piece) error {
+			mu.Lock()
+			writes, last = append(writes, p.batch.Len()), time.Since(began)
+			for _, at := range p.batch.Times {
+				seen[at] = true
+			}
+			mu.Unlock()
+			time.Sleep(time.Second)
+			return nil
+		})
+		return nil
+	}))
+	require.Len(d.t, seen, count)
+	return writes, last
+}
+
+func TestOnlyAHeavyTenantBesideOthersIsSentInPacedSlices(t *testing.T) {
+	onTwoProcessors(t, func(d door) {
+		const count = 100*sliceRows + 1
+		for _, tenant := range []string{"flood", "light"} {
+			writes, last := d.send(tenant, count)
+			require.Equal(t, []int{count}, writes)
+			require.Zero(t, last)
+		}
+		writes, last := d.send("flood", count)
+		require.Len(t, writes, 101)
+		require.Equal(t, 100*(sliceRows*rowTime+pieceTime), last, "the pace is the processors', and not the disk's")
+	})
+}
+
+func TestAFloodWaitsOutsideTheWindowAndIsThenRefused(t *testing.T) {
+	onTwoProcessors(t, func(d door) {
+		const requests = 200
+		d.send("light", 1)
+		_, leave, err := d.Admit(d.t.Context(), "flood", 10_000, true) // it keeps the one processor
+		require.NoError(t, err)
+		outcomes := make(chan error, requests)
+		for range requests {
+			go func() {
+				_, leave, err := d.Admit(d.t.Context(), "flood", 10_000, true)
+				if err == nil {
+					leave()
+				}
+				outcomes <- err
+			}()
+		}
+		synctest.Wait()
+		inside := d.admission.window.tickets.Len()
+		require.Less(t, inside, fewRequests/2)
+		for i := range fewRequests / 2 {
+			_, _, err := d.Admit(d.t.Context(), fmt.Sprint("light", i), 100, false)
+			require.NoError(t, err)
+		}
+		for range requests + 1 - inside {
+			require.ErrorIs(t, <-outcomes, ErrOverShare)
+		}
+		leave()
+		for range inside - 1 {
+			assert.NoError(t, <-outcomes)
+		}
+	})
+}

@@ -1,0 +1,192 @@
+package pace
+
+import (
+	"container/list"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// Places is a semaphore that tenants share. Each waits in a line of its own, and the one that
+// has used the node least goes first. A nil Places has room for all.
+type Places struct {
+	shares *Shares
+	rule   rule
+	// counted is the number of places held, less those that the rule did not count.
+	counted int
+	lines   map[*account]*line
+	// waiting has the lines in which someone waits, in the order in which that began.
+	waiting []*line
+}
+
+// rule says whether a tenant may have another place, given how many it holds and how many are counted in all.
+type rule func(standing Standing, own, counted int) verdict
+
+type verdict uint8
+
+const (
+	refused verdict = iota
+	granted
+	uncounted // granted, without taking room from anyone
+)
+
+// line is what one tenant holds and waits for at some Places.
+type line struct {
+	places  *Places
+	account *account
+	held    int
+	waiters list.List // of *waiter, oldest first
+}
+
+type waiter struct {
+	// place is set before ready is closed.
+	place Place
+	ready chan struct{}
+}
+
+// Place is one of some Places. The zero Place is not held.
+type Place struct {
+	line    *line
+	verdict verdict
+}
+
+// Most is how many places a tenant may hold, by its standing.
+type Most [Heavy + 1]int
+
+// NewPlaces returns so many places in all, of which each tenant may hold some.
+func (s *Shares) NewPlaces(all int, each Most) *Places {
+	return s.newPlaces(func(standing Standing, own, counted int) verdict {
+		if counted < all && own < each[standing] {
+			return granted
+		}
+		return refused
+	})
+}
+
+// NewHalves returns so many places, of which a tenant may hold half unless it is alone.
+func (s *Shares) NewHalves(all int) *Places {
+	return s.NewPlaces(all, Most{Alone: all, Light: all / 2, Heavy: all / 2})
+}
+
+func (s *Shares) newPlaces(r rule) *Places {
+	return &Places{shares: s, rule: r, lines: map[*account]*line{}}
+}
+
+// Take waits for a place. It fails only when ctx ends.
+func (p *Places) Take(ctx context.Context, tenant string) (Place, error) {
+	return p.TakeWithin(ctx, tenant, sched.Forever)
+}
+
+// TakeWithin is Take, but returns a Place that is not held once it has waited for limit.
+func (p *Places) TakeWithin(ctx context.Context, tenant string, limit time.Duration) (Place, error) {
+	if p == nil {
+		return Place{verdict: uncounted}, nil
+	}
+	s := p.shares
+	s.mu.Lock()
+	now := s.rt.Uptime()
+	l := p.lineOf(s.see(tenant, now))
+	if l.waiters.Len() == 0 {
+		if v := l.verdict(now); v != refused {
+			defer s.mu.Unlock()
+			return l.grant(v), nil
+		}
+		p.waiting = append(p.waiting, l)
+	}
+	w := &waiter{ready: make(chan struct{})}
+	at := l.waiters.PushBack(w)
+	p.serve(now) // the tenant's standing may have changed
+	s.mu.Unlock()
+
+	if s.rt.Wait(ctx, w.ready, limit) {
+		return w.place, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w.place.Held() { // it was granted as the wait ended
+		return w.place, nil
+	}
+	l.remove(at)
+	l.dropIfIdle()
+	return Place{}, ctx.Err()
+}
+
+func (p *Places) lineOf(a *account) *line {
+	l := p.lines[a]
+	if l == nil {
+		l = &line{places: p, account: a}
+		p.lines[a] = l
+		a.lines++
+	}
+	return l
+}
+
+// serve grants places for as long as the rule allows any.
+func (p *Places) serve(now time.Duration) {
+	for {
+		var next *line
+		for _, l := range p.waiting {
+			if (next == nil || l.account.use(now) < next.account.use(now)) && l.verdict(now) != refused {
+				next = l
+			}
+		}
+		if next == nil {
+			return
+		}
+		w := next.remove(next.waiters.Front())
+		w.place = next.grant(next.verdict(now))
+		close(w.ready)
+	}
+}
+
+func (l *line) verdict(now time.Duration) verdict {
+	return l.places.rule(l.places.shares.standing(l.account, now), l.held, l.places.counted)
+}
+
+func (l *line) grant(v verdict) Place {
+	if l.held++; v == granted {
+		l.places.counted++
+	}
+	return Place{l, v}
+}
+
+func (l *line) remove(at *list.Element) *waiter {
+	w := l.waiters.Remove(at).(*waiter)
+	if l.waiters.Len() == 0 {
+		l.places.waiting = slices.DeleteFunc(l.places.waiting, func(o *line) bool { return o == l })
+	}
+	return w
+}
+
+func (l *line) dropIfIdle() {
+	if l.held == 0 && l.waiters.Len() == 0 {
+		delete(l.places.lines, l.account)
+		l.account.lines--
+	}
+}
+
+// Held reports whether the place has been granted, and not left.
+func (p *Place) Held() bool { return p.verdict != refused }
+
+// Leave gives the place back, if it is held.
+func (p *Place) Leave() {
+	if p.line == nil {
+		return
+	}
+	s := p.line.places.shares
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p.leave(s.rt.Uptime())
+}
+
+func (p *Place) leave(now time.Duration) {
+	l := p.line
+	if l.held--; p.verdict == granted {
+		l.places.counted--
+	}
+	*p = Place{}
+	l.places.serve(now)
+	l.dropIfIdle()
+}

@@ -1,0 +1,225 @@
+package pace
+
+import (
+	"context"
+	"maps"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// useTime is the time constant with which a tenant's use of processors is forgotten.
+	useTime = 2 * time.Second
+	// heavyShare is the least that makes a tenant heavy: a fraction of the node's processors, by its denominator.
+	heavyShare = 16
+	// presentFor is how long after its last request a tenant counts as present.
+	presentFor = 30 * time.Second
+	// sliceTime is how long a turn lasts before it yields, and the least delay that is worth a timer.
+	sliceTime = time.Millisecond
+)
+
+// Standing is how a tenant's use of a node compares with that of the others.
+type Standing uint8
+
+const (
+	// Alone is the only tenant present. It may use all of the node.
+	Alone Standing = iota
+	// Light uses little, or much less than another.
+	Light
+	// Heavy uses much, and at least half as much as any other.
+	Heavy
+)
+
+// Shares divides a node's processors among its tenants' requests.
+//
+// Go's scheduler has no priorities, and on a node with no idle processor every hop of a request waits out a time slice.
+// So requests compute in turns, and while several tenants are present the turns leave a quarter of the processors idle.
+// A light tenant can always have one turn at once. Nobody holds a turn while waiting for a client, a peer or storage.
+//
+// It is safe for concurrent use. A nil Shares holds nobody back.
+type Shares struct {
+	rt         sched.Runtime
+	processors int
+	// background is how many processors background work has now.
+	background *atomic.Int32
+	turns      *Places
+
+	mu       sync.Mutex // also guards all Places
+	accounts map[string]*account
+	// latest and previous are the last two tenants to be seen, and top is the one that has used the most.
+	latest, previous, top *account
+	// sweepAt is the uptime at which the accounts of absent tenants are next dropped.
+	sweepAt time.Duration
+}
+
+// account is one tenant's use of the node.
+type account struct {
+	// used is its time on processors, as it had faded by the uptime usedAt.
+	used         float64
+	usedAt, seen time.Duration
+	// owed is time that it has spent and not yet waited off.
+	owed time.Duration
+	// lines counts the Places at which it holds a place or waits for one.
+	lines int
+}
+
+func (a *account) use(now time.Duration) float64 {
+	if now > a.usedAt {
+		a.used, a.usedAt = a.used*math.Exp(-float64(now-a.usedAt)/float64(useTime)), now
+	}
+	return a.used
+}
+
+// NewShares returns the shares of a node that does no background work. A Budget has its own.
+func NewShares(rt sched.Runtime, processors int) *Shares {
+	s := &Shares{rt: rt, processors: processors, background: new(atomic.Int32), accounts: map[string]*account{}}
+	s.turns = s.newPlaces(s.turnRule)
+	return s
+}
+
+// Room returns how many processors tenants may keep busy while several are present.
+func (s *Shares) Room() int { return max(1, s.processors-(s.processors+3)/4) }
+
+func (s *Shares) turnRule(standing Standing, own, counted int) verdict {
+	switch {
+	case standing == Alone, standing == Light && own == 0:
+		return uncounted
+	case counted < max(1, s.Room()-int(s.background.Load())):
+		return granted
+	}
+	return refused
+}
+
+// see returns a tenant's account, and notes that it is present. The caller holds mu.
+func (s *Shares) see(tenant string, now time.Duration) *account {
+	if now >= s.sweepAt {
+		s.sweepAt = now + presentFor
+		maps.DeleteFunc(s.accounts, func(_ string, a *account) bool { return a.lines == 0 && now-a.seen > presentFor })
+	}
+	a := s.accounts[tenant]
+	if a == nil {
+		a = &account{}
+		s.accounts[tenant] = a
+	}
+	if a.seen = now; a != s.latest {
+		s.latest, s.previous = a, s.latest
+	}
+	return a
+}
+
+// standing judges an account. The caller holds mu.
+func (s *Shares) standing(a *account, now time.Duration) Standing {
+	other := s.latest
+	if other == a {
+		other = s.previous
+	}
+	switch {
+	case other == nil || now-other.seen > presentFor:
+		return Alone
+	case a.use(now) > float64(useTime)*float64(s.processors)/heavyShare && 2*a.use(now) >= s.top.use(now):
+		return Heavy
+	}
+	return Light
+}
+
+// charge adds to an account's use. The caller holds mu.
+func (s *Shares) charge(a *account, took, now time.Duration) {
+	a.used = a.use(now) + float64(took)
+	if s.top == nil || a.used > s.top.use(now) {
+		s.top = a
+	}
+}
+
+// Standing returns how a tenant stands now.
+func (s *Shares) Standing(tenant string) Standing {
+	if s == nil {
+		return Alone
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.rt.Uptime()
+	return s.standing(s.see(tenant, now), now)
+}
+
+// Turn is one task's right to compute for a tenant. It may begin and end many times. The zero Turn never waits.
+type Turn struct {
+	shares *Shares
+	tenant string
+	place  Place
+	began  time.Duration
+}
+
+// Turn returns a turn that has not begun.
+func (s *Shares) Turn(tenant string) Turn { return Turn{shares: s, tenant: tenant} }
+
+// Begin waits for a processor, unless the turn has one. It fails only when ctx ends.
+func (t *Turn) Begin(ctx context.Context) (err error) {
+	if t.shares != nil && !t.place.Held() {
+		t.place, err = t.shares.turns.Take(ctx, t.tenant)
+		t.began = t.shares.rt.Uptime()
+	}
+	return err
+}
+
+// End gives up the processor, if the turn has one, and charges the tenant for it.
+func (t *Turn) End() {
+	if !t.place.Held() {
+		return
+	}
+	s := t.shares
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.rt.Uptime()
+	s.charge(t.place.line.account, now-t.began, now)
+	t.place.leave(now)
+}
+
+// Pause is End, and returns a function that undoes it. If ctx has ended by then, the task goes on without a turn.
+func (t *Turn) Pause(ctx context.Context) (resume func()) {
+	held := t.place.Held()
+	t.End()
+	return func() {
+		if held {
+			_ = t.Begin(ctx)
+		}
+	}
+}
+
+// Took returns how long the turn has lasted.
+func (t *Turn) Took() time.Duration {
+	if !t.place.Held() {
+		return 0
+	}
+	return t.shares.rt.Uptime() - t.began
+}
+
+// Yield lets others go first, if the turn has lasted a while. Long work calls it often.
+func (t *Turn) Yield(ctx context.Context) {
+	if t.Took() >= sliceTime {
+		t.Pause(ctx)()
+	}
+}
+
+// Spend charges for work that the task has set off elsewhere, and that will take about so long.
+// A heavy tenant keeps its processor idle meanwhile, but not once done is closed.
+func (t *Turn) Spend(ctx context.Context, work time.Duration, done <-chan struct{}) {
+	if !t.place.Held() {
+		return
+	}
+	s, a := t.shares, t.place.line.account
+	var delay time.Duration
+	s.mu.Lock()
+	if now := s.rt.Uptime(); s.standing(a, now) != Heavy {
+		s.charge(a, work, now)
+	} else if a.owed += work; a.owed >= sliceTime {
+		delay, a.owed = a.owed, 0
+	}
+	s.mu.Unlock()
+	if delay > 0 {
+		s.rt.Wait(ctx, done, delay)
+	}
+}

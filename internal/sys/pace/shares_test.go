@@ -1,0 +1,164 @@
+package pace
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
+)
+
+// tenants is a node of four processors, of which three are for turns.
+type tenants struct {
+	*Budget
+	t *testing.T
+}
+
+func onFourProcessors(t *testing.T, test func(tenants)) {
+	synctest.Test(t, func(t *testing.T) {
+		test(tenants{New(Config{Runtime: schedtest.InBubble(), Processors: 4}), t})
+	})
+}
+
+// use has a tenant compute for a time.
+func (n tenants) use(tenant string, d time.Duration) {
+	turn := n.Shares.Turn(tenant)
+	require.NoError(n.t, turn.Begin(n.t.Context()))
+	time.Sleep(d)
+	turn.End()
+}
+
+// ask has a tenant ask for so many turns, and returns those that it gets.
+func (n tenants) ask(tenant string, turns int) chan *Turn {
+	got := make(chan *Turn, turns)
+	for range turns {
+		go func() {
+			if turn := n.Shares.Turn(tenant); turn.Begin(n.t.Context()) == nil {
+				got <- &turn
+			}
+		}()
+	}
+	synctest.Wait()
+	return got
+}
+
+func TestALoneTenantMayUseEverything(t *testing.T) {
+	onFourProcessors(t, func(n tenants) {
+		n.use("gone", 0)
+		time.Sleep(presentFor)
+		n.use("lone", time.Second)
+		require.Len(t, n.ask("lone", 100), 100)
+	})
+}
+
+func TestHeavyTenantsLeaveAProcessorIdleAndALightOneNeverWaits(t *testing.T) {
+	onFourProcessors(t, func(n tenants) {
+		n.use("a", 2*time.Second)
+		n.use("b", time.Second)
+		require.Len(t, n.ask("a", 100), 3)
+		require.Empty(t, n.ask("b", 100))
+		for i := range 10 {
+			require.Len(t, n.ask(fmt.Sprint("light", i), 1), 1)
+		}
+	})
+}
+
+func TestATenantThatUsesFarLessThanAnotherIsLight(t *testing.T) {
+	onFourProcessors(t, func(n tenants) {
+		n.use("wide", time.Second)
+		n.use("other", 0)
+		require.Equal(t, Heavy, n.Shares.Standing("wide"))
+		turn := <-n.ask("flood", 1)
+		turn.Spend(n.t.Context(), 10*time.Second, nil)
+		require.Equal(t, []Standing{Light, Heavy}, []Standing{n.Shares.Standing("wide"), n.Shares.Standing("flood")})
+		time.Sleep(5 * useTime)
+		require.Equal(t, Light, n.Shares.Standing("flood"), "its use is forgotten")
+	})
+}
+
+func TestTheTenantThatHasUsedLeastGoesFirst(t *testing.T) {
+	onFourProcessors(t, func(n tenants) {
+		n.use("less", time.Second)
+		n.use("more", time.Second)
+		more := n.ask("more", 100)
+		less := n.ask("less", 2)
+		for range 2 {
+			(<-more).End()
+		}
+		synctest.Wait()
+		require.Equal(t, []int{1, 2}, []int{len(more), len(less)})
+	})
+}
+
+func TestAHeavyTenantNeitherHoldsUpARepairNorTakesItsProcessors(t *testing.T) {
+	onFourProcessors(t, func(n tenants) {
+		n.use("other", 0)
+		n.use("heavy", time.Second)
+		turns := n.ask("heavy", 100)
+		require.NoError(t, Compute(n.For(n.t.Context(), OneCopy), func() error {
+			(<-turns).End()
+			synctest.Wait()
+			require.Len(t, turns, 2)
+			return nil
+		}))
+	})
+}
+
+func TestALongTurnYields(t *testing.T) {
+	onFourProcessors(t, func(n tenants) {
+		n.use("a", 2*time.Second)
+		n.use("b", time.Second)
+		turns, waiting := n.ask("a", 3), n.ask("b", 1)
+		long := <-turns
+		time.Sleep(sliceTime)
+		go long.Yield(n.t.Context())
+		synctest.Wait()
+		require.Len(t, waiting, 1)
+	})
+}
+
+func TestOnlyAHeavyTenantWaitsOffWhatItSpends(t *testing.T) {
+	onFourProcessors(t, func(n tenants) {
+		n.use("other", 0)
+		turn, began := <-n.ask("t", 1), time.Now()
+		turn.Spend(n.t.Context(), 10*time.Second, nil)
+		require.Zero(t, time.Since(began))
+		for range 100 {
+			turn.Spend(n.t.Context(), sliceTime/10, nil)
+		}
+		require.Equal(t, 10*sliceTime, time.Since(began))
+		done := make(chan struct{})
+		close(done)
+		turn.Spend(n.t.Context(), time.Hour, done)
+		require.Equal(t, 10*sliceTime, time.Since(began))
+	})
+}
+
+func TestAWaitThatEndsLeavesNothingBehind(t *testing.T) {
+	onFourProcessors(t, func(n tenants) {
+		places := n.Shares.NewPlaces(math.MaxInt, Most{1, 1, 1})
+		first, err := places.Take(n.t.Context(), "t")
+		require.NoError(t, err)
+		second, err := places.TakeWithin(n.t.Context(), "t", time.Second)
+		require.NoError(t, err)
+		require.False(t, second.Held())
+		ctx, cancel := context.WithTimeout(n.t.Context(), time.Second)
+		defer cancel()
+		_, err = places.Take(ctx, "t")
+		require.Error(t, err)
+		first.Leave()
+		first.Leave()
+		assert.Zero(t, places.counted)
+		assert.Empty(t, places.lines)
+		assert.Empty(t, places.waiting)
+		time.Sleep(2 * presentFor)
+		n.use("next", 0)
+		require.Len(t, n.Shares.accounts, 1)
+	})
+}

@@ -234,8 +234,10 @@ ID: no replica has 90 writes at keys 0000-7fff. Queries that overlap them are re
   answers  n0 damaged, n1 damaged, n2 absent
   next     See which files held these rows:
              stemma lineage 0000000000000001
-           If a backup has 2027-01-05_*.part or *.pack files of any of these nodes, put them in its bucket and scrub:
+           If you have copies of 2027-01-05_*.part or *.pack files of any of these nodes, put them in its bucket and scrub:
              stemma scrub n0
+           If the cluster was backed up after these writes, restore what it lacks:
+             stemma restore PLACE
            If a disk that one of them had before turns up, give the cluster its rows:
              stemma salvage DIR
            Or give the rows up. Queries over them are then answered, and marked partial:

@@ -97,10 +97,11 @@ func (h *Hole) finish() {
 	}
 	if len(h.Answers) > 0 {
 		h.Next = append(h.Next, Step{
-			fmt.Sprintf("If a backup has %v_*.part or *.pack files of any of these nodes, put them in its bucket and scrub", h.Day),
+			fmt.Sprintf("If you have copies of %v_*.part or *.pack files of any of these nodes, put them in its bucket and scrub", h.Day),
 			"stemma scrub " + string(h.Answers[0].Node),
 		})
 	}
+	h.Next = append(h.Next, Step{"If the cluster was backed up after these writes, restore what it lacks", "stemma restore PLACE"})
 	h.Next = append(h.Next, Step{"If a disk that one of them had before turns up, give the cluster its rows", "stemma salvage DIR"})
 	h.Next = append(h.Next, Step{
 		"Or give the rows up. Queries over them are then answered, and marked partial",

@@ -127,6 +127,9 @@ func fileOf(name string, f *part.Footer) File {
 	return File{Name: name, Size: f.Size, Day: f.Day, Extent: f.Extent, MinTime: f.MinTime, MaxTime: f.MaxTime}
 }
 
+// ID returns the backup's name.
+func (d *Draft) ID() ID { return d.manifest.ID }
+
 // Held returns the writes whose rows the backup has so far.
 func (d *Draft) Held() (held extent.ByDay) {
 	d.mu.Lock()

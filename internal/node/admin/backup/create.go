@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -58,7 +59,7 @@ func Create(ctx context.Context, from Cluster, to place.Place, progress Progress
 	for {
 		gaps, err := c.copyAll(ctx)
 		if err != nil {
-			return place.Summary{}, err
+			return place.Summary{}, fmt.Errorf("backup %s is unfinished, and the next will use what it has copied: %w", draft.ID(), err)
 		}
 		if summary, err := draft.Finish(ctx, gaps, outline.Cuts); !errors.Is(err, place.ErrOvertaken) {
 			return summary, err

@@ -2,9 +2,11 @@ package salvage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -28,6 +30,9 @@ func (r *Receiver) Announce(ctx context.Context, inv *Inventory) (*Empty, error)
 		}
 		req := &inheritance{Record: rec, Cells: []store.Cell{{Day: inv.Day, Known: extent.Known{Extent: writes}}}, Unbounded: true}
 		if _, err := askOwners(ctx, r, inherit, share{rec.Keys, rec.Voters()}, req, ownersNeeded(true)); err != nil {
+			if stale, ok := errors.AsType[*quorum.StaleError](err); ok {
+				r.view.Adopt(stale.Records...)
+			}
 			r.view.Refresh()
 			return fmt.Errorf("tell the members: %w", err)
 		}

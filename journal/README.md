@@ -21,6 +21,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Two of three, without a leader](two-of-three.md) |
 | | [Control in its own processes](control-processes.md) |
 | | [Hide, then purge, on the word of most machines](hide-then-purge.md) |
+| | [Deleting a tenant is a line in time](deleting-tenants.md) |
 | | [Placement](placement.md) |
 | | [Joining shards](joining-shards.md) |
 | | [Where shelves go](shelves.md) |

@@ -1,7 +1,6 @@
 package rows
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -39,6 +38,7 @@ type SeriesTable struct {
 	young, old    atomic.Pointer[generation] // nil when empty
 	eras          eras
 	unwelcomeFrom atomic.Uint64 // a Ref, or 0
+	ration        ration
 
 	mu         sync.Mutex // held to change anything
 	lastRef    uint64
@@ -102,21 +102,6 @@ func (t *SeriesTable) Age() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.ageLocked()
-}
-
-// Ration starts or ends a shortage of memory, in which the series that are numbered from then on are unwelcome.
-func (t *SeriesTable) Ration(on bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.unwelcomeFrom.Store(0); on {
-		t.unwelcomeFrom.Store(t.lastRef + 1)
-	}
-}
-
-// Welcomes reports false if memory is rationed and any of the series is new since then.
-func (t *SeriesTable) Welcomes(series []*Series) bool {
-	from := t.unwelcomeFrom.Load()
-	return from == 0 || !slices.ContainsFunc(series, func(s *Series) bool { return s.Ref >= from })
 }
 
 func (t *SeriesTable) ageLocked() {

@@ -1,6 +1,7 @@
 package rows_test
 
 import (
+	"fmt"
 	"strconv"
 	"sync"
 	"testing"
@@ -125,11 +126,27 @@ func TestDecodersGoStaleUnderChurnAlone(t *testing.T) {
 	require.False(t, rows.NewDecoder(table).Stale())
 }
 
-func TestRationingSparesKnownSeries(t *testing.T) {
+func TestRationingSparesKnownSeriesAndOtherTenants(t *testing.T) {
 	table := rows.NewSeriesTable(0)
 	known := table.Intern("a", numbered(1))
 	table.Ration(true)
-	fresh := table.Intern("a", numbered(2))
+	// flood returns a tenant's first new series that is not welcome, and its number.
+	flood := func(tenant string) (*rows.Series, int) {
+		for i := 2; ; i++ {
+			require.Less(t, i, 10_000)
+			if s := table.Intern(tenant, numbered(i)); !table.Welcomes([]*rows.Series{s}) {
+				return s, i
+			}
+		}
+	}
+	fresh, first := flood("a")
+	_, second := flood("b")
+	require.Equal(t, first, second)
+	require.Greater(t, second, 1000)
+	for i := range 8 {
+		_, second = flood(fmt.Sprint("c", i))
+	}
+	require.Equal(t, 2, second, "all rations together are bounded")
 	require.True(t, table.Welcomes([]*rows.Series{known, table.Intern("a", numbered(1))}))
 	require.False(t, table.Welcomes([]*rows.Series{known, fresh}))
 	table.Ration(false)

@@ -1,0 +1,69 @@
+package rows
+
+import "sync"
+
+const (
+	// While memory is rationed, new series may still take about rationShare of a table's bound, by its denominator,
+	// and one tenant's may take tenantShare of that. So one tenant's flood does not shut out the others' new pods.
+	rationShare, tenantShare = 32, 8
+	// storedSeriesBytes is about what a new series takes, in the table and in a head.
+	storedSeriesBytes = 1 << 10
+)
+
+// ration counts the new series that have been welcomed since memory was last rationed.
+type ration struct {
+	mu       sync.Mutex
+	all      int64
+	byTenant map[string]int64
+}
+
+// Ration starts or ends a shortage of memory, in which few of the series that are numbered from then on are welcome.
+func (t *SeriesTable) Ration(on bool) {
+	t.ration.mu.Lock()
+	t.ration.all, t.ration.byTenant = 0, nil
+	t.ration.mu.Unlock()
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.unwelcomeFrom.Store(0); on {
+		t.unwelcomeFrom.Store(t.lastRef + 1)
+	}
+}
+
+// Welcomes reports false if memory is rationed, and the series that are new since then are more than
+// their tenants' rations. Otherwise it counts them against those.
+func (t *SeriesTable) Welcomes(series []*Series) bool {
+	from := t.unwelcomeFrom.Load()
+	if from == 0 {
+		return true
+	}
+	var all int64
+	byTenant := map[string]int64{}
+	for _, s := range series {
+		if s.Ref >= from {
+			byTenant[s.Tenant]++
+			all++
+		}
+	}
+	return all == 0 || t.ration.take(all, byTenant, t.maxBytes/rationShare/storedSeriesBytes)
+}
+
+func (r *ration) take(all int64, byTenant map[string]int64, limit int64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.all+all > limit {
+		return false
+	}
+	for tenant, count := range byTenant {
+		if r.byTenant[tenant]+count > limit/tenantShare {
+			return false
+		}
+	}
+	if r.all += all; r.byTenant == nil {
+		r.byTenant = map[string]int64{}
+	}
+	for tenant, count := range byTenant {
+		r.byTenant[tenant] += count
+	}
+	return true
+}

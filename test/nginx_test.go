@@ -1,0 +1,130 @@
+//go:build integration
+
+package test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+)
+
+// plainNginx has nothing but nginx's defaults, under which one failure leaves a node out for ten seconds.
+const plainNginx = `
+upstream stemma { server 127.0.0.1:9400; server 127.0.0.1:9401; server 127.0.0.1:9402; }
+server { listen 8480; location / { proxy_pass http://stemma; } }
+`
+
+// nginxMain runs a site in one process, with all its files in one directory.
+const nginxMain = `
+daemon off; master_process off; pid pid; events {}
+http {
+	access_log off;
+	client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
+	%s
+}`
+
+// startNginx puts a site in front of the fixture's nodes, and returns its URL and the path of its log.
+func startNginx(f *fixture, site string) (url, log string) {
+	port, release, err := harness.ReservePorts(1)
+	f.must(err)
+	f.t.Cleanup(release)
+	urls := harness.URLs(f.Nodes...)
+	site = regexp.MustCompile(`127\.0\.0\.1:94\d\d`).ReplaceAllStringFunc(site, func(string) (address string) {
+		address, urls = strings.TrimPrefix(urls[0], "http://"), urls[1:]
+		return address
+	})
+	address, dir := fmt.Sprint("127.0.0.1:", port), f.t.TempDir()
+	f.must(os.WriteFile(filepath.Join(dir, "nginx.conf"), fmt.Appendf(nil, nginxMain, strings.Replace(site, "8480", address, 1)), 0o600))
+	log = filepath.Join(dir, "error.log")
+	nginx := exec.CommandContext(f.t.Context(), "/usr/sbin/nginx", "-p", dir, "-c", "nginx.conf", "-e", log)
+	nginx.Stderr = os.Stderr
+	f.must(nginx.Start())
+	f.t.Cleanup(func() { _ = nginx.Wait() }) // it is killed
+	url = "http://" + address
+	f.must(harness.Await(f.ctx, "nginx to start", 20*time.Millisecond, func(ctx context.Context) error {
+		_, err := f.d.Client.Get(ctx, url, "default", "status/buildinfo", nil)
+		return err
+	}))
+	return url, log
+}
+
+func TestBehindNginx(t *testing.T) {
+	if *everywhereTLS {
+		t.Skip("it speaks plain HTTP")
+	}
+	limits := filepath.Join(t.TempDir(), "limits.yml")
+	require.NoError(t, os.WriteFile(limits, []byte("tenants: {greedy: {rows_per_second: 1, burst_rows: 1}}"), 0o600))
+	f := start(t, harness.Config{NodeFlags: []string{"--limits=" + limits}}, oneTenant)
+	manual, err := os.ReadFile("../deploy/nginx.conf")
+	f.must(err)
+	greedy, err := f.Driver(loadgen.New(loadgen.Config{Lone: "greedy", Series: 1000, Start: time.Now().Add(-time.Hour)}))
+	f.must(err)
+	f.must(greedy.Advance(f.ctx, len(f.Nodes), loadgen.Plan{Senders: 1})) // which each node has it wait off
+
+	var url string
+	for _, site := range []string{plainNginx, string(manual)} {
+		var log string
+		url, log = startNginx(f, site)
+		f.d.Client.Use(url)
+		for range 30 {
+			refusal := new(loadgen.StatusError)
+			require.ErrorAs(t, greedy.Client.Write(f.ctx, url, "greedy", make([]byte, 1_000_000)), &refusal)
+			require.Equal(t, http.StatusTooManyRequests, refusal.Code)
+		}
+		f.write(3)
+		complaints, err := os.ReadFile(log)
+		f.must(err)
+		require.Empty(t, string(complaints))
+	}
+
+	// An import and its export are far larger than a write may be, and than the buffers on the way, even compressed.
+	const series = 800
+	var lines bytes.Buffer
+	for i := range series {
+		pad := make([]byte, 30_000)
+		_, _ = rand.Read(pad) // never fails
+		fmt.Fprintf(&lines, `{"metric":{"__name__":"wide","i":"%d","pad":"%x"},"values":[1],"timestamps":[%d]}`+"\n", i, pad, time.Now().UnixMilli())
+	}
+	request := func(method, path string, body io.Reader) *http.Response {
+		r, err := http.NewRequestWithContext(f.ctx, method, url+path, body)
+		f.must(err)
+		r.Header.Set("X-Scope-OrgID", "wide")
+		reply, err := http.DefaultClient.Do(r)
+		f.must(err)
+		return reply
+	}
+	imported := request(http.MethodPost, "/api/v1/import", &lines)
+	f.must(imported.Body.Close())
+	require.Equal(t, http.StatusNoContent, imported.StatusCode)
+	export := func(meanwhile func()) ([]byte, error) {
+		reply := request(http.MethodGet, "/api/v1/export?match[]=wide", nil)
+		defer reply.Body.Close()
+		require.True(t, reply.Uncompressed)
+		meanwhile()
+		return io.ReadAll(reply.Body)
+	}
+
+	f.must(f.victim.Kill(f.ctx))
+	f.write(10)
+	require.Zero(t, f.d.Writes.Summarize(nil).Failed, "a dead node is passed over")
+	whole, err := export(func() {})
+	f.must(err)
+	require.Equal(t, series, bytes.Count(whole, []byte("}\n")))
+	_, err = export(func() { f.must(harness.Each(f.peers, func(n *harness.Node) error { return n.Kill(f.ctx) })) })
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+}

@@ -85,10 +85,11 @@ func (a auditor) run(p *simsched.Process, h *Host) error {
 	if s.Boot().Damaged && !a.struck {
 		return errors.New("its index or log is damaged, though no fault touched it")
 	}
-	if listed := s.Parts(); a.listedOnly {
+	if a.listedOnly {
+		listed := byObject(s.Parts())
 		for _, o := range objectsOn(image) {
 			switch {
-			case slices.ContainsFunc(listed, func(p store.PartStatus) bool { return o.mayHold(p.File) }):
+			case listed[o.Name] != nil:
 			case o.file == o.Name:
 				image.Delete(BucketDir, o.Name)
 			default:
@@ -132,9 +133,7 @@ func (a auditor) run(p *simsched.Process, h *Host) error {
 // holds reports whether the running node counts a row among those that it has.
 func (h *Host) holds(r *Row) bool {
 	at := extent.Range{First: r.series.Key, Last: r.series.Key}
-	return slices.ContainsFunc(h.Node.Store.Cells(at, r.day(), r.day()), func(cell store.Cell) bool {
-		return slices.ContainsFunc(r.writes, func(id extent.WriteID) bool { return cell.Held.HasWrite(at, id) })
-	})
+	return slices.ContainsFunc(h.Node.Store.Cells(at, r.day(), r.day()), func(cell store.Cell) bool { return r.isIn(cell.Held) })
 }
 
 func (a auditor) readPart(ctx context.Context, p *store.Part) error {
@@ -142,6 +141,25 @@ func (a auditor) readPart(ctx context.Context, p *store.Part) error {
 	if err != nil {
 		return a.excuse(err)
 	}
+	fingerprint, intact := fingerprintOf(reader, p.Day, p.Extent)
+	credited, passed := a.ledger.audited[fingerprint]
+	if !intact || !passed {
+		decoding := a
+		credited, decoding.found = nil, func(r *Row) { credited = append(credited, r) }
+		if err := decoding.decodePart(reader, p); err != nil {
+			return err
+		}
+		if intact {
+			a.ledger.audited[fingerprint] = credited
+		}
+	}
+	for _, r := range credited {
+		a.found(r)
+	}
+	return nil
+}
+
+func (a auditor) decodePart(reader *part.Reader, p *store.Part) error {
 	found, claimed := rowSet{}, p.Extent
 	var samples rows.Samples
 	for _, b := range reader.Footer().Blocks {
@@ -243,14 +261,23 @@ func (c *Cluster) unknown(rec *quorum.Record, cells []store.Cell) *Row {
 			continue
 		}
 		for _, r := range w.rows {
-			at := extent.Range{First: r.series.Key, Last: r.series.Key}
-			if r.saved != never && keys.Contains(at.First) && !doubted(rec, r) &&
-				!slices.ContainsFunc(r.writes, func(id extent.WriteID) bool { return known[w.day].HasWrite(at, id) }) {
+			if r.saved != never && keys.Contains(r.series.Key) && !doubted(rec, r) && !r.isIn(known[w.day]) {
 				return r
 			}
 		}
 	}
 	return nil
+}
+
+// isIn reports whether any write of the row is among some. The last is the likeliest, since most others were refused.
+func (r *Row) isIn(writes extent.Extent) bool {
+	at := extent.Range{First: r.series.Key, Last: r.series.Key}
+	for _, id := range slices.Backward(r.writes) {
+		if writes.HasWrite(at, id) {
+			return true
+		}
+	}
+	return false
 }
 
 func doubted(rec *quorum.Record, r *Row) bool {

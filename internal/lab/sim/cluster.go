@@ -70,6 +70,9 @@ type Cluster struct {
 	values uint64 // counts the values written, so that they differ
 	// undrained is where the rows were when the first drain was asked for.
 	undrained map[*Row]hostSet
+	// statusCalls counts those under way, and drains has the drains that came during one.
+	statusCalls int
+	drains      []drainAudit
 }
 
 // Play runs a story on a cluster that has formed. It returns the first broken promise.

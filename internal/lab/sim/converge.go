@@ -27,6 +27,8 @@ const (
 // Status asks a node about the whole cluster. If the answer is that every row has three copies, that is checked.
 func (c *Cluster) Status(via *Host) (status admin.Status) {
 	asked, before, crowded := c.World.Elapsed(), c.auditAfterDrains(), c.auditIfCrowded()
+	c.statusCalls++
+	defer func() { c.statusCalls-- }()
 	if err := via.operate(func(ctx context.Context, n *node.Node) error {
 		status = n.Admin.Status(ctx)
 		return nil
@@ -208,7 +210,7 @@ func (c *Cluster) mess() string {
 		}
 	}
 	for _, h := range c.Hosts {
-		listed := h.Node.Store.Parts()
+		listed := byObject(h.Node.Store.Parts())
 		for _, file := range objectsOn(h.Disk) {
 			if file.Name == owner.BucketFile {
 				continue
@@ -216,8 +218,7 @@ func (c *Cluster) mess() string {
 			if c.Stats.Events["bad disk"] > 0 && strings.HasSuffix(file.Name, ".upload") && slices.Contains(h.found, file.Entry) {
 				continue // an upload that a start could not remove waits for the next
 			}
-			i := slices.IndexFunc(listed, func(p store.PartStatus) bool { return file.mayHold(p.File) })
-			if i < 0 || (listed[i].Quarantined && !c.lossAccepted() && knowsDay(h, listed[i].Day)) {
+			if p := listed[file.Name]; p == nil || (p.Quarantined && !c.lossAccepted() && knowsDay(h, p.Day)) {
 				return fmt.Sprintf("%s still has %s", h, file.Name)
 			}
 		}

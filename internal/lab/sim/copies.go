@@ -78,10 +78,27 @@ func (c *Cluster) checkThreeCopies(asked time.Duration, before, crowded map[*Row
 		if holders.len() < quorum.Replicas {
 			c.Failf("%s says that every row has three copies, but only %v have %v", via, c.hostsIn(copies[r]), r)
 		}
-		if zones := max(c.zonesOf(holders|before[r]), c.zonesOf(crowded[r])); zones < min(len(serving), quorum.Replicas) {
+		if zones := max(c.zonesOf(holders|before[r]), c.zonesOf(crowded[r]), c.zonesAtDrains(r, asked)); zones < min(len(serving), quorum.Replicas) {
 			c.Failf("%s says that every row has three copies, but %v is on %v, in %d zones", via, r, c.hostsIn(copies[r]), zones)
 		}
 	}
+}
+
+// drainAudit is where the rows were when a drain was asked for.
+type drainAudit struct {
+	at     time.Duration
+	copies map[*Row]hostSet
+}
+
+// zonesAtDrains returns the most zones in which a row was at any drain since a question. A call can take seconds,
+// in which a row may reach its third zone, be rightly counted, and leave it again because of a drain.
+func (c *Cluster) zonesAtDrains(r *Row, asked time.Duration) (zones int) {
+	for _, d := range c.drains {
+		if d.at >= asked {
+			zones = max(zones, c.zonesOf(d.copies[r]))
+		}
+	}
+	return zones
 }
 
 // zonesOf counts the zones of some hosts. One that has left the cluster counts as a zone of its own.

@@ -74,16 +74,17 @@ type write struct {
 
 // ledger is the truth that the cluster is judged against.
 type ledger struct {
-	series []*history
-	byName map[seriesName]*history
-	rows   []*Row
-	writes []write
-	byID   map[extent.WriteID]int
-	fates  map[string]*fate
+	series  []*history
+	byName  map[seriesName]*history
+	rows    []*Row
+	writes  []write
+	byID    map[extent.WriteID]int
+	fates   map[string]*fate
+	audited audited
 }
 
 func newLedger() *ledger {
-	return &ledger{byName: map[seriesName]*history{}, byID: map[extent.WriteID]int{}, fates: map[string]*fate{}}
+	return &ledger{byName: map[seriesName]*history{}, byID: map[extent.WriteID]int{}, fates: map[string]*fate{}, audited: audited{}}
 }
 
 // enter notes that a client is about to send a row.

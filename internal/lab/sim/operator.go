@@ -30,6 +30,9 @@ func (c *Cluster) Drain(id quorum.NodeID, undo bool) error {
 	if c.undrained == nil {
 		c.undrained = c.audit()
 	}
+	if c.statusCalls > 0 && !undo {
+		c.drains = append(c.drains, drainAudit{c.World.Elapsed(), c.audit()})
+	}
 	c.note("drain", id, "undo:", undo)
 	return c.Operate(func(ctx context.Context, n *node.Node) error {
 		_, err := n.Admin.Drain(ctx, id, undo)

@@ -7,6 +7,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
@@ -37,10 +38,16 @@ func objectsOn(d *simdisk.Disk) (objects []object) {
 	return objects
 }
 
-// mayHold reports whether the object is the named part, or the pack that it would be in.
-func (o object) mayHold(name string) bool {
-	_, id, isPart := part.ParseName(name)
-	return o.Name == name || isPart && o.Name == pack.Of(id).Name()
+// byObject finds a part by its name, or by that of the pack that it would be in. Of several there, it is the first.
+func byObject(parts []store.PartStatus) map[string]*store.PartStatus {
+	found := make(map[string]*store.PartStatus, 2*len(parts))
+	for i, p := range slices.Backward(parts) {
+		found[p.File] = &parts[i]
+		if _, id, isPart := part.ParseName(p.File); isPart {
+			found[pack.Of(id).Name()] = &parts[i]
+		}
+	}
+	return found
 }
 
 // strikeFile notes that every part in f's file is about to be lost.

@@ -131,10 +131,11 @@ func TestLateRowsOnTwoMembersAreFetchedInSpiteOfTheThrottle(t *testing.T) {
 			s.Sleep(time.Second)
 		}
 		s.heal()
+		s.drop(fetches(s.c)) // or it would make the third copy itself
 		s.Sleep(5 * time.Second)
 		s.Equal(known(s.a), held(s.z))
 		s.setBulkRate(0)
-	})
+	}, func(s *sim.Settings) { s.Tuning.BlockBytes = 0 }) // with tiny blocks, these few rows would pass for a backfill
 }
 
 func TestH3OnlyKeepersFetch(t *testing.T) {

@@ -53,7 +53,7 @@ type Config struct {
 	RelayBytes int64
 	// LinkRows bounds what waits for one peer on one link. A write past it overflows the link. Zero means the default.
 	LinkRows int
-	// Missed is told that this node lacks writes that peer coordinated. It must not block.
+	// Missed is told that this node or peer lacks writes that the other coordinated. It must not block.
 	Missed func(peer quorum.NodeID)
 	// Stopped is told that peer has begun to miss this node's writes, or is about to. It must not block.
 	Stopped func(peer quorum.NodeID)
@@ -96,6 +96,7 @@ type Router struct {
 	pools                pools
 	relayRoom            relayRoom
 	senders              senders
+	refusals             refusals
 
 	rowsCommitted, coordinated, hedges, dropped, shed, givenUp, relayRefusals prometheus.Counter
 

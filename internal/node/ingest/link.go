@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
@@ -88,12 +89,14 @@ func (l *link) send(p *parcel) error {
 	return nil
 }
 
-// ping makes an empty call, unless the last is still under way. A peer that is only slow answers it at once.
+// ping makes an empty call, unless the last is under way or has just ended: every write that
+// waits asks for one. A peer that is only slow answers it at once.
 func (l *link) ping() {
 	if l.pinging.CompareAndSwap(false, true) {
 		l.rt.Go(func() {
 			defer l.pinging.Store(false)
 			_, _ = l.call(nil, false) // the endpoint notes the outcome
+			sched.Sleep(l.life, l.rt, pingPatience/2)
 		})
 	}
 }

@@ -83,6 +83,7 @@ func (r *replica) probe() {
 		if _, err := r.call(nil, true); err != nil {
 			r.stop()
 		}
+		r.cfg.Missed(r.peer) // only a node that knows of late rows can tell the keepers that they are short of a copy
 		return
 	}
 }

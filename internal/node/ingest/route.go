@@ -87,18 +87,22 @@ func (r *Router) persist(ctx context.Context, p piece, round int) error {
 	if err == nil {
 		return nil
 	}
-	var pause time.Duration
+	next, pause := round+1, time.Duration(0)
 	if r.view.Table().At(p.record.Keys.First) == p.record {
 		r.view.Refresh()
-		pause = sched.Jitter(r.rt, firstPause<<round)
+		next, pause = r.refusals.next(p.record.Ref(), round, r.rt.Uptime())
+		pause = sched.Jitter(r.rt, pause)
 	}
-	if round+1 == maxRounds || !sched.Sleep(ctx, r.rt, pause) {
+	if next == maxRounds {
+		r.refusals.note(p.record.Ref(), r.rt.Uptime())
+	}
+	if next == maxRounds || !sched.Sleep(ctx, r.rt, pause) {
 		if p.record.Halted() {
 			return fmt.Errorf("a doubt has halted the shard of %v; see `stemma holes`: %w", p.record.Voters(), err)
 		}
 		return fmt.Errorf("two of %v could not commit: %w", p.record.Voters(), err)
 	}
-	return r.write(ctx, p.batch, round+1)
+	return r.write(ctx, p.batch, next)
 }
 
 // cutOff reports whether two of a shard's members have long been unreachable from here.

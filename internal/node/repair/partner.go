@@ -17,8 +17,6 @@ const (
 	// proof or a want waits for stops doubling at urgentRetry.
 	firstRetry  = 10 * time.Millisecond
 	urgentRetry = time.Second
-	// surveyGap is the least time between two surveys of one partner.
-	surveyGap = 5 * time.Millisecond
 	// idleIntervals, times the sync interval, is how often two partners that agree, and commit nothing, survey each other.
 	// It is within liveFor.
 	idleIntervals = 3
@@ -57,9 +55,14 @@ func newPartner(ctx context.Context, id quorum.NodeID) *partner {
 
 // follow surveys a partner whenever an event calls for it, and on a slow timer.
 func (r *Repairer) follow(p *partner) {
-	wait, retry, last := sched.Forever, firstRetry, -surveyGap
+	wait, retry, pace := sched.Forever, firstRetry, cadence{ended: -surveyGap}
+	var records []*quorum.Record
 	for r.awaitTurn(p, wait); p.life.Err() == nil; r.awaitTurn(p, wait) {
-		if early := last + surveyGap - r.rt.Uptime(); early > 0 {
+		r.mu.Lock()
+		newRecords := !slices.Equal(records, p.shared)
+		records = p.shared
+		r.mu.Unlock()
+		if early := pace.wait(r.rt.Uptime(), newRecords); early > 0 {
 			sched.Sleep(p.life, r.rt, early)
 		}
 		r.mu.Lock()
@@ -70,7 +73,7 @@ func (r *Repairer) follow(p *partner) {
 		r.mu.Lock()
 		p.idle = p.idle && settled && next == onTimer
 		r.mu.Unlock()
-		if last = r.rt.Uptime(); settled {
+		if pace.ended = r.rt.Uptime(); settled {
 			wait, retry = r.untilTimer(), firstRetry
 			if next == soon {
 				wait = min(wait, urgentRetry)
@@ -125,6 +128,7 @@ func (r *Repairer) sync(p *partner) bool {
 	if err != nil {
 		return false
 	}
+	r.fetchMissedLate(p.life, holdings)
 	catchUps := r.bequests(holdings)
 	if err := r.fetchUndecided(p.life, catchUps); err != nil {
 		// The partner may have lost its disk just now, so its answer is dropped. If it gives
@@ -161,7 +165,7 @@ func (r *Repairer) surveyPartner(p *partner, shared []*quorum.Record) ([]*holdin
 // One of them has missed late rows, which are then short of a copy until the keepers have them.
 func (r *Repairer) closedNews(holdings []*holding) (keys extent.Ranges) {
 	for _, h := range holdings {
-		if h == nil || !knowsAll(h.record, h.node) || !knowsAll(h.record, r.view.Self()) {
+		if h == nil || !r.bothKnowAll(h) {
 			continue
 		}
 		inFlight := sync.OnceValue(func() extent.IDs { return h.inFlight.Union(r.sending(h.record)) })

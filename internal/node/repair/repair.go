@@ -162,7 +162,7 @@ func (r *Repairer) meetPartners(ctx context.Context, tasks *sched.Group) {
 	r.untidy.Notify()
 }
 
-// Missed tells repair that this node lacks writes that peer coordinated.
+// Missed tells repair that this node or peer lacks writes that the other coordinated.
 func (r *Repairer) Missed(peer quorum.NodeID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -1,0 +1,17 @@
+package main
+
+// floodBugs each remove one thing that keeps a lasting fault from multiplying calls, or from leaving rows short of a copy.
+var floodBugs = []bug{
+	{"floods: every write to a refusing shard has all its rounds", "TestWritesThatNobodyCanSaveAreNotTriedOverAndOver", []edit{
+		{"node/ingest/refusals.go", "round < last && now < r.until[shard]", "false"},
+	}},
+	{"floods: each refused write has its survey", "TestRefusedWritesSetOffNoFloodOfSurveys", []edit{
+		{"node/repair/cadence.go", "if newRecords {", "if true {"},
+	}},
+	{"floods: each write that waits has its ping", "TestWritesThatWaitShareTheirPings", []edit{
+		{"node/ingest/link.go", "l.rt, pingPatience/2)", "l.rt, 0)"},
+	}},
+	{"floods: a missed late write is left to the keepers", "TestAMissedLateWriteGetsItsThirdCopyAtOnce", []edit{
+		{"node/repair/late.go", "writes > maxMissedLate", "true"},
+	}},
+}

@@ -1,0 +1,46 @@
+package repair
+
+import (
+	"context"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/fetch"
+)
+
+// maxMissedLate is the most late writes that a member takes from a partner's log. More, as of a backfill, are left to the keepers.
+const maxMissedLate = 64
+
+// fetchMissedLate copies the few late writes that a partner has logged and this node has never heard of, as if their calls had
+// come late. The keepers would take seconds to make the third copy, so over a lossy link some rows would always lack it.
+// A member knows all that it has handed over, so nothing is fetched back (rule H3).
+func (r *Repairer) fetchMissedLate(ctx context.Context, holdings []*holding) {
+	var wants []fetch.Want
+	var writes int64
+	for _, h := range holdings {
+		if h == nil || !h.proven || !r.view.Proven(h.record) || !r.bothKnowAll(h) {
+			continue
+		}
+		for _, c := range h.differing {
+			if c.Day >= h.open {
+				continue
+			}
+			known := r.store.Known(h.record.Keys, c.Day, c.Day).On(c.Day)
+			missed := c.Known.Extent.Subtract(known).WithoutIDs(h.inFlight.Union(r.sending(h.record)))
+			if !missed.IsEmpty() {
+				wants = append(wants, fetch.Want{Day: c.Day, Extent: missed, Within: h.record.Keys, Holders: []quorum.NodeID{h.node}})
+				writes += missed.IDs().Count()
+			}
+		}
+	}
+	if writes == 0 || writes > maxMissedLate {
+		return
+	}
+	ctx, cancel := r.rt.WithTimeout(ctx, undecidedPatience)
+	defer cancel()
+	_ = r.cfg.Fetcher.CopyLogged(ctx, wants) // the keepers have been told too
+}
+
+// bothKnowAll reports whether this node and the holder are members that have inherited the closed days.
+func (r *Repairer) bothKnowAll(h *holding) bool {
+	return knowsAll(h.record, h.node) && knowsAll(h.record, r.view.Self())
+}

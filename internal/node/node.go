@@ -143,6 +143,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 
 	places, err := owner.Inspect(ctx, owner.Config{
 		Node: cfg.Self.ID, Runtime: rt, Log: log, Dir: cfg.Dir, Seal: cfg.Seal, Bucket: cfg.Bucket, BucketPlace: cfg.BucketPlace,
+		RemoteBucket: cfg.RemoteBucket,
 	})
 	if err != nil {
 		return nil, err
@@ -155,7 +156,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Store, err = store.Open(ctx, store.Config{
 		Node: string(cfg.Self.ID), Runtime: rt, Dir: cfg.Dir, Seal: cfg.Seal, Bucket: places.Bucket(), Table: n.Table, Log: log, Metrics: cfg.Metrics,
 		FlushInterval: cfg.FlushInterval, KeepLog: cfg.KeepLog, ScrubInterval: cfg.ScrubInterval,
-		RemoteBucket: cfg.RemoteBucket, BucketDir: cfg.BucketDir, ReserveBytes: cfg.ReserveBytes,
+		RemoteBucket: cfg.RemoteBucket, BucketAway: places.BucketAway, BucketDir: cfg.BucketDir, ReserveBytes: cfg.ReserveBytes,
 		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
 		CacheBytes: cfg.CacheBytes, CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
 		Budget:  n.Budget,
@@ -221,6 +222,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 
 // Start registers with control, which it waits for until ctx ends, and sets the node to work.
 func (n *Node) Start(ctx context.Context) error {
+	n.tasks.Go(func() { n.Session.Places.WatchBucket(n.life) }) // an old disk waits for its bucket in Join
 	if err := n.Session.Join(ctx); err != nil {
 		return err
 	}

@@ -69,6 +69,9 @@ func newStorm(c *Cluster, badClock []string) *storm {
 	if setOf(s.victims).len() < quorum.Replicas && c.World.Chance(0.12) {
 		s.faults = append(s.faults, (*storm).controlLost)
 	}
+	if c.RemoteBucket {
+		s.faults = append(s.faults, (*storm).loseBuckets)
+	}
 	// A few storms outlast leases, and other timers of a minute or so.
 	if c.World.Chance(0.03) {
 		s.length, s.gap, s.longest = 3*time.Minute, 15*time.Second, 3*time.Minute

@@ -62,6 +62,7 @@ type Host struct {
 	busy bool
 	// scrapped says that the machine was replaced, and its disk has since been thrown away.
 	scrapped bool
+	outage   Outage
 }
 
 func (h *Host) String() string { return h.Addr }
@@ -137,6 +138,9 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 		cfg.Seal = h.Memory.Dir(p, sealDir)
 	}
 	cfg.Bucket, cfg.BucketPlace = bucket.InDir(cmp.Or(h.SharedBucket, h.Disk).Dir(p, BucketDir)), BucketDir
+	if cfg.RemoteBucket = c.RemoteBucket; c.RemoteBucket {
+		cfg.Bucket = remoteBucket{cfg.Bucket, current, p}
+	}
 	n, err := node.Open(ctx, cfg)
 	if err != nil {
 		return err

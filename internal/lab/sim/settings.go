@@ -17,10 +17,12 @@ const day = 24 * time.Hour
 type Settings struct {
 	Nodes, Controls int
 	// Seals says whether hosts have memory that outlives a process.
-	Seals     bool
-	Tuning    node.Tuning
-	Policy    placement.Policy
-	Retention time.Duration
+	Seals bool
+	// RemoteBucket says whether their buckets stand for S3, and so may be away.
+	RemoteBucket bool
+	Tuning       node.Tuning
+	Policy       placement.Policy
+	Retention    time.Duration
 	// ShortenRetention and PurgeAfter are those of control.Config.
 	ShortenRetention bool
 	PurgeAfter       time.Duration

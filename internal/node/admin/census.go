@@ -44,10 +44,12 @@ var (
 type presence struct {
 	Stamp   uint64
 	Glances []repair.Glance
+	// BucketAway says that it cannot read its parts.
+	BucketAway bool
 }
 
 func (a *Admin) serveRoll(context.Context, *empty) (*presence, error) {
-	return &presence{a.cfg.Keeper.Stamp(), a.cfg.Repairer.Glances()}, nil
+	return &presence{a.cfg.Keeper.Stamp(), a.cfg.Repairer.Glances(), a.cfg.Store.BucketAway() != nil}, nil
 }
 
 type reportRequest struct {
@@ -82,7 +84,7 @@ type report struct {
 
 	Parts, Claims                int
 	Bytes, FreeBytes, TotalBytes int64
-	DiskError                    string
+	DiskError, BucketError       string
 	Quarantined                  []lineage.PartID
 }
 
@@ -96,7 +98,7 @@ func (a *Admin) serveReport(ctx context.Context, req *reportRequest) (*report, e
 		Shards: check.Shards, BytesIn: check.BytesIn, Tenants: make([][]string, len(check.Shards)),
 		Kept: check.Kept, Shelves: len(a.cfg.View.MyShelves()), Surplus: a.surplusBytes(),
 		Parts: stats.Parts, Claims: stats.Claims, Bytes: stats.Bytes,
-		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, DiskError: stats.DiskError,
+		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, DiskError: stats.DiskError, BucketError: stats.BucketError,
 	}
 	r.CertificateExpiry, r.Authorities = max(a.cfg.Credentials.Expiry().Unix(), 0), a.cfg.Credentials.Authorities()
 	r.Backfilling = a.cfg.Store.Backfilling(a.cfg.View.History().Open)
@@ -140,8 +142,10 @@ type witness struct {
 	quorum.Node
 	// agreed is the shards that it may check the short way.
 	agreed []repair.Glance
-	report *report
-	err    error
+	// bucketAway is from its answer to the roll call.
+	bucketAway bool
+	report     *report
+	err        error
 }
 
 type seat struct {
@@ -156,6 +160,11 @@ func (a *Admin) takeCensus(ctx context.Context, leaving ...quorum.NodeID) *censu
 	awaitOverview(ctx, overviewPatience)
 	overview, controlErr := a.overview.get()
 	terms.Leaving, terms.Unwell, terms.Zones = leaving, unwell(overview), zonesOf(witnesses, overview).wanted
+	for _, w := range witnesses {
+		if w.bucketAway && len(leaving) > 0 { // its copies are safe, but could not take the place of others
+			terms.Unwell = append(terms.Unwell, w.ID)
+		}
+	}
 
 	a.collect(ctx, witnesses, terms)
 	c := newCensus(witnesses, a.cfg.View.Table())
@@ -181,7 +190,7 @@ func (a *Admin) callRoll(ctx context.Context) ([]witness, repair.Terms) {
 	for i, w := range witnesses {
 		if w.err == nil {
 			terms.Nodes, terms.Stamps = append(terms.Nodes, w.ID), append(terms.Stamps, present[i].Stamp)
-			glances[i] = present[i].Glances
+			glances[i], witnesses[i].bucketAway = present[i].Glances, present[i].BucketAway
 		}
 	}
 	for i, agreed := range repair.Agree(glances) {

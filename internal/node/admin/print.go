@@ -124,6 +124,7 @@ func (n NodeStatus) notes() string {
 	note(n.HealthReason != n.Error, n.Health+": "+n.HealthReason)
 	note(n.Evicted, "evicted")
 	note(n.DiskError != "" && !strings.Contains(n.HealthReason, n.DiskError), "disk: "+n.DiskError)
+	note(n.BucketError != "", n.BucketError)
 	note(n.Draining, choose(n.Holds(), "draining", "drained"))
 	note(n.Former > 0, count(n.Former, "former shard"))
 	note(n.FormerShelves > 0, fmt.Sprintf("leaving %d of the shelves", n.FormerShelves))

@@ -66,6 +66,7 @@ func (c *census) status() Status {
 	if o := c.overview; o != nil && o.Rebuilding {
 		s.Reasons = append(s.Reasons, "control is being rebuilt from the nodes: "+o.Obstacle)
 	}
+	s.Reasons = append(s.Reasons, c.bucketsAway()...)
 	if bound := c.bound(); len(bound) > 0 {
 		s.Reasons = append(s.Reasons, fmt.Sprintf("control has yet to tell %s that its rebuild is over", inline(bound, maxInline)))
 	}
@@ -203,7 +204,7 @@ func (w witness) status() NodeStatus {
 	}
 	n.Parts, n.Bytes, n.Claims, n.RepairBytesIn = r.Parts, r.Bytes, r.Claims, r.BytesIn
 	n.FreeBytes, n.TotalBytes, n.DiskError, n.Quarantined = r.FreeBytes, r.TotalBytes, r.DiskError, r.Quarantined
-	n.Wants, n.BytesToMove = r.Kept.Wants, r.Surplus
+	n.Wants, n.BytesToMove, n.BucketError = r.Kept.Wants, r.Surplus, r.BucketError
 	n.Progress = Progress{BytesDone: r.Healed, BytesPerSecond: r.Rate}
 	for _, s := range r.Shards {
 		n.Wants, n.Holes = n.Wants+s.Wants, n.Holes+len(s.Holes)

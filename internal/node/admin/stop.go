@@ -81,6 +81,8 @@ func (c *census) shortOfQuorum(r *quorum.Record, stopping []quorum.NodeID) []str
 			stopped = append(stopped, m.Node)
 		case c.unfit(m, r) != "":
 			reasons = append(reasons, c.unfit(m, r))
+		case c.lacksBucket(m.Node):
+			reasons = append(reasons, fmt.Sprintf("%s cannot reach S3", m.Node))
 		case !r.Counts(m.Node):
 			reasons = append(reasons, fmt.Sprintf("%s is handing over to %s", m.Node, r.Move.Joining))
 		case checked && !seat.Converged, !checked && seat.Wants > 0:

@@ -122,6 +122,8 @@ type NodeStatus struct {
 	FreeBytes  int64  `json:"free_bytes"`
 	TotalBytes int64  `json:"total_bytes"`
 	DiskError  string `json:"disk_error,omitempty"`
+	// BucketError is set while the node cannot reach S3.
+	BucketError string `json:"bucket_error,omitempty"`
 	// Quarantined names damaged part files that are being kept. A long list is cut short.
 	Quarantined []lineage.PartID `json:"quarantined,omitempty"`
 }

@@ -70,6 +70,8 @@ func (c *census) whyStalled(n NodeStatus) string {
 	switch {
 	case n.DiskError != "":
 		return "it cannot write to its disk: " + n.DiskError
+	case n.BucketError != "":
+		return n.BucketError
 	case !n.Proven:
 		return "it has yet to hear from its partners"
 	case c.overview != nil && c.overview.Braked:

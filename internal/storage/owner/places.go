@@ -28,11 +28,15 @@ type Config struct {
 	Bucket    bucket.Bucket
 	// BucketPlace is where Bucket is, in words that do not change from start to start.
 	BucketPlace string
+	// RemoteBucket says that Bucket is across a network, and so may be away for a while.
+	RemoteBucket bool
 }
 
 // Places is one start's hold on its data directory, its bucket and its seal.
 type Places struct {
 	cfg Config
+	// breaker is cfg.Bucket if that is remote, and otherwise nil.
+	breaker *bucket.Breaker
 	// writing orders changes of the labels. It guards the next three, which are the labels as last seen.
 	writing            *sched.Semaphore
 	disk, bucket, seal Label
@@ -46,11 +50,15 @@ type Places struct {
 // Inspect reads the labels, and refuses places that are another node's or that are of two clusters. It changes nothing.
 func Inspect(ctx context.Context, cfg Config) (*Places, error) {
 	p := &Places{cfg: cfg, writing: sched.NewSemaphore(cfg.Runtime, 1), lost: make(chan struct{})}
+	if cfg.RemoteBucket {
+		p.breaker = bucket.NewBreaker(cfg.Bucket, BucketFile, cfg.Runtime, cfg.Log)
+		p.cfg.Bucket = p.breaker
+	}
 	var err error
 	if p.disk, err = OfDisk(cfg.Dir); err != nil {
 		return nil, err
 	}
-	if p.bucket, err = read(ctx, cfg.Bucket, BucketFile); err != nil {
+	if p.bucket, err = p.inspectBucket(ctx); err != nil {
 		return nil, err
 	}
 	if cfg.Seal != nil {
@@ -170,6 +178,9 @@ func (p *Places) Claim(ctx context.Context, cluster quorum.ClusterID, diskID uin
 
 func (p *Places) claimBucket(ctx context.Context, own Label) error {
 	current, err := read(ctx, p.cfg.Bucket, BucketFile)
+	if errors.Is(err, bucket.ErrAway) && p.bucket == own {
+		current, err = own, nil // there is nothing to write, and confirm stops the node if it is wrong
+	}
 	if err != nil {
 		return err
 	}

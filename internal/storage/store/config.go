@@ -73,6 +73,8 @@ type Config struct {
 	// Budget paces flushes, replay and scrubs, and is told what requests feel. The default is one of the store's own.
 	Budget *pace.Budget
 
+	// BucketAway, if set, returns an error while Bucket does not answer.
+	BucketAway func() error
 	// Changed, if set, is called when damage is found or a part is adopted. It must not block.
 	Changed func()
 	// Flushed, if set, gets the last look at a head, just before parts take its place.
@@ -102,6 +104,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Budget == nil {
 		c.Budget = pace.New(pace.Config{Runtime: c.Runtime, Processors: c.Workers})
+	}
+	if c.BucketAway == nil {
+		c.BucketAway = func() error { return nil }
 	}
 	if c.Changed == nil {
 		c.Changed = func() {}

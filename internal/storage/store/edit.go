@@ -253,7 +253,7 @@ func (s *Store) spent(d *day, t index.Tombstone) bool {
 			return false
 		}
 	}
-	return s.state != opened && !slices.ContainsFunc(s.segments, func(seg *logSegment) bool {
+	return s.firstLook() == nil && !slices.ContainsFunc(s.segments, func(seg *logSegment) bool {
 		return seg.listed() && seg.firstCommit <= t.Commit
 	})
 }

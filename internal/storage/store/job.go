@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -63,6 +64,9 @@ func (j *job) draft(ctx context.Context, id lineage.PartID, fill filler) (*draft
 	f := j.track(id)
 	upload, err := j.store.cfg.Bucket.Create(ctx, f.name())
 	if err != nil {
+		if errors.Is(err, bucket.ErrAway) { // or a long outage would leave thousands of names to delete
+			j.store.locked(func() { j.store.untrack(f) })
+		}
 		j.store.noteDisk(bucketTrouble, err)
 		return nil, fmt.Errorf("create part: %w", err)
 	}

@@ -41,6 +41,9 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 			s.dropRetired() // to make room for the next call
 		}
 	}()
+	if err := s.requireListing(ctx, start); err != nil {
+		return err
+	}
 	if err := s.secureFound(); err != nil {
 		return fmt.Errorf("sync the log: %w", err)
 	}
@@ -49,7 +52,7 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	}
 	deletesPending := s.boot.Behind(start.Commits) && slices.ContainsFunc(s.found.objects, isPart)
 	s.locked(func() { s.deletesPending = deletesPending })
-	if _, err := s.reconcile(ctx, s.found.objects, s.pinParts(func(*Part) bool { return true }), false); err != nil {
+	if err := s.squareWithListing(ctx); err != nil {
 		return fmt.Errorf("check the bucket: %w", err)
 	}
 	writer := mirror.NewWriter(s.cfg.Seal, s.rt, start.Seal, s.allKnown)
@@ -63,7 +66,7 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	s.planReplay(s.found.replay)
 	s.keepRetired()
 	_ = s.fillReserve() // a full disk takes no commits, but does all else
-	jobs := s.found.replay
+	jobs, unlisted := s.found.replay, s.found.unlisted
 	ctx, stop := context.WithCancel(context.Background())
 	s.locked(func() { s.found, s.stop, s.state, s.replaying = nil, stop, running, len(jobs) > 0 })
 	for _, task := range []func(context.Context){
@@ -72,6 +75,9 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 		s.tasks.Go(func() { task(ctx) })
 	}
 	s.tasks.Go(func() { s.replay(ctx, jobs) })
+	if unlisted != nil {
+		s.tasks.Go(func() { s.squareLater(ctx) })
+	}
 	if deletesPending {
 		s.tasks.Go(func() { s.runRelister(ctx) })
 	}

@@ -27,7 +27,9 @@ var gauges = []struct {
 	{"head_bytes", "Memory of unflushed rows.", func(s *Stats) int64 { return s.HeadBytes }},
 	{"disk_free_bytes", "Free space on the data disk.", func(s *Stats) int64 { return s.FreeBytes }},
 	{"disk_total_bytes", "Size of the data disk.", func(s *Stats) int64 { return s.TotalBytes }},
-	{"disk_failing", "1 while writes to the disk or bucket fail.", func(s *Stats) int64 { return int64(min(len(s.DiskError), 1)) }},
+	{"disk_failing", "1 while writes to the disk or bucket fail, or S3 is away.", func(s *Stats) int64 {
+		return int64(min(len(s.DiskError)+len(s.BucketError), 1))
+	}},
 	{"last_scrub_timestamp_seconds", "When a scrub last finished, or 0.", func(s *Stats) int64 { return max(s.LastScrub.Unix(), 0) }},
 }
 

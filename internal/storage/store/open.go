@@ -40,6 +40,7 @@ type Boot struct {
 // found is what Open has read and Begin will act on.
 type found struct {
 	objects   []disk.Entry // the bucket's listing
+	unlisted  error        // why there is none
 	mirror    []mirror.Day
 	scanned   []*segment.Scanned
 	replay    []replayJob      // parallel to scanned
@@ -69,10 +70,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	steps := []func() error{
 		s.readDir,
 		s.readMirror,
-		func() (err error) {
-			s.found.objects, err = cfg.Bucket.List(ctx)
-			return err
-		},
+		func() error { return s.listBucket(ctx) },
 	}
 	if err := sched.Each(rt, len(steps), len(steps), func(i int) error { return steps[i]() }); err != nil {
 		s.closeFiles()

@@ -79,7 +79,7 @@ func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report 
 	// One that cannot be read now is left to the rechecker.
 	_ = sched.Each(s.rt, len(strays), s.cfg.Workers, func(i int) error {
 		st := strays[i]
-		s.locked(func() { st.dropped = s.state == opened && s.dayIfAny(st.file.day).dropped(st.file.id) })
+		s.locked(func() { st.dropped = s.firstLook() != nil && s.dayIfAny(st.file.day).dropped(st.file.id) })
 		st.verified = verify || st.dropped
 		st.inspection = s.inspect(ctx, st.file, st.size, st.verified)
 		return nil

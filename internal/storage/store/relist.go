@@ -27,8 +27,8 @@ func (s *Store) mayOutliveCover(f *file) bool {
 	switch {
 	case f.part != nil:
 		return false
-	case s.state == opened:
-		return !s.found.removed[f.fileKey]
+	case s.firstLook() != nil:
+		return !s.firstLook().removed[f.fileKey]
 	default:
 		return s.deletesPending
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
@@ -139,6 +140,8 @@ type Stats struct {
 	FreeBytes, TotalBytes int64
 	// DiskError is a recent failure to write that no success has followed.
 	DiskError string
+	// BucketError says why a remote bucket is away.
+	BucketError string
 	// LastScrub is zero if no scrub has finished.
 	LastScrub time.Time
 }
@@ -147,6 +150,9 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	var stats Stats
 	stats.FreeBytes, stats.TotalBytes, _ = s.cfg.Dir.Space() // zero if unknown
+	if err := s.BucketAway(); err != nil {
+		stats.BucketError = err.Error()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, d := range s.days {
@@ -193,7 +199,7 @@ func (s *Store) noteDisk(source int, err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err == nil {
+	if err == nil || errors.Is(err, bucket.ErrAway) { // which is reported apart
 		s.troubles[source].err = nil
 		return
 	}

@@ -103,6 +103,8 @@ type Store struct {
 	// The estimated memory of heads, and of the share of heads not yet indexed.
 	headBytes, unindexedBytes int64
 	replaying                 bool
+	// unsquared is found, kept until the index has been squared with a bucket that was away at the start.
+	unsquared *found
 
 	files    map[fileKey]*file // every file of the bucket in use, by its own id
 	aliases  map[fileKey]*file // by the ids that claims gave them later

@@ -79,6 +79,7 @@ const bar = ({ bytes_done, bytes_left }) =>
 function stateOf(node) {
   if (!node.up) return ["down", "bad"];
   if (node.disk_error) return ["disk error", "bad"];
+  if (node.bucket_error) return ["no bucket", "bad"];
   if (node.health !== "ok") return [node.health, node.health === "slow" ? "warn" : "bad"];
   if (!node.proven) return ["unproven", "warn"];
   if (node.holes > 0) return ["holes", "bad"];
@@ -90,7 +91,7 @@ function drawNode(node, crowded) {
   const [state, tone] = stateOf(node);
   const href = linkTo("node", node.id);
   const holdings = `${count(node.shards, "shard")} · ${count(node.shelves, "shelf", "shelves")} · ${count(node.parts, "part")} · ${size(node.bytes)}`;
-  const trouble = node.disk_error || node.health_reason;
+  const trouble = node.disk_error || node.bucket_error || node.health_reason;
   if (crowded && tone === "good") return html("a", { href, class: "tile good", title: `${holdings} · ${node.version}` }, node.id);
   return html("a", { href, class: `node ${tone}`, title: node.version },
     html("div", {}, html("b", {}, node.id), html("span", { class: `badge ${tone}` }, state)),

@@ -1,0 +1,23 @@
+package main
+
+// remoteBugs each remove one thing that makes it safe, or quick, to work while S3 is away.
+var remoteBugs = []bug{
+	{"remote: reads under way outlast the bucket", "TestNodesRestartAndTakeWritesWhileS3IsAway", []edit{
+		{"storage/bucket/breaker.go", "_ = (*object).Close()", "_ = object"},
+	}},
+	{"remote: the bucket is not checked when it is back", "TestAPartLostDuringAnOutageIsNoticedAfterIt", []edit{
+		{"storage/store/away.go", "s.relist(ctx) == nil", "true"},
+	}},
+	{"remote: a presumed label is believed", "TestAStartWithoutItsBucketChangesNothingInAnothers", []edit{
+		{"storage/owner/guard.go", "case !own.sameHolder(current):", "case false:"},
+	}},
+	{"remote: a damaged index starts without its parts", "TestADamagedIndexWaitsForItsBucket", []edit{
+		{"storage/store/away.go", "(s.boot.Damaged || s.boot.Behind(start.Commits))", "s.boot.Behind(start.Commits)"},
+	}},
+	{"remote: a member without its bucket counts as whole", "TestOtherReplicasAnswerForOneWithoutItsBucket", []edit{
+		{"node/admin/stop.go", "case c.lacksBucket(m.Node):", "case false:"},
+	}},
+	{"remote: a keeper without its bucket counts as a copy", "TestAKeeperMayNotStopWhileAnotherLacksItsBucket", []edit{
+		{"node/admin/census.go", "w.bucketAway && len(leaving) > 0", "false"},
+	}},
+}

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simsched"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// remoteTimeout is how long a request waits for a remote bucket that is silent.
+const remoteTimeout = 30 * time.Second
+
+var errNoBucket = errors.New("the bucket's server gave no answer")
+
+// An Outage is how a remote bucket fails.
+type Outage uint8
+
+// The outages.
+const (
+	noOutage Outage = iota
+	// Refusing fails each request at once, and Silent only when it times out.
+	Refusing
+	Silent
+)
+
+// LoseBucket cuts the host off from its bucket, which must be remote.
+func (h *Host) LoseBucket(how Outage) (cure func()) {
+	h.cluster.note("bucket away", h, how)
+	h.outage = how
+	return func() { h.outage = noOutage }
+}
+
+// loseBuckets takes the bucket from one host or from all.
+func (s *storm) loseBuckets() {
+	how := pick(s.rand, Refusing, Silent)
+	for _, h := range pick(s.rand, s.Hosts, []*Host{s.anyTarget()}) {
+		defer h.LoseBucket(how)()
+	}
+	sched.Sleep(s.ctx, s.main, spread(s.rand, time.Second, time.Minute))
+}
+
+// remoteBucket stands for S3: a directory that the host may be cut off from, and whose objects are opened by each read.
+type remoteBucket struct {
+	bucket.Bucket
+	host    *Host
+	process *simsched.Process
+}
+
+// reach fails during an outage.
+func (b remoteBucket) reach(ctx context.Context) error {
+	switch b.host.outage {
+	case noOutage:
+		return nil
+	case Silent:
+		sched.Sleep(ctx, b.process, remoteTimeout)
+	case Refusing:
+	}
+	return errNoBucket
+}
+
+func (b remoteBucket) Create(ctx context.Context, name string) (bucket.Upload, error) {
+	if err := b.reach(ctx); err != nil {
+		return nil, err
+	}
+	return b.Bucket.Create(ctx, name)
+}
+
+func (b remoteBucket) Delete(ctx context.Context, name string) error {
+	if err := b.reach(ctx); err != nil {
+		return err
+	}
+	return b.Bucket.Delete(ctx, name)
+}
+
+func (b remoteBucket) List(ctx context.Context) ([]disk.Entry, error) {
+	if err := b.reach(ctx); err != nil {
+		return nil, err
+	}
+	return b.Bucket.List(ctx)
+}
+
+func (b remoteBucket) Open(_ context.Context, name string) (bucket.Object, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &remoteObject{b, name, ctx, cancel}, nil
+}
+
+type remoteObject struct {
+	bucket remoteBucket
+	name   string
+	ctx    context.Context //nolint:containedctx // ends at Close
+	cancel context.CancelFunc
+}
+
+func (o *remoteObject) Close() error {
+	o.cancel()
+	return nil
+}
+
+func (o *remoteObject) ReadAt(p []byte, offset int64) (int, error) {
+	if err := o.bucket.reach(o.ctx); err != nil {
+		return 0, err
+	}
+	object, err := o.bucket.Bucket.Open(o.ctx, o.name)
+	if err != nil {
+		return 0, err
+	}
+	defer object.Close()
+	return object.ReadAt(p, offset)
+}

@@ -81,7 +81,7 @@ func (s *shelved) requireHolders(hosts ...*sim.Host) {
 // starve keeps hosts from fetching anything.
 func (s *shelved) starve(hosts ...*sim.Host) (lift func()) {
 	return s.drop(func(p simnet.Packet) bool {
-		return slices.ContainsFunc(hosts, func(h *sim.Host) bool { return calls(h, "repair.offer")(p) })
+		return slices.ContainsFunc(hosts, func(h *sim.Host) bool { return calls(h, "repair.offer", "repair.writes")(p) })
 	})
 }
 

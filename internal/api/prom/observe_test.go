@@ -25,8 +25,8 @@ func TestQueriesAreCountedAndSlowOnesLogged(t *testing.T) {
 	ask(patient, "1")
 	ask(patient, "2")
 	ask(patient, "(")
-	require.Equal(t, 2.0, testutil.ToFloat64(patient.observer.requests.WithLabelValues("query", "200")))
-	require.Equal(t, 1.0, testutil.ToFloat64(patient.observer.requests.WithLabelValues("query", "400")))
+	require.InDelta(t, 2, testutil.ToFloat64(patient.observer.requests.WithLabelValues("query", "200")), 0)
+	require.InDelta(t, 1, testutil.ToFloat64(patient.observer.requests.WithLabelValues("query", "400")), 0)
 	require.Empty(t, log.String())
 
 	ask(New(Config{Log: slog.New(slog.NewTextHandler(&log, nil)), SlowAfter: time.Nanosecond}), "1%0A%2B1")

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net/http"
@@ -93,12 +94,13 @@ func TestBehindNginx(t *testing.T) {
 	}
 
 	// An import and its export are far larger than a write may be, and than the buffers on the way, even compressed.
-	const series = 800
+	const series = 500
 	var lines bytes.Buffer
 	for i := range series {
 		pad := make([]byte, 30_000)
 		_, _ = rand.Read(pad) // never fails
-		fmt.Fprintf(&lines, `{"metric":{"__name__":"wide","i":"%d","pad":"%x"},"values":[1],"timestamps":[%d]}`+"\n", i, pad, time.Now().UnixMilli())
+		fmt.Fprintf(&lines, `{"metric":{"__name__":"wide","i":"%d","pad":%q},"values":[1],"timestamps":[%d]}`+"\n",
+			i, base64.StdEncoding.EncodeToString(pad), time.Now().UnixMilli())
 	}
 	request := func(method, path string, body io.Reader) *http.Response {
 		r, err := http.NewRequestWithContext(f.ctx, method, url+path, body)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -29,7 +30,7 @@ func discardBody(w http.ResponseWriter, r *http.Request) {
 		if control.SetReadDeadline(time.Now().Add(discardPause)) != nil {
 			return // there is no connection
 		}
-		if _, err := io.CopyN(io.Discard, r.Body, chunkBytes); err == io.EOF {
+		if _, err := io.CopyN(io.Discard, r.Body, chunkBytes); errors.Is(err, io.EOF) {
 			_ = control.SetReadDeadline(time.Time{})
 			return
 		} else if err != nil {

@@ -34,8 +34,8 @@ const (
 	wideQuery  = "query?query=x[30d]&time=1000000"
 )
 
-func (f *fixture) writeWide(owner string, pods int) {
-	for pod := range pods {
+func (f *fixture) writeWide(owner string) {
+	for pod := range 20 {
 		batch := minutely(labels.FromStrings("__name__", "x", "pod", fmt.Sprint(pod)), make([]float64, 10_000)...)
 		series := rows.NewSeries(owner, batch.Series[0].Labels)
 		for i := range batch.Series {
@@ -80,8 +80,8 @@ func TestStalledClientsKeepToTheMemoryAndHoldUpNoOtherTenant(t *testing.T) {
 			const memory, clients = 32 << 20, 30
 			// With one processor, a turn or a place that was kept while waiting for a client would stop the next one.
 			f := newFixture(t, querytest.Options{}, Config{MemoryBytes: memory, Shares: pace.NewShares(sched.Real, 1)})
-			f.writeWide("slow", 20)
-			f.writeWide("t", 20)
+			f.writeWide("slow")
+			f.writeWide("t")
 			_, whole := f.ask(request)
 
 			ctx, hangUp := context.WithCancel(t.Context())
@@ -170,7 +170,7 @@ func TestAnExportsPagesFollowItsClient(t *testing.T) {
 
 func TestOnlyLargeAnswersAreCompressed(t *testing.T) {
 	f := newFixture(t, querytest.Options{}, Config{})
-	f.writeWide("t", 20)
+	f.writeWide("t")
 	for request, large := range map[string]bool{wideExport: true, wideQuery: true, "query?query=x&time=60": false, "query?query=(": false} {
 		plain, packed := httptest.NewRecorder(), httptest.NewRecorder()
 		f.serve(t.Context(), plain, "t", request, "")
@@ -191,7 +191,7 @@ func TestOnlyLargeAnswersAreCompressed(t *testing.T) {
 
 func TestACompressedExportThatIsCutDoesNotDecode(t *testing.T) {
 	f := newFixture(t, querytest.Options{}, Config{})
-	f.writeWide("t", 20)
+	f.writeWide("t")
 	w := &cutRecorder{ResponseRecorder: httptest.NewRecorder()}
 	f.serve(t.Context(), w, "t", wideExport, "gzip")
 	require.Greater(t, len(w.cuts), 2)

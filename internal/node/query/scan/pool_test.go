@@ -29,7 +29,7 @@ func TestOneTenantsScansLeavePlacesForAnother(t *testing.T) {
 		_, err := c.admit(t.Context(), "flood", false)
 		require.ErrorIs(t, err, errBusy)
 		for range largeScans {
-			go (<-running).take(t.Context(), c.large)
+			go func() { _ = (<-running).take(t.Context(), c.large) }()
 		}
 		synctest.Wait()
 
@@ -44,7 +44,7 @@ func TestLargeScansLeaveMemoryForSmallOnes(t *testing.T) {
 		const size = 1 << 30
 		b := newBudget(schedtest.InBubble(), size)
 		for range 8 {
-			go b.reserve(t.Context(), size/8)
+			go func() { _ = b.reserve(t.Context(), size/8) }()
 		}
 		synctest.Wait()
 		require.NoError(t, b.reserve(t.Context(), size/smallShare))

@@ -55,7 +55,7 @@ type window struct {
 // window keeps each call short at this speed. A source serves its calls side by side, so if it has
 // too many, all of them end late or time out together. One that is not known yet starts small.
 func (p speed) window() window {
-	const callTime, leastBytes = 100 * time.Millisecond, 256 << 10
+	const callTime, leastBytes = 100 * time.Millisecond, 64 << 10
 	if p.bytes == 0 {
 		return window{leastBytes, smallCallsAhead}
 	}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
@@ -13,6 +14,9 @@ const fullBelow = 0.02
 // exhaustedBelow is the free bytes under which such a disk counts as failed before any write has.
 const exhaustedBelow = 64 << 10
 
+// refillPatience is the longest that refilling excuses a slow disk.
+const refillPatience = 15 * time.Minute
+
 // review has the judge weigh the nodes' latest reports, and sets each node's health. The caller holds u.mu.
 func (u *upkeep) review(nodes []placement.Node, passed time.Duration) {
 	var evidence []health.Node
@@ -23,7 +27,7 @@ func (u *upkeep) review(nodes []placement.Node, passed time.Duration) {
 		e := health.Node{ID: n.ID, Zone: n.Zone, Full: float64(n.FreeBytes) < fullBelow*float64(n.TotalBytes)}
 		e.Exhausted = e.Full && n.FreeBytes < exhaustedBelow
 		if n.Live {
-			e.Report = &u.presence(n.ID).beat.Health
+			e.Report, e.Refilling = &u.presence(n.ID).beat.Health, u.refilling(n)
 		}
 		evidence = append(evidence, e)
 	}
@@ -38,6 +42,26 @@ func (u *upkeep) review(nodes []placement.Node, passed time.Duration) {
 		}
 		p.verdict, p.evictedFor = verdict, evictedFor
 	}
+}
+
+// refilling reports whether a node has lagged on some shard ever since it came back empty, for up to
+// refillPatience. Evicting it for being slow would only have stand-ins copy the same rows. The caller holds u.mu.
+func (u *upkeep) refilling(n placement.Node) bool {
+	k := &u.keepers
+	if n.Wiped {
+		k.refilling[n.ID] = u.lastRound
+	}
+	since, ok := k.refilling[n.ID]
+	if !ok {
+		return false
+	}
+	behind := func(r ShardReport) bool { return r.Lagging || !r.Proven }
+	waited := u.lastRound - since
+	if waited > refillPatience || (waited > u.Policy.Settle && !slices.ContainsFunc(u.presence(n.ID).beat.Shards, behind)) {
+		delete(k.refilling, n.ID)
+		return false
+	}
+	return true
 }
 
 // announce logs a change of a node's health.

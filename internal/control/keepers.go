@@ -15,6 +15,9 @@ import (
 // has changed. It bounds the CPU that they take. With no news at all, they are planned every routineEvery times idlePlans.
 const restPerShelf, idlePlans = 50 * time.Microsecond, 6
 
+// afterBrakeSettles, times Policy.Settle, is how long nodes that return from an outage are spared any change to shelves.
+const afterBrakeSettles = 12
+
 // The fleet's bytes are steady while they change by less than 1/steadyShare.
 const steadyShare = 20
 
@@ -36,6 +39,10 @@ type keepers struct {
 	away map[quorum.NodeID]bool
 	// wiped has the time at which each node that is Wiped was first seen to be.
 	wiped map[quorum.NodeID]time.Duration
+	// refilling has the time at which each was last seen to be, until it has its seats' rows again.
+	refilling map[quorum.NodeID]time.Duration
+	// calmAt is when shelves may be cut again, after the brake.
+	calmAt time.Duration
 	// These are from the last plan.
 	filling   []quorum.NodeID
 	mending   map[quorum.NodeID]bool
@@ -79,7 +86,10 @@ func (u *upkeep) observeShelves(s *state, seats placement.Fleet, copying map[quo
 	}
 	fleet = shelving.Fleet{Shelves: s.shelves, Shards: s.table, Rested: now - k.changed, Steady: now - k.shifted}
 	news := shelfNews{shelved: s.Shelved, reports: u.shelfReports, rested: fleet.IsRested(u.Policy), steady: fleet.IsSteady(u.Policy)}
-	fleet.MendOnly = !k.reshaping.mayImprove(now, len(seats.Nodes))
+	if u.braked {
+		k.calmAt = now + afterBrakeSettles*u.Policy.Settle
+	}
+	fleet.MendOnly = now < k.calmAt || !k.reshaping.mayImprove(now, len(seats.Nodes))
 	news.mendOnly, u.reshaping = fleet.MendOnly, k.reshaping.holds(now)
 	var standings []shelving.Standing
 	for _, plain := range seats.Nodes {

@@ -63,7 +63,10 @@ type note struct {
 func newUpkeep(t *term) *upkeep {
 	return &upkeep{
 		term: t, window: placement.MaxWindow, lastSurge: t.Runtime.Uptime(), lastRound: t.Runtime.Uptime(), notes: map[extent.Key]*note{},
-		keepers: keepers{away: map[quorum.NodeID]bool{}, wiped: map[quorum.NodeID]time.Duration{}},
+		keepers: keepers{
+			away: map[quorum.NodeID]bool{}, wiped: map[quorum.NodeID]time.Duration{},
+			refilling: map[quorum.NodeID]time.Duration{},
+		},
 	}
 }
 

@@ -28,6 +28,8 @@ type Node struct {
 	Full bool
 	// Exhausted says that it has none at all. Commits go on only until the room that the log has set aside is used.
 	Exhausted bool
+	// Refilling says that it is fetching the seats of a disk that it lost, which explains slow syncs.
+	Refilling bool
 }
 
 // finding is what the evidence of one moment says of a node.
@@ -111,7 +113,7 @@ func (e evidence) weigh(n Node, inTouchFor time.Duration) finding {
 		return finding{Failed, "its disk is full"}
 	case unanswered >= minWatchers && 2*unanswered > watchers && inTouchFor >= arrivalGrace:
 		return finding{Unreachable, fmt.Sprintf("%d of the %d nodes that watch it get no answer at its address", unanswered, watchers)}
-	case StandsOut(disk.Sync, e.usualSync, slowSync):
+	case !n.Refilling && StandsOut(disk.Sync, e.usualSync, slowSync):
 		return finding{Slow, "its disk takes " + against(disk.Sync, e.usualSync) + " to sync"}
 	case timed && StandsOut(roundTrip, e.usualRoundTrip, slowRoundTrip):
 		return finding{Slow, "it takes " + against(roundTrip, e.usualRoundTrip) + " to answer other nodes"}

@@ -20,7 +20,8 @@ func (f Fleet) Surplus(id quorum.NodeID) (surplus []*quorum.Record) {
 		}
 	}
 	slices.SortStableFunc(seats, func(a, b Shard) int { return cmp.Compare(b.Bytes, a.Bytes) })
-	room := max(f.NodeBytes*quorum.Replicas/int64(len(f.Nodes)), slightBytes)
+	const leastRoom = 256 << 10 // less is copied sooner than a seat is moved
+	room := max(f.NodeBytes*quorum.Replicas/int64(len(f.Nodes)), leastRoom)
 	for i, s := range seats {
 		if i > 0 && s.Bytes > room {
 			surplus = append(surplus, s.Record)

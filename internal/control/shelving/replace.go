@@ -12,6 +12,10 @@ import (
 // aloneAfter, times Policy.StandInAfter, is how long a shelf may be left with one working keeper.
 const aloneAfter = 3
 
+// A wiped node counts as having 1/wipedShare of a node's bytes to copy already. It has all its seats' knowledge
+// to write again, and rows from their logs, so with an even share of shelves it would finish last.
+const wipedShare = 16
+
 // The reasons to replace a keeper.
 const (
 	whyForgotten = "the keeper is forgotten"
@@ -180,6 +184,9 @@ func (p *planner) successor(v vacancy, allFit bool) *node {
 // copy, it prefers the one that has been dealt fewest, then the keeper itself, then the emptiest.
 func (p *planner) toCopy(n, from *node) float64 {
 	score := float64(n.incoming+n.SeatBytes) + float64(n.dealt)
+	if n.Wiped {
+		score += float64(p.NodeBytes / wipedShare)
+	}
 	if n != from {
 		score += (1 + n.fill(0)) / (2 + n.fill(0) + float64(p.NodeBytes))
 	}

@@ -147,7 +147,7 @@ func TestABatchThatIsCommittingMakesRoomForTheNext(t *testing.T) {
 func TestASlowSourceHasFewerAndSmallerCalls(t *testing.T) {
 	at := func(bytesPerSecond int64) window { return speed{bytesPerSecond, time.Second, time.Second}.window() }
 	require.Equal(t, window{callBytes, smallCallsAhead}, at(100*mebibyte))
-	require.Equal(t, window{callBytes / 4, 1}, at(100<<10))
+	require.Equal(t, window{callBytes / 16, 1}, at(100<<10))
 }
 
 func TestOneCellThatOnlyASlowSourceHasDoesNotKeepItsBatch(t *testing.T) {

@@ -29,7 +29,7 @@ type Recovery struct {
 type recoveryCase struct {
 	Recovery
 	daySteps, backlog int // as in loadgen.HistoryConfig
-	// hasty does not wait for the fleet's rate to be steady, since seats have nothing to do with past days.
+	// hasty waits for shelves to rest and not for seats, which have nothing to do with past days.
 	hasty        bool
 	compressible bool // values are of the usual mix, and not noise
 	nodeFlags    []string

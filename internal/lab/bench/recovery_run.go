@@ -113,7 +113,9 @@ func (r *recoveryRun) fill(ctx context.Context) error {
 	const senders = 32
 	if r.Nodes > quorum.Replicas {
 		r.env.say("letting the live load spread the shards")
-		if err := r.awaitRest(ctx); err != nil {
+		if r.hasty {
+			wait(ctx, r.Calm)
+		} else if err := r.awaitRest(ctx); err != nil {
 			return err
 		}
 	}
@@ -122,7 +124,7 @@ func (r *recoveryRun) fill(ctx context.Context) error {
 		return err
 	}
 	r.env.say("merging %d rows, and waiting for them to stay where they are", r.rows())
-	if err := inOrder(ctx, r.flush, r.awaitRest, r.c.Settle); err != nil {
+	if err := inOrder(ctx, r.flush, r.awaitRest, r.c.Settle, r.awaitLabelFiles); err != nil {
 		return err
 	}
 	status, err := r.status(ctx)
@@ -152,19 +154,41 @@ func (r *recoveryRun) awaitRest(ctx context.Context) error {
 	const leastPatientSize = 0.5
 	var last admin.Status
 	var moved time.Time
+	same := sameSeats
+	if r.hasty {
+		same = func(a, b admin.NodeStatus) bool { return a.Shelves == b.Shelves }
+	}
 	return harness.Await(ctx, "shards to stop moving", r.Calm/10, func(ctx context.Context) error {
 		status, err := atRest.await(ctx, r.c.Nodes[0].Admin)
 		if err != nil || r.Nodes == quorum.Replicas {
 			return err
 		}
 		unsteady := status.Control.Unsteady && r.Size >= leastPatientSize && !r.hasty
-		if unsteady || !slices.EqualFunc(status.Nodes, last.Nodes, sameSeats) {
+		if unsteady || !slices.EqualFunc(status.Nodes, last.Nodes, same) {
 			moved = time.Now()
 		}
 		if last = status.Status; time.Since(moved) < r.Calm {
 			return errors.New("seats still move, or the rate is not steady")
 		}
 		return nil
+	})
+}
+
+// awaitLabelFiles waits until no node has any to write. On capped disks they would be most of the calm's load.
+func (r *recoveryRun) awaitLabelFiles(ctx context.Context) error {
+	if !r.hasty {
+		return nil
+	}
+	r.env.say("waiting for label files")
+	wait(ctx, r.Calm*3/4) // a node looks at its days every ten seconds
+	return harness.Each(r.c.Nodes, func(n *harness.Node) error {
+		return harness.Await(ctx, "label files", time.Second, func(ctx context.Context) error {
+			metrics, err := n.Admin.Metrics(ctx)
+			if left := metrics["stemma_label_files_unindexed_bytes"]; left > 0 {
+				return fmt.Errorf("%.0f bytes of parts have none", left)
+			}
+			return err
+		})
 	})
 }
 

@@ -70,6 +70,7 @@ func queryLimits(tenants *limits.Registry) func(tenant string) prom.Limits {
 		return prom.Limits{
 			MaxSamples: int64(l.QuerySamples), MaxSeries: int64(l.QuerySeries),
 			MaxConcurrent: int(l.ConcurrentQueries), Timeout: time.Duration(l.QueryTimeout),
+			ReplicaLabel: string(l.ReplicaLabel), SeparateReplicas: l.SeparateReplicas,
 		}
 	}
 }

@@ -33,6 +33,10 @@ type Limits struct {
 	QuerySeries       uint32         `yaml:"query_series" json:"query_series"`
 	ConcurrentQueries uint32         `yaml:"concurrent_queries" json:"concurrent_queries"`
 	QueryTimeout      model.Duration `yaml:"query_timeout" json:"query_timeout"`
+
+	// ReplicaLabel names the agent of a pair, if __replica__ does not. SeparateReplicas shows each agent's own series.
+	ReplicaLabel     LabelName `yaml:"replica_label" json:"replica_label"`
+	SeparateReplicas bool      `yaml:"separate_replicas" json:"separate_replicas"`
 }
 
 // Labels limits the labels of one series.

@@ -152,6 +152,8 @@ type call struct {
 	tenant  string
 	partial bool
 	filters filters
+	// replicaLabel tells the twins of a pair of agents apart. If it is empty, they are not joined.
+	replicaLabel string
 	*budget
 	// place is one of places, and turn one of shares. They belong to the request's own task, as does sending.
 	shares *pace.Shares
@@ -169,6 +171,8 @@ type call struct {
 type findings struct {
 	// windows has those of the selectors that need only some rows, by their first matchers.
 	windows map[*labels.Matcher]*scan.Windows
+	// apart has the first matchers of the selectors whose twins are not joined.
+	apart []*labels.Matcher
 	// computed has the series of the selectors that stand for pushed-down results.
 	computed map[*labels.Matcher][]series
 
@@ -190,9 +194,14 @@ func (a *API) newCall(w http.ResponseWriter, r *http.Request) (*call, error) {
 		return nil, err
 	}
 	name := tenant.From(r.Context())
+	limits := a.cfg.Limits(name)
+	replicaLabel, err := parseReplicaLabel(r, limits)
+	if err != nil {
+		return nil, err
+	}
 	c := &call{
-		r: r, reader: a.cfg.Reader, tenant: name, partial: partial, filters: filters,
-		budget: a.usage.newBudget(name, a.cfg.Limits(name)), shares: a.cfg.Shares, places: a.places, turn: a.cfg.Shares.Turn(name),
+		r: r, reader: a.cfg.Reader, tenant: name, partial: partial, filters: filters, replicaLabel: replicaLabel,
+		budget: a.usage.newBudget(name, limits), shares: a.cfg.Shares, places: a.places, turn: a.cfg.Shares.Turn(name),
 	}
 	c.client = client{w, c}
 	return c, nil

@@ -35,6 +35,9 @@ type Limits struct {
 	MaxConcurrent int
 	// Timeout bounds one query. Past it, the query gets a 503.
 	Timeout time.Duration
+	// ReplicaLabel names the agent of a pair. With SeparateReplicas, a query joins twins only if it asks to.
+	ReplicaLabel     string
+	SeparateReplicas bool
 }
 
 // usage is what the running queries take of the node.

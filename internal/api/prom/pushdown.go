@@ -33,7 +33,11 @@ type pushedQuery struct {
 // of their results as a selector whose series have a sample at every step.
 func (c *call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	stmt := q.Statement().(*parser.EvalStmt)
-	c.windows = findWindows(stmt)
+	if step := stmt.Interval.Milliseconds(); step > 0 {
+		// Rows after the last step could sway the choice between twins, and the replicas do not read them.
+		stmt.End = stmt.End.Add(-time.Duration((engineMillis(stmt.End)-engineMillis(stmt.Start))%step) * time.Millisecond)
+	}
+	c.windows, c.apart = findWindows(stmt), findApart(stmt, c.replicaLabel)
 	found := findPushdowns(stmt, &stmt.Expr)
 	if err := together(len(found), func(i int) error { return c.push(ctx, found[i]) }); err != nil {
 		return &promql.Result{Err: err}
@@ -132,7 +136,14 @@ func (c *call) push(ctx context.Context, p *pushedQuery) error {
 	share := c.newShare()
 	req := c.request(0, 0)
 	req.Matchers, req.Charge = selectors[0], share.charge
+	p.plan.ReplicaLabel = c.replicaLabelOf(p.selector.LabelMatchers)
 	table, gaps, err := c.reader.Rollup(ctx, req, &p.plan)
+	if errors.Is(err, pushdown.ErrPaired) {
+		share.refund()
+		share = c.newShare()
+		req.Charge = share.charge
+		table, gaps, err = c.reader.RollupTwins(ctx, req, &p.plan)
+	}
 	if err == nil {
 		p.result, err = p.finish(table.Groups())
 	}

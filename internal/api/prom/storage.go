@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -44,25 +45,30 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 		return set
 	}
 	req := q.request(q.minT, q.maxT)
+	var function string
 	if req.LeadIn = true; hints != nil {
-		req.MinTime, req.MaxTime = hints.Start, hints.End
+		req.MinTime, req.MaxTime, function = hints.Start, hints.End, hints.Func
 	}
 	if len(matchers) > 0 {
 		req.Windows = q.windows[matchers[0]]
 	}
 	set.read = func() error {
+		var read []pairs.Series
 		err := q.stream(ctx, q.atOnce, req, q.filters.narrow(matchers), func(s query.Series) error {
 			if conflicts := rows.FindConflicts(s.Labels, &s.Samples); conflicts.Count > 0 {
 				q.noteConflicts(conflicts)
 			}
 			s.OnePerTime()
-			set.series = append(set.series, series{labels: rows.DecodeLabels(s.Labels), samples: &s.Samples})
+			read = append(read, pairs.Series{Labels: s.Labels, Samples: &s.Samples})
 			return nil
 		})
 		if err == nil && hints != nil && hints.Step > 0 {
-			err = q.reserve(int64(len(set.series)) * min(max(hints.End-hints.Start-hints.Range, 0)/hints.Step+1, MaxSubquerySteps))
+			err = q.reserve(int64(len(read)) * min(max(hints.End-hints.Start-hints.Range, 0)/hints.Step+1, MaxSubquerySteps))
 		}
 		if err != nil {
+			return err
+		}
+		if set.series, err = q.joinTwins(ctx, read, q.replicaLabelOf(matchers), req, function); err != nil {
 			return err
 		}
 		slices.SortFunc(set.series, func(a, b series) int { return labels.Compare(a.labels, b.labels) })

@@ -33,13 +33,13 @@ const (
 // ErrSeriesTooLong fails a selection in which one series does not fit a page.
 var ErrSeriesTooLong = fmt.Errorf("one series has more than the limit of %d MiB of rows in the time range: narrow it", maxPageBytes>>20)
 
-var readMethod = rpc.NewMethod[readRequest, readReply]("query.read", ErrSeriesTooLong, pushdown.ErrDeclined).On(rpc.Rows)
+var readMethod = rpc.NewMethod[readRequest, readReply]("query.read", ErrSeriesTooLong, pushdown.ErrDeclined, pushdown.ErrPaired).On(rpc.Rows)
 
 var pingMethod = rpc.NewMethod[struct{}, struct{}]("query.ping")
 
 // isFinal reports whether every replica would fail in the same way.
 func isFinal(err error) bool {
-	return errors.Is(err, ErrSeriesTooLong) || errors.Is(err, pushdown.ErrDeclined)
+	return errors.Is(err, ErrSeriesTooLong) || errors.Is(err, pushdown.ErrDeclined) || errors.Is(err, pushdown.ErrPaired)
 }
 
 // readRequest asks for the selected rows of the writes in Want, lowest keys first.

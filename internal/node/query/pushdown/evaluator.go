@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 )
 
 // functions take one range vector, and over floats give a float and no annotation.
@@ -49,6 +50,9 @@ func (acc *Accumulator) NewEvaluatorOf(from, to int) *Evaluator {
 func (e *Evaluator) Add(labels string, s *rows.Samples) (err error) {
 	if slices.ContainsFunc(s.Extras, rows.IsHistogram) {
 		return ErrDeclined
+	}
+	if pairs.Has(labels, e.plan.ReplicaLabel) {
+		return ErrPaired
 	}
 	if e.labels, err = e.plan.appendGroup(e.labels[:0], labels); err != nil {
 		return err

@@ -22,6 +22,9 @@ import (
 // histograms, series that may clash once their names are dropped, or a mean whose sum overflows.
 var ErrDeclined = errors.New("the rows cannot be rolled up")
 
+// ErrPaired says that a series comes from a pair of agents, and cannot be evaluated without its twins.
+var ErrPaired = errors.New("the rows have twins elsewhere")
+
 // MaxSteps bounds a plan's steps.
 const MaxSteps = 1 << 16
 
@@ -52,6 +55,10 @@ type Plan struct {
 	Op       Op       `cbor:"6,keyasint,omitempty"`
 	Grouping []string `cbor:"7,keyasint,omitempty"`
 	Without  bool     `cbor:"8,keyasint,omitempty"`
+	// ReplicaLabel, if set, is the label by which twins are joined; see package pairs.
+	ReplicaLabel string `cbor:"9,keyasint,omitempty"`
+	// Sliced says that the plan has only some of its query's steps.
+	Sliced bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Valid reports whether the plan can be evaluated. Its other methods require that.
@@ -81,7 +88,7 @@ func (p *Plan) StepsBefore(t int64) int {
 // Slice returns the plan for the steps from one up to, but not including, another.
 func (p *Plan) Slice(from, to int) *Plan {
 	part := *p
-	part.Start, part.Steps = p.at(from), to-from
+	part.Start, part.Steps, part.Sliced = p.at(from), to-from, true
 	return &part
 }
 

@@ -58,8 +58,8 @@ type scan struct {
 	failure atomic.Pointer[error]
 }
 
-// Scan returns the selected rows of the lowest keys in req.Want that fit a page.
-func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
+// scanPage is Scan, but evaluates no twins.
+func (r *Scanner) scanPage(ctx context.Context, req *Request) (*Page, error) {
 	plan := req.Selection.Plan
 	if len(req.Want.Keys()) == 0 || (plan != nil && !plan.Valid()) {
 		return nil, ErrMalformed

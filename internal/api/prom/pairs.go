@@ -1,0 +1,75 @@
+package prom
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
+)
+
+// parseReplicaLabel returns the label by which a call joins twins, or "" if it keeps them apart.
+func parseReplicaLabel(r *http.Request, limits Limits) (string, error) {
+	join, err := param(r, "dedup", !limits.SeparateReplicas, strconv.ParseBool)
+	if !join {
+		return "", err
+	}
+	return cmp.Or(limits.ReplicaLabel, pairs.DefaultLabel), err
+}
+
+// findApart returns, by their first matchers, the selectors that ask for each agent's own series:
+// those that match on the label, or lie within an aggregation by it.
+func findApart(stmt *parser.EvalStmt, label string) (found []*labels.Matcher) {
+	groupsByLabel := func(node parser.Node) bool {
+		e, ok := node.(*parser.AggregateExpr)
+		return ok && !e.Without && slices.Contains(e.Grouping, label)
+	}
+	parser.Inspect(stmt.Expr, func(node parser.Node, path []parser.Node) error {
+		selector, ok := node.(*parser.VectorSelector)
+		if ok && (slices.ContainsFunc(path, groupsByLabel) ||
+			slices.ContainsFunc(selector.LabelMatchers, func(m *labels.Matcher) bool { return m.Name == label })) {
+			found = append(found, selector.LabelMatchers[0])
+		}
+		return nil
+	})
+	return found
+}
+
+// replicaLabelOf returns the label by which a selector's twins are joined, or "".
+func (c *call) replicaLabelOf(matchers []*labels.Matcher) string {
+	if len(matchers) > 0 && slices.Contains(c.apart, matchers[0]) {
+		return ""
+	}
+	return c.replicaLabel
+}
+
+// joinTwins returns the series that the engine sees, of those that a request has read for a function.
+func (c *call) joinTwins(ctx context.Context, read []pairs.Series, label string, req query.Request, function string) ([]series, error) {
+	if slices.ContainsFunc(read, func(s pairs.Series) bool { return pairs.Has(s.Labels, label) }) {
+		turn, reading := c.shares.Turn(c.tenant), req.Windows.Reading(req.MinTime, req.MaxTime, function)
+		if err := turn.Begin(ctx); err != nil {
+			return nil, err
+		}
+		defer turn.End()
+		groups := pairs.Group(read, label)
+		clear(read)
+		for i, twins := range groups {
+			read[i] = pairs.Series{Labels: twins.Labels, Samples: twins.Join(reading)}
+			clear(twins.Members) // so that their memory can be freed
+			turn.Yield(ctx)
+		}
+		read = read[:len(groups)]
+	}
+	all := make([]series, len(read))
+	for i, s := range read {
+		all[i] = series{labels: rows.DecodeLabels(s.Labels), samples: s.Samples}
+	}
+	return all, nil
+}

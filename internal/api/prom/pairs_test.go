@@ -1,0 +1,168 @@
+package prom
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
+	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// splitMetric gives the two halves of a metric to different shards.
+func splitMetric(cluster *querytest.Cluster, metric string) {
+	members, cut := cluster.Nodes[:quorum.Replicas], rows.MetricRange("t", metric).Split(2)[1].First
+	cluster.Publish(cluster.Nodes, querytest.Record(extent.Range{Last: cut.Prev()}, members...),
+		querytest.Record(extent.Range{First: cut, Last: extent.All.Last}, members...))
+}
+
+// fromAgent returns a batch's rows as an agent would send them for a series.
+func fromAgent(batch *rows.Batch, series *rows.Series, agent string) *rows.Batch {
+	set := labels.NewBuilder(rows.DecodeLabels(series.Labels)).Set(pairs.DefaultLabel, agent).Labels()
+	batch.Series = slices.Repeat([]*rows.Series{rows.NewSeries("t", rows.EncodeLabels(set))}, len(batch.Series))
+	return batch
+}
+
+// TestPushdownOfTwinsAgreesWithTheEngine has twins together in one metric, and in two shards in the other.
+// Often the first day is with a keeper, or a page is too short for all of them.
+func TestPushdownOfTwinsAgreesWithTheEngine(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		cluster := querytest.New(t, sched.Real, querytest.Options{BlockBytes: 256, PageRows: pick[int64](t, "page", 0, 0, 10)})
+		defer cluster.Close()
+		splitMetric(cluster, pick(t, "split", "a_total", "b"))
+		members, keeper, shelved := cluster.Nodes[:quorum.Replicas], cluster.Nodes[3], rapid.Bool().Draw(t, "shelved")
+		for range rapid.IntRange(1, 10).Draw(t, "targets") {
+			target := drawSeries(t).Series[0]
+			for range rapid.IntRange(1, 3).Draw(t, "agents") {
+				writes := cluster.Write(fromAgent(drawSeries(t), target, pick(t, "agent", "a", "b", "c", "")), members...)
+				if shelved {
+					keeper.Commit(slices.DeleteFunc(writes, func(w rows.Write) bool { return w.Day > 0 }))
+				}
+			}
+		}
+		if shelved {
+			cluster.Shelve(cluster.Nodes, 1, querytest.Shelf(extent.All, keeper))
+			for _, n := range members {
+				n.Drop(extent.All, 1)
+			}
+		}
+
+		api := New(Config{Reader: pick(t, "through", cluster.Nodes...).Reader})
+		for range 20 {
+			text, start := drawQuery(t), time.Unix(int64(midnight+rapid.IntRange(-900, 900).Draw(t, "start")), 0)
+			step := pick(t, "step", 15*time.Second, 0, time.Minute, 7001*time.Millisecond, 10*time.Minute)
+			run := func(exec func(*call, promql.Query) *promql.Result) *promql.Result {
+				c := &call{
+					reader: api.cfg.Reader, tenant: "t", budget: api.usage.newBudget("t", Limits{}),
+					shares: api.cfg.Shares, replicaLabel: pairs.DefaultLabel,
+				}
+				defer c.release()
+				engine := api.engine(DefaultMaxSamples)
+				q, err := engine.NewInstantQuery(t.Context(), c, nil, text, start)
+				if step > 0 {
+					q, err = engine.NewRangeQuery(t.Context(), c, nil, text, start, start.Add(30*step), step)
+				}
+				require.NoError(t, err)
+				return exec(c, q)
+			}
+			want := run(func(c *call, q promql.Query) *promql.Result {
+				c.windows = findWindows(q.Statement().(*parser.EvalStmt))
+				return q.Exec(context.Background())
+			})
+			got := run(func(c *call, q promql.Query) *promql.Result { return c.exec(context.Background(), q) })
+			requireSameResult(t, text, want, got)
+		}
+	})
+}
+
+// writePairs writes 20 pairs of x, which count minutes. Agent a dies after 3 rows.
+func (f *fixture) writePairs(label string) {
+	for pod := range 20 {
+		f.Write(minutely(labels.FromStrings("__name__", "x", "pod", fmt.Sprint(pod), label, "a"), 0, 1, 2))
+		f.Write(minutely(labels.FromStrings("__name__", "x", "pod", fmt.Sprint(pod), label, "b"), 0, 1, 2, 3, 4, 5))
+	}
+}
+
+func (f *fixture) answers(request, part string) {
+	status, body := f.ask(request)
+	require.Equal(f.t, http.StatusOK, status, body)
+	require.Contains(f.t, body, part, request)
+}
+
+func TestAReplicaEvaluatesTwinsOnlyIfItHasThemAll(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{})
+	f.writePairs(pairs.DefaultLabel)
+	rollUp := func() error {
+		c := &call{tenant: "t", budget: f.api.usage.newBudget("t", Limits{})}
+		req := c.request(0, 0)
+		req.Matchers = []*labels.Matcher{{Name: rows.MetricName, Value: "x"}}
+		_, _, err := f.api.cfg.Reader.Rollup(t.Context(), req, &pushdown.Plan{Step: 1, Steps: 1, Window: 1, ReplicaLabel: pairs.DefaultLabel})
+		return err
+	}
+	require.NoError(t, rollUp())
+
+	f = newFixture(t, querytest.Options{}, Config{})
+	splitMetric(f.Cluster, "x")
+	f.writePairs(pairs.DefaultLabel)
+	require.ErrorIs(t, rollUp(), pushdown.ErrPaired)
+	f.answers("query?query=sum(count_over_time(x[1h]))&time=300", `"120"`)
+}
+
+func TestTwinsCountOnceUnlessToldOtherwise(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{})
+	f.writePairs(pairs.DefaultLabel)
+	for request, part := range map[string]string{
+		`query?time=300&query=sum(x)`:                             `"100"`,
+		`query?time=300&query=sum(x @ 300)`:                       `"100"`,
+		`query?time=300&query=x{pod="1"}`:                         `[{"metric":{"__name__":"x","pod":"1"},"value":[300,"5"]}]`,
+		`query?time=300&query=sum(x)&dedup=false`:                 `"140"`,
+		`query?time=300&query=sum(x{__replica__="a"})`:            `"40"`,
+		`query?time=300&query=sum(x{__replica__!=""} @ 300)`:      `"140"`,
+		`query?time=300&query=sum(x{__replica__="a"}) / sum(x)`:   `"0.4"`,
+		`query?time=300&query=sum by (__replica__) (x)`:           `{"__replica__":"a"},"value":[300,"40"]`,
+		`query?time=300&query=sum(max without (__replica__) (x))`: `"100"`,
+		`query_range?query=count(x)&start=0&end=300&step=300`:     `[[0,"20"],[300,"20"]]`,
+		`label/__replica__/values`:                                `["a","b"]`,
+		`series?match[]=x{pod="1"}`:                               `"__replica__":"b"`,
+		`export?match[]=x{pod="1"}`:                               `"__replica__":"b"`,
+	} {
+		f.answers(request, part)
+	}
+	f.fails("query?query=x&dedup=maybe", http.StatusBadRequest, "dedup")
+
+	f = newFixture(t, querytest.Options{}, limited(Limits{ReplicaLabel: "prometheus_replica", SeparateReplicas: true}))
+	f.writePairs("prometheus_replica")
+	f.answers("query?time=300&query=sum(x)", `"140"`)
+	f.answers("query?time=300&query=sum(x)&dedup=true", `"100"`)
+}
+
+// Agent b's clock is 100 s ahead, so its first histogram after a's death is behind a's last.
+func TestASwitchBetweenHistogramsIsNoReset(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{})
+	for agent, scrapes := range map[string]struct{ count, ahead int64 }{"a": {5, 0}, "b": {10, 100_000}} {
+		batch, series := &rows.Batch{}, rows.NewSeries("t", rows.EncodeLabels(labels.FromStrings("__name__", "h")))
+		for i := range scrapes.count {
+			extra := rows.Extra{Histogram: &histogram.Histogram{Count: uint64(i + 1), ZeroCount: uint64(i + 1), Sum: math.Pi}}
+			batch.Add(series, i*60_000+scrapes.ahead, extra.Value(), rows.EncodeExtra(extra))
+		}
+		f.Write(fromAgent(batch, series, agent))
+	}
+	f.answers("query?time=650&query=resets(h[1h])", `[{"metric":{},"value":[650,"0"]}]`)
+	f.answers("query?time=650&query=histogram_count(sum(h))", `[650,"10"]`)
+}

@@ -1,0 +1,103 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// A key is a hash of all a series' labels, so twins lie anywhere in their metric. They can be
+// evaluated only where all the selected series are at hand together.
+
+// twinsPerTask is how many joined series a task evaluates in one turn.
+const twinsPerTask = 64
+
+// Scan returns the selected rows of the lowest keys in req.Want that fit a page. If it is to evaluate twins, and
+// the whole selection is not on one page of this node, it fails with pushdown.ErrPaired.
+func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
+	p, err := r.scanPage(ctx, req)
+	sel := &req.Selection
+	if !errors.Is(err, pushdown.ErrPaired) || sel.Plan.Sliced || len(sel.Keys().Subtract(req.Want.Keys())) > 0 {
+		return p, err
+	}
+	raw := *req
+	raw.Selection = *sel.Raw()
+	if p, err = r.scanPage(ctx, &raw); err != nil {
+		return nil, err
+	}
+	if p.Last.Less(sel.Keys().Hull().Last) {
+		return nil, pushdown.ErrPaired
+	}
+	table := pushdown.NewAccumulator(sel.Plan)
+	err = r.EvaluateTwins(ctx, sel, p.Series, table, func() error {
+		if _, bytes := table.Size(); bytes/rowBytes > pageSlack*r.cfg.PageRows {
+			return pushdown.ErrPaired
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	rolled := &Rolled{Groups: table.Groups(), Conflicts: table.Conflicts(), Series: int64(len(p.Series))}
+	return &Page{Last: p.Last, Read: p.Read, Rolled: rolled}, nil
+}
+
+// EvaluateTwins joins all the series of a selection, and adds them to the table of its plan, on several
+// cores. It changes their rows. Each time that the table has grown it calls grown, whose error ends it.
+func (r *Scanner) EvaluateTwins(ctx context.Context, sel *Selection, all []Series, table *pushdown.Accumulator, grown func() error) error {
+	series := make([]pairs.Series, len(all))
+	for i := range all {
+		s := &all[i]
+		if slices.ContainsFunc(s.Extras, rows.IsHistogram) {
+			return pushdown.ErrDeclined
+		}
+		series[i] = pairs.Series{Labels: s.Labels, Samples: &s.Samples}
+	}
+	chunks := slices.Collect(slices.Chunk(pairs.Group(series, sel.Plan.ReplicaLabel), twinsPerTask))
+	reading := sel.Windows.Reading(sel.MinTime, sel.MaxTime, sel.Plan.Func)
+	evaluate := func(chunk []pairs.Twins) error {
+		turn, evaluator := r.cfg.Shares.Turn(sel.Tenant), table.NewEvaluator()
+		if err := turn.Begin(ctx); err != nil {
+			return err
+		}
+		defer turn.End()
+		defer evaluator.Flush()
+		for _, twins := range chunk {
+			table.NoteConflicts(twins.Settle())
+			if err := cmp.Or(evaluator.Add(twins.Labels, twins.Join(reading)), ctx.Err()); err != nil {
+				return err
+			}
+			turn.Yield(ctx)
+		}
+		return nil
+	}
+	var (
+		begun   atomic.Int64
+		failure sched.FirstError
+	)
+	r.pool.work(len(chunks), 0, func() bool {
+		i := int(begun.Add(1)) - 1
+		if i >= len(chunks) || failure.Err() != nil {
+			return false
+		}
+		failure.Set(cmp.Or(evaluate(chunks[i]), grown()))
+		return true
+	})
+	return failure.Err()
+}
+
+// Reading describes the rows that were read within some times and the windows, which may be nil, for a function.
+func (w *Windows) Reading(minT, maxT int64, function string) pairs.Reading {
+	r := pairs.Reading{MinTime: minT, MaxTime: maxT, Counter: pairs.TakesCounter(function)}
+	if w.sparse() {
+		r.Start, r.Step, r.Width = w.Start, w.Step, w.Width
+	}
+	return r
+}

@@ -76,6 +76,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Checking the promises from outside](promises.md) |
 | | [Running the new tests on the release](tests-against-the-release.md) |
 | | [What slow and failing seeds showed](slow-seeds.md) |
+| | [Working while S3 is away](s3-away.md) |
 | | [Testing an upgrade from an archive](released-data.md) |
 | | [Load that checks every answer](checked-load.md) |
 | | [Benchmarks that look like the user](hard-recoveries.md) |

@@ -34,6 +34,36 @@ whole bucket. A tombstone at the merge would have to be repeated wherever a part
 A former keeper keeps the last copy in its zone while two keepers share another. Control moved a shelf out of such a crowd only once
 its former keepers had left. It no longer waits, and seats the former keeper again if it can.
 
+## Three floods behind refused writes (3023082 and 3024003 at 20774a7, 2003097 at f37b521)
+
+Nine of 4,650 seeds ran for minutes. Counting calls by method and waits by stack showed floods in only some; a CPU profile explained the rest.
+
+| Cause | Change | Calls in its story, before and after |
+|---|---|---|
+| A write that no member could save had eight rounds, each with three coordinators. Each try also left an abandoned write in a healthy log | For 2 s after a write has failed in every round, others to that shard have two rounds, over the same half second | 1,600 forwards for 100 writes; under 500 |
+| Each write that a node refused had it survey the coordinator, up to 200 times a second | After 20 in a row, surveys are 100 ms apart unless a record has changed | 1,742 in 10 s; under 300 |
+| Each write that waited pinged its coordinator whenever no ping was under way | A ping rests 50 ms | 4,484; under 480 |
+
+One budget of retries for the whole node was rejected without a trial: at thousands of writes a second, a blip of 20 ms on one shard would spend it, and
+then cost every shard's writes half a second.
+
+## Late rows that were never all on three nodes (3008071 at 20774a7)
+
+This one looked slow and was a failure: ten minutes without `converged`. Links that overflow at 16 rows had a member miss a late write about once a second. Only
+keepers fetched those, and with small blocks they took the load for a backfill and waited 15 s or more. So some shard was always short.
+Believing a shortage sooner would bring back the copying by id that the wait prevents. A member now takes up to 64 writes that it has never known of from
+its partner's log, in one round trip. The coordinator also surveys a peer whose gap has closed, since only a node that knows of a write can tell the keepers.
+
+## Slow checks, not slow nodes (3000050, 3006006, 3008085 and 3030009 at 20774a7)
+
+Shelves of 300 bytes, drains and rows three days late make thousands of parts, with no loop at fault. Looking for stray files was quadratic (up to 21% of the time),
+each audit decoded every part again (up to 35%), and the search for a row among refused writes took 64% of 3023082. All three are now near linear, or remembered.
+
+## A claim that was true in between (3010106 at 20774a7)
+
+A status call took from 7.3 to 10.9 s. A row was in three zones from 9.0 s until a drain at 10.2 s took it out of one. The check looked only at
+the call's ends, and now looks at each drain too. Having status read the drains again at its end was not enough: a drain that is undone within the call escapes that.
+
 ## What a seed costs
 
 At 29c020a, 300 seeds took 590 CPU-seconds on a crowded machine, or 2.0 each, and the slowest 34 s. The profile is flat: allocation is

@@ -31,7 +31,7 @@ func (c *call) awaitPlace() (err error) {
 	}
 	if !c.place.Held() {
 		return &apiError{http.StatusTooManyRequests, "unavailable",
-			fmt.Errorf("tenant %q is asking for more than its share of this node: the query waited %v for its earlier ones", c.tenant, maxPlaceWait)}
+			fmt.Errorf("tenant %q is asking for more than its share of this node: too many of its queries are waiting", c.tenant)}
 	}
 	return nil
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
+// maxLine bounds the requests that one tenant can keep waiting, each of which has a connection and its buffers.
+const maxLine = 1024
+
 // Places is a semaphore that tenants share. Each waits in a line of its own, and the one that
 // has used the node least goes first. A nil Places has room for all.
 type Places struct {
@@ -79,7 +82,8 @@ func (p *Places) Take(ctx context.Context, tenant string) (Place, error) {
 	return p.TakeWithin(ctx, tenant, sched.Forever)
 }
 
-// TakeWithin is Take, but returns a Place that is not held once it has waited for limit.
+// TakeWithin is Take, but returns a Place that is not held once it has waited for limit,
+// or at once if maxLine of the tenant's wait already.
 func (p *Places) TakeWithin(ctx context.Context, tenant string, limit time.Duration) (Place, error) {
 	if p == nil {
 		return Place{verdict: uncounted}, nil
@@ -88,6 +92,10 @@ func (p *Places) TakeWithin(ctx context.Context, tenant string, limit time.Durat
 	s.mu.Lock()
 	now := s.rt.Uptime()
 	l := p.lineOf(s.see(tenant, now))
+	if limit != sched.Forever && l.waiters.Len() >= maxLine {
+		s.mu.Unlock()
+		return Place{}, nil
+	}
 	if l.waiters.Len() == 0 {
 		if v := l.verdict(now); v != refused {
 			defer s.mu.Unlock()

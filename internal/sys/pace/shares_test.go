@@ -162,3 +162,17 @@ func TestAWaitThatEndsLeavesNothingBehind(t *testing.T) {
 		require.Len(t, n.Shares.accounts, 1)
 	})
 }
+
+func TestAFullLineRefusesOnlyItsOwnTenant(t *testing.T) {
+	onFourProcessors(t, func(n tenants) {
+		places, began := n.Shares.NewPlaces(math.MaxInt, Most{1, 1, 1}), time.Now()
+		for range 1 + maxLine {
+			go func() { _, _ = places.TakeWithin(n.t.Context(), "flood", time.Hour) }()
+		}
+		synctest.Wait()
+		flood, _ := places.TakeWithin(n.t.Context(), "flood", time.Hour)
+		other, _ := places.TakeWithin(n.t.Context(), "other", time.Hour)
+		require.Equal(t, []bool{false, true}, []bool{flood.Held(), other.Held()})
+		require.Zero(t, time.Since(began))
+	})
+}

@@ -38,7 +38,7 @@ Six nodes and three control processes on a busy shared machine, with 12,000 tena
 | `stemma tenants` | 0.8 to 1.1 s |
 | Giving all 12,000 a retention, in one command | 0.74 s |
 | One more change, with those rules in place | 0.29 s |
-| An idle node's CPU without rules, and with them | 4.1 to 4.6 ms/s, and 5.3 ms/s. Control's did not rise |
+| An idle node's CPU without rules, and with them | 4.1 to 4.6 ms/s, and 4.9 to 5.6 ms/s, which is within this machine's noise. The 30 s after a purge took 11 to 13. Control's did not rise |
 | A heartbeat | Two more integers, and none in a cluster without rules |
 | From `--now` until no part or log has the name, on three nodes under load | 1.8 s |
 

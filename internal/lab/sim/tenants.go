@@ -14,7 +14,10 @@ import (
 )
 
 // Doomed and Namesake are tenants whose names have one hash, so that their series have the same keys.
-const Doomed, Namesake = "svc-5121", "svc-20830"
+const (
+	Doomed   = "svc-5121"
+	Namesake = "svc-20830"
+)
 
 // withNamesakes gives the series of the first two tenants to Doomed and Namesake.
 func withNamesakes(series []*rows.Series, perTenant int) []*rows.Series {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,9 +61,8 @@ type customer struct {
 	served, refused atomic.Int64
 	// sent counts a writer's requests.
 	sent atomic.Int64
-	// encoding guards raw. It keeps a writer to one core, so that this process can still time the others' requests.
-	encoding sync.Mutex
-	raw      []byte
+	// buffers has one for each core on which a writer encodes. The rest are left for timing the others' requests.
+	buffers chan []byte
 	// asksLargePanel says that another tenant asks for a large answer at the end, to show that there is memory for one.
 	asksLargePanel bool
 }
@@ -76,7 +75,10 @@ func newCustomer(ctx context.Context, env Env, c *harness.Cluster, name string) 
 	}
 	bad := &customer{behaviour: customers[i], asksLargePanel: customers[i].slow}
 	if bad.call == "" {
-		bad.writes.Lone = "bad"
+		bad.writes.Lone, bad.buffers = "bad", make(chan []byte, max(runtime.GOMAXPROCS(0)*3/4, 1))
+		for range cap(bad.buffers) {
+			bad.buffers <- nil
+		}
 		bad.own, err = c.Driver(env.workload(bad.writes, bad.steps))
 		return bad, err
 	}
@@ -153,10 +155,9 @@ func (c *customer) newWriter() func(context.Context) error {
 			n, groups := int(c.sent.Add(1))-1, len(w.Groups())
 			from := n / groups * c.span % c.steps
 			batch := loadgen.Batch{Group: n % groups, From: from, To: from + c.span}
-			c.encoding.Lock()
-			c.raw = w.AppendRequest(c.raw[:0], batch)
-			body, rows = s2.EncodeSnappy(body[:cap(body)], c.raw), w.Rows(batch)
-			c.encoding.Unlock()
+			raw := w.AppendRequest(<-c.buffers, batch)
+			body, rows = s2.EncodeSnappy(body[:cap(body)], raw), w.Rows(batch)
+			c.buffers <- raw[:0]
 		}
 		err := client.Write(ctx, client.Writes.Next(), w.Tenant(0), body)
 		if err == nil {

@@ -47,6 +47,9 @@ type file struct {
 	offered *Part // what it was then; nil once it is being deleted
 	aliases []fileKey
 	doomed  bool // it is in Store.garbage
+	// retryAt is the uptime before which a deletion that has failed is not tried again. Each new piece
+	// of garbage wakes the janitor, and a disk that refuses everything makes much of that.
+	retryAt time.Duration
 
 	object  bucket.Object   // nil unless it is open
 	objects []bucket.Object // that one, and any that earlier readers may still be using

@@ -39,8 +39,8 @@ func (s *Store) deleteGarbage(ctx context.Context) (next time.Duration) {
 		switch {
 		case f.pins > 0 || f.part != nil || s.files[f.fileKey] != f:
 			f.doomed = false // collect will be called again if it needs to be
-		case f.leased > now && !isClosing:
-			next = sooner(next, f.leased-now)
+		case max(f.leased, f.retryAt) > now && !isClosing:
+			next = sooner(next, max(f.leased, f.retryAt)-now)
 			return false
 		default:
 			f.offered, due = nil, append(due, f)
@@ -62,7 +62,7 @@ func (s *Store) deleteFile(ctx context.Context, f *file) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {
-		s.garbage = append(s.garbage, f)
+		f.retryAt, s.garbage = s.rt.Uptime()+retryInterval, append(s.garbage, f)
 		return err
 	}
 	s.untrack(f)

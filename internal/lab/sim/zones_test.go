@@ -190,7 +190,6 @@ func TestALargeTenantsWritesGoRoundAZoneAtOnce(t *testing.T) {
 func TestAZoneThatIsJustBackIsGivenNoWritesToCoordinate(t *testing.T) {
 	play(t, func(s *story) {
 		zone := s.a.Node.View.Zone
-		router := s.zoneMate(s.a)
 		var forwarded int
 		s.Intercept(func(p simnet.Packet) (time.Duration, bool) {
 			if p.Method == "ingest.forward" && !p.Reply && zone(quorum.NodeID(p.To)) == zone(s.c.ID) {
@@ -198,6 +197,13 @@ func TestAZoneThatIsJustBackIsGivenNoWritesToCoordinate(t *testing.T) {
 			}
 			return 0, false
 		})
+		// Not every node has writes for that zone to coordinate.
+		router := s.Hosts[slices.IndexFunc(s.Hosts, func(h *sim.Host) bool {
+			forwarded = 0
+			s.save(h)
+			return forwarded > 0 && zone(h.ID) != zone(s.c.ID)
+		})]
+		forwarded = 0
 		s.cutZone(s.c)
 		s.Status(router)
 		s.Sleep(6 * time.Second)

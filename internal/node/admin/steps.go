@@ -15,31 +15,36 @@ import (
 )
 
 // The steps of a salvage, a backup and a restore carry blocks and claims, so their bodies are
-// messages, as between nodes: a length, a head in CBOR, and any bulk bytes.
+// messages, as between nodes: two lengths, a head in CBOR, and any bulk bytes.
 
 // stepTimeout ends a step whose node has frozen. It is longer than the node's own waits for its peers.
 const stepTimeout = 5 * time.Minute
 
 func encodeStep(msg any) (io.Reader, error) {
-	head, body, err := rpc.Split(msg)
-	length := binary.LittleEndian.AppendUint32(nil, uint32(len(head)+len(body)))
-	return io.MultiReader(bytes.NewReader(append(length, head...)), bytes.NewReader(body)), err
+	head, err := rpc.Encode(msg)
+	body := rpc.PayloadOf(msg)
+	lengths := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(head))), uint32(len(body)))
+	return io.MultiReader(bytes.NewReader(append(lengths, head...)), bytes.NewReader(body)), err
 }
 
+// decodeStep returns a message whose payload may be given to rpc.FreeBuffer.
 func decodeStep[T any](r io.Reader) (*T, error) {
-	var length uint32
-	if err := binary.Read(r, binary.LittleEndian, &length); err != nil {
+	var lengths [2]uint32
+	if err := binary.Read(r, binary.LittleEndian, &lengths); err != nil {
 		return nil, err
-	} else if length > rpc.MaxMessageBytes {
-		return nil, fmt.Errorf("%d bytes is over the limit of %d", length, rpc.MaxMessageBytes)
+	} else if longest := max(lengths[0], lengths[1]); longest > rpc.MaxMessageBytes {
+		return nil, fmt.Errorf("%d bytes is over the limit of %d", longest, rpc.MaxMessageBytes)
 	}
-	encoded := rpc.NewBuffer(int(length))
-	if _, err := io.ReadFull(r, encoded); err != nil {
-		return nil, err
+	head, body := make([]byte, lengths[0]), rpc.NewBuffer(int(lengths[1]))
+	for _, buf := range [][]byte{head, body} {
+		if _, err := io.ReadFull(r, buf); err != nil {
+			return nil, err
+		}
 	}
-	return rpc.Join[T](encoded)
+	return rpc.DecodeWith[T](head, body)
 }
 
+// serveStep frees the payloads of the request and the reply. As garbage, they would keep the collector running.
 func serveStep[Req, Reply any](step func(context.Context, *Req) (*Reply, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		req, err := decodeStep[Req](r.Body)
@@ -47,12 +52,14 @@ func serveStep[Req, Reply any](step func(context.Context, *Req) (*Reply, error))
 			writeJSON(w, nil, refuse(http.StatusBadRequest, "the body is not one that this release's commands send: %v", err))
 			return
 		}
+		defer rpc.FreeBuffer(rpc.PayloadOf(req))
 		reply, err := step(r.Context(), req)
 		if errors.Is(err, salvage.ErrStranger) {
 			err = refuse(http.StatusConflict, "%v", err)
 		}
 		var body io.Reader
 		if err == nil {
+			defer rpc.FreeBuffer(rpc.PayloadOf(reply))
 			body, err = encodeStep(reply)
 		}
 		if err != nil {

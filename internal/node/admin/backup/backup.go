@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// sliceBytes is the most that one call carries, unless a single block is larger. It is also the size of a file.
-	sliceBytes = 8 << 20
+	// sliceBytes is the most that one call carries, unless a single block is larger. With its footer, it makes a file of under 8 MiB.
+	sliceBytes = 8<<20 - 128<<10
 	// slicesAtOnce is how many are under way.
 	slicesAtOnce = 8
 	// A step that fails is taken again every pause, until it has failed for patience. That outlasts the seating of a stand-in.

@@ -3,7 +3,6 @@ package test
 import (
 	"encoding/json"
 	"errors"
-	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,10 +13,9 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
-
-var backupsUnder = flag.String("backups-under", "", "a directory on another disk, for the places of BenchmarkBackupBesideLoad")
 
 // docs/backup.md has these benchmarks' results. Run each with -benchtime 1x.
 
@@ -52,13 +50,13 @@ func (r rig) rest() {
 	}
 }
 
-// fill writes about a gigabyte over four days. Long labels make that quick, and blocks are copied whatever is in them.
-func (r rig) fill() *loadgen.Driver {
-	start := time.Now().Add(-5 * 24 * time.Hour).Truncate(24 * time.Hour)
-	d := r.driver(loadgen.Config{Series: 300_000, Tenants: 50, Start: start, Interval: 24 * time.Hour, Padding: 1000, RequestRows: 500})
+func fillStart() time.Time { return time.Now().Add(-5 * 24 * time.Hour).Truncate(24 * time.Hour) }
+
+// fill writes about 800 MB over four days. Long labels make that quick, and blocks are copied whatever is in them.
+func (r rig) fill() {
+	d := r.driver(loadgen.Config{Series: 200_000, Tenants: 50, Start: fillStart(), Interval: 24 * time.Hour, Padding: 1000, RequestRows: 500})
 	require.NoError(r.b, d.Advance(r.b.Context(), 4, loadgen.Plan{Senders: 8}))
 	r.rest()
-	return d
 }
 
 func (r rig) run(args ...string) string {
@@ -76,7 +74,7 @@ func BenchmarkSecondBackup(b *testing.B) {
 	for _, hour := range []int{3, 11, 22} {
 		b.Run(time.Time{}.Add(time.Duration(hour)*time.Hour).Format("at 15:04"), func(b *testing.B) {
 			r, at := newRig(b, 6), b.TempDir()
-			d := r.driver(loadgen.Config{Series: 3000, Tenants: 10, Start: time.Now().Add(-5 * 24 * time.Hour).Truncate(24 * time.Hour)})
+			d := r.driver(loadgen.Config{Series: 3000, Tenants: 10, Start: fillStart()})
 			advance := func(hours int) (oneCopy int64) {
 				require.NoError(b, d.Advance(b.Context(), hours*stepsAnHour, loadgen.Plan{Span: 20, Senders: 8}))
 				r.rest()
@@ -119,43 +117,40 @@ func BenchmarkBackupRate(b *testing.B) {
 
 // BenchmarkBackupBesideLoad compares the p99 of writes and queries during backups, and during restores, with that in between.
 func BenchmarkBackupBesideLoad(b *testing.B) {
-	const spell = 8 * time.Second
-	places, err := os.MkdirTemp(*backupsUnder, "backups")
-	require.NoError(b, err)
-	defer os.RemoveAll(places)
-	r, other, at := newRig(b, 3), newRig(b, 3), filepath.Join(places, "at")
+	r, at, again := newRig(b, 3), b.TempDir(), b.TempDir()
 	r.fill()
 	r.backUp(at)
-	// Each restore is of another day, which the cluster lacks.
-	from := time.Now().Add(-5 * 24 * time.Hour).Truncate(24 * time.Hour)
-	works := []struct {
-		name string
-		on   rig
-		do   func()
-	}{
-		{"backup", r, func() {
-			r.backUp(filepath.Join(places, "again"))
-			require.NoError(b, os.RemoveAll(filepath.Join(places, "again")))
-		}},
-		{"restore", other, func() {
-			other.run("restore", at, "--from", from.Format(time.RFC3339), "--to", from.Add(24*time.Hour-time.Millisecond).Format(time.RFC3339Nano))
-			from = from.Add(24 * time.Hour)
-		}},
-	}
-	for _, work := range works {
-		d := work.on.driver(loadgen.Config{Seed: 1, Series: 30_000, Start: time.Now().Add(-6 * time.Hour)})
-		stop := d.Start(b.Context(), loadgen.Plan{Rate: 100_000}, 100)
+	r.besideLoad("backup", func() int64 {
+		defer os.RemoveAll(again)
+		return r.backUp(again).Bytes
+	})
+	require.NoError(b, errors.Join(r.Close(), os.RemoveAll(filepath.Dir(r.Nodes[0].Dir))))
+
+	other, day := newRig(b, 3), fillStart()
+	other.besideLoad("restore", func() int64 {
+		var restored backup.Restored
+		from := day
+		day = day.Add(24 * time.Hour)
+		report := other.run("restore", at, "--json", "--from", from.Format(time.RFC3339), "--to", day.Add(-time.Millisecond).Format(time.RFC3339Nano))
+		require.NoError(b, json.Unmarshal([]byte(report), &restored))
+		return restored.Bytes
+	})
+}
+
+func (r rig) besideLoad(name string, work func() (bytes int64)) {
+	const spell = 5 * time.Second
+	d := r.driver(loadgen.Config{Seed: 1, Series: 30_000, RequestRows: 500, Start: time.Now().Add(-6 * time.Hour)})
+	stop := d.Start(r.b.Context(), loadgen.Plan{Rate: 50_000}, 100)
+	time.Sleep(spell)
+	for range 4 {
+		calm := time.Now()
 		time.Sleep(spell)
-		for range 3 {
-			calm := time.Now()
-			time.Sleep(spell)
-			began := time.Now()
-			work.do()
-			ended := time.Now()
-			time.Sleep(time.Second)
-			b.Logf("%s for %.1f s, p99 in ms: writes %.1f (calm %.1f), queries %.1f (calm %.1f)", work.name, ended.Sub(began).Seconds(),
-				d.Writes.Between(began, ended).P99, d.Writes.Between(calm, began).P99, d.Queries.Between(began, ended).P99, d.Queries.Between(calm, began).P99)
-		}
-		require.NoError(b, stop())
+		began := time.Now()
+		bytes := work()
+		ended := time.Now()
+		time.Sleep(time.Second)
+		r.b.Logf("%s at %.0f MB/s, p99 in ms: writes %.1f (calm %.1f), queries %.1f (calm %.1f)", name, float64(bytes)/1e6/ended.Sub(began).Seconds(),
+			d.Writes.Between(began, ended).P99, d.Writes.Between(calm, began).P99, d.Queries.Between(began, ended).P99, d.Queries.Between(calm, began).P99)
 	}
+	require.NoError(r.b, stop())
 }

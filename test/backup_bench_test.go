@@ -3,9 +3,11 @@ package test
 import (
 	"encoding/json"
 	"errors"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,8 +61,9 @@ func (r rig) fill() {
 	r.rest()
 }
 
+// run gives the command the lowest priority, since it would have a machine of its own.
 func (r rig) run(args ...string) string {
-	return succeed(r.b, stemma(r.b.Context(), append(args, "--addr", r.Nodes[0].URL)...))
+	return succeed(r.b, exec.Command("nice", slices.Concat([]string{"-n", "30", binary}, args, []string{"--addr", r.Nodes[0].URL})...))
 }
 
 func (r rig) backUp(at string) (made place.Summary) {
@@ -120,33 +123,40 @@ func BenchmarkBackupBesideLoad(b *testing.B) {
 	r, at, again := newRig(b, 3), b.TempDir(), b.TempDir()
 	r.fill()
 	r.backUp(at)
-	r.besideLoad("backup", func() int64 {
-		defer os.RemoveAll(again)
-		return r.backUp(again).Bytes
+	r.besideLoad(map[string]func() int64{
+		"backup": func() int64 {
+			defer os.RemoveAll(again)
+			return r.backUp(again).Bytes
+		},
+		"cp, which Stemma has no part in,": func() int64 {
+			defer os.RemoveAll(again)
+			succeed(b, exec.Command("cp", "-r", "--reflink=never", at, again))
+			return harness.DirBytes(at)
+		},
 	})
 	require.NoError(b, errors.Join(r.Close(), os.RemoveAll(filepath.Dir(r.Nodes[0].Dir))))
 
 	other, day := newRig(b, 3), fillStart()
-	other.besideLoad("restore", func() int64 {
+	other.besideLoad(map[string]func() int64{"restore": func() int64 {
 		var restored backup.Restored
 		from := day
 		day = day.Add(24 * time.Hour)
 		report := other.run("restore", at, "--json", "--from", from.Format(time.RFC3339), "--to", day.Add(-time.Millisecond).Format(time.RFC3339Nano))
 		require.NoError(b, json.Unmarshal([]byte(report), &restored))
 		return restored.Bytes
-	})
+	}})
 }
 
-func (r rig) besideLoad(name string, work func() (bytes int64)) {
-	const spell = 5 * time.Second
+func (r rig) besideLoad(works map[string]func() (bytes int64)) {
+	const spell = 4 * time.Second
 	d := r.driver(loadgen.Config{Seed: 1, Series: 30_000, RequestRows: 500, Start: time.Now().Add(-6 * time.Hour)})
 	stop := d.Start(r.b.Context(), loadgen.Plan{Rate: 50_000}, 100)
 	time.Sleep(spell)
-	for range 4 {
+	for _, name := range slices.Repeat(slices.Sorted(maps.Keys(works)), 4) {
 		calm := time.Now()
 		time.Sleep(spell)
 		began := time.Now()
-		bytes := work()
+		bytes := works[name]()
 		ended := time.Now()
 		time.Sleep(time.Second)
 		r.b.Logf("%s at %.0f MB/s, p99 in ms: writes %.1f (calm %.1f), queries %.1f (calm %.1f)", name, float64(bytes)/1e6/ended.Sub(began).Seconds(),

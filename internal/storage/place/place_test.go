@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -263,7 +264,7 @@ func FuzzManifest(f *testing.F) {
 	x.NoError(err)
 	f.Add(encoded[:len(encoded)-checksumBytes])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		m, err := decodeManifest(binary.LittleEndian.AppendUint64(body[:len(body):len(body)], xxh3.Hash(body)))
+		m, err := decodeManifest(binary.LittleEndian.AppendUint64(slices.Clip(body), xxh3.Hash(body)))
 		if err == nil {
 			again, err := m.encode()
 			require.NoError(t, err)

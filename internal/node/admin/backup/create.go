@@ -146,6 +146,9 @@ func (c *creation) copyCell(ctx context.Context, cell *query.Need) (refusal erro
 	for !cell.Extent.IsEmpty() && c.failure.Err() == nil {
 		reply, err := c.from.Read(ctx, cell)
 		if err != nil {
+			// If it is the node that is called which has gone, every other cell would wait for it in turn.
+			_, gone := insist(ctx, c.rt, c.from.Outline, &salvage.Empty{})
+			c.failure.Set(gone)
 			return err
 		}
 		before := cell.Extent

@@ -37,6 +37,7 @@ type Server struct {
 	reader *query.Reader
 	store  *store.Store
 	budget *pace.Budget
+	copies pace.Copies
 }
 
 // NewServer returns a Server that already answers those of other nodes.
@@ -97,8 +98,16 @@ func (s *Server) Read(ctx context.Context, need *query.Need) (*Slices, error) {
 }
 
 // serveRead returns no slices if this node has none of the writes.
-func (s *Server) serveRead(ctx context.Context, need *query.Need) (*Slices, error) {
+func (s *Server) serveRead(ctx context.Context, need *query.Need) (reply *Slices, err error) {
 	ctx = s.budget.For(ctx, pace.Balance)
+	err = s.copies.Do(ctx, s.peers.Runtime, func() (err error) {
+		reply, err = s.readOwn(ctx, need)
+		return err
+	})
+	return reply, err
+}
+
+func (s *Server) readOwn(ctx context.Context, need *query.Need) (*Slices, error) {
 	terms := store.Terms{MaxBytes: sliceBytes}
 	offer, err := s.store.Offer(ctx, need.Day, need.Extent, terms)
 	if err == nil && len(offer.Parts) == 0 && !offer.Unflushed.IsEmpty() {

@@ -28,6 +28,7 @@ type Receiver struct {
 	session *member.Session
 	store   *store.Store
 	budget  *pace.Budget
+	copies  pace.Copies
 }
 
 // NewReceiver returns a Receiver that already answers those of other nodes.
@@ -189,9 +190,11 @@ func (r *Receiver) serveInstall(ctx context.Context, rows *Rows) (*Empty, error)
 	if r.store.Room() < int64(len(rows.Bytes)) {
 		return nil, store.ErrNoRoom
 	}
-	if rows.Restoring {
-		ctx = r.budget.For(ctx, pace.Balance)
-	}
 	raw := func(yield func([]byte, error) bool) { yield(rows.Bytes, nil) }
-	return &Empty{}, r.store.Install(ctx, store.Slice{Source: rows.Part, Raw: raw, Origin: origin, Within: rows.Within})
+	slice := store.Slice{Source: rows.Part, Raw: raw, Origin: origin, Within: rows.Within}
+	if !rows.Restoring {
+		return &Empty{}, r.store.Install(ctx, slice)
+	}
+	ctx = r.budget.For(ctx, pace.Balance)
+	return &Empty{}, r.copies.Do(ctx, r.peers.Runtime, func() error { return r.store.Install(ctx, slice) })
 }

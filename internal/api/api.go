@@ -96,6 +96,7 @@ func New(cfg Config) http.Handler {
 	route(write(protocol{"remote_write", s.remoteWrite, replyText}), "/api/v1/write", "/api/v1/push", "/prometheus/api/v1/write")
 	route(write(protocol{"otlp", s.otlp, replyOTLP}), "/otlp/v1/metrics", "/api/v1/otlp/v1/metrics")
 	route(write(protocol{"import", s.importLines, replyText}), "/api/v1/import", "/prometheus/api/v1/import")
+	route(write(protocol{"import", s.importNative, replyText}), "/api/v1/import/native", "/prometheus/api/v1/import/native")
 	route(s.allow(creds.Read, http.HandlerFunc(s.limitsStatus)), "GET /api/v1/status/limits")
 	route(s.allow(creds.Read, cfg.Reads), "/api/v1/")
 	route(s.allow(creds.Read, http.StripPrefix("/prometheus", cfg.Reads)), "/prometheus/api/v1/")

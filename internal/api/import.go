@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
+	"github.com/corvane-telemetry/stemma/internal/api/vmnative"
 )
 
 const (
@@ -31,28 +32,75 @@ func (s *server) importLines(q *request) error {
 	if err != nil {
 		return fail(http.StatusBadRequest, "%s must be true or false, not %.40q", allowPartial, text)
 	}
+	var partial error
+	collect := func(number int, line []byte) error {
+		err := q.collector.Line(number, line)
+		if errors.Is(err, jsonl.ErrPartial) {
+			partial, err = err, nil
+		}
+		return err
+	}
+	end := func() *statusError {
+		if partial == nil || partialAllowed {
+			return nil
+		}
+		return fail(http.StatusBadRequest, "%v\nto accept that, import with %s=true", partial, allowPartial)
+	}
+	return s.importRecords(q, importFormat{unit: "line", maxBytes: jsonl.MaxLineBytes, split: bufio.ScanLines, collect: collect, end: end})
+}
+
+// importNative serves /api/v1/import/native.
+func (s *server) importNative(q *request) error {
+	var exported vmnative.Range
+	return s.importRecords(q, importFormat{
+		unit: "block", maxBytes: vmnative.MaxRecordBytes, split: vmnative.SplitRecords,
+		begin: func(stream io.Reader) (err error) {
+			exported, err = vmnative.ReadRange(stream)
+			return err
+		},
+		collect: func(_ int, record []byte) error { return q.collector.NativeRecord(exported, record) },
+	})
+}
+
+// importFormat says how a stream is cut into records, and what is done with them.
+type importFormat struct {
+	// unit is what messages call a record.
+	unit     string
+	maxBytes int
+	split    bufio.SplitFunc
+	collect  func(number int, record []byte) error
+	// begin, if set, reads what precedes the records, and end, if set, may refuse a stream that was saved whole.
+	begin func(io.Reader) error
+	end   func() *statusError
+}
+
+// importRecords saves a body's rows as they arrive.
+func (s *server) importRecords(q *request, format importFormat) error {
 	s.beginParsing(q)
 	stream, done, err := q.decompressStream(q.encoding(), patientReader{s, q})
 	if err != nil {
 		return err
 	}
 	defer done()
-	buffer := lineBuffer{lease: lease{budget: s.memory, tenant: q.lease.tenant}}
+	if format.begin != nil {
+		if err := format.begin(stream); err != nil {
+			return readFailure("start of the body", err)
+		}
+	}
+	buffer := recordBuffer{lease: lease{budget: s.memory, tenant: q.lease.tenant}}
 	defer buffer.release()
-	lines, err := buffer.scan(stream)
+	records, err := buffer.scan(stream, format)
 	if err != nil {
 		return err
 	}
 	leased := q.lease.bytes
 	var read, saved, pendingBytes, rejected int
-	var partial error
+	stopped := func(f *statusError) error { return afterRecord(format.unit, saved, q, f) }
 	for more := true; more; {
-		if more = lines.Scan(); more {
+		if more = records.Scan(); more {
 			read++
-			pendingBytes += len(lines.Bytes())
-			if err = q.collector.Line(read, lines.Bytes()); errors.Is(err, jsonl.ErrPartial) {
-				partial, err = err, nil
-			}
+			pendingBytes += len(records.Bytes())
+			err = format.collect(read, records.Bytes())
 		}
 		if err == nil && (!more || q.collector.Len() >= importBatchRows || pendingBytes >= importBatchBytes) {
 			rejects := q.collector.Rejects()
@@ -62,35 +110,37 @@ func (s *server) importLines(q *request) error {
 			}
 		}
 		if err != nil {
-			return afterLine(saved, q, asFailure(err))
+			return stopped(asFailure(err))
 		}
 	}
-	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
-		return afterLine(saved, q, tooLarge(fmt.Sprintf("length of line %d", read+1), jsonl.MaxLineBytes))
+	if err := records.Err(); errors.Is(err, bufio.ErrTooLong) {
+		return stopped(tooLarge(fmt.Sprintf("length of %s %d", format.unit, read+1), format.maxBytes))
 	} else if err != nil {
-		return afterLine(saved, q, readFailure("body", err))
+		return stopped(readFailure("body", err))
 	}
-	if partial != nil && !partialAllowed {
-		return afterLine(saved, q, fail(http.StatusBadRequest, "%v\nto accept that, import with %s=true", partial, allowPartial))
+	if format.end != nil {
+		if refusal := format.end(); refusal != nil {
+			return stopped(refusal)
+		}
 	}
 	return nil
 }
 
-// lineBuffer charges for a scanner's buffer, which doubles whenever a line fills it.
-type lineBuffer struct{ lease }
+// recordBuffer charges for a scanner's buffer, which doubles whenever a record fills it.
+type recordBuffer struct{ lease }
 
-func (b *lineBuffer) scan(stream io.Reader) (*bufio.Scanner, error) {
-	lines := bufio.NewScanner(stream)
-	lines.Buffer(make([]byte, firstLineBytes), jsonl.MaxLineBytes+len("\r\n"))
-	lines.Split(func(data []byte, atEOF bool) (advance int, line []byte, err error) {
-		// After a failed read, what follows the last newline is not a line.
-		atEnd := atEOF && lines.Err() == nil
-		if advance, line, err = bufio.ScanLines(data, atEnd); line == nil && int64(len(data)) == b.bytes {
+func (b *recordBuffer) scan(stream io.Reader, format importFormat) (*bufio.Scanner, error) {
+	records := bufio.NewScanner(stream)
+	records.Buffer(make([]byte, firstLineBytes), format.maxBytes+len("\r\n"))
+	records.Split(func(data []byte, atEOF bool) (advance int, record []byte, err error) {
+		// After a failed read, what follows the last whole record is not one.
+		atEnd := atEOF && records.Err() == nil
+		if advance, record, err = format.split(data, atEnd); err == nil && record == nil && int64(len(data)) == b.bytes {
 			err = b.grow(b.bytes)
 		}
-		return advance, line, err
+		return advance, record, err
 	})
-	return lines, b.grow(firstLineBytes)
+	return records, b.grow(firstLineBytes)
 }
 
 // saveAtRate saves the collected rows, and counts the bad ones too. Where other protocols get
@@ -114,9 +164,9 @@ func (s *server) saveAtRate(q *request, bad int) error {
 	}
 }
 
-// afterLine adds to a failure how far the import got.
-func afterLine(line int, q *request, f *statusError) *statusError {
-	f.text += fmt.Sprintf("\nthe import stopped; up to line %d it saved %d rows", line, q.samples+q.histograms)
+// afterRecord adds to a failure how far the import got.
+func afterRecord(unit string, record int, q *request, f *statusError) *statusError {
+	f.text += fmt.Sprintf("\nthe import stopped; up to %s %d it saved %d rows", unit, record, q.samples+q.histograms)
 	if rejects := q.collector.Rejects(); rejects.Len() > 0 {
 		f.text += " and " + rejects.String()
 	}

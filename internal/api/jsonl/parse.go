@@ -38,7 +38,13 @@ func Parse(text []byte) (Line, error) {
 		Timestamps []int64       `json:"timestamps"`
 		further
 	}
-	if err := json.Unmarshal(text, &in); err != nil {
+	err := json.Unmarshal(text, &in)
+	if _, misspelt := errors.AsType[*json.SyntaxError](err); misspelt {
+		if respelt := fromVmctl(text); json.Valid(respelt) {
+			err = json.Unmarshal(respelt, &in)
+		}
+	}
+	if err != nil {
 		return Line{}, explain(err)
 	}
 	count := len(in.Values)

@@ -35,7 +35,7 @@ For a steady backfill it would be cheaper to let the members flush first, and co
 
 ## A zone cut off, with 90 days stored
 
-One run, at 3053e74. [Performance](../docs/performance.md#on-separate-machines) has the set-up and the figures. The history was thin, 8 MB on a node.
+One run, at 3053e74, at 3 M rows and 320 queries a second. [Later runs](zone-outage.md#on-414-nodes) followed a profile. The history was thin, 8 MB on a node.
 
 | | a10462f, with 88 days | Now | Target |
 |---|---|---|---|

@@ -38,7 +38,7 @@ Six nodes and three control processes on a busy shared machine, with 12,000 tena
 | `stemma tenants` | 0.8 to 1.1 s |
 | Giving all 12,000 a retention, in one command | 0.74 s |
 | One more change, with those rules in place | 0.29 s |
-| An idle node's CPU without rules, and with them | 4.1 to 4.6 ms/s, and 4.9 to 5.6 ms/s, which is within this machine's noise. The 30 s after a purge took 11 to 13. Control's did not rise |
+| An idle node's CPU without rules, and with them | 4.1 to 4.6 ms/s, and 5.3 ms/s in one run, on a machine too noisy to tell them apart. From 15 to 45 s after a purge it was 11. Control's did not rise |
 | A heartbeat | Two more integers, and none in a cluster without rules |
 | From `--now` until no part or log has the name, on three nodes under load | 1.8 s |
 
@@ -49,6 +49,8 @@ Six nodes and three control processes on a busy shared machine, with 12,000 tena
 - "Two members have it" did not survive a move, since the joiner's request for its seat can be older than the change. Control now skips that request.
 - Seed 40 of the storms kept purged rows for over 20 minutes. They were in heads, which wait three times as long after an outage.
   A head with a deleted tenant's rows is now flushed at once.
+- Seed 696 got a partial answer whose gap left out the times that a stale rule hid. Without a quorum nothing confirms the rule, so such a gap
+  now covers all the times asked for.
 - A form holds at most 10,000 parameters in Go, which only the run with 12,000 tenants showed.
 - We first wrote that backups lose the rows as they expire. A later backup reuses older files, so they do not.
 

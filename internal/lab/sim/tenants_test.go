@@ -19,6 +19,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
@@ -219,6 +220,47 @@ func TestANodeWithOldNewsNeitherShowsHiddenRowsNorHidesOthers(t *testing.T) {
 			}
 		}
 	}, nodes(4), patientControl)
+}
+
+func TestAPartialAnswerAdmitsTheTimesThatAnOldRuleHides(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.NoError(s.DeleteTenant(hide))
+		s.deafen(s.a)
+		s.NoError(s.DeleteTenant(undo))
+		s.cut(s.a, s.b, s.c)
+		s.refused(s.a)
+	}, patientControl)
+}
+
+// The asker's own rows of one shard come without a quorum, and the other shards' polls answer after that.
+func TestAPartialAnswerAdmitsARuleThatItHeardOfTooLate(t *testing.T) {
+	playTenants(t, func(s *story) {
+		keys := extent.Range{First: slices.MinFunc(s.Series, rows.Compare).Key, Last: slices.MaxFunc(s.Series, rows.Compare).Key}
+		s.Await("the series are in several shards", func() bool {
+			s.save(s.a)
+			return len(s.Table().Overlapping(keys)) > 1
+		})
+		s.Sleep(3 * time.Minute)
+		s.Converge()
+		asker := s.Host(s.Table().At(keys.First).Members[0].Node)
+		s.NoError(s.SetRetention(sim.Doomed, oneDay))
+		s.deafen(asker)
+		s.NoError(s.SetRetention(sim.Doomed, 0))
+		lift := s.drop(calls(asker, "query."))
+		req := query.Request{Tenant: sim.Doomed, MaxTime: math.MaxInt64, Partial: true}
+		var series int
+		var gaps query.Gaps
+		s.NoError(asker.Do(func(ctx context.Context, n *node.Node) (err error) {
+			gaps, err = n.Reader.Stream(ctx, req, func(query.Series) error {
+				series++
+				lift()
+				return nil
+			})
+			return err
+		}))
+		s.Positive(series)
+		s.Contains(strings.Join(gaps.Strings(), "\n"), "changed during the query")
+	}, nodes(4), patientControl, restless)
 }
 
 // Such a node may serve no query, and must still take the writes of a tenant that is back.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
 
@@ -12,7 +14,10 @@ import (
 // deleted, or hide ones that are back. Control confirms a change once two members of each of the tenant's shards have
 // it, so every poll hears of it. A selection delivers nothing until then, and begins again if it went by an old rule.
 
-var errOldRule = errors.New("the selection went by an old rule of its tenant")
+var errOldRule = errors.New("the tenant's retention or deletion changed during the query")
+
+// ruleAttempts is how often a selection begins, if its rule keeps changing.
+const ruleAttempts = 4
 
 // ruleCheck is how far a selection's check of its rule has come.
 type ruleCheck uint8
@@ -30,22 +35,38 @@ func (r *Reader) run(ctx context.Context, req Request, sel *scan.Selection, widt
 	if sel.MinTime > sel.MaxTime || len(sel.Keys()) == 0 {
 		return Gaps{}, nil
 	}
-	q := r.newRun(req, *sel, width, deliver)
-	err := q.cover(ctx, sel.Keys())
-	if errors.Is(q.checkRule(), errOldRule) {
-		q = r.newRun(req, *sel, width, deliver)
-		q.ruleCheck = ruleStands // any further change came after the query began
-		err = q.cover(ctx, sel.Keys())
+	for range ruleAttempts {
+		q := r.newRun(req, *sel, width, deliver)
+		err := q.cover(ctx, sel.Keys())
+		if q.checkRule() != nil {
+			continue
+		}
+		// The first page of a partial answer may have come without a quorum, and the newer rule after it.
+		if err == nil && req.Partial && !q.gaps.IsEmpty() && q.ruleHasChanged() {
+			err = q.report(q.blindGap(sel.Keys().Hull(), errOldRule.Error(), nil))
+		}
+		if err == nil && !q.gaps.IsEmpty() {
+			r.metrics.partial.Inc()
+		}
+		return q.gaps, err
 	}
-	if err == nil && !q.gaps.IsEmpty() {
-		r.metrics.partial.Inc()
-	}
-	return q.gaps, err
+	return Gaps{}, &GapError{Gaps{List: []Gap{{
+		Shard: sel.Keys().Hull(), MinTime: sel.MinTime, MaxTime: sel.MaxTime, Cause: errOldRule.Error(),
+	}}}}
 }
+
+// blindGap is gap for keys of which no quorum has spoken. It includes the hidden times, since the rule may be old.
+func (q *run) blindGap(keys extent.Range, cause string, waiting []quorum.NodeID) Gap {
+	gap := q.gap(keys, cause, waiting)
+	gap.MinTime = q.askedFrom
+	return gap
+}
+
+func (q *run) ruleHasChanged() bool { return q.cfg.View.Tenants().Of(q.req.Tenant).From() != q.from }
 
 // newRun narrows a selection by its tenant's rule. If that leaves nothing, it still polls the members, about one instant.
 func (r *Reader) newRun(req Request, sel scan.Selection, width int, deliver func(*scan.Page) error) *run {
-	q := &run{Reader: r, req: req, sel: &sel, width: width, deliver: deliver}
+	q := &run{Reader: r, req: req, sel: &sel, width: width, deliver: deliver, askedFrom: sel.MinTime}
 	q.from = r.cfg.View.Tenants().Of(req.Tenant).From()
 	if sel.MinTime = max(sel.MinTime, q.from); sel.MinTime > sel.MaxTime || q.from == math.MaxInt64 {
 		q.sel = &scan.Selection{
@@ -58,11 +79,11 @@ func (r *Reader) newRun(req Request, sel scan.Selection, width int, deliver func
 
 // checkRule decides, once, whether the rule that the selection went by still stands.
 func (q *run) checkRule() error {
-	from := q.cfg.View.Tenants().Of(q.req.Tenant).From()
+	changed := q.ruleHasChanged()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.ruleCheck == ruleUnchecked {
-		if q.ruleCheck = ruleStands; from != q.from {
+		if q.ruleCheck = ruleStands; changed {
 			q.ruleCheck = ruleOutdated
 		}
 	}

@@ -24,8 +24,8 @@ type run struct {
 	// failure stops the other shards.
 	failure sched.FirstError
 
-	// from is the earliest time that the tenant's rule allowed when the selection began.
-	from int64
+	// from is the earliest time that the tenant's rule allowed when the selection began, and askedFrom the one asked for.
+	from, askedFrom int64
 
 	mu        sync.Mutex
 	gaps      Gaps
@@ -44,7 +44,7 @@ func (q *run) cover(ctx context.Context, keys extent.Ranges) error {
 	}
 	if len(unplaced) > 0 {
 		q.cfg.View.Refresh()
-		q.failure.Set(q.report(q.gap(unplaced.Hull(), "this node has not yet learnt the shard's members from control", nil)))
+		q.failure.Set(q.report(q.blindGap(unplaced.Hull(), "this node has not yet learnt the shard's members from control", nil)))
 	}
 	return q.failure.Each(q.rt, len(shards), q.width, func(i int) error { return shards[i].read(ctx, len(shards) > 1) })
 }

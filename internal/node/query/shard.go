@@ -139,7 +139,7 @@ func (s *shardRead) vouch(ctx context.Context, thrifty bool) error {
 
 func (s *shardRead) unvouchedGap(heard answers) Gap {
 	waiting, why := heard.awaited(s.rec)
-	return s.gap(s.rec.Keys, "fewer than two proven members answered ("+why+")", waiting)
+	return s.blindGap(s.rec.Keys, "fewer than two proven members answered ("+why+")", waiting)
 }
 
 // readAhead begins to read all that this node knows while the others are being

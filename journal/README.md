@@ -67,6 +67,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [The label index](label-index.md) |
 | | [Label files](label-files.md) |
 | | [Evaluating on the replica](pushdown.md) |
+| | [Counting a pair of agents once](pairs.md) |
 | | [A cut export must not look whole](cut-exports.md) |
 | Design | [Four mechanisms that looked spare](what-could-go.md) |
 | Testing | [Ordinary blocking code under a deterministic simulator](blocking-code-under-a-simulator.md) |

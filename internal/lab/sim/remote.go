@@ -109,5 +109,8 @@ func (o *remoteObject) ReadAt(p []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	defer object.Close()
+	if file, ok := object.(disk.File); ok {
+		return disk.Uncached(file).ReadAt(p, offset) // no page cache hides what S3 has
+	}
 	return object.ReadAt(p, offset)
 }

@@ -84,6 +84,7 @@ func TestANodeThatWaitsForControlDoesNotJudgeByItsOwnClock(t *testing.T) {
 		f.must(p.Kill(f.ctx))
 	}
 	f.must(f.victim.Kill(f.ctx))
+	f.must(harness.Each(f.peers, func(n *harness.Node) error { return n.Pause() })) // or they would tell it the cluster's time
 	f.must(f.victim.Start())
 	f.must(harness.Await(f.ctx, "its port", 10*time.Millisecond, func(ctx context.Context) error {
 		_, err := f.victim.Counter(ctx, "go_goroutines")
@@ -94,5 +95,6 @@ func TestANodeThatWaitsForControlDoesNotJudgeByItsOwnClock(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, status, reply)
 
 	// A node that has kept the time is sure of it.
+	f.must(harness.Each(f.peers, func(n *harness.Node) error { return n.Resume() }))
 	require.Equal(t, http.StatusBadRequest, f.importAged(f.peers[0], -1))
 }

@@ -19,6 +19,9 @@ import (
 // These stories are of the rules in docs/history.md. Each has six nodes: the members
 // a, b and c, and in the same zones the outsiders x, y and z, who become keepers.
 
+// probeBytes is more than the empty question to a silent node takes, and less than any other.
+const probeBytes = 60
+
 // shelved is a story whose shard has rows on a closed day.
 type shelved struct {
 	*story
@@ -222,14 +225,19 @@ func TestH6AnswersCountAtOneVersion(t *testing.T) {
 		s.Await("z has the rows", func() bool { return held(s.z) > 0 })
 		s.Sleep(time.Second)
 		// c asks as a former keeper, and the answers are slow. It is a keeper again by the time they come.
-		asked := false
+		asked, answering := map[string]bool{}, map[string]bool{}
 		s.delay(2*time.Second, func(p simnet.Packet) bool {
-			slow := p.To == s.c.Addr && p.Reply && p.Method == "keep.inventory"
-			asked = asked || slow
+			if calls(s.c, "keep.inventory")(p) && p.Bytes >= probeBytes {
+				asked[p.To] = true
+			}
+			slow := p.To == s.c.Addr && p.Reply && p.Method == "keep.inventory" && asked[p.From]
+			if slow {
+				answering[p.From] = true
+			}
 			return slow
 		})
 		hold()
-		s.Await("c has asked", func() bool { return asked })
+		s.Await("c has asked all three", func() bool { return len(answering) == quorum.Replicas })
 		s.starve(s.c)
 		s.shelve(s.a, s.b, s.c)
 		s.Sleep(10 * time.Second)

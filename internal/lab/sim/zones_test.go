@@ -99,7 +99,7 @@ func TestLateRowsWaitQuietlyForAKeeperThatIsAway(t *testing.T) {
 			case p.Method != "keep.inventory" || p.Reply || p.From == s.z.Addr:
 			case p.To == s.z.Addr:
 				probes++
-				s.Less(p.Bytes, 60, "a probe has no questions")
+				s.Less(p.Bytes, probeBytes, "a probe has no questions")
 			default:
 				others++
 			}

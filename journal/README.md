@@ -81,6 +81,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Working while S3 is away](s3-away.md) |
 | | [Testing an upgrade from an archive](released-data.md) |
 | | [Load that checks every answer](checked-load.md) |
+| | [A soak of 120 days in an hour](soak.md) |
 | | [Benchmarks that look like the user](hard-recoveries.md) |
 | | [Measuring against the release](against-the-release.md) |
 | | [The baseline: v0.1.0](baseline.md) |

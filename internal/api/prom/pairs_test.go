@@ -19,6 +19,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
@@ -106,22 +107,37 @@ func (f *fixture) answers(request, part string) {
 }
 
 func TestAReplicaEvaluatesTwinsOnlyIfItHasThemAll(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
-	f.writePairs(pairs.DefaultLabel)
-	rollUp := func() error {
-		c := &call{tenant: "t", budget: f.api.usage.newBudget("t", Limits{})}
-		req := c.request(0, 0)
-		req.Matchers = []*labels.Matcher{{Name: rows.MetricName, Value: "x"}}
-		_, _, err := f.api.cfg.Reader.Rollup(t.Context(), req, &pushdown.Plan{Step: 1, Steps: 1, Window: 1, ReplicaLabel: pairs.DefaultLabel})
+	plan := &pushdown.Plan{Step: 1, Steps: 2, Window: 1, ReplicaLabel: pairs.DefaultLabel}
+	rollUp := func(f *fixture, plan *pushdown.Plan) error {
+		req := query.Request{Tenant: "t", Matchers: []*labels.Matcher{{Name: rows.MetricName, Value: "x"}}}
+		_, _, err := f.api.cfg.Reader.Rollup(t.Context(), req, plan)
 		return err
 	}
-	require.NoError(t, rollUp())
+	whole := newFixture(t, querytest.Options{}, Config{})
+	whole.writePairs(pairs.DefaultLabel)
+	require.NoError(t, rollUp(whole, plan))
+	require.ErrorIs(t, rollUp(whole, plan.Slice(0, 1)), pushdown.ErrPaired)
 
-	f = newFixture(t, querytest.Options{}, Config{})
-	splitMetric(f.Cluster, "x")
-	f.writePairs(pairs.DefaultLabel)
-	require.ErrorIs(t, rollUp(), pushdown.ErrPaired)
-	f.answers("query?query=sum(count_over_time(x[1h]))&time=300", `"120"`)
+	split := newFixture(t, querytest.Options{}, Config{})
+	splitMetric(split.Cluster, "x")
+	split.writePairs(pairs.DefaultLabel)
+	require.ErrorIs(t, rollUp(split, plan), pushdown.ErrPaired)
+	split.answers("query?query=sum(count_over_time(x[1h]))&time=300", `"120"`)
+
+	// Only the first page has a series with the label. Its twin, which lacks it, is on the last.
+	paged := newFixture(t, querytest.Options{PageRows: 100}, Config{})
+	var plain, labelled []*rows.Series
+	for pod := range 50 {
+		batch := minutely(labels.FromStrings("__name__", "x", "pod", fmt.Sprint(pod)), 1)
+		plain = append(plain, batch.Series[0])
+		paged.Write(batch)
+	}
+	last := slices.MaxFunc(plain, rows.Compare)
+	for agent := range 1000 {
+		labelled = append(labelled, fromAgent(minutely(labels.EmptyLabels(), 1), last, fmt.Sprint(agent)).Series[0])
+	}
+	paged.Write(minutely(rows.DecodeLabels(slices.MinFunc(labelled, rows.Compare).Labels), 1))
+	paged.answers("query?query=sum(x)&time=0", `"50"`)
 }
 
 func TestTwinsCountOnceUnlessToldOtherwise(t *testing.T) {

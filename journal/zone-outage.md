@@ -23,8 +23,8 @@ The figures below are from it unless they say otherwise: 15 nodes, 120 shards, 4
 
 `TestAZonesOutageCostsNoMoreWithManyDaysStored` holds the calls and bytes of repair to 1.25 times those with two days. They are 0.93 and 1.06.
 
-Real processes, at a quarter of the size, now take 4.4 extra CPU-seconds with 88 days, where they took 31 to 43. That is one run. With one day, five runs gave −3 to 7,
-so the ratio cannot be read at this size. The simulator's allocations, which are steadier, are still about three times one day's, if there are late rows.
+Real processes, at a quarter of the size, now take 4.4 and 12.1 extra CPU-seconds with 88 days, where they took 31 to 43. The second run had 11.8 with one day, a ratio of 1.03.
+Other runs with one day gave −3 to 7, so that ratio is weak evidence. Two larger runs with 88 days had not finished in 170 s. The simulator's allocations, which are steadier, are still about three times one day's, if there are late rows.
 
 ## Seating no stand-ins
 

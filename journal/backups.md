@@ -61,6 +61,8 @@ So beside requests a node now serves only as many copies as routine work has pro
 | Backup, with | 203 to 288 | 8.1, 2.2, 3.3, 1.3 |
 
 It helps a restore, and for a backup the gain is within the noise. The command and the load shared the nodes' eight cores in these runs.
+With the command at the lowest priority, as if on a machine of its own, a backup gave 4.4, 0.9, 0.9 and 1.4, and a restore 6.2, 2.4, 2.3 and 1.3. A plain `cp` in between gave 1.6, 0.8, 0.8 and 1.6.
+So a restore misses the target. Its nodes were not profiled; the merges and label files that follow it are the next suspects.
 All of them reuse their 8 MiB buffers, which was not measured by itself.
 
 ## What went wrong

@@ -75,7 +75,7 @@ func backUpAndRestore(t *testing.T, at string) {
 	f := start(t, harness.Config{}, threeDays())
 	f.write(400)
 	f.must(f.victim.Kill(f.ctx))
-	stop := f.d.Start(f.ctx, loadgen.Plan{Rate: 20_000, Senders: 2}, 0)
+	stop := f.d.Start(f.ctx, loadgen.Plan{Rate: 2000, Senders: 2}, 0) // slowly enough never to reach the present
 	first := ask[place.Summary](f, "backup", "create", at)
 	f.must(stop())
 	require.Equal(t, place.Whole, first.State)

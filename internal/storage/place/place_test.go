@@ -169,6 +169,18 @@ func TestExpiryKeepsWholeBackupsAndWhatTheyUse(t *testing.T) {
 	x.FileExists(stranger)
 }
 
+func TestABackupUsesNoFileThatASlowExpiryIsAboutToDelete(t *testing.T) {
+	x := newTester(t)
+	x.NoError(x.supply(x.begin(), 2, 2))
+	d := x.begin()
+	d.manifest.Files = nil // as if the two had run side by side
+	x.NoError(x.supply(d, 1, 1))
+	kept, err := d.Finish(x.ctx, nil, nil)
+	x.NoError(err)
+	x.NoError(x.put(x.ctx, string(kept.ID)+floorSuffix, nil))
+	x.EqualValues(1, x.begin().Held().Writes())
+}
+
 func TestALaterVersionStopsExpiryAndBackups(t *testing.T) {
 	x := newTester(t)
 	x.backUp(1, 1)

@@ -18,11 +18,11 @@ import (
 const (
 	// The replicas' work on a request is estimated at parseFactor times its parsing, which is dear when series
 	// are new, and rowTime for each row, and pieceTime for each write.
-	parseFactor = 2
-	rowTime     = 300 * time.Nanosecond
-	pieceTime   = 100 * time.Microsecond
+	parseFactor = 4
+	rowTime     = 600 * time.Nanosecond
+	pieceTime   = 200 * time.Microsecond
 	// sliceRows is the most rows in one of a heavy tenant's writes, since others' writes queue behind each.
-	sliceRows = 2048
+	sliceRows = 1024
 )
 
 // ErrOverShare refuses a write before any of it is stored.

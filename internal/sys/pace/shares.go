@@ -37,7 +37,7 @@ const (
 // Shares divides a node's processors among its tenants' requests.
 //
 // Go's scheduler has no priorities, and on a node with no idle processor every hop of a request waits out a time slice.
-// So requests compute in turns, and while several tenants are present the turns leave a quarter of the processors idle.
+// So requests compute in turns, and while several tenants are present the turns leave half of the processors to the rest.
 // A light tenant can always have one turn at once. Nobody holds a turn while waiting for a client, a peer or storage.
 //
 // It is safe for concurrent use. A nil Shares holds nobody back.
@@ -82,13 +82,13 @@ func NewShares(rt sched.Runtime, processors int) *Shares {
 }
 
 // Room returns how many processors tenants may keep busy while several are present.
-func (s *Shares) Room() int { return max(1, s.processors-(s.processors+3)/4) }
+func (s *Shares) Room() int { return max(1, s.processors/2) }
 
 func (s *Shares) turnRule(standing Standing, own, counted int) verdict {
 	switch {
 	case standing == Alone, standing == Light && own == 0:
 		return uncounted
-	case counted < max(1, s.Room()-int(s.background.Load())):
+	case counted < max(1, s.Room()/2, s.Room()-int(s.background.Load())):
 		return granted
 	}
 	return refused

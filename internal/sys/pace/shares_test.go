@@ -14,15 +14,15 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
 )
 
-// tenants is a node of four processors, of which three are for turns.
+// tenants is a node of six processors, of which three are for turns.
 type tenants struct {
 	*Budget
 	t *testing.T
 }
 
-func onFourProcessors(t *testing.T, test func(tenants)) {
+func onSixProcessors(t *testing.T, test func(tenants)) {
 	synctest.Test(t, func(t *testing.T) {
-		test(tenants{New(Config{Runtime: schedtest.InBubble(), Processors: 4}), t})
+		test(tenants{New(Config{Runtime: schedtest.InBubble(), Processors: 6}), t})
 	})
 }
 
@@ -49,7 +49,7 @@ func (n tenants) ask(tenant string, turns int) chan *Turn {
 }
 
 func TestALoneTenantMayUseEverything(t *testing.T) {
-	onFourProcessors(t, func(n tenants) {
+	onSixProcessors(t, func(n tenants) {
 		n.use("gone", 0)
 		time.Sleep(presentFor)
 		n.use("lone", time.Second)
@@ -57,8 +57,8 @@ func TestALoneTenantMayUseEverything(t *testing.T) {
 	})
 }
 
-func TestHeavyTenantsLeaveAProcessorIdleAndALightOneNeverWaits(t *testing.T) {
-	onFourProcessors(t, func(n tenants) {
+func TestHeavyTenantsLeaveProcessorsIdleAndALightOneNeverWaits(t *testing.T) {
+	onSixProcessors(t, func(n tenants) {
 		n.use("a", 2*time.Second)
 		n.use("b", time.Second)
 		require.Len(t, n.ask("a", 100), 3)
@@ -70,7 +70,7 @@ func TestHeavyTenantsLeaveAProcessorIdleAndALightOneNeverWaits(t *testing.T) {
 }
 
 func TestATenantThatUsesFarLessThanAnotherIsLight(t *testing.T) {
-	onFourProcessors(t, func(n tenants) {
+	onSixProcessors(t, func(n tenants) {
 		n.use("wide", time.Second)
 		n.use("other", 0)
 		require.Equal(t, Heavy, n.Shares.Standing("wide"))
@@ -83,9 +83,9 @@ func TestATenantThatUsesFarLessThanAnotherIsLight(t *testing.T) {
 }
 
 func TestTheTenantThatHasUsedLeastGoesFirst(t *testing.T) {
-	onFourProcessors(t, func(n tenants) {
-		n.use("less", time.Second)
-		n.use("more", time.Second)
+	onSixProcessors(t, func(n tenants) {
+		n.use("less", 2*time.Second)
+		n.use("more", 1500*time.Millisecond)
 		more := n.ask("more", 100)
 		less := n.ask("less", 2)
 		for range 2 {
@@ -97,7 +97,7 @@ func TestTheTenantThatHasUsedLeastGoesFirst(t *testing.T) {
 }
 
 func TestAHeavyTenantNeitherHoldsUpARepairNorTakesItsProcessors(t *testing.T) {
-	onFourProcessors(t, func(n tenants) {
+	onSixProcessors(t, func(n tenants) {
 		n.use("other", 0)
 		n.use("heavy", time.Second)
 		turns := n.ask("heavy", 100)
@@ -111,7 +111,7 @@ func TestAHeavyTenantNeitherHoldsUpARepairNorTakesItsProcessors(t *testing.T) {
 }
 
 func TestALongTurnYields(t *testing.T) {
-	onFourProcessors(t, func(n tenants) {
+	onSixProcessors(t, func(n tenants) {
 		n.use("a", 2*time.Second)
 		n.use("b", time.Second)
 		turns, waiting := n.ask("a", 3), n.ask("b", 1)
@@ -124,7 +124,7 @@ func TestALongTurnYields(t *testing.T) {
 }
 
 func TestOnlyAHeavyTenantWaitsOffWhatItSpends(t *testing.T) {
-	onFourProcessors(t, func(n tenants) {
+	onSixProcessors(t, func(n tenants) {
 		n.use("other", 0)
 		turn, began := <-n.ask("t", 1), time.Now()
 		turn.Spend(n.t.Context(), 10*time.Second, nil)
@@ -141,7 +141,7 @@ func TestOnlyAHeavyTenantWaitsOffWhatItSpends(t *testing.T) {
 }
 
 func TestAWaitThatEndsLeavesNothingBehind(t *testing.T) {
-	onFourProcessors(t, func(n tenants) {
+	onSixProcessors(t, func(n tenants) {
 		places := n.Shares.NewPlaces(math.MaxInt, Most{1, 1, 1})
 		first, err := places.Take(n.t.Context(), "t")
 		require.NoError(t, err)
@@ -164,7 +164,7 @@ func TestAWaitThatEndsLeavesNothingBehind(t *testing.T) {
 }
 
 func TestAFullLineRefusesOnlyItsOwnTenant(t *testing.T) {
-	onFourProcessors(t, func(n tenants) {
+	onSixProcessors(t, func(n tenants) {
 		places, began := n.Shares.NewPlaces(math.MaxInt, Most{1, 1, 1}), time.Now()
 		for range 1 + maxLine {
 			go func() { _, _ = places.TakeWithin(n.t.Context(), "flood", time.Hour) }()

@@ -42,6 +42,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [When to flush, and how long a segment lives](segments-and-flushes.md) |
 | | [Relays for a large tenant's writes](relays.md) |
 | | [Holding requests back at the router](overload.md) |
+| | [Fair shares, with no limits configured](fair-shares.md) |
 | | [Cheaper calls for small requests](cheaper-calls.md) |
 | | [Keeping one tenant from hurting the rest](limits.md) |
 | Storage | [A store that knows nothing of shards](a-store-without-shards.md) |

@@ -67,6 +67,7 @@ func TestATenantIsHiddenBroughtBackAndPurged(t *testing.T) {
 	require.Positive(t, used.StoredBytes)
 	require.Contains(t, succeed(t, f.operator("tenants")), namesake)
 
+	refuse(t, f.operator("tenants", "show", "Nobody"), `no node that answered knows "Nobody"`)
 	refuse(t, f.operator("tenants", "retention", doomed, "3m"), "months as days")
 	refuse(t, f.operator("tenants", "retention", doomed, "1y"), "cluster's --retention of 90d")
 	succeed(t, f.operator("tenants", "retention", doomed, "7d"))

@@ -20,7 +20,7 @@ func TestCommandsTakeInputAsPeopleTypeIt(t *testing.T) {
 	} {
 		require.Contains(t, succeed(t, stemma(f.ctx, strings.Fields(line)...)), reply)
 	}
-	refuse(t, f.operator("ok-to-stop", "n1,n0"), "n0 and n1 are members together (24 shards)")
+	refuse(t, f.operator("ok-to-stop", "n1,n0"), "n0 and n1 hold two of the same three copies (24 shards)")
 	refuse(t, f.operator("status", "--wait=10"), "such as 250ms")
 	refuse(t, stemma(f.ctx, "dump", f.Control[0].Dir), "stop a control process first")
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
@@ -21,23 +20,16 @@ func (*listHolesCmd) Run(ctx context.Context, holes *holesCmd) error {
 }
 
 type acceptCmd struct {
-	IDs    []string `arg:"" name:"id" optional:"" help:"Holes and doubts, as 'stemma holes' names them."`
-	All    bool     `help:"Accept every one that is open."`
-	Reason string   `help:"Why. It is kept, and shown with every answer that the loss makes partial."`
-	DryRun bool     `help:"Only list what would be accepted."`
-	From   timeFlag `placeholder:"TIME" help:"Narrow doubts to rows from this time (RFC 3339 or Unix seconds)."`
-	To     timeFlag `placeholder:"TIME" help:"Narrow doubts to rows up to this time."`
+	IDs    []string  `arg:"" name:"id" optional:"" help:"Holes and doubts, as 'stemma holes' names them."`
+	All    bool      `help:"Accept every one that is open."`
+	Reason string    `help:"Why. It is kept, and shown by 'stemma holes'. Tenants do not see it."`
+	DryRun bool      `help:"Only list what would be accepted."`
+	From   startFlag `placeholder:"TIME" help:"Narrow doubts to rows from this time (RFC 3339, Unix seconds or a UTC date)."`
+	To     endFlag   `placeholder:"TIME" help:"Narrow doubts to rows up to this time, or to the end of this date."`
 }
 
 func (c *acceptCmd) Run(ctx context.Context, holes *holesCmd) error {
 	req := admin.AcceptRequest{IDs: c.IDs, All: c.All, Reason: c.Reason, DryRun: c.DryRun, From: c.From.at, To: c.To.at}
 	_, err := operate(holes.operator, func(client *admin.Client) (admin.Accepted, error) { return client.Accept(ctx, req) })
-	return err
-}
-
-type timeFlag struct{ at time.Time }
-
-func (f *timeFlag) UnmarshalText(text []byte) (err error) {
-	f.at, err = admin.ParseTime(string(text))
 	return err
 }

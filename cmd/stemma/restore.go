@@ -15,10 +15,10 @@ import (
 type restoreCmd struct {
 	operator
 	placeArg
-	Backup string   `placeholder:"ID" help:"The backup, as 'stemma backup list' names it. Without this, the newest."`
-	Tenant *string  `placeholder:"NAME" help:"Restore only this tenant."`
-	From   timeFlag `placeholder:"TIME" help:"Restore only rows from this time (RFC 3339 or Unix seconds)."`
-	To     timeFlag `placeholder:"TIME" help:"Restore only rows up to this time."`
+	Backup string    `placeholder:"ID" help:"The backup, as 'stemma backup list' names it. Without this, the newest."`
+	Tenant *string   `placeholder:"NAME" help:"Restore only this tenant."`
+	From   startFlag `placeholder:"TIME" help:"Restore only rows from this time (RFC 3339, Unix seconds or a UTC date)."`
+	To     endFlag   `placeholder:"TIME" help:"Restore only rows up to this time, or to the end of this date."`
 
 	IncludeDeleted bool `help:"Into another cluster, also restore the rows of tenants that were deleted."`
 }

@@ -83,7 +83,7 @@ func sameFile(a, b string) bool {
 
 func (c *nodeCmd) openSeal(cfg *node.Config, log *slog.Logger) (release func(), err error) {
 	if c.Seal == noSeal {
-		log.Info("running without a seal: after a crash this node vouches only once both peers answer")
+		log.Info("running with --seal none: after a crash, this node serves a shard's queries only once both its partners have answered")
 		return func() {}, nil
 	}
 	seal := cmp.Or(c.Seal, filepath.Join("/dev/shm", "stemma-"+c.Cluster, c.ID))

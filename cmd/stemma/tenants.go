@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -35,7 +36,14 @@ type showTenantsCmd struct {
 }
 
 func (c *showTenantsCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
-	return tenants.call(func(client *admin.Client) (admin.Tenants, error) { return client.Tenants(ctx, c.Names...) })
+	shown, err := operate(tenants.operator, func(client *admin.Client) (admin.Tenants, error) {
+		return client.Tenants(ctx, c.Names...)
+	})
+	if err == nil && len(shown.Tenants) == 0 {
+		return fmt.Errorf("no node that answered knows %q; letter case matters, and `stemma tenants` lists the names",
+			strings.Join(c.Names, ","))
+	}
+	return err
 }
 
 type deleteTenantCmd struct {

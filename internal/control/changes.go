@@ -106,7 +106,7 @@ func (d *draft) take(step placement.Step) bool {
 			lost := r.Member(move.Leaving).Lost
 			*r.Member(move.Leaving) = quorum.Member{Node: move.Joining, Since: r.Epoch, Fence: d.nodes[move.Joining].Start}
 			dropFormer(r, move.Joining)
-			d.mark(r, move.Joining, lapse{cause: "took the seat of forgotten " + string(move.Leaving), lost: lost})
+			d.mark(r, move.Joining, lapse{cause: "took the place of forgotten " + string(move.Leaving), lost: lost})
 		case placement.Split, placement.Join:
 		}
 	})

@@ -213,7 +213,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	u.metrics.standIns.Set(float64(standIns))
 	if due = u.calendarDue(s) || now-u.lastRoutine >= routineEvery; due {
 		if cramped > u.cramped {
-			u.Log.Warn("nodes with under a tenth of their disk free take no seats in a drain or for balance", "nodes", cramped, "of", len(s.ids))
+			u.Log.Warn("nodes with under a tenth of their disk free are given no shards in a drain or for balance", "nodes", cramped, "of", len(s.ids))
 		}
 		u.lastRoutine, u.cramped = now, cramped
 	}
@@ -292,7 +292,7 @@ func (u *upkeep) tryRebuild(ctx context.Context) {
 			u.testimonies = nil
 			u.recoverCalendar(d, ts.witnesses())
 			d.recoverTenants(ts.witnesses())
-			u.Log.Warn("rebuilt control from the nodes; every seal is void", "witnesses", len(ts), "nodes", len(d.ids), "shards", len(d.table))
+			u.Log.Warn("rebuilt control from the nodes; a throttle, a drain or a forget may have to be repeated", "witnesses", len(ts), "nodes", len(d.ids), "shards", len(d.table))
 		}
 		return nil
 	})

@@ -121,7 +121,7 @@ func TestForgettingTheNodeThatAnUnprovenMemberNeedsIsRefused(t *testing.T) {
 		s.a.Kill()
 		s.b.PowerCut()
 		s.b.AwaitServing()
-		s.ErrorContains(s.forgetUnforced(s.c, s.a), string(s.b.ID)+" is not proven")
+		s.ErrorContains(s.forgetUnforced(s.c, s.a), string(s.b.ID)+" has yet to check its data with its partners")
 		s.unaided()
 	})
 }

@@ -150,18 +150,18 @@ func TestWhatKeepsAClusterFromConverging(t *testing.T) {
 		f.seat(0, 0).Record = &quorum.Record{Keys: f.shards[0].Keys, Epoch: 11, Members: f.shards[0].Members}
 	}
 	for want, spoil := range map[string]func(*fleet){
-		"":                           func(*fleet) {},
-		"n1 is down (3 shards)":      func(f *fleet) { f.kill(1) },
-		"n1 is not proven (1 shard)": func(f *fleet) { f.seat(1, 0).Proven = false },
-		"control has yet to note that n0 has recovered (1 shard)":                                         func(f *fleet) { f.shards[0].Members[0].Forgetful = true },
-		"control has yet to tell n1 that its rebuild is over":                                             func(f *fleet) { f.nodes[1].report.Bound = true },
-		"n1 lacks writes (2 shards)":                                                                      func(f *fleet) { f.lag(1, 0); f.lag(1, 1) },
-		"n1 says: n2 is silent (1 shard)":                                                                 func(f *fleet) { f.seat(1, 0).Converged, f.seat(1, 0).Reason = false, "n2 is silent" },
-		"another node stands in for n5 (1 shard)":                                                         func(f *fleet) { f.shards[0].Members[0].For = "n5" },
-		"n0 is handing over to n3 (1 shard)":                                                              func(f *fleet) { f.shards[0].Move = &quorum.Move{Leaving: "n0", Joining: "n3"} },
-		"n0 is forgotten and not yet replaced (1 shard)":                                                  func(f *fleet) { f.shards[0].Members[0].Forgotten = true },
-		"0 holes and 1 doubt are open: see `stemma holes`":                                                func(f *fleet) { f.doubt("two disks", 0, 1) },
-		"n1 has not taken up the newest record (1 shard)|n2 has not taken up the newest record (1 shard)": newer,
+		"":                      func(*fleet) {},
+		"n1 is down (3 shards)": func(f *fleet) { f.kill(1) },
+		"n1 has yet to check its data with its partners (1 shard)":                                                  func(f *fleet) { f.seat(1, 0).Proven = false },
+		"control has yet to note that n0 has recovered (1 shard)":                                                   func(f *fleet) { f.shards[0].Members[0].Forgetful = true },
+		"control has yet to tell n1 that its rebuild is over":                                                       func(f *fleet) { f.nodes[1].report.Bound = true },
+		"n1 lacks writes (2 shards)":                                                                                func(f *fleet) { f.lag(1, 0); f.lag(1, 1) },
+		"n1 says: n2 is silent (1 shard)":                                                                           func(f *fleet) { f.seat(1, 0).Converged, f.seat(1, 0).Reason = false, "n2 is silent" },
+		"another node stands in for n5 (1 shard)":                                                                   func(f *fleet) { f.shards[0].Members[0].For = "n5" },
+		"n0 is handing over to n3 (1 shard)":                                                                        func(f *fleet) { f.shards[0].Move = &quorum.Move{Leaving: "n0", Joining: "n3"} },
+		"n0 is forgotten and not yet replaced (1 shard)":                                                            func(f *fleet) { f.shards[0].Members[0].Forgotten = true },
+		"0 holes and 1 doubt are open: see `stemma holes`":                                                          func(f *fleet) { f.doubt("two disks", 0, 1) },
+		"n1 has yet to hear of the latest placement (1 shard)|n2 has yet to hear of the latest placement (1 shard)": newer,
 	} {
 		f := newFleet(6, 6)
 		spoil(f)
@@ -295,13 +295,13 @@ func TestOkToStop(t *testing.T) {
 	}{
 		"one node":              {func(*fleet) {}, []quorum.NodeID{"n0"}, ""},
 		"a zone":                {func(*fleet) {}, []quorum.NodeID{"n0", "n3"}, ""},
-		"two partners":          {func(*fleet) {}, []quorum.NodeID{"n0", "n1"}, "n0 and n1 are members together (2 shards)"},
+		"two partners":          {func(*fleet) {}, []quorum.NodeID{"n0", "n1"}, "n0 and n1 hold two of the same three copies (2 shards)"},
 		"a partner is down":     {func(f *fleet) { f.kill(1) }, []quorum.NodeID{"n0"}, "n1 is down (2 shards)"},
 		"a stranger is down":    {func(f *fleet) { f.kill(3) }, []quorum.NodeID{"n0"}, ""},
 		"it is down already":    {func(f *fleet) { f.kill(0); f.seat(1, 0).Converged = false }, []quorum.NodeID{"n0"}, ""},
 		"a partner is healing":  {func(f *fleet) { f.lag(1, 0) }, []quorum.NodeID{"n0"}, "n1 is still healing (1 shard)"},
 		"it is healing itself":  {func(f *fleet) { f.lag(0, 0) }, []quorum.NodeID{"n0"}, ""},
-		"a partner is unproven": {func(f *fleet) { f.seat(2, 0).Proven = false }, []quorum.NodeID{"n0"}, "n2 is not proven (1 shard)"},
+		"a partner is unproven": {func(f *fleet) { f.seat(2, 0).Proven = false }, []quorum.NodeID{"n0"}, "n2 has yet to check its data with its partners (1 shard)"},
 		"a partner is leaving": {
 			func(f *fleet) { f.shards[0].Move = &quorum.Move{Leaving: "n1", Joining: "n4"} },
 			[]quorum.NodeID{"n0"}, "n1 is handing over to n4 (1 shard)",

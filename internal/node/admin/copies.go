@@ -62,7 +62,7 @@ func (c *census) shortOfCopies(r *quorum.Record, counted copies, explained bool)
 	for _, lack := range counted.past.Lacking {
 		switch {
 		case lack.Keeper == "":
-			why = append(why, "past days have lost a keeper, which is not yet replaced")
+			why = append(why, "a node that kept past days is gone, and is not yet replaced")
 		case c.down[lack.Keeper]:
 			why = append(why, fmt.Sprintf("%s keeps past days, and is down", lack.Keeper))
 		case slices.Contains(c.unwell, lack.Keeper):

@@ -143,9 +143,9 @@ func (c *census) unfit(m quorum.Member, r *quorum.Record) string {
 	case c.down[m.Node]:
 		return fmt.Sprintf("%s is down", m.Node)
 	case seat == nil || seat.Record.Epoch != r.Epoch:
-		return fmt.Sprintf("%s has not taken up the newest record", m.Node)
+		return fmt.Sprintf("%s has yet to hear of the latest placement", m.Node)
 	case !seat.Proven:
-		return fmt.Sprintf("%s is not proven", m.Node)
+		return fmt.Sprintf("%s has yet to check its data with its partners", m.Node)
 	case m.Forgetful: // a second loss would be a doubt
 		return fmt.Sprintf("control has yet to note that %s has recovered", m.Node)
 	}

@@ -91,7 +91,7 @@ func (c *census) shortOfQuorum(r *quorum.Record, stopping []quorum.NodeID) []str
 	}
 	if len(stopped) > 1 {
 		slices.Sort(stopped)
-		return []string{fmt.Sprintf("%s and %s are members together", stopped[0], stopped[1])}
+		return []string{fmt.Sprintf("%s and %s hold two of the same three copies", stopped[0], stopped[1])}
 	}
 	if quorum.Replicas-len(stopped)-len(reasons) >= 2 {
 		return nil

@@ -186,7 +186,7 @@ func TestOneProvenMemberIsNotEnough(t *testing.T) {
 		result := s.refused(s.a, only("up", noon, noon+hour))
 		require.Equal(t, s.saved, spellResult(result))
 		require.Equal(t, []string{"rows from 2026-01-01T12:00:00Z to 2026-01-01T13:00:00Z may be missing in shard [0,f]: " +
-			"fewer than two proven members answered (n1 is not proven yet; n2 does not answer); waiting for n1, n2"}, result.Gaps.Strings())
+			"fewer than two proven members answered (n1 has yet to check its data with its partners; n2 does not answer); waiting for n1, n2"}, result.Gaps.Strings())
 	})
 }
 

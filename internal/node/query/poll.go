@@ -230,7 +230,7 @@ func (as answers) awaited(rec *quorum.Record) (nodes []quorum.NodeID, why string
 		case a.vouched() || (a.reply != nil && !rec.Counts(a.node)):
 			continue
 		case a.reply != nil:
-			reasons = append(reasons, fmt.Sprintf("%s is not proven yet", a.node))
+			reasons = append(reasons, fmt.Sprintf("%s has yet to check its data with its partners", a.node))
 		case a.err != nil:
 			reasons = append(reasons, fmt.Sprintf("%s: %v", a.node, a.err))
 		default:

@@ -81,7 +81,7 @@ func (f *finding) obstacle() string {
 			return fmt.Sprintf("%s does not answer", n)
 		}
 		if !slices.Contains(proven, n) {
-			return fmt.Sprintf("%s is not proven", n)
+			return fmt.Sprintf("%s has yet to check its data with its partners", n)
 		}
 	}
 	return ""

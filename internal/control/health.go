@@ -44,10 +44,13 @@ func (u *upkeep) review(nodes []placement.Node, passed time.Duration) {
 	}
 }
 
-// refilling reports whether a node has lagged on some shard ever since it came back empty, for up to
-// refillPatience. Evicting it for being slow would only have stand-ins copy the same rows. The caller holds u.mu.
+// refilling reports whether a node takes part in a rebuild, or has lagged on some shard ever since it came back empty,
+// for up to refillPatience. Evicting it for being slow would only have stand-ins copy the same rows. The caller holds u.mu.
 func (u *upkeep) refilling(n placement.Node) bool {
 	k := &u.keepers
+	if k.rebuilding && k.mending[n.ID] {
+		return true
+	}
 	if n.Wiped {
 		k.refilling[n.ID] = u.lastRound
 	}

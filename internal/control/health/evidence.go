@@ -28,7 +28,7 @@ type Node struct {
 	Full bool
 	// Exhausted says that it has none at all. Commits go on only until the room that the log has set aside is used.
 	Exhausted bool
-	// Refilling says that it is fetching the seats of a disk that it lost, which explains slow syncs.
+	// Refilling says that it is busy making up for a lost disk, its own or another's, which explains slow syncs.
 	Refilling bool
 }
 

@@ -101,6 +101,8 @@ func (c *lossClock) note(status admin.AnyStatus, call window) {
 		}
 	case c.stage == unseen || c.stage == unsettled:
 		c.stage = unsettled
+	case c.stage == whole && i >= 0 && !down && status.Nodes[i].Bytes > c.trace.lost.Bytes/2:
+		// A write was late, and the fault is yet to come.
 	case down && c.stage != rebuilding:
 		c.stage, c.rebuild.from = away, call.from
 	default:

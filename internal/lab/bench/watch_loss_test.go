@@ -23,10 +23,11 @@ func TestOnlyABuildWithoutThreeCopiesIsTimedByConvergence(t *testing.T) {
 }
 
 func TestTheClockOfALostDisk(t *testing.T) {
-	// A letter is one second's status: Whole, Short of copies with the node up, Down, or Forgotten.
+	// A letter is one second's status: Whole, Short of copies with the node up and empty, a Late write, Down, or Forgotten.
 	for statuses, want := range map[string]struct{ heal, fromOnset float64 }{
 		"SWWDDDSSSW": {4.5, 7.5}, // wiped: from the last time that it was down
 		"WSSSW":      {4.5, 4.5}, // back too soon to be seen down
+		"WLWDSW":     {2.5, 3.5}, // a late write before the fault starts nothing
 		"WDDFFW":     {3.5, 5.5}, // forgotten
 		"WDDDW":      {4.5, 4.5}, // replaced while down
 		"WDSDSW":     {4.5, 5.5}, // too busy to answer once, which does not start the clock again
@@ -37,7 +38,8 @@ func TestTheClockOfALostDisk(t *testing.T) {
 			status := admin.AnyStatus{ThreeCopies: new(letter == 'W')}
 			status.Nodes = []admin.NodeStatus{{ID: "n0", Up: true}}
 			if letter != 'F' {
-				status.Nodes = append(status.Nodes, admin.NodeStatus{ID: "n1", Up: letter != 'D', Bytes: 90e6})
+				bytes := map[rune]int64{'W': 90e6, 'L': 90e6}[letter]
+				status.Nodes = append(status.Nodes, admin.NodeStatus{ID: "n1", Up: letter != 'D', Bytes: bytes})
 			}
 			clock.note(status, window{second(float64(i)), second(float64(i) + 0.5)})
 		}

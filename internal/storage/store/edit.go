@@ -46,9 +46,11 @@ func (s *Store) commitEdits() {
 
 	edits := slices.Clone(s.unsaved)
 	var grown []mirror.Day
-	repairing := s.cfg.Budget.Repairing()
+	// A checkpoint is not paced. A large one would hold up commits, so it waits for a lull or a much longer tail.
+	const largeIndexBytes = 2 << 20
+	postpone := s.cfg.Budget.Repairing() || (s.index.Size() > largeIndexBytes && s.cfg.Budget.Serving())
 	for _, p := range group {
-		p.Bulk = p.Bulk || repairing
+		p.Bulk = p.Bulk || postpone
 		count = max(count, p.Count)
 		p.Count, edits = count, append(edits, p.Edit)
 		for _, d := range p.Days {

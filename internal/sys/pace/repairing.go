@@ -7,3 +7,6 @@ func (b *Budget) Repairing() bool {
 	defer p.mu.Unlock()
 	return p.rt.Uptime() < p.repairTill
 }
+
+// Serving reports whether the node has lately had requests.
+func (b *Budget) Serving() bool { return b.demand().any() }

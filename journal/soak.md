@@ -30,19 +30,19 @@ before they were sent. The ledger learns of each new horizon before control does
 
 ## What it found
 
-A run of 120 days gave no wrong answer or crash, and needed no operator.
+Two runs of 120 days, with seeds 1 and 2, gave no wrong answer or crash, and needed no operator.
 
 - **Shelves kept multiplying**, from 66 on day 35 to 88 on day 120, and parts with them, from 3,900 to 4,700. Joins waited for 48 spare shelves a node, which
-  here was 240. A cut through a tenant is now undone as soon as one side is nearly empty, which copies next to nothing. That was the only miss of the first run.
+  here was 240. A cut through a tenant is now undone as soon as one side is nearly empty, which copies next to nothing. That was the only miss of the first run, at 1.203. The second had the change, and went from 63 to 69, or 1.06.
 - Shards rose by about 0.7 a day until [joins](joining-shards.md) held them at 90, from day 50.
 - A drain lowers the number of nodes that the limit on shards goes by, which is the likely cause of a dip to about 80. That costs a few light moves, and was left.
-- In an early trial, the cluster took 126 s to converge after a node had been away for 30. The reasons were not kept, and nothing as long came again: the next
-  longest, 66 s, was an evicted node's probation.
+- In an early trial, the cluster took 126 s to converge after a node had been away for 30. The reasons were not kept, and nothing as long came again. The median
+  was 5 to 9 s. Three of 221 took 66 to 71 s; the one that was looked into was an evicted node's probation.
 
 ## What it does not show
 
 The store is 150 MB, so it shows counts and leaks, and not size. A node's memory rests at the collector's limit, so a slow leak would show only once it
-had used up the slack. A heal of the same size took from 1 to 44 s, on a machine with a load of 200 to 400; that hides any trend of less than about two to one.
+had used up the slack. Heals took from under 5 s to over 40, on a machine with a load of 200 to 400; that hides any trend of less than about two to one.
 Waits of minutes that stay real, such as an evicted node's probation or the life of a series in memory, last for days of the soak. Disks are not filled or hung,
 control never loses all its data, and no node is lost for good.
 

@@ -220,6 +220,14 @@ func TestALongListOfReasonsIsCutShort(t *testing.T) {
 	require.Equal(t, "and 313 more", status.Reasons[maxListed])
 }
 
+func TestAHoleWhoseTenantsNamesAreLostIsNotSaidToHaveNone(t *testing.T) {
+	f := newFleet(3, 2)
+	f.lose(0, 1, 60, "file is gone")
+	holes := f.census().holes()
+	holes.Holes[0].Tenants = nil
+	require.Contains(t, printed(holes), "tenants  unknown\n")
+}
+
 func TestAHoleIsListedOnceAndSaysWhatToDo(t *testing.T) {
 	f := newFleet(3, 2)
 	f.lose(0, 1, 60, "bad checksum")

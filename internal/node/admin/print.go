@@ -248,7 +248,7 @@ func (h Holes) Print(w io.Writer) {
 			answers = append(answers, fmt.Sprintf("%s %s", a.Node, a.Verdict))
 		}
 		fmt.Fprintf(w, "\n%s: no replica has %s. Queries that overlap them are refused.\n", hole.ID, describe(hole.Extent))
-		printAdvice(w, hole.Next, "tenants", inline(hole.Tenants, maxListed), "times", between(hole.From, hole.To),
+		printAdvice(w, hole.Next, "tenants", tenantsAffected(hole.Tenants), "times", between(hole.From, hole.To),
 			"cause", hole.Cause, "answers", inline(answers, maxListed))
 	}
 	for _, d := range h.Doubts {
@@ -257,7 +257,7 @@ func (h Holes) Print(w io.Writer) {
 		if d.Halts {
 			times = "all, and writes are refused too"
 		}
-		printAdvice(w, d.Next, "tenants", inline(d.Tenants, maxListed), "times", times, "cause", d.Cause, "nodes", inline(d.Nodes, maxListed))
+		printAdvice(w, d.Next, "tenants", tenantsAffected(d.Tenants), "times", times, "cause", d.Cause, "nodes", inline(d.Nodes, maxListed))
 	}
 	if len(h.Accepted) > 0 {
 		fmt.Fprintln(w, "\nAccepted losses. Queries that overlap them are marked partial.")
@@ -382,6 +382,11 @@ func inline[T any](items []T, limit int) string {
 		texts = append(texts, fmt.Sprint(item))
 	}
 	return strings.Join(texts, ", ") + choose(len(items) > limit, fmt.Sprintf(" and %d more", len(items)-limit), "")
+}
+
+// tenantsAffected lists the tenants of a hole or a doubt. Their names may have been lost with their rows.
+func tenantsAffected(names []string) string {
+	return choose(len(names) == 0, "unknown", inline(names, maxListed))
 }
 
 func between(from, to time.Time) string {

@@ -77,7 +77,7 @@ func (c *census) whyStalled(n NodeStatus) string {
 	case c.overview != nil && c.overview.Braked:
 		return "so many nodes are away that only rows on one copy are being copied"
 	}
-	return "it has fetched nothing in the last few seconds. If that lasts, its log says which source fails"
+	return "it has fetched nothing in the last few seconds. If that lasts over a minute, its log says which source fails"
 }
 
 func idsOf(nodes ...NodeStatus) (ids []quorum.NodeID) {

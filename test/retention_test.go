@@ -93,6 +93,7 @@ func TestANodeThatWaitsForControlDoesNotJudgeByItsOwnClock(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, f.importAged(f.victim, -1))
 	status, reply := f.request(http.MethodGet, f.victim.URL+"/api/v1/query?query=time()", "")
 	require.Equal(t, http.StatusServiceUnavailable, status, reply)
+	require.Contains(t, reply, "time is not known yet", "the paused peers would be another cause of a 503")
 
 	// A node that has kept the time is sure of it.
 	f.must(harness.Each(f.peers, func(n *harness.Node) error { return n.Resume() }))

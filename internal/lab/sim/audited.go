@@ -24,7 +24,8 @@ func fingerprintOf(reader *part.Reader, day extent.Day, claimed extent.Extent) (
 			return xxh3.Uint128{}, false
 		}
 		for _, b := range run {
-			for _, n := range [...]uint64{b.Keys.First.Hi, b.Keys.First.Lo, b.Keys.Last.Hi, b.Keys.Last.Lo, uint64(b.Size)} {
+			for _, n := range [...]uint64{b.Keys.First.Hi, b.Keys.First.Lo, b.Keys.Last.Hi, b.Keys.Last.Lo,
+				uint64(b.Size), uint64(b.Series), uint64(b.Rows), uint64(b.MinTime), uint64(b.MaxTime)} {
 				all = binary.LittleEndian.AppendUint64(all, n)
 			}
 		}

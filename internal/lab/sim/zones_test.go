@@ -209,9 +209,13 @@ func TestAZoneThatIsJustBackIsGivenNoWritesToCoordinate(t *testing.T) {
 		s.Sleep(6 * time.Second)
 		s.heal()
 		s.Status(router)
-		s.save(router)
-		s.Zero(forwarded)
-		s.Sleep(20 * time.Second)
+		// The first write would go elsewhere even if the zone were not spared.
+		for range 10 {
+			s.save(router)
+			s.Zero(forwarded)
+			s.Sleep(time.Second)
+		}
+		s.Sleep(10 * time.Second)
 		s.save(router)
 		s.NotZero(forwarded)
 	}, manyShards, nodes(9))

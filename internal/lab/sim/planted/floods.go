@@ -11,6 +11,12 @@ var floodBugs = []bug{
 	{"floods: each write that waits has its ping", "TestWritesThatWaitShareTheirPings", []edit{
 		{"node/ingest/link.go", "l.rt, pingPatience/2)", "l.rt, 0)"},
 	}},
+	{"floods: a zone that is just back coordinates writes", "TestAZoneThatIsJustBackIsGivenNoWritesToCoordinate", []edit{
+		{"peer/rpc/zones.go", "z != nil && now < z.recovered", "z != nil && false"},
+	}},
+	{"floods: late rows on two members wait for the throttle", "TestLateRowsOnTwoMembersAreFetchedInSpiteOfTheThrottle", []edit{
+		{"node/keep/wants.go", "= fetch.TwoCopies, urgent", "= fetch.Bulk, urgent"},
+	}},
 	{"floods: a missed late write is left to the keepers", "TestAMissedLateWriteGetsItsThirdCopyAtOnce", []edit{
 		{"node/repair/late.go", "writes > maxMissedLate", "true"},
 	}},

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
@@ -16,29 +17,52 @@ import (
 const uploadSuffix = ".upload"
 
 // InDir returns the bucket in dir. It changes nothing there, since the directory may turn out to be another node's.
-func InDir(dir disk.Dir) Bucket { return packed{local{dir}} }
+func InDir(dir disk.Dir) Bucket { return packed{local{dir, new(atomic.Pointer[[]string])}} }
 
 // Local returns the bucket in a directory that is known to be the caller's, and clears uploads that a crash left there.
-func Local(dir disk.Dir) (Bucket, error) { return InDir(dir), clearUploads(dir) }
+func Local(dir disk.Dir) (Bucket, error) {
+	b := InDir(dir)
+	return b, b.DropUploads()
+}
 
-func clearUploads(dir disk.Dir) error {
+// clearUploads removes the unfinished uploads in dir, and returns the names of those that it could not.
+func clearUploads(dir disk.Dir) (left []string, err error) {
 	entries, err := dir.List()
 	if err != nil {
-		return fmt.Errorf("list unfinished uploads: %w", err)
+		return nil, fmt.Errorf("list unfinished uploads: %w", err)
 	}
 	for _, e := range entries {
-		if isUpload(e) {
-			_ = dir.Remove(e.Name) // only wastes space, and the next start tries again
+		if isUpload(e) && dir.Remove(e.Name) != nil {
+			left = append(left, e.Name)
 		}
 	}
-	return nil
+	return left, nil
 }
 
 func isUpload(e disk.Entry) bool { return strings.HasSuffix(e.Name, uploadSuffix) }
 
-type local struct{ dir disk.Dir }
+type local struct {
+	dir disk.Dir
+	// left names the uploads that DropUploads could not remove, as on a disk that was read-only then.
+	left *atomic.Pointer[[]string]
+}
 
-func (b local) DropUploads() error { return clearUploads(b.dir) }
+func (b local) DropUploads() error {
+	left, err := clearUploads(b.dir)
+	b.left.Store(&left)
+	return err
+}
+
+// dropLeft tries those once more, now that the disk takes changes. They only waste space, and the next start tries again.
+func (b local) dropLeft(except string) {
+	if left := b.left.Swap(nil); left != nil {
+		for _, name := range *left {
+			if name != except {
+				_ = b.dir.Remove(name)
+			}
+		}
+	}
+}
 
 func (b local) Sync() error { return b.dir.Sync() }
 
@@ -47,6 +71,7 @@ func (b local) Create(ctx context.Context, name string) (Upload, error) {
 	if err != nil {
 		return nil, err
 	}
+	b.dropLeft(name + uploadSuffix)
 	file = disk.Bulk(ctx, file)
 	return &localUpload{Writer: io.NewOffsetWriter(file, 0), dir: b.dir, name: name, file: file}, nil
 }

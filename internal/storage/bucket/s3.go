@@ -72,7 +72,10 @@ func (b *s3) missing(ctx context.Context, name string, err error) bool {
 	return err == nil && !slices.ContainsFunc(found, func(e disk.Entry) bool { return e.Name == name })
 }
 
-func (b *s3) DropUploads() error { return clearUploads(b.spool) }
+func (b *s3) DropUploads() error {
+	_, err := clearUploads(b.spool) // the next start tries the rest again
+	return err
+}
 
 // Sync does nothing, since an object is durable once the server has taken it.
 func (b *s3) Sync() error { return nil }

@@ -22,6 +22,8 @@ type planner struct {
 	layout
 	zones  placement.Zones
 	braked bool
+	// spared has the nodes that need not keep a former copy for their zone's sake.
+	spared map[quorum.NodeID]bool
 	// manyFailed spares the shelves of nodes whose disks have failed.
 	manyFailed bool
 	// hurried is set while shelves are taken off keepers that cannot cope. Being busy then excuses nobody.
@@ -64,7 +66,9 @@ type shelf struct {
 	unweighed bool
 	// filling says that a keeper lacks much of it, and leaving that a working former keeper has yet to delete its copy.
 	filling, leaving bool
-	planned          bool
+	// parked says that a former keeper stays for its zone's sake, even once the keepers have every row.
+	parked  bool
+	planned bool
 }
 
 // holding is a Holding, or the share of one that falls on a shelf.
@@ -92,7 +96,7 @@ func newPlanner(f Fleet, policy placement.Policy) *planner {
 		}
 	}
 	p.zones, p.braked = placement.ZonesOf(plain, policy), placement.Braked(plain, policy)
-	p.manyFailed = placement.ManyFailed(plain)
+	p.manyFailed, p.spared = placement.ManyFailed(plain), placement.Spared(plain, policy)
 
 	shelves := make([]shelf, len(f.Shelves))
 	p.shelves = make([]*shelf, len(shelves))
@@ -130,6 +134,7 @@ func (p *planner) count(s *shelf) {
 	for _, id := range s.Former {
 		if n := p.byID[id]; n.Works() {
 			n.outgoing, s.leaving = n.outgoing+s.holdingOf(n).closed, true
+			s.parked = s.parked || (!p.spared[id] && s.keepers.needsZone(n.Zone))
 		}
 	}
 	var short bool
@@ -246,6 +251,21 @@ func (t trio) crowd(place int, zone string) (count int) {
 		}
 	}
 	return count
+}
+
+// needsZone reports whether two keepers share a zone, while none is in the given one.
+func (t trio) needsZone(zone string) bool {
+	var crowded bool
+	for place, n := range t {
+		if n == nil {
+			continue
+		}
+		if n.Zone == zone {
+			return false
+		}
+		crowded = crowded || t.crowd(place, n.Zone) > 0
+	}
+	return crowded
 }
 
 // leastCrowd returns the fewest other keepers with which a place must share its zone.

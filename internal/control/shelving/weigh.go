@@ -73,7 +73,9 @@ func (s *shelf) holdingOf(n *node) holding {
 func (s *shelf) missing(n *node) int64 {
 	const slightShare = 4
 	h := s.holdingOf(n)
-	mayLack := h.lagging || (s.leaving && !h.waiting) || n.Report == nil || n.Report.Seen < s.Version
+	// A former keeper leaves once the keepers have its rows, so one that is still there is a sign, unless it is parked.
+	moving := s.leaving && !s.parked && !h.waiting
+	mayLack := h.lagging || moving || n.Report == nil || n.Report.Seen < s.Version
 	if missing := s.closed - h.closed; mayLack && (n.Live || n.Wiped) && missing > s.closed/slightShare {
 		return missing
 	}

@@ -64,6 +64,11 @@ each audit decoded every part again (up to 35%), and the search for a row among 
 A status call took from 7.3 to 10.9 s. A row was in three zones from 9.0 s until a drain at 10.2 s took it out of one. The check looked only at
 the call's ends, and now looks at each drain too. Having status read the drains again at its end was not enough: a drain that is undone within the call escapes that.
 
+## A hole over rows that were there (4028430 at 5a5628b)
+
+The only copy of four writes was in a part that a failing disk could not read. A second after the disk was mended they were listed as a hole, since
+such parts are read again only at growing pauses. Shorter pauses would only narrow that window. So a search for lost rows now reads those parts first, for up to a second.
+
 ## What a seed costs
 
 At 29c020a, 300 seeds took 590 CPU-seconds on a crowded machine, or 2.0 each, and the slowest 34 s. The profile is flat: allocation is

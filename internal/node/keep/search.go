@@ -88,12 +88,21 @@ func (k *Keeper) search(ctx context.Context, nodes []quorum.NodeID, req *searchR
 	})
 }
 
+// retryUnreadable keeps a disk's passing errors from being taken for a hole, which an operator might accept.
+// It gives up early, so that a disk which is bad for good does not keep the search from ending.
+func (k *Keeper) retryUnreadable(ctx context.Context, req *searchRequest) {
+	ctx, cancel := k.rt.WithTimeout(ctx, askTimeout/3)
+	defer cancel()
+	k.Store.RetryUnreadable(ctx, req.Shard.Keys, req.Ignore)
+}
+
 func (k *Keeper) serveSearch(ctx context.Context, req *searchRequest) (*searchReply, error) {
 	if req.Shard == nil || slices.Contains(req.Shelves, nil) {
 		return nil, errors.New("the search names no shard, or an empty shelf")
 	}
 	k.View.Adopt(req.Shard)
 	k.View.AdoptHistory(req.Open, req.Shelves...)
+	k.retryUnreadable(ctx, req)
 	k.Fetcher.AwaitOffers(ctx, req.Shard.Keys, req.Ignore) // or a question that nobody can answer would hide a hole
 	if err := k.Store.Sync(ctx); err != nil {
 		return nil, err

@@ -2,6 +2,9 @@ package main
 
 // diskBugs each remove one guard against a disk that rots, cannot be read or is full.
 var diskBugs = []bug{
+	{"disks: an error that has passed is taken for a hole", "TestPartsThatCanBeReadAgainAreNoHole", []edit{
+		{"node/keep/search.go", "k.retryUnreadable(ctx, req)", ""},
+	}},
 	{"disks: a part with a bad inode still counts", "TestAPartWithABadInodeIsReplaced", []edit{
 		{"storage/store/scrub.go", "} else if disk.Unreadable(err) {", "} else if disk.Unreadable(err) && !disk.BadInode(err) {"},
 	}},

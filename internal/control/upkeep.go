@@ -202,6 +202,9 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	if u.braked = placement.Braked(fleet.Nodes, u.Policy); u.braked || u.paidUntil > now || fleet.Surging() || len(s.ids) != u.registered {
 		u.lastSurge, u.registered = now, len(s.ids)
 	}
+	if u.keepers.rebuilding { // or balance would hand the wiped node its seats straight back
+		u.lastSurge = now
+	}
 	fleet.Rested, fleet.Stalled = now-u.lastSurge, now-u.lastArrival
 	u.heavy, u.unsteady = fleet.Heavy(u.Policy), !fleet.Steady(u.Policy)
 	u.spared = placement.Spared(fleet.Nodes, u.Policy)

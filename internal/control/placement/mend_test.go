@@ -234,16 +234,18 @@ func TestRushOfMovesIsGivenTime(t *testing.T) {
 }
 
 func TestAWipedNodeCopiesNoMoreOfItsOpenDaysThanItsShareOfTheRebuild(t *testing.T) {
-	f := newFleet(300)
-	for i := range f.Shards {
-		f.Shards[i].Bytes = 1e9
+	for nodes, kept := range map[int]int{120: 10, 300: 0} {
+		f := newFleet(nodes)
+		for i := range f.Shards {
+			f.Shards[i].Bytes = 1e9
+		}
+		f.NodeBytes = int64(nodes) / 3 * 10e9 // a share of the rebuild is ten seats
+		f.node("n0").Wiped = true
+		copying := f.Copying(f.plan())
+		require.Equal(t, int64(kept)*1e9, copying["n0"])
+		delete(copying, "n0")
+		require.Len(t, copying, 24-kept, "each of the other seats goes to a node of its own")
+		require.Len(t, f.settle(t), 24-kept, "and balance gives it none meanwhile")
+		require.Empty(t, f.Surplus("n0"))
 	}
-	f.NodeBytes = 45 * 24e9
-	f.node("n0").Wiped = true
-	steps := f.plan()
-	copying := f.Copying(steps)
-	require.Equal(t, int64(10e9), copying["n0"], "a hundredth of the node")
-	require.Len(t, copying, 1+14, "each of the other seats goes to a node of its own")
-	require.Len(t, f.settle(t), 14, "and balance gives it none meanwhile")
-	require.Empty(t, f.Surplus("n0"))
 }

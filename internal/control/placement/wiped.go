@@ -10,8 +10,12 @@ import (
 // A whole zone shares the rebuilding of a lost disk's closed days. Its open days are a
 // fiftieth of its bytes, but on one disk they would take three times as long as all the rest.
 
+// largeFleet is the size from which a wiped node gives up every seat that has rows.
+const largeFleet = 150
+
 // Surplus returns the shards whose seats a wiped node should give to others, so that it has no
-// more to copy than they will. It keeps the largest, which would take as long anywhere.
+// more to copy than they will. It keeps the largest, which would take as long anywhere. In a large
+// fleet it keeps none: a share is then so little that its own start would be most of the wait.
 func (f Fleet) Surplus(id quorum.NodeID) (surplus []*quorum.Record) {
 	var seats []Shard
 	for _, s := range f.Shards {
@@ -23,7 +27,7 @@ func (f Fleet) Surplus(id quorum.NodeID) (surplus []*quorum.Record) {
 	const leastRoom = 256 << 10 // less is copied sooner than a seat is moved
 	room := max(f.NodeBytes*quorum.Replicas/int64(len(f.Nodes)), leastRoom)
 	for i, s := range seats {
-		if i > 0 && s.Bytes > room {
+		if len(f.Nodes) >= largeFleet || (i > 0 && s.Bytes > room) {
 			surplus = append(surplus, s.Record)
 		} else {
 			room -= s.Bytes

@@ -47,3 +47,8 @@ func (ps Periods) ShareOf(minT, maxT int64) float64 {
 	}
 	return float64(inside) / float64(maxT-minT+1)
 }
+
+// Overlaps reports whether any time lies in both.
+func (ps Periods) Overlaps(others Periods) bool {
+	return slices.ContainsFunc(ps, func(p Period) bool { return others.ShareOf(p.MinTime, p.MaxTime) > 0 })
+}

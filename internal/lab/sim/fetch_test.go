@@ -91,6 +91,23 @@ func TestWhatWasMissedIsPickedOutOfAMergedPart(t *testing.T) {
 	}, partsOnly, idleCompactor, func(s *sim.Settings) { s.SeriesPerTenant = 3 })
 }
 
+func TestWhatWasMissedIsPickedOutFromAmongHeldWrites(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveHours(0, 20)
+		s.Converge()
+		s.c.Kill()
+		s.saveHours(10, 11)
+		s.NoError(s.a.Flush())
+		s.NoError(s.b.Flush())
+		s.compact(s.a, s.b)
+		s.Len(s.a.Parts(), 1)
+		s.Sleep(time.Second)
+		s.awaitHealed()
+		s.Less(s.c.Node.Fetcher.BytesIn(), blockBytes(s.a), "the part is not copied whole")
+		s.unaided()
+	}, partsOnly, idleCompactor, func(s *sim.Settings) { s.SeriesPerTenant = 3 })
+}
+
 func TestOneBadBlockIsMendedWithoutCopyingItsPart(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveParts(1, s.a, s.b, s.c)

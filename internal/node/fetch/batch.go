@@ -135,7 +135,7 @@ func (f *Fetcher) startCommit(b *batch) {
 // flushFor has a source flush, and queues the copying of the new parts.
 func (f *Fetcher) flushFor(ctx context.Context, b *batch) error {
 	j := b.jobs[0]
-	want := j.from.want.asked()
+	want := f.asked(j.from.want)
 	want.Extent = j.flush
 	flushed, err := call(ctx, f, flush, b.node, &flushRequest{want, j.from.terms(f.cfg.CycleBytes), b.urgency})
 	if err != nil && ctx.Err() != nil {

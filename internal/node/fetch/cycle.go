@@ -143,7 +143,7 @@ func (f *Fetcher) collectOffers(ctx context.Context, wants []Want) [][]*source {
 		tasks.Go(func() {
 			req := &offerRequest{Terms: q.terms(maxBytes)}
 			for _, i := range q.wants {
-				req.Wants = append(req.Wants, wants[i].asked())
+				req.Wants = append(req.Wants, f.asked(&wants[i]))
 			}
 			if reply, err := f.askOffers(asking, q.node, req); err == nil {
 				q.reply.Store(reply)

@@ -52,6 +52,7 @@ func (f *Fetcher) serveOffer(ctx context.Context, req *offerRequest) (*offerRepl
 }
 
 func (f *Fetcher) offerFor(ctx context.Context, w cellWant, terms store.Terms) (store.Offer, error) {
+	terms.Held = w.Held
 	o, err := f.store.Offer(ctx, w.Day, w.Extent, terms)
 	if w.Unvouched {
 		o.Times = extent.Times{}

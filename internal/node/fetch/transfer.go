@@ -24,6 +24,8 @@ type (
 		Extent extent.Extent
 		// Unvouched spares the offer its bounds on times.
 		Unvouched bool `cbor:",omitempty"`
+		// Held is what the asker already has on those keys, when it asks for an offer.
+		Held extent.Extent
 	}
 	offerRequest struct {
 		Wants []cellWant
@@ -84,7 +86,10 @@ type (
 	}
 )
 
-func (w *Want) asked() cellWant { return cellWant{w.Day, w.Extent, w.Unvouched} }
+// asked returns a want, which must not be empty, as a source is told it.
+func (f *Fetcher) asked(w *Want) cellWant {
+	return cellWant{w.Day, w.Extent, w.Unvouched, f.store.Held(w.Extent.Hull(), w.Day, w.Day).On(w.Day)}
+}
 
 func (r *blocksRequest) bytes() (size int64) {
 	for _, read := range r.Reads {

@@ -58,6 +58,8 @@ type Terms struct {
 	WholeBytes int64
 	// Sift allows parts that are made by a Sieve.
 	Sift bool
+	// Held is what the asker has on the want's day and keys. It differs for each want, and travels with that.
+	Held extent.Extent `cbor:"-"`
 }
 
 // IsRemote reports whether the parts are on S3.
@@ -72,7 +74,7 @@ func (s *Store) Offer(ctx context.Context, day extent.Day, want extent.Extent, t
 		offer, parts, picks := s.cover(day, want)
 		var sieves map[lineage.PartID]*Sieve
 		if terms.Sift {
-			sieves = sievesFor(parts, want, offer.Times)
+			sieves = sievesFor(parts, want, terms.Held, offer.Times)
 		}
 		failed, err := s.listBlocks(ctx, &offer, parts, picks, sieves, terms)
 		if terms.Sift {

@@ -13,6 +13,8 @@ import (
 // A part does not say which of its rows came from which write, so a write that has been merged can be had only with
 // others. But known bounds each write's times, and what a peer missed usually lies in a few hours. The rows of those
 // hours are all of the wanted writes and little else, so they are offered as a part of their own that claims just those.
+// The rest must be of writes that the asker holds. Otherwise it would have rows that nothing claims, which repair
+// never copies to the other replicas, and which verify would take for rows that those have lost.
 //
 // Likewise a small shelf's day is a sliver of a block or two. Whole blocks would have to be trimmed by each who got them.
 
@@ -43,15 +45,21 @@ func (s *Store) sift(offer *Offer, want extent.Extent, sieves map[lineage.PartID
 	}
 }
 
-// sievesFor returns a Sieve for each of the parts that is worth one, given the bounds of their writes.
-func sievesFor(parts []*Part, want extent.Extent, times extent.Times) map[lineage.PartID]*Sieve {
-	sieves := map[lineage.PartID]*Sieve{}
+// sievesFor returns a Sieve for each of the parts that is worth one, given what the asker holds
+// and the bounds of their writes.
+func sievesFor(parts []*Part, want, held extent.Extent, times extent.Times) map[lineage.PartID]*Sieve {
+	sieves, known := map[lineage.PartID]*Sieve{}, extent.Known{Times: times}
 	for _, p := range parts {
 		if p.Rows == 0 || want.Contains(p.Extent.ClipTo(want.Keys())) {
 			continue
 		}
-		periods := extent.Known{Times: times}.Periods(p.Extent.Intersect(want), p.Day)
-		if periods.ShareOf(p.MinTime, p.MaxTime) <= maxSiftedShare {
+		wanted := p.Extent.Intersect(want)
+		periods := known.Periods(wanted, p.Day)
+		if periods.ShareOf(p.MinTime, p.MaxTime) > maxSiftedShare {
+			continue
+		}
+		others := p.Extent.ClipTo(wanted.Keys()).Subtract(want).Subtract(held)
+		if !known.Periods(others, p.Day).Overlaps(periods) {
 			sieves[p.ID] = &Sieve{p.ID, extent.All, periods}
 		}
 	}

@@ -28,6 +28,8 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Health from evidence](health.md) |
 | | [Four hundred nodes](fleet-at-400.md) |
 | | [Keepers on 405 nodes](keepers-at-400.md) |
+| | [A backfill that is copied once](backfill.md) |
+| | [Timing a lost disk](lost-disk.md) |
 | | [What a zone's outage costs](zone-outage.md) |
 | | [Frames on TCP between processes](peer-transport.md) |
 | | [Making the obvious operation safe](safe-operations.md) |

@@ -31,7 +31,7 @@ The planner's own figure, from how evenly it deals the bytes, is [73 to 76 disks
 The fleet took 8 to 18 M rows a second of past days with its processors full, and fetched more than it stored. Keepers take late rows from the members' logs, by id,
 as soon as they hear of them. So each row is logged six times and flushed six times, in heads that are cut by shard and by day. Logs reached 1 GB on a node.
 
-For a steady backfill it would be cheaper to let the members flush first, and copy blocks. That has not been tried.
+For a steady backfill it would be cheaper to let the members flush first, and copy blocks. [That was done later](backfill.md), and so was [the timing](lost-disk.md).
 
 ## A zone cut off, with 90 days stored
 

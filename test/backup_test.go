@@ -75,9 +75,14 @@ func backUpAndRestore(t *testing.T, at string) {
 	f := start(t, harness.Config{}, threeDays())
 	f.write(400)
 	f.must(f.victim.Kill(f.ctx))
-	stop := f.d.Start(f.ctx, loadgen.Plan{Rate: 2000, Senders: 2}, 0) // slowly enough never to reach the present
+	ctx, stop := context.WithCancel(f.ctx)
+	defer stop()
+	sent := make(chan error, 1)
+	load := loadgen.Plan{From: 400, To: 863, Rate: 20_000, Senders: 2} // it ends before the present
+	go func() { sent <- f.d.Send(ctx, load) }()
 	first := ask[place.Summary](f, "backup", "create", at)
-	f.must(stop())
+	stop()
+	f.must(<-sent)
 	require.Equal(t, place.Whole, first.State)
 
 	f.write(max(864-f.d.Ledger.End(), 1))

@@ -1,0 +1,87 @@
+# Every target beside its figure
+
+The [manual](../docs/performance.md) has each figure's method, build and runs, and no targets: its readers never saw them. This page keeps the score. A *must* was
+required, and an *aim* hoped for. Misses of a must are in bold, and link to what is known of the cause. Figures marked † are a10462f's, and have not been measured since.
+
+| Area | Measure | Must | Aim | Figure | Verdict |
+|---|---|---|---|---|---|
+| A lost disk | Disk speeds on 400 nodes, for each of three lost nodes | 55 | 75 | 44 in one run, with 95% of it at 69 | **[Missed](lost-disk.md)** |
+| | With one partner at a twentieth of its speed | 35 | 45 | With three such sources, 98% came in 44 s, and the rest not in 90 | **[Missed](lost-disk.md#still-open)** |
+| | On 60 nodes | 8 | 12 | Under 8 | **[Missed](lost-disk.md#still-open)** |
+| | Write p99 ÷ calm meanwhile | 1.5 | 1.2 | 3 to 9, and up to 13 on 24 nodes | **[Missed](lost-disk.md#still-open)** |
+| | Four nodes of 400 destroyed together lose something | 0.5% | | 0.48%, by the planner | Met |
+| | Bytes moved to grow by a quarter ÷ the least | 1.1 | | 0.96, by the planner | Met |
+| | Queries of past days ÷ a10462f's time | 1.5 | Under 1 | 1.04 to 1.33 by the medians; one pair gave 1.8 | Met; [not the aim](reading-keepers.md#on-a-running-cluster) |
+| Zone cut off, 414 nodes | Converged after | 20 s | 10 s | 21 and 17 s, and then false again for 15 s | **[Missed once](zone-outage.md#on-414-nodes)** |
+| | Largest tenant's write p99, worst ten seconds | 1 s | Twice calm | 11.5 and 2.0 s in the cuts, 6.5 and 12.2 s after | **[Missed](zone-outage.md#on-414-nodes)** |
+| | Its writes served, worst ten seconds | 99.9% | | 87% | **Missed** |
+| | Other tenants' write p99 | 5 × calm | 1.5 × | 0.8 to 1.7 s, from 55 ms | **Missed** |
+| Frozen zone | Extra CPU with 88 days stored ÷ with one | 1.25 | 1.0 | 1.03, at a quarter of the size | Met once; the noise is as large as either cost |
+| Hard recoveries | `cells` ÷ a10462f's time | A fifth | 3 × a plain copy | 0.71 and 0.74 s against 4.7 | Met; the aim has no figure |
+| | `parts`: share of a plain copy's rate | 40% | 70% | 28%. A second run took six times as long | **[Missed](packs.md#what-it-gave)** |
+| | `slow-source` ÷ the faster alone | 1.3 | 1.0 | 1.12, 0.97 | Met; the aim once |
+| | `s3`: with delay ÷ without | 2 | 1.3 | 1.85, 1.87 | Met; not the aim |
+| | `compacted`: fetched ÷ missing | 2 | 1.2 | 0.70, 0.88 | Met |
+| | `past-barrier`: the same | 2 | 1.2 | 1.79 near noon, and more early in the day | Met at that hour |
+| | `rot`: written ÷ stored | 0.1 | 0.01 | 0.011 | Met; not the aim |
+| | `zone-return`: share of the disks' rate | 70% | | 85% | Met |
+| | p99 ÷ calm in these | 1.5 | 1.2 | Writes 1.2 to 13, queries 2.8 to 333 | **[Missed in every case](heal-stream.md)** |
+| Reference heal | Time ÷ ClickHouse 18.16's | 1 | 0.5 | 0.44†; the third pair of runs 0.74. After a pause, 0.16† | Met by the medians |
+| | Time ÷ a10462f's | 1.1 | | 1.0 by the medians | Met. [A later setting](packs.md#what-it-gave) gave 1.3, and was taken out |
+| | p99 ÷ calm while it heals | 2 | 1.2 | Writes 2.2 to 3.1, queries 3.4 to 5.6. Up to 31† with 9.5 GB | **[Missed](heal-pipeline.md)** |
+| | p99 ÷ calm while a replica is away | 2 | 1.2 | 0.68 to 1.36† at peak load; up to 2.8† in the heal trials | Met at peak load; **missed** in some others |
+| | A wiped node: share of a plain copy's rate | 50% | 70% | 56 to 67%† | Met; not the aim |
+| | 9.5 GB | 60 s | 70% of a copy's rate | 11.5 and 8.1 s†; 50% beside the faster copy | Met; not the aim |
+| | A flipped block | 200 ms, 2 MB | 50 ms | 10 to 16 ms, 88 to 140 KB† | Met |
+| | Fetched ÷ missing | 1.5 | 1.1 | 1.00 to 1.13†. Ten minutes across midnight: 1.35 to 1.44, and 2.1 after four hours of history | **[Missed in that last case](fetched-bytes.md)** |
+| A node that cannot work | Until others hold its seats | 30 s | | 17 to 26 s | Met |
+| | Served when a second dies | 99.9% | | 100% | Met |
+| | p99 ÷ calm after the first 5 s | 1.5 | 1.2 | 0.3 to 1.5, and once 3.7 | **[Missed once](health.md#on-separate-machines)**; not the aim |
+| | The same in the worst ten seconds | 1.5 | | 1.1 to 2.8 | **Missed in 7 runs of 12** |
+| | Healthy nodes evicted in an hour of overload | None | | None in [shorter runs](health.md) | No full hour is recorded |
+| | Mean time to find rot on 5 TB | A day | Half a day | 11 to 13 hours, derived from the rate | Met; the aim narrowly |
+| | p99 beside the scrub ÷ without | 1.2 | | Medians 1.03 to 1.17; at worst 1.72 | Met by the medians |
+| | Bytes written beside a flapping peer ÷ calm | 2 | | 1.2 | Met |
+| A bad customer | Others' requests served | 99.9% | | 100% | Met |
+| | Their p99 ÷ calm | 3 | 1.5 | Writes 2.0 to 51, queries 3.2 to 39 | **[Missed beside all seven](fair-shares.md#what-still-misses)** |
+| | Memory | Its budget | | 61% of it | Met |
+| | A lone tenant's speed | 0.95 | | 0.95 to 1.08 | Within the noise |
+| Backlog after 30 s | Share of the capacity saved | 60% | 80% | 131 to 228% frozen, 74 to 104% restarted | Met; the aim not in every restart |
+| | The same with 3 M series, restarted | 60% | | 55, 57 and 65% | **[Missed twice](overload.md)** |
+| Backups | A day's backup ÷ the new bytes | 1.3 | | 1.00 to 1.03 | Met |
+| | Backup's rate ÷ a plain copy's | 0.5 | | 0.83 to 3.0 | Met |
+| | Restore's | 0.5 | | 0.27 to 1.5 | **[Missed in one run of six](backups.md)** |
+| | p99 ÷ calm beside a backup | 1.5 | | 0.9 to 4.4 | **Missed in one run of four** |
+| | Beside a restore | 1.5 | | 1.3 to 6.7 | **Missed in three of four** |
+| An aged node | Never killed, and everything answered, at 5 TB | | | So at 1, 2.2 and 7% of that, the last cut short | [The full size has not been run](paged-footers.md) |
+| | Proven after a reboot | 2 s | | 0.2, 0.5 and 1.1 s at those sizes | Met so far, but it grows |
+| | First look-ups ÷ VictoriaMetrics 1.79's time | 1 | 0.5 | Faster in four of six | **[Missed](label-files.md)** for metric names and one pod's series |
+| | Share of the store that they read | 3% | | 0.6 to 2.7%, and 8.5% for one instance | **[Missed for that one](paged-footers.md)** |
+| | Live p99 beside them ÷ calm | 1.5 | | 1.3, 0.6 | Met |
+| | Bytes a row with label files ÷ that peer's | 0.85 | | 0.70 | Met |
+| Soak | Growth after the retention | 1.2 | | At most 1.08. Shelves were at 1.20 before they could join | [Met](soak.md) |
+| Ingest | Rows per CPU-second ÷ VictoriaMetrics 1.150's | 5 | 10 | 6.7† | Met; [not the aim](cost-per-row.md) |
+| | CPU for a row ÷ a10462f's | 1.1 | | 1.01 | Met |
+| | Small requests ÷ a10462f's rows a second | 1.5 | Twice VictoriaMetrics' | About 1.05 | **[Missed](cheaper-calls.md)** |
+| | Write p99, bytes and memory ÷ VictoriaMetrics' | 1 | 0.5, 0.8, 0.5 | 0.35, 0.68, 0.34† | Met |
+| Queries | One series ÷ VictoriaMetrics' time | 1 | 0.5 | 0.76†, and 1.35 on one machine of three | Met by the median; not the aim |
+| | A rate of 969 series, and of 51,000 | 1, 0.5 | 0.5, 0.2 | 0.25, 0.19† | Met |
+| Fleets | 400 nodes, no history: served | 99.9% | | 99.99%† | Met |
+| | Converged after a partition: 400 and 1,000 nodes | 60 s | | 27 and 32 s† | Met |
+| | CPU for a row at 400 nodes ÷ at 25 | 1.25 | | 1.47† | **[Missed](fleet-at-400.md#cpu-for-a-row-still-grows)** |
+| | 1,000 idle nodes: cores | 5, and 1.1 × a10462f's 2.9 | | 3.2, 4.2 | Under 5; **[the ratio missed once](zone-outage.md#idle-nodes)** |
+| | MiB a node | 20, and 1.1 × 15 | | 18, 19 | Under 20; **the ratio missed** |
+| | KB/s a node | 5 | | 6.5, 31 | **Missed** |
+| | 20,000 parts: proven in, index, idle traffic | 1 s, 100 MiB, 5 KB/s | | 0.21 s, 9.2 MiB, 1.3 KB/s† | Met |
+| | A second failure, control down, a rolling restart | All served | | All served† | Met |
+| | Suppliers of a replaced node | 10 | | 18 of 30 nodes, at 724 MB/s; 8 of 15, at 408 MB/s† | **Missed** in the smaller fleet |
+| | Growth from 100 to 125: bytes moved ÷ ideal | 1.3 | | 1.01 to 1.16†. Two runs of five never came to rest | Met |
+| | Fullest and busiest node ÷ the mean | 1.2 | | 1.10 to 1.15, and once 1.26† | **[Missed once](placement.md)** |
+
+## Beside the baseline
+
+a10462f ÷ [v0.1.0](baseline.md), on the reference load. v0.1.0's heal took 1.50, 0.88 and 0.98 s, in turn with a10462f's 0.34, 0.37 and 0.48.
+
+| Heal | Rows per CPU-second | Write p99 | Bytes a row | Memory | One series | 969 series | 51,000 |
+|---|---|---|---|---|---|---|---|
+| 0.38 | 1.16 | 0.81 | 1.00 | 0.93 | 0.59 | 0.06 | 0.04 |

@@ -17,6 +17,22 @@ that is what most of these runs found. The shelves themselves were copied at abo
 | Dozens hung at the next attempt | Checkpoints that a hand-over had put off fell due with the first write | **None.** The next runs flushed and compacted first. |
 | 95% was copied in 34 s, and the rest took 22 s more | The wiped node hung on its index and was evicted, with seats unfilled. Balance had also given it seats back. | In a fleet of 150 or more it gives up every seat that has rows |
 
+## The plot's runs
+
+The manual's plot is the last of three runs on 24 nodes, started with `--keep-log=1s --compact-interval=1h`. Status was polled twice a second. The victim was killed, started empty 5 s later, and capped again 0.2 s after that.
+
+```sh
+stemma bench load --seed 3 --tenants 200 --series 60000 --interval 2s --rate 30000 --duration 30s --verify 0    # spreads the largest tenant
+stemma bench past fill --noise --days 30 --day-steps 4 --padding 12000 --series 3000 --tenants 200
+stemma bench cap --disk-rate 2MB --cold DIR...    # after even disks, and a forced compact
+stemma bench load --seed 2 --tenants 200 --series 18000 --request-rows 120 --noise --rate 6000 --interval 3s --queries 100 --duration 75s --calm 25s --timeline live.csv
+```
+
+| Run | What went wrong |
+|---|---|
+| First, with less data and caps of 1 MB/s | It gave no figure. `bytes_to_move` was 0 before the backfill's shelves had been dealt, so three nodes had 200 MB each and the victim 10. The calm's write p99 was 0.5 s. |
+| Second | `bench past check` stopped at a series that the history had not sent. The first load had written to the same tenants before `--until`. The third run started it after that time, and passed. Twice, half a minute after the rebuild, status had up to 22 kB on two copies; that was not looked into. |
+
 ## Still open
 
 - **The checkpoint should be paced**, and written beside the edits. On a real disk it takes a tenth of a second, but any disk that is slow for a while can start the same spiral.

@@ -113,7 +113,9 @@ func TestABucketIsMovedOnlyWhole(t *testing.T) {
 		t.Skip("it copies a directory")
 	}
 	f.write(10)
+	f.converge() // a write is saved on two nodes, and the third may have to fetch it
 	f.settle(f.victim)
+	before := f.converge()
 	f.must(f.victim.Stop(f.ctx))
 	moved := filepath.Join(t.TempDir(), "parts")
 	cmd := func() *exec.Cmd { return amended(f.ctx, f.victim.Process.Process, "--bucket="+moved) }
@@ -130,8 +132,10 @@ func TestABucketIsMovedOnlyWhole(t *testing.T) {
 	f.must(os.RemoveAll(f.victim.Bucket))
 	f.victim.Bucket, f.victim.Command = moved, append(f.victim.Command, "--bucket="+moved)
 	f.must(f.victim.Run(f.ctx))
-	for _, n := range f.converge().Nodes {
-		require.Zero(t, n.RepairBytesIn, n.ID)
+	after := f.converge()
+	require.Zero(t, f.victim.In(after).RepairBytesIn)
+	for _, n := range f.peers {
+		require.Equal(t, n.In(before).RepairBytesIn, n.In(after).RepairBytesIn, n.ID)
 	}
 	f.must(f.Prove(f.ctx, f.d, f.victim))
 }

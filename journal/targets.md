@@ -5,7 +5,10 @@ required, and an *aim* hoped for. Misses of a must are in bold, and link to what
 
 | Area | Measure | Must | Aim | Figure | Verdict |
 |---|---|---|---|---|---|
-| A lost disk | Disk speeds on 400 nodes, for each of three lost nodes | 55 | 75 | 44 in one run, with 95% of it at 69 | **[Missed](lost-disk.md)** |
+| A lost disk | Disk speeds on 400 nodes, for each of three lost nodes | 55 | 75 | 44 and 40 in two runs, with 45 days stored; 95% of it at 69 and 58 | **[Missed](lost-disk.md)** |
+| | The same beside a slow partner | 35 | 45 | Under 27, in one run that did not finish | **Missed** |
+| | Disk speeds on 60 nodes | 8 | 12 | 7.8 and 7.6 | **Missed** |
+| | Write and query p99 meanwhile ÷ calm | 1.5 | 1.2 | Up to 9, and 1.3 to 31 | **Missed** |
 | | With one partner at a twentieth of its speed | 35 | 45 | With three such sources, 98% came in 44 s, and the rest not in 90 | **[Missed](lost-disk.md#still-open)** |
 | | On 60 nodes | 8 | 12 | Under 8 | **[Missed](lost-disk.md#still-open)** |
 | | Write p99 ÷ calm meanwhile | 1.5 | 1.2 | 3 to 9, and up to 13 on 24 nodes | **[Missed](lost-disk.md#still-open)** |

@@ -6,12 +6,9 @@ required, and an *aim* hoped for. Misses of a must are in bold, and link to what
 | Area | Measure | Must | Aim | Figure | Verdict |
 |---|---|---|---|---|---|
 | A lost disk | Disk speeds on 400 nodes, for each of three lost nodes | 55 | 75 | 44 and 40 in two runs, with 45 days stored; 95% of it at 69 and 58 | **[Missed](lost-disk.md)** |
-| | The same beside a slow partner | 35 | 45 | Under 27, in one run that did not finish | **Missed** |
-| | Disk speeds on 60 nodes | 8 | 12 | 7.8 and 7.6 | **Missed** |
-| | Write and query p99 meanwhile ÷ calm | 1.5 | 1.2 | Up to 9, and 1.3 to 31 | **Missed** |
 | | With one partner at a twentieth of its speed | 35 | 45 | With three such sources, 98% came in 44 s, and the rest not in 90 | **[Missed](lost-disk.md#still-open)** |
-| | On 60 nodes | 8 | 12 | Under 8 | **[Missed](lost-disk.md#still-open)** |
-| | Write p99 ÷ calm meanwhile | 1.5 | 1.2 | 3 to 9, and up to 13 on 24 nodes | **[Missed](lost-disk.md#still-open)** |
+| | On 60 nodes | 8 | 12 | 7.8 and 7.6 | **[Missed](lost-disk.md#still-open)** |
+| | p99 ÷ calm meanwhile | 1.5 | 1.2 | Writes up to 9, and 13 on 24 nodes; queries 1.3 to 31 | **[Missed](lost-disk.md#still-open)** |
 | | Four nodes of 400 destroyed together lose something | 0.5% | | 0.48%, by the planner | Met |
 | | Bytes moved to grow by a quarter ÷ the least | 1.1 | | 0.96, by the planner | Met |
 | | Queries of past days ÷ a10462f's time | 1.5 | Under 1 | 1.04 to 1.33 by the medians; one pair gave 1.8 | Met; [not the aim](reading-keepers.md#on-a-running-cluster) |

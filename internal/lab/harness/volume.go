@@ -40,7 +40,8 @@ func (v *Volume) Unmount(ctx context.Context) error {
 		return err
 	}
 	dir, copied := v.node.Dir, v.node.Dir+".aside"
-	if err := errors.Join(os.CopyFS(copied, os.DirFS(dir)), run(ctx, "umount", dir)); err != nil {
+	// Lazily, since a process that another test is just starting may still have inherited one of the copied files.
+	if err := errors.Join(os.CopyFS(copied, os.DirFS(dir)), run(ctx, "umount", "--lazy", dir)); err != nil {
 		return err
 	}
 	return errors.Join(os.Remove(dir), os.Rename(copied, dir), os.Remove(v.image))

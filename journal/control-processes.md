@@ -52,3 +52,12 @@ machine's 32,768 process ids; `--cores` brings that to 16.
 
 Memory was then 18.6 MiB a node and rising, because the runtime lets garbage grow to the size of the live heap. A small, idle node
 now collects and returns it, which gives 14 MiB. That last run was ready in 17 s, and control still changed leader twice during it.
+
+## A learner that took itself for a voter
+
+A test of control's disks once hung for four minutes, with both survivors naming a dead leader. etcd starts a joining member with a list in which all are voters,
+and marks it a learner only when its replay of the log reaches that entry. In between it had the seed and a leader, so it counted as whole, and deleted its earlier
+copy of the records. With more than 100 entries the leader sends a snapshot, which hides this: the first attempt at a test passed for that reason.
+
+Waiting for etcd's own notice of readiness worked, but made the test take 7 s longer, which is etcd's timeout for a lost proposal. So the leader now tells the applicant
+how far its log had come, and the applicant is not whole before it has applied that much.

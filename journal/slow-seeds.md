@@ -69,6 +69,20 @@ the call's ends, and now looks at each drain too. Having status read the drains 
 The only copy of four writes was in a part that a failing disk could not read. A second after the disk was mended they were listed as a hole, since
 such parts are read again only at growing pauses. Shorter pauses would only narrow that window. So a search for lost rows now reads those parts first, for up to a second.
 
+## Two runs of 20,000
+
+| Commit | Finished | Failed |
+|---|---|---|
+| 5a5628b, from 4009000 | 19,200 of 20,000 | 4028430 (above); 4019394, where a former keeper that stayed for its zone was taken for a shortage, which blocked the moves that end the crowding; 4032283, where rows picked out of a merged part included one that nothing claimed; 4027101, where a start on a read-only disk could not remove an old upload. All are fixed. |
+| dc361b5, from 5000000 | 19,200 of 20,800 | 5011071, which is **not fixed** |
+
+The runs of 800 that did not finish were stopped after five to six minutes on 8 cores. Each had two to four seeds that ran for over a minute: 4021004, 4021136, 4021168
+and 4021391; then 5022449, 5022604, 5024366 and 5024528. Whether those end is not known.
+
+In 5011071 control is wiped, two of the three original nodes are replaced by empty machines, and another cluster's disk starts under the id of the third. One witness
+stands against one, and the rebuild takes the stranger's identity. The true disk is then refused. `inbox.file` gives a tie to whoever came first. A rebuild should
+rather wait, and say why, while two identities tie.
+
 ## What a seed costs
 
 At 29c020a, 300 seeds took 590 CPU-seconds on a crowded machine, or 2.0 each, and the slowest 34 s. The profile is flat: allocation is

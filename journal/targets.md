@@ -27,8 +27,8 @@ required, and an *aim* hoped for. Misses of a must are in bold, and link to what
 | | `zone-return`: share of the disks' rate | 70% | | 85% | Met |
 | | p99 ÷ calm in these | 1.5 | 1.2 | Writes 1.2 to 13, queries 2.8 to 333 | **[Missed in every case](heal-stream.md)** |
 | Reference heal | Time ÷ ClickHouse 18.16's | 1 | 0.5 | 0.44†; the third pair of runs 0.74. After a pause, 0.16† | Met by the medians |
-| | Time ÷ a10462f's | 1.1 | | 1.0 by the medians | Met. [A later setting](packs.md#what-it-gave) gave 1.3, and was taken out |
-| | p99 ÷ calm while it heals | 2 | 1.2 | Writes 2.2 to 3.1, queries 3.4 to 5.6. Up to 31† with 9.5 GB | **[Missed](heal-pipeline.md)** |
+| | Time ÷ a10462f's | 1.1 | | 1.25 by the medians, on a noisy host. 1.0 at ef94684 | **[Missed as last measured](against-the-release.md#after-fair-shares)** |
+| | p99 ÷ calm while it heals | 2 | 1.2 | Writes 1.6 to 12, queries 3.0 to 15. Up to 31† with 9.5 GB | **[Missed](heal-pipeline.md)** |
 | | p99 ÷ calm while a replica is away | 2 | 1.2 | 0.68 to 1.36† at peak load; up to 2.8† in the heal trials | Met at peak load; **missed** in some others |
 | | A wiped node: share of a plain copy's rate | 50% | 70% | 56 to 67%† | Met; not the aim |
 | | 9.5 GB | 60 s | 70% of a copy's rate | 11.5 and 8.1 s†; 50% beside the faster copy | Met; not the aim |
@@ -46,7 +46,7 @@ required, and an *aim* hoped for. Misses of a must are in bold, and link to what
 | | Their p99 ÷ calm | 3 | 1.5 | Writes 2.0 to 51, queries 3.2 to 39 | **[Missed beside all seven](fair-shares.md#what-still-misses)** |
 | | Memory | Its budget | | 61% of it | Met |
 | | A lone tenant's speed | 0.95 | | 0.95 to 1.08 | Within the noise |
-| Backlog after 30 s | Share of the capacity saved | 60% | 80% | 131 to 228% frozen, 74 to 104% restarted | Met; the aim not in every restart |
+| Backlog after 30 s | Share of the capacity saved | 60% | 80% | 106 to 180% frozen, 74 to 104% restarted | Met; the aim not in every restart |
 | | The same with 3 M series, restarted | 60% | | 55, 57 and 65% | **[Missed twice](overload.md)** |
 | Backups | A day's backup ÷ the new bytes | 1.3 | | 1.00 to 1.03 | Met |
 | | Backup's rate ÷ a plain copy's | 0.5 | | 0.83 to 3.0 | Met |
@@ -61,8 +61,8 @@ required, and an *aim* hoped for. Misses of a must are in bold, and link to what
 | | Bytes a row with label files ÷ that peer's | 0.85 | | 0.70 | Met |
 | Soak | Growth after the retention | 1.2 | | At most 1.08. Shelves were at 1.20 before they could join | [Met](soak.md) |
 | Ingest | Rows per CPU-second ÷ VictoriaMetrics 1.150's | 5 | 10 | 6.7† | Met; [not the aim](cost-per-row.md) |
-| | CPU for a row ÷ a10462f's | 1.1 | | 1.01 | Met |
-| | Small requests ÷ a10462f's rows a second | 1.5 | Twice VictoriaMetrics' | About 1.05 | **[Missed](cheaper-calls.md)** |
+| | CPU for a row ÷ a10462f's | 1.1 | | 1.06, from two runs | Met |
+| | Small requests ÷ a10462f's rows a second | 1.5 | Twice VictoriaMetrics' | About 1.05 at ab27b04. [0.62](against-the-release.md#after-fair-shares) at 68f2cc9, on a noisy host | **[Missed](cheaper-calls.md)** |
 | | Write p99, bytes and memory ÷ VictoriaMetrics' | 1 | 0.5, 0.8, 0.5 | 0.35, 0.68, 0.34† | Met |
 | Queries | One series ÷ VictoriaMetrics' time | 1 | 0.5 | 0.76†, and 1.35 on one machine of three | Met by the median; not the aim |
 | | A rate of 969 series, and of 51,000 | 1, 0.5 | 0.5, 0.2 | 0.25, 0.19† | Met |

@@ -115,3 +115,9 @@ The calm was too short to have a flush, so both are a little high. On separate m
   guard then excused. It takes three of five.
 - Nodes first beat every second for as long as a node that they watched was silent. Through a zone's outage that is nearly every node, so it now ends after ten pings.
 - An evicted slow node was first barred from every seat. In a cluster of four, a second failure then left a shard with two members and a usable node idle.
+
+## An hour of strain
+
+`bench recover strain --cpus 0-2 --live 100000` at 7640041: 12 nodes on three cores of a machine that was itself overloaded, with forced merges and wipes for an hour. No healthy
+node was evicted, and all 170 M rows came back from one zone after the others were wiped. The load was far above what the nodes could take, so writes, timed from when they
+were due, were up to 16 minutes late. An earlier run, at 7d94a05, had evicted nobody when the machine's disk filled after 53 minutes.

@@ -38,7 +38,7 @@ required, and an *aim* hoped for. Misses of a must are in bold, and link to what
 | | Served when a second dies | 99.9% | | 100% | Met |
 | | p99 ÷ calm after the first 5 s | 1.5 | 1.2 | 0.3 to 1.5, and once 3.7 | **[Missed once](health.md#on-separate-machines)**; not the aim |
 | | The same in the worst ten seconds | 1.5 | | 1.1 to 2.8 | **Missed in 7 runs of 12** |
-| | Healthy nodes evicted in an hour of overload | None | | None in [shorter runs](health.md) | No full hour is recorded |
+| | Healthy nodes evicted in an hour of overload | None | | None, on 12 nodes of one machine | [Met](health.md#an-hour-of-strain) |
 | | Mean time to find rot on 5 TB | A day | Half a day | 11 to 13 hours, derived from the rate | Met; the aim narrowly |
 | | p99 beside the scrub ÷ without | 1.2 | | Medians 1.03 to 1.17; at worst 1.72 | Met by the medians |
 | | Bytes written beside a flapping peer ÷ calm | 2 | | 1.2 | Met |

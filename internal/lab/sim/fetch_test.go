@@ -73,19 +73,24 @@ func TestASlowSourceHoldsNothingUp(t *testing.T) {
 	}, partsOnly, idleCompactor)
 }
 
+// missAnHourThatIsThenMerged has c miss hour 10, and heal after a and b have merged it with all the others.
+func (s *story) missAnHourThatIsThenMerged() {
+	s.Converge()
+	s.c.Kill()
+	s.saveHours(10, 11)
+	s.NoError(s.a.Flush())
+	s.NoError(s.b.Flush())
+	s.compact(s.a, s.b)
+	s.Len(s.a.Parts(), 1)
+	s.Sleep(time.Second)
+	s.awaitHealed()
+}
+
 func TestWhatWasMissedIsPickedOutOfAMergedPart(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveHours(0, 10)
 		s.saveHours(11, 20)
-		s.Converge()
-		s.c.Kill()
-		s.saveHours(10, 11)
-		s.NoError(s.a.Flush())
-		s.NoError(s.b.Flush())
-		s.compact(s.a, s.b)
-		s.Len(s.a.Parts(), 1)
-		s.Sleep(time.Second)
-		s.awaitHealed()
+		s.missAnHourThatIsThenMerged()
 		s.Less(s.c.Node.Fetcher.BytesIn(), blockBytes(s.a)/2)
 		s.unaided()
 	}, partsOnly, idleCompactor, func(s *sim.Settings) { s.SeriesPerTenant = 3 })
@@ -94,15 +99,7 @@ func TestWhatWasMissedIsPickedOutOfAMergedPart(t *testing.T) {
 func TestWhatWasMissedIsPickedOutFromAmongHeldWrites(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveHours(0, 20)
-		s.Converge()
-		s.c.Kill()
-		s.saveHours(10, 11)
-		s.NoError(s.a.Flush())
-		s.NoError(s.b.Flush())
-		s.compact(s.a, s.b)
-		s.Len(s.a.Parts(), 1)
-		s.Sleep(time.Second)
-		s.awaitHealed()
+		s.missAnHourThatIsThenMerged()
 		s.Less(s.c.Node.Fetcher.BytesIn(), blockBytes(s.a), "the part is not copied whole")
 		s.unaided()
 	}, partsOnly, idleCompactor, func(s *sim.Settings) { s.SeriesPerTenant = 3 })

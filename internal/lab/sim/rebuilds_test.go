@@ -15,20 +15,7 @@ func TestRule8StartsOfRivalRebuildsDoNotBothSit(t *testing.T) {
 		s.Converge()
 		twin := s.replace(s.b)
 		s.cut(s.b, s.a, s.c, twin)
-		lifts := []func(){s.keepFromControl(s.a), s.keepFromControl(s.c)}
-		s.loseControl()
-		s.b.AwaitServing()
-		for _, lift := range lifts {
-			lift()
-		}
-		lifts = []func(){s.muteOnceTestified(s.a), s.muteOnceTestified(s.c)}
-		s.awaitRebuilt(s.b)
-
-		s.keepFromControl(s.b)
-		s.loseControl()
-		for _, lift := range lifts {
-			lift()
-		}
+		s.loseARebuildThatOnlyBHeardOf()
 		s.link(twin, s.a.Addr, s.c.Addr)
 		for _, m := range s.Control.Members {
 			s.link(twin, m.Addr)
@@ -47,4 +34,22 @@ func TestRule8StartsOfRivalRebuildsDoNotBothSit(t *testing.T) {
 		twin.Scrap()
 		s.unaided()
 	})
+}
+
+// loseARebuildThatOnlyBHeardOf has control rebuilt, and lost again before a or c learns the result. b is then kept from it.
+func (s *story) loseARebuildThatOnlyBHeardOf() {
+	lifts := []func(){s.keepFromControl(s.a), s.keepFromControl(s.c)}
+	s.loseControl()
+	s.b.AwaitServing()
+	for _, lift := range lifts {
+		lift()
+	}
+	lifts = []func(){s.muteOnceTestified(s.a), s.muteOnceTestified(s.c)}
+	s.awaitRebuilt(s.b)
+
+	s.keepFromControl(s.b)
+	s.loseControl()
+	for _, lift := range lifts {
+		lift()
+	}
 }

@@ -325,20 +325,7 @@ func TestAStartThatALostRebuildSeatedRegistersAgain(t *testing.T) {
 		s.Converge()
 		s.replace(s.b).Scrap()
 		s.cut(s.b, s.a, s.c)
-		lifts := []func(){s.keepFromControl(s.a), s.keepFromControl(s.c)}
-		s.loseControl()
-		s.b.AwaitServing()
-		for _, lift := range lifts {
-			lift()
-		}
-		lifts = []func(){s.muteOnceTestified(s.a), s.muteOnceTestified(s.c)}
-		s.awaitRebuilt(s.b)
-
-		s.keepFromControl(s.b)
-		s.loseControl()
-		for _, lift := range lifts {
-			lift()
-		}
+		s.loseARebuildThatOnlyBHeardOf()
 		s.awaitRebuilt(s.a)
 		s.awaitRebuilt(s.c)
 		s.unaided()

@@ -111,6 +111,9 @@ type Registered struct {
 	UseMirror bool
 	// Commits is the highest commit count that control has seen from the node.
 	Commits uint64
+	// New says that the cluster has never had a node of this id, which so has no rows to lose. A forgotten
+	// id is not new. Nor is any while control has no records, since that may have lost its data.
+	New bool
 	// Update has every node and every record. There are no records until the cluster has formed.
 	Update Update
 }

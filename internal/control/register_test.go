@@ -128,6 +128,27 @@ func TestRegistrationsThatArriveTwiceOrLate(t *testing.T) {
 	})
 }
 
+func TestOnlyTheFirstStartOfAnIDInAFormedClusterIsNew(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		n := &node{w: w, id: "n3"}
+		first := n.registration()
+		require.True(t, n.startAs(first).New)
+		require.True(t, call(w, control.Register, first).New, "the answer was lost")
+
+		n.wipe()
+		require.False(t, n.start().New, "it has no seat, but may have kept past days")
+
+		n.farewell()
+		call(w, control.Forget, control.ForgetRequest{Node: n.id})
+		n.wipe()
+		require.False(t, n.start().New, "a forgotten id")
+
+		w.loseControl()
+		n.wipe()
+		require.False(t, n.start().New, "an empty control cannot tell")
+	})
+}
+
 // deluded is a KV as seen by a process that always takes itself for the leader.
 type deluded struct{ *control.MemoryKV }
 

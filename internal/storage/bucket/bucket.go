@@ -22,6 +22,7 @@ type Bucket interface {
 	// Delete durably removes an object. Removing a missing one succeeds.
 	Delete(ctx context.Context, name string) error
 	// List returns every committed object, sorted by name. All of them are durable.
+	// One that cannot be looked up just now has its Err set.
 	List(ctx context.Context) ([]disk.Entry, error)
 	// DropUploads removes what a crash left of unfinished uploads. Only the bucket's owner may call it, before it uploads.
 	DropUploads() error

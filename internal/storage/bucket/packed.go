@@ -109,7 +109,7 @@ func (b packed) dropUploadOf(id pack.ID) error {
 }
 
 // List names a pack itself only if it finds no part there.
-// The size is disk.UnknownSize unless that is for good: the pack is damaged, or a crash has left it empty.
+// Its Err is set unless that is for good: the pack is damaged, or a crash has left it empty.
 func (b packed) List(ctx context.Context) ([]disk.Entry, error) {
 	files, err := b.local.List(ctx)
 	if err != nil {
@@ -135,7 +135,7 @@ func (b packed) List(ctx context.Context) ([]disk.Entry, error) {
 		case errors.Is(err, pack.ErrDamaged):
 			objects = append(objects, file)
 		default:
-			objects = append(objects, disk.Entry{Name: file.Name, Size: disk.UnknownSize})
+			objects = append(objects, disk.Entry{Name: file.Name, Err: err})
 		}
 	}
 	if len(members) == 0 {

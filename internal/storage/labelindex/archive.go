@@ -98,7 +98,7 @@ func (a *Archive) list(ctx context.Context) error {
 	entries, err := a.cfg.Dir.List()
 	for _, e := range entries {
 		if day, number, ok := labelfile.ParseName(e.Name); ok && err == nil {
-			a.add(day, number, max(e.Size, 0))
+			a.add(day, number, e.Size)
 		}
 	}
 	a.listed.Store(err == nil)

@@ -153,7 +153,7 @@ func (s *Store) readLog(entries []disk.Entry, loaded index.Loaded) error {
 	for _, e := range entries {
 		number, isSegment := segment.ParseName(e.Name)
 		switch {
-		case isSegment && e.Size == disk.UnknownSize && number > s.listed.Last:
+		case isSegment && e.Err != nil && number > s.listed.Last:
 			s.listed.Last, s.boot.Damaged = number, true // its name cannot be used again
 		case isSegment && slices.ContainsFunc(toScan, func(o index.Segment) bool { return o.Number == number }):
 		case isSegment && e.Size > wal.HeaderBytes && (loaded.Damaged || number > s.listed.Last):

@@ -76,7 +76,7 @@ func (s *Store) unreadPacks(objects []disk.Entry) map[pack.ID]bool {
 	for _, o := range objects {
 		if id, ok := pack.ParseName(o.Name); ok {
 			unread[id] = true
-			if o.Size == disk.UnknownSize {
+			if o.Err != nil {
 				s.locked(func() { s.strayUnread = true })
 				s.wakeRechecker.Notify()
 			}
@@ -88,7 +88,7 @@ func (s *Store) unreadPacks(objects []disk.Entry) map[pack.ID]bool {
 // dropUselessPacks deletes the damaged and empty packs of a listing.
 func (s *Store) dropUselessPacks(ctx context.Context, objects []disk.Entry) {
 	for _, o := range objects {
-		if id, ok := pack.ParseName(o.Name); ok && o.Size != disk.UnknownSize {
+		if id, ok := pack.ParseName(o.Name); ok && o.Err == nil {
 			_ = s.dropPack(ctx, id) // the next listing tries again
 		}
 	}

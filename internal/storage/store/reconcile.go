@@ -31,15 +31,15 @@ type stray struct {
 // the wrong size are damaged, and strays are adopted. With verify it reads
 // every byte; without, only the strays' footers.
 func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*Part, verify bool) (report ScrubReport, err error) {
-	sizes := make(map[fileKey]int64, len(objects))
+	entries := make(map[fileKey]disk.Entry, len(objects))
 	var strays []*stray
 	s.locked(func() {
 		for _, o := range objects {
 			day, id, ok := part.ParseName(o.Name)
-			if key := (fileKey{day, id}); ok && s.files[key] == nil && o.Size != disk.UnknownSize {
+			if key := (fileKey{day, id}); ok && s.files[key] == nil && o.Err == nil {
 				strays = append(strays, &stray{file: &file{fileKey: key}, size: o.Size})
 			} else if ok {
-				sizes[key] = o.Size
+				entries[key] = o
 			}
 		}
 	})
@@ -47,16 +47,16 @@ func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*P
 	var findings []finding
 	var present []*file
 	for _, p := range listed {
-		switch size, ok := sizes[p.file.fileKey]; {
+		switch e, ok := entries[p.file.fileKey]; {
 		case !ok && !unread[pack.Of(p.file.id)]:
 			findings = append(findings, missingFile(p))
-		case !ok || size == disk.UnknownSize:
+		case !ok || e.Err != nil:
 			s.suspect(p.file)
 			present = append(present, p.file)
 		case p.whole().IsEmpty(): // its footer could not be read before, but it may have been replaced
-			strays = append(strays, &stray{file: p.file, size: size})
-		case size != p.Size:
-			cause := fmt.Sprintf("the file has %d bytes, not %d", size, p.Size)
+			strays = append(strays, &stray{file: p.file, size: e.Size})
+		case e.Size != p.Size:
+			cause := fmt.Sprintf("the file has %d bytes, not %d", e.Size, p.Size)
 			findings = append(findings, finding{part: p, bad: extent.Ranges{extent.All}, cause: cause})
 		default:
 			present = append(present, p.file)

@@ -38,9 +38,8 @@ type File interface {
 // Entry is a file's name and size.
 type Entry struct {
 	Name string
-	// Size is UnknownSize if the file's inode cannot be read.
+	// Size means nothing if Err is set.
 	Size int64
+	// Err is why the file could not be looked up. It is there and may be intact: it is neither empty nor damaged.
+	Err error
 }
-
-// UnknownSize lets a listing name a file that cannot be looked up, where it would otherwise fail as a whole.
-const UnknownSize = -1

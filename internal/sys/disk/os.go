@@ -83,11 +83,11 @@ func (d osDir) List() ([]Entry, error) {
 				i--
 			case errors.Is(err, fs.ErrNotExist): // removed since it was listed
 			case Unreadable(err) && !errors.Is(err, fs.ErrPermission): // permission is the directory's
-				entries[i] = Entry{names[i], UnknownSize}
+				entries[i] = Entry{Name: names[i], Err: &fs.PathError{Op: "stat", Path: d.path(names[i]), Err: err}}
 			case err != nil:
 				return &fs.PathError{Op: "stat", Path: d.path(names[i]), Err: err}
 			case st.Mode&unix.S_IFMT == unix.S_IFREG:
-				entries[i] = Entry{names[i], st.Size}
+				entries[i] = Entry{Name: names[i], Size: st.Size}
 			}
 		}
 		return nil

@@ -152,8 +152,8 @@ func (h *dirHandle) List() (entries []disk.Entry, err error) {
 	err = h.do(List, "", whole(func() error {
 		entries = h.dir.list()
 		for i, e := range entries {
-			if h.dir.names[e.Name].fault() != nil {
-				entries[i].Size = disk.UnknownSize
+			if err := h.dir.names[e.Name].fault(); err != nil {
+				entries[i] = disk.Entry{Name: e.Name, Err: &fs.PathError{Op: "stat", Path: h.name + "/" + e.Name, Err: err}}
 			}
 		}
 		return nil

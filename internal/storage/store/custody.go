@@ -1,0 +1,64 @@
+package store
+
+import (
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+)
+
+// Custody returns the writes of which this node may have a copy, whether or not it can read that now: those that
+// it holds, those in quarantined files, and lost ones that its log may still have. Held says what a node can
+// give. Only Custody can say that it has nothing left.
+func (s *Store) Custody(keys extent.Range, from, to extent.Day) extent.ByDay {
+	return s.clipped(keys, from, to, func(d *day) extent.Extent {
+		if s.state == opened {
+			return d.known.Extent
+		}
+		all := []extent.Extent{d.held}
+		for _, p := range d.parts {
+			if p.Quarantined {
+				all = append(all, d.mayBeIn(p))
+			}
+		}
+		if missing := d.missing(); !missing.IsEmpty() {
+			for _, seg := range s.segments {
+				all = append(all, seg.mayHave(d.number, missing))
+			}
+		}
+		if len(all) == 1 {
+			return d.held
+		}
+		return extent.UnionAll(all...)
+	})
+}
+
+// mayBeIn returns the known writes that a quarantined file would have if it were intact.
+// If its footer was never read, that may be any of the day's.
+func (d *day) mayBeIn(p *Part) extent.Extent {
+	if p.whole().IsEmpty() {
+		return d.known.Extent
+	}
+	return p.whole().Intersect(d.known.Extent)
+}
+
+// missing returns the writes that damage took from this node, and that it has not got back.
+func (d *day) missing() extent.Extent {
+	if len(d.lost) == 0 {
+		return extent.Extent{}
+	}
+	all := make([]extent.Extent, len(d.lost))
+	for i, l := range d.lost {
+		all[i] = l.Extent
+	}
+	return extent.UnionAll(all...).Intersect(d.known.Extent).Subtract(d.held)
+}
+
+// mayHave returns the share of want that is in the segment, or all of it if the segment has not been read.
+func (seg *logSegment) mayHave(day extent.Day, want extent.Extent) extent.Extent {
+	if seg.stage == dormant {
+		return want
+	}
+	var all []extent.Extent
+	for _, found := range seg.Find(day, want) {
+		all = append(all, found.Extent())
+	}
+	return extent.UnionAll(all...).Intersect(want)
+}

@@ -1,0 +1,40 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+func (n *node) custody() extent.Extent { return n.Custody(extent.All, today, today).On(today) }
+
+func TestAQuarantinedFileIsInCustody(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, name, _ := w.onePart()
+		n.disk.Flip("bucket", name, 20)
+		n.scrub()
+		require.False(t, n.wants().IsEmpty())
+		requireExtent(t, ids(1, 3), n.custody())
+
+		n.disk.Delete("bucket", name)
+		n.scrub()
+		requireExtent(t, extent.Extent{}, n.custody())
+	})
+}
+
+func TestALostPartIsInCustodyWhileTheLogHasIt(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		n.write(3)
+		n.flush()
+		w.sleep(time.Second)
+		n.disk.Delete("bucket", n.files("bucket", "")[0])
+		n.scrub()
+		requireExtent(t, ids(1, 3), n.wants())
+		requireExtent(t, ids(1, 3), n.custody())
+	})
+}

@@ -6,6 +6,7 @@
 #
 # The archive has the cluster twice, as "killed" and as "stopped". Each has four nodes with their seals, three
 # control processes and tokens.json. "expected" has each tenant's tokens, and its rows as that build exported them.
+# "backups" is a place with two backups, of which the newer has all those rows. a10462f had no backups.
 set -euo pipefail
 stemma=$(realpath "$1") out=$(realpath "$2")
 root=/tmp/stemma-released
@@ -99,6 +100,7 @@ start n3
 "$stemma" status --wait 1m
 write 4
 on flush n0 n1 n2 n3
+"$stemma" backup create $root/backups
 
 # These rows are only in logs, and n3 lacks the last of them.
 write 5
@@ -108,6 +110,7 @@ write 6
 for tenant in "${tenants[@]}"; do
   call "$tenant" read export -d 'match[]={__name__!=""}' >"$root/expected/$tenant.jsonl"
 done
+"$stemma" backup create $root/backups
 end KILL n0 n1 n2 c0 c1 c2
 keep killed
 
@@ -119,5 +122,5 @@ keep stopped
 # A clean stop is as good as a seal, so this cluster's machines have also rebooted.
 rm -r $root/stopped/seals/*
 
-tar -C $root --owner=0 --group=0 --numeric-owner --sort=name -c expected killed stopped | zstd -19 --long=27 -fo "$out"
+tar -C $root --owner=0 --group=0 --numeric-owner --sort=name -c backups expected killed stopped | zstd -19 --long=27 -fo "$out"
 rm -r $root "$seals"

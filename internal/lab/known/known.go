@@ -1,0 +1,63 @@
+// Package known marks tests that show an open bug, and so are expected to fail.
+// Each bug is named as under "Known issues" in the README.
+package known
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// unmarked is the variable that turns every mark off, so that the tests fail as any other would.
+const unmarked = "SHOW_KNOWN_BUGS"
+
+// Bug runs a test that must fail with output that matches symptom. If it passes, t fails, so that the mark goes with the fix.
+func Bug(t *testing.T, name, symptom string, test func(*testing.T)) {
+	t.Helper()
+	expect(t, mark{name: name, symptom: regexp.MustCompile(symptom)}, test)
+}
+
+// Race is Bug for a test that does not show its bug every time. It may pass.
+func Race(t *testing.T, name, symptom string, test func(*testing.T)) {
+	t.Helper()
+	expect(t, mark{name: name, symptom: regexp.MustCompile(symptom), mayPass: true}, test)
+}
+
+type mark struct {
+	name    string
+	symptom *regexp.Regexp
+	mayPass bool
+}
+
+// expect runs the test in a process of its own, since a failure cannot be taken back, and a bug may be a crash.
+func expect(t *testing.T, m mark, test func(*testing.T)) {
+	t.Helper()
+	if os.Getenv(unmarked) != "" {
+		test(t)
+		return
+	}
+	t.Parallel()
+	only := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", only, "-test.timeout", "10m")
+	child.Env = append(os.Environ(), unmarked+"=1")
+	output, err := child.CombinedOutput()
+	report, expected := m.judge(err != nil, string(output))
+	if !expected {
+		t.Fatal(report)
+	}
+	t.Log(report)
+}
+
+// judge describes how a marked test ended, and reports whether the mark allows that.
+func (m mark) judge(failed bool, output string) (report string, expected bool) {
+	if !failed {
+		return fmt.Sprintf("known bug %s did not show: if it is fixed, remove its mark and its entry in the README", m.name), m.mayPass
+	}
+	if !m.symptom.MatchString(output) {
+		return fmt.Sprintf("the test of known bug %s failed, but not with %q:\n%s", m.name, m.symptom, output), false
+	}
+	return fmt.Sprintf("known bug %s: %s", m.name, m.symptom.FindString(output)), true
+}

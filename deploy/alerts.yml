@@ -171,6 +171,13 @@ groups:
         annotations:
           summary: A certificate expires in {{ $value | humanizeDuration }}. Nobody can reach its process after that.
           description: Run `stemma credentials renew`, and copy the directory to every machine; or replace the files of --tls-cert.
+      - alert: StemmaCredentialsBroken
+        expr: stemma_credentials_broken == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot load a file of its credentials, and would not start again."
+          description: Its log names the file. The last good one stays in use until it is mended.
       - alert: StemmaControlDown
         expr: |
           group by (cluster) (stemma_node_shards or stemma_control_active)

@@ -173,6 +173,15 @@ tests:
       - eval_time: 6m
         expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaCertificateExpiring"}', value: 1 }]
+  - name: credentials that stay broken warn, and a copy in progress does not
+    interval: 1m
+    input_series:
+      - { series: 'stemma_credentials_broken{instance="n0"}', values: '1x10' }
+      - { series: 'stemma_credentials_broken{instance="n1"}', values: '0x5 1 0x4' }
+    promql_expr_test:
+      - eval_time: 6m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
+        exp_samples: [{ labels: '{alertname="StemmaCredentialsBroken"}', value: 1 }]
   - name: of two clusters, the one that leaves service discovery pages
     interval: 1m
     input_series:

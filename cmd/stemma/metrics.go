@@ -19,5 +19,13 @@ func processMetrics(credentials *creds.Credentials) *prometheus.Registry {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stemma_certificate_expiry_timestamp_seconds", Help: "When this process's certificate expires, or 0 if it has none.",
 	}, func() float64 { return float64(max(credentials.Expiry().Unix(), 0)) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "stemma_credentials_broken", Help: "1 while a file of --credentials or --tls-cert cannot be loaded, and the last good one stays in use.",
+	}, func() float64 {
+		if credentials.Err() != nil {
+			return 1
+		}
+		return 0
+	})
 	return metrics
 }

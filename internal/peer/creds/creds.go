@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -85,6 +86,8 @@ type loaded struct {
 	grants map[string]Grant // by Hash
 	// files is the size and time of each file, as found before it was read.
 	files []fileStamp
+	// err is why some of the above are from earlier files.
+	err error
 }
 
 type fileStamp struct{ size, modified int64 }
@@ -112,8 +115,8 @@ func Load(dir string, log *slog.Logger) (*Credentials, error) {
 		return nil, fmt.Errorf("credentials: %s holds the authority's key; give processes only %s", dir, Authority(dir).NodeDir())
 	}
 	c := &Credentials{dir: dir, log: log}
-	first, err := c.read()
-	if err != nil {
+	first := c.read(loaded{})
+	if err := first.err; err != nil {
 		return nil, fmt.Errorf("credentials (create them with \"stemma credentials init\"): %w", err)
 	}
 	c.current.Store(first)
@@ -144,6 +147,14 @@ func (c *Credentials) Authorities() []string {
 	return c.fresh().authorities
 }
 
+// Err returns why some of the files are not in use, or nil.
+func (c *Credentials) Err() error {
+	if c == nil {
+		return nil
+	}
+	return c.fresh().err
+}
+
 // Check returns what a token allows, or false if it is not one of the cluster's.
 func (c *Credentials) Check(token string) (Grant, bool) {
 	grant, ok := c.fresh().grants[hashToken(token)]
@@ -164,43 +175,51 @@ func (c *Credentials) fresh() *loaded {
 		return c.current.Load()
 	}
 	defer c.readAt.Store(new(time.Now()))
-	if !slices.Equal(c.stampFiles(), c.current.Load().files) {
-		if next, err := c.read(); err != nil {
-			c.log.Warn("keeping the previous credentials", "err", err)
-		} else {
-			c.current.Store(next)
+	// A file that could not be read may be mended with no change to its size or time.
+	if last := c.current.Load(); last.err != nil || !slices.Equal(c.stampFiles(), last.files) {
+		next := c.read(*last)
+		if c.current.Store(next); next.err != nil {
+			c.log.Warn("keeping the previous credentials", "err", next.err)
 		}
 	}
 	return c.current.Load()
 }
 
-func (c *Credentials) read() (*loaded, error) {
-	files := c.stampFiles()
+// read loads the tokens, the cluster's certificates and the operator's apart, so that a revocation
+// waits for no certificate. Each that cannot be loaded stays as it is in l.
+func (c *Credentials) read(l loaded) *loaded {
+	l.files = c.stampFiles()
+	l.err = errors.Join(c.readCertificates(&l), c.readTokens(&l), c.readPublic(&l))
+	return &l
+}
+
+func (c *Credentials) readCertificates(l *loaded) error {
 	roots, authorities, err := readRoots(c.Path(CAFile))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	peer, err := readKeyPair(c.Path(PeerFile))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := verifyPeer(roots, peer.Leaf); err != nil {
-		return nil, fmt.Errorf("%s: %w", c.Path(PeerFile), err)
+		return fmt.Errorf("%s: %w", c.Path(PeerFile), err)
 	}
+	l.roots, l.authorities, l.peer = roots, authorities, peer
+	return nil
+}
+
+// readTokens takes the valid tokens even from a file that has others, such as those of a later release.
+func (c *Credentials) readTokens(l *loaded) error {
 	grants, err := readGrants(c.Path(TokensFile))
-	if err != nil {
-		return nil, err
+	if _, some := errors.AsType[grantError](err); err != nil && !some {
+		return err
 	}
-	l := &loaded{roots: roots, authorities: authorities, peer: peer, grants: make(map[string]Grant, len(grants)), files: files}
+	l.grants = make(map[string]Grant, len(grants))
 	for _, g := range grants {
 		l.grants[g.Hash] = g
 	}
-	if c.public != nil {
-		if l.public, err = c.public.read(); err != nil {
-			return nil, err
-		}
-	}
-	return l, nil
+	return err
 }
 
 func hashToken(token string) string {

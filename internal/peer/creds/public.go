@@ -18,23 +18,25 @@ func (c *Credentials) ShowClients(files PublicFiles) error {
 		return errors.New("a certificate for clients needs --credentials too")
 	}
 	c.public = &files
-	next, err := c.read()
-	if err != nil {
-		return err
-	}
+	next := c.read(*c.current.Load())
 	c.current.Store(next)
-	return nil
+	return next.err
 }
 
-func (f *PublicFiles) read() (*tls.Certificate, error) {
+func (c *Credentials) readPublic(l *loaded) error {
+	f := c.public
+	if f == nil {
+		return nil
+	}
 	chain, chainErr := textfile.Read(f.Certificate)
 	key, keyErr := textfile.Read(f.Key)
 	if err := errors.Join(chainErr, keyErr); err != nil {
-		return nil, err
+		return err
 	}
 	pair, err := tls.X509KeyPair(chain, key)
 	if err != nil {
-		return nil, fmt.Errorf("%s and %s: %w", f.Certificate, f.Key, err)
+		return fmt.Errorf("%s and %s: %w", f.Certificate, f.Key, err)
 	}
-	return &pair, nil
+	l.public = &pair
+	return nil
 }

@@ -100,6 +100,9 @@ func (a Authority) writeGrants(grants []Grant) error {
 	return writeFile(filepath.Join(a.NodeDir(), TokensFile), append(text, '\n'))
 }
 
+// grantError is a fault in one token of a file. It comes with the file's valid tokens.
+type grantError struct{ error }
+
 func readGrants(path string) ([]Grant, error) {
 	text, err := textfile.Read(path)
 	if err != nil {
@@ -112,12 +115,14 @@ func readGrants(path string) ([]Grant, error) {
 	if file.Version != tokensVersion {
 		return nil, fmt.Errorf("%s has version %d; this release reads %d", path, file.Version, tokensVersion)
 	}
-	for _, g := range file.Tokens {
-		if err := g.validate(); err != nil {
-			return nil, fmt.Errorf("%s: token %s: %w", path, g.ID, err)
+	valid := slices.DeleteFunc(file.Tokens, func(g Grant) bool {
+		invalid := g.validate()
+		if invalid != nil {
+			err = grantError{fmt.Errorf("%s: token %s: %w", path, g.ID, invalid)}
 		}
-	}
-	return file.Tokens, nil
+		return invalid != nil
+	})
+	return valid, err
 }
 
 func (g Grant) validate() error {

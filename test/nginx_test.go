@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -111,6 +112,11 @@ func TestBehindNginx(t *testing.T) {
 		return reply
 	}
 	imported := request(http.MethodPost, "/api/v1/import", &lines)
+	f.must(imported.Body.Close())
+	require.Equal(t, http.StatusNoContent, imported.StatusCode)
+	// A native one is a range of times, and blocks that lie outside it.
+	block := slices.Concat([]byte{0, 0, 0x80, 0}, bytes.Repeat([]byte("m"), 1<<15-1), []byte{1, 0, 0, 0, 10, 2, 2, 2, 1, 0, 3, 3, 64, 0, 0})
+	imported = request(http.MethodPost, "/api/v1/import/native", bytes.NewReader(append(make([]byte, 16), bytes.Repeat(block, 600)...)))
 	f.must(imported.Body.Close())
 	require.Equal(t, http.StatusNoContent, imported.StatusCode)
 	export := func(meanwhile func()) ([]byte, error) {

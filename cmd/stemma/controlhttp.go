@@ -39,7 +39,7 @@ func (c *controlCmd) serveHTTP(ctx context.Context, credentials *creds.Credentia
 	})
 	mux.Handle("GET /-/healthy", api.Probe("healthy", func() error { return nil }))
 	mux.Handle("GET /-/ready", api.Probe("ready", ready))
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 32 << 10}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

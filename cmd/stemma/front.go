@@ -24,11 +24,8 @@ const (
 	drainTimeout = 3 * time.Second
 	// stopTimeout is how long it then takes to close its store.
 	stopTimeout = 30 * time.Second
-	// A client has headerTimeout to send a request's head, and may leave a connection idle for idleTimeout.
-	headerTimeout = 30 * time.Second
-	idleTimeout   = 10 * time.Minute
-	// maxHeaderBytes lets a URL ten times too long reach the query API, whose refusal names its limit.
-	maxHeaderBytes = 12 * prom.MaxRequestBytes
+	// idleTimeout is how long a client may leave a connection idle.
+	idleTimeout = 10 * time.Minute
 )
 
 // frontFlags limit what clients may ask of a node.
@@ -54,7 +51,7 @@ func (c *frontFlags) handler(f front, tenants *limits.Registry) http.Handler {
 	n := f.node
 	return api.New(api.Config{
 		Writer: n.Router, Table: n.Table, Horizon: n.View.Horizon, Tenant: n.View.Tenant, Now: n.View.Clock.Now,
-		Ready: n.Unready, Overloaded: f.guard.Err, Admitter: n.Router, Healthy: n.Unhealthy,
+		Ready: n.Unready, Overloaded: f.guard.Err, Admitter: n.Router, Shares: n.Budget.Shares, Healthy: n.Unhealthy,
 		Reads: prom.New(prom.Config{
 			Reader: n.Reader, Shares: n.Budget.Shares, Now: n.Session.Routes.Now, Version: version(), Limits: queryLimits(tenants),
 			MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics, Log: f.log, SlowAfter: time.Duration(c.SlowQuery),
@@ -83,9 +80,9 @@ func (c *frontFlags) serve(ctx context.Context, f front) error {
 		return err
 	}
 	public := &http.Server{
-		Handler: c.handler(f, tenants), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ConnContext: prom.ConnContext,
-		ErrorLog:    slog.NewLogLogger(f.log.Handler(), slog.LevelDebug),
+		Handler: c.handler(f, tenants), ReadHeaderTimeout: api.HeadTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: api.MaxHeadBytes,
+		ConnContext: prom.ConnContext, ConnState: api.ConnState,
+		ErrorLog: slog.NewLogLogger(f.log.Handler(), slog.LevelDebug),
 	}
 	lasting := context.WithoutCancel(ctx)
 	peering, endPeering := context.WithCancel(lasting)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"strconv"
 
+	"github.com/corvane-telemetry/stemma/internal/api"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
@@ -34,6 +35,7 @@ func (c *nodeCmd) listen(credentials *creds.Credentials) (p ports, err error) {
 	if !public.IP.IsUnspecified() {
 		host = public.IP.String()
 	}
+	p.public = api.LimitHeads(p.public)
 	scheme := "http"
 	if credentials != nil {
 		scheme, p.public = "https", tls.NewListener(p.public, credentials.ServerTLS())

@@ -3,8 +3,6 @@ package api
 import (
 	"context"
 	"time"
-
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // usualRowBytes is about what a row takes of a compressed request.
@@ -58,8 +56,8 @@ func (q *request) endTurn() {
 func (s *server) insistOnTurn(q *request, rows int) error {
 	const pause = 100 * time.Millisecond
 	for s.awaitTurn(q, rows) != nil {
-		if !sched.Sleep(q.Context(), sched.Real, pause) {
-			return q.Context().Err()
+		if err := q.pause(pause); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -21,6 +21,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 // DefaultWriteMemoryBytes is the default of Config.WriteMemoryBytes.
@@ -50,6 +51,8 @@ type Config struct {
 	Overloaded func() error
 	// Admitter, if set, gives each write its turn before it is parsed.
 	Admitter Admitter
+	// Shares, if set, has the processors on which imports are parsed.
+	Shares *pace.Shares
 	// Healthy returns why the node must be restarted, or nil.
 	Healthy func() error
 
@@ -73,30 +76,27 @@ type server struct {
 	Config
 	memory  *memoryBudget
 	lanes   lanes
+	parsers *pace.Places
 	metrics *metrics
 }
 
 // New returns the handler of a node's HTTP port.
 func New(cfg Config) http.Handler {
 	cfg = cfg.withDefaults()
-	s := &server{Config: cfg, memory: newMemoryBudget(cfg.WriteMemoryBytes, cfg.Overloaded), lanes: newLanes()}
+	s := &server{Config: cfg, memory: newMemoryBudget(cfg.WriteMemoryBytes, cfg.Overloaded), lanes: newLanes(), parsers: newParsers(cfg.Shares)}
 	s.metrics = newMetrics(cfg.Metrics, s.memory)
 
 	// A web page must not be able to make an operator's browser change anything.
 	sameOrigin := http.NewCrossOriginProtection().Handler
-	mux := http.NewServeMux()
-	route := func(handler http.Handler, patterns ...string) {
-		for _, pattern := range patterns {
-			mux.Handle(pattern, handler)
-		}
-	}
+	mux := newRouter()
+	route := mux.route
 	write := func(p protocol) http.Handler { return sameOrigin(s.allow(creds.Write, s.writeHandler(p))) }
 
 	// After each path come the ones that Mimir's and Prometheus's clients use.
-	route(write(protocol{"remote_write", s.remoteWrite, replyText}), "/api/v1/write", "/api/v1/push", "/prometheus/api/v1/write")
-	route(write(protocol{"otlp", s.otlp, replyOTLP}), "/otlp/v1/metrics", "/api/v1/otlp/v1/metrics")
-	route(write(protocol{"import", s.importLines, replyText}), "/api/v1/import", "/prometheus/api/v1/import")
-	route(write(protocol{"import", s.importNative, replyText}), "/api/v1/import/native", "/prometheus/api/v1/import/native")
+	mux.routeWrites(write(protocol{"remote_write", s.remoteWrite, replyText}), "/api/v1/write", "/api/v1/push", "/prometheus/api/v1/write")
+	mux.routeWrites(write(protocol{"otlp", s.otlp, replyOTLP}), "/otlp/v1/metrics", "/api/v1/otlp/v1/metrics")
+	mux.routeWrites(write(protocol{"import", s.importLines, replyText}), "/api/v1/import", "/prometheus/api/v1/import")
+	mux.routeWrites(write(protocol{"import", s.importNative, replyText}), "/api/v1/import/native", "/prometheus/api/v1/import/native")
 	route(s.allow(creds.Read, http.HandlerFunc(s.limitsStatus)), "GET /api/v1/status/limits")
 	route(s.allow(creds.Read, cfg.Reads), "/api/v1/")
 	route(s.allow(creds.Read, http.StripPrefix("/prometheus", cfg.Reads)), "/prometheus/api/v1/")

@@ -23,6 +23,10 @@ func (s *server) allow(need creds.Access, next http.Handler) http.Handler {
 		name, denied := s.authorize(r, need)
 		if denied != nil {
 			s.metrics.denied.WithLabelValues(statusLabel(denied.status), string(need)).Inc()
+		} else {
+			denied = acceptHead(r)
+		}
+		if denied != nil {
 			deny(w, r, denied)
 			return
 		}

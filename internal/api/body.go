@@ -9,12 +9,10 @@ import (
 	"net/http"
 	"os"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/klauspost/compress/snappy"
-	"github.com/klauspost/compress/zstd"
 )
 
 // Limits on the body of a remote write or OTLP request.
@@ -28,14 +26,8 @@ const (
 	BodyTimeout = 30 * time.Second
 )
 
-const (
-	// firstReadBytes is the most that a client can reserve without sending it.
-	firstReadBytes = 256 << 10
-	// maxPooledWindowBytes keeps rare, huge zstd decoders from being kept.
-	maxPooledWindowBytes = 8 << 20
-)
-
-var zstdDecoders sync.Pool
+// firstReadBytes is the most that a client can reserve without sending it.
+const firstReadBytes = 256 << 10
 
 // encoding returns the request's Content-Encoding in lower case.
 func (q *request) encoding() string {
@@ -121,43 +113,6 @@ func (q *request) decompressStream(encoding string, compressed io.Reader) (_ io.
 		return q.zstdStream(bufio.NewReader(compressed))
 	}
 	return nil, nil, fail(http.StatusUnsupportedMediaType, "Content-Encoding %.40q is not supported here", encoding)
-}
-
-// zstdStream charges for the window that the first frame declares, and lets no
-// later frame have a larger one.
-func (q *request) zstdStream(compressed *bufio.Reader) (_ io.Reader, done func(), _ error) {
-	var header zstd.Header
-	start, err := compressed.Peek(zstd.HeaderMaxSize)
-	if err != nil && err != io.EOF { // a short body fails below
-		return nil, nil, readFailure("zstd header", err)
-	}
-	if err := header.Decode(start); err != nil {
-		return nil, nil, readFailure("zstd header", err)
-	}
-	window := header.WindowSize
-	if header.SingleSegment {
-		window = header.FrameContentSize
-	}
-	if window = max(window, 1<<20); window > MaxDecodedBytes {
-		return nil, nil, tooLarge("zstd window or decompressed body", MaxDecodedBytes)
-	}
-	memory := 2 * int64(window)
-	if err := q.lease.grow(memory); err != nil {
-		return nil, nil, err
-	}
-	decoder, ok := zstdDecoders.Get().(*zstd.Decoder)
-	if !ok {
-		decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1)) // the option is valid
-	}
-	if err := decoder.ResetWithOptions(compressed, zstd.WithDecoderMaxWindow(window)); err != nil {
-		return nil, nil, readFailure("zstd header", err)
-	}
-	return decoder, func() {
-		q.lease.shrink(memory)
-		if decoder.Reset(nil) == nil && window <= maxPooledWindowBytes {
-			zstdDecoders.Put(decoder)
-		}
-	}, nil
 }
 
 // readAll reads to the end, doubling its buffer up to limit, a power of two.

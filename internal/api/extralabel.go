@@ -13,6 +13,9 @@ func (q *request) readExtraLabels() error {
 	if q.URL.RawQuery == "" {
 		return nil
 	}
+	if err := q.lease.grow(int64(len(q.URL.RawQuery))); err != nil { // it is kept while the request waits
+		return err
+	}
 	params, err := url.ParseQuery(q.URL.RawQuery)
 	if err != nil {
 		return fail(http.StatusBadRequest, "cannot read the URL's parameters: %v", err)

@@ -21,6 +21,8 @@ const (
 	importBatchBytes = 2 << 20
 	// firstLineBytes is the room that an import starts with for a line.
 	firstLineBytes = 64 << 10
+	// rateCheckEvery is how often an import that waits for its tenant's rate asks again, since the limit may have changed.
+	rateCheckEvery = time.Second
 	// allowPartial is the parameter that lets an import take a partial export. An export asks for one by the same name.
 	allowPartial = "partial_response"
 )
@@ -51,13 +53,10 @@ func (s *server) importLines(q *request) error {
 
 // importNative serves /api/v1/import/native.
 func (s *server) importNative(q *request) error {
-	var exported vmnative.Range
+	exported := new(vmnative.Stream)
 	return s.importRecords(q, importFormat{
 		unit: "block", maxBytes: vmnative.MaxRecordBytes, split: vmnative.SplitRecords,
-		begin: func(stream io.Reader) (err error) {
-			exported, err = vmnative.ReadRange(stream)
-			return err
-		},
+		begin:   exported.Begin,
 		collect: func(_ int, record []byte) error { return q.collector.NativeRecord(exported, record) },
 	})
 }
@@ -77,11 +76,14 @@ type importFormat struct {
 // importRecords saves a body's rows as they arrive.
 func (s *server) importRecords(q *request, format importFormat) error {
 	s.beginParsing(q)
-	stream, done, err := q.decompressStream(q.encoding(), patientReader{s, q})
+	cpu := s.processorFor(q)
+	defer cpu.release()
+	decoded, done, err := q.decompressStream(q.encoding(), patientReader{s, q, cpu})
 	if err != nil {
 		return err
 	}
 	defer done()
+	stream := yieldingReader{decoded, cpu}
 	if format.begin != nil {
 		if err := format.begin(stream); err != nil {
 			return readFailure("start of the body", err)
@@ -93,19 +95,21 @@ func (s *server) importRecords(q *request, format importFormat) error {
 	if err != nil {
 		return err
 	}
-	leased := q.lease.bytes
 	var read, saved, pendingBytes, rejected int
 	stopped := func(f *statusError) error { return afterRecord(format.unit, saved, q, f) }
 	for more := true; more; {
 		if more = records.Scan(); more {
 			read++
 			pendingBytes += len(records.Bytes())
-			err = format.collect(read, records.Bytes())
+			if err = cpu.yield(); err == nil {
+				err = format.collect(read, records.Bytes())
+			}
 		}
 		if err == nil && (!more || q.collector.Len() >= importBatchRows || pendingBytes >= importBatchBytes) {
+			cpu.release()
 			rejects := q.collector.Rejects()
 			if err = s.saveAtRate(q, rejects.Len()-rejected); err == nil {
-				q.lease.shrink(q.lease.bytes - leased)
+				q.lease.shrink(q.lease.bytes - q.windowBytes)
 				saved, pendingBytes, rejected = read, 0, rejects.Len()
 			}
 		}
@@ -156,10 +160,8 @@ func (s *server) saveAtRate(q *request, bad int) error {
 			}
 			return s.save(q)
 		}
-		select {
-		case <-q.Context().Done():
-			return q.Context().Err()
-		case <-time.After(wait):
+		if err := q.pause(min(wait, rateCheckEvery)); err != nil {
+			return err
 		}
 	}
 }
@@ -176,16 +178,18 @@ func afterRecord(unit string, record int, q *request, f *statusError) *statusErr
 // patientReader reads a body that may take any time, as long as it keeps coming.
 // Time passes while it waits, so it also renews the rules.
 type patientReader struct {
-	s *server
-	q *request
+	s   *server
+	q   *request
+	cpu *processor
 }
 
 func (r patientReader) Read(buf []byte) (int, error) {
+	r.cpu.release()
 	r.q.setReadDeadline(time.Now().Add(BodyTimeout))
 	n, err := wireReader{r.q.Body}.Read(buf)
 	if err == nil || errors.Is(err, io.EOF) {
 		r.q.setReadDeadline(time.Time{})
 	}
 	r.q.collector.SetRules(r.s.rules(r.q))
-	return n, err
+	return n, cmp.Or(r.cpu.take(), err)
 }

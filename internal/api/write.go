@@ -36,6 +36,7 @@ type request struct {
 	lease       lease
 	lanes       lanes
 	inLane      bool
+	windowBytes int64 // of the lease, for zstd
 	turn        *turn // nil unless it has been admitted
 	quota       limits.Quota
 	extraLabels []labels.Label

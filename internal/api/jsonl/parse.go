@@ -113,6 +113,9 @@ type labelList []labels.Label
 
 // UnmarshalJSON implements [json.Unmarshaler].
 func (list *labelList) UnmarshalJSON(text []byte) error {
+	for _, half := range LoneSurrogates(text) { // the decoder would make U+FFFD of any of them
+		return fmt.Errorf(`a label is not valid UTF-8: \u%04x is half of a character`, half)
+	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	if open, _ := decoder.Token(); open != json.Delim('{') {
 		return errors.New(`"metric" must be an object of labels`)

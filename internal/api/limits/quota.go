@@ -22,6 +22,22 @@ type bucket struct {
 	// spent is the rows missing from a full bucket at the time updated.
 	spent   float64
 	updated time.Time
+	// rate and burst are the limits under which they were spent.
+	rate, burst float64
+}
+
+// advance refills the bucket until now, when these limits hold. Lower ones leave it as full, and
+// any debt as long, as it was: rows that were sent within the old limits are no debt under the new.
+func (b *bucket) advance(now time.Time, rate, burst float64) {
+	if now.Before(b.updated) {
+		return // a request that began earlier, perhaps under earlier limits
+	}
+	b.spent = max(0, b.spent-max(b.rate, rate)*now.Sub(b.updated).Seconds())
+	if b.spent > 0 && (rate != b.rate || burst != b.burst) {
+		debt := max(0, b.spent-b.burst)
+		b.spent = min(b.spent, (b.spent-debt)*burst/b.burst+debt*rate/b.rate)
+	}
+	b.updated, b.rate, b.burst = now, rate, burst
 }
 
 // TakeRows counts rows against the tenant's rate and returns 0. If the tenant
@@ -38,11 +54,9 @@ func (q Quota) TakeRows(rows int) (wait time.Duration) {
 	b := &q.usage.rate
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if elapsed := q.now.Sub(b.updated); elapsed > 0 {
-		b.spent, b.updated = max(0, b.spent-rate*elapsed.Seconds()), q.now
-	}
-	if short := b.spent + 1 - burst; short > 0 {
-		return max(time.Millisecond, time.Duration(short/rate*float64(time.Second)))
+	b.advance(q.now, rate, burst)
+	if short := b.spent + 1 - b.burst; short > 0 {
+		return max(time.Millisecond, time.Duration(short/b.rate*float64(time.Second)))
 	}
 	b.spent += float64(rows)
 	return 0

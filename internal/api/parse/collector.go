@@ -6,6 +6,7 @@
 package parse
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -162,7 +163,7 @@ func (c *Collector) addHistogram(t int64, extra rows.Extra) {
 	} else {
 		err = fitHistogram(extra.FloatHistogram, extra.FloatHistogram.Schema)
 	}
-	if err != nil {
+	if err = cmp.Or(err, extra.CheckZeroThreshold()); err != nil {
 		c.rejectRow(BadHistogram, func() string { return fmt.Sprintf("at %d: %v", t, err) })
 		return
 	}

@@ -1,8 +1,12 @@
 package parse_test
 
 import (
+	"bufio"
+	"bytes"
 	"context"
+	"errors"
 	"math"
+	"os"
 	"slices"
 	"testing"
 
@@ -12,6 +16,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 
 	"github.com/corvane-telemetry/stemma/internal/api/parse"
+	"github.com/corvane-telemetry/stemma/internal/api/vmnative"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 )
@@ -102,6 +107,25 @@ func FuzzOTLP(f *testing.F) {
 		checkParser(t, func(c *parse.Collector, body []byte) error {
 			c.SetRules(parse.Rules{Tenant: "a", MaxTime: 3_600_000})
 			return c.OTLP(context.Background(), body, isJSON)
+		}, body)
+	})
+}
+
+func FuzzNative(f *testing.F) {
+	for _, version := range []string{"1.79", "1.151"} {
+		body, err := os.ReadFile("../vmnative/testdata/" + version + ".bin")
+		require.NoError(f, err)
+		f.Add(body)
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		checkParser(t, func(c *parse.Collector, body []byte) error {
+			stream, exported := bytes.NewReader(body), new(vmnative.Stream)
+			err := exported.Begin(stream)
+			records := bufio.NewScanner(stream)
+			for records.Split(vmnative.SplitRecords); err == nil && c.Len() < 1000 && records.Scan(); {
+				err = c.NativeRecord(exported, records.Bytes())
+			}
+			return errors.Join(err, records.Err())
 		}, body)
 	})
 }

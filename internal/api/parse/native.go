@@ -5,7 +5,7 @@ import (
 )
 
 // NativeRecord collects the rows of one record of VictoriaMetrics' binary export.
-func (c *Collector) NativeRecord(exported vmnative.Range, record []byte) error {
+func (c *Collector) NativeRecord(exported *vmnative.Stream, record []byte) error {
 	if c.charge(lineMemoryFactor * len(record)); c.err != nil {
 		return c.err
 	}

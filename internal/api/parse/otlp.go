@@ -1,26 +1,12 @@
 package parse
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
-)
 
-const (
-	// maxOTLPDepth bounds the nesting of messages, which the decoder follows
-	// by recursion.
-	maxOTLPDepth = 64
-	// What the decoder may allocate for one message: down to a data point, and
-	// below that, where there are only attributes.
-	otlpPointDepth       = 4
-	otlpPointMemoryBytes = 256
-	otlpFieldMemoryBytes = 64
-	// otlpMemoryFactor, per byte of the body, covers strings and packed numbers.
-	otlpMemoryFactor = 8
+	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
 )
 
 // OTLP collects the rows of an OTLP metrics request, in JSON or protobuf.
@@ -28,11 +14,12 @@ func (c *Collector) OTLP(ctx context.Context, body []byte, isJSON bool) error {
 	request := pmetricotlp.NewExportRequest()
 	decode, estimate := request.UnmarshalProto, protobufMemory
 	if isJSON {
-		decode, estimate = request.UnmarshalJSON, jsonMemory
+		decode = func(body []byte) error { return request.UnmarshalJSON(keepLoneSurrogates(body)) }
+		estimate = jsonMemory
 	}
 	memory, err := estimate(body)
 	if err == nil {
-		if c.charge(memory + otlpMemoryFactor*len(body)); c.err != nil {
+		if c.charge(memory); c.err != nil {
 			return c.err
 		}
 		err = decode(body)
@@ -48,36 +35,17 @@ func (c *Collector) OTLP(ctx context.Context, body []byte, isJSON bool) error {
 	return c.finish()
 }
 
-// protobufMemory bounds what decoding allocates for messages, which is up to a
-// hundred times their size. It needs no schema: whatever could be a message is
-// counted as one.
-func protobufMemory(body []byte) (int, error) {
-	memory, tooDeep := 0, false
-	var walk func(buf []byte, depth int)
-	walk = func(buf []byte, depth int) {
-		tooDeep = tooDeep || depth > maxOTLPDepth
-		for m := (message{rest: buf}); !tooDeep && m.next(); {
-			if m.tag&7 != wireBytes {
-				continue
-			}
-			if depth <= otlpPointDepth {
-				memory += otlpPointMemoryBytes
-			} else {
-				memory += otlpFieldMemoryBytes
-			}
-			walk(m.bytes, depth+1)
-		}
+// keepLoneSurrogates replaces each escape of half a character by the bytes that it stands for. They are not UTF-8, so
+// only its series is rejected. The decoder would put U+FFFD for every one, which makes one series of several.
+func keepLoneSurrogates(text []byte) []byte {
+	var kept []byte
+	from := 0
+	for at, half := range jsonl.LoneSurrogates(text) {
+		kept = append(append(kept, text[from:at]...), 0xed, 0x80|byte(half>>6)&0x3f, 0x80|byte(half)&0x3f)
+		from = at + jsonl.EscapeBytes
 	}
-	if walk(body, 0); tooDeep {
-		return 0, fmt.Errorf("messages are nested past the limit of %d", maxOTLPDepth)
+	if kept == nil {
+		return text
 	}
-	return memory, nil
-}
-
-// jsonMemory is protobufMemory for JSON, where validating bounds the nesting.
-func jsonMemory(body []byte) (int, error) {
-	if !json.Valid(body) {
-		return 0, errors.New("the body is not valid JSON")
-	}
-	return otlpPointMemoryBytes * bytes.Count(body, []byte("{")), nil
+	return append(kept, text[from:]...)
 }

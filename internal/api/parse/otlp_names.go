@@ -2,6 +2,7 @@ package parse
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"unicode"
@@ -69,12 +70,27 @@ func (t *translator) labelName(key string) string {
 // sortedAttributes appends the attributes that have a value to buf, in the order of their keys.
 func sortedAttributes(buf []labels.Label, attributes pcommon.Map) []labels.Label {
 	for key, value := range attributes.All() {
-		if text := value.AsString(); text != "" {
+		if text := attributeText(value); text != "" {
 			buf = append(buf, labels.Label{Name: key, Value: text})
 		}
 	}
 	slices.SortFunc(buf, func(a, b labels.Label) int { return cmp.Or(byName(a, b), strings.Compare(a.Value, b.Value)) })
 	return buf
+}
+
+// attributeText returns a value as text. A list or a map is JSON, unless that would lose what tells it from others:
+// bytes that are not UTF-8, which then get its series rejected, or everything, beside a NaN or an infinity.
+func attributeText(value pcommon.Value) string {
+	text := value.AsString()
+	if kind := value.Type(); kind != pcommon.ValueTypeSlice && kind != pcommon.ValueTypeMap {
+		return text
+	}
+	if text == "" || strings.Contains(text, `\ufffd`) {
+		if raw := fmt.Sprint(value.AsRaw()); text == "" || !utf8.ValidString(raw) {
+			return raw
+		}
+	}
+	return text
 }
 
 func byName(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -77,14 +78,20 @@ func describeResource(attributes pcommon.Map) (identity, description []labels.La
 		return value
 	}
 	job := take("service.name")
-	if job != "" {
+	if name := job; name != "" {
+		first := name
 		if namespace := take("service.namespace"); namespace != "" {
-			job = namespace + "/" + job
+			first, job = namespace, namespace+"/"+name
+		}
+		// The job's first slash is taken for the end of a namespace. If it is not, the name tells this service from that one.
+		if strings.Contains(first, "/") {
+			description = append(description, labels.Label{Name: "service.name", Value: name})
+			slices.SortStableFunc(description, byName)
 		}
 	}
 	identity = []labels.Label{{Name: "job", Value: job}, {Name: "instance", Value: take("service.instance.id")}}
 	if host, ok := attributes.Get("host.name"); ok {
-		identity = append(identity, labels.Label{Name: "host_name", Value: host.AsString()})
+		identity = append(identity, labels.Label{Name: "host_name", Value: attributeText(host)})
 	}
 	if len(description) > 0 {
 		identity = append(identity, labels.Label{Name: resourceLabel, Value: fingerprint(description)})

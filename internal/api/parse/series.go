@@ -42,12 +42,18 @@ func (c *Collector) startRaw(fields []byte) {
 
 // startSeries starts the series with the labels in c.pairs, and the extra ones.
 func (c *Collector) startSeries() {
-	for _, extra := range c.extraLabels {
-		if c.labelsOverflow() {
-			break // some labels were left out, so the series must stay too large to be accepted
+	// After an overflow some labels were left out, so the series must stay too large to be accepted.
+	if len(c.extraLabels) > 0 && !c.labelsOverflow() {
+		c.pairs = slices.DeleteFunc(c.pairs, func(l labels.Label) bool {
+			replaced := slices.ContainsFunc(c.extraLabels, func(extra labels.Label) bool { return extra.Name == l.Name })
+			if replaced {
+				c.pairBytes -= labelBytes(l.Name, l.Value)
+			}
+			return replaced
+		})
+		for _, extra := range c.extraLabels {
+			c.addLabel(extra.Name, extra.Value)
 		}
-		c.pairs = slices.DeleteFunc(c.pairs, func(l labels.Label) bool { return l.Name == extra.Name })
-		c.addLabel(extra.Name, extra.Value)
 	}
 	c.pending.push(c.encodePairs(), false)
 }
@@ -186,8 +192,10 @@ func (c *Collector) addLabel(name, value string) {
 	}
 	name, value = name[:min(len(name), MaxLabelsBytes)], value[:min(len(value), MaxLabelsBytes)]
 	c.pairs = append(c.pairs, labels.Label{Name: name, Value: value})
-	c.pairBytes += labelOverheadBytes + len(name) + len(value)
+	c.pairBytes += labelBytes(name, value)
 }
+
+func labelBytes(name, value string) int { return labelOverheadBytes + len(name) + len(value) }
 
 // labelsOverflow reports whether c.pairs is already over the limit for one series.
 func (c *Collector) labelsOverflow() bool { return c.pairBytes > MaxLabelsBytes }

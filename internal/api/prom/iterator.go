@@ -1,10 +1,12 @@
 package prom
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -13,7 +15,8 @@ import (
 // iterator implements chunkenc.Iterator over samples with one value per time.
 type iterator struct {
 	rows.Samples
-	at int
+	labels labels.Labels
+	at     int
 	// extra is the decoded form of encoded, the extra of the current sample.
 	extra   rows.Extra
 	encoded string
@@ -45,7 +48,9 @@ func (it *iterator) arrive() chunkenc.ValueType {
 	}
 	if it.Extras[it.at] != it.encoded {
 		it.encoded = it.Extras[it.at]
-		it.extra, it.err = rows.DecodeExtra(it.encoded)
+		if it.extra, it.err = rows.DecodeExtra(it.encoded); it.extra.CheckZeroThreshold() != nil {
+			it.err = fmt.Errorf("%s at %d ms: %w", it.labels, it.AtT(), rows.ErrNaNThreshold)
+		}
 	}
 	switch {
 	case it.err != nil:

@@ -150,6 +150,6 @@ func (s *series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	if !ok {
 		it = new(iterator)
 	}
-	*it = iterator{Samples: *s.samples, at: -1}
+	*it = iterator{Samples: *s.samples, labels: s.labels, at: -1}
 	return it
 }

@@ -59,7 +59,7 @@ func (s *lineStream) send(text []byte) error {
 
 // resetOnClose sets whether the kernel resets the connection when it is closed, if the protocol needs that.
 func (s *lineStream) resetOnClose(reset bool) {
-	socket, ok := s.r.Context().Value(socketKey{}).(*net.TCPConn)
+	socket, ok := Socket(s.r.Context()).(interface{ SetLinger(seconds int) error })
 	if !ok || s.r.ProtoAtLeast(1, 1) {
 		return
 	}
@@ -74,10 +74,15 @@ type socketKey struct{}
 
 // ConnContext is for the field of that name in an http.Server. It lets an export reach its socket.
 func ConnContext(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, socketKey{}, BeneathTLS(conn))
+}
+
+// BeneathTLS returns the connection that carries conn, which may be conn itself.
+func BeneathTLS(conn net.Conn) net.Conn {
 	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
+		return secure.NetConn()
 	}
-	return context.WithValue(ctx, socketKey{}, conn)
+	return conn
 }
 
 // Socket returns the connection that ConnContext has put in a request's context, beneath any TLS, or nil.

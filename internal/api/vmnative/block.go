@@ -10,8 +10,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
 
-// maxBlockRows is the most rows that VictoriaMetrics accepts in a block.
-const maxBlockRows = 16 << 10
+const (
+	// maxBlockRows is the most rows that VictoriaMetrics accepts in a block.
+	maxBlockRows = 16 << 10
+	// fullPrecision is the bits of precision with which nothing is rounded.
+	fullPrecision = 64
+)
 
 // layout is the fields of a block. Those in brackets are not in the old one.
 //
@@ -21,7 +25,8 @@ const maxBlockRows = 16 << 10
 type layout uint8
 
 const (
-	currentLayout layout = iota
+	unknownLayout layout = iota
+	currentLayout
 	oldLayout
 )
 
@@ -38,7 +43,7 @@ const (
 // The options are valid.
 var unzstd, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(8<<20), zstd.WithDecoderLowmem(true))
 
-func (r Range) parseBlock(block []byte, l layout) (samples rows.Samples, _ error) {
+func (s *Stream) parseBlock(block []byte, l layout) (samples rows.Samples, _ error) {
 	d := fields.Cursor{Rest: block}
 	firstTime, lastTime := d.Varint(), int64(math.MaxInt64)
 	if l == currentLayout {
@@ -46,23 +51,37 @@ func (r Range) parseBlock(block []byte, l layout) (samples rows.Samples, _ error
 	}
 	// The three small fields are below 128, and so read as varints.
 	firstValue, count, power, timeCoding, valueCoding := d.Varint(), d.Uvarint(), d.Varint(), d.Uvarint(), d.Uvarint()
+	precision := uint64(fullPrecision)
 	if l == currentLayout {
-		d.Uvarint()
+		precision = d.Uvarint()
 	}
 	timeBytes, valueBytes := d.Sized(), d.Sized()
-	if d.Failed || len(d.Rest) > 0 || count == 0 || count > maxBlockRows || lastTime < firstTime {
+	if d.Failed || len(d.Rest) > 0 || count == 0 || count > maxBlockRows || lastTime < firstTime || precision == 0 || precision > fullPrecision {
 		return samples, errNotNative
 	}
 	times, values := column(timeBytes, timeCoding, firstTime, int(count)), column(valueBytes, valueCoding, firstValue, int(count))
 	if times == nil || values == nil {
 		return samples, errNotNative
 	}
+	if precision < fullPrecision {
+		fitTimes(times, lastTime)
+	} else if l == currentLayout && times[count-1] != lastTime {
+		return samples, errNotNative
+	}
 	for i, t := range times {
-		if t = min(t, lastTime); r.MinTime <= t && t <= r.MaxTime { // reduced precision may overshoot
+		if s.minTime <= t && t <= s.maxTime {
 			samples.Append(t, floatBits(values[i], int(power)), "")
 		}
 	}
 	return samples, nil
+}
+
+// fitTimes makes rounded times rise and end at last, as VictoriaMetrics does when it reads them.
+func fitTimes(times []int64, last int64) {
+	for i := 1; i < len(times); i++ {
+		times[i] = min(max(times[i], times[i-1]), last)
+	}
+	times[len(times)-1] = last
 }
 
 // column returns a column's numbers, or nil if it is malformed.

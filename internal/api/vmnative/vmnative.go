@@ -24,19 +24,28 @@ const (
 	MaxRecordBytes = 2 * (lengthBytes + maxFieldBytes)
 )
 
-var errNotNative = errors.New("it is not a native export of VictoriaMetrics, or is damaged")
+var (
+	errNotNative = errors.New("it is not a native export of VictoriaMetrics, or is damaged")
+	errAmbiguous = errors.New("its first block can be read both as VictoriaMetrics wrote blocks before 1.82 and as it has since: export these series as JSON lines")
+)
 
-// Range is the inclusive times that were exported.
-type Range struct{ MinTime, MaxTime int64 }
+// Stream is what is known of one export.
+type Stream struct {
+	// minTime and maxTime are the inclusive times that were exported.
+	minTime, maxTime int64
+	// VictoriaMetrics 1.82 added fields to a block, and nothing says which layout a stream has. Its first block settles that.
+	layout layout
+}
 
-// ReadRange reads the start of a stream.
-func ReadRange(stream io.Reader) (Range, error) {
+// Begin reads the start of a stream.
+func (s *Stream) Begin(stream io.Reader) error {
 	var zigzag [2]uint64
 	if err := binary.Read(stream, binary.BigEndian, &zigzag); err != nil {
-		return Range{}, err
+		return err
 	}
 	signed := func(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
-	return Range{signed(zigzag[0]), signed(zigzag[1])}, nil
+	s.minTime, s.maxTime = signed(zigzag[0]), signed(zigzag[1])
+	return nil
 }
 
 // SplitRecords is a bufio.SplitFunc for the rest of a stream.
@@ -59,19 +68,33 @@ func SplitRecords(data []byte, atEOF bool) (advance int, record []byte, err erro
 }
 
 // Parse returns the labels and rows of a record from SplitRecords. The labels have not been validated.
-func (r Range) Parse(record []byte) ([]labels.Label, rows.Samples, error) {
+func (s *Stream) Parse(record []byte) ([]labels.Label, rows.Samples, error) {
 	end := lengthBytes + binary.BigEndian.Uint32(record)
 	set, err := parseLabels(string(record[lengthBytes:end]))
 	if err != nil {
 		return nil, rows.Samples{}, err
 	}
-	// VictoriaMetrics 1.82 added fields to a block, and nothing says which layout one has.
 	block := record[end+lengthBytes:]
-	samples, err := r.parseBlock(block, currentLayout)
-	if err != nil {
-		samples, err = r.parseBlock(block, oldLayout)
+	if s.layout == unknownLayout {
+		if s.layout, err = s.layoutOf(block); err != nil {
+			return nil, rows.Samples{}, err
+		}
 	}
+	samples, err := s.parseBlock(block, s.layout)
 	return set, samples, err
+}
+
+// layoutOf returns the only layout in which a block can be read.
+func (s *Stream) layoutOf(block []byte) (layout, error) {
+	_, notCurrent := s.parseBlock(block, currentLayout)
+	switch _, notOld := s.parseBlock(block, oldLayout); {
+	case notCurrent == nil && notOld == nil:
+		return unknownLayout, errAmbiguous
+	case notCurrent == nil:
+		return currentLayout, nil
+	default:
+		return oldLayout, notOld
+	}
 }
 
 var unescape = strings.NewReplacer("\x000", "\x00", "\x001", "\x01", "\x002", "\x02")

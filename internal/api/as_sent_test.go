@@ -1,0 +1,154 @@
+package api_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
+
+	"github.com/corvane-telemetry/stemma/internal/api"
+	"github.com/corvane-telemetry/stemma/internal/api/parse"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
+)
+
+// labelValues returns a label's value in each saved row of a metric.
+func (f *front) labelValues(metric, label string) (values []string) {
+	for _, r := range f.saved {
+		if set := rows.DecodeLabels(r.Labels); set.Get(rows.MetricName) == metric {
+			values = append(values, set.Get(label))
+		}
+	}
+	return values
+}
+
+func TestHalfOfACharacterRejectsOnlyItsSeries(t *testing.T) {
+	texts := []string{`caf\udce9`, `caf\udce8`, `\ud83d`, `\ud83d\ud83d\ude00`, `\ud83d\ude00`, `\\udce9`, `\ufffd`}
+	good := []string{"\U0001f600", `\udce9`, "\ufffd"}
+	each := func(format, separator string) string {
+		var all []string
+		for _, text := range texts {
+			all = append(all, fmt.Sprintf(format, now, text))
+		}
+		return strings.Join(all, separator)
+	}
+	f := newFront(api.Config{})
+	lines := each(`{"values":[7],"timestamps":[%d],"metric":{"__name__":"files","dir":"%s"}}`, "\n")
+	requireReply(t, f.post("/api/v1/import", []byte(lines)), http.StatusBadRequest, "rejected 4", `\udce9 is half of a character`)
+	require.Equal(t, good, f.labelValues("files", "dir"))
+
+	for _, value := range []string{`{"stringValue":"%s"}`, `{"arrayValue":{"values":[{"stringValue":"%s"}]}}`} {
+		f = newFront(api.Config{})
+		points := each(`{"asInt":"7","timeUnixNano":"%d000000","attributes":[{"key":"dir","value":`+value+`}]}`, ",")
+		body := `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"files","gauge":{"dataPoints":[` + points + `]}}]}]}]}`
+		requireReply(t, f.post("/otlp/v1/metrics", []byte(body), "Content-Type", "application/json"), http.StatusOK, "bad_labels: 4")
+		require.Len(t, f.saved, len(good))
+	}
+}
+
+func (f *front) postOTLP(t *testing.T, all pmetric.Metrics) {
+	body, err := pmetricotlp.NewExportRequestFromMetrics(all).MarshalProto()
+	require.NoError(t, err)
+	requireReply(t, f.post("/otlp/v1/metrics", body, "Content-Type", "application/x-protobuf"), http.StatusOK)
+}
+
+func TestServicesWithOneJobAreDifferentSeries(t *testing.T) {
+	all, f := pmetric.NewMetrics(), newFront(api.Config{})
+	for _, service := range [][2]string{{"a", "b/c"}, {"a/b", "c"}, {"", "a/b/c"}} {
+		addGauge(newScope(all, "service.namespace", service[0], "service.name", service[1]), "queued")
+	}
+	f.postOTLP(t, all)
+	require.Equal(t, row(now, "queued", "job", "a/b/c"), f.saved[0], "the usual reading keeps its labels")
+	require.Equal(t, slices.Repeat([]string{"a/b/c"}, 3), f.labelValues("queued", "job"))
+	require.Len(t, slices.Compact(f.labelValues("queued", "otel_resource")), 3)
+}
+
+func TestListsThatJSONCannotHoldAreDifferentSeries(t *testing.T) {
+	all, f := pmetric.NewMetrics(), newFront(api.Config{})
+	for _, from := range []float64{1, 2} {
+		require.NoError(t, addGauge(newScope(all), "queued").Attributes().PutEmptySlice("range").FromRaw([]any{from, math.Inf(1)}))
+	}
+	f.postOTLP(t, all)
+	require.Equal(t, []string{"[1 +Inf]", "[2 +Inf]"}, f.labelValues("queued", "range"))
+}
+
+func TestEveryExtraLabelIsAppliedOrTheSeriesRefused(t *testing.T) {
+	f := newFront(api.Config{})
+	for spare := range 100 {
+		long := strings.Repeat("x", parse.MaxLabelsBytes-spare)
+		f.post("/api/v1/write?extra_label=env=prod&extra_label=customer=alice", v1(t, one(now, "up", "customer", "bob", "env", long)))
+	}
+	require.Equal(t, []string{"alice"}, slices.Compact(f.labelValues("up", "customer")))
+}
+
+func TestAHistogramWithANaNThresholdIsRejected(t *testing.T) {
+	f, series := newFront(api.Config{}), one(now, "h")
+	h := &histogram.Histogram{ZeroThreshold: math.NaN()}
+	series.Samples, series.Histograms = nil, []prompb.Histogram{prompb.FromIntHistogram(now, h), prompb.FromFloatHistogram(now-1, h.ToFloat(nil))}
+	requireReply(t, f.write(v1(t, series)), http.StatusBadRequest, "bad_histogram: 2", "zero threshold is NaN")
+	require.Empty(t, f.saved)
+}
+
+func varints(numbers ...int64) (encoded []byte) {
+	for _, n := range numbers {
+		encoded = binary.AppendVarint(encoded, n)
+	}
+	return encoded
+}
+
+func sized(field []byte) []byte { return append([]byte{byte(len(field))}, field...) }
+
+// nativeStream is an export of all times, with blocks of the series "size".
+func nativeStream(blocks ...[]byte) []byte {
+	stream := binary.BigEndian.AppendUint64(make([]byte, 8), uint64(2*now))
+	for _, block := range blocks {
+		for _, field := range [][]byte{[]byte("size\x01"), block} {
+			stream = append(binary.BigEndian.AppendUint32(stream, uint32(len(field))), field...)
+		}
+	}
+	return stream
+}
+
+func TestANativeBlockIsReadInOneLayoutOrRefused(t *testing.T) {
+	const first, oneDelta, constant, deltasOfDeltas, deltas = now - 100_000, 2, 3, 5, 6
+	rowsAt := func(value float64, offsets ...int64) (want []rowstest.Row) {
+		for _, offset := range offsets {
+			r := row(first+offset, "size")
+			r.Value = math.Float64bits(value)
+			want = append(want, r)
+		}
+		return want
+	}
+	// Its value can pass for the last time, which only the current layout has.
+	old := slices.Concat(varints(first, 4000000002048), []byte{4}, varints(1), []byte{deltasOfDeltas, constant}, sized(varints(15000, 0, -1)), sized(nil))
+	rounded := slices.Concat(varints(first, first+30, 7), []byte{4}, varints(0), []byte{deltas, constant, 4}, sized(varints(16, -2, 14)), sized(nil))
+	// As an old block it has four rows, whose times take the six bytes from the precision on.
+	ambiguous := slices.Concat(varints(first, first+1<<21, 2), []byte{2}, varints(-3), []byte{oneDelta, deltas, 64}, sized(varints(1<<21)), sized(varints(1)))
+	for name, c := range map[string]struct {
+		stream  []byte
+		want    []rowstest.Row
+		refusal string
+	}{
+		"old":       {nativeStream(old), rowsAt(40000000020480, 0, 15000, 30000, 44999), ""},
+		"rounded":   {nativeStream(rounded), rowsAt(7, 0, 16, 16, 30), ""},
+		"mixed":     {nativeStream(rounded, old), nil, "or is damaged"},
+		"ambiguous": {nativeStream(ambiguous), nil, "can be read both"},
+	} {
+		f := newFront(api.Config{})
+		if w := f.post(nativePath, c.stream); c.refusal == "" {
+			requireReply(t, w, http.StatusNoContent)
+		} else {
+			requireReply(t, w, http.StatusBadRequest, c.refusal)
+		}
+		require.Equal(t, c.want, f.saved, name)
+	}
+}

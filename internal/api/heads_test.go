@@ -1,0 +1,99 @@
+package api_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/api"
+	"github.com/corvane-telemetry/stemma/internal/api/prom"
+)
+
+// serve serves a handler as a node does, and returns the address.
+func serve(t *testing.T, handler http.Handler) string {
+	server := httptest.NewUnstartedServer(handler)
+	server.Listener = api.LimitHeads(server.Listener)
+	server.Config.ConnContext, server.Config.ConnState, server.Config.MaxHeaderBytes = prom.ConnContext, api.ConnState, api.MaxHeadBytes
+	go func() { _ = server.Config.Serve(server.Listener) }()
+	t.Cleanup(func() { _ = server.Config.Close() })
+	return server.Listener.Addr().String()
+}
+
+func dial(t *testing.T, address string) net.Conn {
+	conn, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	return conn
+}
+
+func readReply(t *testing.T, replies *bufio.Reader) (status int, text string) {
+	reply, err := http.ReadResponse(replies, nil)
+	require.NoError(t, err)
+	defer reply.Body.Close()
+	body, err := io.ReadAll(reply.Body)
+	require.NoError(t, err)
+	require.Less(t, len(reply.Header.Get("Location")), 3500, "nginx takes headers of up to 4 KiB")
+	return reply.StatusCode, string(body)
+}
+
+func TestOnlyOneVeryLongHeadIsHeldBeforeItsRequestIsLetIn(t *testing.T) {
+	address := serve(t, newFront(api.Config{}).handler)
+	long := "GET /api/v1/query?query=" + strings.Repeat("a", 1<<20) + " HTTP/1.1\r\nHost: n\r\n"
+	// This one is refused, and keeps its head while the node waits for more of a body that it drips.
+	holder, waiter, short := dial(t, address), dial(t, address), dial(t, address)
+	_, err := io.WriteString(holder, long+"Content-Length: 60000000\r\n\r\n"+strings.Repeat("a", 30<<20))
+	require.NoError(t, err) // no buffer takes so much, so the node has read the head
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(time.Millisecond) {
+			_, err = holder.Write(make([]byte, 4<<10))
+		}
+	}()
+	go func() { _, _ = io.WriteString(waiter, long+"\r\n") }()
+	_, err = io.WriteString(short, "GET /-/ready?"+strings.Repeat("a", prom.MaxRequestBytes)+" HTTP/1.1\r\nHost: n\r\n\r\n")
+	require.NoError(t, err)
+	status, _ := readReply(t, bufio.NewReader(short))
+	require.Equal(t, http.StatusOK, status)
+
+	require.NoError(t, waiter.SetReadDeadline(time.Now().Add(200*time.Millisecond)))
+	_, err = waiter.Read(make([]byte, 1))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.NoError(t, holder.Close())
+	require.NoError(t, waiter.SetReadDeadline(time.Now().Add(time.Minute)))
+	status, text := readReply(t, bufio.NewReader(waiter))
+	require.Equal(t, http.StatusRequestEntityTooLarge, status, text)
+}
+
+func TestNoReplyLooksLikeABrokenNodeToAProxy(t *testing.T) {
+	conn := dial(t, serve(t, newFront(api.Config{}).handler))
+	replies, long := bufio.NewReader(conn), "?"+strings.Repeat("a", 5000)
+	for _, c := range []struct {
+		target, header string
+		status         int
+	}{
+		{"//api/v1/write", "", http.StatusTemporaryRedirect},
+		{"//api/v1/query" + long, "", http.StatusNotFound},
+		{"/api/./v1/query" + long, "", http.StatusNotFound},
+		{"//" + long, "", http.StatusNotFound},
+		{"/api/v1" + long, "", http.StatusNotFound},
+		{"/admin" + long, "", http.StatusNotFound},
+		{"/nothing", "", http.StatusNotFound},
+		{"/-/ready", "", http.StatusMethodNotAllowed},
+		{"/api/v1/write", strings.Repeat("a:\r\n", 10_000), http.StatusRequestHeaderFieldsTooLarge},
+	} {
+		const size = 8 << 20
+		_, err := fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: n\r\n%sContent-Length: %d\r\n\r\n%s", c.target, c.header, size, make([]byte, size))
+		require.NoError(t, err, "%.30s", c.target)
+		status, _ := readReply(t, replies)
+		require.Equal(t, c.status, status, "%.30s", c.target)
+	}
+}

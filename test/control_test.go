@@ -133,7 +133,7 @@ func (p *plane) awaitMembers() {
 	p.commit(1)
 	require.NoError(p.t, harness.Await(p.ctx, "voting members", 10*time.Millisecond, func(context.Context) error {
 		for _, process := range p.all {
-			if _, err := os.Stat(filepath.Join(process.Dir, "etcd-kept")); err == nil && process.Pid() != 0 {
+			if _, err := os.Stat(filepath.Join(process.Dir, "etcd-earlier")); err == nil && process.Pid() != 0 {
 				return errors.New(process.ID + " is still joining")
 			}
 		}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
@@ -25,12 +27,15 @@ const (
 	tenantPrefix = "tenant/"
 
 	valueMagic = "STMC"
-	// Version 1 lacks the shelves and the committed time. Its other fields mean the same.
-	oldestVersion, formatVersion = 1, 2
+	// Version 1 lacks the shelves and the committed time, and version 2 the digest. Their other fields mean the same.
+	digestVersion, formatVersion = 3, 3
 
 	headerBytes   = len(valueMagic) + 1
 	checksumBytes = 8
 )
+
+// ErrLaterVersion says that a value is intact, and was written by a later release.
+var ErrLaterVersion = errors.New("a later release wrote it")
 
 // An operator's reason for a loss may be any bytes.
 var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
@@ -48,8 +53,19 @@ func encodeEntry(key string, v any) Entry {
 	return Entry{key, binary.LittleEndian.AppendUint64(value, xxh3.HashSeed(value, xxh3.HashString(key)))}
 }
 
+func versionOf(e Entry) byte { return e.Value[len(valueMagic)] }
+
 // decodeEntry returns a *head, a *nodeEntry, a *quorum.Record, a *quorum.Shelf or a *tenant.Rule.
 func decodeEntry(e Entry) (any, error) {
+	end := len(e.Value) - checksumBytes
+	switch {
+	case end < headerBytes || string(e.Value[:len(valueMagic)]) != valueMagic:
+		return nil, errors.New("bad magic")
+	case binary.LittleEndian.Uint64(e.Value[end:]) != xxh3.HashSeed(e.Value[:end], xxh3.HashString(e.Key)):
+		return nil, errors.New("bad checksum")
+	case versionOf(e) > formatVersion:
+		return nil, fmt.Errorf("%w, in version %d; this one reads up to %d", ErrLaterVersion, versionOf(e), formatVersion)
+	}
 	var v any
 	switch {
 	case e.Key == headKey:
@@ -65,16 +81,24 @@ func decodeEntry(e Entry) (any, error) {
 	default:
 		return nil, errors.New("unknown key")
 	}
-	end := len(e.Value) - checksumBytes
-	switch {
-	case end < headerBytes || string(e.Value[:len(valueMagic)]) != valueMagic:
-		return nil, errors.New("bad magic")
-	case binary.LittleEndian.Uint64(e.Value[end:]) != xxh3.HashSeed(e.Value[:end], xxh3.HashString(e.Key)):
-		return nil, errors.New("bad checksum")
-	case e.Value[len(valueMagic)] < oldestVersion || e.Value[len(valueMagic)] > formatVersion:
-		return nil, fmt.Errorf("version %d; this release reads up to %d", e.Value[len(valueMagic)], formatVersion)
-	}
 	return v, decoding.Unmarshal(e.Value[headerBytes:end], v)
+}
+
+// finish returns the entries to commit and the state that they make. It brings sums up to date with them.
+func (d *draft) finish(sums *checksums) ([]Entry, *state) {
+	var entries []Entry
+	for _, key := range slices.Sorted(maps.Keys(d.writes)) {
+		if v := d.writes[key]; v != nil {
+			entries = append(entries, encodeEntry(key, v))
+		} else {
+			entries = append(entries, Entry{Key: key})
+		}
+	}
+	sums.apply(entries)
+	d.Digest = sums.digest
+	first := encodeEntry(headKey, d.head)
+	d.guard = first.Value
+	return slices.Insert(entries, 0, first), new(d.state)
 }
 
 // decodeState rebuilds the state from all of a KV's entries, which are sorted by key.
@@ -108,6 +132,10 @@ func decodeState(entries []Entry) (*state, error) {
 	}
 	if len(s.shelves) > 0 && !s.shelves.Keys().Covers(extent.All) {
 		return nil, errors.New("control's shelves do not tile the keys")
+	}
+	hasDigest := slices.ContainsFunc(entries, func(e Entry) bool { return versionOf(e) >= digestVersion })
+	if hasDigest && checksumsOf(entries).digest != s.Digest {
+		return nil, errors.New("control's entries are not those that its head was written with")
 	}
 	s.index(table)
 	return s, nil
@@ -146,6 +174,9 @@ func Dump(w io.Writer, entries []Entry) error {
 		} else if _, err := fmt.Fprintf(w, "%s %s\n", e.Key, text); err != nil {
 			return err
 		}
+	}
+	if damage == nil {
+		_, damage = decodeState(entries)
 	}
 	return damage
 }

@@ -24,7 +24,7 @@ func formed(nodes int) *draft {
 }
 
 func stored(t testing.TB, d *draft) []Entry {
-	entries, _ := d.finish()
+	entries, _ := d.finish(checksumsOf(nil))
 	sorted, err := NewMemoryKV(entries...).Load(t.Context())
 	require.NoError(t, err)
 	return sorted

@@ -39,6 +39,8 @@ type head struct {
 	TenantsBase    quorum.Epoch `cbor:"31,keyasint,omitempty"`
 	// Waited counts the time for which most machines have confirmed the time, while any tenant had a rule.
 	Waited time.Duration `cbor:"32,keyasint,omitempty"`
+	// Digest covers every other entry. See checksums.
+	Digest uint64 `cbor:"40,keyasint,omitempty"`
 }
 
 // nodeEntry is what control keeps of a node and its latest start.
@@ -215,18 +217,4 @@ func (d *draft) found(records []*quorum.Record) {
 	for _, id := range d.ids {
 		d.told[id] = true
 	}
-}
-
-// finish returns the entries to commit and the state that they make.
-func (d *draft) finish() ([]Entry, *state) {
-	entries := []Entry{encodeEntry(headKey, d.head)}
-	d.guard = entries[0].Value
-	for _, key := range slices.Sorted(maps.Keys(d.writes)) {
-		if v := d.writes[key]; v != nil {
-			entries = append(entries, encodeEntry(key, v))
-		} else {
-			entries = append(entries, Entry{Key: key})
-		}
-	}
-	return entries, new(d.state)
 }

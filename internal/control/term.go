@@ -27,6 +27,8 @@ type term struct {
 	metrics *metrics
 	// state is the last that was committed. Nothing else is ever shown to a node.
 	state atomic.Pointer[state]
+	// sums are those of the KV's entries. Only the committer uses them.
+	sums *checksums
 	// queued wakes the committer, replan the planner, and counted the task that stores commit counts.
 	queued, replan, counted sched.Signal
 
@@ -86,6 +88,7 @@ func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
 	}
 	t := &term{Config: cfg, metrics: m, queued: sched.NewSignal(), replan: sched.NewSignal(), counted: sched.NewSignal(), nodes: map[quorum.NodeID]*presence{}}
 	t.clock = calendar.NewClock(cfg.Runtime.Uptime())
+	t.sums = checksumsOf(entries)
 	t.state.Store(s)
 	for _, id := range s.ids {
 		t.presence(id) // its timer starts now
@@ -178,7 +181,7 @@ func (t *term) commit(ctx context.Context, d *draft) error {
 	ctx, cancel := t.Runtime.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	guard, began := Entry{headKey, d.guard}, t.Runtime.Uptime()
-	entries, next := d.finish()
+	entries, next := d.finish(t.sums)
 	if err := t.KV.Commit(ctx, guard, entries); err != nil {
 		return err
 	}

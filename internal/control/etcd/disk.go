@@ -1,7 +1,6 @@
 package etcd
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,14 +11,9 @@ import (
 	"runtime/debug"
 	"slices"
 	"syscall"
-	"time"
 
-	"go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
@@ -35,7 +29,7 @@ const (
 	// currentDir is the running member's.
 	currentDir = "etcd"
 	// keptDir is an earlier member's, kept until the running one is whole.
-	keptDir = "etcd-kept"
+	keptDir = "etcd-earlier"
 )
 
 // copyOnDisk is what a stopped member's files hold, with every transaction in its
@@ -71,6 +65,9 @@ func keepBest(dir string, log *slog.Logger) (*copyOnDisk, error) {
 	// A copy that counts as empty is soon deleted, so a failure to read is not taken for damage.
 	if _, ok := errors.AsType[syscall.Errno](err); ok {
 		return nil, fmt.Errorf("cannot read control's data (if its disk has failed, start on an empty directory): %w", err)
+	}
+	if errors.Is(err, control.ErrLaterVersion) {
+		return nil, fmt.Errorf("control's data is left as it is; start the release that wrote it: %w", err)
 	}
 	if err != nil {
 		log.Error("ignoring a damaged copy of control's data", "err", err)
@@ -141,35 +138,6 @@ func readCopy(dir string) (held *copyOnDisk, err error) {
 		}
 	}
 	return held, nil
-}
-
-func readDatabase(path string, kv *control.MemoryKV) error {
-	// In bbolt's map, a disk that fails to read looks like a file that is cut short. Here it gives an errno.
-	if _, err := os.ReadFile(path); err != nil {
-		return err
-	}
-	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
-	if err != nil {
-		return err
-	}
-	defer db.Close()
-	return db.View(func(tx *bbolt.Tx) error {
-		revisions := tx.Bucket(schema.Key.Name())
-		if revisions == nil {
-			return nil
-		}
-		return revisions.ForEach(func(revision, stored []byte) error {
-			var pair mvccpb.KeyValue
-			if err := proto.Unmarshal(stored, &pair); err != nil {
-				return err
-			}
-			entry := control.Entry{Key: string(pair.Key)}
-			if !mvcc.IsTombstone(revision) {
-				entry.Value = bytes.Clone(pair.Value)
-			}
-			return kv.Commit(context.Background(), control.Entry{}, []control.Entry{entry})
-		})
-	})
 }
 
 // replayLog applies the log's transactions. Those that the database already has fail their guards.

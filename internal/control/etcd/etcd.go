@@ -71,8 +71,8 @@ type Store struct {
 	waiting atomic.Pointer[copyOnDisk]
 	// identity is that of the cluster whose records the disk had when the process last waited.
 	identity atomic.Uint64
-	// founding says that the member, running or about to, began its cluster.
-	founding atomic.Bool
+	// founded is when the member, running or about to, began its cluster. It is nil if that joined one.
+	founded atomic.Pointer[time.Time]
 	// unreached says why some processes did not answer the last canvass.
 	unreached atomic.Pointer[error]
 	// admitting lets one process join at a time.
@@ -102,10 +102,15 @@ func New(cfg Config) (*Store, error) {
 // enoughDisks is how many disks must be compared, and enoughVoters how many voters a
 // commit needs to be made among. Any commit is then on two of the disks compared.
 func (s *Store) enoughDisks() int  { return len(s.cfg.Peers) - s.spare }
-func (s *Store) enoughVoters() int { return max(len(s.cfg.Peers)-1, 1) }
+func (s *Store) enoughVoters() int { return enoughVoters(len(s.cfg.Peers)) }
+
+func enoughVoters(processes int) int { return max(processes-1, 1) }
 
 // Run keeps this process a member until ctx ends. It fails only if etcd cannot run here.
 func (s *Store) Run(ctx context.Context) error {
+	if err := barEarlierReleases(s.cfg.Dir); err != nil {
+		return err
+	}
 	for ctx.Err() == nil {
 		held, err := keepBest(s.cfg.Dir, s.cfg.Log)
 		if err != nil {
@@ -120,6 +125,7 @@ func (s *Store) Run(ctx context.Context) error {
 		}
 		s.member.Store(m)
 		why := s.attend(ctx, m)
+		s.founded.Store(nil)
 		s.member.Store(nil)
 		m.stop()
 		if ctx.Err() == nil {
@@ -143,9 +149,12 @@ func (s *Store) attend(ctx context.Context, m *member) string {
 		switch stalled := time.Since(lastWell); {
 		case m.outdone.Load():
 			return "a more advanced disk has turned up"
+		case m.damaged.Load():
+			return "its copy of the records is damaged"
 		case m.whole():
 			lastWell = time.Now()
-			if kept {
+			// A copy came from the leader's database, which has no checksums of its own.
+			if kept && s.intact(ctx) {
 				kept = false
 				s.cfg.Log.Info("this process is a voting member of etcd")
 				dropKept(s.cfg.Dir, s.cfg.Log)
@@ -163,6 +172,13 @@ func (s *Store) attend(ctx context.Context, m *member) string {
 	return "stopping"
 }
 
+func (s *Store) intact(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	_, err := s.Load(ctx)
+	return err == nil
+}
+
 // Leader implements control.KV.
 func (s *Store) Leader() string {
 	if m := s.member.Load(); m != nil && m.seeded.Load() && m.voters() >= s.enoughVoters() {
@@ -177,7 +193,9 @@ func (s *Store) Ready() error {
 	case m == nil:
 		return errors.New("it is waiting for the other control processes")
 	case !m.whole():
-		return errors.New("it is joining the other control processes, or cannot reach most of them")
+		return errors.New("it is joining the other control processes, cannot reach most of them, or waits for its disk")
+	case m.voters() < s.enoughVoters():
+		return errors.New("too few control processes have joined")
 	}
 	return nil
 }
@@ -188,7 +206,11 @@ func (s *Store) Load(ctx context.Context) ([]control.Entry, error) {
 	if m == nil {
 		return nil, control.ErrNoLeader
 	}
-	return m.load(ctx)
+	entries, err := m.load(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return entries, m.check(entries)
 }
 
 // Commit implements control.KV.

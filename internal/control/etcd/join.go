@@ -98,13 +98,13 @@ func (s *Store) progress() standing {
 	if held := s.waiting.Load(); held != nil {
 		return standing{Phase: waiting, Serial: held.serial}
 	}
-	m := s.member.Load()
+	m, founded := s.member.Load(), s.founded.Load()
 	switch {
-	case m != nil && m.leads() && (m.whole() || m.seed.Load() != nil):
+	case m != nil && m.leads() && (m.whole() || m.seed.Load() != nil && m.confirmedWithin(confirmedFor)):
 		return standing{Phase: leading, Cluster: m.cluster()}
 	case m != nil && m.whole():
 		return standing{Phase: following}
-	case s.founding.Load() && (m == nil || m.voters() <= 1):
+	case founded != nil && time.Since(*founded) < joinTimeout && (m == nil || m.voters() <= 1):
 		return standing{Phase: founding}
 	}
 	return standing{Phase: stalled}
@@ -135,7 +135,7 @@ func (s *Store) canvass(ctx context.Context) []standing {
 func (s *Store) enter(ctx context.Context, held *copyOnDisk) (*member, error) {
 	s.identity.Store(uint64(held.identity))
 	s.waiting.Store(held)
-	s.founding.Store(false)
+	s.founded.Store(nil)
 	defer s.waiting.Store(nil)
 	began, reminded := time.Now(), time.Now()
 	for ctx.Err() == nil {
@@ -149,7 +149,7 @@ func (s *Store) enter(ctx context.Context, held *copyOnDisk) (*member, error) {
 				return s.join(ctx, admitted)
 			}
 		} else if i := founder(all, s.enoughDisks()); i >= 0 && s.cfg.Peers[i] == s.cfg.Addr {
-			s.founding.Store(true)
+			s.founded.Store(new(time.Now()))
 			s.waiting.Store(nil)
 			s.cfg.Log.Info("starting etcd from this disk, the most advanced", "serial", held.serial)
 			return found(s.cfg, held)
@@ -201,6 +201,9 @@ func (s *Store) admit(ctx context.Context, a *applicant) (*admission, error) {
 		return nil, errJoining
 	}
 	defer s.admitting.Unlock()
+	if _, err := s.Load(ctx); err != nil { // the applicant would copy any damage
+		return nil, err
+	}
 	if seed := m.seed.Load(); seed != nil && a.Serial > seed.serial {
 		m.outdone.Store(true)
 		return nil, errors.New("the applicant's disk is ahead of the founder's")

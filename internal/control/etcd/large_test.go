@@ -17,14 +17,8 @@ import (
 
 // etcd's limits of 128 operations and 1.5 MiB would not let a large fleet form, or be rebuilt.
 func TestOneTransactionTakesEveryRecordOfALargeFleet(t *testing.T) {
-	cfg := Config{Dir: t.TempDir(), Addr: "control", Listen: "127.0.0.1:0", Advertise: "127.0.0.1:0"}
-	m, err := found(cfg, &copyOnDisk{})
-	require.NoError(t, err)
+	m, dir := alone(t)
 	defer m.stop()
-	for !m.whole() {
-		m.advance(t.Context(), 1)
-		time.Sleep(busyPoll)
-	}
 	entries := make([]control.Entry, 50_000)
 	for i := range entries {
 		entries[i] = control.Entry{Key: fmt.Sprintf("shard/%05d", i), Value: make([]byte, 200)}
@@ -35,13 +29,14 @@ func TestOneTransactionTakesEveryRecordOfALargeFleet(t *testing.T) {
 	}
 	var loaded []control.Entry
 	require.Eventually(t, func() bool {
+		var err error
 		loaded, err = m.load(t.Context())
 		return err == nil && len(loaded) > 0
 	}, 2*time.Minute, busyPoll)
 	require.True(t, reflect.DeepEqual(entries, loaded))
 
 	replayed := control.NewMemoryKV() // the transaction is longer than a segment of etcd's log
-	require.NoError(t, replayLog(datadir.ToWALDir(filepath.Join(cfg.Dir, currentDir)), replayed))
+	require.NoError(t, replayLog(datadir.ToWALDir(filepath.Join(dir, currentDir)), replayed))
 	loaded, _ = replayed.Load(t.Context())
 	require.Len(t, loaded, len(entries)+1) // and seededKey
 }

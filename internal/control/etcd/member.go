@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
 	"net"
 	"net/url"
 	"os"
@@ -17,7 +16,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -37,6 +35,9 @@ const (
 	logEntries = 200
 	// handOverTimeout is how long a leader that is stopping tries to pass the lead on.
 	handOverTimeout = 150 * time.Millisecond
+	// A member reads through its quorum every confirmEvery, and counts as part of one for confirmedFor after a read.
+	confirmEvery = 500 * time.Millisecond
+	confirmedFor = 3 * time.Second
 )
 
 var (
@@ -55,6 +56,10 @@ type member struct {
 	seed    atomic.Pointer[copyOnDisk]
 	seeded  atomic.Bool
 	outdone atomic.Bool
+	// damaged says that the running member's entries have failed their check.
+	damaged atomic.Bool
+	// confirmed is when a read last went through the quorum. A member whose disk hangs goes on naming its last leader.
+	confirmed atomic.Pointer[time.Time]
 	// arrival is a place in etcd's log after the entry that made this member a learner. Until it has applied
 	// that much, it lists the members that it was started with, all as voters, and so cannot tell if it is whole.
 	arrival uint64
@@ -161,7 +166,24 @@ func (m *member) voters() int {
 // whole reports whether this is a voting member of a quorum, and holds the entries.
 func (m *member) whole() bool {
 	self := m.server.Cluster().Member(m.server.MemberID())
-	return m.seeded.Load() && self != nil && !self.IsLearner && m.leader() != ""
+	return m.seeded.Load() && self != nil && !self.IsLearner && m.leader() != "" && m.confirmedWithin(confirmedFor)
+}
+
+func (m *member) confirmedWithin(d time.Duration) bool {
+	at := m.confirmed.Load()
+	return at != nil && time.Since(*at) < d
+}
+
+// confirm makes a linearizable read, if one is due. That needs the quorum, and this member's own disk.
+func (m *member) confirm(ctx context.Context) {
+	if m.leader() == "" || m.confirmedWithin(confirmEvery) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmedFor)
+	defer cancel()
+	if _, err := m.server.Range(ctx, &pb.RangeRequest{Key: []byte(seededKey)}); err == nil {
+		m.confirmed.Store(new(time.Now()))
+	}
 }
 
 // advance does whatever brings the cluster closer to whole, and reports whether it has a learner.
@@ -189,36 +211,8 @@ func (m *member) advance(ctx context.Context, enoughVoters int) (learning bool) 
 			m.seed.Store(nil)
 		}
 	}
+	m.confirm(ctx)
 	return learning
-}
-
-// admit removes the applicant's old member, and any whose address is no longer a peer's, and adds a learner.
-func (m *member) admit(ctx context.Context, a *applicant, peers []string) (*admission, error) {
-	for _, o := range m.server.Cluster().Members() {
-		stranger := o.Name != a.Addr && slices.Contains(peers, o.Name)
-		if stranger && o.IsLearner && time.Since(m.admitted) < changeTimeout {
-			return nil, errJoining
-		}
-		if !stranger || o.IsLearner {
-			if _, err := m.server.RemoveMember(ctx, uint64(o.ID)); err != nil {
-				return nil, err
-			}
-		}
-	}
-	m.admitted = time.Now()
-	members, err := m.server.AddMember(ctx, membership.Member{
-		ID:             types.ID(mathrand.Uint64() | 1),
-		Attributes:     membership.Attributes{Name: a.Addr},
-		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{a.URL}, IsLearner: true},
-	})
-	var list []string
-	for _, o := range members {
-		if o.ID == m.server.MemberID() {
-			o.Name = m.etcd.Config().Name // a founder may not have published it yet
-		}
-		list = append(list, o.Name+"="+o.PeerURLs[0])
-	}
-	return &admission{Members: list, Index: m.server.AppliedIndex()}, err
 }
 
 func (m *member) load(ctx context.Context) ([]control.Entry, error) {
@@ -231,6 +225,15 @@ func (m *member) load(ctx context.Context) ([]control.Entry, error) {
 		entries[i] = control.Entry{Key: string(kv.Key), Value: kv.Value}
 	}
 	return entries, nil
+}
+
+// check notes damage to entries that load returned.
+func (m *member) check(entries []control.Entry) error {
+	_, err := control.Serial(entries)
+	if err != nil {
+		m.damaged.Store(true)
+	}
+	return err
 }
 
 func (m *member) commit(ctx context.Context, guard control.Entry, entries []control.Entry) error {

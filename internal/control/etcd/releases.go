@@ -1,0 +1,32 @@
+package etcd
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+// barFile has the name that a10462f and d3e39d4 gave to keptDir. They take records of a later version for damage, and
+// delete them, but stop without a change if they cannot open that directory.
+const barFile = "etcd-kept"
+
+const barText = "A later release than d3e39d4 has used this directory. This file keeps earlier ones from deleting its records.\n"
+
+// barEarlierReleases takes over the copy that an earlier release had kept, if any, and puts barFile in its place.
+func barEarlierReleases(dir string) error {
+	parent, err := disk.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dir, barFile)
+	if info, err := os.Stat(path); err == nil && !info.IsDir() {
+		return nil
+	} else if err == nil {
+		if err := parent.Rename(barFile, keptDir); err != nil {
+			return err
+		}
+	}
+	return errors.Join(os.WriteFile(path, []byte(barText), 0o600), parent.Sync())
+}

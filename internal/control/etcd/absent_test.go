@@ -12,6 +12,8 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 func TestAMemberWhoseDiskHangsIsNeitherLeadingNorReady(t *testing.T) {
@@ -40,83 +42,117 @@ func TestAMemberWhoseDiskHangsIsNeitherLeadingNorReady(t *testing.T) {
 	require.Eventually(t, func() bool { return s.Ready() == nil && s.progress().Phase == leading }, time.Minute, busyPoll)
 }
 
-func TestFiveProcessesWorkOnWhenTwoFailWhileTheyRejoin(t *testing.T) {
-	const size = 5
-	port, release, err := harness.ReservePorts(size)
-	require.NoError(t, err)
-	defer release()
-	var peers []string
-	var configs []Config
-	for i := range size {
-		addr := fmt.Sprint("127.0.0.1:", port+i)
-		peers, configs = append(peers, addr), append(configs, Config{Dir: t.TempDir(), Addr: addr, Listen: addr, Advertise: addr})
-	}
-	members := make([]*member, size)
-	defer func() {
-		for _, m := range members {
-			if m != nil {
-				m.stop()
-			}
-		}
-	}()
-	// await has each running member do its duties until try succeeds with the one that leads.
-	await := func(what string, try func(context.Context, *member) error) {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-		defer cancel()
-		require.NoError(t, harness.Await(ctx, what, busyPoll, func(ctx context.Context) error {
-			err := control.ErrNoLeader
-			for _, m := range members {
-				if m == nil {
-					continue
-				}
-				if m.advance(ctx, 1); err != nil && m.leads() && m.whole() {
-					err = try(ctx, m)
-				}
-			}
-			return err
-		}))
-	}
-	apply := func(ctx context.Context, leader *member, i int) (*admission, error) {
-		leader.admitted = time.Time{} // the learner before has had its time
-		return leader.admit(ctx, &applicant{Addr: peers[i], URL: configs[i].raftURL(peers[i]).String()}, peers)
-	}
-	join := func(i int) {
-		await("an admission", func(ctx context.Context, leader *member) error {
-			admitted, err := apply(ctx, leader, i)
-			if err == nil {
-				members[i], err = startLearner(configs[i], admitted)
-			}
-			return err
-		})
-		await("a promotion", func(context.Context, *member) error {
-			if !members[i].whole() {
-				return errJoining
-			}
-			return nil
-		})
-	}
-	members[0], err = found(configs[0], &copyOnDisk{})
-	require.NoError(t, err)
-	for i := 1; i < size; i++ {
-		join(i)
-	}
+// five is the members of five processes. That of a process which is down is nil.
+type five struct {
+	t       *testing.T
+	peers   []string
+	configs []Config
+	members [5]*member
+}
 
-	// Each of the last two is admitted and never starts, twice over.
-	for _, i := range []int{3, 4, 3, 4} {
-		if members[i] != nil {
-			members[i].stop()
-			members[i] = nil
+func startFive(t *testing.T) *five {
+	f := &five{t: t}
+	port, release, err := harness.ReservePorts(len(f.members))
+	require.NoError(t, err)
+	t.Cleanup(release)
+	for i := range f.members {
+		addr := fmt.Sprint("127.0.0.1:", port+i)
+		f.peers, f.configs = append(f.peers, addr), append(f.configs, Config{Dir: t.TempDir(), Addr: addr, Listen: addr, Advertise: addr})
+		t.Cleanup(func() { f.stop(i) })
+	}
+	f.members[1], err = found(f.configs[1], &copyOnDisk{})
+	require.NoError(t, err)
+	for _, i := range []int{0, 2, 3, 4} {
+		f.join(i)
+	}
+	return f
+}
+
+func (f *five) stop(i int) {
+	if f.members[i] != nil {
+		f.members[i].stop()
+		f.members[i] = nil
+	}
+}
+
+// await has each running member do its duties until try succeeds with the one that leads.
+func (f *five) await(what string, try func(context.Context, *member) error) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), 2*time.Minute)
+	defer cancel()
+	require.NoError(f.t, harness.Await(ctx, what, busyPoll, func(ctx context.Context) error {
+		err := control.ErrNoLeader
+		for _, m := range f.members {
+			if m == nil {
+				continue
+			}
+			if m.advance(ctx, 1); err != nil && m.leads() && m.whole() {
+				err = try(ctx, m)
+			}
 		}
-		await("an admission", func(ctx context.Context, leader *member) error {
-			_, err := apply(ctx, leader, i)
+		return err
+	}))
+}
+
+func (f *five) apply(ctx context.Context, leader *member, i int, lapsed ...string) (*admission, error) {
+	leader.admitted = time.Time{} // the learner before has had its time
+	return leader.admit(ctx, &applicant{Addr: f.peers[i], URL: f.configs[i].raftURL(f.peers[i]).String(), Lapsed: lapsed}, f.peers)
+}
+
+func (f *five) join(i int, lapsed ...string) {
+	f.await("an admission", func(ctx context.Context, leader *member) error {
+		admitted, err := f.apply(ctx, leader, i, lapsed...)
+		if err == nil {
+			f.members[i], err = startLearner(f.configs[i], admitted)
+		}
+		return err
+	})
+	f.await("a promotion", func(context.Context, *member) error {
+		if !f.members[i].whole() {
+			return errJoining
+		}
+		return nil
+	})
+}
+
+func (f *five) commit() {
+	f.await("a commit", func(ctx context.Context, leader *member) error {
+		require.GreaterOrEqual(f.t, leader.voters(), enoughVoters(len(f.peers)))
+		return leader.commit(ctx, control.Entry{Key: "head"}, []control.Entry{{Key: "shard/", Value: []byte{1}}})
+	})
+}
+
+func TestFiveProcessesWorkOnWhenTwoFailWhileTheyRejoin(t *testing.T) {
+	t.Parallel()
+	f := startFive(t)
+	for _, i := range []int{3, 4, 3, 4} { // each is admitted, and never starts
+		f.stop(i)
+		f.await("an admission", func(ctx context.Context, leader *member) error {
+			_, err := f.apply(ctx, leader, i)
 			return err
 		})
-		await("a commit", func(ctx context.Context, leader *member) error {
-			require.GreaterOrEqual(t, leader.voters(), enoughVoters(size))
-			return leader.commit(ctx, control.Entry{Key: "head"}, []control.Entry{{Key: "shard/", Value: []byte{1}}})
-		})
+		f.commit()
 	}
-	join(3)
-	join(4)
-	require.Equal(t, size, members[4].voters())
+	f.join(3)
+	f.join(4)
+	require.Equal(t, len(f.peers), f.members[4].voters())
+}
+
+// A learner asks the member with the lowest address who the others are.
+func TestAProcessRejoinsBesideAMemberWhoseDiskHangs(t *testing.T) {
+	t.Parallel()
+	f := startFive(t)
+	hung := f.members[0]
+	f.members[0] = nil
+	defer hung.stop()
+	disk := hung.server.Backend().BatchTx()
+	disk.Lock()
+	defer disk.Unlock()
+	f.commit()
+
+	s := &Store{cfg: Config{Peers: f.peers, Endpoint: rpc.NewEndpoint(sched.Real, nil, "c", control.Name)}, spare: 1}
+	s.member.Store(hung)
+	require.Eventually(t, func() bool { return s.standing().Lapsed }, time.Minute, busyPoll)
+	f.stop(4)
+	f.join(4, s.lapsed([]standing{s.standing()})...)
+	f.commit()
 }

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 )
 
-// admit removes the applicant's old member, and any whose address is no longer a peer's, and adds a learner.
+// admit removes the applicant's old member, the lapsed ones and any whose address is no longer a peer's, and adds a learner.
 func (m *member) admit(ctx context.Context, a *applicant, peers []string) (*admission, error) {
 	for _, o := range m.server.Cluster().Members() {
 		stranger := o.Name != a.Addr && slices.Contains(peers, o.Name)
@@ -25,7 +25,8 @@ func (m *member) admit(ctx context.Context, a *applicant, peers []string) (*admi
 		}
 	}
 	for _, o := range m.server.Cluster().Members() {
-		if o.Name == a.Addr || !slices.Contains(peers, o.Name) {
+		lapsed := slices.Contains(a.Lapsed, o.Name) && o.PeerURLs[0] != vacantURL(slices.Index(peers, o.Name))
+		if o.Name == a.Addr || lapsed || !slices.Contains(peers, o.Name) {
 			if err := m.unseat(ctx, o, peers); err != nil {
 				return nil, err
 			}
@@ -51,14 +52,16 @@ func (m *member) unseat(ctx context.Context, voter *membership.Member, peers []s
 		return !slices.ContainsFunc(members, func(o *membership.Member) bool { return o.Name == addr })
 	})
 	if m.seeded.Load() && m.voters() <= enoughVoters(len(peers)) && seatless >= 0 {
-		nowhere := fmt.Sprintf("unix://vacant-%d:0", seatless)
-		if _, err := m.server.AddMember(ctx, newMember(peers[seatless], nowhere, false)); err != nil {
+		if _, err := m.server.AddMember(ctx, newMember(peers[seatless], vacantURL(seatless), false)); err != nil {
 			return err
 		}
 	}
 	_, err := m.server.RemoveMember(ctx, uint64(voter.ID))
 	return err
 }
+
+// vacantURL leads nowhere. etcd wants a different one for each seat.
+func vacantURL(peer int) string { return fmt.Sprintf("unix://vacant-%d:0", peer) }
 
 func newMember(name, url string, learner bool) membership.Member {
 	return membership.Member{

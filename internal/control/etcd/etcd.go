@@ -73,6 +73,8 @@ type Store struct {
 	identity atomic.Uint64
 	// founded is when the member, running or about to, began its cluster. It is nil if that joined one.
 	founded atomic.Pointer[time.Time]
+	// stopping is set while a member stops, which it cannot do on a hung disk.
+	stopping atomic.Bool
 	// unreached says why some processes did not answer the last canvass.
 	unreached atomic.Pointer[error]
 	// admitting lets one process join at a time.
@@ -127,7 +129,9 @@ func (s *Store) Run(ctx context.Context) error {
 		why := s.attend(ctx, m)
 		s.founded.Store(nil)
 		s.member.Store(nil)
+		s.stopping.Store(true)
 		m.stop()
+		s.stopping.Store(false)
 		if ctx.Err() == nil {
 			s.cfg.Log.Warn("leaving etcd, to join again", "why", why)
 		}

@@ -45,11 +45,15 @@ type standing struct {
 	Cluster uint64
 	// Identity is that of the records that it has, if it knows it.
 	Identity quorum.ClusterID
+	// Lapsed says that its member has dropped out of a quorum, or is stopping, and may still answer etcd's questions.
+	Lapsed bool
 }
 
 type applicant struct {
 	Addr, URL string
 	Serial    uint64
+	// Lapsed names members to remove. A learner asks any member who the others are, and one that is stuck would say wrongly.
+	Lapsed []string
 }
 
 type admission struct {
@@ -90,6 +94,8 @@ func shouldYield(all []standing, cluster uint64, enough int, stalledLong bool) b
 
 func (s *Store) standing() standing {
 	own := s.progress()
+	m := s.member.Load()
+	own.Lapsed = s.stopping.Load() || m != nil && m.confirmed.Load() != nil && !m.confirmedWithin(confirmedFor)
 	own.Identity = cmp.Or(s.cfg.Endpoint.Cluster(), quorum.ClusterID(s.identity.Load()))
 	return own
 }
@@ -144,7 +150,7 @@ func (s *Store) enter(ctx context.Context, held *copyOnDisk) (*member, error) {
 			return nil, err
 		}
 		if i := slices.IndexFunc(all, func(s standing) bool { return s.Phase == leading }); i >= 0 {
-			if admitted := s.apply(ctx, s.cfg.Peers[i], held); admitted != nil {
+			if admitted := s.apply(ctx, s.cfg.Peers[i], held, s.lapsed(all)); admitted != nil {
 				s.waiting.Store(nil)
 				return s.join(ctx, admitted)
 			}
@@ -164,10 +170,24 @@ func (s *Store) enter(ctx context.Context, held *copyOnDisk) (*member, error) {
 	return nil, nil
 }
 
-func (s *Store) apply(ctx context.Context, leader string, held *copyOnDisk) *admission {
+// lapsed returns the addresses of the lapsed members, if a quorum can spare them beside this process.
+func (s *Store) lapsed(all []standing) (addrs []string) {
+	for i, o := range all {
+		if o.Lapsed {
+			addrs = append(addrs, s.cfg.Peers[i])
+		}
+	}
+	if len(addrs) > s.spare {
+		return nil
+	}
+	return addrs
+}
+
+func (s *Store) apply(ctx context.Context, leader string, held *copyOnDisk, lapsed []string) *admission {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	admitted, err := askAdmission.Call(ctx, s.cfg.Endpoint, leader, &applicant{s.cfg.Addr, s.cfg.raftURL(s.cfg.Advertise).String(), held.serial})
+	self := &applicant{s.cfg.Addr, s.cfg.raftURL(s.cfg.Advertise).String(), held.serial, lapsed}
+	admitted, err := askAdmission.Call(ctx, s.cfg.Endpoint, leader, self)
 	if err != nil {
 		s.cfg.Log.Debug("not admitted yet", "err", err)
 	}

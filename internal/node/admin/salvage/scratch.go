@@ -11,8 +11,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
-	"github.com/corvane-telemetry/stemma/internal/storage/pack"
-	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
@@ -28,7 +26,7 @@ func copyFiles(to, from disk.Dir) (whole bool, err error) {
 	}
 	whole = true
 	for _, e := range entries {
-		if slices.Contains([]string{part.Suffix, pack.Suffix, labelfile.Suffix}, path.Ext(e.Name)) {
+		if hasRows(e) || path.Ext(e.Name) == labelfile.Suffix {
 			continue
 		}
 		readable, err := copyFile(to, from, e)
@@ -42,7 +40,9 @@ func copyFiles(to, from disk.Dir) (whole bool, err error) {
 
 func copyFile(to, from disk.Dir, e disk.Entry) (readable bool, err error) {
 	source, err := from.Open(e.Name)
-	if err != nil {
+	if disk.Unreadable(err) {
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
 	defer source.Close()
@@ -51,7 +51,7 @@ func copyFile(to, from disk.Dir, e disk.Entry) (readable bool, err error) {
 		return false, err
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
-	readable = true
+	readable = e.Err == nil
 	buf := make([]byte, copyBytes)
 	for at := int64(0); at < e.Size; at += copyBytes {
 		piece := buf[:min(copyBytes, e.Size-at)]

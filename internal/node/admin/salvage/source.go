@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -20,8 +22,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// offerBytes is the most that is listed, and so sent in one request. It becomes one part on each owner.
-const offerBytes = 16 << 20
+// keepLog outlasts any salvage. A flushed log may have the only good copy of a part's rows.
+const keepLog = 365 * 24 * time.Hour
 
 // Places is where a disk's contents are.
 type Places struct {
@@ -43,7 +45,7 @@ type Source struct {
 
 // Open reads a disk as a start would, and turns its log into parts.
 func Open(ctx context.Context, rt sched.Runtime, places Places) (*Source, error) {
-	label, err := owner.OfDisk(places.Dir)
+	label, err := legible(owner.OfDisk(places.Dir))
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +54,9 @@ func Open(ctx context.Context, rt sched.Runtime, places Places) (*Source, error)
 		return nil, fmt.Errorf("copy the index and the log: %w", err)
 	}
 	parts := overlay{base: places.Bucket, added: bucket.InDir(places.Scratch)}
-	st, err := store.Open(ctx, store.Config{Node: string(label.Node), Runtime: rt, Dir: places.Scratch, Bucket: parts})
+	st, err := store.Open(ctx, store.Config{
+		Node: string(label.Node), Runtime: rt, Dir: places.Scratch, Bucket: parts, KeepLog: keepLog, KeepLogBytes: math.MaxInt64,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -63,8 +67,14 @@ func Open(ctx context.Context, rt sched.Runtime, places Places) (*Source, error)
 		store: st, cluster: cmp.Or(label.Cluster, last.Cluster), damaged: boot.Damaged || !whole,
 		disk: quorum.Disk{Node: cmp.Or(last.Node, label.Node), ID: boot.Disk, Start: last.Start, Commits: boot.Commits},
 	}
-	if err = st.Begin(ctx, store.Start{Disk: max(boot.Disk, 1)}); err == nil {
+	if err = s.adoptBucket(ctx, places.Bucket); err == nil {
+		err = st.Begin(ctx, store.Start{Disk: max(boot.Disk, 1)})
+	}
+	if err == nil {
 		err = st.Flush(ctx, extent.All)
+	}
+	if err == nil { // the fault may have been the old machine's
+		err = st.RereadQuarantined(ctx)
 	}
 	if err == nil && boot.Disk == 0 && len(s.cells()) == 0 {
 		err = errors.New("it has neither a node's index nor any parts")
@@ -96,39 +106,6 @@ func (s *Source) knowledge() []store.Cell {
 // hasLost reports whether damage has taken any of the writes from the disk.
 func (s *Source) hasLost(day extent.Day, writes extent.Extent) bool {
 	return slices.ContainsFunc(s.store.Lost(extent.All, day), func(p store.LostPart) bool { return p.Extent.Overlaps(writes) })
-}
-
-// give sends all that the disk can read of want, and returns how many bytes that was.
-func (s *Source) give(ctx context.Context, to Cluster, day extent.Day, want extent.Extent) (given int64, err error) {
-	for {
-		offer, err := s.store.Offer(ctx, day, want, store.Terms{MaxBytes: offerBytes})
-		if err != nil || len(offer.Parts) == 0 {
-			return given, err
-		}
-		for _, p := range offer.Parts {
-			p.Blocks = FirstRun(p.Blocks) // the next offer has the rest
-			rows := &Rows{Part: p, Chain: offer.Chain, Times: offer.Times}
-			rows.Bytes = make([]byte, part.Bytes(p.Blocks))
-			writes := p.Info.Extent.Clip(part.KeysOf(p.Blocks))
-			if err := s.store.ReadBlocks(ctx, day, p.Info.ID, p.Blocks, rows.Bytes); err != nil {
-				if s.isLive(p) {
-					return given, fmt.Errorf("read part %v: %w", p.Info.ID, err)
-				}
-				break // the store has set the damage aside, and the next offer goes around it
-			}
-			if _, err := to.Give(ctx, rows); err != nil {
-				return given, err
-			}
-			given, want = given+int64(len(rows.Bytes)), want.Subtract(writes)
-		}
-	}
-}
-
-// isLive reports whether the store still lists a part as it offered it.
-func (s *Source) isLive(offered store.OfferedPart) bool {
-	return slices.ContainsFunc(s.store.Parts(), func(p store.PartStatus) bool {
-		return p.ID == offered.Info.ID && p.Extent.Equal(offered.Info.Extent)
-	})
 }
 
 // FirstRun returns the leading blocks that follow one another in their file.

@@ -1,0 +1,65 @@
+package salvage
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/owner"
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+// legible takes a label that a failing disk cannot read for none. Whose the place is must then be shown otherwise.
+func legible(label owner.Label, err error) (owner.Label, error) {
+	if disk.Unreadable(err) {
+		return owner.Label{}, nil
+	}
+	return label, err
+}
+
+func hasRows(e disk.Entry) bool {
+	return slices.Contains([]string{part.Suffix, pack.Suffix}, path.Ext(e.Name))
+}
+
+// adoptBucket refuses a bucket that does not go with the directory, since the store takes up every part that it finds
+// there. If the directory does not say whose it is, the bucket's label does.
+func (s *Source) adoptBucket(ctx context.Context, b bucket.Bucket) error {
+	label, err := legible(owner.OfBucket(ctx, b))
+	if err != nil {
+		return err
+	}
+	if label.Node == "" {
+		return checkUnlabelled(ctx, b, s.store.Parts())
+	}
+	if label.Cluster.Differs(s.cluster) || s.disk.Node != "" && label.Node != s.disk.Node {
+		ofDisk := owner.Label{Cluster: s.cluster, Node: s.disk.Node}
+		return fmt.Errorf("%w: the bucket belongs to %v, but the directory to %v; correct --bucket", ErrStranger, label, ofDisk)
+	}
+	s.cluster = cmp.Or(s.cluster, label.Cluster)
+	return nil
+}
+
+// checkUnlabelled refuses a bucket that has parts, but none of those that the directory's index lists.
+func checkUnlabelled(ctx context.Context, b bucket.Bucket, listed []store.PartStatus) error {
+	objects, err := b.List(ctx)
+	if err != nil {
+		return err
+	}
+	found := map[string]bool{}
+	for _, o := range objects {
+		if hasRows(o) {
+			found[o.Name] = true
+		}
+	}
+	if len(found) > 0 && len(listed) > 0 && !slices.ContainsFunc(listed, func(p store.PartStatus) bool { return found[p.File] }) {
+		return fmt.Errorf("%w: the bucket has no label, and none of the directory's %d parts; correct --bucket, "+
+			"or salvage the bucket by itself, beside an empty directory", ErrStranger, len(listed))
+	}
+	return nil
+}

@@ -35,7 +35,9 @@ func TestAMemberWhoseDiskHangsIsNeitherLeadingNorReady(t *testing.T) {
 	disk.Lock() // as a write that never returns would
 	thaw := sync.OnceFunc(disk.Unlock)
 	defer thaw()
-	tasks.Go(func() { _ = m.commit(ctx, control.Entry{Key: "head"}, []control.Entry{{Key: "head", Value: []byte{1}}}) })
+	tasks.Go(func() {
+		_ = m.commit(ctx, control.Entry{Key: "head"}, []control.Entry{{Key: "head", Value: []byte{1}}})
+	})
 
 	require.Eventually(t, func() bool { return s.Ready() != nil && s.progress().Phase == stalled }, time.Minute, busyPoll)
 	thaw()

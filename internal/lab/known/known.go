@@ -14,14 +14,14 @@ import (
 // unmarked is the variable that turns every mark off, so that the tests fail as any other would.
 const unmarked = "SHOW_KNOWN_BUGS"
 
-// Bug runs a test that must fail with output that matches symptom. If it passes, t fails, so that the mark goes with the fix.
-func Bug(t *testing.T, name, symptom string, test func(*testing.T)) {
+// Fails runs a test that must fail with output that matches symptom. If it passes, t fails, so that the mark goes with the fix.
+func Fails(t *testing.T, name, symptom string, test func(*testing.T)) {
 	t.Helper()
 	expect(t, mark{name: name, symptom: regexp.MustCompile(symptom)}, test)
 }
 
-// Race is Bug for a test that does not show its bug every time. It may pass.
-func Race(t *testing.T, name, symptom string, test func(*testing.T)) {
+// MayFail is Fails for a test that does not show its bug every time. It may pass.
+func MayFail(t *testing.T, name, symptom string, test func(*testing.T)) {
 	t.Helper()
 	expect(t, mark{name: name, symptom: regexp.MustCompile(symptom), mayPass: true}, test)
 }

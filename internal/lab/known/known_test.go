@@ -9,7 +9,7 @@ import (
 
 func TestAMarkedFailureDoesNotFailTheRun(t *testing.T) {
 	t.Run("with an odd name (1+1)", func(t *testing.T) {
-		Bug(t, "example", `\d+ rows are lost`, func(t *testing.T) { t.Fatal("3 rows are lost") })
+		Fails(t, "example", `\d+ rows are lost`, func(t *testing.T) { t.Fatal("3 rows are lost") })
 	})
 }
 

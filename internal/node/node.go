@@ -192,11 +192,12 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	})
 	n.Keeper = keep.New(keep.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Log: log,
-		Propose: n.Session.Propose, Untidy: sched.NewSignal(), SyncInterval: cmp.Or(cfg.SyncInterval, repair.DefaultSyncInterval),
+		InFlight: n.Router.InFlight, Propose: n.Session.Propose, Untidy: sched.NewSignal(),
+		SyncInterval: cmp.Or(cfg.SyncInterval, repair.DefaultSyncInterval),
 	})
 	n.Repairer = repair.New(repair.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Keeper: n.Keeper, Log: log, Metrics: cfg.Metrics,
-		Writes: n.Router, Propose: n.Session.Propose, StoreChanged: changed, SyncInterval: cfg.SyncInterval,
+		Writes: n.Router, Refilling: n.refilling, Propose: n.Session.Propose, StoreChanged: changed, SyncInterval: cfg.SyncInterval,
 	})
 	n.Compactor = compact.New(compact.Config{
 		Runtime: rt, Store: n.Store, Log: log, Metrics: cfg.Metrics,

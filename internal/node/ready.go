@@ -1,8 +1,14 @@
 package node
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
-var errRefilling = errors.New("the node started on an empty or old disk, and the rows that it lost are not restored yet; " +
+// formationLook is how often a node that has no records looks whether it has some. It hears of its own at once.
+const formationLook = time.Second
+
+var errRefilling = errors.New("the node started on an empty, old or damaged disk, and the rows that it lost are not restored yet; " +
 	"see `stemma status`")
 
 // Unready says why the node is not ready, or returns nil. A rolling operation waits for readiness before it
@@ -12,21 +18,27 @@ func (n *Node) Unready() error {
 	if err := n.View.Unready(); err != nil {
 		return err
 	}
-	if len(n.Session.Refilling()) > 0 {
+	if n.refilling() {
 		return errRefilling
 	}
 	return n.Vitals.Unready()
 }
 
+func (n *Node) refilling() bool { return len(n.Session.Refilling()) > 0 }
+
 // awaitRefill makes the node ready once the rows that it lost with its disk are restored.
 func (n *Node) awaitRefill() {
-	keys := n.Session.Refilling()
-	if len(keys) == 0 {
-		return
+	for changed := n.View.Changed(); !n.View.Ready(); changed = n.View.Changed() {
+		if n.rt.Wait(n.life, changed, formationLook); n.life.Err() != nil {
+			return
+		}
 	}
-	n.Session.Log.Warn("started on an empty or old disk, and is not ready until its rows are restored")
-	if n.Repairer.AwaitRestored(n.life, keys) == nil {
-		n.Session.Refilled()
+	if keys := n.Session.Refilling(); len(keys) > 0 {
+		n.Session.Log.Warn("started on an empty, old or damaged disk, and is not ready until its rows are restored")
+		if n.Admin.AwaitRestored(n.life, keys) != nil {
+			return
+		}
 		n.Session.Log.Info("the rows that the disk had lost are restored")
 	}
+	n.Session.Refilled()
 }

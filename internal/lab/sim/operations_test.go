@@ -252,7 +252,7 @@ func TestRotAndMissedWritesLeaveANodeReady(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveParts(1, s.Hosts...)
 		s.a.PowerCut()
-		s.a.DeleteParts()
+		s.a.Parts()[0].Delete()
 		s.save(s.b)
 		s.drop(fetches(s.a))
 		s.a.AwaitServing()

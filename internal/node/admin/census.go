@@ -2,9 +2,11 @@ package admin
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -46,10 +48,15 @@ type presence struct {
 	Glances []repair.Glance
 	// BucketAway says that it cannot read its parts.
 	BucketAway bool
+	// Failed says that it finds its own disk to have failed, which control may be unable to tell.
+	Failed bool
 }
 
 func (a *Admin) serveRoll(context.Context, *empty) (*presence, error) {
-	return &presence{a.cfg.Keeper.Stamp(), a.cfg.Repairer.Glances(), a.cfg.Store.BucketAway() != nil}, nil
+	return &presence{
+		Stamp: a.cfg.Keeper.Stamp(), Glances: a.cfg.Repairer.Glances(),
+		BucketAway: a.cfg.Store.BucketAway() != nil, Failed: a.cfg.Session.Vitals.State() == health.Failed,
+	}, nil
 }
 
 type reportRequest struct {
@@ -127,8 +134,8 @@ type census struct {
 	table quorum.Table
 	// shelves is empty until a day has closed.
 	shelves quorum.Shelves
-	// unwell lists the nodes that answer, but whose copies do not count.
-	unwell []quorum.NodeID
+	// present lists the nodes that answered the roll call, and unwell those whose copies do not count all the same.
+	present, unwell []quorum.NodeID
 	// overview is nil, and controlErr set, if control did not answer.
 	overview   *control.Overview
 	controlErr error
@@ -142,10 +149,10 @@ type witness struct {
 	quorum.Node
 	// agreed is the shards that it may check the short way.
 	agreed []repair.Glance
-	// bucketAway is from its answer to the roll call.
-	bucketAway bool
-	report     *report
-	err        error
+	// bucketAway and failed are from its answer to the roll call.
+	bucketAway, failed bool
+	report             *report
+	err                error
 }
 
 type seat struct {
@@ -155,29 +162,37 @@ type seat struct {
 
 // takeCensus asks every node how it stands, as if those that are leaving had no copies.
 func (a *Admin) takeCensus(ctx context.Context, leaving ...quorum.NodeID) *census {
+	return a.countCopies(ctx, repair.Terms{Keys: extent.Ranges{extent.All}, Leaving: leaving})
+}
+
+// countCopies takes a census of what terms ask about. It fills in whose copies count.
+func (a *Admin) countCopies(ctx context.Context, terms repair.Terms) *census {
 	awaitOverview := a.overview.refresh()
-	witnesses, terms := a.callRoll(ctx)
+	witnesses := a.callRoll(ctx, &terms)
 	awaitOverview(ctx, overviewPatience)
 	overview, controlErr := a.overview.get()
-	terms.Leaving, terms.Unwell, terms.Zones = leaving, unwell(overview), zonesOf(witnesses, overview).wanted
+	terms.Unwell, terms.Zones = unwell(overview), zonesOf(witnesses, overview).wanted
 	for _, w := range witnesses {
-		if w.bucketAway && len(leaving) > 0 { // its copies are safe, but could not take the place of others
+		cannotStepIn := w.bucketAway && len(terms.Leaving) > 0 // its copies are safe, but could not take the place of others
+		if (cannotStepIn || w.failed) && !slices.Contains(terms.Unwell, w.ID) {
 			terms.Unwell = append(terms.Unwell, w.ID)
 		}
 	}
 
 	a.collect(ctx, witnesses, terms)
 	c := newCensus(witnesses, a.cfg.View.Table())
-	c.overview, c.controlErr, c.unwell = overview, controlErr, terms.Unwell
-	a.awaitMoves(ctx, c, terms)
+	c.overview, c.controlErr, c.present, c.unwell = overview, controlErr, terms.Nodes, terms.Unwell
+	if !terms.Itemize { // whoever asks for that looks again by itself
+		a.awaitMoves(ctx, c, terms)
+	}
 	if a.keepsHistory() {
 		c.shelves = a.cfg.View.History().Shelves
 	}
 	return c
 }
 
-// callRoll finds which nodes answer, and returns terms for a check of all keys among those.
-func (a *Admin) callRoll(ctx context.Context) ([]witness, repair.Terms) {
+// callRoll finds which nodes answer, and names them in terms.
+func (a *Admin) callRoll(ctx context.Context, terms *repair.Terms) []witness {
 	nodes := a.nodes()
 	witnesses, present := make([]witness, len(nodes)), make([]*presence, len(nodes))
 	a.peers.Each(len(nodes), len(nodes), func(i int) {
@@ -185,18 +200,17 @@ func (a *Admin) callRoll(ctx context.Context) ([]witness, repair.Terms) {
 		witnesses[i].Node = nodes[i]
 		present[i], witnesses[i].err = ask.One(ctx, a.peers, rollMethod, nodes[i].ID, &empty{}, limit+allowanceFor(len(nodes)))
 	})
-	terms := repair.Terms{Keys: extent.Ranges{extent.All}}
 	glances := make([][]repair.Glance, len(nodes))
 	for i, w := range witnesses {
 		if w.err == nil {
 			terms.Nodes, terms.Stamps = append(terms.Nodes, w.ID), append(terms.Stamps, present[i].Stamp)
-			glances[i], witnesses[i].bucketAway = present[i].Glances, present[i].BucketAway
+			glances[i], witnesses[i].bucketAway, witnesses[i].failed = present[i].Glances, present[i].BucketAway, present[i].Failed
 		}
 	}
 	for i, agreed := range repair.Agree(glances) {
 		witnesses[i].agreed = agreed
 	}
-	return witnesses, terms
+	return witnesses
 }
 
 func allowanceFor(nodes int) time.Duration { return time.Duration(nodes) * timeoutPerNode }

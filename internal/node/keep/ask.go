@@ -39,6 +39,8 @@ type inventoryRequest struct {
 	Questions []question `cbor:"3,keyasint"`
 	// Backfilling says that the asker is taking many late rows, so it is no news that keepers lack some.
 	Backfilling bool `cbor:"4,keyasint,omitempty"`
+	// Stamp is the asker's. If it has changed, the asker may have lost rows.
+	Stamp uint64 `cbor:"5,keyasint"`
 }
 
 type question struct {
@@ -59,6 +61,10 @@ type inventoryReply struct {
 	Answers []inventory `cbor:"2,keyasint"`
 	// Backfilling says that the node is taking many late rows.
 	Backfilling bool `cbor:"3,keyasint,omitempty"`
+	// Stamp is the node's, from before it looked at what it holds.
+	Stamp uint64 `cbor:"4,keyasint"`
+	// InFlight is the ids on these shelves that the node may yet deliver to another member.
+	InFlight extent.IDs `cbor:"5,keyasint,omitzero"`
 }
 
 // inventory answers one question: with newer shelves, as guessed, or with what the node holds.
@@ -162,7 +168,7 @@ func holdersOf(s *quorum.Shelf, shards quorum.Table) []quorum.NodeID {
 // failed, or if the two nodes were not at one version (rule H6).
 func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) ([]answer, error) {
 	history, asked := k.View.History(), k.rt.Uptime()
-	req := &inventoryRequest{From: k.View.PurgeLine(), Open: history.Open, Backfilling: k.backfilling(history)}
+	req := &inventoryRequest{From: k.View.PurgeLine(), Open: history.Open, Backfilling: k.backfilling(history), Stamp: k.Stamp()}
 	answers, guesses := make([]answer, len(queries)), make([]extent.ByDay, len(queries))
 	for i, q := range queries {
 		answers[i] = q.of(node)
@@ -195,6 +201,7 @@ func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) (
 		answers[i] = answer{
 			node: node, held: got.Held, unflushed: got.Unflushed, newest: got.Unflushed.Subtract(answers[i].held),
 			backfilling: reply.Backfilling && len(got.Unflushed) > 0, version: queries[i].Version, open: req.Open, asked: asked,
+			stamp: reply.Stamp, inFlight: reply.InFlight,
 		}
 	}
 	return answers, nil
@@ -226,8 +233,9 @@ func (k *Keeper) serveInventory(ctx context.Context, req *inventoryRequest) (*in
 	if err := k.catchUp(ctx, req.Open, shelves); err != nil {
 		return nil, err
 	}
-	reply := &inventoryReply{Answers: make([]inventory, len(req.Questions)), Backfilling: k.Store.Backfilling(req.Open)}
+	reply := &inventoryReply{Answers: make([]inventory, len(req.Questions)), Backfilling: k.Store.Backfilling(req.Open), Stamp: k.Stamp()}
 	seats := k.seatedKeys()
+	var late []extent.Range
 	for i, q := range req.Questions {
 		held := k.Store.Held(q.Shelf.Keys, req.From, req.Open-1)
 		if held.Digest() == q.Guess {
@@ -238,7 +246,11 @@ func (k *Keeper) serveInventory(ctx context.Context, req *inventoryRequest) (*in
 		if len(held) > 0 && seats.Overlaps(q.Shelf.Keys) {
 			reply.Answers[i].Unflushed = k.Store.Unflushed(q.Shelf.Keys, req.Open)
 		}
+		if len(reply.Answers[i].Unflushed) > 0 {
+			late = append(late, q.Shelf.Keys)
+		}
 	}
+	reply.InFlight = k.sending(extent.RangesOf(late...))
 	// The versions are read last: a newer one may have let this node delete what it has just described.
 	history := k.View.History()
 	reply.Open = history.Open
@@ -249,6 +261,23 @@ func (k *Keeper) serveInventory(ctx context.Context, req *inventoryRequest) (*in
 	}
 	k.noteAsker(rpc.Caller(ctx), req)
 	return reply, nil
+}
+
+// sending returns the ids on keys that this node may yet deliver to any other member.
+func (k *Keeper) sending(keys extent.Ranges) (ids extent.IDs) {
+	if len(keys) == 0 {
+		return ids
+	}
+	var peers []quorum.NodeID
+	for _, rec := range k.View.Mine() {
+		if keys.Overlaps(rec.Keys) {
+			peers = include(peers, rec.Voters()...)
+		}
+	}
+	for _, peer := range exclude(peers, k.View.Self()) {
+		ids = ids.Union(k.InFlight(peer, keys))
+	}
+	return ids
 }
 
 // catchUp adopts an asker's records, and waits out any deletion that an older version allowed (rule H6).
@@ -276,6 +305,8 @@ func (k *Keeper) noteAsker(asker quorum.NodeID, req *inventoryRequest) {
 			case told && !s.wanting() && !s.waiting:
 				s.toAsk = include(s.toAsk, asker)
 				s.askEveryone(now)
+			case s.Keeps(self) && s.waiting && s.of(asker).stamp != req.Stamp:
+				s.askEveryone(now) // the rows that are waited for may have lost a copy, or have a new member that lacks some
 			case told && !req.Backfilling:
 				// One holder's news, beside the others' old answers, would seem short of a copy.
 				s.toAsk = include(s.toAsk, asker)

@@ -36,8 +36,8 @@ func (k *Keeper) examine() (next time.Duration) {
 			return false
 		}
 		s.examineAt, s.pending = never, s.awaited()
-		if len(s.suspects) > 0 && now-s.suspectedAt >= k.SyncInterval {
-			s.longUnsafe, s.suspects = s.suspects, nil
+		if len(s.landed) > 0 && !slices.ContainsFunc(s.answers, func(a answer) bool { return !a.failing && a.asked < s.landedAt }) {
+			s.delivered, s.landed = s.landed, nil
 		}
 		return true
 	})
@@ -105,10 +105,14 @@ func (s *shelf) noteShortfall(now time.Duration, short shortfall, patience time.
 	}
 	s.wants, s.waiting, s.impatient = short.wants, short.waiting, now-s.waitingSince >= patience
 	s.noteBacklog(now, backlogOf(short.wants))
-	if len(short.unsafe) == 0 {
-		s.longUnsafe, s.suspects = nil, nil
-	} else if len(s.suspects) == 0 {
-		s.suspects, s.suspectedAt = short.unsafe, now
+	if !short.waiting && len(short.wants) == 0 {
+		s.landed, s.delivered = nil, nil
+	} else if len(s.landed) == 0 {
+		s.landed, s.landedAt = short.landed, now
+		// Answers are not simultaneous, so only a second round shows a shortage. Most find none, so no third follows.
+		if s.rechecking = short.suspect && !s.rechecking; s.rechecking {
+			s.askEveryone(now)
+		}
 	}
 }
 
@@ -120,9 +124,6 @@ func (s *shelf) plan(now time.Duration, v verdict, self quorum.NodeID, shards qu
 	s.unkept = v.unkept
 	// A keeper that has not answered yet is only asked.
 	s.lacking = slices.DeleteFunc(slices.Clone(v.lacking), func(node quorum.NodeID) bool { return s.of(node).version == 0 })
-	if s.Keeps(self) && len(v.unsafe) == 0 && slices.ContainsFunc(s.Keepers[:], func(node quorum.NodeID) bool { return s.of(node).version != 0 }) {
-		s.filled = s.filled || len(s.asking) == 0
-	}
 	// Nothing can be deleted until all three keepers answer, so while one does not, the others are left alone.
 	mayLeave := v.leaving && !slices.ContainsFunc(s.Keepers[:], s.fails)
 	switch {
@@ -173,12 +174,4 @@ func (k *Keeper) Lacking(day extent.Day, e extent.Extent) (mask uint32) {
 // Unkept reports whether this node knows of closed writes on keys that it has seen on no keeper, and does not hold.
 func (k *Keeper) Unkept(keys extent.Range) bool {
 	return len(k.snapshot(keys, func(s *shelf) bool { return s.unkept })) > 0
-}
-
-// Restored reports whether the closed days that this node had, before it lost its disk, have their copies
-// again. It has refilled the shelves that it still keeps, and has gone off the record of the others.
-func (k *Keeper) Restored() bool {
-	mine := k.View.MyShelves()
-	filled := k.snapshot(extent.All, func(s *shelf) bool { return s.filled && s.Keeps(k.View.Self()) })
-	return len(filled) == len(mine)
 }

@@ -42,6 +42,8 @@ type Config struct {
 	View     *member.View
 	Store    *store.Store
 	Fetcher  *fetch.Fetcher
+	// InFlight returns the ids on keys that this node may yet deliver to peer.
+	InFlight func(peer quorum.NodeID, keys extent.Ranges) extent.IDs
 	// Propose asks control for changes to records.
 	Propose func(context.Context, []control.Change) error
 	// Untidy is set when this node has deleted closed rows, or knows of some that it has seen on no keeper.

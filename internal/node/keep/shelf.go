@@ -18,6 +18,9 @@ type answer struct {
 	unflushed, newest extent.ByDay
 	// backfilling says that many more are likely to follow.
 	backfilling bool
+	// inFlight is the ids that it may yet deliver to another member, and stamp its Keeper.Stamp.
+	inFlight extent.IDs
+	stamp    uint64
 	// version and open are those at which it answered, and asked is the uptime of that
 	// question. The version is zero if it has never answered.
 	version quorum.Epoch
@@ -35,8 +38,8 @@ type heard struct {
 	wants []fetch.Want
 	// impatient says that it has waited long enough for the members to stop taking late rows.
 	impatient bool
-	// longUnsafe is rows that seemed short of a copy a sync interval ago, or longer.
-	longUnsafe extent.ByDay
+	// delivered is rows that were no longer on their way to any member when the answers were asked for.
+	delivered extent.ByDay
 	// pending is the nodes whose answers were still to come when the others were taken to be examined.
 	pending []quorum.NodeID
 }
@@ -93,14 +96,14 @@ type shelf struct {
 	// waiting is that of the last verdict, and waitingSince the uptime from which its patience runs.
 	waiting      bool
 	waitingSince time.Duration
-	// suspects is rows that have seemed short of a copy since the uptime suspectedAt. They become longUnsafe.
-	suspects    extent.ByDay
-	suspectedAt time.Duration
+	// landed is rows that were seen, at the uptime landedAt, to be on their way to nobody. They become delivered.
+	landed   extent.ByDay
+	landedAt time.Duration
+	// rechecking says that the last round was brought forward, to see whether some rows are short of a copy.
+	rechecking bool
 	// backlog is that of the last verdict, and laggingSince the uptime since which it has had Wants.
 	backlog      Backlog
 	laggingSince time.Duration
-	// filled says that at some time since its start it had, as a keeper, all the rows that were short of a copy.
-	filled bool
 	// unkept is that of the last verdict.
 	unkept bool
 	// untended says that there are answers on which the store has yet to be changed.

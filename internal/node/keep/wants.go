@@ -70,8 +70,10 @@ type shortfall struct {
 	waiting bool
 	// lengthy says that nothing will soon come of asking about those again.
 	lengthy bool
-	// unsafe is those of the rows that it lacks which are short of a copy, or seem to be.
-	unsafe extent.ByDay
+	// landed is those of the rows that it lacks which are on their way to no member.
+	landed extent.ByDay
+	// suspect says that some of those seem short of a copy, and are not wanted yet.
+	suspect bool
 }
 
 // shortfallOf compares what this node holds of a shelf with the answers of the other holders.
@@ -94,19 +96,17 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 	backfill := k.View.Bulk().Reshaping || slices.ContainsFunc(h.answers, func(a answer) bool { return a.backfilling && !a.failing })
 	// Rows seem short of a copy while a holder has yet to give its first answer.
 	unsure := slices.ContainsFunc(h.pending, func(node quorum.NodeID) bool { return h.of(node).version == 0 })
-	var busy []quorum.NodeID
-	if backfill {
-		for _, rec := range k.View.Table().Overlapping(h.Keys) {
-			busy = include(busy, rec.Holders()...)
-		}
-	}
+	busy, inFlight := k.busyHolders(h, backfill), k.inFlight(h)
+	// A former keeper stays on the record until the keepers all have what any of them had, so those rows do not wait.
+	awaited := len(h.Former) > 0 && !k.View.Bulk().Reshaping
+	var seemsUnsafe bool
 	// A member with only two other holders need not wait to believe a shortage: no late answer could bring a third copy.
 	certain := seated && len(h.answers) < quorum.Replicas
 	for _, d := range supply {
 		want := fetch.Want{Day: d.Day, Within: h.Keys, Unvouched: !seated}
 		var copies extent.Tally
 		var nearby, ripe extent.Extent
-		settled := h.longUnsafe.On(d.Day)
+		settled := h.delivered.On(d.Day)
 		for i, a := range h.answers {
 			theirs := surplus[i].On(d.Day)
 			if theirs.IsEmpty() || (a.failing && now-a.asked > liveFor) {
@@ -123,13 +123,14 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 			if atRest || certain {
 				settled = settled.Union(theirs.Subtract(a.newest.On(d.Day)))
 			}
-			if atRest || h.impatient {
+			if awaited && h.Involves(a.node) {
+				ripe = ripe.Union(theirs)
+			} else if atRest || h.impatient {
 				ripe = ripe.Union(theirs.Subtract(a.unflushed.On(d.Day)))
 			}
 		}
 		// Rows are safe if they have three copies without this one, and its zone is not left out.
 		// The newest may only seem not to be, because they were still on their way to a member.
-		// In a backfill that takes seconds and answers come late, so a shortage must last to be believed.
 		unsafe := d.Extent.Subtract(copies.Thrice.Intersect(nearby))
 		switch urgent := unsafe.Intersect(settled); {
 		case urgent.IsEmpty() || unsure:
@@ -142,10 +143,36 @@ func (k *Keeper) shortfallOf(h heard, own extent.ByDay) (s shortfall) {
 		if !want.Extent.IsEmpty() {
 			s.wants = append(s.wants, want)
 		}
-		s.waiting, s.unsafe = s.waiting || !want.Extent.Equal(d.Extent), s.unsafe.With(d.Day, unsafe)
+		landed := d.Extent.WithoutIDs(inFlight)
+		s.waiting, s.landed = s.waiting || !want.Extent.Equal(d.Extent), s.landed.With(d.Day, landed)
+		s.suspect, seemsUnsafe = s.suspect || unsafe.Subtract(settled).Overlaps(landed), seemsUnsafe || !unsafe.IsEmpty()
 	}
-	s.lengthy = s.waiting && (backfill || len(s.unsafe) == 0)
+	s.lengthy = s.waiting && (backfill || !seemsUnsafe)
 	return s
+}
+
+// busyHolders returns the nodes whose parts are left alone, because they are taking a backfill or control is reshaping the shelves.
+func (k *Keeper) busyHolders(h heard, backfill bool) (busy []quorum.NodeID) {
+	if !backfill {
+		return nil
+	}
+	for _, rec := range k.View.Table().Overlapping(h.Keys) {
+		if busy = include(busy, rec.Voters()...); k.View.Bulk().Reshaping {
+			busy = include(busy, rec.Holders()...)
+		}
+	}
+	return busy
+}
+
+// inFlight returns the ids that this node, or another holder when it answered, may yet deliver to a member.
+func (k *Keeper) inFlight(h heard) extent.IDs {
+	ids := k.sending(extent.Ranges{h.Keys})
+	for _, a := range h.answers {
+		if !a.failing {
+			ids = ids.Union(a.inFlight)
+		}
+	}
+	return ids
 }
 
 // spansZones reports whether each keeper of a shelf is in a zone of its own.

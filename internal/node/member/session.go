@@ -68,6 +68,8 @@ type Session struct {
 	shelvesHeard uint64
 	// lostRows says that this start found its disk empty or old.
 	lostRows atomic.Bool
+	// unformed is the generation with which it registered, if control had no records then.
+	unformed atomic.Uint64
 	// noticed is the notice of a purge line that the node has last stored.
 	noticed atomic.Pointer[calendar.Notice]
 	// remembered is what the disk held of control's state at the start.
@@ -124,10 +126,8 @@ func (s *Session) Join(ctx context.Context) error {
 		return err
 	}
 	start := store.Start{Disk: req.NewDisk, Commits: registered.Commits, UseMirror: registered.UseMirror, Seal: registered.Seal}
-	if lost := s.lostKeys(boot, registered); len(lost) > 0 {
+	if s.noteLoss(boot, registered) {
 		// After Begin the disk no longer looks empty or old, so the same step has to store this.
-		s.addRefilling(lost)
-		s.lostRows.Store(true)
 		if start.Meta, err = cbor.Marshal(s.memo(s.remembered)); err != nil {
 			return err
 		}

@@ -161,6 +161,7 @@ func (r *Repairer) inherit(ctx context.Context, bequests []bequest) error {
 		if err := r.store.Inherit(ctx, cells); err != nil {
 			return fmt.Errorf("merge the peer's known: %w", err)
 		}
+		r.cfg.Keeper.Recheck() // the keepers may have to make up for late rows that this node does not hold
 	}
 	for _, h := range bequests {
 		r.view.Merged(h.record, h.node, h.proven)

@@ -158,7 +158,7 @@ func (r *Repairer) judge(ctx context.Context, t *Terms, status *ShardStatus, pas
 		}
 	}
 	status.Holes = r.holes(ctx, f, suspected)
-	status.Past = past.Past
+	status.Past, status.Owed = past.Past, extent.UnionByDay(past.owed...)
 	exposed := r.countOpen(t, status, past, due)
 
 	// A node that was moved to its seat may take its time over rows that are safe without it.
@@ -197,7 +197,10 @@ func (r *Repairer) countOpen(t *Terms, status *ShardStatus, past *pastTally, due
 			shares = append(shares, share{h.node, store.CellOn(h.cells, day).Held})
 		}
 		copies, safe := r.count(t, writes, shares)
-		exposed = exposed || !safe.Contains(writes)
+		if exposed = exposed || !safe.Contains(writes); t.Itemize {
+			short := writes.Subtract(safe).Subtract(f.unsaved(day))
+			status.Owed = status.Owed.With(day, t.ownershipOfOpen(f.record).owed(t, short, copies, shares))
+		}
 		onTwo += weight(copies.Twice.Subtract(copies.Thrice))
 		onOne += weight(copies.Once.Subtract(copies.Twice))
 	}

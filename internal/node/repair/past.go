@@ -33,7 +33,7 @@ type sighting struct {
 	kept extent.ByDay
 	// pieces says, by their keys, what kept rests on.
 	pieces map[extent.Range]*sightedPiece
-	// losses is the number of the shard's accepted losses.
+	// losses is the number of the shard's accepted holes.
 	losses int
 }
 
@@ -57,10 +57,20 @@ type sightedPiece struct {
 func (s *sightings) of(rec *quorum.Record) *sighting {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if seen := s.last[rec.Keys]; seen != nil && len(rec.Doubts) == 0 && seen.losses == len(rec.Losses) {
+	if seen := s.last[rec.Keys]; seen != nil && len(rec.Doubts) == 0 && seen.losses == acceptedHoles(rec) {
 		return seen
 	}
 	return nil
+}
+
+// acceptedHoles counts the losses that name writes. That number only grows.
+func acceptedHoles(rec *quorum.Record) (holes int) {
+	for _, loss := range rec.Losses {
+		if !loss.Extent.IsEmpty() {
+			holes++
+		}
+	}
+	return holes
 }
 
 // stillKept reports whether the keepers on which a piece was seen, if it was, still hold all that they did, and count.
@@ -71,7 +81,7 @@ func (r *Repairer) stillKept(t *Terms, seen *sightedPiece) bool {
 // stillStuck reports whether a piece was found short of a keeper, and nothing can have changed that.
 func (r *Repairer) stillStuck(t *Terms, seen *sightedPiece, shelf *quorum.Shelf) bool {
 	return seen != nil && seen.stuck != nil && seen.stamps == t.stampsOf(seen.keepers) &&
-		seen.version == shelf.Version && r.rt.Uptime() < seen.until && len(t.Leaving) == 0
+		seen.version == shelf.Version && r.rt.Uptime() < seen.until && t.routine()
 }
 
 // lacksOnlyKeepers reports whether a piece is as it was seen, but that one or two of its keepers are away or unwell.
@@ -94,7 +104,7 @@ func (t *Terms) lacksOnlyKeepers(seen *sightedPiece, shelf *quorum.Shelf) bool {
 // It marks as Sized the pieces that were short of a copy.
 func (r *Repairer) recall(t *Terms, rec *quorum.Record, pieces []keep.Piece) *sighting {
 	old := r.sightings.of(rec)
-	s := &sighting{pieces: make(map[extent.Range]*sightedPiece, len(pieces)), losses: len(rec.Losses)}
+	s := &sighting{pieces: make(map[extent.Range]*sightedPiece, len(pieces)), losses: acceptedHoles(rec)}
 	if old == nil || len(t.Nodes) == 0 {
 		return s
 	}
@@ -162,8 +172,8 @@ type pastTally struct {
 	Past
 	// unheld is the writes that no holder has shown, on pieces whose holders have all answered.
 	unheld extent.ByDay
-	// nowKept is what is to be added to seen.kept.
-	nowKept []extent.ByDay
+	// nowKept is what is to be added to seen.kept, and owed what to ShardStatus.Owed.
+	nowKept, owed []extent.ByDay
 }
 
 // stuck reports whether some of the shard's closed days wait for a keeper that is away.
@@ -310,6 +320,8 @@ type pieceCount struct {
 	Past
 	// kept is what all three keepers hold and will go on holding, and unheld what no holder has.
 	kept, unheld extent.ByDay
+	// owed is its share of ShardStatus.Owed.
+	owed extent.ByDay
 	// hopeless says that a keeper is away, and that some rows cannot have three copies until it is back or replaced.
 	hopeless bool
 }
@@ -359,7 +371,10 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 		if exposed.IsEmpty() {
 			continue
 		}
-		c.Short = true
+		if c.Short = true; t.Itemize {
+			short := exposed.Subtract(pt.unsaved(d.Day)).Subtract(pt.record.Accepted(d.Day))
+			c.owed = c.owed.With(d.Day, t.ownershipOfPast(p).owed(t, short, tally, shares))
+		}
 		saved := exposed.Intersect(p.Expected.On(d.Day)).Subtract(pt.unsaved(d.Day))
 		if p.Shelf.Unsure || slices.ContainsFunc(p.Holders(), t.leaves) {
 			c.Scarce = c.Scarce || !tally.Twice.Contains(saved)
@@ -440,7 +455,9 @@ func keptBy(shelf *quorum.Shelf, copies []keep.Copy) (kept extent.ByDay) {
 
 // fileCount adds a piece's count to its shard's, and notes what later checks can rely on.
 func (r *Repairer) fileCount(t *Terms, pt *pastTally, p keep.Piece, c pieceCount) {
-	pt.add(c.Past)
+	if pt.add(c.Past); len(c.owed) > 0 {
+		pt.owed = append(pt.owed, c.owed)
+	}
 	if len(c.unheld) > 0 {
 		pt.unheld = extent.UnionByDay(pt.unheld, c.unheld)
 	}

@@ -50,6 +50,8 @@ type ShardStatus struct {
 	OnTwo float64 `cbor:"13,keyasint,omitempty"`
 	OnOne float64 `cbor:"14,keyasint,omitempty"`
 	Past  Past    `cbor:"15,keyasint,omitzero"`
+	// Owed, if the terms ask for it, is those of the writes that it counted which wait for a copy that can be made.
+	Owed extent.ByDay `cbor:"16,keyasint,omitempty"`
 }
 
 // Copies says whether a shard's saved rows are on three nodes that count, in enough zones.

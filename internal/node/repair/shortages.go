@@ -30,7 +30,7 @@ func (s *shortages) standing(t *Terms, rec *quorum.Record, now time.Duration) (S
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last, ok := s.shards[rec.Ref()]
-	return last.status, ok && now < last.until && len(t.Leaving) == 0 && s.under(t)
+	return last.status, ok && now < last.until && t.routine() && s.under(t)
 }
 
 func (s *shortages) under(t *Terms) bool {
@@ -41,7 +41,7 @@ func (s *shortages) under(t *Terms) bool {
 func (s *shortages) note(t *Terms, status ShardStatus, stuck bool, now time.Duration) {
 	rec := status.Record
 	waits := stuck || slices.ContainsFunc(rec.Members[:], func(m quorum.Member) bool { return m.For != "" && t.absent(m.For) })
-	if !waits || status.Copies != Short || status.Changing || len(rec.Doubts)+len(status.Holes)+len(t.Leaving) > 0 {
+	if !waits || status.Copies != Short || status.Changing || len(rec.Doubts)+len(status.Holes) > 0 || !t.routine() {
 		return
 	}
 	s.mu.Lock()

@@ -119,8 +119,6 @@ type holding struct {
 	abandoned           extent.ByDay
 }
 
-func lacking(c store.Cell) bool { return !c.Held.Equal(c.Known.Extent) }
-
 // openCells returns this node's cells on keys, of the retained days that are not closed.
 func (r *Repairer) openCells(keys extent.Range) []store.Cell {
 	return r.store.Cells(keys, max(r.view.PurgeLine(), r.view.History().Open), extent.MaxDay)

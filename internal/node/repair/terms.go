@@ -23,7 +23,16 @@ type Terms struct {
 	Agreed []Glance
 	// Zones is in how many zones each row should be.
 	Zones int
+	// Itemize asks for ShardStatus.Owed, on behalf of Loser if that is set: a node that has lost rows with its disk.
+	Itemize bool
+	Loser   quorum.NodeID
 }
+
+// routine reports whether a shortage that was found a moment ago may be reported again.
+func (t *Terms) routine() bool { return len(t.Leaving) == 0 && !t.Itemize }
+
+// away reports whether a node's copies do not count.
+func (t *Terms) away(node quorum.NodeID) bool { return t.absent(node) || t.excludes(node) }
 
 // stamp returns a node's stamp, or zero if it has none or its copies do not count.
 func (t *Terms) stamp(node quorum.NodeID) uint64 {
@@ -79,7 +88,7 @@ func (r *Repairer) count(t *Terms, writes extent.Extent, shares []share) (copies
 func (r *Repairer) sound(t *Terms, nodes []quorum.NodeID) bool {
 	var zones []string
 	for _, node := range nodes {
-		if t.absent(node) || t.excludes(node) {
+		if t.away(node) {
 			return false
 		}
 		zones = append(zones, r.view.Zone(node))

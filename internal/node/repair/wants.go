@@ -73,7 +73,7 @@ func (r *Repairer) Wants(ctx context.Context) []fetch.Want {
 	var all []fetch.Want
 	lags := map[extent.Range]lag{}
 	var still []extent.Range
-	mine := r.view.Mine()
+	mine, refilling := r.view.Mine(), r.cfg.Refilling()
 	for _, rec := range mine {
 		// A node that is awaited back starts on what it missed before it has its seat.
 		if !dirty.Overlaps(rec.Keys) || (rec.Member(self) == nil && !rec.Awaits(self)) {
@@ -82,7 +82,7 @@ func (r *Repairer) Wants(ctx context.Context) []fetch.Want {
 		r.mu.Lock()
 		copies := r.copies(rec)
 		r.mu.Unlock()
-		wants, l := wantsOf(rec, self, r.openCells(rec.Keys), copies, max(r.view.PurgeLine(), r.view.History().Open))
+		wants, l := wantsOf(rec, self, r.openCells(rec.Keys), copies, max(r.view.PurgeLine(), r.view.History().Open), refilling)
 		if lags[rec.Keys] = l; len(wants) > 0 {
 			all, still = append(all, wants...), append(still, rec.Keys)
 		}
@@ -118,8 +118,9 @@ func (r *Repairer) noteLags(mine []*quorum.Record, examined map[extent.Range]lag
 	r.lagging = lagging
 }
 
-// wantsOf compares a node's cells with its partners', from a day on.
-func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []copyOf, from extent.Day) (wants []fetch.Want, l lag) {
+// wantsOf compares a node's cells with its partners', from a day on. A stand-in that is
+// refilling cannot tell the rows that it has lost from those before its time, and so defers none.
+func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []copyOf, from extent.Day, refilling bool) (wants []fetch.Want, l lag) {
 	var inFlight extent.IDs
 	all := [][]store.Cell{own}
 	for _, c := range copies {
@@ -150,7 +151,7 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 
 		var history extent.Extent
 		seat := rec.Member(self)
-		if seat != nil && seat.Since != 0 {
+		if seat != nil && seat.Since != 0 && (seat.For == "" || !refilling) {
 			history = historyIn(supply.Intersect(live.Twice), rec, seat, mine, copies)
 		}
 		w := fetch.Want{Day: day, Extent: supply.Subtract(history), Within: rec.Keys, Urgency: fetch.TwoCopies, Holders: holders}

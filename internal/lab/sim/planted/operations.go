@@ -15,10 +15,10 @@ var operationBugs = []bug{
 		{"node/member/memory.go", "s.addRefilling(stored.Refilling)", ""},
 	}},
 	{"ready: a silent holder counts as having nothing", "TestHolesKeepNoNodeUnreadyButSilenceDoes", []edit{
-		{"node/repair/restore.go", "if len(f.silent) > 0 {", "if false {"},
+		{"node/admin/arrears.go", "return nil, false", "return nil, true"},
 	}},
 	{"ready: only the node's own seats count", "TestANodeIsReadyOnceItsLostRowsAreRestoredElsewhere", []edit{
-		{"node/member/refill.go", "rec.Involves(s.Self.ID)", "rec.Member(s.Self.ID) != nil"},
+		{"node/admin/arrears.go", "if c.copiesOf(r).three {", "if c.copiesOf(r).three || len(r.Former) > 0 {"},
 	}},
 	{"forget: one other member is enough", "TestForgettingTheNodeThatAnUnprovenMemberNeedsIsRefused", []edit{
 		{"node/admin/forget.go", "witnesses >= 2", "witnesses >= 1"},

@@ -18,6 +18,6 @@ var remoteBugs = []bug{
 		{"node/admin/stop.go", "case c.lacksBucket(m.Node):", "case false:"},
 	}},
 	{"remote: a keeper without its bucket counts as a copy", "TestAKeeperMayNotStopWhileAnotherLacksItsBucket", []edit{
-		{"node/admin/census.go", "w.bucketAway && len(leaving) > 0", "false"},
+		{"node/admin/census.go", "w.bucketAway && len(terms.Leaving) > 0", "false"},
 	}},
 }

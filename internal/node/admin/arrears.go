@@ -1,0 +1,93 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/repair"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// A refill is looked at after pauses that grow from firstRefillPause to lastRefillPause.
+	firstRefillPause, lastRefillPause = 10 * time.Millisecond, time.Second
+	// refillPausePerNode, times the nodes, takes the place of lastRefillPause in a large fleet, since each look asks them all.
+	refillPausePerNode = 20 * time.Millisecond
+	// fetchingPauses is for how many of the longest pauses a node that is fetching does not look. It would only slow its sources.
+	fetchingPauses = 5
+)
+
+// arrears follows, from census to census, the writes that were short of a copy when their shard was
+// first counted. Later writes never enter it, so it comes to an end however many of those there are.
+type arrears struct {
+	// uncounted is the keys whose shards have yet to be counted.
+	uncounted extent.Ranges
+	owed      extent.ByDay
+}
+
+// keys returns where anything is left.
+func (a *arrears) keys() extent.Ranges { return a.uncounted.Union(a.owed.Keys()) }
+
+// note takes in a census that has itemized the shards on a.keys.
+func (a *arrears) note(c *census) {
+	var counted []extent.Range
+	var owed []extent.ByDay
+	for _, r := range c.table {
+		if writes, ok := c.owedIn(r); ok {
+			counted, owed = append(counted, r.Keys), append(owed, writes)
+		}
+	}
+	keys, short := extent.RangesOf(counted...), extent.UnionByDay(owed...)
+	unseen := a.owed.ClipTo(extent.Ranges{extent.All}.Subtract(keys))
+	a.owed = extent.UnionByDay(unseen, a.owed.Intersect(short), short.ClipTo(a.uncounted))
+	a.uncounted = a.uncounted.Subtract(keys)
+}
+
+// owedIn returns the writes of a shard that are short of a copy which can be made, unless that is not known.
+// Members share the counting, so it takes the word of each that answered the roll call.
+func (c *census) owedIn(r *quorum.Record) (owed extent.ByDay, known bool) {
+	if c.copiesOf(r).three {
+		return nil, true
+	}
+	var holes extent.ByDay
+	for _, m := range r.Members {
+		switch seat := c.seat(m.Node, r); {
+		case m.Forgotten || !slices.Contains(c.present, m.Node):
+		case seat == nil || seat.Record.Epoch != r.Epoch || seat.Copies == repair.Uncounted:
+			return nil, false
+		default:
+			owed, known = extent.UnionByDay(owed, seat.Owed), true
+			for _, h := range seat.Holes {
+				holes = extent.UnionByDay(holes, extent.ByDay{{Day: h.Day, Extent: h.Extent}})
+			}
+		}
+	}
+	return owed.Subtract(holes), known
+}
+
+// AwaitRestored returns once the rows on keys that were saved before the call have three copies again, after this
+// node has lost its own. Until then, losing another disk could take their last. It does not wait for holes,
+// nor for rows whose missing copy is on a node that is away. It fails only if ctx ends.
+func (a *Admin) AwaitRestored(ctx context.Context, keys extent.Ranges) error {
+	rt, self, left := a.cfg.Runtime, a.cfg.View.Self(), arrears{uncounted: keys}
+	for pause, looked := firstRefillPause, rt.Uptime(); ; {
+		longest := max(lastRefillPause, refillPausePerNode*time.Duration(len(a.cfg.View.Roster())))
+		if !a.cfg.Fetcher.Fetching() || rt.Uptime()-looked >= fetchingPauses*longest {
+			c := a.countCopies(ctx, repair.Terms{Keys: left.keys(), Itemize: true, Loser: self})
+			// If this node counted as away, its own shortage would be excused.
+			if looked = rt.Uptime(); slices.Contains(c.present, self) && !slices.Contains(c.unwell, self) {
+				left.note(c)
+			}
+			if len(left.keys()) == 0 {
+				return nil
+			}
+		}
+		if !sched.Sleep(ctx, rt, pause) {
+			return ctx.Err()
+		}
+		pause = min(pause+pause/4, longest)
+	}
+}

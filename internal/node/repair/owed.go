@@ -1,0 +1,57 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/keep"
+)
+
+// Listing the writes that are short of a copy, for one who waits for those that were saved before some moment.
+//
+// In a large fleet some node is always away, and its rows have two copies for hours. Such rows are not listed once
+// all their other owners have them, unless it may be Terms.Loser that took the third copy with it.
+
+// ownership says who is to make up the copies of some rows.
+type ownership struct {
+	// owners has an empty id in each place that is vacant.
+	owners []quorum.NodeID
+	// lost says that the records give reason to think that Terms.Loser had the rows.
+	lost bool
+}
+
+// owed returns those of some writes, which lack a copy or a zone, that do not merely wait for a node that is away.
+func (o ownership) owed(t *Terms, short extent.Extent, copies extent.Tally, shares []share) extent.Extent {
+	excused := short.Intersect(copies.Once)
+	for _, node := range o.owners {
+		if node != "" && !t.away(node) {
+			excused = excused.Intersect(heldBy(t, shares, node))
+		}
+	}
+	if o.lost || slices.Contains(o.owners, "") {
+		excused = excused.Intersect(copies.Thrice.Union(heldBy(t, shares, t.Loser)))
+	}
+	return short.Subtract(excused)
+}
+
+// ownershipOfOpen is that of a shard's open days. A stand-in leaves the rows from before its time to the node that it awaits.
+func (t *Terms) ownershipOfOpen(rec *quorum.Record) ownership {
+	o := ownership{lost: rec.Involves(t.Loser)}
+	for _, m := range rec.Members {
+		switch {
+		case m.Forgotten:
+			o.owners = append(o.owners, "")
+		case m.For == "":
+			o.owners = append(o.owners, m.Node)
+		}
+	}
+	return o
+}
+
+// ownershipOfPast is that of a piece. Terms.Loser may have had late rows as a member, and a keeper that is away may never have got them.
+// They would then be on the other members too, which hides nothing unless those are keepers.
+func (t *Terms) ownershipOfPast(p keep.Piece) ownership {
+	hidden := !slices.ContainsFunc(p.Shard.Voters(), func(n quorum.NodeID) bool { return n != t.Loser && !t.away(n) && !p.Shelf.Keeps(n) })
+	return ownership{p.Shelf.Keepers[:], t.Loser != "" && (p.Shelf.Involves(t.Loser) || hidden && p.Shard.Involves(t.Loser))}
+}

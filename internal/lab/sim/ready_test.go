@@ -124,7 +124,6 @@ func TestAKeeperWithNoSeatIsNotReadyUntilItsRowsHaveThreeCopies(t *testing.T) {
 func TestLosingTouchDoesNotEndTheWaitForARefill(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveAged(5 * oneDay)
-		s.saveParts(1, s.Hosts...)
 		s.a.Wipe()
 		lift := s.drop(fetches(s.a))
 		s.staysUnready(s.a)

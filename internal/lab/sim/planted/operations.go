@@ -15,7 +15,7 @@ var operationBugs = []bug{
 		{"node/member/memory.go", "s.addRefilling(stored.Refilling)", ""},
 	}},
 	{"ready: a silent holder counts as having nothing", "TestHolesKeepNoNodeUnreadyButSilenceDoes", []edit{
-		{"node/admin/arrears.go", "return nil, false", "return nil, true"},
+		{"node/repair/owed.go", "short.Subtract(excused)", "short.Intersect(copies.Once).Subtract(excused)"},
 	}},
 	{"ready: only the node's own seats count", "TestANodeIsReadyOnceItsLostRowsAreRestoredElsewhere", []edit{
 		{"node/admin/arrears.go", "if c.copiesOf(r).three {", "if c.copiesOf(r).three || len(r.Former) > 0 {"},

@@ -124,5 +124,5 @@ func (c *expireBackupsCmd) Run(ctx context.Context, b *backupCmd) error {
 	if err != nil {
 		return err
 	}
-	return b.print(expired)
+	return errors.Join(b.print(expired), expired.Err())
 }

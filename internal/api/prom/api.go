@@ -200,7 +200,7 @@ func (a *API) newCall(w http.ResponseWriter, r *http.Request) (*call, error) {
 		return nil, err
 	}
 	c := &call{
-		r: r, reader: a.cfg.Reader, tenant: name, partial: partial, filters: filters, replicaLabel: replicaLabel,
+		r: r.WithContext(query.AsOneRead(r.Context())), reader: a.cfg.Reader, tenant: name, partial: partial, filters: filters, replicaLabel: replicaLabel,
 		budget: a.usage.newBudget(name, limits), shares: a.cfg.Shares, places: a.places, turn: a.cfg.Shares.Turn(name),
 	}
 	c.client = client{w, c}

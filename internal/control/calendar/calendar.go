@@ -40,6 +40,8 @@ type Calendar struct {
 	Hidden []Hidden `cbor:"24,keyasint,omitempty"`
 	// Notice is where the purge line is about to move, or has moved.
 	Notice Notice `cbor:"25,keyasint,omitzero"`
+	// Moves counts the horizon's. A new retention may move it before the time moves on.
+	Moves uint64 `cbor:"26,keyasint,omitempty"`
 }
 
 // Hidden is a run of days that were hidden together.
@@ -106,7 +108,9 @@ func (c Calendar) Advance(e Evidence, purgeAfter time.Duration) Calendar {
 		}
 		c.Hidden = append(c.Hidden, run)
 	}
-	c.Horizon = horizon
+	if horizon != c.Horizon {
+		c.Horizon, c.Moves = horizon, c.Moves+1
+	}
 
 	// Passing days that have nothing would only keep a longer retention from taking their rows.
 	next := c.Floor()
@@ -153,6 +157,7 @@ func Recover(remembered []Calendar, purgeAfter time.Duration, generation uint64)
 	c.Horizon = horizon
 	c.Notice = Notice{Line: max(c.PurgeLine, noticed.Floor()), Generation: generation}
 	c.Time = lowerMedian(remembered, func(c Calendar) int64 { return c.Time })
+	c.Moves = slices.MaxFunc(remembered, func(a, b Calendar) int { return cmp.Compare(a.Moves, b.Moves) }).Moves
 	// For these two it is the higher of the middle pair that is safe.
 	c.Latest = -lowerMedian(remembered, func(c Calendar) int64 { return -c.Latest })
 	c.Retention = -lowerMedian(remembered, func(c Calendar) time.Duration { return -c.Retention })

@@ -107,7 +107,7 @@ func step[Req, Reply any](o operatorVia, take func(*backup.Server, context.Conte
 	return reply, err
 }
 
-func (o operatorVia) Outline(_ context.Context, req *salvage.Empty) (*backup.Outline, error) {
+func (o operatorVia) Outline(_ context.Context, req *backup.Inquiry) (*backup.Outline, error) {
 	return step(o, (*backup.Server).Outline, req)
 }
 
@@ -130,3 +130,6 @@ func (o operatorVia) Give(_ context.Context, req *salvage.Rows) (*salvage.Empty,
 func (o operatorVia) Announce(_ context.Context, req *salvage.Inventory) (*salvage.Empty, error) {
 	return step(o, (*backup.Server).Announce, req)
 }
+
+// Backups returns the steps of a backup and of a restore, through the host.
+func (h *Host) Backups() backup.Cluster { return operatorVia{h} }

@@ -176,7 +176,9 @@ func TestTheMembersKnowRestoredRowsAtOnce(t *testing.T) {
 		a, b, c := s.Members()
 		s.Zero(known(a) + known(b) + known(c))
 		s.restore(s.x, at)
-		s.GreaterOrEqual(known(a)+known(b)+known(c), 2*writes)
+		for _, member := range []*sim.Host{a, b, c} {
+			s.Equal(writes, known(member))
+		}
 	}, noSeals)
 }
 

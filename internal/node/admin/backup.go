@@ -29,7 +29,7 @@ func (c *Client) Backups() backup.Cluster { return remoteServer{remoteReceiver{c
 // remoteServer is the backup.Cluster at the other end of a client.
 type remoteServer struct{ remoteReceiver }
 
-func (r remoteServer) Outline(ctx context.Context, req *salvage.Empty) (*backup.Outline, error) {
+func (r remoteServer) Outline(ctx context.Context, req *backup.Inquiry) (*backup.Outline, error) {
 	return takeStep[backup.Outline](ctx, r.client, outlinePath, req)
 }
 

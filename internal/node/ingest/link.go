@@ -231,7 +231,7 @@ func (l *link) call(parcels []*parcel, gap bool) (*receipt, error) {
 
 func (l *link) callWith(ctx context.Context, labels *rows.Encoder, parcels []*parcel, gap bool) (*receipt, error) {
 	msg, defined := pack(labels, &l.records, parcels)
-	msg.Session, msg.Gap = l.session, gap
+	msg.Session, msg.Gap, msg.Lines = l.session, gap, l.view.Lines()
 	answer, err := l.method.Call(ctx, l.endpoint, l.view.Addr(l.peer), msg)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -41,6 +42,8 @@ type relayRequest struct {
 	Tenant     string `cbor:"1,keyasint"`
 	Rows       int    `cbor:"2,keyasint"`
 	LabelBytes int    `cbor:"3,keyasint"`
+	// Lines are as in a shipment.
+	Lines calendar.Lines `cbor:"20,keyasint"`
 }
 
 // spans groups the shards of one tenant into even runs of at most size, and returns a hint for each,
@@ -81,6 +84,7 @@ func (r *Router) spansFor(table quorum.Table, batch *rows.Batch) quorum.Table {
 // relay saves the rows of one span through a relay, or by itself if none of the three takes them on.
 func (r *Router) relay(ctx context.Context, p piece) error {
 	req := newRelayRequest(p.batch)
+	req.Lines = r.view.Lines()
 	hand := func(a *attempt, report func(error)) error {
 		to := r.view.Addr(a.node)
 		r.rt.Go(func() {
@@ -203,6 +207,7 @@ func (r *Router) serveRelay(ctx context.Context, req *relayRequest) (*struct{}, 
 	if len(r.view.Table()) == 0 {
 		return nil, ErrNotReady
 	}
+	r.view.OverhearLines(req.Lines)
 	memory := req.memory()
 	if err := r.relayRoom.take(req.Tenant, memory); err != nil {
 		r.relayRefusals.Inc()

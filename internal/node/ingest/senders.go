@@ -39,6 +39,7 @@ func (r *Router) receive(from quorum.NodeID, msg *shipment) ([]parcel, error) {
 	if err := r.cfg.Overloaded(); err != nil {
 		return nil, err
 	}
+	r.view.OverhearLines(msg.Lines)
 	return unpack(r.senders.labels(r.rt, r.cfg.Table, from, msg.Session), &r.records, msg)
 }
 

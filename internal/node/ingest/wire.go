@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -28,6 +29,8 @@ type shipment struct {
 	Items   []item   `cbor:"3,keyasint"`
 	// Gap says that the sender has dropped writes that were meant for the receiver.
 	Gap bool `cbor:"4,keyasint,omitempty"`
+	// Lines are the sender's, by which a write may be of a day that the receiver still hides.
+	Lines calendar.Lines `cbor:"20,keyasint"`
 }
 
 // item is one write of a shipment.

@@ -31,6 +31,8 @@ type Clock struct {
 	calendar atomic.Pointer[calendar.Calendar]
 	// hearsay is the latest calendar that a peer has told since control last did, or nil. It changes under mu too.
 	hearsay atomic.Pointer[calendar.Calendar]
+	// overheard is the newest lines that any peer has told, or nil. Only reads go by them.
+	overheard atomic.Pointer[calendar.Lines]
 
 	mu   sync.Mutex
 	told control.TimeGist

@@ -42,6 +42,7 @@ func (s *Session) overhear(ctx context.Context) {
 		s.askSome(s.View.Nodes(), func(addr string) {
 			if heard, err := tellCalendar.Call(asking, s.View.endpoint, addr, &control.Empty{}); err == nil {
 				s.View.Clock.overhear(heard)
+				s.View.OverhearLines(heard.Lines())
 				s.View.askForTenants(asking, addr)
 			}
 		})

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -36,6 +37,14 @@ func (as answers) lenders(want extent.ByDay, self quorum.NodeID) (lenders []lend
 
 // scan reads a page from this node's store, with borrowed rows if the request allows them and they are needed.
 func (r *Reader) scan(ctx context.Context, req *readRequest) (*scan.Page, error) {
+	p, err := r.scanOrBorrow(ctx, req)
+	if err = cmp.Or(err, r.checkKept(&req.Selection)); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+func (r *Reader) scanOrBorrow(ctx context.Context, req *readRequest) (*scan.Page, error) {
 	if !req.MayBorrow || len(req.Want) == 0 {
 		return r.Scanner.Scan(ctx, &req.Request)
 	}

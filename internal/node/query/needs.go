@@ -32,10 +32,14 @@ type Need struct {
 	Holders []quorum.NodeID
 }
 
-// Needs polls the members of the shards on keys, as a query does, about the days from first on.
+// Needs polls the members of the shards on keys, as a query does, about the days from first on, hidden or not.
 func (r *Reader) Needs(ctx context.Context, keys extent.Range, first extent.Day, have extent.ByDay) (*Needs, error) {
-	q := &run{Reader: r, sel: &scan.Selection{MinTime: max(first, r.cfg.View.Horizon()).Start(), MaxTime: math.MaxInt64}}
+	_, purgeLine := r.lines()
+	q := &run{Reader: r, sel: &scan.Selection{MinTime: max(first, purgeLine).Start(), MaxTime: math.MaxInt64}, askedFrom: first.Start()}
 	needs, unplaced := new(Needs), extent.Ranges{keys}
+	if first < purgeLine {
+		needs.Gaps = []Gap{{Shard: keys, MinTime: first.Start(), MaxTime: purgeLine.Start() - 1, Cause: "they have been purged"}}
+	}
 	for _, rec := range r.cfg.View.Shards(keys) {
 		s := &shardRead{run: q, rec: rec, keys: unplaced.Intersect(extent.Ranges{rec.Keys})}
 		if err := s.addNeeds(ctx, needs, have); err != nil {

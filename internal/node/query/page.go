@@ -123,12 +123,12 @@ func (s *shardRead) missing(p *scan.Page) extent.ByDay {
 	return lacks()
 }
 
-// needed returns c less what has expired, or what the answers show was not saved or is other tenants'.
+// needed returns c less what the answers show was not saved or is other tenants'.
 func (s *shardRead) needed(heard answers, c extent.ByDay) extent.ByDay {
 	if required, ok := heard.required(); ok {
 		c = c.Intersect(extent.UnionByDay(required, s.unvouched.Intersect(heard.held())))
 	}
-	return c.Subtract(heard.unrelated()).Since(s.cfg.View.Horizon())
+	return c.Subtract(heard.unrelated())
 }
 
 // recount asks every holder until they hold between them all that is still needed of missing.

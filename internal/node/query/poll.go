@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -76,6 +77,9 @@ type askReply struct {
 	Shelves []*quorum.Shelf `cbor:"8,keyasint,omitempty"`
 	// Tenants has the rules that the asker lacks, if any.
 	Tenants *tenant.News `cbor:"20,keyasint,omitempty"`
+	// Lines are the newest that the node has heard. Purged says that it does not vouch, since it has purged some of the days.
+	Lines  calendar.Lines `cbor:"21,keyasint"`
+	Purged bool           `cbor:"22,keyasint,omitempty"`
 }
 
 // isCurrent reports whether the node holds all of want, but for writes in flight.
@@ -106,7 +110,11 @@ func (r *Reader) serveAsk(_ context.Context, req *askRequest) (*askReply, error)
 	default:
 		return nil, err
 	}
+	if extent.DayOf(req.MinTime) < r.cfg.Store.PurgeLine() {
+		reply.Vouched, reply.Purged = false, true
+	}
 	r.tellHistory(req, reply)
+	reply.Lines = r.cfg.View.Lines()
 	reply.Tenants = r.cfg.View.Tenants().After(req.Tenants)
 	return reply, nil
 }
@@ -229,6 +237,8 @@ func (as answers) awaited(rec *quorum.Record) (nodes []quorum.NodeID, why string
 		switch {
 		case a.vouched() || (a.reply != nil && !rec.Counts(a.node)):
 			continue
+		case a.reply != nil && a.reply.Purged:
+			reasons = append(reasons, fmt.Sprintf("%s has purged some of the days since the query began", a.node))
 		case a.reply != nil:
 			reasons = append(reasons, fmt.Sprintf("%s has yet to check its data with its partners", a.node))
 		case a.err != nil:
@@ -387,6 +397,7 @@ func (p *poll) note(ctx context.Context, i int, reply *askReply, err error, own 
 	if err == nil {
 		p.cfg.View.AdoptHistory(reply.Open, reply.Shelves...)
 		p.cfg.View.OverhearTenants(reply.Tenants)
+		p.cfg.View.OverhearLines(reply.Lines)
 	}
 	p.update(i, func(a *answer) {
 		a.busy = a.busy && !own

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -39,6 +40,8 @@ type View interface {
 	Adopt(...*quorum.Record)
 	Refresh()
 	Horizon() extent.Day
+	Lines() calendar.Lines
+	OverhearLines(calendar.Lines)
 	Tenants() tenant.Rules
 	OverhearTenants(*tenant.News)
 	History() quorum.History

@@ -4,17 +4,20 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
+	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
 
-// A tenant's rule hides rows by their time, and this node's copy of it may be old: it would then show rows that are
-// deleted, or hide ones that are back. Control confirms a change once two members of each of the tenant's shards have
-// it, so every poll hears of it. A selection delivers nothing until then, and begins again if it went by an old rule.
+// The horizon and a tenant's rule hide rows by their time, and this node's copy of either may be old: it would then show
+// rows that are deleted, or hide ones that are back. Control confirms a rule once two members of each of the tenant's shards
+// have it, and a write tells its members of the horizon that let it in, so every poll hears of both. A selection delivers
+// nothing until then, and begins again if it went by old ones. From there on it keeps them, or fails (lines.go).
 
-var errOldRule = errors.New("the tenant's retention or deletion changed during the query")
+var errOldRule = errors.New("the retention, or the tenant's deletion, changed during the query")
 
 // ruleAttempts is how often a selection begins, if its rule keeps changing.
 const ruleAttempts = 4
@@ -28,22 +31,68 @@ const (
 	ruleOutdated
 )
 
+// sight is which of a tenant's rows a read sees.
+type sight struct {
+	horizon extent.Day
+	// from is the earliest time that the tenant's rule allows.
+	from int64
+}
+
+// first returns the earliest time that is seen, of those from asked on.
+func (s sight) first(asked int64) int64 { return max(asked, s.horizon.Start(), s.from) }
+
+func (r *Reader) sightOf(tenant string) sight {
+	horizon, _ := r.lines()
+	return sight{horizon, r.cfg.View.Tenants().Of(tenant).From()}
+}
+
+// sharedSight is that of all the selections of one read.
+type sharedSight struct {
+	mu    sync.Mutex
+	fixed *sight
+}
+
+type sharedSightKey struct{}
+
+// AsOneRead returns a context whose selections, all of one tenant, keep the horizon and the rule that the first has confirmed.
+func AsOneRead(ctx context.Context) context.Context {
+	if ctx.Value(sharedSightKey{}) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, sharedSightKey{}, new(sharedSight))
+}
+
+// or returns the read's sight. If it has none yet that is present, which it keeps if members have confirmed it.
+func (s *sharedSight) or(present sight, confirmed bool) sight {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fixed != nil {
+		return *s.fixed
+	}
+	if confirmed {
+		s.fixed = &present
+	}
+	return present
+}
+
 // run reads a selection, less the rows that are hidden.
 func (r *Reader) run(ctx context.Context, req Request, sel *scan.Selection, width int, deliver func(*scan.Page) error) (Gaps, error) {
 	r.AwaitStart(ctx)
-	sel.MinTime = max(sel.MinTime, r.cfg.View.Horizon().Start())
+	shared, _ := AsOneRead(ctx).Value(sharedSightKey{}).(*sharedSight)
 	if sel.MinTime > sel.MaxTime || len(sel.Keys()) == 0 {
 		return Gaps{}, nil
 	}
 	for range ruleAttempts {
-		q := r.newRun(req, *sel, width, deliver)
+		q := r.newRun(req, sel, shared, width, deliver)
+		if _, purgeLine := r.lines(); q.hidden && sel.MaxTime < purgeLine.Start() {
+			return Gaps{}, nil // nothing brings those days back
+		}
 		err := q.cover(ctx, sel.Keys())
-		if q.checkRule() != nil {
+		if q.checkRule(err == nil) != nil {
 			continue
 		}
-		// The first page of a partial answer may have come without a quorum, and the newer rule after it.
-		if err == nil && req.Partial && !q.gaps.IsEmpty() && q.ruleHasChanged() {
-			err = q.report(q.blindGap(sel.Keys().Hull(), errOldRule.Error(), nil))
+		if err == nil {
+			err = q.checkEnd()
 		}
 		if err == nil && !q.gaps.IsEmpty() {
 			r.metrics.partial.Inc()
@@ -55,6 +104,22 @@ func (r *Reader) run(ctx context.Context, req Request, sel *scan.Selection, widt
 	}}}}
 }
 
+// checkEnd reports what this node has heard since the first page, if that leaves the answer short.
+func (q *run) checkEnd() error {
+	present, first := q.sightOf(q.req.Tenant), q.sight.first(q.askedFrom)
+	// The members of a later shard may have been the first to know of a longer retention.
+	reopened := sight{present.horizon, q.sight.from}.first(q.askedFrom) < first
+	// The first page of a partial answer may have come without a quorum, and the newer rule after it.
+	overruled := !q.gaps.IsEmpty() && q.req.Partial && present.from != q.sight.from
+	switch {
+	case reopened || overruled:
+		return q.report(q.blindGap(q.sel.Keys().Hull(), errOldRule.Error(), nil))
+	case !q.hidden && q.checkKept(q.sel) != nil:
+		return q.report(q.gap(q.sel.Keys().Hull(), errPurged.Error(), nil))
+	}
+	return nil
+}
+
 // blindGap is gap for keys of which no quorum has spoken. It includes the hidden times, since the rule may be old.
 func (q *run) blindGap(keys extent.Range, cause string, waiting []quorum.NodeID) Gap {
 	gap := q.gap(keys, cause, waiting)
@@ -62,28 +127,26 @@ func (q *run) blindGap(keys extent.Range, cause string, waiting []quorum.NodeID)
 	return gap
 }
 
-func (q *run) ruleHasChanged() bool { return q.cfg.View.Tenants().Of(q.req.Tenant).From() != q.from }
-
-// newRun narrows a selection by its tenant's rule. If that leaves nothing, it still polls the members, about one instant.
-func (r *Reader) newRun(req Request, sel scan.Selection, width int, deliver func(*scan.Page) error) *run {
-	q := &run{Reader: r, req: req, sel: &sel, width: width, deliver: deliver, askedFrom: sel.MinTime}
-	q.from = r.cfg.View.Tenants().Of(req.Tenant).From()
-	if sel.MinTime = max(sel.MinTime, q.from); sel.MinTime > sel.MaxTime || q.from == math.MaxInt64 {
-		q.sel = &scan.Selection{
-			Tenant: sel.Tenant, Matchers: sel.Matchers, MinTime: sel.MaxTime, MaxTime: sel.MaxTime, Yield: scan.YieldSeries,
-		}
-		q.req.Charge, q.deliver = nil, func(*scan.Page) error { return nil }
+// newRun narrows a selection to the rows that are seen. If that leaves nothing, it still polls the members, about one instant.
+func (r *Reader) newRun(req Request, asked *scan.Selection, shared *sharedSight, width int, deliver func(*scan.Page) error) *run {
+	sel := *asked
+	q := &run{Reader: r, req: req, sel: &sel, width: width, deliver: deliver, askedFrom: sel.MinTime, shared: shared}
+	q.sight = shared.or(r.sightOf(req.Tenant), false)
+	if sel.MinTime = q.sight.first(sel.MinTime); sel.MinTime > sel.MaxTime || q.sight.from == math.MaxInt64 {
+		instant := max(sel.MaxTime, q.sight.horizon.Start())
+		q.hidden, sel.MinTime, sel.MaxTime = true, instant, instant
 	}
 	return q
 }
 
-// checkRule decides, once, whether the rule that the selection went by still stands.
-func (q *run) checkRule() error {
-	changed := q.ruleHasChanged()
+// checkRule decides, once, whether the sight that the selection went by still stands. With polled set, members have been heard.
+func (q *run) checkRule(polled bool) error {
+	present := q.sightOf(q.req.Tenant)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.ruleCheck == ruleUnchecked {
-		if q.ruleCheck = ruleStands; changed {
+		confirmed := polled && !q.gaps.refuseWhole()
+		if q.ruleCheck = ruleStands; q.shared.or(present, confirmed).first(q.askedFrom) != q.sight.first(q.askedFrom) {
 			q.ruleCheck = ruleOutdated
 		}
 	}
@@ -91,4 +154,9 @@ func (q *run) checkRule() error {
 		return errOldRule
 	}
 	return nil
+}
+
+// refuseWhole reports whether the gaps would refuse an answer that must be whole.
+func (g Gaps) refuseWhole() bool {
+	return g.Omitted > 0 || slices.ContainsFunc(g.List, func(gap Gap) bool { return !gap.Accepted })
 }

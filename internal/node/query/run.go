@@ -24,8 +24,12 @@ type run struct {
 	// failure stops the other shards.
 	failure sched.FirstError
 
-	// from is the earliest time that the tenant's rule allowed when the selection began, and askedFrom the one asked for.
-	from, askedFrom int64
+	// sight is what the selection goes by, and shared that of the read which it is part of. askedFrom is the first time asked for.
+	sight     sight
+	shared    *sharedSight
+	askedFrom int64
+	// hidden says that no row is seen, so that the members are only polled.
+	hidden bool
 
 	mu        sync.Mutex
 	gaps      Gaps
@@ -76,7 +80,7 @@ func (q *run) refuses(gap Gap) bool { return !gap.Accepted && !q.req.Partial }
 
 // accept charges for a page, and delivers it.
 func (q *run) accept(p *scan.Page) error {
-	if err := cmp.Or(q.failure.Err(), q.checkRule()); err != nil {
+	if err := cmp.Or(q.failure.Err(), q.checkRule(true)); err != nil {
 		return err
 	}
 	cost := p.Cost()

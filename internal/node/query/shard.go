@@ -36,6 +36,9 @@ type shardRead struct {
 
 // read delivers the pages. With thrifty set it saves calls, at the price of some milliseconds if a member has just frozen.
 func (s *shardRead) read(ctx context.Context, thrifty bool) error {
+	if s.hidden {
+		return s.end(ctx, s.confirm(ctx))
+	}
 	if err := s.vouch(ctx, thrifty); err != nil {
 		return s.end(ctx, err)
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -32,8 +31,8 @@ type Draft struct {
 }
 
 // Begin starts a backup of the days from horizon on, with all the files that the place has of them.
-func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, horizon extent.Day) (*Draft, error) {
-	began := p.Runtime.Now()
+// The time is the cluster's, since expiry goes by it.
+func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, horizon extent.Day, began time.Time) (*Draft, error) {
 	l, err := p.claim(ctx, cluster)
 	if err != nil {
 		return nil, err
@@ -93,34 +92,34 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 		}
 	}
 	files = slices.DeleteFunc(files, func(f File) bool { return f.Day < d.manifest.Horizon || l.fault(f) != "" })
-	var failure sched.FirstError
-	err = failure.Each(d.place.Runtime, len(files), filesAtOnce, func(i int) error {
-		if listed[files[i].Name] {
-			return nil
+	err = sched.Each(d.place.Runtime, len(files), filesAtOnce, func(i int) error {
+		if !listed[files[i].Name] {
+			d.describe(ctx, &files[i])
 		}
-		return d.describe(ctx, &files[i])
+		return ctx.Err()
 	})
 	d.floor, d.manifest.Files = l.floor, slices.DeleteFunc(files, func(f File) bool { return f.Extent.IsEmpty() })
 	return err
 }
 
-// describe completes f from its footer. It leaves the extent empty if the file is of no use.
-func (d *Draft) describe(ctx context.Context, f *File) error {
-	object, err := d.place.Bucket.Open(ctx, f.Name)
-	var r *part.Reader
-	if err == nil {
-		defer object.Close()
-		r, err = part.Open(f.Name, object, f.Size, nil)
-	}
-	if isCorrupt(err) || errors.Is(err, fs.ErrNotExist) {
+// describe completes f from its footer. It leaves the extent empty if the file is of no use, so that the rows are copied again.
+func (d *Draft) describe(ctx context.Context, f *File) {
+	_ = d.place.Peek(ctx, *f, func(r *part.Reader) error {
+		if found := fileOf(f.Name, r.Footer()); found.isDescribedBy(r.Footer()) && r.Footer().Claim.Node == d.manifest.Cluster.String() {
+			*f = found
+		}
 		return nil
-	} else if err != nil {
+	})
+}
+
+// MoveHorizon makes the backup one of the days from another horizon on. It must then be given what it lacks.
+func (d *Draft) MoveHorizon(ctx context.Context, horizon extent.Day) error {
+	l, err := d.place.list(ctx)
+	if err != nil {
 		return err
 	}
-	if found := fileOf(f.Name, r.Footer()); found.isDescribedBy(r.Footer()) && r.Footer().Claim.Node == d.manifest.Cluster.String() {
-		*f = found
-	}
-	return nil
+	d.manifest.Horizon = horizon
+	return d.reuse(ctx, l)
 }
 
 func fileOf(name string, f *part.Footer) File {
@@ -203,10 +202,10 @@ func RootClaim(id lineage.PartID, writes extent.Extent, from string) lineage.Cla
 	return lineage.Claim{Kind: lineage.Fold, Roots: writes, Outputs: []lineage.Output{{Part: id, Keys: writes.Keys()}}, Node: from}
 }
 
-// Finish makes the backup one that can be restored.
-func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut) (Summary, error) {
+// Finish makes the backup one that can be restored. The cuts are from some version of the tenants' rules.
+func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum.Epoch) (Summary, error) {
 	p, m := d.place, &d.manifest
-	m.Gaps, m.Cuts, m.Files = gaps, cuts, withoutRedundant(m.Files)
+	m.Gaps, m.Cuts, m.Rules, m.Files = gaps, cuts, rules, withoutRedundant(m.Files)
 	encoded, err := m.encode()
 	if err == nil {
 		err = p.Bucket.Sync()

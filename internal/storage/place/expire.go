@@ -2,6 +2,9 @@ package place
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -9,9 +12,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
+// clockSlack is how far a backup may seem to lie in the future before a clock is taken to be wrong.
+const clockSlack = time.Hour
+
 // Policy says which backups stay. One that either rule keeps is kept, and so is the newest whole one.
 type Policy struct {
-	// Keep is a number of whole backups. Any others that began after the oldest of them stay too.
+	// Keep is a number of whole backups. Any others that began after the oldest of them stay too, and all do until there are so many.
 	Keep int
 	// Within is an age.
 	Within time.Duration
@@ -24,9 +30,11 @@ type Expired struct {
 	Kept    int   `json:"kept"`
 	Bytes   int64 `json:"bytes_freed"`
 	DryRun  bool  `json:"dry_run"`
+	// Withheld says why it has kept more than it was asked to.
+	Withheld []string `json:"withheld,omitempty"`
 }
 
-// Expire deletes old backups, and the files that no other uses. It also finishes an expiry that was interrupted.
+// Expire deletes old backups, and the files that it has shown no other to use. It also finishes an expiry that was interrupted.
 func (p Place) Expire(ctx context.Context, policy Policy) (Expired, error) {
 	l, err := p.list(ctx)
 	if err != nil {
@@ -38,8 +46,8 @@ func (p Place) Expire(ctx context.Context, policy Policy) (Expired, error) {
 	} else if len(l.backups) == 0 {
 		return Expired{}, errEmpty
 	}
-	first := policy.firstKept(all.Backups, p.Runtime.Now())
-	report := Expired{Backups: l.backups[:first], Kept: len(l.backups) - first, DryRun: policy.DryRun}
+	first, withheld := policy.firstKept(all.Backups, p.Runtime.Now())
+	report := Expired{Backups: l.backups[:first], Kept: len(l.backups) - first, DryRun: policy.DryRun, Withheld: withheld}
 	switch {
 	case first == 0:
 	case policy.DryRun:
@@ -53,56 +61,100 @@ func (p Place) Expire(ctx context.Context, policy Policy) (Expired, error) {
 			return Expired{}, err
 		}
 	}
-	unused, err := p.unused(ctx, l)
+	files, unread, err := p.filesOf(ctx, l, l.backups)
 	if err != nil {
 		return Expired{}, err
 	}
+	for _, id := range slices.Sorted(maps.Keys(unread)) {
+		report.Withheld = append(report.Withheld, fmt.Sprintf("no rows were deleted, since a backup that stays may need any of them: %v", unread[id]))
+	}
+	unused := l.unused(files, len(unread) == 0)
 	for _, name := range unused {
 		report.Bytes += l.sizes[name]
 	}
 	if policy.DryRun {
 		return report, nil
 	}
+	return report, p.remove(ctx, unused)
+}
+
+// remove deletes some files, and then any that a killed command left half written.
+func (p Place) remove(ctx context.Context, names []string) error {
 	var failure sched.FirstError
-	err = failure.Each(p.Runtime, len(unused), filesAtOnce, func(i int) error { return p.Bucket.Delete(ctx, unused[i]) })
-	if err == nil && !slices.ContainsFunc(l.backups, func(id ID) bool { return !l.finished(id) }) {
-		err = p.Bucket.DropUploads()
+	if err := failure.Each(p.Runtime, len(names), filesAtOnce, func(i int) error { return p.Bucket.Delete(ctx, names[i]) }); err != nil {
+		return err
 	}
-	return report, err
+	l, err := p.list(ctx) // a backup may have begun meanwhile
+	if err != nil || slices.ContainsFunc(l.backups, func(id ID) bool { return !l.finished(id) }) {
+		return err
+	}
+	return p.Bucket.DropUploads()
 }
 
-// firstKept returns the index of the oldest backup that stays.
-func (policy Policy) firstKept(all []Summary, now time.Time) (first int) {
-	left := max(policy.Keep, 1)
-	for i, s := range slices.Backward(all) {
-		if s.State == Whole && left > 0 {
-			first, left = i, left-1
+// firstKept returns the index of the oldest backup that stays, and says why if damage or a clock has made that an older one.
+func (policy Policy) firstKept(all []Summary, now time.Time) (first int, withheld []string) {
+	byCount := func(states ...State) int {
+		left := max(policy.Keep, 1)
+		for i, s := range slices.Backward(all) {
+			if slices.Contains(states, s.State) {
+				if left--; left == 0 {
+					return i
+				}
+			}
 		}
+		return 0
 	}
-	for first > 0 && policy.Within > 0 && now.Sub(all[first-1].Began) < policy.Within {
-		first--
+	byAge := func(at time.Time) int {
+		// A release that went by the command's own clock may have dated a backup before the one that it follows.
+		young := func(s Summary) bool { return at.Sub(s.Began) < policy.Within || at.Sub(s.ID.time()) < policy.Within }
+		if i := slices.IndexFunc(all, young); i >= 0 && policy.Within > 0 {
+			return i
+		}
+		return len(all)
 	}
-	return first
+	// This machine's clock may be fast. The newest backup's time is the cluster's, and has passed.
+	newest := all[len(all)-1].Began
+	whole, young := byCount(Whole), min(byAge(now), byAge(newest))
+	first = min(whole, young)
+	if more := min(byCount(Whole, Damaged), young) - first; more > 0 {
+		withheld = append(withheld, fmt.Sprintf("damaged backups do not count, so older ones stay in their place (%d); see `stemma backup verify`", more))
+	}
+	if apart := now.Sub(newest); first < min(whole, byAge(now)) && apart >= policy.Within {
+		withheld = append(withheld, fmt.Sprintf("ages were measured from the newest backup, of %s, since this machine's clock says %s: "+
+			"it is wrong, or backups have stopped", clock(newest), clock(now)))
+	} else if first < min(whole, byAge(newest)) && apart < -clockSlack {
+		withheld = append(withheld, fmt.Sprintf("the newest backup is of %s, and this machine's clock says %s: one is wrong", clock(newest), clock(now)))
+	}
+	return first, withheld
 }
 
-// unused returns the names of all that was written before the floor, and that no backup since lists.
-func (p Place) unused(ctx context.Context, l *listing) (names []string, err error) {
-	files, err := p.filesOf(ctx, l, l.backups)
-	used := make(map[string]bool, len(files))
-	for _, f := range files {
+// unused returns the names of all that was written before the floor, and is not among the files in use.
+// Unless those are known to be all, it names no rows.
+func (l *listing) unused(inUse []File, all bool) (names []string) {
+	used := make(map[string]bool, len(inUse))
+	for _, f := range inUse {
 		used[f.Name] = true
 	}
 	for _, name := range l.names {
 		rows := strings.TrimSuffix(name, damagedSuffix)
-		writer, _, ours := parseRowsName(rows)
+		writer, _, isRows := parseRowsName(rows)
+		spare := isRows && all && !used[rows]
 		for _, suffix := range []string{manifestSuffix, begunSuffix, floorSuffix} {
 			if id, ok := idIn(name, suffix); ok {
-				writer, ours = id, true
+				writer, spare = id, true
 			}
 		}
-		if ours && writer < l.floor && !used[rows] {
+		if spare && writer < l.floor {
 			names = append(names, name)
 		}
 	}
-	return names, err
+	return names
+}
+
+// Err says why the expiry has kept more than it was asked to, or is nil.
+func (e Expired) Err() error {
+	if len(e.Withheld) == 0 {
+		return nil
+	}
+	return errors.New("more was kept than was asked for: " + strings.Join(e.Withheld, "; "))
 }

@@ -27,8 +27,10 @@ const (
 	checksumBytes = 8
 )
 
-// ErrDamaged says that stored bytes are wrong or gone, as opposed to unreadable for now.
+// ErrDamaged says that one file is wrong, gone or unreadable, as opposed to the whole place.
 var ErrDamaged = errors.New("damaged")
+
+var errLater = errors.New("a later release wrote it")
 
 var decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
 
@@ -44,6 +46,8 @@ type Manifest struct {
 	// Files are sorted by day.
 	Files []File `json:"files" cbor:"6,keyasint"`
 	Cuts  []Cut  `json:"cuts" cbor:"7,keyasint"`
+	// Rules is the version of the tenants' rules that the cuts are from, if it is known.
+	Rules quorum.Epoch `json:"rules,omitempty" cbor:"8,keyasint,omitempty"`
 }
 
 // Cut says that the cluster had deleted a tenant's rows before a time. Files may still have them.
@@ -61,6 +65,9 @@ type File struct {
 	Extent  extent.Extent `json:"extent" cbor:"4,keyasint"`
 	MinTime int64         `json:"min_time" cbor:"5,keyasint"`
 	MaxTime int64         `json:"max_time" cbor:"6,keyasint"`
+
+	// listedIn is the name of the manifest that the entry was read from.
+	listedIn string
 }
 
 // Gap is a stretch of keys and times in which a backup may lack saved rows.
@@ -71,6 +78,8 @@ type Gap struct {
 	Cause   string       `json:"cause" cbor:"4,keyasint"`
 	// Accepted says that an operator had given the rows up, so the backup is whole without them.
 	Accepted bool `json:"accepted" cbor:"5,keyasint"`
+	// Writes are the missing ones, if they are known. They are of the day of MinTime.
+	Writes extent.Extent `json:"-" cbor:"6,keyasint,omitzero"`
 }
 
 func (m *Manifest) began() time.Time { return time.UnixMilli(m.Began).UTC() }
@@ -89,7 +98,7 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 		return nil, fmt.Errorf("%w: it fails its checksum", ErrDamaged)
 	}
 	if version := binary.LittleEndian.Uint32(encoded[len(Magic):]); version != Version {
-		return nil, fmt.Errorf("it has version %d, and this release reads %d", version, Version)
+		return nil, fmt.Errorf("%w: it has version %d, and this release reads %d", errLater, version, Version)
 	}
 	m := new(Manifest)
 	if err := decoding.Unmarshal(encoded[headerBytes:end], m); err != nil {

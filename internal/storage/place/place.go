@@ -6,17 +6,13 @@
 package place
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"slices"
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
-	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -32,6 +28,8 @@ type Place struct {
 // listing is the names in a place at about one moment.
 type listing struct {
 	sizes map[string]int64
+	// unknown says why some sizes could not be looked up.
+	unknown map[string]error
 	// names, clusters and backups are sorted.
 	names, clusters []string
 	// backups are those that have not expired, finished or not.
@@ -42,12 +40,18 @@ type listing struct {
 
 func (p Place) list(ctx context.Context) (*listing, error) {
 	entries, err := p.Bucket.List(ctx)
+	if slices.ContainsFunc(entries, func(e disk.Entry) bool { return e.Err != nil }) {
+		entries, err = p.Bucket.List(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
-	l := &listing{sizes: make(map[string]int64, len(entries))}
+	l := &listing{sizes: make(map[string]int64, len(entries)), unknown: map[string]error{}}
 	for _, e := range entries {
 		l.names, l.sizes[e.Name] = append(l.names, e.Name), e.Size
+		if e.Err != nil {
+			l.unknown[e.Name] = e.Err
+		}
 		if cluster, ok := strings.CutSuffix(e.Name, clusterSuffix); ok {
 			l.clusters = append(l.clusters, cluster)
 		}
@@ -78,45 +82,14 @@ func (l *listing) fault(f File) string {
 	switch {
 	case !l.has(f.Name):
 		return f.Name + " is missing"
+	case l.unknown[f.Name] != nil:
+		return unreadable(f.Name, l.unknown[f.Name]).Error()
 	case l.sizes[f.Name] != f.Size:
 		return fmt.Sprintf("%s has %d bytes, not %d", f.Name, l.sizes[f.Name], f.Size)
 	case l.has(f.Name + damagedSuffix):
 		return f.Name + " is damaged"
 	}
 	return ""
-}
-
-// manifest reads a backup's manifest.
-func (p Place) manifest(ctx context.Context, l *listing, id ID) (m *Manifest, err error) {
-	name := string(id) + manifestSuffix
-	encoded := make([]byte, max(l.sizes[name], 0))
-	if err = p.get(ctx, name, encoded); err == nil {
-		m, err = decodeManifest(encoded)
-	}
-	if err == nil && m.ID != id {
-		err = fmt.Errorf("%w: it is that of %s", ErrDamaged, m.ID)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-	return m, nil
-}
-
-// get fills buf from the start of an object.
-func (p Place) get(ctx context.Context, name string, buf []byte) error {
-	object, err := p.Bucket.Open(ctx, name)
-	if err != nil {
-		return err
-	}
-	defer object.Close()
-	n, err := object.ReadAt(buf, 0)
-	switch {
-	case n == len(buf):
-		return nil
-	case errors.Is(err, io.EOF):
-		return fmt.Errorf("%w: it is cut short", ErrDamaged)
-	}
-	return err
 }
 
 func (p Place) put(ctx context.Context, name string, content []byte) error {
@@ -129,30 +102,4 @@ func (p Place) put(ctx context.Context, name string, content []byte) error {
 		return err
 	}
 	return upload.Commit()
-}
-
-// Read fills buf, which has the file's size, and opens the part in it. It does not check the blocks.
-func (p Place) Read(ctx context.Context, f File, buf []byte) (r *part.Reader, err error) {
-	if err = p.get(ctx, f.Name, buf); err == nil {
-		r, err = part.Open(f.Name, bytes.NewReader(buf), f.Size, nil)
-	}
-	switch {
-	case isCorrupt(err) || errors.Is(err, fs.ErrNotExist):
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	case err != nil:
-		return nil, fmt.Errorf("%s: %w", f.Name, err)
-	case !f.isDescribedBy(r.Footer()):
-		return nil, fmt.Errorf("%w: %s has other rows than the manifest says", ErrDamaged, f.Name)
-	}
-	return r, nil
-}
-
-func (f File) isDescribedBy(footer *part.Footer) bool {
-	writer, _, _ := parseRowsName(f.Name)
-	return f.Name == rowsName(writer, footer.Day, footer.ID) && f.Extent.Equal(footer.Extent)
-}
-
-func isCorrupt(err error) bool {
-	_, corrupt := errors.AsType[*part.CorruptError](err)
-	return corrupt
 }

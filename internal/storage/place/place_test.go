@@ -44,7 +44,7 @@ func newTester(t testing.TB) *tester {
 }
 
 func (x *tester) begin() *Draft {
-	d, err := x.Begin(x.ctx, cluster, parttest.Day)
+	d, err := x.Begin(x.ctx, cluster, parttest.Day, x.Runtime.Now())
 	x.NoError(err)
 	return d
 }
@@ -63,7 +63,7 @@ func (x *tester) supply(d *Draft, first, last uint32) error {
 func (x *tester) backUp(first, last uint32, gaps ...Gap) Summary {
 	d := x.begin()
 	x.NoError(x.supply(d, first, last))
-	made, err := d.Finish(x.ctx, gaps, nil)
+	made, err := d.Finish(x.ctx, gaps, nil, 0)
 	x.NoError(err)
 	return made
 }
@@ -113,7 +113,7 @@ func TestEveryFlippedByteIsFound(t *testing.T) {
 	for _, path := range append(x.files(rowsSuffix), x.files(manifestSuffix)...) {
 		content, err := os.ReadFile(path)
 		x.NoError(err)
-		for i := 0; i < len(content); i += 61 {
+		for i := 0; i < len(content); i += 7 {
 			content[i] ^= 1
 			x.NoError(os.WriteFile(path, content, 0o600))
 			x.Equal([]State{Damaged}, x.states(x.Verify(x.ctx, "")), "byte %d of %s", i, path)
@@ -175,7 +175,7 @@ func TestABackupUsesNoFileThatASlowExpiryIsAboutToDelete(t *testing.T) {
 	d := x.begin()
 	d.manifest.Files = nil // as if the two had run side by side
 	x.NoError(x.supply(d, 1, 1))
-	kept, err := d.Finish(x.ctx, nil, nil)
+	kept, err := d.Finish(x.ctx, nil, nil, 0)
 	x.NoError(err)
 	x.NoError(x.put(x.ctx, string(kept.ID)+floorSuffix, nil))
 	x.EqualValues(1, x.begin().Held().Writes())
@@ -189,7 +189,7 @@ func TestALaterVersionStopsExpiryAndBackups(t *testing.T) {
 	x.NoError(os.WriteFile(path, binary.LittleEndian.AppendUint64(later, xxh3.Hash(later)), 0o600))
 	_, err := x.Expire(x.ctx, Policy{Keep: 1})
 	x.ErrorContains(err, "it has version 2")
-	_, err = x.Begin(x.ctx, cluster, parttest.Day)
+	_, err = x.Begin(x.ctx, cluster, parttest.Day, x.Runtime.Now())
 	x.ErrorContains(err, "it has version 2")
 }
 
@@ -197,11 +197,11 @@ func TestAnotherClustersFilesAreNeverUsed(t *testing.T) {
 	x := newTester(t)
 	x.backUp(1, 1)
 	for _, evidence := range []string{clusterSuffix, manifestSuffix} {
-		_, err := x.Begin(x.ctx, cluster+1, parttest.Day)
+		_, err := x.Begin(x.ctx, cluster+1, parttest.Day, x.Runtime.Now())
 		x.ErrorContains(err, "the place has the backups of the cluster with the identity "+cluster.String())
 		x.NoError(os.Remove(x.files(evidence)[0]))
 	}
-	d, err := x.Begin(x.ctx, cluster+1, parttest.Day)
+	d, err := x.Begin(x.ctx, cluster+1, parttest.Day, x.Runtime.Now())
 	x.NoError(err)
 	x.Empty(d.Held())
 }
@@ -216,7 +216,7 @@ func TestABackupFollowsOneWhoseClockWasAhead(t *testing.T) {
 // Backups and expiries run side by side, and stop at any step. A backup that has finished stays whole until it expires.
 func TestBackupsAndExpiriesAtOnce(t *testing.T) {
 	x, overtaken := newTester(t), 0
-	for seed := range uint64(100) {
+	for seed := range uint64(300) {
 		world, store := simsched.New(seed), simdisk.New(seed)
 		x.NoError(world.Run(func(p *simsched.Process) {
 			x.Place = Place{p, bucket.InDir(store.Dir(p, "place"))}
@@ -238,10 +238,10 @@ func TestBackupsAndExpiriesAtOnce(t *testing.T) {
 				// Half the backups make all earlier files redundant, and the others use them.
 				writes += uint32(p.Uint64() % 2)
 				last := writes
-				d, err := x.Begin(x.ctx, cluster, parttest.Day)
+				d, err := x.Begin(x.ctx, cluster, parttest.Day, x.Runtime.Now())
 				for err == nil {
 					if err = x.supply(d, 1, last); err == nil {
-						_, err = d.Finish(x.ctx, nil, nil)
+						_, err = d.Finish(x.ctx, nil, nil, 0)
 					}
 					if !errors.Is(err, ErrOvertaken) {
 						break

@@ -60,10 +60,15 @@ func (l *listing) summarize(m *Manifest) Summary {
 	}
 	if len(s.Damage) > 0 {
 		s.State = Damaged
-	} else if slices.ContainsFunc(m.Gaps, func(g Gap) bool { return !g.Accepted }) {
+	} else if IsPartial(m.Gaps) {
 		s.State = Partial
 	}
 	return s
+}
+
+// IsPartial reports whether a backup with some gaps is.
+func IsPartial(gaps []Gap) bool {
+	return slices.ContainsFunc(gaps, func(g Gap) bool { return !g.Accepted })
 }
 
 func (s *Summary) include(from, to time.Time) {
@@ -153,16 +158,33 @@ func (p Place) Choose(ctx context.Context, named string) (Summary, *Manifest, er
 }
 
 // Cuts returns the latest that the place has heard of the cluster's deletions. They apply to older backups too.
+// It fails with ErrDamaged if the newest record of them cannot be read.
 func (p Place) Cuts(ctx context.Context) ([]Cut, error) {
 	l, err := p.list(ctx)
 	if err != nil {
 		return nil, err
 	}
-	m, err := p.latest(ctx, l)
-	if err != nil {
-		return nil, err
+	var newest *Manifest
+	for _, id := range slices.Backward(l.backups) {
+		if !l.finished(id) {
+			continue
+		}
+		m, err := p.manifest(ctx, l, id)
+		if err != nil {
+			return nil, err
+		}
+		if newest == nil || m.Rules > newest.Rules {
+			newest = m
+		}
+		// Otherwise it may have come through a node that was cut off, and had old rules.
+		if !IsPartial(m.Gaps) {
+			break
+		}
 	}
-	return m.Cuts, nil
+	if newest == nil {
+		return nil, errEmpty
+	}
+	return newest.Cuts, nil
 }
 
 // latest returns the newest intact manifest of a finished backup, or an empty one.

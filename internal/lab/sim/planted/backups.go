@@ -14,6 +14,27 @@ var backupBugs = []bug{
 	{"backup: a sifted file claims all of its part's writes", "TestALaterBackupCopiesOnlyNewRowsOfAMergedPart", []edit{
 		{"node/admin/backup/serve.go", "slice.Extent.Intersect(need.Extent), need.Periods", "slice.Extent, need.Periods"},
 	}},
+	{"backup: a survey goes by the present horizon", "TestABackupKeepsTheHorizonWithWhichItBegan", []edit{
+		{"node/query/needs.go", "max(first, purgeLine).Start()", "max(first, r.cfg.View.Horizon()).Start()"},
+	}},
+	{"backup: it keeps a horizon that has been purged", "TestABackupWhoseFirstDaysArePurgedBeginsLater", []edit{
+		{"node/admin/backup/create.go", "last.PurgeLine <= c.outline.Horizon && ", ""},
+	}},
+	{"backup: it keeps a horizon that was old", "TestABackupHasARowOfAReopenedDay", []edit{
+		{"node/admin/backup/create.go", " && c.outline.Horizon <= last.Horizon", ""},
+	}},
+	{"backup: the cuts are from before the copy", "TestABackupRecordsTheRulesThatTheMembersHave", []edit{
+		{"node/admin/backup/create.go", "gaps, last.Cuts,", "gaps, outline.Cuts,"},
+	}},
+	{"backup: the command's clock dates it", "TestABackupIsDatedByTheClustersTime", []edit{
+		{"node/admin/backup/create.go", "outline.InDoubt && rt.Now().After(began)", "true"},
+	}},
+	{"retention: a write does not tell of a reopened day", "TestARowOfAReopenedDayIsReadAtOnce", []edit{
+		{"node/ingest/senders.go", "r.view.OverhearLines(msg.Lines)", ""},
+	}},
+	{"restore: a former owner takes rows", "TestARestoreThroughANodeWithOldShelvesReachesThePresentKeepers", []edit{
+		{"node/admin/salvage/placement.go", "return !slices.Contains(s.owners, r.view.Self())", "return false"},
+	}},
 	{"restore: one owner is enough", "TestARestoreNeedsTwoOwners", []edit{
 		{"node/admin/salvage/receive.go", "return 2", "return 1"},
 	}},

@@ -40,13 +40,13 @@ var tenantBugs = []bug{
 	}},
 	{"tenants: a query of hidden rows asks nobody", "TestANodeWithOldNewsNeitherShowsHiddenRowsNorHidesOthers", []edit{
 		{"node/query/rules.go", "	err := q.cover(ctx, sel.Keys())\n",
-			"	if q.from > sel.MaxTime-1 {\nreturn Gaps{}, nil\n}\n	err := q.cover(ctx, sel.Keys())\n"},
+			"	if q.hidden {\nreturn Gaps{}, nil\n}\n	err := q.cover(ctx, sel.Keys())\n"},
 	}},
 	{"tenants: a gap leaves out the hidden times", "TestAPartialAnswerAdmitsTheTimesThatAnOldRuleHides", []edit{
 		{"node/query/rules.go", "gap.MinTime = q.askedFrom", ""},
 	}},
 	{"tenants: a partial answer ignores a late rule", "TestAPartialAnswerAdmitsARuleThatItHeardOfTooLate", []edit{
-		{"node/query/rules.go", "err == nil && req.Partial &&", "false &&"},
+		{"node/query/rules.go", "!q.gaps.IsEmpty() && q.req.Partial &&", "false &&"},
 	}},
 	{"tenants: a node that is cut off from control keeps its rules", "TestANodeThatIsCutOffFromControlHearsOfTenantsFromItsPeers", []edit{
 		{"node/member/hearsay.go", "s.View.askForTenants(asking, addr)", ""},

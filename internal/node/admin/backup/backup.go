@@ -31,7 +31,7 @@ const (
 // Cluster is the steps of a backup and of a restore. A Server takes them, and an admin client sends them to one.
 // All may be repeated.
 type Cluster interface {
-	Outline(context.Context, *salvage.Empty) (*Outline, error)
+	Outline(context.Context, *Inquiry) (*Outline, error)
 	// Survey says which saved writes a backup still lacks.
 	Survey(context.Context, *Holdings) (*query.Needs, error)
 	// Read returns some of the writes, and at least one.
@@ -42,11 +42,21 @@ type Cluster interface {
 	Announce(context.Context, *salvage.Inventory) (*salvage.Empty, error)
 }
 
+// Inquiry asks for an Outline. Without Confirm, that is only the word of the node that is called.
+type Inquiry struct{ Confirm bool }
+
 // Outline is which cluster this is, and what it keeps.
 type Outline struct {
 	Cluster quorum.ClusterID
-	Horizon extent.Day
-	Cuts    []place.Cut
+	// Now is the cluster's time in Unix milliseconds. If it is InDoubt, it is a time that has passed.
+	Now                int64
+	InDoubt            bool
+	Horizon, PurgeLine extent.Day
+	// Cuts are from the version Rules of the tenants' rules.
+	Cuts  []place.Cut
+	Rules quorum.Epoch
+	// Unconfirmed, if set, says why the horizon and the cuts may be old.
+	Unconfirmed string
 	// Shards tile all keys.
 	Shards []extent.Range
 }

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -46,23 +46,67 @@ type shard struct {
 
 // Create backs a cluster up. If the cluster cannot supply every saved row, the backup is partial and names its gaps.
 func Create(ctx context.Context, from Cluster, to place.Place, progress Progress) (place.Summary, error) {
-	outline, err := from.Outline(ctx, &salvage.Empty{})
+	outline, err := from.Outline(ctx, &Inquiry{})
 	if err != nil {
 		return place.Summary{}, err
 	}
-	draft, err := to.Begin(ctx, outline.Cluster, outline.Horizon)
+	rt, began := to.Runtime, time.UnixMilli(outline.Now)
+	if outline.InDoubt && rt.Now().After(began) {
+		began = rt.Now()
+	}
+	draft, err := to.Begin(ctx, outline.Cluster, outline.Horizon, began)
 	if err != nil {
 		return place.Summary{}, err
 	}
-	rt := to.Runtime
 	c := &creation{rt: rt, from: from, outline: outline, draft: draft, progress: progress, turns: sched.NewSemaphore(rt, slicesAtOnce)}
 	for {
-		gaps, err := c.copyAll(ctx)
+		gaps, last, err := c.copyAndConfirm(ctx)
 		if err != nil {
 			return place.Summary{}, fmt.Errorf("backup %s is unfinished, and the next will use what it has copied: %w", draft.ID(), err)
 		}
-		if summary, err := draft.Finish(ctx, gaps, outline.Cuts); !errors.Is(err, place.ErrOvertaken) {
+		if summary, err := draft.Finish(ctx, gaps, last.Cuts, last.Rules); !errors.Is(err, place.ErrOvertaken) {
 			return summary, err
+		}
+	}
+}
+
+// copyAndConfirm copies all, and returns the outline that the members confirm afterwards: a tenant may have been purged meanwhile.
+// The backup keeps the horizon with which it began, unless older days turn out to be open or its first have been purged.
+func (c *creation) copyAndConfirm(ctx context.Context) (gaps []place.Gap, last *Outline, err error) {
+	for {
+		if gaps, err = c.copyAll(ctx); err != nil {
+			return nil, nil, err
+		}
+		wait := patience
+		if place.IsPartial(gaps) {
+			wait = 0
+		}
+		if last, err = confirmedOutline(ctx, c.rt, c.from, wait); err != nil {
+			return nil, nil, err
+		}
+		if last.PurgeLine <= c.outline.Horizon && c.outline.Horizon <= last.Horizon {
+			break
+		}
+		c.outline.Horizon = last.Horizon
+		if err := c.draft.MoveHorizon(ctx, last.Horizon); err != nil {
+			return nil, nil, err
+		}
+	}
+	if last.Unconfirmed != "" && !place.IsPartial(gaps) {
+		gaps = append(gaps, place.Gap{
+			Keys: extent.All, MinTime: math.MinInt64, MaxTime: c.outline.Horizon.Start() - 1,
+			Cause: "the retention and the tenants' deletions could not be confirmed: " + last.Unconfirmed,
+		})
+	}
+	return gaps, last, nil
+}
+
+// confirmedOutline asks until the members have confirmed the outline, or have not for some time.
+func confirmedOutline(ctx context.Context, rt sched.Runtime, from Cluster, wait time.Duration) (*Outline, error) {
+	for deadline := rt.Uptime() + wait; ; {
+		outline, err := insist(ctx, rt, from.Outline, &Inquiry{Confirm: true})
+		if err != nil || outline.Unconfirmed == "" || rt.Uptime() >= deadline || !sched.Sleep(ctx, rt, pause) {
+			return outline, err
 		}
 	}
 }
@@ -147,7 +191,7 @@ func (c *creation) copyCell(ctx context.Context, cell *query.Need) (refusal erro
 		reply, err := c.from.Read(ctx, cell)
 		if err != nil {
 			// If it is the node that is called which has gone, every other cell would wait for it in turn.
-			_, gone := insist(ctx, c.rt, c.from.Outline, &salvage.Empty{})
+			_, gone := insist(ctx, c.rt, c.from.Outline, &Inquiry{})
 			c.failure.Set(gone)
 			return err
 		}

@@ -67,7 +67,7 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	if err != nil {
 		return Restored{}, err
 	}
-	outline, err := to.Outline(ctx, &salvage.Empty{})
+	outline, err := to.Outline(ctx, &Inquiry{Confirm: true})
 	if err != nil {
 		return Restored{}, err
 	}
@@ -83,7 +83,7 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	days := sched.NewGroup(rt)
 	for _, files := range slices.Backward(place.ByDay(manifest.Files)) {
 		day := files[0].Day
-		sel := newSelection(req, day, sameCluster, cuts)
+		sel := newSelection(req, day, sameCluster, cuts, manifest)
 		switch files = sel.among(files); {
 		case len(files) == 0 || r.failure.Err() != nil:
 		case day < outline.Horizon:
@@ -119,6 +119,10 @@ func (req Request) cuts(ctx context.Context, from place.Place, to *Outline, same
 		return nil, nil
 	}
 	cuts, err := from.Cuts(ctx)
+	if errors.Is(err, place.ErrDamaged) {
+		return nil, fmt.Errorf("the newest record of deleted tenants cannot be read: %w; "+
+			"to restore all the same, and any such tenants too, add --include-deleted", err)
+	}
 	if slices.ContainsFunc(cuts, hidesAll) {
 		return nil, fmt.Errorf("those rows of %q were deleted; to have them all the same, add --include-deleted", req.Tenant)
 	}
@@ -175,16 +179,23 @@ func (r *restoration) giveFile(ctx context.Context, sel selection, f place.File,
 	reader, err := r.from.Read(ctx, f, buf)
 	if errors.Is(err, place.ErrDamaged) {
 		r.noteDamage(err)
-		return given, nil
 	} else if err != nil {
 		return given, err
 	}
+	if reader == nil {
+		return given, nil
+	}
+	intact := err == nil
 	footer := reader.Footer()
 	tenants := sel.kept(footer.Tenants)
 	if len(tenants) == 0 && sel.salt != 0 {
 		return given, nil
 	}
-	for _, run := range r.intactRuns(reader, buf, footer.BlocksIn(writes.Hull())) {
+	runs := [][]part.Block{footer.BlocksIn(writes.Hull())}
+	if !intact {
+		runs = intactRuns(reader, runs[0])
+	}
+	for _, run := range runs {
 		inRun := writes.Clip(part.KeysOf(run))
 		if inRun.IsEmpty() {
 			continue
@@ -202,14 +213,10 @@ func (r *restoration) giveFile(ctx context.Context, sel selection, f place.File,
 }
 
 // intactRuns cuts some of a file's blocks at those that are damaged.
-func (r *restoration) intactRuns(reader *part.Reader, file []byte, blocks []part.Block) (runs [][]part.Block) {
-	if reader.Check(file) == nil {
-		return [][]part.Block{blocks}
-	}
+func intactRuns(reader *part.Reader, blocks []part.Block) (runs [][]part.Block) {
 	first := 0
 	for i, b := range blocks {
-		if err := reader.ReadRaw(blocks[i:i+1], make([]byte, b.Size)); err != nil {
-			r.noteDamage(err)
+		if reader.ReadRaw(blocks[i:i+1], make([]byte, b.Size)) != nil {
 			runs, first = append(runs, blocks[first:i]), i+1
 		}
 	}

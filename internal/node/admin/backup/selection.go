@@ -29,18 +29,24 @@ type selection struct {
 	salt uint64
 }
 
-func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cut) selection {
+func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cut, of *place.Manifest) selection {
 	s := selection{tenant: req.Tenant, minTime: max(req.MinTime, day.Start()), maxTime: min(req.MaxTime, day.End())}
 	if sameCluster && s.minTime == day.Start() && s.maxTime == day.End() {
 		return s
 	}
-	s.cuts = map[string]int64{}
+	s.cuts, s.salt = map[string]int64{}, 1
 	description := fmt.Appendf(nil, "%q %d %d", s.tenant, s.minTime, s.maxTime)
 	for _, c := range cuts {
 		if c.Before > s.minTime && (s.tenant == "" || s.tenant == c.Tenant) {
 			s.cuts[c.Tenant] = min(c.Before, s.maxTime+1)
 			description = fmt.Appendf(description, " %q %d", c.Tenant, s.cuts[c.Tenant])
 		}
+	}
+	// A file claims its writes whatever has been erased from it. If rows are kept that
+	// the source had deleted, two backups may therefore differ in the rows of one write.
+	mayDiffer := func(c place.Cut) bool { return s.from(c.Tenant) < min(c.Before, s.maxTime+1) }
+	if !sameCluster && slices.ContainsFunc(of.Cuts, mayDiffer) {
+		description = fmt.Appendf(description, " %s", of.ID)
 	}
 	s.salt = max(xxh3.Hash(description), 1)
 	return s

@@ -48,13 +48,24 @@ func NewServer(peers ask.Peers, receiver *salvage.Receiver, reader *query.Reader
 }
 
 // Outline implements Cluster.
-func (s *Server) Outline(context.Context, *salvage.Empty) (*Outline, error) {
+func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 	view := s.peers.View
 	if err := view.Unready(); err != nil {
 		return nil, err
 	}
-	outline := &Outline{Cluster: s.peers.Endpoint.Cluster(), Horizon: view.Horizon()}
-	for _, rule := range view.Tenants().All() {
+	now, doubt := view.Clock.Now()
+	outline := &Outline{Cluster: s.peers.Endpoint.Cluster(), Now: now.UnixMilli(), InDoubt: doubt != nil}
+	visible := query.Visible{Horizon: view.Horizon(), PurgeLine: view.PurgeLine(), Rules: view.Tenants()}
+	if req.Confirm {
+		var err error
+		if visible, err = s.reader.Visible(ctx); err != nil {
+			return nil, err
+		} else if !visible.Unconfirmed.IsEmpty() {
+			outline.Unconfirmed = visible.Unconfirmed.List[0].Cause
+		}
+	}
+	outline.Horizon, outline.PurgeLine, outline.Rules = visible.Horizon, visible.PurgeLine, visible.Rules.Version
+	for _, rule := range visible.Rules.All() {
 		if rule.From() > math.MinInt64 {
 			outline.Cuts = append(outline.Cuts, place.Cut{Tenant: rule.Name, Before: rule.From()})
 		}

@@ -29,7 +29,7 @@ func (r *Receiver) Announce(ctx context.Context, inv *Inventory) (*Empty, error)
 			return nil
 		}
 		req := &inheritance{Record: rec, Cells: []store.Cell{{Day: inv.Day, Known: extent.Known{Extent: writes}}}, Unbounded: true}
-		if _, err := askOwners(ctx, r, inherit, share{rec.Keys, rec.Voters()}, req, ownersNeeded(true)); err != nil {
+		if _, err := askOwners(ctx, r, inherit, share{inv.Day, rec.Keys, rec.Voters()}, req, ownersNeeded(true)); err != nil {
 			if stale, ok := errors.AsType[*quorum.StaleError](err); ok {
 				r.view.Adopt(stale.Records...)
 			}

@@ -18,7 +18,7 @@ import (
 
 var (
 	compare = rpc.NewMethod[Inventory, Shortfall]("salvage.compare")
-	install = rpc.NewMethod[Rows, Empty]("salvage.install").On(rpc.Bulk)
+	install = rpc.NewMethod[Rows, Shortfall]("salvage.install").On(rpc.Bulk)
 )
 
 // Receiver is a node's end of a salvage, both as the node that the operator calls and as an owner.
@@ -42,6 +42,7 @@ func NewReceiver(peers ask.Peers, session *member.Session, st *store.Store, budg
 
 // share is some keys, and the nodes that should store their rows of one day.
 type share struct {
+	day    extent.Day
 	keys   extent.Range
 	owners []quorum.NodeID
 }
@@ -57,11 +58,11 @@ func (r *Receiver) shares(day extent.Day, keys extent.Ranges) ([]share, error) {
 	var shares []share
 	if history := r.view.History(); history.Closed(day) {
 		for _, shelf := range history.Shelves.Overlapping(keys.Hull()) {
-			shares = append(shares, share{shelf.Keys, shelf.Owners()})
+			shares = append(shares, share{day, shelf.Keys, shelf.Owners()})
 		}
 	} else {
 		for _, rec := range r.view.Shards(keys.Hull()) {
-			shares = append(shares, share{rec.Keys, rec.Voters()})
+			shares = append(shares, share{day, rec.Keys, rec.Voters()})
 		}
 	}
 	shares = slices.DeleteFunc(shares, func(s share) bool { return !keys.Overlaps(s.keys) })
@@ -115,6 +116,10 @@ func askOwners[Req, Reply any](ctx context.Context, r *Receiver, m rpc.Method[Re
 
 // Compare implements Cluster.
 func (r *Receiver) Compare(ctx context.Context, inv *Inventory) (*Shortfall, error) {
+	return followingMoves(ctx, r, r.compare, inv)
+}
+
+func (r *Receiver) compare(ctx context.Context, inv *Inventory) (*Shortfall, error) {
 	shares, err := r.shares(inv.Day, inv.Known.Keys())
 	if err != nil {
 		return nil, err
@@ -126,7 +131,7 @@ func (r *Receiver) Compare(ctx context.Context, inv *Inventory) (*Shortfall, err
 	var lacking []extent.Extent
 	for _, s := range shares {
 		writes, needed := inv.Known.Clip(s.keys), ownersNeeded(inv.Restoring)
-		replies, err := askOwners(ctx, r, compare, s, &Inventory{Day: inv.Day, Known: writes}, needed)
+		replies, err := askPresentOwners(ctx, r, compare, s, &Inventory{Day: inv.Day, Known: writes, By: r.placement(s.keys)}, needed)
 		if err != nil {
 			return nil, err
 		}
@@ -142,15 +147,21 @@ func (r *Receiver) Compare(ctx context.Context, inv *Inventory) (*Shortfall, err
 }
 
 func (r *Receiver) serveCompare(_ context.Context, inv *Inventory) (*Shortfall, error) {
-	shortfall := &Shortfall{Lacking: inv.Known}
-	for _, own := range r.store.Cells(extent.All, inv.Day, inv.Day) {
-		shortfall.Lacking, shortfall.Familiar = inv.Known.Subtract(own.Held), inv.Known.Overlaps(own.Known.Extent)
-	}
-	return shortfall, nil
+	return r.asOwner(inv.By, inv.Day, inv.Known.Keys(), func() (*Shortfall, error) {
+		shortfall := &Shortfall{Lacking: inv.Known}
+		for _, own := range r.store.Cells(extent.All, inv.Day, inv.Day) {
+			shortfall.Lacking, shortfall.Familiar = inv.Known.Subtract(own.Held), inv.Known.Overlaps(own.Known.Extent)
+		}
+		return shortfall, nil
+	})
 }
 
 // Give implements Cluster.
 func (r *Receiver) Give(ctx context.Context, rows *Rows) (*Empty, error) {
+	return followingMoves(ctx, r, r.give, rows)
+}
+
+func (r *Receiver) give(ctx context.Context, rows *Rows) (*Empty, error) {
 	blocks := rows.Part.Blocks
 	misfit := func(b part.Block) bool { return b.Size <= 0 || b.Size > int64(len(rows.Bytes)) }
 	if len(blocks) == 0 || slices.ContainsFunc(blocks, misfit) || part.Bytes(blocks) != int64(len(rows.Bytes)) {
@@ -161,7 +172,9 @@ func (r *Receiver) Give(ctx context.Context, rows *Rows) (*Empty, error) {
 		return nil, err
 	}
 	for _, s := range shares {
-		if _, err := askOwners(ctx, r, install, s, rows.within(s.keys), ownersNeeded(rows.Restoring)); err != nil {
+		own := rows.within(s.keys)
+		own.By = r.placement(s.keys)
+		if _, err := askPresentOwners(ctx, r, install, s, own, ownersNeeded(rows.Restoring)); err != nil {
 			return nil, err
 		}
 	}
@@ -182,19 +195,24 @@ func (rows Rows) within(keys extent.Range) *Rows {
 	return &rows
 }
 
-func (r *Receiver) serveInstall(ctx context.Context, rows *Rows) (*Empty, error) {
+func (r *Receiver) serveInstall(ctx context.Context, rows *Rows) (*Shortfall, error) {
+	keys := rows.Part.Info.Extent.Clip(rows.Within).Keys()
+	return r.asOwner(rows.By, rows.Part.Info.Day, keys, func() (*Shortfall, error) { return &Shortfall{}, r.install(ctx, rows) })
+}
+
+func (r *Receiver) install(ctx context.Context, rows *Rows) error {
 	origin, err := store.NewOrigin(rows.Chain, rows.Times)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if r.store.Room() < int64(len(rows.Bytes)) {
-		return nil, store.ErrNoRoom
+		return store.ErrNoRoom
 	}
 	raw := func(yield func([]byte, error) bool) { yield(rows.Bytes, nil) }
 	slice := store.Slice{Source: rows.Part, Raw: raw, Origin: origin, Within: rows.Within}
 	if !rows.Restoring {
-		return &Empty{}, r.store.Install(ctx, slice)
+		return r.store.Install(ctx, slice)
 	}
 	ctx = r.budget.For(ctx, pace.Balance)
-	return &Empty{}, r.copies.Do(ctx, r.peers.Runtime, func() error { return r.store.Install(ctx, slice) })
+	return r.copies.Do(ctx, r.peers.Runtime, func() error { return r.store.Install(ctx, slice) })
 }

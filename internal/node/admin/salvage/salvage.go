@@ -39,8 +39,9 @@ type Inventory struct {
 	Cluster quorum.ClusterID
 	Day     extent.Day
 	Known   extent.Extent
-	// Restoring is as in Rows.
+	// Restoring and By are as in Rows.
 	Restoring bool
+	By        *Placement
 }
 
 // Shortfall answers an Inventory.
@@ -49,6 +50,8 @@ type Shortfall struct {
 	Lacking extent.Extent
 	// Familiar says that an owner knows some of the writes, which no other cluster's disk could have.
 	Familiar bool
+	// Moved, from a node that was taken for an owner and is none, replaces the rest.
+	Moved *Placement
 }
 
 // Rows is adjacent blocks of one part, with what store.Install needs to check them.
@@ -61,6 +64,8 @@ type Rows struct {
 	Restoring bool
 	// Within is the keys that an owner claims. Blocks may reach beyond them.
 	Within extent.Range
+	// By is what the node that passes the rows to an owner went by.
+	By *Placement
 }
 
 // Knowledge is which disk this is, and the writes that it knows and has not abandoned.

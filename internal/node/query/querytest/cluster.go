@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -71,12 +72,15 @@ type Node struct {
 	Metrics  *prometheus.Registry
 	// A node that is Down refuses calls, and one that is Frozen never answers them.
 	Down, Frozen, Unproven bool
+	// Rules are the node's own, whatever its peers say.
+	Rules tenant.Rules
 
-	cluster *Cluster
-	builder *labelindex.Builder
-	mu      sync.Mutex
-	table   quorum.Table
-	history quorum.History
+	cluster   *Cluster
+	builder   *labelindex.Builder
+	mu        sync.Mutex
+	table     quorum.Table
+	history   quorum.History
+	overheard calendar.Lines
 }
 
 // New starts a cluster. The caller must Close it.
@@ -277,13 +281,29 @@ func (n *Node) Adopt(records ...*quorum.Record) {
 }
 
 // Tenants implements query.View.
-func (*Node) Tenants() tenant.Rules { return tenant.Rules{} }
+func (n *Node) Tenants() tenant.Rules { return n.Rules }
 
 // OverhearTenants implements query.View.
 func (*Node) OverhearTenants(*tenant.News) {}
 
 // Horizon implements query.View.
 func (n *Node) Horizon() extent.Day { return n.cluster.Horizon }
+
+// Lines implements query.View.
+func (n *Node) Lines() calendar.Lines {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return cmp.Or(n.overheard, calendar.Lines{Horizon: n.cluster.Horizon, PurgeLine: extent.MinDay})
+}
+
+// OverhearLines implements query.View.
+func (n *Node) OverhearLines(lines calendar.Lines) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if lines.Time != 0 && lines.Supersedes(n.overheard) {
+		n.overheard = lines
+	}
+}
 
 // History implements query.View.
 func (n *Node) History() quorum.History {

@@ -1,0 +1,28 @@
+package backup
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+)
+
+func TestBackupsShareWriteIDsOnlyIfTheyHaveTheSameRows(t *testing.T) {
+	const day extent.Day = 20_000
+	deleted := []place.Cut{{Tenant: "acme", Before: math.MaxInt64}}
+	before, hidden, erased := &place.Manifest{ID: "1"}, &place.Manifest{ID: "2", Cuts: deleted}, &place.Manifest{ID: "3", Cuts: deleted}
+	salts := func(tenant string, applied []place.Cut) int {
+		distinct := map[uint64]bool{}
+		for _, m := range []*place.Manifest{before, hidden, erased} {
+			distinct[newSelection(Request{Tenant: tenant, MinTime: math.MinInt64, MaxTime: math.MaxInt64}, day, false, applied, m).salt] = true
+		}
+		return len(distinct)
+	}
+	require.Equal(t, 1, salts("", deleted), "the tenant is left out of all three")
+	require.Equal(t, 1, salts("other", nil))
+	require.Equal(t, 3, salts("", nil))
+	require.Equal(t, 3, salts("acme", nil))
+}

@@ -1,0 +1,61 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
+)
+
+// Hidden rows stay on the disks for a day, so a read that began before they were hidden goes on reading them.
+// Purged rows leave no trace in what a node knows or claims. So a member that has purged a day of a poll
+// does not vouch, and a node that may have erased rows of a page does not send it.
+
+var errPurged = errors.New("rows were purged during the query")
+
+// lines returns the horizon and the purge line to read by. A peer's word can open a day, but hides only those that are purged.
+func (r *Reader) lines() (horizon, purgeLine extent.Day) {
+	newest := r.cfg.View.Lines()
+	return max(min(r.cfg.View.Horizon(), newest.Horizon), newest.PurgeLine), newest.PurgeLine
+}
+
+// checkKept fails if this node may have erased some of a selection's rows.
+func (r *Reader) checkKept(sel *scan.Selection) error {
+	if sel.MinTime < r.cfg.View.Tenants().Of(sel.Tenant).KeptFrom() {
+		return errPurged
+	}
+	return nil
+}
+
+// Visible is which rows the cluster shows.
+type Visible struct {
+	Horizon, PurgeLine extent.Day
+	Rules              tenant.Rules
+	// Unconfirmed has the shards of which two proven members did not answer. If there are any, the rest may be old.
+	Unconfirmed Gaps
+}
+
+// Visible polls the members of every shard, and returns the newest that they and this node have heard.
+func (r *Reader) Visible(ctx context.Context) (Visible, error) {
+	q := &run{
+		Reader: r, req: Request{Partial: true}, sel: &scan.Selection{MinTime: math.MaxInt64, MaxTime: math.MaxInt64},
+		width: shardWidth, askedFrom: math.MinInt64, hidden: true,
+	}
+	err := q.cover(ctx, extent.Ranges{extent.All})
+	horizon, purgeLine := r.lines()
+	return Visible{horizon, purgeLine, r.cfg.View.Tenants(), q.gaps}, err
+}
+
+// confirm only polls the members, for their lines and rules.
+func (s *shardRead) confirm(ctx context.Context) error {
+	s.prepare(s.rec.Voters(), false)
+	s.poll.ask(ctx, true)
+	heard, err := s.hear(ctx, answers.quorate)
+	if err != nil || heard.quorate() {
+		return err
+	}
+	return s.report(s.unvouchedGap(heard))
+}

@@ -1,0 +1,215 @@
+package place
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/part/parttest"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const day = 24 * time.Hour
+
+// spoilt is a bucket in which the files whose names end in suffix cannot be looked up, or read between two offsets.
+type spoilt struct {
+	bucket.Bucket
+	suffix   string
+	stat     bool
+	from, to int64
+	err      error
+}
+
+func (b spoilt) List(ctx context.Context) ([]disk.Entry, error) {
+	entries, err := b.Bucket.List(ctx)
+	for i, e := range entries {
+		if b.stat && strings.HasSuffix(e.Name, b.suffix) {
+			entries[i] = disk.Entry{Name: e.Name, Err: b.err}
+		}
+	}
+	return entries, err
+}
+
+func (b spoilt) Open(ctx context.Context, name string) (bucket.Object, error) {
+	object, err := b.Bucket.Open(ctx, name)
+	if err == nil && strings.HasSuffix(name, b.suffix) {
+		object = spoiltObject{object, b}
+	}
+	return object, err
+}
+
+type spoiltObject struct {
+	bucket.Object
+	by spoilt
+}
+
+func (o spoiltObject) ReadAt(p []byte, at int64) (int, error) {
+	if at < o.by.to && o.by.from < at+int64(len(p)) {
+		return 0, &fs.PathError{Op: "read", Err: o.by.err}
+	}
+	return o.Object.ReadAt(p, at)
+}
+
+func (x *tester) spoil(b spoilt) (mend func()) {
+	b.Bucket = x.Bucket
+	x.Bucket = b
+	return func() { x.Bucket = b.Bucket }
+}
+
+// manifestFaults are the ways in which the manifest of a backup cannot be had.
+func manifestFaults(id ID) map[string]spoilt {
+	name := string(id) + manifestSuffix
+	return map[string]spoilt{
+		"stat":    {suffix: name, stat: true, err: syscall.EIO},
+		"read":    {suffix: name, to: math.MaxInt64, err: syscall.EIO},
+		"refusal": {suffix: name, to: math.MaxInt64, err: errors.New("access denied")},
+	}
+}
+
+func TestExpiryDeletesNoRowsWhileAManifestThatStaysIsUnread(t *testing.T) {
+	x := newTester(t)
+	x.backUp(1, 1)
+	second := x.backUp(2, 2)
+	x.expire(Policy{Keep: 1})
+	for name, fault := range manifestFaults(second.ID) {
+		mend := x.spoil(fault)
+		expired, err := x.Expire(x.ctx, Policy{Keep: 1})
+		x.NoError(err, name)
+		x.ErrorContains(expired.Err(), "no rows were deleted", name)
+		mend()
+		x.Equal([]State{Whole}, x.states(x.Verify(x.ctx, "")), name)
+	}
+}
+
+func TestAnUnreadManifestStopsOnlyWhatNeedsIt(t *testing.T) {
+	for name := range manifestFaults("") {
+		x := newTester(t)
+		older := x.backUp(1, 1)
+		x.spoil(manifestFaults(x.backUp(2, 2).ID)[name])
+		x.Equal([]State{Whole, Damaged}, x.states(x.List(x.ctx)), name)
+		x.Equal([]State{Whole, Damaged}, x.states(x.Verify(x.ctx, "")), name)
+		_, _, err := x.Choose(x.ctx, string(older.ID))
+		x.NoError(err, name)
+		_, err = x.Cuts(x.ctx)
+		x.ErrorIs(err, ErrDamaged, "%s: it may record a deletion", name)
+		x.Equal(Whole, x.backUp(2, 2).State, name)
+		_, err = x.Cuts(x.ctx)
+		x.NoError(err, name)
+	}
+}
+
+func TestAPartialBackupWithOldRulesRevivesNobody(t *testing.T) {
+	x := newTester(t)
+	cuts := []Cut{{Tenant: "gone", Before: math.MaxInt64}}
+	_, err := x.begin().Finish(x.ctx, nil, cuts, 9)
+	x.NoError(err)
+	_, err = x.begin().Finish(x.ctx, []Gap{{Cause: "nobody answered"}}, nil, 8)
+	x.NoError(err)
+	found, err := x.Cuts(x.ctx)
+	x.NoError(err)
+	x.Equal(cuts, found)
+}
+
+func TestDamagedBackupsStayUntilEnoughAreWhole(t *testing.T) {
+	x := newTester(t)
+	for range 3 {
+		x.backUp(1, 1)
+	}
+	x.spoil(spoilt{suffix: x.files(rowsSuffix)[0][len(x.dir)+1:], to: 1, err: syscall.EIO})
+	x.Equal([]State{Damaged, Damaged, Damaged}, x.states(x.Verify(x.ctx, "")))
+	x.backUp(1, 1)
+	expired, err := x.Expire(x.ctx, Policy{Keep: 14})
+	x.NoError(errors.Join(err, expired.Err()))
+	x.Empty(expired.Backups)
+	expired, err = x.Expire(x.ctx, Policy{Keep: 2})
+	x.NoError(err)
+	x.Empty(expired.Backups)
+	x.ErrorContains(expired.Err(), "damaged backups do not count")
+	x.backUp(1, 1)
+	x.Len(x.expire(Policy{Keep: 2}), 3)
+}
+
+func TestAFileThatCannotBeReadIsDamaged(t *testing.T) {
+	for _, cause := range []error{syscall.EIO, errors.New("access denied")} {
+		x := newTester(t)
+		x.backUp(1, 1)
+		x.spoil(spoilt{suffix: x.files(rowsSuffix)[0][len(x.dir)+1:], to: 1, err: cause})
+		x.Equal([]State{Damaged}, x.states(x.Verify(x.ctx, "")))
+		x.Positive(x.backUp(1, 1).Copied)
+		x.Equal([]State{Damaged, Whole}, x.states(x.Verify(x.ctx, "")))
+	}
+}
+
+func TestAPlaceThatIsAwayHasNoDamagedFile(t *testing.T) {
+	x := newTester(t)
+	x.backUp(1, 1)
+	_, m, err := x.Choose(x.ctx, "")
+	x.NoError(err)
+	x.spoil(spoilt{to: math.MaxInt64, err: errors.New("connection refused")})
+	_, err = x.Read(x.ctx, m.Files[0], make([]byte, m.Files[0].Size))
+	x.Error(err)
+	x.NotErrorIs(err, ErrDamaged)
+}
+
+func TestABadSectorCostsOnlyItsBlocks(t *testing.T) {
+	x := newTester(t)
+	file := parttest.Write(t, parttest.Workload(400, 0, 20), 1024)
+	x.blocks = parttest.Open(t, file).Footer().Blocks
+	last := x.blocks[len(x.blocks)-1]
+	x.raw = file[:last.Offset+last.Size]
+	x.backUp(1, 1)
+	_, m, err := x.Choose(x.ctx, "")
+	x.NoError(err)
+	x.spoil(spoilt{suffix: rowsSuffix, from: sectorBytes, to: 2 * sectorBytes, err: syscall.EIO})
+	r, err := x.Read(x.ctx, m.Files[0], make([]byte, m.Files[0].Size))
+	x.ErrorIs(err, ErrDamaged)
+	x.Greater(len(x.blocks), 4)
+	for i, b := range r.Footer().Blocks {
+		hit := b.Offset < 2*sectorBytes && sectorBytes < b.Offset+b.Size
+		x.Equal(hit, r.ReadRaw(r.Footer().Blocks[i:i+1], make([]byte, b.Size)) != nil, "block %d", i)
+	}
+}
+
+// skewed is a runtime whose wall clock is wrong.
+type skewed struct {
+	sched.Runtime
+	by time.Duration
+}
+
+func (s skewed) Now() time.Time { return s.Runtime.Now().Add(s.by) }
+
+func TestAWrongClockExpiresNoYoungBackup(t *testing.T) {
+	x := newTester(t)
+	backUpAt := func(skew time.Duration) ID {
+		x.Runtime = skewed{sched.Real, skew}
+		defer func() { x.Runtime = sched.Real }()
+		return x.backUp(1, 1).ID
+	}
+	old := backUpAt(-40 * day)
+	for _, skew := range []time.Duration{-2 * day, -60 * day, 0} {
+		backUpAt(skew)
+	}
+	for skew, complaint := range map[time.Duration]string{0: "", 29 * day: "", 60 * day: "backups have stopped"} {
+		x.Runtime = skewed{sched.Real, skew}
+		expired, err := x.Expire(x.ctx, Policy{Within: 30 * day, DryRun: true})
+		x.NoError(err)
+		x.Equal([]ID{old}, expired.Backups, skew)
+		if complaint == "" {
+			x.NoError(expired.Err(), skew)
+		} else {
+			x.ErrorContains(expired.Err(), complaint)
+		}
+	}
+	x.Runtime = skewed{sched.Real, -20 * day}
+	expired, err := x.Expire(x.ctx, Policy{Within: 30 * day})
+	x.NoError(err)
+	x.Empty(expired.Backups)
+	x.ErrorContains(expired.Err(), "one is wrong")
+}

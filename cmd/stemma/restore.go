@@ -14,13 +14,14 @@ import (
 
 type restoreCmd struct {
 	operator
-	placeArg
+	Place  string    `arg:"" optional:"" help:"A directory on this machine, or an s3:// URL."`
 	Backup string    `placeholder:"ID" help:"The backup, as 'stemma backup list' names it. Without this, the newest."`
 	Tenant *string   `placeholder:"NAME" help:"Restore only this tenant."`
 	From   startFlag `placeholder:"TIME" help:"Restore only rows from this time (RFC 3339, Unix seconds or a UTC date)."`
 	To     endFlag   `placeholder:"TIME" help:"Restore only rows up to this time, or to the end of this date."`
 
 	IncludeDeleted bool `help:"Into another cluster, also restore the rows of tenants that were deleted."`
+	Abandon        bool `help:"Restore nothing, and end the restores that were interrupted: answers are no longer marked for the rows that never came."`
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error {
@@ -28,8 +29,11 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.Abandon {
+		return c.abandon(ctx, req)
+	}
 	restored, err := operate(c.operator, func(client *admin.Client) (backup.Restored, error) {
-		return withPlace(c.placeArg, false, func(p place.Place) (backup.Restored, error) {
+		return withPlace(placeArg{c.Place}, false, func(p place.Place) (backup.Restored, error) {
 			return backup.Restore(ctx, p, client.Backups(), req, copyProgress())
 		})
 	})
@@ -42,6 +46,19 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("nothing was restored: backup %s has no such rows on the days that the cluster keeps", restored.Backup.ID)
 	}
 	return nil
+}
+
+func (c *restoreCmd) abandon(ctx context.Context, req backup.Request) error {
+	if c.Place != "" || req != (backup.Request{Tenant: req.Tenant, MinTime: math.MinInt64, MaxTime: math.MaxInt64}) {
+		return errors.New("--abandon takes no place, and selects only by --tenant")
+	}
+	ended, err := operate(c.operator, func(client *admin.Client) (backup.Abandoned, error) {
+		return backup.Abandon(ctx, client.Backups(), req.Tenant)
+	})
+	if err == nil && ended.Shards == 0 {
+		return errors.New("no such restore is under way; see `stemma holes`")
+	}
+	return err
 }
 
 func (c *restoreCmd) request() (backup.Request, error) {

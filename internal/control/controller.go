@@ -81,6 +81,7 @@ func New(cfg Config) *Controller {
 	serve(c, Forget, (*term).forget)
 	serve(c, Accept, (*term).accept)
 	serve(c, Salvaged, (*term).salvaged)
+	serve(c, Mark, (*term).mark)
 	serve(c, Throttle, (*term).throttle)
 	serve(c, ChangeTenants, (*term).changeTenants)
 	serve(c, GetTenantSpread, (*term).tenantSpread)

@@ -31,6 +31,8 @@ type eraser struct {
 	parts *compact.Eraser
 	// cleared has the hurried purges for which this start has looked at its log.
 	cleared map[tenant.Purge]bool
+	// searched has the purges as of its last search of the log.
+	searched tenant.Purges
 }
 
 // run makes a pass when the rules or the store have changed, and so costs an idle node nothing.
@@ -44,6 +46,9 @@ func (e *eraser) run(ctx context.Context) {
 		}
 		found, err := e.parts.Erase(ctx, purges)
 		rest := eraseRest
+		if e.logHasRowsOfReopened(ctx, rules, purges, found) {
+			e.store.DropLog()
+		}
 		for _, p := range purges {
 			if e.logHasRows(rules, p, found) {
 				e.store.DropLog()
@@ -65,19 +70,17 @@ func (e *eraser) run(ctx context.Context) {
 	}
 }
 
-// hurried reports whether a purge is that of a deletion which has lately skipped its grace.
+// hurried reports whether a purge is that of a deletion which has lately skipped its grace. The name may have been
+// reopened since: a retention's purges are never so recent.
 func (e *eraser) hurried(rules tenant.Rules, p tenant.Purge) bool {
 	deletion := rules.Of(p.Tenant).Deletion
-	return deletion != nil && deletion.Stage == tenant.Hurried && p.Before > e.view.Clock.Committed().Add(-hurriedFor).UnixMilli()
+	return (deletion == nil || deletion.Stage == tenant.Hurried) && p.Before > e.view.Clock.Committed().Add(-hurriedFor).UnixMilli()
 }
 
 // logHasRows reports whether the log may have rows of a purge that should not wait for it to age: those
 // of a deleted tenant in a head, and for a hurried deletion any. Rows just found in a part may have come through it.
 func (e *eraser) logHasRows(rules tenant.Rules, p tenant.Purge, found tenant.Purges) bool {
-	if !rules.Of(p.Tenant).DeletedForGood() {
-		return false
-	}
-	if slices.Contains(e.store.UnflushedTenants(p.Keys), p.Tenant) {
+	if rules.Of(p.Tenant).DeletedForGood() && slices.Contains(e.store.UnflushedTenants(p.Keys), p.Tenant) {
 		return true
 	}
 	if !e.hurried(rules, p) {
@@ -86,4 +89,18 @@ func (e *eraser) logHasRows(rules tenant.Rules, p tenant.Purge, found tenant.Pur
 	first := !e.cleared[p]
 	e.cleared[p] = true
 	return slices.Contains(found, p) || (first && slices.Contains(e.store.Tenants(p.Keys), p.Tenant))
+}
+
+// logHasRowsOfReopened is logHasRows for the tenants that take new rows, whose heads therefore prove nothing.
+func (e *eraser) logHasRowsOfReopened(ctx context.Context, rules tenant.Rules, purges, found tenant.Purges) bool {
+	fresh := slices.DeleteFunc(slices.Clone(purges), func(p tenant.Purge) bool {
+		searched, _ := e.searched.Of(p.Tenant)
+		return rules.Of(p.Tenant).DeletedForGood() || (searched == p && !slices.Contains(found, p))
+	})
+	e.searched = purges
+	if len(fresh) == 0 {
+		return false
+	}
+	remnants, _ := e.store.LoggedRemnants(ctx, fresh, false) // it fails only if the node is stopping
+	return len(remnants) > 0
 }

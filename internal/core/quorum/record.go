@@ -115,6 +115,8 @@ type Loss struct {
 	MaxTime int64         `cbor:"4,keyasint"`
 	Reason  string        `cbor:"5,keyasint"`
 	At      int64         `cbor:"6,keyasint"` // when it was accepted, Unix milliseconds
+	// Unrestored is set in a restore's mark, whose Extent is empty.
+	Unrestored *Unrestored `cbor:"20,keyasint,omitempty"`
 }
 
 // Ref names a record.

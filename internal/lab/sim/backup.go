@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -129,6 +130,10 @@ func (o operatorVia) Give(_ context.Context, req *salvage.Rows) (*salvage.Empty,
 
 func (o operatorVia) Announce(_ context.Context, req *salvage.Inventory) (*salvage.Empty, error) {
 	return step(o, (*backup.Server).Announce, req)
+}
+
+func (o operatorVia) Mark(_ context.Context, req *control.MarkRequest) (*salvage.Marked, error) {
+	return step(o, (*backup.Server).Mark, req)
 }
 
 // Backups returns the steps of a backup and of a restore, through the host.

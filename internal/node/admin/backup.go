@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -14,6 +15,7 @@ const (
 	surveyPath   = Prefix + "backup/survey"
 	readPath     = Prefix + "backup/read"
 	announcePath = Prefix + "backup/announce"
+	markPath     = Prefix + "backup/mark"
 )
 
 func (a *Admin) routeBackup(mux *http.ServeMux) {
@@ -21,6 +23,7 @@ func (a *Admin) routeBackup(mux *http.ServeMux) {
 	mux.Handle("POST "+surveyPath, serveStep(a.Backups.Survey))
 	mux.Handle("POST "+readPath, serveStep(a.Backups.Read))
 	mux.Handle("POST "+announcePath, serveStep(a.Backups.Announce))
+	mux.Handle("POST "+markPath, serveStep(a.Backups.Mark))
 }
 
 // Backups returns the node's end of a backup and of a restore.
@@ -43,4 +46,8 @@ func (r remoteServer) Read(ctx context.Context, need *query.Need) (*backup.Slice
 
 func (r remoteServer) Announce(ctx context.Context, inv *salvage.Inventory) (*salvage.Empty, error) {
 	return takeStep[salvage.Empty](ctx, r.client, announcePath, inv)
+}
+
+func (r remoteServer) Mark(ctx context.Context, req *control.MarkRequest) (*salvage.Marked, error) {
+	return takeStep[salvage.Marked](ctx, r.client, markPath, req)
 }

@@ -32,7 +32,7 @@ type Tenants struct {
 	// Message says what a change has done.
 	Message string   `json:"message,omitempty"`
 	Tenants []Tenant `json:"tenants"`
-	// Uncounted says what the figures leave out, because nodes did not answer.
+	// Uncounted says what the figures leave out, because nodes did not answer, or because deleted rows are in files that do not count.
 	Uncounted []string `json:"uncounted"`
 }
 
@@ -73,8 +73,8 @@ func (a *Admin) Tenants(ctx context.Context, names ...string) (Tenants, error) {
 	if err := cmp.Or(checkTenantNames(names), a.cfg.View.Unready()); err != nil {
 		return Tenants{}, err
 	}
-	totals, uncounted := a.usage.Count(ctx, names...)
 	rules := a.cfg.View.Tenants()
+	totals, uncounted := a.usage.Count(ctx, rules, names...)
 	if len(names) == 0 {
 		names = slices.Collect(maps.Keys(totals))
 		for _, r := range rules.All() {
@@ -115,7 +115,7 @@ func (a *Admin) DeleteTenant(ctx context.Context, req DeleteRequest) (Tenants, e
 		return Tenants{}, refuse(http.StatusBadRequest, "give undo or now, not both")
 	case req.Undo:
 		change.Action = control.UndoDeletion
-		return a.changeTenants(ctx, change)
+		return a.endDeletion(ctx, change)
 	case !req.DryRun && strings.TrimSpace(req.Reason) == "":
 		return Tenants{}, refuse(http.StatusBadRequest, "give a reason; it is kept, and shown in the list of tenants")
 	case len(req.Reason) > maxReasonBytes:
@@ -128,8 +128,9 @@ func (a *Admin) DeleteTenant(ctx context.Context, req DeleteRequest) (Tenants, e
 		return Tenants{}, err
 	}
 	// A misspelt name must not pass for a deletion.
-	if len(before.Tenants) == 0 && len(before.Uncounted) == 0 {
-		return Tenants{}, refuse(http.StatusNotFound, "no node has rows of a tenant named %q; names are case-sensitive", req.Name)
+	if len(before.Tenants) == 0 {
+		return Tenants{}, refuse(http.StatusNotFound, "no node %shas rows of a tenant named %q; names are case-sensitive",
+			choose(len(before.Uncounted) > 0, "that answered ", ""), req.Name)
 	}
 	after, err := a.changeTenants(ctx, change)
 	if err != nil {
@@ -137,7 +138,7 @@ func (a *Admin) DeleteTenant(ctx context.Context, req DeleteRequest) (Tenants, e
 	}
 	if req.DryRun {
 		after.Tenants = before.Tenants
-	} else if len(before.Tenants) > 0 {
+	} else {
 		after.Tenants[0].Usage = before.Tenants[0].Usage
 	}
 	after.Uncounted = before.Uncounted
@@ -146,7 +147,23 @@ func (a *Admin) DeleteTenant(ctx context.Context, req DeleteRequest) (Tenants, e
 
 // ReopenTenant lets the name of a tenant that is deleted for good take new rows.
 func (a *Admin) ReopenTenant(ctx context.Context, name string) (Tenants, error) {
-	return a.changeTenants(ctx, control.TenantChange{Action: control.ReopenTenant, Names: []string{name}})
+	return a.endDeletion(ctx, control.TenantChange{Action: control.ReopenTenant, Names: []string{name}})
+}
+
+// endDeletion is changeTenants for one that has a rule, as it still has when the command is repeated. A misspelt name has none.
+func (a *Admin) endDeletion(ctx context.Context, change control.TenantChange) (Tenants, error) {
+	if err := checkTenantNames(change.Names); err != nil {
+		return Tenants{}, err
+	}
+	rehearsal := change
+	rehearsal.DryRun = true
+	would, err := a.tellChange(ctx, rehearsal)
+	if err != nil {
+		return Tenants{}, err
+	} else if would.Rules[0].Version == 0 {
+		return Tenants{}, refuse(http.StatusNotFound, "no tenant named %q has been deleted; names are case-sensitive", change.Names[0])
+	}
+	return a.changeTenants(ctx, change)
 }
 
 // SetRetention gives tenants a retention of their own, or with 0 the cluster's. They need not have rows yet.

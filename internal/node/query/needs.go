@@ -15,9 +15,15 @@ import (
 type Needs struct {
 	Cells []Need
 	// Gaps are the stretches in which the members cannot say what was saved, and the accepted losses.
-	Gaps []Gap
+	Gaps []Lack
 	// Unvouched says that two proven members of some shard did not answer, so Cells has only what others hold.
 	Unvouched bool
+}
+
+// Lack is a Gap, with the missing writes if they are known. Those are of the day of its MinTime.
+type Lack struct {
+	Gap
+	Writes extent.Extent
 }
 
 // Need is some writes of one day, on the keys of one shard and, if the day is closed, one shelf.
@@ -38,7 +44,7 @@ func (r *Reader) Needs(ctx context.Context, keys extent.Range, first extent.Day,
 	q := &run{Reader: r, sel: &scan.Selection{MinTime: max(first, purgeLine).Start(), MaxTime: math.MaxInt64}, askedFrom: first.Start()}
 	needs, unplaced := new(Needs), extent.Ranges{keys}
 	if first < purgeLine {
-		needs.Gaps = []Gap{{Shard: keys, MinTime: first.Start(), MaxTime: purgeLine.Start() - 1, Cause: "they have been purged"}}
+		needs.Gaps = []Lack{{Gap: Gap{Shard: keys, MinTime: first.Start(), MaxTime: purgeLine.Start() - 1, Cause: "they have been purged"}}}
 	}
 	for _, rec := range r.cfg.View.Shards(keys) {
 		s := &shardRead{run: q, rec: rec, keys: unplaced.Intersect(extent.Ranges{rec.Keys})}
@@ -61,10 +67,10 @@ func (s *shardRead) addNeeds(ctx context.Context, needs *Needs, have extent.ByDa
 	if err != nil {
 		return err
 	}
-	needs.Gaps = append(needs.Gaps, s.recordedGaps(nil)...)
+	needs.Gaps = append(needs.Gaps, s.recordedLacks()...)
 	want, vouched := heard.required()
 	if !vouched {
-		needs.Gaps, needs.Unvouched = append(needs.Gaps, s.unvouchedGap(heard)), true
+		needs.Gaps, needs.Unvouched = append(needs.Gaps, Lack{Gap: s.unvouchedGap(heard)}), true
 		want = heard.held()
 	}
 	history := s.history(heard)
@@ -87,6 +93,25 @@ func (s *shardRead) addNeeds(ctx context.Context, needs *Needs, have extent.ByDa
 		add(d.Extent.ClipTo(s.keys.Subtract(history.Shelves.Keys())), members)
 	}
 	return nil
+}
+
+// recordedLacks is recordedGaps for a backup, which is not whole while a restore has not ended.
+func (s *shardRead) recordedLacks() (lacks []Lack) {
+	add := func(doubts []quorum.Doubt, losses ...quorum.Loss) {
+		only := shardRead{run: s.run, keys: s.keys, rec: &quorum.Record{Keys: s.rec.Keys, Doubts: doubts, Losses: losses}}
+		for _, gap := range only.recordedGaps(nil) {
+			lack := Lack{Gap: gap}
+			for _, loss := range losses {
+				lack.Writes, lack.Accepted = loss.Extent.ClipTo(s.keys), !loss.IsMark() || !loss.Unrestored.Pending
+			}
+			lacks = append(lacks, lack)
+		}
+	}
+	add(s.rec.Doubts)
+	for _, loss := range s.rec.Losses {
+		add(nil, loss)
+	}
+	return lacks
 }
 
 func turned(nodes []quorum.NodeID, day extent.Day) []quorum.NodeID {

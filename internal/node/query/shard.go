@@ -202,6 +202,10 @@ func (s *shardRead) recordedGaps(heard answers) (gaps []Gap) {
 		}
 	}
 	for _, loss := range s.rec.Losses {
+		if loss.IsMark() {
+			gaps = append(gaps, s.markedGaps(loss)...)
+			continue
+		}
 		ours := loss.Extent.ClipTo(s.keys).Subtract(heard.unrelated().On(loss.Day))
 		if s.sel.Overlaps(loss.MinTime, loss.MaxTime) && (loss.Extent.IsEmpty() || !ours.IsEmpty()) {
 			gaps = append(gaps, Gap{

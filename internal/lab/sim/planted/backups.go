@@ -3,10 +3,10 @@ package main
 // backupBugs each remove one safeguard of a backup or a restore.
 var backupBugs = []bug{
 	{"backup: one member's word is enough", "TestABackupThatTwoMembersCannotVouchForIsPartial", []edit{
-		{"node/query/needs.go", "append(needs.Gaps, s.unvouchedGap(heard)), true", "needs.Gaps, false"},
+		{"node/query/needs.go", "append(needs.Gaps, Lack{Gap: s.unvouchedGap(heard)}), true", "needs.Gaps, false"},
 	}},
 	{"backup: a doubt is no gap", "TestABackupNamesADoubt", []edit{
-		{"node/query/needs.go", "s.recordedGaps(nil)...", "s.recordedGaps(nil)[:0]..."},
+		{"node/query/needs.go", "s.recordedLacks()...", "s.recordedLacks()[:0]..."},
 	}},
 	{"backup: a hole is no gap", "TestABackupNamesAHoleUnlessThePlaceHasItsRows", []edit{
 		{"node/admin/backup/create.go", "append(s.gaps, gap), false", "s.gaps, gap.Accepted || true"},
@@ -34,6 +34,9 @@ var backupBugs = []bug{
 	}},
 	{"restore: a former owner takes rows", "TestARestoreThroughANodeWithOldShelvesReachesThePresentKeepers", []edit{
 		{"node/admin/salvage/placement.go", "return !slices.Contains(s.owners, r.view.Self())", "return false"},
+	}},
+	{"restore: the members are not told of a mark", "TestAMarkReachesEveryQueryBeforeARestoreGoesOn", []edit{
+		{"node/admin/salvage/marks.go", "return r.tellMembers(ctx, &inheritance{Record: records[i]})", "return nil"},
 	}},
 	{"restore: one owner is enough", "TestARestoreNeedsTwoOwners", []edit{
 		{"node/admin/salvage/receive.go", "return 2", "return 1"},

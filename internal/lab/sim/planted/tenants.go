@@ -9,7 +9,7 @@ var tenantBugs = []bug{
 		{"control/tenants.go", "if r.DeletedForGood() {", "if false {"},
 	}},
 	{"tenants: heads keep a purged tenant", "TestADeletedTenantIsHiddenAndPurgedOnlyAfterItsGrace", []edit{
-		{"node/eraser.go", "if slices.Contains(e.store.UnflushedTenants(p.Keys), p.Tenant) {", "if false {"},
+		{"node/eraser.go", "&& slices.Contains(e.store.UnflushedTenants(p.Keys), p.Tenant) {", "&& false {"},
 	}},
 	{"tenants: the grace goes by the wall clock", "TestTheGraceDoesNotPassWhileControlIsDown", []edit{
 		{"control/tenantlines.go", "return d.Waited + t.confirmedFor", "return time.Duration(t.Runtime.Now().UnixNano())"},
@@ -22,6 +22,18 @@ var tenantBugs = []bug{
 	}},
 	{"tenants: the kept log stays", "TestDeletingNowClearsPartsLogsAndLabelFilesInAMinute", []edit{
 		{"node/eraser.go", "	first := !e.cleared[p]\n", "	first := false\n	found = nil\n"},
+	}},
+	{"tenants: a reopened name's old rows stay in the log", "TestANodeThatMissedAPurgeAndAReopeningClearsItsLog", []edit{
+		{"node/eraser.go", "return len(remnants) > 0", "return len(remnants) < 0"},
+	}},
+	{"tenants: a misspelt name is undeleted", "TestAMisspeltTenantIsRefused", []edit{
+		{"node/admin/tenants.go", "would.Rules[0].Version == 0", "would == nil"},
+	}},
+	{"tenants: rows in a log count as gone", "TestUsageWarnsOfADeletedTenantInALog", []edit{
+		{"node/admin/usage/remnants.go", "append(stored, logged...)", "append(stored, logged[:0]...)"},
+	}},
+	{"tenants: rows in files that cannot be queried count as gone", "TestUsageWarnsOfADeletedTenantInAQuarantinedFile", []edit{
+		{"node/admin/usage/remnants.go", "append(stored, logged...)", "append(stored[:0], logged...)"},
 	}},
 	{"tenants: label files stay", "TestDeletingNowClearsPartsLogsAndLabelFilesInAMinute", []edit{
 		{"storage/labelindex/builder.go", "	b.discardPurged(ctx)\n", ""},

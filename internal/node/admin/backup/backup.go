@@ -2,13 +2,15 @@
 //
 // The operator's process does the work, through any one node. [Create] asks what a query of everything
 // would have to cover, less what the place has, and reads those writes as blocks (create.go, serve.go).
-// [Restore] gives blocks to their owners as a salvage does, and then tells the members (restore.go, selection.go).
+// [Restore] gives blocks to their owners as a salvage does, and then tells the members (restore.go, plan.go,
+// selection.go). What has not come is marked meanwhile (marks.go).
 package backup
 
 import (
 	"context"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
@@ -40,6 +42,7 @@ type Cluster interface {
 	Compare(context.Context, *salvage.Inventory) (*salvage.Shortfall, error)
 	Give(context.Context, *salvage.Rows) (*salvage.Empty, error)
 	Announce(context.Context, *salvage.Inventory) (*salvage.Empty, error)
+	Mark(context.Context, *control.MarkRequest) (*salvage.Marked, error)
 }
 
 // Inquiry asks for an Outline. Without Confirm, that is only the word of the node that is called.
@@ -55,6 +58,8 @@ type Outline struct {
 	// Cuts are from the version Rules of the tenants' rules.
 	Cuts  []place.Cut
 	Rules quorum.Epoch
+	// Purges are the rows that nodes erase. Some may not have yet.
+	Purges []place.Cut
 	// Unconfirmed, if set, says why the horizon and the cuts may be old.
 	Unconfirmed string
 	// Shards tile all keys.

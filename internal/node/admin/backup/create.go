@@ -46,7 +46,7 @@ type shard struct {
 
 // Create backs a cluster up. If the cluster cannot supply every saved row, the backup is partial and names its gaps.
 func Create(ctx context.Context, from Cluster, to place.Place, progress Progress) (place.Summary, error) {
-	outline, err := from.Outline(ctx, &Inquiry{})
+	outline, err := from.Outline(ctx, &Inquiry{Confirm: true})
 	if err != nil {
 		return place.Summary{}, err
 	}
@@ -146,7 +146,7 @@ func (c *creation) copyShard(ctx context.Context, s *shard, held extent.ByDay) e
 	before := slices.Clone(cells)
 	s.gaps, s.done, s.advanced = nil, !needs.Unvouched, false
 	for _, g := range needs.Gaps {
-		s.gaps = append(s.gaps, place.Gap{Keys: g.Shard, MinTime: g.MinTime, MaxTime: g.MaxTime, Cause: g.Cause, Accepted: g.Accepted})
+		s.gaps = append(s.gaps, place.Gap{Keys: g.Shard, MinTime: g.MinTime, MaxTime: g.MaxTime, Cause: g.Cause, Accepted: g.Accepted, Writes: g.Writes})
 	}
 	refusals := make([]error, len(cells))
 	err = c.failure.Each(c.rt, len(cells), slicesAtOnce, func(i int) error {
@@ -160,7 +160,7 @@ func (c *creation) copyShard(ctx context.Context, s *shard, held extent.ByDay) e
 	for i, cell := range cells {
 		s.advanced = s.advanced || (s.vouched && !cell.Extent.Equal(before[i].Extent))
 		if lacking := cell.Extent.Subtract(cell.Accepted); refusals[i] != nil && !lacking.IsEmpty() {
-			gap := place.Gap{Keys: lacking.Hull(), MinTime: cell.Day.Start(), MaxTime: cell.Day.End(), Cause: refusals[i].Error()}
+			gap := place.Gap{Keys: lacking.Hull(), MinTime: cell.Day.Start(), MaxTime: cell.Day.End(), Cause: refusals[i].Error(), Writes: lacking}
 			if n := len(cell.Periods); n > 0 {
 				gap.MinTime, gap.MaxTime = cell.Periods[0].MinTime, cell.Periods[n-1].MaxTime
 			}
@@ -217,6 +217,16 @@ func (c *creation) store(ctx context.Context, reply *Slices) error {
 		}
 	}
 	return sched.Each(c.rt, len(reply.Slices), slicesAtOnce, func(i int) error {
-		return c.draft.Add(ctx, reply.Slices[i], reply.Bytes[ends[i]:ends[i+1]])
+		slice, raw := reply.Slices[i], reply.Bytes[ends[i]:ends[i+1]]
+		var err error
+		// A holder may not have erased them yet, and later backups would go on using the file.
+		if sel := withoutPurged(slice, c.outline.Purges); len(sel.cuts) > 0 {
+			slice.Blocks, raw, err = sel.cut("the rows that came", slice.Blocks, raw, slice.Tenants)
+			slice.Tenants = sel.kept(slice.Tenants)
+		}
+		if err != nil {
+			return err
+		}
+		return c.draft.Add(ctx, slice, raw)
 	})
 }

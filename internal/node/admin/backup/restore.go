@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"sync"
 
@@ -42,6 +41,9 @@ type Restored struct {
 	Expired []extent.Day `json:"days_expired"`
 	// Cuts are the deletions whose rows were left out.
 	Cuts []place.Cut `json:"left_out,omitempty"`
+	// Hidden has the days on which the cluster hides rows of the one tenant. In a restore of all, Hides has its deletions that reach the days.
+	Hidden []extent.Day `json:"days_hidden,omitempty"`
+	Hides  []place.Cut  `json:"hidden,omitempty"`
 }
 
 // restoration is one restore under way.
@@ -50,15 +52,19 @@ type restoration struct {
 	from     place.Place
 	to       Cluster
 	progress Progress
-	// turns is held by each file that is being given.
-	turns   *sched.Semaphore
-	failure sched.FirstError
+	req      Request
+	manifest *place.Manifest
+	target   *Outline
+	// cuts are the source's deletions that apply, of all tenants.
+	cuts []place.Cut
+	// turns is held by each file that is being given, and lifting while marks are lifted.
+	turns, lifting *sched.Semaphore
+	failure        sched.FirstError
 
 	mu     sync.Mutex
 	report Restored
-	// rows counts those that were given, and had says that the cluster had some of the selected writes already.
-	rows int64
-	had  bool
+	// marker is nil in a restore into the same cluster.
+	marker *marker
 }
 
 // Restore gives a cluster what it lacks of a backup, the newest days first. It can be run again after any failure.
@@ -67,129 +73,112 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	if err != nil {
 		return Restored{}, err
 	}
-	outline, err := to.Outline(ctx, &Inquiry{Confirm: true})
-	if err != nil {
-		return Restored{}, err
-	}
-	sameCluster := outline.Cluster == manifest.Cluster
-	cuts, err := req.cuts(ctx, from, outline, sameCluster)
-	if err != nil {
-		return Restored{}, err
+	rt := from.Runtime
+	r := &restoration{
+		rt: rt, from: from, to: to, progress: progress, req: req, manifest: manifest,
+		turns: sched.NewSemaphore(rt, slicesAtOnce), lifting: sched.NewSemaphore(rt, 1),
 	}
 	summary.Damage = nil
-	rt := from.Runtime
-	r := &restoration{rt: rt, from: from, to: to, progress: progress, turns: sched.NewSemaphore(rt, slicesAtOnce)}
-	r.report = Restored{Backup: summary, Days: []extent.Day{}, Expired: []extent.Day{}, Cuts: cuts}
-	days := sched.NewGroup(rt)
-	for _, files := range slices.Backward(place.ByDay(manifest.Files)) {
-		day := files[0].Day
-		sel := newSelection(req, day, sameCluster, cuts, manifest)
-		switch files = sel.among(files); {
-		case len(files) == 0 || r.failure.Err() != nil:
-		case day < outline.Horizon:
-			r.report.Expired = append(r.report.Expired, day)
-		default:
-			r.report.Days = append(r.report.Days, day)
-			r.failure.Set(r.startDay(ctx, days, sel, files))
-		}
+	r.report = Restored{Backup: summary, Days: []extent.Day{}, Expired: []extent.Day{}}
+	if r.target, err = to.Outline(ctx, &Inquiry{Confirm: true}); err != nil {
+		return Restored{}, err
 	}
-	days.Wait()
-	if err := r.failure.Err(); err != nil {
+	if err := r.findCuts(ctx); err != nil {
+		return Restored{}, err
+	}
+	days := r.plan(ctx)
+	shortcoming := r.shortcoming(ctx, days)
+	// In the same cluster even the writes with no row of the tenant may fill a hole that refuses its queries.
+	if shortcoming != nil && len(r.report.Days) == 0 && !r.sameCluster() {
+		return r.report, shortcoming
+	}
+	if err := r.giveDays(ctx, days); err != nil {
 		return r.report, fmt.Errorf("the restore stopped, and resumes if it is run again: %w", err)
 	}
 	if len(r.report.Backup.Damage) > 0 {
 		r.report.Backup.State = place.Damaged
-	} else if req.Tenant != "" && r.rows == 0 && !r.had && len(r.report.Expired) == 0 {
-		return r.report, fmt.Errorf("backup %s has no rows of the tenant %q at those times", summary.ID, req.Tenant)
 	}
-	return r.report, nil
+	return r.report, shortcoming
 }
 
-// cuts returns the deletions that the restore must apply. A cluster applies its own to whatever it is given.
-func (req Request) cuts(ctx context.Context, from place.Place, to *Outline, sameCluster bool) ([]place.Cut, error) {
-	hidesAll := func(c place.Cut) bool {
-		return c.Tenant == req.Tenant && (c.Before > req.MaxTime || c.Before == math.MaxInt64)
+func (r *restoration) giveDays(ctx context.Context, days []dayPlan) error {
+	if !r.sameCluster() {
+		r.failure.Set(r.markAll(ctx, days))
 	}
-	switch {
-	case slices.ContainsFunc(to.Cuts, hidesAll):
-		return nil, fmt.Errorf("this cluster has deleted those rows of %q, and would hide them; see `stemma tenants`", req.Tenant)
-	case sameCluster && req.IncludeDeleted:
-		return nil, errors.New("a cluster hides the rows that it has deleted; restore them into another")
-	case sameCluster || req.IncludeDeleted:
-		return nil, nil
+	ending := sched.NewGroup(r.rt)
+	for _, d := range days {
+		if r.failure.Err() == nil {
+			r.failure.Set(r.startDay(ctx, ending, d))
+		}
 	}
-	cuts, err := from.Cuts(ctx)
-	if errors.Is(err, place.ErrDamaged) {
-		return nil, fmt.Errorf("the newest record of deleted tenants cannot be read: %w; "+
-			"to restore all the same, and any such tenants too, add --include-deleted", err)
+	if ending.Wait(); r.failure.Err() != nil {
+		return r.failure.Err()
 	}
-	if slices.ContainsFunc(cuts, hidesAll) {
-		return nil, fmt.Errorf("those rows of %q were deleted; to have them all the same, add --include-deleted", req.Tenant)
-	}
-	return slices.DeleteFunc(cuts, func(c place.Cut) bool { return req.Tenant != "" && c.Tenant != req.Tenant }), err
-}
-
-// among returns the files that may have selected rows. One that has no rows at all still has writes, which a hole may need.
-func (s selection) among(files []place.File) []place.File {
-	return slices.DeleteFunc(slices.Clone(files), func(f place.File) bool {
-		outside := s.salt != 0 && (f.MaxTime < s.minTime || s.maxTime < f.MinTime)
-		return outside || s.minTime > s.maxTime || !f.Extent.Keys().Overlaps(s.keys())
-	})
+	return r.lift(ctx, true)
 }
 
 // startDay returns once each file that the cluster lacks of a day is under way, so that the next day's follow at once.
-func (r *restoration) startDay(ctx context.Context, days *sched.Group, sel selection, files []place.File) error {
-	day, renamed := files[0].Day, slices.Clone(files)
-	original := make(map[string]place.File, len(files))
-	for i, f := range files {
-		original[f.Name], renamed[i].Extent = f, sel.writes(f.Extent)
+func (r *restoration) startDay(ctx context.Context, ending *sched.Group, d dayPlan) error {
+	renamed := slices.Clone(d.files)
+	original := make(map[string]place.File, len(d.files))
+	for i, f := range d.files {
+		original[f.Name], renamed[i].Extent = f, d.sel.writes(f.Extent)
 	}
 	all := place.ExtentOf(renamed)
-	shortfall, err := insist(ctx, r.rt, r.to.Compare, &salvage.Inventory{Day: day, Known: all, Restoring: true})
+	shortfall, err := insist(ctx, r.rt, r.to.Compare, &salvage.Inventory{Day: d.day, Known: all, Restoring: true})
 	if err != nil {
 		return err
 	}
-	had := all.Subtract(shortfall.Lacking)
-	r.locked(func() { r.had = r.had || !had.IsEmpty() })
 	picks := place.Cover(shortfall.Lacking, renamed)
-	given, tasks := make([]extent.Extent, len(picks)), sched.NewGroup(r.rt)
+	given, damaged, tasks := make([]extent.Extent, len(picks)), make([]place.File, len(picks)), sched.NewGroup(r.rt)
 	for i, pick := range picks {
 		if r.failure.Set(r.turns.Acquire(ctx)); r.failure.Err() != nil {
 			break
 		}
 		tasks.Go(func() {
 			defer r.turns.Release()
+			f, writes := original[pick.Name], pick.Extent.Clip(pick.Keys.Hull())
+			var intact bool
 			var err error
-			given[i], err = r.giveFile(ctx, sel, original[pick.Name], pick.Extent.Clip(pick.Keys.Hull()))
+			if given[i], intact, err = r.giveFile(ctx, d.sel, f, writes); !intact {
+				f.Extent = f.Extent.ClipTo(writes.Subtract(given[i]).Keys())
+				damaged[i] = f
+			}
 			r.failure.Set(err)
 		})
 	}
-	days.Go(func() {
-		if tasks.Wait(); r.failure.Err() == nil {
-			_, err := insist(ctx, r.rt, r.to.Announce, &salvage.Inventory{Day: day, Known: had.Union(extent.UnionAll(given...))})
-			r.failure.Set(err)
+	ending.Go(func() {
+		if tasks.Wait(); r.failure.Err() != nil {
+			return
 		}
+		there := extent.UnionAll(append(given, all.Subtract(shortfall.Lacking))...)
+		_, err := insist(ctx, r.rt, r.to.Announce, &salvage.Inventory{Day: d.day, Known: there})
+		if err == nil {
+			err = r.endDay(ctx, d, slices.DeleteFunc(damaged, func(f place.File) bool { return f.Extent.IsEmpty() }))
+		}
+		r.failure.Set(err)
 	})
 	return nil
 }
 
 // giveFile gives some of a file's writes, and returns them less any on the keys of a damaged block.
-func (r *restoration) giveFile(ctx context.Context, sel selection, f place.File, writes extent.Extent) (given extent.Extent, err error) {
+func (r *restoration) giveFile(
+	ctx context.Context, sel selection, f place.File, writes extent.Extent,
+) (given extent.Extent, intact bool, err error) {
 	buf := rpc.NewBuffer(int(f.Size))
 	reader, err := r.from.Read(ctx, f, buf)
-	if errors.Is(err, place.ErrDamaged) {
+	if intact = err == nil; errors.Is(err, place.ErrDamaged) {
 		r.noteDamage(err)
 	} else if err != nil {
-		return given, err
+		return given, false, err
 	}
 	if reader == nil {
-		return given, nil
+		return given, false, nil
 	}
-	intact := err == nil
 	footer := reader.Footer()
 	tenants := sel.kept(footer.Tenants)
 	if len(tenants) == 0 && sel.salt != 0 {
-		return given, nil
+		return given, true, nil
 	}
 	runs := [][]part.Block{footer.BlocksIn(writes.Hull())}
 	if !intact {
@@ -205,11 +194,11 @@ func (r *restoration) giveFile(ctx context.Context, sel selection, f place.File,
 			err = r.give(ctx, place.Slice{Day: f.Day, Extent: inRun, Tenants: tenants, Blocks: blocks}, raw)
 		}
 		if err != nil {
-			return given, err
+			return given, intact, err
 		}
 		given = given.Union(inRun)
 	}
-	return given, nil
+	return given, intact, nil
 }
 
 // intactRuns cuts some of a file's blocks at those that are damaged.
@@ -236,9 +225,6 @@ func (r *restoration) give(ctx context.Context, s place.Slice, raw []byte) error
 	}
 	var total int64
 	r.locked(func() {
-		for _, b := range s.Blocks {
-			r.rows += b.Rows
-		}
 		r.report.Bytes += int64(len(raw))
 		total = r.report.Bytes
 	})
@@ -269,6 +255,9 @@ func (r Restored) Print(w io.Writer) {
 	}
 	if len(r.Cuts) > 0 {
 		fmt.Fprintf(w, "Left out the rows that were deleted, or past their tenant's retention. Tenants with such rows: %d (see --json).\n", len(r.Cuts))
+	}
+	if len(r.Hides) > 0 {
+		fmt.Fprintf(w, "This cluster hides the rows that it has deleted, or that are past their tenant's retention. Tenants with such rows: %d (see --json).\n", len(r.Hides))
 	}
 	r.Backup.PrintFaults(w)
 }

@@ -52,6 +52,17 @@ func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cu
 	return s
 }
 
+// withoutPurged selects the rows of a slice that are not purged. They keep their ids, as they do when a node erases the rest.
+func withoutPurged(slice place.Slice, purges []place.Cut) selection {
+	s := selection{minTime: slice.Day.Start(), maxTime: slice.Day.End(), cuts: map[string]int64{}}
+	for _, c := range purges {
+		if _, listed := slices.BinarySearch(slice.Tenants, c.Tenant); listed && c.Before > s.minTime {
+			s.cuts[c.Tenant] = min(c.Before, s.maxTime+1)
+		}
+	}
+	return s
+}
+
 func (s selection) keys() extent.Range {
 	if s.tenant == "" {
 		return extent.All
@@ -121,6 +132,9 @@ func (s selection) cut(name string, blocks []part.Block, raw []byte, tenants []s
 }
 
 func (s selection) addRows(w *part.Writer, name string, b part.Block, raw []byte) error {
+	if xxh3.Hash(raw) != b.Checksum {
+		return fmt.Errorf("%s: a block fails its checksum", name)
+	}
 	contents, err := part.Decode(name, b, raw)
 	if err != nil {
 		return err

@@ -70,6 +70,9 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 			outline.Cuts = append(outline.Cuts, place.Cut{Tenant: rule.Name, Before: rule.From()})
 		}
 	}
+	for _, p := range visible.Rules.Purges() {
+		outline.Purges = append(outline.Purges, place.Cut{Tenant: p.Tenant, Before: p.Before})
+	}
 	unplaced := extent.Ranges{extent.All}
 	for _, rec := range view.Table() {
 		outline.Shards, unplaced = append(outline.Shards, rec.Keys), unplaced.Subtract(extent.Ranges{rec.Keys})

@@ -28,16 +28,21 @@ func (r *Receiver) Announce(ctx context.Context, inv *Inventory) (*Empty, error)
 		if writes.IsEmpty() {
 			return nil
 		}
-		req := &inheritance{Record: rec, Cells: []store.Cell{{Day: inv.Day, Known: extent.Known{Extent: writes}}}, Unbounded: true}
-		if _, err := askOwners(ctx, r, inherit, share{inv.Day, rec.Keys, rec.Voters()}, req, ownersNeeded(true)); err != nil {
-			if stale, ok := errors.AsType[*quorum.StaleError](err); ok {
-				r.view.Adopt(stale.Records...)
-			}
-			r.view.Refresh()
-			return fmt.Errorf("tell the members: %w", err)
-		}
-		return nil
+		return r.tellMembers(ctx, &inheritance{Record: rec, Cells: []store.Cell{{Day: inv.Day, Known: extent.Known{Extent: writes}}}, Unbounded: true})
 	})
+}
+
+// tellMembers returns once two proven members have a record, and know the writes that come with it.
+func (r *Receiver) tellMembers(ctx context.Context, req *inheritance) error {
+	_, err := askOwners(ctx, r, inherit, share{keys: req.Record.Keys, owners: req.Record.Voters()}, req, ownersNeeded(true))
+	if err == nil {
+		return nil
+	}
+	if stale, ok := errors.AsType[*quorum.StaleError](err); ok {
+		r.view.Adopt(stale.Records...)
+	}
+	r.view.Refresh()
+	return fmt.Errorf("tell the members: %w", err)
 }
 
 // unknown returns the share of the cells that this node does not know, bounded by their days.

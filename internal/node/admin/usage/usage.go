@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -78,13 +79,14 @@ func New(peers ask.Peers, store *store.Store) *Counter {
 	c := &Counter{peers: peers, store: store, weighing: sched.NewSemaphore(peers.Runtime, 1), weights: map[lineage.PartID][]weight{}}
 	pingMethod.Handle(peers.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	storedMethod.Handle(peers.Endpoint, c.serveStored)
+	remnantsMethod.Handle(peers.Endpoint, c.serveRemnants)
 	activityMethod.Handle(peers.Endpoint, c.serveActivity)
 	return c
 }
 
 // Count returns the usage of the named tenants and any that share their keys, or with no names that of all.
 // It also says what it could not count.
-func (c *Counter) Count(ctx context.Context, names ...string) (totals Totals, missing []string) {
+func (c *Counter) Count(ctx context.Context, rules tenant.Rules, names ...string) (totals Totals, missing []string) {
 	keys := extent.Ranges{extent.All}
 	if len(names) > 0 {
 		ranges := make([]extent.Range, len(names))
@@ -119,7 +121,7 @@ func (c *Counter) Count(ctx context.Context, names ...string) (totals Totals, mi
 			totals.addAll(*stored[i])
 		}
 	}
-	return totals, missing
+	return totals, append(missing, c.remnants(ctx, running, rules, names)...)
 }
 
 // activity has one member of each shard count its recent rows, and the next if that fails. It returns the keys that none did.

@@ -1,0 +1,81 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+)
+
+// maxShardLosses bounds the marks of one record, which messages about its shard carry.
+const maxShardLosses = 4096
+
+// Mark changes the marks of restores, in one transaction. It may be repeated.
+var Mark = rpc.NewMethod[MarkRequest, Marked]("control.mark", ErrRefused)
+
+// MarkRequest lifts marks, and then adds some. Control sets each Loss.At.
+type MarkRequest struct {
+	Lift []quorum.Restored
+	Add  []quorum.Loss
+	// Abandon lifts the marks of all rows that are still to come, or with Tenant those of restores of just that tenant.
+	Abandon bool
+	Tenant  string
+}
+
+// Marked answers a MarkRequest.
+type Marked struct {
+	// Records are those that have changed, and those that already had a mark which was to be added.
+	Records Records
+}
+
+func (t *term) mark(ctx context.Context, req *MarkRequest) (*Marked, error) {
+	reply := new(Marked)
+	_, err := t.amend(ctx, func(d *draft) (err error) {
+		reply.Records, err = d.markRestores(req)
+		return err
+	})
+	return reply, err
+}
+
+func (d *draft) markRestores(req *MarkRequest) (records []*quorum.Record, err error) {
+	if len(d.table) == 0 {
+		return nil, ErrBehind // it may have lost its data, and not have noticed yet
+	}
+	if slices.ContainsFunc(req.Add, func(l quorum.Loss) bool { return !l.IsMark() || !l.Extent.IsEmpty() || l.MinTime > l.MaxTime }) {
+		return nil, fmt.Errorf("%w: a mark is malformed", ErrRefused)
+	}
+	var before, after []*quorum.Record
+	for _, old := range d.table {
+		switch r := req.ApplyTo(old, d.latest); {
+		case len(r.Losses) > max(maxShardLosses, len(old.Losses)):
+			return nil, fmt.Errorf("%w: shard %v would have more than %d marks; end some restores first", ErrRefused, r.Keys, maxShardLosses)
+		case !r.SameMarks(old):
+			before, after = append(before, old), append(after, r)
+		case slices.ContainsFunc(req.Add, func(l quorum.Loss) bool { return l.Unrestored.Keys.Overlaps(r.Keys) }):
+			records = append(records, old)
+		}
+	}
+	for i, r := range after {
+		r.Epoch = d.nextEpoch()
+		d.replace(before[i], r)
+	}
+	return append(records, after...), nil
+}
+
+// ApplyTo returns a copy of a record with the changes made, at the time now.
+func (req *MarkRequest) ApplyTo(old *quorum.Record, now int64) *quorum.Record {
+	r := old.Clone()
+	r.Losses = slices.DeleteFunc(r.Losses, func(l quorum.Loss) bool {
+		return req.Abandon && l.IsMark() && l.Unrestored.Pending && (req.Tenant == "" || req.Tenant == l.Unrestored.Restore.Tenant)
+	})
+	for _, done := range req.Lift {
+		r.Lift(done)
+	}
+	for _, mark := range req.Add {
+		mark.At = now
+		r.Mark(mark)
+	}
+	return r
+}

@@ -1,0 +1,119 @@
+package quorum
+
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+)
+
+// Unrestored makes a Loss a mark: of rows of another cluster that a restore was asked for, and that this one may lack.
+// Unlike a loss that an operator has accepted, a mark is lifted when the rows come.
+type Unrestored struct {
+	Restore Restore `cbor:"1,keyasint"`
+	// Pending says that the rows are still to come. Otherwise the backup lacks them.
+	Pending bool          `cbor:"2,keyasint,omitempty"`
+	Keys    extent.Ranges `cbor:"3,keyasint"`
+	// Writes are the missing ones under the source's ids, if they are known. They are of the day of the loss's MinTime.
+	Writes extent.Extent `cbor:"4,keyasint,omitzero"`
+}
+
+// Restore is whose rows a restore gives.
+type Restore struct {
+	Source ClusterID `cbor:"1,keyasint"`
+	// Backup is an id. Those of later backups sort after it.
+	Backup string `cbor:"2,keyasint"`
+	// Tenant is empty for all.
+	Tenant string `cbor:"3,keyasint,omitempty"`
+	// Deleted says that it includes the rows which the source had deleted.
+	Deleted bool `cbor:"4,keyasint,omitempty"`
+}
+
+// includes reports whether r is of all the tenants that o is.
+func (r Restore) includes(o Restore) bool {
+	return r.Source == o.Source && (r.Tenant == "" || r.Tenant == o.Tenant) && (r.Deleted || !o.Deleted)
+}
+
+// Restored says that a restore has given all that it can between two times.
+type Restored struct {
+	Restore          Restore
+	MinTime, MaxTime int64
+	// Held is the writes that have come, under the source's ids.
+	Held extent.ByDay
+}
+
+// Touches reports whether the mark is about any of a tenant's rows on some keys. An empty tenant stands for all.
+func (u *Unrestored) Touches(tenant string, keys extent.Ranges) bool {
+	return (tenant == "" || u.Restore.Tenant == "" || u.Restore.Tenant == tenant) && len(u.Keys.Intersect(keys)) > 0
+}
+
+// IsMark reports whether a restore has recorded the loss.
+func (l Loss) IsMark() bool { return l.Unrestored != nil }
+
+// Lift takes out of the marks what a restore has settled. A backup that is no older than a mark's has the mark's rows, or
+// else a gap that gets a mark of its own. An older one must have the very writes.
+func (r *Record) Lift(done Restored) {
+	var left []Loss
+	for _, l := range r.Losses {
+		u := l.Unrestored
+		settled := u != nil && done.Restore.includes(u.Restore) && l.MinTime <= done.MaxTime && done.MinTime <= l.MaxTime
+		if settled && u.Restore.Deleted {
+			settled = done.Restore.Backup == u.Restore.Backup // any other may be from after their purge
+		} else if settled && done.Restore.Backup < u.Restore.Backup {
+			settled = !u.Writes.IsEmpty() && done.Held.On(extent.DayOf(l.MinTime)).Contains(u.Writes.Clip(r.Keys))
+		}
+		if !settled {
+			left = append(left, l)
+			continue
+		}
+		if before := l; l.MinTime < done.MinTime {
+			before.MaxTime = done.MinTime - 1
+			left = append(left, before)
+		}
+		if after := l; done.MaxTime < l.MaxTime {
+			after.MinTime = done.MaxTime + 1
+			left = append(left, after)
+		}
+	}
+	r.Losses = left
+}
+
+// Mark adds the share of a mark that falls on the record's keys. It joins those that differ only in their times, and meet.
+func (r *Record) Mark(mark Loss) {
+	u := *mark.Unrestored
+	if u.Keys, u.Writes = u.Keys.Intersect(extent.Ranges{r.Keys}), u.Writes.Clip(r.Keys); len(u.Keys) == 0 {
+		return
+	}
+	mark.Unrestored = &u
+	meets := func(l Loss) bool {
+		return l.IsMark() && l.Unrestored.equal(&u) && l.Reason == mark.Reason && l.MinTime-1 <= mark.MaxTime && mark.MinTime-1 <= l.MaxTime
+	}
+	first := slices.IndexFunc(r.Losses, meets)
+	if first < 0 {
+		r.Losses = append(r.Losses, mark)
+		return
+	}
+	joined := r.Losses[first]
+	joined.MinTime, joined.MaxTime = mark.MinTime, mark.MaxTime
+	for _, l := range r.Losses {
+		if meets(l) {
+			joined.MinTime, joined.MaxTime = min(joined.MinTime, l.MinTime), max(joined.MaxTime, l.MaxTime)
+		}
+	}
+	r.Losses = slices.Insert(slices.DeleteFunc(r.Losses, meets), first, joined)
+}
+
+func (u *Unrestored) equal(o *Unrestored) bool {
+	return u.Restore == o.Restore && u.Pending == o.Pending && slices.Equal(u.Keys, o.Keys) && u.Writes.Equal(o.Writes)
+}
+
+// SameMarks reports whether two records mark the same rows.
+func (r *Record) SameMarks(o *Record) bool {
+	within := func(a, b *Record) bool {
+		return !slices.ContainsFunc(a.Losses, func(l Loss) bool {
+			return l.IsMark() && !slices.ContainsFunc(b.Losses, func(m Loss) bool {
+				return m.IsMark() && m.Unrestored.equal(l.Unrestored) && m.MinTime == l.MinTime && m.MaxTime == l.MaxTime
+			})
+		})
+	}
+	return within(r, o) && within(o, r)
+}

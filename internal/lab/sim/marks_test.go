@@ -1,0 +1,66 @@
+package sim_test
+
+import (
+	"context"
+	"math"
+	"testing"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+)
+
+// markDoomed does what a restore of the doomed tenant from another cluster does first.
+func (s *story) markDoomed(via *sim.Host) {
+	now := s.World.Now().UnixMilli()
+	pending := &quorum.Unrestored{Restore: quorum.Restore{Source: 1, Backup: "1", Tenant: sim.Doomed}, Pending: true, Keys: extent.Ranges{extent.All}}
+	req := &control.MarkRequest{Add: []quorum.Loss{{MinTime: now - oneDay.Milliseconds(), MaxTime: now, Unrestored: pending}}}
+	_, err := via.Backups().Mark(context.Background(), req)
+	s.NoError(err)
+}
+
+func (s *story) isMarked(via *sim.Host, tenant string) (marked bool) {
+	s.NoError(via.Do(func(ctx context.Context, n *node.Node) error {
+		answer, err := n.Reader.Select(ctx, query.Request{Tenant: tenant, MaxTime: math.MaxInt64})
+		marked = !answer.Gaps.IsEmpty()
+		return err
+	}))
+	return marked
+}
+
+func TestAMarkReachesEveryQueryBeforeARestoreGoesOn(t *testing.T) {
+	playTenants(t, func(s *story) {
+		via := s.outsiders()[0]
+		for _, h := range []*sim.Host{s.a, s.b, s.c} {
+			s.keepFromControl(h)
+		}
+		s.markDoomed(via)
+		s.cut(via, s.a, s.b, s.c)
+		s.True(s.isMarked(s.a, sim.Doomed))
+		s.False(s.isMarked(s.a, sim.Namesake))
+		s.heal()
+		_, err := backup.Abandon(context.Background(), via.Backups(), "")
+		s.NoError(err)
+	}, nodes(4), patientControl)
+}
+
+func TestAMarkOutlivesControlsDataUntilItsRestoreIsAbandoned(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.markDoomed(s.a)
+		s.backUp(s.a, s.NewPlace(), place.Partial)
+		s.loseControl()
+		s.awaitRebuilt(s.a)
+		s.Converge()
+		s.True(s.isMarked(s.b, sim.Doomed))
+		ended, err := backup.Abandon(context.Background(), s.a.Backups(), sim.Doomed)
+		s.NoError(err)
+		s.Positive(ended.Shards)
+		s.False(s.isMarked(s.b, sim.Doomed))
+		s.backUp(s.a, s.NewPlace(), place.Whole)
+	})
+}

@@ -1,0 +1,185 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+)
+
+// A cluster knows which of its own writes it lacks, and nothing of another's. So before a restore into another cluster gives a
+// row, it has control mark the backup's gaps, and the days that are to come. It lifts a day's marks once the day is there.
+
+const (
+	// liftEvery is the least time between two liftings while a restore runs. Each gives the shards a new epoch.
+	liftEvery = time.Minute
+	// maxLead is how far the time of a row may be ahead of the moment at which it is saved.
+	maxLead = 11 * time.Minute
+)
+
+// marker keeps the marks of one restore.
+type marker struct {
+	restore quorum.Restore
+	// minTime and maxTime bound the rows that the restore answers for.
+	minTime, maxTime int64
+	// lacking has the marks that outlast the restore.
+	lacking []quorum.Loss
+	// done has the days whose marks have yet to be lifted, and liftedAt is the uptime of the last lifting.
+	done     []quorum.Restored
+	liftedAt time.Duration
+}
+
+// markAll marks what the cluster lacks of the selected rows.
+func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
+	m := &marker{
+		restore: quorum.Restore{Source: r.manifest.Cluster, Backup: string(r.manifest.ID), Tenant: r.req.Tenant, Deleted: r.req.IncludeDeleted},
+		minTime: max(r.req.MinTime, max(r.manifest.Horizon, r.target.Horizon).Start()), maxTime: r.req.MaxTime, liftedAt: r.rt.Uptime(),
+	}
+	newest := int64(math.MinInt64)
+	for _, f := range r.manifest.Files {
+		newest = max(newest, f.MaxTime)
+	}
+	for _, gap := range r.manifest.Gaps {
+		if gap.MaxTime == math.MaxInt64 {
+			gap.MaxTime = max(r.manifest.Began+maxLead.Milliseconds(), newest)
+		}
+		if err := r.markGap(ctx, m, gap); err != nil {
+			return err
+		}
+	}
+	pending := make([][]quorum.Loss, len(days))
+	err := r.failure.Each(r.rt, len(days), slicesAtOnce, func(i int) error {
+		d := days[i]
+		if !slices.Contains(r.report.Days, d.day) {
+			return nil
+		}
+		keys, err := r.lackingKeys(ctx, d.day, place.ExtentOf(d.files))
+		why := fmt.Sprintf("the restore of backup %s has not ended; run it again, or end it with `stemma restore --abandon`", r.manifest.ID)
+		pending[i] = m.mark(quorum.Unrestored{Pending: true, Keys: keys}, d.day.Start(), min(d.day.End(), newest), why)
+		return err
+	})
+	if add := append(slices.Concat(pending...), m.lacking...); err == nil && len(add) > 0 {
+		_, err = insist(ctx, r.rt, r.to.Mark, &control.MarkRequest{Add: add})
+	}
+	r.marker = m
+	return err
+}
+
+// mark returns a mark of the selected share of some times, if there is any.
+func (m *marker) mark(u quorum.Unrestored, minTime, maxTime int64, why string) []quorum.Loss {
+	u.Restore, minTime, maxTime = m.restore, max(minTime, m.minTime), min(maxTime, m.maxTime)
+	if len(u.Keys) == 0 || minTime > maxTime {
+		return nil
+	}
+	return []quorum.Loss{{MinTime: minTime, MaxTime: maxTime, Reason: why, Unrestored: &u}}
+}
+
+// markGap notes a gap of the backup, unless its writes are known to be in the backup's files or in the cluster.
+func (r *restoration) markGap(ctx context.Context, m *marker, gap place.Gap) (err error) {
+	if gap.MaxTime < m.minTime || m.maxTime < gap.MinTime {
+		return nil
+	}
+	day := extent.DayOf(gap.MinTime)
+	u := quorum.Unrestored{Keys: extent.Ranges{gap.Keys}.Intersect(extent.Ranges{r.selection(day).keys()})}
+	if !gap.Writes.IsEmpty() {
+		ofDay := slices.DeleteFunc(slices.Clone(r.manifest.Files), func(f place.File) bool { return f.Day != day })
+		missing := gap.Writes.Subtract(place.ExtentOf(ofDay))
+		u.Keys, err = r.lackingKeys(ctx, day, missing)
+		u.Writes = missing.ClipTo(u.Keys)
+	}
+	m.lacking = append(m.lacking, m.mark(u, gap.MinTime, gap.MaxTime, fmt.Sprintf("backup %s lacks them", r.manifest.ID))...)
+	return err
+}
+
+// lackingKeys returns where the cluster lacks selected rows of some of the source's writes. It may have them from a restore of everything.
+func (r *restoration) lackingKeys(ctx context.Context, day extent.Day, writes extent.Extent) (extent.Ranges, error) {
+	sel := r.selection(day)
+	everything := newSelection(Request{MinTime: math.MinInt64, MaxTime: math.MaxInt64}, day, false, r.cuts, r.manifest)
+	keys := writes.Clip(sel.keys()).Keys()
+	for i, under := range []selection{sel, everything} {
+		if len(keys) == 0 || (i > 0 && under.salt == sel.salt) {
+			break
+		}
+		shortfall, err := insist(ctx, r.rt, r.to.Compare, &salvage.Inventory{Day: day, Known: under.writes(writes.ClipTo(keys)), Restoring: true})
+		if err != nil {
+			return nil, err
+		}
+		keys = shortfall.Lacking.Keys()
+	}
+	return keys, nil
+}
+
+// endDay notes that a day is there, but for some of the source's writes that are damaged. It may lift marks.
+func (r *restoration) endDay(ctx context.Context, d dayPlan, damaged []place.File) error {
+	m, lost := r.marker, place.ExtentOf(damaged)
+	if m == nil {
+		return nil
+	}
+	minTime, maxTime := d.day.End(), d.day.Start()
+	for _, f := range damaged {
+		minTime, maxTime = min(minTime, f.MinTime), max(maxTime, f.MaxTime)
+	}
+	keys, err := r.lackingKeys(ctx, d.day, lost)
+	if err != nil {
+		return err
+	}
+	u := quorum.Unrestored{Keys: keys, Writes: lost.ClipTo(keys)}
+	due := false
+	r.locked(func() {
+		m.lacking = append(m.lacking, m.mark(u, minTime, maxTime, fmt.Sprintf("backup %s is damaged", r.manifest.ID))...)
+		held := extent.ByDay{}.With(d.day, place.ExtentOf(d.files).Clip(d.sel.keys()).Subtract(lost))
+		m.done = append(m.done, quorum.Restored{Restore: m.restore, MinTime: d.sel.minTime, MaxTime: d.sel.maxTime, Held: held})
+		if due = r.rt.Uptime()-m.liftedAt >= liftEvery; due {
+			m.liftedAt = r.rt.Uptime()
+		}
+	})
+	if !due {
+		return nil
+	}
+	return r.lift(ctx, false)
+}
+
+// lift lifts the marks of the days that are there. With all set, that includes those of which the backup has no file.
+func (r *restoration) lift(ctx context.Context, all bool) error {
+	m, req := r.marker, new(control.MarkRequest)
+	if m == nil {
+		return nil
+	}
+	if err := r.lifting.Acquire(ctx); err != nil {
+		return err
+	}
+	defer r.lifting.Release()
+	r.locked(func() { req.Lift, req.Add, m.done = m.done, slices.Clone(m.lacking), nil })
+	if all {
+		req.Lift = append(req.Lift, quorum.Restored{Restore: m.restore, MinTime: m.minTime, MaxTime: m.maxTime})
+	}
+	_, err := insist(ctx, r.rt, r.to.Mark, req)
+	return err
+}
+
+// Abandoned is the report of Abandon.
+type Abandoned salvage.Marked
+
+// Abandon lifts the marks of restores that have not ended, or of those of just one tenant. The rows that have come stay.
+func Abandon(ctx context.Context, in Cluster, tenant string) (Abandoned, error) {
+	marked, err := in.Mark(ctx, &control.MarkRequest{Abandon: true, Tenant: tenant})
+	if err != nil {
+		return Abandoned{}, err
+	}
+	return Abandoned(*marked), nil
+}
+
+// Print writes the report for a person.
+func (a Abandoned) Print(w io.Writer) {
+	if a.Shards > 0 {
+		fmt.Fprintf(w, "Ended the restore. Answers have the rows that had come, and are no longer marked for the rest. Shards: %d.\n", a.Shards)
+	}
+}

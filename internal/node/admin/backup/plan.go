@@ -1,0 +1,146 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+)
+
+// dayPlan is the files of one day that may have selected rows.
+type dayPlan struct {
+	day   extent.Day
+	sel   selection
+	files []place.File
+}
+
+func (r *restoration) sameCluster() bool { return r.target.Cluster == r.manifest.Cluster }
+
+func (r *restoration) selection(day extent.Day) selection {
+	return newSelection(r.req, day, r.sameCluster(), r.cuts, r.manifest)
+}
+
+// cutOf returns the time before which cuts hide a tenant's rows.
+func cutOf(cuts []place.Cut, tenant string) int64 {
+	if i := slices.IndexFunc(cuts, func(c place.Cut) bool { return c.Tenant == tenant }); i >= 0 {
+		return cuts[i].Before
+	}
+	return math.MinInt64
+}
+
+// findCuts finds the deletions that the restore must apply. A cluster applies its own to whatever it is given.
+func (r *restoration) findCuts(ctx context.Context) (err error) {
+	req := r.req
+	hidesAll := func(cuts []place.Cut) bool {
+		before := cutOf(cuts, req.Tenant)
+		return before > req.MaxTime || before == math.MaxInt64
+	}
+	switch {
+	case hidesAll(r.target.Cuts):
+		return errHidden(req.Tenant)
+	case r.sameCluster() && req.IncludeDeleted:
+		return errors.New("a cluster hides the rows that it has deleted; restore them into another")
+	case r.sameCluster() || req.IncludeDeleted:
+		return nil
+	}
+	switch r.cuts, err = r.from.Cuts(ctx); {
+	case errors.Is(err, place.ErrDamaged):
+		return fmt.Errorf("the newest record of deleted tenants cannot be read: %w; "+
+			"to restore all the same, and any such tenants too, add --include-deleted", err)
+	case hidesAll(r.cuts):
+		return errDeleted(req.Tenant)
+	}
+	r.report.Cuts = slices.DeleteFunc(slices.Clone(r.cuts), func(c place.Cut) bool { return req.Tenant != "" && c.Tenant != req.Tenant })
+	return err
+}
+
+func errHidden(tenant string) error {
+	return fmt.Errorf("this cluster has deleted those rows of %q, or they are past its retention, and would hide them; "+
+		"see `stemma tenants`, or restore them into another cluster", tenant)
+}
+
+func errDeleted(tenant string) error {
+	return fmt.Errorf("those rows of %q were deleted; to have them all the same, add --include-deleted", tenant)
+}
+
+// plan returns the days to restore, the newest first, and enters in the report those that have selected rows.
+func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
+	for _, files := range slices.Backward(place.ByDay(r.manifest.Files)) {
+		d := dayPlan{day: files[0].Day, sel: r.selection(files[0].Day)}
+		if d.files = d.sel.among(files); len(d.files) == 0 {
+			continue
+		}
+		tenant := r.req.Tenant
+		from, shown := d.sel.from(tenant), cutOf(r.target.Cuts, tenant)
+		if d.day < r.target.Horizon {
+			if r.hasRows(ctx, d, from, d.sel.maxTime) {
+				r.report.Expired = append(r.report.Expired, d.day)
+			}
+			continue
+		}
+		if days = append(days, d); r.hasRows(ctx, d, max(from, shown), d.sel.maxTime) {
+			r.report.Days = append(r.report.Days, d.day)
+		}
+		if r.sameCluster() { // what it hid already when the backup was made is not asked for
+			from = max(from, cutOf(r.manifest.Cuts, tenant))
+		}
+		if from < shown && r.hasRows(ctx, d, from, min(shown-1, d.sel.maxTime)) {
+			r.report.Hidden = append(r.report.Hidden, d.day)
+		}
+	}
+	if r.req.Tenant == "" && len(days) > 0 {
+		oldest := days[len(days)-1].sel.minTime
+		r.report.Hides = slices.DeleteFunc(slices.Clone(r.target.Cuts), func(c place.Cut) bool { return c.Before <= oldest })
+	}
+	return days
+}
+
+// shortcoming says why a restore of one tenant cannot give what it was asked for, if that is so.
+func (r *restoration) shortcoming(ctx context.Context, days []dayPlan) error {
+	tenant, hidden := r.req.Tenant, r.report.Hidden
+	anyBefore := func(cuts []place.Cut) bool {
+		before := cutOf(cuts, tenant)
+		return slices.ContainsFunc(days, func(d dayPlan) bool {
+			return d.sel.minTime < before && r.hasRows(ctx, d, d.sel.minTime, min(before-1, d.sel.maxTime))
+		})
+	}
+	switch {
+	case tenant == "" || (len(hidden) == 0 && len(r.report.Days)+len(r.report.Expired) > 0):
+		return nil
+	case len(r.report.Days) > 0:
+		return fmt.Errorf("only the later rows were restored. From %v to %v, %w", hidden[len(hidden)-1], hidden[0], errHidden(tenant))
+	case anyBefore(r.target.Cuts):
+		return errHidden(tenant)
+	case anyBefore(r.cuts):
+		return errDeleted(tenant)
+	}
+	return fmt.Errorf("backup %s has no rows of the tenant %q at those times; names are case-sensitive", r.manifest.ID, tenant)
+}
+
+// hasRows reports whether a day may have rows of the selected tenant between two times. Writes are no
+// evidence of that: they span a shard's keys, and outlive a purge. A file that cannot be read may have any.
+func (r *restoration) hasRows(ctx context.Context, d dayPlan, minTime, maxTime int64) bool {
+	if r.req.Tenant == "" {
+		return true
+	}
+	return minTime <= maxTime && slices.ContainsFunc(d.files, func(f place.File) (has bool) {
+		err := r.from.Peek(ctx, f, func(reader *part.Reader) (err error) {
+			has, err = reader.HasRows(r.req.Tenant, minTime, maxTime)
+			return err
+		})
+		return has || err != nil
+	})
+}
+
+// among returns the files that may have selected rows. One that has no rows at all still has writes, which a hole may need.
+func (s selection) among(files []place.File) []place.File {
+	return slices.DeleteFunc(slices.Clone(files), func(f place.File) bool {
+		outside := s.salt != 0 && (f.MaxTime < s.minTime || s.maxTime < f.MinTime)
+		return outside || s.minTime > s.maxTime || !f.Extent.Keys().Overlaps(s.keys())
+	})
+}

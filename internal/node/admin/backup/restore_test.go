@@ -1,0 +1,172 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+)
+
+var threeDays = []extent.Day{firstDay, firstDay + 1, firstDay + 2}
+
+func refusing(day extent.Day) func(extent.Day) error {
+	return func(given extent.Day) error {
+		if given == day {
+			return errors.New("no room")
+		}
+		return nil
+	}
+}
+
+func TestRowsThatHaveNotComeAreMarked(t *testing.T) {
+	play(t, func(s *scene) {
+		source, target := s.newCluster(threeDays...), s.newCluster()
+		older := source.mustBackUp()
+		source.saved = append(source.saved, firstDay+3)
+		id := source.mustBackUp()
+		target.onGive = func(day extent.Day) error {
+			s.Contains(target.marked("acme"), day)
+			return refusing(firstDay + 3)(day)
+		}
+		_, err := target.restore(id, "")
+		s.ErrorContains(err, "resumes if it is run again")
+		s.Len(target.record.Losses, 1)
+		target.mustRestore(older)
+		s.Contains(target.marked("acme"), firstDay+3, "an older backup is no substitute")
+
+		target.onGive = nil
+		target.mustRestore(id)
+		s.Empty(target.record.Losses)
+		s.Equal(source.saved, target.rows["acme"])
+	})
+}
+
+func TestOnlySelectedRowsThatTheClusterLacksAreMarked(t *testing.T) {
+	play(t, func(s *scene) {
+		source, target := s.newCluster(threeDays...), s.newCluster()
+		id := source.mustBackUp()
+		target.onGive = refusing(firstDay)
+		_, err := target.restore(id, "acme")
+		s.Error(err)
+		s.Contains(target.marked("acme"), firstDay)
+		s.Empty(target.marked("other"))
+
+		target.onGive = nil
+		target.mustRestore(id)
+		for _, healthy := range []*cluster{source, target} {
+			s.Empty(healthy.record.Losses)
+			healthy.onGive = refusing(firstDay)
+			_, err = healthy.restore(id, "acme")
+			s.Error(err)
+			s.Empty(healthy.record.Losses)
+		}
+	})
+}
+
+func TestAbandoningARestoreLeavesTheBackupsGapsMarked(t *testing.T) {
+	play(t, func(s *scene) {
+		source, target := s.newCluster(threeDays...), s.newCluster()
+		source.lost, target.onGive = threeDays[2:], refusing(firstDay)
+		_, err := target.restore(source.mustBackUp(), "")
+		s.Error(err)
+		s.Equal(threeDays, target.marked("acme"))
+		_, err = backup.Abandon(context.Background(), target, "")
+		s.NoError(err)
+		s.Equal(source.lost, target.marked("acme"))
+	})
+}
+
+func TestWhatABackupLacksIsMarkedUntilABetterOneIsRestored(t *testing.T) {
+	middle := firstDay + 1
+	for name, spoil := range map[string]func(*scene, *cluster) string{
+		"hole": func(_ *scene, source *cluster) string {
+			source.lost = []extent.Day{middle}
+			return source.mustBackUp()
+		},
+		"doubt": func(_ *scene, source *cluster) string {
+			source.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MinTime: middle.Start(), MaxTime: middle.End(), Accepted: true}}}
+			return source.mustBackUp()
+		},
+		"damage": func(s *scene, source *cluster) string {
+			id := source.mustBackUp()
+			for _, f := range s.disk.Files(placeDir) {
+				if strings.Contains(f.Name, "_"+middle.String()) {
+					s.disk.Flip(placeDir, f.Name, 9)
+				}
+			}
+			return id
+		},
+	} {
+		for _, betterIsOlder := range []bool{false, true} {
+			play(t, func(s *scene) {
+				source, target := s.newCluster(threeDays...), s.newCluster()
+				spoilt, other := s.place, s.anotherPlace()
+				var better string
+				makeBetter := func() {
+					s.place, source.lost, source.doubts = other, nil, nil
+					better, s.place = source.mustBackUp(), spoilt
+				}
+				if betterIsOlder {
+					makeBetter()
+				}
+				id := spoil(s, source)
+				if !betterIsOlder {
+					makeBetter()
+				}
+				for range 2 {
+					target.mustRestore(id)
+					s.Equal([]extent.Day{middle}, target.marked("acme"), name)
+				}
+				s.place = other
+				target.mustRestore(better)
+				s.Equal(threeDays, target.rows["acme"], name)
+				// Nothing shows that an older backup has the rows of a doubt.
+				s.Equal(name == "doubt" && betterIsOlder, len(target.marked("acme")) > 0, name)
+				if s.place = spoilt; name != "doubt" {
+					target.mustRestore(id)
+					s.Empty(target.marked("acme"), "%s: the cluster has the rows", name)
+				}
+			})
+		}
+	}
+}
+
+func TestARestoreOfATenantSaysWhyItGaveNoRows(t *testing.T) {
+	play(t, func(s *scene) {
+		source, target := s.newCluster(threeDays...), s.newCluster()
+		id := source.mustBackUp()
+		source.mustRestore(id) // so that it holds the writes
+		target.outline.Horizon++
+		for _, into := range []*cluster{source, target} {
+			_, err := into.restore(id, "Acme")
+			s.ErrorContains(err, "has no rows of the tenant")
+
+			into.outline.Cuts = []place.Cut{{Tenant: "acme", Before: (firstDay + 3).Start()}} // purged, and reopened
+			_, err = into.restore(id, "acme")
+			s.ErrorContains(err, "would hide them")
+
+			into.outline.Cuts[0].Before = (firstDay + 2).Start()
+			_, err = into.restore(id, "acme")
+			s.ErrorContains(err, "only the later rows were restored")
+			s.Contains(into.rows["acme"], firstDay+2)
+		}
+	})
+}
+
+func TestABackupLeavesOutRowsThatTheNodesHaveYetToErase(t *testing.T) {
+	play(t, func(s *scene) {
+		source, target := s.newCluster(threeDays...), s.newCluster()
+		source.outline.Purges = []place.Cut{{Tenant: "acme", Before: (firstDay + 2).Start()}}
+		source.outline.Cuts = source.outline.Purges
+		req := backup.Request{Backup: source.mustBackUp(), MinTime: math.MinInt64, MaxTime: math.MaxInt64, IncludeDeleted: true}
+		_, err := backup.Restore(context.Background(), s.place, target, req, func(int64) {})
+		s.NoError(err)
+		s.Equal(map[string][]extent.Day{"acme": threeDays[2:], "other": threeDays}, target.rows)
+	})
+}

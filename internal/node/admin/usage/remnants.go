@@ -1,0 +1,58 @@
+package usage
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+// The stored bytes are those of the parts that can be read. An operator takes a deleted
+// tenant's 0 B for proof that its rows are gone, so for that every other file is looked at too.
+
+var remnantsMethod = rpc.NewMethod[tenant.Purges, []store.Remnant]("usage.remnants")
+
+// serveRemnants returns one file for each tenant of which any has rows. Rows go from the log to the bucket, so it looks in that order.
+func (c *Counter) serveRemnants(ctx context.Context, purges *tenant.Purges) (*[]store.Remnant, error) {
+	logged, err := c.store.LoggedRemnants(ctx, *purges, true)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := c.store.StoredRemnants(ctx, *purges)
+	seen := map[string]bool{}
+	return new(slices.DeleteFunc(append(stored, logged...), func(r store.Remnant) (again bool) {
+		again, seen[r.Tenant] = seen[r.Tenant], true
+		return again
+	})), err
+}
+
+// remnants says where rows may be left of the tenants that are deleted for good, or of those of them that are named.
+func (c *Counter) remnants(ctx context.Context, nodes []quorum.NodeID, rules tenant.Rules, names []string) (lines []string) {
+	var purges tenant.Purges
+	for _, r := range rules.All() {
+		if r.DeletedForGood() && (len(names) == 0 || slices.Contains(names, r.Name)) {
+			purges = append(purges, tenant.Purge{Tenant: r.Name, Keys: rows.TenantRange(r.Name), Before: r.Floor})
+		}
+	}
+	if len(purges) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(purges, func(a, b tenant.Purge) int { return a.Keys.First.Compare(b.Keys.First) })
+	replies, errs := ask.All(ctx, c.peers, remnantsMethod, nodes, &purges, countTimeout)
+	for i, err := range errs {
+		if err != nil {
+			lines = append(lines, fmt.Sprintf("what is left of deleted tenants on %s: %v", nodes[i], err))
+			continue
+		}
+		for _, r := range *replies[i] {
+			lines = append(lines, fmt.Sprintf("rows of %s that %s may still have in %s", r.Tenant, nodes[i], r.File))
+		}
+	}
+	return lines
+}

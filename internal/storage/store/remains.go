@@ -1,0 +1,105 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+// Remnant is a file that has, or may have, rows of a purged tenant.
+type Remnant struct{ Tenant, File string }
+
+// LoggedRemnants returns the log's remnants of some purges. Every row of a head is in the log too.
+// With unopened set it includes the segments that are not read any more, if the store ever had the tenant.
+func (s *Store) LoggedRemnants(ctx context.Context, purges tenant.Purges, unopened bool) (remnants []Remnant, err error) {
+	err = s.await(ctx, func() (done bool) {
+		s.locked(func() { done = !s.replaying })
+		return done
+	})
+	if err != nil {
+		return nil, err
+	}
+	var readable, blind []*logSegment
+	s.locked(func() {
+		for _, seg := range s.segments {
+			if seg.stage != dormant && seg.haste != distrusted {
+				readable = append(readable, seg)
+			} else if unopened {
+				blind = append(blind, seg)
+			}
+		}
+	})
+	for _, seg := range readable {
+		for _, p := range seg.Purged(purges) {
+			remnants = append(remnants, Remnant{p.Tenant, segment.Name(seg.Number)})
+		}
+	}
+	for _, p := range purges {
+		if len(blind) > 0 && (slices.Contains(s.Tenants(p.Keys), p.Tenant) || slices.Contains(s.UnflushedTenants(p.Keys), p.Tenant)) {
+			remnants = append(remnants, Remnant{p.Tenant, segment.Name(blind[0].Number)})
+		}
+	}
+	return remnants, nil
+}
+
+// StoredRemnants returns the bucket's remnants of some purges. It goes by a listing, since the index leaves out the files that
+// wait to be deleted, and any upload that ended after it was given up. Those are then adopted, so that they can be erased.
+func (s *Store) StoredRemnants(ctx context.Context, purges tenant.Purges) (remnants []Remnant, err error) {
+	objects, err := s.cfg.Bucket.List(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the bucket: %w", err)
+	}
+	for _, o := range slices.DeleteFunc(objects, func(o disk.Entry) bool { return !isPart(o) }) {
+		var listed *Part
+		day, id, named := part.ParseName(o.Name)
+		tracked := !named
+		s.locked(func() {
+			if f := s.files[fileKey{day, id}]; f != nil && named {
+				listed, tracked = f.part, true
+			}
+		})
+		likely := purges
+		if listed != nil {
+			likely = slices.DeleteFunc(slices.Clone(purges.In(listed.Keys)), func(p tenant.Purge) bool { return !listed.MayHave(p.Tenant) })
+		}
+		found := s.purgedIn(ctx, o, day, named, likely)
+		for _, p := range found {
+			remnants = append(remnants, Remnant{p.Tenant, o.Name})
+		}
+		if len(found) > 0 && !tracked {
+			s.locked(func() { s.strayUnread = true })
+			s.wakeRechecker.Notify()
+		}
+	}
+	return remnants, ctx.Err()
+}
+
+// purgedIn returns the purges of which an object has rows. What cannot be read may have any.
+func (s *Store) purgedIn(ctx context.Context, o disk.Entry, day extent.Day, named bool, likely tenant.Purges) tenant.Purges {
+	likely = slices.DeleteFunc(slices.Clone(likely), func(p tenant.Purge) bool { return named && p.Before <= day.Start() })
+	if len(likely) == 0 || o.Err != nil || !named {
+		return likely
+	}
+	var reader *part.Reader
+	object, err := s.cfg.Bucket.Open(ctx, o.Name)
+	if err == nil {
+		defer object.Close()
+		reader, err = part.Open(o.Name, object, o.Size, nil)
+	}
+	return slices.DeleteFunc(likely, func(p tenant.Purge) bool {
+		has, err := false, err
+		if err == nil {
+			has, err = reader.HasRows(p.Tenant, math.MinInt64, p.Before-1)
+		}
+		return !has && (err == nil || errors.Is(err, fs.ErrNotExist))
+	})
+}

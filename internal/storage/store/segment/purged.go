@@ -1,0 +1,42 @@
+package segment
+
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
+)
+
+// Purged returns those of the purges of which the segment has rows, or may have in a write that cannot be read. It is bound as Read is.
+func (s *Segment) Purged(purges tenant.Purges) (found tenant.Purges) {
+	var lanes []lane
+	s.mu.Lock()
+	for _, l := range s.lanes {
+		lanes = append(lanes, *l)
+	}
+	s.mu.Unlock()
+
+	var scratch []byte
+	for _, l := range lanes {
+		open := slices.DeleteFunc(slices.Clone(purges.In(l.keys)), func(p tenant.Purge) bool {
+			return extent.DayOf(p.Before-1) < l.day || slices.Contains(found, p)
+		})
+		for i := 0; i < len(l.writes) && len(open) > 0; i++ {
+			packed, err := s.Read(wal.Place{Offset: l.writes[i].offset, Size: int64(l.writes[i].size)}, &scratch)
+			if err != nil {
+				found = append(found, open...)
+				break
+			}
+			batch := packed.Unpack()
+			for row, series := range batch.Series {
+				covers := func(p tenant.Purge) bool { return p.Tenant == series.Tenant && batch.Times[row] < p.Before }
+				if at := slices.IndexFunc(open, covers); at >= 0 {
+					found = append(found, open[at])
+					open = slices.Delete(open, at, at+1)
+				}
+			}
+		}
+	}
+	return found
+}

@@ -8,8 +8,9 @@ import (
 
 type holesCmd struct {
 	operator
-	List   listHolesCmd `cmd:"" default:"1" help:"List holes, doubts and accepted losses (the default)."`
-	Accept acceptCmd    `cmd:"" help:"Give up on holes and doubts, so that queries over them are answered and marked partial."`
+	List    listHolesCmd `cmd:"" default:"1" help:"List holes, doubts and accepted losses (the default)."`
+	Accept  acceptCmd    `cmd:"" help:"Give up on holes and doubts, so that queries over them are answered and marked partial."`
+	Dismiss dismissCmd   `cmd:"" help:"Say that no disk was put back to an old copy, which ends the doubts that have no other ground."`
 }
 
 type listHolesCmd struct{}
@@ -31,5 +32,16 @@ type acceptCmd struct {
 func (c *acceptCmd) Run(ctx context.Context, holes *holesCmd) error {
 	req := admin.AcceptRequest{IDs: c.IDs, All: c.All, Reason: c.Reason, DryRun: c.DryRun, From: c.From.at, To: c.To.at}
 	_, err := operate(holes.operator, func(client *admin.Client) (admin.Accepted, error) { return client.Accept(ctx, req) })
+	return err
+}
+
+type dismissCmd struct {
+	IDs []string `arg:"" name:"id" optional:"" help:"Doubts, as 'stemma holes' names them."`
+	All bool     `help:"Dismiss every one that can be."`
+}
+
+func (c *dismissCmd) Run(ctx context.Context, holes *holesCmd) error {
+	req := admin.DismissRequest{IDs: c.IDs, All: c.All}
+	_, err := operate(holes.operator, func(client *admin.Client) (admin.Dismissed, error) { return client.Dismiss(ctx, req) })
 	return err
 }

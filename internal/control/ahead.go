@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
 // A node that has seen more than control remembers usually shows that control has lost records.
@@ -13,14 +14,14 @@ import (
 
 // ahead returns the witnesses that have seen history which the state lacks.
 func (ts testimonies) ahead(s *state) []*Testimony {
-	return slices.DeleteFunc(ts.witnesses(), func(t *Testimony) bool { return !s.behind(t.Identity) })
+	return slices.DeleteFunc(ts.witnesses(), func(t *Testimony) bool { return !s.behind(t.Identity, t.Shards()...) })
 }
 
-// contradicts reports whether the witnesses show that the state must be rebuilt. A running
-// node is enough, since it has its epoch from a controller of this cluster and not from a disk.
+// contradicts reports whether the witnesses show that the state must be rebuilt. A running node
+// is enough, and so is a sealed one, since a process had that epoch from a controller of this cluster and not from a disk.
 func (ts testimonies) contradicts(s *state) bool {
 	ahead := ts.ahead(s)
-	return len(s.table) == 0 || len(ahead) > 1 || (len(ahead) == 1 && ahead[0].Start > 0)
+	return len(s.table) == 0 || len(ahead) > 1 || (len(ahead) == 1 && ahead[0].current())
 }
 
 // judge returns the verdict that the testimonies support, which is the state itself unless that is contradicted.
@@ -37,6 +38,7 @@ func (d *draft) uphold(ts testimonies) {
 	d.Rebuilding = false
 	for _, t := range ts.ahead(&d.state) {
 		d.editNode(t.Node).Ahead = t.Seen
+		d.keepUndone(t.Tenants)
 		cause := fmt.Sprintf("the disk of %s has seen more than control and the other nodes remember", t.Node)
 		for _, r := range slices.Clone(d.table) {
 			if !r.Involves(t.Node) && len(quorum.Table(t.Records).Overlapping(r.Keys)) == 0 {
@@ -51,6 +53,23 @@ func (d *draft) uphold(ts testimonies) {
 		}
 	}
 	d.finishForgetting()
+}
+
+// keepUndone undoes the deletions that a disk's newer rules, which may be nil, have undone. Its word is enough to keep rows.
+func (d *draft) keepUndone(rules *tenant.Rules) {
+	if rules == nil {
+		return
+	}
+	var undone []*tenant.Rule
+	for _, own := range d.tenants.List {
+		if theirs := rules.Of(own.Name); theirs.Version > own.Version && theirs.Deletion == nil && own.Deletion != nil && !own.DeletedForGood() {
+			undone = append(undone, own.Clone())
+			undone[len(undone)-1].Deletion = nil
+		}
+	}
+	if len(undone) > 0 {
+		d.putRules(undone)
+	}
 }
 
 // finishForgetting strikes off the nodes that were forgotten during a rebuild, which changes no record while it lasts.

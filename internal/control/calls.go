@@ -15,17 +15,17 @@ import (
 const beatsPerSilence = 3
 
 // trusted returns the state, unless it is being rebuilt or the caller shows that it must be.
-func (t *term) trusted(ctx context.Context, id Identity) (*state, error) {
+func (t *term) trusted(ctx context.Context, id Identity, shards ...quorum.Ref) (*state, error) {
 	s := t.state.Load()
 	if s.Rebuilding {
 		return nil, ErrBehind
 	}
-	if !s.behind(id) {
+	if !s.behind(id, shards...) {
 		return s, nil
 	}
 	// A deposed controller is behind too, but it cannot commit this.
 	_, err := t.transact(ctx, func(d *draft) error {
-		if d.behind(id) && !d.Rebuilding {
+		if d.behind(id, shards...) && !d.Rebuilding {
 			t.Log.Error("a node has seen more than control remembers; rebuilding from the nodes", "node", id.Node, "seen", id.Seen, "epoch", d.Epoch)
 			d.Rebuilding = true
 		}
@@ -79,7 +79,7 @@ func (t *term) screen(ctx context.Context, reg *Registration) (*state, error) {
 	if err := t.state.Load().checkCluster(reg); err != nil {
 		return nil, err
 	}
-	s, err := t.trusted(ctx, reg.identity())
+	s, err := t.trusted(ctx, reg.identity(), reg.Shards...)
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +104,7 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 			d.latest = t.latest(&d.state)
 		}
 		d.witness(id, p.commits)
+		t.compare(&d.state, id)
 		before := d.nodes[id]
 		if err := d.register(reg, p.live(now)); err != nil {
 			return err
@@ -150,10 +151,12 @@ func (t *term) announceAddress(s *state, epoch quorum.Epoch) {
 func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 	id := hb.Identity
 	id.Seen = max(id.Seen, hb.NewestShelf, hb.TenantsVersion)
-	for _, report := range hb.Shards {
+	shards := make([]quorum.Ref, len(hb.Shards))
+	for i, report := range hb.Shards {
+		shards[i] = report.Shard
 		id.Seen = max(id.Seen, report.Shard.Epoch) // it may have come from a peer
 	}
-	s, err := t.trusted(ctx, id)
+	s, err := t.trusted(ctx, id, shards...)
 	if err == nil {
 		err = s.admit(hb.Identity)
 	}
@@ -205,6 +208,7 @@ func (t *term) arrive(s *state, hb *Heartbeat) *presence {
 	p.clocks = reading{wall: hb.Clock, carried: hb.Time.Carried, at: t.Runtime.Uptime()}
 	p.beat, p.waiting = hb, true
 	t.hearShelves(p, hb)
+	t.compare(s, hb.Node)
 	return p
 }
 

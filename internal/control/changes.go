@@ -14,7 +14,7 @@ func (d *draft) change(id quorum.NodeID, c Change) {
 		d.changeShelf(id, c)
 		return
 	}
-	r := d.current(c.Shard)
+	r := d.changeable(c.Shard)
 	if r == nil {
 		return
 	}
@@ -34,6 +34,10 @@ func (d *draft) change(id quorum.NodeID, c Change) {
 			r.Member(id).Excused = true
 			peer := r.Members[gone].Node
 			d.doubt(r, fmt.Sprintf("%s was forgotten while %s needed it to catch up", peer, id), id, peer)
+		})
+	case c.Kind == Unsure && me != nil && !me.Forgetful:
+		d.edit(r, func(r *quorum.Record) {
+			d.mark(r, id, lapse{cause: "restarted without a seal, so that its disk may be an old copy,", unchecked: true})
 		})
 	case c.Kind == Completed && me != nil && me.Partial:
 		d.edit(r, func(r *quorum.Record) { r.Member(id).Partial = false })
@@ -74,7 +78,7 @@ func dropFormer(r *quorum.Record, id quorum.NodeID) {
 
 // take applies a planned step and reports whether it still fitted.
 func (d *draft) take(step placement.Step) bool {
-	old, move := d.current(step.Shard.Ref()), step.Move
+	old, move := d.changeable(step.Shard.Ref()), step.Move
 	if old == nil || (move.Joining != "" && d.nodes[move.Joining].Node.Forgotten) {
 		return false
 	}
@@ -133,6 +137,9 @@ func (d *draft) accept(req *AcceptRequest, now int64) error {
 		if a.Doubt == 0 && a.Loss.Extent.IsEmpty() {
 			return fmt.Errorf("%w: a loss names neither writes nor a doubt", ErrRefused)
 		}
+		if err := d.checkConfirmed(d.table.Overlapping(a.Shard.Keys)...); err != nil {
+			return err
+		}
 	}
 	for _, a := range req.Losses {
 		if a.Loss.At = now; a.Loss.MaxTime == quorum.Endless {
@@ -185,11 +192,24 @@ func (d *draft) forget(id quorum.NodeID, live bool) error {
 	}
 	entry = d.editNode(id)
 	entry.Node.Forgotten, entry.Node.Epoch = true, d.nextEpoch()
-	for _, r := range d.involving[id] {
-		d.edit(r, func(r *quorum.Record) { strikeOff(r, id, entry.lastDisk()) })
-	}
+	d.strikeOffForgotten()
 	d.forgetKeeper(id)
 	return nil
+}
+
+// strikeOffForgotten takes the forgotten nodes off those records that may change. The rest wait for a later call.
+func (d *draft) strikeOffForgotten() {
+	for _, id := range d.ids {
+		entry := d.nodes[id]
+		if !entry.Node.Forgotten {
+			continue
+		}
+		for _, r := range d.involving[id] {
+			if me := r.Member(id); (me == nil || !me.Forgotten) && d.confirmed(r) {
+				d.edit(r, func(r *quorum.Record) { strikeOff(r, id, entry.lastDisk()) })
+			}
+		}
+	}
 }
 
 // strikeOff makes a record expect nothing more of a forgotten node, whose disk was last.

@@ -80,6 +80,7 @@ func New(cfg Config) *Controller {
 	serve(c, Drain, (*term).drain)
 	serve(c, Forget, (*term).forget)
 	serve(c, Accept, (*term).accept)
+	serve(c, Dismiss, (*term).dismiss)
 	serve(c, Salvaged, (*term).salvaged)
 	serve(c, Mark, (*term).mark)
 	serve(c, Throttle, (*term).throttle)

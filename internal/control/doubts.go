@@ -23,7 +23,7 @@ func (n *nodeEntry) lastDisk() quorum.Disk {
 	if n.Disk == 0 || n.uncounted() {
 		return quorum.Disk{}
 	}
-	return quorum.Disk{Node: n.Node.ID, ID: n.Disk, Start: n.Start, Commits: n.Commits}
+	return quorum.Disk{Node: n.Node.ID, ID: n.Disk, Start: n.Start, Commits: n.Commits, Stopped: n.Stop != nil}
 }
 
 // lapseOf judges a start against the one before it (rules 8 and 9).
@@ -40,6 +40,17 @@ func (n *nodeEntry) lapseOf(reg *Registration) lapse {
 	return lapse{}
 }
 
+// lapseIn is lapseOf for one shard. A member stores a record before it takes the seat, so
+// one that remembers none has since left the shard and given up its rows, or has an old disk.
+func (n *nodeEntry) lapseIn(r *quorum.Record, reg *Registration) lapse {
+	l, me := n.lapseOf(reg), r.Member(reg.Node.ID)
+	remembered := slices.ContainsFunc(reg.Shards, func(ref quorum.Ref) bool { return ref.Keys.Overlaps(r.Keys) })
+	if l.cause == "" && me != nil && !me.Forgetful && reg.Formed && !remembered {
+		return lapse{cause: "started on a disk that does not remember the shard"}
+	}
+	return l
+}
+
 // mark makes a member forgetful, and records a doubt if another already is (rule 9).
 // If both are displaced, the doubt halts the shard (rule 13).
 func (d *draft) mark(r *quorum.Record, id quorum.NodeID, l lapse) {
@@ -49,12 +60,14 @@ func (d *draft) mark(r *quorum.Record, id quorum.NodeID, l lapse) {
 	me.Forgetful, me.Excused, me.Displaced = true, false, me.Displaced || l.displaced
 	// In the order of their ids, so that shards with the same members give one incident the same cause.
 	byID := func(a, b quorum.Member) int { return cmp.Compare(a.Node, b.Node) }
+	var cause string
 	for _, other := range slices.SortedFunc(slices.Values(r.Members[:]), byID) {
 		if other.Node == id || !other.Forgetful {
 			continue
 		}
-		cause := fmt.Sprintf("%s %s before %s had recovered from losing data", id, l.cause, other.Node)
-		if other.Unchecked {
+		if !other.Unchecked {
+			cause = fmt.Sprintf("%s %s before %s had recovered from losing data", id, l.cause, other.Node)
+		} else if cause == "" {
 			cause = fmt.Sprintf("%s %s, and the disk of %s may be old", id, l.cause, other.Node)
 		}
 		d.doubt(r, cause, id, other.Node)
@@ -84,7 +97,7 @@ func (d *draft) doubt(r *quorum.Record, cause string, nodes ...quorum.NodeID) {
 	}
 	for seat, m := range r.Members {
 		if m.Forgetful || m.Forgotten {
-			doubt.Lost = append(doubt.Lost, quorum.LostDisk{Seat: seat, Disk: m.Lost})
+			doubt.Lost = append(doubt.Lost, quorum.LostDisk{Seat: seat, Disk: m.Lost, Unchecked: m.Unchecked && !m.Forgotten})
 		}
 	}
 	for _, open := range r.Doubts {

@@ -45,6 +45,7 @@ type node struct {
 	table         quorum.Table
 	mirror        *quorum.Seal
 	skew          time.Duration
+	home          uint64
 	// news is what control last said of the time, and heard is when. oldest is its first day with rows.
 	news          control.TimeNews
 	heard         time.Duration
@@ -157,6 +158,7 @@ func (n *node) registration() control.Registration {
 	reg := control.Registration{
 		Node: n.self(), Nonce: n.w.p.Uint64(), Seen: n.seen, Formed: len(n.table) > 0, Clock: n.clock(),
 		Disk: n.disk, NewDisk: n.disk, Commits: n.commits, Digest: n.digest, Mirror: n.mirror, Cluster: n.cluster,
+		Shards: quorum.Table(n.mine()).Refs(), Home: n.home,
 	}
 	if n.disk == 0 {
 		reg.NewDisk = n.w.p.Uint64()

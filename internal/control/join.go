@@ -8,7 +8,7 @@ import (
 
 // join makes one shard of two (rule 10), and reports whether both records were still current.
 func (d *draft) join(lowRef, highRef quorum.Ref) bool {
-	low, high := d.current(lowRef), d.current(highRef)
+	low, high := d.changeable(lowRef), d.changeable(highRef)
 	if low == nil || high == nil {
 		return false
 	}

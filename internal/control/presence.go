@@ -33,6 +33,8 @@ type presence struct {
 	// shelves is its last report on those, from shelvesStart. It still tells their sizes when the node is gone.
 	shelves      *shelving.Report
 	shelvesStart uint64
+	// compared says that the node has told this term what it remembers, and that control lacked none of it.
+	compared bool
 	// commits is the highest count that it has reported.
 	commits uint64
 	// verdict is how well the node works.

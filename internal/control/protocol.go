@@ -97,10 +97,15 @@ type Registration struct {
 	Cluster, SealCluster quorum.ClusterID
 	// UnlabelledParts says that the bucket has parts, and nothing that tells whose.
 	UnlabelledParts bool
+	// Home stands for the machine, and the data directory's path on it.
+	Home uint64
+	// Shards names the records and hints that the disk remembers, and TenantsVersion its rules.
+	Shards         []quorum.Ref
+	TenantsVersion quorum.Epoch
 }
 
 func (r *Registration) identity() Identity {
-	return Identity{Node: r.Node.ID, Seen: r.Seen, Formed: r.Formed, Addr: r.Node.Addr, Cluster: r.Cluster}
+	return Identity{Node: r.Node.ID, Seen: r.Seen, Formed: r.Formed, Addr: r.Node.Addr, Cluster: r.Cluster, TenantsVersion: r.TenantsVersion}
 }
 
 // Registered lets a start proceed.
@@ -216,6 +221,8 @@ const (
 	Stray
 	// Completed clears Partial for a member that has inherited all that the other two know.
 	Completed
+	// Unsure marks an unproven member whose disk only a peer that has lost data could have borne out (rule 14).
+	Unsure
 	// The rest are about shelves, and their Change.Shard names one.
 
 	// LeftShelf takes a former keeper that has deleted its copy off the shelf.
@@ -256,10 +263,19 @@ type Testimony struct {
 	Calendar calendar.Calendar
 	// Records are those that involve the node.
 	Records []*quorum.Record
-	Nodes   []quorum.Node
+	// Hints names what remains of such records, when the node has yet to hear what replaced them.
+	Hints []quorum.Ref `cbor:",omitempty"`
+	Nodes []quorum.Node
+	// Home is that of the node's Registration.
+	Home uint64 `cbor:",omitempty"`
+	// Sealed says that the seal of a node that is waiting to register shows its records to be the last that it stored.
+	Sealed bool `cbor:",omitempty"`
 	// Shelves are those that involve the node. Its disk keeps them apart from the rest, which changes more often.
 	Shelves Shelves `cbor:",omitempty"`
 	Open    extent.Day
 	// Tenants is nil unless control has asked for it with ErrRulesWanted. The disk keeps it apart too.
 	Tenants *tenant.Rules `cbor:",omitempty"`
 }
+
+// Shards names the records and the hints.
+func (t *Testimony) Shards() []quorum.Ref { return append(quorum.Table(t.Records).Refs(), t.Hints...) }

@@ -83,8 +83,22 @@ func (ts testimonies) sound(v verdict, patient bool) bool {
 	if everyone || patient {
 		return everyone && (!patient || !ts.awaitsHolder())
 	}
-	return !slices.ContainsFunc(v.table, func(r *quorum.Record) bool { return !ts.attests(v, r) })
+	return len(ts.unsettled(v)) == 0
 }
+
+// unsettled returns the records of which an absent node may know a successor. A disk that waits to
+// register without a seal may be an old copy, so it counts only once all the shard's nodes are heard (rule 15).
+func (ts testimonies) unsettled(v verdict) []*quorum.Record {
+	current := maps.Clone(ts)
+	maps.DeleteFunc(current, func(_ quorum.NodeID, t *Testimony) bool { return !t.current() })
+	absent := func(id quorum.NodeID) bool { return ts[id] == nil && !v.nodes[id].Forgotten }
+	return slices.DeleteFunc(slices.Clone(v.table), func(r *quorum.Record) bool {
+		return current.attests(v, r) || (!slices.ContainsFunc(involved(r), absent) && ts.attests(v, r))
+	})
+}
+
+// current reports whether the testimony cannot be that of an old copy of the node's disk.
+func (t *Testimony) current() bool { return t.Start > 0 || t.Sealed }
 
 // attests reports whether r is its shard's last record that anyone acted on. Whatever followed it took
 // two of its voters, so two that know of nothing newer rule that out: a witness adopts no more from its peers.
@@ -155,6 +169,7 @@ func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
 		}
 	}
 	d.Epoch += quorum.RebuildGap
+	d.Serial = max(d.Serial, quorum.RebuiltStart(d.Epoch)) // an empty control counts from 1, and no disk from before may outrank it
 	d.newGeneration(random)
 	if len(v.table) > 0 && d.Cluster == 0 {
 		d.Cluster = ts.cluster(random)
@@ -171,7 +186,7 @@ func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
 		}
 		*entry = nodeEntry{Node: node, Start: quorum.RebuiltStart(d.Epoch), Draining: entry.Draining, Successor: successor, Fence: entry.Fence}
 		if t := ts.of(node); t != nil && successor == 0 {
-			entry.Disk, entry.Commits = t.Disk, t.Commits
+			entry.Disk, entry.Commits, entry.Home = t.Disk, t.Commits, t.Home
 		}
 		entry.Node.Epoch = d.Epoch + 1
 	}
@@ -181,6 +196,7 @@ func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
 		if old := v.table[at]; !ts.attests(v, old) {
 			lost := slices.DeleteFunc(involved(old), func(id quorum.NodeID) bool { return ts.remembers(v, id, old) })
 			d.doubtRecord(r, "they were lost together with control's data", lost...)
+			r.Doubts[0].Until = quorum.Endless // nodes that the shard may have moved to can go on saving (rule 13)
 		}
 		for i, m := range r.Members {
 			// A replacement that no witness heard of may be running, so only the start that control confirms may sit.
@@ -208,7 +224,7 @@ func (ts testimonies) unchecked(s *state) []quorum.NodeID {
 	}
 	return slices.DeleteFunc(slices.Clone(s.ids), func(id quorum.NodeID) bool {
 		entry, t := s.nodes[id], ts[id]
-		return entry.rebuilt() || entry.Node.Forgotten || (t != nil && t.Start > 0 && s.behind(t.Identity))
+		return entry.rebuilt() || entry.Node.Forgotten || (t != nil && t.Start > 0 && s.behind(t.Identity, t.Shards()...))
 	})
 }
 

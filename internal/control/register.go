@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,8 +16,9 @@ const (
 	acceptedAhead = 10 * time.Minute
 )
 
-// behind reports whether a node has seen history that the state lacks.
-func (s *state) behind(id Identity) bool {
+// behind reports whether a node, which remembers the given records, has seen history that the state lacks.
+// A control that has gone back in time gives out the same epochs again, so each thing is compared with its own kind.
+func (s *state) behind(id Identity, shards ...quorum.Ref) bool {
 	if id.Formed && len(s.table) == 0 {
 		return true
 	}
@@ -24,15 +26,25 @@ func (s *state) behind(id Identity) bool {
 	if entry != nil && id.Start == 0 && entry.wasAhead(id.Seen) {
 		return false
 	}
+	if id.TenantsVersion > s.TenantsVersion || slices.ContainsFunc(shards, s.lacks) {
+		return true
+	}
 	if entry == nil {
-		return id.Seen > s.Epoch || id.Start > 0 || (id.Seen > 0 && len(s.table) == 0)
+		return id.Seen > s.Epoch || (id.Start > 0 && !s.leftOut(id)) || (id.Seen > 0 && len(s.table) == 0)
 	}
 	return id.Seen > s.Epoch || id.Start > entry.Start
+}
+
+// leftOut reports whether a start that the state has no entry for has run since before a rebuild which never heard of it.
+func (s *state) leftOut(id Identity) bool {
+	return id.Start > 0 && id.Generation != s.Generation && s.Founded > quorum.RebuildGap && id.Seen < s.Founded
 }
 
 // admit checks that a call comes from a node's latest start.
 func (s *state) admit(id Identity) error {
 	switch entry := s.nodes[id.Node]; {
+	case entry == nil && s.leftOut(id):
+		return fmt.Errorf("%w, or rather: control was rebuilt without %s, which has to start again", ErrSuperseded, id.Node)
 	case entry == nil:
 		return fmt.Errorf("node %q has not registered", id.Node)
 	case entry.Node.Forgotten:
@@ -67,7 +79,7 @@ func (d *draft) register(reg *Registration, live bool) error {
 		old = &nodeEntry{}
 	}
 	if old.Node.Forgotten {
-		if err := old.checkReuse(reg); err != nil {
+		if err := cmp.Or(old.checkReuse(reg), d.checkConfirmed(d.involving[id]...)); err != nil {
 			return err
 		}
 		d.revive(id)
@@ -88,26 +100,10 @@ func (d *draft) register(reg *Registration, live bool) error {
 		return ErrOvertaken
 	}
 
-	evidence, useMirror := old.evidence(reg, d.Generation)
-	lapse := old.lapseOf(reg)
-	var proofs []quorum.Proof
-	for _, r := range d.involving[id] {
-		switch me := r.Member(id); {
-		case me == nil:
-			if r.Joining(id) && lapse.cause != "" {
-				d.edit(r, func(*quorum.Record) {})
-			}
-		case quorum.Proves(evidence, r, id):
-			proofs = append(proofs, quorum.Proof{Keys: r.Keys, Since: me.Since})
-		case lapse.cause != "":
-			d.edit(r, func(r *quorum.Record) {
-				r.Member(id).Fence = old.Start + 1
-				d.mark(r, id, lapse)
-			})
-		case me.Excused || old.rebuilt():
-			// After a rebuild the node's disk may be unknown, so this may be a new one.
-			d.edit(r, func(r *quorum.Record) { r.Member(id).Excused, r.Member(id).Fence = false, old.Start+1 })
-		}
+	evidence, useMirror := old.evidence(reg, &d.state)
+	proofs, err := d.seat(reg, old, evidence)
+	if err != nil {
+		return err
 	}
 
 	entry := d.editNode(id)
@@ -118,7 +114,7 @@ func (d *draft) register(reg *Registration, live bool) error {
 	}
 	entry.Start++
 	entry.Nonces = append([]uint64{reg.Nonce}, old.Nonces[:min(len(old.Nonces), keptNonces-1)]...)
-	entry.Clock, entry.Disk = reg.Clock, reg.NewDisk
+	entry.Clock, entry.Disk, entry.Home = reg.Clock, reg.NewDisk, reg.Home
 	entry.Wiped = old.Wiped || (reg.Disk == 0 && len(d.shelves.Involving(id)) > 0)
 	if !reg.Unsynced {
 		entry.Commits = max(old.Commits, reg.Commits)
@@ -127,12 +123,47 @@ func (d *draft) register(reg *Registration, live bool) error {
 	return nil
 }
 
+// seat returns the proofs that a start keeps, and fences and marks it in its other shards as its past requires.
+func (d *draft) seat(reg *Registration, old *nodeEntry, evidence []quorum.Proof) (proofs []quorum.Proof, err error) {
+	id := reg.Node.ID
+	var records []*quorum.Record
+	var changes []func(*quorum.Record)
+	plan := func(r *quorum.Record, change func(*quorum.Record)) {
+		records, changes = append(records, r), append(changes, change)
+	}
+	for _, r := range d.involving[id] {
+		switch me, lapse := r.Member(id), old.lapseIn(r, reg); {
+		case me == nil:
+			if r.Joining(id) && lapse.cause != "" {
+				plan(r, func(*quorum.Record) {})
+			}
+		case quorum.Proves(evidence, r, id):
+			proofs = append(proofs, quorum.Proof{Keys: r.Keys, Since: me.Since})
+		case lapse.cause != "":
+			plan(r, func(r *quorum.Record) {
+				r.Member(id).Fence = old.Start + 1
+				d.mark(r, id, lapse)
+			})
+		case me.Excused || old.rebuilt():
+			// After a rebuild the node's disk may be unknown, so this may be a new one.
+			plan(r, func(r *quorum.Record) { r.Member(id).Excused, r.Member(id).Fence = false, old.Start+1 })
+		}
+	}
+	if err := d.checkConfirmed(records...); err != nil {
+		return nil, err
+	}
+	for i, r := range records {
+		d.edit(r, changes[i])
+	}
+	return proofs, nil
+}
+
 // evidence returns the proofs of the start just before reg, if it left a seal (rule 7).
-func (n *nodeEntry) evidence(reg *Registration, generation uint64) (proofs []quorum.Proof, fromMirror bool) {
-	if n.wasAhead(reg.Seen) {
+func (n *nodeEntry) evidence(reg *Registration, s *state) (proofs []quorum.Proof, fromMirror bool) {
+	if n.wasAhead(reg.Seen) || s.outdatedBy(reg.Mirror) {
 		return nil, false // its seal may be of stays that control knows nothing of
 	}
-	if m := reg.Mirror; m != nil && m.Generation == generation && m.Start == n.Start {
+	if m := reg.Mirror; m != nil && m.Generation == s.Generation && m.Start == n.Start {
 		return m.Proofs, true
 	}
 	if n.Stop != nil && n.Stop.Digest == reg.Digest {
@@ -160,10 +191,10 @@ func (n *nodeEntry) forgetting(reg *Registration) string {
 	return ""
 }
 
-// displacedBy reports whether a forgetful start may have left the one before it running. An
-// address or a disk has one user at a time. Without a witness, a rebuild knows of neither.
+// displacedBy reports whether a forgetful start may have left the one before it running. A disk has one user at a
+// time, and so has a directory of one machine, but an address may be given to two. Without a witness, a rebuild knows of none.
 func (n *nodeEntry) displacedBy(reg *Registration) bool {
-	elsewhere := reg.Node.Addr != n.Node.Addr && (reg.Disk == 0 || reg.Disk != n.Disk)
+	elsewhere := (reg.Node.Addr != n.Node.Addr || reg.Home != n.Home) && (reg.Disk == 0 || reg.Disk != n.Disk)
 	return (elsewhere && n.Stop == nil) || (n.Disk == 0 && reg.Forgetful)
 }
 

@@ -42,6 +42,8 @@ func TestWhatAStartKeeps(t *testing.T) {
 			n.prove()
 			n.w.sleep(15 * time.Second)
 			n.w.startControl("c0", n.w.kv)
+			n.w.nodes[1].prove()
+			n.w.nodes[2].prove()
 			n.commits--
 			reboot(n)
 		}, want: outcome{marked: true}},

@@ -127,7 +127,7 @@ func (d *draft) dropPurged() {
 	oldDoubt := func(doubt quorum.Doubt) bool { return extent.DayOf(doubt.Until) < d.PurgeLine }
 	oldLoss := func(loss quorum.Loss) bool { return lastDay(loss) < d.PurgeLine }
 	for _, r := range d.table { // an edit swaps one record in place
-		if slices.ContainsFunc(r.Doubts, oldDoubt) || slices.ContainsFunc(r.Losses, oldLoss) {
+		if (slices.ContainsFunc(r.Doubts, oldDoubt) || slices.ContainsFunc(r.Losses, oldLoss)) && d.confirmed(r) {
 			d.edit(r, func(r *quorum.Record) {
 				r.Doubts, r.Losses = slices.DeleteFunc(r.Doubts, oldDoubt), slices.DeleteFunc(r.Losses, oldLoss)
 			})

@@ -21,7 +21,7 @@ type SalvagedRequest struct {
 func (t *term) salvaged(ctx context.Context, req *SalvagedRequest) (*Empty, error) {
 	_, err := t.amend(ctx, func(d *draft) error {
 		for _, ref := range req.Shards {
-			if r := d.current(ref); r != nil {
+			if r := d.changeable(ref); r != nil {
 				d.salvaged(r, req.Disk)
 			}
 		}

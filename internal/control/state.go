@@ -64,6 +64,8 @@ type nodeEntry struct {
 	Successor uint64 `cbor:"11,keyasint,omitempty"`
 	// Fence, after a rebuild, is the highest that a start of the node had put on its seats.
 	Fence uint64 `cbor:"12,keyasint,omitempty"`
+	// Home is that of the latest start, or 0 if it is not known.
+	Home uint64 `cbor:"13,keyasint,omitempty"`
 	// Ahead is the epoch that the node's disk had seen when it alone was found to be ahead of control.
 	Ahead quorum.Epoch `cbor:"20,keyasint,omitempty"`
 	// Unlisted, after a rebuild, says that the node may have rows on shelves that do not name it.
@@ -141,6 +143,8 @@ func (s *state) nodesSince(epoch quorum.Epoch) []quorum.Node {
 // draft is the next state while it is being decided. A method that fails changes nothing.
 type draft struct {
 	state
+	// term knows which records may change. Its lock is held while the draft is decided.
+	term *term
 	// latest is a time, in Unix milliseconds, that is not before the true one. It may be undated.
 	latest int64
 	// writes maps each key that has changed to its new value, or to nil.

@@ -29,7 +29,7 @@ func (ts testimonies) obstacle(v verdict) string {
 
 // needed returns the absent nodes whose testimony could attest a record that lacks witnesses.
 func (ts testimonies) needed(v verdict, absent []quorum.NodeID) []quorum.NodeID {
-	unattested := slices.DeleteFunc(slices.Clone(v.table), func(r *quorum.Record) bool { return ts.attests(v, r) })
+	unattested := ts.unsettled(v)
 	return slices.DeleteFunc(slices.Clone(absent), func(id quorum.NodeID) bool {
 		return !slices.ContainsFunc(unattested, func(r *quorum.Record) bool { return r.Involves(id) })
 	})

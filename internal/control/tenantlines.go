@@ -48,7 +48,9 @@ func (t *term) keepTenants(d *draft) {
 	if len(d.tenants.List) == 0 {
 		return
 	}
-	d.Waited = t.waited(d)
+	if d.Waited = t.waited(d); !d.rulesConfirmed() {
+		return
+	}
 	now, ripe, stored := t.expiryTime(d), d.Waited-t.PurgeAfter, t.floorsStored(&d.state)
 	var changed []*tenant.Rule
 	for _, old := range d.tenants.List {

@@ -86,6 +86,9 @@ func (t *term) changeTenants(ctx context.Context, c *TenantChange) (*TenantsChan
 		if len(d.table) == 0 {
 			return ErrBehind // it may have lost its data, and not have noticed yet
 		}
+		if !d.rulesConfirmed() {
+			return errRulesUnconfirmed
+		}
 		for _, name := range c.Names {
 			rule := d.tenants.Of(name).Clone()
 			if !c.DryRun && max(rule.Version, d.TenantsBase) > c.Basis {

@@ -61,6 +61,9 @@ type term struct {
 	testimonies    testimonies
 	firstTestimony time.Duration
 	inbox          *inbox
+	// loaded is the epoch at the takeover, and confirmed has the records up to it that may change.
+	loaded    quorum.Epoch
+	confirmed map[quorum.Ref]bool
 	// readdressed is the last epoch at which a node changed its address. mu guards it.
 	readdressed quorum.Epoch
 }
@@ -89,6 +92,7 @@ func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
 	t := &term{Config: cfg, metrics: m, queued: sched.NewSignal(), replan: sched.NewSignal(), counted: sched.NewSignal(), nodes: map[quorum.NodeID]*presence{}}
 	t.clock = calendar.NewClock(cfg.Runtime.Uptime())
 	t.sums = checksumsOf(entries)
+	t.loaded, t.confirmed = s.Epoch, map[quorum.Ref]bool{}
 	t.state.Store(s)
 	for _, id := range s.ids {
 		t.presence(id) // its timer starts now
@@ -158,7 +162,7 @@ func (t *term) commitQueue(ctx context.Context) error {
 	before := t.state.Load()
 	t.mu.Lock()
 	batch, d := t.queue, before.draft(t.latest(before))
-	t.queue = nil
+	t.queue, d.term = nil, t
 	for _, tx := range batch {
 		tx.err = tx.decide(d)
 	}

@@ -134,7 +134,7 @@ func (d *draft) date() {
 		return
 	}
 	for _, r := range d.table { // an edit swaps one record in place
-		if !hasUndated(r) {
+		if !hasUndated(r) || !d.confirmed(r) {
 			continue
 		}
 		d.edit(r, func(r *quorum.Record) {

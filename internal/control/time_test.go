@@ -121,6 +121,8 @@ func TestADoubtHasNoEndUntilTheTimeIsKnown(t *testing.T) {
 		w.sleep(2 * time.Hour)
 		w.startControl("c0", w.kv)
 		w.controls["c0"].SetSkew(-time.Hour)
+		w.nodes[0].prove()
+		w.nodes[1].prove()
 		w.nodes[2].skew = -time.Hour
 		loseEverything(w.nodes[2])
 		require.Greater(t, w.first().Doubts[0].Until, w.p.Now().UnixMilli())

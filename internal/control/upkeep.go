@@ -107,6 +107,7 @@ func (u *upkeep) takeSeats(ctx context.Context, s *state, steps []placement.Step
 	}
 	var taken []placement.Step
 	_, err := u.amend(ctx, func(d *draft) error {
+		d.strikeOffForgotten()
 		for _, step := range steps {
 			if d.take(step) {
 				taken = append(taken, step)

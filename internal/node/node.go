@@ -43,6 +43,8 @@ const seriesAge = 5 * time.Minute
 type Config struct {
 	Cluster string
 	Self    quorum.Node
+	// Home is that of control.Registration.
+	Home uint64
 	// Controls are the addresses of the control processes.
 	Controls []string
 
@@ -172,7 +174,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Metrics: cfg.Metrics,
 	})
 	n.Session = member.NewSession(member.SessionConfig{
-		View: n.View, Store: n.Store, Places: places, Log: log, Self: cfg.Self, Controls: cfg.Controls,
+		View: n.View, Store: n.Store, Places: places, Log: log, Self: cfg.Self, Home: cfg.Home, Controls: cfg.Controls,
 		RemoteBucket: cfg.RemoteBucket, Reports: n.reports, Vitals: n.Vitals,
 	})
 	n.Router = ingest.New(n.life, ingest.Config{

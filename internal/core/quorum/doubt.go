@@ -21,8 +21,8 @@ type Doubt struct {
 	Lost []LostDisk `cbor:"7,keyasint,omitempty"`
 }
 
-// Endless is the Until of a doubt that halts its shard: the old machines of two displaced
-// members could be a quorum that no fence reaches. They must then be the only one (rule 13).
+// Endless is the Until of a doubt that halts its shard: the old machines of two displaced members, or those of a
+// record that a rebuild missed, could be a quorum that no fence reaches. They must then be the only one (rule 13).
 const Endless = math.MaxInt64
 
 // Disk names a node's disk as of one start. The zero Disk is one that control could not name.
@@ -32,9 +32,11 @@ type Disk struct {
 	Start uint64 `cbor:"3,keyasint"`
 	// Commits is how many it is known to have made.
 	Commits uint64 `cbor:"4,keyasint"`
+	// Stopped says that the start stopped cleanly, so that it made no more commits than those.
+	Stopped bool `cbor:"5,keyasint,omitempty"`
 }
 
-// Restores reports whether d is the disk that was lost, and no older copy of it.
+// Restores reports whether d is the disk that was lost, as far as control can tell: it has all the commits that were witnessed.
 func (d Disk) Restores(lost Disk) bool {
 	return lost.ID != 0 && d.Node == lost.Node && d.ID == lost.ID && d.Start == lost.Start && d.Commits >= lost.Commits
 }
@@ -43,6 +45,19 @@ func (d Disk) Restores(lost Disk) bool {
 type LostDisk struct {
 	Seat int  `cbor:"1,keyasint"` // an index of Record.Members
 	Disk Disk `cbor:"2,keyasint"`
+	// Unchecked says that the seat has lost nothing, unless the disk that it has, or that was salvaged, is an old copy.
+	Unchecked bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Dismissible reports whether the doubt is settled if no disk was put back to an old copy.
+func (d Doubt) Dismissible() bool {
+	lost := slices.DeleteFunc(slices.Clone(d.Lost), func(lost LostDisk) bool { return lost.Unchecked })
+	return d.Until != Endless && len(d.Lost) > 0 && !severalSeats(lost)
+}
+
+// severalSeats reports whether a saved write, which was known in two seats, may have been on those disks alone.
+func severalSeats(disks []LostDisk) bool {
+	return slices.ContainsFunc(disks, func(lost LostDisk) bool { return lost.Seat != disks[0].Seat })
 }
 
 // Awaits reports whether found is one of the disks that the doubt names. A doubt that halts
@@ -51,13 +66,18 @@ func (d Doubt) Awaits(found Disk) bool {
 	return d.Until != Endless && slices.ContainsFunc(d.Lost, func(lost LostDisk) bool { return found.Restores(lost.Disk) })
 }
 
-// Salvaged returns the doubt as it stands once all three members know what found does. A saved
-// write was known in two seats, so the doubt is settled when at most one seat's disks are still missing.
+// Salvaged returns the doubt as it stands once all three members know what found does.
+// It is settled when at most one seat's disks are still missing.
 func (d Doubt) Salvaged(found Disk) (rest Doubt, settled bool) {
 	if !d.Awaits(found) {
 		return d, false
 	}
-	d.Lost = slices.DeleteFunc(slices.Clone(d.Lost), func(lost LostDisk) bool { return found.Restores(lost.Disk) })
-	severalSeats := slices.ContainsFunc(d.Lost, func(lost LostDisk) bool { return lost.Seat != d.Lost[0].Seat })
-	return d, !severalSeats
+	d.Lost = slices.DeleteFunc(slices.Clone(d.Lost), func(lost LostDisk) bool { return found.Restores(lost.Disk) && lost.Disk.Stopped })
+	for i := range d.Lost {
+		// After a crash, found may be a copy from before commits that control never heard of. A later one is still wanted.
+		if lost := &d.Lost[i]; found.Restores(lost.Disk) {
+			lost.Unchecked, lost.Disk.Commits = true, found.Commits+1
+		}
+	}
+	return d, !severalSeats(d.Lost)
 }

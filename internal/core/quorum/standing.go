@@ -19,6 +19,10 @@ type Seal struct {
 	Generation uint64  `cbor:"1,keyasint"`
 	Start      uint64  `cbor:"2,keyasint"`
 	Proofs     []Proof `cbor:"3,keyasint"`
+	// Shards names the records that the start has stored, and Rules its version of the
+	// tenants' rules. A control that lacks any of them has gone back in time, and takes no seal.
+	Shards []Ref `cbor:"4,keyasint,omitempty"`
+	Rules  Epoch `cbor:"5,keyasint,omitempty"`
 }
 
 // Proves reports whether the proofs make n a proven member of r. The children
@@ -55,6 +59,8 @@ type Standing struct {
 	proofs []Proof
 	// merged lists the peers whose known has been merged. A new epoch starts it afresh.
 	merged map[Ref][]NodeID
+	// unsure lists the records in which the node has needed a peer that has lost data.
+	unsure []Ref
 }
 
 // NewStanding returns the standing of a start, which is unproven except where it is sealed (rule 1).
@@ -106,19 +112,34 @@ func (s *Standing) AwaitsOnlyForgotten(r *Record) bool {
 
 // Merged notes that a member's known, as of r's epoch and after rule 5's wait,
 // is now durably part of this node's. A joiner learns only from proven members.
+// Two unproven members do not count for each other while one hides the age of the other's disk.
 func (s *Standing) Merged(r *Record, peer NodeID, peerProven bool) {
-	if slices.Contains(s.Awaited(r), peer) && (peerProven || !r.Joining(s.self)) {
+	switch me, other := r.Member(s.self), r.Member(peer); {
+	case !slices.Contains(s.Awaited(r), peer), me == nil && !peerProven:
+	case peerProven, !me.hides(other) && !other.hides(me):
 		s.merged[r.Ref()] = append(s.merged[r.Ref()], peer)
+	case other.hides(me) && !slices.Contains(s.unsure, r.Ref()):
+		s.unsure = append(s.unsure, r.Ref())
 	}
 }
+
+// hides reports whether m has lost what would show o's disk to be old, and o has no mark that says so (rule 14).
+func (m *Member) hides(o *Member) bool { return m.Forgetful && !m.Unchecked && !o.Forgetful }
+
+// Unsure reports whether the node needs a mark of its own to become proven in r (rule 14).
+func (s *Standing) Unsure(r *Record) bool { return slices.Contains(s.unsure, r.Ref()) && !s.Proven(r) }
 
 // Settle grants the proofs that have been earned in the node's current records,
 // and drops everything that belongs to other epochs or other stays. It reports
 // whether Proofs changed.
 func (s *Standing) Settle(current []*Record) bool {
 	var proofs []Proof
+	var unsure []Ref
 	merged := map[Ref][]NodeID{}
 	for _, r := range current {
+		if s.Unsure(r) {
+			unsure = append(unsure, r.Ref())
+		}
 		heard := s.merged[r.Ref()]
 		switch me := r.Member(s.self); {
 		case me != nil && len(s.Awaited(r)) == 0:
@@ -131,7 +152,7 @@ func (s *Standing) Settle(current []*Record) bool {
 		}
 	}
 	changed := !slices.Equal(proofs, s.proofs)
-	s.proofs, s.merged = proofs, merged
+	s.proofs, s.merged, s.unsure = proofs, merged, unsure
 	return changed
 }
 

@@ -52,6 +52,14 @@ func (t Table) Overlapping(keys extent.Range) Table {
 	return t[from:to:to]
 }
 
+// Refs returns the names of the records and hints.
+func (t Table) Refs() (refs []Ref) {
+	for _, r := range t {
+		refs = append(refs, r.Ref())
+	}
+	return refs
+}
+
 // At returns the record for a key, or nil.
 func (t Table) At(key extent.Key) *Record {
 	if found := t.Overlapping(extent.Range{First: key, Last: key}); len(found) > 0 {

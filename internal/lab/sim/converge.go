@@ -170,10 +170,14 @@ func (c *Cluster) acceptLosses(via *Host) {
 	for _, doubt := range holes.Doubts {
 		// A node that has not heard of an acceptance, and reaches no member, still lists the doubt.
 		if !slices.Contains(c.doubts, doubt.ID) {
-			if (c.harm.forgetful|c.harm.unchecked).len() < 2 && !c.harm.forgotten {
+			if (c.harm.forgetful|c.harm.unchecked).len() < 2 && !c.harm.forgotten && !c.explainsUnsure(doubt) {
 				c.Failf("a doubt, though at most one node lost its memory or restarted while control had lost its own: %+v", doubt)
 			}
 			c.doubts = append(c.doubts, doubt.ID)
+		}
+		if dismissible(doubt) && !c.harm.putBack && c.harm.unreliable == 0 && c.World.Chance(0.7) {
+			c.dismiss(via, doubt)
+			continue
 		}
 		if c.World.Chance(0.6) {
 			c.narrow(via, doubt)
@@ -186,6 +190,13 @@ func (c *Cluster) acceptLosses(via *Host) {
 		err := c.Accept(via, admin.AcceptRequest{IDs: ids})
 		c.World.Tracef("accepted: %v", err) // what is still open is accepted at the next poll
 	}
+}
+
+// explainsUnsure reports whether a doubt names a node that lost its memory, and another that started with no seal (rule 14).
+func (c *Cluster) explainsUnsure(doubt admin.Doubt) bool {
+	named := setOf(slices.DeleteFunc(slices.Clone(c.Hosts), func(h *Host) bool { return !slices.Contains(doubt.Nodes, h.ID) }))
+	lost := named & c.harm.forgetful
+	return lost != 0 && named&c.harm.unsealed&^lost != 0 && dismissible(doubt)
 }
 
 // AwaitTidy waits until nothing is left over: no former holder, no move, no closed row

@@ -42,6 +42,10 @@ type harm struct {
 	// controlLost says that control has lost data, and unchecked is the hosts that started before it had their counts again.
 	controlLost bool
 	unchecked   hostSet
+	// unsealed is the hosts that have started unproven in some shard.
+	unsealed hostSet
+	// putBack says that some host's disk was put back to an old copy.
+	putBack bool
 	// lostDisks has what was on disks when they were wiped or rolled back.
 	lostDisks []*simdisk.Disk
 	// wiped has, by number, when each host was wiped, unless it has been struck since.
@@ -114,6 +118,7 @@ func (h *Host) RollBack(image *simdisk.Disk) {
 	h.Process.Kill()
 	h.keepDisk()
 	h.Disk.Restore(image)
+	h.cluster.harm.putBack = true
 	h.strikeAll()
 }
 

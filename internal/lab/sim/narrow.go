@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -42,6 +43,20 @@ func (c *Cluster) narrow(via *Host, doubt admin.Doubt) {
 		return
 	}
 	c.note("doubt narrowed", doubt.Cause, from, to)
+	c.CheckVouchers()
+}
+
+func dismissible(doubt admin.Doubt) bool {
+	return strings.HasPrefix(doubt.Next[0].Command, "stemma holes dismiss")
+}
+
+// dismiss says, truthfully, that no disk is an old copy. That excuses no missing row.
+func (c *Cluster) dismiss(via *Host, doubt admin.Doubt) {
+	err := via.Do(func(ctx context.Context, n *node.Node) error {
+		_, err := n.Admin.Dismiss(ctx, admin.DismissRequest{IDs: []string{doubt.ID}})
+		return err
+	})
+	c.note("doubt dismissed", doubt.Cause, err)
 	c.CheckVouchers()
 }
 

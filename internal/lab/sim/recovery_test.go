@@ -88,7 +88,7 @@ func TestRule9ARestartOfControlHidesLittleOfARollback(t *testing.T) {
 func TestMembersThatRanThroughARebuildAreEvidence(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)
-		s.a.PowerCut()
+		s.a.Kill()
 		s.c.Isolate() // it is not heard until the rebuild is over
 		s.loseControl()
 		s.a.AwaitServing()

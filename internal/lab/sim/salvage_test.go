@@ -14,14 +14,17 @@ import (
 
 // saveOnlyOnAAndB saves writes that c never hears of, some in parts and some in the log.
 func (s *story) saveOnlyOnAAndB() {
-	s.c.Kill()
+	s.c.Stop() // cleanly, so that its own disk is beyond doubt
 	s.saveParts(2, s.a, s.b)
 	s.save(s.a)
 	s.Sleep(2 * time.Second) // for control to store the counts
 }
 
-// loseDisks replaces the hosts' disks with empty ones, and returns what was on them.
+// loseDisks stops the hosts, replaces their disks with empty ones, and returns what was on them.
 func (s *story) loseDisks(hosts ...*sim.Host) map[*sim.Host]*simdisk.Disk {
+	for _, h := range hosts {
+		h.Stop()
+	}
 	lost := images(hosts...)
 	for _, h := range hosts {
 		h.Wipe()
@@ -48,6 +51,28 @@ func TestSalvageSettlesADoubt(t *testing.T) {
 		s.Empty(report.Open)
 		s.unaided()
 		s.Zero(s.salvage(lost[s.b]).Bytes, "the cluster lacks nothing more")
+	}, noSeals)
+}
+
+func TestOnlyAnOperatorCanTellTheDiskOfACrashedNodeFromASnapshot(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveOnlyOnAAndB()
+		s.Control.Kill()
+		snapshot := images(s.a)
+		s.save(s.a)
+		s.a.Kill()
+		s.b.Kill()
+		s.Control.Start()
+		lost := s.loseDisks(s.a, s.b)
+		for _, image := range []*simdisk.Disk{snapshot[s.a], lost[s.a]} {
+			report := s.salvage(image)
+			s.Zero(report.Settled)
+			s.Len(report.Open, 1)
+			s.Contains(report.Open[0], "stemma holes dismiss")
+			s.refused(s.Hosts...)
+		}
+		s.dismiss()
+		s.unaided()
 	}, noSeals)
 }
 
@@ -160,6 +185,7 @@ func TestSalvageGivesTheKnowledgeToo(t *testing.T) {
 func TestTheDiskOfAForgottenNodeSettlesItsDoubt(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveOnlyOnAAndB()
+		s.a.Stop()
 		lost := images(s.a)
 		s.a.Destroy()
 		s.b.Wipe()

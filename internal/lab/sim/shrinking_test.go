@@ -203,6 +203,7 @@ func TestAnAnswerThatOutlivesItsEpochDoesNotCount(t *testing.T) {
 		s.Await("a answers", over)
 		s.Sleep(time.Second)
 		s.False(s.proven(s.b))
+		s.dismiss()
 		s.unaided()
 	})
 }

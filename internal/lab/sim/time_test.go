@@ -8,6 +8,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
@@ -247,9 +248,11 @@ func playDoubtUnderASlowClock(t *testing.T, late time.Duration) {
 		s.awaitRebuilt(s.c)
 		s.Sleep(5 * time.Second)
 		now := s.World.Now()
-		s.WithinDuration(now.Add(10*time.Minute), time.UnixMilli(s.Table().At(s.Series[0].Key).Doubts[0].Until), time.Minute)
+		s.True(s.Table().At(s.Series[0].Key).Halted())
 		s.Error(s.Query(s.c, query.Request{
 			Tenant: s.Series[0].Tenant, MinTime: now.Add(-5 * time.Minute).UnixMilli(), MaxTime: now.UnixMilli(),
 		}))
+		s.NoError(s.Accept(s.c, admin.AcceptRequest{All: true}))
+		s.WithinDuration(now.Add(10*time.Minute), time.UnixMilli(s.Table().At(s.Series[0].Key).Losses[0].MaxTime), time.Minute)
 	}, nodes(4), oneControl)
 }

@@ -191,7 +191,7 @@ func TestRule9ControlAndTwoMembersLostAreADoubt(t *testing.T) {
 					return s.proven(s.a) && s.proven(s.b)
 				})
 				s.refused(s.Hosts...)
-				s.False(s.Holes(s.c).Doubts[0].Halts)
+				s.Equal(controlFirst, s.Holes(s.c).Doubts[0].Halts, "only a record with one witness may have moved elsewhere")
 			}, noSeals)
 		})
 	}

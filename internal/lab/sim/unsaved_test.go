@@ -138,12 +138,12 @@ func (s *story) cutOffThenWiped(then func()) {
 	s.Sleep(5 * time.Second) // for whatever b inherits to be on its disk before a asks it
 	s.awaitProven(s.a)
 	s.awaitProven(s.b)
-	s.noHole()
 }
 
 func TestRule12AnUndecidedWriteIsInheritedWithItsRows(t *testing.T) {
 	play(t, func(s *story) {
 		s.cutOffThenWiped(func() { s.awaitProven(s.b) })
+		s.noHole()
 	}, noSeals)
 }
 
@@ -154,6 +154,9 @@ func TestRule12NothingIsInheritedFromAPeerThatDiesBeforeItsRowsCome(t *testing.T
 			s.b.AwaitServing()
 			s.Sleep(100 * time.Millisecond) // for a to answer the catch-up
 		})
+		s.Empty(s.Holes(s.a).Holes)
+		s.dismiss()
+		s.noHole()
 	}, noSeals)
 }
 

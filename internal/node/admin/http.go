@@ -37,6 +37,7 @@ func (a *Admin) Handler() http.Handler {
 	route("GET", "lineage/{part}", a.getLineage)
 	route("GET", "ok-to-stop", a.getOkToStop)
 	route("POST", "holes/accept", a.postAccept)
+	route("POST", "holes/dismiss", a.postDismiss)
 	route("POST", "drain", a.postDrain)
 	route("POST", "forget", a.postForget)
 	route("POST", "throttle", a.postThrottle)

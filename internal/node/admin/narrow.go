@@ -48,5 +48,13 @@ func doubtAdvice(d quorum.Doubt) []Step {
 		accept.Why = "Make sure that the machines which these nodes ran on before are off for good. " + accept.Why
 		return []Step{accept}
 	}
-	return []Step{{"If a disk that one of these nodes had before turns up, give the cluster its rows. That may settle the doubt", "stemma salvage DIR"}, accept}
+	steps := []Step{{"If a disk that one of these nodes had before turns up, give the cluster its rows. That may settle the doubt", "stemma salvage DIR"}, accept}
+	if d.Dismissible() {
+		dismiss := Step{
+			"If you know that no disk in use, and none that was salvaged, is a snapshot or another old copy, no row is missing. Say so, and answers are whole again",
+			"stemma holes dismiss " + doubtID(d),
+		}
+		return append([]Step{dismiss}, steps...)
+	}
+	return steps
 }

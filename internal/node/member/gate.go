@@ -58,8 +58,8 @@ func (v *View) Merged(rec *quorum.Record, peer quorum.NodeID, peerProven bool) {
 	defer v.mu.Unlock()
 	if current, err := v.table.Match(rec.Ref()); err == nil {
 		v.standing.Merged(current, peer, peerProven)
-		// With only forgotten members left to hear from, an Excuse has become due.
-		if v.standing.Settle(v.mine) || v.standing.AwaitsOnlyForgotten(current) {
+		// With only forgotten members left to hear from, an Excuse has become due, and so may a mark.
+		if v.standing.Settle(v.mine) || v.standing.AwaitsOnlyForgotten(current) || v.standing.Unsure(current) {
 			v.changed.Notify()
 		}
 	}
@@ -108,6 +108,8 @@ func (v *View) due() []control.Change {
 			kind = control.ClearMark
 		case seat != nil && v.standing.AwaitsOnlyForgotten(r):
 			kind = control.Excuse
+		case v.standing.Unsure(r):
+			kind = control.Unsure
 		}
 		if kind != 0 {
 			changes = append(changes, control.Change{Kind: kind, Shard: r.Ref()})

@@ -53,9 +53,12 @@ func (s *Session) testimony() *control.Testimony {
 		t := s.remembered
 		t.Node, t.Start, t.Cluster = s.Self.ID, 0, s.View.endpoint.Cluster()
 		t.Commits = 0 // the count on a disk is as old as the disk
+		seal := s.Store.Boot().Mirror
+		t.Sealed = seal != nil && seal.Rules <= t.TenantsVersion && slices.Equal(seal.Shards, t.Shards())
 		return &t
 	}
-	t := &control.Testimony{Identity: s.identity(), Disk: s.disk, Calendar: s.View.Clock.Calendar(), Records: s.View.Mine()}
+	t := &control.Testimony{Identity: s.identity(), Disk: s.disk, Home: s.Home, Calendar: s.View.Clock.Calendar()}
+	t.Records, t.Hints = s.View.recordsAndHints()
 	t.Commits = s.Store.Commits()
 	t.Open = s.View.History().Open
 	for _, r := range t.Records {
@@ -65,6 +68,20 @@ func (s *Session) testimony() *control.Testimony {
 		return n.ID != s.Self.ID && !n.Forgotten && !slices.ContainsFunc(t.Records, func(r *quorum.Record) bool { return r.Involves(n.ID) })
 	})
 	return t
+}
+
+// recordsAndHints returns the records and the hints that involve the node, as of one moment.
+func (v *View) recordsAndHints() (records []*quorum.Record, hints []quorum.Ref) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	for _, r := range v.mine {
+		if r.IsHint() {
+			hints = append(hints, r.Ref())
+		} else {
+			records = append(records, r)
+		}
+	}
+	return records, hints
 }
 
 // testify returns the testimony for a rebuild, and binds the node to it.
@@ -78,8 +95,20 @@ func (s *Session) testify() *control.Testimony {
 	t := s.testimony()
 	if t.Start > 0 {
 		t.Shelves, t.Seen = control.Shelves(v.MyShelves()), max(t.Seen, v.newestShelf())
+		t.Nodes = append(t.Nodes, v.spares()...)
 	}
 	return t
+}
+
+// spares returns the other nodes that no shard involves. A rebuild would not otherwise hear of them.
+func (v *View) spares() []quorum.Node {
+	holders := map[quorum.NodeID]bool{v.Self(): true}
+	for _, r := range v.Table() {
+		for _, id := range r.Holders() {
+			holders[id] = true
+		}
+	}
+	return slices.DeleteFunc(v.Nodes(), func(n quorum.Node) bool { return holders[n.ID] || n.Forgotten })
 }
 
 // testimonies returns a function to call once control has answered a heartbeat that
@@ -113,9 +142,10 @@ func (v *View) forgetful() bool {
 	})
 }
 
-// remember keeps the node's records on its disk.
+// remember keeps the node's records on its disk, and their names in its seal.
 func (s *Session) remember(ctx context.Context) {
 	v := s.View
+	var sealed []quorum.Ref
 	for v.changed.Until(ctx, s.rt, func() bool { return v.stored.Load() < v.revision.Load() }) == nil {
 		revision := v.revision.Load()
 		testimony := s.testimony()
@@ -125,6 +155,9 @@ func (s *Session) remember(ctx context.Context) {
 		}
 		if err == nil {
 			err = s.persevere(ctx, "store the shard records", func() error { return s.storeMemo(ctx, meta, testimony.Calendar.Notice) })
+		}
+		if shards := testimony.Shards(); err == nil && !slices.Equal(shards, sealed) {
+			sealed, err = shards, s.persevere(ctx, "update the seal", func() error { return s.Store.SealShards(shards) })
 		}
 		if err != nil {
 			return // the node is stopping

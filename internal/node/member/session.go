@@ -33,6 +33,8 @@ type SessionConfig struct {
 	Places *owner.Places
 	Log    *slog.Logger
 	Self   quorum.Node
+	// Home is that of control.Registration.
+	Home uint64
 	// Controls are the addresses of the control processes.
 	Controls []string
 	// Vitals has the evidence of health for a heartbeat, and takes the verdicts.
@@ -100,6 +102,7 @@ func (s *Session) Join(ctx context.Context) error {
 	req := &control.Registration{
 		Node: s.Self, Seen: s.remembered.Seen, Formed: s.remembered.Formed, Forgetful: s.remembered.Forgetful,
 		Disk: boot.Disk, NewDisk: s.disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
+		Home: s.Home, Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion,
 	}
 	if err := s.declare(ctx, req); err != nil {
 		return err

@@ -109,6 +109,9 @@ func (s *Session) rememberTenants(ctx context.Context) {
 				return // the node is stopping
 			}
 		}
+		if s.persevere(ctx, "update the seal", func() error { return s.Store.SealRules(rules.Version) }) != nil {
+			return
+		}
 		onDisk = rules.Version
 		s.reportTenants(onDisk)
 		s.rt.Wait(ctx, changed, sched.Forever)

@@ -110,6 +110,18 @@ func (w *Writer) SetProofs(proofs []quorum.Proof) error {
 	return w.update([][]byte{encodeSeal(w.seal)})
 }
 
+// SetShards replaces the list of stored records. If it fails, nothing may be acknowledged at their epochs.
+func (w *Writer) SetShards(shards []quorum.Ref) error {
+	w.seal.Shards = shards
+	return w.update([][]byte{encodeSeal(w.seal)})
+}
+
+// SetRules replaces the version of the tenants' rules.
+func (w *Writer) SetRules(version quorum.Epoch) error {
+	w.seal.Rules = version
+	return w.update([][]byte{encodeSeal(w.seal)})
+}
+
 // Rewrite atomically replaces the mirror with the current state. It is how
 // writes that the node has dropped leave the mirror.
 func (w *Writer) Rewrite() error { return w.rewrite(nil) }

@@ -15,7 +15,7 @@ var recoveryBugs = []bug{
 		{"node/member/session.go", "s.count, ", ""},
 	}},
 	{"one disk that is ahead rebuilds control", "TestOneDiskThatIsAheadPutsOnlyItsOwnShardsInDoubt", []edit{
-		{"control/ahead.go", "ahead[0].Start > 0", "true"},
+		{"control/ahead.go", "ahead[0].current()", "true"},
 	}},
 	{"one disk that is ahead is no doubt", "TestOneDiskThatIsAheadPutsOnlyItsOwnShardsInDoubt", []edit{
 		{"control/ahead.go", "d.doubtRecord(r, cause, t.Node)", "_ = cause"},
@@ -49,12 +49,12 @@ var recoveryBugs = []bug{
 		{"node/admin/salvage/settle.go", "k.Damaged || ", ""},
 	}},
 	{"salvage: any one disk settles a doubt", "TestThreeLostDisksNeedTwoSalvaged", []edit{
-		{"core/quorum/doubt.go", "return d, !severalSeats", "return d, severalSeats || true"},
+		{"core/quorum/doubt.go", "return d, !severalSeats(d.Lost)", "return d, true"},
 	}},
 	{"salvage: the members inherit nothing", "TestSalvageGivesTheKnowledgeToo", []edit{
 		{"node/admin/salvage/settle.go", "r.store.Inherit(ctx, req.Cells)", "ctx.Err()"},
 	}},
 	{"salvage: a disk ends a halt", "TestSalvageDoesNotEndAHalt", []edit{
-		{"core/quorum/doubt.go", "d.Until != Endless && ", ""},
+		{"core/quorum/doubt.go", "d.Until != Endless && slices", "slices"},
 	}},
 }

@@ -122,13 +122,18 @@ func (k *Knowledge) whyOpen(d quorum.Doubt) string {
 	names := func(match func(quorum.Disk) bool) bool {
 		return slices.ContainsFunc(d.Lost, func(lost quorum.LostDisk) bool { return match(lost.Disk) })
 	}
+	taken := slices.ContainsFunc(d.Lost, func(lost quorum.LostDisk) bool {
+		return lost.Unchecked && lost.Disk.ID == k.Disk.ID && lost.Disk.Start == k.Disk.Start
+	})
 	switch {
 	case d.Until == quorum.Endless:
 		return "old machines may still be saving writes, which no disk can rule out"
 	case d.Awaits(k.Disk):
 		return "the disk is damaged, so it may not know of every write"
-	case names(func(lost quorum.Disk) bool { return lost.ID != 0 && lost.ID == k.Disk.ID }):
+	case !taken && names(func(lost quorum.Disk) bool { return lost.ID != 0 && lost.ID == k.Disk.ID }):
 		return "the disk is an older copy of the one that was lost"
+	case d.Dismissible():
+		return "a node did not stop cleanly, so its disk cannot be told from an old copy; if no disk, salvaged or in use, is one, run `stemma holes dismiss --all`"
 	case names(func(lost quorum.Disk) bool { return lost.ID != 0 }):
 		return "it needs another of the disks that were lost"
 	}

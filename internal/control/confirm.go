@@ -1,0 +1,109 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// What a controller loads may come from an old copy of control's disks. The nodes show that by remembering something
+// newer, but only while the old record keeps its old epoch. So nothing that was loaded changes until it is confirmed (rule 15).
+
+var errRulesUnconfirmed = errors.New("control has just started, and has yet to hear from the members of half of the shards")
+
+// lacks reports whether a node remembers a record that is newer than the state's own for any of its keys.
+func (s *state) lacks(ref quorum.Ref) bool {
+	return slices.ContainsFunc(s.table.Overlapping(ref.Keys), func(r *quorum.Record) bool { return r.Epoch < ref.Epoch })
+}
+
+// outdatedBy reports whether a seal, which may be nil, has outlived something that the state lacks.
+// The node's disk has then gone back in time along with control.
+func (s *state) outdatedBy(seal *quorum.Seal) bool {
+	return seal != nil && (seal.Rules > s.TenantsVersion || slices.ContainsFunc(seal.Shards, s.lacks))
+}
+
+// confirms reports whether the nodes have ruled out that a record of s is an old one. The caller holds t.mu.
+func (t *term) confirms(s *state, r *quorum.Record) bool {
+	if r.Epoch > t.loaded || t.confirmed[r.Ref()] {
+		return true
+	}
+	if len(t.unheard(s, r)) > 0 && !t.vouchedFor(r) {
+		return false
+	}
+	t.confirmed[r.Ref()] = true
+	return true
+}
+
+// unheard returns the members that have yet to say in this term what they remember. The caller holds t.mu.
+func (t *term) unheard(s *state, r *quorum.Record) (ids []quorum.NodeID) {
+	for _, m := range r.Members {
+		if !s.nodes[m.Node].Node.Forgotten && !t.presence(m.Node).compared {
+			ids = append(ids, m.Node)
+		}
+	}
+	return ids
+}
+
+// vouchedFor reports whether two voters are proven in r. Whatever followed r took one of them. The caller holds t.mu.
+func (t *term) vouchedFor(r *quorum.Record) bool {
+	reports := func(id quorum.NodeID) (current, proven bool) {
+		report := t.presence(id).report(r.Keys)
+		current = report != nil && report.Shard == r.Ref()
+		return current, current && report.Proven
+	}
+	var witnesses int
+	for _, m := range r.Members {
+		_, counts := reports(m.Node)
+		if counts && !r.Counts(m.Node) { // whichever way a move ended, the third voter was its leaver or its joiner
+			counts, _ = reports(r.Move.Joining)
+		}
+		if counts {
+			witnesses++
+		}
+	}
+	return witnesses >= quorum.Replicas-1
+}
+
+// compare notes that a node remembers nothing that s lacks. The caller holds t.mu.
+func (t *term) compare(s *state, id quorum.NodeID) {
+	t.presence(id).compared = true
+	for _, r := range s.involving[id] {
+		t.confirms(s, r) // now, since the evidence goes when the node restarts
+	}
+}
+
+// confirmed reports whether a record may change.
+func (d *draft) confirmed(r *quorum.Record) bool { return d.term.confirms(&d.state, r) }
+
+// changeable returns the record that ref names, or nil if it has been replaced or may not change yet.
+func (d *draft) changeable(ref quorum.Ref) *quorum.Record {
+	if r := d.current(ref); r != nil && d.confirmed(r) {
+		return r
+	}
+	return nil
+}
+
+// checkConfirmed fails, for now, if any of the records may not change.
+func (d *draft) checkConfirmed(records ...*quorum.Record) error {
+	for _, r := range records {
+		if !d.confirmed(r) {
+			return fmt.Errorf("control has not heard from %s since it started, and cannot rule out that its own disks are old copies; "+
+				"start them, or `stemma forget` those that are gone for good", nameNodes(d.term.unheard(&d.state, r)))
+		}
+	}
+	return nil
+}
+
+// rulesConfirmed reports whether the tenants' rules may change. Two members of most shards have stored
+// each change that an operator was told of, so one of them has been heard once half the shards are confirmed.
+func (d *draft) rulesConfirmed() bool {
+	var confirmed int
+	for _, r := range d.table {
+		if d.confirmed(r) {
+			confirmed++
+		}
+	}
+	return 2*confirmed >= len(d.table)
+}

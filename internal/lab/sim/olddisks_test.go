@@ -1,0 +1,276 @@
+package sim_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+)
+
+// In these stories a node's disk, or control's, is an old copy that no count shows to be old.
+
+func (s *story) tryDismiss(req admin.DismissRequest) (result admin.Dismissed, err error) {
+	err = s.c.Do(func(ctx context.Context, n *node.Node) (err error) {
+		result, err = n.Admin.Dismiss(ctx, req)
+		return err
+	})
+	return result, err
+}
+
+// dismiss waits for the doubts of rule 14, and has an operator say that no disk was put back.
+func (s *story) dismiss() {
+	s.heal()
+	s.awaitAllProven()
+	s.Sleep(5 * time.Second) // for the other shards
+	result, err := s.tryDismiss(admin.DismissRequest{All: true})
+	s.NoError(err)
+	s.NotEmpty(result.Dismissed)
+	s.Empty(result.Open)
+}
+
+// cutPower takes the seals of all hosts, and stops them and control.
+func (s *story) cutPower() {
+	s.Control.Kill()
+	for _, h := range s.Hosts {
+		h.PowerCut()
+	}
+}
+
+// startInTurn starts hosts a few seconds apart, which is time enough for each to register if it may.
+func (s *story) startInTurn(hosts ...*sim.Host) {
+	for _, h := range hosts {
+		h.Start()
+		s.Sleep(3 * time.Second)
+	}
+}
+
+// restartUntil restarts a host until control has given out an epoch.
+func (s *story) restartUntil(h *sim.Host, epoch quorum.Epoch) {
+	for range epoch {
+		h.Kill()
+		h.AwaitServing()
+	}
+}
+
+func (s *story) newestEpoch() (epoch quorum.Epoch) {
+	for _, r := range s.Table() {
+		epoch = max(epoch, r.Epoch)
+	}
+	return epoch
+}
+
+func TestRule14AnOldDiskBesideALostOneIsADoubt(t *testing.T) {
+	for name, controlWentBack := range map[string]bool{"control was away": false, "control went back too": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.save(s.a)
+				s.c.Kill()
+				s.Sleep(time.Second)
+				backup, old := s.Control.Backup(), images(s.b)
+				if !controlWentBack {
+					s.Control.Kill()
+				}
+				s.save(s.a)
+				s.a.Wipe()
+				s.b.RollBack(old[s.b])
+				s.cutPower()
+				s.Control.Restore(backup)
+				s.awaitAllProven()
+				s.refused(s.Hosts...)
+			})
+		})
+	}
+}
+
+func TestRule14AnOperatorEndsTheDoubtOfAPowerCutThatKilledOneDisk(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveOnTwo()
+		s.cutPower()
+		s.a.Wipe()
+		s.heal()
+		s.Control.Start()
+		s.awaitAllProven()
+		s.refused(s.Hosts...)
+		doubt := s.Holes(s.c).Doubts[0]
+		s.Contains(doubt.Cause, "restarted without a seal, so that its disk may be an old copy, before "+string(s.a.ID)+" had recovered")
+		s.Equal("stemma holes dismiss "+doubt.ID, doubt.Next[0].Command)
+		s.dismiss()
+		s.unaided()
+	})
+}
+
+func TestTheDoubtOfTwoLostDisksIsNotDismissed(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveOnlyOnAAndB()
+		s.c.AwaitServing()
+		s.c.PowerCut()
+		lost := s.loseDisks(s.a, s.b)
+		s.Sleep(5 * time.Second)
+		result, err := s.tryDismiss(admin.DismissRequest{All: true})
+		s.NoError(err)
+		s.Empty(result.Dismissed)
+		_, err = s.tryDismiss(admin.DismissRequest{IDs: result.Open})
+		s.ErrorContains(err, "cannot be dismissed")
+		s.refused(s.Hosts...)
+
+		s.Zero(s.salvage(lost[s.a]).Settled, "what b saved with c is only on a disk that may be old")
+		s.dismiss()
+		s.unaided()
+	}, noSeals)
+}
+
+// saveBehindAStandIn saves a write on c and a stand-in for a, and stops everything. It returns control's data from before the stand-in.
+func (s *story) saveBehindAStandIn(meanwhile func()) (backup []control.Entry, standIn *sim.Host, newest quorum.Epoch) {
+	standIn = s.outsiders()[0]
+	s.save(s.a)
+	s.a.Kill()
+	s.Sleep(time.Second)
+	backup = s.Control.Backup()
+	meanwhile()
+	s.Await("a has a stand-in", func() bool { return s.proven(standIn) })
+	s.Sleep(5 * time.Second)
+	s.b.Kill()
+	s.save(standIn)
+	newest = s.newestEpoch()
+	s.c.Kill()
+	standIn.Kill()
+	return backup, standIn, newest
+}
+
+func TestRule15AnOldControlIsFoundOutAfterItsEpochHasCaughtUp(t *testing.T) {
+	play(t, func(s *story) {
+		backup, _, newest := s.saveBehindAStandIn(func() {})
+		s.Control.Restore(backup)
+		s.restartUntil(s.a, newest)
+		s.startInTurn(s.b)
+		s.refused(s.a)
+	}, nodes(4))
+}
+
+func TestRule15AnOldRecordGetsNoMarkUntilItsMembersAreHeard(t *testing.T) {
+	play(t, func(s *story) {
+		backup, _, newest := s.saveBehindAStandIn(func() {})
+		s.c.Wipe()
+		s.c.PowerCut()
+		s.Control.Restore(backup)
+		s.restartUntil(s.a, newest)
+		s.startInTurn(s.c, s.b)
+		s.refused(s.a)
+	}, nodes(4))
+}
+
+func TestRule15AForgetDoesNotHideThatARecordIsOld(t *testing.T) {
+	play(t, func(s *story) {
+		backup, _, newest := s.saveBehindAStandIn(func() {})
+		s.Control.Restore(backup)
+		s.restartUntil(s.a, newest)
+		s.c.Destroy()
+		s.Forget(s.c.ID)
+		s.startInTurn(s.b)
+		s.refused(s.a)
+		s.AddHost()
+	}, nodes(4))
+}
+
+func TestRule15ASealThatOutlivesTwoOldDisksIsVoid(t *testing.T) {
+	play(t, func(s *story) {
+		old := images(s.b)
+		backup, _, _ := s.saveBehindAStandIn(func() { old = images(s.b) })
+		s.b.RollBack(old[s.b])
+		s.Control.Restore(backup)
+		s.startInTurn(s.a, s.b)
+		s.refused(s.a, s.b)
+	}, nodes(4))
+}
+
+func TestRule15MembersThatHaveLeftAShardDoNotVouchForItAgain(t *testing.T) {
+	play(t, func(s *story) {
+		others := s.outsiders()
+		s.save(s.a)
+		s.c.Kill()
+		s.Sleep(time.Second)
+		backup := s.Control.Backup()
+		s.Await("c has a stand-in", func() bool { return !s.seated(s.c) })
+		s.moveOut(s.a)
+		s.moveOut(s.b)
+		s.Forget(s.c.ID) // so that the others let go of their copies
+		s.Await("both have released the shard", func() bool { return len(s.a.Node.View.Mine())+len(s.b.Node.View.Mine()) == 0 })
+		s.save(others[0])
+		s.Sleep(time.Second)
+		newest := s.newestEpoch()
+		s.cutPower()
+		s.Control.Restore(backup)
+		s.restartUntil(s.c, 2*newest)
+		s.startInTurn(s.a, s.b)
+		s.Sleep(5 * time.Second)
+		s.refused(s.a, s.b, s.c)
+		s.c.Destroy()
+	}, nodes(6))
+}
+
+func TestRule15AnOldDiskDoesNotEndARebuild(t *testing.T) {
+	play(t, func(s *story) {
+		standIn := s.outsiders()[0]
+		s.save(s.a)
+		old := images(s.b)
+		s.a.Isolate()
+		s.Await("a has a stand-in", func() bool { return s.proven(standIn) })
+		s.Sleep(5 * time.Second)
+		s.c.Isolate()
+		s.save(standIn)
+		standIn.Kill()
+		s.b.RollBack(old[s.b])
+		s.loseControl()
+		for _, m := range s.Control.Members {
+			s.link(s.a, m.Addr)
+		}
+		s.b.Start()
+		s.Sleep(time.Minute)
+		s.Contains(s.Status(s.a).Control.Absent, s.c.ID)
+		s.heal()
+		s.Sleep(time.Minute)
+		s.CheckVouchers()
+		s.False(slices.ContainsFunc(s.a.Node.View.Mine(), func(r *quorum.Record) bool { return len(r.Doubts) > 0 }))
+	}, nodes(4))
+}
+
+func TestRule15AnOldControlDoesNotBringBackADeletion(t *testing.T) {
+	for name, c := range map[string]struct{ diskToo, powerCut bool }{
+		"control alone":                  {},
+		"with a disk whose seal remains": {diskToo: true},
+		"with a disk, and no seals":      {diskToo: true, powerCut: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playTenants(t, func(s *story) {
+				s.NoError(s.DeleteTenant(hide))
+				s.a.Kill()
+				s.Sleep(time.Second)
+				backup, old := s.Control.Backup(), images(s.b)
+				s.NoError(s.DeleteTenant(undo))
+				s.b.Kill()
+				s.c.Kill()
+				if c.diskToo {
+					s.b.RollBack(old[s.b])
+				}
+				if c.powerCut {
+					s.cutPower()
+				}
+				s.Control.Restore(backup)
+				s.restartUntil(s.a, 5)
+				s.startInTurn(s.b)
+				s.False(s.proven(s.b))
+				s.startInTurn(s.c)
+				s.awaitAllProven()
+				for _, h := range s.Hosts {
+					s.Nil(h.Node.View.Tenant(sim.Doomed).Deletion)
+				}
+			}, patientControl)
+		})
+	}
+}

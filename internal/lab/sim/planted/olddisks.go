@@ -1,0 +1,35 @@
+package main
+
+// oldDiskBugs each let an old copy of a disk, a node's or control's, pass for a current one.
+var oldDiskBugs = []bug{
+	{"rule 14: an empty peer bears out a disk", "TestRule14AnOldDiskBesideALostOneIsADoubt", []edit{
+		{"core/quorum/standing.go", "return m.Forgetful && !m.Unchecked", "return false && !m.Unchecked"},
+	}},
+	{"rule 14: any doubt can be dismissed", "TestTheDoubtOfTwoLostDisksIsNotDismissed", []edit{
+		{"core/quorum/doubt.go", " && !severalSeats(lost)", " && len(lost) >= 0"},
+	}},
+	{"salvage: the count of a crashed node is final", "TestOnlyAnOperatorCanTellTheDiskOfACrashedNodeFromASnapshot", []edit{
+		{"core/quorum/doubt.go", " && lost.Disk.Stopped", ""},
+	}},
+	{"rule 15: only the fleet's epoch is compared", "TestRule15AnOldControlIsFoundOutAfterItsEpochHasCaughtUp", []edit{
+		{"control/confirm.go", "return r.Epoch < ref.Epoch", "return false"},
+	}},
+	{"rule 15: the rules' version is not compared", "TestRule15AnOldControlDoesNotBringBackADeletion", []edit{
+		{"control/register.go", "id.TenantsVersion > s.TenantsVersion || ", ""},
+	}},
+	{"rule 15: an unconfirmed record is marked", "TestRule15AnOldRecordGetsNoMarkUntilItsMembersAreHeard", []edit{
+		{"control/register.go", "d.checkConfirmed(records...)", "d.checkConfirmed()"},
+	}},
+	{"rule 15: a forget changes an unconfirmed record", "TestRule15AForgetDoesNotHideThatARecordIsOld", []edit{
+		{"control/changes.go", " && d.confirmed(r) {", " {"},
+	}},
+	{"rule 15: a seal counts with an old control", "TestRule15ASealThatOutlivesTwoOldDisksIsVoid", []edit{
+		{"control/register.go", " || s.outdatedBy(reg.Mirror)", ""},
+	}},
+	{"rule 15: a member need not remember its shard", "TestRule15MembersThatHaveLeftAShardDoNotVouchForItAgain", []edit{
+		{"control/doubts.go", "reg.Formed && !remembered", "false && !remembered"},
+	}},
+	{"rule 15: an unsealed disk ends a rebuild", "TestRule15AnOldDiskDoesNotEndARebuild", []edit{
+		{"control/rebuild.go", "return !t.current() })", "return false })"},
+	}},
+}

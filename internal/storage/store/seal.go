@@ -1,0 +1,15 @@
+package store
+
+import "github.com/corvane-telemetry/stemma/internal/core/quorum"
+
+// SealShards records in the mirror which records the node has stored.
+func (s *Store) SealShards(shards []quorum.Ref) error {
+	defer hold(s.mirroring)()
+	return s.mirror.SetShards(shards)
+}
+
+// SealRules records in the mirror which version of the tenants' rules the node has stored.
+func (s *Store) SealRules(version quorum.Epoch) error {
+	defer hold(s.mirroring)()
+	return s.mirror.SetRules(version)
+}

@@ -72,15 +72,12 @@ func (d *draft) keepUndone(rules *tenant.Rules) {
 	}
 }
 
-// finishForgetting strikes off the nodes that were forgotten during a rebuild, which changes no record while it lasts.
+// finishForgetting announces the nodes that were forgotten during a rebuild, which changes nothing else while it lasts.
 func (d *draft) finishForgetting() {
 	for _, id := range d.ids {
-		if !d.nodes[id].Node.Forgotten {
-			continue
-		}
-		d.editNode(id).Node.Epoch = d.nextEpoch()
-		for _, r := range d.involving[id] {
-			d.edit(r, func(r *quorum.Record) { strikeOff(r, id, quorum.Disk{}) })
+		if d.nodes[id].Node.Forgotten {
+			d.editNode(id).Node.Epoch = d.nextEpoch()
+			d.forgetKeeper(id)
 		}
 	}
 }

@@ -37,7 +37,7 @@ func (s *state) behind(id Identity, shards ...quorum.Ref) bool {
 
 // leftOut reports whether a start that the state has no entry for has run since before a rebuild which never heard of it.
 func (s *state) leftOut(id Identity) bool {
-	return id.Start > 0 && id.Generation != s.Generation && s.Founded > quorum.RebuildGap && id.Seen < s.Founded
+	return id.Start > 0 && id.Generation < s.Generation && s.Founded > quorum.RebuildGap && id.Seen < s.Founded
 }
 
 // admit checks that a call comes from a node's latest start.

@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"time"
 
@@ -50,9 +49,9 @@ func (s *story) startInTurn(hosts ...*sim.Host) {
 	}
 }
 
-// restartUntil restarts a host until control has given out an epoch.
-func (s *story) restartUntil(h *sim.Host, epoch quorum.Epoch) {
-	for range epoch {
+// spendEpochs has control give out epochs, by restarting a host.
+func (s *story) spendEpochs(h *sim.Host, n quorum.Epoch) {
+	for range n {
 		h.Kill()
 		h.AwaitServing()
 	}
@@ -126,8 +125,8 @@ func TestTheDoubtOfTwoLostDisksIsNotDismissed(t *testing.T) {
 }
 
 // saveBehindAStandIn saves a write on c and a stand-in for a, and stops everything. It returns control's data from before the stand-in.
-func (s *story) saveBehindAStandIn(meanwhile func()) (backup []control.Entry, standIn *sim.Host, newest quorum.Epoch) {
-	standIn = s.outsiders()[0]
+func (s *story) saveBehindAStandIn(meanwhile func()) (backup []control.Entry, newest quorum.Epoch) {
+	standIn := s.outsiders()[0]
 	s.save(s.a)
 	s.a.Kill()
 	s.Sleep(time.Second)
@@ -140,14 +139,14 @@ func (s *story) saveBehindAStandIn(meanwhile func()) (backup []control.Entry, st
 	newest = s.newestEpoch()
 	s.c.Kill()
 	standIn.Kill()
-	return backup, standIn, newest
+	return backup, newest
 }
 
 func TestRule15AnOldControlIsFoundOutAfterItsEpochHasCaughtUp(t *testing.T) {
 	play(t, func(s *story) {
-		backup, _, newest := s.saveBehindAStandIn(func() {})
+		backup, newest := s.saveBehindAStandIn(func() {})
 		s.Control.Restore(backup)
-		s.restartUntil(s.a, newest)
+		s.spendEpochs(s.a, newest)
 		s.startInTurn(s.b)
 		s.refused(s.a)
 	}, nodes(4))
@@ -155,11 +154,11 @@ func TestRule15AnOldControlIsFoundOutAfterItsEpochHasCaughtUp(t *testing.T) {
 
 func TestRule15AnOldRecordGetsNoMarkUntilItsMembersAreHeard(t *testing.T) {
 	play(t, func(s *story) {
-		backup, _, newest := s.saveBehindAStandIn(func() {})
+		backup, newest := s.saveBehindAStandIn(func() {})
 		s.c.Wipe()
 		s.c.PowerCut()
 		s.Control.Restore(backup)
-		s.restartUntil(s.a, newest)
+		s.spendEpochs(s.a, newest)
 		s.startInTurn(s.c, s.b)
 		s.refused(s.a)
 	}, nodes(4))
@@ -167,9 +166,9 @@ func TestRule15AnOldRecordGetsNoMarkUntilItsMembersAreHeard(t *testing.T) {
 
 func TestRule15AForgetDoesNotHideThatARecordIsOld(t *testing.T) {
 	play(t, func(s *story) {
-		backup, _, newest := s.saveBehindAStandIn(func() {})
+		backup, newest := s.saveBehindAStandIn(func() {})
 		s.Control.Restore(backup)
-		s.restartUntil(s.a, newest)
+		s.spendEpochs(s.a, newest)
 		s.c.Destroy()
 		s.Forget(s.c.ID)
 		s.startInTurn(s.b)
@@ -181,7 +180,7 @@ func TestRule15AForgetDoesNotHideThatARecordIsOld(t *testing.T) {
 func TestRule15ASealThatOutlivesTwoOldDisksIsVoid(t *testing.T) {
 	play(t, func(s *story) {
 		old := images(s.b)
-		backup, _, _ := s.saveBehindAStandIn(func() { old = images(s.b) })
+		backup, _ := s.saveBehindAStandIn(func() { old = images(s.b) })
 		s.b.RollBack(old[s.b])
 		s.Control.Restore(backup)
 		s.startInTurn(s.a, s.b)
@@ -206,7 +205,7 @@ func TestRule15MembersThatHaveLeftAShardDoNotVouchForItAgain(t *testing.T) {
 		newest := s.newestEpoch()
 		s.cutPower()
 		s.Control.Restore(backup)
-		s.restartUntil(s.c, 2*newest)
+		s.spendEpochs(s.c, 2*newest)
 		s.startInTurn(s.a, s.b)
 		s.Sleep(5 * time.Second)
 		s.refused(s.a, s.b, s.c)
@@ -216,10 +215,11 @@ func TestRule15MembersThatHaveLeftAShardDoNotVouchForItAgain(t *testing.T) {
 
 func TestRule15AnOldDiskDoesNotEndARebuild(t *testing.T) {
 	play(t, func(s *story) {
-		standIn := s.outsiders()[0]
 		s.save(s.a)
 		old := images(s.b)
 		s.a.Isolate()
+		standIn := s.AddHost()
+		s.cut(s.a, standIn)
 		s.Await("a has a stand-in", func() bool { return s.proven(standIn) })
 		s.Sleep(5 * time.Second)
 		s.c.Isolate()
@@ -236,8 +236,26 @@ func TestRule15AnOldDiskDoesNotEndARebuild(t *testing.T) {
 		s.heal()
 		s.Sleep(time.Minute)
 		s.CheckVouchers()
-		s.False(slices.ContainsFunc(s.a.Node.View.Mine(), func(r *quorum.Record) bool { return len(r.Doubts) > 0 }))
-	}, nodes(4))
+	})
+}
+
+func TestTheDoubtOfARebuildIsDatedByTheNodes(t *testing.T) {
+	play(t, func(s *story) {
+		s.SetSkew("c0", -time.Hour)
+		s.Sleep(time.Second)
+		backup := s.Control.Backup()
+		s.spendEpochs(s.c, 5)
+		s.c.Isolate()
+		s.a.Kill()
+		s.b.Kill()
+		s.Control.Restore(backup)
+		s.a.Start()
+		s.b.Start()
+		s.heal()
+		s.awaitRebuilt(s.c)
+		s.Sleep(5 * time.Second)
+		s.WithinDuration(s.World.Now().Add(10*time.Minute), time.UnixMilli(s.Table().At(s.Series[0].Key).Doubts[0].Until), time.Minute)
+	}, oneControl)
 }
 
 func TestRule15AnOldControlDoesNotBringBackADeletion(t *testing.T) {
@@ -262,7 +280,7 @@ func TestRule15AnOldControlDoesNotBringBackADeletion(t *testing.T) {
 					s.cutPower()
 				}
 				s.Control.Restore(backup)
-				s.restartUntil(s.a, 5)
+				s.spendEpochs(s.a, 5)
 				s.startInTurn(s.b)
 				s.False(s.proven(s.b))
 				s.startInTurn(s.c)

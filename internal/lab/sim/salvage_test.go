@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 )
 
@@ -209,6 +210,9 @@ func TestSalvageDoesNotEndAHalt(t *testing.T) {
 		}
 		s.awaitAllProven()
 		s.Equal([]string{"old machines may still be saving writes, which no disk can rule out"}, s.salvage(lost[s.a]).Open)
+		result, err := s.tryDismiss(admin.DismissRequest{All: true})
+		s.NoError(err)
+		s.Empty(result.Dismissed)
 		s.refused(s.Hosts...)
 	})
 }

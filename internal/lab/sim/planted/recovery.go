@@ -21,7 +21,7 @@ var recoveryBugs = []bug{
 		{"control/ahead.go", "d.doubtRecord(r, cause, t.Node)", "_ = cause"},
 	}},
 	{"a forget is lost if one disk was ahead", "TestAForgetCountsAlthoughControlKeepsItsRecords", []edit{
-		{"control/ahead.go", "\td.finishForgetting()", ""},
+		{"control/upkeep.go", "d.strikeOffForgotten()", ""},
 	}},
 	{"a doubt's id leaves out its incident", "TestTwoIncidentsHaveDifferentIDs", []edit{
 		{"node/admin/holes.go", "d.Incident, ", ""},
@@ -56,5 +56,6 @@ var recoveryBugs = []bug{
 	}},
 	{"salvage: a disk ends a halt", "TestSalvageDoesNotEndAHalt", []edit{
 		{"core/quorum/doubt.go", "d.Until != Endless && slices", "slices"},
+		{"core/quorum/doubt.go", "d.Until != Endless && len", "len"},
 	}},
 }

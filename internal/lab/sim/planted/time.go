@@ -42,7 +42,7 @@ var timeBugs = []bug{
 	{"time: a node overlooks its own suspension", "TestANodeWhoseClockJumpsIsUnsureUntilItHearsControl", []edit{
 		{"node/member/clock.go", "case c.rt.Now().UnixMilli()-carried >", "case false && carried >"},
 	}},
-	{"time: control's clock dates a doubt", "TestADoubtDoesNotEndByControlsSlowClock", []edit{
+	{"time: control's clock dates a doubt", "TestTheDoubtOfARebuildIsDatedByTheNodes", []edit{
 		{"control/time.go", "return undated", "return t.Runtime.Now().UnixMilli()"},
 	}},
 }

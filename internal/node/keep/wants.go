@@ -47,7 +47,7 @@ func (k *Keeper) Wants(context.Context) (wants []fetch.Want) {
 			s.wants = nil
 			s.askEveryone(k.rt.Uptime())
 		})
-		k.wake.Notify()
+		k.Recheck() // or the next look would find the gain, and tell them all again
 	}
 	return wants
 }

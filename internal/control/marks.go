@@ -57,6 +57,9 @@ func (d *draft) markRestores(req *MarkRequest) (records []*quorum.Record, err er
 			records = append(records, old)
 		}
 	}
+	if err := d.checkConfirmed(before...); err != nil {
+		return nil, err
+	}
 	for i, r := range after {
 		r.Epoch = d.nextEpoch()
 		d.replace(before[i], r)

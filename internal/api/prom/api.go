@@ -171,6 +171,8 @@ type call struct {
 type findings struct {
 	// windows has those of the selectors that need only some rows, by their first matchers.
 	windows map[*labels.Matcher]*scan.Windows
+	// uses says how each selector is looked at, by its first matcher.
+	uses map[*labels.Matcher]use
 	// apart has the first matchers of the selectors whose twins are not joined.
 	apart []*labels.Matcher
 	// computed has the series of the selectors that stand for pushed-down results.

@@ -48,8 +48,8 @@ func (it *iterator) arrive() chunkenc.ValueType {
 	}
 	if it.Extras[it.at] != it.encoded {
 		it.encoded = it.Extras[it.at]
-		if it.extra, it.err = rows.DecodeExtra(it.encoded); it.extra.CheckZeroThreshold() != nil {
-			it.err = fmt.Errorf("%s at %d ms: %w", it.labels, it.AtT(), rows.ErrNaNThreshold)
+		if it.extra, it.err = rows.DecodeForQuery(it.encoded); it.err != nil {
+			it.err = fmt.Errorf("%s at %d ms: %w", it.labels, it.AtT(), it.err)
 		}
 	}
 	switch {

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 )
 
@@ -50,26 +49,35 @@ func (c *call) replicaLabelOf(matchers []*labels.Matcher) string {
 	return c.replicaLabel
 }
 
-// joinTwins returns the series that the engine sees, of those that a request has read for a function.
-func (c *call) joinTwins(ctx context.Context, read []pairs.Series, label string, req query.Request, function string) ([]series, error) {
-	if slices.ContainsFunc(read, func(s pairs.Series) bool { return pairs.Has(s.Labels, label) }) {
-		turn, reading := c.shares.Turn(c.tenant), req.Windows.Reading(req.MinTime, req.MaxTime, function)
-		if err := turn.Begin(ctx); err != nil {
+// joinTwins returns the series that the engine sees, of those that a selector has read.
+func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*labels.Matcher) ([]series, error) {
+	label := c.replicaLabelOf(matchers)
+	if !slices.ContainsFunc(read, func(s pairs.Series) bool { return pairs.Has(s.Labels, label) }) {
+		all := make([]series, len(read))
+		for i, s := range read {
+			all[i] = series{labels: rows.DecodeLabels(s.Labels), samples: s.Samples}
+		}
+		return all, nil
+	}
+	turn := c.shares.Turn(c.tenant)
+	if err := turn.Begin(ctx); err != nil {
+		return nil, err
+	}
+	defer turn.End()
+	groups := pairs.Group(read, label)
+	clear(read)
+	all := make([]series, len(groups))
+	for i, twins := range groups {
+		if all[i] = (series{labels: rows.DecodeLabels(twins.Labels), samples: twins.Members[0].Samples}); len(twins.Members) == 1 {
+			continue
+		}
+		joined, err := twins.Join()
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		defer turn.End()
-		groups := pairs.Group(read, label)
-		clear(read)
-		for i, twins := range groups {
-			read[i] = pairs.Series{Labels: twins.Labels, Samples: twins.Join(reading)}
-			clear(twins.Members) // so that their memory can be freed
-			turn.Yield(ctx)
-		}
-		read = read[:len(groups)]
-	}
-	all := make([]series, len(read))
-	for i, s := range read {
-		all[i] = series{labels: rows.DecodeLabels(s.Labels), samples: s.Samples}
+		c.uses[matchers[0]].present(&all[i], joined)
+		clear(twins.Members) // so that their memory can be freed
+		turn.Yield(ctx)
 	}
 	return all, nil
 }

@@ -83,7 +83,7 @@ func TestPushdownOfTwinsAgreesWithTheEngine(t *testing.T) {
 				return exec(c, q)
 			}
 			want := run(func(c *call, q promql.Query) *promql.Result {
-				c.windows = findWindows(q.Statement().(*parser.EvalStmt))
+				c.study(q.Statement().(*parser.EvalStmt))
 				return q.Exec(context.Background())
 			})
 			got := run(func(c *call, q promql.Query) *promql.Result { return c.exec(context.Background(), q) })

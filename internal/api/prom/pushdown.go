@@ -33,11 +33,7 @@ type pushedQuery struct {
 // of their results as a selector whose series have a sample at every step.
 func (c *call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	stmt := q.Statement().(*parser.EvalStmt)
-	if step := stmt.Interval.Milliseconds(); step > 0 {
-		// Rows after the last step could sway the choice between twins, and the replicas do not read them.
-		stmt.End = stmt.End.Add(-time.Duration((engineMillis(stmt.End)-engineMillis(stmt.Start))%step) * time.Millisecond)
-	}
-	c.windows, c.apart = findWindows(stmt), findApart(stmt, c.replicaLabel)
+	c.study(stmt)
 	found := findPushdowns(stmt, &stmt.Expr)
 	if err := together(len(found), func(i int) error { return c.push(ctx, found[i]) }); err != nil {
 		return &promql.Result{Err: err}
@@ -64,6 +60,11 @@ func (c *call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	}
 	result.Warnings.Merge(notes)
 	return result
+}
+
+// study notes how a statement uses its selectors.
+func (c *call) study(stmt *parser.EvalStmt) {
+	c.windows, c.uses, c.apart = findWindows(stmt), findUses(stmt), findApart(stmt, c.replicaLabel)
 }
 
 // findPushdowns returns the largest subexpressions that can be pushed down. It stays

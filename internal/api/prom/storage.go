@@ -45,9 +45,8 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 		return set
 	}
 	req := q.request(q.minT, q.maxT)
-	var function string
 	if req.LeadIn = true; hints != nil {
-		req.MinTime, req.MaxTime, function = hints.Start, hints.End, hints.Func
+		req.MinTime, req.MaxTime = hints.Start, hints.End
 	}
 	if len(matchers) > 0 {
 		req.Windows = q.windows[matchers[0]]
@@ -68,9 +67,10 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 		if err != nil {
 			return err
 		}
-		if set.series, err = q.joinTwins(ctx, read, q.replicaLabelOf(matchers), req, function); err != nil {
+		if set.series, err = q.joinTwins(ctx, read, matchers); err != nil {
 			return err
 		}
+		set.paired = slices.ContainsFunc(set.series, func(s series) bool { return s.joined != nil })
 		slices.SortFunc(set.series, func(a, b series) int { return labels.Compare(a.labels, b.labels) })
 		return nil
 	}
@@ -113,6 +113,9 @@ type seriesSet struct {
 	series  []series
 	err     error
 	at      int
+	// paired says that some series are of twins, and lastJoined is the latest that a function has looked at.
+	paired     bool
+	lastJoined *pairs.Joined
 }
 
 func (s *seriesSet) Next() bool {
@@ -137,6 +140,8 @@ func (*seriesSet) Warnings() annotations.Annotations { return nil }
 type series struct {
 	labels  labels.Labels
 	samples *rows.Samples
+	// joined is set if it is of twins, and its samples only stand for them.
+	joined *pairs.Joined
 	// call is set when the engine takes the series.
 	call *call
 }

@@ -15,3 +15,12 @@ func (e Extra) CheckZeroThreshold() error {
 	}
 	return nil
 }
+
+// DecodeForQuery is DecodeExtra for PromQL. Earlier releases stored histograms that it cannot take.
+func DecodeForQuery(extra string) (Extra, error) {
+	e, err := DecodeExtra(extra)
+	if err != nil {
+		return e, err
+	}
+	return e, e.CheckZeroThreshold()
+}

@@ -68,7 +68,7 @@ func (ru *rollup) evaluate(ctx context.Context, req Request, l leg) (Gaps, error
 			}
 			ru.table.NoteConflicts(p.Rolled.Conflicts)
 		}
-		evaluator := ru.table.NewEvaluatorOf(l.first, l.first+l.plan.Steps)
+		evaluator := ru.table.NewEvaluatorOf(l.first, l.first+l.plan.Steps, ctx.Err)
 		for i := range p.Series {
 			if err := cmp.Or(evaluator.Add(p.Series[i].Labels, &p.Series[i].Samples), ru.chargeGrowth(), ctx.Err()); err != nil {
 				return err

@@ -1,110 +1,148 @@
 package pairs
 
 import (
-	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
-
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-// Twins' counters disagree where the agents' clocks do, where a scrape was slow, and where each agent counts
-// for itself. A switch between them must then look like neither a reset nor a leap.
+// Twins' counters disagree where the agents' clocks do, where a scrape was slow, and where each agent counts for
+// itself. So a window is taken from one twin if it can be. Otherwise each twin goes on where the one before it ended.
 
-// maxLag is how many of a twin's histograms may be passed over while it catches up with the other's.
-const maxLag = 3
+// point is a counter at one time.
+type point struct {
+	t int64
+	amount
+}
 
-// counter returns the rows of runs, each run's values shifted so that it goes on where the one before it ended.
-func (sp *span) counter(runs []run) (chosen rows.Samples) {
-	var shift, last float64 // last is the latest value as it is stored
-	for n, r := range runs {
-		s := sp.live[r.twin]
-		if end := chosen.Len() - 1; n > 0 && rows.IsHistogram(chosen.Extra(end)) {
-			r.from += lag(chosen.Extra(end), s, r)
-			shift = 0
-		} else if n > 0 {
-			last, shift = level(s, r.from, chosen.Times[end], last), shift+last
-			if shift -= last; math.IsNaN(shift) || math.IsInf(shift, 0) {
-				shift = 0
+// addCounter adds the points of the current window, for a function that takes a fall for a reset.
+// One that extrapolates measures from the first to the last, and carries that on to the window's edges.
+func (j *Joined) addCounter(extrapolates bool) {
+	choose := j.filled
+	if extrapolates {
+		choose = func(leader *twin) []run { return j.toEdges(j.filled(leader)) }
+	}
+	if tw := j.soleWitness(choose); tw != nil {
+		j.addRun(tw.whole())
+		return
+	}
+	j.levelled = j.levelled[:0]
+	var previous run
+	for _, r := range choose(nil) {
+		level, hint := r.at(r.from), histogram.UnknownCounterReset
+		if previous.twin != nil {
+			h := handover{out: previous.twin, in: r.twin, last: previous.to - 1, first: r.from}
+			h.slack = slackIntervals * j.intervalAt(r.time(r.from))
+			if h.catchUp(); h.first >= r.to {
+				continue
 			}
+			r.from = h.first
+			level, hint = h.level(j.levelled[len(j.levelled)-1].amount)
 		}
-		begin, part := chosen.Len(), slice(s, r.from, r.to)
-		chosen.AppendAll(&part)
-		for i, bits := range part.Values {
-			v := math.Float64frombits(bits)
-			if v < last || shift != 0 && rows.IsHistogram(part.Extra(i)) {
-				shift = 0 // after a true reset, a counter counts from zero
-			}
-			if last = v; shift != 0 {
-				chosen.Values[begin+i] = math.Float64bits(v + shift)
-			}
-		}
+		previous, j.levelled = r, r.appendLevelled(j.levelled, level, hint)
 	}
-	return chosen
+	if extrapolates {
+		j.thin()
+	}
+	for _, p := range j.levelled {
+		j.add(p.t, p.amount)
+	}
 }
 
-// level returns what a twin's counter stood at when the other's, at time t, stood at v. The twin takes over at row i.
-// If the twin's rows allow it, that is v itself.
-func level(s *rows.Samples, i int, t int64, v float64) float64 {
-	after := math.Float64frombits(s.Values[i])
-	j := max(firstAfter(s.Times, t)-1, 0)
-	if j == i {
-		// Nothing shows whether the twin was reset. One that was is nearer to zero than to v.
-		if after < v && after > v/2 {
-			return after
+// reaches reports whether rate carries a point all the way to an edge, given the mean step between the points.
+func reaches(toEdge, step int64) bool { return toEdge < step+step/10 }
+
+// toEdges adds rows of the other twins where runs fall short of an edge of the window, however near those rows are.
+func (j *Joined) toEdges(runs []run) []run {
+	for i := range j.twins {
+		tw := &j.twins[i]
+		if tw.from == tw.to {
+			continue
 		}
-		return v
-	}
-	before := math.Float64frombits(s.Values[j])
-	for k := j; k < i; k++ {
-		if math.Float64frombits(s.Values[k+1]) < math.Float64frombits(s.Values[k]) {
-			return v
+		first, last := runs[0].time(runs[0].from), runs[len(runs)-1].time(runs[len(runs)-1].to-1)
+		if interval := j.intervalAt(first); !reaches(first-j.after, interval) && reaches(tw.time(tw.from)-j.after, interval) {
+			runs = slices.Insert(runs, 0, run{tw, tw.from, tw.firstAfter(first - 1)})
+		}
+		if interval := j.intervalAt(last); !reaches(j.until-last, interval) && reaches(j.until-tw.time(tw.to-1), interval) {
+			runs = append(runs, run{tw, tw.firstAfter(last), tw.to})
 		}
 	}
-	if v <= after && (before <= v || s.Times[j] > t && before-v <= 2*(after-before)) {
-		return v
-	}
-	return before + (after-before)*float64(t-s.Times[j])/float64(s.Times[i]-s.Times[j])
+	return runs
 }
 
-// lag returns how many of a run's first histograms are behind the last chosen one, if the twin then catches up.
-func lag(last string, s *rows.Samples, r run) int {
-	ahead := decode(last)
-	var previous *histogram.FloatHistogram
-	if r.from > 0 {
-		previous = decode(s.Extra(r.from - 1))
+// thin drops points between the first and the last while the short steps at switches would make rate take
+// the series to end within the window. Only those beside a reset matter to it.
+func (j *Joined) thin() {
+	points := j.levelled
+	if len(points) < 3 {
+		return
 	}
-	for i := r.from; ahead != nil && i-r.from <= maxLag; i++ {
-		if i == r.to {
-			return i - r.from
-		}
-		h := decode(s.Extra(i))
-		if h == nil || previous != nil && h.DetectReset(previous) {
-			return 0
-		}
-		if !h.DetectReset(ahead) {
-			return i - r.from
-		}
-		previous = h
+	first, last := points[0].t, points[len(points)-1].t
+	stopsShort := func(toEdge, t int64) bool {
+		return !reaches(toEdge, (last-first)/int64(len(points)-1)) && reaches(toEdge, j.intervalAt(t))
 	}
-	return 0
+	for i := len(points) - 2; i > 0 && (stopsShort(first-j.after, first) || stopsShort(j.until-last, last)); i-- {
+		if !points[i].fellFrom(points[i-1].amount) && !points[i+1].fellFrom(points[i].amount) {
+			points = slices.Delete(points, i, i+1)
+		}
+	}
+	j.levelled = points
 }
 
-// decode returns a row's histogram, or nil if it has none that is a counter. Its sender's hint spoke of another neighbour.
-func decode(encoded string) *histogram.FloatHistogram {
-	extra, err := rows.DecodeExtra(encoded)
-	h := extra.FloatHistogram
-	if extra.Histogram != nil {
-		h = extra.Histogram.ToFloat(nil)
+// soleWitness returns the first twin that spans the window without a gap, or else the first to which the others add nothing.
+func (j *Joined) soleWitness(choose func(leader *twin) []run) *twin {
+	interval := int64(unknownInterval)
+	for i := range j.twins {
+		interval = min(interval, meanStep(j.twins[i].times()))
 	}
-	if err != nil || h == nil || h.CounterResetHint == histogram.GaugeType {
-		return nil
+	for i := range j.twins {
+		if tw := &j.twins[i]; j.spans(tw.times(), interval) {
+			return tw
+		}
 	}
-	h.CounterResetHint = histogram.UnknownCounterReset
-	return h
+	for i := range j.twins {
+		if tw := &j.twins[i]; tw.to-tw.from > 1 && len(choose(tw)) == 1 {
+			return tw
+		}
+	}
+	return nil
 }
 
-// TakesCounter reports whether a function of PromQL takes a fall for a reset.
-func TakesCounter(function string) bool {
-	return function == "rate" || function == "increase" || function == "irate" || function == "resets"
+func meanStep(times []int64) int64 {
+	if len(times) < 2 {
+		return unknownInterval
+	}
+	return (times[len(times)-1] - times[0]) / int64(len(times)-1)
+}
+
+// spans reports whether times lack no scrape, and reach both edges of the window.
+func (j *Joined) spans(times []int64, interval int64) bool {
+	if len(times) < 2 || !reaches(max(times[0]-j.after, j.until-times[len(times)-1]), meanStep(times)) {
+		return false
+	}
+	for ; len(times) > 1; times = times[1:] {
+		if overdue(times[1]-times[0], interval) {
+			return false
+		}
+	}
+	return true
+}
+
+// appendLevelled appends a run that is shifted to begin at a level, until its counter is reset. Without a hint it is not shifted.
+func (r run) appendLevelled(points []point, level amount, hint histogram.CounterResetHint) []point {
+	first, shifted := r.at(r.from), hint != histogram.UnknownCounterReset
+	for i := r.from; i < r.to; i++ {
+		v := r.at(i)
+		switch {
+		case !shifted:
+		case i == r.from:
+			v = level.hinted(hint)
+		case r.falls(i):
+			v, shifted = v.hinted(histogram.CounterReset), false
+		default:
+			v = level.plus(v.minus(first)).hinted(histogram.NotCounterReset)
+		}
+		points = append(points, point{r.time(i), v})
+	}
+	return points
 }

@@ -1,11 +1,12 @@
 // Package pairs makes one series of twins: series that two or more agents scraped from one
 // target, and that differ only in the label that names the agent.
 //
-// The twin whose agent's name sorts first leads, and the others fill its gaps. Each choice looks
-// only at the rows nearby, so it hardly depends on where a query begins. The package is pure.
+// The twin whose agent's name sorts first leads, and the others fill its gaps. Each window of a query is
+// joined from its own rows alone, so no step depends on where the query begins or ends. The package is pure.
 package pairs
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -33,16 +34,6 @@ func Split(encoded, label string) (agent, shared string) {
 type Series struct {
 	Labels string
 	*rows.Samples
-}
-
-// Reading says which rows were read, and what for.
-type Reading struct {
-	// MinTime and MaxTime are inclusive. That a twin has no rows beyond them is no gap.
-	MinTime, MaxTime int64
-	// If Step is set, only windows were read: the Width milliseconds up to Start, and up to each Step after it.
-	Start, Step, Width int64
-	// Counter says that the rows are for a function that takes a fall for a reset.
-	Counter bool
 }
 
 // Twins is the rows of one series from each agent, in the order of the agents' names.
@@ -94,55 +85,11 @@ func (t Twins) Settle() (conflicts rows.Conflicts) {
 	return conflicts
 }
 
-// Join returns settled twins as one series. It does not change their rows, and may return one of them.
-func (t Twins) Join(r Reading) *rows.Samples {
-	if len(t.Members) == 1 {
-		return t.Members[0].Samples
+// Times returns the earliest and the latest time of the twins' rows. Each must have some.
+func (t Twins) Times() (minT, maxT int64) {
+	minT, maxT = math.MaxInt64, math.MinInt64
+	for _, s := range t.Members {
+		minT, maxT = min(minT, s.Times[0]), max(maxT, s.Times[s.Len()-1])
 	}
-	rest, window := make([]rows.Samples, len(t.Members)), make([]*rows.Samples, len(t.Members))
-	for i, s := range t.Members {
-		rest[i], window[i] = *s.Samples, new(*s.Samples)
-	}
-	joined := new(rows.Samples)
-	if r.Step == 0 {
-		newSpan(window, r).appendTo(joined)
-		return joined
-	}
-	// The rows between windows were dropped, and must not be taken for gaps.
-	for {
-		first, ok := earliest(rest)
-		if !ok {
-			return joined
-		}
-		r.MaxTime = r.Start + (max(first, r.Start)-r.Start+r.Step-1)/r.Step*r.Step
-		r.MinTime = r.MaxTime - r.Width + 1
-		for i := range rest {
-			n := firstAfter(rest[i].Times, r.MaxTime)
-			*window[i], rest[i] = slice(&rest[i], 0, n), slice(&rest[i], n, rest[i].Len())
-		}
-		newSpan(window, r).appendTo(joined)
-	}
-}
-
-func earliest(all []rows.Samples) (t int64, found bool) {
-	for _, s := range all {
-		if s.Len() > 0 && (!found || s.Times[0] < t) {
-			t, found = s.Times[0], true
-		}
-	}
-	return t, found
-}
-
-func slice(s *rows.Samples, from, to int) rows.Samples {
-	part := rows.Samples{Times: s.Times[from:to], Values: s.Values[from:to]}
-	if len(s.Extras) > 0 {
-		part.Extras = s.Extras[from:to]
-	}
-	return part
-}
-
-// firstAfter returns the index of the first time after t.
-func firstAfter(times []int64, t int64) int {
-	i, _ := slices.BinarySearch(times, t+1)
-	return i
+	return minT, maxT
 }

@@ -16,14 +16,26 @@ const (
 	interval = 15_000
 	scrapes  = 100
 	stale    = -1
+	lookback = 300_000
 )
 
-func join(r Reading, twins ...*rows.Samples) *rows.Samples {
-	var t Twins
+func join(t require.TestingT, twins ...*rows.Samples) *Joined {
+	var all Twins
 	for _, s := range twins {
-		t.Members = append(t.Members, Series{Samples: s})
+		all.Members = append(all.Members, Series{Samples: s})
 	}
-	return t.Join(r)
+	joined, err := all.Join()
+	require.NoError(t, err)
+	return joined
+}
+
+// floats returns what a function sees of twins from time 0 on.
+func floats(j *Joined, function string, until int64) *rows.Samples {
+	s := new(rows.Samples)
+	for _, p := range j.Points(function, -1, until).Floats {
+		s.Append(p.T, math.Float64bits(p.F), "")
+	}
+	return s
 }
 
 // seconds returns samples from times in seconds, each followed by its value.
@@ -68,8 +80,13 @@ func TestAPairLooksLikeOneAgentThatNeverFails(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		outages := rapid.IntRange(0, 4).Draw(t, "outages")
 		lead := rapid.SampledFrom([]float64{0, 20_000, -20_000, 5e8, -5e8}).Draw(t, "lead")
-		joined := join(Reading{MaxTime: scrapes*interval + 5, Counter: true}, drawPair(t, outages, lead)...)
+		pair := join(t, drawPair(t, outages, lead)...)
+		joined := floats(pair, "rate", scrapes*interval+5)
 
+		for at := int64(interval + 5); at < scrapes*interval; at += 1000 {
+			_, found := pair.Latest(at-lookback, at)
+			require.True(t, found, at)
+		}
 		require.NotContains(t, joined.Values, value.StaleNaN)
 		require.InDelta(t, scrapes, joined.Len(), float64(outages)) // jitter may tip one row at each
 		for i := 1; i < joined.Len(); i++ {
@@ -84,22 +101,38 @@ func TestAPairLooksLikeOneAgentThatNeverFails(t *testing.T) {
 
 func TestAHealthyPairIsItsLeaderInAnyWindows(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		r := Reading{Start: 20 * interval, Step: rapid.Int64Range(8*interval, 20*interval).Draw(t, "step")}
-		r.Width = rapid.Int64Range(interval+10, 4*interval).Draw(t, "width")
-		twins := []*rows.Samples{{}, {}}
-		for agent, s := range drawPair(t, 0, 0) {
-			for end := r.Start; end < 90*interval; end += r.Step {
-				window := slice(s, firstAfter(s.Times, end-r.Width), firstAfter(s.Times, end))
-				twins[agent].AppendAll(&window)
-			}
+		step, width := rapid.Int64Range(1000, 20*interval).Draw(t, "step"), rapid.Int64Range(interval+10, 4*interval).Draw(t, "width")
+		twins := drawPair(t, 0, 0)
+		leader, pair := twins[0], join(t, twins...)
+		for end := int64(20 * interval); end < 90*interval; end += step {
+			want := slice(leader, firstAfter(leader.Times, end-width), firstAfter(leader.Times, end))
+			require.Equal(t, &want, pair.Rows(end-width, end))
+			latest, _ := pair.Latest(end-width, end)
+			require.Equal(t, want.Times[want.Len()-1], latest.Time)
 		}
-		require.Equal(t, twins[0], join(r, twins...))
 	})
+}
+
+func TestASeriesEndsOnlyWhenNoTwinHasIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		a, b *rows.Samples
+		// It is absent from one second up to, but not including, another.
+		from, to int64
+	}{
+		"when both say so":             {seconds(0, 1, 10, 1, 20, stale), seconds(3, 1, 13, 1, 23, stale), 23, 100},
+		"when the only one alive does": {seconds(0, 1, 10, 1), seconds(3, 1, 13, 1, 23, 1, 33, stale), 33, 100},
+		"until one scrapes it again":   {seconds(0, 1, 10, 1, 20, stale), seconds(3, 1, 13, 1, 23, stale, 53, 1), 23, 53},
+	} {
+		for at := range int64(100) {
+			_, found := join(t, c.a, c.b).Latest(-1, at*1000)
+			require.Equal(t, at < c.from || at >= c.to, found, "%s, at %d", name, at)
+		}
+	}
 }
 
 func TestJoin(t *testing.T) {
 	for name, c := range map[string]struct {
-		counter    bool
+		function   string
 		a, b, want *rows.Samples
 	}{
 		"the leader dies": {
@@ -108,28 +141,42 @@ func TestJoin(t *testing.T) {
 		"the leader starts late": {
 			a: seconds(20, 3, 30, 4), b: seconds(3, 1, 13, 2, 23, 3, 33, 4), want: seconds(3, 1, 13, 2, 20, 3, 30, 4),
 		},
-		"the series ends when both say so": {
-			a: seconds(0, 1, 10, 1, 20, stale), b: seconds(3, 1, 13, 1, 23, stale), want: seconds(0, 1, 10, 1, 23, stale),
-		},
-		"or when the only one alive does": {
-			a: seconds(0, 1, 10, 1), b: seconds(3, 1, 13, 1, 23, 1, 33, stale), want: seconds(0, 1, 10, 1, 23, 1, 33, stale),
-		},
 		"the interval grows": {
 			a: seconds(0, 1, 1, 1, 2, 1, 3, 1, 4, 1, 14, 1, 24, 1, 34, 1), b: seconds(0, 2, 1, 2, 2, 2, 3, 2, 4, 2, 14, 2, 24, 2, 34, 2),
 			want: seconds(0, 1, 1, 1, 2, 1, 3, 1, 4, 1, 14, 1, 24, 1, 34, 1),
 		},
+		"the time that a target was down is not its interval": {
+			a: seconds(0, 1, 5, stale), b: seconds(2, 1, 7, stale, 37, 2), want: seconds(0, 1, 37, 2),
+		},
+		"a counter is taken from the twin that saw it all": {
+			function: "rate",
+			a:        seconds(0, 100, 10, 110), b: seconds(3, 13, 13, 23, 23, 2, 33, 12), want: seconds(3, 13, 13, 23, 23, 2, 33, 12),
+		},
 		"a true reset at the switch stays": {
-			counter: true,
-			a:       seconds(0, 100, 10, 110), b: seconds(3, 103, 13, 113, 23, 2, 33, 12), want: seconds(0, 100, 10, 110, 23, 2, 33, 12),
+			function: "rate",
+			a:        seconds(0, 100, 10, 110), b: seconds(13, 113, 23, 2, 33, 12), want: seconds(0, 100, 10, 110, 23, 2, 33, 12),
 		},
 		"a counter of its own goes on from the other's, until it is reset": {
-			counter: true,
-			a:       seconds(0, 100, 10, 110), b: seconds(0, 10, 10, 20, 20, 30, 30, 5), want: seconds(0, 100, 10, 110, 20, 120, 30, 5),
+			function: "rate",
+			a:        seconds(0, 100, 10, 110, 20, 120), b: seconds(20, 30, 30, 40, 39, 5), want: seconds(0, 100, 10, 110, 20, 120, 30, 130, 39, 5),
+		},
+		"the outgoing twin measures a switch to one that has just begun": {
+			function: "rate",
+			a:        seconds(20, 1e6, 30, 1e6+10), b: seconds(0, 1000, 10, 1010, 20, 1020), want: seconds(0, 1000, 10, 1010, 20, 1020, 30, 1030),
+		},
+		"a leap that neither twin saw is not the increase": {
+			function: "rate",
+			a:        seconds(0, 100, 10, 110), b: seconds(20, 1e6, 30, 1e6+10), want: seconds(0, 100, 10, 110, 20, 120, 30, 130),
+		},
+		"but a likely step is": {
+			function: "rate",
+			a:        seconds(0, 100, 10, 110), b: seconds(20, 122, 30, 130), want: seconds(0, 100, 10, 110, 20, 122, 30, 130),
 		},
 		"a gauge is never shifted": {
 			a: seconds(0, 100, 10, 110), b: seconds(0, 10, 10, 20, 20, 30), want: seconds(0, 100, 10, 110, 20, 30),
 		},
 	} {
-		require.Equal(t, c.want, join(Reading{MaxTime: 39_000, Counter: c.counter}, c.a, c.b), name)
+		require.Equal(t, c.want, floats(join(t, c.a, c.b), c.function, 39_000), name)
 	}
+	require.Equal(t, seconds(60, 5), floats(join(t, seconds(60, 5), seconds(420, 5)), "", 599_999), "one row of each is one scrape")
 }

@@ -23,6 +23,9 @@ var functions = []string{
 // tasks do not queue for the lock of a query's only group.
 const ownGroups = 4
 
+// pausePoints is how many points of windows take about a millisecond. One series can have billions.
+const pausePoints = 1 << 17
+
 // Evaluator adds series to an Accumulator. Each task needs its own.
 type Evaluator struct {
 	// plan has the steps of the table's plan from first on.
@@ -30,6 +33,9 @@ type Evaluator struct {
 	first int
 	table *Accumulator
 	own   []Group
+	// pause is called after each pausePoints of visited, and its error ends the evaluation.
+	pause   func() error
+	visited int
 
 	// Scratch space for one series.
 	labels     []byte
@@ -38,12 +44,14 @@ type Evaluator struct {
 	resets     []int
 }
 
-// NewEvaluator returns an Evaluator. Its work is in the table only after Flush.
-func (acc *Accumulator) NewEvaluator() *Evaluator { return &Evaluator{plan: acc.plan, table: acc} }
+// NewEvaluator returns an Evaluator. Its work is in the table only after Flush. During long work it calls pause, whose error ends that.
+func (acc *Accumulator) NewEvaluator(pause func() error) *Evaluator {
+	return &Evaluator{plan: acc.plan, table: acc, pause: pause}
+}
 
 // NewEvaluatorOf is NewEvaluator for the steps from one up to, but not including, another.
-func (acc *Accumulator) NewEvaluatorOf(from, to int) *Evaluator {
-	return &Evaluator{plan: acc.plan.Slice(from, to), first: from, table: acc}
+func (acc *Accumulator) NewEvaluatorOf(from, to int, pause func() error) *Evaluator {
+	return &Evaluator{plan: acc.plan.Slice(from, to), first: from, table: acc, pause: pause}
 }
 
 // Add evaluates a series, given all its rows within the plan's times, normalized. It changes them.
@@ -66,24 +74,60 @@ func (e *Evaluator) Add(labels string, s *rows.Samples) (err error) {
 	if s.Len() == 0 {
 		return nil
 	}
-	from, to := e.plan.StepsBefore(s.Times[0]), e.plan.StepsBefore(s.Times[s.Len()-1]+e.plan.Window)
-	e.aggregates = slices.Grow(e.aggregates[:0], to-from)[:to-from]
-	clear(e.aggregates)
+	from := e.begin(s.Times[0], s.Times[s.Len()-1])
 	switch w := (window{times: s.Times, plan: e.plan, end: e.plan.at(from - 1)}); e.plan.Func {
 	case "":
 		e.latest(w, s.Values)
 	case "rate", "increase", "delta":
 		e.extrapolate(w, s.Values)
 	default:
-		e.callUpstream(w, s.Values)
+		err = e.callOnRows(w, s.Values)
 	}
-	if slices.ContainsFunc(e.aggregates, func(c Aggregate) bool { return c.Count > 0 }) {
-		e.collect(e.first + from)
+	e.collect(e.first + from)
+	return err
+}
+
+// AddTwins is Add for twins of floats.
+func (e *Evaluator) AddTwins(twins pairs.Twins) (err error) {
+	if len(twins.Members) == 1 {
+		return e.Add(twins.Labels, twins.Members[0].Samples)
 	}
-	return nil
+	e.table.NoteConflicts(twins.Settle())
+	joined, err := twins.Join()
+	if err != nil {
+		return err
+	}
+	if e.labels, err = e.plan.appendGroup(e.labels[:0], twins.Labels); err != nil {
+		return err
+	}
+	first, last := twins.Times()
+	from := e.begin(first, last)
+	if e.plan.Func != "" {
+		err = e.callUpstream(e.plan.at(from), func(end int64) []promql.FPoint { return joined.Points(e.plan.Func, end-e.plan.Window, end).Floats })
+	} else {
+		for i := range e.aggregates {
+			end := e.plan.at(from + i)
+			if row, ok := joined.Latest(end-e.plan.Window, end); ok {
+				e.aggregates[i] = Aggregate{Value: math.Float64frombits(row.Value), Count: 1}
+			}
+		}
+	}
+	e.collect(e.first + from)
+	return err
+}
+
+// begin makes room for the steps that see any of a series' times, and returns the first.
+func (e *Evaluator) begin(minT, maxT int64) (from int) {
+	from, to := e.plan.StepsBefore(minT), e.plan.StepsBefore(maxT+e.plan.Window)
+	e.aggregates = slices.Grow(e.aggregates[:0], to-from)[:to-from]
+	clear(e.aggregates)
+	return from
 }
 
 func (e *Evaluator) collect(from int) {
+	if !slices.ContainsFunc(e.aggregates, func(c Aggregate) bool { return c.Count > 0 }) {
+		return
+	}
 	i := slices.IndexFunc(e.own, func(g Group) bool { return g.Labels == string(e.labels) })
 	if i < 0 && len(e.own) < ownGroups && e.plan.Op != None {
 		i, e.own = len(e.own), append(e.own, Group{Labels: string(e.labels)})
@@ -151,23 +195,37 @@ func (e *Evaluator) latest(w window, values []uint64) {
 	}
 }
 
-// callUpstream gives each window to the engine's own implementation of the function.
-func (e *Evaluator) callUpstream(w window, values []uint64) {
+func (e *Evaluator) callOnRows(w window, values []uint64) error {
 	e.points = e.points[:0]
 	for i, t := range w.times {
 		e.points = append(e.points, promql.FPoint{T: t, F: math.Float64frombits(values[i])})
 	}
+	return e.callUpstream(w.end+e.plan.Step, func(int64) []promql.FPoint {
+		w.advance()
+		return e.points[w.low:w.high]
+	})
+}
+
+// callUpstream gives each window, from the one with this end on, to the engine's own implementation of the function.
+func (e *Evaluator) callUpstream(end int64, window func(end int64) []promql.FPoint) error {
 	call, input, helper := promql.FunctionCalls[e.plan.Func], make(promql.Matrix, 1), &promql.EvalNodeHelper{}
 	args := parser.Expressions{&parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: time.Duration(e.plan.Window) * time.Millisecond}}
 	for i := range e.aggregates {
-		if w.advance(); w.low == w.high {
+		helper.Ts = end + int64(i)*e.plan.Step
+		if input[0].Floats = window(helper.Ts); len(input[0].Floats) == 0 {
 			continue
 		}
-		input[0].Floats, helper.Ts = e.points[w.low:w.high], w.end
 		out, _ := call(nil, input, args, helper)
 		if len(out) > 0 {
 			e.aggregates[i] = Aggregate{Value: out[0].F, Count: 1}
 		}
 		helper.Out = out[:0]
+		if e.visited += len(input[0].Floats); e.visited >= pausePoints {
+			e.visited = 0
+			if err := e.pause(); err != nil {
+				return err
+			}
+		}
 	}
+	return nil
 }

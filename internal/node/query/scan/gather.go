@@ -65,7 +65,10 @@ func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 	_ = g.turn.Begin(ctx) // if ctx has ended, so does the loop
 	defer g.turn.End()
 	if sc.table != nil {
-		g.evaluator = sc.table.NewEvaluator()
+		g.evaluator = sc.table.NewEvaluator(func() error {
+			g.turn.Yield(ctx)
+			return ctx.Err()
+		})
 		defer g.evaluator.Flush()
 	}
 	cursors := make([]*cursor, len(sc.sources))
@@ -77,7 +80,7 @@ func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 	}
 	ended := func(c *cursor) bool { return len(c.hits) == 0 && !g.advance(ctx, c) }
 	cursors = slices.DeleteFunc(cursors, ended)
-	for n := 0; len(cursors) > 0 && (n%64 > 0 || !sc.abandoned(ctx)); n++ {
+	for n := 0; len(cursors) > 0 && (n%yieldKeys > 0 || !sc.abandoned(ctx)); n++ {
 		key := cursors[0].hits[0].key
 		for _, c := range cursors[1:] {
 			if c.hits[0].key.Less(key) {

@@ -61,20 +61,22 @@ func (r *Scanner) EvaluateTwins(ctx context.Context, sel *Selection, all []Serie
 		series[i] = pairs.Series{Labels: s.Labels, Samples: &s.Samples}
 	}
 	chunks := slices.Collect(slices.Chunk(pairs.Group(series, sel.Plan.ReplicaLabel), twinsPerTask))
-	reading := sel.Windows.Reading(sel.MinTime, sel.MaxTime, sel.Plan.Func)
 	evaluate := func(chunk []pairs.Twins) error {
-		turn, evaluator := r.cfg.Shares.Turn(sel.Tenant), table.NewEvaluator()
+		turn := r.cfg.Shares.Turn(sel.Tenant)
+		pause := func() error {
+			turn.Yield(ctx)
+			return ctx.Err()
+		}
+		evaluator := table.NewEvaluator(pause)
 		if err := turn.Begin(ctx); err != nil {
 			return err
 		}
 		defer turn.End()
 		defer evaluator.Flush()
 		for _, twins := range chunk {
-			table.NoteConflicts(twins.Settle())
-			if err := cmp.Or(evaluator.Add(twins.Labels, twins.Join(reading)), ctx.Err()); err != nil {
+			if err := cmp.Or(evaluator.AddTwins(twins), pause()); err != nil {
 				return err
 			}
-			turn.Yield(ctx)
 		}
 		return nil
 	}
@@ -91,13 +93,4 @@ func (r *Scanner) EvaluateTwins(ctx context.Context, sel *Selection, all []Serie
 		return true
 	})
 	return failure.Err()
-}
-
-// Reading describes the rows that were read within some times and the windows, which may be nil, for a function.
-func (w *Windows) Reading(minT, maxT int64, function string) pairs.Reading {
-	r := pairs.Reading{MinTime: minT, MaxTime: maxT, Counter: pairs.TakesCounter(function)}
-	if w.sparse() {
-		r.Start, r.Step, r.Width = w.Start, w.Step, w.Width
-	}
-	return r
 }

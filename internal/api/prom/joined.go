@@ -1,0 +1,163 @@
+package prom
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
+)
+
+// Twins are joined afresh for each step, while the engine takes one series for all steps. So an instant selector gets a
+// series that was made for its steps, and a function of a range is handed each window in place of what the engine has cut.
+
+// use is how the engine looks at a selector: at the width milliseconds up to first, and up to each step after it until last.
+type use struct {
+	first, last, step, width int64
+	// ranged says that it takes all rows there, and byFunction that a function does.
+	ranged, byFunction bool
+}
+
+// findUses returns the use of each selector, by its first matcher.
+func findUses(stmt *parser.EvalStmt) map[*labels.Matcher]use {
+	found := map[*labels.Matcher]use{}
+	parser.Inspect(stmt.Expr, func(node parser.Node, path []parser.Node) error {
+		selector, ok := node.(*parser.VectorSelector)
+		if !ok {
+			return nil
+		}
+		u := use{first: engineMillis(stmt.Start), last: engineMillis(stmt.End), step: max(stmt.Interval.Milliseconds(), 1), width: stmt.LookbackDelta.Milliseconds()}
+		for _, outer := range path {
+			switch outer := outer.(type) {
+			case *parser.SubqueryExpr:
+				u.move(outer.Timestamp, outer.OriginalOffset)
+				// Its steps are the multiples of its interval.
+				u.step = cmp.Or(outer.Step, defaultSubqueryStep).Milliseconds()
+				after := u.first - outer.Range.Milliseconds()
+				u.first = after - (after%u.step+u.step)%u.step + u.step
+			case *parser.MatrixSelector:
+				u.ranged, u.width = true, outer.Range.Milliseconds()
+			case *parser.Call:
+				u.byFunction = true
+			}
+		}
+		u.move(selector.Timestamp, selector.OriginalOffset)
+		found[selector.LabelMatchers[0]] = u
+		return nil
+	})
+	return found
+}
+
+// move applies the modifiers @ and offset.
+func (u *use) move(at *int64, offset time.Duration) {
+	if at != nil {
+		u.first, u.last = *at, *at
+	}
+	u.first, u.last = u.first-offset.Milliseconds(), u.last-offset.Milliseconds()
+}
+
+// present makes a series of joined twins.
+func (u use) present(s *series, joined *pairs.Joined) {
+	switch {
+	case !u.ranged:
+		s.joined, s.samples = joined, u.latest(joined)
+	case u.byFunction:
+		times := joined.Times() // only so that the function is called
+		s.joined, s.samples = joined, &rows.Samples{Times: times, Values: make([]uint64, len(times))}
+	default:
+		s.samples = joined.Rows(u.last-u.width, u.last)
+	}
+}
+
+// latest returns rows in which the engine finds at each step what the twins have there.
+func (u use) latest(joined *pairs.Joined) *rows.Samples {
+	samples := new(rows.Samples)
+	var shown pairs.Row
+	showing := false
+	for t := u.first; t <= u.last; t += u.step {
+		row, found := joined.Latest(t-u.width, t)
+		switch {
+		case found && (!showing || row != shown):
+			at := row.Time
+			if t > u.first {
+				at = max(at, t-u.step+1) // the step before must not see it
+			}
+			samples.Append(at, row.Value, row.Extra)
+		case !found && showing:
+			samples.Append(t, value.StaleNaN, "")
+		}
+		shown, showing = row, found
+	}
+	return samples
+}
+
+// The engine has no other way to give a function its own input than this table, which is read by all queries.
+var _ = wrapFunctions()
+
+func wrapFunctions() struct{} {
+	for name, call := range promql.FunctionCalls {
+		if arg := slices.Index(parser.Functions[name].ArgTypes, parser.ValueTypeMatrix); arg >= 0 && call != nil {
+			promql.FunctionCalls[name] = withJoinedWindows(name, arg, call)
+		}
+	}
+	promql.FunctionCalls["timestamp"] = withStoredTimes(promql.FunctionCalls["timestamp"])
+	return struct{}{}
+}
+
+// withJoinedWindows wraps a function, one of whose arguments is a range.
+func withJoinedWindows(name string, arg int, call promql.FunctionCall) promql.FunctionCall {
+	return func(vectors []promql.Vector, window promql.Matrix, args parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		if ranged, ok := args[arg].(*parser.MatrixSelector); ok && len(window) == 1 {
+			if s, end := findJoined(ranged.VectorSelector, window[0].Metric, helper.Ts); s != nil {
+				points := s.joined.Points(name, end-ranged.Range.Milliseconds(), end)
+				points.Metric = window[0].Metric
+				window = promql.Matrix{points}
+			}
+		}
+		return call(vectors, window, args, helper)
+	}
+}
+
+// withStoredTimes wraps timestamp, since use.latest may have moved a row.
+func withStoredTimes(call promql.FunctionCall) promql.FunctionCall {
+	return func(vectors []promql.Vector, window promql.Matrix, args parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		for i, sample := range vectors[0] {
+			if s, end := findJoined(args[0], sample.Metric, helper.Ts); s != nil {
+				row, _ := s.joined.Latest(end-s.call.uses[args[0].(*parser.VectorSelector).LabelMatchers[0]].width, end)
+				vectors[0][i].T = row.Time
+			}
+		}
+		return call(vectors, window, args, helper)
+	}
+}
+
+// findJoined returns a selector's series if it is of twins, and the time at which the selector looks in a step.
+func findJoined(expr parser.Expr, metric labels.Labels, step int64) (_ *series, at int64) {
+	selector, ok := expr.(*parser.VectorSelector)
+	if !ok {
+		return nil, 0
+	}
+	set, ok := selector.UnexpandedSeriesSet.(*seriesSet)
+	if !ok || !set.paired {
+		return nil, 0
+	}
+	i, found := slices.BinarySearchFunc(set.series, metric, func(s series, metric labels.Labels) int { return labels.Compare(s.labels, metric) })
+	if !found || set.series[i].joined == nil {
+		return nil, 0
+	}
+	s := &set.series[i]
+	if set.lastJoined != nil && set.lastJoined != s.joined {
+		set.lastJoined.Forget()
+	}
+	if set.lastJoined = s.joined; selector.Timestamp != nil {
+		return s, *selector.Timestamp - selector.OriginalOffset.Milliseconds()
+	}
+	return s, step - selector.Offset.Milliseconds()
+}

@@ -1,0 +1,126 @@
+package pairs
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/value"
+)
+
+const (
+	// unknownInterval is the scrape interval of a window in which no twin has two rows. No row is overdue by it.
+	unknownInterval = math.MaxInt64 / 8
+	// nearbySteps is how many steps between rows decide the interval at one place.
+	nearbySteps = 5
+)
+
+// run is the live rows of one twin, from one index up to, but not including, another.
+type run struct {
+	*twin
+	from, to int
+}
+
+func (tw *twin) whole() run { return run{tw, tw.from, tw.to} }
+
+// runs returns the leader's rows in the current window, with their gaps filled by the others'.
+func (j *Joined) runs() []run { return j.filled(nil) }
+
+// filled is runs with another leader, unless that is nil.
+func (j *Joined) filled(leader *twin) (runs []run) {
+	if leader != nil {
+		runs = []run{leader.whole()}
+	}
+	shortest := j.shortestStep()
+	for i := range j.twins {
+		switch spare := &j.twins[i]; {
+		case spare == leader || spare.from == spare.to:
+		case len(runs) == 0:
+			runs = []run{spare.whole()}
+		default:
+			runs = j.fill(runs, spare, shortest)
+		}
+	}
+	return runs
+}
+
+// fill returns runs with their gaps filled by a further twin. Its rows keep half an interval away from
+// those that were there, so a gap gets as many rows as it lacks. No interval is below shortest.
+func (j *Joined) fill(runs []run, spare *twin, shortest int64) (filled []run) {
+	add := func(r run) {
+		if r.from < r.to {
+			filled = append(filled, r)
+		}
+	}
+	last := runs[0].time(runs[0].from)
+	if interval := j.intervalAt(last); goesBeyond(last-spare.time(spare.from), last-j.after, interval) {
+		add(run{spare, spare.from, spare.firstAfter(last - interval/2 - 1)})
+	}
+	for _, r := range runs {
+		for i := r.from; i < r.to; i++ {
+			t := r.time(i)
+			if overdue(t-last, shortest) {
+				interval := j.intervalAt(t)
+				gap := run{spare, spare.firstAfter(last + interval/2), spare.firstAfter(t - max(interval/2, 1))}
+				if overdue(t-last, interval) && gap.from < gap.to {
+					add(run{r.twin, r.from, i})
+					add(gap)
+					r.from = i
+				}
+			}
+			last = t
+		}
+		add(r)
+	}
+	if interval := j.intervalAt(last); goesBeyond(spare.time(spare.to-1)-last, j.until-last, interval) {
+		add(run{spare, spare.firstAfter(last + interval/2), spare.to})
+	}
+	return filled
+}
+
+// overdue reports whether so long a time without a row means that a scrape is missing.
+func overdue(silence, interval int64) bool { return silence > interval+interval/2 }
+
+// goesBeyond reports whether a spare twin has scrapes beyond the first or last chosen row. It takes the distances from
+// that row to the twin's furthest, and to the edge of the window. A tenth of an interval is allowed for jitter.
+func goesBeyond(toSpare, toEdge, interval int64) bool {
+	return toSpare >= interval-interval/10 && toEdge > interval+interval/10
+}
+
+// shortestStep returns the least time between two rows of one twin in the current window.
+func (j *Joined) shortestStep() int64 {
+	shortest := int64(unknownInterval)
+	for i := range j.twins {
+		for times := j.twins[i].scrapes.Times; len(times) > 1; times = times[1:] {
+			shortest = min(shortest, times[1]-times[0])
+		}
+	}
+	return shortest
+}
+
+// intervalAt estimates the scrape interval near a time in the current window.
+func (j *Joined) intervalAt(t int64) int64 {
+	interval := int64(unknownInterval)
+	for i := range j.twins {
+		interval = min(interval, j.twins[i].usualStep(t))
+	}
+	return interval
+}
+
+// usualStep returns the median step between the rows around a time. A stale marker is a scrape
+// too, but the failed ones after it leave no row, so the step from it tells nothing.
+func (tw *twin) usualStep(t int64) int64 {
+	s := &tw.scrapes
+	n := min(nearbySteps, s.Len()-1)
+	from := min(max(firstAfter(s.Times, t-1)-nearbySteps/2-1, 0), s.Len()-1-n)
+	steps := make([]int64, 0, nearbySteps)
+	for i := from; i < from+n; i++ {
+		if s.Values[i] != value.StaleNaN {
+			steps = append(steps, s.Times[i+1]-s.Times[i])
+		}
+	}
+	if len(steps) == 0 {
+		return unknownInterval
+	}
+	slices.Sort(steps)
+	return steps[(len(steps)-1)/2]
+}

@@ -1,0 +1,30 @@
+package pushdown
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
+)
+
+func TestALongEvaluationEndsWithItsCaller(t *testing.T) {
+	const count = 10_000
+	var samples rows.Samples
+	for i := range int64(count) {
+		samples.Append(i, 0, "")
+	}
+	table := NewAccumulator(&Plan{Start: count, Step: 1, Steps: count, Window: 2 * count, Func: "stddev_over_time"})
+	evaluator := table.NewEvaluator(func() error { return context.Canceled })
+	require.ErrorIs(t, evaluator.Add(rowstest.Labels("x"), &samples), context.Canceled)
+	require.Less(t, table.Groups()[0].computed(), count/100)
+}
+
+func (g *Group) computed() (steps int) {
+	for _, a := range g.Aggregates {
+		steps += int(a.Count)
+	}
+	return steps
+}

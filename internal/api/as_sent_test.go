@@ -72,6 +72,17 @@ func TestServicesWithOneJobAreDifferentSeries(t *testing.T) {
 	require.Len(t, slices.Compact(f.labelValues("queued", "otel_resource")), 3)
 }
 
+func TestAnAttributeNeverPassesForItsSource(t *testing.T) {
+	all, f := pmetric.NewMetrics(), newFront(api.Config{})
+	addGauge(newScope(all, "service.name", "shop", "service.instance.id", "db1"), "calls")
+	addGauge(newScope(all, "service.name", "shop"), "calls", "instance", "db1")
+	addGauge(newScope(all, "service.name", "shop", "instance", "blue"), "calls")
+	f.postOTLP(t, all)
+	require.Equal(t, []string{"db1", "", ""}, f.labelValues("calls", "instance"))
+	require.Equal(t, []string{"", "db1", ""}, f.labelValues("calls", "exported_instance"))
+	require.Equal(t, []string{""}, f.labelValues("target_info", "instance"))
+}
+
 func TestListsThatJSONCannotHoldAreDifferentSeries(t *testing.T) {
 	all, f := pmetric.NewMetrics(), newFront(api.Config{})
 	for _, from := range []float64{1, 2} {

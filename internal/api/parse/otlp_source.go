@@ -150,14 +150,20 @@ func (t *translator) mergeLabels() {
 		for len(source) > 0 && source[0].Name < l.Name {
 			t.merged, source = append(t.merged, source[0]), source[1:]
 		}
-		switch {
-		case len(source) == 0 || source[0].Name != l.Name:
+		switch taken := len(source) > 0 && source[0].Name == l.Name; {
+		case !taken && !namesSource(l.Name):
 			t.merged = append(t.merged, l)
-		case source[0].Value != l.Value:
+		case !taken || source[0].Value != l.Value:
 			t.merged = append(t.merged, labels.Label{Name: exportedPrefix + l.Name, Value: l.Value})
 		}
 	}
 	t.merged = append(t.merged, source...)
+}
+
+// namesSource reports whether a label says something of the source even by its absence. The
+// resource's hash does that for host_name.
+func namesSource(label string) bool {
+	return label == "job" || label == "instance" || label == resourceLabel || strings.HasPrefix(label, scopePrefix)
 }
 
 // startPointSeries starts a series of the current point. The part is the le or quantile label, if there is one.

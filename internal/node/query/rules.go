@@ -132,6 +132,7 @@ func (r *Reader) newRun(req Request, asked *scan.Selection, shared *sharedSight,
 	sel := *asked
 	q := &run{Reader: r, req: req, sel: &sel, width: width, deliver: deliver, askedFrom: sel.MinTime, shared: shared}
 	q.sight = shared.or(r.sightOf(req.Tenant), false)
+	sel.Floor = q.sight.first(math.MinInt64)
 	if sel.MinTime = q.sight.first(sel.MinTime); sel.MinTime > sel.MaxTime || q.sight.from == math.MaxInt64 {
 		instant := max(sel.MaxTime, q.sight.horizon.Start())
 		q.hidden, sel.MinTime, sel.MaxTime = true, instant, instant

@@ -91,7 +91,7 @@ func (j *Joined) thin() {
 
 // soleWitness returns the first twin that spans the window without a gap, or else the first to which the others add nothing.
 func (j *Joined) soleWitness(choose func(leader *twin) []run) *twin {
-	interval := int64(unknownInterval)
+	interval := j.intervalAt(j.after)
 	for i := range j.twins {
 		interval = min(interval, meanStep(j.twins[i].times()))
 	}
@@ -117,7 +117,7 @@ func meanStep(times []int64) int64 {
 
 // spans reports whether times lack no scrape, and reach both edges of the window.
 func (j *Joined) spans(times []int64, interval int64) bool {
-	if len(times) < 2 || !reaches(max(times[0]-j.after, j.until-times[len(times)-1]), meanStep(times)) {
+	if len(times) < 2 || !reaches(max(times[0]-j.after, j.until-times[len(times)-1]), interval) {
 		return false
 	}
 	for ; len(times) > 1; times = times[1:] {

@@ -10,8 +10,8 @@ import (
 // slackIntervals is how far apart two twins' rows of one moment may be, for their phases and their clocks.
 const slackIntervals = 2
 
-// idleShare, by its denominator, is how near two twins that never moved must stand to be taken for one counter.
-const idleShare = 16
+// burstShare, by its denominator, is how near twins of a counter that at times stands still must be to be taken for one.
+const burstShare = 32
 
 // handover is a switch between twins within a counter's window. What the counter did meanwhile is
 // measured on the rows of one of them, since the difference between the two may be anything.
@@ -200,20 +200,20 @@ func (tw *twin) liesOn(i int, other *twin, slack int64) bool {
 	return low <= high && other.at(low).size() <= tw.at(i).size() && tw.at(i).size() <= other.at(high).size()
 }
 
-// mostLikely returns the most that the counter is taken to have counted during a handover that
-// neither twin saw: twice what the fastest that either did see would give, or a small share if it stood still.
-func (h *handover) mostLikely() float64 {
-	var fastest float64
+// mostLikely returns the most that the counter is taken to have counted during a handover that neither twin
+// saw: twice what the fastest step that either did see would give, or a small share if it moves in bursts.
+func (h *handover) mostLikely() (most float64) {
+	from, to := h.times()
 	for _, tw := range [...]*twin{h.out, h.in} {
 		for i := tw.from + 1; i < tw.to; i++ {
-			if rate := (tw.at(i).size() - tw.at(i-1).size()) / float64(tw.time(i)-tw.time(i-1)); rate > fastest {
-				fastest = rate
+			likely := 2 * (tw.at(i).size() - tw.at(i-1).size()) * float64(to-from) / float64(tw.time(i)-tw.time(i-1))
+			if likely == 0 {
+				likely = max(1, h.out.at(h.last).size()/burstShare)
+			}
+			if likely > most {
+				most = likely
 			}
 		}
 	}
-	if fastest == 0 {
-		return max(1, h.out.at(h.last).size()/idleShare)
-	}
-	from, to := h.times()
-	return 2 * fastest * float64(to-from)
+	return most
 }

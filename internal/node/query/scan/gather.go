@@ -207,7 +207,7 @@ func (g *gather) merge(ctx context.Context, hits []sourceHit) {
 			return
 		}
 	}
-	g.mergeSince(ctx, hits, min(g.sel.MinTime, g.sel.MinTime-leadInMillis))
+	g.mergeSince(ctx, hits, min(g.sel.MinTime, max(g.sel.MinTime-leadInMillis, g.sel.Floor)))
 	first, _ := slices.BinarySearch(g.merged.Times, g.sel.MinTime)
 	if first > 0 && first < g.merged.Len() && rows.IsHistogram(g.merged.Extra(first)) {
 		g.merged.Trim(g.merged.Times[first-1], g.sel.MaxTime)

@@ -37,6 +37,8 @@ type Selection struct {
 	Windows *Windows `cbor:"9,keyasint,omitempty"`
 	// PageRows, if set, asks for pages shorter than Limits.PageRows.
 	PageRows int64 `cbor:"10,keyasint,omitempty"`
+	// Floor is the earliest time that may be seen. No lead-in is taken from before it.
+	Floor int64 `cbor:"11,keyasint,omitempty"`
 }
 
 // Keys returns where matching series can lie: in the metrics that the matchers

@@ -1,0 +1,8 @@
+# An OTLP attribute could pass for an absent source label
+
+- **Found by:** an independent test of clients.
+- **Showed as:** the documented join with `target_info` had one pod of three, and two sources shared a series.
+- **Cause:** an attribute called `instance` or `job` was renamed only if the source had that label.
+- **Fix:** `job`, `instance`, `otel_resource` and `otel_scope_*` are reserved even when they are absent.
+- **Cost:** such an attribute becomes `exported_NAME` at the upgrade, which starts a new series.
+- **Test:** `TestAnAttributeNeverPassesForItsSource`.

@@ -99,16 +99,13 @@ func (u use) latest(joined *pairs.Joined) *rows.Samples {
 }
 
 // The engine has no other way to give a function its own input than this table, which is read by all queries.
-var _ = wrapFunctions()
-
-func wrapFunctions() struct{} {
+func init() {
 	for name, call := range promql.FunctionCalls {
 		if arg := slices.Index(parser.Functions[name].ArgTypes, parser.ValueTypeMatrix); arg >= 0 && call != nil {
 			promql.FunctionCalls[name] = withJoinedWindows(name, arg, call)
 		}
 	}
 	promql.FunctionCalls["timestamp"] = withStoredTimes(promql.FunctionCalls["timestamp"])
-	return struct{}{}
 }
 
 // withJoinedWindows wraps a function, one of whose arguments is a range.

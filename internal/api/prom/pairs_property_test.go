@@ -198,7 +198,7 @@ func TestAPairCountsAsTheTwinThatSawEverything(t *testing.T) {
 			for p, want := range whole {
 				// Where the leader saw everything too, it may have been on the other side of a reset at the window's edge.
 				if pair[p] != leader[p] || function == "increase" && math.Abs(leader[p]-want) > 2*scrapeSeconds {
-					require.Equal(t, want, pair[p], "%s of %v", query, p)
+					require.InDelta(t, want, pair[p], 0, "%s of %v", query, p)
 				}
 			}
 		}

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// transferTimeout is how long one call to a source may take.
-	transferTimeout = 10 * time.Second
+	// transferSilence is how long a call to a source may bring nothing. While it brings something, it may take any time.
+	transferSilence = 10 * time.Second
 	// callBytes is the most that one call brings, unless a single block is larger.
 	callBytes = 1 << 20
 	// A copy has callsAhead calls under way, so that it never waits a round trip for the next. Small
@@ -27,9 +27,7 @@ const (
 
 // call makes one call to a source.
 func call[Req, Reply any](ctx context.Context, f *Fetcher, m rpc.Method[Req, Reply], to quorum.NodeID, req *Req) (*Reply, error) {
-	ctx, cancel := f.rt.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	return m.Call(ctx, f.cfg.Endpoint, f.view.Addr(to), req)
+	return m.UntilSilentFor(transferSilence).Call(ctx, f.cfg.Endpoint, f.view.Addr(to), req)
 }
 
 func (f *Fetcher) askOffers(ctx context.Context, from quorum.NodeID, req *offerRequest) (*offerReply, error) {
@@ -104,7 +102,7 @@ func (f *Fetcher) copySmall(ctx, reading context.Context, b *batch, intake *stor
 func (f *Fetcher) copyLarge(ctx, reading context.Context, b *batch, intake *store.Intake, at int) (callErr error) {
 	j := b.jobs[at]
 	b.errs[at] = j.add(ctx, intake, *j.slice, func(yield func([]byte, error) bool) {
-		for reply, err := range f.readBlocks(reading, b, j.requests(), min(b.window.calls, callsAhead), &at) {
+		for reply, err := range f.readBlocks(reading, b, j.requests(b.window.bytes), min(b.window.calls, callsAhead), &at) {
 			if callErr = err; err != nil {
 				yield(nil, err)
 			} else if !yield(reply.Bytes, reply.Results[0].err()) {
@@ -121,7 +119,7 @@ func (f *Fetcher) copySifted(ctx, reading context.Context, b *batch, intake *sto
 	var all result
 	var raw []byte
 	var cutShort error
-	for reply, err := range f.readBlocks(reading, b, j.requests(), b.window.calls, &at) {
+	for reply, err := range f.readBlocks(reading, b, j.requests(b.window.bytes), b.window.calls, &at) {
 		if callErr, cutShort = err, err; err == nil {
 			cutShort = reply.Results[0].err()
 		}
@@ -136,10 +134,18 @@ func (f *Fetcher) copySifted(ctx, reading context.Context, b *batch, intake *sto
 	return callErr
 }
 
-// requests returns the calls that read a large job.
-func (j job) requests() (requests []*blocksRequest) {
+// requests returns the calls that read a large job. The first brings about so many bytes, and the next ones double.
+// A batch on a slow link then runs out of time, and commits, before it has begun a call that would take minutes.
+func (j job) requests(bytes int64) (requests []*blocksRequest) {
 	for run := range part.Runs(j.slice.Blocks) {
-		requests = append(requests, &blocksRequest{Reads: []read{j.read(run)}})
+		for len(run) > 0 {
+			n := 1
+			for size := run[0].Size; n < len(run) && size+run[n].Size <= bytes; n++ {
+				size += run[n].Size
+			}
+			requests = append(requests, &blocksRequest{Reads: []read{j.read(run[:n])}})
+			run, bytes = run[n:], min(2*bytes, 2*callBytes)
+		}
 	}
 	return requests
 }

@@ -138,10 +138,10 @@ func (f *Fetcher) collectOffers(ctx context.Context, wants []Want) [][]*source {
 	tasks, answered := sched.NewGroup(f.rt), sched.NewSignal()
 	defer tasks.Wait()
 	defer stop()
-	maxBytes := max(min(f.cfg.CycleBytes, maxOfferBytes/offerCycles)*offerCycles/int64(len(wants)), 1)
+	maxBytes := min(f.cfg.CycleBytes, maxOfferBytes/offerCycles) * offerCycles
 	for _, q := range inquiries {
 		tasks.Go(func() {
-			req := &offerRequest{Terms: q.terms(maxBytes)}
+			req := &offerRequest{Terms: q.terms(max(min(maxBytes, q.offerBytes)/int64(len(wants)), 1))}
 			for _, i := range q.wants {
 				req.Wants = append(req.Wants, f.asked(&wants[i]))
 			}

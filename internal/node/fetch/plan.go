@@ -32,6 +32,8 @@ type source struct {
 	node       quorum.NodeID
 	want       *Want
 	sliceBytes int64
+	// offerBytes is the most that is worth listing at the source's speed.
+	offerBytes int64
 	flushRows  int64
 	shareBytes int64
 	// mayFlush is false for a source whose last job failed.

@@ -64,6 +64,15 @@ func (p speed) window() window {
 	return window{int64(bytes), int(min(max(perSecond/bytes, 1), smallCallsAhead))}
 }
 
+// offerBytes keeps the list of an offer's blocks short beside what a cycle fetches at this speed. Each cycle needs a new list.
+func (p speed) offerBytes() int64 {
+	const listedTime = 30 * cycleTime
+	if p.bytes == 0 {
+		return maxOfferBytes
+	}
+	return int64(min(float64(p.bytes)/max(p.waited, time.Millisecond).Seconds()*listedTime.Seconds(), maxOfferBytes))
+}
+
 // isOutrun reports whether a node is, or has lately been, far slower than any of the others.
 func (q *queue) isOutrun(node quorum.NodeID, others []quorum.NodeID, now time.Duration) bool {
 	outrun := func(p speed) bool {
@@ -91,7 +100,7 @@ func (f *Fetcher) sourcesFor(w Want) []source {
 		r, outrun := *f.queue.recordOf(node), f.queue.isOutrun(node, w.Holders, now)
 		f.mu.Unlock()
 		s := source{
-			node: node, sliceBytes: min(r.sliceBytes, f.cfg.CycleBytes), shareBytes: f.cfg.ShareBytes,
+			node: node, sliceBytes: min(r.sliceBytes, f.cfg.CycleBytes), shareBytes: f.cfg.ShareBytes, offerBytes: r.speed.offerBytes(),
 			flushRows: f.cfg.FlushRows, mayFlush: r.shunned <= now, slow: outrun || f.cfg.Endpoint.Slow(node),
 		}
 		if s.mayFlush {

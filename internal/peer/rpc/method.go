@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -47,6 +48,7 @@ type Method[Req, Reply any] struct {
 	name      string
 	sentinels []error
 	lane      Lane
+	silence   time.Duration
 	always    bool
 }
 
@@ -59,6 +61,12 @@ func NewMethod[Req, Reply any](name string, sentinels ...error) Method[Req, Repl
 // On returns the method with its calls in another lane than Small.
 func (m Method[Req, Reply]) On(lane Lane) Method[Req, Reply] {
 	m.lane = lane
+	return m
+}
+
+// UntilSilentFor returns the method with calls that may take any time, as long as their reply keeps arriving.
+func (m Method[Req, Reply]) UntilSilentFor(silence time.Duration) Method[Req, Reply] {
+	m.silence = silence
 	return m
 }
 
@@ -110,9 +118,9 @@ func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, 
 		return nil, err
 	}
 	began := e.health.asked(to)
-	msg, err = e.transport.Call(ctx, hostPort, m.name, Message{Head: msg.Head, Body: msg.Body, Lane: m.lane})
+	msg, err = e.transport.Call(ctx, hostPort, m.name, Message{Head: msg.Head, Body: msg.Body, Lane: m.lane, Silence: m.silence})
 	if err != nil {
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && !errors.Is(err, ErrSilent) { // the peer may only be busy
 			e.health.failed(to)
 		}
 		return nil, err

@@ -3,8 +3,10 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"math/bits"
 	"sync"
+	"time"
 )
 
 // MaxMessageBytes is the largest head or body that a transport carries.
@@ -18,7 +20,12 @@ type Message struct {
 	Recycle bool
 	// Lane is set by requests.
 	Lane Lane
+	// Silence, if a request sets it, is how long the call may wait while no reply is arriving. It then fails with ErrSilent.
+	Silence time.Duration
 }
+
+// ErrSilent ends a call whose Silence has passed.
+var ErrSilent = errors.New("no reply is arriving")
 
 // Lane keeps calls with large replies from delaying the others.
 type Lane uint8

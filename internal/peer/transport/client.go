@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -53,7 +54,7 @@ func (c *Client) Call(ctx context.Context, addr, method string, req rpc.Message)
 		return rpc.Message{}, err
 	}
 	reply, proven, err := c.exchange(ctx, addr, request)
-	if err != nil && proven && ctx.Err() == nil {
+	if err != nil && proven && ctx.Err() == nil && !errors.Is(err, rpc.ErrSilent) {
 		// A connection that used to work has broken. The peer has probably restarted.
 		reply, _, err = c.exchange(ctx, addr, request)
 	}

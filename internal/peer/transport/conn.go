@@ -71,7 +71,13 @@ func (c *conn) isBroken() bool { return c.broken.Err() != nil }
 func (c *conn) receive(socket net.Conn) error {
 	reader := bufio.NewReaderSize(hearingReader{socket, &c.hearing}, bufferBytes)
 	for {
-		reply, err := readFrame(reader)
+		var reply frame
+		_, err := reader.Peek(1)
+		if err == nil {
+			c.hearing.midReply.Store(true)
+			reply, err = readFrame(reader)
+			c.hearing.midReply.Store(false)
+		}
 		if errors.Is(err, io.EOF) && !c.heard.Load() {
 			return fmt.Errorf("it hung up without a reply: it has stopped, it speaks another version of messages (see `stemma version`), or only one end has credentials: %w", err)
 		}
@@ -111,12 +117,9 @@ func (c *conn) roundTrip(ctx context.Context, request frame) (frame, error) {
 	if err := c.send(ctx, request); err != nil {
 		return frame{}, err
 	}
-	select {
-	case reply := <-arrived:
-		return reply, nil
-	case <-c.broken.Done():
-		return frame{}, context.Cause(c.broken)
-	case <-ctx.Done():
+	reply, err := c.await(ctx, arrived, request.Silence)
+	if err == nil || c.isBroken() {
+		return reply, err
 	}
 	// A large reply that nobody wants would hold up the calls behind it.
 	if request.Lane == rpc.Bulk {
@@ -124,7 +127,31 @@ func (c *conn) roundTrip(ctx context.Context, request frame) (frame, error) {
 	} else {
 		go func() { _ = c.send(c.broken, frame{call: request.call}) }() // a failure breaks the connection, which ends the call too
 	}
-	return frame{}, ctx.Err()
+	return frame{}, err
+}
+
+// await waits for a reply. With a silence, it gives up at the end of such a time unless a reply is on its way in:
+// the call's own, or one that this may be behind.
+func (c *conn) await(ctx context.Context, arrived <-chan frame, silence time.Duration) (frame, error) {
+	for {
+		var check <-chan time.Time
+		if silence > 0 {
+			check = time.After(silence)
+		}
+		reads := c.hearing.reads.Load()
+		select {
+		case reply := <-arrived:
+			return reply, nil
+		case <-c.broken.Done():
+			return frame{}, context.Cause(c.broken)
+		case <-ctx.Done():
+			return frame{}, ctx.Err()
+		case <-check:
+			if len(arrived) == 0 && (!c.hearing.midReply.Load() || c.hearing.reads.Load() == reads) {
+				return frame{}, rpc.ErrSilent
+			}
+		}
+	}
 }
 
 // send writes a whole frame, or none of it, or breaks the connection.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,6 +26,9 @@ const (
 	maxCalls = 8192
 	// acceptPause follows a failure to accept, such as running out of file descriptors.
 	acceptPause = 100 * time.Millisecond
+	// A caller must take each pieceBytes of a long reply within pieceTimeout.
+	pieceBytes   = 256 << 10
+	pieceTimeout = time.Minute
 )
 
 // Serve answers calls on l with h until ctx ends, then closes l and every
@@ -139,9 +143,29 @@ func (c *caller) end(call uint32) bool {
 func (c *caller) send(reply frame) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	if c.conn.SetWriteDeadline(reply.deadline()) != nil || reply.write(c.conn) != nil {
+	var out io.Writer = c.conn
+	if len(reply.Head)+len(reply.Body) > pieceBytes {
+		out = inPieces{c.conn}
+	}
+	if c.conn.SetWriteDeadline(reply.deadline()) != nil || reply.write(out) != nil {
 		hangUp(c.conn)
 	}
+}
+
+// inPieces gives each piece of a long reply a deadline of its own, so that a slow link can carry any length.
+type inPieces struct{ conn net.Conn }
+
+func (w inPieces) Write(p []byte) (written int, err error) {
+	for piece := range slices.Chunk(p, pieceBytes) {
+		if err := w.conn.SetWriteDeadline(time.Now().Add(pieceTimeout)); err != nil {
+			return written, err
+		}
+		n, err := w.conn.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 func answer(ctx context.Context, cluster string, h rpc.Handler, request frame) frame {

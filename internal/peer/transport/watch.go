@@ -30,6 +30,8 @@ var errDiscarded = errors.New("the connection brings no answers, though a new on
 type hearing struct {
 	// reads counts the reads that brought bytes.
 	reads atomic.Uint64
+	// midReply says that a reply has begun to arrive, and has not ended.
+	midReply atomic.Bool
 	// largest is the size of the largest request since the newest was last answered, or 0 if there has been none.
 	largest atomic.Int64
 	// watched says that a check is scheduled or under way.

@@ -3,6 +3,7 @@
 package simnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/crc32"
@@ -145,8 +146,9 @@ func (t *transport) Call(ctx context.Context, addr, method string, req rpc.Messa
 		n.send(packet, c.serve, func() {})
 	}
 	defer c.hangUp()
-	if !t.process.Wait(ctx, c.ended, sched.Forever) {
-		return rpc.Message{}, ctx.Err()
+	// A packet arrives all at once, so a call is silent until it ends.
+	if !t.process.Wait(ctx, c.ended, cmp.Or(req.Silence, sched.Forever)) {
+		return rpc.Message{}, cmp.Or(ctx.Err(), rpc.ErrSilent)
 	}
 	return c.reply, c.err
 }

@@ -38,7 +38,7 @@ type File interface {
 // Entry is a file's name and size.
 type Entry struct {
 	Name string
-	// Size means nothing if Err is set.
+	// Size may be 0 if Err is set.
 	Size int64
 	// Err is why the file could not be looked up. It is there and may be intact: it is neither empty nor damaged.
 	Err error

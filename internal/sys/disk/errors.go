@@ -6,10 +6,10 @@ import (
 	"syscall"
 )
 
-// shortages are the errors that tell of the process or the machine, and nothing of the file.
+// shortages are the errors that tell of the call, the process or the machine, and nothing of the file.
 var shortages = []syscall.Errno{
 	syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EAGAIN, syscall.EINTR,
-	syscall.ENOSPC, syscall.EDQUOT,
+	syscall.ENOSPC, syscall.EDQUOT, syscall.EINVAL, syscall.EOPNOTSUPP,
 }
 
 // Unreadable reports whether err is the file system's refusal to read a file that exists. File systems differ

@@ -18,10 +18,7 @@ func (s section) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (s section) ReadExactly(p []byte, offset int64) (int, error) {
-	if f, ok := s.whole.(osFile); ok {
-		f.willNeed(s.offset+offset, int64(len(p)))
-	}
-	return s.ReadAt(p, offset)
+	return io.NewSectionReader(Exact(s.whole), s.offset, s.size).ReadAt(p, offset)
 }
 
 func (s section) Evict() {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
@@ -69,6 +70,12 @@ func (c *dumpCmd) dump(w io.Writer, path string) error {
 	}
 	if table, err := pack.ReadTable(file, size); err == nil {
 		return pack.Dump(w, table, file, c.Rows)
+	} else if id, ok := pack.ParseName(filepath.Base(path)); ok {
+		found, failure := pack.Read(file, id, size)
+		if failure != nil {
+			return failure
+		}
+		return errors.Join(err, pack.Dump(w, found, file, c.Rows))
 	} else if strings.HasSuffix(path, pack.Suffix) {
 		return err
 	}

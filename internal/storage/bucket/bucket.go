@@ -22,7 +22,8 @@ type Bucket interface {
 	// Delete durably removes an object. Removing a missing one succeeds.
 	Delete(ctx context.Context, name string) error
 	// List returns every committed object, sorted by name. All of them are durable.
-	// One that cannot be looked up just now has its Err set.
+	// One that cannot be looked up just now has its Err set. The parts in a pack are objects like any other.
+	// The pack itself is listed only if it is empty, or with Err set, if it may have more parts than were found.
 	List(ctx context.Context) ([]disk.Entry, error)
 	// DropUploads removes what a crash left of unfinished uploads. Only the bucket's owner may call it, before it uploads.
 	DropUploads() error

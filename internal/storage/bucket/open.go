@@ -16,6 +16,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // IsS3 reports whether location is an S3 URL, as opposed to a directory.
@@ -54,7 +55,7 @@ func Open(location, owner, spoolDir string) (Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return InDir(dir), nil
+	return InDir(disk.Impatient(dir, sched.Real)), nil
 }
 
 // S3 returns the bucket at a URL of this form, where all after BUCKET is optional:
@@ -77,7 +78,7 @@ func S3(location, owner string, spool disk.Dir) (Bucket, error) {
 		return nil, fmt.Errorf("S3 bucket %q: %w", u.Host, err)
 	}
 	prefix := strings.TrimLeft(path.Join(u.Path, owner)+"/", "/")
-	return &s3{client: minio.Core{Client: client}, bucket: u.Host, prefix: prefix, spool: spool}, nil
+	return newS3Packed(&s3{client: minio.Core{Client: client}, bucket: u.Host, prefix: prefix, spool: spool}), nil
 }
 
 func newClient(options url.Values) (*minio.Client, error) {
@@ -102,7 +103,7 @@ func newClient(options url.Values) (*minio.Client, error) {
 	transport.MaxIdleConnsPerHost = 64 // a query reads many blocks at once
 	return minio.New(endpoint.Host, &minio.Options{
 		Creds: credentials.New(provider), Secure: secure, Region: options.Get("region"),
-		Transport: listingChecker{transport}, MaxRetries: s3Attempts,
+		Transport: replyChecker{transport}, MaxRetries: s3Attempts,
 	})
 }
 

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,10 +31,7 @@ func (b packed) openPack(id pack.ID) (openPack, error) {
 	} else if err != nil {
 		return openPack{}, err
 	}
-	table, err := readTable(file)
-	if err == nil && table.ID != id {
-		err = fmt.Errorf("it is %s: %w", table.ID.Name(), pack.ErrDamaged)
-	}
+	table, err := readTable(file, id)
 	if err != nil {
 		_ = file.Close() // only read
 		return openPack{}, fmt.Errorf("read %s: %w", id.Name(), err)
@@ -41,12 +39,12 @@ func (b packed) openPack(id pack.ID) (openPack, error) {
 	return openPack{file, table}, nil
 }
 
-func readTable(file disk.File) (*pack.Table, error) {
+func readTable(file disk.File, id pack.ID) (*pack.Table, error) {
 	size, err := file.Size()
 	if err != nil {
 		return nil, err
 	}
-	return pack.ReadTable(file, size)
+	return pack.Read(file, id, size)
 }
 
 func (b packed) Open(ctx context.Context, name string) (Object, error) {
@@ -68,7 +66,15 @@ func (b packed) Open(ctx context.Context, name string) (Object, error) {
 		return disk.Section(p.File, m.Offset, m.Size), nil
 	}
 	_ = p.Close() // only read
-	return nil, missing
+	return nil, cmp.Or(partial(p.Table), missing)
+}
+
+// partial returns an error if a pack may have parts that its table lacks.
+func partial(t *pack.Table) error {
+	if t.Partial == nil {
+		return nil
+	}
+	return fmt.Errorf("read %s: %w", t.ID.Name(), t.Partial)
 }
 
 // Delete fails for a part whose pack is damaged. Only the pack as a whole can then be deleted, by its own name.
@@ -84,6 +90,9 @@ func (b packed) Delete(ctx context.Context, name string) error {
 		return err
 	}
 	defer p.Close()
+	if err := partial(p.Table); err != nil {
+		return err
+	}
 	if p.HasOthers(id) {
 		// The mark is written even if it is there, since its sync may have failed.
 		if err := errors.Join(p.MarkDeleted(p, id), p.Sync()); err != nil {
@@ -93,7 +102,7 @@ func (b packed) Delete(ctx context.Context, name string) error {
 			disk.Discard(p.File, m.Offset, m.Size)
 		}
 		// The others may have been deleted meanwhile.
-		if now, err := readTable(p.File); err != nil || now.HasOthers(id) {
+		if now, err := readTable(p.File, p.ID); err != nil || now.Partial != nil || now.HasOthers(id) {
 			return err
 		}
 	}
@@ -108,13 +117,23 @@ func (b packed) dropUploadOf(id pack.ID) error {
 	return nil
 }
 
-// List names a pack itself only if it finds no part there.
-// Its Err is set unless that is for good: the pack is damaged, or a crash has left it empty.
 func (b packed) List(ctx context.Context) ([]disk.Entry, error) {
 	files, err := b.local.List(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return withMembers(files, func(id pack.ID) (*pack.Table, error) {
+		p, err := b.openPack(id)
+		if err == nil {
+			_ = p.Close() // only read
+		}
+		return p.Table, err
+	}), nil
+}
+
+// withMembers puts into a listing the parts in its packs. A pack stays in it if it is empty, or
+// else with Err set, if it may have parts that could not be found.
+func withMembers(files []disk.Entry, tableOf func(pack.ID) (*pack.Table, error)) []disk.Entry {
 	var members []disk.Entry
 	objects := files[:0]
 	for _, file := range files {
@@ -123,23 +142,21 @@ func (b packed) List(ctx context.Context) ([]disk.Entry, error) {
 			objects = append(objects, file)
 			continue
 		}
-		switch p, err := b.openPack(id); {
-		case err == nil:
-			for m := range p.Members() {
+		table, err := tableOf(id)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // deleted since it was listed
+		} else if err == nil {
+			for m := range table.Members() {
 				members = append(members, disk.Entry{Name: m.Name(), Size: m.Size})
 			}
-			if _ = p.Close(); p.IsEmpty() {
-				objects = append(objects, file)
-			}
-		case errors.Is(err, fs.ErrNotExist): // deleted since it was listed
-		case errors.Is(err, pack.ErrDamaged):
+			err = partial(table)
+		}
+		if file.Err = err; err != nil || table.IsEmpty() {
 			objects = append(objects, file)
-		default:
-			objects = append(objects, disk.Entry{Name: file.Name, Err: err})
 		}
 	}
 	if len(members) == 0 {
-		return objects, nil
+		return objects
 	}
 	byName := func(a, b disk.Entry) int { return strings.Compare(a.Name, b.Name) }
 	members = slices.DeleteFunc(members, func(m disk.Entry) bool {
@@ -148,5 +165,5 @@ func (b packed) List(ctx context.Context) ([]disk.Entry, error) {
 	})
 	objects = append(objects, members...)
 	slices.SortFunc(objects, byName)
-	return objects, nil
+	return objects
 }

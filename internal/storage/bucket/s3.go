@@ -118,8 +118,18 @@ func (b *s3) list(ctx context.Context, start string) ([]disk.Entry, error) {
 
 // Open makes no request: the first read finds out whether the object exists.
 func (b *s3) Open(_ context.Context, name string) (Object, error) {
+	return b.closable(name), nil
+}
+
+// closable returns an object whose reads end when it is closed.
+func (b *s3) closable(name string) *s3Object {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &s3Object{bucket: b, name: name, ctx: ctx, cancel: cancel}, nil
+	return &s3Object{bucket: b, name: name, ctx: ctx, cancel: cancel}
+}
+
+// object returns one whose reads end with ctx.
+func (b *s3) object(ctx context.Context, name string) io.ReaderAt {
+	return &s3Object{bucket: b, name: name, ctx: ctx}
 }
 
 type s3Object struct {
@@ -226,7 +236,7 @@ func (u *s3Upload) Commit() error {
 	stored, err := u.bucket.client.PutObject(ctx, u.bucket.bucket, u.bucket.prefix+u.name, body, body.Size(), u.md5Base64(), "",
 		minio.PutObjectOptions{DisableContentSha256: true})
 	if err == nil && stored.ETag == "" {
-		err = errors.New("the reply has no ETag, so it is not from S3: check the endpoint, and any proxy in front of it")
+		err = errors.New("the reply has no ETag, so it is not from S3: " + checkEndpoint)
 	}
 	return u.bucket.fail("write", u.name, err)
 }

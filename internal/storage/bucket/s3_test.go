@@ -30,6 +30,7 @@ const content = "0123456789"
 func scripted(t *testing.T, options string, script ...http.HandlerFunc) bucket.Bucket {
 	var calls atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("X-Amz-Request-Id", "1")
 		script[min(int(calls.Add(1)), len(script))-1](w, r)
 	}))
 	t.Cleanup(server.Close)

@@ -30,6 +30,7 @@ func TestSeaweedFS(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, left)
 	})
+	t.Run("packs", func(t *testing.T) { checkPacks(t, func() bucket.Bucket { return open(t, url, "n2") }) })
 	t.Run("a listing of several pages has only the owner's objects", func(t *testing.T) {
 		const objects = 1100 // a page has 1,000
 		b := open(t, url, "n1")

@@ -37,7 +37,7 @@ const (
 	tailBytes = 2*tableBytes + Slots
 )
 
-// ErrDamaged means that a pack's inode is corrupt, or both copies of its table are. That does not pass.
+// ErrDamaged means that a pack's inode is corrupt, or that it does not end with an intact table.
 var ErrDamaged = fmt.Errorf("the pack is damaged: %w", syscall.EBADMSG)
 
 // ID names a pack. It is the id of the part in its first slot.
@@ -67,7 +67,10 @@ func (m Member) Name() string { return part.Name(m.Day, m.ID) }
 
 // Table says what a pack holds.
 type Table struct {
-	ID    ID
+	ID ID
+	// Partial, if set, is why the pack's own table could not be used. It may have more parts, and takes no marks.
+	Partial error
+
 	slots [Slots]slot
 	// marksAt is where the marks begin, in a pack that has been read.
 	marksAt int64

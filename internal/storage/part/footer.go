@@ -78,6 +78,15 @@ func tailBytes(tail []byte) (int64, bool) {
 
 // decodeFooter decodes exactly the footer and trailer of a file of size bytes.
 func decodeFooter(name string, tail []byte, size int64) (*Footer, error) {
+	f, err := decodeFooterWithin(name, tail, size)
+	if err == nil && f.Size != size {
+		return nil, corruptFooter(name, size-int64(len(tail)), "malformed block table")
+	}
+	return f, err
+}
+
+// decodeFooterWithin is decodeFooter for a part of at most size bytes.
+func decodeFooterWithin(name string, tail []byte, size int64) (*Footer, error) {
 	start, summed := size-int64(len(tail)), len(tail)-checksumBytes
 	if xxh3.Hash(tail[:summed]) != binary.LittleEndian.Uint64(tail[summed:]) {
 		return nil, corruptFooter(name, start, "footer checksum mismatch")
@@ -86,7 +95,7 @@ func decodeFooter(name string, tail []byte, size int64) (*Footer, error) {
 		return nil, fmt.Errorf("part %s has version %d: %w", name, v, ErrVersion)
 	}
 	c := cursorAt(tail[:len(tail)-trailerBytes])
-	f := &Footer{Info: Info{ID: lineage.PartID(c.Uint64()), Day: extent.Day(c.Varint()), Size: size}}
+	f := &Footer{Info: Info{ID: lineage.PartID(c.Uint64()), Day: extent.Day(c.Varint())}}
 	var record provenance
 	if err := cbor.Unmarshal(c.Sized(), &record); err != nil {
 		return nil, corruptFooter(name, start, "malformed claim: "+err.Error())
@@ -98,16 +107,17 @@ func decodeFooter(name string, tail []byte, size int64) (*Footer, error) {
 	if c.blocks(f, start); !c.Done() {
 		return nil, corruptFooter(name, start, "malformed block table")
 	}
+	f.Size = Bytes(f.Blocks) + int64(len(tail))
 	f.total()
 	return f, nil
 }
 
-// blocks reads the block table, and fails unless the blocks fill size bytes and tile a key range.
+// blocks reads the block table, and fails unless the blocks fit in size bytes and tile a key range.
 func (c *cursor) blocks(f *Footer, size int64) {
 	const minEntryBytes = 29
 	f.Keys.First = c.key()
 	f.Blocks = make([]Block, c.Count(len(c.Rest)/minEntryBytes))
-	if c.entries(f.Blocks, f.Day, f.Keys.First, 0, size); len(f.Blocks) == 0 || Bytes(f.Blocks) != size {
+	if c.entries(f.Blocks, f.Day, f.Keys.First, 0, size); len(f.Blocks) == 0 {
 		c.Fail()
 		return
 	}

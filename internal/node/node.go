@@ -237,6 +237,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.tasks.Go(func() { n.Compactor.Run(n.life) })
 	n.tasks.Go(func() { n.eraser.run(n.life) })
 	n.tasks.Go(func() { n.labeller.Run(n.life) })
+	n.tasks.Go(func() { n.dropUnread(n.life, n.eraser.log) })
 	n.tasks.Go(func() { n.gauge.Run(n.life) })
 	n.tasks.Go(func() { n.Vitals.Run(n.life) })
 	n.tasks.Go(func() { n.watchdog.run(n.life) })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -15,6 +16,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // CheckDisks checks what a power cut of every host would leave at this instant.
@@ -99,6 +101,9 @@ func (a auditor) run(p *simsched.Process, h *Host) error {
 	}
 	if err := s.Begin(ctx, store.Start{Disk: 1}); err != nil {
 		return err
+	}
+	if len(s.Unread()) > 0 { // a log that the node could not read is a copy still, which this store now takes back
+		sched.Sleep(ctx, p, time.Second)
 	}
 	// A part that gave I/O errors is quarantined, but a copy still if its bytes are intact.
 	mayBeIntact := func(p store.PartStatus) bool { return p.Quarantined && (!a.struck || p.Cause == store.Unreadable) }

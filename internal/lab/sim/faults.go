@@ -26,13 +26,13 @@ var passing = []fault{
 	(*storm).controlCrash, (*storm).controlFreeze, (*storm).controlOutage, (*storm).controlErrors,
 	(*storm).harmLabels,
 	(*storm).maintenance, (*storm).drain, (*storm).grow, (*storm).foreignDisk, (*storm).shareBucket,
-	(*storm).noDescriptors, (*storm).fullStart,
+	(*storm).noDescriptors, (*storm).fullStart, (*storm).readErrors,
 }
 
 // noticed are the faults that destroy data in a way that the node always finds out. Any hosts may suffer them together.
 var noticed = []fault{
 	(*storm).wipe, (*storm).harmPart, (*storm).harmPart, (*storm).replace, (*storm).forget, (*storm).usurp, (*storm).bootDisplaced,
-	(*storm).hiddenHarm,
+	(*storm).hiddenHarm, (*storm).unreadableStart,
 }
 
 // unnoticed are those that can pass for a clean past. The fault model allows them only while no other host loses anything.

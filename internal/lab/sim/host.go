@@ -137,7 +137,7 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 	if c.Seals {
 		cfg.Seal = h.Memory.Dir(p, sealDir)
 	}
-	cfg.Bucket, cfg.BucketPlace = bucket.InDir(cmp.Or(h.SharedBucket, h.Disk).Dir(p, BucketDir)), BucketDir
+	cfg.Bucket, cfg.BucketPlace = bucket.InDir(disk.Impatient(cmp.Or(h.SharedBucket, h.Disk).Dir(p, BucketDir), p)), BucketDir
 	if cfg.RemoteBucket = c.RemoteBucket; c.RemoteBucket {
 		cfg.Bucket = remoteBucket{cfg.Bucket, current, p}
 	}

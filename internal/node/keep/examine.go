@@ -80,7 +80,7 @@ func (k *Keeper) judge(history quorum.History, h heard) (v verdict) {
 	if h.Keeps(self) {
 		v.shortfall = k.shortfallOf(h, own)
 	} else {
-		v.leaving = len(own) > 0 || h.Involves(self)
+		v.leaving = h.Involves(self) || len(k.owed(history, h.Keys)) > 0
 		if len(own) > 0 && len(vouched) > 0 && len(h.answers) > 0 && len(v.lacking) == quorum.Replicas && !v.unkept && !h.Involves(self) {
 			v.unripe = len(own.Subtract(k.Store.Unflushed(h.Keys, history.Open))) == 0
 		}

@@ -55,6 +55,22 @@ func (h heard) confirmed(history quorum.History, now time.Duration) (held extent
 	return held, history.Shelves.Current(h.Shelf)
 }
 
+// custody returns the closed rows on keys of which this node may have a copy, readable or not.
+func (k *Keeper) custody(history quorum.History, keys extent.Range) extent.ByDay {
+	return k.Store.Custody(keys, k.View.PurgeLine(), history.Open-1)
+}
+
+// owed is custody, less the rows that cannot be read and whose loss has been accepted. A node stays on record while it has any.
+func (k *Keeper) owed(history quorum.History, keys extent.Range) extent.ByDay {
+	owed := k.custody(history, keys)
+	for _, rec := range k.View.Shards(keys) {
+		if len(rec.Losses) > 0 {
+			owed = extent.UnionByDay(rec.Unaccepted(owed), k.held(history, keys))
+		}
+	}
+	return owed
+}
+
 func (r *releaser) release(ctx context.Context, shelves []heard) error {
 	self := r.View.Self()
 	shelves = slices.DeleteFunc(slices.Clone(shelves), func(h heard) bool { return h.Keeps(self) })
@@ -103,7 +119,7 @@ func (r *releaser) flush(ctx context.Context, shelves []heard) error {
 	history, seats := r.View.History(), r.seatedKeys()
 	var errs []error
 	for _, h := range shelves {
-		held := r.held(history, h.Keys)
+		held := r.owed(history, h.Keys)
 		if len(held) == 0 && !h.Involves(r.View.Self()) {
 			delete(r.leaving, h.Keys)
 			continue
@@ -127,7 +143,7 @@ func (r *releaser) drop(ctx context.Context, shelves []heard) error {
 		var doomed []extent.ByDay
 		for _, h := range shelves {
 			confirmed, ok := h.confirmed(history, r.rt.Uptime())
-			if ok && r.held(history, h.Keys).Overlaps(confirmed) && !r.View.StaysForZone(h.Keepers[:]...) {
+			if ok && r.custody(history, h.Keys).Overlaps(confirmed) && !r.View.StaysForZone(h.Keepers[:]...) {
 				doomed = append(doomed, confirmed)
 			}
 		}
@@ -153,7 +169,7 @@ func (k *Keeper) Delete(ctx context.Context, f func(quorum.History) error) error
 // (rule H8), and the keepers have made up its copy. So a shelf with no former keeper is not being moved.
 func (r *releaser) mayLeave(history quorum.History, h heard) bool {
 	confirmed, ok := h.confirmed(history, r.rt.Uptime())
-	held := r.held(history, h.Keys)
+	held := r.owed(history, h.Keys)
 	d := r.note(h, held)
 	if d.leftAt != h.Version {
 		d.brought, d.leftAt = held.Subtract(r.Store.Unflushed(h.Keys, history.Open)), h.Version
@@ -187,9 +203,9 @@ func (k *Keeper) offRecord(held extent.ByDay) extent.ByDay {
 	return held
 }
 
-// Unshelved returns the closed rows on keys that this node holds outside the shelves that name it.
+// Unshelved returns the closed rows on keys that this node has, readable or not, outside the shelves that name it.
 func (k *Keeper) Unshelved(history quorum.History, keys extent.Range) extent.ByDay {
-	held := k.held(history, keys)
+	held := k.owed(history, keys)
 	if len(held) == 0 {
 		return nil
 	}

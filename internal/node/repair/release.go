@@ -23,10 +23,11 @@ func (r *Repairer) release(ctx context.Context) error {
 	}
 	var changes []control.Change
 	for _, f := range r.inquire(ctx, records) {
-		if f.stray(r.view.PurgeLine()) {
+		owed := r.owed(f)
+		if f.stray(owed) {
 			changes = append(changes, control.Change{Kind: control.Stray, Shard: f.record.Ref()})
 		}
-		if !f.redundant(r.view.PurgeLine()) || r.staysForZone(f) {
+		if !f.redundant(owed) || r.staysForZone(f) {
 			continue
 		}
 		released, err := r.releaseAt(ctx, f)
@@ -63,22 +64,38 @@ func (r *Repairer) left() []*quorum.Record {
 	return left
 }
 
+// owed returns the writes of the open days that this node may not give up unless the members have them: those that it
+// holds, and those of which it may have a copy that it cannot read, unless their loss has been accepted.
+func (r *Repairer) owed(f *finding) extent.ByDay {
+	from := max(r.view.PurgeLine(), f.history.Open)
+	owed := f.record.Unaccepted(r.store.Custody(f.record.Keys, from, extent.MaxDay))
+	return extent.UnionByDay(owed, r.store.Held(f.record.Keys, from, extent.MaxDay))
+}
+
 // stray reports whether this node, which the record does not name, has rows that no holder
 // has. They came on an old disk, or in a block that was fetched for a neighbouring shard.
-func (f *finding) stray(purgeLine extent.Day) bool {
-	return len(f.silent) == 0 && !f.record.Involves(f.own.node) && slices.ContainsFunc(f.own.cells, func(c store.Cell) bool {
-		return c.Day >= purgeLine && !f.heldElsewhere(c.Day).Once.Contains(c.Held)
+func (f *finding) stray(owed extent.ByDay) bool {
+	return len(f.silent) == 0 && !f.record.Involves(f.own.node) && slices.ContainsFunc(owed, func(d extent.DayExtent) bool {
+		return !f.heldElsewhere(d.Day).Once.Contains(d.Extent)
 	})
 }
 
-// redundant reports whether three proven members each hold all that this node holds.
-func (f *finding) redundant(purgeLine extent.Day) bool {
-	voters := f.voters()
-	return len(voters) == quorum.Replicas && !slices.ContainsFunc(voters, func(h *holding) bool {
-		return slices.ContainsFunc(f.own.cells, func(own store.Cell) bool {
-			return own.Day >= purgeLine && !store.CellOn(h.cells, own.Day).Held.Contains(own.Held)
-		})
+// redundant reports whether three proven members each hold all that this node owes.
+func (f *finding) redundant(owed extent.ByDay) bool {
+	return len(f.voters()) == quorum.Replicas && !slices.ContainsFunc(owed, func(d extent.DayExtent) bool {
+		return !f.confirmed(d.Day).Contains(d.Extent)
 	})
+}
+
+// confirmed returns the writes of an open day that every proven member holds.
+func (f *finding) confirmed(day extent.Day) (held extent.Extent) {
+	for i, h := range f.voters() {
+		if i == 0 {
+			held = store.CellOn(h.cells, day).Held
+		}
+		held = held.Intersect(store.CellOn(h.cells, day).Held)
+	}
+	return held
 }
 
 // staysForZone reports whether this node has rows of open days that would be in fewer zones without it.
@@ -113,15 +130,15 @@ func (r *Repairer) releaseAt(ctx context.Context, f *finding) (released bool, er
 	return released, err
 }
 
-// releasable returns the open days as the members were asked about them. Of the closed days it has
-// only knowledge: the writes that this node does not hold, outside the shelves that involve it.
+// releasable returns the writes to forget, and as Held those whose rows may go: what the members have confirmed of the open days.
+// Of the closed days it has only knowledge: the writes of which this node has no copy, outside the shelves that involve it.
 func (r *Repairer) releasable(f *finding) (cells []store.Cell) {
 	shelved := r.view.MyShelves().Overlapping(f.record.Keys).Keys()
 	others := extent.Ranges{f.record.Keys}.Subtract(shelved)
-	held := r.store.Held(f.record.Keys, extent.MinDay, f.history.Open-1)
+	custody := r.store.Custody(f.record.Keys, extent.MinDay, f.history.Open-1)
 	for _, c := range f.own.cells {
-		if f.history.Closed(c.Day) {
-			c.Known.Extent = c.Known.Extent.ClipTo(others).Subtract(held.On(c.Day))
+		if c.Held = f.confirmed(c.Day); f.history.Closed(c.Day) {
+			c.Known.Extent, c.Held = c.Known.Extent.ClipTo(others).Subtract(custody.On(c.Day)), extent.Extent{}
 		}
 		if !c.Known.Extent.IsEmpty() {
 			cells = append(cells, c)

@@ -158,7 +158,7 @@ func (r *Repairer) scopeOf(rec *quorum.Record, peer quorum.NodeID, why purpose) 
 	switch {
 	case why == standIn && r.stayingMembersDiffer(rec):
 		return everyDay
-	case why >= catchUp, knowsAll(rec, self) && knowsAll(rec, peer), why == inquiry && rec.Member(self) != nil && rec.Member(peer) != nil:
+	case why >= catchUp, knowsAll(rec, self) && knowsAll(rec, peer), why == inquiry && rec.Member(peer) != nil && (rec.Member(self) != nil || r.pastOutOfReach(rec)):
 		return closedSum
 	}
 	return openDays

@@ -27,9 +27,9 @@ func (r *Repairer) tidyLoop(ctx context.Context) {
 				r.reconsider()
 			}
 		}
-		unheld := r.inquire(ctx, r.withUnheld())
+		unheld := r.inquire(ctx, append(r.withUnheld(), r.withUnreadable()...))
 		r.takeCensus(ctx, unheld)
-		errs = append(errs, r.refill(ctx, unheld), r.disown(ctx, unheld), r.release(ctx), r.store.Sweep(ctx, r.view.History().Open, r.everywhere))
+		errs = append(errs, r.refill(ctx, unheld), r.disown(ctx, unheld), r.release(ctx), r.store.Sweep(ctx, r.everywhere))
 		if err := errors.Join(errs...); err != nil && ctx.Err() == nil {
 			r.cfg.Log.Warn("could not tidy up", "error", err)
 		}
@@ -43,6 +43,16 @@ func (r *Repairer) withUnheld() []*quorum.Record {
 	r.mu.Unlock()
 	return slices.DeleteFunc(r.view.Mine(), func(rec *quorum.Record) bool {
 		return rec.Member(r.view.Self()) == nil || (!lagging[rec.Keys].unheld && !r.cfg.Keeper.Unkept(rec.Keys))
+	})
+}
+
+// withUnreadable returns the shards in which this node has no seat, and may have copies that it cannot read.
+func (r *Repairer) withUnreadable() (records []*quorum.Record) {
+	for _, keys := range r.store.OutOfReach(extent.All, r.view.PurgeLine(), extent.MaxDay).Keys() {
+		records = append(records, r.view.Shards(keys)...)
+	}
+	return slices.DeleteFunc(slices.Compact(records), func(rec *quorum.Record) bool {
+		return rec.Member(r.view.Self()) != nil || rec.Joining(r.view.Self()) || rec.IsHint()
 	})
 }
 
@@ -68,6 +78,9 @@ func (r *Repairer) disown(ctx context.Context, findings []*finding) error {
 		unsaved := f.unheld(r.view.PurgeLine()).Apply(func(day extent.Day, unheld extent.Extent) extent.Extent {
 			return unheld.Intersect(f.unsaved(day)).WithoutIDs(f.sending)
 		})
+		if f.record.Member(f.own.node) == nil {
+			unsaved = unsaved.Intersect(r.store.OutOfReach(f.record.Keys, f.conclusiveFrom(), extent.MaxDay))
+		}
 		phantoms, _ := r.absent(ctx, f, unsaved)
 		for _, phantom := range phantoms {
 			if err := r.store.Disown(ctx, phantom.Day, phantom.Extent); err != nil {
@@ -80,4 +93,21 @@ func (r *Repairer) disown(ctx context.Context, findings []*finding) error {
 		}
 	}
 	return nil
+}
+
+// conclusiveFrom returns the first day of which the members have told a node with no seat, between them, of every saved write.
+func (f *finding) conclusiveFrom() extent.Day {
+	voters := f.voters()
+	switch {
+	case len(voters) < quorum.Replicas || len(f.record.Doubts) > 0 || !slices.ContainsFunc(voters, func(h *holding) bool { return knowsAll(f.record, h.node) }):
+		return extent.MaxDay
+	case slices.ContainsFunc(voters, func(h *holding) bool { return h.scope == openDays }):
+		return f.history.Open
+	}
+	return extent.MinDay
+}
+
+// pastOutOfReach reports whether this node may have copies of a shard's closed days that it cannot read.
+func (r *Repairer) pastOutOfReach(rec *quorum.Record) bool {
+	return len(r.store.OutOfReach(rec.Keys, r.view.PurgeLine(), r.view.History().Open-1)) > 0
 }

@@ -30,7 +30,7 @@ func TestAStartDoesNotBelieveADamagedFileThatAMergeLeftBehind(t *testing.T) {
 				n.scrub()
 				if healed {
 					n.heal(peer)
-					require.NoError(t, n.Sweep(ctx, extent.MinDay, always))
+					require.NoError(t, n.Sweep(ctx, always))
 					handOver(blocks[0].Keys) // so the merge's output will not cover the file
 				}
 				require.Zero(t, n.Stats().Quarantined)

@@ -17,7 +17,7 @@ import (
 
 var busyConfig = store.Config{
 	SegmentRows: 200, FlushInterval: 20 * time.Millisecond, KeepLog: 20 * time.Millisecond,
-	CatalogClaims: 8, MaxPartBytes: 4 << 10, ScrubInterval: 100 * time.Millisecond,
+	CatalogClaims: 8, MaxPartBytes: 4 << 10, ScrubInterval: 100 * time.Millisecond, KeepUnread: time.Nanosecond,
 }
 
 // everythingAtOnce has several tasks write to, compact, damage, scrub and read
@@ -42,7 +42,7 @@ func everythingAtOnce(n, peer *node, steps int) error {
 		},
 		func(*rand.Rand) error { return n.Inherit(ctx, peer.Cells(extent.All, today, today)) },
 		func(*rand.Rand) error { _, err := n.Scrub(ctx); return err },
-		func(*rand.Rand) error { return n.Sweep(ctx, extent.MinDay, always) },
+		func(*rand.Rand) error { return n.Sweep(ctx, always) },
 		func(r *rand.Rand) error {
 			if files := n.disk.Files("bucket"); len(files) > 0 {
 				file := files[r.IntN(len(files))]
@@ -71,7 +71,8 @@ func (n *node) checkHeals(peer *node) {
 	n.scrub()
 	n.checkHonest()
 	n.heal(peer)
-	require.NoError(n.t, n.Sweep(ctx, extent.MinDay, always), "seed %d", n.seed)
+	require.NoError(n.t, n.Sweep(ctx, always), "seed %d", n.seed)
+	n.dropUnread()
 	require.Zero(n.t, n.Stats().Quarantined, "seed %d", n.seed)
 	requireExtent(n.t, peer.cell(today).Held, n.cell(today).Held)
 	n.checkWhole()

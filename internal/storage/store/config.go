@@ -20,6 +20,7 @@ import (
 const (
 	DefaultFlushInterval = 10 * time.Minute
 	DefaultKeepLog       = 15 * time.Minute
+	DefaultKeepUnread    = 2 * time.Minute
 	// DefaultScrubInterval finds rot in a mean of half a day. On 5 TB it reads 55 MiB/s.
 	DefaultScrubInterval = 24 * time.Hour
 	// DefaultRemoteScrubInterval is longer because S3 checks its own disks, and charges for reads.
@@ -52,6 +53,9 @@ type Config struct {
 	// such segments pass KeepLogBytes or the disk is full.
 	KeepLog      time.Duration
 	KeepLogBytes int64
+	// KeepUnread is how long a file of unknown contents in the bucket must have kept its size
+	// before DropUnread deletes it. Someone may be copying it in.
+	KeepUnread time.Duration
 	// SegmentRows is the number of rows by which a segment ends and its heads are
 	// flushed. The default grows with the number of series.
 	SegmentRows int64
@@ -85,6 +89,7 @@ func (c Config) withDefaults() Config {
 	c.FlushInterval = cmp.Or(c.FlushInterval, DefaultFlushInterval)
 	c.KeepLog = cmp.Or(c.KeepLog, DefaultKeepLog)
 	c.KeepLogBytes = cmp.Or(c.KeepLogBytes, DefaultKeepLogBytes)
+	c.KeepUnread = cmp.Or(c.KeepUnread, DefaultKeepUnread)
 	if c.RemoteBucket {
 		c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultRemoteScrubInterval)
 	}

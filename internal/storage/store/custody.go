@@ -6,35 +6,42 @@ import (
 
 // Custody returns the writes of which this node may have a copy, whether or not it can read that now: those that
 // it holds, those in quarantined files, and lost ones that its log may still have. Held says what a node can
-// give. Only Custody can say that it has nothing left.
+// give. Only Custody can say that it has nothing left, and then only if no file is Unread.
 func (s *Store) Custody(keys extent.Range, from, to extent.Day) extent.ByDay {
 	return s.clipped(keys, from, to, func(d *day) extent.Extent {
 		if s.state == opened {
 			return d.known.Extent
 		}
-		all := []extent.Extent{d.held}
-		for _, p := range d.parts {
-			if p.Quarantined {
-				all = append(all, d.mayBeIn(p))
-			}
-		}
-		if missing := d.missing(); !missing.IsEmpty() {
-			for _, seg := range s.segments {
-				all = append(all, seg.mayHave(d.number, missing))
-			}
-		}
-		if len(all) == 1 {
-			return d.held
-		}
-		return extent.UnionAll(all...)
+		return d.held.Union(s.outOfReach(d, keys))
 	})
 }
 
-// mayBeIn returns the known writes that a quarantined file would have if it were intact.
-// If its footer was never read, that may be any of the day's.
+// OutOfReach returns Custody less Held.
+func (s *Store) OutOfReach(keys extent.Range, from, to extent.Day) extent.ByDay {
+	return s.clipped(keys, from, to, func(d *day) extent.Extent { return s.outOfReach(d, keys) })
+}
+
+func (s *Store) outOfReach(d *day, keys extent.Range) extent.Extent {
+	var all []extent.Extent
+	if d.totalIn(extent.All).quarantined > 0 {
+		for _, p := range d.parts {
+			if p.Quarantined && p.Keys.Overlaps(keys) {
+				all = append(all, d.mayBeIn(p))
+			}
+		}
+	}
+	if missing := d.missing().Clip(keys); !missing.IsEmpty() {
+		for _, seg := range s.segments {
+			all = append(all, seg.mayHave(d.number, missing))
+		}
+	}
+	return extent.UnionAll(all...).Subtract(d.held)
+}
+
+// mayBeIn returns the known writes that a part's file would have if it were intact.
 func (d *day) mayBeIn(p *Part) extent.Extent {
-	if p.whole().IsEmpty() {
-		return d.known.Extent
+	if !p.Quarantined {
+		return p.Extent
 	}
 	return p.whole().Intersect(d.known.Extent)
 }

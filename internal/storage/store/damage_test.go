@@ -116,14 +116,14 @@ func TestABadBlockCostsOnlyItsKeys(t *testing.T) {
 		require.Equal(t, []store.LostPart{{ID: id, Extent: lost, Cause: "block checksum mismatch"}}, n.Lost(extent.All, today))
 		n.checkHonest()
 
-		require.NoError(t, n.Sweep(ctx, extent.MinDay, always))
+		require.NoError(t, n.Sweep(ctx, always))
 		require.Equal(t, 1, n.Stats().Quarantined, "it must stay while this node lacks its extent")
 		require.Equal(t, blocks[1].Size, n.heal(peer))
 		require.Empty(t, n.Lost(extent.All, today))
-		require.NoError(t, n.Sweep(ctx, extent.MinDay, never))
+		require.NoError(t, n.Sweep(ctx, never))
 		require.Equal(t, 1, n.Stats().Quarantined)
 
-		require.NoError(t, n.Sweep(ctx, extent.MinDay, always))
+		require.NoError(t, n.Sweep(ctx, always))
 		w.sleep(time.Second)
 		require.NotContains(t, n.files("bucket", ""), name)
 		require.Zero(t, n.Stats().Quarantined)
@@ -233,7 +233,7 @@ func TestARebuildKeepsTheSliceThatHealedADamagedPart(t *testing.T) {
 func TestAStartAdoptsAGoodCopyOfASweptPart(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		n, name, intact := w.healedOnce()
-		require.NoError(t, n.Sweep(ctx, extent.MinDay, always))
+		require.NoError(t, n.Sweep(ctx, always))
 		w.sleep(time.Second)
 		n.kill()
 		for _, other := range n.files("bucket", "") {
@@ -257,11 +257,13 @@ func TestAnUnreadableStrayIsKeptUntilNothingIsMissing(t *testing.T) {
 		require.NoError(t, n.Inherit(ctx, peer.Cells(extent.All, today, today)))
 		n.flushed(1)
 		require.NoError(t, n.compact(1))
-		require.NoError(t, n.Sweep(ctx, extent.MinDay, always))
+		require.NoError(t, n.Sweep(ctx, always))
 		require.Equal(t, 1, n.Stats().Quarantined)
 
 		n.heal(peer)
-		require.NoError(t, n.Sweep(ctx, extent.MinDay, always))
+		require.NoError(t, n.Sweep(ctx, always))
+		require.Equal(t, []string{name}, n.Unread(), "it may have writes that this node has not heard of")
+		n.dropUnread()
 		w.sleep(time.Second)
 		require.NotContains(t, n.files("bucket", ""), name)
 		n.checkWhole()

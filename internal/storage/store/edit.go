@@ -142,7 +142,7 @@ func (s *Store) apply(e *index.Edit) {
 		s.scrubStep = *e.ScrubStep % scrubSteps
 	}
 	if e.Log != nil {
-		s.listed = *e.Log
+		s.listed, s.unread = *e.Log, e.Unread
 	}
 	if e.Horizon != nil && *e.Horizon > s.horizon {
 		s.horizon = *e.Horizon
@@ -195,7 +195,12 @@ func (s *Store) applyDay(d *day, e *index.Day) {
 			d.inParts, d.held = d.inParts.Union(p.Extent), d.held.Union(p.Extent)
 		}
 	}
-	d.lost = append(d.lost, e.Lost...)
+	if d.lost = append(d.lost, e.Lost...); !e.Handed.IsEmpty() {
+		for i := range d.lost {
+			d.lost[i].Extent = d.lost[i].Extent.Subtract(e.Handed)
+		}
+		d.shrunk = true
+	}
 	if e.Forget != nil {
 		d.settle(extent.All)
 		known := d.known.Extent.Subtract(e.Forget.Subtract(d.held))
@@ -211,7 +216,7 @@ func (s *Store) checkpoint() []*index.Edit {
 	meta, shelves, horizon, listed, step := s.meta, s.shelves, s.horizon, s.listed, s.scrubStep
 	edits := []*index.Edit{{
 		Count: s.editCount, Disk: s.disk, Meta: &meta, Shelves: &shelves, Horizon: &horizon, Log: &listed,
-		Scrubbed: s.scrubbed, ScrubStep: &step,
+		Unread: s.unread, Scrubbed: s.scrubbed, ScrubStep: &step,
 	}}
 	if rules := s.tenantRules; rules != nil {
 		edits[0].TenantRules = &rules

@@ -85,6 +85,9 @@ func (p *Part) whole() extent.Extent {
 	return p.Extent
 }
 
+// unread reports whether the part's footer has never been read, so that nobody can say what it has.
+func (p *Part) unread() bool { return p.whole().IsEmpty() }
+
 // fileOf returns the file with the given id, starting to track it if need be.
 func (s *Store) fileOf(day extent.Day, id lineage.PartID) *file {
 	f := s.files[fileKey{day, id}]

@@ -53,11 +53,12 @@ func (w *world) sleep(d time.Duration) { sched.Sleep(ctx, w.main, d) }
 type node struct {
 	*store.Store
 	*world
-	disk, seal *simdisk.Disk
-	process    *simsched.Process
-	cfg        store.Config
-	starts     uint64
-	changes    atomic.Int64
+	disk, seal  *simdisk.Disk
+	process     *simsched.Process
+	cfg         store.Config
+	seriesBytes int64
+	starts      uint64
+	changes     atomic.Int64
 	// saved is what the store has acknowledged, for each day.
 	saved map[extent.Day]extent.Extent
 }
@@ -85,7 +86,7 @@ func (n *node) tryOpen() error {
 
 func (n *node) openOn(rt sched.Runtime) (err error) {
 	cfg := &n.cfg
-	cfg.Runtime, cfg.Table, cfg.Changed = rt, rows.NewSeriesTable(0), func() { n.changes.Add(1) }
+	cfg.Runtime, cfg.Table, cfg.Changed = rt, rows.NewSeriesTable(n.seriesBytes), func() { n.changes.Add(1) }
 	cfg.Dir, cfg.Seal = n.disk.Dir(rt, "data"), n.seal.Dir(rt, "seal")
 	if cfg.Bucket, err = bucket.Local(n.disk.Dir(rt, "bucket")); err != nil {
 		return err

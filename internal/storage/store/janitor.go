@@ -2,14 +2,19 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // retryInterval is how soon background work is tried again after it fails.
 const retryInterval = time.Second
+
+// damagedPackRetry is how soon the deletion of a part in a damaged pack is tried again. Each attempt searches the pack.
+const damagedPackRetry = time.Minute
 
 // deletesAtOnce is how many files are deleted together. Each deletion waits for a sync or for S3, and one merge
 // can free hundreds of files, so one at a time would fall ever further behind.
@@ -58,11 +63,15 @@ func (s *Store) deleteGarbage(ctx context.Context) (next time.Duration) {
 
 // deleteFile deletes a file, or else leaves it in the garbage.
 func (s *Store) deleteFile(ctx context.Context, f *file) error {
-	err := s.deleteObject(ctx, f)
+	err, pause := s.cfg.Bucket.Delete(ctx, f.name()), retryInterval
+	if errors.Is(err, pack.ErrDamaged) { // it goes only with its pack, which a listing has to note as Unread
+		pause = damagedPackRetry
+		s.recheckStrays()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {
-		f.retryAt, s.garbage = s.rt.Uptime()+retryInterval, append(s.garbage, f)
+		f.retryAt, s.garbage = s.rt.Uptime()+pause, append(s.garbage, f)
 		return err
 	}
 	s.untrack(f)

@@ -65,7 +65,7 @@ func TestNoCallChangesTheDiskBeforeBegin(t *testing.T) {
 		_, offer := n.Offer(ctx, today, ids(1, 9), store.Terms{MaxBytes: 1})
 		_, readWrites := n.ReadWrites(ctx, today, ids(1, 9), 1)
 		for i, err := range []error{
-			scrub, install, offer, readWrites, n.Sync(ctx), n.Flush(ctx, extent.All), n.Sweep(ctx, extent.MinDay, always),
+			scrub, install, offer, readWrites, n.Sync(ctx), n.Flush(ctx, extent.All), n.Sweep(ctx, always),
 			n.Rewrite(ctx, today, nil, nil, nil), n.ReadBlocks(ctx, today, 1, nil, nil), n.SetMeta(ctx, nil),
 			n.Inherit(ctx, cellOf(ids(1, 9))), n.Disown(ctx, today, ids(1, 9)),
 			n.Release(ctx, extent.All, cellOf(ids(1, 9))), n.Expire(ctx, today+1),

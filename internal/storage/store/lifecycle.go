@@ -70,7 +70,7 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s.locked(func() { s.found, s.stop, s.state, s.replaying = nil, stop, running, len(jobs) > 0 })
 	for _, task := range []func(context.Context){
-		s.pipeline.Run, s.runIndexer, s.runFlusher, s.runJanitor, s.runRechecker, s.runScrubber, s.runOpener,
+		s.pipeline.Run, s.runIndexer, s.runFlusher, s.runJanitor, s.runRechecker, s.runRereader, s.runScrubber, s.runOpener,
 	} {
 		s.tasks.Go(func() { task(ctx) })
 	}
@@ -101,7 +101,8 @@ func (s *Store) secureFound() error {
 func (s *Store) startEdit(start Start) *index.Edit {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	edit := &index.Edit{Disk: start.Disk, Log: s.logList()}
+	edit := s.logEdit()
+	edit.Disk = start.Disk
 	if start.Meta != nil {
 		edit.Meta = &start.Meta
 	}
@@ -149,8 +150,11 @@ func (s *Store) endLog() error {
 	if s.writer != nil {
 		s.endSegment(unhurried)
 	}
-	edit := new(index.Edit)
-	s.locked(func() { edit.Log, edit.ScrubStep = s.logList(), new(s.scrubStep) })
+	var edit *index.Edit
+	s.locked(func() {
+		edit = s.logEdit()
+		edit.ScrubStep = new(s.scrubStep)
+	})
 	return s.edit(&pendingEdit{Edit: edit})
 }
 

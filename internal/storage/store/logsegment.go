@@ -21,7 +21,7 @@ const (
 	// retired has all its writes in parts and in a checkpoint of known, so the
 	// index no longer lists it. It serves wants until it is deleted.
 	retired
-	// dormant was retired by an earlier process, and has not been opened.
+	// dormant is retired, and is not open: an earlier process retired it, a start could not open it, or its series took too much memory.
 	dormant
 )
 
@@ -33,7 +33,7 @@ const (
 	unhurried haste = iota
 	// hurried heads are flushed as soon as the segment has ended.
 	hurried
-	// distrusted is hurried because the segment has bad bytes, or purged rows. It serves no wants.
+	// distrusted is hurried because the segment has bad or unreadable bytes, or purged rows. It serves no wants.
 	distrusted
 )
 
@@ -53,6 +53,13 @@ type logSegment struct {
 	// startAt is the uptime from which its age counts, and flushedAt the one since which no head has needed it.
 	startAt, flushedAt     time.Duration
 	rows, rowsBeforeOutage int64
+
+	// unread says that it may have writes which no part has, in bytes that could not be read.
+	unread bool
+	// spared says that it would have been deleted, but may have writes that were lost here.
+	spared bool
+	// reread paces the attempts to get either kind out of it.
+	reread backoff
 
 	firstCommit, lastCommit uint64
 	days                    []extent.Day

@@ -313,13 +313,7 @@ func (s *Store) ReadWrites(ctx context.Context, day extent.Day, want extent.Exte
 				s.distrust(found.segment, err)
 				break
 			}
-			for _, keys := range want.Intersect(extent.OfWrite(found.Keys, w.ID)).Keys() {
-				write := rows.Write{ID: w.ID, Keys: keys, Day: day, Batch: batch}
-				if keys != found.Keys {
-					write.Batch = clipBatch(batch.Unpack(), keys).Pack()
-				}
-				writes = append(writes, write)
-			}
+			writes = appendWanted(writes, rows.Write{ID: w.ID, Keys: found.Keys, Day: day, Batch: batch}, want)
 			maxRows -= max(w.Rows, 1)
 		}
 	}
@@ -327,6 +321,18 @@ func (s *Store) ReadWrites(ctx context.Context, day extent.Day, want extent.Exte
 		return writes, nil
 	}
 	return nil, failures
+}
+
+// appendWanted appends a write, cut down to the keys at which it is wanted.
+func appendWanted(writes []rows.Write, whole rows.Write, want extent.Extent) []rows.Write {
+	for _, keys := range want.Intersect(extent.OfWrite(whole.Keys, whole.ID)).Keys() {
+		piece := whole
+		if piece.Keys = keys; keys != whole.Keys {
+			piece.Batch = clipBatch(whole.Batch.Unpack(), keys).Pack()
+		}
+		writes = append(writes, piece)
+	}
+	return writes
 }
 
 func clipBatch(b *rows.Batch, keys extent.Range) *rows.Batch {

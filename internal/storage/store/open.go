@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -57,18 +58,18 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	rt := cfg.Runtime
 	lock := func() *sched.Semaphore { return sched.NewSemaphore(rt, 1) }
 	s := &Store{
-		cfg: cfg, rt: rt, cache: part.NewCache(cfg.CacheBytes), tasks: sched.NewGroup(rt),
+		cfg: cfg, rt: rt, logDir: disk.Impatient(cfg.Dir, rt), cache: part.NewCache(cfg.CacheBytes), tasks: sched.NewGroup(rt),
 		found:     &found{removed: map[fileKey]bool{}},
 		scrubbing: lock(), flushing: lock(), logging: lock(), shrinking: lock(), editing: lock(), mirroring: lock(),
 		reserving: lock(), covering: lock(),
 		wakeIndexer: sched.NewSignal(), wakeFlusher: sched.NewSignal(), wakeJanitor: sched.NewSignal(),
-		wakeRechecker: sched.NewSignal(),
-		horizon:       extent.MinDay, files: map[fileKey]*file{}, aliases: map[fileKey]*file{},
+		wakeRechecker: sched.NewSignal(), wakeRereader: sched.NewSignal(),
+		horizon: extent.MinDay, files: map[fileKey]*file{}, aliases: map[fileKey]*file{},
 		mirror: mirror.NewWriter(nil, rt, quorum.Seal{}, nil),
 	}
 	s.pipeline = commit.NewPipeline(rt, storeLog{s})
 	steps := []func() error{
-		s.readDir,
+		func() error { return s.readDir(ctx) },
 		s.readMirror,
 		func() error { return s.listBucket(ctx) },
 	}
@@ -109,13 +110,13 @@ func (s *Store) readMirror() error {
 	return nil
 }
 
-func (s *Store) readDir() error {
+func (s *Store) readDir(ctx context.Context) error {
 	entries, err := s.cfg.Dir.List()
 	if err != nil {
 		return err
 	}
 	var loaded index.Loaded
-	if s.index, loaded, err = index.Load(s.cfg.Dir, s.rt, s.cfg.Workers); err != nil {
+	if s.index, loaded, err = index.Load(s.logDir, s.rt, s.cfg.Workers); err != nil {
 		return err
 	}
 	for _, e := range loaded.Edits {
@@ -127,7 +128,7 @@ func (s *Store) readDir() error {
 	if s.boot.Damaged = loaded.Damaged; loaded.Damaged {
 		s.cfg.Log.Error("the index is damaged, and will be rebuilt from the parts' footers")
 	}
-	if err := s.readLog(entries, loaded); err != nil {
+	if err := s.readLog(ctx, entries, loaded); err != nil {
 		return err
 	}
 	return sched.Each(s.rt, len(s.days), s.cfg.Workers, func(i int) error {
@@ -140,7 +141,7 @@ func (s *Store) readDir() error {
 // edits around it are lost. Parts are found again in the bucket.
 func keepOnlyKnown(e *index.Edit) {
 	if e.Log != nil {
-		e.Log.Segments = nil
+		e.Log.Segments, e.Unread = nil, nil
 	}
 	for i, d := range e.Days {
 		e.Days[i] = index.Day{Day: d.Day, Known: d.Known, Abandoned: d.Abandoned, Tenants: d.Tenants}
@@ -148,40 +149,44 @@ func keepOnlyKnown(e *index.Edit) {
 }
 
 // readLog scans the segments that the index lists, and any that it may have forgotten.
-func (s *Store) readLog(entries []disk.Entry, loaded index.Loaded) error {
+func (s *Store) readLog(ctx context.Context, entries []disk.Entry, loaded index.Loaded) error {
 	toScan := slices.Clone(s.listed.Segments)
 	for _, e := range entries {
 		number, isSegment := segment.ParseName(e.Name)
+		mayHaveWrites := isSegment && (e.Err != nil || e.Size > wal.HeaderBytes)
 		switch {
-		case isSegment && e.Err != nil && number > s.listed.Last:
-			s.listed.Last, s.boot.Damaged = number, true // its name cannot be used again
 		case isSegment && slices.ContainsFunc(toScan, func(o index.Segment) bool { return o.Number == number }):
-		case isSegment && e.Size > wal.HeaderBytes && (loaded.Damaged || number > s.listed.Last):
+		case mayHaveWrites && (loaded.Damaged || number > s.listed.Last):
 			// A segment is listed before it is written to, so the index has lost edits.
 			toScan, s.boot.Damaged = append(toScan, index.Segment{Number: number}), true
-		case isSegment && e.Size > wal.HeaderBytes:
+		case mayHaveWrites && slices.Contains(s.unread, number):
+			s.addUnopened(number, e.Size)
+		case mayHaveWrites:
 			s.found.retired = append(s.found.retired, index.Segment{Number: number, Length: e.Size})
 		case isSegment || strings.HasSuffix(e.Name, wal.TempSuffix):
 			s.found.leftovers = append(s.found.leftovers, e.Name)
 		}
 	}
 	slices.SortFunc(s.found.retired, func(a, b index.Segment) int { return cmp.Compare(a.Number, b.Number) })
-	scanned := make([]*segment.Scanned, len(toScan))
-	err := sched.Each(s.rt, len(toScan), s.cfg.Workers, func(i int) (err error) {
-		scanned[i], err = s.scan(toScan[i])
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, wal.ErrUnreadable) {
+	scanned, failures := make([]*segment.Scanned, len(toScan)), make([]error, len(toScan))
+	err := sched.Each(s.rt, len(toScan), s.cfg.Workers, func(i int) error {
+		scanned[i], failures[i] = s.scanPatiently(ctx, toScan[i])
+		if errors.Is(failures[i], fs.ErrNotExist) || errors.Is(failures[i], wal.ErrUnreadable) {
 			return nil
 		}
-		return err
+		return failures[i]
 	})
 	s.lastCommit = s.listed.Commit
 	for i, file := range scanned {
-		if file == nil || file.Damaged {
-			s.cfg.Log.Error("a log segment is missing or damaged", "segment", segment.Name(toScan[i].Number))
-			s.boot.Damaged = true
-		}
 		if file != nil {
+			failures[i] = file.Unreadable
 			s.addScanned(file)
+		} else if errors.Is(failures[i], wal.ErrUnreadable) {
+			s.addUnopened(toScan[i].Number, toScan[i].Length)
+		}
+		if file == nil || file.Damaged {
+			s.cfg.Log.Error("a log segment is missing, damaged or unreadable", "segment", segment.Name(toScan[i].Number), "err", failures[i])
+			s.boot.Damaged = true
 		}
 	}
 	s.lastNumber = s.lastCommit
@@ -194,13 +199,37 @@ func (s *Store) readLog(entries []disk.Entry, loaded index.Loaded) error {
 }
 
 func (s *Store) scan(seg index.Segment) (*segment.Scanned, error) {
-	return segment.Scan(wal.Scanner{Runtime: s.rt, Workers: s.cfg.Workers}, s.cfg.Dir, seg.Number, seg.Length, s.cfg.Table)
+	return segment.Scan(wal.Scanner{Runtime: s.rt, Workers: s.cfg.Workers}, s.logDir, seg.Number, seg.Length, s.cfg.Table)
+}
+
+// scanPatiently gives a disk that cannot read a segment some time. A start that goes on without it is
+// forgetful, and that is a doubt if other members' disks have the same trouble.
+func (s *Store) scanPatiently(ctx context.Context, seg index.Segment) (*segment.Scanned, error) {
+	const patience = 30 * time.Second
+	for pause, until := retryInterval/4, s.rt.Uptime()+patience; ; pause = min(2*pause, patience/8) {
+		file, err := s.scan(seg)
+		unreadable := errors.Is(err, wal.ErrUnreadable) && !disk.BadInode(err) || err == nil && file.Unreadable != nil
+		if !unreadable || s.rt.Uptime() >= until {
+			return file, err
+		}
+		if err == nil {
+			_ = file.Close() // only read
+		}
+		if !sched.Sleep(ctx, s.rt, pause) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// addUnopened keeps a segment that may have writes which are in no part, for the rereader.
+func (s *Store) addUnopened(number uint64, length int64) {
+	s.addSegment(&segment.Segment{Number: number}, dormant, length).unread = true
 }
 
 // addScanned adds a segment's writes to known, also those whose rows are lost.
 func (s *Store) addScanned(file *segment.Scanned) {
 	seg := s.addSegment(file.Segment, ended, file.Length())
-	if file.Damaged {
+	if seg.unread = file.Unreadable != nil; file.Damaged {
 		seg.hurry(hurried) // the scan has found which writes are intact, so it can still serve those
 	}
 	counted := make([]segment.Entry, 0, len(file.Entries))

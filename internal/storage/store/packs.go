@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
@@ -69,51 +68,28 @@ func (p *packDraft) Place() error {
 	return p.Upload.Place()
 }
 
-// unreadPacks returns the packs in which a listing found no part.
-// One that met an error that may pass is left to the rechecker, since it may hold strays.
-func (s *Store) unreadPacks(objects []disk.Entry) map[pack.ID]bool {
-	unread := map[pack.ID]bool{}
+// dropEmptyPacks deletes the packs whose tables a listing has read, and found no part in.
+func (s *Store) dropEmptyPacks(ctx context.Context, objects []disk.Entry) {
 	for _, o := range objects {
-		if id, ok := pack.ParseName(o.Name); ok {
-			unread[id] = true
-			if o.Err != nil {
-				s.locked(func() { s.strayUnread = true })
-				s.wakeRechecker.Notify()
-			}
-		}
-	}
-	return unread
-}
-
-// dropUselessPacks deletes the damaged and empty packs of a listing.
-func (s *Store) dropUselessPacks(ctx context.Context, objects []disk.Entry) {
-	for _, o := range objects {
-		if id, ok := pack.ParseName(o.Name); ok && o.Err == nil {
-			_ = s.dropPack(ctx, id) // the next listing tries again
+		if _, ok := pack.ParseName(o.Name); ok && o.Err == nil {
+			_ = s.cfg.Bucket.Delete(ctx, o.Name) // the next listing tries again
 		}
 	}
 }
 
-// deleteObject removes a file from the bucket. A part in a damaged pack goes only with the last of the others.
-func (s *Store) deleteObject(ctx context.Context, f *file) error {
-	err := s.cfg.Bucket.Delete(ctx, f.name())
-	if errors.Is(err, pack.ErrDamaged) {
-		return s.dropPack(ctx, pack.Of(f.id))
-	}
-	return err
-}
-
-// dropPack deletes a pack in which no part can be read, unless one that it had is still listed or in use.
+// dropPack deletes a damaged pack, after it has given each listed part in it a file of its own.
+// It leaves one that has a part which is still quarantined.
 func (s *Store) dropPack(ctx context.Context, id pack.ID) error {
-	var needed bool
-	s.locked(func() {
-		for _, f := range s.files {
-			needed = needed || pack.Of(f.id) == id && (f.part != nil || f.pins > 0)
+	parts := s.pinParts(func(p *Part) bool { return pack.Of(p.file.id) == id })
+	defer s.unpinAll(parts)
+	for _, p := range parts {
+		if p.Quarantined {
+			return nil
 		}
-	})
-	if needed {
-		return nil
+		if err := bucket.Unpack(ctx, s.cfg.Bucket, p.file.name(), p.Size); err != nil {
+			return err
+		}
+		s.locked(func() { p.file.object = nil }) // it may have the pack open
 	}
-	s.cfg.Log.Warn("deleting a pack that is damaged or empty", "pack", id.Name())
 	return s.cfg.Bucket.Delete(ctx, id.Name())
 }

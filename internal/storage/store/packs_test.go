@@ -142,13 +142,15 @@ func TestARuinedPackIsHealedAndThenDeleted(t *testing.T) {
 				mend := ruin(n, name)
 				n.start()
 				w.sleep(time.Second)
-				require.Equal(t, 6, n.Stats().Quarantined)
+				require.Equal(t, map[string]int{"truncated": 5, "bad inode": 6}[fault], n.Stats().Quarantined) // the first part ends before the cut
 				n.scrub()
 				require.Contains(t, n.files("bucket", ""), name, "it may be the last copy")
 				n.heal(source)
 				mend() // no name can be removed while its inode is bad
-				require.NoError(t, n.Sweep(ctx, today, func(extent.Day, extent.Extent) bool { return true }))
+				require.NoError(t, n.Sweep(ctx, func(extent.Day, extent.Extent) bool { return true }))
 				w.sleep(time.Second)
+				n.dropUnread()
+				w.sleep(2 * time.Minute)
 				require.NotContains(t, n.files("bucket", ""), name)
 				n.checkWhole()
 			})

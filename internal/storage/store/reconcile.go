@@ -32,6 +32,7 @@ type stray struct {
 // every byte; without, only the strays' footers.
 func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*Part, verify bool) (report ScrubReport, err error) {
 	entries := make(map[fileKey]disk.Entry, len(objects))
+	partial := map[pack.ID]bool{} // the packs that may have more parts than the listing shows
 	var strays []*stray
 	s.locked(func() {
 		for _, o := range objects {
@@ -40,20 +41,21 @@ func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*P
 				strays = append(strays, &stray{file: &file{fileKey: key}, size: o.Size})
 			} else if ok {
 				entries[key] = o
+			} else if id, ok := pack.ParseName(o.Name); ok && o.Err != nil {
+				partial[id] = true
 			}
 		}
 	})
-	unread := s.unreadPacks(objects)
 	var findings []finding
 	var present []*file
 	for _, p := range listed {
 		switch e, ok := entries[p.file.fileKey]; {
-		case !ok && !unread[pack.Of(p.file.id)]:
+		case !ok && !partial[pack.Of(p.file.id)]:
 			findings = append(findings, missingFile(p))
 		case !ok || e.Err != nil:
 			s.suspect(p.file)
 			present = append(present, p.file)
-		case p.whole().IsEmpty(): // its footer could not be read before, but it may have been replaced
+		case p.unread(): // it may have been replaced
 			strays = append(strays, &stray{file: p.file, size: e.Size})
 		case e.Size != p.Size:
 			cause := fmt.Sprintf("the file has %d bytes, not %d", e.Size, p.Size)
@@ -64,11 +66,13 @@ func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*P
 	}
 	report.Damaged, err = s.record(findings)
 	s.unpinAll(listed)
-	s.dropUselessPacks(ctx, objects)
+	s.dropEmptyPacks(ctx, objects)
 	if verify {
 		err = errors.Join(err, s.verifyFiles(ctx, present, &report))
 	}
-	return report, errors.Join(err, s.adopt(ctx, strays, verify, &report))
+	err = errors.Join(err, s.adopt(ctx, strays, verify, &report))
+	s.noteUnread(objects)
+	return report, err
 }
 
 // adopt lists each stray as its footer describes it, or deletes it if listed parts cover it.
@@ -158,6 +162,7 @@ func (s *Store) adopting(st *stray, covered map[extent.Day]extent.Extent) (index
 		return index.Day{Day: f.day, Removed: []lineage.PartID{f.id}}, f.part != nil
 	}
 	entry := entryOf(st.footer)
+	known := s.unknownShare(f.day, entry)            // with the writes of bad blocks, which may yet be read
 	claim := s.rootClaim(lineage.Adopt, f.id, whole) // the catalog ignores it if it knows the part
 	if len(st.bad) > 0 {
 		entry.ID, entry.Extent = s.newID(), whole.ClipTo(whole.Keys().Subtract(st.bad))
@@ -167,7 +172,7 @@ func (s *Store) adopting(st *stray, covered map[extent.Day]extent.Extent) (index
 	}
 	s.cfg.Log.Info("adopted a part", "part", f.name())
 	return index.Day{
-		Day: f.day, Known: s.unknownShare(f.day, entry), Tenants: st.footer.Tenants,
+		Day: f.day, Known: known, Tenants: st.footer.Tenants,
 		Claims: index.EncodeClaims(claim), Parts: []index.Part{entry},
 	}, true
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -20,9 +21,8 @@ func (s *Store) Refill(ctx context.Context, day extent.Day, want extent.Extent) 
 	if s.locked(func() { replaying = s.replaying }); replaying {
 		return refilled, nil // the log cannot be read by id yet, and waiting would hold up the caller
 	}
-	if err := s.wakeRetired(ctx, day, want); err != nil {
-		s.cfg.Log.Warn("a flushed log segment cannot be read", "err", err)
-	}
+	refilled = s.refillFromDormant(ctx, day, want)
+	want = want.Subtract(refilled)
 	for !want.IsEmpty() {
 		writes, err := s.ReadWrites(ctx, day, want, refillRows)
 		if len(writes) == 0 {
@@ -51,45 +51,62 @@ func (s *Store) keepRetired() {
 	s.locked(func() { s.segments = append(kept, s.segments...) })
 }
 
-// dropRetired deletes those segments instead, to make room.
+// dropRetired deletes those segments instead, to make room, unless they may have writes of a part that is lost.
 func (s *Store) dropRetired() {
-	for _, found := range s.found.retired {
+	lost := s.lostAtStart()
+	s.found.retired = slices.DeleteFunc(s.found.retired, func(found index.Segment) bool {
+		if len(lost) > 0 {
+			file, err := s.scan(index.Segment{Number: found.Number})
+			if err != nil {
+				return false
+			}
+			defer file.Close()
+			if file.Unreadable != nil || slices.ContainsFunc(lost, func(d extent.DayExtent) bool { return len(file.Find(d.Day, d.Extent)) > 0 }) {
+				return false
+			}
+		}
 		_ = s.cfg.Dir.Remove(segment.Name(found.Number)) // it only wastes space, and the next start tries again
+		return true
+	})
+}
+
+// lostAtStart returns the writes that the index has as lost, and those of the parts that the start's listing does not show whole.
+func (s *Store) lostAtStart() (lost extent.ByDay) {
+	present := make(map[disk.Entry]bool, len(s.found.objects))
+	for _, o := range s.found.objects {
+		present[o] = true
 	}
-	s.found.retired = nil
-}
-
-// wakeRetired reads the dormant segments, if damage has taken some of want.
-func (s *Store) wakeRetired(ctx context.Context, day extent.Day, want extent.Extent) error {
-	var asleep []*logSegment
-	s.locked(func() {
-		if slices.ContainsFunc(s.dayIfAny(day).settle(extent.All).lost, func(l index.Lost) bool { return l.Extent.Overlaps(want) }) {
-			asleep = slices.DeleteFunc(slices.Clone(s.segments), func(seg *logSegment) bool { return seg.stage != dormant })
-		}
-	})
-	return sched.Each(s.rt, len(asleep), s.cfg.Workers, func(i int) error {
-		file, err := s.scan(index.Segment{Number: asleep[i].Number})
-		if err != nil {
-			return err
-		}
-		awake := newLogSegment(file.Segment, retired, asleep[i].length)
-		err = s.replaySegment(ctx, replayJob{awake, file.Entries, make([]bool, len(file.Entries))})
-		if err != nil || ctx.Err() != nil || !s.replaceSegment(asleep[i], awake) {
-			_ = file.Close() // it was only read
-		}
-		return err
-	})
-}
-
-// replaceSegment reports false if old has been deleted, or the store is closing.
-func (s *Store) replaceSegment(old, seg *logSegment) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	i := slices.Index(s.segments, old)
-	if i < 0 || s.state != running {
-		return false
+	for _, d := range s.days {
+		absent := slices.DeleteFunc(slices.Clone(d.parts), func(p *Part) bool {
+			return s.found.unlisted != nil || present[disk.Entry{Name: p.file.name(), Size: p.Size}]
+		})
+		lost = lost.With(d.number, d.settle(extent.All).missing().Union(extentOf(absent)))
 	}
-	s.segments[i] = seg
-	s.wakeFlusher.Notify()
-	return true
+	return lost
+}
+
+// refillFromDormant is Refill for the dormant segments, which it reads only if damage has taken some of want.
+func (s *Store) refillFromDormant(ctx context.Context, day extent.Day, want extent.Extent) extent.Extent {
+	var asleep []*logSegment
+	s.locked(func() {
+		if want = want.Intersect(s.dayIfAny(day).settle(extent.All).missing()); !want.IsEmpty() {
+			asleep = slices.DeleteFunc(slices.Clone(s.segments), func(seg *logSegment) bool {
+				return seg.stage != dormant || seg.unread || seg.reread.at > s.rt.Uptime()
+			})
+		}
+	})
+	if len(asleep) == 0 {
+		return extent.Extent{}
+	}
+	_ = sched.Each(s.rt, len(asleep), s.cfg.Workers, func(i int) error { // rescan logs a failure
+		return s.rescan(ctx, asleep[i], func(e *segment.Entry) extent.Extent {
+			if e.Day != day {
+				return extent.Extent{}
+			}
+			return want
+		})
+	})
+	return want.Intersect(s.Held(extent.All, day, day).On(day))
 }

@@ -15,9 +15,8 @@ import (
 // too much is safe: a start then knows the other releases' writes again, and releases them once more.
 const mirrorTrimGap = time.Minute
 
-// Release gives up a former holder's copy: within keys, each cell's Known.Extent
-// leaves known, and the parts lose the keys at which it covers them. Whatever
-// else is held there stays, and so stays known.
+// Release gives up a former holder's copy. Within keys, the parts lose the keys at which a cell's Held covers them,
+// so that must be what the owners were seen to hold. Its Known.Extent then leaves known, except for what a file still has.
 func (s *Store) Release(ctx context.Context, keys extent.Range, upTo []Cell) error {
 	if err := s.Flush(ctx, keys); err != nil {
 		return err
@@ -28,7 +27,7 @@ func (s *Store) Release(ctx context.Context, keys extent.Range, upTo []Cell) err
 		for _, c := range upTo {
 			d, e := s.dayIfAny(c.Day).settle(extent.All), c.Known.Extent.Clip(keys)
 			if d.known.Extent.Overlaps(e) {
-				day, staying := s.dropping(d, e)
+				day, staying := s.dropping(d, c.Held.Clip(keys))
 				edit.Days = append(edit.Days, s.forgetting(d, day, e.Subtract(staying)))
 			}
 		}
@@ -55,9 +54,9 @@ func (s *Store) Drop(_ context.Context, writes extent.ByDay) error {
 		for _, w := range writes {
 			d := s.dayIfAny(w.Day).settle(extent.All)
 			day, staying := s.dropping(d, w.Extent)
-			if len(day.Removed)+len(day.Parts) > 0 {
+			if day.Handed = d.missing().Intersect(w.Extent); len(day.Removed)+len(day.Parts) > 0 || !day.Handed.IsEmpty() {
 				// The log may still have these writes, and a start must not replay them.
-				day.Tombstones = []index.Tombstone{{Extent: d.held.Subtract(staying), Commit: s.lastCommit, Files: day.Removed}}
+				day.Tombstones = []index.Tombstone{{Extent: d.held.Subtract(staying).Union(day.Handed), Commit: s.lastCommit, Files: day.Removed}}
 				edit.Days = append(edit.Days, day)
 			}
 		}
@@ -68,18 +67,19 @@ func (s *Store) Drop(_ context.Context, writes extent.ByDay) error {
 	return s.edit(&pendingEdit{Edit: edit})
 }
 
-// dropping returns the edit that takes from a day's parts the keys at which e covers them, and what then stays held.
+// dropping returns the edit that takes from a day's parts the keys at which e covers them, and what then stays in files or heads.
 func (s *Store) dropping(d *day, e extent.Extent) (index.Day, extent.Extent) {
 	edit := index.Day{Day: d.number}
 	var claims []lineage.Claim
 	staying := []extent.Extent{d.unflushed()}
 	for _, p := range d.parts {
-		keep := p.whole().Subtract(e).Keys()
+		has := d.mayBeIn(p)
+		keep := has.Subtract(e).Keys()
 		entry := p.entry()
 		entry.Extent = p.Extent.ClipTo(keep)
-		staying = append(staying, entry.Extent)
+		staying = append(staying, has.ClipTo(keep))
 		switch {
-		case slices.Equal(keep, p.whole().Keys()):
+		case slices.Equal(keep, has.Keys()):
 		case len(keep) == 0:
 			edit.Removed = append(edit.Removed, p.file.id)
 		default:

@@ -2,10 +2,12 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -59,10 +61,14 @@ func (s *Store) replay(ctx context.Context, jobs []replayJob) {
 		for _, d := range s.days {
 			d.shrunk, d.unreplayed = d.shrunk || !d.unreplayed.IsEmpty(), extent.Extent{}
 		}
+		if failures != nil {
+			s.losses, s.mishaps = s.losses+1, s.mishaps+1
+		}
 		s.replaying = false
 	})
 	s.drained.Notify()
 	s.wakeFlusher.Notify()
+	s.wakeRereader.Notify()
 	if failures != nil {
 		s.cfg.Changed()
 	}
@@ -88,6 +94,9 @@ func (s *Store) replaySegment(ctx context.Context, job replayJob) (failure error
 		}
 		if ctx.Err() != nil {
 			return nil
+		}
+		if errors.Is(err, wal.ErrUnreadable) {
+			s.locked(func() { job.segment.unread = true })
 		}
 		if err != nil && failure == nil {
 			failure = err

@@ -18,30 +18,25 @@ func (s *Store) allLive(parts ...*Part) bool {
 	return !slices.ContainsFunc(parts, func(p *Part) bool { return p.file.part != p })
 }
 
-// Sweep deletes the quarantined files that can no longer have the last copy of
-// anything: everywhere reports whether all three owners hold an extent. On the days from
-// open on, this node is one of them. Good blocks that are not also in other parts here are first copied into new parts,
-// unless they are nearly all of the file: that one is kept, and goes back into use.
-func (s *Store) Sweep(ctx context.Context, open extent.Day, everywhere func(extent.Day, extent.Extent) bool) error {
+// Sweep deletes the quarantined files whose writes this node holds again, once everywhere reports that all three
+// owners do. Good blocks that are not also in other parts here are first copied into new parts, unless they are
+// nearly all of the file: that one is kept, and goes back into use. A node that is no owner loses its files by Release or Drop.
+func (s *Store) Sweep(ctx context.Context, everywhere func(extent.Day, extent.Extent) bool) error {
 	if !s.isRunning() {
 		return ErrClosed
 	}
-	parts := s.pinParts(func(p *Part) bool { return p.Quarantined })
+	parts := s.pinParts(func(p *Part) bool { return p.Quarantined && !p.unread() })
 	defer s.unpinAll(parts)
 	var errs []error
 	for _, p := range parts {
-		whole, held := p.whole(), false
+		var whole extent.Extent
+		var held bool
 		s.locked(func() {
 			d := s.dayIfAny(p.Day).settle(extent.All)
-			if whole.IsEmpty() { // nobody can say what it held
-				whole = d.known.Extent
-				held = !whole.IsEmpty() && d.held.Contains(whole)
-			} else {
-				whole = whole.Intersect(d.known.Extent)
-				held = d.held.Contains(whole)
-			}
+			whole = d.mayBeIn(p)
+			held = d.held.Contains(whole)
 		})
-		if (held || (p.Day < open && !whole.IsEmpty())) && everywhere(p.Day, whole) {
+		if held && everywhere(p.Day, whole) {
 			errs = append(errs, s.discard(ctx, p))
 		}
 	}

@@ -99,7 +99,7 @@ func (s *Store) verifyFile(ctx context.Context, f *file) (size int64, damaged in
 		return 0, 0, nil
 	}
 	defer s.unpinAll([]*Part{p})
-	if p.whole().IsEmpty() { // its footer was never read, so only that can say what it has
+	if p.unread() {
 		return p.Size, 0, s.adopt(ctx, []*stray{{file: f, size: p.Size}}, true, new(ScrubReport))
 	}
 	seen := s.inspect(ctx, f, p.Size, true)
@@ -122,6 +122,12 @@ func (s *Store) checkSuspects(ctx context.Context) {
 		_, _, _ = s.verifyFile(ctx, suspects[i]) // if it still fails, a reader will report it again
 		return nil
 	})
+}
+
+// recheckStrays has the bucket listed again, after a pause.
+func (s *Store) recheckStrays() {
+	s.locked(func() { s.strayUnread = true })
+	s.wakeRechecker.Notify()
 }
 
 // runRechecker gives back the parts and strays that could not be read for a while, as
@@ -240,7 +246,7 @@ func (s *Store) scrubLog(ctx context.Context, report *ScrubReport) error {
 	})
 	scanner := wal.Scanner{Magic: segment.Magic, Runtime: s.rt}
 	for _, seg := range segments {
-		intact, err := scanner.Verify(s.cfg.Dir, segment.Name(seg.Number), lengths[seg])
+		intact, err := scanner.Verify(s.logDir, segment.Name(seg.Number), lengths[seg])
 		if err != nil {
 			return err
 		}

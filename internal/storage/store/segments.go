@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -31,10 +32,14 @@ func (s *Store) addSegment(file *segment.Segment, at stage, length int64) *logSe
 	return seg
 }
 
-// logList returns the list of segments for the index, without those in leaving.
-func (s *Store) logList(leaving ...*logSegment) *index.Log {
+// logEdit returns the edit that lists the segments, without those in leaving.
+func (s *Store) logEdit(leaving ...*logSegment) *index.Edit {
 	list := &index.Log{Last: s.listed.Last, Commit: s.listed.Commit}
+	edit := &index.Edit{Log: list}
 	for _, seg := range s.segments {
+		if seg.unread && (!seg.listed() || slices.Contains(leaving, seg)) {
+			edit.Unread = append(edit.Unread, seg.Number)
+		}
 		switch {
 		case !seg.listed():
 		case slices.Contains(leaving, seg):
@@ -46,7 +51,7 @@ func (s *Store) logList(leaving ...*logSegment) *index.Log {
 		}
 		list.Last = max(list.Last, seg.Number)
 	}
-	return list
+	return edit
 }
 
 // ensureWriter makes s.writer a segment that has room. The caller holds s.logging.
@@ -62,8 +67,9 @@ func (s *Store) ensureWriter() error {
 			return nil
 		}
 	}
-	var list *index.Log
-	s.locked(func() { list = s.logList() })
+	var edit *index.Edit
+	s.locked(func() { edit = s.logEdit() })
+	list := edit.Log
 	list.Last++
 	list.Segments = append(list.Segments, index.Segment{Number: list.Last})
 	w, err := segment.Create(s.cfg.Dir, list.Last, s.rt.Uint64(), s.cfg.Table)
@@ -72,7 +78,7 @@ func (s *Store) ensureWriter() error {
 	}
 	w.Follow(previous)
 	// The file stays even if this fails, since the index may list it all the same.
-	err = s.edit(&pendingEdit{Edit: &index.Edit{Log: list}, then: func() {
+	err = s.edit(&pendingEdit{Edit: edit, then: func() {
 		// Replicas get the same rows, and should not all flush at once.
 		s.writer, s.writerShare = w, 1-float64(s.rt.Uint64()%256)/1024
 		s.addSegment(w.Segment, active, w.Length())
@@ -106,10 +112,10 @@ func (s *Store) endSegment(flush haste) {
 	s.wakeFlusher.Notify()
 }
 
-// distrust takes a segment with bad bytes out of use, and has its heads flushed
+// distrust takes a segment with bad or unreadable bytes out of use, and has its heads flushed
 // while they still hold its rows.
 func (s *Store) distrust(seg *logSegment, cause error) {
-	s.cfg.Log.Warn("log segment is damaged", "segment", segment.Name(seg.Number), "err", cause)
+	s.cfg.Log.Warn("log segment is damaged, or cannot be read", "segment", segment.Name(seg.Number), "err", cause)
 	s.locked(func() { seg.hurry(distrusted) })
 	s.wakeFlusher.Notify()
 }
@@ -127,13 +133,17 @@ func (s *Store) tidyLog() (next time.Duration, err error) {
 		release()
 		plan = s.planLog()
 	}
+	for _, seg := range plan.rest {
+		s.replaceSegment(seg, newLogSegment(&segment.Segment{Number: seg.Number}, dormant, seg.length), func(resting *logSegment) {
+			resting.unread = seg.unread
+		})
+	}
 	for _, seg := range plan.remove {
-		if e := s.cfg.Dir.Remove(segment.Name(seg.Number)); e != nil && !errors.Is(e, fs.ErrNotExist) {
+		if e := s.cfg.Dir.Remove(segment.Name(seg.Number)); e != nil && !errors.Is(e, fs.ErrNotExist) && !disk.BadInode(e) {
 			err = errors.Join(err, e)
 			continue
 		}
-		s.locked(func() { s.segments = slices.DeleteFunc(s.segments, func(o *logSegment) bool { return o == seg }) })
-		_ = seg.Close() // whatever counts is in parts
+		s.forgetSegment(seg)
 	}
 	return plan.next, err
 }
@@ -142,7 +152,9 @@ type logPlan struct {
 	end            *logSegment
 	endWith        haste
 	retire, remove []*logSegment
-	next           time.Duration
+	// rest is the retired segments whose series take memory that is needed.
+	rest []*logSegment
+	next time.Duration
 }
 
 func (s *Store) planLog() logPlan {
@@ -165,16 +177,18 @@ func (s *Store) planLog() logPlan {
 		if seg.Number < needed && !s.replaying && !seg.flushed() {
 			seg.flushedAt = now
 		}
-		useless := seg.haste == distrusted || seg.stage != dormant && seg.Stale()
-		expired := seg.flushed() && (useless || due(seg.flushedAt+s.cfg.KeepLog) || s.diskIsFull())
+		stale := seg.stage != dormant && seg.Stale()
+		expired := seg.flushed() && (seg.haste == distrusted || due(seg.flushedAt+s.cfg.KeepLog) || s.diskIsFull())
 		switch {
 		case !seg.listed():
-			if keptBytes += seg.length; expired || keptBytes > s.cfg.KeepLogBytes {
+			if keptBytes += seg.length; (expired || keptBytes > s.cfg.KeepLogBytes) && !s.spare(seg) {
 				plan.remove = append(plan.remove, seg)
+			} else if stale && !seg.spared {
+				plan.rest = append(plan.rest, seg)
 			}
 		case seg.stage == active:
 			empty := seg.lastCommit == 0 // ending it would free nothing
-			if seg.haste == distrusted || !empty && (expired || due(seg.startAt+2*max(s.cfg.KeepLog, s.cfg.FlushInterval))) {
+			if seg.haste == distrusted || !empty && (expired || stale && seg.flushed() || due(seg.startAt+2*max(s.cfg.KeepLog, s.cfg.FlushInterval))) {
 				plan.end = seg
 				if !seg.flushed() {
 					plan.endWith = hurried
@@ -200,9 +214,9 @@ func (s *Store) retire(segments []*logSegment) error {
 		return nil
 	}
 	defer hold(s.shrinking)()
-	edit := new(index.Edit)
+	var edit *index.Edit
 	s.locked(func() {
-		edit.Log = s.logList(segments...)
+		edit = s.logEdit(segments...)
 		for _, d := range s.days {
 			if slices.ContainsFunc(segments, func(seg *logSegment) bool { return slices.Contains(seg.days, d.number) }) {
 				known := d.settle(extent.All).known
@@ -214,5 +228,6 @@ func (s *Store) retire(segments []*logSegment) error {
 		for _, seg := range segments {
 			seg.retire()
 		}
+		s.wakeRereader.Notify()
 	}})
 }

@@ -142,6 +142,8 @@ type Stats struct {
 	DiskError string
 	// BucketError says why a remote bucket is away.
 	BucketError string
+	// Unread names the files that may have any rows, since they could not be read.
+	Unread []string
 	// LastScrub is zero if no scrub has finished.
 	LastScrub time.Time
 }
@@ -149,6 +151,7 @@ type Stats struct {
 // Stats returns the store's size and health.
 func (s *Store) Stats() Stats {
 	var stats Stats
+	stats.Unread = s.Unread()
 	stats.FreeBytes, stats.TotalBytes, _ = s.cfg.Dir.Space() // zero if unknown
 	if err := s.BucketAway(); err != nil {
 		stats.BucketError = err.Error()

@@ -27,6 +27,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store/commit"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -44,8 +45,10 @@ var (
 
 // Store is safe for concurrent use.
 type Store struct {
-	cfg     Config
-	rt      sched.Runtime
+	cfg Config
+	rt  sched.Runtime
+	// logDir is Config.Dir for reading the log and the index.
+	logDir  disk.Dir
 	cache   *part.Cache
 	metrics *metrics
 	// pipeline queues writes for the log. Its lock may be taken under mu.
@@ -76,9 +79,11 @@ type Store struct {
 	tasks *sched.Group
 	stop  context.CancelFunc
 	// Each of these wakes one background task.
-	wakeIndexer, wakeFlusher, wakeJanitor, wakeRechecker sched.Signal
+	wakeIndexer, wakeFlusher, wakeJanitor, wakeRechecker, wakeRereader sched.Signal
 	// grew is notified when held grows, and drained when heads shrink or replay ends.
 	grew, drained sched.Broadcast
+	// rereadDone is notified after each of the rereader's attempts.
+	rereadDone sched.Broadcast
 
 	mu    sync.Mutex // guards all that follows
 	state state
@@ -92,6 +97,7 @@ type Store struct {
 	scrubbed    int64
 	scrubStep   uint64
 	listed      index.Log
+	unread      []uint64
 	editCount   uint64
 	// losses and mishaps are what Losses and Mishaps return.
 	losses, mishaps uint64
@@ -117,6 +123,8 @@ type Store struct {
 	deletesPending bool
 	// strayUnread says that a passing error kept a file in the bucket from being adopted.
 	strayUnread bool
+	// unreadObjects has the files of unknown contents that the last listing showed, by name (unread.go).
+	unreadObjects map[string]unreadObject
 
 	reserve  reserve
 	troubles [troubleSources]trouble

@@ -20,9 +20,20 @@ import (
 // Magic is the four bytes that say what a file's records mean.
 type Magic string
 
+// IndexMagic opens a node's index.
+const IndexMagic Magic = "STIX"
+
+// version returns the one that is written. It covers what the file's records mean, too.
+func (m Magic) version() uint32 {
+	if m == IndexMagic {
+		return 3
+	}
+	return oldestVersion
+}
+
 const (
-	// version covers what the records of all three kinds of file mean, too.
-	version = 2
+	// oldestVersion is the first that is read. Later versions of a kind of file read what earlier ones wrote.
+	oldestVersion = 2
 
 	fileHeaderBytes = 32
 	// HeaderBytes is the offset of the first record. The file's header is
@@ -51,14 +62,15 @@ var (
 // fileHeader opens a file. base is the length that was durable before the file
 // got its name, so a shorter file has been damaged.
 type fileHeader struct {
-	salt uint64
-	base int64
+	version uint32
+	salt    uint64
+	base    int64
 }
 
 func (h fileHeader) append(buf []byte, magic Magic) []byte {
 	start := len(buf)
 	buf = append(buf, magic...)
-	buf = le.AppendUint32(buf, version)
+	buf = le.AppendUint32(buf, h.version)
 	buf = le.AppendUint64(buf, h.salt)
 	buf = le.AppendUint64(buf, uint64(h.base))
 	buf = le.AppendUint64(buf, xxh3.Hash(buf[start:]))
@@ -69,10 +81,11 @@ func parseFileHeader(b []byte, magic Magic) (fileHeader, error) {
 	if Magic(b[:4]) != magic || le.Uint64(b[24:]) != xxh3.Hash(b[:24]) {
 		return fileHeader{}, ErrCorrupt
 	}
-	if v := le.Uint32(b[4:]); v != version {
-		return fileHeader{}, fmt.Errorf("%w %d: this build reads version %d, and CHANGELOG.md says how to upgrade", ErrVersion, v, version)
+	v := le.Uint32(b[4:])
+	if v < oldestVersion || v > magic.version() {
+		return fileHeader{}, fmt.Errorf("%w %d: this build writes version %d, and CHANGELOG.md says how to upgrade", ErrVersion, v, magic.version())
 	}
-	return fileHeader{salt: le.Uint64(b[8:]), base: int64(le.Uint64(b[16:]))}, nil
+	return fileHeader{version: v, salt: le.Uint64(b[8:]), base: int64(le.Uint64(b[16:]))}, nil
 }
 
 // Place is where a record lies in its file.

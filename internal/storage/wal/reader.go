@@ -25,7 +25,7 @@ func (r *Reader) Body(p Place, scratch *[]byte) ([]byte, error) {
 	*scratch = slices.Grow((*scratch)[:0], int(p.Size))
 	record := (*scratch)[:p.Size]
 	if err := readAt(r.file, record, p.Offset); err != nil {
-		return nil, fmt.Errorf("offset %d: %w", p.Offset, err)
+		return nil, fmt.Errorf("offset %d: %w: %w", p.Offset, ErrUnreadable, err)
 	}
 	h := recordHeader(record)
 	if !h.plausible(p.Size) || !headIntact(record, r.salt, p.Offset) || !bodyIntact(record) {

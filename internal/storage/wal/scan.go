@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,10 +42,15 @@ type Contents struct {
 	Records []Record
 	// Damage lists the bytes that were once durable and are now bad or gone.
 	Damage []Place
+	// Unreadable is why some bytes could not be read. They are in Damage too, but may be intact.
+	Unreadable error
 	// End is where the torn tail begins, or the file's size if it has none.
 	End int64
 	// Size is the size of the file, and Base the size that Create gave it.
 	Size, Base int64
+	// Version is the file's, and Outdated says that Create would write a later one.
+	Version  uint32
+	Outdated bool
 
 	unsure []byte // the bytes before End that no sync point says are durable
 }
@@ -57,8 +63,8 @@ type Scanner struct {
 	Workers int
 }
 
-// ErrUnreadable means that a file is there, but the disk cannot open it.
-var ErrUnreadable = errors.New("the file cannot be opened")
+// ErrUnreadable means that a file is there, but the disk cannot open or read it. It may be intact.
+var ErrUnreadable = errors.New("the file cannot be read")
 
 // Open scans the named file, which stays open until Contents.Close. length is as for Scan.
 func (s Scanner) Open(dir disk.Dir, name string, length int64) (*Contents, error) {
@@ -103,6 +109,9 @@ func (s Scanner) Verify(dir disk.Dir, name string, length int64) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	if c.Unreadable != nil && !disk.Unreadable(c.Unreadable) { // a shortage says nothing of the file
+		return false, errors.Join(c.Unreadable, c.Close())
+	}
 	return len(c.Damage) == 0, c.Close()
 }
 
@@ -116,13 +125,13 @@ func (s Scanner) Scan(file disk.File, length int64) (*Contents, error) {
 	}
 	c := &Contents{Reader: &Reader{file: file}, Size: size}
 	header, err := c.readHeader(s.Magic, s.Runtime)
-	if errors.Is(err, ErrCorrupt) {
+	if errors.Is(err, ErrCorrupt) || c.Unreadable != nil {
 		c.Damage, c.End = []Place{{0, max(size, HeaderBytes)}}, size
 		return c, nil
 	} else if err != nil {
 		return nil, err
 	}
-	c.salt, c.Base = header.salt, header.base
+	c.salt, c.Base, c.Version, c.Outdated = header.salt, header.base, header.version, header.version < s.Magic.version()
 	if length > 0 {
 		size = min(size, length)
 	}
@@ -136,7 +145,7 @@ func (s Scanner) Scan(file disk.File, length int64) (*Contents, error) {
 	durable := max(header.base, length)
 	for _, st := range stripes {
 		found = append(found, st.found...)
-		durable = max(durable, st.unreadableEnd)
+		durable, c.Unreadable = max(durable, st.unreadableEnd), cmp.Or(c.Unreadable, st.unreadable)
 	}
 	for _, r := range found {
 		durable = max(durable, r.durable)
@@ -153,9 +162,11 @@ func (s Scanner) Scan(file disk.File, length int64) (*Contents, error) {
 func (c *Contents) readHeader(magic Magic, rt sched.Runtime) (fileHeader, error) {
 	buf := make([]byte, HeaderBytes)
 	// Giving up the header gives up the whole file, so a failing disk gets some time.
-	for attempt := 1; readAt(c.file, buf, 0) != nil; attempt++ {
-		if attempt == readAttempts {
-			return fileHeader{}, ErrCorrupt
+	for attempt := 1; ; attempt++ {
+		if c.Unreadable = readAt(c.file, buf, 0); c.Unreadable == nil {
+			break
+		} else if attempt == readAttempts {
+			return fileHeader{}, c.Unreadable
 		}
 		sched.Sleep(context.Background(), rt, headerPause)
 	}
@@ -206,6 +217,7 @@ type stripe struct {
 	start         int64
 	found         []Record
 	unreadableEnd int64 // unreadable bytes may have been durable, so they count as damage
+	unreadable    error
 }
 
 func (s *stripe) scan(offset, end int64) {
@@ -261,9 +273,9 @@ func (s *stripe) fill(buf []byte, offset int64) {
 		return
 	}
 	for sector := range slices.Chunk(buf, sectorBytes) {
-		if readAt(s.file, sector, offset) != nil {
+		if err := readAt(s.file, sector, offset); err != nil {
 			clear(sector)
-			s.unreadableEnd = offset + int64(len(sector))
+			s.unreadableEnd, s.unreadable = offset+int64(len(sector)), err
 		}
 		offset += int64(len(sector))
 	}

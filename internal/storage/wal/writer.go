@@ -35,7 +35,7 @@ func Create(dir disk.Dir, name string, magic Magic, salt uint64, heads ...[]byte
 		base += recordHeaderBytes + int64(len(head))
 	}
 	w := &Writer{Reader: &Reader{salt: salt}}
-	w.pending = fileHeader{salt, base}.append(make([]byte, 0, base), magic)
+	w.pending = fileHeader{magic.version(), salt, base}.append(make([]byte, 0, base), magic)
 	for _, head := range heads {
 		if _, err := w.Add(head, nil); err != nil {
 			return nil, err

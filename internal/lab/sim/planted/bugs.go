@@ -84,7 +84,8 @@ var promiseBugs = []bug{
 		{"core/quorum/table.go", "if r.Ref() == ref && !r.IsHint() {", "if (r.Ref() == ref || r.Keys != ref.Keys && ref.Keys.Covers(r.Keys)) && !r.IsHint() {"},
 	}},
 	{"rule 11: a former holder does not compare what is held", "TestRule11AFormerHolderWaitsForThreeCopies", []edit{
-		{"node/repair/release.go", "own.Day >= purgeLine && ", "false && "},
+		{"node/repair/release.go", "return !f.confirmed(d.Day).Contains(d.Extent)", "return false"},
+		{"node/repair/release.go", "if c.Held = f.confirmed(c.Day); f.history", "if f.history"},
 	}},
 	{"rule 12: one peer's refusal abandons a write", "TestRule12OneRefusalAbandonsNothing", []edit{
 		{"node/ingest/coordinate.go", "if !c.acked && c.waiting == 0 {", "if !c.acked {"},

@@ -2,6 +2,19 @@ package main
 
 // diskBugs each remove one guard against a disk that rots, cannot be read or is full.
 var diskBugs = []bug{
+	{"disks: a leaver deletes a copy that it cannot read", "TestALeaverKeepsTheLastCopyThatItCannotRead", []edit{
+		{"node/repair/release.go", "f.record.Unaccepted(r.store.Custody(", "f.record.Unaccepted(r.store.Held("},
+		{"storage/store/release.go", "s.dropping(d, c.Held.Clip(keys))", "s.dropping(d, e)"},
+	}},
+	{"disks: a keeper leaves with a copy that it cannot read", "TestALeaverKeepsTheLastCopyThatItCannotRead", []edit{
+		{"node/keep/release.go", "owed := k.custody(history, keys)", "owed := k.held(history, keys)"},
+	}},
+	{"disks: a log that cannot be read is deleted", "TestALogThatAStartCannotReadIsStillACopy", []edit{
+		{"storage/store/reread.go", "return seg.spared || seg.unread", "return seg.spared"},
+	}},
+	{"disks: a read is waited for without end", "TestAPartWhoseReadsNeverReturnStallsNothing", []edit{
+		{"sys/disk/impatient.go", "Patience = 30 * time.Second", "Patience = 30 * time.Hour"},
+	}},
 	{"disks: an error that has passed is taken for a hole", "TestPartsThatCanBeReadAgainAreNoHole", []edit{
 		{"node/keep/search.go", "k.retryUnreadable(ctx, req)", ""},
 	}},

@@ -33,7 +33,7 @@ var keeperBugs = []bug{
 		{"node/repair/release.go", " || history.Open != f.history.Open", ""},
 	}},
 	{"H7: the members' copies release a closed day", "TestH7TheMembersCopiesReleaseNoClosedDay", []edit{
-		{"node/repair/release.go", "if f.history.Closed(c.Day) {", "if false {"},
+		{"node/repair/release.go", "if c.Held = f.confirmed(c.Day); f.history.Closed(c.Day) {", "if c.Held = c.Known.Extent; false {"},
 	}},
 	{"H8: a former keeper leaves before its copy is made up", "TestH8AFormerKeeperStaysListedUntilItsCopyIsMadeUp", []edit{
 		{"node/keep/release.go", "return len(d.owed.Intersect(somewhere).Subtract(confirmed)) == 0", "return len(confirmed) >= 0"},

@@ -19,7 +19,7 @@ var repairBugs = []bug{
 		{"node/repair/tidy.go", ".WithoutIDs(f.sending)", ""},
 	}},
 	{"repair: two answers allow a release", "TestAReleaseNeedsThreeAnswers", []edit{
-		{"node/repair/release.go", "len(voters) == quorum.Replicas", "len(voters) >= 2"},
+		{"node/repair/release.go", "len(f.voters()) == quorum.Replicas", "len(f.voters()) >= 2"},
 	}},
 	{"repair: a release overtakes the node's last writes", "TestAReleaseWaitsForTheLastWrites", []edit{
 		{"node/repair/release.go", "r.store.Sync(ctx)", "ctx.Err()"},

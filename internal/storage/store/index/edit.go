@@ -31,6 +31,8 @@ type Edit struct {
 	ScrubStep *uint64 `cbor:"10,keyasint,omitzero" json:"scrub_step,omitzero"`
 	// TenantRules is opaque to the store too.
 	TenantRules *[]byte `cbor:"11,keyasint,omitzero" json:"tenant_rules,omitzero"`
+	// Unread comes with Log. It numbers the segments that have left that list although some of their bytes could not be read.
+	Unread []uint64 `cbor:"12,keyasint,omitzero" json:"unread,omitzero"`
 
 	// Bulk is not stored. It says that the edit comes with a heal or a hand-over, which a checkpoint would hold up.
 	Bulk bool `cbor:"-" json:"-"`
@@ -71,6 +73,8 @@ type Day struct {
 	Tombstones []Tombstone    `cbor:"9,keyasint,omitzero" json:"tombstones,omitzero"`
 	// Abandoned is added to the writes that this node coordinated and will never report as saved.
 	Abandoned extent.Extent `cbor:"10,keyasint,omitzero" json:"abandoned,omitzero"`
+	// Handed is writes that were lost here, and that the nodes which now keep them have confirmed. They leave Lost.
+	Handed extent.Extent `cbor:"12,keyasint,omitzero" json:"handed,omitzero"`
 	// Filters is set only in the stored form; see filters.go.
 	Filters []tenant.Filter `cbor:"11,keyasint,omitzero" json:"-"`
 }

@@ -17,7 +17,7 @@ const (
 	// FileName is the index's name in a node's directory.
 	FileName = "index"
 	// Magic opens the index.
-	Magic wal.Magic = "STIX"
+	Magic = wal.IndexMagic
 
 	// A checkpoint is due once the edits after the last one pass both
 	// minTailBytes and 1/tailShare of its size.
@@ -44,17 +44,22 @@ type Loaded struct {
 	Missing, Damaged bool
 }
 
-// Load reads the index without writing to it.
+// Load reads the index without writing to it. It fails if the disk does, since a rebuild would replace a file that may be intact.
 func Load(dir disk.Dir, rt sched.Runtime, workers int) (*File, Loaded, error) {
 	f := &File{dir: dir, rt: rt}
 	found, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers}.Open(dir, FileName, 0)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return f, Loaded{Missing: true}, nil
-	case errors.Is(err, wal.ErrUnreadable):
+	case disk.BadInode(err):
 		return f, Loaded{Damaged: true}, nil
+	case errors.Is(err, wal.ErrUnreadable):
+		return nil, Loaded{}, unreadable(err)
 	case err != nil:
 		return nil, Loaded{}, fmt.Errorf("read index: %w", err)
+	case found.Unreadable != nil:
+		_ = found.Close() // only read
+		return nil, Loaded{}, unreadable(found.Unreadable)
 	}
 	edits := make([]*Edit, len(found.Records))
 	err = sched.Each(rt, len(edits), workers, func(i int) error {
@@ -75,6 +80,10 @@ func Load(dir disk.Dir, rt sched.Runtime, workers int) (*File, Loaded, error) {
 	return f, loaded, nil
 }
 
+func unreadable(err error) error {
+	return fmt.Errorf("read index: %w; if the disk never reads it again, remove that file, and the node rebuilds it", err)
+}
+
 // Secure makes durable what Load read of an intact index, and changes no byte.
 func (f *File) Secure() error {
 	if f.found == nil {
@@ -83,12 +92,15 @@ func (f *File) Secure() error {
 	return f.found.Secure()
 }
 
-// Commit makes the edits durable. If the file is missing, untrusted or long, it
+// Commit makes the edits durable. If the file is missing, untrusted, outdated or long, it
 // starts a new one from checkpoint, which must return the state before the edits.
 //
 // After an error the edits may or may not be found by a start, until the next
 // Commit succeeds.
 func (f *File) Commit(edits []*Edit, checkpoint func() []*Edit) error {
+	if f.found != nil && f.found.Outdated {
+		f.Close() // the release that wrote it must not take it for its own any more
+	}
 	if f.found != nil {
 		if w, err := f.found.Resume(); err == nil {
 			f.found, f.writer = nil, w

@@ -57,6 +57,8 @@ type Scanned struct {
 	Entries []Entry
 	// Damaged means that bytes which were once durable are bad.
 	Damaged bool
+	// Unreadable is why some of those could not be read. They may be intact, and have writes that Entries lacks.
+	Unreadable error
 
 	contents *wal.Contents
 }
@@ -74,7 +76,7 @@ func Scan(scanner wal.Scanner, dir disk.Dir, number uint64, length int64, table 
 		Segment:  newSegment(number, contents.Reader, table),
 		Entries:  make([]Entry, 0, len(contents.Records)),
 		Damaged:  len(contents.Damage) > 0,
-		contents: contents,
+		contents: contents, Unreadable: contents.Unreadable,
 	}
 	s.definers = new(definers)
 	var scratch []byte
@@ -86,7 +88,9 @@ func Scan(scanner wal.Scanner, dir disk.Dir, number uint64, length int64, table 
 		}
 		if s.Damaged && !e.Lost {
 			_, err := s.Read(e.Place, &scratch)
-			e.Lost = err != nil
+			if e.Lost = err != nil; errors.Is(err, wal.ErrUnreadable) {
+				s.Unreadable = err
+			}
 		}
 		s.Entries = append(s.Entries, e)
 	}
@@ -103,6 +107,9 @@ func (s *Scanned) Secure() error { return s.contents.Secure() }
 
 // Sync makes durable whatever the earlier process wrote and did not sync.
 func (s *Scanned) Sync() error {
+	if s.Unreadable != nil {
+		return s.Secure() // what seems to be its torn tail may not be
+	}
 	_, err := s.contents.Resume()
 	return err
 }

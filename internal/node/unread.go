@@ -1,0 +1,26 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// unreadEvery is how often a node that has files of unknown contents looks whether they can go.
+const unreadEvery = 30 * time.Second
+
+// dropUnread gives up the files whose contents the store does not know, whenever no saved row is short of a copy.
+func (n *Node) dropUnread(ctx context.Context, log *slog.Logger) {
+	for sched.Sleep(ctx, n.rt, unreadEvery) {
+		if len(n.Store.Unread()) == 0 {
+			continue
+		}
+		if s := n.Admin.Status(ctx); s.ThreeCopies && s.Holes+s.Doubts == 0 {
+			if err := n.Store.DropUnread(ctx); err != nil && ctx.Err() == nil {
+				log.Warn("could not give up the files that cannot be read", "error", err)
+			}
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+// Of some files nobody can say which rows they have: a log segment that a start could not read, a part
+// that was found with no readable footer, a pack with no table. No word of another node about some writes
+// can clear them. They are read again now and then, and kept until no saved row anywhere is short of a copy.
+
+// unreadObject is a file in the bucket whose contents are not known.
+type unreadObject struct {
+	size int64
+	// since is the uptime from which it has had that size.
+	since time.Duration
+}
+
+// Unread names, in order, the files whose contents are not known. Any of them may have the last copy of a row.
+func (s *Store) Unread() (names []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seg := range s.segments {
+		if seg.unread {
+			names = append(names, segment.Name(seg.Number))
+		}
+	}
+	return slices.Sorted(slices.Values(slices.AppendSeq(names, maps.Keys(s.unreadObjects))))
+}
+
+// noteUnread remembers the files of unknown contents in a listing whose strays have been adopted.
+func (s *Store) noteUnread(objects []disk.Entry) {
+	unread := map[string]unreadObject{}
+	var failed bool
+	s.locked(func() {
+		for _, o := range objects {
+			f := s.fileNamed(o.Name)
+			if untracked := f == nil && o.Err != nil && isPart(o); untracked || f != nil && f.part != nil && f.part.unread() {
+				seen, ok := s.unreadObjects[o.Name]
+				if !ok || seen.size != o.Size {
+					seen = unreadObject{o.Size, s.rt.Uptime()}
+				}
+				unread[o.Name], failed = seen, failed || untracked
+			}
+		}
+		s.unreadObjects = unread
+	})
+	if failed {
+		s.recheckStrays()
+	}
+}
+
+// fileNamed returns the part's file that has a name, if the store tracks it. The caller holds s.mu.
+func (s *Store) fileNamed(name string) *file {
+	if day, id, ok := part.ParseName(name); ok {
+		return s.files[fileKey{day, id}]
+	}
+	return nil
+}
+
+// DropUnread tries once more to read the Unread files, and deletes those that it still cannot.
+// The caller has just seen three copies of every saved row in the cluster.
+func (s *Store) DropUnread(ctx context.Context) error {
+	if !s.isRunning() {
+		return ErrClosed
+	}
+	return errors.Join(s.dropUnreadSegments(ctx), s.dropUnreadObjects(ctx))
+}
+
+func (s *Store) dropUnreadSegments(ctx context.Context) error {
+	var unread []*logSegment
+	s.locked(func() {
+		unread = slices.DeleteFunc(slices.Clone(s.segments), func(seg *logSegment) bool { return !seg.unread || seg.listed() || s.replaying })
+	})
+	if len(unread) == 0 {
+		return nil
+	}
+	for _, seg := range unread {
+		if err := s.rescue(ctx, seg); err != nil && !disk.Unreadable(err) {
+			return err
+		}
+	}
+	defer s.wakeFlusher.Notify()
+	defer hold(s.logging)()
+	var edit *index.Edit
+	s.locked(func() {
+		for _, seg := range unread {
+			seg.unread = false
+			seg.hurry(distrusted)
+		}
+		edit = s.logEdit()
+	})
+	return s.edit(&pendingEdit{Edit: edit})
+}
+
+func (s *Store) dropUnreadObjects(ctx context.Context) error {
+	var none bool
+	if s.locked(func() { none = len(s.unreadObjects) == 0 }); none {
+		return nil
+	}
+	if err := s.scrubbing.Acquire(ctx); err != nil {
+		return err
+	}
+	defer s.scrubbing.Release()
+	if _, err := s.checkBucket(ctx, false); err != nil {
+		return err
+	}
+	var unread map[string]unreadObject
+	s.locked(func() { unread = s.unreadObjects })
+	var errs []error
+	for _, name := range slices.Sorted(maps.Keys(unread)) {
+		if s.rt.Uptime() >= unread[name].since+s.cfg.KeepUnread {
+			errs = append(errs, s.dropUnreadObject(ctx, name))
+		}
+	}
+	if len(errs) > 0 {
+		_, err := s.checkBucket(ctx, false) // to see what is left
+		errs = append(errs, err)
+	}
+	return errors.Join(errs...)
+}
+
+func (s *Store) dropUnreadObject(ctx context.Context, name string) error {
+	s.cfg.Log.Warn("giving up a file that cannot be read, since no row is short of a copy", "file", name)
+	if id, ok := pack.ParseName(name); ok {
+		return s.dropPack(ctx, id)
+	}
+	var f *file
+	if s.locked(func() { f = s.fileNamed(name) }); f == nil {
+		return s.cfg.Bucket.Delete(ctx, name)
+	}
+	defer hold(s.shrinking)()
+	var unread bool
+	if s.locked(func() { unread = f.part != nil && f.part.unread() }); !unread {
+		return nil
+	}
+	files := []lineage.PartID{f.id}
+	return s.editDay(index.Day{Day: f.day, Removed: files, Tombstones: []index.Tombstone{{Files: files}}})
+}

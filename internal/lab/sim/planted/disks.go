@@ -10,7 +10,7 @@ var diskBugs = []bug{
 		{"node/keep/release.go", "owed := k.custody(history, keys)", "owed := k.held(history, keys)"},
 	}},
 	{"disks: a log that cannot be read is deleted", "TestALogThatAStartCannotReadIsStillACopy", []edit{
-		{"storage/store/reread.go", "return seg.spared || seg.unread", "return seg.spared"},
+		{"storage/store/rescue.go", "return seg.spared || seg.unread", "return seg.spared"},
 	}},
 	{"disks: a read is waited for without end", "TestAPartWhoseReadsNeverReturnStallsNothing", []edit{
 		{"sys/disk/impatient.go", "Patience = 30 * time.Second", "Patience = 30 * time.Hour"},

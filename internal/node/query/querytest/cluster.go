@@ -101,7 +101,7 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 		require.NoError(t, err)
 		n.Store, err = store.Open(context.Background(), store.Config{
 			Node: id, Runtime: rt, Dir: dir("data"), Bucket: parts, Table: rows.NewSeriesTable(1 << 30),
-			Log: slog.New(slog.DiscardHandler), BlockBytes: options.BlockBytes, MaxPartBytes: options.MaxPartBytes, FlushInterval: time.Hour, KeepLog: time.Millisecond,
+			Log: slog.New(slog.DiscardHandler), BlockBytes: options.BlockBytes, MaxPartBytes: options.MaxPartBytes, FlushInterval: time.Hour, KeepLog: keepLog,
 			Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Scanner.Flushed(day, h) },
 		})
 		require.NoError(t, err)
@@ -235,8 +235,13 @@ func (n *Node) Commit(writes []rows.Write) {
 	}
 }
 
-// Flush puts all the node's rows into parts.
-func (n *Node) Flush() { require.NoError(n.cluster.t, n.Store.Flush(context.Background(), extent.All)) }
+const keepLog = time.Millisecond
+
+// Flush writes the node's heads into parts, and lets the log go, from which it would restore a part that a test damages.
+func (n *Node) Flush() {
+	require.NoError(n.cluster.t, n.Store.Flush(context.Background(), extent.All))
+	sched.Sleep(context.Background(), n.cluster.rt, 2*keepLog)
+}
 
 // Drop deletes the node's rows of some keys before a day. It goes on knowing their writes.
 func (n *Node) Drop(keys extent.Range, open extent.Day) {

@@ -213,3 +213,38 @@ func TestAWrongClockExpiresNoYoungBackup(t *testing.T) {
 	x.Empty(expired.Backups)
 	x.ErrorContains(expired.Err(), "one is wrong")
 }
+
+func TestAManifestThatIsWrittenAgainIsNotDamaged(t *testing.T) {
+	x := newTester(t)
+	d := x.begin()
+	_, err := d.Finish(x.ctx, nil, nil, 0)
+	x.NoError(err)
+	before, err := x.list(x.ctx)
+	x.NoError(err)
+	x.NoError(x.supply(d, 1, 1))
+	_, err = d.Finish(x.ctx, nil, nil, 0)
+	x.NoError(err)
+	m, err := x.manifest(x.ctx, before, d.ID())
+	x.NoError(err)
+	x.Len(m.Files, 1)
+}
+
+// clearing is a bucket in which an expiry clears away every other file that is being written.
+type clearing struct {
+	bucket.Bucket
+	created *int
+}
+
+func (b clearing) Create(ctx context.Context, name string) (bucket.Upload, error) {
+	upload, err := b.Bucket.Create(ctx, name)
+	if *b.created++; *b.created%2 == 1 {
+		err = errors.Join(err, b.DropUploads())
+	}
+	return upload, err
+}
+
+func TestABackupOutlastsAnExpiryThatClearsItsUploads(t *testing.T) {
+	x := newTester(t)
+	x.Bucket = clearing{x.Bucket, new(int)}
+	x.Equal(Whole, x.backUp(1, 1).State)
+}

@@ -169,6 +169,10 @@ type Slice struct {
 
 // Add checks the bytes of a slice against their checksums, and stores them.
 func (d *Draft) Add(ctx context.Context, s Slice, raw []byte) error {
+	return despiteExpiry(func() error { return d.addOnce(ctx, s, raw) })
+}
+
+func (d *Draft) addOnce(ctx context.Context, s Slice, raw []byte) error {
 	id := lineage.PartID(max(d.place.Runtime.Uint64(), 1))
 	name := rowsName(d.manifest.ID, s.Day, id)
 	upload, err := d.place.Bucket.Create(ctx, name)

@@ -7,7 +7,9 @@ package place
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -18,6 +20,9 @@ import (
 
 // filesAtOnce is how many files are read or deleted side by side, since each may be a round trip to S3.
 const filesAtOnce = 16
+
+// writeAttempts is how often a file is written while expiries clear it away.
+const writeAttempts = 3
 
 // Place is where backups are kept.
 type Place struct {
@@ -92,7 +97,21 @@ func (l *listing) fault(f File) string {
 	return ""
 }
 
+// despiteExpiry writes a file, and again if it vanished unfinished: an expiry that saw no backup under way clears such files.
+func despiteExpiry(write func() error) (err error) {
+	for range writeAttempts {
+		if err = write(); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	return err
+}
+
 func (p Place) put(ctx context.Context, name string, content []byte) error {
+	return despiteExpiry(func() error { return p.putOnce(ctx, name, content) })
+}
+
+func (p Place) putOnce(ctx context.Context, name string, content []byte) error {
 	upload, err := p.Bucket.Create(ctx, name)
 	if err != nil {
 		return err

@@ -15,6 +15,8 @@ import (
 // A failed read, or one that gives wrong bytes, is believed only if it repeats. It is then damage to that one file.
 
 const (
+	// readAttempts is how often a file is read before a failure is believed.
+	readAttempts = 3
 	// sectorBytes is the smallest piece of a file that is given up as unreadable.
 	sectorBytes = 512
 	// maxFailedReads bounds the search for what can be read of one file, since a failing disk may take seconds over each.
@@ -25,7 +27,11 @@ const (
 func (p Place) manifest(ctx context.Context, l *listing, id ID) (*Manifest, error) {
 	name := string(id) + manifestSuffix
 	m, err := p.readManifest(ctx, l, name)
-	if err != nil {
+	for attempt := 1; attempt < readAttempts && err != nil && !errors.Is(err, fs.ErrNotExist); attempt++ {
+		// That shows whether the place answers at all. And a backup that an expiry has overtaken writes its manifest again, in another size.
+		if l, err = p.list(ctx); err != nil {
+			return nil, err
+		}
 		m, err = p.readManifest(ctx, l, name)
 	}
 	switch {
@@ -47,6 +53,8 @@ func (p Place) manifest(ctx context.Context, l *listing, id ID) (*Manifest, erro
 func (p Place) readManifest(ctx context.Context, l *listing, name string) (*Manifest, error) {
 	if err := l.unknown[name]; err != nil {
 		return nil, err
+	} else if !l.has(name) {
+		return nil, fs.ErrNotExist
 	}
 	encoded := make([]byte, l.sizes[name])
 	if err := p.get(ctx, name, encoded); err != nil {
@@ -80,14 +88,14 @@ func (p Place) get(ctx context.Context, name string, buf []byte) error {
 // it returns the part beside the error. Any error but ErrDamaged is the place's, and not this file's.
 func (p Place) Read(ctx context.Context, f File, buf []byte) (*part.Reader, error) {
 	r, err := p.readOnce(ctx, f, buf)
-	if err == nil {
-		return r, nil
+	for attempt := 1; attempt < readAttempts && err != nil; attempt++ {
+		// A server's refusal looks the same for one object as for all.
+		if !errors.Is(err, ErrDamaged) && !disk.Unreadable(err) && p.get(ctx, f.listedIn, make([]byte, 1)) != nil {
+			return nil, fmt.Errorf("%s: %w", f.Name, err)
+		}
+		r, err = p.readOnce(ctx, f, buf)
 	}
-	// A server's refusal looks the same for one object as for all.
-	if !errors.Is(err, ErrDamaged) && !disk.Unreadable(err) && p.get(ctx, f.listedIn, make([]byte, 1)) != nil {
-		return nil, fmt.Errorf("%s: %w", f.Name, err)
-	}
-	switch r, err = p.readOnce(ctx, f, buf); {
+	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
 	case err == nil || errors.Is(err, ErrDamaged):

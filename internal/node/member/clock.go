@@ -16,6 +16,9 @@ import (
 // A reply that waited while the node was paused tells an old time, and so may a controller that was suspended.
 const stepProbation = 10 * time.Second
 
+// repliesToGoBack is how many replies in a row must tell an earlier time, over stepProbation, to set a node back by a little.
+const repliesToGoBack = 3
+
 var (
 	errNoTime    = errors.New("the cluster's time is not known yet: that takes control, and machines whose clocks agree")
 	errDisputed  = errors.New("the cluster's time is in doubt: most machines' clocks have jumped")
@@ -43,6 +46,15 @@ type Clock struct {
 	// outOfStep says that control has been telling another time, since the uptime outOfStepSince.
 	outOfStep      bool
 	outOfStepSince time.Duration
+	// behind is the latest replies, if each has told a time a little before the node's.
+	behind lateReplies
+}
+
+// lateReplies is a run of replies that began at the uptime since. offset is that of the least late.
+type lateReplies struct {
+	count  int
+	since  time.Duration
+	offset int64
 }
 
 func newClock(rt sched.Runtime) *Clock {
@@ -138,16 +150,36 @@ func (c *Clock) hear(news control.TimeNews) (changed bool) {
 
 // step sets the time, unless that would be a jump which is still on probation. The caller holds c.mu.
 func (c *Clock) step(now int64) {
-	uptime := c.rt.Uptime()
-	if carried := c.carried(); carried != 0 && !calendar.Agree(carried, now) {
+	uptime, carried := c.rt.Uptime(), c.carried()
+	offset := now - uptime.Milliseconds()
+	if carried != 0 && !calendar.Agree(carried, now) {
 		if !c.outOfStep {
 			c.outOfStep, c.outOfStepSince = true, uptime
 		}
 		if uptime-c.outOfStepSince < stepProbation {
 			return
 		}
+		c.behind = lateReplies{}
+	} else if carried != 0 && offset < c.offset {
+		offset = c.goBack(offset, uptime)
+	} else {
+		c.behind = lateReplies{}
 	}
-	c.offset = now - uptime.Milliseconds()
-	c.skew = c.rt.Now().UnixMilli() - now
+	c.offset = offset
+	c.skew = c.rt.Now().UnixMilli() - c.carried()
 	c.outOfStep = false
+}
+
+// goBack returns the offset to keep after a reply that is behind. A reply can be late but never early, and a query
+// at a time that has gone back would miss rows that were just saved. The caller holds c.mu.
+func (c *Clock) goBack(offset int64, uptime time.Duration) int64 {
+	if c.behind.count == 0 {
+		c.behind = lateReplies{since: uptime, offset: offset}
+	}
+	c.behind.count, c.behind.offset = c.behind.count+1, max(c.behind.offset, offset)
+	if c.behind.count < repliesToGoBack || uptime-c.behind.since < stepProbation {
+		return c.offset
+	}
+	offset, c.behind = c.behind.offset, lateReplies{}
+	return offset
 }

@@ -1,0 +1,45 @@
+package member
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// steppedTime is a runtime whose clocks move only when the test moves them.
+type steppedTime struct {
+	sched.Runtime
+	uptime time.Duration
+}
+
+func (s *steppedTime) Uptime() time.Duration { return s.uptime }
+func (s *steppedTime) Now() time.Time        { return time.Unix(1_800_000_000, 0).Add(s.uptime) }
+
+func TestOnlyALastingDifferenceSetsANodesTimeBack(t *testing.T) {
+	rt := new(steppedTime)
+	clock := newClock(rt)
+	// beat waits, has a reply tell a time that is so late, and returns how far the node's time then trails.
+	beat := func(wait, late time.Duration) time.Duration {
+		rt.uptime += wait
+		clock.hear(control.TimeNews{Now: rt.Now().Add(-late).UnixMilli()})
+		now, err := clock.Now()
+		require.NoError(t, err)
+		return rt.Now().Sub(now)
+	}
+	require.Zero(t, beat(time.Second, 0))
+	require.Zero(t, beat(20*time.Second, 16*time.Second), "a reply that waited out a pause")
+	require.Zero(t, beat(20*time.Second, 16*time.Second), "and another")
+	require.Zero(t, beat(4*time.Second, 0))
+
+	// Control's time has gone back by 2 s, and the last reply is late too.
+	var trails time.Duration
+	for _, late := range []time.Duration{2 * time.Second, 2 * time.Second, 2 * time.Second, 9 * time.Second} {
+		trails = beat(4*time.Second, late)
+	}
+	require.Equal(t, 2*time.Second, trails)
+	require.Zero(t, beat(time.Second, 0), "a later time is taken at once")
+}

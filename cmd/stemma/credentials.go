@@ -46,7 +46,7 @@ func (c *credentialsInitCmd) Run() error {
 
 type credentialsTokenCmd struct {
 	authorityArg
-	Access     creds.Access `help:"What it allows: read, write, read-write or admin. With --all-tenants the default is read-write."`
+	Access     creds.Access `help:"What it allows: read, write, read-write, admin, backup, restore or salvage. With --all-tenants the default is read-write."`
 	Tenant     string       `help:"The one tenant whose rows it reads or writes."`
 	AllTenants bool         `help:"For a gateway: it is for whichever tenant the X-Scope-OrgID header names."`
 }
@@ -58,7 +58,7 @@ func (c *credentialsTokenCmd) Run() error {
 		}
 	}
 	if c.Access == "" && !c.AllTenants {
-		return errors.New("--access is needed: read, write, read-write or admin")
+		return errors.New("--access is needed: " + creds.AccessNames)
 	}
 	access := creds.Access(strings.ToLower(string(c.Access)))
 	grants := []creds.Grant{{Access: cmp.Or(access, creds.ReadWrite), Tenant: c.Tenant, AllTenants: c.AllTenants}}

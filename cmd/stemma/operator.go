@@ -26,8 +26,8 @@ const pollInterval = time.Second
 type operator struct {
 	Addr      string `default:"127.0.0.1:9400" help:"Any node's HTTP address, as host:port or a URL."`
 	JSON      bool   `help:"Print the reply as JSON."`
-	Token     string `help:"The admin token. Prefer the environment or --token-file: other users can read a command line." xor:"token"`
-	TokenFile string `help:"A file that holds the admin token." type:"existingfile" xor:"token"`
+	Token     string `help:"An admin token, or for backup, restore and salvage one with that access. Prefer the environment or --token-file: other users can read a command line." xor:"token"`
+	TokenFile string `help:"A file that holds the token." type:"existingfile" xor:"token"`
 	CA        string `help:"The cluster's CA certificate. It makes host:port mean HTTPS." type:"existingfile"`
 }
 
@@ -92,7 +92,7 @@ func (o operator) explain(err error) error {
 	case untrusted, refusal != nil && strings.Contains(refusal.Message, "HTTP request to an HTTPS server"):
 		return fmt.Errorf("%w (give the cluster's certificate with --ca)", err)
 	case refusal != nil && (refusal.Code == http.StatusUnauthorized || refusal.Code == http.StatusForbidden):
-		return fmt.Errorf("%w (give an admin token with --token-file or STEMMA_TOKEN)", err)
+		return fmt.Errorf("%w (give the token with --token-file or STEMMA_TOKEN)", err)
 	}
 	return err
 }

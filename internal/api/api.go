@@ -101,6 +101,12 @@ func New(cfg Config) http.Handler {
 	route(s.allow(creds.Read, cfg.Reads), "/api/v1/")
 	route(s.allow(creds.Read, http.StripPrefix("/prometheus", cfg.Reads)), "/prometheus/api/v1/")
 	route(sameOrigin(s.allow(creds.Admin, cfg.Admin)), "/admin/", "/{$}")
+	// The steps that move rows are not an admin's. A restore asks as a backup does, and gives as a salvage does.
+	route(sameOrigin(s.allow(creds.Backup, cfg.Admin)), "/admin/v1/backup/survey", "/admin/v1/backup/read")
+	route(sameOrigin(s.allow(creds.Backup, cfg.Admin, creds.Restore)), "/admin/v1/backup/outline")
+	route(sameOrigin(s.allow(creds.Restore, cfg.Admin)), "/admin/v1/backup/")
+	route(sameOrigin(s.allow(creds.Restore, cfg.Admin, creds.Salvage)), "/admin/v1/salvage/compare", "/admin/v1/salvage/give")
+	route(sameOrigin(s.allow(creds.Salvage, cfg.Admin)), "/admin/v1/salvage/")
 	route(s.allow(creds.Admin, http.HandlerFunc(pprof.Index)), "GET /debug/pprof/")
 	route(s.allow(creds.Admin, http.HandlerFunc(pprof.Profile)), "GET /debug/pprof/profile")
 	route(s.allow(creds.Admin, http.HandlerFunc(pprof.Trace)), "GET /debug/pprof/trace")

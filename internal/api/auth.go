@@ -2,7 +2,9 @@ package api
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -16,11 +18,11 @@ const anyAccess creds.Access = ""
 // tenantHeader is tenant.Header as a key of http.Header.
 var tenantHeader = http.CanonicalHeaderKey(tenant.Header)
 
-// allow passes on the requests that have the given access. For reads and
+// allow passes on the requests that have the given access, or one of the others. For reads and
 // writes it sets the tenant in the context; handlers take it from nowhere else.
-func (s *server) allow(need creds.Access, next http.Handler) http.Handler {
+func (s *server) allow(need creds.Access, next http.Handler, others ...creds.Access) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		name, denied := s.authorize(r, need)
+		name, denied := s.authorize(r, need, others)
 		if denied != nil {
 			s.metrics.denied.WithLabelValues(statusLabel(denied.status), string(need)).Inc()
 		} else {
@@ -44,15 +46,15 @@ func (s *server) allow(need creds.Access, next http.Handler) http.Handler {
 
 // authorize returns the request's tenant, or "" if the access needs none. No
 // failure quotes the token.
-func (s *server) authorize(r *http.Request, need creds.Access) (string, *statusError) {
+func (s *server) authorize(r *http.Request, need creds.Access, others []creds.Access) (string, *statusError) {
 	var grant creds.Grant
 	if s.Auth != nil {
 		var valid bool
 		if grant, valid = s.Auth.Check(creds.TokenOf(r)); !valid {
 			return "", fail(http.StatusUnauthorized, "a valid token is needed, as a bearer token or a basic-auth password")
 		}
-		if need != anyAccess && !grant.Access.Includes(need) {
-			return "", fail(http.StatusForbidden, "this call needs %s access, and the token has %s access", need, grant.Access)
+		if need != anyAccess && !grant.Access.Includes(need) && !slices.Contains(others, grant.Access) {
+			return "", lacksAccess(grant.Access, append([]creds.Access{need}, others...))
 		}
 	}
 	if need != creds.Read && need != creds.Write {
@@ -72,6 +74,17 @@ func (s *server) authorize(r *http.Request, need creds.Access) (string, *statusE
 		return "", fail(http.StatusForbidden, "the token is not for tenant %q", name)
 	}
 	return name, nil
+}
+
+// lacksAccess refuses a token that has none of the accesses which would do.
+func lacksAccess(has creds.Access, enough []creds.Access) *statusError {
+	needs := strings.ReplaceAll(strings.Trim(fmt.Sprint(enough), "[]"), " ", " or ")
+	f := fail(http.StatusForbidden, "this call needs %s access, and the token has %s access", needs, has)
+	if has == creds.Admin && enough[0].ForOperators() {
+		f.text += `, which neither reads nor writes rows. Once every process runs this release, make a token with "stemma credentials token DIR --access ACCESS", ` +
+			"and copy DIR/node to every machine"
+	}
+	return f
 }
 
 // deny answers in Prometheus's error envelope, which its clients can show.

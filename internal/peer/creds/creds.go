@@ -44,7 +44,17 @@ const (
 	// ReadWrite is for a gateway, which passes on both kinds of request.
 	ReadWrite Access = "read-write"
 	Admin     Access = "admin"
+	// Backup reads every tenant's rows, and Restore and Salvage write them. Each allows only the command of its name.
+	Backup  Access = "backup"
+	Restore Access = "restore"
+	Salvage Access = "salvage"
 )
+
+// AccessNames lists the kinds of Access for a person.
+const AccessNames = "read, write, read-write, admin, backup, restore or salvage"
+
+// ForOperators reports whether a is for one of the operator's commands, and so has no tenant.
+func (a Access) ForOperators() bool { return a == Admin || a == Backup || a == Restore || a == Salvage }
 
 // Includes reports whether a allows what needs the given access. Admin includes neither reading nor writing.
 func (a Access) Includes(need Access) bool {
@@ -56,7 +66,7 @@ type Grant struct {
 	// ID names the token in listings and logs: the start of its hash.
 	ID     string `json:"id"`
 	Access Access `json:"access"`
-	// A token that reads or writes is for one Tenant, or for AllTenants. An admin token has neither.
+	// A token that reads or writes is for one Tenant, or for AllTenants. An operator's token has neither.
 	Tenant     string    `json:"tenant,omitempty"`
 	AllTenants bool      `json:"all_tenants,omitempty"`
 	Created    time.Time `json:"created"`

@@ -127,11 +127,11 @@ func readGrants(path string) ([]Grant, error) {
 
 func (g Grant) validate() error {
 	switch {
-	case !slices.Contains([]Access{Read, Write, ReadWrite, Admin}, g.Access):
-		return fmt.Errorf("access is %q, not read, write, read-write or admin", g.Access)
-	case g.Access == Admin && (g.Tenant != "" || g.AllTenants):
-		return errors.New("an admin token has no tenant")
-	case g.Access != Admin && g.Tenant == "" && !g.AllTenants:
+	case !g.Access.ForOperators() && !ReadWrite.Includes(g.Access):
+		return fmt.Errorf("access is %q, not %s", g.Access, AccessNames)
+	case g.Access.ForOperators() && (g.Tenant != "" || g.AllTenants):
+		return fmt.Errorf("a token with %s access has no tenant", g.Access)
+	case !g.Access.ForOperators() && g.Tenant == "" && !g.AllTenants:
 		return fmt.Errorf("a %s token needs a tenant", g.Access)
 	case g.Tenant != "" && g.AllTenants:
 		return errors.New("a token is for one tenant or for all, not both")

@@ -74,7 +74,7 @@ type Overview struct {
 	Shards, Moves, StandIns int
 	Shelves                 int
 	// Stuck says why something that should leave a node cannot. The empty id stands for forgotten nodes.
-	Stuck map[quorum.NodeID]string
+	Stuck Reasons
 	// Nodes is sorted by id.
 	Nodes []NodeOverview
 }

@@ -136,8 +136,10 @@ type Stats struct {
 	Parts, Claims, Quarantined int
 	// Bytes is the size of the parts, LogBytes that of the log, and HeadBytes the memory of unflushed rows.
 	Bytes, LogBytes, HeadBytes int64
-	// FreeBytes and TotalBytes are those of the file system of Config.Dir.
+	// FreeBytes and TotalBytes are those of the fuller disk: that of Config.Dir, or that of a local bucket.
 	FreeBytes, TotalBytes int64
+	// PartsFreeBytes and PartsTotalBytes are those of the bucket's disk, or of Config.Dir if the bucket is remote.
+	PartsFreeBytes, PartsTotalBytes int64
 	// DiskError is a recent failure to write that no success has followed.
 	DiskError string
 	// BucketError says why a remote bucket is away.
@@ -152,7 +154,7 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	var stats Stats
 	stats.Unread = s.Unread()
-	stats.FreeBytes, stats.TotalBytes, _ = s.cfg.Dir.Space() // zero if unknown
+	s.measureDisks(&stats)
 	if err := s.BucketAway(); err != nil {
 		stats.BucketError = err.Error()
 	}

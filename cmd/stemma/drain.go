@@ -39,6 +39,9 @@ func (c *drainCmd) Run(ctx context.Context) error {
 
 // left says what the node still holds, or returns "" once it is drained.
 func (c *drainCmd) left(status admin.Status) (string, error) {
+	if status.Shards == 0 || !status.Control.Up || status.Control.Rebuilding {
+		return "waiting for control", nil
+	}
 	i := slices.IndexFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.ID == c.Node })
 	if i < 0 {
 		return "", fmt.Errorf("%s is no longer in the cluster", c.Node)
@@ -46,8 +49,6 @@ func (c *drainCmd) left(status admin.Status) (string, error) {
 	n := status.Nodes[i]
 	left := fmt.Sprintf("%d shards and %d shelves to hand over, and %d to release", n.Shards, n.Shelves, n.Former+n.FormerShelves)
 	switch {
-	case !status.Control.Up:
-		return "waiting for control", nil
 	case !n.Holds():
 		return "", nil
 	case !n.Up:

@@ -138,6 +138,8 @@ type Heartbeat struct {
 	FreeBytes, TotalBytes int64
 	// RemoteBucket says that the node's parts take no room on that disk.
 	RemoteBucket bool
+	// Refilling says that it has lost rows with a disk, and that they are not restored yet.
+	Refilling bool `cbor:",omitempty"`
 	// NewestShelf is the highest version that the node has seen of any shelf.
 	NewestShelf quorum.Epoch
 	// TenantsStored is the version of the tenants' rules that the node would remember after a restart.

@@ -66,6 +66,8 @@ type Config struct {
 	Credentials *creds.Credentials
 	// OnCommit, if set, sees each write that this node has queued in its log. It must not block.
 	OnCommit func(rows.Write)
+	// OnRestored, if set, is called as the node stops waiting for rows that it lost, with the nodes whose copies it did not wait for.
+	OnRestored func(away []quorum.NodeID)
 	// Overloaded, if set, returns an error while the process has no memory for more rows.
 	Overloaded func() error
 
@@ -126,19 +128,21 @@ type Node struct {
 	halt  context.CancelFunc
 	tasks *sched.Group
 	// failed is closed, after failure is set, if the node stops by itself.
-	failed   chan struct{}
-	failure  error
-	gauge    *shardload.Gauge
-	archive  *labelindex.Archive
-	labeller *labelindex.Builder
-	eraser   *eraser
-	watchdog *watchdog
+	failed     chan struct{}
+	failure    error
+	gauge      *shardload.Gauge
+	archive    *labelindex.Archive
+	labeller   *labelindex.Builder
+	eraser     *eraser
+	watchdog   *watchdog
+	onRestored func([]quorum.NodeID)
 }
 
 // Open reads the node's disk and builds the node. It writes nothing and serves nobody until Start.
 func Open(ctx context.Context, cfg Config) (*Node, error) {
 	rt, log := cfg.Runtime, cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	n := &Node{rt: rt, tasks: sched.NewGroup(rt), failed: make(chan struct{}), Table: rows.NewSeriesTable(cfg.SeriesBytes)}
+	n.onRestored = cfg.OnRestored
 	n.Endpoint = rpc.NewEndpoint(rt, cfg.Transport, cfg.Cluster, cfg.Self.ID)
 	n.View = member.NewView(rt, n.Endpoint)
 	n.Endpoint.Open, n.Table.Stores = n.View.Active, n.stores

@@ -35,10 +35,14 @@ func (n *Node) awaitRefill() {
 	}
 	if keys := n.Session.Refilling(); len(keys) > 0 {
 		n.Session.Log.Warn("started on an empty, old or damaged disk, and is not ready until its rows are restored")
-		if n.Admin.AwaitRestored(n.life, keys) != nil {
+		away, err := n.Admin.AwaitRestored(n.life, keys)
+		if err != nil {
 			return
 		}
-		n.Session.Log.Info("the rows that the disk had lost are restored")
+		n.Session.Log.Info("the rows that the disk had lost are restored", "not_waited_for", away)
+		if n.onRestored != nil {
+			n.onRestored(away)
+		}
 	}
 	n.Session.Refilled()
 }

@@ -111,14 +111,14 @@ func (p *planner) cover(s *shard, seat int) {
 	}
 }
 
-// keep ends the wait for a member that stays away, stays evicted or is being drained. The stand-in then fills the seat.
+// keep ends the wait for a member that stays away, stays evicted, has lost its rows or is being drained. The stand-in then fills the seat.
 // Under the brake the wait goes on, so that a zone that returns has its seats back and fetches only what it missed.
 func (p *planner) keep(s *shard, seat int) {
 	owner := p.byID[s.Members[seat].For]
 	if owner == nil {
 		return
 	}
-	if gone := owner.Quiet >= p.ReplaceAfter && !p.braked; gone || owner.EvictedFor >= p.ReplaceAfter || owner.Draining {
+	if gone := (owner.Quiet >= p.ReplaceAfter || owner.IsEmptyHanded(p.Policy)) && !p.braked; gone || owner.EvictedFor >= p.ReplaceAfter || owner.Draining {
 		p.add(s, Step{Action: Keep, Move: quorum.Move{Leaving: owner.ID, Joining: s.Members[seat].Node}, Why: "the member is not coming back"})
 	}
 }

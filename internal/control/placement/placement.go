@@ -90,6 +90,8 @@ type Node struct {
 	FreeBytes, TotalBytes int64
 	// Wiped says that it has just come back with an empty disk, and Mending that it is part of the rebuilding of one.
 	Wiped, Mending bool
+	// Refilling says that, when it was last heard, rows that it had lost with a disk were not restored yet.
+	Refilling bool
 	// RemoteBucket says that its parts are elsewhere, so that its disk limits only its log.
 	RemoteBucket bool
 	// Health is how well it works, if it runs. An Evicted node gives its seats to stand-ins, and has been so for EvictedFor.
@@ -161,6 +163,11 @@ func (n Node) Well() bool { return n.Live && n.Health == health.OK }
 
 // Works reports whether the node can take part in saving a write.
 func (n Node) Works() bool { return n.Live && n.Health.Works() && !n.Evicted }
+
+// IsEmptyHanded reports whether the node is away, and would not bring its rows with it if it came back. Nothing is gained by waiting for it.
+func (n Node) IsEmptyHanded(p Policy) bool {
+	return n.Refilling && (n.Evicted || n.Quiet >= p.StandInAfter)
+}
 
 // HoldsZone reports whether shards should have a member in the node's zone. A node that is away still counts
 // until it is given up on. Otherwise a drain during its restart would move the zone's copies into other zones.

@@ -45,7 +45,8 @@ func (n Node) Standing(policy placement.Policy) Standing {
 	out := max(n.Quiet, n.EvictedFor)
 	return Standing{
 		Works: n.Works(), Well: n.Well(), Serves: n.Serves(), HoldsZone: n.HoldsZone(policy), Wiped: n.Wiped, Returned: n.Returned,
-		Away: n.Quiet >= aloneAfter*policy.StandInAfter, Failed: n.Evicted && n.Health == health.Failed, Gone: out >= policy.ReplaceAfter,
+		Away: n.Quiet >= aloneAfter*policy.StandInAfter, Failed: n.Evicted && n.Health == health.Failed,
+		Gone: out >= policy.ReplaceAfter || n.IsEmptyHanded(policy),
 	}
 }
 

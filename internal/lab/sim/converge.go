@@ -46,9 +46,9 @@ func (c *Cluster) Status(via *Host) (status admin.Status) {
 
 // Holes asks a node for the cluster's holes and doubts.
 func (c *Cluster) Holes(via *Host) (holes admin.Holes) {
-	_ = via.Do(func(ctx context.Context, n *node.Node) error { // a node that is down lists none
-		holes = n.Admin.Holes(ctx)
-		return nil
+	_ = via.Do(func(ctx context.Context, n *node.Node) (err error) { // a node that is down lists none
+		holes, err = n.Admin.Holes(ctx)
+		return err
 	})
 	return holes
 }
@@ -248,11 +248,7 @@ func (c *Cluster) lossAccepted() bool {
 // verify has the nodes compare their rows, as an operator would. The disks have
 // just been audited, so a mismatch is a false alarm.
 func (c *Cluster) verify() {
-	var result admin.Verification
-	_ = pick(c.rand, c.Hosts...).Do(func(ctx context.Context, n *node.Node) error { // the result says what went wrong
-		result = n.Admin.Verify(ctx, func(admin.Verification) {})
-		return nil
-	})
+	result := c.Verify(pick(c.rand, c.Hosts...))
 	if !result.Done || slices.ContainsFunc(result.Problems, func(p verify.Problem) bool { return p.Kind == verify.Mismatch }) {
 		c.Failf("verify: %+v", result)
 	}

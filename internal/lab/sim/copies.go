@@ -13,11 +13,16 @@ import (
 // longestWatch is the longest time between two looks at status during a storm.
 const longestWatch = 4 * time.Second
 
-// watch polls status until ctx ends, as an operator would. Status checks each answer.
+// stopCheckEvery is how many of those looks there are to each question whether a node can stop.
+const stopCheckEvery = 3
+
+// watch polls status until ctx ends, as an operator would, and at times asks whether a node can stop. Each answer is checked.
 func (c *Cluster) watch(ctx context.Context) {
-	for c.rest(ctx, longestWatch) {
+	for look := 0; c.rest(ctx, longestWatch); look++ {
 		if via := c.anyServing(); via != nil {
-			c.Status(via)
+			if c.Status(via); look%stopCheckEvery == 0 {
+				c.OkToStop(via, c.Hosts[look/stopCheckEvery%len(c.Hosts)])
+			}
 		}
 	}
 }
@@ -55,14 +60,7 @@ func (c *Cluster) checkThreeCopies(asked time.Duration, before, crowded map[*Row
 	if before == nil {
 		before = c.undrained // the first drain may have begun since the question
 	}
-	var empty hostSet
-	for _, number := range slices.Sorted(maps.Keys(c.harm.wiped)) {
-		if c.harm.wiped[number] < asked {
-			empty |= 1 << number
-		}
-	}
-	empty &^= c.harm.unreliable
-
+	empty := c.emptiedBefore(asked)
 	serving := map[string]bool{}
 	for _, n := range status.Nodes {
 		if n.Up && !n.Draining {
@@ -82,6 +80,16 @@ func (c *Cluster) checkThreeCopies(asked time.Duration, before, crowded map[*Row
 			c.Failf("%s says that every row has three copies, but %v is on %v, in %d zones", via, r, c.hostsIn(copies[r]), zones)
 		}
 	}
+}
+
+// emptiedBefore returns the hosts that were wiped before a time, and that nothing has harmed since.
+func (c *Cluster) emptiedBefore(t time.Duration) (empty hostSet) {
+	for _, number := range slices.Sorted(maps.Keys(c.harm.wiped)) {
+		if c.harm.wiped[number] < t {
+			empty |= 1 << number
+		}
+	}
+	return empty &^ c.harm.unreliable
 }
 
 // drainAudit is where the rows were when a drain was asked for.

@@ -67,9 +67,11 @@ type Host struct {
 
 func (h *Host) String() string { return h.Addr }
 
+func hostID(number int) quorum.NodeID { return quorum.NodeID(fmt.Sprint("n", number)) }
+
 // AddHost starts a node with a new id on an empty machine.
 func (c *Cluster) AddHost() *Host {
-	h := &Host{ID: quorum.NodeID(fmt.Sprint("n", c.machines)), Tuning: c.Tuning, cluster: c, number: c.machines}
+	h := &Host{ID: hostID(c.machines), Tuning: c.Tuning, cluster: c, number: c.machines}
 	h.install(string(h.ID))
 	c.machines++
 	c.Hosts = append(c.Hosts, h)
@@ -134,6 +136,8 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 			}
 		},
 	}
+	started := c.World.Elapsed()
+	cfg.OnRestored = func(away []quorum.NodeID) { c.checkRefill(h, started, away) }
 	if c.Seals {
 		cfg.Seal = h.Memory.Dir(p, sealDir)
 	}

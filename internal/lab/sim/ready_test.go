@@ -266,3 +266,47 @@ func TestLateRowsHoldUpNeitherADrainNorARefill(t *testing.T) {
 		})
 	}
 }
+
+// The simulator checks the disks whenever a node becomes ready, and whenever verify or ok-to-stop says yes.
+func TestEveryDiskIsReplacedInTurnUnderLateRowsAndMoves(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		stop := s.StartClients()
+		s.Sleep(5 * time.Second)
+		for _, h := range slices.Clone(s.Hosts) {
+			s.Await("it is ok to stop "+h.Addr, func() bool {
+				s.Sleep(100 * time.Millisecond)
+				return s.OkToStop(h, h).OK
+			})
+			h.Wipe()
+			h.Start()
+			s.soon(time.Minute, h.Addr+" is ready", func() bool { return ready(h) })
+			if h == s.y {
+				s.AddHost()
+			}
+			s.Sleep(time.Second)
+		}
+		v := s.Verify(s.a)
+		s.True(v.OK, "%+v", v.Problems)
+		stop()
+		s.unaided()
+	}, restless, func(s *sim.Settings) {
+		s.LateChance, s.MaxLate, s.BatchRows = 0.5, 3*oneDay, 8
+		s.ToMidnight, s.Policy.CloseAfter = 10*time.Second, time.Second
+	})
+}
+
+func TestLateRowsOfAMoveGetTheirThirdCopyAtOnce(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		leaver, staying := s.a, s.b
+		s.backfill(20 * time.Second)
+		lift := s.drop(func(p simnet.Packet) bool { return p.Method == "repair.survey" })
+		s.NoError(s.Drain(leaver.ID, false))
+		s.Await("the move has begun", func() bool { return staying.Node.View.Table().At(s.Series[0].Key).Move != nil })
+		s.saveLate(staying)
+		s.False(holdsAll(leaver, staying))
+		lift()
+		s.soon(6*time.Second, "all rows have three copies", func() bool { return !s.seated(leaver) && s.Status(staying).ThreeCopies })
+	}, nodes(15))
+}

@@ -30,22 +30,14 @@ func (s *story) requireExposed(via *sim.Host, reason string) admin.Status {
 }
 
 func (s *story) okToStop(via *sim.Host, hosts ...*sim.Host) (check admin.StopCheck) {
-	var ids []quorum.NodeID
-	for _, h := range hosts {
-		ids = append(ids, h.ID)
-	}
-	s.NoError(via.Do(func(ctx context.Context, n *node.Node) (err error) {
-		check, err = n.Admin.OkToStop(ctx, ids, "")
-		return err
-	}))
+	check = s.OkToStop(via, hosts...)
+	s.NotEmpty(check.Nodes, "no answer")
 	return check
 }
 
 func (s *story) verified(via *sim.Host) (result admin.Verification) {
-	s.NoError(via.Do(func(ctx context.Context, n *node.Node) error {
-		result = n.Admin.Verify(ctx, nil)
-		return nil
-	}))
+	result = s.Verify(via)
+	s.True(result.Done, "no answer")
 	return result
 }
 
@@ -186,8 +178,12 @@ func TestVerifyLeavesOutAForgottenNode(t *testing.T) {
 		s.c.Destroy()
 		s.Forget(s.c.ID)
 		s.Await("the node has heard", func() bool { return s.a.Node.View.Forgotten(s.c.ID) })
-		s.Empty(s.verified(s.a).Problems)
+		problems := s.verified(s.a).Problems
+		s.Len(problems, 1, "it is not asked, but its copy is missed")
+		s.Equal([]any{verify.Behind, quorum.NodeID("")}, []any{problems[0].Kind, problems[0].Node})
 		s.AddHost().Start()
+		s.Converge()
+		s.Empty(s.verified(s.a).Problems)
 	})
 }
 

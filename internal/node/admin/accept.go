@@ -22,7 +22,11 @@ func (a *Admin) Accept(ctx context.Context, req AcceptRequest) (Accepted, error)
 	}
 	// A loss covers hidden days too, since they may come back. With nothing purged yet, it starts in 1970.
 	first := max(a.cfg.View.PurgeLine(), min(a.cfg.View.Horizon(), 0))
-	losses, listed, err := a.takeCensus(ctx).planAccept(req, first)
+	c, err := a.takeWholeCensus(ctx)
+	if err != nil {
+		return Accepted{}, err
+	}
+	losses, listed, err := c.planAccept(req, first)
 	if err != nil {
 		return Accepted{}, err
 	}

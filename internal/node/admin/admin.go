@@ -112,6 +112,9 @@ func (a *Admin) resolve(id quorum.NodeID) (quorum.NodeID, error) {
 		return a.cfg.View.Self(), nil
 	}
 	if !slices.ContainsFunc(a.cfg.View.Nodes(), func(n quorum.Node) bool { return n.ID == id }) {
+		if !a.cfg.View.Active() {
+			return "", fmt.Errorf("%s is not registered with control, and knows no other node", a.cfg.View.Self())
+		}
 		return "", refuse(http.StatusNotFound, "the cluster has no node %q", id)
 	}
 	return id, nil

@@ -26,6 +26,8 @@ type arrears struct {
 	// uncounted is the keys whose shards have yet to be counted.
 	uncounted extent.Ranges
 	owed      extent.ByDay
+	// brought is what the waiting node holds. An old disk may have brought it, so it is no hole whatever the members say.
+	brought extent.ByDay
 }
 
 // keys returns where anything is left.
@@ -36,7 +38,7 @@ func (a *arrears) note(c *census) {
 	var counted []extent.Range
 	var owed []extent.ByDay
 	for _, r := range c.table {
-		if writes, ok := c.owedIn(r); ok {
+		if writes, ok := c.owedIn(r, a.brought); ok {
 			counted, owed = append(counted, r.Keys), append(owed, writes)
 		}
 	}
@@ -48,7 +50,7 @@ func (a *arrears) note(c *census) {
 
 // owedIn returns the writes of a shard that are short of a copy which can be made, unless that is not known.
 // Members share the counting, so it takes the word of each that answered the roll call.
-func (c *census) owedIn(r *quorum.Record) (owed extent.ByDay, known bool) {
+func (c *census) owedIn(r *quorum.Record, brought extent.ByDay) (owed extent.ByDay, known bool) {
 	if c.copiesOf(r).three {
 		return nil, true
 	}
@@ -65,13 +67,31 @@ func (c *census) owedIn(r *quorum.Record) (owed extent.ByDay, known bool) {
 			}
 		}
 	}
-	return owed.Subtract(holes), known
+	return owed.Subtract(holes.Subtract(brought)), known
+}
+
+// away returns the nodes whose copies do not count, and those that have a stand-in.
+func (c *census) away() []quorum.NodeID {
+	nodes := slices.Clone(c.unwell)
+	for _, w := range c.nodes {
+		if !slices.Contains(c.present, w.ID) {
+			nodes = append(nodes, w.ID)
+		}
+	}
+	for _, r := range c.table {
+		for _, m := range r.Members {
+			if m.For != "" {
+				nodes = append(nodes, m.For)
+			}
+		}
+	}
+	return nodes
 }
 
 // AwaitRestored returns once the rows on keys that were saved before the call have three copies again, after this
 // node has lost its own. Until then, losing another disk could take their last. It does not wait for holes,
-// nor for rows whose missing copy is on a node that is away. It fails only if ctx ends.
-func (a *Admin) AwaitRestored(ctx context.Context, keys extent.Ranges) error {
+// nor for rows whose missing copy is on a node that is away, and returns the nodes that were. It fails only if ctx ends.
+func (a *Admin) AwaitRestored(ctx context.Context, keys extent.Ranges) (away []quorum.NodeID, err error) {
 	rt, self, left := a.cfg.Runtime, a.cfg.View.Self(), arrears{uncounted: keys}
 	for pause, looked := firstRefillPause, rt.Uptime(); ; {
 		longest := max(lastRefillPause, refillPausePerNode*time.Duration(len(a.cfg.View.Roster())))
@@ -79,14 +99,18 @@ func (a *Admin) AwaitRestored(ctx context.Context, keys extent.Ranges) error {
 			c := a.countCopies(ctx, repair.Terms{Keys: left.keys(), Itemize: true, Loser: self})
 			// If this node counted as away, its own shortage would be excused.
 			if looked = rt.Uptime(); slices.Contains(c.present, self) && !slices.Contains(c.unwell, self) {
-				left.note(c)
+				left.brought = a.cfg.Store.Held(extent.All, extent.MinDay, extent.MaxDay)
+				before := left
+				if left.note(c); !slices.Equal(left.uncounted, before.uncounted) || len(before.owed.Subtract(left.owed)) > 0 {
+					away = sortedSet(append(away, c.away()...))
+				}
 			}
 			if len(left.keys()) == 0 {
-				return nil
+				return away, nil
 			}
 		}
 		if !sched.Sleep(ctx, rt, pause) {
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 		pause = min(pause+pause/4, longest)
 	}

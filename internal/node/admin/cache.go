@@ -16,10 +16,11 @@ type cache[T any] struct {
 	// lifetime is how long an answer, or a failure, is reused.
 	lifetime time.Duration
 
-	mu      sync.Mutex
-	answer  *T
-	err     error
-	expires time.Duration
+	mu     sync.Mutex
+	answer *T
+	err    error
+	// answeredAt and expires are uptimes.
+	answeredAt, expires time.Duration
 	// asking is closed when the call under way ends. It is nil if there is none.
 	asking chan struct{}
 }
@@ -32,6 +33,22 @@ func (c *cache[T]) get() (*T, error) {
 		return nil, context.DeadlineExceeded
 	}
 	return c.answer, c.err
+}
+
+// getRecent is get, but for an answer that is older than maxAge. It calls await for a newer one, and fails if none comes.
+func (c *cache[T]) getRecent(maxAge time.Duration, await func()) (*T, error) {
+	if c.olderThan(maxAge) {
+		if await(); c.olderThan(maxAge) {
+			return nil, context.DeadlineExceeded
+		}
+	}
+	return c.get()
+}
+
+func (c *cache[T]) olderThan(age time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.answer != nil && c.rt.Uptime()-c.answeredAt > age
 }
 
 func (c *cache[T]) expire() {
@@ -62,5 +79,6 @@ func (c *cache[T]) renew() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	close(c.asking)
+	c.answeredAt = c.rt.Uptime()
 	c.answer, c.err, c.expires, c.asking = answer, err, c.rt.Uptime()+c.lifetime, nil
 }

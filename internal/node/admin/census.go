@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -35,6 +37,8 @@ const (
 	overviewTimeout  = 3 * time.Second
 	// overviewPatience is how long a census waits for a control plane that was up last time.
 	overviewPatience = 250 * time.Millisecond
+	// overviewMaxAge is the age past which its last answer will not do, and the census waits on.
+	overviewMaxAge = 3 * time.Second
 )
 
 var (
@@ -79,8 +83,10 @@ type report struct {
 	// Kept is what it lacks as a keeper, and Shelves counts those that name it, as a keeper or a former one.
 	Kept    keep.Backlog
 	Shelves int
-	// Backfilling says that it is taking many late rows.
+	// Backfilling says that it is taking many late rows, or that control has the hand-over wait for a backfill.
 	Backfilling bool
+	// Refilling says that it is not ready until rows that it has lost are restored.
+	Refilling bool
 	// Surplus is the size of what it holds and does not own.
 	Surplus int64
 	BytesIn int64
@@ -108,7 +114,8 @@ func (a *Admin) serveReport(ctx context.Context, req *reportRequest) (*report, e
 		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, DiskError: stats.DiskError, BucketError: stats.BucketError,
 	}
 	r.CertificateExpiry, r.Authorities = max(a.cfg.Credentials.Expiry().Unix(), 0), a.cfg.Credentials.Authorities()
-	r.Backfilling = a.cfg.Store.Backfilling(a.cfg.View.History().Open)
+	r.Backfilling = a.cfg.Store.Backfilling(a.cfg.View.History().Open) || a.cfg.View.Bulk().Reshaping
+	r.Refilling = registered && len(a.cfg.Session.Refilling()) > 0
 	if stats.Quarantined > 0 {
 		r.Quarantined = a.quarantined()
 	}
@@ -165,12 +172,20 @@ func (a *Admin) takeCensus(ctx context.Context, leaving ...quorum.NodeID) *censu
 	return a.countCopies(ctx, repair.Terms{Keys: extent.Ranges{extent.All}, Leaving: leaving})
 }
 
+// takeWholeCensus is takeCensus for an answer that would be wrong if it left out any shard.
+func (a *Admin) takeWholeCensus(ctx context.Context) (*census, error) {
+	c := a.takeCensus(ctx)
+	if !c.table.Complete() {
+		return nil, cmp.Or(a.cfg.View.Unready(), errors.New("the shards are changing; ask again"))
+	}
+	return c, nil
+}
+
 // countCopies takes a census of what terms ask about. It fills in whose copies count.
 func (a *Admin) countCopies(ctx context.Context, terms repair.Terms) *census {
-	awaitOverview := a.overview.refresh()
+	awaitOverview := a.beginOverview(ctx, len(terms.Leaving) > 0)
 	witnesses := a.callRoll(ctx, &terms)
-	awaitOverview(ctx, overviewPatience)
-	overview, controlErr := a.overview.get()
+	overview, controlErr := awaitOverview()
 	terms.Unwell, terms.Zones = unwell(overview), zonesOf(witnesses, overview).wanted
 	for _, w := range witnesses {
 		cannotStepIn := w.bucketAway && len(terms.Leaving) > 0 // its copies are safe, but could not take the place of others
@@ -189,6 +204,20 @@ func (a *Admin) countCopies(ctx context.Context, terms repair.Terms) *census {
 		c.shelves = a.cfg.View.History().Shelves
 	}
 	return c
+}
+
+// beginOverview asks control, and returns a function that waits for its answer. A decision
+// needs a new one. Anything else makes do with a recent one, if control is slow.
+func (a *Admin) beginOverview(ctx context.Context, decision bool) func() (*control.Overview, error) {
+	if decision {
+		overview, err := a.askControl(ctx)
+		return func() (*control.Overview, error) { return overview, err }
+	}
+	await := a.overview.refresh()
+	return func() (*control.Overview, error) {
+		await(ctx, overviewPatience)
+		return a.overview.getRecent(overviewMaxAge, func() { await(ctx, overviewTimeout) })
+	}
 }
 
 // callRoll finds which nodes answer, and names them in terms.

@@ -71,11 +71,6 @@ func (c *census) shortOfCopies(r *quorum.Record, counted copies, explained bool)
 			why = append(why, fmt.Sprintf("%s lacks rows of past days", lack.Keeper))
 		}
 	}
-	for _, m := range r.Members {
-		if !counted.three && !c.down[m.Node] && slices.Contains(c.unwell, m.Node) {
-			why = append(why, fmt.Sprintf("%s is not healthy", m.Node))
-		}
-	}
 	if !counted.three && !explained && len(why) == 0 && len(r.Doubts) == 0 {
 		why = append(why, "some rows are not on three nodes in different zones")
 	}

@@ -14,7 +14,13 @@ import (
 )
 
 // Holes returns the cluster's holes, doubts and accepted losses.
-func (a *Admin) Holes(ctx context.Context) Holes { return a.takeCensus(ctx).holes() }
+func (a *Admin) Holes(ctx context.Context) (Holes, error) {
+	c, err := a.takeWholeCensus(ctx)
+	if err != nil {
+		return Holes{}, err
+	}
+	return c.holes(), nil
+}
 
 func (c *census) holes() Holes {
 	all := Holes{Holes: []Hole{}, Doubts: c.doubts(), Accepted: []Loss{}, Silent: []quorum.NodeID{}}

@@ -32,7 +32,7 @@ func (a *Admin) Handler() http.Handler {
 		mux.Handle(method+" "+Prefix+path, serveJSON(serve))
 	}
 	route("GET", "status", func(ctx context.Context, _ *form) (any, error) { return a.Status(ctx), nil })
-	route("GET", "holes", func(ctx context.Context, _ *form) (any, error) { return a.Holes(ctx), nil })
+	route("GET", "holes", func(ctx context.Context, _ *form) (any, error) { return a.Holes(ctx) })
 	route("GET", "parts", func(ctx context.Context, f *form) (any, error) { return a.Parts(ctx, f.node()) })
 	route("GET", "lineage/{part}", a.getLineage)
 	route("GET", "ok-to-stop", a.getOkToStop)

@@ -123,6 +123,7 @@ func (n NodeStatus) notes() string {
 	note(n.Error != "", n.Error)
 	note(n.HealthReason != n.Error, n.Health+": "+n.HealthReason)
 	note(n.Evicted, "evicted")
+	note(n.Refilling, "not ready until its lost rows have three copies")
 	note(n.DiskError != "" && !strings.Contains(n.HealthReason, n.DiskError), "disk: "+n.DiskError)
 	note(n.BucketError != "", n.BucketError)
 	note(n.Draining, choose(n.Holds(), "draining", "drained"))

@@ -43,6 +43,9 @@ func (c *census) status() Status {
 		s.Progress.ETASeconds = max(s.Progress.ETASeconds, n.Progress.ETASeconds)
 	}
 
+	if c.willMove() {
+		s.BytesToMove = max(s.BytesToMove, 1)
+	}
 	if slices.ContainsFunc(s.Nodes, NodeStatus.stalled) {
 		s.Progress.ETASeconds = 0
 	}
@@ -100,6 +103,11 @@ func (c *census) status() Status {
 	return s
 }
 
+// willMove reports whether control may yet move shelves for a backfill that it has not weighed. How many bytes is not known.
+func (c *census) willMove() bool {
+	return len(c.nodes) > quorum.Replicas && slices.ContainsFunc(c.nodes, func(w witness) bool { return w.err == nil && w.report.Backfilling })
+}
+
 func hasStandIn(r *quorum.Record) bool {
 	return slices.ContainsFunc(r.Members[:], func(m quorum.Member) bool { return m.For != "" })
 }
@@ -142,6 +150,8 @@ func (c *census) unfit(m quorum.Member, r *quorum.Record) string {
 		return fmt.Sprintf("%s is forgotten and not yet replaced", m.Node)
 	case c.down[m.Node]:
 		return fmt.Sprintf("%s is down", m.Node)
+	case slices.Contains(c.unwell, m.Node):
+		return fmt.Sprintf("%s is not healthy", m.Node)
 	case seat == nil || seat.Record.Epoch != r.Epoch:
 		return fmt.Sprintf("%s has yet to hear of the latest placement", m.Node)
 	case !seat.Proven:
@@ -198,7 +208,7 @@ func (w witness) status() NodeStatus {
 	}
 	r := w.report
 	n.Up, n.Proven, n.Version = true, r.Registered, r.Version
-	n.Authorities = r.Authorities
+	n.Authorities, n.Refilling = r.Authorities, r.Refilling
 	if r.CertificateExpiry != 0 {
 		n.CertificateExpiry = time.Unix(r.CertificateExpiry, 0).UTC()
 	}

@@ -13,6 +13,9 @@ import (
 // OkToStop says whether the nodes, and all those of the zone if one is named, can
 // stop together. It reserves nothing, so stop one group at a time.
 func (a *Admin) OkToStop(ctx context.Context, nodes []quorum.NodeID, zone string) (StopCheck, error) {
+	if err := a.cfg.View.Unready(); err != nil { // it knows no other node yet
+		return StopCheck{Nodes: sortedSet(nodes), Reasons: []string{fmt.Sprintf("%s cannot tell: %v", a.cfg.View.Self(), err)}}, nil
+	}
 	stopping := slices.Clone(nodes)
 	for _, id := range nodes {
 		if _, err := a.resolve(id); err != nil {
@@ -32,11 +35,7 @@ func (a *Admin) OkToStop(ctx context.Context, nodes []quorum.NodeID, zone string
 	if len(stopping) == 0 || slices.Contains(stopping, "") {
 		return StopCheck{}, refuse(http.StatusBadRequest, "name a node or a zone")
 	}
-	c := a.takeCensus(ctx, stopping...)
-	if c.overview == nil { // the census does not wait for control, and this decision should
-		c.overview, c.controlErr = a.askControl(ctx)
-	}
-	return c.okToStop(sortedSet(stopping)), nil
+	return a.takeCensus(ctx, stopping...).okToStop(sortedSet(stopping)), nil
 }
 
 // okToStop requires that every shard that involves a stopping node keeps two
@@ -79,10 +78,10 @@ func (c *census) shortOfQuorum(r *quorum.Record, stopping []quorum.NodeID) []str
 		switch seat := c.seat(m.Node, r); {
 		case slices.Contains(stopping, m.Node):
 			stopped = append(stopped, m.Node)
-		case c.unfit(m, r) != "":
-			reasons = append(reasons, c.unfit(m, r))
 		case c.lacksBucket(m.Node):
 			reasons = append(reasons, fmt.Sprintf("%s cannot reach S3", m.Node))
+		case c.unfit(m, r) != "":
+			reasons = append(reasons, c.unfit(m, r))
 		case !r.Counts(m.Node):
 			reasons = append(reasons, fmt.Sprintf("%s is handing over to %s", m.Node, r.Move.Joining))
 		case checked && !seat.Converged, !checked && seat.Wants > 0:

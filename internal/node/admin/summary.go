@@ -110,7 +110,7 @@ func (clusterCollector) Describe(descs chan<- *prometheus.Desc) {
 }
 
 func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
-	if !c.cfg.View.Ready() {
+	if !c.cfg.View.Ready() || c.cfg.Session.Vitals.CutOff() { // alone, it would take every other node for lost
 		return
 	}
 	c.summary.refresh()(context.Background(), scrapePatience)

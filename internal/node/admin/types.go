@@ -27,7 +27,7 @@ type Status struct {
 	BytesToMove int64 `json:"bytes_to_move"`
 	// Reasons says why it has not converged, gravest first. Long lists are cut short.
 	Reasons []string `json:"reasons"`
-	// Waiting says what keeps rows from getting their third copy, other than the time that copying takes.
+	// Waiting says what keeps rows from getting their third copy, or a drain from ending, other than the time that copying takes.
 	Waiting []Wait `json:"waiting"`
 	// Warnings name what puts rows or balance at risk, converged or not.
 	Warnings []string `json:"warnings"`
@@ -101,6 +101,8 @@ type NodeStatus struct {
 	// Proven says that it is up, and proven in every shard of which it is a member.
 	Proven   bool `json:"proven"`
 	Draining bool `json:"draining"`
+	// Refilling says that it has lost rows with a disk, and is not ready until they have three copies.
+	Refilling bool `json:"refilling"`
 	// Shards counts those of which it is a member or the joiner, and Former those
 	// whose rows it has yet to release.
 	Shards int `json:"shards"`

@@ -8,12 +8,22 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-// waits says what keeps rows from getting their third copy, other than the time that copying takes.
+// waits says what heals and drains are waiting for, other than the time that copying takes.
 func (c *census) waits(s *Status, now time.Time) []Wait {
 	waits := []Wait{}
-	if s.ThreeCopies {
-		return waits
+	if !s.ThreeCopies {
+		waits = append(waits, c.healWaits(s, now)...)
 	}
+	for _, n := range s.Nodes {
+		if n.Up && n.Draining && n.Holds() && n.Shards+n.Shelves == 0 && len(waits) < maxListed {
+			waits = append(waits, Wait{For: fmt.Sprintf("the new owners to have all the rows of %s, which is draining", n.ID), Nodes: idsOf(n)})
+		}
+	}
+	return waits
+}
+
+// healWaits says what keeps rows from getting their third copy.
+func (c *census) healWaits(s *Status, now time.Time) (waits []Wait) {
 	if s.Holes+s.Doubts > 0 {
 		waits = append(waits, Wait{For: "an operator to salvage or accept what `stemma holes` lists"})
 	}

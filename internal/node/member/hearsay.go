@@ -31,13 +31,14 @@ func (c *Clock) overhear(heard *calendar.Calendar) {
 	}
 }
 
-// overhear asks peers for their calendar and their tenants' rules for as long as control does not answer.
+// overhear asks peers for their calendar, their tenants' rules and their routes for as long as control does not answer.
 func (s *Session) overhear(ctx context.Context) {
 	for last := s.answers.Load(); sched.Sleep(ctx, s.rt, hearsayAfter); {
 		if answers := s.answers.Load(); answers != last {
 			last = answers
 			continue
 		}
+		s.View.Refresh() // which falls back on peers too
 		asking, cancel := s.rt.WithTimeout(ctx, borrowTimeout)
 		s.askSome(s.View.Nodes(), func(addr string) {
 			if heard, err := tellCalendar.Call(asking, s.View.endpoint, addr, &control.Empty{}); err == nil {

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -42,7 +44,7 @@ func (s *Session) beatOnce(ctx context.Context) error {
 			cancel()
 		}
 	})
-	stats, answered := s.Store.Stats(), s.View.testimonies()
+	room, answered := roomOf(s.Store.Stats()), s.View.testimonies()
 	report, amiss := s.Vitals.Report()
 	wait := beatWait
 	if amiss {
@@ -54,7 +56,7 @@ func (s *Session) beatOnce(ctx context.Context) error {
 	}
 	update, err := ask(ctx, s, control.Beat, &control.Heartbeat{
 		Identity: s.identity(), Serial: s.beats.Add(1), Wait: wait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
-		FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes, RemoteBucket: s.RemoteBucket,
+		FreeBytes: room.FreeBytes, TotalBytes: room.TotalBytes, RemoteBucket: s.RemoteBucket, Refilling: len(s.Refilling()) > 0,
 		Shards: shards, Shelves: shelves, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
 		Health: report, TenantsStored: quorum.Epoch(s.View.tenancy.stored.Load()),
 	}, beatWait+callTimeout)
@@ -72,6 +74,14 @@ func (s *Session) beatOnce(ctx context.Context) error {
 		return nil // and beat again at once, since a node that hangs up is soon taken for dead
 	}
 	return err
+}
+
+// roomOf returns the space by which control is to place rows: that of the parts' disk, unless the other is short of it.
+func roomOf(stats store.Stats) placement.Node {
+	if fuller := (placement.Node{FreeBytes: stats.FreeBytes, TotalBytes: stats.TotalBytes}); fuller.Cramped() {
+		return fuller
+	}
+	return placement.Node{FreeBytes: stats.PartsFreeBytes, TotalBytes: stats.PartsTotalBytes}
 }
 
 // timeReport tells control what the node has to say on the time, and on what could be purged.
@@ -104,6 +114,8 @@ func (s *Session) route(ctx context.Context) {
 			if update, err := ask(ctx, s, control.Lookup, req, callTimeout); err == nil {
 				s.View.apply(update)
 				since.Store(uint64(update.Epoch))
+			} else {
+				s.askPeersForRoutes(ctx, req.Since)
 			}
 		})
 	}

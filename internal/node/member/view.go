@@ -74,6 +74,7 @@ func NewView(rt sched.Runtime, endpoint *rpc.Endpoint) *View {
 	v := newView(rt, endpoint, endpoint.Self())
 	introduce.Handle(endpoint, v.serveIntroduce)
 	tellCalendar.Handle(endpoint, v.Clock.serveCalendar)
+	tellRecords.Handle(endpoint, v.serveRecords)
 	tellTenants.Handle(endpoint, v.serveTenants)
 	return v
 }
@@ -286,7 +287,9 @@ func (v *View) learnLocked(nodes []quorum.Node) {
 	var learnt bool
 	for _, n := range nodes {
 		if old, ok := v.nodes[n.ID]; !ok || (n.Epoch >= old.Epoch && n != old) {
-			v.nodes[n.ID], learnt = n, true
+			if v.nodes[n.ID], learnt = n, true; ok && n.Forgotten {
+				v.outdated.Notify() // it will never tell this node who has its seats
+			}
 		}
 	}
 	if learnt {

@@ -21,12 +21,15 @@ func (m *Monitor) register(registry prometheus.Registerer) {
 	}
 }
 
-// State returns this node's health: control's last verdict, unless its own disk says worse.
+// State returns this node's health: control's last verdict, unless its own evidence says worse.
 func (m *Monitor) State() health.State {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.disk.hasFailed(m.rt.Uptime()) {
 		return health.Failed
+	}
+	if m.cutOff() {
+		return health.Unreachable
 	}
 	return m.ownVerdict().State
 }

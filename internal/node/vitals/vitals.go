@@ -126,6 +126,9 @@ func (m *Monitor) Unready() error {
 	if m.disk.hasFailed(m.rt.Uptime()) && !m.peersFailToo() {
 		return fmt.Errorf("the node has failed: %s", m.disk.found.Failure)
 	}
+	if m.cutOff() {
+		return errCutOff
+	}
 	var alike int
 	own := m.ownVerdict()
 	for _, v := range m.current() {

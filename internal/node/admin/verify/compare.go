@@ -42,6 +42,8 @@ type compareRequest struct {
 	Nodes  []quorum.NodeID
 	// Patience is how long a node has to get the rows that another showed.
 	Patience time.Duration
+	// Count asks only for the number of rows that the nodes have between them.
+	Count bool
 }
 
 // comparison covers the keys up to Last, unless it has Failures: then it must be made again.
@@ -69,15 +71,28 @@ func (v *Verifier) serveCompare(ctx context.Context, req *compareRequest) (*comp
 	c := &comparer{Verifier: v, req: req}
 	if sums, ok := scanAll(ctx, c, sumsMethod, req.Nodes, scanRequest{Keys: extent.Ranges{req.Keys}}); ok {
 		shortest := slices.MinFunc(sums, func(a, b *sumsReply) int { return a.Last.Compare(b.Last) })
-		total, batches := differingKeys(sums, shortest.Last)
-		c.Last, c.Share, c.Rows = shortest.Last, shortest.Share, total
-		for _, batch := range batches {
-			if !c.compareRows(ctx, batch) {
-				break
-			}
+		if c.Last, c.Share = shortest.Last, shortest.Share; req.Count {
+			c.Rows = c.countRows(ctx, sums, c.Last)
+		} else {
+			c.Rows = c.compareSums(ctx, sums, c.Last)
 		}
 	}
 	return &c.comparison, c.stale
+}
+
+// compareSums settles the keys up to last on which the replicas disagree, and returns how many rows they have.
+func (c *comparer) compareSums(ctx context.Context, sums []*sumsReply, last extent.Key) (total int64) {
+	tallies := tallySums(sums, last)
+	maps.DeleteFunc(tallies, func(_ keyHour, v votes) bool {
+		total += v.rows
+		return v.agreeing == len(sums)
+	})
+	for _, batch := range batchesOf(tallies) {
+		if !c.compareRows(ctx, batch) {
+			break
+		}
+	}
+	return total
 }
 
 // scanAll has the nodes read the comparison's day, and reports whether all did.
@@ -105,18 +120,22 @@ func (c *comparer) problem(kind ProblemKind, node quorum.NodeID, missing int64, 
 	return Problem{Kind: kind, Node: node, Shard: c.req.Within, Day: c.req.Day, Rows: missing, Detail: detail}
 }
 
-// differingKeys returns the rows up to last, and in batches the keys and hours
-// there on which the replicas disagree.
-func differingKeys(replies []*sumsReply, last extent.Key) (total int64, batches []scanRequest) {
-	type keyHour struct {
-		key  extent.Key
-		hour int64
-	}
-	type votes struct {
-		first    keySum
-		agreeing int
-		rows     int64
-	}
+type keyHour struct {
+	key  extent.Key
+	hour int64
+}
+
+// votes is what the replicas have of one key and hour.
+type votes struct {
+	first keySum
+	// voters counts those that have any rows, and agreeing those whose sum is the first.
+	voters, agreeing int
+	// rows is the most that any has.
+	rows int64
+}
+
+// tallySums joins the replicas' sums up to last.
+func tallySums(replies []*sumsReply, last extent.Key) map[keyHour]votes {
 	tallies := make(map[keyHour]votes, len(replies[0].Sums))
 	for _, reply := range replies {
 		for _, sum := range reply.Sums {
@@ -127,17 +146,18 @@ func differingKeys(replies []*sumsReply, last extent.Key) (total int64, batches 
 			if !ok {
 				v.first = sum
 			}
-			if sum == v.first {
+			if v.voters++; sum == v.first {
 				v.agreeing++
 			}
 			v.rows = max(v.rows, sum.Rows)
 			tallies[keyHour{sum.Key, sum.Hour}] = v
 		}
 	}
-	maps.DeleteFunc(tallies, func(_ keyHour, v votes) bool {
-		total += v.rows
-		return v.agreeing == len(replies)
-	})
+	return tallies
+}
+
+// batchesOf returns requests for the rows of some keys and hours.
+func batchesOf(tallies map[keyHour]votes) (batches []scanRequest) {
 	var room int64
 	byHour := func(a, b keyHour) int { return cmp.Or(cmp.Compare(a.hour, b.hour), a.key.Compare(b.key)) }
 	for _, at := range slices.SortedFunc(maps.Keys(tallies), byHour) {
@@ -151,7 +171,7 @@ func differingKeys(replies []*sumsReply, last extent.Key) (total int64, batches 
 	for i := range batches {
 		batches[i].Keys = extent.RangesOf(batches[i].Keys...)
 	}
-	return total, batches
+	return batches
 }
 
 // compareRows settles the keys whose sums differ, and reports whether it could.

@@ -53,14 +53,25 @@ func (w *walk) comparePast(ctx context.Context, open extent.Day, writes int64) {
 	for _, p := range pieces {
 		days := w.holdersByDay(ctx, p, open)
 		for _, day := range slices.Sorted(maps.Keys(days)) {
-			var rows int64
-			for _, group := range groupsOf(p.Shelf, days[day]) {
-				rows = max(rows, w.compareGroup(ctx, p.Keys, day, group))
-			}
-			w.advance(rows, 0)
+			w.advance(w.compareDay(ctx, p, day, days[day]), 0)
 		}
 		w.advance(0, writes/int64(len(pieces)))
 	}
+}
+
+// compareDay compares the holders of one closed day of a piece, and returns how many rows they have between them.
+func (w *walk) compareDay(ctx context.Context, p keep.Piece, day extent.Day, holders []holder) (rows int64) {
+	groups := groupsOf(p.Shelf, holders)
+	for _, group := range groups {
+		rows = max(rows, w.compareGroup(ctx, compareRequest{Within: p.Keys, Day: day, Nodes: group}))
+	}
+	if len(groups[1]) == 0 && !slices.ContainsFunc(holders, func(h holder) bool { return h.digest != holders[0].digest }) {
+		return rows
+	}
+	// Rows may have reached a keeper, and left their other holders, between those reads. So all are read together.
+	all := slices.Concat(groups[0], groups[1], p.Shelf.Owners())
+	slices.Sort(all)
+	return max(rows, w.compareGroup(ctx, compareRequest{Within: p.Keys, Day: day, Nodes: slices.Compact(all), Count: true}))
 }
 
 // holder is a node with the digest of what it has of one day.
@@ -109,23 +120,24 @@ func groupsOf(shelf *quorum.Shelf, holders []holder) (groups [2][]quorum.NodeID)
 }
 
 // compareGroup compares some nodes on one closed day, and returns how many rows they have.
-func (w *walk) compareGroup(ctx context.Context, keys extent.Range, day extent.Day, nodes []quorum.NodeID) (rows int64) {
-	for rest, failures := keys, 0; ; {
-		if nodes = w.askable(nodes); len(nodes) == 0 {
+func (w *walk) compareGroup(ctx context.Context, req compareRequest) (rows int64) {
+	req.Keys, req.Nodes, req.Patience = req.Within, slices.Clone(req.Nodes), latePatience
+	for failures := 0; ; {
+		if req.Nodes = w.askable(req.Nodes); len(req.Nodes) == 0 {
 			return rows
 		}
-		c, err := w.compareOn(ctx, &compareRequest{Within: keys, Day: day, Keys: rest, Nodes: nodes, Patience: latePatience})
+		c, err := w.compareOn(ctx, new(req))
 		if err == nil && len(c.Failures) == 0 {
 			w.note(w.faults(c.Problems)...)
-			if rows += c.Rows; c.Last == rest.Last {
+			if rows += c.Rows; c.Last == req.Keys.Last {
 				return rows
 			}
-			rest.First, failures = c.Last.Next(), 0
+			req.Keys.First, failures = c.Last.Next(), 0
 			continue
 		}
 		switch failures++; {
 		case ctx.Err() != nil || err != nil && failures >= verifyAttempts:
-			w.note(Problem{Kind: Unchecked, Shard: keys, Day: day, Detail: cmp.Or(err, ctx.Err()).Error()})
+			w.note(Problem{Kind: Unchecked, Shard: req.Within, Day: req.Day, Detail: cmp.Or(err, ctx.Err()).Error()})
 			return rows
 		case err == nil && w.blame(c.Failures, failures >= verifyAttempts):
 			failures = 0

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -20,8 +22,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// This file is a replica's side of verify: it reads rows, from every live part
-// and past the cache, and uses the index only to find the files.
+// This file is a replica's side of verify: it reads rows, from every live part, which it
+// opens by name and reads past every cache, and uses the index only to find the files.
 
 const (
 	// scanRows is about how many rows of parts one call sums. The next call goes on from there.
@@ -32,7 +34,7 @@ const (
 	hourMillis = 60 * 60 * 1000
 )
 
-// errDamaged reports that a scan found a bad block, which the store now knows of.
+// errDamaged reports that a scan found a bad or missing file, which the store now knows of.
 var errDamaged = errors.New("repair has been told")
 
 var (
@@ -130,7 +132,7 @@ func (v *Verifier) serveSums(ctx context.Context, req *scanRequest) (*sumsReply,
 	if err != nil {
 		return nil, err
 	}
-	defer s.snapshot.Close()
+	defer s.close()
 	reply := &sumsReply{}
 	reply.Last, reply.Share = s.limit(v.scanRows)
 	var buf []byte
@@ -178,7 +180,7 @@ func (v *Verifier) serveRows(ctx context.Context, req *scanRequest) (*rowsReply,
 	if err != nil {
 		return nil, err
 	}
-	defer s.snapshot.Close()
+	defer s.close()
 	reply := &rowsReply{Claimed: s.claimed}
 	start := req.Day.Start() + req.Hour*hourMillis
 	err = s.each(ctx, start, start+hourMillis-1, func(series *rows.Series, samples *rows.Samples) {
@@ -228,6 +230,7 @@ type scan struct {
 type openPart struct {
 	*store.Part
 	reader *part.Reader
+	file   io.Closer
 }
 
 // source is one copy of a series, in a block or in a head.
@@ -245,13 +248,13 @@ func (v *Verifier) openScan(ctx context.Context, req *scanRequest) (*scan, error
 	var extents []extent.Extent
 	for _, day := range s.snapshot.Days {
 		for _, p := range day.Parts {
-			reader, err := p.Reader(ctx)
+			reader, file, err := p.Afresh(ctx)
 			if err != nil {
 				err = s.fail(ctx, p, err)
-				s.snapshot.Close()
+				s.close()
 				return nil, err
 			}
-			s.parts, extents = append(s.parts, openPart{p, reader}), append(extents, p.Extent)
+			s.parts, extents = append(s.parts, openPart{p, reader, file}), append(extents, p.Extent)
 		}
 		for _, h := range day.Heads {
 			s.heads, extents = append(s.heads, h), append(extents, h.Extent)
@@ -261,10 +264,17 @@ func (v *Verifier) openScan(ctx context.Context, req *scanRequest) (*scan, error
 	return s, nil
 }
 
+func (s *scan) close() {
+	for _, p := range s.parts {
+		_ = p.file.Close() // only read
+	}
+	s.snapshot.Close()
+}
+
 // fail tells the store of a part that could not be read.
 func (s *scan) fail(ctx context.Context, p *store.Part, err error) error {
 	s.store.Fail(ctx, p, err)
-	if _, ok := errors.AsType[*part.CorruptError](err); ok {
+	if _, ok := errors.AsType[*part.CorruptError](err); ok || errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w; %w", err, errDamaged)
 	}
 	return err

@@ -52,9 +52,9 @@ const (
 	Mismatch ProblemKind = "mismatch"
 	// Behind: the node lacks rows and knows it. Repair should bring them.
 	Behind ProblemKind = "behind"
-	// Damaged: a part failed its checksum. The node has been told, and repairs it.
+	// Damaged: a part failed its checksum, or its file is gone. The node has been told, and repairs it.
 	Damaged ProblemKind = "damaged"
-	// Missing: no replica has the rows. It is a hole.
+	// Missing: no replica has the rows. It is a hole, or there is a doubt.
 	Missing ProblemKind = "missing"
 	// Unchecked: the comparison could not be made.
 	Unchecked ProblemKind = "unchecked"

@@ -30,8 +30,8 @@ const (
 )
 
 // Run compares the rows of every shard's members. It calls progress, which must not block, after each step.
-// Replicas that all lack a row agree with each other, so at the end it adds the problems that holes returns.
-func (v *Verifier) Run(ctx context.Context, progress func(Result), holes func(context.Context) []Problem) Result {
+// Replicas that all lack a row agree with each other, so at the end it adds the problems that count returns, given those so far.
+func (v *Verifier) Run(ctx context.Context, progress func(Result), count func(context.Context, []Problem) []Problem) Result {
 	shards := v.View.Table()
 	r := &run{Verifier: v, progress: progress, result: Result{Shards: len(shards)}}
 	if !shards.Complete() {
@@ -49,7 +49,7 @@ func (v *Verifier) Run(ctx context.Context, progress func(Result), holes func(co
 	}
 	nodes := slices.DeleteFunc(v.View.Nodes(), func(n quorum.Node) bool { return n.Forgotten })
 	v.Each(len(shards), 1+len(nodes)/nodesPerVerifier, func(i int) { walks[i].compare(ctx) })
-	r.note(holes(ctx)...)
+	r.note(count(ctx, r.problems)...)
 
 	result := r.result
 	result.Done, result.OK, result.Fraction = true, len(r.problems) == 0, 1

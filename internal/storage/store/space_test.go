@@ -20,11 +20,11 @@ func TestFreeSpaceIsThatOfTheFullerDisk(t *testing.T) {
 
 		parts.Put("bucket", "filler", make([]byte, size/2))
 		stats := n.Stats()
-		require.EqualValues(t, []int64{size / 2, size}, []int64{stats.FreeBytes, stats.TotalBytes})
+		require.Equal(t, []int64{size / 2, size}, []int64{stats.FreeBytes, stats.TotalBytes})
 
 		n.disk.Put("data", "filler", make([]byte, 3*size/2))
 		stats = n.Stats()
 		require.EqualValues(t, 2*size, stats.TotalBytes)
-		require.EqualValues(t, []int64{size / 2, size}, []int64{stats.PartsFreeBytes, stats.PartsTotalBytes})
+		require.Equal(t, []int64{size / 2, size}, []int64{stats.PartsFreeBytes, stats.PartsTotalBytes})
 	})
 }

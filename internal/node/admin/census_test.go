@@ -119,6 +119,18 @@ func TestWarnings(t *testing.T) {
 	require.Len(t, f.census().status().Warnings, 1, "a cluster without zones is not told so again and again")
 }
 
+func TestADrainWaitsForFilesThatCannotBeRead(t *testing.T) {
+	f := newFleet(4, 1)
+	f.nodes[3].report.Unread = []string{"00000007.log"}
+	c := f.census()
+	c.overview.Nodes = []control.NodeOverview{{Node: f.nodes[3].Node, Draining: true}}
+	s := c.status()
+	require.True(t, s.ThreeCopies)
+	require.True(t, s.Nodes[3].Holds())
+	require.Equal(t, []string{"n3 has files that it cannot read, and keeps them until every row has three copies: 00000007.log"}, s.Warnings)
+	require.Equal(t, []Wait{{For: "the new owners to have all the rows of n3, which is draining", Nodes: []quorum.NodeID{"n3"}}}, c.waits(&s, time.Time{}))
+}
+
 func TestCopiesInTooFewZonesHaveNotConverged(t *testing.T) {
 	f := newFleet(6, 6)
 	f.nodes[2].Zone = "a"

@@ -208,7 +208,7 @@ func (w witness) status() NodeStatus {
 	}
 	r := w.report
 	n.Up, n.Proven, n.Version = true, r.Registered, r.Version
-	n.Authorities, n.Refilling = r.Authorities, r.Refilling
+	n.Authorities, n.Refilling, n.Unread = r.Authorities, r.Refilling, r.Unread
 	if r.CertificateExpiry != 0 {
 		n.CertificateExpiry = time.Unix(r.CertificateExpiry, 0).UTC()
 	}

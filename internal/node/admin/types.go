@@ -128,6 +128,8 @@ type NodeStatus struct {
 	BucketError string `json:"bucket_error,omitempty"`
 	// Quarantined names damaged part files that are being kept. A long list is cut short.
 	Quarantined []lineage.PartID `json:"quarantined,omitempty"`
+	// Unread names files that it cannot read, and that may have any rows. A long list is cut short.
+	Unread []string `json:"unread,omitempty"`
 }
 
 // Parts is one node's parts, by day and then by key.
@@ -297,5 +299,7 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
-// Holds reports whether any shard or shelf still names the node.
-func (n NodeStatus) Holds() bool { return n.Shards+n.Former+n.Shelves+n.FormerShelves > 0 }
+// Holds reports whether any shard or shelf still names the node, or it has files that may have rows.
+func (n NodeStatus) Holds() bool {
+	return n.Shards+n.Former+n.Shelves+n.FormerShelves+len(n.Unread) > 0
+}

@@ -13,7 +13,7 @@ import (
 
 // warnings says what the cluster cannot put right by itself, or has not yet.
 func (c *census) warnings() []string {
-	return shortened(slices.Concat(c.crampedNodes(), c.stuckNodes(), c.sharedZones()))
+	return shortened(slices.Concat(c.crampedNodes(), c.unreadFiles(), c.stuckNodes(), c.sharedZones()))
 }
 
 func (c *census) crampedNodes() []string {
@@ -28,6 +28,16 @@ func (c *census) crampedNodes() []string {
 	}
 	return []string{fmt.Sprintf("under 10%% of the disk is free on %d of %s (%s), so no shard moves there for balance or a drain: add space or nodes",
 		len(cramped), count(len(c.nodes), "node"), inline(cramped, maxInline))}
+}
+
+func (c *census) unreadFiles() (lines []string) {
+	for _, w := range c.nodes {
+		if w.err == nil && len(w.report.Unread) > 0 {
+			lines = append(lines, fmt.Sprintf("%s has files that it cannot read, and keeps them until every row has three copies: %s",
+				w.ID, inline(w.report.Unread, maxInline)))
+		}
+	}
+	return lines
 }
 
 // stuckNodes says why control cannot move what it should.

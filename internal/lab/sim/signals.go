@@ -64,10 +64,13 @@ type claim struct {
 	copies int
 	// going, if set, limits it to the rows of these hosts, and to the other copies.
 	going hostSet
-	// excused is the hosts that it takes to have their copies, and holes says that it leaves out rows that have none.
+	// excused is the hosts that it takes to have their copies, and holes says that it leaves out rows that nobody can read.
 	excused hostSet
 	holes   bool
 }
+
+// mayBeReadOn reports whether a host that has a durable copy of the row is down, or else can read it.
+func (r *Row) mayBeReadOn(h *Host) bool { return !h.Serving() || h.holds(r) }
 
 // checkClaim gives the benefit of the doubt to hosts that a fault may have struck unnoticed: all but those wiped before the claim's time.
 func (c *Cluster) checkClaim(cl claim) {
@@ -76,7 +79,7 @@ func (c *Cluster) checkClaim(cl claim) {
 	for _, r := range c.ledger.rows {
 		switch rec := table.At(r.series.Key); {
 		case r.saved >= cl.before || r.destroyed || r.mayBePurged() || r.day() < horizon:
-		case cl.going != 0 && copies[r]&cl.going == 0, cl.holes && copies[r] == 0:
+		case cl.going != 0 && copies[r]&cl.going == 0, cl.holes && !slices.ContainsFunc(c.hostsIn(copies[r]), r.mayBeReadOn):
 		case rec != nil && doubted(rec, r): // no member may know of it
 		case ((copies[r] | cl.excused | r.struck&^empty) &^ cl.going).len() < cl.copies:
 			c.Failf("%s, but only %v have %v", cl.what, c.hostsIn(copies[r]), r)

@@ -34,18 +34,28 @@ var (
 	everywhereBucket = flag.String("bucket", "", "keep clusters' parts under this s3:// URL")
 )
 
+// builtBinary is the variable by which a run passes its binary on to the runs that it starts.
+const builtBinary = "STEMMA_TEST_BINARY"
+
 func TestMain(m *testing.M) {
+	info, _ := debug.ReadBuildInfo()
+	race = slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	if binary = os.Getenv(builtBinary); binary != "" {
+		m.Run()
+		return
+	}
 	dir, err := os.MkdirTemp("", "stemma-test")
 	if err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(dir)
 	binary = filepath.Join(dir, "stemma")
-	info, _ := debug.ReadBuildInfo()
-	race = slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	build := exec.Command("go", "build", fmt.Sprint("-race=", race), "-buildvcs=false", "-o", binary, "../cmd/stemma")
 	if output, err := build.CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, output))
+	}
+	if err := os.Setenv(builtBinary, binary); err != nil {
+		panic(err)
 	}
 	m.Run()
 }

@@ -1,0 +1,61 @@
+package sim_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+func TestKnownANodeInACrashLoopGetsStandIns(t *testing.T) {
+	bug.Fails(t, "crash-loop-gets-no-stand-in", `nobody stands in for a node in a crash loop`, func(t *testing.T) {
+		play(t, func(s *story) {
+			s.save(s.b)
+			for range 24 {
+				s.a.Kill()
+				s.Sleep(5 * time.Second)
+				s.a.AwaitServing()
+			}
+			s.Zero(s.seats(s.a), "nobody stands in for a node in a crash loop")
+		}, nodes(6), settled)
+	})
+}
+
+func TestKnownAHungDiskUnderTheBucketIsNoticed(t *testing.T) {
+	bug.Fails(t, "hung-bucket-disk-unnoticed", `a node whose bucket hangs is called healthy`, func(t *testing.T) {
+		play(t, func(s *story) {
+			hung := true
+			s.a.Disk.SetHook(func(op simdisk.Op) error {
+				for hung && op.Dir == sim.BucketDir && op.Kind.Changes() {
+					sched.Sleep(context.Background(), s.a.Process, time.Second)
+				}
+				return nil
+			})
+			for range 60 {
+				s.save(s.b)
+				s.Sleep(time.Second)
+			}
+			s.NotEqual("ok", s.statusOf(s.a, s.b).Health, "a node whose bucket hangs is called healthy")
+			hung = false
+		}, nodes(4), settled, func(s *sim.Settings) { s.Tuning.FlushInterval = 2 * time.Second })
+	})
+}
+
+func TestKnownADrainOutlivesControlsDisks(t *testing.T) {
+	bug.Fails(t, "rebuild-forgets-commands", `the drained node is given seats again`, func(t *testing.T) {
+		play(t, func(s *story) {
+			s.save(s.b)
+			s.NoError(s.Drain(s.a.ID, false))
+			s.Sleep(time.Minute)
+			s.Zero(s.seats(s.a))
+			s.Control.Wipe()
+			s.Control.Start()
+			s.Sleep(10 * time.Minute)
+			s.Zero(s.seats(s.a), "the drained node is given seats again")
+		}, nodes(4))
+	})
+}

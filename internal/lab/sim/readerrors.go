@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // Read errors that pass destroy nothing, so the ledger excuses no copy for them. The audit reads the
@@ -44,6 +45,8 @@ func (s *storm) failReads(h *Host) (mend func()) {
 
 // readErrors strikes a node that runs, and which may be scrubbed or drained meanwhile.
 func (s *storm) readErrors() {
+	drains := sched.NewGroup(s.main)
+	defer drains.Wait()
 	s.hold(s.targets(), func(h *Host) {
 		if !h.Serving() {
 			return
@@ -52,26 +55,33 @@ func (s *storm) readErrors() {
 		if s.World.Chance(0.5) {
 			_ = h.Scrub() // it may well fail
 		}
-		s.lingerPerhapsDraining(h)
+		s.perhapsDrain(drains, h)
+		s.linger()
 	})
 }
 
 // unreadableStart strikes one that starts. If it gives up on its log, it is forgetful.
 func (s *storm) unreadableStart() {
+	drains := sched.NewGroup(s.main)
+	defer drains.Wait()
 	s.hold(s.victims, func(h *Host) {
 		s.anyCrash(h)()
 		defer s.failReads(h)()
 		s.harm.forgetful |= h.bit()
 		h.Start()
+		s.perhapsDrain(drains, h)
 		s.linger()
-		s.lingerPerhapsDraining(h)
+		s.linger()
 	})
 }
 
-func (s *storm) lingerPerhapsDraining(h *Host) {
+// perhapsDrain uses a task of its own, since control may not answer until the errors have passed.
+func (s *storm) perhapsDrain(drains *sched.Group, h *Host) {
 	if s.World.Chance(0.5) {
-		_ = s.Drain(h.ID, false) // refused if too few nodes would be left
-		defer func() { _ = s.Drain(h.ID, true) }()
+		drains.Go(func() {
+			_ = s.Drain(h.ID, false) // refused if too few nodes would be left
+			s.linger()
+			_ = s.Drain(h.ID, true)
+		})
 	}
-	s.linger()
 }

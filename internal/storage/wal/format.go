@@ -96,7 +96,7 @@ func (p Place) End() int64 { return p.Offset + p.Size }
 
 // recordHeader is the fixed part of a record. A record's head and body have
 // separate checksums, so the head survives damage to the much larger body.
-// A record with neither is a sync point.
+// A record with no head is a sync point.
 type recordHeader []byte
 
 func (h recordHeader) durable() int64 { return int64(le.Uint64(h[20:])) }

@@ -126,8 +126,13 @@ func (s Scanner) Scan(file disk.File, length int64) (*Contents, error) {
 	c := &Contents{Reader: &Reader{file: file}, Size: size}
 	header, err := c.readHeader(s.Magic, s.Runtime)
 	if errors.Is(err, ErrCorrupt) || c.Unreadable != nil {
-		c.Damage, c.End = []Place{{0, max(size, HeaderBytes)}}, size
-		return c, nil
+		salt, found := c.findSalt()
+		if !found {
+			c.Damage, c.End = []Place{{0, max(size, HeaderBytes)}}, size
+			return c, nil
+		}
+		header, err = fileHeader{s.Magic.version(), salt, HeaderBytes}, nil
+		c.Damage = []Place{{0, HeaderBytes}}
 	} else if err != nil {
 		return nil, err
 	}
@@ -272,11 +277,12 @@ func (s *stripe) fill(buf []byte, offset int64) {
 	if readAt(s.file, buf, offset) == nil {
 		return
 	}
-	for sector := range slices.Chunk(buf, sectorBytes) {
+	for len(buf) > 0 {
+		sector := buf[:min(sectorBytes-offset%sectorBytes, int64(len(buf)))]
 		if err := readAt(s.file, sector, offset); err != nil {
 			clear(sector)
 			s.unreadableEnd, s.unreadable = offset+int64(len(sector)), err
 		}
-		offset += int64(len(sector))
+		buf, offset = buf[len(sector):], offset+int64(len(sector))
 	}
 }

@@ -154,7 +154,7 @@ func (w *Writer) Commit() error {
 	if err := w.sync(); err != nil {
 		return err
 	}
-	point := appendRecord(w.pending, w.salt, w.written, w.durable, nil, nil)
+	point := appendSyncPoint(w.pending, w.salt, w.written, w.durable)
 	if _, err := w.file.WriteAt(point, w.written); err == nil { // otherwise the next record serves
 		w.written += int64(len(point))
 	}

@@ -13,10 +13,12 @@ import (
 func TestFileKeysRotate(t *testing.T) {
 	t.Setenv("AWS_PROFILE", "default")
 	provider, now := &fileKeys{}, time.Now()
-	provider.Filename, provider.CurrentTime = filepath.Join(t.TempDir(), "credentials"), func() time.Time { return now }
+	file := filepath.Join(t.TempDir(), "credentials")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
+	provider.CurrentTime = func() time.Time { return now }
 	keys := credentials.New(provider)
 	afterWriting := func(key string) string {
-		require.NoError(t, os.WriteFile(provider.Filename, []byte("[default]\naws_secret_access_key=s\naws_access_key_id="+key), 0o600))
+		require.NoError(t, os.WriteFile(file, []byte("[default]\naws_secret_access_key=s\naws_access_key_id="+key), 0o600))
 		value, err := keys.GetWithContext(nil)
 		require.NoError(t, err)
 		return value.AccessKeyID

@@ -144,6 +144,16 @@ func TestS3KeysComeOnlyFromTheNamedSource(t *testing.T) {
 	}
 }
 
+func TestS3KeysComeFromNoOtherFile(t *testing.T) {
+	config := filepath.Join(t.TempDir(), "config")
+	require.NoError(t, os.WriteFile(config, []byte("[default]\naws_access_key_id=other\naws_secret_access_key=secret\n"), 0o600))
+	t.Setenv("AWS_CONFIG_FILE", config)
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", config+".missing")
+	t.Setenv("AWS_PROFILE", "default")
+	_, err := get(t, scripted(t, "&credentials=file", serve), "a", 0, 1)
+	require.ErrorContains(t, err, "cannot read keys")
+}
+
 func TestBadLocationsAreExplainedWithoutTheirSecrets(t *testing.T) {
 	for location, want := range map[string]string{
 		"gs://bucket":                                "not a gs:// URL",

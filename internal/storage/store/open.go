@@ -115,6 +115,9 @@ func (s *Store) readDir(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if i := slices.IndexFunc(entries, func(e disk.Entry) bool { return e.Name == disk.ReserveName }); i >= 0 {
+		s.reserve.bytes = entries[i].Size
+	}
 	var loaded index.Loaded
 	if s.index, loaded, err = index.Load(s.logDir, s.rt, s.cfg.Workers); err != nil {
 		return err

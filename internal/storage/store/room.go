@@ -27,8 +27,10 @@ var (
 
 // reserve is the state of the file that keeps room. Store.mu guards it, and Store.reserving the file.
 type reserve struct {
-	// bytes is what the file was last given, or 0 if it has been drawn on since.
+	// bytes is the size of the file.
 	bytes int64
+	// drawers counts the writes under way that have drawn on it.
+	drawers int
 	// short means that the disk has no room for all of it.
 	short bool
 	// indexBytes is the size of the index.
@@ -70,13 +72,18 @@ func (s *Store) reserveNeeded() int64 {
 // fillReserve keeps the reserve at what is needed. It fails if the disk has no room for that.
 func (s *Store) fillReserve() error {
 	var need, have int64
-	s.locked(func() { need, have = s.reserveNeeded(), s.reserve.bytes })
-	if s.cfg.ReserveBytes == 0 || need <= have && have <= 4*need {
+	var short bool
+	look := func() {
+		if need, have, short = s.reserveNeeded(), s.reserve.bytes, s.reserve.short; s.reserve.drawers > 0 {
+			have = 0 // all of it must be free then, or the room would be taken from the work that drew it
+		}
+	}
+	if s.locked(look); s.cfg.ReserveBytes == 0 || need <= have && have <= 4*need && !short {
 		return nil
 	}
 	defer hold(s.reserving)()
+	s.locked(look)
 	size := need + need/4 // so that it seldom grows
-	// A draw leaves have at 0. All of it must then be free, or the room would be taken from the work that drew it.
 	err := errReserved
 	if free, _, _ := s.cfg.Dir.Space(); free >= size-have {
 		err = disk.SetReserve(s.cfg.Dir, size)
@@ -85,14 +92,22 @@ func (s *Store) fillReserve() error {
 		s.locked(func() { s.reserve.bytes, s.reserve.short = size, false })
 		return nil
 	}
-	s.noteShortage(have)
+	s.noteShortage()
 	return err
 }
 
+// trimReserve gives back the room that was kept for rows which have been flushed.
+func (s *Store) trimReserve() {
+	var large bool
+	if s.locked(func() { large = s.reserve.bytes > 4*s.reserveNeeded() }); large {
+		_ = s.fillReserve() // the next commit tries again
+	}
+}
+
 // noteShortage has the heads flushed when the reserve first falls short, so that the log can go.
-func (s *Store) noteShortage(bytes int64) {
+func (s *Store) noteShortage() {
 	var was bool
-	s.locked(func() { was, s.reserve.bytes, s.reserve.short = s.reserve.short, bytes, true })
+	s.locked(func() { was, s.reserve.short = s.reserve.short, true })
 	if !was {
 		s.cfg.Log.Warn("the disk is full; writes are refused, and the rest is kept for draining and expiry")
 		s.Cut(extent.All)
@@ -102,18 +117,24 @@ func (s *Store) noteShortage(bytes int64) {
 // withReserve calls write, and again with room from the reserve for as long as the disk is full.
 // It leaves keep bytes in the reserve.
 func (s *Store) withReserve(keep int64, write func() error) error {
-	for {
-		if err := write(); !disk.Full(err) || !s.drawOnReserve(keep) {
-			return err
-		}
+	err := write()
+	if !disk.Full(err) || s.cfg.ReserveBytes == 0 {
+		return err
 	}
+	s.locked(func() { s.reserve.drawers++ })
+	defer s.locked(func() { s.reserve.drawers-- })
+	for disk.Full(err) && s.drawOnReserve(keep) {
+		err = write()
+	}
+	return err
 }
 
 func (s *Store) drawOnReserve(keep int64) bool {
-	if s.cfg.ReserveBytes == 0 {
-		return false
-	}
 	defer hold(s.reserving)()
-	s.noteShortage(0)
+	s.noteShortage()
+	defer func() {
+		size := disk.ReserveSize(s.cfg.Dir)
+		s.locked(func() { s.reserve.bytes = size })
+	}()
 	return disk.HalveReserve(s.cfg.Dir, keep)
 }

@@ -43,6 +43,17 @@ func SetReserve(dir Dir, size int64) error {
 	return errors.Join(f.Sync(), dir.Sync()) // or a power cut could give the room away
 }
 
+// ReserveSize returns the size of dir's reserve, or 0 if that cannot be told.
+func ReserveSize(dir Dir) int64 {
+	f, err := dir.Open(ReserveName)
+	if err != nil {
+		return 0
+	}
+	defer f.Close()
+	size, _ := f.Size()
+	return size
+}
+
 // HalveReserve gives half of dir's reserve back to the disk, unless less than keep would be left, and reports whether
 // it did. Whoever filled the disk may take that room too, so it is not all given at once.
 func HalveReserve(dir Dir, keep int64) bool {

@@ -1,0 +1,45 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+)
+
+func TestARestartCountsTheReserveThatIsThere(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{ReserveBytes: 1 << 20})
+		n.write(1)
+		n.disk.SetFaults(simdisk.Faults{Capacity: n.disk.Used() + 200<<10})
+		n.start()
+		n.write(1)
+	})
+}
+
+func TestWhatIsLeftOfTheReserveCounts(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{ReserveBytes: 1 << 20})
+		n.write(1)
+		n.fill()
+		capacity := n.disk.Used()
+		n.flush()
+		n.disk.SetFaults(simdisk.Faults{Capacity: capacity + 200<<10})
+		n.write(1)
+	})
+}
+
+func TestAFlushGivesBackTheReserveOfItsRows(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{ReserveBytes: 4 << 10})
+		n.write(1000)
+		before := len(n.disk.Bytes("data", disk.ReserveName))
+		n.flush()
+		w.sleep(time.Hour)
+		require.Less(t, len(n.disk.Bytes("data", disk.ReserveName)), before/4)
+	})
+}

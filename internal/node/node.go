@@ -123,6 +123,9 @@ type Node struct {
 	Vitals    *vitals.Monitor
 
 	rt sched.Runtime
+	// open lasts until the store is closed, and close ends it.
+	open  context.Context //nolint:containedctx // as life
+	close context.CancelFunc
 	// life is the context of the background tasks, and halt ends it.
 	life  context.Context //nolint:containedctx // outlives the call that starts the node
 	halt  context.CancelFunc
@@ -171,7 +174,8 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.life, n.halt = context.WithCancel(context.WithoutCancel(ctx))
+	n.open, n.close = context.WithCancel(context.WithoutCancel(ctx))
+	n.life, n.halt = context.WithCancel(n.open)
 	n.gauge = shardload.New(rt, n.Store)
 	n.Vitals = vitals.New(vitals.Config{
 		Runtime: rt, Endpoint: n.Endpoint, Nodes: n.View.Roster, Store: n.Store, Dir: cfg.Dir, RemoteBucket: cfg.RemoteBucket,
@@ -229,7 +233,8 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 
 // Start registers with control, which it waits for until ctx ends, and sets the node to work.
 func (n *Node) Start(ctx context.Context) error {
-	n.tasks.Go(func() { n.Session.Places.WatchBucket(n.life) }) // an old disk waits for its bucket in Join
+	// An old disk waits for its bucket in Join, and in a stop only the watch ends the reads of one that has fallen silent.
+	n.rt.Go(func() { n.Session.Places.WatchBucket(n.open) })
 	if err := n.Session.Join(ctx); err != nil {
 		return err
 	}
@@ -269,6 +274,7 @@ func (n *Node) Wait(ctx context.Context) error {
 
 // Stop ends the node's work and closes its store. A node that had started leaves a seal with control.
 func (n *Node) Stop(ctx context.Context) error {
+	defer n.close()
 	n.halt()
 	n.tasks.Wait()
 	return n.Session.Leave(ctx)

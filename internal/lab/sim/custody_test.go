@@ -202,3 +202,20 @@ func TestAPartWhoseReadsNeverReturnStallsNothing(t *testing.T) {
 		s.NoError(s.a.Scrub())
 	}, partsOnly, idleCompactor)
 }
+
+func TestAStopDoesNotWaitForABucketThatHasJustFallenSilent(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(40, s.Hosts...)
+		var cure func()
+		s.a.Disk.SetHook(func(op simdisk.Op) error {
+			if op.Kind == simdisk.Remove && op.Dir == sim.BucketDir && cure == nil {
+				cure = s.a.LoseBucket(sim.Silent)
+			}
+			return nil
+		})
+		s.NoError(s.a.Compact())
+		s.Await("the first input goes", func() bool { return cure != nil })
+		s.within(noticeTime, s.a.Stop)
+		cure()
+	}, onS3, partsOnly, idleCompactor)
+}

@@ -63,7 +63,10 @@ func (s *Store) deleteGarbage(ctx context.Context) (next time.Duration) {
 
 // deleteFile deletes a file, or else leaves it in the garbage.
 func (s *Store) deleteFile(ctx context.Context, f *file) error {
-	err, pause := s.cfg.Bucket.Delete(ctx, f.name()), retryInterval
+	err, pause := ctx.Err(), retryInterval
+	if err == nil { // or a stop would wait for each request to a silent bucket
+		err = s.cfg.Bucket.Delete(ctx, f.name())
+	}
 	if errors.Is(err, pack.ErrDamaged) { // it goes only with its pack, which a listing has to note as Unread
 		pause = damagedPackRetry
 		s.recheckStrays()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
@@ -80,12 +81,16 @@ func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report 
 	if len(strays) == 0 {
 		return nil
 	}
+	var rebuilding bool // then the strays are the node's own parts, and all are durable
+	s.locked(func() { rebuilding = s.state == opened && s.boot.Damaged })
 	// One that cannot be read now is left to the rechecker.
 	_ = sched.Each(s.rt, len(strays), s.cfg.Workers, func(i int) error {
 		st := strays[i]
 		s.locked(func() { st.dropped = s.firstLook() != nil && s.dayIfAny(st.file.day).dropped(st.file.id) })
 		st.verified = verify || st.dropped
-		st.inspection = s.inspect(ctx, st.file, st.size, st.verified)
+		if st.inspection = s.inspect(ctx, st.file, st.size, st.verified); st.footer != nil && st.err == nil && !rebuilding {
+			st.err = s.syncStray(ctx, st.file)
+		}
 		return nil
 	})
 	// Larger first, so that a merge's output wins over its inputs.
@@ -130,6 +135,22 @@ func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report 
 	})
 	report.Adopted += len(edit.Days)
 	return errors.Join(err, ctx.Err())
+}
+
+// syncStray makes durable a file that someone may just have copied in. Others delete their copies once it counts as one.
+func (s *Store) syncStray(ctx context.Context, f *file) error {
+	object, err := s.cfg.Bucket.Open(ctx, f.name())
+	if err != nil {
+		return err
+	}
+	defer object.Close()
+	if local, ok := object.(disk.File); ok {
+		err = local.Sync()
+	}
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) { // nothing is waiting to be written there
+		return nil
+	}
+	return err
 }
 
 // helps reports whether the stray has good blocks of anything that is known and in no part.

@@ -292,3 +292,22 @@ func TestAKeptLogOutlivesItsSeriesInMemory(t *testing.T) {
 		n.flushed(1)
 	})
 }
+
+func TestAPartThatIsCopiedInIsSyncedBeforeItCounts(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		source, name, _ := w.onePart()
+		n := w.started(store.Config{})
+		file, err := n.disk.Dir(w.main, "bucket").Create(name)
+		require.NoError(t, err)
+		_, err = file.WriteAt(source.disk.Bytes("bucket", name), 0)
+		require.NoError(t, err)
+		n.kill()
+		n.start()
+		requireExtent(t, ids(1, 3), n.cell(today).Held)
+
+		n.kill()
+		n.disk.DropUnsynced()
+		n.start()
+		requireExtent(t, ids(1, 3), n.cell(today).Held)
+	})
+}

@@ -30,6 +30,6 @@ func (s section) Evict() {
 func (s section) Uncached() File                   { return section{Uncached(s.whole), s.offset, s.size} }
 func (s section) Size() (int64, error)             { return s.size, nil }
 func (s section) Close() error                     { return s.whole.Close() }
-func (section) Sync() error                        { return nil }
+func (s section) Sync() error                      { return s.whole.Sync() }
 func (section) WriteAt([]byte, int64) (int, error) { return 0, fs.ErrPermission }
 func (section) Truncate(int64) error               { return fs.ErrPermission }

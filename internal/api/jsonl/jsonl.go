@@ -28,18 +28,23 @@ const (
 // Append appends the lines that hold the samples of one series.
 func Append(buf []byte, series *rows.Series, samples *rows.Samples) []byte {
 	for from := 0; from < samples.Len(); {
-		to, extraBytes := from, 0
-		for to < min(samples.Len(), from+maxLineSamples) && extraBytes < maxLineExtraBytes {
-			extraBytes += len(samples.Extra(to))
-			to++
-		}
-		line := rows.Samples{Times: samples.Times[from:to], Values: samples.Values[from:to]}
-		if extraBytes > 0 {
-			line.Extras = samples.Extras[from:to]
-		}
-		buf, from = appendLine(buf, series, &line), to
+		buf, from = AppendLine(buf, series, samples, from)
 	}
 	return buf
+}
+
+// AppendLine appends one line, which begins at a sample, and returns the sample that the next would begin at.
+func AppendLine(buf []byte, series *rows.Series, samples *rows.Samples, from int) (_ []byte, to int) {
+	to, extraBytes := from, 0
+	for to < min(samples.Len(), from+maxLineSamples) && extraBytes < maxLineExtraBytes {
+		extraBytes += len(samples.Extra(to))
+		to++
+	}
+	line := rows.Samples{Times: samples.Times[from:to], Values: samples.Values[from:to]}
+	if extraBytes > 0 {
+		line.Extras = samples.Extras[from:to]
+	}
+	return appendLine(buf, series, &line), to
 }
 
 // AppendError appends the line that ends a stream which is not whole.

@@ -29,6 +29,9 @@ import (
 // MaxRequestBytes bounds a request's form, and so the text of a query.
 const MaxRequestBytes = 256 << 10
 
+// catching runs the tasks of calls, so that a bug fails only its own.
+var catching = sched.Catching(sched.Real)
+
 // Config is what an API is made of. Only Reader is required.
 type Config struct {
 	Reader *query.Reader
@@ -128,15 +131,17 @@ func (a *API) handle(path string, serve func(*call) error) {
 func (c *call) run(serve func(*call) error) (err error) {
 	defer c.release()
 	defer c.place.Leave()
+	defer c.turn.End()
+	attempt := func() error { return sched.Catch(catching, func() error { return serve(c) }) }
 	compressed(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		c.w = w
-		for err = serve(c); err != nil && c.hasGivenWay(); err = serve(c) {
+		for err = attempt(); err != nil && c.hasGivenWay(); err = attempt() {
 			c.findings = findings{}
 			c.place.Leave()
 			c.requeue()
 		}
 	}))(c.client, c.r)
-	if c.isCutOff() {
+	if c.isCutOff() || err != nil && c.sending {
 		panic(http.ErrAbortHandler) // so that the client cannot take what it has for all
 	}
 	return err
@@ -175,8 +180,11 @@ type findings struct {
 	uses map[*labels.Matcher]use
 	// apart has the first matchers of the selectors whose twins are not joined.
 	apart []*labels.Matcher
-	// computed has the series of the selectors that stand for pushed-down results.
-	computed map[*labels.Matcher][]series
+	// selected has the series of each selector, by its first matcher. Some stand for pushed-down results.
+	selected map[*labels.Matcher]*selected
+	// unselected counts the selectors that the engine has yet to name. When it has named all and they are read, allRead is called.
+	unselected int
+	allRead    func(error)
 
 	gaps            query.Gaps
 	conflicts       rows.Conflicts
@@ -185,6 +193,9 @@ type findings struct {
 
 func (a *API) newCall(w http.ResponseWriter, r *http.Request) (*call, error) {
 	if err := parseForm(w, r); err != nil {
+		return nil, err
+	}
+	if err := checkRegexps(r.Form); err != nil {
 		return nil, err
 	}
 	filters, err := a.parseFilters(r)

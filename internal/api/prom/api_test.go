@@ -190,9 +190,9 @@ func TestQueriesThatWouldExhaustTheEngine(t *testing.T) {
 
 func TestLimitsOnSize(t *testing.T) {
 	for text, cfg := range map[string]Config{
-		"limit of 5 samples":       limited(Limits{MaxSamples: 5}),
-		"limit of 2 series":        limited(Limits{MaxSeries: 2}),
-		"limit of 500 B in memory": {MemoryBytes: 500},
+		"limit of 5 samples":         limited(Limits{MaxSamples: 5}),
+		"limit of 2 series":          limited(Limits{MaxSeries: 2}),
+		"limit of 2.0 KiB in memory": {MemoryBytes: 2 << 10},
 	} {
 		f := newFixture(t, querytest.Options{}, cfg)
 		f.writeSample()

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // statusClientClosed is the conventional status of a request that its client gave up.
@@ -61,6 +62,9 @@ func classify(err error) *apiError {
 	}
 	if refusal, ok := errors.AsType[*query.GapError](err); ok {
 		return &apiError{http.StatusServiceUnavailable, "unavailable", refusal}
+	}
+	if _, ok := errors.AsType[*sched.MistakeError](err); ok {
+		return &apiError{http.StatusInternalServerError, "internal", err}
 	}
 	if _, ok := errors.AsType[timeoutError](err); ok || errors.Is(err, context.DeadlineExceeded) {
 		return &apiError{http.StatusServiceUnavailable, "timeout", err}

@@ -1,6 +1,8 @@
 package prom
 
 import (
+	"cmp"
+	"context"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
@@ -69,15 +71,21 @@ func (a *API) export(c *call) error {
 			return err
 		}
 		defer c.turn.End()
-		if out.pending = jsonl.Append(out.pending, s.Series, &s.Samples); len(out.pending) < exportChunkBytes {
-			return nil
-		}
-		if !out.begun {
-			if err := c.beginSending(); err != nil {
+		// A line at a time, since a series in JSON is many times the rows that were charged for.
+		for next := 0; next < s.Len(); {
+			if out.pending, next = jsonl.AppendLine(out.pending, s.Series, &s.Samples, next); len(out.pending) < exportChunkBytes {
+				continue
+			}
+			if !out.begun {
+				if err := c.beginSending(); err != nil {
+					return err
+				}
+			}
+			if err := cmp.Or(out.sendMost(), context.Cause(ctx)); err != nil {
 				return err
 			}
 		}
-		return out.sendMost()
+		return nil
 	})
 	if err == nil && !out.begun {
 		if err = c.hold(int64(cap(out.pending))); err == nil {

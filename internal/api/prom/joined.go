@@ -102,7 +102,7 @@ func (u use) latest(joined *pairs.Joined) *rows.Samples {
 func init() {
 	for name, call := range promql.FunctionCalls {
 		if arg := slices.Index(parser.Functions[name].ArgTypes, parser.ValueTypeMatrix); arg >= 0 && call != nil {
-			promql.FunctionCalls[name] = withJoinedWindows(name, arg, call)
+			promql.FunctionCalls[name] = yielding(withJoinedWindows(name, arg, call))
 		}
 	}
 	promql.FunctionCalls["timestamp"] = withStoredTimes(promql.FunctionCalls["timestamp"])

@@ -145,7 +145,6 @@ func (b *budget) charge(cost query.Cost) error {
 
 // reserve charges for points that the engine may compute. It never holds more than the limit on samples.
 func (b *budget) reserve(points int64) error {
-	const pointBytes = 16
 	b.usage.mu.Lock()
 	points = min(points, b.limits.MaxSamples-b.reserved)
 	b.reserved += points

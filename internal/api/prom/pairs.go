@@ -55,7 +55,7 @@ func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*l
 	if !slices.ContainsFunc(read, func(s pairs.Series) bool { return pairs.Has(s.Labels, label) }) {
 		all := make([]series, len(read))
 		for i, s := range read {
-			all[i] = series{labels: rows.DecodeLabels(s.Labels), samples: s.Samples}
+			all[i] = series{labels: rows.DecodeLabels(s.Labels), samples: s.Samples, histogramBytes: histogramBytes(s.Samples)}
 		}
 		return all, nil
 	}
@@ -68,7 +68,11 @@ func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*l
 	clear(read)
 	all := make([]series, len(groups))
 	for i, twins := range groups {
-		if all[i] = (series{labels: rows.DecodeLabels(twins.Labels), samples: twins.Members[0].Samples}); len(twins.Members) == 1 {
+		all[i] = series{labels: rows.DecodeLabels(twins.Labels), samples: twins.Members[0].Samples}
+		for _, s := range twins.Members {
+			all[i].histogramBytes = max(all[i].histogramBytes, histogramBytes(s.Samples))
+		}
+		if len(twins.Members) == 1 {
 			continue
 		}
 		joined, err := twins.Join()

@@ -84,7 +84,7 @@ func TestPushdownOfTwinsAgreesWithTheEngine(t *testing.T) {
 			}
 			want := run(func(c *call, q promql.Query) *promql.Result {
 				c.study(q.Statement().(*parser.EvalStmt))
-				return q.Exec(context.Background())
+				return c.runEngine(context.Background(), q)
 			})
 			got := run(func(c *call, q promql.Query) *promql.Result { return c.exec(context.Background(), q) })
 			requireSameResult(t, text, want, got)

@@ -97,7 +97,7 @@ func (a *API) evaluate(c *call, prepare func(context.Context, *promql.Engine, pr
 
 // forgetRows lets go of what a statement has read, so that only its result waits for the client.
 func (c *call) forgetRows(stmt *parser.EvalStmt) {
-	c.computed = nil
+	c.selected, c.allRead = nil, nil
 	parser.Inspect(stmt.Expr, func(node parser.Node, _ []parser.Node) error {
 		if selector, ok := node.(*parser.VectorSelector); ok {
 			selector.Series, selector.UnexpandedSeriesSet = nil, nil
@@ -108,7 +108,7 @@ func (c *call) forgetRows(stmt *parser.EvalStmt) {
 
 // resultBytes returns the memory that a result takes.
 func resultBytes(value parser.Value) (bytes int64) {
-	const seriesBytes, pointBytes = 64, 16
+	const seriesBytes = 64
 	switch value := value.(type) {
 	case promql.Matrix:
 		for _, s := range value {

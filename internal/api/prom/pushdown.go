@@ -40,7 +40,6 @@ func (c *call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	}
 	var notes annotations.Annotations
 	var result *promql.Result
-	c.computed = map[*labels.Matcher][]series{}
 	for _, p := range found {
 		if p.result == nil {
 			continue
@@ -50,13 +49,11 @@ func (c *call) exec(ctx context.Context, q promql.Query) *promql.Result {
 			break
 		}
 		name := &labels.Matcher{Name: rows.MetricName}
-		c.computed[name] = asSeries(p.result, p.plan.Step)
+		c.selected[name] = &selected{series: asSeries(p.result, p.plan.Step)}
 		*p.place = &parser.VectorSelector{LabelMatchers: []*labels.Matcher{name}, PosRange: (*p.place).PositionRange()}
 	}
 	if result == nil {
-		_ = c.turn.Begin(ctx) // if ctx has ended, the engine says so
-		result = q.Exec(ctx)
-		c.turn.End()
+		result = c.runEngine(ctx, q)
 	}
 	result.Warnings.Merge(notes)
 	return result
@@ -64,6 +61,7 @@ func (c *call) exec(ctx context.Context, q promql.Query) *promql.Result {
 
 // study notes how a statement uses its selectors.
 func (c *call) study(stmt *parser.EvalStmt) {
+	c.selected = map[*labels.Matcher]*selected{}
 	c.windows, c.uses, c.apart = findWindows(stmt), findUses(stmt), findApart(stmt, c.replicaLabel)
 }
 

@@ -129,7 +129,7 @@ func (c *call) writeMatrix(out *jsoniter.Stream, matrix promql.Matrix) {
 	for batch := range slices.Chunk(runs, 2*runWidth) {
 		encoded := make([]*jsoniter.Stream, len(batch))
 		resume := c.turn.Pause(c.r.Context())
-		_ = sched.Each(sched.Real, len(batch), runWidth, func(i int) error {
+		_ = sched.Each(catching, len(batch), runWidth, func(i int) error {
 			turn := c.shares.Turn(c.tenant)
 			_ = turn.Begin(c.r.Context()) // fails only if the client has gone
 			defer turn.End()

@@ -23,77 +23,86 @@ var errNotForEngine = errors.New("the engine's querier only selects series")
 
 // Querier implements storage.Queryable.
 func (c *call) Querier(minT, maxT int64) (storage.Querier, error) {
-	return &querier{call: c, minT: minT, maxT: maxT, reading: sched.NewSemaphore(sched.Real, 1)}, nil
+	if c.selected == nil {
+		c.selected = map[*labels.Matcher]*selected{}
+	}
+	return &querier{call: c, minT: minT, maxT: maxT}, nil
 }
 
 // querier is the engine's view of a call. The engine names all its selectors before
-// it reads any, so they are put off until then and read side by side.
+// it evaluates anything, so they are put off until the last and read side by side.
 type querier struct {
 	*call
 	minT, maxT int64
-
-	// reading guards pending. It is held while other nodes are called, and so is no mutex.
-	reading *sched.Semaphore
-	pending []*seriesSet
+	pending    []func() error
+	// err is why they could not be read. If one fails, so do all.
+	err error
 }
 
-// Select implements storage.Querier. Its series are always sorted.
+// selected is the series of one selector, sorted.
+type selected struct {
+	series []series
+	// paired says that some are of twins, and lastJoined is the latest that a function has looked at.
+	paired     bool
+	lastJoined *pairs.Joined
+	// longestValues has the length of the longest value of each label that was asked about.
+	longestValues map[string]int
+}
+
+// Select implements storage.Querier.
 func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	set := &seriesSet{querier: q, at: -1}
-	if len(matchers) == 1 && q.computed[matchers[0]] != nil {
-		set.series = q.computed[matchers[0]]
-		return set
-	}
-	req := q.request(q.minT, q.maxT)
-	if req.LeadIn = true; hints != nil {
-		req.MinTime, req.MaxTime = hints.Start, hints.End
-	}
-	if len(matchers) > 0 {
-		req.Windows = q.windows[matchers[0]]
-	}
-	set.read = func() error {
-		var read []pairs.Series
-		err := q.stream(ctx, q.atOnce, req, q.filters.narrow(matchers), func(s query.Series) error {
-			if conflicts := rows.FindConflicts(s.Labels, &s.Samples); conflicts.Count > 0 {
-				q.noteConflicts(conflicts)
-			}
-			s.OnePerTime()
-			read = append(read, pairs.Series{Labels: s.Labels, Samples: &s.Samples})
-			return nil
-		})
-		if err == nil && hints != nil && hints.Step > 0 {
-			err = q.reserve(int64(len(read)) * min(max(hints.End-hints.Start-hints.Range, 0)/hints.Step+1, MaxSubquerySteps))
+	found := q.selected[matchers[0]]
+	if found == nil {
+		found = new(selected)
+		q.selected[matchers[0]] = found
+		req := q.request(q.minT, q.maxT)
+		if req.LeadIn, req.Windows = true, q.windows[matchers[0]]; hints != nil {
+			req.MinTime, req.MaxTime = hints.Start, hints.End
 		}
-		if err != nil {
-			return err
-		}
-		if set.series, err = q.joinTwins(ctx, read, matchers); err != nil {
-			return err
-		}
-		set.paired = slices.ContainsFunc(set.series, func(s series) bool { return s.joined != nil })
-		slices.SortFunc(set.series, func(a, b series) int { return labels.Compare(a.labels, b.labels) })
-		return nil
+		q.pending = append(q.pending, func() error { return q.read(ctx, req, matchers, found) })
 	}
-	_ = q.reading.Acquire(context.Background()) // fails only with its context
-	defer q.reading.Release()
-	q.pending = append(q.pending, set)
-	return set
+	if q.unselected--; q.unselected == 0 {
+		q.readPending()
+		defer q.turn.Pause(q.attempt)() // it may wait for memory
+		q.allRead(q.err)
+	}
+	return &seriesSet{selected: found, querier: q, at: -1}
 }
 
-// readPending reads the selectors that were put off. If one fails, so do all.
+// readPending reads the selectors that were put off.
 func (q *querier) readPending() {
-	_ = q.reading.Acquire(context.Background()) // fails only with its context
-	defer q.reading.Release()
-	err := together(len(q.pending), func(i int) error { return q.pending[i].read() })
-	for _, set := range q.pending {
-		set.err = err
+	if len(q.pending) == 0 {
+		return
 	}
+	defer q.turn.Pause(q.attempt)()
+	q.err = sched.Catch(catching, func() error { return together(len(q.pending), func(i int) error { return q.pending[i]() }) })
 	q.pending = nil
+}
+
+func (c *call) read(ctx context.Context, req query.Request, matchers []*labels.Matcher, into *selected) error {
+	var read []pairs.Series
+	err := c.stream(ctx, c.atOnce, req, c.filters.narrow(matchers), func(s query.Series) error {
+		if conflicts := rows.FindConflicts(s.Labels, &s.Samples); conflicts.Count > 0 {
+			c.noteConflicts(conflicts)
+		}
+		s.OnePerTime()
+		read = append(read, pairs.Series{Labels: s.Labels, Samples: &s.Samples})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if into.series, err = c.joinTwins(ctx, read, matchers); err != nil {
+		return err
+	}
+	into.paired = slices.ContainsFunc(into.series, func(s series) bool { return s.joined != nil })
+	slices.SortFunc(into.series, func(a, b series) int { return labels.Compare(a.labels, b.labels) })
+	return nil
 }
 
 // together calls f(0) to f(n-1), a few at a time. After a failure it begins no more, and returns that one.
 func together(n int, f func(i int) error) error {
-	return new(sched.FirstError).Each(sched.Real, n, selectorWidth, f)
+	return new(sched.FirstError).Each(catching, n, selectorWidth, f)
 }
 
 func (*querier) LabelValues(context.Context, string, *storage.LabelHints, ...*labels.Matcher) ([]string, annotations.Annotations, error) {
@@ -108,24 +117,15 @@ func (*querier) Close() error { return nil }
 
 // seriesSet implements storage.SeriesSet.
 type seriesSet struct {
+	*selected
 	querier *querier
-	read    func() error
-	series  []series
-	err     error
 	at      int
-	// paired says that some series are of twins, and lastJoined is the latest that a function has looked at.
-	paired     bool
-	lastJoined *pairs.Joined
 }
 
 func (s *seriesSet) Next() bool {
-	if s.at < 0 {
-		resume := s.querier.turn.Pause(s.querier.attempt)
-		s.querier.readPending()
-		resume()
-	}
+	s.querier.readPending()
 	s.at++
-	return s.err == nil && s.at < len(s.series)
+	return s.Err() == nil && s.at < len(s.series)
 }
 
 func (s *seriesSet) At() storage.Series {
@@ -133,7 +133,7 @@ func (s *seriesSet) At() storage.Series {
 	return &s.series[s.at]
 }
 
-func (s *seriesSet) Err() error                      { return s.err }
+func (s *seriesSet) Err() error                      { return s.querier.err }
 func (*seriesSet) Warnings() annotations.Annotations { return nil }
 
 // series implements storage.Series. It has one sample per time.
@@ -142,13 +142,15 @@ type series struct {
 	samples *rows.Samples
 	// joined is set if it is of twins, and its samples only stand for them.
 	joined *pairs.Joined
+	// histogramBytes is the memory of its largest histogram, decoded.
+	histogramBytes float64
 	// call is set when the engine takes the series.
 	call *call
 }
 
 func (s *series) Labels() labels.Labels { return s.labels }
 
-// Iterator is the one place at which the engine can be made to let others compute.
+// Iterator lets others compute before the engine begins a series.
 func (s *series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	s.call.turn.Yield(s.call.attempt)
 	it, ok := reuse.(*iterator)

@@ -155,7 +155,7 @@ func (f *fetch) ask(node quorum.NodeID, req *readRequest) {
 func (f *fetch) start(node quorum.NodeID, read func() (*scan.Page, error)) {
 	f.asked, f.heardAt, f.hedgeAt = f.asked+1, f.rt.Uptime(), f.rt.Uptime()+hedgeAfter
 	f.rt.Go(func() {
-		p, err := read()
+		p, err := caught(f.rt, read)
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.outcomes = append(f.outcomes, outcome{node, p, err})

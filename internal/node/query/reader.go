@@ -83,6 +83,7 @@ type metrics struct {
 // New returns a Reader, and registers its peer calls with the endpoint.
 func New(cfg Config) *Reader {
 	cfg.PageBytes = cmp.Or(cfg.PageBytes, maxPageBytes)
+	cfg.Runtime = sched.Catching(cfg.Runtime)
 	if cfg.Shares == nil {
 		cfg.Shares = pace.NewShares(cfg.Runtime, max(cfg.Workers, 1))
 	}
@@ -98,8 +99,8 @@ func New(cfg Config) *Reader {
 		partial:    counter("partial", "Selections answered in part."),
 	}}
 	r.short.until, r.borrowers = map[quorum.NodeID]time.Duration{}, cfg.Shares.NewHalves(maxBorrowers)
-	askMethod.Handle(cfg.Endpoint, r.serveAsk)
-	readMethod.Handle(cfg.Endpoint, r.serveRead)
+	askMethod.Handle(cfg.Endpoint, catching(r.rt, r.serveAsk))
+	readMethod.Handle(cfg.Endpoint, catching(r.rt, r.serveRead))
 	pingMethod.Handle(cfg.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	return r
 }

@@ -92,6 +92,7 @@ type Group struct {
 	rt      Runtime
 	running atomic.Int64
 	idle    Broadcast
+	mistake FirstError
 }
 
 // NewGroup returns an empty Group.
@@ -101,16 +102,32 @@ func NewGroup(rt Runtime) *Group { return &Group{rt: rt} }
 func (g *Group) Go(f func()) {
 	g.running.Add(1)
 	g.rt.Go(func() {
-		f()
+		g.call(f)
 		if g.running.Add(-1) == 0 {
 			g.idle.Notify()
 		}
 	})
 }
 
-// Wait blocks until every task has returned.
+func (g *Group) call(f func()) {
+	g.mistake.Set(Catch(g.rt, func() error {
+		f()
+		return nil
+	}))
+}
+
+// Wait blocks until every task has returned. If the runtime is Catching, it then panics with any task's mistake.
 func (g *Group) Wait() {
 	_ = g.idle.Until(context.Background(), g.rt, func() bool { return g.running.Load() == 0 })
+	if mistake := g.mistake.Err(); mistake != nil {
+		panic(mistake)
+	}
+}
+
+// Join calls f on the caller's task, as one of the group, and then waits for the others.
+func (g *Group) Join(f func()) {
+	g.call(f)
+	g.Wait()
 }
 
 // Each calls f(0) to f(n-1), at most width at a time, waits for all of them
@@ -127,7 +144,6 @@ func Each(rt Runtime, n, width int, f func(i int) error) error {
 	for range min(n, width) - 1 {
 		group.Go(work)
 	}
-	work()
-	group.Wait()
+	group.Join(work)
 	return errors.Join(errs...)
 }

@@ -151,15 +151,10 @@ type Row struct {
 	Extra string
 }
 
-// Latest returns the row that an instant selector sees at the end of a window, if there is one.
+// Latest returns the row that an instant selector sees at the end of a window, if there is one. A stale
+// marker speaks only for its own twin, since the other's rows may merely be late.
 func (j *Joined) Latest(after, until int64) (latest Row, found bool) {
 	j.enter(after, until)
-	marked := int64(math.MinInt64) // when a twin last saw the series end
-	for i := range j.twins {
-		if s := &j.twins[i].scrapes; s.Len() > 0 && s.Values[s.Len()-1] == value.StaleNaN {
-			marked = max(marked, s.Times[s.Len()-1])
-		}
-	}
 	for i := range j.twins {
 		s := &j.twins[i].scrapes
 		last := s.Len() - 1
@@ -167,10 +162,6 @@ func (j *Joined) Latest(after, until int64) (latest Row, found bool) {
 			continue
 		}
 		t := s.Times[last]
-		// A marker speaks for a twin that has fallen silent too.
-		if t < marked && overdue(until-t, j.intervalAt(t)) {
-			continue
-		}
 		if !found || t > latest.Time && goesBeyond(t-latest.Time, until-latest.Time, j.intervalAt(t)) {
 			latest, found = Row{t, s.Values[last], s.Extra(last)}, true
 		}

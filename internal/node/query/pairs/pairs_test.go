@@ -119,9 +119,9 @@ func TestASeriesEndsOnlyWhenNoTwinHasIt(t *testing.T) {
 		// It is absent from one second up to, but not including, another.
 		from, to int64
 	}{
-		"when both say so":             {seconds(0, 1, 10, 1, 20, stale), seconds(3, 1, 13, 1, 23, stale), 23, 100},
-		"when the only one alive does": {seconds(0, 1, 10, 1), seconds(3, 1, 13, 1, 23, 1, 33, stale), 33, 100},
-		"until one scrapes it again":   {seconds(0, 1, 10, 1, 20, stale), seconds(3, 1, 13, 1, 23, stale, 53, 1), 23, 53},
+		"when both say so":              {seconds(0, 1, 10, 1, 20, stale), seconds(3, 1, 13, 1, 23, stale), 23, 100},
+		"not while a silent one has it": {seconds(0, 1, 10, 1), seconds(3, 1, 13, 1, 23, 1, 33, stale), 0, 0},
+		"until one scrapes it again":    {seconds(0, 1, 10, 1, 20, stale), seconds(3, 1, 13, 1, 23, stale, 53, 1), 23, 53},
 	} {
 		for at := range int64(100) {
 			_, found := join(t, c.a, c.b).Latest(-1, at*1000)

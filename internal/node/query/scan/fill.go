@@ -60,7 +60,13 @@ func (sc *scan) fill(ctx context.Context, behind []indexed) {
 		defer cancel()
 		for _, index := range behind {
 			for _, src := range index.sources {
-				index.Fill(src.extent, func() bool { return sc.addSource(ctx, index.Index, src) })
+				index.Fill(src.extent, func() (whole bool) {
+					_ = sched.Catch(sc.rt, func() error { // after a mistake, scans go without the index
+						whole = sc.addSource(ctx, index.Index, src)
+						return nil
+					})
+					return whole
+				})
 			}
 			sc.labels.Keep(index.Index)
 		}

@@ -123,8 +123,7 @@ func (c *pool) work(most int, bytes int64, step func() (more bool)) {
 			}
 		}
 	}
-	loop()
-	extras.Wait()
+	extras.Join(loop)
 }
 
 func (c *pool) borrow(bytes int64) bool {

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // source is a part, a head or a borrowed page, and the keys at which a scan reads it.
@@ -69,7 +70,7 @@ func (sc *scan) fail(ctx context.Context, src *source, keys extent.Range, err er
 	src.unread = src.unread.Union(extent.Ranges{keys})
 	src.mu.Unlock()
 	if !known && ctx.Err() == nil {
-		sc.store.Fail(ctx, src.part, err)
+		sched.Uncaught(func() { sc.store.Fail(ctx, src.part, err) })
 	}
 }
 

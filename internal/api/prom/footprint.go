@@ -1,0 +1,326 @@
+package prom
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+// The engine counts samples, but not its memory: a histogram's buckets, labels that a query makes, and the room for all
+// steps that it gives a series with a single point. So that is estimated from the series read, before it begins.
+// The figures are floats, so that no product overflows.
+
+const (
+	pointBytes = 16
+	// heldSeriesBytes is what an operator holds for each series, beside its labels and points.
+	heldSeriesBytes = 256
+	// roomSteps is the most steps that the engine makes room for in advance.
+	roomSteps = 5000
+)
+
+// histogramBytes returns the memory of the largest histogram among some rows, decoded, or 0.
+func histogramBytes(s *rows.Samples) float64 {
+	if len(s.Extras) == 0 {
+		return 0
+	}
+	longest := slices.MaxFunc(s.Extras, func(a, b string) int { return len(a) - len(b) })
+	extra, err := rows.DecodeExtra(longest)
+	if err != nil || !rows.IsHistogram(longest) {
+		return 0
+	}
+	return 1.25 * float64(asFloat(extra, nil).Size()) // its slices are rounded up
+}
+
+// footprint bounds the result of an expression.
+type footprint struct {
+	series, points float64
+	// histogram is the memory of a point's histogram, and labels that of a series' stored labels, on average.
+	histogram, labels float64
+	// held is the memory of the result, and peak the most that computing it takes.
+	held, peak float64
+
+	// sources has the series whose labels the result's come from, and made the longest values of those that are new.
+	sources []*selected
+	made    map[string]float64
+}
+
+// steps are the times at which an expression is evaluated.
+type steps struct{ count, millis float64 }
+
+// estimator finds the footprints of one statement, for different numbers of steps.
+type estimator struct {
+	*call
+	lookback time.Duration
+	// groups has the most series that each aggregation gives.
+	groups map[*parser.AggregateExpr]float64
+}
+
+func (e *estimator) of(expr parser.Expr, at steps) footprint {
+	switch expr := expr.(type) {
+	case *parser.ParenExpr:
+		return e.of(expr.Expr, at)
+	case *parser.UnaryExpr:
+		return e.of(expr.Expr, at)
+	case *parser.StepInvariantExpr:
+		once := e.of(expr.Expr, steps{1, at.millis})
+		f := once
+		f.points = once.series * at.count
+		f.held += 2 * pointBytes * f.points // they are appended, and share a histogram
+		f.peak = max(f.peak, f.held)
+		return f
+	case *parser.VectorSelector:
+		return e.ofSelector(expr, e.lookback, at)
+	case *parser.MatrixSelector:
+		return e.ofWindow(expr)
+	case *parser.SubqueryExpr:
+		millis := float64(cmp.Or(expr.Step, defaultSubqueryStep).Milliseconds())
+		return e.of(expr.Expr, steps{((at.count-1)*at.millis+float64(expr.Range.Milliseconds()))/millis + 1, millis})
+	case *parser.Call:
+		return e.ofCall(expr, at)
+	case *parser.AggregateExpr:
+		return e.ofAggregation(expr, at)
+	case *parser.BinaryExpr:
+		return e.ofOperator(expr, at)
+	}
+	return footprint{series: 1, points: at.count}.roomy(at)
+}
+
+// roomy completes the footprint of a result in which each series has room for all steps.
+func (f footprint) roomy(at steps, inputs ...footprint) footprint {
+	return f.holding(max(f.series*min(at.count, roomSteps), f.points), inputs)
+}
+
+// packed completes that of a selector or a function of a range, whose series take the room that the one before has left.
+func (f footprint) packed(at steps, inputs ...footprint) footprint {
+	return f.holding(min(f.series*at.count, 2*f.points+at.count), inputs)
+}
+
+// holding completes a footprint that has room for so many points. Its inputs are computed in order, and all held meanwhile.
+func (f footprint) holding(room float64, inputs []footprint) footprint {
+	labelBytes := f.labels
+	for _, bytes := range f.made {
+		labelBytes += 2 * bytes // once more while it is built
+	}
+	f.held, f.peak = room*pointBytes+f.points*f.histogram+f.series*(heldSeriesBytes+labelBytes), 0
+	var earlier float64
+	for _, in := range inputs {
+		f.peak, earlier = max(f.peak, earlier+in.peak), earlier+in.held
+	}
+	f.peak = max(f.peak, earlier+f.held)
+	return f
+}
+
+func (e *estimator) ofSelector(selector *parser.VectorSelector, width time.Duration, at steps) footprint {
+	source := e.selected[selector.LabelMatchers[0]]
+	all := source.series
+	f := footprint{series: float64(len(all)), sources: []*selected{source}}
+	var labelBytes, histograms float64
+	for i := range all {
+		s, points := &all[i], at.count
+		if selector.Timestamp == nil {
+			points = min(points, (s.millis()+float64(width.Milliseconds()))/at.millis+1)
+		}
+		f.points, histograms, labelBytes = f.points+points, histograms+points*s.histogramBytes, labelBytes+float64(s.labels.ByteSize())
+	}
+	f.histogram, f.labels = histograms/max(f.points, 1), labelBytes/max(f.series, 1)
+	return f.packed(at)
+}
+
+// millis returns the time from the first row to the last.
+func (s *series) millis() float64 {
+	if times := s.samples.Times; len(times) > 0 {
+		return float64(times[len(times)-1] - times[0])
+	}
+	return 0
+}
+
+// decodedBytes returns the memory of the rows in so long a time, as points.
+func (s *series) decodedBytes(width time.Duration) float64 {
+	return float64(s.samples.Len()) * min(1, float64(width.Milliseconds()+1)/(s.millis()+1)) * (pointBytes + s.histogramBytes)
+}
+
+// ofWindow is for a range that is the whole query.
+func (e *estimator) ofWindow(window *parser.MatrixSelector) (f footprint) {
+	for _, s := range e.selected[window.VectorSelector.(*parser.VectorSelector).LabelMatchers[0]].series {
+		f.held += heldSeriesBytes + s.decodedBytes(window.Range)
+	}
+	f.peak = f.held
+	return f
+}
+
+func (e *estimator) ofCall(call *parser.Call, at steps) footprint {
+	f := footprint{series: 1, points: at.count}
+	var inputs []footprint
+	ranged := false
+	for _, arg := range call.Args {
+		if invariant, ok := arg.(*parser.StepInvariantExpr); ok && arg.Type() == parser.ValueTypeMatrix {
+			arg = invariant.Expr
+		}
+		if window, ok := arg.(*parser.MatrixSelector); ok {
+			f, ranged = e.ofSelector(window.VectorSelector.(*parser.VectorSelector), window.Range, at), true
+			var largest float64 // one series' window is held at a time, in the iterator's buffer and as points
+			for _, s := range f.sources[0].series {
+				largest = max(largest, 2*s.decodedBytes(window.Range))
+			}
+			inputs = append(inputs, footprint{held: largest, peak: largest})
+			continue
+		}
+		in := e.of(arg, at)
+		switch inputs = append(inputs, in); arg.Type() {
+		case parser.ValueTypeMatrix:
+			f, ranged = in, true
+			f.points = in.series * at.count
+		case parser.ValueTypeVector:
+			f = in
+		}
+	}
+	switch name := call.Func.Name; {
+	case call.Type() == parser.ValueTypeScalar || strings.HasPrefix(name, "absent"):
+		f = footprint{series: 1, points: at.count}
+	case name == "label_join" || name == "label_replace":
+		// The points stay where they are.
+		f = f.relabelled(call)
+		added := footprint{series: f.series, labels: f.labels, made: f.made}.holding(0, nil).held
+		f.held, f.peak = f.held+added, max(f.peak, f.held+added)
+		return f
+	case strings.HasPrefix(name, "histogram_") || slices.Contains([]string{"count_over_time", "present_over_time", "resets", "changes", "timestamp"}, name):
+		f.histogram = 0
+	}
+	if ranged {
+		return f.packed(at, inputs...)
+	}
+	return f.roomy(at, inputs...)
+}
+
+// longest returns the length of a label's longest value.
+func (f footprint) longest(name string) float64 {
+	length := f.made[name]
+	for _, source := range f.sources {
+		length = max(length, float64(source.longest(name)))
+	}
+	return length
+}
+
+func (s *selected) longest(name string) int {
+	length, known := s.longestValues[name]
+	if known {
+		return length
+	}
+	for i := range s.series {
+		length = max(length, len(s.series[i].labels.Get(name)))
+	}
+	if s.longestValues == nil {
+		s.longestValues = map[string]int{}
+	}
+	s.longestValues[name] = length
+	return length
+}
+
+// making returns f with a label that may be new.
+func (f footprint) making(name string, length float64) footprint {
+	made := map[string]float64{}
+	maps.Copy(made, f.made)
+	made[name], f.made = max(made[name], length), made
+	return f
+}
+
+func (f footprint) relabelled(call *parser.Call) footprint {
+	text := func(i int) string { return literal(call.Args[i]) }
+	if call.Func.Name == "label_replace" {
+		return f.making(text(1), float64(len(text(2)))+float64(strings.Count(text(2), "$"))*f.longest(text(3)))
+	}
+	var length float64
+	for i := 3; i < len(call.Args); i++ {
+		length += f.longest(text(i)) + float64(len(text(2)))
+	}
+	return f.making(text(1), length)
+}
+
+// literal returns the text of an expression that is a string.
+func literal(expr parser.Expr) (text string) {
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if s, ok := node.(*parser.StringLiteral); ok {
+			text = s.Val
+		}
+		return nil
+	})
+	return text
+}
+
+func (e *estimator) ofAggregation(expr *parser.AggregateExpr, at steps) footprint {
+	const valueBytes = 32
+	in := e.of(expr.Expr, at)
+	f, inputs := in, []footprint{in}
+	if expr.Param != nil {
+		inputs = []footprint{e.of(expr.Param, at), in}
+	}
+	switch expr.Op {
+	case parser.TOPK, parser.BOTTOMK, parser.LIMITK, parser.LIMIT_RATIO:
+	case parser.COUNT_VALUES:
+		f = f.making(literal(expr.Param), valueBytes)
+		f.series, f.histogram = in.points, 0
+	default:
+		if _, known := e.groups[expr]; !known {
+			e.groups[expr] = in.countGroups(expr)
+		}
+		f.series = min(in.series, e.groups[expr])
+		f.points = min(in.points, f.series*at.count)
+		f.histogram = min(4*in.histogram, in.histogram*in.points/max(f.points, 1)) // a sum has the buckets of all
+	}
+	return f.roomy(at, inputs...)
+}
+
+// countGroups returns the most series that an aggregation of f gives.
+func (f footprint) countGroups(expr *parser.AggregateExpr) float64 {
+	for name := range f.made {
+		if slices.Contains(expr.Grouping, name) != expr.Without {
+			return math.Inf(1)
+		}
+	}
+	if len(expr.Grouping) == 0 && !expr.Without {
+		return 1
+	}
+	hash, names, seen := labels.Labels.HashForLabels, slices.Sorted(slices.Values(expr.Grouping)), map[uint64]struct{}{}
+	if expr.Without {
+		hash = labels.Labels.HashWithoutLabels
+	}
+	var sum uint64
+	var buf []byte
+	for _, source := range f.sources {
+		for i := range source.series {
+			sum, buf = hash(source.series[i].labels, buf, names...)
+			seen[sum] = struct{}{}
+		}
+	}
+	return float64(len(seen) + 1)
+}
+
+func (e *estimator) ofOperator(expr *parser.BinaryExpr, at steps) footprint {
+	left, right := e.of(expr.LHS, at), e.of(expr.RHS, at)
+	f, other := left, right
+	if expr.LHS.Type() == parser.ValueTypeScalar || expr.VectorMatching != nil && expr.VectorMatching.Card == parser.CardOneToMany {
+		f, other = right, left
+	}
+	switch {
+	case expr.Op == parser.LOR:
+		f.series, f.points, f.sources = f.series+other.series, f.points+other.points, slices.Concat(f.sources, other.sources)
+		for name, length := range other.made {
+			f = f.making(name, length)
+		}
+	case expr.VectorMatching != nil && len(expr.VectorMatching.Include) > 0:
+		f.series += min(other.series, f.series) // a series is split where what it takes from the other side changes
+		for _, name := range expr.VectorMatching.Include {
+			f = f.making(name, other.longest(name))
+		}
+	}
+	f.histogram = max(f.histogram, other.histogram)
+	return f.roomy(at, left, right)
+}

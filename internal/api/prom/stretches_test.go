@@ -1,0 +1,156 @@
+package prom
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+)
+
+// histograms writes series of the metric h, with 100 buckets and a row each minute.
+func (f *fixture) histograms(series, count int) {
+	batch := new(rows.Batch)
+	for i := range series {
+		s := rows.NewSeries("t", rowstest.Labels("h", "i", strconv.Itoa(i)))
+		for n := range int64(count) {
+			h := &histogram.Histogram{Count: uint64(100 * n), PositiveSpans: []histogram.Span{{Length: 100}}, PositiveBuckets: make([]int64, 100)}
+			h.PositiveBuckets[0] = n
+			batch.Add(s, n*60_000, 0, rows.EncodeExtra(rows.Extra{Histogram: h}))
+		}
+	}
+	f.Write(batch)
+}
+
+// liveGrowth returns the most that the live heap grew while a function ran.
+func liveGrowth(during func()) int64 {
+	live := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	var done atomic.Bool
+	before, most := live(), make(chan int64)
+	go func() {
+		peak := before
+		for !done.Load() {
+			peak = max(peak, live())
+		}
+		most <- peak
+	}()
+	during()
+	done.Store(true)
+	return <-most - before
+}
+
+func TestALargeQueryIsEvaluatedInStretches(t *testing.T) {
+	const budget = 16 << 20
+	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget})
+	f.histograms(100, 100)
+	f.grid(4000, 2)
+	for _, query := range []string{
+		"histogram_quantile(0.99,sum(rate(h[5m])))",
+		"max(time()-m @ 1)",
+		"sum(last_over_time(m[10s])*60)",
+		`count(count_values("v",timestamp(vector(1))))`,
+	} {
+		// Whole, each would take over 60 MiB. What is allocated during a collection counts as live, so there is a margin.
+		grown := liveGrowth(func() { f.answers("query_range?start=0&end=6000&step=3&query="+query, `"values"`) })
+		require.Less(t, grown, int64(3*budget), query)
+	}
+}
+
+func TestStretchesGiveTheSameAnswer(t *testing.T) {
+	whole := withPairs(t, 3, func(g *target) []agent { return []agent{{name: "a", away: g.outages()[0]}, {name: "b"}} })
+	small := newFixture(t, querytest.Options{}, Config{MemoryBytes: 3 << 20})
+	small.api.cfg.Reader = whole.api.cfg.Reader
+	for _, query := range []string{
+		"max(x*2-x/3)", "max(rate(x[5m])-x @ end())", "min(max_over_time(rate(x[1m])[5m:20s])*time())", `count(count_values("v",x))`,
+		"max(max_over_time(x[5m:7s] @ 900)-x)", "max(histogram_count(rate(h[2m])))", `max by (odd) (label_replace(x,"odd","yes","id",".*[13579]")*1)`,
+	} {
+		request := "query_range?start=100.5&end=3000&step=1&query=" + query
+		status, want := whole.ask(request)
+		require.Equal(t, http.StatusOK, status, want)
+		_, got := small.ask(request)
+		require.Equal(t, want, got, query)
+	}
+}
+
+func TestWhatAQueryWouldMakeIsChargedFirst(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 16 << 20})
+	f.grid(300, 1)
+	for _, tenfold := range []string{`label_join(%s,"i",""` + strings.Repeat(`,"i"`, 10) + ")", `label_replace(%s,"i","` + strings.Repeat("$1", 10) + `","i","(.*)")`} {
+		query := fmt.Sprintf(tenfold, "m")
+		f.answers("query?time=0&query=count("+query+")", `"300"`)
+		for range 4 {
+			query = fmt.Sprintf(tenfold, query)
+		}
+		f.fails("query?time=0&query=count("+query+")", http.StatusUnprocessableEntity, "16 MiB in memory")
+	}
+	f.answers(`query?time=0&query=count(m{i=~"[0-9]{1,1000}"})`, `"300"`)
+	for _, term := range []string{".{1000}", `\\pL`, `.\x7b1000}`} {
+		selector := `m{i=~"` + strings.Repeat(term, 700) + `"}`
+		for _, request := range []string{"query?query=", "series?match[]=", "labels?extra_filters[]="} {
+			f.fails(request+selector, http.StatusBadRequest, "regular expressions exceed")
+		}
+	}
+}
+
+// largestWrite is a client that notes the most that it is sent at once.
+type largestWrite struct {
+	*httptest.ResponseRecorder
+	bytes int
+}
+
+func (w *largestWrite) Write(p []byte) (int, error) {
+	w.bytes = max(w.bytes, len(p))
+	return w.ResponseRecorder.Write(p)
+}
+
+func TestAnExportSendsALongSeriesAsItIsRendered(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{})
+	f.histograms(1, 25_000)
+	w := &largestWrite{ResponseRecorder: httptest.NewRecorder()}
+	f.api.ServeHTTP(w, httptest.NewRequestWithContext(tenant.With(t.Context(), "t"), http.MethodGet, "/api/v1/export?match[]=h", nil))
+	require.Greater(t, w.Body.Len(), 8*exportChunkBytes)
+	require.Less(t, w.bytes, 3*exportChunkBytes)
+}
+
+func TestALongSeriesDoesNotOutlastItsTimeout(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{})
+	f.grid(1, 200_000)
+	for _, window := range []string{"m[2d]", "m[2d:1s]"} {
+		began := time.Now()
+		f.fails("query_range?timeout=1&start=190000&end=200000&step=1&query=quantile_over_time(0.5,"+window+")", http.StatusServiceUnavailable, "timed out")
+		require.Less(t, time.Since(began), 15*time.Second, "all its steps take much longer")
+	}
+}
+
+func TestABugFailsOnlyItsRead(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{})
+	f.writeSample()
+	var broken atomic.Bool
+	f.Intercept = func(_ *querytest.Node, method string) error {
+		if method == "query.read" && broken.Load() {
+			return []error{}[len(method)]
+		}
+		return nil
+	}
+	broken.Store(true)
+	f.fails("query?time=0&query=up or load", http.StatusServiceUnavailable, "internal error")
+	broken.Store(false)
+	f.answers("query?time=0&query=count(up or load)", `"2"`)
+}

@@ -1,0 +1,60 @@
+package sched
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime"
+	"runtime/debug"
+)
+
+// Catching returns a runtime for work that changes nothing, such as a read. A mistake in it, such as an index out of
+// range, then fails that work and not the process: a Group hands it to its waiter, and Catch makes it an error.
+// A panic that code raises on purpose still ends the process. So does any under the simulator, which must see them all.
+func Catching(rt Runtime) Runtime {
+	if rt != Real && rt != Reusing {
+		return rt
+	}
+	return catching{rt}
+}
+
+type catching struct{ Runtime }
+
+// MistakeError is a panic that was caught.
+type MistakeError struct{ cause runtime.Error }
+
+func (m *MistakeError) Error() string {
+	return fmt.Sprintf("internal error, which the node has logged: %v", m.cause)
+}
+
+// Catch returns the error of f, which is a *MistakeError if it made one and rt is Catching.
+func Catch(rt Runtime, f func() error) (err error) {
+	if _, ok := rt.(catching); !ok {
+		return f()
+	}
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case *MistakeError:
+			err = cause
+		case runtime.Error:
+			slog.Error("a read has failed by a bug", "error", cause, "stack", string(debug.Stack()))
+			err = &MistakeError{cause}
+		default:
+			panic(cause)
+		}
+	}()
+	return f()
+}
+
+// Uncaught calls f, which changes what others rely on. Nothing catches a mistake in it.
+func Uncaught(f func()) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			if mistake, ok := cause.(runtime.Error); ok {
+				cause = mistake.Error()
+			}
+			panic(cause)
+		}
+	}()
+	f()
+}

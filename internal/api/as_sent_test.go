@@ -81,6 +81,11 @@ func TestAnAttributeNeverPassesForItsSource(t *testing.T) {
 	require.Equal(t, []string{"db1", "", ""}, f.labelValues("calls", "instance"))
 	require.Equal(t, []string{"", "db1", ""}, f.labelValues("calls", "exported_instance"))
 	require.Equal(t, []string{""}, f.labelValues("target_info", "instance"))
+
+	all, f = pmetric.NewMetrics(), newFront(api.Config{})
+	addGauge(newScope(all), "calls", "job", "shop", "instance", "db1")
+	f.postOTLP(t, all)
+	require.Equal(t, []rowstest.Row{row(now, "calls", "job", "shop", "instance", "db1")}, f.saved, "with no service, the points name their source")
 }
 
 func TestListsThatJSONCannotHoldAreDifferentSeries(t *testing.T) {

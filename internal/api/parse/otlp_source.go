@@ -34,6 +34,8 @@ type translator struct {
 
 	// source is the labels of the current resource and scope, sorted by name.
 	source []labels.Label
+	// isService says that the resource names a service. If not, its points may name their own job and instance.
+	isService bool
 	// attributes is the labels of the current point.
 	attributes []labels.Label
 	// merged is both of those, and point numbers the current point, from 1.
@@ -45,6 +47,7 @@ type translator struct {
 
 func (t *translator) addResource(resource pmetric.ResourceMetrics) {
 	identity, description := describeResource(resource.Resource().Attributes())
+	t.isService = identity[0].Value != "" // its job
 	t.first, t.last = math.MaxInt64, math.MinInt64
 	for _, scope := range resource.ScopeMetrics().All() {
 		t.setSource(append(t.scopeLabels(scope), identity...))
@@ -151,7 +154,7 @@ func (t *translator) mergeLabels() {
 			t.merged, source = append(t.merged, source[0]), source[1:]
 		}
 		switch taken := len(source) > 0 && source[0].Name == l.Name; {
-		case !taken && !namesSource(l.Name):
+		case !taken && (!t.isService || !namesSource(l.Name)):
 			t.merged = append(t.merged, l)
 		case !taken || source[0].Value != l.Value:
 			t.merged = append(t.merged, labels.Label{Name: exportedPrefix + l.Name, Value: l.Value})
@@ -160,7 +163,7 @@ func (t *translator) mergeLabels() {
 	t.merged = append(t.merged, source...)
 }
 
-// namesSource reports whether a label says something of the source even by its absence. The
+// namesSource reports whether a label says something of a service even by its absence. The
 // resource's hash does that for host_name.
 func namesSource(label string) bool {
 	return label == "job" || label == "instance" || label == resourceLabel || strings.HasPrefix(label, scopePrefix)

@@ -70,6 +70,10 @@ func TestEveryOperationOnThePlaceMayFail(t *testing.T) {
 			_, _ = s.place.Expire(ctx, place.Policy{Keep: 2})
 			return kept[1:]
 		},
+		"expire nothing": func(s *scene, _ *cluster, kept []string) []string {
+			_, _ = s.place.Expire(ctx, place.Policy{Keep: 3})
+			return kept
+		},
 		"restore": func(s *scene, source *cluster, kept []string) []string {
 			target := s.newCluster()
 			restored, err := target.restore(kept[2], "")

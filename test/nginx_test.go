@@ -136,3 +136,30 @@ func TestBehindNginx(t *testing.T) {
 	_, err = export(func() { f.must(harness.Each(f.peers, func(n *harness.Node) error { return n.Kill(f.ctx) })) })
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }
+
+func TestBehindNginxAFrozenNodeIsPassedOver(t *testing.T) {
+	if *everywhereTLS {
+		t.Skip("it speaks plain HTTP")
+	}
+	f := start(t, harness.Config{}, oneTenant)
+	manual, err := os.ReadFile("../deploy/nginx.conf")
+	f.must(err)
+	// The wait for a write is shortened, so that the test is quick.
+	url, _ := startNginx(f, strings.ReplaceAll(string(manual), " 25s;", " 3s;"))
+	f.must(f.victim.Pause())
+	defer func() { f.must(f.victim.Resume()) }()
+	for _, path := range []string{"/api/v1/write", "/prometheus/api/v1/write", "/api/v1/push", "/otlp/v1/metrics"} {
+		t.Run(path, func(t *testing.T) {
+			for range len(f.Nodes) {
+				ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
+				r, err := http.NewRequestWithContext(ctx, http.MethodPost, url+path, strings.NewReader("not rows"))
+				require.NoError(t, err)
+				reply, err := http.DefaultClient.Do(r)
+				require.NoError(t, err)
+				require.NoError(t, reply.Body.Close())
+				require.Less(t, reply.StatusCode, http.StatusInternalServerError, "a node has answered")
+				cancel()
+			}
+		})
+	}
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
 	"github.com/corvane-telemetry/stemma/internal/api/vmnative"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	firstLineBytes = 64 << 10
 	// rateCheckEvery is how often an import that waits for its tenant's rate asks again, since the limit may have changed.
 	rateCheckEvery = time.Second
+	// memoryCheckEvery is about how often one that waits for memory does.
+	memoryCheckEvery = 100 * time.Millisecond
 	// allowPartial is the parameter that lets an import take a partial export. An export asks for one by the same name.
 	allowPartial = "partial_response"
 )
@@ -75,9 +78,45 @@ type importFormat struct {
 
 // importRecords saves a body's rows as they arrive.
 func (s *server) importRecords(q *request, format importFormat) error {
+	if err := s.Overloaded(); err != nil { // even one that waits takes some memory
+		return unavailable("%v", err)
+	}
 	s.beginParsing(q)
 	cpu := s.processorFor(q)
 	defer cpu.release()
+	buffer := recordBuffer{lease: lease{budget: s.memory, tenant: q.lease.tenant}}
+	defer buffer.release()
+	var collected, saved, pendingBytes, rejected int
+	save := func() error {
+		cpu.release()
+		rejects := q.collector.Rejects()
+		err := s.saveAtRate(q, rejects.Len()-rejected)
+		if err == nil {
+			q.lease.shrink(q.lease.bytes - q.windowBytes)
+			saved, pendingBytes, rejected = collected, 0, rejects.Len()
+		}
+		return err
+	}
+	// An import that is short of memory first saves what it has, so that those which wait cannot hold each other up.
+	q.outwait = func(short *shortage) error {
+		if saved < collected {
+			if err := save(); err != nil {
+				return err
+			}
+			return cpu.take()
+		}
+		cpu.release()
+		q.lease.shrink(q.lease.bytes - q.windowBytes)
+		leave, hopeful := short.park(q.lease.bytes + buffer.bytes)
+		defer leave()
+		if !hopeful {
+			return short.statusError
+		}
+		if err := q.pause(sched.Jitter(sched.Real, memoryCheckEvery)); err != nil {
+			return err
+		}
+		return cpu.take()
+	}
 	decoded, done, err := q.decompressStream(q.encoding(), patientReader{s, q, cpu})
 	if err != nil {
 		return err
@@ -89,36 +128,31 @@ func (s *server) importRecords(q *request, format importFormat) error {
 			return readFailure("start of the body", err)
 		}
 	}
-	buffer := recordBuffer{lease: lease{budget: s.memory, tenant: q.lease.tenant}}
-	defer buffer.release()
-	records, err := buffer.scan(stream, format)
+	records, err := buffer.scan(q, stream, format)
 	if err != nil {
 		return err
 	}
-	var read, saved, pendingBytes, rejected int
 	stopped := func(f *statusError) error { return afterRecord(format.unit, saved, q, f) }
+	collect := func() error {
+		return q.collector.Whole(func() error { return format.collect(collected+1, records.Bytes()) })
+	}
 	for more := true; more; {
 		if more = records.Scan(); more {
-			read++
-			pendingBytes += len(records.Bytes())
 			if err = cpu.yield(); err == nil {
-				err = format.collect(read, records.Bytes())
+				err = q.despiteShortage(collect)
 			}
+			collected++
+			pendingBytes += len(records.Bytes())
 		}
 		if err == nil && (!more || q.collector.Len() >= importBatchRows || pendingBytes >= importBatchBytes) {
-			cpu.release()
-			rejects := q.collector.Rejects()
-			if err = s.saveAtRate(q, rejects.Len()-rejected); err == nil {
-				q.lease.shrink(q.lease.bytes - q.windowBytes)
-				saved, pendingBytes, rejected = read, 0, rejects.Len()
-			}
+			err = save()
 		}
 		if err != nil {
 			return stopped(asFailure(err))
 		}
 	}
 	if err := records.Err(); errors.Is(err, bufio.ErrTooLong) {
-		return stopped(tooLarge(fmt.Sprintf("length of %s %d", format.unit, read+1), format.maxBytes))
+		return stopped(tooLarge(fmt.Sprintf("length of %s %d", format.unit, collected+1), format.maxBytes))
 	} else if err != nil {
 		return stopped(readFailure("body", err))
 	}
@@ -133,18 +167,19 @@ func (s *server) importRecords(q *request, format importFormat) error {
 // recordBuffer charges for a scanner's buffer, which doubles whenever a record fills it.
 type recordBuffer struct{ lease }
 
-func (b *recordBuffer) scan(stream io.Reader, format importFormat) (*bufio.Scanner, error) {
+func (b *recordBuffer) scan(q *request, stream io.Reader, format importFormat) (*bufio.Scanner, error) {
+	grow := func(bytes int64) error { return q.despiteShortage(func() error { return b.grow(bytes) }) }
 	records := bufio.NewScanner(stream)
 	records.Buffer(make([]byte, firstLineBytes), format.maxBytes+len("\r\n"))
 	records.Split(func(data []byte, atEOF bool) (advance int, record []byte, err error) {
 		// After a failed read, what follows the last whole record is not one.
 		atEnd := atEOF && records.Err() == nil
 		if advance, record, err = format.split(data, atEnd); err == nil && record == nil && int64(len(data)) == b.bytes {
-			err = b.grow(b.bytes)
+			err = grow(b.bytes)
 		}
 		return advance, record, err
 	})
-	return records, b.grow(firstLineBytes)
+	return records, grow(firstLineBytes)
 }
 
 // saveAtRate saves the collected rows, and counts the bad ones too. Where other protocols get

@@ -173,13 +173,17 @@ func TestAnImportTakesMemoryByItsLongestLine(t *testing.T) {
 		}
 		synctest.Wait()
 		long := []byte(line + strings.Repeat(" ", 3<<20))
-		requireReply(t, f.post("/api/v1/import", long), http.StatusServiceUnavailable, "--write-memory-bytes", "up to line 0")
+		body, waiting := bytes.NewReader(long), make(chan *httptest.ResponseRecorder)
+		go func() { waiting <- f.do(http.MethodPost, "/api/v1/import", body) }()
+		time.Sleep(10 * time.Second)
+		synctest.Wait()
+		require.NotZero(t, body.Len(), "there is no room for the line")
 
 		close(slowDisk)
 		for range cap(replies) {
 			requireReply(t, <-replies, http.StatusNoContent)
 		}
-		requireReply(t, f.post("/api/v1/import", long), http.StatusNoContent)
+		requireReply(t, <-waiting, http.StatusNoContent)
 	})
 }
 

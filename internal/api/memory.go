@@ -7,8 +7,8 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-// memoryBudget bounds the memory of the writes in progress. Nothing waits for
-// it: a request that does not fit is refused, and its client keeps the rows.
+// memoryBudget bounds the memory of the writes in progress. A request that does not
+// fit is refused, and its client keeps the rows. Only an import waits, with as little as it can hold.
 //
 // A tenant with several requests may hold as much as it leaves free: half of the budget if it is alone, and a third
 // beside another like it. So no number of them can shut out the rest.
@@ -17,19 +17,47 @@ type memoryBudget struct {
 	// overloaded speaks for the memory of the whole process.
 	overloaded func() error
 
-	mu       sync.Mutex
-	used     int64
-	byTenant map[string]int64 // adds up to used; no entry is 0
+	mu sync.Mutex
+	// held is all leases, and parked the share of it that waiting imports keep.
+	held, parked holdings
+}
+
+// holdings is some memory, by tenant.
+type holdings struct {
+	total    int64
+	byTenant map[string]int64 // adds up to total; no entry is 0
+}
+
+func (h *holdings) add(tenant string, bytes int64) {
+	h.total += bytes
+	if h.byTenant[tenant] += bytes; h.byTenant[tenant] == 0 {
+		delete(h.byTenant, tenant)
+	}
+}
+
+// fits reports whether a lease may grow beside the holdings, which include it.
+func (h *holdings) fits(l *lease, bytes int64) bool {
+	free, own := l.budget.limit-h.total-bytes, h.byTenant[l.tenant]
+	return free >= 0 && (own <= l.bytes || own+bytes <= free)
 }
 
 func newMemoryBudget(limit int64, overloaded func() error) *memoryBudget {
-	return &memoryBudget{limit: limit, overloaded: overloaded, byTenant: map[string]int64{}}
+	return &memoryBudget{limit: limit, overloaded: overloaded, held: holdings{byTenant: map[string]int64{}}, parked: holdings{byTenant: map[string]int64{}}}
 }
+
+// shortage refuses memory that may be free later. wanted is what the lease would have had.
+type shortage struct {
+	*statusError
+	lease  *lease
+	wanted int64
+}
+
+func (s *shortage) Unwrap() error { return s.statusError }
 
 func (b *memoryBudget) inUse() int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.used
+	return b.held.total
 }
 
 // lease is one request's share of the budget.
@@ -39,7 +67,7 @@ type lease struct {
 	bytes  int64
 }
 
-// grow adds to the lease, or returns a *statusError and adds nothing.
+// grow adds to the lease, or returns a *statusError, perhaps as a *shortage, and adds nothing.
 func (l *lease) grow(bytes int64) error {
 	b := l.budget
 	share := b.limit / 2
@@ -48,13 +76,12 @@ func (l *lease) grow(bytes int64) error {
 			"the request needs more memory than the limit of %s, half of --write-memory-bytes: send smaller requests", humanize.IBytes(uint64(share)))
 	}
 	if err := b.overloaded(); err != nil {
-		return unavailable("%v", err)
+		return &shortage{unavailable("%v", err), l, l.bytes + bytes}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	free, own := b.limit-b.used-bytes, b.byTenant[l.tenant]
-	if free < 0 || (own > l.bytes && own+bytes > free) {
-		return unavailable("overloaded: the writes in progress are at the limit set by --write-memory-bytes")
+	if !b.held.fits(l, bytes) {
+		return &shortage{unavailable("overloaded: the writes in progress are at the limit set by --write-memory-bytes"), l, l.bytes + bytes}
 	}
 	l.add(bytes)
 	return nil
@@ -71,10 +98,20 @@ func (l *lease) shrink(bytes int64) {
 func (l *lease) release() { l.shrink(l.bytes) }
 
 func (l *lease) add(bytes int64) {
-	b := l.budget
 	l.bytes += bytes
-	b.used += bytes
-	if b.byTenant[l.tenant] += bytes; b.byTenant[l.tenant] == 0 {
-		delete(b.byTenant, l.tenant)
-	}
+	l.budget.held.add(l.tenant, bytes)
+}
+
+// park notes that a request keeps some bytes while it waits out a shortage, until leave is called.
+// It reports whether the wait can end without another that waits giving up its memory.
+func (s *shortage) park(kept int64) (leave func(), hopeful bool) {
+	b, tenant := s.lease.budget, s.lease.tenant
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.parked.add(tenant, kept)
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.parked.add(tenant, -kept)
+	}, b.parked.fits(s.lease, s.wanted-s.lease.bytes)
 }

@@ -42,6 +42,8 @@ type request struct {
 	extraLabels []labels.Label
 	// collector is nil until parsing begins. It is large, and thousands of requests may be waiting for their turn.
 	collector *parse.Collector
+	// outwait, if set, waits for a while after a shortage of memory, or says why not.
+	outwait func(*shortage) error
 	// What has been saved so far.
 	samples, histograms int
 }
@@ -121,6 +123,20 @@ func asFailure(err error) *statusError {
 		return unavailable("%v", err)
 	}
 	return fail(http.StatusBadRequest, "%.500v", err)
+}
+
+// despiteShortage takes a step that needs memory, and again while the request can wait for that.
+func (q *request) despiteShortage(step func() error) error {
+	for {
+		err := step()
+		short, ok := errors.AsType[*shortage](err)
+		if !ok || q.outwait == nil {
+			return err
+		}
+		if err := q.outwait(short); err != nil {
+			return err
+		}
+	}
 }
 
 // beginParsing gives the request its collector.

@@ -85,7 +85,7 @@ func (r *frameReader) beginFrame() error {
 		return tooLarge("zstd window or decompressed body", MaxDecodedBytes)
 	}
 	if more := windowCopies*int64(max(window, leastWindowBytes)) - r.q.windowBytes; more > 0 {
-		if err := r.q.lease.grow(more); err != nil {
+		if err := r.q.despiteShortage(func() error { return r.q.lease.grow(more) }); err != nil {
 			return err
 		}
 		r.q.windowBytes += more

@@ -139,6 +139,17 @@ func (c *Collector) Batch() (batch *rows.Batch, histograms int) {
 	return batch, histograms
 }
 
+// Whole runs a parser for one record of a stream. If that fails, c is left as it was, so that the record can be parsed again.
+func (c *Collector) Whole(parse func() error) error {
+	b, kept, rejects := &c.batch, c.batch.Len(), c.rejects
+	err := parse()
+	if err != nil {
+		b.Series, b.Times, b.Values, b.Extras = b.Series[:kept], b.Times[:kept], b.Values[:kept], b.Extras[:min(kept, len(b.Extras))]
+		c.pending.count, c.pending.arena, c.rejects, c.err = 0, c.pending.arena[:0], rejects, nil
+	}
+	return err
+}
+
 // Rejects describes the bad rows so far.
 func (c *Collector) Rejects() Rejects { return c.rejects }
 

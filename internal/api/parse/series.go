@@ -28,6 +28,8 @@ type chunk struct {
 	rows   [rows.ChunkSeries]int
 	// newest is the time of each series' latest row.
 	newest [rows.ChunkSeries]int64
+	// backfill says that a series may not become active, and so keeps only its older rows.
+	backfill [rows.ChunkSeries]bool
 	// points has the number of the OTLP point that each series is for, or 0.
 	points [rows.ChunkSeries]int
 	arena  []byte
@@ -67,7 +69,7 @@ func (c *Collector) makeRoom() {
 
 func (p *chunk) push(labels []byte, raw bool) {
 	p.labels[p.count], p.raw[p.count], p.rows[p.count] = labels, raw, 0
-	p.newest[p.count], p.points[p.count] = math.MinInt64, 0
+	p.newest[p.count], p.points[p.count], p.backfill[p.count] = math.MinInt64, 0, false
 	p.count++
 }
 
@@ -110,10 +112,19 @@ func (c *Collector) settle() {
 			continue
 		}
 		if reason, why := c.check(fields.View(encoded), series[i] == nil, p.newest[i]); why != nil {
-			c.rejects.add(reason, p.rows[i], func() string { return describeSeries(fields.View(encoded)) + ": " + why() })
+			refused := p.rows[i]
+			if reason == TooManySeries {
+				refused = c.recentRows(i)
+			}
+			c.rejects.add(reason, refused, func() string { return describeSeries(fields.View(encoded)) + ": " + why() })
 			c.rejects.addPoint(p.points[i])
-			labels[i], series[i] = nil, nil
-		} else if series[i] == nil {
+			if refused < p.rows[i] {
+				p.backfill[i] = true
+			} else {
+				labels[i], series[i] = nil, nil
+			}
+		}
+		if labels[i] != nil && series[i] == nil {
 			c.charge(seriesMemoryBytes + len(encoded))
 		}
 	}
@@ -129,13 +140,27 @@ func (c *Collector) settle() {
 	p.count, p.arena = 0, p.arena[:0]
 }
 
+// recentRows counts the rows that would make a pending series active.
+func (c *Collector) recentRows(series int) (count int) {
+	from := len(c.batch.Series)
+	for _, n := range c.pending.rows[:series] {
+		from += n
+	}
+	for _, t := range c.batch.Times[from:][:c.pending.rows[series]] {
+		if t >= c.rules.activeSince() {
+			count++
+		}
+	}
+	return count
+}
+
 // assignRows gives each pending sample its series, and drops it if that is nil.
 func (c *Collector) assignRows(series []*rows.Series) {
 	b := &c.batch
 	from := len(b.Series)
 	for i, s := range series {
 		for end := from + c.pending.rows[i]; from < end; from++ {
-			if s == nil {
+			if s == nil || (c.pending.backfill[i] && b.Times[from] >= c.rules.activeSince()) {
 				continue
 			}
 			if to := len(b.Series); to != from {

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
@@ -121,5 +122,14 @@ func TestAMisspeltTenantIsRefused(t *testing.T) {
 		}
 		s.c.Kill()
 		s.ErrorContains(try(s.a, admin.DeleteRequest{Name: misspelt}), "no node that answered")
+	})
+}
+
+func TestADeletionWithoutGraceReturnsOnceItsRowsArePurged(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.NoError(s.DeleteTenant(deleteNow))
+		outline, err := s.c.Backups().Outline(context.Background(), &backup.Inquiry{Confirm: true})
+		s.NoError(err)
+		s.Len(outline.Purges, 1)
 	})
 }

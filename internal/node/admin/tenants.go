@@ -193,7 +193,24 @@ func (a *Admin) changeTenants(ctx context.Context, change control.TenantChange) 
 		return reply, nil
 	}
 	a.cfg.Log.Warn("changed the rules of tenants", "result", reply.Message, "reason", change.Reason)
-	return reply, a.awaitSpread(ctx, changed)
+	if err = a.awaitSpread(ctx, changed); err == nil && change.Action == control.DeleteTenantNow {
+		err = a.awaitPurge(ctx, changed)
+	}
+	return reply, err
+}
+
+// awaitPurge waits until control has purged up to a deletion's floor, and every query hears of that. A backup then copies none of the rows.
+func (a *Admin) awaitPurge(ctx context.Context, changed *control.TenantsChanged) error {
+	rt, rule := a.cfg.Runtime, changed.Rules[0]
+	look := control.TenantChange{Action: control.DeleteTenant, Names: []string{rule.Name}, DryRun: true}
+	for began := rt.Uptime(); sched.Sleep(ctx, rt, spreadPoll); {
+		if now, err := a.tellChange(ctx, look); err == nil && now.Rules[0].Purged >= rule.Floor {
+			return a.awaitSpread(ctx, now)
+		} else if rt.Uptime()-began > spreadTimeout {
+			return errors.New("the tenant is deleted for good, but control has yet to purge its rows; see `stemma status`, and repeat the command")
+		}
+	}
+	return ctx.Err()
 }
 
 // tellChange rehearses a change, and then makes it on that basis.

@@ -248,3 +248,14 @@ func TestABackupOutlastsAnExpiryThatClearsItsUploads(t *testing.T) {
 	x.Bucket = clearing{x.Bucket, new(int)}
 	x.Equal(Whole, x.backUp(1, 1).State)
 }
+
+func TestABackupByAFastClockDoesNotStopExpiry(t *testing.T) {
+	x := newTester(t)
+	var ids []ID
+	for _, skew := range []time.Duration{365 * day, -40 * day, -2 * day, 0} {
+		x.Runtime = skewed{sched.Real, skew}
+		ids = append(ids, x.backUp(1, 1).ID)
+	}
+	x.begin()
+	x.Equal(ids[:2], x.expire(Policy{Within: 30 * day}))
+}

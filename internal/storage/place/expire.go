@@ -104,16 +104,20 @@ func (policy Policy) firstKept(all []Summary, now time.Time) (first int, withhel
 		}
 		return 0
 	}
+	// This machine's clock may be fast. The newest backup's time is the cluster's, and has passed.
+	newest := all[len(all)-1].Began
+	for _, s := range all {
+		if s.Cluster != "" { // it has a manifest
+			newest = s.Began
+		}
+	}
+	dates := datesOf(all, slices.MaxFunc([]time.Time{now, newest}, time.Time.Compare).Add(clockSlack), newest)
 	byAge := func(at time.Time) int {
-		// A release that went by the command's own clock may have dated a backup before the one that it follows.
-		young := func(s Summary) bool { return at.Sub(s.Began) < policy.Within || at.Sub(s.ID.time()) < policy.Within }
-		if i := slices.IndexFunc(all, young); i >= 0 && policy.Within > 0 {
+		if i := slices.IndexFunc(dates, func(date time.Time) bool { return at.Sub(date) < policy.Within }); i >= 0 && policy.Within > 0 {
 			return i
 		}
 		return len(all)
 	}
-	// This machine's clock may be fast. The newest backup's time is the cluster's, and has passed.
-	newest := all[len(all)-1].Began
 	whole, young := byCount(Whole), min(byAge(now), byAge(newest))
 	first = min(whole, young)
 	if more := min(byCount(Whole, Damaged), young) - first; more > 0 {
@@ -126,6 +130,19 @@ func (policy Policy) firstKept(all []Summary, now time.Time) (first int, withhel
 		withheld = append(withheld, fmt.Sprintf("the newest backup is of %s, and this machine's clock says %s: one is wrong", clock(newest), clock(now)))
 	}
 	return first, withheld
+}
+
+// datesOf returns the latest time at which each backup may have begun. Earlier releases went by the command's own clock. If that
+// was slow, the id is nearer the truth. If it was fast, the date and all later ids lie past latest, and the next backup's date stands in.
+func datesOf(all []Summary, latest, next time.Time) []time.Time {
+	dates := make([]time.Time, len(all))
+	for i, s := range slices.Backward(all) {
+		if claims := slices.DeleteFunc([]time.Time{s.Began, s.ID.time()}, latest.Before); len(claims) > 0 {
+			next = slices.MaxFunc(claims, time.Time.Compare)
+		}
+		dates[i] = next
+	}
+	return dates
 }
 
 // unused returns the names of all that was written before the floor, and is not among the files in use.

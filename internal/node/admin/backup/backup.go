@@ -8,6 +8,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
@@ -81,6 +82,15 @@ type Slices struct {
 
 // Progress is told the bytes that have been copied so far, perhaps by several tasks at once.
 type Progress func(bytes int64)
+
+// firstOutline refuses a node of a release that neither tells the time nor confirms anything.
+func firstOutline(ctx context.Context, of Cluster) (*Outline, error) {
+	outline, err := of.Outline(ctx, &Inquiry{Confirm: true})
+	if err == nil && outline.Now == 0 && !outline.InDoubt {
+		return nil, errors.New("the node runs an earlier release; use that release's command until the cluster is upgraded")
+	}
+	return outline, err
+}
 
 // insist takes a step until it succeeds, or has failed for patience.
 func insist[Req, Reply any](

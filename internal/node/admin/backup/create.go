@@ -46,7 +46,7 @@ type shard struct {
 
 // Create backs a cluster up. If the cluster cannot supply every saved row, the backup is partial and names its gaps.
 func Create(ctx context.Context, from Cluster, to place.Place, progress Progress) (place.Summary, error) {
-	outline, err := from.Outline(ctx, &Inquiry{Confirm: true})
+	outline, err := firstOutline(ctx, from)
 	if err != nil {
 		return place.Summary{}, err
 	}

@@ -80,7 +80,7 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	}
 	summary.Damage = nil
 	r.report = Restored{Backup: summary, Days: []extent.Day{}, Expired: []extent.Day{}}
-	if r.target, err = to.Outline(ctx, &Inquiry{Confirm: true}); err != nil {
+	if r.target, err = firstOutline(ctx, to); err != nil {
 		return Restored{}, err
 	}
 	if err := r.findCuts(ctx); err != nil {

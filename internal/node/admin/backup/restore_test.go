@@ -170,3 +170,19 @@ func TestABackupLeavesOutRowsThatTheNodesHaveYetToErase(t *testing.T) {
 		s.Equal(map[string][]extent.Day{"acme": threeDays[2:], "other": threeDays}, target.rows)
 	})
 }
+
+// released is a cluster of a release whose outline has no time.
+type released struct{ *cluster }
+
+func (c released) Outline(context.Context, *backup.Inquiry) (*backup.Outline, error) {
+	return &backup.Outline{Cluster: c.outline.Cluster, Horizon: firstDay, Shards: c.outline.Shards}, nil
+}
+
+func TestANodeOfAnEarlierReleaseIsRefused(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.newCluster(threeDays...)
+		_, err := backup.Create(context.Background(), released{source}, s.place, func(int64) {})
+		s.ErrorContains(err, "an earlier release")
+		s.Empty(s.disk.Files(placeDir))
+	})
+}

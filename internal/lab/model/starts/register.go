@@ -59,8 +59,8 @@ var mishaps = func() []mishap {
 func (m model) allows(s *state, n int8, h mishap) bool {
 	others := nodes &^ search.Of(n)
 	switch {
-	case h.disk != intact && s.unnoticed&others != 0, h.disk == rolledBack && s.damaged&others != 0:
-		return false // a rollback that no witness can tell, while another member has also lost data
+	case h.disk == rolledBack && s.unnoticed&others != 0:
+		return false // two rollbacks that no witness can tell
 	case h.ending == replacement:
 		return m.twins && !s.processes[n+nodeCount].running && s.twinCount() < maxTwins
 	default:
@@ -98,8 +98,7 @@ func (s *state) befall(n int8, h mishap) {
 	}
 	if h.disk != intact {
 		old.knows = false
-		s.damaged.Put(n, true)
-		s.unnoticed.Put(n, h.disk == rolledBack && !s.records[s.epoch].forgetful.Has(n))
+		s.unnoticed.Put(n, h.disk == rolledBack && !s.records[s.epoch].lost().Has(n))
 	}
 }
 
@@ -114,10 +113,14 @@ func (m model) register(s *state, n int8, h mishap) {
 	spared := proven || (evidence.age != absent && !m.keeps(markUnproven))
 	stop := s.stops[n]
 	noticed := h.disk == wiped || (stop.age == latest && stop.knows != s.processes[n].knows)
-	switch {
+	switch r := s.records[s.epoch]; {
 	case noticed && !spared:
 		m.mark(s, n, h.ending == replacement)
-	case !proven && s.records[s.epoch].excused.Has(n):
+	case !proven && r.forgetful.Has(n) && r.displaced&^search.Of(n) != 0 && m.keeps(markAgain):
+		renewed := s.publish()
+		renewed.excused.Put(n, false)
+		renewed.doubted = r.doubted || s.saved
+	case !proven && r.excused.Has(n):
 		s.publish().excused.Put(n, false)
 	}
 
@@ -159,6 +162,7 @@ func (m model) mark(s *state, n int8, displaced bool) {
 	}
 	s.unnoticed.Put(n, false)
 	r.forgetful.Put(n, true)
+	r.unchecked.Put(n, false)
 	r.excused.Put(n, false)
 	r.displaced.Put(n, displaced || r.displaced.Has(n))
 	if r.forgetful.Size() >= 2 && m.keeps(twoMarksDoubt) {
@@ -180,8 +184,18 @@ func (m model) proposalSteps(s state, n int8, to visit) {
 		next := s
 		cleared := next.publish()
 		cleared.forgetful.Put(n, false)
+		cleared.unchecked.Put(n, false)
 		cleared.displaced.Put(n, false)
 		to(step{Format: "control clears the mark of %d", A: n}, next)
+	}
+	if !me.proven && !r.forgetful.Has(n) && r.lost() != 0 && m.keeps(emptyPeer) {
+		next := s
+		marked := next.publish()
+		marked.forgetful.Put(n, true)
+		marked.unchecked.Put(n, true)
+		marked.excused.Put(n, false)
+		marked.doubted = r.doubted || s.saved
+		to(step{Format: "control marks %d, whose disk only a peer that lost data could have borne out", A: n}, next)
 	}
 	if !me.proven && !r.excused.Has(n) && r.forgotten != 0 && r.awaited(n, me.heard) == r.forgotten {
 		next := s

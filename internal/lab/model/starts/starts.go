@@ -1,5 +1,5 @@
 // Package starts models what control makes of a node's start: seals, new disks, old
-// machines that run on, and doubts. These are rules 7 to 9 and 13 of docs/guarantees.md.
+// machines that run on, and doubts. These are rules 7 to 9, 13 and 14 of docs/guarantees.md.
 //
 // A read that starts after the write was saved must learn of it, unless the record
 // at which the read is answered has a doubt that covers the write.
@@ -25,6 +25,8 @@ const (
 	twoMarksDoubt   search.Clause = "9: two marks are a doubt"
 	forgetDoubt     search.Clause = "9: doing without a forgotten peer is a doubt"
 	halt            search.Clause = "13: two displaced members halt the shard"
+	emptyPeer       search.Clause = "14: a peer that has lost data bears out no disk"
+	markAgain       search.Clause = "14: beside a displaced peer, each unsealed start of a marked member is a doubt"
 )
 
 // A scenario bounds one search.
@@ -59,7 +61,8 @@ func Checks() (checks []search.Check) {
 	needs(sealed, markUnproven)
 	needs(mixed, markUntilProven, twoMarksDoubt)
 	needs(forgotten, forgetDoubt)
-	needs(mixed, halt)
+	needs(mixed, halt, emptyPeer)
+	needs(replaced, markAgain)
 	return checks
 }
 

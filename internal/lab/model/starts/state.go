@@ -24,7 +24,7 @@ func nodeOf(process int8) int8 { return process % nodeCount }
 
 // record is the shard's at one epoch.
 type record struct {
-	forgetful, displaced, excused, forgotten set
+	forgetful, unchecked, displaced, excused, forgotten set
 	// doubted says that a doubt covers the write. One that ends before the write was saved does not.
 	doubted, halted bool
 }
@@ -69,9 +69,8 @@ type state struct {
 	starts         int8
 	saved          bool
 	read           read
-	// damaged is the nodes that lost data and are not proven again, and unnoticed those of
-	// them of which no witness can tell. The protocol sees neither.
-	damaged, unnoticed set
+	// unnoticed is the nodes that lost data of which no witness can tell, and are not proven again. The protocol does not see it.
+	unnoticed set
 }
 
 func (m model) Start() (s state) {
@@ -109,7 +108,6 @@ func (s *state) mirror(p int8) {
 
 func (s *state) prove(p int8) {
 	s.processes[p].proven, s.processes[p].heard = true, 0
-	s.damaged.Put(p, false)
 	s.unnoticed.Put(p, false)
 }
 

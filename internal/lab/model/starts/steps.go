@@ -15,7 +15,7 @@ func (m model) Steps(s state, onward visit) {
 	for p := range int8(processCount) {
 		if s.processes[p].running {
 			s.epochSteps(p, to)
-			s.catchUpSteps(p, to)
+			m.catchUpSteps(&s, p, to)
 			s.readSteps(p, to)
 		}
 	}
@@ -45,8 +45,14 @@ func (r record) awaited(n int8, heard set) set {
 	return nodes &^ search.Of(n) &^ heard
 }
 
+// lost returns the members that are marked for having lost data.
+func (r record) lost() set { return r.forgetful &^ r.unchecked }
+
+// hides reports whether n has lost what would show other's disk to be old, and other has no mark.
+func (r record) hides(n, other int8) bool { return r.lost().Has(n) && !r.forgetful.Has(other) }
+
 // catchUpSteps lets an unproven process merge from any machine of a peer, at one epoch.
-func (s *state) catchUpSteps(p int8, to visit) {
+func (m model) catchUpSteps(s *state, p int8, to visit) {
 	me := s.processes[p]
 	if me.proven {
 		return
@@ -55,6 +61,9 @@ func (s *state) catchUpSteps(p int8, to visit) {
 	for q := range int8(processCount) {
 		peer := s.processes[q]
 		if !peer.running || peer.epoch != me.epoch || !r.awaited(nodeOf(p), me.heard).Has(nodeOf(q)) {
+			continue
+		}
+		if m.keeps(emptyPeer) && !peer.proven && (r.hides(nodeOf(p), nodeOf(q)) || r.hides(nodeOf(q), nodeOf(p))) {
 			continue
 		}
 		next := *s

@@ -64,6 +64,14 @@ func newStorm(c *Cluster, badClock []string) *storm {
 	case 3, 4:
 		s.victims = []*Host{s.anyTarget(), s.anyTarget(), s.anyTarget()}
 		s.choose(noticed, 1+c.rand.IntN(3))
+		if c.World.Chance(0.3) {
+			s.faults = append(s.faults, (*storm).rollBack)
+		}
+	}
+	if victims := setOf(s.victims).len(); victims < 2 && c.World.Chance(0.12) {
+		s.faults = append(s.faults, (*storm).controlPutBack)
+	} else if victims == 1 && c.World.Chance(0.15) {
+		s.faults = append(s.faults, (*storm).bothPutBack)
 	}
 	// Control cannot be rebuilt once every member of a shard has lost its records too.
 	if setOf(s.victims).len() < quorum.Replicas && c.World.Chance(0.12) {

@@ -35,7 +35,7 @@ var noticed = []fault{
 	(*storm).hiddenHarm, (*storm).unreadableStart,
 }
 
-// unnoticed are those that can pass for a clean past. The fault model allows them only while no other host loses anything.
+// unnoticed are those that can pass for a clean past. The fault model allows them on only one member of a shard.
 var unnoticed = []fault{(*storm).rollBack, (*storm).rotData}
 
 // hold picks one of the hosts that no other fault is stopping or starting, and
@@ -340,7 +340,7 @@ func (s *storm) forget() {
 }
 
 func (s *storm) rollBack() {
-	h := pick(s.rand, s.victims...)
+	h := s.victims[0]
 	disk, image := h.Disk, h.Disk.Durable()
 	s.linger()
 	s.hold([]*Host{h}, func(h *Host) {

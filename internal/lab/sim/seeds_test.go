@@ -75,6 +75,7 @@ func TestSeeds(t *testing.T) {
 		queries += run.Queries.Fraction() / float64(*seedCount)
 	}
 	t.Log(total)
+	t.Logf("the mean seed served %.1f%% of writes and %.1f%% of queries", 100*writes, 100*queries)
 	// Refusing everything would keep every other promise.
 	if *seedCount >= steadySeeds {
 		require.Greater(t, writes, 0.8)

@@ -1,0 +1,36 @@
+package sim
+
+import "github.com/corvane-telemetry/stemma/internal/control"
+
+// These faults put control's disks back to an earlier copy.
+
+func (s *storm) putBack(backup []control.Entry) {
+	s.Control.Restore(backup)
+	// So recent a copy may have all that a running node has seen, and that node then passes for one that has started since.
+	s.harm.unchecked |= setOf(s.Hosts)
+}
+
+func (s *storm) controlPutBack() {
+	backup := s.Control.Backup()
+	s.linger()
+	s.putBack(backup)
+}
+
+// bothPutBack takes a host's disk back to the same moment, with or without its seal.
+func (s *storm) bothPutBack() {
+	h := s.victims[0]
+	if !h.Serving() || h.busy {
+		return // a copy from a clean stop is outside the fault model
+	}
+	disk, image, backup := h.Disk, h.Disk.Durable(), s.Control.Backup()
+	s.linger()
+	s.hold([]*Host{h}, func(h *Host) {
+		if h.Disk != disk {
+			return
+		}
+		if h.RollBack(image); s.World.Chance(0.5) {
+			h.Memory.Wipe()
+		}
+		s.putBack(backup)
+	})
+}

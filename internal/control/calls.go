@@ -301,7 +301,8 @@ func (t *term) leave(ctx context.Context, f *Farewell) (*Empty, error) {
 			return err
 		}
 		p := t.presence(f.Node)
-		p.heard, p.waiting, p.liveUntil, p.beat = t.Runtime.Uptime(), false, 0, nil
+		p.hear(t.Runtime.Uptime())
+		p.waiting, p.liveUntil, p.beat = false, 0, nil
 		return nil
 	})
 	return &Empty{}, err

@@ -90,7 +90,7 @@ func (b *inbox) file(ts testimonies, t *Testimony, now time.Duration) bool {
 		b.byCluster[t.Cluster] = testimonies{}
 	}
 	b.byCluster[t.Cluster][t.Node] = t
-	if t.Cluster != 0 && (b.leading == 0 || len(b.byCluster[t.Cluster]) > len(b.byCluster[b.leading])) {
+	if t.Cluster != 0 && (b.leading == 0 || len(b.byCluster[t.Cluster]) > len(b.byCluster[b.leading]) || b.leaderIsGone(t, now)) {
 		b.leading = t.Cluster
 		clear(ts)
 		maps.Copy(ts, b.byCluster[0])
@@ -101,6 +101,22 @@ func (b *inbox) file(ts testimonies, t *Testimony, now time.Duration) bool {
 	}
 	ts[t.Node], b.heard[t.Node] = t, now
 	return true
+}
+
+// leaderIsGone reports whether t is of another cluster than the leading one, and that has a single disk which no longer calls.
+func (b *inbox) leaderIsGone(t *Testimony, now time.Duration) bool {
+	leaders := b.byCluster[b.leading].witnesses()
+	return t.Cluster != b.leading && len(leaders) == 1 && leaders[0].Start == 0 && now-b.heard[leaders[0].Node] >= testimonyLifetime
+}
+
+// restsOnAMovedDisk reports whether all that is known of the cluster comes from one disk that was brought from elsewhere.
+// That may be another cluster's, and the empty nodes would take its identity. An operator bears it out by forgetting them.
+func (ts testimonies) restsOnAMovedDisk(v verdict) bool {
+	labelled := slices.DeleteFunc(ts.witnesses(), func(t *Testimony) bool { return t.Cluster == 0 && !t.Formed })
+	if len(labelled) != 1 || !labelled[0].Moved || v.own {
+		return false
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(v.nodes)), func(n quorum.Node) bool { return n.ID != labelled[0].Node && !n.Forgotten })
 }
 
 // weight ranks a running member above a disk that waits to register, and that above an empty one.

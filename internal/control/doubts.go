@@ -40,13 +40,20 @@ func (n *nodeEntry) lapseOf(reg *Registration) lapse {
 	return lapse{}
 }
 
-// lapseIn is lapseOf for one shard. A member stores a record before it takes the seat, so
-// one that remembers none has since left the shard and given up its rows, or has an old disk.
+// unsealed is the lapse of a member whose disk nobody is left to bear out (rule 14).
+var unsealed = lapse{cause: "restarted without a seal, so that its disk may be an old copy,", unchecked: true}
+
+// lapseIn is lapseOf for one shard.
 func (n *nodeEntry) lapseIn(r *quorum.Record, reg *Registration) lapse {
 	l, me := n.lapseOf(reg), r.Member(reg.Node.ID)
 	remembered := slices.ContainsFunc(reg.Shards, func(ref quorum.Ref) bool { return ref.Keys.Overlaps(r.Keys) })
-	if l.cause == "" && me != nil && !me.Forgetful && reg.Formed && !remembered {
+	switch {
+	case l.cause != "" || me == nil:
+	case !me.Forgetful && reg.Formed && !remembered:
+		// A member stores a record before it takes the seat. So it has since left and given up its rows, or has an old disk.
 		return lapse{cause: "started on a disk that does not remember the shard"}
+	case me.Forgetful && slices.ContainsFunc(r.Members[:], func(m quorum.Member) bool { return m.Displaced && m.Node != me.Node }):
+		return unsealed // it may have saved writes with that member's old machine since their doubt was recorded
 	}
 	return l
 }

@@ -47,11 +47,21 @@ func (n *nodeEntry) challenges(reg *Registration) bool {
 	return n != nil && !n.Node.Forgotten && reg.NewDisk != n.Disk && !slices.Contains(n.Nonces, reg.Nonce)
 }
 
+// mayBeClone reports whether a start has the disk id and the address of one that control still hears.
+func (t *term) mayBeClone(entry *nodeEntry, reg *Registration) bool {
+	if entry == nil || entry.Node.Addr != reg.Node.Addr || slices.Contains(entry.Nonces, reg.Nonce) {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.presence(reg.Node.ID).live(t.Runtime.Uptime())
+}
+
 // seekHolder fails if the node's current disk is in use by a process that control or a peer can reach.
 // It returns at the first answer, so a replacement at the same address, which answers itself, does not wait.
 func (t *term) seekHolder(ctx context.Context, s *state, reg *Registration) error {
 	entry := s.nodes[reg.Node.ID]
-	if !entry.challenges(reg) {
+	if !entry.challenges(reg) && !t.mayBeClone(entry, reg) {
 		return nil
 	}
 	ctx, cancel := t.Runtime.WithTimeout(ctx, searchTimeout)
@@ -70,7 +80,12 @@ func (t *term) seekHolder(ctx context.Context, s *state, reg *Registration) erro
 		}
 		return err
 	})
-	if o := first.Load(); o != nil && o.Disk != reg.NewDisk && (o.Active || o.Disk == entry.Disk) {
+	switch o := first.Load(); {
+	case o == nil:
+	case o.Disk == reg.NewDisk && o.Active && !entry.challenges(reg): // a start that registers is not active
+		return fmt.Errorf("%w: node %s is running at %s, on the disk of which this one is a copy; stop that one first",
+			ErrRefused, reg.Node.ID, entry.Node.Addr)
+	case o.Disk != reg.NewDisk && (o.Active || o.Disk == entry.Disk):
 		return fmt.Errorf("%w: node %s is running at %s, on another disk; give this node an id of its own, or stop that one first",
 			ErrRefused, reg.Node.ID, entry.Node.Addr)
 	}
@@ -108,7 +123,7 @@ func (t *term) checkQuiet(d *draft, sought *state, reg *Registration) error {
 		return nil // an address has one user at a time
 	case p.live(now):
 		return fmt.Errorf("%w: control hears %s at %s", errMayBeHeld, id, entry.Node.Addr)
-	case challenges && reg.Disk != 0 && entry.Disk != 0 && now-p.heard < t.Policy.StandInAfter:
+	case challenges && reg.Disk != 0 && entry.Disk != 0 && now-p.called < t.Policy.StandInAfter:
 		// Or a displaced disk that keeps trying would get in whenever its successor restarts.
 		return fmt.Errorf("%w: this disk was replaced by the one at %s, which has been quiet for less than %v",
 			errMayBeHeld, entry.Node.Addr, t.Policy.StandInAfter)

@@ -1,12 +1,14 @@
 package control_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
 func TestTwoEmptyDisksHaltAShardOnlyOnOtherMachines(t *testing.T) {
@@ -107,5 +109,32 @@ func TestTwoProvenMembersConfirmARecord(t *testing.T) {
 		for _, r := range w.records() {
 			require.Nil(t, r.Member("n0"), "it has a stand-in")
 		}
+	})
+}
+
+func TestACloneWithTheSameAddressIsRefusedWhileTheNodeRuns(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		n, occupant := w.nodes[0], control.Occupant{Disk: w.nodes[0].disk, Active: true}
+		endpoint := rpc.NewEndpoint(w.p, w.net.Transport(w.p, "n0"), "cluster", n.id)
+		control.Hello.Handle(endpoint, func(context.Context, *control.Empty) (*control.Occupant, error) { return &occupant, nil })
+		w.net.Listen(w.p, "n0", endpoint)
+		_, err := try(w, control.Register, n.registration())
+		require.ErrorIs(t, err, control.ErrRefused)
+
+		occupant.Active = false // the start itself answers
+		n.start()
+	})
+}
+
+func TestAMarkedMemberThatRestartsBesideADisplacedOneRenewsTheDoubt(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		loseEverything(w.nodes[0])
+		w.nodes[1].home = 7
+		loseEverything(w.nodes[1])
+		w.run(w.nodes[1:]...)
+		w.sleep(time.Hour)
+		w.nodes[0].mirror = nil
+		w.nodes[0].start()
+		require.Greater(t, w.first().Doubts[0].Until, w.p.Now().UnixMilli())
 	})
 }

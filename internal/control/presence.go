@@ -23,6 +23,8 @@ const (
 type presence struct {
 	// heard is when the node last called, or when its timer was restarted.
 	heard time.Duration
+	// called is the same, but only control's own absence restarts it, and not that of other nodes.
+	called time.Duration
 	// The node is live while it has a beat waiting, and until liveUntil.
 	waiting   bool
 	liveUntil time.Duration
@@ -46,7 +48,7 @@ type presence struct {
 
 func (p *presence) live(now time.Duration) bool { return p.waiting || now < p.liveUntil }
 
-func (p *presence) hear(now time.Duration) { p.heard, p.liveUntil = now, now+beatGrace }
+func (p *presence) hear(now time.Duration) { p.heard, p.called, p.liveUntil = now, now, now+beatGrace }
 
 // report returns what the node last said of the shard with exactly these keys, or nil.
 func (p *presence) report(keys extent.Range) *ShardReport {

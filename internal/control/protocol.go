@@ -270,6 +270,8 @@ type Testimony struct {
 	Nodes []quorum.Node
 	// Home is that of the node's Registration.
 	Home uint64 `cbor:",omitempty"`
+	// Moved says that a node is waiting to register with another Home than its disk remembers.
+	Moved bool `cbor:",omitempty"`
 	// Sealed says that the seal of a node that is waiting to register shows its records to be the last that it stored.
 	Sealed bool `cbor:",omitempty"`
 	// Shelves are those that involve the node. Its disk keeps them apart from the rest, which changes more often.

@@ -17,6 +17,8 @@ type verdict struct {
 	nodes map[quorum.NodeID]quorum.Node
 	// held lists the nodes that keep their ids, although another start has registered with the empty control.
 	held []quorum.NodeID
+	// own says that control has records itself.
+	own bool
 }
 
 func (ts testimonies) witnesses() []*Testimony {
@@ -28,7 +30,7 @@ func (ts testimonies) witnesses() []*Testimony {
 }
 
 func (ts testimonies) weigh(s *state) verdict {
-	v := verdict{nodes: map[quorum.NodeID]quorum.Node{}}
+	v := verdict{nodes: map[quorum.NodeID]quorum.Node{}, own: len(s.table) > 0}
 	for id, entry := range s.nodes {
 		v.nodes[id] = entry.Node
 	}
@@ -76,10 +78,13 @@ func (ts testimonies) sound(v verdict, patient bool) bool {
 		// The cluster never formed, unless a witness has a calendar, which only forming begins.
 		return !patient && len(ts) > 0 && !slices.ContainsFunc(ts.witnesses(), func(t *Testimony) bool { return t.Calendar.Begun() })
 	}
-	if !v.table.Complete() || slices.ContainsFunc(v.table, (*quorum.Record).IsHint) {
+	everyone := len(ts.absent(v)) == 0
+	if ts.restsOnAMovedDisk(v) {
 		return false
 	}
-	everyone := len(ts.absent(v)) == 0
+	if !v.whole() {
+		return everyone && !patient && ts.explainGaps(v)
+	}
 	if everyone || patient {
 		return everyone && (!patient || !ts.awaitsHolder())
 	}
@@ -155,6 +160,7 @@ func (d *draft) newGeneration(random uint64) { d.Generation = quorum.NewGenerati
 // rebuild replaces the state with the verdict. The new generation voids every seal.
 func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
 	unchecked := ts.unchecked(&d.state)
+	v.table = ts.filled(v, random)
 	for _, t := range ts {
 		d.Epoch = max(d.Epoch, t.Seen)
 	}

@@ -41,11 +41,11 @@ func expiring(c calendar.Calendar, retention time.Duration) string {
 }
 
 // countConfirmedTime votes on the time, and credits a round's length if the machines
-// confirmed it at both ends. The caller holds t.mu.
+// confirmed it at both ends, and control was not paused meanwhile. The caller holds t.mu.
 func (t *term) countConfirmedTime(s *state, round time.Duration) {
 	before := t.clock.Status()
 	t.vote(s)
-	if before != calendar.Confirmed || t.clock.Status() != calendar.Confirmed {
+	if before != calendar.Confirmed || t.clock.Status() != calendar.Confirmed || round > outageGap {
 		round = 0
 	}
 	t.confirmedFor += round

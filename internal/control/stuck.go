@@ -17,14 +17,16 @@ func (ts testimonies) obstacle(v verdict) string {
 		return "no node has told it what it remembers; start the nodes"
 	}
 	absent := ts.absent(v)
-	whole := v.table.Complete() && !slices.ContainsFunc(v.table, (*quorum.Record).IsHint)
 	switch {
-	case whole:
+	case ts.restsOnAMovedDisk(v):
+		return "only one disk remembers a cluster, and it was last used on another machine or at another path, so it may be another cluster's; " +
+			"start the right disks, or if it is this cluster's, stop all the other nodes and `stemma forget` them"
+	case v.whole():
 		return awaiting(ts.needed(v, absent), absent)
 	case len(absent) > 0:
 		return fmt.Sprintf("none of the nodes heard so far remembers some of the shards; start %s on the disks that they had", nameNodes(absent))
 	}
-	return "no node remembers some of the shards, so it cannot finish until one of their members is started on the disk that it had"
+	return "no node remembers some of the shards; start their members, with empty disks under the same ids if all three have lost theirs"
 }
 
 // needed returns the absent nodes whose testimony could attest a record that lacks witnesses.

@@ -207,7 +207,7 @@ func (t *term) commit(ctx context.Context, d *draft) error {
 func (t *term) presence(id quorum.NodeID) *presence {
 	p := t.nodes[id]
 	if p == nil {
-		p = &presence{heard: t.Runtime.Uptime()}
+		p = &presence{heard: t.Runtime.Uptime(), called: t.Runtime.Uptime()}
 		t.nodes[id] = p
 	}
 	return p

@@ -80,6 +80,19 @@ func TestExpiredDaysAreHiddenForADayAndThenPurged(t *testing.T) {
 	})
 }
 
+func TestAPauseOfControlBringsNoPurgeNearer(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		w.run(w.nodes...)
+		w.restartWith(30*day, true)
+		w.controls["c0"].Pause()
+		w.sleep(5 * time.Minute)
+		w.controls["c0"].Resume()
+		w.sleep(20 * time.Second)
+		hidden := w.time().Calendar.Hidden
+		require.InDelta(t, day, hidden[len(hidden)-1].Left, float64(time.Minute))
+	})
+}
+
 func TestNothingIsPurgedWithoutMostMachines(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		oldest := w.horizon()

@@ -236,9 +236,11 @@ func (u *upkeep) excuseOutage(s *state, now time.Duration) {
 			}
 		}
 	}
-	if now-u.lastRound > outageGap || live*2 < all {
+	if paused := now-u.lastRound > outageGap; paused || live*2 < all {
 		for _, p := range u.nodes {
-			p.heard = now
+			if p.heard = now; paused {
+				p.called = now
+			}
 		}
 	}
 	u.lastRound = now

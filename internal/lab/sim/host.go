@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -129,7 +131,7 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 	cfg := node.Config{
 		Cluster: clusterID, Self: quorum.Node{ID: h.ID, Zone: fmt.Sprint("zone", h.number%quorum.Replicas), Addr: h.Addr},
 		Controls: c.Control.addrs(), Runtime: p, Transport: c.Net.Transport(p, h.Addr), Dir: h.Disk.Dir(p, DataDir),
-		Log: c.logger(h.Addr), Tuning: h.Tuning,
+		Home: xxh3.HashString(h.Addr), Log: c.logger(h.Addr), Tuning: h.Tuning,
 		OnCommit: func(w rows.Write) {
 			if err := c.ledger.observe(w); err != nil {
 				c.fail(fmt.Errorf("%s: %w", h, err))

@@ -25,6 +25,11 @@ func (s *story) tryDismiss(req admin.DismissRequest) (result admin.Dismissed, er
 // dismiss waits for the doubts of rule 14, and has an operator say that no disk was put back.
 func (s *story) dismiss() {
 	s.heal()
+	s.dismissNow()
+}
+
+// dismissNow is dismiss without healing the network.
+func (s *story) dismissNow() {
 	s.awaitAllProven()
 	s.Sleep(5 * time.Second) // for the other shards
 	result, err := s.tryDismiss(admin.DismissRequest{All: true})
@@ -149,6 +154,19 @@ func TestRule15AnOldControlIsFoundOutAfterItsEpochHasCaughtUp(t *testing.T) {
 		s.spendEpochs(s.a, newest)
 		s.startInTurn(s.b)
 		s.refused(s.a)
+	}, nodes(4))
+}
+
+func TestAnOldControlAloneNeedsNoOperator(t *testing.T) {
+	play(t, func(s *story) {
+		backup := s.Control.Backup()
+		s.moveOut(s.a)
+		s.save(s.b)
+		s.Sleep(time.Minute)
+		s.Control.Restore(backup)
+		s.awaitRebuilt(s.b)
+		s.Empty(s.Holes(s.b).Doubts)
+		s.unaided()
 	}, nodes(4))
 }
 

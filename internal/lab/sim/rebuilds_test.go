@@ -53,3 +53,57 @@ func (s *story) loseARebuildThatOnlyBHeardOf() {
 		lift()
 	}
 }
+
+func TestARebuildEndsWithoutAnyMemberOfAShard(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		survivor := s.outsiders()[0]
+		for _, h := range []*sim.Host{s.a, s.b, s.c} {
+			h.Wipe()
+			h.PowerCut()
+		}
+		s.loseControl()
+		s.startInTurn(s.a, s.b, s.c)
+		s.awaitRebuilt(survivor)
+		r := s.Table().At(s.Series[0].Key)
+		s.True(r.Halted())
+		s.False(r.Doubts[0].Remembered)
+		s.refused(survivor)
+	}, nodes(6))
+}
+
+func TestASpareNodeThatMissedARebuildRaisesNoDoubt(t *testing.T) {
+	for name, witnessesKnowIt := range map[string]bool{"running witnesses name it": true, "no witness does": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				spare := s.outsiders()[0]
+				members := []*sim.Host{s.a, s.b, s.c}
+				s.NoError(s.Drain(spare.ID, false))
+				s.Await("it has no seat", func() bool { return len(spare.Node.View.Mine())+len(spare.Node.View.MyShelves()) == 0 })
+				s.save(s.a)
+				spare.Isolate()
+				process := spare.Process
+				if !witnessesKnowIt {
+					for _, h := range members {
+						h.Kill()
+					}
+				}
+				s.loseControl()
+				s.startInTurn(members...)
+				s.awaitRebuilt(s.a)
+				if !witnessesKnowIt {
+					s.dismissNow()
+				}
+				s.Sleep(10 * time.Second)
+				for _, h := range members {
+					h.Stop()
+					s.awaitProven(h)
+				}
+				s.heal()
+				s.Sleep(15 * time.Second)
+				s.unaided()
+				s.Equal(witnessesKnowIt, spare.Process == process, "it starts again only if control cannot place it")
+			}, nodes(4))
+		})
+	}
+}

@@ -209,6 +209,41 @@ func TestADisplacedDiskWaitsUntilItsSuccessorIsGone(t *testing.T) {
 	})
 }
 
+func TestOriginalDisksComeBackAlthoughMostNodesAreDown(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		originals := map[*sim.Host]*sim.Host{}
+		for _, h := range []*sim.Host{s.a, s.b} {
+			h.Stop()
+			originals[h] = h.Replace()
+			h.AwaitServing()
+		}
+		for _, h := range []*sim.Host{s.a, s.b} {
+			h.Stop()
+			h.Addr, h.Disk, h.Memory = originals[h].Addr, originals[h].Disk, originals[h].Memory
+		}
+		s.a.Start()
+		s.b.Start()
+		s.Sleep(30 * time.Second)
+		s.True(s.a.Serving() && s.b.Serving())
+	})
+}
+
+func TestALoneDiskFromElsewhereDoesNotNameTheCluster(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		identity := s.a.Node.Endpoint.Cluster()
+		s.b.Wipe()
+		s.c.Wipe()
+		s.cutPower()
+		s.loseControl()
+		s.startInTurn(s.b, s.c)
+		s.NoError(s.foreigner(s.a).Intrude(30 * time.Second))
+		s.awaitAllProven()
+		s.Equal(identity, s.b.Node.Endpoint.Cluster())
+	})
+}
+
 // The ledger fails a run in which two writes have one id.
 func TestAForgottenIDIsUsedAgainOnAnEmptyDisk(t *testing.T) {
 	for name, size := range map[string]int{"in its seats": 3, "after others have taken them": 5} {

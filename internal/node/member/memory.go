@@ -53,6 +53,7 @@ func (s *Session) testimony() *control.Testimony {
 		t := s.remembered
 		t.Node, t.Start, t.Cluster = s.Self.ID, 0, s.View.endpoint.Cluster()
 		t.Commits = 0 // the count on a disk is as old as the disk
+		t.Moved = t.Formed && t.Home != s.Home
 		seal := s.Store.Boot().Mirror
 		t.Sealed = seal != nil && seal.Rules <= t.TenantsVersion && slices.Equal(seal.Shards, t.Shards())
 		return &t

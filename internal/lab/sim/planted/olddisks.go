@@ -32,4 +32,16 @@ var oldDiskBugs = []bug{
 	{"rule 15: an unsealed disk ends a rebuild", "TestRule15AnOldDiskDoesNotEndARebuild", []edit{
 		{"control/rebuild.go", "return !t.current() })", "return false })"},
 	}},
+	{"an unknown start from before a rebuild begins another", "TestASpareNodeThatMissedARebuildRaisesNoDoubt", []edit{
+		{"control/register.go", " && !s.leftOut(id)", ""},
+	}},
+	{"a rebuild fills no gap", "TestARebuildEndsWithoutAnyMemberOfAShard", []edit{
+		{"control/rebuild.go", "ts.explainGaps(v)", "false"},
+	}},
+	{"a lone disk from elsewhere names the cluster", "TestALoneDiskFromElsewhereDoesNotNameTheCluster", []edit{
+		{"control/cluster.go", "!labelled[0].Moved", "true"},
+	}},
+	{"a displaced disk waits on a timer that absent nodes restart", "TestOriginalDisksComeBackAlthoughMostNodesAreDown", []edit{
+		{"control/holder.go", "now-p.called", "now-p.heard"},
+	}},
 }

@@ -37,7 +37,7 @@ func (s *state) behind(id Identity, shards ...quorum.Ref) bool {
 
 // leftOut reports whether a start that the state has no entry for has run since before a rebuild which never heard of it.
 func (s *state) leftOut(id Identity) bool {
-	return id.Start > 0 && id.Generation < s.Generation && s.Founded > quorum.RebuildGap && id.Seen < s.Founded
+	return id.Start > 0 && id.Generation < s.Generation && s.Founded > quorum.RebuildGap && !quorum.Rivals(id.Generation, s.Generation)
 }
 
 // admit checks that a call comes from a node's latest start.
@@ -144,7 +144,7 @@ func (d *draft) seat(reg *Registration, old *nodeEntry, evidence []quorum.Proof)
 				r.Member(id).Fence = old.Start + 1
 				d.mark(r, id, lapse)
 			})
-		case me.Excused || old.rebuilt():
+		case me.Excused || (old.rebuilt() && old.Disk == 0):
 			// After a rebuild the node's disk may be unknown, so this may be a new one.
 			plan(r, func(r *quorum.Record) { r.Member(id).Excused, r.Member(id).Fence = false, old.Start+1 })
 		}
@@ -160,7 +160,7 @@ func (d *draft) seat(reg *Registration, old *nodeEntry, evidence []quorum.Proof)
 
 // evidence returns the proofs of the start just before reg, if it left a seal (rule 7).
 func (n *nodeEntry) evidence(reg *Registration, s *state) (proofs []quorum.Proof, fromMirror bool) {
-	if n.wasAhead(reg.Seen) || s.outdatedBy(reg.Mirror) {
+	if n.wasAhead(reg.Seen) || s.outdatedBy(reg.Mirror, n) {
 		return nil, false // its seal may be of stays that control knows nothing of
 	}
 	if m := reg.Mirror; m != nil && m.Generation == s.Generation && m.Start == n.Start {

@@ -206,6 +206,34 @@ func TestRule15ASealThatOutlivesTwoOldDisksIsVoid(t *testing.T) {
 	}, nodes(4))
 }
 
+func TestRule15ALaterSealVoidsAnOldCleanStop(t *testing.T) {
+	play(t, func(s *story) {
+		s.b.Stop()
+		s.c.Kill()
+		backup, old := s.Control.Backup(), images(s.b)
+		s.b.AwaitServing()
+		s.save(s.a)
+		s.a.Kill()
+		s.b.RollBack(old[s.b])
+		s.Control.Restore(backup)
+		s.startInTurn(s.b, s.c)
+		s.refused(s.b, s.c)
+	})
+}
+
+func TestIntactNodesStartWithoutAThirdLongAfterARebuild(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.loseControl()
+		s.Sleep(time.Minute)
+		s.cutPower()
+		s.Control.Start()
+		s.startInTurn(s.a, s.b)
+		s.save(s.a)
+		s.unaided()
+	})
+}
+
 func TestRule15MembersThatHaveLeftAShardDoNotVouchForItAgain(t *testing.T) {
 	play(t, func(s *story) {
 		others := s.outsiders()

@@ -33,7 +33,7 @@ var identityBugs = []bug{
 		{"control/cluster.go", "old.weight() > t.weight()", "false"},
 	}},
 	{"identity: a displaced disk gets in while its successor restarts", "TestADisplacedDiskWaitsUntilItsSuccessorIsGone", []edit{
-		{"control/holder.go", "now-p.heard < t.Policy.StandInAfter", "false"},
+		{"control/holder.go", "now-p.called < t.Policy.StandInAfter", "false"},
 	}},
 	{"identity: a forgotten disk may return", "TestAForgottenIDIsUsedAgainOnAnEmptyDisk", []edit{
 		{"control/holder.go", "reg.Disk != 0 || reg.Formed || ", ""},

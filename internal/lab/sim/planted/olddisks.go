@@ -24,7 +24,13 @@ var oldDiskBugs = []bug{
 		{"control/changes.go", " && d.confirmed(r) {", " {"},
 	}},
 	{"rule 15: a seal counts with an old control", "TestRule15ASealThatOutlivesTwoOldDisksIsVoid", []edit{
-		{"control/register.go", " || s.outdatedBy(reg.Mirror)", ""},
+		{"control/register.go", " || s.outdatedBy(reg.Mirror, n)", ""},
+	}},
+	{"rule 15: an old clean stop counts beside a later seal", "TestRule15ALaterSealVoidsAnOldCleanStop", []edit{
+		{"control/confirm.go", "return laterStart ||", "return laterStart && false ||"},
+	}},
+	{"each start after a rebuild changes its records", "TestIntactNodesStartWithoutAThirdLongAfterARebuild", []edit{
+		{"control/register.go", "old.rebuilt() && old.Disk == 0", "old.rebuilt()"},
 	}},
 	{"rule 15: a member need not remember its shard", "TestRule15MembersThatHaveLeftAShardDoNotVouchForItAgain", []edit{
 		{"control/doubts.go", "reg.Formed && !remembered", "false && !remembered"},

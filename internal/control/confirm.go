@@ -1,7 +1,6 @@
 package control
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -10,8 +9,6 @@ import (
 
 // What a controller loads may come from an old copy of control's disks. The nodes show that by remembering something
 // newer, but only while the old record keeps its old epoch. So nothing that was loaded changes until it is confirmed (rule 15).
-
-var errRulesUnconfirmed = errors.New("control has just started, and has yet to hear from the members of half of the shards")
 
 // lacks reports whether a node remembers a record that is newer than the state's own for any of its keys.
 func (s *state) lacks(ref quorum.Ref) bool {
@@ -93,21 +90,37 @@ func (d *draft) changeable(ref quorum.Ref) *quorum.Record {
 func (d *draft) checkConfirmed(records ...*quorum.Record) error {
 	for _, r := range records {
 		if !d.confirmed(r) {
-			return fmt.Errorf("control has not heard from %s since it started, and cannot rule out that its own disks are old copies; "+
-				"start them, or `stemma forget` those that are gone for good", nameNodes(d.term.unheard(&d.state, r)))
+			return errUnheard(d.term.unheard(&d.state, r))
 		}
 	}
 	return nil
 }
 
-// rulesConfirmed reports whether the tenants' rules may change. Two members of most shards have stored
-// each change that an operator was told of, so one of them has been heard once half the shards are confirmed.
-func (d *draft) rulesConfirmed() bool {
-	var confirmed int
+// checkRules fails, for now, unless half the shards pass a test. Two members of most shards have stored
+// each change of the tenants' rules that an operator was told of, so one of those is then among the heard.
+func (d *draft) checkRules(heard func(*quorum.Record) bool) error {
+	var missing []quorum.NodeID
+	var shards int
 	for _, r := range d.table {
-		if d.confirmed(r) {
-			confirmed++
+		if heard(r) {
+			shards++
+		} else {
+			missing = append(missing, d.term.unheard(&d.state, r)...)
 		}
 	}
-	return 2*confirmed >= len(d.table)
+	if 2*shards >= len(d.table) {
+		return nil
+	}
+	slices.Sort(missing)
+	return errUnheard(slices.Compact(missing))
+}
+
+// heardTwo is the lesser test for undoing a deletion, which keeps rows and cannot wait: it does without seals.
+func (d *draft) heardTwo(r *quorum.Record) bool {
+	return d.confirmed(r) || len(d.term.unheard(&d.state, r)) <= 1
+}
+
+func errUnheard(ids []quorum.NodeID) error {
+	return fmt.Errorf("control has not heard from %s since it started, and cannot rule out that its own disks are old copies; "+
+		"start them, or `stemma forget` those that are gone for good", nameNodes(ids))
 }

@@ -90,7 +90,7 @@ func TestWhatWasLoadedChangesOnlyOnceItIsConfirmed(t *testing.T) {
 		w.nodes[0].propose(control.Unsure, before)
 		call(w, control.Forget, control.ForgetRequest{Node: "n2"})
 		_, err := try(w, control.ChangeTenants, control.TenantChange{Action: control.DeleteTenant, Names: []string{"acme"}})
-		require.ErrorContains(t, err, "has yet to hear")
+		require.ErrorContains(t, err, "has not heard from n1 since")
 		w.sleep(time.Minute)
 		require.Equal(t, before, w.first())
 

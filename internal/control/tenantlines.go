@@ -45,12 +45,10 @@ func (d *draft) endGrace(r *tenant.Rule, stage tenant.Stage) error {
 // keepTenants moves the lines that are due. Its caller must then
 // start t.confirmedFor again. The caller holds t.mu.
 func (t *term) keepTenants(d *draft) {
-	if len(d.tenants.List) == 0 {
-		return
+	if len(d.tenants.List) == 0 || d.checkRules(d.confirmed) != nil {
+		return // and no time counts while an operator could not stop it
 	}
-	if d.Waited = t.waited(d); !d.rulesConfirmed() {
-		return
-	}
+	d.Waited = t.waited(d)
 	now, ripe, stored := t.expiryTime(d), d.Waited-t.PurgeAfter, t.floorsStored(&d.state)
 	var changed []*tenant.Rule
 	for _, old := range d.tenants.List {

@@ -86,8 +86,12 @@ func (t *term) changeTenants(ctx context.Context, c *TenantChange) (*TenantsChan
 		if len(d.table) == 0 {
 			return ErrBehind // it may have lost its data, and not have noticed yet
 		}
-		if !d.rulesConfirmed() {
-			return errRulesUnconfirmed
+		heard := d.confirmed
+		if c.Action == UndoDeletion {
+			heard = d.heardTwo
+		}
+		if err := d.checkRules(heard); err != nil {
+			return err
 		}
 		for _, name := range c.Names {
 			rule := d.tenants.Of(name).Clone()

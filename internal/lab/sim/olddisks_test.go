@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,7 +115,7 @@ func TestTheDoubtOfTwoLostDisksIsNotDismissed(t *testing.T) {
 		s.saveOnlyOnAAndB()
 		s.c.AwaitServing()
 		s.c.PowerCut()
-		lost := s.loseDisks(s.a, s.b)
+		lost := s.stopAndLoseDisks(s.a, s.b)
 		s.Sleep(5 * time.Second)
 		result, err := s.tryDismiss(admin.DismissRequest{All: true})
 		s.NoError(err)
@@ -282,6 +283,7 @@ func TestRule15AnOldDiskDoesNotEndARebuild(t *testing.T) {
 		s.heal()
 		s.Sleep(time.Minute)
 		s.CheckVouchers()
+		s.False(slices.ContainsFunc(s.a.Node.View.Mine(), func(r *quorum.Record) bool { return len(r.Doubts) > 0 }))
 	})
 }
 
@@ -337,4 +339,29 @@ func TestRule15AnOldControlDoesNotBringBackADeletion(t *testing.T) {
 			}, patientControl)
 		})
 	}
+}
+
+func TestADeletionIsUndoneAfterAPowerCutWhileANodeStaysAway(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.NoError(s.DeleteTenant(hide))
+		s.cutPower()
+		s.Control.Start()
+		s.startInTurn(s.a, s.b)
+		s.Sleep(5 * time.Minute)
+		s.NoError(s.DeleteTenant(undo))
+		s.unaided()
+	}, purgeInAMinute)
+}
+
+func TestNoGracePassesWhileTheRulesCannotChange(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.NoError(s.DeleteTenant(hide))
+		s.cutPower()
+		s.Control.Start()
+		s.startInTurn(s.a, s.b)
+		s.Sleep(5 * time.Minute)
+		s.startInTurn(s.c)
+		s.Sleep(20 * time.Second)
+		s.NoError(s.DeleteTenant(undo))
+	}, purgeInAMinute)
 }

@@ -21,11 +21,16 @@ func (s *story) saveOnlyOnAAndB() {
 	s.Sleep(2 * time.Second) // for control to store the counts
 }
 
-// loseDisks stops the hosts, replaces their disks with empty ones, and returns what was on them.
-func (s *story) loseDisks(hosts ...*sim.Host) map[*sim.Host]*simdisk.Disk {
+// stopAndLoseDisks is loseDisks after a clean stop, which tells control how many commits each disk has.
+func (s *story) stopAndLoseDisks(hosts ...*sim.Host) map[*sim.Host]*simdisk.Disk {
 	for _, h := range hosts {
 		h.Stop()
 	}
+	return s.loseDisks(hosts...)
+}
+
+// loseDisks replaces the hosts' disks with empty ones, and returns what was on them.
+func (s *story) loseDisks(hosts ...*sim.Host) map[*sim.Host]*simdisk.Disk {
 	lost := images(hosts...)
 	for _, h := range hosts {
 		h.Wipe()
@@ -44,7 +49,7 @@ func TestSalvageSettlesADoubt(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)
 		s.saveOnlyOnAAndB()
-		lost := s.loseDisks(s.a, s.b)
+		lost := s.stopAndLoseDisks(s.a, s.b)
 		s.refused(s.Hosts...)
 
 		report := s.salvage(lost[s.a])
@@ -126,7 +131,7 @@ func TestADamagedDiskGivesItsRowsAndLeavesTheDoubt(t *testing.T) {
 			play(t, func(s *story) {
 				s.saveOnlyOnAAndB()
 				s.save(s.a) // so that the damage is not at the end of the log
-				lost := s.loseDisks(s.a, s.b)
+				lost := s.stopAndLoseDisks(s.a, s.b)
 				damage(lost[s.a])
 				report := s.salvage(lost[s.a])
 				s.Positive(report.Bytes)
@@ -155,7 +160,7 @@ func TestThreeLostDisksNeedTwoSalvaged(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)
 		s.saveOnlyOnAAndB()
-		lost := s.loseDisks(s.a, s.b, s.c)
+		lost := s.stopAndLoseDisks(s.a, s.b, s.c)
 		s.Equal([]string{"it needs another of the disks that were lost"}, s.salvage(lost[s.c]).Open)
 		s.refused(s.Hosts...)
 		s.salvage(lost[s.a])
@@ -173,7 +178,7 @@ func TestSalvageGivesTheKnowledgeToo(t *testing.T) {
 		s.Sleep(2 * time.Second)
 		s.a.Memory.Wipe()
 		s.b.Memory.Wipe()
-		lost := s.loseDisks(s.a, s.b)
+		lost := s.stopAndLoseDisks(s.a, s.b)
 		s.heal()
 		s.Positive(s.salvage(lost[s.a]).Settled)
 		s.NotEmpty(s.Holes(s.c).Holes)

@@ -32,6 +32,9 @@ var oldDiskBugs = []bug{
 	{"each start after a rebuild changes its records", "TestIntactNodesStartWithoutAThirdLongAfterARebuild", []edit{
 		{"control/register.go", "old.rebuilt() && old.Disk == 0", "old.rebuilt()"},
 	}},
+	{"a grace passes while the rules cannot change", "TestNoGracePassesWhileTheRulesCannotChange", []edit{
+		{"control/tenantlines.go", "if len(d.tenants.List) == 0 ||", "if d.Waited, t.confirmedFor = t.waited(d), 0; len(d.tenants.List) == 0 ||"},
+	}},
 	{"rule 15: a member need not remember its shard", "TestRule15MembersThatHaveLeftAShardDoNotVouchForItAgain", []edit{
 		{"control/doubts.go", "reg.Formed && !remembered", "false && !remembered"},
 	}},

@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
@@ -35,7 +36,7 @@ func (s *Source) adoptBucket(ctx context.Context, b bucket.Bucket) error {
 		return err
 	}
 	if label.Node == "" {
-		return checkUnlabelled(ctx, b, s.store.Parts())
+		return s.checkUnlabelled(ctx, b)
 	}
 	if label.Cluster.Differs(s.cluster) || s.disk.Node != "" && label.Node != s.disk.Node {
 		ofDisk := owner.Label{Cluster: s.cluster, Node: s.disk.Node}
@@ -46,7 +47,9 @@ func (s *Source) adoptBucket(ctx context.Context, b bucket.Bucket) error {
 }
 
 // checkUnlabelled refuses a bucket that has parts, but none of those that the directory's index lists.
-func checkUnlabelled(ctx context.Context, b bucket.Bucket, listed []store.PartStatus) error {
+// If that lists none, nothing ties the two together.
+func (s *Source) checkUnlabelled(ctx context.Context, b bucket.Bucket) error {
+	listed := s.store.Parts()
 	objects, err := b.List(ctx)
 	if err != nil {
 		return err
@@ -61,5 +64,33 @@ func checkUnlabelled(ctx context.Context, b bucket.Bucket, listed []store.PartSt
 		return fmt.Errorf("%w: the bucket has no label, and none of the directory's %d parts; correct --bucket, "+
 			"or salvage the bucket by itself, beside an empty directory", ErrStranger, len(listed))
 	}
+	if len(listed) == 0 {
+		s.untied = found
+	}
 	return nil
+}
+
+// untiedWrites returns those of the parts that only the cluster can show to be its own.
+func (s *Source) untiedWrites() (writes extent.ByDay) {
+	for _, p := range s.store.Parts() {
+		if s.untied[p.File] {
+			writes = extent.UnionByDay(writes, extent.ByDay{}.With(p.Day, p.Extent))
+		}
+	}
+	return writes
+}
+
+// checkUntied refuses those unless the cluster knows one of them. The directory's label and its log say nothing of the bucket.
+func (s *Source) checkUntied(ctx context.Context, to Cluster) error {
+	writes := s.untiedWrites()
+	for _, d := range writes {
+		if shortfall, err := to.Compare(ctx, &Inventory{Cluster: s.cluster, Day: d.Day, Known: d.Extent}); err != nil || shortfall.Familiar {
+			return err
+		}
+	}
+	if len(writes) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: the bucket has no label, the directory lists none of its parts, and it shares no write with this cluster; "+
+		"correct --bucket, or if it is this cluster's, pass --force", ErrStranger)
 }

@@ -116,6 +116,11 @@ func Run(ctx context.Context, from *Source, to Cluster, opts Options) (Report, e
 	if len(cells) > 0 && from.cluster == 0 && !familiar && !opts.Trust {
 		return report, fmt.Errorf("%w: it has no label, and shares no write with this cluster; if it is this cluster's, pass --force", ErrStranger)
 	}
+	if !opts.Trust {
+		if err := from.checkUntied(ctx, to); err != nil {
+			return report, err
+		}
+	}
 	for i, cell := range cells {
 		if opts.Progress != nil && !lacking[i].IsEmpty() {
 			opts.Progress(cell.Day)

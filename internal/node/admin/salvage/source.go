@@ -41,6 +41,8 @@ type Source struct {
 	disk    quorum.Disk
 	// damaged says that the index or the log is, so that the disk may know less than it did.
 	damaged bool
+	// untied has the names of the bucket's parts, if neither a label nor the index says that they go with the directory.
+	untied map[string]bool
 }
 
 // Open reads a disk as a start would, and turns its log into parts.

@@ -14,6 +14,9 @@ const (
 	programBytes = 40 << 20
 	// usualMemoryBytes is the budget of a node that no cgroup limits.
 	usualMemoryBytes = 4 << 30
+	// The collector's limit is soft, and a cgroup's is not, and counts the kernel's memory too.
+	// So a budget leaves this fraction of a cgroup's limit, by its denominator, and at least these bytes.
+	overrunShare, leastOverrunBytes = 10, 56 << 20
 )
 
 // memoryBudget returns the budget, given --memory-bytes and the cgroup's limit. Either may be 0, for none.
@@ -24,7 +27,8 @@ func memoryBudget(flag, limit byteSize) (byteSize, error) {
 	case limit < minMemoryBytes:
 		return 0, fmt.Errorf("a node needs at least %dMiB, and its container allows %dMiB", minMemoryBytes>>20, limit>>20)
 	}
-	return min(cmp.Or(flag, limit), limit), nil
+	most := limit - max(limit/overrunShare, leastOverrunBytes)
+	return min(cmp.Or(flag, most), most), nil
 }
 
 // share is a fraction of --memory-bytes, by its denominator.

@@ -41,7 +41,7 @@ type nodeCmd struct {
 	secureFlags
 
 	Cores            uint16   `group:"Tuning" placeholder:"N" help:"Most cores to use at once (default: all)."`
-	MemoryBytes      byteSize `group:"Tuning" placeholder:"MEMORY" help:"Memory for the whole process (default: the container's limit, or 4GiB if there is none). Near it, writes get a 503."`
+	MemoryBytes      byteSize `group:"Tuning" placeholder:"MEMORY" help:"Memory for the whole process (default: nine tenths of the container's limit, or 4GiB if there is none). Near it, writes get a 503."`
 	FlushInterval    duration `group:"Tuning" placeholder:"${flush_interval}" help:"Longest time that rows stay only in the log; three times as long when a peer has just gone away."`
 	KeepLog          duration `group:"Tuning" placeholder:"${keep_log}" help:"How long flushed log is kept, to repair small gaps from."`
 	CompactInterval  duration `group:"Tuning" placeholder:"${compact_interval}" help:"How often to look for merges and splits."`

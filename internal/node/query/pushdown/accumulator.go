@@ -50,7 +50,7 @@ func (g *Group) merge(op Op, from int, aggregates []Aggregate) (grown int) {
 }
 
 // add sums with Knuth's error-free addition, which has the result of the engine's
-// compensated sum and none of its branches. An overflow leaves a Carry of NaN.
+// compensated sum and none of its branches. An infinity leaves a Carry of NaN.
 func add(into, aggregates []Aggregate) {
 	for i := range aggregates {
 		c, total := &aggregates[i], &into[i]

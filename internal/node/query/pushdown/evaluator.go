@@ -1,6 +1,7 @@
 package pushdown
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -83,8 +84,7 @@ func (e *Evaluator) Add(labels string, s *rows.Samples) (err error) {
 	default:
 		err = e.callOnRows(w, s.Values)
 	}
-	e.collect(e.first + from)
-	return err
+	return cmp.Or(err, e.collect(e.first+from))
 }
 
 // AddTwins is Add for twins of floats.
@@ -112,8 +112,7 @@ func (e *Evaluator) AddTwins(twins pairs.Twins) (err error) {
 			}
 		}
 	}
-	e.collect(e.first + from)
-	return err
+	return cmp.Or(err, e.collect(e.first+from))
 }
 
 // begin makes room for the steps that see any of a series' times, and returns the first.
@@ -124,9 +123,17 @@ func (e *Evaluator) begin(minT, maxT int64) (from int) {
 	return from
 }
 
-func (e *Evaluator) collect(from int) {
+// hugeValue is the least of which a sum could overflow.
+const hugeValue = math.MaxFloat64 / math.MaxUint32
+
+func (e *Evaluator) collect(from int) error {
 	if !slices.ContainsFunc(e.aggregates, func(c Aggregate) bool { return c.Count > 0 }) {
-		return
+		return nil
+	}
+	// Whether a sum overflows on the way depends on its order, and only the engine's is fixed.
+	huge := func(c Aggregate) bool { return math.Abs(c.Value) >= hugeValue && !math.IsInf(c.Value, 0) }
+	if (e.plan.Op == Sum || e.plan.Op == Avg) && slices.ContainsFunc(e.aggregates, huge) {
+		return ErrDeclined
 	}
 	i := slices.IndexFunc(e.own, func(g Group) bool { return g.Labels == string(e.labels) })
 	if i < 0 && len(e.own) < ownGroups && e.plan.Op != None {
@@ -134,9 +141,10 @@ func (e *Evaluator) collect(from int) {
 	}
 	if i < 0 {
 		e.table.merge(e.labels, from, e.aggregates)
-		return
+	} else {
+		e.own[i].merge(e.plan.Op, from, e.aggregates)
 	}
-	e.own[i].merge(e.plan.Op, from, e.aggregates)
+	return nil
 }
 
 // Flush moves what the evaluator has kept to itself into the table.

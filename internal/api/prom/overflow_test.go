@@ -1,0 +1,21 @@
+package prom
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+)
+
+func TestASumThatCouldOverflowIsTheEngines(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{})
+	// The engine adds in the order of the labels, in which the values cancel before they can overflow.
+	for i := range 100 {
+		f.Write(minutely(labels.FromStrings("__name__", "huge", "i", fmt.Sprintf("%02d", i)), float64(1-i%2*2)*1e308))
+	}
+	for _, query := range []string{"sum(huge @ 0)", "sum(huge)", "sum(last_over_time(huge[1m]))"} {
+		f.answers("query?time=0&query="+query, `[0,"0"]`)
+	}
+}

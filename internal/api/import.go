@@ -144,7 +144,7 @@ func (s *server) importRecords(q *request, format importFormat) error {
 			collected++
 			pendingBytes += len(records.Bytes())
 		}
-		if err == nil && (!more || q.collector.Len() >= importBatchRows || pendingBytes >= importBatchBytes) {
+		if err == nil && (!more || q.collector.Len() >= importBatchRows || pendingBytes+q.collector.RepeatedLabelBytes() >= importBatchBytes) {
 			err = save()
 		}
 		if err != nil {

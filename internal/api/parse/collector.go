@@ -83,6 +83,8 @@ type Collector struct {
 	lastStart      int64
 	lastStartExtra string // the encoding of lastStart
 
+	repeatedLabelBytes int
+
 	unreserved int
 	err        error // why the parser must stop
 
@@ -125,7 +127,10 @@ func (c *Collector) SetExtraLabels(extra []labels.Label) { c.extraLabels = extra
 func (c *Collector) Len() int { return c.batch.Len() }
 
 // Clear drops the good rows so far.
-func (c *Collector) Clear() { c.batch.Reset() }
+func (c *Collector) Clear() {
+	c.batch.Reset()
+	c.repeatedLabelBytes = 0
+}
 
 // Batch returns the good rows so far, and says how many of them are native
 // histograms. They are valid until c is next used.

@@ -128,6 +128,7 @@ func (c *Collector) settle() {
 			c.charge(seriesMemoryBytes + len(encoded))
 		}
 	}
+	c.chargeDays(labels)
 	switch {
 	case c.err != nil:
 	case slices.ContainsFunc(p.rows[:p.count], func(n int) bool { return n > 1 }):

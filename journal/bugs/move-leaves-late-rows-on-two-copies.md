@@ -7,6 +7,7 @@
 **Cause.** During a move's first epoch a write goes to two members. The third copy of a late row is left to the keepers, who waited as in
 [one-copy-waits](one-copy-waits.md).
 
-**Fix.** That one's. The new member's first question has the keepers look at once. The rows are still on two copies for the moment that this takes.
+**Fix.** That one's. The new member's first question has the keepers look at once. The rows are on two copies for the moment that this takes, and status waits
+up to 2 s for it, as for the move itself.
 
 **Test.** `TestLateRowsOfAMoveGetTheirThirdCopyAtOnce`.

@@ -36,6 +36,7 @@ func (c *Cluster) Status(via *Host) (status admin.Status) {
 		return admin.Status{Reasons: []string{err.Error()}}
 	}
 	c.World.Tracef("status via %s: converged=%t wants=%d %q", via, status.Converged, status.Wants, status.Reasons)
+	c.checkDrained(asked, status)
 	if status.ThreeCopies {
 		c.checkThreeCopies(asked, before, crowded, via, status)
 	} else if status.Converged {

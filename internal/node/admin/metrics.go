@@ -42,7 +42,7 @@ func (a *Admin) register(registry prometheus.Registerer) {
 		func(r *quorum.Record, _ *quorum.Member) int { return len(r.Losses) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_node_holes", Help: "Open holes in this node's shards."}, a.countHoles)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "stemma_node_started_without_rows", Help: "1 if this start found its disk empty or old, though the rows may be back by now.",
+		Name: "stemma_node_started_without_rows", Help: "1 if this start found its disk or bucket empty, old or damaged, though the rows may be back by now.",
 	}, func() float64 { return float64(choose(a.cfg.Session.LostRows(), 1, 0)) })
 }
 

@@ -172,6 +172,7 @@ func (r *Repairer) judge(ctx context.Context, t *Terms, status *ShardStatus, pas
 		status.Reason = fmt.Sprintf("%s has yet to learn of rows of past days", f.own.node)
 	}
 	status.Converged = status.Reason == ""
+	status.Changing = status.Changing || moved && past.Short && !past.stuck() // the keepers are fetching the late rows of the move
 	if len(f.record.Doubts) > 0 {
 		status.Uninformed = r.uninformed(ctx, f, due)
 	}

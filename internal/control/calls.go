@@ -110,6 +110,7 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 			return err
 		}
 		if entry = d.nodes[id]; before == nil || before.Start != entry.Start {
+			p.loop.restart(now, p.heard, t.Policy.StandInAfter)
 			p.hear(now)
 			p.beat, p.waiting = nil, false
 			if entry.Wiped {

@@ -25,6 +25,7 @@ type presence struct {
 	heard time.Duration
 	// called is the same, but only control's own absence restarts it, and not that of other nodes.
 	called time.Duration
+	loop   crashLoop
 	// The node is live while it has a beat waiting, and until liveUntil.
 	waiting   bool
 	liveUntil time.Duration
@@ -63,7 +64,8 @@ func (p *presence) report(keys extent.Range) *ShardReport {
 }
 
 func (p *presence) overview(s *state, id quorum.NodeID, now time.Duration) NodeOverview {
-	o := NodeOverview{Node: s.nodes[id].Node, Live: p.live(now), Quiet: now - p.heard, Draining: s.nodes[id].Draining}
+	o := NodeOverview{Node: s.nodes[id].Node, Live: p.live(now), Draining: s.nodes[id].Draining}
+	o.Quiet, _ = p.quiet(now)
 	o.Health, o.EvictedFor = p.verdict, p.evictedFor
 	if p.beat != nil {
 		o.FreeBytes, o.TotalBytes = p.beat.FreeBytes, p.beat.TotalBytes

@@ -176,8 +176,9 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	var quiet, cramped int
 	for _, id := range s.ids {
 		p, entry := u.presence(id), s.nodes[id]
+		away, looping := p.quiet(now)
 		n := placement.Node{
-			ID: id, Zone: entry.Node.Zone, Live: p.live(now) && p.beat != nil, Overdue: max(now-p.liveUntil, 0), Quiet: now - p.heard,
+			ID: id, Zone: entry.Node.Zone, Live: p.live(now) && p.beat != nil && !looping, Overdue: max(now-p.liveUntil, 0), Quiet: away,
 			Draining: entry.Draining, Forgotten: entry.Node.Forgotten, Wiped: entry.Wiped, Mending: u.keepers.mending[id],
 			Start: entry.Start,
 		}

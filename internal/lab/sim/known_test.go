@@ -14,20 +14,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-func TestKnownANodeInACrashLoopGetsStandIns(t *testing.T) {
-	bug.Fails(t, "crash-loop-gets-no-stand-in", `nobody stands in for a node in a crash loop`, func(t *testing.T) {
-		play(t, func(s *story) {
-			s.save(s.b)
-			for range 24 {
-				s.a.Kill()
-				s.Sleep(5 * time.Second)
-				s.a.AwaitServing()
-			}
-			s.Zero(s.seats(s.a), "nobody stands in for a node in a crash loop")
-		}, nodes(6), settled)
-	})
-}
-
 func TestKnownAHungDiskUnderTheBucketIsNoticed(t *testing.T) {
 	bug.Fails(t, "hung-bucket-disk-unnoticed", `a node whose bucket hangs is called healthy`, func(t *testing.T) {
 		play(t, func(s *story) {

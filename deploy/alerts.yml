@@ -49,8 +49,8 @@ groups:
           summary: "{{ $value | humanize1024 }}B is still to be moved, and status has had a warning for six hours."
           description: "`stemma status` says what has nowhere to go."
       - alert: StemmaOldWant
-        # A stand-in defers its wants on purpose, and StemmaStandIn covers it.
-        expr: stemma_repair_oldest_want_seconds > 600 unless stemma_node_stand_in_shards > 0
+        # The metric leaves out the wants that a stand-in defers on purpose. StemmaStandIn covers those.
+        expr: stemma_repair_oldest_want_seconds > 600
         for: 1m
         labels: { severity: warning }
         annotations:
@@ -135,7 +135,7 @@ groups:
         expr: stemma_node_started_without_rows == 1 and time() - process_start_time_seconds < 3600
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} started on an empty or old disk."
+          summary: "{{ $labels.instance }} started on an empty, old or damaged disk."
           description: If nobody replaced the disk, make sure that --dir and --bucket are on a volume that lasts.
       - alert: StemmaNodeUnwell
         expr: stemma_node_health{health!="ok"} == 1
@@ -221,10 +221,10 @@ groups:
           summary: "{{ $labels.instance }} found damaged parts, which repair replaces."
           description: If it recurs, drain the node and swap its disk.
       - alert: StemmaScrubOverdue
-        # Twice the default interval. A node that has never scrubbed counts from its start.
+        # Twice the node's interval. A node that has never scrubbed counts from its start.
         expr: |
           time() - (stemma_store_last_scrub_timestamp_seconds > 0
-            or process_start_time_seconds and stemma_store_last_scrub_timestamp_seconds == 0) > 14 * 86400
+            or process_start_time_seconds and stemma_store_last_scrub_timestamp_seconds == 0) > 2 * stemma_store_scrub_interval_seconds
         for: 1h
         labels: { severity: warning }
         annotations:

@@ -54,7 +54,7 @@ tests:
       - eval_time: 12m
         expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaOldWant"}', value: 1 }]
-  - name: a stand-in's wants do not, though the stand-in does in time
+  - name: so does one of a node that also stands in, and the stand-in does in time
     interval: 1m
     input_series:
       - { series: 'stemma_repair_oldest_want_seconds{instance="n0"}', values: '0+60x70' }
@@ -62,10 +62,10 @@ tests:
     promql_expr_test:
       - eval_time: 30m
         expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
-        exp_samples: []
+        exp_samples: [{ labels: '{alertname="StemmaOldWant"}', value: 1 }]
       - eval_time: 61m
         expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
-        exp_samples: [{ labels: '{alertname="StemmaStandIn"}', value: 1 }]
+        exp_samples: [{ labels: '{alertname="StemmaOldWant"}', value: 1 }, { labels: '{alertname="StemmaStandIn"}', value: 1 }]
   - name: a filling disk warns
     interval: 1m
     input_series:
@@ -86,7 +86,12 @@ tests:
       - { series: 'stemma_store_last_scrub_timestamp_seconds{instance="new"}', values: '0x70' }
       - { series: 'process_start_time_seconds{instance="new"}', values: '0x70' }
       - { series: 'stemma_store_last_scrub_timestamp_seconds{instance="old"}', values: '0x70' }
-      - { series: 'process_start_time_seconds{instance="old"}', values: '-1300000x70' }
+      - { series: 'process_start_time_seconds{instance="old"}', values: '-200000x70' }
+      - { series: 'stemma_store_last_scrub_timestamp_seconds{instance="s3"}', values: '0x70' }
+      - { series: 'process_start_time_seconds{instance="s3"}', values: '-200000x70' }
+      - { series: 'stemma_store_scrub_interval_seconds{instance="new"}', values: '86400x70' }
+      - { series: 'stemma_store_scrub_interval_seconds{instance="old"}', values: '86400x70' }
+      - { series: 'stemma_store_scrub_interval_seconds{instance="s3"}', values: '604800x70' }
     promql_expr_test:
       - eval_time: 59m
         expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})

@@ -27,9 +27,14 @@ func (r *Repairer) register(registry prometheus.Registerer) {
 	gauge("one_copy_wants", "Wants that only one live node holds.",
 		func(b keep.Backlog) float64 { return float64(b.OneCopy) },
 		func(total float64, l lag) float64 { return total + float64(l.oneCopy) })
-	gauge("oldest_want_seconds", "How long the shard or shelf that has lagged longest has had wants without a break.",
+	gauge("oldest_want_seconds", "How long the shard or shelf that has lagged longest has had wants without a break, but for those that a stand-in defers.",
 		func(b keep.Backlog) float64 { return b.Age.Seconds() },
-		func(oldest float64, l lag) float64 { return max(oldest, (r.rt.Uptime() - l.since).Seconds()) })
+		func(oldest float64, l lag) float64 {
+			if l.deferred {
+				return oldest
+			}
+			return max(oldest, (r.rt.Uptime() - l.since).Seconds())
+		})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stemma_repair_takeovers", Help: "Days of shelves that this node has yet to take over from nodes that still hold them.",
 	}, func() float64 { return float64(r.cfg.Keeper.Backlog().Moving) })

@@ -22,6 +22,8 @@ type lag struct {
 	oneCopy int
 	// unheld says that the node knows of writes that no partner was seen to hold.
 	unheld bool
+	// deferred says that it only stands in, and lacks nothing but what it leaves to the node that it awaits.
+	deferred bool
 }
 
 // copyOf is a partner's last answer, and how far it can be relied on.
@@ -103,7 +105,7 @@ func (r *Repairer) noteLags(mine []*quorum.Record, examined map[extent.Range]lag
 		switch {
 		case !ok:
 			l = old
-		case had:
+		case had && !old.deferred:
 			l.since = old.since
 		default:
 			l.since = r.rt.Uptime()
@@ -165,6 +167,8 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 			wants = append(wants, w)
 		}
 	}
+	seat := rec.Member(self)
+	l.deferred = seat != nil && seat.For != "" && len(wants) == 0
 	return wants, l
 }
 

@@ -36,6 +36,12 @@ func TestWants(t *testing.T) {
 		wants, _ := wantsWith(founder, cells(writes(1, 10), writes(1, 10)), sending, c)
 		require.Equal(t, []fetch.Want{{Extent: writes(11, 15), Urgency: fetch.TwoCopies, Holders: []quorum.NodeID{"b", "c"}}}, wants)
 	})
+	t.Run("only what a stand-in leaves alone is deferred", func(t *testing.T) {
+		_, l := wantsWith(standIn, joined, b, c)
+		require.True(t, l.deferred)
+		_, l = wantsWith(standIn, joined, b, holder("c", writes(1, 21)))
+		require.False(t, l.deferred)
+	})
 	t.Run("a new member copies history in bulk", func(t *testing.T) {
 		moved := &quorum.Record{Members: [3]quorum.Member{newcomer, {Node: "b"}, {Node: "c"}}, Former: []quorum.NodeID{"z"}}
 		wants, _ := wantsOf(moved, "a", joined, []copyOf{b, c}, 0, false)

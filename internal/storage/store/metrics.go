@@ -30,6 +30,7 @@ var gauges = []struct {
 	{"disk_failing", "1 while writes to the disk or bucket fail, or S3 is away.", func(s *Stats) int64 {
 		return int64(min(len(s.DiskError)+len(s.BucketError), 1))
 	}},
+	{"scrub_interval_seconds", "The time in which a scrub should read everything once.", func(s *Stats) int64 { return int64(s.ScrubInterval.Seconds()) }},
 	{"last_scrub_timestamp_seconds", "When a scrub last finished, or 0.", func(s *Stats) int64 { return max(s.LastScrub.Unix(), 0) }},
 }
 

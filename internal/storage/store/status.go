@@ -148,11 +148,13 @@ type Stats struct {
 	Unread []string
 	// LastScrub is zero if no scrub has finished.
 	LastScrub time.Time
+	// ScrubInterval is that of the Config.
+	ScrubInterval time.Duration
 }
 
 // Stats returns the store's size and health.
 func (s *Store) Stats() Stats {
-	var stats Stats
+	stats := Stats{ScrubInterval: s.cfg.ScrubInterval}
 	stats.Unread = s.Unread()
 	s.measureDisks(&stats)
 	if err := s.BucketAway(); err != nil {

@@ -180,3 +180,18 @@ func TestJoin(t *testing.T) {
 	}
 	require.Equal(t, seconds(60, 5), floats(join(t, seconds(60, 5), seconds(420, 5)), "", 599_999), "one row of each is one scrape")
 }
+
+func TestThreeTwinsCountWithinOneOfTheBest(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		twins := []*rows.Samples{{}, {}, {}}
+		for agent, s := range twins {
+			phase := rapid.Int64Range(0, interval-1).Draw(t, "phase")
+			for i := range int64(scrapes) {
+				if agent == 2 || rapid.IntRange(0, 2).Draw(t, "up") > 0 {
+					s.Append(i*interval+phase, 0, "")
+				}
+			}
+		}
+		require.GreaterOrEqual(t, join(t, twins...).Rows(-1, scrapes*interval).Len(), scrapes-1)
+	})
+}

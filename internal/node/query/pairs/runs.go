@@ -22,8 +22,21 @@ type run struct {
 
 func (tw *twin) whole() run { return run{tw, tw.from, tw.to} }
 
-// runs returns the leader's rows in the current window, with their gaps filled by the others'.
-func (j *Joined) runs() []run { return j.filled(nil) }
+// runs returns the leader's rows in the current window, with their gaps filled by the others'. Each
+// switch can cost half a row, so where many cost over one, a twin that needs fewer leads.
+func (j *Joined) runs() []run {
+	runs := j.filled(nil)
+	for i := range j.twins {
+		count := 0
+		for _, r := range runs {
+			count += r.to - r.from
+		}
+		if tw := &j.twins[i]; tw.to-tw.from > count+1 {
+			runs = j.filled(tw)
+		}
+	}
+	return runs
+}
 
 // filled is runs with another leader, unless that is nil.
 func (j *Joined) filled(leader *twin) (runs []run) {

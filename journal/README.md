@@ -6,7 +6,7 @@ are those of the code at the time. The [manual](../README.md#manual) states the 
 *The design study* is the set of prototypes and measurements made before the first commit. Only its model of who may vouch is in this
 repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 
-[`bugs`](bugs) has a page for each bug that has been fixed since d3e39d4: who found it, how it showed, its cause, the fix, its cost and its test.
+[`bugs`](bugs) has a page for each bug that has been worked on since d3e39d4: who found it, how it showed, its cause, the fix, its cost and its test.
 
 | Area | Decision |
 |---|---|

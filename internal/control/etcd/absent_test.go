@@ -158,3 +158,20 @@ func TestAProcessRejoinsBesideAMemberWhoseDiskHangs(t *testing.T) {
 	f.join(4, s.lapsed([]standing{s.standing()})...)
 	f.commit()
 }
+
+func TestAProcessThatKeepsFailingToJoinGetsAnotherMembersDatabase(t *testing.T) {
+	t.Parallel()
+	f := startFive(t)
+	f.stop(4)
+	suppliers := map[*member]bool{}
+	for range 2 * failedJoinsToStepAside {
+		f.await("an admission", func(ctx context.Context, leader *member) error {
+			_, err := f.apply(ctx, leader, 4)
+			if err == nil {
+				suppliers[leader] = true
+			}
+			return err
+		})
+	}
+	require.Greater(t, len(suppliers), 1)
+}

@@ -9,7 +9,32 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
 )
+
+const (
+	// A leader passes the lead on once a process has failed to join failedJoinsToStepAside times, but only once in stepAsideEvery.
+	failedJoinsToStepAside = 3
+	stepAsideEvery         = 10 * time.Minute
+	stepAsideTimeout       = time.Second
+)
+
+// stepAside passes the lead on if the applicant keeps failing, and reports whether it did. A learner is sent the leader's
+// database as it is, and dies of damage in pages that the leader never reads. Another member's copy may be good.
+func (m *member) stepAside(a *applicant) bool {
+	m.failedJoins++
+	if a.Addr != m.applicant || time.Since(m.applied) > 2*joinTimeout { // promotion shows nothing: it can come before the crash
+		m.failedJoins = 0
+	}
+	m.applicant, m.applied = a.Addr, time.Now()
+	if m.failedJoins < failedJoinsToStepAside || !m.seeded.Load() || time.Since(m.steppedAside) < stepAsideEvery {
+		return false
+	}
+	m.failedJoins, m.steppedAside = 0, time.Now()
+	m.handOver(stepAsideTimeout)
+	return !m.leads()
+}
 
 // admit removes the applicant's old member, the lapsed ones and any whose address is no longer a peer's, and adds a learner.
 func (m *member) admit(ctx context.Context, a *applicant, peers []string) (*admission, error) {
@@ -23,6 +48,9 @@ func (m *member) admit(ctx context.Context, a *applicant, peers []string) (*admi
 				return nil, err
 			}
 		}
+	}
+	if m.stepAside(a) {
+		return nil, control.ErrNoLeader
 	}
 	for _, o := range m.server.Cluster().Members() {
 		lapsed := slices.Contains(a.Lapsed, o.Name) && o.PeerURLs[0] != vacantURL(slices.Index(peers, o.Name))

@@ -33,7 +33,7 @@ const (
 	maxTransactionBytes = 64 << 20
 	// logEntries is how many entries of Raft's log are kept in memory.
 	logEntries = 200
-	// handOverTimeout is how long a leader that is stopping tries to pass the lead on.
+	// handOverTimeout is how long a leader that is stopping waits for a voter to take the lead.
 	handOverTimeout = 150 * time.Millisecond
 	// A member reads through its quorum every confirmEvery, and counts as part of one for confirmedFor after a read.
 	confirmEvery = 500 * time.Millisecond
@@ -63,8 +63,12 @@ type member struct {
 	// arrival is a place in etcd's log after the entry that made this member a learner. Until it has applied
 	// that much, it lists the members that it was started with, all as voters, and so cannot tell if it is whole.
 	arrival uint64
-	// admitted is when the last learner was added. Store.admitting guards it.
+	// Store.admitting guards the rest. admitted is when the last learner was added.
 	admitted time.Time
+	// applicant last applied at applied, and had soon come back failedJoins times. steppedAside is when that last cost this member the lead.
+	applicant             string
+	failedJoins           int
+	applied, steppedAside time.Time
 }
 
 func (cfg Config) raftURL(hostPort string) *url.URL {
@@ -128,15 +132,20 @@ func startLearner(cfg Config, admitted *admission) (*member, error) {
 
 func (m *member) stop() {
 	// Handing over spares the others an election. Close would do it too, but waits long for a peer that is also stopping.
-	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
-	defer cancel()
-	for _, o := range m.server.Cluster().Members() {
-		if m.leads() && o.ID != m.server.MemberID() && !o.IsLearner && ctx.Err() == nil {
-			_ = m.server.MoveLeader(ctx, m.server.Lead(), uint64(o.ID))
-		}
-	}
+	m.handOver(handOverTimeout)
 	m.server.HardStop()
 	m.etcd.Close()
+}
+
+// handOver passes the lead to another voter, if this member has it. Each gets so long to take it.
+func (m *member) handOver(timeout time.Duration) {
+	for _, o := range m.server.Cluster().Members() {
+		if m.leads() && o.ID != m.server.MemberID() && !o.IsLearner {
+			ctx, cancel := context.WithTimeout(context.Background(), timeout)
+			_ = m.server.MoveLeader(ctx, m.server.Lead(), uint64(o.ID))
+			cancel()
+		}
+	}
 }
 
 func (m *member) stopped() bool {

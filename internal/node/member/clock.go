@@ -152,15 +152,16 @@ func (c *Clock) hear(news control.TimeNews) (changed bool) {
 func (c *Clock) step(now int64) {
 	uptime, carried := c.rt.Uptime(), c.carried()
 	offset := now - uptime.Milliseconds()
-	if carried != 0 && !calendar.Agree(carried, now) {
+	far := carried != 0 && !calendar.Agree(carried, now)
+	if far {
 		if !c.outOfStep {
 			c.outOfStep, c.outOfStepSince = true, uptime
 		}
 		if uptime-c.outOfStepSince < stepProbation {
 			return
 		}
-		c.behind = lateReplies{}
-	} else if carried != 0 && offset < c.offset {
+	}
+	if carried != 0 && !far && offset < c.offset {
 		offset = c.goBack(offset, uptime)
 	} else {
 		c.behind = lateReplies{}

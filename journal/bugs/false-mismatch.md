@@ -2,7 +2,7 @@
 
 **Found by** a review of the records.
 
-**How it showed.** It has not been reproduced since the first copy of such a part was mended.
+**How it showed.** In the simulator, `TestKnownVerifyPassesOverPickedRowsOfALostWrite` loses a write of which a picked part keeps some rows, and gets the mismatch.
 
 **Cause.** The part has rows of writes that it does not claim, which its first receiver holds elsewhere. If it is copied on, and no replica that is compared
 holds those writes, its rows look like ones that the others have lost.

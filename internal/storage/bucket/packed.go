@@ -79,7 +79,7 @@ func partial(t *pack.Table) error {
 
 // Delete fails for a part whose pack is damaged. Only the pack as a whole can then be deleted, by its own name.
 func (b packed) Delete(ctx context.Context, name string) error {
-	day, id, isPart := part.ParseName(name)
+	_, id, isPart := part.ParseName(name)
 	if err := b.local.Delete(ctx, name); err != nil || !isPart {
 		return err
 	}
@@ -98,12 +98,11 @@ func (b packed) Delete(ctx context.Context, name string) error {
 		if err := errors.Join(p.MarkDeleted(p, id), p.Sync()); err != nil {
 			return err
 		}
-		if m, ok := p.Find(day, id); ok {
-			disk.Discard(p.File, m.Offset, m.Size)
-		}
 		// The others may have been deleted meanwhile.
-		if now, err := readTable(p.File, p.ID); err != nil || now.Partial != nil || now.HasOthers(id) {
+		if p.Table, err = readTable(p.File, p.ID); err != nil {
 			return err
+		} else if p.Partial != nil || p.HasOthers(id) {
+			return cmp.Or(partial(p.Table), p.clearGaps())
 		}
 	}
 	return b.local.Delete(ctx, p.ID.Name())

@@ -13,7 +13,7 @@ const (
 	// maxSearchBytes is twice the size of the largest pack that is written.
 	maxSearchBytes = 128 << 20
 	// A search reads pieceBytes at once, and a piece that fails by sectors. It gives up after maxBadSectors.
-	pieceBytes, sectorBytes, maxBadSectors = 1 << 20, 4 << 10, 32
+	pieceBytes, sectorBytes, maxBadSectors = 1 << 20, 512, 256
 )
 
 // Read returns the table of the pack with the given id and size. If that is damaged, unreadable or

@@ -217,6 +217,8 @@ func TestARecordIsStoredBeforeAnAck(t *testing.T) {
 		begun, over := s.stall(s.a, "index", 2*time.Second)
 		s.NoError(s.Drain(s.c.ID, false))
 		s.Await("a is storing the record", begun)
+		// Otherwise b and c may rightly save the write at the epoch before.
+		s.Await("b has heard of the move", func() bool { return s.b.Node.View.Table().At(s.Series[0].Key).Move != nil })
 		s.NoError(s.Write(s.b, s.Scrape()))
 		s.True(over(), "the write was saved at an epoch that is not on a's disk")
 		s.unaided()

@@ -48,16 +48,16 @@ func (p openPack) overwrite(gap pack.Gap) error {
 	return nil
 }
 
-// DropUploads also finishes the deletions from packs that a crash has interrupted. The next start tries again those that fail.
+// DropUploads implements Bucket. It also finishes the deletions from packs that a crash has interrupted. The next start tries again those that fail.
 func (b packed) DropUploads() error {
-	files, _ := b.dir.List()
-	for _, file := range files {
+	left, err := clearUploads(b.dir, func(file disk.Entry) {
 		if id, isPack := pack.ParseName(file.Name); isPack {
 			if p, err := b.openPack(id); err == nil {
 				_ = p.clearGaps()
 				_ = p.Close() // all that counts is synced
 			}
 		}
-	}
-	return b.local.DropUploads()
+	})
+	b.left.Store(&left)
+	return err
 }

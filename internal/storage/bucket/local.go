@@ -25,8 +25,8 @@ func Local(dir disk.Dir) (Bucket, error) {
 	return b, b.DropUploads()
 }
 
-// clearUploads removes the unfinished uploads in dir, and returns the names of those that it could not.
-func clearUploads(dir disk.Dir) (left []string, err error) {
+// clearUploads removes the unfinished uploads in dir, and returns the names of those that it could not. Any visitors see each file.
+func clearUploads(dir disk.Dir, visitors ...func(disk.Entry)) (left []string, err error) {
 	entries, err := dir.List()
 	if err != nil {
 		return nil, fmt.Errorf("list unfinished uploads: %w", err)
@@ -34,6 +34,9 @@ func clearUploads(dir disk.Dir) (left []string, err error) {
 	for _, e := range entries {
 		if isUpload(e) && dir.Remove(e.Name) != nil {
 			left = append(left, e.Name)
+		}
+		for _, visit := range visitors {
+			visit(e)
 		}
 	}
 	return left, nil
@@ -45,12 +48,6 @@ type local struct {
 	dir disk.Dir
 	// left names the uploads that DropUploads could not remove, as on a disk that was read-only then.
 	left *atomic.Pointer[[]string]
-}
-
-func (b local) DropUploads() error {
-	left, err := clearUploads(b.dir)
-	b.left.Store(&left)
-	return err
 }
 
 // dropLeft tries those once more, now that the disk takes changes. They only waste space, and the next start tries again.

@@ -122,7 +122,8 @@ func TestAZstdStreamMayHaveAnyFrames(t *testing.T) {
 	require.Len(t, f.saved, 3)
 	post(newFront(api.Config{WriteMemoryBytes: 64 << 20}), stream, http.StatusRequestEntityTooLarge, "more memory")
 	post(f, append(stream, frame(128<<20, padded)...), http.StatusRequestEntityTooLarge, "zstd window")
-	for cut := 1; cut < len(frame(32<<20, padded)); cut++ {
-		post(f, stream[:len(stream)-cut], http.StatusBadRequest)
+	last := frame(2<<20, upLine)
+	for kept := 1; kept < len(last); kept++ {
+		post(f, slices.Concat(skippable, last[:kept]), http.StatusBadRequest)
 	}
 }

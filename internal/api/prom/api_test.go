@@ -265,7 +265,7 @@ func TestRefusalAndPartialAnswers(t *testing.T) {
 	require.Equal(t, http.StatusOK, status)
 	require.NotContains(t, body, "isPartial")
 
-	f.Horizon = 1
+	f.SetHorizon(1)
 	_, body = f.ask("query?query=up&time=0")
 	require.JSONEq(t, `{"status":"success","data":{"resultType":"vector","result":[]}}`, body, "times outside retention are empty")
 }

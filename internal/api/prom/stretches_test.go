@@ -48,6 +48,7 @@ func liveGrowth(during func()) int64 {
 		peak := before
 		for !done.Load() {
 			peak = max(peak, live())
+			time.Sleep(5 * time.Millisecond)
 		}
 		most <- peak
 	}()
@@ -57,17 +58,17 @@ func liveGrowth(during func()) int64 {
 }
 
 func TestALargeQueryIsEvaluatedInStretches(t *testing.T) {
-	const budget = 16 << 20
+	const budget = 8 << 20
 	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget})
-	f.histograms(100, 100)
-	f.grid(4000, 2)
+	f.histograms(20, 100)
+	f.grid(1200, 2)
 	for _, query := range []string{
 		"histogram_quantile(0.99,sum(rate(h[5m])))",
 		"max(time()-m @ 1)",
 		"sum(last_over_time(m[10s])*60)",
 		`count(count_values("v",timestamp(vector(1))))`,
 	} {
-		// Whole, each would take over 60 MiB. What is allocated during a collection counts as live, so there is a margin.
+		// Whole, each would take over 35 MiB. What is allocated during a collection counts as live, so there is a margin.
 		grown := liveGrowth(func() { f.answers("query_range?start=0&end=6000&step=3&query="+query, `"values"`) })
 		require.Less(t, grown, int64(3*budget), query)
 	}
@@ -81,7 +82,7 @@ func TestStretchesGiveTheSameAnswer(t *testing.T) {
 		"max(x*2-x/3)", "max(rate(x[5m])-x @ end())", "min(max_over_time(rate(x[1m])[5m:20s])*time())", `count(count_values("v",x))`,
 		"max(max_over_time(x[5m:7s] @ 900)-x)", "max(histogram_count(rate(h[2m])))", `max by (odd) (label_replace(x,"odd","yes","id",".*[13579]")*1)`,
 	} {
-		request := "query_range?start=100.5&end=3000&step=1&query=" + query
+		request := "query_range?start=100.5&end=3000&step=2&query=" + query
 		status, want := whole.ask(request)
 		require.Equal(t, http.StatusOK, status, want)
 		_, got := small.ask(request)

@@ -266,7 +266,7 @@ func TestAHoleExpiresWithItsDay(t *testing.T) {
 	play(t, func(s *story) {
 		s.hole(scrape("up", 5, noon-24*hour))
 		s.save(scrape("up", 5, noon))
-		s.Horizon = extent.DayOf(noon)
+		s.SetHorizon(extent.DayOf(noon))
 		s.exact(s.d)
 	})
 }

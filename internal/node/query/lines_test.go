@@ -19,7 +19,8 @@ func playTwoDays(t *testing.T, body func(*story)) {
 	tell(t, querytest.Options{BlockBytes: 256, PageRows: 4}, func(s *story) {
 		s.save(scrape("up", pods, noon-24*hour), s.a, s.c)
 		s.save(scrape("up", pods, noon), s.b, s.c)
-		s.c.Down, s.Horizon = true, today-1
+		s.c.Down = true
+		s.SetHorizon(today - 1)
 		body(s)
 	})
 }
@@ -38,7 +39,7 @@ func (s *story) streamAcross(change func()) (rows int, err error) {
 
 func TestAReadKeepsTheHorizonWithWhichItBegan(t *testing.T) {
 	playTwoDays(t, func(s *story) {
-		rows, err := s.streamAcross(func() { s.Horizon = today })
+		rows, err := s.streamAcross(func() { s.SetHorizon(today) })
 		require.NoError(t, err)
 		require.Equal(t, 2*pods, rows)
 		require.Len(t, s.whole(s.d, everything()), pods)
@@ -60,7 +61,7 @@ func TestAReadFailsIfItsTenantIsPurged(t *testing.T) {
 	purged := tenants.Rules{Version: 1, List: []*tenants.Rule{{Name: tenant, Floor: noon, Purged: noon}}}
 	for _, told := range []int{0, 3} { // a holder, or the node that asks
 		playTwoDays(t, func(s *story) {
-			_, err := s.streamAcross(func() { s.Nodes[told].Rules = purged })
+			_, err := s.streamAcross(func() { s.Nodes[told].SetRules(purged) })
 			require.ErrorContains(t, err, "rows were purged during the query")
 		})
 	}
@@ -71,9 +72,9 @@ func TestTheSelectionsOfOneReadSeeTheSameRows(t *testing.T) {
 		ctx := query.AsOneRead(context.Background())
 		for _, change := range []func(){
 			func() {},
-			func() { s.Horizon = today },
+			func() { s.SetHorizon(today) },
 			func() {
-				s.d.Rules = tenants.Rules{Version: 1, List: []*tenants.Rule{{Name: tenant, Deletion: &tenants.Deletion{Stage: tenants.InGrace}}}}
+				s.d.SetRules(tenants.Rules{Version: 1, List: []*tenants.Rule{{Name: tenant, Deletion: &tenants.Deletion{Stage: tenants.InGrace}}}})
 			},
 		} {
 			change()
@@ -88,7 +89,7 @@ func TestAReadHearsOfALongerRetentionFromOneMember(t *testing.T) {
 	for _, maxT := range []int64{noon - 24*hour, math.MaxInt64} {
 		playTwoDays(t, func(s *story) {
 			want := s.whole(s.d, only("up", 0, maxT))
-			s.Horizon = today
+			s.SetHorizon(today)
 			s.a.OverhearLines(calendar.Lines{Time: noon, Horizon: today - 1, PurgeLine: extent.MinDay})
 			require.Equal(t, want, s.whole(s.d, only("up", 0, maxT)))
 		})
@@ -97,8 +98,8 @@ func TestAReadHearsOfALongerRetentionFromOneMember(t *testing.T) {
 
 func TestAReadFailsIfItHearsOfALongerRetentionTooLate(t *testing.T) {
 	playTwoDays(t, func(s *story) {
-		s.Horizon = today
-		_, err := s.streamAcross(func() { s.Horizon = today - 1 })
+		s.SetHorizon(today)
+		_, err := s.streamAcross(func() { s.SetHorizon(today - 1) })
 		require.ErrorContains(t, err, "changed during the query")
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,8 +48,8 @@ type Options struct {
 
 // Cluster is a set of nodes in one process.
 type Cluster struct {
-	// Horizon is the first day that can be read.
-	Horizon extent.Day
+	// horizon is the first day that can be read. A late answer to a poll may look at it at any time.
+	horizon atomic.Int64
 	Nodes   []*Node
 	// Intercept, if set, sees each call before it is served, and may fail it.
 	Intercept func(to *Node, method string) error
@@ -72,12 +73,11 @@ type Node struct {
 	Metrics  *prometheus.Registry
 	// A node that is Down refuses calls, and one that is Frozen never answers them.
 	Down, Frozen, Unproven bool
-	// Rules are the node's own, whatever its peers say.
-	Rules tenant.Rules
 
 	cluster   *Cluster
 	builder   *labelindex.Builder
 	mu        sync.Mutex
+	rules     tenant.Rules
 	table     quorum.Table
 	history   quorum.History
 	overheard calendar.Lines
@@ -85,7 +85,8 @@ type Node struct {
 
 // New starts a cluster. The caller must Close it.
 func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
-	c := &Cluster{Horizon: extent.MinDay, t: t, rt: rt, sequence: map[extent.StreamID]uint32{}}
+	c := &Cluster{t: t, rt: rt, sequence: map[extent.StreamID]uint32{}}
+	c.SetHorizon(extent.MinDay)
 	for i := range cmp.Or(options.Nodes, Size) {
 		id := fmt.Sprintf("n%d", i)
 		n := &Node{Disk: simdisk.New(uint64(i)), Metrics: prometheus.NewRegistry(), cluster: c, history: quorum.NoHistory}
@@ -286,19 +287,33 @@ func (n *Node) Adopt(records ...*quorum.Record) {
 }
 
 // Tenants implements query.View.
-func (n *Node) Tenants() tenant.Rules { return n.Rules }
+func (n *Node) Tenants() tenant.Rules {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.rules
+}
+
+// SetRules gives the node rules of its own, whatever its peers say.
+func (n *Node) SetRules(rules tenant.Rules) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.rules = rules
+}
+
+// SetHorizon sets the first day that can be read.
+func (c *Cluster) SetHorizon(day extent.Day) { c.horizon.Store(int64(day)) }
 
 // OverhearTenants implements query.View.
 func (*Node) OverhearTenants(*tenant.News) {}
 
 // Horizon implements query.View.
-func (n *Node) Horizon() extent.Day { return n.cluster.Horizon }
+func (n *Node) Horizon() extent.Day { return extent.Day(n.cluster.horizon.Load()) }
 
 // Lines implements query.View.
 func (n *Node) Lines() calendar.Lines {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return cmp.Or(n.overheard, calendar.Lines{Horizon: n.cluster.Horizon, PurgeLine: extent.MinDay})
+	return cmp.Or(n.overheard, calendar.Lines{Horizon: n.Horizon(), PurgeLine: extent.MinDay})
 }
 
 // OverhearLines implements query.View.

@@ -129,8 +129,11 @@ func (c *call) runStretches(ctx context.Context, q promql.Query, count int) *pro
 func saveArguments(expr parser.Expr) (restore func()) {
 	saved := map[*parser.Call]parser.Expressions{}
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
-		if call, ok := node.(*parser.Call); ok {
-			saved[call] = slices.Clone(call.Args)
+		switch node := node.(type) {
+		case *parser.Call:
+			saved[node] = slices.Clone(node.Args)
+		case *parser.AggregateExpr:
+			node.Grouping = slices.Clip(node.Grouping) // count_values would sort its own label into any spare room
 		}
 		return nil
 	})

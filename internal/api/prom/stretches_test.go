@@ -80,6 +80,7 @@ func TestStretchesGiveTheSameAnswer(t *testing.T) {
 	small.api.cfg.Reader = whole.api.cfg.Reader
 	for _, query := range []string{
 		"max(x*2-x/3)", "max(rate(x[5m])-x @ end())", "min(max_over_time(rate(x[1m])[5m:20s])*time())", `count(count_values("v",x))`,
+		`count by (odd, zone) (count_values by (odd, region, zone) ("build",label_replace(label_replace(x*0,"odd","y","id",".*[13579]"),"zone","z","id","1.*")))`,
 		"max(max_over_time(x[5m:7s] @ 900)-x)", "max(histogram_count(rate(h[2m])))", `max by (odd) (label_replace(x,"odd","yes","id",".*[13579]")*1)`,
 	} {
 		request := "query_range?start=100.5&end=3000&step=2&query=" + query

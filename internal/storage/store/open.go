@@ -116,7 +116,7 @@ func (s *Store) readDir(ctx context.Context) error {
 		return err
 	}
 	if i := slices.IndexFunc(entries, func(e disk.Entry) bool { return e.Name == disk.ReserveName }); i >= 0 {
-		s.reserve.bytes = entries[i].Size
+		s.reserve.bytes = disk.ReserveRoom(s.cfg.Dir, entries[i].Size)
 	}
 	var loaded index.Loaded
 	if s.index, loaded, err = index.Load(s.logDir, s.rt, s.cfg.Workers); err != nil {

@@ -27,7 +27,7 @@ var (
 
 // reserve is the state of the file that keeps room. Store.mu guards it, and Store.reserving the file.
 type reserve struct {
-	// bytes is the size of the file.
+	// bytes is the room that the file keeps.
 	bytes int64
 	// drawers counts the writes under way that have drawn on it.
 	drawers int

@@ -29,10 +29,13 @@ func SetReserve(dir Dir, size int64) error {
 	if err != nil {
 		return err
 	}
+	local, isLocal := f.(osFile)
 	if size <= had {
-		return f.Truncate(size)
+		if err := f.Truncate(size); err != nil || !isLocal {
+			return err
+		}
 	}
-	if local, ok := f.(osFile); ok {
+	if isLocal { // all of it, since a copy may have left holes
 		err = local.call(func(fd int) error { return unix.Fallocate(fd, 0, 0, size) })
 	} else {
 		_, err = f.WriteAt(make([]byte, size-had), had)
@@ -41,6 +44,16 @@ func SetReserve(dir Dir, size int64) error {
 		return err
 	}
 	return errors.Join(f.Sync(), dir.Sync()) // or a power cut could give the room away
+}
+
+// ReserveRoom returns how much room dir's reserve keeps, given its size. That is less if a copy has left it sparse.
+func ReserveRoom(dir Dir, size int64) int64 {
+	const blockBytes = 512
+	var stat unix.Stat_t
+	if local, ok := dir.(osDir); ok && unix.Stat(local.path(ReserveName), &stat) == nil {
+		return min(size, stat.Blocks*blockBytes)
+	}
+	return size
 }
 
 // ReserveSize returns the size of dir's reserve, or 0 if that cannot be told.

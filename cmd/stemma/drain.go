@@ -49,10 +49,12 @@ func (c *drainCmd) left(status admin.Status) (string, error) {
 	n := status.Nodes[i]
 	left := fmt.Sprintf("%d shards and %d shelves to hand over, and %d to release", n.Shards, n.Shelves, n.Former+n.FormerShelves)
 	switch {
-	case !n.Holds():
+	case n.Drained():
 		return "", nil
 	case !n.Up:
-		return fmt.Sprintf("%s is down, and has %s", n.ID, left), nil
+		return fmt.Sprintf("%s is down, and has %s; start it, or forget it if it is gone for good", n.ID, left), nil
+	case !n.Holds():
+		return fmt.Sprintf("%s is starting", n.ID), nil
 	}
 	if status.Progress.BytesLeft > 0 {
 		left += "; " + status.Progress.String()

@@ -48,7 +48,7 @@ func (c *Cluster) OkToStop(via *Host, stopping ...*Host) (check admin.StopCheck)
 // checkDrained checks the nodes of which status says that they hold nothing. One that a fault has struck may have an old disk, and not have told yet.
 func (c *Cluster) checkDrained(asked time.Duration, status admin.Status) {
 	for _, n := range status.Nodes {
-		if h := c.Host(n.ID); h != nil && n.Up && n.Draining && !n.Holds() && status.Shards > 0 && c.harm.struck&h.bit() == 0 {
+		if h := c.Host(n.ID); h != nil && n.Draining && n.Drained() && status.Shards > 0 && c.harm.struck&h.bit() == 0 {
 			c.checkClaim(claim{what: h.Addr + " is said to be drained", before: asked, copies: quorum.Replicas - 1, going: h.bit()})
 		}
 	}

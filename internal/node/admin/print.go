@@ -126,7 +126,7 @@ func (n NodeStatus) notes() string {
 	note(n.Refilling, "not ready until its lost rows have three copies")
 	note(n.DiskError != "" && !strings.Contains(n.HealthReason, n.DiskError), "disk: "+n.DiskError)
 	note(n.BucketError != "", n.BucketError)
-	note(n.Draining, choose(n.Holds(), "draining", "drained"))
+	note(n.Draining, choose(n.Drained(), "drained", "draining"))
 	note(n.Former > 0, count(n.Former, "former shard"))
 	note(n.FormerShelves > 0, fmt.Sprintf("leaving %d of the shelves", n.FormerShelves))
 	note(n.Progress.BytesLeft > 0, n.Progress.String())

@@ -303,3 +303,6 @@ func (e *Error) Error() string { return e.Message }
 func (n NodeStatus) Holds() bool {
 	return n.Shards+n.Former+n.Shelves+n.FormerShelves+len(n.Unread) > 0
 }
+
+// Drained reports whether the node holds nothing. That takes its own word, since no record shows the files that it cannot read.
+func (n NodeStatus) Drained() bool { return n.Up && n.Proven && !n.Holds() }

@@ -187,6 +187,21 @@ func TestANodeThatHasNotRegisteredCannotTell(t *testing.T) {
 	})
 }
 
+func TestAStatusDuringRegistrationHasAllNodes(t *testing.T) {
+	play(t, func(s *story) {
+		s.a.Stop()
+		s.delay(100*time.Millisecond, calls(s.a, "control.register"))
+		s.delay(200*time.Millisecond, calls(s.a, "control.overview"))
+		s.a.Start()
+		s.Sleep(50 * time.Millisecond)
+		s.False(s.a.Serving())
+		status := s.Status(s.a)
+		s.True(s.a.Serving())
+		s.Positive(status.Shards)
+		s.Len(status.Nodes, len(s.Hosts))
+	})
+}
+
 func TestANodeThatIsCutOffIsNotReady(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)

@@ -185,6 +185,15 @@ func (a *Admin) takeWholeCensus(ctx context.Context) (*census, error) {
 
 // countCopies takes a census of what terms ask about. It fills in whose copies count.
 func (a *Admin) countCopies(ctx context.Context, terms repair.Terms) *census {
+	knewShards := len(a.cfg.View.Table()) > 0
+	c := a.countOnce(ctx, terms)
+	if !knewShards && len(c.table) > 0 { // they came meanwhile, and with them nodes that were not asked
+		return a.countOnce(ctx, terms)
+	}
+	return c
+}
+
+func (a *Admin) countOnce(ctx context.Context, terms repair.Terms) *census {
 	awaitOverview := a.beginOverview(ctx, len(terms.Leaving) > 0)
 	witnesses := a.callRoll(ctx, &terms)
 	overview, controlErr := awaitOverview()

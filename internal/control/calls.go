@@ -134,7 +134,7 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 		Seal:      quorum.Seal{Generation: s.Generation, Start: entry.Start, Proofs: entry.Proofs},
 		UseMirror: entry.UseMirror,
 		Commits:   entry.Commits,
-		New:       entry.Start == 1 && len(s.table) > 0,
+		New:       entry.Start == 1 && t.isBorneOut(s),
 		Update:    *update,
 	}, nil
 }

@@ -117,7 +117,7 @@ type Registered struct {
 	// Commits is the highest commit count that control has seen from the node.
 	Commits uint64
 	// New says that the cluster has never had a node of this id, which so has no rows to lose. A forgotten
-	// id is not new. Nor is any while control has no records, since that may have lost its data.
+	// id is not new. Nor is any while control has no records, or only some that the nodes have yet to bear out.
 	New bool
 	// Update has every node and every record. There are no records until the cluster has formed.
 	Update Update

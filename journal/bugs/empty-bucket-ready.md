@@ -6,8 +6,8 @@
 
 **Cause.** Only the index decided whether a start had lost rows. Missing parts were damage, which never affects readiness.
 
-**Fix.** A start has also lost rows if the bucket lacks more than one listed part, or its label and a part. That covers an old copy of the bucket. The wait is
-that of [ready-before-late-rows](ready-before-late-rows.md).
+**Fix.** A start has also lost rows if the bucket lacks its label, or more than one listed part. That covers an old copy of the bucket. The wait is that of
+[ready-before-late-rows](ready-before-late-rows.md).
 
 **Limit.** One missing file in a labelled bucket is still only damage. A start while S3 is away cannot look.
 

@@ -19,8 +19,8 @@ disk now fetches the seat's open days, as it cannot tell its own rows from older
 **Cost.** Such a node also waits for any other rebuild that is under way. It takes a census up to once a second, or once in 20 ms times the nodes, and a fifth
 as often while it is fetching.
 
-**Limit.** A keeper that is away is taken to have the rows that the other two have, unless the node is on that shelf's record or the other members are those
-keepers.
+**Limit.** A keeper that is away is taken to have the rows that the other two have, unless it [may have taken this node's
+place](wiped-waits-for-absent-node.md).
 
 **Tests.** `TestAMemberIsNotReadyUntilItsLateRowsHaveThreeCopies` and `TestAWipedStandInGetsItsRowsBack`. The simulator checks the disks whenever a refill ends,
 and `TestEveryDiskIsReplacedInTurnUnderLateRowsAndMoves` shows with a planted bug that it does.

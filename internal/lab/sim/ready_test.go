@@ -310,3 +310,70 @@ func TestLateRowsOfAMoveGetTheirThirdCopyAtOnce(t *testing.T) {
 		s.soon(6*time.Second, "all rows have three copies", func() bool { return !s.seated(leaver) && s.Status(staying).ThreeCopies })
 	}, nodes(15))
 }
+
+func TestAWipedNodeIsNotNewToAnOldControl(t *testing.T) {
+	play(t, func(s *story) {
+		backup, founders := s.Control.Backup(), slices.Clone(s.Hosts)
+		added := s.AddHost()
+		added.AwaitServing()
+		s.NoError(s.Drain(s.a.ID, false))
+		s.Await("it has a's seat", func() bool { return s.seated(added) })
+		s.saveParts(2, s.b, s.c, added)
+		s.Sleep(10 * time.Second)
+		for _, h := range founders {
+			h.Process.Pause()
+		}
+		added.Wipe()
+		s.Control.Restore(backup)
+		s.Control.Start()
+		everyone := &shelved{story: s}
+		lift := everyone.starve(s.Hosts...)
+		added.AwaitServing()
+		for _, h := range founders {
+			h.Process.Resume()
+		}
+		s.staysUnready(added)
+		lift()
+		s.readyWithThreeCopies(added)
+	})
+}
+
+func TestAFormerKeeperWaitsForItsSuccessorAlone(t *testing.T) {
+	for name, successorAway := range map[string]bool{"another keeper is away": false, "the successor is away": true} {
+		t.Run(name, func(t *testing.T) {
+			playShelved(t, func(s *shelved) {
+				s.handOver()
+				lift := s.starve(s.a)
+				s.shelve(s.a, s.y, s.z)
+				if successorAway {
+					s.a.Kill()
+				} else {
+					s.y.Kill()
+				}
+				s.Sleep(20 * time.Second)
+				s.x.Wipe()
+				s.staysUnready(s.x)
+				if lift(); successorAway {
+					s.staysUnready(s.x)
+					s.a.Start()
+				}
+				s.soon(time.Minute, "x is ready", func() bool { return ready(s.x) })
+				s.NotEmpty(closedRows(s.a))
+			})
+		})
+	}
+}
+
+func TestANodeIsNotReadyOnANewBucketAfterItHasMissedItsParts(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(3, s.Hosts...)
+		lift := s.drop(fetches(s.a))
+		s.a.DeleteParts()
+		s.NoError(s.a.Scrub())
+		s.a.Stop()
+		s.a.DeleteParts() // and the label, which the node had put back
+		s.staysUnready(s.a)
+		lift()
+		s.readyWithThreeCopies(s.a)
+	}, partsOnly)
+}

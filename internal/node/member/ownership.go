@@ -16,6 +16,7 @@ func (s *Session) declare(ctx context.Context, req *control.Registration) (err e
 	if err := s.Places.Recall(s.remembered.Cluster, s.remembered.Node); err != nil {
 		return err
 	}
+	s.emptiedBucket = s.Places.BucketWasEmptied()
 	var listed []disk.Entry
 	for _, p := range s.Store.Parts() {
 		if !p.Quarantined {

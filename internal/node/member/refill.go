@@ -9,8 +9,7 @@ import (
 // hasLostRows reports whether a start may lack rows that its node had: its index is empty, old or
 // damaged, or its bucket is empty or old. One file that is gone from a labelled bucket is only damage.
 func (s *Session) hasLostRows(boot store.Boot, registered *control.Registered) bool {
-	missing := s.Store.MissingParts()
-	lostBucket := missing > 1 || (missing == 1 && !s.Places.FoundBucketLabel())
+	lostBucket := s.emptiedBucket || s.Store.MissingParts() > 1
 	return !registered.New && (boot.Damaged || boot.Behind(registered.Commits) || lostBucket)
 }
 

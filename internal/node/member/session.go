@@ -70,6 +70,8 @@ type Session struct {
 	shelvesHeard uint64
 	// lostRows says that this start found its disk empty or old.
 	lostRows atomic.Bool
+	// emptiedBucket says that it found its bucket without a label. Only Join uses it.
+	emptiedBucket bool
 	// unformed is the generation with which it registered, if control had no records then.
 	unformed atomic.Uint64
 	// noticed is the notice of a purge line that the node has last stored.

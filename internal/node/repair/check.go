@@ -200,7 +200,7 @@ func (r *Repairer) countOpen(t *Terms, status *ShardStatus, past *pastTally, due
 		copies, safe := r.count(t, writes, shares)
 		if exposed = exposed || !safe.Contains(writes); t.Itemize {
 			short := writes.Subtract(safe).Subtract(f.unsaved(day))
-			status.Owed = status.Owed.With(day, t.ownershipOfOpen(f.record).owed(t, short, copies, shares))
+			status.Owed = status.Owed.With(day, r.ownershipOfOpen(t, f.record).owed(t, short, copies, shares))
 		}
 		onTwo += weight(copies.Twice.Subtract(copies.Thrice))
 		onOne += weight(copies.Once.Subtract(copies.Twice))

@@ -36,8 +36,7 @@ func (o ownership) owed(t *Terms, short extent.Extent, copies extent.Tally, shar
 }
 
 // ownershipOfOpen is that of a shard's open days. A stand-in leaves the rows from before its time to the node that it awaits.
-func (t *Terms) ownershipOfOpen(rec *quorum.Record) ownership {
-	o := ownership{lost: rec.Involves(t.Loser)}
+func (r *Repairer) ownershipOfOpen(t *Terms, rec *quorum.Record) (o ownership) {
 	for _, m := range rec.Members {
 		switch {
 		case m.Forgotten:
@@ -46,12 +45,23 @@ func (t *Terms) ownershipOfOpen(rec *quorum.Record) ownership {
 			o.owners = append(o.owners, m.Node)
 		}
 	}
+	seated := rec.Member(t.Loser) != nil || rec.Awaits(t.Loser)
+	o.lost = seated || rec.Involves(t.Loser) && !r.succeeded(t, o.owners)
 	return o
 }
 
 // ownershipOfPast is that of a piece. Terms.Loser may have had late rows as a member, and a keeper that is away may never have got them.
 // They would then be on the other members too, which hides nothing unless those are keepers.
-func (t *Terms) ownershipOfPast(p keep.Piece) ownership {
+func (r *Repairer) ownershipOfPast(t *Terms, p keep.Piece) ownership {
 	hidden := !slices.ContainsFunc(p.Shard.Voters(), func(n quorum.NodeID) bool { return n != t.Loser && !t.away(n) && !p.Shelf.Keeps(n) })
-	return ownership{p.Shelf.Keepers[:], t.Loser != "" && (p.Shelf.Involves(t.Loser) || hidden && p.Shard.Involves(t.Loser))}
+	involved := t.Loser != "" && (p.Shelf.Involves(t.Loser) || hidden && p.Shard.Involves(t.Loser))
+	return ownership{p.Shelf.Keepers[:], involved && !r.succeeded(t, p.Shelf.Owners())}
+}
+
+// succeeded reports whether the owner that makes up Terms.Loser's copy is among those that are there.
+// The records do not say which took its place, so it takes all those of its zone, and at least one.
+func (r *Repairer) succeeded(t *Terms, owners []quorum.NodeID) bool {
+	zone := r.view.Zone(t.Loser)
+	mates := slices.DeleteFunc(slices.Clone(owners), func(n quorum.NodeID) bool { return n == "" || r.view.Zone(n) != zone })
+	return len(mates) > 0 && !slices.ContainsFunc(mates, t.away)
 }

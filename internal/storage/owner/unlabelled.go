@@ -1,4 +1,4 @@
 package owner
 
-// FoundBucketLabel reports whether the bucket had a label when it was inspected. One that has been emptied has none.
-func (p *Places) FoundBucketLabel() bool { return p.bucket.exists() }
+// BucketWasEmptied reports whether the bucket has lost the label that this disk gave it. It may only be called before Claim.
+func (p *Places) BucketWasEmptied() bool { return p.disk.Bucket != "" && !p.bucket.exists() }

@@ -265,8 +265,11 @@ func (e *estimator) ofAggregation(expr *parser.AggregateExpr, at steps) footprin
 	switch expr.Op {
 	case parser.TOPK, parser.BOTTOMK, parser.LIMITK, parser.LIMIT_RATIO:
 	case parser.COUNT_VALUES:
+		if _, known := e.groups[expr]; !known {
+			e.groups[expr] = min(in.series, in.countGroups(expr)) * e.countValues(expr.Expr, at)
+		}
 		f = f.making(literal(expr.Param), valueBytes)
-		f.series, f.histogram = in.points, 0
+		f.series, f.histogram = min(in.points, e.groups[expr]), 0
 	default:
 		if _, known := e.groups[expr]; !known {
 			e.groups[expr] = in.countGroups(expr)

@@ -111,6 +111,15 @@ func TestWhatAQueryWouldMakeIsChargedFirst(t *testing.T) {
 	}
 }
 
+func TestFewValuesInASubqueryTakeLittleMemory(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 16 << 20})
+	f.grid(30, 1500)
+	for _, operand := range []string{"m", "round(m*2)>=0", "max by (i) (last_over_time(m[5s]))", "count(m)"} {
+		f.answers(`query?time=1499&query=max_over_time(count(count_values("v",`+operand+`))[1400s:1s])`, `"1"`)
+	}
+	f.fails(`query?time=1499&query=max_over_time(count(count_values("v",m-time()))[1400s:1s])`, http.StatusUnprocessableEntity, "in memory")
+}
+
 // largestWrite is a client that notes the most that it is sent at once.
 type largestWrite struct {
 	*httptest.ResponseRecorder

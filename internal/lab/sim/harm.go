@@ -42,7 +42,7 @@ type harm struct {
 	// controlLost says that control has lost data, and unchecked is the hosts that started before it had their counts again.
 	controlLost bool
 	unchecked   hostSet
-	// unsealed is the hosts that have started unproven in some shard.
+	// unsealed is the hosts that were unproven for want of a seal while another had lost its memory.
 	unsealed hostSet
 	// putBack says that some host's disk was put back to an old copy.
 	putBack bool

@@ -159,13 +159,12 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 		if current.Process == p {
 			current.Node, current.started = n, true
 		}
-		if slices.ContainsFunc(n.View.Mine(), func(r *quorum.Record) bool { return r.Member(h.ID) != nil && !n.View.Proven(r) }) {
-			c.harm.unsealed |= h.bit()
-		}
+		sealed := h.sealedProofs(n)
 		p.Go(func() {
 			// A node is most likely to vouch wrongly at the moment that its standing changes.
 			for changed := n.View.Changed(); ; changed = n.View.Changed() {
 				c.CheckVouchers()
+				h.noteUnsealed(n, sealed)
 				p.Wait(context.Background(), changed, sched.Forever)
 			}
 		})

@@ -88,6 +88,20 @@ func TestAnAttributeNeverPassesForItsSource(t *testing.T) {
 	require.Equal(t, []rowstest.Row{row(now, "calls", "job", "shop", "instance", "db1")}, f.saved, "with no service, the points name their source")
 }
 
+func TestARenamedAttributeNeverPassesForAnother(t *testing.T) {
+	all, f := pmetric.NewMetrics(), newFront(api.Config{})
+	scope := newScope(all, "service.name", "shop")
+	addGauge(scope, "calls", "instance", "x")
+	addGauge(scope, "calls", "exported_instance", "x")
+	addGauge(scope, "calls", "instance", "x", "exported_instance", "y", "exported_job", "z")
+	f.postOTLP(t, all)
+	require.Equal(t, []rowstest.Row{
+		row(now, "calls", "job", "shop", "exported_instance", "x"),
+		row(now, "calls", "job", "shop", "exported_exported_instance", "x"),
+		row(now, "calls", "job", "shop", "exported_instance", "x", "exported_exported_instance", "y", "exported_job", "z"),
+	}, f.saved)
+}
+
 func TestListsThatJSONCannotHoldAreDifferentSeries(t *testing.T) {
 	all, f := pmetric.NewMetrics(), newFront(api.Config{})
 	for _, from := range []float64{1, 2} {

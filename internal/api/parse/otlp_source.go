@@ -154,7 +154,7 @@ func (t *translator) mergeLabels() {
 			t.merged, source = append(t.merged, source[0]), source[1:]
 		}
 		switch taken := len(source) > 0 && source[0].Name == l.Name; {
-		case !taken && (!t.isService || !namesSource(l.Name)):
+		case !taken && !t.standsIn(l.Name):
 			t.merged = append(t.merged, l)
 		case !taken || source[0].Value != l.Value:
 			t.merged = append(t.merged, labels.Label{Name: exportedPrefix + l.Name, Value: l.Value})
@@ -163,10 +163,17 @@ func (t *translator) mergeLabels() {
 	t.merged = append(t.merged, source...)
 }
 
-// namesSource reports whether a label says something of a service even by its absence. The
-// resource's hash does that for host_name.
-func namesSource(label string) bool {
-	return label == "job" || label == "instance" || label == resourceLabel || strings.HasPrefix(label, scopePrefix)
+// standsIn reports whether a label would pass for one that says something of a service by its absence, or for
+// such a label renamed. Renaming all of those keeps them apart. The resource's hash speaks for host_name.
+func (t *translator) standsIn(label string) bool {
+	for strings.HasPrefix(label, exportedPrefix) {
+		label = label[len(exportedPrefix):]
+	}
+	if !t.isService || label != "instance" && label != resourceLabel && !strings.HasPrefix(label, scopePrefix) {
+		return false
+	}
+	_, present := slices.BinarySearchFunc(t.source, labels.Label{Name: label}, byName)
+	return !present
 }
 
 // startPointSeries starts a series of the current point. The part is the le or quantile label, if there is one.

@@ -90,5 +90,6 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [A soak of 120 days in an hour](soak.md) |
 | | [Benchmarks that look like the user](hard-recoveries.md) |
 | | [Measuring against the release](against-the-release.md) |
+| | [What the fixes since d3e39d4 cost](cost-of-the-fixes.md) |
 | | [Every target beside its figure](targets.md) |
 | | [The baseline: v0.1.0](baseline.md) |

@@ -9,13 +9,16 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -162,4 +165,35 @@ func TestBehindNginxAFrozenNodeIsPassedOver(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBehindNginxANodeThatRefusesGetsOnlyItsShare(t *testing.T) {
+	if *everywhereTLS {
+		t.Skip("it speaks plain HTTP")
+	}
+	f := start(t, harness.Config{}, oneTenant)
+	manual, err := os.ReadFile("../deploy/nginx.conf")
+	f.must(err)
+	// The third node is a stand-in that refuses everything, and the other two each have an import under way.
+	var refused atomic.Int64
+	refusing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		refused.Add(1)
+		w.Header().Set("Connection", "close") // or the server would first wait for the body
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer refusing.Close()
+	url, _ := startNginx(f, strings.Replace(string(manual), "127.0.0.1:9402", refusing.Listener.Addr().String(), 1))
+	for range len(f.Nodes) {
+		conn, err := new(net.Dialer).DialContext(f.ctx, "tcp", strings.TrimPrefix(url, "http://"))
+		f.must(err)
+		defer conn.Close()
+		_, err = io.WriteString(conn, "POST /api/v1/import HTTP/1.1\r\nHost: n\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n\n\r\n")
+		f.must(err)
+	}
+	const requests = 30
+	before := refused.Load()
+	for range requests {
+		_, _ = f.d.Client.Get(f.ctx, url, "default", "status/buildinfo", nil) // the stand-in counts the refusals
+	}
+	require.Less(t, refused.Load()-before, int64(requests/2))
 }

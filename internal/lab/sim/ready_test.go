@@ -377,3 +377,25 @@ func TestANodeIsNotReadyOnANewBucketAfterItHasMissedItsParts(t *testing.T) {
 		s.readyWithThreeCopies(s.a)
 	}, partsOnly)
 }
+
+func TestASuccessorThatIsAwayDoesNotEndTheWaitForARefill(t *testing.T) {
+	for name, away := range map[string]time.Duration{"for a restart": 2 * time.Second, "for long": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			playShelved(t, func(s *shelved) {
+				s.handOver()
+				s.Sleep(5 * time.Minute) // for the files of a to go
+				lift := s.starve(s.a, s.x)
+				s.x.Wipe()
+				s.Forget(s.x.ID)
+				s.Await("a is the keeper", func() bool { return s.shelf().Keeps(s.a.ID) })
+				s.staysUnready(s.x)
+				s.a.Kill()
+				s.Sleep(away)
+				s.a.AwaitServing()
+				s.staysUnready(s.x)
+				lift()
+				s.readyWithThreeCopies(s.x)
+			})
+		})
+	}
+}

@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +20,8 @@ const (
 	refillPausePerNode = 20 * time.Millisecond
 	// fetchingPauses is for how many of the longest pauses a node that is fetching does not look. It would only slow its sources.
 	fetchingPauses = 5
+	// absencePatience is how long a refill waits for a node that is away.
+	absencePatience = 15 * time.Second
 )
 
 // arrears follows, from census to census, the writes that were short of a copy when their shard was
@@ -88,17 +92,45 @@ func (c *census) away() []quorum.NodeID {
 	return nodes
 }
 
+// absences has the uptime since which each node has been away at every look.
+type absences map[quorum.NodeID]time.Duration
+
+func (old absences) next(away []quorum.NodeID, now time.Duration) absences {
+	next := make(absences, len(away))
+	for _, id := range away {
+		next[id] = cmp.Or(old[id], now)
+	}
+	return next
+}
+
+// givenUp returns the nodes that are not waited for: those that have been away for longer than a restart takes.
+// An id that was forgotten has left no trace of who took its rows, so it waits for all of its own zone.
+func (a *Admin) givenUp(since absences) (nodes []quorum.NodeID) {
+	view, now := a.cfg.View, a.cfg.Runtime.Uptime()
+	reused := slices.ContainsFunc(view.Roster(), func(n quorum.Node) bool { return n.ID == view.Self() && n.Reuses > 0 })
+	for _, id := range slices.Sorted(maps.Keys(since)) {
+		successor := reused && view.Zone(id) == view.Zone(view.Self())
+		if id != view.Self() && !successor && now-since[id] >= absencePatience {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes
+}
+
 // AwaitRestored returns once the rows on keys that were saved before the call have three copies again, after this
-// node has lost its own. Until then, losing another disk could take their last. It does not wait for holes,
-// nor for rows whose missing copy is on a node that is away, and returns the nodes that were. It fails only if ctx ends.
+// node has lost its own. Until then, losing another disk could take their last. It does not wait for holes, nor for
+// rows whose missing copy is on a node that stays away, and returns the nodes that were away. It fails only if ctx ends.
 func (a *Admin) AwaitRestored(ctx context.Context, keys extent.Ranges) (away []quorum.NodeID, err error) {
 	rt, self, left := a.cfg.Runtime, a.cfg.View.Self(), arrears{uncounted: keys}
+	var since absences
 	for pause, looked := firstRefillPause, rt.Uptime(); ; {
 		longest := max(lastRefillPause, refillPausePerNode*time.Duration(len(a.cfg.View.Roster())))
 		if !a.cfg.Fetcher.Fetching() || rt.Uptime()-looked >= fetchingPauses*longest {
-			c := a.countCopies(ctx, repair.Terms{Keys: left.keys(), Itemize: true, Loser: self})
+			c := a.countCopies(ctx, repair.Terms{Keys: left.keys(), Itemize: true, Loser: self, GivenUp: a.givenUp(since)})
+			looked = rt.Uptime()
+			since = since.next(c.away(), looked)
 			// If this node counted as away, its own shortage would be excused.
-			if looked = rt.Uptime(); slices.Contains(c.present, self) && !slices.Contains(c.unwell, self) {
+			if slices.Contains(c.present, self) && !slices.Contains(c.unwell, self) {
 				left.brought = a.cfg.Store.Held(extent.All, extent.MinDay, extent.MaxDay)
 				before := left
 				if left.note(c); !slices.Equal(left.uncounted, before.uncounted) || len(before.owed.Subtract(left.owed)) > 0 {

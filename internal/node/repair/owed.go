@@ -25,7 +25,7 @@ type ownership struct {
 func (o ownership) owed(t *Terms, short extent.Extent, copies extent.Tally, shares []share) extent.Extent {
 	excused := short.Intersect(copies.Once)
 	for _, node := range o.owners {
-		if node != "" && !t.away(node) {
+		if node != "" && (!t.away(node) || t.waitsFor(node)) {
 			excused = excused.Intersect(heldBy(t, shares, node))
 		}
 	}
@@ -43,6 +43,8 @@ func (r *Repairer) ownershipOfOpen(t *Terms, rec *quorum.Record) (o ownership) {
 			o.owners = append(o.owners, "")
 		case m.For == "":
 			o.owners = append(o.owners, m.Node)
+		case t.waitsFor(m.For):
+			o.owners = append(o.owners, m.For)
 		}
 	}
 	seated := rec.Member(t.Loser) != nil || rec.Awaits(t.Loser)

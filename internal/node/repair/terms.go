@@ -26,6 +26,13 @@ type Terms struct {
 	// Itemize asks for ShardStatus.Owed, on behalf of Loser if that is set: a node that has lost rows with its disk.
 	Itemize bool
 	Loser   quorum.NodeID
+	// GivenUp lists the nodes that Loser does not wait for while they are away.
+	GivenUp []quorum.NodeID
+}
+
+// waitsFor reports whether a node's copy is owed even while it is away.
+func (t *Terms) waitsFor(node quorum.NodeID) bool {
+	return t.Loser != "" && !slices.Contains(t.GivenUp, node)
 }
 
 // routine reports whether a shortage that was found a moment ago may be reported again.

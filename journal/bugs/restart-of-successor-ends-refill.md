@@ -1,0 +1,17 @@
+# A restart of its successor ended an empty node's wait
+
+**Found by** an independent test of the changes to readiness.
+
+**How it showed.** A node was forgotten and started empty. The node that had its shelves restarted, and all were then ready with 1.8 MB on two copies.
+
+**Cause.** Rows that lack only the copy of a node that is away are not waited for, and one missed roll call made a node away.
+
+**Fix.** It must have been away at every look for 15 s. An id that was once forgotten never gives up on a node of its own zone, since no record says which of
+them took its rows.
+
+**Cost.** While any node is down, a refill takes at least 15 s. One under a reused id waits for its whole zone.
+
+**Limit.** A wiped node that was not forgotten is off a shard's record once its seat has moved. If the new member then stays away, it is ready with that shard's
+open days on two copies.
+
+**Test.** `TestASuccessorThatIsAwayDoesNotEndTheWaitForARefill`.

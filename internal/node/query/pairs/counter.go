@@ -1,6 +1,7 @@
 package pairs
 
 import (
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -31,7 +32,7 @@ func (j *Joined) addCounter(extrapolates bool) {
 	for _, r := range choose(nil) {
 		level, hint := r.at(r.from), histogram.UnknownCounterReset
 		if previous.twin != nil {
-			h := handover{out: previous.twin, in: r.twin, last: previous.to - 1, first: r.from}
+			h := handover{joined: j, out: previous.twin, in: r.twin, last: previous.to - 1, first: r.from}
 			h.slack = slackIntervals * j.intervalAt(r.time(r.from))
 			if h.catchUp(); h.first >= r.to {
 				continue
@@ -100,6 +101,8 @@ func (j *Joined) soleWitness(choose func(leader *twin) []run) *twin {
 			return tw
 		}
 	}
+	j.firstGapOnly = true
+	defer func() { j.firstGapOnly = false }()
 	for i := range j.twins {
 		if tw := &j.twins[i]; tw.to-tw.from > 1 && len(choose(tw)) == 1 {
 			return tw
@@ -131,6 +134,9 @@ func (j *Joined) spans(times []int64, interval int64) bool {
 // appendLevelled appends a run that is shifted to begin at a level, until its counter is reset. Without a hint it is not shifted.
 func (r run) appendLevelled(points []point, level amount, hint histogram.CounterResetHint) []point {
 	first, shifted := r.at(r.from), hint != histogram.UnknownCounterReset
+	if len(r.live.Extras) == 0 && level.h == nil {
+		return r.appendLevelledFloats(points, level.f, shifted)
+	}
 	for i := r.from; i < r.to; i++ {
 		v := r.at(i)
 		switch {
@@ -143,6 +149,20 @@ func (r run) appendLevelled(points []point, level amount, hint histogram.Counter
 			v = level.plus(v.minus(first)).hinted(histogram.NotCounterReset)
 		}
 		points = append(points, point{r.time(i), v})
+	}
+	return points
+}
+
+// appendLevelledFloats is appendLevelled for a twin with no histogram, in a fraction of the time.
+func (r run) appendLevelledFloats(points []point, level float64, shifted bool) []point {
+	first := math.Float64frombits(r.live.Values[r.from])
+	previous := first
+	for i, bits := range r.live.Values[r.from:r.to] {
+		v := math.Float64frombits(bits)
+		if shifted, previous = shifted && !(v < previous), v; shifted {
+			v = level + (v - first)
+		}
+		points = append(points, point{r.time(r.from + i), amount{f: v}})
 	}
 	return points
 }

@@ -16,6 +16,7 @@ const burstShare = 32
 // handover is a switch between twins within a counter's window. What the counter did meanwhile is
 // measured on the rows of one of them, since the difference between the two may be anything.
 type handover struct {
+	joined *Joined
 	// last is the last row that is taken of the outgoing twin, and first the first of the incoming one.
 	out, in     *twin
 	last, first int
@@ -164,6 +165,20 @@ func (h *handover) increase() amount {
 // interleave reports whether both twins' rows around the handover, in the order of their times, could be of one counter.
 func (h *handover) interleave() bool {
 	from, to := h.times()
+	j := h.joined
+	if from-2*h.slack <= j.after || to+2*h.slack > j.until {
+		return h.fallTogether(from, to)
+	}
+	result, known := j.interleaved[*h]
+	if !known {
+		result = h.fallTogether(from, to)
+		remember(&j.interleaved, *h, result)
+	}
+	return result
+}
+
+// fallTogether reports whether the rows of both twins have no more resets than those of one.
+func (h *handover) fallTogether(from, to int64) bool {
 	var merged []point
 	resets := 0
 	for _, tw := range [...]*twin{h.out, h.in} {

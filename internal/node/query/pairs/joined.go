@@ -22,6 +22,12 @@ type Joined struct {
 	points promql.Series
 	// levelled is scratch space for a counter.
 	levelled []point
+	// A long window has hundreds of switches, which the next one has too. These keep what was
+	// worked out for those that lie so far within a window that its edges had no part in it.
+	intervals   map[int64]int64
+	interleaved map[handover]bool
+	// firstGapOnly ends a fill once it has added anything.
+	firstGapOnly bool
 }
 
 // twin is one agent's rows.
@@ -77,7 +83,7 @@ func (j *Joined) Times() (times []int64) {
 
 // Forget frees what was kept for the next window.
 func (j *Joined) Forget() {
-	j.points, j.levelled = promql.Series{}, nil
+	j.points, j.levelled, j.intervals, j.interleaved = promql.Series{}, nil, nil, nil
 	for i := range j.twins {
 		j.twins[i].decoded = nil
 	}

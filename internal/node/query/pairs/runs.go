@@ -77,7 +77,9 @@ func (j *Joined) fill(runs []run, spare *twin, shortest int64) (filled []run) {
 				if overdue(t-last, interval) && gap.from < gap.to {
 					add(run{r.twin, r.from, i})
 					add(gap)
-					r.from = i
+					if r.from = i; j.firstGapOnly {
+						return filled
+					}
 				}
 			}
 			last = t
@@ -112,11 +114,33 @@ func (j *Joined) shortestStep() int64 {
 
 // intervalAt estimates the scrape interval near a time in the current window.
 func (j *Joined) intervalAt(t int64) int64 {
+	inner := true
+	for i := range j.twins {
+		times := j.twins[i].scrapes.Times
+		inner = inner && len(times) > 2*nearbySteps && times[nearbySteps] < t && t < times[len(times)-1-nearbySteps]
+	}
+	if inner {
+		if interval, known := j.intervals[t]; known {
+			return interval
+		}
+	}
 	interval := int64(unknownInterval)
 	for i := range j.twins {
 		interval = min(interval, j.twins[i].usualStep(t))
 	}
+	if inner {
+		remember(&j.intervals, t, interval)
+	}
 	return interval
+}
+
+// remember adds to a map of results, which begins anew once it is large.
+func remember[K comparable, V any](results *map[K]V, key K, value V) {
+	const mostResults = 1 << 16
+	if *results == nil || len(*results) >= mostResults {
+		*results = map[K]V{}
+	}
+	(*results)[key] = value
 }
 
 // usualStep returns the median step between the rows around a time. A stale marker is a scrape

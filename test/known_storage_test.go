@@ -11,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
@@ -126,6 +128,27 @@ func TestKnownAHealOfHistogramsKeepsToTheBudget(t *testing.T) {
 			_, err := b.Converge(ctx, b.peers[0])
 			return err
 		})
+	})
+}
+
+// This bug is fixed, so it has no mark. It runs in this stage for the helpers that watch a budget.
+func TestKnownAWriteOfLongLabelsOnManyDaysKeepsToTheBudget(t *testing.T) {
+	const series, days = 600, 88
+	b := startBudgeted(t, 512)
+	request := writev2.Request{Symbols: []string{"", "__name__", "queries", "instance", "statement", strings.Repeat("x", 60_000), "worker"}}
+	samples := make([]writev2.Sample, days)
+	for i := range samples {
+		samples[i] = writev2.Sample{Value: 1, Timestamp: startOfYesterday - int64(days-2-i)*dayMillis}
+	}
+	for i := range series {
+		own := uint32(len(request.Symbols)) // on both sides of the long label, so that no series shares it with the one before
+		request.Timeseries = append(request.Timeseries, writev2.TimeSeries{LabelsRefs: []uint32{1, 2, 3, own, 4, 5, 6, own}, Samples: samples})
+		request.Symbols = append(request.Symbols, fmt.Sprint(i))
+	}
+	raw, err := request.Marshal()
+	b.must(err)
+	b.keepsToBudget(func(ctx context.Context) error {
+		return unlessRefused(b.submit(ctx, "write", "application/x-protobuf;proto=io.prometheus.write.v2.Request", snappy.Encode(nil, raw)))
 	})
 }
 

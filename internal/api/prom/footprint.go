@@ -61,6 +61,8 @@ type estimator struct {
 	lookback time.Duration
 	// groups has the most series that each aggregation gives.
 	groups map[*parser.AggregateExpr]float64
+	// splits has how many series each join makes of one.
+	splits map[*parser.BinaryExpr]float64
 }
 
 func (e *estimator) of(expr parser.Expr, at steps) footprint {
@@ -319,11 +321,24 @@ func (e *estimator) ofOperator(expr *parser.BinaryExpr, at steps) footprint {
 			f = f.making(name, length)
 		}
 	case expr.VectorMatching != nil && len(expr.VectorMatching.Include) > 0:
-		f.series += min(other.series, f.series) // a series is split where what it takes from the other side changes
+		// A series is split where what it takes from the other side changes.
+		if _, known := e.splits[expr]; !known {
+			e.splits[expr] = other.splits(expr.VectorMatching)
+		}
+		f.series = max(f.series+min(other.series, f.series), min(f.series*e.splits[expr], f.points))
 		for _, name := range expr.VectorMatching.Include {
 			f = f.making(name, other.longest(name))
 		}
 	}
 	f.histogram = max(f.histogram, other.histogram)
 	return f.roomy(at, left, right)
+}
+
+// splits returns how many sets of included labels f has for each of its matches, on average, or 1 if that cannot be told.
+func (f footprint) splits(matching *parser.VectorMatching) float64 {
+	sets := f.countGroups(&parser.AggregateExpr{Grouping: slices.Concat(matching.MatchingLabels, matching.Include)})
+	if !matching.On || math.IsInf(sets, 1) {
+		return 1
+	}
+	return min(sets, f.series) / f.countGroups(&parser.AggregateExpr{Grouping: matching.MatchingLabels})
 }

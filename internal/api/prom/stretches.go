@@ -61,7 +61,7 @@ func countSteps(stmt *parser.EvalStmt) int {
 
 // reserveStretch chooses how many steps are evaluated at a time, and charges for that.
 func (c *call) reserveStretch(stmt *parser.EvalStmt) (count int, _ error) {
-	e := estimator{call: c, lookback: stmt.LookbackDelta, groups: map[*parser.AggregateExpr]float64{}}
+	e := estimator{call: c, lookback: stmt.LookbackDelta, groups: map[*parser.AggregateExpr]float64{}, splits: map[*parser.BinaryExpr]float64{}}
 	need := func(count int) float64 {
 		return e.of(stmt.Expr, steps{float64(count), float64(max(stmt.Interval.Milliseconds(), 1))}).peak
 	}

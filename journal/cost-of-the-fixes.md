@@ -23,6 +23,9 @@ stemma bench heal --fault kill --backlog 1000 --span 10 --skip-proof --cpus 0-7 
 Two medians lie outside the old range: writes' p99 is a tenth higher, and a query of one series takes 8% longer. Neither was traced to a fix.
 Many tenants, long histories and large fleets were not measured.
 
+The hard case is a long window over pairs, since each window is now joined by itself. A day's graph of `rate(x[1d])` over 60 pairs that miss 2% of their scrapes
+took 18.5 s, from 0.2 s, in one run on a busy machine.
+
 ## Availability
 
 Rules 14 and 15 of the [guarantees](../docs/guarantees.md#who-may-vouch) refuse answers that used to be given on trust. Over the simulator's seeds 1 to 200,

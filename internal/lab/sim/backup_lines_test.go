@@ -94,6 +94,14 @@ func TestABackupHasARowOfAReopenedDay(t *testing.T) {
 	}, nodes(9), oneControl, patientControl)
 }
 
+func TestABackupThatHearsLateOfALongerRetentionReachesBack(t *testing.T) {
+	play(t, func(s *story) {
+		var day extent.Day
+		made := s.backUpAcross(s.a, func() { day = s.saveOnAReopenedDay() })
+		s.True(hasDay(made, day))
+	}, nodes(9), oneControl, patientControl)
+}
+
 func TestABackupRecordsTheRulesThatTheMembersHave(t *testing.T) {
 	playTenants(t, func(s *story) {
 		deaf := s.outsiders()[0]

@@ -104,6 +104,7 @@ func TestANodeThatIsCutOffFromControlFollowsALongerRetention(t *testing.T) {
 		s.NoError(s.Write(s.b, s.NewRows(at, s.Series...)))
 		s.Sleep(10 * time.Second)
 		s.Equal(len(s.Series), s.visible(extent.DayOf(at.UnixMilli())))
+		s.Equal(s.b.Node.View.Horizon(), s.a.Node.View.Horizon(), "it takes writes of that day too")
 
 		// A peer's word hides nothing.
 		s.retain(90 * oneDay)

@@ -20,7 +20,7 @@ var backupBugs = []bug{
 	{"backup: it keeps a horizon that has been purged", "TestABackupWhoseFirstDaysArePurgedBeginsLater", []edit{
 		{"node/admin/backup/create.go", "last.PurgeLine <= c.outline.Horizon && ", ""},
 	}},
-	{"backup: it keeps a horizon that was old", "TestABackupHasARowOfAReopenedDay", []edit{
+	{"backup: it keeps a horizon that was old", "TestABackupThatHearsLateOfALongerRetentionReachesBack", []edit{
 		{"node/admin/backup/create.go", " && c.outline.Horizon <= last.Horizon", ""},
 	}},
 	{"backup: the cuts are from before the copy", "TestABackupRecordsTheRulesThatTheMembersHave", []edit{

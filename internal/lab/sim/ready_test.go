@@ -399,3 +399,18 @@ func TestASuccessorThatIsAwayDoesNotEndTheWaitForARefill(t *testing.T) {
 		})
 	}
 }
+
+func TestAWipedStandInDoesNotWaitForTheShelvesOfTheNodeThatItAwaits(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.Sleep(time.Minute)
+		s.a.Kill()
+		s.Await("a has a stand-in", func() bool { return s.seated(s.x) })
+		s.x.Wipe()
+		s.x.Start()
+		s.soon(time.Minute, "x is ready", func() bool { return ready(s.x) })
+
+		s.saveLate(s.b)
+		s.x.Wipe()
+		s.staysUnready(s.x) // it had one of the three copies of those
+	})
+}

@@ -185,3 +185,9 @@ func (k *Keeper) serveCensus(ctx context.Context, req *censusRequest) (*[]census
 	}
 	return &answers, nil
 }
+
+// LastSeen returns what a node held of a shelf's closed days when it last answered this one, however long ago.
+func (k *Keeper) LastSeen(node quorum.NodeID, record *quorum.Shelf) (held extent.ByDay) {
+	k.update(record.Keys, func(s *shelf) { held = s.of(node).held })
+	return held
+}

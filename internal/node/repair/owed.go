@@ -19,6 +19,8 @@ type ownership struct {
 	owners []quorum.NodeID
 	// lost says that the records give reason to think that Terms.Loser had the rows.
 	lost bool
+	// seen is the writes that the owners which are away were last seen to have, so that those did not depend on Terms.Loser.
+	seen extent.Extent
 }
 
 // owed returns those of some writes, which lack a copy or a zone, that do not merely wait for a node that is away.
@@ -30,7 +32,7 @@ func (o ownership) owed(t *Terms, short extent.Extent, copies extent.Tally, shar
 		}
 	}
 	if o.lost || slices.Contains(o.owners, "") {
-		excused = excused.Intersect(copies.Thrice.Union(heldBy(t, shares, t.Loser)))
+		excused = excused.Intersect(extent.UnionAll(copies.Thrice, heldBy(t, shares, t.Loser), o.seen))
 	}
 	return short.Subtract(excused)
 }
@@ -52,12 +54,21 @@ func (r *Repairer) ownershipOfOpen(t *Terms, rec *quorum.Record) (o ownership) {
 	return o
 }
 
-// ownershipOfPast is that of a piece. Terms.Loser may have had late rows as a member, and a keeper that is away may never have got them.
+// ownershipOfPast is that of some writes of a piece. Terms.Loser may have had late rows as a member, and a keeper that is away may never have got them.
 // They would then be on the other members too, which hides nothing unless those are keepers.
-func (r *Repairer) ownershipOfPast(t *Terms, p keep.Piece) ownership {
+func (r *Repairer) ownershipOfPast(t *Terms, p keep.Piece, day extent.Day, short extent.Extent) ownership {
 	hidden := !slices.ContainsFunc(p.Shard.Voters(), func(n quorum.NodeID) bool { return n != t.Loser && !t.away(n) && !p.Shelf.Keeps(n) })
 	involved := t.Loser != "" && (p.Shelf.Involves(t.Loser) || hidden && p.Shard.Involves(t.Loser))
-	return ownership{p.Shelf.Keepers[:], involved && !r.succeeded(t, p.Shelf.Owners())}
+	o := ownership{owners: p.Shelf.Keepers[:], lost: involved && !r.succeeded(t, p.Shelf.Owners())}
+	if o.lost && !slices.Contains(o.owners, "") {
+		o.seen = short
+		for _, keeper := range o.owners {
+			if t.away(keeper) {
+				o.seen = o.seen.Intersect(r.cfg.Keeper.LastSeen(keeper, p.Shelf).On(day))
+			}
+		}
+	}
+	return o
 }
 
 // succeeded reports whether the owner that makes up Terms.Loser's copy is among those that are there.

@@ -373,7 +373,7 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 		}
 		if c.Short = true; t.Itemize {
 			short := exposed.Subtract(pt.unsaved(d.Day)).Subtract(pt.record.Accepted(d.Day))
-			c.owed = c.owed.With(d.Day, r.ownershipOfPast(t, p).owed(t, short, tally, shares))
+			c.owed = c.owed.With(d.Day, r.ownershipOfPast(t, p, d.Day, short).owed(t, short, tally, shares))
 		}
 		saved := exposed.Intersect(p.Expected.On(d.Day)).Subtract(pt.unsaved(d.Day))
 		if p.Shelf.Unsure || slices.ContainsFunc(p.Holders(), t.leaves) {

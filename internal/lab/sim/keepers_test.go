@@ -128,15 +128,17 @@ func TestLateRowsOnTwoMembersAreFetchedInSpiteOfTheThrottle(t *testing.T) {
 	playShelved(t, func(s *shelved) {
 		s.handOver()
 		s.setBulkRate(1)
-		s.cut(s.c, s.a, s.b)
-		for range 3 {
-			s.saveLate(s.a)
-			s.Sleep(time.Second)
+		for range 3 { // the throttle lets a first batch through
+			s.cut(s.c, s.a, s.b)
+			for range 3 {
+				s.saveLate(s.a)
+				s.Sleep(time.Second)
+			}
+			s.heal()
+			s.drop(fetches(s.c)) // or it would make the third copy itself
+			s.Sleep(5 * time.Second)
+			s.Equal(known(s.a), held(s.z))
 		}
-		s.heal()
-		s.drop(fetches(s.c)) // or it would make the third copy itself
-		s.Sleep(5 * time.Second)
-		s.Equal(known(s.a), held(s.z))
 		s.setBulkRate(0)
 	}, func(s *sim.Settings) { s.Tuning.BlockBytes = 0 }) // with tiny blocks, these few rows would pass for a backfill
 }

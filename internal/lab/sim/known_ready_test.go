@@ -8,7 +8,7 @@ import (
 )
 
 func TestKnownAWipedStandInIsReadyAfterAMemberHasRestarted(t *testing.T) {
-	bug.Fails(t, "refill-waits-for-absent-keeper", `it waits for rows that it never had`, func(t *testing.T) {
+	bug.Fails(t, "wiped-stand-in-waits-for-absent-node", `it waits for rows that it never had`, func(t *testing.T) {
 		playShelved(t, func(s *shelved) {
 			s.a.Kill()
 			s.Await("a has a stand-in", func() bool { return s.seated(s.x) })

@@ -119,7 +119,11 @@ func (s *Store) readDir(ctx context.Context) error {
 		s.reserve.bytes = disk.ReserveRoom(s.cfg.Dir, entries[i].Size)
 	}
 	var loaded index.Loaded
-	if s.index, loaded, err = index.Load(s.logDir, s.rt, s.cfg.Workers); err != nil {
+	err = s.whileUnreadable(ctx, func() (unreadable bool, err error) {
+		s.index, loaded, err = index.Load(s.logDir, s.rt, s.cfg.Workers)
+		return loaded.Unreadable != nil, err
+	})
+	if err != nil {
 		return err
 	}
 	for _, e := range loaded.Edits {
@@ -129,7 +133,7 @@ func (s *Store) readDir(ctx context.Context) error {
 		s.apply(e)
 	}
 	if s.boot.Damaged = loaded.Damaged; loaded.Damaged {
-		s.cfg.Log.Error("the index is damaged, and will be rebuilt from the parts' footers")
+		s.cfg.Log.Error("the index is damaged, and will be rebuilt from the parts' footers", "err", loaded.Unreadable)
 	}
 	if err := s.readLog(ctx, entries, loaded); err != nil {
 		return err
@@ -205,23 +209,29 @@ func (s *Store) scan(seg index.Segment) (*segment.Scanned, error) {
 	return segment.Scan(wal.Scanner{Runtime: s.rt, Workers: s.cfg.Workers}, s.logDir, seg.Number, seg.Length, s.cfg.Table)
 }
 
-// scanPatiently gives a disk that cannot read a segment some time. A start that goes on without it is
-// forgetful, and that is a doubt if other members' disks have the same trouble.
-func (s *Store) scanPatiently(ctx context.Context, seg index.Segment) (*segment.Scanned, error) {
+// whileUnreadable repeats a read for as long as a start waits for its disk. A start that goes on without its
+// index or a segment is forgetful, and that is a doubt if other members' disks have the same trouble.
+func (s *Store) whileUnreadable(ctx context.Context, read func() (unreadable bool, err error)) error {
 	const patience = 30 * time.Second
 	for pause, until := retryInterval/4, s.rt.Uptime()+patience; ; pause = min(2*pause, patience/8) {
-		file, err := s.scan(seg)
-		unreadable := errors.Is(err, wal.ErrUnreadable) && !disk.BadInode(err) || err == nil && file.Unreadable != nil
-		if !unreadable || s.rt.Uptime() >= until {
-			return file, err
-		}
-		if err == nil {
-			_ = file.Close() // only read
+		if unreadable, err := read(); !unreadable || s.rt.Uptime() >= until {
+			return err
 		}
 		if !sched.Sleep(ctx, s.rt, pause) {
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
+}
+
+func (s *Store) scanPatiently(ctx context.Context, seg index.Segment) (file *segment.Scanned, err error) {
+	err = s.whileUnreadable(ctx, func() (unreadable bool, err error) {
+		if file != nil {
+			_ = file.Close() // only read
+		}
+		file, err = s.scan(seg)
+		return errors.Is(err, wal.ErrUnreadable) && !disk.BadInode(err) || err == nil && file.Unreadable != nil, err
+	})
+	return file, err
 }
 
 // addUnopened keeps a segment that may have writes which are in no part, for the rereader.

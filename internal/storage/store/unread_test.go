@@ -154,13 +154,32 @@ func TestAKeptLogThatCannotBeLookedUpIsNoLeftover(t *testing.T) {
 	})
 }
 
-func TestAnIndexThatCannotBeReadStopsTheStartAndStays(t *testing.T) {
+func TestAStartWaitsForAnIndexThatCannotBeRead(t *testing.T) {
 	for _, kind := range []simdisk.Kind{simdisk.Open, simdisk.Read} {
 		simulate(t, 1, func(w *world) {
 			n, _, _ := w.onePart()
 			n.fail(kind, "index", syscall.EIO)
-			require.ErrorIs(t, n.tryOpen(), syscall.EIO)
+			w.main.World().After(20*time.Second, func() { n.disk.SetHook(nil) })
+			require.False(t, n.start().Damaged)
+			n.checkWhole()
+		})
+	}
+}
+
+func TestAnIndexThatNeverReadsIsKeptAndRebuilt(t *testing.T) {
+	for _, kind := range []simdisk.Kind{simdisk.Open, simdisk.Read} {
+		simulate(t, 1, func(w *world) {
+			n, _, _ := w.onePart()
+			n.write(1)
+			n.kill()
+			old := n.disk.Bytes("data", "index")
+			n.fail(kind, "index", syscall.EIO)
+			require.True(t, n.start().Damaged)
+			n.checkWhole()
+			require.Equal(t, old, n.disk.Bytes("data", "index.unread"))
+
 			n.disk.SetHook(nil)
+			n.powerCut()
 			require.False(t, n.start().Damaged)
 			n.checkWhole()
 		})

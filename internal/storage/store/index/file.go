@@ -16,6 +16,8 @@ import (
 const (
 	// FileName is the index's name in a node's directory.
 	FileName = "index"
+	// UnreadName is where an index that could not be read is kept, once another has taken its place.
+	UnreadName = "index.unread"
 	// Magic opens the index.
 	Magic = wal.IndexMagic
 
@@ -35,6 +37,7 @@ type File struct {
 	found  *wal.Contents // intact, and not yet written to by this process
 	writer *wal.Writer   // nil if the file cannot be trusted
 	base   int64         // the size of the checkpoint
+	unread bool          // the file may be intact, and must not be overwritten
 }
 
 // Loaded is what Load could read.
@@ -42,9 +45,11 @@ type Loaded struct {
 	Edits []*Edit
 	// Missing means that there is no index, and Damaged that edits are lost.
 	Missing, Damaged bool
+	// Unreadable is set if the damage is an error of the disk, which may pass.
+	Unreadable error
 }
 
-// Load reads the index without writing to it. It fails if the disk does, since a rebuild would replace a file that may be intact.
+// Load reads the index without writing to it.
 func Load(dir disk.Dir, rt sched.Runtime, workers int) (*File, Loaded, error) {
 	f := &File{dir: dir, rt: rt}
 	found, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers}.Open(dir, FileName, 0)
@@ -54,12 +59,13 @@ func Load(dir disk.Dir, rt sched.Runtime, workers int) (*File, Loaded, error) {
 	case disk.BadInode(err):
 		return f, Loaded{Damaged: true}, nil
 	case errors.Is(err, wal.ErrUnreadable):
-		return nil, Loaded{}, unreadable(err)
+		f.unread = true
+		return f, Loaded{Damaged: true, Unreadable: err}, nil
 	case err != nil:
 		return nil, Loaded{}, fmt.Errorf("read index: %w", err)
-	case found.Unreadable != nil:
+	case found.Unreadable != nil && !disk.Unreadable(found.Unreadable): // a shortage says nothing of the file
 		_ = found.Close() // only read
-		return nil, Loaded{}, unreadable(found.Unreadable)
+		return nil, Loaded{}, fmt.Errorf("read index: %w", found.Unreadable)
 	}
 	edits := make([]*Edit, len(found.Records))
 	err = sched.Each(rt, len(edits), workers, func(i int) error {
@@ -71,17 +77,13 @@ func Load(dir disk.Dir, rt sched.Runtime, workers int) (*File, Loaded, error) {
 	})
 	loaded := Loaded{
 		Edits:   slices.DeleteFunc(edits, func(e *Edit) bool { return e == nil }),
-		Damaged: err != nil || len(found.Damage) > 0,
+		Damaged: err != nil || len(found.Damage) > 0, Unreadable: found.Unreadable,
 	}
-	found.Records = nil
+	found.Records, f.unread = nil, found.Unreadable != nil
 	if f.found, f.base = found, found.Base; loaded.Damaged {
 		f.Close()
 	}
 	return f, loaded, nil
-}
-
-func unreadable(err error) error {
-	return fmt.Errorf("read index: %w; if the disk never reads it again, remove that file, and the node rebuilds it", err)
 }
 
 // Secure makes durable what Load read of an intact index, and changes no byte.
@@ -138,7 +140,7 @@ func (f *File) replace(edits []*Edit) error {
 	for i, e := range edits {
 		records[i] = e.Encode()
 	}
-	w, err := wal.Create(f.dir, FileName, Magic, f.rt.Uint64(), records...)
+	w, err := wal.Create(keepingUnread{f.dir, f}, FileName, Magic, f.rt.Uint64(), records...)
 	if err == nil || errors.Is(err, wal.ErrMaybeReplaced) {
 		f.Close()
 	}
@@ -146,6 +148,22 @@ func (f *File) replace(edits []*Edit) error {
 		f.writer, f.base = w, w.Size()
 	}
 	return err
+}
+
+// keepingUnread moves an unread index aside at the last moment, so that the directory is hardly ever without one.
+type keepingUnread struct {
+	disk.Dir
+	file *File
+}
+
+func (d keepingUnread) Rename(from, to string) error {
+	if d.file.unread {
+		if err := d.Dir.Rename(to, UnreadName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		d.file.unread = false
+	}
+	return d.Dir.Rename(from, to)
 }
 
 // Size returns the bytes in the file, once a Commit has succeeded.

@@ -230,6 +230,9 @@ func (c *Cluster) mess() string {
 			if c.Stats.Events["bad disk"] > 0 && strings.HasSuffix(file.Name, ".upload") && slices.Contains(h.found, file.Entry) {
 				continue // an upload that a start could not remove waits for the next
 			}
+			if c.lossAccepted() && slices.Contains(h.Node.Store.Unread(), file.file) {
+				continue // it may have the lost rows
+			}
 			if p := listed[file.Name]; p == nil || (p.Quarantined && !c.lossAccepted() && knowsDay(h, p.Day)) {
 				return fmt.Sprintf("%s still has %s", h, file.Name)
 			}

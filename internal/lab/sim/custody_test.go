@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -145,16 +146,45 @@ func TestALogThatAStartCannotReadIsStillACopy(t *testing.T) {
 	}, partsOnly)
 }
 
+// Nobody can tell that the log does not have the lost rows.
+func TestAcceptingALossKeepsALogThatCannotBeRead(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(1, s.Hosts...)
+		rotAll(s.Hosts...)
+		s.Converge()
+		s.NotEmpty(s.Holes(s.c).Accepted)
+
+		s.save(s.a)
+		s.a.Kill()
+		logs := logsOf(s.a)
+		defer s.a.FailReads(simdisk.Read, logs)()
+		s.a.AwaitServing()
+		s.Converge()
+		s.AddHost().AwaitServing()
+		s.NoError(s.Drain(s.a.ID, false))
+		s.Await("the drain ends", func() bool {
+			return slices.ContainsFunc(s.Status(s.c).Nodes, func(n admin.NodeStatus) bool { return n.ID == s.a.ID && n.Up && !n.Holds() })
+		})
+		s.Sleep(5 * time.Minute)
+		s.Equal(logs, s.a.Node.Store.Unread())
+		s.NotNil(s.a.Disk.Bytes(sim.DataDir, logs[0]))
+	}, partsOnly)
+}
+
+func logsOf(h *sim.Host) (names []string) {
+	for _, f := range h.Disk.Files(sim.DataDir) {
+		if strings.HasSuffix(f.Name, ".log") {
+			names = append(names, f.Name)
+		}
+	}
+	return names
+}
+
 func TestALogThatNeverReadsGoesOnceAllRowsAreSafe(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)
 		s.a.Kill()
-		var logs []string
-		for _, f := range s.a.Disk.Files(sim.DataDir) {
-			if strings.HasSuffix(f.Name, ".log") {
-				logs = append(logs, f.Name)
-			}
-		}
+		logs := logsOf(s.a)
 		defer s.a.FailReads(simdisk.Read, logs)()
 		s.a.AwaitServing()
 		s.Equal(logs, s.a.Node.Store.Unread())

@@ -100,6 +100,9 @@ func (c *census) status() Status {
 	}
 	s.Reasons = shortened(slices.Concat(s.Reasons, blockers.lines(), c.misplacedShelves(zones)))
 	s.Converged, s.Warnings = len(s.Reasons) == 0, c.warnings()
+	for i, n := range s.Nodes {
+		s.Nodes[i].UnreadAccepted = len(n.Unread) > 0 && s.Losses > 0 && s.Accounted()
+	}
 	return s
 }
 

@@ -130,6 +130,8 @@ type NodeStatus struct {
 	Quarantined []lineage.PartID `json:"quarantined,omitempty"`
 	// Unread names files that it cannot read, and that may have any rows. A long list is cut short.
 	Unread []string `json:"unread,omitempty"`
+	// UnreadAccepted says that those can have no row that is short of a copy, other than accepted losses.
+	UnreadAccepted bool `json:"unread_accepted,omitempty"`
 }
 
 // Parts is one node's parts, by day and then by key.
@@ -301,8 +303,11 @@ func (e *Error) Error() string { return e.Message }
 
 // Holds reports whether any shard or shelf still names the node, or it has files that may have rows.
 func (n NodeStatus) Holds() bool {
-	return n.Shards+n.Former+n.Shelves+n.FormerShelves+len(n.Unread) > 0
+	return n.Shards+n.Former+n.Shelves+n.FormerShelves > 0 || len(n.Unread) > 0 && !n.UnreadAccepted
 }
 
 // Drained reports whether the node holds nothing. That takes its own word, since no record shows the files that it cannot read.
 func (n NodeStatus) Drained() bool { return n.Up && n.Proven && !n.Holds() }
+
+// Accounted reports whether every saved row has three copies, or its loss has been accepted.
+func (s Status) Accounted() bool { return s.ThreeCopies && s.Holes+s.Doubts == 0 }

@@ -91,5 +91,5 @@ func (s *Store) dropPack(ctx context.Context, id pack.ID) error {
 		}
 		s.locked(func() { p.file.object = nil }) // it may have the pack open
 	}
-	return s.cfg.Bucket.Delete(ctx, id.Name())
+	return s.giveUp(ctx, id.Name())
 }

@@ -144,7 +144,7 @@ type Stats struct {
 	DiskError string
 	// BucketError says why a remote bucket is away.
 	BucketError string
-	// Unread names the files that may have any rows, since they could not be read.
+	// Unread names the files that may have any rows, since they could not be read, and that have not been given up.
 	Unread []string
 	// LastScrub is zero if no scrub has finished.
 	LastScrub time.Time
@@ -155,7 +155,7 @@ type Stats struct {
 // Stats returns the store's size and health.
 func (s *Store) Stats() Stats {
 	stats := Stats{ScrubInterval: s.cfg.ScrubInterval}
-	stats.Unread = s.Unread()
+	stats.Unread = s.awaitedUnread()
 	s.measureDisks(&stats)
 	if err := s.BucketAway(); err != nil {
 		stats.BucketError = err.Error()

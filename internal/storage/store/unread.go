@@ -19,11 +19,15 @@ import (
 // that was found with no readable footer, a pack with no table. No word of another node about some writes
 // can clear them. They are read again now and then, and kept until no saved row anywhere is short of a copy.
 
+const givingUp = "giving up a file that cannot be read, since no row is short of a copy"
+
 // unreadObject is a file in the bucket whose contents are not known.
 type unreadObject struct {
 	size int64
 	// since is the uptime from which it has had that size.
 	since time.Duration
+	// givenUp says that it is only there because the disk refuses to delete it.
+	givenUp bool
 }
 
 // Unread names, in order, the files whose contents are not known. Any of them may have the last copy of a row.
@@ -48,7 +52,7 @@ func (s *Store) noteUnread(objects []disk.Entry) {
 			if untracked := f == nil && o.Err != nil && isPart(o); untracked || f != nil && f.part != nil && f.part.unread() {
 				seen, ok := s.unreadObjects[o.Name]
 				if !ok || seen.size != o.Size {
-					seen = unreadObject{o.Size, s.rt.Uptime()}
+					seen = unreadObject{size: o.Size, since: s.rt.Uptime()}
 				}
 				unread[o.Name], failed = seen, failed || untracked
 			}
@@ -116,7 +120,7 @@ func (s *Store) dropUnreadObjects(ctx context.Context) error {
 		return err
 	}
 	var unread map[string]unreadObject
-	s.locked(func() { unread = s.unreadObjects })
+	s.locked(func() { unread = maps.Clone(s.unreadObjects) })
 	var errs []error
 	for _, name := range slices.Sorted(maps.Keys(unread)) {
 		if s.rt.Uptime() >= unread[name].since+s.cfg.KeepUnread {
@@ -131,19 +135,44 @@ func (s *Store) dropUnreadObjects(ctx context.Context) error {
 }
 
 func (s *Store) dropUnreadObject(ctx context.Context, name string) error {
-	s.cfg.Log.Warn("giving up a file that cannot be read, since no row is short of a copy", "file", name)
 	if id, ok := pack.ParseName(name); ok {
 		return s.dropPack(ctx, id)
 	}
 	var f *file
 	if s.locked(func() { f = s.fileNamed(name) }); f == nil {
-		return s.cfg.Bucket.Delete(ctx, name)
+		return s.giveUp(ctx, name)
 	}
 	defer hold(s.shrinking)()
 	var unread bool
 	if s.locked(func() { unread = f.part != nil && f.part.unread() }); !unread {
 		return nil
 	}
+	s.cfg.Log.Warn(givingUp, "file", name)
 	files := []lineage.PartID{f.id}
 	return s.editDay(index.Day{Day: f.day, Removed: files, Tombstones: []index.Tombstone{{Files: files}}})
+}
+
+// giveUp deletes an unread file that the index does not list. If the disk refuses, nothing waits for that file any more.
+func (s *Store) giveUp(ctx context.Context, name string) error {
+	err := s.cfg.Bucket.Delete(ctx, name)
+	if err != nil && !disk.Unreadable(err) {
+		return err
+	}
+	var o unreadObject
+	s.locked(func() {
+		o = s.unreadObjects[name]
+		s.unreadObjects[name] = unreadObject{o.size, o.since, true}
+	})
+	if !o.givenUp {
+		s.cfg.Log.Warn(givingUp, "file", name, "err", err)
+	}
+	return nil
+}
+
+// awaitedUnread is Unread, less the files that have been given up.
+func (s *Store) awaitedUnread() []string {
+	names := s.Unread()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(names, func(name string) bool { return s.unreadObjects[name].givenUp })
 }

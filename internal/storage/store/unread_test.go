@@ -330,3 +330,21 @@ func TestAPartThatIsCopiedInIsSyncedBeforeItCounts(t *testing.T) {
 		requireExtent(t, ids(1, 3), n.cell(today).Held)
 	})
 }
+
+func TestAFileThatCannotBeDeletedIsGivenUpAllTheSame(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, source, name := w.onePack()
+		n.kill()
+		n.disk.SpoilInode("bucket", name, syscall.EUCLEAN)
+		n.start()
+		w.sleep(time.Second)
+		n.heal(source)
+		require.NoError(t, n.Sweep(ctx, always))
+		require.Equal(t, []string{name}, n.Stats().Unread)
+
+		w.sleep(store.DefaultKeepUnread)
+		require.NoError(t, n.DropUnread(ctx))
+		w.sleep(time.Hour)
+		require.Empty(t, n.Stats().Unread, "a drain would wait for ever")
+	})
+}

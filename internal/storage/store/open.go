@@ -119,9 +119,9 @@ func (s *Store) readDir(ctx context.Context) error {
 		s.reserve.bytes = disk.ReserveRoom(s.cfg.Dir, entries[i].Size)
 	}
 	var loaded index.Loaded
-	err = s.whileUnreadable(ctx, func() (unreadable bool, err error) {
+	err = s.whileUnreadable(ctx, func() (unreadable, err error) {
 		s.index, loaded, err = index.Load(s.logDir, s.rt, s.cfg.Workers)
-		return loaded.Unreadable != nil, err
+		return loaded.Unreadable, err
 	})
 	if err != nil {
 		return err
@@ -211,10 +211,15 @@ func (s *Store) scan(seg index.Segment) (*segment.Scanned, error) {
 
 // whileUnreadable repeats a read for as long as a start waits for its disk. A start that goes on without its
 // index or a segment is forgetful, and that is a doubt if other members' disks have the same trouble.
-func (s *Store) whileUnreadable(ctx context.Context, read func() (unreadable bool, err error)) error {
+// A read that stalls has not failed, so that is waited for without end.
+func (s *Store) whileUnreadable(ctx context.Context, read func() (unreadable, err error)) error {
 	const patience = 30 * time.Second
 	for pause, until := retryInterval/4, s.rt.Uptime()+patience; ; pause = min(2*pause, patience/8) {
-		if unreadable, err := read(); !unreadable || s.rt.Uptime() >= until {
+		switch unreadable, err := read(); {
+		case disk.Hung(unreadable):
+			s.cfg.Log.Warn("the start is waiting for the disk", "err", unreadable)
+			until = s.rt.Uptime() + patience
+		case unreadable == nil || s.rt.Uptime() >= until:
 			return err
 		}
 		if !sched.Sleep(ctx, s.rt, pause) {
@@ -224,12 +229,16 @@ func (s *Store) whileUnreadable(ctx context.Context, read func() (unreadable boo
 }
 
 func (s *Store) scanPatiently(ctx context.Context, seg index.Segment) (file *segment.Scanned, err error) {
-	err = s.whileUnreadable(ctx, func() (unreadable bool, err error) {
+	err = s.whileUnreadable(ctx, func() (unreadable, err error) {
 		if file != nil {
 			_ = file.Close() // only read
 		}
-		file, err = s.scan(seg)
-		return errors.Is(err, wal.ErrUnreadable) && !disk.BadInode(err) || err == nil && file.Unreadable != nil, err
+		if file, err = s.scan(seg); err == nil {
+			unreadable = file.Unreadable
+		} else if errors.Is(err, wal.ErrUnreadable) && !disk.BadInode(err) {
+			unreadable = err
+		}
+		return unreadable, err
 	})
 	return file, err
 }

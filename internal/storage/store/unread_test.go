@@ -348,3 +348,22 @@ func TestAFileThatCannotBeDeletedIsGivenUpAllTheSame(t *testing.T) {
 		require.Empty(t, n.Stats().Unread, "a drain would wait for ever")
 	})
 }
+
+func TestAStartWaitsOutAStalledRead(t *testing.T) {
+	for _, suffix := range []string{".log", "index"} {
+		simulate(t, 1, func(w *world) {
+			n := w.started(store.Config{})
+			n.write(3)
+			n.powerCut()
+			until := w.main.Uptime() + 10*time.Minute
+			n.disk.SetHook(func(op simdisk.Op) error {
+				if op.Kind == simdisk.Read && strings.HasSuffix(op.Name, suffix) && w.main.Uptime() < until {
+					sched.Sleep(ctx, n.process, until-w.main.Uptime())
+				}
+				return nil
+			})
+			require.False(t, n.start().Damaged, suffix)
+			n.checkWhole()
+		})
+	}
+}

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -29,6 +30,9 @@ var (
 
 	pieces = sync.Pool{New: func() any { return new([]byte) }}
 )
+
+// Hung reports whether err only means that a call to an Impatient directory has yet to return.
+func Hung(err error) bool { return errors.Is(err, errHung) || errors.Is(err, errAllHung) }
 
 // Impatient returns dir with a time limit on opening its files and on reading those that were opened. Nothing can
 // interrupt such a call, so it is left behind. Until it returns, others on that file fail at once.

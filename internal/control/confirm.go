@@ -96,13 +96,13 @@ func (d *draft) checkConfirmed(records ...*quorum.Record) error {
 	return nil
 }
 
-// checkRules fails, for now, unless half the shards pass a test. Two members of most shards have stored
+// checkRules fails, for now, unless half the shards are confirmed. Two members of most shards have stored
 // each change of the tenants' rules that an operator was told of, so one of those is then among the heard.
-func (d *draft) checkRules(heard func(*quorum.Record) bool) error {
+func (d *draft) checkRules() error {
 	var missing []quorum.NodeID
 	var shards int
 	for _, r := range d.table {
-		if heard(r) {
+		if d.confirmed(r) {
 			shards++
 		} else {
 			missing = append(missing, d.term.unheard(&d.state, r)...)
@@ -113,11 +113,6 @@ func (d *draft) checkRules(heard func(*quorum.Record) bool) error {
 	}
 	slices.Sort(missing)
 	return errUnheard(slices.Compact(missing))
-}
-
-// heardTwo is the lesser test for undoing a deletion, which keeps rows and cannot wait: it does without seals.
-func (d *draft) heardTwo(r *quorum.Record) bool {
-	return d.confirmed(r) || len(d.term.unheard(&d.state, r)) <= 1
 }
 
 func errUnheard(ids []quorum.NodeID) error {

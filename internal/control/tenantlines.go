@@ -45,7 +45,7 @@ func (d *draft) endGrace(r *tenant.Rule, stage tenant.Stage) error {
 // keepTenants moves the lines that are due. Its caller must then
 // start t.confirmedFor again. The caller holds t.mu.
 func (t *term) keepTenants(d *draft) {
-	if len(d.tenants.List) == 0 || d.checkRules(d.confirmed) != nil {
+	if len(d.tenants.List) == 0 || d.checkRules() != nil {
 		return // and no time counts while an operator could not stop it
 	}
 	d.Waited = t.waited(d)

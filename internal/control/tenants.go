@@ -86,11 +86,7 @@ func (t *term) changeTenants(ctx context.Context, c *TenantChange) (*TenantsChan
 		if len(d.table) == 0 {
 			return ErrBehind // it may have lost its data, and not have noticed yet
 		}
-		heard := d.confirmed
-		if c.Action == UndoDeletion {
-			heard = d.heardTwo
-		}
-		if err := d.checkRules(heard); err != nil {
+		if err := d.checkRules(); err != nil {
 			return err
 		}
 		for _, name := range c.Names {

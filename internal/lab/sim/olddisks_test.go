@@ -341,16 +341,22 @@ func TestRule15AnOldControlDoesNotBringBackADeletion(t *testing.T) {
 	}
 }
 
-func TestADeletionIsUndoneAfterAPowerCutWhileANodeStaysAway(t *testing.T) {
+func TestRule15AnUndoUnderAnOldControlDiscardsNoOtherTenantsRule(t *testing.T) {
 	playTenants(t, func(s *story) {
 		s.NoError(s.DeleteTenant(hide))
-		s.cutPower()
-		s.Control.Start()
-		s.startInTurn(s.a, s.b)
-		s.Sleep(5 * time.Minute)
+		s.NoError(s.DeleteTenant(admin.DeleteRequest{Name: sim.Namesake}))
+		s.a.Kill()
+		s.Sleep(time.Second)
+		backup, old := s.Control.Backup(), images(s.b)
 		s.NoError(s.DeleteTenant(undo))
-		s.unaided()
-	}, purgeInAMinute)
+		s.b.RollBack(old[s.b])
+		s.cutPower()
+		s.Control.Restore(backup)
+		s.startInTurn(s.a, s.b)
+		s.Error(try(s.a, admin.DeleteRequest{Name: sim.Namesake, Undo: true}))
+		s.awaitAllProven()
+		s.Nil(s.c.Node.View.Tenant(sim.Doomed).Deletion)
+	}, patientControl)
 }
 
 func TestNoGracePassesWhileTheRulesCannotChange(t *testing.T) {

@@ -77,6 +77,7 @@ var tenantBugs = []bug{
 	}},
 	{"tenants: stored rules are no evidence against an old control", "TestADeletionSurvivesAnOldCopyOfControlAndARestartOfEveryNode", []edit{
 		{"node/member/tenants.go", "	s.remembered.Seen = max(s.remembered.Seen, rules.Version)\n", ""},
+		{"control/register.go", "id.TenantsVersion > s.TenantsVersion || ", ""},
 	}},
 	{"tenants: a purge does not wait for its floor to be stored", "TestANodeThatAloneHearsOfADeletionErasesNothing", []edit{
 		{"control/tenantlines.go", "return answers[r.Version]", "return true"},

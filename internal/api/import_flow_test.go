@@ -125,5 +125,6 @@ func TestAZstdStreamMayHaveAnyFrames(t *testing.T) {
 	last := frame(2<<20, upLine)
 	for kept := 1; kept < len(last); kept++ {
 		post(f, slices.Concat(skippable, last[:kept]), http.StatusBadRequest)
+		post(f, slices.Concat(skippable, frame(1<<20, upLine), last[:kept]), http.StatusBadRequest)
 	}
 }

@@ -52,7 +52,18 @@ type LostDisk struct {
 // Dismissible reports whether the doubt is settled if no disk was put back to an old copy.
 func (d Doubt) Dismissible() bool {
 	lost := slices.DeleteFunc(slices.Clone(d.Lost), func(lost LostDisk) bool { return lost.Unchecked })
+	lost = firstOfOneNode(lost)
 	return d.Until != Endless && len(d.Lost) > 0 && !severalSeats(lost)
+}
+
+// firstOfOneNode returns only the first of the disks if all were one node's. It may have held several
+// seats in turn, as when it stood in for a while, but never two at once, so another node had each saved write too.
+func firstOfOneNode(disks []LostDisk) []LostDisk {
+	another := func(lost LostDisk) bool { return lost.Disk.Node == "" || lost.Disk.Node != disks[0].Disk.Node }
+	if len(disks) == 0 || slices.ContainsFunc(disks, another) {
+		return disks
+	}
+	return disks[:1]
 }
 
 // severalSeats reports whether a saved write, which was known in two seats, may have been on those disks alone.

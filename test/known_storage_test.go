@@ -62,7 +62,7 @@ func TestKnownASeriesOfOver256MiBInADayIsRepaired(t *testing.T) {
 func (f *fixture) fillOneSeries(ctx context.Context, between func() error) error {
 	const requests, each = 200, 100_000
 	for i := range int64(requests) {
-		err := f.importSteady(ctx, startOfYesterday+i*each, each)
+		err := f.importAll(ctx, steady("sensor", 0, startOfYesterday+i*each, 1, each))
 		if i > 0 {
 			err = unlessRefused(err)
 		}
@@ -148,7 +148,7 @@ func TestKnownAWriteOfLongLabelsOnManyDaysKeepsToTheBudget(t *testing.T) {
 	raw, err := request.Marshal()
 	b.must(err)
 	b.keepsToBudget(func(ctx context.Context) error {
-		return unlessRefused(b.submit(ctx, "write", "application/x-protobuf;proto=io.prometheus.write.v2.Request", snappy.Encode(nil, raw)))
+		return unlessRefused(submit(ctx, b.Nodes[0], "t", "write", "application/x-protobuf;proto=io.prometheus.write.v2.Request", snappy.Encode(nil, raw)))
 	})
 }
 

@@ -11,12 +11,14 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"testing"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
 
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
@@ -66,12 +68,13 @@ func (b budgeted) keepsToBudget(work func(context.Context) error) {
 	b.must(err)
 }
 
-// submit posts to the first node. A reply other than a success is a *loadgen.StatusError.
-func (f *fixture) submit(ctx context.Context, path, contentType string, body []byte) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, f.Nodes[0].URL+"/api/v1/"+path, bytes.NewReader(body))
+// submit makes one request, and discards a reply that says it succeeded. Any other is a *loadgen.StatusError.
+func submit(ctx context.Context, n *harness.Node, owner, path, contentType string, body []byte) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, n.URL+"/api/v1/"+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
+	request.Header.Set(tenant.Header, owner)
 	request.Header.Set("Content-Type", contentType)
 	if path == "write" {
 		request.Header.Set("Content-Encoding", "snappy")
@@ -106,15 +109,41 @@ func insist(ctx context.Context, request func() error) error {
 	}
 }
 
-// importSteady saves the value 1 at each of so many milliseconds, in one series.
-func (f *fixture) importSteady(ctx context.Context, first int64, count int) error {
-	s := loadgen.Series{Labels: map[string]string{"__name__": "sensor"}}
-	for i := range int64(count) {
-		s.Times, s.Values = append(s.Times, first+i), append(s.Values, 1)
+// readAs makes a request of the read API through the first node.
+func (f *fixture) readAs(ctx context.Context, owner, call string, form url.Values) error {
+	return submit(ctx, f.Nodes[0], owner, call, "application/x-www-form-urlencoded", []byte(form.Encode()))
+}
+
+// graphForm asks for a range that ends at a time in milliseconds.
+func graphForm(query string, end int64, span, step time.Duration) url.Values {
+	return url.Values{
+		"query": {query}, "start": {loadgen.Seconds(end - span.Milliseconds())}, "end": {loadgen.Seconds(end)}, "step": {fmt.Sprint(step.Seconds())},
 	}
-	body, err := json.Marshal(s)
-	f.must(err)
-	return insist(ctx, func() error { return f.submit(ctx, "import", "application/json", body) })
+}
+
+// steady returns a series of a metric that has the value 1 at so many times.
+func steady(metric string, instance int, first, interval int64, count int) loadgen.Series {
+	s := loadgen.Series{Labels: map[string]string{"__name__": metric, "instance": fmt.Sprint(instance)}}
+	for i := range int64(count) {
+		s.Times, s.Values = append(s.Times, first+i*interval), append(s.Values, 1)
+	}
+	return s
+}
+
+// importOnce imports series through the first node.
+func (f *fixture) importOnce(ctx context.Context, owner string, series ...loadgen.Series) error {
+	var body bytes.Buffer
+	for _, s := range series {
+		if err := json.NewEncoder(&body).Encode(s); err != nil {
+			return err
+		}
+	}
+	return submit(ctx, f.Nodes[0], owner, "import", "application/json", body.Bytes())
+}
+
+// importAll saves series for the tenant "t".
+func (f *fixture) importAll(ctx context.Context, series ...loadgen.Series) error {
+	return insist(ctx, func() error { return f.importOnce(ctx, "t", series...) })
 }
 
 // noisyHistograms returns a series of native histograms whose buckets take eight bytes each, however they are compressed.
@@ -135,12 +164,12 @@ func noisyHistograms(instance int, first, interval int64, count, buckets int) pr
 	return series
 }
 
-// writeAll saves series by remote write.
+// writeAll saves series for the tenant "t" by remote write.
 func (f *fixture) writeAll(series ...prompb.TimeSeries) error {
 	raw, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()
 	f.must(err)
 	body := snappy.Encode(nil, raw)
-	return insist(f.ctx, func() error { return f.submit(f.ctx, "write", "application/x-protobuf", body) })
+	return insist(f.ctx, func() error { return submit(f.ctx, f.Nodes[0], "t", "write", "application/x-protobuf", body) })
 }
 
 // openYesterday keeps yesterday's rows with their shard, at any hour. It is a flag of control.

@@ -185,7 +185,7 @@ groups:
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: No control process is active. Running nodes carry on, but none can start.
+          summary: No control process is active. Running nodes carry on, but one that starts takes no writes.
           description: Restart no node until control is back.
       - alert: StemmaControlProcessDown
         expr: sum by (cluster) (stemma_control_ready) < max by (cluster) (stemma_control_processes)

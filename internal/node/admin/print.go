@@ -144,7 +144,7 @@ func (p Progress) String() string {
 
 func (c ControlStatus) String() string {
 	if !c.Up {
-		return fmt.Sprintf("DOWN (%s). Running nodes carry on, but none can start", c.Error)
+		return fmt.Sprintf("DOWN (%s). Running nodes carry on, but one that starts takes no writes", c.Error)
 	}
 	text := c.Active + " is active"
 	if c.BulkBytesPerSecond > 0 {

@@ -43,9 +43,9 @@ func (a *Admin) OkToStop(ctx context.Context, nodes []quorum.NodeID, zone string
 func (c *census) okToStop(stopping []quorum.NodeID) StopCheck {
 	var reasons []string
 	if c.overview == nil {
-		reasons = append(reasons, fmt.Sprintf("control is down, and no node can start without it: %v", c.controlErr))
+		reasons = append(reasons, fmt.Sprintf("control is down, and no node becomes ready without it: %v", c.controlErr))
 	} else if c.overview.Rebuilding {
-		reasons = append(reasons, "control is being rebuilt from the nodes, and no node can start until it is")
+		reasons = append(reasons, "control is being rebuilt from the nodes, and no node becomes ready until it is")
 	}
 	if !c.table.Complete() {
 		reasons = append(reasons, "the cluster has not formed")

@@ -32,7 +32,7 @@ function showSummary(status) {
   else setVerdict(status.wants > 0 && status.nodes.every((node) => node.up) ? "Healing" : "Not converged", "warn");
 
   const { control, nodes, progress } = status;
-  show("control", control.up ? `Control: ${control.active}` : "Control is down: no node can start",
+  show("control", control.up ? `Control: ${control.active}` : "Control is down: a node that starts takes no writes",
     control.braked && " · braked", control.rebuilding && " · rebuilding");
   const figure = (value, label, tone) => html("div", { class: tone || "" }, html("b", {}, value), label);
   const up = nodes.filter((node) => node.up).length;

@@ -96,6 +96,21 @@ func TestABackupReadsClosedDaysFromTheLastKeeper(t *testing.T) {
 	})
 }
 
+// Both keepers are members of other shards too, for which nobody can vouch now.
+func TestABackupWithTwoKeepersAwayHasAllThatTheThirdHolds(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		s.saveLate(s.a)
+		s.save(s.a)
+		s.x.Isolate()
+		s.y.Isolate()
+		made := s.backUp(s.b, s.NewPlace(), place.Partial)
+		for _, gap := range made.Gaps {
+			s.False(gap.Keys.Contains(s.Series[0].Key), "%v excuses the rows that were saved", gap)
+		}
+	})
+}
+
 func TestALaterBackupCopiesOnlyNewRowsOfAMergedPart(t *testing.T) {
 	play(t, func(s *story) {
 		at, day := s.NewPlace(), s.World.Now().AddDate(0, 0, -2).Truncate(24*time.Hour)
@@ -183,10 +198,10 @@ func TestTheMembersKnowRestoredRowsAtOnce(t *testing.T) {
 }
 
 func TestBackupsWhileNodesFailAndRowsMove(t *testing.T) {
-	play(t, func(s *story) {
+	playLong(t, func(s *story) {
 		at := s.NewPlace()
 		stop := s.StartClients()
-		for round := range 6 {
+		for round := range 12 {
 			victim := s.Hosts[1+round%(len(s.Hosts)-1)]
 			struck := s.Go(func() {
 				s.Sleep(s.World.Between(0, 100*time.Millisecond))
@@ -211,6 +226,6 @@ func TestBackupsWhileNodesFailAndRowsMove(t *testing.T) {
 		s.unaided()
 	}, nodes(6), busyStore, restless, partsOnly, func(s *sim.Settings) {
 		s.Tenants, s.SeriesPerTenant, s.BatchRows, s.LateChance, s.MaxLate = 3, 12, 8, 0.3, 72*time.Hour
-		s.Policy.ShelfBytes, s.Policy.StandInAfter = 20_000, 2*time.Second
+		s.Policy.ShelfBytes, s.Policy.StandInAfter = 2000, 2*time.Second
 	})
 }

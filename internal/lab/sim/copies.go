@@ -72,11 +72,13 @@ func (c *Cluster) checkThreeCopies(asked time.Duration, before, crowded map[*Row
 		if r.saved >= asked || r.destroyed || r.mayBePurged() || r.day() < horizon {
 			continue
 		}
-		holders := copies[r] | r.struck&^empty
+		excused := r.struck &^ empty
+		holders := copies[r] | excused
 		if holders.len() < quorum.Replicas {
 			c.Failf("%s says that every row has three copies, but only %v have %v", via, c.hostsIn(copies[r]), r)
 		}
-		if zones := max(c.zonesOf(holders|before[r]), c.zonesOf(crowded[r]), c.zonesAtDrains(r, asked)); zones < min(len(serving), quorum.Replicas) {
+		zones := max(c.zonesOf(holders), c.zonesOf(before[r]|excused), c.zonesOf(crowded[r]), c.zonesAtDrains(r, asked)) // each at one instant
+		if zones < min(len(serving), quorum.Replicas) {
 			c.Failf("%s says that every row has three copies, but %v is on %v, in %d zones", via, r, c.hostsIn(copies[r]), zones)
 		}
 	}

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -57,6 +58,18 @@ func play(t *testing.T, tell func(*story), changes ...setting) {
 	t.Parallel()
 	for seed := range uint64(tellings) {
 		playSeed(t, *firstSeed+seed, tell, changes...)
+	}
+}
+
+// playLong is play for a story that takes a minute: its seeds run side by side.
+func playLong(t *testing.T, tell func(*story), changes ...setting) {
+	t.Helper()
+	t.Parallel()
+	for seed := range uint64(tellings) {
+		t.Run(fmt.Sprint(*firstSeed+seed), func(t *testing.T) {
+			t.Parallel()
+			playSeed(t, *firstSeed+seed, tell, changes...)
+		})
 	}
 }
 

@@ -85,7 +85,80 @@ func TestAnAttributeNeverPassesForItsSource(t *testing.T) {
 	all, f = pmetric.NewMetrics(), newFront(api.Config{})
 	addGauge(newScope(all), "calls", "job", "shop", "instance", "db1")
 	f.postOTLP(t, all)
-	require.Equal(t, []rowstest.Row{row(now, "calls", "job", "shop", "instance", "db1")}, f.saved, "with no service, the points name their source")
+	require.Equal(t, []rowstest.Row{row(now, "calls", "job", "shop", "instance", "db1", "otel_own_labels", "instance,job")}, f.saved,
+		"with no service, the points name their source")
+}
+
+func TestPointsThatNameAJobAreNotThatService(t *testing.T) {
+	all, f := pmetric.NewMetrics(), newFront(api.Config{})
+	addGauge(newScope(all, "service.name", "shop"), "calls")
+	addGauge(newScope(all), "calls", "job", "shop")
+	f.postOTLP(t, all)
+	require.Equal(t, row(now, "calls", "job", "shop"), f.saved[0], "the usual reading keeps its labels")
+	require.NotEqual(t, f.saved[0].Labels, f.saved[1].Labels, "two sources share a series")
+}
+
+func TestAnAttributeThatDisagreesIsNotItsExportedNamesake(t *testing.T) {
+	all, f := pmetric.NewMetrics(), newFront(api.Config{})
+	scope := newScope(all, "service.name", "shop")
+	addGauge(scope, "calls", "job", "x")
+	addGauge(scope, "calls", "exported_job", "x")
+	f.postOTLP(t, all)
+	require.NotEqual(t, f.saved[0].Labels, f.saved[1].Labels, "two points share a series")
+	require.Equal(t, []string{"x", "x"}, f.labelValues("calls", "exported_job"))
+}
+
+func TestPointsThatNameTheirJobHaveTheirTargetInfo(t *testing.T) {
+	all, f := pmetric.NewMetrics(), newFront(api.Config{})
+	scope := newScope(all, "pod", "p", "job", "other")
+	addGauge(scope, "calls", "job", "shop")
+	addGauge(scope, "calls", "job", "shop", "instance", "db1")
+	addGauge(scope, "calls")
+	addGauge(scope, "waits", "job", "shop")
+	f.postOTLP(t, all)
+	for _, label := range []string{"job", "instance", "otel_resource"} {
+		require.Equal(t, f.labelValues("calls", label), f.labelValues("target_info", label), label)
+	}
+	require.Equal(t, []string{"p", "p", "p"}, f.labelValues("target_info", "pod"))
+}
+
+// Every source sends a point with each pair of awkward attributes.
+func TestNoTwoOTLPStreamsShareASeries(t *testing.T) {
+	attributes := [][]string{nil}
+	for _, name := range []string{"job", "instance", "otel_scope_name", "otel_resource", "otel_own_labels", "host_name", "__name__"} {
+		for prefixes := range 3 {
+			attributes = append(attributes, []string{strings.Repeat("exported_", prefixes) + name, "job"})
+		}
+	}
+	streams := map[string]string{}
+	for source := range 1 << 5 {
+		// A source's label is absent, the same as the attributes' value, or another.
+		value := func(bit int) string { return []string{"", []string{"job", "other"}[source>>4&1]}[source>>bit&1] }
+		all, f := pmetric.NewMetrics(), newFront(api.Config{})
+		scope := newScope(all, "service.name", value(0), "service.instance.id", value(1), "host.name", value(2))
+		scope.Scope().SetName(value(3))
+		own := map[string]string{"job": value(0), "instance": value(1), "host_name": value(2), "otel_scope_name": value(3)}
+		var sent []string
+		for i, first := range attributes {
+			for _, second := range attributes[:max(i, 1)] {
+				pairs := slices.Concat(first, second)
+				if first != nil && own[first[0]] == "job" || second != nil && own[second[0]] == "job" {
+					continue // an attribute that agrees with the source is that label
+				}
+				addGauge(scope, "calls", pairs...).SetIntValue(int64(len(sent)))
+				sent = append(sent, fmt.Sprint(own, pairs))
+			}
+		}
+		f.postOTLP(t, all)
+		require.Greater(t, len(f.saved), len(sent)*9/10)
+		for _, r := range f.saved {
+			if rows.LabelValue(r.Labels, rows.MetricName) == "calls" {
+				stream := sent[int(math.Float64frombits(r.Value))]
+				require.Contains(t, []string{"", stream}, streams[r.Labels], "both are %s", rows.DecodeLabels(r.Labels))
+				streams[r.Labels] = stream
+			}
+		}
+	}
 }
 
 func TestARenamedAttributeNeverPassesForAnother(t *testing.T) {
@@ -98,7 +171,7 @@ func TestARenamedAttributeNeverPassesForAnother(t *testing.T) {
 	require.Equal(t, []rowstest.Row{
 		row(now, "calls", "job", "shop", "exported_instance", "x"),
 		row(now, "calls", "job", "shop", "exported_exported_instance", "x"),
-		row(now, "calls", "job", "shop", "exported_instance", "x", "exported_exported_instance", "y", "exported_job", "z"),
+		row(now, "calls", "job", "shop", "exported_instance", "x", "exported_exported_instance", "y", "exported_job", "z", "otel_own_labels", "exported_job"),
 	}, f.saved)
 }
 

@@ -7,4 +7,4 @@
 - **Cost:** such an attribute becomes `exported_NAME` at the upgrade, which starts a new series.
 - **Test:** `TestAnAttributeNeverPassesForItsSource`.
 - **Tried and dropped:** reserving them for every resource renamed the series of senders that put `job` on their points and have no resource.
-  Such a point still shares a series with the service of that name, if nothing else differs.
+  Such a point [gains a label](otlp-job-attribute-merges.md) instead.

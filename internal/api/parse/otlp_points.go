@@ -88,6 +88,7 @@ func (t *translator) beginPoint(name string, p point) bool {
 		return false
 	}
 	t.mergeLabels()
+	t.markOwnLabels()
 	at := millis(p)
 	if at < t.rules.MinTime || at > t.rules.MaxTime {
 		t.startPointSeries(name, labels.Label{})
@@ -95,7 +96,7 @@ func (t *translator) beginPoint(name string, p point) bool {
 		t.countRejected()
 		return false
 	}
-	t.first, t.last = min(t.first, at), max(t.last, at)
+	t.noteTarget(at)
 	return true
 }
 

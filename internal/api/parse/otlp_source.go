@@ -3,10 +3,8 @@ package parse
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
@@ -18,11 +16,8 @@ import (
 
 const (
 	// resourceLabel tells apart the resources that job and instance do not, such as the processes of one host.
-	resourceLabel  = "otel_resource"
-	scopePrefix    = "otel_scope_"
-	exportedPrefix = "exported_"
-	// targetInfoStep is half of PromQL's lookback, so that a join finds target_info at the time of every point.
-	targetInfoStep = 150 * time.Second
+	resourceLabel = "otel_resource"
+	scopePrefix   = "otel_scope_"
 )
 
 // translator turns the points of one OTLP request into rows. A series' labels name the source
@@ -41,23 +36,23 @@ type translator struct {
 	// merged is both of those, and point numbers the current point, from 1.
 	merged []labels.Label
 	point  int
-	// first and last are the earliest and latest time among the current resource's points.
-	first, last int64
+	// spans has the targets of the current resource's points, and spanOf the index of each.
+	spans  []targetSpan
+	spanOf map[target]int
 }
 
 func (t *translator) addResource(resource pmetric.ResourceMetrics) {
 	identity, description := describeResource(resource.Resource().Attributes())
 	t.isService = identity[0].Value != "" // its job
-	t.first, t.last = math.MaxInt64, math.MinInt64
+	t.spans, t.spanOf = t.spans[:0], map[target]int{}
 	for _, scope := range resource.ScopeMetrics().All() {
 		t.setSource(append(t.scopeLabels(scope), identity...))
 		for _, metric := range scope.Metrics().All() {
 			t.addMetric(metric)
 		}
 	}
-	if len(description) > 0 && t.first <= t.last {
-		t.setSource(identity)
-		t.addTargetInfo(description)
+	if len(description) > 0 {
+		t.addTargetInfo(identity, description)
 	}
 }
 
@@ -68,7 +63,7 @@ func (t *translator) setSource(source []labels.Label) {
 	t.source = t.source[:min(len(t.source), MaxLabelsBytes/labelOverheadBytes)]
 }
 
-// describeResource returns the labels that all of a resource's series have, and its remaining attributes.
+// describeResource returns the labels that all of a resource's series have, with job and instance first, and its remaining attributes.
 func describeResource(attributes pcommon.Map) (identity, description []labels.Label) {
 	description = sortedAttributes(nil, attributes)
 	take := func(key string) string {
@@ -125,55 +120,6 @@ func (t *translator) scopeLabels(metrics pmetric.ScopeMetrics) []labels.Label {
 		}
 	}
 	return t.toLabels(append(all, sortedAttributes(nil, scope.Attributes())...), scopePrefix)
-}
-
-// addTargetInfo writes the series that describes the current resource, for as long as its points span.
-func (t *translator) addTargetInfo(description []labels.Label) {
-	t.attributes = t.toLabels(description, "")
-	if t.attributes[0].Name == "" {
-		t.attributes = t.attributes[1:] // the fingerprint still covers it
-	}
-	t.settle() // or the points' series would be interned with one that has many rows
-	t.mergeLabels()
-	t.startPointSeries("target_info", labels.Label{})
-	t.pending.points[t.pending.count-1] = 0
-	for at := t.first; at < t.last && t.err == nil; at += targetInfoStep.Milliseconds() {
-		t.add(at, math.Float64bits(1), "")
-	}
-	t.add(t.last, math.Float64bits(1), "")
-	t.settle()
-}
-
-// mergeLabels sets t.merged from the source and the attributes. An attribute that would be overwritten
-// is renamed, as Prometheus does in a scrape, since points may differ in nothing else.
-func (t *translator) mergeLabels() {
-	t.merged = t.merged[:0]
-	source := t.source
-	for _, l := range t.attributes {
-		for len(source) > 0 && source[0].Name < l.Name {
-			t.merged, source = append(t.merged, source[0]), source[1:]
-		}
-		switch taken := len(source) > 0 && source[0].Name == l.Name; {
-		case !taken && !t.standsIn(l.Name):
-			t.merged = append(t.merged, l)
-		case !taken || source[0].Value != l.Value:
-			t.merged = append(t.merged, labels.Label{Name: exportedPrefix + l.Name, Value: l.Value})
-		}
-	}
-	t.merged = append(t.merged, source...)
-}
-
-// standsIn reports whether a label would pass for one that says something of a service by its absence, or for
-// such a label renamed. Renaming all of those keeps them apart. The resource's hash speaks for host_name.
-func (t *translator) standsIn(label string) bool {
-	for strings.HasPrefix(label, exportedPrefix) {
-		label = label[len(exportedPrefix):]
-	}
-	if !t.isService || label != "instance" && label != resourceLabel && !strings.HasPrefix(label, scopePrefix) {
-		return false
-	}
-	_, present := slices.BinarySearchFunc(t.source, labels.Label{Name: label}, byName)
-	return !present
 }
 
 // startPointSeries starts a series of the current point. The part is the le or quantile label, if there is one.

@@ -1,31 +1,72 @@
 package test
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
+
+const releasedBackups = "testdata/upgrade/d3e39d4.tar.zst"
 
 func TestAReleasedBackupRestoresWhole(t *testing.T) {
 	f := start(t, harness.Config{ControlFlags: []string{"--retention", "50y"}}, loadgen.Config{})
 	root := t.TempDir()
-	f.must(unpack("testdata/upgrade/d3e39d4.tar.zst", root))
-	backups := filepath.Join(root, "backups")
-	succeed(t, stemma(f.ctx, "backup", "verify", backups))
-	succeed(t, f.operator("restore", backups))
-	f.converge()
-
+	f.must(unpack(releasedBackups, root))
+	expected := map[string][]string{}
 	for _, name := range releasedTenants {
-		expected, err := os.ReadFile(filepath.Join(root, "expected", name+".jsonl"))
+		export, err := os.ReadFile(filepath.Join(root, "expected", name+".jsonl"))
 		f.must(err)
+		expected[name] = rowsOf(t, string(export))
+	}
+	f.restoresExactly(filepath.Join(root, "backups"), expected)
+}
+
+func TestANewBackupFollowsAReleasedOneInItsPlace(t *testing.T) {
+	u := unpackReleased(t, releasedBackups, "stopped")
+	u.start(slices.Concat(u.plan.Control, u.plan.Nodes)...)
+	u.checkReplicas()
+	u.addRows()
+
+	root := filepath.Dir(u.expected)
+	authority, backups := creds.Authority(filepath.Join(root, "secrets")), filepath.Join(root, "backups")
+	token, _, err := authority.AddToken(creds.Backup, "")
+	require.NoError(t, err)
+	var output []byte
+	u.await("a backup with the new token", func(ctx context.Context) (err error) {
+		output, err = stemma(ctx, "backup", "create", backups, "--json", "--addr", u.plan.Nodes[0].URL,
+			"--token", token, "--ca", filepath.Join(authority.NodeDir(), creds.CAFile)).Output()
+		return err
+	})
+	var made place.Summary
+	require.NoError(t, json.Unmarshal(output, &made))
+	require.Equal(t, place.Whole, made.State)
+	require.Less(t, made.Copied, made.Bytes/2, "it uses the release's files")
+	require.NoError(t, u.plan.Stop())
+
+	t.Run("restored", func(t *testing.T) {
+		start(t, harness.Config{ControlFlags: []string{"--retention", "50y"}}, loadgen.Config{}).restoresExactly(backups, u.rows)
+	})
+}
+
+// restoresExactly restores the newest backup of a place, and requires each tenant's rows.
+func (f *fixture) restoresExactly(backups string, expected map[string][]string) {
+	succeed(f.t, stemma(f.ctx, "backup", "verify", backups))
+	succeed(f.t, f.operator("restore", backups))
+	f.converge()
+	for _, name := range releasedTenants {
 		request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, f.peers[0].URL+"/api/v1/export?match[]=%7Bowner=~%22.%2B%22%7D", nil)
 		f.must(err)
 		request.Header.Set("X-Scope-OrgID", name)
@@ -33,7 +74,7 @@ func TestAReleasedBackupRestoresWhole(t *testing.T) {
 		f.must(err)
 		export, err := io.ReadAll(reply.Body)
 		f.must(errors.Join(err, reply.Body.Close()))
-		require.Equal(t, http.StatusOK, reply.StatusCode, "%s", export)
-		require.Equal(t, rowsOf(t, string(expected)), rowsOf(t, string(export)), name)
+		require.Equal(f.t, http.StatusOK, reply.StatusCode, "%s", export)
+		require.Equal(f.t, slices.Sorted(slices.Values(expected[name])), rowsOf(f.t, string(export)), name)
 	}
 }

@@ -63,13 +63,7 @@ func testUpgrade(u *upgraded) {
 	u.checkControl()
 
 	// New rows join the old ones' series and days, and merges rewrite the old parts.
-	const added = `{"metric":{"__name__":"metric_0","host":"hôte-0","owner":%q},"values":[42],"timestamps":[1709251200007]}`
-	for _, name := range releasedTenants {
-		line := fmt.Sprintf(added, name)
-		_, err := u.call(name+".write", "import", line)
-		require.NoError(u.t, err)
-		u.rows[name] = append(u.rows[name], rowsOf(u.t, line)...)
-	}
+	u.addRows()
 	u.eachNode(func(client *admin.Client) error { return errors.Join(client.Flush(u.ctx), client.Compact(u.ctx)) })
 	u.checkReplicas()
 
@@ -216,6 +210,17 @@ func (u *upgraded) eachNode(f func(*admin.Client) error) {
 	u.t.Helper()
 	for _, p := range u.plan.Nodes {
 		require.NoError(u.t, f(u.admin(p)), p.ID)
+	}
+}
+
+// addRows gives each tenant a row in one of its old series.
+func (u *upgraded) addRows() {
+	const added = `{"metric":{"__name__":"metric_0","host":"hôte-0","owner":%q},"values":[42],"timestamps":[1709251200007]}`
+	for _, name := range releasedTenants {
+		line := fmt.Sprintf(added, name)
+		_, err := u.call(name+".write", "import", line)
+		require.NoError(u.t, err)
+		u.rows[name] = append(u.rows[name], rowsOf(u.t, line)...)
 	}
 }
 

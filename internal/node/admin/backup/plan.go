@@ -118,8 +118,16 @@ func (r *restoration) shortcoming(ctx context.Context, days []dayPlan) error {
 		return errHidden(tenant)
 	case anyBefore(r.cuts):
 		return errDeleted(tenant)
+	case slices.ContainsFunc(r.manifest.Gaps, r.isSelected):
+		return fmt.Errorf("backup %s has no rows of the tenant %q at those times, and has a gap that any would lie in; "+
+			"see `stemma backup list` and `stemma holes`", r.manifest.ID, tenant)
 	}
 	return fmt.Errorf("backup %s has no rows of the tenant %q at those times; names are case-sensitive", r.manifest.ID, tenant)
+}
+
+// isSelected reports whether a gap could have selected rows.
+func (r *restoration) isSelected(gap place.Gap) bool {
+	return gap.MinTime <= r.req.MaxTime && r.req.MinTime <= gap.MaxTime && gap.Keys.Overlaps(r.selection(extent.DayOf(gap.MinTime)).keys())
 }
 
 // hasRows reports whether a day may have rows of the selected tenant between two times. Writes are no

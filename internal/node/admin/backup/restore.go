@@ -90,7 +90,7 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	shortcoming := r.shortcoming(ctx, days)
 	// In the same cluster even the writes with no row of the tenant may fill a hole that refuses its queries.
 	if shortcoming != nil && len(r.report.Days) == 0 && !r.sameCluster() {
-		return r.report, shortcoming
+		return r.report, errors.Join(shortcoming, r.markAll(ctx, nil)) // the rows may lie in a gap
 	}
 	if err := r.giveDays(ctx, days); err != nil {
 		return r.report, fmt.Errorf("the restore stopped, and resumes if it is run again: %w", err)

@@ -159,6 +159,16 @@ func TestARestoreOfATenantSaysWhyItGaveNoRows(t *testing.T) {
 	})
 }
 
+func TestATenantWhoseRowsAreAllInAGapIsMarked(t *testing.T) {
+	play(t, func(s *scene) {
+		source, target := s.newCluster(threeDays...), s.newCluster()
+		source.lost = threeDays
+		_, err := target.restore(source.mustBackUp(), "acme")
+		s.ErrorContains(err, "has a gap")
+		s.Equal(threeDays, target.marked("acme"))
+	})
+}
+
 func TestABackupLeavesOutRowsThatTheNodesHaveYetToErase(t *testing.T) {
 	play(t, func(s *scene) {
 		source, target := s.newCluster(threeDays...), s.newCluster()

@@ -21,7 +21,7 @@ Only the chosen ones were built. The others were rejected by the case beside the
 | A node with old news | Peers' gossip alone, as for the cluster's horizon | For 10 s it answers empty after an undo, and shows deleted rows after a pause |
 | | A lease from control | Queries must go on while control is down |
 | | Refuse every query of a hidden tenant | A longer retention has the same race, and cannot be refused |
-| | **The poll that each query makes anyway brings newer rules** | A partial answer had no quorum, and says so |
+| | **The poll that each query makes anyway brings newer rules** | A partial answer may have no quorum, so it [asks control](bugs/partial-answer-shows-deleted-tenant.md) |
 | A rebuilt control | The newest rule of each tenant, from any witness | A node that slept through one rebuild revives, in the next, a deletion that nobody else heard of |
 | | **The newest table, whole, at a new version** | Only outside the fault model |
 | The grace | A countdown in each rule, as for hidden days | 12,000 records are rewritten every 10 s |

@@ -86,6 +86,7 @@ func New(cfg Config) *Controller {
 	serve(c, Throttle, (*term).throttle)
 	serve(c, ChangeTenants, (*term).changeTenants)
 	serve(c, GetTenantSpread, (*term).tenantSpread)
+	serve(c, PresentTenants, (*term).presentTenants)
 	serve(c, Reshelve, (*term).reshelve)
 	return c
 }

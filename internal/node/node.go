@@ -218,6 +218,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	indexBytes := n.openLabels(cfg, log)
 	n.Reader = query.New(query.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.Session.Routes, Store: n.Store, Archive: n.archive, Metrics: cfg.Metrics,
+		AskControl: n.Session.PresentTenants,
 		Limits: scan.Limits{
 			Workers: cfg.Workers, PageRows: cfg.PageRows, IndexBytes: indexBytes, ScanBytes: cfg.ScanBytes, Shares: n.Budget.Shares,
 		},

@@ -2,16 +2,13 @@ package sim_test
 
 import (
 	"context"
-	"math"
 	"testing"
 	"time"
 
 	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
-	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
-	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -47,22 +44,6 @@ func TestKnownADrainOutlivesControlsDisks(t *testing.T) {
 			s.Sleep(10 * time.Minute)
 			s.Zero(s.seats(s.a), "the drained node is given seats again")
 		}, nodes(4))
-	})
-}
-
-func TestKnownAPartialAnswerHasNoRowOfADeletedTenant(t *testing.T) {
-	bug.Fails(t, "partial-answer-shows-deleted-tenant", `the answer has rows of the deleted tenant`, func(t *testing.T) {
-		playTenants(t, func(s *story) {
-			s.deafen(s.a)
-			s.NoError(s.DeleteTenant(hide))
-			s.cut(s.a, s.b, s.c)
-			var answer query.Result
-			_ = s.a.Do(func(ctx context.Context, n *node.Node) (err error) { // it may refuse
-				answer, err = n.Reader.Select(ctx, query.Request{Tenant: sim.Doomed, MaxTime: math.MaxInt64, Partial: true})
-				return err
-			})
-			s.Empty(answer.Series, "the answer has rows of the deleted tenant")
-		}, patientControl)
 	})
 }
 

@@ -51,8 +51,40 @@ func TestAPartialAnswerAdmitsTheTimesThatAnOldRuleHides(t *testing.T) {
 	}, patientControl)
 }
 
-// The asker's own rows of one shard come without a quorum, and the other shards' polls answer after that.
-func TestAPartialAnswerAdmitsARuleThatItHeardOfTooLate(t *testing.T) {
+// partialAnswer asks for all of the doomed tenant's rows, and requires a gap.
+func (s *story) partialAnswer(via *sim.Host) (answer query.Result) {
+	s.NoError(via.Do(func(ctx context.Context, n *node.Node) (err error) {
+		answer, err = n.Reader.Select(ctx, query.Request{Tenant: sim.Doomed, MaxTime: math.MaxInt64, Partial: true})
+		return err
+	}))
+	s.False(answer.Gaps.IsEmpty())
+	return answer
+}
+
+func TestAPartialAnswerHasNoRowOfADeletedTenant(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.deafen(s.a)
+		s.NoError(s.DeleteTenant(hide))
+		s.cut(s.a, s.b, s.c)
+		s.Empty(s.partialAnswer(s.a).Series, "the answer has rows of the deleted tenant")
+	}, patientControl)
+}
+
+func TestAPartialAnswerGoesByTheRulesThatControlHasNow(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.drop(calls(s.a, "member.tenants", "query."))
+		s.drop(func(p simnet.Packet) bool {
+			return p.To == s.a.Addr && p.Reply && p.Method != "control.tenants.present"
+		})
+		s.NotEmpty(s.partialAnswer(s.a).Series)
+		s.NoError(s.DeleteTenant(hide))
+		s.Nil(s.a.Node.View.Tenant(sim.Doomed).Deletion)
+		s.Empty(s.partialAnswer(s.a).Series, "the answer has rows of the deleted tenant")
+	}, patientControl)
+}
+
+// The asker's own shard has no quorum, and the other shards' polls answer after that.
+func TestAPartialAnswerGoesByARuleThatItHearsOfLate(t *testing.T) {
 	playTenants(t, func(s *story) {
 		keys := extent.Range{First: slices.MinFunc(s.Series, rows.Compare).Key, Last: slices.MaxFunc(s.Series, rows.Compare).Key}
 		s.Await("the series are in several shards", func() bool {
@@ -65,20 +97,22 @@ func TestAPartialAnswerAdmitsARuleThatItHeardOfTooLate(t *testing.T) {
 		s.NoError(s.SetRetention(sim.Doomed, oneDay))
 		s.deafen(asker)
 		s.NoError(s.SetRetention(sim.Doomed, 0))
-		lift := s.drop(calls(asker, "query."))
-		req := query.Request{Tenant: sim.Doomed, MaxTime: math.MaxInt64, Partial: true}
-		var series int
-		var gaps query.Gaps
-		s.NoError(asker.Do(func(ctx context.Context, n *node.Node) (err error) {
-			gaps, err = n.Reader.Stream(ctx, req, func(query.Series) error {
-				series++
-				lift()
-				return nil
-			})
-			return err
-		}))
-		s.Positive(series)
-		s.Contains(strings.Join(gaps.Strings(), "\n"), "changed during the query")
+		polls, late := calls(asker, "query."), s.World.Elapsed()+4*time.Second // after the first poll has ended
+		s.drop(func(p simnet.Packet) bool { return polls(p) && s.World.Elapsed() < late })
+		count := func(via *sim.Host) (count int) {
+			s.NoError(via.Do(func(ctx context.Context, n *node.Node) error {
+				gaps, err := n.Reader.Stream(ctx, query.Request{Tenant: sim.Doomed, MaxTime: math.MaxInt64, Partial: true}, func(series query.Series) error {
+					count += series.Len()
+					return nil
+				})
+				s.Empty(gaps.Strings())
+				return err
+			}))
+			return count
+		}
+		first := count(asker)
+		s.Positive(first)
+		s.Equal(count(asker), first, "the old rule hid some rows")
 	}, nodes(4), patientControl, restless)
 }
 

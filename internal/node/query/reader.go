@@ -57,6 +57,8 @@ type Config struct {
 	Store    *store.Store
 	Archive  *labelindex.Archive
 	Metrics  prometheus.Registerer
+	// AskControl returns the tenants' rules that are newer than a version, as they are at present.
+	AskControl func(ctx context.Context, since quorum.Epoch) (*tenant.News, error)
 	// PageBytes lowers the limit on an encoded page, so that a test can reach it.
 	PageBytes int
 	scan.Limits

@@ -50,6 +50,7 @@ func (r *Reader) sightOf(tenant string) sight {
 type sharedSight struct {
 	mu    sync.Mutex
 	fixed *sight
+	news  ruleNews
 }
 
 type sharedSightKey struct{}
@@ -109,10 +110,8 @@ func (q *run) checkEnd() error {
 	present, first := q.sightOf(q.req.Tenant), q.sight.first(q.askedFrom)
 	// The members of a later shard may have been the first to know of a longer retention.
 	reopened := sight{present.horizon, q.sight.from}.first(q.askedFrom) < first
-	// The first page of a partial answer may have come without a quorum, and the newer rule after it.
-	overruled := !q.gaps.IsEmpty() && q.req.Partial && present.from != q.sight.from
 	switch {
-	case reopened || overruled:
+	case reopened:
 		return q.report(q.blindGap(q.sel.Keys().Hull(), errOldRule.Error(), nil))
 	case !q.hidden && q.checkKept(q.sel) != nil:
 		return q.report(q.gap(q.sel.Keys().Hull(), errPurged.Error(), nil))

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -115,9 +116,14 @@ func (s *shardRead) vouch(ctx context.Context, thrifty bool) error {
 	}
 	want, vouched := heard.required()
 	var unproven []Gap
-	if !vouched {
-		unproven = []Gap{s.unvouchedGap(heard)}
-		want = heard.held()
+	if vouched {
+		s.shared.note(newsHeard)
+	} else {
+		unproven, want = []Gap{s.unvouchedGap(heard)}, heard.held()
+		if s.req.Partial && !s.hasPresentRules(ctx) {
+			unproven[0].Cause += causeRulesUnknown
+			return cmp.Or(ctx.Err(), s.report(append(s.recordedGaps(heard), unproven...)...))
+		}
 	}
 	gaps := append(s.recordedGaps(heard), unproven...)
 	if len(gaps) > 0 && !slices.ContainsFunc(gaps, s.refuses) {

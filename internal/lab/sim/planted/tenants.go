@@ -57,8 +57,11 @@ var tenantBugs = []bug{
 	{"tenants: a gap leaves out the hidden times", "TestAPartialAnswerAdmitsTheTimesThatAnOldRuleHides", []edit{
 		{"node/query/rules.go", "gap.MinTime = q.askedFrom", ""},
 	}},
-	{"tenants: a partial answer ignores a late rule", "TestAPartialAnswerAdmitsARuleThatItHeardOfTooLate", []edit{
-		{"node/query/rules.go", "!q.gaps.IsEmpty() && q.req.Partial &&", "false &&"},
+	{"tenants: a partial answer ignores a late rule", "TestAPartialAnswerGoesByARuleThatItHearsOfLate", []edit{
+		{"node/query/shard.go", "s.req.Partial && !s.hasPresentRules(ctx)", "false"},
+	}},
+	{"tenants: a partial answer ignores control's rules", "TestAPartialAnswerGoesByTheRulesThatControlHasNow", []edit{
+		{"node/query/unvouched.go", "q.cfg.View.OverhearTenants(rules)", "_ = rules"},
 	}},
 	{"tenants: a node that is cut off from control keeps its rules", "TestANodeThatIsCutOffFromControlHearsOfTenantsFromItsPeers", []edit{
 		{"node/member/hearsay.go", "s.View.askForTenants(asking, addr)", ""},

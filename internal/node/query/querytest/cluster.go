@@ -115,8 +115,9 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 		})
 		n.Reader = query.New(query.Config{
 			Runtime: rt, Endpoint: n.Endpoint, View: n, Store: n.Store, Archive: n.Archive, Metrics: n.Metrics,
-			PageBytes: options.PageBytes,
-			Limits:    scan.Limits{PageRows: options.PageRows, Workers: options.Workers, ScanBytes: options.ScanBytes},
+			AskControl: func(context.Context, quorum.Epoch) (*tenant.News, error) { return nil, nil },
+			PageBytes:  options.PageBytes,
+			Limits:     scan.Limits{PageRows: options.PageRows, Workers: options.Workers, ScanBytes: options.ScanBytes},
 		})
 		c.Nodes = append(c.Nodes, n)
 	}

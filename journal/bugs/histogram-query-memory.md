@@ -8,6 +8,6 @@
 - **Fix:** once the selectors are read, `api/prom/footprint.go` bounds the memory of the whole expression, and that is charged first. A range query
   that would take over a quarter of the memory for queries is evaluated a stretch of steps at a time. Counted repetitions in regular expressions have
   a limit.
-- **Cost:** the bound is an estimate. It is high for `count_values` of computed values in a subquery, which can get a 422 that it would not have needed.
+- **Cost:** the bound is an estimate. Where it is high, stretches are shorter than they need be.
 - **Test:** `TestALargeQueryIsEvaluatedInStretches`, `TestStretchesGiveTheSameAnswer`, `TestWhatAQueryWouldMakeIsChargedFirst`.
 - **Tried and dropped:** Lowering the engine's limit on samples counts neither labels nor unused room, and would refuse the ordinary panel.

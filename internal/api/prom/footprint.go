@@ -50,6 +50,9 @@ type footprint struct {
 	// sources has the series whose labels the result's come from, and made the longest values of those that are new.
 	sources []*selected
 	made    map[string]float64
+	// loses, if set, tells the stored labels that may be gone. multiplied says that one stored series may have become several.
+	loses      func(name string) bool
+	multiplied bool
 }
 
 // steps are the times at which an expression is evaluated.
@@ -63,6 +66,10 @@ type estimator struct {
 	groups map[*parser.AggregateExpr]float64
 	// splits has how many series each join makes of one.
 	splits map[*parser.BinaryExpr]float64
+}
+
+func newEstimator(c *call, lookback time.Duration) *estimator {
+	return &estimator{call: c, lookback: lookback, groups: map[*parser.AggregateExpr]float64{}, splits: map[*parser.BinaryExpr]float64{}}
 }
 
 func (e *estimator) of(expr parser.Expr, at steps) footprint {
@@ -128,7 +135,8 @@ func (e *estimator) ofSelector(selector *parser.VectorSelector, width time.Durat
 	for i := range all {
 		s, points := &all[i], at.count
 		if selector.Timestamp == nil {
-			points = min(points, (s.millis()+float64(width.Milliseconds()))/at.millis+1)
+			_, millis := s.span()
+			points = min(points, (millis+float64(width.Milliseconds()))/at.millis+1)
 		}
 		f.points, histograms, labelBytes = f.points+points, histograms+points*s.histogramBytes, labelBytes+float64(s.labels.ByteSize())
 	}
@@ -136,17 +144,28 @@ func (e *estimator) ofSelector(selector *parser.VectorSelector, width time.Durat
 	return f.packed(at)
 }
 
-// millis returns the time from the first row to the last.
-func (s *series) millis() float64 {
-	if times := s.samples.Times; len(times) > 0 {
-		return float64(times[len(times)-1] - times[0])
+// span returns the number of rows, and the time from the first to the last.
+func (s *series) span() (count int, millis float64) {
+	if s.computed == nil {
+		if times := s.samples.Times; len(times) > 0 {
+			return len(times), float64(times[len(times)-1] - times[0])
+		}
+		return 0, 0
 	}
-	return 0
+	first, last := int64(math.MaxInt64), int64(math.MinInt64)
+	if points := s.computed.Floats; len(points) > 0 {
+		first, last = points[0].T, points[len(points)-1].T
+	}
+	if points := s.computed.Histograms; len(points) > 0 {
+		first, last = min(first, points[0].T), max(last, points[len(points)-1].T)
+	}
+	return len(s.computed.Floats) + len(s.computed.Histograms), float64(last - first)
 }
 
 // decodedBytes returns the memory of the rows in so long a time, as points.
 func (s *series) decodedBytes(width time.Duration) float64 {
-	return float64(s.samples.Len()) * min(1, float64(width.Milliseconds()+1)/(s.millis()+1)) * (pointBytes + s.histogramBytes)
+	count, millis := s.span()
+	return float64(count) * min(1, float64(width.Milliseconds()+1)/(millis+1)) * (pointBytes + s.histogramBytes)
 }
 
 // ofWindow is for a range that is the whole query.
@@ -270,12 +289,13 @@ func (e *estimator) ofAggregation(expr *parser.AggregateExpr, at steps) footprin
 		if _, known := e.groups[expr]; !known {
 			e.groups[expr] = min(in.series, in.countGroups(expr)) * e.countValues(expr.Expr, at)
 		}
-		f = f.making(literal(expr.Param), valueBytes)
-		f.series, f.histogram = min(in.points, e.groups[expr]), 0
+		f = f.losing(expr.Grouping, !expr.Without).making(literal(expr.Param), valueBytes)
+		f.series, f.histogram, f.multiplied = min(in.points, e.groups[expr]), 0, true
 	default:
 		if _, known := e.groups[expr]; !known {
 			e.groups[expr] = in.countGroups(expr)
 		}
+		f = f.losing(expr.Grouping, !expr.Without)
 		f.series = min(in.series, e.groups[expr])
 		f.points = min(in.points, f.series*at.count)
 		f.histogram = min(4*in.histogram, in.histogram*in.points/max(f.points, 1)) // a sum has the buckets of all
@@ -320,25 +340,21 @@ func (e *estimator) ofOperator(expr *parser.BinaryExpr, at steps) footprint {
 		for name, length := range other.made {
 			f = f.making(name, length)
 		}
+		f.multiplied = f.multiplied || other.multiplied
+		f.loses = func(name string) bool { return !left.keeps(name) || !right.keeps(name) }
+	case expr.VectorMatching != nil && expr.VectorMatching.Card == parser.CardOneToOne:
+		f = f.losing(expr.VectorMatching.MatchingLabels, expr.VectorMatching.On)
 	case expr.VectorMatching != nil && len(expr.VectorMatching.Include) > 0:
 		// A series is split where what it takes from the other side changes.
 		if _, known := e.splits[expr]; !known {
 			e.splits[expr] = other.splits(expr.VectorMatching)
 		}
-		f.series = max(f.series+min(other.series, f.series), min(f.series*e.splits[expr], f.points))
+		f.series = max(f.series+min(other.series, f.series), min(f.series*min(e.splits[expr], other.series), f.points))
+		f.multiplied = true
 		for _, name := range expr.VectorMatching.Include {
 			f = f.making(name, other.longest(name))
 		}
 	}
 	f.histogram = max(f.histogram, other.histogram)
 	return f.roomy(at, left, right)
-}
-
-// splits returns how many sets of included labels f has for each of its matches, on average, or 1 if that cannot be told.
-func (f footprint) splits(matching *parser.VectorMatching) float64 {
-	sets := f.countGroups(&parser.AggregateExpr{Grouping: slices.Concat(matching.MatchingLabels, matching.Include)})
-	if !matching.On || math.IsInf(sets, 1) {
-		return 1
-	}
-	return min(sets, f.series) / f.countGroups(&parser.AggregateExpr{Grouping: matching.MatchingLabels})
 }

@@ -37,11 +37,7 @@ func findUses(stmt *parser.EvalStmt) map[*labels.Matcher]use {
 		for _, outer := range path {
 			switch outer := outer.(type) {
 			case *parser.SubqueryExpr:
-				u.move(outer.Timestamp, outer.OriginalOffset)
-				// Its steps are the multiples of its interval.
-				u.step = cmp.Or(outer.Step, defaultSubqueryStep).Milliseconds()
-				after := u.first - outer.Range.Milliseconds()
-				u.first = after - (after%u.step+u.step)%u.step + u.step
+				u.enter(outer)
 			case *parser.MatrixSelector:
 				u.ranged, u.width = true, outer.Range.Milliseconds()
 			case *parser.Call:
@@ -53,6 +49,14 @@ func findUses(stmt *parser.EvalStmt) map[*labels.Matcher]use {
 		return nil
 	})
 	return found
+}
+
+// enter narrows a use to the steps of a subquery, which are the multiples of its interval.
+func (u *use) enter(subquery *parser.SubqueryExpr) {
+	u.move(subquery.Timestamp, subquery.OriginalOffset)
+	u.step = cmp.Or(subquery.Step, defaultSubqueryStep).Milliseconds()
+	after := u.first - subquery.Range.Milliseconds()
+	u.first = after - (after%u.step+u.step)%u.step + u.step
 }
 
 // move applies the modifiers @ and offset.

@@ -3,6 +3,7 @@ package prom
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -186,7 +187,12 @@ func (s *share) refund() {
 	s.add(query.Cost{Samples: -s.taken.Samples, Series: -s.taken.Series, Points: -s.taken.Points, Bytes: -s.taken.Bytes})
 }
 
+// refundPoints gives back the count of points, but not their memory.
+func (s *share) refundPoints() { _ = s.charge(query.Cost{Points: -s.taken.Points}) }
+
+var errTooLarge = errors.New("the query exceeds the limit")
+
 func tooLarge(limit string) error {
 	return &apiError{http.StatusUnprocessableEntity, "execution",
-		fmt.Errorf("the query exceeds the limit of %s; narrow its selectors or its time range", limit)}
+		fmt.Errorf("%w of %s; narrow its selectors or its time range", errTooLarge, limit)}
 }

@@ -71,25 +71,29 @@ func findPushdowns(stmt *parser.EvalStmt, place *parser.Expr) (found []*pushedQu
 	if p, ok := planPushdown(stmt, place); ok {
 		return []*pushedQuery{p}
 	}
-	var children []*parser.Expr
-	switch e := (*place).(type) {
-	case *parser.ParenExpr:
-		children = append(children, &e.Expr)
-	case *parser.UnaryExpr:
-		children = append(children, &e.Expr)
-	case *parser.AggregateExpr:
-		children = append(children, &e.Expr)
-	case *parser.BinaryExpr:
-		children = append(children, &e.LHS, &e.RHS)
-	case *parser.Call:
-		for i := range e.Args {
-			children = append(children, &e.Args[i])
-		}
-	}
-	for _, child := range children {
+	for _, child := range operands(*place) {
 		found = append(found, findPushdowns(stmt, child)...)
 	}
 	return found
+}
+
+// operands returns the places of an expression's operands, if they are evaluated at its own steps.
+func operands(expr parser.Expr) (places []*parser.Expr) {
+	switch e := expr.(type) {
+	case *parser.ParenExpr:
+		places = append(places, &e.Expr)
+	case *parser.UnaryExpr:
+		places = append(places, &e.Expr)
+	case *parser.AggregateExpr:
+		places = append(places, &e.Expr)
+	case *parser.BinaryExpr:
+		places = append(places, &e.LHS, &e.RHS)
+	case *parser.Call:
+		for i := range e.Args {
+			places = append(places, &e.Args[i])
+		}
+	}
+	return places
 }
 
 func planPushdown(stmt *parser.EvalStmt, place *parser.Expr) (*pushedQuery, bool) {

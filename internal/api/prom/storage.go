@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -45,6 +46,8 @@ type selected struct {
 	// paired says that some are of twins, and lastJoined is the latest that a function has looked at.
 	paired     bool
 	lastJoined *pairs.Joined
+	// computed says that they are the result of a subquery.
+	computed bool
 	// longestValues has the length of the longest value of each label that was asked about.
 	longestValues map[string]int
 }
@@ -129,6 +132,9 @@ func (s *seriesSet) Next() bool {
 }
 
 func (s *seriesSet) At() storage.Series {
+	if s.computed {
+		return promql.NewStorageSeries(*s.series[s.at].computed)
+	}
 	s.series[s.at].call = s.querier.call
 	return &s.series[s.at]
 }
@@ -142,6 +148,8 @@ type series struct {
 	samples *rows.Samples
 	// joined is set if it is of twins, and its samples only stand for them.
 	joined *pairs.Joined
+	// computed takes the place of samples in the result of a subquery.
+	computed *promql.Series
 	// histogramBytes is the memory of its largest histogram, decoded.
 	histogramBytes float64
 	// call is set when the engine takes the series.

@@ -9,32 +9,58 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
 // The engine holds all steps of each operand at once. No step depends on another, so a query for which that would take
-// much memory is evaluated a stretch of steps at a time, over rows that are read once.
+// much memory is evaluated a stretch of steps at a time, over rows that are read once. So is a subquery (subqueries.go).
 
 // stretchShare is the fraction of the memory for queries, by its denominator, that one evaluation aims for.
 const stretchShare = 4
 
 var errTooManySteps = errors.New("the query must be evaluated in stretches")
 
+// grid is the times of some steps, in milliseconds. That of an instant query has no step.
+type grid struct {
+	start, step int64
+	count       int
+}
+
+func gridOf(stmt *parser.EvalStmt) grid {
+	start, step := engineMillis(stmt.Start), stmt.Interval.Milliseconds()
+	return grid{start, step, int((engineMillis(stmt.End)-start)/max(step, 1)) + 1}
+}
+
+func (g grid) last() int64          { return g.start + int64(g.count-1)*g.step }
+func (g grid) first(count int) grid { return grid{g.start, g.step, min(count, g.count)} }
+func (g grid) after(count int) grid {
+	return grid{g.start + int64(count)*g.step, g.step, g.count - count}
+}
+
+// evaluation runs the engine on a statement, or on a part of it for some steps.
+type evaluation struct {
+	*call
+	query promql.Query
+	stmt  *parser.EvalStmt
+	notes annotations.Annotations
+}
+
 // runEngine evaluates a query, having charged for the memory that this takes.
 func (c *call) runEngine(ctx context.Context, q promql.Query) *promql.Result {
 	stmt := q.Statement().(*parser.EvalStmt)
+	e, all := &evaluation{call: c, query: q, stmt: stmt}, gridOf(stmt)
 	defer c.enrol(stmt)()
 	whole, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	var stretch int
 	// Only the engine knows what its selectors are to read, so the first run begins before its size is known.
 	fit := func(err error) {
 		if err == nil {
-			stretch, err = c.reserveStretch(stmt)
-		}
-		if err == nil && stretch < countSteps(stmt) {
 			err = errTooManySteps
+			if count, cost := e.planStretch(stmt.Expr, all); count == all.count && !e.hasLargeSubquery(stmt.Expr, all) {
+				err = c.charge(cost)
+			}
 		}
 		if err != nil {
 			stop(err)
@@ -48,28 +74,32 @@ func (c *call) runEngine(ctx context.Context, q promql.Query) *promql.Result {
 	result := q.Exec(whole)
 	switch err := context.Cause(whole); {
 	case errors.Is(err, errTooManySteps):
-		return c.runStretches(ctx, q, stretch)
+		answer := &gathered{share: c.newShare()}
+		err := e.run(ctx, stmt.Expr, all, answer)
+		return &promql.Result{Value: answer.value(), Warnings: e.notes, Err: err}
 	case err != nil:
 		return &promql.Result{Err: err}
 	}
 	return result
 }
 
-func countSteps(stmt *parser.EvalStmt) int {
-	return int((engineMillis(stmt.End)-engineMillis(stmt.Start))/max(stmt.Interval.Milliseconds(), 1)) + 1
+// left returns the memory that the query may still take.
+func (e *evaluation) left() float64 { return float64(e.usage.maxBytes - e.held()) }
+
+// needs returns a function that bounds the memory for so many of the steps at once.
+func (e *evaluation) needs(expr parser.Expr, g grid) func(count int) float64 {
+	estimate := newEstimator(e.call, e.stmt.LookbackDelta)
+	return func(count int) float64 { return estimate.of(expr, steps{float64(count), float64(max(g.step, 1))}).peak }
 }
 
-// reserveStretch chooses how many steps are evaluated at a time, and charges for that.
-func (c *call) reserveStretch(stmt *parser.EvalStmt) (count int, _ error) {
-	e := estimator{call: c, lookback: stmt.LookbackDelta, groups: map[*parser.AggregateExpr]float64{}, splits: map[*parser.BinaryExpr]float64{}}
-	need := func(count int) float64 {
-		return e.of(stmt.Expr, steps{float64(count), float64(max(stmt.Interval.Milliseconds(), 1))}).peak
-	}
-	count, limit := countSteps(stmt), float64(c.usage.maxBytes)
-	bytes := need(count)
-	if left := limit - float64(c.held()); bytes > min(limit/stretchShare, left) && count > 1 {
+// planStretch chooses how many steps are evaluated at a time, and returns what that costs.
+func (e *evaluation) planStretch(expr parser.Expr, g grid) (count int, _ query.Cost) {
+	need, limit := e.needs(expr, g), float64(e.usage.maxBytes)
+	bytes := need(g.count)
+	if count = g.count; bytes > min(limit/stretchShare, e.left()) && count > 1 {
 		// What one step needs is worked out again for each stretch, so short ones gain little by a long subquery.
-		aim := min(max(limit/stretchShare, 2*need(1)), left/2)
+		one := need(1)
+		aim := min(max(limit/stretchShare, 2*one), (e.left()+one)/2)
 		for ; bytes > aim && count > 1; bytes = need(count) {
 			count = (count + 1) / 2
 		}
@@ -77,52 +107,89 @@ func (c *call) reserveStretch(stmt *parser.EvalStmt) (count int, _ error) {
 	if !(bytes <= limit) {
 		bytes = limit + 1
 	}
-	return count, c.charge(query.Cost{Bytes: int64(bytes)})
+	return count, query.Cost{Bytes: int64(bytes)}
 }
 
-// runStretches evaluates a range query whose selectors have been read, so many steps at a time.
-func (c *call) runStretches(ctx context.Context, q promql.Query, count int) *promql.Result {
-	stmt := q.Statement().(*parser.EvalStmt)
-	start, end, step := stmt.Start, stmt.End, stmt.Interval.Truncate(time.Millisecond)
-	defer func() { stmt.Start, stmt.End = start, end }()
-	restore := saveArguments(stmt.Expr)
-	var (
-		all    promql.Matrix
-		result promql.Result
-		places = map[string]int{}
-	)
-	for left := countSteps(stmt); left > 0; left, stmt.Start = left-count, stmt.End.Add(step) {
-		stmt.End = stmt.Start.Add(time.Duration(min(count, left)-1) * step)
-		part := q.Exec(ctx)
+// runStretches evaluates an expression as it is, a stretch at a time.
+func (e *evaluation) runStretches(ctx context.Context, expr parser.Expr, g grid, into *gathered) error {
+	count, cost := e.planStretch(expr, g)
+	room := e.newShare()
+	defer room.refund()
+	if err := e.pay(ctx, room, cost); err != nil {
+		return err
+	}
+	defer func(asked parser.EvalStmt) { *e.stmt = asked }(*e.stmt)
+	e.stmt.Expr, e.stmt.Interval = expr, time.Duration(g.step)*time.Millisecond
+	restore := saveArguments(expr)
+	for ; g.count > 0; g = g.after(count) {
+		e.stmt.Start, e.stmt.End = time.UnixMilli(g.start), time.UnixMilli(g.first(count).last())
+		part := e.query.Exec(ctx)
 		if restore(); part.Err != nil {
-			return part
+			return part.Err
 		}
-		result.Warnings.Merge(part.Warnings)
-		var cost query.Cost
-		for _, s := range part.Value.(promql.Matrix) {
-			key := string(s.Metric.Bytes(nil))
-			i, known := places[key]
-			if !known {
-				i, all = len(all), append(all, promql.Series{Metric: s.Metric})
-				places[key], cost.Bytes = i, cost.Bytes+heldSeriesBytes+2*int64(len(key))
-			}
-			room := cap(all[i].Floats) + cap(all[i].Histograms)
-			all[i].Floats, all[i].Histograms = append(all[i].Floats, s.Floats...), append(all[i].Histograms, s.Histograms...)
-			cost.Points += int64(len(s.Floats) + len(s.Histograms))
-			cost.Bytes += pointBytes * int64(cap(all[i].Floats)+cap(all[i].Histograms)-room)
-			for _, p := range s.Histograms {
-				cost.Bytes += int64(p.H.Size())
-			}
+		if e.notes.Merge(part.Warnings); g.step == 0 {
+			into.instant = part.Value
+		} else if err := e.pay(ctx, into.share, into.add(part.Value.(promql.Matrix))); err != nil {
+			return err
 		}
-		resume := c.turn.Pause(ctx)
-		err := c.charge(cost)
-		if resume(); err != nil {
-			return &promql.Result{Err: err}
+		if into.mostBytes > 0 && into.share.taken.Bytes > into.mostBytes {
+			return errTooManySteps
 		}
 	}
-	slices.SortFunc(all, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
-	result.Value = all
-	return &result
+	return nil
+}
+
+// pay charges a share. Others compute while that waits for memory.
+func (e *evaluation) pay(ctx context.Context, from *share, cost query.Cost) error {
+	defer e.turn.Pause(ctx)()
+	return from.charge(cost)
+}
+
+// gathered is the result of the stretches so far.
+type gathered struct {
+	// share pays for it. If mostBytes is set, it may not pay more.
+	share     *share
+	mostBytes int64
+
+	instant parser.Value
+	series  promql.Matrix
+	places  map[string]int
+}
+
+// add appends the result of the next stretch, and returns what it costs.
+func (g *gathered) add(part promql.Matrix) (cost query.Cost) {
+	if g.places == nil {
+		g.places = map[string]int{}
+	}
+	for _, s := range part {
+		key := string(s.Metric.Bytes(nil))
+		i, known := g.places[key]
+		if !known {
+			i, g.series = len(g.series), append(g.series, promql.Series{Metric: s.Metric, DropName: s.DropName})
+			g.places[key], cost.Bytes = i, cost.Bytes+heldSeriesBytes+2*int64(len(key))
+		}
+		all := &g.series[i]
+		room := cap(all.Floats) + cap(all.Histograms)
+		all.Floats, all.Histograms = append(all.Floats, s.Floats...), append(all.Histograms, s.Histograms...)
+		cost.Points += int64(len(s.Floats) + len(s.Histograms))
+		cost.Bytes += pointBytes * int64(cap(all.Floats)+cap(all.Histograms)-room)
+		for _, p := range s.Histograms {
+			cost.Bytes += int64(p.H.Size())
+		}
+	}
+	return cost
+}
+
+func (g *gathered) sorted() promql.Matrix {
+	slices.SortFunc(g.series, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+	return g.series
+}
+
+func (g *gathered) value() parser.Value {
+	if g.instant != nil {
+		return g.instant
+	}
+	return g.sorted()
 }
 
 // saveArguments returns a function that undoes an evaluation's changes: the engine replaces a subquery by its result.

@@ -117,20 +117,6 @@ func TestFewValuesInASubqueryTakeLittleMemory(t *testing.T) {
 	for _, operand := range []string{"m", "round(m*2)>=0", "max by (i) (last_over_time(m[5s]))", "count(m)"} {
 		f.answers(`query?time=1499&query=max_over_time(count(count_values("v",`+operand+`))[1400s:1s])`, `"1"`)
 	}
-	f.fails(`query?time=1499&query=max_over_time(count(count_values("v",m-time()))[1400s:1s])`, http.StatusUnprocessableEntity, "in memory")
-}
-
-func TestTheSeriesThatAJoinSplitsAreChargedFor(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 16 << 20})
-	f.grid(50, 600)
-	versions := new(rows.Batch)
-	for i := range int64(100) {
-		versions.Add(rows.NewSeries("t", rowstest.Labels("info", "version", fmt.Sprint(i))), i*6000, 0, "")
-	}
-	f.Write(versions)
-	const join = "count(m*on() group_left(version) last_over_time(info[6s]))"
-	f.answers("query_range?start=0&end=599&step=1&query="+join, `[599,"50"]`)
-	f.fails("query?time=599&query=max_over_time("+join+"[599s:1s])", http.StatusUnprocessableEntity, "in memory")
 }
 
 // largestWrite is a client that notes the most that it is sent at once.

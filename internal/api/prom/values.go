@@ -34,7 +34,7 @@ func (e *estimator) countValues(expr parser.Expr, at steps) float64 {
 	case *parser.VectorSelector:
 		return e.selected[expr.LabelMatchers[0]].countValues()
 	case *parser.MatrixSelector:
-		if source := e.selected[expr.VectorSelector.(*parser.VectorSelector).LabelMatchers[0]]; !source.paired {
+		if source := e.selected[expr.VectorSelector.(*parser.VectorSelector).LabelMatchers[0]]; !source.paired && !source.computed {
 			return source.countValues()
 		}
 	case *parser.Call:

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
@@ -69,6 +70,8 @@ type job struct {
 	slice  *store.OfferedPart // with the adjacent blocks to copy
 	writes extent.Extent
 	flush  extent.Extent // to have flushed, and then copy
+	// patience is how long its batch runs before it may be overtaken.
+	patience time.Duration
 }
 
 type jobKind string

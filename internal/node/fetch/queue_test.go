@@ -178,3 +178,28 @@ func TestABatchIsOvertakenOnlyIfItsSourceHoldsItUp(t *testing.T) {
 	require.Equal(t, writes(1, 16), got)
 	require.Zero(t, bytes["b"])
 }
+
+func TestTwoSourcesDoNotOvertakeEachOtherForEver(t *testing.T) {
+	const answerTime = 300 * time.Millisecond
+	small := offered(1, 1, 1)
+	small.Blocks[0].Size = 100
+	q := newQueue()
+	q.planned(1, TwoCopies, 1, sourceOf("b", small), sourceOf("c", small))
+	for _, node := range []quorum.NodeID{"b", "c"} {
+		q.recordOf(node).speed = speed{mebibyte, time.Millisecond, time.Millisecond}
+	}
+	for now := time.Duration(0); now < cycleTime; now += reliefEvery {
+		for _, b := range q.start(now) {
+			b.state, b.waitingSince, b.errs[0] = waiting, now, errStopped
+		}
+		for _, b := range slices.Clone(q.batches) {
+			if b.state == stopped {
+				b.waited = now - b.began
+				q.endBatch(b, now)
+			} else if now >= b.began+answerTime {
+				return
+			}
+		}
+	}
+	require.Fail(t, "no source is given the time to answer")
+}

@@ -81,19 +81,23 @@ func (q *queue) takeOver(c *cycle, s *source) (mine []job) {
 }
 
 // overtake stops the batches whose rest a source with room would bring far sooner, and gives it that.
+// That source gets twice as long, or two whose records flatter them would stop each other for ever.
 func (q *queue) overtake(now time.Duration, d *deal) (gave bool) {
 	for _, b := range q.batches {
 		if b.state != waiting {
 			continue
 		}
-		soFar := b.bestSpeed(now)
+		soFar, age := b.bestSpeed(now), now-b.began
+		if slices.ContainsFunc(b.jobs[b.done:], func(j job) bool { return age < j.patience }) {
+			continue
+		}
 		canHelp := func(s *source) bool {
 			return s.node != b.node && d.copies[s.node] < batchesPerSource && q.mayRelieve(s, now) && q.recordOf(s.node).speed.outruns(soFar)
 		}
 		if jobs, ok := replace(b.jobs[b.done:], canHelp); ok {
 			b.stop()
 			for _, j := range jobs {
-				j.cycle.ends = max(j.cycle.ends, now+reliefEvery)
+				j.cycle.ends, j.patience = max(j.cycle.ends, now+reliefEvery), 2*age
 				j.cycle.add([]job{j}, q.budget)
 			}
 			gave = true

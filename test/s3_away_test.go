@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"net/url"
 	"strings"
 	"sync"
@@ -49,14 +50,26 @@ func TestANodeRestartsAndTakesWritesWhileS3IsAway(t *testing.T) {
 		f.settle(f.Nodes...)
 		stop := f.d.Start(f.ctx, loadgen.Plan{Rate: 5000}, 0)
 
+		// A node that has yet to see its parts works, but is not ready.
+		run := func(n *harness.Node) {
+			f.must(n.Start())
+			f.must(harness.Await(f.ctx, n.ID+" to wait for S3 alone", 10*time.Millisecond, func(ctx context.Context) error {
+				err := n.Admin.Request(ctx, http.MethodGet, "/-/ready")
+				require.Error(t, err, "it is ready")
+				if strings.Contains(err.Error(), "while S3 was away") {
+					return nil
+				}
+				return err
+			}))
+		}
 		mend := silence()
 		defer mend()
 		f.must(f.victim.Kill(f.ctx))
-		f.must(f.victim.Run(f.ctx))
+		run(f.victim)
 		f.must(f.peers[0].Kill(f.ctx))
 		f.d.Client.Use(f.victim.URL)
 		f.awaitRows(2000) // each of which needs the restarted node
-		f.must(f.peers[0].Run(f.ctx))
+		run(f.peers[0])
 		f.must(stop())
 
 		f.must(harness.Await(f.ctx, "status names every node", 100*time.Millisecond, func(ctx context.Context) error {
@@ -80,6 +93,8 @@ func TestANodeRestartsAndTakesWritesWhileS3IsAway(t *testing.T) {
 
 		mend()
 		f.converge()
+		f.must(f.victim.AwaitReady(f.ctx))
+		f.must(f.peers[0].AwaitReady(f.ctx))
 		f.must(f.Prove(f.ctx, f.d, f.victim))
 	})
 }

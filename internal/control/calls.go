@@ -134,6 +134,7 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 		Seal:      quorum.Seal{Generation: s.Generation, Start: entry.Start, Proofs: entry.Proofs},
 		UseMirror: entry.UseMirror,
 		Commits:   entry.Commits,
+		Lapsed:    entry.Lapsed,
 		New:       entry.Start == 1 && t.isBorneOut(s),
 		Update:    *update,
 	}, nil

@@ -116,6 +116,8 @@ type Registered struct {
 	UseMirror bool
 	// Commits is the highest commit count that control has seen from the node.
 	Commits uint64
+	// Lapsed says that the disk is not the one of the last start, is an old copy of it, or cannot be told from one.
+	Lapsed bool
 	// New says that the cluster has never had a node of this id, which so has no rows to lose. A forgotten
 	// id is not new. Nor is any while control has no records, or only some that the nodes have yet to bear out.
 	New bool

@@ -72,6 +72,8 @@ type nodeEntry struct {
 	Unlisted bool `cbor:"30,keyasint,omitempty"`
 	// Wiped says that the node has come back with an empty disk, and that what it held has yet to be dealt out.
 	Wiped bool `cbor:"31,keyasint,omitempty"`
+	// Lapsed is the answer that the start was given.
+	Lapsed bool `cbor:"32,keyasint,omitempty"`
 }
 
 type cleanStop struct {

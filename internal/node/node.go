@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -139,6 +140,8 @@ type Node struct {
 	eraser     *eraser
 	watchdog   *watchdog
 	onRestored func([]quorum.NodeID)
+	// commonOutage says that most nodes have started without their buckets.
+	commonOutage atomic.Bool
 }
 
 // Open reads the node's disk and builds the node. It writes nothing and serves nobody until Start.
@@ -207,7 +210,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	})
 	n.Repairer = repair.New(repair.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Keeper: n.Keeper, Log: log, Metrics: cfg.Metrics,
-		Writes: n.Router, Refilling: n.refilling, Propose: n.Session.Propose, StoreChanged: changed, SyncInterval: cfg.SyncInterval,
+		Writes: n.Router, Refilling: n.mayHaveLostRows, Propose: n.Session.Propose, StoreChanged: changed, SyncInterval: cfg.SyncInterval,
 	})
 	n.Compactor = compact.New(compact.Config{
 		Runtime: rt, Store: n.Store, Log: log, Metrics: cfg.Metrics,
@@ -240,7 +243,7 @@ func (n *Node) Start(ctx context.Context) error {
 		return err
 	}
 	n.tasks.Go(func() { n.Budget.Run(n.life) })
-	n.tasks.Go(func() { n.Fetcher.Run(n.life, n.Repairer, n.Keeper) })
+	n.tasks.Go(func() { n.Fetcher.Run(n.life, n.Repairer, n.Keeper, n.Admin.Spares) })
 	n.tasks.Go(func() { n.Keeper.Run(n.life) })
 	n.tasks.Go(func() { n.Repairer.Run(n.life) })
 	n.tasks.Go(n.awaitRefill)

@@ -1,15 +1,25 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// formationLook is how often a node that has no records looks whether it has some. It hears of its own at once.
-const formationLook = time.Second
+const (
+	// formationLook is how often a node that has no records looks whether it has some. It hears of its own at once.
+	formationLook = time.Second
+	// listingLook is how often one that started without its bucket looks whether the store has listed that.
+	listingLook = 100 * time.Millisecond
+)
 
-var errRefilling = errors.New("the node started on an empty, old or damaged disk, and the rows that it lost are not restored yet; " +
-	"see `stemma status`")
+var (
+	errRefilling = errors.New("the node started on an empty, old or damaged disk, and the rows that it lost are not restored yet; " +
+		"see `stemma status`")
+	errUnlisted = errors.New("the node started while S3 was away, and has yet to see that its parts are there")
+)
 
 // Unready says why the node is not ready, or returns nil. A rolling operation waits for readiness before it
 // takes the next node away, so a node is not ready while rows that it lost are short of a copy.
@@ -18,13 +28,19 @@ func (n *Node) Unready() error {
 	if err := n.View.Unready(); err != nil {
 		return err
 	}
+	unlisted := n.Session.Unlisted() // first, since a refill begins before this ends
 	if n.refilling() {
 		return errRefilling
+	}
+	if unlisted && !n.commonOutage.Load() {
+		return errUnlisted
 	}
 	return n.Vitals.Unready()
 }
 
 func (n *Node) refilling() bool { return len(n.Session.Refilling()) > 0 }
+
+func (n *Node) mayHaveLostRows() bool { return n.Session.Unlisted() || n.refilling() }
 
 // awaitRefill makes the node ready once the rows that it lost with its disk are restored.
 func (n *Node) awaitRefill() {
@@ -32,6 +48,9 @@ func (n *Node) awaitRefill() {
 		if n.rt.Wait(n.life, changed, formationLook); n.life.Err() != nil {
 			return
 		}
+	}
+	if n.Session.Unlisted() && !n.awaitListing() {
+		return
 	}
 	if keys := n.Session.Refilling(); len(keys) > 0 {
 		n.Session.Log.Warn("started on an empty, old or damaged disk, and is not ready until its rows are restored")
@@ -45,4 +64,19 @@ func (n *Node) awaitRefill() {
 		}
 	}
 	n.Session.Refilled()
+}
+
+// awaitListing waits for a bucket that was away at the start, and reports whether it came back. If most nodes
+// wait likewise they are ready meanwhile, or a load balancer would be left with none.
+func (n *Node) awaitListing() bool {
+	ctx, cancel := context.WithCancel(n.life)
+	defer cancel()
+	n.tasks.Go(func() { n.commonOutage.Store(n.Admin.AwaitCommonOutage(ctx) == nil) })
+	for n.Store.Unlisted() {
+		if !sched.Sleep(ctx, n.rt, listingLook) {
+			return false
+		}
+	}
+	n.Session.Listed()
+	return true
 }

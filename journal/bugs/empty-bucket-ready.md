@@ -9,7 +9,7 @@
 **Fix.** A start has also lost rows if the bucket lacks its label, or more than one listed part. That covers an old copy of the bucket. The wait is that of
 [ready-before-late-rows](ready-before-late-rows.md).
 
-**Limit.** One missing file in a labelled bucket is still only damage. A start while S3 is away cannot look.
+**Limit.** One missing file in a labelled bucket is still only damage. A start while S3 is away [looks later](ready-before-its-bucket-is-seen.md).
 
 **Test.** `TestANodeWithAnEmptyOrOldBucketIsNotReady`. `TestRotAndMissedWritesLeaveANodeReady` had emptied a bucket, label and all, and required the node to be
 ready. It now deletes the one part.

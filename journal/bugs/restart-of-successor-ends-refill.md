@@ -11,7 +11,6 @@ them took its rows.
 
 **Cost.** While any node is down, a refill takes at least 15 s. One under a reused id waits for its whole zone.
 
-**Limit.** A wiped node that was not forgotten is off a shard's record once its seat has moved. If the new member then stays away, it is ready with that shard's
-open days on two copies.
+The wait for a successor that stays away is in [ready-while-successor-is-away](ready-while-successor-is-away.md).
 
 **Test.** `TestASuccessorThatIsAwayDoesNotEndTheWaitForARefill`.

@@ -8,6 +8,6 @@
 
 **Fix.** Its copy counts as made up once the owners in its zone are there and have the rows.
 
-**Limit.** In a cluster of one zone it cannot tell its successor from the others, and still waits for a keeper of such a shelf.
+That guess has since been [replaced](ready-while-successor-is-away.md).
 
 **Test.** `TestAFormerKeeperWaitsForItsSuccessorAlone`.

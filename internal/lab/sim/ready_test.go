@@ -347,6 +347,7 @@ func TestAFormerKeeperWaitsForItsSuccessorAlone(t *testing.T) {
 				s.shelve(s.a, s.y, s.z)
 				if successorAway {
 					s.a.Kill()
+					s.starve(s.x) // or it would make the third copy itself
 				} else {
 					s.y.Kill()
 				}
@@ -411,6 +412,9 @@ func TestAWipedStandInDoesNotWaitForTheShelvesOfTheNodeThatItAwaits(t *testing.T
 
 		s.saveLate(s.b)
 		s.x.Wipe()
+		lift := s.starve(s.x)
 		s.staysUnready(s.x) // it had one of the three copies of those
+		lift()
+		s.readyAgain(s.x)
 	})
 }

@@ -95,3 +95,13 @@ func (c *Cluster) checkClaim(cl claim) {
 		}
 	}
 }
+
+// RequireThreeCopies fails unless every saved row is on three disks now.
+func (c *Cluster) RequireThreeCopies() {
+	copies := c.audit()
+	for _, r := range c.ledger.rows {
+		if r.saved != never && copies[r].len() < quorum.Replicas {
+			c.Failf("only %v have %v", c.hostsIn(copies[r]), r)
+		}
+	}
+}

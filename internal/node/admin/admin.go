@@ -67,6 +67,7 @@ type Admin struct {
 	Verifier *verify.Verifier
 	Salvager *salvage.Receiver
 	Backups  *backup.Server
+	Spares   *Spares
 
 	cfg   Config
 	peers ask.Peers
@@ -81,7 +82,7 @@ type Admin struct {
 // New returns an Admin, and registers the calls that it serves for other nodes.
 func New(cfg Config) *Admin {
 	peers := ask.Peers{Runtime: cfg.Runtime, Endpoint: cfg.Endpoint, View: cfg.View}
-	a := &Admin{Verifier: verify.New(peers, cfg.Store), cfg: cfg, peers: peers}
+	a := &Admin{Verifier: verify.New(peers, cfg.Store), Spares: &Spares{store: cfg.Store}, cfg: cfg, peers: peers}
 	a.Salvager = salvage.NewReceiver(peers, cfg.Session, cfg.Store, cfg.Budget)
 	a.Backups = backup.NewServer(peers, a.Salvager, cfg.Reader, cfg.Store, cfg.Budget)
 	a.usage = usage.New(peers, cfg.Store)

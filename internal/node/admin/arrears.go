@@ -104,17 +104,19 @@ func (old absences) next(away []quorum.NodeID, now time.Duration) absences {
 }
 
 // givenUp returns the nodes that are not waited for: those that have been away for longer than a restart takes.
-// An id that was forgotten has left no trace of who took its rows, so it waits for all of its own zone.
 func (a *Admin) givenUp(since absences) (nodes []quorum.NodeID) {
-	view, now := a.cfg.View, a.cfg.Runtime.Uptime()
-	reused := slices.ContainsFunc(view.Roster(), func(n quorum.Node) bool { return n.ID == view.Self() && n.Reuses > 0 })
+	now := a.cfg.Runtime.Uptime()
 	for _, id := range slices.Sorted(maps.Keys(since)) {
-		successor := reused && view.Zone(id) == view.Zone(view.Self())
-		if id != view.Self() && !successor && now-since[id] >= absencePatience {
+		if id != a.cfg.View.Self() && now-since[id] >= absencePatience {
 			nodes = append(nodes, id)
 		}
 	}
 	return nodes
+}
+
+// longestRefillPause is the longest pause between two looks at all nodes.
+func (a *Admin) longestRefillPause() time.Duration {
+	return max(lastRefillPause, refillPausePerNode*time.Duration(len(a.cfg.View.Roster())))
 }
 
 // AwaitRestored returns once the rows on keys that were saved before the call have three copies again, after this
@@ -122,11 +124,13 @@ func (a *Admin) givenUp(since absences) (nodes []quorum.NodeID) {
 // rows whose missing copy is on a node that stays away, and returns the nodes that were away. It fails only if ctx ends.
 func (a *Admin) AwaitRestored(ctx context.Context, keys extent.Ranges) (away []quorum.NodeID, err error) {
 	rt, self, left := a.cfg.Runtime, a.cfg.View.Self(), arrears{uncounted: keys}
+	defer a.Spares.wants.Store(nil)
+	traceless := slices.ContainsFunc(a.cfg.View.Roster(), func(n quorum.Node) bool { return n.ID == self && n.Reuses > 0 })
 	var since absences
 	for pause, looked := firstRefillPause, rt.Uptime(); ; {
-		longest := max(lastRefillPause, refillPausePerNode*time.Duration(len(a.cfg.View.Roster())))
+		longest := a.longestRefillPause()
 		if !a.cfg.Fetcher.Fetching() || rt.Uptime()-looked >= fetchingPauses*longest {
-			c := a.countCopies(ctx, repair.Terms{Keys: left.keys(), Itemize: true, Loser: self, GivenUp: a.givenUp(since)})
+			c := a.countCopies(ctx, repair.Terms{Keys: left.keys(), Itemize: true, Loser: self, Traceless: traceless, GivenUp: a.givenUp(since)})
 			looked = rt.Uptime()
 			since = since.next(c.away(), looked)
 			// If this node counted as away, its own shortage would be excused.
@@ -136,6 +140,7 @@ func (a *Admin) AwaitRestored(ctx context.Context, keys extent.Ranges) (away []q
 				if left.note(c); !slices.Equal(left.uncounted, before.uncounted) || len(before.owed.Subtract(left.owed)) > 0 {
 					away = sortedSet(append(away, c.away()...))
 				}
+				a.wantSpares(c, left.owed)
 			}
 			if len(left.keys()) == 0 {
 				return away, nil
@@ -145,5 +150,19 @@ func (a *Admin) AwaitRestored(ctx context.Context, keys extent.Ranges) (away []q
 			return nil, ctx.Err()
 		}
 		pause = min(pause+pause/4, longest)
+	}
+}
+
+// AwaitCommonOutage returns once over two thirds of the nodes have yet to see their buckets. That is no rolling operation,
+// by node or by zone, but a site that has restarted while S3 is away. It fails only if ctx ends.
+func (a *Admin) AwaitCommonOutage(ctx context.Context) error {
+	for {
+		witnesses := a.callRoll(ctx, &repair.Terms{})
+		if all := len(witnesses); 3*len(slices.DeleteFunc(witnesses, func(w witness) bool { return !w.unlisted })) > 2*all {
+			return nil
+		}
+		if !sched.Sleep(ctx, a.cfg.Runtime, a.longestRefillPause()) {
+			return ctx.Err()
+		}
 	}
 }

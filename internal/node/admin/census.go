@@ -50,8 +50,8 @@ var (
 type presence struct {
 	Stamp   uint64
 	Glances []repair.Glance
-	// BucketAway says that it cannot read its parts.
-	BucketAway bool
+	// BucketAway says that it cannot read its parts, and Unlisted that it has not seen them since it started.
+	BucketAway, Unlisted bool
 	// Failed says that it finds its own disk to have failed, which control may be unable to tell.
 	Failed bool
 }
@@ -59,7 +59,8 @@ type presence struct {
 func (a *Admin) serveRoll(context.Context, *empty) (*presence, error) {
 	return &presence{
 		Stamp: a.cfg.Keeper.Stamp(), Glances: a.cfg.Repairer.Glances(),
-		BucketAway: a.cfg.Store.BucketAway() != nil, Failed: a.cfg.Session.Vitals.State() == health.Failed,
+		BucketAway: a.cfg.Store.BucketAway() != nil, Unlisted: a.cfg.Store.Unlisted(),
+		Failed: a.cfg.Session.Vitals.State() == health.Failed,
 	}, nil
 }
 
@@ -158,10 +159,10 @@ type witness struct {
 	quorum.Node
 	// agreed is the shards that it may check the short way.
 	agreed []repair.Glance
-	// bucketAway and failed are from its answer to the roll call.
-	bucketAway, failed bool
-	report             *report
-	err                error
+	// These are from its answer to the roll call.
+	bucketAway, unlisted, failed bool
+	report                       *report
+	err                          error
 }
 
 type seat struct {
@@ -245,6 +246,7 @@ func (a *Admin) callRoll(ctx context.Context, terms *repair.Terms) []witness {
 		if w.err == nil {
 			terms.Nodes, terms.Stamps = append(terms.Nodes, w.ID), append(terms.Stamps, present[i].Stamp)
 			glances[i], witnesses[i].bucketAway, witnesses[i].failed = present[i].Glances, present[i].BucketAway, present[i].Failed
+			witnesses[i].unlisted = present[i].Unlisted
 		}
 	}
 	for i, agreed := range repair.Agree(glances) {

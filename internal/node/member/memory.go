@@ -20,10 +20,12 @@ type memo struct {
 	// Refilling is what Session.Refilling returned.
 	Refilling extent.Ranges `cbor:",omitempty"`
 	Controls  *controlAddrs `cbor:",omitempty"`
+	// Unlisted is what Session.Unlisted returned.
+	Unlisted bool `cbor:",omitempty"`
 }
 
 func (s *Session) memo(testimony control.Testimony) memo {
-	return memo{Testimony: testimony, Refilling: s.Refilling(), Controls: s.controls.Load()}
+	return memo{Testimony: testimony, Unlisted: s.Unlisted(), Refilling: s.Refilling(), Controls: s.controls.Load()}
 }
 
 // recall reads what an earlier start stored. It is evidence for rebuilding
@@ -39,6 +41,7 @@ func (s *Session) recall(meta []byte) {
 	}
 	s.remembered = stored.Testimony
 	s.addRefilling(stored.Refilling)
+	s.unlisted.Store(stored.Unlisted)
 	s.recallControls(stored.Controls)
 	// An earlier release stored its purge line under this name, and no calendar.
 	var released struct{ Horizon extent.Day }

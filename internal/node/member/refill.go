@@ -10,21 +10,52 @@ import (
 // damaged, or its bucket is empty or old. One file that is gone from a labelled bucket is only damage.
 func (s *Session) hasLostRows(boot store.Boot, registered *control.Registered) bool {
 	lostBucket := s.emptiedBucket || s.Store.MissingParts() > 1
-	return !registered.New && (boot.Damaged || boot.Behind(registered.Commits) || lostBucket)
+	old := registered.Lapsed || boot.Behind(registered.Commits) || s.Store.BehindMirror(s.ownKeys(registered.Update))
+	return !registered.New && (boot.Damaged || old || lostBucket)
 }
 
-// noteLoss judges a start's disk, and reports whether it has lost rows. Which ones it cannot
-// tell: its seats and shelves may have gone to others, and control may not remember them.
+// ownKeys returns the keys of which the node has had no reason to forget anything: those of its seats.
+func (s *Session) ownKeys(update control.Update) extent.Ranges {
+	var keys []extent.Range
+	for _, r := range update.Records {
+		if r.Member(s.Self.ID) != nil {
+			keys = append(keys, r.Keys)
+		}
+	}
+	return extent.RangesOf(keys...)
+}
+
+// noteLoss judges a start's disk, and reports whether it has lost rows, or may have. Which ones it
+// cannot tell: its seats and shelves may have gone to others, and control may not remember them.
 func (s *Session) noteLoss(boot store.Boot, registered *control.Registered) bool {
 	if len(registered.Update.Records) == 0 {
 		s.unformed.Store(registered.Seal.Generation)
 	}
-	lost := s.hasLostRows(boot, registered)
+	// The last start may have found its parts gone, and died before it stored that it was refilling.
+	lost := s.hasLostRows(boot, registered) || s.unlisted.Load() && s.Store.HasLost()
 	if lost {
-		s.addRefilling(extent.Ranges{extent.All})
-		s.lostRows.Store(true)
+		s.beginRefill()
 	}
-	return lost
+	s.unlisted.Store(s.Store.Unlisted())
+	return lost || s.unlisted.Load()
+}
+
+func (s *Session) beginRefill() {
+	s.addRefilling(extent.Ranges{extent.All})
+	s.lostRows.Store(true)
+}
+
+// Unlisted reports whether the bucket was away at this start, until Listed is called.
+func (s *Session) Unlisted() bool { return s.unlisted.Load() }
+
+// Listed judges such a bucket, once the store has compared it with the index.
+func (s *Session) Listed() {
+	if s.Store.Mishaps() > 0 {
+		s.beginRefill()
+	}
+	s.unlisted.Store(false)
+	s.View.revision.Add(1)
+	s.View.changed.Notify()
 }
 
 // formedAnew reports whether the cluster is newer than this start. A control that has

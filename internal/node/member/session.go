@@ -70,6 +70,8 @@ type Session struct {
 	shelvesHeard uint64
 	// lostRows says that this start found its disk empty or old.
 	lostRows atomic.Bool
+	// unlisted is what Unlisted returns. Until the start has registered, it is of the last one.
+	unlisted atomic.Bool
 	// emptiedBucket says that it found its bucket without a label. Only Join uses it.
 	emptiedBucket bool
 	// unformed is the generation with which it registered, if control had no records then.

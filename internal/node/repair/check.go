@@ -158,7 +158,7 @@ func (r *Repairer) judge(ctx context.Context, t *Terms, status *ShardStatus, pas
 		}
 	}
 	status.Holes = r.holes(ctx, f, suspected)
-	status.Past, status.Owed = past.Past, extent.UnionByDay(past.owed...)
+	status.Past, status.Owed, status.Unmet = past.Past, extent.UnionByDay(past.owed...), extent.UnionByDay(past.unmet...)
 	exposed := r.countOpen(t, status, past, due)
 
 	// A node that was moved to its seat may take its time over rows that are safe without it.
@@ -200,7 +200,8 @@ func (r *Repairer) countOpen(t *Terms, status *ShardStatus, past *pastTally, due
 		copies, safe := r.count(t, writes, shares)
 		if exposed = exposed || !safe.Contains(writes); t.Itemize {
 			short := writes.Subtract(safe).Subtract(f.unsaved(day))
-			status.Owed = status.Owed.With(day, r.ownershipOfOpen(t, f.record).owed(t, short, copies, shares))
+			owed, unmet := r.ownershipOfOpen(t, f.record).owed(t, short, copies, shares)
+			status.Owed, status.Unmet = status.Owed.With(day, owed), status.Unmet.With(day, unmet)
 		}
 		onTwo += weight(copies.Twice.Subtract(copies.Thrice))
 		onOne += weight(copies.Once.Subtract(copies.Twice))

@@ -12,6 +12,7 @@ import (
 //
 // In a large fleet some node is always away, and its rows have two copies for hours. Such rows are not listed once
 // all their other owners have them, unless it may be Terms.Loser that took the third copy with it.
+// It stays on the records that named it until its wait is over, so those show which rows it may have had.
 
 // ownership says who is to make up the copies of some rows.
 type ownership struct {
@@ -24,7 +25,7 @@ type ownership struct {
 }
 
 // owed returns those of some writes, which lack a copy or a zone, that do not merely wait for a node that is away.
-func (o ownership) owed(t *Terms, short extent.Extent, copies extent.Tally, shares []share) extent.Extent {
+func (o ownership) owed(t *Terms, short extent.Extent, copies extent.Tally, shares []share) (owed, unmet extent.Extent) {
 	excused := short.Intersect(copies.Once)
 	for _, node := range o.owners {
 		if node != "" && (!t.away(node) || t.waitsFor(node)) {
@@ -32,9 +33,9 @@ func (o ownership) owed(t *Terms, short extent.Extent, copies extent.Tally, shar
 		}
 	}
 	if o.lost || slices.Contains(o.owners, "") {
-		excused = excused.Intersect(extent.UnionAll(copies.Thrice, heldBy(t, shares, t.Loser), o.seen))
+		unmet = excused.Subtract(extent.UnionAll(copies.Thrice, heldBy(t, shares, t.Loser), o.seen))
 	}
-	return short.Subtract(excused)
+	return short.Subtract(excused).Union(unmet), unmet
 }
 
 // ownershipOfOpen is that of a shard's open days. A stand-in leaves the rows from before its time to the node that it awaits.
@@ -49,8 +50,7 @@ func (r *Repairer) ownershipOfOpen(t *Terms, rec *quorum.Record) (o ownership) {
 			o.owners = append(o.owners, m.For)
 		}
 	}
-	seated := rec.Member(t.Loser) != nil || rec.Awaits(t.Loser)
-	o.lost = seated || rec.Involves(t.Loser) && !r.succeeded(t, o.owners)
+	o.lost = slices.Contains(rec.Holders(), t.Loser) || r.maySucceed(t, o.owners)
 	return o
 }
 
@@ -58,8 +58,8 @@ func (r *Repairer) ownershipOfOpen(t *Terms, rec *quorum.Record) (o ownership) {
 // They would then be on the other members too, which hides nothing unless those are keepers.
 func (r *Repairer) ownershipOfPast(t *Terms, p keep.Piece, day extent.Day, short extent.Extent) ownership {
 	hidden := !slices.ContainsFunc(p.Shard.Voters(), func(n quorum.NodeID) bool { return n != t.Loser && !t.away(n) && !p.Shelf.Keeps(n) })
-	involved := t.Loser != "" && (p.Shelf.Involves(t.Loser) || hidden && p.Shard.Involves(t.Loser))
-	o := ownership{owners: p.Shelf.Keepers[:], lost: involved && !r.succeeded(t, p.Shelf.Owners())}
+	involved := t.Loser != "" && (p.Shelf.Involves(t.Loser) || hidden && slices.Contains(p.Shard.Holders(), t.Loser))
+	o := ownership{owners: p.Shelf.Keepers[:], lost: involved || r.maySucceed(t, p.Shelf.Owners())}
 	if o.lost && !slices.Contains(o.owners, "") {
 		o.seen = short
 		for _, keeper := range o.owners {
@@ -71,10 +71,16 @@ func (r *Repairer) ownershipOfPast(t *Terms, p keep.Piece, day extent.Day, short
 	return o
 }
 
-// succeeded reports whether the owner that makes up Terms.Loser's copy is among those that are there.
-// The records do not say which took its place, so it takes all those of its zone, and at least one.
-func (r *Repairer) succeeded(t *Terms, owners []quorum.NodeID) bool {
-	zone := r.view.Zone(t.Loser)
-	mates := slices.DeleteFunc(slices.Clone(owners), func(n quorum.NodeID) bool { return n == "" || r.view.Zone(n) != zone })
-	return len(mates) > 0 && !slices.ContainsFunc(mates, t.away)
+// maySucceed reports whether an owner that is away may have taken the place of a Terms.Loser that has left no trace.
+// It has not if each owner is in a zone of its own, and the one in the loser's zone is there.
+func (r *Repairer) maySucceed(t *Terms, owners []quorum.NodeID) bool {
+	if !t.Traceless {
+		return false
+	}
+	byZone := map[string]quorum.NodeID{}
+	for _, n := range owners {
+		byZone[r.view.Zone(n)] = n
+	}
+	mate := byZone[r.view.Zone(t.Loser)]
+	return len(byZone) < len(owners) || mate == "" || t.away(mate)
 }

@@ -172,8 +172,8 @@ type pastTally struct {
 	Past
 	// unheld is the writes that no holder has shown, on pieces whose holders have all answered.
 	unheld extent.ByDay
-	// nowKept is what is to be added to seen.kept, and owed what to ShardStatus.Owed.
-	nowKept, owed []extent.ByDay
+	// nowKept is what is to be added to seen.kept, and the others what to ShardStatus.Owed and Unmet.
+	nowKept, owed, unmet []extent.ByDay
 }
 
 // stuck reports whether some of the shard's closed days wait for a keeper that is away.
@@ -320,8 +320,8 @@ type pieceCount struct {
 	Past
 	// kept is what all three keepers hold and will go on holding, and unheld what no holder has.
 	kept, unheld extent.ByDay
-	// owed is its share of ShardStatus.Owed.
-	owed extent.ByDay
+	// owed and unmet are its shares of ShardStatus.Owed and Unmet.
+	owed, unmet extent.ByDay
 	// hopeless says that a keeper is away, and that some rows cannot have three copies until it is back or replaced.
 	hopeless bool
 }
@@ -373,7 +373,8 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 		}
 		if c.Short = true; t.Itemize {
 			short := exposed.Subtract(pt.unsaved(d.Day)).Subtract(pt.record.Accepted(d.Day))
-			c.owed = c.owed.With(d.Day, r.ownershipOfPast(t, p, d.Day, short).owed(t, short, tally, shares))
+			owed, unmet := r.ownershipOfPast(t, p, d.Day, short).owed(t, short, tally, shares)
+			c.owed, c.unmet = c.owed.With(d.Day, owed), c.unmet.With(d.Day, unmet)
 		}
 		saved := exposed.Intersect(p.Expected.On(d.Day)).Subtract(pt.unsaved(d.Day))
 		if p.Shelf.Unsure || slices.ContainsFunc(p.Holders(), t.leaves) {
@@ -457,6 +458,7 @@ func keptBy(shelf *quorum.Shelf, copies []keep.Copy) (kept extent.ByDay) {
 func (r *Repairer) fileCount(t *Terms, pt *pastTally, p keep.Piece, c pieceCount) {
 	if pt.add(c.Past); len(c.owed) > 0 {
 		pt.owed = append(pt.owed, c.owed)
+		pt.unmet = append(pt.unmet, c.unmet)
 	}
 	if len(c.unheld) > 0 {
 		pt.unheld = extent.UnionByDay(pt.unheld, c.unheld)

@@ -35,7 +35,8 @@ func (r *Repairer) release(ctx context.Context) error {
 			return err
 		}
 		// Queries find closed rows that have yet to be handed over only while the record names this node.
-		if released && f.record.Involves(r.view.Self()) && len(r.cfg.Keeper.Unshelved(f.history, f.record.Keys)) == 0 {
+		// Nor does anything else show that rows which it has lost were of this shard.
+		if released && f.record.Involves(r.view.Self()) && len(r.cfg.Keeper.Unshelved(f.history, f.record.Keys)) == 0 && !r.cfg.Refilling() {
 			changes = append(changes, control.Change{Kind: control.Released, Shard: f.record.Ref()})
 		}
 	}

@@ -49,7 +49,7 @@ type Config struct {
 	Writes   Writes
 	// Propose asks control for changes to records.
 	Propose func(context.Context, []control.Change) error
-	// Refilling reports whether the node has lost rows with its disk that are not restored yet.
+	// Refilling reports whether the node may have lost rows with its disk that are not restored yet.
 	Refilling func() bool
 	// StoreChanged is set when the store has lost or adopted rows by itself.
 	StoreChanged sched.Signal

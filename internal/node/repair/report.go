@@ -52,6 +52,8 @@ type ShardStatus struct {
 	Past  Past    `cbor:"15,keyasint,omitzero"`
 	// Owed, if the terms ask for it, is those of the writes that it counted which wait for a copy that can be made.
 	Owed extent.ByDay `cbor:"16,keyasint,omitempty"`
+	// Unmet is those of them that every owner which is waited for has, so that only Terms.Loser can make the copy.
+	Unmet extent.ByDay `cbor:"17,keyasint,omitempty"`
 }
 
 // Copies says whether a shard's saved rows are on three nodes that count, in enough zones.

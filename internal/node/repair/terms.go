@@ -26,6 +26,8 @@ type Terms struct {
 	// Itemize asks for ShardStatus.Owed, on behalf of Loser if that is set: a node that has lost rows with its disk.
 	Itemize bool
 	Loser   quorum.NodeID
+	// Traceless says that Loser's id was once forgotten, which took it off every record.
+	Traceless bool
 	// GivenUp lists the nodes that Loser does not wait for while they are away.
 	GivenUp []quorum.NodeID
 }

@@ -8,6 +8,9 @@ var signalBugs = []bug{
 	{"ready: later writes are waited for too", "TestWritesSinceItsStartDoNotKeepANodeUnready", []edit{
 		{"node/admin/arrears.go", "a.owed.Intersect(short), ", "short, "},
 	}},
+	{"ready: a node that has lost rows leaves its shards' records", "TestAWipedNodeMakesUpForTheSuccessorToItsSeat", []edit{
+		{"node/repair/release.go", " && !r.cfg.Refilling()", ""},
+	}},
 	{"keepers: a backfill's shortage is never believed", "TestABackfillThatLosesCopiesIsFetchedAtOnce", []edit{
 		{"node/keep/examine.go", "s.delivered, s.landed = s.landed, nil", "s.landed = nil"},
 	}},

@@ -1,0 +1,31 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
+)
+
+// This file has the signs, beside MissingParts, that a start has lost rows.
+
+// BehindMirror reports whether the mirror knows of writes on keys that the disk does not. It may only be called before Begin.
+func (s *Store) BehindMirror(keys extent.Ranges) (behind bool) {
+	s.locked(func() {
+		behind = slices.ContainsFunc(s.found.mirror, func(m mirror.Day) bool {
+			return m.Day >= s.horizon && !s.dayIfAny(m.Day).settle(extent.All).known.Extent.Contains(m.Known.Extent.ClipTo(keys))
+		})
+	})
+	return behind
+}
+
+// Unlisted reports whether the store has yet to compare its index with a bucket that was away at the start.
+func (s *Store) Unlisted() (unlisted bool) {
+	s.locked(func() { unlisted = s.unsquared != nil || s.state == opened && s.found.unlisted != nil })
+	return unlisted
+}
+
+// HasLost reports whether damage has taken writes from this node that it has not got back.
+func (s *Store) HasLost() bool {
+	return len(s.clipped(extent.All, extent.MinDay, extent.MaxDay, (*day).missing)) > 0
+}

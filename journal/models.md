@@ -31,7 +31,7 @@ model, before the code that it describes.
 
 | Finding | In |
 |---|---|
-| A joiner can be seated and fetch the last copy while the other members are still at the move's first epoch, and they then see a hole. It passes when they hear of the epoch. A fetch that carried the epoch would prevent it. | The code. The model excuses it. |
+| A joiner can be seated and fetch the last copy while the other members are still at the move's first epoch, and they then see a hole. It passes when they hear of the epoch. A fetch that carried the epoch would prevent it. | The code, [since fixed](bugs/false-hole-during-a-move.md) |
 | A doubt may be narrowed only after asking every holder twice. Asked once, rows that move from a former keeper to the keepers are missed, and a query is short. | The draft of H4 |
 | A newer version cannot cancel a deletion that has reached the disk. A keeper that returns must not confirm rows that it is deleting, or it and its replacement both delete. | The draft of H5 |
 | A request to leave the record must name its version. A late one would take a keeper off after a second stay, with rows that nobody then fetches. | The draft of H8 |

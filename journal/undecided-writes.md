@@ -32,5 +32,5 @@ A catch-up that meets writes in flight takes one more round trip and one more co
 then come from the log rather than as blocks. A link's queue bounds them. `TestCrashInsideAJob` showed this by one byte: an empty
 reply, compressed, counted as fetched.
 
-A hole still follows if the rows cannot be fetched, or the coordinator restarted and no longer knows the write as in flight, and the
+A transfer that fails is now [waited out](bugs/hole-over-an-unsaved-write.md). A hole still follows if the coordinator restarted and no longer knows the write as in flight, and the
 only copy is then destroyed before ordinary repair has taken it.

@@ -35,7 +35,7 @@ func TestAWipedNodeMakesUpForTheSuccessorToItsSeat(t *testing.T) {
 
 func TestAWipedNodeMakesUpForTheSuccessorToItsShelfInAnotherZone(t *testing.T) {
 	playShelved(t, func(s *shelved) {
-		s.shelve(s.x, s.a, s.y) // two are in one zone
+		s.shelve(s.x, s.a, s.y)  // two are in one zone
 		s.Sleep(2 * time.Second) // less than control takes to mend that
 		s.starve(s.z, s.c)
 		lift := s.starve(s.x)

@@ -49,6 +49,9 @@ type Search struct {
 func (k *Keeper) Search(ctx context.Context, history quorum.History, rec *quorum.Record, closed extent.Ranges, ignore extent.ByDay) (*Search, error) {
 	req := &searchRequest{Shard: rec, Open: history.Open, Ignore: ignore}
 	s := &Search{Holders: rec.Holders()}
+	if rec.Move != nil { // the joiner may have been seated, and have fetched the rows, before any other holder hears of that
+		s.Holders = include(s.Holders, rec.Move.Joining)
+	}
 	for _, shelf := range history.Shelves.Overlapping(rec.Keys) {
 		if !closed.Overlaps(shelf.Keys) {
 			continue

@@ -11,14 +11,19 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // A member that is not proven, or is joining, catches up: it inherits what its
 // peers know, and so becomes proven (rules 3 and 6). The rows follow later, but
 // for those of the writes that a peer is still sending.
 
-// undecidedPatience is how long a catch-up waits for the rows of those writes.
-const undecidedPatience = time.Second
+const (
+	// undecidedPatience is how long a catch-up waits for the rows of those writes.
+	undecidedPatience = time.Second
+	// If they do not come, it waits for up to verdictPatience until they are decided, and asks every verdictPause.
+	verdictPatience, verdictPause = 4 * time.Second, 100 * time.Millisecond
+)
 
 // purposeOf says why a peer is to be surveyed about a shard now.
 func (r *Repairer) purposeOf(rec *quorum.Record, peer quorum.NodeID) purpose {
@@ -144,6 +149,53 @@ func (r *Repairer) fetchUndecided(ctx context.Context, bequests []bequest) error
 	ctx, cancel := r.rt.WithTimeout(ctx, undecidedPatience)
 	defer cancel()
 	return r.cfg.Fetcher.CopyLogged(ctx, wants)
+}
+
+// outwait catches up without the rows of the undecided writes in some bequests: proof must not depend on a working
+// transfer. It asks the partner again until those writes are saved or abandoned, and returns the last answers.
+// Writes that began later are left out, since only this start of the node can have acknowledged them.
+func (r *Repairer) outwait(p *partner, shared []*quorum.Record, first []bequest) ([]*holding, error) {
+	type source struct {
+		node  quorum.NodeID
+		shard quorum.Ref
+	}
+	awaited := map[source]extent.IDs{}
+	for _, b := range first {
+		var ids extent.IDs
+		for _, c := range b.legacy {
+			ids = ids.Union(c.Known.Extent.Intersect(extent.Of(extent.All, b.undecided)).IDs())
+		}
+		awaited[source{b.node, b.record.Ref()}] = ids
+	}
+	for deadline := r.rt.Uptime() + verdictPatience; ; sched.Sleep(p.life, r.rt, verdictPause) {
+		holdings, err := r.surveyPartner(p, shared)
+		if err != nil {
+			return nil, err // it may have lost its disk just now
+		}
+		var ripe []bequest
+		var waiting bool
+		for _, b := range r.bequests(holdings) {
+			switch ids, ok := awaited[source{b.node, b.record.Ref()}]; {
+			case !ok: // the next catch-up begins afresh
+			case !ids.Overlaps(b.undecided):
+				ripe = append(ripe, b.withoutUndecided())
+			case r.rt.Uptime() >= deadline:
+				ripe = append(ripe, b)
+			default:
+				waiting = true
+			}
+		}
+		if err := r.inherit(p.life, ripe); err != nil || !waiting {
+			return holdings, err
+		}
+	}
+}
+
+func (b bequest) withoutUndecided() bequest {
+	for i, c := range b.legacy {
+		b.legacy[i].Known.Extent = c.Known.Extent.WithoutIDs(b.undecided)
+	}
+	return b
 }
 
 // stillUnheld returns what this node does not hold of e, which is not empty.

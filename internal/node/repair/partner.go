@@ -130,16 +130,13 @@ func (r *Repairer) sync(p *partner) bool {
 	}
 	r.fetchMissedLate(p.life, holdings)
 	catchUps := r.bequests(holdings)
-	if err := r.fetchUndecided(p.life, catchUps); err != nil {
-		// The partner may have lost its disk just now, so its answer is dropped. If it gives
-		// another, that is inherited without rows: proof must not depend on a working transfer.
+	if err = r.fetchUndecided(p.life, catchUps); err != nil {
 		r.cfg.Log.Info("could not fetch the writes that a peer is still sending", "peer", p.id, "error", err)
-		if holdings, err = r.surveyPartner(p, shared); err != nil {
-			return false
-		}
-		catchUps = r.bequests(holdings)
+		holdings, err = r.outwait(p, shared, catchUps)
+	} else {
+		err = r.inherit(p.life, catchUps)
 	}
-	if err := r.inherit(p.life, catchUps); err != nil {
+	if err != nil {
 		r.cfg.Log.Warn("could not catch up", "peer", p.id, "error", err)
 		return false
 	}

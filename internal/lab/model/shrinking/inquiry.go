@@ -25,6 +25,9 @@ func (m model) asked(s *state) set {
 	if m.keeps(formerAsked) {
 		holders |= r.former
 	}
+	if m.keeps(joinerAsked) {
+		holders |= r.joining
+	}
 	return holders
 }
 
@@ -40,7 +43,7 @@ func (m model) beginInquiry(s state, to visit) {
 	for n := range askers.All {
 		if r := s.recordOf(n); r.members.Has(n) {
 			s.inquiry = inquiry{
-				open: true, asker: n, epoch: s.epochs[n], wasSending: s.isSending(n), steady: s.holds &^ r.joining,
+				open: true, asker: n, epoch: s.epochs[n], wasSending: s.isSending(n), steady: s.holds,
 			}
 			to(step{Format: "node %d asks the other holders for the write", A: n}, s)
 		}

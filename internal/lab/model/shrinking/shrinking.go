@@ -6,8 +6,7 @@
 //
 //   - A read that starts after the write was saved must learn of it.
 //   - A release leaves three copies, less one for each disk fault while it was under way.
-//   - A write is no hole if one node had its rows for as long as the others were asked. A joiner
-//     is excepted: it can be seated and fetch them before the other members hear of that.
+//   - A write is no hole if one node had its rows for as long as the others were asked.
 //
 // Proof is a single step, and one member at a time lacks it; packages vouching and
 // starts have the rest. One release and one inquiry are under way at a time.
@@ -31,6 +30,7 @@ const (
 	recheckEpoch  search.Clause = "surveys: the epoch is checked again once the answer has been read"
 	noSilence     search.Clause = "holes: every holder must answer"
 	formerAsked   search.Clause = "holes: former holders are asked too"
+	joinerAsked   search.Clause = "holes: so is a joiner"
 
 	forgetAsOutsider  search.Clause = "H2: a member does not forget its shard's keys"
 	forgetNotJoining  search.Clause = "H2: nor does a joiner"
@@ -90,7 +90,7 @@ func Checks() (checks []search.Check) {
 	needs(thereAndBack, search.TooFewCopies, threeAnswers, membersHold)
 	needs(lastWrite, search.FalseHole, syncFirst)
 	needs(settled, search.FalseHole, noSilence)
-	needs(moved, search.FalseHole, formerAsked)
+	needs(moved, search.FalseHole, formerAsked, joinerAsked)
 	needs(thereAndBack, search.ShortAnswer, sameEpoch, joinerWaits)
 	needs(settled, search.ShortAnswer, twoDeniers, provenDeniers, notInFlight, inFlightFirst, knownFirst)
 	needs(moved, search.ShortAnswer, recheckEpoch)

@@ -59,6 +59,9 @@ var keeperBugs = []bug{
 	{"H10: a hole is declared while a node is unheard", "TestH10NoHoleUntilEveryNodeIsHeard", []edit{
 		{"node/keep/search.go", "if shelf.Unsure {", "if false {"},
 	}},
+	{"holes: a joiner is not asked", "TestThereIsNoHoleWhileAJoinerHasTheRows", []edit{
+		{"node/keep/search.go", "if rec.Move != nil {", "if false {"},
+	}},
 	{"a stand-in inherits nothing of closed days", "TestAStandInInheritsOnlyWhatOneMemberKnows", []edit{
 		{"node/repair/catchup.go", "store.CellOn(other.cells, c.Day).Known.Extent", "c.Known.Extent"},
 	}},

@@ -199,7 +199,10 @@ func (c *comparer) compareRows(ctx context.Context, batch scanRequest) bool {
 		switch {
 		case missing == 0 || c.req.Day < c.View.PurgeLine():
 		case reply.Claimed.Contains(held.ClipTo(batch.Keys)):
-			c.Problems = append(c.Problems, c.problem(Mismatch, lacking[i], missing, example))
+			claimed := c.claimedRows(ctx, reply.Floors.above(expected), batch.Keys.Hull(), reply.Claimed)
+			if missing, example = missingRows(claimed, reply.Series); missing > 0 {
+				c.Problems = append(c.Problems, c.problem(Mismatch, lacking[i], missing, example))
+			}
 		default:
 			c.Problems = append(c.Problems, c.problem(Behind, lacking[i], missing, example))
 		}

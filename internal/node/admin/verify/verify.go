@@ -26,6 +26,7 @@ func New(peers ask.Peers, store *store.Store) *Verifier {
 	heldMethod.Handle(peers.Endpoint, v.serveHeld)
 	sumsMethod.Handle(peers.Endpoint, v.serveSums)
 	rowsMethod.Handle(peers.Endpoint, v.serveRows)
+	unclaimedMethod.Handle(peers.Endpoint, v.serveUnclaimed)
 	compareMethod.Handle(peers.Endpoint, v.serveCompare)
 	return v
 }

@@ -1,0 +1,22 @@
+# A write that was never saved could become a hole (fixed while its coordinator runs)
+
+**Found by** rounds of faults on real processes; see [undecided writes](../undecided-writes.md).
+
+**How it showed.** A peer caught up while a write was in flight, failed to fetch its rows, and inherited it without them. The coordinator then lost its disk.
+
+**Cause.** The peer gave up after a second, and the coordinator abandons a write only after three.
+
+**Fix.** If the rows do not come, the peer asks again until those writes are saved or abandoned. It leaves out writes that began after its first question, which
+no earlier start of it can have acknowledged. So the wait ends under steady load too.
+
+**Cost.** A catch-up whose transfer fails while a call hangs takes up to 3 s longer. After 4 s it inherits as before.
+
+**What no design can fix.** Let the coordinator C commit a write, send it to P alone, and lose power. In one run P commits it and the client hears that it is saved.
+In the other the message is lost. P then starts on an old copy of its disk, and C's disk is destroyed before its rows are copied. Every survivor has the same bytes and has
+had the same messages in both runs. The first must refuse queries, so the second does. Only a third record of the outcome before each reply would tell them apart, and then two
+nodes could no longer save a write.
+
+**What one could.** A seal has only the highest promise of each stream. A coordinator that is killed after it has reported a later write, while an earlier one is
+undecided, does not abandon that one. Exact promises would grow the mirror with every gap, and were not tried.
+
+**Test.** `TestRule12AnUndecidedWriteWhoseRowsDoNotComeIsWaitedOut`.

@@ -22,40 +22,38 @@ import (
 )
 
 func TestKnownASeriesOfOver256MiBInADayIsRepaired(t *testing.T) {
-	known.Fails(t, "long-series, huge-block-no-repair", `the wiped node cannot fetch its rows`, func(t *testing.T) {
-		const requests, each, buckets = 60, 100, 6000 // 288 MB
-		f := start(t, harness.Config{NodeFlags: []string{"--memory-bytes=4GiB", forgetLog}, ControlFlags: []string{openYesterday}}, oneTenant)
-		for i := range int64(requests) {
-			err := f.writeAll(noisyHistograms(0, startOfYesterday+i*each, 1, each, buckets))
-			if i > 0 {
-				err = unlessRefused(err)
-			}
-			f.must(err)
+	const requests, each, buckets = 60, 100, 6000 // 288 MB
+	f := start(t, harness.Config{NodeFlags: []string{"--memory-bytes=4GiB", forgetLog}, ControlFlags: []string{openYesterday}}, oneTenant)
+	for i := range int64(requests) {
+		err := f.writeAll(noisyHistograms(0, startOfYesterday+i*each, 1, each, buckets))
+		if i > 0 {
+			err = unlessRefused(err)
 		}
-		f.converge()
-		f.must(f.victim.Kill(f.ctx))
-		f.must(f.victim.Wipe(f.ctx))
-		f.settle(f.peers...)
-		for _, n := range f.peers {
-			f.restart(n) // by which time its log has gone
-		}
-		f.must(f.victim.Start())
+		f.must(err)
+	}
+	f.converge()
+	f.must(f.victim.Kill(f.ctx))
+	f.must(f.victim.Wipe(f.ctx))
+	f.settle(f.peers...)
+	for _, n := range f.peers {
+		f.restart(n) // by which time its log has gone
+	}
+	f.must(f.victim.Start())
 
-		const hopeless = 5
-		var refusals int
-		f.must(harness.Await(f.ctx, "the refill", 100*time.Millisecond, func(ctx context.Context) error {
-			log, err := os.ReadFile(f.victim.Log)
-			if refusals = strings.Count(string(log), "the blocks asked for are over the limit"); err != nil || refusals >= hopeless {
-				return err
-			}
-			status, err := f.peers[0].Admin.Status(ctx)
-			if err == nil && !status.Converged {
-				err = errors.New(strings.Join(status.Reasons, "; "))
-			}
+	const hopeless = 5
+	var refusals int
+	f.must(harness.Await(f.ctx, "the refill", 100*time.Millisecond, func(ctx context.Context) error {
+		log, err := os.ReadFile(f.victim.Log)
+		if refusals = strings.Count(string(log), "the blocks asked for are over the limit"); err != nil || refusals >= hopeless {
 			return err
-		}))
-		require.Less(t, refusals, hopeless, "the wiped node cannot fetch its rows")
-	})
+		}
+		status, err := f.peers[0].Admin.Status(ctx)
+		if err == nil && !status.Converged {
+			err = errors.New(strings.Join(status.Reasons, "; "))
+		}
+		return err
+	}))
+	require.Less(t, refusals, hopeless, "the wiped node cannot fetch its rows")
 }
 
 // fillOneSeries saves 20 million rows of one series and one day, which take under a megabyte. It calls between after each million.
@@ -81,57 +79,50 @@ func (f *fixture) flushAll(ctx context.Context) error {
 }
 
 func TestKnownAFlushOfOneLongSeriesKeepsToTheBudget(t *testing.T) {
-	known.MayFail(t, "long-series-oom-loop", overBudget, func(t *testing.T) {
-		b := startBudgeted(t, 256, "--compact-interval=24h")
-		b.keepsToBudget(func(ctx context.Context) error {
-			return errors.Join(b.fillOneSeries(ctx, func() error { return nil }), b.flushAll(ctx))
-		})
+	b := startBudgeted(t, 256, "--compact-interval=24h")
+	b.keepsToBudget(func(ctx context.Context) error {
+		return errors.Join(b.fillOneSeries(ctx, func() error { return nil }), b.flushAll(ctx))
 	})
 }
 
 func TestKnownAMergeOfOneLongSeriesKeepsToTheBudget(t *testing.T) {
-	known.MayFail(t, "long-series-memory", overBudget, func(t *testing.T) {
-		b := startBudgeted(t, 256, "--compact-interval=24h")
-		b.keepsToBudget(func(ctx context.Context) error {
-			return errors.Join(b.fillOneSeries(ctx, func() error { return b.flushAll(ctx) }), b.victim.Settle(ctx))
-		})
+	b := startBudgeted(t, 256, "--compact-interval=24h")
+	b.keepsToBudget(func(ctx context.Context) error {
+		return errors.Join(b.fillOneSeries(ctx, func() error { return b.flushAll(ctx) }), b.victim.Settle(ctx))
 	})
 }
 
 func TestKnownAHealOfHistogramsKeepsToTheBudget(t *testing.T) {
-	known.MayFail(t, "heal-memory", overBudget, func(t *testing.T) {
-		const series, scrapes, buckets = 1000, 360, 160
-		b := startBudgeted(t, 256, "--compact-interval=24h")
-		for scrape := range int64(scrapes) {
-			batch := make([]prompb.TimeSeries, series)
-			for i := range batch {
-				batch[i] = noisyHistograms(i, startOfYesterday+1000*scrape, 0, 1, buckets)
-			}
-			b.must(b.writeAll(batch...))
+	const series, scrapes, buckets = 1000, 360, 160
+	b := startBudgeted(t, 256, "--compact-interval=24h")
+	for scrape := range int64(scrapes) {
+		batch := make([]prompb.TimeSeries, series)
+		for i := range batch {
+			batch[i] = noisyHistograms(i, startOfYesterday+1000*scrape, 0, 1, buckets)
 		}
-		b.converge()
-		b.must(b.victim.Admin.Flush(b.ctx))
-		b.settle(b.peers...)
+		b.must(b.writeAll(batch...))
+	}
+	b.converge()
+	b.must(b.victim.Admin.Flush(b.ctx))
+	b.settle(b.peers...)
 
-		// With under half of the rows lost, they are asked for by their ids, and not as the peers' merged blocks.
-		var lost int64
-		for _, p := range b.parts(b.victim) {
-			if lost+p.Rows < series*scrapes*45/100 {
-				b.must(b.victim.RemovePart(b.ctx, p.File))
-				lost += p.Rows
-			}
+	// With under half of the rows lost, they are asked for by their ids, and not as the peers' merged blocks.
+	var lost int64
+	for _, p := range b.parts(b.victim) {
+		if lost+p.Rows < series*scrapes*45/100 {
+			b.must(b.victim.RemovePart(b.ctx, p.File))
+			lost += p.Rows
 		}
-		b.keepsToBudget(func(ctx context.Context) error {
-			if err := b.victim.Admin.Scrub(ctx); err != nil {
-				return err
-			}
-			_, err := b.Converge(ctx, b.peers[0])
+	}
+	b.keepsToBudget(func(ctx context.Context) error {
+		if err := b.victim.Admin.Scrub(ctx); err != nil {
 			return err
-		})
+		}
+		_, err := b.Converge(ctx, b.peers[0])
+		return err
 	})
 }
 
-// This bug is fixed, so it has no mark. It runs in this stage for the helpers that watch a budget.
 func TestKnownAWriteOfLongLabelsOnManyDaysKeepsToTheBudget(t *testing.T) {
 	const series, days = 600, 88
 	b := startBudgeted(t, 512)

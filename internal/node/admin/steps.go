@@ -23,6 +23,9 @@ const stepTimeout = 5 * time.Minute
 func encodeStep(msg any) (io.Reader, error) {
 	head, err := rpc.Encode(msg)
 	body := rpc.PayloadOf(msg)
+	if len(body) > rpc.MaxBulkBytes {
+		return nil, fmt.Errorf("%d bytes is over the limit of %d", len(body), rpc.MaxBulkBytes)
+	}
 	lengths := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(head))), uint32(len(body)))
 	return io.MultiReader(bytes.NewReader(append(lengths, head...)), bytes.NewReader(body)), err
 }
@@ -32,14 +35,16 @@ func decodeStep[T any](r io.Reader) (*T, error) {
 	var lengths [2]uint32
 	if err := binary.Read(r, binary.LittleEndian, &lengths); err != nil {
 		return nil, err
-	} else if longest := max(lengths[0], lengths[1]); longest > rpc.MaxMessageBytes {
-		return nil, fmt.Errorf("%d bytes is over the limit of %d", longest, rpc.MaxMessageBytes)
+	} else if lengths[0] > rpc.MaxMessageBytes {
+		return nil, fmt.Errorf("%d bytes is over the limit of %d", lengths[0], rpc.MaxMessageBytes)
 	}
-	head, body := make([]byte, lengths[0]), rpc.NewBuffer(int(lengths[1]))
-	for _, buf := range [][]byte{head, body} {
-		if _, err := io.ReadFull(r, buf); err != nil {
-			return nil, err
-		}
+	head := make([]byte, lengths[0])
+	if _, err := io.ReadFull(r, head); err != nil {
+		return nil, err
+	}
+	body, err := rpc.ReadBody(r, int(lengths[1]))
+	if err != nil {
+		return nil, err
 	}
 	return rpc.DecodeWith[T](head, body)
 }

@@ -16,7 +16,7 @@ import (
 
 // copyBatchOfWrites does a batch of jobs by id, with one call and one commit.
 func (f *Fetcher) copyBatchOfWrites(ctx, reading context.Context, b *batch) error {
-	req := &writesRequest{MaxRows: max(b.jobs[0].from.sliceBytes/logRowBytes, 1)}
+	req := &writesRequest{MaxBytes: min(b.jobs[0].from.sliceBytes, f.store.LogReadBytes())}
 	for _, j := range b.jobs {
 		req.Wants = append(req.Wants, cellWant{Day: j.from.want.Day, Extent: j.writes})
 	}
@@ -24,7 +24,7 @@ func (f *Fetcher) copyBatchOfWrites(ctx, reading context.Context, b *batch) erro
 		return err
 	}
 	writes, size, err := f.readWrites(reading, b.node, req)
-	if err = f.answered(b, countRows(writes)*logRowBytes, err); err == nil {
+	if err = f.answered(b, max(countRows(writes)*logRowBytes, size), err); err == nil {
 		err = f.commitPaced(ctx, writes, size)
 	}
 	if err == nil {
@@ -99,7 +99,7 @@ func (f *Fetcher) CopyLogged(ctx context.Context, wants []Want) error {
 			if lacking.IsEmpty() {
 				return nil
 			}
-			writes, _, err := f.readWrites(ctx, w.Holders[0], &writesRequest{[]cellWant{{Day: w.Day, Extent: lacking}}, maxRowsByID})
+			writes, _, err := f.readWrites(ctx, w.Holders[0], &writesRequest{[]cellWant{{Day: w.Day, Extent: lacking}}, f.store.LogReadBytes()})
 			if err == nil {
 				err = f.store.Commit(ctx, writes)
 			}

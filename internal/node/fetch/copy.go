@@ -18,7 +18,7 @@ import (
 const (
 	// transferSilence is how long a call to a source may bring nothing. While it brings something, it may take any time.
 	transferSilence = 10 * time.Second
-	// callBytes is the most that one call brings, unless a single block is larger.
+	// callBytes is the most that one call brings, unless a single block is larger. A long one comes whole only if it is sifted.
 	callBytes = 1 << 20
 	// A copy has callsAhead calls under way, so that it never waits a round trip for the next. Small
 	// slices get more: each is a file to open, or a request to S3, and so is slow for its size.
@@ -58,8 +58,10 @@ func (f *Fetcher) copySlices(ctx, reading context.Context, b *batch) error {
 			err = f.copySmall(ctx, reading, b, intake, at, end)
 		case b.jobs[at].slice.Sieve != nil:
 			err = f.copySifted(ctx, reading, b, intake, at)
+		case b.jobs[at].slice.Blocks[0].IsLong():
+			err = f.copyLong(ctx, reading, b, intake, at)
 		default:
-			err = f.copyLarge(ctx, reading, b, intake, at)
+			err = f.copyLarge(ctx, reading, b, intake, at, b.jobs[at].requests(b.window.bytes))
 		}
 		at = max(end, at+1)
 	}
@@ -99,10 +101,10 @@ func (f *Fetcher) copySmall(ctx, reading context.Context, b *batch, intake *stor
 }
 
 // copyLarge adds one job, a call's worth at a time. It fails only if a call does.
-func (f *Fetcher) copyLarge(ctx, reading context.Context, b *batch, intake *store.Intake, at int) (callErr error) {
+func (f *Fetcher) copyLarge(ctx, reading context.Context, b *batch, intake *store.Intake, at int, requests []*blocksRequest) (callErr error) {
 	j := b.jobs[at]
 	b.errs[at] = j.add(ctx, intake, *j.slice, func(yield func([]byte, error) bool) {
-		for reply, err := range f.readBlocks(reading, b, j.requests(b.window.bytes), min(b.window.calls, callsAhead), &at) {
+		for reply, err := range f.readBlocks(reading, b, requests, min(b.window.calls, callsAhead), &at) {
 			if callErr = err; err != nil {
 				yield(nil, err)
 			} else if !yield(reply.Bytes, reply.Results[0].err()) {
@@ -155,7 +157,9 @@ func (j job) requests(bytes int64) (requests []*blocksRequest) {
 func (f *Fetcher) readBlocks(ctx context.Context, b *batch, requests []*blocksRequest, ahead int, done *int) iter.Seq2[*blocksReply, error] {
 	first := *done
 	read := func(ctx context.Context, i int) (*blocksReply, error) {
-		if f.rt.Uptime() > b.began+batchTime && (i > 0 || first > 0) {
+		// Some of a block is of no use, so the ranges of one that has been begun are all read.
+		mayStop := (first > 0 || i > 0) && requests[i].Reads[0].Range == nil
+		if f.rt.Uptime() > b.began+batchTime && mayStop {
 			return nil, errStopped // the calls before this one are still awaited
 		}
 		requests[i].Urgency = b.urgency

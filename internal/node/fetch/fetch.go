@@ -103,10 +103,10 @@ type Fetcher struct {
 	// work has the wants listed again, and changed has the queue looked at.
 	work, changed sched.Signal
 	// Calls take turns only with their like, so that none waits behind those that the budget holds back.
-	serving              [Bulk + 1]*sched.Semaphore
-	servingLog, offering *sched.Semaphore
-	bytesIn, bytesOut    atomic.Int64
-	roomForBulk          atomic.Bool
+	serving, servingLarge [Bulk + 1]*sched.Semaphore
+	servingLog, offering  *sched.Semaphore
+	bytesIn, bytesOut     atomic.Int64
+	roomForBulk           atomic.Bool
 	// Only the tasks of Run use wanters.
 	wanters []Wanter
 
@@ -126,7 +126,7 @@ func New(cfg Config) *Fetcher {
 		queue: queue{budget: cfg.CycleBytes, records: map[quorum.NodeID]*record{}},
 	}
 	for u := range f.serving {
-		f.serving[u] = sched.NewSemaphore(cfg.Runtime, servedAtOnce)
+		f.serving[u], f.servingLarge[u] = sched.NewSemaphore(cfg.Runtime, servedAtOnce), sched.NewSemaphore(cfg.Runtime, largeServedAtOnce)
 	}
 	counter := func(name, help string, bytes *atomic.Int64) {
 		promauto.With(cfg.Metrics).NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(bytes.Load()) })
@@ -136,6 +136,7 @@ func New(cfg Config) *Fetcher {
 	offer.Handle(cfg.Endpoint, f.serveOffer)
 	fetchBlocks.Handle(cfg.Endpoint, f.serveBlocks)
 	fetchWrites.Handle(cfg.Endpoint, f.serveWrites)
+	verifyBlock.Handle(cfg.Endpoint, f.serveVerify)
 	flush.Handle(cfg.Endpoint, f.serveFlush)
 	return f
 }

@@ -107,7 +107,7 @@ func plan(want extent.Extent, sources []*source) []job {
 	for _, s := range sources {
 		// What a short offer left out is neither covered nor unflushed, and waits for a later one.
 		if byID := s.covered().Union(s.Unflushed).Subtract(cheap).Intersect(s.Logged).Intersect(want); !byID.IsEmpty() {
-			jobs = append(jobs, job{from: s, writes: byID, bytes: s.rowsOf(byID) * logRowBytes})
+			jobs = append(jobs, job{from: s, writes: byID, bytes: s.logBytesOf(byID)})
 			want = want.Subtract(byID)
 		}
 	}
@@ -168,7 +168,7 @@ func richIn(e extent.Extent, sources []*source) []*source {
 			has := supplied(&p)
 			wanted := has.Intersect(e)
 			if at := slices.IndexFunc(sources, func(o *source) bool { return o.Logged.Contains(wanted) }); at >= 0 {
-				return logIsCheaper(sources[at].rowsOf(wanted), siblingRows[writesOf(&p)], siblingBytes[writesOf(&p)])
+				return logIsCheaper(sources[at].rowsOf(wanted), sources[at].logBytesOf(wanted), siblingRows[writesOf(&p)], siblingBytes[writesOf(&p)])
 			}
 			return wanted.IDs().Count()*sparseShare < has.IDs().Count()
 		})
@@ -176,10 +176,10 @@ func richIn(e extent.Extent, sources []*source) []*source {
 	return rich
 }
 
-// logIsCheaper reports whether so many wanted rows are better sent by id than as a part of so many rows and bytes.
+// logIsCheaper reports whether so many wanted rows, of some size in the log, are better sent by id than as a part of so many rows and bytes.
 // Rows that compress badly are about as large in a part as in the log, so even half of them may be.
-func logIsCheaper(wanted, rows, bytes int64) bool {
-	return wanted*sparseShare < rows || 2*wanted < rows && wanted*logRowBytes+minSavedBytes < bytes
+func logIsCheaper(wanted, logBytes, rows, bytes int64) bool {
+	return wanted*sparseShare < rows || 2*wanted < rows && logBytes+minSavedBytes < bytes
 }
 
 func writesOf(p *store.OfferedPart) string { return string(p.Info.Extent.IDs().Append(nil)) }
@@ -195,6 +195,11 @@ func rowsOffered(p *store.OfferedPart) (rows int64) {
 // rowsOf estimates the rows of some of the logged writes.
 func (s *source) rowsOf(e extent.Extent) int64 {
 	return s.LoggedRows * e.IDs().Count() / max(s.Logged.IDs().Count(), 1)
+}
+
+// logBytesOf estimates the size of some of the logged writes, sent by id.
+func (s *source) logBytesOf(e extent.Extent) int64 {
+	return s.rowsOf(e) * max(s.LoggedBytes/max(s.LoggedRows, 1), logRowBytes)
 }
 
 // covered returns what the offered blocks hold.
@@ -291,7 +296,7 @@ func (j job) appendSlices(jobs []job, keys extent.Ranges) []job {
 	for rest := j.slice.Blocks; len(rest) > 0; {
 		n, size := 1, rest[0].Size
 		if keys.Overlaps(rest[0].Keys) {
-			for ; n < len(rest) && size+rest[n].Size <= j.from.sliceBytes && follows(&rest[n], &rest[n-1]) && keys.Overlaps(rest[n].Keys); n++ {
+			for ; n < len(rest) && size+rest[n].Size <= j.from.sliceBytes && joins(&rest[n], &rest[n-1]) && keys.Overlaps(rest[n].Keys); n++ {
 				size += rest[n].Size
 			}
 			slice := *j.slice
@@ -303,9 +308,9 @@ func (j job) appendSlices(jobs []job, keys extent.Ranges) []job {
 	return jobs
 }
 
-// follows reports whether b comes straight after last in their file.
-func follows(b, last *part.Block) bool {
-	return last.Offset+last.Size == b.Offset && last.Keys.Last.Next() == b.Keys.First
+// joins reports whether b comes straight after last in their file, and can share its slice. A long block has its own.
+func joins(b, last *part.Block) bool {
+	return last.Offset+last.Size == b.Offset && last.Keys.Last.Next() == b.Keys.First && !b.IsLong() && !last.IsLong()
 }
 
 func bytesOf(jobs []job) (size int64) {

@@ -123,7 +123,8 @@ func TestEveryPlanMakesProgress(t *testing.T) {
 
 func TestRowsThatCompressBadlyComeByIDIfMostOfTheirPartIsHeld(t *testing.T) {
 	const rows = 100_000
-	require.True(t, logIsCheaper(rows/4, rows, 10*rows))
-	require.False(t, logIsCheaper(rows/4, rows, 2*rows), "the whole part is smaller")
-	require.False(t, logIsCheaper(rows, rows, 50*rows), "a part that is mostly labels has them in the log too")
+	require.True(t, logIsCheaper(rows/4, rows/4*logRowBytes, rows, 10*rows))
+	require.False(t, logIsCheaper(rows/4, rows/4*logRowBytes, rows, 2*rows), "the whole part is smaller")
+	require.False(t, logIsCheaper(rows, rows*logRowBytes, rows, 50*rows), "a part that is mostly labels has them in the log too")
+	require.False(t, logIsCheaper(rows/4, 300*rows, rows, 200*rows), "histograms are far larger in the log")
 }

@@ -138,7 +138,7 @@ func (s *source) inPlaceOf(old []job) (jobs []job) {
 		jobs, needed = cover(needed.Intersect(s.covered()), s), needed.Subtract(s.covered())
 	}
 	if !needed.IsEmpty() {
-		jobs = append(jobs, job{from: s, writes: needed, bytes: s.rowsOf(needed) * logRowBytes})
+		jobs = append(jobs, job{from: s, writes: needed, bytes: s.logBytesOf(needed)})
 	}
 	if !s.Logged.Contains(needed) || bytesOf(jobs) > slowCost*bytesOf(old)+callBytes {
 		return nil

@@ -20,11 +20,11 @@ import (
 const (
 	// servedAtOnce bounds the calls of one kind and urgency that a node serves for all askers together. Others wait.
 	servedAtOnce = 16
+	// largeServedAtOnce is the same for calls that a single block makes larger than usual.
+	largeServedAtOnce = 2
 	// These are how many of one call's cells or parts are read side by side. On S3 each is a round trip.
 	// From a disk, more would only queue for the store's lock, ahead of commits.
 	remoteReadsAtOnce, localReadsAtOnce = 16, 2
-	// maxRowsByID is the most rows that one call sends from the log, after its first write.
-	maxRowsByID = 1 << 19
 )
 
 func (f *Fetcher) readsAtOnce() int {
@@ -64,12 +64,15 @@ func (f *Fetcher) offerFor(ctx context.Context, w cellWant, terms store.Terms) (
 func (f *Fetcher) serveBlocks(ctx context.Context, req *blocksRequest) (*blocksReply, error) {
 	ends := make([]int64, len(req.Reads)+1)
 	for i, r := range req.Reads {
-		size := part.Bytes(r.Blocks)
+		size := r.bytes()
 		if ends[i+1] = ends[i] + size; size < 0 || size > rpc.MaxMessageBytes-ends[i] {
 			return nil, fmt.Errorf("the blocks asked for are over the limit of %d bytes", rpc.MaxMessageBytes)
 		}
 	}
 	turns := f.serving[min(req.Urgency, Bulk)]
+	if ends[len(req.Reads)] > 2*callBytes {
+		turns = f.servingLarge[min(req.Urgency, Bulk)]
+	}
 	if err := turns.Acquire(ctx); err != nil {
 		return nil, err
 	}
@@ -98,6 +101,9 @@ func (f *Fetcher) read(ctx context.Context, r read, buf []byte) (result, error) 
 	if err := ctx.Err(); err != nil {
 		return result{}, err
 	}
+	if r.Range != nil {
+		return f.readRange(ctx, r, buf)
+	}
 	if r.Sieve != nil {
 		blocks, err := f.store.ReadSifted(ctx, r.Day, r.Sieve, r.Blocks, buf)
 		return result{Size: part.Bytes(blocks), Blocks: blocks}, err
@@ -117,30 +123,36 @@ func (f *Fetcher) serveWrites(ctx context.Context, req *writesRequest) (*writesR
 		return nil, err
 	}
 	defer f.servingLog.Release()
-	var writes []rows.Write
+	reply, labels := &writesReply{}, rows.NewEncoder()
 	var failures error
-	room := min(req.MaxRows, maxRowsByID)
-	for _, w := range req.Wants {
-		more, err := f.store.ReadWrites(ctx, w.Day, w.Extent, room)
-		writes, failures = append(writes, more...), cmp.Or(failures, err)
-		if room -= countRows(more); room <= 0 && len(writes) > 0 {
+	limit := min(req.MaxBytes, f.store.LogReadBytes())
+	room := limit // of the writes as they are read. Their labels count only once they are encoded.
+	full := func() bool { return len(reply.Writes) > 0 && int64(len(reply.Bytes)) >= limit }
+	for _, want := range req.Wants {
+		writes, err := f.store.ReadWrites(ctx, want.Day, want.Extent, room)
+		failures = cmp.Or(failures, err)
+		for i := 0; i < len(writes) && !full(); i++ {
+			reply.add(labels, writes[i])
+			room -= writes[i].Batch.Bytes()
+		}
+		if full() || (room <= 0 && len(reply.Writes) > 0) {
 			break
 		}
 	}
-	if len(writes) == 0 {
-		return &writesReply{}, failures
-	}
-	reply, labels := &writesReply{}, rows.NewEncoder()
-	for _, w := range writes {
-		start := len(reply.Bytes)
-		var defined rows.Defined
-		reply.Bytes, defined = labels.Append(reply.Bytes, w.Batch)
-		labels.Confirm(defined)
-		reply.Writes = append(reply.Writes, loggedWrite{ID: w.ID, Keys: w.Keys, Day: w.Day, Size: len(reply.Bytes) - start})
+	if len(reply.Writes) == 0 {
+		return reply, failures
 	}
 	reply.Bytes = s2.Encode(nil, reply.Bytes) // few rows of each series are mostly labels
 	f.bytesOut.Add(int64(len(reply.Bytes)))
 	return reply, nil
+}
+
+func (r *writesReply) add(labels *rows.Encoder, w rows.Write) {
+	start := len(r.Bytes)
+	var defined rows.Defined
+	r.Bytes, defined = labels.Append(r.Bytes, w.Batch)
+	labels.Confirm(defined)
+	r.Writes = append(r.Writes, loggedWrite{ID: w.ID, Keys: w.Keys, Day: w.Day, Size: len(r.Bytes) - start})
 }
 
 func (f *Fetcher) serveFlush(ctx context.Context, req *flushRequest) (*store.Offer, error) {

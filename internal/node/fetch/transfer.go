@@ -15,6 +15,7 @@ var (
 	offer       = rpc.NewMethod[offerRequest, offerReply]("repair.offer").On(rpc.Rows)
 	fetchBlocks = rpc.NewMethod[blocksRequest, blocksReply]("repair.blocks").On(rpc.Bulk)
 	fetchWrites = rpc.NewMethod[writesRequest, writesReply]("repair.writes").On(rpc.Bulk)
+	verifyBlock = rpc.NewMethod[read, struct{}]("repair.verify").On(rpc.Bulk)
 	flush       = rpc.NewMethod[flushRequest, store.Offer]("repair.flush")
 )
 
@@ -45,6 +46,12 @@ type (
 		Blocks part.Blocks
 		Whole  bool
 		Sieve  *store.Sieve
+		// Range, if set, asks for only some of one long block.
+		Range *byteRange
+	}
+	byteRange struct {
+		_          struct{} `cbor:",toarray"`
+		From, Size int64
 	}
 	// blocksReply's payload is the bytes of the reads, one after another.
 	blocksReply struct {
@@ -62,8 +69,8 @@ type (
 	}
 
 	writesRequest struct {
-		Wants   []cellWant
-		MaxRows int64
+		Wants    []cellWant
+		MaxBytes int64
 	}
 	// writesReply's payload is the writes' batches, encoded one after another and then compressed as one S2 block.
 	writesReply struct {
@@ -93,9 +100,16 @@ func (f *Fetcher) asked(w *Want) cellWant {
 
 func (r *blocksRequest) bytes() (size int64) {
 	for _, read := range r.Reads {
-		size += part.Bytes(read.Blocks)
+		size += read.bytes()
 	}
 	return size
+}
+
+func (r read) bytes() int64 {
+	if r.Range != nil {
+		return r.Range.Size
+	}
+	return part.Bytes(r.Blocks)
 }
 
 // answers reports whether the reply has the shape that req calls for.

@@ -25,6 +25,8 @@ const (
 	stallTime = time.Second
 	// worthACallRows is the number of rows that cost about as much as the call that carries them.
 	worthACallRows = 1500
+	// rowBytes is more than a float takes in a queue. Larger rows count as several.
+	rowBytes = 32
 )
 
 var errOverflow = errors.New("too many rows are waiting for the peer")
@@ -39,6 +41,9 @@ type parcel struct {
 	// A write that has an id has none: each replica needs it, whether or not its sender waits.
 	unwanted func() error
 }
+
+// rows returns what the parcel counts for in the bounds of a link.
+func (p *parcel) rows() int { return max(p.write.Batch.Len(), int(p.write.Batch.Bytes()/rowBytes)) }
 
 // link coalesces the parcels for one peer into calls, a few at a time. It has
 // no task while it is idle.
@@ -81,7 +86,7 @@ func (l *link) send(p *parcel) error {
 		l.queuedAt = l.rt.Uptime()
 	}
 	l.queue = append(l.queue, p)
-	l.queuedRows += p.write.Batch.Len()
+	l.queuedRows += p.rows()
 	if held := l.holding && l.holdLeft() > 0; !held && l.senders < l.lanes {
 		l.senders++
 		l.rt.Go(l.drain)
@@ -188,7 +193,7 @@ func (l *link) take(paused bool) (parcels []*parcel, pause time.Duration) {
 	}
 	count, size := 0, 0
 	for ; count < len(l.queue) && size < l.maxMessageRows(); count++ {
-		size += l.queue[count].write.Batch.Len()
+		size += l.queue[count].rows()
 	}
 	if count == 0 {
 		l.senders--

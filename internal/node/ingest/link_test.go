@@ -68,3 +68,16 @@ func TestSmallWritesShareACallOnlyWhileOneIsInFlight(t *testing.T) {
 	send(worthACallRows)
 	require.Len(t, l.next(), 1, "many rows wait for nothing")
 }
+
+func TestALinkIsBoundedInBytesToo(t *testing.T) {
+	const histogramBytes = 60 << 10
+	batch := new(rows.Batch)
+	batch.Add(seriesOf(rows.NewSeriesTable(0), 0), 0, 0, string(make([]byte, histogramBytes)))
+	packed, queued := batch.Pack(), 0
+	l := &link{transit: &transit{rt: sched.Real, maxQueuedRows: DefaultLinkRows}, lanes: 1, senders: 1} // the test plays the sender
+	for l.send(&parcel{write: rows.Write{Batch: packed}}) == nil {
+		queued += histogramBytes
+	}
+	require.Less(t, queued, 33<<20)
+	require.Less(t, len(l.next())*histogramBytes, 3<<20)
+}

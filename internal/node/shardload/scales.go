@@ -185,7 +185,7 @@ func spotsOf(ctx context.Context, p *store.Part, wanted int64) (spots []spot, er
 		}
 		return spots, nil
 	}
-	for contents, err := range reader.Scan(blocks) {
+	for contents, err := range reader.ScanSeries(blocks) {
 		if err != nil {
 			return nil, err
 		}

@@ -4,13 +4,19 @@ package rpc
 import (
 	"context"
 	"errors"
+	"io"
 	"math/bits"
 	"sync"
 	"time"
 )
 
-// MaxMessageBytes is the largest head or body that a transport carries.
-const MaxMessageBytes = 256 << 20
+const (
+	// MaxMessageBytes is the largest head that a transport carries, and as a rule the largest body.
+	MaxMessageBytes = 256 << 20
+	// MaxBulkBytes is the largest body of a reply, or of a request in the Bulk lane. A backup, a restore and a salvage
+	// carry each block whole, and earlier releases put all of a series' day in one.
+	MaxBulkBytes = 1<<32 - 1
+)
 
 // Message is a request or a reply: an encoded head, and bulk bytes that are not encoded.
 type Message struct {
@@ -58,6 +64,9 @@ var buffers [bits.UintSize]sync.Pool
 
 // NewBuffer returns n bytes with arbitrary contents, reusing freed memory.
 func NewBuffer(n int) []byte {
+	if n > MaxMessageBytes {
+		return make([]byte, n)
+	}
 	class := bits.Len(uint(max(n, 1) - 1))
 	if b, ok := buffers[class].Get().(*[]byte); ok {
 		return (*b)[:n]
@@ -67,7 +76,22 @@ func NewBuffer(n int) []byte {
 
 // FreeBuffer offers b, which nothing may use afterwards, to NewBuffer.
 func FreeBuffer(b []byte) {
-	if cap(b) > 0 {
+	if cap(b) > 0 && cap(b) <= MaxMessageBytes {
 		buffers[bits.Len(uint(cap(b)))-1].Put(&b)
 	}
+}
+
+// ReadBody reads a body of n bytes, which may be given to FreeBuffer. It takes no more than MaxMessageBytes on the sender's word.
+func ReadBody(r io.Reader, n int) ([]byte, error) {
+	body := NewBuffer(min(n, MaxMessageBytes))
+	_, err := io.ReadFull(r, body)
+	if err == nil && n > MaxMessageBytes {
+		body = append(NewBuffer(n)[:0], body...)[:n]
+		_, err = io.ReadFull(r, body[MaxMessageBytes:])
+	}
+	if err != nil {
+		FreeBuffer(body)
+		return nil, err
+	}
+	return body, nil
 }

@@ -8,6 +8,7 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -64,17 +65,24 @@ type frame struct {
 	rpc.Message
 }
 
-func checkSize(labelBytes, headBytes, bodyBytes int) error {
-	if n := max(headBytes, bodyBytes); n > rpc.MaxMessageBytes {
-		return fmt.Errorf("a message of %d bytes is over the limit of %d", n, rpc.MaxMessageBytes)
-	}
-	if labelBytes > math.MaxUint16 {
-		return fmt.Errorf("a name of %d bytes is over the limit of %d", labelBytes, math.MaxUint16)
+func checkSize(bytes, limit int) error {
+	if bytes > limit {
+		return fmt.Errorf("a message of %d bytes is over the limit of %d", bytes, limit)
 	}
 	return nil
 }
 
-func (f frame) check() error { return checkSize(len(f.label), len(f.Head), len(f.Body)) }
+// check fails unless the frame is small enough to send.
+func (f frame) check() error {
+	if len(f.label) > math.MaxUint16 {
+		return fmt.Errorf("a name of %d bytes is over the limit of %d", len(f.label), math.MaxUint16)
+	}
+	maxBody := rpc.MaxMessageBytes
+	if f.label == "" || f.Lane == rpc.Bulk {
+		maxBody = rpc.MaxBulkBytes
+	}
+	return cmp.Or(checkSize(len(f.Head), rpc.MaxMessageBytes), checkSize(len(f.Body), maxBody))
+}
 
 // deadline returns when a frame that is begun now must have been written.
 func (f frame) deadline() time.Time {
@@ -115,7 +123,7 @@ func readFrame(r io.Reader) (frame, error) {
 	call, lengths := binary.LittleEndian.Uint32(header[len(magic):]), header[len(magic)+4:]
 	labelBytes := int(binary.LittleEndian.Uint16(lengths))
 	headBytes, bodyBytes := int(binary.LittleEndian.Uint32(lengths[2:])), int(binary.LittleEndian.Uint32(lengths[6:]))
-	if err := checkSize(labelBytes, headBytes, bodyBytes); err != nil {
+	if err := checkSize(headBytes, rpc.MaxMessageBytes); err != nil {
 		return frame{}, err
 	}
 	start := make([]byte, labelBytes+headBytes)
@@ -124,9 +132,8 @@ func readFrame(r io.Reader) (frame, error) {
 	}
 	f := frame{call, string(start[:labelBytes]), rpc.Message{Head: start[labelBytes:]}}
 	if bodyBytes > 0 {
-		f.Body = rpc.NewBuffer(bodyBytes)
-		if _, err := io.ReadFull(r, f.Body); err != nil {
-			rpc.FreeBuffer(f.Body)
+		var err error
+		if f.Body, err = rpc.ReadBody(r, bodyBytes); err != nil {
 			return frame{}, err
 		}
 	}

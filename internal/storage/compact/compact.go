@@ -92,6 +92,7 @@ type Compactor struct {
 type note struct {
 	seen        time.Duration // by Calendar.Age
 	indivisible bool
+	longest     int64
 	shun        time.Duration // the length of the last one
 	shunnedTill time.Duration
 }
@@ -197,7 +198,8 @@ func (c *Compactor) doAll(ctx context.Context, e effort) error {
 
 // policy returns the policy for this moment, for no day in particular.
 func (c *Compactor) policy() policy {
-	return policy{maxPartBytes: c.cfg.MaxPartBytes, maxJobBytes: c.cfg.Store.Room() / 2} // the other half is for the log and flushes
+	room := c.cfg.Store.Room() / 2 // the other half is for the log and flushes
+	return policy{maxPartBytes: c.cfg.MaxPartBytes, maxJobBytes: room, maxSeriesBytes: c.cfg.Store.MaxSeriesBytes()}
 }
 
 // task is a job with all that is needed to run it.
@@ -222,7 +224,7 @@ func (c *Compactor) findTasks(p policy, eligible func(store.PartStatus) bool) (t
 	for i, s := range slices.Backward(parts) {
 		if n := notes[s.ID]; !s.Extent.IsEmpty() && eligible(s) {
 			day = append(day, &candidate{
-				id: s.ID, extent: s.Extent, keys: s.Extent.Keys(), bytes: s.Size,
+				id: s.ID, extent: s.Extent, keys: s.Extent.Keys(), bytes: s.Size, longest: n.longest,
 				shrunk:  !s.Quarantined && !s.Extent.Keys().Covers(s.Keys),
 				fetched: s.Kind == lineage.Fetch, indivisible: n.indivisible, age: now - n.seen,
 			})
@@ -260,6 +262,8 @@ func (c *Compactor) learn(ctx context.Context, t task, took time.Duration, err e
 	switch {
 	case errors.Is(err, errIndivisible):
 		c.notes[t.inputs[0].id].indivisible = true
+		return outcome{}
+	case errors.Is(err, errTooLong):
 		return outcome{}
 	case err == nil:
 		c.metrics.done(t.job, took)

@@ -29,13 +29,15 @@ func (s *source) liveRows() (n int64, err error) {
 			continue
 		}
 		for e, err := range s.entries(b.Keys) {
-			if err == nil {
-				err = e.read(&samples)
-			}
 			if err != nil {
 				return 0, err
 			}
-			n += int64(samples.Len())
+			for run, err := range e.runs(math.MinInt64, &samples) {
+				if err != nil {
+					return 0, s.blame(err)
+				}
+				n += int64(run.Len())
+			}
 		}
 	}
 	return n, nil
@@ -73,37 +75,50 @@ func (f *fingerprint) addBlock(contents *part.Contents) error {
 	var samples rows.Samples
 	for i := range contents.Len() {
 		series, err := names.Borrow(contents, i)
-		if err == nil {
-			err = contents.Samples(i, math.MinInt64, math.MaxInt64, &samples)
-		}
 		if err != nil {
 			return err
 		}
-		f.add(series, hashRows(&samples))
+		for run, err := range contents.Runs(i, math.MinInt64, math.MaxInt64, &samples) {
+			if err != nil {
+				return err
+			}
+			f.add(series, hashRows(run))
+		}
 	}
 	return nil
 }
 
 // hashRows returns the sum of a hash of each row.
 func hashRows(s *rows.Samples) (sum uint64) {
-	for i, t := range s.Times {
-		v := s.Values[i]
-		if extra := s.Extra(i); extra != "" {
-			v = xxh3.HashStringSeed(extra, v)
-		}
-		hi, lo := bits.Mul64(uint64(t)^0x9e3779b97f4a7c15, v^0xd6e8feb86659fd93)
-		sum += hi ^ lo
+	for i := range s.Times {
+		sum += hashRow(s.Row(i))
 	}
 	return sum
 }
 
-// contains reports whether all has every row of some. Both are normalized.
-func contains(all, some *rows.Samples) bool {
-	found := 0
-	for i := 0; i < all.Len() && found < some.Len(); i++ {
-		if all.Times[i] == some.Times[found] && all.Values[i] == some.Values[found] && all.Extra(i) == some.Extra(found) {
-			found++
+func hashRow(r rows.Row) uint64 {
+	if r.Extra != "" {
+		r.Value = xxh3.HashStringSeed(r.Extra, r.Value)
+	}
+	hi, lo := bits.Mul64(uint64(r.Time)^0x9e3779b97f4a7c15, r.Value^0xd6e8feb86659fd93)
+	return hi ^ lo
+}
+
+// hashShared is hashRows of the rows that are in both a and b, which a merge keeps once. Both are normalized, and b is not empty.
+func hashShared(a, b *rows.Samples) (sum uint64) {
+	if a.Len() == 0 || a.Times[a.Len()-1] < b.Times[0] {
+		return 0
+	}
+	for i, j := a.Search(b.Row(0)), 0; i < a.Len() && j < b.Len(); {
+		switch order := a.Row(i).Compare(b.Row(j)); {
+		case order < 0:
+			i++
+		case order > 0:
+			j++
+		default:
+			sum += hashRow(a.Row(i))
+			i, j = i+1, j+1
 		}
 	}
-	return found == some.Len()
+	return sum
 }

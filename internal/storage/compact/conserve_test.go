@@ -43,9 +43,10 @@ func TestFingerprintCatchesEveryKindOfWrongOutput(t *testing.T) {
 	}
 }
 
-func TestContains(t *testing.T) {
+func TestOnlyIdenticalRowsCountAsShared(t *testing.T) {
 	all := &rows.Samples{Times: []int64{1, 1, 2}, Values: []uint64{5, 6, 7}}
-	require.True(t, contains(all, &rows.Samples{Times: []int64{1, 2}, Values: []uint64{6, 7}}))
-	require.False(t, contains(all, &rows.Samples{Times: []int64{2}, Values: []uint64{6}}))
-	require.False(t, contains(all, &rows.Samples{Times: []int64{2}, Values: []uint64{7}, Extras: []string{"x"}}))
+	some := &rows.Samples{Times: []int64{1, 2}, Values: []uint64{6, 7}}
+	require.Equal(t, hashRows(some), hashShared(all, some))
+	require.Zero(t, hashShared(all, &rows.Samples{Times: []int64{2}, Values: []uint64{6}}))
+	require.Zero(t, hashShared(all, &rows.Samples{Times: []int64{2}, Values: []uint64{7}, Extras: []string{"x"}}))
 }

@@ -1,6 +1,7 @@
 package compact
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -32,15 +33,19 @@ func weigh(sources []*source, keys extent.Range, maxBlockBytes int64) ([]weight,
 				weights = append(weights, weight{shared.Last, b.Size})
 				continue
 			}
-			bytes := b.Size / b.Series
+			var growth int64
 			if maxBlockBytes < tinyBlockBytes {
-				bytes += unsharedLabelBytes
+				growth = unsharedLabelBytes
 			}
 			for e, err := range s.entries(shared) {
 				if err != nil {
 					return nil, err
 				}
-				weights = append(weights, weight{e.key(), bytes})
+				bytes := b.Size / b.Series
+				if b.Size > stepBytes { // nearly all of it is one series
+					bytes = e.contents.Size(e.i)
+				}
+				weights = append(weights, weight{e.key(), bytes + growth})
 			}
 		}
 	}
@@ -110,6 +115,8 @@ const stepBytes = 2 << 20
 // step makes the blocks of one key range of an output.
 type step struct {
 	keys extent.Range
+	// bytes is about how much input it has. Only a long series makes that more than stepBytes.
+	bytes int64
 	// If from is set, no other source has these keys, and its blocks are copied as they are.
 	from   *source
 	blocks []part.Block
@@ -130,7 +137,7 @@ func stepsFor(sources []*source, cut extent.Range) ([]step, error) {
 		})
 		for run := range part.Runs(whole) {
 			keys := part.KeysOf(run)
-			steps, copied = append(steps, step{keys, s, run}), append(copied, keys)
+			steps, copied = append(steps, step{keys, part.Bytes(run), s, run}), append(copied, keys)
 		}
 	}
 	for _, keys := range seen.Subtract(extent.RangesOf(copied...)) {
@@ -139,9 +146,33 @@ func stepsFor(sources []*source, cut extent.Range) ([]step, error) {
 			return nil, err
 		}
 		for _, r := range divide(keys, weights, stepBytes) {
-			steps = append(steps, step{keys: r})
+			st := step{keys: r}
+			for ; len(weights) > 0 && r.Contains(weights[0].last); weights = weights[1:] {
+				st.bytes += weights[0].bytes
+			}
+			steps = append(steps, st)
 		}
 	}
 	slices.SortFunc(steps, func(a, b step) int { return a.keys.First.Compare(b.keys.First) })
 	return steps, nil
+}
+
+// waves cuts steps into runs that may be in memory together: the long ones of each have at most maxBytes, or are one.
+func waves(steps []step, maxBytes int64) iter.Seq[[]step] {
+	return func(yield func([]step) bool) {
+		first, long := 0, int64(0)
+		for i, st := range steps {
+			if st.bytes <= stepBytes {
+				continue
+			}
+			if long > 0 && long+st.bytes > maxBytes {
+				if !yield(steps[first:i]) {
+					return
+				}
+				first, long = i, 0
+			}
+			long += st.bytes
+		}
+		yield(steps[first:])
+	}
 }

@@ -124,8 +124,8 @@ func hasPurged(reader *part.Reader, live extent.Ranges, purge tenant.Purge) (boo
 			if series.Tenant != purge.Tenant {
 				continue
 			}
-			if err := contents.Samples(i, math.MinInt64, purge.Before-1, &samples); err != nil || samples.Len() > 0 {
-				return err == nil, err
+			if has, err := contents.HasRows(i, math.MinInt64, purge.Before-1, &samples); has || err != nil {
+				return has, err
 			}
 		}
 	}
@@ -172,17 +172,23 @@ func (s *source) keptTenants() []string {
 }
 
 // eraseSeries is mergeSeries for the one entry of a series that loses its rows before a time.
-func (m *merger) eraseSeries(series *rows.Series, e entry, before int64) error {
-	if err := e.read(&m.next); err != nil {
-		return err
+func (m *merger) eraseSeries(series *rows.Series, w *part.Writer, e entry, before int64) error {
+	var hash uint64
+	for run, err := range e.runs(math.MinInt64, &m.next) {
+		if err != nil {
+			return e.source.blame(err)
+		}
+		m.rowsIn += int64(run.Len())
+		for i, t := range run.Times {
+			if t >= before {
+				hash += hashRow(run.Row(i))
+			}
+		}
+		run.Trim(before, math.MaxInt64)
+		if err := w.Extend(series, run); err != nil {
+			return err
+		}
 	}
-	if err := e.contents.Samples(e.i, before, math.MaxInt64, &m.sum); err != nil {
-		return e.source.blame(err)
-	}
-	if erased, _ := slices.BinarySearch(m.next.Times, before); erased+m.sum.Len() != m.next.Len() {
-		return errRowsLost
-	}
-	m.rowsIn += int64(m.next.Len())
-	m.written.add(series, hashRows(&m.sum))
+	m.written.add(series, hash)
 	return nil
 }

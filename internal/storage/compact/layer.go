@@ -47,6 +47,14 @@ func fit(layers []layer, more layer) []layer {
 	return append(layers, more)
 }
 
+// longest returns the size of the layer's longest block, as far as it is known.
+func (l layer) longest() (bytes int64) {
+	for _, c := range l.parts {
+		bytes = max(bytes, c.longest)
+	}
+	return bytes
+}
+
 func bytesOf(layers []layer) (bytes int64) {
 	for _, l := range layers {
 		bytes += l.bytes

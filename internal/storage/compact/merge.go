@@ -1,6 +1,7 @@
 package compact
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -12,15 +13,11 @@ import (
 // run makes the step's blocks for w, and returns how many input rows went into them.
 func (st step) run(sources []*source, w *part.Writer) (piece *part.Piece, rowsIn int64, err error) {
 	if st.from != nil {
-		raw := make([]byte, part.Bytes(st.blocks))
-		if err := st.from.reader.ReadRaw(st.blocks, raw); err != nil {
-			return nil, 0, st.from.blame(err)
-		}
 		for _, b := range st.blocks {
 			rowsIn += b.Rows
 		}
-		piece, err = w.Encode(func(w *part.Writer) error { return w.AddBlocks(st.blocks, raw) })
-		return piece, rowsIn, err
+		piece, err = st.from.reader.Copy(st.blocks)
+		return piece, rowsIn, st.from.blame(err)
 	}
 	var m merger
 	if piece, err = w.Encode(func(w *part.Writer) error { return m.merge(sources, st.keys, w) }); err != nil {
@@ -36,6 +33,7 @@ type merger struct {
 
 	names     part.Borrower
 	sum, next rows.Samples
+	inputs    []seriesInput
 }
 
 func (m *merger) merge(sources []*source, keys extent.Range, w *part.Writer) error {
@@ -103,50 +101,77 @@ func (m *merger) mergeKey(entries []entry, w *part.Writer) error {
 	}
 	slices.SortFunc(groups, func(a, b group) int { return rows.Compare(a.series, b.series) })
 	for _, g := range groups {
-		if err := m.mergeSeries(g.series, g.entries); err != nil {
-			return err
-		}
-		if err := w.Add(g.series, &m.sum); err != nil {
+		if err := m.mergeSeries(g.series, g.entries, w); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// mergeSeries sets m.sum to the union of the entries' rows, and notes what must be written.
-func (m *merger) mergeSeries(series *rows.Series, entries []entry) error {
+// seriesInput is what is left to read of an entry.
+type seriesInput struct {
+	source *source
+	pages  part.Pages
+	// floor is no greater than any of its rows.
+	floor rows.Row
+}
+
+// mergeSeries writes the union of the entries' rows, and notes what must have been written.
+// It reads whichever page comes next, and writes the rows that precede all the unread ones, so it never holds a long series whole.
+func (m *merger) mergeSeries(series *rows.Series, entries []entry, w *part.Writer) error {
 	if purges := entries[0].source.purges; len(purges) > 0 {
 		if p, purged := purges.Of(series.Tenant); purged {
-			return m.eraseSeries(series, entries[0], p.Before)
+			return m.eraseSeries(series, w, entries[0], p.Before)
 		}
+	}
+	m.inputs = m.inputs[:0]
+	for _, e := range entries {
+		pages := e.contents.Pages(e.i)
+		m.inputs = append(m.inputs, seriesInput{e.source, pages, rows.Row{Time: pages.First()}})
 	}
 	m.sum.Reset()
 	var hash uint64
-	var n int
-	for _, e := range entries {
-		if err := e.read(&m.next); err != nil {
-			return err
-		}
-		hash, n = hash+hashRows(&m.next), n+m.next.Len()
-		m.sum.Merge(&m.next)
-	}
-	m.rowsIn += int64(n)
-	if m.sum.Len() < n {
-		// Identical rows collapsed. Only now must each be looked for.
-		for _, e := range entries {
-			if err := e.read(&m.next); err != nil {
+	for unwritten := 0; len(m.inputs) > 0; {
+		at := earliest(m.inputs)
+		in := &m.inputs[at]
+		if unwritten >= part.RunBytes {
+			n := m.sum.Search(in.floor)
+			if err := w.Extend(series, new(m.sum.Prefix(n))); err != nil {
 				return err
 			}
-			if !contains(&m.sum, &m.next) {
-				return errRowsLost
-			}
+			m.sum.DropPrefix(n)
+			unwritten = 0
 		}
-		hash = hashRows(&m.sum)
+		m.next.Reset()
+		bytes, err := in.pages.Read(&m.next)
+		if err != nil {
+			return in.source.blame(err)
+		}
+		hash += hashRows(&m.next) - hashShared(&m.sum, &m.next)
+		m.sum.Merge(&m.next)
+		m.rowsIn, unwritten = m.rowsIn+int64(m.next.Len()), unwritten+bytes
+
+		if !in.pages.More() {
+			m.inputs = slices.Delete(m.inputs, at, at+1)
+		} else if in.floor = m.next.Row(m.next.Len() - 1); in.floor.Time < in.pages.First() {
+			in.floor = rows.Row{Time: in.pages.First()}
+		}
 	}
 	m.written.add(series, hash)
-	return nil
+	return w.Extend(series, &m.sum)
 }
 
-func (e entry) read(into *rows.Samples) error {
-	return e.source.blame(e.contents.Samples(e.i, math.MinInt64, math.MaxInt64, into))
+// earliest returns the index of the input with the least floor.
+func earliest(inputs []seriesInput) (at int) {
+	for i := 1; i < len(inputs); i++ {
+		if a, b := &inputs[i].floor, &inputs[at].floor; a.Time <= b.Time && a.Compare(*b) < 0 {
+			at = i
+		}
+	}
+	return at
+}
+
+// runs yields the entry's rows from a time on, as Contents.Runs does.
+func (e entry) runs(minT int64, into *rows.Samples) iter.Seq2[*rows.Samples, error] {
+	return e.contents.Runs(e.i, minT, math.MaxInt64, into)
 }

@@ -52,6 +52,8 @@ type candidate struct {
 	extent extent.Extent
 	keys   extent.Ranges // the extent's; not empty
 	bytes  int64
+	// longest is the size of its longest block, or 0 until a merge has been refused for that.
+	longest int64
 
 	fetched     bool
 	shrunk      bool          // some of the file's keys have been released
@@ -65,10 +67,12 @@ func (c *candidate) hull() extent.Range { return c.keys.Hull() }
 // policy is what planning knows beside the parts.
 type policy struct {
 	maxPartBytes int64
-	maxJobBytes  int64          // the room on the disk
-	shards       []extent.Range // disjoint
-	pastDay      bool
-	effort       effort
+	maxJobBytes  int64 // the room on the disk
+	// maxSeriesBytes bounds the sum of the longest blocks of a merge's layers, and so what it can make of one series.
+	maxSeriesBytes int64
+	shards         []extent.Range // disjoint
+	pastDay        bool
+	effort         effort
 }
 
 // effort is how much of what can be done is done.
@@ -151,7 +155,7 @@ func (p policy) plan(parts []*candidate) (jobs []job) {
 func (p policy) planCrossing(parts []*candidate) (jobs []job) {
 	var small []*candidate
 	for _, c := range parts {
-		if c.bytes < min(coarseBytes, p.maxJobBytes/maxFanIn) {
+		if c.bytes < min(coarseBytes, p.maxJobBytes/maxFanIn) && c.longest <= p.maxSeriesBytes/maxFanIn {
 			small = append(small, c)
 		} else {
 			jobs = append(jobs, job{kind: split, inputs: []*candidate{c}})
@@ -205,11 +209,15 @@ func (p policy) coarse(c *candidate) bool {
 
 func (p policy) oversized(c *candidate) bool { return c.bytes > p.maxPartBytes && !c.indivisible }
 
+// isFull reports whether a part has so much of one series that it takes no more. Any two others can be merged.
+func (p policy) isFull(c *candidate) bool { return c.longest > p.maxSeriesBytes/2 }
+
 // planCell plans for the sorted parts of one zone. A zone that is not one of
 // this node's shards may hold several of other nodes', so nothing is joined there.
 func (p policy) planCell(cell []*candidate, isShard bool) (jobs []job) {
 	finished := p.effort != thrifty || p.pastDay && !slices.ContainsFunc(cell, func(c *candidate) bool { return c.age < finishedRest })
-	crowded := len(cell) > maxLayers && len(layersOf(cell)) > maxLayers
+	open := slices.DeleteFunc(slices.Clone(cell), p.isFull)
+	crowded := len(open) > maxLayers && len(layersOf(open)) > maxLayers
 	taken := map[*candidate]bool{}
 	take := func(kind jobKind, inputs []*candidate) {
 		jobs = append(jobs, job{kind: kind, inputs: inputs, urgent: crowded})
@@ -217,11 +225,11 @@ func (p policy) planCell(cell []*candidate, isShard bool) (jobs []job) {
 			taken[c] = true
 		}
 	}
-	classes := [][]*candidate{cell}
+	classes := [][]*candidate{open}
 	if p.effort == thorough {
-		classes = barrier(cell)
+		classes = barrier(open)
 	} else if p.effort == thrifty && !crowded {
-		classes = barrier(slices.DeleteFunc(slices.Clone(cell), func(c *candidate) bool { return c.fetched && c.age < fetchedRest }))
+		classes = barrier(slices.DeleteFunc(slices.Clone(open), func(c *candidate) bool { return c.fetched && c.age < fetchedRest }))
 	}
 	for _, class := range classes {
 		layers, planned := layersOf(class), len(jobs)
@@ -262,23 +270,49 @@ func (p policy) choose(layers []layer, finished bool) []layer {
 	for bytesOf(layers) > p.maxJobBytes {
 		layers = layers[:len(layers)-1]
 	}
+	most := p.mergeable(layers)
+	chosen := p.chooseSmallest(layers, most, finished)
+	if len(chosen) > 1 || most == min(len(layers), maxFanIn) || (!finished && len(layers) < fanIn) {
+		return chosen
+	}
+	// Long series allow only small merges. Those of like layers still rewrite a row a logarithmic number of times.
+	for i := 1; i < len(layers); i++ {
+		if 2*layers[i-1].bytes >= layers[i].bytes {
+			return layers[i-1 : i+1]
+		}
+	}
+	return nil
+}
+
+// chooseSmallest picks at most so many of the first layers.
+func (p policy) chooseSmallest(layers []layer, most int, finished bool) []layer {
 	if finished {
-		n := min(len(layers), maxFanIn)
+		n := most
 		for p.effort == thrifty && n > 1 && bytesOf(layers[:n-1])*finalShare < layers[n-1].bytes {
 			n--
 		}
 		return layers[:n]
 	}
-	// Take as many of the smallest as the rule of growth allows.
-	for n := min(len(layers), maxFanIn); n >= fanIn; n-- {
+	// Take as many as the rule of growth allows.
+	for n := most; n >= fanIn; n-- {
 		if bytesOf(layers[:n]) >= minGrowth*layers[n-1].bytes {
 			return layers[:n]
 		}
 	}
-	if len(layers) > maxFanIn {
-		return layers[:maxFanIn]
+	if len(layers) > maxFanIn && most >= fanIn {
+		return layers[:most]
 	}
 	return nil
+}
+
+// mergeable returns how many of the first layers one merge may take.
+func (p policy) mergeable(layers []layer) (n int) {
+	for room := p.maxSeriesBytes; n < min(len(layers), maxFanIn); n++ {
+		if room -= layers[n].longest(); room < 0 {
+			break
+		}
+	}
+	return n
 }
 
 // smallNeighbours returns runs of sorted, disjoint parts that fit in maxBytes together.

@@ -18,6 +18,9 @@ import (
 // A trim would not if little of the part has been released.
 var errIndivisible = errors.New("the part cannot be split")
 
+// errTooLong means that a merge could make too long a block of one series. The next plan knows its inputs' blocks.
+var errTooLong = errors.New("the parts may have too much of one series")
+
 // rewrite adds a task, whose inputs a snapshot has pinned, to a Rewriting. Or it changes nothing but to record their damage.
 func (c *Compactor) rewrite(ctx context.Context, t task, snapshot *store.Snapshot, into *store.Rewriting) error {
 	class := pace.Merge
@@ -57,6 +60,9 @@ func (c *Compactor) rewritePinned(ctx context.Context, t task, inputs []*store.P
 	if err != nil {
 		return err
 	}
+	if t.kind == merge && c.makesTooLong(t, sources) {
+		return errTooLong
+	}
 	sources[0].purges = t.purges
 	if (t.kind == split && t.policy.fits(sources[0])) || (t.kind == trim && !sources[0].worthTrimming()) {
 		return errIndivisible
@@ -78,6 +84,30 @@ func (c *Compactor) rewritePinned(ctx context.Context, t task, inputs []*store.P
 		}
 		return nil
 	})
+}
+
+// makesTooLong reports whether a merge, which was planned without knowing all its inputs' longest blocks, must be planned again.
+// The index does not have those, so they are noted from the footers.
+func (c *Compactor) makesTooLong(t task, sources []*source) bool {
+	known := make([]*candidate, len(sources))
+	for _, s := range sources {
+		input := *t.inputs[s.index]
+		for _, b := range s.blocksIn(extent.All) {
+			input.longest = max(input.longest, b.Size)
+		}
+		known[s.index] = &input
+	}
+	var sum int64
+	for _, l := range layersOf(known) {
+		sum += l.longest()
+	}
+	if sum <= t.policy.maxSeriesBytes || !slices.ContainsFunc(t.inputs, func(in *candidate) bool { return in.longest == 0 }) {
+		return false
+	}
+	for _, input := range known {
+		c.notes[input.id].longest = max(input.longest, 1)
+	}
+	return true
 }
 
 // open returns the inputs as sources, and the number of their live rows. The
@@ -114,9 +144,15 @@ func (r *rewriter) fill(ctx context.Context, cut extent.Range, w *part.Writer) e
 	for _, s := range sources {
 		w.AddTenants(s.keptTenants())
 	}
-	return w.AddPieces(ctx, r.cfg.Runtime, len(steps), func(i int) (*part.Piece, error) {
-		piece, rows, err := steps[i].run(sources, w)
-		r.rowsIn.Add(rows)
-		return piece, err
-	})
+	for wave := range waves(steps, r.cfg.Store.MaxSeriesBytes()) {
+		err := w.AddPieces(ctx, r.cfg.Runtime, len(wave), func(i int) (*part.Piece, error) {
+			piece, rows, err := wave[i].run(sources, w)
+			r.rowsIn.Add(rows)
+			return piece, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

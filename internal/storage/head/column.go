@@ -75,11 +75,11 @@ func (st *sampleStore) extra(id extraID) string {
 	return *st.extras.at(uint32(id - 1))
 }
 
-// append adds a sample to c, unless it repeats the last one.
-func (st *sampleStore) append(c *column, t int64, value uint64, extra string) {
+// append adds a sample to c, unless it repeats the last one. It returns the bytes that the store has grown by.
+func (st *sampleStore) append(c *column, t int64, value uint64, extra string) (grown int) {
 	first, sameExtra := c.tail.used == 0, st.extra(c.extra) == extra
 	if t == c.time && value == c.value && sameExtra && !first {
-		return
+		return 0
 	}
 
 	var flags byte
@@ -95,11 +95,12 @@ func (st *sampleStore) append(c *column, t int64, value uint64, extra string) {
 		room += binary.MaxVarintLen32
 		if c.extra = 0; extra != "" {
 			c.extra = extraID(st.extras.add(extra) + 1)
-			st.extraBytes += int64(len(extra))
+			st.extraBytes, grown = st.extraBytes+int64(len(extra)), len(extra)
 		}
 	}
 	if int(c.tail.used)+room > chunkBytes {
 		c.tail.previous, c.tail.used = chunkID(st.chunks.add(c.tail)+1), 0
+		grown += chunkBytes
 	}
 
 	out := c.tail.bytes[c.tail.used:]
@@ -116,6 +117,7 @@ func (st *sampleStore) append(c *column, t int64, value uint64, extra string) {
 		step = 0 // the first time is no guide to the step
 	}
 	c.time, c.step, c.value = t, step, value
+	return grown
 }
 
 // appendSteady appends one row to each of the columns in turn, for as long as they are the
@@ -147,8 +149,8 @@ func putChange(out []byte, flags byte, change uint64) int {
 	return 1 + stored
 }
 
-// read appends c's samples in [minT, maxT], in order of arrival.
-func (st *sampleStore) read(c *column, minT, maxT int64, into *rows.Samples) {
+// read appends c's samples in [minT, maxT], in order of arrival. If w is not nil, it takes them instead.
+func (st *sampleStore) read(c *column, minT, maxT int64, into *rows.Samples, w *window) {
 	chain := append(make([]*chunk, 0, 32), &c.tail)
 	for id := c.tail.previous; id != 0; id = st.chunk(id).previous {
 		chain = append(chain, st.chunk(id))
@@ -179,8 +181,13 @@ func (st *sampleStore) read(c *column, minT, maxT int64, into *rows.Samples) {
 			if t += step; first {
 				step = 0
 			}
-			if minT <= t && t <= maxT {
+			if t < minT || maxT < t {
+				continue
+			}
+			if w == nil {
 				into.Append(t, value, extra)
+			} else {
+				maxT = w.take(rows.Row{Time: t, Value: value, Extra: extra}, into)
 			}
 		}
 	}

@@ -27,6 +27,9 @@ type columnSet struct {
 	columns     paged[column]
 	samples     sampleStore
 	seriesBytes int64
+	// sizes has the bytes that each column keeps in samples, and longest the most of them.
+	sizes   paged[int64]
+	longest int64
 	// slots is a hash table with linear probing, a power of two long and at
 	// most three quarters full.
 	slots []slot
@@ -43,7 +46,7 @@ func (cs *columnSet) at(id columnID) *column { return cs.columns.at(uint32(id)) 
 func (cs *columnSet) count() columnID { return columnID(cs.columns.count) }
 
 func (cs *columnSet) bytes() int64 {
-	return cs.seriesBytes + cs.columns.bytes() + cs.samples.chunks.bytes() + cs.samples.extras.bytes() + cs.samples.extraBytes
+	return cs.seriesBytes + cs.columns.bytes() + cs.sizes.bytes() + cs.samples.chunks.bytes() + cs.samples.extras.bytes() + cs.samples.extraBytes
 }
 
 // addBatch appends every row to its column.
@@ -75,7 +78,11 @@ func (cs *columnSet) addBatch(b *rows.Batch) {
 			}
 			cs.at(id).series = s // if it was interned anew, later rows will use this pointer
 		}
-		cs.samples.append(cs.at(id), b.Times[i], b.Values[i], b.Extra(i))
+		if grown := cs.samples.append(cs.at(id), b.Times[i], b.Values[i], b.Extra(i)); grown > 0 {
+			size := cs.sizes.at(uint32(id))
+			*size += int64(grown)
+			cs.longest = max(cs.longest, *size)
+		}
 		next = id + 1
 	}
 }
@@ -159,6 +166,7 @@ func (cs *columnSet) candidates(key extent.Key) iter.Seq[columnID] {
 
 func (cs *columnSet) add(s *rows.Series) columnID {
 	id := columnID(cs.columns.add(column{series: s}))
+	cs.sizes.add(0)
 	cs.order.arrivals = append(cs.order.arrivals, entryOf(s.Key, id))
 	cs.seriesBytes += seriesOverheadBytes + int64(len(s.Labels))
 

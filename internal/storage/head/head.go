@@ -19,7 +19,7 @@ import (
 // Head is a growing set of rows. It is safe for concurrent use, and a reader
 // sees at least every batch that was added before its call.
 type Head struct {
-	rows, bytes, indexedSeries atomic.Int64
+	rows, bytes, indexedSeries, longest atomic.Int64
 
 	queueMu sync.Mutex
 	queue   []*rows.Packed
@@ -54,6 +54,9 @@ func (h *Head) SeriesCount() int64 { return h.indexedSeries.Load() }
 // usually falls when queued batches are indexed.
 func (h *Head) Bytes() int64 { return h.bytes.Load() }
 
+// LongestSeries returns the most of those bytes that one series takes, among the rows that are indexed. It waits for nobody.
+func (h *Head) LongestSeries() int64 { return h.longest.Load() }
+
 // Index moves the queued batches into columns. Readers do this themselves;
 // calling it in the background spares them the wait and saves memory.
 func (h *Head) Index() {
@@ -73,6 +76,7 @@ func (h *Head) Index() {
 		h.bytes.Add(h.columns.bytes() - before - b.Bytes())
 	}
 	h.indexedSeries.Store(int64(h.columns.count()))
+	h.longest.Store(h.columns.longest)
 	h.unindexed.Add(-int64(len(queue)))
 }
 
@@ -147,20 +151,26 @@ func (h *Head) Read(s *rows.Series, minT, maxT int64, into *rows.Samples) {
 	into.Reset()
 	h.mu.RLock()
 	if id, ok := h.columns.find(s); ok {
-		h.columns.samples.read(h.columns.at(id), minT, maxT, into)
+		h.columns.samples.read(h.columns.at(id), minT, maxT, into, nil)
 	}
 	h.mu.RUnlock()
 	into.Normalize()
 }
 
-// Sorted yields each series in keys once, in [rows.Compare] order, with its
-// normalized samples, which are valid until the next series. No lock is held
-// while the caller runs.
+// Sorted yields each series in keys, in [rows.Compare] order, with its normalized
+// samples, which are valid until the next. A long series comes several times, with
+// one run of its samples after another. No lock is held while the caller runs.
 func (h *Head) Sorted(keys extent.Range) iter.Seq2[*rows.Series, *rows.Samples] {
 	return func(yield func(*rows.Series, *rows.Samples) bool) {
 		var group [prefetchRows]readSeries
 		for entries := h.entriesIn(keys); len(entries) > 0; {
 			n := h.readGroup(entries[:min(len(entries), len(group))], group[:])
+			if n == 0 {
+				if !h.yieldLong(entries[0].id, &group[0].Samples, yield) {
+					return
+				}
+				entries = entries[1:]
+			}
 			for i := range n {
 				if group[i].Normalize(); !yield(group[i].series, &group[i].Samples) {
 					return
@@ -176,20 +186,20 @@ type readSeries struct {
 	rows.Samples
 }
 
-// readGroup reads some of the columns, at least one, and returns how many. The
+// readGroup reads some of the columns, up to the first long one, and returns how many. The
 // workers of a flush would contend for the lock if they took it for each.
 func (h *Head) readGroup(entries []entry, into []readSeries) (n int) {
 	const enoughRows = 4096
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	h.columns.prefetchColumns(entries)
-	for total := 0; n < len(entries) && total < enoughRows; n++ {
+	for total := 0; n < len(entries) && total < enoughRows && !h.columns.isLong(entries[n].id); n++ {
 		c, out := h.columns.at(entries[n].id), &into[n]
 		if out.series = c.series; cap(out.Times) > enoughRows && n > 0 {
 			out.Samples = rows.Samples{} // or each of the group could come to hold the longest series
 		}
 		out.Reset()
-		h.columns.samples.read(c, math.MinInt64, math.MaxInt64, &out.Samples)
+		h.columns.samples.read(c, math.MinInt64, math.MaxInt64, &out.Samples, nil)
 		total += out.Len()
 	}
 	return n

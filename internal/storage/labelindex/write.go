@@ -101,7 +101,7 @@ func (o *output) addPart(ctx context.Context, p *store.Part) error {
 		return unreadable(err)
 	}
 	for _, keys := range p.Extent.Keys() {
-		for block, err := range reader.Scan(reader.Footer().BlocksIn(keys)) {
+		for block, err := range reader.ScanSeries(reader.Footer().BlocksIn(keys)) {
 			if err != nil {
 				return unreadable(err)
 			}

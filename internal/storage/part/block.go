@@ -3,6 +3,7 @@ package part
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -15,6 +16,9 @@ import (
 // blockVersion is every block's first byte. A block has its own version because
 // it is copied between parts, and between nodes, without being decoded.
 const blockVersion = 1
+
+// keptBytes is the size of the largest buffer that is kept to be used again.
+const keptBytes = 4 << 20
 
 // blockEncoder builds one block after another.
 type blockEncoder struct {
@@ -47,6 +51,14 @@ func (e *blockEncoder) add(s *rows.Series, samples *rows.Samples) {
 	e.rows += int64(len(times))
 }
 
+// extend takes more rows of the last series, which follow those that it has.
+func (e *blockEncoder) extend(samples *rows.Samples) {
+	before := len(e.samples)
+	e.samples = e.pages.extendSeries(e.samples, samples, e.clock.step)
+	e.sizes[len(e.sizes)-1] += int64(len(e.samples) - before)
+	e.maxTime, e.rows = max(e.maxTime, samples.Times[samples.Len()-1]), e.rows+int64(samples.Len())
+}
+
 // size estimates the finished block's bytes.
 func (e *blockEncoder) size() int64 {
 	const (
@@ -68,10 +80,15 @@ func (e *blockEncoder) finish() (Block, []byte) {
 	raw = binary.AppendVarint(binary.AppendVarint(raw, e.clock.start), e.clock.step)
 	raw = appendKeys(raw, e.keys)
 	raw = appendFrame(raw, e.sizes, 0)
-	raw = append(e.names.finish(raw), e.samples...)
+	if raw = e.names.finish(raw); len(e.samples) > keptBytes {
+		raw, e.samples = slices.Insert(e.samples, 0, raw...), nil // in place, as a rule
+	} else {
+		raw = append(raw, e.samples...)
+		e.raw = raw
+	}
 	b.Size, b.Checksum = int64(len(raw)), xxh3.Hash(raw)
 
-	e.raw, e.keys, e.sizes, e.samples, e.rows, e.clock = raw, e.keys[:0], e.sizes[:0], e.samples[:0], 0, clock{}
+	e.keys, e.sizes, e.samples, e.rows, e.clock = e.keys[:0], e.sizes[:0], e.samples[:0], 0, clock{}
 	return b, raw
 }
 

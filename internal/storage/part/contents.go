@@ -2,6 +2,7 @@ package part
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -28,7 +29,10 @@ type Contents struct {
 }
 
 // Decode opens a block whose checksum has been verified. The result refers to raw.
-func Decode(name string, b Block, raw []byte) (*Contents, error) {
+func Decode(name string, b Block, raw []byte) (*Contents, error) { return decode(name, b, raw, 0) }
+
+// decode is Decode of all but the block's last unread bytes. If there are any, its samples must not be read.
+func decode(name string, b Block, raw []byte, unread int64) (*Contents, error) {
 	c := cursorAt(slices.Clip(raw)) // a frame reads on to the capacity, and what follows the block may be another task's
 	if version := c.Byte(); version > blockVersion {
 		return nil, fmt.Errorf("part %s has a block of version %d: %w", name, version, ErrVersion)
@@ -44,13 +48,13 @@ func Decode(name string, b Block, raw []byte) (*Contents, error) {
 
 	var end int64
 	for i, size := range out.ends {
-		if size <= 0 || size > int64(len(raw)) {
+		if size <= 0 || size > int64(len(raw))+unread {
 			c.Fail()
 		}
 		end += size
 		out.ends[i] = end
 	}
-	if c.Failed || end != int64(len(out.samples)) || int64(n) != b.Series {
+	if c.Failed || end != int64(len(out.samples))+unread || int64(n) != b.Series {
 		return nil, corrupt(name, b, "malformed series directory")
 	}
 	return out, nil
@@ -180,15 +184,8 @@ func (c *Contents) expandNames() error {
 // Samples replaces into with the rows of series i from minT to maxT, inclusive.
 // They are normalized. Only the pages that overlap those times are decoded.
 func (c *Contents) Samples(i int, minT, maxT int64, into *rows.Samples) error {
-	var start int64
-	if i > 0 {
-		start = c.ends[i-1]
-	}
-	into.Times, into.Values, into.Extras = into.Times[:0], into.Values[:0], nil
-	if !decodeSeries(c.samples[start:c.ends[i]], c.clock, minT, maxT, into) {
-		return corrupt(c.name, c.Block, "malformed samples")
-	}
-	return nil
+	p := c.Pages(i)
+	return p.readRun(minT, maxT, math.MaxInt, into)
 }
 
 // memory estimates the bytes that c holds once its labels are expanded.

@@ -9,9 +9,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
 
-// maxPageRows bounds a page, the unit of decoding. A longer series is cut into
-// equal pages, and a read skips those outside its times.
-const maxPageRows = 256
+// These bound a page, the unit of decoding. A longer series is cut into
+// about equal pages, and a read skips those outside its times.
+const maxPageRows, maxPageExtraBytes = 256, 512 << 10
 
 // A page starts with its row count, shifted past these flags.
 const (
@@ -24,38 +24,92 @@ const (
 // scraped alike then spend a byte on their first time and a byte on their step.
 type clock struct{ start, step int64 }
 
+// pageHeader is what comes before a page's body. It gives the last time only if more pages follow.
+type pageHeader struct {
+	rows         int
+	first, last  int64
+	extras, more bool
+}
+
+// append adds the header and the body, for a reader that expects some first time.
+func (h pageHeader) append(dst []byte, expected int64, body []byte) []byte {
+	flags := h.rows << pageFlagBits
+	if h.extras {
+		flags |= pageExtras
+	}
+	if h.more {
+		flags |= pageMore
+	}
+	dst = binary.AppendVarint(fields.AppendCount(dst, flags), h.first-expected)
+	if h.more {
+		dst = fields.AppendCount(binary.AppendUvarint(dst, uint64(h.last-h.first)), len(body))
+	}
+	return append(dst, body...)
+}
+
+func (c *cursor) pageHeader(expected int64) (h pageHeader, body []byte) {
+	flags := c.Count(maxPageRows<<pageFlagBits | pageMore | pageExtras)
+	h = pageHeader{rows: flags >> pageFlagBits, first: expected + c.Varint(), extras: flags&pageExtras != 0, more: flags&pageMore != 0}
+	if body = c.Rest; h.more {
+		h.last = h.first + int64(c.Uvarint())
+		body = c.Sized()
+	}
+	if h.rows == 0 {
+		c.Fail()
+	}
+	return h, body
+}
+
 // pageEncoder encodes the samples of one series after another.
 type pageEncoder struct {
 	scratch
 	body, extras []byte
+
+	// The last page, whose body is kept, began at an offset and was expected at a time.
+	header   pageHeader
+	offset   int
+	expected int64
 }
 
 func (e *pageEncoder) appendSeries(dst []byte, s *rows.Samples, expected clock) []byte {
 	total := s.Len()
-	pages := (total + maxPageRows - 1) / maxPageRows
-	for page := range pages {
-		from, to := page*total/pages, (page+1)*total/pages
-		times, header := s.Times[from:to], (to-from)<<pageFlagBits
+	for from := 0; from < total; {
+		pagesLeft := (total - from + maxPageRows - 1) / maxPageRows
+		to, hasExtras := endOfPage(s, from, from+(total-from)/pagesLeft)
+		times := s.Times[from:to]
 
 		e.body = e.appendSteps(e.body[:0], times, expected.step)
 		e.body = e.appendValues(e.body, s.Values[from:to])
-		if len(s.Extras) > 0 && slices.ContainsFunc(s.Extras[from:to], func(x string) bool { return x != "" }) {
-			header |= pageExtras
+		if hasExtras {
 			e.extras = appendExtras(e.extras[:0], s.Extras[from:to])
 			e.body = appendText(e.body, e.extras)
 		}
-
-		if to < total {
-			header |= pageMore
-		}
-		dst = binary.AppendVarint(fields.AppendCount(dst, header), times[0]-expected.start)
-		if to < total {
-			expected.start = times[len(times)-1]
-			dst = fields.AppendCount(binary.AppendUvarint(dst, uint64(expected.start-times[0])), len(e.body))
-		}
-		dst = append(dst, e.body...)
+		e.header = pageHeader{rows: to - from, first: times[0], last: times[len(times)-1], extras: hasExtras, more: to < total}
+		e.offset, e.expected = len(dst), expected.start
+		dst = e.header.append(dst, e.expected, e.body)
+		from, expected.start = to, e.header.last
 	}
 	return dst
+}
+
+// extendSeries is appendSeries for more rows of the series with which dst ends.
+func (e *pageEncoder) extendSeries(dst []byte, s *rows.Samples, step int64) []byte {
+	e.header.more = true
+	return e.appendSeries(e.header.append(dst[:e.offset], e.expected, e.body), s, clock{e.header.last, step})
+}
+
+// endOfPage returns where a page of the rows [from, to) must end for the size of its extras, and whether it has any.
+func endOfPage(s *rows.Samples, from, to int) (end int, hasExtras bool) {
+	if len(s.Extras) == 0 {
+		return to, false
+	}
+	bytes := len(s.Extras[from])
+	for end = from + 1; end < to && bytes < maxPageExtraBytes; end++ {
+		if s.Extras[end] != s.Extras[end-1] {
+			bytes += len(s.Extras[end])
+		}
+	}
+	return end, bytes > 0
 }
 
 // appendSteps writes the frame of the differences between times, which are usually all equal.
@@ -98,35 +152,6 @@ func (c *cursor) extras(out []string) {
 	if !runs.Done() {
 		c.Fail()
 	}
-}
-
-// decodeSeries appends the rows from minT to maxT to into, and reports whether
-// the pages that it read were well formed.
-func decodeSeries(src []byte, expected clock, minT, maxT int64, into *rows.Samples) bool {
-	c := cursorAt(src)
-	for more := true; more; {
-		header := c.Count(maxPageRows<<pageFlagBits | pageMore | pageExtras)
-		n, first := header>>pageFlagBits, expected.start+c.Varint()
-		body := c.Rest
-		if more = header&pageMore != 0; more {
-			expected.start = first + int64(c.Uvarint())
-			body = c.Sized()
-		}
-		switch {
-		case c.Failed || n == 0:
-			return false
-		case first > maxT:
-			return true
-		case more && expected.start < minT:
-			continue
-		}
-		at, page := into.Len(), cursorAt(body)
-		if page.page(into, n, clock{first, expected.step}, header&pageExtras != 0); !page.Done() {
-			return false
-		}
-		trim(into, at, minT, maxT)
-	}
-	return true
 }
 
 // page appends a page's n rows to into.

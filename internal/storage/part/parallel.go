@@ -42,7 +42,6 @@ var pieceBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // so calls may run concurrently.
 func (w *Writer) Encode(fill func(*Writer) error) (*Piece, error) {
 	buf := pieceBuffers.Get().(*bytes.Buffer)
-	defer pieceBuffers.Put(buf)
 	buf.Reset()
 	sub := NewWriter(buf, w.blockBytes)
 	if err := fill(sub); err != nil {
@@ -51,12 +50,28 @@ func (w *Writer) Encode(fill func(*Writer) error) (*Piece, error) {
 	if err := sub.endBlock(); err != nil {
 		return nil, err
 	}
-	return &Piece{blocks: sub.blocks, raw: bytes.Clone(buf.Bytes()), tenants: sub.tenants}, nil
+	piece := &Piece{blocks: sub.blocks, raw: buf.Bytes(), tenants: sub.tenants}
+	if len(piece.raw) <= keptBytes {
+		piece.raw = bytes.Clone(piece.raw)
+		pieceBuffers.Put(buf)
+	}
+	return piece, nil
+}
+
+// Copy returns adjacent blocks, verified, as a piece.
+func (r *Reader) Copy(blocks []Block) (*Piece, error) {
+	piece := &Piece{blocks: blocks, raw: make([]byte, Bytes(blocks))}
+	return piece, r.ReadRaw(blocks, piece.raw)
 }
 
 // Scan reads the piece back, like Reader.Scan.
 func (p *Piece) Scan(yield func(*Contents, error) bool) {
-	(&Reader{name: "being written", file: bytes.NewReader(p.raw)}).Scan(p.blocks)(yield)
+	const name = "being written"
+	if bad := check(name, p.blocks, p.raw); len(bad) > 0 {
+		yield(nil, bad[0])
+		return
+	}
+	decodeAll(name, p.blocks, p.raw, yield)
 }
 
 // AddPieces calls encode(0) to encode(n-1), as many at a time as the work of ctx may, and writes

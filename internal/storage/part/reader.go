@@ -166,13 +166,21 @@ func (r *Reader) Scan(blocks []Block) iter.Seq2[*Contents, error] {
 				yield(nil, err)
 				return
 			}
-			for _, b := range run {
-				contents, err := Decode(r.name, b, raw[:b.Size])
-				if !yield(contents, err) || err != nil {
-					return
-				}
-				raw = raw[b.Size:]
+			if !decodeAll(r.name, run, raw, yield) {
+				return
 			}
 		}
 	}
+}
+
+// decodeAll yields verified blocks, whose bytes lie end to end in raw, and reports whether to go on.
+func decodeAll(name string, blocks []Block, raw []byte, yield func(*Contents, error) bool) bool {
+	for _, b := range blocks {
+		contents, err := Decode(name, b, raw[:b.Size])
+		if !yield(contents, err) || err != nil {
+			return false
+		}
+		raw = raw[b.Size:]
+	}
+	return true
 }

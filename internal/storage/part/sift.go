@@ -18,26 +18,16 @@ func (r *Reader) Sift(blocks []Block, raw []byte, keys extent.Range, periods ext
 	var out bytes.Buffer
 	w := NewWriter(&out, blockBytes)
 	var names Borrower
-	var kept, more rows.Samples
+	s := sifter{w: w, periods: periods}
 	for _, b := range blocks {
 		contents, err := Decode(r.name, b, raw[:b.Size])
 		if raw = raw[b.Size:]; err != nil {
 			return nil, nil, err
 		}
 		for i := contents.Search(keys.First); i < contents.Len() && keys.Contains(contents.Key(i)); i++ {
-			kept.Reset()
-			for _, p := range periods {
-				if err := contents.Samples(i, p.MinTime, p.MaxTime, &more); err != nil {
-					return nil, nil, err
-				}
-				kept.Merge(&more)
-			}
-			if kept.Len() == 0 {
-				continue
-			}
 			series, err := names.Borrow(contents, i)
 			if err == nil {
-				err = w.Add(series, &kept)
+				err = s.add(series, contents, i)
 			}
 			if err != nil {
 				return nil, nil, err
@@ -46,4 +36,30 @@ func (r *Reader) Sift(blocks []Block, raw []byte, keys extent.Range, periods ext
 	}
 	err := w.endBlocks(keys)
 	return w.blocks, out.Bytes(), err
+}
+
+// sifter writes the rows of some periods, which are sorted and disjoint.
+type sifter struct {
+	w          *Writer
+	periods    extent.Periods
+	kept, more rows.Samples
+}
+
+// add writes those of series i. Short periods share a page.
+func (s *sifter) add(series *rows.Series, c *Contents, i int) error {
+	s.kept.Reset()
+	for _, p := range s.periods {
+		for run, err := range c.Runs(i, p.MinTime, p.MaxTime, &s.more) {
+			if err != nil {
+				return err
+			}
+			if s.kept.AppendAll(run); s.kept.Len() >= maxPageRows {
+				if err := s.w.Extend(series, &s.kept); err != nil {
+					return err
+				}
+				s.kept.Reset()
+			}
+		}
+	}
+	return s.w.Extend(series, &s.kept)
 }

@@ -30,8 +30,8 @@ func (r *Reader) HasRows(tenant string, minT, maxT int64) (bool, error) {
 			if series.Tenant != tenant {
 				continue
 			}
-			if err := contents.Samples(i, minT, maxT, &samples); err != nil || samples.Len() > 0 {
-				return err == nil, err
+			if has, err := contents.HasRows(i, minT, maxT, &samples); has || err != nil {
+				return has, err
 			}
 		}
 	}

@@ -69,6 +69,31 @@ func (w *Writer) Add(s *rows.Series, samples *rows.Samples) error {
 	return nil
 }
 
+// Extend is Add, except that s may be the series that was added last. The samples then follow those that it has.
+func (w *Writer) Extend(s *rows.Series, samples *rows.Samples) error {
+	if samples.Len() == 0 || w.open == nil || !rows.Same(&w.last.series, s) {
+		return w.Add(s, samples)
+	}
+	if samples.Times[0] < w.open.pages.header.last || !slices.IsSorted(samples.Times) {
+		return fmt.Errorf("write part: the samples of key %v are out of order", s.Key)
+	}
+	w.open.extend(samples)
+	return nil
+}
+
+// AddRows is Extend with the rows from minT to maxT of series i of a block, a run at a time. It overwrites scratch.
+func (w *Writer) AddRows(s *rows.Series, c *Contents, i int, minT, maxT int64, scratch *rows.Samples) error {
+	for run, err := range c.Runs(i, minT, maxT, scratch) {
+		if err == nil {
+			err = w.Extend(s, run)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // follows reports whether key lies past every written block.
 func (w *Writer) follows(key extent.Key) bool {
 	return len(w.blocks) == 0 || w.blocks[len(w.blocks)-1].Keys.Last.Less(key)
@@ -105,6 +130,15 @@ func (w *Writer) AddBlocks(blocks []Block, raw []byte) error {
 func (w *Writer) AddTenants(tenants []string) { w.copied = append(w.copied, tenants...) }
 
 func (w *Writer) write(blocks []Block, raw []byte) error {
+	if err := w.list(blocks); err != nil {
+		return err
+	}
+	_, err := w.out.Write(raw)
+	return err
+}
+
+// list notes the blocks whose bytes come next in the file.
+func (w *Writer) list(blocks []Block) error {
 	for _, b := range blocks {
 		if !w.follows(b.Keys.First) || b.Keys.Last.Less(b.Keys.First) {
 			return fmt.Errorf("write part: the block of keys %v is out of order", b.Keys)
@@ -113,8 +147,7 @@ func (w *Writer) write(blocks []Block, raw []byte) error {
 		w.blocks = append(w.blocks, b)
 		w.size += b.Size
 	}
-	_, err := w.out.Write(raw)
-	return err
+	return nil
 }
 
 // endBlocks writes the last block, and has the blocks answer for all of keys.

@@ -16,9 +16,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// workerSeries is the most series that each worker of a flush writes before the
-// flush looks again at the part's size and at how many workers it should use.
-const workerSeries = 1 << 14
+// Each worker of a flush writes at most so many series, and about so many bytes of the head, before
+// the flush looks again at the part's size and at how many workers it should use.
+const workerSeries, workerBytes = 1 << 14, 8 << 20
 
 // Flush returns once every write that overlaps keys, and was committed before the call, is in parts.
 func (s *Store) Flush(ctx context.Context, keys extent.Range) error {
@@ -107,10 +107,21 @@ func (s *Store) allHeads() (heads []*dayHead) {
 	return heads
 }
 
+// MaxSeriesBytes is how much of one series a merge may put in one part, and so in one block. A head is flushed at half of it.
+func (s *Store) MaxSeriesBytes() int64 {
+	const headShare, least, most = 12, 4 << 20, 32 << 20
+	return min(max(s.cfg.MaxHeadBytes/headShare, least), most)
+}
+
+// recountHeads also ends the heads in which a series has grown long.
 func (s *Store) recountHeads() {
 	s.headBytes = 0
 	for _, h := range s.allHeads() {
 		s.headBytes += h.Bytes()
+		if !h.frozen && h.LongestSeries() >= s.MaxSeriesBytes()/2 {
+			h.frozen = true
+			s.wakeFlusher.Notify()
+		}
 	}
 	if s.headBytes >= s.cfg.MaxHeadBytes/2 {
 		s.wakeFlusher.Notify()
@@ -206,7 +217,7 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead) error {
 
 	var claims []lineage.Claim
 	w := headWriter{store: s, head: h, keys: h.keys, series: h.SeriesIn(h.keys)}
-	w.waveSeries = int(max(1, s.cfg.MaxPartBytes/4/(h.Bytes()/int64(len(w.series)+1)+1)))
+	w.seriesBytes = h.Bytes()/int64(len(w.series)+1) + 1
 	for !w.done {
 		id := s.newID()
 		err := job.write(ctx, id, func(out *part.Writer, written func() int64) (part.Footer, error) {
@@ -239,9 +250,9 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead) error {
 // headWriter cuts a frozen head into parts that tile its keys. It writes waves
 // of series, each about a quarter of a part at most, and checks the size between them.
 type headWriter struct {
-	store      *Store
-	head       *dayHead
-	waveSeries int
+	store       *Store
+	head        *dayHead
+	seriesBytes int64 // on average
 
 	keys   extent.Range   // what is left to write
 	series []*rows.Series // those in keys
@@ -252,7 +263,8 @@ type headWriter struct {
 func (w *headWriter) fill(ctx context.Context, out *part.Writer, written func() int64) (extent.Range, error) {
 	keys, limit := w.keys, w.store.cfg.MaxPartBytes
 	for !w.done && written() < limit-limit/2 {
-		n := min(w.waveSeries, pace.Width(ctx)*workerSeries, len(w.series))
+		width := pace.Width(ctx)
+		n := min(int(max(min(limit/4, int64(width)*workerBytes)/w.seriesBytes, 1)), width*workerSeries, len(w.series))
 		for n < len(w.series) && w.series[n].Key == w.series[n-1].Key {
 			n++
 		}
@@ -262,7 +274,7 @@ func (w *headWriter) fill(ctx context.Context, out *part.Writer, written func() 
 		}
 		err := out.Parallel(ctx, w.store.rt, part.Cuts(wave, w.series[:n]), func(cut extent.Range, out *part.Writer) error {
 			for series, samples := range w.head.Sorted(cut) {
-				if err := out.Add(series, samples); err != nil {
+				if err := out.Extend(series, samples); err != nil {
 					return err
 				}
 			}

@@ -38,7 +38,8 @@ func NewOrigin(chain []lineage.Claim, times extent.Times) (*Origin, error) {
 // Slice is a run of adjacent blocks to copy from a peer's part.
 type Slice struct {
 	// Source.Blocks is the run. Raw yields its bytes, some whole blocks at a
-	// time, and each piece need only last until the next is asked for.
+	// time, and each piece need only last until the next is asked for. A run of
+	// one long block may come in any pieces.
 	Source OfferedPart
 	Raw    iter.Seq2[[]byte, error]
 	Origin *Origin
@@ -254,6 +255,12 @@ func (slice *Slice) check() error {
 // copyTo returns the blocks that w has taken, and why if they are not all. If w itself fails, none count.
 func (slice *Slice) copyTo(w *part.Writer) ([]part.Block, error) {
 	blocks, done := slice.Source.Blocks, 0
+	if len(blocks) == 1 && blocks[0].IsLong() {
+		if err := w.AddBlockInPieces(blocks[0], slice.Raw); err != nil {
+			return nil, err
+		}
+		return blocks, nil
+	}
 	for raw, err := range slice.Raw {
 		if err != nil {
 			return blocks[:done], err

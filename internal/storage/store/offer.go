@@ -31,9 +31,9 @@ type Offer struct {
 	// Chain leads from the roots to the parts, and Times bounds their writes.
 	Chain []lineage.Claim
 	Times extent.Times
-	// Logged is the wanted writes that ReadWrites can return, and LoggedRows their rows.
-	Logged     extent.Extent
-	LoggedRows int64
+	// Logged is the wanted writes that ReadWrites can return, with their rows and their size in the log.
+	Logged                  extent.Extent
+	LoggedRows, LoggedBytes int64
 	// Unflushed is wanted and held, but in no part yet.
 	Unflushed extent.Extent
 }
@@ -93,7 +93,7 @@ func (s *Store) Offer(ctx context.Context, day extent.Day, want extent.Extent, t
 		for _, found := range s.findLogged(day, want) {
 			logged = append(logged, found.Extent())
 			for _, w := range found.Writes {
-				offer.LoggedRows += w.Rows
+				offer.LoggedRows, offer.LoggedBytes = offer.LoggedRows+w.Rows, offer.LoggedBytes+w.Place.Size
 			}
 		}
 		offer.Logged = extent.UnionAll(logged...).Intersect(want)
@@ -198,15 +198,42 @@ func (s *Store) ReadBlocks(ctx context.Context, day extent.Day, id lineage.PartI
 }
 
 func (p *Part) readRun(ctx context.Context, blocks []part.Block, buf []byte) (*part.Reader, error) {
-	r, err := p.Reader(ctx)
+	r, err := p.readerOfRun(ctx, blocks)
 	if err != nil {
 		return nil, err
 	}
-	// The blocks come from a peer. Were one wrong, a good part would look damaged.
-	if len(blocks) == 0 || !slices.Equal(blocks, r.Footer().BlocksIn(part.KeysOf(blocks))) || part.Bytes(blocks) > int64(len(buf)) {
-		return nil, fmt.Errorf("part %v has no such run of blocks, or it does not fit in %d bytes", p.ID, len(buf))
-	}
 	return r, r.ReadRaw(blocks, buf)
+}
+
+// readerOfRun fails unless the part has the blocks. They come from a peer, and were one wrong, a good part would look damaged.
+func (p *Part) readerOfRun(ctx context.Context, blocks []part.Block) (*part.Reader, error) {
+	r, err := p.Reader(ctx)
+	if err == nil && (len(blocks) == 0 || !slices.Equal(blocks, r.Footer().BlocksIn(part.KeysOf(blocks)))) {
+		return nil, fmt.Errorf("part %v has no such run of blocks", p.ID)
+	}
+	return r, err
+}
+
+// ReadRange fills buf with some of a block of an offered part. Only who has all of the block can verify it.
+func (s *Store) ReadRange(ctx context.Context, day extent.Day, id lineage.PartID, b part.Block, from int64, buf []byte) error {
+	return s.readOffered(ctx, fileKey{day, id}, func(p *Part) error {
+		r, err := p.readerOfRun(ctx, []part.Block{b})
+		if err != nil {
+			return err
+		}
+		return r.ReadRange(b, from, buf)
+	})
+}
+
+// VerifyBlock checks a block of an offered part, whose ranges did not add up to it. A bad block is recorded as damage.
+func (s *Store) VerifyBlock(ctx context.Context, day extent.Day, id lineage.PartID, b part.Block) error {
+	return s.readOffered(ctx, fileKey{day, id}, func(p *Part) error {
+		r, err := p.readerOfRun(ctx, []part.Block{b})
+		if err != nil {
+			return err
+		}
+		return r.VerifyBlock(b)
+	})
 }
 
 // ReadWhole fills buf with the verified file of an offered part, in one read, and returns its footer.
@@ -289,9 +316,12 @@ func (s *Store) findLogged(day extent.Day, want extent.Extent) (all []loggedWrit
 	return all
 }
 
+// LogReadBytes is how much of the log is worth reading at once. Several such reads, and their copies, fit in memory.
+func (s *Store) LogReadBytes() int64 { return s.MaxSeriesBytes() / 4 }
+
 // ReadWrites returns wanted writes from the log, each cut down to the keys at
-// which it is wanted. It stops once it has read maxRows rows.
-func (s *Store) ReadWrites(ctx context.Context, day extent.Day, want extent.Extent, maxRows int64) ([]rows.Write, error) {
+// which it is wanted. It stops once they take maxBytes.
+func (s *Store) ReadWrites(ctx context.Context, day extent.Day, want extent.Extent, maxBytes int64) ([]rows.Write, error) {
 	err := s.await(ctx, func() (done bool) {
 		s.locked(func() { done = !s.replaying })
 		return done
@@ -304,7 +334,7 @@ func (s *Store) ReadWrites(ctx context.Context, day extent.Day, want extent.Exte
 	var failures error
 	for _, found := range s.findLogged(day, want) {
 		for _, w := range found.Writes {
-			if len(writes) > 0 && maxRows <= 0 {
+			if len(writes) > 0 && maxBytes <= 0 {
 				return writes, nil
 			}
 			batch, err := found.segment.Read(w.Place, &scratch)
@@ -314,7 +344,7 @@ func (s *Store) ReadWrites(ctx context.Context, day extent.Day, want extent.Exte
 				break
 			}
 			writes = appendWanted(writes, rows.Write{ID: w.ID, Keys: found.Keys, Day: day, Batch: batch}, want)
-			maxRows -= max(w.Rows, 1)
+			maxBytes -= max(batch.Bytes(), 1)
 		}
 	}
 	if len(writes) > 0 {

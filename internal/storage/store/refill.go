@@ -11,9 +11,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// refillRows is how many rows Refill commits at once, after the first write.
-const refillRows = 1 << 18
-
 // Refill commits again whatever of want the kept log still has, and returns it.
 // That saves the rows of a lost part when no peer can supply them.
 func (s *Store) Refill(ctx context.Context, day extent.Day, want extent.Extent) (refilled extent.Extent, err error) {
@@ -24,7 +21,7 @@ func (s *Store) Refill(ctx context.Context, day extent.Day, want extent.Extent) 
 	refilled = s.refillFromDormant(ctx, day, want)
 	want = want.Subtract(refilled)
 	for !want.IsEmpty() {
-		writes, err := s.ReadWrites(ctx, day, want, refillRows)
+		writes, err := s.ReadWrites(ctx, day, want, s.LogReadBytes())
 		if len(writes) == 0 {
 			return refilled, err
 		}

@@ -190,10 +190,14 @@ func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool) (
 	}
 	var buf []byte
 	for run := range part.Runs(seen.footer.Blocks) {
-		buf = slices.Grow(buf[:0], int(part.Bytes(run)))[:part.Bytes(run)]
 		if seen.err = cmp.Or(seen.err, ctx.Err()); seen.err != nil {
 			break
 		}
+		if run[0].IsLong() { // and so alone in its run
+			try(run[0].Keys, func() error { return r.VerifyBlock(run[0]) })
+			continue
+		}
+		buf = slices.Grow(buf[:0], int(part.Bytes(run)))[:part.Bytes(run)]
 		if r.ReadRaw(run, buf) != nil {
 			for i, b := range run {
 				try(b.Keys, func() error { return r.ReadRaw(run[i:i+1], buf) })

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
@@ -36,6 +37,9 @@ type Sieve struct {
 func (s *Store) sift(offer *Offer, want extent.Extent, sieves map[lineage.PartID]*Sieve) {
 	for i := range offer.Parts {
 		p := &offer.Parts[i]
+		if slices.ContainsFunc(p.Blocks, func(b part.Block) bool { return b.Size > s.MaxSeriesBytes() }) {
+			continue // a block is held whole to be sifted
+		}
 		if p.Sieve = sieves[p.Info.ID]; p.Sieve != nil {
 			p.Info.ID, p.Info.Extent = s.newID(), p.Info.Extent.Intersect(want)
 			offer.Chain = append(offer.Chain, s.rootClaim(lineage.Split, p.Info.ID, p.Info.Extent))

@@ -144,9 +144,7 @@ func (s selection) addRows(w *part.Writer, name string, b part.Block, raw []byte
 	for i := range contents.Len() {
 		series, err := names.Borrow(contents, i)
 		if err == nil && s.from(series.Tenant) <= s.maxTime {
-			if err = contents.Samples(i, s.from(series.Tenant), s.maxTime, &samples); err == nil {
-				err = w.Add(series, &samples)
-			}
+			err = w.AddRows(series, contents, i, s.from(series.Tenant), s.maxTime, &samples)
 		}
 		if err != nil {
 			return err

@@ -86,7 +86,7 @@ func weigh(ctx context.Context, p *store.Part) ([]weight, error) {
 			bytes[owners[b.Offset]] += b.Size
 		}
 	}
-	for contents, err := range reader.Scan(toOpen) {
+	for contents, err := range reader.ScanSeries(toOpen) {
 		var series []rows.Series
 		if err == nil {
 			series, err = contents.AllSeries()

@@ -1,0 +1,62 @@
+package head
+
+import (
+	"math"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+// runRows is the most rows of a long series that Sorted yields at a time. It holds twice as many.
+const runRows = 1 << 17
+
+// isLong reports whether a column may have more than runRows. A row can take one byte here, and takes 16 or 32 when read.
+func (cs *columnSet) isLong(id columnID) bool {
+	return cs.longest > runRows && *cs.sizes.at(uint32(id)) > runRows
+}
+
+// window picks the least runRows rows that follow some row. A column is in order of arrival, so each run takes a pass over all of it.
+type window struct {
+	after *rows.Row // nil for the first run
+	// maxT is the time of the last row that can still be among them.
+	maxT int64
+}
+
+// take adds a row to into if it may be wanted, and returns the latest time that is.
+func (w *window) take(r rows.Row, into *rows.Samples) (maxT int64) {
+	if w.after == nil || r.Compare(*w.after) > 0 {
+		if into.Append(r.Time, r.Value, r.Extra); into.Len() == 2*runRows {
+			w.narrow(into)
+		}
+	}
+	return w.maxT
+}
+
+// narrow leaves the least runRows of the rows, normalized.
+func (w *window) narrow(into *rows.Samples) {
+	if into.Normalize(); into.Len() >= runRows {
+		*into = into.Prefix(runRows)
+		w.maxT = into.Times[runRows-1]
+	}
+}
+
+// yieldLong yields a column in runs, and reports whether to go on.
+func (h *Head) yieldLong(id columnID, into *rows.Samples, yield func(*rows.Series, *rows.Samples) bool) bool {
+	var after *rows.Row
+	for minT := int64(math.MinInt64); ; minT = after.Time {
+		w := window{after, math.MaxInt64}
+		into.Reset()
+		h.mu.RLock()
+		c := h.columns.at(id)
+		series := c.series
+		h.columns.samples.read(c, minT, w.maxT, into, &w)
+		h.mu.RUnlock()
+		if w.narrow(into); into.Len() == 0 {
+			return true
+		}
+		last := into.Len() < runRows
+		after = new(into.Row(into.Len() - 1))
+		if more := yield(series, into); last || !more {
+			return more
+		}
+	}
+}

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// askTimeout is how long a node may take to answer before it counts as silent.
+	// askTimeout is how long a node may take to begin its answer, or pause in it, before it counts as silent.
 	askTimeout = 3 * time.Second
 	// stragglerWait is how long the first answers about a shelf wait for the others. Without
 	// those, rows that have three copies would seem to have one, and be fetched as urgent.
@@ -30,7 +30,7 @@ const (
 )
 
 // inventoryMethod asks a node what it holds of the closed days of some shelves.
-var inventoryMethod = rpc.NewMethod[inventoryRequest, inventoryReply]("keep.inventory")
+var inventoryMethod = rpc.NewMethod[inventoryRequest, inventoryReply]("keep.inventory").UntilSilentFor(askTimeout)
 
 type inventoryRequest struct {
 	// From is the first day to describe, and Open the first not to.
@@ -180,8 +180,6 @@ func (k *Keeper) ask(ctx context.Context, node quorum.NodeID, queries []query) (
 		req.Questions = append(req.Questions, next)
 		answers[i].failing = true
 	}
-	ctx, cancel := k.rt.WithTimeout(ctx, askTimeout)
-	defer cancel()
 	reply, err := inventoryMethod.Call(ctx, k.Endpoint, k.View.Addr(node), req)
 	if err != nil {
 		return answers, err

@@ -17,7 +17,7 @@ import (
 
 // censusMethod asks a node what it holds of some closed days. Unlike an inventory it
 // starts no repair and allows no deletion, so the two nodes need not be at one version.
-var censusMethod = rpc.NewMethod[censusRequest, []censusAnswer]("keep.census")
+var censusMethod = rpc.NewMethod[censusRequest, []censusAnswer]("keep.census").UntilSilentFor(askTimeout)
 
 type censusRequest struct {
 	// Open is the first day not to describe.
@@ -140,8 +140,6 @@ func (k *Keeper) Census(ctx context.Context, open extent.Day, pieces []Piece, ab
 }
 
 func (k *Keeper) callCensus(ctx context.Context, node quorum.NodeID, req *censusRequest) ([]censusAnswer, error) {
-	ctx, cancel := k.rt.WithTimeout(ctx, askTimeout)
-	defer cancel()
 	reply, err := censusMethod.Call(ctx, k.Endpoint, k.View.Addr(node), req)
 	if err != nil {
 		return nil, err

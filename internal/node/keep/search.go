@@ -13,7 +13,7 @@ import (
 )
 
 // searchMethod asks a node what it holds or is fetching of one shard, on days closed or not.
-var searchMethod = rpc.NewMethod[searchRequest, searchReply]("keep.search")
+var searchMethod = rpc.NewMethod[searchRequest, searchReply]("keep.search").UntilSilentFor(askTimeout)
 
 var errOtherVersion = errors.New("it has another version of a shelf")
 
@@ -79,8 +79,6 @@ func (k *Keeper) Search(ctx context.Context, history quorum.History, rec *quorum
 }
 
 func (k *Keeper) search(ctx context.Context, nodes []quorum.NodeID, req *searchRequest) ([]*searchReply, error) {
-	ctx, cancel := k.rt.WithTimeout(ctx, askTimeout)
-	defer cancel()
 	replies := make([]*searchReply, len(nodes))
 	return replies, sched.Each(k.rt, len(nodes), len(nodes), func(i int) (err error) {
 		replies[i], err = searchMethod.Call(ctx, k.Endpoint, k.View.Addr(nodes[i]), req)

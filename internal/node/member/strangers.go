@@ -40,6 +40,13 @@ func (v *View) strangers() (ids []quorum.NodeID) {
 	return ids
 }
 
+// learn takes a peer's entries of nodes, where they are newer.
+func (v *View) learn(nodes []quorum.Node) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.learnLocked(nodes)
+}
+
 // meet asks other nodes for the addresses that this one turns out to lack.
 func (s *Session) meet(ctx context.Context) {
 	v := s.View
@@ -48,9 +55,7 @@ func (s *Session) meet(ctx context.Context) {
 			asking, cancel := s.rt.WithTimeout(ctx, introductionTimeout)
 			s.askSome(v.Nodes(), func(addr string) { // the next miss asks again
 				if nodes, err := introduce.Call(asking, v.endpoint, addr, &ids); err == nil {
-					v.mu.Lock()
-					defer v.mu.Unlock()
-					v.learnLocked(*nodes)
+					v.learn(*nodes)
 				}
 			})
 			cancel()

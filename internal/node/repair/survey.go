@@ -13,12 +13,12 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
-// surveyTimeout is how long a peer may take to answer a survey before it counts as silent.
-const surveyTimeout = 3 * time.Second
+// surveySilence is how long a peer may take to begin its answer to a survey, or pause in it. The answer can be megabytes.
+const surveySilence = 3 * time.Second
 
 // survey asks a peer what it knows and holds of some shards. It is answered only
 // after every write that the peer has sent is in its own log (rule 5).
-var survey = rpc.NewMethod[surveyRequest, surveyReply]("repair.survey")
+var survey = rpc.NewMethod[surveyRequest, surveyReply]("repair.survey").UntilSilentFor(surveySilence)
 
 type surveyRequest struct {
 	Shards []shardQuery `cbor:"1,keyasint"`
@@ -126,8 +126,6 @@ func (r *Repairer) openCells(keys extent.Range) []store.Cell {
 
 // ask surveys one peer. It returns an entry for each record, which is nil if the two are at different epochs.
 func (r *Repairer) ask(ctx context.Context, peer quorum.NodeID, records []*quorum.Record, why func(*quorum.Record) purpose, tell news) ([]*holding, error) {
-	ctx, cancel := r.rt.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
 	holdings := make([]*holding, len(records))
 	questions := make([]question, len(records))
 	for i, rec := range records {

@@ -106,6 +106,11 @@ func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, 
 	if to == e.self {
 		if handler, ok := e.handler(m.name); ok {
 			if f, ok := handler.local.(func(context.Context, *Req) (*Reply, error)); ok {
+				if m.silence > 0 { // its reply comes all at once
+					var cancel func()
+					ctx, cancel = e.health.rt.WithTimeout(ctx, m.silence)
+					defer cancel()
+				}
 				return f(context.WithValue(ctx, callerKey{}, envelope{from: e.self, cluster: cluster}), req)
 			}
 		}

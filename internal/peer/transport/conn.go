@@ -134,10 +134,6 @@ func (c *conn) roundTrip(ctx context.Context, request frame) (frame, error) {
 // the call's own, or one that this may be behind.
 func (c *conn) await(ctx context.Context, arrived <-chan frame, silence time.Duration) (frame, error) {
 	for {
-		var check <-chan time.Time
-		if silence > 0 {
-			check = time.After(silence)
-		}
 		reads := c.hearing.reads.Load()
 		select {
 		case reply := <-arrived:
@@ -146,12 +142,20 @@ func (c *conn) await(ctx context.Context, arrived <-chan frame, silence time.Dur
 			return frame{}, context.Cause(c.broken)
 		case <-ctx.Done():
 			return frame{}, ctx.Err()
-		case <-check:
+		case <-after(silence):
 			if len(arrived) == 0 && (!c.hearing.midReply.Load() || c.hearing.reads.Load() == reads) {
 				return frame{}, rpc.ErrSilent
 			}
 		}
 	}
+}
+
+// after fires at the end of a silence, or never if none is set.
+func after(silence time.Duration) <-chan time.Time {
+	if silence == 0 {
+		return nil
+	}
+	return time.After(silence)
 }
 
 // send writes a whole frame, or none of it, or breaks the connection.
@@ -160,6 +164,8 @@ func (c *conn) send(ctx context.Context, f frame) error {
 	select {
 	case socket = <-c.turn:
 		defer func() { c.turn <- socket }()
+	case <-after(f.Silence):
+		return rpc.ErrSilent
 	case <-c.broken.Done():
 		return context.Cause(c.broken)
 	case <-ctx.Done():

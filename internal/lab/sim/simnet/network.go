@@ -52,6 +52,8 @@ type Network struct {
 	Faults Faults
 	// Intercept, if set, may hold a packet for longer or drop it. It must not block.
 	Intercept func(Packet) (delay time.Duration, drop bool)
+	// Trickle, if set, says how long a reply takes from its first byte to its last. Its call is not silent meanwhile.
+	Trickle func(Packet) time.Duration
 	// Verbose adds every packet to the World's trace.
 	Verbose bool
 
@@ -126,6 +128,7 @@ type call struct {
 	req        rpc.Message
 	ended      sched.Signal
 	over       bool
+	arriving   bool // a reply is trickling in
 	reply      rpc.Message
 	err        error
 	serving    []func() // each cancels a handler
@@ -146,9 +149,10 @@ func (t *transport) Call(ctx context.Context, addr, method string, req rpc.Messa
 		n.send(packet, c.serve, func() {})
 	}
 	defer c.hangUp()
-	// A packet arrives all at once, so a call is silent until it ends.
-	if !t.process.Wait(ctx, c.ended, cmp.Or(req.Silence, sched.Forever)) {
-		return rpc.Message{}, cmp.Or(ctx.Err(), rpc.ErrSilent)
+	for !t.process.Wait(ctx, c.ended, cmp.Or(req.Silence, sched.Forever)) {
+		if ctx.Err() != nil || !c.arriving {
+			return rpc.Message{}, cmp.Or(ctx.Err(), rpc.ErrSilent)
+		}
 	}
 	return c.reply, c.err
 }
@@ -218,5 +222,12 @@ func (c *call) serve() {
 
 func (c *call) answer(reply rpc.Message, err error) {
 	packet := Packet{From: c.to, To: c.addr, Method: c.method, Reply: true, Bytes: len(reply.Head) + len(reply.Body)}
-	c.network.send(packet, func() { c.end(reply, err) }, c.fallSilent)
+	c.network.send(packet, func() {
+		if trickle := c.network.Trickle; trickle != nil {
+			c.arriving = true
+			c.network.world.After(trickle(packet), func() { c.end(reply, err) })
+		} else {
+			c.end(reply, err)
+		}
+	}, c.fallSilent)
 }

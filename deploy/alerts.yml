@@ -20,7 +20,11 @@ groups:
           description: Run `stemma holes`.
       - alert: StemmaRowsOnOneCopy
         # Every node exports the same stemma_cluster_ figures. A node's own wants count too, in case it has none of those.
-        expr: max by (cluster, job) (stemma_cluster_bytes_on_one_copy) > 0 or max by (cluster, job) (stemma_repair_one_copy_wants) > 0
+        # A node that is cut off, alone or with a few others, takes live copies for lost.
+        expr: |
+          max by (cluster, job) ((stemma_cluster_bytes_on_one_copy > 0 or stemma_repair_one_copy_wants > 0)
+            unless on (cluster, job, instance) (stemma_node_health{health="unreachable"} == 1
+              or stemma_cluster_nodes_up < on (cluster, job) group_left () max by (cluster, job) (stemma_cluster_nodes_up)))
         for: 5m
         labels: { severity: critical }
         annotations:
@@ -182,10 +186,11 @@ groups:
         expr: |
           group by (cluster) (stemma_node_shards or stemma_control_active)
             unless max by (cluster) (stemma_control_active) == 1
+            or min by (cluster) (stemma_node_control_silence_seconds) > 15
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: No control process is active. Running nodes carry on, but one that starts takes no writes.
+          summary: No control process is active, or no node reaches it. Running nodes carry on, but one that starts takes no writes.
           description: Restart no node until control is back.
       - alert: StemmaControlProcessDown
         expr: sum by (cluster) (stemma_control_ready) < max by (cluster) (stemma_control_processes)
@@ -198,7 +203,8 @@ groups:
   - name: stemma-disks
     rules:
       - alert: StemmaDiskFailing
-        expr: stemma_store_disk_failing == 1
+        # A node with nothing to write knows only by its trial file.
+        expr: stemma_store_disk_failing == 1 or max without (health) (stemma_node_health{health="failed"}) == 1
         for: 2m
         labels: { severity: critical }
         annotations:

@@ -223,3 +223,44 @@ tests:
       - eval_time: 61m
         expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: []
+  - name: control is down if it is active and no node reaches it
+    interval: 1m
+    input_series:
+      - { series: 'stemma_control_active{instance="c0"}', values: '1x30' }
+      - { series: 'stemma_node_control_silence_seconds{instance="n0"}', values: '0+60x30' }
+      - { series: 'stemma_node_control_silence_seconds{instance="n1"}', values: '2x9 60+60x20' }
+    promql_expr_test:
+      - eval_time: 9m
+        expr: count(ALERTS{alertstate="firing", alertname="StemmaControlDown"})
+        exp_samples: []
+      - eval_time: 16m
+        expr: count(ALERTS{alertstate="firing", alertname="StemmaControlDown"})
+        exp_samples: [{ labels: '{}', value: 1 }]
+  - name: a disk is failing though its node has nothing to write
+    interval: 1m
+    input_series:
+      - { series: 'stemma_store_disk_failing{instance="n0"}', values: '0x9 1x5' }
+      - { series: 'stemma_node_health{instance="n0",health="failed"}', values: '1x15' }
+    promql_expr_test:
+      - eval_time: 3m
+        expr: count(ALERTS{alertstate="firing", alertname="StemmaDiskFailing"})
+        exp_samples: [{ labels: '{}', value: 1 }]
+      - eval_time: 14m
+        expr: count(ALERTS{alertstate="firing", alertname="StemmaDiskFailing"})
+        exp_samples: [{ labels: '{}', value: 1 }]
+  - name: only the side of a partition that sees the most nodes says that rows have one copy
+    interval: 1m
+    input_series:
+      - { series: 'stemma_cluster_nodes_up{instance="n0"}', values: '2x20' }
+      - { series: 'stemma_cluster_bytes_on_one_copy{instance="n0"}', values: '9x20' }
+      - { series: 'stemma_cluster_nodes_up{instance="n1"}', values: '4x20' }
+      - { series: 'stemma_cluster_bytes_on_one_copy{instance="n1"}', values: '0x9 9x10' }
+      - { series: 'stemma_node_health{instance="n2",health="unreachable"}', values: '1x20' }
+      - { series: 'stemma_repair_one_copy_wants{instance="n2"}', values: '1x20' }
+    promql_expr_test:
+      - eval_time: 9m
+        expr: count(ALERTS{alertstate="firing", alertname="StemmaRowsOnOneCopy"})
+        exp_samples: []
+      - eval_time: 16m
+        expr: count(ALERTS{alertstate="firing", alertname="StemmaRowsOnOneCopy"})
+        exp_samples: [{ labels: '{}', value: 1 }]

@@ -1,6 +1,7 @@
 # Scrapes a cluster that has credentials. Paths are relative to this file.
 # scrape.token may hold any token. Make one that can read nothing else:
 #   stemma credentials token secrets --access read --tenant nobody > scrape.token
+global: { scrape_interval: 15s }
 rule_files: [alerts.yml]
 scrape_configs:
   - job_name: stemma

@@ -41,7 +41,7 @@ func startMonitor(f *fixture, controlAddrs []string) *monitor {
 	m.put("scrape.token", token+"\n")
 	m.put("ca.pem", read(filepath.Join(secrets.NodeDir(), creds.CAFile)))
 	m.put("alerts.yml", regexp.MustCompile(`\b(\d+)m\b`).ReplaceAllString(read("../deploy/alerts.yml"), "${1}s"))
-	m.put("prometheus.yml", "global: {scrape_interval: 1s, evaluation_interval: 1s}\n"+read("../deploy/prometheus.yml"))
+	m.put("prometheus.yml", strings.Replace(read("../deploy/prometheus.yml"), "scrape_interval: 15s", "scrape_interval: 1s, evaluation_interval: 1s", 1))
 	m.discover("nodes.json", harness.URLs(f.Nodes...))
 	m.discover("control.json", controlAddrs)
 	m.url = runPrometheus(f, m.dir, reserveAddr(f))

@@ -52,18 +52,26 @@ func TestAlertsAndDashboardNameOnlyRealMetrics(t *testing.T) {
 	}
 }
 
-func TestDashboardQueriesParse(t *testing.T) {
+func TestDashboardQueriesParseAndKeepToOneCluster(t *testing.T) {
 	text, err := os.ReadFile("../deploy/grafana-dashboard.json")
 	require.NoError(t, err)
 	var dashboard struct {
-		Panels []struct{ Targets []struct{ Expr string } }
+		Panels []struct {
+			Targets []struct{ Expr, Interval string }
+		}
 	}
 	require.NoError(t, json.Unmarshal(text, &dashboard))
 	require.NotEmpty(t, dashboard.Panels)
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
-			_, err := parser.NewParser(parser.Options{}).ParseExpr(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
+			expr, err := parser.NewParser(parser.Options{}).ParseExpr(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
 			require.NoError(t, err, target.Expr)
+			for _, selector := range parser.ExtractSelectors(expr) {
+				require.Contains(t, fmt.Sprint(selector), `cluster="$cluster"`, target.Expr)
+			}
+			if strings.Contains(target.Expr, "$__rate_interval") {
+				require.Equal(t, "1m", target.Interval, "Grafana makes the window four times this, so that it has samples at any usual scrape interval")
+			}
 		}
 	}
 }
@@ -86,7 +94,8 @@ func TestANodeExportsTheStatusOfTheCluster(t *testing.T) {
 	f.must(harness.Await(f.ctx, "the metrics show the loss", 100*time.Millisecond, func(context.Context) error {
 		_, exported := f.call(http.MethodGet, "/metrics", "")
 		for _, line := range []string{
-			"stemma_cluster_three_copies 0", "stemma_cluster_heal_waits 1", fmt.Sprintf("stemma_build_info{version=%q} 1", version),
+			"stemma_cluster_three_copies 0", "stemma_cluster_heal_waits 1", "stemma_cluster_nodes_up 2",
+			fmt.Sprintf("stemma_build_info{version=%q} 1", version),
 		} {
 			if !strings.Contains(exported, "\n"+line+"\n") {
 				return fmt.Errorf("no line %q", line)

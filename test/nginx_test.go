@@ -167,6 +167,32 @@ func TestBehindNginxAFrozenNodeIsPassedOver(t *testing.T) {
 	}
 }
 
+func TestBehindNginxAnImportPassesOverAFrozenNode(t *testing.T) {
+	if *everywhereTLS {
+		t.Skip("it speaks plain HTTP")
+	}
+	f := start(t, harness.Config{}, oneTenant)
+	manual, err := os.ReadFile("../deploy/nginx.conf")
+	f.must(err)
+	url, _ := startNginx(f, strings.ReplaceAll(string(manual), " 10s;", " 3s;"))
+	f.must(f.victim.Pause())
+	defer func() { f.must(f.victim.Resume()) }()
+	ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
+	defer cancel()
+	for i := range len(f.Nodes) {
+		line := fmt.Sprintf(`{"metric":{"__name__":"imported"},"values":[1],"timestamps":[%d]}`, time.Now().UnixMilli())
+		r, err := http.NewRequestWithContext(ctx, http.MethodPost, fmt.Sprint(url, "/prometheus/api/v1/import?extra_label=i=", i), strings.NewReader(line))
+		f.must(err)
+		reply, err := http.DefaultClient.Do(r)
+		f.must(err)
+		f.must(reply.Body.Close())
+		require.Equal(t, http.StatusNoContent, reply.StatusCode)
+	}
+	values, err := f.d.Client.Get(ctx, f.peers[0].URL, "default", "label/i/values", nil)
+	f.must(err)
+	require.Contains(t, string(values), `["0","1","2"]`)
+}
+
 func TestBehindNginxANodeThatRefusesGetsOnlyItsShare(t *testing.T) {
 	if *everywhereTLS {
 		t.Skip("it speaks plain HTTP")

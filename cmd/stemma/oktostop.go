@@ -3,8 +3,11 @@ package main
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
@@ -17,7 +20,11 @@ type okToStopCmd struct {
 	Wait  time.Duration `help:"Wait up to this long for a yes."`
 }
 
-func (c *okToStopCmd) Validate() error {
+func (c *okToStopCmd) Validate(parsed *kong.Context) error {
+	typed := slices.ContainsFunc(parsed.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "zone" && !p.Resolved })
+	if len(c.Nodes) > 0 && !typed {
+		c.Zone = "" // it is the STEMMA_ZONE of a node's environment
+	}
 	if (len(c.Nodes) > 0) == (c.Zone != "") {
 		return errors.New("name either nodes or a --zone")
 	}

@@ -58,6 +58,13 @@ var clusterGauges = []struct {
 			}
 			return 0
 		}},
+	{"nodes_up", "Nodes that answered for these figures. Those from the smaller side of a partition have fewer.",
+		func(s *Status) (up float64) {
+			for _, n := range s.Nodes {
+				up += choose(n.Up, 1.0, 0)
+			}
+			return up
+		}},
 	{"warnings", "Warnings in `stemma status`, such as of rows that have nowhere to go.",
 		func(s *Status) float64 { return float64(len(s.Warnings)) }},
 }

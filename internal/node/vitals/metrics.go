@@ -8,6 +8,13 @@ import (
 )
 
 func (m *Monitor) register(registry prometheus.Registerer) {
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "stemma_node_control_silence_seconds", Help: "Time since control last answered this node's heartbeat, or since its start.",
+	}, func() float64 {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return (m.rt.Uptime() - m.toldAt).Seconds()
+	})
 	for _, state := range health.States {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "stemma_node_health", Help: "1 for the node's health, and 0 for the others: ok, slow, unreachable and failed.",

@@ -157,9 +157,9 @@ func (c *Cluster) writeOnce(ctx context.Context) {
 	}
 }
 
-// anyReader returns a host to query. It may still be waiting for control.
+// anyReader returns a host whose port is open. It may still be waiting for control.
 func (c *Cluster) anyReader() *Host {
-	if h := pick(c.rand, c.Hosts...); h.Running() && !h.Serving() {
+	if h := pick(c.rand, c.Hosts...); h.Running() && h.opened != nil && !h.Serving() {
 		return h
 	}
 	return c.anyServing()

@@ -114,7 +114,8 @@ func (c *controlCmd) Run(ctx context.Context) error {
 	tasks.Go(func() error { return store.Run(ctx) })
 	tasks.Go(func() error { controller.Run(ctx); return nil })
 	if c.MetricsListen != "" {
-		tasks.Go(func() error { return c.serveHTTP(ctx, credentials, metrics, store.Ready) })
+		ready := func() error { return cmp.Or(store.Ready(), controller.Replaced()) }
+		tasks.Go(func() error { return c.serveHTTP(ctx, credentials, metrics, ready) })
 	}
 	return tasks.Wait()
 }

@@ -16,6 +16,9 @@ const beatsPerSilence = 3
 
 // trusted returns the state, unless it is being rebuilt or the caller shows that it must be.
 func (t *term) trusted(ctx context.Context, id Identity, shards ...quorum.Ref) (*state, error) {
+	if err := t.contest(ctx, id); err != nil {
+		return nil, err
+	}
 	s := t.state.Load()
 	if s.Rebuilding {
 		return nil, ErrBehind
@@ -62,7 +65,7 @@ func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *U
 // updateFor is update for a start that has been admitted, and may have to be told of a rebuild.
 func (t *term) updateFor(id Identity, s *state, records []*quorum.Record) *Update {
 	u := t.update(s, records, id.Seen)
-	u.Seal, u.Tenants = s.newSeal(id.Node), s.tenants.After(id.TenantsVersion)
+	u.Seal, u.Tenants, u.Tenure = s.newSeal(id.Node), s.tenants.After(id.TenantsVersion), s.tenureFor()
 	return u
 }
 
@@ -130,6 +133,7 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 	t.Log.Info("node registered", "node", id, "start", entry.Start, "sealed_shards", len(entry.Proofs))
 	update := t.update(s, s.table, 0)
 	update.Tenants = s.tenants.After(0)
+	update.Tenure = s.tenureFor()
 	return &Registered{
 		Seal:      quorum.Seal{Generation: s.Generation, Start: entry.Start, Proofs: entry.Proofs},
 		UseMirror: entry.UseMirror,
@@ -182,7 +186,7 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 			return nil, err
 		}
 		records, left := s.newsFor(hb), deadline-t.Runtime.Uptime()
-		retold = retold || hb.TenantsVersion < s.TenantsVersion
+		retold = retold || hb.TenantsVersion < s.TenantsVersion || hb.Tenure.Rank < s.tenureFor().Rank
 		if len(records) > 0 || s.hasShelfNews(hb.Node, hb.Seen) || retold || readdressed || left <= 0 {
 			u := t.updateFor(hb.Identity, s, records)
 			u.ShelvesHeard, u.Spared, u.Controls = t.shelvesHeard(hb.Identity), spared, t.Peers
@@ -259,7 +263,7 @@ func (t *term) lookup(ctx context.Context, req *LookupRequest) (*Update, error) 
 		}
 	}
 	u := t.update(s, records, req.Since)
-	u.Tenants = s.tenants.After(req.TenantsVersion)
+	u.Tenants, u.Tenure = s.tenants.After(req.TenantsVersion), s.tenureFor()
 	if err := s.admit(req.Identity); err == nil {
 		u.Seal = s.newSeal(req.Node) // or the records might fence the very start that they seat
 	} else if !req.Formed && errors.Is(err, ErrSuperseded) {

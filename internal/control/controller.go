@@ -59,6 +59,8 @@ type Controller struct {
 	// wake makes Run look at the KV's leader now.
 	wake   sched.Signal
 	active atomic.Pointer[term]
+	// replaced is set while this process would be active, had others not taken the place of its KV.
+	replaced atomic.Pointer[error]
 }
 
 // New returns a Controller that serves control's calls on cfg.Endpoint.
@@ -74,6 +76,7 @@ func New(cfg Config) *Controller {
 	serve(c, Lookup, (*term).lookup)
 	serve(c, Propose, (*term).propose)
 	serve(c, Leave, (*term).leave)
+	serve(c, Announce, (*term).announce)
 	serve(c, Testify, (*term).testify)
 	serve(c, GetOverview, (*term).overview)
 	serve(c, Form, (*term).form)
@@ -98,6 +101,9 @@ func serve[Req, Reply any](c *Controller, m rpc.Method[Req, Reply], f func(*term
 		if t := c.active.Load(); t != nil && leader == c.cfg.Addr {
 			return f(t, ctx, req)
 		}
+		if err := c.Replaced(); err != nil {
+			return nil, err
+		}
 		c.wake.Notify()
 		if leader == "" || leader == c.cfg.Addr || rpc.Caller(ctx) == Name {
 			return nil, ErrNoLeader
@@ -111,11 +117,36 @@ func (c *Controller) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		if c.cfg.KV.Leader() != c.cfg.Addr {
 			c.cfg.Runtime.Wait(ctx, c.wake, leaderPoll)
-		} else if err := c.lead(ctx); err != nil && ctx.Err() == nil {
+		} else if err := c.lead(ctx); errors.Is(err, ErrReplaced) {
+			c.standDown(ctx, err)
+		} else if err != nil && ctx.Err() == nil {
 			c.cfg.Log.Warn("not the active controller", "err", err)
 			sched.Sleep(ctx, c.cfg.Runtime, leaderPoll)
 		}
 	}
+}
+
+// standDown refuses every call for as long as this process leads a KV that has been replaced.
+func (c *Controller) standDown(ctx context.Context, why error) {
+	c.cfg.Log.Error("not the active controller", "err", why)
+	c.replaced.Store(&why)
+	defer c.replaced.Store(nil)
+	for kv, founding := c.cfg.KV, c.cfg.KV.Founding(); kv.Leader() == c.cfg.Addr && kv.Founding() == founding; {
+		if !sched.Sleep(ctx, c.cfg.Runtime, leaderPoll) {
+			return
+		}
+	}
+}
+
+// Active reports whether this is the active controller.
+func (c *Controller) Active() bool { return c.active.Load() != nil }
+
+// Replaced returns an error if this process leads others, and a node has told them that they have been replaced.
+func (c *Controller) Replaced() error {
+	if why := c.replaced.Load(); why != nil {
+		return *why
+	}
+	return nil
 }
 
 // lead takes over, and is active until something fails.

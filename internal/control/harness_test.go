@@ -49,6 +49,7 @@ type node struct {
 	// news is what control last said of the time, and heard is when. oldest is its first day with rows.
 	news          control.TimeNews
 	heard         time.Duration
+	tenure        control.Tenure
 	oldest        *extent.Day
 	rowsPerSecond int64
 	// beating is the process that beats for it, if any.
@@ -147,8 +148,8 @@ func (n *node) self() quorum.Node {
 
 func (n *node) identity() control.Identity {
 	return control.Identity{
-		Node: n.id, Start: n.mirror.Start, Generation: n.mirror.Generation, Seen: n.seen,
-		Addr: string(n.id), Formed: len(n.table) > 0, Cluster: n.cluster,
+		Node: n.id, Start: n.mirror.Start, Generation: n.mirror.Generation, Seen: n.seen, Told: n.seen,
+		Addr: string(n.id), Formed: len(n.table) > 0, Cluster: n.cluster, Tenure: n.tenure,
 	}
 }
 
@@ -180,7 +181,7 @@ func (n *node) startAs(reg control.Registration) *control.Registered {
 
 func (n *node) apply(u *control.Update) {
 	n.seen, n.cluster, n.table = u.Epoch, u.Cluster, n.table.Adopt(u.Records...)
-	n.news, n.heard = u.Time, n.w.p.Uptime()
+	n.news, n.heard, n.tenure = u.Time, n.w.p.Uptime(), u.Tenure
 	if u.Seal != nil {
 		n.mirror.Generation, n.mirror.Start = u.Seal.Generation, u.Seal.Start
 	}

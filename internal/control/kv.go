@@ -23,6 +23,8 @@ type KV interface {
 	// Leader returns the address of the process that should be active, or "" if
 	// there is none. It does not block. It may be wrong; safety rests on Commit.
 	Leader() string
+	// Founding is a random number, drawn whenever the store begins anew from one disk or from none.
+	Founding() uint64
 	// Load returns every entry, sorted by key.
 	Load(ctx context.Context) ([]Entry, error)
 	// Commit writes all the entries at once if guard is an entry of the store.
@@ -32,6 +34,9 @@ type KV interface {
 
 // MemoryKV is a KV for tests and the simulator. Several controllers may share one.
 type MemoryKV struct {
+	// Founded is what Founding returns.
+	Founded uint64
+
 	mu     sync.Mutex
 	leader string
 	values map[string][]byte
@@ -57,6 +62,9 @@ func (m *MemoryKV) Leader() string {
 	defer m.mu.Unlock()
 	return m.leader
 }
+
+// Founding implements KV.
+func (m *MemoryKV) Founding() uint64 { return m.Founded }
 
 // Load implements KV.
 func (m *MemoryKV) Load(context.Context) ([]Entry, error) {

@@ -63,6 +63,9 @@ type Identity struct {
 	Cluster quorum.ClusterID
 	// TenantsVersion is that of the tenants' rules that control has told the start.
 	TenantsVersion quorum.Epoch `cbor:",omitempty"`
+	// Tenure is the one that the node follows, and Told the epoch of the last answer to its heartbeats.
+	Tenure Tenure       `cbor:",omitzero"`
+	Told   quorum.Epoch `cbor:",omitempty"`
 }
 
 // Registration is what a starting node found, before it changed anything.
@@ -102,10 +105,15 @@ type Registration struct {
 	// Shards names the records and hints that the disk remembers, and TenantsVersion its rules.
 	Shards         []quorum.Ref
 	TenantsVersion quorum.Epoch
+	// Tenure is the one that the start before followed.
+	Tenure Tenure
 }
 
 func (r *Registration) identity() Identity {
-	return Identity{Node: r.Node.ID, Seen: r.Seen, Formed: r.Formed, Addr: r.Node.Addr, Cluster: r.Cluster, TenantsVersion: r.TenantsVersion}
+	return Identity{
+		Node: r.Node.ID, Seen: r.Seen, Formed: r.Formed, Addr: r.Node.Addr, Cluster: r.Cluster,
+		TenantsVersion: r.TenantsVersion, Tenure: r.Tenure,
+	}
 }
 
 // Registered lets a start proceed.
@@ -202,6 +210,8 @@ type Update struct {
 	Spared bool
 	// Controls, in the answer to a heartbeat, has the addresses of the control processes.
 	Controls []string
+	// Tenure is set in the answer to a call that named the node's own.
+	Tenure Tenure `cbor:",omitzero"`
 	// Verdicts has the nodes that are unwell, or have lately been evicted.
 	Verdicts []health.Verdict
 	// Tenants is nil if the node has the latest rules.

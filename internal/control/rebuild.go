@@ -177,6 +177,7 @@ func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
 	d.Epoch += quorum.RebuildGap
 	d.Serial = max(d.Serial, quorum.RebuiltStart(d.Epoch)) // an empty control counts from 1, and no disk from before may outrank it
 	d.newGeneration(random)
+	d.succeed(ts.witnesses())
 	if len(v.table) > 0 && d.Cluster == 0 {
 		d.Cluster = ts.cluster(random)
 	}

@@ -19,7 +19,7 @@ const (
 // behind reports whether a node, which remembers the given records, has seen history that the state lacks.
 // A control that has gone back in time gives out the same epochs again, so each thing is compared with its own kind.
 func (s *state) behind(id Identity, shards ...quorum.Ref) bool {
-	if id.Formed && len(s.table) == 0 {
+	if (id.Formed && len(s.table) == 0) || s.forked(id) {
 		return true
 	}
 	entry := s.nodes[id.Node]

@@ -39,6 +39,11 @@ type head struct {
 	TenantsBase    quorum.Epoch `cbor:"31,keyasint,omitempty"`
 	// Waited counts the time for which most machines have confirmed the time, while any tenant had a rule.
 	Waited time.Duration `cbor:"32,keyasint,omitempty"`
+	// Tenure is the current one, and Inherited the epoch at which it began or was last rebuilt.
+	Tenure    Tenure       `cbor:"13,keyasint,omitzero"`
+	Inherited quorum.Epoch `cbor:"14,keyasint,omitempty"`
+	// Successor is the tenure that has replaced it, if a node has told of one.
+	Successor *Tenure `cbor:"15,keyasint,omitempty"`
 	// Digest covers every other entry. See checksums.
 	Digest uint64 `cbor:"40,keyasint,omitempty"`
 }

@@ -81,9 +81,13 @@ type transaction struct {
 func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
 	loading, cancel := cfg.Runtime.WithTimeout(ctx, storeTimeout)
 	defer cancel()
+	founding := cfg.KV.Founding()
 	entries, err := cfg.KV.Load(loading)
 	if err != nil {
 		return nil, err
+	}
+	if cfg.KV.Founding() != founding {
+		return nil, ErrNoLeader
 	}
 	s, err := decodeState(entries)
 	if err != nil {
@@ -99,6 +103,9 @@ func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
 	}
 	d := s.draft(undated)
 	d.Writer, d.Serial = cfg.Runtime.Uint64(), d.Serial+1
+	if err := d.beginTenure(founding, cfg.Peers); err != nil {
+		return nil, err
+	}
 	d.adoptRecords()
 	if s.guard == nil {
 		d.newGeneration(cfg.Runtime.Uint64())
@@ -119,6 +126,9 @@ func (t *term) run(ctx context.Context) error {
 	for err == nil && ctx.Err() == nil && t.KV.Leader() == t.Addr {
 		if t.Runtime.Wait(ctx, t.queued, tick) {
 			err = t.commitQueue(ctx)
+		}
+		if successor := t.state.Load().Successor; successor != nil {
+			err = errReplacedBy(successor)
 		}
 	}
 	t.end()

@@ -191,6 +191,14 @@ func (s *Store) Leader() string {
 	return ""
 }
 
+// Founding implements control.KV.
+func (s *Store) Founding() uint64 {
+	if m := s.member.Load(); m != nil {
+		return m.cluster()
+	}
+	return 0
+}
+
 // Ready returns why this process is not a voting member of a quorum, or nil.
 func (s *Store) Ready() error {
 	switch m := s.member.Load(); {

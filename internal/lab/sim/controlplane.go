@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
@@ -26,6 +27,10 @@ type ControlPlane struct {
 
 	cluster *Cluster
 	store   *control.MemoryKV
+	// given has the addresses that nodes are given, and peers those that the processes are.
+	given, peers []string
+	// foundings counts the stores that there have been.
+	foundings uint64
 	// generation is the one that Init first found.
 	generation uint64
 	// restored says that the store was last replaced by a backup, whose counts may be too low.
@@ -37,15 +42,18 @@ type Controller struct {
 	Addr    string
 	Process *simsched.Process
 
-	plane  *ControlPlane
-	leader string
+	plane      *ControlPlane
+	leader     string
+	controller *control.Controller
 }
 
 func newControlPlane(c *Cluster) *ControlPlane {
-	p := &ControlPlane{cluster: c, store: control.NewMemoryKV()}
+	p := &ControlPlane{cluster: c}
+	p.found(nil)
 	for i := range c.Controls {
 		p.Members = append(p.Members, &Controller{Addr: fmt.Sprint("c", i), plane: p})
 	}
+	p.given, p.peers = p.addrs(), p.addrs()
 	p.Start()
 	return p
 }
@@ -100,7 +108,43 @@ func (p *ControlPlane) replaceStore(entries []control.Entry) {
 		}
 	}
 	p.Kill()
-	p.store, p.restored = control.NewMemoryKV(entries...), len(entries) > 0
+	p.found(entries)
+	p.restored = len(entries) > 0
+}
+
+// found begins a store from the entries on one disk.
+func (p *ControlPlane) found(entries []control.Entry) {
+	p.foundings++
+	p.store = control.NewMemoryKV(entries...)
+	p.store.Founded = p.foundings
+}
+
+// ReplaceTwoControls gives the first control process two new peers, and a store that is founded from its disk or
+// from none. It returns the other two, which go on with the old store. Nodes are still given the old addresses.
+func (c *Cluster) ReplaceTwoControls(withDisk bool) (old *ControlPlane) {
+	p := c.Control
+	c.note("two control machines replaced")
+	old = &ControlPlane{Members: p.Members[1:], cluster: c, store: p.store, peers: p.peers}
+	for _, m := range old.Members {
+		m.plane = old
+	}
+	old.Elect()
+
+	var entries []control.Entry
+	if withDisk {
+		entries = p.Backup()
+	}
+	p.Members = slices.Clone(p.Members[:1])
+	p.replaceStore(entries)
+	p.Members = append(p.Members, &Controller{Addr: "c3", plane: p}, &Controller{Addr: "c4", plane: p})
+	p.peers = p.addrs()
+	p.Start()
+	return old
+}
+
+// Active reports whether one of the processes is the active controller.
+func (p *ControlPlane) Active() bool {
+	return slices.ContainsFunc(p.Members, func(m *Controller) bool { return !m.Process.Dead() && m.controller.Active() })
 }
 
 // hasCounted reports whether a store that was lost has a host's count of commits again (rule 9).
@@ -139,10 +183,11 @@ func (m *Controller) Start() {
 	m.Process, m.leader = p, ""
 	endpoint := rpc.NewEndpoint(p, c.Net.Transport(p, m.Addr), clusterID, control.Name)
 	controller := control.New(control.Config{
-		Runtime: p, Endpoint: endpoint, KV: storeClient{m, m.plane.store}, Addr: m.Addr,
+		Runtime: p, Endpoint: endpoint, KV: storeClient{m, m.plane.store}, Addr: m.Addr, Peers: m.plane.peers,
 		Retention: c.Retention, ShortenRetention: c.ShortenRetention, PurgeAfter: c.PurgeAfter,
 		Policy: c.Policy, Log: c.logger(m.Addr),
 	})
+	m.controller = controller
 	c.Net.Listen(p, m.Addr, endpoint)
 	p.Go(func() { controller.Run(context.Background()) })
 }
@@ -154,6 +199,8 @@ type storeClient struct {
 }
 
 func (s storeClient) Leader() string { return s.leader }
+
+func (s storeClient) Founding() uint64 { return s.store.Founding() }
 
 func (s storeClient) travel(ctx context.Context) {
 	sched.Sleep(ctx, s.Process, s.Process.World().Between(0, storeLatency))

@@ -130,7 +130,7 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 	c, p := h.cluster, h.Process
 	cfg := node.Config{
 		Cluster: clusterID, Self: quorum.Node{ID: h.ID, Zone: fmt.Sprint("zone", h.number%quorum.Replicas), Addr: h.Addr},
-		Controls: c.Control.addrs(), Runtime: p, Transport: c.Net.Transport(p, h.Addr), Dir: h.Disk.Dir(p, DataDir),
+		Controls: c.Control.given, Runtime: p, Transport: c.Net.Transport(p, h.Addr), Dir: h.Disk.Dir(p, DataDir),
 		Home: xxh3.HashString(h.Addr), Log: c.logger(h.Addr), Tuning: h.Tuning,
 		OnCommit: func(w rows.Write) {
 			if err := c.ledger.observe(w); err != nil {

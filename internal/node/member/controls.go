@@ -1,32 +1,104 @@
 package member
 
-import "slices"
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// announceEvery is how often a node tells control's former addresses which tenure it follows.
+	announceEvery = 5 * time.Second
+	// keptFormer is how many of those it remembers, beside the ones that it was given.
+	keptFormer = 10
+)
+
+var errEarlierTenure = errors.New("the answer is from control processes that have been replaced")
 
 // controlAddrs says where control is. Control's machines may all be replaced while a node
 // runs, so the node learns of new ones from its heartbeats, and keeps them for its next start.
 type controlAddrs struct {
 	// Given is what the operator gave this start, and Learned the other addresses that control last named.
 	Given, Learned []string
+	// Former has those that it had learned before, the latest first.
+	Former []string `cbor:",omitempty"`
 }
 
 func (c *controlAddrs) all() []string { return slices.Concat(c.Given, c.Learned) }
 
-// recallControls takes up the addresses that an earlier start learned, unless the operator has since given
+// without returns the addresses that are not among the others.
+func without(addrs, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return slices.Contains(others, addr) })
+}
+
+// recallControls takes up the addresses and the tenure that an earlier start learned, unless the operator has since given
 // others. Then the disk may have been moved to another cluster, and must not find its way back to the old one.
 func (s *Session) recallControls(stored *controlAddrs) {
 	if stored != nil && slices.Equal(stored.Given, s.Controls) {
 		s.controls.Store(stored)
+		s.tenure.Store(new(s.remembered.Tenure))
 	}
 }
 
 // learnControls notes the addresses that control has named as its own.
 func (s *Session) learnControls(named []string) {
-	learned := slices.DeleteFunc(named, func(addr string) bool { return slices.Contains(s.Controls, addr) })
-	if slices.Equal(learned, s.controls.Load().Learned) {
+	learned, old := without(named, s.Controls), s.controls.Load()
+	if slices.Equal(learned, old.Learned) {
 		return
 	}
 	s.Log.Info("control's addresses differ from --control, and all will be tried", "others", learned)
-	s.controls.Store(&controlAddrs{Given: s.Controls, Learned: learned})
+	former := without(slices.Concat(old.Learned, old.Former), learned)
+	s.controls.Store(&controlAddrs{Given: s.Controls, Learned: learned, Former: former[:min(len(former), keptFormer)]})
 	s.View.revision.Add(1)
 	s.View.changed.Notify()
+}
+
+// follow takes up the tenure of one of control's replies, or fails if the node has left that for a later one.
+func (s *Session) follow(reply any) error {
+	var told control.Tenure
+	switch reply := reply.(type) {
+	case *control.Update:
+		told = reply.Tenure
+	case *control.Registered:
+		told = reply.Update.Tenure
+	}
+	for {
+		switch own := s.tenure.Load(); {
+		case told.Rank == 0, told.ID == own.ID && told.Rank <= own.Rank:
+			return nil
+		case !told.Outranks(*own):
+			return errEarlierTenure
+		case s.tenure.CompareAndSwap(own, &told):
+			s.View.revision.Add(1)
+			s.View.changed.Notify()
+			return nil
+		}
+	}
+}
+
+// formerControls returns the addresses at which control has been, and no longer is.
+func (s *Session) formerControls() []string {
+	known, current := s.controls.Load(), s.tenure.Load().Addrs
+	if len(current) == 0 {
+		return nil
+	}
+	return without(slices.Concat(known.Given, known.Former), current)
+}
+
+// announce tells control's old machines that they have been replaced, since they may come back at any time.
+func (s *Session) announce(ctx context.Context) {
+	for s.View.changed.Until(ctx, s.rt, func() bool { return len(s.formerControls()) > 0 }) == nil && ctx.Err() == nil {
+		addrs := s.formerControls()
+		calling, cancel := s.rt.WithTimeout(ctx, callTimeout)
+		_ = sched.Each(s.rt, len(addrs), len(addrs), func(i int) error {
+			_, _ = control.Announce.Call(calling, s.View.endpoint, addrs[i], new(s.identity())) // they are usually off
+			return nil
+		})
+		cancel()
+		sched.Sleep(ctx, s.rt, sched.Jitter(s.rt, announceEvery))
+	}
 }

@@ -25,6 +25,7 @@ type memo struct {
 }
 
 func (s *Session) memo(testimony control.Testimony) memo {
+	testimony.Tenure = *s.tenure.Load()
 	return memo{Testimony: testimony, Unlisted: s.Unlisted(), Refilling: s.Refilling(), Controls: s.controls.Load()}
 }
 

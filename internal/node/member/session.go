@@ -59,6 +59,8 @@ type Session struct {
 	// disk is the id of the data disk.
 	disk     uint64
 	controls atomic.Pointer[controlAddrs]
+	// tenure is that of the control which the node follows.
+	tenure atomic.Pointer[control.Tenure]
 	// preferred is the index of the control process that answered last.
 	preferred atomic.Int64
 	// seen is the epoch up to which control has sent every record that involves this node.
@@ -90,6 +92,7 @@ func NewSession(cfg SessionConfig) *Session {
 		s.disk = s.rt.Uint64() | 1
 	}
 	s.controls.Store(&controlAddrs{Given: cfg.Controls})
+	s.tenure.Store(&control.Tenure{})
 	s.Routes = newRoutes(cfg.View, cfg.Self.Addr)
 	control.Hello.Handle(cfg.View.endpoint, s.serveHello)
 	control.Inquire.Handle(cfg.View.endpoint, s.serveInquire)
@@ -106,7 +109,7 @@ func (s *Session) Join(ctx context.Context) error {
 	req := &control.Registration{
 		Node: s.Self, Seen: s.remembered.Seen, Formed: s.remembered.Formed, Forgetful: s.remembered.Forgetful,
 		Disk: boot.Disk, NewDisk: s.disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
-		Home: s.Home, Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion,
+		Home: s.Home, Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion, Tenure: *s.tenure.Load(),
 	}
 	if err := s.declare(ctx, req); err != nil {
 		return err
@@ -157,7 +160,7 @@ func (s *Session) Run(ctx context.Context) error {
 	tasks := sched.NewGroup(s.rt)
 	for _, task := range []func(context.Context){
 		s.beat, s.count, s.route, s.propose, s.remember, s.rememberShelves, s.mirror, s.meet, s.overhear, s.watchBucket,
-		s.rememberTenants,
+		s.rememberTenants, s.announce,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}
@@ -190,8 +193,9 @@ func (s *Session) Leave(ctx context.Context) error {
 
 func (s *Session) identity() control.Identity {
 	seal := s.View.sealed()
+	seen := quorum.Epoch(s.seen.Load()) // before the tenure, which is followed before its epochs are seen
 	return control.Identity{
-		Node: s.Self.ID, Start: seal.Start, Generation: seal.Generation, Seen: quorum.Epoch(s.seen.Load()),
+		Node: s.Self.ID, Start: seal.Start, Generation: seal.Generation, Seen: seen, Told: seen, Tenure: *s.tenure.Load(),
 		Nonce: s.nonce, Addr: s.Self.Addr, Formed: len(s.View.Table()) > 0, Forgetful: s.View.forgetful(),
 		Cluster: s.View.endpoint.Cluster(), TenantsVersion: s.View.ToldTenants().Version,
 	}
@@ -243,6 +247,9 @@ func ask[Req, Reply any](ctx context.Context, s *Session, m rpc.Method[Req, Repl
 			s.testifyAt(callCtx, addrs[at])
 		}
 		cancel()
+		if err == nil {
+			err = s.follow(reply)
+		}
 		if errors.Is(err, control.ErrSuperseded) {
 			s.View.end()
 			break

@@ -1,0 +1,138 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+)
+
+// Control machines that were replaced while they were out of reach may still be a quorum. They never hear
+// from their successors, so the nodes decide: a node never returns to an earlier tenure, and tells it of the later.
+
+const (
+	// moveGap is what new addresses add to a tenure's rank and to the serial. The old machines do not catch up by restarting.
+	moveGap = 1 << 24
+	// keptEnded is how many earlier tenures one names.
+	keptEnded = 8
+)
+
+// ErrReplaced says that other control processes have taken the place of these.
+var ErrReplaced = errors.New("these control processes have been replaced")
+
+// Announce tells a control process which tenure a node follows.
+var Announce = rpc.NewMethod[Identity, Empty]("control.announce")
+
+// Tenure is the time in which one founding of the KV has the records. The zero Tenure is none.
+type Tenure struct {
+	// ID is what KV.Founding returns.
+	ID uint64 `cbor:"1,keyasint"`
+	// Rank is above that of each tenure which this one is known to follow.
+	Rank uint64 `cbor:"2,keyasint"`
+	// Addrs has the addresses of its processes, sorted.
+	Addrs []string `cbor:"3,keyasint,omitempty"`
+	// Ended has the IDs of the tenures before it, the latest first.
+	Ended []uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// Outranks reports whether a node that follows o would leave it for t.
+func (t Tenure) Outranks(o Tenure) bool { return t.Rank > o.Rank || (t.Rank == o.Rank && t.ID > o.ID) }
+
+// after returns t as the successor of o.
+func (t Tenure) after(o Tenure, gap uint64) Tenure {
+	t.Rank = max(t.Rank, o.Rank+gap)
+	var ended []uint64
+	for _, id := range slices.Concat([]uint64{o.ID}, o.Ended, t.Ended) {
+		if id != 0 && id != t.ID && !slices.Contains(ended, id) && len(ended) < keptEnded {
+			ended = append(ended, id)
+		}
+	}
+	t.Ended = ended
+	return t
+}
+
+// movedTo reports whether o has taken control to other addresses.
+func (t Tenure) movedTo(o Tenure) bool { return o.Outranks(t) && !slices.Equal(o.Addrs, t.Addrs) }
+
+// endedBy reports whether o began while t went on running.
+func (t Tenure) endedBy(o Tenure) bool { return o.Outranks(t) && slices.Contains(o.Ended, t.ID) }
+
+// beginTenure notes at a takeover that the KV was founded anew, or has other addresses. It fails if that has been replaced.
+func (d *draft) beginTenure(id uint64, addrs []string) error {
+	last, next := d.Tenure, Tenure{ID: id, Addrs: slices.Sorted(slices.Values(addrs))}
+	if !slices.Equal(next.Addrs, last.Addrs) {
+		d.Tenure, d.Serial = next.after(last, moveGap), d.Serial+moveGap
+	} else if id != last.ID {
+		d.Tenure = next.after(last, 1)
+	}
+	if id != last.ID {
+		d.Inherited = d.Epoch
+	}
+	if s := d.Successor; s != nil && (d.Tenure.movedTo(*s) || d.Tenure.endedBy(*s)) {
+		return errReplacedBy(s)
+	}
+	d.Successor = nil
+	return nil
+}
+
+func errReplacedBy(t *Tenure) error {
+	return fmt.Errorf("%w by those at %s; stop them, or if those are gone for good, start all of these on empty directories",
+		ErrReplaced, strings.Join(t.Addrs, ","))
+}
+
+// rivalled reports whether a node would refuse this tenure's answers. A control without records has none to give.
+func (s *state) rivalled(id Identity) bool {
+	return len(s.table) > 0 && id.Tenure.ID != s.Tenure.ID && id.Tenure.Rank >= s.Tenure.Rank && id.Tenure.Rank > 0
+}
+
+// contest settles which of two tenures goes on. This one does if it only began from old copies of control's disks.
+func (t *term) contest(ctx context.Context, id Identity) error {
+	if !t.state.Load().rivalled(id) {
+		return nil
+	}
+	s, err := t.transact(ctx, func(d *draft) error {
+		switch {
+		case !d.rivalled(id):
+		case d.Tenure.movedTo(id.Tenure), id.Start > 0 && d.Tenure.endedBy(id.Tenure): // a disk may be from a copy of the cluster
+			d.Successor = &id.Tenure
+		default:
+			d.Tenure = d.Tenure.after(id.Tenure, 1)
+		}
+		return nil
+	})
+	if err == nil && s.Successor != nil {
+		return errReplacedBy(s.Successor)
+	}
+	return err
+}
+
+func (t *term) announce(ctx context.Context, id *Identity) (*Empty, error) {
+	return &Empty{}, t.contest(ctx, *id)
+}
+
+// forked reports whether another tenure has told a running node of changes that this one did not inherit.
+func (s *state) forked(id Identity) bool {
+	return id.Start > 0 && id.Tenure.ID != 0 && id.Tenure.ID != s.Tenure.ID && id.Told > s.Inherited
+}
+
+// tenureFor returns the tenure that a node is to follow. There is none until the cluster has formed.
+func (s *state) tenureFor() Tenure {
+	if len(s.table) == 0 {
+		return Tenure{}
+	}
+	return s.Tenure
+}
+
+// succeed has a rebuilt control follow every tenure that its witnesses name.
+func (d *draft) succeed(witnesses []*Testimony) {
+	d.Inherited = d.Epoch
+	if len(d.table) > 0 {
+		return // their calls have been contested
+	}
+	for _, w := range witnesses {
+		d.Tenure = d.Tenure.after(w.Tenure, moveGap)
+	}
+}

@@ -1,0 +1,97 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+)
+
+// refound restarts control on a new KV with the given entries.
+func (w *world) refound(id uint64, entries []control.Entry, addrs ...string) {
+	w.kv, w.cfg.Peers = control.NewMemoryKV(entries...), addrs
+	w.kv.Founded = id
+	w.kv.SetLeader("c0")
+	w.startControl("c0", w.kv)
+}
+
+func (w *world) entries() []control.Entry {
+	entries, err := w.kv.Load(w.Context())
+	require.NoError(w, err)
+	return entries
+}
+
+func (n *node) beatError() error {
+	_, err := try(n.w, control.Beat, n.heartbeat(0))
+	return err
+}
+
+func TestAControlWhoseAddressesOthersHaveTakenStandsDownUntilItIsFoundedAnew(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		n := w.nodes[0]
+		w.refound(1, w.entries(), "c0")
+		n.prove()
+		first := w.kv
+		w.refound(2, w.entries(), "c0")
+		n.prove()
+
+		w.kv = first // it has gone on running
+		w.startControl("c0", first)
+		require.ErrorContains(t, n.beatError(), "have been replaced")
+		w.startControl("c0", first)
+		require.ErrorContains(t, w.nodes[1].beatError(), "have been replaced")
+
+		w.refound(3, w.entries(), "c0")
+		left := n.tenure
+		n.prove()
+		require.True(t, n.tenure.Outranks(left))
+	})
+}
+
+func TestOldCopiesOfControlsDisksGoOnOnlyAtItsLatestAddresses(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		n := w.nodes[0]
+		w.refound(1, w.entries(), "c0")
+		old := w.entries()
+		for id := range uint64(3) {
+			w.refound(2+id, w.entries(), "c0", "c1", "c2")
+		}
+		n.prove()
+		latest, err := control.Serial(w.entries())
+		require.NoError(t, err)
+
+		w.refound(10, old, "c0")
+		require.ErrorContains(t, n.beatError(), "replaced by those at c0,c1,c2")
+		for id := range uint64(20) {
+			w.refound(11+id, w.entries(), "c0")
+			w.sleep(time.Second)
+		}
+		require.ErrorContains(t, n.beatError(), "have been replaced")
+		serial, err := control.Serial(w.entries())
+		require.NoError(t, err)
+		require.Less(t, serial, latest, "a replaced disk would win a comparison")
+
+		w.refound(40, old, "c0", "c1", "c2")
+		left := n.tenure
+		n.prove()
+		require.True(t, n.tenure.Outranks(left))
+	})
+}
+
+func TestWhatAnotherTenureToldANodeIsNoticedOnceItsEpochsAreGivenOutAgain(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.refound(1, w.entries(), "c0")
+		fork, n := w.entries(), w.nodes[0]
+		w.nodes[1].start()
+		n.prove()
+
+		w.refound(2, fork, "c0", "c1", "c2")
+		for range 3 {
+			w.nodes[2].start()
+		}
+		require.GreaterOrEqual(t, w.overview().Epoch, n.seen)
+		require.ErrorIs(t, n.beatError(), control.ErrBehind)
+	})
+}

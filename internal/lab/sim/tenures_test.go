@@ -1,0 +1,73 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+)
+
+// part cuts hosts off from all the processes of one control.
+func (s *story) part(p *sim.ControlPlane, hosts ...*sim.Host) {
+	for _, m := range p.Members {
+		for _, h := range hosts {
+			s.Net.Cut(h.Addr, m.Addr)
+			s.Net.Cut(m.Addr, h.Addr)
+		}
+	}
+}
+
+func (s *story) onlyActive(old *sim.ControlPlane) {
+	s.False(old.Active(), "two controls stay active")
+	s.True(s.Control.Active())
+}
+
+func TestControlMachinesThatWereReplacedStandDown(t *testing.T) {
+	for name, withDisk := range map[string]bool{"one disk is kept": true, "none is": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.save(s.a)
+				old := s.ReplaceTwoControls(withDisk)
+				s.part(old, s.Hosts...)
+				s.Sleep(30 * time.Second)
+				s.True(old.Active())
+				s.save(s.a)
+
+				s.heal()
+				s.Sleep(20 * time.Second)
+				s.onlyActive(old)
+				for _, h := range []*sim.Host{s.a, s.b, s.c} {
+					h.Stop()
+					s.awaitProven(h)
+				}
+				old.Kill()
+				old.Start()
+				s.Sleep(5 * time.Second)
+				s.onlyActive(old)
+				s.Empty(s.Holes(s.a).Doubts)
+				s.unaided()
+			}, nodes(4))
+		})
+	}
+}
+
+// The old machines go on with most of the nodes, and give out the epochs that the new ones do.
+func TestWhatReplacedControlMachinesDidMeanwhileIsKept(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		stayed := append(s.outsiders(), s.a, s.b)
+		old := s.ReplaceTwoControls(true)
+		s.part(s.Control, stayed...)
+		s.part(old, s.c)
+		s.cut(s.c, stayed...)
+		s.Sleep(time.Minute)
+		s.Nil(s.a.Node.View.Table().At(s.Series[0].Key).Member(s.c.ID), "the old machines have seated a stand-in")
+		s.save(s.a)
+		s.spendEpochs(s.c, 40)
+
+		s.heal()
+		s.Sleep(time.Minute)
+		s.onlyActive(old)
+		s.whole(stayed...)
+	}, nodes(5))
+}

@@ -78,6 +78,7 @@ func (d *draft) finishForgetting() {
 		if d.nodes[id].Node.Forgotten {
 			d.editNode(id).Node.Epoch = d.nextEpoch()
 			d.forgetKeeper(id)
+			d.publishOrders()
 		}
 	}
 }

@@ -65,7 +65,8 @@ func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *U
 // updateFor is update for a start that has been admitted, and may have to be told of a rebuild.
 func (t *term) updateFor(id Identity, s *state, records []*quorum.Record) *Update {
 	u := t.update(s, records, id.Seen)
-	u.Seal, u.Tenants, u.Tenure = s.newSeal(id.Node), s.tenants.After(id.TenantsVersion), s.tenureFor()
+	u.Seal, u.Tenants = s.newSeal(id.Node), s.tenants.After(id.TenantsVersion)
+	u.Tenure, u.Orders = s.tenureFor(), s.ordersAfter(id.Ordered)
 	return u
 }
 
@@ -133,7 +134,7 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 	t.Log.Info("node registered", "node", id, "start", entry.Start, "sealed_shards", len(entry.Proofs))
 	update := t.update(s, s.table, 0)
 	update.Tenants = s.tenants.After(0)
-	update.Tenure = s.tenureFor()
+	update.Tenure, update.Orders = s.tenureFor(), s.ordersAfter(0)
 	return &Registered{
 		Seal:      quorum.Seal{Generation: s.Generation, Start: entry.Start, Proofs: entry.Proofs},
 		UseMirror: entry.UseMirror,
@@ -186,7 +187,7 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 			return nil, err
 		}
 		records, left := s.newsFor(hb), deadline-t.Runtime.Uptime()
-		retold = retold || hb.TenantsVersion < s.TenantsVersion || hb.Tenure.Rank < s.tenureFor().Rank
+		retold = retold || hb.TenantsVersion < s.TenantsVersion || hb.Tenure.Rank < s.tenureFor().Rank || s.ordersAfter(hb.Ordered) != nil
 		if len(records) > 0 || s.hasShelfNews(hb.Node, hb.Seen) || retold || readdressed || left <= 0 {
 			u := t.updateFor(hb.Identity, s, records)
 			u.ShelvesHeard, u.Spared, u.Controls = t.shelvesHeard(hb.Identity), spared, t.Peers
@@ -339,15 +340,16 @@ func (t *term) testify(_ context.Context, testimony *Testimony) (*Empty, error) 
 	return &Empty{}, nil
 }
 
-func (t *term) drain(ctx context.Context, req *DrainRequest) (*Empty, error) {
-	defer t.replan.Notify()
-	_, err := t.amend(ctx, func(d *draft) error { return d.drain(req) })
-	return &Empty{}, err
+func (t *term) drain(ctx context.Context, req *DrainRequest) (*Ordered, error) {
+	s, err := t.amend(ctx, func(d *draft) error { return d.drain(req) })
+	if err != nil {
+		return nil, err
+	}
+	return t.spread(ctx, s)
 }
 
-func (t *term) forget(ctx context.Context, req *ForgetRequest) (*Empty, error) {
-	defer t.replan.Notify()
-	_, err := t.transact(ctx, func(d *draft) error {
+func (t *term) forget(ctx context.Context, req *ForgetRequest) (*Ordered, error) {
+	s, err := t.transact(ctx, func(d *draft) error {
 		p := t.nodes[req.Node]
 		live := p != nil && p.live(t.Runtime.Uptime())
 		if d.Rebuilding && !live {
@@ -355,7 +357,10 @@ func (t *term) forget(ctx context.Context, req *ForgetRequest) (*Empty, error) {
 		}
 		return d.forget(req.Node, live)
 	})
-	return &Empty{}, err
+	if err != nil {
+		return nil, err
+	}
+	return t.spread(ctx, s)
 }
 
 func (t *term) accept(ctx context.Context, req *AcceptRequest) (*Update, error) {
@@ -370,16 +375,21 @@ func (t *term) accept(ctx context.Context, req *AcceptRequest) (*Update, error) 
 	return t.update(s, records, s.Epoch), nil
 }
 
-func (t *term) throttle(ctx context.Context, req *ThrottleRequest) (*Empty, error) {
+func (t *term) throttle(ctx context.Context, req *ThrottleRequest) (*Ordered, error) {
 	if req.BytesPerSecond < 0 {
 		return nil, fmt.Errorf("%w: the rate is negative", ErrRefused)
 	}
-	defer t.replan.Notify()
-	_, err := t.amend(ctx, func(d *draft) error {
-		d.BulkBytesPerSecond = req.BytesPerSecond
+	s, err := t.amend(ctx, func(d *draft) error {
+		if d.BulkBytesPerSecond != req.BytesPerSecond {
+			d.BulkBytesPerSecond = req.BytesPerSecond
+			d.publishOrders()
+		}
 		return nil
 	})
-	return &Empty{}, err
+	if err != nil {
+		return nil, err
+	}
+	return t.spread(ctx, s)
 }
 
 func (t *term) overview(context.Context, *Empty) (*Overview, error) {

@@ -176,7 +176,10 @@ func (d *draft) drain(req *DrainRequest) error {
 	if others < quorum.Replicas && !req.Undo {
 		return fmt.Errorf("%w: only %d nodes would be left to hold %d replicas; add a node first", ErrRefused, others, quorum.Replicas)
 	}
-	d.editNode(req.Node).Draining = !req.Undo
+	if d.nodes[req.Node].Draining == req.Undo {
+		d.editNode(req.Node).Draining = !req.Undo
+		d.publishOrders()
+	}
 	return nil
 }
 
@@ -192,6 +195,7 @@ func (d *draft) forget(id quorum.NodeID, live bool) error {
 	entry.Node.Forgotten, entry.Node.Epoch = true, d.nextEpoch()
 	d.strikeOffForgotten()
 	d.forgetKeeper(id)
+	d.publishOrders()
 	return nil
 }
 

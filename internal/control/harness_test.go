@@ -50,6 +50,7 @@ type node struct {
 	news          control.TimeNews
 	heard         time.Duration
 	tenure        control.Tenure
+	orders        control.Orders
 	oldest        *extent.Day
 	rowsPerSecond int64
 	// beating is the process that beats for it, if any.
@@ -149,7 +150,7 @@ func (n *node) self() quorum.Node {
 func (n *node) identity() control.Identity {
 	return control.Identity{
 		Node: n.id, Start: n.mirror.Start, Generation: n.mirror.Generation, Seen: n.seen, Told: n.seen,
-		Addr: string(n.id), Formed: len(n.table) > 0, Cluster: n.cluster, Tenure: n.tenure,
+		Addr: string(n.id), Formed: len(n.table) > 0, Cluster: n.cluster, Tenure: n.tenure, Ordered: n.orders.Version,
 	}
 }
 
@@ -182,6 +183,9 @@ func (n *node) startAs(reg control.Registration) *control.Registered {
 func (n *node) apply(u *control.Update) {
 	n.seen, n.cluster, n.table = u.Epoch, u.Cluster, n.table.Adopt(u.Records...)
 	n.news, n.heard, n.tenure = u.Time, n.w.p.Uptime(), u.Tenure
+	if u.Orders != nil {
+		n.orders = *u.Orders
+	}
 	if u.Seal != nil {
 		n.mirror.Generation, n.mirror.Start = u.Seal.Generation, u.Seal.Start
 	}
@@ -192,7 +196,7 @@ func (n *node) mine() []*quorum.Record {
 }
 
 func (n *node) heartbeat(wait time.Duration) control.Heartbeat {
-	hb := control.Heartbeat{Identity: n.identity(), Wait: wait, Clock: n.clock(), Commits: n.commits}
+	hb := control.Heartbeat{Identity: n.identity(), Wait: wait, Clock: n.clock(), Commits: n.commits, OrdersStored: n.orders.Version}
 	hb.Time = control.TimeReport{Told: n.news.Gist(), Stored: n.news.Calendar.Notice, Purged: n.news.Calendar.PurgeLine, Oldest: n.oldest}
 	if n.news.Now != 0 {
 		hb.Time.Carried = n.news.Now + (n.w.p.Uptime() - n.heard).Milliseconds()
@@ -230,7 +234,7 @@ func (n *node) farewell() {
 func (n *node) wipe() { n.disk, n.commits, n.seen, n.cluster, n.table = 0, 0, 0, 0, nil }
 
 func (n *node) testimony() control.Testimony {
-	t := control.Testimony{Identity: n.identity(), Commits: n.commits, Calendar: n.news.Calendar, Records: n.mine()}
+	t := control.Testimony{Identity: n.identity(), Commits: n.commits, Calendar: n.news.Calendar, Records: n.mine(), Orders: n.orders}
 	for _, o := range n.w.nodes {
 		t.Nodes = append(t.Nodes, o.self())
 	}

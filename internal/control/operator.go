@@ -17,13 +17,13 @@ var (
 	// GetOverview returns what the controller knows of the fleet.
 	GetOverview = rpc.NewMethod[Empty, Overview]("control.overview")
 	// Drain moves every seat and shelf off a node, or stops doing so.
-	Drain = rpc.NewMethod[DrainRequest, Empty]("control.drain", ErrRefused)
+	Drain = rpc.NewMethod[DrainRequest, Ordered]("control.drain", ErrRefused)
 	// Forget declares a node that is down gone for good. Its id cannot be used again.
-	Forget = rpc.NewMethod[ForgetRequest, Empty]("control.forget", ErrRefused)
+	Forget = rpc.NewMethod[ForgetRequest, Ordered]("control.forget", ErrRefused)
 	// Accept records losses. The reply has the current records for all the keys named.
 	Accept = rpc.NewMethod[AcceptRequest, Update]("control.accept", ErrRefused)
 	// Throttle sets the fleet's rate of bulk copying.
-	Throttle = rpc.NewMethod[ThrottleRequest, Empty]("control.throttle", ErrRefused)
+	Throttle = rpc.NewMethod[ThrottleRequest, Ordered]("control.throttle", ErrRefused)
 )
 
 // DrainRequest names the node to drain. With Undo, it may take seats again.

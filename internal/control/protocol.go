@@ -63,6 +63,8 @@ type Identity struct {
 	Cluster quorum.ClusterID
 	// TenantsVersion is that of the tenants' rules that control has told the start.
 	TenantsVersion quorum.Epoch `cbor:",omitempty"`
+	// Ordered is the version of the Orders that it has.
+	Ordered quorum.Epoch `cbor:",omitempty"`
 	// Tenure is the one that the node follows, and Told the epoch of the last answer to its heartbeats.
 	Tenure Tenure       `cbor:",omitzero"`
 	Told   quorum.Epoch `cbor:",omitempty"`
@@ -105,14 +107,15 @@ type Registration struct {
 	// Shards names the records and hints that the disk remembers, and TenantsVersion its rules.
 	Shards         []quorum.Ref
 	TenantsVersion quorum.Epoch
-	// Tenure is the one that the start before followed.
-	Tenure Tenure
+	// Tenure is the one that the start before followed, and Ordered the version of its Orders.
+	Tenure  Tenure
+	Ordered quorum.Epoch
 }
 
 func (r *Registration) identity() Identity {
 	return Identity{
 		Node: r.Node.ID, Seen: r.Seen, Formed: r.Formed, Addr: r.Node.Addr, Cluster: r.Cluster,
-		TenantsVersion: r.TenantsVersion, Tenure: r.Tenure,
+		TenantsVersion: r.TenantsVersion, Tenure: r.Tenure, Ordered: r.Ordered,
 	}
 }
 
@@ -154,7 +157,9 @@ type Heartbeat struct {
 	NewestShelf quorum.Epoch
 	// TenantsStored is the version of the tenants' rules that the node would remember after a restart.
 	TenantsStored quorum.Epoch `cbor:",omitempty"`
-	Health        health.Report
+	// OrdersStored is the same for the Orders.
+	OrdersStored quorum.Epoch `cbor:",omitempty"`
+	Health       health.Report
 	// Shards has an entry for each record that involves the node.
 	Shards []ShardReport
 	// Shelves is nil if control has said that it has the node's latest.
@@ -214,6 +219,8 @@ type Update struct {
 	Tenure Tenure `cbor:",omitzero"`
 	// Verdicts has the nodes that are unwell, or have lately been evicted.
 	Verdicts []health.Verdict
+	// Orders is nil if the node has the latest, and in the answer to a Lookup.
+	Orders *Orders `cbor:",omitempty"`
 	// Tenants is nil if the node has the latest rules.
 	Tenants *tenant.News `cbor:",omitempty"`
 }
@@ -278,8 +285,9 @@ type Testimony struct {
 	// Records are those that involve the node.
 	Records []*quorum.Record
 	// Hints names what remains of such records, when the node has yet to hear what replaced them.
-	Hints []quorum.Ref `cbor:",omitempty"`
-	Nodes []quorum.Node
+	Hints  []quorum.Ref `cbor:",omitempty"`
+	Nodes  []quorum.Node
+	Orders Orders `cbor:",omitzero"`
 	// Home is that of the node's Registration.
 	Home uint64 `cbor:",omitempty"`
 	// Moved says that a node is waiting to register with another Home than its disk remembers.

@@ -159,7 +159,7 @@ func (d *draft) newGeneration(random uint64) { d.Generation = quorum.NewGenerati
 
 // rebuild replaces the state with the verdict. The new generation voids every seal.
 func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
-	unchecked := ts.unchecked(&d.state)
+	unchecked, orders := ts.unchecked(&d.state), ts.newestOrders(&d.state)
 	v.table = ts.filled(v, random)
 	for _, t := range ts {
 		d.Epoch = max(d.Epoch, t.Seen)
@@ -191,7 +191,7 @@ func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
 			node, successor = entry.Node, entry.Nonces[0]
 			node.Reuses = v.nodes[id].Reuses
 		}
-		*entry = nodeEntry{Node: node, Start: quorum.RebuiltStart(d.Epoch), Draining: entry.Draining, Successor: successor, Fence: entry.Fence}
+		*entry = nodeEntry{Node: node, Start: quorum.RebuiltStart(d.Epoch), Successor: successor, Fence: entry.Fence}
 		if t := ts.of(node); t != nil && successor == 0 {
 			entry.Disk, entry.Commits, entry.Home = t.Disk, t.Commits, t.Home
 		}
@@ -221,6 +221,7 @@ func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
 			}
 		}
 	}
+	d.recoverOrders(orders)
 }
 
 // unchecked returns the nodes whose disks may have been checked against an old copy of control's data,

@@ -26,7 +26,7 @@ func (s *state) behind(id Identity, shards ...quorum.Ref) bool {
 	if entry != nil && id.Start == 0 && entry.wasAhead(id.Seen) {
 		return false
 	}
-	if id.TenantsVersion > s.TenantsVersion || slices.ContainsFunc(shards, s.lacks) {
+	if id.Ordered > s.Ordered || id.TenantsVersion > s.TenantsVersion || slices.ContainsFunc(shards, s.lacks) {
 		return true
 	}
 	if entry == nil {
@@ -124,6 +124,7 @@ func (d *draft) register(reg *Registration, live bool) error {
 		entry.Commits = max(old.Commits, reg.Commits)
 	}
 	entry.Proofs, entry.UseMirror, entry.Stop = proofs, useMirror, nil
+	d.resumeDrain(id)
 	return nil
 }
 

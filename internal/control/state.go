@@ -44,6 +44,9 @@ type head struct {
 	Inherited quorum.Epoch `cbor:"14,keyasint,omitempty"`
 	// Successor is the tenure that has replaced it, if a node has told of one.
 	Successor *Tenure `cbor:"15,keyasint,omitempty"`
+	// Ordered is the version of the Orders. DrainOnReturn has the draining nodes for which a rebuild had no entry.
+	Ordered       quorum.Epoch    `cbor:"16,keyasint,omitempty"`
+	DrainOnReturn []quorum.NodeID `cbor:"17,keyasint,omitempty"`
 	// Digest covers every other entry. See checksums.
 	Digest uint64 `cbor:"40,keyasint,omitempty"`
 }

@@ -107,6 +107,7 @@ func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
 		return nil, err
 	}
 	d.adoptRecords()
+	d.adoptOrders()
 	if s.guard == nil {
 		d.newGeneration(cfg.Runtime.Uint64())
 		d.Calendar = calendar.At(extent.MinDay)

@@ -300,7 +300,7 @@ func (u *upkeep) tryRebuild(ctx context.Context) {
 			u.testimonies = nil
 			u.recoverCalendar(d, ts.witnesses())
 			d.recoverTenants(ts.witnesses())
-			u.Log.Warn("rebuilt control from the nodes; a throttle, a drain or a forget may have to be repeated", "witnesses", len(ts), "nodes", len(d.ids), "shards", len(d.table))
+			u.Log.Warn("rebuilt control from the nodes", "witnesses", len(ts), "nodes", len(d.ids), "shards", len(d.table))
 		}
 		return nil
 	})

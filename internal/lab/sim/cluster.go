@@ -50,9 +50,8 @@ type Cluster struct {
 	// Purged is the first day that a story has not had purged. A longer retention is not held to earlier ones.
 	Purged extent.Day
 
-	// forgotten lists the nodes that an operator has forgotten. forgetAgain is those
-	// of them that control may not remember, because it has since lost its store.
-	forgotten, forgetAgain []quorum.NodeID
+	// forgotten lists the nodes that an operator has forgotten.
+	forgotten []quorum.NodeID
 	// doubts has the ids of those that faults have explained.
 	doubts []string
 

@@ -101,7 +101,7 @@ func (p *ControlPlane) Restore(backup []control.Entry) {
 
 func (p *ControlPlane) replaceStore(entries []control.Entry) {
 	c := p.cluster
-	c.forgetAgain, c.harm.controlLost = c.forgotten, true
+	c.harm.controlLost = true
 	for _, h := range c.Hosts {
 		if !h.Serving() {
 			c.harm.unchecked |= h.bit()

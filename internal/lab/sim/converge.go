@@ -64,12 +64,7 @@ func (c *Cluster) Converge() {
 		h.Start()
 	}
 	for _, h := range c.hostsIn(c.harm.struck) {
-		c.Await(h.Addr+" has scrubbed", func() bool {
-			if !h.Serving() {
-				c.repeatForgets()
-			}
-			return h.scrubHarm()
-		})
+		c.Await(h.Addr+" has scrubbed", h.scrubHarm)
 	}
 	for pause := firstPoll; ; pause = min(pause+pause/4, lastPoll) {
 		c.Sleep(pause)
@@ -86,12 +81,6 @@ func (c *Cluster) Converge() {
 		}
 		if status.Holes+status.Doubts > 0 && (c.World.Chance(0.4) || !c.salvageOne(via)) {
 			c.acceptLosses(via)
-		}
-		// A forget that no node had stored went with control's store, and the operator repeats it.
-		for _, id := range c.forgetAgain {
-			if slices.Contains(status.Control.Absent, id) || slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool { return n.ID == id }) {
-				c.Forget(id)
-			}
 		}
 	}
 }

@@ -111,13 +111,6 @@ func (s *storm) rage() {
 	defer cancel()
 	s.ctx = ctx
 	s.note("storm", "victims:", s.victims)
-	watching, leave := context.WithCancel(context.Background())
-	defer leave()
-	s.Go(func() {
-		for s.rest(watching, 20*time.Second) {
-			s.repeatForgets()
-		}
-	})
 	tasks := sched.NewGroup(s.main)
 	tasks.Go(func() {
 		for s.rest(ctx, 15*time.Second) {

@@ -335,7 +335,7 @@ func (s *storm) forget() {
 		h.Destroy()
 		s.AddHost()
 		s.linger()
-		s.Forget(h.ID)
+		s.forgetWithCare(h.ID)
 	})
 }
 

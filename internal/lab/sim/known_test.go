@@ -31,17 +31,5 @@ func TestKnownAHungDiskUnderTheBucketIsNoticed(t *testing.T) {
 	})
 }
 
-func TestKnownADrainOutlivesControlsDisks(t *testing.T) {
-	bug.Fails(t, "rebuild-forgets-commands", `the drained node is given seats again`, func(t *testing.T) {
-		play(t, func(s *story) {
-			s.save(s.b)
-			s.NoError(s.Drain(s.a.ID, false))
-			s.Sleep(time.Minute)
-			s.Zero(s.seats(s.a))
-			s.Control.Wipe()
-			s.Control.Start()
-			s.Sleep(10 * time.Minute)
-			s.Zero(s.seats(s.a), "the drained node is given seats again")
-		}, nodes(4))
 	})
 }

@@ -40,33 +40,38 @@ func (c *Cluster) Drain(id quorum.NodeID, undo bool) error {
 	})
 }
 
-// Forget declares a destroyed node gone, as soon as control has missed it.
+// Forget declares a destroyed node gone, as soon as control has missed it, and whatever that costs.
 func (c *Cluster) Forget(id quorum.NodeID) {
+	c.forgetUntil(id, true, func(admin.Done) bool { return true })
+}
+
+// forgetWithCare does as the answers say: it forces only what is refused, and goes on while the result is provisional.
+func (c *Cluster) forgetWithCare(id quorum.NodeID) {
+	c.forgetUntil(id, false, func(done admin.Done) bool { return !done.Provisional })
+}
+
+func (c *Cluster) forgetUntil(id quorum.NodeID, force bool, enough func(admin.Done) bool) {
 	c.note("forget", id)
 	if c.harm.forgotten = true; !slices.Contains(c.forgotten, id) {
 		c.forgotten = append(c.forgotten, id)
 	}
 	c.Await("control forgets "+string(id), func() bool {
-		err := c.Operate(forgetting(id))
+		var done admin.Done
+		err := c.Operate(func(ctx context.Context, n *node.Node) (err error) {
+			done, err = n.Admin.Forget(ctx, id, force)
+			return err
+		})
+		if err == nil {
+			return enough(done)
+		}
+		if strings.Contains(err.Error(), "use --force") {
+			c.note("forget refused", id, err)
+			force = true
+		}
 		// A rebuilt control has never heard of a node that no record names. One that has
 		// lost its store and not yet noticed says the same of any node, so it is asked again.
 		table := c.Table()
 		named := !table.Complete() || slices.ContainsFunc(table, func(r *quorum.Record) bool { return r.Involves(id) })
-		return err == nil || (strings.Contains(err.Error(), "has no node") && !named)
+		return strings.Contains(err.Error(), "has no node") && !named
 	})
-}
-
-func forgetting(id quorum.NodeID) func(context.Context, *node.Node) error {
-	return func(ctx context.Context, n *node.Node) error {
-		_, err := n.Admin.Forget(ctx, id, true) // its disk is gone, whatever that costs
-		return err
-	}
-}
-
-// repeatForgets tries once to forget again the nodes that control's loss of its store may have
-// brought back. A rebuild may be waiting for them.
-func (c *Cluster) repeatForgets() {
-	for _, id := range c.forgetAgain {
-		_ = pick(c.rand, c.Hosts...).operate(forgetting(id)) // the caller comes back
-	}
 }

@@ -51,9 +51,13 @@ func (a *Admin) Throttle(ctx context.Context, bytesPerSecond int64) (Done, error
 }
 
 // order has control carry out a request, and logs that it did.
-func order[Req any](ctx context.Context, a *Admin, m rpc.Method[Req, control.Empty], req *Req, done Done) (Done, error) {
-	if _, err := tell(ctx, a, m, req); err != nil {
+func order[Req any](ctx context.Context, a *Admin, m rpc.Method[Req, control.Ordered], req *Req, done Done) (Done, error) {
+	ordered, err := tell(ctx, a, m, req)
+	if err != nil {
 		return Done{}, err
+	}
+	if done.Provisional = ordered.Provisional; done.Provisional {
+		done.Message += ". Too few nodes have stored that yet: repeat it if control loses all its disks first"
 	}
 	a.cfg.Log.Info("carried out an operator's request", "result", done.Message)
 	return done, nil

@@ -289,6 +289,8 @@ type StopCheck struct {
 type Done struct {
 	Node    quorum.NodeID `json:"node,omitempty"`
 	Message string        `json:"message"`
+	// Provisional says that a drain, a throttle or a forget might not yet outlive control's disks.
+	Provisional bool `json:"provisional,omitempty"`
 	// Scrub is what a scrub found.
 	Scrub *store.ScrubReport `json:"scrub,omitempty"`
 }

@@ -64,7 +64,7 @@ func (s *Session) testimony() *control.Testimony {
 	}
 	t := &control.Testimony{Identity: s.identity(), Disk: s.disk, Home: s.Home, Calendar: s.View.Clock.Calendar()}
 	t.Records, t.Hints = s.View.recordsAndHints()
-	t.Commits = s.Store.Commits()
+	t.Commits, t.Orders = s.Store.Commits(), s.View.Orders()
 	t.Open = s.View.History().Open
 	for _, r := range t.Records {
 		t.Seen = max(t.Seen, r.Epoch)
@@ -166,6 +166,9 @@ func (s *Session) remember(ctx context.Context) {
 		}
 		if err != nil {
 			return // the node is stopping
+		}
+		if version := uint64(testimony.Orders.Version); s.ordersStored.Swap(version) != version {
+			v.changed.Notify() // so that the next heartbeat says so at once
 		}
 		v.stored.Store(revision)
 		v.storedChanged.Notify()

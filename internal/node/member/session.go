@@ -80,6 +80,8 @@ type Session struct {
 	unformed atomic.Uint64
 	// noticed is the notice of a purge line that the node has last stored.
 	noticed atomic.Pointer[calendar.Notice]
+	// ordersStored is the version of the orders that it has.
+	ordersStored atomic.Uint64
 	// remembered is what the disk held of control's state at the start.
 	remembered        control.Testimony
 	rememberedTenants tenant.Rules
@@ -109,7 +111,8 @@ func (s *Session) Join(ctx context.Context) error {
 	req := &control.Registration{
 		Node: s.Self, Seen: s.remembered.Seen, Formed: s.remembered.Formed, Forgetful: s.remembered.Forgetful,
 		Disk: boot.Disk, NewDisk: s.disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
-		Home: s.Home, Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion, Tenure: *s.tenure.Load(),
+		Home: s.Home, Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion,
+		Tenure: *s.tenure.Load(), Ordered: s.remembered.Ordered,
 	}
 	if err := s.declare(ctx, req); err != nil {
 		return err
@@ -197,7 +200,7 @@ func (s *Session) identity() control.Identity {
 	return control.Identity{
 		Node: s.Self.ID, Start: seal.Start, Generation: seal.Generation, Seen: seen, Told: seen, Tenure: *s.tenure.Load(),
 		Nonce: s.nonce, Addr: s.Self.Addr, Formed: len(s.View.Table()) > 0, Forgetful: s.View.forgetful(),
-		Cluster: s.View.endpoint.Cluster(), TenantsVersion: s.View.ToldTenants().Version,
+		Cluster: s.View.endpoint.Cluster(), TenantsVersion: s.View.ToldTenants().Version, Ordered: s.View.Orders().Version,
 	}
 }
 

@@ -53,6 +53,7 @@ type View struct {
 	seal     quorum.Seal // this start's generation and count
 	active   bool        // registered, and neither stopping nor superseded
 	bulk     Bulk
+	orders   control.Orders
 	// refilling is the keys whose rows were lost with a disk, and are not restored yet.
 	refilling extent.Ranges
 	// fence is the highest that has kept this start from adopting a record.
@@ -166,6 +167,13 @@ func (v *View) Bulk() Bulk {
 	return v.bulk
 }
 
+// Orders returns the operators' latest, which the node only keeps for a rebuild.
+func (v *View) Orders() control.Orders {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.orders
+}
+
 // Active reports whether this start has registered, and is neither stopping nor superseded.
 func (v *View) Active() bool {
 	v.mu.RLock()
@@ -274,6 +282,11 @@ func (v *View) apply(u *control.Update) {
 		v.changed.Notify()
 	}
 	v.learnLocked(u.Nodes)
+	if u.Orders != nil && u.Orders.Version > v.orders.Version {
+		v.orders = *u.Orders
+		v.revision.Add(1)
+		v.changed.Notify()
+	}
 	switch records := v.admissibleLocked(u.Records); {
 	case len(records) == 0:
 	case len(v.table) > 0 || v.table.Adopt(records...).Complete():

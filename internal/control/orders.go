@@ -1,0 +1,130 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// An operator's drains, throttle and forgets must outlive control's disks, so every node stores them.
+
+const (
+	// orderTimeout is how long an operator's call waits for the nodes to store it, and orderPoll how often it looks.
+	orderTimeout = 1500 * time.Millisecond
+	orderPoll    = 10 * time.Millisecond
+)
+
+// Orders is what operators have asked for. A forgotten node says so itself, and is sent along.
+type Orders struct {
+	// Version is the epoch of the last drain, throttle or forget.
+	Version            quorum.Epoch
+	BulkBytesPerSecond int64           `cbor:",omitempty"`
+	Draining           []quorum.NodeID `cbor:",omitempty"`
+}
+
+// Ordered is the answer to a drain, a throttle or a forget.
+type Ordered struct {
+	// Provisional says that too few nodes have stored it for a rebuild to be sure of it.
+	Provisional bool
+}
+
+func (s *state) orders() Orders {
+	o := Orders{Version: s.Ordered, BulkBytesPerSecond: s.BulkBytesPerSecond, Draining: slices.Clone(s.DrainOnReturn)}
+	for _, id := range s.ids {
+		if s.nodes[id].Draining {
+			o.Draining = append(o.Draining, id)
+		}
+	}
+	return o
+}
+
+// ordersAfter returns the orders if they are newer than a version, and the cluster has formed.
+func (s *state) ordersAfter(version quorum.Epoch) *Orders {
+	if version >= s.Ordered || len(s.table) == 0 {
+		return nil
+	}
+	return new(s.orders())
+}
+
+// publishOrders gives the orders a new version. Every node is told.
+func (d *draft) publishOrders() {
+	d.Ordered = d.nextEpoch()
+	for _, id := range d.ids {
+		d.told[id] = true
+	}
+}
+
+// adoptOrders gives a version to the orders that an earlier release has stored.
+func (s *state) adoptOrders() {
+	if o := s.orders(); o.Version == 0 && (o.BulkBytesPerSecond > 0 || len(o.Draining) > 0) {
+		s.Ordered = s.Epoch
+	}
+}
+
+// newestOrders returns those that a rebuild is to keep. An empty control's own came after all that the witnesses know.
+func (ts testimonies) newestOrders(s *state) Orders {
+	own := s.orders()
+	newest := own
+	if len(s.table) == 0 {
+		newest = Orders{}
+	}
+	for _, w := range ts.witnesses() {
+		if w.Orders.Version > newest.Version {
+			newest = w.Orders
+		}
+	}
+	if len(s.table) == 0 {
+		newest.Draining = slices.Concat(newest.Draining, own.Draining)
+		if own.BulkBytesPerSecond > 0 {
+			newest.BulkBytesPerSecond = own.BulkBytesPerSecond
+		}
+	}
+	return newest
+}
+
+// recoverOrders gives a rebuilt control its orders. Their new version overrules whatever a silent node remembers.
+func (d *draft) recoverOrders(o Orders) {
+	d.BulkBytesPerSecond, d.DrainOnReturn = o.BulkBytesPerSecond, nil
+	for _, id := range o.Draining {
+		if d.nodes[id] == nil {
+			d.DrainOnReturn = append(d.DrainOnReturn, id)
+		} else {
+			d.editNode(id).Draining = true
+		}
+	}
+	d.publishOrders()
+}
+
+// resumeDrain drains a node that has just registered, if a rebuild knew of its drain and nothing else of it.
+func (d *draft) resumeDrain(id quorum.NodeID) {
+	if i := slices.Index(d.DrainOnReturn, id); i >= 0 {
+		d.DrainOnReturn = slices.Concat(d.DrainOnReturn[:i], d.DrainOnReturn[i+1:])
+		d.editNode(id).Draining = true
+	}
+}
+
+// spread waits a while for the orders of s to reach enough disks to survive a rebuild.
+func (t *term) spread(ctx context.Context, s *state) (*Ordered, error) {
+	t.replan.Notify()
+	stored := func(hb *Heartbeat) bool { return hb.OrdersStored >= s.Ordered }
+	deadline := t.Runtime.Uptime() + orderTimeout
+	for !s.Rebuilding && len(s.table) > 0 {
+		latest := t.state.Load()
+		if latest.Rebuilding || latest.Generation != s.Generation {
+			return nil, ErrBehind // s came from old copies of control's disks
+		}
+		t.mu.Lock()
+		safe := t.survivesRebuild(latest, stored)
+		t.mu.Unlock()
+		if safe {
+			return &Ordered{}, nil
+		}
+		if t.Runtime.Uptime() >= deadline || !sched.Sleep(ctx, t.Runtime, orderPoll) {
+			break
+		}
+	}
+	return &Ordered{Provisional: true}, nil
+}

@@ -1,0 +1,98 @@
+package sim_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+)
+
+// These stories are of an operator's commands, and a control that loses its disks right after them.
+
+func (s *story) throttleTo(via *sim.Host, rate int64) (done admin.Done) {
+	s.NoError(via.Do(func(ctx context.Context, n *node.Node) (err error) {
+		done, err = n.Admin.Throttle(ctx, rate)
+		return err
+	}))
+	return done
+}
+
+func TestADrainOutlivesControlsDisks(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.b)
+		s.NoError(s.Drain(s.a.ID, false))
+		s.Sleep(time.Minute)
+		s.Zero(s.seats(s.a))
+		s.Control.Wipe()
+		s.Control.Start()
+		s.Sleep(10 * time.Minute)
+		s.Zero(s.seats(s.a), "the drained node is given seats again")
+	}, nodes(4))
+}
+
+func TestCommandsOutliveControlsDisksAsSoonAsTheyAreAnswered(t *testing.T) {
+	for name, lose := range map[string]func(*story, []control.Entry){
+		"empty":      func(s *story, _ []control.Entry) { s.loseControl() },
+		"old copies": func(s *story, backup []control.Entry) { s.Control.Restore(backup) },
+		"empty, after a power cut": func(s *story, _ []control.Entry) {
+			s.cutPower()
+			s.loseControl()
+			s.startInTurn(s.Hosts...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				const rate = 12_345_678
+				s.save(s.b)
+				gone := s.outsiders()[0]
+				s.NoError(s.Drain(s.b.ID, false))
+				backup := s.Control.Backup()
+				s.NoError(s.Drain(s.b.ID, true))
+				s.NoError(s.Drain(s.a.ID, false))
+				s.False(s.throttleTo(s.b, rate).Provisional)
+				gone.Destroy()
+				s.Forget(gone.ID)
+
+				lose(s, backup)
+				s.awaitRebuilt(s.b)
+				s.Sleep(5 * time.Second)
+				status := s.Status(s.b)
+				s.EqualValues(rate, status.Control.BulkBytesPerSecond)
+				s.Len(status.Nodes, len(s.Hosts), "the forgotten node is back")
+				for _, n := range status.Nodes {
+					s.Equal(n.ID == s.a.ID, n.Draining, "whether %s is draining", n.ID)
+				}
+			}, nodes(6))
+		})
+	}
+}
+
+func TestADrainedNodeThatMissedARebuildStaysDrained(t *testing.T) {
+	play(t, func(s *story) {
+		spare := s.outsiders()[0]
+		s.NoError(s.Drain(spare.ID, false))
+		s.Await("it has no seat", func() bool { return len(spare.Node.View.Mine())+len(spare.Node.View.MyShelves()) == 0 })
+		s.Sleep(5 * time.Second)
+		s.cutPower()
+		s.loseControl()
+		s.startInTurn(s.a, s.b, s.c)
+		s.awaitRebuilt(s.a)
+		spare.AwaitServing()
+		s.Sleep(5 * time.Second)
+		s.True(s.statusOf(spare, s.a).Draining)
+	}, nodes(4))
+}
+
+func TestACommandThatFewNodesHaveStoredSaysSo(t *testing.T) {
+	play(t, func(s *story) {
+		s.b.Kill()
+		s.c.Kill()
+		s.True(s.throttleTo(s.a, 1<<30).Provisional)
+		s.b.AwaitServing()
+		s.False(s.throttleTo(s.a, 1<<30).Provisional)
+	})
+}

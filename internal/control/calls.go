@@ -24,6 +24,9 @@ func (t *term) trusted(ctx context.Context, id Identity, shards ...quorum.Ref) (
 		return nil, ErrBehind
 	}
 	if !s.behind(id, shards...) {
+		if s.awaitsRules(id.Node) {
+			return t.passRules(ctx, id)
+		}
 		return s, nil
 	}
 	// A deposed controller is behind too, but it cannot commit this.
@@ -65,7 +68,7 @@ func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *U
 // updateFor is update for a start that has been admitted, and may have to be told of a rebuild.
 func (t *term) updateFor(id Identity, s *state, records []*quorum.Record) *Update {
 	u := t.update(s, records, id.Seen)
-	u.Seal, u.Tenants = s.newSeal(id.Node), s.tenants.After(id.TenantsVersion)
+	u.Seal, u.Tenants = s.newSeal(id.Node), s.rulesFor(id)
 	u.Tenure, u.Orders = s.tenureFor(), s.ordersAfter(id.Ordered)
 	return u
 }
@@ -264,7 +267,7 @@ func (t *term) lookup(ctx context.Context, req *LookupRequest) (*Update, error) 
 		}
 	}
 	u := t.update(s, records, req.Since)
-	u.Tenants, u.Tenure = s.tenants.After(req.TenantsVersion), s.tenureFor()
+	u.Tenants, u.Tenure = s.rulesFor(req.Identity), s.tenureFor()
 	if err := s.admit(req.Identity); err == nil {
 		u.Seal = s.newSeal(req.Node) // or the records might fence the very start that they seat
 	} else if !req.Formed && errors.Is(err, ErrSuperseded) {

@@ -26,7 +26,7 @@ func (s *state) behind(id Identity, shards ...quorum.Ref) bool {
 	if entry != nil && id.Start == 0 && entry.wasAhead(id.Seen) {
 		return false
 	}
-	if id.Ordered > s.Ordered || id.TenantsVersion > s.TenantsVersion || slices.ContainsFunc(shards, s.lacks) {
+	if id.Ordered > s.Ordered || s.hidesRules(id) || id.TenantsVersion > s.TenantsVersion || slices.ContainsFunc(shards, s.lacks) {
 		return true
 	}
 	if entry == nil {
@@ -89,7 +89,7 @@ func (d *draft) register(reg *Registration, live bool) error {
 	case id == "":
 		return fmt.Errorf("%w: the node has no id", ErrRefused)
 	case seen == 0:
-		d.editNode(id) // committing shows that this controller has not been deposed
+		d.editNode(id).RulesAtMost = nil // committing shows that this controller has not been deposed
 		return nil
 	case seen > 0, reg.Clock < old.Clock && (live || !reg.Insists):
 		// A dead start's delayed registration would look like a rollback. A new start
@@ -124,6 +124,7 @@ func (d *draft) register(reg *Registration, live bool) error {
 		entry.Commits = max(old.Commits, reg.Commits)
 	}
 	entry.Proofs, entry.UseMirror, entry.Stop = proofs, useMirror, nil
+	entry.RulesAtMost = nil
 	d.resumeDrain(id)
 	return nil
 }

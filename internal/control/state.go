@@ -47,6 +47,8 @@ type head struct {
 	// Ordered is the version of the Orders. DrainOnReturn has the draining nodes for which a rebuild had no entry.
 	Ordered       quorum.Epoch    `cbor:"16,keyasint,omitempty"`
 	DrainOnReturn []quorum.NodeID `cbor:"17,keyasint,omitempty"`
+	// UndoneAfter is the version of the rules before deletions were undone early, until they are confirmed.
+	UndoneAfter *quorum.Epoch `cbor:"33,keyasint,omitempty"`
 	// Digest covers every other entry. See checksums.
 	Digest uint64 `cbor:"40,keyasint,omitempty"`
 }
@@ -82,6 +84,8 @@ type nodeEntry struct {
 	Wiped bool `cbor:"31,keyasint,omitempty"`
 	// Lapsed is the answer that the start was given.
 	Lapsed bool `cbor:"32,keyasint,omitempty"`
+	// RulesAtMost, if set, is the latest version of the tenants' rules that control can have told the node.
+	RulesAtMost *quorum.Epoch `cbor:"33,keyasint,omitempty"`
 }
 
 type cleanStop struct {

@@ -48,7 +48,7 @@ func (t *term) keepTenants(d *draft) {
 	if len(d.tenants.List) == 0 || d.checkRules() != nil {
 		return // and no time counts while an operator could not stop it
 	}
-	d.Waited = t.waited(d)
+	d.Waited, d.UndoneAfter = t.waited(d), nil
 	now, ripe, stored := t.expiryTime(d), d.Waited-t.PurgeAfter, t.floorsStored(&d.state)
 	var changed []*tenant.Rule
 	for _, old := range d.tenants.List {
@@ -109,13 +109,7 @@ func (ts testimonies) completeRules(t *Testimony) error {
 
 // recoverTenants gives a rebuilt control the newest table of rules, whole: it has every change that an operator was
 // told of or a node acted on. Its new version overrules whatever a silent node remembers. Hidden rows wait again.
-func (d *draft) recoverTenants(witnesses []*Testimony) {
-	newest := d.tenants
-	for _, w := range witnesses {
-		if w.Tenants != nil && w.Tenants.Version > newest.Version {
-			newest = *w.Tenants
-		}
-	}
+func (d *draft) recoverTenants(newest tenant.Rules) {
 	for _, r := range d.tenants.List {
 		d.writes[tenantPrefix+r.Name] = nil
 	}
@@ -125,7 +119,7 @@ func (d *draft) recoverTenants(witnesses []*Testimony) {
 		r.WaitAgain(d.Waited)
 		rules = append(rules, r)
 	}
-	d.tenants = tenant.Rules{}
+	d.tenants, d.UndoneAfter = tenant.Rules{}, nil
 	d.putRules(rules)
 	d.TenantsBase, d.tenants.Base = d.TenantsVersion, d.TenantsVersion
 }

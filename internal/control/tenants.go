@@ -86,8 +86,9 @@ func (t *term) changeTenants(ctx context.Context, c *TenantChange) (*TenantsChan
 		if len(d.table) == 0 {
 			return ErrBehind // it may have lost its data, and not have noticed yet
 		}
-		if err := d.checkRules(); err != nil {
-			return err
+		unconfirmed := d.checkRules()
+		if unconfirmed != nil && c.Action != UndoDeletion {
+			return unconfirmed
 		}
 		for _, name := range c.Names {
 			rule := d.tenants.Of(name).Clone()
@@ -102,9 +103,15 @@ func (t *term) changeTenants(ctx context.Context, c *TenantChange) (*TenantsChan
 		if added := len(slices.DeleteFunc(slices.Clone(rules), isStored)); len(d.tenants.List)+added > maxTenantRules {
 			return fmt.Errorf("%w: at most %d tenants can have a retention of their own, or have been deleted", ErrRefused, maxTenantRules)
 		}
-		if !c.DryRun {
-			d.putRules(rules)
+		if c.DryRun {
+			return nil
 		}
+		if unconfirmed != nil {
+			d.noteEarlyUndo()
+		} else {
+			d.UndoneAfter = nil
+		}
+		d.putRules(rules)
 		return nil
 	})
 	if err != nil {

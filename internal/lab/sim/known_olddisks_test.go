@@ -7,20 +7,6 @@ import (
 	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 )
 
-func TestKnownADeletionIsUndoneAfterAPowerCutWhileANodeStaysAway(t *testing.T) {
-	bug.Fails(t, "undo-waits-for-an-absent-node", `the undo is refused`, func(t *testing.T) {
-		playTenants(t, func(s *story) {
-			s.NoError(s.DeleteTenant(hide))
-			s.cutPower()
-			s.Control.Start()
-			s.startInTurn(s.a, s.b)
-			s.Sleep(5 * time.Minute)
-			s.NoError(try(s.a, undo), "the undo is refused")
-			s.NoError(s.DeleteTenant(undo))
-		}, purgeInAMinute)
-	})
-}
-
 func TestKnownALoneForeignDiskInItsOldPlaceDoesNotNameTheCluster(t *testing.T) {
 	bug.Fails(t, "lone-foreign-disk-names-the-cluster", `the empty nodes have another cluster's identity`, func(t *testing.T) {
 		play(t, func(s *story) {

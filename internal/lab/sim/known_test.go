@@ -30,6 +30,3 @@ func TestKnownAHungDiskUnderTheBucketIsNoticed(t *testing.T) {
 		}, nodes(4), settled, func(s *sim.Settings) { s.Tuning.FlushInterval = 2 * time.Second })
 	})
 }
-
-	})
-}

@@ -341,22 +341,50 @@ func TestRule15AnOldControlDoesNotBringBackADeletion(t *testing.T) {
 	}
 }
 
-func TestRule15AnUndoUnderAnOldControlDiscardsNoOtherTenantsRule(t *testing.T) {
+func TestADeletionIsUndoneAfterAPowerCutWhileANodeStaysAway(t *testing.T) {
 	playTenants(t, func(s *story) {
 		s.NoError(s.DeleteTenant(hide))
-		s.NoError(s.DeleteTenant(admin.DeleteRequest{Name: sim.Namesake}))
-		s.a.Kill()
-		s.Sleep(time.Second)
-		backup, old := s.Control.Backup(), images(s.b)
-		s.NoError(s.DeleteTenant(undo))
-		s.b.RollBack(old[s.b])
 		s.cutPower()
-		s.Control.Restore(backup)
+		s.Control.Start()
 		s.startInTurn(s.a, s.b)
-		s.Error(try(s.a, admin.DeleteRequest{Name: sim.Namesake, Undo: true}))
-		s.awaitAllProven()
-		s.Nil(s.c.Node.View.Tenant(sim.Doomed).Deletion)
-	}, patientControl)
+		s.Sleep(5 * time.Minute)
+		s.NoError(try(s.a, undo), "the undo is refused")
+		s.NoError(s.DeleteTenant(undo))
+		s.unaided()
+		s.Less(s.newestEpoch(), quorum.Epoch(quorum.RebuildGap), "control was rebuilt")
+	}, purgeInAMinute)
+}
+
+func TestRule15AnUndoUnderAnOldControlDiscardsNoOtherTenantsRule(t *testing.T) {
+	for name, sealed := range map[string]bool{"the absent node has its seal": true, "it has none": false} {
+		t.Run(name, func(t *testing.T) {
+			playTenants(t, func(s *story) {
+				s.NoError(s.DeleteTenant(hide))
+				s.NoError(s.DeleteTenant(admin.DeleteRequest{Name: sim.Namesake}))
+				s.a.Kill()
+				s.Sleep(time.Second)
+				backup, old := s.Control.Backup(), images(s.b)
+				s.NoError(s.DeleteTenant(undo))
+				s.b.RollBack(old[s.b])
+				s.Control.Kill()
+				s.a.PowerCut()
+				s.b.PowerCut()
+				if s.c.Kill(); !sealed {
+					s.c.PowerCut()
+				}
+				s.Control.Restore(backup)
+				s.startInTurn(s.a, s.b)
+				s.spendEpochs(s.a, 5)
+				s.NoError(s.DeleteTenant(admin.DeleteRequest{Name: sim.Namesake, Undo: true}))
+				s.awaitAllProven()
+				s.Sleep(10 * time.Second)
+				for _, h := range s.Hosts {
+					s.Nil(h.Node.View.Tenant(sim.Doomed).Deletion)
+					s.Nil(h.Node.View.Tenant(sim.Namesake).Deletion)
+				}
+			}, patientControl)
+		})
+	}
 }
 
 func TestNoGracePassesWhileTheRulesCannotChange(t *testing.T) {

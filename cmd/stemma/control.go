@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -69,6 +70,10 @@ type controlCmd struct {
 func (c *controlCmd) Run(ctx context.Context) error {
 	addr := cmp.Or(c.Advertise, c.Listen)
 	log := c.logger().With("control", cmp.Or(c.ID, addr))
+	// The embedded etcd would send its traffic to any proxy that the environment names, and has no setting against that.
+	if err := os.Setenv("NO_PROXY", "*"); err != nil {
+		return err
+	}
 	credentials, err := c.credentials(log)
 	if err != nil {
 		return err

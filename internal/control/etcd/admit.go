@@ -20,8 +20,8 @@ const (
 	stepAsideTimeout       = time.Second
 )
 
-// stepAside passes the lead on if the applicant keeps failing, and reports whether it did. A learner is sent the leader's
-// database as it is, and dies of damage in pages that the leader never reads. Another member's copy may be good.
+// stepAside passes the lead on if the applicant keeps failing, and reports whether it did. It may be dying
+// of damage to this member's database that checkCopy does not see. Another member's copy may be good.
 func (m *member) stepAside(a *applicant) bool {
 	m.failedJoins++
 	if a.Addr != m.applicant || time.Since(m.applied) > 2*joinTimeout { // promotion shows nothing: it can come before the crash

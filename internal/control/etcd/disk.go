@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"slices"
 	"syscall"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -127,8 +126,7 @@ func readCopy(dir string) (held *copyOnDisk, err error) {
 		if err := errors.Join(readDatabase(database, kv), replayLog(datadir.ToWALDir(dir), kv)); err != nil {
 			return nil, err
 		}
-		entries, _ := kv.Load(context.Background())
-		entries = slices.DeleteFunc(entries, func(e control.Entry) bool { return e.Key == seededKey })
+		entries := recordsIn(kv)
 		serial, err := control.Serial(entries)
 		if err != nil {
 			return nil, err

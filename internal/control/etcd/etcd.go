@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -78,7 +79,8 @@ type Store struct {
 	// unreached says why some processes did not answer the last canvass.
 	unreached atomic.Pointer[error]
 	// admitting lets one process join at a time.
-	admitting sync.Mutex
+	admitting  sync.Mutex
+	lookupHost func(context.Context, string) ([]string, error)
 }
 
 // New returns a Store that answers the other control processes on cfg.Endpoint.
@@ -95,7 +97,7 @@ func New(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	cfg.Listen = listen.String()
-	s := &Store{cfg: cfg, spare: len(cfg.Peers) / 5}
+	s := &Store{cfg: cfg, spare: len(cfg.Peers) / 5, lookupHost: net.DefaultResolver.LookupHost}
 	askStanding.Handle(cfg.Endpoint, func(context.Context, *control.Empty) (*standing, error) { return new(s.standing()), nil })
 	askAdmission.Handle(cfg.Endpoint, s.admit)
 	return s, nil

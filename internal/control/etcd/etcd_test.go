@@ -1,7 +1,9 @@
 package etcd
 
 import (
+	"context"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -89,4 +91,17 @@ func TestHalfMadeCopyDoesNotHideThatTheOtherCannotBeRead(t *testing.T) {
 	require.NoError(t, os.Symlink(loop, loop))
 	_, err = keepBest(dir, log)
 	require.ErrorContains(t, err, "cannot read control's data")
+}
+
+func TestAProcessWhoseNameIsGoneIsLapsed(t *testing.T) {
+	s := &Store{cfg: Config{Peers: []string{"a:1", "b:1", "down:1", "gone:1", "e:1"}}, spare: 1}
+	s.lookupHost = func(_ context.Context, host string) ([]string, error) {
+		if host == "gone" {
+			return nil, &net.DNSError{IsNotFound: true}
+		}
+		return []string{"127.0.0.1"}, nil
+	}
+	all := []standing{{Phase: leading}, {Phase: following}, {}, {}, {Phase: waiting}}
+	s.markNameless(t.Context(), all)
+	require.Equal(t, []string{"gone:1"}, s.lapsed(all))
 }

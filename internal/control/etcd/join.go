@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -150,6 +151,7 @@ func (s *Store) enter(ctx context.Context, held *copyOnDisk) (*member, error) {
 			return nil, err
 		}
 		if i := slices.IndexFunc(all, func(s standing) bool { return s.Phase == leading }); i >= 0 {
+			s.markNameless(ctx, all)
 			if admitted := s.apply(ctx, s.cfg.Peers[i], held, s.lapsed(all)); admitted != nil {
 				s.waiting.Store(nil)
 				return s.join(ctx, admitted)
@@ -168,6 +170,19 @@ func (s *Store) enter(ctx context.Context, held *copyOnDisk) (*member, error) {
 		sched.Sleep(ctx, sched.Real, min(busyPoll+time.Since(began)/20, askTimeout))
 	}
 	return nil, nil
+}
+
+// markNameless has the processes that are gone, and whose names no longer resolve, count as lapsed. etcd would wait 30 s for such a name.
+func (s *Store) markNameless(ctx context.Context, all []standing) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	_ = sched.Each(sched.Real, len(all), len(all), func(i int) error {
+		if host, _, err := net.SplitHostPort(s.cfg.Peers[i]); err == nil && all[i].Phase == unreachable {
+			_, err = s.lookupHost(ctx, host)
+			all[i].Lapsed = err != nil
+		}
+		return nil
+	})
 }
 
 // lapsed returns the addresses of the lapsed members, if a quorum can spare them beside this process.
@@ -222,6 +237,10 @@ func (s *Store) admit(ctx context.Context, a *applicant) (*admission, error) {
 	}
 	defer s.admitting.Unlock()
 	if _, err := s.Load(ctx); err != nil { // the applicant would copy any damage
+		return nil, err
+	}
+	if err := m.checkCopy(); err != nil {
+		s.cfg.Log.Error("not sending a damaged copy of control's data", "err", err)
 		return nil, err
 	}
 	if seed := m.seed.Load(); seed != nil && a.Serial > seed.serial {

@@ -65,6 +65,8 @@ type member struct {
 	arrival uint64
 	// Store.admitting guards the rest. admitted is when the last learner was added.
 	admitted time.Time
+	// copyChecked is when the database was last found sound.
+	copyChecked time.Time
 	// applicant last applied at applied, and had soon come back failedJoins times. steppedAside is when that last cost this member the lead.
 	applicant             string
 	failedJoins           int

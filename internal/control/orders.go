@@ -106,6 +106,25 @@ func (d *draft) resumeDrain(id quorum.NodeID) {
 	}
 }
 
+// tooFewNodes is why a drain stands still.
+const tooFewNodes = "fewer than three nodes would be left; add a node, or undo the drain"
+
+// neededDespiteDrain returns the draining nodes without which rows could not have three copies, now that others are forgotten.
+func (s *state) neededDespiteDrain() []quorum.NodeID {
+	var draining []quorum.NodeID
+	missing := quorum.Replicas
+	for _, id := range s.ids {
+		switch entry := s.nodes[id]; {
+		case entry.Node.Forgotten:
+		case entry.Draining:
+			draining = append(draining, id)
+		default:
+			missing--
+		}
+	}
+	return draining[:min(max(missing, 0), len(draining))]
+}
+
 // spread waits a while for the orders of s to reach enough disks to survive a rebuild.
 func (t *term) spread(ctx context.Context, s *state) (*Ordered, error) {
 	t.replan.Notify()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
@@ -95,7 +96,7 @@ func (u *upkeep) round(ctx context.Context, s *state) {
 	copying := fleet.Copying(steps)
 	shelves, plan := u.planShelves(s, fleet, copying)
 	u.shareBulk(s, copying)
-	u.noteStuck(stuck)
+	u.noteStuck(s, stuck)
 	u.takeSeats(ctx, s, steps, due)
 	u.takeShelves(ctx, s, shelves, plan)
 }
@@ -158,8 +159,11 @@ func (u *upkeep) shareBulk(s *state, copying map[quorum.NodeID]int64) {
 }
 
 // noteStuck publishes why seats cannot move, which it then owns, along with the same for shelves.
-func (u *upkeep) noteStuck(stuck map[quorum.NodeID]string) {
+func (u *upkeep) noteStuck(s *state, stuck map[quorum.NodeID]string) {
 	maps.Copy(stuck, u.keepers.stuck)
+	for _, id := range s.neededDespiteDrain() {
+		stuck[id] = tooFewNodes
+	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.stuck = stuck
@@ -174,12 +178,13 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	u.countConfirmedTime(s, passed)
 	u.excuseOutage(s, now)
 	var quiet, cramped int
+	needed := s.neededDespiteDrain()
 	for _, id := range s.ids {
 		p, entry := u.presence(id), s.nodes[id]
 		away, looping := p.quiet(now)
 		n := placement.Node{
 			ID: id, Zone: entry.Node.Zone, Live: p.live(now) && p.beat != nil && !looping, Overdue: max(now-p.liveUntil, 0), Quiet: away,
-			Draining: entry.Draining, Forgotten: entry.Node.Forgotten, Wiped: entry.Wiped, Mending: u.keepers.mending[id],
+			Draining: entry.Draining && !slices.Contains(needed, id), Forgotten: entry.Node.Forgotten, Wiped: entry.Wiped, Mending: u.keepers.mending[id],
 			Start: entry.Start,
 		}
 		if p.beat != nil {

@@ -87,6 +87,19 @@ func TestADrainedNodeThatMissedARebuildStaysDrained(t *testing.T) {
 	}, nodes(4))
 }
 
+func TestADrainedNodeTakesRowsBackWhileTooFewOthersAreLeft(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.b)
+		s.NoError(s.Drain(s.a.ID, false))
+		s.Await("it has no seat", func() bool { return s.seats(s.a) == 0 })
+		s.b.Destroy()
+		s.Forget(s.b.ID)
+		s.unaided()
+		s.AddHost()
+		s.Await("it has no seat again", func() bool { return s.seats(s.a) == 0 })
+	}, nodes(4))
+}
+
 func TestACommandThatFewNodesHaveStoredSaysSo(t *testing.T) {
 	play(t, func(s *story) {
 		s.b.Kill()

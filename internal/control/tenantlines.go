@@ -119,7 +119,8 @@ func (d *draft) recoverTenants(newest tenant.Rules) {
 		r.WaitAgain(d.Waited)
 		rules = append(rules, r)
 	}
-	d.tenants, d.UndoneAfter = tenant.Rules{}, nil
+	d.UndoneAfter = nil
+	d.tenants = tenant.Rules{}
 	d.putRules(rules)
 	d.TenantsBase, d.tenants.Base = d.TenantsVersion, d.TenantsVersion
 }

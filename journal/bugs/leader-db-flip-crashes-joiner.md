@@ -6,11 +6,13 @@
 
 **Cause.** The leader checks its entries before it admits a learner, but sends the whole file, and etcd walks every page of that.
 
-**Fix.** After a process has failed three joins in a row, the leader passes the lead on, so that another member's file is sent (`stepAside` in `internal/control/etcd/admit.go`).
-Counting only learners that were never promoted was tried first, and took 35 crashes, since a learner is often promoted before it dies.
-Checking the file first was the other option. bbolt's own check panics on a goroutine of its own, and any check of ours would have to foresee all that etcd dies of.
-The leader does not leave, since the applicant's own disk may be at fault, and two of three would then lose their quorum.
+**Fix.** Before it admits a learner, the leader copies its database as etcd would, and checks every page, the order of every key, and the entries that result
+(`internal/control/etcd/copycheck.go`). bbolt's own check could not be used, since it panics on a goroutine of its own. A leader that finds damage logs it, leaves, and gets a new database like any process that starts.
 
-**Cost.** A process that keeps failing for a reason of its own causes a failover for each other member, at most once in ten minutes. The damaged file stays until its process restarts.
+No such check foresees all that etcd dies of. So after a process has failed three joins in a row, the leader also passes the lead on, and another member's file is sent (`stepAside` in `admit.go`).
+That was the first attempt. Alone, it left three crashes and no report.
 
-**Test.** `TestAProcessThatKeepsFailingToJoinGetsAnotherMembersDatabase`.
+**Cost.** A copy of the database for each join. With three processes, a damaged leader stops control for some 5 s, while they compare disks.
+A process that keeps failing for a reason of its own causes a failover for each other member, at most once in ten minutes.
+
+**Tests.** `TestAFollowerRejoinsALeaderWhoseDatabaseHasAFlippedBit`, `TestALeaderFindsDamageThatOnlyALearnerWouldMeet` and `TestAProcessThatKeepsFailingToJoinGetsAnotherMembersDatabase`.

@@ -21,6 +21,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -178,6 +179,8 @@ type findings struct {
 	windows map[*labels.Matcher]*scan.Windows
 	// uses says how each selector is looked at, by its first matcher.
 	uses map[*labels.Matcher]use
+	// lastJoined is the latest twins that a function has looked at. No others keep decoded rows.
+	lastJoined *pairs.Joined
 	// apart has the first matchers of the selectors whose twins are not joined.
 	apart []*labels.Matcher
 	// selected has the series of each selector, by its first matcher. Some stand for pushed-down results.

@@ -154,10 +154,10 @@ func findJoined(expr parser.Expr, metric labels.Labels, step int64) (_ *series, 
 		return nil, 0
 	}
 	s := &set.series[i]
-	if set.lastJoined != nil && set.lastJoined != s.joined {
-		set.lastJoined.Forget()
+	if last := s.call.lastJoined; last != nil && last != s.joined {
+		last.Forget()
 	}
-	if set.lastJoined = s.joined; selector.Timestamp != nil {
+	if s.call.lastJoined = s.joined; selector.Timestamp != nil {
 		return s, *selector.Timestamp - selector.OriginalOffset.Milliseconds()
 	}
 	return s, step - selector.Offset.Milliseconds()

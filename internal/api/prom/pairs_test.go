@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -181,4 +182,21 @@ func TestASwitchBetweenHistogramsIsNoReset(t *testing.T) {
 	}
 	f.answers("query?time=650&query=resets(h[1h])", `[{"metric":{},"value":[650,"0"]}]`)
 	f.answers("query?time=650&query=histogram_count(sum(h))", `[650,"10"]`)
+}
+
+func TestOnlyOnePairIsHeldDecodedAtATime(t *testing.T) {
+	const budget = 32 << 20
+	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget})
+	for late, agent := range []string{"a", "b"} {
+		batch, series := &rows.Batch{}, rows.NewSeries("t", rows.EncodeLabels(labels.FromStrings("__name__", "h")))
+		for n := range int64(1000) {
+			h := &histogram.Histogram{Count: uint64(200 * n), PositiveSpans: []histogram.Span{{Length: 200}}, PositiveBuckets: make([]int64, 200)}
+			if h.PositiveBuckets[0] = n; int(n)%100 != 5+50*late {
+				batch.Add(series, n*60_000, 0, rows.EncodeExtra(rows.Extra{Histogram: h}))
+			}
+		}
+		f.Write(fromAgent(batch, series, agent))
+	}
+	query := strings.Repeat("histogram_count(increase(h[1d]))*0+", 40) + "7"
+	require.Less(t, liveGrowth(func() { f.answers("query?time=60000&query="+query, `"7"`) }), int64(2*budget))
 }

@@ -97,7 +97,7 @@ func (a *API) evaluate(c *call, prepare func(context.Context, *promql.Engine, pr
 
 // forgetRows lets go of what a statement has read, so that only its result waits for the client.
 func (c *call) forgetRows(stmt *parser.EvalStmt) {
-	c.selected, c.allRead = nil, nil
+	c.selected, c.allRead, c.lastJoined = nil, nil, nil
 	parser.Inspect(stmt.Expr, func(node parser.Node, _ []parser.Node) error {
 		if selector, ok := node.(*parser.VectorSelector); ok {
 			selector.Series, selector.UnexpandedSeriesSet = nil, nil

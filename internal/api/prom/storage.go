@@ -43,9 +43,8 @@ type querier struct {
 // selected is the series of one selector, sorted.
 type selected struct {
 	series []series
-	// paired says that some are of twins, and lastJoined is the latest that a function has looked at.
-	paired     bool
-	lastJoined *pairs.Joined
+	// paired says that some are of twins.
+	paired bool
 	// computed says that they are the result of a subquery.
 	computed bool
 	// longestValues has the length of the longest value of each label that was asked about.

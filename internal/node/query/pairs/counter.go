@@ -19,6 +19,8 @@ type point struct {
 // addCounter adds the points of the current window, for a function that takes a fall for a reset.
 // One that extrapolates measures from the first to the last, and carries that on to the window's edges.
 func (j *Joined) addCounter(extrapolates bool) {
+	j.counting = true
+	defer func() { j.counting = false }()
 	choose := j.filled
 	if extrapolates {
 		choose = func(leader *twin) []run { return j.toEdges(j.filled(leader)) }

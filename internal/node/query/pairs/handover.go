@@ -105,7 +105,7 @@ func (h *handover) reset() (since amount, _ bool) {
 	// Neither twin was watching. A counter that was reset is nearer to zero than to where it stood.
 	_, seenIn := h.incomingWitness()
 	_, seenOut := h.outgoingWitness()
-	return now, !seenIn && !seenOut && now.size() < old.size()/2 && (h.agree() || now.size() <= h.mostLikely())
+	return now, !seenIn && !seenOut && now.size() < old.size()/2 && h.isLikely(now.size())
 }
 
 // isShown reports whether a reset of the incoming twin is among the outgoing one's points.
@@ -149,7 +149,7 @@ func (h *handover) increase() amount {
 		if rose && h.interleave() && apparent.size() <= witness.increase(witness.from, witness.to).size() {
 			return apparent // twins that agree tell it exactly
 		}
-	case rose && (h.agree() || apparent.size() <= h.mostLikely()):
+	case rose && h.isLikely(apparent.size()):
 		return apparent
 	// A short time that neither saw is taken to be like the next step, or the last, as at the edges of a window.
 	case to-from <= h.slack && h.first+1 < h.in.to:
@@ -200,29 +200,38 @@ func (h *handover) fallTogether(from, to int64) bool {
 	return resets >= 0
 }
 
-// agree reports whether the twins had the same count when both last saw it before the handover, or first did after.
-func (h *handover) agree() bool {
+// isLikely reports whether the counter can be taken to have counted so much during a handover that neither twin saw. That is so
+// if the twins had the same count when both last saw it before, or first did after.
+func (h *handover) isLikely(count float64) bool {
 	from, to := h.times()
-	return h.in.liesOn(h.in.firstAfter(from)-1, h.out, h.slack) || h.out.liesOn(h.out.firstAfter(to-1), h.in, h.slack)
+	agreed, before := h.in.liesOn(h.in.firstAfter(from)-1, h.out, h.last, h.slack)
+	agree, after := h.out.liesOn(h.out.firstAfter(to-1), h.in, h.first, h.slack)
+	return agreed || agree || count <= h.mostLikely(!before && !after)
 }
 
-// liesOn reports whether a row is in the window, and within what another twin counted around its time.
-func (tw *twin) liesOn(i int, other *twin, slack int64) bool {
+// liesOn reports whether a row is in the window, and within what another twin counted around its time. That tells nothing
+// if that twin has a reset between there and its row at the handover: any two counters agree just after a restart.
+func (tw *twin) liesOn(i int, other *twin, atHandover int, slack int64) (lies, compared bool) {
 	if i < tw.from || i >= tw.to {
-		return false
+		return false, false
 	}
 	low, high := other.firstAfter(tw.time(i)-slack), other.firstAfter(tw.time(i)+slack)-1
-	return low <= high && other.at(low).size() <= tw.at(i).size() && tw.at(i).size() <= other.at(high).size()
+	if low > high {
+		return false, false
+	}
+	lies = other.at(low).size() <= tw.at(i).size() && tw.at(i).size() <= other.at(high).size()
+	return lies && other.fallUpTo(max(high, atHandover), other.time(min(low, atHandover))) < 0, true
 }
 
 // mostLikely returns the most that the counter is taken to have counted during a handover that neither twin
-// saw: twice what the fastest step that either did see would give, or a small share if it moves in bursts.
-func (h *handover) mostLikely() (most float64) {
+// saw: twice what the fastest step that either did see would give, or a small share if it moves in bursts
+// and the twins could not be compared.
+func (h *handover) mostLikely(mayBurst bool) (most float64) {
 	from, to := h.times()
 	for _, tw := range [...]*twin{h.out, h.in} {
 		for i := tw.from + 1; i < tw.to; i++ {
 			likely := 2 * (tw.at(i).size() - tw.at(i-1).size()) * float64(to-from) / float64(tw.time(i)-tw.time(i-1))
-			if likely == 0 {
+			if likely == 0 && mayBurst {
 				likely = max(1, h.out.at(h.last).size()/burstShare)
 			}
 			if likely > most {

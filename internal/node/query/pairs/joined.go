@@ -28,6 +28,8 @@ type Joined struct {
 	interleaved map[handover]bool
 	// firstGapOnly ends a fill once it has added anything.
 	firstGapOnly bool
+	// counting says that the window is read as a counter.
+	counting bool
 }
 
 // twin is one agent's rows.
@@ -170,6 +172,13 @@ func (j *Joined) Latest(after, until int64) (latest Row, found bool) {
 		t := s.Times[last]
 		if !found || t > latest.Time && goesBeyond(t-latest.Time, until-latest.Time, j.intervalAt(t)) {
 			latest, found = Row{t, s.Values[last], s.Extra(last)}, true
+		}
+	}
+	// A twin that has fallen silent keeps the series, but does not take it back behind the last value of one with a marker.
+	for i := range j.twins {
+		tw := &j.twins[i]
+		if last := tw.to - 1; found && last >= tw.from && tw.time(last) > latest.Time && tw.scrapes.Values[tw.scrapes.Len()-1] == value.StaleNaN {
+			latest = Row{tw.time(last), tw.live.Values[last], tw.live.Extra(last)}
 		}
 	}
 	return latest, found

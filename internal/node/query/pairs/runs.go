@@ -74,7 +74,7 @@ func (j *Joined) fill(runs []run, spare *twin, shortest int64) (filled []run) {
 			if overdue(t-last, shortest) {
 				interval := j.intervalAt(t)
 				gap := run{spare, spare.firstAfter(last + interval/2), spare.firstAfter(t - max(interval/2, 1))}
-				if overdue(t-last, interval) && gap.from < gap.to {
+				if overdue(t-last, interval) && gap.from < gap.to && spare.sawMissed(last, t, interval, j.counting && i > r.from && r.falls(i)) {
 					add(run{r.twin, r.from, i})
 					add(gap)
 					if r.from = i; j.firstGapOnly {
@@ -90,6 +90,16 @@ func (j *Joined) fill(runs []run, spare *twin, shortest int64) (filled []run) {
 		add(run{spare, spare.firstAfter(last + interval/2), spare.to})
 	}
 	return filled
+}
+
+// sawMissed reports whether a twin shows that the series was there at a scrape which another lacks between two times. If not, it was
+// gone for both, and rows near those times differ only by their phase. A restart that both saw is a time when it may have been gone.
+func (tw *twin) sawMissed(last, next, interval int64, restarted bool) bool {
+	i := tw.firstAfter(last + interval - 1)
+	if i < tw.to && tw.time(i) <= next-interval {
+		return true
+	}
+	return i > tw.from && i < tw.to && !overdue(tw.time(i)-tw.time(i-1), interval) && (!restarted || !tw.falls(i))
 }
 
 // overdue reports whether so long a time without a row means that a scrape is missing.

@@ -45,12 +45,16 @@ func (c *Cluster) Status(via *Host) (status admin.Status) {
 	return status
 }
 
-// Holes asks a node for the cluster's holes and doubts.
+// Holes asks a node for the cluster's holes and doubts, and checks the answer. A node that is down lists none.
 func (c *Cluster) Holes(via *Host) (holes admin.Holes) {
-	_ = via.Do(func(ctx context.Context, n *node.Node) (err error) { // a node that is down lists none
+	asked := c.World.Elapsed()
+	err := via.Do(func(ctx context.Context, n *node.Node) (err error) {
 		holes, err = n.Admin.Holes(ctx)
 		return err
 	})
+	if err == nil {
+		c.checkHoles(asked, via, holes)
+	}
 	return holes
 }
 

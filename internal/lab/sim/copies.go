@@ -16,12 +16,17 @@ const longestWatch = 4 * time.Second
 // stopCheckEvery is how many of those looks there are to each question whether a node can stop.
 const stopCheckEvery = 3
 
-// watch polls status until ctx ends, as an operator would, and at times asks whether a node can stop. Each answer is checked.
+// watch polls status until ctx ends, as an operator would, and at times asks whether a node can stop or be forgotten,
+// or for the holes. Each answer is checked.
 func (c *Cluster) watch(ctx context.Context) {
 	for look := 0; c.rest(ctx, longestWatch); look++ {
 		if via := c.anyServing(); via != nil {
 			if c.Status(via); look%stopCheckEvery == 0 {
 				c.OkToStop(via, c.Hosts[look/stopCheckEvery%len(c.Hosts)])
+			} else if down := slices.IndexFunc(c.Hosts, func(h *Host) bool { return !h.Serving() }); look%stopCheckEvery == 1 && down >= 0 {
+				c.MayForget(via, c.Hosts[down])
+			} else if c.harm.struck != 0 {
+				c.Holes(via)
 			}
 		}
 	}

@@ -101,3 +101,42 @@ func TestVerifyPassesOverPickedRowsOfALostWrite(t *testing.T) {
 		}
 	}, partsOnly, idleCompactor, func(s *sim.Settings) { s.SeriesPerTenant = 3 })
 }
+
+// In the stories below, it is the simulator that checks the answers against the disks.
+
+// lastCopyOnA leaves a saved write on a alone, with all three proven.
+func (s *story) lastCopyOnA() {
+	s.drop(fetches(s.b))
+	s.drop(fetches(s.c))
+	s.saveOnTwo()
+	s.Sleep(5 * time.Second) // for the link to c to stop
+	s.Net.Heal()
+	s.b.Wipe()
+	s.awaitProven(s.b)
+}
+
+func TestForgetIsCheckedAgainstTheDisks(t *testing.T) {
+	play(t, func(s *story) {
+		s.lastCopyOnA()
+		s.a.Kill()
+		s.MayForget(s.b, s.a)
+		s.unaided()
+		s.a.Kill()
+		s.True(s.MayForget(s.b, s.a))
+	})
+}
+
+func TestHolesAreCheckedAgainstTheDisks(t *testing.T) {
+	play(t, func(s *story) {
+		s.lastCopyOnA()
+		s.a.Kill()
+		s.Holes(s.b)
+		s.a.Wipe()
+		s.awaitProven(s.a)
+		s.Sleep(time.Second)
+		s.Holes(s.b) // while b still waits for the rows that it has asked for
+		s.heal()
+		s.Sleep(time.Minute)
+		s.Empty(s.Holes(s.b).Unsettled)
+	})
+}

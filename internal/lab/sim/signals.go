@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
@@ -45,6 +46,41 @@ func (c *Cluster) OkToStop(via *Host, stopping ...*Host) (check admin.StopCheck)
 	return check
 }
 
+// MayForget asks whether a host could be forgotten without force. If so, each row that it has must be on another.
+func (c *Cluster) MayForget(via, h *Host) bool {
+	asked := c.World.Elapsed()
+	err := via.Do(func(ctx context.Context, n *node.Node) error { return n.Admin.CheckForget(ctx, h.ID) })
+	if err == nil {
+		c.checkClaim(claim{what: via.Addr + " would forget " + h.Addr, before: asked, copies: 1, going: h.bit()})
+	}
+	return err == nil
+}
+
+// checkHoles checks a list of holes. No saved row of one may be on a disk that no fault has touched. If all nodes answered, each
+// saved row that went with disks which were wiped before the question must be in a hole, a doubt or an accepted loss, unless
+// its shard is said to be unsettled.
+func (c *Cluster) checkHoles(asked time.Duration, via *Host, listed admin.Holes) {
+	if len(listed.Holes) == 0 && c.harm.struck == 0 {
+		return
+	}
+	c.Stats.Events["holes checked"]++
+	copies, horizon, empty, table := c.auditWith(auditor{listedOnly: true}), c.horizon(), c.emptiedBefore(asked), c.Table()
+	for _, r := range c.ledger.rows {
+		if r.saved >= asked || r.mayBePurged() || r.day() < horizon {
+			continue
+		}
+		inHole := slices.ContainsFunc(listed.Holes, func(h admin.Hole) bool { return h.Day == r.day() && r.isIn(h.Extent) })
+		switch sound, rec := copies[r]&^r.struck&^c.harm.failing, table.At(r.series.Key); {
+		case inHole && len(r.writes) == 1 && !r.destroyed && len(c.hostsIn(sound)) > 0: // a row that was sent again is in several writes
+			c.Failf("%s lists a hole, but %v have %v", via, c.hostsIn(sound), r)
+		case inHole || copies[r] != 0 || r.struck == 0 || r.struck&^empty != 0 || len(listed.Silent) > 0:
+		case slices.ContainsFunc(listed.Unsettled, func(keys extent.Range) bool { return keys.Contains(r.series.Key) }):
+		case rec != nil && !doubted(rec, r) && !r.isIn(rec.Accepted(r.day())):
+			c.Failf("%s lists no hole, but no disk has %v", via, r)
+		}
+	}
+}
+
 // checkDrained checks the nodes of which status says that they hold nothing. One that a fault has struck may have an old disk, and not have told yet.
 func (c *Cluster) checkDrained(asked time.Duration, status admin.Status) {
 	for _, n := range status.Nodes {
@@ -78,8 +114,11 @@ type claim struct {
 	holes   bool
 }
 
-// mayBeReadOn reports whether a host that has a durable copy of the row is down, or else can read it.
-func (r *Row) mayBeReadOn(h *Host) bool { return !h.Serving() || h.holds(r) }
+// mayBeReadOn reports whether a host has a durable copy of the row that it has no excuse for not reading.
+func (r *Row) mayBeReadOn(h *Host) bool {
+	harm := h.cluster.harm
+	return !h.Serving() || h.holds(r) || (harm.failing|harm.struck)&h.bit() == 0
+}
 
 // checkClaim gives the benefit of the doubt to hosts that a fault may have struck unnoticed: all but those wiped before the claim's time.
 func (c *Cluster) checkClaim(cl claim) {

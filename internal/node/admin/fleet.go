@@ -30,7 +30,7 @@ func (a *Admin) Drain(ctx context.Context, node quorum.NodeID, undo bool) (Done,
 // Forget declares a node that is down gone for good. Without force it is refused if that could lose saved rows.
 func (a *Admin) Forget(ctx context.Context, node quorum.NodeID, force bool) (Done, error) {
 	if !force {
-		if err := a.checkForget(ctx, node); err != nil {
+		if err := a.CheckForget(ctx, node); err != nil {
 			return Done{}, err
 		}
 	}

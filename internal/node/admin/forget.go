@@ -18,9 +18,9 @@ const (
 	forgetPause = 500 * time.Millisecond
 )
 
-// checkForget refuses to forget a node unless the cluster is seen to do without it.
+// CheckForget refuses to forget a node unless the cluster is seen to do without it.
 // A forgotten node's disk is never read again, even if it turns out to be intact.
-func (a *Admin) checkForget(ctx context.Context, node quorum.NodeID) error {
+func (a *Admin) CheckForget(ctx context.Context, node quorum.NodeID) error {
 	for look := 1; ; look++ {
 		c := a.takeCensus(ctx, node)
 		if down, listed := c.down[node]; listed && !down {

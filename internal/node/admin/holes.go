@@ -23,9 +23,12 @@ func (a *Admin) Holes(ctx context.Context) (Holes, error) {
 }
 
 func (c *census) holes() Holes {
-	all := Holes{Holes: []Hole{}, Doubts: c.doubts(), Accepted: []Loss{}, Silent: []quorum.NodeID{}}
+	all := Holes{Holes: []Hole{}, Doubts: c.doubts(), Accepted: []Loss{}, Silent: []quorum.NodeID{}, Unsettled: []extent.Range{}}
 	for _, r := range c.table {
 		all.Holes = append(all.Holes, c.holesOf(r)...)
+		if c.isUnsettled(r) {
+			all.Unsettled = append(all.Unsettled, r.Keys)
+		}
 		for _, loss := range r.Losses {
 			all.Accepted = append(all.Accepted, describeLoss(r, loss))
 		}
@@ -37,6 +40,14 @@ func (c *census) holes() Holes {
 		}
 	}
 	return all
+}
+
+// isUnsettled reports whether a shard may have a hole that no member has declared.
+func (c *census) isUnsettled(r *quorum.Record) bool {
+	return !c.copiesOf(r).counted || slices.ContainsFunc(r.Members[:], func(m quorum.Member) bool {
+		seat := c.seat(m.Node, r)
+		return seat != nil && seat.Unsettled
+	})
 }
 
 // holesOf joins the members' accounts of a shard's holes, so that each appears once.

@@ -243,6 +243,9 @@ func (h Holes) Print(w io.Writer) {
 	if len(h.Silent) > 0 {
 		fmt.Fprintf(w, "No answer from %s. Rows are not called lost while a holder is silent.\n", inline(h.Silent, maxListed))
 	}
+	if len(h.Unsettled) > 0 {
+		fmt.Fprintf(w, "There may be more in %s whose rows are not all found yet. Ask again.\n", count(len(h.Unsettled), "shard"))
+	}
 	for _, hole := range h.Holes {
 		var answers []string
 		for _, a := range hole.Answers {

@@ -206,6 +206,8 @@ type Holes struct {
 	Accepted []Loss  `json:"accepted"`
 	// Silent lists the nodes that did not answer. Their shards may have more holes.
 	Silent []quorum.NodeID `json:"silent"`
+	// Unsettled lists the shards that may have more too: their rows could not be counted, or some have yet to be found.
+	Unsettled []extent.Range `json:"unsettled"`
 }
 
 // Hole is writes that may have been saved, and that no holder has. Its ID changes if it does.

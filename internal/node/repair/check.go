@@ -157,7 +157,8 @@ func (r *Repairer) judge(ctx context.Context, t *Terms, status *ShardStatus, pas
 			suspected = suspected.With(w.Day, missing)
 		}
 	}
-	status.Holes = r.holes(ctx, f, suspected)
+	status.Holes, status.Unsettled = r.holes(ctx, f, suspected)
+	status.Unsettled = status.Unsettled || past.unheard || status.NoCopy > 0 && len(f.silent) > 0
 	status.Past, status.Owed, status.Unmet = past.Past, extent.UnionByDay(past.owed...), extent.UnionByDay(past.unmet...)
 	exposed := r.countOpen(t, status, past, due)
 

@@ -10,16 +10,18 @@ import (
 )
 
 // holes returns those of some writes, which no holder has shown, that this node knows and that are in truth nowhere.
-func (r *Repairer) holes(ctx context.Context, f *finding, suspected extent.ByDay) (holes []Hole) {
+// unsettled says that it could not tell for all of them.
+func (r *Repairer) holes(ctx context.Context, f *finding, suspected extent.ByDay) (holes []Hole, unsettled bool) {
 	undecided := f.undecided()
-	suspected = suspected.Apply(func(day extent.Day, e extent.Extent) extent.Extent {
-		return e.Intersect(store.CellOn(f.own.cells, day).Known.Extent).WithoutIDs(undecided)
+	known := suspected.Apply(func(day extent.Day, e extent.Extent) extent.Extent {
+		return e.Intersect(store.CellOn(f.own.cells, day).Known.Extent)
 	})
+	suspected = known.Apply(func(_ extent.Day, e extent.Extent) extent.Extent { return e.WithoutIDs(undecided) })
 	lost, search := r.absent(ctx, f, suspected)
 	for _, d := range lost {
 		holes = append(holes, r.describe(f, search, d.Day, d.Extent))
 	}
-	return holes
+	return holes, len(known.Subtract(lost)) > 0
 }
 
 // CountHoles counts the holes in this node's shards. It asks other nodes only about

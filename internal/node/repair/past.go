@@ -171,7 +171,9 @@ type pastTally struct {
 
 	Past
 	// unheld is the writes that no holder has shown, on pieces whose holders have all answered.
-	unheld extent.ByDay
+	// unheard says that there are such writes on other pieces.
+	unheld  extent.ByDay
+	unheard bool
 	// nowKept is what is to be added to seen.kept, and the others what to ShardStatus.Owed and Unmet.
 	nowKept, owed, unmet []extent.ByDay
 }
@@ -402,6 +404,7 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 		}
 	}
 	if len(copies) < len(p.Holders()) {
+		pt.unheard = pt.unheard || p.Sized && len(c.unheld) > 0
 		c.unheld = nil // silence is never absence
 	}
 	// A holder that should have answered and did not may do so next time.

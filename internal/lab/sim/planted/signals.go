@@ -11,6 +11,16 @@ var signalBugs = []bug{
 	{"ready: a node that has lost rows leaves its shards' records", "TestAWipedNodeMakesUpForTheSuccessorToItsSeat", []edit{
 		{"node/repair/release.go", " && !r.cfg.Refilling()", ""},
 	}},
+	{"forget: a last copy does not count, as the disks show", "TestForgetIsCheckedAgainstTheDisks", []edit{
+		{"node/admin/forget.go", "c.seat(m.Node, r).NoCopy > 0 && r.Involves(node)", "false"},
+	}},
+	{"holes: none is listed, as the disks show", "TestHolesAreCheckedAgainstTheDisks", []edit{
+		{"node/admin/holes.go", "all.Holes = append(all.Holes, c.holesOf(r)...)", ""},
+	}},
+	{"holes: a silent holder has nothing, as the disks show", "TestHolesAreCheckedAgainstTheDisks", []edit{
+		{"node/repair/check.go", "if len(f.silent) == 0 {", "if true {"},
+		{"node/repair/holes.go", "lost, search := r.absent(ctx, f, suspected)", "lost, search := suspected, &keep.Search{}"},
+	}},
 	{"keepers: a backfill's shortage is never believed", "TestABackfillThatLosesCopiesIsFetchedAtOnce", []edit{
 		{"node/keep/examine.go", "s.delivered, s.landed = s.landed, nil", "s.landed = nil"},
 	}},

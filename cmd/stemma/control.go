@@ -24,7 +24,7 @@ type clusterFlags struct {
 	Retention        retention `placeholder:"90d" help:"How long rows are kept: a day or more."`
 	ShortenRetention bool      `help:"Confirm a --retention shorter than the cluster has now. The older rows are hidden at once, and deleted a day later."`
 	StandInAfter     duration  `placeholder:"15s" help:"How long a node may be quiet before others stand in for it."`
-	ZoneWait         duration  `placeholder:"5m" help:"Takes the place of --stand-in-after when a whole zone of a large, busy cluster is quiet and no other node has lately failed."`
+	ZoneWait         duration  `placeholder:"15s" help:"Takes the place of --stand-in-after when a whole zone of a large, busy cluster is quiet. Another failure in a longer wait stops some shards."`
 	ReplaceAfter     duration  `placeholder:"3h" help:"How long a node may be quiet before other nodes copy its rows and take its place for good."`
 	CloseAfter       duration  `placeholder:"2h" help:"How long after its end a UTC day is closed, and its rows are spread over the cluster."`
 }

@@ -173,6 +173,6 @@ func narrows(w, excess weight, gives bool) bool {
 func (p *planner) mayShift(s *shard, from, to *node, why string) bool {
 	seat := slices.Index(s.members[:], from)
 	return p.whole(s) && (why == whySwamped || s.Age >= p.Settle) && p.mayLeave(s, seat) && to.accepts(s, s.Bytes, takesAbove) &&
-		to.ID != s.Failed && !to.isAiling() && !to.Wiped && !to.Mending &&
+		to.ID != s.Failed && !to.isAiling() && !to.Wiped && !to.Mending && !to.Refilling &&
 		!slices.Contains(s.Former, to.ID) && s.crowd(seat, to.Zone) <= s.crowd(seat, from.Zone)
 }

@@ -43,6 +43,19 @@ func testGrowth(t *testing.T, f *fleet) {
 	require.Less(t, f.unevenness(rateOf), 0.2)
 }
 
+func TestARefillingNodeIsGivenNoSeatForBalance(t *testing.T) {
+	f := newFleet(30)
+	f.weigh()
+	f.settle(t)
+	light := newNode(30)
+	light.Refilling = true
+	f.Nodes = append(f.Nodes, light)
+	joins := func(s placement.Step) bool { return s.Move.Joining == light.ID }
+	require.False(t, slices.ContainsFunc(f.settle(t), joins))
+	f.Nodes[30].Refilling = false
+	require.True(t, slices.ContainsFunc(f.settle(t), joins))
+}
+
 func TestRipplesMoveNothing(t *testing.T) {
 	f := newFleet(99)
 	f.weigh()

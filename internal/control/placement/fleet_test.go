@@ -15,7 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
-var policy = placement.Policy{}.WithDefaults()
+var policy = placement.Policy{ZoneWait: 5 * time.Minute}.WithDefaults()
 
 // fleet is a placement.Fleet in which moves finish, and rows are copied and released, at once.
 type fleet struct {

@@ -9,7 +9,7 @@ import (
 // Outages follows the zones that are away as a whole. Its zero value has seen none.
 //
 // Most such outages are brief, and two members still save and vouch. Moving a seat of every shard out and back
-// would cost every client seconds, twice over. So a zone's seats are spared for Policy.ZoneWait. That is a bet
+// would cost every client seconds, twice over. So an operator may have a zone's seats spared for Policy.ZoneWait. That is a bet
 // that no other node fails meanwhile, and it is off as soon as one has: failures come in runs.
 type Outages struct {
 	// out has the time at which each zone was last seen to be away.

@@ -52,6 +52,14 @@ func TestABusyZoneKeepsItsSeatsThroughABriefOutage(t *testing.T) {
 	require.NotEmpty(t, o.pass(time.Second))
 }
 
+func TestByDefaultNoZoneIsWaitedFor(t *testing.T) {
+	o := newOutage(201, 1000)
+	o.cutZone()
+	require.Empty(t, o.pass(policy.StandInAfter))
+	steps, _ := placement.Plan(o.Fleet, placement.Policy{}.WithDefaults())
+	require.NotEmpty(t, steps)
+}
+
 func TestSeatsThatAreCheapToMoveDoNotWaitForTheirZone(t *testing.T) {
 	for name, o := range map[string]*outage{"idle": newOutage(201, 10), "small": newOutage(6, 500)} {
 		o.cutZone()

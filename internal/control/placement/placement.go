@@ -16,7 +16,7 @@ import (
 type Policy struct {
 	// StandInAfter is how long a member may be quiet before another node takes its seat.
 	StandInAfter time.Duration
-	// ZoneWait takes its place while a whole zone of a large, busy fleet is away. See Outages.
+	// ZoneWait takes its place while a whole zone of a large, busy fleet is away, and by default is no longer. See Outages.
 	ZoneWait time.Duration
 	// ReplaceAfter is how long it may be quiet before the stand-in keeps the seat, and other nodes its shelves.
 	ReplaceAfter time.Duration
@@ -41,9 +41,10 @@ type Policy struct {
 
 // WithDefaults returns p with every zero field set to its default.
 func (p Policy) WithDefaults() Policy {
+	standInAfter := cmp.Or(p.StandInAfter, 15*time.Second)
 	return Policy{
-		StandInAfter:       cmp.Or(p.StandInAfter, 15*time.Second),
-		ZoneWait:           cmp.Or(p.ZoneWait, 5*time.Minute),
+		StandInAfter:       standInAfter,
+		ZoneWait:           cmp.Or(p.ZoneWait, standInAfter),
 		ReplaceAfter:       cmp.Or(p.ReplaceAfter, 3*time.Hour),
 		CloseAfter:         cmp.Or(p.CloseAfter, 2*time.Hour),
 		MoveTimeout:        cmp.Or(p.MoveTimeout, 3*time.Second),

@@ -93,6 +93,9 @@ func (r *Router) persist(ctx context.Context, p piece, round int) error {
 		next, pause = r.refusals.next(p.record.Ref(), round, r.rt.Uptime())
 		pause = sched.Jitter(r.rt, pause)
 	}
+	if r.hasReserve(p.record) {
+		next = min(next, maxRounds/2) // rounds are kept for the record that follows
+	}
 	if next == maxRounds {
 		r.refusals.note(p.record.Ref(), r.rt.Uptime())
 	}
@@ -107,7 +110,12 @@ func (r *Router) persist(ctx context.Context, p piece, round int) error {
 
 // cutOff reports whether two of a shard's members have long been unreachable from here.
 func (r *Router) cutOff(rec *quorum.Record) bool {
-	return len(slices.DeleteFunc(rec.Voters(), r.endpoint.Unreachable)) < 2
+	return len(slices.DeleteFunc(rec.Voters(), r.endpoint.Unreachable)) < 2 && !r.hasReserve(rec)
+}
+
+// hasReserve reports whether the shard would have another member if its move were abandoned.
+func (r *Router) hasReserve(rec *quorum.Record) bool {
+	return rec.Sidelined() != "" && !r.endpoint.Suspect(rec.Sidelined())
 }
 
 // save hands a piece to a member of its shard, which coordinates. This node comes first, since that saves a hop,

@@ -25,6 +25,8 @@ const (
 	silencePatience = 3 * time.Second
 	// failurePatience is how long a poll asks again when nodes fail or are unproven.
 	failurePatience = 400 * time.Millisecond
+	// movePatience is how long a query waits for control to abandon a move that has left its shard with one member.
+	movePatience = 5 * time.Second
 	// askTimeout ends one question, so that a lost message is sent again.
 	askTimeout = 2 * time.Second
 	// An answer is overdue once it has taken overdueFactor times the usual, within these

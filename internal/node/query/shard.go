@@ -101,6 +101,17 @@ func (s *shardRead) hear(ctx context.Context, enough func(answers) bool) (answer
 	return heard, ctx.Err()
 }
 
+// hearQuorum is hear for two proven members. It outwaits a move that keeps a third from answering.
+func (s *shardRead) hearQuorum(ctx context.Context) (answers, error) {
+	for began := s.rt.Uptime(); ; {
+		heard, err := s.hear(ctx, answers.quorate)
+		reserve := s.rec.Sidelined()
+		if err != nil || heard.quorate() || reserve == "" || s.cfg.Endpoint.Suspect(reserve) || s.rt.Uptime()-began > movePatience {
+			return heard, err
+		}
+	}
+}
+
 // vouch finds out what must be covered.
 func (s *shardRead) vouch(ctx context.Context, thrifty bool) error {
 	if s.prepare(s.rec.Voters(), false); s.rec.Counts(s.cfg.View.Self()) {
@@ -110,7 +121,7 @@ func (s *shardRead) vouch(ctx context.Context, thrifty bool) error {
 	} else if !thrifty || !s.askInTurn(ctx) {
 		s.poll.ask(ctx, true)
 	}
-	heard, err := s.hear(ctx, answers.quorate)
+	heard, err := s.hearQuorum(ctx)
 	if err != nil {
 		return err
 	}

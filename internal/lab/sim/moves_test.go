@@ -1,0 +1,39 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+)
+
+func TestOneFailureDuringAMoveRefusesNothing(t *testing.T) {
+	faults := map[string]func(*story) (cure func()){
+		"killed":   func(s *story) func() { s.c.Kill(); return s.c.Start },
+		"frozen":   func(s *story) func() { s.c.Process.Pause(); return s.c.Process.Resume },
+		"cut off":  func(s *story) func() { s.c.Isolate(); return s.Net.Heal },
+		"bad disk": func(s *story) func() { return s.c.ReadOnlyDisk() },
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.save(s.a)
+				joiner := s.zoneMate(s.a)
+				s.drop(calls(joiner, "repair.survey"))
+				s.NoError(s.Drain(s.a.ID, false))
+				s.Await("the move has begun", func() bool { return s.b.Node.View.Table().At(s.Series[0].Key).Move != nil })
+				defer fault(s)()
+				var waits []func()
+				for range 10 {
+					for _, via := range []*sim.Host{s.a, s.b, s.zoneMate(s.b)} {
+						waits = append(waits, s.Go(func() { s.save(via) }), s.Go(func() { s.whole(via) }))
+					}
+					s.Sleep(500 * time.Millisecond)
+				}
+				for _, wait := range waits {
+					wait()
+				}
+			}, nodes(6))
+		})
+	}
+}

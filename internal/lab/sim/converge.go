@@ -251,6 +251,15 @@ func (c *Cluster) verify() {
 	}
 }
 
+// CloseHarm has the harm done so far excuse nothing more. A row that three nodes hold again counts like any other, even if its loss was accepted.
+func (c *Cluster) CloseHarm() {
+	for _, r := range c.ledger.rows {
+		lacks := func(h *Host) bool { return !h.Serving() || !h.holds(r) }
+		r.struck, r.destroyed = 0, r.destroyed && len(slices.DeleteFunc(slices.Clone(c.Hosts), lacks)) < quorum.Replicas
+	}
+	c.harm = harm{}
+}
+
 // Settle converges a cluster that no client is using. Afterwards every node must
 // serve a write and whole answers, and the harm done so far excuses nothing more.
 func (c *Cluster) Settle() {
@@ -269,10 +278,7 @@ func (c *Cluster) Settle() {
 	if c.World.Chance(0.2) {
 		c.verify()
 	}
-	for _, r := range c.ledger.rows {
-		r.struck = 0
-	}
-	c.harm = harm{}
+	c.CloseHarm()
 	for _, h := range slices.Clone(c.Hosts) {
 		if err := c.Write(h, c.randomRows()); err != nil {
 			c.Failf("%s refused a write after the cluster had converged: %w", h, err)

@@ -95,8 +95,8 @@ func (f *finding) proven() (nodes []quorum.NodeID) {
 	return nodes
 }
 
-// required returns the writes of a day that may have been saved, and have not been given up for lost.
-func (f *finding) required(day extent.Day) extent.Extent {
+// maybeSaved returns the writes of a day that may have been saved.
+func (f *finding) maybeSaved(day extent.Day) extent.Extent {
 	var buf [quorum.Replicas]extent.Extent
 	known := append(buf[:0], store.CellOn(f.own.cells, day).Known.Extent)
 	for _, h := range f.others {
@@ -105,9 +105,15 @@ func (f *finding) required(day extent.Day) extent.Extent {
 		}
 	}
 	if !f.own.proven || !f.record.Counts(f.own.node) {
-		return extent.UnionAll(known...).Subtract(f.record.Accepted(day))
+		return extent.UnionAll(known...)
 	}
-	return quorum.Required(known...).Subtract(f.record.Accepted(day))
+	return quorum.Required(known...)
+}
+
+// required is maybeSaved for an open day, less the writes that have been given up for lost and have not turned up since.
+func (f *finding) required(day extent.Day) extent.Extent {
+	accepted := f.record.Accepted(day)
+	return f.maybeSaved(day).Subtract(accepted.Subtract(f.copies(day, accepted).Once))
 }
 
 // due returns what this node should hold of the open days and did not: every write

@@ -100,6 +100,7 @@ func Agree(byNode [][]Glance) [][]Glance {
 }
 
 // inOrder returns the agreed shards of which this node holds every write that a member knew, or has seen it on three keepers.
+// One with an accepted loss is not among them, since some holder may have those writes again.
 func (r *Repairer) inOrder(t *Terms) map[quorum.Ref]bool {
 	if len(t.Agreed) == 0 {
 		return nil
@@ -124,14 +125,14 @@ func (r *Repairer) inOrder(t *Terms) map[quorum.Ref]bool {
 			if day := closed[d]; unchanged[d] < 0 || last.byShard[rec.Keys] != seen {
 				known := day.Known.Extent.Clip(rec.Keys)
 				kept := seen.kept.On(day.Day)
-				covered = kept.Contains(known) || day.Held.Contains(known.Subtract(kept).Subtract(rec.Accepted(day.Day)))
+				covered = kept.Contains(known) || day.Held.Contains(known.Subtract(kept))
 			}
 		}
 		if !covered {
 			continue
 		}
 		next.byShard[rec.Keys] = seen
-		shards[g.Shard] = !slices.ContainsFunc(rec.Unaccepted(g.Open), func(d extent.DayExtent) bool {
+		shards[g.Shard] = !slices.ContainsFunc(g.Open, func(d extent.DayExtent) bool {
 			return !store.CellOn(open, d.Day).Held.Contains(d.Extent)
 		})
 	}

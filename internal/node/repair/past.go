@@ -338,8 +338,10 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 	for i, one := range copies {
 		held[i], bytes = one.Held, max(bytes, one.Bytes)
 	}
+	anywhere := extent.UnionByDay(held...)
+	p.Expected = extent.UnionByDay(pt.record.Unaccepted(p.Expected), p.Expected.Intersect(anywhere))
 	// Whatever a holder has is counted too, unless it is still on its way: the members may have forgotten it.
-	unrequired := extent.UnionByDay(held...).Subtract(p.Expected).Apply(func(_ extent.Day, e extent.Extent) extent.Extent {
+	unrequired := anywhere.Subtract(p.Expected).Apply(func(_ extent.Day, e extent.Extent) extent.Extent {
 		return e.WithoutIDs(undecided)
 	})
 	writes := extent.UnionByDay(p.Expected, unrequired)
@@ -374,7 +376,7 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 			continue
 		}
 		if c.Short = true; t.Itemize {
-			short := exposed.Subtract(pt.unsaved(d.Day)).Subtract(pt.record.Accepted(d.Day))
+			short := exposed.Subtract(pt.unsaved(d.Day))
 			owed, unmet := r.ownershipOfPast(t, p, d.Day, short).owed(t, short, tally, shares)
 			c.owed, c.unmet = c.owed.With(d.Day, owed), c.unmet.With(d.Day, unmet)
 		}
@@ -489,11 +491,11 @@ func (r *Repairer) fileCount(t *Terms, pt *pastTally, p keep.Piece, c pieceCount
 	}
 }
 
-// requiredOfPast returns required for each closed day.
+// requiredOfPast returns maybeSaved for each closed day. Only the holders can say whether an accepted loss has turned up.
 func (f *finding) requiredOfPast(purgeLine extent.Day) (required extent.ByDay) {
 	for _, day := range f.days(purgeLine) {
 		if f.history.Closed(day) {
-			required = required.With(day, f.required(day))
+			required = required.With(day, f.maybeSaved(day))
 		}
 	}
 	return required
@@ -507,7 +509,7 @@ func (f *finding) lateRows(purgeLine extent.Day) (late extent.ByDay) {
 	}
 	for _, day := range f.days(purgeLine) {
 		known := store.CellOn(f.own.cells, day).Known.Extent
-		if required := f.required(day); f.history.Closed(day) && !known.Contains(required) {
+		if required := f.maybeSaved(day); f.history.Closed(day) && !known.Contains(required) {
 			late = late.With(day, required.Subtract(known).Intersect(extent.Of(f.record.Keys, inFlight)))
 		}
 	}

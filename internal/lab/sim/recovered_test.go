@@ -1,0 +1,63 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+)
+
+// These stories are of rows that turned up after their loss had been accepted.
+
+// acceptThenSalvage loses every part of the hosts, accepts the hole, and fills it.
+func (s *story) acceptThenSalvage(hosts ...*sim.Host) {
+	image := hosts[0].Disk.Durable()
+	for _, h := range hosts {
+		h.DeleteParts()
+	}
+	for _, h := range hosts {
+		s.NoError(h.Scrub())
+	}
+	s.Await("there is a hole", func() bool {
+		s.Sleep(time.Second)
+		return len(s.Holes(s.a).Holes) > 0
+	})
+	s.NoError(s.Accept(s.a, admin.AcceptRequest{All: true}))
+	s.Converge()
+	s.salvage(image)
+	s.Sleep(2 * time.Minute)
+	s.AwaitTidy()
+	s.CloseHarm()
+	s.RequireThreeCopies()
+}
+
+// replaceSlowly wipes a host that has recovered rows. The simulator checks every yes against the disks.
+func (s *story) replaceSlowly(h, other *sim.Host) {
+	s.True(s.Status(s.a).ThreeCopies)
+	lift := (&shelved{story: s}).starve(s.Hosts...)
+	h.Wipe()
+	s.staysUnready(h)
+	for _, via := range s.Hosts {
+		s.False(s.Status(via).ThreeCopies)
+	}
+	s.False(s.OkToStop(other, other).OK)
+	lift()
+	s.readyAgain(h)
+}
+
+func TestRecoveredRowsOfAnOpenDayCount(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(1, s.Hosts...)
+		s.acceptThenSalvage(s.Hosts...)
+		s.replaceSlowly(s.b, s.c)
+	}, partsOnly)
+}
+
+func TestRecoveredRowsOfAClosedDayCount(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		s.handOver()
+		s.acceptThenSalvage(s.x, s.y, s.z)
+		s.replaceSlowly(s.x, s.y)
+	})
+}

@@ -1,0 +1,15 @@
+# No check counted rows that had turned up after their loss was accepted
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** A hole was accepted, and then filled by a salvage. The disks were replaced in turn. Each node was ready with no parts, `ok-to-stop` said yes, and a quarter of the rows was lost.
+
+**Cause.** The count of copies left out accepted writes, whether or not a holder had them. The simulator did the same with rows that it had once destroyed.
+
+**Fix.** An accepted write is left out only if no holder shows it. The simulator counts a row again once three nodes hold it.
+
+**Cost.** Status checks a shard with an accepted hole the long way, and asks the holders about the days of that hole at each poll.
+
+**Limit.** No record says that the rows came back. If their only copy is on a silent node, `forget` does not know of it, and a second loss raises no second hole. Answers stay marked partial.
+
+**Tests.** `TestRecoveredRowsOfAnOpenDayCount` and `TestRecoveredRowsOfAClosedDayCount`.

@@ -1,8 +1,6 @@
 package sim_test
 
 import (
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -14,12 +12,7 @@ func TestPartsThatCanBeReadAgainAreNoHole(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveParts(1, s.Hosts...)
 		for _, h := range s.Hosts {
-			h.Disk.SetHook(func(op simdisk.Op) error {
-				if op.Kind == simdisk.Read && strings.HasSuffix(op.Name, ".part") {
-					return syscall.EIO
-				}
-				return nil
-			})
+			h.FailReads(simdisk.Read, []string{".part"})
 		}
 		for _, h := range s.Hosts {
 			s.NoError(h.Scrub())

@@ -57,6 +57,18 @@ func TestImportsWaitForMemory(t *testing.T) {
 	})
 }
 
+func TestAnImportSavesItsLinesBeforeTheyOutgrowItsShare(t *testing.T) {
+	const lines, rowsPerLine = 20, 2000
+	f := newFront(api.Config{WriteMemoryBytes: 8 << 20})
+	var body bytes.Buffer
+	for line := range lines {
+		body.WriteString(lineOf(fmt.Sprint("m", line), rowsPerLine))
+	}
+	requireReply(t, f.post("/api/v1/import", body.Bytes()), http.StatusNoContent)
+	require.Len(t, f.saved, lines*rowsPerLine)
+	requireReply(t, f.post("/api/v1/import", []byte(lineOf("long", lines*rowsPerLine))), http.StatusRequestEntityTooLarge, "half of --write-memory-bytes")
+}
+
 func TestAnImportOutlastsAShortageOfTheNodesMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var asked atomic.Int64

@@ -45,7 +45,7 @@ func newMemoryBudget(limit int64, overloaded func() error) *memoryBudget {
 	return &memoryBudget{limit: limit, overloaded: overloaded, held: holdings{byTenant: map[string]int64{}}, parked: holdings{byTenant: map[string]int64{}}}
 }
 
-// shortage refuses memory that may be free later. wanted is what the lease would have had.
+// shortage refuses memory that may be free later, or that a request could have if it held less. wanted is what the lease would have had.
 type shortage struct {
 	*statusError
 	lease  *lease
@@ -53,6 +53,9 @@ type shortage struct {
 }
 
 func (s *shortage) Unwrap() error { return s.statusError }
+
+// share is the most that one lease may have.
+func (b *memoryBudget) share() int64 { return b.limit / 2 }
 
 func (b *memoryBudget) inUse() int64 {
 	b.mu.Lock()
@@ -67,13 +70,13 @@ type lease struct {
 	bytes  int64
 }
 
-// grow adds to the lease, or returns a *statusError, perhaps as a *shortage, and adds nothing.
+// grow adds to the lease, or returns a *shortage and adds nothing.
 func (l *lease) grow(bytes int64) error {
 	b := l.budget
-	share := b.limit / 2
-	if l.bytes+bytes > share {
-		return fail(http.StatusRequestEntityTooLarge,
-			"the request needs more memory than the limit of %s, half of --write-memory-bytes: send smaller requests", humanize.IBytes(uint64(share)))
+	if l.bytes+bytes > b.share() {
+		refusal := fail(http.StatusRequestEntityTooLarge,
+			"the request needs more memory than the limit of %s, half of --write-memory-bytes: send smaller requests", humanize.IBytes(uint64(b.share())))
+		return &shortage{refusal, l, l.bytes + bytes}
 	}
 	if err := b.overloaded(); err != nil {
 		return &shortage{unavailable("%v", err), l, l.bytes + bytes}
@@ -113,5 +116,5 @@ func (s *shortage) park(kept int64) (leave func(), hopeful bool) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.parked.add(tenant, -kept)
-	}, b.parked.fits(s.lease, s.wanted-s.lease.bytes)
+	}, s.wanted <= b.share() && b.parked.fits(s.lease, s.wanted-s.lease.bytes)
 }

@@ -36,7 +36,7 @@ func (d *draft) change(id quorum.NodeID, c Change) {
 			d.doubt(r, fmt.Sprintf("%s was forgotten while %s needed it to catch up", peer, id), id, peer)
 		})
 	case c.Kind == Unsure && me != nil && !me.Forgetful:
-		d.edit(r, func(r *quorum.Record) { d.mark(r, id, unsealed) })
+		d.edit(r, func(r *quorum.Record) { d.mark(r, id, unsealed(id)) })
 	case c.Kind == Completed && me != nil && me.Partial:
 		d.edit(r, func(r *quorum.Record) { r.Member(id).Partial = false })
 	case c.Kind == Stray && !r.Involves(id):

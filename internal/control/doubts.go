@@ -18,10 +18,13 @@ type lapse struct {
 	displaced, unchecked bool
 }
 
-// lastDisk names the disk of the node's latest start.
+// lastDisk names the disk of the node's latest start, as far as control can.
 func (n *nodeEntry) lastDisk() quorum.Disk {
-	if n.Disk == 0 || n.uncounted() {
-		return quorum.Disk{}
+	if n.Disk == 0 {
+		return quorum.Disk{} // it may have had a mark for another node's loss, of which no witness knew
+	}
+	if n.uncounted() {
+		return quorum.Disk{Node: n.Node.ID}
 	}
 	return quorum.Disk{Node: n.Node.ID, ID: n.Disk, Start: n.Start, Commits: n.Commits, Stopped: n.Stop != nil}
 }
@@ -41,7 +44,9 @@ func (n *nodeEntry) lapseOf(reg *Registration) lapse {
 }
 
 // unsealed is the lapse of a member whose disk nobody is left to bear out (rule 14).
-var unsealed = lapse{cause: "restarted without a seal, so that its disk may be an old copy,", unchecked: true}
+func unsealed(id quorum.NodeID) lapse {
+	return lapse{cause: "restarted without a seal, so that its disk may be an old copy,", lost: quorum.Disk{Node: id}, unchecked: true}
+}
 
 // lapseIn is lapseOf for one shard.
 func (n *nodeEntry) lapseIn(r *quorum.Record, reg *Registration) lapse {
@@ -51,9 +56,9 @@ func (n *nodeEntry) lapseIn(r *quorum.Record, reg *Registration) lapse {
 	case l.cause != "" || me == nil:
 	case !me.Forgetful && reg.Formed && !remembered:
 		// A member stores a record before it takes the seat. So it has since left and given up its rows, or has an old disk.
-		return lapse{cause: "started on a disk that does not remember the shard"}
+		return lapse{cause: "started on a disk that does not remember the shard", lost: quorum.Disk{Node: me.Node}}
 	case me.Forgetful && slices.ContainsFunc(r.Members[:], func(m quorum.Member) bool { return m.Displaced && m.Node != me.Node }):
-		return unsealed // it may have saved writes with that member's old machine since their doubt was recorded
+		return unsealed(me.Node) // it may have saved writes with that member's old machine since their doubt was recorded
 	}
 	return l
 }
@@ -84,9 +89,12 @@ func (d *draft) mark(r *quorum.Record, id quorum.NodeID, l lapse) {
 	}
 }
 
-// noteLoss records which disk a seat has lost. After two losses in a row, neither disk knows enough by itself.
+// noteLoss records which disk a seat has lost. After two losses in a row, neither disk knows enough by itself,
+// and only their node is kept.
 func noteLoss(m *quorum.Member, lost quorum.Disk) {
 	switch {
+	case m.Forgetful && m.Lost.Node == lost.Node:
+		m.Lost = quorum.Disk{Node: lost.Node}
 	case m.Forgetful:
 		m.Lost = quorum.Disk{}
 	case m.Lost == quorum.Disk{}: // or the node was forgotten, and its id is now used again

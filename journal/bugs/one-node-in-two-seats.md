@@ -11,6 +11,6 @@ Together they could only be accepted as a loss, though no row was missing.
 
 **Cost.** None.
 
-**Left.** A disk that control could not name, as after two losses in a row, still counts by its seat. Such a doubt must be salvaged or accepted.
+**Later.** [Disks that control could not name](unnamed-disks-in-two-seats.md) keep their node too.
 
 **Test.** `TestOneNodesLossesInTwoSeatsLeaveADoubtDismissible`.

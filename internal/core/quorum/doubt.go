@@ -25,7 +25,7 @@ type Doubt struct {
 // record that a rebuild missed, could be a quorum that no fence reaches. They must then be the only one (rule 13).
 const Endless = math.MaxInt64
 
-// Disk names a node's disk as of one start. The zero Disk is one that control could not name.
+// Disk names a node's disk as of one start. One that control could not name has no ID, and perhaps no Node.
 type Disk struct {
 	Node  NodeID `cbor:"1,keyasint"`
 	ID    uint64 `cbor:"2,keyasint"`

@@ -29,7 +29,7 @@ Only an operator knows that nothing was put back, and `stemma holes dismiss` say
 |---|---|
 | Two members put back, with their seals gone, to a time after control's last count | Every surviving byte is as after a power cut at that time. The third member never saw the writes. |
 | Control and a member put back to that member's clean stop, while the nodes that remember more are silent | Every byte that can be read is as after that stop, with one member down. Refusing would make each clean restart wait for all three. |
-| Clones of one disk, of which control cannot hear the first, and memory snapshots | The second has every byte that the first could show. To control that is a restart. |
+| Clones of one disk, and memory snapshots | The second has every byte that the first could show. If nobody reaches the first, or the second answers at its address, every message is that of a restart. One that [only peers reach](bugs/clone-of-a-node-that-only-peers-reach.md) is refused. |
 | Old machines whose successors have their addresses, host names and machine ids | The start is the same message as that of the old machine with a new disk. |
 | `forget`, an accepted halt, a narrowed or dismissed doubt, or a second `stemma init`, on a false belief | The operator's word stands in for evidence that nothing has. |
 | A disk that reports an fsync which it has not done, or a process that lies | It lies. |

@@ -47,10 +47,14 @@ func (n *nodeEntry) challenges(reg *Registration) bool {
 	return n != nil && !n.Node.Forgotten && reg.NewDisk != n.Disk && !slices.Contains(n.Nonces, reg.Nonce)
 }
 
-// mayBeClone reports whether a start has the disk id and the address of one that control still hears.
+// mayBeClone reports whether a start with the node's disk id may have left the one before it running: that did not stop
+// cleanly and had another address, or it had the same and control still hears it.
 func (t *term) mayBeClone(entry *nodeEntry, reg *Registration) bool {
-	if entry == nil || entry.Node.Addr != reg.Node.Addr || slices.Contains(entry.Nonces, reg.Nonce) {
+	if entry == nil || slices.Contains(entry.Nonces, reg.Nonce) {
 		return false
+	}
+	if entry.Node.Addr != reg.Node.Addr {
+		return entry.Stop == nil && !entry.Node.Forgotten && entry.Node.Addr != ""
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -290,7 +290,7 @@ type Testimony struct {
 	Orders Orders `cbor:",omitzero"`
 	// Home is that of the node's Registration.
 	Home uint64 `cbor:",omitempty"`
-	// Moved says that a node is waiting to register with another Home than its disk remembers.
+	// Moved says that a node is waiting to register with another Home than its disk remembers, or at another control.
 	Moved bool `cbor:",omitempty"`
 	// Sealed says that the seal of a node that is waiting to register shows its records to be the last that it stored.
 	Sealed bool `cbor:",omitempty"`

@@ -19,7 +19,7 @@ func (ts testimonies) obstacle(v verdict) string {
 	absent := ts.absent(v)
 	switch {
 	case ts.restsOnAMovedDisk(v):
-		return "only one disk remembers a cluster, and it was last used on another machine or at another path, so it may be another cluster's; " +
+		return "only one disk remembers a cluster, and it was last used on another machine, at another path or with another --control, so it may be another cluster's; " +
 			"start the right disks, or if it is this cluster's, stop all the other nodes and `stemma forget` them"
 	case v.whole():
 		return awaiting(ts.needed(v, absent), absent)

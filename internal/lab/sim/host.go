@@ -43,6 +43,8 @@ type Host struct {
 	Disk, Memory *simdisk.Disk
 	// SharedBucket, if set, is another machine's disk, whose bucket this one is given.
 	SharedBucket *simdisk.Disk
+	// Controls, if set, replaces the addresses of control that the next start is given.
+	Controls []string
 	// Exit is why a start last ended by itself.
 	Exit error
 	// Tuning applies from the next start.
@@ -127,10 +129,13 @@ func (h *Host) Start() {
 
 // run is the node's main function. It tells current, which may move to another machine meanwhile, how far it has got.
 func (h *Host) run(ctx context.Context, current *Host) error {
-	c, p := h.cluster, h.Process
+	c, p, controls := h.cluster, h.Process, h.Controls
+	if controls == nil {
+		controls = c.Control.given
+	}
 	cfg := node.Config{
 		Cluster: clusterID, Self: quorum.Node{ID: h.ID, Zone: fmt.Sprint("zone", h.number%quorum.Replicas), Addr: h.Addr},
-		Controls: c.Control.given, Runtime: p, Transport: c.Net.Transport(p, h.Addr), Dir: h.Disk.Dir(p, DataDir),
+		Controls: controls, Runtime: p, Transport: c.Net.Transport(p, h.Addr), Dir: h.Disk.Dir(p, DataDir),
 		Home: xxh3.HashString(h.Addr), Log: c.logger(h.Addr), Tuning: h.Tuning,
 		OnCommit: func(w rows.Write) {
 			if err := c.ledger.observe(w); err != nil {

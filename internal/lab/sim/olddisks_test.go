@@ -253,6 +253,7 @@ func TestRule15MembersThatHaveLeftAShardDoNotVouchForItAgain(t *testing.T) {
 		s.cutPower()
 		s.Control.Restore(backup)
 		s.spendEpochs(s.c, 2*newest)
+		s.throttleTo(s.c, 1<<30) // or the version of the forget would show that control is old
 		s.startInTurn(s.a, s.b)
 		s.Sleep(5 * time.Second)
 		s.refused(s.a, s.b, s.c)

@@ -54,6 +54,23 @@ func (s *story) loseARebuildThatOnlyBHeardOf() {
 	}
 }
 
+func TestANodeThatRanThroughARebuildHasASealAgain(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.loseControl()
+		s.awaitRebuilt(s.a)
+		s.Sleep(5 * time.Second)
+		s.save(s.a)
+		s.b.PowerCut()
+		s.a.Kill()
+		s.a.AwaitServing()
+		s.True(s.proven(s.a), "its seal is void")
+		s.whole(s.a, s.c)
+		s.b.Wipe()
+		s.unaided()
+	})
+}
+
 func TestARebuildEndsWithoutAnyMemberOfAShard(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)

@@ -146,6 +146,19 @@ func TestAnIDIsRefusedWhileItsHolderIsHeard(t *testing.T) {
 	}
 }
 
+func TestACloneIsRefusedWhileOnlyPeersReachTheNode(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.keepFromControl(s.b)
+		s.drop(func(p simnet.Packet) bool { return p.Method == "member.hello" && p.From[0] == 'c' })
+		s.Sleep(6 * time.Second)
+		clone := s.Stranger(s.b.ID)
+		clone.Disk = s.b.Disk.Durable()
+		s.ErrorIs(clone.Intrude(20*time.Second), control.ErrRefused)
+		s.save(s.b)
+	})
+}
+
 func TestARebuildLeavesIDsWithTheirHolders(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)
@@ -239,6 +252,23 @@ func TestALoneDiskFromElsewhereDoesNotNameTheCluster(t *testing.T) {
 		s.loseControl()
 		s.startInTurn(s.b, s.c)
 		s.NoError(s.foreigner(s.a).Intrude(30 * time.Second))
+		s.awaitAllProven()
+		s.Equal(identity, s.b.Node.Endpoint.Cluster())
+	})
+}
+
+func TestALoneDiskOfAnotherControlDoesNotNameTheClusterInItsOldPlace(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		identity := s.a.Node.Endpoint.Cluster()
+		s.b.Wipe()
+		s.c.Wipe()
+		s.cutPower()
+		s.ReplaceTwoControls(false).Kill()
+		s.startInTurn(s.b, s.c)
+		stranger := s.foreigner(s.a)
+		stranger.Addr, stranger.Controls = s.a.Addr, []string{s.Control.Members[1].Addr}
+		s.NoError(stranger.Intrude(30 * time.Second))
 		s.awaitAllProven()
 		s.Equal(identity, s.b.Node.Endpoint.Cluster())
 	})

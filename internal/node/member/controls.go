@@ -42,6 +42,7 @@ func (s *Session) recallControls(stored *controlAddrs) {
 		s.controls.Store(stored)
 		s.tenure.Store(new(s.remembered.Tenure))
 	}
+	s.redirected = stored != nil && len(without(s.Controls, stored.all())) == len(s.Controls)
 }
 
 // learnControls notes the addresses that control has named as its own.

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -57,7 +58,7 @@ func (s *Session) testimony() *control.Testimony {
 		t := s.remembered
 		t.Node, t.Start, t.Cluster = s.Self.ID, 0, s.View.endpoint.Cluster()
 		t.Commits = 0 // the count on a disk is as old as the disk
-		t.Moved = t.Formed && t.Home != s.Home
+		t.Moved = t.Formed && (t.Home != s.Home || s.redirected)
 		seal := s.Store.Boot().Mirror
 		t.Sealed = seal != nil && seal.Rules <= t.TenantsVersion && slices.Equal(seal.Shards, t.Shards())
 		return &t
@@ -200,17 +201,22 @@ func (v *View) AwaitStored(ctx context.Context) error {
 	return v.storedChanged.Until(ctx, v.rt, func() bool { return v.stored.Load() >= revision })
 }
 
-// mirror keeps the proofs in the mirror current. It may lag: a missing proof
+// mirror keeps the proofs and the count in the mirror current. It may lag: a missing proof
 // costs a catch-up, and one that has lapsed names a stay that no record has.
 func (s *Session) mirror(ctx context.Context) {
-	var mirrored []quorum.Proof
+	var mirrored quorum.Seal
 	for ctx.Err() == nil {
 		changed := s.View.Changed()
-		if proofs := s.View.sealed().Proofs; !slices.Equal(proofs, mirrored) {
-			if err := s.Store.SetProofs(proofs); err != nil {
-				s.Log.Warn("could not update the seal", "error", err)
-			}
-			mirrored = proofs
+		seal := s.View.sealed()
+		var err error
+		if !slices.Equal(seal.Proofs, mirrored.Proofs) {
+			err = s.Store.SetProofs(seal.Proofs)
+		}
+		if seal.Generation != mirrored.Generation {
+			err = errors.Join(err, s.Store.SealStart(seal.Generation, seal.Start))
+		}
+		if mirrored = seal; err != nil {
+			s.Log.Warn("could not update the seal", "error", err)
 		}
 		s.rt.Wait(ctx, changed, sched.Forever)
 	}

@@ -61,6 +61,8 @@ type Session struct {
 	controls atomic.Pointer[controlAddrs]
 	// tenure is that of the control which the node follows.
 	tenure atomic.Pointer[control.Tenure]
+	// redirected says that the disk has known none of the addresses that this start was given.
+	redirected bool
 	// preferred is the index of the control process that answered last.
 	preferred atomic.Int64
 	// seen is the epoch up to which control has sent every record that involves this node.

@@ -110,6 +110,12 @@ func (w *Writer) SetProofs(proofs []quorum.Proof) error {
 	return w.update([][]byte{encodeSeal(w.seal)})
 }
 
+// SetStart replaces the generation and the start count.
+func (w *Writer) SetStart(generation, start uint64) error {
+	w.seal.Generation, w.seal.Start = generation, start
+	return w.update([][]byte{encodeSeal(w.seal)})
+}
+
 // SetShards replaces the list of stored records. If it fails, nothing may be acknowledged at their epochs.
 func (w *Writer) SetShards(shards []quorum.Ref) error {
 	w.seal.Shards = shards

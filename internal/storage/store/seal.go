@@ -8,6 +8,12 @@ func (s *Store) SealShards(shards []quorum.Ref) error {
 	return s.mirror.SetShards(shards)
 }
 
+// SealStart records in the mirror the generation and the count that a rebuild of control has given this start.
+func (s *Store) SealStart(generation, start uint64) error {
+	defer hold(s.mirroring)()
+	return s.mirror.SetStart(generation, start)
+}
+
 // SealRules records in the mirror which version of the tenants' rules the node has stored.
 func (s *Store) SealRules(version quorum.Epoch) error {
 	defer hold(s.mirroring)()

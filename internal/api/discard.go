@@ -24,14 +24,21 @@ func discardBody(w http.ResponseWriter, r *http.Request) {
 	if r.ContentLength == 0 || r.ContentLength > maxDiscardBytes || strings.EqualFold(r.Header.Get("Expect"), "100-continue") {
 		return // such a sender waits to be asked for its body, and watches for a refusal while it sends
 	}
+	if holdingLongHead(r) == nil { // otherwise others wait for its place, and the body is read once it has left that
+		discard(r.Body, http.NewResponseController(w).SetReadDeadline)
+	}
+}
+
+// discard reads and drops what a sender has left, within the limits above.
+func discard(rest io.Reader, setDeadline func(time.Time) error) {
 	const chunkBytes = 32 << 10
-	control, end := http.NewResponseController(w), time.Now().Add(discardTimeout)
+	end := time.Now().Add(discardTimeout)
 	for left := maxDiscardBytes; left > 0 && time.Now().Before(end); left -= chunkBytes {
-		if control.SetReadDeadline(time.Now().Add(discardPause)) != nil {
+		if setDeadline(time.Now().Add(discardPause)) != nil {
 			return // there is no connection
 		}
-		if _, err := io.CopyN(io.Discard, r.Body, chunkBytes); errors.Is(err, io.EOF) {
-			_ = control.SetReadDeadline(time.Time{})
+		if _, err := io.CopyN(io.Discard, rest, chunkBytes); errors.Is(err, io.EOF) {
+			_ = setDeadline(time.Time{})
 			return
 		} else if err != nil {
 			return

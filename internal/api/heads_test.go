@@ -18,14 +18,14 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/api/prom"
 )
 
-// serve serves a handler as a node does, and returns the address.
-func serve(t *testing.T, handler http.Handler) string {
+// serve serves a handler as a node does, and returns the address and its listener.
+func serve(t *testing.T, handler http.Handler) (string, net.Listener) {
 	server := httptest.NewUnstartedServer(handler)
 	server.Listener = api.LimitHeads(server.Listener)
 	server.Config.ConnContext, server.Config.ConnState, server.Config.MaxHeaderBytes = prom.ConnContext, api.ConnState, api.MaxHeadBytes
 	go func() { _ = server.Config.Serve(server.Listener) }()
 	t.Cleanup(func() { _ = server.Config.Close() })
-	return server.Listener.Addr().String()
+	return server.Listener.Addr().String(), server.Listener
 }
 
 func dial(t *testing.T, address string) net.Conn {
@@ -47,17 +47,13 @@ func readReply(t *testing.T, replies *bufio.Reader) (status int, text string) {
 }
 
 func TestOnlyOneVeryLongHeadIsHeldBeforeItsRequestIsLetIn(t *testing.T) {
-	address := serve(t, newFront(api.Config{}).handler)
+	address, listener := serve(t, newFront(api.Config{}).handler)
 	long := "GET /api/v1/query?query=" + strings.Repeat("a", 1<<20) + " HTTP/1.1\r\nHost: n\r\n"
-	// This one is refused, and keeps its head while the node waits for more of a body that it drips.
+	// The first never ends its head.
 	holder, waiter, short := dial(t, address), dial(t, address), dial(t, address)
-	_, err := io.WriteString(holder, long+"Content-Length: 60000000\r\n\r\n"+strings.Repeat("a", 30<<20))
-	require.NoError(t, err) // no buffer takes so much, so the node has read the head
-	go func() {
-		for err := error(nil); err == nil; time.Sleep(time.Millisecond) {
-			_, err = holder.Write(make([]byte, 4<<10))
-		}
-	}()
+	_, err := io.WriteString(holder, "GET /"+strings.Repeat("a", 1<<20))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return api.HoldsVeryLongHead(listener) }, time.Minute, time.Millisecond)
 	go func() { _, _ = io.WriteString(waiter, long+"\r\n") }()
 	_, err = io.WriteString(short, "GET /-/ready?"+strings.Repeat("a", prom.MaxRequestBytes)+" HTTP/1.1\r\nHost: n\r\n\r\n")
 	require.NoError(t, err)
@@ -69,12 +65,32 @@ func TestOnlyOneVeryLongHeadIsHeldBeforeItsRequestIsLetIn(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 	require.NoError(t, holder.Close())
 	require.NoError(t, waiter.SetReadDeadline(time.Now().Add(time.Minute)))
-	status, text := readReply(t, bufio.NewReader(waiter))
+	replies := bufio.NewReader(waiter)
+	status, text := readReply(t, replies)
 	require.Equal(t, http.StatusRequestEntityTooLarge, status, text)
+	require.NoError(t, waiter.SetReadDeadline(time.Now().Add(10*time.Second)))
+	_, err = replies.ReadByte()
+	require.ErrorIs(t, err, io.EOF, "an idle connection would keep the URL")
+}
+
+// Each would keep the one place for a second if the node waited for its body, and the last would be closed unanswered.
+func TestRefusedLongHeadsWithSlowBodiesAreAllAnswered(t *testing.T) {
+	address, _ := serve(t, newFront(api.Config{}).handler)
+	var senders []net.Conn
+	for range 100 {
+		conn := dial(t, address)
+		senders = append(senders, conn)
+		go fmt.Fprintf(conn, "POST /api/v1/import HTTP/1.1\r\nHost: n\r\nPad: %s\r\nContent-Length: 9000000\r\n\r\n ", strings.Repeat("a", 400_000))
+	}
+	for _, conn := range senders {
+		status, text := readReply(t, bufio.NewReader(conn))
+		require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, status, text)
+	}
 }
 
 func TestNoReplyLooksLikeABrokenNodeToAProxy(t *testing.T) {
-	conn := dial(t, serve(t, newFront(api.Config{}).handler))
+	address, _ := serve(t, newFront(api.Config{}).handler)
+	conn := dial(t, address)
 	replies, long := bufio.NewReader(conn), "?"+strings.Repeat("a", 5000)
 	for _, c := range []struct {
 		target, header string

@@ -33,7 +33,8 @@ func TestAWaitingImportEndsWhenItsSenderHangsUp(t *testing.T) {
 	// It unpacks to several batches, so the body has not been read to its end when the first one waits.
 	body := gzipped(t, bytes.Repeat([]byte(upLine), 100_000))
 	for _, f := range []*front{overloaded, slowed} {
-		conn := dial(t, serve(t, f.handler))
+		address, _ := serve(t, f.handler)
+		conn := dial(t, address)
 		_, err := fmt.Fprintf(conn, "POST /api/v1/import HTTP/1.1\r\nHost: n\r\nContent-Encoding: gzip\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 		require.NoError(t, errors.Join(err, conn.(*net.TCPConn).CloseWrite()))
 		status, text := readReply(t, bufio.NewReader(conn))

@@ -41,6 +41,10 @@ func (m *router) routeWrites(handler http.Handler, paths ...string) {
 }
 
 func (m *router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if holdingLongHead(r) != nil {
+		w.Header().Set("Connection", "close") // the server keeps an idle connection's last request line
+		defer endLongHead(r)
+	}
 	if len(r.RequestURI) > maxRedirectBytes && m.redirects(r.URL) {
 		deny(w, r, fail(http.StatusNotFound, "the path %.200q is not served: look for a doubled slash, a dot or a missing end", r.URL.Path))
 		return

@@ -7,5 +7,6 @@
 - **Fix:** a gap is filled only if the spare shows that the series was there at a scrape which the leader lacks: it has a row well within the gap, or two in a row around it.
   For a counter, two with a reset between show nothing if the leader has that reset too.
 - **Cost:** if the leader really misses the one scrape beside a restart, up to two intervals' count before it is lost, in place of one.
-- **Limit:** a series that is gone for one twin's scrape and not for the other's looks like a failed scrape, and is filled.
+- **Limit:** a series that is gone for one twin's scrape and not for the other's looks like a failed scrape, and is filled. So are times that a target gives itself, as cAdvisor does,
+  where each twin sees some that the other does not. The count is then nearer to the target's own than either twin's.
 - **Tests:** `TestASeriesThatComesAndGoesHasTheRowsOfOneTwin` and `TestAPairSeesEachRestartOfACrashLoop`.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/promql"
 )
 
 // Twins' counters disagree where the agents' clocks do, where a scrape was slow, and where each agent counts for
@@ -31,21 +32,34 @@ func (j *Joined) addCounter(extrapolates bool) {
 	}
 	j.levelled = j.levelled[:0]
 	var previous run
+	var reached amount
+	// Floats go straight to the result, in a fraction of the time.
+	floats := !slices.ContainsFunc(j.twins, func(tw twin) bool { return !tw.hasOnlyFloats() })
 	for _, r := range choose(nil) {
 		level, hint := r.at(r.from), histogram.UnknownCounterReset
 		if previous.twin != nil {
 			h := handover{joined: j, out: previous.twin, in: r.twin, last: previous.to - 1, first: r.from}
 			h.slack = slackIntervals * j.intervalAt(r.time(r.from))
-			if h.catchUp(); h.first >= r.to {
+			if increase, plain := h.plainIncrease(); plain {
+				level, hint = h.levelBy(reached, increase)
+			} else if h.catchUp(); h.first < r.to {
+				r.from = h.first
+				level, hint = h.level(reached)
+			} else {
 				continue
 			}
-			r.from = h.first
-			level, hint = h.level(j.levelled[len(j.levelled)-1].amount)
 		}
-		previous, j.levelled = r, r.appendLevelled(j.levelled, level, hint)
+		if previous = r; floats {
+			j.points.Floats = r.appendFloats(j.points.Floats, level.f, hint != histogram.UnknownCounterReset)
+			reached = amount{f: j.points.Floats[len(j.points.Floats)-1].F}
+		} else {
+			j.levelled = r.appendLevelled(j.levelled, level, hint)
+			reached = j.levelled[len(j.levelled)-1].amount
+		}
 	}
 	if extrapolates {
-		j.thin()
+		j.points.Floats = thin(j, j.points.Floats, func(p promql.FPoint) point { return point{p.T, amount{f: p.F}} })
+		j.levelled = thin(j, j.levelled, func(p point) point { return p })
 	}
 	for _, p := range j.levelled {
 		j.add(p.t, p.amount)
@@ -75,21 +89,21 @@ func (j *Joined) toEdges(runs []run) []run {
 
 // thin drops points between the first and the last while the short steps at switches would make rate take
 // the series to end within the window. Only those beside a reset matter to it.
-func (j *Joined) thin() {
-	points := j.levelled
+func thin[P any](j *Joined, points []P, read func(P) point) []P {
 	if len(points) < 3 {
-		return
+		return points
 	}
-	first, last := points[0].t, points[len(points)-1].t
+	first, last := read(points[0]).t, read(points[len(points)-1]).t
 	stopsShort := func(toEdge, t int64) bool {
 		return !reaches(toEdge, (last-first)/int64(len(points)-1)) && reaches(toEdge, j.intervalAt(t))
 	}
+	falls := func(i int) bool { return read(points[i]).fellFrom(read(points[i-1]).amount) }
 	for i := len(points) - 2; i > 0 && (stopsShort(first-j.after, first) || stopsShort(j.until-last, last)); i-- {
-		if !points[i].fellFrom(points[i-1].amount) && !points[i+1].fellFrom(points[i].amount) {
+		if !falls(i) && !falls(i+1) {
 			points = slices.Delete(points, i, i+1)
 		}
 	}
-	j.levelled = points
+	return points
 }
 
 // soleWitness returns the first twin that spans the window without a gap, or else the first to which the others add nothing.
@@ -125,20 +139,12 @@ func (j *Joined) spans(times []int64, interval int64) bool {
 	if len(times) < 2 || !reaches(max(times[0]-j.after, j.until-times[len(times)-1]), interval) {
 		return false
 	}
-	for ; len(times) > 1; times = times[1:] {
-		if overdue(times[1]-times[0], interval) {
-			return false
-		}
-	}
-	return true
+	return nextOverdue(times[1:], times[0], interval) == len(times)-1
 }
 
 // appendLevelled appends a run that is shifted to begin at a level, until its counter is reset. Without a hint it is not shifted.
 func (r run) appendLevelled(points []point, level amount, hint histogram.CounterResetHint) []point {
 	first, shifted := r.at(r.from), hint != histogram.UnknownCounterReset
-	if len(r.live.Extras) == 0 && level.h == nil {
-		return r.appendLevelledFloats(points, level.f, shifted)
-	}
 	for i := r.from; i < r.to; i++ {
 		v := r.at(i)
 		switch {
@@ -155,16 +161,18 @@ func (r run) appendLevelled(points []point, level amount, hint histogram.Counter
 	return points
 }
 
-// appendLevelledFloats is appendLevelled for a twin with no histogram, in a fraction of the time.
-func (r run) appendLevelledFloats(points []point, level float64, shifted bool) []point {
-	first := math.Float64frombits(r.live.Values[r.from])
+// appendFloats is appendLevelled for a twin with no histogram.
+func (r run) appendFloats(points []promql.FPoint, level float64, shifted bool) []promql.FPoint {
+	times, values := r.live.Times[r.from:r.to], r.live.Values[r.from:r.to]
+	points = slices.Grow(points, len(times))
+	added, first := points[len(points):len(points)+len(times)], math.Float64frombits(values[0])
 	previous := first
-	for i, bits := range r.live.Values[r.from:r.to] {
+	for i, bits := range values {
 		v := math.Float64frombits(bits)
 		if shifted, previous = shifted && !(v < previous), v; shifted {
 			v = level + (v - first)
 		}
-		points = append(points, point{r.time(r.from + i), amount{f: v}})
+		added[i] = promql.FPoint{T: times[i], F: v}
 	}
-	return points
+	return points[:len(points)+len(times)]
 }

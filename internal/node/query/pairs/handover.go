@@ -75,15 +75,41 @@ func (h *handover) catchUp() {
 // level returns the point for the incoming twin's first row, given the one before, and whether it follows a reset.
 // If that is unknown, the point is the row itself.
 func (h *handover) level(previous amount) (amount, histogram.CounterResetHint) {
-	stored := h.in.at(h.first)
 	if since, ok := h.reset(); ok {
 		return since, histogram.CounterReset
 	}
-	level := previous.plus(h.increase())
+	return h.levelBy(previous, h.increase())
+}
+
+// levelBy is level for a handover with no reset.
+func (h *handover) levelBy(previous, increase amount) (amount, histogram.CounterResetHint) {
+	stored, level := h.in.at(h.first), previous.plus(increase)
 	if !level.minus(stored).finite() || stored.h != nil && stored.h.CounterResetHint == histogram.GaugeType {
 		return stored, histogram.UnknownCounterReset
 	}
 	return level, histogram.NotCounterReset
+}
+
+// plainIncrease returns the increase of a handover of floats that one twin saw, with no fall and neither
+// twin's first or last row nearby. That is the same in each window, so it is worked out once.
+func (h *handover) plainIncrease() (increase amount, plain bool) {
+	from, to := h.times()
+	for _, tw := range [...]*twin{h.out, h.in} {
+		if !tw.hasOnlyFloats() || tw.time(tw.from) > from-2*h.slack || tw.time(tw.to-1) <= to+2*h.slack {
+			return amount{}, false
+		}
+	}
+	if increase, plain = h.joined.increases[*h]; plain {
+		return increase, true
+	}
+	_, seenIn := h.incomingWitness()
+	_, seenOut := h.outgoingWitness()
+	if !seenIn && !seenOut || h.in.at(h.first).fellFrom(h.out.at(h.last)) || h.out.fallUpTo(h.last, from-h.slack) >= 0 {
+		return amount{}, false
+	}
+	increase = h.increase()
+	remember(&h.joined.increases, *h, increase)
+	return increase, true
 }
 
 // reset reports whether the counter was reset at the handover, and what it has counted since.
@@ -163,22 +189,9 @@ func (h *handover) increase() amount {
 }
 
 // interleave reports whether both twins' rows around the handover, in the order of their times, could be of one counter.
+// So they are if they have no more resets than those of one twin.
 func (h *handover) interleave() bool {
 	from, to := h.times()
-	j := h.joined
-	if from-2*h.slack <= j.after || to+2*h.slack > j.until {
-		return h.fallTogether(from, to)
-	}
-	result, known := j.interleaved[*h]
-	if !known {
-		result = h.fallTogether(from, to)
-		remember(&j.interleaved, *h, result)
-	}
-	return result
-}
-
-// fallTogether reports whether the rows of both twins have no more resets than those of one.
-func (h *handover) fallTogether(from, to int64) bool {
 	var merged []point
 	resets := 0
 	for _, tw := range [...]*twin{h.out, h.in} {

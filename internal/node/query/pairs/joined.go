@@ -20,12 +20,12 @@ type Joined struct {
 	after, until int64
 	// points is the latest result of Points.
 	points promql.Series
-	// levelled is scratch space for a counter.
+	// levelled is scratch space for a counter that may have histograms.
 	levelled []point
 	// A long window has hundreds of switches, which the next one has too. These keep what was
 	// worked out for those that lie so far within a window that its edges had no part in it.
-	intervals   map[int64]int64
-	interleaved map[handover]bool
+	intervals map[int64]int64
+	increases map[handover]amount
 	// firstGapOnly ends a fill once it has added anything.
 	firstGapOnly bool
 	// counting says that the window is read as a counter.
@@ -39,6 +39,8 @@ type twin struct {
 	// from and to bound the live rows of the current window, and scrapes is all its rows.
 	from, to int
 	scrapes  rows.Samples
+	// shortest is the least time between two of all its rows, or 0 until that is needed.
+	shortest int64
 	// decoded has the histograms that were needed of the live rows from an index on.
 	decoded     []*histogram.FloatHistogram
 	decodedFrom int
@@ -85,7 +87,7 @@ func (j *Joined) Times() (times []int64) {
 
 // Forget frees what was kept for the next window.
 func (j *Joined) Forget() {
-	j.points, j.levelled, j.intervals, j.interleaved = promql.Series{}, nil, nil, nil
+	j.points, j.levelled, j.intervals, j.increases = promql.Series{}, nil, nil, nil
 	for i := range j.twins {
 		j.twins[i].decoded = nil
 	}
@@ -139,6 +141,10 @@ func (j *Joined) Points(function string, after, until int64) promql.Series {
 }
 
 func (j *Joined) addRun(r run) {
+	if r.hasOnlyFloats() {
+		j.points.Floats = r.appendFloats(j.points.Floats, 0, false)
+		return
+	}
 	for i := r.from; i < r.to; i++ {
 		j.add(r.time(i), r.at(i))
 	}
@@ -186,6 +192,8 @@ func (j *Joined) Latest(after, until int64) (latest Row, found bool) {
 
 func (tw *twin) time(i int) int64 { return tw.live.Times[i] }
 
+func (tw *twin) hasOnlyFloats() bool { return len(tw.live.Extras) == 0 }
+
 // times returns those of the live rows in the current window.
 func (tw *twin) times() []int64 { return tw.live.Times[tw.from:tw.to] }
 
@@ -194,7 +202,7 @@ func (tw *twin) firstAfter(t int64) int { return tw.from + firstAfter(tw.times()
 
 // at returns the value of a live row in the current window. A histogram must not be changed.
 func (tw *twin) at(i int) amount {
-	if !rows.IsHistogram(tw.live.Extra(i)) {
+	if tw.hasOnlyFloats() || !rows.IsHistogram(tw.live.Extras[i]) {
 		return amount{f: math.Float64frombits(tw.live.Values[i])}
 	}
 	return amount{h: tw.histogram(i)}
@@ -225,8 +233,22 @@ func slice(s *rows.Samples, from, to int) rows.Samples {
 	return part
 }
 
-// firstAfter returns the index of the first time after t.
+// firstAfter returns the index of the first time after t. Scrapes are regular, so the search begins where that is likely.
 func firstAfter(times []int64, t int64) int {
-	i, _ := slices.BinarySearch(times, t+1)
-	return i
+	last := len(times) - 1
+	if last < 0 || t < times[0] {
+		return 0
+	} else if t >= times[last] {
+		return last + 1
+	}
+	low := min(int(float64(t-times[0])/float64(times[last]-times[0])*float64(last)), last-1)
+	high := low + 1
+	for reach := 1; times[low] > t; reach *= 2 {
+		low, high = max(low-reach, 0), low
+	}
+	for reach := 1; times[high] <= t; reach *= 2 {
+		low, high = high, min(high+reach, last)
+	}
+	i, _ := slices.BinarySearch(times[low+1:high], t+1)
+	return low + 1 + i
 }

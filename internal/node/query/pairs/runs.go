@@ -69,12 +69,18 @@ func (j *Joined) fill(runs []run, spare *twin, shortest int64) (filled []run) {
 		add(run{spare, spare.from, spare.firstAfter(last - interval/2 - 1)})
 	}
 	for _, r := range runs {
-		for i := r.from; i < r.to; i++ {
+		for i := r.from; ; i++ {
+			passed := nextOverdue(r.live.Times[i:r.to], last, shortest)
+			if i += passed; passed > 0 {
+				last = r.time(i - 1)
+			}
+			if i == r.to {
+				break
+			}
 			t := r.time(i)
-			if overdue(t-last, shortest) {
-				interval := j.intervalAt(t)
+			if interval := j.intervalAt(t); overdue(t-last, interval) {
 				gap := run{spare, spare.firstAfter(last + interval/2), spare.firstAfter(t - max(interval/2, 1))}
-				if overdue(t-last, interval) && gap.from < gap.to && spare.sawMissed(last, t, interval, j.counting && i > r.from && r.falls(i)) {
+				if gap.from < gap.to && spare.sawMissed(last, t, interval, j.counting && i > r.from && r.falls(i)) {
 					add(run{r.twin, r.from, i})
 					add(gap)
 					if r.from = i; j.firstGapOnly {
@@ -111,15 +117,43 @@ func goesBeyond(toSpare, toEdge, interval int64) bool {
 	return toSpare >= interval-interval/10 && toEdge > interval+interval/10
 }
 
-// shortestStep returns the least time between two rows of one twin in the current window.
+// shortestStep returns a time that no two rows of one twin in the current window are nearer than.
 func (j *Joined) shortestStep() int64 {
 	shortest := int64(unknownInterval)
 	for i := range j.twins {
-		for times := j.twins[i].scrapes.Times; len(times) > 1; times = times[1:] {
-			shortest = min(shortest, times[1]-times[0])
-		}
+		shortest = min(shortest, j.twins[i].shortestStep())
 	}
 	return shortest
+}
+
+// shortestStep goes by all the twin's rows if that is near enough, since it is then found only once.
+func (tw *twin) shortestStep() int64 {
+	if tw.shortest == 0 {
+		tw.shortest = leastStep(tw.all.Times)
+	}
+	if !overdue(meanStep(tw.scrapes.Times), tw.shortest) {
+		return tw.shortest
+	}
+	return leastStep(tw.scrapes.Times)
+}
+
+func leastStep(times []int64) int64 {
+	least := int64(unknownInterval)
+	for ; len(times) > 1; times = times[1:] {
+		least = min(least, times[1]-times[0])
+	}
+	return least
+}
+
+// nextOverdue returns the index of the first time that is overdue after the one before it, or else their number.
+func nextOverdue(times []int64, before, interval int64) int {
+	for i, t := range times {
+		if overdue(t-before, interval) {
+			return i
+		}
+		before = t
+	}
+	return len(times)
 }
 
 // intervalAt estimates the scrape interval near a time in the current window.

@@ -285,3 +285,19 @@ func TestOneReaderLeavesRoomForQueries(t *testing.T) {
 		})
 	}
 }
+
+// With no commits to feel it, work once queued ten seconds of such a disk, and the node's trial of it counted as hung.
+func TestWorkQueuesLittleAtAVerySlowDiskWithNoRequests(t *testing.T) {
+	const limit = 280e3
+	simulate(t, disk{speed: 2000 * mib, latency: time.Millisecond, limit: limit}, func(n *node) {
+		n.write(pace.Flush)
+		for range 20 {
+			n.sleep(5 * time.Second)
+			began := n.rt.Uptime()
+			n.use(4 << 10)
+			require.Less(t, n.rt.Uptime()-began, time.Second)
+		}
+		speeds, _ := n.watch(time.Minute)
+		require.Greater(t, speeds[pace.Flush], 0.9*limit)
+	})
+}

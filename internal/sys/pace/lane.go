@@ -13,6 +13,8 @@ const (
 	minPieceBytes, maxPieceBytes = 16 << 10, 1 << 20
 	firstPieceBytes              = 32 << 10
 	piecesAtOnce                 = 3
+	// They halve when one has queued for maxQueueTime, with requests or without, so that a slow disk never seems hung.
+	maxQueueTime = 400 * time.Millisecond
 	// These are how much of a limited rate one piece takes.
 	// Reads get more, because a task waits for each before it asks for the next.
 	writeTime, readTime = 2 * time.Millisecond, 20 * time.Millisecond
@@ -115,7 +117,11 @@ func (l *lane) leave(s *step, began time.Duration, d demand) {
 		l.lastLateEnd = now
 		l.seen.felt = l.seen.felt || d.queries // a query's read would have waited as long
 	}
-	l.grown = min(l.grown+min(s.cost, l.grown)/8, maxPieceBytes)
+	if now-began > l.quickestPiece.took+maxQueueTime+lag {
+		l.grown = max(l.grown/2, minPieceBytes)
+	} else {
+		l.grown = min(l.grown+min(s.cost, l.grown)/8, maxPieceBytes)
+	}
 	if now-l.began >= period {
 		l.countHeld()
 		l.seen.length, l.seen.held = now-l.began, l.held

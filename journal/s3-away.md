@@ -12,4 +12,4 @@ hung on one replica after another. `ok-to-stop` knew nothing of it. No option be
 | Do the copies count? | Not at all: status would report rows as lost that are safe | For `three_copies`, but not when another node is to stop or be forgotten |
 | Is the node unwell? | `failed`: stand-ins would do no better if S3 is away from all, and writes work | It stays `ok` and ready, with `bucket_error` |
 
-The probe costs an idle node 43,000 `GET`s a day. A server that answers for the label but not for parts is not noticed, and its reads take their 30 s.
+The probe costs an idle node 43,000 `GET`s a day. A server that answers for the label but not for parts [is noticed too](bugs/s3-answers-only-for-the-label.md).

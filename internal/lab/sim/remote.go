@@ -3,10 +3,12 @@ package sim
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simsched"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -25,6 +27,8 @@ const (
 	// Refusing fails each request at once, and Silent only when it times out.
 	Refusing
 	Silent
+	// SilentOnParts is Silent for reads of parts alone.
+	SilentOnParts
 )
 
 // LoseBucket cuts the host off from its bucket, which must be remote.
@@ -53,7 +57,7 @@ type remoteBucket struct {
 // reach fails during an outage.
 func (b remoteBucket) reach(ctx context.Context) error {
 	switch b.host.outage {
-	case noOutage:
+	case noOutage, SilentOnParts:
 		return nil
 	case Silent:
 		sched.Sleep(ctx, b.process, remoteTimeout)
@@ -103,6 +107,10 @@ func (o *remoteObject) Close() error {
 func (o *remoteObject) ReadAt(p []byte, offset int64) (int, error) {
 	if err := o.bucket.reach(o.ctx); err != nil {
 		return 0, err
+	}
+	if o.bucket.host.outage == SilentOnParts && strings.HasSuffix(o.name, part.Suffix) {
+		sched.Sleep(o.ctx, o.bucket.process, remoteTimeout)
+		return 0, errNoBucket
 	}
 	object, err := o.bucket.Bucket.Open(o.ctx, o.name)
 	if err != nil {

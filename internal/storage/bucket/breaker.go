@@ -39,9 +39,21 @@ type Breaker struct {
 	// away is nil while the bucket answers.
 	away error
 	// served counts the requests that have succeeded.
-	served uint64
-	// reading has an object for each read under way.
-	reading []*Object
+	served    uint64
+	reading   []*remoteRead
+	witnesses witnesses
+}
+
+// remoteRead is a read under way.
+type remoteRead struct {
+	Object
+	name string
+}
+
+func endReads(reads []*remoteRead) {
+	for _, read := range reads {
+		_ = read.Close() // only read
+	}
 }
 
 // NewBreaker wraps a bucket whose Open makes no request, and in which closing an object ends its reads.
@@ -49,8 +61,15 @@ func NewBreaker(b Bucket, probed string, rt sched.Runtime, log *slog.Logger) *Br
 	return &Breaker{Bucket: b, rt: rt, log: log, probed: probed}
 }
 
-// Away returns an error that matches ErrAway while the bucket does not answer, and otherwise nil.
+// Away returns an error that matches ErrAway while the bucket does not answer, or answers no read of a part, and otherwise nil.
 func (b *Breaker) Away() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return cmp.Or(b.away, b.witnesses.silence)
+}
+
+// whollyAway is Away for requests other than reads.
+func (b *Breaker) whollyAway() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.away
@@ -58,8 +77,9 @@ func (b *Breaker) Away() error {
 
 // Watch probes the bucket whenever it has served nothing for a while, until ctx ends.
 func (b *Breaker) Watch(ctx context.Context) {
+	b.rt.Go(func() { b.watchReads(ctx) })
 	for served := b.countServed(); sched.Sleep(ctx, b.rt, probeEvery); served = b.countServed() {
-		if b.countServed() == served || b.Away() != nil {
+		if b.countServed() == served || b.whollyAway() != nil {
 			b.Probe(ctx)
 		}
 	}
@@ -68,7 +88,7 @@ func (b *Breaker) Watch(ctx context.Context) {
 // Probe finds out whether the bucket is away. One that serves other requests meanwhile is only busy.
 func (b *Breaker) Probe(ctx context.Context) {
 	served := b.countServed()
-	switch err := b.readProbed(ctx); {
+	switch err := b.readFirstByte(ctx, b.probed); {
 	case ctx.Err() != nil:
 	case answered(err):
 		b.markBack()
@@ -77,8 +97,8 @@ func (b *Breaker) Probe(ctx context.Context) {
 	}
 }
 
-func (b *Breaker) readProbed(ctx context.Context) error {
-	object, err := b.Bucket.Open(ctx, b.probed)
+func (b *Breaker) readFirstByte(ctx context.Context, name string) error {
+	object, err := b.Bucket.Open(ctx, name)
 	if err != nil {
 		return err
 	}
@@ -103,7 +123,9 @@ func answered(err error) bool {
 func (b *Breaker) markBack() {
 	b.mu.Lock()
 	was := b.away
-	b.away = nil
+	if b.away = nil; was != nil { // the outage explains the silence
+		b.witnesses.silence = nil
+	}
 	b.mu.Unlock()
 	if was != nil {
 		b.log.Info("the bucket answers again")
@@ -116,9 +138,7 @@ func (b *Breaker) markAway(cause error) {
 	was, reading := b.away, b.reading
 	b.away, b.reading = fmt.Errorf("%w: %s", ErrAway, cause.Error()), nil
 	b.mu.Unlock()
-	for _, object := range reading {
-		_ = (*object).Close() // only read
-	}
+	endReads(reading)
 	if was == nil {
 		b.log.Error("the bucket is away, so new rows stay in the log and parts cannot be read", "err", cause)
 	}
@@ -143,38 +163,54 @@ func (b *Breaker) note(err error) error {
 
 // Create implements Bucket.
 func (b *Breaker) Create(ctx context.Context, name string) (Upload, error) {
-	if err := b.Away(); err != nil {
+	if err := b.whollyAway(); err != nil {
 		return nil, err
 	}
 	upload, err := b.Bucket.Create(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	return notedUpload{upload, b}, nil
+	return notedUpload{upload, b, name}, nil
 }
 
 type notedUpload struct {
 	Upload
 	breaker *Breaker
+	name    string
 }
 
-func (u notedUpload) Commit() error { return u.breaker.note(u.Upload.Commit()) }
-func (u notedUpload) Place() error  { return u.breaker.note(u.Upload.Place()) }
+func (u notedUpload) Commit() error { return u.note(u.Upload.Commit()) }
+func (u notedUpload) Place() error  { return u.note(u.Upload.Place()) }
+
+func (u notedUpload) note(err error) error {
+	if err == nil {
+		u.breaker.noteSound(u.name)
+	}
+	return u.breaker.note(err)
+}
 
 // Delete implements Bucket.
 func (b *Breaker) Delete(ctx context.Context, name string) error {
-	if err := b.Away(); err != nil {
+	if err := b.whollyAway(); err != nil {
 		return err
 	}
+	b.witness(name, func(w *witnesses) { w.forget(name) })
 	return b.note(b.Bucket.Delete(ctx, name))
 }
 
 // List implements Bucket.
 func (b *Breaker) List(ctx context.Context) ([]disk.Entry, error) {
-	if err := b.Away(); err != nil {
+	if err := b.whollyAway(); err != nil {
 		return nil, err
 	}
 	entries, err := b.Bucket.List(ctx)
+	for _, e := range entries[:min(len(entries), witnessesEach+1)] {
+		b.witness(e.Name, func(w *witnesses) {
+			if len(w.sound) < witnessesEach && e.Err == nil && e.Size > 0 {
+				w.sound = remember(w.sound, e.Name)
+			}
+		})
+	}
 	return entries, b.note(err)
 }
 
@@ -198,25 +234,33 @@ func (o remoteObject) ReadAt(p []byte, offset int64) (int, error) {
 		return 0, b.note(err)
 	}
 	defer object.Close()
-	if err := b.beginRead(&object); err != nil {
+	read := &remoteRead{object, o.name}
+	if err := b.beginRead(read); err != nil {
 		return 0, err
 	}
-	defer b.endRead(&object)
+	defer b.endRead(read)
 	n, err := object.ReadAt(p, offset)
+	if b.noteRead(o.name, err); !answered(err) && o.name != b.probed {
+		return n, cmp.Or(b.Away(), err)
+	}
 	return n, b.note(err)
 }
 
-func (b *Breaker) beginRead(object *Object) error {
+func (b *Breaker) beginRead(read *remoteRead) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.away == nil {
-		b.reading = append(b.reading, object)
+	refusal := b.away
+	if w := &b.witnesses; read.name != b.probed {
+		w.asked, refusal = remember(w.asked, read.name), cmp.Or(refusal, w.silence)
 	}
-	return b.away
+	if refusal == nil {
+		b.reading = append(b.reading, read)
+	}
+	return refusal
 }
 
-func (b *Breaker) endRead(object *Object) {
+func (b *Breaker) endRead(read *remoteRead) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.reading = slices.DeleteFunc(b.reading, func(o *Object) bool { return o == object })
+	b.reading = slices.DeleteFunc(b.reading, func(r *remoteRead) bool { return r == read })
 }

@@ -3,7 +3,7 @@ package main
 // remoteBugs each remove one thing that makes it safe, or quick, to work while S3 is away.
 var remoteBugs = []bug{
 	{"remote: reads under way outlast the bucket", "TestNodesRestartAndTakeWritesWhileS3IsAway", []edit{
-		{"storage/bucket/breaker.go", "_ = (*object).Close()", "_ = object"},
+		{"storage/bucket/breaker.go", "_ = read.Close()", "_ = read"},
 	}},
 	{"remote: the bucket is not checked when it is back", "TestAPartLostDuringAnOutageIsNoticedAfterIt", []edit{
 		{"storage/store/away.go", "s.relist(ctx) == nil", "true"},

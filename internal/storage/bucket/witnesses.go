@@ -1,0 +1,120 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// A server may answer for the probed object and not for the others, as one does that has lost some of its
+// own disks. Reads then fail at once, but changes go on: a new object may well be readable.
+
+// witnessesEach is how many names of each kind a Breaker remembers.
+const witnessesEach = 2
+
+// witnesses are the objects, other than the probed one, by which a Breaker tells whether reads work.
+type witnesses struct {
+	// sound were last read, written or listed, so that one bad object does not speak for all. asked have yet to be answered for.
+	sound, asked []string
+	// answered counts the reads of such objects that the server has answered.
+	answered uint64
+	// silence is nil unless the server answers for none.
+	silence error
+}
+
+// remember puts name first in names, and forgets the oldest.
+func remember(names []string, name string) []string {
+	names = slices.Insert(without(names, name), 0, name)
+	return names[:min(len(names), witnessesEach)]
+}
+
+func without(names []string, name string) []string {
+	return slices.DeleteFunc(names, func(other string) bool { return other == name })
+}
+
+func (w *witnesses) forget(name string) {
+	w.sound, w.asked = without(w.sound, name), without(w.asked, name)
+}
+
+// witness changes the witnesses, unless name is that of the probed object.
+func (b *Breaker) witness(name string, change func(*witnesses)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if name != b.probed {
+		change(&b.witnesses)
+	}
+}
+
+// noteSound records that an object is there.
+func (b *Breaker) noteSound(name string) {
+	b.witness(name, func(w *witnesses) { w.sound = remember(w.sound, name) })
+}
+
+// noteRead records the outcome of a read. That an object is missing does not show that others can be read.
+func (b *Breaker) noteRead(name string, err error) {
+	b.witness(name, func(w *witnesses) {
+		if errors.Is(err, fs.ErrNotExist) {
+			w.forget(name)
+		} else if answered(err) {
+			w.answered++
+			w.sound, w.asked = remember(w.sound, name), without(w.asked, name)
+		}
+	})
+}
+
+func (b *Breaker) countAnswered() uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.witnesses.answered
+}
+
+// watchReads probes the witnesses whenever reads have had no answer for a while, until ctx ends.
+func (b *Breaker) watchReads(ctx context.Context) {
+	for answered := b.countAnswered(); sched.Sleep(ctx, b.rt, probeEvery); answered = b.countAnswered() {
+		b.mu.Lock()
+		w := &b.witnesses
+		names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.asked, w.sound))))
+		due := b.away == nil && (w.silence != nil || w.answered == answered && len(w.asked) > 0)
+		b.mu.Unlock()
+		if !due {
+			continue
+		}
+		failures := make([]error, len(names))
+		_ = sched.Each(b.rt, len(names), len(names), func(i int) error {
+			err := b.readFirstByte(ctx, names[i])
+			if b.noteRead(names[i], err); !errors.Is(err, fs.ErrNotExist) {
+				failures[i] = err
+			}
+			return nil
+		})
+		if ctx.Err() == nil {
+			b.judgeReads(answered, failures)
+		}
+	}
+}
+
+// judgeReads acts on the outcomes of a probe, before which so many reads had been answered.
+func (b *Breaker) judgeReads(answered uint64, failures []error) {
+	b.mu.Lock()
+	w := &b.witnesses
+	was, failed := w.silence, slices.IndexFunc(failures, func(err error) bool { return err != nil })
+	var reading []*remoteRead
+	if w.answered != answered || failed < 0 {
+		w.silence, w.asked = nil, nil
+	} else if b.away == nil {
+		w.silence = fmt.Errorf("%w: it answers for %s, but for no part: %s", ErrAway, b.probed, failures[failed].Error())
+		reading = slices.DeleteFunc(slices.Clone(b.reading), func(r *remoteRead) bool { return r.name == b.probed })
+	}
+	is := w.silence
+	b.mu.Unlock()
+	endReads(reading)
+	if was == nil && is != nil {
+		b.log.Error("parts cannot be read", "err", is)
+	} else if was != nil && is == nil {
+		b.log.Info("parts can be read again")
+	}
+}

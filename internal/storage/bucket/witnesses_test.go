@@ -1,0 +1,66 @@
+package bucket_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simsched"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+func TestReadsFailAtOnceOnlyWhileNoPartIsAnsweredFor(t *testing.T) {
+	require.NoError(t, simsched.New(1).Run(func(p *simsched.Process) {
+		ctx, stop := context.WithCancel(context.Background())
+		defer stop()
+		server, bad := simdisk.New(1), []string{"a", "b", "c"}
+		for _, name := range []string{"a", "b", "c", "d", "e", "label"} {
+			server.Put("", name, []byte{1})
+		}
+		server.SetHook(func(op simdisk.Op) error {
+			if op.Kind == simdisk.Read && slices.Contains(bad, op.Name) {
+				return errors.New("internal server error")
+			}
+			return nil
+		})
+		b := bucket.NewBreaker(bucket.InDir(server.Dir(p, "")), "label", p, slog.New(slog.DiscardHandler))
+		p.Go(func() { b.Watch(ctx) })
+		read := func(name string) error {
+			object, err := b.Open(ctx, name)
+			require.NoError(t, err)
+			_, err = object.ReadAt(make([]byte, 1), 0)
+			sched.Sleep(ctx, p, 10*time.Second)
+			return err
+		}
+
+		require.NoError(t, read("d"))
+		for _, name := range bad {
+			require.Error(t, read(name))
+			require.NoError(t, b.Away(), "some bad objects speak for all")
+		}
+
+		bad = append(bad, "d")
+		require.Error(t, read("d"))
+		require.ErrorIs(t, b.Away(), bucket.ErrAway)
+		require.NoError(t, read("label"))
+		require.ErrorIs(t, read("e"), bucket.ErrAway)
+		require.NoError(t, read("e"), "an object that was asked for is not probed")
+
+		bad = append(bad, "e")
+		require.Error(t, read("e"))
+		require.ErrorIs(t, b.Away(), bucket.ErrAway)
+		upload, err := b.Create(ctx, "new")
+		require.NoError(t, err)
+		_, err = upload.Write([]byte{1})
+		require.NoError(t, errors.Join(err, upload.Commit()))
+		sched.Sleep(ctx, p, 10*time.Second)
+		require.NoError(t, read("new"))
+	}))
+}

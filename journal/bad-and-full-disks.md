@@ -66,7 +66,4 @@ background work, and the file for the index and for flushes.
   Commits stop when it cannot grow, so a node never logs more than it can flush.
 - The first version did not sync the file. The simulator's power cut dropped it, the disk was filled, and the node never started.
 
-## What is left
-
-- An index or an owner label whose inode is corrupt can be read around, but ext4 refuses to rename over it. Such a node needs `fsck` or an empty directory if it must rewrite that file.
-- A bucket on another disk than `--dir` has the threshold but no reserve, so its flushes wait for expiry.
+Two more were fixed later: an [index or label with a corrupt inode](bugs/corrupt-inode-of-the-index.md), and the [reserve of a bucket's own disk](bugs/bucket-disk-no-reserve.md).

@@ -139,9 +139,12 @@ type Node struct {
 	labeller   *labelindex.Builder
 	eraser     *eraser
 	watchdog   *watchdog
+	lockWatch  *lockWatch
 	onRestored func([]quorum.NodeID)
 	// commonOutage says that most nodes have started without their buckets.
 	commonOutage atomic.Bool
+	// unchecked is set until the start has read from its parts.
+	unchecked atomic.Bool
 }
 
 // Open reads the node's disk and builds the node. It writes nothing and serves nobody until Start.
@@ -149,6 +152,9 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	rt, log := cfg.Runtime, cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	n := &Node{rt: rt, tasks: sched.NewGroup(rt), failed: make(chan struct{}), Table: rows.NewSeriesTable(cfg.SeriesBytes)}
 	n.onRestored = cfg.OnRestored
+	if disk.Together(cfg.Dir, cfg.BucketDir) {
+		cfg.BucketDir = nil
+	}
 	n.Endpoint = rpc.NewEndpoint(rt, cfg.Transport, cfg.Cluster, cfg.Self.ID)
 	n.View = member.NewView(rt, n.Endpoint)
 	n.Endpoint.Open, n.Table.Stores = n.View.Active, n.stores
@@ -182,7 +188,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.gauge = shardload.New(rt, n.Store)
 	n.Vitals = vitals.New(vitals.Config{
 		Runtime: rt, Endpoint: n.Endpoint, Nodes: n.View.Roster, Store: n.Store, Dir: cfg.Dir, RemoteBucket: cfg.RemoteBucket,
-		Metrics: cfg.Metrics,
+		BucketDir: cfg.BucketDir, Metrics: cfg.Metrics,
 	})
 	n.Session = member.NewSession(member.SessionConfig{
 		View: n.View, Store: n.Store, Places: places, Log: log, Self: cfg.Self, Home: cfg.Home, Controls: cfg.Controls,
@@ -232,6 +238,8 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Reader: n.Reader, Budget: n.Budget,
 	})
 	n.watchdog = &watchdog{rt: rt, log: log, probes: n.probes()}
+	n.unchecked.Store(n.Store.CountParts() > 1)
+	n.lockWatch = &lockWatch{log: log, dump: dumpTasks}
 	return n, nil
 }
 
@@ -254,6 +262,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.tasks.Go(func() { n.gauge.Run(n.life) })
 	n.tasks.Go(func() { n.Vitals.Run(n.life) })
 	n.tasks.Go(func() { n.watchdog.run(n.life) })
+	n.tasks.Go(func() { n.lockWatch.run(n.life, n.rt) })
 	n.tasks.Go(func() {
 		if n.failure = n.Session.Run(n.life); n.failure != nil {
 			n.halt()

@@ -28,12 +28,15 @@ func (n *Node) Unready() error {
 	if err := n.View.Unready(); err != nil {
 		return err
 	}
-	unlisted := n.Session.Unlisted() // first, since a refill begins before this ends
+	unlisted, unchecked := n.Session.Unlisted(), n.unchecked.Load() // first, since a refill begins before these end
 	if n.refilling() {
 		return errRefilling
 	}
 	if unlisted && !n.commonOutage.Load() {
 		return errUnlisted
+	}
+	if unchecked && !n.commonOutage.Load() {
+		return errUnchecked
 	}
 	return n.Vitals.Unready()
 }
@@ -49,7 +52,7 @@ func (n *Node) awaitRefill() {
 			return
 		}
 	}
-	if n.Session.Unlisted() && !n.awaitListing() {
+	if n.Session.Unlisted() && !n.awaitListing() || !n.checkParts() {
 		return
 	}
 	if keys := n.Session.Refilling(); len(keys) > 0 {

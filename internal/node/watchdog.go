@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -50,7 +51,7 @@ func (n *Node) probes() []probe {
 }
 
 // Unhealthy says why the node must be restarted, or returns nil.
-func (n *Node) Unhealthy() error { return n.watchdog.err() }
+func (n *Node) Unhealthy() error { return cmp.Or(n.watchdog.err(), n.lockWatch.err()) }
 
 func (w *watchdog) err() error {
 	if p := w.deadlocked.Load(); p != nil {

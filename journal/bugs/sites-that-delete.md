@@ -16,3 +16,25 @@ files here. These had none.
 | A label file cannot be looked up or read | Sound: it is derived from parts |
 
 Still without a time limit: a hung `stat` or `unlink`, and a hung read of the segment that the running process wrote. Neither deletes anything.
+
+## Every suspect site of that review
+
+Each was read again in the present code.
+
+| Site, at d3e39d4 | End |
+|---|---|
+| `repair/release.go`, `keep/release.go` | Fixed: [released-unreadable](released-unreadable.md) |
+| `store/segments.go`, `offer.go`, `replay.go`, `refill.go` | Fixed: [served-log-deleted](served-log-deleted.md), [unreadable-log-dropped](unreadable-log-dropped.md) |
+| `store/packs.go` | Fixed: only a pack whose table was read, and is empty, goes. See [pack-cut-by-one-byte](pack-cut-by-one-byte.md) |
+| `store/rewrite.go` | Fixed: above, and [sweep-deletes-unread-part](sweep-deletes-unread-part.md) |
+| `place/expire.go` | Fixed: [expire-unread-manifest](expire-unread-manifest.md) |
+| `node/eraser.go` | Sound: it erases only purges, which no later rule takes back, so old rules erase less. That an old control purges nothing anew is [old-control-revives-deletion](old-control-revives-deletion.md) |
+| `control/etcd/disk.go` | Fixed: [control-disk-from-before-rebuild-wins](control-disk-from-before-rebuild-wins.md). An error of the disk stops the start, and the earlier copy stays until its successor is durable |
+| `place/place.go`, `verify.go`, `summary.go` | Fixed: [damaged-manifest-revives](damaged-manifest-revives.md) |
+| `wal/scan.go`, `store/open.go`, `store/index/file.go` | Fixed: [unreadable-log-dropped](unreadable-log-dropped.md) |
+| `salvage/scratch.go`, and `store/reconcile.go` in a salvage | Fixed: a file that cannot be looked up or read makes the copy not whole, and a salvage never deletes from its source. See [salvage-stops-at-bad-sector](salvage-stops-at-bad-sector.md) |
+| `owner/places.go` | Fixed: [salvage-foreign-bucket](salvage-foreign-bucket.md), [empty-bucket-ready](empty-bucket-ready.md) |
+| `admin/holes.go`, `admin.go`, `tenants.go` | Fixed: [starting-node-says-no-holes](starting-node-says-no-holes.md), [undo-unknown-tenant](undo-unknown-tenant.md). A node that has not registered gives a 503 for an id that it does not know |
+| `admin/census.go` | Fixed: [ok-to-stop-with-control-silent](ok-to-stop-with-control-silent.md). Each node also reports its own failure |
+| `query/rules.go`, `needs.go`, `backup/serve.go` | Fixed: [stale-cuts](stale-cuts.md), [horizon-moves](horizon-moves.md) |
+| `part/reader.go`, `vitals/disk.go`, `etcd/member.go` | Fixed: [hung-part-stalls-merges](hung-part-stalls-merges.md), [hung-bucket-disk-unnoticed](hung-bucket-disk-unnoticed.md), [hung-control-disk-blocks-rejoining](hung-control-disk-blocks-rejoining.md) |

@@ -151,6 +151,8 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 	cfg.Bucket, cfg.BucketPlace = bucket.InDir(disk.Impatient(cmp.Or(h.SharedBucket, h.Disk).Dir(p, BucketDir), p)), BucketDir
 	if cfg.RemoteBucket = c.RemoteBucket; c.RemoteBucket {
 		cfg.Bucket = remoteBucket{cfg.Bucket, current, p}
+	} else if c.BucketApart {
+		cfg.BucketDir = cmp.Or(h.SharedBucket, h.Disk).Dir(p, BucketDir)
 	}
 	n, err := node.Open(ctx, cfg)
 	if err != nil {

@@ -20,9 +20,11 @@ type Settings struct {
 	Seals bool
 	// RemoteBucket says whether their buckets stand for S3, and so may be away.
 	RemoteBucket bool
-	Tuning       node.Tuning
-	Policy       placement.Policy
-	Retention    time.Duration
+	// BucketApart has nodes take the directory of a local bucket for a disk of its own.
+	BucketApart bool
+	Tuning      node.Tuning
+	Policy      placement.Policy
+	Retention   time.Duration
 	// ShortenRetention and PurgeAfter are those of control.Config.
 	ShortenRetention bool
 	PurgeAfter       time.Duration

@@ -45,6 +45,13 @@ func (s *Session) beginRefill() {
 	s.lostRows.Store(true)
 }
 
+// NoteDamage begins a refill for parts that are in the bucket, but cannot be read.
+func (s *Session) NoteDamage() {
+	s.beginRefill()
+	s.View.revision.Add(1)
+	s.View.changed.Notify()
+}
+
 // Unlisted reports whether the bucket was away at this start, until Listed is called.
 func (s *Session) Unlisted() bool { return s.unlisted.Load() }
 

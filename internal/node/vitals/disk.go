@@ -74,13 +74,15 @@ func (m *Monitor) checkDisk() {
 	if stalled >= tick {
 		d.found.Sync = stalled
 	}
-	switch {
+	switch bucketFailure := m.checkBucket(now); {
 	case stalled >= hungAfter:
 		d.found.Failure = fmt.Sprintf("a write to its disk has hung for %v", stalled.Round(time.Second))
 	case storeErr != nil:
 		d.found.Failure = fmt.Sprint("it cannot write to its disk: ", storeErr)
 	case d.trialErr != nil:
 		d.found.Failure = fmt.Sprint("it cannot write to its disk: ", d.trialErr)
+	case bucketFailure != "":
+		d.found.Failure, d.idle = bucketFailure, false
 	default:
 		d.wellAt = now
 	}
@@ -93,13 +95,10 @@ func (m *Monitor) tryDisk(hard bool) {
 		syncs = hardTrialSyncs
 	}
 	var took time.Duration
-	err := withTrialFile(m.cfg.Dir, func(f disk.File) error {
+	err := withTrialFile(m.cfg.Dir, trialName, func(f disk.File) error {
 		for i := range syncs {
 			began := m.rt.Uptime()
-			if _, err := f.WriteAt(make([]byte, trialBytes), int64(i*trialBytes)); err != nil {
-				return err
-			}
-			if err := f.Sync(); err != nil {
+			if err := writeTrial(f, i); err != nil {
 				return err
 			}
 			m.mu.Lock()
@@ -118,14 +117,22 @@ func (m *Monitor) tryDisk(hard bool) {
 	}
 }
 
-func withTrialFile(dir disk.Dir, use func(disk.File) error) error {
-	f, err := dir.Create(trialName)
+// writeTrial makes the nth write of a trial durable.
+func writeTrial(f disk.File, n int) error {
+	if _, err := f.WriteAt(make([]byte, trialBytes), int64(n*trialBytes)); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+func withTrialFile(dir disk.Dir, name string, use func(disk.File) error) error {
+	f, err := dir.Create(name)
 	if err != nil {
 		return err
 	}
 	if err := use(f); err != nil {
-		_ = errors.Join(f.Close(), dir.Remove(trialName)) // the first failure says enough
+		_ = errors.Join(f.Close(), dir.Remove(name)) // the first failure says enough
 		return err
 	}
-	return errors.Join(f.Close(), dir.Remove(trialName))
+	return errors.Join(f.Close(), dir.Remove(name))
 }

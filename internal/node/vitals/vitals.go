@@ -42,7 +42,9 @@ type Config struct {
 	// Dir is the store's directory. RemoteBucket says that its bucket is no disk of this node, and so no evidence about it.
 	Dir          disk.Dir
 	RemoteBucket bool
-	Metrics      prometheus.Registerer
+	// BucketDir is the directory of a bucket that has a disk of its own, and otherwise nil.
+	BucketDir disk.Dir
+	Metrics   prometheus.Registerer
 }
 
 // Monitor is safe for concurrent use.
@@ -53,8 +55,9 @@ type Monitor struct {
 	// ring is used only by Run.
 	ring ring
 
-	mu   sync.Mutex
-	disk diskWatch
+	mu     sync.Mutex
+	disk   diskWatch
+	bucket bucketWatch
 	// peers has the nodes that are being called, the watched ones first.
 	peers []*peer
 	// peersWell says that none of them was in doubt, or late, at the last tick.

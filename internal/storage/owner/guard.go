@@ -44,7 +44,7 @@ func (g guarded) List(ctx context.Context) ([]disk.Entry, error) {
 	if err == nil && g.places.claimed.Load() != nil {
 		err = g.places.confirm(ctx)
 	}
-	return slices.DeleteFunc(objects, func(e disk.Entry) bool { return e.Name == BucketFile }), err
+	return slices.DeleteFunc(objects, func(e disk.Entry) bool { return strings.HasPrefix(e.Name, BucketFile) }), err
 }
 
 func isPart(e disk.Entry) bool { return strings.HasSuffix(e.Name, part.Suffix) }

@@ -35,6 +35,8 @@ const (
 	checksumBytes = 8
 	// maxLabelBytes has room for the longest path.
 	maxLabelBytes = 8 << 10
+	// maxSpares bounds the names that a label may have, after its inodes were corrupt.
+	maxSpares = 16
 )
 
 var errDamaged = errors.New("the label is damaged")
@@ -89,10 +91,10 @@ func decode(r io.ReaderAt) (l Label, err error) {
 
 // read returns the label of a place. A damaged one counts as none, so that a flipped bit does not keep a node down.
 func read(ctx context.Context, place bucket.Bucket, name string) (l Label, err error) {
-	object, err := place.Open(ctx, name)
-	if err == nil {
-		defer object.Close()
-		l, err = decode(object)
+	for spare := range maxSpares {
+		if l, err = readFile(ctx, place, disk.SpareName(name, spare)); !disk.BadInode(err) {
+			break
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) && !disk.BadInode(err) {
 		return Label{}, fmt.Errorf("read %s: %w", name, err)
@@ -100,8 +102,30 @@ func read(ctx context.Context, place bucket.Bucket, name string) (l Label, err e
 	return l, nil
 }
 
-// write replaces the label of a place, atomically and durably.
-func write(ctx context.Context, place bucket.Bucket, name string, l Label) error {
+func readFile(ctx context.Context, place bucket.Bucket, name string) (Label, error) {
+	object, err := place.Open(ctx, name)
+	if err != nil {
+		return Label{}, err
+	}
+	defer object.Close()
+	return decode(object)
+}
+
+// write replaces the label of a place, atomically and durably. It takes the first of its names whose inode is not corrupt, as read does.
+func write(ctx context.Context, place bucket.Bucket, name string, l Label) (err error) {
+	for spare := range maxSpares {
+		file := disk.SpareName(name, spare)
+		if err = writeFile(ctx, place, file, l); !disk.BadInode(err) {
+			break
+		}
+		if _, unread := readFile(ctx, place, file); !disk.BadInode(unread) {
+			break // read would stop here
+		}
+	}
+	return err
+}
+
+func writeFile(ctx context.Context, place bucket.Bucket, name string, l Label) error {
 	upload, err := place.Create(ctx, name)
 	if err == nil {
 		defer upload.Abort()

@@ -3,6 +3,7 @@ package owner_test
 import (
 	"log/slog"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -130,4 +131,20 @@ func FuzzLabel(f *testing.F) {
 			require.Zero(t, got)
 		}
 	})
+}
+
+func TestLabelsWithCorruptInodesAreReplaced(t *testing.T) {
+	s := newSite(t)
+	s.claim(0xa, 1, "a", "a-parts")
+	for spare := range 2 {
+		s.SpoilInode("a", disk.SpareName(owner.DiskFile, spare), syscall.EUCLEAN)
+		s.SpoilInode("a-parts", disk.SpareName(owner.BucketFile, spare), syscall.EBADMSG)
+		objects, err := s.claim(0xa, 1, "a", "a-parts").Bucket().List(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, objects)
+		for _, places := range [][2]string{{"a", "new"}, {"new", "a-parts"}} {
+			_, err := s.inspect("n1", places[0], places[1], "new")
+			require.ErrorIs(t, err, owner.ErrStranger)
+		}
+	}
 }

@@ -80,7 +80,7 @@ func (l storeLog) Write(writes []rows.Write) commit.Outcome {
 
 func (l storeLog) Prepare() {
 	defer hold(l.logging)()
-	if l.writer != nil && !l.reserveIsShort() {
+	if l.writer != nil && !l.isShort(l.reserve) {
 		began := l.rt.Uptime()
 		if size := l.zeros.sizeAt(began); l.writer.Reserve(size) {
 			l.zeros.last, l.zeros.lastAt = size, began
@@ -122,7 +122,7 @@ func (s *Store) commit(writes []rows.Write) commit.Outcome {
 }
 
 func (s *Store) log(writes []rows.Write) ([]segment.Entry, error) {
-	if err := s.fillReserve(); err != nil {
+	if err := s.fillReserves(); err != nil {
 		return nil, err
 	}
 	if err := s.ensureWriter(); err != nil {

@@ -87,7 +87,7 @@ func BenchmarkStartWithAFullIndex(b *testing.B) {
 					require.NoError(b, os.WriteFile(filepath.Join(n.path, "bucket", part.Name(day.Day, p.File)), nil, 0o600))
 				}
 			}
-			file, _, err := index.Load(n.dir(n.path), sched.Real, 1)
+			file, _, err := index.Load(n.dir(n.path), nil, sched.Real, 1)
 			require.NoError(b, err)
 			require.NoError(b, file.Commit(nil, func() []*index.Edit { return edits }))
 			file.Close()

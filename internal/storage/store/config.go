@@ -40,7 +40,7 @@ type Config struct {
 	// Dir holds the index and the log. Seal holds the mirror, and may be nil.
 	Dir, Seal disk.Dir
 	Bucket    bucket.Bucket
-	// RemoteBucket says that Bucket is on S3. Otherwise it is in BucketDir, which by default is on the disk of Dir.
+	// RemoteBucket says that Bucket is on S3. BucketDir is set only if it has a local disk of its own.
 	RemoteBucket bool
 	BucketDir    disk.Dir
 	Table        *rows.SeriesTable
@@ -61,7 +61,7 @@ type Config struct {
 	SegmentRows int64
 	// ScrubInterval is the time in which the continuous scrub reads everything once.
 	ScrubInterval time.Duration
-	// ReserveBytes is the least room that Dir keeps for when its disk is full. With zero it keeps none.
+	// ReserveBytes is the least room that Dir and BucketDir keep for when their disks are full. With zero they keep none.
 	ReserveBytes int64
 	// MaxHeadBytes bounds unflushed rows. Flushing starts at half of it, and at all of it Append fails.
 	MaxHeadBytes int64
@@ -92,9 +92,6 @@ func (c Config) withDefaults() Config {
 	c.KeepUnread = cmp.Or(c.KeepUnread, DefaultKeepUnread)
 	if c.RemoteBucket {
 		c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultRemoteScrubInterval)
-	}
-	if c.BucketDir == nil {
-		c.BucketDir = c.Dir
 	}
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
 	c.MaxHeadBytes = cmp.Or(c.MaxHeadBytes, DefaultMaxHeadBytes)

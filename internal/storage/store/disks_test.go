@@ -79,6 +79,26 @@ func TestOneBadInodeDoesNotStopAStart(t *testing.T) {
 	}
 }
 
+func TestAnIndexWithACorruptInodeIsReplacedAgainAndAgain(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, _, _ := w.onePart()
+		mend := n.disk.SpoilInode("data", "index", syscall.EUCLEAN)
+		require.True(t, n.scrub().IndexRewritten)
+		n.flushed(1)
+		n.powerCut()
+		require.False(t, n.start().Damaged)
+
+		n.kill()
+		n.disk.SpoilInode("data", "index.1", syscall.EBADMSG)
+		require.True(t, n.start().Damaged)
+		n.flushed(1)
+		commits := n.Commits()
+		mend()
+		require.GreaterOrEqual(t, n.start().Commits, commits, "a repair of the file system has brought back an old index")
+		n.checkWhole()
+	})
+}
+
 func TestTheScrubReadsBeneathTheCache(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		n, name, blocks := w.onePart()

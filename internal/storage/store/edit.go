@@ -46,7 +46,7 @@ func (s *Store) commitEdits() {
 
 	edits := slices.Clone(s.unsaved)
 	var grown []mirror.Day
-	// A checkpoint is not paced. A large one would hold up commits, so it waits for a lull or a much longer tail.
+	// A checkpoint would take some of the disk from a repair, and a large one from requests, so it waits for a lull or a much longer tail.
 	const largeIndexBytes = 2 << 20
 	postpone := s.cfg.Budget.Repairing() || (s.index.Size() > largeIndexBytes && s.cfg.Budget.Serving())
 	for _, p := range group {
@@ -64,9 +64,11 @@ func (s *Store) commitEdits() {
 	}
 	err := ErrClosed
 	if !isClosed {
-		err = s.withReserve(0, func() error { return s.index.Commit(edits, s.checkpoint) })
-		s.locked(func() { s.reserve.indexBytes = s.index.Size() })
-		s.noteDisk(indexTrouble, err)
+		err = s.drawingOn(s.reserve, 0, func() error { return s.index.Commit(edits, s.checkpoint) })
+		s.locked(func() { s.indexBytes = s.index.Size() })
+		if s.noteDisk(indexTrouble, err); s.index.CheckpointDue() {
+			s.wakeCheckpointer.Notify()
+		}
 	}
 	if err != nil {
 		for _, p := range group {

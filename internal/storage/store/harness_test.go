@@ -53,7 +53,9 @@ func (w *world) sleep(d time.Duration) { sched.Sleep(ctx, w.main, d) }
 type node struct {
 	*store.Store
 	*world
-	disk, seal  *simdisk.Disk
+	disk, seal *simdisk.Disk
+	// bucketDisk, if set, has the bucket.
+	bucketDisk  *simdisk.Disk
 	process     *simsched.Process
 	cfg         store.Config
 	seriesBytes int64
@@ -88,7 +90,12 @@ func (n *node) openOn(rt sched.Runtime) (err error) {
 	cfg := &n.cfg
 	cfg.Runtime, cfg.Table, cfg.Changed = rt, rows.NewSeriesTable(n.seriesBytes), func() { n.changes.Add(1) }
 	cfg.Dir, cfg.Seal = n.disk.Dir(rt, "data"), n.seal.Dir(rt, "seal")
-	if cfg.Bucket, err = bucket.Local(n.disk.Dir(rt, "bucket")); err != nil {
+	parts := n.disk.Dir(rt, "bucket")
+	if n.bucketDisk != nil {
+		parts = n.bucketDisk.Dir(rt, "bucket")
+		cfg.BucketDir = parts
+	}
+	if cfg.Bucket, err = bucket.Local(parts); err != nil {
 		return err
 	}
 	n.Store, err = store.Open(ctx, *cfg)

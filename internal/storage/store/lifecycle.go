@@ -65,12 +65,13 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 
 	s.planReplay(s.found.replay)
 	s.keepRetired()
-	_ = s.fillReserve() // a full disk takes no commits, but does all else
+	_ = s.fillReserves() // a full disk takes no commits, but does all else
 	jobs, unlisted := s.found.replay, s.found.unlisted
 	ctx, stop := context.WithCancel(context.Background())
 	s.locked(func() { s.found, s.stop, s.state, s.replaying = nil, stop, running, len(jobs) > 0 })
 	for _, task := range []func(context.Context){
 		s.pipeline.Run, s.runIndexer, s.runFlusher, s.runJanitor, s.runRechecker, s.runRereader, s.runScrubber, s.runOpener,
+		s.runCheckpointer,
 	} {
 		s.tasks.Go(func() { task(ctx) })
 	}

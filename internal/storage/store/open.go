@@ -61,12 +61,13 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		cfg: cfg, rt: rt, logDir: disk.Impatient(cfg.Dir, rt), cache: part.NewCache(cfg.CacheBytes), tasks: sched.NewGroup(rt),
 		found:     &found{removed: map[fileKey]bool{}},
 		scrubbing: lock(), flushing: lock(), logging: lock(), shrinking: lock(), editing: lock(), mirroring: lock(),
-		reserving: lock(), covering: lock(),
+		covering:    lock(),
 		wakeIndexer: sched.NewSignal(), wakeFlusher: sched.NewSignal(), wakeJanitor: sched.NewSignal(),
-		wakeRechecker: sched.NewSignal(), wakeRereader: sched.NewSignal(),
+		wakeRechecker: sched.NewSignal(), wakeRereader: sched.NewSignal(), wakeCheckpointer: sched.NewSignal(),
 		horizon: extent.MinDay, files: map[fileKey]*file{}, aliases: map[fileKey]*file{},
 		mirror: mirror.NewWriter(nil, rt, quorum.Seal{}, nil),
 	}
+	s.openReserves()
 	s.pipeline = commit.NewPipeline(rt, storeLog{s})
 	steps := []func() error{
 		func() error { return s.readDir(ctx) },
@@ -76,6 +77,9 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	if err := sched.Each(rt, len(steps), len(steps), func(i int) error { return steps[i]() }); err != nil {
 		s.closeFiles()
 		return nil, fmt.Errorf("open store: %w", err)
+	}
+	if s.cfg.BucketDir != nil {
+		s.partsReserve.countIn(s.found.objects)
 	}
 	s.boot.Disk, s.boot.Commits, s.boot.Digest, s.boot.Meta = s.disk, s.Commits(), s.digest(), s.meta
 	s.boot.Shelves, s.boot.TenantRules = s.shelves, s.tenantRules
@@ -115,12 +119,10 @@ func (s *Store) readDir(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(entries, func(e disk.Entry) bool { return e.Name == disk.ReserveName }); i >= 0 {
-		s.reserve.bytes = disk.ReserveRoom(s.cfg.Dir, entries[i].Size)
-	}
+	s.reserve.countIn(entries)
 	var loaded index.Loaded
 	err = s.whileUnreadable(ctx, func() (unreadable, err error) {
-		s.index, loaded, err = index.Load(s.logDir, s.rt, s.cfg.Workers)
+		s.index, loaded, err = index.Load(s.logDir, entries, s.rt, s.cfg.Workers)
 		return loaded.Unreadable, err
 	})
 	if err != nil {

@@ -7,7 +7,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
-	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -69,15 +68,12 @@ func (s *Store) dropRetired() {
 
 // lostAtStart returns the writes that the index has as lost, and those of the parts that the start's listing does not show whole.
 func (s *Store) lostAtStart() (lost extent.ByDay) {
-	present := make(map[disk.Entry]bool, len(s.found.objects))
-	for _, o := range s.found.objects {
-		present[o] = true
-	}
+	isThere := s.found.shows()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, d := range s.days {
 		absent := slices.DeleteFunc(slices.Clone(d.parts), func(p *Part) bool {
-			return s.found.unlisted != nil || present[disk.Entry{Name: p.file.name(), Size: p.Size}]
+			return s.found.unlisted != nil || isThere(p.file.name(), p.Size)
 		})
 		lost = lost.With(d.number, d.settle(extent.All).missing().Union(extentOf(absent)))
 	}

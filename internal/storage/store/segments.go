@@ -131,7 +131,7 @@ func (s *Store) tidyLog() (next time.Duration, err error) {
 		}
 		err = s.retire(plan.retire)
 		release()
-		s.trimReserve()
+		s.trimReserves()
 		plan = s.planLog()
 	}
 	for _, seg := range plan.rest {

@@ -12,8 +12,8 @@ func (s *Store) measureDisks(stats *Stats) {
 	var data space
 	data.free, data.total, _ = s.cfg.Dir.Space()
 	parts := data
-	if !s.cfg.RemoteBucket {
-		parts.free, parts.total, _ = s.cfg.BucketDir.Space()
+	if s.cfg.BucketDir != nil {
+		parts.free, parts.total, _ = s.partsReserve.space()
 	}
 	fuller := parts
 	if data.fullerThan(parts) {

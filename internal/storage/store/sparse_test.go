@@ -34,7 +34,7 @@ func TestASparseReserveIsAllocatedAgain(t *testing.T) {
 	require.NoError(t, os.Truncate(path, 2*reserveBytes))
 
 	s, err := store.Open(t.Context(), store.Config{
-		Runtime: sched.Real, Dir: dir, Bucket: bucket.InDir(dir), BucketDir: dir, Table: rows.NewSeriesTable(1 << 20), ReserveBytes: reserveBytes,
+		Runtime: sched.Real, Dir: dir, Bucket: bucket.InDir(dir), Table: rows.NewSeriesTable(1 << 20), ReserveBytes: reserveBytes,
 	})
 	require.NoError(t, err)
 	require.NoError(t, s.Begin(t.Context(), store.Start{Disk: 1}))

@@ -55,6 +55,8 @@ type Store struct {
 	pipeline *commit.Pipeline
 	boot     Boot
 	found    *found // what Open leaves for Begin
+	// reserve is that of Config.Dir. partsReserve is the same, unless the bucket has a disk of its own.
+	reserve, partsReserve *reserve
 
 	// These locks are held while blocking, and are taken in this order.
 	scrubbing *sched.Semaphore // one scrub at a time
@@ -63,7 +65,6 @@ type Store struct {
 	shrinking *sched.Semaphore // held from planning to applying any edit that takes something away
 	editing   *sched.Semaphore // guards index and unsaved
 	mirroring *sched.Semaphore // guards mirror; held until what was mirrored shows in memory
-	reserving *sched.Semaphore // guards the file of the reserve
 	// covering has offers take mu one at a time. A heal asks for dozens at once, and commits would queue behind them all.
 	covering *sched.Semaphore
 
@@ -79,7 +80,7 @@ type Store struct {
 	tasks *sched.Group
 	stop  context.CancelFunc
 	// Each of these wakes one background task.
-	wakeIndexer, wakeFlusher, wakeJanitor, wakeRechecker, wakeRereader sched.Signal
+	wakeIndexer, wakeFlusher, wakeJanitor, wakeRechecker, wakeRereader, wakeCheckpointer sched.Signal
 	// grew is notified when held grows, and drained when heads shrink or replay ends.
 	grew, drained sched.Broadcast
 	// rereadDone is notified after each of the rereader's attempts.
@@ -126,8 +127,9 @@ type Store struct {
 	// unreadObjects has the files of unknown contents that the last listing showed, by name (unread.go).
 	unreadObjects map[string]unreadObject
 
-	reserve  reserve
-	troubles [troubleSources]trouble
+	// indexBytes is the size of the index.
+	indexBytes int64
+	troubles   [troubleSources]trouble
 	// flushesWaiting has the class of each call that waits for a flush, and replayWaiting counts those that need replay.
 	flushesWaiting []pace.Class
 	replayWaiting  int

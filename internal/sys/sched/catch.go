@@ -11,7 +11,7 @@ import (
 // range, then fails that work and not the process: a Group hands it to its waiter, and Catch makes it an error.
 // A panic that code raises on purpose still ends the process. So does any under the simulator, which must see them all.
 func Catching(rt Runtime) Runtime {
-	if rt != Real && rt != Reusing {
+	if Simulated(rt) {
 		return rt
 	}
 	return catching{rt}

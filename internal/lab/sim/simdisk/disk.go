@@ -199,7 +199,7 @@ func (d *Disk) FlipBeneath(dir, name string, offset int64) {
 	}
 }
 
-// SpoilInode has a file fail with err when it is opened, renamed or removed, and be listed
+// SpoilInode has a file fail with err when it is opened, renamed, replaced or removed, and be listed
 // with no size. Those that have it open can still read it. It lasts until mend is called.
 func (d *Disk) SpoilInode(dir, name string, err error) (mend func()) {
 	d.mu.Lock()

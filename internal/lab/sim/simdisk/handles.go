@@ -141,7 +141,15 @@ func (h *dirHandle) Open(name string) (file disk.File, err error) {
 }
 
 func (h *dirHandle) Rename(from, to string) error {
-	return h.onFile(Rename, from, func(f *inode) { h.dir.change(link{from, to, f}) })
+	var spoiled error
+	err := h.onFile(Rename, from, func(f *inode) {
+		if old := h.dir.names[to]; old != nil && old.fault() != nil {
+			spoiled = &fs.PathError{Op: string(Rename), Path: h.name + "/" + to, Err: old.fault()}
+			return
+		}
+		h.dir.change(link{from, to, f})
+	})
+	return cmp.Or(err, spoiled)
 }
 
 func (h *dirHandle) Remove(name string) error {

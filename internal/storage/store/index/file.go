@@ -38,6 +38,9 @@ type File struct {
 	writer *wal.Writer   // nil if the file cannot be trusted
 	base   int64         // the size of the checkpoint
 	unread bool          // the file may be intact, and must not be overwritten
+	spare  int           // the number of its spare name, if it has one
+	// backlog is set while a checkpoint is due that is too large for Commit to write.
+	backlog *backlog
 }
 
 // Loaded is what Load could read.
@@ -49,10 +52,10 @@ type Loaded struct {
 	Unreadable error
 }
 
-// Load reads the index without writing to it.
-func Load(dir disk.Dir, rt sched.Runtime, workers int) (*File, Loaded, error) {
-	f := &File{dir: dir, rt: rt}
-	found, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers}.Open(dir, FileName, 0)
+// Load reads the index without writing to it. entries is the listing of dir.
+func Load(dir disk.Dir, entries []disk.Entry, rt sched.Runtime, workers int) (*File, Loaded, error) {
+	f := &File{dir: dir, rt: rt, spare: disk.LastSpare(entries, FileName)}
+	found, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers}.Open(dir, f.name(), 0)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return f, Loaded{Missing: true}, nil
@@ -96,6 +99,7 @@ func (f *File) Secure() error {
 
 // Commit makes the edits durable. If the file is missing, untrusted, outdated or long, it
 // starts a new one from checkpoint, which must return the state before the edits.
+// If the file is only long, and the checkpoint large, that is left to WriteCheckpoint.
 //
 // After an error the edits may or may not be found by a start, until the next
 // Commit succeeds.
@@ -114,16 +118,25 @@ func (f *File) Commit(edits []*Edit, checkpoint func() []*Edit) error {
 	if !slices.ContainsFunc(edits, func(e *Edit) bool { return !e.Bulk }) {
 		tail += addedTailBytes
 	}
-	if f.writer == nil || f.writer.Size() > f.base+tail {
-		err := f.replace(append(checkpoint(), edits...))
-		if f.writer == nil || err == nil {
-			return err
-		}
-		// The disk may have room for the edits, though it has none for a checkpoint.
-		f.base = f.writer.Size()
+	records := encodeAll(edits)
+	if f.writer == nil {
+		return f.replace(append(encodeAll(checkpoint()), records...))
 	}
-	for _, e := range edits {
-		if _, err := f.writer.Add(e.Encode(), nil); err != nil {
+	if f.writer.Size() > f.base+tail && f.backlog == nil {
+		if state := encodeAll(checkpoint()); !isBurst(state) {
+			f.backlog = &backlog{state}
+		} else if err := f.replace(append(state, records...)); f.writer == nil || err == nil {
+			return err
+		} else { // the disk may have room for the edits, though it has none for a checkpoint
+			f.base = f.writer.Size()
+		}
+	}
+	return f.append(records)
+}
+
+func (f *File) append(records [][]byte) error {
+	for _, record := range records {
+		if _, err := f.writer.Add(record, nil); err != nil {
 			f.Close()
 			return err
 		}
@@ -132,38 +145,14 @@ func (f *File) Commit(edits []*Edit, checkpoint func() []*Edit) error {
 	if f.writer.Broken() {
 		f.Close()
 	}
-	return err
-}
-
-func (f *File) replace(edits []*Edit) error {
-	records := make([][]byte, len(edits))
-	for i, e := range edits {
-		records[i] = e.Encode()
-	}
-	w, err := wal.Create(keepingUnread{f.dir, f}, FileName, Magic, f.rt.Uint64(), records...)
-	if err == nil || errors.Is(err, wal.ErrMaybeReplaced) {
-		f.Close()
-	}
-	if err == nil {
-		f.writer, f.base = w, w.Size()
+	if err == nil && f.backlog != nil {
+		f.backlog.records = append(f.backlog.records, records...)
 	}
 	return err
 }
 
-// keepingUnread moves an unread index aside at the last moment, so that the directory is hardly ever without one.
-type keepingUnread struct {
-	disk.Dir
-	file *File
-}
-
-func (d keepingUnread) Rename(from, to string) error {
-	if d.file.unread {
-		if err := d.Dir.Rename(to, UnreadName); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		d.file.unread = false
-	}
-	return d.Dir.Rename(from, to)
+func (f *File) replace(records [][]byte) error {
+	return f.adopt(wal.Create(replacing{f.dir, f}, FileName, Magic, f.rt.Uint64(), records...))
 }
 
 // Size returns the bytes in the file, once a Commit has succeeded.
@@ -179,7 +168,7 @@ func (f *File) Verify() (intact bool, err error) {
 	if f.writer == nil {
 		return false, nil
 	}
-	intact, err = wal.Scanner{Magic: Magic, Runtime: f.rt}.Verify(f.dir, FileName, f.writer.Durable())
+	intact, err = wal.Scanner{Magic: Magic, Runtime: f.rt}.Verify(f.dir, f.name(), f.writer.Durable())
 	if err == nil && !intact {
 		f.Close()
 	}
@@ -194,7 +183,7 @@ func (f *File) Close() {
 	if f.writer != nil {
 		_ = f.writer.Close() // whatever counts has been synced
 	}
-	f.found, f.writer = nil, nil
+	f.found, f.writer, f.backlog = nil, nil, nil
 }
 
 // MarshalJSON prints the claims themselves.

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -13,6 +14,26 @@ import (
 
 // askTimeout is how long each control process has to answer a Client.
 const askTimeout = 2 * time.Second
+
+// MoreTelling returns whichever failure of one call to two processes is likelier the active controller's word, or else the later.
+func MoreTelling(earlier, later error) error {
+	weight := func(err error) int {
+		remote, ok := errors.AsType[*rpc.RemoteError](err)
+		switch {
+		case !ok, errors.Is(err, rpc.ErrOtherCluster):
+			return 0
+		case remote.Unwrap() != nil: // callers act on those
+			return 3
+		case strings.Contains(err.Error(), ErrNoLeader.Error()), strings.Contains(err.Error(), ErrReplaced.Error()):
+			return 1
+		}
+		return 2
+	}
+	if weight(earlier) > weight(later) {
+		return earlier
+	}
+	return later
+}
 
 // Client reaches control from a program that is not a node.
 type Client struct {

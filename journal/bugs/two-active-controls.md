@@ -25,4 +25,4 @@ If the new machines are lost for good, the old ones must be emptied before they 
 A node whose `--control` the operator has changed forgets its tenure, since its disk may have been moved to another cluster.
 
 **Tests.** `TestReplacingTwoControlMachinesLeavesOneActive`, `TestControlMachinesThatWereReplacedStandDown`, `TestWhatReplacedControlMachinesDidMeanwhileIsKept`,
-and those in `internal/control/tenure_test.go`.
+and those in `internal/control/tenure_test.go`. `TestSeedsWithRivalControls` divides the nodes between two controls in the midst of a storm; 150 seeds gave no short answer.

@@ -118,6 +118,10 @@ func (s *storm) rage() {
 		}
 	})
 	tasks.Go(func() { s.watch(ctx) })
+	if s.RivalControls {
+		s.RivalControls = false
+		tasks.Go(s.rivalControls)
+	}
 	if s.Namesakes {
 		tasks.Go(s.meddle)
 	}

@@ -16,6 +16,8 @@ const day = 24 * time.Hour
 // Settings is the shape of a cluster and of its load. Where the product has a default, zero means it.
 type Settings struct {
 	Nodes, Controls int
+	// RivalControls has the first storm replace two of three control machines, which go on running.
+	RivalControls bool
 	// Seals says whether hosts have memory that outlives a process.
 	Seals bool
 	// RemoteBucket says whether their buckets stand for S3, and so may be away.

@@ -51,6 +51,29 @@ func TestControlMachinesThatWereReplacedStandDown(t *testing.T) {
 	}
 }
 
+// Such a start has to insist, once it has been refused.
+func TestANodeOnAnOldDiskStartsWhileAnyOneControlProcessIsDown(t *testing.T) {
+	play(t, func(s *story) {
+		for _, m := range s.Control.Members {
+			old := s.a.Disk.Durable()
+			s.save(s.a)
+			s.Sleep(5 * time.Second)
+			m.Process.Kill()
+			s.Control.Elect()
+			s.a.RollBack(old)
+			s.awaitProven(s.a)
+			s.Control.Start()
+			s.Converge()
+		}
+	})
+}
+
+func TestSeedsWithRivalControls(t *testing.T) {
+	explore(t, max(*seedCount/25, 4), func(i int) uint64 { return *firstSeed + uint64(i) }, func(s *sim.Settings) {
+		s.Controls, s.RivalControls = 3, true
+	})
+}
+
 // The old machines go on with most of the nodes, and give out the epochs that the new ones do.
 func TestWhatReplacedControlMachinesDidMeanwhileIsKept(t *testing.T) {
 	play(t, func(s *story) {

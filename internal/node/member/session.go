@@ -241,9 +241,10 @@ func (s *Session) hopeless(err error) bool {
 	return errors.Is(err, control.ErrSuperseded) || errors.Is(err, control.ErrRefused) || errors.Is(err, owner.ErrStranger)
 }
 
-// ask makes one call to control, trying each process once.
+// ask makes one call to control, trying each process once. If all fail, it returns the active one's error, if that answered.
 func ask[Req, Reply any](ctx context.Context, s *Session, m rpc.Method[Req, Reply], req *Req, timeout time.Duration) (reply *Reply, err error) {
 	addrs, first := s.controls.Load().all(), int(s.preferred.Load())
+	var failure error
 	for i := range addrs {
 		at := (first + i) % len(addrs)
 		callCtx, cancel := s.rt.WithTimeout(ctx, timeout)
@@ -255,6 +256,7 @@ func ask[Req, Reply any](ctx context.Context, s *Session, m rpc.Method[Req, Repl
 		if err == nil {
 			err = s.follow(reply)
 		}
+		failure = control.MoreTelling(failure, err)
 		if errors.Is(err, control.ErrSuperseded) {
 			s.View.end()
 			break
@@ -266,7 +268,10 @@ func ask[Req, Reply any](ctx context.Context, s *Session, m rpc.Method[Req, Repl
 			break
 		}
 	}
-	return reply, err
+	if err != nil {
+		return nil, failure
+	}
+	return reply, nil
 }
 
 // CallControl makes one call to whichever control process answers.

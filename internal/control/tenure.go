@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
@@ -114,8 +115,10 @@ func (t *term) announce(ctx context.Context, id *Identity) (*Empty, error) {
 }
 
 // forked reports whether another tenure has told a running node of changes that this one did not inherit.
+// A start that a rival rebuild seated is superseded instead (rule 8).
 func (s *state) forked(id Identity) bool {
-	return id.Start > 0 && id.Tenure.ID != 0 && id.Tenure.ID != s.Tenure.ID && id.Told > s.Inherited
+	return id.Start > 0 && id.Tenure.ID != 0 && id.Tenure.ID != s.Tenure.ID && id.Told > s.Inherited &&
+		!quorum.Rivals(id.Generation, s.Generation)
 }
 
 // tenureFor returns the tenure that a node is to follow. There is none until the cluster has formed.

@@ -161,7 +161,7 @@ func TestNobodyTakesASeatWithoutTheTenantsRules(t *testing.T) {
 		})
 		s.drop(calls(joiner, "member.tenants"))
 		s.drop(func(p simnet.Packet) bool {
-			return asked && p.To == joiner.Addr && strings.HasPrefix(p.Method, "control.")
+			return asked && p.To == joiner.Addr && strings.HasPrefix(p.Method, "control.") && p.Method != "control.drain"
 		})
 		s.NoError(s.Drain(s.a.ID, false))
 		s.Await("it asks for its seat", func() bool { return asked })

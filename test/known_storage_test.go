@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
 func TestKnownASeriesOfOver256MiBInADayIsRepaired(t *testing.T) {
@@ -92,6 +92,23 @@ func TestKnownAMergeOfOneLongSeriesKeepsToTheBudget(t *testing.T) {
 	})
 }
 
+func TestKnownAVerifyOfLongSeriesKeepsToTheBudget(t *testing.T) {
+	const requests, each, buckets = 120, 50, 6000 // 288 MB
+	b := startBudgeted(t, 256)
+	b.keepsToBudget(func(ctx context.Context) error {
+		for i := range int64(requests) {
+			b.must(b.writeAll(noisyHistograms(0, startOfYesterday+i*each, 1, each, buckets)))
+			b.must(b.importAll(ctx, steady("sensor", 0, startOfYesterday+i*100_000, 1, 100_000)))
+		}
+		b.converge()
+		b.settle(b.victim)
+		v := ask[admin.Verification](b.fixture, "verify")
+		require.Empty(t, v.Problems)
+		require.EqualValues(t, requests*(each+100_000), v.Rows)
+		return nil
+	})
+}
+
 func TestKnownAHealOfHistogramsKeepsToTheBudget(t *testing.T) {
 	const series, scrapes, buckets = 1000, 360, 160
 	b := startBudgeted(t, 256, "--compact-interval=24h")
@@ -143,21 +160,18 @@ func TestKnownAWriteOfLongLabelsOnManyDaysKeepsToTheBudget(t *testing.T) {
 	})
 }
 
-// A container's default budget leaves room for the excess, but the budget itself is still passed.
 func TestKnownAFloodOfNewSeriesStaysUnderTheContainersLimit(t *testing.T) {
-	known.MayFail(t, "flood-oom", overBudget, func(t *testing.T) {
-		const budget = 256
-		f := start(t, harness.Config{NodeFlags: []string{fmt.Sprint("--memory-bytes=", budget<<20), "--cores=10"}},
-			loadgen.Config{Series: 30_000, Lifetime: 1, Interval: 100 * time.Millisecond})
-		ctx, cancel := context.WithTimeout(f.ctx, 90*time.Second)
-		defer cancel()
-		stop := f.d.Start(ctx, loadgen.Plan{Senders: 30}, 0)
-		defer func() { _ = stop() }() // the flood may be refused
-		for loadgen.Sleep(ctx, 100*time.Millisecond) {
-			for _, n := range f.Nodes {
-				peak := harness.UsageOf(n.Pid()).PeakBytes >> 20
-				require.LessOrEqual(t, peak, int64(budget), "%s took %d MiB, with a budget of %d", n.ID, peak, budget)
-			}
+	const budget = 256
+	f := start(t, harness.Config{NodeFlags: []string{fmt.Sprint("--memory-bytes=", budget<<20), "--cores=10"}},
+		loadgen.Config{Series: 30_000, Lifetime: 1, Interval: 100 * time.Millisecond})
+	ctx, cancel := context.WithTimeout(f.ctx, 90*time.Second)
+	defer cancel()
+	stop := f.d.Start(ctx, loadgen.Plan{Senders: 30}, 0)
+	defer func() { _ = stop() }() // the flood may be refused
+	for loadgen.Sleep(ctx, 100*time.Millisecond) {
+		for _, n := range f.Nodes {
+			peak := harness.UsageOf(n.Pid()).PeakBytes >> 20
+			require.LessOrEqual(t, peak, int64(budget), "%s took %d MiB, with a budget of %d", n.ID, peak, budget)
 		}
-	})
+	}
 }

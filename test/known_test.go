@@ -27,8 +27,6 @@ import (
 
 const (
 	dayMillis = 24 * 60 * 60 * 1000
-	// overBudget is the symptom of a test that keepsToBudget has failed.
-	overBudget = `n\d took \d+ MiB, with a budget of \d+`
 )
 
 // budgeted is a cluster whose nodes have a memory budget.
@@ -42,10 +40,10 @@ func startBudgeted(t *testing.T, mebibytes int64, flags ...string) budgeted {
 	return budgeted{start(t, harness.Config{NodeFlags: flags, ControlFlags: []string{openYesterday}}, oneTenant), mebibytes}
 }
 
-// excess is an error if a node has ever been a quarter over its budget.
+// excess is an error if a node has ever been over its budget.
 func (b budgeted) excess() error {
 	for _, n := range b.Nodes {
-		if peak := harness.UsageOf(n.Pid()).PeakBytes >> 20; peak > b.mebibytes*5/4 {
+		if peak := harness.UsageOf(n.Pid()).PeakBytes >> 20; peak > b.mebibytes {
 			return fmt.Errorf("%s took %d MiB, with a budget of %d", n.ID, peak, b.mebibytes)
 		}
 	}
@@ -64,6 +62,9 @@ func (b budgeted) keepsToBudget(work func(context.Context) error) {
 		cancel()
 	}()
 	err := work(ctx)
+	for _, n := range b.Nodes {
+		b.t.Logf("%s peaked at %d MiB of %d", n.ID, harness.UsageOf(n.Pid()).PeakBytes>>20, b.mebibytes)
+	}
 	b.must(b.excess())
 	b.must(err)
 }

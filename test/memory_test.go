@@ -12,15 +12,14 @@ import (
 
 // Every row is of a new series, and their labels alone are more than a node's budget.
 func TestAFloodOfNewSeriesStaysWithinTheMemoryBudget(t *testing.T) {
-	// Resident size also counts the program's file, and the collector's limit is a soft one.
-	const budget, slack = 256 << 20, 96 << 20
+	const budget = 256 << 20
 	f := start(t, harness.Config{NodeFlags: []string{fmt.Sprint("--memory-bytes=", budget)}}, loadgen.Config{Series: 30_000, Lifetime: 1})
 	f.must(f.d.Advance(f.ctx, 32, loadgen.Plan{}))
 	for _, n := range f.Nodes {
 		peak := harness.UsageOf(n.Pid()).PeakBytes
 		t.Logf("%s peaked at %d MiB", n.ID, peak>>20)
 		if !race {
-			require.Less(t, peak, int64(budget+slack))
+			require.Less(t, peak, int64(budget))
 		}
 	}
 	f.must(f.Check(f.ctx, f.d))

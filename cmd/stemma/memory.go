@@ -14,9 +14,9 @@ const (
 	programBytes = 40 << 20
 	// usualMemoryBytes is the budget of a node that no cgroup limits.
 	usualMemoryBytes = 4 << 30
-	// The collector's limit is soft, and a cgroup's is not, and counts the kernel's memory too.
+	// A cgroup's limit is a hard one, and counts the kernel's memory too.
 	// So a budget leaves this fraction of a cgroup's limit, by its denominator, and at least these bytes.
-	overrunShare, leastOverrunBytes = 10, 56 << 20
+	overrunShare, leastOverrunBytes = 10, 32 << 20
 )
 
 // memoryBudget returns the budget, given --memory-bytes and the cgroup's limit. Either may be 0, for none.

@@ -9,7 +9,7 @@ import (
 func TestTheBudgetFollowsTheContainer(t *testing.T) {
 	const gib = 1 << 30
 	for _, c := range []struct{ flag, limit, want byteSize }{
-		{0, 0, 4 * gib}, {0, 256 << 20, 200 << 20}, {0, 10 * gib, 9 * gib}, {8 * gib, 0, 8 * gib}, {gib, 2 * gib, gib}, {16 * gib, 10 * gib, 9 * gib},
+		{0, 0, 4 * gib}, {0, 256 << 20, 224 << 20}, {0, 10 * gib, 9 * gib}, {8 * gib, 0, 8 * gib}, {gib, 2 * gib, gib}, {16 * gib, 10 * gib, 9 * gib},
 	} {
 		got, err := memoryBudget(c.flag, c.limit)
 		require.NoError(t, err)

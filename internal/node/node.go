@@ -208,6 +208,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Fetcher = fetch.New(fetch.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,
 		Budget: n.Budget, CycleBytes: cfg.RepairCycleBytes, FlushRows: cfg.RepairFlushRows, ShareBytes: cfg.RepairShareBytes,
+		Overloaded: cfg.Overloaded,
 	})
 	n.Keeper = keep.New(keep.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Log: log,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -31,6 +32,18 @@ func (f *Fetcher) copyBatchOfWrites(ctx, reading context.Context, b *batch) erro
 		clear(b.errs) // what did not fit, or has left the log, is still wanted afterwards
 	}
 	return err
+}
+
+// awaitMemory returns once the node has memory for more rows. Logged writes are decoded at both ends, and those
+// that a node has refused for lack of memory would otherwise reach it this way.
+func (f *Fetcher) awaitMemory(ctx context.Context) error {
+	const pause = 50 * time.Millisecond
+	for f.cfg.Overloaded != nil && f.cfg.Overloaded() != nil {
+		if !sched.Sleep(ctx, f.rt, pause) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // commitPaced logs writes of some size in all, a piece at a time. As one commit they would hang a slow disk for seconds.
@@ -61,6 +74,9 @@ func countRows(writes []rows.Write) (n int64) {
 // readWrites returns some of the requested writes from a node's log, and at least one, with about their size in a log.
 func (f *Fetcher) readWrites(ctx context.Context, from quorum.NodeID, req *writesRequest) ([]rows.Write, int64, error) {
 	reply, err := call(ctx, f, fetchWrites, from, req)
+	if err == nil {
+		err = f.awaitMemory(ctx)
+	}
 	if err != nil {
 		return nil, 0, err
 	}

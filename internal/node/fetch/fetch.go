@@ -84,6 +84,8 @@ type Config struct {
 	Budget   *pace.Budget
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
+	// Overloaded, if set, returns an error while the process has no memory for more rows.
+	Overloaded func() error
 	// CycleBytes is what one cycle may fetch, and the most that is planned ahead or under way.
 	// A cycle moves at least one block, and the next starts at once, so this is not a rate.
 	CycleBytes int64

@@ -123,6 +123,9 @@ func (f *Fetcher) serveWrites(ctx context.Context, req *writesRequest) (*writesR
 		return nil, err
 	}
 	defer f.servingLog.Release()
+	if err := f.awaitMemory(ctx); err != nil {
+		return nil, err
+	}
 	reply, labels := &writesReply{}, rows.NewEncoder()
 	var failures error
 	limit := min(req.MaxBytes, f.store.LogReadBytes())

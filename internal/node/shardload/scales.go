@@ -171,9 +171,9 @@ func (s *scales) sampleOf(ctx context.Context, p *store.Part, wanted int64) samp
 	return found
 }
 
-// spotsOf returns a part's blocks, or its series if those are too few, in order.
+// spotsOf returns a part's blocks, or runs of its series if those are too few, in order.
 func spotsOf(ctx context.Context, p *store.Part, wanted int64) (spots []spot, err error) {
-	const fewShare = 4
+	const fewShare, runsPerSpot = 4, 8
 	reader, err := p.Reader(ctx)
 	if err != nil {
 		return nil, err
@@ -185,12 +185,18 @@ func spotsOf(ctx context.Context, p *store.Part, wanted int64) (spots []spot, er
 		}
 		return spots, nil
 	}
+	runBytes := p.Size / wanted / runsPerSpot // a part may have millions of series
 	for contents, err := range reader.ScanSeries(blocks) {
 		if err != nil {
 			return nil, err
 		}
 		for i := range contents.Len() {
-			spots = append(spots, spot{Key: contents.Key(i), Bytes: max(contents.Size(i), 1)})
+			size := max(contents.Size(i), 1)
+			if last := len(spots) - 1; last >= 0 && spots[last].Bytes+size <= runBytes {
+				spots[last].Bytes += size
+			} else {
+				spots = append(spots, spot{Key: contents.Key(i), Bytes: size})
+			}
 		}
 	}
 	return spots, nil

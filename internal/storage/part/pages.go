@@ -9,6 +9,9 @@ import (
 // RunBytes is about how much of one series is decoded at a time, by work that must not hold a long one whole.
 const RunBytes = 1 << 20
 
+// rowBytes is the size of a decoded float, and of the string that has an extra.
+const rowBytes = 16
+
 // Pages reads the pages of one series in order.
 type Pages struct {
 	contents *Contents
@@ -37,7 +40,6 @@ func (p *Pages) First() int64 { return p.next.first }
 
 // Read appends the next page to into, and returns about how much memory its rows take.
 func (p *Pages) Read(into *rows.Samples) (bytes int, err error) {
-	const rowBytes = 16
 	page, at := cursorAt(p.body), into.Len()
 	if !p.rest.Failed {
 		page.page(into, p.next.rows, clock{p.next.first, p.contents.clock.step}, p.next.extras)
@@ -105,4 +107,19 @@ func (c *Contents) HasRows(i int, minT, maxT int64, scratch *rows.Samples) (bool
 	p := c.Pages(i)
 	err := p.readRun(minT, maxT, 0, scratch)
 	return err == nil && scratch.Len() > 0, err
+}
+
+// RunEnd goes over the pages of series i from minT on, without decoding them, until they may take maxBytes.
+// It returns the last time that they can have, and about their size.
+func (c *Contents) RunEnd(i int, minT int64, maxBytes int) (end int64, bytes int) {
+	p := c.Pages(i)
+	for ; p.next.rows > 0 && !p.rest.Failed; p.skip() {
+		if p.next.more && p.next.last < minT {
+			continue
+		}
+		if bytes += rowBytes*p.next.rows + len(p.body); bytes >= maxBytes && p.next.more {
+			return p.next.last, bytes
+		}
+	}
+	return c.Block.MaxTime, bytes
 }

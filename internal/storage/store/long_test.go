@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
@@ -90,5 +93,21 @@ func TestALongBlockIsCopiedInRangesAndVerifiedAtTheEnd(t *testing.T) {
 		n.disk.Flip("bucket", n.Parts()[0].File, block.Size-1)
 		n.scrub()
 		require.True(t, n.cell(today).Held.IsEmpty())
+	})
+}
+
+func TestAReadOfTheLogIsBoundedInLabelsToo(t *testing.T) {
+	const writes, labelBytes = 100, 50 << 10
+	simulate(t, 1, func(w *world) {
+		n, table := w.started(store.Config{MaxHeadBytes: 48 << 20}), rows.NewSeriesTable(0)
+		for seq := range uint32(writes) {
+			batch := new(rows.Batch)
+			batch.Add(table.Intern("a", rowstest.Labels("m", "i", fmt.Sprint(seq, strings.Repeat("x", labelBytes)))), today.Start(), 0, "")
+			id := extent.WriteID{Stream: stream, Seq: seq + 1}
+			require.NoError(t, n.Commit(ctx, []rows.Write{{ID: id, Keys: extent.All, Day: today, Batch: batch.Pack()}}))
+		}
+		got, err := n.ReadWrites(ctx, today, ids(1, writes), 1<<20)
+		require.NoError(t, err)
+		require.Less(t, len(got), writes/2)
 	})
 }

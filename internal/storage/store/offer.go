@@ -320,7 +320,7 @@ func (s *Store) findLogged(day extent.Day, want extent.Extent) (all []loggedWrit
 func (s *Store) LogReadBytes() int64 { return s.MaxSeriesBytes() / 4 }
 
 // ReadWrites returns wanted writes from the log, each cut down to the keys at
-// which it is wanted. It stops once they take maxBytes.
+// which it is wanted. It stops once their rows take maxBytes, or their series a share of memory.
 func (s *Store) ReadWrites(ctx context.Context, day extent.Day, want extent.Extent, maxBytes int64) ([]rows.Write, error) {
 	err := s.await(ctx, func() (done bool) {
 		s.locked(func() { done = !s.replaying })
@@ -330,11 +330,13 @@ func (s *Store) ReadWrites(ctx context.Context, day extent.Day, want extent.Exte
 		return nil, err
 	}
 	var writes []rows.Write
+	const headShare, leastLabelBytes = 32, 2 << 20
+	var labels rows.SeriesTally
 	var scratch []byte
 	var failures error
 	for _, found := range s.findLogged(day, want) {
 		for _, w := range found.Writes {
-			if len(writes) > 0 && maxBytes <= 0 {
+			if len(writes) > 0 && (maxBytes <= 0 || labels.Bytes >= max(s.cfg.MaxHeadBytes/headShare, leastLabelBytes)) {
 				return writes, nil
 			}
 			batch, err := found.segment.Read(w.Place, &scratch)
@@ -345,6 +347,7 @@ func (s *Store) ReadWrites(ctx context.Context, day extent.Day, want extent.Exte
 			}
 			writes = appendWanted(writes, rows.Write{ID: w.ID, Keys: found.Keys, Day: day, Batch: batch}, want)
 			maxBytes -= max(batch.Bytes(), 1)
+			labels.Add(batch.Series)
 		}
 	}
 	if len(writes) > 0 {

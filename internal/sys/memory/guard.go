@@ -17,16 +17,19 @@ import (
 )
 
 const (
-	// Percentages of the budget. The collector works to stay below the first, which
-	// leaves the rest for the program's text and the kernel. The others are of live memory.
-	runtimePercent = 92
-	fullPercent    = 85
-	tightPercent   = 70
-	easedPercent   = 65
+	// Percentages of the budget. The collector works to stay below the first. That limit is soft, and in a flood
+	// the work that has been let in takes the heap a seventh past it. The others are of live memory.
+	runtimePercent = 80
+	fullPercent    = 77
+	tightPercent   = 65
+	easedPercent   = 60
+
+	// overshootBytes is the least room above the collector's limit, since requests are no smaller on a small node.
+	overshootBytes = 56 << 20
 
 	// While memory is tight, rows are also refused whenever the runtime holds overrunPercent,
 	// garbage included. That is measured at most once in checkInterval.
-	overrunPercent = 94
+	overrunPercent = 82
 	checkInterval  = time.Millisecond
 
 	leastGrowthBytes = 256 << 20
@@ -60,7 +63,9 @@ type Guard struct {
 }
 
 // NewGuard returns a guard, and tells the collector of the budget unless GOMEMLIMIT is lower.
+// Its percentages are of less than a small budget, so that overshootBytes are left.
 func NewGuard(budget int64) *Guard {
+	budget = min(budget, (budget-overshootBytes)/runtimePercent*100)
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), budget/100*runtimePercent))
 	return &Guard{budget: budget}
 }

@@ -30,6 +30,8 @@ const (
 	scanRows = 4 << 20
 	// rowsPerSeries is what opening a series counts for against scanRows.
 	rowsPerSeries = 32
+	// bytesPerRow is how much of a block of larger rows counts as one. A call holds all its blocks.
+	bytesPerRow = 8
 	// hourMillis is the grain of sums, so that a row in flight puts only its hour in question.
 	hourMillis = 60 * 60 * 1000
 )
@@ -135,20 +137,18 @@ func (v *Verifier) serveSums(ctx context.Context, req *scanRequest) (*sumsReply,
 	defer s.close()
 	reply := &sumsReply{}
 	reply.Last, reply.Share = s.limit(v.scanRows)
-	var buf []byte
 	err = s.each(ctx, req.Day.Start(), req.Day.End(), func(series *rows.Series, samples *rows.Samples) {
 		for from := 0; from < samples.Len(); {
 			hour := (samples.Times[from] - req.Day.Start()) / hourMillis
 			to, _ := slices.BinarySearch(samples.Times, req.Day.Start()+(hour+1)*hourMillis)
-			buf = appendRows(buf[:0], series, samples, from, to)
-			reply.add(keySum{Key: series.Key, Hour: hour, Rows: int64(to - from), Hash: xxh3.Hash(buf)})
+			reply.add(keySum{Key: series.Key, Hour: hour, Rows: int64(to - from), Hash: hashRows(series, samples, from, to)})
 			from = to
 		}
 	})
 	return reply, cmp.Or(err, v.checkSeat(req))
 }
 
-// add includes one series' sum. Series that share a key share their sums.
+// add includes the sum of some rows of one series. Series that share a key share their sums.
 func (r *sumsReply) add(sum keySum) {
 	for i := len(r.Sums) - 1; i >= 0 && r.Sums[i].Key == sum.Key; i-- {
 		if earlier := &r.Sums[i]; earlier.Hour == sum.Hour {
@@ -159,16 +159,21 @@ func (r *sumsReply) add(sum keySum) {
 	r.Sums = append(r.Sums, sum)
 }
 
-// appendRows appends bytes that differ if the series or any of samples[from:to] does.
-func appendRows(b []byte, series *rows.Series, samples *rows.Samples, from, to int) []byte {
-	appendText := func(text string) { b = append(binary.AppendUvarint(b, uint64(len(text))), text...) }
-	appendText(series.Tenant)
-	appendText(series.Labels)
+// hashRows returns the sum of a hash of the series with each of samples[from:to], so it does not matter where a replica cuts its runs.
+func hashRows(series *rows.Series, samples *rows.Samples, from, to int) (sum uint64) {
+	name := xxh3.HashStringSeed(series.Labels, xxh3.HashString(series.Tenant))
+	var row [24]byte
 	for i := from; i < to; i++ {
-		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, uint64(samples.Times[i])), samples.Values[i])
-		appendText(samples.Extra(i))
+		rest := name
+		if extra := samples.Extra(i); extra != "" {
+			rest = xxh3.HashStringSeed(extra, name)
+		}
+		binary.LittleEndian.PutUint64(row[0:], uint64(samples.Times[i]))
+		binary.LittleEndian.PutUint64(row[8:], samples.Values[i])
+		binary.LittleEndian.PutUint64(row[16:], rest)
+		sum += xxh3.Hash(row[:])
 	}
-	return b
+	return sum
 }
 
 func (v *Verifier) serveRows(ctx context.Context, req *scanRequest) (*rowsReply, error) {
@@ -184,7 +189,10 @@ func (v *Verifier) serveRows(ctx context.Context, req *scanRequest) (*rowsReply,
 	reply := &rowsReply{Claimed: s.claimed}
 	start := req.Day.Start() + req.Hour*hourMillis
 	err = s.each(ctx, start, start+hourMillis-1, func(series *rows.Series, samples *rows.Samples) {
-		reply.Series = append(reply.Series, seriesRows{*series, samples.Clone()})
+		if n := len(reply.Series); n == 0 || !rows.Same(&reply.Series[n-1].Series, series) {
+			reply.Series = append(reply.Series, seriesRows{Series: *series})
+		}
+		reply.Series[len(reply.Series)-1].Samples.AppendAll(samples)
 	})
 	if err != nil {
 		return nil, err
@@ -231,12 +239,6 @@ type openPart struct {
 	*store.Part
 	reader *part.Reader
 	file   io.Closer
-}
-
-// source is one copy of a series, in a block or in a head.
-type source struct {
-	series *rows.Series
-	read   func(minT, maxT int64, into *rows.Samples) error
 }
 
 func (v *Verifier) openScan(ctx context.Context, req *scanRequest) (*scan, error) {
@@ -298,89 +300,9 @@ func (s *scan) limit(budget int64) (last extent.Key, share float64) {
 	var total int64
 	for _, b := range all {
 		before := total
-		if total += b.Rows + rowsPerSeries*b.Series; before < budget && budget <= total {
+		if total += max(b.Rows, b.Size/bytesPerRow) + rowsPerSeries*b.Series; before < budget && budget <= total {
 			s.keys = s.keys.Intersect(extent.Ranges{{Last: b.Keys.Last}})
 		}
 	}
 	return s.keys[len(s.keys)-1].Last, float64(budget) / float64(max(total, budget))
-}
-
-// each visits every series that has rows from minT to maxT, in order, with the union of its copies.
-func (s *scan) each(ctx context.Context, minT, maxT int64, visit func(*rows.Series, *rows.Samples)) error {
-	// Oldest first, a series' copies mostly join up in order, and need no sorting.
-	slices.SortStableFunc(s.parts, func(a, b openPart) int { return cmp.Compare(a.MinTime, b.MinTime) })
-	var sources []source
-	for _, p := range s.parts {
-		if p.MaxTime < minT || maxT < p.MinTime {
-			continue
-		}
-		more, err := s.partSources(ctx, p)
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return err
-		}
-		sources = append(sources, more...)
-	}
-	sources = append(sources, s.headSources()...)
-	slices.SortStableFunc(sources, func(a, b source) int { return rows.Compare(a.series, b.series) })
-	var one, all rows.Samples
-	for i, src := range sources {
-		from := minT
-		if floor, ok := s.floors[src.series.Tenant]; ok {
-			from = max(from, floor)
-		}
-		if from > maxT {
-			continue
-		}
-		if err := src.read(from, maxT, &one); err != nil {
-			return err
-		}
-		all.AppendAll(&one)
-		if all.Len() > 0 && (i+1 == len(sources) || rows.Compare(src.series, sources[i+1].series) != 0) {
-			all.Normalize()
-			visit(src.series, &all)
-			all.Reset()
-		}
-	}
-	return nil
-}
-
-func (s *scan) headSources() []source {
-	var sources []source
-	for _, h := range s.heads {
-		for _, keys := range s.keys.Intersect(h.Extent.Keys()) {
-			for _, series := range h.SeriesIn(keys) {
-				sources = append(sources, source{series, func(minT, maxT int64, into *rows.Samples) error {
-					h.Read(series, minT, maxT, into)
-					return nil
-				}})
-			}
-		}
-	}
-	return sources
-}
-
-func (s *scan) partSources(ctx context.Context, p openPart) ([]source, error) {
-	var sources []source
-	blocks, keys := s.blocks(p)
-	for contents, err := range p.reader.Scan(blocks) {
-		if err != nil {
-			return nil, s.fail(ctx, p.Part, err)
-		}
-		for i := range contents.Len() {
-			if !keys.Contains(contents.Key(i)) {
-				continue
-			}
-			series, err := contents.Series(i)
-			if err != nil {
-				return nil, s.fail(ctx, p.Part, err)
-			}
-			sources = append(sources, source{series, func(minT, maxT int64, into *rows.Samples) error {
-				if err := contents.Samples(i, minT, maxT, into); err != nil {
-					return s.fail(ctx, p.Part, err)
-				}
-				return nil
-			}})
-		}
-	}
-	return sources, nil
 }

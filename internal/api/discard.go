@@ -3,9 +3,12 @@ package api
 import (
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/api/prom"
 )
 
 // A server that closes a connection with part of a body unread resets it. The sender then sees a broken connection in
@@ -15,33 +18,53 @@ import (
 const (
 	// discardTimeout is how long a refused body may take, and discardPause how long it may stand still.
 	discardTimeout, discardPause = 10 * time.Second, time.Second
-	// maxDiscardBytes is the most that is read. A sender of more gets its refusal at once.
+	// maxDiscardBytes is the most that is read before the reply. A sender of more gets its refusal at once.
 	maxDiscardBytes = 4 * MaxBodyBytes
 )
 
-// discardBody reads what is left of a request that is about to be refused.
+// discardBody reads what is left of a request that is about to be refused. What it cannot read now is dropped after the reply.
 func discardBody(w http.ResponseWriter, r *http.Request) {
-	if r.ContentLength == 0 || r.ContentLength > maxDiscardBytes || strings.EqualFold(r.Header.Get("Expect"), "100-continue") {
-		return // such a sender waits to be asked for its body, and watches for a refusal while it sends
+	if r.ContentLength == 0 || readsToEnd(w, r) {
+		return
 	}
-	if holdingLongHead(r) == nil { // otherwise others wait for its place, and the body is read once it has left that
-		discard(r.Body, http.NewResponseController(w).SetReadDeadline)
+	if c, ok := prom.Socket(r.Context()).(*headConn); ok {
+		c.lingers.Store(true)
 	}
 }
 
-// discard reads and drops what a sender has left, within the limits above.
-func discard(rest io.Reader, setDeadline func(time.Time) error) {
+func readsToEnd(w http.ResponseWriter, r *http.Request) bool {
+	if r.ContentLength > maxDiscardBytes || strings.EqualFold(r.Header.Get("Expect"), "100-continue") {
+		return false // such a sender waits to be asked for its body, and watches for a refusal while it sends
+	}
+	if holdingLongHead(r) != nil {
+		return false // others wait for its place
+	}
 	const chunkBytes = 32 << 10
-	end := time.Now().Add(discardTimeout)
+	control, end := http.NewResponseController(w), time.Now().Add(discardTimeout)
 	for left := maxDiscardBytes; left > 0 && time.Now().Before(end); left -= chunkBytes {
-		if setDeadline(time.Now().Add(discardPause)) != nil {
-			return // there is no connection
+		if control.SetReadDeadline(time.Now().Add(discardPause)) != nil {
+			return false // there is no connection
 		}
-		if _, err := io.CopyN(io.Discard, rest, chunkBytes); errors.Is(err, io.EOF) {
-			_ = setDeadline(time.Time{})
-			return
+		if _, err := io.CopyN(io.Discard, r.Body, chunkBytes); errors.Is(err, io.EOF) {
+			_ = control.SetReadDeadline(time.Time{})
+			return true
 		} else if err != nil {
-			return
+			return false
 		}
 	}
+	return false
+}
+
+// Close leaves the sender of a refused request time to read the reply, if it may still be sending. The request is no longer held then.
+func (c *headConn) Close() error {
+	if !c.lingers.Swap(false) {
+		return c.TCPConn.Close()
+	}
+	go func(socket *net.TCPConn) {
+		defer socket.Close()
+		if socket.SetReadDeadline(time.Now().Add(discardTimeout)) == nil {
+			_, _ = io.Copy(io.Discard, socket) // however it ends
+		}
+	}(c.TCPConn)
+	return c.CloseWrite()
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/api/prom"
@@ -53,14 +54,14 @@ func (l *headListener) Accept() (net.Conn, error) {
 type headConn struct {
 	*net.TCPConn
 	listener *headListener
+	// lingers says that the sender may still be sending when the connection is closed.
+	lingers atomic.Bool
 
 	mu sync.Mutex
 	// serving says that the head has ended.
 	serving bool
 	// read is the head's bytes so far, and held the number of tiers in which it has a place.
 	read, held int
-	// lingers says that the sender may still be sending when the connection is closed.
-	lingers bool
 }
 
 func (c *headConn) Read(buf []byte) (int, error) {
@@ -93,22 +94,6 @@ func (c *headConn) leaveTiers() {
 	}
 }
 
-// Close first drops the rest of a refused request, if the connection lingers. Its head is no longer held then.
-func (c *headConn) Close() error {
-	c.mu.Lock()
-	lingers := c.lingers
-	c.lingers = false
-	c.mu.Unlock()
-	if !lingers {
-		return c.TCPConn.Close()
-	}
-	go func(socket *net.TCPConn) {
-		discard(socket, socket.SetReadDeadline)
-		_ = socket.Close() // nobody is left to tell
-	}(c.TCPConn)
-	return c.CloseWrite()
-}
-
 // holdingLongHead returns a request's connection if that has a place in a tier.
 func holdingLongHead(r *http.Request) *headConn {
 	c, ok := prom.Socket(r.Context()).(*headConn)
@@ -126,9 +111,7 @@ func holdingLongHead(r *http.Request) *headConn {
 // endLongHead has the server let go of a request that was never let in at once, however slow its body is.
 func endLongHead(r *http.Request) {
 	if c := holdingLongHead(r); c != nil {
-		c.mu.Lock()
-		c.lingers = true
-		c.mu.Unlock()
+		c.lingers.Store(true)
 		_ = c.SetReadDeadline(time.Now()) // it fails only if the connection has gone
 		r.Body = http.NoBody              // or the server would pause before it closes
 	}

@@ -113,3 +113,15 @@ func TestNoReplyLooksLikeABrokenNodeToAProxy(t *testing.T) {
 		require.Equal(t, c.status, status, "%.30s", c.target)
 	}
 }
+
+func TestASenderOfFarTooMuchCanReadItsRefusalLate(t *testing.T) {
+	address, _ := serve(t, newFront(api.Config{}).handler)
+	conn, mebibyte := dial(t, address), make([]byte, 1<<20)
+	_, err := fmt.Fprintf(conn, "POST /api/v1/write HTTP/1.1\r\nHost: n\r\nContent-Length: %d\r\n\r\n", 10*api.MaxBodyBytes)
+	for range 32 { // more than the buffers take
+		require.NoError(t, err)
+		_, err = conn.Write(mebibyte)
+	}
+	status, text := readReply(t, bufio.NewReader(conn))
+	require.Equal(t, http.StatusRequestEntityTooLarge, status, text)
+}

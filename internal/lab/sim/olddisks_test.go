@@ -258,6 +258,7 @@ func TestRule15MembersThatHaveLeftAShardDoNotVouchForItAgain(t *testing.T) {
 		s.Sleep(5 * time.Second)
 		s.refused(s.a, s.b, s.c)
 		s.c.Destroy()
+		s.Forget(s.c.ID) // the throttle has hidden the first
 	}, nodes(6))
 }
 

@@ -125,7 +125,16 @@ func TestMovingTarget(t *testing.T) {
 		s.saveParts(8, s.a, s.b)
 		s.compact(s.a)
 		s.cut(s.c, s.b)
-		s.delay(500*time.Millisecond, fetches(s.c))
+		// A split yields to the repair, so the last blocks are kept back until both are done.
+		const earlyFetches = 8
+		fetch, fetched := fetches(s.c), 0
+		lift := s.drop(func(p simnet.Packet) bool {
+			if fetch(p) {
+				fetched++
+			}
+			return fetch(p) && fetched > earlyFetches
+		})
+		s.delay(500*time.Millisecond, fetch)
 		s.c.AwaitServing()
 		for _, maxPartBytes := range []int64{1500, 400} {
 			s.Sleep(time.Second)
@@ -135,6 +144,7 @@ func TestMovingTarget(t *testing.T) {
 		}
 		s.Greater(len(s.a.Node.Store.Parts()), 4)
 		s.False(holdsAll(s.c, s.a), "the repair is still under way")
+		lift()
 		s.Await("c has it all from a", func() bool { return holdsAll(s.c, s.a) })
 		s.unaided()
 	}, partsOnly, idleCompactor, func(s *sim.Settings) { s.Tuning.RepairCycleBytes = 1 })

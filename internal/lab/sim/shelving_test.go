@@ -31,13 +31,14 @@ func playSpread(t *testing.T, tell func(*spread)) {
 	}, nodes(9), small)
 }
 
-// awaitRest waits until the shelves have stayed as they are for a while.
+// awaitRest waits until the shelves have stayed as they are for a while, and their keepers have all the rows.
 func (s *spread) awaitRest() {
 	var last quorum.Shelves
 	s.Await("the shelves are at rest", func() bool {
 		last = s.History().Shelves
+		handedOver := !slices.ContainsFunc(last, func(shelf *quorum.Shelf) bool { return len(shelf.Former) > 0 })
 		s.Sleep(12 * time.Second)
-		return len(s.changedSince(last)) == 0
+		return handedOver && len(s.changedSince(last)) == 0
 	})
 }
 

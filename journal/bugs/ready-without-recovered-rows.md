@@ -10,6 +10,8 @@
 
 **Cost.** Status checks a shard with an accepted hole the long way, and asks the holders about the days of that hole at each poll.
 
-**Limit.** No record says that the rows came back. If their only copy is on a silent node, `forget` does not know of it, and a second loss raises no second hole. Answers stay marked partial.
+No record says that rows came back, so their only copy may be on a silent node. `forget` therefore needs `--force` for a holder of any accepted hole that no running node has filled.
 
-**Tests.** `TestRecoveredRowsOfAnOpenDayCount` and `TestRecoveredRowsOfAClosedDayCount`.
+**Limit.** A second loss raises no second hole. Answers stay marked partial.
+
+**Tests.** `TestRecoveredRowsOfAnOpenDayCount`, `TestRecoveredRowsOfAClosedDayCount` and `TestTheLastCopyOfRecoveredRowsIsNotForgotten`.

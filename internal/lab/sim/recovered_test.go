@@ -61,3 +61,29 @@ func TestRecoveredRowsOfAClosedDayCount(t *testing.T) {
 		s.replaceSlowly(s.x, s.y)
 	})
 }
+
+func TestTheLastCopyOfRecoveredRowsIsNotForgotten(t *testing.T) {
+	for name, closed := range map[string]bool{"of an open day": false, "of a closed day": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				if closed {
+					(&shelved{story: s}).saveLate(s.a)
+				}
+				for _, h := range s.Hosts {
+					s.NoError(h.Flush())
+				}
+				if !closed {
+					s.saveParts(1, s.Hosts...)
+				}
+				s.Sleep(time.Second)
+				s.acceptThenSalvage(s.Hosts...)
+				s.c.Stop()
+				s.True(s.MayForget(s.a, s.c))
+				s.drop(fetches(s.a))
+				s.loseParts(s.a)
+				s.loseParts(s.b)
+				s.False(s.MayForget(s.a, s.c))
+			}, partsOnly)
+		})
+	}
+}

@@ -71,6 +71,8 @@ func (c *census) risksIn(r *quorum.Record, node quorum.NodeID) []string {
 			absent = append(absent, fmt.Sprintf("%s is handing over to %s", m.Node, r.Move.Joining))
 		case c.seat(m.Node, r).NoCopy > 0 && r.Involves(node):
 			return []string{"it may have the last copy of writes that no running node holds"}
+		case c.seat(m.Node, r).Unrecovered && r.Involves(node):
+			return []string{"it may have a copy of rows whose loss was accepted, and that have been salvaged or restored since"}
 		default:
 			witnesses++
 		}

@@ -192,6 +192,7 @@ func (r *Repairer) countOpen(t *Terms, status *ShardStatus, past *pastTally, due
 	var total, onTwo, onOne float64
 	for _, day := range f.days(max(r.view.PurgeLine(), f.history.Open)) {
 		required := f.required(day)
+		status.Unrecovered = status.Unrecovered || !required.Contains(f.record.Accepted(day))
 		total += weight(required)
 		writes := required
 		if past.shared {

@@ -339,7 +339,10 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 		held[i], bytes = one.Held, max(bytes, one.Bytes)
 	}
 	anywhere := extent.UnionByDay(held...)
-	p.Expected = extent.UnionByDay(pt.record.Unaccepted(p.Expected), p.Expected.Intersect(anywhere))
+	expected := extent.UnionByDay(pt.record.Unaccepted(p.Expected), p.Expected.Intersect(anywhere))
+	// Nothing records that an accepted loss has turned up, so it may have done so on a node that is down.
+	c.Stranded = len(p.Expected.Subtract(expected)) > 0 && slices.ContainsFunc(p.Holders(), t.leaves)
+	c.Short, p.Expected = c.Stranded, expected
 	// Whatever a holder has is counted too, unless it is still on its way: the members may have forgotten it.
 	unrequired := anywhere.Subtract(p.Expected).Apply(func(_ extent.Day, e extent.Extent) extent.Extent {
 		return e.WithoutIDs(undecided)

@@ -43,6 +43,8 @@ type ShardStatus struct {
 	// Bytes is the size of the node's parts of the open days.
 	Bytes int64  `cbor:"10,keyasint,omitempty"`
 	Holes []Hole `cbor:"11,keyasint,omitempty"`
+	// Unrecovered says that no holder has shown some writes of the open days whose loss was accepted.
+	Unrecovered bool `cbor:"19,keyasint,omitempty"`
 	// Unsettled says that no holder has shown some other writes, which may yet turn up.
 	Unsettled bool `cbor:"18,keyasint,omitempty"`
 

@@ -102,3 +102,15 @@ func TestLongSeriesThatOverlapAreMergedExactly(t *testing.T) {
 		})
 	}
 }
+
+func TestBlocksThatAreSetToBeLargeDoNotStopMerges(t *testing.T) {
+	const blockBytes = 20 << 20
+	simulate(t, blockBytes, func(n *node) {
+		n.want = nil
+		for series := range 2 {
+			n.flushNoise(series, blockBytes*9/10)
+		}
+		require.NoError(t, n.compactor(compact.Config{}).All(n.ctx))
+		require.Len(t, n.Parts(), 1)
+	})
+}

@@ -108,9 +108,10 @@ func (s *Store) allHeads() (heads []*dayHead) {
 }
 
 // MaxSeriesBytes is how much of one series a merge may put in one part, and so in one block. A head is flushed at half of it.
+// It leaves room for the ordinary blocks of a merge's many inputs, however large those are set to be.
 func (s *Store) MaxSeriesBytes() int64 {
-	const headShare, least, most = 12, 4 << 20, 32 << 20
-	return min(max(s.cfg.MaxHeadBytes/headShare, least), most)
+	const headShare, least, most, ordinaryBlocks = 12, 4 << 20, 32 << 20, 64
+	return max(min(s.cfg.MaxHeadBytes/headShare, most), least, ordinaryBlocks*s.cfg.BlockBytes)
 }
 
 // recountHeads also ends the heads in which a series has grown long.

@@ -317,7 +317,10 @@ func (s *Store) findLogged(day extent.Day, want extent.Extent) (all []loggedWrit
 }
 
 // LogReadBytes is how much of the log is worth reading at once. Several such reads, and their copies, fit in memory.
-func (s *Store) LogReadBytes() int64 { return s.MaxSeriesBytes() / 4 }
+func (s *Store) LogReadBytes() int64 {
+	const headShare, least, most = 48, 1 << 20, 8 << 20
+	return min(max(s.cfg.MaxHeadBytes/headShare, least), most)
+}
 
 // ReadWrites returns wanted writes from the log, each cut down to the keys at
 // which it is wanted. It stops once their rows take maxBytes, or their series a share of memory.

@@ -24,6 +24,8 @@ const (
 	maxSiftedShare = 0.5
 	// maxCutBlocks is the most blocks that are worth decoding to be rid of the unwanted keys in the first and last.
 	maxCutBlocks = 8
+	// maxSiftedBytes is the largest block that is sifted. The result must fit in one reply.
+	maxSiftedBytes = 32 << 20
 )
 
 // Sieve says how to make an offered part, which is not stored anywhere, from one that is.
@@ -37,7 +39,7 @@ type Sieve struct {
 func (s *Store) sift(offer *Offer, want extent.Extent, sieves map[lineage.PartID]*Sieve) {
 	for i := range offer.Parts {
 		p := &offer.Parts[i]
-		if slices.ContainsFunc(p.Blocks, func(b part.Block) bool { return b.Size > s.MaxSeriesBytes() }) {
+		if slices.ContainsFunc(p.Blocks, func(b part.Block) bool { return b.Size > min(s.MaxSeriesBytes(), maxSiftedBytes) }) {
 			continue // a block is held whole to be sifted
 		}
 		if p.Sieve = sieves[p.Info.ID]; p.Sieve != nil {

@@ -28,6 +28,6 @@ var diskBugs = []bug{
 		{"storage/store/scrub.go", "object = disk.Uncached(local)", "object = local"},
 	}},
 	{"disks: the reserve is never used", "TestAllDisksAreFullAndTheNodesRestart", []edit{
-		{"storage/store/room.go", "return disk.HalveReserve(s.cfg.Dir, keep)", "return false"},
+		{"storage/store/room.go", "return disk.HalveReserve(r.dir, keep)", "return false"},
 	}},
 }

@@ -7,6 +7,7 @@ are those of the code at the time. The [manual](../README.md#manual) states the 
 repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 
 [`bugs`](bugs) has a page for each bug that has been worked on since d3e39d4: who found it, how it showed, its cause, the fix, its cost and its test.
+[What the records admitted](what-the-records-admitted.md) gives the end of each fault that these pages had left standing, or that was only suspected.
 
 | Area | Decision |
 |---|---|

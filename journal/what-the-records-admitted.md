@@ -1,0 +1,87 @@
+# What the records admitted
+
+At d3e39d4, some faults stood in the journal or the manual in place of a fix, and some fault tests had been made easier. A review numbered
+those from R1 to R51, and listed the faults that it suspected from the code. Each has one of three ends here: **fixed**, **no bug** or **open**.
+The open ones that users can meet are among the [known issues](../README.md#known-issues).
+
+The numbers that are missing had been shown on real processes, and are in [`bugs`](bugs) under their names, or were settled by the review itself.
+Most suspected faults were settled in unit tests or the simulator, and not on real processes. Nothing was run again on 405 nodes.
+
+| | What was admitted or suspected | End | Test, run or argument |
+|---|---|---|---|
+| **Wrong answers** | | | |
+| R27, R37 | A pair's `rate` was up to 5.2% low, and the manual and the check were loosened to fit | [Fixed](bugs/pair-counter-leaps.md) | `TestAPairsRateIsExactWhileEitherTwinIsAway` |
+| R35 | A sum that overflows differed from Prometheus's | [Fixed](bugs/sum-overflow-differs.md) | `TestASumThatCouldOverflowIsTheEngines` |
+| R8 | `verify` reported a false `mismatch` for picked rows | [Fixed](bugs/false-mismatch.md) | `TestVerifyPassesOverPickedRowsOfALostWrite` |
+| R9 | A false hole during a move | [Fixed](bugs/false-hole-during-a-move.md) | `TestThereIsNoHoleWhileAJoinerHasTheRows`. The model has lost its excuse |
+| R10, R31 | A hole over a write that was never saved | [Fixed](bugs/hole-over-an-unsaved-write.md) while its coordinator runs. **Open** if that dies | `TestRule12AnUndecidedWriteWhoseRowsDoNotComeIsWaitedOut`. After a power cut the bytes are those of a true loss. After a kill, exact promises in the seal could tell, and were not tried |
+| | A range query of one step lacked the warning that a sort has no effect | Fixed | `TestARangeOfOneStepWarnsThatASortHasNoEffect` |
+| **Privacy** | | | |
+| R23 | A partial answer could show a deleted tenant | [Fixed](bugs/partial-answer-shows-deleted-tenant.md) | `TestAPartialAnswerHasNoRowOfADeletedTenant` |
+| R23 | Backups keep a deleted tenant's rows | **Open** | A [new place](bugs/new-place-has-purged-rows.md) no longer gets them. Erasing them from files that exist was not tried |
+| **Outages, crashes and hangs** | | | |
+| R3 | Checkpoints of the index hung slow disks, and healthy nodes were evicted | [Fixed](bugs/checkpoints-hang-slow-disks.md) | `TestCommitsAndEditsDoNotWaitForALargeCheckpoint`, and six real nodes on capped disks |
+| R19 | Health checks add to an overloaded fleet's load | [No bug](bugs/checkpoints-hang-slow-disks.md#the-load-of-health-checks-r19) | They are bounded, and `TestAFaultThatAllNodesShareEvictsNone`. The slow disk that once kept its seats was not seen again, or looked for |
+| R20 | Balance gave seats to a node in its rebuild | [Fixed](bugs/balance-fills-a-refilling-node.md) | `TestARefillingNodeIsGivenNoSeatForBalance` |
+| R28 | One failure during a move gave 503s | [Fixed](bugs/one-failure-during-a-move.md). **Open** for a failed disk during an eviction or over 64 moves | `TestOneFailureDuringAMoveRefusesNothing`. The rest was read in the code, and not tried |
+| R33 | A second failure gave 503s while a zone's seats waited | [Fixed](bugs/second-failure-in-a-zones-wait.md) | `TestByDefaultNoZoneIsWaitedFor` |
+| R18 | A large new tenant stopped all writes on 405 nodes | [**Open**](bugs/large-new-tenant.md) at that size | `TestALargeNewTenantStopsNoWritesWhileItSpreads` passes on 24 simulated nodes, which have no limit on CPU |
+| R34 | Slow writes hold a node to a dozen requests a second | [**Open**](bugs/slow-writes-shed.md) | A wider window made requests time out in an overload. `TestKnownWritesThatTakeTwoSecondsAreNotHeldBack` is expected to fail |
+| R5 | A node ran out of memory in a merge of `bench recover old-queries --size 0.2` | **Open**, and untried | Merges are now [bounded in decoded bytes](bugs/long-series-memory.md), but nothing ties that to this run, which was not repeated |
+| R15 | S3 that answers only for the label was not noticed | [Fixed](bugs/s3-answers-only-for-the-label.md) | `TestAServerThatAnswersOnlyForTheLabelIsNoticed` |
+| R16 | An index with a corrupt inode could not be replaced | [Fixed](bugs/corrupt-inode-of-the-index.md) | `TestAnIndexWithACorruptInodeIsReplacedAgainAndAgain` |
+| R17 | A bucket's own disk had no reserve | [Fixed](bugs/bucket-disk-no-reserve.md) | `TestRowsAreFlushedToABucketWhoseOwnDiskIsFull` |
+| R24 | A deadlock among a query's locks did not fail `/-/healthy` | [Fixed](bugs/query-deadlock-unseen.md) for mutexes. **Open** for channels and semaphores | `TestADeadlockThatNoProbeReachesMakesANodeUnhealthy`. No deadlock of either kind is known |
+| **Other promises** | | | |
+| R11, R42 | A rebuilt control forgot a `forget`, a drain and a throttle, and the simulated operator hid that | [Fixed](bugs/rebuild-forgets-commands.md). **Open** after a `provisional` answer from a control on old disks | `TestCommandsOutliveControlsDisksAsSoonAsTheyAreAnswered`, `TestACommandThatFewNodesHaveStoredSaysSo`. That operator now repeats only after such an answer |
+| R13, R21, R22 | Rows on two copies after a rebuild, placement that did not come to rest, and one slow convergence | **Open**, and untried | Those runs were not repeated |
+| R25 | Two alerts were silent | [Fixed](bugs/silent-alerts.md) | `deploy/alerts_test.yml` |
+| | Twelve false statements and 35 contradictions in the manual | [Fixed](bugs/false-statements.md) | Each change of code has its test there. No test shows a sentence to be true |
+| | Three more alerts, the dashboard, the image's `/tmp`, and `ok-to-stop` in a container | [Fixed](bugs/deployment-files.md) | `deploy/alerts_test.yml`, `TestDashboardQueriesParseAndKeepToOneCluster`, `TestTheImageHasATemporaryDirectory`, `TestOkToStopRunsWithANodesEnvironment` |
+| | The faults [outside the model](../docs/guarantees.md#outside-the-model) narrow the promises | **Open**, but three entries have gone and four are narrower. One is new: a doubt that is dismissed wrongly | `TestRule14AnOldDiskBesideALostOneIsADoubt`, `TestACloneIsRefusedWhileOnlyPeersReachTheNode`, `TestTwoEmptyDisksHaltAShardOnlyOnOtherMachines`. The rest is [argued](silence-and-length.md#what-stays-outside-the-model) |
+| **Tests that were loosened** | | | |
+| R38 | Fewer rounds, flipped bytes and seeds in three tests of backups | Fixed | `TestBackupsWhileNodesFailAndRowsMove` has 12 rounds and shelves of 2,000 bytes again, `TestEveryFlippedByteIsFound` every 7th byte, and `TestBackupsAndExpiriesAtOnce` 300 seeds |
+| R39 | A sum stood in for what each member knows after a restore | Fixed | `TestTheMembersKnowRestoredRowsAtOnce` requires the exact count on each of the three |
+| R40 | A story no longer had keepers that were really away | Fixed | `TestABackupWithTwoKeepersAwayHasAllThatTheThirdHolds` |
+| R41 | The check of three zones joined two instants | Fixed | `checkThreeCopies` in the simulator judges each instant by itself |
+| R43 | Joins had 8 seeds in place of 50 | Fixed | `TestSeedsWithJoins` |
+| R43 | Restarts while control has lost its data excuse a doubt | No bug | [Rule 9](../docs/guarantees.md#who-may-vouch) requires that doubt |
+| R43 | The largest etcd transaction may time out and then land | No bug | The simulator's store fails commits that then land, so storms cover what control does next |
+| **Tests that failed now and then** | | | |
+| R46 | The wide split took 189 s of its 240 under the race detector | **Open**: it is still slow | `TestWideSplitIsFetchedABlockAtATimeThroughARestart` passed in 147 s, in one run on three cores of a busy machine. It was not shortened |
+| R47 | `TestMovingTarget` failed once | Fixed in the story | Of seeds 34 to 201, only 175 failed: the repair ended before the second split, so no promise was broken. The story now keeps the last fetches back until then, and 90 seeds pass |
+| R48 | The overload story failed once | No bug found | `TestAnOverloadedClusterShedsRequestsAndKeepsItsGoodput` passes on seeds 1 to 33 at d3e39d4, and on 34 to 201 since. That one failure is unexplained |
+| R49 | The test of old control disks hung | Fixed in 7a7b210, and two [more](bugs/two-failed-joins-stop-five.md) [faults](bugs/hung-control-disk-blocks-rejoining.md) of rejoining since | `TestOldAndLaggingControlDisksWaitForTheGoodOne` passed five runs of five under the race detector, in 8 to 10 s each |
+| R50 | Two peaks of memory were within 23 MiB of their limit | Fixed | `TestARestartWithLessMemoryReplaysWithinIt` and `TestMergesOnManyCoresStayWithinASmallBudget` peaked at 190 and 203 MiB of 256, in one run |
+| R51 | The recorded history counts a timeout against the cluster | No bug | It is meant to, so CI runs it alone. The stall was the test proxy's, and was fixed in 502802e |
+| **Suspected losses** | | | |
+| | A read error during replay deletes the log | [Fixed](bugs/unreadable-log-dropped.md) | `TestAReadErrorDuringReplayLosesNothing` |
+| | A passing read error gets the index overwritten | [Fixed](bugs/unreadable-log-dropped.md) | `TestAStartWaitsForAnIndexThatCannotBeRead`, `TestAnIndexThatNeverReadsIsKeptAndRebuilt` |
+| | `salvage` through stale routes gives the last copy to drained nodes | [Fixed](bugs/restore-goes-to-drained-nodes.md) | `TestARestoreThroughANodeWithOldShelvesReachesThePresentKeepers`. Salvage makes the same calls, and has no story of its own for this |
+| | `salvage` takes an unreadable file for nothing to give | [Fixed](bugs/salvage-stops-at-bad-sector.md) | `TestSalvageGoesOnPastAFileThatCannotBeOpened` |
+| | A kept log goes for age or room while it has the last copy | [Fixed](bugs/served-log-deleted.md) | `TestAKeptLogWithTheLastCopyOutlivesErrorsAgeAndPurges`, `TestAStartOnAFullDiskKeepsTheLogOfALostPart` |
+| | `Sweep` acts on answers that are 30 minutes old | [Fixed](bugs/sites-that-delete.md) | By the code: it now deletes a file only if its own node holds the writes again. `TestABadBlockCostsOnlyItsKeys` checks that, but is older, and no test has stale answers |
+| | A proxy's page passes for a merge's output, a deletion or a backup's file | [Fixed](bugs/s3-page-saves-parts.md) | `TestAStaticPageIsNoAnswerToAnyRequest` |
+| | An [old](bugs/old-control-revives-deletion.md) or [flipped](bugs/control-db-flip-undoes-undo.md) record of control revives a deletion | Fixed | `TestRule15AnOldControlDoesNotBringBackADeletion`, `TestAnEntryThatVanishesOrGoesBackIsDamage` |
+| | A freeze of control counts as a deletion's grace | [Fixed](bugs/paused-control-counts.md) | `TestAPauseOfControlBringsNoPurgeNearer` |
+| | A scrub adopts a part without syncing it | [Fixed](bugs/adopted-part-not-synced.md) | `TestAPartThatIsCopiedInIsSyncedBeforeItCounts` |
+| | `backup create` reuses archived objects, and says `whole` | **Open**, and untried | A listing's storage class is still dropped. A read of such an object fails, so `backup verify` [should find it](bugs/bad-sector-in-a-backup.md) |
+| | A wiped stand-in is ready while its rows are short of a copy | [Fixed](bugs/ready-while-successor-is-away.md) | `TestAWipedStandInDoesNotWaitForTheShelvesOfTheNodeThatItAwaits`, `TestAWipedNodeMakesUpForTheSuccessorToItsSeat` |
+| | An emptied S3 prefix, or a bucket that is not mounted, is ready at once | [Fixed](bugs/empty-bucket-ready.md), [unless](bugs/ready-before-its-bucket-is-seen.md) most nodes start while S3 is away | `TestANodeWithAnEmptyOrOldBucketIsNotReady`, `TestAnEmptiedBucketThatIsAwayAtTheStartIsWaitedFor` |
+| **Suspected wrong answers** | | | |
+| | PromQL and look-ups are short across midnight or a purge | [Fixed](bugs/export-across-midnight.md) | `TestAReadKeepsTheHorizonWithWhichItBegan`, `TestAReadFailsIfItsFirstDayIsPurged`, `TestAReadFailsIfItsTenantIsPurged` |
+| | Two active controls give a short answer | [Fixed](bugs/two-active-controls.md): the old one stands down | `TestSeedsWithRivalControls`. No short answer was seen, on 150 seeds |
+| | A flipped bit brings back an old record of a shard | [Fixed](bugs/control-db-flip-undoes-undo.md) | `TestAnEntryThatVanishesOrGoesBackIsDamage` |
+| | `forget`, `accept` and an abandoned move edit a record from an old disk of control | [Fixed](bugs/old-control-and-a-lost-disk.md) | `TestWhatWasLoadedChangesOnlyOnceItIsConfirmed`, `TestRule15AForgetDoesNotHideThatARecordIsOld` |
+| | Salvage settles a doubt by a count alone | [Fixed](bugs/salvage-settles-with-snapshot.md) | `TestOnlyAnOperatorCanTellTheDiskOfACrashedNodeFromASnapshot` |
+| | `verify` misses rows that are handed over between its two reads | [Fixed](bugs/verify-undercounts-late-rows.md) | `TestVerifyCountsLateRowsBesideThoseThatAreHandedOver`, which counts such rows and damages none |
+| | Pairs of native histograms count a reset twice | [Fixed](bugs/pair-counter-leaps.md) | `TestAPairCountsAsTheTwinThatSawEverything`, `TestASwitchBetweenHistogramsIsNoReset` |
+| | A twin that is far ahead counts as an increase | [Fixed](bugs/pair-counter-leaps.md). [**Open**](bugs/pair-quiet-counter-leaps.md) for twins within 1/32 of each other | `TestAPairKeepsEachResetOnceAtASwitch`. The rest has the same rows as a burst, and `TestKnownTwinsThatStandStillApartHaveNoIncrease` is expected to fail |
+| | `without` groups series that differ in `__unit__` otherwise than the engine | No bug | The engine adds `__type__` and `__unit__` to the labels of a `without` before it hashes. `sum without(pod)(m)` over two such series gave 2 both ways, and `TestPushdownAgreesWithTheEngine` draws the case |
+| | A native import's times differ below 64 bits of precision | [Fixed](bugs/old-vm-block-misread.md) | The case "rounded" of `TestANativeBlockIsReadInOneLayoutOrRefused` |
+| | Lone surrogates in OTLP's JSON merge series | [Fixed](bugs/lone-surrogates-merge-series.md) | `TestHalfOfACharacterRejectsOnlyItsSeries` |
+| | A node's time trails, so a query with no `time` misses a row that was just saved | [Fixed](bugs/paused-node-answers-the-past.md) for late replies. **Open** for the quickest reply's delay, and a start's first reply | `TestOnlyALastingDifferenceSetsANodesTimeBack`. The 13 ms were not measured again. Each answer is right for the time that it states |
+| **Suspected crashes and hangs** | | | |
+| | No peer handler or scan recovers from a panic, and a hedge repeats the call | [Fixed](bugs/read-panic-ends-node.md) for reads | `TestABugFailsOnlyItsRead`. A panic elsewhere still ends the process, by design |
+| | A control process waits 30 s for a dead member's name | [Fixed](bugs/dead-name-delays-joins.md) | `TestAProcessWhoseNameIsGoneIsLapsed` |
+| | etcd obeys `HTTPS_PROXY` | [Fixed](bugs/etcd-obeys-proxies.md) | `TestControlProcessesUseNoProxy` |

@@ -3,7 +3,6 @@ package api
 import (
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -28,7 +27,7 @@ func discardBody(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if c, ok := prom.Socket(r.Context()).(*headConn); ok {
-		c.lingers.Store(true)
+		c.Linger(discardTimeout)
 	}
 }
 
@@ -53,18 +52,4 @@ func readsToEnd(w http.ResponseWriter, r *http.Request) bool {
 		}
 	}
 	return false
-}
-
-// Close leaves the sender of a refused request time to read the reply, if it may still be sending. The request is no longer held then.
-func (c *headConn) Close() error {
-	if !c.lingers.Swap(false) {
-		return c.TCPConn.Close()
-	}
-	go func(socket *net.TCPConn) {
-		defer socket.Close()
-		if socket.SetReadDeadline(time.Now().Add(discardTimeout)) == nil {
-			_, _ = io.Copy(io.Discard, socket) // however it ends
-		}
-	}(c.TCPConn)
-	return c.CloseWrite()
 }

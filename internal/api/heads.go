@@ -6,10 +6,10 @@ import (
 	"net/http"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/api/prom"
+	"github.com/corvane-telemetry/stemma/internal/sys/linger"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -45,17 +45,15 @@ type headListener struct {
 func (l *headListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if socket, ok := conn.(*net.TCPConn); ok {
-		return &headConn{TCPConn: socket, listener: l}, nil
+		return &headConn{Conn: &linger.Conn{TCPConn: socket}, listener: l}, nil
 	}
 	return conn, err
 }
 
 // headConn counts what it reads of a request's head.
 type headConn struct {
-	*net.TCPConn
+	*linger.Conn
 	listener *headListener
-	// lingers says that the sender may still be sending when the connection is closed.
-	lingers atomic.Bool
 
 	mu sync.Mutex
 	// serving says that the head has ended.
@@ -76,7 +74,7 @@ func (c *headConn) Read(buf []byte) (int, error) {
 			return 0, os.ErrDeadlineExceeded
 		}
 	}
-	n, err := c.TCPConn.Read(buf)
+	n, err := c.Conn.Read(buf)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.read += n; needed {
@@ -111,7 +109,7 @@ func holdingLongHead(r *http.Request) *headConn {
 // endLongHead has the server let go of a request that was never let in at once, however slow its body is.
 func endLongHead(r *http.Request) {
 	if c := holdingLongHead(r); c != nil {
-		c.lingers.Store(true)
+		c.Linger(discardTimeout)
 		_ = c.SetReadDeadline(time.Now()) // it fails only if the connection has gone
 		r.Body = http.NoBody              // or the server would pause before it closes
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -197,6 +198,18 @@ func TestOnlyOnePairIsHeldDecodedAtATime(t *testing.T) {
 		}
 		f.Write(fromAgent(batch, series, agent))
 	}
-	query := strings.Repeat("histogram_count(increase(h[1d]))*0+", 40) + "7"
-	require.Less(t, liveGrowth(func() { f.answers("query?time=60000&query="+query, `"7"`) }), int64(2*budget))
+	c := &call{
+		reader: f.api.cfg.Reader, tenant: "t", budget: f.api.usage.newBudget("t", Limits{}),
+		shares: f.api.cfg.Shares, replicaLabel: pairs.DefaultLabel,
+	}
+	defer c.release()
+	text, before := strings.Repeat("histogram_count(increase(h[1d]))+", 40)+"0", liveHeap()
+	q, err := f.api.engine(DefaultMaxSamples).NewInstantQuery(t.Context(), c, nil, text, time.Unix(60_000, 0))
+	require.NoError(t, err)
+	defer q.Close()
+	require.NoError(t, c.exec(t.Context(), q).Err)
+	// Whatever each selector has kept is still held, until the answer is sent.
+	grown := liveHeap() - before
+	require.Less(t, grown, int64(2*budget))
+	runtime.KeepAlive(c)
 }

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -34,20 +36,23 @@ func (f *fixture) histograms(series, count int) {
 	f.Write(batch)
 }
 
+func liveHeap() int64 {
+	runtime.GC()
+	marked := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(marked)
+	return int64(marked[0].Value.Uint64())
+}
+
 // liveGrowth returns the most that the live heap grew while a function ran.
 func liveGrowth(during func()) int64 {
-	live := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
-	}
+	// What is allocated during a collection counts as live. This keeps that small, however slowly the collector's own threads run.
+	defer debug.SetGCPercent(debug.SetGCPercent(5))
 	var done atomic.Bool
-	before, most := live(), make(chan int64)
+	before, most := liveHeap(), make(chan int64)
 	go func() {
 		peak := before
 		for !done.Load() {
-			peak = max(peak, live())
+			peak = max(peak, liveHeap())
 			time.Sleep(5 * time.Millisecond)
 		}
 		most <- peak

@@ -106,7 +106,7 @@ func newClient(options url.Values) (*minio.Client, error) {
 	transport.MaxIdleConnsPerHost = 64 // a query reads many blocks at once
 	return minio.New(endpoint.Host, &minio.Options{
 		Creds: credentials.New(provider), Secure: secure, Region: options.Get("region"),
-		Transport: replyChecker{transport}, MaxRetries: s3Attempts,
+		Transport: bodyGuard{replyChecker{transport}}, MaxRetries: s3Attempts,
 	})
 }
 

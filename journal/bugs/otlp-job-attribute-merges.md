@@ -1,9 +1,12 @@
-# OTLP points that named their own job shared a series with that service
+# OTLP points that name their own job share a series with that service (open)
 
 - **Found by:** an independent test of the change that reserved source labels.
-- **Showed as:** a point with `job="shop"` and no `service.name`, and one of the service `shop`, were one series. The first also missed the documented join with `target_info`, which had no `job`.
-- **Cause:** the labels did not say whether `job` came from the resource or from the point.
-- **Fix:** such a point keeps `job`, and gains `otel_own_labels="job"`. The same holds for `instance`, `otel_resource` and `otel_scope_*`. `target_info` is written for each job and instance that the points have.
-- **Cost:** those series start anew at the upgrade. Of two that collide one has to, since a node sees one request at a time. No label is renamed, so selectors and groups still find them.
-- **Tests:** `TestPointsThatNameAJobAreNotThatService`, `TestPointsThatNameTheirJobHaveTheirTargetInfo`, and `TestNoTwoOTLPStreamsShareASeries`, which tries every pair of awkward attributes under every kind of source.
-- **Weighed and dropped:** renaming to `exported_job` breaks those senders' queries. Refusing a clash within one request misses two senders.
+- **Shows as:** a point with `job="shop"` and no `service.name`, and one of the service `shop`, are one series if nothing else differs. The same holds for `instance`.
+  The first also missed the documented join with `target_info`, which had no `job`.
+- **Cause:** the labels do not say whether `job` came from the resource or from the point.
+- **Fixed:** the join. `target_info` is written for each job and instance that the points have (`TestPointsThatNameTheirJobHaveTheirTargetInfo`).
+- **Made and undone:** such points gained `otel_own_labels="job"`, which kept all sources apart. But every sender that names its own job, as the manual allows, would have started new series
+  at the upgrade, and far more do that than collide. The history checker, which is such a sender, failed.
+- **Why no fix keeps both sides' labels:** both have the same stored labels today, and a node sees one request at a time. To differ, one side's must change whether or not the other exists.
+  Refusing a clash within one request would miss two senders.
+- **Test:** `TestKnownPointsThatNameAJobAreNotThatService` is expected to fail.

@@ -49,7 +49,9 @@ func (t *translator) markOwnLabels() {
 	for _, l := range t.attributes {
 		original, exported := strings.CutPrefix(l.Name, exportedPrefix)
 		passesForRenamed := exported && (t.sourceHas(original) || original == rows.MetricName || original == "le" || original == "quantile")
-		if passesForRenamed || !t.isService && namesSource(l.Name) && !t.sourceHas(l.Name) {
+		// Without a service, points may name their own job and instance, and are then of that source.
+		passesForSource := !t.isService && namesSource(l.Name) && !t.sourceHas(l.Name) && l.Name != "job" && l.Name != "instance"
+		if passesForRenamed || passesForSource {
 			own = append(own, l.Name)
 		}
 	}

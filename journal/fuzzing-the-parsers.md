@@ -1,0 +1,18 @@
+# Fuzzing the parsers of writes
+
+Each fuzz test of `internal/api/parse` ran for ten minutes on one core, after the fixes to what it reads. None failed.
+
+```sh
+go test ./internal/api/parse -run '^$' -fuzz '^FuzzOTLP$' -fuzztime 10m -parallel 1
+```
+
+| Test | Checks | Inputs |
+|---|---|---|
+| `FuzzRemoteWrite1` | Canonical rows, and the same floats as Prometheus's decoder | 2,171,483 |
+| `FuzzRemoteWrite2` | Canonical rows | 978,314 |
+| `FuzzLine` | The same, for an import | 2,139,561 |
+| `FuzzNative` | The same, for a native import | 2,730,824 |
+| `FuzzOTLP` | The same, for both encodings | 2,354,299 |
+| `FuzzOTLPMemory` | The estimates of depth and memory, against what the decoder does | 151,859 |
+
+`FuzzOTLP` ran before a mark on points that name their own job was [taken out again](bugs/otlp-job-attribute-merges.md).

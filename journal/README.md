@@ -87,6 +87,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [What slow and failing seeds showed](slow-seeds.md) |
 | | [Working while S3 is away](s3-away.md) |
 | | [Testing an upgrade from an archive](released-data.md) |
+| | [Fuzzing the parsers of writes](fuzzing-the-parsers.md) |
 | | [Load that checks every answer](checked-load.md) |
 | | [A soak of 120 days in an hour](soak.md) |
 | | [Benchmarks that look like the user](hard-recoveries.md) |

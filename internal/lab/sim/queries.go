@@ -78,7 +78,7 @@ func (c *Cluster) Count(via *Host, req query.Request) error {
 		Func: "count_over_time", Op: pushdown.Sum, Grouping: []string{idLabel},
 	}
 	req.LabelsOnly = false
-	err := via.Do(func(ctx context.Context, n *node.Node) error {
+	err := via.operate(func(ctx context.Context, n *node.Node) error {
 		asked := c.World.Elapsed()
 		table, gaps, err := n.Reader.Rollup(ctx, req, plan)
 		if err != nil {

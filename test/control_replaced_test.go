@@ -50,6 +50,8 @@ func TestReplacingTwoControlMachinesLeavesOneActive(t *testing.T) {
 	f.must(kept.Kill(f.ctx))
 	setFlag(kept, "--control", strings.Join([]string{kept.Peer, addr(3, 1), addr(4, 1)}, ","))
 	f.must(kept.Start())
+	newMachines, stopNew := context.WithCancel(f.ctx)
+	defer stopNew()
 	for machine := 3; machine < machines; machine++ {
 		p := harness.Process{Process: launch.Process{Command: slices.Clone(kept.Command)}}
 		for flag, value := range map[string]string{
@@ -58,7 +60,7 @@ func TestReplacingTwoControlMachinesLeavesOneActive(t *testing.T) {
 		} {
 			setFlag(&p, flag, value)
 		}
-		cmd := stemma(f.ctx, p.Command[1:]...)
+		cmd := stemma(newMachines, p.Command[1:]...)
 		f.must(cmd.Start())
 		t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
 	}
@@ -68,15 +70,24 @@ func TestReplacingTwoControlMachinesLeavesOneActive(t *testing.T) {
 
 	f.must(f.Control[1].Resume())
 	f.must(f.Control[2].Resume())
+	// A node tells them, unless they first see the kept machine lead and give up their quorum. Either is for good.
 	f.must(harness.Await(f.ctx, "the old control to stand down", 100*time.Millisecond, func(ctx context.Context) error {
-		return errorUnless(slices.ContainsFunc([]int{1, 2}, func(machine int) bool {
+		down := slices.ContainsFunc([]int{1, 2}, func(machine int) bool {
 			err := admin.NewClient("http://"+addr(machine, 0), "", nil).Request(ctx, http.MethodGet, "/-/ready")
-			return err != nil && strings.Contains(err.Error(), "have been replaced")
-		}), "two controls stay active")
+			return err != nil && (strings.Contains(err.Error(), "have been replaced") || strings.Contains(err.Error(), "is waiting for the other"))
+		})
+		return errorUnless(down && !active(1, 2) && active(0, 3, 4), "two controls stay active")
 	}))
-	require.False(t, active(1, 2), "two controls stay active")
-	require.True(t, active(0, 3, 4))
 	f.write(1)
+
+	// The operator goes back to the old addresses, where the two are still running.
+	stopNew()
+	f.must(kept.Kill(f.ctx))
+	setFlag(kept, "--control", strings.Join([]string{kept.Peer, f.Control[1].Peer, f.Control[2].Peer}, ","))
+	f.must(kept.Start())
+	f.must(harness.Await(f.ctx, "control at its old addresses", 100*time.Millisecond, func(context.Context) error {
+		return errorUnless(active(0, 1, 2), "none of its processes is active")
+	}))
 }
 
 func errorUnless(ok bool, why string) error {

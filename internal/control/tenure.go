@@ -129,6 +129,15 @@ func (s *state) tenureFor() Tenure {
 	return s.Tenure
 }
 
+// Moves returns a count that rises whenever the control of a copy of a KV takes other addresses, or 0 if the copy is damaged.
+func Moves(entries []Entry) uint64 {
+	s, err := decodeState(entries)
+	if err != nil {
+		return 0
+	}
+	return s.Tenure.Rank / moveGap
+}
+
 // succeed has a rebuilt control follow every tenure that its witnesses name.
 func (d *draft) succeed(witnesses []*Testimony) {
 	d.Inherited = d.Epoch

@@ -15,6 +15,9 @@ two controls. Ten doubts opened, most tenants got a 503, and healthy nodes exite
 - New addresses add 2²⁴ to the rank and to the serial, so the old machines catch up neither by restarting nor in a comparison of disks.
 - A node that the old machines told of anything after the fork has the new control rebuilt, even once that has given out the same epochs.
 
+An independent test of this found that an operator could not go back: the kept machine joined the old pair empty, and so lost the only current copy. A leader now gives up its quorum
+for a disk that has seen a later move, and the disks are compared.
+
 **Options that lost.** Refusing to found without most of the stored addresses leaves a cluster without control just when two machines are gone, and an empty disk stores none.
 Having the new control call the old addresses would let a copy of control's disk, started for a trial, stop the real one.
 

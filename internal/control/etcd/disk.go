@@ -35,6 +35,7 @@ const (
 // log applied, whether or not the member knew it to be committed.
 type copyOnDisk struct {
 	serial   uint64
+	moves    uint64
 	identity quorum.ClusterID
 	entries  []control.Entry
 }
@@ -132,7 +133,7 @@ func readCopy(dir string) (held *copyOnDisk, err error) {
 			return nil, err
 		}
 		if serial > held.serial {
-			held = &copyOnDisk{serial, control.ClusterOf(entries), entries}
+			held = &copyOnDisk{serial, control.Moves(entries), control.ClusterOf(entries), entries}
 		}
 	}
 	return held, nil

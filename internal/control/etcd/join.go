@@ -52,7 +52,8 @@ type standing struct {
 
 type applicant struct {
 	Addr, URL string
-	Serial    uint64
+	// Serial and Moves are those of its disk.
+	Serial, Moves uint64
 	// Lapsed names members to remove. A learner asks any member who the others are, and one that is stuck would say wrongly.
 	Lapsed []string
 }
@@ -201,7 +202,7 @@ func (s *Store) lapsed(all []standing) (addrs []string) {
 func (s *Store) apply(ctx context.Context, leader string, held *copyOnDisk, lapsed []string) *admission {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	self := &applicant{s.cfg.Addr, s.cfg.raftURL(s.cfg.Advertise).String(), held.serial, lapsed}
+	self := &applicant{s.cfg.Addr, s.cfg.raftURL(s.cfg.Advertise).String(), held.serial, held.moves, lapsed}
 	admitted, err := askAdmission.Call(ctx, s.cfg.Endpoint, leader, self)
 	if err != nil {
 		s.cfg.Log.Debug("not admitted yet", "err", err)
@@ -236,8 +237,13 @@ func (s *Store) admit(ctx context.Context, a *applicant) (*admission, error) {
 		return nil, errJoining
 	}
 	defer s.admitting.Unlock()
-	if _, err := s.Load(ctx); err != nil { // the applicant would copy any damage
+	entries, err := s.Load(ctx)
+	if err != nil { // the applicant would copy any damage
 		return nil, err
+	}
+	if serial, _ := control.Serial(entries); m.seeded.Load() && a.Serial > serial && a.Moves > control.Moves(entries) {
+		m.outdone.Store(true) // joining would overwrite that disk
+		return nil, errors.New("the applicant's disk is from the control that replaced this one")
 	}
 	if err := m.checkCopy(); err != nil {
 		s.cfg.Log.Error("not sending a damaged copy of control's data", "err", err)

@@ -71,6 +71,8 @@ type Config struct {
 	OnRestored func(away []quorum.NodeID)
 	// Overloaded, if set, returns an error while the process has no memory for more rows.
 	Overloaded func() error
+	// Brake, if set, waits while it has none for a step of background work.
+	Brake func()
 
 	Tuning
 }
@@ -167,7 +169,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n.Budget = pace.New(pace.Config{
-		Runtime: rt, Processors: cmp.Or(cfg.Workers, store.DefaultWorkers), MemoryBytes: cfg.BackgroundBytes,
+		Runtime: rt, Processors: cmp.Or(cfg.Workers, store.DefaultWorkers), MemoryBytes: cfg.BackgroundBytes, Brake: cfg.Brake,
 		RemoteBucket: cfg.RemoteBucket, Metrics: cfg.Metrics,
 	})
 	changed := sched.NewSignal()

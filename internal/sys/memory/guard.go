@@ -70,8 +70,11 @@ func NewGuard(budget int64) *Guard {
 	return &Guard{budget: budget}
 }
 
-// Err returns ErrOverloaded while the process should take on no more rows.
+// Err returns ErrOverloaded while the process should take on no more rows. If it only has too much garbage, Err may wait for a collection.
 func (g *Guard) Err() error {
+	if !g.full.Load() && !g.tight.Load() && g.isOverrun() {
+		g.Brake()
+	}
 	if g.full.Load() || (g.tight.Load() && g.isOverrun()) {
 		return ErrOverloaded
 	}

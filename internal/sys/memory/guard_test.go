@@ -20,7 +20,7 @@ func (p *process) Relieve()       { p.reliefs.Add(1) }
 func (p *process) Ration(on bool) { p.rationed.Store(on) }
 
 func TestNewSeriesAreRefusedFirstAndAllWritesLast(t *testing.T) {
-	const budget = 100 << 20
+	const budget = 400 << 20 // beside which the test itself takes little
 	var hoard atomic.Pointer[[]byte]
 	g, p := &Guard{budget: budget}, new(process)
 	go g.Run(t.Context(), slog.New(slog.DiscardHandler), p)
@@ -31,7 +31,7 @@ func TestNewSeriesAreRefusedFirstAndAllWritesLast(t *testing.T) {
 			return p.rationed.Load() == rationed && (g.Err() != nil) == full
 		}, time.Minute, time.Millisecond)
 	}
-	hold(75, true, false)
+	hold((tightPercent+fullPercent)/2, true, false)
 	hold(90, true, true)
 	require.ErrorIs(t, g.Err(), ErrOverloaded)
 

@@ -54,6 +54,8 @@ type Config struct {
 	Processors int
 	// MemoryBytes bounds what the steps of Compute hold together, by how many run at once. Zero is no bound.
 	MemoryBytes int64
+	// Brake, if set, is called before each of those steps, and waits while the process has no memory for one.
+	Brake func()
 	// RemoteBucket says that parts are read over a network, and not from the disk that requests use.
 	RemoteBucket bool
 	Metrics      prometheus.Registerer
@@ -194,6 +196,9 @@ func Compute(ctx context.Context, step func() error) error {
 	}
 	defer done()
 	l.metrics.waited[class].Add((rt.Uptime() - asked).Seconds())
+	if l.cfg.Brake != nil {
+		l.cfg.Brake()
+	}
 	return step()
 }
 

@@ -15,4 +15,4 @@ go test ./internal/api/parse -run '^$' -fuzz '^FuzzOTLP$' -fuzztime 10m -paralle
 | `FuzzOTLP` | The same, for both encodings | 2,354,299 |
 | `FuzzOTLPMemory` | The estimates of depth and memory, against what the decoder does | 151,859 |
 
-`FuzzOTLP` ran before a mark on points that name their own job was [taken out again](bugs/otlp-job-attribute-merges.md).
+`FuzzOTLP` ran before the last two changes to [points that name their own job](bugs/otlp-job-attribute-merges.md), and for one more minute after them.

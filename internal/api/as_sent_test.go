@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 
@@ -110,6 +111,21 @@ func TestPointsThatNameTheirJobHaveTheirTargetInfo(t *testing.T) {
 		require.Equal(t, f.labelValues("calls", label), f.labelValues("target_info", label), label)
 	}
 	require.Equal(t, []string{"p", "p", "p"}, f.labelValues("target_info", "pod"))
+}
+
+func TestTargetsThatPointsNameHaveTargetInfoOnlyAtTheirPoints(t *testing.T) {
+	all, f := pmetric.NewMetrics(), newFront(api.Config{})
+	scope := newScope(all, "pod", "p")
+	const month = 30 * 24 * 3600_000
+	for _, at := range []int64{now, now - month + 1000, now - month, now - 1000} {
+		addGauge(scope, "calls", "instance", "db1").SetTimestamp(pcommon.Timestamp(at * 1e6))
+	}
+	f.postOTLP(t, all)
+	var times []int64
+	for _, r := range f.saved[4:min(len(f.saved), 10)] {
+		times = append(times, r.Time)
+	}
+	require.Equal(t, []int64{now - month, now - 1000, now}, times)
 }
 
 // Every source sends a point with each pair of awkward attributes.

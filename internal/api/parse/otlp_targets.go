@@ -14,10 +14,10 @@ const targetInfoStep = 150 * time.Second
 // target is the job and instance of some points. Those of a service have one, and others may each name their own.
 type target struct{ job, instance string }
 
-// targetSpan is the earliest and latest time among a target's points.
+// targetSpan is the times of a target's points.
 type targetSpan struct {
 	target
-	first, last int64
+	times []int64
 }
 
 // noteTarget records that the current point's target needs target_info at that time.
@@ -34,13 +34,12 @@ func (t *translator) noteTarget(at int64) {
 	i, known := t.spanOf[of]
 	if !known {
 		i, t.spanOf[of] = len(t.spans), len(t.spans)
-		t.spans = append(t.spans, targetSpan{of, at, at})
+		t.spans = append(t.spans, targetSpan{target: of})
 	}
-	span := &t.spans[i]
-	span.first, span.last = min(span.first, at), max(span.last, at)
+	t.spans[i].times = append(t.spans[i].times, at)
 }
 
-// addTargetInfo writes the series that describe the current resource: one for each target, for as long as its points span.
+// addTargetInfo writes the series that describe the current resource, one for each target.
 func (t *translator) addTargetInfo(identity, description []labels.Label) {
 	t.attributes = t.toLabels(description, "")
 	if t.attributes[0].Name == "" {
@@ -58,10 +57,22 @@ func (t *translator) addTargetInfo(identity, description []labels.Label) {
 		t.mergeLabels()
 		t.startPointSeries("target_info", labels.Label{})
 		t.pending.points[t.pending.count-1] = 0
-		for at := span.first; at < span.last && t.err == nil; at += targetInfoStep.Milliseconds() {
-			t.add(at, math.Float64bits(1), "")
-		}
-		t.add(span.last, math.Float64bits(1), "")
+		t.addTargetRows(span.times, span.target == target{identity[0].Value, identity[1].Value})
 		t.settle()
 	}
+}
+
+// addTargetRows adds the rows of one target_info. That of the resource itself lasts from its first point to its last.
+// The others may be many, so they skip the times between points.
+func (t *translator) addTargetRows(times []int64, unbroken bool) {
+	slices.Sort(times)
+	last := times[len(times)-1]
+	for at := times[0]; at < last && t.err == nil; {
+		t.add(at, math.Float64bits(1), "")
+		if at += targetInfoStep.Milliseconds(); !unbroken && at < last {
+			next, _ := slices.BinarySearch(times, at)
+			at = times[next]
+		}
+	}
+	t.add(last, math.Float64bits(1), "")
 }

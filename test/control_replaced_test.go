@@ -79,6 +79,13 @@ func TestReplacingTwoControlMachinesLeavesOneActive(t *testing.T) {
 		return errorUnless(down && !active(1, 2) && active(0, 3, 4), "two controls stay active")
 	}))
 	f.write(1)
+	for range 20 {
+		require.False(t, active(1, 2), "two controls stay active")
+		time.Sleep(250 * time.Millisecond)
+	}
+	f.must(harness.Await(f.ctx, "the new control", 100*time.Millisecond, func(context.Context) error {
+		return errorUnless(active(0, 3, 4), "it has stood down too")
+	}))
 
 	// The operator goes back to the old addresses, where the two are still running.
 	stopNew()

@@ -132,7 +132,7 @@ func appendNew(nodes, more []quorum.NodeID) []quorum.NodeID {
 // of them from a keeper knows only the day, so the member with the finest bounds is believed.
 func (as answers) periods(day extent.Day, writes extent.Extent) extent.Periods {
 	each := as.knownOn(day)
-	finest := unionOf(each).Periods(writes, day)
+	finest := unionFor(writes, each).Periods(writes, day)
 	for _, known := range each {
 		own := known.Periods(writes, day)
 		if known.Extent.Contains(writes) && own.ShareOf(day.Start(), day.End()) < finest.ShareOf(day.Start(), day.End()) {

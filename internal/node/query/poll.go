@@ -255,7 +255,7 @@ func (as answers) awaited(rec *quorum.Record) (nodes []quorum.NodeID, why string
 
 // bounds returns times between which the rows of one day's writes lie.
 func (as answers) bounds(day extent.Day, writes extent.Extent) (minT, maxT int64) {
-	return unionOf(as.knownOn(day)).Bounds(writes, day)
+	return unionFor(writes, as.knownOn(day)).Bounds(writes, day)
 }
 
 // knownOn returns what each node that has sent time bounds knows of a day.
@@ -271,9 +271,14 @@ func (as answers) knownOn(day extent.Day) (each []extent.Known) {
 	return each
 }
 
-func unionOf(each []extent.Known) (all extent.Known) {
+// unionFor returns what the nodes know together, or no times at all unless that has the writes.
+// A node's times span the writes that it has missed too, and are wrong for those.
+func unionFor(writes extent.Extent, each []extent.Known) (all extent.Known) {
 	for _, known := range each {
 		all = all.Union(known)
+	}
+	if !all.Extent.Contains(writes) {
+		return extent.Known{}
 	}
 	return all
 }

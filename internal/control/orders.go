@@ -109,19 +109,24 @@ func (d *draft) resumeDrain(id quorum.NodeID) {
 // tooFewNodes is why a drain stands still.
 const tooFewNodes = "fewer than three nodes would be left; add a node, or undo the drain"
 
-// neededDespiteDrain returns the draining nodes without which rows could not have three copies, now that others are forgotten.
-func (s *state) neededDespiteDrain() []quorum.NodeID {
-	var draining []quorum.NodeID
+// neededDespiteDrain returns the draining nodes without which rows could not have three copies, now that others
+// are forgotten. Those that are away come last. The caller holds t.mu.
+func (t *term) neededDespiteDrain(s *state) []quorum.NodeID {
+	var draining, away []quorum.NodeID
 	missing := quorum.Replicas
 	for _, id := range s.ids {
+		quiet, _ := t.presence(id).quiet(t.Runtime.Uptime())
 		switch entry := s.nodes[id]; {
 		case entry.Node.Forgotten:
+		case entry.Draining && quiet >= t.Policy.StandInAfter:
+			away = append(away, id)
 		case entry.Draining:
 			draining = append(draining, id)
 		default:
 			missing--
 		}
 	}
+	draining = append(draining, away...)
 	return draining[:min(max(missing, 0), len(draining))]
 }
 

@@ -161,11 +161,11 @@ func (u *upkeep) shareBulk(s *state, copying map[quorum.NodeID]int64) {
 // noteStuck publishes why seats cannot move, which it then owns, along with the same for shelves.
 func (u *upkeep) noteStuck(s *state, stuck map[quorum.NodeID]string) {
 	maps.Copy(stuck, u.keepers.stuck)
-	for _, id := range s.neededDespiteDrain() {
-		stuck[id] = tooFewNodes
-	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	for _, id := range u.neededDespiteDrain(s) {
+		stuck[id] = tooFewNodes
+	}
 	u.stuck = stuck
 }
 
@@ -178,7 +178,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 	u.countConfirmedTime(s, passed)
 	u.excuseOutage(s, now)
 	var quiet, cramped int
-	needed := s.neededDespiteDrain()
+	needed := u.neededDespiteDrain(s)
 	for _, id := range s.ids {
 		p, entry := u.presence(id), s.nodes[id]
 		away, looping := p.quiet(now)

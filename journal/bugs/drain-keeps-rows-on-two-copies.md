@@ -7,7 +7,8 @@
 **Cause.** A drain is refused if it would leave fewer than three nodes, but a later `forget` could bring that about.
 
 **Fix.** As many draining nodes as three copies need are placed like any other, and status says why their drain stands still. It goes on when a node is added.
+Those that run are chosen first: an independent test of the first fix found that it could choose one that was off.
 
 **Cost.** None.
 
-**Tests.** `TestADrainedNodeTakesRowsBackWhileTooFewOthersAreLeft`, and `TestControlIsRebuiltDuringAMoveWithAMemberGone`, which showed it.
+**Tests.** `TestADrainedNodeTakesRowsBackWhileTooFewOthersAreLeft`, `TestOfTwoDrainedNodesTheOneThatRunsTakesRowsBack`, and `TestControlIsRebuiltDuringAMoveWithAMemberGone`, which showed it.

@@ -100,6 +100,24 @@ func TestADrainedNodeTakesRowsBackWhileTooFewOthersAreLeft(t *testing.T) {
 	}, nodes(4))
 }
 
+func TestOfTwoDrainedNodesTheOneThatRunsTakesRowsBack(t *testing.T) {
+	play(t, func(s *story) {
+		off, spare, lost := s.Hosts[0], s.Hosts[1], s.Hosts[2]
+		s.save(lost)
+		s.NoError(s.Drain(off.ID, false))
+		s.NoError(s.Drain(spare.ID, false))
+		s.Await("they have no seat", func() bool { return s.seats(off)+s.seats(spare) == 0 })
+		s.Sleep(time.Minute)
+		off.Stop()
+		lost.Destroy()
+		s.Forget(lost.ID)
+		s.Await("all rows have three copies", func() bool {
+			s.Sleep(time.Second)
+			return s.Status(spare).ThreeCopies
+		})
+	}, nodes(5))
+}
+
 func TestACommandThatFewNodesHaveStoredSaysSo(t *testing.T) {
 	play(t, func(s *story) {
 		s.b.Kill()

@@ -1,0 +1,68 @@
+//go:build known
+
+package test
+
+import (
+	"context"
+	"net/url"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
+)
+
+// overBudget is the symptom of a test that keepsToBudget has failed.
+const overBudget = `n\d took \d+ MiB, with a budget of \d+`
+
+const longRequests, longEach, longBuckets = 120, 50, 6000 // 288 MB
+
+// startWithALongSeries saves and flushes a series that is larger than the budget. The rows of a request are
+// interval apart, and each request begins stride after the one before.
+func startWithALongSeries(t *testing.T, stride, interval int64) budgeted {
+	b := startBudgeted(t, 256, "--compact-interval=24h")
+	for i := range int64(longRequests) {
+		b.must(b.writeAll(noisyHistograms(0, startOfYesterday+i*stride, interval, longEach, longBuckets)))
+	}
+	b.converge()
+	b.must(b.flushAll(b.ctx))
+	return b
+}
+
+func TestKnownALookUpOfALongSeriesKeepsToTheBudget(t *testing.T) {
+	known.MayFail(t, "long-series-query-memory", overBudget, func(t *testing.T) {
+		b := startWithALongSeries(t, longEach, 1)
+		b.keepsToBudget(func(ctx context.Context) error {
+			return unlessRefused(b.readAs(ctx, "t", "series", url.Values{"match[]": {"latency"}}))
+		})
+	})
+}
+
+func TestKnownAVerifyOfAnUnorderedLongSeriesKeepsToTheBudget(t *testing.T) {
+	known.MayFail(t, "verify-unordered-long-series", overBudget, func(t *testing.T) {
+		b := startWithALongSeries(t, 1, longRequests)
+		b.keepsToBudget(func(ctx context.Context) error {
+			_ = stemma(ctx, "verify", "--addr", b.victim.URL).Run() // only its memory is judged
+			return nil
+		})
+	})
+}
+
+func TestKnownALongSeriesThatIsSentTwiceIsStoredOnce(t *testing.T) {
+	known.Fails(t, "long-series-copies-stay", `rows that were sent again are stored again`, func(t *testing.T) {
+		const rows = 2 * longEach // 4.8 MB
+		b := startBudgeted(t, 256, "--compact-interval=24h")
+		series := noisyHistograms(0, startOfYesterday, 1, rows, longBuckets)
+		for range 2 {
+			b.must(b.writeAll(series))
+			b.converge()
+			b.must(b.flushAll(b.ctx))
+		}
+		b.settle(b.victim)
+		var stored int64
+		for _, p := range b.parts(b.victim) {
+			stored += p.Rows
+		}
+		require.EqualValues(t, rows, stored, "rows that were sent again are stored again")
+	})
+}

@@ -4,7 +4,6 @@ package test
 
 import (
 	"context"
-	"net/url"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,7 +32,7 @@ func TestKnownALookUpOfALongSeriesKeepsToTheBudget(t *testing.T) {
 	known.MayFail(t, "long-series-query-memory", overBudget, func(t *testing.T) {
 		b := startWithALongSeries(t, longEach, 1)
 		b.keepsToBudget(func(ctx context.Context) error {
-			return unlessRefused(b.readAs(ctx, "t", "series", url.Values{"match[]": {"latency"}}))
+			return unlessRefused(submit(ctx, b.Nodes[0], "t", "series", "application/x-www-form-urlencoded", []byte("match[]=latency")))
 		})
 	})
 }

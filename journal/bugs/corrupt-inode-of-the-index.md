@@ -10,5 +10,8 @@
 **Fix.** The file goes on under a spare name, such as `index.1`. A start takes the index with the highest number, so an old one that `fsck` mends is ignored.
 A label is the first of its names whose inode is sound, which costs S3 no further request. The same node is now ready in a second.
 
-**Tests.** `TestAnIndexWithACorruptInodeIsReplacedAgainAndAgain`, `TestLabelsWithCorruptInodesAreReplaced`, and `TestOneBadInodeDoesNotStopAStart`,
+An independent test of that fix found the same for files that a crash leaves. A temporary file now takes a spare name too, and a start goes on without its `pid`.
+Only a real file system shows the second, so no test here does.
+
+**Tests.** `TestALeftoverWithACorruptInodeDoesNotKeepTheIndexFromBeingReplaced`, `TestAnIndexWithACorruptInodeIsReplacedAgainAndAgain`, `TestLabelsWithCorruptInodesAreReplaced`, and `TestOneBadInodeDoesNotStopAStart`,
 now that the simulator's disk refuses as ext4 does.

@@ -126,7 +126,7 @@ func writeTrial(f disk.File, n int) error {
 }
 
 func withTrialFile(dir disk.Dir, name string, use func(disk.File) error) error {
-	f, err := dir.Create(name)
+	f, name, err := disk.CreateTemp(dir, name)
 	if err != nil {
 		return err
 	}

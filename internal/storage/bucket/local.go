@@ -64,13 +64,13 @@ func (b local) dropLeft(except string) {
 func (b local) Sync() error { return b.dir.Sync() }
 
 func (b local) Create(ctx context.Context, name string) (Upload, error) {
-	file, err := b.dir.Create(name + uploadSuffix)
+	file, temp, err := disk.CreateTemp(b.dir, name+uploadSuffix)
 	if err != nil {
 		return nil, err
 	}
-	b.dropLeft(name + uploadSuffix)
+	b.dropLeft(temp)
 	file = disk.Bulk(ctx, file)
-	return &localUpload{Writer: io.NewOffsetWriter(file, 0), dir: b.dir, name: name, file: file}, nil
+	return &localUpload{Writer: io.NewOffsetWriter(file, 0), dir: b.dir, name: name, temp: temp, file: file}, nil
 }
 
 func (b local) Open(_ context.Context, name string) (Object, error) { return b.dir.Open(name) }
@@ -99,6 +99,7 @@ type localUpload struct {
 	io.Writer
 	dir  disk.Dir
 	name string
+	temp string
 	file disk.File // nil once committed or aborted
 }
 
@@ -120,7 +121,7 @@ func (u *localUpload) Place() error {
 	err := errors.Join(u.file.Sync(), u.file.Close())
 	u.file = nil
 	if err == nil {
-		err = u.dir.Rename(u.name+uploadSuffix, u.name)
+		err = u.dir.Rename(u.temp, u.name)
 	}
 	if err != nil {
 		u.discard()
@@ -137,4 +138,4 @@ func (u *localUpload) Abort() {
 }
 
 // discard removes the temporary file. If it cannot, the next start does.
-func (u *localUpload) discard() { _ = u.dir.Remove(u.name + uploadSuffix) }
+func (u *localUpload) discard() { _ = u.dir.Remove(u.temp) }

@@ -135,6 +135,8 @@ func FuzzLabel(f *testing.F) {
 
 func TestLabelsWithCorruptInodesAreReplaced(t *testing.T) {
 	s := newSite(t)
+	s.Put("a", owner.DiskFile+".upload", nil)
+	s.SpoilInode("a", owner.DiskFile+".upload", syscall.EUCLEAN)
 	s.claim(0xa, 1, "a", "a-parts")
 	for spare := range 2 {
 		s.SpoilInode("a", disk.SpareName(owner.DiskFile, spare), syscall.EUCLEAN)

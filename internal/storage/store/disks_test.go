@@ -99,6 +99,20 @@ func TestAnIndexWithACorruptInodeIsReplacedAgainAndAgain(t *testing.T) {
 	})
 }
 
+func TestALeftoverWithACorruptInodeDoesNotKeepTheIndexFromBeingReplaced(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, _, _ := w.onePart()
+		n.kill()
+		n.disk.Put("data", "index.tmp", nil)
+		for _, name := range []string{"index", "index.tmp"} {
+			n.disk.SpoilInode("data", name, syscall.EUCLEAN)
+		}
+		require.True(t, n.start().Damaged)
+		require.False(t, n.start().Damaged)
+		n.checkWhole()
+	})
+}
+
 func TestTheScrubReadsBeneathTheCache(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		n, name, blocks := w.onePart()

@@ -21,7 +21,7 @@ type Draft struct {
 
 // NewDraft starts a file under the name temp, which should end in TempSuffix. It is written at the pace of the work of ctx.
 func NewDraft(ctx context.Context, dir disk.Dir, temp string, magic Magic, salt uint64) (*Draft, error) {
-	file, err := dir.Create(temp)
+	file, temp, err := disk.CreateTemp(dir, temp)
 	if err != nil {
 		return nil, err
 	}

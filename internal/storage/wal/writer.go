@@ -41,11 +41,11 @@ func Create(dir disk.Dir, name string, magic Magic, salt uint64, heads ...[]byte
 			return nil, err
 		}
 	}
-	temp := name + TempSuffix
-	var err error
-	if w.file, err = dir.Create(temp); err != nil {
+	file, temp, err := disk.CreateTemp(dir, name+TempSuffix)
+	if err != nil {
 		return nil, err
 	}
+	w.file = file
 	if err = w.sync(); err == nil {
 		err = install(dir, temp, name)
 	}

@@ -29,7 +29,8 @@ func Acquire(dir string) (release func(), err error) {
 		return nil, err
 	}
 	path := filepath.Join(dir, pidFile)
-	if err := writePid(dir); err != nil {
+	// A file with a corrupt inode cannot be replaced, and the lock does not rest on it.
+	if err := writePid(dir); err != nil && !disk.BadInode(err) {
 		unlock()
 		return nil, err
 	}

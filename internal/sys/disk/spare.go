@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"path"
 	"strconv"
 	"strings"
 )
@@ -33,4 +34,18 @@ func HasBadInode(dir Dir, name string) bool {
 		_ = file.Close() // never used
 	}
 	return BadInode(err)
+}
+
+// CreateTemp creates a file that is soon renamed or removed, and returns its name. If a crash has left one called
+// name whose inode is corrupt, that is a spare name with the same extension.
+func CreateTemp(dir Dir, name string) (file File, temp string, err error) {
+	const attempts = 16
+	extension := path.Ext(name)
+	for n := range attempts {
+		temp = SpareName(strings.TrimSuffix(name, extension), n) + extension
+		if file, err = dir.Create(temp); !BadInode(err) {
+			break
+		}
+	}
+	return file, temp, err
 }

@@ -6,3 +6,6 @@
 - **Fix:** such a subquery is [computed first](count-values-overestimated.md), and a stretch aims for half of what one step leaves. It takes a second again.
 - **Cost:** None.
 - **Test:** `TestAGraphComputesItsLongSubqueryOnce`.
+- **A remnant:** a later independent test found that a subquery whose points for one step filled over half of the memory was still computed for each step, and timed out.
+  The engine now takes it as it is if that allows more steps at once, and otherwise the steps may use half of what one step leaves. It takes 11 s, against 10 at d3e39d4
+  (`TestAGraphComputesASubqueryThatFillsMostOfTheMemoryOnlyAFewTimes`).

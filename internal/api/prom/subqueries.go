@@ -46,36 +46,41 @@ func (e *evaluation) run(ctx context.Context, expr parser.Expr, g grid, into *ga
 	if !e.hasLargeSubquery(expr, g) {
 		return e.runStretches(ctx, expr, g, into)
 	}
+	var oneStep int64 // what the subqueries of a single step took, once that is known
 	for count := g.count; g.count > 0; {
 		some := g.first(count)
-		switch fitted, err := e.runOnComputed(ctx, expr, some, into); {
+		switch bytes, fitted, err := e.runOnComputed(ctx, expr, some, oneStep, into); {
 		case err != nil:
 			return err
 		case fitted:
-			g = g.after(some.count)
-		case some.count == 1:
-			return e.runStretches(ctx, expr, g, into) // the engine holds dense points in less room
+			if g = g.after(some.count); some.count == 1 && oneStep == 0 {
+				oneStep, count = bytes+1, g.count // more steps may add little to that
+			}
 		default:
+			// The engine holds dense points in less room, and may so take more steps at once.
 			count = max(some.count/retryShare, 1)
+			if plain, cost := e.planStretch(expr, g); some.count == 1 || plain > count && float64(cost.Bytes) <= e.left() {
+				return e.runStretches(ctx, expr, g, into)
+			}
 		}
 	}
 	return nil
 }
 
-// runOnComputed computes an expression's subqueries for some steps and, if they fit, the expression.
-func (e *evaluation) runOnComputed(ctx context.Context, expr parser.Expr, g grid, into *gathered) (fitted bool, _ error) {
+// runOnComputed computes an expression's subqueries for some steps and, if they fit, the expression. It returns their memory.
+func (e *evaluation) runOnComputed(ctx context.Context, expr parser.Expr, g grid, oneStep int64, into *gathered) (bytes int64, fitted bool, _ error) {
 	points, mostBytes := e.newShare(), int64(0)
 	defer points.refund()
 	if g.count > 1 {
-		mostBytes = int64(e.left()/2) + 1 // the rest is for the stretches and the answer
+		mostBytes = (int64(e.left())+oneStep)/2 + 1 // the rest is for the stretches and the answer
 	}
 	for _, place := range findSubqueries(&expr) {
 		subquery, result := (*place).(*parser.SubqueryExpr), &gathered{share: points, mostBytes: mostBytes}
 		if inner := g.ofSubquery(subquery); inner.count > 0 {
 			if err := e.run(ctx, subquery.Expr, inner, result); errors.Is(err, errTooManySteps) || errors.Is(err, errTooLarge) {
-				return false, nil
+				return 0, false, nil
 			} else if err != nil {
-				return false, err
+				return 0, false, err
 			}
 		}
 		name := &labels.Matcher{Name: rows.MetricName}
@@ -86,7 +91,7 @@ func (e *evaluation) runOnComputed(ctx context.Context, expr parser.Expr, g grid
 		defer func() { *place = subquery; delete(e.selected, name) }()
 	}
 	points.refundPoints() // the limit on samples is the engine's to keep now
-	return true, e.runStretches(ctx, expr, g, into)
+	return points.taken.Bytes, true, e.runStretches(ctx, expr, g, into)
 }
 
 // ofSubquery returns the steps of a subquery that these steps look at.

@@ -70,6 +70,15 @@ func TestAGraphComputesItsLongSubqueryOnce(t *testing.T) {
 	f.answers("query_range?timeout=30&lookback_delta=1d&start=3000&end=3100&step=0.01&query=last_over_time(count(m)[3000s:1s])", `[3100,"100"]`)
 }
 
+func TestAGraphComputesASubqueryThatFillsMostOfTheMemoryOnlyAFewTimes(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
+	f.grid(100, 2)
+	// The bound on the first is exact, and that on the second beyond the memory. Step by step, either would time out.
+	for _, operand := range []string{"m", "(m>=0)"} {
+		f.answers("query_range?lookback_delta=1d&start=3000&end=3100&step=0.01&query=count(present_over_time("+operand+"[2800s:1s]))", `[3100,"100"]`)
+	}
+}
+
 func TestASubqueryThatIsComputedFirstGivesTheSameAnswer(t *testing.T) {
 	whole := withPairs(t, 3, func(g *target) []agent { return []agent{{name: "a", away: g.outages()[0]}, {name: "b"}} })
 	small := newFixture(t, querytest.Options{}, Config{MemoryBytes: 4 << 20})

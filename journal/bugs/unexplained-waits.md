@@ -1,0 +1,23 @@
+# Three unexplained observations (not reproduced)
+
+**Found by** a review of the records. None breaks a promise: all ended well within ten minutes, and status said what was short.
+
+| Seen | Likely cause |
+|---|---|
+| [Up to 22 kB on two copies](../lost-disk.md) half a minute after a rebuild | Balance was then [moving seats to the wiped node](balance-fills-a-refilling-node.md), and [late rows of a move](move-leaves-late-rows-on-two-copies.md) waited for their third copy. Both are fixed. |
+| Placement [not at rest](../placement.md) after growth | Shards that grow are split, which copies nothing. The fleet that [fetched twice what it stored](../against-the-release.md) is from before shelves waited for a backfill. |
+| [126 s to converge](../soak.md) after an absence of 30 s | An evicted node's probation, which doubles from 30 s. That was the cause of the one slow case that was traced. |
+
+The causes are inferences. The original runs kept too little to check them.
+
+**What was tried**, on real processes with default settings, on four shared cores. Each is one run.
+
+| Run | Result |
+|---|---|
+| 15 nodes under 5,000 rows and 20 late requests a second. Two wipes, with status polled twice a second for 45 s after readiness | `three_copies` in all 174 polls. d3e39d4 did not show it either. |
+| The same cluster: a node killed, and one paused, for 30 s | Converged after 1 s and 5 s. |
+| The same, grown to 18 nodes | The last move was in the first 30 s, the last split in the next 30, and nothing followed in two more minutes of load. |
+| 15 nodes, watched for six minutes after the load ended | One round of 8 moves, as the rates ran out and bytes alone counted. Nothing in the last four minutes. |
+| 18 nodes under late rows and a backfill: 16 episodes of zones cut off, killed, paused or wiped, and of two nodes wiped | Convergence took at most 15 s. No answer was wrong. |
+
+The observations were of larger fleets or longer runs, which were not repeated. No test fails for them.

@@ -138,12 +138,13 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 	update := t.update(s, s.table, 0)
 	update.Tenants = s.tenants.After(0)
 	update.Tenure, update.Orders = s.tenureFor(), s.ordersAfter(0)
+	formedMeanwhile := len(sought.table) == 0 && len(s.table) > 0 && sought.Generation == s.Generation
 	return &Registered{
 		Seal:      quorum.Seal{Generation: s.Generation, Start: entry.Start, Proofs: entry.Proofs},
 		UseMirror: entry.UseMirror,
 		Commits:   entry.Commits,
 		Lapsed:    entry.Lapsed,
-		New:       entry.Start == 1 && t.isBorneOut(s),
+		New:       entry.Start == 1 && (formedMeanwhile || t.isBorneOut(s)),
 		Update:    *update,
 	}, nil
 }

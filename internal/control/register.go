@@ -100,9 +100,7 @@ func (d *draft) register(reg *Registration, live bool) error {
 		return ErrOvertaken
 	}
 
-	lapsed := old.lapseOf(reg).cause != "" || slices.ContainsFunc(d.involving[id], func(r *quorum.Record) bool {
-		return old.lapseIn(r, reg).cause != ""
-	})
+	lapsed := d.mayLackRows(old, reg)
 	evidence, useMirror := old.evidence(reg, &d.state)
 	proofs, err := d.seat(reg, old, evidence)
 	if err != nil {

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -35,9 +36,9 @@ func TestAWipedNodeMakesUpForTheSuccessorToItsSeat(t *testing.T) {
 
 func TestAWipedNodeMakesUpForTheSuccessorToItsShelfInAnotherZone(t *testing.T) {
 	playShelved(t, func(s *shelved) {
-		s.shelve(s.x, s.a, s.y)  // two are in one zone
-		s.Sleep(2 * time.Second) // less than control takes to mend that
 		s.starve(s.z, s.c)
+		s.shelve(s.x, s.a, s.y) // two are in one zone
+		s.Sleep(300 * time.Millisecond)
 		lift := s.starve(s.x)
 		s.shelve(s.z, s.a, s.y)
 		s.z.Kill()
@@ -145,4 +146,21 @@ func TestANodeOnAnOldDiskIsNotReadyThoughControlHasNoCountForIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASiteThatRestartsWithAnEmptyControlAndADeadNodeIsReady(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(1, s.a, s.b, s.c)
+		for _, h := range s.Hosts {
+			h.Stop()
+		}
+		s.loseControl()
+		others := slices.DeleteFunc(slices.Clone(s.Hosts), func(h *sim.Host) bool { return h == s.a })
+		for _, h := range others {
+			h.Start()
+		}
+		for _, h := range others {
+			s.soon(time.Minute, h.Addr+" is ready", func() bool { return ready(h) })
+		}
+	}, nodes(6))
 }

@@ -1,0 +1,33 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// mayLackRows reports whether a start should count the copies of all rows before it is ready.
+// When a whole site has restarted with an empty control, no disk has a count. If all of them waited, a node
+// that stays away would leave none ready. So that alone is not held against those that testified.
+func (s *state) mayLackRows(old *nodeEntry, reg *Registration) bool {
+	if old.uncounted() && old.Disk != 0 && old.forgetting(reg) == "" && !old.wasAhead(reg.Seen) && !s.mostRanThroughRebuild() {
+		return false
+	}
+	return old.lapseOf(reg).cause != "" || slices.ContainsFunc(s.involving[reg.Node.ID], func(r *quorum.Record) bool {
+		return old.lapseIn(r, reg).cause != ""
+	})
+}
+
+// mostRanThroughRebuild reports whether at least half the nodes run as they did before the last rebuild.
+func (s *state) mostRanThroughRebuild() bool {
+	var all, ran int
+	for _, n := range s.nodes {
+		if n.Node.Forgotten {
+			continue
+		}
+		if all++; n.rebuilt() && !n.uncounted() {
+			ran++
+		}
+	}
+	return 2*ran >= all
+}

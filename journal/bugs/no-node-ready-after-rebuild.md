@@ -1,0 +1,13 @@
+# After a site restarted with an empty control and a dead node, no node was ready
+
+**Found by** an independent test of the changes to readiness.
+
+**How it showed.** Five intact nodes of six waited without end for the shards of the sixth. The fix of [old-disk-ready-at-once](old-disk-ready-at-once.md) had brought this in.
+
+**Cause.** No disk had a count, so each was taken for one that may be old.
+
+**Fix.** A missing count alone is not held against a node that testified to the rebuild, unless at least half the nodes ran through it.
+
+**Limit.** An old disk among those of such a restart is ready at once, unless its mirror shows its age. A node that starts after the rebuild still waits.
+
+**Test.** `TestASiteThatRestartsWithAnEmptyControlAndADeadNodeIsReady`.

@@ -23,3 +23,5 @@ Three nodes with `--cores 10` and the load shared four cores, under `stemma benc
 | With the weighing and repair mended | 267, 255, 263 |
 | And the lower percentages | 232, 247, 239 |
 | And at least 56 MiB left | 221, 232, 230 |
+
+With default settings in cgroups, the flood then ran three times in a row for two minutes at each size, and no node was killed. They peaked at 196 MiB of 256, and 442 of 512.

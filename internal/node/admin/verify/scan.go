@@ -214,7 +214,11 @@ func (v *Verifier) held(req *scanRequest) extent.Extent {
 }
 
 func (v *Verifier) awaitHeld(ctx context.Context, req *scanRequest) {
-	ctx, cancel := v.Runtime.WithTimeout(ctx, req.Patience)
+	patience := req.Patience
+	if v.View.History().Closed(req.Day) { // perhaps since the run began, and a member then fetches none of it
+		patience = min(patience, latePatience)
+	}
+	ctx, cancel := v.Runtime.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
 		grown := v.store.Changes()

@@ -27,14 +27,14 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | R33 | A second failure gave 503s while a zone's seats waited | [Fixed](bugs/second-failure-in-a-zones-wait.md) | `TestByDefaultNoZoneIsWaitedFor` |
 | R18 | A large new tenant stopped all writes on 405 nodes | [**Open**](bugs/large-new-tenant.md) at that size | `TestALargeNewTenantStopsNoWritesWhileItSpreads` passes on 24 simulated nodes, which have no limit on CPU |
 | R34 | Slow writes hold a node to a dozen requests a second | [**Open**](bugs/slow-writes-shed.md) | A wider window made requests time out in an overload. `TestKnownWritesThatTakeTwoSecondsAreNotHeldBack` is expected to fail |
-| R5 | A node ran out of memory in a merge of `bench recover old-queries --size 0.2` | **Open**, and untried | Merges are now [bounded in decoded bytes](bugs/long-series-memory.md), but nothing ties that to this run, which was not repeated |
+| R5 | A node ran out of memory in a merge of `bench recover old-queries --size 0.2` | [**Open**](bugs/old-queries-merge-memory.md): not reproduced | One new run ended, with peaks of 189 to 385 MiB. The likely cause was fixed in efa3fb3, which `TestMergesOnManyCoresStayWithinASmallBudget` checks |
 | R15 | S3 that answers only for the label was not noticed | [Fixed](bugs/s3-answers-only-for-the-label.md) | `TestAServerThatAnswersOnlyForTheLabelIsNoticed` |
 | R16 | An index with a corrupt inode could not be replaced | [Fixed](bugs/corrupt-inode-of-the-index.md) | `TestAnIndexWithACorruptInodeIsReplacedAgainAndAgain` |
 | R17 | A bucket's own disk had no reserve | [Fixed](bugs/bucket-disk-no-reserve.md) | `TestRowsAreFlushedToABucketWhoseOwnDiskIsFull` |
 | R24 | A deadlock among a query's locks did not fail `/-/healthy` | [Fixed](bugs/query-deadlock-unseen.md) for mutexes. **Open** for channels and semaphores | `TestADeadlockThatNoProbeReachesMakesANodeUnhealthy`. No deadlock of either kind is known |
 | **Other promises** | | | |
-| R11, R42 | A rebuilt control forgot a `forget`, a drain and a throttle, and the simulated operator hid that | [Fixed](bugs/rebuild-forgets-commands.md). **Open** after a `provisional` answer from a control on old disks | `TestCommandsOutliveControlsDisksAsSoonAsTheyAreAnswered`, `TestACommandThatFewNodesHaveStoredSaysSo`. That operator now repeats only after such an answer |
-| R13, R21, R22 | Rows on two copies after a rebuild, placement that did not come to rest, and one slow convergence | **Open**, and untried | Those runs were not repeated |
+| R11, R42 | A rebuilt control forgot a `forget`, a drain and a throttle, and the simulated operator hid that | [Fixed](bugs/rebuild-forgets-commands.md). [**Open**](bugs/old-control-hides-commands.md) after a `provisional` answer from a control on old disks | `TestCommandsOutliveControlsDisksAsSoonAsTheyAreAnswered`, `TestACommandThatFewNodesHaveStoredSaysSo`. That operator now repeats only after such an answer. `TestKnownACommandToAnOldControlHidesNoEarlierOne` is expected to fail, and no fix was tried |
+| R13, R21, R22 | Rows on two copies after a rebuild, placement that did not come to rest, and one slow convergence | [**Open**](bugs/unexplained-waits.md): not reproduced | Five runs on 15 to 18 real nodes showed none. The causes are inferred, and the larger runs were not repeated |
 | R25 | Two alerts were silent | [Fixed](bugs/silent-alerts.md) | `deploy/alerts_test.yml` |
 | | Twelve false statements and 35 contradictions in the manual | [Fixed](bugs/false-statements.md) | Each change of code has its test there. No test shows a sentence to be true |
 | | Three more alerts, the dashboard, the image's `/tmp`, and `ok-to-stop` in a container | [Fixed](bugs/deployment-files.md) | `deploy/alerts_test.yml`, `TestDashboardQueriesParseAndKeepToOneCluster`, `TestTheImageHasATemporaryDirectory`, `TestOkToStopRunsWithANodesEnvironment` |
@@ -52,7 +52,7 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | R47 | `TestMovingTarget` failed once | Fixed in the story | Of seeds 34 to 201, only 175 failed: the repair ended before the second split, so no promise was broken. The story now keeps the last fetches back until then, and 90 seeds pass |
 | R48 | The overload story failed once | No bug found | `TestAnOverloadedClusterShedsRequestsAndKeepsItsGoodput` passes on seeds 1 to 33 at d3e39d4, and on 34 to 201 since. That one failure is unexplained |
 | R49 | The test of old control disks hung | Fixed in 7a7b210, and two [more](bugs/two-failed-joins-stop-five.md) [faults](bugs/hung-control-disk-blocks-rejoining.md) of rejoining since | `TestOldAndLaggingControlDisksWaitForTheGoodOne` passed five runs of five under the race detector, in 8 to 10 s each |
-| R50 | Two peaks of memory were within 23 MiB of their limit | Fixed | `TestARestartWithLessMemoryReplaysWithinIt` and `TestMergesOnManyCoresStayWithinASmallBudget` peaked at 190 and 203 MiB of 256, in one run |
+| R50 | Two peaks of memory were within 23 MiB of their limit | [Fixed](bugs/stalled-collection-memory.md) | `TestTheBrakeWaitsForOneCollectionAndOnlyIfItIsBehind`. `TestMergesOnManyCoresStayWithinASmallBudget` took 319 MiB of 256 once before that fix, and 197 to 205 in six runs under load after it. `TestARestartWithLessMemoryReplaysWithinIt` took 190, in one run before it |
 | R51 | The recorded history counts a timeout against the cluster | No bug | It is meant to, so CI runs it alone. The stall was the test proxy's, and was fixed in 502802e |
 | **Suspected losses** | | | |
 | | A read error during replay deletes the log | [Fixed](bugs/unreadable-log-dropped.md) | `TestAReadErrorDuringReplayLosesNothing` |

@@ -4,23 +4,25 @@ Each page in [`bugs`](bugs) gives its own fix's cost, most of them by reasoning.
 
 ## Speed
 
-d3e39d4 and d4ab158 ran in turn, three times each, on an idle machine with 32 cores (AMD EPYC). This is the easy case: one tenant, large requests and one day.
+d3e39d4 and cb733af ran in turn, three times each, on an idle machine with 32 cores (AMD EPYC). This is the easy case: one tenant, large requests and one day.
 
 ```sh
 stemma bench ingest --cpus 0-7
 stemma bench heal --fault kill --backlog 1000 --span 10 --skip-proof --cpus 0-7 --seed 7071
 ```
 
-| | d3e39d4 | d4ab158 |
+| | d3e39d4 | cb733af |
 |---|---|---|
-| Thousand rows for each CPU-second | 738, 851, 828 | 880, 825, 782 |
-| Writes' p99, ms | 3.05, 2.77, 2.95 | 3.15, 3.23, 3.60 |
-| A query of one series, ms | 0.72, 0.75, 0.79 | 0.81, 0.78, 0.81 |
-| A wide `rate`, ms | 120, 111, 122 | 118, 116, 142 |
-| Million rows exported a second | 21.6, 24.2, 22.7 | 26.2, 24.0, 22.5 |
-| Heal, s | 0.47, 0.36, 0.42 | 0.36, 0.36, 0.41 |
+| Thousand rows for each CPU-second | 705, 745, 780 | 746, 767, 807 |
+| Writes' p99, ms | 3.35, 3.28, 3.38 | 3.01, 3.36, 3.07 |
+| A query of one series, ms | 0.71, 0.98, 0.66 | 0.73, 0.76, 0.74 |
+| A wide `rate`, ms | 131, 138, 124 | 132, 133, 127 |
+| The same, the first time | 150, 137, 126 | 160, 157, 166 |
+| Million rows exported a second | 21.5, 22.9, 23.6 | 23.5, 23.5, 21.4 |
+| Heal, s | 0.43, 0.47, 0.53 | 0.41, 0.50, 0.34 |
 
-Two medians lie outside the old range: writes' p99 is a tenth higher, and a query of one series takes 8% longer. Neither was traced to a fix.
+One median is worse than the old range: the first wide `rate` takes a sixth longer. It was not traced to a fix. An earlier comparison, with d4ab158,
+had writes' p99 a tenth higher and a query of one series 8% slower.
 Many tenants, long histories and large fleets were not measured.
 
 The hard case is a long window over pairs, since each window is now joined by itself. A day's graph of `rate(x[1d])` over 60 pairs that miss 2% of their scrapes

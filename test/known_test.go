@@ -23,7 +23,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
 
-// The files with this tag show open bugs on real processes. This one has what they share.
+// The files with this tag show known bugs, open or fixed, on real processes. This one has what they share.
 
 const (
 	dayMillis = 24 * 60 * 60 * 1000

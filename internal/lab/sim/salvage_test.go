@@ -116,6 +116,7 @@ func TestAnOlderCopyGivesItsRowsAndLeavesTheDoubt(t *testing.T) {
 				report := s.salvage(old[s.a])
 				s.Positive(report.Bytes)
 				s.Equal(salvage.Outcome{Open: []string{"the disk is an older copy of the one that was lost"}}, report.Outcome)
+				s.False(s.Table().At(s.Series[0].Key).Doubts[0].Dismissible(), "the copy has passed for the lost disk")
 				s.refused(s.Hosts...)
 			}, noSeals)
 		})

@@ -40,12 +40,10 @@ func contents(t *testing.T, dir string) map[string]string {
 	return files
 }
 
-// releasedNode returns the directory that the release wrote for a node of a cluster of its own.
+// releasedNode returns the directory that a10462f, which labelled nothing, wrote for a node of a cluster of its own.
 func releasedNode(t *testing.T, id string) string {
-	archives, err := filepath.Glob("testdata/upgrade/*.tar.zst")
-	require.NoError(t, err)
 	root := t.TempDir()
-	require.NoError(t, unpack(archives[0], root))
+	require.NoError(t, unpack(releases(t)["a10462f"], root))
 	return filepath.Join(root, "stopped", id)
 }
 

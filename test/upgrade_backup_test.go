@@ -19,12 +19,24 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
-const releasedBackups = "testdata/upgrade/d3e39d4.tar.zst"
+// forEachReleaseWithBackups runs a test on the archive of every release but a10462f, which had no backups.
+func forEachReleaseWithBackups(t *testing.T, test func(t *testing.T, archive string)) {
+	t.Parallel()
+	for release, archive := range releases(t) {
+		if release != "a10462f" {
+			t.Run(release, func(t *testing.T) { test(t, archive) })
+		}
+	}
+}
 
 func TestAReleasedBackupRestoresWhole(t *testing.T) {
+	forEachReleaseWithBackups(t, testRestoringAReleasedBackup)
+}
+
+func testRestoringAReleasedBackup(t *testing.T, archive string) {
 	f := start(t, harness.Config{ControlFlags: []string{"--retention", "50y"}}, loadgen.Config{})
 	root := t.TempDir()
-	f.must(unpack(releasedBackups, root))
+	f.must(unpack(archive, root))
 	expected := map[string][]string{}
 	for _, name := range releasedTenants {
 		export, err := os.ReadFile(filepath.Join(root, "expected", name+".jsonl"))
@@ -35,7 +47,11 @@ func TestAReleasedBackupRestoresWhole(t *testing.T) {
 }
 
 func TestANewBackupFollowsAReleasedOneInItsPlace(t *testing.T) {
-	u := unpackReleased(t, releasedBackups, "stopped")
+	forEachReleaseWithBackups(t, testFollowingAReleasedBackup)
+}
+
+func testFollowingAReleasedBackup(t *testing.T, archive string) {
+	u := unpackReleased(t, archive, "stopped")
 	u.start(slices.Concat(u.plan.Control, u.plan.Nodes)...)
 	u.checkReplicas()
 	u.addRows()

@@ -39,16 +39,25 @@ var releasedTenants = []string{"payments", "search", "ads"}
 // Data stored by a release opens whole in every later one. If this fails, migrate the format: an archive never changes.
 func TestAReleasedClusterOpensWhole(t *testing.T) {
 	t.Parallel()
-	archives, err := filepath.Glob("testdata/upgrade/*.tar.zst")
-	require.NoError(t, err)
-	require.NotEmpty(t, archives)
-	for _, archive := range archives {
+	for release, archive := range releases(t) {
 		for _, end := range []string{"killed", "stopped"} {
-			t.Run(strings.TrimSuffix(filepath.Base(archive), ".tar.zst")+"/"+end, func(t *testing.T) {
+			t.Run(release+"/"+end, func(t *testing.T) {
 				testUpgrade(unpackReleased(t, archive, end))
 			})
 		}
 	}
+}
+
+// releases returns the path of each release's archive, by its commit.
+func releases(t *testing.T) map[string]string {
+	archives, err := filepath.Glob("testdata/upgrade/*.tar.zst")
+	require.NoError(t, err)
+	require.NotEmpty(t, archives)
+	byRelease := map[string]string{}
+	for _, archive := range archives {
+		byRelease[strings.TrimSuffix(filepath.Base(archive), ".tar.zst")] = archive
+	}
+	return byRelease
 }
 
 func testUpgrade(u *upgraded) {

@@ -61,6 +61,8 @@ write() {
   done
 }
 
+backup() { STEMMA_TOKEN_FILE=$root/expected/backup.token "$stemma" backup create $root/backups; }
+
 on() { for id in "${@:2}"; do "$stemma" "$1" "$id"; done; }
 
 # keep copies the cluster, which is down.
@@ -79,6 +81,7 @@ kill $up
 wait $up
 seals=$(dirname "$(jq -r '.nodes[0].seal' $live/cluster.json)")
 cp $secrets/admin.token $root/expected
+"$stemma" credentials token $secrets --access backup >$root/expected/backup.token
 for tenant in "${tenants[@]}"; do
   for access in read write; do
     "$stemma" credentials token $secrets --tenant "$tenant" --access $access >"$root/expected/$tenant.$access"
@@ -100,7 +103,7 @@ start n3
 "$stemma" status --wait 1m
 write 4
 on flush n0 n1 n2 n3
-"$stemma" backup create $root/backups
+backup
 
 # These rows are only in logs, and n3 lacks the last of them.
 write 5
@@ -110,7 +113,7 @@ write 6
 for tenant in "${tenants[@]}"; do
   call "$tenant" read export -d 'match[]={__name__!=""}' >"$root/expected/$tenant.jsonl"
 done
-"$stemma" backup create $root/backups
+backup
 end KILL n0 n1 n2 c0 c1 c2
 keep killed
 

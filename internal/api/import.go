@@ -84,18 +84,21 @@ func (s *server) importRecords(q *request, format importFormat) error {
 	s.beginParsing(q)
 	cpu := s.processorFor(q)
 	defer cpu.release()
-	buffer := recordBuffer{lease: lease{budget: s.memory, tenant: q.lease.tenant}}
-	defer buffer.release()
+	var buffer recordBuffer
+	freeRows := func() { q.lease.shrink(q.lease.bytes - q.windowBytes - buffer.bytes) }
 	var collected, saved, pendingBytes, rejected int
+	// A save that fails drops its rows, so no later one may count their records. One can fail inside a read, after which the scanner goes on.
+	var unsaved error
 	save := func() error {
-		cpu.release()
+		if cpu.release(); unsaved != nil {
+			return unsaved
+		}
 		rejects := q.collector.Rejects()
-		err := s.saveAtRate(q, rejects.Len()-rejected)
-		if err == nil {
-			q.lease.shrink(q.lease.bytes - q.windowBytes)
+		if unsaved = s.saveAtRate(q, rejects.Len()-rejected); unsaved == nil {
+			freeRows()
 			saved, pendingBytes, rejected = collected, 0, rejects.Len()
 		}
-		return err
+		return unsaved
 	}
 	// An import that is short of memory first saves what it has, so that those which wait cannot hold each other up.
 	q.outwait = func(short *shortage) error {
@@ -106,8 +109,8 @@ func (s *server) importRecords(q *request, format importFormat) error {
 			return cpu.take()
 		}
 		cpu.release()
-		q.lease.shrink(q.lease.bytes - q.windowBytes)
-		leave, hopeful := short.park(q.lease.bytes + buffer.bytes)
+		freeRows()
+		leave, hopeful := short.park(q.lease.bytes)
 		defer leave()
 		if !hopeful {
 			return short.statusError
@@ -164,11 +167,17 @@ func (s *server) importRecords(q *request, format importFormat) error {
 	return nil
 }
 
-// recordBuffer charges for a scanner's buffer, which doubles whenever a record fills it.
-type recordBuffer struct{ lease }
+// recordBuffer charges the request for a scanner's buffer, which doubles whenever a record fills it.
+type recordBuffer struct{ bytes int64 }
 
 func (b *recordBuffer) scan(q *request, stream io.Reader, format importFormat) (*bufio.Scanner, error) {
-	grow := func(bytes int64) error { return q.despiteShortage(func() error { return b.grow(bytes) }) }
+	grow := func(bytes int64) error {
+		err := q.despiteShortage(func() error { return q.lease.grow(bytes) })
+		if err == nil {
+			b.bytes += bytes
+		}
+		return err
+	}
 	records := bufio.NewScanner(stream)
 	records.Buffer(make([]byte, firstLineBytes), format.maxBytes+len("\r\n"))
 	records.Split(func(data []byte, atEOF bool) (advance int, record []byte, err error) {

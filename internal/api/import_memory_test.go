@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/api"
@@ -84,12 +87,68 @@ func TestAnImportOutlastsAShortageOfTheNodesMemory(t *testing.T) {
 	})
 }
 
-func TestAnImportThatOnlyWaitersKeepFromItsMemoryIsRefused(t *testing.T) {
+func TestAnImportThatCanNeverFitIsNotToldToRetry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// The line's rows fit in a tenant's half, but not beside the buffer that has the line.
 		f := newFront(api.Config{WriteMemoryBytes: 4 << 20})
-		requireReply(t, f.post("/api/v1/import", []byte(lineOf("a", 9000))), http.StatusServiceUnavailable, "--write-memory-bytes")
+		requireReply(t, f.post("/api/v1/import", []byte(lineOf("a", 9000))), http.StatusRequestEntityTooLarge, "half of --write-memory-bytes")
 	})
+}
+
+func TestAnImportThatOnlyWaitersKeepFromItsMemoryIsRefused(t *testing.T) {
+	const rowsPerLine = 8000
+	synctest.Test(t, func(t *testing.T) {
+		// A line's rows fit in a tenant's half beside its own buffer, but not beside the other import's too.
+		f := newFront(api.Config{WriteMemoryBytes: 4 << 20})
+		replies := make(chan *httptest.ResponseRecorder, 2)
+		var bodies []io.Closer
+		for _, metric := range []string{"a", "b"} {
+			body, sender := io.Pipe()
+			go func() { replies <- f.do(http.MethodPost, "/api/v1/import", body) }()
+			_, err := io.WriteString(sender, strings.Repeat(" ", 64<<10)+strings.TrimSpace(lineOf(metric, rowsPerLine)))
+			require.NoError(t, err)
+			bodies = append(bodies, sender)
+		}
+		synctest.Wait()
+		for _, sender := range bodies {
+			require.NoError(t, sender.Close())
+		}
+		requireReply(t, <-replies, http.StatusServiceUnavailable, "--write-memory-bytes")
+		requireReply(t, <-replies, http.StatusNoContent)
+		require.Len(t, f.saved, rowsPerLine)
+	})
+}
+
+func TestAnImportCountsNoLineWhoseSaveFailedWhileItWasShortOfMemory(t *testing.T) {
+	short := lineOf("a", 3000) + lineOf("b", 3000)
+	frames := func(windows map[string]int, texts ...string) (body []byte) {
+		for _, text := range texts {
+			var frame bytes.Buffer
+			w, err := zstd.NewWriter(&frame, zstd.WithWindowSize(windows[text]))
+			require.NoError(t, err)
+			_, err = io.WriteString(w, text)
+			require.NoError(t, errors.Join(err, w.Flush(), w.Close()))
+			body = append(body, frame.Bytes()...)
+		}
+		return body
+	}
+	for encoding, c := range map[string]struct {
+		memory int64
+		body   []byte
+	}{
+		"identity": {4 << 20, []byte(short + strings.Repeat(" ", 900<<10) + lineOf("c", 1))},       // the line's buffer must grow
+		"zstd":     {10 << 20, frames(map[string]int{short: 1 << 20, "\n": 2 << 20}, short, "\n")}, // the window must
+	} {
+		f, failures := newFront(api.Config{WriteMemoryBytes: c.memory}), 1
+		f.before = func(*rows.Batch) error {
+			if failures--; failures >= 0 {
+				return errors.New("no replica answers")
+			}
+			return nil
+		}
+		requireReply(t, f.post("/api/v1/import", c.body, "Content-Encoding", encoding), http.StatusServiceUnavailable, "no replica answers", "up to line 0 it saved 0 rows")
+		require.Empty(t, f.saved, encoding)
+	}
 }
 
 func TestASeriesOverTheActiveLimitKeepsItsOldRows(t *testing.T) {

@@ -144,6 +144,7 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 		UseMirror: entry.UseMirror,
 		Commits:   entry.Commits,
 		Lapsed:    entry.Lapsed,
+		Unchecked: entry.Unchecked,
 		New:       entry.Start == 1 && (formedMeanwhile || t.isBorneOut(s)),
 		Update:    *update,
 	}, nil

@@ -7,15 +7,19 @@ import (
 )
 
 // mayLackRows reports whether a start should count the copies of all rows before it is ready.
-// When a whole site has restarted with an empty control, no disk has a count. If all of them waited, a node
-// that stays away would leave none ready. So that alone is not held against those that testified.
 func (s *state) mayLackRows(old *nodeEntry, reg *Registration) bool {
-	if old.uncounted() && old.Disk != 0 && old.forgetting(reg) == "" && !old.wasAhead(reg.Seen) && !s.mostRanThroughRebuild() {
+	if s.restartedWithSite(old, reg) {
 		return false
 	}
 	return old.lapseOf(reg).cause != "" || slices.ContainsFunc(s.involving[reg.Node.ID], func(r *quorum.Record) bool {
 		return old.lapseIn(r, reg).cause != ""
 	})
+}
+
+// restartedWithSite reports whether a start is of a site that has restarted with an empty control, so that no disk has
+// a count. If all of them waited for all rows, a node that stays away would leave none ready.
+func (s *state) restartedWithSite(old *nodeEntry, reg *Registration) bool {
+	return old.uncounted() && old.Disk != 0 && old.forgetting(reg) == "" && !old.wasAhead(reg.Seen) && !s.mostRanThroughRebuild()
 }
 
 // mostRanThroughRebuild reports whether at least half the nodes run as they did before the last rebuild.

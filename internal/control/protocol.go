@@ -129,6 +129,8 @@ type Registered struct {
 	Commits uint64
 	// Lapsed says that the disk is not the one of the last start, is an old copy of it, or cannot be told from one.
 	Lapsed bool
+	// Unchecked takes its place if no disk has a count, because the whole site has restarted with an empty control.
+	Unchecked bool
 	// New says that the cluster has never had a node of this id, which so has no rows to lose. A forgotten
 	// id is not new. Nor is any while control has no records, or only some that the nodes have yet to bear out.
 	New bool

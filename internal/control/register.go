@@ -100,7 +100,7 @@ func (d *draft) register(reg *Registration, live bool) error {
 		return ErrOvertaken
 	}
 
-	lapsed := d.mayLackRows(old, reg)
+	lapsed, unchecked := d.mayLackRows(old, reg), d.restartedWithSite(old, reg)
 	evidence, useMirror := old.evidence(reg, &d.state)
 	proofs, err := d.seat(reg, old, evidence)
 	if err != nil {
@@ -116,7 +116,7 @@ func (d *draft) register(reg *Registration, live bool) error {
 	entry.Start++
 	entry.Nonces = append([]uint64{reg.Nonce}, old.Nonces[:min(len(old.Nonces), keptNonces-1)]...)
 	entry.Clock, entry.Disk, entry.Home = reg.Clock, reg.NewDisk, reg.Home
-	entry.Lapsed = lapsed
+	entry.Lapsed, entry.Unchecked = lapsed, unchecked
 	entry.Wiped = old.Wiped || (reg.Disk == 0 && len(d.shelves.Involving(id)) > 0)
 	if !reg.Unsynced {
 		entry.Commits = max(old.Commits, reg.Commits)

@@ -18,6 +18,7 @@ const (
 var (
 	errRefilling = errors.New("the node started on an empty, old or damaged disk, and the rows that it lost are not restored yet; " +
 		"see `stemma status`")
+	errMayBeOld = errors.New("control has lost its count of this disk's commits, and the node has yet to see that it lacks no rows")
 	errUnlisted = errors.New("the node started while S3 was away, and has yet to see that its parts are there")
 )
 
@@ -29,8 +30,12 @@ func (n *Node) Unready() error {
 		return err
 	}
 	unlisted, unchecked := n.Session.Unlisted(), n.unchecked.Load() // first, since a refill begins before these end
-	if n.refilling() {
+	switch {
+	case !n.refilling():
+	case n.Session.Unchecked() == nil:
 		return errRefilling
+	case !n.commonOutage.Load() || !unlisted:
+		return errMayBeOld
 	}
 	if unlisted && !n.commonOutage.Load() {
 		return errUnlisted
@@ -55,9 +60,15 @@ func (n *Node) awaitRefill() {
 	if n.Session.Unlisted() && !n.awaitListing() || !n.checkParts() {
 		return
 	}
-	if keys := n.Session.Refilling(); len(keys) > 0 {
+	switch keys, unchecked := n.Session.Refilling(), n.Session.Unchecked(); {
+	case len(keys) == 0:
+	case unchecked != nil:
+		if _, err := n.Admin.AwaitRestored(n.life, keys, unchecked); err != nil {
+			return
+		}
+	default:
 		n.Session.Log.Warn("started on an empty, old or damaged disk, and is not ready until its rows are restored")
-		away, err := n.Admin.AwaitRestored(n.life, keys)
+		away, err := n.Admin.AwaitRestored(n.life, keys, nil)
 		if err != nil {
 			return
 		}
@@ -70,7 +81,7 @@ func (n *Node) awaitRefill() {
 }
 
 // awaitListing waits for a bucket that was away at the start, and reports whether it came back. If most nodes
-// wait likewise they are ready meanwhile, or a load balancer would be left with none.
+// have restarted together they are ready meanwhile, or a load balancer would be left with none.
 func (n *Node) awaitListing() bool {
 	ctx, cancel := context.WithCancel(n.life)
 	defer cancel()

@@ -8,6 +8,6 @@
 
 **Fix.** A missing count alone is not held against a node that testified to the rebuild, unless at least half the nodes ran through it.
 
-**Limit.** An old disk among those of such a restart is ready at once, unless its mirror shows its age. A node that starts after the rebuild still waits.
+**Limit.** Those nodes [wait for their own rows](old-disk-ready-with-the-site.md) alone. A node that starts after the rebuild still waits.
 
 **Test.** `TestASiteThatRestartsWithAnEmptyControlAndADeadNodeIsReady`.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -32,6 +33,8 @@ type arrears struct {
 	owed      extent.ByDay
 	// brought is what the waiting node holds. An old disk may have brought it, so it is no hole whatever the members say.
 	brought extent.ByDay
+	// lenient takes a shard that has too few members to count its rows for what they know.
+	lenient bool
 }
 
 // keys returns where anything is left.
@@ -42,7 +45,7 @@ func (a *arrears) note(c *census) {
 	var counted []extent.Range
 	var owed []extent.ByDay
 	for _, r := range c.table {
-		if writes, ok := c.owedIn(r, a.brought); ok {
+		if writes, ok := c.owedIn(r, a.brought, a.lenient); ok {
 			counted, owed = append(counted, r.Keys), append(owed, writes)
 		}
 	}
@@ -54,7 +57,7 @@ func (a *arrears) note(c *census) {
 
 // owedIn returns the writes of a shard that are short of a copy which can be made, unless that is not known.
 // Members share the counting, so it takes the word of each that answered the roll call.
-func (c *census) owedIn(r *quorum.Record, brought extent.ByDay) (owed extent.ByDay, known bool) {
+func (c *census) owedIn(r *quorum.Record, brought extent.ByDay, lenient bool) (owed extent.ByDay, known bool) {
 	if c.copiesOf(r).three {
 		return nil, true
 	}
@@ -62,7 +65,7 @@ func (c *census) owedIn(r *quorum.Record, brought extent.ByDay) (owed extent.ByD
 	for _, m := range r.Members {
 		switch seat := c.seat(m.Node, r); {
 		case m.Forgotten || !slices.Contains(c.present, m.Node):
-		case seat == nil || seat.Record.Epoch != r.Epoch || seat.Copies == repair.Uncounted:
+		case seat == nil || seat.Record.Epoch != r.Epoch || seat.Copies == repair.Uncounted && !lenient:
 			return nil, false
 		default:
 			owed, known = extent.UnionByDay(owed, seat.Owed), true
@@ -71,7 +74,7 @@ func (c *census) owedIn(r *quorum.Record, brought extent.ByDay) (owed extent.ByD
 			}
 		}
 	}
-	return owed.Subtract(holes.Subtract(brought)), known
+	return owed.Subtract(holes.Subtract(brought)), known || lenient
 }
 
 // away returns the nodes whose copies do not count, and those that have a stand-in.
@@ -122,15 +125,20 @@ func (a *Admin) longestRefillPause() time.Duration {
 // AwaitRestored returns once the rows on keys that were saved before the call have three copies again, after this
 // node has lost its own. Until then, losing another disk could take their last. It does not wait for holes, nor for
 // rows whose missing copy is on a node that stays away, and returns the nodes that were away. It fails only if ctx ends.
-func (a *Admin) AwaitRestored(ctx context.Context, keys extent.Ranges) (away []quorum.NodeID, err error) {
+// A disk that is only unchecked waits for its own share of them.
+func (a *Admin) AwaitRestored(ctx context.Context, keys extent.Ranges, unchecked *member.Unchecked) (away []quorum.NodeID, err error) {
 	rt, self, left := a.cfg.Runtime, a.cfg.View.Self(), arrears{uncounted: keys}
 	defer a.Spares.wants.Store(nil)
 	traceless := slices.ContainsFunc(a.cfg.View.Roster(), func(n quorum.Node) bool { return n.ID == self && n.Reuses > 0 })
 	var since absences
+	began := rt.Uptime()
 	for pause, looked := firstRefillPause, rt.Uptime(); ; {
 		longest := a.longestRefillPause()
 		if !a.cfg.Fetcher.Fetching() || rt.Uptime()-looked >= fetchingPauses*longest {
-			c := a.countCopies(ctx, repair.Terms{Keys: left.keys(), Itemize: true, Loser: self, Traceless: traceless, GivenUp: a.givenUp(since)})
+			left.lenient = unchecked != nil && rt.Uptime()-began >= absencePatience
+			c := a.countCopies(ctx, repair.Terms{
+				Keys: left.keys(), Itemize: true, Loser: self, Traceless: traceless, GivenUp: a.givenUp(since), OnlyAtHand: unchecked != nil,
+			})
 			looked = rt.Uptime()
 			since = since.next(c.away(), looked)
 			// If this node counted as away, its own shortage would be excused.
@@ -139,6 +147,9 @@ func (a *Admin) AwaitRestored(ctx context.Context, keys extent.Ranges) (away []q
 				before := left
 				if left.note(c); !slices.Equal(left.uncounted, before.uncounted) || len(before.owed.Subtract(left.owed)) > 0 {
 					away = sortedSet(append(away, c.away()...))
+				}
+				if unchecked != nil {
+					left.owed = a.ownShare(left.owed, c, unchecked)
 				}
 				a.wantSpares(c, left.owed)
 			}
@@ -150,19 +161,5 @@ func (a *Admin) AwaitRestored(ctx context.Context, keys extent.Ranges) (away []q
 			return nil, ctx.Err()
 		}
 		pause = min(pause+pause/4, longest)
-	}
-}
-
-// AwaitCommonOutage returns once over two thirds of the nodes have yet to see their buckets. That is no rolling operation,
-// by node or by zone, but a site that has restarted while S3 is away. It fails only if ctx ends.
-func (a *Admin) AwaitCommonOutage(ctx context.Context) error {
-	for {
-		witnesses := a.callRoll(ctx, &repair.Terms{})
-		if all := len(witnesses); 3*len(slices.DeleteFunc(witnesses, func(w witness) bool { return !w.unlisted })) > 2*all {
-			return nil
-		}
-		if !sched.Sleep(ctx, a.cfg.Runtime, a.longestRefillPause()) {
-			return ctx.Err()
-		}
 	}
 }

@@ -201,7 +201,7 @@ func (a *Admin) countOnce(ctx context.Context, terms repair.Terms) *census {
 	terms.Unwell, terms.Zones = unwell(overview), zonesOf(witnesses, overview).wanted
 	for _, w := range witnesses {
 		cannotStepIn := w.bucketAway && len(terms.Leaving) > 0 // its copies are safe, but could not take the place of others
-		if (cannotStepIn || w.failed) && !slices.Contains(terms.Unwell, w.ID) {
+		if (cannotStepIn || w.failed || w.unlisted) && !slices.Contains(terms.Unwell, w.ID) {
 			terms.Unwell = append(terms.Unwell, w.ID)
 		}
 	}

@@ -23,11 +23,15 @@ type memo struct {
 	Controls  *controlAddrs `cbor:",omitempty"`
 	// Unlisted is what Session.Unlisted returned.
 	Unlisted bool `cbor:",omitempty"`
+	// Unchecked says that Session.Unchecked returned anything.
+	Unchecked bool `cbor:",omitempty"`
 }
 
 func (s *Session) memo(testimony control.Testimony) memo {
 	testimony.Tenure = *s.tenure.Load()
-	return memo{Testimony: testimony, Unlisted: s.Unlisted(), Refilling: s.Refilling(), Controls: s.controls.Load()}
+	return memo{
+		Testimony: testimony, Unlisted: s.Unlisted(), Unchecked: s.Unchecked() != nil, Refilling: s.Refilling(), Controls: s.controls.Load(),
+	}
 }
 
 // recall reads what an earlier start stored. It is evidence for rebuilding
@@ -44,6 +48,9 @@ func (s *Session) recall(meta []byte) {
 	s.remembered = stored.Testimony
 	s.addRefilling(stored.Refilling)
 	s.unlisted.Store(stored.Unlisted)
+	if stored.Unchecked && len(stored.Refilling) > 0 {
+		s.unchecked.Store(&Unchecked{}) // what it knows by now may be inherited
+	}
 	s.recallControls(stored.Controls)
 	// An earlier release stored its purge line under this name, and no calendar.
 	var released struct{ Horizon extent.Day }

@@ -35,12 +35,25 @@ func (s *Session) noteLoss(boot store.Boot, registered *control.Registered) bool
 	lost := s.hasLostRows(boot, registered) || s.unlisted.Load() && s.Store.HasLost()
 	if lost {
 		s.beginRefill()
+	} else if registered.Unchecked && len(s.Refilling()) == 0 {
+		s.unchecked.Store(&Unchecked{Known: s.Store.Known(extent.All, extent.MinDay, extent.MaxDay)})
+		s.addRefilling(extent.Ranges{extent.All})
 	}
 	s.unlisted.Store(s.Store.Unlisted())
-	return lost || s.unlisted.Load()
+	return lost || registered.Unchecked || s.unlisted.Load()
 }
 
+// Unchecked is a disk that may be an old copy, though nothing shows it.
+type Unchecked struct {
+	// Known is what it knew before it heard from any other.
+	Known extent.ByDay
+}
+
+// Unchecked returns the disk if that is the only reason for Refilling, and otherwise nil.
+func (s *Session) Unchecked() *Unchecked { return s.unchecked.Load() }
+
 func (s *Session) beginRefill() {
+	s.unchecked.Store(nil)
 	s.addRefilling(extent.Ranges{extent.All})
 	s.lostRows.Store(true)
 }
@@ -93,6 +106,7 @@ func (s *Session) Refilled() {
 	if s.formedAnew() {
 		s.lostRows.Store(false)
 	}
+	defer s.unchecked.Store(nil)
 	v := s.View
 	v.mu.Lock()
 	defer v.mu.Unlock()

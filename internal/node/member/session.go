@@ -76,6 +76,8 @@ type Session struct {
 	lostRows atomic.Bool
 	// unlisted is what Unlisted returns. Until the start has registered, it is of the last one.
 	unlisted atomic.Bool
+	// unchecked is what Unchecked returns.
+	unchecked atomic.Pointer[Unchecked]
 	// emptiedBucket says that it found its bucket without a label. Only Join uses it.
 	emptiedBucket bool
 	// unformed is the generation with which it registered, if control had no records then.

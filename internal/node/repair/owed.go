@@ -27,6 +27,9 @@ type ownership struct {
 // owed returns those of some writes, which lack a copy or a zone, that do not merely wait for a node that is away.
 func (o ownership) owed(t *Terms, short extent.Extent, copies extent.Tally, shares []share) (owed, unmet extent.Extent) {
 	excused := short.Intersect(copies.Once)
+	if t.OnlyAtHand && !slices.ContainsFunc(o.owners, func(n quorum.NodeID) bool { return n != "" && t.away(n) && t.waitsFor(n) }) {
+		short = excused
+	}
 	for _, node := range o.owners {
 		if node != "" && (!t.away(node) || t.waitsFor(node)) {
 			excused = excused.Intersect(heldBy(t, shares, node))

@@ -30,6 +30,8 @@ type Terms struct {
 	Traceless bool
 	// GivenUp lists the nodes that Loser does not wait for while they are away.
 	GivenUp []quorum.NodeID
+	// OnlyAtHand says that Loser does not wait for writes that only such nodes can have, either.
+	OnlyAtHand bool
 }
 
 // waitsFor reports whether a node's copy is owed even while it is away.

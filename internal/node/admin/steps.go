@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
@@ -19,6 +21,11 @@ import (
 
 // stepTimeout ends a step whose node has frozen. It is longer than the node's own waits for its peers.
 const stepTimeout = 5 * time.Minute
+
+// errEarlier refuses the commands of d3e39d4 and before. Their restore sets no marks, their backup says `whole`
+// without asking the members, and their salvage takes another cluster's bucket. A node cannot make up for that.
+var errEarlier = errors.New("this command is of an earlier release than the cluster, and could leave out rows without saying so; " +
+	"install the cluster's release of stemma on this machine too, and run the command again")
 
 func encodeStep(msg any) (io.Reader, error) {
 	head, err := rpc.Encode(msg)
@@ -30,8 +37,8 @@ func encodeStep(msg any) (io.Reader, error) {
 	return io.MultiReader(bytes.NewReader(append(lengths, head...)), bytes.NewReader(body)), err
 }
 
-// decodeStep returns a message whose payload may be given to rpc.FreeBuffer.
-func decodeStep[T any](r io.Reader) (*T, error) {
+// decodeStep returns a message whose payload may be given to rpc.FreeBuffer. It fails with errEarlier if that lacks one of some fields.
+func decodeStep[T any](r io.Reader, required ...string) (*T, error) {
 	var lengths [2]uint32
 	if err := binary.Read(r, binary.LittleEndian, &lengths); err != nil {
 		return nil, err
@@ -46,14 +53,23 @@ func decodeStep[T any](r io.Reader) (*T, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, field := range required {
+		if fields, err := rpc.Decode[map[string]cbor.RawMessage](head); err == nil && (*fields)[field] == nil {
+			return nil, errEarlier
+		}
+	}
 	return rpc.DecodeWith[T](head, body)
 }
 
 // serveStep frees the payloads of the request and the reply. As garbage, they would keep the collector running.
-func serveStep[Req, Reply any](step func(context.Context, *Req) (*Reply, error)) http.HandlerFunc {
+// A command does not name its release. The required fields are those that it always sends unless it is too old.
+func serveStep[Req, Reply any](step func(context.Context, *Req) (*Reply, error), required ...string) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		req, err := decodeStep[Req](r.Body)
-		if err != nil {
+		req, err := decodeStep[Req](r.Body, required...)
+		if errors.Is(err, errEarlier) {
+			writeJSON(w, nil, refuse(http.StatusBadRequest, "%v", err))
+			return
+		} else if err != nil {
 			writeJSON(w, nil, refuse(http.StatusBadRequest, "the body is not one that this release's commands send: %v", err))
 			return
 		}

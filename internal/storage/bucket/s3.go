@@ -38,6 +38,9 @@ const (
 // errArchived is S3's one lasting refusal of an object that it has. As with a disk's, that copy does not count.
 var errArchived = fmt.Errorf("the object has been moved to an archive: %w", syscall.ENOMEDIUM)
 
+// warmClasses are the storage classes whose objects can always be read at once.
+var warmClasses = []string{"", "STANDARD", "STANDARD_IA", "ONEZONE_IA", "REDUCED_REDUNDANCY", "GLACIER_IR", "EXPRESS_ONEZONE", "NEARLINE", "COLDLINE"}
+
 type s3 struct {
 	client minio.Core
 	bucket string
@@ -105,7 +108,7 @@ func (b *s3) list(ctx context.Context, start string) ([]disk.Entry, error) {
 			return nil, b.fail("list", "", object.Err)
 		}
 		if name := strings.TrimPrefix(object.Key, b.prefix); name != "" && !strings.Contains(name, "/") {
-			entries = append(entries, disk.Entry{Name: name, Size: object.Size})
+			entries = append(entries, disk.Entry{Name: name, Size: object.Size, Cold: !slices.Contains(warmClasses, object.StorageClass)})
 		}
 	}
 	// The iterator can end quietly when ctx does, and a short list would read as lost parts.

@@ -169,3 +169,13 @@ func TestBadLocationsAreExplainedWithoutTheirSecrets(t *testing.T) {
 		require.NotContains(t, err.Error(), "hunter2")
 	}
 }
+
+func TestAListingSaysWhichObjectsMayBeInAnArchive(t *testing.T) {
+	for class, cold := range map[string]bool{"STANDARD": false, "GLACIER_IR": false, "GLACIER": true, "DEEP_ARCHIVE": true, "INTELLIGENT_TIERING": true} {
+		b := scripted(t, "", func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `<ListBucketResult><IsTruncated>false</IsTruncated>
+				<Contents><Key>prefix/n0/a</Key><Size>10</Size><StorageClass>%s</StorageClass></Contents></ListBucketResult>`, class)
+		})
+		require.Equal(t, []disk.Entry{{Name: "a", Size: 10, Cold: cold}}, list(t, b), class)
+	}
+}

@@ -131,6 +131,7 @@ func (p *Places) CheckBucket(ctx context.Context, listed []disk.Entry) (unlabell
 	}
 	present := make(map[disk.Entry]bool, len(objects))
 	for _, o := range objects {
+		o.Cold = false
 		present[o] = true
 	}
 	missing := len(slices.DeleteFunc(slices.Clone(listed), func(e disk.Entry) bool { return present[e] }))

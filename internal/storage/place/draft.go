@@ -76,6 +76,9 @@ func errStranger(other string, own quorum.ClusterID) error {
 // reuse chooses the files that no expiry up to the listing's floor deletes: those of the
 // newest finished backup, and any that were written since the floor, as by an interrupted one.
 func (d *Draft) reuse(ctx context.Context, l *listing) error {
+	if err := d.place.findArchived(ctx, l); err != nil {
+		return err
+	}
 	base, err := d.place.latest(ctx, l)
 	if err != nil {
 		return err
@@ -229,6 +232,9 @@ func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum
 		return Summary{}, fmt.Errorf("backup %s was expired before it finished, in favour of %s", m.ID, l.floor)
 	case l.floor != d.floor:
 		return Summary{}, cmp.Or(d.reuse(ctx, l), ErrOvertaken)
+	}
+	if err := p.findArchived(ctx, l); err != nil {
+		return Summary{}, err
 	}
 	return l.summarize(m), p.Bucket.Delete(ctx, string(m.ID)+begunSuffix)
 }

@@ -40,7 +40,7 @@ func (p Place) Expire(ctx context.Context, policy Policy) (Expired, error) {
 	if err != nil {
 		return Expired{}, err
 	}
-	all, err := p.describe(ctx, l, l.backups)
+	all, err := p.describeAll(ctx, l)
 	if err != nil {
 		return Expired{}, err
 	} else if len(l.backups) == 0 {

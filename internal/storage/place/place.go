@@ -33,8 +33,10 @@ type Place struct {
 // listing is the names in a place at about one moment.
 type listing struct {
 	sizes map[string]int64
-	// unknown says why some sizes could not be looked up.
+	// unknown says why some files could not be looked up, or be had from an archive.
 	unknown map[string]error
+	// cold has the files of rows that may be in an archive.
+	cold []string
 	// names, clusters and backups are sorted.
 	names, clusters []string
 	// backups are those that have not expired, finished or not.
@@ -56,6 +58,9 @@ func (p Place) list(ctx context.Context) (*listing, error) {
 		l.names, l.sizes[e.Name] = append(l.names, e.Name), e.Size
 		if e.Err != nil {
 			l.unknown[e.Name] = e.Err
+		}
+		if _, _, isRows := parseRowsName(e.Name); isRows && e.Cold {
+			l.cold = append(l.cold, e.Name)
 		}
 		if cluster, ok := strings.CutSuffix(e.Name, clusterSuffix); ok {
 			l.clusters = append(l.clusters, cluster)

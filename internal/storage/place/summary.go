@@ -102,10 +102,17 @@ type Backups struct {
 	Backups []Summary `json:"backups"`
 }
 
-// List describes every backup. It reads no rows, so it knows only of missing files, and of damage that Verify has found.
+// List describes every backup. It reads no rows, so it knows only of missing or archived files, and of damage that Verify has found.
 func (p Place) List(ctx context.Context) (Backups, error) {
 	l, err := p.list(ctx)
 	if err != nil {
+		return Backups{}, err
+	}
+	return p.describeAll(ctx, l)
+}
+
+func (p Place) describeAll(ctx context.Context, l *listing) (Backups, error) {
+	if err := p.findArchived(ctx, l); err != nil {
 		return Backups{}, err
 	}
 	return p.describe(ctx, l, l.backups)
@@ -141,6 +148,9 @@ func (p Place) Choose(ctx context.Context, named string) (Summary, *Manifest, er
 	id, err := l.newest()
 	if named != "" {
 		id, err = l.find(named)
+	}
+	if err == nil {
+		err = p.findArchived(ctx, l)
 	}
 	if err != nil {
 		return Summary{}, nil, err

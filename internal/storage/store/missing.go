@@ -45,6 +45,7 @@ func (s *Store) MissingParts() (missing int) {
 func (f *found) shows() func(name string, size int64) bool {
 	present := make(map[disk.Entry]bool, len(f.objects))
 	for _, o := range f.objects {
+		o.Cold = false
 		present[o] = true
 	}
 	return func(name string, size int64) bool { return present[disk.Entry{Name: name, Size: size}] }

@@ -42,4 +42,6 @@ type Entry struct {
 	Size int64
 	// Err is why the file could not be looked up. It is there and may be intact: it is neither empty nor damaged.
 	Err error
+	// Cold says that S3 has the object in a class from which it may have moved to an archive. Only a read can tell.
+	Cold bool
 }

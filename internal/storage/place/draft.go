@@ -132,6 +132,24 @@ func fileOf(name string, f *part.Footer) File {
 // ID returns the backup's name.
 func (d *Draft) ID() ID { return d.manifest.ID }
 
+// Files returns those that the backup has so far.
+func (d *Draft) Files() []File {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Clone(d.manifest.Files)
+}
+
+// Drop has the backup do without some files. They stay in the place until they expire.
+func (d *Draft) Drop(files []File) {
+	dropped := make(map[string]bool, len(files))
+	for _, f := range files {
+		dropped[f.Name] = true
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.manifest.Files = slices.DeleteFunc(d.manifest.Files, func(f File) bool { return dropped[f.Name] })
+}
+
 // Held returns the writes whose rows the backup has so far.
 func (d *Draft) Held() (held extent.ByDay) {
 	d.mu.Lock()

@@ -90,7 +90,7 @@ func (p Place) Read(ctx context.Context, f File, buf []byte) (*part.Reader, erro
 	r, err := p.readOnce(ctx, f, buf)
 	for attempt := 1; attempt < readAttempts && err != nil; attempt++ {
 		// A server's refusal looks the same for one object as for all.
-		if !errors.Is(err, ErrDamaged) && !disk.Unreadable(err) && p.get(ctx, f.listedIn, make([]byte, 1)) != nil {
+		if !errors.Is(err, ErrDamaged) && !disk.Unreadable(err) && !p.answers(ctx, f) {
 			return nil, fmt.Errorf("%s: %w", f.Name, err)
 		}
 		r, err = p.readOnce(ctx, f, buf)
@@ -104,6 +104,15 @@ func (p Place) Read(ctx context.Context, f File, buf []byte) (*part.Reader, erro
 		r, _ = f.open(buf) // the checksums show which blocks the zeros have spoilt
 	}
 	return r, unreadable(f.Name, err)
+}
+
+// answers reports whether the place gives the manifest that lists a file, or else a listing.
+func (p Place) answers(ctx context.Context, f File) bool {
+	if f.listedIn == "" {
+		_, err := p.Bucket.List(ctx)
+		return err == nil
+	}
+	return p.get(ctx, f.listedIn, make([]byte, 1)) == nil
 }
 
 func (p Place) readOnce(ctx context.Context, f File, buf []byte) (*part.Reader, error) {

@@ -1,7 +1,7 @@
 // Package backup copies a running cluster's rows to a place, and back into any cluster.
 //
 // The operator's process does the work, through any one node. [Create] asks what a query of everything
-// would have to cover, less what the place has, and reads those writes as blocks (create.go, serve.go).
+// would have to cover, less what the place has, and reads those writes as blocks (create.go, purge.go, serve.go).
 // [Restore] gives blocks to their owners as a salvage does, and then tells the members (restore.go, plan.go,
 // selection.go). What has not come is marked meanwhile (marks.go).
 package backup

@@ -21,10 +21,13 @@ import (
 type creation struct {
 	rt       sched.Runtime
 	from     Cluster
+	to       place.Place
 	outline  *Outline
 	draft    *place.Draft
 	progress Progress
 	copied   atomic.Int64
+	// purges has, for each tenant with purged rows, the time before which they lie.
+	purges map[string]int64
 	// turns is held by each cell that is being copied.
 	turns *sched.Semaphore
 	// failure ends the backup, and leaves it unfinished. Rows that the cluster cannot supply are only a gap.
@@ -58,7 +61,7 @@ func Create(ctx context.Context, from Cluster, to place.Place, progress Progress
 	if err != nil {
 		return place.Summary{}, err
 	}
-	c := &creation{rt: rt, from: from, outline: outline, draft: draft, progress: progress, turns: sched.NewSemaphore(rt, slicesAtOnce)}
+	c := &creation{rt: rt, from: from, to: to, outline: outline, draft: draft, progress: progress, turns: sched.NewSemaphore(rt, slicesAtOnce)}
 	for {
 		gaps, last, err := c.copyAndConfirm(ctx)
 		if err != nil {
@@ -74,6 +77,9 @@ func Create(ctx context.Context, from Cluster, to place.Place, progress Progress
 // The backup keeps the horizon with which it began, unless older days turn out to be open or its first have been purged.
 func (c *creation) copyAndConfirm(ctx context.Context) (gaps []place.Gap, last *Outline, err error) {
 	for {
+		if err = c.replacePurged(ctx); err != nil {
+			return nil, nil, err
+		}
 		if gaps, err = c.copyAll(ctx); err != nil {
 			return nil, nil, err
 		}
@@ -217,16 +223,6 @@ func (c *creation) store(ctx context.Context, reply *Slices) error {
 		}
 	}
 	return sched.Each(c.rt, len(reply.Slices), slicesAtOnce, func(i int) error {
-		slice, raw := reply.Slices[i], reply.Bytes[ends[i]:ends[i+1]]
-		var err error
-		// A holder may not have erased them yet, and later backups would go on using the file.
-		if sel := withoutPurged(slice, c.outline.Purges); len(sel.cuts) > 0 {
-			slice.Blocks, raw, err = sel.cut("the rows that came", slice.Blocks, raw, slice.Tenants)
-			slice.Tenants = sel.kept(slice.Tenants)
-		}
-		if err != nil {
-			return err
-		}
-		return c.draft.Add(ctx, slice, raw)
+		return c.add(ctx, reply.Slices[i], reply.Bytes[ends[i]:ends[i+1]])
 	})
 }

@@ -3,6 +3,7 @@ package backup_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"syscall"
 	"testing"
@@ -59,6 +60,13 @@ func TestEveryOperationOnThePlaceMayFail(t *testing.T) {
 		"create": func(s *scene, source *cluster, kept []string) []string {
 			if made, err := source.backUp(); err == nil && made.State == place.Whole {
 				return append(kept, string(made.ID))
+			}
+			return kept
+		},
+		"create after a purge": func(s *scene, source *cluster, kept []string) []string {
+			source.purge("other", math.MaxInt64)
+			if made, err := source.backUp(); err == nil && made.State == place.Whole {
+				kept = append(kept, string(made.ID))
 			}
 			return kept
 		},

@@ -53,11 +53,11 @@ func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cu
 }
 
 // withoutPurged selects the rows of a slice that are not purged. They keep their ids, as they do when a node erases the rest.
-func withoutPurged(slice place.Slice, purges []place.Cut) selection {
+func withoutPurged(slice place.Slice, purges map[string]int64) selection {
 	s := selection{minTime: slice.Day.Start(), maxTime: slice.Day.End(), cuts: map[string]int64{}}
-	for _, c := range purges {
-		if _, listed := slices.BinarySearch(slice.Tenants, c.Tenant); listed && c.Before > s.minTime {
-			s.cuts[c.Tenant] = min(c.Before, s.maxTime+1)
+	for _, tenant := range slice.Tenants {
+		if before, purged := purges[tenant]; purged && before > s.minTime {
+			s.cuts[tenant] = min(before, s.maxTime+1)
 		}
 	}
 	return s

@@ -1,0 +1,94 @@
+package backup_test
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+)
+
+func (c *cluster) purge(tenant string, before int64) {
+	c.outline.Purges = []place.Cut{{Tenant: tenant, Before: before}}
+	c.outline.Cuts = c.outline.Purges
+}
+
+// allRowsOf returns the days of each tenant's rows in a backup, deleted or not.
+func (s *scene) allRowsOf(id string) map[string][]extent.Day {
+	target := s.newCluster()
+	req := backup.Request{Backup: id, MinTime: math.MinInt64, MaxTime: math.MaxInt64, IncludeDeleted: true}
+	restored, err := backup.Restore(context.Background(), s.place, target, req, func(int64) {})
+	s.NoError(err)
+	s.Equal(place.Whole, restored.Backup.State)
+	return target.rows
+}
+
+// filesWith counts the place's files that have a row of a tenant, whether or not a backup lists them.
+func (s *scene) filesWith(tenant string) (files int) {
+	for _, f := range s.disk.Files(placeDir) {
+		if !strings.HasSuffix(f.Name, ".rows") {
+			continue
+		}
+		object, err := s.place.Bucket.Open(context.Background(), f.Name)
+		s.NoError(err)
+		content := make([]byte, f.Size)
+		_, err = object.ReadAt(content, 0)
+		s.NoError(err)
+		s.NoError(object.Close())
+		r, err := part.Open(f.Name, bytes.NewReader(content), f.Size, nil)
+		s.NoError(err)
+		for contents, err := range r.Scan(r.Footer().Blocks) {
+			s.NoError(err)
+			all, err := contents.AllSeries()
+			s.NoError(err)
+			for _, series := range all {
+				if series.Tenant == tenant {
+					files++
+				}
+			}
+		}
+	}
+	return files
+}
+
+func TestPurgedRowsExpireWithTheLastBackupFromBeforeThePurge(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.newCluster(threeDays...)
+		before := source.mustBackUp()
+		source.outline.Cuts = []place.Cut{{Tenant: "acme", Before: math.MaxInt64}}
+		s.Equal(threeDays, s.allRowsOf(source.mustBackUp())["acme"], "a deletion that can be undone erases nothing")
+
+		source.lost = threeDays // the place has the only copy
+		source.purge("acme", (firstDay + 2).Start())
+		left := map[string][]extent.Day{"acme": threeDays[2:], "other": threeDays}
+		s.Equal(left, s.allRowsOf(source.mustBackUp()))
+		next, err := source.backUp()
+		s.NoError(err)
+		s.Zero(next.Copied, "a file is replaced once")
+		s.Equal(map[string][]extent.Day{"acme": threeDays, "other": threeDays}, s.allRowsOf(before))
+
+		_, err = s.place.Expire(context.Background(), place.Policy{Keep: 2})
+		s.NoError(err)
+		s.Equal(1, s.filesWith("acme"))
+		s.Equal(left, s.allRowsOf(string(next.ID)))
+	})
+}
+
+func TestTheRowsOfADamagedFileWithAPurgedTenantComeFromTheCluster(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.newCluster(threeDays...)
+		source.mustBackUp()
+		for _, f := range s.disk.Files(placeDir) {
+			if strings.Contains(f.Name, "_"+firstDay.String()) {
+				s.disk.Flip(placeDir, f.Name, 9)
+			}
+		}
+		source.purge("acme", (firstDay + 3).Start())
+		s.Equal(map[string][]extent.Day{"other": threeDays}, s.allRowsOf(source.mustBackUp()))
+	})
+}

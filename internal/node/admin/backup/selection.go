@@ -45,7 +45,9 @@ func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cu
 	// A file claims its writes whatever has been erased from it. If rows are kept that
 	// the source had deleted, two backups may therefore differ in the rows of one write.
 	mayDiffer := func(c place.Cut) bool { return s.from(c.Tenant) < min(c.Before, s.maxTime+1) }
-	if !sameCluster && slices.ContainsFunc(of.Cuts, mayDiffer) {
+	// d3e39d4 recorded the cuts of one node, from before its copy. A partial backup's may be old too.
+	unsure := req.IncludeDeleted && (of.Rules == 0 || place.IsPartial(of.Gaps))
+	if !sameCluster && (unsure || slices.ContainsFunc(of.Cuts, mayDiffer)) {
 		description = fmt.Appendf(description, " %s", of.ID)
 	}
 	s.salt = max(xxh3.Hash(description), 1)

@@ -168,7 +168,11 @@ func (c *cluster) Announce(context.Context, *salvage.Inventory) (*salvage.Empty,
 }
 
 func (c *cluster) Mark(_ context.Context, req *control.MarkRequest) (*salvage.Marked, error) {
-	c.record = *req.ApplyTo(&c.record, 0)
+	marked := req.ApplyTo(&c.record, 0)
+	if len(marked.Losses) > 4096 {
+		return nil, control.ErrRefused
+	}
+	c.record = *marked
 	return &salvage.Marked{Shards: 1}, nil
 }
 

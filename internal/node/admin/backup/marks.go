@@ -55,6 +55,7 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 			return err
 		}
 	}
+	m.lacking = fewer(m.lacking, r.target.Shards, maxGapMarks)
 	pending := make([][]quorum.Loss, len(days))
 	err := r.failure.Each(r.rt, len(days), slicesAtOnce, func(i int) error {
 		d := days[i]
@@ -66,7 +67,7 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 		pending[i] = m.mark(quorum.Unrestored{Pending: true, Keys: keys}, d.day.Start(), min(d.day.End(), newest), why)
 		return err
 	})
-	if add := append(slices.Concat(pending...), m.lacking...); err == nil && len(add) > 0 {
+	if add := append(fewer(slices.Concat(pending...), r.target.Shards, maxPendingMarks), m.lacking...); err == nil && len(add) > 0 {
 		_, err = insist(ctx, r.rt, r.to.Mark, &control.MarkRequest{Add: add})
 	}
 	r.marker = m
@@ -102,7 +103,7 @@ func (r *restoration) markGap(ctx context.Context, m *marker, gap place.Gap) (er
 // lackingKeys returns where the cluster lacks selected rows of some of the source's writes. It may have them from a restore of everything.
 func (r *restoration) lackingKeys(ctx context.Context, day extent.Day, writes extent.Extent) (extent.Ranges, error) {
 	sel := r.selection(day)
-	everything := newSelection(Request{MinTime: math.MinInt64, MaxTime: math.MaxInt64}, day, false, r.cuts, r.manifest)
+	everything := newSelection(Request{MinTime: math.MinInt64, MaxTime: math.MaxInt64, IncludeDeleted: r.req.IncludeDeleted}, day, false, r.cuts, r.manifest)
 	keys := writes.Clip(sel.keys()).Keys()
 	for i, under := range []selection{sel, everything} {
 		if len(keys) == 0 || (i > 0 && under.salt == sel.salt) {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
@@ -194,5 +196,24 @@ func TestANodeOfAnEarlierReleaseIsRefused(t *testing.T) {
 		_, err := backup.Create(context.Background(), released{source}, s.place, func(int64) {})
 		s.ErrorContains(err, "an earlier release")
 		s.Empty(s.disk.Files(placeDir))
+	})
+}
+
+func TestABackupWithMoreGapsThanAShardTakesMarksIsRestored(t *testing.T) {
+	play(t, func(s *scene) {
+		source, target := s.newCluster(threeDays...), s.newCluster()
+		for i := range int64(4200) {
+			at := threeDays[i%2*2].Start() + i/2*10_000
+			source.doubts = append(source.doubts, query.Lack{Gap: query.Gap{Shard: extent.All, MinTime: at, MaxTime: at + 999, Accepted: true}})
+		}
+		target.mustRestore(source.mustBackUp())
+		s.Equal(threeDays, target.rows["acme"])
+		s.Equal([]extent.Day{firstDay, firstDay + 2}, target.marked("acme"))
+		for _, gap := range source.doubts {
+			s.True(slices.ContainsFunc(target.record.Losses, func(l quorum.Loss) bool { return l.MinTime <= gap.MinTime && gap.MaxTime <= l.MaxTime }))
+		}
+		source.doubts = nil
+		target.mustRestore(source.mustBackUp())
+		s.Empty(target.record.Losses)
 	})
 }

@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// A shard's record takes 4,096 marks. These are the most that a restore gives it for gaps, and for the days to come.
+const (
+	maxGapMarks     = 2048
+	maxPendingMarks = 1024
+)
+
+// fewer returns marks of at least the same rows, of which no shard has more than some number. They must differ only in what they cover.
+func fewer(marks []quorum.Loss, shards []extent.Range, most int) []quorum.Loss {
+	if len(marks) <= most {
+		return marks
+	}
+	var joined []quorum.Loss
+	roomy := extent.Ranges{extent.All}
+	for _, keys := range shards {
+		if own := clipped(marks, extent.Ranges{keys}); len(own) > most {
+			joined, roomy = append(joined, joinNearest(own, most)...), roomy.Subtract(extent.Ranges{keys})
+		}
+	}
+	return append(clipped(marks, roomy), joined...)
+}
+
+func clipped(marks []quorum.Loss, keys extent.Ranges) (within []quorum.Loss) {
+	for _, mark := range marks {
+		if u := *mark.Unrestored; len(u.Keys.Intersect(keys)) > 0 {
+			u.Keys, u.Writes = u.Keys.Intersect(keys), u.Writes.ClipTo(keys)
+			mark.Unrestored = &u
+			within = append(within, mark)
+		}
+	}
+	return within
+}
+
+// joinNearest joins the marks that are nearest in time, until so many are left.
+func joinNearest(marks []quorum.Loss, left int) (joined []quorum.Loss) {
+	slices.SortStableFunc(marks, func(a, b quorum.Loss) int { return cmp.Compare(a.MinTime, b.MinTime) })
+	starts, distances := make([]int, len(marks)-1), make([]int64, len(marks))
+	for i, reach := 1, marks[0].MaxTime; i < len(marks); i++ {
+		starts[i-1], distances[i], reach = i, marks[i].MinTime-reach, max(reach, marks[i].MaxTime)
+	}
+	slices.SortStableFunc(starts, func(a, b int) int { return cmp.Compare(distances[b], distances[a]) })
+	first := 0
+	for _, end := range append(slices.Sorted(slices.Values(starts[:left-1])), len(marks)) {
+		joined, first = append(joined, join(marks[first:end])), end
+	}
+	return joined
+}
+
+// join returns one mark for some that are sorted by time. It names the missing writes only if each does, and all are of one day.
+func join(marks []quorum.Loss) quorum.Loss {
+	all, u, named := marks[0], *marks[0].Unrestored, true
+	writes := make([]extent.Extent, len(marks))
+	for i, mark := range marks {
+		all.MaxTime, u.Keys, writes[i] = max(all.MaxTime, mark.MaxTime), u.Keys.Union(mark.Unrestored.Keys), mark.Unrestored.Writes
+		named = named && !writes[i].IsEmpty() && extent.DayOf(mark.MinTime) == extent.DayOf(all.MinTime)
+	}
+	if u.Writes = (extent.Extent{}); named {
+		u.Writes = extent.UnionAll(writes...)
+	}
+	all.Unrestored = &u
+	return all
+}

@@ -24,6 +24,9 @@ func (k Known) During(minT, maxT int64) Extent {
 	return k.Extent.WithoutIDs(k.Times.bounded().Subtract(k.Times.during(slotOf(minT), slotOf(maxT))))
 }
 
+// Unbounded returns the share of k whose writes have no bounds.
+func (k Known) Unbounded() Extent { return k.Extent.WithoutIDs(k.Times.bounded()) }
+
 // Bounds returns times within day between which every row of the writes in of
 // lies. If of is empty, maxT is before minT.
 func (k Known) Bounds(of Extent, day Day) (minT, maxT int64) {

@@ -44,10 +44,11 @@ type found struct {
 	unlisted  error        // why there is none
 	mirror    []mirror.Day
 	scanned   []*segment.Scanned
-	replay    []replayJob      // parallel to scanned
-	retired   []index.Segment  // the segments that the index no longer lists, oldest first
-	removed   map[fileKey]bool // parts that the index once listed
-	leftovers []string         // files of Config.Dir that nothing needs
+	replay    []replayJob        // parallel to scanned
+	retired   []index.Segment    // the segments that the index no longer lists, oldest first
+	removed   map[fileKey]bool   // parts that the index once listed
+	timeless  []extent.DayExtent // after damage, the known writes whose time bounds may have been lost
+	leftovers []string           // files of Config.Dir that nothing needs
 }
 
 // Open reads the index, verifies the unflushed log and lists the bucket. It
@@ -140,6 +141,9 @@ func (s *Store) readDir(ctx context.Context) error {
 	if err := s.readLog(ctx, entries, loaded); err != nil {
 		return err
 	}
+	if s.boot.Damaged {
+		s.found.timeless = timeless(loaded.Edits)
+	}
 	return sched.Each(s.rt, len(s.days), s.cfg.Workers, func(i int) error {
 		s.days[i].settle(extent.All)
 		return nil
@@ -155,6 +159,24 @@ func keepOnlyKnown(e *index.Edit) {
 	for i, d := range e.Days {
 		e.Days[i] = index.Day{Day: d.Day, Known: d.Known, Abandoned: d.Abandoned, Tenants: d.Tenants}
 	}
+}
+
+// timeless returns the writes that an edit names without bounds, and no earlier one with them. An edit leaves out those of
+// writes that were known already. If the record that had them is lost, those of neighbouring writes would pass for theirs.
+func timeless(edits []*index.Edit) (writes []extent.DayExtent) {
+	named := map[extent.Day]extent.Extent{}
+	for _, e := range edits {
+		for _, d := range e.Days {
+			if d.Known == nil {
+				continue
+			}
+			if first := d.Known.Unbounded().Subtract(named[d.Day]); !first.IsEmpty() {
+				writes = append(writes, extent.DayExtent{Day: d.Day, Extent: first})
+			}
+			named[d.Day] = named[d.Day].Union(d.Known.Extent)
+		}
+	}
+	return writes
 }
 
 // readLog scans the segments that the index lists, and any that it may have forgotten.

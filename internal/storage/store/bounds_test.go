@@ -1,0 +1,52 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+)
+
+// Write 2 has rows hours after writes 1 and 3. A peer's known then names all three again, beside a write of another stream.
+func TestNoDamageLeavesAWriteWithTheTimeBoundsOfItsNeighbours(t *testing.T) {
+	for _, flushed := range []bool{false, true} {
+		simulate(t, 1, func(w *world) {
+			n := w.started(store.Config{})
+			late := today.Start() + (6 * time.Hour).Milliseconds()
+			for seq := 1; seq <= 3; seq++ {
+				write := w.newWrite(today, extent.All, 1)
+				if seq == 2 {
+					var batch rows.Batch
+					batch.Add(rows.NewSeries(testSeries(0)), late, 0, "")
+					write.Batch = batch.Pack()
+					w.writes[1] = write
+				}
+				require.NoError(t, n.append(write))
+				if flushed && seq == 2 {
+					n.flush()
+				}
+			}
+			peer := n.cell(today)
+			peer.Known = peer.Known.Union(extent.AllDay(extent.OfWrite(extent.All, extent.WriteID{Stream: stream + 1, Seq: 1})))
+			require.NoError(t, n.Inherit(ctx, []store.Cell{peer}))
+			n.start() // which syncs the last sync point too
+			n.kill()
+			image := n.disk.Durable()
+			for _, file := range image.Files("data") {
+				for offset := int64(0); offset < file.Size; offset += 3 {
+					n.kill()
+					n.disk.Restore(image)
+					n.disk.Flip("data", file.Name, offset)
+					for range 2 {
+						n.start()
+						n.checkHonest()
+					}
+				}
+			}
+		})
+	}
+}

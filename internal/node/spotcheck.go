@@ -1,13 +1,14 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// checkAgainAfter is the pause after a scrub that could not check everything.
+// checkAgainAfter is the pause after a check that could not read everything.
 const checkAgainAfter = time.Second
 
 var errUnchecked = errors.New("the node has just started, and has yet to see that its parts can be read")
@@ -15,7 +16,7 @@ var errUnchecked = errors.New("the node has just started, and has yet to see tha
 // checkParts looks for a bucket that was damaged as a whole while the node was down, and reports whether the node still runs.
 // Such a start has lost rows. It finds all of them, since until then they would be counted as copies.
 func (n *Node) checkParts() bool {
-	for n.unchecked.Load() && n.Store.SpotCheck(n.life) > 1 && n.life.Err() == nil {
+	for n.unchecked.Load() && n.awaitSpotCheck() > 1 && n.life.Err() == nil {
 		n.Session.Log.Error("several parts are damaged or cannot be read, so all are being checked")
 		n.Session.NoteDamage()
 		if _, err := n.Store.Scrub(n.life); err != nil {
@@ -27,4 +28,21 @@ func (n *Node) checkParts() bool {
 	}
 	n.unchecked.Store(false)
 	return true
+}
+
+// awaitSpotCheck waits, as for a listing, for a bucket that has stopped answering since that. It returns how many parts were damaged.
+func (n *Node) awaitSpotCheck() int {
+	damaged, seen := n.Store.SpotCheck(n.life)
+	if seen {
+		return damaged
+	}
+	ctx, cancel := context.WithCancel(n.life)
+	defer cancel()
+	if !n.commonOutage.Load() {
+		n.tasks.Go(func() { n.commonOutage.Store(n.Admin.AwaitCommonOutage(ctx) == nil) })
+	}
+	for !seen && sched.Sleep(ctx, n.rt, checkAgainAfter) {
+		damaged, seen = n.Store.SpotCheck(ctx)
+	}
+	return damaged
 }

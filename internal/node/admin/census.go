@@ -59,7 +59,7 @@ type presence struct {
 func (a *Admin) serveRoll(context.Context, *empty) (*presence, error) {
 	return &presence{
 		Stamp: a.cfg.Keeper.Stamp(), Glances: a.cfg.Repairer.Glances(),
-		BucketAway: a.cfg.Store.BucketAway() != nil, Unlisted: a.cfg.Store.Unlisted(),
+		BucketAway: a.cfg.Store.BucketAway() != nil, Unlisted: a.cfg.Store.Unseen(),
 		Failed: a.cfg.Session.Vitals.State() == health.Failed,
 	}, nil
 }

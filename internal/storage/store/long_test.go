@@ -111,3 +111,14 @@ func TestAReadOfTheLogIsBoundedInLabelsToo(t *testing.T) {
 		require.Less(t, len(got), writes/2)
 	})
 }
+
+func TestASpotCheckReadsAPartThatHasOnlyALargeBlock(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		n.writeNoise(1, 2<<20)
+		n.flush()
+		n.disk.Flip("bucket", n.Parts()[0].File, 1<<20)
+		damaged, _ := n.SpotCheck(ctx)
+		require.Equal(t, 1, damaged)
+	})
+}

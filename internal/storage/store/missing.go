@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -12,7 +14,7 @@ import (
 const (
 	// A spot check reads from firstSample parts, and from up to wholeSample if one of those is damaged.
 	firstSample, wholeSample = 32, 512
-	// maxSpotBytes is the largest block that it reads.
+	// It reads a block of over maxSpotBytes only if the part has no smaller one.
 	maxSpotBytes = 1 << 20
 )
 
@@ -53,7 +55,8 @@ func (f *found) shows() func(name string, size int64) bool {
 
 // SpotCheck reads the footer and one block of some intact parts, chosen at random, and counts those that are damaged or
 // unreadable. It finds what a listing cannot: a bucket whose files have the right sizes and the wrong bytes. It records nothing.
-func (s *Store) SpotCheck(ctx context.Context) (damaged int) {
+// If the bucket gave no answer for most of them, it has seen too little to tell.
+func (s *Store) SpotCheck(ctx context.Context) (damaged int, seen bool) {
 	parts := s.pinParts(func(p *Part) bool { return !p.Quarantined })
 	defer s.unpinAll(parts)
 	sample, bad := slices.Clone(parts), make([]bool, min(len(parts), wholeSample))
@@ -61,20 +64,27 @@ func (s *Store) SpotCheck(ctx context.Context) (damaged int) {
 		j := i + int(s.rt.Uint64()%uint64(len(sample)-i))
 		sample[i], sample[j] = sample[j], sample[i]
 	}
+	var unanswered atomic.Int64
 	check := func(from, to int) {
 		_ = sched.Each(s.rt, to-from, suspectsAtOnce, func(i int) error {
 			p := sample[from+i]
 			err := s.patiently(ctx, readPause, func() error { return s.readSpot(ctx, p) })
 			_, isDamage := findingOf(p, err)
-			bad[from+i] = isDamage || disk.Unreadable(err)
+			if bad[from+i] = isDamage || disk.Unreadable(err); err != nil && !bad[from+i] {
+				unanswered.Add(1)
+			}
 			return ctx.Err()
 		})
 	}
-	first := min(len(bad), firstSample)
-	if check(0, first); slices.Contains(bad, true) {
-		check(first, len(bad))
+	tried := min(len(bad), firstSample)
+	if check(0, tried); slices.Contains(bad, true) {
+		check(tried, len(bad))
+		tried = len(bad)
 	}
-	return len(slices.DeleteFunc(bad, func(b bool) bool { return !b }))
+	damaged = len(slices.DeleteFunc(bad, func(b bool) bool { return !b }))
+	seen = damaged > 1 || int(unanswered.Load()) <= max(tried/2, 1)
+	s.locked(func() { s.unseen = !seen })
+	return damaged, seen
 }
 
 func (s *Store) readSpot(ctx context.Context, p *Part) error {
@@ -88,9 +98,10 @@ func (s *Store) readSpot(ctx context.Context, p *Part) error {
 	if len(blocks) == 0 {
 		return nil
 	}
-	block := blocks[s.rt.Uint64()%uint64(len(blocks)):][:1]
-	if block[0].Size > maxSpotBytes {
-		return nil
+	if smallest := slices.MinFunc(blocks, func(a, b part.Block) int { return cmp.Compare(a.Size, b.Size) }); smallest.Size > maxSpotBytes {
+		return r.VerifyBlock(smallest)
 	}
+	blocks = slices.DeleteFunc(blocks, func(b part.Block) bool { return b.Size > maxSpotBytes })
+	block := blocks[s.rt.Uint64()%uint64(len(blocks)):][:1]
 	return r.ReadRaw(block, make([]byte, block[0].Size))
 }

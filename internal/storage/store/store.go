@@ -112,6 +112,8 @@ type Store struct {
 	replaying                 bool
 	// unsquared is found, kept until the index has been squared with a bucket that was away at the start.
 	unsquared *found
+	// unseen says that the last spot check could read too little.
+	unseen bool
 
 	files    map[fileKey]*file // every file of the bucket in use, by its own id
 	aliases  map[fileKey]*file // by the ids that claims gave them later

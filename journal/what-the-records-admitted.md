@@ -18,7 +18,7 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | | A range query of one step lacked the warning that a sort has no effect | Fixed | `TestARangeOfOneStepWarnsThatASortHasNoEffect` |
 | **Privacy** | | | |
 | R23 | A partial answer could show a deleted tenant | [Fixed](bugs/partial-answer-shows-deleted-tenant.md) | `TestAPartialAnswerHasNoRowOfADeletedTenant` |
-| R23 | Backups keep a deleted tenant's rows | **Open** | A [new place](bugs/new-place-has-purged-rows.md) no longer gets them. Erasing them from files that exist was not tried |
+| R23 | Backups keep a deleted tenant's rows | [Fixed](bugs/backups-keep-purged-rows.md) | `TestPurgedRowsExpireWithTheLastBackupFromBeforeThePurge` |
 | **Outages, crashes and hangs** | | | |
 | R3 | Checkpoints of the index hung slow disks, and healthy nodes were evicted | [Fixed](bugs/checkpoints-hang-slow-disks.md) | `TestCommitsAndEditsDoNotWaitForALargeCheckpoint`, and six real nodes on capped disks |
 | R19 | Health checks add to an overloaded fleet's load | [No bug](bugs/checkpoints-hang-slow-disks.md#the-load-of-health-checks-r19) | They are bounded, and `TestAFaultThatAllNodesShareEvictsNone`. The slow disk that once kept its seats was not seen again, or looked for |
@@ -65,7 +65,7 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | | An [old](bugs/old-control-revives-deletion.md) or [flipped](bugs/control-db-flip-undoes-undo.md) record of control revives a deletion | Fixed | `TestRule15AnOldControlDoesNotBringBackADeletion`, `TestAnEntryThatVanishesOrGoesBackIsDamage` |
 | | A freeze of control counts as a deletion's grace | [Fixed](bugs/paused-control-counts.md) | `TestAPauseOfControlBringsNoPurgeNearer` |
 | | A scrub adopts a part without syncing it | [Fixed](bugs/adopted-part-not-synced.md) | `TestAPartThatIsCopiedInIsSyncedBeforeItCounts` |
-| | `backup create` reuses archived objects, and says `whole` | **Open**, and untried | A listing's storage class is still dropped. A read of such an object fails, so `backup verify` [should find it](bugs/bad-sector-in-a-backup.md) |
+| | `backup create` reuses archived objects, and says `whole` | [Fixed](bugs/backup-reuses-archived-files.md) | `TestABackupWithAnArchivedFileIsNotWhole` |
 | | A wiped stand-in is ready while its rows are short of a copy | [Fixed](bugs/ready-while-successor-is-away.md) | `TestAWipedStandInDoesNotWaitForTheShelvesOfTheNodeThatItAwaits`, `TestAWipedNodeMakesUpForTheSuccessorToItsSeat` |
 | | An emptied S3 prefix, or a bucket that is not mounted, is ready at once | [Fixed](bugs/empty-bucket-ready.md), [unless](bugs/ready-before-its-bucket-is-seen.md) most nodes start while S3 is away | `TestANodeWithAnEmptyOrOldBucketIsNotReady`, `TestAnEmptiedBucketThatIsAwayAtTheStartIsWaitedFor` |
 | **Suspected wrong answers** | | | |

@@ -4,15 +4,14 @@ package test
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/known"
 )
-
-// overBudget is the symptom of a test that keepsToBudget has failed.
-const overBudget = `n\d took \d+ MiB, with a budget of \d+`
 
 const longRequests, longEach, longBuckets = 120, 50, 6000 // 288 MB
 
@@ -29,22 +28,22 @@ func startWithALongSeries(t *testing.T, stride, interval int64) budgeted {
 }
 
 func TestKnownALookUpOfALongSeriesKeepsToTheBudget(t *testing.T) {
-	known.MayFail(t, "long-series-query-memory", overBudget, func(t *testing.T) {
-		b := startWithALongSeries(t, longEach, 1)
-		b.keepsToBudget(func(ctx context.Context) error {
-			return unlessRefused(submit(ctx, b.Nodes[0], "t", "series", "application/x-www-form-urlencoded", []byte("match[]=latency")))
-		})
+	b := startWithALongSeries(t, longEach, 1)
+	b.keepsToBudget(func(ctx context.Context) error {
+		read := func(call, form string) error {
+			return submit(ctx, b.Nodes[0], "t", call, "application/x-www-form-urlencoded", []byte(form))
+		}
+		err := read("query", "query=count_over_time(latency[3d])")
+		if err == nil || !strings.Contains(err.Error(), "one series has more than the limit of 32 MiB") {
+			return errors.Join(errors.New("the query was not refused by name"), err)
+		}
+		return errors.Join(read("series", "match[]=latency"), read("labels", "match[]=latency"))
 	})
 }
 
 func TestKnownAVerifyOfAnUnorderedLongSeriesKeepsToTheBudget(t *testing.T) {
-	known.MayFail(t, "verify-unordered-long-series", overBudget, func(t *testing.T) {
-		b := startWithALongSeries(t, 1, longRequests)
-		b.keepsToBudget(func(ctx context.Context) error {
-			_ = stemma(ctx, "verify", "--addr", b.victim.URL).Run() // only its memory is judged
-			return nil
-		})
-	})
+	b := startWithALongSeries(t, 1, longRequests)
+	b.keepsToBudget(func(ctx context.Context) error { return stemma(ctx, "verify", "--addr", b.victim.URL).Run() })
 }
 
 func TestKnownALongSeriesThatIsSentTwiceIsStoredOnce(t *testing.T) {

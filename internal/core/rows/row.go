@@ -36,3 +36,23 @@ func (s *Samples) Prefix(n int) Samples {
 
 // DropPrefix removes the first n samples.
 func (s *Samples) DropPrefix(n int) { s.remove(0, n) }
+
+// A time and a value take floatBytes, and the string that has an extra stringBytes.
+const floatBytes, stringBytes = 16, 16
+
+// RowBytes returns the memory of sample i, as if it shared its extra with no other.
+func (s *Samples) RowBytes(i int) int64 {
+	if len(s.Extras) == 0 {
+		return floatBytes
+	}
+	return int64(floatBytes + stringBytes + len(s.Extras[i]))
+}
+
+// Bytes returns the sum of RowBytes.
+func (s *Samples) Bytes() int64 {
+	bytes := floatBytes*s.Len() + stringBytes*len(s.Extras)
+	for _, extra := range s.Extras {
+		bytes += len(extra)
+	}
+	return int64(bytes)
+}

@@ -88,7 +88,7 @@ func (r *Reader) borrow(ctx context.Context, req *readRequest, want extent.ByDay
 		for i := range sources {
 			sources[i].unheard = true // the asker may reach nodes that this one cannot
 		}
-		read := &readRequest{Request: scan.Request{Selection: *raw, Want: rest, Open: req.Open, Optional: sources.hasSpare()}}
+		read := &readRequest{Request: scan.Request{Selection: *raw, Want: rest, Open: req.Open, Optional: sources.hasSpare(), Long: req.Long}}
 		p, spent, err := r.beginFetch(ctx, sources[0].node, read).finish(sources, read)
 		switch tried = append(tried, spent...); {
 		case ctx.Err() != nil:

@@ -30,16 +30,15 @@ const (
 	maxPageBytes = rpc.MaxMessageBytes
 )
 
-// ErrSeriesTooLong fails a selection in which one series does not fit a page.
-var ErrSeriesTooLong = fmt.Errorf("one series has more than the limit of %d MiB of rows in the time range: narrow it", maxPageBytes>>20)
+// finalErrors are those in which every replica would fail.
+var finalErrors = []error{scan.ErrLong, scan.ErrTooLong, pushdown.ErrDeclined, pushdown.ErrPaired}
 
-var readMethod = rpc.NewMethod[readRequest, readReply]("query.read", ErrSeriesTooLong, pushdown.ErrDeclined, pushdown.ErrPaired).On(rpc.Rows)
+var readMethod = rpc.NewMethod[readRequest, readReply]("query.read", finalErrors...).On(rpc.Rows)
 
 var pingMethod = rpc.NewMethod[struct{}, struct{}]("query.ping")
 
-// isFinal reports whether every replica would fail in the same way.
 func isFinal(err error) bool {
-	return errors.Is(err, ErrSeriesTooLong) || errors.Is(err, pushdown.ErrDeclined) || errors.Is(err, pushdown.ErrPaired)
+	return slices.ContainsFunc(finalErrors, func(final error) bool { return errors.Is(err, final) })
 }
 
 // readRequest asks for the selected rows of the writes in Want, lowest keys first.
@@ -63,6 +62,8 @@ type readReply struct {
 	// Answer is to the request's Ask. Declined says that no page comes with it.
 	Answer   *askReply `cbor:"5,keyasint,omitempty"`
 	Declined bool      `cbor:"6,keyasint,omitempty"`
+	// TooLong takes the place of a page.
+	TooLong *scan.TooLongError `cbor:"7,keyasint,omitempty"`
 }
 
 func (r *Reader) serveRead(ctx context.Context, req *readRequest) (*readReply, error) {
@@ -70,7 +71,9 @@ func (r *Reader) serveRead(ctx context.Context, req *readRequest) (*readReply, e
 		return r.serveAskAndRead(ctx, req)
 	}
 	p, err := r.scan(ctx, req)
-	if err != nil {
+	if tooLong, ok := errors.AsType[*scan.TooLongError](err); ok {
+		return &readReply{TooLong: tooLong}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	reply := &readReply{Last: p.Last, Read: p.Read, Words: p.Words, Rolled: p.Rolled}
@@ -80,7 +83,7 @@ func (r *Reader) serveRead(ctx context.Context, req *readRequest) (*readReply, e
 		reply.Bytes = scan.EncodeGroups(p.Rolled.Groups)
 	}
 	if len(reply.Bytes) > r.cfg.PageBytes {
-		return nil, ErrSeriesTooLong
+		return nil, scan.TooLong(maxPageBytes)
 	}
 	return reply, nil
 }
@@ -101,6 +104,8 @@ func (reply *readReply) page(sel *scan.Selection, keys extent.Ranges) (p *scan.P
 	defer rpc.FreeBuffer(reply.Bytes)
 	p = &scan.Page{Last: reply.Last, Read: reply.Read, Words: reply.Words, Rolled: reply.Rolled}
 	switch plan := sel.Plan; {
+	case reply.TooLong != nil:
+		return nil, reply.TooLong
 	case (plan == nil) != (p.Rolled == nil), p.Last.Less(keys[0].First):
 		err = scan.ErrMalformed
 	case plan == nil:

@@ -38,6 +38,9 @@ type run struct {
 
 // cover reads keys from the shards that have them according to this node's records.
 func (q *run) cover(ctx context.Context, keys extent.Ranges) error {
+	if keys = keys.Subtract(q.req.skip); len(keys) == 0 {
+		return nil
+	}
 	var shards []*shardRead
 	unplaced := keys
 	for _, rec := range q.cfg.View.Shards(keys.Hull()) {

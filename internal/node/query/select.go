@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 )
@@ -36,6 +37,9 @@ type Request struct {
 	// Charge, if set, is told the cost of each page, perhaps by several tasks at
 	// once. An error from it ends the selection.
 	Charge func(scan.Cost) error
+
+	// skip has keys that are not read.
+	skip extent.Ranges
 }
 
 func (req Request) charge(cost scan.Cost) error {
@@ -82,27 +86,6 @@ func (r *Reader) Select(ctx context.Context, req Request) (Result, error) {
 }
 
 func bySeries(a, b scan.Series) int { return rows.Compare(a.Series, b.Series) }
-
-// Stream is Select in bounded memory. It hands over the series in order, each
-// once and only after its coverage was checked. It may fail after some of them.
-func (r *Reader) Stream(ctx context.Context, req Request, each func(scan.Series) error) (Gaps, error) {
-	sel := req.selection()
-	sizePage := func() {
-		if req.PageRows != nil {
-			sel.PageRows = req.PageRows()
-		}
-	}
-	sizePage()
-	return r.run(ctx, req, sel, 1, func(p *scan.Page) error {
-		for _, s := range p.Series {
-			if err := each(s); err != nil {
-				return err
-			}
-		}
-		sizePage()
-		return nil
-	})
-}
 
 // LabelNames returns the sorted label names of the series that Select would.
 func (r *Reader) LabelNames(ctx context.Context, req Request) ([]string, Gaps, error) {

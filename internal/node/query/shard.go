@@ -184,8 +184,26 @@ func (s *shardRead) request(sel *scan.Selection, want extent.ByDay) *readRequest
 	return &readRequest{Request: scan.Request{Selection: *sel, Want: want, Open: s.cfg.View.History().Open}}
 }
 
-// fetch gets a page from the first of the sources that supplies it.
+// fetch gets a page from the first of the sources that supplies it. One with a long series waits its turn.
 func (s *shardRead) fetch(ctx context.Context, sources sourceList, req *readRequest) (*scan.Page, []quorum.NodeID, error) {
+	p, spent, err := s.fetchShort(ctx, slices.Clone(sources), req)
+	if !errors.Is(err, scan.ErrLong) {
+		return p, spent, err
+	}
+	place, err := s.long.Take(ctx, s.sel.Tenant)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer place.Leave()
+	long := *req
+	long.Long, long.Optional = true, false
+	// The replica that has met the series is alive, and has opened its blocks.
+	met := spent[len(spent)-1]
+	slices.SortStableFunc(sources, func(a, b source) int { return falseFirst(a.node != met, b.node != met) })
+	return s.beginFetch(ctx, sources[0].node, &long).finish(sources, &long)
+}
+
+func (s *shardRead) fetchShort(ctx context.Context, sources sourceList, req *readRequest) (*scan.Page, []quorum.NodeID, error) {
 	req.Optional = !s.recounted && sources.hasSpare()
 	if ahead := s.ahead; ahead != nil {
 		if s.ahead = nil; s.suits(ahead, sources[0].node, req) {

@@ -166,7 +166,7 @@ func (h *Head) Sorted(keys extent.Range) iter.Seq2[*rows.Series, *rows.Samples] 
 		for entries := h.entriesIn(keys); len(entries) > 0; {
 			n := h.readGroup(entries[:min(len(entries), len(group))], group[:])
 			if n == 0 {
-				if !h.yieldLong(entries[0].id, &group[0].Samples, yield) {
+				if !h.yieldLong(entries[0].id, math.MinInt64, math.MaxInt64, &group[0].Samples, yield) {
 					return
 				}
 				entries = entries[1:]

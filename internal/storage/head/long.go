@@ -1,7 +1,7 @@
 package head
 
 import (
-	"math"
+	"iter"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
@@ -39,11 +39,31 @@ func (w *window) narrow(into *rows.Samples) {
 	}
 }
 
-// yieldLong yields a column in runs, and reports whether to go on.
-func (h *Head) yieldLong(id columnID, into *rows.Samples, yield func(*rows.Series, *rows.Samples) bool) bool {
+// Runs is Read for a series of any length. It yields into, each time with the next of the rows.
+func (h *Head) Runs(s *rows.Series, minT, maxT int64, into *rows.Samples) iter.Seq[*rows.Samples] {
+	return func(yield func(*rows.Samples) bool) {
+		h.Index()
+		into.Reset()
+		h.mu.RLock()
+		id, ok := h.columns.find(s)
+		long := ok && h.columns.isLong(id)
+		if ok && !long {
+			h.columns.samples.read(h.columns.at(id), minT, maxT, into, nil)
+		}
+		h.mu.RUnlock()
+		if long {
+			h.yieldLong(id, minT, maxT, into, func(_ *rows.Series, run *rows.Samples) bool { return yield(run) })
+		} else if into.Normalize(); into.Len() > 0 {
+			yield(into)
+		}
+	}
+}
+
+// yieldLong yields a column's rows from minT to maxT in runs, and reports whether to go on.
+func (h *Head) yieldLong(id columnID, minT, maxT int64, into *rows.Samples, yield func(*rows.Series, *rows.Samples) bool) bool {
 	var after *rows.Row
-	for minT := int64(math.MinInt64); ; minT = after.Time {
-		w := window{after, math.MaxInt64}
+	for ; ; minT = after.Time {
+		w := window{after, maxT}
 		into.Reset()
 		h.mu.RLock()
 		c := h.columns.at(id)

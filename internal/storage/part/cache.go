@@ -35,6 +35,7 @@ type (
 		size int64
 	}
 	outlineID footerID
+	unheldID  blockID
 )
 
 // NewCache returns a Cache that keeps maxBytes of blocks, and as much of footers and outlines.

@@ -26,6 +26,11 @@ type Contents struct {
 	names    table
 	expand   sync.Once
 	expanded bool
+
+	// If unheld is set, samples ends before the last series, which is read through reader.
+	unheld *unheld
+	reader *Reader
+	wait   func() (resume func())
 }
 
 // Decode opens a block whose checksum has been verified. The result refers to raw.
@@ -68,11 +73,15 @@ func (c *Contents) Key(i int) extent.Key { return c.keys[i] }
 
 // Size returns the bytes that series i takes: its samples, and an equal share of the rest of the block.
 func (c *Contents) Size(i int) int64 {
-	var start int64
-	if i > 0 {
-		start = c.ends[i-1]
+	return c.ends[i] - c.start(i) + (c.Block.Size-c.ends[len(c.ends)-1])/int64(len(c.ends))
+}
+
+// start returns where the pages of series i begin in samples.
+func (c *Contents) start(i int) int64 {
+	if i == 0 {
+		return 0
 	}
-	return c.ends[i] - start + (c.Block.Size-c.ends[len(c.ends)-1])/int64(len(c.ends))
+	return c.ends[i-1]
 }
 
 // Search returns the first series whose key is not below key, or Len if there is none.
@@ -184,12 +193,17 @@ func (c *Contents) expandNames() error {
 // Samples replaces into with the rows of series i from minT to maxT, inclusive.
 // They are normalized. Only the pages that overlap those times are decoded.
 func (c *Contents) Samples(i int, minT, maxT int64, into *rows.Samples) error {
-	p := c.Pages(i)
+	p := c.pagesFrom(i, minT)
 	return p.readRun(minT, maxT, math.MaxInt, into)
 }
 
 // memory estimates the bytes that c holds once its labels are expanded.
 func (c *Contents) memory() int64 {
 	const fixedBytes, seriesBytes, entryBytes = 1024, 24, 8
-	return c.Block.Size + int64(fixedBytes+seriesBytes*len(c.keys)+entryBytes*c.names.count+c.names.text.size)
+	held := c.Block.Size
+	if u := c.unheld; u != nil {
+		const perSum = 16 // with the marks
+		held = u.from + int64(len(c.samples)+perSum*len(u.sums))
+	}
+	return held + int64(fixedBytes+seriesBytes*len(c.keys)+entryBytes*c.names.count+c.names.text.size)
 }

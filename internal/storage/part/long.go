@@ -34,15 +34,26 @@ func (r *Reader) VerifyBlock(b Block) error {
 
 // readStart is VerifyBlock, and returns the first piece.
 func (r *Reader) readStart(b Block) ([]byte, error) {
-	start, buf := make([]byte, min(b.Size, readAheadBytes)), make([]byte, readAheadBytes)
-	return start, Reread(r.file, func() error {
+	start := make([]byte, min(b.Size, readAheadBytes))
+	return start, r.readPieces(b, func(from int64, piece []byte) {
+		if from == 0 {
+			copy(start, piece)
+		}
+	})
+}
+
+// readPieces shows each piece of a block to see, and then verifies it. After a mismatch it may begin again.
+func (r *Reader) readPieces(b Block, see func(from int64, piece []byte)) error {
+	buf := make([]byte, min(b.Size, readAheadBytes))
+	return Reread(r.file, func() error {
 		hash := xxh3.New()
-		for from, piece := int64(0), start; from < b.Size; from, piece = from+readAheadBytes, buf {
-			piece = piece[:min(b.Size-from, readAheadBytes)]
+		for from := int64(0); from < b.Size; from += readAheadBytes {
+			piece := buf[:min(b.Size-from, readAheadBytes)]
 			if err := r.ReadRange(b, from, piece); err != nil {
 				return err
 			}
 			_, _ = hash.Write(piece)
+			see(from, piece)
 		}
 		if hash.Sum64() != b.Checksum {
 			return corrupt(r.name, b, "block checksum mismatch")

@@ -131,6 +131,11 @@ func (o *Outline) BlocksIn(keys extent.Range) iter.Seq2[[]Block, error] {
 // Block opens one of the part's blocks, through the cache.
 func (o *Outline) Block(b Block) (*Contents, error) { return o.reader.Block(b) }
 
+// Unheld is Reader.Unheld.
+func (o *Outline) Unheld(b Block, wait func() (resume func())) (*Contents, error) {
+	return o.reader.Unheld(b, wait)
+}
+
 // SharesKeys reports whether the part has another tenant whose keys are those of this one.
 func (o *Outline) SharesKeys(tenant string) bool {
 	keys := rows.TenantRange(tenant).First.Hi

@@ -2,6 +2,7 @@ package part
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -47,17 +48,21 @@ func (h pageHeader) append(dst []byte, expected int64, body []byte) []byte {
 	return append(dst, body...)
 }
 
-func (c *cursor) pageHeader(expected int64) (h pageHeader, body []byte) {
+// maxPageHeaderBytes bounds a header's four fields.
+const maxPageHeaderBytes = 4 * binary.MaxVarintLen64
+
+// pageHeader also returns the size of the body, if more pages follow.
+func (c *cursor) pageHeader(expected int64) (h pageHeader, size int64) {
 	flags := c.Count(maxPageRows<<pageFlagBits | pageMore | pageExtras)
 	h = pageHeader{rows: flags >> pageFlagBits, first: expected + c.Varint(), extras: flags&pageExtras != 0, more: flags&pageMore != 0}
-	if body = c.Rest; h.more {
+	if h.more {
 		h.last = h.first + int64(c.Uvarint())
-		body = c.Sized()
+		size = int64(c.Count(math.MaxInt))
 	}
 	if h.rows == 0 {
 		c.Fail()
 	}
-	return h, body
+	return h, size
 }
 
 // pageEncoder encodes the samples of one series after another.

@@ -2,6 +2,7 @@ package part
 
 import (
 	"iter"
+	"math"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
@@ -15,37 +16,75 @@ const rowBytes = 16
 // Pages reads the pages of one series in order.
 type Pages struct {
 	contents *Contents
-	rest     cursor
 	// next is the page that Read decodes. It has no rows at the end.
 	next pageHeader
-	body []byte
+	// Its body has size bytes, and begins at an offset among the block's samples. The series ends at end.
+	at, size, end int64
+	// window has the samples from at on, as far as they are in memory.
+	window []byte
+	err    error
 }
 
 // Pages returns a reader of series i.
-func (c *Contents) Pages(i int) Pages {
-	var start int64
-	if i > 0 {
-		start = c.ends[i-1]
+func (c *Contents) Pages(i int) Pages { return c.pagesFrom(i, math.MinInt64) }
+
+// pagesFrom is Pages, but may pass over some that end before minT.
+func (c *Contents) pagesFrom(i int, minT int64) Pages {
+	p, expected := Pages{contents: c, at: c.start(i), end: c.ends[i]}, c.clock.start
+	if c.unheld == nil || p.end <= int64(len(c.samples)) {
+		p.window = c.samples[p.at:p.end]
+	} else if m, ok := c.unheld.before(minT); ok {
+		p.at, expected = m.at, m.after
 	}
-	p := Pages{contents: c, rest: cursorAt(c.samples[start:c.ends[i]])}
-	p.next, p.body = p.rest.pageHeader(c.clock.start)
+	p.readHeader(expected)
 	return p
 }
 
+// load makes sure that the window has so many bytes, and reports whether it could.
+func (p *Pages) load(size int64) bool {
+	if p.err == nil && int64(len(p.window)) < size {
+		p.window, p.err = p.contents.readSamples(p.at, size)
+	}
+	return p.err == nil
+}
+
+func (p *Pages) advance(size int64) {
+	p.at, p.window = p.at+size, p.window[min(size, int64(len(p.window))):]
+}
+
+func (p *Pages) readHeader(expected int64) {
+	most := min(maxPageHeaderBytes, p.end-p.at)
+	if !p.load(most) {
+		return
+	}
+	header := cursorAt(p.window[:most])
+	p.next, p.size = header.pageHeader(expected)
+	if p.advance(most - int64(len(header.Rest))); !p.next.more {
+		p.size = p.end - p.at
+	}
+	if header.Failed || p.size > p.end-p.at {
+		p.err = p.malformed()
+	}
+}
+
+func (p *Pages) malformed() error {
+	return corrupt(p.contents.name, p.contents.Block, "malformed samples")
+}
+
 // More reports whether Read has a page, or an error, to return.
-func (p *Pages) More() bool { return p.next.rows > 0 || p.rest.Failed }
+func (p *Pages) More() bool { return p.next.rows > 0 || p.err != nil }
 
 // First returns the time at which the next page begins.
 func (p *Pages) First() int64 { return p.next.first }
 
 // Read appends the next page to into, and returns about how much memory its rows take.
 func (p *Pages) Read(into *rows.Samples) (bytes int, err error) {
-	page, at := cursorAt(p.body), into.Len()
-	if !p.rest.Failed {
-		page.page(into, p.next.rows, clock{p.next.first, p.contents.clock.step}, p.next.extras)
+	if !p.load(p.size) {
+		return 0, p.err
 	}
-	if p.rest.Failed || !page.Done() {
-		return 0, corrupt(p.contents.name, p.contents.Block, "malformed samples")
+	page, at := cursorAt(p.window[:p.size]), into.Len()
+	if page.page(into, p.next.rows, clock{p.next.first, p.contents.clock.step}, p.next.extras); !page.Done() {
+		return 0, p.malformed()
 	}
 	if bytes = rowBytes * p.next.rows; p.next.extras {
 		for _, extra := range into.Extras[at:] {
@@ -57,21 +96,25 @@ func (p *Pages) Read(into *rows.Samples) (bytes int, err error) {
 }
 
 func (p *Pages) skip() {
-	if p.next.more {
-		p.next, p.body = p.rest.pageHeader(p.next.last)
-	} else {
+	if !p.next.more {
 		p.next.rows = 0
+		return
 	}
+	p.advance(p.size)
+	if c := p.contents; c.unheld != nil && p.end > int64(len(c.samples)) {
+		c.unheld.note(mark{p.at, p.next.last})
+	}
+	p.readHeader(p.next.last)
 }
 
 // readRun replaces into with the next rows from minT to maxT, until they take maxBytes. It leaves none only at the end.
 func (p *Pages) readRun(minT, maxT int64, maxBytes int, into *rows.Samples) error {
 	into.Reset()
 	for p.More() && (maxBytes > 0 || into.Len() == 0) {
-		if !p.rest.Failed && p.next.first > maxT {
+		if p.err == nil && p.next.first > maxT {
 			break
 		}
-		if !p.rest.Failed && p.next.more && p.next.last < minT {
+		if p.err == nil && p.next.more && p.next.last < minT {
 			p.skip()
 			continue
 		}
@@ -90,7 +133,7 @@ func (p *Pages) readRun(minT, maxT int64, maxBytes int, into *rows.Samples) erro
 // It ends after an error.
 func (c *Contents) Runs(i int, minT, maxT int64, into *rows.Samples) iter.Seq2[*rows.Samples, error] {
 	return func(yield func(*rows.Samples, error) bool) {
-		for p := c.Pages(i); ; {
+		for p := c.pagesFrom(i, minT); ; {
 			if err := p.readRun(minT, maxT, RunBytes, into); err != nil {
 				yield(nil, err)
 				return
@@ -104,22 +147,7 @@ func (c *Contents) Runs(i int, minT, maxT int64, into *rows.Samples) iter.Seq2[*
 
 // HasRows reports whether series i has a row from minT to maxT, inclusive. It overwrites scratch.
 func (c *Contents) HasRows(i int, minT, maxT int64, scratch *rows.Samples) (bool, error) {
-	p := c.Pages(i)
+	p := c.pagesFrom(i, minT)
 	err := p.readRun(minT, maxT, 0, scratch)
 	return err == nil && scratch.Len() > 0, err
-}
-
-// RunEnd goes over the pages of series i from minT on, without decoding them, until they may take maxBytes.
-// It returns the last time that they can have, and about their size.
-func (c *Contents) RunEnd(i int, minT int64, maxBytes int) (end int64, bytes int) {
-	p := c.Pages(i)
-	for ; p.next.rows > 0 && !p.rest.Failed; p.skip() {
-		if p.next.more && p.next.last < minT {
-			continue
-		}
-		if bytes += rowBytes*p.next.rows + len(p.body); bytes >= maxBytes && p.next.more {
-			return p.next.last, bytes
-		}
-	}
-	return c.Block.MaxTime, bytes
 }

@@ -114,6 +114,9 @@ func (s *Store) MaxSeriesBytes() int64 {
 	return max(min(s.cfg.MaxHeadBytes/headShare, most), least, ordinaryBlocks*s.cfg.BlockBytes)
 }
 
+// BlockBytes is about the most that a block has before its last series.
+func (s *Store) BlockBytes() int64 { return cmp.Or(s.cfg.BlockBytes, part.DefaultBlockBytes) }
+
 // recountHeads also ends the heads in which a series has grown long.
 func (s *Store) recountHeads() {
 	s.headBytes = 0

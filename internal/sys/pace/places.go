@@ -73,6 +73,9 @@ func (s *Shares) NewHalves(all int) *Places {
 	return s.NewPlaces(all, Most{Alone: all, Light: all / 2, Heavy: all / 2})
 }
 
+// NewSingle returns one place.
+func (s *Shares) NewSingle() *Places { return s.NewPlaces(1, Most{Alone: 1, Light: 1, Heavy: 1}) }
+
 func (s *Shares) newPlaces(r rule) *Places {
 	return &Places{shares: s, rule: r, lines: map[*account]*line{}}
 }

@@ -28,6 +28,8 @@ const (
 	catchUpPatience = 10 * time.Second
 	// detailRows is about how many rows a replica shows in one reply.
 	detailRows = 1 << 19
+	// detailBytes is the most memory that they may take.
+	detailBytes = 10 << 20
 )
 
 var compareMethod = rpc.NewMethod[compareRequest, comparison]("verify.compare")
@@ -161,8 +163,8 @@ func batchesOf(tallies map[keyHour]votes) (batches []scanRequest) {
 	var room int64
 	byHour := func(a, b keyHour) int { return cmp.Or(cmp.Compare(a.hour, b.hour), a.key.Compare(b.key)) }
 	for _, at := range slices.SortedFunc(maps.Keys(tallies), byHour) {
-		if room <= 0 || batches[len(batches)-1].Hour != at.hour {
-			batches, room = append(batches, scanRequest{Hour: at.hour}), detailRows
+		if room <= 0 || batches[len(batches)-1].From != at.hour*hourMillis {
+			batches, room = append(batches, scanRequest{From: at.hour * hourMillis, To: (at.hour+1)*hourMillis - 1}), detailRows
 		}
 		room -= tallies[at].rows + rowsPerSeries
 		batch := &batches[len(batches)-1]
@@ -174,13 +176,28 @@ func batchesOf(tallies map[keyHour]votes) (batches []scanRequest) {
 	return batches
 }
 
+// halves returns requests for the earlier and the later of the times.
+func (r scanRequest) halves() (earlier, later scanRequest) {
+	middle := (r.From + r.To) / 2
+	return scanRequest{Keys: r.Keys, From: r.From, To: middle}, scanRequest{Keys: r.Keys, From: middle + 1, To: r.To}
+}
+
+func tooMany(shown []*rowsReply) bool {
+	return slices.ContainsFunc(shown, func(r *rowsReply) bool { return r.TooMany })
+}
+
+func (c *comparer) compareHalves(ctx context.Context, batch scanRequest) bool {
+	earlier, later := batch.halves()
+	return c.compareRows(ctx, earlier) && c.compareRows(ctx, later)
+}
+
 // compareRows settles the keys whose sums differ, and reports whether it could.
 func (c *comparer) compareRows(ctx context.Context, batch scanRequest) bool {
 	// A replica that is behind has been waited for once, and has nothing more to prove.
 	nodes := slices.DeleteFunc(slices.Clone(c.req.Nodes), func(n quorum.NodeID) bool { return isBehind(c.Problems, n) })
 	shown, ok := scanAll(ctx, c, rowsMethod, nodes, batch)
-	if !ok {
-		return false
+	if !ok || tooMany(shown) {
+		return ok && c.compareHalves(ctx, batch)
 	}
 	expected, held := unionOfRows(shown)
 	var lacking []quorum.NodeID
@@ -191,8 +208,8 @@ func (c *comparer) compareRows(ctx context.Context, batch scanRequest) bool {
 	}
 	batch.Await, batch.Patience = held, c.req.Patience
 	shown, ok = scanAll(ctx, c, rowsMethod, lacking, batch)
-	if !ok {
-		return false
+	if !ok || tooMany(shown) {
+		return ok && c.compareHalves(ctx, batch)
 	}
 	for i, reply := range shown {
 		missing, example := missingRows(reply.Floors.above(expected), reply.Series)

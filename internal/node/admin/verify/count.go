@@ -19,10 +19,17 @@ func (c *comparer) countRows(ctx context.Context, sums []*sumsReply, last extent
 			delete(tallies, at)
 		}
 	}
-	for _, batch := range batchesOf(tallies) {
+	for batches := batchesOf(tallies); len(batches) > 0; {
+		batch := batches[0]
+		batches = batches[1:]
 		shown, ok := scanAll(ctx, c, rowsMethod, c.req.Nodes, batch)
 		if !ok {
 			break
+		}
+		if tooMany(shown) {
+			earlier, later := batch.halves()
+			batches = append(batches, earlier, later)
+			continue
 		}
 		union, _ := unionOfRows(shown)
 		for i := range union {

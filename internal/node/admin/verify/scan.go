@@ -30,7 +30,7 @@ const (
 	scanRows = 4 << 20
 	// rowsPerSeries is what opening a series counts for against scanRows.
 	rowsPerSeries = 32
-	// bytesPerRow is how much of a block of larger rows counts as one. A call holds all its blocks.
+	// bytesPerRow is how much of a block of larger rows counts as one. A call holds all its blocks, but for their long series.
 	bytesPerRow = 8
 	// hourMillis is the grain of sums, so that a row in flight puts only its hour in question.
 	hourMillis = 60 * 60 * 1000
@@ -50,8 +50,8 @@ type scanRequest struct {
 	Shard *quorum.Record
 	Day   extent.Day
 	Keys  extent.Ranges
-	// Hour, counted from the day's start, is that of the rows to show. Sums are of the whole day.
-	Hour int64
+	// From and To, in milliseconds since the day's start, bound the rows to show. Sums are of the whole day.
+	From, To int64
 	// Await is what the replica should hold before it reads, if that takes no longer than Patience.
 	Await    extent.Extent
 	Patience time.Duration
@@ -80,7 +80,9 @@ type keySum struct {
 }
 
 type rowsReply struct {
-	Series []seriesRows
+	// TooMany takes the place of all else if the rows must be asked for a shorter time.
+	TooMany bool
+	Series  []seriesRows
 	// Claimed is what the index says that the rows read include. Held is taken after
 	// they were read, so it has every write that any of them came in.
 	Claimed, Held extent.Extent
@@ -137,13 +139,14 @@ func (v *Verifier) serveSums(ctx context.Context, req *scanRequest) (*sumsReply,
 	defer s.close()
 	reply := &sumsReply{}
 	reply.Last, reply.Share = s.limit(v.scanRows)
-	err = s.each(ctx, req.Day.Start(), req.Day.End(), func(series *rows.Series, samples *rows.Samples) {
+	err = s.each(ctx, req.Day.Start(), req.Day.End(), func(series *rows.Series, samples *rows.Samples) bool {
 		for from := 0; from < samples.Len(); {
 			hour := (samples.Times[from] - req.Day.Start()) / hourMillis
 			to, _ := slices.BinarySearch(samples.Times, req.Day.Start()+(hour+1)*hourMillis)
 			reply.add(keySum{Key: series.Key, Hour: hour, Rows: int64(to - from), Hash: hashRows(series, samples, from, to)})
 			from = to
 		}
+		return true
 	})
 	return reply, cmp.Or(err, v.checkSeat(req))
 }
@@ -187,15 +190,20 @@ func (v *Verifier) serveRows(ctx context.Context, req *scanRequest) (*rowsReply,
 	}
 	defer s.close()
 	reply := &rowsReply{Claimed: s.claimed}
-	start := req.Day.Start() + req.Hour*hourMillis
-	err = s.each(ctx, start, start+hourMillis-1, func(series *rows.Series, samples *rows.Samples) {
+	room := int64(detailBytes)
+	err = s.each(ctx, req.Day.Start()+req.From, req.Day.Start()+req.To, func(series *rows.Series, samples *rows.Samples) bool {
+		if room -= samples.Bytes(); room < 0 && req.From < req.To {
+			reply = &rowsReply{TooMany: true}
+			return false
+		}
 		if n := len(reply.Series); n == 0 || !rows.Same(&reply.Series[n-1].Series, series) {
 			reply.Series = append(reply.Series, seriesRows{Series: *series})
 		}
 		reply.Series[len(reply.Series)-1].Samples.AppendAll(samples)
+		return true
 	})
-	if err != nil {
-		return nil, err
+	if err != nil || reply.TooMany {
+		return reply, err
 	}
 	err = v.store.Sync(ctx)
 	held := v.held(req)
@@ -237,6 +245,8 @@ type scan struct {
 	heads    []store.HeadView
 	claimed  extent.Extent
 	floors   floors
+	// runBytes is how much of one series is joined at a time.
+	runBytes int64
 }
 
 type openPart struct {
@@ -250,7 +260,7 @@ func (v *Verifier) openScan(ctx context.Context, req *scanRequest) (*scan, error
 		return nil, err
 	}
 	s := &scan{store: v.store, snapshot: v.store.Snapshot(req.Keys.Hull(), req.Day, req.Day), keys: req.Keys}
-	s.floors = v.floorsIn(req.Keys)
+	s.floors, s.runBytes = v.floorsIn(req.Keys), v.store.MaxSeriesBytes()
 	var extents []extent.Extent
 	for _, day := range s.snapshot.Days {
 		for _, p := range day.Parts {

@@ -3,10 +3,12 @@ package verify
 import (
 	"cmp"
 	"context"
+	"iter"
 	"math"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/head"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
 
@@ -17,19 +19,26 @@ type source struct {
 	series *rows.Series
 	// minT and maxT bound its rows.
 	minT, maxT int64
-	// read is set unless the rows are read from contents.
-	read func(minT, maxT int64, into *rows.Samples)
-
-	// contents is nil while a long block is not needed, since a series may have hundreds.
+	// Either head is set, or the rest.
+	head     *head.Head
 	contents *part.Contents
 	part     *openPart
-	block    *part.Block
 	index    int
+}
+
+// runs yields the rows from minT to maxT, some at a time.
+func (c *source) runs(minT, maxT int64, into *rows.Samples) iter.Seq2[*rows.Samples, error] {
+	if c.head == nil {
+		return c.contents.Runs(c.index, minT, maxT, into)
+	}
+	return func(yield func(*rows.Samples, error) bool) {
+		c.head.Runs(c.series, minT, maxT, into)(func(run *rows.Samples) bool { return yield(run, nil) })
+	}
 }
 
 // each visits every series that has rows from minT to maxT, in order, with the union of its copies.
 // A long series is visited several times, with one run of its rows after another.
-func (s *scan) each(ctx context.Context, minT, maxT int64, visit func(*rows.Series, *rows.Samples)) error {
+func (s *scan) each(ctx context.Context, minT, maxT int64, visit func(*rows.Series, *rows.Samples) (more bool)) error {
 	// Oldest first, a series' copies mostly join up in order, and need no sorting.
 	slices.SortStableFunc(s.parts, func(a, b openPart) int { return cmp.Compare(a.MinTime, b.MinTime) })
 	var sources []source
@@ -62,8 +71,8 @@ func (s *scan) each(ctx context.Context, minT, maxT int64, visit func(*rows.Seri
 			if err != nil {
 				return err
 			}
-			if all.Len() > 0 {
-				visit(series, &all)
+			if all.Len() > 0 && !visit(series, &all) {
+				return nil
 			}
 			from = to + 1
 		}
@@ -74,50 +83,42 @@ func (s *scan) each(ctx context.Context, minT, maxT int64, visit func(*rows.Seri
 }
 
 // readRun sets all to the rows of one series from a time on, and returns the time at which it has stopped.
+// It holds a page of one copy at a time, so it does not matter how many overlap.
 func (s *scan) readRun(ctx context.Context, copies []source, from, to int64, one, all *rows.Samples) (int64, error) {
 	all.Reset()
-	room := part.RunBytes
+	var bytes int64 // at least those of all
 	for i := range copies {
 		c := &copies[i]
-		if c.maxT < from {
-			c.contents = nil
-		}
 		if c.maxT < from || to < c.minT {
 			continue
 		}
-		if c.read != nil {
-			c.read(from, to, one)
-		} else {
-			err := c.open()
-			if err == nil {
-				end, bytes := c.contents.RunEnd(c.index, from, part.RunBytes)
-				if room -= bytes; room <= 0 {
-					to = min(to, end)
-				}
-				err = c.contents.Samples(c.index, from, to, one)
-			}
+		for run, err := range c.runs(from, to, one) {
 			if err != nil {
 				return 0, s.fail(ctx, c.part.Part, err)
 			}
+			last := run.Times[run.Len()-1]
+			run.Trim(from, to)
+			all.Merge(run)
+			if bytes += run.Bytes(); bytes > s.runBytes {
+				to, bytes = cutAt(all, s.runBytes, to), all.Bytes()
+			}
+			if last > to || ctx.Err() != nil {
+				break
+			}
 		}
-		all.AppendAll(one)
 	}
-	all.Normalize()
-	all.Trim(from, to)
 	return to, ctx.Err()
 }
 
-// open reads the block again, if it has been let go.
-func (c *source) open() error {
-	if c.contents != nil {
-		return nil
-	}
-	for contents, err := range c.part.reader.Scan([]part.Block{*c.block}) {
-		if c.contents = contents; err != nil {
-			return err
+// cutAt drops the times that follow so many bytes of rows, and returns the last time that is left of those up to maxT.
+func cutAt(all *rows.Samples, bytes, maxT int64) int64 {
+	for i, t := range all.Times {
+		if bytes -= all.RowBytes(i); bytes < 0 {
+			all.Trim(math.MinInt64, t)
+			return t
 		}
 	}
-	return nil
+	return maxT
 }
 
 func (s *scan) headSources() []source {
@@ -125,9 +126,7 @@ func (s *scan) headSources() []source {
 	for _, h := range s.heads {
 		for _, keys := range s.keys.Intersect(h.Extent.Keys()) {
 			for _, series := range h.SeriesIn(keys) {
-				sources = append(sources, source{series: series, minT: math.MinInt64, maxT: math.MaxInt64, read: func(minT, maxT int64, into *rows.Samples) {
-					h.Read(series, minT, maxT, into)
-				}})
+				sources = append(sources, source{series: series, minT: math.MinInt64, maxT: math.MaxInt64, head: h.Head})
 			}
 		}
 	}
@@ -136,38 +135,20 @@ func (s *scan) headSources() []source {
 
 func (s *scan) partSources(p *openPart) (sources []source, err error) {
 	blocks, keys := s.blocks(*p)
-	for contents, err := range p.reader.Scan(blocks) {
+	for contents, err := range p.reader.ScanUnheld(blocks) {
 		if err != nil {
 			return nil, err
 		}
-		block := new(contents.Block)
 		for i := range contents.Len() {
 			if !keys.Contains(contents.Key(i)) {
 				continue
 			}
-			c := source{minT: block.MinTime, maxT: block.MaxTime, part: p, block: block, index: i}
+			c := source{minT: contents.Block.MinTime, maxT: contents.Block.MaxTime, part: p, contents: contents, index: i}
 			if c.series, err = contents.Series(i); err != nil {
 				return nil, err
-			}
-			if block.Size <= part.RunBytes {
-				c.contents = contents
-			} else if _, bytes := contents.RunEnd(i, math.MinInt64, part.RunBytes); bytes < part.RunBytes {
-				if c.read, err = copyOf(contents, i); err != nil {
-					return nil, err
-				}
 			}
 			sources = append(sources, c)
 		}
 	}
 	return sources, nil
-}
-
-// copyOf returns a reader of a short series that does not keep its block in memory.
-func copyOf(contents *part.Contents, i int) (func(minT, maxT int64, into *rows.Samples), error) {
-	var all rows.Samples
-	err := contents.Samples(i, math.MinInt64, math.MaxInt64, &all)
-	return func(minT, maxT int64, into *rows.Samples) {
-		*into = all.Clone()
-		into.Trim(minT, maxT)
-	}, err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -148,5 +149,46 @@ func TestVerifyTellsAReplicaThatIsBehindFromOneThatLies(t *testing.T) {
 		full.Disk.SetFaults(simdisk.Faults{})
 		c.Settle()
 		require.True(t, check(t, a).OK)
+	})
+}
+
+// The rows of an hour are more than a reply may have, and more than are joined at a time.
+func TestVerifyComparesALongSeriesInStretches(t *testing.T) {
+	const writes, each, extraBytes = 6, 50, 50 << 10
+	play(t, 1, sim.PlainSettings(), func(c *sim.Cluster) {
+		a, _, liar := c.Members()
+		now, series := c.World.Now().UnixMilli(), rows.NewSeries("stranger", c.Series[0].Labels)
+		for _, h := range c.Hosts {
+			h.Isolate()
+		}
+		for _, h := range c.Hosts {
+			for seq := range uint32(writes) {
+				batch := &rows.Batch{}
+				for i := range int64(each) {
+					if at := i*writes + int64(seq); h != liar || at != 200 {
+						batch.Add(series, now-at, 1, fmt.Sprint(at, strings.Repeat("x", extraBytes)))
+					}
+				}
+				write := rows.Write{ID: extent.WriteID{Stream: 1, Seq: seq + 1}, Keys: c.Table().At(series.Key).Keys, Day: extent.DayOf(now), Batch: batch.Pack()}
+				require.NoError(t, h.Do(func(ctx context.Context, n *node.Node) error {
+					done := n.Store.Append([]rows.Write{write})
+					h.Process.Wait(ctx, done.Done(), sched.Forever)
+					return done.Err()
+				}))
+				require.NoError(t, h.Flush())
+			}
+		}
+		c.Net.Heal()
+		c.Await("status says converged", func() (converged bool) {
+			require.NoError(t, a.Do(func(ctx context.Context, n *node.Node) error {
+				converged = n.Admin.Status(ctx).Converged
+				return nil
+			}))
+			return converged
+		})
+		v := check(t, a)
+		require.EqualValues(t, writes*each, v.Rows)
+		require.Len(t, v.Problems, 1)
+		require.Equal(t, []any{verify.Mismatch, liar.ID, int64(1)}, []any{v.Problems[0].Kind, v.Problems[0].Node, v.Problems[0].Rows})
 	})
 }

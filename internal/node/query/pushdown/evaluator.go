@@ -204,7 +204,7 @@ func (e *Evaluator) latest(w window, values []uint64) {
 }
 
 func (e *Evaluator) callOnRows(w window, values []uint64) error {
-	e.points = e.points[:0]
+	e.points = slices.Grow(e.points[:0], len(w.times))
 	for i, t := range w.times {
 		e.points = append(e.points, promql.FPoint{T: t, F: math.Float64frombits(values[i])})
 	}

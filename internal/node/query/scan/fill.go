@@ -138,7 +138,7 @@ func (sc *scan) addBlocks(ctx context.Context, index *labelindex.Index, src *sou
 		if ctx.Err() != nil || !sc.labels.Keep(index) {
 			return errIndexDropped
 		}
-		block, err := src.reader.Block(blocks[i])
+		block, err := sc.openBlock(src, blocks[i], nil)
 		if err != nil {
 			return err // which the scan itself reports, if it needs the block
 		}

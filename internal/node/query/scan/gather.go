@@ -80,7 +80,7 @@ func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 	}
 	ended := func(c *cursor) bool { return len(c.hits) == 0 && !g.advance(ctx, c) }
 	cursors = slices.DeleteFunc(cursors, ended)
-	for n := 0; len(cursors) > 0 && (n%yieldKeys > 0 || !sc.abandoned(ctx)); n++ {
+	for n := 0; len(cursors) > 0 && sc.failure.Load() == nil && (n%yieldKeys > 0 || ctx.Err() == nil); n++ {
 		key := cursors[0].hits[0].key
 		for _, c := range cursors[1:] {
 			if c.hits[0].key.Less(key) {
@@ -102,7 +102,9 @@ func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 		}
 	}
 	sc.foundWords.add(g.words)
-	scratches.Put(g.scratch)
+	if g.merged.Reset(); !g.long {
+		scratches.Put(g.scratch)
+	}
 	g.words, g.found, g.scratch = nil, nil, nil // the gather outlives its slice, and its blocks must not
 	return g
 }
@@ -167,8 +169,8 @@ func (g *gather) take(ctx context.Context, series *rows.Series, hits []sourceHit
 		switch g.merge(ctx, hits); {
 		case g.merged.Len() == 0:
 		case g.evaluator == nil:
-			g.series = append(g.series, Series{series, g.merged.Clone()})
 			g.held += sizeInRows(series, &g.merged)
+			g.series = append(g.series, Series{series, g.takeMerged()})
 		default:
 			g.evaluated++
 			if err := g.evaluator.Add(series.Labels, &g.merged); err != nil {
@@ -183,6 +185,15 @@ func (g *gather) take(ctx context.Context, series *rows.Series, hits []sourceHit
 	case YieldNames, YieldValues:
 		g.takeWords(ctx, series, hits)
 	}
+}
+
+// takeMerged returns the current series' rows, to keep. A long one is not copied.
+func (g *gather) takeMerged() (kept rows.Samples) {
+	if rowBytes*int64(g.merged.Len()) < g.longBytes() {
+		return g.merged.Clone()
+	}
+	kept, g.merged = g.merged, rows.Samples{}
+	return kept
 }
 
 func (g *gather) takeWords(ctx context.Context, series *rows.Series, hits []sourceHit) {
@@ -216,38 +227,86 @@ func (g *gather) merge(ctx context.Context, hits []sourceHit) {
 	}
 }
 
+// mergeSince abandons the scan as soon as the series has more than it may hold.
 func (g *gather) mergeSince(ctx context.Context, hits []sourceHit, minT int64) {
-	g.load(ctx, hits[0], minT, &g.merged)
-	for _, h := range hits[1:] {
-		g.load(ctx, h, minT, &g.next)
-		g.merged.Merge(&g.next)
+	g.merged.Reset()
+	most := g.seriesLimit()
+	var size int64 // at least that of g.merged
+	for _, h := range hits {
+		g.eachRun(ctx, h, minT, func(run *rows.Samples) bool {
+			if size += run.Bytes(); g.merged.Len() == 0 {
+				g.merged, *run = *run, g.merged
+			} else {
+				g.merged.Merge(run)
+			}
+			if size > most {
+				size = g.merged.Bytes() // copies have collapsed
+			}
+			return size <= most
+		})
+		if size > most {
+			g.abandon(g.overLimit(h.key, &g.merged))
+			g.merged.Reset()
+			return
+		}
 	}
 }
 
-func (g *gather) hasRows(ctx context.Context, hits []sourceHit) bool {
+func (g *gather) hasRows(ctx context.Context, hits []sourceHit) (found bool) {
 	for _, h := range hits {
 		if h.block != nil && g.sel.MinTime <= h.block.Block.MinTime && h.block.Block.MaxTime <= g.sel.MaxTime {
 			return true
 		}
 	}
 	return slices.ContainsFunc(hits, func(h sourceHit) bool {
-		g.load(ctx, h, g.sel.MinTime, &g.next)
-		return g.next.Len() > 0
+		g.eachRun(ctx, h, g.sel.MinTime, func(run *rows.Samples) bool {
+			found = run.Len() > 0
+			return !found
+		})
+		return found
 	})
 }
 
-func (g *gather) load(ctx context.Context, h sourceHit, minT int64, into *rows.Samples) {
+// eachRun passes a hit's selected rows to take, some at a time, for as long as it asks for more. It may change them.
+func (g *gather) eachRun(ctx context.Context, h sourceHit, minT int64, take func(*rows.Samples) (more bool)) {
+	var previous rows.Row
+	first := true
+	thinned := func(run *rows.Samples) bool {
+		g.decoded += int64(run.Len())
+		if !first {
+			g.turn.Yield(ctx)
+		}
+		if g.sel.Windows.sparse() && run.Len() > 0 {
+			if !first {
+				run.Merge(samplesOf(previous)) // it may be the row before a histogram
+			}
+			previous = run.Row(run.Len() - 1)
+			g.sel.Windows.thin(run)
+		}
+		more := take(run) && (first || !g.abandoned(ctx))
+		first = false
+		return more
+	}
 	switch {
 	case h.src.lent != nil:
-		into.Reset()
-		into.Merge(h.src.lent[h.series])
+		g.next.Reset()
+		g.next.Merge(h.src.lent[h.series])
+		thinned(&g.next)
 	case h.block == nil:
-		h.src.head.Read(h.series, minT, g.sel.MaxTime, into)
-	case !g.check(ctx, h, h.block.Samples(h.index, minT, g.sel.MaxTime, into)):
-		into.Reset()
+		h.src.head.Runs(h.series, minT, g.sel.MaxTime, &g.next)(thinned)
+	default:
+		for run, err := range h.block.Runs(h.index, minT, g.sel.MaxTime, &g.next) {
+			if !g.check(ctx, h, err) || !thinned(run) {
+				return
+			}
+		}
 	}
-	g.decoded += int64(into.Len())
-	g.sel.Windows.thin(into)
+}
+
+func samplesOf(r rows.Row) *rows.Samples {
+	s := new(rows.Samples)
+	s.Append(r.Time, r.Value, r.Extra)
+	return s
 }
 
 // check reports whether a hit was decoded, and fails its block if not.
@@ -264,9 +323,5 @@ const rowBytes = 16
 // sizeInRows returns the memory that a series takes, in units of rowBytes.
 func sizeInRows(series *rows.Series, samples *rows.Samples) int64 {
 	const seriesBytes = 144
-	bytes := seriesBytes + len(series.Labels)
-	for _, extra := range samples.Extras {
-		bytes += rowBytes + len(extra)
-	}
-	return int64(samples.Len() + bytes/rowBytes)
+	return (int64(seriesBytes+len(series.Labels)) + samples.Bytes()) / rowBytes
 }

@@ -29,6 +29,8 @@ var errBusy = errors.New("too many reads at once")
 type pool struct {
 	rt           sched.Runtime
 	large, small *pace.Places
+	// long is the one place for a scan that may meet a long series.
+	long *pace.Places
 	// places is the size of small.
 	places int
 	idle   atomic.Int32
@@ -43,6 +45,7 @@ type pool struct {
 func newPool(rt sched.Runtime, shares *pace.Shares, workers int, bytes int64) *pool {
 	c := &pool{rt: rt, places: max(minScans, scansPerWorker*workers), budget: newBudget(rt, bytes), byTenant: map[string]int{}}
 	c.large, c.small = shares.NewHalves(largeScans), shares.NewHalves(c.places)
+	c.long = shares.NewSingle()
 	c.idle.Store(int32(workers - 1 - workers/4))
 	return c
 }

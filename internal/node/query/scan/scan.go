@@ -54,6 +54,8 @@ type scan struct {
 	pageRows int64
 	// optional is Request.Optional.
 	optional bool
+	// long is Request.Long.
+	long bool
 	// failure is why the scan was abandoned.
 	failure atomic.Pointer[error]
 }
@@ -72,13 +74,20 @@ func (r *Scanner) scanPage(ctx context.Context, req *Request) (*Page, error) {
 		want = want.Clip(extent.UpTo(loan.Last))
 	}
 	keys, from, to := bounds(want)
+	if req.Long {
+		only, err := r.pool.long.Take(ctx, req.Selection.Tenant)
+		if err != nil {
+			return nil, err
+		}
+		defer only.Leave()
+	}
 	place, err := r.pool.admit(ctx, req.Selection.Tenant, req.Optional)
 	if err != nil {
 		return nil, err
 	}
 	defer place.end()
 	r.pages.Inc()
-	sc := &scan{Scanner: r, place: place, sel: &req.Selection, optional: req.Optional, snapshot: r.store.Snapshot(keys, from, to)}
+	sc := &scan{Scanner: r, place: place, sel: &req.Selection, optional: req.Optional, long: req.Long, snapshot: r.store.Snapshot(keys, from, to)}
 	if sc.pageRows = r.cfg.PageRows; sc.sel.PageRows > 0 {
 		sc.pageRows = min(sc.pageRows, sc.sel.PageRows)
 	}
@@ -223,12 +232,16 @@ func (src *source) begins() int64 {
 	return src.part.MinTime
 }
 
-func (sc *scan) eachSource(f func(*source)) {
-	width := openWidth
+// width is how many sources eachSource takes at once.
+func (sc *scan) width() int {
 	if len(sc.sources) <= fewSources {
-		width = 1
+		return 1
 	}
-	_ = sched.Each(sc.rt, len(sc.sources), width, func(i int) error {
+	return openWidth
+}
+
+func (sc *scan) eachSource(f func(*source)) {
+	_ = sched.Each(sc.rt, len(sc.sources), sc.width(), func(i int) error {
 		f(sc.sources[i])
 		return nil
 	})

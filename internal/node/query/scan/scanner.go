@@ -88,6 +88,8 @@ type Request struct {
 	Optional bool `cbor:"3,keyasint,omitempty"`
 	// Open is the first day that is not closed. Writes of earlier days are not waited for.
 	Open extent.Day `cbor:"5,keyasint"`
+	// Long says that the asker has room for a long series. Without it, one fails the read with ErrLong.
+	Long bool `cbor:"6,keyasint,omitempty"`
 	// Borrowed, if set, is a page of rows from other nodes, to be evaluated with this node's own.
 	Borrowed *Page `cbor:"-"`
 }

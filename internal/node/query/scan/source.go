@@ -163,7 +163,7 @@ func (g *gather) advance(ctx context.Context, c *cursor) bool {
 			continue
 		}
 		resume := g.turn.Pause(ctx) // storage may be slow, or away
-		block, err := src.reader.Block(b)
+		block, err := g.openBlock(src, b, func() func() { return g.turn.Pause(ctx) })
 		if resume(); err != nil {
 			g.fail(ctx, src, b.Keys, err)
 			continue

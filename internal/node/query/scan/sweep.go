@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
 
 const (
@@ -56,7 +57,7 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *Page {
 	defer sc.pool.budget.release(bytes)
 	sc.eachSource(func(src *source) {
 		if len(src.blocks) > 0 && !sc.abandoned(ctx) {
-			_, _ = src.reader.Block(src.blocks[0]) // warms the cache; a failure recurs when the block is read
+			_, _ = sc.openBlock(src, src.blocks[0], nil) // warms the cache; a failure recurs when the block is read
 		}
 	})
 	var (
@@ -75,7 +76,11 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *Page {
 		begun++
 		return begun - 1, true
 	}
-	sc.pool.work(len(cuts), taskBytes, func() bool {
+	most := len(cuts)
+	if sc.long {
+		most = 1
+	}
+	sc.pool.work(most, taskBytes, func() bool {
 		i, ok := next()
 		if !ok {
 			return false
@@ -91,14 +96,19 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *Page {
 
 // taskBytes estimates what one task holds while it gathers: a block of each source.
 func (sc *scan) taskBytes() (bytes int64) {
+	var opening int64
 	for _, src := range sc.sources {
-		var largest int64
+		var largest, reading int64
 		for _, b := range src.blocks {
-			largest = max(largest, b.Size+b.Series*openSeriesBytes)
+			held := b.Size
+			if !sc.holds(b) {
+				held, reading = min(held, sc.store.BlockBytes()), part.OpeningBytes
+			}
+			largest = max(largest, held+b.Series*openSeriesBytes)
 		}
-		bytes += largest
+		bytes, opening = bytes+largest, opening+reading
 	}
-	return bytes
+	return bytes + min(opening, int64(sc.width())*part.OpeningBytes)
 }
 
 // tableRows returns the memory of what has been rolled up, in units of rowBytes.

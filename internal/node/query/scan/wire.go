@@ -23,10 +23,13 @@ import (
 
 // EncodeSeries returns a page's series in that form.
 func EncodeSeries(series []Series) []byte {
-	const usualSeriesBytes, usualRowBytes = 32, 6
+	const usualSeriesBytes, usualRowBytes, usualLengthBytes = 32, 6, 3
 	size := 0
 	for i := range series {
 		size += usualSeriesBytes + len(series[i].Labels) + usualRowBytes*series[i].Len()
+		for _, extra := range series[i].Extras {
+			size += usualLengthBytes + len(extra)
+		}
 	}
 	buf := rpc.NewBuffer(size)[:0]
 	for i := range series {

@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 )
 
 const longRequests, longEach, longBuckets = 120, 50, 6000 // 288 MB
@@ -47,20 +45,18 @@ func TestKnownAVerifyOfAnUnorderedLongSeriesKeepsToTheBudget(t *testing.T) {
 }
 
 func TestKnownALongSeriesThatIsSentTwiceIsStoredOnce(t *testing.T) {
-	known.Fails(t, "long-series-copies-stay", `rows that were sent again are stored again`, func(t *testing.T) {
-		const rows = 2 * longEach // 4.8 MB
-		b := startBudgeted(t, 256, "--compact-interval=24h")
-		series := noisyHistograms(0, startOfYesterday, 1, rows, longBuckets)
-		for range 2 {
-			b.must(b.writeAll(series))
-			b.converge()
-			b.must(b.flushAll(b.ctx))
-		}
-		b.settle(b.victim)
-		var stored int64
-		for _, p := range b.parts(b.victim) {
-			stored += p.Rows
-		}
-		require.EqualValues(t, rows, stored, "rows that were sent again are stored again")
-	})
+	const rows = 2 * longEach // 4.8 MB
+	b := startBudgeted(t, 256, "--compact-interval=24h")
+	series := noisyHistograms(0, startOfYesterday, 1, rows, longBuckets)
+	for range 2 {
+		b.must(b.writeAll(series))
+		b.converge()
+		b.must(b.flushAll(b.ctx))
+	}
+	b.settle(b.victim)
+	var stored int64
+	for _, p := range b.parts(b.victim) {
+		stored += p.Rows
+	}
+	require.EqualValues(t, rows, stored, "rows that were sent again are stored again")
 }

@@ -1,9 +1,12 @@
-# Rows that are sent again stay on the disk, in a part with a long series (open)
+# Rows that are sent again stay on the disk, in a part with a long series (partly fixed)
 
 - **Found by:** an independent test of [the fix for long series](long-series.md), which caused it.
-- **Shows as:** 108, 217 and 321 MiB on each node after the same backfill was run once, twice and three times. A restore of part of a day into the same cluster does the same.
-  So did one write of 4.8 MB on a busy machine, which was stored three times, probably by retries. Answers are right, and the bytes stay until the day expires.
-- **Cause,** from reading `compact/plan.go`: a part whose longest block is over half of the limit is merged no further, and nothing asks whether two such parts overlap in time.
-- **Tried:** nothing in code. Merging two full parts that overlap would collapse only some copies, since retries are cut at different times. A whole fix needs a merge that cuts its output by time, which claims cannot express.
-  Undoing the earlier fix would bring back series that cannot be repaired, and merges that kill their nodes.
-- **Test:** `TestKnownALongSeriesThatIsSentTwiceIsStoredOnce` is expected to fail.
+- **Showed as:** 108, 217 and 321 MiB on each node after the same backfill was run once, twice and three times. A restore into the same cluster did the same. Answers were right.
+- **Cause:** a part whose longest block was over half of the limit was merged no further, and nothing asked whether two such parts have the same rows.
+- **Fix:** on a finished day, such a part is paired with up to three that overlap it in time (`compact/copies.go`). Their long series are merged on trial, and the parts are merged if each stays within the limit.
+- **Result:** the backfill above takes 108 MiB each time. Seven sendings that are each cut at other times take 2.1 times one.
+- **Cost:** a long series is merged twice. Parts that overlap and are not copies are tried again after each start.
+- **Left open:** copies that are cut differently overlap at their edges, and those that came in another order do not collapse at all. A part must have every row of its writes,
+  so dropping a copy takes one part that has both, and so a longer block. A merge that cuts by time would need claims that can say so, which changes every format with an extent.
+- **Tests:** `TestCopiesOfALongSeriesCollapse`, `TestCopiesThatAreCutAtOtherTimesDoNotPileUp`, `TestKnownALongSeriesThatIsSentTwiceIsStoredOnce`.
+  `TestKnownCopiesOfALongSeriesInAnotherOrderCollapse` is expected to fail.

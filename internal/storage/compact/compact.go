@@ -93,6 +93,7 @@ type note struct {
 	seen        time.Duration // by Calendar.Age
 	indivisible bool
 	longest     int64
+	apart       []lineage.PartID
 	shun        time.Duration // the length of the last one
 	shunnedTill time.Duration
 }
@@ -225,6 +226,7 @@ func (c *Compactor) findTasks(p policy, eligible func(store.PartStatus) bool) (t
 		if n := notes[s.ID]; !s.Extent.IsEmpty() && eligible(s) {
 			day = append(day, &candidate{
 				id: s.ID, extent: s.Extent, keys: s.Extent.Keys(), bytes: s.Size, longest: n.longest,
+				minTime: s.MinTime, maxTime: s.MaxTime, apart: n.apart,
 				shrunk:  !s.Quarantined && !s.Extent.Keys().Covers(s.Keys),
 				fetched: s.Kind == lineage.Fetch, indivisible: n.indivisible, age: now - n.seen,
 			})
@@ -264,6 +266,10 @@ func (c *Compactor) learn(ctx context.Context, t task, took time.Duration, err e
 		c.notes[t.inputs[0].id].indivisible = true
 		return outcome{}
 	case errors.Is(err, errTooLong):
+		return outcome{}
+	case errors.Is(err, errNoCopies):
+		a, b := t.inputs[0].id, t.inputs[1].id
+		c.notes[a].apart, c.notes[b].apart = append(c.notes[a].apart, b), append(c.notes[b].apart, a)
 		return outcome{}
 	case err == nil:
 		c.metrics.done(t.job, took)

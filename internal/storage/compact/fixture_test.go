@@ -36,11 +36,12 @@ func addRows(set map[row]bool, s *rows.Series, samples *rows.Samples) {
 
 // node is a real store on a simulated disk, with a record of what it was given.
 type node struct {
-	t          require.TestingT
-	ctx        context.Context
-	rt         sched.Runtime
-	disk       *simdisk.Disk
-	blockBytes int64
+	t            require.TestingT
+	ctx          context.Context
+	rt           sched.Runtime
+	disk         *simdisk.Disk
+	blockBytes   int64
+	maxHeadBytes int64
 	*store.Store
 
 	writes uint32
@@ -49,8 +50,12 @@ type node struct {
 
 // simulate runs test on a fresh node in virtual time.
 func simulate(t require.TestingT, blockBytes int64, test func(n *node)) {
+	simulateWith(t, blockBytes, 0, test)
+}
+
+func simulateWith(t require.TestingT, blockBytes, maxHeadBytes int64, test func(n *node)) {
 	require.NoError(t, simsched.New(1).Run(func(p *simsched.Process) {
-		n := &node{t: t, ctx: context.Background(), rt: p, disk: simdisk.New(1), blockBytes: blockBytes, want: map[row]bool{}}
+		n := &node{t: t, ctx: context.Background(), rt: p, disk: simdisk.New(1), blockBytes: blockBytes, maxHeadBytes: maxHeadBytes, want: map[row]bool{}}
 		n.start()
 		test(n)
 		_, err := n.Close(n.ctx)
@@ -62,7 +67,8 @@ func (n *node) start() {
 	b, err := bucket.Local(n.disk.Dir(n.rt, "bucket"))
 	require.NoError(n.t, err)
 	n.Store, err = store.Open(n.ctx, store.Config{
-		Node: "n0", Runtime: n.rt, Dir: n.disk.Dir(n.rt, "data"), Bucket: b, BlockBytes: n.blockBytes, KeepLog: time.Millisecond,
+		Node: "n0", Runtime: n.rt, Dir: n.disk.Dir(n.rt, "data"), Bucket: b, BlockBytes: n.blockBytes, MaxHeadBytes: n.maxHeadBytes,
+		KeepLog: time.Millisecond,
 	})
 	require.NoError(n.t, err)
 	require.NoError(n.t, n.Begin(n.ctx, store.Start{Disk: 1}))

@@ -16,6 +16,7 @@ import (
 // It cannot loop. A merge takes parts that overlap, or cross shards, and leaves none that do.
 // A split takes a part over the size limit, or across shards, and leaves narrower
 // ones. A join takes several parts and leaves one that is neither. A trim leaves fewer bytes.
+// Two parts that turn out not to be copies are not tried again.
 
 const (
 	// fanIn is the fewest layers that an ordinary merge takes.
@@ -54,6 +55,10 @@ type candidate struct {
 	bytes  int64
 	// longest is the size of its longest block, or 0 until a merge has been refused for that.
 	longest int64
+	// minTime and maxTime bound its rows.
+	minTime, maxTime int64
+	// apart has the parts that it has been found not to be a copy of.
+	apart []lineage.PartID
 
 	fetched     bool
 	shrunk      bool          // some of the file's keys have been released
@@ -93,6 +98,7 @@ type job struct {
 	kind   jobKind
 	inputs []*candidate  // sorted by first key
 	urgent bool          // compaction has fallen behind, and queries pay for it
+	copies bool          // the inputs fit in one part only if they have rows in common
 	purges tenant.Purges // the rows that an erase leaves out
 }
 
@@ -209,7 +215,7 @@ func (p policy) coarse(c *candidate) bool {
 
 func (p policy) oversized(c *candidate) bool { return c.bytes > p.maxPartBytes && !c.indivisible }
 
-// isFull reports whether a part has so much of one series that it takes no more. Any two others can be merged.
+// isFull reports whether a part has so much of one series that it takes no more, but for copies. Any two others can be merged.
 func (p policy) isFull(c *candidate) bool { return c.longest > p.maxSeriesBytes/2 }
 
 // planCell plans for the sorted parts of one zone. A zone that is not one of
@@ -225,13 +231,15 @@ func (p policy) planCell(cell []*candidate, isShard bool) (jobs []job) {
 			taken[c] = true
 		}
 	}
-	classes := [][]*candidate{open}
-	if p.effort == thorough {
-		classes = barrier(open)
-	} else if p.effort == thrifty && !crowded {
-		classes = barrier(slices.DeleteFunc(slices.Clone(open), func(c *candidate) bool { return c.fetched && c.age < fetchedRest }))
+	classes := func(parts []*candidate) [][]*candidate {
+		if p.effort == thorough {
+			return barrier(parts)
+		} else if p.effort == thrifty && !crowded {
+			return barrier(slices.DeleteFunc(slices.Clone(parts), func(c *candidate) bool { return c.fetched && c.age < fetchedRest }))
+		}
+		return [][]*candidate{parts}
 	}
-	for _, class := range classes {
+	for _, class := range classes(open) {
 		layers, planned := layersOf(class), len(jobs)
 		for _, group := range overlapping(partsOf(p.choose(layers, finished))) {
 			if len(group) > 1 {
@@ -243,6 +251,14 @@ func (p policy) planCell(cell []*candidate, isShard bool) (jobs []job) {
 				if p.effort != thrifty || !isPatch(group) {
 					take(join, group)
 				}
+			}
+		}
+	}
+	if finished && len(open) < len(cell) {
+		for _, class := range classes(slices.DeleteFunc(slices.Clone(cell), func(c *candidate) bool { return taken[c] })) {
+			for _, pair := range p.likelyCopies(class) {
+				take(merge, pair)
+				jobs[len(jobs)-1].copies = true
 			}
 		}
 	}

@@ -63,6 +63,11 @@ func (c *Compactor) rewritePinned(ctx context.Context, t task, inputs []*store.P
 	if t.kind == merge && c.makesTooLong(t, sources) {
 		return errTooLong
 	}
+	if t.copies {
+		if err := c.tryLongSeries(ctx, sources, t.policy.maxSeriesBytes); err != nil {
+			return err
+		}
+	}
 	sources[0].purges = t.purges
 	if (t.kind == split && t.policy.fits(sources[0])) || (t.kind == trim && !sources[0].worthTrimming()) {
 		return errIndivisible

@@ -64,6 +64,14 @@ func (r *Reader) Copy(blocks []Block) (*Piece, error) {
 	return piece, r.ReadRaw(blocks, piece.raw)
 }
 
+// LongestBlock returns the size of the piece's longest block.
+func (p *Piece) LongestBlock() (bytes int64) {
+	for _, b := range p.blocks {
+		bytes = max(bytes, b.Size)
+	}
+	return bytes
+}
+
 // Scan reads the piece back, like Reader.Scan.
 func (p *Piece) Scan(yield func(*Contents, error) bool) {
 	const name = "being written"

@@ -94,7 +94,7 @@ func (t *term) screen(ctx context.Context, reg *Registration) (*state, error) {
 }
 
 func (t *term) register(ctx context.Context, reg *Registration) (*Registered, error) {
-	id := reg.Node.ID
+	id, arrived := reg.Node.ID, t.Runtime.Uptime()
 	sought, err := t.screen(ctx, reg)
 	if err != nil {
 		return nil, err
@@ -105,7 +105,7 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 			return err
 		}
 		now, p := t.Runtime.Uptime(), t.presence(id)
-		p.clocks = reading{wall: reg.Clock, at: now}
+		p.clocks = reading{wall: reg.Clock, at: arrived}
 		if t.clock.Now(now) == 0 {
 			t.vote(&d.state) // so that a node can take writes as soon as it has started
 			d.latest = t.latest(&d.state)
@@ -135,7 +135,9 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 		t.announceAddress(s, entry.Node.Epoch)
 	}
 	t.Log.Info("node registered", "node", id, "start", entry.Start, "sealed_shards", len(entry.Proofs))
+	held := t.Runtime.Uptime() - arrived
 	update := t.update(s, s.table, 0)
+	update.Time.Held = held
 	update.Tenants = s.tenants.After(0)
 	update.Tenure, update.Orders = s.tenureFor(), s.ordersAfter(0)
 	formedMeanwhile := len(sought.table) == 0 && len(s.table) > 0 && sought.Generation == s.Generation
@@ -161,7 +163,7 @@ func (t *term) announceAddress(s *state, epoch quorum.Epoch) {
 }
 
 func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
-	id := hb.Identity
+	id, arrived := hb.Identity, t.Runtime.Uptime()
 	id.Seen = max(id.Seen, hb.NewestShelf, hb.TenantsVersion)
 	shards := make([]quorum.Ref, len(hb.Shards))
 	for i, report := range hb.Shards {
@@ -194,7 +196,9 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 		records, left := s.newsFor(hb), deadline-t.Runtime.Uptime()
 		retold = retold || hb.TenantsVersion < s.TenantsVersion || hb.Tenure.Rank < s.tenureFor().Rank || s.ordersAfter(hb.Ordered) != nil
 		if len(records) > 0 || s.hasShelfNews(hb.Node, hb.Seen) || retold || readdressed || left <= 0 {
+			held := t.Runtime.Uptime() - arrived
 			u := t.updateFor(hb.Identity, s, records)
+			u.Time.Held = held
 			u.ShelvesHeard, u.Spared, u.Controls = t.shelvesHeard(hb.Identity), spared, t.Peers
 			return u, nil
 		}

@@ -28,6 +28,12 @@ type TimeNews struct {
 	Now int64
 	// Disputed says that most machines' clocks have jumped, and control does not believe them yet.
 	Disputed bool
+	// Trails is how far Now may be behind most machines' clocks.
+	Trails time.Duration `cbor:",omitempty"`
+	// Held is how long control had had the call, at least, when it read Now.
+	Held time.Duration `cbor:",omitempty"`
+	// Asked is the node's uptime when it made the call, or 0. It is not sent.
+	Asked time.Duration `cbor:"-"`
 }
 
 // TimeGist is the part of TimeNews whose change ends a heartbeat's wait.
@@ -116,6 +122,7 @@ func (t *term) wakeBeats() {
 func (t *term) timeNews(s *state) TimeNews {
 	return TimeNews{
 		Calendar: s.Calendar, Now: t.clock.Now(t.Runtime.Uptime()), Disputed: t.clock.Status() == calendar.Disputed,
+		Trails: t.clock.Trails(),
 	}
 }
 

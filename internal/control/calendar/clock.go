@@ -28,6 +28,8 @@ type Voter struct {
 	Wall int64
 	// Carried is the cluster's time as the node's monotonic clock has kept it, or 0.
 	Carried int64
+	// late is how long its word may have been on the way.
+	late int64
 }
 
 // Clock is the cluster's time. It runs by monotonic clocks, and only most machines together can set it.
@@ -38,7 +40,9 @@ type Clock struct {
 	offset int64
 	known  bool
 	// lead is how far the fastest node's carried time was ahead of this clock.
-	lead   int64
+	lead int64
+	// trails is how far it may be behind most machines' wall clocks, whose word is late.
+	trails int64
 	status Status
 	// disputedSince is when most machines began to contradict the running time, or never.
 	disputedSince time.Duration
@@ -74,8 +78,12 @@ func (c *Clock) Now(uptime time.Duration) int64 {
 // Latest is Now as the node that is furthest ahead has it.
 func (c *Clock) Latest(uptime time.Duration) int64 { return c.Now(uptime) + c.lead }
 
+// Trails returns how far Now may be behind most machines' wall clocks.
+func (c *Clock) Trails() time.Duration { return time.Duration(c.trails) * time.Millisecond }
+
 // Vote sets the clock by the voters, who include those that have not been heard.
 func (c *Clock) Vote(uptime time.Duration, voters []Voter, committed int64) {
+	voters = allowForDelay(voters, c.Now(uptime))
 	majority := majorityOf(voters)
 	word := majority
 	if !c.known && !word.bounded() && uptime-c.began >= patience {
@@ -102,10 +110,23 @@ func (c *Clock) Vote(uptime time.Duration, voters []Voter, committed int64) {
 		return
 	}
 	c.set(uptime, now, voters)
-	c.status = Unconfirmed
+	if c.status = Unconfirmed; word.bounded() {
+		c.trails = min(word.latest-now, Tolerance.Milliseconds())
+	}
 	if majority.earliest >= now-Tolerance.Milliseconds() {
 		c.status = Confirmed
 	}
+}
+
+// allowForDelay keeps heartbeats that were held up, as by a pause of control, from setting the time back. Both clocks in one are as old.
+func allowForDelay(voters []Voter, now int64) []Voter {
+	voters = slices.Clone(voters)
+	for i, v := range voters {
+		if v.Carried != 0 && Agree(v.Carried, now) {
+			voters[i].late = max(now-v.Carried, 0)
+		}
+	}
+	return voters
 }
 
 func (c *Clock) set(uptime time.Duration, now int64, voters []Voter) {
@@ -180,7 +201,7 @@ func machines(voters []Voter) []span {
 	for _, v := range voters {
 		said := anyTime
 		if v.Wall != 0 {
-			said = span{v.Wall, v.Wall}
+			said = span{v.Wall, v.Wall + v.late}
 		}
 		nodes[v.Machine] = append(nodes[v.Machine], said)
 	}

@@ -2,11 +2,14 @@ package sim_test
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -255,4 +258,54 @@ func playDoubtUnderASlowClock(t *testing.T, late time.Duration) {
 		s.NoError(s.Accept(s.c, admin.AcceptRequest{All: true}))
 		s.WithinDuration(now.Add(10*time.Minute), time.UnixMilli(s.Table().At(s.Series[0].Key).Losses[0].MaxTime), time.Minute)
 	}, nodes(4), oneControl)
+}
+
+// current requires that a query with no time, through each of the hosts, is of the true time or just after.
+func (s *story) current(hosts ...*sim.Host) {
+	for _, h := range hosts {
+		at, doubt := h.Node.Session.Routes.Now()
+		s.NoError(doubt)
+		s.GreaterOrEqual(at.UnixMilli(), s.World.Now().Add(-5*time.Millisecond).UnixMilli(), "the time of %s trails", h)
+		s.WithinDuration(s.World.Now(), at, time.Second)
+	}
+}
+
+func TestLateRepliesFromControlDoNotDateAQueryInThePast(t *testing.T) {
+	for _, skew := range []time.Duration{0, -40 * time.Second, 40 * time.Second, oneYear} {
+		t.Run(fmt.Sprint("a clock that is off by ", skew), func(t *testing.T) {
+			play(t, func(s *story) {
+				s.a.Kill()
+				s.SetSkew(s.a.Addr, skew)
+				s.delay(2*time.Second, func(p simnet.Packet) bool {
+					return p.To == s.a.Addr && p.Reply && strings.HasPrefix(p.Method, "control.")
+				})
+				s.a.AwaitServing()
+				for range 30 {
+					s.current(s.a)
+					s.Sleep(time.Second)
+				}
+				s.Control.Kill()
+				s.Sleep(time.Minute)
+				s.current(s.a)
+				s.Control.Start()
+			}, oneControl)
+		})
+	}
+}
+
+func TestLateHeartbeatsDoNotDateAQueryInThePast(t *testing.T) {
+	play(t, func(s *story) {
+		s.Sleep(10 * time.Second)
+		for _, h := range []*sim.Host{s.b, s.c} {
+			s.delay(2*time.Second, calls(h, "control.beat"))
+		}
+		for range 2 { // the second control has only ever had late ones
+			s.Sleep(30 * time.Second)
+			s.a.Kill()
+			s.a.AwaitServing()
+			s.current(s.Hosts...)
+			s.Control.Kill()
+			s.Control.Start()
+		}
+	}, oneControl)
 }

@@ -19,6 +19,9 @@ const stepProbation = 10 * time.Second
 // repliesToGoBack is how many replies in a row must tell an earlier time, over stepProbation, to set a node back by a little.
 const repliesToGoBack = 3
 
+// wallLead is how far the node's own wall clock may be ahead of most machines', and still date a query.
+const wallLead = time.Second
+
 var (
 	errNoTime    = errors.New("the cluster's time is not known yet: that takes control, and machines whose clocks agree")
 	errDisputed  = errors.New("the cluster's time is in doubt: most machines' clocks have jumped")
@@ -41,6 +44,10 @@ type Clock struct {
 	told control.TimeGist
 	// offset turns the uptime into the cluster's time, in milliseconds. It is 0 until control has told that.
 	offset int64
+	// ceiling is the highest that offset could truly be, given how long control's replies may have been on the way.
+	ceiling int64
+	// trails is how far control's own time may be behind the machines'.
+	trails time.Duration
 	// skew is how far the wall clock was ahead of the cluster's time when control was last heard.
 	skew int64
 	// outOfStep says that control has been telling another time, since the uptime outOfStepSince.
@@ -95,6 +102,25 @@ func purgeLine(c calendar.Calendar) extent.Day { return min(c.PurgeLine, c.Horiz
 func (c *Clock) Now() (time.Time, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.now()
+}
+
+// Present is Now for a query. Now has passed, and Present errs the other way, so that no row which was just saved is after it.
+func (c *Clock) Present() (time.Time, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now, doubt := c.now()
+	if doubt != nil {
+		return now, doubt
+	}
+	present := now.UnixMilli() + max(c.ceiling-c.offset, 0)
+	if wall := c.rt.Now().UnixMilli(); wall <= present+(c.trails+wallLead).Milliseconds() {
+		present = max(present, wall)
+	}
+	return time.UnixMilli(present), nil
+}
+
+func (c *Clock) now() (time.Time, error) {
 	carried := c.carried()
 	var doubt error
 	switch {
@@ -133,7 +159,7 @@ func (c *Clock) hear(news control.TimeNews) (changed bool) {
 	defer c.mu.Unlock()
 	c.told = news.Gist()
 	if news.Now != 0 {
-		c.step(news.Now)
+		c.step(news)
 	}
 	if !news.Calendar.Begun() {
 		return false
@@ -149,8 +175,8 @@ func (c *Clock) hear(news control.TimeNews) (changed bool) {
 }
 
 // step sets the time, unless that would be a jump which is still on probation. The caller holds c.mu.
-func (c *Clock) step(now int64) {
-	uptime, carried := c.rt.Uptime(), c.carried()
+func (c *Clock) step(news control.TimeNews) {
+	now, uptime, carried := news.Now, c.rt.Uptime(), c.carried()
 	offset := now - uptime.Milliseconds()
 	far := carried != 0 && !calendar.Agree(carried, now)
 	if far {
@@ -161,12 +187,19 @@ func (c *Clock) step(now int64) {
 			return
 		}
 	}
+	ceiling := offset
+	if news.Asked != 0 {
+		ceiling = max(ceiling, now-(news.Asked+news.Held).Milliseconds())
+	}
+	if carried == 0 || ceiling < c.ceiling || offset > c.ceiling {
+		c.ceiling = ceiling
+	}
 	if carried != 0 && !far && offset < c.offset {
 		offset = c.goBack(offset, uptime)
 	} else {
 		c.behind = lateReplies{}
 	}
-	c.offset = offset
+	c.offset, c.trails = offset, news.Trails
 	c.skew = c.rt.Now().UnixMilli() - c.carried()
 	c.outOfStep = false
 }

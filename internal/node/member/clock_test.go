@@ -43,3 +43,12 @@ func TestOnlyALastingDifferenceSetsANodesTimeBack(t *testing.T) {
 	require.Equal(t, 2*time.Second, trails)
 	require.Zero(t, beat(time.Second, 0), "a later time is taken at once")
 }
+
+func TestAQueryIsDatedByTheNodesOwnClockIfControlTrailsIt(t *testing.T) {
+	rt := &steppedTime{uptime: time.Hour}
+	clock := newClock(rt)
+	clock.hear(control.TimeNews{Now: rt.Now().Add(-30 * time.Millisecond).UnixMilli(), Asked: rt.uptime})
+	present, err := clock.Present()
+	require.NoError(t, err)
+	require.Equal(t, rt.Now().UnixMilli(), present.UnixMilli())
+}

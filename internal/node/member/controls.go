@@ -59,14 +59,7 @@ func (s *Session) learnControls(named []string) {
 }
 
 // follow takes up the tenure of one of control's replies, or fails if the node has left that for a later one.
-func (s *Session) follow(reply any) error {
-	var told control.Tenure
-	switch reply := reply.(type) {
-	case *control.Update:
-		told = reply.Tenure
-	case *control.Registered:
-		told = reply.Update.Tenure
-	}
+func (s *Session) follow(told control.Tenure) error {
 	for {
 		switch own := s.tenure.Load(); {
 		case told.Rank == 0, told.ID == own.ID && told.Rank <= own.Rank:

@@ -74,8 +74,8 @@ func (r *Routes) Refresh() { r.view().Refresh() }
 // Horizon is View.Horizon.
 func (r *Routes) Horizon() extent.Day { return r.view().Horizon() }
 
-// Now is Clock.Now.
-func (r *Routes) Now() (time.Time, error) { return r.view().Clock.Now() }
+// Now is Clock.Present.
+func (r *Routes) Now() (time.Time, error) { return r.view().Clock.Present() }
 
 // History is View.History.
 func (r *Routes) History() quorum.History { return r.view().History() }
@@ -97,7 +97,7 @@ func (v *View) serveLend(context.Context, *control.Empty) (*control.Update, erro
 		Records: control.Records(v.Table()), Nodes: v.Nodes(), Shelves: control.Shelves(history.Shelves), Open: history.Open,
 		Time: control.TimeNews{Calendar: v.Clock.Calendar()}, Tenants: v.Tenants().After(0),
 	}
-	if now, doubt := v.Clock.Now(); doubt == nil {
+	if now, doubt := v.Clock.Present(); doubt == nil {
 		u.Time.Now = now.UnixMilli()
 	}
 	return u, nil
@@ -134,7 +134,9 @@ func (s *Session) borrowOnce(ctx context.Context, borrowed *View) bool {
 	}
 	var answered atomic.Bool
 	s.askSome(known, func(addr string) {
+		asked := s.rt.Uptime()
 		if u, err := lend.Call(ctx, s.View.endpoint, addr, &control.Empty{}); err == nil {
+			u.Time.Asked = asked
 			borrowed.apply(u)
 			answered.Store(true)
 		}

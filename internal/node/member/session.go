@@ -250,13 +250,15 @@ func ask[Req, Reply any](ctx context.Context, s *Session, m rpc.Method[Req, Repl
 	for i := range addrs {
 		at := (first + i) % len(addrs)
 		callCtx, cancel := s.rt.WithTimeout(ctx, timeout)
+		asked := s.rt.Uptime()
 		reply, err = m.Call(callCtx, s.View.endpoint, addrs[at], req)
 		if errors.Is(err, control.ErrBehind) {
 			s.testifyAt(callCtx, addrs[at])
 		}
 		cancel()
-		if err == nil {
-			err = s.follow(reply)
+		if update := updateIn(reply); err == nil && update != nil {
+			update.Time.Asked = asked
+			err = s.follow(update.Tenure)
 		}
 		failure = control.MoreTelling(failure, err)
 		if errors.Is(err, control.ErrSuperseded) {
@@ -274,6 +276,15 @@ func ask[Req, Reply any](ctx context.Context, s *Session, m rpc.Method[Req, Repl
 		return nil, failure
 	}
 	return reply, nil
+}
+
+// updateIn returns the news in one of control's replies, or nil.
+func updateIn(reply any) *control.Update {
+	if registered, ok := reply.(*control.Registered); ok && registered != nil {
+		return &registered.Update
+	}
+	update, _ := reply.(*control.Update)
+	return update
 }
 
 // CallControl makes one call to whichever control process answers.

@@ -119,7 +119,7 @@ func (c *controlCmd) Run(ctx context.Context) error {
 	tasks.Go(func() error { return store.Run(ctx) })
 	tasks.Go(func() error { controller.Run(ctx); return nil })
 	if c.MetricsListen != "" {
-		ready := func() error { return cmp.Or(store.Ready(), controller.Replaced()) }
+		ready := func() error { return cmp.Or(store.Ready(), controller.Unready()) }
 		tasks.Go(func() error { return c.serveHTTP(ctx, credentials, metrics, ready) })
 	}
 	return tasks.Wait()

@@ -30,6 +30,8 @@ const (
 // ErrNoLeader says that no control process is active, as far as this one knows.
 var ErrNoLeader = errors.New("control has no leader at the moment")
 
+var errTakingOver = errors.New("it leads the control processes, and is taking over")
+
 // Config configures a Controller. A zero number means its default.
 type Config struct {
 	Runtime  sched.Runtime
@@ -140,6 +142,17 @@ func (c *Controller) standDown(ctx context.Context, why error) {
 
 // Active reports whether this is the active controller.
 func (c *Controller) Active() bool { return c.active.Load() != nil }
+
+// Unready says why it is too early to replace another control machine, as far as the leader knows.
+func (c *Controller) Unready() error {
+	if c.cfg.KV.Leader() != c.cfg.Addr {
+		return nil
+	}
+	if t := c.active.Load(); t != nil {
+		return t.untold()
+	}
+	return cmp.Or(c.Replaced(), errTakingOver)
+}
 
 // Replaced returns an error if this process leads others, and a node has told them that they have been replaced.
 func (c *Controller) Replaced() error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -19,6 +20,8 @@ const (
 	moveGap = 1 << 24
 	// keptEnded is how many earlier tenures one names.
 	keptEnded = 8
+	// tellPatience is how long control waits for a silent node to learn its new addresses. That one can ask its peers later.
+	tellPatience = 10 * time.Second
 )
 
 // ErrReplaced says that other control processes have taken the place of these.
@@ -127,6 +130,24 @@ func (s *state) tenureFor() Tenure {
 		return Tenure{}
 	}
 	return s.Tenure
+}
+
+// untold fails while nodes have yet to learn control's new addresses. If its other machines were replaced now, they would lose it.
+func (t *term) untold() error {
+	if t.Runtime.Uptime() >= t.tellUntil {
+		return nil
+	}
+	s := t.state.Load()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	ids := slices.DeleteFunc(slices.Clone(s.ids), func(id quorum.NodeID) bool {
+		hb := t.presence(id).beat
+		return s.nodes[id].Node.Forgotten || (hb != nil && slices.Equal(hb.Tenure.Addrs, s.Tenure.Addrs))
+	})
+	if len(ids) == 0 {
+		return nil
+	}
+	return fmt.Errorf("control has yet to tell its new addresses to %s", nameNodes(ids))
 }
 
 // Moves returns a count that rises whenever the control of a copy of a KV takes other addresses, or 0 if the copy is damaged.

@@ -66,6 +66,8 @@ type term struct {
 	confirmed map[quorum.Ref]bool
 	// readdressed is the last epoch at which a node changed its address. mu guards it.
 	readdressed quorum.Epoch
+	// tellUntil, if the takeover gave control other addresses, is the uptime until which it waits for the nodes to learn them.
+	tellUntil time.Duration
 }
 
 // transaction is a decision that waits to be made and committed, along with any others that wait.
@@ -105,6 +107,9 @@ func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
 	d.Writer, d.Serial = cfg.Runtime.Uint64(), d.Serial+1
 	if err := d.beginTenure(founding, cfg.Peers); err != nil {
 		return nil, err
+	}
+	if !slices.Equal(s.Tenure.Addrs, d.Tenure.Addrs) && len(s.table) > 0 {
+		t.tellUntil = cfg.Runtime.Uptime() + tellPatience
 	}
 	d.adoptRecords()
 	d.adoptOrders()

@@ -142,6 +142,22 @@ func (c *Cluster) ReplaceTwoControls(withDisk bool) (old *ControlPlane) {
 	return old
 }
 
+// ReplaceControl gives the i'th control process a new address, and founds a store from the others' disks.
+func (c *Cluster) ReplaceControl(i int) {
+	p := c.Control
+	c.note("control machine replaced", i)
+	p.Kill()
+	p.found(p.Backup())
+	p.Members[i] = &Controller{Addr: p.Members[i].Addr + "'", plane: p}
+	p.peers = p.addrs()
+	p.Start()
+}
+
+// Ready reports whether every process would say so.
+func (p *ControlPlane) Ready() bool {
+	return !slices.ContainsFunc(p.Members, func(m *Controller) bool { return m.Process.Dead() || m.controller.Unready() != nil })
+}
+
 // Active reports whether one of the processes is the active controller.
 func (p *ControlPlane) Active() bool {
 	return slices.ContainsFunc(p.Members, func(m *Controller) bool { return !m.Process.Dead() && m.controller.Active() })

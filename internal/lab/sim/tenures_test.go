@@ -94,3 +94,47 @@ func TestWhatReplacedControlMachinesDidMeanwhileIsKept(t *testing.T) {
 		s.whole(stayed...)
 	}, nodes(5))
 }
+
+// replaceAllControls follows the runbook, with no pause but for readiness.
+func (s *story) replaceAllControls() {
+	for i := range s.Control.Members {
+		s.ReplaceControl(i)
+		for !s.Control.Ready() {
+			s.Sleep(time.Millisecond)
+		}
+	}
+}
+
+func threeControls(s *sim.Settings) { s.Controls = 3 }
+
+func TestNodesFollowControlMachinesThatAreReplacedAsFastAsTheyAreReady(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		began := s.World.Elapsed()
+		s.replaceAllControls()
+		s.Less(s.World.Elapsed()-began, 5*time.Second)
+		s.Sleep(100 * time.Millisecond)
+		for _, h := range s.Hosts {
+			h.Kill()
+		}
+		s.awaitAllProven()
+		s.unaided()
+	}, threeControls)
+}
+
+func TestANodeThatMissedTheReplacementOfAllControlMachinesAsksItsPeers(t *testing.T) {
+	for name, away := range map[string]func(*sim.Host){"down": (*sim.Host).Kill, "paused": func(h *sim.Host) { h.Process.Pause() }} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.save(s.a)
+				away(s.c)
+				s.replaceAllControls()
+				s.c.Process.Resume()
+				s.c.AwaitServing()
+				s.Sleep(30 * time.Second)
+				s.True(s.Status(s.c).Control.Up)
+				s.unaided()
+			}, threeControls)
+		})
+	}
+}

@@ -304,8 +304,11 @@ func TestLateHeartbeatsDoNotDateAQueryInThePast(t *testing.T) {
 			s.a.Kill()
 			s.a.AwaitServing()
 			s.current(s.Hosts...)
+			lift := s.delay(2*time.Second, calls(s.a, "control.beat"))
 			s.Control.Kill()
 			s.Control.Start()
+			s.Sleep(10 * time.Second)
+			lift()
 		}
 	}, oneControl)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -38,7 +39,7 @@ func without(addrs, others []string) []string {
 // recallControls takes up the addresses and the tenure that an earlier start learned, unless the operator has since given
 // others. Then the disk may have been moved to another cluster, and must not find its way back to the old one.
 func (s *Session) recallControls(stored *controlAddrs) {
-	if stored != nil && slices.Equal(stored.Given, s.Controls) {
+	if s.recalled = stored != nil && slices.Equal(stored.Given, s.Controls); s.recalled {
 		s.controls.Store(stored)
 		s.tenure.Store(new(s.remembered.Tenure))
 	}
@@ -67,11 +68,38 @@ func (s *Session) follow(told control.Tenure) error {
 		case !told.Outranks(*own):
 			return errEarlierTenure
 		case s.tenure.CompareAndSwap(own, &told):
+			s.learnControls(told.Addrs)
 			s.View.revision.Add(1)
 			s.View.changed.Notify()
 			return nil
 		}
 	}
+}
+
+// A node may have been away for all the time in which any address that it knows was control's. It then asks its peers.
+
+// tellTenure asks a node which tenure it follows.
+var tellTenure = rpc.NewMethod[control.Empty, control.Tenure]("member.tenure")
+
+func (s *Session) serveTenure(context.Context, *control.Empty) (*control.Tenure, error) {
+	return s.tenure.Load(), nil
+}
+
+// askWhereControlIs notes a peer's tenure, if it is the latest so far. The node follows it only once that control has answered.
+func (s *Session) askWhereControlIs(ctx context.Context, addr string) {
+	told, err := tellTenure.Call(ctx, s.View.endpoint, addr, &control.Empty{})
+	for old := s.rumoured.Load(); err == nil && told.Outranks(*old) && !s.rumoured.CompareAndSwap(old, told); {
+		old = s.rumoured.Load()
+	}
+}
+
+// controlsToTry returns every address at which control may be.
+func (s *Session) controlsToTry() []string {
+	addrs := s.controls.Load().all()
+	if rumoured := s.rumoured.Load(); rumoured.Outranks(*s.tenure.Load()) {
+		addrs = append(addrs, without(rumoured.Addrs, addrs)...)
+	}
+	return addrs
 }
 
 // formerControls returns the addresses at which control has been, and no longer is.

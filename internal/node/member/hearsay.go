@@ -31,7 +31,7 @@ func (c *Clock) overhear(heard *calendar.Calendar) {
 	}
 }
 
-// overhear asks peers for their calendar, their tenants' rules and their routes for as long as control does not answer.
+// overhear asks peers for their calendar, their tenants' rules, their routes and control's addresses, for as long as control does not answer.
 func (s *Session) overhear(ctx context.Context) {
 	for last := s.answers.Load(); sched.Sleep(ctx, s.rt, hearsayAfter); {
 		if answers := s.answers.Load(); answers != last {
@@ -45,6 +45,7 @@ func (s *Session) overhear(ctx context.Context) {
 				s.View.Clock.overhear(heard)
 				s.View.OverhearLines(heard.Lines())
 				s.View.askForTenants(asking, addr)
+				s.askWhereControlIs(asking, addr)
 			}
 		})
 		cancel()

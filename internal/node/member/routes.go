@@ -139,6 +139,9 @@ func (s *Session) borrowOnce(ctx context.Context, borrowed *View) bool {
 			u.Time.Asked = asked
 			borrowed.apply(u)
 			answered.Store(true)
+			if s.recalled {
+				s.askWhereControlIs(ctx, addr)
+			}
 		}
 	})
 	return answered.Load()

@@ -61,8 +61,10 @@ type Session struct {
 	controls atomic.Pointer[controlAddrs]
 	// tenure is that of the control which the node follows.
 	tenure atomic.Pointer[control.Tenure]
-	// redirected says that the disk has known none of the addresses that this start was given.
-	redirected bool
+	// rumoured is the latest that a peer has named.
+	rumoured atomic.Pointer[control.Tenure]
+	// recalled says that this start was given the same addresses as the last, and redirected that the disk has known none of them.
+	recalled, redirected bool
 	// preferred is the index of the control process that answered last.
 	preferred atomic.Int64
 	// seen is the epoch up to which control has sent every record that involves this node.
@@ -99,9 +101,11 @@ func NewSession(cfg SessionConfig) *Session {
 	}
 	s.controls.Store(&controlAddrs{Given: cfg.Controls})
 	s.tenure.Store(&control.Tenure{})
+	s.rumoured.Store(&control.Tenure{})
 	s.Routes = newRoutes(cfg.View, cfg.Self.Addr)
 	control.Hello.Handle(cfg.View.endpoint, s.serveHello)
 	control.Inquire.Handle(cfg.View.endpoint, s.serveInquire)
+	tellTenure.Handle(cfg.View.endpoint, s.serveTenure)
 	return s
 }
 
@@ -245,7 +249,7 @@ func (s *Session) hopeless(err error) bool {
 
 // ask makes one call to control, trying each process once. If all fail, it returns the active one's error, if that answered.
 func ask[Req, Reply any](ctx context.Context, s *Session, m rpc.Method[Req, Reply], req *Req, timeout time.Duration) (reply *Reply, err error) {
-	addrs, first := s.controls.Load().all(), int(s.preferred.Load())
+	addrs, first := s.controlsToTry(), int(s.preferred.Load())
 	var failure error
 	for i := range addrs {
 		at := (first + i) % len(addrs)

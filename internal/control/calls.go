@@ -390,8 +390,8 @@ func (t *term) throttle(ctx context.Context, req *ThrottleRequest) (*Ordered, er
 	}
 	s, err := t.amend(ctx, func(d *draft) error {
 		if d.BulkBytesPerSecond != req.BytesPerSecond {
-			d.BulkBytesPerSecond = req.BytesPerSecond
 			d.publishOrders()
+			d.BulkBytesPerSecond, d.Throttled = req.BytesPerSecond, d.Ordered
 		}
 		return nil
 	})

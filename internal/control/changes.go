@@ -177,8 +177,9 @@ func (d *draft) drain(req *DrainRequest) error {
 		return fmt.Errorf("%w: only %d nodes would be left to hold %d replicas; add a node first", ErrRefused, others, quorum.Replicas)
 	}
 	if d.nodes[req.Node].Draining == req.Undo {
-		d.editNode(req.Node).Draining = !req.Undo
 		d.publishOrders()
+		entry := d.editNode(req.Node)
+		entry.Draining, entry.Drained = !req.Undo, d.Ordered
 	}
 	return nil
 }

@@ -151,6 +151,7 @@ func (n *node) identity() control.Identity {
 	return control.Identity{
 		Node: n.id, Start: n.mirror.Start, Generation: n.mirror.Generation, Seen: n.seen, Told: n.seen,
 		Addr: string(n.id), Formed: len(n.table) > 0, Cluster: n.cluster, Tenure: n.tenure, Ordered: n.orders.Version,
+		OrderedBy: n.orders.Writer(),
 	}
 }
 

@@ -151,8 +151,8 @@ func (d *draft) revive(id quorum.NodeID) {
 	entry := d.editNode(id)
 	entry.Node.Forgotten, entry.Node.Epoch = false, d.nextEpoch()
 	entry.Node.Reuses++
-	entry.Draining, entry.Stop = false, &cleanStop{}
 	d.publishOrders()
+	entry.Draining, entry.Drained, entry.Stop = false, d.Ordered, &cleanStop{}
 	entry.Clock = 0 // the new machine's need not be later
 	entry.Start++   // so that no seal is from the start just before
 	for _, r := range d.involving[id] {

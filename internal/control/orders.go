@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -23,6 +24,7 @@ type Orders struct {
 	Version            quorum.Epoch
 	BulkBytesPerSecond int64           `cbor:",omitempty"`
 	Draining           []quorum.NodeID `cbor:",omitempty"`
+	Log                orderLog        `cbor:",omitempty"`
 }
 
 // Ordered is the answer to a drain, a throttle or a forget.
@@ -32,7 +34,8 @@ type Ordered struct {
 }
 
 func (s *state) orders() Orders {
-	o := Orders{Version: s.Ordered, BulkBytesPerSecond: s.BulkBytesPerSecond, Draining: slices.Clone(s.DrainOnReturn)}
+	o := s.lastOrders()
+	o.BulkBytesPerSecond, o.Draining = s.BulkBytesPerSecond, slices.Clone(s.DrainOnReturn)
 	for _, id := range s.ids {
 		if s.nodes[id].Draining {
 			o.Draining = append(o.Draining, id)
@@ -51,7 +54,9 @@ func (s *state) ordersAfter(version quorum.Epoch) *Orders {
 
 // publishOrders gives the orders a new version. Every node is told.
 func (d *draft) publishOrders() {
+	log := d.lastOrders().history()
 	d.Ordered = d.nextEpoch()
+	d.OrderLog = log.with(d.Writer, d.Ordered)
 	for _, id := range d.ids {
 		d.told[id] = true
 	}
@@ -67,22 +72,38 @@ func (s *state) adoptOrders() {
 // newestOrders returns those that a rebuild is to keep. An empty control's own came after all that the witnesses know.
 func (ts testimonies) newestOrders(s *state) Orders {
 	own := s.orders()
-	newest := own
-	if len(s.table) == 0 {
-		newest = Orders{}
-	}
+	var newest Orders
 	for _, w := range ts.witnesses() {
-		if w.Orders.Version > newest.Version {
-			newest = w.Orders
+		if o := w.Orders; o.Version > newest.Version && (len(s.table) == 0 || !own.follows(o.Writer(), o.Version)) {
+			newest = o
 		}
 	}
-	if len(s.table) == 0 {
+	switch {
+	case len(s.table) == 0:
 		newest.Draining = slices.Concat(newest.Draining, own.Draining)
-		if own.BulkBytesPerSecond > 0 {
-			newest.BulkBytesPerSecond = own.BulkBytesPerSecond
-		}
+		newest.BulkBytesPerSecond = cmp.Or(own.BulkBytesPerSecond, newest.BulkBytesPerSecond)
+	case newest.Version == 0:
+		return own
+	default:
+		return s.repeatOrders(own.parting(newest), newest)
 	}
 	return newest
+}
+
+// repeatOrders applies to o the commands that the state has been given after a version.
+func (s *state) repeatOrders(after quorum.Epoch, o Orders) Orders {
+	if s.Throttled > after {
+		o.BulkBytesPerSecond = s.BulkBytesPerSecond
+	}
+	for _, id := range s.ids {
+		if entry := s.nodes[id]; entry.Drained > after {
+			o.Draining = slices.DeleteFunc(slices.Clone(o.Draining), func(n quorum.NodeID) bool { return n == id })
+			if entry.Draining {
+				o.Draining = append(o.Draining, id)
+			}
+		}
+	}
+	return o
 }
 
 // recoverOrders gives a rebuilt control its orders. Their new version overrules whatever a silent node remembers.
@@ -95,6 +116,7 @@ func (d *draft) recoverOrders(o Orders) {
 			d.editNode(id).Draining = true
 		}
 	}
+	d.Ordered, d.OrderLog, d.Throttled = d.Epoch, nil, 0
 	d.publishOrders()
 }
 

@@ -63,8 +63,9 @@ type Identity struct {
 	Cluster quorum.ClusterID
 	// TenantsVersion is that of the tenants' rules that control has told the start.
 	TenantsVersion quorum.Epoch `cbor:",omitempty"`
-	// Ordered is the version of the Orders that it has.
-	Ordered quorum.Epoch `cbor:",omitempty"`
+	// Ordered is the version of the Orders that it has, and OrderedBy their Writer.
+	Ordered   quorum.Epoch `cbor:",omitempty"`
+	OrderedBy uint64       `cbor:",omitempty"`
 	// Tenure is the one that the node follows, and Told the epoch of the last answer to its heartbeats.
 	Tenure Tenure       `cbor:",omitzero"`
 	Told   quorum.Epoch `cbor:",omitempty"`
@@ -107,15 +108,16 @@ type Registration struct {
 	// Shards names the records and hints that the disk remembers, and TenantsVersion its rules.
 	Shards         []quorum.Ref
 	TenantsVersion quorum.Epoch
-	// Tenure is the one that the start before followed, and Ordered the version of its Orders.
-	Tenure  Tenure
-	Ordered quorum.Epoch
+	// Tenure is the one that the start before followed, and Ordered and OrderedBy name its Orders.
+	Tenure    Tenure
+	Ordered   quorum.Epoch
+	OrderedBy uint64
 }
 
 func (r *Registration) identity() Identity {
 	return Identity{
 		Node: r.Node.ID, Seen: r.Seen, Formed: r.Formed, Addr: r.Node.Addr, Cluster: r.Cluster,
-		TenantsVersion: r.TenantsVersion, Tenure: r.Tenure, Ordered: r.Ordered,
+		TenantsVersion: r.TenantsVersion, Tenure: r.Tenure, Ordered: r.Ordered, OrderedBy: r.OrderedBy,
 	}
 }
 

@@ -26,7 +26,10 @@ func (s *state) behind(id Identity, shards ...quorum.Ref) bool {
 	if entry != nil && id.Start == 0 && entry.wasAhead(id.Seen) {
 		return false
 	}
-	if id.Ordered > s.Ordered || s.hidesRules(id) || id.TenantsVersion > s.TenantsVersion || slices.ContainsFunc(shards, s.lacks) {
+	if !s.lastOrders().follows(id.OrderedBy, id.Ordered) {
+		return true
+	}
+	if s.hidesRules(id) || id.TenantsVersion > s.TenantsVersion || slices.ContainsFunc(shards, s.lacks) {
 		return true
 	}
 	if entry == nil {

@@ -47,6 +47,9 @@ type head struct {
 	// Ordered is the version of the Orders. DrainOnReturn has the draining nodes for which a rebuild had no entry.
 	Ordered       quorum.Epoch    `cbor:"16,keyasint,omitempty"`
 	DrainOnReturn []quorum.NodeID `cbor:"17,keyasint,omitempty"`
+	// OrderLog is the Log of the Orders, and Throttled their version when the throttle was last set.
+	OrderLog  orderLog     `cbor:"18,keyasint,omitempty"`
+	Throttled quorum.Epoch `cbor:"19,keyasint,omitempty"`
 	// UndoneAfter is the version of the rules before deletions were undone early, until they are confirmed.
 	UndoneAfter *quorum.Epoch `cbor:"33,keyasint,omitempty"`
 	// Digest covers every other entry. See checksums.
@@ -76,6 +79,8 @@ type nodeEntry struct {
 	Fence uint64 `cbor:"12,keyasint,omitempty"`
 	// Home is that of the latest start, or 0 if it is not known.
 	Home uint64 `cbor:"13,keyasint,omitempty"`
+	// Drained is the version of the Orders when Draining was last set or cleared.
+	Drained quorum.Epoch `cbor:"14,keyasint,omitempty"`
 	// Ahead is the epoch that the node's disk had seen when it alone was found to be ahead of control.
 	Ahead quorum.Epoch `cbor:"20,keyasint,omitempty"`
 	// Unlisted, after a rebuild, says that the node may have rows on shelves that do not name it.

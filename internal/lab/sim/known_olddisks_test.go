@@ -25,22 +25,3 @@ func TestKnownALoneForeignDiskInItsOldPlaceDoesNotNameTheCluster(t *testing.T) {
 		})
 	})
 }
-
-func TestKnownACommandToAnOldControlHidesNoEarlierOne(t *testing.T) {
-	bug.Fails(t, "old-control-hides-commands", `the drain is forgotten`, func(t *testing.T) {
-		play(t, func(s *story) {
-			spare := s.outsiders()[0]
-			s.c.Kill()
-			s.Sleep(time.Second)
-			backup := s.Control.Backup()
-			s.NoError(s.Drain(spare.ID, false))
-			s.cutPower()
-			s.Control.Restore(backup)
-			s.spendEpochs(s.c, 2*s.newestEpoch()+40)
-			s.True(s.throttleTo(s.c, 1<<30).Provisional)
-			s.startInTurn(s.Hosts...)
-			s.Sleep(30 * time.Second)
-			s.True(s.statusOf(spare, s.a).Draining, "the drain is forgotten")
-		}, nodes(4))
-	})
-}

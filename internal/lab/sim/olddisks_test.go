@@ -253,13 +253,36 @@ func TestRule15MembersThatHaveLeftAShardDoNotVouchForItAgain(t *testing.T) {
 		s.cutPower()
 		s.Control.Restore(backup)
 		s.spendEpochs(s.c, 2*newest)
-		s.throttleTo(s.c, 1<<30) // or the version of the forget would show that control is old
+		s.throttleTo(s.c, 1<<30) // at a higher version than the forget
 		s.startInTurn(s.a, s.b)
 		s.Sleep(5 * time.Second)
 		s.refused(s.a, s.b, s.c)
 		s.c.Destroy()
-		s.Forget(s.c.ID) // the throttle has hidden the first
 	}, nodes(6))
+}
+
+// Here control's copy has every command, so nothing but the members' lack of the record shows that it is old.
+func TestRule15MembersThatHaveLeftAShardWithNoCommandSinceDoNotVouchForIt(t *testing.T) {
+	play(t, func(s *story) {
+		others := s.outsiders()
+		s.save(s.a)
+		s.c.Kill()
+		s.Sleep(time.Second)
+		s.NoError(s.Drain(s.a.ID, false))
+		s.NoError(s.Drain(s.b.ID, false))
+		backup := s.Control.Backup()
+		s.True(s.seated(s.a) && s.seated(s.b) && s.seated(s.c))
+		s.Await("both have released the shard", func() bool { return len(s.a.Node.View.Mine())+len(s.b.Node.View.Mine()) == 0 })
+		s.save(others[0])
+		s.Sleep(time.Second)
+		newest := s.newestEpoch()
+		s.cutPower()
+		s.Control.Restore(backup)
+		s.spendEpochs(s.c, 2*newest)
+		s.startInTurn(s.a, s.b)
+		s.Sleep(5 * time.Second)
+		s.refused(s.a, s.b, s.c)
+	}, nodes(6), func(s *sim.Settings) { s.Policy.ReplaceAfter = time.Minute })
 }
 
 func TestRule15AnOldDiskDoesNotEndARebuild(t *testing.T) {

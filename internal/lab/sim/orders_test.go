@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
@@ -125,5 +126,69 @@ func TestACommandThatFewNodesHaveStoredSaysSo(t *testing.T) {
 		s.True(s.throttleTo(s.a, 1<<30).Provisional)
 		s.b.AwaitServing()
 		s.False(s.throttleTo(s.a, 1<<30).Provisional)
+	})
+}
+
+func TestACommandToAnOldControlHidesNoEarlierOne(t *testing.T) {
+	play(t, func(s *story) {
+		spare := s.outsiders()[0]
+		s.c.Kill()
+		s.Sleep(time.Second)
+		backup := s.Control.Backup()
+		s.NoError(s.Drain(spare.ID, false))
+		s.cutPower()
+		s.Control.Restore(backup)
+		s.spendEpochs(s.c, 2*s.newestEpoch()+40)
+		s.True(s.throttleTo(s.c, 1<<30).Provisional)
+		s.startInTurn(s.Hosts...)
+		s.Sleep(30 * time.Second)
+		s.True(s.statusOf(spare, s.a).Draining, "the drain is forgotten")
+		s.EqualValues(1<<30, s.Status(s.a).Control.BulkBytesPerSecond, "the throttle is")
+	}, nodes(4))
+}
+
+// The copy has commands that were undone later, and the controller that made it gave more.
+func TestOnlyWhatAnOldControlWasToldSinceItCameBackOverrulesTheNodes(t *testing.T) {
+	for name, epochs := range map[string]quorum.Epoch{"at a lower version": 0, "at a higher one": 200} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				undone, hidden, last := s.outsiders()[0], s.outsiders()[1], s.outsiders()[2]
+				s.NoError(s.Drain(undone.ID, false))
+				s.throttleTo(s.a, 1<<20)
+				s.c.Kill()
+				s.Sleep(time.Second)
+				backup := s.Control.Backup()
+				s.NoError(s.Drain(undone.ID, true))
+				s.NoError(s.Drain(hidden.ID, false))
+				s.throttleTo(s.a, 1<<30)
+				s.cutPower()
+				s.Control.Restore(backup)
+				s.c.AwaitServing()
+				s.spendEpochs(s.c, epochs)
+				s.NoError(s.Drain(last.ID, false))
+				s.startInTurn(s.Hosts...)
+				s.Sleep(30 * time.Second)
+				status := s.Status(s.a)
+				s.EqualValues(1<<30, status.Control.BulkBytesPerSecond)
+				for _, n := range status.Nodes {
+					s.Equal(n.ID == hidden.ID || n.ID == last.ID, n.Draining, "whether %s is draining", n.ID)
+				}
+			}, nodes(6))
+		})
+	}
+}
+
+func TestANodeThatMissedTheCommandsOfManyControllersIsNotAhead(t *testing.T) {
+	play(t, func(s *story) {
+		s.throttleTo(s.a, 1<<20)
+		s.c.Kill()
+		for i := range int64(20) {
+			s.Control.Kill()
+			s.Control.Start()
+			s.Sleep(2 * time.Second)
+			s.throttleTo(s.a, 1<<30+i)
+		}
+		s.unaided()
+		s.Less(s.newestEpoch(), quorum.Epoch(quorum.RebuildGap), "control was rebuilt")
 	})
 }

@@ -35,7 +35,7 @@ var oldDiskBugs = []bug{
 	{"a grace passes while the rules cannot change", "TestNoGracePassesWhileTheRulesCannotChange", []edit{
 		{"control/tenantlines.go", "if len(d.tenants.List) == 0 ||", "if d.Waited, t.confirmedFor = t.waited(d), 0; len(d.tenants.List) == 0 ||"},
 	}},
-	{"rule 15: a member need not remember its shard", "TestRule15MembersThatHaveLeftAShardDoNotVouchForItAgain", []edit{
+	{"rule 15: a member need not remember its shard", "TestRule15MembersThatHaveLeftAShardWithNoCommandSinceDoNotVouchForIt", []edit{
 		{"control/doubts.go", "reg.Formed && !remembered", "false && !remembered"},
 	}},
 	{"rule 15: an unsealed disk ends a rebuild", "TestRule15AnOldDiskDoesNotEndARebuild", []edit{

@@ -19,22 +19,39 @@ type drainCmd struct {
 }
 
 func (c *drainCmd) Run(ctx context.Context) error {
-	_, err := operate(c.operator, func(client *admin.Client) (admin.Done, error) {
-		done, err := client.Drain(ctx, c.Node, c.Undo)
-		if err != nil || c.Undo || c.Detach {
-			return done, err
-		}
-		done.Message = fmt.Sprintf("%s holds nothing, and can be stopped and forgotten", c.Node)
-		return poll(ctx, math.MaxInt64, func() (admin.Done, string, error) {
-			status, err := client.Status(ctx)
-			if err != nil {
-				return done, "", err
-			}
-			left, err := c.left(status)
-			return done, left, err
-		})
-	})
+	_, err := operate(c.operator, func(client *admin.Client) (admin.Done, error) { return c.drain(ctx, client) })
 	return err
+}
+
+// drainer is what a drain needs of an admin.Client.
+type drainer interface {
+	Drain(ctx context.Context, node quorum.NodeID, undo bool) (admin.Done, error)
+	Status(ctx context.Context) (admin.Status, error)
+}
+
+func (c *drainCmd) drain(ctx context.Context, client drainer) (admin.Done, error) {
+	done, err := client.Drain(ctx, c.Node, c.Undo)
+	if err != nil || c.Undo || c.Detach {
+		return done, err
+	}
+	if done.Provisional {
+		progress("%s", done.Message)
+	}
+	_, err = poll(ctx, math.MaxInt64, func() (admin.Status, string, error) {
+		status, err := client.Status(ctx)
+		if err != nil {
+			return status, "", err
+		}
+		left, err := c.left(status)
+		return status, left, err
+	})
+	if err == nil && done.Provisional { // more nodes may have stored it by now
+		done, err = client.Drain(ctx, c.Node, false)
+	}
+	if done.Message = fmt.Sprintf("%s holds nothing, and can be stopped and forgotten", c.Node); done.Provisional {
+		done.Message += admin.ProvisionalNote
+	}
+	return done, err
 }
 
 // left says what the node still holds, or returns "" once it is drained.

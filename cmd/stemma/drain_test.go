@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
@@ -20,5 +23,27 @@ func TestADrainEndsOnlyOnTheNodesOwnWord(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, left, want)
 		require.Equal(t, want == "", left == "", "%+v", node)
+	}
+}
+
+// emptyNode is a cluster whose node holds nothing. So many answers to a drain are provisional.
+type emptyNode int
+
+func (e *emptyNode) Drain(context.Context, quorum.NodeID, bool) (admin.Done, error) {
+	*e--
+	return admin.Done{Provisional: *e >= 0}, nil
+}
+
+func (*emptyNode) Status(context.Context) (admin.Status, error) {
+	return admin.Status{Shards: 1, Control: admin.ControlStatus{Up: true}, Nodes: []admin.NodeStatus{{ID: "n0", Up: true, Proven: true}}}, nil
+}
+
+func TestADrainThatHasEndedSaysIfItIsStillProvisional(t *testing.T) {
+	for answers, want := range []bool{false, false, true} {
+		done, err := (&drainCmd{Node: "n0"}).drain(t.Context(), new(emptyNode(answers)))
+		require.NoError(t, err)
+		require.Contains(t, done.Message, "holds nothing")
+		require.Equal(t, want, done.Provisional)
+		require.Equal(t, want, strings.HasSuffix(done.Message, admin.ProvisionalNote))
 	}
 }

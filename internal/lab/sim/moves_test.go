@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 )
 
@@ -33,6 +34,29 @@ func TestOneFailureDuringAMoveRefusesNothing(t *testing.T) {
 				for _, wait := range waits {
 					wait()
 				}
+			}, nodes(6))
+		})
+	}
+}
+
+// A new controller changes no record until it is confirmed (rule 15), which any three of a move's four nodes can do.
+func TestAMoveIsAbandonedAfterATakeoverThatOneNodeMisses(t *testing.T) {
+	for i, name := range []string{"the leaver", "a member that stays", "the joiner"} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.save(s.a)
+				joiner := s.zoneMate(s.a)
+				s.drop(calls(joiner, "repair.survey"))
+				s.NoError(s.Drain(s.a.ID, false))
+				record := func() *quorum.Record { return s.b.Node.View.Table().At(s.Series[0].Key) }
+				s.Await("the move has begun", func() bool { return record().Move != nil })
+				begun := record().Epoch
+				s.Control.Kill()
+				[]*sim.Host{s.a, s.c, joiner}[i].Kill()
+				s.Control.Start()
+				s.Sleep(12 * time.Second)
+				s.Greater(record().Epoch, begun)
+				s.save(s.b)
 			}, nodes(6))
 		})
 	}

@@ -50,6 +50,9 @@ func (a *Admin) Throttle(ctx context.Context, bytesPerSecond int64) (Done, error
 	return order(ctx, a, control.Throttle, &control.ThrottleRequest{BytesPerSecond: bytesPerSecond}, done)
 }
 
+// ProvisionalNote ends the message of a request that is provisional.
+const ProvisionalNote = ". Too few nodes have stored that yet: repeat it if control loses all its disks first"
+
 // order has control carry out a request, and logs that it did.
 func order[Req any](ctx context.Context, a *Admin, m rpc.Method[Req, control.Ordered], req *Req, done Done) (Done, error) {
 	ordered, err := tell(ctx, a, m, req)
@@ -57,7 +60,7 @@ func order[Req any](ctx context.Context, a *Admin, m rpc.Method[Req, control.Ord
 		return Done{}, err
 	}
 	if done.Provisional = ordered.Provisional; done.Provisional {
-		done.Message += ". Too few nodes have stored that yet: repeat it if control loses all its disks first"
+		done.Message += ProvisionalNote
 	}
 	a.cfg.Log.Info("carried out an operator's request", "result", done.Message)
 	return done, nil

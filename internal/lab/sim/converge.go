@@ -9,11 +9,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/verify"
+	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
@@ -260,10 +262,27 @@ func (c *Cluster) CloseHarm() {
 	c.harm = harm{}
 }
 
+// controlHearsAll reports whether every host is in touch with a control that is not being rebuilt.
+func (c *Cluster) controlHearsAll() bool {
+	var overview *control.Overview
+	err := c.Hosts[0].operate(func(ctx context.Context, n *node.Node) (err error) {
+		overview, err = member.CallControl(ctx, n.Session, control.GetOverview, &control.Empty{})
+		return err
+	})
+	return err == nil && !overview.Rebuilding && !slices.ContainsFunc(c.Hosts, func(h *Host) bool {
+		return !slices.ContainsFunc(overview.Nodes, func(n control.NodeOverview) bool { return n.Node.ID == h.ID && n.Live })
+	})
+}
+
 // Settle converges a cluster that no client is using. Afterwards every node must
 // serve a write and whole answers, and the harm done so far excuses nothing more.
 func (c *Cluster) Settle() {
 	c.Converge()
+	if c.harm.controlLost {
+		// Only the nodes can show that control has lost data, so that fault has not had its effect until control has heard them.
+		c.Await("control hears every node", c.controlHearsAll)
+		c.Converge()
+	}
 	c.Await("every node serves and control answers", func() bool {
 		if slices.ContainsFunc(c.Hosts, func(h *Host) bool { return !h.Serving() || h.Node.Unready() != nil }) {
 			return false

@@ -108,7 +108,7 @@ func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
 	if err := d.beginTenure(founding, cfg.Peers); err != nil {
 		return nil, err
 	}
-	if !slices.Equal(s.Tenure.Addrs, d.Tenure.Addrs) && len(s.table) > 0 {
+	if len(s.Tenure.Addrs) > 0 && !slices.Equal(s.Tenure.Addrs, d.Tenure.Addrs) {
 		t.tellUntil = cfg.Runtime.Uptime() + tellPatience
 	}
 	d.adoptRecords()

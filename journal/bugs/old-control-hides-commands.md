@@ -1,12 +1,21 @@
-# A command to an old copy of control hides earlier ones
+# A command to an old copy of control hid earlier ones
 
 **Found by** a review of the fix of [rebuild-forgets-commands](rebuild-forgets-commands.md), and then shown in the simulator.
 
-**How it shows.** All of control's disks are put back to old copies, and the nodes that know better are off. Once control has given out their epochs again, an operator drains, throttles or forgets.
-The answer is provisional. When the nodes return, a drain, a throttle or a `forget` that the copies lacked is gone. No row is lost.
+**How it showed.** All of control's disks were put back to old copies, and the nodes that knew better were off. Once control had given out their epochs again, an operator drained, throttled or forgot.
+The answer was provisional. When the nodes returned, a drain, a throttle or a `forget` that the copies lacked was gone. No row was lost.
 
-**Cause.** Orders are compared by their version alone, and the new one is the higher.
+**Cause.** Orders were compared by their version alone, and the new one was the higher.
 
-**Not tried, for lack of time.** A disk whose orders are from another tenure, and later than the epoch that this one inherited, could count as ahead, and its orders be preferred in the rebuild.
+**Fix.** The orders list the last 16 controllers that gave them a version, and each one's last (`internal/control/orderlog.go`). A node whose version is not on control's list shows that control is behind.
+The rebuild takes that node's orders, and repeats the drains and the throttle that control was given after the two lists part.
 
-**Test.** `TestKnownACommandToAnOldControlHidesNoEarlierOne` is expected to fail.
+**Option that lost.** Having commands wait until half the shards are confirmed, as changes to tenants do. A `forget` is how that wait is ended, so it cannot be held up by it.
+
+**Cost.** Up to 300 bytes in control's head and on each node. Versions from before the list's first entry are still compared by number.
+
+**Also.** A `drain` that waited replaced its `provisional` warning with its last line. It now shows the warning at once, asks again at the end, and repeats it if it still holds.
+
+**Tests.** `TestACommandToAnOldControlHidesNoEarlierOne`, `TestOnlyWhatAnOldControlWasToldSinceItCameBackOverrulesTheNodes`, `TestANodeThatMissedTheCommandsOfManyControllersIsNotAhead` and
+`TestADrainThatHasEndedSaysIfItIsStillProvisional`. `TestRule15MembersThatHaveLeftAShardDoNotVouchForItAgain` no longer repeats its `forget`. The first now gives the old control away, so
+the clause that it was written for has a story in which no command follows the copy.

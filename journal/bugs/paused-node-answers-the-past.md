@@ -12,6 +12,6 @@ unmarked answer without a row that had just been saved.
 
 **Cost.** When the cluster's time does go back by under a minute, nodes follow 10 to 15 s later.
 
-**Left.** A node's first reply after a start has nothing to be compared with, so a pause at just that moment still counts until the next.
+**Left.** The least delay, and that of a start's first reply, which has nothing to be compared with. See [query-time-trails](query-time-trails.md).
 
 **Test.** `TestOnlyALastingDifferenceSetsANodesTimeBack`.

@@ -12,7 +12,7 @@ control is being rebuilt, the command takes effect all the same and its answer s
 
 The simulated operator no longer repeats a `forget` after control's loss. In storms it first asks without force, forces what is refused, and asks again only while the answer is provisional.
 
-**Left.** [A command to an old copy of control hides earlier ones](old-control-hides-commands.md).
+**Fixed later.** [A command to an old copy of control hid earlier ones](old-control-hides-commands.md).
 
 **Cost.** Each of these commands takes a write on every node, and some 50 ms more.
 

@@ -224,7 +224,9 @@ func (t *term) arrive(s *state, hb *Heartbeat) *presence {
 	p.clocks = reading{wall: hb.Clock, carried: hb.Time.Carried, at: t.Runtime.Uptime()}
 	p.beat, p.waiting = hb, true
 	t.hearShelves(p, hb)
-	t.compare(s, hb.Node)
+	if s.binds(hb) {
+		t.compare(s, hb.Node)
+	}
 	return p
 }
 

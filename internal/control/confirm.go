@@ -30,7 +30,7 @@ func (t *term) confirms(s *state, r *quorum.Record) bool {
 	if r.Epoch > t.loaded || t.confirmed[r.Ref()] {
 		return true
 	}
-	if len(t.unheard(s, r)) > 0 && !t.vouchedFor(r) {
+	if len(t.unheard(s, r)) > 0 && !t.vouchedFor(s, r) {
 		return false
 	}
 	t.confirmed[r.Ref()] = true
@@ -48,10 +48,11 @@ func (t *term) unheard(s *state, r *quorum.Record) (ids []quorum.NodeID) {
 }
 
 // vouchedFor reports whether two voters are proven in r. Whatever followed r took one of them. The caller holds t.mu.
-func (t *term) vouchedFor(r *quorum.Record) bool {
+func (t *term) vouchedFor(s *state, r *quorum.Record) bool {
 	reports := func(id quorum.NodeID) (current, proven bool) {
-		report := t.presence(id).report(r.Keys)
-		current = report != nil && report.Shard == r.Ref()
+		p := t.presence(id)
+		report := p.report(r.Keys)
+		current = report != nil && report.Shard == r.Ref() && s.binds(p.beat)
 		return current, current && report.Proven
 	}
 	var witnesses int
@@ -66,6 +67,9 @@ func (t *term) vouchedFor(r *quorum.Record) bool {
 	}
 	return witnesses >= quorum.Replicas-1
 }
+
+// binds reports whether a heartbeat is from a node that will take no more records from control's former machines (rule 16).
+func (s *state) binds(hb *Heartbeat) bool { return hb.EraStored == s.Tenure.Era }
 
 // compare notes that a node remembers nothing that s lacks. The caller holds t.mu.
 func (t *term) compare(s *state, id quorum.NodeID) {

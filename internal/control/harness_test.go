@@ -198,6 +198,7 @@ func (n *node) mine() []*quorum.Record {
 
 func (n *node) heartbeat(wait time.Duration) control.Heartbeat {
 	hb := control.Heartbeat{Identity: n.identity(), Wait: wait, Clock: n.clock(), Commits: n.commits, OrdersStored: n.orders.Version}
+	hb.EraStored = n.tenure.Era
 	hb.Time = control.TimeReport{Told: n.news.Gist(), Stored: n.news.Calendar.Notice, Purged: n.news.Calendar.PurgeLine, Oldest: n.oldest}
 	if n.news.Now != 0 {
 		hb.Time.Carried = n.news.Now + (n.w.p.Uptime() - n.heard).Milliseconds()

@@ -27,6 +27,7 @@ type packed[T any] struct {
 	Nodes []quorum.NodeID
 	// Numbers is a run of varints. For each record it has the epoch, or 0 for the next of Others; then
 	// the keys; then for each of the three nodes its index in Nodes, and for a member also Since and Fence.
+	// A shard's record ends with its Era.
 	Numbers []byte
 	Others  []*T
 
@@ -117,6 +118,7 @@ func (records Records) MarshalCBOR() ([]byte, error) {
 			p.putNode(m.Node)
 			p.put(uint64(m.Since), m.Fence)
 		}
+		p.put(r.Era)
 	}
 	return cbor.Marshal(&p)
 }
@@ -128,6 +130,7 @@ func (records *Records) UnmarshalCBOR(data []byte) (err error) {
 		for seat := range r.Members {
 			r.Members[seat] = quorum.Member{Node: node(), Since: quorum.Epoch(c.Uvarint()), Fence: c.Uvarint()}
 		}
+		r.Era = c.Uvarint()
 		return r
 	})
 	return err

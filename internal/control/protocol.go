@@ -163,7 +163,9 @@ type Heartbeat struct {
 	TenantsStored quorum.Epoch `cbor:",omitempty"`
 	// OrdersStored is the same for the Orders.
 	OrdersStored quorum.Epoch `cbor:",omitempty"`
-	Health       health.Report
+	// EraStored is the Era of the tenure that it would follow after a restart. Shards is no older than that.
+	EraStored uint64 `cbor:",omitempty"`
+	Health    health.Report
 	// Shards has an entry for each record that involves the node.
 	Shards []ShardReport
 	// Shelves is nil if control has said that it has the node's latest.
@@ -294,6 +296,8 @@ type Testimony struct {
 	Orders Orders `cbor:",omitzero"`
 	// Home is that of the node's Registration.
 	Home uint64 `cbor:",omitempty"`
+	// Admitted is the ID of the first tenure that a running start followed.
+	Admitted uint64 `cbor:",omitempty"`
 	// Moved says that a node is waiting to register with another Home than its disk remembers, or at another control.
 	Moved bool `cbor:",omitempty"`
 	// Sealed says that the seal of a node that is waiting to register shows its records to be the last that it stored.

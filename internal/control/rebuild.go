@@ -226,13 +226,16 @@ func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
 
 // unchecked returns the nodes whose disks may have been checked against an old copy of control's data,
 // and so may be as old. A start that is ahead of that copy has run since before it came back.
+// So has one that was admitted by the very control which told the others what the copy lacks.
 func (ts testimonies) unchecked(s *state) []quorum.NodeID {
 	if len(s.table) == 0 {
 		return nil
 	}
+	ahead := ts.ahead(s)
 	return slices.DeleteFunc(slices.Clone(s.ids), func(id quorum.NodeID) bool {
 		entry, t := s.nodes[id], ts[id]
-		return entry.rebuilt() || entry.Node.Forgotten || (t != nil && t.Start > 0 && s.behind(t.Identity, t.Shards()...))
+		running := t != nil && t.Start > 0
+		return entry.rebuilt() || entry.Node.Forgotten || (running && (slices.Contains(ahead, t) || s.forkedSince(t.Admitted, ahead)))
 	})
 }
 

@@ -224,7 +224,7 @@ func (d *draft) replace(old *quorum.Record, with ...*quorum.Record) {
 		d.involving[id], d.told[id] = slices.Concat(list[:at], with, list[at:]), true
 	}
 	for _, r := range with {
-		d.writes[shardKey(r)] = r
+		r.Era, d.writes[shardKey(r)] = d.Tenure.Era, r
 	}
 }
 
@@ -235,7 +235,7 @@ func (d *draft) found(records []*quorum.Record) {
 	}
 	d.Founded = d.nextEpoch()
 	for _, r := range records {
-		r.Epoch, d.writes[shardKey(r)] = d.Founded, r
+		r.Epoch, r.Era, d.writes[shardKey(r)] = d.Founded, d.Tenure.Era, r
 	}
 	d.index(records)
 	for _, id := range d.ids {

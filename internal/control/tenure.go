@@ -40,6 +40,9 @@ type Tenure struct {
 	Addrs []string `cbor:"3,keyasint,omitempty"`
 	// Ended has the IDs of the tenures before it, the latest first.
 	Ended []uint64 `cbor:"4,keyasint,omitempty"`
+	// Era is the ID of the last tenure that took other addresses, or 0. The machines that it left may still give out
+	// records, whose epochs cannot be compared with its own. So a node takes from its peers only those of the era that it follows.
+	Era uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Outranks reports whether a node that follows o would leave it for t.
@@ -66,8 +69,11 @@ func (t Tenure) endedBy(o Tenure) bool { return o.Outranks(t) && slices.Contains
 
 // beginTenure notes at a takeover that the KV was founded anew, or has other addresses. It fails if that has been replaced.
 func (d *draft) beginTenure(id uint64, addrs []string) error {
-	last, next := d.Tenure, Tenure{ID: id, Addrs: slices.Sorted(slices.Values(addrs))}
+	last, next := d.Tenure, Tenure{ID: id, Addrs: slices.Sorted(slices.Values(addrs)), Era: d.Tenure.Era}
 	if !slices.Equal(next.Addrs, last.Addrs) {
+		if len(last.Addrs) > 0 {
+			next.Era = id
+		}
 		d.Tenure, d.Serial = next.after(last, moveGap), d.Serial+moveGap
 	} else if id != last.ID {
 		d.Tenure = next.after(last, 1)
@@ -122,6 +128,13 @@ func (t *term) announce(ctx context.Context, id *Identity) (*Empty, error) {
 func (s *state) forked(id Identity) bool {
 	return id.Start > 0 && id.Tenure.ID != 0 && id.Tenure.ID != s.Tenure.ID && id.Told > s.Inherited &&
 		!quorum.Rivals(id.Generation, s.Generation)
+}
+
+// forkedSince reports whether all that the witnesses know better was told to them by the given tenure, or by one after it.
+func (s *state) forkedSince(tenure uint64, ahead []*Testimony) bool {
+	return len(ahead) > 0 && !slices.ContainsFunc(ahead, func(w *Testimony) bool {
+		return !s.forked(w.Identity) || (w.Tenure.ID != tenure && !slices.Contains(w.Tenure.Ended, tenure))
+	})
 }
 
 // tenureFor returns the tenure that a node is to follow. There is none until the cluster has formed.

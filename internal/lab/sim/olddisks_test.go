@@ -171,6 +171,43 @@ func TestAnOldControlAloneNeedsNoOperator(t *testing.T) {
 	}, nodes(4))
 }
 
+func TestARecentCopyOfControlCastsNoDoubtOnNodesThatRanThroughout(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.Sleep(time.Minute)
+		backup := s.Control.Backup()
+		s.part(s.Control, s.a, s.b)
+		s.throttleTo(s.c, 1<<30)
+		s.Control.Restore(backup)
+		s.heal()
+		s.Sleep(30 * time.Second)
+		s.Greater(s.newestEpoch(), quorum.Epoch(quorum.RebuildGap), "control was not rebuilt")
+		s.Empty(s.Holes(s.b).Doubts)
+		s.unaided()
+	})
+}
+
+// The old copy admits a and b, and then control restarts. What c knows better is older than either tenure.
+func TestRule15StartsThatAnOldControlAdmittedStayUncheckedAfterItRestarts(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.Sleep(time.Minute)
+		backup := s.Control.Backup()
+		s.a.Kill()
+		s.b.Kill()
+		s.spendEpochs(s.c, 20)
+		s.throttleTo(s.c, 1<<30)
+		s.c.Isolate()
+		s.Control.Restore(backup)
+		s.startInTurn(s.a, s.b)
+		s.Control.Restore(s.Control.Backup())
+		s.Sleep(10 * time.Second)
+		s.heal()
+		s.Sleep(30 * time.Second)
+		s.NotEmpty(s.Holes(s.b).Doubts)
+	})
+}
+
 func TestRule15AnOldRecordGetsNoMarkUntilItsMembersAreHeard(t *testing.T) {
 	play(t, func(s *story) {
 		backup, newest := s.saveBehindAStandIn(func() {})

@@ -1,10 +1,14 @@
 package sim_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node"
 )
 
 // part cuts hosts off from all the processes of one control.
@@ -137,4 +141,50 @@ func TestANodeThatMissedTheReplacementOfAllControlMachinesAsksItsPeers(t *testin
 			}, threeControls)
 		})
 	}
+}
+
+// The old machines begin a move of which b does not hear. It bears out the record to the new ones, and is then asked to help with that move.
+func TestRule16ANodeHelpsNoMoveOfAControlThatItHasLeft(t *testing.T) {
+	play(t, func(s *story) {
+		joiner, spare := s.zoneMate(s.c), s.zoneMate(s.a)
+		record := func(h *sim.Host) *quorum.Record { return h.Node.View.Table().At(s.Series[0].Key) }
+		s.save(s.a)
+		s.Sleep(time.Minute)
+		old := s.ReplaceTwoControls(true)
+		s.part(s.Control, s.Hosts...)
+		s.Sleep(10 * time.Second)
+		for _, h := range s.Hosts {
+			s.cut(h, s.Hosts...)
+		}
+		s.part(old, s.b, s.c, spare)
+		s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) error {
+			_, err := n.Admin.Drain(ctx, s.c.ID, false)
+			return err
+		}))
+		s.Await("the old machines begin a move", func() bool { return record(s.a).Move != nil })
+
+		for _, h := range []*sim.Host{s.b, s.c, spare} {
+			s.link(h, s.Control.Members[0].Addr)
+		}
+		s.Sleep(30 * time.Second)
+		s.part(s.Control, s.b)
+		s.link(joiner, s.a.Addr, s.b.Addr)
+		s.Sleep(10 * time.Second)
+		s.cut(s.b, joiner)
+		_ = s.Write(s.a, s.Scrape()) // on a and the joiner, if the move has finished
+
+		for i := range int64(20) { // so that the next epoch is above those of the old machines
+			s.throttleTo(s.c, 1<<30+i)
+		}
+		s.NoError(spare.Do(func(ctx context.Context, n *node.Node) error {
+			return n.Session.Propose(ctx, []control.Change{{Kind: control.Stray, Shard: record(spare).Ref()}})
+		}))
+		s.link(s.b, s.c.Addr)
+		s.Sleep(10 * time.Second)
+		_ = s.QueryAll(s.c, false) // the ledger checks an answer
+		s.heal()
+		s.Sleep(time.Minute)
+		s.onlyActive(old)
+		s.unaided()
+	}, nodes(6), func(s *sim.Settings) { s.Policy.StandInAfter, s.Policy.MoveTimeout = 5*time.Minute, time.Minute })
 }

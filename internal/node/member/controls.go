@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -42,6 +43,7 @@ func (s *Session) recallControls(stored *controlAddrs) {
 	if s.recalled = stored != nil && slices.Equal(stored.Given, s.Controls); s.recalled {
 		s.controls.Store(stored)
 		s.tenure.Store(new(s.remembered.Tenure))
+		s.eraStored.Store(s.remembered.Tenure.Era)
 	}
 	s.redirected = stored != nil && len(without(s.Controls, stored.all())) == len(s.Controls)
 }
@@ -100,6 +102,25 @@ func (s *Session) controlsToTry() []string {
 		addrs = append(addrs, without(rumoured.Addrs, addrs)...)
 	}
 	return addrs
+}
+
+// followLocked takes up the era of a reply's tenure, and reports whether the view follows that tenure.
+func (v *View) followLocked(told control.Tenure) bool {
+	if v.tenure.Outranks(told) {
+		return false // its reply was overtaken
+	}
+	if told.Era != v.tenure.Era {
+		v.revision.Add(1)
+		v.changed.Notify()
+	}
+	v.tenure, v.admitted = told, cmp.Or(v.admitted, told.ID)
+	return true
+}
+
+func (v *View) followedEra() uint64 {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.tenure.Era
 }
 
 // formerControls returns the addresses at which control has been, and no longer is.

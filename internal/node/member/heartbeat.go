@@ -50,6 +50,7 @@ func (s *Session) beatOnce(ctx context.Context) error {
 	if amiss {
 		wait = watchfulBeatWait
 	}
+	era := s.eraStored.Load()
 	shards, shelves := s.Reports(s.heavy)
 	if shelves != nil && shelves.Serial == s.shelvesHeard {
 		shelves = nil
@@ -58,7 +59,7 @@ func (s *Session) beatOnce(ctx context.Context) error {
 		Identity: s.identity(), Serial: s.beats.Add(1), Wait: wait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
 		FreeBytes: room.FreeBytes, TotalBytes: room.TotalBytes, RemoteBucket: s.RemoteBucket, Refilling: len(s.Refilling()) > 0,
 		Shards: shards, Shelves: shelves, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
-		Health: report, TenantsStored: quorum.Epoch(s.View.tenancy.stored.Load()), OrdersStored: quorum.Epoch(s.ordersStored.Load()),
+		EraStored: era, Health: report, TenantsStored: quorum.Epoch(s.View.tenancy.stored.Load()), OrdersStored: quorum.Epoch(s.ordersStored.Load()),
 	}, beatWait+callTimeout)
 	if err == nil {
 		answered()

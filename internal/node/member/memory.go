@@ -104,9 +104,11 @@ func (s *Session) testify() *control.Testimony {
 	if v.active {
 		v.testified++
 	}
+	admitted := v.admitted
 	v.mu.Unlock()
 	t := s.testimony()
 	if t.Start > 0 {
+		t.Admitted = admitted
 		t.Shelves, t.Seen = control.Shelves(v.MyShelves()), max(t.Seen, v.newestShelf())
 		t.Nodes = append(t.Nodes, v.spares()...)
 	}
@@ -160,7 +162,7 @@ func (s *Session) remember(ctx context.Context) {
 	v := s.View
 	var sealed []quorum.Ref
 	for v.changed.Until(ctx, s.rt, func() bool { return v.stored.Load() < v.revision.Load() }) == nil {
-		revision := v.revision.Load()
+		revision, era := v.revision.Load(), v.followedEra()
 		testimony := s.testimony()
 		meta, err := cbor.Marshal(s.memo(*testimony))
 		if err == nil { // acks wait for this too, so no row is saved in a place that has no identity
@@ -175,7 +177,8 @@ func (s *Session) remember(ctx context.Context) {
 		if err != nil {
 			return // the node is stopping
 		}
-		if version := uint64(testimony.Orders.Version); s.ordersStored.Swap(version) != version {
+		version := uint64(testimony.Orders.Version)
+		if orders, stored := s.ordersStored.Swap(version), s.eraStored.Swap(era); orders != version || stored != era {
 			v.changed.Notify() // so that the next heartbeat says so at once
 		}
 		v.stored.Store(revision)

@@ -88,6 +88,8 @@ type Session struct {
 	noticed atomic.Pointer[calendar.Notice]
 	// ordersStored is the version of the orders that it has.
 	ordersStored atomic.Uint64
+	// eraStored is the era of the tenure on its disk, once the view has that too.
+	eraStored atomic.Uint64
 	// remembered is what the disk held of control's state at the start.
 	remembered        control.Testimony
 	rememberedTenants tenant.Rules

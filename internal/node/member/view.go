@@ -54,6 +54,8 @@ type View struct {
 	active   bool        // registered, and neither stopping nor superseded
 	bulk     Bulk
 	orders   control.Orders
+	tenure   control.Tenure // of the last reply from control
+	admitted uint64         // the ID of the first
 	// refilling is the keys whose rows were lost with a disk, and are not restored yet.
 	refilling extent.Ranges
 	// fence is the highest that has kept this start from adopting a record.
@@ -215,7 +217,7 @@ func (v *View) Adopt(records ...*quorum.Record) {
 	if hasNews(v.Table(), records) {
 		v.mu.Lock()
 		defer v.mu.Unlock()
-		v.adoptLocked(v.admissibleLocked(records))
+		v.adoptLocked(v.admissibleLocked(records, false))
 	}
 }
 
@@ -224,8 +226,8 @@ func hasNews(table quorum.Table, records []*quorum.Record) bool {
 }
 
 // admissibleLocked returns the records that this start may adopt. It stays behind
-// the others, as if it had not heard of them, until control has spoken.
-func (v *View) admissibleLocked(records []*quorum.Record) []*quorum.Record {
+// the others, as if it had not heard of them, until control has spoken. told says that they are from the control that it follows.
+func (v *View) admissibleLocked(records []*quorum.Record, told bool) []*quorum.Record {
 	return slices.DeleteFunc(slices.Clone(records), func(r *quorum.Record) bool {
 		if r == nil {
 			return true
@@ -238,7 +240,9 @@ func (v *View) admissibleLocked(records []*quorum.Record) []*quorum.Record {
 			return true
 		}
 		// A rebuild relies on a testimony, so the witness must not act on a record that it left out.
-		return v.answered < v.testified && r.Involves(v.Self())
+		bound := v.answered < v.testified
+		foreign := !told && r.Era != v.tenure.Era // rule 16
+		return (bound || foreign) && r.Involves(v.Self())
 	})
 }
 
@@ -287,7 +291,7 @@ func (v *View) apply(u *control.Update) {
 		v.revision.Add(1)
 		v.changed.Notify()
 	}
-	switch records := v.admissibleLocked(u.Records); {
+	switch records := v.admissibleLocked(u.Records, v.followLocked(u.Tenure)); {
 	case len(records) == 0:
 	case len(v.table) > 0 || v.table.Adopt(records...).Complete():
 		v.adoptLocked(records)

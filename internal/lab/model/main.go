@@ -23,6 +23,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/model/search"
 	"github.com/corvane-telemetry/stemma/internal/lab/model/shrinking"
 	"github.com/corvane-telemetry/stemma/internal/lab/model/starts"
+	"github.com/corvane-telemetry/stemma/internal/lab/model/tenures"
 	"github.com/corvane-telemetry/stemma/internal/lab/model/vouching"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -31,7 +32,7 @@ import (
 const searchesAtOnce = 4
 
 func checks(epochs, restarts int8) []search.Check {
-	return slices.Concat(vouching.Checks(epochs, restarts), starts.Checks(), putback.Checks(), shrinking.Checks(), keepers.Checks())
+	return slices.Concat(vouching.Checks(epochs, restarts), starts.Checks(), putback.Checks(), tenures.Checks(), shrinking.Checks(), keepers.Checks())
 }
 
 func main() {

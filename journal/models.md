@@ -27,11 +27,14 @@ model, before the code that it describes.
 | Ending a release, inquiry or read as soon as its epoch has passed | 4.4 M states to 0.55 M for a seat that moves and comes back |
 | Letting either the write or the inquiry overlap a move, but not both | With the row above, over 11 M states to 0.8 M and 2.7 M |
 
+Two more came with rules 15 and 16. `putback` has 2,328 states and needs 4 clauses, and `tenures` has 97,088 and needs 5. That the old machines stand down is left to the simulator, since no answer depends on it.
+
 ## What they found
 
 | Finding | In |
 |---|---|
 | A joiner can be seated and fetch the last copy while the other members are still at the move's first epoch, and they then see a hole. It passes when they hear of the epoch. A fetch that carried the epoch would prevent it. | The code, [since fixed](bugs/false-hole-during-a-move.md) |
+| A node can confirm a record to control's new machines, and then help a move that the old ones began. | The code, [since fixed](bugs/two-controls-two-quorums.md) |
 | A doubt may be narrowed only after asking every holder twice. Asked once, rows that move from a former keeper to the keepers are missed, and a query is short. | The draft of H4 |
 | A newer version cannot cancel a deletion that has reached the disk. A keeper that returns must not confirm rows that it is deleting, or it and its replacement both delete. | The draft of H5 |
 | A request to leave the record must name its version. A late one would take a keeper off after a second stay, with rows that nobody then fetches. | The draft of H8 |

@@ -33,7 +33,7 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | R17 | A bucket's own disk had no reserve | [Fixed](bugs/bucket-disk-no-reserve.md) | `TestRowsAreFlushedToABucketWhoseOwnDiskIsFull` |
 | R24 | A deadlock among a query's locks did not fail `/-/healthy` | [Fixed](bugs/query-deadlock-unseen.md) for mutexes. **Open** for channels and semaphores | `TestADeadlockThatNoProbeReachesMakesANodeUnhealthy`. No deadlock of either kind is known |
 | **Other promises** | | | |
-| R11, R42 | A rebuilt control forgot a `forget`, a drain and a throttle, and the simulated operator hid that | [Fixed](bugs/rebuild-forgets-commands.md). [**Open**](bugs/old-control-hides-commands.md) after a `provisional` answer from a control on old disks | `TestCommandsOutliveControlsDisksAsSoonAsTheyAreAnswered`, `TestACommandThatFewNodesHaveStoredSaysSo`. That operator now repeats only after such an answer. `TestKnownACommandToAnOldControlHidesNoEarlierOne` is expected to fail, and no fix was tried |
+| R11, R42 | A rebuilt control forgot a `forget`, a drain and a throttle, and the simulated operator hid that | [Fixed](bugs/rebuild-forgets-commands.md). [So is](bugs/old-control-hides-commands.md) the case of a control on old disks | `TestCommandsOutliveControlsDisksAsSoonAsTheyAreAnswered`, `TestACommandThatFewNodesHaveStoredSaysSo`. That operator now repeats only after such an answer. `TestACommandToAnOldControlHidesNoEarlierOne` |
 | R13, R21, R22 | Rows on two copies after a rebuild, placement that did not come to rest, and one slow convergence | [**Open**](bugs/unexplained-waits.md): not reproduced | Five runs on 15 to 18 real nodes showed none. The causes are inferred, and the larger runs were not repeated |
 | R25 | Two alerts were silent | [Fixed](bugs/silent-alerts.md) | `deploy/alerts_test.yml` |
 | | Twelve false statements and 35 contradictions in the manual | [Fixed](bugs/false-statements.md) | Each change of code has its test there. No test shows a sentence to be true |
@@ -80,7 +80,7 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | | `without` groups series that differ in `__unit__` otherwise than the engine | No bug | The engine adds `__type__` and `__unit__` to the labels of a `without` before it hashes. `sum without(pod)(m)` over two such series gave 2 both ways, and `TestPushdownAgreesWithTheEngine` draws the case |
 | | A native import's times differ below 64 bits of precision | [Fixed](bugs/old-vm-block-misread.md) | The case "rounded" of `TestANativeBlockIsReadInOneLayoutOrRefused` |
 | | Lone surrogates in OTLP's JSON merge series | [Fixed](bugs/lone-surrogates-merge-series.md) | `TestHalfOfACharacterRejectsOnlyItsSeries` |
-| | A node's time trails, so a query with no `time` misses a row that was just saved | [Fixed](bugs/paused-node-answers-the-past.md) for late replies. **Open** for the quickest reply's delay, and a start's first reply | `TestOnlyALastingDifferenceSetsANodesTimeBack`. The 13 ms were not measured again. Each answer is right for the time that it states |
+| | A node's time trails, so a query with no `time` misses a row that was just saved | [Fixed](bugs/paused-node-answers-the-past.md) for late replies. [So are](bugs/query-time-trails.md) the quickest reply's delay, and a start's first reply | `TestOnlyALastingDifferenceSetsANodesTimeBack`, `TestLateRepliesFromControlDoNotDateAQueryInThePast` |
 | **Suspected crashes and hangs** | | | |
 | | No peer handler or scan recovers from a panic, and a hedge repeats the call | [Fixed](bugs/read-panic-ends-node.md) for reads | `TestABugFailsOnlyItsRead`. A panic elsewhere still ends the process, by design |
 | | A control process waits 30 s for a dead member's name | [Fixed](bugs/dead-name-delays-joins.md) | `TestAProcessWhoseNameIsGoneIsLapsed` |

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -93,5 +94,22 @@ func TestWhatAnotherTenureToldANodeIsNoticedOnceItsEpochsAreGivenOutAgain(t *tes
 		}
 		require.GreaterOrEqual(t, w.overview().Epoch, n.seen)
 		require.ErrorIs(t, n.beatError(), control.ErrBehind)
+	})
+}
+
+func TestAfterNewAddressesOnlyNodesThatHaveStoredThemConfirmARecord(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.refound(1, w.entries(), "c0")
+		before := w.first()
+		spare := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return !before.Involves(n.id) })]
+		w.refound(2, w.entries(), "c0", "c1", "c2")
+		for _, changes := range []bool{false, true} { // the first answers tell of the tenure
+			for _, n := range w.nodes {
+				n.prove()
+			}
+			spare.propose(control.Stray, before)
+			require.Equal(t, changes, w.first().Epoch > before.Epoch)
+		}
+		require.EqualValues(t, 2, w.first().Era)
 	})
 }

@@ -41,6 +41,9 @@ var oldDiskBugs = []bug{
 	{"rule 15: an unsealed disk ends a rebuild", "TestRule15AnOldDiskDoesNotEndARebuild", []edit{
 		{"control/rebuild.go", "return !t.current() })", "return false })"},
 	}},
+	{"rule 16: a peer's record counts in any era", "TestRule16ANodeHelpsNoMoveOfAControlThatItHasLeft", []edit{
+		{"node/member/view.go", "!told && r.Era", "false && r.Era"},
+	}},
 	{"an unknown start from before a rebuild begins another", "TestASpareNodeThatMissedARebuildRaisesNoDoubt", []edit{
 		{"control/register.go", " && !s.leftOut(id)", ""},
 	}},

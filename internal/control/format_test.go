@@ -71,12 +71,13 @@ func FuzzDecodeEntry(f *testing.F) {
 }
 
 func TestRecordsSurviveTheWire(t *testing.T) {
-	require.Equal(t, 8, reflect.TypeFor[quorum.Record]().NumField(), "plain must look at every field that is sent")
+	require.Equal(t, 9, reflect.TypeFor[quorum.Record]().NumField(), "plain must look at every field that is sent")
 	records := Records(formed(4).table)
 	records[1].Move = &quorum.Move{Leaving: "n0", Joining: "n9"}
 	records[2].Members[1].Forgetful = true
 	records[3].Members[2].Since, records[3].Members[2].Fence = 1<<40, 7
 	records[4].Former = []quorum.NodeID{"n8"}
+	records[3].Era, records[4].Era = 1<<63, 5
 	records[5].Members[0].Earlier = &quorum.Proof{Keys: records[5].Keys, Since: 3}
 	for _, sent := range []Records{nil, records} {
 		data, err := cbor.Marshal(Update{Records: sent})

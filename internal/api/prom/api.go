@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -168,7 +169,7 @@ type call struct {
 	turn   pace.Turn
 	// sending says that a large answer is on its way.
 	sending bool
-	// mu guards the findings' gaps and conflicts.
+	// mu guards the findings' notes, gaps and conflicts.
 	mu sync.Mutex
 	findings
 }
@@ -189,6 +190,8 @@ type findings struct {
 	unselected int
 	allRead    func(error)
 
+	// notes has the warnings and infos of work that was done in the engine's place.
+	notes           annotations.Annotations
 	gaps            query.Gaps
 	conflicts       rows.Conflicts
 	warnings, infos []string

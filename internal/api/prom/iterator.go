@@ -16,7 +16,8 @@ import (
 type iterator struct {
 	rows.Samples
 	labels labels.Labels
-	at     int
+	// at is the current sample, and first the earliest that is shown.
+	at, first int
 	// extra is the decoded form of encoded, the extra of the current sample.
 	extra   rows.Extra
 	encoded string
@@ -32,7 +33,7 @@ func (it *iterator) Next() chunkenc.ValueType {
 type millis = int64
 
 func (it *iterator) Seek(t millis) chunkenc.ValueType {
-	if it.at = max(it.at, 0); it.at < it.Len() && it.Times[it.at] < t {
+	if it.at = max(it.at, it.first); it.at < it.Len() && it.Times[it.at] < t {
 		skip, _ := slices.BinarySearch(it.Times[it.at:], t)
 		it.at += skip
 	}

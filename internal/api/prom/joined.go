@@ -21,8 +21,14 @@ import (
 // use is how the engine looks at a selector: at the width milliseconds up to first, and up to each step after it until last.
 type use struct {
 	first, last, step, width int64
+	// ahead is how far it also looks beyond each of those times.
+	ahead int64
 	// ranged says that it takes all rows there, and byFunction that a function does.
 	ranged, byFunction bool
+	// withoutBuckets says that only histograms' counts and sums are asked for.
+	withoutBuckets bool
+	// smoothed is the selector, if it is a smoothed one with no range.
+	smoothed *parser.VectorSelector
 }
 
 // findUses returns the use of each selector, by its first matcher.
@@ -34,21 +40,41 @@ func findUses(stmt *parser.EvalStmt) map[*labels.Matcher]use {
 			return nil
 		}
 		u := use{first: engineMillis(stmt.Start), last: engineMillis(stmt.End), step: max(stmt.Interval.Milliseconds(), 1), width: stmt.LookbackDelta.Milliseconds()}
+		lookback, offset := u.width, selector.OriginalOffset
 		for _, outer := range path {
 			switch outer := outer.(type) {
 			case *parser.SubqueryExpr:
 				u.enter(outer)
 			case *parser.MatrixSelector:
-				u.ranged, u.width = true, outer.Range.Milliseconds()
+				if u.ranged, u.width = true, outer.Range.Milliseconds(); selector.Anchored || selector.Smoothed {
+					u.width += lookback
+				}
 			case *parser.Call:
 				u.byFunction = true
 			}
 		}
-		u.move(selector.Timestamp, selector.OriginalOffset)
+		switch {
+		case len(path) > 0 && isTimestamp(path[len(path)-1]):
+			// The engine then does not smooth, and beside an @ it applies the offset only to what is read.
+			if selector.Timestamp != nil {
+				offset = 0
+			}
+		case selector.Smoothed:
+			if u.ahead = lookback; !u.ranged {
+				u.smoothed = selector
+			}
+		}
+		u.withoutBuckets = selector.SkipHistogramBuckets
+		u.move(selector.Timestamp, offset)
 		found[selector.LabelMatchers[0]] = u
 		return nil
 	})
 	return found
+}
+
+func isTimestamp(node parser.Node) bool {
+	call, ok := node.(*parser.Call)
+	return ok && call.Func.Name == "timestamp"
 }
 
 // enter narrows a use to the steps of a subquery, which are the multiples of its interval.
@@ -61,10 +87,18 @@ func (u *use) enter(subquery *parser.SubqueryExpr) {
 
 // move applies the modifiers @ and offset.
 func (u *use) move(at *int64, offset time.Duration) {
+	back := offset.Milliseconds()
 	if at != nil {
+		// The engine adds the distance from the first step to the offset, and only then drops what is below a millisecond.
+		switch rest, total := offset%time.Millisecond, back+u.first-*at; {
+		case rest > 0 && total < 0:
+			back++
+		case rest < 0 && total > 0:
+			back--
+		}
 		u.first, u.last = *at, *at
 	}
-	u.first, u.last = u.first-offset.Milliseconds(), u.last-offset.Milliseconds()
+	u.first, u.last = u.first-back, u.last-back
 }
 
 // present makes a series of joined twins.
@@ -76,7 +110,7 @@ func (u use) present(s *series, joined *pairs.Joined) {
 		times := joined.Times() // only so that the function is called
 		s.joined, s.samples = joined, &rows.Samples{Times: times, Values: make([]uint64, len(times))}
 	default:
-		s.samples = joined.Rows(u.last-u.width, u.last)
+		s.samples = joined.Rows(u.last-u.width, u.last+u.ahead)
 	}
 }
 
@@ -116,8 +150,15 @@ func init() {
 func withJoinedWindows(name string, arg int, call promql.FunctionCall) promql.FunctionCall {
 	return func(vectors []promql.Vector, window promql.Matrix, args parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 		if ranged, ok := args[arg].(*parser.MatrixSelector); ok && len(window) == 1 {
-			if s, end := findJoined(ranged.VectorSelector, window[0].Metric, helper.Ts); s != nil {
-				points := s.joined.Points(name, end-ranged.Range.Milliseconds(), end)
+			if joined, after, until := findJoined(ranged.VectorSelector, window[0].Metric, helper.Ts); joined != nil {
+				join := joined.Points
+				if selector := ranged.VectorSelector.(*parser.VectorSelector); selector.Anchored || selector.Smoothed {
+					join = joined.PointsAround
+				}
+				points := join(name, after, until)
+				if len(points.Floats)+len(points.Histograms) == 0 {
+					return helper.Out, nil
+				}
 				points.Metric = window[0].Metric
 				window = promql.Matrix{points}
 			}
@@ -130,8 +171,8 @@ func withJoinedWindows(name string, arg int, call promql.FunctionCall) promql.Fu
 func withStoredTimes(call promql.FunctionCall) promql.FunctionCall {
 	return func(vectors []promql.Vector, window promql.Matrix, args parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 		for i, sample := range vectors[0] {
-			if s, end := findJoined(args[0], sample.Metric, helper.Ts); s != nil {
-				row, _ := s.joined.Latest(end-s.call.uses[args[0].(*parser.VectorSelector).LabelMatchers[0]].width, end)
+			if joined, after, until := findJoined(args[0], sample.Metric, helper.Ts); joined != nil {
+				row, _ := joined.Latest(after, until)
 				vectors[0][i].T = row.Time
 			}
 		}
@@ -139,26 +180,28 @@ func withStoredTimes(call promql.FunctionCall) promql.FunctionCall {
 	}
 }
 
-// findJoined returns a selector's series if it is of twins, and the time at which the selector looks in a step.
-func findJoined(expr parser.Expr, metric labels.Labels, step int64) (_ *series, at int64) {
+// findJoined returns the twins of a selector's series, if it has any, and the window at which the selector looks in a step.
+func findJoined(expr parser.Expr, metric labels.Labels, step int64) (_ *pairs.Joined, after, until int64) {
 	selector, ok := expr.(*parser.VectorSelector)
 	if !ok {
-		return nil, 0
+		return nil, 0, 0
 	}
 	set, ok := selector.UnexpandedSeriesSet.(*seriesSet)
 	if !ok || !set.paired {
-		return nil, 0
+		return nil, 0, 0
 	}
 	i, found := slices.BinarySearchFunc(set.series, metric, func(s series, metric labels.Labels) int { return labels.Compare(s.labels, metric) })
 	if !found || set.series[i].joined == nil {
-		return nil, 0
+		return nil, 0, 0
 	}
 	s := &set.series[i]
 	if last := s.call.lastJoined; last != nil && last != s.joined {
 		last.Forget()
 	}
-	if s.call.lastJoined = s.joined; selector.Timestamp != nil {
-		return s, *selector.Timestamp - selector.OriginalOffset.Milliseconds()
+	s.call.lastJoined = s.joined
+	u, at := s.call.uses[selector.LabelMatchers[0]], step-selector.Offset.Milliseconds()
+	if selector.Timestamp != nil {
+		at = u.first
 	}
-	return s, step - selector.Offset.Milliseconds()
+	return s.joined, at - u.width, at + u.ahead
 }

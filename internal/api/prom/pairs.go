@@ -3,6 +3,7 @@ package prom
 import (
 	"cmp"
 	"context"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -49,13 +50,13 @@ func (c *call) replicaLabelOf(matchers []*labels.Matcher) string {
 	return c.replicaLabel
 }
 
-// joinTwins returns the series that the engine sees, of those that a selector has read.
-func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*labels.Matcher) ([]series, error) {
+// joinTwins returns the series that the engine sees, of those that a selector has read from a time on.
+func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*labels.Matcher, minT int64) ([]series, error) {
 	label := c.replicaLabelOf(matchers)
 	if !slices.ContainsFunc(read, func(s pairs.Series) bool { return pairs.Has(s.Labels, label) }) {
 		all := make([]series, len(read))
 		for i, s := range read {
-			all[i] = series{labels: rows.DecodeLabels(s.Labels), samples: s.Samples, histogramBytes: histogramBytes(s.Samples)}
+			all[i] = alone(s.Labels, s.Samples, minT)
 		}
 		return all, nil
 	}
@@ -66,22 +67,38 @@ func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*l
 	defer turn.End()
 	groups := pairs.Group(read, label)
 	clear(read)
-	all := make([]series, len(groups))
+	all, u := make([]series, len(groups)), c.uses[matchers[0]]
+	smoothing := u.smoothed != nil && len(groups) < len(read)
+	if smoothing {
+		u.smoothed.Smoothed = false
+	}
 	for i, twins := range groups {
-		all[i] = series{labels: rows.DecodeLabels(twins.Labels), samples: twins.Members[0].Samples}
-		for _, s := range twins.Members {
-			all[i].histogramBytes = max(all[i].histogramBytes, histogramBytes(s.Samples))
-		}
-		if len(twins.Members) == 1 {
+		if len(twins.Members) == 1 && !smoothing {
+			all[i] = alone(twins.Labels, twins.Members[0].Samples, minT)
 			continue
+		}
+		all[i].labels = rows.DecodeLabels(twins.Labels)
+		for _, s := range twins.Members {
+			s.Trim(minT, math.MaxInt64)
+			all[i].histogramBytes = max(all[i].histogramBytes, histogramBytes(s.Samples))
 		}
 		joined, err := twins.Join()
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		c.uses[matchers[0]].present(&all[i], joined)
+		if joined.WithoutBuckets = u.withoutBuckets; !smoothing {
+			u.present(&all[i], joined)
+		} else if err := c.smooth(ctx, &turn, u, &all[i], joined); err != nil {
+			return nil, err
+		}
 		clear(twins.Members) // so that their memory can be freed
 		turn.Yield(ctx)
 	}
 	return all, nil
+}
+
+// alone returns a series that has no twin, and was read from a time on.
+func alone(encoded string, samples *rows.Samples, minT int64) series {
+	leadIn, _ := slices.BinarySearch(samples.Times, minT)
+	return series{labels: rows.DecodeLabels(encoded), samples: samples, leadIn: leadIn, histogramBytes: histogramBytes(samples)}
 }

@@ -163,6 +163,7 @@ func TestAnInstantOfAPairIsTheSameStepOfAnyRange(t *testing.T) {
 		"x", "x*1", "(x offset 37s)*1", "timestamp(x)", "histogram_count(h)", "rate(x[5m])", "irate(x[40s])", "resets(x[10m])", "count_over_time(x[1m])",
 		"sum_over_time(x[15s])", "quantile_over_time(0.5,x[2m] offset 1m)", "histogram_count(increase(h[5m]))", "resets(h[5m])",
 		"histogram_sum(last_over_time(h[1m]))", "max_over_time(rate(x[1m])[5m:20s])", "sum_over_time(x[3m:7s] offset 11s)",
+		"x smoothed", "histogram_count(h smoothed)", "increase(x[1m] anchored)", "rate(x[2m] smoothed)",
 	} {
 		for _, step := range []int64{7, 60, 700} {
 			start := 600 + random.Int64N(600)
@@ -238,6 +239,13 @@ func TestAPairsRateIsExactWhileEitherTwinIsAway(t *testing.T) {
 			for p, rate := range got {
 				require.InDelta(t, 1, rate, 1e-9, "%s%s of %v", query, window, p)
 			}
+		}
+	}
+	for _, query := range []string{"rate(x[10s] smoothed)", "rate(x[5m] smoothed)", "histogram_count(rate(h[1m] smoothed))"} {
+		got := f.graph(query)
+		require.Len(t, got, len(f.graph("x")), query)
+		for p, rate := range got {
+			require.InDelta(t, 1, rate, 1e-9, "%s of %v", query, p)
 		}
 	}
 }

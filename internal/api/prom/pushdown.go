@@ -38,13 +38,12 @@ func (c *call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	if err := together(len(found), func(i int) error { return c.push(ctx, found[i]) }); err != nil {
 		return &promql.Result{Err: err}
 	}
-	var notes annotations.Annotations
 	var result *promql.Result
 	for _, p := range found {
 		if p.result == nil {
 			continue
 		}
-		if p.annotate(&notes); p.place == &stmt.Expr {
+		if p.annotate(&c.notes); p.place == &stmt.Expr {
 			result = &promql.Result{Value: asValue(p.result, stmt)}
 			break
 		}
@@ -55,7 +54,7 @@ func (c *call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	if result == nil {
 		result = c.runEngine(ctx, q)
 	}
-	result.Warnings.Merge(notes)
+	result.Warnings.Merge(c.notes)
 	return result
 }
 

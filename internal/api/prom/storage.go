@@ -94,7 +94,7 @@ func (c *call) read(ctx context.Context, req query.Request, matchers []*labels.M
 	if err != nil {
 		return err
 	}
-	if into.series, err = c.joinTwins(ctx, read, matchers); err != nil {
+	if into.series, err = c.joinTwins(ctx, read, matchers, req.MinTime); err != nil {
 		return err
 	}
 	into.paired = slices.ContainsFunc(into.series, func(s series) bool { return s.joined != nil })
@@ -145,6 +145,8 @@ func (*seriesSet) Warnings() annotations.Annotations { return nil }
 type series struct {
 	labels  labels.Labels
 	samples *rows.Samples
+	// leadIn is how many of those are from before the selector's time. They only tell whether the next is a reset.
+	leadIn int
 	// joined is set if it is of twins, and its samples only stand for them.
 	joined *pairs.Joined
 	// computed takes the place of samples in the result of a subquery.
@@ -164,6 +166,6 @@ func (s *series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	if !ok {
 		it = new(iterator)
 	}
-	*it = iterator{Samples: *s.samples, labels: s.labels, at: -1}
+	*it = iterator{Samples: *s.samples, labels: s.labels, at: s.leadIn - 1, first: s.leadIn}
 	return it
 }

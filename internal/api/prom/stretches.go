@@ -96,7 +96,7 @@ func (e *evaluation) needs(expr parser.Expr, g grid) func(count int) float64 {
 func (e *evaluation) planStretch(expr parser.Expr, g grid) (count int, _ query.Cost) {
 	need, limit := e.needs(expr, g), float64(e.usage.maxBytes)
 	bytes := need(g.count)
-	if count = g.count; bytes > min(limit/stretchShare, e.left()) && count > 1 {
+	if count = g.count; bytes > min(limit/stretchShare, e.left()) && count > 1 && !dependsOnStart(expr) {
 		// What one step needs is worked out again for each stretch, so short ones gain little by a long subquery.
 		one := need(1)
 		aim := min(max(limit/stretchShare, 2*one), (e.left()+one)/2)
@@ -121,8 +121,9 @@ func (e *evaluation) runStretches(ctx context.Context, expr parser.Expr, g grid,
 	defer func(asked parser.EvalStmt) { *e.stmt = asked }(*e.stmt)
 	e.stmt.Expr, e.stmt.Interval = expr, time.Duration(g.step)*time.Millisecond
 	restore := saveArguments(expr)
-	for ; g.count > 0; g = g.after(count) {
-		e.stmt.Start, e.stmt.End = time.UnixMilli(g.start), time.UnixMilli(g.first(count).last())
+	for some := g; g.count > 0; g = g.after(some.count) {
+		some = nextStretch(expr, g, count)
+		e.stmt.Start, e.stmt.End = time.UnixMilli(some.start), time.UnixMilli(some.last())
 		part := e.query.Exec(ctx)
 		if restore(); part.Err != nil {
 			return part.Err

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -93,6 +95,29 @@ func TestStretchesGiveTheSameAnswer(t *testing.T) {
 		require.Equal(t, http.StatusOK, status, want)
 		_, got := small.ask(request)
 		require.Equal(t, want, got, query)
+	}
+}
+
+func TestStretchesDoNotMoveAnAt(t *testing.T) {
+	whole := newFixture(t, querytest.Options{}, Config{})
+	for i := range 30 {
+		values := make([]float64, 50)
+		for j := range values {
+			values[j] = float64(i * j * j)
+		}
+		whole.Write(minutely(labels.FromStrings("__name__", "x", "i", strconv.Itoa(i)), values...))
+	}
+	small := newFixture(t, querytest.Options{}, Config{MemoryBytes: 6 << 20})
+	small.api.cfg.Reader = whole.api.cfg.Reader
+	for _, operand := range []string{
+		"x offset 0.0005 @ 900", "rate(x[200.0005] @ 900)", "rate(x[5m:10s] offset 0.0005 @ 900)",
+		"max_over_time((x @ 900)[1m:8s] offset -59s)", "max_over_time((x @ 900)[1m:2s] @ 1610)", "max_over_time((x @ 900)[1m:2s] @ 884)",
+	} {
+		request := "query_range?start=100&end=3000&step=2&query=max(x*" + operand + ")"
+		status, want := whole.ask(request)
+		require.Equal(t, http.StatusOK, status, want)
+		_, got := small.ask(request)
+		assert.True(t, want == got, operand)
 	}
 }
 

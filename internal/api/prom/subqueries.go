@@ -22,7 +22,7 @@ const retryShare = 8
 
 // hasLargeSubquery reports whether an expression has a subquery, and one of its steps takes more than a stretch should.
 func (e *evaluation) hasLargeSubquery(expr parser.Expr, g grid) bool {
-	return len(findSubqueries(&expr)) > 0 && !(e.needs(expr, g)(1) <= e.left()/stretchShare)
+	return len(findSubqueries(&expr)) > 0 && !(e.needs(expr, g)(1) <= e.left()/stretchShare) && !dependsOnStart(expr)
 }
 
 // findSubqueries returns the places of those that are within no other.

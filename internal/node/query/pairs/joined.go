@@ -15,6 +15,9 @@ import (
 // Joined reads twins as one series, a window at a time. A window is the times after one, up to and including another.
 // It is not safe for concurrent use.
 type Joined struct {
+	// WithoutBuckets says that only histograms' counts and sums are asked for. The engine then tells a gauge's falls by its count.
+	WithoutBuckets bool
+
 	twins []twin
 	// after and until are the current window.
 	after, until int64
@@ -34,6 +37,7 @@ type Joined struct {
 
 // twin is one agent's rows.
 type twin struct {
+	joined *Joined
 	// all has the stale markers too, and live does not.
 	all, live *rows.Samples
 	// from and to bound the live rows of the current window, and scrapes is all its rows.
@@ -50,7 +54,7 @@ type twin struct {
 func (t Twins) Join() (*Joined, error) {
 	j := &Joined{twins: make([]twin, len(t.Members))}
 	for i, s := range t.Members {
-		j.twins[i] = twin{all: s.Samples, live: withoutMarkers(s.Samples)}
+		j.twins[i] = twin{joined: j, all: s.Samples, live: withoutMarkers(s.Samples)}
 		for row, encoded := range s.Extras {
 			if !rows.IsHistogram(encoded) {
 				continue
@@ -125,11 +129,20 @@ func (j *Joined) Rows(after, until int64) *rows.Samples {
 
 // Points returns a window as a function of PromQL is to see it. The result is valid until the next call.
 func (j *Joined) Points(function string, after, until int64) promql.Series {
+	return j.pointsOf(function, after, until, false)
+}
+
+// PointsAround is Points for an anchored or smoothed range. The window has the rows around that too, and nothing is extrapolated.
+func (j *Joined) PointsAround(function string, after, until int64) promql.Series {
+	return j.pointsOf(function, after, until, true)
+}
+
+func (j *Joined) pointsOf(function string, after, until int64, around bool) promql.Series {
 	j.enter(after, until)
 	j.points.Floats, j.points.Histograms = j.points.Floats[:0], j.points.Histograms[:0]
 	switch function {
 	case "rate", "increase":
-		j.addCounter(true)
+		j.addCounter(!around)
 	case "irate", "resets":
 		j.addCounter(false)
 	default:
@@ -220,6 +233,8 @@ func (tw *twin) histogram(i int) *histogram.FloatHistogram {
 		}
 		if (*h).CounterResetHint != histogram.GaugeType {
 			(*h).CounterResetHint = histogram.UnknownCounterReset // its sender's hint spoke of another neighbour
+		} else if tw.joined.WithoutBuckets {
+			*h = &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType, Schema: (*h).Schema, Count: (*h).Count, Sum: (*h).Sum}
 		}
 	}
 	return *h

@@ -17,7 +17,7 @@ const aggregateBytes, groupBytes = 24, 128
 // Aggregate combines Count series at one step. With none, the rest means nothing.
 type Aggregate struct {
 	Value float64
-	// Carry is what rounding has taken from a sum.
+	// Carry is what rounding has taken from a sum. For a least or greatest value, it is NaN if that is both 0 and -0.
 	Carry float64
 	Count uint32
 }
@@ -72,8 +72,12 @@ func choose(into, aggregates []Aggregate, op Op) {
 	least := op == Min
 	for i, c := range aggregates {
 		total := &into[i]
-		if c.Count > 0 && (total.Count == 0 || math.IsNaN(total.Value) || (least && c.Value < total.Value) || (!least && c.Value > total.Value)) {
-			total.Value = c.Value
+		switch {
+		case c.Count == 0:
+		case total.Count == 0 || math.IsNaN(total.Value) || (least && c.Value < total.Value) || (!least && c.Value > total.Value):
+			total.Value, total.Carry = c.Value, c.Carry
+		case c.Value == 0 && total.Value == 0 && (math.Signbit(c.Value) != math.Signbit(total.Value) || math.IsNaN(c.Carry)):
+			total.Carry = math.NaN()
 		}
 		total.Count += c.Count
 	}
@@ -97,6 +101,9 @@ func (p *Plan) Value(c Aggregate) (float64, error) {
 	case Present:
 		return 1, nil
 	default:
+		if math.IsNaN(c.Carry) {
+			return 0, ErrDeclined // the engine keeps the zero whose labels come first
+		}
 		return c.Value, nil
 	}
 }

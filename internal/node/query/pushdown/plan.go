@@ -19,7 +19,7 @@ import (
 )
 
 // ErrDeclined says that the rows need the upstream engine: they hold native
-// histograms, series that may clash once their names are dropped, or values whose sum may overflow.
+// histograms, series that may clash once their names are dropped, or values whose aggregate depends on their order.
 var ErrDeclined = errors.New("the rows cannot be rolled up")
 
 // ErrPaired says that a series comes from a pair of agents, and cannot be evaluated without its twins.

@@ -73,6 +73,31 @@ func TestServicesWithOneJobAreDifferentSeries(t *testing.T) {
 	require.Len(t, slices.Compact(f.labelValues("queued", "otel_resource")), 3)
 }
 
+func TestTwoSourcesOfOneRequestNeverShareASeries(t *testing.T) {
+	for name, sources := range map[string][2]struct{ resource, point []string }{
+		"job":               {{point: []string{"job", "shop"}}, {resource: []string{"service.name", "shop"}}},
+		"instance":          {{point: []string{"instance", "db1"}}, {resource: []string{"service.instance.id", "db1"}}},
+		"job, by instances": {{[]string{"service.instance.id", "db1"}, []string{"job", "shop"}}, {resource: []string{"service.name", "shop", "service.instance.id", "db1"}}},
+	} {
+		for first := range 2 {
+			all := pmetric.NewMetrics()
+			for _, i := range []int{first, 1 - first} {
+				scope := newScope(all, sources[i].resource...)
+				for _, metric := range []string{"calls", fmt.Sprint("only_", i)} {
+					addGauge(scope, metric, sources[i].point...)
+				}
+				scope.Metrics().At(0).Gauge().DataPoints().At(0).SetDoubleValue(float64(i))
+			}
+			f := newFront(api.Config{})
+			_, rejected := f.translate(t, all)
+			require.EqualValues(t, 1, rejected.RejectedDataPoints(), name)
+			require.Contains(t, rejected.ErrorMessage(), "set service.name", name)
+			require.Len(t, f.saved, 3, name)
+			require.Equal(t, math.Float64bits(1), f.saved[0].Value, "the series is of the resource that names it: %s", name)
+		}
+	}
+}
+
 func TestAnAttributeNeverPassesForItsSource(t *testing.T) {
 	all, f := pmetric.NewMetrics(), newFront(api.Config{})
 	addGauge(newScope(all, "service.name", "shop", "service.instance.id", "db1"), "calls")

@@ -12,10 +12,11 @@ import (
 
 func TestKnownPointsThatNameAJobAreNotThatService(t *testing.T) {
 	known.Fails(t, "otlp-job-attribute-merges", `two sources share a series`, func(t *testing.T) {
-		all, f := pmetric.NewMetrics(), newFront(api.Config{})
-		addGauge(newScope(all, "service.name", "shop"), "calls")
-		addGauge(newScope(all), "calls", "job", "shop")
-		f.postOTLP(t, all)
+		service, other, f := pmetric.NewMetrics(), pmetric.NewMetrics(), newFront(api.Config{})
+		addGauge(newScope(service, "service.name", "shop"), "calls")
+		addGauge(newScope(other), "calls", "job", "shop")
+		f.postOTLP(t, service)
+		f.postOTLP(t, other)
 		require.NotEqual(t, f.saved[0].Labels, f.saved[1].Labels, "two sources share a series")
 	})
 }

@@ -202,8 +202,8 @@ func TestOneOTLPSourceIsOneSeries(t *testing.T) {
 	addGauge(newScope(all, "os.type", "linux", "unset", "", "host.name", "a"), "n", "host.name", "a")
 	addGauge(newScope(all, "service.namespace", "eu", "service.name", "shop", "service.instance.id", "1"), "n")
 	saved, _ := newFront(api.Config{}).translate(t, all)
-	require.Equal(t, saved[:2], saved[2:4])
-	require.Equal(t, []string{`{__name__="n", instance="1", job="eu/shop"} 1`}, saved[4:])
+	require.Equal(t, `{__name__="n", instance="1", job="eu/shop"} 1`, saved[0])
+	require.Equal(t, saved[1:3], saved[3:])
 }
 
 func TestOTLPNamesKeepTheirLetters(t *testing.T) {

@@ -29,9 +29,7 @@ func (c *Collector) OTLP(ctx context.Context, body []byte, isJSON bool) error {
 	}
 
 	t := translator{Collector: c, ctx: ctx, labelNames: map[string]string{}}
-	for _, resource := range request.Metrics().ResourceMetrics().All() {
-		t.addResource(resource)
-	}
+	t.addResources(request.Metrics().ResourceMetrics())
 	return c.finish()
 }
 

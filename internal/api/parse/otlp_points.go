@@ -115,8 +115,9 @@ func (t *translator) addRow(name string, part labels.Label, p point, v float64) 
 	if p.Flags().NoRecordedValue() {
 		bits = value.StaleNaN
 	}
-	t.startPointSeries(name, part)
-	t.add(millis(p), bits, "")
+	if t.startOwnSeries(name, part) {
+		t.add(millis(p), bits, "")
+	}
 }
 
 func (t *translator) addNumber(name string, p pmetric.NumberDataPoint) {
@@ -174,7 +175,9 @@ func (t *translator) addExponential(name string, p pmetric.ExponentialHistogramD
 	}
 	h.PositiveSpans, h.PositiveBuckets = nativeBuckets(p.Positive())
 	h.NegativeSpans, h.NegativeBuckets = nativeBuckets(p.Negative())
-	t.startPointSeries(name, labels.Label{})
+	if !t.startOwnSeries(name, labels.Label{}) {
+		return
+	}
 	before := t.rejects.Len()
 	t.addHistogram(millis(p), rows.Extra{Histogram: h})
 	if t.rejects.Len() > before {

@@ -31,6 +31,9 @@ type translator struct {
 	source []labels.Label
 	// isService says that the resource names a service. If not, its points may name their own job and instance.
 	isService bool
+	// naming is the current resource's. If the request's resources differ in that, namedBy has it for each series, by a hash of its labels.
+	naming  naming
+	namedBy map[xxh3.Uint128]naming
 	// attributes is the labels of the current point.
 	attributes []labels.Label
 	// merged is both of those, and point numbers the current point, from 1.

@@ -9,6 +9,10 @@
   (`TestTargetsThatPointsNameHaveTargetInfoOnlyAtTheirPoints`).
 - **Made and undone:** such points gained `otel_own_labels="job"`, which kept all sources apart. But every sender that names its own job, as the manual allows, would have started new series
   at the upgrade, and far more do that than collide. The history checker, which is such a sender, failed.
-- **Why no fix keeps both sides' labels:** both have the same stored labels today, and a node sees one request at a time. To differ, one side's must change whether or not the other exists.
-  Refusing a clash within one request would miss two senders.
-- **Test:** `TestKnownPointsThatNameAJobAreNotThatService` is expected to fail.
+- **Fixed too:** a request that has both. The point that names its own job or instance is rejected as `bad_labels`, whichever comes first, and the reply says to set `service.name`
+  (`TestTwoSourcesOfOneRequestNeverShareASeries`). That costs a hash for each series, in requests with both kinds of resource.
+- **Why the rest cannot be fixed:** take two clusters. The service has written `calls{job="shop"}` to one, and the other sender the same values to the other. Their disks hold the same
+  bytes, since no release stored where a label came from. Now each gets the same request from the service. The first must add it to that series, or a stored series loses its labels.
+  The second must not, or two sources share one. No program can do both, whatever it looks up.
+- **Not tried:** that proof covers series that are stored already. New ones could record their kind, but each first write would then have to ask the series' shard, and every past day, whether it is new.
+- **Test:** `TestKnownPointsThatNameAJobAreNotThatService` sends two requests, and is expected to fail.

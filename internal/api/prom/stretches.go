@@ -121,8 +121,9 @@ func (e *evaluation) runStretches(ctx context.Context, expr parser.Expr, g grid,
 	defer func(asked parser.EvalStmt) { *e.stmt = asked }(*e.stmt)
 	e.stmt.Expr, e.stmt.Interval = expr, time.Duration(g.step)*time.Millisecond
 	restore := saveArguments(expr)
-	for some := g; g.count > 0; g = g.after(some.count) {
-		some = nextStretch(expr, g, count)
+	for g.count > 0 {
+		some := nextStretch(expr, g, count)
+		g = g.after(some.count)
 		e.stmt.Start, e.stmt.End = time.UnixMilli(some.start), time.UnixMilli(some.last())
 		part := e.query.Exec(ctx)
 		if restore(); part.Err != nil {

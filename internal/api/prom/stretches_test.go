@@ -117,7 +117,7 @@ func TestStretchesDoNotMoveAnAt(t *testing.T) {
 		status, want := whole.ask(request)
 		require.Equal(t, http.StatusOK, status, want)
 		_, got := small.ask(request)
-		assert.True(t, want == got, operand)
+		assert.Equal(t, want, got, operand)
 	}
 }
 

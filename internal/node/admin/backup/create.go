@@ -38,7 +38,9 @@ type creation struct {
 type shard struct {
 	keys extent.Range
 	// owed is what the first vouched survey called for. Later writes are left to the next backup, or this would never end.
+	// It leaves out whatever is in the gaps that the survey named, so it stands only as long as those do.
 	owed    extent.ByDay
+	beside  []query.Lack
 	vouched bool
 	// gaps are the latest round's, and done says that another round would not close them.
 	gaps []place.Gap
@@ -178,17 +180,27 @@ func (c *creation) copyShard(ctx context.Context, s *shard, held extent.ByDay) e
 
 // stillOwed returns the needs that the backup must meet. A write that two members no longer know was never saved.
 func (s *shard) stillOwed(needs *query.Needs) []query.Need {
-	if !s.vouched {
+	if !s.vouched || anyEnded(s.beside, needs.Gaps) {
 		var owed []extent.ByDay
 		for _, cell := range needs.Cells {
 			owed = append(owed, extent.ByDay{}.With(cell.Day, cell.Extent))
 		}
-		s.owed, s.vouched = extent.UnionByDay(owed...), !needs.Unvouched
+		s.owed, s.beside, s.vouched = extent.UnionByDay(owed...), needs.Gaps, !needs.Unvouched
 	}
 	for i, cell := range needs.Cells {
 		needs.Cells[i].Extent = cell.Extent.Intersect(s.owed.On(cell.Day))
 	}
 	return needs.Cells
+}
+
+// anyEnded reports whether some earlier gap is not among the present ones.
+func anyEnded(earlier, present []query.Lack) bool {
+	spanOf := func(g query.Lack) [4]any { return [4]any{g.Shard, g.MinTime, g.MaxTime, g.Accepted} }
+	stands := make(map[[4]any]bool, len(present))
+	for _, g := range present {
+		stands[spanOf(g)] = true
+	}
+	return slices.ContainsFunc(earlier, func(g query.Lack) bool { return !stands[spanOf(g)] })
 }
 
 // copyCell takes what it has copied out of the cell, and returns why the cluster did not supply the rest.

@@ -44,6 +44,8 @@ type cluster struct {
 	rows   map[string][]extent.Day
 	record quorum.Record
 	onGive func(extent.Day) error
+	// onRead may fail a step of a backup.
+	onRead func() error
 }
 
 // scene is a place on a simulated disk, on virtual time.
@@ -123,6 +125,11 @@ func (c *cluster) Survey(_ context.Context, h *backup.Holdings) (*query.Needs, e
 }
 
 func (c *cluster) Read(_ context.Context, need *query.Need) (*backup.Slices, error) {
+	if c.onRead != nil {
+		if err := c.onRead(); err != nil {
+			return nil, err
+		}
+	}
 	if slices.Contains(c.lost, need.Day) {
 		return new(backup.Slices), nil
 	}

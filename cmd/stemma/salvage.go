@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/sys/dirlock"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -71,7 +73,9 @@ func (c *salvageCmd) openBucket(scratch string) (bucket.Bucket, error) {
 		if c.Cluster == "" || c.ID == "" {
 			return nil, errors.New("a bucket on S3 needs --cluster and --id too")
 		}
-		return bucket.Open(location, c.Cluster+"/"+c.ID, filepath.Join(scratch, "uploads"))
+		remote, err := bucket.Open(location, c.Cluster+"/"+c.ID, filepath.Join(scratch, "uploads"))
+		// That tells one bad object, which a salvage goes around, from an outage.
+		return bucket.NewBreaker(remote, owner.BucketFile, sched.Real, slog.New(slog.DiscardHandler)), err
 	}
 	if _, err := os.Stat(location); err != nil {
 		return nil, fmt.Errorf("%w; name the place that has the node's parts, or an empty directory if they are gone", err)

@@ -88,7 +88,7 @@ func (b *Breaker) Watch(ctx context.Context) {
 // Probe finds out whether the bucket is away. One that serves other requests meanwhile is only busy.
 func (b *Breaker) Probe(ctx context.Context) {
 	served := b.countServed()
-	switch err := b.readFirstByte(ctx, b.probed); {
+	switch err := b.readStart(ctx, b.probed, 1); {
 	case ctx.Err() != nil:
 	case answered(err):
 		b.markBack()
@@ -97,7 +97,7 @@ func (b *Breaker) Probe(ctx context.Context) {
 	}
 }
 
-func (b *Breaker) readFirstByte(ctx context.Context, name string) error {
+func (b *Breaker) readStart(ctx context.Context, name string, size int) error {
 	object, err := b.Bucket.Open(ctx, name)
 	if err != nil {
 		return err
@@ -106,7 +106,7 @@ func (b *Breaker) readFirstByte(ctx context.Context, name string) error {
 	ended := sched.NewSignal()
 	var outcome error
 	b.rt.Go(func() {
-		_, outcome = object.ReadAt(make([]byte, 1), 0)
+		_, outcome = object.ReadAt(make([]byte, size), 0)
 		ended.Notify()
 	})
 	if !b.rt.Wait(ctx, ended, probePatience) {
@@ -241,7 +241,7 @@ func (o remoteObject) ReadAt(p []byte, offset int64) (int, error) {
 	defer b.endRead(read)
 	n, err := object.ReadAt(p, offset)
 	if b.noteRead(o.name, err); !answered(err) && o.name != b.probed {
-		return n, cmp.Or(b.Away(), err)
+		return n, b.blame(o.name, len(p), err)
 	}
 	return n, b.note(err)
 }

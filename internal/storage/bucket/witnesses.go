@@ -1,11 +1,14 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -13,8 +16,15 @@ import (
 // A server may answer for the probed object and not for the others, as one does that has lost some of its
 // own disks. Reads then fail at once, but changes go on: a new object may well be readable.
 
-// witnessesEach is how many names of each kind a Breaker remembers.
-const witnessesEach = 2
+const (
+	// witnessesEach is how many names of each kind a Breaker remembers.
+	witnessesEach = 2
+	// maxWitnessBytes is the most that it reads of one.
+	maxWitnessBytes = 1 << 20
+)
+
+// errRefused counts as a disk's refusal, and can be told from one.
+var errRefused = fmt.Errorf("%w", syscall.EIO)
 
 // witnesses are the objects, other than the probed one, by which a Breaker tells whether reads work.
 type witnesses struct {
@@ -66,6 +76,27 @@ func (b *Breaker) noteRead(name string, err error) {
 	})
 }
 
+// blame returns the error of a read that failed. If the server then gives as many bytes of another object, the fault
+// is this one's, and the error is that of a disk which cannot read a file. Like that, it is damage only if it repeats.
+func (b *Breaker) blame(name string, size int, failure error) error {
+	b.mu.Lock()
+	others := without(slices.Clone(b.witnesses.sound), name)
+	b.mu.Unlock()
+	for _, other := range others {
+		if b.Away() != nil {
+			break
+		}
+		err := b.readStart(context.Background(), other, min(size, maxWitnessBytes))
+		if b.noteRead(other, err); err == nil || errors.Is(err, io.EOF) {
+			return fmt.Errorf("%s, while other objects can be read: %w", failure.Error(), errRefused)
+		}
+	}
+	return cmp.Or(b.Away(), failure)
+}
+
+// Refused reports whether err is a server's failure to give one object. It has been asked several times already.
+func Refused(err error) bool { return errors.Is(err, errRefused) }
+
 func (b *Breaker) countAnswered() uint64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -85,7 +116,7 @@ func (b *Breaker) watchReads(ctx context.Context) {
 		}
 		failures := make([]error, len(names))
 		_ = sched.Each(b.rt, len(names), len(names), func(i int) error {
-			err := b.readFirstByte(ctx, names[i])
+			err := b.readStart(ctx, names[i], 1)
 			if b.noteRead(names[i], err); !errors.Is(err, fs.ErrNotExist) {
 				failures[i] = err
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simsched"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -42,12 +43,14 @@ func TestReadsFailAtOnceOnlyWhileNoPartIsAnsweredFor(t *testing.T) {
 
 		require.NoError(t, read("d"))
 		for _, name := range bad {
-			require.Error(t, read(name))
+			require.True(t, disk.Unreadable(read(name)), "another object was read in its place")
 			require.NoError(t, b.Away(), "some bad objects speak for all")
 		}
 
 		bad = append(bad, "d")
-		require.Error(t, read("d"))
+		err := read("d")
+		require.Error(t, err)
+		require.False(t, disk.Unreadable(err), "no object could be read")
 		require.ErrorIs(t, b.Away(), bucket.ErrAway)
 		require.NoError(t, read("label"))
 		require.ErrorIs(t, read("e"), bucket.ErrAway)

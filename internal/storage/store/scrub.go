@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
@@ -115,12 +116,24 @@ func (s *Store) verifyFile(ctx context.Context, f *file) (size int64, damaged in
 	return p.Size, damaged, err
 }
 
+// checkSuspects starts a check of the files that gave errors, unless one is under way. It may wait minutes for an object on S3.
 func (s *Store) checkSuspects(ctx context.Context) {
 	var suspects []*file
-	s.locked(func() { suspects, s.suspects = s.suspects, nil })
-	_ = sched.Each(s.rt, len(suspects), suspectsAtOnce, func(i int) error {
-		_, _, _ = s.verifyFile(ctx, suspects[i]) // if it still fails, a reader will report it again
-		return nil
+	s.locked(func() {
+		if !s.checking && len(s.suspects) > 0 {
+			suspects, s.suspects, s.checking = s.suspects, nil, true
+		}
+	})
+	if len(suspects) == 0 {
+		return
+	}
+	s.tasks.Go(func() {
+		_ = sched.Each(s.rt, len(suspects), suspectsAtOnce, func(i int) error {
+			_, _, _ = s.verifyFile(ctx, suspects[i]) // if it still fails, a reader will report it again
+			return nil
+		})
+		s.locked(func() { s.checking = false })
+		s.wakeJanitor.Notify()
 	})
 }
 
@@ -225,9 +238,11 @@ func (s *Store) openUncached(ctx context.Context, f *file, size int64) (*part.Re
 }
 
 // patiently calls read again, after pauses that double, while the disk gives errors that may pass.
+// With no pause it asks S3 only once, since each of its failures takes seconds.
 func (s *Store) patiently(ctx context.Context, pause time.Duration, read func() error) error {
 	for attempt := 1; ; attempt++ {
-		if err := read(); attempt == readAttempts || !disk.Unreadable(err) || disk.BadInode(err) {
+		err := read()
+		if attempt == readAttempts || !disk.Unreadable(err) || disk.BadInode(err) || pause == 0 && bucket.Refused(err) {
 			return err
 		}
 		if !sched.Sleep(ctx, s.rt, pause<<(attempt-1)) {

@@ -114,6 +114,8 @@ type Store struct {
 	unsquared *found
 	// unseen says that the last spot check could read too little.
 	unseen bool
+	// checking says that suspects are being checked.
+	checking bool
 
 	files    map[fileKey]*file // every file of the bucket in use, by its own id
 	aliases  map[fileKey]*file // by the ids that claims gave them later

@@ -81,6 +81,7 @@ func New(cfg Config) *Controller {
 	serve(c, Announce, (*term).announce)
 	serve(c, Testify, (*term).testify)
 	serve(c, GetOverview, (*term).overview)
+	serve(c, GetStage, (*term).stage)
 	serve(c, Form, (*term).form)
 	serve(c, Drain, (*term).drain)
 	serve(c, Forget, (*term).forget)

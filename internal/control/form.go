@@ -24,6 +24,17 @@ var ErrTooFewNodes = errors.New("too few nodes are running")
 // It fails with ErrBehind while control is being rebuilt from nodes that remember one.
 var Form = rpc.NewMethod[FormRequest, Empty]("control.form", ErrTooFewNodes, ErrBehind, ErrRefused)
 
+// GetStage says whether control has a cluster.
+var GetStage = rpc.NewMethod[Empty, Stage]("control.stage")
+
+// Stage is that part of the Overview.
+type Stage struct{ Formed, Rebuilding bool }
+
+func (t *term) stage(context.Context, *Empty) (*Stage, error) {
+	s := t.state.Load()
+	return &Stage{Formed: len(s.table) > 0, Rebuilding: s.Rebuilding}, nil
+}
+
 // FormRequest asks for a new cluster.
 type FormRequest struct {
 	// Generation is the Overview's when the operator first asked. It does not outlive

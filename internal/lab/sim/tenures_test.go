@@ -188,3 +188,28 @@ func TestRule16ANodeHelpsNoMoveOfAControlThatItHasLeft(t *testing.T) {
 		s.unaided()
 	}, nodes(6), func(s *sim.Settings) { s.Policy.StandInAfter, s.Policy.MoveTimeout = 5*time.Minute, time.Minute })
 }
+
+func TestAnEmptyNodeLeavesAnEmptyControlForTheOneThatHasTheCluster(t *testing.T) {
+	for name, hidden := range map[string]bool{"at its start": false, "later": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.save(s.a)
+				old := s.ReplaceTwoControls(false)
+				s.part(s.Control, s.Hosts...)
+				s.Sleep(30 * time.Second)
+				s.c.Wipe()
+				s.link(s.c, s.Control.Members[0].Addr)
+				if hidden {
+					s.part(old, s.c)
+					s.c.AwaitServing()
+					s.Sleep(10 * time.Second)
+					s.Empty(s.c.Node.View.Table())
+					s.heal()
+				}
+				s.c.Start()
+				s.Await("it is proven", func() bool { return s.c.Serving() && s.c.Node.View.Ready() && s.proven(s.c) })
+				s.whole(s.c)
+			})
+		})
+	}
+}

@@ -139,6 +139,9 @@ func (s *Session) Join(ctx context.Context) error {
 		if errors.Is(err, control.ErrOvertaken) {
 			s.nonce, req.Insists = s.rt.Uint64(), true
 		}
+		if err == nil && len(registered.Update.Records) == 0 && s.findFormed(ctx) {
+			return errFormedElsewhere
+		}
 		return err
 	})
 	if err != nil {
@@ -173,7 +176,7 @@ func (s *Session) Run(ctx context.Context) error {
 	tasks := sched.NewGroup(s.rt)
 	for _, task := range []func(context.Context){
 		s.beat, s.count, s.route, s.propose, s.remember, s.rememberShelves, s.mirror, s.meet, s.overhear, s.watchBucket,
-		s.rememberTenants, s.announce,
+		s.rememberTenants, s.announce, s.lookAround,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

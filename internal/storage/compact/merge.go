@@ -63,6 +63,7 @@ func (m *merger) merge(sources []*source, keys extent.Range, w *part.Writer) err
 		for i, q := range queues {
 			for ; len(q) > 0 && q[0].key() == key; q = q[1:] {
 				same = append(same, q[0])
+				q[0] = entry{} // a block's labels may expand a hundredfold, so it must go once it is merged
 			}
 			queues[i] = q
 		}

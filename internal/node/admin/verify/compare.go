@@ -176,10 +176,16 @@ func batchesOf(tallies map[keyHour]votes) (batches []scanRequest) {
 	return batches
 }
 
-// halves returns requests for the earlier and the later of the times.
-func (r scanRequest) halves() (earlier, later scanRequest) {
-	middle := (r.From + r.To) / 2
-	return scanRequest{Keys: r.Keys, From: r.From, To: middle}, scanRequest{Keys: r.Keys, From: middle + 1, To: r.To}
+// halves cuts a request for rows in two: by its keys, or if it has one, by its times.
+func (r scanRequest) halves() (first, second scanRequest) {
+	first = scanRequest{Keys: r.Keys, From: r.From, To: r.To}
+	if second = first; len(r.Keys) > 1 {
+		first.Keys, second.Keys = r.Keys[:len(r.Keys)/2], r.Keys[len(r.Keys)/2:]
+	} else {
+		first.To = (r.From + r.To) / 2
+		second.From = first.To + 1
+	}
+	return first, second
 }
 
 func tooMany(shown []*rowsReply) bool {
@@ -187,8 +193,8 @@ func tooMany(shown []*rowsReply) bool {
 }
 
 func (c *comparer) compareHalves(ctx context.Context, batch scanRequest) bool {
-	earlier, later := batch.halves()
-	return c.compareRows(ctx, earlier) && c.compareRows(ctx, later)
+	first, second := batch.halves()
+	return c.compareRows(ctx, first) && c.compareRows(ctx, second)
 }
 
 // compareRows settles the keys whose sums differ, and reports whether it could.

@@ -27,8 +27,8 @@ func (c *comparer) countRows(ctx context.Context, sums []*sumsReply, last extent
 			break
 		}
 		if tooMany(shown) {
-			earlier, later := batch.halves()
-			batches = append(batches, earlier, later)
+			first, second := batch.halves()
+			batches = append(batches, first, second)
 			continue
 		}
 		union, _ := unionOfRows(shown)

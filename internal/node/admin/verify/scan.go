@@ -80,7 +80,7 @@ type keySum struct {
 }
 
 type rowsReply struct {
-	// TooMany takes the place of all else if the rows must be asked for a shorter time.
+	// TooMany takes the place of all else if the rows must be asked for in halves.
 	TooMany bool
 	Series  []seriesRows
 	// Claimed is what the index says that the rows read include. Held is taken after
@@ -192,7 +192,7 @@ func (v *Verifier) serveRows(ctx context.Context, req *scanRequest) (*rowsReply,
 	reply := &rowsReply{Claimed: s.claimed}
 	room := int64(detailBytes)
 	err = s.each(ctx, req.Day.Start()+req.From, req.Day.Start()+req.To, func(series *rows.Series, samples *rows.Samples) bool {
-		if room -= samples.Bytes(); room < 0 && req.From < req.To {
+		if room -= samples.Bytes() + int64(len(series.Labels)); room < 0 && (req.From < req.To || len(req.Keys) > 1) {
 			reply = &rowsReply{TooMany: true}
 			return false
 		}

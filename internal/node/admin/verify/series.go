@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/head"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -16,6 +17,8 @@ import (
 
 // source is one copy of a series, in a head or in a block.
 type source struct {
+	key extent.Key
+	// series is set for a block only once its key is reached, since labels may expand a hundredfold.
 	series *rows.Series
 	// minT and maxT bound its rows.
 	minT, maxT int64
@@ -55,13 +58,14 @@ func (s *scan) each(ctx context.Context, minT, maxT int64, visit func(*rows.Seri
 		sources = append(sources, more...)
 	}
 	sources = append(sources, s.headSources()...)
-	slices.SortStableFunc(sources, func(a, b source) int { return rows.Compare(a.series, b.series) })
+	slices.SortStableFunc(sources, func(a, b source) int { return a.key.Compare(b.key) })
 	var one, all rows.Samples
 	for len(sources) > 0 {
-		series, n := sources[0].series, 1
-		for n < len(sources) && rows.Same(series, sources[n].series) {
-			n++
+		n, err := s.nextSeries(ctx, sources)
+		if err != nil {
+			return err
 		}
+		series := sources[0].series
 		from := minT
 		if floor, ok := s.floors[series.Tenant]; ok {
 			from = max(from, floor)
@@ -80,6 +84,22 @@ func (s *scan) each(ctx context.Context, minT, maxT int64, visit func(*rows.Seri
 		sources = sources[n:]
 	}
 	return nil
+}
+
+// nextSeries moves the copies of the least series to the front of sources, which are sorted by key, and counts them.
+func (s *scan) nextSeries(ctx context.Context, sources []source) (n int, err error) {
+	for ; n < len(sources) && sources[n].key == sources[0].key; n++ {
+		if c := &sources[n]; c.series == nil {
+			if c.series, err = c.contents.Series(c.index); err != nil {
+				return 0, s.fail(ctx, c.part.Part, err)
+			}
+		}
+	}
+	slices.SortStableFunc(sources[:n], func(a, b source) int { return rows.Compare(a.series, b.series) })
+	for !rows.Same(sources[0].series, sources[n-1].series) {
+		n--
+	}
+	return n, nil
 }
 
 // readRun sets all to the rows of one series from a time on, and returns the time at which it has stopped.
@@ -126,7 +146,7 @@ func (s *scan) headSources() []source {
 	for _, h := range s.heads {
 		for _, keys := range s.keys.Intersect(h.Extent.Keys()) {
 			for _, series := range h.SeriesIn(keys) {
-				sources = append(sources, source{series: series, minT: math.MinInt64, maxT: math.MaxInt64, head: h.Head})
+				sources = append(sources, source{key: series.Key, series: series, minT: math.MinInt64, maxT: math.MaxInt64, head: h.Head})
 			}
 		}
 	}
@@ -143,11 +163,8 @@ func (s *scan) partSources(p *openPart) (sources []source, err error) {
 			if !keys.Contains(contents.Key(i)) {
 				continue
 			}
-			c := source{minT: contents.Block.MinTime, maxT: contents.Block.MaxTime, part: p, contents: contents, index: i}
-			if c.series, err = contents.Series(i); err != nil {
-				return nil, err
-			}
-			sources = append(sources, c)
+			b := &contents.Block
+			sources = append(sources, source{key: contents.Key(i), minT: b.MinTime, maxT: b.MaxTime, part: p, contents: contents, index: i})
 		}
 	}
 	return sources, nil

@@ -1,0 +1,41 @@
+//go:build known
+
+package test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+)
+
+// Labels that differ only at their end take a hundredth of their size in a part.
+func TestKnownAVerifyAndAMergeOfLongLabelsKeepToTheBudget(t *testing.T) {
+	const count, scrapes = 40_000, 2 // 160 MB of labels in each
+	b, statement := startBudgeted(t, 256, "--compact-interval=24h"), strings.Repeat("select a from t ", 256)
+	for scrape := range int64(scrapes) {
+		series := make([]loadgen.Series, count)
+		for i := range series {
+			series[i] = steady("statements", 0, startOfYesterday+scrape, 0, 1)
+			series[i].Labels["sql"] = fmt.Sprint(statement, i)
+		}
+		for some := range slices.Chunk(series, 500) {
+			b.must(b.importAll(b.ctx, some...))
+		}
+		b.converge()
+		b.must(b.flushAll(b.ctx))
+	}
+	b.keepsToBudget(func(context.Context) error {
+		v := ask[admin.Verification](b.fixture, "verify")
+		require.Empty(t, v.Problems)
+		require.EqualValues(t, count*scrapes, v.Rows)
+		return nil
+	})
+	b.keepsToBudget(b.victim.Settle)
+}

@@ -16,6 +16,7 @@ var errUnchecked = errors.New("the node has just started, and has yet to see tha
 // checkParts looks for a bucket that was damaged as a whole while the node was down, and reports whether the node still runs.
 // Such a start has lost rows. It finds all of them, since until then they would be counted as copies.
 func (n *Node) checkParts() bool {
+	n.unchecked.Store(n.Store.CountParts() > 1) // with those that the start has adopted, by their footers alone
 	for n.unchecked.Load() && n.awaitSpotCheck() > 1 && n.life.Err() == nil {
 		n.Session.Log.Error("several parts are damaged or cannot be read, so all are being checked")
 		n.Session.NoteDamage()

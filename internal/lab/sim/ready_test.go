@@ -418,3 +418,21 @@ func TestAWipedStandInDoesNotWaitForTheShelvesOfTheNodeThatItAwaits(t *testing.T
 		s.readyAgain(s.x)
 	})
 }
+
+func TestPartsThatAreAdoptedForADamagedIndexAreCheckedToo(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(3, s.Hosts...)
+		s.a.Stop()
+		for _, p := range s.a.Parts() {
+			for i := range p.Blocks {
+				p.RotBlock(i)
+			}
+		}
+		s.a.RotData(index.FileName, 20)
+		lift := s.drop(fetches(s.a))
+		s.staysUnready(s.a)
+		s.True(s.a.Node.Store.Boot().Damaged)
+		lift()
+		s.readyWithThreeCopies(s.a)
+	}, partsOnly, idleCompactor)
+}

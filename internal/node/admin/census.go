@@ -28,9 +28,10 @@ const (
 	// timeoutPerNode is added to each of those, since all nodes are asked at once.
 	timeoutPerNode = 5 * time.Millisecond
 
-	// For up to movePatience, a census looks again at the shards that it caught in the middle of a move.
-	movePatience   = 2 * time.Second
-	firstMovePause = 20 * time.Millisecond
+	// A census looks again at the shards that it caught in the middle of a move, until it has paused for movePatience.
+	// On busy nodes the looks themselves take time, and none begins after moveTimeout.
+	movePatience, moveTimeout = 2 * time.Second, 5 * time.Second
+	firstMovePause            = 20 * time.Millisecond
 
 	// overviewLifetime is how long control's answer, or its silence, is reused.
 	overviewLifetime = 500 * time.Millisecond
@@ -54,13 +55,15 @@ type presence struct {
 	BucketAway, Unlisted bool
 	// Failed says that it finds its own disk to have failed, which control may be unable to tell.
 	Failed bool
+	// Faltered says that its disk has just failed a write, and that control may yet find it unwell for that.
+	Faltered bool
 }
 
 func (a *Admin) serveRoll(context.Context, *empty) (*presence, error) {
 	return &presence{
 		Stamp: a.cfg.Keeper.Stamp(), Glances: a.cfg.Repairer.Glances(),
 		BucketAway: a.cfg.Store.BucketAway() != nil, Unlisted: a.cfg.Store.Unseen(),
-		Failed: a.cfg.Session.Vitals.State() == health.Failed,
+		Failed: a.cfg.Session.Vitals.State() == health.Failed, Faltered: a.cfg.Session.Vitals.Faltered(),
 	}, nil
 }
 
@@ -160,9 +163,9 @@ type witness struct {
 	// agreed is the shards that it may check the short way.
 	agreed []repair.Glance
 	// These are from its answer to the roll call.
-	bucketAway, unlisted, failed bool
-	report                       *report
-	err                          error
+	bucketAway, unlisted, failed, faltered bool
+	report                                 *report
+	err                                    error
 }
 
 type seat struct {
@@ -246,7 +249,7 @@ func (a *Admin) callRoll(ctx context.Context, terms *repair.Terms) []witness {
 		if w.err == nil {
 			terms.Nodes, terms.Stamps = append(terms.Nodes, w.ID), append(terms.Stamps, present[i].Stamp)
 			glances[i], witnesses[i].bucketAway, witnesses[i].failed = present[i].Glances, present[i].BucketAway, present[i].Failed
-			witnesses[i].unlisted = present[i].Unlisted
+			witnesses[i].unlisted, witnesses[i].faltered = present[i].Unlisted, present[i].Faltered
 		}
 	}
 	for i, agreed := range repair.Agree(glances) {

@@ -15,19 +15,20 @@ import (
 // a drain or a balancing, and hiding it would be a lie. Shards that were found in order are not looked at again.
 func (a *Admin) awaitMoves(ctx context.Context, c *census, terms repair.Terms) {
 	rt := a.cfg.Runtime
-	deadline := rt.Uptime() + movePatience
-	for pause := firstMovePause; rt.Uptime()+pause < deadline; pause += pause / 2 {
+	deadline := rt.Uptime() + moveTimeout
+	for pause, paused := firstMovePause, firstMovePause; paused < movePatience && rt.Uptime()+pause < deadline; paused += pause {
 		if terms.Keys = c.changing(); len(terms.Keys) == 0 || !sched.Sleep(ctx, rt, pause) {
 			return
 		}
 		var witnesses []witness
 		for _, w := range c.nodes {
 			if w.err == nil && c.involves(w.ID, terms.Keys) {
-				witnesses = append(witnesses, witness{Node: w.Node})
+				witnesses = append(witnesses, witness{Node: w.Node, faltered: w.faltered})
 			}
 		}
 		a.collect(ctx, witnesses, terms)
 		c.amend(witnesses, terms.Keys)
+		pause += pause / 2
 	}
 }
 

@@ -70,6 +70,9 @@ func (c *census) status() Status {
 		s.Reasons = append(s.Reasons, "control is being rebuilt from the nodes: "+o.Obstacle)
 	}
 	s.Reasons = append(s.Reasons, c.bucketsAway()...)
+	if faltered := c.faltered(); len(faltered) > 0 {
+		s.Reasons = append(s.Reasons, fmt.Sprintf("a write to the disk has just failed on %s", inline(faltered, maxInline)))
+	}
 	if bound := c.bound(); len(bound) > 0 {
 		s.Reasons = append(s.Reasons, fmt.Sprintf("control has yet to tell %s that its rebuild is over", inline(bound, maxInline)))
 	}
@@ -119,6 +122,16 @@ func hasStandIn(r *quorum.Record) bool {
 func (c *census) bound() (nodes []quorum.NodeID) {
 	for _, w := range c.nodes {
 		if w.err == nil && w.report.Bound {
+			nodes = append(nodes, w.ID)
+		}
+	}
+	return nodes
+}
+
+// faltered returns the nodes that count, and may be about to be found unwell.
+func (c *census) faltered() (nodes []quorum.NodeID) {
+	for _, w := range c.nodes {
+		if w.faltered && !slices.Contains(c.unwell, w.ID) {
 			nodes = append(nodes, w.ID)
 		}
 	}

@@ -9,15 +9,10 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-const (
-	// checkTimeout is how long Check waits for the other holders of its shards.
-	checkTimeout = 2 * time.Second
-	// arrivalWait is how long Check waits for saved writes that are still on their way to this node.
-	arrivalWait = 50 * time.Millisecond
-)
+// checkTimeout is how long Check waits for the other holders of its shards.
+const checkTimeout = 2 * time.Second
 
 // Check asks the holders of this node's shards, and reports how the node stands and how many copies their rows have.
 // It starts no repair, so that looking at a cluster never helps it to heal.
@@ -49,13 +44,13 @@ func (r *Repairer) Check(ctx context.Context, t *Terms) Report {
 		}
 		return inquiry
 	})
-	due, late := make([][]extent.DayExtent, len(findings)), make([][]extent.DayExtent, len(findings))
+	due := make([]extent.ByDay, len(findings))
 	for i, f := range findings {
 		seats[i].Proven, seats[i].Reason = f.own.proven, f.obstacle()
 		seats[i].Changing = r.outdated(f)
-		due[i], late[i] = f.due(purgeLine), f.lateRows(purgeLine)
+		due[i] = f.due(purgeLine)
 	}
-	r.awaitArrival(ctx, slices.Concat(due, late))
+	r.awaitArrival(ctx, t, findings, due)
 	for i, past := range r.countPast(ctx, t, findings) {
 		r.judge(ctx, t, seats[i], past, due[i])
 		r.shortages.note(t, *seats[i], past.stuck(), r.rt.Uptime())
@@ -118,7 +113,7 @@ func (f *finding) required(day extent.Day) extent.Extent {
 
 // due returns what this node should hold of the open days and did not: every write
 // that may be saved, and every other that some holder has and that is not in flight.
-func (f *finding) due(purgeLine extent.Day) []extent.DayExtent {
+func (f *finding) due(purgeLine extent.Day) extent.ByDay {
 	inFlight := f.inFlight()
 	var due extent.ByDay
 	for _, day := range f.days(max(purgeLine, f.history.Open)) {
@@ -126,26 +121,6 @@ func (f *finding) due(purgeLine extent.Day) []extent.DayExtent {
 		due = due.With(day, f.required(day).Union(elsewhere.WithoutIDs(inFlight)).Subtract(store.CellOn(f.own.cells, day).Held))
 	}
 	return due
-}
-
-// awaitArrival takes what the node comes to hold within arrivalWait out of due.
-func (r *Repairer) awaitArrival(ctx context.Context, due [][]extent.DayExtent) {
-	ctx, cancel := r.rt.WithTimeout(ctx, arrivalWait)
-	defer cancel()
-	for {
-		grown, waiting := r.store.Changes(), false
-		for _, wants := range due {
-			for i, w := range wants {
-				if !w.Extent.IsEmpty() {
-					wants[i].Extent = r.stillUnheld(w.Day, w.Extent)
-					waiting = waiting || !wants[i].Extent.IsEmpty()
-				}
-			}
-		}
-		if !waiting || !r.rt.Wait(ctx, grown, sched.Forever) || ctx.Err() != nil {
-			return
-		}
-	}
 }
 
 // judge completes a member's status from what it still lacks, and from the count of the closed days.
@@ -179,7 +154,9 @@ func (r *Repairer) judge(ctx context.Context, t *Terms, status *ShardStatus, pas
 		status.Reason = fmt.Sprintf("%s has yet to learn of rows of past days", f.own.node)
 	}
 	status.Converged = status.Reason == ""
-	status.Changing = status.Changing || moved && past.Short && !past.stuck() // the keepers are fetching the late rows of the move
+	if (moved || r.justMoved(f.record)) && (past.Short && !past.stuck() || past.Unlearnt) {
+		status.Changing = true // the keepers are fetching the late rows of the move
+	}
 	if len(f.record.Doubts) > 0 {
 		status.Uninformed = r.uninformed(ctx, f, due)
 	}

@@ -344,8 +344,13 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 	c.Stranded = len(p.Expected.Subtract(expected)) > 0 && slices.ContainsFunc(p.Holders(), t.leaves)
 	c.Short, p.Expected = c.Stranded, expected
 	// Whatever a holder has is counted too, unless it is still on its way: the members may have forgotten it.
-	unrequired := anywhere.Subtract(p.Expected).Apply(func(_ extent.Day, e extent.Extent) extent.Extent {
-		return e.WithoutIDs(undecided)
+	unrequired := anywhere.Subtract(p.Expected).Apply(func(day extent.Day, e extent.Extent) extent.Extent {
+		return e.WithoutIDs(undecided).Subtract(pt.takenSince(day, e, func(node quorum.NodeID) extent.Extent {
+			if i := slices.IndexFunc(copies, func(c keep.Copy) bool { return c.Node == node }); i >= 0 {
+				return copies[i].Held.On(day)
+			}
+			return extent.Extent{}
+		}))
 	})
 	writes := extent.UnionByDay(p.Expected, unrequired)
 	if len(unrequired) > 0 && knowsAll(pt.record, self) {

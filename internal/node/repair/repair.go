@@ -89,6 +89,8 @@ type Repairer struct {
 	completing map[quorum.Ref][]quorum.NodeID
 	// reclaimed is the keys of the seats that a stand-in has kept for this node, until it has released its copy.
 	reclaimed extent.Ranges
+	// newcomers has the seats that it has lately been moved to.
+	newcomers []newcomer
 	// releasing is set while a former copy is being deleted. No move may inherit meanwhile.
 	releasing bool
 }
@@ -140,6 +142,7 @@ func (r *Repairer) meetPartners(ctx context.Context, tasks *sched.Group) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.noteStandIns(mine)
+	r.noteMoves(mine)
 	maps.DeleteFunc(r.completing, func(ref quorum.Ref, _ []quorum.NodeID) bool {
 		_, err := mine.Match(ref)
 		return err != nil

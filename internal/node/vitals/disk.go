@@ -24,6 +24,8 @@ const (
 	failureLife = 3 * time.Second
 	// unreadyAfter is how long the disk must have been failing for the node not to be ready.
 	unreadyAfter = 3 * time.Second
+	// verdictDelay is how long a finding takes to show in status: a tick, a heartbeat, control's next round and its answer.
+	verdictDelay = 4 * time.Second
 )
 
 // diskWatch is what is known of the node's own disk. Quick commits show that it is well. Slow ones
@@ -32,7 +34,9 @@ type diskWatch struct {
 	found health.Disk
 	// wellAt is the uptime at which no failure was last found.
 	wellAt time.Duration
-	sync   samples
+	// judgedBy is the uptime by which control will have weighed the last failure.
+	judgedBy time.Duration
+	sync     samples
 	// steppedAt is when the trial under way last made progress, or when the last one ended, with trialErr.
 	trying    bool
 	steppedAt time.Duration
@@ -85,7 +89,17 @@ func (m *Monitor) checkDisk() {
 		d.found.Failure, d.idle = bucketFailure, false
 	default:
 		d.wellAt = now
+		return
 	}
+	d.judgedBy = now + verdictDelay
+}
+
+// Faltered reports whether the disk has failed so lately that a verdict may be on its way.
+func (m *Monitor) Faltered() bool {
+	failing := m.cfg.Store.WriteFailure(failureLife, !m.cfg.RemoteBucket) != nil
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return failing || m.rt.Uptime() < m.disk.judgedBy
 }
 
 // tryDisk makes one trial, and notes its outcome.

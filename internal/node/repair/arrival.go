@@ -1,0 +1,97 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// A check is no snapshot: writes go on while the holders answer. What is only on its way is no shortage.
+
+const (
+	// arrivalWait is how long Check waits for any saved write that this node lacks, and deliveryWait
+	// for those that are being sent to it or are queued for its log. A busy disk can take that long.
+	arrivalWait, deliveryWait = 50 * time.Millisecond, 1500 * time.Millisecond
+	// newcomerFor is how long after taking a seat a node puts a shortage of late rows down to the move.
+	newcomerFor = 10 * time.Second
+)
+
+// awaitArrival takes out of due, which parallels findings, the writes that the node comes to hold in a moment.
+func (r *Repairer) awaitArrival(ctx context.Context, t *Terms, findings []*finding, due []extent.ByDay) {
+	late, sent := make([]extent.ByDay, len(findings)), make([]extent.ByDay, len(findings))
+	for i, f := range findings {
+		late[i] = f.lateRows(r.view.PurgeLine())
+		sent[i] = extent.UnionByDay(late[i], due[i].Apply(func(_ extent.Day, e extent.Extent) extent.Extent {
+			return e.Intersect(extent.Of(f.record.Keys, f.inFlight()))
+		}))
+	}
+	if len(findings) > 0 && !t.Itemize && !t.excludes(r.view.Self()) { // whoever itemizes looks again by itself
+		delivering, cancel := r.rt.WithTimeout(ctx, deliveryWait)
+		defer cancel()
+		_ = r.store.Sync(delivering) // what a failing disk lacks is reported
+		r.awaitHeld(delivering, sent)
+	}
+	arriving, cancel := r.rt.WithTimeout(ctx, arrivalWait)
+	defer cancel()
+	r.awaitHeld(arriving, slices.Concat(due, late))
+}
+
+// awaitHeld takes what the node comes to hold out of the days in due, until they are empty or ctx ends.
+func (r *Repairer) awaitHeld(ctx context.Context, due []extent.ByDay) {
+	for {
+		grown, waiting := r.store.Changes(), false
+		for _, wants := range due {
+			for i, w := range wants {
+				if !w.Extent.IsEmpty() {
+					wants[i].Extent = r.stillUnheld(w.Day, w.Extent)
+					waiting = waiting || !wants[i].Extent.IsEmpty()
+				}
+			}
+		}
+		if !waiting || !r.rt.Wait(ctx, grown, sched.Forever) || ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// takenSince returns those of some writes of a day that a member has taken since the finding, when no member knew of them.
+// They were not saved by then, unless the members have been in doubt: they may have forgotten them, and be fetching them now.
+func (f *finding) takenSince(day extent.Day, writes extent.Extent, held func(quorum.NodeID) extent.Extent) (taken extent.Extent) {
+	if len(f.record.Doubts)+len(f.record.Losses) > 0 {
+		return taken
+	}
+	for _, h := range f.voters() {
+		writes, taken = writes.Subtract(store.CellOn(h.cells, day).Known.Extent), taken.Union(held(h.node))
+	}
+	return writes.Intersect(taken)
+}
+
+// newcomer is a seat that this node was moving to at an uptime.
+type newcomer struct {
+	keys extent.Range
+	at   time.Duration
+}
+
+// noteMoves keeps newcomers up to date with this node's records. The caller holds r.mu.
+func (r *Repairer) noteMoves(mine quorum.Table) {
+	now := r.rt.Uptime()
+	r.newcomers = slices.DeleteFunc(r.newcomers, func(n newcomer) bool { return now-n.at > newcomerFor })
+	for _, rec := range mine {
+		if rec.Joining(r.view.Self()) {
+			r.newcomers = slices.DeleteFunc(r.newcomers, func(n newcomer) bool { return n.keys == rec.Keys })
+			r.newcomers = append(r.newcomers, newcomer{rec.Keys, now})
+		}
+	}
+}
+
+// justMoved reports whether this node has just taken its seat. The leaver may be off the record before the late rows of the move have a third copy.
+func (r *Repairer) justMoved(rec *quorum.Record) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.newcomers, func(n newcomer) bool { return n.keys.Overlaps(rec.Keys) && r.rt.Uptime()-n.at <= newcomerFor })
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
 )
 
@@ -54,4 +55,31 @@ func TestAnEmptyControlAllotsAUsableRate(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestWhatAMovedMemberLosesDuringAnotherMoveIsNotThrottled(t *testing.T) {
+	for name, lose := range map[string]func(*story, *sim.Host){
+		"its disk":  func(_ *story, h *sim.Host) { h.Wipe(); h.Start() },
+		"its parts": (*story).loseParts,
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				for range 5 {
+					s.saveParts(1, s.a, s.b, s.c)
+				}
+				moved, joiner := s.zoneMate(s.a), s.zoneMate(s.b)
+				s.NoError(s.Drain(s.a.ID, false))
+				s.Await("a has let go", func() bool { return held(s.a) == 0 })
+				s.setBulkRate(1)
+				s.drop(fetches(joiner))
+				s.Sleep(10 * time.Second)
+				s.NoError(s.Drain(s.b.ID, false))
+				s.Await("the second seat has moved", func() bool { return s.seated(joiner) })
+				s.Sleep(10 * time.Second)
+				lose(s, moved)
+				s.soon(10*time.Second, "the rows are back", func() bool { return moved.Serving() && holdsAll(moved, s.c) })
+				s.setBulkRate(0)
+			}, nodes(6), partsOnly, idleCompactor, func(s *sim.Settings) { s.Tuning.RepairCycleBytes = 1 })
+		})
+	}
 }

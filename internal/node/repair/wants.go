@@ -154,7 +154,11 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 		var history extent.Extent
 		seat := rec.Member(self)
 		if seat != nil && seat.Since != 0 && (seat.For == "" || !refilling) {
-			history = historyIn(supply.Intersect(live.Twice), rec, seat, mine, copies)
+			safe := live.Twice
+			if seat.For == "" && (refilling || allPresent(rec, copies)) {
+				safe = live.Thrice // a former holder that has them may have left another seat
+			}
+			history = historyIn(supply.Intersect(safe), rec, seat, mine, copies)
 		}
 		w := fetch.Want{Day: day, Extent: supply.Subtract(history), Within: rec.Keys, Urgency: fetch.TwoCopies, Holders: holders}
 		if !atRisk.IsEmpty() {
@@ -170,6 +174,11 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 	seat := rec.Member(self)
 	l.deferred = seat != nil && seat.For != "" && len(wants) == 0
 	return wants, l
+}
+
+// allPresent reports whether every other holder has answered, so that copies shows all there are.
+func allPresent(rec *quorum.Record, copies []copyOf) bool {
+	return len(copies) == len(rec.Holders())-1 && !slices.ContainsFunc(copies, func(c copyOf) bool { return c.reliance != present })
 }
 
 // historyIn returns the share of lacked that a node which was moved to its seat need not hurry over:

@@ -189,7 +189,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 		}
 		if p.beat != nil {
 			n.FreeBytes, n.TotalBytes, n.RemoteBucket = p.beat.FreeBytes, p.beat.TotalBytes, p.beat.RemoteBucket
-			n.Refilling = p.beat.Refilling
+			n.Refilling, n.DiskFails = p.beat.Refilling, p.beat.Health.Disk.Failure != ""
 		}
 		if n.Quiet >= u.Policy.StandInAfter && !n.Forgotten {
 			quiet++

@@ -11,6 +11,11 @@ that it saved with one other member could be unknown to the joiner, and to the m
 
 **Cost.** Those requests are slow. If control is down too, they are refused later than they were.
 
-**Limit.** Control is more patient when over 64 moves are under way, or the leaver was evicted as failed. If the staying member then still beats, as with a bad disk, requests can time out.
+**The rest.** Control waits up to 24 s when many moves are under way, or the leaver was evicted as failed. A staying member with a bad disk still beats, so requests timed out.
+Control now abandons a move as soon as a staying member reports a failing disk, or is found not to work, unless the leaver is down or its own disk is failing.
+In that case two members are away, and abandoning would gain nothing. No move of a live member's seat begins beside such a disk.
 
-**Test.** `TestOneFailureDuringAMoveRefusesNothing`.
+**Rule 15** does not keep a new controller from abandoning a move: the live staying member, the leaver and the joiner confirm the record between them. With the joiner dead
+too, it does. The two that are dead could have finished the move and saved writes, so that wait is needed.
+
+**Tests.** `TestOneFailureDuringAMoveRefusesNothing`, `TestABadDiskEndsAMoveForWhichControlWouldWaitLong` and `TestAMoveIsAbandonedAfterATakeoverThatOneNodeMisses`.

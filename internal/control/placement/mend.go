@@ -43,6 +43,11 @@ func (p *planner) whyAbandon(s *shard) string {
 	if leaver.Live && slices.ContainsFunc(s.members[:], func(n *node) bool { return !n.Live && n.Overdue >= grace }) {
 		return "a staying member is down"
 	}
+	// One that cannot store the record cannot let the joiner in, and writes would wait for as long as the move does.
+	broken := func(n *node) bool { return n != leaver && n.Live && (n.DiskFails || !n.Health.Works()) }
+	if leaver.Live && !leaver.DiskFails && slices.ContainsFunc(s.members[:], broken) {
+		return "a staying member cannot work"
+	}
 	if !leaver.Live || !leaver.Health.Works() {
 		timeouts *= deadLeaverPatience
 	}

@@ -93,6 +93,8 @@ type Node struct {
 	Wiped, Mending bool
 	// Refilling says that, when it was last heard, rows that it had lost with a disk were not restored yet.
 	Refilling bool
+	// DiskFails says that it last reported a failing disk, which Health shows only once that has lasted.
+	DiskFails bool
 	// RemoteBucket says that its parts are elsewhere, so that its disk limits only its log.
 	RemoteBucket bool
 	// Health is how well it works, if it runs. An Evicted node gives its seats to stand-ins, and has been so for EvictedFor.

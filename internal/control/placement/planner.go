@@ -158,7 +158,7 @@ func (p *planner) mayLeave(s *shard, seat int) bool {
 			return false
 		}
 		// Muting a live leaver beside a member that does not work would leave the shard with one.
-		if i != seat && s.members[seat].Live && !n.Health.Works() {
+		if i != seat && s.members[seat].Live && (!n.Health.Works() || n.DiskFails) {
 			return false
 		}
 	}

@@ -24,17 +24,51 @@ func TestOneFailureDuringAMoveRefusesNothing(t *testing.T) {
 				s.NoError(s.Drain(s.a.ID, false))
 				s.Await("the move has begun", func() bool { return s.b.Node.View.Table().At(s.Series[0].Key).Move != nil })
 				defer fault(s)()
-				var waits []func()
-				for range 10 {
-					for _, via := range []*sim.Host{s.a, s.b, s.zoneMate(s.b)} {
-						waits = append(waits, s.Go(func() { s.save(via) }), s.Go(func() { s.whole(via) }))
-					}
-					s.Sleep(500 * time.Millisecond)
-				}
-				for _, wait := range waits {
-					wait()
-				}
+				s.requireServed(s.a, s.b, s.zoneMate(s.b))
 			}, nodes(6))
+		})
+	}
+}
+
+// requireServed sends writes and queries through the hosts for five seconds. All must succeed.
+func (s *story) requireServed(hosts ...*sim.Host) {
+	var waits []func()
+	for range 10 {
+		for _, via := range hosts {
+			waits = append(waits, s.Go(func() { s.save(via) }), s.Go(func() { s.whole(via) }))
+		}
+		s.Sleep(500 * time.Millisecond)
+	}
+	for _, wait := range waits {
+		wait()
+	}
+}
+
+// beginStuckMove has a's seat begin to move, and keeps the move from ending.
+func (s *story) beginStuckMove(begin func()) {
+	s.save(s.a)
+	s.drop(calls(s.zoneMate(s.a), "repair.survey"))
+	begin()
+	s.Await("the move has begun", func() bool { return s.b.Node.View.Table().At(s.Series[0].Key).Move != nil })
+}
+
+func TestABadDiskEndsAMoveForWhichControlWouldWaitLong(t *testing.T) {
+	for name, ail := range map[string]sim.Ailment{"read-only": (*sim.Host).ReadOnlyDisk, "hung": (*sim.Host).HungDisk} {
+		t.Run("the leaver is evicted, and has recovered/"+name, func(t *testing.T) {
+			play(t, func(s *story) {
+				var cure func()
+				s.beginStuckMove(func() { cure = s.a.ReadOnlyDisk() })
+				cure()
+				defer ail(s.c)()
+				s.requireServed(s.a, s.b)
+			}, nodes(6))
+		})
+		t.Run("as in a rush of moves/"+name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.beginStuckMove(func() { s.NoError(s.Drain(s.a.ID, false)) })
+				defer ail(s.c)()
+				s.requireServed(s.a, s.b)
+			}, nodes(6), func(s *sim.Settings) { s.Policy.MoveTimeout = 24 * time.Second })
 		})
 	}
 }

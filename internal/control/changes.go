@@ -43,6 +43,12 @@ func (d *draft) change(id quorum.NodeID, c Change) {
 		d.edit(r, func(r *quorum.Record) { r.Former = append(r.Former, id) })
 	case c.Kind == Released && slices.Contains(r.Former, id) && !r.Awaits(id) && !r.Joining(id):
 		d.edit(r, func(r *quorum.Record) { dropFormer(r, id) })
+	case c.Kind == Recovered:
+		d.edit(r, func(r *quorum.Record) {
+			for i, loss := range r.Losses {
+				r.Losses[i].Recovered = loss.Recovered.Union(loss.Extent.Intersect(c.Writes.On(loss.Day)))
+			}
+		})
 	}
 }
 
@@ -121,6 +127,7 @@ func addLoss(r *quorum.Record, loss quorum.Loss) bool {
 		if loss.Extent = loss.Extent.Clip(r.Keys).Subtract(r.Accepted(loss.Day)); loss.Extent.IsEmpty() {
 			return false
 		}
+		loss.Recovered = loss.Recovered.Intersect(loss.Extent)
 	}
 	r.Losses = append(r.Losses, loss)
 	return true

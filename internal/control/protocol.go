@@ -250,6 +250,8 @@ const (
 	Completed
 	// Unsure marks an unproven member whose disk only a peer that has lost data could have borne out (rule 14).
 	Unsure
+	// Recovered says that some writes have three copies again, although their loss was accepted.
+	Recovered
 	// The rest are about shelves, and their Change.Shard names one.
 
 	// LeftShelf takes a former keeper that has deleted its copy off the shelf.
@@ -264,6 +266,8 @@ const (
 type Change struct {
 	Kind  ChangeKind
 	Shard quorum.Ref
+	// Writes is set for Recovered.
+	Writes extent.ByDay `cbor:",omitempty"`
 }
 
 // Proposal is a node's pending changes. Only the node's latest start may make them.

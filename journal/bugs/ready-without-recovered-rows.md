@@ -10,8 +10,8 @@
 
 **Cost.** Status checks a shard with an accepted hole the long way, and asks the holders about the days of that hole at each poll.
 
-No record says that rows came back, so their only copy may be on a silent node. `forget` therefore needs `--force` for a holder of any accepted hole that no running node has filled.
+No record says that rows came back until they have three copies, so their only copy may be on a silent node. `forget` therefore needs `--force` for a holder of any accepted hole that no running node has filled.
 
-**Limit.** A second loss raises no second hole. Answers stay marked partial.
+**Limit.** Answers stay marked partial. See also [second-loss-raises-no-hole](second-loss-raises-no-hole.md).
 
 **Tests.** `TestRecoveredRowsOfAnOpenDayCount`, `TestRecoveredRowsOfAClosedDayCount` and `TestTheLastCopyOfRecoveredRowsIsNotForgotten`.

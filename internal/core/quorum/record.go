@@ -117,9 +117,14 @@ type Loss struct {
 	MaxTime int64         `cbor:"4,keyasint"`
 	Reason  string        `cbor:"5,keyasint"`
 	At      int64         `cbor:"6,keyasint"` // when it was accepted, Unix milliseconds
+	// Recovered is those of the writes that have since had three copies again.
+	Recovered extent.Extent `cbor:"7,keyasint,omitzero"`
 	// Unrestored is set in a restore's mark, whose Extent is empty.
 	Unrestored *Unrestored `cbor:"20,keyasint,omitempty"`
 }
+
+// Standing returns the writes that are still given up for lost.
+func (l Loss) Standing() extent.Extent { return l.Extent.Subtract(l.Recovered) }
 
 // Ref names a record.
 type Ref struct {
@@ -213,12 +218,12 @@ func (r *Record) Unaccepted(writes extent.ByDay) extent.ByDay {
 	return writes.Apply(func(day extent.Day, e extent.Extent) extent.Extent { return e.Subtract(r.Accepted(day)) })
 }
 
-// Accepted returns the writes of one day whose loss has been accepted.
+// Accepted returns the writes of one day whose loss has been accepted, and that have not been recovered.
 func (r *Record) Accepted(day extent.Day) extent.Extent {
 	var accepted extent.Extent
 	for _, loss := range r.Losses {
 		if loss.Day == day {
-			accepted = accepted.Union(loss.Extent)
+			accepted = accepted.Union(loss.Standing())
 		}
 	}
 	return accepted

@@ -87,3 +87,33 @@ func TestTheLastCopyOfRecoveredRowsIsNotForgotten(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveredRowsThatAreLostAgainAreASecondHole(t *testing.T) {
+	loseTwice := func(s *story, holders ...*sim.Host) {
+		s.acceptThenSalvage(holders...)
+		for _, h := range holders {
+			h.DeleteParts()
+		}
+		for _, h := range holders {
+			s.NoError(h.Scrub())
+		}
+		s.Sleep(10 * time.Second)
+		s.Len(s.Holes(s.a).Holes, 1)
+		s.False(s.Status(s.a).ThreeCopies)
+		s.refused(s.a)
+		s.NoError(s.Accept(s.a, admin.AcceptRequest{All: true}))
+		s.Converge()
+	}
+	t.Run("of an open day", func(t *testing.T) {
+		play(t, func(s *story) {
+			s.saveParts(1, s.Hosts...)
+			loseTwice(s, s.Hosts...)
+		}, partsOnly)
+	})
+	t.Run("of a closed day", func(t *testing.T) {
+		playShelved(t, func(s *shelved) {
+			s.handOver()
+			loseTwice(s.story, s.x, s.y, s.z)
+		})
+	})
+}

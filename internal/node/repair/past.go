@@ -340,7 +340,7 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 	}
 	anywhere := extent.UnionByDay(held...)
 	expected := extent.UnionByDay(pt.record.Unaccepted(p.Expected), p.Expected.Intersect(anywhere))
-	// Nothing records that an accepted loss has turned up, so it may have done so on a node that is down.
+	// An accepted loss stands until it has three copies, so it may have turned up on a node that is down.
 	c.Stranded = len(p.Expected.Subtract(expected)) > 0 && slices.ContainsFunc(p.Holders(), t.leaves)
 	c.Short, p.Expected = c.Stranded, expected
 	// Whatever a holder has is counted too, unless it is still on its way: the members may have forgotten it.

@@ -29,7 +29,7 @@ func (r *Repairer) tidyLoop(ctx context.Context) {
 		}
 		unheld := r.inquire(ctx, append(r.withUnheld(), r.withUnreadable()...))
 		r.takeCensus(ctx, unheld)
-		errs = append(errs, r.refill(ctx, unheld), r.disown(ctx, unheld), r.release(ctx), r.store.Sweep(ctx, r.everywhere))
+		errs = append(errs, r.refill(ctx, unheld), r.disown(ctx, unheld), r.reportRecovered(ctx), r.release(ctx), r.store.Sweep(ctx, r.everywhere))
 		if err := errors.Join(errs...); err != nil && ctx.Err() == nil {
 			r.cfg.Log.Warn("could not tidy up", "error", err)
 		}

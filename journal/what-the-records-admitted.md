@@ -23,7 +23,7 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | R3 | Checkpoints of the index hung slow disks, and healthy nodes were evicted | [Fixed](bugs/checkpoints-hang-slow-disks.md) | `TestCommitsAndEditsDoNotWaitForALargeCheckpoint`, and six real nodes on capped disks |
 | R19 | Health checks add to an overloaded fleet's load | [No bug](bugs/checkpoints-hang-slow-disks.md#the-load-of-health-checks-r19) | They are bounded, and `TestAFaultThatAllNodesShareEvictsNone`. The slow disk that once kept its seats was not seen again, or looked for |
 | R20 | Balance gave seats to a node in its rebuild | [Fixed](bugs/balance-fills-a-refilling-node.md) | `TestARefillingNodeIsGivenNoSeatForBalance` |
-| R28 | One failure during a move gave 503s | [Fixed](bugs/one-failure-during-a-move.md). **Open** for a failed disk during an eviction or over 64 moves | `TestOneFailureDuringAMoveRefusesNothing`. The rest was read in the code, and not tried |
+| R28 | One failure during a move gave 503s | [Fixed](bugs/one-failure-during-a-move.md) | `TestOneFailureDuringAMoveRefusesNothing`, `TestABadDiskEndsAMoveForWhichControlWouldWaitLong` |
 | R33 | A second failure gave 503s while a zone's seats waited | [Fixed](bugs/second-failure-in-a-zones-wait.md) | `TestByDefaultNoZoneIsWaitedFor` |
 | R18 | A large new tenant stopped all writes on 405 nodes | [**Open**](bugs/large-new-tenant.md) at that size | `TestALargeNewTenantStopsNoWritesWhileItSpreads` passes on 24 simulated nodes, which have no limit on CPU |
 | R34 | Slow writes hold a node to a dozen requests a second | [**Open**](bugs/slow-writes-shed.md) | A wider window made requests time out in an overload. `TestKnownWritesThatTakeTwoSecondsAreNotHeldBack` is expected to fail |

@@ -238,10 +238,10 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Admin = admin.New(admin.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
 		Version: cfg.Version, Credentials: cfg.Credentials, Fetcher: n.Fetcher, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
-		Reader: n.Reader, Budget: n.Budget,
+		Reader: n.Reader, Budget: n.Budget, Unchecked: n.unchecked.Load,
 	})
 	n.watchdog = &watchdog{rt: rt, log: log, probes: n.probes()}
-	n.unchecked.Store(n.Store.CountParts() > 1)
+	n.unchecked.Store(true)
 	n.lockWatch = &lockWatch{log: log, dump: dumpTasks}
 	return n, nil
 }

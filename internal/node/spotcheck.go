@@ -14,10 +14,10 @@ const checkAgainAfter = time.Second
 var errUnchecked = errors.New("the node has just started, and has yet to see that its parts can be read")
 
 // checkParts looks for a bucket that was damaged as a whole while the node was down, and reports whether the node still runs.
-// Such a start has lost rows. It finds all of them, since until then they would be counted as copies.
+// Such a start has lost rows. None of its copies counts until it has found them all.
+// The parts include those that the start has adopted, by their footers alone.
 func (n *Node) checkParts() bool {
-	n.unchecked.Store(n.Store.CountParts() > 1) // with those that the start has adopted, by their footers alone
-	for n.unchecked.Load() && n.awaitSpotCheck() > 1 && n.life.Err() == nil {
+	for n.Store.CountParts() > 1 && n.awaitSpotCheck() > 1 && n.life.Err() == nil {
 		n.Session.Log.Error("several parts are damaged or cannot be read, so all are being checked")
 		n.Session.NoteDamage()
 		if _, err := n.Store.Scrub(n.life); err != nil {

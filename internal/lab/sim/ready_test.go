@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
@@ -432,6 +433,29 @@ func TestPartsThatAreAdoptedForADamagedIndexAreCheckedToo(t *testing.T) {
 		lift := s.drop(fetches(s.a))
 		s.staysUnready(s.a)
 		s.True(s.a.Node.Store.Boot().Damaged)
+		lift()
+		s.readyWithThreeCopies(s.a)
+	}, partsOnly, idleCompactor)
+}
+
+func TestPartsThatAStartIsStillCheckingAreNoCopies(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(3, s.Hosts...)
+		s.a.Stop()
+		for _, p := range s.a.Parts() {
+			for i := range p.Blocks {
+				p.RotBlock(i)
+			}
+		}
+		s.a.Disk.SetFaults(simdisk.Faults{Latency: 100 * time.Millisecond})
+		lift := s.drop(fetches(s.a))
+		s.a.AwaitServing()
+		for range 100 {
+			s.False(s.Status(s.b).ThreeCopies)
+			s.False(s.OkToStop(s.c, s.b).OK)
+			s.Sleep(20 * time.Millisecond)
+		}
+		s.a.Disk.SetFaults(s.Disk)
 		lift()
 		s.readyWithThreeCopies(s.a)
 	}, partsOnly, idleCompactor)

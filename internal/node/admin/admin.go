@@ -60,6 +60,8 @@ type Config struct {
 	Metrics     prometheus.Registerer // may be nil
 	Version     string
 	Credentials *creds.Credentials // may be nil
+	// Unchecked reports whether the start has yet to see that its parts can be read.
+	Unchecked func() bool
 }
 
 // Admin is one node's end of the admin API. It is safe for concurrent use.

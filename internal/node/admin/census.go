@@ -51,8 +51,8 @@ var (
 type presence struct {
 	Stamp   uint64
 	Glances []repair.Glance
-	// BucketAway says that it cannot read its parts, and Unlisted that it has not seen them since it started.
-	BucketAway, Unlisted bool
+	// BucketAway says that it cannot read its parts, and Unchecked that it has yet to see, since it started, which of them are sound.
+	BucketAway, Unchecked bool
 	// Failed says that it finds its own disk to have failed, which control may be unable to tell.
 	Failed bool
 	// Faltered says that its disk has just failed a write, and that control may yet find it unwell for that.
@@ -62,7 +62,7 @@ type presence struct {
 func (a *Admin) serveRoll(context.Context, *empty) (*presence, error) {
 	return &presence{
 		Stamp: a.cfg.Keeper.Stamp(), Glances: a.cfg.Repairer.Glances(),
-		BucketAway: a.cfg.Store.BucketAway() != nil, Unlisted: a.cfg.Store.Unseen(),
+		BucketAway: a.cfg.Store.BucketAway() != nil, Unchecked: a.cfg.Unchecked(),
 		Failed: a.cfg.Session.Vitals.State() == health.Failed, Faltered: a.cfg.Session.Vitals.Faltered(),
 	}, nil
 }
@@ -163,9 +163,9 @@ type witness struct {
 	// agreed is the shards that it may check the short way.
 	agreed []repair.Glance
 	// These are from its answer to the roll call.
-	bucketAway, unlisted, failed, faltered bool
-	report                                 *report
-	err                                    error
+	bucketAway, unchecked, failed, faltered bool
+	report                                  *report
+	err                                     error
 }
 
 type seat struct {
@@ -204,7 +204,7 @@ func (a *Admin) countOnce(ctx context.Context, terms repair.Terms) *census {
 	terms.Unwell, terms.Zones = unwell(overview), zonesOf(witnesses, overview).wanted
 	for _, w := range witnesses {
 		cannotStepIn := w.bucketAway && len(terms.Leaving) > 0 // its copies are safe, but could not take the place of others
-		if (cannotStepIn || w.failed || w.unlisted) && !slices.Contains(terms.Unwell, w.ID) {
+		if (cannotStepIn || w.failed || w.unchecked) && !slices.Contains(terms.Unwell, w.ID) {
 			terms.Unwell = append(terms.Unwell, w.ID)
 		}
 	}
@@ -249,7 +249,7 @@ func (a *Admin) callRoll(ctx context.Context, terms *repair.Terms) []witness {
 		if w.err == nil {
 			terms.Nodes, terms.Stamps = append(terms.Nodes, w.ID), append(terms.Stamps, present[i].Stamp)
 			glances[i], witnesses[i].bucketAway, witnesses[i].failed = present[i].Glances, present[i].BucketAway, present[i].Failed
-			witnesses[i].unlisted, witnesses[i].faltered = present[i].Unlisted, present[i].Faltered
+			witnesses[i].unchecked, witnesses[i].faltered = present[i].Unchecked, present[i].Faltered
 		}
 	}
 	for i, agreed := range repair.Agree(glances) {

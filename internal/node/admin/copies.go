@@ -66,7 +66,7 @@ func (c *census) shortOfCopies(r *quorum.Record, counted copies, explained bool)
 		case c.down[lack.Keeper]:
 			why = append(why, fmt.Sprintf("%s keeps past days, and is down", lack.Keeper))
 		case slices.Contains(c.unwell, lack.Keeper):
-			why = append(why, fmt.Sprintf("%s keeps past days, and is not healthy", lack.Keeper))
+			why = append(why, fmt.Sprintf("%s keeps past days, and %s", lack.Keeper, c.whyUnwell(lack.Keeper)))
 		default:
 			why = append(why, fmt.Sprintf("%s lacks rows of past days", lack.Keeper))
 		}

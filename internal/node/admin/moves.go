@@ -23,7 +23,7 @@ func (a *Admin) awaitMoves(ctx context.Context, c *census, terms repair.Terms) {
 		var witnesses []witness
 		for _, w := range c.nodes {
 			if w.err == nil && c.involves(w.ID, terms.Keys) {
-				witnesses = append(witnesses, witness{Node: w.Node, faltered: w.faltered})
+				witnesses = append(witnesses, witness{Node: w.Node, unchecked: w.unchecked, faltered: w.faltered})
 			}
 		}
 		a.collect(ctx, witnesses, terms)

@@ -128,6 +128,14 @@ func (c *census) bound() (nodes []quorum.NodeID) {
 	return nodes
 }
 
+// whyUnwell says why the copies of a node that answers do not count.
+func (c *census) whyUnwell(id quorum.NodeID) string {
+	if slices.ContainsFunc(c.nodes, func(w witness) bool { return w.ID == id && w.unchecked }) {
+		return "has yet to check its parts"
+	}
+	return "is not healthy"
+}
+
 // faltered returns the nodes that count, and may be about to be found unwell.
 func (c *census) faltered() (nodes []quorum.NodeID) {
 	for _, w := range c.nodes {
@@ -167,7 +175,7 @@ func (c *census) unfit(m quorum.Member, r *quorum.Record) string {
 	case c.down[m.Node]:
 		return fmt.Sprintf("%s is down", m.Node)
 	case slices.Contains(c.unwell, m.Node):
-		return fmt.Sprintf("%s is not healthy", m.Node)
+		return fmt.Sprintf("%s %s", m.Node, c.whyUnwell(m.Node))
 	case seat == nil || seat.Record.Epoch != r.Epoch:
 		return fmt.Sprintf("%s has yet to hear of the latest placement", m.Node)
 	case !seat.Proven:

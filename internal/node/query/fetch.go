@@ -31,7 +31,7 @@ const (
 )
 
 // finalErrors are those in which every replica would fail.
-var finalErrors = []error{scan.ErrLong, scan.ErrTooLong, pushdown.ErrDeclined, pushdown.ErrPaired}
+var finalErrors = []error{scan.ErrLarge, scan.ErrLong, scan.ErrTooLong, pushdown.ErrDeclined, pushdown.ErrPaired}
 
 var readMethod = rpc.NewMethod[readRequest, readReply]("query.read", finalErrors...).On(rpc.Rows)
 

@@ -89,7 +89,10 @@ func (s *shardRead) readBothSides(ctx context.Context, raw *scan.Selection) (got
 	pages, spent := make([]*scan.Page, len(sides)), make([][]quorum.NodeID, len(sides))
 	_ = sched.Each(s.rt, len(sides), len(sides), func(i int) error {
 		if sources := s.untried(sides[i], nil); len(sources) > 0 {
-			pages[i], spent[i], _ = s.fetch(ctx, sources, s.request(raw, sides[i])) // a lasting failure recurs
+			var err error
+			if pages[i], spent[i], err = s.fetch(ctx, sources, s.request(raw, sides[i])); isFinal(err) {
+				spent[i] = nil // it is not the node's failure, and will recur
+			}
 		}
 		return nil
 	})

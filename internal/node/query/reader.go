@@ -75,9 +75,9 @@ type Reader struct {
 	short    shortfalls
 	// borrowers is held while a page of borrowed rows is.
 	borrowers *pace.Places
-	// long is held while a page with a long series is on its way here, since that is charged for only once it has come.
-	long    *pace.Places
-	metrics metrics
+	// large is the room for pages on their way here, and long that for one with a long series.
+	large, long *pace.Places
+	metrics     metrics
 }
 
 type metrics struct {
@@ -103,7 +103,7 @@ func New(cfg Config) *Reader {
 		partial:    counter("partial", "Selections answered in part."),
 	}}
 	r.short.until, r.borrowers = map[quorum.NodeID]time.Duration{}, cfg.Shares.NewHalves(maxBorrowers)
-	r.long = cfg.Shares.NewSingle()
+	r.large, r.long = cfg.Shares.NewHalves(max(largePages, int(cfg.ScanBytes/largePageBytes))), cfg.Shares.NewSingle()
 	askMethod.Handle(cfg.Endpoint, catching(r.rt, r.serveAsk))
 	readMethod.Handle(cfg.Endpoint, catching(r.rt, r.serveRead))
 	pingMethod.Handle(cfg.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })

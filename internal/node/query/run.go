@@ -8,6 +8,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -81,8 +82,9 @@ func (q *run) report(gaps ...Gap) error {
 
 func (q *run) refuses(gap Gap) bool { return !gap.Accepted && !q.req.Partial }
 
-// accept charges for a page, and delivers it.
-func (q *run) accept(p *scan.Page) error {
+// accept charges for a page, leaves its room, and delivers it.
+func (q *run) accept(p *scan.Page, room *pace.Place) error {
+	defer room.Leave()
 	if err := cmp.Or(q.failure.Err(), q.checkRule(true)); err != nil {
 		return err
 	}
@@ -94,6 +96,9 @@ func (q *run) accept(p *scan.Page) error {
 	}
 	if err := q.req.charge(cost); err != nil {
 		return err
+	}
+	if q.sel.Plan == nil { // a rollup is charged as it is delivered, which waits for no client
+		room.Leave()
 	}
 	return q.deliver(p)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 // errSuperseded starts a shard's unread keys afresh, under the newer records.
@@ -33,6 +34,10 @@ type shardRead struct {
 	lead quorum.NodeID
 	// paged says that a page has been delivered.
 	paged bool
+	// room is held from when a large page may be asked for until that has been charged.
+	room pace.Place
+	// needsRoom says that a page has been too large to do without.
+	needsRoom bool
 }
 
 // read delivers the pages. With thrifty set it saves calls, at the price of some milliseconds if a member has just frozen.
@@ -40,6 +45,8 @@ func (s *shardRead) read(ctx context.Context, thrifty bool) error {
 	if s.hidden {
 		return s.end(ctx, s.confirm(ctx))
 	}
+	s.tryRoom(ctx) // the first page may be asked for during the poll
+	defer s.room.Leave()
 	if err := s.vouch(ctx, thrifty); err != nil {
 		return s.end(ctx, err)
 	}
@@ -48,8 +55,10 @@ func (s *shardRead) read(ctx context.Context, thrifty bool) error {
 		return s.end(ctx, s.readPages(ctx))
 	}
 	s.cancelAhead()
+	s.room.Leave()
 	return s.failure.Each(s.rt, len(portions), min(s.width, portionWidth), func(i int) error {
 		part := s.on(portions[i])
+		defer part.room.Leave()
 		return part.end(ctx, part.readPages(ctx))
 	})
 }
@@ -57,11 +66,11 @@ func (s *shardRead) read(ctx context.Context, thrifty bool) error {
 func (s *shardRead) readPages(ctx context.Context) (err error) {
 	for err == nil && len(s.want) > 0 {
 		var p *scan.Page
-		if p, err = s.nextPage(ctx); err == nil {
+		if p, err = s.pageWithRoom(ctx); err == nil {
 			s.keys = s.keys.Subtract(extent.Ranges{extent.UpTo(p.Last)})
 			s.want = s.want.Without(extent.UpTo(p.Last))
 			s.paged = true
-			err = s.accept(p)
+			err = s.accept(p, &s.room)
 		}
 	}
 	return err
@@ -77,6 +86,7 @@ func (s *shardRead) cancelAhead() {
 // end returns why a reading ended, unless that was a newer record. It then reads the rest under that.
 func (s *shardRead) end(ctx context.Context, err error) error {
 	s.cancelAhead()
+	s.room.Leave()
 	if errors.Is(err, errSuperseded) {
 		return s.cover(ctx, s.keys)
 	}
@@ -181,7 +191,7 @@ func (s *shardRead) readAhead(ctx context.Context) {
 }
 
 func (s *shardRead) request(sel *scan.Selection, want extent.ByDay) *readRequest {
-	return &readRequest{Request: scan.Request{Selection: *sel, Want: want, Open: s.cfg.View.History().Open}}
+	return &readRequest{Request: scan.Request{Selection: *sel, Want: want, Open: s.cfg.View.History().Open, Small: !s.room.Held()}}
 }
 
 // fetch gets a page from the first of the sources that supplies it. One with a long series waits its turn.

@@ -93,7 +93,9 @@ func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 				g.found = append(g.found, sourceHit{&c.hits[0], c.src})
 			}
 		}
-		if g.takeKey(ctx); n%yieldKeys == yieldKeys-1 {
+		before := g.held
+		g.takeKey(ctx)
+		if sc.keepSmall(g.held - before); n%yieldKeys == yieldKeys-1 {
 			g.turn.Yield(ctx)
 		}
 		if cursors = slices.DeleteFunc(cursors, ended); g.held >= sc.pageRows && len(cursors) > 0 {

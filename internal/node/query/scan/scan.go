@@ -54,8 +54,9 @@ type scan struct {
 	pageRows int64
 	// optional is Request.Optional.
 	optional bool
-	// long is Request.Long.
-	long bool
+	// long and small are Request.Long and Request.Small. If that is set, gathered sums the held of all tasks.
+	long, small bool
+	gathered    atomic.Int64
 	// failure is why the scan was abandoned.
 	failure atomic.Pointer[error]
 }
@@ -87,7 +88,7 @@ func (r *Scanner) scanPage(ctx context.Context, req *Request) (*Page, error) {
 	}
 	defer place.end()
 	r.pages.Inc()
-	sc := &scan{Scanner: r, place: place, sel: &req.Selection, optional: req.Optional, long: req.Long, snapshot: r.store.Snapshot(keys, from, to)}
+	sc := &scan{Scanner: r, place: place, sel: &req.Selection, optional: req.Optional, long: req.Long, small: req.Small, snapshot: r.store.Snapshot(keys, from, to)}
 	if sc.pageRows = r.cfg.PageRows; sc.sel.PageRows > 0 {
 		sc.pageRows = min(sc.pageRows, sc.sel.PageRows)
 	}

@@ -90,6 +90,8 @@ type Request struct {
 	Open extent.Day `cbor:"5,keyasint"`
 	// Long says that the asker has room for a long series. Without it, one fails the read with ErrLong.
 	Long bool `cbor:"6,keyasint,omitempty"`
+	// Small says that the asker has no room for a large page. One fails the read with ErrLarge.
+	Small bool `cbor:"7,keyasint,omitempty"`
 	// Borrowed, if set, is a page of rows from other nodes, to be evaluated with this node's own.
 	Borrowed *Page `cbor:"-"`
 }

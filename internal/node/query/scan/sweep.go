@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
 
@@ -165,6 +167,11 @@ func (sc *scan) slice(keys extent.Range) (cuts []extent.Range, total int64) {
 		pageRows *= rolledRows
 	}
 	target := max(1, min(max(minSliceRows, total/(4*workers)), pageRows/workers))
+	if plan := sc.sel.Plan; sc.table != nil && (plan.Op == pushdown.None || plan.Without || len(plan.Grouping) > 0) {
+		// Each series may add a group, and a slice that has reached the table cannot be cut short.
+		groups := sc.pageRows * rowBytes / workers / (int64(plan.Steps) * int64(unsafe.Sizeof(pushdown.Aggregate{})))
+		target = min(target, max(groups, 1)*sc.seriesOverhead())
+	}
 	if total < 2*target {
 		return []extent.Range{keys}, total
 	}
@@ -188,11 +195,16 @@ func evenly(keys extent.Range, n int64) []extent.Range {
 	return keys.Split(int(min(max(n, 1), maxSlices/8)))
 }
 
-func (sc *scan) appendEstimates(estimates []estimate, src *source) []estimate {
-	overhead := int64(seriesRows)
-	if sc.table != nil {
-		overhead += stepRows * int64(sc.sel.Plan.Steps)
+// seriesOverhead is the work for a series beside its rows.
+func (sc *scan) seriesOverhead() int64 {
+	if sc.table == nil {
+		return seriesRows
 	}
+	return seriesRows + stepRows*int64(sc.sel.Plan.Steps)
+}
+
+func (sc *scan) appendEstimates(estimates []estimate, src *source) []estimate {
+	overhead := sc.seriesOverhead()
 	for run := range slices.Chunk(src.series, seriesPerEstimate) {
 		estimates = append(estimates, estimate{run[0].Key, int64(len(run)) * (overhead + headRows), int64(len(run))})
 	}

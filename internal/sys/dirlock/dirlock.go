@@ -22,6 +22,9 @@ const (
 	retry    = 2 * time.Millisecond
 )
 
+// Tests replace writeFile, since only root can corrupt an inode.
+var writeFile = os.WriteFile
+
 // Acquire is Lock, and also writes this process's id to dir/pid.
 func Acquire(dir string) (release func(), err error) {
 	unlock, err := Lock(dir)
@@ -47,7 +50,7 @@ func writePid(path string) error {
 		return err
 	}
 	for {
-		err := os.WriteFile(filepath.Join(path, pidFile), []byte(strconv.Itoa(os.Getpid())+"\n"), 0o600)
+		err := writeFile(filepath.Join(path, pidFile), []byte(strconv.Itoa(os.Getpid())+"\n"), 0o600)
 		if !disk.Full(err) || !disk.HalveReserve(dir, 0) {
 			return err
 		}

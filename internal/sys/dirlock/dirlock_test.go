@@ -1,8 +1,10 @@
 package dirlock
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +24,23 @@ func TestOneHolderAtATime(t *testing.T) {
 	release, err = Acquire(dir)
 	require.NoError(t, err)
 	release()
+}
+
+func TestAPidFileWithACorruptInodeDoesNotStopAStart(t *testing.T) {
+	defer func() { writeFile = os.WriteFile }()
+	dir := t.TempDir()
+	for errno, starts := range map[syscall.Errno]bool{syscall.EUCLEAN: true, syscall.EBADMSG: true, syscall.EACCES: false} {
+		writeFile = func(path string, _ []byte, _ fs.FileMode) error {
+			return &fs.PathError{Op: "open", Path: path, Err: errno}
+		}
+		release, err := Acquire(dir)
+		if !starts {
+			require.ErrorIs(t, err, errno)
+			continue
+		}
+		require.NoError(t, err)
+		_, err = Lock(dir)
+		require.ErrorContains(t, err, "already in use by another process")
+		release()
+	}
 }

@@ -5,8 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -31,9 +29,22 @@ func OpenDir(path string) (Dir, error) {
 
 type osDir string
 
+// osCalls limits the wait for a look-up or a removal, by path. Until one that was left behind returns, the name
+// cannot be opened or given to another file: the removal would then take a file that counts as a copy.
+var osCalls = newWaiter(sched.Real)
+
+// Tests replace these calls, since only a failing disk makes them hang.
+var (
+	statAt = unix.Fstatat
+	unlink = os.Remove
+)
+
 func (d osDir) path(name string) string { return filepath.Join(string(d), name) }
 
 func (d osDir) open(name string, flag int) (File, error) {
+	if err := osCalls.busy("open", d.path(name)); err != nil {
+		return nil, err
+	}
 	f, err := os.OpenFile(d.path(name), flag, 0o640)
 	if err != nil {
 		return nil, err
@@ -44,8 +55,17 @@ func (d osDir) open(name string, flag int) (File, error) {
 func (d osDir) Create(name string) (File, error) {
 	return d.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
 }
-func (d osDir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
-func (d osDir) Remove(name string) error     { return os.Remove(d.path(name)) }
+
+func (d osDir) Rename(from, to string) error {
+	if err := osCalls.busy("rename", d.path(from), d.path(to)); err != nil {
+		return err
+	}
+	return os.Rename(d.path(from), d.path(to))
+}
+
+func (d osDir) Remove(name string) error {
+	return osCalls.call("remove", d.path(name), func() error { return unlink(d.path(name)) })
+}
 
 func (d osDir) Open(name string) (File, error) {
 	file, refusal := d.open(name, os.O_RDWR)
@@ -57,44 +77,6 @@ func (d osDir) Open(name string) (File, error) {
 		return nil, err
 	}
 	return readOnlyFile{file.(osFile), refusal}, nil
-}
-
-// namesPerTask is how many files one goroutine of List looks up. A start lists
-// the whole bucket, and a size costs a system call.
-const namesPerTask = 2048
-
-func (d osDir) List() ([]Entry, error) {
-	dir, err := os.Open(string(d))
-	if err != nil {
-		return nil, err
-	}
-	defer dir.Close()
-	names, err := dir.Readdirnames(0)
-	if err != nil {
-		return nil, err
-	}
-	slices.Sort(names)
-	entries, fd := make([]Entry, len(names)), int(dir.Fd())
-	lookUp := func(first int) error {
-		for i := first; i < min(first+namesPerTask, len(names)); i++ {
-			var st unix.Stat_t
-			switch err := unix.Fstatat(fd, names[i], &st, unix.AT_SYMLINK_NOFOLLOW); {
-			case errors.Is(err, unix.EINTR):
-				i--
-			case errors.Is(err, fs.ErrNotExist): // removed since it was listed
-			case Unreadable(err) && !errors.Is(err, fs.ErrPermission): // permission is the directory's
-				entries[i] = Entry{Name: names[i], Err: &fs.PathError{Op: "stat", Path: d.path(names[i]), Err: err}}
-			case err != nil:
-				return &fs.PathError{Op: "stat", Path: d.path(names[i]), Err: err}
-			case st.Mode&unix.S_IFMT == unix.S_IFREG:
-				entries[i] = Entry{Name: names[i], Size: st.Size}
-			}
-		}
-		return nil
-	}
-	tasks := (len(names) + namesPerTask - 1) / namesPerTask
-	err = sched.Each(sched.Real, tasks, runtime.GOMAXPROCS(0), func(i int) error { return lookUp(i * namesPerTask) })
-	return slices.DeleteFunc(entries, func(e Entry) bool { return e.Name == "" }), err
 }
 
 func (d osDir) Sync() error {
@@ -114,7 +96,11 @@ func (d osDir) Space() (free, total int64, err error) {
 type osFile struct{ *os.File }
 
 func (f osFile) Size() (int64, error) {
-	info, err := f.Stat()
+	var info fs.FileInfo
+	err := osCalls.call("stat", f.Name(), func() (err error) {
+		info, err = f.Stat()
+		return err
+	})
 	if err != nil {
 		return 0, err
 	}

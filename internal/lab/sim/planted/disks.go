@@ -13,7 +13,7 @@ var diskBugs = []bug{
 		{"storage/store/rescue.go", "return seg.spared || seg.unread", "return seg.spared"},
 	}},
 	{"disks: a read is waited for without end", "TestAPartWhoseReadsNeverReturnStallsNothing", []edit{
-		{"sys/disk/impatient.go", "Patience = 30 * time.Second", "Patience = 30 * time.Hour"},
+		{"sys/disk/waiter.go", "Patience = 30 * time.Second", "Patience = 30 * time.Hour"},
 	}},
 	{"disks: an error that has passed is taken for a hole", "TestPartsThatCanBeReadAgainAreNoHole", []edit{
 		{"node/keep/search.go", "k.retryUnreadable(ctx, req)", ""},

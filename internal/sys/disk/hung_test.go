@@ -1,0 +1,74 @@
+package disk
+
+import (
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// withFiles runs a test on virtual time, in a directory with the empty files a, b and c. Calls that wait for wake hang until that is closed.
+func withFiles(t *testing.T, test func(t *testing.T, dir Dir, wake chan struct{})) {
+	path := t.TempDir()
+	for _, name := range []string{"a", "b", "c"} {
+		require.NoError(t, os.WriteFile(filepath.Join(path, name), nil, 0o600))
+	}
+	defer func() { statAt, unlink = unix.Fstatat, os.Remove }()
+	synctest.Test(t, func(t *testing.T) { test(t, osDir(path), make(chan struct{})) })
+}
+
+func TestAListingGoesAroundALookUpThatHangs(t *testing.T) {
+	withFiles(t, func(t *testing.T, dir Dir, wake chan struct{}) {
+		var hung atomic.Int64
+		statAt = func(fd int, name string, st *unix.Stat_t, flags int) error {
+			if name == "b" {
+				hung.Add(1)
+				<-wake
+			}
+			return unix.Fstatat(fd, name, st, flags)
+		}
+		began := time.Now()
+		for range 3 {
+			entries, err := dir.List()
+			require.NoError(t, err)
+			require.Len(t, entries, 3)
+			require.Equal(t, []Entry{{Name: "a"}, {Name: "c"}}, []Entry{entries[0], entries[2]})
+			require.True(t, Unreadable(entries[1].Err), entries[1].Err)
+		}
+		require.Equal(t, 2*Patience, time.Since(began))
+		require.EqualValues(t, 2, hung.Load(), "each keeps a thread")
+
+		close(wake)
+		synctest.Wait()
+		entries, err := dir.List()
+		require.NoError(t, err)
+		require.Equal(t, []Entry{{Name: "a"}, {Name: "b"}, {Name: "c"}}, entries)
+	})
+}
+
+func TestARemovalThatHangsIsLeftBehindAndTakesNoLaterFile(t *testing.T) {
+	withFiles(t, func(t *testing.T, dir Dir, wake chan struct{}) {
+		unlink = func(path string) error {
+			if filepath.Base(path) == "b" {
+				<-wake
+			}
+			return os.Remove(path)
+		}
+		require.True(t, Hung(dir.Remove("b")))
+		require.NoError(t, dir.Remove("a"))
+		_, opening := dir.Open("b")
+		_, creating := dir.Create("b")
+		for _, err := range []error{opening, creating, dir.Rename("c", "b"), dir.Remove("b")} {
+			require.True(t, Hung(err), err)
+		}
+
+		close(wake)
+		synctest.Wait()
+		require.NoError(t, dir.Rename("c", "b"))
+	})
+}

@@ -21,7 +21,7 @@ const (
 func (a *Admin) routeBackup(mux *http.ServeMux) {
 	mux.Handle("POST "+outlinePath, serveStep(a.Backups.Outline, "Confirm"))
 	mux.Handle("POST "+surveyPath, serveStep(a.Backups.Survey))
-	mux.Handle("POST "+readPath, serveStep(a.Backups.Read))
+	mux.Handle("POST "+readPath, inTurn(a.cfg.Budget.NewTurns(), a.Backups.Read))
 	mux.Handle("POST "+announcePath, serveStep(a.Backups.Announce, "By"))
 	mux.Handle("POST "+markPath, serveStep(a.Backups.Mark))
 }

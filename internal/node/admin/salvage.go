@@ -19,7 +19,7 @@ const (
 
 func (a *Admin) routeSalvage(mux *http.ServeMux) {
 	mux.Handle("POST "+comparePath, serveStep(a.Salvager.Compare, "By"))
-	mux.Handle("POST "+givePath, serveStep(a.Salvager.Give, "By"))
+	mux.Handle("POST "+givePath, inTurn(a.cfg.Budget.NewTurns(), a.Salvager.Give, "By"))
 	mux.Handle("POST "+settlePath, serveStep(func(ctx context.Context, k *salvage.Knowledge) (*salvage.Outcome, error) {
 		outcome, err := a.Salvager.Settle(ctx, k)
 		if err == nil {

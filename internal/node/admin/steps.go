@@ -14,6 +14,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
 // The steps of a salvage, a backup and a restore carry blocks and claims, so their bodies are
@@ -89,6 +90,25 @@ func serveStep[Req, Reply any](step func(context.Context, *Req) (*Reply, error),
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
 		_, _ = io.Copy(w, body) // fails only if the client has gone
+	}
+}
+
+// inTurn serves a step whose request or reply is large, once the node has a turn for it.
+func inTurn[Req, Reply any](turns *pace.Turns, step func(context.Context, *Req) (*Reply, error), required ...string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		end, err := turns.Take(r.Context())
+		if err != nil {
+			writeJSON(w, nil, err)
+			return
+		}
+		defer end()
+		keep := turns.Lapse(end) // while the command sends, and again while it receives
+		defer func() { keep() }()
+		serveStep(func(ctx context.Context, req *Req) (*Reply, error) {
+			keep()
+			defer func() { keep = turns.Lapse(end) }()
+			return step(ctx, req)
+		}, required...)(w, r)
 	}
 }
 

@@ -1,20 +1,28 @@
 package admin
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // The steps have the fields that d3e39d4's commands send. The node has no components, so a step that it took would fail otherwise.
 func TestTheCommandsOfD3e39d4AreRefused(t *testing.T) {
 	mux := http.NewServeMux()
-	a := &Admin{Backups: new(backup.Server), Salvager: new(salvage.Receiver)}
+	a := &Admin{cfg: Config{Budget: pace.New(pace.Config{Runtime: sched.Real})}, Backups: new(backup.Server), Salvager: new(salvage.Receiver)}
 	a.routeBackup(mux)
 	a.routeSalvage(mux)
 	server := httptest.NewServer(mux)
@@ -37,4 +45,34 @@ func TestAStepMayLeaveARequiredFieldEmpty(t *testing.T) {
 	require.NoError(t, err)
 	_, err = decodeStep[backup.Inquiry](encoded, "Confirm")
 	require.NoError(t, err)
+}
+
+func TestLargeStepsTakeTurnsAndAPausedCommandLosesItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var underWay, served atomic.Int64
+		turns := pace.New(pace.Config{Runtime: sched.Real, MemoryBytes: 64 << 20}).NewTurns()
+		handler := inTurn(turns, func(context.Context, *salvage.Rows) (*salvage.Empty, error) {
+			assert.LessOrEqual(t, underWay.Add(1), int64(2))
+			time.Sleep(time.Minute)
+			underWay.Add(-1)
+			served.Add(1)
+			return &salvage.Empty{}, nil
+		})
+		send := func(body io.Reader) {
+			go handler(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, givePath, body))
+			synctest.Wait()
+		}
+		for range 2 {
+			paused, command := io.Pipe()
+			defer command.Close()
+			send(paused)
+		}
+		for range 6 {
+			body, err := encodeStep(&salvage.Rows{})
+			require.NoError(t, err)
+			send(body)
+		}
+		time.Sleep(4 * time.Minute)
+		require.EqualValues(t, 6, served.Load())
+	})
 }

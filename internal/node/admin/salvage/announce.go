@@ -34,7 +34,7 @@ func (r *Receiver) Announce(ctx context.Context, inv *Inventory) (*Empty, error)
 
 // tellMembers returns once two proven members have a record, and know the writes that come with it.
 func (r *Receiver) tellMembers(ctx context.Context, req *inheritance) error {
-	_, err := askOwners(ctx, r, inherit, share{keys: req.Record.Keys, owners: req.Record.Voters()}, req, ownersNeeded(true))
+	_, err := askOwners(ctx, r, long(r, inherit), share{keys: req.Record.Keys, owners: req.Record.Voters()}, req, ownersNeeded(true))
 	if err == nil {
 		return nil
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -59,7 +58,7 @@ func (r *Receiver) asOwner(by *Placement, day extent.Day, keys extent.Ranges, st
 }
 
 // askPresentOwners is askOwners. If a node has newer news than this one, it takes that and fails with errMoved.
-func askPresentOwners[Req any](ctx context.Context, r *Receiver, m rpc.Method[Req, Shortfall], s share, req *Req, needed int) ([]*Shortfall, error) {
+func askPresentOwners[Req any](ctx context.Context, r *Receiver, m call[Req, Shortfall], s share, req *Req, needed int) ([]*Shortfall, error) {
 	replies, err := askOwners(ctx, r, m, s, req, needed)
 	if err != nil {
 		r.view.Refresh() // they may all have gone

@@ -29,11 +29,14 @@ type Receiver struct {
 	store   *store.Store
 	budget  *pace.Budget
 	copies  pace.Copies
+	turns   turns
 }
 
 // NewReceiver returns a Receiver that already answers those of other nodes.
 func NewReceiver(peers ask.Peers, session *member.Session, st *store.Store, budget *pace.Budget) *Receiver {
 	r := &Receiver{peers: peers, view: peers.View, session: session, store: st, budget: budget}
+	r.turns.Turns, r.turns.granted = budget.NewTurns(), map[uint64]turn{}
+	awaitTurn.Handle(peers.Endpoint, r.turns.serve)
 	compare.Handle(peers.Endpoint, r.serveCompare)
 	install.Handle(peers.Endpoint, r.serveInstall)
 	inherit.Handle(peers.Endpoint, r.serveInherit)
@@ -76,10 +79,19 @@ func (r *Receiver) shares(day extent.Day, keys extent.Ranges) ([]share, error) {
 	return shares, nil
 }
 
+// call asks one node.
+type call[Req, Reply any] = func(context.Context, quorum.NodeID, *Req) (*Reply, error)
+
+func long[Req, Reply any](r *Receiver, m rpc.Method[Req, Reply]) call[Req, Reply] {
+	return func(ctx context.Context, n quorum.NodeID, req *Req) (*Reply, error) {
+		return ask.Long(ctx, r.peers, m, n, req)
+	}
+}
+
 // askEach calls the nodes at once. It returns the replies that came, and why others did not.
-func askEach[Req, Reply any](ctx context.Context, r *Receiver, m rpc.Method[Req, Reply], nodes []quorum.NodeID, req *Req) ([]*Reply, error) {
+func askEach[Req, Reply any](ctx context.Context, r *Receiver, m call[Req, Reply], nodes []quorum.NodeID, req *Req) ([]*Reply, error) {
 	replies, errs := make([]*Reply, len(nodes)), make([]error, len(nodes))
-	r.peers.Each(len(nodes), len(nodes), func(i int) { replies[i], errs[i] = ask.Long(ctx, r.peers, m, nodes[i], req) })
+	r.peers.Each(len(nodes), len(nodes), func(i int) { replies[i], errs[i] = m(ctx, nodes[i], req) })
 	for i, err := range errs {
 		if err != nil {
 			replies[i], errs[i] = nil, fmt.Errorf("%s: %w", nodes[i], err)
@@ -103,7 +115,7 @@ func ownersNeeded(restoring bool) int {
 }
 
 // askOwners fails unless some number of the owners reply.
-func askOwners[Req, Reply any](ctx context.Context, r *Receiver, m rpc.Method[Req, Reply], s share, req *Req, needed int) ([]*Reply, error) {
+func askOwners[Req, Reply any](ctx context.Context, r *Receiver, m call[Req, Reply], s share, req *Req, needed int) ([]*Reply, error) {
 	replies, silence := askEach(ctx, r, m, slices.DeleteFunc(slices.Clone(s.owners), r.isAway), req)
 	if len(replies) < needed {
 		replies, silence = askEach(ctx, r, m, s.owners, req)
@@ -131,7 +143,7 @@ func (r *Receiver) compare(ctx context.Context, inv *Inventory) (*Shortfall, err
 	var lacking []extent.Extent
 	for _, s := range shares {
 		writes, needed := inv.Known.Clip(s.keys), ownersNeeded(inv.Restoring)
-		replies, err := askPresentOwners(ctx, r, compare, s, &Inventory{Day: inv.Day, Known: writes, By: r.placement(s.keys)}, needed)
+		replies, err := askPresentOwners(ctx, r, long(r, compare), s, &Inventory{Day: inv.Day, Known: writes, By: r.placement(s.keys)}, needed)
 		if err != nil {
 			return nil, err
 		}
@@ -173,8 +185,8 @@ func (r *Receiver) give(ctx context.Context, rows *Rows) (*Empty, error) {
 	}
 	for _, s := range shares {
 		own := rows.within(s.keys)
-		own.By = r.placement(s.keys)
-		if _, err := askPresentOwners(ctx, r, install, s, own, ownersNeeded(rows.Restoring)); err != nil {
+		own.By, own.Turn = r.placement(s.keys), r.peers.Runtime.Uint64()
+		if _, err := askPresentOwners(ctx, r, r.installOn, s, own, ownersNeeded(rows.Restoring)); err != nil {
 			return nil, err
 		}
 	}
@@ -196,6 +208,7 @@ func (rows Rows) within(keys extent.Range) *Rows {
 }
 
 func (r *Receiver) serveInstall(ctx context.Context, rows *Rows) (*Shortfall, error) {
+	defer r.turns.use(rows.Turn)()
 	keys := rows.Part.Info.Extent.Clip(rows.Within).Keys()
 	return r.asOwner(rows.By, rows.Part.Info.Day, keys, func() (*Shortfall, error) { return &Shortfall{}, r.install(ctx, rows) })
 }

@@ -66,6 +66,8 @@ type Rows struct {
 	Within extent.Range
 	// By is what the node that passes the rows to an owner went by.
 	By *Placement
+	// Turn is the ticket with which that node has waited for the owner.
+	Turn uint64
 }
 
 // Knowledge is which disk this is, and the writes that it knows and has not abandoned.

@@ -96,17 +96,22 @@ func serveStep[Req, Reply any](step func(context.Context, *Req) (*Reply, error),
 // inTurn serves a step whose request or reply is large, once the node has a turn for it.
 func inTurn[Req, Reply any](turns *pace.Turns, step func(context.Context, *Req) (*Reply, error), required ...string) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		end, err := turns.Take(r.Context())
+		var lengths [2]uint32
+		var start bytes.Buffer
+		_ = binary.Read(io.TeeReader(r.Body, &start), binary.LittleEndian, &lengths) // serveStep reports a body that is too short
+		turn, err := turns.Take(r.Context(), int64(lengths[1]))
 		if err != nil {
 			writeJSON(w, nil, err)
 			return
 		}
-		defer end()
-		keep := turns.Lapse(end) // while the command sends, and again while it receives
+		defer turn.End()
+		keep := turn.Lapse(func() {}) // while the command sends, and again while it receives
 		defer func() { keep() }()
+		r = r.WithContext(turn.In(r.Context()))
+		r.Body = io.NopCloser(io.MultiReader(&start, r.Body))
 		serveStep(func(ctx context.Context, req *Req) (*Reply, error) {
 			keep()
-			defer func() { keep = turns.Lapse(end) }()
+			defer func() { keep = turn.Lapse(func() {}) }()
 			return step(ctx, req)
 		}, required...)(w, r)
 	}

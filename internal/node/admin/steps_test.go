@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,9 +13,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -74,5 +78,43 @@ func TestLargeStepsTakeTurnsAndAPausedCommandLosesItsOwn(t *testing.T) {
 		}
 		time.Sleep(4 * time.Minute)
 		require.EqualValues(t, 6, served.Load())
+	})
+}
+
+func TestALongBlockGoesAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const long = pace.SlotBytes + 1
+		var underWay atomic.Int64
+		turns := pace.New(pace.Config{Runtime: sched.Real, MemoryBytes: 64 << 20}).NewTurns()
+		handler := inTurn(turns, func(ctx context.Context, rows *salvage.Rows) (*salvage.Empty, error) {
+			if len(rows.Bytes) == 0 { // as a backup does, which learns the size from a holder
+				assert.NoError(t, pace.Widen(ctx, long))
+			}
+			assert.EqualValues(t, 1, underWay.Add(1))
+			time.Sleep(time.Minute)
+			underWay.Add(-1)
+			return &salvage.Empty{}, nil
+		})
+		var steps sync.WaitGroup
+		for _, size := range []int{long, long, 0, 0} {
+			body, err := encodeStep(&salvage.Rows{Payload: rpc.Payload{Bytes: make([]byte, size)}})
+			require.NoError(t, err)
+			steps.Go(func() {
+				reply := httptest.NewRecorder()
+				handler(reply, httptest.NewRequestWithContext(t.Context(), http.MethodPost, givePath, body))
+				assert.Equal(t, http.StatusOK, reply.Code)
+			})
+		}
+		steps.Wait()
+	})
+}
+
+func TestKnownABlockOfOver4GiBCanBeSent(t *testing.T) {
+	block, err := unix.Mmap(-1, 0, 1<<32, unix.PROT_READ, unix.MAP_ANON|unix.MAP_PRIVATE|unix.MAP_NORESERVE) // it takes no memory
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(block)) }()
+	known.Fails(t, "block-over-4-gib", "over the limit", func(t *testing.T) {
+		_, err := encodeStep(&salvage.Rows{Payload: rpc.Payload{Bytes: block}})
+		require.NoError(t, err)
 	})
 }

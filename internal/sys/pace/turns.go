@@ -2,50 +2,97 @@ package pace
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
-	// A node has a turn for each turnShare bytes of Config.MemoryBytes, within these bounds.
-	turnShare          = 32 << 20
-	minTurns, maxTurns = 2, 16
+	// SlotBytes is the smallest Room.
+	SlotBytes = 8 << 20
+	// The slots of one Turns have a slotShare'th of Config.MemoryBytes, within these bounds on their number.
+	slotShare          = 4
+	minSlots, maxSlots = 2, 16
 	// turnLapse is how long a turn waits for another process, which may have been paused or killed.
 	turnLapse = 10 * time.Second
 )
 
 // Turns bounds the large bodies that a node holds for backups, restores and salvages. Each waits for a turn before it comes.
 type Turns struct {
-	rt   sched.Runtime
-	free *sched.Semaphore
+	rt    sched.Runtime
+	slots int64
+	// taking is held to gather slots, so that no two wait for each other's.
+	free, taking *sched.Semaphore
 }
 
-// NewTurns returns as many turns as the node's memory allows.
+// NewTurns returns as much room as the node's memory allows.
 func (b *Budget) NewTurns() *Turns {
-	turns := int64(maxTurns)
+	rt, slots := b.cfg.Runtime, int64(maxSlots)
 	if b.cfg.MemoryBytes > 0 {
-		turns = min(max(b.cfg.MemoryBytes/turnShare, minTurns), maxTurns)
+		slots = min(max(b.cfg.MemoryBytes/slotShare/SlotBytes, minSlots), maxSlots)
 	}
-	return &Turns{b.cfg.Runtime, sched.NewSemaphore(b.cfg.Runtime, int(turns))}
+	return &Turns{rt, slots, sched.NewSemaphore(rt, int(slots)), sched.NewSemaphore(rt, 1)}
 }
 
-// Take waits for a turn. end may be called more than once.
-func (t *Turns) Take(ctx context.Context) (end func(), err error) {
-	if err := t.free.Acquire(ctx); err != nil {
-		return nil, err
-	}
-	return sync.OnceFunc(t.free.Release), nil
+// Room is what a turn has for its body.
+type Room struct {
+	of   *Turns
+	held atomic.Int64
 }
 
-// Lapse calls end after some seconds, unless stop is called first. It is for the time in which a turn waits for another process.
-func (t *Turns) Lapse(end func()) (stop func()) {
-	stopped := sched.NewSignal()
-	t.rt.Go(func() {
-		if !t.rt.Wait(context.Background(), stopped, turnLapse) {
-			end()
+// Take waits for room for so many bytes. A body that is larger than all the room goes alone.
+func (t *Turns) Take(ctx context.Context, bytes int64) (*Room, error) {
+	turn := &Room{of: t}
+	return turn, turn.Retake(ctx, bytes)
+}
+
+// Retake ends the turn, and waits for another of a new size.
+func (t *Room) Retake(ctx context.Context, bytes int64) error {
+	t.End()
+	if err := t.of.taking.Acquire(ctx); err != nil {
+		return err
+	}
+	defer t.of.taking.Release()
+	for range min(max((bytes+SlotBytes-1)/SlotBytes, 1), t.of.slots) {
+		if err := t.of.free.Acquire(ctx); err != nil {
+			t.End()
+			return err
+		}
+		t.held.Add(1)
+	}
+	return nil
+}
+
+// End gives the room back. It may be called again.
+func (t *Room) End() {
+	for range t.held.Swap(0) {
+		t.of.free.Release()
+	}
+}
+
+// Lapse ends the turn after some seconds and then calls lapsed, unless keep is called first.
+// It is for the time in which a turn waits for another process.
+func (t *Room) Lapse(lapsed func()) (keep func()) {
+	kept := sched.NewSignal()
+	t.of.rt.Go(func() {
+		if !t.of.rt.Wait(context.Background(), kept, turnLapse) {
+			t.End()
+			lapsed()
 		}
 	})
-	return stopped.Notify
+	return kept.Notify
+}
+
+type turnKey struct{}
+
+// In returns a context whose work can Widen the turn.
+func (t *Room) In(ctx context.Context) context.Context { return context.WithValue(ctx, turnKey{}, t) }
+
+// Widen has the turn of ctx, if there is one, wait for room for so many bytes.
+func Widen(ctx context.Context, bytes int64) error {
+	if t, ok := ctx.Value(turnKey{}).(*Room); ok {
+		return t.Retake(ctx, bytes)
+	}
+	return nil
 }

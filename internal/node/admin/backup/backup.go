@@ -78,6 +78,8 @@ type Holdings struct {
 type Slices struct {
 	rpc.Payload `cbor:"-"`
 	Slices      []place.Slice
+	// Withheld, from a holder, replaces the rest if so many bytes are more than the caller has room for.
+	Withheld int64
 }
 
 // Progress is told the bytes that have been copied so far, perhaps by several tasks at once.

@@ -28,7 +28,15 @@ const (
 	maxCutBlocks = 16
 )
 
-var read = rpc.NewMethod[query.Need, Slices]("backup.read").On(rpc.Bulk)
+var errNoWrite = errors.New("no write is asked for")
+
+var read = rpc.NewMethod[readRequest, Slices]("backup.read").On(rpc.Bulk)
+
+// readRequest asks a holder for no more bytes than the caller has room for.
+type readRequest struct {
+	Need *query.Need
+	Room int64
+}
 
 // Server is a node's end of a backup and of a restore, both as the node that the operator calls and as a holder.
 type Server struct {
@@ -89,7 +97,7 @@ func (s *Server) Survey(ctx context.Context, h *Holdings) (*query.Needs, error) 
 // Read implements Cluster.
 func (s *Server) Read(ctx context.Context, need *query.Need) (*Slices, error) {
 	if need.Extent.IsEmpty() {
-		return nil, errors.New("no write is asked for")
+		return nil, errNoWrite
 	}
 	var likely, unlikely []quorum.NodeID
 	for _, n := range need.Holders {
@@ -101,7 +109,7 @@ func (s *Server) Read(ctx context.Context, need *query.Need) (*Slices, error) {
 	}
 	reasons := []string{"no node that answered holds some writes that may have been saved; see `stemma holes`"}
 	for _, n := range slices.Concat(likely, unlikely) {
-		reply, err := ask.Long(ctx, s.peers, read, n, need)
+		reply, err := s.readFrom(ctx, n, need)
 		if err != nil {
 			reasons = append(reasons, fmt.Sprintf("%s: %v", n, err))
 		} else if len(reply.Slices) > 0 {
@@ -111,17 +119,36 @@ func (s *Server) Read(ctx context.Context, need *query.Need) (*Slices, error) {
 	return nil, errors.New(strings.Join(reasons, "; "))
 }
 
+// readFrom makes room for a long block before it comes.
+func (s *Server) readFrom(ctx context.Context, holder quorum.NodeID, need *query.Need) (*Slices, error) {
+	for room := int64(pace.SlotBytes); ; {
+		reply, err := ask.Long(ctx, s.peers, read, holder, &readRequest{need, room})
+		if err != nil || reply.Withheld <= room {
+			return reply, err
+		}
+		if room = reply.Withheld; room > rpc.MaxBulkBytes {
+			return nil, fmt.Errorf("a block of %d bytes is over the limit of %d", room, rpc.MaxBulkBytes)
+		}
+		if err := pace.Widen(ctx, room); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // serveRead returns no slices if this node has none of the writes.
-func (s *Server) serveRead(ctx context.Context, need *query.Need) (reply *Slices, err error) {
+func (s *Server) serveRead(ctx context.Context, req *readRequest) (reply *Slices, err error) {
+	if req.Need == nil {
+		return nil, errNoWrite
+	}
 	ctx = s.budget.For(ctx, pace.Balance)
 	err = s.copies.Do(ctx, s.peers.Runtime, func() (err error) {
-		reply, err = s.readOwn(ctx, need)
+		reply, err = s.readOwn(ctx, req.Need, req.Room)
 		return err
 	})
 	return reply, err
 }
 
-func (s *Server) readOwn(ctx context.Context, need *query.Need) (*Slices, error) {
+func (s *Server) readOwn(ctx context.Context, need *query.Need, room int64) (*Slices, error) {
 	terms := store.Terms{MaxBytes: sliceBytes}
 	offer, err := s.store.Offer(ctx, need.Day, need.Extent, terms)
 	if err == nil && len(offer.Parts) == 0 && !offer.Unflushed.IsEmpty() {
@@ -136,6 +163,9 @@ func (s *Server) readOwn(ctx context.Context, need *query.Need) (*Slices, error)
 	for i, p := range offer.Parts {
 		offer.Parts[i].Blocks = salvage.FirstRun(p.Blocks) // the next offer has the rest
 		size += part.Bytes(offer.Parts[i].Blocks)
+	}
+	if size > room {
+		return &Slices{Withheld: size}, nil
 	}
 	buf, used := rpc.NewBuffer(int(size)), int64(0)
 	reply := new(Slices)

@@ -16,7 +16,10 @@ import (
 var awaitTurn = rpc.NewMethod[ticket, Empty]("salvage.turn")
 
 // ticket ties a turn to the Rows that use it.
-type ticket struct{ ID uint64 }
+type ticket struct {
+	ID    uint64
+	Bytes int64
+}
 
 // turn is one that waits for its rows.
 type turn struct{ end, keep func() }
@@ -29,18 +32,15 @@ type turns struct {
 }
 
 func (t *turns) serve(ctx context.Context, req *ticket) (*Empty, error) {
-	end, err := t.Take(ctx)
+	taken, err := t.Take(ctx, req.Bytes)
 	if err != nil {
 		return nil, err
 	}
 	t.use(req.ID)() // the call may be a repeat
-	keep := t.Lapse(func() {
-		t.use(req.ID)()
-		end()
-	})
+	keep := taken.Lapse(func() { t.use(req.ID)() })
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.granted[req.ID] = turn{end, keep}
+	t.granted[req.ID] = turn{taken.End, keep}
 	return &Empty{}, nil
 }
 
@@ -58,7 +58,7 @@ func (t *turns) use(id uint64) (end func()) {
 
 // installOn sends rows to an owner, once that has room for them.
 func (r *Receiver) installOn(ctx context.Context, owner quorum.NodeID, rows *Rows) (*Shortfall, error) {
-	if _, err := ask.Long(ctx, r.peers, awaitTurn, owner, &ticket{rows.Turn}); err != nil {
+	if _, err := ask.Long(ctx, r.peers, awaitTurn, owner, &ticket{rows.Turn, int64(len(rows.Bytes))}); err != nil {
 		return nil, err
 	}
 	return ask.Long(ctx, r.peers, install, owner, rows)

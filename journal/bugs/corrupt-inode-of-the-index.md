@@ -11,7 +11,7 @@
 A label is the first of its names whose inode is sound, which costs S3 no further request. The same node is now ready in a second.
 
 An independent test of that fix found the same for files that a crash leaves. A temporary file now takes a spare name too, and a start goes on without its `pid`.
-Only a real file system shows the second, so no test here does.
+Only root can corrupt an inode, so `TestAPidFileWithACorruptInodeDoesNotStopAStart` injects the error.
 
 **Tests.** `TestALeftoverWithACorruptInodeDoesNotKeepTheIndexFromBeingReplaced`, `TestAnIndexWithACorruptInodeIsReplacedAgainAndAgain`, `TestLabelsWithCorruptInodesAreReplaced`, and `TestOneBadInodeDoesNotStopAStart`,
 now that the simulator's disk refuses as ext4 does.

@@ -12,4 +12,4 @@ The runtime notes a wait only at a collection, so in a trial with a real deadloc
 
 **Left.** A cycle of semaphores or channels is not seen here. It hangs the simulator.
 
-**Test.** `TestADeadlockThatNoProbeReachesMakesANodeUnhealthy`.
+**Test.** `TestADeadlockThatNoProbeReachesMakesANodeUnhealthy`, which fails with the fix taken out.

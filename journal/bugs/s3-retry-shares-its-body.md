@@ -7,4 +7,4 @@ The retry could lose bytes and fail. The upload's MD5 kept a wrong object from b
 
 **Fix.** Once an attempt has failed, it can read no more.
 
-**Test.** `TestAFailedAttemptReadsNothingOfTheNextOnesBody`, and the test above with `-race`.
+**Test.** `TestAFailedAttemptReadsNothingOfTheNextOnesBody`, which fails with the fix taken out, and the test above with `-race`.

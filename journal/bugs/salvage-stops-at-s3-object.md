@@ -1,0 +1,6 @@
+# A salvage stopped for good at one object that S3 could not give
+
+- **Found by** an independent test of S3.
+- **How it showed.** A former node's bucket had the last copies of eight days, and MinIO failed the reads of one object. Each salvage exited 1 there, and all eight stayed holes.
+- **Cause and fix.** Those of [s3-unreadable-part-never-repaired](s3-unreadable-part-never-repaired.md). The seven intact days are now given.
+- **Test.** `TestASalvageTakesOneObjectThatS3RefusesForDamage`.

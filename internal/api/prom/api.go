@@ -116,17 +116,27 @@ func (a *API) ServeHTTP(w http.ResponseWriter, r *http.Request) { a.mux.ServeHTT
 func (a *API) handle(path string, serve func(*call) error) {
 	handler := func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
-		c, err := a.newCall(w, r)
+		var err error
 		defer func() { a.observer.observe(path, r, began, err) }()
-		if err == nil {
-			err = c.run(serve)
-		}
-		if err != nil {
+		if err = a.answer(w, r, serve); err != nil {
 			respondError(w, err)
 		}
 	}
 	a.mux.HandleFunc("GET /api/v1/"+path, handler)
 	a.mux.HandleFunc("POST /api/v1/"+path, handler)
+}
+
+func (a *API) answer(w http.ResponseWriter, r *http.Request, serve func(*call) error) error {
+	leave, err := a.usage.admitText(tenant.From(r.Context()), r)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	c, err := a.newCall(w, r)
+	if err != nil {
+		return err
+	}
+	return c.run(serve)
 }
 
 // run makes attempts at the call until one does not give way. After an error, nothing has been sent.
@@ -158,7 +168,7 @@ type call struct {
 	reader  *query.Reader
 	tenant  string
 	partial bool
-	filters filters
+	parser  parser.Parser
 	// replicaLabel tells the twins of a pair of agents apart. If it is empty, they are not joined.
 	replicaLabel string
 	*budget
@@ -176,6 +186,9 @@ type call struct {
 
 // findings belong to one attempt at a call.
 type findings struct {
+	// compiledBytes is what the call's PromQL is charged for, and filters is part of that.
+	compiledBytes int64
+	filters       filters
 	// windows has those of the selectors that need only some rows, by their first matchers.
 	windows map[*labels.Matcher]*scan.Windows
 	// uses says how each selector is looked at, by its first matcher.
@@ -201,13 +214,6 @@ func (a *API) newCall(w http.ResponseWriter, r *http.Request) (*call, error) {
 	if err := parseForm(w, r); err != nil {
 		return nil, err
 	}
-	if err := checkRegexps(r.Form); err != nil {
-		return nil, err
-	}
-	filters, err := a.parseFilters(r)
-	if err != nil {
-		return nil, err
-	}
 	partial, err := param(r, "partial_response", false, strconv.ParseBool)
 	if err != nil {
 		return nil, err
@@ -219,14 +225,14 @@ func (a *API) newCall(w http.ResponseWriter, r *http.Request) (*call, error) {
 		return nil, err
 	}
 	c := &call{
-		r: r.WithContext(query.AsOneRead(r.Context())), reader: a.cfg.Reader, tenant: name, partial: partial, filters: filters, replicaLabel: replicaLabel,
+		r: r.WithContext(query.AsOneRead(r.Context())), reader: a.cfg.Reader, tenant: name, partial: partial, parser: a.options.Parser, replicaLabel: replicaLabel,
 		budget: a.usage.newBudget(name, limits), shares: a.cfg.Shares, places: a.places, turn: a.cfg.Shares.Turn(name),
 	}
 	c.client = client{w, c}
 	return c, nil
 }
 
-// begin starts an attempt at a call that reads rows. The first admits the call, and starts its clock.
+// begin starts an attempt at a call that has selectors. The first admits the call, and starts its clock.
 func (c *call) begin() (context.Context, error) {
 	if !c.admitted {
 		timeout, err := param(c.r, "timeout", c.limits.Timeout, parseDuration)
@@ -243,7 +249,7 @@ func (c *call) begin() (context.Context, error) {
 		}
 	}
 	ctx := c.beginAttempt()
-	return ctx, context.Cause(ctx)
+	return ctx, c.chargeText(ctx)
 }
 
 // request returns a selection of the call's tenant, on its budget.

@@ -71,8 +71,10 @@ func (c *call) beginSending() error {
 // held returns the memory that the query is charged for.
 func (b *budget) held() int64 { return b.add(query.Cost{}).Bytes }
 
-// hold sets the memory that the query is charged for, whatever its limits. It may wait for it.
-func (b *budget) hold(bytes int64) error {
+// hold sets the memory that the query is charged for beside its PromQL, whatever its limits. It may wait for it.
+func (c *call) hold(bytes int64) error {
+	b := c.budget
+	bytes += c.compiledBytes
 	more := bytes - b.held()
 	if b.add(query.Cost{Bytes: more}); more < 0 {
 		b.usage.freed.Notify()

@@ -48,10 +48,6 @@ func (p *pager) nextRows() int64 {
 
 // export streams raw rows as JSON lines. It holds one page at a time, so the limits on samples, series and time do not apply.
 func (a *API) export(c *call) error {
-	l, err := a.parseLookup(c, true)
-	if err != nil {
-		return err
-	}
 	if !c.admitted {
 		if err := c.admit(); err != nil {
 			return err
@@ -62,6 +58,13 @@ func (a *API) export(c *call) error {
 		}
 	}
 	ctx := c.beginAttempt()
+	if err := c.chargeText(ctx); err != nil {
+		return err
+	}
+	l, err := a.parseLookup(c, true)
+	if err != nil {
+		return err
+	}
 	out := lineStream{w: c.w, r: c.r}
 	pages := pager{call: c, rows: firstPageRows, sized: time.Now()}
 	req := c.request(l.minT, l.maxT)

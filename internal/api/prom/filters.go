@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/corvane-telemetry/stemma/internal/api/extralabel"
 )
@@ -20,7 +21,7 @@ type filters [][]*labels.Matcher
 
 // parseFilters reads VictoriaMetrics' extra_label and extra_filters[]. Those in the URL and those
 // in the form must both hold, so that a client's form cannot widen what a gateway put in the URL.
-func (a *API) parseFilters(r *http.Request) (filters, error) {
+func parseFilters(p parser.Parser, r *http.Request) (filters, error) {
 	extra, err := extralabel.Parse(r.Form)
 	if err != nil {
 		return nil, badParam(extralabel.Param, err)
@@ -37,7 +38,7 @@ func (a *API) parseFilters(r *http.Request) (filters, error) {
 		if len(texts)*max(len(all), 1) > maxFilters {
 			return nil, badParam("extra_filters[]", fmt.Errorf("it exceeds the limit of %d alternatives", maxFilters))
 		}
-		alternatives, err := a.options.Parser.ParseMetricSelectors(texts)
+		alternatives, err := p.ParseMetricSelectors(texts)
 		if err != nil {
 			return nil, badParam("extra_filters[]", err)
 		}

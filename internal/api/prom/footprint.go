@@ -10,8 +10,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
-
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
 // The engine counts samples, but not its memory: a histogram's buckets, labels that a query makes, and the room for all
@@ -26,24 +24,13 @@ const (
 	roomSteps = 5000
 )
 
-// histogramBytes returns the memory of the largest histogram among some rows, decoded, or 0.
-func histogramBytes(s *rows.Samples) float64 {
-	if len(s.Extras) == 0 {
-		return 0
-	}
-	longest := slices.MaxFunc(s.Extras, func(a, b string) int { return len(a) - len(b) })
-	extra, err := rows.DecodeExtra(longest)
-	if err != nil || !rows.IsHistogram(longest) {
-		return 0
-	}
-	return 1.25 * float64(asFloat(extra, nil).Size()) // its slices are rounded up
-}
-
 // footprint bounds the result of an expression.
 type footprint struct {
 	series, points float64
 	// histogram is the memory of a point's histogram, and labels that of a series' stored labels, on average.
 	histogram, labels float64
+	// allBuckets is that of a histogram with all the buckets that its series ever has.
+	allBuckets float64
 	// held is the memory of the result, and peak the most that computing it takes.
 	held, peak float64
 
@@ -131,7 +118,7 @@ func (e *estimator) ofSelector(selector *parser.VectorSelector, width time.Durat
 	source := e.selected[selector.LabelMatchers[0]]
 	all := source.series
 	f := footprint{series: float64(len(all)), sources: []*selected{source}}
-	var labelBytes, histograms float64
+	var labelBytes, histograms, allBuckets float64
 	for i := range all {
 		s, points := &all[i], at.count
 		if selector.Timestamp == nil {
@@ -139,8 +126,9 @@ func (e *estimator) ofSelector(selector *parser.VectorSelector, width time.Durat
 			points = min(points, (millis+float64(width.Milliseconds()))/at.millis+1)
 		}
 		f.points, histograms, labelBytes = f.points+points, histograms+points*s.histogramBytes, labelBytes+float64(s.labels.ByteSize())
+		allBuckets += points * max(s.histogramBytes, s.allBucketsBytes)
 	}
-	f.histogram, f.labels = histograms/max(f.points, 1), labelBytes/max(f.series, 1)
+	f.histogram, f.allBuckets, f.labels = histograms/max(f.points, 1), allBuckets/max(f.points, 1), labelBytes/max(f.series, 1)
 	return f.packed(at)
 }
 
@@ -214,6 +202,8 @@ func (e *estimator) ofCall(call *parser.Call, at steps) footprint {
 		return f
 	case strings.HasPrefix(name, "histogram_") || slices.Contains([]string{"count_over_time", "present_over_time", "resets", "changes", "timestamp"}, name):
 		f.histogram = 0
+	case f.histogram > 0 && slices.Contains(addingFunctions, name):
+		f.histogram = max(f.histogram, f.allBuckets)
 	}
 	if ranged {
 		return f.packed(at, inputs...)
@@ -355,6 +345,6 @@ func (e *estimator) ofOperator(expr *parser.BinaryExpr, at steps) footprint {
 			f = f.making(name, other.longest(name))
 		}
 	}
-	f.histogram = max(f.histogram, other.histogram)
+	f.histogram, f.allBuckets = max(f.histogram, other.histogram), max(f.allBuckets, other.allBuckets)
 	return f.roomy(at, left, right)
 }

@@ -51,13 +51,16 @@ type usage struct {
 	mu      sync.Mutex
 	bytes   int64
 	running map[string]int // by tenant; never zero
+	// texts has the memory of long requests' text by tenant, and textBytes their sum. No entry is zero.
+	texts     map[string]int64
+	textBytes int64
 	// arrivals counts the queries so far. heavy has those that are not small, oldest first.
 	arrivals int
 	heavy    []*budget
 }
 
 func newUsage(maxBytes int64, metrics prometheus.Registerer) *usage {
-	u := &usage{maxBytes: maxBytes, running: map[string]int{}}
+	u := &usage{maxBytes: maxBytes, running: map[string]int{}, texts: map[string]int64{}}
 	u.queued = promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 		Name: "stemma_query_queued_total", Help: "Times that a query gave its memory to others, and waited to start again.",
 	})

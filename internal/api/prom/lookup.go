@@ -49,11 +49,11 @@ func (c *call) stream(ctx context.Context, read streamer, req query.Request, sel
 }
 
 func (a *API) series(c *call) error {
-	l, err := a.parseLookup(c, true)
+	ctx, err := c.begin()
 	if err != nil {
 		return err
 	}
-	ctx, err := c.begin()
+	l, err := a.parseLookup(c, true)
 	if err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func (a *API) series(c *call) error {
 	}
 	slices.SortFunc(found, labels.Compare)
 	found = truncate(c, found, l.limit)
-	return c.respondWith(c.held(), func(out *jsoniter.Stream) { writeList(out, found, writeLabels) })
+	return c.respondWith(c.held()-c.compiledBytes, func(out *jsoniter.Stream) { writeList(out, found, writeLabels) })
 }
 
 func (a *API) labelNames(c *call) error { return a.words(c, c.reader.LabelNames) }
@@ -95,11 +95,11 @@ func (a *API) labelValues(c *call) error {
 
 // words answers with the label names or values that read finds for any selector.
 func (a *API) words(c *call, read func(context.Context, query.Request) ([]string, query.Gaps, error)) error {
-	l, err := a.parseLookup(c, false)
+	ctx, err := c.begin()
 	if err != nil {
 		return err
 	}
-	ctx, err := c.begin()
+	l, err := a.parseLookup(c, false)
 	if err != nil {
 		return err
 	}
@@ -115,5 +115,5 @@ func (a *API) words(c *call, read func(context.Context, query.Request) ([]string
 	}
 	slices.Sort(all)
 	all = truncate(c, slices.Compact(all), l.limit)
-	return c.respondWith(c.held(), func(out *jsoniter.Stream) { writeList(out, all, (*jsoniter.Stream).WriteStringWithHTMLEscaped) })
+	return c.respondWith(c.held()-c.compiledBytes, func(out *jsoniter.Stream) { writeList(out, all, (*jsoniter.Stream).WriteStringWithHTMLEscaped) })
 }

@@ -78,10 +78,12 @@ func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*l
 			continue
 		}
 		all[i].labels = rows.DecodeLabels(twins.Labels)
-		for _, s := range twins.Members {
+		members := make([]*rows.Samples, len(twins.Members))
+		for j, s := range twins.Members {
 			s.Trim(minT, math.MaxInt64)
-			all[i].histogramBytes = max(all[i].histogramBytes, histogramBytes(s.Samples))
+			members[j] = s.Samples
 		}
+		all[i].noteHistograms(members...)
 		joined, err := twins.Join()
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
@@ -100,5 +102,7 @@ func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*l
 // alone returns a series that has no twin, and was read from a time on.
 func alone(encoded string, samples *rows.Samples, minT int64) series {
 	leadIn, _ := slices.BinarySearch(samples.Times, minT)
-	return series{labels: rows.DecodeLabels(encoded), samples: samples, leadIn: leadIn, histogramBytes: histogramBytes(samples)}
+	s := series{labels: rows.DecodeLabels(encoded), samples: samples, leadIn: leadIn}
+	s.noteHistograms(samples)
+	return s
 }

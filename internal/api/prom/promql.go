@@ -143,6 +143,9 @@ func (a *API) formatQuery(c *call) error {
 	if err := checkOperators(text, maxFormatOperators); err != nil {
 		return err
 	}
+	if _, err := c.begin(); err != nil {
+		return err
+	}
 	expr, err := a.options.Parser.ParseExpr(text)
 	if err != nil {
 		return badParam("query", err)

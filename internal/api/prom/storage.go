@@ -151,8 +151,8 @@ type series struct {
 	joined *pairs.Joined
 	// computed takes the place of samples in the result of a subquery.
 	computed *promql.Series
-	// histogramBytes is the memory of its largest histogram, decoded.
-	histogramBytes float64
+	// histogramBytes is the memory of its largest histogram, decoded, and allBucketsBytes that of the buckets of them all.
+	histogramBytes, allBucketsBytes float64
 	// call is set when the engine takes the series.
 	call *call
 }

@@ -194,3 +194,27 @@ func TestABugFailsOnlyItsRead(t *testing.T) {
 	broken.Store(false)
 	f.answers("query?time=0&query=count(up or load)", `"2"`)
 }
+
+func TestASumOverTimeIsChargedForAllItsBuckets(t *testing.T) {
+	const budget = 8 << 20
+	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget}), new(rows.Batch)
+	for i := range 4 {
+		s := rows.NewSeries("t", rowstest.Labels("g", "i", strconv.Itoa(i)))
+		for n := range int32(40) {
+			h := &histogram.Histogram{
+				CounterResetHint: histogram.GaugeType, Schema: 8, Count: 100, PositiveSpans: []histogram.Span{{Offset: 100 * n, Length: 100}}, PositiveBuckets: make([]int64, 100),
+			}
+			h.PositiveBuckets[0] = 1
+			batch.Add(s, int64(n)*1000, 0, rows.EncodeExtra(rows.Extra{Histogram: h}))
+		}
+	}
+	f.Write(batch)
+	for _, window := range []string{"g[1h]", "g[1h:2s]"} {
+		// The sums take 36 MiB or more, and the samples that they are of 0.2.
+		f.fails("query_range?start=40&end=640&step=1&query=sum_over_time("+window+")", http.StatusUnprocessableEntity, "8.0 MiB in memory")
+	}
+	grown := liveGrowth(func() {
+		f.answers("query_range?start=40&end=400&step=1&query=histogram_quantile(0.9,sum_over_time(g[1h]))", `"values"`)
+	})
+	require.Less(t, grown, int64(3*budget))
+}

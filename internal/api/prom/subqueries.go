@@ -108,7 +108,9 @@ func asComputed(result promql.Matrix) *selected {
 	all := make([]series, len(result))
 	for i := range result {
 		all[i] = series{labels: result[i].Metric, computed: &result[i]}
+		var buckets bucketSet
 		for j, p := range result[i].Histograms {
+			buckets.add(p.H)
 			all[i].histogramBytes = max(all[i].histogramBytes, float64(p.H.Size()))
 			// As in the engine: a hint spoke of a neighbour that the subquery may have passed over.
 			if slices.Contains([]histogram.CounterResetHint{histogram.CounterReset, histogram.NotCounterReset}, p.H.CounterResetHint) {
@@ -116,6 +118,7 @@ func asComputed(result promql.Matrix) *selected {
 				h.CounterResetHint, result[i].Histograms[j].H = histogram.UnknownCounterReset, &h
 			}
 		}
+		all[i].allBucketsBytes = buckets.bytes()
 	}
 	return &selected{series: all, computed: true}
 }

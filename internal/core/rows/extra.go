@@ -125,6 +125,27 @@ func DecodeExtra(extra string) (Extra, error) {
 	return e, nil
 }
 
+// HistogramLayout returns the part of an extra that says which buckets its histogram has, or "" if it has no histogram.
+func HistogramLayout(extra string) string {
+	if !IsHistogram(extra) {
+		return ""
+	}
+	c := newCursor([]byte(extra))
+	if c.Byte()&extraStart != 0 {
+		c.Varint()
+	}
+	c.Byte() // the hint
+	from := len(extra) - len(c.Rest)
+	c.Varint()
+	c.float()
+	for _, numbers := range [...]int{1, 2, 2} { // in each bound, and in each span of either sign
+		for left := c.Items() * numbers; left > 0; left-- {
+			c.Uvarint()
+		}
+	}
+	return extra[from:max(from, len(extra)-len(c.Rest))]
+}
+
 // appendFloat reverses the bytes, which makes round numbers short varints.
 func appendFloat(buf []byte, f float64) []byte {
 	return binary.AppendUvarint(buf, bits.ReverseBytes64(math.Float64bits(f)))

@@ -66,6 +66,16 @@ type readReply struct {
 	TooLong *scan.TooLongError `cbor:"7,keyasint,omitempty"`
 }
 
+// compileAndRead serves a read from another node.
+func (r *Reader) compileAndRead(ctx context.Context, req *readRequest) (*readReply, error) {
+	release, err := r.Scanner.Compile(ctx, &req.Selection, req.MayBorrow)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return r.serveRead(ctx, req)
+}
+
 func (r *Reader) serveRead(ctx context.Context, req *readRequest) (*readReply, error) {
 	if req.Ask != nil {
 		return r.serveAskAndRead(ctx, req)

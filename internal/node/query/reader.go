@@ -105,7 +105,7 @@ func New(cfg Config) *Reader {
 	r.short.until, r.borrowers = map[quorum.NodeID]time.Duration{}, cfg.Shares.NewHalves(maxBorrowers)
 	r.large, r.long = cfg.Shares.NewHalves(max(largePages, int(cfg.ScanBytes/largePageBytes))), cfg.Shares.NewSingle()
 	askMethod.Handle(cfg.Endpoint, catching(r.rt, r.serveAsk))
-	readMethod.Handle(cfg.Endpoint, catching(r.rt, r.serveRead))
+	readMethod.Handle(cfg.Endpoint, catching(r.rt, r.compileAndRead))
 	pingMethod.Handle(cfg.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	return r
 }

@@ -35,8 +35,8 @@ func (ms matchers) MarshalCBOR() ([]byte, error) {
 	return cbor.Marshal(wire)
 }
 
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (ms *matchers) UnmarshalCBOR(b []byte) (err error) {
+// UnmarshalCBOR implements cbor.Unmarshaler. The matchers are of no use until Scanner.Compile.
+func (ms *matchers) UnmarshalCBOR(b []byte) error {
 	var wire []wireMatcher
 	if err := cbor.Unmarshal(b, &wire); err != nil {
 		return err
@@ -46,9 +46,7 @@ func (ms *matchers) UnmarshalCBOR(b []byte) (err error) {
 		if labels.MatchType(m.Type) > labels.MatchNotRegexp {
 			return ErrMalformed
 		}
-		if (*ms)[i], err = labels.NewMatcher(labels.MatchType(m.Type), string(m.Name), string(m.Value)); err != nil {
-			return err
-		}
+		(*ms)[i] = &labels.Matcher{Type: labels.MatchType(m.Type), Name: string(m.Name), Value: string(m.Value)}
 	}
 	return nil
 }

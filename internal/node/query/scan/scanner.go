@@ -54,7 +54,10 @@ type Scanner struct {
 	labels  *labelindex.Cache
 	archive *labelindex.Archive
 	pool    *pool
-	fills   atomic.Int32 // of label indexes, under way
+	// patterns and borrowersPatterns are the memory for long regular expressions.
+	patterns, borrowersPatterns *budget
+
+	fills atomic.Int32 // of label indexes, under way
 	// allowances is how many more keys scans may take from label files.
 	allowances atomic.Int64
 	pages      prometheus.Counter
@@ -66,6 +69,7 @@ func New(rt sched.Runtime, st *store.Store, archive *labelindex.Archive, reg pro
 	cfg.Workers = min(cmp.Or(cfg.Workers, defaultWorkers), 1+int(cfg.ScanBytes/workerBytes))
 	cfg.PageRows = cmp.Or(cfg.PageRows, min(defaultPageRows, cfg.ScanBytes/pagesInBudget/rowBytes))
 	r := &Scanner{cfg: cfg, rt: rt, store: st, archive: archive, pool: newPool(rt, cfg.Shares, cfg.Workers, cfg.ScanBytes)}
+	r.patterns, r.borrowersPatterns = newBudget(rt, cfg.ScanBytes/patternShare), newBudget(rt, cfg.ScanBytes/patternShare)
 	indexBytes := cmp.Or(cfg.IndexBytes, DefaultIndexBytes)
 	r.labels = labelindex.NewCache(indexBytes - indexBytes/allowanceShare)
 	r.allowances.Store(indexBytes / allowanceShare / keyBytes)

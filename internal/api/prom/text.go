@@ -1,0 +1,91 @@
+package prom
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/strutil"
+
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
+)
+
+// A request's PromQL takes far more memory compiled than as text. So each attempt at a call is charged for
+// that before it parses anything, and a call that waits to start again holds only its text.
+
+// admitText counts a long request's text until leave is called. The texts on a node may take as much
+// again as its memory for queries, and a tenant's as much of that as it leaves free.
+func (u *usage) admitText(tenant string, r *http.Request) (leave func(), _ error) {
+	length := int64(len(r.URL.RawQuery)) + r.ContentLength
+	if r.ContentLength < 0 || length > 2*MaxRequestBytes {
+		length = MaxRequestBytes
+	}
+	if length <= scan.FreeTerms {
+		return func() {}, nil
+	}
+	bytes := 2 * length // as it was sent, and decoded
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if own := u.texts[tenant]; own > 0 && own+bytes > u.maxBytes-u.textBytes-bytes {
+		return nil, &apiError{http.StatusTooManyRequests, "unavailable", fmt.Errorf("tenant %q has too many long queries at once on this node", tenant)}
+	}
+	u.texts[tenant], u.textBytes = u.texts[tenant]+bytes, u.textBytes+bytes
+	return func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.textBytes -= bytes
+		if u.texts[tenant] -= bytes; u.texts[tenant] == 0 {
+			delete(u.texts, tenant)
+		}
+	}, nil
+}
+
+// chargeText pays for compiling all of the call's PromQL, and parses its filters.
+func (c *call) chargeText(ctx context.Context) (err error) {
+	texts, terms := selectorTexts(c.r.Form), 0
+	pay := func(more int) error {
+		terms += more
+		cost := query.Cost{Bytes: scan.CompiledBytes(terms) - c.compiledBytes}
+		c.compiledBytes += cost.Bytes
+		return cmp.Or(c.charge(cost), context.Cause(ctx))
+	}
+	length := 0
+	for _, text := range texts {
+		length += len(text)
+	}
+	if err := pay(length); err != nil {
+		return err
+	}
+	repeated := repeatedTerms(texts)
+	if repeated > scan.MaxRepeatedTerms {
+		return badRequest(fmt.Errorf("the regular expressions exceed the limit of %d terms in counted repetitions and Unicode classes", scan.MaxRepeatedTerms))
+	}
+	if err := pay(repeated); err != nil {
+		return err
+	}
+	c.filters, err = parseFilters(c.parser, c.r)
+	return err
+}
+
+func selectorTexts(form url.Values) []string {
+	return slices.Concat(form["query"], listParam(form, "match"), listParam(form, "extra_filters"))
+}
+
+// repeatedTerms takes each string in some PromQL for a regular expression. It stops counting past the limit.
+func repeatedTerms(texts []string) (terms int) {
+	for _, text := range texts {
+		var item parser.Item
+		for lexer := parser.Lex(text); item.Typ != parser.EOF && item.Typ != parser.ERROR && terms <= scan.MaxRepeatedTerms; {
+			if lexer.NextItem(&item); item.Typ == parser.STRING {
+				pattern, _ := strutil.Unquote(item.Val)
+				terms += scan.RepeatedTerms(pattern)
+			}
+		}
+	}
+	return terms
+}

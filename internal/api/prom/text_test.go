@@ -1,0 +1,42 @@
+package prom
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+)
+
+func TestLongRegularExpressionsAreCharged(t *testing.T) {
+	small, large := newFixture(t, querytest.Options{}, Config{MemoryBytes: 4 << 20}), newFixture(t, querytest.Options{}, Config{MemoryBytes: 16 << 20})
+	large.writeSample()
+	selector := `up{job=~"` + strings.Repeat(`web.example.com|`, 6000) + `api"}`
+	for _, request := range []string{
+		"query?time=0&query=", "series?match[]=", "labels?match[]=", "export?match[]=", "series?match[]=up&extra_filters[]=", "format_query?query=",
+	} {
+		small.fails(request+selector, http.StatusUnprocessableEntity, "4.0 MiB in memory")
+		large.answers(request+selector, "job")
+	}
+}
+
+func TestLongTextsAreBoundedWhileTheyWait(t *testing.T) {
+	node := newUsage(1<<20, nil)
+	admit := func(tenant string, length int) (func(), error) {
+		return node.admitText(tenant, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(strings.Repeat("x", length))))
+	}
+	leave, err := admit("flood", 200_000)
+	require.NoError(t, err)
+	_, err = admit("flood", 200_000)
+	require.ErrorContains(t, err, "too many long queries")
+	_, err = admit("flood", 1000)
+	require.NoError(t, err, "a short one")
+	_, err = admit("other", 100_000)
+	require.NoError(t, err, "another tenant's")
+	leave()
+	_, err = admit("flood", 200_000)
+	require.NoError(t, err)
+}

@@ -1,0 +1,45 @@
+package scan
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
+)
+
+func TestALongPatternWaitsForItsMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &Scanner{patterns: newBudget(schedtest.InBubble(), 1<<20), borrowersPatterns: newBudget(schedtest.InBubble(), 1<<20)}
+		compiled := make(chan func(), 9)
+		receive := func(pattern string, borrows bool) {
+			wire, err := cbor.Marshal(&Selection{Matchers: matchers{labels.MustNewMatcher(labels.MatchRegexp, "job", pattern)}})
+			require.NoError(t, err)
+			var sel Selection
+			require.NoError(t, cbor.Unmarshal(wire, &sel))
+			go func() {
+				if release, err := r.Compile(t.Context(), &sel, borrows); err == nil {
+					assert.True(t, sel.Matchers[0].Matches("api"))
+					compiled <- release
+				}
+			}()
+			synctest.Wait()
+		}
+		long := strings.Repeat("w.b|", 4000) + "api"
+		receive(long, false)
+		receive(long, false)
+		receive(strings.Repeat(".{1000}", 15)+"|api", false)
+		require.Len(t, compiled, 1)
+		receive("a.{2}", false)
+		receive(long, true)
+		require.Len(t, compiled, 3, "neither a short one nor a borrower's waits for those")
+		(<-compiled)()
+		synctest.Wait()
+		require.Len(t, compiled, 3)
+	})
+}

@@ -5,6 +5,7 @@ package prom
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -139,7 +141,7 @@ func (a *API) answer(w http.ResponseWriter, r *http.Request, serve func(*call) e
 	return c.run(serve)
 }
 
-// run makes attempts at the call until one does not give way. After an error, nothing has been sent.
+// run makes attempts at the call until one neither gives way nor could fit in another way. After an error, nothing has been sent.
 func (c *call) run(serve func(*call) error) (err error) {
 	defer c.release()
 	defer c.place.Leave()
@@ -147,10 +149,19 @@ func (c *call) run(serve func(*call) error) (err error) {
 	attempt := func() error { return sched.Catch(catching, func() error { return serve(c) }) }
 	compressed(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		c.w = w
-		for err = attempt(); err != nil && c.hasGivenWay(); err = attempt() {
-			c.findings = findings{}
-			c.place.Leave()
-			c.requeue()
+		for err = attempt(); err != nil; err = attempt() {
+			switch {
+			case c.hasGivenWay():
+				c.findings = findings{}
+				c.place.Leave()
+				c.requeue()
+			case errors.Is(err, errTooLarge) && len(c.bulky) > 0:
+				// Replicas evaluate all steps at once. The rows may take less, and the engine can take those in stretches.
+				c.unpushed, c.findings = append(c.unpushed, c.bulky...), findings{}
+				c.dropAll()
+			default:
+				return
+			}
 		}
 	}))(c.client, c.r)
 	if c.isCutOff() || err != nil && c.sending {
@@ -177,6 +188,8 @@ type call struct {
 	places *pace.Places
 	place  pace.Place
 	turn   pace.Turn
+	// unpushed has the selectors of the operands that the replicas are not to evaluate.
+	unpushed []posrange.PositionRange
 	// sending says that a large answer is on its way.
 	sending bool
 	// mu guards the findings' notes, gaps and conflicts.
@@ -189,6 +202,8 @@ type findings struct {
 	// compiledBytes is what the call's PromQL is charged for, and filters is part of that.
 	compiledBytes int64
 	filters       filters
+	// bulky has the selectors of the operands for which the replicas gave a large result.
+	bulky []posrange.PositionRange
 	// windows has those of the selectors that need only some rows, by their first matchers.
 	windows map[*labels.Matcher]*scan.Windows
 	// uses says how each selector is looked at, by its first matcher.

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 )
 
@@ -27,15 +28,26 @@ type pushedQuery struct {
 	window *parser.MatrixSelector
 	// result is set unless the rows turned out to need the engine.
 	result promql.Matrix
+	// share pays for that.
+	share *share
 }
+
+// bulkyShare is the fraction of a query's limits, by its denominator, from which an operand may be why the query does not fit.
+const bulkyShare = 16
 
 // exec runs a query. The replicas evaluate what they can, and the engine sees each
 // of their results as a selector whose series have a sample at every step.
 func (c *call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	stmt := q.Statement().(*parser.EvalStmt)
 	c.study(stmt)
-	found := findPushdowns(stmt, &stmt.Expr)
-	if err := together(len(found), func(i int) error { return c.push(ctx, found[i]) }); err != nil {
+	found := slices.DeleteFunc(findPushdowns(stmt, &stmt.Expr), func(p *pushedQuery) bool { return slices.Contains(c.unpushed, p.selector.PosRange) })
+	err := together(len(found), func(i int) error { return c.push(ctx, found[i]) })
+	for _, p := range found {
+		if p.place != &stmt.Expr && p.share != nil && (p.share.taken.Bytes > c.usage.maxBytes/bulkyShare || p.share.taken.Points > c.limits.MaxSamples/bulkyShare) {
+			c.bulky = append(c.bulky, p.selector.PosRange)
+		}
+	}
+	if err != nil {
 		return &promql.Result{Err: err}
 	}
 	var result *promql.Result
@@ -48,7 +60,11 @@ func (c *call) exec(ctx context.Context, q promql.Query) *promql.Result {
 			break
 		}
 		name := &labels.Matcher{Name: rows.MetricName}
-		c.selected[name] = &selected{series: asSeries(p.result, p.plan.Step)}
+		all, grown := asSeries(p.result, p.plan.Step)
+		if err := p.share.charge(query.Cost{Bytes: grown}); err != nil {
+			return &promql.Result{Err: err}
+		}
+		c.selected[name] = &selected{series: all}
 		*p.place = &parser.VectorSelector{LabelMatchers: []*labels.Matcher{name}, PosRange: (*p.place).PositionRange()}
 	}
 	if result == nil {
@@ -153,12 +169,15 @@ func (c *call) push(ctx context.Context, p *pushedQuery) error {
 		share.refund()
 		return nil
 	}
+	if p.share = share; err == nil {
+		err = share.charge(query.Cost{Bytes: resultBytes(p.result) - share.taken.Bytes})
+	}
 	c.noteGaps(gaps)
 	c.noteConflicts(table.Conflicts())
 	return err
 }
 
-// finish turns complete groups into series, sorted by their labels.
+// finish turns complete groups into series, sorted by their labels. It empties the groups.
 func (p *pushedQuery) finish(groups []*pushdown.Group) (promql.Matrix, error) {
 	start := p.plan.Start + p.selector.OriginalOffset.Milliseconds()
 	result := make(promql.Matrix, len(groups))
@@ -174,7 +193,7 @@ func (p *pushedQuery) finish(groups []*pushdown.Group) (promql.Matrix, error) {
 			}
 			points = append(points, promql.FPoint{T: start + int64(g.From+j)*p.plan.Step, F: v})
 		}
-		result[i] = promql.Series{Metric: rows.DecodeLabels(g.Labels), Floats: points}
+		result[i], g.Aggregates = promql.Series{Metric: rows.DecodeLabels(g.Labels), Floats: points}, nil
 	}
 	slices.SortFunc(result, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
 	return result, nil
@@ -201,8 +220,9 @@ func asValue(result promql.Matrix, stmt *parser.EvalStmt) parser.Value {
 }
 
 // asSeries ends each run of points with a stale marker, so that the engine's lookback fills no gap.
-func asSeries(result promql.Matrix, step int64) []series {
-	all := make([]series, len(result))
+// It empties the result, and returns by how much its memory has grown.
+func asSeries(result promql.Matrix, step int64) (all []series, grown int64) {
+	all = make([]series, len(result))
 	for i, s := range result {
 		samples := &rows.Samples{Times: make([]int64, 0, len(s.Floats)+1), Values: make([]uint64, 0, len(s.Floats)+1)}
 		for j, p := range s.Floats {
@@ -211,6 +231,7 @@ func asSeries(result promql.Matrix, step int64) []series {
 			}
 		}
 		all[i] = series{labels: s.Metric, samples: samples}
+		result[i].Floats, grown = nil, grown+pointBytes*int64(cap(samples.Times)-cap(s.Floats))
 	}
-	return all
+	return all, grown
 }

@@ -112,16 +112,19 @@ func (e *evaluation) planStretch(expr parser.Expr, g grid) (count int, _ query.C
 
 // runStretches evaluates an expression as it is, a stretch at a time.
 func (e *evaluation) runStretches(ctx context.Context, expr parser.Expr, g grid, into *gathered) error {
-	count, cost := e.planStretch(expr, g)
-	room := e.newShare()
-	defer room.refund()
-	if err := e.pay(ctx, room, cost); err != nil {
-		return err
-	}
 	defer func(asked parser.EvalStmt) { *e.stmt = asked }(*e.stmt)
 	e.stmt.Expr, e.stmt.Interval = expr, time.Duration(g.step)*time.Millisecond
 	restore := saveArguments(expr)
+	room, count := e.newShare(), 0
+	defer func() { room.refund() }()
 	for g.count > 0 {
+		if count == 0 {
+			var cost query.Cost
+			count, cost = e.planStretch(expr, g)
+			if err := e.pay(ctx, room, cost); err != nil {
+				return err
+			}
+		}
 		some := nextStretch(expr, g, count)
 		g = g.after(some.count)
 		e.stmt.Start, e.stmt.End = time.UnixMilli(some.start), time.UnixMilli(some.last())
@@ -131,7 +134,14 @@ func (e *evaluation) runStretches(ctx context.Context, expr parser.Expr, g grid,
 		}
 		if e.notes.Merge(part.Warnings); g.step == 0 {
 			into.instant = part.Value
-		} else if err := e.pay(ctx, into.share, into.add(part.Value.(promql.Matrix))); err != nil {
+			return nil
+		}
+		added := into.add(part.Value.(promql.Matrix), g.count)
+		if float64(added.Bytes) > e.left() { // the result needs the room, so the next stretches are shorter
+			room.refund()
+			room, count = e.newShare(), 0
+		}
+		if err := e.pay(ctx, into.share, added); err != nil {
 			return err
 		}
 		if into.mostBytes > 0 && into.share.taken.Bytes > into.mostBytes {
@@ -158,8 +168,8 @@ type gathered struct {
 	places  map[string]int
 }
 
-// add appends the result of the next stretch, and returns what it costs.
-func (g *gathered) add(part promql.Matrix) (cost query.Cost) {
+// add appends the result of the next stretch, after which so many steps are left. It returns what that costs.
+func (g *gathered) add(part promql.Matrix, left int) (cost query.Cost) {
 	if g.places == nil {
 		g.places = map[string]int{}
 	}
@@ -172,7 +182,7 @@ func (g *gathered) add(part promql.Matrix) (cost query.Cost) {
 		}
 		all := &g.series[i]
 		room := cap(all.Floats) + cap(all.Histograms)
-		all.Floats, all.Histograms = append(all.Floats, s.Floats...), append(all.Histograms, s.Histograms...)
+		all.Floats, all.Histograms = extend(all.Floats, s.Floats, left), append(all.Histograms, s.Histograms...)
 		cost.Points += int64(len(s.Floats) + len(s.Histograms))
 		cost.Bytes += pointBytes * int64(cap(all.Floats)+cap(all.Histograms)-room)
 		for _, p := range s.Histograms {
@@ -180,6 +190,14 @@ func (g *gathered) add(part promql.Matrix) (cost query.Cost) {
 		}
 	}
 	return cost
+}
+
+// extend is append, but makes room for no more points than may be left to come.
+func extend(points, more []promql.FPoint, left int) []promql.FPoint {
+	if count := len(points) + len(more); count > cap(points) {
+		points = append(make([]promql.FPoint, 0, count+min(count/4, left)), points...)
+	}
+	return append(points, more...)
 }
 
 func (g *gathered) sorted() promql.Matrix {

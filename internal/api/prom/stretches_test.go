@@ -218,3 +218,19 @@ func TestASumOverTimeIsChargedForAllItsBuckets(t *testing.T) {
 	})
 	require.Less(t, grown, int64(3*budget))
 }
+
+func TestAnOperandThatIsTooLargeWholeGoesToTheEngine(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 4 << 20})
+	f.grid(200, 100)
+	for _, query := range []string{"count(last_over_time(m[5m])>=0)", "count(topk(500,last_over_time(m[5m])))*count(m)/200"} {
+		f.answers("query_range?start=0&end=100&step=0.05&query="+query, `[100,"200"]`)
+	}
+	f.fails("query_range?start=0&end=100&step=0.05&query=last_over_time(m[5m])*8", http.StatusUnprocessableEntity, "4.0 MiB in memory")
+}
+
+func TestAnOperandIsChargedForWhatIsKeptOfIt(t *testing.T) {
+	// The operand and the answer take 3.2 MB each, and the rows twice that.
+	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 7 << 20})
+	f.grid(200, 2000)
+	f.answers("query_range?start=1&end=1999&step=2&query=count_over_time(m[2s])*8", `[1999,"16"]`)
+}

@@ -33,3 +33,22 @@ Only an operator knows that nothing was put back, and `stemma holes dismiss` say
 | Old machines whose successors have their addresses, host names and machine ids | The start is the same message as that of the old machine with a new disk. |
 | `forget`, an accepted halt, a narrowed or dismissed doubt, or a second `stemma init`, on a false belief | The operator's word stands in for evidence that nothing has. |
 | A disk that reports an fsync which it has not done, or a process that lies | It lies. |
+
+Each entry of that list in the manual has its row here. A lone foreign disk has [its own argument](bugs/lone-foreign-disk-names-the-cluster.md).
+
+## A wipe beside a reboot
+
+An independent record of clients wiped and rebooted one node, and rebooted another 63 ms later, while both were cut off from control. Its driver allowed no operator, and failed on rule 14's doubt.
+The two could have saved a write that the third member lacked and control never counted. Had the second come back on a copy from before it, every byte would be the same, so no design can
+both answer and be right. The driver was changed to allow just that doubt, dismiss it, and require whole answers.
+
+## A move across a takeover
+
+Rule 15 was suspected of keeping a new controller from abandoning a move. It does so only while two of the move's four nodes are away or unproven, and the move may then have ended in a record
+that control lacks. `TestAMoveIsAbandonedAfterATakeoverThatOneNodeMisses` has each single failure.
+
+## The tests, without their fixes
+
+Each test of control that came with 422e3f8, other than those of placement and those that a planted bug or real processes run, was run with its clause taken out by hand, and failed; three of etcd's by hanging.
+`TestAnIntactDiskMayMoveToAnotherMachine` guards against too much of a fix, and fails once another machine counts as another disk. `TestWhatReplacedControlMachinesDidMeanwhileIsKept` passes without
+`forked`, since its records show the fork too. That clause has `TestWhatAnotherTenureToldANodeIsNoticedOnceItsEpochsAreGivenOutAgain`.

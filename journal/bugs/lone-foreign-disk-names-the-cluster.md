@@ -12,6 +12,7 @@ A true disk that is alone, and whose `--control` is all new, now needs that step
 
 **Why the rest stays open.** What is left is an earlier cluster of the same name, on the same machines, paths and addresses. Take two histories. In one, cluster X loses control and two disks. In the other,
 X is replaced by Y, Y loses the same, and X's old disk is mounted. Every byte that runs is the same. So either both wait for an operator or neither does.
+A second review found no gap in that. It shows that the two cannot be told apart, and not that neither could be made to wait, which is the choice below.
 
 **Option that lost.** Having every lone disk wait. The true one, which is by far the likelier, would then need all other nodes stopped, forgotten and emptied again, and `TestALoneDiskFromElsewhereDoesNotNameTheCluster`
 requires that it gets in unaided. That is as much work as undoing the mistake, which loses nothing.

@@ -1,6 +1,10 @@
 package sim
 
-import "github.com/corvane-telemetry/stemma/internal/control"
+import (
+	"fmt"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+)
 
 // These faults put control's disks back to an earlier copy.
 
@@ -28,9 +32,12 @@ func (s *storm) bothPutBack() {
 		if h.Disk != disk {
 			return
 		}
+		sealed := s.Seals
 		if h.RollBack(image); s.World.Chance(0.5) {
 			h.Memory.Wipe()
+			sealed = false
 		}
+		s.note(fmt.Sprint("disk put back with control's, sealed: ", sealed), h)
 		s.putBack(backup)
 	})
 }

@@ -22,6 +22,9 @@ const repliesToGoBack = 3
 // wallLead is how far the node's own wall clock may be ahead of most machines', and still date a query.
 const wallLead = time.Second
 
+// drift is the most by which control's time may pass a node's, and the earlier replies still say roughly what it is.
+const drift = 100 * time.Millisecond
+
 var (
 	errNoTime    = errors.New("the cluster's time is not known yet: that takes control, and machines whose clocks agree")
 	errDisputed  = errors.New("the cluster's time is in doubt: most machines' clocks have jumped")
@@ -191,8 +194,13 @@ func (c *Clock) step(news control.TimeNews) {
 	if news.Asked != 0 {
 		ceiling = max(ceiling, now-(news.Asked+news.Held).Milliseconds())
 	}
-	if carried == 0 || ceiling < c.ceiling || offset > c.ceiling {
+	switch {
+	case carried == 0 || offset > c.ceiling+drift.Milliseconds():
 		c.ceiling = ceiling
+	case offset > c.ceiling:
+		c.ceiling = min(ceiling, offset+drift.Milliseconds())
+	default:
+		c.ceiling = min(ceiling, c.ceiling)
 	}
 	if carried != 0 && !far && offset < c.offset {
 		offset = c.goBack(offset, uptime)

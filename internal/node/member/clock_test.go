@@ -52,3 +52,14 @@ func TestAQueryIsDatedByTheNodesOwnClockIfControlTrailsIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, rt.Now().UnixMilli(), present.UnixMilli())
 }
+
+func TestACallThatWaitedForAPausedControlDatesNoQueryAhead(t *testing.T) {
+	rt := &steppedTime{uptime: time.Hour}
+	clock := newClock(rt)
+	clock.hear(control.TimeNews{Now: rt.Now().UnixMilli() - 1, Asked: rt.uptime})
+	rt.uptime += 5 * time.Second
+	clock.hear(control.TimeNews{Now: rt.Now().UnixMilli(), Asked: time.Hour})
+	present, err := clock.Present()
+	require.NoError(t, err)
+	require.WithinDuration(t, rt.Now(), present, drift)
+}

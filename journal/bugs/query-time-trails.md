@@ -16,4 +16,5 @@ cluster's time in it, and no longer goes back for one (`allowForDelay` in `inter
 **Cost.** A query's time can be ahead by the way to control, or by a second on a machine whose clock is that fast.
 
 **Tests.** `TestLateRepliesFromControlDoNotDateAQueryInThePast`, `TestLateHeartbeatsDoNotDateAQueryInThePast` and `TestAQueryIsDatedByTheNodesOwnClockIfControlTrailsIt`.
-The first two were seen to fail without each of the three parts.
+The first two were seen to fail without each of the three parts. On real processes, a client wrote a row and at once asked for it, through a pause of control
+and seven restarts of nodes. 422e3f8 missed 320 of 1,944, and this build none of 2,133, with no answer dated over 2 ms ahead.

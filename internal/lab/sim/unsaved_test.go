@@ -173,6 +173,28 @@ func TestRule12ACrashAbandonsWhatWasNotPromised(t *testing.T) {
 	})
 }
 
+func TestRule12ACrashAbandonsAWriteThatALaterOneHasOvertaken(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.Converge()
+		for _, h := range s.Hosts {
+			s.drop(fetches(h))
+		}
+		lift := s.drop(calls(s.a, "ingest."))
+		wait := s.beginWrite(s.a)
+		s.Sleep(5 * time.Millisecond)
+		lift()
+		s.drop(calls(s.a, "ingest.forward"))
+		s.save(s.a)
+		s.b.PowerCut()
+		s.a.Wipe()
+		wait()
+		s.awaitProven(s.a)
+		s.awaitProven(s.b)
+		s.noHole()
+	})
+}
+
 func TestRule12TheOnlyCopyWasOnAPeer(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -24,6 +23,7 @@ const (
 	kindKnown     = 'K'
 	kindAbandoned = 'A'
 	kindPromise   = 'M'
+	kindSkipped   = 'G'
 )
 
 // The sizes of a kind with a day, and of a whole promise.
@@ -61,21 +61,36 @@ func encodeDays(days []Day) [][]byte {
 	return records
 }
 
-func encodePromises(promises []Promise) [][]byte {
-	records := make([][]byte, len(promises))
-	for i, p := range promises {
-		record := binary.LittleEndian.AppendUint64(dated(kindPromise, p.Day), uint64(p.Last.Stream))
-		records[i] = p.Keys.Append(binary.LittleEndian.AppendUint32(record, p.Last.Seq))
+func encodePromise(p Promise) []byte {
+	record := binary.LittleEndian.AppendUint64(dated(kindPromise, p.Day), uint64(p.Last.Stream))
+	return p.Keys.Append(binary.LittleEndian.AppendUint32(record, p.Last.Seq))
+}
+
+func appendSkipped(records [][]byte, s Skipped) [][]byte {
+	if s.IDs.IsEmpty() {
+		return records
+	}
+	return append(records, extent.Of(extent.All, s.IDs).Append([]byte{kindSkipped}))
+}
+
+func encodePromises(streams []promised) (records [][]byte) {
+	for _, p := range streams {
+		records = appendSkipped(append(records, encodePromise(p.Promise)), Skipped{p.skipped})
 	}
 	return records
 }
 
-// decode returns a quorum.Seal, a Day or a Promise.
+// decode returns a quorum.Seal, a Day, a Promise or a Skipped.
 func decode(record []byte) (any, error) {
 	if record[0] == kindSeal {
 		var seal quorum.Seal
 		err := cbor.Unmarshal(record[1:], &seal)
 		return seal, err
+	}
+	if record[0] == kindSkipped {
+		var writes extent.Extent
+		err := writes.UnmarshalBinary(record[1:])
+		return Skipped{writes.IDs()}, err
 	}
 	if len(record) < datedBytes {
 		return nil, errRecord
@@ -100,7 +115,7 @@ func decode(record []byte) (any, error) {
 type Contents struct {
 	Seal quorum.Seal
 	// Days is sorted and lists each day once. The mirror's start has ended, so
-	// the writes after its promises are among the abandoned.
+	// the writes that have no promise are among the abandoned.
 	Days []Day
 }
 
@@ -129,13 +144,12 @@ func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) {
 			days[value.Day] = append(days[value.Day], value)
 		case Promise:
 			highest.raise(value)
+		case Skipped:
+			highest.skip(value)
 		}
 	}
 	for _, m := range highest.sorted() {
-		if m.Last.Seq < math.MaxUint32 {
-			after := extent.IDsOf(extent.Run{Stream: m.Last.Stream, First: m.Last.Seq + 1, Last: math.MaxUint32})
-			days[m.Day] = append(days[m.Day], Day{Day: m.Day, Abandoned: extent.Of(m.Keys, after)})
-		}
+		days[m.Day] = append(days[m.Day], Day{Day: m.Day, Abandoned: m.abandoned()})
 	}
 	for _, day := range slices.Sorted(maps.Keys(days)) {
 		c.Days = append(c.Days, unionAll(days[day]))

@@ -7,7 +7,6 @@
 package mirror
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -38,26 +37,6 @@ type Day struct {
 	Day       extent.Day
 	Known     extent.Known
 	Abandoned extent.Extent
-}
-
-// Promise says that no write of one of this start's streams, after Last, has been reported as saved.
-type Promise struct {
-	Day  extent.Day
-	Keys extent.Range
-	Last extent.WriteID
-}
-
-// promises has the highest Promise of each stream.
-type promises map[extent.StreamID]Promise
-
-func (ps promises) raise(p Promise) {
-	if p.Last.Seq >= ps[p.Last.Stream].Last.Seq {
-		ps[p.Last.Stream] = p
-	}
-}
-
-func (ps promises) sorted() []Promise {
-	return slices.SortedFunc(maps.Values(ps), func(a, b Promise) int { return cmp.Compare(a.Last.Stream, b.Last.Stream) })
 }
 
 // Writer keeps one start's mirror up to date. It is not safe for concurrent use.
@@ -93,15 +72,19 @@ func (w *Writer) Raise(promises []Promise) error {
 	if w.dir == nil {
 		return nil
 	}
+	var records [][]byte
 	for _, promise := range promises {
+		skipped := w.promises.overtaken(promise)
+		w.promises.skip(skipped)
 		w.promises.raise(promise)
+		records = append(appendSkipped(records, skipped), encodePromise(promise))
 	}
-	return w.update(encodePromises(promises))
+	return w.update(records)
 }
 
 // Expire leaves the promises of the days before horizon out of the next Rewrite.
 func (w *Writer) Expire(horizon extent.Day) {
-	maps.DeleteFunc(w.promises, func(_ extent.StreamID, promise Promise) bool { return promise.Day < horizon })
+	maps.DeleteFunc(w.promises, func(_ extent.StreamID, promise promised) bool { return promise.Day < horizon })
 }
 
 // SetProofs replaces the list of proven shards.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -65,6 +66,29 @@ func TestWritesAfterTheHighestMarkAreAbandoned(t *testing.T) {
 	c, err = read(disk)
 	require.NoError(t, err)
 	require.Equal(t, []mirror.Day{{Day: 1, Abandoned: want}}, c.Days)
+}
+
+func TestAWriteIsAbandonedIfAndOnlyIfItHasNoPromise(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const writes = 300
+		disk := simdisk.New(1)
+		writer := mirror.NewWriter(disk.Dir(sched.Real, ""), sched.Real, quorum.Seal{}, func() []mirror.Day { return nil })
+		promised := map[uint32]bool{}
+		for _, seq := range append([]uint32{0}, rapid.SliceOfN(rapid.Uint32Range(1, writes), 0, writes).Draw(t, "promised")...) {
+			promised[seq] = true
+			require.NoError(t, writer.Raise([]mirror.Promise{{Keys: extent.All, Last: extent.WriteID{Stream: 1, Seq: seq}}}))
+			if rapid.IntRange(0, 9).Draw(t, "rewrite") == 0 {
+				require.NoError(t, writer.Rewrite())
+			}
+		}
+		c, err := read(disk)
+		require.NoError(t, err)
+		for seq := uint32(1); seq <= writes; seq++ {
+			if abandoned := c.Days[0].Abandoned.IDs().Has(extent.WriteID{Stream: 1, Seq: seq}); abandoned || len(promised) <= 64 { // or old gaps are dropped
+				require.NotEqual(t, promised[seq], abandoned, "write %d", seq)
+			}
+		}
+	})
 }
 
 func TestTheMirrorHasEverythingAndStaysSmall(t *testing.T) {

@@ -24,8 +24,8 @@ func (s *Store) Abandon(w rows.Write) {
 }
 
 // Promise must succeed before this node reports as saved a write that
-// it coordinated. A sealed start abandons all that follows the last promise of a
-// stream. Writes are numbered from 1, so a promise of number 0 only names a stream.
+// it coordinated. A sealed start abandons the writes of a stream that have no
+// promise. Writes are numbered from 1, so a promise of number 0 only names a stream.
 func (s *Store) Promise(w rows.Write) error {
 	if s.cfg.Seal == nil {
 		return nil

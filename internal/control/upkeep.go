@@ -185,7 +185,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 		n := placement.Node{
 			ID: id, Zone: entry.Node.Zone, Live: p.live(now) && p.beat != nil && !looping, Overdue: max(now-p.liveUntil, 0), Quiet: away,
 			Draining: entry.Draining && !slices.Contains(needed, id), Forgotten: entry.Node.Forgotten, Wiped: entry.Wiped, Mending: u.keepers.mending[id],
-			Start: entry.Start,
+			Start: entry.Start, Drained: entry.Draining && len(s.involving[id])+len(s.shelves.Involving(id)) == 0,
 		}
 		if p.beat != nil {
 			n.FreeBytes, n.TotalBytes, n.RemoteBucket = p.beat.FreeBytes, p.beat.TotalBytes, p.beat.RemoteBucket

@@ -17,7 +17,7 @@ func (m mass) reachedBy(some, all int) bool { return some >= m.least && some*m.s
 func (m mass) among(nodes []Node, troubled func(Node) bool) bool {
 	var some, all int
 	for _, n := range nodes {
-		if n.Forgotten {
+		if n.Forgotten || n.Drained {
 			continue
 		}
 		if all++; troubled(n) {

@@ -89,6 +89,8 @@ type Node struct {
 	// A draining or forgotten node gives up its seats and takes no others.
 	Draining, Forgotten   bool
 	FreeBytes, TotalBytes int64
+	// Drained says that it is draining, and that no shard or shelf names it any more.
+	Drained bool
 	// Wiped says that it has just come back with an empty disk, and Mending that it is part of the rebuilding of one.
 	Wiped, Mending bool
 	// Refilling says that, when it was last heard, rows that it had lost with a disk were not restored yet.

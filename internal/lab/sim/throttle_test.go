@@ -83,3 +83,34 @@ func TestWhatAMovedMemberLosesDuringAnotherMoveIsNotThrottled(t *testing.T) {
 		})
 	}
 }
+
+func TestAMemberThatHasItsSeatBackFetchesWhatItMissedAtOnce(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(1, s.a, s.b, s.c)
+		standIn := s.zoneMate(s.c)
+		s.c.Kill()
+		s.Await("a stand-in has the seat", func() bool { return s.proven(standIn) && s.seated(standIn) })
+		s.saveParts(5, s.b, s.a, standIn)
+		s.setBulkRate(1)
+		lift := s.drop(fetches(s.c))
+		s.c.AwaitServing()
+		s.Await("c has its seat back", func() bool { return s.seated(s.c) })
+		s.Sleep(10 * time.Second)
+		lift()
+		s.soon(30*time.Second, "c has the rows", func() bool { return holdsAll(s.c, s.a) })
+		s.setBulkRate(0)
+	}, nodes(6), partsOnly, idleCompactor, func(s *sim.Settings) { s.Tuning.RepairCycleBytes = 1 })
+}
+
+func TestDrainedNodesThatAreSwitchedOffDoNotSetTheBrake(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		for _, h := range []*sim.Host{s.zoneMate(s.a), s.zoneMate(s.b)} {
+			s.NoError(s.Drain(h.ID, false))
+			s.Await("it is drained", func() bool { return s.statusOf(h, s.a).Drained() })
+			h.Stop()
+		}
+		s.Sleep(time.Minute)
+		s.False(s.Status(s.a).Control.Braked)
+	}, nodes(6))
+}

@@ -84,7 +84,7 @@ func (r *Repairer) Wants(ctx context.Context) []fetch.Want {
 		r.mu.Lock()
 		copies := r.copies(rec)
 		r.mu.Unlock()
-		wants, l := wantsOf(rec, self, r.openCells(rec.Keys), copies, max(r.view.PurgeLine(), r.view.History().Open), refilling)
+		wants, l := wantsOf(rec, self, r.openCells(rec.Keys), copies, max(r.view.PurgeLine(), r.view.History().Open), lapses{refilling, r.returned(rec)})
 		if lags[rec.Keys] = l; len(wants) > 0 {
 			all, still = append(all, wants...), append(still, rec.Keys)
 		}
@@ -120,9 +120,16 @@ func (r *Repairer) noteLags(mine []*quorum.Record, examined map[extent.Range]lag
 	r.lagging = lagging
 }
 
-// wantsOf compares a node's cells with its partners', from a day on. A stand-in that is
-// refilling cannot tell the rows that it has lost from those before its time, and so defers none.
-func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []copyOf, from extent.Day, refilling bool) (wants []fetch.Want, l lag) {
+// lapses is why a node that was moved to its seat may lack more than the rows from before its time.
+type lapses struct {
+	// refilling says that it has lost rows. A stand-in cannot tell which, and so defers none.
+	refilling bool
+	// returned says that it has the seat back from a stand-in. All that it lacks, it has missed.
+	returned bool
+}
+
+// wantsOf compares a node's cells with its partners', from a day on.
+func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []copyOf, from extent.Day, why lapses) (wants []fetch.Want, l lag) {
 	var inFlight extent.IDs
 	all := [][]store.Cell{own}
 	for _, c := range copies {
@@ -153,9 +160,9 @@ func wantsOf(rec *quorum.Record, self quorum.NodeID, own []store.Cell, copies []
 
 		var history extent.Extent
 		seat := rec.Member(self)
-		if seat != nil && seat.Since != 0 && (seat.For == "" || !refilling) {
+		if seat != nil && seat.Since != 0 && !why.returned && (seat.For == "" || !why.refilling) {
 			safe := live.Twice
-			if seat.For == "" && (refilling || allPresent(rec, copies)) {
+			if seat.For == "" && (why.refilling || allPresent(rec, copies)) {
 				safe = live.Thrice // a former holder that has them may have left another seat
 			}
 			history = historyIn(supply.Intersect(safe), rec, seat, mine, copies)

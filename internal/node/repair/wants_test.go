@@ -24,7 +24,7 @@ func TestWants(t *testing.T) {
 		return copyOf{holding: &holding{node: node, cells: cells(held, held)}, reliance: present}
 	}
 	wantsWith := func(seat quorum.Member, own []store.Cell, copies ...copyOf) ([]fetch.Want, lag) {
-		return wantsOf(&quorum.Record{Members: [3]quorum.Member{seat, {Node: "b"}, {Node: "c"}}}, "a", own, copies, 0, false)
+		return wantsOf(&quorum.Record{Members: [3]quorum.Member{seat, {Node: "b"}, {Node: "c"}}}, "a", own, copies, 0, lapses{})
 	}
 	founder, newcomer, standIn := quorum.Member{Node: "a"}, quorum.Member{Node: "a", Since: 5}, quorum.Member{Node: "a", Since: 5, For: "z"}
 	b, c := holder("b", writes(1, 20)), holder("c", writes(1, 20))
@@ -44,7 +44,7 @@ func TestWants(t *testing.T) {
 	})
 	t.Run("a new member copies history in bulk", func(t *testing.T) {
 		moved := &quorum.Record{Members: [3]quorum.Member{newcomer, {Node: "b"}, {Node: "c"}}, Former: []quorum.NodeID{"z"}}
-		wants, _ := wantsOf(moved, "a", joined, []copyOf{b, c}, 0, false)
+		wants, _ := wantsOf(moved, "a", joined, []copyOf{b, c}, 0, lapses{})
 		require.Equal(t, []fetch.Want{{Extent: writes(1, 10), Urgency: fetch.Bulk, Holders: []quorum.NodeID{"b", "c"}}}, wants)
 	})
 	t.Run("once the leaver has gone, what is left has only two copies", func(t *testing.T) {

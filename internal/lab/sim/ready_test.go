@@ -460,3 +460,42 @@ func TestPartsThatAStartIsStillCheckingAreNoCopies(t *testing.T) {
 		s.readyWithThreeCopies(s.a)
 	}, partsOnly, idleCompactor)
 }
+
+func TestARestartDoesNotEndTheScrubThatASampleCalledFor(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(3, s.Hosts...)
+		s.a.Stop()
+		sound := s.a.Disk.Durable()
+		rot := func(parts []sim.PartFile) {
+			for _, p := range parts {
+				for i := range p.Blocks {
+					p.RotBlock(i)
+				}
+			}
+		}
+		files := s.a.Parts()
+		rot(files)
+		s.a.Disk.SetFaults(simdisk.Faults{Latency: 100 * time.Millisecond})
+		lift := s.drop(fetches(s.a))
+		s.a.AwaitServing()
+		s.Await("the sample has failed", func() bool { return len(s.a.Node.Session.Refilling()) > 0 })
+		s.a.Disk.SetFaults(s.Disk)
+		s.a.Disk.SetHook(func(op simdisk.Op) error { // the scrub gets nowhere
+			if op.Dir != sim.DataDir && op.Kind == simdisk.Read {
+				s.Sleep(time.Hour)
+			}
+			return nil
+		})
+		s.Sleep(time.Second)
+		s.a.Kill()
+		s.a.Disk.SetHook(nil)
+
+		// With one part left damaged, the next sample passes, as it would by chance among many.
+		for _, p := range files[1:] {
+			s.a.Disk.Put(sim.BucketDir, p.Name, sound.Bytes(sim.BucketDir, p.Name))
+		}
+		s.staysUnready(s.a)
+		lift()
+		s.readyWithThreeCopies(s.a)
+	}, partsOnly, idleCompactor)
+}

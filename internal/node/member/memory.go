@@ -25,12 +25,15 @@ type memo struct {
 	Unlisted bool `cbor:",omitempty"`
 	// Unchecked says that Session.Unchecked returned anything.
 	Unchecked bool `cbor:",omitempty"`
+	// OwesScrub is what Session.OwesScrub returned.
+	OwesScrub bool `cbor:",omitempty"`
 }
 
 func (s *Session) memo(testimony control.Testimony) memo {
 	testimony.Tenure = *s.tenure.Load()
 	return memo{
-		Testimony: testimony, Unlisted: s.Unlisted(), Unchecked: s.Unchecked() != nil, Refilling: s.Refilling(), Controls: s.controls.Load(),
+		Testimony: testimony, Unlisted: s.Unlisted(), Unchecked: s.Unchecked() != nil, OwesScrub: s.OwesScrub(),
+		Refilling: s.Refilling(), Controls: s.controls.Load(),
 	}
 }
 
@@ -48,6 +51,7 @@ func (s *Session) recall(meta []byte) {
 	s.remembered = stored.Testimony
 	s.addRefilling(stored.Refilling)
 	s.unlisted.Store(stored.Unlisted)
+	s.owesScrub.Store(stored.OwesScrub)
 	if stored.Unchecked && len(stored.Refilling) > 0 {
 		s.unchecked.Store(&Unchecked{}) // what it knows by now may be inherited
 	}

@@ -60,10 +60,17 @@ func (s *Session) beginRefill() {
 
 // NoteDamage begins a refill for parts that are in the bucket, but cannot be read.
 func (s *Session) NoteDamage() {
+	s.owesScrub.Store(true)
 	s.beginRefill()
 	s.View.revision.Add(1)
 	s.View.changed.Notify()
 }
+
+// OwesScrub reports whether this start or an earlier one has called NoteDamage, and none has called Scrubbed since.
+func (s *Session) OwesScrub() bool { return s.owesScrub.Load() }
+
+// Scrubbed notes that all such parts have been found. The disk hears of it when the refill ends.
+func (s *Session) Scrubbed() { s.owesScrub.Store(false) }
 
 // Unlisted reports whether the bucket was away at this start, until Listed is called.
 func (s *Session) Unlisted() bool { return s.unlisted.Load() }

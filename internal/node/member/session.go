@@ -80,6 +80,8 @@ type Session struct {
 	unlisted atomic.Bool
 	// unchecked is what Unchecked returns.
 	unchecked atomic.Pointer[Unchecked]
+	// owesScrub is what OwesScrub returns.
+	owesScrub atomic.Bool
 	// emptiedBucket says that it found its bucket without a label. Only Join uses it.
 	emptiedBucket bool
 	// unformed is the generation with which it registered, if control had no records then.

@@ -18,7 +18,10 @@ and for accepted losses and doubts. A row at those keys and times may be of such
 
 **Cost.** A true mismatch is missed within the quarter-hours of a lost write, and among a closed day's late rows until the keepers have them.
 
-**Limit.** Nothing is kept of a write that is disowned. A false alarm would need an abandoned write that reached two replicas, was picked around, and was then lost
-on both before the third had it. Excusing all abandoned writes was rejected: they have no time bounds, and every sealed restart leaves some.
+**A disowned write** left no trace, and the simulator showed the false alarm for one: it was abandoned, reached two replicas, was picked around, and was then lost
+on both before the third had it. A node now keeps in its index the keys and quarter-hours of what it disowns, and `verify` passes over those too. 422e3f8 ignores that field.
+Excusing all abandoned writes was rejected: they have no time bounds, and every sealed restart leaves some.
 
-**Test.** `TestVerifyPassesOverPickedRowsOfALostWrite`. `verify`'s own tests still find a replica that lies.
+**Limit.** That record goes with the disks of the members that made it, while the rows can be copied on.
+
+**Tests.** `TestVerifyPassesOverPickedRowsOfALostWrite` and `TestVerifyPassesOverPickedRowsOfADisownedWrite`. `verify`'s own tests still find a replica that lies.

@@ -1,4 +1,4 @@
-# A write that was never saved could become a hole (fixed while its coordinator runs)
+# A write that was never saved could become a hole (fixed unless its coordinator dies with no seal)
 
 **Found by** rounds of faults on real processes; see [undecided writes](../undecided-writes.md).
 
@@ -16,7 +16,8 @@ In the other the message is lost. P then starts on an old copy of its disk, and 
 had the same messages in both runs. The first must refuse queries, so the second does. Only a third record of the outcome before each reply would tell them apart, and then two
 nodes could no longer save a write.
 
-**What one could.** A seal has only the highest promise of each stream. A coordinator that is killed after it has reported a later write, while an earlier one is
-undecided, does not abandon that one. Exact promises would grow the mirror with every gap, and were not tried.
+**After a kill.** A seal had only the highest promise of each stream. A coordinator that was killed after it had reported a later write, while an earlier one was
+undecided, did not abandon that one. A promise that overtakes others now names them in the seal, and each is abandoned unless its own promise follows. The mirror keeps the last 64 such runs of a stream,
+since older ones were decided long ago. 422e3f8 takes a mirror with such a record for none, which is safe.
 
-**Test.** `TestRule12AnUndecidedWriteWhoseRowsDoNotComeIsWaitedOut`.
+**Tests.** `TestRule12AnUndecidedWriteWhoseRowsDoNotComeIsWaitedOut`, `TestRule12ACrashAbandonsAWriteThatALaterOneHasOvertaken` and `TestAWriteIsAbandonedIfAndOnlyIfItHasNoPromise`.

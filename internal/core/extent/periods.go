@@ -1,6 +1,9 @@
 package extent
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Period is the times from MinTime to MaxTime, inclusive.
 type Period struct{ MinTime, MaxTime int64 }
@@ -37,6 +40,20 @@ func (k Known) Periods(of Extent, day Day) (periods Periods) {
 		}
 	}
 	return periods
+}
+
+// Union returns the times that lie in either.
+func (ps Periods) Union(others Periods) (union Periods) {
+	all := slices.Concat(ps, others)
+	slices.SortFunc(all, func(a, b Period) int { return cmp.Compare(a.MinTime, b.MinTime) })
+	for _, p := range all {
+		if last := len(union) - 1; last >= 0 && union[last].MaxTime+1 >= p.MinTime {
+			union[last].MaxTime = max(union[last].MaxTime, p.MaxTime)
+		} else {
+			union = append(union, p)
+		}
+	}
+	return union
 }
 
 // ShareOf returns the fraction of the times from minT to maxT that lie in the periods.

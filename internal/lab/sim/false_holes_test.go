@@ -72,10 +72,32 @@ func TestRule12AnUndecidedWriteWhoseRowsDoNotComeIsWaitedOut(t *testing.T) {
 }
 
 func TestVerifyPassesOverPickedRowsOfALostWrite(t *testing.T) {
+	playPickedAndLost(t, func(s *story) { s.saveHours(0, 20) }, func(*story) {})
+}
+
+func TestVerifyPassesOverPickedRowsOfADisownedWrite(t *testing.T) {
+	playPickedAndLost(t, func(s *story) {
+		defer s.drop(func(p simnet.Packet) bool {
+			return p.Method == "ingest.forward" || p.Method == "ingest.replicate" && p.Reply
+		})()
+		s.Error(s.Write(s.a, s.hours(0, 20)))
+		s.Sleep(5 * time.Second) // for a to abandon it
+	}, func(s *story) {
+		s.Empty(s.Holes(s.a).Accepted)
+		s.Sleep(time.Minute)
+		for _, h := range s.Hosts {
+			s.catchUp(h)
+		}
+		s.Converge()
+	})
+}
+
+func playPickedAndLost(t *testing.T, writeLong, afterwards func(*story)) {
+	t.Helper()
 	play(t, func(s *story) {
 		// Only a and c have a long write. Only a and b have a short one within it, which c picks out of a's merged part.
 		s.b.Kill()
-		s.saveHours(0, 20)
+		writeLong(s)
 		s.NoError(s.c.Flush())
 		long := s.c.Parts()
 		s.drop(fetches(s.b))
@@ -96,6 +118,7 @@ func TestVerifyPassesOverPickedRowsOfALostWrite(t *testing.T) {
 		s.NoError(s.c.Scrub())
 		s.heal()
 		s.Converge()
+		afterwards(s)
 		for _, problem := range s.Verify(s.b).Problems {
 			s.NotEqual(verify.Mismatch, problem.Kind, "verify reports a mismatch on an honest replica")
 		}

@@ -29,13 +29,14 @@ func (s *story) awaitHealed() {
 }
 
 // saveHours writes a row to every series for each minute of yesterday from one hour up to another.
-func (s *story) saveHours(from, to int) {
+func (s *story) saveHours(from, to int) { s.NoError(s.Write(s.a, s.hours(from, to))) }
+
+func (s *story) hours(from, to int) (rows []*sim.Row) {
 	yesterday := s.World.Now().Truncate(24*time.Hour).AddDate(0, 0, -1)
-	var rows []*sim.Row
 	for minute := from * 60; minute < to*60; minute++ {
 		rows = append(rows, s.NewRows(yesterday.Add(time.Duration(minute)*time.Minute), s.Series...)...)
 	}
-	s.NoError(s.Write(s.a, rows))
+	return rows
 }
 
 func TestManyCellsShareTheirCallsAndEdits(t *testing.T) {

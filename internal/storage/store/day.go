@@ -32,6 +32,8 @@ type day struct {
 	// abandoned is the writes that this node coordinated and will never report as
 	// saved (abandon.go). Those in newlyAbandoned are not in the index yet.
 	abandoned, newlyAbandoned extent.Extent
+	// disowned is what Store.Disowned returns.
+	disowned index.Region
 
 	catalog    catalog
 	tenants    []string // sorted

@@ -167,7 +167,7 @@ func (s *Store) applyDay(d *day, e *index.Day) {
 	if e.Known != nil {
 		d.known = d.known.Union(*e.Known)
 	}
-	d.abandoned = d.abandoned.Union(e.Abandoned)
+	d.abandoned, d.disowned = d.abandoned.Union(e.Abandoned), d.disowned.Union(e.Disowned)
 	d.addTenants(e.Tenants)
 	d.totals = nil
 	if len(e.Lost)+len(e.Tombstones) > 0 {
@@ -237,7 +237,7 @@ func (s *Store) checkpointDay(d *day) index.Day {
 	known := d.settle(extent.All).known
 	d.tombstones = slices.DeleteFunc(d.tombstones, func(t index.Tombstone) bool { return s.spent(d, t) })
 	e := index.Day{
-		Day: d.number, Known: &known, Abandoned: d.abandoned, Tenants: slices.Clone(d.tenants),
+		Day: d.number, Known: &known, Abandoned: d.abandoned, Disowned: d.disowned, Tenants: slices.Clone(d.tenants),
 		Lost: slices.Clone(d.lost), Tombstones: slices.Clone(d.tombstones),
 	}
 	for _, p := range d.parts {

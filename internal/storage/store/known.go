@@ -39,7 +39,7 @@ func (s *Store) Disown(_ context.Context, day extent.Day, e extent.Extent) error
 	s.locked(func() {
 		d := s.dayIfAny(day).settle(extent.All)
 		if e = e.Intersect(d.known.Extent).Subtract(d.held); !e.IsEmpty() {
-			edit.Days = []index.Day{s.forgetting(d, index.Day{}, e)}
+			edit.Days = []index.Day{s.forgetting(d, index.Day{Disowned: index.Region{Keys: e.Keys(), Periods: d.known.Periods(e, day)}}, e)}
 		}
 	})
 	return s.shrinkKnown(&pendingEdit{Edit: edit})

@@ -157,7 +157,7 @@ func keepOnlyKnown(e *index.Edit) {
 		e.Log.Segments, e.Unread = nil, nil
 	}
 	for i, d := range e.Days {
-		e.Days[i] = index.Day{Day: d.Day, Known: d.Known, Abandoned: d.Abandoned, Tenants: d.Tenants}
+		e.Days[i] = index.Day{Day: d.Day, Known: d.Known, Abandoned: d.Abandoned, Disowned: d.Disowned, Tenants: d.Tenants}
 	}
 }
 

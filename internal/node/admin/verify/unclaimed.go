@@ -32,9 +32,10 @@ func (r region) has(key extent.Key, at int64) bool {
 	return r.Keys.Contains(key) && r.Periods.ShareOf(at, at) > 0
 }
 
-// serveUnclaimed describes the writes that this node knows of and does not hold, or may have forgotten, less those that are claimed.
+// serveUnclaimed describes the writes that this node knows of and does not hold, or has disowned, or may have forgotten, less those that are claimed.
 func (v *Verifier) serveUnclaimed(_ context.Context, req *unclaimedRequest) (*[]region, error) {
-	var regions []region
+	keys, periods := v.store.Disowned(req.Day)
+	regions := []region{{keys, periods}}
 	cell := store.CellOn(v.store.Cells(req.Keys, req.Day, req.Day), req.Day)
 	for _, span := range cell.Known.Extent.Subtract(cell.Held).Subtract(req.Claimed).Spans() {
 		regions = append(regions, region{extent.Ranges{span.Keys}, cell.Known.Periods(extent.Of(span.Keys, span.IDs), req.Day)})

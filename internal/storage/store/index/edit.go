@@ -75,8 +75,24 @@ type Day struct {
 	Abandoned extent.Extent `cbor:"10,keyasint,omitzero" json:"abandoned,omitzero"`
 	// Handed is writes that were lost here, and that the nodes which now keep them have confirmed. They leave Lost.
 	Handed extent.Extent `cbor:"12,keyasint,omitzero" json:"handed,omitzero"`
+	// Disowned is added to where the writes lay that were forgotten because they were never saved.
+	Disowned Region `cbor:"20,keyasint,omitzero" json:"disowned,omitzero"`
 	// Filters is set only in the stored form; see filters.go.
 	Filters []tenant.Filter `cbor:"11,keyasint,omitzero" json:"-"`
+}
+
+// Region is some keys at some times.
+type Region struct {
+	Keys    extent.Ranges  `cbor:"1,keyasint" json:"keys"`
+	Periods extent.Periods `cbor:"2,keyasint" json:"periods"`
+}
+
+// Union returns a region that has both.
+func (r Region) Union(o Region) Region {
+	if len(o.Keys) == 0 {
+		return r
+	}
+	return Region{r.Keys.Union(o.Keys), r.Periods.Union(o.Periods)}
 }
 
 // Part is a file in the bucket. Its extent is stored beside the claims that

@@ -12,9 +12,9 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | **Wrong answers** | | | |
 | R27, R37 | A pair's `rate` was up to 5.2% low, and the manual and the check were loosened to fit | [Fixed](bugs/pair-counter-leaps.md) | `TestAPairsRateIsExactWhileEitherTwinIsAway` |
 | R35 | A sum that overflows differed from Prometheus's | [Fixed](bugs/sum-overflow-differs.md) | `TestASumThatCouldOverflowIsTheEngines` |
-| R8 | `verify` reported a false `mismatch` for picked rows | [Fixed](bugs/false-mismatch.md) | `TestVerifyPassesOverPickedRowsOfALostWrite` |
+| R8 | `verify` reported a false `mismatch` for picked rows | [Fixed](bugs/false-mismatch.md) | `TestVerifyPassesOverPickedRowsOfALostWrite`, `TestVerifyPassesOverPickedRowsOfADisownedWrite` |
 | R9 | A false hole during a move | [Fixed](bugs/false-hole-during-a-move.md) | `TestThereIsNoHoleWhileAJoinerHasTheRows`. The model has lost its excuse |
-| R10, R31 | A hole over a write that was never saved | [Fixed](bugs/hole-over-an-unsaved-write.md) while its coordinator runs. **Open** if that dies | `TestRule12AnUndecidedWriteWhoseRowsDoNotComeIsWaitedOut`. After a power cut the bytes are those of a true loss. After a kill, exact promises in the seal could tell, and were not tried |
+| R10, R31 | A hole over a write that was never saved | [Fixed](bugs/hole-over-an-unsaved-write.md) while its coordinator runs, or has its seal. No fix is possible after a power cut | `TestRule12AnUndecidedWriteWhoseRowsDoNotComeIsWaitedOut`, `TestRule12ACrashAbandonsAWriteThatALaterOneHasOvertaken`. After a power cut the bytes are those of a true loss |
 | | A range query of one step lacked the warning that a sort has no effect | Fixed | `TestARangeOfOneStepWarnsThatASortHasNoEffect` |
 | **Privacy** | | | |
 | R23 | A partial answer could show a deleted tenant | [Fixed](bugs/partial-answer-shows-deleted-tenant.md) | `TestAPartialAnswerHasNoRowOfADeletedTenant` |

@@ -26,7 +26,7 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | R28 | One failure during a move gave 503s | [Fixed](bugs/one-failure-during-a-move.md) | `TestOneFailureDuringAMoveRefusesNothing`, `TestABadDiskEndsAMoveForWhichControlWouldWaitLong` |
 | R33 | A second failure gave 503s while a zone's seats waited | [Fixed](bugs/second-failure-in-a-zones-wait.md) | `TestByDefaultNoZoneIsWaitedFor` |
 | R18 | A large new tenant stopped all writes on 405 nodes | [**Open**](bugs/large-new-tenant.md) at that size | `TestALargeNewTenantStopsNoWritesWhileItSpreads` passes on 24 simulated nodes, which have no limit on CPU |
-| R34 | Slow writes hold a node to a dozen requests a second | [**Open**](bugs/slow-writes-shed.md) | A wider window made requests time out in an overload. `TestKnownWritesThatTakeTwoSecondsAreNotHeldBack` is expected to fail |
+| R34 | Slow writes hold a node to a dozen requests a second | [**Partly open**](bugs/slow-writes-shed.md) | `TestWritesThatTakeTwoSecondsAreNotHeldBack` passes. A node that is never idle is still held back |
 | R5 | A node ran out of memory in a merge of `bench recover old-queries --size 0.2` | [**Open**](bugs/old-queries-merge-memory.md): not reproduced | One new run ended, with peaks of 189 to 385 MiB. The likely cause was fixed in efa3fb3, which `TestMergesOnManyCoresStayWithinASmallBudget` checks |
 | R15 | S3 that answers only for the label was not noticed | [Fixed](bugs/s3-answers-only-for-the-label.md) | `TestAServerThatAnswersOnlyForTheLabelIsNoticed` |
 | R16 | An index with a corrupt inode could not be replaced | [Fixed](bugs/corrupt-inode-of-the-index.md) | `TestAnIndexWithACorruptInodeIsReplacedAgainAndAgain` |

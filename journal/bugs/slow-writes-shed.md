@@ -1,15 +1,11 @@
-# Writes that take two seconds are shed as in an overload (R34): open
+# Writes that take two seconds are shed as in an overload (R34, partly fixed)
 
-**Found by** a review of the records.
-
-**How it shows.** With every peer 2.2 s away, a router saves 352 of 1,200 requests, though the cluster could save all. The rest get a 503 before any row is stored.
-
-**Cause.** A router keeps 24 requests under way whatever they take, and more only while they take under 2 s. At 3 s links stop. It cannot tell 24 requests that
-are each slow from 24 that queue for a replica.
-
-**Tried.** The window was let grow to a quarter more than the quickest request's time, up to 2.7 s. All 1,200 were saved. But
-`TestAnOverloadedClusterShedsRequestsAndKeepsItsGoodput` then failed in three runs of five, with requests that were taken on and timed out: there the quickest
-request has queued too. That is the worse fault, so the change was dropped. Telling the two apart takes a request that runs alone, and so a window that is emptied
-now and then. That would only move the limit from 2 s to under 3.
-
-**Test.** `TestKnownWritesThatTakeTwoSecondsAreNotHeldBack`, expected to fail.
+- **Found by:** a review of the records.
+- **Showed as:** with every peer 2.2 s away, a router saved 352 of 1,200 requests, though the cluster could save all. The rest got a 503 before any row was stored.
+- **Cause:** a router keeps 24 requests under way whatever they take, and kept more only while they took under 2 s. It could not tell 24 requests that are each slow from 24 that queue for a replica.
+- **Fix:** the window may grow to a quarter more than what a request takes that began alone, up to 2.75 s. At 3 s links stop.
+- **Left open:** a router that is never idle has no such request.
+- **Failed attempts:** both made `TestAnOverloadedClusterShedsRequestsAndKeepsItsGoodput` fail, with requests that were taken on and timed out. That is the worse fault.
+  1. Going by the quickest request. In an overload that has queued too.
+  2. Letting a window of 24 slow requests empty once a minute, so that one begins alone. That cured the busy router. But in an overload the window then refills at once, even if it is held at 24 for six seconds.
+- **Tests:** `TestWritesThatTakeTwoSecondsAreNotHeldBack`. `TestKnownWritesThatSlowToTwoSecondsUnderLoadAreNotHeldBackForLong` is expected to fail.

@@ -41,12 +41,31 @@ func TestALargeNewTenantStopsNoWritesWhileItSpreads(t *testing.T) {
 	})
 }
 
-func TestKnownWritesThatTakeTwoSecondsAreNotHeldBack(t *testing.T) {
+func TestWritesThatTakeTwoSecondsAreNotHeldBack(t *testing.T) {
+	const seconds, perSecond, settling = 40, 60, 20
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.delay(2200*time.Millisecond, func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && !p.Reply })
+		outcomes := s.offer(seconds*perSecond, time.Second/perSecond, func(int) error {
+			return s.Write(s.a, s.NewRows(s.World.Now(), s.Series[0]))
+		})
+		for i, o := range outcomes[settling*perSecond:] {
+			s.NoError(o.err, "request %d", i)
+		}
+	})
+}
+
+// The router always has requests under way, so none shows by chance what one takes alone.
+func TestKnownWritesThatSlowToTwoSecondsUnderLoadAreNotHeldBackForLong(t *testing.T) {
 	bug.Fails(t, "slow-writes-shed", `saving rows more slowly than they arrive`, func(t *testing.T) {
-		const seconds, perSecond, settling = 40, 60, 20
+		const seconds, perSecond, settling = 60, 60, 45
 		play(t, func(s *story) {
 			s.save(s.a)
-			s.delay(2200*time.Millisecond, func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && !p.Reply })
+			slowFrom := s.World.Elapsed() + 3*time.Second
+			s.delay(100*time.Millisecond, func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && p.Reply })
+			s.delay(2100*time.Millisecond, func(p simnet.Packet) bool {
+				return p.Method == "ingest.replicate" && !p.Reply && s.World.Elapsed() > slowFrom
+			})
 			outcomes := s.offer(seconds*perSecond, time.Second/perSecond, func(int) error {
 				return s.Write(s.a, s.NewRows(s.World.Now(), s.Series[0]))
 			})

@@ -47,8 +47,8 @@ type ticket struct {
 	// admitted is closed, and began set to the uptime, when it has waited for its turn and got it.
 	admitted chan struct{}
 	began    time.Duration
-	// amongFew says that it began with too few others under way to queue behind them.
-	amongFew bool
+	// amongFew says that it began with too few others under way to queue behind them, and alone with none.
+	amongFew, alone bool
 	// behind is the cost that was under way once it had begun, its own included.
 	behind int
 	// door and turn are its tenant's share of the node. They belong to the request's own task.

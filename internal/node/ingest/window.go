@@ -15,6 +15,8 @@ const (
 	// Where even the quickest request takes long, it keeps quickestFactor times that much, up to maxWindowTime.
 	quickestFactor = 2
 	maxWindowTime  = 2 * time.Second
+	// Where a request takes about that long with no other under way, it keeps a quarter more, up to lastWindowTime.
+	lastWindowTime = replicateTimeout - replicateTimeout/12
 	// slowWrite is the usual time for a request above which the cluster counts as overloaded.
 	slowWrite = 500 * time.Millisecond
 	// burstRows more may be under way while it is not, so that a burst after a calm need not wait.
@@ -35,8 +37,10 @@ type window struct {
 	toSave latency.Estimate
 	// quickest is what a request takes without a queue. Any success may lower it, but only one that began among few raises it.
 	quickest time.Duration
-	saved    float64       // cost, fading with a time constant of windowTime
-	faded    time.Duration // the uptime for which saved holds
+	// alone is what a request takes that begins with none under way, or less if any since has.
+	alone time.Duration
+	saved float64       // cost, fading with a time constant of windowTime
+	faded time.Duration // the uptime for which saved holds
 	// tickets are the counted ones, oldest first, and pending is their cost.
 	tickets list.List
 	pending int
@@ -44,7 +48,7 @@ type window struct {
 	byTenant map[string]int
 	// newestSaved is the uptime at which the latest request to be saved began.
 	newestSaved time.Duration
-	// ceiling is the cost under way with which that request would have taken maxWindowTime. Requests that share
+	// ceiling is the cost under way with which that request would have taken the longest. Requests that share
 	// a call end together, and saved then overstates the rate: alone, it would grow the window until links stop.
 	ceiling float64
 }
@@ -53,13 +57,18 @@ func (t *ticket) cost() int { return t.rows + requestRows }
 
 func (w *window) isSlow() bool { return w.toSave.Usual() > slowWrite }
 
+// longest is the most time that the window lets a request take.
+func (w *window) longest() time.Duration {
+	return min(max(w.alone+w.alone/4, maxWindowTime), lastWindowTime)
+}
+
 // stretch is how many windowTimes of work may be under way. With just one, requests
 // that take longer than that for a slow disk or peer would shrink the window without end.
 func (w *window) stretch() float64 {
-	if w.toSave.Usual() > maxWindowTime {
+	if w.toSave.Usual() > w.longest() {
 		return 1 // whatever the cause, any more would stop links
 	}
-	return float64(min(max(quickestFactor*w.quickest, windowTime), maxWindowTime)) / float64(windowTime)
+	return float64(min(max(quickestFactor*w.quickest, windowTime), w.longest())) / float64(windowTime)
 }
 
 // hasRoom reports whether a request of a tenant may begin.
@@ -96,7 +105,7 @@ func (w *window) age(now time.Duration) {
 }
 
 func (w *window) add(t *ticket, now time.Duration) {
-	t.amongFew = w.tickets.Len() < fewRequests
+	t.alone, t.amongFew = w.tickets.Len() == 0, w.tickets.Len() < fewRequests
 	t.state, t.began, t.place = counted, now, w.tickets.PushBack(t)
 	w.pending += t.cost()
 	t.behind = w.pending
@@ -127,8 +136,11 @@ func (w *window) remove(t *ticket, now time.Duration, saved bool) {
 		w.age(now)
 		w.saved += float64(t.cost())
 		took := now - t.began
+		if t.alone || took < w.alone {
+			w.alone = took
+		}
 		if t.began >= w.newestSaved {
-			w.newestSaved, w.ceiling = t.began, float64(t.behind)*float64(maxWindowTime)/float64(max(took, 1))
+			w.newestSaved, w.ceiling = t.began, float64(t.behind)*float64(w.longest())/float64(max(took, 1))
 		}
 		w.toSave.Observe(took, latency.Short)
 		if t.amongFew || took < w.quickest {

@@ -153,8 +153,13 @@ func ReadTable(file io.ReaderAt, size int64) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Marks have no checksum. One that lies among junk may be junk too, and to believe it would erase an intact part.
+	marks := tail[2*tableBytes:]
+	if set := bytes.Count(marks, []byte{deleted}); set > 0 && Slots-set-bytes.Count(marks, []byte{0}) > 1 {
+		return nil, ErrDamaged
+	}
 	t.marksAt = size - Slots
-	for i, mark := range tail[2*tableBytes:] {
+	for i, mark := range marks {
 		if mark == deleted {
 			t.slots[i] = slot{}
 		}

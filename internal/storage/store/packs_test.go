@@ -200,3 +200,17 @@ func TestCrashBeforeEveryDiskOperationOnAPack(t *testing.T) {
 		})
 	}
 }
+
+func TestJunkOverAPacksMarksDeletesNoPart(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, _, name := w.onePack()
+		n.kill()
+		file := slices.Clone(n.disk.Bytes("bucket", name))
+		copy(file[len(file)-pack.Slots:], "\x17\xd5\x9c\x42")
+		n.disk.Put("bucket", name, file)
+		n.start()
+		n.scrub()
+		n.checkWhole()
+		require.Equal(t, file, n.disk.Bytes("bucket", name))
+	})
+}

@@ -283,3 +283,16 @@ func BenchmarkWrite(b *testing.B) {
 		b.ReportMetric(float64(len(write(b, 0, r)))/n, "bytes/series")
 	}
 }
+
+func TestASearchEndsBetweenValuesWhenItsCallerDoes(t *testing.T) {
+	file, w := smallFile(t)
+	asked := 0
+	w.Err = func() error {
+		if asked++; asked > 2 {
+			return io.ErrClosedPipe
+		}
+		return nil
+	}
+	_, err := search(file, w)
+	require.ErrorIs(t, err, io.ErrClosedPipe)
+}

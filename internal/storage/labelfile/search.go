@@ -20,6 +20,8 @@ type Selector struct {
 	Tenant   string
 	Matchers []*labels.Matcher
 	Within   extent.Ranges
+	// Err, if set, is asked before each value is matched, which can take seconds. Its error ends the search.
+	Err func() error
 }
 
 // Keys returns the keys of the series that match, in no order and perhaps with repeats, and a few of
@@ -47,21 +49,25 @@ func (s *section) match(set *bitset.BitSet, sel Selector) {
 	for _, listed := range []bool{true, false} {
 		for _, m := range sel.Matchers {
 			if values := valuesNamed(m); (values != nil) == listed && set.Any() {
-				s.apply(set, sel.Tenant, m, values)
+				s.apply(set, sel, m, values)
 			}
 		}
 	}
 }
 
 // apply is match for one matcher. Series without the label match alike, so only those that differ from them are looked up.
-func (s *section) apply(set *bitset.BitSet, tenant string, m *labels.Matcher, values []string) {
+func (s *section) apply(set *bitset.BitSet, sel Selector, m *labels.Matcher, values []string) {
 	absent, differing := m.Matches(""), s.newSet()
-	prefix := slices.Clip(appendValuePrefix(nil, tenant, m.Name))
+	prefix := slices.Clip(appendValuePrefix(nil, sel.Tenant, m.Name))
 	for _, value := range values {
 		s.addTerm(differing, append(prefix, value...))
 	}
 	if values == nil {
 		for value, at := range s.wordsAfter(prefix) {
+			if sel.Err != nil && sel.Err() != nil {
+				s.fail(sel.Err())
+				break
+			}
 			if m.Matches(fields.View(value)) != absent {
 				s.add(differing, at)
 			}

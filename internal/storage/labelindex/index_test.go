@@ -1,6 +1,7 @@
 package labelindex_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -50,9 +51,9 @@ func TestNoMatchingSeriesIsEverOmitted(t *testing.T) {
 		index := newIndex()
 		index.Add(all)
 
-		keys, narrowed := index.Keys(matchers)
+		keys, narrowed := index.Keys(context.Background(), matchers)
 		require.True(t, slices.IsSortedFunc(keys, extent.Key.Compare))
-		witnesses := index.Witnesses(labelindex.Wording{Matchers: matchers, Name: "x", Within: extent.Ranges{extent.All}, Found: []string{"a"}}, true)
+		witnesses := index.Witnesses(context.Background(), labelindex.Wording{Matchers: matchers, Name: "x", Within: extent.Ranges{extent.All}, Found: []string{"a"}}, true)
 		for _, s := range all {
 			if slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(rows.LabelValue(s.Labels, m.Name)) }) {
 				continue
@@ -71,7 +72,7 @@ func TestSeriesThatShareAKeyAreBothIndexed(t *testing.T) {
 	index := newIndex()
 	index.Add([]*rows.Series{first, twin, stranger, series("pod", "c")})
 
-	keys, narrowed := index.Keys(equal("pod", "b"))
+	keys, narrowed := index.Keys(context.Background(), equal("pod", "b"))
 	require.True(t, narrowed)
 	require.Equal(t, []extent.Key{first.Key}, keys)
 }
@@ -102,7 +103,7 @@ func TestFollowsAGrowingHead(t *testing.T) {
 		require.True(t, index.Follow(h, writes(1, seq), 2))
 
 		require.True(t, index.Covers(writes(1, seq)))
-		keys, _ := index.Keys(equal("pod", fmt.Sprint(seq)))
+		keys, _ := index.Keys(context.Background(), equal("pod", fmt.Sprint(seq)))
 		require.Equal(t, []extent.Key{s.Key}, keys)
 	}
 }
@@ -128,4 +129,15 @@ func TestCacheStaysWithinItsLimit(t *testing.T) {
 	huge, kept := fill(20, 1000)
 	require.False(t, kept)
 	require.Nil(t, cache.Get(huge), "an index that cannot fit is not tried again")
+}
+
+func TestASearchThatIsGivenUpMatchesNoMoreAndOmitsNothing(t *testing.T) {
+	index, matchers := newIndex(), []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "x", "a.*")}
+	index.Add([]*rows.Series{series("x", "a"), series("x", "b"), series("x", "c")})
+	ctx, cancel := context.WithCancel(t.Context())
+	_, narrowed := index.Keys(ctx, matchers)
+	require.True(t, narrowed)
+	cancel()
+	_, narrowed = index.Keys(ctx, matchers)
+	require.False(t, narrowed)
 }

@@ -2,6 +2,7 @@ package labelindex
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 
@@ -16,10 +17,10 @@ const checkCost = 8
 
 // Keys returns sorted keys among which is every series that matches. It reports
 // false if they would be most of the index, which a plain scan reads faster.
-func (x *Index) Keys(matchers []*labels.Matcher) ([]extent.Key, bool) {
+func (x *Index) Keys(ctx context.Context, matchers []*labels.Matcher) ([]extent.Key, bool) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	ids, narrowed := x.search(matchers)
+	ids, narrowed := x.search(ctx, matchers)
 	if !narrowed || len(ids) > len(x.keys)/2+1 {
 		return nil, false
 	}
@@ -40,11 +41,11 @@ type Wording struct {
 // Witnesses returns sorted keys of series that may bear out the words not yet
 // found. With all set they include every such series. Otherwise there is one for
 // each word: the newest, which is the likeliest to have recent rows.
-func (x *Index) Witnesses(w Wording, all bool) []extent.Key {
+func (x *Index) Witnesses(ctx context.Context, w Wording, all bool) []extent.Key {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	var matching *bitset.BitSet
-	if ids, narrowed := x.search(w.Matchers); narrowed {
+	if ids, narrowed := x.search(ctx, w.Matchers); narrowed {
 		matching = x.newSet(ids)
 	}
 	chosen := new(bitset.BitSet)
@@ -93,8 +94,8 @@ func (x *Index) sortedKeys(ids []seriesID) []extent.Key {
 }
 
 // search returns ids among which is every series that matches, or false for all
-// of them. It skips a matcher that is dearer than checking the series that are left.
-func (x *Index) search(matchers []*labels.Matcher) (ids []seriesID, narrowed bool) {
+// of them. It skips a matcher that is dearer than checking the series that are left, and gives up when ctx ends.
+func (x *Index) search(ctx context.Context, matchers []*labels.Matcher) (ids []seriesID, narrowed bool) {
 	var exact [][]seriesID
 	var loose []*labels.Matcher
 	for _, m := range matchers {
@@ -137,7 +138,11 @@ func (x *Index) search(matchers []*labels.Matcher) (ids []seriesID, narrowed boo
 		}
 		// Series without the label match alike, so only those that differ from them are listed.
 		absent := m.Matches("")
-		if differing := x.newSet(x.labels[m.Name].differing(m, absent)...); absent {
+		postings := x.labels[m.Name].differing(ctx, m, absent)
+		if ctx.Err() != nil {
+			return nil, false
+		}
+		if differing := x.newSet(postings...); absent {
 			left.InPlaceDifference(differing)
 		} else {
 			left.InPlaceIntersection(differing)
@@ -167,8 +172,8 @@ func (l *label) with(value string) []seriesID {
 	return nil
 }
 
-// differing returns the postings of the values for which m does not give absent.
-func (l *label) differing(m *labels.Matcher, absent bool) (postings [][]seriesID) {
+// differing returns the postings of the values for which m does not give absent. It stops when ctx ends, since one value can take seconds.
+func (l *label) differing(ctx context.Context, m *labels.Matcher, absent bool) (postings [][]seriesID) {
 	if set := m.SetMatches(); len(set) > 0 && !slices.Contains(set, "") {
 		for _, value := range set {
 			postings = append(postings, l.with(value))
@@ -176,6 +181,9 @@ func (l *label) differing(m *labels.Matcher, absent bool) (postings [][]seriesID
 		return postings
 	}
 	for i, value := range l.values {
+		if ctx.Err() != nil {
+			break
+		}
 		if m.Matches(value) != absent {
 			postings = append(postings, l.postings[i])
 		}

@@ -81,8 +81,8 @@ func (d *filedDay) narrow(search func(*labelfile.File, *labelindex.Reader) ([]ex
 }
 
 // selector leaves out the matchers that only name metrics, unless exact is set. The keys say as much, barring collisions.
-func (sc *scan) selector(d *filedDay, exact bool) labelfile.Selector {
-	sel := labelfile.Selector{Tenant: sc.sel.Tenant, Matchers: sc.sel.Matchers, Within: d.keys}
+func (sc *scan) selector(ctx context.Context, d *filedDay, exact bool) labelfile.Selector {
+	sel := labelfile.Selector{Tenant: sc.sel.Tenant, Matchers: sc.sel.Matchers, Within: d.keys, Err: ctx.Err}
 	if !exact {
 		sel.Matchers = slices.DeleteFunc(slices.Clone(sel.Matchers), func(m *labels.Matcher) bool { return !narrows(m) })
 	}
@@ -92,7 +92,7 @@ func (sc *scan) selector(d *filedDay, exact bool) labelfile.Selector {
 // narrowByFiles has the parts that label files cover read only at the series that match.
 func (sc *scan) narrowByFiles(ctx context.Context) {
 	sc.eachFiledDay(ctx, func(d *filedDay) {
-		sel := sc.selector(d, false)
+		sel := sc.selector(ctx, d, false)
 		d.narrow(func(file *labelfile.File, from *labelindex.Reader) ([]extent.Key, error) {
 			return file.Keys(from, sel, sc.allowed.take)
 		})

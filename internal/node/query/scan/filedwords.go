@@ -41,7 +41,7 @@ func (sc *scan) takeWordsFromFiles(ctx context.Context) *filedWords {
 				case !whole || s.MinTime < sc.sel.MinTime || sc.sel.MaxTime < s.MaxTime:
 					rest.sections[file] = append(rest.sections[file], s)
 				default:
-					if err := file.Words(from, s, w.wording(d), w.take); err != nil {
+					if err := file.Words(from, s, w.wording(ctx, d), w.take); err != nil {
 						return nil, err
 					}
 				}
@@ -57,8 +57,8 @@ func (sc *scan) takeWordsFromFiles(ctx context.Context) *filedWords {
 	return w
 }
 
-func (w *filedWords) wording(d *filedDay) labelfile.Wording {
-	return labelfile.Wording{Selector: w.selector(d, true), Name: w.sel.Label, Found: w.foundWords.has}
+func (w *filedWords) wording(ctx context.Context, d *filedDay) labelfile.Wording {
+	return labelfile.Wording{Selector: w.selector(ctx, d, true), Name: w.sel.Label, Found: w.foundWords.has}
 }
 
 func (w *filedWords) take(word string) bool {
@@ -72,14 +72,14 @@ func (w *filedWords) take(word string) bool {
 
 // chooseWitnesses narrows the sources of the unsettled sections, as Index.Witnesses does, and reports whether
 // any is left to read. A day for which that fails is read whole, and needs no second turn.
-func (w *filedWords) chooseWitnesses(all bool) (some bool) {
+func (w *filedWords) chooseWitnesses(ctx context.Context, all bool) (some bool) {
 	days := slices.Sorted(maps.Keys(w.unsettled))
 	failed := make([]bool, len(days))
 	_ = sched.Each(w.rt, len(days), openWidth, func(i int) error {
 		d := w.unsettled[days[i]]
 		failed[i] = !d.narrow(func(file *labelfile.File, from *labelindex.Reader) (keys []extent.Key, err error) {
 			for _, s := range d.sections[file] {
-				more, err := file.Witnesses(from, s, w.wording(d.filedDay), all, w.allowed.take)
+				more, err := file.Witnesses(from, s, w.wording(ctx, d.filedDay), all, w.allowed.take)
 				if err != nil {
 					return nil, err
 				}

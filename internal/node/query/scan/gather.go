@@ -19,6 +19,9 @@ const leadInMillis = 5 * 60 * 1000
 // yieldKeys is how many keys are read between looks at the clock.
 const yieldKeys = 16
 
+// longLabelBytes is the size of a series' labels from which matching them may take as long as all those.
+const longLabelBytes = 512
+
 // gather merges the sources on one slice of keys, a series at a time.
 type gather struct {
 	*scan
@@ -80,7 +83,7 @@ func (sc *scan) gather(ctx context.Context, slice extent.Range) *gather {
 	}
 	ended := func(c *cursor) bool { return len(c.hits) == 0 && !g.advance(ctx, c) }
 	cursors = slices.DeleteFunc(cursors, ended)
-	for n := 0; len(cursors) > 0 && sc.failure.Load() == nil && (n%yieldKeys > 0 || ctx.Err() == nil); n++ {
+	for n := 0; len(cursors) > 0 && !sc.abandoned(ctx); n++ {
 		key := cursors[0].hits[0].key
 		for _, c := range cursors[1:] {
 			if c.hits[0].key.Less(key) {
@@ -126,6 +129,9 @@ func (g *gather) takeKey(ctx context.Context) {
 				rest[same], rest[i] = rest[i], rest[same]
 				same++
 			}
+		}
+		if len(series.Labels) >= longLabelBytes {
+			g.turn.Yield(ctx)
 		}
 		if g.sel.matches(series) {
 			g.take(ctx, series, rest[:same])

@@ -30,7 +30,7 @@ func (sc *scan) read(ctx context.Context, keys extent.Range) *Page {
 	sc.narrowByFiles(ctx)
 	sc.open(ctx)
 	for _, index := range sc.indexes(ctx) {
-		if candidates, ok := index.Keys(sc.sel.Matchers); ok {
+		if candidates, ok := index.Keys(ctx, sc.sel.Matchers); ok {
 			narrow(index.sources, candidates)
 		}
 		for _, src := range index.sources {
@@ -53,13 +53,13 @@ func (sc *scan) readWords(ctx context.Context, keys extent.Range) *Page {
 	indexes := sc.indexes(ctx)
 	wording := labelindex.Wording{Matchers: sc.sel.Matchers, Name: sc.sel.Label, Found: sc.foundWords.sorted()}
 	choose := func(all bool) (some bool) {
-		some = filed.chooseWitnesses(all)
+		some = filed.chooseWitnesses(ctx, all)
 		for _, index := range indexes {
 			wording.Within = nil
 			for _, src := range index.sources {
 				wording.Within = wording.Within.Union(src.keys)
 			}
-			witnesses := index.Witnesses(wording, all)
+			witnesses := index.Witnesses(ctx, wording, all)
 			narrow(index.sources, witnesses)
 			some = some || len(witnesses) > 0
 		}

@@ -21,7 +21,13 @@ func (a amount) size() float64 {
 	return a.f
 }
 
-func (a amount) finite() bool { return !math.IsNaN(a.size()) && !math.IsInf(a.size(), 0) }
+// goesWith reports whether the difference between two is finite.
+func (a amount) goesWith(b amount) bool {
+	if (a.h == nil) != (b.h == nil) || a.h != nil && a.h.UsesCustomBuckets() != b.h.UsesCustomBuckets() {
+		return false
+	}
+	return math.Abs(a.size()-b.size()) <= math.MaxFloat64
+}
 
 // fellFrom reports whether PromQL would see a reset between an earlier value and this one.
 func (a amount) fellFrom(earlier amount) bool {

@@ -17,53 +17,121 @@ type point struct {
 	amount
 }
 
-// addCounter adds the points of the current window, for a function that takes a fall for a reset.
-// One that extrapolates measures from the first to the last, and carries that on to the window's edges.
-func (j *Joined) addCounter(extrapolates bool) {
+// piece is a run that is shifted to begin at a level, until its counter is reset. Without a hint it is not shifted.
+type piece struct {
+	run
+	level amount
+	hint  histogram.CounterResetHint
+	// shiftedTo is the first row that is not shifted, and end the point for the last row.
+	shiftedTo int
+	end       amount
+	// floatFalls has the rows at which it is reset, if no twin has a histogram.
+	floatFalls []int
+}
+
+// counter returns the pieces of the current window, for a function that takes a fall for a reset. One that extrapolates measures from
+// the first point to the last, and carries that on to the window's edges. They are joined unless one twin saw the whole window.
+func (j *Joined) counter(extrapolates bool) (_ []piece, joined bool) {
 	j.counting = true
 	defer func() { j.counting = false }()
 	choose := j.filled
 	if extrapolates {
 		choose = func(leader *twin) []run { return j.toEdges(j.filled(leader)) }
 	}
+	j.pieces = j.pieces[:0]
 	if tw := j.soleWitness(choose); tw != nil {
-		j.addRun(tw.whole())
-		return
+		j.addPiece(tw.whole(), amount{}, histogram.UnknownCounterReset)
+		return j.pieces, false
 	}
-	j.levelled = j.levelled[:0]
-	var previous run
-	var reached amount
-	// Floats go straight to the result, in a fraction of the time.
-	floats := !slices.ContainsFunc(j.twins, func(tw twin) bool { return !tw.hasOnlyFloats() })
+	j.passages.begin(j)
 	for _, r := range choose(nil) {
-		level, hint := r.at(r.from), histogram.UnknownCounterReset
-		if previous.twin != nil {
-			h := handover{joined: j, out: previous.twin, in: r.twin, last: previous.to - 1, first: r.from}
-			h.slack = slackIntervals * j.intervalAt(r.time(r.from))
-			if increase, plain := h.plainIncrease(); plain {
-				level, hint = h.levelBy(reached, increase)
-			} else if h.catchUp(); h.first < r.to {
-				r.from = h.first
-				level, hint = h.level(reached)
+		level, hint := amount{}, histogram.UnknownCounterReset
+		if len(j.pieces) > 0 {
+			previous := &j.pieces[len(j.pieces)-1]
+			if p := j.passages.between(j, previous.run, r); p.plain {
+				level, hint = p.levelBy(previous.end, p.increase)
+			} else if p.catchUp(); p.first < r.to {
+				r.from = p.first
+				level, hint = p.level(previous.end)
 			} else {
 				continue
 			}
 		}
-		if previous = r; floats {
-			j.points.Floats = r.appendFloats(j.points.Floats, level.f, hint != histogram.UnknownCounterReset)
-			reached = amount{f: j.points.Floats[len(j.points.Floats)-1].F}
-		} else {
-			j.levelled = r.appendLevelled(j.levelled, level, hint)
-			reached = j.levelled[len(j.levelled)-1].amount
+		j.addPiece(r, level, hint)
+	}
+	return j.pieces, true
+}
+
+func (j *Joined) addPiece(r run, level amount, hint histogram.CounterResetHint) {
+	j.pieces = append(j.pieces, piece{run: r, level: level, hint: hint, shiftedTo: r.from})
+	if p := &j.pieces[len(j.pieces)-1]; j.floats {
+		p.finishFloats()
+	} else {
+		p.finish()
+	}
+}
+
+// finish works out how far a piece is shifted, and where it ends.
+func (p *piece) finish() {
+	if p.hint != histogram.UnknownCounterReset {
+		for p.shiftedTo++; p.shiftedTo < p.to && !p.falls(p.shiftedTo); p.shiftedTo++ {
 		}
 	}
-	if extrapolates {
+	p.end = p.point(p.to - 1)
+}
+
+// addCounter adds the points of the current window. Unless they must all be exact, a histogram that PromQL only passes over is not shifted.
+func (j *Joined) addCounter(extrapolates, exact bool) {
+	pieces, joined := j.counter(extrapolates)
+	thinning := extrapolates && joined && j.needsThinning(pieces)
+	j.levelled = j.levelled[:0]
+	for i := range pieces {
+		switch p := &pieces[i]; {
+		case j.floats || !joined && p.hasOnlyFloats():
+			j.points.Floats = p.appendFloats(j.points.Floats)
+		case exact || thinning:
+			for row := p.from; row < p.to; row++ {
+				j.levelled = append(j.levelled, point{p.time(row), p.point(row)})
+			}
+		default:
+			j.addNeeded(p, i == len(pieces)-1)
+		}
+	}
+	if thinning {
 		j.points.Floats = thin(j, j.points.Floats, func(p promql.FPoint) point { return point{p.T, amount{f: p.F}} })
 		j.levelled = thin(j, j.levelled, func(p point) point { return p })
 	}
 	for _, p := range j.levelled {
 		j.add(p.t, p.amount)
 	}
+}
+
+// addNeeded adds a piece's points. Of those that are no reset and come before none, rate and resets look only at the hint, and irate at the last two.
+func (j *Joined) addNeeded(p *piece, last bool) {
+	passable := p.shiftedTo == p.from || p.level.goesWith(p.at(p.from))
+	for i := p.from; i < p.to; i++ {
+		var h *histogram.FloatHistogram
+		if passable && i > p.from && !p.hasOnlyFloats() {
+			h = p.following(i)
+		}
+		switch shifted := i < p.shiftedTo; {
+		case h != nil && shifted && i < p.shiftedTo-1 && (!last || i < p.to-2), h != nil && !shifted && p.decode(i).h.CounterResetHint != histogram.GaugeType:
+			j.points.Histograms = append(j.points.Histograms, promql.HPoint{T: p.time(i), H: h})
+		case i == p.to-1:
+			j.add(p.time(i), p.end)
+		default:
+			j.add(p.time(i), p.point(i))
+		}
+	}
+}
+
+// extentOf returns the number of some pieces' rows, and the times of the first and the last.
+func extentOf(pieces []piece) (count int, first, last int64) {
+	for i := range pieces {
+		count += pieces[i].to - pieces[i].from
+	}
+	end := &pieces[len(pieces)-1]
+	return count, pieces[0].time(pieces[0].from), end.time(end.to - 1)
 }
 
 // reaches reports whether rate carries a point all the way to an edge, given the mean step between the points.
@@ -87,18 +155,26 @@ func (j *Joined) toEdges(runs []run) []run {
 	return runs
 }
 
-// thin drops points between the first and the last while the short steps at switches would make rate take
-// the series to end within the window. Only those beside a reset matter to it.
+// stopsShort reports whether the short steps at switches would make rate take so many points to end within the window.
+func (j *Joined) stopsShort(count int, first, last int64) bool {
+	short := func(toEdge, t int64) bool {
+		return !reaches(toEdge, (last-first)/int64(count-1)) && reaches(toEdge, j.intervalAt(t))
+	}
+	return count > 2 && (short(first-j.after, first) || short(j.until-last, last))
+}
+
+func (j *Joined) needsThinning(pieces []piece) bool {
+	return len(pieces) > 0 && j.stopsShort(extentOf(pieces))
+}
+
+// thin drops points between the first and the last while they stop short. Only those beside a reset matter to rate.
 func thin[P any](j *Joined, points []P, read func(P) point) []P {
-	if len(points) < 3 {
+	if len(points) == 0 {
 		return points
 	}
 	first, last := read(points[0]).t, read(points[len(points)-1]).t
-	stopsShort := func(toEdge, t int64) bool {
-		return !reaches(toEdge, (last-first)/int64(len(points)-1)) && reaches(toEdge, j.intervalAt(t))
-	}
 	falls := func(i int) bool { return read(points[i]).fellFrom(read(points[i-1]).amount) }
-	for i := len(points) - 2; i > 0 && (stopsShort(first-j.after, first) || stopsShort(j.until-last, last)); i-- {
+	for i := len(points) - 2; i > 0 && j.stopsShort(len(points), first, last); i-- {
 		if !falls(i) && !falls(i+1) {
 			points = slices.Delete(points, i, i+1)
 		}
@@ -113,7 +189,7 @@ func (j *Joined) soleWitness(choose func(leader *twin) []run) *twin {
 		interval = min(interval, meanStep(j.twins[i].times()))
 	}
 	for i := range j.twins {
-		if tw := &j.twins[i]; j.spans(tw.times(), interval) {
+		if tw := &j.twins[i]; j.spans(tw, interval) {
 			return tw
 		}
 	}
@@ -134,45 +210,37 @@ func meanStep(times []int64) int64 {
 	return (times[len(times)-1] - times[0]) / int64(len(times)-1)
 }
 
-// spans reports whether times lack no scrape, and reach both edges of the window.
-func (j *Joined) spans(times []int64, interval int64) bool {
-	if len(times) < 2 || !reaches(max(times[0]-j.after, j.until-times[len(times)-1]), interval) {
-		return false
-	}
-	return nextOverdue(times[1:], times[0], interval) == len(times)-1
+// spans reports whether a twin lacks no scrape, and reaches both edges of the window.
+func (j *Joined) spans(tw *twin, interval int64) bool {
+	return tw.to-tw.from > 1 && reaches(max(tw.view.first-j.after, j.until-tw.view.last), interval) && !overdue(tw.longestStep(), interval)
 }
 
-// appendLevelled appends a run that is shifted to begin at a level, until its counter is reset. Without a hint it is not shifted.
-func (r run) appendLevelled(points []point, level amount, hint histogram.CounterResetHint) []point {
-	first, shifted := r.at(r.from), hint != histogram.UnknownCounterReset
-	for i := r.from; i < r.to; i++ {
-		v := r.at(i)
-		switch {
-		case !shifted:
-		case i == r.from:
-			v = level.hinted(hint)
-		case r.falls(i):
-			v, shifted = v.hinted(histogram.CounterReset), false
-		default:
-			v = level.plus(v.minus(first)).hinted(histogram.NotCounterReset)
-		}
-		points = append(points, point{r.time(i), v})
+// point returns the point for a row.
+func (p *piece) point(i int) amount {
+	switch v := p.at(i); {
+	case i > p.shiftedTo || p.shiftedTo == p.from:
+		return v
+	case i == p.from:
+		return p.level.hinted(p.hint)
+	case i == p.shiftedTo:
+		return v.hinted(histogram.CounterReset)
+	case i == p.to-1:
+		return p.level.plus(p.change(p.from, i)).hinted(histogram.NotCounterReset)
+	default:
+		return p.level.plus(v.minus(p.at(p.from))).hinted(histogram.NotCounterReset)
 	}
-	return points
 }
 
-// appendFloats is appendLevelled for a twin with no histogram.
-func (r run) appendFloats(points []promql.FPoint, level float64, shifted bool) []promql.FPoint {
-	times, values := r.live.Times[r.from:r.to], r.live.Values[r.from:r.to]
+// appendFloats appends the points of a twin with no histogram.
+func (p *piece) appendFloats(points []promql.FPoint) []promql.FPoint {
+	times, values := p.live.Times[p.from:p.to], p.live.Values[p.from:p.to]
 	points = slices.Grow(points, len(times))
-	added, first := points[len(points):len(points)+len(times)], math.Float64frombits(values[0])
-	previous := first
+	added := points[len(points) : len(points)+len(times)]
 	for i, bits := range values {
-		v := math.Float64frombits(bits)
-		if shifted, previous = shifted && !(v < previous), v; shifted {
-			v = level + (v - first)
-		}
-		added[i] = promql.FPoint{T: times[i], F: v}
+		added[i] = promql.FPoint{T: times[i], F: math.Float64frombits(bits)}
+	}
+	for i := p.from; i < p.shiftedTo; i++ {
+		added[i-p.from].F = p.float(i)
 	}
 	return points[:len(points)+len(times)]
 }

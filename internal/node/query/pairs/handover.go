@@ -16,7 +16,6 @@ const burstShare = 32
 // handover is a switch between twins within a counter's window. What the counter did meanwhile is
 // measured on the rows of one of them, since the difference between the two may be anything.
 type handover struct {
-	joined *Joined
 	// last is the last row that is taken of the outgoing twin, and first the first of the incoming one.
 	out, in     *twin
 	last, first int
@@ -25,7 +24,9 @@ type handover struct {
 }
 
 // falls reports whether the counter is reset at a row of the current window, which is not its first.
-func (tw *twin) falls(i int) bool { return tw.at(i).fellFrom(tw.at(i - 1)) }
+func (tw *twin) falls(i int) bool {
+	return (tw.hasOnlyFloats() || tw.following(i) == nil) && tw.at(i).fellFrom(tw.at(i-1))
+}
 
 // fallUpTo returns the latest reset at a row up to i that is later than t, or -1.
 func (tw *twin) fallUpTo(i int, t int64) int {
@@ -84,32 +85,27 @@ func (h *handover) level(previous amount) (amount, histogram.CounterResetHint) {
 // levelBy is level for a handover with no reset.
 func (h *handover) levelBy(previous, increase amount) (amount, histogram.CounterResetHint) {
 	stored, level := h.in.at(h.first), previous.plus(increase)
-	if !level.minus(stored).finite() || stored.h != nil && stored.h.CounterResetHint == histogram.GaugeType {
+	if !level.goesWith(stored) || stored.h != nil && stored.h.CounterResetHint == histogram.GaugeType {
 		return stored, histogram.UnknownCounterReset
 	}
 	return level, histogram.NotCounterReset
 }
 
-// plainIncrease returns the increase of a handover of floats that one twin saw, with no fall and neither
-// twin's first or last row nearby. That is the same in each window, so it is worked out once.
-func (h *handover) plainIncrease() (increase amount, plain bool) {
+// isInner reports whether both twins have rows in the window far to either side.
+func (h *handover) isInner() bool {
 	from, to := h.times()
-	for _, tw := range [...]*twin{h.out, h.in} {
-		if !tw.hasOnlyFloats() || tw.time(tw.from) > from-2*h.slack || tw.time(tw.to-1) <= to+2*h.slack {
-			return amount{}, false
-		}
-	}
-	if increase, plain = h.joined.increases[*h]; plain {
-		return increase, true
-	}
+	return max(h.out.view.first, h.in.view.first) <= from-2*h.slack && min(h.out.view.last, h.in.view.last) > to+2*h.slack
+}
+
+// plainIncrease returns the increase of an inner handover that one twin saw, with no fall nearby. That is the same in each window.
+func (h *handover) plainIncrease() (increase amount, plain bool) {
+	from, _ := h.times()
 	_, seenIn := h.incomingWitness()
 	_, seenOut := h.outgoingWitness()
-	if !seenIn && !seenOut || h.in.at(h.first).fellFrom(h.out.at(h.last)) || h.out.fallUpTo(h.last, from-h.slack) >= 0 {
+	if !h.isInner() || !seenIn && !seenOut || h.in.at(h.first).fellFrom(h.out.at(h.last)) || h.out.fallUpTo(h.last, from-h.slack) >= 0 {
 		return amount{}, false
 	}
-	increase = h.increase()
-	remember(&h.joined.increases, *h, increase)
-	return increase, true
+	return h.increase(), true
 }
 
 // reset reports whether the counter was reset at the handover, and what it has counted since.

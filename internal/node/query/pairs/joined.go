@@ -19,16 +19,21 @@ type Joined struct {
 	WithoutBuckets bool
 
 	twins []twin
-	// after and until are the current window.
+	// floats says that none of them has a histogram.
+	floats bool
+	// after and until are the current window, and window its number. It is like the one before at the times in same.
 	after, until int64
+	window       int
+	same         span
 	// points is the latest result of Points.
 	points promql.Series
-	// levelled is scratch space for a counter that may have histograms.
-	levelled []point
-	// A long window has hundreds of switches, which the next one has too. These keep what was
-	// worked out for those that lie so far within a window that its edges had no part in it.
+	// Scratch space for a counter.
+	pieces      []piece
+	levelled    []point
+	beforeFalls []float64
+	// intervals has those at times so far within a window that its edges had no part in them.
 	intervals map[int64]int64
-	increases map[handover]amount
+	passages  passages
 	// firstGapOnly ends a fill once it has added anything.
 	firstGapOnly bool
 	// counting says that the window is read as a counter.
@@ -43,18 +48,41 @@ type twin struct {
 	// from and to bound the live rows of the current window, and scrapes is all its rows.
 	from, to int
 	scrapes  rows.Samples
+	view     view
 	// shortest is the least time between two of all its rows, or 0 until that is needed.
 	shortest int64
+	kept
+}
+
+// kept is what a twin keeps for the next window.
+type kept struct {
 	// decoded has the histograms that were needed of the live rows from an index on.
-	decoded     []*histogram.FloatHistogram
+	decoded     []decoded
 	decodedFrom int
+	// allFalls has the live rows at which a twin with no histogram is reset, if fallsKnown.
+	allFalls   []int
+	fallsKnown bool
+	patching   patching
+	longest    longestStep
+}
+
+// decoded is the histogram of a row.
+type decoded struct {
+	h *histogram.FloatHistogram
+	// compared says that it has been compared with the row before. If it is no reset, following is h with a hint that says so.
+	compared  bool
+	following *histogram.FloatHistogram
+	// change, if set, is h less the row at changeFrom.
+	change     *histogram.FloatHistogram
+	changeFrom int
 }
 
 // Join returns settled twins as one series. It does not change their rows, and fails if PromQL cannot take them.
 func (t Twins) Join() (*Joined, error) {
-	j := &Joined{twins: make([]twin, len(t.Members))}
+	j := &Joined{twins: make([]twin, len(t.Members)), floats: true}
 	for i, s := range t.Members {
 		j.twins[i] = twin{joined: j, all: s.Samples, live: withoutMarkers(s.Samples)}
+		j.floats = j.floats && j.twins[i].hasOnlyFloats()
 		for row, encoded := range s.Extras {
 			if !rows.IsHistogram(encoded) {
 				continue
@@ -91,21 +119,27 @@ func (j *Joined) Times() (times []int64) {
 
 // Forget frees what was kept for the next window.
 func (j *Joined) Forget() {
-	j.points, j.levelled, j.intervals, j.increases = promql.Series{}, nil, nil, nil
+	j.points, j.pieces, j.levelled, j.beforeFalls, j.intervals, j.passages = promql.Series{}, nil, nil, nil, nil, passages{}
 	for i := range j.twins {
-		j.twins[i].decoded = nil
+		j.twins[i].kept = kept{}
 	}
 }
 
 // enter makes a window the current one.
 func (j *Joined) enter(after, until int64) {
-	j.after, j.until = after, until
+	j.after, j.until, j.window, j.same = after, until, j.window+1, always
 	for i := range j.twins {
 		tw := &j.twins[i]
 		tw.from, tw.to = firstAfter(tw.live.Times, after), firstAfter(tw.live.Times, until)
-		if tw.scrapes = slice(tw.live, tw.from, tw.to); tw.all != tw.live {
-			tw.scrapes = slice(tw.all, firstAfter(tw.all.Times, after), firstAfter(tw.all.Times, until))
+		now := view{from: tw.from, to: tw.to, hasLive: tw.from < tw.to, exists: true}
+		if tw.all != tw.live {
+			now.from, now.to = firstAfter(tw.all.Times, after), firstAfter(tw.all.Times, until)
 		}
+		if now.hasLive {
+			now.first, now.last = tw.time(tw.from), tw.time(tw.to-1)
+		}
+		j.same = tw.narrow(j.same, tw.view, now)
+		tw.view, tw.scrapes = now, slice(tw.all, now.from, now.to)
 		if passed := tw.from - tw.decodedFrom; passed >= 0 && passed < len(tw.decoded) {
 			clear(tw.decoded[:passed])
 			tw.decoded = tw.decoded[passed:]
@@ -142,9 +176,9 @@ func (j *Joined) pointsOf(function string, after, until int64, around bool) prom
 	j.points.Floats, j.points.Histograms = j.points.Floats[:0], j.points.Histograms[:0]
 	switch function {
 	case "rate", "increase":
-		j.addCounter(!around)
+		j.addCounter(!around, around)
 	case "irate", "resets":
-		j.addCounter(false)
+		j.addCounter(false, around)
 	default:
 		for _, r := range j.runs() {
 			j.addRun(r)
@@ -155,7 +189,7 @@ func (j *Joined) pointsOf(function string, after, until int64, around bool) prom
 
 func (j *Joined) addRun(r run) {
 	if r.hasOnlyFloats() {
-		j.points.Floats = r.appendFloats(j.points.Floats, 0, false)
+		j.points.Floats = (&piece{run: r}).appendFloats(j.points.Floats)
 		return
 	}
 	for i := r.from; i < r.to; i++ {
@@ -218,14 +252,16 @@ func (tw *twin) at(i int) amount {
 	if tw.hasOnlyFloats() || !rows.IsHistogram(tw.live.Extras[i]) {
 		return amount{f: math.Float64frombits(tw.live.Values[i])}
 	}
-	return amount{h: tw.histogram(i)}
+	return amount{h: tw.decode(i).h}
 }
 
-func (tw *twin) histogram(i int) *histogram.FloatHistogram {
+// decode returns the histogram of a live row in the current window. It is valid until the next call.
+func (tw *twin) decode(i int) *decoded {
 	for len(tw.decoded) <= i-tw.decodedFrom {
-		tw.decoded = append(tw.decoded, nil)
+		tw.decoded = append(tw.decoded, decoded{})
 	}
-	h := &tw.decoded[i-tw.decodedFrom]
+	row := &tw.decoded[i-tw.decodedFrom]
+	h := &row.h
 	if *h == nil {
 		extra, _ := rows.DecodeForQuery(tw.live.Extra(i)) // Join has checked it
 		if *h = extra.FloatHistogram; *h == nil {
@@ -237,7 +273,37 @@ func (tw *twin) histogram(i int) *histogram.FloatHistogram {
 			*h = &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType, Schema: (*h).Schema, Count: (*h).Count, Sum: (*h).Sum}
 		}
 	}
-	return *h
+	return row
+}
+
+// following returns a row's histogram with the hint that it is no reset, or nil if it is one or has none. The row before must be in the window.
+func (tw *twin) following(i int) *histogram.FloatHistogram {
+	if at := i - tw.decodedFrom; at < len(tw.decoded) && tw.decoded[at].compared {
+		return tw.decoded[at].following
+	}
+	before, now := tw.at(i-1), tw.at(i)
+	if now.h == nil {
+		return nil
+	}
+	row := tw.decode(i)
+	if row.compared = true; !now.fellFrom(before) {
+		row.following = now.hinted(histogram.NotCounterReset).h
+	}
+	return row.following
+}
+
+// change returns a row's value less that of an earlier one. The next window is likely to ask for the same.
+func (tw *twin) change(from, to int) amount {
+	if tw.at(to).h == nil {
+		return tw.at(to).minus(tw.at(from))
+	}
+	if row := tw.decode(to); row.change != nil && row.changeFrom == from {
+		return amount{h: row.change}
+	}
+	change := tw.at(to).minus(tw.at(from))
+	row := tw.decode(to)
+	row.change, row.changeFrom = change.h, from
+	return change
 }
 
 func slice(s *rows.Samples, from, to int) rows.Samples {

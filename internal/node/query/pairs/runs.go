@@ -12,6 +12,8 @@ const (
 	unknownInterval = math.MaxInt64 / 8
 	// nearbySteps is how many steps between rows decide the interval at one place.
 	nearbySteps = 5
+	// mostIntervals is how many are kept before they are all dropped.
+	mostIntervals = 1 << 16
 )
 
 // run is the live rows of one twin, from one index up to, but not including, another.
@@ -69,33 +71,53 @@ func (j *Joined) fill(runs []run, spare *twin, shortest int64) (filled []run) {
 		add(run{spare, spare.from, spare.firstAfter(last - interval/2 - 1)})
 	}
 	for _, r := range runs {
-		for i := r.from; ; i++ {
-			passed := nextOverdue(r.live.Times[i:r.to], last, shortest)
-			if i += passed; passed > 0 {
-				last = r.time(i - 1)
+		var patches []patch
+		if len(runs) == 1 && r == r.whole() && r.to-r.from >= longRows {
+			patches = j.recallPatches(r.twin, spare, shortest)
+		} else {
+			patches = j.findPatches(nil, r, r.from, last, spare, shortest)
+		}
+		if !j.firstGapOnly {
+			filled = slices.Grow(filled, 2*len(patches)+4)
+		}
+		for _, p := range patches {
+			add(run{r.twin, r.from, p.before})
+			add(run{spare, p.from, p.to})
+			if r.from = p.before; j.firstGapOnly {
+				return filled
 			}
-			if i == r.to {
-				break
-			}
-			t := r.time(i)
-			if interval := j.intervalAt(t); overdue(t-last, interval) {
-				gap := run{spare, spare.firstAfter(last + interval/2), spare.firstAfter(t - max(interval/2, 1))}
-				if gap.from < gap.to && spare.sawMissed(last, t, interval, j.counting && i > r.from && r.falls(i)) {
-					add(run{r.twin, r.from, i})
-					add(gap)
-					if r.from = i; j.firstGapOnly {
-						return filled
-					}
-				}
-			}
-			last = t
 		}
 		add(r)
+		last = r.time(r.to - 1)
 	}
 	if interval := j.intervalAt(last); goesBeyond(spare.time(spare.to-1)-last, j.until-last, interval) {
 		add(run{spare, spare.firstAfter(last + interval/2), spare.to})
 	}
 	return filled
+}
+
+// patch is the rows of a spare twin, from one index up to another, that fill the gap before a row.
+type patch struct{ before, from, to int }
+
+// findPatches appends those for the rows of a run from an index on. The row before that is at the time last.
+func (j *Joined) findPatches(patches []patch, r run, i int, last int64, spare *twin, shortest int64) []patch {
+	for ; ; i++ {
+		passed := nextOverdue(r.live.Times[i:r.to], last, shortest)
+		if i += passed; passed > 0 {
+			last = r.time(i - 1)
+		}
+		if i == r.to {
+			return patches
+		}
+		t := r.time(i)
+		if interval := j.intervalAt(t); overdue(t-last, interval) {
+			p := patch{i, spare.firstAfter(last + interval/2), spare.firstAfter(t - max(interval/2, 1))}
+			if p.from < p.to && spare.sawMissed(last, t, interval, j.counting && i > r.from && r.falls(i)) {
+				patches = append(patches, p)
+			}
+		}
+		last = t
+	}
 }
 
 // sawMissed reports whether a twin shows that the series was there at a scrape which another lacks between two times. If not, it was
@@ -173,18 +195,12 @@ func (j *Joined) intervalAt(t int64) int64 {
 		interval = min(interval, j.twins[i].usualStep(t))
 	}
 	if inner {
-		remember(&j.intervals, t, interval)
+		if j.intervals == nil || len(j.intervals) >= mostIntervals {
+			j.intervals = map[int64]int64{}
+		}
+		j.intervals[t] = interval
 	}
 	return interval
-}
-
-// remember adds to a map of results, which begins anew once it is large.
-func remember[K comparable, V any](results *map[K]V, key K, value V) {
-	const mostResults = 1 << 16
-	if *results == nil || len(*results) >= mostResults {
-		*results = map[K]V{}
-	}
-	(*results)[key] = value
 }
 
 // usualStep returns the median step between the rows around a time. A stale marker is a scrape

@@ -102,9 +102,12 @@ func (e *Evaluator) AddTwins(twins pairs.Twins) (err error) {
 	}
 	first, last := twins.Times()
 	from := e.begin(first, last)
-	if e.plan.Func != "" {
+	switch e.plan.Func {
+	case "rate", "increase":
+		err = e.extrapolateTwins(joined, from)
+	default:
 		err = e.callUpstream(e.plan.at(from), func(end int64) []promql.FPoint { return joined.Points(e.plan.Func, end-e.plan.Window, end).Floats })
-	} else {
+	case "":
 		for i := range e.aggregates {
 			end := e.plan.at(from + i)
 			if row, ok := joined.Latest(end-e.plan.Window, end); ok {
@@ -228,12 +231,18 @@ func (e *Evaluator) callUpstream(end int64, window func(end int64) []promql.FPoi
 			e.aggregates[i] = Aggregate{Value: out[0].F, Count: 1}
 		}
 		helper.Out = out[:0]
-		if e.visited += len(input[0].Floats); e.visited >= pausePoints {
-			e.visited = 0
-			if err := e.pause(); err != nil {
-				return err
-			}
+		if err := e.visit(len(input[0].Floats)); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// visit counts the points of a window, and pauses if it is time.
+func (e *Evaluator) visit(points int) error {
+	if e.visited += points; e.visited < pausePoints {
+		return nil
+	}
+	e.visited = 0
+	return e.pause()
 }

@@ -3,6 +3,8 @@ package pushdown
 import (
 	"math"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 )
 
 // extrapolate evaluates rate, increase or delta. The engine walks every window in
@@ -10,10 +12,7 @@ import (
 // engine's, in the engine's order, so the results agree bit for bit.
 func (e *Evaluator) extrapolate(w window, values []uint64) {
 	at := func(i int) float64 { return math.Float64frombits(values[i]) }
-	counter, per := e.plan.Func != "delta", 1.0
-	if e.plan.Func == "rate" {
-		per = (time.Duration(e.plan.Window) * time.Millisecond).Seconds()
-	}
+	counter, per := e.plan.Func != "delta", e.plan.per()
 	e.resets = e.resets[:0] // the samples after which the counter fell
 	for i := 1; counter && i < len(values); i++ {
 		if at(i) < at(i-1) {
@@ -42,14 +41,47 @@ func (e *Evaluator) extrapolate(w window, values []uint64) {
 			fit = s.stretch(per)
 		}
 		factor := fit.factor
-		if counter && change > 0 && at(first) >= 0 {
-			// A counter is not stretched back below zero. The conversion forbids a fused multiply-add.
-			if sinceZero := float64(fit.covered * (at(first) / change)); sinceZero < fit.before {
-				factor = (fit.covered + sinceZero + fit.after) / fit.covered / per
-			}
+		if counter {
+			factor = fit.counterFactor(at(first), change, per)
 		}
 		e.aggregates[i] = Aggregate{Value: change * factor, Count: 1}
 	}
+}
+
+// extrapolateTwins is extrapolate for rate or increase over twins, from a step on.
+func (e *Evaluator) extrapolateTwins(joined *pairs.Joined, from int) error {
+	per := e.plan.per()
+	for i := range e.aggregates {
+		end := e.plan.at(from + i)
+		rise := joined.Rise(end-e.plan.Window, end)
+		if rise.Points >= 2 {
+			fit := shape{rise.FirstTime - (end - e.plan.Window), rise.LastTime - rise.FirstTime, end - rise.LastTime, rise.Points - 1}.stretch(per)
+			e.aggregates[i] = Aggregate{Value: rise.Change * fit.counterFactor(rise.First, rise.Change, per), Count: 1}
+		}
+		if err := e.visit(rise.Points); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// per returns what a change is divided by.
+func (p *Plan) per() float64 {
+	if p.Func == "rate" {
+		return (time.Duration(p.Window) * time.Millisecond).Seconds()
+	}
+	return 1
+}
+
+// counterFactor is the factor for a counter, which is not stretched back below zero.
+func (s *stretch) counterFactor(first, change, per float64) float64 {
+	if change > 0 && first >= 0 {
+		// The conversion forbids a fused multiply-add.
+		if sinceZero := float64(s.covered * (first / change)); sinceZero < s.before {
+			return (s.covered + sinceZero + s.after) / s.covered / per
+		}
+	}
+	return s.factor
 }
 
 // shape is where a window's samples lie in it, in milliseconds.

@@ -199,9 +199,9 @@ type call struct {
 
 // findings belong to one attempt at a call.
 type findings struct {
-	// compiledBytes is what the call's PromQL is charged for, and filters is part of that.
-	compiledBytes int64
-	filters       filters
+	// terms is the size of the call's PromQL, which it is charged for. filters is part of that.
+	terms   int
+	filters filters
 	// bulky has the selectors of the operands for which the replicas gave a large result.
 	bulky []posrange.PositionRange
 	// windows has those of the selectors that need only some rows, by their first matchers.

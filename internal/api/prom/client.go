@@ -74,7 +74,7 @@ func (b *budget) held() int64 { return b.add(query.Cost{}).Bytes }
 // hold sets the memory that the query is charged for beside its PromQL, whatever its limits. It may wait for it.
 func (c *call) hold(bytes int64) error {
 	b := c.budget
-	bytes += c.compiledBytes
+	bytes += c.compiledBytes()
 	more := bytes - b.held()
 	if b.add(query.Cost{Bytes: more}); more < 0 {
 		b.usage.freed.Notify()

@@ -75,7 +75,7 @@ func (a *API) series(c *call) error {
 	}
 	slices.SortFunc(found, labels.Compare)
 	found = truncate(c, found, l.limit)
-	return c.respondWith(c.held()-c.compiledBytes, func(out *jsoniter.Stream) { writeList(out, found, writeLabels) })
+	return c.respondWith(c.held()-c.compiledBytes(), func(out *jsoniter.Stream) { writeList(out, found, writeLabels) })
 }
 
 func (a *API) labelNames(c *call) error { return a.words(c, c.reader.LabelNames) }
@@ -115,5 +115,5 @@ func (a *API) words(c *call, read func(context.Context, query.Request) ([]string
 	}
 	slices.Sort(all)
 	all = truncate(c, slices.Compact(all), l.limit)
-	return c.respondWith(c.held()-c.compiledBytes, func(out *jsoniter.Stream) { writeList(out, all, (*jsoniter.Stream).WriteStringWithHTMLEscaped) })
+	return c.respondWith(c.held()-c.compiledBytes(), func(out *jsoniter.Stream) { writeList(out, all, (*jsoniter.Stream).WriteStringWithHTMLEscaped) })
 }

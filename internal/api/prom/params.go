@@ -153,9 +153,14 @@ func (a *API) parseLookup(c *call, matchRequired bool) (lookup, error) {
 	if end.Before(start) {
 		return lookup{}, errBackwards
 	}
-	selectors, err := a.options.Parser.ParseMetricSelectors(listParam(r.Form, "match"))
-	if err != nil {
-		return lookup{}, badParam("match[]", err)
+	var selectors [][]*labels.Matcher
+	if err := c.inTurn(c.attempt, func() (err error) {
+		if selectors, err = a.options.Parser.ParseMetricSelectors(listParam(r.Form, "match")); err != nil {
+			return badParam("match[]", err)
+		}
+		return nil
+	}); err != nil {
+		return lookup{}, err
 	}
 	for _, matchers := range selectors {
 		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {

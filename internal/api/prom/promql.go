@@ -143,12 +143,19 @@ func (a *API) formatQuery(c *call) error {
 	if err := checkOperators(text, maxFormatOperators); err != nil {
 		return err
 	}
-	if _, err := c.begin(); err != nil {
+	ctx, err := c.begin()
+	if err != nil {
 		return err
 	}
-	expr, err := a.options.Parser.ParseExpr(text)
-	if err != nil {
-		return badParam("query", err)
+	if err := c.inTurn(ctx, func() error {
+		expr, err := a.options.Parser.ParseExpr(text)
+		if err != nil {
+			return badParam("query", err)
+		}
+		text = expr.Pretty(0)
+		return nil
+	}); err != nil {
+		return err
 	}
-	return c.respond(expr.Pretty(0))
+	return c.respond(text)
 }

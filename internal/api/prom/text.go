@@ -47,29 +47,45 @@ func (u *usage) admitText(tenant string, r *http.Request) (leave func(), _ error
 
 // chargeText pays for compiling all of the call's PromQL, and parses its filters.
 func (c *call) chargeText(ctx context.Context) (err error) {
-	texts, terms := selectorTexts(c.r.Form), 0
-	pay := func(more int) error {
-		terms += more
-		cost := query.Cost{Bytes: scan.CompiledBytes(terms) - c.compiledBytes}
-		c.compiledBytes += cost.Bytes
-		return cmp.Or(c.charge(cost), context.Cause(ctx))
+	texts, length := selectorTexts(c.r.Form), 0
+	pay := func(terms int) error {
+		paid := c.compiledBytes()
+		c.terms += terms
+		return cmp.Or(c.charge(query.Cost{Bytes: c.compiledBytes() - paid}), context.Cause(ctx))
 	}
-	length := 0
 	for _, text := range texts {
 		length += len(text)
 	}
 	if err := pay(length); err != nil {
 		return err
 	}
-	repeated := repeatedTerms(texts)
+	var repeated int
+	if err := c.inTurn(ctx, func() error { repeated = repeatedTerms(texts); return nil }); err != nil {
+		return err
+	}
 	if repeated > scan.MaxRepeatedTerms {
 		return badRequest(fmt.Errorf("the regular expressions exceed the limit of %d terms in counted repetitions and Unicode classes", scan.MaxRepeatedTerms))
 	}
 	if err := pay(repeated); err != nil {
 		return err
 	}
-	c.filters, err = parseFilters(c.parser, c.r)
-	return err
+	return c.inTurn(ctx, func() error {
+		c.filters, err = parseFilters(c.parser, c.r)
+		return err
+	})
+}
+
+func (c *call) compiledBytes() int64 { return scan.CompiledBytes(c.terms) }
+
+// inTurn parses some of the call's PromQL within the tenant's share of the processors, unless that takes next to no time.
+func (c *call) inTurn(ctx context.Context, parse func() error) error {
+	if c.terms > scan.FreeTerms {
+		if c.turn.Begin(ctx) != nil {
+			return context.Cause(ctx)
+		}
+		defer c.turn.End()
+	}
+	return parse()
 }
 
 func selectorTexts(form url.Values) []string {

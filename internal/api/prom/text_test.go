@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 func TestLongRegularExpressionsAreCharged(t *testing.T) {
@@ -39,4 +41,18 @@ func TestLongTextsAreBoundedWhileTheyWait(t *testing.T) {
 	leave()
 	_, err = admit("flood", 200_000)
 	require.NoError(t, err)
+}
+
+func TestLongSelectorsAreParsedInATurn(t *testing.T) {
+	shares := pace.NewShares(sched.Real, 1)
+	f := newFixture(t, querytest.Options{}, Config{Shares: shares})
+	requests, bad := []string{"series?match[]=", "labels?extra_filters[]=", "format_query?query="}, `up{job=~"`+strings.Repeat("w.b|", 2000)+`("}`
+	for range shares.Room() {
+		turn := shares.Turn("t")
+		require.NoError(t, turn.Begin(t.Context()))
+		defer turn.End()
+	}
+	for _, request := range requests {
+		f.fails(request+bad+"&timeout=0.01", http.StatusServiceUnavailable, "timed out")
+	}
 }

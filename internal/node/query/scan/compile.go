@@ -80,6 +80,12 @@ func (r *Scanner) Compile(ctx context.Context, sel *Selection, borrows bool) (re
 			return nil, err
 		}
 		release = func() { from.release(bytes) }
+		turn := r.cfg.Shares.Turn(sel.Tenant)
+		if err := turn.Begin(ctx); err != nil {
+			release()
+			return nil, err
+		}
+		defer turn.End()
 	}
 	for i, m := range sel.Matchers {
 		if sel.Matchers[i], err = labels.NewMatcher(m.Type, m.Name, m.Value); err != nil {

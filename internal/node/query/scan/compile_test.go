@@ -10,12 +10,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
 )
 
 func TestALongPatternWaitsForItsMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &Scanner{patterns: newBudget(schedtest.InBubble(), 1<<20), borrowersPatterns: newBudget(schedtest.InBubble(), 1<<20)}
+		r := &Scanner{cfg: Limits{Shares: pace.NewShares(schedtest.InBubble(), 2)}, patterns: newBudget(schedtest.InBubble(), 1<<20), borrowersPatterns: newBudget(schedtest.InBubble(), 1<<20)}
 		compiled := make(chan func(), 9)
 		receive := func(pattern string, borrows bool) {
 			wire, err := cbor.Marshal(&Selection{Matchers: matchers{labels.MustNewMatcher(labels.MatchRegexp, "job", pattern)}})

@@ -26,7 +26,7 @@ had writes' p99 a tenth higher and a query of one series 8% slower.
 Many tenants, long histories and large fleets were not measured.
 
 The hard case is a long window over pairs, since each window is now joined by itself. A day's graph of `rate(x[1d])` over 60 pairs that miss 2% of their scrapes
-takes 7 s, from 0.2 s, in one run on a busy machine. Over pairs of native histograms, `rate(h[6h])` was 55 times slower in one run.
+takes 7 s, from 0.2 s, in one run on a busy machine. Over pairs of native histograms, `rate(h[6h])` was 55 times slower in one run. Most of that has [since been removed](bugs/pair-long-window-slow.md).
 
 ## Availability
 

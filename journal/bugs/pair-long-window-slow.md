@@ -9,6 +9,7 @@
   A histogram is compared once, and shifted only where PromQL looks at its counts. Two earlier changes, which remembered single results in maps, had reached 422e3f8's figures.
 - **Cost:** an exact answer adds up a window's switches from its start, so twins with gaps stay slower than at d3e39d4, whose answers depended on where the query began.
 - **Test:** `TestALongWindowOfHistogramsTakesWorkOnlyAtItsSwitches`, and `TestAWindowIsTheSameWhateverCameBefore` for the bits. They were also those of the code before on 1.5 million windows of awkward twins.
+  The one exception is a counter with start timestamps that falls to -Inf at a switch, which now counts as one without them does.
 
 | A day's graph of `rate(x[1d])`, one run each on 3 cores | d3e39d4 | 422e3f8 | Now |
 |---|---|---|---|

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,11 +44,17 @@ func TestLongTextsAreBoundedWhileTheyWait(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// stoppedClock keeps each tenant that was seen present.
+type stoppedClock struct{ sched.Runtime }
+
+func (stoppedClock) Uptime() time.Duration { return time.Hour }
+
 func TestLongSelectorsAreParsedInATurn(t *testing.T) {
-	shares := pace.NewShares(sched.Real, 1)
+	shares := pace.NewShares(stoppedClock{sched.Real}, 1)
+	shares.Standing("other") // which makes it present
 	f := newFixture(t, querytest.Options{}, Config{Shares: shares})
 	requests, bad := []string{"series?match[]=", "labels?extra_filters[]=", "format_query?query="}, `up{job=~"`+strings.Repeat("w.b|", 2000)+`("}`
-	for range shares.Room() {
+	for range 1 + shares.Room() {
 		turn := shares.Turn("t")
 		require.NoError(t, turn.Begin(t.Context()))
 		defer turn.End()

@@ -74,7 +74,9 @@ func (j *Joined) addPiece(r run, level amount, hint histogram.CounterResetHint) 
 // finish works out how far a piece is shifted, and where it ends.
 func (p *piece) finish() {
 	if p.hint != histogram.UnknownCounterReset {
-		for p.shiftedTo++; p.shiftedTo < p.to && !p.falls(p.shiftedTo); p.shiftedTo++ {
+		p.shiftedTo++
+		for p.shiftedTo < p.to && !p.falls(p.shiftedTo) {
+			p.shiftedTo++
 		}
 	}
 	p.end = p.point(p.to - 1)

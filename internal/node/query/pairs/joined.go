@@ -44,7 +44,8 @@ type Joined struct {
 type twin struct {
 	joined *Joined
 	// all has the stale markers too, and live does not.
-	all, live *rows.Samples
+	all, live  *rows.Samples
+	histograms bool
 	// from and to bound the live rows of the current window, and scrapes is all its rows.
 	from, to int
 	scrapes  rows.Samples
@@ -82,11 +83,11 @@ func (t Twins) Join() (*Joined, error) {
 	j := &Joined{twins: make([]twin, len(t.Members)), floats: true}
 	for i, s := range t.Members {
 		j.twins[i] = twin{joined: j, all: s.Samples, live: withoutMarkers(s.Samples)}
-		j.floats = j.floats && j.twins[i].hasOnlyFloats()
 		for row, encoded := range s.Extras {
 			if !rows.IsHistogram(encoded) {
 				continue
 			}
+			j.floats, j.twins[i].histograms = false, true
 			if _, err := rows.DecodeForQuery(encoded); err != nil {
 				return nil, fmt.Errorf("%s at %d ms: %w", rows.DecodeLabels(s.Labels), s.Times[row], err)
 			}
@@ -239,7 +240,7 @@ func (j *Joined) Latest(after, until int64) (latest Row, found bool) {
 
 func (tw *twin) time(i int) int64 { return tw.live.Times[i] }
 
-func (tw *twin) hasOnlyFloats() bool { return len(tw.live.Extras) == 0 }
+func (tw *twin) hasOnlyFloats() bool { return !tw.histograms }
 
 // times returns those of the live rows in the current window.
 func (tw *twin) times() []int64 { return tw.live.Times[tw.from:tw.to] }
@@ -249,7 +250,7 @@ func (tw *twin) firstAfter(t int64) int { return tw.from + firstAfter(tw.times()
 
 // at returns the value of a live row in the current window. A histogram must not be changed.
 func (tw *twin) at(i int) amount {
-	if tw.hasOnlyFloats() || !rows.IsHistogram(tw.live.Extras[i]) {
+	if tw.hasOnlyFloats() || !rows.IsHistogram(tw.live.Extra(i)) {
 		return amount{f: math.Float64frombits(tw.live.Values[i])}
 	}
 	return amount{h: tw.decode(i).h}

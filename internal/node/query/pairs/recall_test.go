@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,7 +59,7 @@ func awkwardTwins(random *rand.Rand, scrapes int64) (twins []*rows.Samples) {
 			case histograms:
 				addHistogram(s, t, v, 1, histogram.UnknownCounterReset)
 			default:
-				s.Append(t, math.Float64bits(v), "")
+				s.Append(t, math.Float64bits(v), rows.EncodeExtra(rows.Extra{Start: skew}))
 			}
 		}
 		twins = append(twins, s)
@@ -104,7 +105,7 @@ func TestAWindowIsTheSameWhateverCameBefore(t *testing.T) {
 			until += step
 			after, alone := until-width, join(t, twins...)
 			points := alone.Points(function, after, until)
-			if function == "rate" && graph.floats {
+			if function == "rate" && !slices.ContainsFunc(twins, func(s *rows.Samples) bool { return slices.ContainsFunc(s.Extras, rows.IsHistogram) }) {
 				require.Equal(t, fmt.Sprint(riseOf(points.Floats)), fmt.Sprint(graph.Rise(after, until)), "seed %d", seed)
 				continue
 			}

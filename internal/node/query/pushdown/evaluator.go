@@ -105,8 +105,6 @@ func (e *Evaluator) AddTwins(twins pairs.Twins) (err error) {
 	switch e.plan.Func {
 	case "rate", "increase":
 		err = e.extrapolateTwins(joined, from)
-	default:
-		err = e.callUpstream(e.plan.at(from), func(end int64) []promql.FPoint { return joined.Points(e.plan.Func, end-e.plan.Window, end).Floats })
 	case "":
 		for i := range e.aggregates {
 			end := e.plan.at(from + i)
@@ -114,6 +112,8 @@ func (e *Evaluator) AddTwins(twins pairs.Twins) (err error) {
 				e.aggregates[i] = Aggregate{Value: math.Float64frombits(row.Value), Count: 1}
 			}
 		}
+	default:
+		err = e.callUpstream(e.plan.at(from), func(end int64) []promql.FPoint { return joined.Points(e.plan.Func, end-e.plan.Window, end).Floats })
 	}
 	return cmp.Or(err, e.collect(e.first+from))
 }

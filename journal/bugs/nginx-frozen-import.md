@@ -8,3 +8,6 @@
 - **Test:** `TestBehindNginxAnImportPassesOverAFrozenNode`.
 - **Still open:** an import whose node freezes on the way waits until that node resumes or is restarted. To nginx it looks like one that a rate limit holds up.
   A slowed node cannot show life: nginx 1.22 takes any reply, a 102 too, for the last, and the sockets' buffers hold hours of rows at a low rate.
+  The kernel of a frozen process answers keepalives, so nginx gets the same packets in both cases, and any timeout that ends one [cuts off the other](nginx-slowed-import.md).
+  Spooling the body on the node would move the silence to the reply. Only something that watches the node can end it, such as a liveness probe.
+  `TestKnownBehindNginxAnImportEndsWhenItsNodeFreezes` is expected to fail.

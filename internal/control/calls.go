@@ -19,6 +19,9 @@ func (t *term) trusted(ctx context.Context, id Identity, shards ...quorum.Ref) (
 	if err := t.contest(ctx, id); err != nil {
 		return nil, err
 	}
+	if err := t.recallRetention(ctx, id); err != nil {
+		return nil, err
+	}
 	s := t.state.Load()
 	if s.Rebuilding {
 		return nil, ErrBehind

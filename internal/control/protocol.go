@@ -66,6 +66,8 @@ type Identity struct {
 	// Ordered is the version of the Orders that it has, and OrderedBy their Writer.
 	Ordered   quorum.Epoch `cbor:",omitempty"`
 	OrderedBy uint64       `cbor:",omitempty"`
+	// Kept is from the last calendar that control told it.
+	Kept calendar.Kept `cbor:",omitzero"`
 	// Tenure is the one that the node follows, and Told the epoch of the last answer to its heartbeats.
 	Tenure Tenure       `cbor:",omitzero"`
 	Told   quorum.Epoch `cbor:",omitempty"`
@@ -112,12 +114,14 @@ type Registration struct {
 	Tenure    Tenure
 	Ordered   quorum.Epoch
 	OrderedBy uint64
+	// Kept is from the calendar that the disk remembers.
+	Kept calendar.Kept
 }
 
 func (r *Registration) identity() Identity {
 	return Identity{
 		Node: r.Node.ID, Seen: r.Seen, Formed: r.Formed, Addr: r.Node.Addr, Cluster: r.Cluster,
-		TenantsVersion: r.TenantsVersion, Tenure: r.Tenure, Ordered: r.Ordered, OrderedBy: r.OrderedBy,
+		TenantsVersion: r.TenantsVersion, Tenure: r.Tenure, Ordered: r.Ordered, OrderedBy: r.OrderedBy, Kept: r.Kept,
 	}
 }
 

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -21,6 +22,7 @@ func (t *term) setRetention(d *draft) {
 	if requested < stored && !t.ShortenRetention {
 		t.Log.Warn("keeping the longer retention; to delete the older rows, also pass --shorten-retention",
 			"stored", stored, "requested", requested, "would_delete", expiring(d.Calendar, t.Retention))
+		d.Retain(d.Retention) // an earlier release gave it no edition
 		return
 	}
 	if requested < stored {
@@ -28,7 +30,24 @@ func (t *term) setRetention(d *draft) {
 			"until then, --retention=%v brings them back", model.Duration(t.PurgeAfter), stored),
 			"stored", stored, "requested", requested, "will_delete", expiring(d.Calendar, t.Retention))
 	}
-	d.Retention = t.Retention
+	d.Retain(t.Retention)
+}
+
+// recallRetention gives control back a retention that a node remembers, before the node is told any calendar.
+func (t *term) recallRetention(ctx context.Context, id Identity) error {
+	if s := t.state.Load(); s.Rebuilding || !s.Lacks(id.Kept) {
+		return nil
+	}
+	_, err := t.amend(ctx, func(d *draft) error {
+		if d.Lacks(id.Kept) {
+			t.Log.Warn("a node remembers a retention or days that control's disks lack; hidden days begin their wait again",
+				"node", id.Node, "retention", model.Duration(id.Kept.Retention))
+			d.Calendar = d.Recall(id.Kept, t.PurgeAfter)
+			t.setRetention(d)
+		}
+		return nil
+	})
+	return err
 }
 
 // expiring describes the rows that a shorter retention takes.

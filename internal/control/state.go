@@ -25,7 +25,7 @@ type head struct {
 	// Founded is the epoch at which the cluster formed or was last rebuilt.
 	Founded    quorum.Epoch `cbor:"5,keyasint"`
 	Rebuilding bool         `cbor:"6,keyasint,omitempty"`
-	// Calendar has keys 7, 8 and 20 to 24.
+	// Calendar has keys 7, 8 and 20 to 28.
 	calendar.Calendar
 	// BulkBytesPerSecond is the operator's throttle, or 0 for the default.
 	BulkBytesPerSecond int64 `cbor:"9,keyasint,omitempty"`

@@ -42,6 +42,9 @@ type Calendar struct {
 	Notice Notice `cbor:"25,keyasint,omitzero"`
 	// Moves counts the horizon's. A new retention may move it before the time moves on.
 	Moves uint64 `cbor:"26,keyasint,omitempty"`
+	// Edition counts the retentions that there have been, and Shortened is the last that was shorter than the one before.
+	Edition   uint64 `cbor:"27,keyasint,omitempty"`
+	Shortened uint64 `cbor:"28,keyasint,omitempty"`
 }
 
 // Hidden is a run of days that were hidden together.
@@ -158,6 +161,9 @@ func Recover(remembered []Calendar, purgeAfter time.Duration, generation uint64)
 	c.Notice = Notice{Line: max(c.PurgeLine, noticed.Floor()), Generation: generation}
 	c.Time = lowerMedian(remembered, func(c Calendar) int64 { return c.Time })
 	c.Moves = slices.MaxFunc(remembered, func(a, b Calendar) int { return cmp.Compare(a.Moves, b.Moves) }).Moves
+	for _, o := range remembered {
+		c.Edition, c.Shortened = max(c.Edition, o.Edition), max(c.Shortened, o.Shortened)
+	}
 	// For these two it is the higher of the middle pair that is safe.
 	c.Latest = -lowerMedian(remembered, func(c Calendar) int64 { return -c.Latest })
 	c.Retention = -lowerMedian(remembered, func(c Calendar) time.Duration { return -c.Retention })

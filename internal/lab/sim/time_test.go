@@ -222,6 +222,75 @@ func TestALongerRetentionTakesOlderRowsUnlessTheirDayWasPurged(t *testing.T) {
 	}, hastyPurge)
 }
 
+func TestAnOldCopyOfControlUndoesNoLongerRetention(t *testing.T) {
+	for name, c := range map[string]struct {
+		flag     time.Duration
+		powerCut bool
+	}{
+		"with its old setting":              {flag: 90 * oneDay},
+		"with it, and the whole site":       {flag: 90 * oneDay, powerCut: true},
+		"with the present one":              {flag: oneYear},
+		"with that one, and the whole site": {flag: oneYear, powerCut: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.save(s.a)
+				s.Sleep(time.Minute)
+				backup := s.Control.Backup()
+				s.retain(oneYear)
+				old := s.saveAged(200 * oneDay)
+				if c.powerCut {
+					s.cutPower()
+				}
+				s.Retention, s.ShortenRetention = c.flag, false
+				s.Control.Restore(backup)
+				s.Retention = oneYear // for the audit
+				for _, h := range s.Hosts {
+					h.Start()
+				}
+				for range 3000 {
+					for _, h := range s.Hosts {
+						s.False(h.Serving() && h.Node.View.Horizon() > old, "%s hides the older rows", h)
+					}
+					s.Sleep(time.Millisecond)
+				}
+				s.Sleep(time.Minute)
+				s.Equal(len(s.Series), s.visible(old))
+				s.unaided()
+			}, hastyPurge)
+		})
+	}
+}
+
+func TestANodeThatMissedAShorterRetentionDoesNotUndoIt(t *testing.T) {
+	play(t, func(s *story) {
+		old := s.saveAged(80 * oneDay)
+		s.c.Kill()
+		s.retain(10 * oneDay)
+		s.Control.Kill()
+		s.ShortenRetention = false
+		s.Control.Start()
+		s.c.AwaitServing()
+		s.Sleep(time.Minute)
+		s.Zero(s.visible(old))
+	})
+}
+
+func TestAnOldCopyOfControlDoesNotCutShortTheWaitOfRowsThatWereHiddenSince(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.Sleep(11 * time.Minute)
+		backup := s.Control.Backup()
+		s.retain(oneYear)
+		old := s.saveAged(200 * oneDay)
+		s.retain(90 * oneDay)
+		s.Control.Restore(backup)
+		s.Sleep(5 * time.Minute)
+		s.retain(oneYear)
+		s.Equal(len(s.Series), s.visible(old))
+	}, func(s *sim.Settings) { s.PurgeAfter = 10 * time.Minute })
+}
+
 func TestADoubtDoesNotEndByControlsSlowClock(t *testing.T) {
 	// The wiped nodes start soon after control, or so late that it has long had only the old members' word.
 	for _, late := range []time.Duration{2 * time.Second, 20 * time.Second} {

@@ -173,7 +173,7 @@ func (c *Clock) hear(news control.TimeNews) (changed bool) {
 	next.Heed(old.SoundNotice())
 	c.calendar.Store(&next)
 	c.hearsay.Store(nil)
-	return !next.SameLines(old) || next.Notice != old.Notice || next.Retention != old.Retention ||
+	return !next.SameLines(old) || next.Notice != old.Notice || next.Kept() != old.Kept() ||
 		extent.DayOf(next.Latest) != extent.DayOf(old.Latest)
 }
 

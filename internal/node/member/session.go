@@ -124,7 +124,7 @@ func (s *Session) Join(ctx context.Context) error {
 		Node: s.Self, Seen: s.remembered.Seen, Formed: s.remembered.Formed, Forgetful: s.remembered.Forgetful,
 		Disk: boot.Disk, NewDisk: s.disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
 		Home: s.Home, Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion,
-		Tenure: *s.tenure.Load(), Ordered: s.remembered.Ordered, OrderedBy: s.remembered.OrderedBy,
+		Tenure: *s.tenure.Load(), Ordered: s.remembered.Ordered, OrderedBy: s.remembered.OrderedBy, Kept: s.remembered.Calendar.Kept(),
 	}
 	if err := s.declare(ctx, req); err != nil {
 		return err
@@ -216,6 +216,7 @@ func (s *Session) identity() control.Identity {
 		Node: s.Self.ID, Start: seal.Start, Generation: seal.Generation, Seen: seen, Told: seen, Tenure: *s.tenure.Load(),
 		Nonce: s.nonce, Addr: s.Self.Addr, Formed: len(s.View.Table()) > 0, Forgetful: s.View.forgetful(),
 		Cluster: s.View.endpoint.Cluster(), TenantsVersion: s.View.ToldTenants().Version, Ordered: orders.Version, OrderedBy: orders.Writer(),
+		Kept: s.View.Clock.Calendar().Kept(),
 	}
 }
 

@@ -132,6 +132,8 @@ func (s *state) forked(id Identity) bool {
 
 // forkedSince reports whether all that the witnesses know better was told to them by the given tenure, or by one after it.
 func (s *state) forkedSince(tenure uint64, ahead []*Testimony) bool {
+	// Those that follow this one have it from their peers.
+	ahead = slices.DeleteFunc(slices.Clone(ahead), func(w *Testimony) bool { return w.Start > 0 && w.Tenure.ID == s.Tenure.ID })
 	return len(ahead) > 0 && !slices.ContainsFunc(ahead, func(w *Testimony) bool {
 		return !s.forked(w.Identity) || (w.Tenure.ID != tenure && !slices.Contains(w.Tenure.Ended, tenure))
 	})

@@ -213,3 +213,26 @@ func TestAnEmptyNodeLeavesAnEmptyControlForTheOneThatHasTheCluster(t *testing.T)
 		})
 	}
 }
+
+func TestANodeThatIsCutOffWhileControlMovesGoesOnServing(t *testing.T) {
+	for name, count := range map[string]int{"it gets a stand-in": 4, "it keeps its seat": 3} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.save(s.a)
+				s.part(s.Control, s.c)
+				s.ReplaceControl(0)
+				s.part(s.Control, s.c)
+				s.Sleep(30 * time.Second)
+				if count == 3 { // so that the record changes
+					s.a.Wipe()
+					s.a.PowerCut()
+					s.a.Start()
+					s.Sleep(10 * time.Second)
+				}
+				s.NotZero(s.b.Node.View.Table().At(s.Series[0].Key).Era)
+				s.save(s.c)
+				s.whole(s.c)
+			}, nodes(count))
+		})
+	}
+}

@@ -117,6 +117,15 @@ func (v *View) followLocked(told control.Tenure) bool {
 	return true
 }
 
+// overhearTenure lets a node that control cannot reach take the records of a later tenure from its peers.
+func (v *View) overhearTenure(heard control.Tenure) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.tenure.Rank > 0 && heard.Era != v.tenure.Era {
+		v.followLocked(heard)
+	}
+}
+
 func (v *View) followedEra() uint64 {
 	v.mu.RLock()
 	defer v.mu.RUnlock()

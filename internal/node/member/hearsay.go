@@ -46,6 +46,7 @@ func (s *Session) overhear(ctx context.Context) {
 				s.View.OverhearLines(heard.Lines())
 				s.View.askForTenants(asking, addr)
 				s.askWhereControlIs(asking, addr)
+				s.View.overhearTenure(*s.rumoured.Load())
 			}
 		})
 		cancel()

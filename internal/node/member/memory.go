@@ -167,6 +167,9 @@ func (s *Session) remember(ctx context.Context) {
 	var sealed []quorum.Ref
 	for v.changed.Until(ctx, s.rt, func() bool { return v.stored.Load() < v.revision.Load() }) == nil {
 		revision, era := v.revision.Load(), v.followedEra()
+		if era != s.tenure.Load().Era { // it is only hearsay, which is not stored
+			era = s.eraStored.Load()
+		}
 		testimony := s.testimony()
 		meta, err := cbor.Marshal(s.memo(*testimony))
 		if err == nil { // acks wait for this too, so no row is saved in a place that has no identity

@@ -240,9 +240,9 @@ func (v *View) admissibleLocked(records []*quorum.Record, told bool) []*quorum.R
 			return true
 		}
 		// A rebuild relies on a testimony, so the witness must not act on a record that it left out.
-		bound := v.answered < v.testified
+		bound := v.answered < v.testified && r.Involves(v.Self())
 		foreign := !told && r.Era != v.tenure.Era // rule 16
-		return (bound || foreign) && r.Involves(v.Self())
+		return bound || (foreign && (r.Member(v.Self()) != nil || r.Joining(v.Self())))
 	})
 }
 

@@ -9,7 +9,7 @@ import "github.com/corvane-telemetry/stemma/internal/lab/model/search"
 
 const (
 	neverReturns search.Clause = "16: a node never returns to an earlier tenure"
-	ownEra       search.Clause = "16: a node takes from its peers only records of its own era"
+	ownEra       search.Clause = "16: a node takes from its peers only seats of its own era"
 	followsFirst search.Clause = "16: a node confirms a record only once it follows the new tenure"
 	storedFirst  search.Clause = "16: a node confirms a record only once it has stored the new tenure"
 	rebuilt      search.Clause = "16: a control that hears of what its predecessor did since is rebuilt"
@@ -126,6 +126,10 @@ func (m model) followSteps(s state, n int8, to search.Visit[state]) {
 		next.held[n] = max(s.held[n], s.atNew)
 		to(search.Step{Format: "node %d hears the new control", A: n}, next)
 	}
+	if next := s; s.following&^search.Of(n) != 0 && m.without == "" { // no failure needs this step, which triples the states
+		next.following.Put(n, true)
+		to(search.Step{Format: "node %d hears of the new control from a peer", A: n}, next)
+	}
 	if next := s; !s.following.Has(n) || !m.keeps(neverReturns) {
 		next.following.Put(n, false)
 		next.held[n] = max(s.held[n], s.atOld)
@@ -139,7 +143,9 @@ func (m model) followSteps(s state, n int8, to search.Visit[state]) {
 }
 
 func (m model) adopt(s state, n, peer int8, to search.Visit[state]) {
-	if r := s.held[peer]; r > s.held[n] && (r.isNew() == s.following.Has(n) || !m.keeps(ownEra)) {
+	r := s.held[peer]
+	seated := r.voters().Has(n) || r == moving
+	if r > s.held[n] && (!seated || r.isNew() == s.following.Has(n) || !m.keeps(ownEra)) {
 		s.held[n] = r
 		to(search.Step{Format: "node %d takes the record of node %d", A: n, B: peer}, s)
 	}

@@ -27,7 +27,7 @@ model, before the code that it describes.
 | Ending a release, inquiry or read as soon as its epoch has passed | 4.4 M states to 0.55 M for a seat that moves and comes back |
 | Letting either the write or the inquiry overlap a move, but not both | With the row above, over 11 M states to 0.8 M and 2.7 M |
 
-Two more came with rules 15 and 16. `putback` has 2,328 states and needs 4 clauses, and `tenures` has 97,088 and needs 5. That the old machines stand down is left to the simulator, since no answer depends on it.
+Two more came with rules 15 and 16. `putback` has 2,328 states and needs 4 clauses, and `tenures` has 402,972 and needs 5. That the old machines stand down is left to the simulator, since no answer depends on it.
 
 ## What they found
 

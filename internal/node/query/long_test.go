@@ -103,3 +103,19 @@ func TestRowsAtOneTimeThatCannotBeHeldEndAStream(t *testing.T) {
 		require.ErrorIs(t, err, scan.ErrTooLong)
 	})
 }
+
+func TestAStreamThatAsksForShortPagesGetsNoLongerStretch(t *testing.T) {
+	const pageRows = 2000
+	playLong(t, func(s *story) {
+		var got query.Result
+		req := everything()
+		req.PageRows = func() int64 { return pageRows }
+		_, err := s.d.Reader.Stream(context.Background(), req, func(series query.Series) error {
+			require.LessOrEqual(t, series.Bytes(), int64(16*pageRows))
+			got.Series = append(got.Series, series)
+			return nil
+		})
+		require.NoError(t, err)
+		require.True(t, slices.Equal(s.saved, spellResult(got)), "every row comes once")
+	})
+}

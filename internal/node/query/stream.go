@@ -30,6 +30,7 @@ func (r *Reader) Stream(ctx context.Context, req Request, each func(scan.Series)
 // stream is Stream, but fails at a series that is too long. The request then skips what has been handed over.
 func (r *Reader) stream(ctx context.Context, req *Request, each func(scan.Series) error) (Gaps, error) {
 	sel := req.selection()
+	sel.Cut = req.PageRows != nil // its client may be slow, and the page is held meanwhile
 	sizePage := func() {
 		if req.PageRows != nil {
 			sel.PageRows = req.PageRows()

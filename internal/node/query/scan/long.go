@@ -46,16 +46,22 @@ func (r *Scanner) longBytes() int64 { return r.cfg.ScanBytes / pagesInBudget }
 
 // seriesLimit returns how much of one series the scan may hold.
 func (sc *scan) seriesLimit() int64 {
-	if sc.long {
+	switch {
+	case sc.cuts():
+		return rowBytes * sc.pageRows
+	case sc.long:
 		return sc.cfg.ScanBytes
 	}
 	return sc.longBytes()
 }
 
+// cuts reports whether the asker takes a series in stretches of time, rather than in more than a page.
+func (sc *scan) cuts() bool { return sc.sel.Cut && sc.sel.MinTime < sc.sel.MaxTime }
+
 // overLimit returns why a series of more than that ends the scan.
 func (sc *scan) overLimit(key extent.Key, some *rows.Samples) error {
-	if sc.long {
-		return &TooLongError{Limit: sc.cfg.ScanBytes, Key: key, Middle: some.Times[some.Len()/2]}
+	if sc.long || sc.cuts() {
+		return &TooLongError{Limit: sc.seriesLimit(), Key: key, Middle: some.Times[some.Len()/2]}
 	}
 	return ErrLong
 }

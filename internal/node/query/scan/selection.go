@@ -39,6 +39,8 @@ type Selection struct {
 	PageRows int64 `cbor:"10,keyasint,omitempty"`
 	// Floor is the earliest time that may be seen. No lead-in is taken from before it.
 	Floor int64 `cbor:"11,keyasint,omitempty"`
+	// Cut asks for a TooLongError in place of a series that is longer than a page, unless the selection has only one time.
+	Cut bool `cbor:"12,keyasint,omitempty"`
 }
 
 // Keys returns where matching series can lie: in the metrics that the matchers

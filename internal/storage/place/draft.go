@@ -25,6 +25,8 @@ type Draft struct {
 	place Place
 	// floor is the place's at the time that the files were chosen.
 	floor ID
+	// unreachable are the last backup's files that may be intact, but cannot be had now. Their writes are copied again.
+	unreachable []File
 
 	mu       sync.Mutex
 	manifest Manifest
@@ -86,8 +88,11 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 		return errStranger(base.Cluster.String(), d.manifest.Cluster)
 	}
 	files, listed := base.Files, map[string]bool{}
+	d.unreachable = nil
 	for _, f := range files {
-		listed[f.Name] = true
+		if listed[f.Name] = true; f.Day >= d.manifest.Horizon && l.unknown[f.Name] != nil {
+			d.unreachable = append(d.unreachable, f)
+		}
 	}
 	for _, name := range l.names {
 		if writer, day, ok := parseRowsName(name); ok && writer >= l.floor && !listed[name] {
@@ -231,6 +236,8 @@ func RootClaim(id lineage.PartID, writes extent.Extent, from string) lineage.Cla
 func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum.Epoch) (Summary, error) {
 	p, m := d.place, &d.manifest
 	m.Gaps, m.Cuts, m.Rules, m.Files = gaps, cuts, rules, withoutRedundant(m.Files)
+	m.Files = append(m.Files, d.lastCopies(gaps)...)
+	ByDay(m.Files) // sorts them
 	encoded, err := m.encode()
 	if err == nil {
 		err = p.Bucket.Sync()
@@ -255,6 +262,16 @@ func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum
 		return Summary{}, err
 	}
 	return l.summarize(m), p.Bucket.Delete(ctx, string(m.ID)+begunSuffix)
+}
+
+// lastCopies returns the unreachable files whose writes lie in a gap, so that the cluster could not supply them again.
+// The backup lists those, and is damaged while they cannot be had. No expiry then deletes them.
+func (d *Draft) lastCopies(gaps []Gap) []File {
+	held := d.Held()
+	return slices.DeleteFunc(slices.Clone(d.unreachable), func(f File) bool {
+		lacking := f.Extent.Subtract(held.On(f.Day)).Keys()
+		return !slices.ContainsFunc(gaps, func(g Gap) bool { return g.MinTime <= f.MaxTime && f.MinTime <= g.MaxTime && lacking.Overlaps(g.Keys) })
+	})
 }
 
 // withoutRedundant leaves out the files whose writes others have too, so that they go with the backups that use them.

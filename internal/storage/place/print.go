@@ -20,6 +20,9 @@ func (s Summary) Print(w io.Writer) {
 		but = ", except as follows"
 	}
 	fmt.Fprintf(w, "It has every row saved before %s, for the days from %v on%s.\n", clock(s.Began), s.Horizon, but)
+	if s.Unerased > 0 {
+		fmt.Fprintf(w, "Files that could not be read, and may still have purged rows: %d. Run `stemma backup verify`; the next backup tries again.\n", s.Unerased)
+	}
 	s.PrintFaults(w)
 }
 

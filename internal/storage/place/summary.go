@@ -42,6 +42,8 @@ type Summary struct {
 	Copied int64 `json:"bytes_copied"`
 	// Damage says what is wrong with its files.
 	Damage []string `json:"damage,omitempty"`
+	// Unerased, of a backup that has just been made, counts the files that it could not read to take purged rows out.
+	Unerased int `json:"files_unerased,omitempty"`
 }
 
 // summarize describes a finished backup.
@@ -149,7 +151,7 @@ func (p Place) Choose(ctx context.Context, named string) (Summary, *Manifest, er
 	if named != "" {
 		id, err = l.find(named)
 	}
-	if err == nil {
+	if err == nil && named == "" { // otherwise the restore finds out, of the files that it needs
 		err = p.findArchived(ctx, l)
 	}
 	if err != nil {

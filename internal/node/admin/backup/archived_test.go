@@ -1,7 +1,9 @@
 package backup_test
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"syscall"
@@ -16,6 +18,8 @@ import (
 type tiered struct {
 	bucket.Bucket
 	archived map[string]bool
+	// refusal, if set, replaces the error of an archive.
+	refusal error
 }
 
 func (b tiered) List(ctx context.Context) ([]disk.Entry, error) {
@@ -28,7 +32,7 @@ func (b tiered) List(ctx context.Context) ([]disk.Entry, error) {
 
 func (b tiered) Open(ctx context.Context, name string) (bucket.Object, error) {
 	if b.archived[name] {
-		return nil, fmt.Errorf("in an archive: %w", syscall.ENOMEDIUM)
+		return nil, cmp.Or(b.refusal, fmt.Errorf("in an archive: %w", syscall.ENOMEDIUM))
 	}
 	return b.Bucket.Open(ctx, name)
 }
@@ -37,7 +41,7 @@ func TestABackupWithAnArchivedFileIsNotWhole(t *testing.T) {
 	ctx := context.Background()
 	play(t, func(s *scene) {
 		archived := map[string]bool{}
-		s.place.Bucket = tiered{s.place.Bucket, archived}
+		s.place.Bucket = tiered{s.place.Bucket, archived, nil}
 		source, target := s.newCluster(threeDays...), s.newCluster()
 		source.mustBackUp()
 		again, err := source.backUp()
@@ -68,5 +72,47 @@ func TestABackupWithAnArchivedFileIsNotWhole(t *testing.T) {
 		listed, err = s.place.List(ctx)
 		s.NoError(err)
 		s.Equal(place.Whole, listed.Backups[0].State, "its file has been brought back")
+	})
+}
+
+func TestAnArchivedLastCopyOutlivesExpiries(t *testing.T) {
+	play(t, func(s *scene) {
+		archived := map[string]bool{}
+		s.place.Bucket = tiered{s.place.Bucket, archived, nil}
+		source := s.newCluster(threeDays...)
+		source.mustBackUp()
+		source.loseAll()
+		for _, f := range s.disk.Files(placeDir) {
+			archived[f.Name] = strings.Contains(f.Name, "_"+firstDay.String())
+		}
+		var last string
+		for range 3 {
+			last = source.mustBackUp()
+			_, err := s.place.Expire(context.Background(), place.Policy{Keep: 1})
+			s.NoError(err)
+		}
+		clear(archived)
+		s.Equal(threeDays, s.allRowsOf(last)["acme"])
+	})
+}
+
+func TestATierThatIsAwayStopsNoCommand(t *testing.T) {
+	play(t, func(s *scene) {
+		away, source := map[string]bool{}, s.newCluster()
+		s.place.Bucket = tiered{s.place.Bucket, away, errors.New("503 Service Unavailable")}
+		for day := firstDay; day < firstDay+40; day++ {
+			source.saved = append(source.saved, day)
+		}
+		first := source.mustBackUp()
+		for _, f := range s.disk.Files(placeDir) {
+			away[f.Name] = strings.HasSuffix(f.Name, ".rows") && !strings.Contains(f.Name, "_"+firstDay.String())
+		}
+		listed, err := s.place.List(context.Background())
+		s.NoError(err)
+		s.Equal(place.Damaged, listed.Backups[0].State)
+		target := s.newCluster()
+		target.mustRestore(first)
+		s.Equal(source.saved[:1], target.rows["acme"])
+		s.Equal(source.saved, s.allRowsOf(source.mustBackUp())["acme"])
 	})
 }

@@ -28,6 +28,8 @@ type creation struct {
 	copied   atomic.Int64
 	// purges has, for each tenant with purged rows, the time before which they lie.
 	purges map[string]int64
+	// unread counts the files that may still have some, since they could not be read.
+	unread int
 	// turns is held by each cell that is being copied.
 	turns *sched.Semaphore
 	// failure ends the backup, and leaves it unfinished. Rows that the cluster cannot supply are only a gap.
@@ -70,6 +72,7 @@ func Create(ctx context.Context, from Cluster, to place.Place, progress Progress
 			return place.Summary{}, fmt.Errorf("backup %s is unfinished, and the next will use what it has copied: %w", draft.ID(), err)
 		}
 		if summary, err := draft.Finish(ctx, gaps, last.Cuts, last.Rules); !errors.Is(err, place.ErrOvertaken) {
+			summary.Unerased = c.unread
 			return summary, err
 		}
 	}

@@ -2,10 +2,10 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
@@ -13,39 +13,57 @@ import (
 // A backup has no rows that the cluster had purged when it began. Of an earlier backup's file with such rows it makes a copy
 // without them. It changes and deletes nothing: the old file stays for the backups that list it, and expires with the last.
 
-// replacePurged replaces the draft's files that have purged rows. It takes the other rows from those
-// files, since the cluster may have lost them. Only for one that is damaged are they asked of the cluster.
+// replacePurged replaces the draft's files that have purged rows. It takes the other rows from those files, since the
+// cluster may have lost them. For the same reason a file that cannot be read stays as it is, for the next backup to try.
 func (c *creation) replacePurged(ctx context.Context) error {
 	line := int64(math.MinInt64)
-	c.purges = make(map[string]int64, len(c.outline.Purges))
+	c.purges, c.unread = make(map[string]int64, len(c.outline.Purges)), 0
 	for _, p := range c.outline.Purges {
 		c.purges[p.Tenant], line = p.Before, max(line, p.Before)
 	}
 	files := slices.DeleteFunc(c.draft.Files(), func(f place.File) bool { return f.MinTime >= line })
-	clean := make([]bool, len(files))
+	has, failures := make([]bool, len(files)), make([]error, len(files))
 	err := c.failure.Each(c.rt, len(files), slicesAtOnce, func(i int) error {
-		clean[i] = c.isClean(ctx, files[i])
+		has[i], failures[i] = c.hasPurged(ctx, files[i])
 		return ctx.Err()
 	})
-	var replaced []place.File
+	if err != nil {
+		return err
+	}
+	var clean, dirty, replaced []place.File
 	for i, f := range files {
-		if !clean[i] {
+		switch {
+		case failures[i] != nil:
+			c.unread++
+		case has[i]:
+			dirty = append(dirty, f)
+		default:
+			clean = append(clean, f)
+		}
+	}
+	var held extent.ByDay // an earlier backup may have replaced them already
+	for _, ofDay := range place.ByDay(clean) {
+		held = held.With(ofDay[0].Day, place.ExtentOf(ofDay))
+	}
+	copied := make([]bool, len(dirty))
+	err = c.failure.Each(c.rt, len(dirty), slicesAtOnce, func(i int) (err error) {
+		if copied[i] = held.On(dirty[i].Day).Contains(dirty[i].Extent); !copied[i] {
+			copied[i], err = c.copyFile(ctx, dirty[i])
+		}
+		return err
+	})
+	for i, f := range dirty {
+		if copied[i] {
 			replaced = append(replaced, f)
 		}
 	}
-	if err != nil || len(replaced) == 0 {
-		return err
-	}
+	c.unread += len(dirty) - len(replaced)
 	c.draft.Drop(replaced)
-	held := c.draft.Held() // an earlier backup may have replaced them already
-	replaced = slices.DeleteFunc(replaced, func(f place.File) bool { return held.On(f.Day).Contains(f.Extent) })
-	return c.failure.Each(c.rt, len(replaced), slicesAtOnce, func(i int) error { return c.copyFile(ctx, replaced[i]) })
+	return err
 }
 
-// isClean reports whether a file is seen to have no purged row.
-func (c *creation) isClean(ctx context.Context, f place.File) bool {
-	var has bool
-	err := c.to.Peek(ctx, f, func(r *part.Reader) (err error) {
+func (c *creation) hasPurged(ctx context.Context, f place.File) (has bool, err error) {
+	err = c.to.Peek(ctx, f, func(r *part.Reader) (err error) {
 		for _, tenant := range r.Footer().Tenants {
 			if before, purged := c.purges[tenant]; purged && !has && err == nil {
 				has, err = r.HasRows(tenant, math.MinInt64, before-1)
@@ -53,20 +71,20 @@ func (c *creation) isClean(ctx context.Context, f place.File) bool {
 		}
 		return err
 	})
-	return err == nil && !has
+	return has, err
 }
 
-func (c *creation) copyFile(ctx context.Context, f place.File) error {
+// copyFile adds a file's other rows to the draft, if it can read all of it.
+func (c *creation) copyFile(ctx context.Context, f place.File) (copied bool, err error) {
 	buf := make([]byte, f.Size)
 	r, err := c.to.Read(ctx, f, buf)
-	if errors.Is(err, place.ErrDamaged) {
-		return nil
-	} else if err != nil {
-		return err
+	if err != nil {
+		return false, ctx.Err()
 	}
 	footer := r.Footer()
 	c.progress(c.copied.Add(f.Size))
-	return c.add(ctx, place.Slice{Day: f.Day, Extent: f.Extent, Tenants: footer.Tenants, Blocks: footer.Blocks}, buf[:part.Bytes(footer.Blocks)])
+	err = c.add(ctx, place.Slice{Day: f.Day, Extent: f.Extent, Tenants: footer.Tenants, Blocks: footer.Blocks}, buf[:part.Bytes(footer.Blocks)])
+	return err == nil, err
 }
 
 // add stores a slice, less its purged rows. A holder may not have erased them yet.

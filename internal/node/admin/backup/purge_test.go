@@ -5,10 +5,13 @@ import (
 	"context"
 	"math"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
@@ -79,7 +82,41 @@ func TestPurgedRowsExpireWithTheLastBackupFromBeforeThePurge(t *testing.T) {
 	})
 }
 
-func TestTheRowsOfADamagedFileWithAPurgedTenantComeFromTheCluster(t *testing.T) {
+// loseAll has the cluster lose its rows, and an operator accept that.
+func (c *cluster) loseAll() {
+	c.saved, c.doubts = nil, []query.Lack{{Gap: query.Gap{Shard: extent.All, MinTime: firstDay.Start(), MaxTime: threeDays[2].End(), Accepted: true}}}
+}
+
+// The reads of files of rows fail from each in turn on, while the place has the only copy.
+func TestAFileThatCannotBeReadAfterAPurgeIsKept(t *testing.T) {
+	for good, more := 0, true; more; good++ {
+		play(t, func(s *scene) {
+			source, reads := s.newCluster(threeDays...), 0
+			source.mustBackUp()
+			source.loseAll()
+			source.purge("acme", (firstDay + 2).Start())
+			s.disk.SetHook(func(op simdisk.Op) error {
+				if op.Kind == simdisk.Read && strings.HasSuffix(op.Name, ".rows") {
+					if reads++; reads > good {
+						return syscall.EIO
+					}
+				}
+				return nil
+			})
+			made, err := source.backUp()
+			s.disk.SetHook(nil)
+			s.NoError(err)
+			more = reads > good
+			s.Equal(more, made.Unerased > 0)
+			_, err = s.place.Expire(context.Background(), place.Policy{Keep: 1})
+			s.NoError(err)
+			s.Equal(threeDays, s.allRowsOf(string(made.ID))["other"])
+			s.Equal(map[string][]extent.Day{"acme": threeDays[2:], "other": threeDays}, s.allRowsOf(source.mustBackUp()))
+		})
+	}
+}
+
+func TestADamagedFileWithPurgedRowsGoesOnceItHasFailedVerify(t *testing.T) {
 	play(t, func(s *scene) {
 		source := s.newCluster(threeDays...)
 		source.mustBackUp()
@@ -89,6 +126,11 @@ func TestTheRowsOfADamagedFileWithAPurgedTenantComeFromTheCluster(t *testing.T) 
 			}
 		}
 		source.purge("acme", (firstDay + 3).Start())
+		made, err := source.backUp()
+		s.NoError(err)
+		s.Equal(1, made.Unerased)
+		_, err = s.place.Verify(context.Background(), "")
+		s.NoError(err)
 		s.Equal(map[string][]extent.Day{"other": threeDays}, s.allRowsOf(source.mustBackUp()))
 	})
 }

@@ -211,6 +211,9 @@ func (b *Breaker) List(ctx context.Context) ([]disk.Entry, error) {
 			}
 		})
 	}
+	if err == nil {
+		b.noteListing(entries)
+	}
 	return entries, b.note(err)
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -19,6 +20,8 @@ import (
 const (
 	// witnessesEach is how many names of each kind a Breaker remembers.
 	witnessesEach = 2
+	// maxSpares is how many more it keeps of a listing.
+	maxSpares = 6
 	// maxWitnessBytes is the most that it reads of one.
 	maxWitnessBytes = 1 << 20
 )
@@ -30,6 +33,8 @@ var errRefused = fmt.Errorf("%w", syscall.EIO)
 type witnesses struct {
 	// sound were last read, written or listed, so that one bad object does not speak for all. asked have yet to be answered for.
 	sound, asked []string
+	// spares are spread over the last listing, for when the sound ones fail too.
+	spares []string
 	// answered counts the reads of such objects that the server has answered.
 	answered uint64
 	// silence is nil unless the server answers for none.
@@ -47,7 +52,19 @@ func without(names []string, name string) []string {
 }
 
 func (w *witnesses) forget(name string) {
-	w.sound, w.asked = without(w.sound, name), without(w.asked, name)
+	w.sound, w.asked, w.spares = without(w.sound, name), without(w.asked, name), without(w.spares, name)
+}
+
+// noteListing takes the spare witnesses from a listing, from its end backwards.
+func (b *Breaker) noteListing(entries []disk.Entry) {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(e disk.Entry) bool { return e.Err != nil || e.Size == 0 || e.Name == b.probed })
+	var spares []string
+	for i, n := 0, min(len(entries), maxSpares); i < n; i++ {
+		spares = append(spares, entries[len(entries)-1-i*len(entries)/n].Name)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.witnesses.spares = spares
 }
 
 // witness changes the witnesses, unless name is that of the probed object.
@@ -80,7 +97,9 @@ func (b *Breaker) noteRead(name string, err error) {
 // is this one's, and the error is that of a disk which cannot read a file. Like that, it is damage only if it repeats.
 func (b *Breaker) blame(name string, size int, failure error) error {
 	b.mu.Lock()
-	others := without(slices.Clone(b.witnesses.sound), name)
+	w := &b.witnesses
+	spares := slices.DeleteFunc(slices.Clone(w.spares), func(spare string) bool { return slices.Contains(w.sound, spare) })
+	others := without(slices.Concat(w.sound, spares), name)
 	b.mu.Unlock()
 	for _, other := range others {
 		if b.Away() != nil {

@@ -67,3 +67,20 @@ func TestReadsFailAtOnceOnlyWhileNoPartIsAnsweredFor(t *testing.T) {
 		require.NoError(t, read("new"))
 	}))
 }
+
+func TestObjectsAreBlamedThoughTheFirstThatAreListedFail(t *testing.T) {
+	server := simdisk.New(1)
+	for _, name := range []string{"a", "b", "c", "d"} {
+		server.Put("", name, []byte{1})
+	}
+	server.SetHook(func(op simdisk.Op) error {
+		if op.Kind == simdisk.Read && op.Name != "c" {
+			return errors.New("internal server error")
+		}
+		return nil
+	})
+	b := bucket.NewBreaker(bucket.InDir(server.Dir(sched.Real, "")), "label", sched.Real, slog.New(slog.DiscardHandler))
+	require.Len(t, list(t, b), 4)
+	_, err := get(t, b, "a", 0, 1)
+	require.True(t, bucket.Refused(err), err)
+}

@@ -32,6 +32,7 @@ func (n *Node) Unready() error {
 	unlisted, unchecked := n.Session.Unlisted(), n.unchecked.Load() // first, since a refill begins before these end
 	switch {
 	case !n.refilling():
+	case n.onlyRefused.Load() && n.commonOutage.Load(): // as it would be, had it kept running
 	case n.Session.Unchecked() == nil:
 		return errRefilling
 	case !n.commonOutage.Load() || !unlisted:
@@ -57,7 +58,9 @@ func (n *Node) awaitRefill() {
 			return
 		}
 	}
-	if n.Session.Unlisted() && !n.awaitListing() || !n.checkParts() {
+	ctx, cancel := context.WithCancel(n.life)
+	defer cancel()
+	if n.Session.Unlisted() && !n.awaitListing() || !n.checkParts(ctx) {
 		return
 	}
 	switch keys, unchecked := n.Session.Refilling(), n.Session.Unchecked(); {

@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -19,11 +21,17 @@ var errUnchecked = errors.New("the node has just started, and has yet to see tha
 // checkParts looks for a bucket that was damaged as a whole while the node was down, and reports whether the node still runs.
 // Such a start has lost rows. None of its copies counts until it has found them all.
 // The parts include those that the start has adopted, by their footers alone.
-func (n *Node) checkParts() bool {
+// If S3 fails reads, it watches for a common outage until ctx ends.
+func (n *Node) checkParts(ctx context.Context) bool {
+	troubled := sync.OnceFunc(func() { n.tasks.Go(func() { n.watchOutage(ctx) }) })
 	for scrubs := 0; n.life.Err() == nil; {
 		// The sample comes first, for it waits out a bucket that is away.
-		if damaged := n.Store.CountParts() > 1 && n.awaitSpotCheck() > 1; !damaged && !n.Session.OwesScrub() || n.life.Err() != nil {
+		found := n.awaitSpotCheck(troubled)
+		if !found.Damaged && !n.Session.OwesScrub() || n.life.Err() != nil {
 			break
+		}
+		if found.Damaged {
+			n.onlyRefused.Store(found.Refused && (n.onlyRefused.Load() || !n.refilling()))
 		}
 		n.Session.Log.Error("several parts are damaged or cannot be read, so all are being checked")
 		n.Session.NoteDamage()
@@ -42,19 +50,28 @@ func (n *Node) checkParts() bool {
 	return true
 }
 
-// awaitSpotCheck waits, as for a listing, for a bucket that has stopped answering since that. It returns how many parts were damaged.
-func (n *Node) awaitSpotCheck() int {
-	damaged, seen := n.Store.SpotCheck(n.life)
-	if seen {
-		return damaged
+// awaitSpotCheck waits, as for a listing, for a bucket that has stopped answering since that. It calls troubled if S3 fails reads.
+func (n *Node) awaitSpotCheck(troubled func()) store.Spots {
+	for {
+		var found store.Spots
+		if n.Store.CountParts() > 1 {
+			found = n.Store.SpotCheck(n.life)
+		}
+		if found.Unanswered || found.Refused {
+			troubled()
+		}
+		if !found.Unanswered || !sched.Sleep(n.life, n.rt, checkAgainAfter) {
+			return found
+		}
 	}
-	ctx, cancel := context.WithCancel(n.life)
-	defer cancel()
-	if !n.commonOutage.Load() {
-		n.tasks.Go(func() { n.commonOutage.Store(n.Admin.AwaitCommonOutage(ctx) == nil) })
+}
+
+// lacksBucket reports whether the start still waits for parts that S3 has not given.
+func (n *Node) lacksBucket() bool { return n.Store.Unseen() || n.onlyRefused.Load() && n.refilling() }
+
+// watchOutage notes if most nodes have started with the same trouble, until ctx ends.
+func (n *Node) watchOutage(ctx context.Context) {
+	if !n.commonOutage.Load() && n.Admin.AwaitCommonOutage(ctx) == nil {
+		n.commonOutage.Store(true)
 	}
-	for !seen && sched.Sleep(ctx, n.rt, checkAgainAfter) {
-		damaged, seen = n.Store.SpotCheck(ctx)
-	}
-	return damaged
 }

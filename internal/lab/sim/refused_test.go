@@ -70,3 +70,46 @@ func TestAServerThatFailsManyReadsDamagesNoPart(t *testing.T) {
 		s.heal()
 	}, onS3, partsOnly, idleCompactor)
 }
+
+// refuseSome has S3 fail every third of a host's parts, and keeps the host from fetching their rows.
+func (s *story) refuseSome(h *sim.Host) {
+	bad := map[string]bool{}
+	for i, p := range h.Parts() {
+		bad[p.Name] = i%3 == 1
+	}
+	s.refuseReads(h, func(name string) bool { return bad[name] })
+	s.drop(fetches(h))
+}
+
+func TestASiteThatRestartsWhileS3FailsSomePartsIsReady(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(6, s.Hosts...)
+		for _, h := range s.Hosts {
+			h.PowerCut()
+			s.refuseSome(h)
+		}
+		for _, h := range s.Hosts {
+			h.Start()
+		}
+		for _, h := range s.Hosts {
+			s.soon(time.Minute, h.Addr+" is ready", func() bool { return ready(h) })
+		}
+		s.Sleep(time.Minute)
+		s.True(ready(s.a))
+		s.False(s.okToStop(s.a, s.a).OK)
+		s.heal()
+	}, onS3, partsOnly, idleCompactor)
+}
+
+func TestOneNodeThatRestartsWhileS3FailsSomePartsIsNotReady(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(6, s.Hosts...)
+		s.a.Stop()
+		s.refuseSome(s.a)
+		for range 3 {
+			s.staysUnready(s.a)
+		}
+		s.heal()
+		s.readyWithThreeCopies(s.a)
+	}, onS3, partsOnly, idleCompactor)
+}

@@ -62,6 +62,8 @@ type Config struct {
 	Credentials *creds.Credentials // may be nil
 	// Unchecked reports whether the start has yet to see that its parts can be read.
 	Unchecked func() bool
+	// LacksBucket reports whether the start still waits for parts that S3 has not given.
+	LacksBucket func() bool
 }
 
 // Admin is one node's end of the admin API. It is safe for concurrent use.

@@ -67,7 +67,7 @@ func (o *outage) see(node quorum.NodeID, start uint64, now time.Duration) time.D
 
 func (a *Admin) serveOutage(ctx context.Context, req *outageRequest) (*outageReply, error) {
 	o, now := &a.outage, a.cfg.Runtime.Uptime()
-	reply := &outageReply{Start: o.start, Unlisted: a.cfg.Store.Unseen(), Age: now - o.began}
+	reply := &outageReply{Start: o.start, Unlisted: a.cfg.LacksBucket(), Age: now - o.began}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	reply.Restarted = o.see(rpc.Caller(ctx), req.Start, now)

@@ -115,10 +115,14 @@ func TestAReadOfTheLogIsBoundedInLabelsToo(t *testing.T) {
 func TestASpotCheckReadsAPartThatHasOnlyALargeBlock(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		n := w.started(store.Config{})
-		n.writeNoise(1, 2<<20)
-		n.flush()
-		n.disk.Flip("bucket", n.Parts()[0].File, 1<<20)
-		damaged, _ := n.SpotCheck(ctx)
-		require.Equal(t, 1, damaged)
+		for seq := range uint32(2) {
+			n.writeNoise(seq+1, 2<<20)
+			n.flush()
+		}
+		require.Zero(t, n.SpotCheck(ctx))
+		for _, p := range n.Parts() {
+			n.disk.Flip("bucket", p.File, 1<<20)
+		}
+		require.Equal(t, store.Spots{Damaged: true}, n.SpotCheck(ctx))
 	})
 }

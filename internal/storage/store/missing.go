@@ -6,13 +6,14 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
-	// A spot check reads from firstSample parts, and from up to wholeSample if one of those is damaged.
+	// A spot check reads from firstSample parts, and from up to wholeSample if just one of those is damaged.
 	firstSample, wholeSample = 32, 512
 	// It reads a block of over maxSpotBytes only if the part has no smaller one.
 	maxSpotBytes = 1 << 20
@@ -53,38 +54,49 @@ func (f *found) shows() func(name string, size int64) bool {
 	return func(name string, size int64) bool { return present[disk.Entry{Name: name, Size: size}] }
 }
 
-// SpotCheck reads the footer and one block of some intact parts, chosen at random, and counts those that are damaged or
-// unreadable. It finds what a listing cannot: a bucket whose files have the right sizes and the wrong bytes. It records nothing.
-// If the bucket gave no answer for most of them, it has seen too little to tell.
-func (s *Store) SpotCheck(ctx context.Context) (damaged int, seen bool) {
+// Spots is what a SpotCheck has found.
+type Spots struct {
+	// Damaged says that several parts are damaged or unreadable, and Refused that this rests on reads which S3 has failed.
+	Damaged, Refused bool
+	// Unanswered says that the bucket gave no answer for most, so that there is no telling.
+	Unanswered bool
+}
+
+// SpotCheck reads the footer and one block of some intact parts, chosen at random. It finds what a
+// listing cannot: a bucket whose files have the right sizes and the wrong bytes. It records nothing.
+func (s *Store) SpotCheck(ctx context.Context) Spots {
 	parts := s.pinParts(func(p *Part) bool { return !p.Quarantined })
 	defer s.unpinAll(parts)
-	sample, bad := slices.Clone(parts), make([]bool, min(len(parts), wholeSample))
-	for i := range bad {
+	sample, size := slices.Clone(parts), min(len(parts), wholeSample)
+	for i := range size {
 		j := i + int(s.rt.Uint64()%uint64(len(sample)-i))
 		sample[i], sample[j] = sample[j], sample[i]
 	}
-	var unanswered atomic.Int64
+	var bad, refused, unanswered atomic.Int64
 	check := func(from, to int) {
 		_ = sched.Each(s.rt, to-from, suspectsAtOnce, func(i int) error {
 			p := sample[from+i]
 			err := s.patiently(ctx, readPause, func() error { return s.readSpot(ctx, p) })
-			_, isDamage := findingOf(p, err)
-			if bad[from+i] = isDamage || disk.Unreadable(err); err != nil && !bad[from+i] {
+			switch _, isDamage := findingOf(p, err); {
+			case bucket.Refused(err):
+				refused.Add(1)
+			case isDamage || disk.Unreadable(err):
+				bad.Add(1)
+			case err != nil:
 				unanswered.Add(1)
 			}
 			return ctx.Err()
 		})
 	}
-	tried := min(len(bad), firstSample)
-	if check(0, tried); slices.Contains(bad, true) {
-		check(tried, len(bad))
-		tried = len(bad)
+	tried := min(size, firstSample)
+	if check(0, tried); bad.Load()+refused.Load() == 1 {
+		check(tried, size)
+		tried = size
 	}
-	damaged = len(slices.DeleteFunc(bad, func(b bool) bool { return !b }))
-	seen = damaged > 1 || int(unanswered.Load()) <= max(tried/2, 1)
-	s.locked(func() { s.unseen = !seen })
-	return damaged, seen
+	found := Spots{Damaged: bad.Load()+refused.Load() > 1}
+	found.Refused, found.Unanswered = found.Damaged && bad.Load() <= 1, !found.Damaged && int(unanswered.Load()) > max(tried/2, 1)
+	s.locked(func() { s.unseen = found.Unanswered })
+	return found
 }
 
 func (s *Store) readSpot(ctx context.Context, p *Part) error {

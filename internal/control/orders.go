@@ -116,8 +116,8 @@ func (d *draft) recoverOrders(o Orders) {
 			d.editNode(id).Draining = true
 		}
 	}
-	d.Ordered, d.OrderLog, d.Throttled = d.Epoch, nil, 0
 	d.publishOrders()
+	d.OrderLog, d.Throttled = nil, 0
 }
 
 // resumeDrain drains a node that has just registered, if a rebuild knew of its drain and nothing else of it.
@@ -126,6 +126,11 @@ func (d *draft) resumeDrain(id quorum.NodeID) {
 		d.DrainOnReturn = slices.Concat(d.DrainOnReturn[:i], d.DrainOnReturn[i+1:])
 		d.editNode(id).Draining = true
 	}
+}
+
+// drained reports whether a node is draining and holds nothing. It may be off, and counts toward no majority.
+func (s *state) drained(id quorum.NodeID) bool {
+	return s.nodes[id].Draining && len(s.involving[id]) == 0 && len(s.shelves.Involving(id)) == 0
 }
 
 // tooFewNodes is why a drain stands still.

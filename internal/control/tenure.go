@@ -157,7 +157,7 @@ func (t *term) untold() error {
 	defer t.mu.Unlock()
 	ids := slices.DeleteFunc(slices.Clone(s.ids), func(id quorum.NodeID) bool {
 		hb := t.presence(id).beat
-		return s.nodes[id].Node.Forgotten || (hb != nil && slices.Equal(hb.Tenure.Addrs, s.Tenure.Addrs))
+		return s.nodes[id].Node.Forgotten || s.drained(id) || (hb != nil && slices.Equal(hb.Tenure.Addrs, s.Tenure.Addrs))
 	})
 	if len(ids) == 0 {
 		return nil

@@ -185,7 +185,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 		n := placement.Node{
 			ID: id, Zone: entry.Node.Zone, Live: p.live(now) && p.beat != nil && !looping, Overdue: max(now-p.liveUntil, 0), Quiet: away,
 			Draining: entry.Draining && !slices.Contains(needed, id), Forgotten: entry.Node.Forgotten, Wiped: entry.Wiped, Mending: u.keepers.mending[id],
-			Start: entry.Start, Drained: entry.Draining && len(s.involving[id])+len(s.shelves.Involving(id)) == 0,
+			Start: entry.Start, Drained: s.drained(id),
 		}
 		if p.beat != nil {
 			n.FreeBytes, n.TotalBytes, n.RemoteBucket = p.beat.FreeBytes, p.beat.TotalBytes, p.beat.RemoteBucket
@@ -235,7 +235,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 func (u *upkeep) excuseOutage(s *state, now time.Duration) {
 	var live, all int
 	for _, id := range s.ids {
-		if !s.nodes[id].Node.Forgotten {
+		if !s.nodes[id].Node.Forgotten && !s.drained(id) {
 			all++
 			if u.presence(id).live(now) {
 				live++

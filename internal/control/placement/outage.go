@@ -64,7 +64,7 @@ func zonesAway(nodes []Node) (zones []string) {
 	size, away := map[string]int{}, map[string]int{}
 	var all int
 	for _, n := range nodes {
-		if n.Forgotten {
+		if n.Forgotten || n.Drained {
 			continue
 		}
 		all++

@@ -192,3 +192,23 @@ func TestANodeThatMissedTheCommandsOfManyControllersIsNotAhead(t *testing.T) {
 		s.Less(s.newestEpoch(), quorum.Epoch(quorum.RebuildGap), "control was rebuilt")
 	})
 }
+
+func TestDrainedNodesThatAreOffKeepNoNodeFromAStandIn(t *testing.T) {
+	play(t, func(s *story) {
+		old, kept := s.Hosts[:4], s.Hosts[4:]
+		s.save(kept[0])
+		for _, h := range old {
+			s.NoError(s.Drain(h.ID, false))
+		}
+		for _, h := range old {
+			s.Await("it holds nothing", func() bool { return len(h.Node.View.Mine())+len(h.Node.View.MyShelves()) == 0 })
+		}
+		for _, h := range old {
+			h.Stop()
+		}
+		s.NotZero(s.seats(kept[0]))
+		kept[0].Kill()
+		s.Sleep(time.Minute)
+		s.NotZero(s.Status(kept[1]).StandIns)
+	}, nodes(8))
+}

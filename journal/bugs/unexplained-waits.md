@@ -20,4 +20,14 @@ The causes are inferences. The original runs kept too little to check them.
 | 15 nodes, watched for six minutes after the load ended | One round of 8 moves, as the rates ran out and bytes alone counted. Nothing in the last four minutes. |
 | 18 nodes under late rows and a backfill: 16 episodes of zones cut off, killed, paused or wiped, and of two nodes wiped | Convergence took at most 15 s. No answer was wrong. |
 
+**In the simulator**, on 48 nodes with 30% of requests late. Shelves were cut at 4 kB, so that a few rows move them.
+
+| Run | Result |
+|---|---|
+| Two wipes, with status polled each second for 45 s after readiness. Two seeds | `three_copies` in all 180 polls. |
+| A node killed, one paused, and one with a hung disk, each for 30 s. Two seeds | Converged after 1 s, 1 s and 31 to 32 s. The last is the probation. |
+| Grown to 60 nodes under load, which ended 90 s later. One seed, watched for 35 minutes | About 180 seats moved in the first 30 s, and none afterwards. Shelves were cut and moved in waves, of up to 74 in half a minute at first, 14 after a quarter of an hour and 3 after half an hour, with three to seven quiet minutes between the later waves. Their number stayed at 556 for the last twelve minutes. |
+
+So seats came to rest at once, and shelves only nearly. Flushes and merges change the sizes by which shelves are weighed long after the load, which would explain the waves. That was not traced.
+
 The observations were of larger fleets or longer runs, which were not repeated. No test fails for them.

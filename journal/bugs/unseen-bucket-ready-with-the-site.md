@@ -9,6 +9,7 @@ Status said `three_copies` all the while.
 
 **Fix.** A node that is ready by that excuse remembers the starts that run beside it. A later start of any of those is excused only if over two thirds of the
 nodes have restarted since, as after a second power cut. A machine that is only slow to boot is still excused. The copies of a node that has not seen its bucket do not count.
+Nor does a silent node that holds nothing count towards the two thirds: two drained nodes of six, switched off, had left no node ready.
 
 **Cost.** A node that crashes in such an outage is not ready until S3 is back.
 
@@ -16,5 +17,5 @@ nodes have restarted since, as after a second power cut. A machine that is only 
 either all are ready or none is, and with none a load balancer takes no write until S3 is back. A rollout takes one more node and stops, so one copy is left.
 The order of the stops was considered as evidence: it says nothing if the bucket is emptied while the site is down.
 
-**Tests.** `TestARolloutStopsInASiteThatHasRestartedWhileS3IsAway` and `TestPartsThatNobodyHasSeenAreNoCopies`.
+**Tests.** `TestARolloutStopsInASiteThatHasRestartedWhileS3IsAway`, `TestDrainedNodesThatAreOffKeepNoSiteUnreadyWhileS3IsAway` and `TestPartsThatNobodyHasSeenAreNoCopies`.
 `TestKnownAnEmptiedBucketIsWaitedForInASiteThatRestartsWhileS3IsAway` shows the rest.

@@ -46,6 +46,21 @@ func TestARolloutStopsInASiteThatHasRestartedWhileS3IsAway(t *testing.T) {
 	}
 }
 
+func TestDrainedNodesThatAreOffKeepNoSiteUnreadyWhileS3IsAway(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(2, s.a, s.b, s.c)
+		spares := []*sim.Host{s.zoneMate(s.a), s.zoneMate(s.b)}
+		for _, h := range spares {
+			s.NoError(s.Drain(h.ID, false))
+			s.Await("it is drained", func() bool { return s.statusOf(h, s.a).Drained() })
+		}
+		s.loseBuckets(sim.Refusing, s.Hosts...)
+		s.cutPower()
+		s.Control.Start()
+		s.startReady(noticeTime, s.allBut(spares...)...)
+	}, nodes(6), onS3, partsOnly, idleCompactor)
+}
+
 func TestKnownAnEmptiedBucketIsWaitedForInASiteThatRestartsWhileS3IsAway(t *testing.T) {
 	bug.Fails(t, "unseen-bucket-ready-with-the-site", `n\d+ is ready`, func(t *testing.T) {
 		play(t, func(s *story) {

@@ -83,7 +83,7 @@ func (a *Admin) AwaitCommonOutage(ctx context.Context) error {
 		a.peers.Each(len(nodes), len(nodes), func(i int) { // a node that is silent does not count
 			replies[i], _ = ask.One(ctx, a.peers, outageMethod, nodes[i].ID, &outageRequest{a.outage.start}, pingTimeout+allowanceFor(len(nodes)))
 		})
-		if startedTogether(replies) {
+		if startedTogether(a.withoutSpares(nodes, replies)) {
 			a.outage.begin(nodes, replies, a.cfg.Runtime.Uptime())
 			return nil
 		}
@@ -91,6 +91,17 @@ func (a *Admin) AwaitCommonOutage(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// withoutSpares leaves out the silent nodes that no shard or shelf names, such as those that were drained and switched off.
+func (a *Admin) withoutSpares(nodes []quorum.Node, replies []*outageReply) (kept []*outageReply) {
+	table, shelves := a.cfg.View.Table(), a.cfg.View.History().Shelves
+	for i, n := range nodes {
+		if replies[i] != nil || len(shelves.Involving(n.ID)) > 0 || slices.ContainsFunc(table, func(r *quorum.Record) bool { return r.Involves(n.ID) }) {
+			kept = append(kept, replies[i])
+		}
+	}
+	return kept
 }
 
 func startedTogether(replies []*outageReply) bool {

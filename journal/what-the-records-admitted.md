@@ -34,7 +34,7 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | R24 | A deadlock among a query's locks did not fail `/-/healthy` | [Fixed](bugs/query-deadlock-unseen.md) for mutexes. **Open** for channels and semaphores | `TestADeadlockThatNoProbeReachesMakesANodeUnhealthy`. No deadlock of either kind is known |
 | **Other promises** | | | |
 | R11, R42 | A rebuilt control forgot a `forget`, a drain and a throttle, and the simulated operator hid that | [Fixed](bugs/rebuild-forgets-commands.md). [So is](bugs/old-control-hides-commands.md) the case of a control on old disks | `TestCommandsOutliveControlsDisksAsSoonAsTheyAreAnswered`, `TestACommandThatFewNodesHaveStoredSaysSo`. That operator now repeats only after such an answer. `TestACommandToAnOldControlHidesNoEarlierOne` |
-| R13, R21, R22 | Rows on two copies after a rebuild, placement that did not come to rest, and one slow convergence | [**Open**](bugs/unexplained-waits.md): not reproduced | Five runs on 15 to 18 real nodes showed none. The causes are inferred, and the larger runs were not repeated |
+| R13, R21, R22 | Rows on two copies after a rebuild, placement that did not come to rest, and one slow convergence | [**Open**](bugs/unexplained-waits.md): not reproduced | Five runs on 15 to 18 real nodes showed none. On 48 to 60 simulated nodes, only a few shelves went on moving. The causes are inferred, and the larger runs were not repeated |
 | R25 | Two alerts were silent | [Fixed](bugs/silent-alerts.md) | `deploy/alerts_test.yml` |
 | | Twelve false statements and 35 contradictions in the manual | [Fixed](bugs/false-statements.md) | Each change of code has its test there. No test shows a sentence to be true |
 | | Three more alerts, the dashboard, the image's `/tmp`, and `ok-to-stop` in a container | [Fixed](bugs/deployment-files.md) | `deploy/alerts_test.yml`, `TestDashboardQueriesParseAndKeepToOneCluster`, `TestTheImageHasATemporaryDirectory`, `TestOkToStopRunsWithANodesEnvironment` |

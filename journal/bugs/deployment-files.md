@@ -11,4 +11,4 @@ An independent test of the manual found these (R25 is in [silent-alerts](silent-
 | Its rates were empty at a scrape interval of a minute | Grafana assumes 15 s | Each has a least step of a minute, and `deploy/prometheus.yml` scrapes every 15 s | The same |
 | `backup`, `restore` and `salvage` failed in the image | It had no `/tmp` | It has one | `TestTheImageHasATemporaryDirectory` |
 
-Neither Grafana nor a container build was run: the tests read the files, and run the step that makes the image's directories.
+Each test was seen to fail with its part of the fix removed. Neither Grafana nor a container build was run: the tests read the files, and run the step that makes the image's directories.

@@ -9,4 +9,4 @@
 **Fix.** Nodes export their scrub's interval, and the rule waits twice that. The age of the oldest want leaves out the shards in which a stand-in lacks only
 what it defers.
 
-**Tests.** `deploy/alerts_test.yml`, and a case of `TestWants`.
+**Tests.** `deploy/alerts_test.yml`, which fails with either old rule, and a case of `TestWants`.

@@ -16,3 +16,5 @@ go test ./internal/api/parse -run '^$' -fuzz '^FuzzOTLP$' -fuzztime 10m -paralle
 | `FuzzOTLPMemory` | The estimates of depth and memory, against what the decoder does | 151,859 |
 
 `FuzzOTLP` ran before the last two changes to [points that name their own job](bugs/otlp-job-attribute-merges.md), and for one more minute after them.
+
+After the last change to OTLP since 422e3f8, all six ran for ten minutes each, on half a core, and found nothing: from 61,000 inputs for `FuzzOTLPMemory` to 1.8 million for `FuzzNative`.

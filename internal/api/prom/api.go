@@ -129,11 +129,11 @@ func (a *API) handle(path string, serve func(*call) error) {
 }
 
 func (a *API) answer(w http.ResponseWriter, r *http.Request, serve func(*call) error) error {
-	leave, err := a.usage.admitText(tenant.From(r.Context()), r)
+	text, err := a.usage.admitText(tenant.From(r.Context()), r)
+	defer text.leave()
 	if err != nil {
 		return err
 	}
-	defer leave()
 	c, err := a.newCall(w, r)
 	if err != nil {
 		return err

@@ -28,6 +28,9 @@ func (e *apiError) Error() string { return e.err.Error() }
 func (e *apiError) Unwrap() error { return e.err }
 
 func badRequest(err error) error {
+	if known, ok := errors.AsType[*apiError](err); ok && known.status == http.StatusTooManyRequests {
+		return known
+	}
 	if tooLong, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return &apiError{http.StatusRequestEntityTooLarge, "bad_data", fmt.Errorf("the request exceeds the limit of %d bytes", tooLong.Limit)}
 	}

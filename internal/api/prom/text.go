@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -18,31 +19,51 @@ import (
 // A request's PromQL takes far more memory compiled than as text. So each attempt at a call is charged for
 // that before it parses anything, and a call that waits to start again holds only its text.
 
-// admitText counts a long request's text until leave is called. The texts on a node may take as much
-// again as its memory for queries, and a tenant's as much of that as it leaves free.
-func (u *usage) admitText(tenant string, r *http.Request) (leave func(), _ error) {
-	length := int64(len(r.URL.RawQuery)) + r.ContentLength
-	if r.ContentLength < 0 || length > 2*MaxRequestBytes {
-		length = MaxRequestBytes
+// text counts a long request's text as it is read, until it leaves. The texts on a node may take as
+// much again as its memory for queries, and a tenant's as much of that as it leaves free.
+type text struct {
+	io.ReadCloser
+	usage  *usage
+	tenant string
+	// length is what has been read, and bytes what is counted for that.
+	length, bytes int64
+}
+
+func (t *text) Read(p []byte) (int, error) {
+	n, err := t.ReadCloser.Read(p)
+	return n, cmp.Or(t.add(n), err)
+}
+
+func (t *text) add(length int) error {
+	if t.length += int64(length); t.length <= scan.FreeTerms {
+		return nil
 	}
-	if length <= scan.FreeTerms {
-		return func() {}, nil
-	}
-	bytes := 2 * length // as it was sent, and decoded
+	u, more := t.usage, 2*t.length-t.bytes // as it was sent, and decoded
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if own := u.texts[tenant]; own > 0 && own+bytes > u.maxBytes-u.textBytes-bytes {
-		return nil, &apiError{http.StatusTooManyRequests, "unavailable", fmt.Errorf("tenant %q has too many long queries at once on this node", tenant)}
+	if own := u.texts[t.tenant]; own > t.bytes && own+more > u.maxBytes-u.textBytes-more {
+		return &apiError{http.StatusTooManyRequests, "unavailable", fmt.Errorf("tenant %q has too many long queries at once on this node", t.tenant)}
 	}
-	u.texts[tenant], u.textBytes = u.texts[tenant]+bytes, u.textBytes+bytes
-	return func() {
+	u.texts[t.tenant], u.textBytes, t.bytes = u.texts[t.tenant]+more, u.textBytes+more, t.bytes+more
+	return nil
+}
+
+func (t *text) leave() {
+	if u := t.usage; t.bytes > 0 {
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		u.textBytes -= bytes
-		if u.texts[tenant] -= bytes; u.texts[tenant] == 0 {
-			delete(u.texts, tenant)
+		u.textBytes -= t.bytes
+		if u.texts[t.tenant] -= t.bytes; u.texts[t.tenant] == 0 {
+			delete(u.texts, t.tenant)
 		}
-	}, nil
+	}
+}
+
+// admitText counts a request's URL, and its body as that arrives. The caller must leave the result.
+func (u *usage) admitText(tenant string, r *http.Request) (*text, error) {
+	t := &text{ReadCloser: r.Body, usage: u, tenant: tenant}
+	r.Body = t
+	return t, t.add(len(r.URL.RawQuery))
 }
 
 // chargeText pays for compiling all of the call's PromQL, and parses its filters.

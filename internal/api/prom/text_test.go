@@ -1,6 +1,8 @@
 package prom
 
 import (
+	"cmp"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -29,7 +31,15 @@ func TestLongRegularExpressionsAreCharged(t *testing.T) {
 func TestLongTextsAreBoundedWhileTheyWait(t *testing.T) {
 	node := newUsage(1<<20, nil)
 	admit := func(tenant string, length int) (func(), error) {
-		return node.admitText(tenant, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(strings.Repeat("x", length))))
+		// A chunked body, whose length nothing tells in advance.
+		r := httptest.NewRequest(http.MethodPost, "/", io.MultiReader(strings.NewReader(strings.Repeat("x", length))))
+		r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+		text, err := node.admitText(tenant, r)
+		if err = cmp.Or(err, parseForm(httptest.NewRecorder(), r)); err != nil {
+			text.leave()
+			require.Equal(t, http.StatusTooManyRequests, classify(err).status)
+		}
+		return text.leave, err
 	}
 	leave, err := admit("flood", 200_000)
 	require.NoError(t, err)

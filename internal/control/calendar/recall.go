@@ -35,7 +35,8 @@ func (c *Calendar) Retain(retention time.Duration) {
 
 // Lacks reports whether a node has been told of a retention, or of days that it opened, which the calendar knows nothing of.
 func (c Calendar) Lacks(k Kept) bool {
-	return c.Begun() && k.Edition > c.Shortened && (k.Edition > c.Edition || k.Retention > c.Retention || c.reopened(k) < c.Horizon)
+	current := k.Edition > c.Shortened || (c.Shortened == 0 && k.Retention > 0) // an earlier release counted no editions
+	return c.Begun() && current && (k.Edition > c.Edition || k.Retention > c.Retention || c.reopened(k) < c.Horizon)
 }
 
 // reopened returns the first day that both the node and the retention show.

@@ -120,7 +120,9 @@ func (s Scanner) Verify(dir disk.Dir, name string, length int64) (bool, error) {
 // are never an error.
 func (s Scanner) Scan(file disk.File, length int64) (*Contents, error) {
 	size, err := file.Size()
-	if err != nil {
+	if disk.Unreadable(err) {
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
+	} else if err != nil {
 		return nil, err
 	}
 	c := &Contents{Reader: &Reader{file: file}, Size: size}

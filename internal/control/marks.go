@@ -80,5 +80,8 @@ func (req *MarkRequest) ApplyTo(old *quorum.Record, now int64) *quorum.Record {
 		mark.At = now
 		r.Mark(mark)
 	}
+	if len(r.Losses) > max(maxShardLosses, len(old.Losses)) { // as after restores of many tenants, one by one
+		r.Coarsen()
+	}
 	return r
 }

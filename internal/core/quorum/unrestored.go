@@ -102,6 +102,43 @@ func (r *Record) Mark(mark Loss) {
 	r.Losses = slices.Insert(slices.DeleteFunc(r.Losses, meets), first, joined)
 }
 
+// JoinMarks returns one mark for some of one restore. It names the missing writes only if each does, and all are of one day.
+func JoinMarks(marks []Loss) Loss {
+	all, u, named := marks[0], *marks[0].Unrestored, true
+	writes := make([]extent.Extent, len(marks))
+	for i, mark := range marks {
+		all.MinTime, all.MaxTime = min(all.MinTime, mark.MinTime), max(all.MaxTime, mark.MaxTime)
+		u.Keys, writes[i] = u.Keys.Union(mark.Unrestored.Keys), mark.Unrestored.Writes
+		named = named && !writes[i].IsEmpty() && extent.DayOf(mark.MinTime) == extent.DayOf(marks[0].MinTime)
+	}
+	if u.Writes = (extent.Extent{}); named {
+		u.Writes = extent.UnionAll(writes...)
+	}
+	all.Unrestored = &u
+	return all
+}
+
+// Coarsen joins the marks of what each restore's backup lacks into one. No row loses its mark.
+func (r *Record) Coarsen() {
+	var left []Loss
+	var restores []Restore
+	lacking := map[Restore][]Loss{}
+	for _, l := range r.Losses {
+		if !l.IsMark() || l.Unrestored.Pending {
+			left = append(left, l)
+			continue
+		}
+		of := l.Unrestored.Restore
+		if lacking[of] = append(lacking[of], l); len(lacking[of]) == 1 {
+			restores = append(restores, of)
+		}
+	}
+	for _, of := range restores {
+		left = append(left, JoinMarks(lacking[of]))
+	}
+	r.Losses = left
+}
+
 func (u *Unrestored) equal(o *Unrestored) bool {
 	return u.Restore == o.Restore && u.Pending == o.Pending && slices.Equal(u.Keys, o.Keys) && u.Writes.Equal(o.Writes)
 }

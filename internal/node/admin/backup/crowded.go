@@ -50,22 +50,7 @@ func joinNearest(marks []quorum.Loss, left int) (joined []quorum.Loss) {
 	slices.SortStableFunc(starts, func(a, b int) int { return cmp.Compare(distances[b], distances[a]) })
 	first := 0
 	for _, end := range append(slices.Sorted(slices.Values(starts[:left-1])), len(marks)) {
-		joined, first = append(joined, join(marks[first:end])), end
+		joined, first = append(joined, quorum.JoinMarks(marks[first:end])), end
 	}
 	return joined
-}
-
-// join returns one mark for some that are sorted by time. It names the missing writes only if each does, and all are of one day.
-func join(marks []quorum.Loss) quorum.Loss {
-	all, u, named := marks[0], *marks[0].Unrestored, true
-	writes := make([]extent.Extent, len(marks))
-	for i, mark := range marks {
-		all.MaxTime, u.Keys, writes[i] = max(all.MaxTime, mark.MaxTime), u.Keys.Union(mark.Unrestored.Keys), mark.Unrestored.Writes
-		named = named && !writes[i].IsEmpty() && extent.DayOf(mark.MinTime) == extent.DayOf(all.MinTime)
-	}
-	if u.Writes = (extent.Extent{}); named {
-		u.Writes = extent.UnionAll(writes...)
-	}
-	all.Unrestored = &u
-	return all
 }

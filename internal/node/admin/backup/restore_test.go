@@ -217,3 +217,24 @@ func TestABackupWithMoreGapsThanAShardTakesMarksIsRestored(t *testing.T) {
 		s.Empty(target.record.Losses)
 	})
 }
+
+func TestRestoresOfManyTenantsDoNotRunOutOfMarks(t *testing.T) {
+	play(t, func(s *scene) {
+		source, target := s.newCluster(threeDays...), s.newCluster()
+		for i := range int64(1500) {
+			at := firstDay.Start() + i*10_000
+			source.doubts = append(source.doubts, query.Lack{Gap: query.Gap{Shard: extent.All, MinTime: at, MaxTime: at + 999, Accepted: true}})
+		}
+		id := source.mustBackUp()
+		for _, tenant := range []string{"acme", "other", ""} {
+			_, err := target.restore(id, tenant)
+			s.NoError(err)
+			for _, gap := range source.doubts {
+				s.True(slices.ContainsFunc(target.record.Losses, func(l quorum.Loss) bool {
+					return l.MinTime <= gap.MinTime && gap.MaxTime <= l.MaxTime && l.Unrestored.Touches("acme", extent.Ranges{extent.All})
+				}))
+			}
+		}
+		s.Equal(threeDays[:1], target.marked("other"))
+	})
+}

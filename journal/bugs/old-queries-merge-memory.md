@@ -4,4 +4,5 @@
 - **Likely cause:** that build ran a step of a merge on every core, in each of 12 nodes on one machine, and each node had the default budget of 4 GiB. `efa3fb3` bounded the steps
   half an hour later. The nodes had no cgroup, so it may have been the machine that ran out.
 - **Run again,** once, on four cores, after [long-series-memory](long-series-memory.md) and [flood-oom](flood-oom.md): it ended, and the 12 nodes peaked at 189 to 385 MiB.
+- **Reviewed since:** what a merge holds. One thing was not counted, [labels that expand](long-labels-merge-memory.md). Nothing shows that it was the cause here.
 - **Test:** `TestMergesOnManyCoresStayWithinASmallBudget`.

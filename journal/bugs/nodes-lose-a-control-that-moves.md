@@ -11,7 +11,7 @@ asks its peers which tenure they follow, and tries a later one's addresses too (
 
 **Option that lost.** Having control call the nodes. A copy of a cluster, started at other addresses, would then draw the real one's nodes to itself.
 
-**Cost.** While a node is down, each replacement takes 10 s longer. A node that starts with another `--control` than before does not ask its peers, since it may have been moved on purpose.
+**Cost.** While a node is down, each replacement takes 10 s longer. A node that starts with an address in `--control` that its disk never knew does not ask its peers, since it may have been moved on purpose.
 
 **Tests.** `TestNodesFollowControlMachinesThatAreReplacedAsFastAsTheyAreReady` and `TestANodeThatMissedTheReplacementOfAllControlMachinesAsksItsPeers`, each seen to fail without its part.
 The runbook's script held six times of six on real processes, with no pause.

@@ -25,7 +25,7 @@ Having the new control call the old addresses would let a copy of control's disk
 If the new machines are lost for good, the old ones must be emptied before they serve again.
 
 **Left.** Until one node has reached both, each side of a partition has an active control: no message crosses it, so only the refusal above could prevent that.
-A node whose `--control` the operator has changed forgets its tenure, since its disk may have been moved to another cluster.
+A node whose `--control` has an address that it never knew forgets its tenure, since its disk may have been moved to another cluster.
 
 **Tests.** `TestReplacingTwoControlMachinesLeavesOneActive`, `TestControlMachinesThatWereReplacedStandDown`, `TestWhatReplacedControlMachinesDidMeanwhileIsKept`,
 and those in `internal/control/tenure_test.go`. `TestSeedsWithRivalControls` divides the nodes between two controls in the midst of a storm; 150 seeds gave no short answer.

@@ -236,3 +236,17 @@ func TestANodeThatIsCutOffWhileControlMovesGoesOnServing(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeWhoseListWasEditedOnceStillKnowsWhereControlHasGone(t *testing.T) {
+	play(t, func(s *story) {
+		s.ReplaceControl(0)
+		s.Sleep(5 * time.Second)
+		for _, m := range s.Control.Members {
+			s.c.Controls = append(s.c.Controls, m.Addr)
+		}
+		s.replaceAllControls()
+		s.c.Stop()
+		s.c.AwaitServing()
+		s.unaided()
+	}, threeControls)
+}

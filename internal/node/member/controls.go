@@ -38,10 +38,14 @@ func without(addrs, others []string) []string {
 }
 
 // recallControls takes up the addresses and the tenure that an earlier start learned, unless the operator has since given
-// others. Then the disk may have been moved to another cluster, and must not find its way back to the old one.
+// one that the disk never knew. Then the disk may have been moved to another cluster, and must not find its way back to the old one.
 func (s *Session) recallControls(stored *controlAddrs) {
-	if s.recalled = stored != nil && slices.Equal(stored.Given, s.Controls); s.recalled {
-		s.controls.Store(stored)
+	if s.recalled = stored != nil && len(without(s.Controls, slices.Concat(stored.all(), stored.Former))) == 0; s.recalled {
+		known := *stored
+		if !slices.Equal(known.Given, s.Controls) {
+			known.Given, known.Learned = s.Controls, without(s.remembered.Tenure.Addrs, s.Controls)
+		}
+		s.controls.Store(&known)
 		s.tenure.Store(new(s.remembered.Tenure))
 		s.eraStored.Store(s.remembered.Tenure.Era)
 	}

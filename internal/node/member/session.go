@@ -63,7 +63,7 @@ type Session struct {
 	tenure atomic.Pointer[control.Tenure]
 	// rumoured is the latest that a peer has named.
 	rumoured atomic.Pointer[control.Tenure]
-	// recalled says that this start was given the same addresses as the last, and redirected that the disk has known none of them.
+	// recalled says that this start was given only addresses that the disk knows, and redirected that it has known none of them lately.
 	recalled, redirected bool
 	// preferred is the index of the control process that answered last.
 	preferred atomic.Int64

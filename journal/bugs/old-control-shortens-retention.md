@@ -10,7 +10,7 @@ warning. With the present one, nodes hid those rows for a moment: exports were s
 **Fix.** The calendar counts its retentions, and notes the last that was shorter. Each call of a node names the one that it was last told. If that is from after control's last shortening, and is later or longer
 or shows more days, control takes it back before it answers, and all hidden days begin their 24 hours again (`internal/control/calendar/recall.go`). It can only keep more, so one node's word is enough.
 
-A second test put back a copy at the upgrade itself, when the nodes' calendars had no count yet. Those now count too, until the first shortening. So a node that missed
+A second test (`old-control-at-the-upgrade`) put back a copy at the upgrade itself, when the nodes' calendars had no count yet. Those now count too, until the first shortening. So a node that missed
 a shortening under an earlier release brings the longer retention back, with a warning, and it takes `--shorten-retention` again.
 
 **Option that lost.** A rebuild, as for other things that control lacks. It waits for absent nodes and voids seals, and its median would drop what only a few nodes know.

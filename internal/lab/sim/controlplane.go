@@ -122,6 +122,15 @@ func (p *ControlPlane) found(entries []control.Entry) {
 // ReplaceTwoControls gives the first control process two new peers, and a store that is founded from its disk or
 // from none. It returns the other two, which go on with the old store. Nodes are still given the old addresses.
 func (c *Cluster) ReplaceTwoControls(withDisk bool) (old *ControlPlane) {
+	return c.replaceTwoControls(withDisk, false)
+}
+
+// ReplaceTwoControlsInPlace is the same with a disk, but the new machines take themselves to have the addresses of the old.
+func (c *Cluster) ReplaceTwoControlsInPlace() (old *ControlPlane) {
+	return c.replaceTwoControls(true, true)
+}
+
+func (c *Cluster) replaceTwoControls(withDisk, inPlace bool) (old *ControlPlane) {
 	p := c.Control
 	c.note("two control machines replaced")
 	old = &ControlPlane{Members: p.Members[1:], cluster: c, store: p.store, peers: p.peers}
@@ -137,7 +146,9 @@ func (c *Cluster) ReplaceTwoControls(withDisk bool) (old *ControlPlane) {
 	p.Members = slices.Clone(p.Members[:1])
 	p.replaceStore(entries)
 	p.Members = append(p.Members, &Controller{Addr: "c3", plane: p}, &Controller{Addr: "c4", plane: p})
-	p.peers = p.addrs()
+	if !inPlace {
+		p.peers = p.addrs()
+	}
 	p.Start()
 	return old
 }

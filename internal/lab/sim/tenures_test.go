@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
 )
@@ -145,12 +146,22 @@ func TestANodeThatMissedTheReplacementOfAllControlMachinesAsksItsPeers(t *testin
 
 // The old machines begin a move of which b does not hear. It bears out the record to the new ones, and is then asked to help with that move.
 func TestRule16ANodeHelpsNoMoveOfAControlThatItHasLeft(t *testing.T) {
+	playTwoControls(t, func(s *story) *sim.ControlPlane { return s.ReplaceTwoControls(true) })
+}
+
+func TestKnownANodeHelpsNoMoveOfAControlWhoseAddressesOthersHaveTaken(t *testing.T) {
+	bug.Fails(t, "two-controls-at-the-same-addresses", `would both vouch`, func(t *testing.T) {
+		playTwoControls(t, (*story).ReplaceTwoControlsInPlace)
+	})
+}
+
+func playTwoControls(t *testing.T, replace func(*story) *sim.ControlPlane) {
 	play(t, func(s *story) {
 		joiner, spare := s.zoneMate(s.c), s.zoneMate(s.a)
 		record := func(h *sim.Host) *quorum.Record { return h.Node.View.Table().At(s.Series[0].Key) }
 		s.save(s.a)
 		s.Sleep(time.Minute)
-		old := s.ReplaceTwoControls(true)
+		old := replace(s)
 		s.part(s.Control, s.Hosts...)
 		s.Sleep(10 * time.Second)
 		for _, h := range s.Hosts {
@@ -205,6 +216,8 @@ func TestAnEmptyNodeLeavesAnEmptyControlForTheOneThatHasTheCluster(t *testing.T)
 					s.Sleep(10 * time.Second)
 					s.Empty(s.c.Node.View.Table())
 					s.heal()
+					s.Await("it stops", func() bool { return !s.c.Running() })
+					s.ErrorContains(s.c.Exit, "this control has no cluster")
 				}
 				s.c.Start()
 				s.Await("it is proven", func() bool { return s.c.Serving() && s.c.Node.View.Ready() && s.proven(s.c) })

@@ -86,6 +86,8 @@ type Session struct {
 	emptiedBucket bool
 	// unformed is the generation with which it registered, if control had no records then.
 	unformed atomic.Uint64
+	// misled says that the start has ended because that control is not the one with the cluster.
+	misled atomic.Bool
 	// noticed is the notice of a purge line that the node has last stored.
 	noticed atomic.Pointer[calendar.Notice]
 	// ordersStored is the version of the orders that it has.
@@ -172,7 +174,7 @@ func (s *Session) Join(ctx context.Context) error {
 	return nil
 }
 
-// Run keeps the view current until ctx ends, or fails with control.ErrSuperseded.
+// Run keeps the view current until ctx ends, or fails once this start must stop, usually with control.ErrSuperseded.
 func (s *Session) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	tasks := sched.NewGroup(s.rt)
@@ -185,10 +187,13 @@ func (s *Session) Run(ctx context.Context) error {
 	err := s.View.changed.Until(ctx, s.rt, func() bool { return !s.View.Active() })
 	cancel()
 	tasks.Wait()
-	if err == nil {
-		return control.ErrSuperseded
+	switch {
+	case err != nil:
+		return nil
+	case s.misled.Load():
+		return fmt.Errorf("%w; start the node again", errFormedElsewhere)
 	}
-	return nil
+	return control.ErrSuperseded
 }
 
 // Leave ends commits, closes the store, and leaves a seal with control (rule 7).

@@ -49,7 +49,7 @@ func (s *Session) findFormed(ctx context.Context) bool {
 func (s *Session) lookAround(ctx context.Context) {
 	for sched.Sleep(ctx, s.rt, sched.Jitter(s.rt, announceEvery)) && len(s.View.Table()) == 0 {
 		if s.findFormed(ctx) {
-			s.Log.Error("stopping, to start again", "why", errFormedElsewhere)
+			s.misled.Store(true)
 			s.View.end()
 		}
 	}

@@ -6,7 +6,8 @@
 
 **Cause.** Only new addresses begin an era.
 
-**Not fixed.** An era for every founding of etcd would cover it, and the model's rules are the same. It was weighed and not tried: every restart of control in every cluster would then begin one, and a node that is cut off
-from control would refuse some requests until a peer had told it. There was no time left to test that.
+**Tried, and left out.** An era for every founding of etcd is one line in `beginTenure`, and the story then passes. But every restart of control in every cluster would begin one. A node that is cut off
+from control would refuse some requests until a peer had told it, and one whose disk is full could not store the era, and so would confirm no record. The simulator's ordinary restarts found nothing anew,
+so its seeds would not have tested that.
 
 **Test.** `TestKnownANodeHelpsNoMoveOfAControlWhoseAddressesOthersHaveTaken` is expected to fail.

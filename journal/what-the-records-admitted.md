@@ -48,7 +48,7 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | R43 | Restarts while control has lost its data excuse a doubt | No bug | [Rule 9](../docs/guarantees.md#who-may-vouch) requires that doubt |
 | R43 | The largest etcd transaction may time out and then land | No bug | The simulator's store fails commits that then land, so storms cover what control does next |
 | **Tests that failed now and then** | | | |
-| R46 | The wide split took 189 s of its 240 under the race detector | No bug: the test is slow by its own setting | `TestWideSplitIsFetchedABlockAtATimeThroughARestart` allows one byte a cycle, so it needs 500 cycles, and each gets an offer with the claim of 500 outputs. Those took 158 of its 198 s on two cores of a busy machine. CI gives it four. It was not shortened |
+| R46 | The wide split took 189 s of its 240 under the race detector | No bug: the test is slow by its own setting | `TestWideSplitIsFetchedABlockAtATimeThroughARestart` allows one byte a cycle, so it needs 500 cycles, and each gets an offer with the claim of 500 outputs. Those took 158 of its 198 s on two cores of a busy machine. CI gives it four. No one step takes most of a cycle. Its run on S3 with TLS timed out once more, beside a load of twice the cores, so CI needs an idle machine |
 | R47 | `TestMovingTarget` failed once | Fixed in the story | Of seeds 34 to 201, only 175 failed: the repair ended before the second split, so no promise was broken. The story now keeps the last fetches back until then, and 90 seeds pass |
 | R48 | The overload story failed once | No bug found | `TestAnOverloadedClusterShedsRequestsAndKeepsItsGoodput` passes on seeds 1 to 33 at d3e39d4, and on 34 to 201 since. That one failure is unexplained |
 | R49 | The test of old control disks hung | Fixed in 7a7b210, and two [more](bugs/two-failed-joins-stop-five.md) [faults](bugs/hung-control-disk-blocks-rejoining.md) of rejoining since | `TestOldAndLaggingControlDisksWaitForTheGoodOne` passed five runs of five under the race detector, in 8 to 10 s each |

@@ -64,8 +64,10 @@ func (c *Cluster) Holes(via *Host) (holes admin.Holes) {
 // damaged disks and for accepting the holes and doubts that faults have earned.
 // Within the Deadline it must report that it has converged (P5), and then each
 // member of each shard must durably have every saved row that was not destroyed.
-func (c *Cluster) Converge() {
-	began := c.World.Elapsed()
+func (c *Cluster) Converge() { c.convergeSince(c.World.Elapsed()) }
+
+// convergeSince is Converge for faults that stopped at an earlier time, from which the Deadline counts.
+func (c *Cluster) convergeSince(began time.Duration) {
 	for _, h := range c.Hosts {
 		h.Start()
 	}
@@ -277,11 +279,12 @@ func (c *Cluster) controlHearsAll() bool {
 // Settle converges a cluster that no client is using. Afterwards every node must
 // serve a write and whole answers, and the harm done so far excuses nothing more.
 func (c *Cluster) Settle() {
-	c.Converge()
+	began := c.World.Elapsed()
+	c.convergeSince(began)
 	if c.harm.controlLost {
 		// Only the nodes can show that control has lost data, so that fault has not had its effect until control has heard them.
 		c.Await("control hears every node", c.controlHearsAll)
-		c.Converge()
+		c.convergeSince(began)
 	}
 	c.Await("every node serves and control answers", func() bool {
 		if slices.ContainsFunc(c.Hosts, func(h *Host) bool { return !h.Serving() || h.Node.Unready() != nil }) {

@@ -9,3 +9,4 @@
 - **Rejected.** Going by the class alone: it is the same for an object that was brought back, and for one that `INTELLIGENT_TIERING` has archived.
 - **Went wrong.** At first, 17 failures of another kind were taken for an outage. An independent test of the fix showed that a tier which was away then stopped every command.
 - **Tests.** `TestABackupWithAnArchivedFileIsNotWhole`, `TestAnArchivedLastCopyOutlivesExpiries`, `TestATierThatIsAwayStopsNoCommand`, `TestAListingSaysWhichObjectsMayBeInAnArchive`.
+- **Also covers** `cold-files-stop-every-command`.

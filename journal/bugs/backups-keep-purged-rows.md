@@ -10,3 +10,4 @@
 - **Went wrong.** At first a file that could not be read was dropped, and its writes asked of the cluster. An independent test of the fix had S3 fail reads for some seconds while the place had the only copy,
   and the next expiry deleted that. Now a file goes only once its copy is written, and the backup says how many it could not read.
 - **Tests.** `TestPurgedRowsExpireWithTheLastBackupFromBeforeThePurge`, `TestAFileThatCannotBeReadAfterAPurgeIsKept`, `TestADamagedFileWithPurgedRowsGoesOnceItHasFailedVerify`, and a case of `TestEveryOperationOnThePlaceMayFail`.
+- **Also covers** `purge-drops-unread-backup-file`.

@@ -9,3 +9,4 @@
 - **Went wrong.** An independent test of the fix stalled the `fstat` of the index, and the start ended where it had waited. It waits again (`TestAFileWhoseSizeCannotBeHadIsUnreadable`).
 - **Left.** Reading the directory itself has no limit.
 - **Tests.** `TestAListingGoesAroundALookUpThatHangs`, `TestARemovalThatHangsIsLeftBehindAndTakesNoLaterFile`.
+- **Also covers** `stalled-fstat-ends-start`.

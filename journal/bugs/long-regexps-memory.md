@@ -8,3 +8,4 @@
 - **Cost:** past some 75 such queries at once on a node of 256 MiB, a tenant gets a 429. `format_query` counts as a query.
 - **Test:** `TestLongRegularExpressionsAreCharged`, `TestLongTextsAreBoundedWhileTheyWait`, `TestALongPatternWaitsForItsMemory`.
 - **A fault of the fix:** a chunked body at first counted as the longest allowed, so an independent test got 429s for short queries. Text is now counted as it arrives.
+- **Also covers** `chunked-queries-429`.

@@ -21,3 +21,5 @@ but a read is checked against what the members know, and a copy is deleted only 
 **Cost.** About 20 bytes in each call to control. A node that was away can make the hidden days wait again after a longer retention.
 
 **Tests.** `TestAnOldCopyOfControlUndoesNoLongerRetention`, `TestAnOldCopyOfControlDoesNotCutShortTheWaitOfRowsThatWereHiddenSince`, `TestALongerRetentionThatAnEarlierReleaseToldANodeIsTakenBack` and `TestANodeThatMissedAShorterRetentionDoesNotUndoIt`, each seen to fail without its clause.
+
+**Also covers** `old-control-hides-saved-rows`, `old-control-refuses-old-rows` and `old-control-at-the-upgrade`.

@@ -9,6 +9,7 @@
 **Fix.** A start names the tenure that admitted it. It is trusted too if every node that knows better was told by that tenure or a later one (`forkedSince` in `internal/control/tenure.go`).
 
 **The check was wrong too.** Status may say `converged` while control is away, and only the nodes can show that control is old. So a doubt can rightly open later, as for nodes that did restart.
-After control has lost data, the simulator now waits until it has heard every node, and requires convergence again.
+After control has lost data, the simulator now waits until it has heard every node, and requires convergence again, within the same ten minutes.
+A storm that puts control back excuses any doubt, this needless one too, so only the first test below guards the fix.
 
 **Tests.** `TestARecentCopyOfControlCastsNoDoubtOnNodesThatRanThroughout`, and `TestRule15StartsThatAnOldControlAdmittedStayUncheckedAfterItRestarts` for the limit. Each fails without its clause.

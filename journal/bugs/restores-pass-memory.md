@@ -8,3 +8,4 @@
 - **Cost.** One more small call for each slice and owner. A node with under 1 GiB takes fewer than eight slices at once. The rates were not measured again.
 - **Left.** A block that is larger than the share goes alone, and still takes its size in memory.
 - **Tests.** `TestLargeStepsTakeTurnsAndAPausedCommandLosesItsOwn`, `TestALongBlockGoesAlone`, `TestASmallOwnerIsSentTwoSlicesAtOnceHoweverManyRestoresRun`.
+- **Also covers** `backup-of-long-series-memory`.

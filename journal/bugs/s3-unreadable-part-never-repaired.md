@@ -11,3 +11,4 @@
 - **Went wrong.** An independent test of the fix restarted a site while S3 failed a third of the parts. Every node had then lost rows, and none was ready. Such a start now counts towards a common outage,
   in which it is ready as if it had kept running (`TestASiteThatRestartsWhileS3FailsSomePartsIsReady`, `TestOneNodeThatRestartsWhileS3FailsSomePartsIsNotReady`).
 - **Tests.** `TestAnObjectThatS3AlwaysFailsToGiveIsRepaired`, `TestAServerThatFailsManyReadsDamagesNoPart`.
+- **Also covers** `site-unready-in-partial-s3-outage`.

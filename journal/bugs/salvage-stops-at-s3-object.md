@@ -5,3 +5,4 @@
 - **Cause and fix.** Those of [s3-unreadable-part-never-repaired](s3-unreadable-part-never-repaired.md). The seven intact days are now given.
 - **Went wrong.** An independent test of the fix damaged the first two objects of the listing, which were the only witnesses. There are now six more, from all over it.
 - **Tests.** `TestASalvageTakesOneObjectThatS3RefusesForDamage`, `TestObjectsAreBlamedThoughTheFirstThatAreListedFail`.
+- **Also covers** `salvage-stops-at-two-s3-objects`.

@@ -6,3 +6,4 @@
 - **Cost.** Whole rows between two joined gaps are marked too. A mark that spans days is lifted only by the same backup or a later one.
 - **Later.** An independent test of the fix restored 52 tenants one by one from a backup with 85 gaps, and the shard ran out of marks. Control now joins each restore's marks into one when it would refuse.
 - **Tests.** `TestABackupWithMoreGapsThanAShardTakesMarksIsRestored`, `TestRestoresOfManyTenantsDoNotRunOutOfMarks`.
+- **Also covers** `tenant-restores-run-out-of-marks`.

@@ -19,3 +19,5 @@ The order of the stops was considered as evidence: it says nothing if the bucket
 
 **Tests.** `TestARolloutStopsInASiteThatHasRestartedWhileS3IsAway`, `TestDrainedNodesThatAreOffKeepNoSiteUnreadyWhileS3IsAway` and `TestPartsThatNobodyHasSeenAreNoCopies`.
 `TestKnownAnEmptiedBucketIsWaitedForInASiteThatRestartsWhileS3IsAway` shows the rest.
+
+**Also covers** `drained-nodes-keep-site-unready`.

@@ -7,3 +7,4 @@
 - **Fix.** A start that finds damage gives the whole day to each write that the index first names without bounds, in its first edit. That covers the edits of earlier releases too.
 - **Cost.** A hole in such a write refuses queries of its whole day.
 - **Test.** `TestNoDamageLeavesAWriteWithTheTimeBoundsOfItsNeighbours`.
+- **Also covers** `index-flip-narrows-times`.

@@ -4,7 +4,8 @@
 - **Showed as:** 108, 217 and 321 MiB on each node after the same backfill was run once, twice and three times. A restore into the same cluster did the same. Answers were right.
 - **Cause:** a part whose longest block was over half of the limit was merged no further, and nothing asked whether two such parts have the same rows.
 - **Fix:** on a finished day, such a part is paired with up to three that overlap it in time (`compact/copies.go`). Their long series are merged on trial, and the parts are merged if each stays within the limit.
-- **Result:** the backfill above takes 108 MiB each time. Seven sendings that are each cut at other times take 2.1 times one.
+- **Result:** the backfill above took 108 MiB each time in one run. In another, on busy cores, it took 108, 173 and 178, which its script still counts as the bug. Its flushes were probably cut at other rows.
+  Seven sendings that are each cut at other times take 2.1 times one.
 - **Cost:** a long series is merged twice. Parts that overlap and are not copies are tried again after each start.
 - **Left open:** copies that are cut differently overlap at their edges, and those that came in another order do not collapse at all. A part must have every row of its writes,
   so dropping a copy takes one part that has both, and so a longer block. A merge that cuts by time would need claims that can say so, which changes every format with an extent.

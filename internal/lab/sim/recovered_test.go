@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
@@ -59,6 +60,28 @@ func TestRecoveredRowsOfAClosedDayCount(t *testing.T) {
 		s.handOver()
 		s.acceptThenSalvage(s.x, s.y, s.z)
 		s.replaceSlowly(s.x, s.y)
+	})
+}
+
+func TestRecoveredRowsCountBeforeControlHasHeardOfThem(t *testing.T) {
+	replace := func(s *story, holders ...*sim.Host) {
+		lift := s.drop(func(p simnet.Packet) bool { return p.Method == "control.propose" })
+		s.acceptThenSalvage(holders...)
+		s.False(s.Table().At(s.Series[0].Key).Losses[0].Standing().IsEmpty())
+		lift()
+		s.replaceSlowly(holders[0], holders[1])
+	}
+	t.Run("of an open day", func(t *testing.T) {
+		play(t, func(s *story) {
+			s.saveParts(1, s.Hosts...)
+			replace(s, s.b, s.c, s.a)
+		}, partsOnly)
+	})
+	t.Run("of a closed day", func(t *testing.T) {
+		playShelved(t, func(s *shelved) {
+			s.handOver()
+			replace(s.story, s.x, s.y, s.z)
+		})
 	})
 }
 

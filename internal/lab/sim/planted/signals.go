@@ -21,7 +21,7 @@ var signalBugs = []bug{
 		{"node/repair/check.go", "if len(f.silent) == 0 {", "if true {"},
 		{"node/repair/holes.go", "lost, search := r.absent(ctx, f, suspected)", "lost, search := suspected, &keep.Search{}"},
 	}},
-	{"ready: recovered rows do not count, as the disks show", "TestRecoveredRowsOfAClosedDayCount", []edit{
+	{"ready: recovered rows do not count, as the disks show", "TestRecoveredRowsCountBeforeControlHasHeardOfThem", []edit{
 		{"node/repair/past.go", "short := exposed.Subtract(pt.unsaved(d.Day))", "short := exposed.Subtract(pt.record.Accepted(d.Day))"},
 	}},
 	{"keepers: a backfill's shortage is never believed", "TestABackfillThatLosesCopiesIsFetchedAtOnce", []edit{

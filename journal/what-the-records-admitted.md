@@ -70,7 +70,7 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | | An emptied S3 prefix, or a bucket that is not mounted, is ready at once | [Fixed](bugs/empty-bucket-ready.md), [unless](bugs/ready-before-its-bucket-is-seen.md) most nodes start while S3 is away | `TestANodeWithAnEmptyOrOldBucketIsNotReady`, `TestAnEmptiedBucketThatIsAwayAtTheStartIsWaitedFor` |
 | **Suspected wrong answers** | | | |
 | | PromQL and look-ups are short across midnight or a purge | [Fixed](bugs/export-across-midnight.md) | `TestAReadKeepsTheHorizonWithWhichItBegan`, `TestAReadFailsIfItsFirstDayIsPurged`, `TestAReadFailsIfItsTenantIsPurged` |
-| | Two active controls give a short answer | [Fixed](bugs/two-active-controls.md): the old one stands down | `TestSeedsWithRivalControls`. No short answer was seen, on 150 seeds |
+| | Two active controls give a short answer | [Fixed](bugs/two-active-controls.md): the old one stands down, and [its records count no more](bugs/two-controls-two-quorums.md). [**Open**](bugs/two-controls-at-the-same-addresses.md) at the same addresses | `TestSeedsWithRivalControls`, and the tests in those pages |
 | | A flipped bit brings back an old record of a shard | [Fixed](bugs/control-db-flip-undoes-undo.md) | `TestAnEntryThatVanishesOrGoesBackIsDamage` |
 | | `forget`, `accept` and an abandoned move edit a record from an old disk of control | [Fixed](bugs/old-control-and-a-lost-disk.md) | `TestWhatWasLoadedChangesOnlyOnceItIsConfirmed`, `TestRule15AForgetDoesNotHideThatARecordIsOld` |
 | | Salvage settles a doubt by a count alone | [Fixed](bugs/salvage-settles-with-snapshot.md) | `TestOnlyAnOperatorCanTellTheDiskOfACrashedNodeFromASnapshot` |

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -25,8 +26,8 @@ type Draft struct {
 	place Place
 	// floor is the place's at the time that the files were chosen.
 	floor ID
-	// unreachable are the last backup's files that may be intact, but cannot be had now. Their writes are copied again.
-	unreachable []File
+	// listing is the one that has that floor.
+	listing *listing
 
 	mu       sync.Mutex
 	manifest Manifest
@@ -88,11 +89,8 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 		return errStranger(base.Cluster.String(), d.manifest.Cluster)
 	}
 	files, listed := base.Files, map[string]bool{}
-	d.unreachable = nil
 	for _, f := range files {
-		if listed[f.Name] = true; f.Day >= d.manifest.Horizon && l.unknown[f.Name] != nil {
-			d.unreachable = append(d.unreachable, f)
-		}
+		listed[f.Name] = true
 	}
 	for _, name := range l.names {
 		if writer, day, ok := parseRowsName(name); ok && writer >= l.floor && !listed[name] {
@@ -106,6 +104,7 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 		}
 		return ctx.Err()
 	})
+	d.listing = l
 	d.floor, d.manifest.Files = l.floor, slices.DeleteFunc(files, func(f File) bool { return f.Extent.IsEmpty() })
 	return err
 }
@@ -236,7 +235,11 @@ func RootClaim(id lineage.PartID, writes extent.Extent, from string) lineage.Cla
 func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum.Epoch) (Summary, error) {
 	p, m := d.place, &d.manifest
 	m.Gaps, m.Cuts, m.Rules, m.Files = gaps, cuts, rules, withoutRedundant(m.Files)
-	m.Files = append(m.Files, d.lastCopies(gaps)...)
+	last, err := d.lastCopies(ctx, gaps)
+	if err != nil {
+		return Summary{}, err
+	}
+	m.Files = append(m.Files, last...)
 	ByDay(m.Files) // sorts them
 	encoded, err := m.encode()
 	if err == nil {
@@ -264,14 +267,37 @@ func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum
 	return l.summarize(m), p.Bucket.Delete(ctx, string(m.ID)+begunSuffix)
 }
 
-// lastCopies returns the unreachable files whose writes lie in a gap, so that the cluster could not supply them again.
-// The backup lists those, and is damaged while they cannot be had. No expiry then deletes them.
-func (d *Draft) lastCopies(gaps []Gap) []File {
-	held := d.Held()
-	return slices.DeleteFunc(slices.Clone(d.unreachable), func(f File) bool {
+// lastCopies returns the files of any earlier backup that have writes which this one lacks in a gap, unless they are seen to be
+// corrupt or gone. The backup lists those, and is damaged while they cannot be had. No expiry then deletes them.
+func (d *Draft) lastCopies(ctx context.Context, gaps []Gap) (last []File, err error) {
+	if len(gaps) == 0 {
+		return nil, nil
+	}
+	p, l, held := d.place, d.listing, d.Held()
+	files, _, err := p.filesOf(ctx, l, l.backups)
+	if errors.Is(err, fs.ErrNotExist) { // an expiry has overtaken the backup, as Finish will see
+		return nil, nil
+	}
+	for _, f := range files {
 		lacking := f.Extent.Subtract(held.On(f.Day)).Keys()
-		return !slices.ContainsFunc(gaps, func(g Gap) bool { return g.MinTime <= f.MaxTime && f.MinTime <= g.MaxTime && lacking.Overlaps(g.Keys) })
-	})
+		inGap := func(g Gap) bool { return g.MinTime <= f.MaxTime && f.MinTime <= g.MaxTime && lacking.Overlaps(g.Keys) }
+		if f.Day < d.manifest.Horizon || !slices.ContainsFunc(gaps, inGap) {
+			continue
+		}
+		buf := make([]byte, f.Size)
+		failure := p.get(ctx, f.Name, buf)
+		if errors.Is(failure, fs.ErrNotExist) || errors.Is(failure, ErrDamaged) {
+			continue
+		}
+		if failure == nil {
+			if _, failure = f.open(buf); failure != nil {
+				continue
+			}
+			_ = p.mark(ctx, l, f, nil) // otherwise the backup is damaged until a verify
+		}
+		last = append(last, f)
+	}
+	return last, cmp.Or(err, ctx.Err())
 }
 
 // withoutRedundant leaves out the files whose writes others have too, so that they go with the backups that use them.

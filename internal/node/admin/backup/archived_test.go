@@ -116,3 +116,29 @@ func TestATierThatIsAwayStopsNoCommand(t *testing.T) {
 		s.Equal(source.saved, s.allRowsOf(source.mustBackUp())["acme"])
 	})
 }
+
+func TestAPassingFaultOfThePlaceDropsNoLastCopy(t *testing.T) {
+	ctx := context.Background()
+	for _, suffix := range []string{".rows", ".backup"} {
+		play(t, func(s *scene) {
+			away := map[string]bool{}
+			s.place.Bucket = tiered{s.place.Bucket, away, nil}
+			source := s.newCluster(threeDays...)
+			source.mustBackUp()
+			source.loseAll()
+			source.mustBackUp()
+			_, err := s.place.Expire(ctx, place.Policy{Keep: 1})
+			s.NoError(err)
+			for _, f := range s.disk.Files(placeDir) {
+				away[f.Name] = strings.HasSuffix(f.Name, suffix)
+			}
+			_, _ = s.place.Verify(ctx, "") // which marks what it cannot read
+			source.mustBackUp()
+			clear(away)
+			last := source.mustBackUp()
+			_, err = s.place.Expire(ctx, place.Policy{Keep: 1})
+			s.NoError(err)
+			s.Equal(threeDays, s.allRowsOf(last)["acme"], suffix)
+		})
+	}
+}

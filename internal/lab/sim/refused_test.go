@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -112,4 +113,26 @@ func TestOneNodeThatRestartsWhileS3FailsSomePartsIsNotReady(t *testing.T) {
 		s.heal()
 		s.readyWithThreeCopies(s.a)
 	}, onS3, partsOnly, idleCompactor)
+}
+
+func TestKnownASiteThatRestartsTwiceWhileS3FailsSomePartsIsReady(t *testing.T) {
+	bug.Fails(t, "second-restart-unready-in-partial-s3", `is not ready after restart 2`, func(t *testing.T) {
+		play(t, func(s *story) {
+			s.saveParts(6, s.Hosts...)
+			for _, h := range s.Hosts {
+				s.refuseSome(h)
+			}
+			for restart := 1; restart <= 2; restart++ {
+				for _, h := range s.Hosts {
+					h.PowerCut()
+				}
+				for _, h := range s.Hosts {
+					h.Start()
+				}
+				s.Sleep(time.Minute)
+				s.True(ready(s.a), "the site is not ready after restart %d", restart)
+			}
+			s.heal()
+		}, onS3, partsOnly, idleCompactor)
+	})
 }

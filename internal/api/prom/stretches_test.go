@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"os/exec"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -62,6 +64,21 @@ func liveGrowth(during func()) int64 {
 	during()
 	done.Store(true)
 	return <-most - before
+}
+
+// withExactHeap runs a test in a process whose collections stop the world, so that liveGrowth counts no garbage.
+// The runtime reads that setting only at its start.
+func withExactHeap(t *testing.T, test func(*testing.T)) {
+	const setting = "gcstoptheworld=1"
+	if os.Getenv("GODEBUG") == setting {
+		test(t)
+		return
+	}
+	again := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	again.Env = append(os.Environ(), "GODEBUG="+setting)
+	output, err := again.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "--- PASS: "+t.Name())
 }
 
 func TestALargeQueryIsEvaluatedInStretches(t *testing.T) {
@@ -196,6 +213,10 @@ func TestABugFailsOnlyItsRead(t *testing.T) {
 }
 
 func TestASumOverTimeIsChargedForAllItsBuckets(t *testing.T) {
+	withExactHeap(t, testSumOfManyBuckets)
+}
+
+func testSumOfManyBuckets(t *testing.T) {
 	const budget = 8 << 20
 	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget}), new(rows.Batch)
 	for i := range 4 {
@@ -216,7 +237,7 @@ func TestASumOverTimeIsChargedForAllItsBuckets(t *testing.T) {
 	grown := liveGrowth(func() {
 		f.answers("query_range?start=40&end=400&step=1&query=histogram_quantile(0.9,sum_over_time(g[1h]))", `"values"`)
 	})
-	require.Less(t, grown, int64(3*budget))
+	require.Less(t, grown, int64(budget))
 }
 
 func TestAnOperandThatIsTooLargeWholeGoesToTheEngine(t *testing.T) {

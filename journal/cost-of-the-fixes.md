@@ -23,6 +23,18 @@ stemma bench heal --fault kill --backlog 1000 --span 10 --skip-proof --cpus 0-7 
 
 One median is worse than the old range: the first wide `rate` takes a sixth longer. It was not traced to a fix. An earlier comparison, with d4ab158,
 had writes' p99 a tenth higher and a query of one series 8% slower.
+
+69c1536 then ran beside d3e39d4 in the same way, for ingest alone:
+
+| | d3e39d4 | 69c1536 |
+|---|---|---|
+| Thousand rows for each CPU-second | 621, 733, 700 | 716, 675, 712 |
+| Writes' p99, ms | 3.45, 3.38, 2.70 | 2.88, 3.20, 3.19 |
+| A query of one series, ms | 0.80, 0.86, 0.75 | 0.76, 0.86, 0.83 |
+| A wide `rate`, ms | 144, 139, 127 | 137, 138, 132 |
+| The same, the first time | 142, 154, 162 | 143, 164, 169 |
+| Million rows exported a second | 20.8, 22.5, 21.1 | 23.2, 22.6, 19.1 |
+
 Many tenants, long histories and large fleets were not measured.
 
 The hard case is a long window over pairs, since each window is now joined by itself. A day's graph of `rate(x[1d])` over 60 pairs that miss 2% of their scrapes

@@ -74,7 +74,7 @@ such parts are read again only at growing pauses. Shorter pauses would only narr
 | Commit | Finished | Failed |
 |---|---|---|
 | 5a5628b, from 4009000 | 19,200 of 20,000 | 4028430 (above); 4019394, where a former keeper that stayed for its zone was taken for a shortage, which blocked the moves that end the crowding; 4032283, where rows picked out of a merged part included one that nothing claimed; 4027101, where a start on a read-only disk could not remove an old upload. All are fixed. |
-| dc361b5, from 5000000 | 19,200 of 20,800 | 5011071, which is **not fixed** |
+| dc361b5, from 5000000 | 19,200 of 20,800 | 5011071, [fixed since](bugs/rebuild-takes-a-strangers-identity.md) |
 
 The runs of 800 that did not finish were stopped after five to six minutes on 8 cores. Each had two to four seeds that ran for over a minute: 4021004, 4021136, 4021168
 and 4021391; then 5022449, 5022604, 5024366 and 5024528. Whether those end is not known.

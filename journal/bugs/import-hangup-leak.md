@@ -6,3 +6,6 @@
 - **Fix:** every wait of an import, and its parsing, looks at the socket.
 - **Cost:** None.
 - **Test:** `TestAWaitingImportEndsWhenItsSenderHangsUp`.
+
+On overloaded cores the script still finds memory held after its minute. Dumps of two such nodes showed imports that were parsing and saving, and none that waited.
+The likely cause is that a hang-up travels behind the bytes that were sent before it, so a node works through those first.

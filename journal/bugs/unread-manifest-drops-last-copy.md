@@ -1,7 +1,12 @@
-# A backup that can read no manifest of a last copy drops it (open)
+# A backup that misread the place dropped a last copy
 
-- **Found by** an independent test of the fix of [verify-mark-drops-last-copy](verify-mark-drops-last-copy.md).
-- **How it shows.** The cluster has lost rows, and that was accepted, so only the place has them. S3 fails the reads of the only manifest during one `backup create`, and `expire --keep 1` follows. All 400 rows go.
-- **Cause.** `lastCopies` passes over the manifests that it cannot read, and the new backup does not record that.
-- **Not tried yet.** Failing the backup would let one bad manifest stop all later ones for as long as the gap lasts. The backup could list the files that no readable manifest names, by their footers.
-- **Test.** `TestKnownALastCopyOutlivesAnExpiryThatFollowsAnUnreadManifest` is expected to fail.
+- **Found by** an independent test of the fix of [verify-mark-drops-last-copy](verify-mark-drops-last-copy.md), and its kin by a review of the code.
+- **How it showed.** The cluster had lost rows, and that was accepted, so only the place had them. S3 failed the reads of the only manifest during one `backup create`, and `expire --keep 1` followed. All 400 rows went.
+  One 404 or one wrong read of the file did the same, and one bad block cost the file's good ones. An archived last copy kept purged rows, and the backup did not say so.
+- **Cause.** An expiry deleted whatever no manifest listed, so every misjudgement of one backup was final.
+- **Fix.** The expiry judges for itself. It keeps each file that has writes which the newest backup lacks in a gap, or that lies on such a day and cannot be read, and names it.
+  A backup with gaps finds last copies by their footers too, and copies their intact blocks, less any purged rows.
+- **Cost.** `expire` exits 1 while it keeps such a file: for a corrupt one, until its day expires or an operator deletes it. Each backup reads it again meanwhile. A last copy that no sound backup carried on is copied once.
+- **Rejected.** Failing the backup would let one bad manifest stop all later ones. Listing a corrupt file would leave no backup whole, and so none would expire.
+  Listing an intact file that no kept manifest names would race with an expiry that has already chosen it.
+- **Tests.** `TestALastCopyOutlivesAnExpiryThatFollowsAFaultOfThePlace`, which includes the known test's scene, `TestACorruptLastCopyStaysAndItsGoodBlocksAreCopied`, `TestACorruptLastCopyGoesWithItsDay` and `TestALastCopyKeepsNoPurgedRowsUnannounced`.

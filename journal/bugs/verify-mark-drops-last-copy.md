@@ -6,5 +6,5 @@
 - **Cause.** A backup carried on only the sound files of the newest manifest that it could read, and asked the cluster for the rest.
 - **Fix.** A backup with gaps looks in every manifest for files with writes that it lacks there. It lists each unless a read shows it to be corrupt or gone, and clears the mark of one that reads well.
 - **Cost.** Such a backup reads all manifests. It is damaged while a last copy cannot be read.
-- **Left.** A corrupt file is dropped with its good blocks. So can a file [whose manifests cannot be read](unread-manifest-drops-last-copy.md).
+- **Left, and [fixed since](unread-manifest-drops-last-copy.md).** A corrupt file was dropped with its good blocks, and so was a file whose manifests could not be read.
 - **Test.** `TestAPassingFaultOfThePlaceDropsNoLastCopy`.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -28,6 +27,8 @@ type Draft struct {
 	floor ID
 	// listing is the one that has that floor.
 	listing *listing
+	// unread has the last copies that could not be read.
+	unread []File
 
 	mu       sync.Mutex
 	manifest Manifest
@@ -100,7 +101,7 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 	files = slices.DeleteFunc(files, func(f File) bool { return f.Day < d.manifest.Horizon || l.fault(f) != "" })
 	err = sched.Each(d.place.Runtime, len(files), filesAtOnce, func(i int) error {
 		if !listed[files[i].Name] {
-			d.describe(ctx, &files[i])
+			_ = d.place.describeFile(ctx, d.manifest.Cluster, &files[i]) // its rows are then copied again
 		}
 		return ctx.Err()
 	})
@@ -109,10 +110,10 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 	return err
 }
 
-// describe completes f from its footer. It leaves the extent empty if the file is of no use, so that the rows are copied again.
-func (d *Draft) describe(ctx context.Context, f *File) {
-	_ = d.place.Peek(ctx, *f, func(r *part.Reader) error {
-		if found := fileOf(f.Name, r.Footer()); found.isDescribedBy(r.Footer()) && r.Footer().Claim.Node == d.manifest.Cluster.String() {
+// describeFile completes f from its footer. It leaves the extent empty if the file is of no use to the cluster.
+func (p Place) describeFile(ctx context.Context, cluster quorum.ClusterID, f *File) error {
+	return p.Peek(ctx, *f, func(r *part.Reader) error {
+		if found := fileOf(f.Name, r.Footer()); found.isDescribedBy(r.Footer()) && r.Footer().Claim.Node == cluster.String() {
 			*f = found
 		}
 		return nil
@@ -155,11 +156,16 @@ func (d *Draft) Drop(files []File) {
 }
 
 // Held returns the writes whose rows the backup has so far.
-func (d *Draft) Held() (held extent.ByDay) {
+func (d *Draft) Held() extent.ByDay {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, files := range ByDay(d.manifest.Files) {
-		held = held.With(files[0].Day, ExtentOf(files))
+	return Held(d.manifest.Files)
+}
+
+// Held sorts files, and returns their writes.
+func Held(files []File) (held extent.ByDay) {
+	for _, ofDay := range ByDay(files) {
+		held = held.With(ofDay[0].Day, ExtentOf(ofDay))
 	}
 	return held
 }
@@ -234,12 +240,7 @@ func RootClaim(id lineage.PartID, writes extent.Extent, from string) lineage.Cla
 // Finish makes the backup one that can be restored. The cuts are from some version of the tenants' rules.
 func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum.Epoch) (Summary, error) {
 	p, m := d.place, &d.manifest
-	m.Gaps, m.Cuts, m.Rules, m.Files = gaps, cuts, rules, withoutRedundant(m.Files)
-	last, err := d.lastCopies(ctx, gaps)
-	if err != nil {
-		return Summary{}, err
-	}
-	m.Files = append(m.Files, last...)
+	m.Gaps, m.Cuts, m.Rules, m.Files = gaps, cuts, rules, append(withoutRedundant(m.Files), d.unread...)
 	ByDay(m.Files) // sorts them
 	encoded, err := m.encode()
 	if err == nil {
@@ -265,39 +266,6 @@ func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum
 		return Summary{}, err
 	}
 	return l.summarize(m), p.Bucket.Delete(ctx, string(m.ID)+begunSuffix)
-}
-
-// lastCopies returns the files of any earlier backup that have writes which this one lacks in a gap, unless they are seen to be
-// corrupt or gone. The backup lists those, and is damaged while they cannot be had. No expiry then deletes them.
-func (d *Draft) lastCopies(ctx context.Context, gaps []Gap) (last []File, err error) {
-	if len(gaps) == 0 {
-		return nil, nil
-	}
-	p, l, held := d.place, d.listing, d.Held()
-	files, _, err := p.filesOf(ctx, l, l.backups)
-	if errors.Is(err, fs.ErrNotExist) { // an expiry has overtaken the backup, as Finish will see
-		return nil, nil
-	}
-	for _, f := range files {
-		lacking := f.Extent.Subtract(held.On(f.Day)).Keys()
-		inGap := func(g Gap) bool { return g.MinTime <= f.MaxTime && f.MinTime <= g.MaxTime && lacking.Overlaps(g.Keys) }
-		if f.Day < d.manifest.Horizon || !slices.ContainsFunc(gaps, inGap) {
-			continue
-		}
-		buf := make([]byte, f.Size)
-		failure := p.get(ctx, f.Name, buf)
-		if errors.Is(failure, fs.ErrNotExist) || errors.Is(failure, ErrDamaged) {
-			continue
-		}
-		if failure == nil {
-			if _, failure = f.open(buf); failure != nil {
-				continue
-			}
-			_ = p.mark(ctx, l, f, nil) // otherwise the backup is damaged until a verify
-		}
-		last = append(last, f)
-	}
-	return last, cmp.Or(err, ctx.Err())
 }
 
 // withoutRedundant leaves out the files whose writes others have too, so that they go with the backups that use them.

@@ -68,7 +68,11 @@ func (p Place) Expire(ctx context.Context, policy Policy) (Expired, error) {
 	for _, id := range slices.Sorted(maps.Keys(unread)) {
 		report.Withheld = append(report.Withheld, fmt.Sprintf("no rows were deleted, since a backup that stays may need any of them: %v", unread[id]))
 	}
-	unused := l.unused(files, len(unread) == 0)
+	unused, withheld, err := p.lessLastCopies(ctx, l, l.unused(files, len(unread) == 0))
+	if err != nil {
+		return Expired{}, err
+	}
+	report.Withheld = append(report.Withheld, withheld...)
 	for _, name := range unused {
 		report.Bytes += l.sizes[name]
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -22,6 +23,8 @@ const (
 	// maxFailedReads bounds the search for what can be read of one file, since a failing disk may take seconds over each.
 	maxFailedReads = 64
 )
+
+var errUnreadable = errors.New("it cannot be read")
 
 // manifest reads a backup's manifest. One that cannot be had is damaged, unless it is gone or of a later version.
 func (p Place) manifest(ctx context.Context, l *listing, id ID) (*Manifest, error) {
@@ -64,7 +67,7 @@ func (p Place) readManifest(ctx context.Context, l *listing, name string) (*Mani
 }
 
 func unreadable(name string, err error) error {
-	return fmt.Errorf("%s: %w: it cannot be read: %w", name, ErrDamaged, err)
+	return fmt.Errorf("%s: %w: %w: %w", name, ErrDamaged, errUnreadable, err)
 }
 
 // get fills buf from the start of an object.
@@ -142,6 +145,17 @@ func (f File) open(buf []byte) (*part.Reader, error) {
 		return r, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return r, nil
+}
+
+// IntactRuns cuts some of a file's blocks at those that are damaged.
+func IntactRuns(reader *part.Reader, blocks []part.Block) (runs [][]part.Block) {
+	first := 0
+	for i, b := range blocks {
+		if reader.ReadRaw(blocks[i:i+1], make([]byte, b.Size)) != nil {
+			runs, first = append(runs, blocks[first:i]), i+1
+		}
+	}
+	return slices.DeleteFunc(append(runs, blocks[first:]), func(run []part.Block) bool { return len(run) == 0 })
 }
 
 // getAround is get, with zeros for what cannot be read. It reports whether the object could be opened.

@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -142,28 +141,4 @@ func TestAPassingFaultOfThePlaceDropsNoLastCopy(t *testing.T) {
 			s.Equal(threeDays, s.allRowsOf(last)["acme"], suffix)
 		})
 	}
-}
-
-func TestKnownALastCopyOutlivesAnExpiryThatFollowsAnUnreadManifest(t *testing.T) {
-	known.Fails(t, "unread-manifest-drops-last-copy", "the last copy is gone", func(t *testing.T) {
-		ctx := context.Background()
-		play(t, func(s *scene) {
-			away := map[string]bool{}
-			s.place.Bucket = tiered{s.place.Bucket, away, nil}
-			source := s.newCluster(threeDays...)
-			source.mustBackUp()
-			source.loseAll()
-			source.mustBackUp()
-			_, err := s.place.Expire(ctx, place.Policy{Keep: 1})
-			s.NoError(err)
-			for _, f := range s.disk.Files(placeDir) {
-				away[f.Name] = strings.HasSuffix(f.Name, ".backup")
-			}
-			source.mustBackUp()
-			clear(away)
-			_, err = s.place.Expire(ctx, place.Policy{Keep: 1})
-			s.NoError(err)
-			s.Equal(threeDays, s.allRowsOf(source.mustBackUp())["acme"], "the last copy is gone")
-		})
-	})
 }

@@ -68,6 +68,9 @@ func Create(ctx context.Context, from Cluster, to place.Place, progress Progress
 	c := &creation{rt: rt, from: from, to: to, outline: outline, draft: draft, progress: progress, turns: sched.NewSemaphore(rt, slicesAtOnce)}
 	for {
 		gaps, last, err := c.copyAndConfirm(ctx)
+		if err == nil {
+			err = c.rescue(ctx, gaps)
+		}
 		if err != nil {
 			return place.Summary{}, fmt.Errorf("backup %s is unfinished, and the next will use what it has copied: %w", draft.ID(), err)
 		}

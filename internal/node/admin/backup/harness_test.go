@@ -56,6 +56,8 @@ type scene struct {
 	disk  *simdisk.Disk
 	place place.Place
 	made  quorum.ClusterID
+	// blockBytes is that of the parts that clusters give, or 0 for the default.
+	blockBytes int64
 }
 
 func play(t *testing.T, tell func(*scene)) {
@@ -139,7 +141,7 @@ func (c *cluster) Read(_ context.Context, need *query.Need) (*backup.Slices, err
 		all[i].Append(need.Day.Start(), 1, "")
 	}
 	parttest.Sort(all)
-	file := parttest.Write(c.t, all, 0)
+	file := parttest.Write(c.t, all, c.blockBytes)
 	footer := parttest.Open(c.t, file).Footer()
 	slice := place.Slice{Day: need.Day, Extent: writeOf(need.Day), Tenants: footer.Tenants, Blocks: footer.Blocks}
 	return &backup.Slices{Payload: rpc.Payload{Bytes: file[:part.Bytes(footer.Blocks)]}, Slices: []place.Slice{slice}}, nil

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
@@ -41,10 +40,7 @@ func (c *creation) replacePurged(ctx context.Context) error {
 			clean = append(clean, f)
 		}
 	}
-	var held extent.ByDay // an earlier backup may have replaced them already
-	for _, ofDay := range place.ByDay(clean) {
-		held = held.With(ofDay[0].Day, place.ExtentOf(ofDay))
-	}
+	held := place.Held(clean) // an earlier backup may have replaced them already
 	copied := make([]bool, len(dirty))
 	err = c.failure.Each(c.rt, len(dirty), slicesAtOnce, func(i int) (err error) {
 		if copied[i] = held.On(dirty[i].Day).Contains(dirty[i].Extent); !copied[i] {
@@ -59,6 +55,17 @@ func (c *creation) replacePurged(ctx context.Context) error {
 	}
 	c.unread += len(dirty) - len(replaced)
 	c.draft.Drop(replaced)
+	return err
+}
+
+// rescue adds what the place has of the rows that the cluster could not supply.
+func (c *creation) rescue(ctx context.Context, gaps []place.Gap) error {
+	unread, err := c.draft.Rescue(ctx, gaps, c.add)
+	for _, f := range unread {
+		if slices.ContainsFunc(c.outline.Purges, func(p place.Cut) bool { return f.MinTime < p.Before }) {
+			c.unread++
+		}
+	}
 	return err
 }
 

@@ -182,7 +182,7 @@ func (r *restoration) giveFile(
 	}
 	runs := [][]part.Block{footer.BlocksIn(writes.Hull())}
 	if !intact {
-		runs = intactRuns(reader, runs[0])
+		runs = place.IntactRuns(reader, runs[0])
 	}
 	for _, run := range runs {
 		inRun := writes.Clip(part.KeysOf(run))
@@ -199,17 +199,6 @@ func (r *restoration) giveFile(
 		given = given.Union(inRun)
 	}
 	return given, intact, nil
-}
-
-// intactRuns cuts some of a file's blocks at those that are damaged.
-func intactRuns(reader *part.Reader, blocks []part.Block) (runs [][]part.Block) {
-	first := 0
-	for i, b := range blocks {
-		if reader.ReadRaw(blocks[i:i+1], make([]byte, b.Size)) != nil {
-			runs, first = append(runs, blocks[first:i]), i+1
-		}
-	}
-	return slices.DeleteFunc(append(runs, blocks[first:]), func(run []part.Block) bool { return len(run) == 0 })
 }
 
 func (r *restoration) give(ctx context.Context, s place.Slice, raw []byte) error {

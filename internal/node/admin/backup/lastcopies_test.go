@@ -1,0 +1,137 @@
+package backup_test
+
+import (
+	"context"
+	"io/fs"
+	"strings"
+	"testing"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
+)
+
+// withLastCopies returns a cluster that has lost its rows, after a backup that lists them under that gap has become the only one.
+func (s *scene) withLastCopies() *cluster {
+	source := s.newCluster(threeDays...)
+	source.mustBackUp()
+	source.loseAll()
+	source.mustBackUp()
+	s.NoError(s.expireToOne())
+	return source
+}
+
+// expireToOne returns why the expiry has kept more.
+func (s *scene) expireToOne() error {
+	expired, err := s.place.Expire(context.Background(), place.Policy{Keep: 1})
+	s.NoError(err)
+	return expired.Err()
+}
+
+func (s *scene) firstDaysFile() string {
+	for _, f := range s.disk.Files(placeDir) {
+		if strings.Contains(f.Name, "_"+firstDay.String()) && strings.HasSuffix(f.Name, ".rows") {
+			return f.Name
+		}
+	}
+	return ""
+}
+
+func TestALastCopyOutlivesAnExpiryThatFollowsAFaultOfThePlace(t *testing.T) {
+	for name, fault := range map[string]struct {
+		suffix  string
+		refusal error
+		// lasts says that the files of rows are still away during the expiry.
+		lasts bool
+	}{
+		"no manifest is read":           {suffix: ".backup"},
+		"a manifest is not found":       {suffix: ".backup", refusal: fs.ErrNotExist},
+		"the rows are not found":        {suffix: ".rows", refusal: fs.ErrNotExist},
+		"nothing is read":               {},
+		"nothing is found":              {refusal: fs.ErrNotExist},
+		"the rows stay in an archive":   {lasts: true},
+		"the rows stay away, not found": {lasts: true, refusal: fs.ErrNotExist},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				away := map[string]bool{}
+				s.place.Bucket = tiered{s.place.Bucket, away, fault.refusal}
+				source := s.withLastCopies()
+				for _, f := range s.disk.Files(placeDir) {
+					away[f.Name] = strings.HasSuffix(f.Name, fault.suffix)
+				}
+				source.mustBackUp()
+				for name := range away {
+					away[name] = fault.lasts && strings.HasSuffix(name, ".rows")
+				}
+				_, _ = s.expireToOne(), s.expireToOne()
+				clear(away)
+				last := source.mustBackUp()
+				s.NoError(s.expireToOne())
+				s.Equal(threeDays, s.allRowsOf(last)["acme"], "the last copy is gone")
+				s.Equal(len(threeDays), s.filesWith("acme"))
+			})
+		})
+	}
+}
+
+func TestACorruptLastCopyStaysAndItsGoodBlocksAreCopied(t *testing.T) {
+	play(t, func(s *scene) {
+		s.blockBytes = 1 // a block for each tenant
+		source := s.withLastCopies()
+		corrupt := s.firstDaysFile()
+		s.disk.Flip(placeDir, corrupt, 9)
+		_, err := s.place.Verify(context.Background(), "")
+		s.NoError(err)
+		for night := range 3 {
+			made, err := source.backUp()
+			s.NoError(err)
+			s.Equal(night == 0, made.Copied > 0)
+			s.ErrorContains(s.expireToOne(), corrupt)
+			rows := s.allRowsOf(string(made.ID))
+			s.Len(append(rows["acme"], rows["other"]...), 2*len(threeDays)-1, "only the bad block is left out")
+		}
+
+		s.disk.Flip(placeDir, corrupt, 9) // the reads were wrong, and not the bytes
+		last := source.mustBackUp()
+		s.NoError(s.expireToOne())
+		s.Equal(map[string][]extent.Day{"acme": threeDays, "other": threeDays}, s.allRowsOf(last))
+	})
+}
+
+func TestACorruptLastCopyGoesWithItsDay(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.withLastCopies()
+		s.disk.Flip(placeDir, s.firstDaysFile(), 9)
+		_, err := s.place.Verify(context.Background(), "")
+		s.NoError(err)
+		source.mustBackUp()
+		s.ErrorContains(s.expireToOne(), "the only copy")
+		source.outline.Horizon++
+		source.mustBackUp()
+		s.NoError(s.expireToOne())
+		s.Empty(s.firstDaysFile())
+	})
+}
+
+func TestALastCopyKeepsNoPurgedRowsUnannounced(t *testing.T) {
+	play(t, func(s *scene) {
+		archived := map[string]bool{}
+		s.place.Bucket = tiered{s.place.Bucket, archived, nil}
+		source := s.withLastCopies()
+		archived[s.firstDaysFile()] = true
+		_, err := s.place.Verify(context.Background(), "")
+		s.NoError(err)
+		source.purge("acme", (firstDay + 3).Start())
+		made, err := source.backUp()
+		s.NoError(err)
+		s.Equal(1, made.Unerased)
+
+		clear(archived)
+		made, err = source.backUp()
+		s.NoError(err)
+		s.Zero(made.Unerased)
+		s.NoError(s.expireToOne())
+		s.Zero(s.filesWith("acme"))
+		s.Equal(map[string][]extent.Day{"other": threeDays}, s.allRowsOf(string(made.ID)))
+	})
+}

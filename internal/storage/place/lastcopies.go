@@ -1,0 +1,164 @@
+package place
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// A file is a last copy if it has writes that a backup lacks in a gap, since the cluster could not supply those.
+// The backup copies what it can read of such a file. An expiry judges for itself, so a backup that fails at that loses nothing.
+
+// lastCopies returns the last copies among some files of rows, and the names of those that may be such, but cannot be told.
+func (p Place) lastCopies(
+	ctx context.Context, l *listing, m *Manifest, entries map[string]File, names []string,
+) (last []File, untold []string, err error) {
+	sound := slices.DeleteFunc(slices.Clone(m.Files), func(f File) bool { return l.has(f.Name) && l.fault(f) != "" })
+	held, listed := Held(sound), make(map[string]bool, len(m.Files))
+	for _, f := range m.Files {
+		listed[f.Name] = true
+	}
+	var files []File
+	for _, name := range names {
+		_, day, isRows := parseRowsName(name)
+		onDay := func(g Gap) bool { return g.MinTime <= day.End() && day.Start() <= g.MaxTime }
+		if isRows && !listed[name] && day >= m.Horizon && slices.ContainsFunc(m.Gaps, onDay) {
+			files = append(files, File{Name: name, Size: l.sizes[name], Day: day})
+		}
+	}
+	failures := make([]error, len(files))
+	err = sched.Each(p.Runtime, len(files), filesAtOnce, func(i int) error {
+		if entry, ok := entries[files[i].Name]; ok {
+			files[i] = entry
+		} else if failures[i] = l.unknown[files[i].Name]; failures[i] == nil {
+			failures[i] = p.describeFile(ctx, m.Cluster, &files[i])
+		}
+		return ctx.Err()
+	})
+	for i, f := range files {
+		if failures[i] != nil {
+			untold = append(untold, f.Name)
+		} else if f.fills(m.Gaps, held) {
+			last = append(last, f)
+		}
+	}
+	return last, untold, err
+}
+
+// entries returns what the manifests that can be read, of expired backups too, say of each file.
+func (p Place) entries(ctx context.Context, l *listing) map[string]File {
+	entries := map[string]File{}
+	for _, name := range l.names {
+		id, isManifest := idIn(name, manifestSuffix)
+		if !isManifest {
+			continue
+		}
+		if m, err := p.manifest(ctx, l, id); err == nil {
+			for _, f := range m.Files {
+				entries[f.Name] = f
+			}
+		}
+	}
+	return entries
+}
+
+// fills reports whether a file has writes in some gap that are not held.
+func (f File) fills(gaps []Gap, held extent.ByDay) bool {
+	lacking := f.Extent.Subtract(held.On(f.Day)).Keys()
+	return slices.ContainsFunc(gaps, func(g Gap) bool { return g.MinTime <= f.MaxTime && f.MinTime <= g.MaxTime && lacking.Overlaps(g.Keys) })
+}
+
+// Rescue gives add the intact blocks of the draft's last copies, which it must pass on to Add. It copies, because an expiry
+// may already have chosen those files. It returns the ones that give no answer: the backup lists them, and is damaged.
+func (d *Draft) Rescue(ctx context.Context, gaps []Gap, add func(context.Context, Slice, []byte) error) (unread []File, err error) {
+	p, l := d.place, d.listing
+	d.manifest.Gaps, d.unread = gaps, nil
+	if len(gaps) == 0 {
+		return nil, nil
+	}
+	entries := p.entries(ctx, l)
+	names := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(l.names), maps.Keys(entries)))))
+	last, _, err := p.lastCopies(ctx, l, &d.manifest, entries, names)
+	if err != nil {
+		return nil, err
+	}
+	held := d.Held()
+	for _, f := range last {
+		if !f.fills(gaps, held) {
+			continue
+		} else if l.unknown[f.Name] != nil {
+			d.unread = append(d.unread, f)
+			continue
+		}
+		buf := make([]byte, f.Size)
+		r, failure := p.Read(ctx, f, buf)
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		if !errors.Is(failure, fs.ErrNotExist) {
+			_ = p.mark(ctx, l, f, failure) // otherwise a verify does
+		}
+		if r == nil {
+			if errors.Is(failure, errUnreadable) || !errors.Is(failure, ErrDamaged) {
+				d.unread = append(d.unread, f)
+			}
+			continue
+		}
+		for _, run := range IntactRuns(r, r.Footer().Blocks) {
+			s := Slice{Day: f.Day, Extent: f.Extent.Clip(part.KeysOf(run)), Tenants: r.Footer().Tenants, Blocks: run}
+			if held.On(f.Day).Contains(s.Extent) {
+				continue
+			}
+			if err := add(ctx, s, buf[run[0].Offset:][:part.Bytes(run)]); err != nil {
+				return nil, err
+			}
+			held = extent.UnionByDay(held, extent.ByDay{}.With(f.Day, s.Extent))
+		}
+	}
+	return d.unread, nil
+}
+
+// lessLastCopies takes the newest backup's last copies out of the names that an expiry would delete, and says why if it takes any.
+func (p Place) lessLastCopies(ctx context.Context, l *listing, names []string) (rest, withheld []string, err error) {
+	stay := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasSuffix(name, rowsSuffix) })
+	if len(stay) == 0 {
+		return names, nil, nil
+	}
+	var m *Manifest
+	id, err := l.newest()
+	if err == nil {
+		m, err = p.manifest(ctx, l, id)
+	}
+	switch {
+	case err != nil:
+		withheld = []string{fmt.Sprintf("no rows were deleted, since the newest backup may lack any of them: %v", err)}
+	case len(m.Gaps) == 0:
+		return names, nil, nil
+	default:
+		var last []File
+		if last, stay, err = p.lastCopies(ctx, l, m, p.entries(ctx, l), stay); err != nil {
+			return nil, nil, err
+		}
+		for _, f := range last {
+			stay = append(stay, f.Name)
+		}
+		if len(stay) > 0 {
+			withheld = []string{fmt.Sprintf("files stay that may have the only copy of rows which backup %s lacks, and purged rows too (%d: %s). "+
+				"The next backup copies what it can read of them; if one is damaged for good, delete it",
+				id, len(stay), strings.Join(stay[:min(len(stay), maxPrinted)], ", "))}
+		}
+	}
+	slices.Sort(stay)
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, stays := slices.BinarySearch(stay, strings.TrimSuffix(name, damagedSuffix))
+		return stays
+	}), withheld, ctx.Err()
+}

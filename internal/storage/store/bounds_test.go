@@ -50,3 +50,37 @@ func TestNoDamageLeavesAWriteWithTheTimeBoundsOfItsNeighbours(t *testing.T) {
 		})
 	}
 }
+
+// The log ends before write 2, which looks like a torn tail. The index still names it, and write 3 comes at the time of write 1.
+func TestACutLogLeavesNoWriteWithTheTimeBoundsOfItsNeighbours(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		first, second, third := w.newWrite(today, extent.All, 1), w.newWrite(today, extent.All, 1), w.newWrite(today, extent.All, 1)
+		var batch rows.Batch
+		batch.Add(rows.NewSeries(testSeries(0)), today.Start()+(6*time.Hour).Milliseconds(), 0, "")
+		second.Batch = batch.Pack()
+		w.writes[1] = second
+		require.NoError(t, n.append(first))
+		log := n.files("data", ".log")[0]
+		short := n.disk.Bytes("data", log)
+		require.NoError(t, n.append(second))
+		peer := n.cell(today)
+		peer.Known = peer.Known.Union(extent.AllDay(extent.OfWrite(extent.All, extent.WriteID{Stream: stream + 1, Seq: 1})))
+		require.NoError(t, n.Inherit(ctx, []store.Cell{peer}))
+		n.kill()
+		n.disk.Put("data", log, short)
+
+		require.False(t, n.start().Damaged)
+		require.NoError(t, n.append(third))
+		for range 3 {
+			n.checkHonest()
+			known := n.cell(today).Known
+			require.True(t, known.Extent.HasWrite(extent.All, second.ID))
+			require.False(t, known.During(second.Batch.Bounds()).HasWrite(extent.All, first.ID), "the log's writes keep their bounds")
+			require.NoError(t, n.tryOpen())
+			require.True(t, n.cell(today).Known.During(second.Batch.Bounds()).HasWrite(extent.All, second.ID), "as a salvage sees it")
+			require.NoError(t, n.tryBegin(false))
+			n.flush()
+		}
+	})
+}

@@ -110,11 +110,6 @@ func (s *Store) startEdit(start Start) *index.Edit {
 	if start.Commits >= s.lastCommit {
 		edit.Count = start.Commits - s.lastCommit + 1
 	}
-	for _, t := range s.found.timeless {
-		if writes := t.Extent.Intersect(s.dayIfAny(t.Day).settle(extent.All).known.Extent); !writes.IsEmpty() {
-			edit.Days = append(edit.Days, index.Day{Day: t.Day, Known: new(extent.AllDay(writes))})
-		}
-	}
 	for _, m := range s.found.mirror {
 		if d := s.dayIfAny(m.Day); start.UseMirror && (!d.known.Extent.Contains(m.Known.Extent) || !d.abandoned.Contains(m.Abandoned)) {
 			edit.Days = append(edit.Days, index.Day{Day: m.Day, Known: &m.Known, Abandoned: m.Abandoned})

@@ -44,11 +44,11 @@ type found struct {
 	unlisted  error        // why there is none
 	mirror    []mirror.Day
 	scanned   []*segment.Scanned
-	replay    []replayJob        // parallel to scanned
-	retired   []index.Segment    // the segments that the index no longer lists, oldest first
-	removed   map[fileKey]bool   // parts that the index once listed
-	timeless  []extent.DayExtent // after damage, the known writes whose time bounds may have been lost
-	leftovers []string           // files of Config.Dir that nothing needs
+	replay    []replayJob      // parallel to scanned
+	retired   []index.Segment  // the segments that the index no longer lists, oldest first
+	removed   map[fileKey]bool // parts that the index once listed
+	timeless  timeless
+	leftovers []string // files of Config.Dir that nothing needs
 }
 
 // Open reads the index, verifies the unflushed log and lists the bucket. It
@@ -60,7 +60,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	lock := func() *sched.Semaphore { return sched.NewSemaphore(rt, 1) }
 	s := &Store{
 		cfg: cfg, rt: rt, logDir: disk.Impatient(cfg.Dir, rt), cache: part.NewCache(cfg.CacheBytes), tasks: sched.NewGroup(rt),
-		found:     &found{removed: map[fileKey]bool{}},
+		found:     &found{removed: map[fileKey]bool{}, timeless: timeless{}},
 		scrubbing: lock(), flushing: lock(), logging: lock(), shrinking: lock(), editing: lock(), mirroring: lock(),
 		covering:    lock(),
 		wakeIndexer: sched.NewSignal(), wakeFlusher: sched.NewSignal(), wakeJanitor: sched.NewSignal(),
@@ -133,6 +133,7 @@ func (s *Store) readDir(ctx context.Context) error {
 		if loaded.Damaged {
 			keepOnlyKnown(e)
 		}
+		s.noteTimeless(e)
 		s.apply(e)
 	}
 	if s.boot.Damaged = loaded.Damaged; loaded.Damaged {
@@ -141,9 +142,7 @@ func (s *Store) readDir(ctx context.Context) error {
 	if err := s.readLog(ctx, entries, loaded); err != nil {
 		return err
 	}
-	if s.boot.Damaged {
-		s.found.timeless = timeless(loaded.Edits)
-	}
+	s.boundTimeless()
 	return sched.Each(s.rt, len(s.days), s.cfg.Workers, func(i int) error {
 		s.days[i].settle(extent.All)
 		return nil
@@ -159,24 +158,6 @@ func keepOnlyKnown(e *index.Edit) {
 	for i, d := range e.Days {
 		e.Days[i] = index.Day{Day: d.Day, Known: d.Known, Abandoned: d.Abandoned, Disowned: d.Disowned, Tenants: d.Tenants}
 	}
-}
-
-// timeless returns the writes that an edit names without bounds, and no earlier one with them. An edit leaves out those of
-// writes that were known already. If the record that had them is lost, those of neighbouring writes would pass for theirs.
-func timeless(edits []*index.Edit) (writes []extent.DayExtent) {
-	named := map[extent.Day]extent.Extent{}
-	for _, e := range edits {
-		for _, d := range e.Days {
-			if d.Known == nil {
-				continue
-			}
-			if first := d.Known.Unbounded().Subtract(named[d.Day]); !first.IsEmpty() {
-				writes = append(writes, extent.DayExtent{Day: d.Day, Extent: first})
-			}
-			named[d.Day] = named[d.Day].Union(d.Known.Extent)
-		}
-	}
-	return writes
 }
 
 // readLog scans the segments that the index lists, and any that it may have forgotten.
@@ -288,6 +269,7 @@ func (s *Store) addScanned(file *segment.Scanned) {
 	for _, cell := range knownOf(counted) {
 		d := s.day(cell.Day)
 		d.known = d.known.Union(cell.Known)
+		s.found.timeless.drop(cell.Day, cell.Known.Extent)
 	}
 	s.lastCommit = max(s.lastCommit, seg.lastCommit)
 	s.found.scanned = append(s.found.scanned, file)

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
+)
+
+// timeless is the writes that a start has found named, but in no record with their time bounds. An edit leaves out those of
+// writes that were known already. If the record that had them is lost, those of neighbouring writes would pass for theirs.
+// Every start looks for such writes, since a log that was cut short shows no damage.
+type timeless map[extent.Day]extent.Extent
+
+// drop notes writes whose bounds have been found.
+func (t timeless) drop(day extent.Day, writes extent.Extent) {
+	if before, ok := t[day]; ok {
+		t[day] = before.Subtract(writes)
+	}
+}
+
+// noteTimeless takes in an edit of the index that Open is about to apply.
+func (s *Store) noteTimeless(e *index.Edit) {
+	t := s.found.timeless
+	for _, d := range e.Days {
+		if d.Known == nil {
+			continue
+		}
+		unbounded := d.Known.Unbounded()
+		t.drop(d.Day, d.Known.Extent.Subtract(unbounded))
+		if first := unbounded.Subtract(s.dayIfAny(d.Day).known.Extent); !first.IsEmpty() {
+			t[d.Day] = t[d.Day].Union(first)
+		}
+	}
+}
+
+// boundTimeless gives those writes the whole day. That needs no edit, since the next start finds them again.
+func (s *Store) boundTimeless() {
+	for _, d := range s.days {
+		if writes := s.found.timeless[d.number].Intersect(d.known.Extent); !writes.IsEmpty() {
+			d.known = d.known.Union(extent.AllDay(writes))
+		}
+	}
+}

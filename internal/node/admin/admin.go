@@ -97,6 +97,7 @@ func New(cfg Config) *Admin {
 	summaryMethod.Handle(cfg.Endpoint, a.serveSummary)
 	ask.Ping.Handle(cfg.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	outageMethod.Handle(cfg.Endpoint, a.serveOutage)
+	stockMethod.Handle(cfg.Endpoint, a.serveStock)
 	rollMethod.Handle(cfg.Endpoint, a.serveRoll)
 	reportMethod.Handle(cfg.Endpoint, a.serveReport)
 	partsMethod.Handle(cfg.Endpoint, a.serveParts)

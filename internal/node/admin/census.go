@@ -149,6 +149,8 @@ type census struct {
 	shelves quorum.Shelves
 	// present lists the nodes that answered the roll call, and unwell those whose copies do not count all the same.
 	present, unwell []quorum.NodeID
+	// leavers is where the nodes that are leaving may have rows.
+	leavers stock
 	// overview is nil, and controlErr set, if control did not answer.
 	overview   *control.Overview
 	controlErr error
@@ -200,6 +202,8 @@ func (a *Admin) countCopies(ctx context.Context, terms repair.Terms) *census {
 func (a *Admin) countOnce(ctx context.Context, terms repair.Terms) *census {
 	awaitOverview := a.beginOverview(ctx, len(terms.Leaving) > 0)
 	witnesses := a.callRoll(ctx, &terms)
+	leavers := a.takeStock(ctx, witnesses, terms.Leaving)
+	terms.LeaversKeys = leavers.Any
 	overview, controlErr := awaitOverview()
 	terms.Unwell, terms.Zones = unwell(overview), zonesOf(witnesses, overview).wanted
 	for _, w := range witnesses {
@@ -211,7 +215,7 @@ func (a *Admin) countOnce(ctx context.Context, terms repair.Terms) *census {
 
 	a.collect(ctx, witnesses, terms)
 	c := newCensus(witnesses, a.cfg.View.Table())
-	c.overview, c.controlErr, c.present, c.unwell = overview, controlErr, terms.Nodes, terms.Unwell
+	c.overview, c.controlErr, c.present, c.unwell, c.leavers = overview, controlErr, terms.Nodes, terms.Unwell, leavers
 	if !terms.Itemize { // whoever asks for that looks again by itself
 		a.awaitMoves(ctx, c, terms)
 	}

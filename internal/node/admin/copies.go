@@ -90,10 +90,3 @@ func (c *census) misplacedShelves(zones zoning) (why []string) {
 	}
 	return why
 }
-
-// keepsAny reports whether any of the nodes may have closed days of a shard, as a keeper or a former one.
-func (c *census) keepsAny(r *quorum.Record, nodes ...quorum.NodeID) bool {
-	return slices.ContainsFunc(c.shelves.Overlapping(r.Keys), func(s *quorum.Shelf) bool {
-		return s.Unsure || slices.ContainsFunc(nodes, s.Involves)
-	})
-}

@@ -44,7 +44,7 @@ func (c *census) risksOfForgetting(node quorum.NodeID) []string {
 	}
 	var risks tally
 	for _, r := range c.table {
-		if slices.Contains(r.Holders(), node) || c.keepsAny(r, node) {
+		if slices.Contains(r.Holders(), node) || c.leavers.Open.Overlaps(r.Keys) || c.mayHaveClosed(r, node) {
 			risks.add(c.risksIn(r, node)...)
 		}
 		if c.copiesOf(r).past.Stranded {
@@ -69,7 +69,7 @@ func (c *census) risksIn(r *quorum.Record, node quorum.NodeID) []string {
 			absent = append(absent, c.unfit(m, r))
 		case !r.Counts(m.Node):
 			absent = append(absent, fmt.Sprintf("%s is handing over to %s", m.Node, r.Move.Joining))
-		case c.seat(m.Node, r).NoCopy > 0 && r.Involves(node):
+		case c.seat(m.Node, r).NoCopy > 0 && c.mayHaveOpen(r, node):
 			return []string{"it may have the last copy of writes that no running node holds"}
 		case c.seat(m.Node, r).Unrecovered && r.Involves(node):
 			return []string{"it may have a copy of rows whose loss was accepted, and that have been salvaged or restored since"}

@@ -38,7 +38,7 @@ func (a *Admin) OkToStop(ctx context.Context, nodes []quorum.NodeID, zone string
 	return a.takeCensus(ctx, stopping...).okToStop(sortedSet(stopping)), nil
 }
 
-// okToStop requires that every shard that involves a stopping node keeps two
+// okToStop requires that every shard of which a stopping node may have rows keeps two
 // members that count, are proven and lack nothing, and that past days keep two copies.
 func (c *census) okToStop(stopping []quorum.NodeID) StopCheck {
 	var reasons []string
@@ -52,17 +52,20 @@ func (c *census) okToStop(stopping []quorum.NodeID) StopCheck {
 	}
 	var blockers tally
 	for _, r := range c.table {
-		if slices.ContainsFunc(stopping, r.Involves) {
+		if c.mayHaveOpen(r, stopping...) {
 			blockers.add(c.shortOfQuorum(r, stopping)...)
 		}
 		switch counted := c.copiesOf(r); {
 		case counted.past.Scarce:
 			blockers.add("rows of past days would have fewer than two copies")
-		case !counted.counted && c.keepsAny(r, stopping...):
+		case !counted.counted && c.mayHaveClosed(r, stopping...):
 			blockers.add("too few members answer to count the copies of past days")
 		}
 	}
-	reasons = shortened(append(reasons, blockers.lines()...))
+	if lines := blockers.lines(); len(lines) > 0 {
+		reasons = slices.Concat(reasons, lines, c.silentLeavers(stopping))
+	}
+	reasons = shortened(reasons)
 	return StopCheck{OK: len(reasons) == 0, Nodes: stopping, Reasons: reasons}
 }
 

@@ -389,7 +389,7 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 			c.owed, c.unmet = c.owed.With(d.Day, owed), c.unmet.With(d.Day, unmet)
 		}
 		saved := exposed.Intersect(p.Expected.On(d.Day)).Subtract(pt.unsaved(d.Day))
-		if p.Shelf.Unsure || slices.ContainsFunc(p.Holders(), t.leaves) {
+		if p.Shelf.Unsure || slices.ContainsFunc(p.Holders(), t.leaves) || t.LeaversKeys.Overlaps(p.Keys) {
 			c.Scarce = c.Scarce || !tally.Twice.Contains(saved)
 			c.Stranded = c.Stranded || !tally.Once.Contains(saved)
 		}

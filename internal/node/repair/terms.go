@@ -19,6 +19,8 @@ type Terms struct {
 	Unwell []quorum.NodeID
 	// Leaving lists the nodes that may be about to stop or be forgotten. Their copies do not count either.
 	Leaving []quorum.NodeID
+	// LeaversKeys is where they may have rows, whatever the records say.
+	LeaversKeys extent.Ranges
 	// Agreed is this node's share of what Agree made of the glances that came with the stamps.
 	Agreed []Glance
 	// Zones is in how many zones each row should be.

@@ -12,7 +12,7 @@ var signalBugs = []bug{
 		{"node/repair/release.go", " && !r.cfg.Refilling()", ""},
 	}},
 	{"forget: a last copy does not count, as the disks show", "TestForgetIsCheckedAgainstTheDisks", []edit{
-		{"node/admin/forget.go", "c.seat(m.Node, r).NoCopy > 0 && r.Involves(node)", "false"},
+		{"node/admin/forget.go", "c.seat(m.Node, r).NoCopy > 0 && c.mayHaveOpen(r, node)", "false"},
 	}},
 	{"holes: none is listed, as the disks show", "TestHolesAreCheckedAgainstTheDisks", []edit{
 		{"node/admin/holes.go", "all.Holes = append(all.Holes, c.holesOf(r)...)", ""},

@@ -18,8 +18,12 @@ func (s *shardRead) askOtherHolders(ctx context.Context) (extent.ByDay, error) {
 	first := s.poll.add(ctx, others)
 	began := s.rt.Uptime()
 	worthWaitingFor := func(a answer) bool {
-		// A node that is known to be away must not slow every such query by a timeout.
-		return a.silent() && (!s.cfg.Endpoint.Suspect(a.node) || s.rt.Uptime()-began < maxOverdue)
+		// A node that is only slow has as long as a question may take. One that is known to be away must not slow every such query by that.
+		patience := askTimeout
+		if s.cfg.Endpoint.Unreachable(a.node) {
+			patience = maxOverdue
+		}
+		return a.silent() && s.rt.Uptime()-began < patience
 	}
 	heard, err := s.hear(ctx, func(heard answers) bool { return !slices.ContainsFunc(heard[first:], worthWaitingFor) })
 	if err != nil {

@@ -45,6 +45,8 @@ type Config struct {
 	// Now returns the time that rows may be at most ten minutes ahead of. With an error that is
 	// in doubt, and a later row gets a 503, since a client that gets a 400 drops its rows.
 	Now func() (time.Time, error)
+	// AwaitStart holds a write for a moment, if the node has just started and the three above have no answers yet.
+	AwaitStart func(context.Context)
 	// Ready returns why the node cannot serve, or nil.
 	Ready func() error
 	// Overloaded returns why the node has no memory for more rows, or nil.
@@ -125,6 +127,9 @@ func (cfg Config) withDefaults() Config {
 	}
 	if cfg.Now == nil {
 		cfg.Now = func() (time.Time, error) { return time.Now(), nil }
+	}
+	if cfg.AwaitStart == nil {
+		cfg.AwaitStart = func(context.Context) {}
 	}
 	if cfg.Ready == nil {
 		cfg.Ready = func() error { return nil }

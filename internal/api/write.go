@@ -85,6 +85,7 @@ func (s *server) writeHandler(p protocol) http.Handler {
 		q := &request{Request: r, response: w, lanes: s.lanes, lease: lease{budget: s.memory, tenant: name}}
 		defer q.lease.release()
 		defer q.endTurn()
+		s.AwaitStart(r.Context())
 		q.quota = s.Limits.Quota(name, began)
 
 		err := cmp.Or(s.checkDeleted(name), q.readExtraLabels())

@@ -37,16 +37,24 @@ func (r *Router) Write(ctx context.Context, batch *rows.Batch) error {
 	if batch.Len() == 0 {
 		return nil
 	}
-	for len(r.view.Table()) == 0 {
-		if r.rt.Uptime() >= r.born+joinGrace || !sched.Sleep(ctx, r.rt, joinPoll) {
-			return ErrNotReady
-		}
+	if r.AwaitStart(ctx); len(r.view.Table()) == 0 {
+		return ErrNotReady
 	}
 	return r.admitted(ctx, batch.Series[0].Tenant, batch.Len(), func(t *ticket) error {
 		ctx, cancel := r.rt.WithTimeout(ctx, writeTimeout)
 		defer cancel()
 		return r.route(ctx, t, batch)
 	})
+}
+
+// AwaitStart waits until the node has learnt the shards, and with them the time and the tenants' rules.
+// It does so only in the node's first seconds: one that cannot join sends its clients elsewhere.
+func (r *Router) AwaitStart(ctx context.Context) {
+	for len(r.view.Table()) == 0 && r.rt.Uptime() < r.born+joinGrace {
+		if !sched.Sleep(ctx, r.rt, joinPoll) {
+			return
+		}
+	}
 }
 
 // route saves a request through relays if it is spread thinly over a large tenant's shards, and otherwise by itself.

@@ -16,7 +16,7 @@ func TestAPartialAnswerHasTheRowsOfSlowKeepers(t *testing.T) {
 	playShelved(t, func(s *shelved) {
 		s.b.Down, s.c.Down = true, true
 		s.Intercept = func(n *querytest.Node, _ string) error {
-			if slices.Contains(s.inner[:], n) {
+			if slices.Contains(s.inner, n) {
 				sched.Sleep(context.Background(), s.rt, 900*time.Millisecond)
 			}
 			return nil

@@ -53,6 +53,15 @@ type shard struct {
 
 // Create backs a cluster up. If the cluster cannot supply every saved row, the backup is partial and names its gaps.
 func Create(ctx context.Context, from Cluster, to place.Place, progress Progress) (place.Summary, error) {
+	for attempt := 1; ; attempt++ {
+		if summary, err := create(ctx, from, to, progress, attempt < purgeAttempts); !errors.Is(err, errPurged) {
+			return summary, err
+		}
+	}
+}
+
+// create is one attempt. If rows are purged meanwhile, it gives way to the next or, if none follows, names them as gaps.
+func create(ctx context.Context, from Cluster, to place.Place, progress Progress, nextFollows bool) (place.Summary, error) {
 	outline, err := firstOutline(ctx, from)
 	if err != nil {
 		return place.Summary{}, err
@@ -74,6 +83,11 @@ func Create(ctx context.Context, from Cluster, to place.Place, progress Progress
 		if err != nil {
 			return place.Summary{}, fmt.Errorf("backup %s is unfinished, and the next will use what it has copied: %w", draft.ID(), err)
 		}
+		purged := c.purgedSince(last)
+		if len(purged) > 0 && nextFollows {
+			return place.Summary{}, errPurged
+		}
+		gaps = append(gaps, purged...)
 		if summary, err := draft.Finish(ctx, gaps, last.Cuts, last.Rules); !errors.Is(err, place.ErrOvertaken) {
 			summary.Unerased = c.unread
 			return summary, err

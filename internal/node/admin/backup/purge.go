@@ -2,15 +2,39 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
 // A backup has no rows that the cluster had purged when it began. Of an earlier backup's file with such rows it makes a copy
 // without them. It changes and deletes nothing: the old file stays for the backups that list it, and expires with the last.
+
+// A backup that a purge overtakes has only some of those rows, and its time says that it has all. So it stays
+// unfinished, to expire with those rows, and another begins with its files.
+
+// purgeAttempts is how often a backup begins while purges overtake it.
+const purgeAttempts = 3
+
+var errPurged = errors.New("rows were purged during the backup")
+
+// purgedSince returns the rows that nodes may have erased between the backup's first outline and a later one.
+func (c *creation) purgedSince(later *Outline) (gaps []place.Gap) {
+	for _, p := range later.Purges {
+		if from := max(c.purges[p.Tenant], c.outline.Horizon.Start()); from < p.Before {
+			gaps = append(gaps, place.Gap{
+				Keys: rows.TenantRange(p.Tenant), MinTime: from, MaxTime: p.Before - 1, Accepted: true,
+				Cause: fmt.Sprintf("those of the tenant %q were purged during the backup", p.Tenant),
+			})
+		}
+	}
+	return gaps
+}
 
 // replacePurged replaces the draft's files that have purged rows. It takes the other rows from those files, since the
 // cluster may have lost them. For the same reason a file that cannot be read stays as it is, for the next backup to try.

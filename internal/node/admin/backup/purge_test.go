@@ -7,13 +7,16 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 func (c *cluster) purge(tenant string, before int64) {
@@ -78,6 +81,7 @@ func TestPurgedRowsExpireWithTheLastBackupFromBeforeThePurge(t *testing.T) {
 		_, err = s.place.Expire(context.Background(), place.Policy{Keep: 2})
 		s.NoError(err)
 		s.Equal(1, s.filesWith("acme"))
+		s.Equal(3, s.filesWith("other"))
 		s.Equal(left, s.allRowsOf(string(next.ID)))
 	})
 }
@@ -133,4 +137,51 @@ func TestADamagedFileWithPurgedRowsGoesOnceItHasFailedVerify(t *testing.T) {
 		s.NoError(err)
 		s.Equal(map[string][]extent.Day{"other": threeDays}, s.allRowsOf(source.mustBackUp()))
 	})
+}
+
+func TestABackupThatAPurgeOvertakesBeginsAgain(t *testing.T) {
+	play(t, func(s *scene) {
+		source, reads := s.newCluster(threeDays...), 0
+		var purged time.Time
+		source.onRead = func() error {
+			if reads++; reads == 2 {
+				sched.Sleep(context.Background(), s.rt, time.Second)
+				source.purge("acme", (firstDay + 3).Start())
+				purged = s.rt.Now().Truncate(time.Millisecond)
+			}
+			return nil
+		}
+		made, err := source.backUp()
+		s.NoError(err)
+		s.False(made.Began.Before(purged), "it claims the rows that were saved before the purge")
+		s.Empty(made.Gaps)
+		s.Len(threeDays, reads, "no rows are read from the cluster twice")
+		s.Equal(map[string][]extent.Day{"other": threeDays}, s.allRowsOf(string(made.ID)))
+		s.NoError(s.expireToOne())
+		s.Zero(s.filesWith("acme"))
+	})
+}
+
+func TestABackupThatPurgesKeepOvertakingNamesTheirRows(t *testing.T) {
+	play(t, func(s *scene) {
+		source, line := s.newCluster(threeDays...), firstDay.Start()
+		made, err := backup.Create(context.Background(), purging{source, &line}, s.place, func(int64) {})
+		s.NoError(err)
+		s.Equal(place.Whole, made.State)
+		s.Len(made.Gaps, 1)
+		s.Equal(rows.TenantRange("acme"), made.Gaps[0].Keys)
+		s.Equal(line-1, made.Gaps[0].MaxTime)
+	})
+}
+
+// purging is a cluster that purges a little more with each survey.
+type purging struct {
+	*cluster
+	line *int64
+}
+
+func (p purging) Survey(ctx context.Context, h *backup.Holdings) (*query.Needs, error) {
+	*p.line++
+	p.purge("acme", *p.line)
+	return p.cluster.Survey(ctx, h)
 }

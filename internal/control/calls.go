@@ -114,7 +114,7 @@ func (t *term) register(ctx context.Context, reg *Registration) (*Registered, er
 			d.latest = t.latest(&d.state)
 		}
 		d.witness(id, p.commits)
-		t.compare(&d.state, id)
+		t.compare(&d.state, id, false)
 		before := d.nodes[id]
 		if err := d.register(reg, p.live(now)); err != nil {
 			return err
@@ -227,9 +227,7 @@ func (t *term) arrive(s *state, hb *Heartbeat) *presence {
 	p.clocks = reading{wall: hb.Clock, carried: hb.Time.Carried, at: t.Runtime.Uptime()}
 	p.beat, p.waiting = hb, true
 	t.hearShelves(p, hb)
-	if s.binds(hb) {
-		t.compare(s, hb.Node)
-	}
+	t.compare(s, hb.Node, s.binds(hb))
 	return p
 }
 

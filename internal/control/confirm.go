@@ -25,22 +25,34 @@ func (s *state) outdatedBy(seal *quorum.Seal, n *nodeEntry) bool {
 	return laterStart || seal.Rules > s.TenantsVersion || slices.ContainsFunc(seal.Shards, s.lacks)
 }
 
-// confirms reports whether the nodes have ruled out that a record of s is an old one. The caller holds t.mu.
+// provisional is the era of a record that starts have changed before it was confirmed. No node follows that era, so
+// the members take it only from control, which first looks at what another tenure has told them meanwhile (rule 16).
+const provisional = 0
+
+// confirms reports whether the nodes have ruled out that a record of s is an old one,
+// and that another tenure will move its seats. The caller holds t.mu.
 func (t *term) confirms(s *state, r *quorum.Record) bool {
-	if r.Epoch > t.loaded || t.confirmed[r.Ref()] {
+	if (r.Epoch > t.loaded && r.Era == s.Tenure.Era) || t.confirmed[r.Ref()] {
 		return true
 	}
-	if len(t.unheard(s, r)) > 0 && !t.vouchedFor(s, r) {
+	// With no move under way, one member alone can help nobody to make one.
+	unbound := t.lacking(s, r, isBound)
+	enough := len(unbound) == 0 || (len(unbound) == 1 && r.Move == nil && len(t.lacking(s, r, isCompared)) == 0)
+	if !enough && !t.vouchedFor(s, r) {
 		return false
 	}
 	t.confirmed[r.Ref()] = true
 	return true
 }
 
-// unheard returns the members that have yet to say in this term what they remember. The caller holds t.mu.
-func (t *term) unheard(s *state, r *quorum.Record) (ids []quorum.NodeID) {
+func isCompared(p *presence) bool { return p.compared }
+
+func isBound(p *presence) bool { return p.bound }
+
+// lacking returns the members of which this term has yet to hear something. The caller holds t.mu.
+func (t *term) lacking(s *state, r *quorum.Record, heard func(*presence) bool) (ids []quorum.NodeID) {
 	for _, m := range r.Members {
-		if !s.nodes[m.Node].Node.Forgotten && !t.presence(m.Node).compared {
+		if !s.nodes[m.Node].Node.Forgotten && !heard(t.presence(m.Node)) {
 			ids = append(ids, m.Node)
 		}
 	}
@@ -71,9 +83,10 @@ func (t *term) vouchedFor(s *state, r *quorum.Record) bool {
 // binds reports whether a heartbeat is from a node that will take no more records from control's former machines (rule 16).
 func (s *state) binds(hb *Heartbeat) bool { return hb.EraStored == s.Tenure.Era }
 
-// compare notes that a node remembers nothing that s lacks. The caller holds t.mu.
-func (t *term) compare(s *state, id quorum.NodeID) {
-	t.presence(id).compared = true
+// compare notes that a node remembers nothing that s lacks, and whether it is bound to this era. The caller holds t.mu.
+func (t *term) compare(s *state, id quorum.NodeID, bound bool) {
+	p := t.presence(id)
+	p.compared, p.bound = true, p.bound || bound
 	for _, r := range s.involving[id] {
 		t.confirms(s, r) // now, since the evidence goes when the node restarts
 	}
@@ -94,22 +107,48 @@ func (d *draft) changeable(ref quorum.Ref) *quorum.Record {
 func (d *draft) checkConfirmed(records ...*quorum.Record) error {
 	for _, r := range records {
 		if !d.confirmed(r) {
-			return errUnheard(d.term.unheard(&d.state, r))
+			return errUnheard(d.term.lacking(&d.state, r, isBound))
 		}
 	}
 	return nil
 }
 
-// checkRules fails, for now, unless half the shards are confirmed. Two members of most shards have stored
+// uncompared returns the members that could still show a record to be an old one.
+func (d *draft) uncompared(r *quorum.Record) []quorum.NodeID {
+	if d.confirmed(r) {
+		return nil
+	}
+	return d.term.lacking(&d.state, r, isCompared)
+}
+
+// checkCompared fails, for now, if any of the records may be an old one. That is enough for a start, which
+// stores no era until it is let in: if it needed the records confirmed, the starts of a whole site would wait for each other.
+func (d *draft) checkCompared(records ...*quorum.Record) error {
+	for _, r := range records {
+		if ids := d.uncompared(r); len(ids) > 0 {
+			return errUnheard(ids)
+		}
+	}
+	return nil
+}
+
+// editForStart is edit for a record that has passed checkCompared.
+func (d *draft) editForStart(old *quorum.Record, change func(*quorum.Record)) {
+	confirmed := d.confirmed(old)
+	if d.edit(old, change); !confirmed {
+		d.table.At(old.Keys.First).Era = provisional
+	}
+}
+
+// checkRules fails, for now, unless half the shards cannot be old ones. Two members of most shards have stored
 // each change of the tenants' rules that an operator was told of, so one of those is then among the heard.
 func (d *draft) checkRules() error {
 	var missing []quorum.NodeID
 	var shards int
 	for _, r := range d.table {
-		if d.confirmed(r) {
+		ids := d.uncompared(r)
+		if missing = append(missing, ids...); len(ids) == 0 {
 			shards++
-		} else {
-			missing = append(missing, d.term.unheard(&d.state, r)...)
 		}
 	}
 	if 2*shards >= len(d.table) {

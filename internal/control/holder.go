@@ -157,7 +157,7 @@ func (d *draft) revive(id quorum.NodeID) {
 	entry.Start++   // so that no seal is from the start just before
 	for _, r := range d.involving[id] {
 		if r.Member(id) != nil {
-			d.edit(r, func(r *quorum.Record) { r.Member(id).Forgotten = false })
+			d.editForStart(r, func(r *quorum.Record) { r.Member(id).Forgotten = false })
 		}
 	}
 }

@@ -38,6 +38,8 @@ type presence struct {
 	shelvesStart uint64
 	// compared says that the node has told this term what it remembers, and that control lacked none of it.
 	compared bool
+	// bound says that it has also stored this era, and so takes no more records from the tenures before (rule 16).
+	bound bool
 	// commits is the highest count that it has reported.
 	commits uint64
 	// verdict is how well the node works.

@@ -71,6 +71,8 @@ type Identity struct {
 	// Tenure is the one that the node follows, and Told the epoch of the last answer to its heartbeats.
 	Tenure Tenure       `cbor:",omitzero"`
 	Told   quorum.Epoch `cbor:",omitempty"`
+	// EraFrom is the lowest epoch of the node's own records that Tenure gave out, or 0.
+	EraFrom quorum.Epoch `cbor:",omitempty"`
 }
 
 // Registration is what a starting node found, before it changed anything.
@@ -114,6 +116,8 @@ type Registration struct {
 	Tenure    Tenure
 	Ordered   quorum.Epoch
 	OrderedBy uint64
+	// EraFrom is that of the Identity, for the records that the disk remembers.
+	EraFrom quorum.Epoch `cbor:",omitempty"`
 	// Kept is from the calendar that the disk remembers.
 	Kept calendar.Kept
 }
@@ -121,7 +125,7 @@ type Registration struct {
 func (r *Registration) identity() Identity {
 	return Identity{
 		Node: r.Node.ID, Seen: r.Seen, Formed: r.Formed, Addr: r.Node.Addr, Cluster: r.Cluster,
-		TenantsVersion: r.TenantsVersion, Tenure: r.Tenure, Ordered: r.Ordered, OrderedBy: r.OrderedBy, Kept: r.Kept,
+		TenantsVersion: r.TenantsVersion, Tenure: r.Tenure, EraFrom: r.EraFrom, Ordered: r.Ordered, OrderedBy: r.OrderedBy, Kept: r.Kept,
 	}
 }
 

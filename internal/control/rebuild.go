@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -34,9 +33,7 @@ func (ts testimonies) weigh(s *state) verdict {
 	for id, entry := range s.nodes {
 		v.nodes[id] = entry.Node
 	}
-	records := slices.Clone(s.table)
 	for _, t := range ts.witnesses() {
-		records = append(records, t.Records...)
 		for _, n := range append(slices.Clip(t.Nodes), quorum.Node{ID: t.Node}) {
 			if old, ok := v.nodes[n.ID]; !ok || outdates(n, old) {
 				v.nodes[n.ID] = n
@@ -44,9 +41,7 @@ func (ts testimonies) weigh(s *state) verdict {
 		}
 	}
 	ts.keepHolders(s, &v)
-	// Oldest first, so that a parent is in place before the children that retire it.
-	slices.SortStableFunc(records, func(a, b *quorum.Record) int { return cmp.Compare(a.Epoch, b.Epoch) })
-	v.table = v.table.Adopt(records...)
+	v.table = ts.latestRecords(s)
 	var named []quorum.NodeID
 	for _, r := range v.table {
 		named = append(named, involved(r)...)

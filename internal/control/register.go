@@ -29,7 +29,7 @@ func (s *state) behind(id Identity, shards ...quorum.Ref) bool {
 	if !s.lastOrders().follows(id.OrderedBy, id.Ordered) {
 		return true
 	}
-	if s.hidesRules(id) || id.TenantsVersion > s.TenantsVersion || slices.ContainsFunc(shards, s.lacks) {
+	if s.hidesRules(id) || id.TenantsVersion > s.TenantsVersion || slices.ContainsFunc(shards, s.lacks) || s.hidesBranch(id, shards) {
 		return true
 	}
 	if entry == nil {
@@ -82,7 +82,7 @@ func (d *draft) register(reg *Registration, live bool) error {
 		old = &nodeEntry{}
 	}
 	if old.Node.Forgotten {
-		if err := cmp.Or(old.checkReuse(reg), d.checkConfirmed(d.involving[id]...)); err != nil {
+		if err := cmp.Or(old.checkReuse(reg), d.checkCompared(d.involving[id]...)); err != nil {
 			return err
 		}
 		d.revive(id)
@@ -156,11 +156,11 @@ func (d *draft) seat(reg *Registration, old *nodeEntry, evidence []quorum.Proof)
 			plan(r, func(r *quorum.Record) { r.Member(id).Excused, r.Member(id).Fence = false, old.Start+1 })
 		}
 	}
-	if err := d.checkConfirmed(records...); err != nil {
+	if err := d.checkCompared(records...); err != nil {
 		return nil, err
 	}
 	for i, r := range records {
-		d.edit(r, changes[i])
+		d.editForStart(r, changes[i])
 	}
 	return proofs, nil
 }

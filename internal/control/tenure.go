@@ -27,6 +27,9 @@ const (
 // ErrReplaced says that other control processes have taken the place of these.
 var ErrReplaced = errors.New("these control processes have been replaced")
 
+var errDiskOfSuccessor = errors.New("this disk has followed control processes that took the place of these; " +
+	"stop these, or if those are gone for good or were a copy of the cluster, restart all of these at once")
+
 // Announce tells a control process which tenure a node follows.
 var Announce = rpc.NewMethod[Identity, Empty]("control.announce")
 
@@ -40,8 +43,8 @@ type Tenure struct {
 	Addrs []string `cbor:"3,keyasint,omitempty"`
 	// Ended has the IDs of the tenures before it, the latest first.
 	Ended []uint64 `cbor:"4,keyasint,omitempty"`
-	// Era is the ID of the last tenure that took other addresses, or 0. The machines that it left may still give out
-	// records, whose epochs cannot be compared with its own. So a node takes from its peers only those of the era that it follows.
+	// Era is what its records name: the ID, unless an earlier release began it. The machines of another tenure may still give
+	// out records, whose epochs cannot be compared with its own. So a node takes from its peers only those of the era that it follows.
 	Era uint64 `cbor:"5,keyasint,omitempty"`
 }
 
@@ -69,11 +72,8 @@ func (t Tenure) endedBy(o Tenure) bool { return o.Outranks(t) && slices.Contains
 
 // beginTenure notes at a takeover that the KV was founded anew, or has other addresses. It fails if that has been replaced.
 func (d *draft) beginTenure(id uint64, addrs []string) error {
-	last, next := d.Tenure, Tenure{ID: id, Addrs: slices.Sorted(slices.Values(addrs)), Era: d.Tenure.Era}
+	last, next := d.Tenure, Tenure{ID: id, Addrs: slices.Sorted(slices.Values(addrs)), Era: id}
 	if !slices.Equal(next.Addrs, last.Addrs) {
-		if len(last.Addrs) > 0 {
-			next.Era = id
-		}
 		d.Tenure, d.Serial = next.after(last, moveGap), d.Serial+moveGap
 	} else if id != last.ID {
 		d.Tenure = next.after(last, 1)
@@ -106,8 +106,11 @@ func (t *term) contest(ctx context.Context, id Identity) error {
 	s, err := t.transact(ctx, func(d *draft) error {
 		switch {
 		case !d.rivalled(id):
-		case d.Tenure.movedTo(id.Tenure), id.Start > 0 && d.Tenure.endedBy(id.Tenure): // a disk may be from a copy of the cluster
+		case d.Tenure.movedTo(id.Tenure), id.Start > 0 && d.Tenure.endedBy(id.Tenure):
 			d.Successor = &id.Tenure
+		case d.Tenure.endedBy(id.Tenure):
+			// A disk may be from a copy of the cluster, so its word ends neither this tenure nor its successor.
+			return errDiskOfSuccessor
 		default:
 			d.Tenure = d.Tenure.after(id.Tenure, 1)
 		}

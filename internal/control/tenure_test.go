@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 // refound restarts control on a new KV with the given entries.
@@ -111,5 +112,40 @@ func TestAfterNewAddressesOnlyNodesThatHaveStoredThemConfirmARecord(t *testing.T
 			require.Equal(t, changes, w.first().Epoch > before.Epoch)
 		}
 		require.EqualValues(t, 2, w.first().Era)
+	})
+}
+
+// Such starts may yet turn to the old machines, and help with a move there.
+func TestStartsThatAreHeldTogetherGetInButConfirmNoRecord(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.refound(1, w.entries(), "c0")
+		before := w.first()
+		spare := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return !before.Involves(n.id) })]
+		members := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == spare })
+		for _, n := range w.nodes {
+			n.prove()
+		}
+		w.refound(2, w.entries(), "c0")
+		inherited := w.overview().Epoch
+		spare.start()
+		var held control.Registration
+		for i, n := range members {
+			n.mirror = nil
+			held = n.registration()
+			held.Damaged, held.Insists, held.Tenure = true, true, n.tenure
+			if _, err := try(w, control.Register, held); i < 2 {
+				require.ErrorContains(t, err, "has not heard from")
+			}
+		}
+		marked := w.first()
+		require.True(t, marked.Member(held.Node.ID).Forgetful)
+		require.Zero(t, marked.Era, "a member could take the record from a peer")
+		spare.propose(control.Stray, marked)
+		require.Equal(t, marked, w.first())
+
+		held.Shards = []quorum.Ref{{Keys: marked.Keys, Epoch: inherited + 1}} // from the old machines
+		require.Less(t, inherited+1, marked.Epoch)
+		_, err := try(w, control.Register, held)
+		require.ErrorIs(t, err, control.ErrBehind)
 	})
 }

@@ -1,13 +1,19 @@
-# Control machines that run on at their successors' addresses can leave a shard two quorums
+# Control machines that ran on at their successors' addresses could leave a shard two quorums
 
 **Found by** a review of the fix of [two-controls-two-quorums](two-controls-two-quorums.md), and then shown in the simulator.
 
-**How it shows.** As that bug did, but the new machines have the very addresses of the old, and each pair is reached by some of the nodes. It also takes several partitions among the nodes, in a given order. An answer is then short.
+**How it showed.** As that bug did, but the new machines had the very addresses of the old, and each pair was reached by some of the nodes. It also took several partitions among the nodes, in a given order. An answer was then short.
 
-**Cause.** Only new addresses begin an era.
+**Cause.** Only new addresses began an era. Also, a registration confirmed a record although the start had stored no era, and could still turn to the old machines.
 
-**Tried, and left out.** An era for every founding of etcd is one line in `beginTenure`, and the story then passes. But every restart of control in every cluster would begin one. A node that is cut off
-from control would refuse some requests until a peer had told it, and one whose disk is full could not store the era, and so would confirm no record. The simulator's ordinary restarts found nothing anew,
-so its seeds would not have tested that.
+**Fix.** Every founding of etcd begins an era, and the simulator now founds control's store anew whenever all its processes were down, as etcd does. A record is confirmed only by members that have stored the era.
+One may be lacking, if it has been compared and no move is under way, since it can help no move alone.
 
-**Test.** `TestKnownANodeHelpsNoMoveOfAControlWhoseAddressesOthersHaveTaken` is expected to fail.
+A start stores nothing until it is let in, so three that each need a mark would wait for each other for ever. Their marks therefore need only that all three have been compared. Such a record has era 0:
+it is still unconfirmed, members take it only from control, and a node that comes with another tenure's record of that shard begins a rebuild. The tenants' rules need only the comparison too, so that full disks do not keep off a deletion.
+
+**Cost.** Ten bytes in each record. After a restart of control, a node that is cut off from it refuses requests for those of its shards that change, until a peer has told it of the era: up to 10 s. If it has also missed
+a change from before that restart, it refuses them until it reaches control. A wiped start waits for its peers' first heartbeats. Two members whose disks are too full to store the era keep their shard from changing.
+
+**Tests.** `TestRule16ANodeHelpsNoMoveOfAControlWhoseAddressesOthersHaveTaken`, `TestStartsThatAreHeldTogetherGetInButConfirmNoRecord` and `TestThreeMembersOnOldDisksStartAfterControlHasRestarted`.
+The two quorums after three held starts were reasoned out, and not played to a wrong answer. The model has no records of era 0.

@@ -11,7 +11,7 @@ them, and took the move's record from the joiner. A write was saved on the joine
 once it has stored that era, so two members that have confirmed one help no other. A cluster whose control never moved has era 0 throughout.
 
 **Options that lost.** A gap in the epochs would mark the era without a new field, but rebuilds tell each other apart by such a gap. An era for every restart of control would also cover old machines
-that [run on at the very addresses](two-controls-at-the-same-addresses.md) of their successors. But a node that was cut off from control across a restart could then follow no change of its shards.
+that [run on at the very addresses](two-controls-at-the-same-addresses.md) of their successors. But a node that was cut off from control across a restart could then follow no change of its shards. It was adopted later, once nodes could hear of an era from their peers.
 
 **Cost.** Ten bytes in each record once control has moved. A node that reaches only the old machines refuses requests for those of its shards that the new ones have changed. One that reaches none [does so for some seconds](era-ready-but-refuses.md).
 

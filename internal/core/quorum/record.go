@@ -44,7 +44,7 @@ type Record struct {
 	Former []NodeID `cbor:"5,keyasint,omitempty"`
 	Doubts []Doubt  `cbor:"6,keyasint,omitempty"`
 	Losses []Loss   `cbor:"7,keyasint,omitempty"`
-	// Era is that of the control which gave the record its epoch. It is 0 until control first takes other addresses (rule 16).
+	// Era is that of the control which gave the record its epoch. With 0, a member takes the record only from control (rule 16).
 	Era uint64 `cbor:"8,keyasint,omitempty"`
 
 	// retired, in a hint, is the epoch of the record that it remains of.

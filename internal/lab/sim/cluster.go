@@ -62,6 +62,8 @@ type Cluster struct {
 	// twins are machines that were replaced while frozen, and do not know it.
 	twins    []*Host
 	machines int
+	// foundings counts the stores that any control has had.
+	foundings uint64
 	// methods are the kinds of call seen so far.
 	methods      []string
 	interceptors []*Interceptor
@@ -122,8 +124,11 @@ func (c *Cluster) Go(f func()) (wait func()) {
 }
 
 // Await lets time pass until done reports true, which it must within the Deadline.
-func (c *Cluster) Await(what string, done func() bool) {
-	for began := c.World.Elapsed(); !done(); c.Sleep(pollEvery) {
+func (c *Cluster) Await(what string, done func() bool) { c.awaitSince(c.World.Elapsed(), what, done) }
+
+// awaitSince is Await with the Deadline counted from an earlier time.
+func (c *Cluster) awaitSince(began time.Duration, what string, done func() bool) {
+	for ; !done(); c.Sleep(pollEvery) {
 		if c.World.Elapsed()-began > Deadline {
 			c.Failf("gave up waiting until %s", what)
 		}

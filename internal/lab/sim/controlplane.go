@@ -29,8 +29,6 @@ type ControlPlane struct {
 	store   *control.MemoryKV
 	// given has the addresses that nodes are given, and peers those that the processes are.
 	given, peers []string
-	// foundings counts the stores that there have been.
-	foundings uint64
 	// generation is the one that Init first found.
 	generation uint64
 	// restored says that the store was last replaced by a backup, whose counts may be too low.
@@ -65,8 +63,11 @@ func (p *ControlPlane) addrs() (addrs []string) {
 	return addrs
 }
 
-// Start starts the processes that are down, and holds an election.
+// Start starts the processes that are down, and holds an election. If all were down, they found the store anew, as etcd's do.
 func (p *ControlPlane) Start() {
+	if !slices.ContainsFunc(p.Members, func(m *Controller) bool { return m.Process != nil && !m.Process.Dead() }) {
+		p.found(p.Backup())
+	}
 	for _, m := range p.Members {
 		m.Start()
 	}
@@ -114,9 +115,9 @@ func (p *ControlPlane) replaceStore(entries []control.Entry) {
 
 // found begins a store from the entries on one disk.
 func (p *ControlPlane) found(entries []control.Entry) {
-	p.foundings++
+	p.cluster.foundings++
 	p.store = control.NewMemoryKV(entries...)
-	p.store.Founded = p.foundings
+	p.store.Founded = p.cluster.foundings
 }
 
 // ReplaceTwoControls gives the first control process two new peers, and a store that is founded from its disk or
@@ -158,7 +159,6 @@ func (c *Cluster) ReplaceControl(i int) {
 	p := c.Control
 	c.note("control machine replaced", i)
 	p.Kill()
-	p.found(p.Backup())
 	p.Members[i] = &Controller{Addr: p.Members[i].Addr + "'", plane: p}
 	p.peers = p.addrs()
 	p.Start()

@@ -72,7 +72,7 @@ func (c *Cluster) convergeSince(began time.Duration) {
 		h.Start()
 	}
 	for _, h := range c.hostsIn(c.harm.struck) {
-		c.Await(h.Addr+" has scrubbed", h.scrubHarm)
+		c.awaitSince(began, h.Addr+" has scrubbed", h.scrubHarm)
 	}
 	for pause := firstPoll; ; pause = min(pause+pause/4, lastPoll) {
 		c.Sleep(pause)
@@ -199,15 +199,17 @@ func (c *Cluster) explainsUnsure(doubt admin.Doubt) bool {
 
 // AwaitTidy waits until nothing is left over: no former holder, no move, no closed row
 // away from its keepers, and no file in a bucket that its node does not list.
-func (c *Cluster) AwaitTidy() {
-	for began := c.World.Elapsed(); ; c.Sleep(time.Second) {
+func (c *Cluster) AwaitTidy() { c.tidySince(c.World.Elapsed()) }
+
+func (c *Cluster) tidySince(began time.Duration) {
+	for ; ; c.Sleep(time.Second) {
 		mess := c.mess()
 		if mess == "" {
 			return
 		}
 		if c.World.Elapsed()-began > Deadline {
 			c.traceNodes()
-			c.Failf("%v after the cluster converged, %s", Deadline, mess)
+			c.Failf("not tidy after %v: %s", Deadline, mess)
 		}
 	}
 }
@@ -276,17 +278,17 @@ func (c *Cluster) controlHearsAll() bool {
 	})
 }
 
-// Settle converges a cluster that no client is using. Afterwards every node must
+// Settle converges a cluster that no client is using, all within one Deadline. Afterwards every node must
 // serve a write and whole answers, and the harm done so far excuses nothing more.
 func (c *Cluster) Settle() {
 	began := c.World.Elapsed()
 	c.convergeSince(began)
 	if c.harm.controlLost {
 		// Only the nodes can show that control has lost data, so that fault has not had its effect until control has heard them.
-		c.Await("control hears every node", c.controlHearsAll)
+		c.awaitSince(began, "control hears every node", c.controlHearsAll)
 		c.convergeSince(began)
 	}
-	c.Await("every node serves and control answers", func() bool {
+	c.awaitSince(began, "every node serves and control answers", func() bool {
 		if slices.ContainsFunc(c.Hosts, func(h *Host) bool { return !h.Serving() || h.Node.Unready() != nil }) {
 			return false
 		}
@@ -295,7 +297,7 @@ func (c *Cluster) Settle() {
 	})
 	// A damaged file that is only waiting to be deleted could come back at a start.
 	if c.harm.struck != 0 || c.World.Chance(0.2) {
-		c.AwaitTidy()
+		c.tidySince(began)
 	}
 	if c.World.Chance(0.2) {
 		c.verify()

@@ -7,7 +7,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/node"
 )
@@ -149,10 +148,8 @@ func TestRule16ANodeHelpsNoMoveOfAControlThatItHasLeft(t *testing.T) {
 	playTwoControls(t, func(s *story) *sim.ControlPlane { return s.ReplaceTwoControls(true) })
 }
 
-func TestKnownANodeHelpsNoMoveOfAControlWhoseAddressesOthersHaveTaken(t *testing.T) {
-	bug.Fails(t, "two-controls-at-the-same-addresses", `would both vouch`, func(t *testing.T) {
-		playTwoControls(t, (*story).ReplaceTwoControlsInPlace)
-	})
+func TestRule16ANodeHelpsNoMoveOfAControlWhoseAddressesOthersHaveTaken(t *testing.T) {
+	playTwoControls(t, (*story).ReplaceTwoControlsInPlace)
 }
 
 func playTwoControls(t *testing.T, replace func(*story) *sim.ControlPlane) {

@@ -30,7 +30,7 @@ type memo struct {
 }
 
 func (s *Session) memo(testimony control.Testimony) memo {
-	testimony.Tenure = *s.tenure.Load()
+	testimony.Tenure, testimony.EraFrom = *s.tenure.Load(), 0 // that follows from the records
 	return memo{
 		Testimony: testimony, Unlisted: s.Unlisted(), Unchecked: s.Unchecked() != nil, OwesScrub: s.OwesScrub(),
 		Refilling: s.Refilling(), Controls: s.controls.Load(),
@@ -69,6 +69,7 @@ func (s *Session) testimony() *control.Testimony {
 		t := s.remembered
 		t.Node, t.Start, t.Cluster = s.Self.ID, 0, s.View.endpoint.Cluster()
 		t.Commits = 0 // the count on a disk is as old as the disk
+		t.EraFrom = control.EraFrom(t.Tenure, t.Records)
 		t.Moved = t.Formed && (t.Home != s.Home || s.redirected)
 		seal := s.Store.Boot().Mirror
 		t.Sealed = seal != nil && seal.Rules <= t.TenantsVersion && slices.Equal(seal.Shards, t.Shards())

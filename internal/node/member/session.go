@@ -127,6 +127,7 @@ func (s *Session) Join(ctx context.Context) error {
 		Disk: boot.Disk, NewDisk: s.disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
 		Home: s.Home, Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion,
 		Tenure: *s.tenure.Load(), Ordered: s.remembered.Ordered, OrderedBy: s.remembered.OrderedBy, Kept: s.remembered.Calendar.Kept(),
+		EraFrom: control.EraFrom(*s.tenure.Load(), s.remembered.Records),
 	}
 	if err := s.declare(ctx, req); err != nil {
 		return err
@@ -136,8 +137,12 @@ func (s *Session) Join(ctx context.Context) error {
 		s.Log.Warn("could not sync what the last start wrote", "error", err)
 		req.Unsynced = true
 	}
+	// Registering voids the last start's seal, so one that is told to stop meanwhile goes on until it can leave its own.
+	stopping := ctx
+	ctx, cancel := s.outlast(stopping, farewellTimeout)
+	defer cancel()
 	var registered *control.Registered
-	err := s.persevere(ctx, "register", func() (err error) {
+	err := s.persevere(stopping, "register", func() (err error) {
 		req.Nonce, req.Clock = s.nonce, s.rt.Now().UnixMilli()
 		registered, err = ask(ctx, s, control.Register, req, callTimeout)
 		if errors.Is(err, control.ErrOvertaken) {
@@ -172,6 +177,18 @@ func (s *Session) Join(ctx context.Context) error {
 		s.Log.Warn(control.Unformed)
 	}
 	return nil
+}
+
+// outlast returns a context that ends a while after ctx.
+func (s *Session) outlast(ctx context.Context, by time.Duration) (context.Context, context.CancelFunc) {
+	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	watching, endWatch := context.WithCancel(ctx)
+	s.rt.Go(func() {
+		s.rt.Wait(watching, nil, sched.Forever)
+		sched.Sleep(lasting, s.rt, by)
+		cancel()
+	})
+	return lasting, func() { cancel(); endWatch() }
 }
 
 // Run keeps the view current until ctx ends, or fails once this start must stop, usually with control.ErrSuperseded.
@@ -217,11 +234,12 @@ func (s *Session) Leave(ctx context.Context) error {
 func (s *Session) identity() control.Identity {
 	seal, orders := s.View.sealed(), s.View.Orders()
 	seen := quorum.Epoch(s.seen.Load()) // before the tenure, which is followed before its epochs are seen
+	tenure := *s.tenure.Load()
 	return control.Identity{
-		Node: s.Self.ID, Start: seal.Start, Generation: seal.Generation, Seen: seen, Told: seen, Tenure: *s.tenure.Load(),
+		Node: s.Self.ID, Start: seal.Start, Generation: seal.Generation, Seen: seen, Told: seen, Tenure: tenure,
 		Nonce: s.nonce, Addr: s.Self.Addr, Formed: len(s.View.Table()) > 0, Forgetful: s.View.forgetful(),
 		Cluster: s.View.endpoint.Cluster(), TenantsVersion: s.View.ToldTenants().Version, Ordered: orders.Version, OrderedBy: orders.Writer(),
-		Kept: s.View.Clock.Calendar().Kept(),
+		Kept: s.View.Clock.Calendar().Kept(), EraFrom: control.EraFrom(tenure, s.View.Mine()),
 	}
 }
 

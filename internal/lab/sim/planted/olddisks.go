@@ -18,7 +18,7 @@ var oldDiskBugs = []bug{
 		{"control/register.go", "id.TenantsVersion > s.TenantsVersion || ", ""},
 	}},
 	{"rule 15: an unconfirmed record is marked", "TestRule15AnOldRecordGetsNoMarkUntilItsMembersAreHeard", []edit{
-		{"control/register.go", "d.checkConfirmed(records...)", "d.checkConfirmed()"},
+		{"control/register.go", "d.checkCompared(records...)", "d.checkCompared()"},
 	}},
 	{"rule 15: a forget changes an unconfirmed record", "TestRule15AForgetDoesNotHideThatARecordIsOld", []edit{
 		{"control/changes.go", " && d.confirmed(r) {", " {"},
@@ -43,6 +43,12 @@ var oldDiskBugs = []bug{
 	}},
 	{"rule 16: a peer's record counts in any era", "TestRule16ANodeHelpsNoMoveOfAControlThatItHasLeft", []edit{
 		{"node/member/view.go", "!told && r.Era", "false && r.Era"},
+	}},
+	{"rule 16: a rebuild goes by epochs alone", "TestRule16ARebuildKeepsAMoveThatALaterEpochOfOtherMachinesLacks", []edit{
+		{"control/branches.go", "dead[newest] = true", "dead[newest] = false"},
+	}},
+	{"rule 16: a branch is not noticed", "TestRule16OldControlMachinesThatRestartDoNotUndoTheirSuccessorsMove", []edit{
+		{"control/branches.go", "id.EraFrom > 0 &&", "false &&"},
 	}},
 	{"an unknown start from before a rebuild begins another", "TestASpareNodeThatMissedARebuildRaisesNoDoubt", []edit{
 		{"control/register.go", " && !s.leftOut(id)", ""},

@@ -1,0 +1,95 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// Control machines that were replaced can go on changing a record which they confirmed before. Its history then has two
+// branches. Only one of them can finish a move (rule 16), but the other may have the higher epochs, and so hide that.
+
+// hidesBranch reports whether a node that follows another tenure may have records which the state's higher epochs hide.
+func (s *state) hidesBranch(id Identity, shards []quorum.Ref) bool {
+	if id.Tenure.ID == 0 || id.Tenure.ID == s.Tenure.ID {
+		return false
+	}
+	// In one history, an era's epochs are above all of those before it.
+	ranOn := func(r *quorum.Record) bool { return r.Epoch >= id.EraFrom && slices.Contains(id.Tenure.Ended, r.Era) }
+	if id.EraFrom > 0 && slices.ContainsFunc(s.table, ranOn) {
+		return true
+	}
+	return slices.ContainsFunc(shards, func(ref quorum.Ref) bool {
+		return slices.ContainsFunc(s.table.Overlapping(ref.Keys), func(r *quorum.Record) bool {
+			return r.Era == provisional && s.Inherited < ref.Epoch && ref.Epoch < r.Epoch
+		})
+	})
+}
+
+// EraFrom returns the lowest epoch of those records that a tenure gave out, or 0 if it gave out none.
+func EraFrom(t Tenure, records []*quorum.Record) (from quorum.Epoch) {
+	if t.ID == 0 || t.Era != t.ID {
+		return 0 // an earlier release's era spans several tenures
+	}
+	for _, r := range records {
+		if r.Era == t.Era && (from == 0 || r.Epoch < from) {
+			from = r.Epoch
+		}
+	}
+	return from
+}
+
+// latestRecords returns the newest record for each key that the state or a witness has, but for those of a dead branch.
+func (ts testimonies) latestRecords(s *state) quorum.Table {
+	records, tenures := slices.Clone(s.table), []Tenure{s.Tenure}
+	for _, t := range ts.witnesses() {
+		records = append(records, t.Records...)
+		if !slices.ContainsFunc(tenures, func(o Tenure) bool { return o.ID == t.Tenure.ID && o.Rank == t.Tenure.Rank }) {
+			tenures = append(tenures, t.Tenure)
+		}
+	}
+	// Oldest first, so that a parent is in place before the children that retire it.
+	slices.SortStableFunc(records, func(a, b *quorum.Record) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	for {
+		table, dead := quorum.Table{}.Adopt(records...), map[*quorum.Record]bool{}
+		for _, r := range records {
+			for _, newest := range table.Overlapping(r.Keys) {
+				if !newest.IsHint() && s.prevails(r, newest, tenures) {
+					dead[newest] = true
+				}
+			}
+		}
+		before := len(records)
+		if records = slices.DeleteFunc(records, func(r *quorum.Record) bool { return dead[r] }); len(records) == before {
+			return table
+		}
+	}
+}
+
+// prevails reports whether r cannot have led to a record for the same keys whose epoch is no lower, and takes its place.
+func (s *state) prevails(r, over *quorum.Record, tenures []Tenure) bool {
+	switch moved, otherMoved := lastMove(r), lastMove(over); {
+	case r.Era == over.Era || r.Epoch > over.Epoch || over.Epoch-r.Epoch >= quorum.RebuildGap:
+		return false
+	case moved != otherMoved:
+		return moved > otherMoved
+	case over.Era == provisional:
+		return r.Epoch > s.Inherited && r.Era != s.Tenure.Era
+	}
+	return slices.ContainsFunc(tenures, func(t Tenure) bool { return t.Postdates(r, over) })
+}
+
+// Postdates reports whether the tenure knows r to be of a later era than o.
+func (t Tenure) Postdates(r, o *quorum.Record) bool {
+	earlier := slices.Index(t.Ended, o.Era)
+	return earlier >= 0 && (r.Era == t.ID || slices.Contains(t.Ended[:earlier], r.Era))
+}
+
+// lastMove returns the epoch of the last move that a record shows to have finished.
+func lastMove(r *quorum.Record) (epoch quorum.Epoch) {
+	for _, m := range r.Members {
+		epoch = max(epoch, m.Since)
+	}
+	return epoch
+}

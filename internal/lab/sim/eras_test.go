@@ -1,0 +1,129 @@
+package sim_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node"
+)
+
+// recordAt returns a host's record of the shard that is written to.
+func (s *story) recordAt(h *sim.Host) *quorum.Record { return h.Node.View.Table().At(s.Series[0].Key) }
+
+// raiseEpoch has a host's control give out many epochs, and then one to that shard, whose members stay the same.
+func (s *story) raiseEpoch(spare *sim.Host) {
+	for i := range int64(40) {
+		s.throttleTo(spare, 1<<30+i)
+	}
+	s.NoError(spare.Do(func(ctx context.Context, n *node.Node) error {
+		return n.Session.Propose(ctx, []control.Change{{Kind: control.Stray, Shard: s.recordAt(spare).Ref()}})
+	}))
+}
+
+// moveBehindTheOldMachines leaves c and a spare node with the old control machines, which raise the shard's epoch.
+// At lower epochs, the new ones give c's seat to a joiner. A write is then saved on b and the joiner, and a can fetch nothing.
+func (s *story) moveBehindTheOldMachines(replace func(*story) *sim.ControlPlane) (old *sim.ControlPlane) {
+	spare := s.zoneMate(s.a)
+	s.save(s.a)
+	s.Sleep(time.Minute)
+	old = replace(s)
+	others := slices.DeleteFunc(slices.Clone(s.Hosts), func(h *sim.Host) bool { return h == s.c || h == spare })
+	s.part(s.Control, s.Hosts...)
+	s.Sleep(10 * time.Second) // for the old machines to confirm the record
+	for _, h := range others {
+		s.link(h, s.Control.Members[0].Addr)
+	}
+	s.part(old, others...)
+	s.cut(s.c, others...)
+	s.cut(spare, s.Hosts...)
+	s.Sleep(10 * time.Second)
+	s.raiseEpoch(spare)
+	s.Await("c has a stand-in", func() bool { return s.recordAt(s.a).Member(s.c.ID) == nil })
+	s.Sleep(time.Second)
+	s.Less(s.recordAt(s.a).Epoch, s.recordAt(s.c).Epoch)
+	s.cut(s.a, others...)
+	s.NoError(s.Write(s.b, s.Scrape()))
+	return old
+}
+
+func TestRule16ARebuildKeepsAMoveThatALaterEpochOfOtherMachinesLacks(t *testing.T) {
+	play(t, func(s *story) {
+		old := s.moveBehindTheOldMachines(func(s *story) *sim.ControlPlane { return s.ReplaceTwoControls(true) })
+		s.part(old, s.c)
+		s.link(s.c, s.Control.Members[0].Addr, s.a.Addr)
+		s.Sleep(time.Minute)
+		s.CheckVouchers()
+		_ = s.QueryAll(s.c, false) // the ledger checks an answer
+		s.heal()
+		s.Sleep(time.Minute)
+		s.onlyActive(old)
+	}, nodes(6))
+}
+
+// startBesideTheOldMachines has a restart where it reaches only c and the old machines, which are then switched off.
+func (s *story) startBesideTheOldMachines(old *sim.ControlPlane) {
+	s.a.Kill()
+	s.part(s.Control, s.a)
+	s.link(s.a, old.Members[0].Addr, old.Members[1].Addr, s.c.Addr)
+	s.a.Start()
+	s.Sleep(time.Minute)
+	s.CheckVouchers()
+	_ = s.QueryAll(s.c, false) // the ledger checks an answer
+	old.Kill()
+	s.heal()
+	s.Sleep(time.Minute)
+}
+
+func TestRule16AStartDoesNotBringBackControlMachinesThatWereReplaced(t *testing.T) {
+	play(t, func(s *story) {
+		s.startBesideTheOldMachines(s.moveBehindTheOldMachines((*story).ReplaceTwoControlsInPlace))
+		s.True(s.Control.Active(), "the new machines have stood down")
+		s.unaided()
+	}, nodes(6))
+}
+
+func (s *story) startBesideRestartedOldMachines() {
+	old := s.moveBehindTheOldMachines((*story).ReplaceTwoControlsInPlace)
+	old.Kill()
+	old.Start()
+	s.startBesideTheOldMachines(old)
+}
+
+func TestRule16OldControlMachinesThatRestartDoNotUndoTheirSuccessorsMove(t *testing.T) {
+	play(t, func(s *story) {
+		s.startBesideRestartedOldMachines()
+		s.Control.Kill()
+		s.Control.Start()
+	}, nodes(6))
+}
+
+func TestKnownControlDoesNotYieldToOldMachinesThatRestart(t *testing.T) {
+	bug.Fails(t, "control-yields-to-old-machines", `the new machines have stood down`, func(t *testing.T) {
+		play(t, func(s *story) {
+			s.startBesideRestartedOldMachines()
+			s.True(s.Control.Active(), "the new machines have stood down")
+		}, nodes(6))
+	})
+}
+
+// No start can store the new era before it is let in, and each has a mark to get first.
+func TestThreeMembersOnOldDisksStartAfterControlHasRestarted(t *testing.T) {
+	play(t, func(s *story) {
+		old := images(s.Hosts...)
+		s.save(s.a)
+		s.Sleep(5 * time.Second)
+		s.cutPower()
+		for _, h := range s.Hosts {
+			h.RollBack(old[h])
+		}
+		s.Control.Start()
+		s.awaitAllProven()
+		s.refused(s.Hosts...)
+	})
+}

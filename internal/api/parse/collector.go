@@ -6,7 +6,6 @@
 package parse
 
 import (
-	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -173,13 +172,15 @@ func (c *Collector) add(t int64, value uint64, extra string) {
 
 // addHistogram adds a row that holds a native histogram, if that is valid.
 func (c *Collector) addHistogram(t int64, extra rows.Extra) {
-	var err error
-	if h := extra.Histogram; h != nil {
+	err := extra.CheckLayout() // first, since merging buckets would hide an index that overflows
+	switch h := extra.Histogram; {
+	case err != nil:
+	case h != nil:
 		err = fitHistogram(h, h.Schema)
-	} else {
+	default:
 		err = fitHistogram(extra.FloatHistogram, extra.FloatHistogram.Schema)
 	}
-	if err = cmp.Or(err, extra.CheckZeroThreshold()); err != nil {
+	if err != nil {
 		c.rejectRow(BadHistogram, func() string { return fmt.Sprintf("at %d: %v", t, err) })
 		return
 	}

@@ -173,8 +173,13 @@ func (t *translator) addExponential(name string, p pmetric.ExponentialHistogramD
 		Schema: p.Scale(), Count: p.Count(), Sum: p.Sum(),
 		ZeroCount: p.ZeroCount(), ZeroThreshold: max(p.ZeroThreshold(), leastZeroThreshold),
 	}
-	h.PositiveSpans, h.PositiveBuckets = nativeBuckets(p.Positive())
-	h.NegativeSpans, h.NegativeBuckets = nativeBuckets(p.Negative())
+	var positive, negative error
+	h.PositiveSpans, h.PositiveBuckets, positive = nativeBuckets(p.Scale(), p.Positive())
+	h.NegativeSpans, h.NegativeBuckets, negative = nativeBuckets(p.Scale(), p.Negative())
+	if err := cmp.Or(positive, negative); err != nil {
+		t.rejectPoint(name, "a point that cannot be stored: "+err.Error())
+		return
+	}
 	if !t.startOwnSeries(name, labels.Label{}) {
 		return
 	}
@@ -186,13 +191,17 @@ func (t *translator) addExponential(name string, p pmetric.ExponentialHistogramD
 }
 
 // nativeBuckets lists the buckets that are not empty, each as the difference from the one before.
-func nativeBuckets(buckets pmetric.ExponentialHistogramDataPointBuckets) (spans []histogram.Span, deltas []int64) {
+func nativeBuckets(scale int32, buckets pmetric.ExponentialHistogramDataPointBuckets) (spans []histogram.Span, deltas []int64, _ error) {
 	// OTLP numbers a bucket by its lower bound, and Prometheus by its upper.
 	skipped, previous := buckets.Offset()+1, int64(0)
-	for _, count := range buckets.BucketCounts().All() {
+	for i, count := range buckets.BucketCounts().All() {
 		if count == 0 {
 			skipped++
 			continue
+		}
+		index := int64(buckets.Offset()) + 1 + int64(i) // a span's offset could overflow
+		if err := rows.CheckBuckets(scale, index, index); err != nil {
+			return nil, nil, err
 		}
 		if skipped != 0 || len(spans) == 0 {
 			spans = append(spans, histogram.Span{Offset: skipped})
@@ -201,5 +210,5 @@ func nativeBuckets(buckets pmetric.ExponentialHistogramDataPointBuckets) (spans 
 		deltas = append(deltas, int64(count)-previous)
 		skipped, previous = 0, int64(count)
 	}
-	return spans, deltas
+	return spans, deltas, nil
 }

@@ -95,7 +95,7 @@ func (it *iterator) resetHint() histogram.CounterResetHint {
 	if current.CounterResetHint == histogram.CounterReset || it.at == 0 || !rows.IsHistogram(it.Extras[it.at-1]) {
 		return histogram.UnknownCounterReset
 	}
-	before, err := rows.DecodeExtra(it.Extras[it.at-1])
+	before, err := rows.DecodeForQuery(it.Extras[it.at-1])
 	if err != nil {
 		return histogram.UnknownCounterReset
 	}

@@ -52,7 +52,7 @@ func startNginx(f *fixture, site string) (url, log string) {
 	f.t.Cleanup(release)
 	urls := harness.URLs(f.Nodes...)
 	site = regexp.MustCompile(`127\.0\.0\.1:94\d\d`).ReplaceAllStringFunc(site, func(string) (address string) {
-		address, urls = strings.TrimPrefix(urls[0], "http://"), urls[1:]
+		address, urls = urls[0][strings.LastIndex(urls[0], "/")+1:], urls[1:]
 		return address
 	})
 	address, dir := fmt.Sprint("127.0.0.1:", port), f.t.TempDir()

@@ -80,6 +80,9 @@ func (c *headConn) Read(buf []byte) (int, error) {
 	if c.read += n; needed {
 		c.held++
 	}
+	if n > 0 && !c.serving {
+		c.Linger(discardTimeout) // the server refuses a malformed head by itself, and leaves the body unread
+	}
 	return n, err
 }
 
@@ -126,6 +129,16 @@ func ConnState(conn net.Conn, state http.ConnState) {
 	c.mu.Unlock()
 	if state != http.StateActive {
 		c.leaveTiers()
+	}
+}
+
+// beginServing ends a head that the server has accepted. ConnState is not told of a short one on a connection that was idle.
+func beginServing(r *http.Request) {
+	if c, ok := prom.Socket(r.Context()).(*headConn); ok {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.serving = true
+		c.Linger(0)
 	}
 }
 

@@ -97,6 +97,8 @@ func TestNoReplyLooksLikeABrokenNodeToAProxy(t *testing.T) {
 		status         int
 	}{
 		{"//api/v1/write", "", http.StatusTemporaryRedirect},
+		{"//" + strings.Repeat("\xff", 510), "", http.StatusTemporaryRedirect},
+		{"//" + strings.Repeat("\xff", 1000), "", http.StatusNotFound},
 		{"//api/v1/query" + long, "", http.StatusNotFound},
 		{"/api/./v1/query" + long, "", http.StatusNotFound},
 		{"//" + long, "", http.StatusNotFound},
@@ -124,4 +126,45 @@ func TestASenderOfFarTooMuchCanReadItsRefusalLate(t *testing.T) {
 	}
 	status, text := readReply(t, bufio.NewReader(conn))
 	require.Equal(t, http.StatusRequestEntityTooLarge, status, text)
+}
+
+// Like a proxy, the client sends all of a request before it reads. The server refuses these before any handler runs.
+func TestAMalformedHeadIsRefusedWithoutAReset(t *testing.T) {
+	address, _ := serve(t, newFront(api.Config{}).handler)
+	for _, headers := range []string{"Host: a b\r\n", "Host: n\r\nX: \x01\r\n", "Host: n\r\nX(: a\r\n", ""} {
+		const size = 16 << 20
+		for _, conn := range []net.Conn{dial(t, address), dialAndUse(t, address)} {
+			_, err := fmt.Fprintf(conn, "POST /api/v1/write HTTP/1.1\r\n%sContent-Length: %d\r\n\r\n%s", headers, size, make([]byte, size))
+			require.NoError(t, err, "%q", headers)
+			status, text := readReply(t, bufio.NewReader(conn))
+			require.Equal(t, http.StatusBadRequest, status, text)
+		}
+	}
+}
+
+// dialAndUse returns a connection that has served a request.
+func dialAndUse(t *testing.T, address string) net.Conn {
+	conn := dial(t, address)
+	_, err := io.WriteString(conn, "GET /-/ready HTTP/1.1\r\nHost: n\r\n\r\n")
+	require.NoError(t, err)
+	readReply(t, bufio.NewReader(conn))
+	return conn
+}
+
+func TestASlowBodyOnAKeptConnectionHoldsUpNoOther(t *testing.T) {
+	address, _ := serve(t, newFront(api.Config{}).handler)
+	line := strings.Repeat(" ", 1<<20) + "\n"
+	send := func(lines, promised int) net.Conn {
+		conn := dialAndUse(t, address)
+		_, err := fmt.Fprintf(conn, "POST /api/v1/import HTTP/1.1\r\nHost: n\r\nContent-Length: %d\r\n\r\n%s", promised*len(line), strings.Repeat(line, lines))
+		require.NoError(t, err)
+		return conn
+	}
+	slow := send(24, 25) // more than the buffers take
+	status, text := readReply(t, bufio.NewReader(send(1, 1)))
+	require.Equal(t, http.StatusNoContent, status, text)
+	_, err := io.WriteString(slow, line)
+	require.NoError(t, err)
+	status, text = readReply(t, bufio.NewReader(slow))
+	require.Equal(t, http.StatusNoContent, status, text)
 }

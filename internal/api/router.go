@@ -5,11 +5,13 @@ import (
 	"net/url"
 	"path"
 	"strings"
+
+	"github.com/corvane-telemetry/stemma/internal/api/prom"
 )
 
-// maxRedirectBytes bounds the URLs that are redirected. The reply repeats the URL in a header, escaped,
-// and a proxy takes a node whose headers pass 4 KiB for broken, and stops sending it anyone's requests.
-const maxRedirectBytes = 1 << 10
+// maxRedirectBytes bounds the URLs that are redirected. The reply repeats the URL in a header, escaped twice, so in up to five
+// bytes for one. A proxy takes a node whose headers pass 4 KiB for broken, and stops sending it anyone's requests.
+const maxRedirectBytes = 512
 
 // router is an http.ServeMux none of whose replies can make a proxy give up the node.
 type router struct {
@@ -41,6 +43,8 @@ func (m *router) routeWrites(handler http.Handler, paths ...string) {
 }
 
 func (m *router) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	beginServing(r)
+	prom.FrameExport(w, r)
 	if holdingLongHead(r) != nil {
 		w.Header().Set("Connection", "close") // the server keeps an idle connection's last request line
 		defer endLongHead(r)

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"strconv"
+	"strings"
 )
 
 // lineEnd is what closes each line of an export. Without it, the line is not JSON.
@@ -15,12 +17,23 @@ const lineEnd = "}\n"
 // HTTP/1.1 shows a cut by itself. But in HTTP/1.0, which nginx speaks to its upstream by
 // default, a body ends when the connection closes, as it also does when this process dies.
 // So until the stream is whole, no write ends at a line's end, and closing resets the connection.
+// Over TLS that is not enough: see FrameExport.
 type lineStream struct {
 	w http.ResponseWriter
 	r *http.Request
 	// pending is what has not been sent. It ends at a line's end.
 	pending []byte
 	begun   bool
+}
+
+// FrameExport has an export that is asked for in HTTP/1.0 over TLS answered in HTTP/1.1, and so in chunks, which nginx
+// and curl read whatever they asked in. Nothing else can show a cut there: nginx takes even a reset for a clean end of TLS.
+// It needs the server's own request, and not a copy.
+func FrameExport(w http.ResponseWriter, r *http.Request) {
+	if r.TLS != nil && !r.ProtoAtLeast(1, 1) && strings.HasSuffix(r.URL.Path, "/api/v1/export") {
+		r.ProtoMinor = 1
+		w.Header().Set("Connection", "close")
+	}
 }
 
 // sendMost sends all that is pending but the end of its last line.
@@ -36,6 +49,9 @@ func (s *lineStream) sendMost() error {
 
 // finish sends the rest of a whole stream.
 func (s *lineStream) finish() {
+	if !s.begun {
+		s.w.Header().Set("Content-Length", strconv.Itoa(len(s.pending)))
+	}
 	s.resetOnClose(true)
 	if s.send(s.pending) == nil { // it fails only if the client has gone
 		s.resetOnClose(false)

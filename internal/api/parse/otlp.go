@@ -27,6 +27,9 @@ func (c *Collector) OTLP(ctx context.Context, body []byte, isJSON bool) error {
 	if err != nil {
 		return fmt.Errorf("not an OTLP metrics request: %w", err)
 	}
+	if err := checkOTLPVersion(body, isJSON); err != nil {
+		return err
+	}
 
 	t := translator{Collector: c, ctx: ctx, labelNames: map[string]string{}}
 	t.addResources(request.Metrics().ResourceMetrics())

@@ -43,6 +43,9 @@ func (t *translator) addMetric(m pmetric.Metric) {
 		addPoints(t, m, h.AggregationTemporality(), h.DataPoints().All(), t.addExponential)
 	case pmetric.MetricTypeSummary:
 		addPoints(t, m, cumulative, m.Summary().DataPoints().All(), t.addSummary)
+	default: // the decoder has skipped its points, however many they were
+		t.point++
+		t.rejectPoint(m.Name(), "no data of a known type")
 	}
 }
 

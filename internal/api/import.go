@@ -85,7 +85,7 @@ func (s *server) importRecords(q *request, format importFormat) error {
 	cpu := s.processorFor(q)
 	defer cpu.release()
 	var buffer recordBuffer
-	freeRows := func() { q.lease.shrink(q.lease.bytes - q.windowBytes - buffer.bytes) }
+	freeRows := func() { q.lease.shrink(max(0, q.lease.bytes-q.windowBytes-buffer.bytes-q.collector.KeptBytes())) }
 	var collected, saved, pendingBytes, rejected int
 	// A save that fails drops its rows, so no later one may count their records. One can fail inside a read, after which the scanner goes on.
 	var unsaved error

@@ -12,12 +12,15 @@ import (
 
 // check decides whether the series with these sorted labels may have rows. If
 // not, it returns a function that explains, since few refusals are shown.
-func (c *Collector) check(encoded string, isNew bool, newest int64) (reason Reason, why func() string) {
+func (c *Collector) check(encoded string, isNew bool, newest int64, from origin) (reason Reason, why func() string) {
 	if isNew {
 		reason, why = checkLabels(encoded)
 	}
 	if why == nil && c.rules.Quota.Labels != (limits.Labels{}) {
 		reason, why = checkLabelLimits(encoded, c.rules.Quota.Labels)
+	}
+	if why == nil && len(c.extraLabels) > 0 {
+		reason, why = c.checkOrigin(encoded, from)
 	}
 	// A backfill must not use up the room of the series that are live.
 	if why == nil && newest >= c.rules.activeSince() && !c.rules.Quota.AdmitSeries(encoded) {

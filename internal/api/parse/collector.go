@@ -72,6 +72,7 @@ type Collector struct {
 	rules Rules
 	// extraLabels are set on every series.
 	extraLabels []labels.Label
+	relabelled  relabelled
 
 	// batch has the rows of settled series, then the samples of pending ones:
 	// batch.Series is shorter than batch.Times until they are settled.
@@ -118,9 +119,6 @@ func (c *Collector) Close() {
 
 // SetRules replaces the rules. A long import calls it as time passes.
 func (c *Collector) SetRules(rules Rules) { c.rules = rules }
-
-// SetExtraLabels gives every series these labels, in place of any of the same names that it was sent with.
-func (c *Collector) SetExtraLabels(extra []labels.Label) { c.extraLabels = extra }
 
 // Len returns the number of good rows.
 func (c *Collector) Len() int { return c.batch.Len() }

@@ -59,7 +59,8 @@ func (t *translator) startOwnSeries(name string, part labels.Label) bool {
 	if t.startPointSeries(name, part); t.namedBy == nil {
 		return true
 	}
-	key := xxh3.Hash128(t.pending.labels[t.pending.count-1])
+	current := t.pending.count - 1
+	key := xxh3.Hash128Seed(t.pending.labels[current], uint64(t.pending.origins[current])) // checkOrigin sees to what extra labels join
 	switch owner, taken := t.namedBy[key]; {
 	case !taken && t.naming != namesNothing:
 		t.namedBy[key] = t.naming

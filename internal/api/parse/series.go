@@ -32,7 +32,9 @@ type chunk struct {
 	backfill [rows.ChunkSeries]bool
 	// points has the number of the OTLP point that each series is for, or 0.
 	points [rows.ChunkSeries]int
-	arena  []byte
+	// origins is not set for raw labels, which get no extra ones.
+	origins [rows.ChunkSeries]origin
+	arena   []byte
 }
 
 // startRaw starts a series from label fields that are probably canonical. If
@@ -44,20 +46,9 @@ func (c *Collector) startRaw(fields []byte) {
 
 // startSeries starts the series with the labels in c.pairs, and the extra ones.
 func (c *Collector) startSeries() {
-	// After an overflow some labels were left out, so the series must stay too large to be accepted.
-	if len(c.extraLabels) > 0 && !c.labelsOverflow() {
-		c.pairs = slices.DeleteFunc(c.pairs, func(l labels.Label) bool {
-			replaced := slices.ContainsFunc(c.extraLabels, func(extra labels.Label) bool { return extra.Name == l.Name })
-			if replaced {
-				c.pairBytes -= labelBytes(l.Name, l.Value)
-			}
-			return replaced
-		})
-		for _, extra := range c.extraLabels {
-			c.addLabel(extra.Name, extra.Value)
-		}
-	}
+	from := c.applyExtraLabels()
 	c.pending.push(c.encodePairs(), false)
+	c.pending.origins[c.pending.count-1] = from
 }
 
 // makeRoom comes before a series is started. It overwrites c.pairs.
@@ -106,12 +97,12 @@ func (c *Collector) settle() {
 		c.table.LookupAll(c.rules.Tenant, labels, series[:])
 	}
 
-	limited := c.rules.checkEverySeries()
+	limited := c.rules.checkEverySeries() || len(c.extraLabels) > 0
 	for i, encoded := range labels {
 		if encoded == nil || series[i] != nil && !limited {
 			continue
 		}
-		if reason, why := c.check(fields.View(encoded), series[i] == nil, p.newest[i]); why != nil {
+		if reason, why := c.check(fields.View(encoded), series[i] == nil, p.newest[i], p.origins[i]); why != nil {
 			refused := p.rows[i]
 			if reason == TooManySeries {
 				refused = c.recentRows(i)

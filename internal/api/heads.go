@@ -132,12 +132,9 @@ func ConnState(conn net.Conn, state http.ConnState) {
 	}
 }
 
-// beginServing ends a head that the server has accepted. ConnState is not told of a short one on a connection that was idle.
+// beginServing takes over a request whose head the server has accepted.
 func beginServing(r *http.Request) {
 	if c, ok := prom.Socket(r.Context()).(*headConn); ok {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.serving = true
 		c.Linger(0)
 	}
 }

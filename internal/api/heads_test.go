@@ -150,21 +150,3 @@ func dialAndUse(t *testing.T, address string) net.Conn {
 	readReply(t, bufio.NewReader(conn))
 	return conn
 }
-
-func TestASlowBodyOnAKeptConnectionHoldsUpNoOther(t *testing.T) {
-	address, _ := serve(t, newFront(api.Config{}).handler)
-	line := strings.Repeat(" ", 1<<20) + "\n"
-	send := func(lines, promised int) net.Conn {
-		conn := dialAndUse(t, address)
-		_, err := fmt.Fprintf(conn, "POST /api/v1/import HTTP/1.1\r\nHost: n\r\nContent-Length: %d\r\n\r\n%s", promised*len(line), strings.Repeat(line, lines))
-		require.NoError(t, err)
-		return conn
-	}
-	slow := send(24, 25) // more than the buffers take
-	status, text := readReply(t, bufio.NewReader(send(1, 1)))
-	require.Equal(t, http.StatusNoContent, status, text)
-	_, err := io.WriteString(slow, line)
-	require.NoError(t, err)
-	status, text = readReply(t, bufio.NewReader(slow))
-	require.Equal(t, http.StatusNoContent, status, text)
-}

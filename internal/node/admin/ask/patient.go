@@ -22,9 +22,11 @@ var (
 	Ping = rpc.NewMethod[struct{}, struct{}]("admin.ping")
 
 	errSilent = errors.New("it has stopped answering")
+	errStuck  = errors.New("it has not finished; its disk may have hung")
 )
 
 // Long is One for a call that may wait behind all the node's other work. It ends early if the node has frozen or is cut off.
+// A call to this node itself may go on after that, so its request must stay as it is.
 func Long[Req, Reply any](ctx context.Context, p Peers, m rpc.Method[Req, Reply], node quorum.NodeID, req *Req) (*Reply, error) {
 	ctx, cancel := p.Runtime.WithTimeout(ctx, longLimit+pingLimit)
 	silent, watcher := false, sched.NewGroup(p.Runtime)
@@ -35,10 +37,28 @@ func Long[Req, Reply any](ctx context.Context, p Peers, m rpc.Method[Req, Reply]
 		}
 		cancel()
 	})
-	reply, err := One(ctx, p, m, node, req, longLimit)
+	reply, err := detached(ctx, p, m, node, req)
 	cancel()
 	if watcher.Wait(); err != nil && silent {
 		err = errSilent
+	}
+	return reply, err
+}
+
+// detached is One, but ends with ctx even if the node is this one, whose handler may be stuck in a hung disk.
+func detached[Req, Reply any](ctx context.Context, p Peers, m rpc.Method[Req, Reply], node quorum.NodeID, req *Req) (*Reply, error) {
+	if node != p.Endpoint.Self() {
+		return One(ctx, p, m, node, req, longLimit)
+	}
+	var reply *Reply
+	var err error
+	done := make(chan struct{})
+	p.Runtime.Go(func() {
+		defer close(done)
+		reply, err = One(ctx, p, m, node, req, longLimit)
+	})
+	if !p.Runtime.Wait(ctx, done, sched.Forever) {
+		return nil, errStuck
 	}
 	return reply, err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -14,6 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 var (
@@ -23,13 +25,14 @@ var (
 
 // Receiver is a node's end of a salvage, both as the node that the operator calls and as an owner.
 type Receiver struct {
-	peers   ask.Peers
-	view    *member.View
-	session *member.Session
-	store   *store.Store
-	budget  *pace.Budget
-	copies  pace.Copies
-	turns   turns
+	peers    ask.Peers
+	view     *member.View
+	session  *member.Session
+	store    *store.Store
+	budget   *pace.Budget
+	copies   pace.Copies
+	turns    turns
+	laggards laggards
 }
 
 // NewReceiver returns a Receiver that already answers those of other nodes.
@@ -88,10 +91,25 @@ func long[Req, Reply any](r *Receiver, m rpc.Method[Req, Reply]) call[Req, Reply
 	}
 }
 
-// askEach calls the nodes at once. It returns the replies that came, and why others did not.
-func askEach[Req, Reply any](ctx context.Context, r *Receiver, m call[Req, Reply], nodes []quorum.NodeID, req *Req) ([]*Reply, error) {
+// askEach calls the nodes at once. It returns the replies that came, and why others did not. Once enough have come, the rest have lagLimit.
+func askEach[Req, Reply any](ctx context.Context, r *Receiver, m call[Req, Reply], nodes []quorum.NodeID, req *Req, enough int) ([]*Reply, error) {
+	rt := r.peers.Runtime
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	replies, errs := make([]*Reply, len(nodes)), make([]error, len(nodes))
-	r.peers.Each(len(nodes), len(nodes), func(i int) { replies[i], errs[i] = m(ctx, nodes[i], req) })
+	var ended, replied atomic.Int64
+	var overdue atomic.Bool
+	r.peers.Each(len(nodes), len(nodes), func(i int) {
+		if replies[i], errs[i] = m(ctx, nodes[i], req); errs[i] != nil && overdue.Load() {
+			r.laggards.note(nodes[i], rt.Uptime())
+		}
+		if ended.Add(1) == int64(len(nodes)) {
+			cancel()
+		} else if errs[i] == nil && replied.Add(1) == int64(enough) {
+			overdue.Store(sched.Sleep(ctx, rt, lagLimit))
+			cancel()
+		}
+	})
 	for i, err := range errs {
 		if err != nil {
 			replies[i], errs[i] = nil, fmt.Errorf("%s: %w", nodes[i], err)
@@ -103,7 +121,7 @@ func askEach[Req, Reply any](ctx context.Context, r *Receiver, m call[Req, Reply
 // isAway is stricter than suspicion, which an owner earns merely by being busy with other rows.
 func (r *Receiver) isAway(n quorum.NodeID) bool {
 	_, failed := r.peers.Endpoint.Silence(n)
-	return failed || r.peers.Endpoint.Unreachable(n)
+	return failed || r.peers.Endpoint.Unreachable(n) || r.laggards.has(n, r.peers.Runtime.Uptime())
 }
 
 // ownersNeeded is how many owners must have rows. Repair brings the others up to them.
@@ -116,9 +134,9 @@ func ownersNeeded(restoring bool) int {
 
 // askOwners fails unless some number of the owners reply.
 func askOwners[Req, Reply any](ctx context.Context, r *Receiver, m call[Req, Reply], s share, req *Req, needed int) ([]*Reply, error) {
-	replies, silence := askEach(ctx, r, m, slices.DeleteFunc(slices.Clone(s.owners), r.isAway), req)
+	replies, silence := askEach(ctx, r, m, slices.DeleteFunc(slices.Clone(s.owners), r.isAway), req, needed)
 	if len(replies) < needed {
-		replies, silence = askEach(ctx, r, m, s.owners, req)
+		replies, silence = askEach(ctx, r, m, s.owners, req, needed)
 	}
 	if len(replies) < needed {
 		return nil, fmt.Errorf("too few owners of the keys %v could take part: %w", s.keys, silence)

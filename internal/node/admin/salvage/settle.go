@@ -83,7 +83,7 @@ func (r *Receiver) bequeath(ctx context.Context, k *Knowledge, rec *quorum.Recor
 	for _, c := range k.Cells {
 		req.Cells = append(req.Cells, store.Cell{Day: c.Day, Known: c.Known.Clip(rec.Keys)})
 	}
-	_, silence := askEach(ctx, r, long(r, inherit), rec.Voters(), req)
+	_, silence := askEach(ctx, r, long(r, inherit), rec.Voters(), req, quorum.Replicas)
 	return silence
 }
 

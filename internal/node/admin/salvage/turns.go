@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -60,6 +61,10 @@ func (t *turns) use(id uint64) (end func()) {
 func (r *Receiver) installOn(ctx context.Context, owner quorum.NodeID, rows *Rows) (*Shortfall, error) {
 	if _, err := ask.Long(ctx, r.peers, awaitTurn, owner, &ticket{rows.Turn, int64(len(rows.Bytes))}); err != nil {
 		return nil, err
+	}
+	if owner == r.view.Self() { // the install may outlast the request, and its buffer
+		rows = new(*rows)
+		rows.Bytes = slices.Clone(rows.Bytes)
 	}
 	return ask.Long(ctx, r.peers, install, owner, rows)
 }

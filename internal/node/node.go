@@ -145,8 +145,6 @@ type Node struct {
 	onRestored func([]quorum.NodeID)
 	// commonOutage says that most nodes have started without their buckets.
 	commonOutage atomic.Bool
-	// onlyRefused says that the start has lost no rows but those of objects that S3 fails to give.
-	onlyRefused atomic.Bool
 	// unchecked is set until the start has read from its parts.
 	unchecked atomic.Bool
 }

@@ -32,7 +32,7 @@ func (n *Node) Unready() error {
 	unlisted, unchecked := n.Session.Unlisted(), n.unchecked.Load() // first, since a refill begins before these end
 	switch {
 	case !n.refilling():
-	case n.onlyRefused.Load() && n.commonOutage.Load(): // as it would be, had it kept running
+	case n.Session.OnlyRefused() && n.commonOutage.Load(): // as it would be, had it kept running
 	case n.Session.Unchecked() == nil:
 		return errRefilling
 	case !n.commonOutage.Load() || !unlisted:

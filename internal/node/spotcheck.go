@@ -13,7 +13,7 @@ import (
 // checkAgainAfter is the pause after a check that could not read everything.
 const checkAgainAfter = time.Second
 
-// maxScrubs is how many scrubs may fail to read some file before the sample alone decides.
+// maxScrubs is how many attempts in a row may get a scrub no further before the sample alone decides.
 const maxScrubs = 3
 
 var errUnchecked = errors.New("the node has just started, and has yet to see that its parts can be read")
@@ -24,23 +24,33 @@ var errUnchecked = errors.New("the node has just started, and has yet to see tha
 // If S3 fails reads, it watches for a common outage until ctx ends.
 func (n *Node) checkParts(ctx context.Context) bool {
 	troubled := sync.OnceFunc(func() { n.tasks.Go(func() { n.watchOutage(ctx) }) })
-	for scrubs := 0; n.life.Err() == nil; {
+	var pass store.ScrubPass
+	for fruitless := 0; n.life.Err() == nil; {
 		// The sample comes first, for it waits out a bucket that is away.
 		found := n.awaitSpotCheck(troubled)
-		if !found.Damaged && !n.Session.OwesScrub() || n.life.Err() != nil {
+		if n.life.Err() != nil {
 			break
 		}
-		if found.Damaged {
-			n.onlyRefused.Store(found.Refused && (n.onlyRefused.Load() || !n.refilling()))
+		if found.Damaged || n.Session.OwesScrub() {
+			n.Session.NoteDamage(found.Refused || !found.Damaged && n.Session.OnlyRefused())
+		}
+		if n.Session.OnlyRefused() { // the sample leaves out the parts that an earlier start has quarantined
+			troubled()
+		}
+		if !n.Session.OwesScrub() {
+			break
 		}
 		n.Session.Log.Error("several parts are damaged or cannot be read, so all are being checked")
-		n.Session.NoteDamage()
-		_, err := n.Store.Scrub(n.life)
+		_, err := n.Store.ResumeScrub(n.life, &pass)
 		if err != nil && !sched.Sleep(n.life, n.rt, checkAgainAfter) {
 			break
 		}
-		if scrubs++; err == nil || scrubs >= maxScrubs && n.Store.BucketAway() == nil {
+		if fruitless++; pass.Advanced() {
+			fruitless = 0
+		}
+		if err == nil || fruitless >= maxScrubs && n.Store.BucketAway() == nil {
 			n.Session.Scrubbed()
+			pass, fruitless = store.ScrubPass{}, 0
 		}
 	}
 	if n.life.Err() != nil {
@@ -67,7 +77,7 @@ func (n *Node) awaitSpotCheck(troubled func()) store.Spots {
 }
 
 // lacksBucket reports whether the start still waits for parts that S3 has not given.
-func (n *Node) lacksBucket() bool { return n.Store.Unseen() || n.onlyRefused.Load() && n.refilling() }
+func (n *Node) lacksBucket() bool { return n.Store.Unseen() || n.Session.OnlyRefused() }
 
 // watchOutage notes if most nodes have started with the same trouble, until ctx ends.
 func (n *Node) watchOutage(ctx context.Context) {

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // refuseReads has a host's S3 fail the reads of which refuses says so.
@@ -115,24 +115,103 @@ func TestOneNodeThatRestartsWhileS3FailsSomePartsIsNotReady(t *testing.T) {
 	}, onS3, partsOnly, idleCompactor)
 }
 
-func TestKnownASiteThatRestartsTwiceWhileS3FailsSomePartsIsReady(t *testing.T) {
-	bug.Fails(t, "second-restart-unready-in-partial-s3", `is not ready after restart 2`, func(t *testing.T) {
-		play(t, func(s *story) {
-			s.saveParts(6, s.Hosts...)
-			for _, h := range s.Hosts {
-				s.refuseSome(h)
+// restartSiteForAMinute cuts the power of all hosts, and gives them a minute.
+func (s *story) restartSiteForAMinute(meanwhile func()) {
+	for _, h := range s.Hosts {
+		h.PowerCut()
+	}
+	meanwhile()
+	for _, h := range s.Hosts {
+		h.Start()
+	}
+	s.Sleep(time.Minute)
+}
+
+func TestASiteThatRestartsTwiceWhileS3FailsSomePartsIsReady(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(6, s.Hosts...)
+		for _, h := range s.Hosts {
+			s.refuseSome(h)
+		}
+		for restart := 1; restart <= 3; restart++ {
+			s.restartSiteForAMinute(func() {})
+			s.True(ready(s.a) && ready(s.b) && ready(s.c), "the site is not ready after restart %d", restart)
+			s.False(s.okToStop(s.a, s.a).OK)
+		}
+		s.a.Stop()
+		s.staysUnready(s.a) // a rolling operation must stop here
+		s.heal()
+	}, onS3, partsOnly, idleCompactor)
+}
+
+func TestANodeThatLosesPartsWhileS3FailsOthersIsNotReadyWithTheSite(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(6, s.Hosts...)
+		for _, h := range s.Hosts {
+			s.refuseSome(h)
+		}
+		s.restartSiteForAMinute(func() {})
+		s.restartSiteForAMinute(func() {
+			parts := s.a.Parts()
+			s.a.Disk.Delete(sim.BucketDir, parts[0].Name)
+			s.a.Disk.Delete(sim.BucketDir, parts[2].Name)
+		})
+		s.False(ready(s.a))
+		s.restartSiteForAMinute(func() {})
+		s.False(ready(s.a))
+		s.heal()
+	}, onS3, partsOnly, idleCompactor)
+}
+
+func TestAStartSoonStopsCountingAnObjectWhoseReadsHang(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(6, s.Hosts...)
+		s.a.Stop()
+		bad := s.a.Parts()[0].Name
+		s.refuseReads(s.a, func(name string) bool {
+			if name == bad {
+				sched.Sleep(context.Background(), s.a.Process, 29*time.Second) // about a request's time limit. At 30 s the simulated server's disk would give up
 			}
-			for restart := 1; restart <= 2; restart++ {
-				for _, h := range s.Hosts {
-					h.PowerCut()
-				}
-				for _, h := range s.Hosts {
-					h.Start()
-				}
-				s.Sleep(time.Minute)
-				s.True(ready(s.a), "the site is not ready after restart %d", restart)
+			return name == bad
+		})
+		lift := s.drop(fetches(s.a))
+		s.a.Start()
+		s.soon(75*time.Second, "it is ready", func() bool { return ready(s.a) })
+		s.False(s.Status(s.a).ThreeCopies, "the object counts as a copy")
+		s.False(s.okToStop(s.a, s.b).OK)
+		lift()
+		s.soon(time.Minute, "its rows are back", func() bool { return s.Status(s.a).ThreeCopies })
+		s.heal()
+	}, onS3, partsOnly, idleCompactor)
+}
+
+func TestTheScrubThatADamagedStartOwesGetsThroughRepeatedOutages(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(60, s.Hosts...)
+		s.a.Stop()
+		parts := s.a.Parts()
+		for i := 0; i < len(parts); i += 3 {
+			s.a.Disk.Flip(sim.BucketDir, parts[i].Name, parts[i].Size-20)
+		}
+		// S3 is away for 8 s after each 12, in which a sample can be read, but not all of the parts.
+		began := s.World.Elapsed()
+		s.a.Disk.SetHook(func(op simdisk.Op) error {
+			switch {
+			case op.Dir != sim.BucketDir:
+			case (s.World.Elapsed()-began)%(20*time.Second) >= 12*time.Second:
+				return errors.New("503 Service Unavailable")
+			case op.Kind == simdisk.Read && strings.HasSuffix(op.Name, part.Suffix):
+				sched.Sleep(context.Background(), s.a.Process, time.Second)
 			}
-			s.heal()
-		}, onS3, partsOnly, idleCompactor)
-	})
+			return nil
+		})
+		s.a.Start()
+		s.soon(10*time.Minute, "it is ready", func() bool { return ready(s.a) })
+		s.a.Disk.SetHook(nil)
+		s.Sleep(noticeTime)
+		report, err := s.scrubbed(s.a)
+		s.NoError(err)
+		s.Zero(report.Damaged, "it was ready before it had read all of its parts")
+		s.heal()
+	}, onS3, partsOnly, idleCompactor)
 }

@@ -42,7 +42,7 @@ func (s *Store) squareWithListing(ctx context.Context) error {
 		return nil
 	}
 	s.locked(func() { s.unsquared = nil })
-	_, err := s.reconcile(ctx, s.found.objects, s.pinParts(func(*Part) bool { return true }), false)
+	_, err := s.reconcile(ctx, s.found.objects, s.pinParts(func(*Part) bool { return true }), nil)
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -63,7 +64,8 @@ type Spots struct {
 }
 
 // SpotCheck reads the footer and one block of some intact parts, chosen at random. It finds what a
-// listing cannot: a bucket whose files have the right sizes and the wrong bytes. It records nothing.
+// listing cannot: a bucket whose files have the right sizes and the wrong bytes. Of such damage it records nothing, so that the
+// next start finds it too. But a lone object that S3 fails to give stops counting as a copy.
 func (s *Store) SpotCheck(ctx context.Context) Spots {
 	parts := s.pinParts(func(p *Part) bool { return !p.Quarantined })
 	defer s.unpinAll(parts)
@@ -73,6 +75,7 @@ func (s *Store) SpotCheck(ctx context.Context) Spots {
 		sample[i], sample[j] = sample[j], sample[i]
 	}
 	var bad, refused, unanswered atomic.Int64
+	var lastRefused atomic.Pointer[Part]
 	check := func(from, to int) {
 		_ = sched.Each(s.rt, to-from, suspectsAtOnce, func(i int) error {
 			p := sample[from+i]
@@ -80,6 +83,7 @@ func (s *Store) SpotCheck(ctx context.Context) Spots {
 			switch _, isDamage := findingOf(p, err); {
 			case bucket.Refused(err):
 				refused.Add(1)
+				lastRefused.Store(p)
 			case isDamage || disk.Unreadable(err):
 				bad.Add(1)
 			case err != nil:
@@ -95,6 +99,10 @@ func (s *Store) SpotCheck(ctx context.Context) Spots {
 	}
 	found := Spots{Damaged: bad.Load()+refused.Load() > 1}
 	found.Refused, found.Unanswered = found.Damaged && bad.Load() <= 1, !found.Damaged && int(unanswered.Load()) > max(tried/2, 1)
+	if p := lastRefused.Load(); p != nil && !found.Damaged {
+		// Held shrinks even if the edit cannot be saved yet. The rechecker gives back whatever can be read.
+		_, _ = s.record([]finding{{part: p, bad: extent.Ranges{extent.All}, cause: Unreadable}})
+	}
 	s.locked(func() { s.unseen = found.Unanswered })
 	return found
 }

@@ -104,7 +104,7 @@ func (s *Store) endTurn(ctx context.Context, missed []*file) error {
 		return err
 	}
 	defer s.scrubbing.Release()
-	report, err := s.checkBucket(ctx, false)
+	report, err := s.checkBucket(ctx, nil)
 	err = errors.Join(failure, err, s.scrubRecords(ctx, &report))
 	if ctx.Err() != nil {
 		return err

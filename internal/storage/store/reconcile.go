@@ -29,9 +29,9 @@ type stray struct {
 
 // reconcile squares the index with a listing of the bucket that was taken after
 // the listed parts were pinned, and unpins them. Parts that are missing or of
-// the wrong size are damaged, and strays are adopted. With verify it reads
-// every byte; without, only the strays' footers.
-func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*Part, verify bool) (report ScrubReport, err error) {
+// the wrong size are damaged, and strays are adopted. With a pass it reads
+// every byte that the pass has not; without, only the strays' footers.
+func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*Part, pass *ScrubPass) (report ScrubReport, err error) {
 	entries := make(map[fileKey]disk.Entry, len(objects))
 	partial := map[pack.ID]bool{} // the packs that may have more parts than the listing shows
 	var strays []*stray
@@ -68,10 +68,10 @@ func (s *Store) reconcile(ctx context.Context, objects []disk.Entry, listed []*P
 	report.Damaged, err = s.record(findings)
 	s.unpinAll(listed)
 	s.dropEmptyPacks(ctx, objects)
-	if verify {
-		err = errors.Join(err, s.verifyFiles(ctx, present, &report))
+	if pass != nil {
+		err = errors.Join(err, s.verifyFiles(ctx, present, pass, &report))
 	}
-	err = errors.Join(err, s.adopt(ctx, strays, verify, &report))
+	err = errors.Join(err, s.adopt(ctx, strays, pass != nil, &report))
 	s.noteUnread(objects)
 	return report, err
 }

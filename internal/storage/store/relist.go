@@ -57,17 +57,17 @@ func (s *Store) relist(ctx context.Context) error {
 		return err
 	}
 	defer s.scrubbing.Release()
-	_, err := s.checkBucket(ctx, false)
+	_, err := s.checkBucket(ctx, nil)
 	return err
 }
 
 // checkBucket lists the bucket, and reconciles the index with it. The caller holds s.scrubbing.
-func (s *Store) checkBucket(ctx context.Context, verify bool) (ScrubReport, error) {
+func (s *Store) checkBucket(ctx context.Context, pass *ScrubPass) (ScrubReport, error) {
 	listed := s.pinParts(func(*Part) bool { return true })
 	objects, err := s.cfg.Bucket.List(ctx)
 	if err != nil {
 		s.unpinAll(listed)
 		return ScrubReport{}, fmt.Errorf("list the bucket: %w", err)
 	}
-	return s.reconcile(ctx, objects, listed, verify)
+	return s.reconcile(ctx, objects, listed, pass)
 }

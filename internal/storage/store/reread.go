@@ -23,5 +23,5 @@ func (s *Store) reread(ctx context.Context, which func(*Part) bool) error {
 	for i, p := range parts {
 		files[i] = p.file
 	}
-	return s.verifyFiles(ctx, files, new(ScrubReport))
+	return s.verifyFiles(ctx, files, new(ScrubPass), new(ScrubReport))
 }

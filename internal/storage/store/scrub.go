@@ -25,6 +25,9 @@ const (
 	// readPause and double, before the bytes count as damaged.
 	readAttempts = 8
 	readPause    = 5 * time.Millisecond
+	// refusalPatience is how long S3 may take to fail an object, at least twice, before that counts as having repeated.
+	// A read that hangs takes half a minute.
+	refusalPatience = 45 * time.Second
 	// A part that was damaged in that way is read again at pauses that double from retryInterval to lastRecheck.
 	lastRecheck = 10 * time.Minute
 	// Unreadable is the cause of such damage.
@@ -49,6 +52,22 @@ type ScrubReport struct {
 // Scrub verifies, as fast as requests allow, every part, the unflushed log, the index and the catalog. It
 // records damage, and adopts part files that were put into the bucket.
 func (s *Store) Scrub(ctx context.Context) (ScrubReport, error) {
+	return s.ResumeScrub(ctx, new(ScrubPass))
+}
+
+// ScrubPass is how far a scrub has come. The zero value is one that has not begun.
+type ScrubPass struct {
+	// owed says, of each file that the first attempt found, whether it has yet to be read. Store.mu guards it.
+	owed     map[fileKey]bool
+	advanced bool
+}
+
+// Advanced reports whether the last attempt read a file that was owed.
+func (p *ScrubPass) Advanced() bool { return p.advanced }
+
+// ResumeScrub is Scrub, without the files that earlier attempts at the pass have read.
+func (s *Store) ResumeScrub(ctx context.Context, pass *ScrubPass) (ScrubReport, error) {
+	pass.advanced = false
 	if !s.isRunning() {
 		return ScrubReport{}, ErrClosed
 	}
@@ -57,7 +76,7 @@ func (s *Store) Scrub(ctx context.Context) (ScrubReport, error) {
 	}
 	defer s.scrubbing.Release()
 	ctx = s.cfg.Budget.For(ctx, pace.Scrub)
-	report, err := s.checkBucket(ctx, true)
+	report, err := s.checkBucket(ctx, pass)
 	err = errors.Join(err, s.scrubRecords(ctx, &report))
 	return report, errors.Join(err, s.saveScrub(err == nil))
 }
@@ -78,12 +97,25 @@ func (s *Store) saveScrub(finished bool) error {
 	return s.edit(&pendingEdit{Edit: edit})
 }
 
-// verifyFiles reads those of the files that are still listed, and records what it finds.
-func (s *Store) verifyFiles(ctx context.Context, files []*file, report *ScrubReport) error {
+// verifyFiles reads those of the files that are still listed, unless the pass has, and records what it finds.
+func (s *Store) verifyFiles(ctx context.Context, files []*file, pass *ScrubPass, report *ScrubReport) error {
+	if pass.owed == nil {
+		pass.owed = make(map[fileKey]bool, len(files))
+		for _, f := range files {
+			pass.owed[f.fileKey] = true
+		}
+	}
+	files = slices.DeleteFunc(files, func(f *file) bool {
+		owed, found := pass.owed[f.fileKey]
+		return found && !owed
+	})
 	return sched.Each(s.rt, len(files), s.cfg.Workers, func(i int) error {
 		size, damaged, err := s.verifyFile(ctx, files[i])
 		s.locked(func() {
 			report.Parts, report.Bytes, report.Damaged = report.Parts+1, report.Bytes+size, report.Damaged+damaged
+			if err == nil {
+				pass.advanced, pass.owed[files[i].fileKey] = pass.advanced || pass.owed[files[i].fileKey], false
+			}
 		})
 		return err
 	})
@@ -240,9 +272,10 @@ func (s *Store) openUncached(ctx context.Context, f *file, size int64) (*part.Re
 // patiently calls read again, after pauses that double, while the disk gives errors that may pass.
 // With no pause it asks S3 only once, since each of its failures takes seconds.
 func (s *Store) patiently(ctx context.Context, pause time.Duration, read func() error) error {
-	for attempt := 1; ; attempt++ {
+	for attempt, began := 1, s.rt.Uptime(); ; attempt++ {
 		err := read()
-		if attempt == readAttempts || !disk.Unreadable(err) || disk.BadInode(err) || pause == 0 && bucket.Refused(err) {
+		enough := pause == 0 || attempt > 1 && s.rt.Uptime()-began >= refusalPatience
+		if attempt == readAttempts || !disk.Unreadable(err) || disk.BadInode(err) || enough && bucket.Refused(err) {
 			return err
 		}
 		if !sched.Sleep(ctx, s.rt, pause<<(attempt-1)) {

@@ -116,7 +116,7 @@ func (s *Store) dropUnreadObjects(ctx context.Context) error {
 		return err
 	}
 	defer s.scrubbing.Release()
-	if _, err := s.checkBucket(ctx, false); err != nil {
+	if _, err := s.checkBucket(ctx, nil); err != nil {
 		return err
 	}
 	var unread map[string]unreadObject
@@ -128,7 +128,7 @@ func (s *Store) dropUnreadObjects(ctx context.Context) error {
 		}
 	}
 	if len(errs) > 0 {
-		_, err := s.checkBucket(ctx, false) // to see what is left
+		_, err := s.checkBucket(ctx, nil) // to see what is left
 		errs = append(errs, err)
 	}
 	return errors.Join(errs...)

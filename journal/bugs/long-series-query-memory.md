@@ -10,7 +10,7 @@
   Past an eighth of the budget a query gets a 422, and an export [goes on in stretches of time](exports-hold-long-series.md).
 - **Cost:** a query that one replica evaluates is refused at 2 million rows of one series with a budget of 256 MiB, and at 33 million with the default. It used to take any memory.
   A page with a series of over 1/128 of the budget is begun twice, and read on one core. Messages gain two fields.
-  A long series that is not flushed yet takes a pass over all its rows for each 131,072. An independent test measured 16 s, against 5 before, for 15 million (`long-head-query-quadratic`).
+  It also caused [long-head-query-quadratic](long-head-query-quadratic.md).
 - **Rejected:** a limit of a quarter of the budget. With 18 requests at once at an eighth, nodes of 256 MiB already reach 172 beside the program.
 - **Result:** the requests above peak at 69 MiB.
 - **Tests:** `TestKnownALookUpOfALongSeriesKeepsToTheBudget`, `TestASeriesThatCannotBeHeldIsRefusedByASelectionAndStreamedInStretches`, `TestAnUnheldBlockHasTheSameRows`,

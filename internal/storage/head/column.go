@@ -149,19 +149,31 @@ func putChange(out []byte, flags byte, change uint64) int {
 	return 1 + stored
 }
 
-// read appends c's samples in [minT, maxT], in order of arrival. If w is not nil, it takes them instead.
-func (st *sampleStore) read(c *column, minT, maxT int64, into *rows.Samples, w *window) {
-	chain := append(make([]*chunk, 0, 32), &c.tail)
-	for id := c.tail.previous; id != 0; id = st.chunk(id).previous {
+// read appends c's samples in [minT, maxT], in order of arrival.
+func (st *sampleStore) read(c *column, minT, maxT int64, into *rows.Samples) {
+	st.decode(st.appendChain(make([]*chunk, 0, 32), &c.tail), position{}, minT, maxT, into, nil)
+}
+
+// appendChain appends a column's chunks, the newest first.
+func (st *sampleStore) appendChain(chain []*chunk, tail *chunk) []*chunk {
+	chain = append(chain, tail)
+	for id := tail.previous; id != 0; id = st.chunk(id).previous {
 		chain = append(chain, st.chunk(id))
 	}
+	return chain
+}
 
-	var (
-		t, step int64
-		value   uint64
-		extra   string
-		first   = true
-	)
+// position is what the samples of a chunk are relative to. The zero value is that of a column's first.
+type position struct {
+	time, step int64
+	value      uint64
+	extra      string
+	begun      bool
+}
+
+// decode is read for some of a chain, and returns the position after it. If w is not nil, it takes the samples instead.
+func (st *sampleStore) decode(chain []*chunk, from position, minT, maxT int64, into *rows.Samples, w *window) position {
+	t, step, value, extra, first := from.time, from.step, from.value, from.extra, !from.begun
 	for _, chunk := range slices.Backward(chain) {
 		data := &chunk.bytes
 		for at, end := 0, int(chunk.used); at < end; first = false {
@@ -191,4 +203,5 @@ func (st *sampleStore) read(c *column, minT, maxT int64, into *rows.Samples, w *
 			}
 		}
 	}
+	return position{t, step, value, extra, !first}
 }

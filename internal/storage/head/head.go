@@ -151,7 +151,7 @@ func (h *Head) Read(s *rows.Series, minT, maxT int64, into *rows.Samples) {
 	into.Reset()
 	h.mu.RLock()
 	if id, ok := h.columns.find(s); ok {
-		h.columns.samples.read(h.columns.at(id), minT, maxT, into, nil)
+		h.columns.samples.read(h.columns.at(id), minT, maxT, into)
 	}
 	h.mu.RUnlock()
 	into.Normalize()
@@ -199,7 +199,7 @@ func (h *Head) readGroup(entries []entry, into []readSeries) (n int) {
 			out.Samples = rows.Samples{} // or each of the group could come to hold the longest series
 		}
 		out.Reset()
-		h.columns.samples.read(c, math.MinInt64, math.MaxInt64, &out.Samples, nil)
+		h.columns.samples.read(c, math.MinInt64, math.MaxInt64, &out.Samples)
 		total += out.Len()
 	}
 	return n

@@ -50,3 +50,17 @@ func TestALongSeriesIsYieldedInShortRuns(t *testing.T) {
 		})
 	}
 }
+
+func BenchmarkRunsOfALongSeries(b *testing.B) {
+	const count = 15_000_000
+	h, long, batch := head.New(), numbered(2), new(rows.Batch)
+	for i := range int64(count) {
+		batch.Add(long, i, 1, "")
+	}
+	h.Add(batch.Pack())
+	h.Index()
+	for b.Loop() {
+		for range h.Runs(long, 0, count, new(rows.Samples)) {
+		}
+	}
+}

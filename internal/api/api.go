@@ -42,6 +42,8 @@ type Config struct {
 	Horizon func() extent.Day
 	// Tenant returns the rule that may narrow that for a tenant.
 	Tenant func(name string) *tenant.Rule
+	// RenewRule, if set, returns once that rule is new enough to judge a batch by.
+	RenewRule func(context.Context, *rows.Batch) error
 	// Now returns the time that rows may be at most ten minutes ahead of. With an error that is
 	// in doubt, and a later row gets a 503, since a client that gets a 400 drops its rows.
 	Now func() (time.Time, error)

@@ -204,7 +204,7 @@ func (q *request) takeRows(count int) error {
 func (s *server) save(q *request) error {
 	batch, histograms := q.collector.Batch()
 	defer q.collector.Clear()
-	if err := cmp.Or(s.checkRevoked(q.Request), s.checkDeleted(q.lease.tenant)); err != nil {
+	if err := cmp.Or(s.checkRevoked(q.Request), s.checkBatch(q, batch)); err != nil {
 		q.quota.ReturnRows(batch.Len())
 		return err
 	}

@@ -45,6 +45,8 @@ type Clock struct {
 
 	mu   sync.Mutex
 	told control.TimeGist
+	// asked is the uptime of the latest call that control has answered.
+	asked time.Duration
 	// offset turns the uptime into the cluster's time, in milliseconds. It is 0 until control has told that.
 	offset int64
 	// ceiling is the highest that offset could truly be, given how long control's replies may have been on the way.
@@ -149,6 +151,13 @@ func (c *Clock) carried() int64 {
 	return c.offset + c.rt.Uptime().Milliseconds()
 }
 
+// lastAsked returns an uptime as of which the node has all of control's news.
+func (c *Clock) lastAsked() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.asked
+}
+
 // report returns the clock's share of a heartbeat.
 func (c *Clock) report() control.TimeReport {
 	c.mu.Lock()
@@ -160,7 +169,7 @@ func (c *Clock) report() control.TimeReport {
 func (c *Clock) hear(news control.TimeNews) (changed bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.told = news.Gist()
+	c.told, c.asked = news.Gist(), max(c.asked, news.Asked)
 	if news.Now != 0 {
 		c.step(news)
 	}

@@ -3,6 +3,7 @@ package usage
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -33,11 +34,12 @@ func (c *Counter) serveRemnants(ctx context.Context, purges *tenant.Purges) (*[]
 }
 
 // remnants says where rows may be left of the tenants that are deleted for good, or of those of them that are named.
+// It looks past the purge's line too, where a restore or an earlier release may have put some.
 func (c *Counter) remnants(ctx context.Context, nodes []quorum.NodeID, rules tenant.Rules, names []string) (lines []string) {
 	var purges tenant.Purges
 	for _, r := range rules.All() {
 		if r.DeletedForGood() && (len(names) == 0 || slices.Contains(names, r.Name)) {
-			purges = append(purges, tenant.Purge{Tenant: r.Name, Keys: rows.TenantRange(r.Name), Before: r.Floor})
+			purges = append(purges, tenant.Purge{Tenant: r.Name, Keys: rows.TenantRange(r.Name), Before: math.MaxInt64})
 		}
 	}
 	if len(purges) == 0 {

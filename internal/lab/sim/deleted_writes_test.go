@@ -1,0 +1,74 @@
+package sim_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node"
+)
+
+// These stories are of a deleted tenant's rows that lie past the line of its purge.
+
+// wouldTake does what the HTTP front does before it saves a row of the doomed tenant, some time ahead of the clock.
+func (s *story) wouldTake(via *sim.Host, ahead time.Duration) (takes bool, err error) {
+	err = via.Do(func(ctx context.Context, n *node.Node) error {
+		batch := rows.NewBatch(1)
+		batch.Add(rows.NewSeries(sim.Doomed, s.Series[0].Labels), s.World.Now().Add(ahead).UnixMilli(), 1, "")
+		err := n.View.RenewRule(ctx, batch)
+		takes = err == nil && n.View.Tenant(sim.Doomed).Deletion == nil
+		return err
+	})
+	return takes, err
+}
+
+func TestANodeThatMissedADeletionTakesNoRowPastItsPurge(t *testing.T) {
+	playTenants(t, func(s *story) {
+		away := s.outsiders()[0]
+		s.keepFromControl(away)
+		hear := s.drop(calls(away, "member.tenants"))
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.Sleep(70 * time.Second)
+		s.Less(s.a.Node.View.Tenant(sim.Doomed).Floor, s.World.Now().Add(10*time.Minute).UnixMilli())
+		_, err := s.wouldTake(away, 0)
+		s.NoError(err, "the purge covers that row")
+		_, err = s.wouldTake(away, 10*time.Minute)
+		s.ErrorContains(err, "may have been deleted")
+		hear()
+		takes, err := s.wouldTake(away, 10*time.Minute)
+		s.NoError(err)
+		s.False(takes)
+	}, nodes(4), patientControl)
+}
+
+func TestRowsAheadOfTheClockAreTakenWithControlAndAMemberDown(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.Control.Kill()
+		s.c.Isolate()
+		for range 2 {
+			s.Sleep(time.Minute)
+			for _, via := range []*sim.Host{s.a, s.outsiders()[0]} {
+				began := s.World.Elapsed()
+				takes, err := s.wouldTake(via, 10*time.Minute)
+				s.NoError(err)
+				s.True(takes)
+				s.Less(s.World.Elapsed()-began, 100*time.Millisecond)
+			}
+		}
+		s.Control.Start()
+	}, nodes(4), patientControl)
+}
+
+func TestUsageWarnsOfADeletedTenantsRowsPastItsPurge(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.Sleep(2 * time.Minute)
+		s.NoError(s.Write(s.a, s.NewRows(s.World.Now().Add(10*time.Minute), s.Series...)))
+		s.Regexp(`may still have in .*\.log`, s.warnings())
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.erasedInAMinute()
+		s.Empty(s.warnings())
+	})
+}

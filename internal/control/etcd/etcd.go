@@ -10,6 +10,8 @@
 //
 // A process keeps its previous disk until the new member holds the entries.
 // The embedded etcd has no client port.
+//
+// Intervals are taken with Abs: one that began past the year 2157 follows the wall clock, which may be set back.
 package etcd
 
 import (
@@ -80,6 +82,7 @@ type Store struct {
 	unreached atomic.Pointer[error]
 	// admitting lets one process join at a time.
 	admitting  sync.Mutex
+	room       *room
 	lookupHost func(context.Context, string) ([]string, error)
 }
 
@@ -97,7 +100,7 @@ func New(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	cfg.Listen = listen.String()
-	s := &Store{cfg: cfg, spare: len(cfg.Peers) / 5, lookupHost: net.DefaultResolver.LookupHost}
+	s := &Store{cfg: cfg, room: &room{path: cfg.Dir}, spare: len(cfg.Peers) / 5, lookupHost: net.DefaultResolver.LookupHost}
 	askStanding.Handle(cfg.Endpoint, func(context.Context, *control.Empty) (*standing, error) { return new(s.standing()), nil })
 	askAdmission.Handle(cfg.Endpoint, s.admit)
 	return s, nil
@@ -115,6 +118,11 @@ func (s *Store) Run(ctx context.Context) error {
 	if err := barEarlierReleases(s.cfg.Dir); err != nil {
 		return err
 	}
+	tending, endTending := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer endTending()
+	tasks.Go(func() { s.room.tend(tending, func() bool { m := s.member.Load(); return m != nil && m.seeded.Load() }) })
 	for ctx.Err() == nil {
 		held, err := keepBest(s.cfg.Dir, s.cfg.Log)
 		if err != nil {
@@ -152,7 +160,7 @@ func (s *Store) attend(ctx context.Context, m *member) string {
 		if poll = idlePoll; learning || !m.whole() {
 			poll = busyPoll
 		}
-		switch stalled := time.Since(lastWell); {
+		switch stalled := time.Since(lastWell).Abs(); {
 		case m.outdone.Load():
 			return "a more advanced disk has turned up"
 		case m.damaged.Load():

@@ -112,7 +112,7 @@ func (s *Store) progress() standing {
 		return standing{Phase: leading, Cluster: m.cluster()}
 	case m != nil && m.whole():
 		return standing{Phase: following}
-	case founded != nil && time.Since(*founded) < joinTimeout && (m == nil || m.voters() <= 1):
+	case founded != nil && time.Since(*founded).Abs() < joinTimeout && (m == nil || m.voters() <= 1):
 		return standing{Phase: founding}
 	}
 	return standing{Phase: stalled}
@@ -151,24 +151,33 @@ func (s *Store) enter(ctx context.Context, held *copyOnDisk) (*member, error) {
 		if err := excludeStrangers(all, held.identity); err != nil {
 			return nil, err
 		}
-		if i := slices.IndexFunc(all, func(s standing) bool { return s.Phase == leading }); i >= 0 {
+		leader, first := slices.IndexFunc(all, func(s standing) bool { return s.Phase == leading }), founder(all, s.enoughDisks())
+		founds := first >= 0 && s.cfg.Peers[first] == s.cfg.Addr
+		var cramped error
+		if leader >= 0 || founds {
+			cramped = s.room.clear()
+		}
+		if cramped == nil && leader >= 0 {
 			s.markNameless(ctx, all)
-			if admitted := s.apply(ctx, s.cfg.Peers[i], held, s.lapsed(all)); admitted != nil {
+			if admitted := s.apply(ctx, s.cfg.Peers[leader], held, s.lapsed(all)); admitted != nil {
 				s.waiting.Store(nil)
 				return s.join(ctx, admitted)
 			}
-		} else if i := founder(all, s.enoughDisks()); i >= 0 && s.cfg.Peers[i] == s.cfg.Addr {
+		} else if cramped == nil && founds {
 			s.founded.Store(new(time.Now()))
 			s.waiting.Store(nil)
 			s.cfg.Log.Info("starting etcd from this disk, the most advanced", "serial", held.serial)
 			return found(s.cfg, held)
 		}
-		if time.Since(reminded) >= remindEvery {
+		if due := time.Since(reminded).Abs() >= remindEvery; due && cramped != nil {
+			reminded = time.Now()
+			s.cfg.Log.Error("waiting for room on the disk to start etcd", "bytes", s.room.startBytes(), "err", cramped)
+		} else if due {
 			reminded = time.Now()
 			s.cfg.Log.Warn("waiting for a quorum to join, or for enough control processes to compare disks",
 				"waiting", count(all, waiting), "needed", s.enoughDisks(), "unreachable", *s.unreached.Load())
 		}
-		sched.Sleep(ctx, sched.Real, min(busyPoll+time.Since(began)/20, askTimeout))
+		sched.Sleep(ctx, sched.Real, min(busyPoll+time.Since(began).Abs()/20, askTimeout))
 	}
 	return nil, nil
 }

@@ -24,11 +24,11 @@ const (
 // of damage to this member's database that checkCopy does not see. Another member's copy may be good.
 func (m *member) stepAside(a *applicant) bool {
 	m.failedJoins++
-	if a.Addr != m.applicant || time.Since(m.applied) > 2*joinTimeout { // promotion shows nothing: it can come before the crash
+	if a.Addr != m.applicant || time.Since(m.applied).Abs() > 2*joinTimeout { // promotion shows nothing: it can come before the crash
 		m.failedJoins = 0
 	}
 	m.applicant, m.applied = a.Addr, time.Now()
-	if m.failedJoins < failedJoinsToStepAside || !m.seeded.Load() || time.Since(m.steppedAside) < stepAsideEvery {
+	if m.failedJoins < failedJoinsToStepAside || !m.seeded.Load() || time.Since(m.steppedAside).Abs() < stepAsideEvery {
 		return false
 	}
 	m.failedJoins, m.steppedAside = 0, time.Now()
@@ -40,7 +40,7 @@ func (m *member) stepAside(a *applicant) bool {
 func (m *member) admit(ctx context.Context, a *applicant, peers []string) (*admission, error) {
 	for _, o := range m.server.Cluster().Members() {
 		stranger := o.Name != a.Addr && slices.Contains(peers, o.Name)
-		if stranger && o.IsLearner && time.Since(m.admitted) < changeTimeout {
+		if stranger && o.IsLearner && time.Since(m.admitted).Abs() < changeTimeout {
 			return nil, errJoining
 		}
 		if o.IsLearner {

@@ -27,7 +27,7 @@ const (
 
 // checkCopy notes damage to the database that a learner would be sent. The caller holds Store.admitting.
 func (m *member) checkCopy() error {
-	if time.Since(m.copyChecked) < copyCheckedFor {
+	if time.Since(m.copyChecked).Abs() < copyCheckedFor {
 		return nil
 	}
 	path := filepath.Join(m.etcd.Config().Dir, copyFile)

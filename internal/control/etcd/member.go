@@ -182,7 +182,7 @@ func (m *member) whole() bool {
 
 func (m *member) confirmedWithin(d time.Duration) bool {
 	at := m.confirmed.Load()
-	return at != nil && time.Since(*at) < d
+	return at != nil && time.Since(*at).Abs() < d
 }
 
 // confirm makes a linearizable read, if one is due. That needs the quorum, and this member's own disk.

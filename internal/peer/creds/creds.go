@@ -174,7 +174,7 @@ func (c *Credentials) Check(token string) (Grant, bool) {
 // fresh returns the credentials, after reading them again if they have changed. Files
 // that do not parse or agree, as in the middle of a copy, leave the last good ones in use.
 func (c *Credentials) fresh() *loaded {
-	due := func() bool { return time.Since(*c.readAt.Load()) >= ReloadEvery }
+	due := func() bool { return time.Since(*c.readAt.Load()).Abs() >= ReloadEvery } // see sched.nanotime
 	if !due() {
 		return c.current.Load()
 	}

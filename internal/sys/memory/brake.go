@@ -25,7 +25,7 @@ func collections() int64 { return read("/gc/cycles/total:gc-cycles") }
 
 // awaitCollection waits while isBehind, until one collection has ended. So work goes on even if that frees nothing.
 func awaitCollection(isBehind func() bool, most time.Duration) {
-	for ended, began := collections(), time.Now(); isBehind() && collections() == ended && time.Since(began) < most; {
+	for ended, began := collections(), time.Now(); isBehind() && collections() == ended && time.Since(began).Abs() < most; {
 		time.Sleep(brakePause)
 	}
 }

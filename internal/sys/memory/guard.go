@@ -114,7 +114,7 @@ func (g *Guard) Run(ctx context.Context, log *slog.Logger, p Process) {
 		if full := percent >= fullPercent; g.full.Swap(full) != full {
 			log.Warn("memory", "all_writes_refused", full, "live_percent", percent)
 		}
-		if tight && time.Since(relieved) >= relieveInterval {
+		if tight && time.Since(relieved).Abs() >= relieveInterval {
 			relieved = time.Now()
 			p.Relieve()
 			p.Ration(true) // anew, or a shortage that lasts would shut out new series for good

@@ -14,6 +14,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+	_ "unsafe" // for go:linkname
 )
 
 // Forever is the time limit of a Wait that has none.
@@ -38,12 +39,18 @@ type Runtime interface {
 }
 
 // Real is the Runtime of an ordinary process.
-var Real Runtime = goRuntime{start: time.Now()}
+var Real Runtime = goRuntime{start: nanotime()}
 
-type goRuntime struct{ start time.Time }
+type goRuntime struct{ start int64 }
+
+// nanotime reads the monotonic clock. A time.Time has no room for that reading if the wall clock is
+// past the year 2157, so an interval that began at one would follow the wall clock when that is put right.
+//
+//go:linkname nanotime runtime.nanotime
+func nanotime() int64
 
 func (goRuntime) Now() time.Time          { return time.Now() }
-func (r goRuntime) Uptime() time.Duration { return time.Since(r.start) }
+func (r goRuntime) Uptime() time.Duration { return time.Duration(nanotime() - r.start) }
 func (goRuntime) Uint64() uint64          { return rand.Uint64() }
 func (goRuntime) Go(f func())             { go f() }
 

@@ -57,8 +57,10 @@ type link struct {
 	hold   time.Duration
 	labels *rows.Encoder
 	// failed, if set, is told of each call that the peer did not answer.
-	failed  func()
-	pinging atomic.Bool
+	failed func()
+	// outdated, if set, is told when a call has ended in which the peer refused a write for its epoch. It may block.
+	outdated func()
+	pinging  atomic.Bool
 
 	mu         sync.Mutex
 	state      linkState
@@ -139,6 +141,9 @@ func (l *link) drain() {
 			} else {
 				p.done(answer.outcome(l.peer, i))
 			}
+		}
+		if err == nil && l.outdated != nil && slices.ContainsFunc(answer.Failures, func(f failure) bool { return len(f.Stale) > 0 }) {
+			l.outdated()
 		}
 	}
 }

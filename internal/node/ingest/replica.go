@@ -29,7 +29,7 @@ type replica struct {
 
 func newReplica(l *link, cfg Config) *replica {
 	r := &replica{link: l, cfg: cfg, wake: sched.NewSignal()}
-	l.failed = r.stop
+	l.failed, l.outdated = r.stop, r.announceGap
 	return r
 }
 
@@ -80,11 +80,17 @@ func (r *replica) probe() {
 		// The gap is announced only after it has closed, so that one repair fills it.
 		r.resume()
 		r.cfg.Log.Info("a replica is taking writes again", "peer", r.peer)
-		if _, err := r.call(nil, true); err != nil {
-			r.stop()
-		}
+		r.announceGap()
 		r.cfg.Missed(r.peer) // only a node that knows of late rows can tell the keepers that they are short of a copy
 		return
+	}
+}
+
+// announceGap tells the peer that it lacks writes which are no longer in flight. One that has refused
+// a write looks for it at once, but is then often told that it may still come, and leaves it.
+func (r *replica) announceGap() {
+	if _, err := r.call(nil, true); err != nil {
+		r.stop()
 	}
 }
 

@@ -17,8 +17,8 @@ const (
 	// arrivalWait is how long Check waits for any saved write that this node lacks, and deliveryWait
 	// for those that are being sent to it or are queued for its log. A busy disk can take that long.
 	arrivalWait, deliveryWait = 50 * time.Millisecond, 1500 * time.Millisecond
-	// newcomerFor is how long after taking a seat a node puts a shortage of late rows down to the move.
-	newcomerFor = 10 * time.Second
+	// newEpochFor is how long after a shard's record has changed a member puts a shortage down to that.
+	newEpochFor = 10 * time.Second
 )
 
 // awaitArrival takes out of due, which parallels findings, the writes that the node comes to hold in a moment.
@@ -71,27 +71,26 @@ func (f *finding) takenSince(day extent.Day, writes extent.Extent, held func(quo
 	return writes.Intersect(taken)
 }
 
-// newcomer is a seat that this node was moving to at an uptime.
-type newcomer struct {
-	keys extent.Range
-	at   time.Duration
-}
-
-// noteMoves keeps newcomers up to date with this node's records. The caller holds r.mu.
-func (r *Repairer) noteMoves(mine quorum.Table) {
-	now := r.rt.Uptime()
-	r.newcomers = slices.DeleteFunc(r.newcomers, func(n newcomer) bool { return now-n.at > newcomerFor })
+// noteEpochs keeps epochs up to date with this node's records. The caller holds r.mu.
+func (r *Repairer) noteEpochs(mine quorum.Table) {
+	epochs := make(map[quorum.Ref]time.Duration, len(mine))
 	for _, rec := range mine {
-		if rec.Joining(r.view.Self()) {
-			r.newcomers = slices.DeleteFunc(r.newcomers, func(n newcomer) bool { return n.keys == rec.Keys })
-			r.newcomers = append(r.newcomers, newcomer{rec.Keys, now})
+		until, seen := r.epochs[rec.Ref()]
+		if !seen && r.epochs != nil {
+			until = r.rt.Uptime() + newEpochFor
 		}
+		epochs[rec.Ref()] = until
+	}
+	if r.view.Ready() { // the records that a start begins with are no change
+		r.epochs = epochs
 	}
 }
 
-// justMoved reports whether this node has just taken its seat. The leaver may be off the record before the late rows of the move have a third copy.
-func (r *Repairer) justMoved(rec *quorum.Record) bool {
+// justChanged reports whether a shard's epoch is new. The writes that were under way when it began, and those
+// of a move, reach only two members. The third fetches them, and the leaver may be off the record before that.
+func (r *Repairer) justChanged(rec *quorum.Record) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.ContainsFunc(r.newcomers, func(n newcomer) bool { return n.keys.Overlaps(rec.Keys) && r.rt.Uptime()-n.at <= newcomerFor })
+	until, seen := r.epochs[rec.Ref()]
+	return !seen || r.rt.Uptime() < until
 }

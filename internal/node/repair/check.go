@@ -145,17 +145,18 @@ func (r *Repairer) judge(ctx context.Context, t *Terms, status *ShardStatus, pas
 
 	// A node that was moved to its seat may take its time over rows that are safe without it.
 	moved := f.record.Member(f.own.node).Since != 0 && len(f.record.Former) > 0 && len(f.silent) == 0 && !r.returned(f.record)
+	settling := moved || !r.returned(f.record) && !r.cfg.Refilling() && r.justChanged(f.record)
 	switch {
 	case status.Reason != "":
 	case status.Wants > 0 && (!moved || exposed):
 		status.Reason = fmt.Sprintf("%s lacks writes", f.own.node)
-		status.Changing = status.Changing || moved
+		status.Changing = status.Changing || settling
 	case past.Unlearnt:
 		status.Reason = fmt.Sprintf("%s has yet to learn of rows of past days", f.own.node)
 	}
 	status.Converged = status.Reason == ""
-	if (moved || r.justMoved(f.record)) && (past.Short && !past.stuck() || past.Unlearnt) {
-		status.Changing = true // the keepers are fetching the late rows of the move
+	if settling && (past.Short && !past.stuck() || past.Unlearnt) {
+		status.Changing = true // the keepers are fetching the late rows of the change
 	}
 	if len(f.record.Doubts) > 0 {
 		status.Uninformed = r.uninformed(ctx, f, due)

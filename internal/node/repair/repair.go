@@ -89,8 +89,8 @@ type Repairer struct {
 	completing map[quorum.Ref][]quorum.NodeID
 	// reclaimed is the keys of the seats that a stand-in has kept for this node, until it has released its copy.
 	reclaimed extent.Ranges
-	// newcomers has the seats that it has lately been moved to.
-	newcomers []newcomer
+	// epochs has, for each of its records, the uptime until which that counts as new.
+	epochs map[quorum.Ref]time.Duration
 	// releasing is set while a former copy is being deleted. No move may inherit meanwhile.
 	releasing bool
 }
@@ -142,7 +142,7 @@ func (r *Repairer) meetPartners(ctx context.Context, tasks *sched.Group) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.noteStandIns(mine)
-	r.noteMoves(mine)
+	r.noteEpochs(mine)
 	maps.DeleteFunc(r.completing, func(ref quorum.Ref, _ []quorum.NodeID) bool {
 		_, err := mine.Match(ref)
 		return err != nil

@@ -30,7 +30,7 @@ type ShardStatus struct {
 	Converged bool `cbor:"3,keyasint,omitempty"`
 	// Reason says why a member has not converged.
 	Reason string `cbor:"4,keyasint,omitempty"`
-	// Changing says that the shard is in the middle of a move, and may converge in a moment.
+	// Changing says that the shard is in the middle of a move or has a new epoch, and may converge in a moment.
 	Changing bool `cbor:"5,keyasint,omitempty"`
 	// Uninformed says why a member of a shard in doubt may not know of every write that a holder has. It is empty if it does.
 	Uninformed string `cbor:"6,keyasint,omitempty"`

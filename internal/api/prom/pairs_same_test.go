@@ -73,6 +73,7 @@ func TestIdenticalTwinsAnswerAsOneServer(t *testing.T) {
 		},
 		"timestamp":       {"timestamp(x offset 1m @ 900)", "timestamp(x offset -1m @ 900)", "timestamp(x offset 10m @ 900)", "max_over_time(timestamp(x offset -1m @ 900)[2m:7s])"},
 		"fractions":       {"x offset 0.0005 @ 900", "count_over_time(x[15s] offset -0.0015 @ 899.999)", "sum_over_time((x offset 0.0005 @ 900)[1m:7s])"},
+		"reset warnings":  {"histogram_count(sum_over_time(h{id=\"pair\"}[5m]))", "histogram_sum(avg_over_time(h{id=\"pair\"}[2m]))"},
 		"without buckets": {"histogram_count(irate(g[1m]))", "histogram_sum(rate(g[5m]))", "histogram_count(rate(h[5m]))"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -194,8 +194,20 @@ func (j *Joined) addRun(r run) {
 		return
 	}
 	for i := r.from; i < r.to; i++ {
-		j.add(r.time(i), r.at(i))
+		j.add(r.time(i), r.shown(i))
 	}
+}
+
+// shown is at, but without buckets it also says whether a counter's histogram is a reset, as the engine does.
+func (tw *twin) shown(i int) amount {
+	v := tw.at(i)
+	if !tw.joined.WithoutBuckets || v.h == nil || v.h.CounterResetHint == histogram.GaugeType || i == tw.from || tw.at(i-1).h == nil {
+		return v
+	}
+	if h := tw.following(i); h != nil {
+		return amount{h: h}
+	}
+	return v.hinted(histogram.CounterReset)
 }
 
 func (j *Joined) add(t int64, v amount) {

@@ -40,8 +40,8 @@ const Size = 5
 
 // Options are the settings of every node. Zero means the default.
 type Options struct {
-	BlockBytes, MaxPartBytes, PageRows, ScanBytes int64
-	Nodes, Workers, PageBytes                     int
+	BlockBytes, MaxPartBytes, PageRows, ScanBytes, CacheBytes int64
+	Nodes, Workers, PageBytes                                 int
 	// Dir, if set, puts the files under a real directory, in place of each Node's Disk.
 	Dir string
 }
@@ -103,7 +103,8 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 		n.Store, err = store.Open(context.Background(), store.Config{
 			Node: id, Runtime: rt, Dir: dir("data"), Bucket: parts, Table: rows.NewSeriesTable(1 << 30),
 			Log: slog.New(slog.DiscardHandler), BlockBytes: options.BlockBytes, MaxPartBytes: options.MaxPartBytes, FlushInterval: time.Hour, KeepLog: keepLog,
-			Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Scanner.Flushed(day, h) },
+			CacheBytes: options.CacheBytes,
+			Flushed:    func(day extent.Day, h store.HeadView) { n.Reader.Scanner.Flushed(day, h) },
 		})
 		require.NoError(t, err)
 		require.NoError(t, n.Store.Begin(context.Background(), store.Start{Disk: 1}))

@@ -74,7 +74,26 @@ func (sc *scan) holds(b part.Block) bool {
 // openBlock opens a block of a source. If its samples take further reads, wait is called around those.
 func (sc *scan) openBlock(src *source, b part.Block, wait func() (resume func())) (*part.Contents, error) {
 	if sc.holds(b) {
-		return src.reader.Block(b)
+		return src.block(b)
 	}
 	return src.reader.Unheld(b, wait)
+}
+
+// openedBlock is a block of a part, by its offset.
+type openedBlock struct {
+	offset   int64
+	contents *part.Contents
+}
+
+// block opens a block whole. Consecutive slices mostly need the same one, which the cache may have no room for.
+func (src *source) block(b part.Block) (*part.Contents, error) {
+	if last := src.opened.Load(); last != nil && last.offset == b.Offset {
+		return last.contents, nil
+	}
+	src.opened.Store(nil) // so that the task holds one block at a time
+	contents, err := src.reader.Block(b)
+	if err == nil {
+		src.opened.Store(&openedBlock{b.Offset, contents})
+	}
+	return contents, err
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -39,6 +40,8 @@ type source struct {
 	// blocks or series, which are sorted, are where matching rows can be.
 	blocks []part.Block
 	series []*rows.Series
+	// opened is the last block that a task has opened.
+	opened atomic.Pointer[openedBlock]
 
 	mu sync.Mutex
 	// unread is where reading failed. The source supplies nothing there.

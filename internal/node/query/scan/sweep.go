@@ -59,7 +59,7 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *Page {
 	defer sc.pool.budget.release(bytes)
 	sc.eachSource(func(src *source) {
 		if len(src.blocks) > 0 && !sc.abandoned(ctx) {
-			_, _ = sc.openBlock(src, src.blocks[0], nil) // warms the cache; a failure recurs when the block is read
+			_, _ = sc.openBlock(src, src.blocks[0], nil) // side by side; a failure recurs when the block is read
 		}
 	})
 	var (

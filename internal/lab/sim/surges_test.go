@@ -55,23 +55,30 @@ func TestWritesThatTakeTwoSecondsAreNotHeldBack(t *testing.T) {
 	})
 }
 
-// The router always has requests under way, so none shows by chance what one takes alone.
-func TestKnownWritesThatSlowToTwoSecondsUnderLoadAreNotHeldBackForLong(t *testing.T) {
+// slowUnderLoad has writes take a time while the router has others under way, so that none shows by chance what one takes alone.
+func (s *story) slowUnderLoad(to time.Duration) {
+	const seconds, perSecond, settling = 60, 60, 45
+	const before = 100 * time.Millisecond
+	s.save(s.a)
+	slowFrom := s.World.Elapsed() + 3*time.Second
+	s.delay(before, func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && p.Reply })
+	s.delay(to-before, func(p simnet.Packet) bool {
+		return p.Method == "ingest.replicate" && !p.Reply && s.World.Elapsed() > slowFrom
+	})
+	outcomes := s.offer(seconds*perSecond, time.Second/perSecond, func(int) error {
+		return s.Write(s.a, s.NewRows(s.World.Now(), s.Series[0]))
+	})
+	for i, o := range outcomes[settling*perSecond:] {
+		s.NoError(o.err, "request %d", i)
+	}
+}
+
+func TestWritesThatSlowToTwoSecondsUnderLoadAreNotHeldBackForLong(t *testing.T) {
+	play(t, func(s *story) { s.slowUnderLoad(2200 * time.Millisecond) })
+}
+
+func TestKnownWritesThatTakeNearlyThreeSecondsAreNotHeldBackForLong(t *testing.T) {
 	bug.Fails(t, "slow-writes-shed", `saving rows more slowly than they arrive`, func(t *testing.T) {
-		const seconds, perSecond, settling = 60, 60, 45
-		play(t, func(s *story) {
-			s.save(s.a)
-			slowFrom := s.World.Elapsed() + 3*time.Second
-			s.delay(100*time.Millisecond, func(p simnet.Packet) bool { return p.Method == "ingest.replicate" && p.Reply })
-			s.delay(2100*time.Millisecond, func(p simnet.Packet) bool {
-				return p.Method == "ingest.replicate" && !p.Reply && s.World.Elapsed() > slowFrom
-			})
-			outcomes := s.offer(seconds*perSecond, time.Second/perSecond, func(int) error {
-				return s.Write(s.a, s.NewRows(s.World.Now(), s.Series[0]))
-			})
-			for i, o := range outcomes[settling*perSecond:] {
-				s.NoError(o.err, "request %d", i)
-			}
-		})
+		play(t, func(s *story) { s.slowUnderLoad(2850 * time.Millisecond) })
 	})
 }

@@ -48,7 +48,8 @@ type ticket struct {
 	admitted chan struct{}
 	began    time.Duration
 	// amongFew says that it began with too few others under way to queue behind them, and alone with none.
-	amongFew, alone bool
+	// dipped says that it began among as few as a dip allows.
+	amongFew, alone, dipped bool
 	// behind is the cost that was under way once it had begun, its own included.
 	behind int
 	// door and turn are its tenant's share of the node. They belong to the request's own task.

@@ -37,8 +37,9 @@ type window struct {
 	toSave latency.Estimate
 	// quickest is what a request takes without a queue. Any success may lower it, but only one that began among few raises it.
 	quickest time.Duration
-	// alone is what a request takes that begins with none under way, or less if any since has.
+	// alone is what a request takes that begins with none under way, or that a dip has shown not to queue. It is less if any since has.
 	alone time.Duration
+	dip   dip
 	saved float64       // cost, fading with a time constant of windowTime
 	faded time.Duration // the uptime for which saved holds
 	// tickets are the counted ones, oldest first, and pending is their cost.
@@ -59,7 +60,8 @@ func (w *window) isSlow() bool { return w.toSave.Usual() > slowWrite }
 
 // longest is the most time that the window lets a request take.
 func (w *window) longest() time.Duration {
-	return min(max(w.alone+w.alone/4, maxWindowTime), lastWindowTime)
+	unqueued := max(w.alone, w.dip.took)
+	return min(max(unqueued+unqueued/4, maxWindowTime), lastWindowTime)
 }
 
 // stretch is how many windowTimes of work may be under way. With just one, requests
@@ -80,8 +82,15 @@ func (w *window) hasRoom(tenant string, now time.Duration) bool {
 	} else {
 		size += burstRows
 	}
-	if float64(w.pending) < size || w.tickets.Len() < fewRequests {
+	switch usual := w.toSave.Usual(); {
+	case w.dip.isOn(now):
+		if w.tickets.Len() < dipRequests {
+			return true
+		}
+	case float64(w.pending) < size || w.tickets.Len() < fewRequests:
 		return true
+	case w.tickets.Len() == fewRequests && usual > w.longest() && usual < lastWindowTime:
+		w.dip.begin(now)
 	}
 	// A few tenants that fill the window do not hold up the others.
 	return w.byTenant[tenant] == 0 && len(w.byTenant) < fewRequests
@@ -106,6 +115,7 @@ func (w *window) age(now time.Duration) {
 
 func (w *window) add(t *ticket, now time.Duration) {
 	t.alone, t.amongFew = w.tickets.Len() == 0, w.tickets.Len() < fewRequests
+	t.dipped = w.dip.isOn(now) && w.tickets.Len() < dipRequests
 	t.state, t.began, t.place = counted, now, w.tickets.PushBack(t)
 	w.pending += t.cost()
 	t.behind = w.pending
@@ -136,7 +146,7 @@ func (w *window) remove(t *ticket, now time.Duration, saved bool) {
 		w.age(now)
 		w.saved += float64(t.cost())
 		took := now - t.began
-		if t.alone || took < w.alone {
+		if w.dip.observe(t, took, w.tickets.Len()) || t.alone || took < w.alone {
 			w.alone = took
 		}
 		if t.began >= w.newestSaved {

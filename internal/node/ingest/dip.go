@@ -1,0 +1,45 @@
+package ingest
+
+import "time"
+
+// If even fewRequests take longer than the window allows, either each is slow or they queue. A dip finds out which.
+// For a moment only half as many are under way, which halves a queue and never empties it. What a request then takes
+// is on trial, since other routers may have kept the queue full. It stands if it is still the same with many more under way.
+
+const (
+	dipRequests, trialRequests = fewRequests / 2, fewRequests * 2
+	// A dip ends when a request that began in it is saved, or after dipTimeout. Dips begin dipEvery apart.
+	dipTimeout, dipEvery = 2 * replicateTimeout, 15 * time.Second
+	// Two times are the same if they differ by less than one part in steadyParts.
+	steadyParts = 16
+)
+
+// dip is the last one of a window.
+type dip struct {
+	// ends and next are uptimes.
+	ends, next time.Duration
+	// took is the time that is on trial, or 0.
+	took time.Duration
+}
+
+func (d *dip) isOn(now time.Duration) bool { return now < d.ends }
+
+// begin starts a dip, unless the last was too recent.
+func (d *dip) begin(now time.Duration) {
+	if now >= d.next {
+		d.ends, d.next = now+dipTimeout, now+dipEvery
+	}
+}
+
+// observe takes in a saved request and how many are left under way. It reports whether that ends a trial in success.
+func (d *dip) observe(t *ticket, took time.Duration, underWay int) (unqueued bool) {
+	switch {
+	case t.dipped:
+		d.ends, d.took = 0, took
+	case (took - d.took).Abs() >= d.took/steadyParts:
+		d.took = 0
+	case underWay >= trialRequests:
+		d.took, unqueued = 0, true
+	}
+	return unqueued
+}

@@ -11,7 +11,7 @@ Also known as `huge-block-no-repair`.
   stream it too. A backup, a restore and a salvage carry it whole, in a body that may now have 4 GiB.
 - **Cost:** a cell with such a series keeps a layer for each 16 to 32 MiB of it, and for each 4 to 7 MiB with a budget of 256 MiB. A fetch of a long block that fails starts
   that block again. A block over the limit is not sifted, so more may be copied than is wanted. Messages gain a range, and the call `repair.verify`.
-- **Left:** a stored block of over 4 GiB is repaired, but not backed up or salvaged. That is [open](block-over-4-gib.md).
+- **Left:** a stored block of over 4 GiB was repaired, but not backed up or salvaged. That is [fixed in part](block-over-4-gib.md).
 - **Rejected:** letting a key span blocks changes the format and every reader. Giving each long series a part of its own makes a file for each series where many are long.
   A fixed limit of 4 MiB would leave a backfill of histograms in thousands of layers.
 - **Tests:** `TestKnownASeriesOfOver256MiBInADayIsRepaired`, `TestKnownABlockOfOver256MiBIsRestoredRepairedAndBackedUp`, `TestAMergeStopsAtTheLimitOfOneSeries`,

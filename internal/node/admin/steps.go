@@ -34,23 +34,27 @@ func encodeStep(msg any) (io.Reader, error) {
 	if len(body) > rpc.MaxBulkBytes {
 		return nil, fmt.Errorf("%d bytes is over the limit of %d", len(body), rpc.MaxBulkBytes)
 	}
-	lengths := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(head))), uint32(len(body)))
+	if len(head) > rpc.MaxMessageBytes {
+		return nil, fmt.Errorf("%d bytes is over the limit of %d", len(head), rpc.MaxMessageBytes)
+	}
+	words := rpc.LengthsOf(len(head), len(body))
+	lengths := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, words[0]), words[1])
 	return io.MultiReader(bytes.NewReader(append(lengths, head...)), bytes.NewReader(body)), err
 }
 
 // decodeStep returns a message whose payload may be given to rpc.FreeBuffer. It fails with errEarlier if that lacks one of some fields.
 func decodeStep[T any](r io.Reader, required ...string) (*T, error) {
-	var lengths [2]uint32
+	var lengths rpc.Lengths
 	if err := binary.Read(r, binary.LittleEndian, &lengths); err != nil {
 		return nil, err
-	} else if lengths[0] > rpc.MaxMessageBytes {
-		return nil, fmt.Errorf("%d bytes is over the limit of %d", lengths[0], rpc.MaxMessageBytes)
+	} else if lengths.Head() > rpc.MaxMessageBytes {
+		return nil, fmt.Errorf("%d bytes is over the limit of %d", lengths.Head(), rpc.MaxMessageBytes)
 	}
-	head := make([]byte, lengths[0])
+	head := make([]byte, lengths.Head())
 	if _, err := io.ReadFull(r, head); err != nil {
 		return nil, err
 	}
-	body, err := rpc.ReadBody(r, int(lengths[1]))
+	body, err := rpc.ReadBody(r, lengths.Body())
 	if err != nil {
 		return nil, err
 	}
@@ -96,10 +100,10 @@ func serveStep[Req, Reply any](step func(context.Context, *Req) (*Reply, error),
 // inTurn serves a step whose request or reply is large, once the node has a turn for it.
 func inTurn[Req, Reply any](turns *pace.Turns, step func(context.Context, *Req) (*Reply, error), required ...string) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		var lengths [2]uint32
+		var lengths rpc.Lengths
 		var start bytes.Buffer
 		_ = binary.Read(io.TeeReader(r.Body, &start), binary.LittleEndian, &lengths) // serveStep reports a body that is too short
-		turn, err := turns.Take(r.Context(), int64(lengths[1]))
+		turn, err := turns.Take(r.Context(), int64(lengths.Body()))
 		if err != nil {
 			writeJSON(w, nil, err)
 			return

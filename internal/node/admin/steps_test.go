@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -109,10 +110,29 @@ func TestALongBlockGoesAlone(t *testing.T) {
 	})
 }
 
-func TestKnownABlockOfOver4GiBCanBeSent(t *testing.T) {
-	block, err := unix.Mmap(-1, 0, 1<<32, unix.PROT_READ, unix.MAP_ANON|unix.MAP_PRIVATE|unix.MAP_NORESERVE) // it takes no memory
+// unbacked returns zeros that take no memory.
+func unbacked(t *testing.T, bytes int) []byte {
+	block, err := unix.Mmap(-1, 0, bytes, unix.PROT_READ, unix.MAP_ANON|unix.MAP_PRIVATE|unix.MAP_NORESERVE)
 	require.NoError(t, err)
-	defer func() { require.NoError(t, unix.Munmap(block)) }()
+	t.Cleanup(func() { require.NoError(t, unix.Munmap(block)) })
+	return block
+}
+
+func TestABlockOfOver4GiBIsSentToANodeWithTheMemoryForIt(t *testing.T) {
+	const size = 5<<30 + 1
+	body, err := encodeStep(&salvage.Rows{Payload: rpc.Payload{Bytes: unbacked(t, size)}})
+	require.NoError(t, err)
+	small := pace.New(pace.Config{Runtime: sched.Real, MemoryBytes: 1 << 30}).NewTurns()
+	reply := httptest.NewRecorder()
+	inTurn(small, new(salvage.Receiver).Give)(reply, httptest.NewRequestWithContext(t.Context(), http.MethodPost, givePath, body))
+	require.Contains(t, reply.Body.String(), fmt.Sprintf("a block of %d bytes is over this node's limit", size))
+
+	_, err = pace.New(pace.Config{Runtime: sched.Real, MemoryBytes: size}).NewTurns().Take(t.Context(), size)
+	require.NoError(t, err)
+}
+
+func TestKnownABlockOfAnySizeCanBeSent(t *testing.T) {
+	block := unbacked(t, 32<<30)
 	known.Fails(t, "block-over-4-gib", "over the limit", func(t *testing.T) {
 		_, err := encodeStep(&salvage.Rows{Payload: rpc.Payload{Bytes: block}})
 		require.NoError(t, err)

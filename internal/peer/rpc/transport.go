@@ -15,8 +15,24 @@ const (
 	MaxMessageBytes = 256 << 20
 	// MaxBulkBytes is the largest body of a reply, or of a request in the Bulk lane. A backup, a restore and a salvage
 	// carry each block whole, and earlier releases put all of a series' day in one.
-	MaxBulkBytes = 1<<32 - 1
+	MaxBulkBytes = 1<<(64-headBits) - 1
+	// headBits is enough for MaxMessageBytes.
+	headBits = 29
 )
+
+// Lengths is those of a head and a body, as they are sent. The first word has the body's high bits above the head's length.
+type Lengths [2]uint32
+
+// LengthsOf takes lengths that are within their limits.
+func LengthsOf(head, body int) Lengths {
+	return Lengths{uint32(head | body>>32<<headBits), uint32(body)}
+}
+
+// Head returns the head's length, which may be over its limit.
+func (l Lengths) Head() int { return int(l[0] & (1<<headBits - 1)) }
+
+// Body returns the body's length.
+func (l Lengths) Body() int { return int(l[0]>>headBits)<<32 | int(l[1]) }
 
 // Message is a request or a reply: an encoded head, and bulk bytes that are not encoded.
 type Message struct {

@@ -95,8 +95,9 @@ func (f frame) write(w io.Writer) error {
 	defer rpc.FreeBuffer(start)
 	start = binary.LittleEndian.AppendUint32(append(start, magic...), f.call)
 	start = binary.LittleEndian.AppendUint16(start, uint16(len(f.label)))
-	start = binary.LittleEndian.AppendUint32(start, uint32(len(f.Head)))
-	start = binary.LittleEndian.AppendUint32(start, uint32(len(f.Body)))
+	for _, word := range rpc.LengthsOf(len(f.Head), len(f.Body)) {
+		start = binary.LittleEndian.AppendUint32(start, word)
+	}
 	start = append(append(start[:headerBytes], f.label...), f.Head...)
 	binary.LittleEndian.PutUint64(start[checkedBytes-8:], checksum(start[headerBytes:], f.Body))
 	binary.LittleEndian.PutUint32(start[checkedBytes:], headerChecksum(start))
@@ -122,7 +123,8 @@ func readFrame(r io.Reader) (frame, error) {
 	}
 	call, lengths := binary.LittleEndian.Uint32(header[len(magic):]), header[len(magic)+4:]
 	labelBytes := int(binary.LittleEndian.Uint16(lengths))
-	headBytes, bodyBytes := int(binary.LittleEndian.Uint32(lengths[2:])), int(binary.LittleEndian.Uint32(lengths[6:]))
+	sizes := rpc.Lengths{binary.LittleEndian.Uint32(lengths[2:]), binary.LittleEndian.Uint32(lengths[6:])}
+	headBytes, bodyBytes := sizes.Head(), sizes.Body()
 	if err := checkSize(headBytes, rpc.MaxMessageBytes); err != nil {
 		return frame{}, err
 	}

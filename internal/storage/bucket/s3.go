@@ -225,7 +225,7 @@ func (u *s3Upload) Commit() error {
 		return err
 	}
 	if body.Size() > maxPutBytes {
-		return fmt.Errorf("object %s has %d bytes, and S3 takes at most %d", u.name, body.Size(), int64(maxPutBytes))
+		return fmt.Errorf("object %s has %d bytes, and S3 takes at most %d: %w", u.name, body.Size(), int64(maxPutBytes), syscall.EFBIG)
 	}
 	done, err := pace.Request(u.ctx, body.Size())
 	if err != nil {

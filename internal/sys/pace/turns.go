@@ -2,6 +2,7 @@ package pace
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -16,12 +17,15 @@ const (
 	minSlots, maxSlots = 2, 16
 	// turnLapse is how long a turn waits for another process, which may have been paused or killed.
 	turnLapse = 10 * time.Second
+	// anyNodeBytes is the size below which a node takes a body whatever its memory.
+	anyNodeBytes = 4 << 30
 )
 
 // Turns bounds the large bodies that a node holds for backups, restores and salvages. Each waits for a turn before it comes.
 type Turns struct {
-	rt    sched.Runtime
-	slots int64
+	rt     sched.Runtime
+	budget *Budget
+	slots  int64
 	// taking is held to gather slots, so that no two wait for each other's.
 	free, taking *sched.Semaphore
 }
@@ -32,7 +36,15 @@ func (b *Budget) NewTurns() *Turns {
 	if b.cfg.MemoryBytes > 0 {
 		slots = min(max(b.cfg.MemoryBytes/slotShare/SlotBytes, minSlots), maxSlots)
 	}
-	return &Turns{rt, slots, sched.NewSemaphore(rt, int(slots)), sched.NewSemaphore(rt, 1)}
+	return &Turns{rt, b, slots, sched.NewSemaphore(rt, int(slots)), sched.NewSemaphore(rt, 1)}
+}
+
+// CheckBody refuses a block that the node has too little memory to hold.
+func (b *Budget) CheckBody(bytes int64) error {
+	if most := b.cfg.MemoryBytes; bytes >= anyNodeBytes && most > 0 && bytes > most {
+		return fmt.Errorf("a block of %d bytes is over this node's limit, which is a quarter of its --memory-bytes", bytes)
+	}
+	return nil
 }
 
 // Room is what a turn has for its body.
@@ -50,6 +62,9 @@ func (t *Turns) Take(ctx context.Context, bytes int64) (*Room, error) {
 // Retake ends the turn, and waits for another of a new size.
 func (t *Room) Retake(ctx context.Context, bytes int64) error {
 	t.End()
+	if err := t.of.budget.CheckBody(bytes); err != nil {
+		return err
+	}
 	if err := t.of.taking.Acquire(ctx); err != nil {
 		return err
 	}

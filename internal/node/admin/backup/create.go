@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -240,7 +241,11 @@ func (c *creation) copyCell(ctx context.Context, cell *query.Need) (refusal erro
 		if cell.Extent.Equal(before) {
 			return errors.New("the rows that came are not those asked for")
 		}
-		c.failure.Set(c.store(ctx, reply))
+		if err = c.store(ctx, reply); errors.Is(err, syscall.EFBIG) { // one long block must not stop every backup
+			cell.Extent = before
+			return err
+		}
+		c.failure.Set(err)
 		c.progress(c.copied.Add(int64(len(reply.Bytes))))
 		rpc.FreeBuffer(reply.Bytes)
 	}

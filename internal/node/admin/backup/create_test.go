@@ -2,9 +2,12 @@ package backup_test
 
 import (
 	"errors"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
@@ -36,5 +39,21 @@ func TestABackupBesideALastingGapLeavesLaterWritesToTheNext(t *testing.T) {
 		s.NoError(err)
 		s.Equal(place.Partial, made.State)
 		s.Zero(made.Bytes)
+	})
+}
+
+func TestAFileThatIsTooLargeForThePlaceIsAGap(t *testing.T) {
+	play(t, func(s *scene) {
+		s.disk.SetHook(func(op simdisk.Op) error {
+			if op.Kind == simdisk.Write && strings.Contains(op.Name, "_"+firstDay.String()) {
+				return syscall.EFBIG
+			}
+			return nil
+		})
+		made, err := s.newCluster(threeDays...).backUp()
+		s.NoError(err)
+		s.Equal(place.Partial, made.State)
+		s.Len(made.Gaps, 1)
+		s.Equal(firstDay.Start(), made.Gaps[0].MinTime)
 	})
 }

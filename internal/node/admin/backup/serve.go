@@ -164,7 +164,9 @@ func (s *Server) readOwn(ctx context.Context, need *query.Need, room int64) (*Sl
 		offer.Parts[i].Blocks = salvage.FirstRun(p.Blocks) // the next offer has the rest
 		size += part.Bytes(offer.Parts[i].Blocks)
 	}
-	if size > room {
+	if err := s.budget.CheckBody(size); err != nil {
+		return nil, err
+	} else if size > room {
 		return &Slices{Withheld: size}, nil
 	}
 	buf, used := rpc.NewBuffer(int(size)), int64(0)

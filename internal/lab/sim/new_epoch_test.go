@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 )
 
@@ -47,4 +48,15 @@ func TestStatusReportsAWriteThatStaysMissingAtANewEpoch(t *testing.T) {
 		s.Sleep(200 * time.Millisecond)
 		s.Contains(s.Status(s.b).Reasons, string(s.c.ID)+" lacks writes (1 shard)")
 	}, nodes(4))
+}
+
+func TestKnownAMoveLeavesThreeCopiesThoughRepairIsSlow(t *testing.T) {
+	bug.Fails(t, "status-flickers-at-a-new-epoch", `lacks writes`, func(t *testing.T) {
+		play(t, func(s *story) {
+			s.delay(6*time.Second, fetches(s.c))
+			s.refuseForEpoch()
+			s.Sleep(200 * time.Millisecond)
+			s.requireSafe(s.b)
+		}, nodes(4))
+	})
 }

@@ -180,6 +180,12 @@ func (j *Joined) pointsOf(function string, after, until int64, around bool) prom
 		j.addCounter(!around, around)
 	case "irate", "resets":
 		j.addCounter(false, around)
+	case "delta", "idelta", "deriv", "predict_linear":
+		if !around {
+			j.addGauge(function)
+			break
+		}
+		fallthrough
 	default:
 		for _, r := range j.runs() {
 			j.addRun(r)

@@ -45,10 +45,13 @@ func (s *bucketSet) add(h *histogram.FloatHistogram) {
 		for _, span := range spans {
 			from := at + int64(span.Offset)
 			at = from + int64(span.Length)
-			s.runs = append(s.runs, bucketRun{2*int64(h.Schema) + int64(side), from, at})
+			s.addRuns(bucketRun{2*int64(h.Schema) + int64(side), from, at})
 		}
 	}
-	if len(s.runs) > 2*s.merged+1024 {
+}
+
+func (s *bucketSet) addRuns(runs ...bucketRun) {
+	if s.runs = append(s.runs, runs...); len(s.runs) > 2*s.merged+1024 {
 		s.merge()
 	}
 }
@@ -84,6 +87,23 @@ func (s *series) noteHistograms(all ...*rows.Samples) {
 		buckets.addRows(samples)
 	}
 	s.allBucketsBytes = buckets.bytes()
+	s.buckets = slices.Clone(buckets.runs)
+}
+
+// summedBytes returns the memory of the buckets that any stored series behind f has.
+func (f footprint) summedBytes() float64 {
+	var all bucketSet
+	for _, source := range f.sources {
+		if source.buckets == nil {
+			source.buckets = new(bucketSet)
+			for i := range source.series {
+				source.buckets.addRuns(source.series[i].buckets...)
+			}
+			source.buckets.merge()
+		}
+		all.addRuns(source.buckets.runs...)
+	}
+	return all.bytes()
 }
 
 // histogramBytes returns the memory of the largest histogram among some rows, decoded, or 0.

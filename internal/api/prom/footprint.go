@@ -288,7 +288,9 @@ func (e *estimator) ofAggregation(expr *parser.AggregateExpr, at steps) footprin
 		f = f.losing(expr.Grouping, !expr.Without)
 		f.series = min(in.series, e.groups[expr])
 		f.points = min(in.points, f.series*at.count)
-		f.histogram = min(4*in.histogram, in.histogram*in.points/max(f.points, 1)) // a sum has the buckets of all
+		if in.histogram > 0 { // a sum has the buckets of all. Those of a subquery's result are not known.
+			f.histogram = min(max(4*in.histogram, in.histogram+in.summedBytes()), in.histogram*in.points/max(f.points, 1))
+		}
 	}
 	return f.roomy(at, inputs...)
 }

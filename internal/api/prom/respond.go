@@ -19,6 +19,8 @@ const (
 	flushBytes = 64 << 10
 	// runPoints is how many points one task encodes, and runWidth how many tasks do.
 	runPoints, runWidth = 2048, 8
+	// pointTextBytes is about the size of a float point as text. So many bytes of labels count as one.
+	pointTextBytes = 32
 )
 
 var codec = jsoniter.ConfigCompatibleWithStandardLibrary
@@ -117,7 +119,12 @@ func (c *call) writeResult(out *jsoniter.Stream, value parser.Value) {
 func (c *call) writeMatrix(out *jsoniter.Stream, matrix promql.Matrix) {
 	var runs []promql.Matrix
 	for from, points, i := 0, 0, 0; i < len(matrix); i++ {
-		if points += len(matrix[i].Floats) + len(matrix[i].Histograms); points >= runPoints || i == len(matrix)-1 {
+		// A run is held whole as text, so it must be small. A histogram's text is many times its memory.
+		if len(matrix[i].Histograms) > 0 || len(matrix[i].Floats) > MaxSteps+1 {
+			runs = nil
+			break
+		}
+		if points += len(matrix[i].Floats) + int(matrix[i].Metric.ByteSize()/pointTextBytes); points >= runPoints || i == len(matrix)-1 {
 			runs, from, points = append(runs, matrix[from:i+1]), i+1, 0
 		}
 	}

@@ -49,6 +49,8 @@ type selected struct {
 	computed bool
 	// longestValues has the length of the longest value of each label that was asked about.
 	longestValues map[string]int
+	// buckets has those of all the series, once that was asked for.
+	buckets *bucketSet
 }
 
 // Select implements storage.Querier.
@@ -153,6 +155,7 @@ type series struct {
 	computed *promql.Series
 	// histogramBytes is the memory of its largest histogram, decoded, and allBucketsBytes that of the buckets of them all.
 	histogramBytes, allBucketsBytes float64
+	buckets                         []bucketRun
 	// call is set when the engine takes the series.
 	call *call
 }

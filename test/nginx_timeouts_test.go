@@ -23,3 +23,13 @@ func TestTheShippedNginxOutwaitsASlowedImport(t *testing.T) {
 		require.Greater(t, time.Duration(timeout), 50_000*time.Second, "one batch at a row a second")
 	}
 }
+
+func TestTheShippedNginxLetsAReaderPauseAsLongAsANodeDoes(t *testing.T) {
+	site, err := os.ReadFile("../deploy/nginx.conf")
+	require.NoError(t, err)
+	found := regexp.MustCompile(`\ssend_timeout (\w+);`).FindSubmatch(site)
+	require.NotNil(t, found)
+	timeout, err := model.ParseDuration(string(found[1]))
+	require.NoError(t, err)
+	require.Greater(t, time.Duration(timeout), 2*time.Minute)
+}

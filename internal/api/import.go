@@ -151,6 +151,10 @@ func (s *server) importRecords(q *request, format importFormat) error {
 			err = save()
 		}
 		if err != nil {
+			// A read that fails also ends the request's context, which the save then takes for a hang-up.
+			if cause, ok := errors.AsType[*statusError](records.Err()); ok && cause.status == http.StatusServiceUnavailable && q.Context().Err() != nil {
+				err = cause
+			}
 			return stopped(asFailure(err))
 		}
 	}

@@ -168,8 +168,8 @@ func (c *Cluster) acceptLosses(via *Host) {
 	for _, doubt := range holes.Doubts {
 		// A node that has not heard of an acceptance, and reaches no member, still lists the doubt.
 		if !slices.Contains(c.doubts, doubt.ID) {
-			if (c.harm.forgetful|c.harm.unchecked).len() < 2 && !c.harm.forgotten && !c.explainsUnsure(doubt) {
-				c.Failf("a doubt, though at most one node lost its memory or restarted while control had lost its own: %+v", doubt)
+			if !c.explains(doubt) {
+				c.Failf("a doubt that no harm to the nodes which it names explains: %+v", doubt)
 			}
 			c.doubts = append(c.doubts, doubt.ID)
 		}
@@ -190,11 +190,24 @@ func (c *Cluster) acceptLosses(via *Host) {
 	}
 }
 
-// explainsUnsure reports whether a doubt names a node that lost its memory, and another that started with no seal (rule 14).
-func (c *Cluster) explainsUnsure(doubt admin.Doubt) bool {
-	named := setOf(slices.DeleteFunc(slices.Clone(c.Hosts), func(h *Host) bool { return !slices.Contains(doubt.Nodes, h.ID) }))
-	lost := named & c.harm.forgetful
-	return lost != 0 && named&c.harm.unsealed&^lost != 0 && dismissible(doubt)
+// explains reports whether the rules raise a doubt for what has happened to the very nodes that it names.
+func (c *Cluster) explains(doubt admin.Doubt) bool {
+	var named hostSet
+	for number := range c.machines {
+		if slices.Contains(doubt.Nodes, hostID(number)) {
+			named |= 1 << number
+		}
+	}
+	lost, marked := named&c.harm.forgetful, c.harm.forgetful|c.harm.unchecked
+	switch {
+	case (named & marked).len() >= 2: // rule 9
+		return true
+	case c.harm.forgotten && slices.ContainsFunc(doubt.Nodes, func(id quorum.NodeID) bool { return slices.Contains(c.forgotten, id) }):
+		return true
+	case c.harm.controlLost && named&marked != 0 && marked.len() >= 2: // a rebuild names only those that disagree with it
+		return true
+	}
+	return lost != 0 && named&c.harm.unsealed&^lost != 0 && dismissible(doubt) // rule 14
 }
 
 // AwaitTidy waits until nothing is left over: no former holder, no move, no closed row

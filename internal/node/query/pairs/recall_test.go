@@ -134,3 +134,19 @@ func TestALongWindowOfHistogramsTakesWorkOnlyAtItsSwitches(t *testing.T) {
 		evaluate("rate", pair.Points("rate", until-scrapes*interval, until), until-scrapes*interval, until)
 	}), scrapes/4.0)
 }
+
+func TestAGaugesWindowIsTheSameWhateverCameBefore(t *testing.T) {
+	const scrapes = 400
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		twins, function := awkwardTwins(random, scrapes), pick(random, "delta", "delta", "idelta", "deriv")
+		graph, width, step := join(t, twins...), pick[int64](random, 1, 2, 5, 150)*interval, pick[int64](random, 7000, 200_000, -60_000)
+		until := random.Int64N(scrapes * interval)
+		for range 25 {
+			until += step
+			after := until - width
+			want := evaluate(function, join(t, twins...).Points(function, after, until), after, until)
+			require.Equal(t, want, evaluate(function, graph.Points(function, after, until), after, until), "seed %d", seed)
+		}
+	}
+}

@@ -1,9 +1,10 @@
-# A sum of sparse native histograms was charged as four of them
+# A join that repeated a sum of sparse histograms took a node far past its budget
 
-- **Found by:** an independent test of clients.
-- **Showed as:** 650 MiB on a node with 256, for four panels that subtract each of 300 series from their sum.
-- **Cause:** a sum has the buckets of all its inputs, there 180 times one input's, and a join copied it for each series. The estimate stopped at four times.
-- **Fix:** the estimate goes up to all the buckets that the selected series have. The same panels now peak at 124 MiB.
-- **Cost:** each series keeps the list of its buckets during the query, and such queries run in shorter stretches.
-- **Test:** `TestASumIsChargedForTheBucketsOfAllItsSeries`.
-- **Not covered:** a sum over a large subquery's result, which is evaluated apart, keeps the old estimate.
+- **Found by** an independent test of clients.
+- **How it showed.** Four graphs of `sum(rate(latency[5m])) - on() group_right rate(latency[5m])` took a node with 256 MiB to 650. Each of 300 series had 15 of 4,000 buckets.
+- **Cause.** A sum was estimated at no more than four times one term, but has the buckets of all. A join, or `@` across steps, then copies it. A join also took the average histogram of the side that it repeats.
+- **Fix.** A selector notes the buckets that any of its series has, and a sum is bounded by those. The side that a join repeats counts at its largest, and `+` and `-` at both operands together.
+  An aggregation that gives floats is no longer charged for buckets.
+- **Cost.** Such queries run in more stretches, or get a 422 if one step or the answer is too large. The estimate of such a sum is up to about three times its size.
+- **Went wrong.** A first fix bounded only the average sum of stored series. That missed a join that repeats one large group among small ones, and sums over a subquery's result.
+- **Tests.** `TestASumIsChargedForTheBucketsOfAllItsSeries`, `TestASumOfSparseHistogramsIsChargedForAllItsBuckets`.

@@ -9,7 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-// A function that adds up a window's histograms gives one with the buckets of them all.
+// A function that adds up a window's histograms gives one with the buckets of them all. So does a sum of series.
 
 // addingFunctions may do that. Those of a counter add the histogram before each reset.
 var addingFunctions = []string{"sum_over_time", "avg_over_time", "rate", "increase", "delta", "irate", "idelta"}
@@ -45,13 +45,19 @@ func (s *bucketSet) add(h *histogram.FloatHistogram) {
 		for _, span := range spans {
 			from := at + int64(span.Offset)
 			at = from + int64(span.Length)
-			s.addRuns(bucketRun{2*int64(h.Schema) + int64(side), from, at})
+			s.runs = append(s.runs, bucketRun{2*int64(h.Schema) + int64(side), from, at})
 		}
 	}
+	s.tidy()
 }
 
-func (s *bucketSet) addRuns(runs ...bucketRun) {
-	if s.runs = append(s.runs, runs...); len(s.runs) > 2*s.merged+1024 {
+func (s *bucketSet) addSet(other *bucketSet) {
+	s.runs = append(s.runs, other.runs...)
+	s.tidy()
+}
+
+func (s *bucketSet) tidy() {
+	if len(s.runs) > 2*s.merged+1024 {
 		s.merge()
 	}
 }
@@ -79,31 +85,15 @@ func (s *bucketSet) bytes() (bytes float64) {
 	return 1.25 * bytes // its slices are rounded up
 }
 
-// noteHistograms sizes the histograms of a series, which are those of some rows.
-func (s *series) noteHistograms(all ...*rows.Samples) {
+// noteHistograms sizes the histograms of a series, which are those of some rows, and adds their buckets to those of its selection.
+func (s *series) noteHistograms(selection *bucketSet, all ...*rows.Samples) {
 	var buckets bucketSet
 	for _, samples := range all {
 		s.histogramBytes = max(s.histogramBytes, histogramBytes(samples))
 		buckets.addRows(samples)
 	}
 	s.allBucketsBytes = buckets.bytes()
-	s.buckets = slices.Clone(buckets.runs)
-}
-
-// summedBytes returns the memory of the buckets that any stored series behind f has.
-func (f footprint) summedBytes() float64 {
-	var all bucketSet
-	for _, source := range f.sources {
-		if source.buckets == nil {
-			source.buckets = new(bucketSet)
-			for i := range source.series {
-				source.buckets.addRuns(source.series[i].buckets...)
-			}
-			source.buckets.merge()
-		}
-		all.addRuns(source.buckets.runs...)
-	}
-	return all.bytes()
+	selection.addSet(&buckets)
 }
 
 // histogramBytes returns the memory of the largest histogram among some rows, decoded, or 0.

@@ -31,6 +31,8 @@ type footprint struct {
 	histogram, labels float64
 	// allBuckets is that of a histogram with all the buckets that its series ever has.
 	allBuckets float64
+	// largest bounds that for every series, and union is the memory of the buckets that any series has.
+	largest, union float64
 	// held is the memory of the result, and peak the most that computing it takes.
 	held, peak float64
 
@@ -117,7 +119,7 @@ func (f footprint) holding(room float64, inputs []footprint) footprint {
 func (e *estimator) ofSelector(selector *parser.VectorSelector, width time.Duration, at steps) footprint {
 	source := e.selected[selector.LabelMatchers[0]]
 	all := source.series
-	f := footprint{series: float64(len(all)), sources: []*selected{source}}
+	f := footprint{series: float64(len(all)), union: source.bucketsBytes, sources: []*selected{source}}
 	var labelBytes, histograms, allBuckets float64
 	for i := range all {
 		s, points := &all[i], at.count
@@ -127,6 +129,7 @@ func (e *estimator) ofSelector(selector *parser.VectorSelector, width time.Durat
 		}
 		f.points, histograms, labelBytes = f.points+points, histograms+points*s.histogramBytes, labelBytes+float64(s.labels.ByteSize())
 		allBuckets += points * max(s.histogramBytes, s.allBucketsBytes)
+		f.largest = max(f.largest, s.histogramBytes, s.allBucketsBytes)
 	}
 	f.histogram, f.allBuckets, f.labels = histograms/max(f.points, 1), allBuckets/max(f.points, 1), labelBytes/max(f.series, 1)
 	return f.packed(at)
@@ -201,7 +204,7 @@ func (e *estimator) ofCall(call *parser.Call, at steps) footprint {
 		f.held, f.peak = f.held+added, max(f.peak, f.held+added)
 		return f
 	case strings.HasPrefix(name, "histogram_") || slices.Contains([]string{"count_over_time", "present_over_time", "resets", "changes", "timestamp"}, name):
-		f.histogram = 0
+		f = f.floats()
 	case f.histogram > 0 && slices.Contains(addingFunctions, name):
 		f.histogram = max(f.histogram, f.allBuckets)
 	}
@@ -280,7 +283,8 @@ func (e *estimator) ofAggregation(expr *parser.AggregateExpr, at steps) footprin
 			e.groups[expr] = min(in.series, in.countGroups(expr)) * e.countValues(expr.Expr, at)
 		}
 		f = f.losing(expr.Grouping, !expr.Without).making(literal(expr.Param), valueBytes)
-		f.series, f.histogram, f.multiplied = min(in.points, e.groups[expr]), 0, true
+		f = f.floats()
+		f.series, f.multiplied = min(in.points, e.groups[expr]), true
 	default:
 		if _, known := e.groups[expr]; !known {
 			e.groups[expr] = in.countGroups(expr)
@@ -288,11 +292,43 @@ func (e *estimator) ofAggregation(expr *parser.AggregateExpr, at steps) footprin
 		f = f.losing(expr.Grouping, !expr.Without)
 		f.series = min(in.series, e.groups[expr])
 		f.points = min(in.points, f.series*at.count)
-		if in.histogram > 0 { // a sum has the buckets of all. Those of a subquery's result are not known.
-			f.histogram = min(max(4*in.histogram, in.histogram+in.summedBytes()), in.histogram*in.points/max(f.points, 1))
+		if expr.Op == parser.SUM || expr.Op == parser.AVG {
+			f = f.summing(in)
+		} else {
+			f = f.floats()
 		}
 	}
 	return f.roomy(at, inputs...)
+}
+
+// floats returns f without histograms.
+func (f footprint) floats() footprint {
+	f.histogram, f.allBuckets, f.largest, f.union = 0, 0, 0, 0
+	return f
+}
+
+// summing returns f, each of whose histograms has the buckets of some of in's.
+func (f footprint) summing(in footprint) footprint {
+	// bound is for a sum of terms of one size. Some of the union's buckets may take a span each, and its slices grow as they are added.
+	bound := func(term, terms float64) float64 { return min(term*terms, max(4*term, term+2*in.union)) }
+	f.histogram = bound(in.histogram, in.points/max(f.points, 1))
+	f.allBuckets = bound(max(in.histogram, in.allBuckets), in.series/max(f.series, 1))
+	f.largest = bound(in.largest, in.series)
+	return f
+}
+
+// combining returns f with the histograms that an operator makes of its own and the other side's.
+func (f footprint) combining(other footprint, expr *parser.BinaryExpr) footprint {
+	if m := expr.VectorMatching; m != nil && (m.Card == parser.CardManyToOne || m.Card == parser.CardOneToMany) {
+		other.histogram, other.allBuckets = other.largest, other.largest // any one series may be repeated for all
+	}
+	both := math.Max
+	if expr.Op == parser.ADD || expr.Op == parser.SUB {
+		both = func(a, b float64) float64 { return a + b }
+	}
+	f.histogram, f.allBuckets, f.largest = both(f.histogram, other.histogram), both(f.allBuckets, other.allBuckets), both(f.largest, other.largest)
+	f.union += other.union
+	return f
 }
 
 // countGroups returns the most series that an aggregation of f gives.
@@ -347,6 +383,5 @@ func (e *estimator) ofOperator(expr *parser.BinaryExpr, at steps) footprint {
 			f = f.making(name, other.longest(name))
 		}
 	}
-	f.histogram, f.allBuckets = max(f.histogram, other.histogram), max(f.allBuckets, other.allBuckets)
-	return f.roomy(at, left, right)
+	return f.combining(other, expr).roomy(at, left, right)
 }

@@ -50,13 +50,13 @@ func (c *call) replicaLabelOf(matchers []*labels.Matcher) string {
 	return c.replicaLabel
 }
 
-// joinTwins returns the series that the engine sees, of those that a selector has read from a time on.
-func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*labels.Matcher, minT int64) ([]series, error) {
+// joinTwins returns the series that the engine sees, of those that a selector has read from a time on. It adds their buckets to a set.
+func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*labels.Matcher, minT int64, buckets *bucketSet) ([]series, error) {
 	label := c.replicaLabelOf(matchers)
 	if !slices.ContainsFunc(read, func(s pairs.Series) bool { return pairs.Has(s.Labels, label) }) {
 		all := make([]series, len(read))
 		for i, s := range read {
-			all[i] = alone(s.Labels, s.Samples, minT)
+			all[i] = alone(s.Labels, s.Samples, minT, buckets)
 		}
 		return all, nil
 	}
@@ -74,7 +74,7 @@ func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*l
 	}
 	for i, twins := range groups {
 		if len(twins.Members) == 1 && !smoothing {
-			all[i] = alone(twins.Labels, twins.Members[0].Samples, minT)
+			all[i] = alone(twins.Labels, twins.Members[0].Samples, minT, buckets)
 			continue
 		}
 		all[i].labels = rows.DecodeLabels(twins.Labels)
@@ -83,7 +83,7 @@ func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*l
 			s.Trim(minT, math.MaxInt64)
 			members[j] = s.Samples
 		}
-		all[i].noteHistograms(members...)
+		all[i].noteHistograms(buckets, members...)
 		joined, err := twins.Join()
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
@@ -100,9 +100,9 @@ func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*l
 }
 
 // alone returns a series that has no twin, and was read from a time on.
-func alone(encoded string, samples *rows.Samples, minT int64) series {
+func alone(encoded string, samples *rows.Samples, minT int64, buckets *bucketSet) series {
 	leadIn, _ := slices.BinarySearch(samples.Times, minT)
 	s := series{labels: rows.DecodeLabels(encoded), samples: samples, leadIn: leadIn}
-	s.noteHistograms(samples)
+	s.noteHistograms(buckets, samples)
 	return s
 }

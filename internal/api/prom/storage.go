@@ -43,14 +43,14 @@ type querier struct {
 // selected is the series of one selector, sorted.
 type selected struct {
 	series []series
+	// bucketsBytes is the memory of the buckets that any of them has.
+	bucketsBytes float64
 	// paired says that some are of twins.
 	paired bool
 	// computed says that they are the result of a subquery.
 	computed bool
 	// longestValues has the length of the longest value of each label that was asked about.
 	longestValues map[string]int
-	// buckets has those of all the series, once that was asked for.
-	buckets *bucketSet
 }
 
 // Select implements storage.Querier.
@@ -96,9 +96,11 @@ func (c *call) read(ctx context.Context, req query.Request, matchers []*labels.M
 	if err != nil {
 		return err
 	}
-	if into.series, err = c.joinTwins(ctx, read, matchers, req.MinTime); err != nil {
+	var buckets bucketSet
+	if into.series, err = c.joinTwins(ctx, read, matchers, req.MinTime, &buckets); err != nil {
 		return err
 	}
+	into.bucketsBytes = buckets.bytes()
 	into.paired = slices.ContainsFunc(into.series, func(s series) bool { return s.joined != nil })
 	slices.SortFunc(into.series, func(a, b series) int { return labels.Compare(a.labels, b.labels) })
 	return nil
@@ -155,7 +157,6 @@ type series struct {
 	computed *promql.Series
 	// histogramBytes is the memory of its largest histogram, decoded, and allBucketsBytes that of the buckets of them all.
 	histogramBytes, allBucketsBytes float64
-	buckets                         []bucketRun
 	// call is set when the engine takes the series.
 	call *call
 }

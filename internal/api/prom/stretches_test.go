@@ -255,3 +255,33 @@ func TestAnOperandIsChargedForWhatIsKeptOfIt(t *testing.T) {
 	f.grid(200, 2000)
 	f.answers("query_range?start=1&end=1999&step=2&query=count_over_time(m[2s])*8", `[1999,"16"]`)
 }
+
+func TestASumOfSparseHistogramsIsChargedForAllItsBuckets(t *testing.T) {
+	withExactHeap(t, testSumOfSparseHistograms)
+}
+
+func testSumOfSparseHistograms(t *testing.T) {
+	const budget = 16 << 20
+	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget}), new(rows.Batch)
+	for i := range int32(150) {
+		h := &histogram.Histogram{Schema: 8, Count: 20, PositiveSpans: []histogram.Span{{Offset: 20 * i, Length: 20}}, PositiveBuckets: make([]int64, 20)}
+		h.PositiveBuckets[0] = 1
+		name := strconv.Itoa(int(i))
+		batch.Add(rows.NewSeries("t", rowstest.Labels("h", "i", name, "job", "large")), 0, 0, rows.EncodeExtra(rows.Extra{Histogram: h}))
+		batch.Add(rows.NewSeries("t", rowstest.Labels("other", "job", name)), 0, 0, rows.EncodeExtra(rows.Extra{Histogram: new(histogram.Histogram)}))
+	}
+	f.Write(batch)
+	// Each of these repeats a sum of 24 kB 750 times or more.
+	for _, query := range []string{
+		"query_range?start=1&end=5&step=1&query=sum(h)-on()group_right()h",
+		"query_range?start=1&end=5&step=1&query=sum by(job)(h or other)-on(job)group_right()h",
+		"query_range?start=1&end=1000&step=1&query=sum(h@0)*time()",
+	} {
+		f.fails(query, http.StatusUnprocessableEntity, "16 MiB in memory")
+	}
+	f.answers("query_range?start=1&end=100&step=1&query=histogram_count(sum(h))", `[100,"3000"]`)
+	grown := liveGrowth(func() {
+		f.answers("query_range?start=1&end=5&step=1&query=histogram_count(sum(h)-on()group_right()h)", `[5,"2980"]`)
+	})
+	require.Less(t, grown, int64(budget))
+}

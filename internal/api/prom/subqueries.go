@@ -106,6 +106,7 @@ func (g grid) ofSubquery(subquery *parser.SubqueryExpr) grid {
 // asComputed returns a subquery's result as a selector's series.
 func asComputed(result promql.Matrix) *selected {
 	all := make([]series, len(result))
+	var ofAll bucketSet
 	for i := range result {
 		all[i] = series{labels: result[i].Metric, computed: &result[i]}
 		var buckets bucketSet
@@ -119,6 +120,7 @@ func asComputed(result promql.Matrix) *selected {
 			}
 		}
 		all[i].allBucketsBytes = buckets.bytes()
+		ofAll.addSet(&buckets)
 	}
-	return &selected{series: all, computed: true}
+	return &selected{series: all, bucketsBytes: ofAll.bytes(), computed: true}
 }

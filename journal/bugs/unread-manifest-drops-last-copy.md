@@ -9,4 +9,5 @@
 - **Cost.** `expire` exits 1 while it keeps such a file: for a corrupt one, until its day expires or an operator deletes it. Each backup reads it again meanwhile. A last copy that no sound backup carried on is copied once.
 - **Rejected.** Failing the backup would let one bad manifest stop all later ones. Listing a corrupt file would leave no backup whole, and so none would expire.
   Listing an intact file that no kept manifest names would race with an expiry that has already chosen it.
-- **Tests.** `TestALastCopyOutlivesAnExpiryThatFollowsAFaultOfThePlace`, which includes the known test's scene, `TestACorruptLastCopyStaysAndItsGoodBlocksAreCopied`, `TestACorruptLastCopyGoesWithItsDay` and `TestALastCopyKeepsNoPurgedRowsUnannounced`.
+- **Follow-up.** An independent test of this fix found that the expiry counted a missing file of the newest backup as held, and deleted its intact original. It now counts only sound files.
+- **Tests.** `TestALastCopyStaysIfTheNewestBackupsOwnIsMissing`, `TestALastCopyOutlivesAnExpiryThatFollowsAFaultOfThePlace`, which includes the known test's scene, `TestACorruptLastCopyStaysAndItsGoodBlocksAreCopied`, `TestACorruptLastCopyGoesWithItsDay` and `TestALastCopyKeepsNoPurgedRowsUnannounced`.

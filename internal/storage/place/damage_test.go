@@ -259,3 +259,15 @@ func TestABackupByAFastClockDoesNotStopExpiry(t *testing.T) {
 	x.begin()
 	x.Equal(ids[:2], x.expire(Policy{Within: 30 * day}))
 }
+
+func TestTheLatestCutsMayBeThoseOfABackupThatBeganEarlier(t *testing.T) {
+	x := newTester(t)
+	slow, cuts := x.begin(), []Cut{{Tenant: "gone", Before: math.MaxInt64}}
+	_, err := x.begin().Finish(x.ctx, nil, nil, 8)
+	x.NoError(err)
+	_, err = slow.Finish(x.ctx, nil, cuts, 9)
+	x.NoError(err)
+	found, err := x.Cuts(x.ctx)
+	x.NoError(err)
+	x.Equal(cuts, found)
+}

@@ -19,10 +19,9 @@ import (
 
 // lastCopies returns the last copies among some files of rows, and the names of those that may be such, but cannot be told.
 func (p Place) lastCopies(
-	ctx context.Context, l *listing, m *Manifest, entries map[string]File, names []string,
+	ctx context.Context, l *listing, m *Manifest, held extent.ByDay, entries map[string]File, names []string,
 ) (last []File, untold []string, err error) {
-	sound := slices.DeleteFunc(slices.Clone(m.Files), func(f File) bool { return l.has(f.Name) && l.fault(f) != "" })
-	held, listed := Held(sound), make(map[string]bool, len(m.Files))
+	listed := make(map[string]bool, len(m.Files))
 	for _, f := range m.Files {
 		listed[f.Name] = true
 	}
@@ -84,13 +83,12 @@ func (d *Draft) Rescue(ctx context.Context, gaps []Gap, add func(context.Context
 	if len(gaps) == 0 {
 		return nil, nil
 	}
-	entries := p.entries(ctx, l)
+	held, entries := d.Held(), p.entries(ctx, l)
 	names := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(l.names), maps.Keys(entries)))))
-	last, _, err := p.lastCopies(ctx, l, &d.manifest, entries, names)
+	last, _, err := p.lastCopies(ctx, l, &d.manifest, held, entries, names)
 	if err != nil {
 		return nil, err
 	}
-	held := d.Held()
 	for _, f := range last {
 		if !f.fills(gaps, held) {
 			continue
@@ -144,7 +142,8 @@ func (p Place) lessLastCopies(ctx context.Context, l *listing, names []string) (
 		return names, nil, nil
 	default:
 		var last []File
-		if last, stay, err = p.lastCopies(ctx, l, m, p.entries(ctx, l), stay); err != nil {
+		sound := slices.DeleteFunc(slices.Clone(m.Files), func(f File) bool { return l.fault(f) != "" })
+		if last, stay, err = p.lastCopies(ctx, l, m, Held(sound), p.entries(ctx, l), stay); err != nil {
 			return nil, nil, err
 		}
 		for _, f := range last {

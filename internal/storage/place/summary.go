@@ -177,21 +177,23 @@ func (p Place) Cuts(ctx context.Context) ([]Cut, error) {
 		return nil, err
 	}
 	var newest *Manifest
+	var confirmed bool
 	for _, id := range slices.Backward(l.backups) {
 		if !l.finished(id) {
 			continue
 		}
 		m, err := p.manifest(ctx, l, id)
-		if err != nil {
+		if err != nil && confirmed && ctx.Err() == nil {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
+		// One that began earlier may have ended later.
 		if newest == nil || m.Rules > newest.Rules {
 			newest = m
 		}
 		// Otherwise it may have come through a node that was cut off, and had old rules.
-		if !IsPartial(m.Gaps) {
-			break
-		}
+		confirmed = confirmed || !IsPartial(m.Gaps)
 	}
 	if newest == nil {
 		return nil, errEmpty

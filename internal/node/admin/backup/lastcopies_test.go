@@ -135,3 +135,23 @@ func TestALastCopyKeepsNoPurgedRowsUnannounced(t *testing.T) {
 		s.Equal(map[string][]extent.Day{"other": threeDays}, s.allRowsOf(string(made.ID)))
 	})
 }
+
+func TestALastCopyStaysIfTheNewestBackupsOwnIsMissing(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.withLastCopies()
+		original := s.firstDaysFile()
+		content := s.disk.Bytes(placeDir, original)
+		s.disk.Delete(placeDir, original)
+		source.mustBackUp()
+		s.disk.Put(placeDir, original, content)
+		s.ErrorContains(s.expireToOne(), original)
+		rescuer := source.mustBackUp()
+		for _, f := range s.disk.Files(placeDir) {
+			if strings.HasPrefix(f.Name, rescuer+"_") {
+				s.disk.Delete(placeDir, f.Name)
+			}
+		}
+		s.ErrorContains(s.expireToOne(), original)
+		s.Equal(threeDays, s.allRowsOf(source.mustBackUp())["acme"])
+	})
+}

@@ -16,14 +16,20 @@ import (
 // recordAt returns a host's record of the shard that is written to.
 func (s *story) recordAt(h *sim.Host) *quorum.Record { return h.Node.View.Table().At(s.Series[0].Key) }
 
-// raiseEpoch has a host's control give out many epochs, and then one to that shard, whose members stay the same.
-func (s *story) raiseEpoch(spare *sim.Host) {
+// raiseEpochs has the hosts' control give out many epochs, and then one to each shard that lacks any of them. No member changes.
+func (s *story) raiseEpochs(hosts ...*sim.Host) {
 	for i := range int64(40) {
-		s.throttleTo(spare, 1<<30+i)
+		s.throttleTo(hosts[0], 1<<30+i)
 	}
-	s.NoError(spare.Do(func(ctx context.Context, n *node.Node) error {
-		return n.Session.Propose(ctx, []control.Change{{Kind: control.Stray, Shard: s.recordAt(spare).Ref()}})
-	}))
+	for _, h := range hosts {
+		s.NoError(h.Do(func(ctx context.Context, n *node.Node) error {
+			var changes []control.Change
+			for _, r := range n.View.Table() {
+				changes = append(changes, control.Change{Kind: control.Stray, Shard: r.Ref()})
+			}
+			return n.Session.Propose(ctx, changes)
+		}))
+	}
 }
 
 // moveBehindTheOldMachines leaves c and a spare node with the old control machines, which raise the shard's epoch.
@@ -43,7 +49,7 @@ func (s *story) moveBehindTheOldMachines(replace func(*story) *sim.ControlPlane)
 	s.cut(s.c, others...)
 	s.cut(spare, s.Hosts...)
 	s.Sleep(10 * time.Second)
-	s.raiseEpoch(spare)
+	s.raiseEpochs(spare, s.c)
 	s.Await("c has a stand-in", func() bool { return s.recordAt(s.a).Member(s.c.ID) == nil })
 	s.Sleep(time.Second)
 	s.Less(s.recordAt(s.a).Epoch, s.recordAt(s.c).Epoch)

@@ -19,6 +19,7 @@ var oldDiskBugs = []bug{
 	}},
 	{"rule 15: an unconfirmed record is marked", "TestRule15AnOldRecordGetsNoMarkUntilItsMembersAreHeard", []edit{
 		{"control/register.go", "d.checkCompared(records...)", "d.checkCompared()"},
+		{"control/confirm.go", "; !confirmed {", "; false && !confirmed {"},
 	}},
 	{"rule 15: a forget changes an unconfirmed record", "TestRule15AForgetDoesNotHideThatARecordIsOld", []edit{
 		{"control/changes.go", " && d.confirmed(r) {", " {"},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
 )
 
@@ -71,4 +72,25 @@ func TestUsageWarnsOfADeletedTenantsRowsPastItsPurge(t *testing.T) {
 		s.erasedInAMinute()
 		s.Empty(s.warnings())
 	})
+}
+
+func TestTwoFormerMembersDoNotConfirmEachOthersOldRules(t *testing.T) {
+	playTenants(t, func(s *story) {
+		key, away := rows.NewSeries(sim.Doomed, s.Series[0].Labels).Key, map[string]bool{}
+		lift := s.drop(func(p simnet.Packet) bool { return away[p.From] != away[p.To] })
+		apart := s.drop(func(p simnet.Packet) bool { return away[p.From] && away[p.To] })
+		for _, h := range []*sim.Host{s.a, s.b} {
+			away[h.Addr] = true
+			s.Sleep(time.Minute)
+			s.NotContains(s.Table().At(key).Voters(), h.ID)
+		}
+		s.NoError(try(s.c, deleteNow))
+		s.Sleep(70 * time.Second)
+		s.drop(calls(s.a, "member.records"))
+		apart()
+		_, err := s.wouldTake(s.a, 10*time.Minute)
+		s.ErrorContains(err, "may have been deleted")
+		lift()
+		s.NoError(s.DeleteTenant(deleteNow))
+	}, nodes(6))
 }

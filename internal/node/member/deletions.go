@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -20,6 +24,19 @@ import (
 const ruleReach = 10*time.Minute + 30*time.Second
 
 var errOldRules = errors.New("this node has long heard neither from control nor from two members, so the tenant may have been deleted")
+
+// tellShardRules asks a member for the tenants' rules, and for the records of a shard, that are newer than the asker's.
+var tellShardRules = rpc.NewMethod[ruleQuestion, ruleAnswer]("member.tenants.shard")
+
+type ruleQuestion struct {
+	Shard   quorum.Ref   `cbor:"1,keyasint"`
+	Tenants quorum.Epoch `cbor:"2,keyasint"`
+}
+
+type ruleAnswer struct {
+	Tenants *tenant.News     `cbor:"1,keyasint,omitempty"`
+	Later   []*quorum.Record `cbor:"2,keyasint,omitempty"`
+}
 
 // memberWord has, for each shard, the uptime at which two members were last asked for the rules, and answered.
 type memberWord struct {
@@ -56,24 +73,47 @@ func (v *View) RenewRule(ctx context.Context, batch *rows.Batch) error {
 	if reaches(v.Clock.lastAsked()) {
 		return nil
 	}
-	rec := v.Table().At(batch.Series[0].Key)
-	if rec == nil || reaches(v.tenancy.members.of(rec.Keys)) { // without routes, the write fails by itself
-		return nil
-	}
 	ctx, cancel := v.rt.WithTimeout(ctx, borrowTimeout)
 	defer cancel()
+	for tried := (quorum.Ref{}); ; {
+		rec := v.Table().At(batch.Series[0].Key)
+		switch {
+		case rec == nil || reaches(v.tenancy.members.of(rec.Keys)): // without routes, the write fails by itself
+			return nil
+		case rec.Ref() == tried:
+			v.Refresh()
+			return errOldRules
+		case v.askMembers(ctx, rec):
+			v.tenancy.members.note(rec.Keys, uptime)
+			return nil
+		}
+		tried = rec.Ref()
+	}
+}
+
+// askMembers takes the rules of a shard's members, and reports whether two answered that know of no later record.
+// If one does, this node takes that: former members have not been told of deletions.
+func (v *View) askMembers(ctx context.Context, rec *quorum.Record) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var answers atomic.Int64
-	members := rec.Voters()
+	members, question := rec.Voters(), &ruleQuestion{rec.Ref(), v.Tenants().Version}
 	_ = sched.Each(v.rt, len(members), len(members), func(i int) error {
-		if v.askForTenants(ctx, v.Addr(members[i])) && answers.Add(1) == 2 {
+		answer, err := tellShardRules.Call(ctx, v.endpoint, v.Addr(members[i]), question)
+		if err != nil || slices.Contains(answer.Later, nil) {
+			return nil
+		}
+		v.OverhearTenants(answer.Tenants)
+		v.Adopt(answer.Later...)
+		if len(answer.Later) > 0 || answers.Add(1) == 2 {
 			cancel()
 		}
 		return nil
 	})
-	if answers.Load() < 2 {
-		v.Refresh()
-		return errOldRules
-	}
-	v.tenancy.members.note(rec.Keys, uptime)
-	return nil
+	return answers.Load() >= 2
+}
+
+func (v *View) serveShardRules(_ context.Context, q *ruleQuestion) (*ruleAnswer, error) {
+	later := slices.DeleteFunc(slices.Clone(v.Shards(q.Shard.Keys)), func(r *quorum.Record) bool { return r.Epoch <= q.Shard.Epoch })
+	return &ruleAnswer{v.Tenants().After(q.Tenants), later}, nil
 }

@@ -83,13 +83,11 @@ func (v *View) serveTenants(_ context.Context, since *quorum.Epoch) (**tenant.Ne
 	return new(v.Tenants().After(*since)), nil
 }
 
-// askForTenants takes the newer rules of the peer at an address, and reports whether it answered.
-func (v *View) askForTenants(ctx context.Context, addr string) bool {
-	news, err := tellTenants.Call(ctx, v.endpoint, addr, new(v.Tenants().Version))
-	if err == nil {
+// askForTenants takes the newer rules of the peer at an address, if it answers.
+func (v *View) askForTenants(ctx context.Context, addr string) {
+	if news, err := tellTenants.Call(ctx, v.endpoint, addr, new(v.Tenants().Version)); err == nil {
 		v.OverhearTenants(*news)
 	}
-	return err == nil
 }
 
 // Tenants is View.Tenants.

@@ -13,7 +13,7 @@ import (
 
 // Version is the version of the messages between processes. Adding a field or a
 // method keeps it; a process refuses messages of any other version.
-const Version = 5
+const Version = 6
 
 // Address returns the address that reaches only the given node, so that another
 // node that has taken over its port is never mistaken for it.

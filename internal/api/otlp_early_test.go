@@ -41,25 +41,38 @@ func TestPointsOfAnEarlyOTLPAreNeitherDroppedNorMerged(t *testing.T) {
 		require.Empty(t, f.saved)
 		post(1000, 5, nil, http.StatusOK, "")
 		require.Len(t, f.saved, 1)
+
+		other := field(1, field(1, []byte("zone")), field(2, []byte("b")))
+		for kind, number := range map[protowire.Number]protowire.Number{5: 7, 7: 7, 9: 9, 11: 7} {
+			attributes := field(number, field(1, []byte("pod")), field(2, field(1, []byte("a"))))
+			post(2, kind, slices.Concat(labels, attributes), http.StatusOK, "")
+			post(2, kind, slices.Concat(attributes, labels), http.StatusOK, "")
+			post(2, kind, slices.Concat(labels, attributes, other), http.StatusBadRequest, "field labels")
+		}
+		post(2, 9, slices.Concat(labels, field(7, make([]byte, 8))), http.StatusBadRequest, "field labels") // its bounds
 	})
 	t.Run("JSON", func(t *testing.T) {
 		scope := func(key, kind, more string) string {
 			return fmt.Sprintf(`%q:[{"metrics":[{"name":"up",%q:{"dataPoints":[{%s"asDouble":1,"timeUnixNano":"%d"}]}}]}]`, key, kind, more, now*1e6)
 		}
 		current, early := scope("scopeMetrics", "gauge", ""), scope("instrumentationLibraryMetrics", "gauge", "")
+		const labels, attributes = `"labels":[{"key":"pod","value":"a"}],`, `"attributes":[{"key":"pod","value":{"stringValue":"a"}}],`
 		for resource, gone := range map[string]string{
 			early:                        "instrumentation_library_metrics",
 			early + `,"scopeMetrics":[]`: "instrumentation_library_metrics",
 			current + "},{" + early:      "instrumentation_library_metrics",
-			scope("instrumentation_library_metrics", "gauge", ""):                   "instrumentation_library_metrics",
-			scope("scopeMetrics", "doubleGauge", ""):                                "double_gauge",
-			scope("scope_metrics", "int_sum", ""):                                   "int_sum",
-			scope("scopeMetrics", "gauge", `"labels":[{"key":"pod","value":"a"}],`): "labels",
+			scope("instrumentation_library_metrics", "gauge", ""):     "instrumentation_library_metrics",
+			scope("scopeMetrics", "doubleGauge", ""):                  "double_gauge",
+			scope("scope_metrics", "int_sum", ""):                     "int_sum",
+			scope("scopeMetrics", "gauge", labels):                    "labels",
+			scope("scopeMetrics", "gauge", labels+`"attributes":[],`): "labels",
 
-			early + "," + current:                            "",
-			current + "," + early:                            "",
-			scope("scopeMetrics", "gauge", `"labels":[],`):   "",
-			scope("scopeMetrics", "gauge", `"labels":null,`): "",
+			scope("scopeMetrics", "gauge", labels+attributes): "",
+			scope("scopeMetrics", "gauge", attributes+labels): "",
+			early + "," + current:                             "",
+			current + "," + early:                             "",
+			scope("scopeMetrics", "gauge", `"labels":[],`):    "",
+			scope("scopeMetrics", "gauge", `"labels":null,`):  "",
 		} {
 			f := newFront(api.Config{})
 			w := f.post("/otlp/v1/metrics", []byte(`{"resourceMetrics":[{`+resource+`}]}`), "Content-Type", "application/json")

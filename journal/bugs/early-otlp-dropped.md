@@ -6,4 +6,5 @@
 - **Fix:** a request that has something in one gets a 400 that names it. A metric with no data of any known type counts as one `untranslatable` point.
   Points whose times are out of range were not affected: `partial_success` counts them, and they get a 503 while the time is in doubt.
 - **Cost:** one more pass over the body. Such senders must be upgraded.
+- **Went wrong:** the first fix also refused senders that copy each attribute to `labels`, which lose nothing. An independent test found that. Now an old field is refused only if it has more entries than its successor.
 - **Test:** `TestPointsOfAnEarlyOTLPAreNeitherDroppedNorMerged`.

@@ -212,6 +212,10 @@ func (d *draft) leave(f *Farewell) error {
 	if err := d.admit(f.Identity); err != nil {
 		return err
 	}
+	if f.Start != d.nodes[f.Node].Start {
+		// Any start from before a rebuild may take its count, so this may be a dead one's, delayed, while a later one runs.
+		return fmt.Errorf("%w, or rather: control was rebuilt, and has yet to give this start its count", ErrSuperseded)
+	}
 	d.witness(f.Node, f.Commits)
 	d.editNode(f.Node).Stop = &cleanStop{f.Digest, f.Proofs}
 	return nil

@@ -46,6 +46,33 @@ type Tenure struct {
 	// Era is what its records name: the ID, unless an earlier release began it. The machines of another tenure may still give
 	// out records, whose epochs cannot be compared with its own. So a node takes from its peers only those of the era that it follows.
 	Era uint64 `cbor:"5,keyasint,omitempty"`
+	// Past has the eras that led to this one, the latest first.
+	Past []PastEra `cbor:"6,keyasint,omitempty"`
+}
+
+// PastEra is an era, and the last of its epochs that the next one inherited.
+type PastEra struct {
+	_     struct{} `cbor:",toarray"`
+	Era   uint64
+	Until quorum.Epoch
+}
+
+// Inherits reports whether a record of an earlier era is part of this tenure's history.
+func (t Tenure) Inherits(r *quorum.Record) bool {
+	return slices.ContainsFunc(t.Past, func(p PastEra) bool { return p.Era == r.Era && r.Epoch <= p.Until })
+}
+
+// SeenFrom returns t for a node that has followed o, and that t has not compared with its records.
+// The two may be branches, so only as much of t's past is kept as is known to lead through o.
+func (t Tenure) SeenFrom(o Tenure) Tenure {
+	through := slices.IndexFunc(t.Past, func(p PastEra) bool { return p.Era == o.Era })
+	if through < 0 {
+		t.Past = nil
+		return t
+	}
+	past := slices.Concat(t.Past[:through+1], o.Past)
+	t.Past = past[:min(len(past), keptEnded)]
+	return t
 }
 
 // Outranks reports whether a node that follows o would leave it for t.
@@ -72,7 +99,10 @@ func (t Tenure) endedBy(o Tenure) bool { return o.Outranks(t) && slices.Contains
 
 // beginTenure notes at a takeover that the KV was founded anew, or has other addresses. It fails if that has been replaced.
 func (d *draft) beginTenure(id uint64, addrs []string) error {
-	last, next := d.Tenure, Tenure{ID: id, Addrs: slices.Sorted(slices.Values(addrs)), Era: id}
+	last, next := d.Tenure, Tenure{ID: id, Addrs: slices.Sorted(slices.Values(addrs)), Era: id, Past: d.Tenure.Past}
+	if last.Era != id && last.Era != provisional {
+		next.Past = append([]PastEra{{Era: last.Era, Until: d.Epoch}}, last.Past[:min(len(last.Past), keptEnded-1)]...)
+	}
 	if !slices.Equal(next.Addrs, last.Addrs) {
 		d.Tenure, d.Serial = next.after(last, moveGap), d.Serial+moveGap
 	} else if id != last.ID {

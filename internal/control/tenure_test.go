@@ -149,3 +149,19 @@ func TestStartsThatAreHeldTogetherGetInButConfirmNoRecord(t *testing.T) {
 		require.ErrorIs(t, err, control.ErrBehind)
 	})
 }
+
+func TestADelayedFarewellDoesNotStopTheStartThatARebuildHasHeard(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		n := w.nodes[0]
+		delayed := control.Farewell{Identity: n.identity(), Commits: n.commits, Digest: n.digest}
+		n.start()
+		w.loseControl()
+		w.run(w.nodes...)
+		w.sleep(15 * time.Second)
+		require.False(t, w.overview().Rebuilding)
+
+		_, _ = try(w, control.Leave, delayed)
+		w.sleep(15 * time.Second)
+		require.True(t, w.overview().Nodes[0].Live)
+	})
+}

@@ -12,8 +12,11 @@ One may be lacking, if it has been compared and no move is under way, since it c
 A start stores nothing until it is let in, so three that each need a mark would wait for each other for ever. Their marks therefore need only that all three have been compared. Such a record has era 0:
 it is still unconfirmed, members take it only from control, and a node that comes with another tenure's record of that shard begins a rebuild. The tenants' rules need only the comparison too, so that full disks do not keep off a deletion.
 
-**Cost.** Ten bytes in each record. After a restart of control, a node that is cut off from it refuses requests for those of its shards that change, until a peer has told it of the era: up to 10 s. If it has also missed
-a change from before that restart, it refuses them until it reaches control. A wiped start waits for its peers' first heartbeats. Two members whose disks are too full to store the era keep their shard from changing.
+**A first version** refused a peer's record of any earlier era. An independent test showed that a member which had missed a change and a restart of control then stayed behind for as long as control was down.
+A tenure now lists the eras that led to it, each with the last epoch that it inherited, and those records are taken (`TestAMemberThatMissedSeveralTenuresCatchesUpWhileControlIsDown`).
+
+**Cost.** Ten bytes in each record. After a restart of control, a node that is cut off from it refuses requests for those of its shards that change, until a peer has told it of the era: up to 10 s. It needs control
+for a record of era 0, and for one from more than eight restarts ago. A wiped start waits for its peers' first heartbeats. Two members whose disks are too full to store the era keep their shard from changing.
 
 **Tests.** `TestRule16ANodeHelpsNoMoveOfAControlWhoseAddressesOthersHaveTaken`, `TestStartsThatAreHeldTogetherGetInButConfirmNoRecord` and `TestThreeMembersOnOldDisksStartAfterControlHasRestarted`.
 The two quorums after three held starts were reasoned out, and not played to a wrong answer. The model has no records of era 0.

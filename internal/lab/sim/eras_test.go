@@ -133,3 +133,28 @@ func TestThreeMembersOnOldDisksStartAfterControlHasRestarted(t *testing.T) {
 		s.refused(s.Hosts...)
 	})
 }
+
+func TestAMemberThatMissedSeveralTenuresCatchesUpWhileControlIsDown(t *testing.T) {
+	play(t, func(s *story) {
+		restartControl := func() {
+			s.Control.Kill()
+			s.Control.Start()
+			s.Sleep(6 * time.Second)
+		}
+		s.save(s.a)
+		s.c.Isolate()
+		restartControl()
+		s.b.Wipe()
+		s.b.PowerCut()
+		s.b.AwaitServing()
+		s.Sleep(3 * time.Second)
+		s.Less(s.recordAt(s.c).Epoch, s.recordAt(s.a).Epoch)
+		restartControl()
+		s.Control.Kill()
+		s.heal()
+		s.Sleep(30 * time.Second)
+		s.save(s.c)
+		s.whole(s.Hosts...)
+		s.Control.Start()
+	})
+}

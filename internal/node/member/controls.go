@@ -126,7 +126,7 @@ func (v *View) overhearTenure(heard control.Tenure) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.tenure.Rank > 0 && heard.Era != v.tenure.Era {
-		v.followLocked(heard)
+		v.followLocked(heard.SeenFrom(v.tenure))
 	}
 }
 

@@ -242,7 +242,7 @@ func (v *View) admissibleLocked(records []*quorum.Record, told bool) []*quorum.R
 		}
 		// A rebuild relies on a testimony, so the witness must not act on a record that it left out.
 		bound := v.answered < v.testified && r.Involves(v.Self())
-		foreign := !told && r.Era != v.tenure.Era // rule 16
+		foreign := !told && r.Era != v.tenure.Era && !v.tenure.Inherits(r) // rule 16
 		// A record of an earlier era follows none of a later one, whatever its epoch. It could take this node's seat away.
 		outdated := func(own *quorum.Record) bool { return v.tenure.Postdates(own, r) }
 		return bound || (foreign && (r.Member(v.Self()) != nil || r.Joining(v.Self()) || slices.ContainsFunc(v.table.Overlapping(r.Keys), outdated)))

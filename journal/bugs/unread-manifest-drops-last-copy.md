@@ -10,4 +10,5 @@
 - **Rejected.** Failing the backup would let one bad manifest stop all later ones. Listing a corrupt file would leave no backup whole, and so none would expire.
   Listing an intact file that no kept manifest names would race with an expiry that has already chosen it.
 - **Follow-up.** An independent test of this fix found that the expiry counted a missing file of the newest backup as held, and deleted its intact original. It now counts only sound files.
-- **Tests.** `TestALastCopyStaysIfTheNewestBackupsOwnIsMissing`, `TestALastCopyOutlivesAnExpiryThatFollowsAFaultOfThePlace`, which includes the known test's scene, `TestACorruptLastCopyStaysAndItsGoodBlocksAreCopied`, `TestACorruptLastCopyGoesWithItsDay` and `TestALastCopyKeepsNoPurgedRowsUnannounced`.
+  It also found that a kept file had lost its only manifest, so that after a lost site no restore read it. That backup now stays too, unless the file is marked damaged or cannot be looked up.
+- **Tests.** `TestTheBackupThatRestoresALastCopyStaysUntilAnotherHasTriedIt`, `TestALastCopyStaysIfTheNewestBackupsOwnIsMissing`, `TestALastCopyOutlivesAnExpiryThatFollowsAFaultOfThePlace`, which includes the known test's scene, `TestACorruptLastCopyStaysAndItsGoodBlocksAreCopied`, `TestACorruptLastCopyGoesWithItsDay` and `TestALastCopyKeepsNoPurgedRowsUnannounced`.

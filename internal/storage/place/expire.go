@@ -47,7 +47,11 @@ func (p Place) Expire(ctx context.Context, policy Policy) (Expired, error) {
 		return Expired{}, errEmpty
 	}
 	first, withheld := policy.firstKept(all.Backups, p.Runtime.Now())
-	report := Expired{Backups: l.backups[:first], Kept: len(l.backups) - first, DryRun: policy.DryRun, Withheld: withheld}
+	first, needed, err := p.firstNeeded(ctx, l, first)
+	if err != nil {
+		return Expired{}, err
+	}
+	report := Expired{Backups: l.backups[:first], Kept: len(l.backups) - first, DryRun: policy.DryRun, Withheld: append(withheld, needed...)}
 	switch {
 	case first == 0:
 	case policy.DryRun:

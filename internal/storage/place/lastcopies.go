@@ -124,6 +124,32 @@ func (d *Draft) Rescue(ctx context.Context, gaps []Gap, add func(context.Context
 	return d.unread, nil
 }
 
+// held returns the writes in a finished backup's sound files.
+func (l *listing) held(m *Manifest) extent.ByDay {
+	return Held(slices.DeleteFunc(slices.Clone(m.Files), func(f File) bool { return l.fault(f) != "" }))
+}
+
+// firstNeeded lowers the index of the oldest backup that stays, so that each last copy can be restored unless it is known to be
+// damaged. One that is would keep all later backups for as long as its day.
+func (p Place) firstNeeded(ctx context.Context, l *listing, first int) (_ int, withheld []string, err error) {
+	if first == 0 {
+		return 0, nil, nil
+	}
+	m, err := p.latest(ctx, l)
+	if err != nil || len(m.Gaps) == 0 {
+		return first, nil, err
+	}
+	entries := p.entries(ctx, l)
+	last, _, err := p.lastCopies(ctx, l, m, l.held(m), entries, slices.Sorted(maps.Keys(entries)))
+	for _, f := range last {
+		id, _ := idIn(f.listedIn, manifestSuffix)
+		if i := slices.Index(l.backups[:first], id); i >= 0 && l.fault(f) == "" {
+			first, withheld = i, []string{fmt.Sprintf("backup %s stays until the next is made, since %s has rows that backup %s lacks", id, f.Name, m.ID)}
+		}
+	}
+	return first, withheld, err
+}
+
 // lessLastCopies takes the newest backup's last copies out of the names that an expiry would delete, and says why if it takes any.
 func (p Place) lessLastCopies(ctx context.Context, l *listing, names []string) (rest, withheld []string, err error) {
 	stay := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasSuffix(name, rowsSuffix) })
@@ -142,8 +168,7 @@ func (p Place) lessLastCopies(ctx context.Context, l *listing, names []string) (
 		return names, nil, nil
 	default:
 		var last []File
-		sound := slices.DeleteFunc(slices.Clone(m.Files), func(f File) bool { return l.fault(f) != "" })
-		if last, stay, err = p.lastCopies(ctx, l, m, Held(sound), p.entries(ctx, l), stay); err != nil {
+		if last, stay, err = p.lastCopies(ctx, l, m, l.held(m), p.entries(ctx, l), stay); err != nil {
 			return nil, nil, err
 		}
 		for _, f := range last {

@@ -155,3 +155,22 @@ func TestALastCopyStaysIfTheNewestBackupsOwnIsMissing(t *testing.T) {
 		s.Equal(threeDays, s.allRowsOf(source.mustBackUp())["acme"])
 	})
 }
+
+func TestTheBackupThatRestoresALastCopyStaysUntilAnotherHasTriedIt(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.newCluster(threeDays...)
+		first := source.mustBackUp()
+		source.loseAll()
+		original := s.firstDaysFile()
+		content := s.disk.Bytes(placeDir, original)
+		s.disk.Delete(placeDir, original)
+		source.mustBackUp()
+		s.disk.Put(placeDir, original, content)
+		s.ErrorContains(s.expireToOne(), original)
+		s.Equal(threeDays, s.allRowsOf(first)["acme"])
+
+		last := source.mustBackUp()
+		s.NoError(s.expireToOne())
+		s.Equal(threeDays, s.allRowsOf(last)["acme"])
+	})
+}

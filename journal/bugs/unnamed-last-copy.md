@@ -11,6 +11,6 @@ only once it runs, control answers, and every holder has been heard.
 any. Those shards are then judged like the ones that name it. Only an accepted loss does not count there, or one acceptance would refuse every later `forget`. Salvaged rows go to named owners.
 
 **Cost.** One more call to each leaving node. For a node that is down, a drained one too, the answer is no while any shard lacks two whole members or has a hole, and `forget` is also refused during any doubt.
-Starting the missing nodes, accepting the hole or `--force` ends that. A node of b277ae0 cannot say where it has rows, and so counts as having any.
+Starting the missing nodes, accepting the hole or `--force` ends that.
 
 **Tests.** `TestALastCopyThatNoRecordNamesIsNeitherStoppedNorForgotten` and `TestANodeThatIsUpAndEmptyCanStopBesideAShardThatIsShort`.

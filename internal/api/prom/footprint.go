@@ -33,6 +33,8 @@ type footprint struct {
 	allBuckets float64
 	// largest bounds that for every series, and union is the memory of the buckets that any series has.
 	largest, union float64
+	// term bounds it too, for each stored series that a series comes from.
+	term float64
 	// held is the memory of the result, and peak the most that computing it takes.
 	held, peak float64
 
@@ -55,10 +57,15 @@ type estimator struct {
 	groups map[*parser.AggregateExpr]float64
 	// splits has how many series each join makes of one.
 	splits map[*parser.BinaryExpr]float64
+	// matches has the stored series that each join may bring together.
+	matches map[*parser.BinaryExpr]map[uint64]match
 }
 
 func newEstimator(c *call, lookback time.Duration) *estimator {
-	return &estimator{call: c, lookback: lookback, groups: map[*parser.AggregateExpr]float64{}, splits: map[*parser.BinaryExpr]float64{}}
+	return &estimator{
+		call: c, lookback: lookback, groups: map[*parser.AggregateExpr]float64{},
+		splits: map[*parser.BinaryExpr]float64{}, matches: map[*parser.BinaryExpr]map[uint64]match{},
+	}
 }
 
 func (e *estimator) of(expr parser.Expr, at steps) footprint {
@@ -131,6 +138,7 @@ func (e *estimator) ofSelector(selector *parser.VectorSelector, width time.Durat
 		allBuckets += points * max(s.histogramBytes, s.allBucketsBytes)
 		f.largest = max(f.largest, s.histogramBytes, s.allBucketsBytes)
 	}
+	f.term = f.largest
 	f.histogram, f.allBuckets, f.labels = histograms/max(f.points, 1), allBuckets/max(f.points, 1), labelBytes/max(f.series, 1)
 	return f.packed(at)
 }
@@ -303,7 +311,7 @@ func (e *estimator) ofAggregation(expr *parser.AggregateExpr, at steps) footprin
 
 // floats returns f without histograms.
 func (f footprint) floats() footprint {
-	f.histogram, f.allBuckets, f.largest, f.union = 0, 0, 0, 0
+	f.histogram, f.allBuckets, f.largest, f.union, f.term = 0, 0, 0, 0, 0
 	return f
 }
 
@@ -314,20 +322,6 @@ func (f footprint) summing(in footprint) footprint {
 	f.histogram = bound(in.histogram, in.points/max(f.points, 1))
 	f.allBuckets = bound(max(in.histogram, in.allBuckets), in.series/max(f.series, 1))
 	f.largest = bound(in.largest, in.series)
-	return f
-}
-
-// combining returns f with the histograms that an operator makes of its own and the other side's.
-func (f footprint) combining(other footprint, expr *parser.BinaryExpr) footprint {
-	if m := expr.VectorMatching; m != nil && (m.Card == parser.CardManyToOne || m.Card == parser.CardOneToMany) {
-		other.histogram, other.allBuckets = other.largest, other.largest // any one series may be repeated for all
-	}
-	both := math.Max
-	if expr.Op == parser.ADD || expr.Op == parser.SUB {
-		both = func(a, b float64) float64 { return a + b }
-	}
-	f.histogram, f.allBuckets, f.largest = both(f.histogram, other.histogram), both(f.allBuckets, other.allBuckets), both(f.largest, other.largest)
-	f.union += other.union
 	return f
 }
 
@@ -362,6 +356,7 @@ func (e *estimator) ofOperator(expr *parser.BinaryExpr, at steps) footprint {
 	if expr.LHS.Type() == parser.ValueTypeScalar || expr.VectorMatching != nil && expr.VectorMatching.Card == parser.CardOneToMany {
 		f, other = right, left
 	}
+	f = e.combine(f, other, expr, at)
 	switch {
 	case expr.Op == parser.LOR:
 		f.series, f.points, f.sources = f.series+other.series, f.points+other.points, slices.Concat(f.sources, other.sources)
@@ -383,5 +378,5 @@ func (e *estimator) ofOperator(expr *parser.BinaryExpr, at steps) footprint {
 			f = f.making(name, other.longest(name))
 		}
 	}
-	return f.combining(other, expr).roomy(at, left, right)
+	return f.roomy(at, left, right)
 }

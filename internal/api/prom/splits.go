@@ -32,7 +32,7 @@ func (f footprint) splits(matching *parser.VectorMatching) float64 {
 		return f.series
 	}
 	var (
-		match   labels.ScratchBuilder
+		hash    = hasherOf(matching, f.keeps)
 		buf     []byte
 		include = slices.Sorted(slices.Values(matching.Include))
 		seen    = map[[2]uint64]bool{}
@@ -43,14 +43,8 @@ func (f footprint) splits(matching *parser.VectorMatching) float64 {
 	for _, source := range f.sources {
 		for i := range source.series {
 			stored := source.series[i].labels
-			match.Reset()
-			stored.Range(func(l labels.Label) {
-				if slices.Contains(matching.MatchingLabels, l.Name) == matching.On && f.keeps(l.Name) {
-					match.Add(l.Name, l.Value)
-				}
-			})
 			serial++
-			key := [2]uint64{match.Labels().Hash(), serial} // a label that is made may differ for each series
+			key := [2]uint64{hash(stored), serial} // a label that is made may differ for each series
 			if !made {
 				key[1], buf = stored.HashForLabels(buf, include...)
 			}
@@ -61,4 +55,18 @@ func (f footprint) splits(matching *parser.VectorMatching) float64 {
 		}
 	}
 	return most
+}
+
+// hasherOf returns a function that hashes those matching labels of a stored series that are kept.
+func hasherOf(matching *parser.VectorMatching, keeps func(name string) bool) func(labels.Labels) uint64 {
+	var kept labels.ScratchBuilder
+	return func(stored labels.Labels) uint64 {
+		kept.Reset()
+		stored.Range(func(l labels.Label) {
+			if slices.Contains(matching.MatchingLabels, l.Name) == matching.On && keeps(l.Name) {
+				kept.Add(l.Name, l.Value)
+			}
+		})
+		return kept.Labels().Hash()
+	}
 }

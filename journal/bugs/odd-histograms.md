@@ -15,5 +15,6 @@
 - **Cost.** The rejections. PromQL shows a histogram of the last kind otherwise than Prometheus does.
 - **Rejected.** Allowing only the indexes that a float can have. Those a little beyond add up rightly, and may be stored.
 - **Left as in Prometheus.** If two ordinary histograms differ in both schema and zero threshold, its addition can count a bucket both in the wider zero bucket and in the coarser one that straddles it.
+  Prometheus's engine on its own storage gives the same, and the manual promises its results. It adds inside the engine, so a fix would take a fork, or a coarser schema for every selected series, which would change right answers.
   An index that overflowed in an earlier release's reduction cannot be told from a true one.
-- **Tests.** `TestHistogramsThatAQueryTakesAddUp`, `TestAHugeBucketIndexIsRejectedOnEveryWayIn`, `TestAStoredHugeBucketIndexFailsAQueryByName`.
+- **Tests.** `TestASumOfUnlikeHistogramsIsAsInPrometheus`, `TestHistogramsThatAQueryTakesAddUp`, `TestAHugeBucketIndexIsRejectedOnEveryWayIn`, `TestAStoredHugeBucketIndexFailsAQueryByName`.

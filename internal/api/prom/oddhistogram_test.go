@@ -4,8 +4,11 @@ import (
 	"math"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/promql/promqltest"
+	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
@@ -26,4 +29,30 @@ func TestAStoredHugeBucketIndexFailsAQueryByName(t *testing.T) {
 			f.fails("query?time=60&query="+text, http.StatusUnprocessableEntity, "bucket index out of range")
 		}
 	}
+}
+
+// Prometheus counts the second histogram's observation in the first's wider zero bucket, and again in the coarser bucket that straddles that.
+func TestASumOfUnlikeHistogramsIsAsInPrometheus(t *testing.T) {
+	const query = `h{pod="a"} + on() h{pod="b"}`
+	upstream := promqltest.LoadedStorage(t, `load 1m
+		h{pod="a"} {{schema:-1 z_bucket_w:2 count:0}}
+		h{pod="b"} {{schema:0 count:1 offset:1 buckets:[1]}}`)
+	engine := promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery)
+	q, err := engine.NewInstantQuery(t.Context(), upstream, nil, query, time.Unix(0, 0))
+	require.NoError(t, err)
+	defer q.Close()
+	want, err := q.Exec(t.Context()).Vector()
+	require.NoError(t, err)
+	sum := want[0].H
+	require.Equal(t, []float64{1, 1, 1}, append([]float64{sum.Count, sum.ZeroCount}, sum.PositiveBuckets...))
+
+	f, batch := newFixture(t, querytest.Options{}, Config{}), new(rows.Batch)
+	for pod, h := range map[string]*histogram.Histogram{
+		"a": {Schema: -1, ZeroThreshold: 2},
+		"b": {Count: 1, PositiveSpans: []histogram.Span{{Offset: 1, Length: 1}}, PositiveBuckets: []int64{1}},
+	} {
+		batch.Add(rows.NewSeries("t", rowstest.Labels("h", "pod", pod)), 0, 0, rows.EncodeExtra(rows.Extra{Histogram: h}))
+	}
+	f.Write(batch)
+	f.answers("query?time=0&query="+query, `{"count":"1","sum":"0","buckets":[[3,"-2","2","1"],[0,"2","4","1"]]}`)
 }

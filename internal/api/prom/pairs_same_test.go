@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
@@ -95,4 +96,20 @@ func TestAHistogramFromBeforeASelectorsTimeIsNotSeen(t *testing.T) {
 		// The engine reads from 1100 s on for this, and then looks for a row up to 1200 s. The next is at 1800 s.
 		f.answers("query?time=0&lookback_delta=800&query=timestamp(h offset -700s @ 1200)", `"result":[]`)
 	}
+}
+
+func TestKnownAPairWarnsOfAResetAfterAWindowsFirstRow(t *testing.T) {
+	known.Fails(t, "pair-reset-warning-missing", "the pair's answer differs", func(t *testing.T) {
+		one, pair := scrapedBy(t, ""), scrapedBy(t, "a", "b")
+		for second := 30; second < 1100; second += 15 {
+			request := fmt.Sprintf("query?time=%d&query=histogram_count(sum_over_time(h{id=\"pair\"}[30s]))", second)
+			status, want := one.ask(request)
+			require.Equal(t, http.StatusOK, status, want)
+			_, got := pair.ask(request)
+			if got != want {
+				require.Contains(t, want, "conflicting counter resets")
+				require.Equal(t, want, got, "the pair's answer differs")
+			}
+		}
+	})
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
@@ -284,4 +285,23 @@ func testSumOfSparseHistograms(t *testing.T) {
 		f.answers("query_range?start=1&end=5&step=1&query=histogram_count(sum(h)-on()group_right()h)", `[5,"2980"]`)
 	})
 	require.Less(t, grown, int64(budget))
+}
+
+func TestKnownASubqueryIsChargedForTheHistogramsThatItsWindowsRepeat(t *testing.T) {
+	known.Fails(t, "subquery-histogram-underestimated", "past the budget", func(t *testing.T) { withExactHeap(t, testRepeatedHistogramsOfASubquery) })
+}
+
+func testRepeatedHistogramsOfASubquery(t *testing.T) {
+	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: 16 << 20}), new(rows.Batch)
+	large := &histogram.Histogram{Schema: 8, Count: 3000, PositiveSpans: []histogram.Span{{Length: 3000}}, PositiveBuckets: make([]int64, 3000)}
+	large.PositiveBuckets[0] = 1
+	batch.Add(rows.NewSeries("t", rowstest.Labels("h", "life", "short")), 0, 0, rows.EncodeExtra(rows.Extra{Histogram: large}))
+	for minute := range int64(1440) {
+		batch.Add(rows.NewSeries("t", rowstest.Labels("h", "life", "long")), minute*60_000, 0, rows.EncodeExtra(rows.Extra{Histogram: new(histogram.Histogram)}))
+	}
+	f.Write(batch)
+	// The subquery has 24 kB at five steps, and the result at 2,001.
+	const query = "query_range?start=0&end=80000&step=40&query="
+	grown := liveGrowth(func() { f.answers(query+"histogram_sum(sum(last_over_time(h[1d:1m])))", `[80000,"0"]`) })
+	require.Less(t, grown, int64(16<<20), "past the budget")
 }

@@ -9,16 +9,23 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-func TestAScanReadsABlockOnceWhateverTheCacheHolds(t *testing.T) {
+func TestAScanReadsABlockOnceWhateverTheCacheHolds(t *testing.T) { testUncachedReads(t, 0) }
+
+func TestKnownThePagesOfAScanReadABlockOnce(t *testing.T) {
+	known.Fails(t, "uncached-queries-read-too-much", "only the table of blocks is read again", func(t *testing.T) { testUncachedReads(t, 10_000) })
+}
+
+func testUncachedReads(t *testing.T, pageRows int64) {
 	const series, each = 200, 1000
 	reads := func(cacheBytes int64) int64 {
-		c := querytest.New(t, sched.Real, querytest.Options{CacheBytes: cacheBytes, Workers: 1})
+		c := querytest.New(t, sched.Real, querytest.Options{CacheBytes: cacheBytes, PageRows: pageRows, Workers: 1})
 		defer c.Close()
 		var batch rows.Batch
 		for i := range series {

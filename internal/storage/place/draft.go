@@ -134,6 +134,9 @@ func fileOf(name string, f *part.Footer) File {
 	return File{Name: name, Size: f.Size, Day: f.Day, Extent: f.Extent, MinTime: f.MinTime, MaxTime: f.MaxTime}
 }
 
+// NotePurgeLine records the cluster's, so that an expiry knows which days are only hidden.
+func (d *Draft) NotePurgeLine(line extent.Day) { d.manifest.PurgeLine = &line }
+
 // ID returns the backup's name.
 func (d *Draft) ID() ID { return d.manifest.ID }
 

@@ -136,8 +136,14 @@ func (p Place) firstNeeded(ctx context.Context, l *listing, first int) (_ int, w
 		return 0, nil, nil
 	}
 	m, err := p.latest(ctx, l)
-	if err != nil || len(m.Gaps) == 0 {
-		return first, nil, err
+	if err != nil {
+		return 0, nil, err
+	}
+	if i := p.lastWithHidden(ctx, l, m, first); i >= 0 {
+		first, withheld = i, []string{fmt.Sprintf("backup %s stays, since it may have the only copy of rows on days that are only hidden", l.backups[i])}
+	}
+	if len(m.Gaps) == 0 {
+		return first, withheld, ctx.Err()
 	}
 	entries := p.entries(ctx, l)
 	last, _, err := p.lastCopies(ctx, l, m, l.held(m), entries, slices.Sorted(maps.Keys(entries)))
@@ -148,6 +154,27 @@ func (p Place) firstNeeded(ctx context.Context, l *listing, first int) (_ int, w
 		}
 	}
 	return first, withheld, err
+}
+
+// lastWithHidden returns the index of the newest backup before first that has rows in its gaps, on days that
+// are hidden and not purged as of m, and that the oldest backup which stays does not cover. Otherwise it returns -1.
+func (p Place) lastWithHidden(ctx context.Context, l *listing, m *Manifest, first int) int {
+	if m.PurgeLine == nil {
+		return -1
+	}
+	covered := m.Horizon
+	if kept, err := p.manifest(ctx, l, l.backups[first]); err == nil {
+		covered = min(covered, kept.Horizon)
+	}
+	for i, id := range slices.Backward(l.backups[:first]) {
+		old, err := p.manifest(ctx, l, id)
+		if err == nil && slices.ContainsFunc(old.Files, func(f File) bool {
+			return *m.PurgeLine <= f.Day && f.Day < covered && f.fills(old.Gaps, nil)
+		}) {
+			return i
+		}
+	}
+	return -1
 }
 
 // lessLastCopies takes the newest backup's last copies out of the names that an expiry would delete, and says why if it takes any.

@@ -48,6 +48,8 @@ type Manifest struct {
 	Cuts  []Cut  `json:"cuts" cbor:"7,keyasint"`
 	// Rules is the version of the tenants' rules that the cuts are from, if it is known.
 	Rules quorum.Epoch `json:"rules,omitempty" cbor:"8,keyasint,omitempty"`
+	// PurgeLine, if it is known, is the first day that a longer retention could bring back.
+	PurgeLine *extent.Day `json:"purge_line,omitempty" cbor:"9,keyasint,omitempty"`
 }
 
 // Cut says that the cluster had deleted a tenant's rows before a time. Files may still have them.

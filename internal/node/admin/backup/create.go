@@ -89,6 +89,7 @@ func create(ctx context.Context, from Cluster, to place.Place, progress Progress
 			return place.Summary{}, errPurged
 		}
 		gaps = append(gaps, purged...)
+		draft.NotePurgeLine(last.PurgeLine)
 		if summary, err := draft.Finish(ctx, gaps, last.Cuts, last.Rules); !errors.Is(err, place.ErrOvertaken) {
 			summary.Unerased = c.unread
 			return summary, err

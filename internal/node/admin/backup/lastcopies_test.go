@@ -107,6 +107,7 @@ func TestACorruptLastCopyGoesWithItsDay(t *testing.T) {
 		source.mustBackUp()
 		s.ErrorContains(s.expireToOne(), "the only copy")
 		source.outline.Horizon++
+		source.outline.PurgeLine++
 		source.mustBackUp()
 		s.NoError(s.expireToOne())
 		s.Empty(s.firstDaysFile())
@@ -172,5 +173,22 @@ func TestTheBackupThatRestoresALastCopyStaysUntilAnotherHasTriedIt(t *testing.T)
 		last := source.mustBackUp()
 		s.NoError(s.expireToOne())
 		s.Equal(threeDays, s.allRowsOf(last)["acme"])
+	})
+}
+
+func TestALastCopyOutlivesARetentionThatIsShortenedByMistake(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.withLastCopies()
+		doubts := source.doubts
+		source.outline.Horizon, source.doubts = firstDay+3, nil
+		source.mustBackUp()
+		s.ErrorContains(s.expireToOne(), "only hidden")
+		source.outline.Horizon, source.doubts = firstDay, doubts
+		s.Equal(threeDays, s.allRowsOf(source.mustBackUp())["acme"])
+
+		source.outline.Horizon, source.outline.PurgeLine, source.doubts = firstDay+3, firstDay+3, nil
+		source.mustBackUp()
+		s.NoError(s.expireToOne())
+		s.Zero(s.filesWith("acme"))
 	})
 }

@@ -75,12 +75,20 @@ func (s *state) prevails(r, over *quorum.Record, tenures []Tenure) bool {
 	case moved != otherMoved:
 		return moved > otherMoved
 	case over.Era == provisional:
-		return r.Epoch > s.Inherited && r.Era != s.Tenure.Era
+		// Only the tenure that made it knows which records led to it: those that it inherited, and its own.
+		own := s.current(over.Ref())
+		return own != nil && own.Era == provisional && r.Epoch > s.Inherited && r.Era != s.Tenure.Era
 	}
-	return slices.ContainsFunc(tenures, func(t Tenure) bool { return t.Postdates(r, over) })
+	return slices.ContainsFunc(tenures, func(t Tenure) bool { return t.branchesOff(r, over) })
 }
 
-// Postdates reports whether the tenure knows r to be of a later era than o.
+// branchesOff reports whether r is in the tenure's history, and o was given out by an earlier era after that had left it.
+func (t Tenure) branchesOff(r, o *quorum.Record) bool {
+	left := slices.IndexFunc(t.Past, func(p PastEra) bool { return p.Era == o.Era && o.Epoch > p.Until })
+	return left >= 0 && (r.Era == t.Era || Tenure{Past: t.Past[:left]}.Inherits(r))
+}
+
+// Postdates reports whether r seems to be of a later era than o. The order of Ended may be wrong, so that is only a reason to ask control.
 func (t Tenure) Postdates(r, o *quorum.Record) bool {
 	earlier := slices.Index(t.Ended, o.Era)
 	return earlier >= 0 && (r.Era == t.ID || slices.Contains(t.Ended[:earlier], r.Era))

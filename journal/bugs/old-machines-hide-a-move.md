@@ -13,6 +13,10 @@ because it did not seat them, and so forgot their seats: the rebuild then halted
 **Fix.** Between records of two eras, a rebuild prefers the later finished move, and then the later era. A node tells control the lowest epoch that it has from the tenure which it follows. A control that has a higher one from an earlier
 era is on another branch, and is rebuilt. A node takes no record from a peer in place of one of a later era.
 
+**A first version** let any older record take the place of one of era 0 when control had lost its data. An independent test showed that this dropped a doubt, so that answers were short.
+Such a record now yields only in the tenure that made it (`TestAProvisionalRecordYieldsOnlyToABranchThatBeganAfterTheTakeover`). If control has lost that tenure too, the epochs decide.
+The order of eras now comes from a tenure's true past, and not from the tenures that it has outranked (`TestOnlyATenuresOwnPastShowsARecordToBeOfADeadBranch`). So no record can take the place of one that it led to.
+
 **Cost.** One optional field in a node's calls. What only the old machines recorded of a shard that the new ones have changed is dropped, but for a member's own mark.
 
 **Tests.** `TestRule16ARebuildKeepsAMoveThatALaterEpochOfOtherMachinesLacks`, `TestRule16OldControlMachinesThatRestartDoNotUndoTheirSuccessorsMove` and `TestRule16AStartDoesNotBringBackControlMachinesThatWereReplaced`.

@@ -5,4 +5,4 @@
 - **Cause.** The node that was called chose the owners by its own view, and they took whatever came.
 - **Fix.** Each comparison and each block carries the record and shelves that the sender went by. A node checks that it owns the keys before and after the step, and otherwise answers with what it knows, which the sender follows. Salvage uses the same calls.
 - **Cost.** A few hundred bytes a call.
-- **Test.** `TestARestoreThroughANodeWithOldShelvesReachesThePresentKeepers`.
+- **Tests.** `TestARestoreThroughANodeWithOldShelvesReachesThePresentKeepers` and `TestASalvageThroughANodeWithOldShelvesReachesThePresentKeepers`.

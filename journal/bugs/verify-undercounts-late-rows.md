@@ -11,4 +11,4 @@ reads.
 
 **Cost.** Such days are read twice.
 
-**Test.** `TestVerifyCountsLateRowsBesideThoseThatAreHandedOver`.
+**Tests.** `TestVerifyCountsLateRowsBesideThoseThatAreHandedOver` and `TestVerifyFindsDamageInRowsThatAreHandedOverWhileItRuns`.

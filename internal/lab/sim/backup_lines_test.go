@@ -128,17 +128,35 @@ func (c slowClock) Now() time.Time { return c.Runtime.Now().Add(-60 * oneDay) }
 func TestARestoreThroughANodeWithOldShelvesReachesThePresentKeepers(t *testing.T) {
 	playShelved(t, func(s *shelved) {
 		at := s.NewPlace()
-		s.shelve(s.a, s.b, s.c)
-		s.Await("a, b and c alone have the rows", func() bool { return len(s.shelf().Former) == 0 })
-		s.backUp(s.a, at, place.Whole)
-		via := s.Hosts[slices.IndexFunc(s.Hosts, func(h *sim.Host) bool { return !s.seated(h) && h != s.x && h != s.y && h != s.z })]
-		s.Sleep(10 * time.Second)
-		s.keepFromControl(via)
-		s.handOver()
-		s.loseEveryPart()
-		s.starve(s.x, s.y, s.z)
-		s.True(via.Node.View.History().Shelves.At(s.Series[0].Key).Keeps(s.a.ID))
+		via := s.handOverAndLoseUnheard(func() { s.backUp(s.a, at, place.Whole) })
 		s.Positive(s.restore(via, at))
 		s.requireHolders(s.x, s.y, s.z)
 	}, nodes(7), patientControl)
+}
+
+func TestASalvageThroughANodeWithOldShelvesReachesThePresentKeepers(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		image := images(s.a)[s.a]
+		via := s.handOverAndLoseUnheard(func() {})
+		report, err := s.Salvage(via, image)
+		s.ErrorContains(err, "the cluster has the disk's rows, but its doubts were not settled") // that needs control
+		s.Positive(report.Bytes)
+		s.requireHolders(s.x, s.y, s.z)
+	}, nodes(7), patientControl)
+}
+
+// handOverAndLoseUnheard moves the closed days from a, b and c to x, y and z, which lose them. It returns a node that
+// has not heard of the move. before runs while the first three have the rows.
+func (s *shelved) handOverAndLoseUnheard(before func()) (via *sim.Host) {
+	s.shelve(s.a, s.b, s.c)
+	s.Await("a, b and c alone have the rows", func() bool { return len(s.shelf().Former) == 0 })
+	before()
+	via = s.Hosts[slices.IndexFunc(s.Hosts, func(h *sim.Host) bool { return !s.seated(h) && h != s.x && h != s.y && h != s.z })]
+	s.Sleep(10 * time.Second)
+	s.keepFromControl(via)
+	s.handOver()
+	s.loseEveryPart()
+	s.starve(s.x, s.y, s.z)
+	s.True(via.Node.View.History().Shelves.At(s.Series[0].Key).Keeps(s.a.ID))
+	return via
 }

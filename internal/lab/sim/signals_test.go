@@ -80,6 +80,32 @@ func TestVerifyCountsLateRowsBesideThoseThatAreHandedOver(t *testing.T) {
 	})
 }
 
+func TestVerifyFindsDamageInRowsThatAreHandedOverWhileItRuns(t *testing.T) {
+	playShelved(t, func(s *shelved) {
+		feed := s.starve(s.x, s.y, s.z)
+		s.shelve(s.x, s.y, s.z)
+		const pause = 20 * time.Second
+		var listed bool
+		var firstRead time.Duration
+		s.delay(pause, func(p simnet.Packet) bool {
+			listed = listed || p.Method == "verify.held"
+			if !listed || firstRead > 0 || p.Method != "verify.compare" {
+				return false
+			}
+			firstRead = s.World.Elapsed() + pause
+			return true
+		})
+		verified := s.Go(func() { s.verifyFinds(s.x, verify.Damaged) })
+		s.Await("verify has chosen whom to read", func() bool { return firstRead > 0 })
+		feed()
+		s.Await("the rows have changed hands", func() bool { return len(s.shelf().Former) == 0 })
+		s.requireHolders(s.x, s.y, s.z)
+		s.Sleep(firstRead - s.World.Elapsed() - time.Millisecond) // or y would find the damage itself, and mend it
+		s.y.Parts()[0].RotBlock(0)
+		verified()
+	})
+}
+
 // moveToNewMachines replaces a, b and c. It returns the nodes that have no seat in the shard that is written to.
 func (s *story) moveToNewMachines() (outsiders []*sim.Host) {
 	s.save(s.a)

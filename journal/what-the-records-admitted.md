@@ -2,9 +2,9 @@
 
 At d3e39d4, some faults stood in the journal or the manual in place of a fix, and some fault tests had been made easier. A review numbered
 those from R1 to R51, and listed the faults that it suspected from the code. Each has one of three ends here: **fixed**, **no bug** or **open**.
-The open ones that users can meet are among the [known issues](../README.md#known-issues).
+The open ones are among the [known issues](../README.md#known-issues).
 
-The numbers that are missing had been shown on real processes, and are in [`bugs`](bugs) under their names, or were settled by the review itself.
+The numbers that are missing had been shown on real processes, and are in [`bugs`](bugs) under their names, or were settled by the review itself. R26 named no fault, only what had not been tested.
 Most suspected faults were settled in unit tests or the simulator, and not on real processes. Nothing was run again on 405 nodes.
 
 | | What was admitted or suspected | End | Test, run or argument |
@@ -14,19 +14,21 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | R35 | A sum that overflows differed from Prometheus's | [Fixed](bugs/sum-overflow-differs.md) | `TestASumThatCouldOverflowIsTheEngines` |
 | R8 | `verify` reported a false `mismatch` for picked rows | [Fixed](bugs/false-mismatch.md) | `TestVerifyPassesOverPickedRowsOfALostWrite`, `TestVerifyPassesOverPickedRowsOfADisownedWrite` |
 | R9 | A false hole during a move | [Fixed](bugs/false-hole-during-a-move.md) | `TestThereIsNoHoleWhileAJoinerHasTheRows`. The model has lost its excuse |
-| R10, R31 | A hole over a write that was never saved | [Fixed](bugs/hole-over-an-unsaved-write.md) while its coordinator runs, or has its seal. No fix is possible after a power cut | `TestRule12AnUndecidedWriteWhoseRowsDoNotComeIsWaitedOut`, `TestRule12ACrashAbandonsAWriteThatALaterOneHasOvertaken`. After a power cut the bytes are those of a true loss |
+| R10, R31 | A hole over a write that was never saved | [Fixed](bugs/hole-over-an-unsaved-write.md) while its coordinator runs, or has its seal. **Open** after a power cut | `TestRule12AnUndecidedWriteWhoseRowsDoNotComeIsWaitedOut`, `TestRule12ACrashAbandonsAWriteThatALaterOneHasOvertaken`. After a power cut the bytes are those of a true loss, and `TestKnownAWriteThatItsCoordinatorLostInAPowerCutIsNoHole` is expected to fail |
 | | A range query of one step lacked the warning that a sort has no effect | Fixed | `TestARangeOfOneStepWarnsThatASortHasNoEffect` |
 | **Privacy** | | | |
 | R23 | A partial answer could show a deleted tenant | [Fixed](bugs/partial-answer-shows-deleted-tenant.md) | `TestAPartialAnswerHasNoRowOfADeletedTenant` |
 | R23 | Backups keep a deleted tenant's rows | [Fixed](bugs/backups-keep-purged-rows.md) | `TestPurgedRowsExpireWithTheLastBackupFromBeforeThePurge` |
+| R23 | Erasing reaches neither a forgotten node's disk nor S3's old versions | **Open** | Nothing was tried, and no test shows it. The cluster cannot reach that disk, and deletes objects only by name |
 | **Outages, crashes and hangs** | | | |
 | R3 | Checkpoints of the index hung slow disks, and healthy nodes were evicted | [Fixed](bugs/checkpoints-hang-slow-disks.md) | `TestCommitsAndEditsDoNotWaitForALargeCheckpoint`, and six real nodes on capped disks |
-| R19 | Health checks add to an overloaded fleet's load | [No bug](bugs/checkpoints-hang-slow-disks.md#the-load-of-health-checks-r19) | They are bounded, and `TestAFaultThatAllNodesShareEvictsNone`. The slow disk that once kept its seats was not seen again, or looked for |
+| R19 | Health checks add to an overloaded fleet's load | [No bug](bugs/checkpoints-hang-slow-disks.md#the-load-of-health-checks-r19) | They are bounded, and `TestAFaultThatAllNodesShareEvictsNone` |
+| R19 | A slow disk once kept its seats | [**Open**](health.md): not reproduced | A repeat did not show it. A fault that has since been fixed may explain it, and so may the disk that all those nodes shared |
 | R20 | Balance gave seats to a node in its rebuild | [Fixed](bugs/balance-fills-a-refilling-node.md) | `TestARefillingNodeIsGivenNoSeatForBalance` |
 | R28 | One failure during a move gave 503s | [Fixed](bugs/one-failure-during-a-move.md) | `TestOneFailureDuringAMoveRefusesNothing`, `TestABadDiskEndsAMoveForWhichControlWouldWaitLong` |
 | R33 | A second failure gave 503s while a zone's seats waited | [Fixed](bugs/second-failure-in-a-zones-wait.md) | `TestByDefaultNoZoneIsWaitedFor` |
 | R18 | A large new tenant stopped all writes on 405 nodes | [**Open**](bugs/large-new-tenant.md) at that size | `TestALargeNewTenantStopsNoWritesWhileItSpreads` passes on 24 simulated nodes, which have no limit on CPU |
-| R34 | Slow writes hold a node to a dozen requests a second | [**Partly open**](bugs/slow-writes-shed.md) | `TestWritesThatTakeTwoSecondsAreNotHeldBack` passes. A node that is never idle is still held back |
+| R34 | Slow writes hold a node to a dozen requests a second | [Fixed](bugs/slow-writes-shed.md) up to 2.75 s. **Open** beyond that | `TestWritesThatTakeTwoSecondsAreNotHeldBack`, `TestWritesThatSlowToTwoSecondsUnderLoadAreNotHeldBackForLong`. `TestKnownWritesThatTakeNearlyThreeSecondsAreNotHeldBackForLong` is expected to fail |
 | R5 | A node ran out of memory in a merge of `bench recover old-queries --size 0.2` | [**Open**](bugs/old-queries-merge-memory.md): not reproduced | One new run ended, with peaks of 189 to 385 MiB. The likely cause was fixed in efa3fb3, which `TestMergesOnManyCoresStayWithinASmallBudget` checks |
 | R15 | S3 that answers only for the label was not noticed | [Fixed](bugs/s3-answers-only-for-the-label.md) | `TestAServerThatAnswersOnlyForTheLabelIsNoticed` |
 | R16 | An index with a corrupt inode could not be replaced | [Fixed](bugs/corrupt-inode-of-the-index.md) | `TestAnIndexWithACorruptInodeIsReplacedAgainAndAgain` |
@@ -50,31 +52,31 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | **Tests that failed now and then** | | | |
 | R46 | The wide split took 189 s of its 240 under the race detector | No bug: the test is slow by its own setting | `TestWideSplitIsFetchedABlockAtATimeThroughARestart` allows one byte a cycle, so it needs 500 cycles, and each gets an offer with the claim of 500 outputs. Those took 158 of its 198 s on two cores of a busy machine. CI gives it four. No one step takes most of a cycle. Its run on S3 with TLS timed out once more, beside a load of twice the cores, so CI needs an idle machine |
 | R47 | `TestMovingTarget` failed once | Fixed in the story | Of seeds 34 to 201, only 175 failed: the repair ended before the second split, so no promise was broken. The story now keeps the last fetches back until then, and 90 seeds pass |
-| R48 | The overload story failed once | No bug found | `TestAnOverloadedClusterShedsRequestsAndKeepsItsGoodput` passes on seeds 1 to 33 at d3e39d4, and on 34 to 201 since. That one failure is unexplained |
+| R48 | The overload story failed once | **Open**: not reproduced | `TestAnOverloadedClusterShedsRequestsAndKeepsItsGoodput` passes on seeds 1 to 33 at d3e39d4, and on 34 to 201 since. The record does not say how it failed |
 | R49 | The test of old control disks hung | Fixed in 7a7b210, and two [more](bugs/two-failed-joins-stop-five.md) [faults](bugs/hung-control-disk-blocks-rejoining.md) of rejoining since | `TestOldAndLaggingControlDisksWaitForTheGoodOne` passed five runs of five under the race detector, in 8 to 10 s each |
 | R50 | Two peaks of memory were within 23 MiB of their limit | [Fixed](bugs/stalled-collection-memory.md) | `TestTheBrakeWaitsForOneCollectionAndOnlyIfItIsBehind`. `TestMergesOnManyCoresStayWithinASmallBudget` took 319 MiB of 256 once before that fix, and 197 to 205 in six runs under load after it. `TestARestartWithLessMemoryReplaysWithinIt` took 190, in one run before it |
 | R51 | The recorded history counts a timeout against the cluster | No bug | It is meant to, so CI runs it alone. The stall was the test proxy's, and was fixed in 502802e |
 | **Suspected losses** | | | |
 | | A read error during replay deletes the log | [Fixed](bugs/unreadable-log-dropped.md) | `TestAReadErrorDuringReplayLosesNothing` |
 | | A passing read error gets the index overwritten | [Fixed](bugs/unreadable-log-dropped.md) | `TestAStartWaitsForAnIndexThatCannotBeRead`, `TestAnIndexThatNeverReadsIsKeptAndRebuilt` |
-| | `salvage` through stale routes gives the last copy to drained nodes | [Fixed](bugs/restore-goes-to-drained-nodes.md) | `TestARestoreThroughANodeWithOldShelvesReachesThePresentKeepers`. Salvage makes the same calls, and has no story of its own for this |
+| | `salvage` through stale routes gives the last copy to drained nodes | [Fixed](bugs/restore-goes-to-drained-nodes.md) | `TestASalvageThroughANodeWithOldShelvesReachesThePresentKeepers` |
 | | `salvage` takes an unreadable file for nothing to give | [Fixed](bugs/salvage-stops-at-bad-sector.md) | `TestSalvageGoesOnPastAFileThatCannotBeOpened` |
 | | A kept log goes for age or room while it has the last copy | [Fixed](bugs/served-log-deleted.md) | `TestAKeptLogWithTheLastCopyOutlivesErrorsAgeAndPurges`, `TestAStartOnAFullDiskKeepsTheLogOfALostPart` |
-| | `Sweep` acts on answers that are 30 minutes old | [Fixed](bugs/sites-that-delete.md) | By the code: it now deletes a file only if its own node holds the writes again. `TestABadBlockCostsOnlyItsKeys` checks that, but is older, and no test has stale answers |
+| | `Sweep` acts on answers that are 30 minutes old | [Fixed](bugs/sites-that-delete.md) | It now deletes a file only if its own node holds the writes again, on closed days too. In `TestABadBlockCostsOnlyItsKeys` the answer is a false yes, and the file must stay |
 | | A proxy's page passes for a merge's output, a deletion or a backup's file | [Fixed](bugs/s3-page-saves-parts.md) | `TestAStaticPageIsNoAnswerToAnyRequest` |
 | | An [old](bugs/old-control-revives-deletion.md) or [flipped](bugs/control-db-flip-undoes-undo.md) record of control revives a deletion | Fixed | `TestRule15AnOldControlDoesNotBringBackADeletion`, `TestAnEntryThatVanishesOrGoesBackIsDamage` |
 | | A freeze of control counts as a deletion's grace | [Fixed](bugs/paused-control-counts.md) | `TestAPauseOfControlBringsNoPurgeNearer` |
 | | A scrub adopts a part without syncing it | [Fixed](bugs/adopted-part-not-synced.md) | `TestAPartThatIsCopiedInIsSyncedBeforeItCounts` |
 | | `backup create` reuses archived objects, and says `whole` | [Fixed](bugs/backup-reuses-archived-files.md) | `TestABackupWithAnArchivedFileIsNotWhole` |
 | | A wiped stand-in is ready while its rows are short of a copy | [Fixed](bugs/ready-while-successor-is-away.md) | `TestAWipedStandInDoesNotWaitForTheShelvesOfTheNodeThatItAwaits`, `TestAWipedNodeMakesUpForTheSuccessorToItsSeat` |
-| | An emptied S3 prefix, or a bucket that is not mounted, is ready at once | [Fixed](bugs/empty-bucket-ready.md), [unless](bugs/ready-before-its-bucket-is-seen.md) most nodes start while S3 is away | `TestANodeWithAnEmptyOrOldBucketIsNotReady`, `TestAnEmptiedBucketThatIsAwayAtTheStartIsWaitedFor` |
+| | An emptied S3 prefix, or a bucket that is not mounted, is ready at once | [Fixed](bugs/empty-bucket-ready.md), [also](bugs/ready-before-its-bucket-is-seen.md) if S3 is away at the start. [**Open**](bugs/unseen-bucket-ready-with-the-site.md) if the whole site starts so | `TestANodeWithAnEmptyOrOldBucketIsNotReady`, `TestAnEmptiedBucketThatIsAwayAtTheStartIsWaitedFor`. `TestKnownAnEmptiedBucketIsWaitedForInASiteThatRestartsWhileS3IsAway` is expected to fail |
 | **Suspected wrong answers** | | | |
 | | PromQL and look-ups are short across midnight or a purge | [Fixed](bugs/export-across-midnight.md) | `TestAReadKeepsTheHorizonWithWhichItBegan`, `TestAReadFailsIfItsFirstDayIsPurged`, `TestAReadFailsIfItsTenantIsPurged` |
-| | Two active controls give a short answer | [Fixed](bugs/two-active-controls.md): the old one stands down, and [its records count no more](bugs/two-controls-two-quorums.md). [**Open**](bugs/two-controls-at-the-same-addresses.md) at the same addresses | `TestSeedsWithRivalControls`, and the tests in those pages |
+| | Two active controls give a short answer | [Fixed](bugs/two-active-controls.md): the old one stands down, and [its records count no more](bugs/two-controls-two-quorums.md), [at the same addresses](bugs/two-controls-at-the-same-addresses.md) and [at higher epochs](bugs/old-machines-hide-a-move.md) too. [**Open**](bugs/control-yields-to-old-machines.md): the new one may stand down, which gives no wrong answer | `TestSeedsWithRivalControls`, and the tests in those pages. `TestKnownControlDoesNotYieldToOldMachinesThatRestart` is expected to fail |
 | | A flipped bit brings back an old record of a shard | [Fixed](bugs/control-db-flip-undoes-undo.md) | `TestAnEntryThatVanishesOrGoesBackIsDamage` |
 | | `forget`, `accept` and an abandoned move edit a record from an old disk of control | [Fixed](bugs/old-control-and-a-lost-disk.md) | `TestWhatWasLoadedChangesOnlyOnceItIsConfirmed`, `TestRule15AForgetDoesNotHideThatARecordIsOld` |
 | | Salvage settles a doubt by a count alone | [Fixed](bugs/salvage-settles-with-snapshot.md) | `TestOnlyAnOperatorCanTellTheDiskOfACrashedNodeFromASnapshot` |
-| | `verify` misses rows that are handed over between its two reads | [Fixed](bugs/verify-undercounts-late-rows.md) | `TestVerifyCountsLateRowsBesideThoseThatAreHandedOver`, which counts such rows and damages none |
+| | `verify` misses rows that are handed over between its two reads | [Fixed](bugs/verify-undercounts-late-rows.md) | `TestVerifyFindsDamageInRowsThatAreHandedOverWhileItRuns` |
 | | Pairs of native histograms count a reset twice | [Fixed](bugs/pair-counter-leaps.md) | `TestAPairCountsAsTheTwinThatSawEverything`, `TestASwitchBetweenHistogramsIsNoReset` |
 | | A twin that is far ahead counts as an increase | [Fixed](bugs/pair-counter-leaps.md). [**Open**](bugs/pair-quiet-counter-leaps.md) for twins within 1/32 of each other | `TestAPairKeepsEachResetOnceAtASwitch`. The rest has the same rows as a burst, and `TestKnownTwinsThatStandStillApartHaveNoIncrease` is expected to fail |
 | | `without` groups series that differ in `__unit__` otherwise than the engine | No bug | The engine adds `__type__` and `__unit__` to the labels of a `without` before it hashes. `sum without(pod)(m)` over two such series gave 2 both ways, and `TestPushdownAgreesWithTheEngine` draws the case |

@@ -40,9 +40,9 @@ func EraFrom(t Tenure, records []*quorum.Record) (from quorum.Epoch) {
 	return from
 }
 
-// latestRecords returns the newest record for each key that the state or a witness has, but for those of a dead branch.
-func (ts testimonies) latestRecords(s *state) quorum.Table {
-	records, tenures := slices.Clone(s.table), []Tenure{s.Tenure}
+// history returns every record that the state or a witness has, and the tenures that they follow.
+func (ts testimonies) history(s *state) (records []*quorum.Record, tenures []Tenure) {
+	records, tenures = slices.Clone(s.table), []Tenure{s.Tenure}
 	for _, t := range ts.witnesses() {
 		records = append(records, t.Records...)
 		if !slices.ContainsFunc(tenures, func(o Tenure) bool { return o.ID == t.Tenure.ID && o.Rank == t.Tenure.Rank }) {
@@ -51,6 +51,12 @@ func (ts testimonies) latestRecords(s *state) quorum.Table {
 	}
 	// Oldest first, so that a parent is in place before the children that retire it.
 	slices.SortStableFunc(records, func(a, b *quorum.Record) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	return records, tenures
+}
+
+// latestRecords returns the newest record for each key that the state or a witness has, but for those of a dead branch.
+func (ts testimonies) latestRecords(s *state) quorum.Table {
+	records, tenures := ts.history(s)
 	for {
 		table, dead := quorum.Table{}.Adopt(records...), map[*quorum.Record]bool{}
 		for _, r := range records {
@@ -86,6 +92,56 @@ func (s *state) prevails(r, over *quorum.Record, tenures []Tenure) bool {
 func (t Tenure) branchesOff(r, o *quorum.Record) bool {
 	left := slices.IndexFunc(t.Past, func(p PastEra) bool { return p.Era == o.Era && o.Epoch > p.Until })
 	return left >= 0 && (r.Era == t.Era || Tenure{Past: t.Past[:left]}.Inherits(r))
+}
+
+// passedOver returns, for each record of a table, those for its keys that are known not to have led to it.
+func (ts testimonies) passedOver(s *state, table quorum.Table) map[*quorum.Record][]*quorum.Record {
+	records, tenures := ts.history(s)
+	others := map[*quorum.Record][]*quorum.Record{}
+	for _, o := range records {
+		for _, r := range table.Overlapping(o.Keys) {
+			if o.Era == r.Era || r.Epoch >= o.Epoch+quorum.RebuildGap {
+				continue
+			}
+			if o.Epoch >= r.Epoch || slices.ContainsFunc(tenures, func(t Tenure) bool { return t.includes(r) && t.excludes(o) }) {
+				others[r] = append(others[r], o)
+			}
+		}
+	}
+	return others
+}
+
+// includes reports whether r is known to be part of the tenure's history.
+func (t Tenure) includes(r *quorum.Record) bool {
+	return r.Era != provisional && (r.Era == t.Era || t.Inherits(r))
+}
+
+// excludes reports whether r is known not to be: the tenure's past reaches back to before it, and lacks it.
+func (t Tenure) excludes(r *quorum.Record) bool {
+	return len(t.Past) > 0 && r.Epoch > t.Past[len(t.Past)-1].Until && r.Era != provisional && !t.includes(r)
+}
+
+// keepLosses gives r the doubts and losses of a record that it was chosen over. Disks are lost on every branch, whichever recorded it.
+func (d *draft) keepLosses(r, other *quorum.Record) {
+	for _, doubt := range other.Doubts {
+		if slices.ContainsFunc(r.Doubts, func(own quorum.Doubt) bool { return own.ID == doubt.ID && own.Incident == doubt.Incident }) {
+			continue
+		}
+		if r.Doubts = append(r.Doubts, doubt); len(r.Doubts) > 1 {
+			d.doubt(r, doubt.Cause)
+		}
+	}
+	for _, loss := range other.Losses {
+		same := func(own quorum.Loss) bool {
+			return own.At == loss.At && own.Day == loss.Day && own.MinTime == loss.MinTime && own.MaxTime == loss.MaxTime &&
+				!own.IsMark() && own.Extent.Contains(loss.Extent.Clip(r.Keys))
+		}
+		if loss.IsMark() {
+			r.Mark(loss)
+		} else if !slices.ContainsFunc(r.Losses, same) {
+			addLoss(r, loss)
+		}
+	}
 }
 
 // Postdates reports whether r seems to be of a later era than o. The order of Ended may be wrong, so that is only a reason to ask control.

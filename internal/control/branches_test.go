@@ -42,3 +42,42 @@ func TestOnlyATenuresOwnPastShowsARecordToBeOfADeadBranch(t *testing.T) {
 		require.Equal(t, quorum.Table{want}, ts.latestRecords(s))
 	}
 }
+
+func TestARebuildPassesOverNoAncestorOfARecord(t *testing.T) {
+	tenure := Tenure{ID: 3, Era: 3, Past: []PastEra{{Era: 2, Until: 20}, {Era: 1, Until: 10}}}
+	for name, c := range map[string]struct {
+		epoch, chosen quorum.Epoch
+		era           uint64
+		want          bool
+	}{
+		"it was inherited":                {15, 30, 2, false},
+		"it is older than the known past": {5, 30, 9, false},
+		"it is of the same era":           {25, 30, 3, false},
+		"it is provisional":               {25, 30, provisional, false},
+		"a rebuild came after it":         {25, 25 + quorum.RebuildGap, 2, false},
+		"its era ran on":                  {25, 30, 2, true},
+		"its era is a sibling":            {25, 30, 9, true},
+		"its epoch is higher":             {35, 30, provisional, true},
+	} {
+		chosen := &quorum.Record{Keys: extent.All, Epoch: c.chosen, Era: 3}
+		s := &state{table: quorum.Table{chosen}, head: head{Tenure: tenure}}
+		ts := testimonies{"n0": {Records: []*quorum.Record{{Keys: extent.All, Epoch: c.epoch, Era: c.era}}}}
+		require.Equal(t, c.want, len(ts.passedOver(s, s.table)) > 0, name)
+	}
+}
+
+func TestWhatTwoBranchesBothRecordedIsKeptOnce(t *testing.T) {
+	mark := quorum.Loss{MaxTime: 9, Unrestored: &quorum.Unrestored{Keys: extent.Ranges{extent.All}}}
+	r := &quorum.Record{Keys: extent.All, Epoch: 30, Doubts: []quorum.Doubt{{ID: 5, Until: 7}}, Losses: []quorum.Loss{{At: 1, MaxTime: 3}, mark}}
+	d, before, other := (&state{}).draft(0), r.Clone(), r.Clone()
+	d.keepLosses(r, other)
+	require.Equal(t, before, r)
+
+	other.Doubts[0] = quorum.Doubt{ID: 5, Incident: 1, Until: quorum.Endless}
+	other.Losses[0].At = 2
+	d.keepLosses(r, other)
+	d.keepLosses(r, other)
+	require.Len(t, r.Doubts, 1)
+	require.True(t, r.Halted())
+	require.Len(t, r.Losses, 3)
+}

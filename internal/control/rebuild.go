@@ -156,6 +156,7 @@ func (d *draft) newGeneration(random uint64) { d.Generation = quorum.NewGenerati
 func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
 	unchecked, orders := ts.unchecked(&d.state), ts.newestOrders(&d.state)
 	v.table = ts.filled(v, random)
+	passedOver := ts.passedOver(&d.state, v.table)
 	for _, t := range ts {
 		d.Epoch = max(d.Epoch, t.Seen)
 	}
@@ -195,6 +196,9 @@ func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
 	d.found(records)
 	d.rebuildShelves(ts.witnesses(), ts.absent(v))
 	for at, r := range records {
+		for _, other := range passedOver[v.table[at]] {
+			d.keepLosses(r, other)
+		}
 		if old := v.table[at]; !ts.attests(v, old) {
 			lost := slices.DeleteFunc(involved(old), func(id quorum.NodeID) bool { return ts.remembers(v, id, old) })
 			d.doubtRecord(r, "they were lost together with control's data", lost...)

@@ -14,9 +14,10 @@ because it did not seat them, and so forgot their seats: the rebuild then halted
 era is on another branch, and is rebuilt. A node takes no record from a peer in place of one of a later era.
 
 **A first version** let any older record take the place of one of era 0 when control had lost its data. An independent test showed that this dropped a doubt, so that answers were short.
+`TestARebuildFromNothingKeepsTheDoubtOfAProvisionalRecord` shows that.
 Such a record now yields only in the tenure that made it (`TestAProvisionalRecordYieldsOnlyToABranchThatBeganAfterTheTakeover`). If control has lost that tenure too, the epochs decide.
 The order of eras now comes from a tenure's true past, and not from the tenures that it has outranked (`TestOnlyATenuresOwnPastShowsARecordToBeOfADeadBranch`). So no record can take the place of one that it led to.
 
-**Cost.** One optional field in a node's calls. What only the old machines recorded of a shard that the new ones have changed is dropped, but for a member's own mark.
+**Cost.** One optional field in a node's calls. What only the old machines recorded of a shard that the new ones have changed is dropped, but for a member's own mark, [doubts and losses](rebuild-drops-a-branchs-doubt.md).
 
 **Tests.** `TestRule16ARebuildKeepsAMoveThatALaterEpochOfOtherMachinesLacks`, `TestRule16OldControlMachinesThatRestartDoNotUndoTheirSuccessorsMove` and `TestRule16AStartDoesNotBringBackControlMachinesThatWereReplaced`.

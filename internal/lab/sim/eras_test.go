@@ -3,6 +3,7 @@ package sim_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +11,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
 // recordAt returns a host's record of the shard that is written to.
@@ -116,6 +119,105 @@ func TestKnownControlDoesNotYieldToOldMachinesThatRestart(t *testing.T) {
 			s.True(s.Control.Active(), "the new machines have stood down")
 		}, nodes(6))
 	})
+}
+
+// doubtBeforeTheOldMachines has a and b lose a write with their disks, and register with the old control machines.
+// The new ones have given c's seat to a joiner, and know nothing of that.
+func (s *story) doubtBeforeTheOldMachines(atLowerEpochs bool) (old *sim.ControlPlane) {
+	joiner := s.outsiders()[0]
+	s.save(s.a)
+	s.Sleep(time.Minute)
+	old = s.ReplaceTwoControls(true)
+	s.part(s.Control, s.Hosts...)
+	s.Sleep(10 * time.Second) // for the old machines to confirm the record
+	for _, h := range []*sim.Host{s.a, s.b, joiner} {
+		s.link(h, s.Control.Members[0].Addr, s.Control.Members[1].Addr, s.Control.Members[2].Addr)
+		s.part(old, h)
+		s.cut(s.c, h)
+	}
+	if atLowerEpochs {
+		s.Sleep(2 * time.Second)
+		s.raiseEpochs(s.a)
+	}
+	s.Await("c has a stand-in", func() bool { return s.proven(joiner) })
+	s.cut(joiner, s.a, s.b)
+	s.save(s.a)
+	s.part(s.Control, s.a, s.b)
+	for _, h := range []*sim.Host{s.a, s.b} {
+		h.Wipe()
+		h.PowerCut()
+		s.link(h, old.Members[0].Addr, old.Members[1].Addr, s.c.Addr)
+	}
+	s.awaitAllProven()
+	s.Sleep(5 * time.Second) // for the marks to go
+	s.NotEmpty(s.recordAt(s.c).Doubts)
+	s.Equal(atLowerEpochs, s.recordAt(s.c).Epoch < s.recordAt(joiner).Epoch)
+	return old
+}
+
+func TestRule16ARebuildKeepsADoubtThatOnlyTheOldMachinesRecorded(t *testing.T) {
+	for name, lower := range map[string]bool{"at a higher epoch": false, "at a lower one": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.doubtBeforeTheOldMachines(lower).Kill()
+				s.heal()
+				s.Sleep(time.Minute)
+				s.refused(s.Hosts...)
+			}, nodes(4))
+		})
+	}
+}
+
+func TestRule16ARebuildKeepsALossThatOnlyTheOldMachinesRecorded(t *testing.T) {
+	play(t, func(s *story) {
+		old := s.doubtBeforeTheOldMachines(false)
+		s.NoError(s.Accept(s.c, admin.AcceptRequest{All: true}))
+		s.Sleep(5 * time.Second)
+		old.Kill()
+		s.heal()
+		s.Sleep(time.Minute)
+		s.Len(s.recordAt(s.a).Losses, 1)
+		s.Empty(s.recordAt(s.a).Doubts)
+	}, nodes(4))
+}
+
+// The former holder has the record from before the doubt. A start then marks the one with the doubt, before two members have stored the era.
+func TestARebuildFromNothingKeepsTheDoubtOfAProvisionalRecord(t *testing.T) {
+	play(t, func(s *story) {
+		former := s.c
+		s.c = s.outsiders()[0]
+		s.save(s.a)
+		s.cut(former, s.a, s.b, s.c) // so that it cannot give up its rows
+		s.NoError(s.Drain(former.ID, false))
+		s.Await("the seat has moved", func() bool { return s.proven(s.c) })
+		s.Sleep(time.Minute)
+		former.Isolate()
+		s.c.Kill()
+		s.save(s.a)
+		s.a.Wipe()
+		s.b.Wipe()
+		s.awaitAllProven()
+		s.Sleep(5 * time.Second) // for the marks to go
+
+		s.Control.Kill()
+		lift := s.drop(func(p simnet.Packet) bool { return p.To == s.b.Addr && strings.HasPrefix(p.Method, "control.") })
+		s.c.Wipe()
+		s.cut(s.c, s.a, s.b)
+		s.Control.Start()
+		s.c.AwaitServing()
+		lift()
+		s.Await("b has the mark", func() bool { return s.recordAt(s.b).Member(s.c.ID).Forgetful })
+		s.Zero(s.recordAt(s.a).Era)
+		s.NotEmpty(s.recordAt(s.a).Doubts)
+		s.Empty(s.recordAt(former).Doubts)
+
+		s.Control.Wipe()
+		s.heal()
+		s.cut(former, s.a, s.b, s.c) // or they would tell it
+		s.Control.Start()
+		s.Sleep(time.Minute)
+		s.refused(s.a, s.b, s.c)
+	}, nodes(4), noSeals)
 }
 
 // No start can store the new era before it is let in, and each has a mark to get first.

@@ -48,6 +48,9 @@ var oldDiskBugs = []bug{
 	{"rule 16: a rebuild goes by epochs alone", "TestRule16ARebuildKeepsAMoveThatALaterEpochOfOtherMachinesLacks", []edit{
 		{"control/branches.go", "dead[newest] = true", "dead[newest] = false"},
 	}},
+	{"rule 16: a rebuild drops the other branch's doubts", "TestRule16ARebuildKeepsADoubtThatOnlyTheOldMachinesRecorded", []edit{
+		{"control/rebuild.go", "d.keepLosses(r, other)", "_ = other"},
+	}},
 	{"rule 16: a branch is not noticed", "TestRule16OldControlMachinesThatRestartDoNotUndoTheirSuccessorsMove", []edit{
 		{"control/branches.go", "id.EraFrom > 0 &&", "false &&"},
 	}},

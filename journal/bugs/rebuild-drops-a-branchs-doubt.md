@@ -1,6 +1,6 @@
 # A rebuild dropped a doubt that only replaced control machines had recorded
 
-**Found by** a review of the code, and then shown in the simulator.
+**Found by** a review of the code, and then shown in the simulator and on real processes. The same steps did not show it on b277ae0.
 
 **How it showed.** Replaced control machines ran on with one member of a shard. The other two followed the new machines, saved a write, and lost their disks. An empty disk remembers no tenure, so they
 registered with the old machines, which recorded a doubt. The members caught up, and their marks were cleared. When they met the new machines, those were rebuilt and kept their own record, which had no doubt.

@@ -19,4 +19,4 @@ A tenure now lists the eras that led to it, each with the last epoch that it inh
 for a record of era 0, and for one from more than eight restarts ago. A wiped start waits for its peers' first heartbeats. Two members whose disks are too full to store the era keep their shard from changing.
 
 **Tests.** `TestRule16ANodeHelpsNoMoveOfAControlWhoseAddressesOthersHaveTaken`, `TestStartsThatAreHeldTogetherGetInButConfirmNoRecord` and `TestThreeMembersOnOldDisksStartAfterControlHasRestarted`.
-The two quorums after three held starts were reasoned out, and not played to a wrong answer. The model has no records of era 0.
+The two quorums after three held starts were reasoned out, and not played to a wrong answer. The model has a record of era 0 that marks a member, and none that only fences one.

@@ -2,6 +2,7 @@
 //
 // Both controls begin with the same record of one shard. The old one moves node 2's seat to node 3, and the new one
 // changes the record in some other way. Any message may be lost, so nothing has to tell the old one to stop.
+// In a second scenario that change is the mark of node 2's new disk, in a record that is only provisional.
 // A read must learn of a saved write. A rebuild ends the search, as it does in package putback.
 package tenures
 
@@ -13,8 +14,10 @@ const (
 	followsFirst search.Clause = "16: a node confirms a record only once it follows the new tenure"
 	storedFirst  search.Clause = "16: a node confirms a record only once it has stored the new tenure"
 	rebuilt      search.Clause = "16: a control that hears of what its predecessor did since is rebuilt"
+	bothFirst    search.Clause = "16: a member that a provisional record marks merges from both others in that record"
 
 	nodeCount            = 4
+	leaver    int8       = 2
 	joiner    int8       = 3
 	nodes     search.Set = 0b1111
 	members   search.Set = 0b0111
@@ -26,12 +29,19 @@ func Checks() []search.Check {
 	const name = "two controls, of which the old one moves a seat"
 	checks := []search.Check{search.Holds(name, model{}, search.WholeAnswer, search.Doubted)}
 	for _, clause := range []search.Clause{neverReturns, ownEra, followsFirst, storedFirst, rebuilt} {
-		checks = append(checks, search.Needs(name, model{clause}, clause, search.ShortAnswer))
+		checks = append(checks, search.Needs(name, model{without: clause}, clause, search.ShortAnswer))
 	}
-	return checks
+	const start = "two controls, of which the new one marks a start"
+	return append(checks,
+		search.Holds(start, model{marks: true}, search.WholeAnswer, search.Doubted),
+		search.Needs(start, model{marks: true, without: bothFirst}, bothFirst, search.ShortAnswer))
 }
 
-type model struct{ without search.Clause }
+type model struct {
+	// marks says that the new control's change is provisional.
+	marks   bool
+	without search.Clause
+}
 
 func (m model) keeps(c search.Clause) bool { return m.without != c }
 
@@ -69,18 +79,20 @@ type state struct {
 	// confirming is the members that have borne out the new control's record, and merged those whose known the joiner has.
 	confirming, merged search.Set
 	knows              search.Set
+	// caughtUp is the members from which node 2 has merged since its mark.
+	caughtUp search.Set
 }
 
 func (model) Start() state { return state{} }
 
 func (m model) Steps(s state, to search.Visit[state]) {
-	s.controlSteps(to)
+	m.controlSteps(s, to)
 	for n := range nodes.All {
 		m.beat(s, n, to)
 		m.followSteps(s, n, to)
 		for other := range (nodes &^ search.Of(n)).All {
 			m.adopt(s, n, other, to)
-			s.requestSteps(n, other, to)
+			m.requestSteps(s, n, other, to)
 		}
 		if stayers.Has(n) && s.held[n] == moving && s.held[joiner] == moving {
 			next := s
@@ -88,10 +100,16 @@ func (m model) Steps(s state, to search.Visit[state]) {
 			next.knows.Put(joiner, s.knows.Has(n) || s.knows.Has(joiner))
 			to(search.Step{Format: "the joiner merges from node %d", A: n}, next)
 		}
+		if m.marks && stayers.Has(n) && s.held[n].isNew() && s.held[leaver].isNew() {
+			next := s
+			next.caughtUp.Put(n, true)
+			next.knows.Put(leaver, s.knows.Has(n) || s.knows.Has(leaver))
+			to(search.Step{Format: "node 2 merges from node %d", A: n}, next)
+		}
 	}
 }
 
-func (s state) controlSteps(to search.Visit[state]) {
+func (m model) controlSteps(s state, to search.Visit[state]) {
 	switch next := s; {
 	case s.atOld == inherited:
 		next.atOld = moving
@@ -100,7 +118,16 @@ func (s state) controlSteps(to search.Visit[state]) {
 		next.atOld = moved
 		to(search.Step{Format: "the old control seats the joiner"}, next)
 	}
-	if next := s; s.atNew == inherited && s.confirming.Size() >= 2 {
+	if next := s; m.marks && s.atNew == inherited && s.called&members == members {
+		next.following.Put(leaver, true)
+		next.stored.Put(leaver, false)
+		next.knows.Put(leaver, false)
+		next.atNew, next.held[leaver] = editedEarly, editedEarly
+		to(search.Step{Format: "node 2 starts on an empty disk, and is marked at a low epoch"}, next)
+		next.atNew, next.held[leaver] = editedLate, editedLate
+		to(search.Step{Format: "node 2 starts on an empty disk, and is marked at a high epoch"}, next)
+	}
+	if next := s; !m.marks && s.atNew == inherited && s.confirming.Size() >= 2 {
 		next.atNew = editedEarly
 		to(search.Step{Format: "the new control changes the record, at a low epoch"}, next)
 		next.atNew = editedLate
@@ -116,7 +143,7 @@ func (m model) beat(s state, n int8, to search.Visit[state]) {
 	}
 	bound := s.stored.Has(n) || (s.following.Has(n) && !m.keeps(storedFirst)) || !m.keeps(followsFirst)
 	s.called.Put(n, true)
-	s.confirming.Put(n, s.confirming.Has(n) || (bound && members.Has(n)))
+	s.confirming.Put(n, s.confirming.Has(n) || (bound && members.Has(n) && !m.marks))
 	to(search.Step{Format: "the new control answers node %d", A: n}, s)
 }
 
@@ -145,17 +172,20 @@ func (m model) followSteps(s state, n int8, to search.Visit[state]) {
 func (m model) adopt(s state, n, peer int8, to search.Visit[state]) {
 	r := s.held[peer]
 	seated := r.voters().Has(n) || r == moving
-	if r > s.held[n] && (!seated || r.isNew() == s.following.Has(n) || !m.keeps(ownEra)) {
+	ownsEra := r.isNew() == s.following.Has(n) && (!m.marks || !r.isNew())
+	if r > s.held[n] && (!seated || ownsEra || !m.keeps(ownEra)) {
 		s.held[n] = r
 		to(search.Step{Format: "node %d takes the record of node %d", A: n, B: peer}, s)
 	}
 }
 
 // requestSteps has two voters with the same record save the one write, or vouch once it is saved.
-func (s state) requestSteps(a, b int8, to search.Visit[state]) {
+func (m model) requestSteps(s state, a, b int8, to search.Visit[state]) {
 	both := search.Of(a) | search.Of(b)
+	caughtUp := s.caughtUp == stayers || (s.caughtUp != 0 && !m.keeps(bothFirst))
 	switch r := s.held[a]; {
 	case r != s.held[b] || r.voters()&both != both:
+	case m.marks && r.isNew() && both.Has(leaver) && !caughtUp:
 	case s.knows == 0:
 		s.knows = both
 		to(search.Step{Format: "nodes %d and %d save the write", A: a, B: b}, s)

@@ -1,16 +1,19 @@
 package api_test
 
 import (
-	"bytes"
 	"fmt"
 	"net/http"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/api"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 )
 
@@ -70,12 +73,65 @@ func TestAnExtraLabelNeverMakesTwoSeriesOfARequestOne(t *testing.T) {
 // The import has more series than a request remembers, and is saved in many batches.
 func TestAnExtraLabelJoinsNoSeriesOfALongImport(t *testing.T) {
 	const series = 1<<18 + 10
-	var body bytes.Buffer
-	for i := range series {
-		body.Write(jobLine("a", i))
-	}
-	body.Write(slices.Concat(jobLine("b", 0), jobLine("b", series-1), jobLine("a", series-1)))
+	body := slices.Concat(jobLines("a", series), jobLine("b", 0), jobLine("b", series-1), jobLine("a", series-1))
 	f := newFront(api.Config{})
-	requireReply(t, f.post("/api/v1/import?extra_label=job=x", body.Bytes()), http.StatusBadRequest, "rejected 2 (bad_labels: 2)", "smaller requests")
+	requireReply(t, f.post("/api/v1/import?extra_label=job=x", body), http.StatusBadRequest, "rejected 2 (bad_labels: 2)", "smaller requests")
 	require.Len(t, f.saved, series+1)
+}
+
+func jobLines(job string, count int) (body []byte) {
+	for i := range count {
+		body = append(body, jobLine(job, i)...)
+	}
+	return body
+}
+
+// What an import remembers of so many series is twice its share of the memory.
+func TestWhatAnImportRemembersForAnExtraLabelIsCharged(t *testing.T) {
+	const series, path = 100_000, "/api/v1/import?extra_label=job=x"
+	alike, other := jobLines("a", series), jobLine("b", 0)
+	for name, c := range map[string]struct {
+		body   []byte
+		status int
+	}{
+		"one job need not be remembered": {alike, http.StatusNoContent},
+		"another job before it":          {slices.Concat(jobLine("b", -1), alike), http.StatusRequestEntityTooLarge},
+		"another job after it":           {slices.Concat(alike, other), http.StatusRequestEntityTooLarge},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFront(api.Config{WriteMemoryBytes: 4 << 20})
+			reply := f.post(path, c.body)
+			if requireReply(t, reply, c.status); c.status == http.StatusNoContent {
+				require.Len(t, f.saved, series)
+			} else {
+				require.Contains(t, reply.Body.String(), fmt.Sprintf("up to line %d it saved %[1]d rows", len(f.saved)))
+				require.LessOrEqual(t, len(f.saved), series)
+			}
+		})
+	}
+}
+
+func TestImportsWithAnExtraLabelDoNotStarveEachOther(t *testing.T) {
+	const imports, series, rowsOfLong = 8, 20_000, 2000
+	synctest.Test(t, func(t *testing.T) {
+		f := newFront(api.Config{WriteMemoryBytes: 8 << 20})
+		f.before = func(*rows.Batch) error {
+			time.Sleep(time.Second)
+			return nil
+		}
+		var body []byte
+		for i := range series {
+			if body = append(body, jobLine("a", i)...); i%1000 == 999 {
+				body = append(body, lineOf("long", rowsOfLong)...)
+			}
+		}
+		codes := make(chan int, imports)
+		for i := range imports {
+			go func() { codes <- f.post(fmt.Sprint("/api/v1/import?extra_label=site=", i), body).Code }()
+		}
+		for range imports {
+			assert.Equal(t, http.StatusNoContent, <-codes)
+		}
+		require.Len(t, f.saved, imports*(series+series/1000*rowsOfLong))
+	})
 }

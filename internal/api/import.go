@@ -85,7 +85,12 @@ func (s *server) importRecords(q *request, format importFormat) error {
 	cpu := s.processorFor(q)
 	defer cpu.release()
 	var buffer recordBuffer
-	freeRows := func() { q.lease.shrink(max(0, q.lease.bytes-q.windowBytes-buffer.bytes-q.collector.KeptBytes())) }
+	spareBytes := func() int64 { return q.lease.bytes - q.windowBytes - buffer.bytes - q.collector.KeptBytes() }
+	freeRows := func() {
+		spare := spareBytes()
+		q.lease.shrink(max(0, spare))
+		q.collector.Owe(-spare)
+	}
 	var collected, saved, pendingBytes, rejected int
 	// A save that fails drops its rows, so no later one may count their records. One can fail inside a read, after which the scanner goes on.
 	var unsaved error
@@ -101,15 +106,20 @@ func (s *server) importRecords(q *request, format importFormat) error {
 		return unsaved
 	}
 	// An import that is short of memory first saves what it has, so that those which wait cannot hold each other up.
+	// It also forgets its series, if they leave less room to its rows than they take.
 	q.outwait = func(short *shortage) error {
+		crowded := saved == collected || q.collector.KeptBytes() > spareBytes()
+		forgot := crowded && q.collector.ForgetSeries(short.statusError)
 		if saved < collected {
 			if err := save(); err != nil {
 				return err
 			}
 			return cpu.take()
 		}
+		if freeRows(); forgot {
+			return nil
+		}
 		cpu.release()
-		freeRows()
 		leave, hopeful := short.park(q.lease.bytes)
 		defer leave()
 		if !hopeful {

@@ -14,6 +14,8 @@ const (
 	maxRelabelledSeries = 1 << 18
 	// relabelledSeriesBytes is the memory of each.
 	relabelledSeriesBytes = 40
+	// forgettableBytes is the least memory for which they are forgotten.
+	forgettableBytes = 256 << 10
 )
 
 var relabelSeed = maphash.MakeSeed()
@@ -28,6 +30,11 @@ type relabelled struct {
 	// Once that is full, the further series must all have one origin, which is rest if hasRest is set.
 	rest    origin
 	hasRest bool
+	// first is the origin of the first series, and mixed says that another has been accepted.
+	first origin
+	mixed bool
+	// forgotten is set once byLabels has been dropped. It ends a request that goes on to another origin.
+	forgotten error
 }
 
 // SetExtraLabels gives every series these labels, in place of any of the same names that it was sent with.
@@ -40,6 +47,20 @@ func (c *Collector) SetExtraLabels(extra []labels.Label) {
 // KeptBytes returns the memory that was charged for and that Clear does not free.
 func (c *Collector) KeptBytes() int64 {
 	return int64(len(c.relabelled.byLabels)) * relabelledSeriesBytes
+}
+
+// Owe makes the next reservation at least so large. It is for KeptBytes that were refused, and are held all the same.
+func (c *Collector) Owe(bytes int64) { c.unreserved = max(c.unreserved, int(bytes)) }
+
+// ForgetSeries frees KeptBytes if those are many and all series have had one origin, since then no two
+// were made equal. A series of another origin could no longer be checked, and stops the parser with why.
+func (c *Collector) ForgetSeries(why error) (forgot bool) {
+	r := &c.relabelled
+	if r.mixed || c.KeptBytes() < forgettableBytes {
+		return false
+	}
+	r.byLabels, r.forgotten, c.unreserved = nil, why, 0
+	return true
 }
 
 // applyExtraLabels sets the extra labels in c.pairs.
@@ -65,7 +86,14 @@ func (c *Collector) applyExtraLabels() (from origin) {
 // checkOrigin refuses a series that the extra labels may have made equal to an earlier one of the request.
 func (c *Collector) checkOrigin(encoded string, from origin) (Reason, func() string) {
 	r, key := &c.relabelled, maphash.String(relabelSeed, encoded)
+	if len(r.byLabels) == 0 && r.forgotten == nil {
+		r.first = from
+	}
 	switch earlier, known := r.byLabels[key]; {
+	case r.forgotten != nil && from != r.first:
+		c.err = r.forgotten
+		return refuse(BadLabels, "%v", c.err)
+	case r.forgotten != nil:
 	case known && earlier != from:
 		return refuse(BadLabels, "extra_label replaces or removes the label that tells this series from another of the request")
 	case known:
@@ -77,5 +105,6 @@ func (c *Collector) checkOrigin(encoded string, from origin) (Reason, func() str
 	default:
 		r.rest, r.hasRest = from, true
 	}
+	r.mixed = r.mixed || from != r.first
 	return accepted, nil
 }

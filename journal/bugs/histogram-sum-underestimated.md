@@ -8,5 +8,5 @@
 - **Cost.** Such queries run in more stretches, or get a 422 if one step or the answer is too large. The estimate of such a sum is up to about three times its size.
 - **Went wrong.** A first fix bounded only the average sum of stored series. That missed a join that repeats one large group among small ones, and sums over a subquery's result.
   The second charged every result of a join, `or`, `and` or `unless` for the largest sum that there could be, and an independent test got a 422 for `sum by (pod) (rate(h[5m])) * on(pod) group_right up` over 4,000 small histograms.
-- **Left open.** [subquery-histogram-underestimated](subquery-histogram-underestimated.md).
+- **Fixed later.** [subquery-histogram-underestimated](subquery-histogram-underestimated.md).
 - **Tests.** `TestAnOperatorIsChargedOnlyForTheSumsThatItRepeats`, `TestASumIsChargedForTheBucketsOfAllItsSeries`, `TestASumOfSparseHistogramsIsChargedForAllItsBuckets`.

@@ -47,7 +47,21 @@ type footprint struct {
 }
 
 // steps are the times at which an expression is evaluated.
-type steps struct{ count, millis float64 }
+type steps struct {
+	count, millis float64
+	// inSubquery says that a function may give each series a point at all of its own steps, however few it has here.
+	// So an average is the greater of that over points and that over series.
+	inSubquery bool
+}
+
+// ratio returns how many of a's histograms there are for each of b's.
+func (at steps) ratio(a, b footprint) float64 {
+	ratio := a.points / max(b.points, 1)
+	if at.inSubquery {
+		return max(ratio, a.series/max(b.series, 1))
+	}
+	return ratio
+}
 
 // estimator finds the footprints of one statement, for different numbers of steps.
 type estimator struct {
@@ -75,7 +89,7 @@ func (e *estimator) of(expr parser.Expr, at steps) footprint {
 	case *parser.UnaryExpr:
 		return e.of(expr.Expr, at)
 	case *parser.StepInvariantExpr:
-		once := e.of(expr.Expr, steps{1, at.millis})
+		once := e.of(expr.Expr, steps{count: 1, millis: at.millis})
 		f := once
 		f.points = once.series * at.count
 		f.held += 2 * pointBytes * f.points // they are appended, and share a histogram
@@ -87,7 +101,7 @@ func (e *estimator) of(expr parser.Expr, at steps) footprint {
 		return e.ofWindow(expr)
 	case *parser.SubqueryExpr:
 		millis := float64(cmp.Or(expr.Step, defaultSubqueryStep).Milliseconds())
-		return e.of(expr.Expr, steps{((at.count-1)*at.millis+float64(expr.Range.Milliseconds()))/millis + 1, millis})
+		return e.of(expr.Expr, steps{((at.count-1)*at.millis+float64(expr.Range.Milliseconds()))/millis + 1, millis, true})
 	case *parser.Call:
 		return e.ofCall(expr, at)
 	case *parser.AggregateExpr:
@@ -127,7 +141,7 @@ func (e *estimator) ofSelector(selector *parser.VectorSelector, width time.Durat
 	source := e.selected[selector.LabelMatchers[0]]
 	all := source.series
 	f := footprint{series: float64(len(all)), union: source.bucketsBytes, sources: []*selected{source}}
-	var labelBytes, histograms, allBuckets float64
+	var labelBytes, histograms, allBuckets, oneEach, allBucketsEach float64
 	for i := range all {
 		s, points := &all[i], at.count
 		if selector.Timestamp == nil {
@@ -136,10 +150,14 @@ func (e *estimator) ofSelector(selector *parser.VectorSelector, width time.Durat
 		}
 		f.points, histograms, labelBytes = f.points+points, histograms+points*s.histogramBytes, labelBytes+float64(s.labels.ByteSize())
 		allBuckets += points * max(s.histogramBytes, s.allBucketsBytes)
+		oneEach, allBucketsEach = oneEach+s.histogramBytes, allBucketsEach+max(s.histogramBytes, s.allBucketsBytes)
 		f.largest = max(f.largest, s.histogramBytes, s.allBucketsBytes)
 	}
 	f.term = f.largest
 	f.histogram, f.allBuckets, f.labels = histograms/max(f.points, 1), allBuckets/max(f.points, 1), labelBytes/max(f.series, 1)
+	if at.inSubquery {
+		f.histogram, f.allBuckets = max(f.histogram, oneEach/max(f.series, 1)), max(f.allBuckets, allBucketsEach/max(f.series, 1))
+	}
 	return f.packed(at)
 }
 
@@ -301,7 +319,7 @@ func (e *estimator) ofAggregation(expr *parser.AggregateExpr, at steps) footprin
 		f.series = min(in.series, e.groups[expr])
 		f.points = min(in.points, f.series*at.count)
 		if expr.Op == parser.SUM || expr.Op == parser.AVG {
-			f = f.summing(in)
+			f = f.summing(in, at)
 		} else {
 			f = f.floats()
 		}
@@ -316,10 +334,10 @@ func (f footprint) floats() footprint {
 }
 
 // summing returns f, each of whose histograms has the buckets of some of in's.
-func (f footprint) summing(in footprint) footprint {
+func (f footprint) summing(in footprint, at steps) footprint {
 	// bound is for a sum of terms of one size. Some of the union's buckets may take a span each, and its slices grow as they are added.
 	bound := func(term, terms float64) float64 { return min(term*terms, max(4*term, term+2*in.union)) }
-	f.histogram = bound(in.histogram, in.points/max(f.points, 1))
+	f.histogram = bound(in.histogram, at.ratio(in, f))
 	f.allBuckets = bound(max(in.histogram, in.allBuckets), in.series/max(f.series, 1))
 	f.largest = bound(in.largest, in.series)
 	return f

@@ -28,7 +28,7 @@ func (e *estimator) combine(f, other footprint, expr *parser.BinaryExpr, at step
 	if m := expr.VectorMatching; m != nil && other.largest > 0 {
 		var repeated float64
 		if other.largest, repeated = e.takenBytes(f, other, expr); m.Card == parser.CardOneToOne { // each is copied once at most
-			other.histogram *= min(1, other.points/max(f.points, 1))
+			other.histogram *= min(1, at.ratio(other, f))
 		} else {
 			other.histogram = min(other.largest, repeated*at.count/max(f.points, 1))
 			other.allBuckets = other.histogram

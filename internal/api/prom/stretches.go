@@ -89,7 +89,9 @@ func (e *evaluation) left() float64 { return float64(e.usage.maxBytes - e.held()
 // needs returns a function that bounds the memory for so many of the steps at once.
 func (e *evaluation) needs(expr parser.Expr, g grid) func(count int) float64 {
 	estimate := newEstimator(e.call, e.stmt.LookbackDelta)
-	return func(count int) float64 { return estimate.of(expr, steps{float64(count), float64(max(g.step, 1))}).peak }
+	return func(count int) float64 {
+		return estimate.of(expr, steps{count: float64(count), millis: float64(max(g.step, 1))}).peak
+	}
 }
 
 // planStretch chooses how many steps are evaluated at a time, and returns what that costs.

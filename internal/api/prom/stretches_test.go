@@ -23,7 +23,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
@@ -287,8 +286,8 @@ func testSumOfSparseHistograms(t *testing.T) {
 	require.Less(t, grown, int64(budget))
 }
 
-func TestKnownASubqueryIsChargedForTheHistogramsThatItsWindowsRepeat(t *testing.T) {
-	known.Fails(t, "subquery-histogram-underestimated", "past the budget", func(t *testing.T) { withExactHeap(t, testRepeatedHistogramsOfASubquery) })
+func TestASubqueryIsChargedForTheHistogramsThatItsWindowsRepeat(t *testing.T) {
+	withExactHeap(t, testRepeatedHistogramsOfASubquery)
 }
 
 func testRepeatedHistogramsOfASubquery(t *testing.T) {
@@ -302,6 +301,38 @@ func testRepeatedHistogramsOfASubquery(t *testing.T) {
 	f.Write(batch)
 	// The subquery has 24 kB at five steps, and the result at 2,001.
 	const query = "query_range?start=0&end=80000&step=40&query="
-	grown := liveGrowth(func() { f.answers(query+"histogram_sum(sum(last_over_time(h[1d:1m])))", `[80000,"0"]`) })
-	require.Less(t, grown, int64(16<<20), "past the budget")
+	for _, inner := range []string{"h", "sum by(life)(h)", "(h*2)", "(histogram_count(h)*on(life)h)", "sum_over_time(h[2m])"} {
+		grown := liveGrowth(func() {
+			f.answers(query+"histogram_sum(sum(last_over_time("+inner+"[1d:1m])))", `[80000,"0"]`)
+		})
+		assert.Less(t, grown, int64(16<<20), "%s went past the budget", inner)
+	}
+}
+
+func TestASubqueryOverHistogramsThatComeAndGoIsAnswered(t *testing.T) {
+	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: 16 << 20}), new(rows.Batch)
+	add := func(pod int, buckets uint32, from, minutes int) {
+		h := &histogram.Histogram{Schema: 3, Count: uint64(buckets), PositiveSpans: []histogram.Span{{Length: buckets}}, PositiveBuckets: make([]int64, buckets)}
+		h.PositiveBuckets[0] = 1
+		for minute := from; minute < from+minutes; minute++ {
+			batch.Add(rows.NewSeries("t", rowstest.Labels("h", "pod", strconv.Itoa(pod))), int64(minute)*60_000, 0, rows.EncodeExtra(rows.Extra{Histogram: h}))
+		}
+	}
+	for pod := range 20 {
+		add(pod, 10, 0, 360)
+	}
+	for job := range 350 {
+		add(20+job, 160, job, 3)
+	}
+	f.Write(batch)
+	for _, expr := range []string{
+		"histogram_count(sum(last_over_time(h[6h:1m])))",
+		"histogram_count(sum(avg_over_time(rate(h[5m])[1h:1m])))",
+		"histogram_count(avg_over_time(sum(rate(h[5m]))[6h:1m]))",
+		"max(max_over_time(histogram_quantile(0.9,sum by(pod)(rate(h[5m])))[6h:1m]))",
+	} {
+		for _, path := range []string{"query?time=21000&query=", "query_range?start=0&end=21000&step=300&query="} {
+			f.answers(path+expr, "[21000,")
+		}
+	}
 }

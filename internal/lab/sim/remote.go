@@ -16,7 +16,10 @@ import (
 // remoteTimeout is how long a request waits for a remote bucket that is silent.
 const remoteTimeout = 30 * time.Second
 
-var errNoBucket = errors.New("the bucket's server gave no answer")
+var (
+	errNoBucket = errors.New("the bucket's server gave no answer")
+	errSlowDown = errors.New("503 SlowDown")
+)
 
 // An Outage is how a remote bucket fails.
 type Outage uint8
@@ -29,6 +32,8 @@ const (
 	Silent
 	// SilentOnParts is Silent for reads of parts alone.
 	SilentOnParts
+	// RefusingListings is Refusing for listings alone.
+	RefusingListings
 )
 
 // LoseBucket cuts the host off from its bucket, which must be remote.
@@ -57,7 +62,7 @@ type remoteBucket struct {
 // reach fails during an outage.
 func (b remoteBucket) reach(ctx context.Context) error {
 	switch b.host.outage {
-	case noOutage, SilentOnParts:
+	case noOutage, SilentOnParts, RefusingListings:
 		return nil
 	case Silent:
 		sched.Sleep(ctx, b.process, remoteTimeout)
@@ -83,6 +88,9 @@ func (b remoteBucket) Delete(ctx context.Context, name string) error {
 func (b remoteBucket) List(ctx context.Context) ([]disk.Entry, error) {
 	if err := b.reach(ctx); err != nil {
 		return nil, err
+	}
+	if b.host.outage == RefusingListings {
+		return nil, errSlowDown
 	}
 	return b.Bucket.List(ctx)
 }

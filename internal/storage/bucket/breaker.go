@@ -38,6 +38,9 @@ type Breaker struct {
 	mu sync.Mutex
 	// away is nil while the bucket answers.
 	away error
+	// mustList is set from AwayUntilListed until a listing succeeds, and unlisted is meanwhile the last one's failure.
+	mustList bool
+	unlisted error
 	// served counts the requests that have succeeded.
 	served    uint64
 	reading   []*remoteRead
@@ -65,10 +68,49 @@ func NewBreaker(b Bucket, probed string, rt sched.Runtime, log *slog.Logger) *Br
 func (b *Breaker) Away() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return cmp.Or(b.away, b.witnesses.silence)
+	return cmp.Or(b.away, b.unlisted, b.witnesses.silence)
 }
 
-// whollyAway is Away for requests other than reads.
+// AwayUntilListed has the bucket count as away if its next listing fails, and until one succeeds. Without
+// any, a part in a pack cannot be found, nor a missing one told from one that the server fails to give.
+// The probed object can be read and written meanwhile. A listing that is denied stays an error of its own.
+func (b *Breaker) AwayUntilListed() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.mustList = true
+}
+
+// noteListed takes in the outcome of a listing, and returns it.
+func (b *Breaker) noteListed(err error) error {
+	b.mu.Lock()
+	was := b.unlisted
+	_, denied := errors.AsType[deniedError](err)
+	if err == nil {
+		b.mustList, b.unlisted = false, nil
+	} else if b.mustList && (was != nil || !denied) {
+		b.unlisted = fmt.Errorf("%w: it cannot be listed: %s", ErrAway, err.Error())
+	}
+	is := b.unlisted
+	b.mu.Unlock()
+	if was == nil && is != nil {
+		b.log.Error("the bucket cannot be listed, so new rows stay in the log and parts cannot be read", "err", err)
+	} else if was != nil && is == nil {
+		b.log.Info("the bucket can be listed again")
+	}
+	return cmp.Or(is, err)
+}
+
+// refuseChange returns an error while the object cannot be written or deleted.
+func (b *Breaker) refuseChange(name string) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if name == b.probed {
+		return b.away
+	}
+	return cmp.Or(b.away, b.unlisted)
+}
+
+// whollyAway returns an error while the bucket does not even answer for the probed object.
 func (b *Breaker) whollyAway() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -163,7 +205,7 @@ func (b *Breaker) note(err error) error {
 
 // Create implements Bucket.
 func (b *Breaker) Create(ctx context.Context, name string) (Upload, error) {
-	if err := b.whollyAway(); err != nil {
+	if err := b.refuseChange(name); err != nil {
 		return nil, err
 	}
 	upload, err := b.Bucket.Create(ctx, name)
@@ -191,7 +233,7 @@ func (u notedUpload) note(err error) error {
 
 // Delete implements Bucket.
 func (b *Breaker) Delete(ctx context.Context, name string) error {
-	if err := b.whollyAway(); err != nil {
+	if err := b.refuseChange(name); err != nil {
 		return err
 	}
 	b.witness(name, func(w *witnesses) { w.forget(name) })
@@ -214,7 +256,10 @@ func (b *Breaker) List(ctx context.Context) ([]disk.Entry, error) {
 	if err == nil {
 		b.noteListing(entries)
 	}
-	return entries, b.note(err)
+	if err = b.note(err); err != nil && ctx.Err() != nil {
+		return entries, err
+	}
+	return entries, b.noteListed(err)
 }
 
 // Open implements Bucket. It makes no request.
@@ -254,7 +299,7 @@ func (b *Breaker) beginRead(read *remoteRead) error {
 	defer b.mu.Unlock()
 	refusal := b.away
 	if w := &b.witnesses; read.name != b.probed {
-		w.asked, refusal = remember(w.asked, read.name), cmp.Or(refusal, w.silence)
+		w.asked, refusal = remember(w.asked, read.name), cmp.Or(refusal, b.unlisted, w.silence)
 	}
 	if refusal == nil {
 		b.reading = append(b.reading, read)

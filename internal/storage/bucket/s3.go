@@ -100,11 +100,18 @@ func (b *s3) List(ctx context.Context) ([]disk.Entry, error) {
 	return b.list(ctx, "")
 }
 
+// deniedError is a listing's failure that points to wrong credentials or a wrong bucket.
+type deniedError struct{ error }
+
+func (e deniedError) Unwrap() error { return e.error }
+
 // list follows the server's pages to the end, for the names that begin with start.
 func (b *s3) list(ctx context.Context, start string) ([]disk.Entry, error) {
 	var entries []disk.Entry
 	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.prefix + start}) {
-		if object.Err != nil {
+		if code := minio.ToErrorResponse(object.Err).StatusCode; code == http.StatusForbidden || code == http.StatusNotFound {
+			return nil, deniedError{b.fail("list", "", object.Err)}
+		} else if object.Err != nil {
 			return nil, b.fail("list", "", object.Err)
 		}
 		if name := strings.TrimPrefix(object.Key, b.prefix); name != "" && !strings.Contains(name, "/") {

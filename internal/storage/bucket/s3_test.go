@@ -3,9 +3,11 @@ package bucket_test
 import (
 	"crypto/md5"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -20,6 +22,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // These tests script a server's faults. seaweedfs_test.go runs against a real one.
@@ -115,6 +118,30 @@ func TestS3ListingIsWholeOrAnError(t *testing.T) {
 
 	_, err := scripted(t, "", listing("a", "more"), status(http.StatusForbidden)).List(t.Context())
 	require.Error(t, err)
+}
+
+func TestOnlyAFirstListingThatFailsAndIsNotDeniedMakesABucketAway(t *testing.T) {
+	for code, away := range map[int]bool{http.StatusServiceUnavailable: true, http.StatusForbidden: false, http.StatusNotFound: false} {
+		var failing atomic.Bool
+		b := bucket.NewBreaker(scripted(t, "", func(w http.ResponseWriter, r *http.Request) {
+			if failing.Load() {
+				w.WriteHeader(code)
+			} else {
+				listing("a", "")(w, r)
+			}
+		}), "label", sched.Real, slog.New(slog.DiscardHandler))
+		b.AwayUntilListed()
+		for _, first := range []bool{true, false} {
+			failing.Store(true)
+			_, err := b.List(t.Context())
+			require.Error(t, err)
+			require.Equal(t, away && first, errors.Is(err, bucket.ErrAway), err)
+			require.Equal(t, away && first, b.Away() != nil)
+			failing.Store(false)
+			require.Len(t, list(t, b), 1)
+			require.NoError(t, b.Away())
+		}
+	}
 }
 
 func TestAPageThatIsNotFromS3IsNeitherAnEmptyBucketNorASavedObject(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 // that the label is still its own, so that the node can start. Nothing rests on that: each change reads the real one.
 func (p *Places) inspectBucket(ctx context.Context) (Label, error) {
 	if p.breaker != nil && p.disk.exists() && p.disk.Bucket == p.cfg.BucketPlace {
+		p.breaker.AwayUntilListed()
 		p.breaker.Probe(ctx)
 	}
 	label, err := read(ctx, p.cfg.Bucket, BucketFile)

@@ -2,9 +2,11 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -66,8 +68,13 @@ func (s *Store) checkBucket(ctx context.Context, pass *ScrubPass) (ScrubReport, 
 	listed := s.pinParts(func(*Part) bool { return true })
 	objects, err := s.cfg.Bucket.List(ctx)
 	if err != nil {
+		var report ScrubReport
+		files := filesOf(listed)
 		s.unpinAll(listed)
-		return ScrubReport{}, fmt.Errorf("list the bucket: %w", err)
+		if pass != nil && !errors.Is(err, bucket.ErrAway) { // the index names the parts, and they may be readable all the same
+			err = errors.Join(err, s.verifyFiles(ctx, files, pass, &report))
+		}
+		return report, fmt.Errorf("list the bucket: %w", err)
 	}
 	return s.reconcile(ctx, objects, listed, pass)
 }

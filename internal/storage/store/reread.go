@@ -19,9 +19,13 @@ func (s *Store) Reread(ctx context.Context, day extent.Day, writes extent.Extent
 func (s *Store) reread(ctx context.Context, which func(*Part) bool) error {
 	parts := s.pinParts(which)
 	defer s.unpinAll(parts)
+	return s.verifyFiles(ctx, filesOf(parts), new(ScrubPass), new(ScrubReport))
+}
+
+func filesOf(parts []*Part) []*file {
 	files := make([]*file, len(parts))
 	for i, p := range parts {
 		files[i] = p.file
 	}
-	return s.verifyFiles(ctx, files, new(ScrubPass), new(ScrubReport))
+	return files
 }

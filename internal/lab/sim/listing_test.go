@@ -1,0 +1,78 @@
+package sim_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+)
+
+func TestADamagedStartReadsAllItsPartsThoughListingsFail(t *testing.T) {
+	for name, mended := range map[string]bool{"every sample finds damage": false, "only the first does": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.saveParts(60, s.Hosts...)
+				s.a.Stop()
+				parts, intact := s.a.Parts(), s.a.Disk.Durable()
+				for i := 0; i < len(parts); i += 3 {
+					s.a.Disk.Flip(sim.BucketDir, parts[i].Name, parts[i].Size-20)
+				}
+				var cure func()
+				s.a.Disk.SetHook(func(op simdisk.Op) error {
+					if cure == nil && op.Dir == sim.BucketDir && op.Kind == simdisk.List { // the start's own is the last to succeed
+						cure = s.a.LoseBucket(sim.RefusingListings)
+					}
+					return nil
+				})
+				s.a.AwaitServing()
+				s.Await("it owes a scrub", s.a.Node.Session.OwesScrub)
+				for i := 3; mended && i < len(parts); i += 3 {
+					s.a.Disk.Put(sim.BucketDir, parts[i].Name, intact.Bytes(sim.BucketDir, parts[i].Name))
+				}
+				s.soon(2*time.Minute, "it is ready", func() bool { return ready(s.a) })
+				cure()
+				report, err := s.scrubbed(s.a)
+				s.NoError(err)
+				s.Zero(report.Damaged, "it was ready before it had read all of its parts")
+			}, onS3, partsOnly, idleCompactor)
+		})
+	}
+}
+
+func TestARestartOutlastsFailingListings(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(3, s.Hosts...)
+		s.a.Stop()
+		s.loseBuckets(sim.RefusingListings, s.a)
+		s.a.Parts()[0].Delete()
+		s.a.Start()
+		s.Sleep(time.Minute)
+		s.True(s.a.Serving(), "it takes no writes while S3 says SlowDown")
+		s.save(s.a)
+		s.whole(s.Hosts...)
+		s.False(ready(s.a))
+		s.False(s.Status(s.b).ThreeCopies)
+		s.Contains(strings.Join(s.okToStop(s.b, s.b).Reasons, "\n"), string(s.a.ID)+" cannot reach S3")
+
+		s.heal()
+		s.soon(time.Minute, "it is ready", func() bool { return ready(s.a) })
+		s.Positive(s.a.Node.Fetcher.BytesIn())
+		s.saveParts(1, s.Hosts...)
+	}, onS3, partsOnly, idleCompactor)
+}
+
+func TestADamagedIndexWaitsForAListing(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(2, s.Hosts...)
+		s.a.Stop()
+		s.loseBuckets(sim.RefusingListings, s.a)
+		s.a.RotData("index", 100)
+		s.a.Start()
+		s.Sleep(time.Minute)
+		s.False(s.a.Serving())
+		s.heal()
+		s.within(noticeTime, s.a.AwaitServing)
+	}, onS3, partsOnly, idleCompactor)
+}

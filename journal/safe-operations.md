@@ -63,3 +63,15 @@ whose zone's other node it had cut off from control.
 Release counted copies and not zones. A zone's only node that came back after its seats had gone to the other two deleted its rows, and then
 fetched them again; meanwhile they were in two zones. It now keeps them while the owners share a zone. Keeping them always would stop a zone from being
 drained away, and a full disk from shedding, so control excuses those two cases in the heartbeat's reply. A node that has heard nothing keeps its copy.
+
+## Twelve disks in turn
+
+Twelve nodes at default settings, but for `--memory-bytes 1GiB --cores 2`, shared three cores of one machine. They had 2.4 million rows of a past day, and took live rows and a backfill.
+Each disk was replaced as soon as the last node was ready. There was one run of each kind.
+
+| Replaced | Ready after | `three_copies` just after that | Rows saved | Rows exported at the end | `verify` |
+|---|---|---|---|---|---|
+| The whole disk, and the seal | 0.3 to 6.4 s | 12 of 12 times | 4,112,700 | All | Passed |
+| The bucket's disk alone | 0.3 to 0.8 s | 12 of 12 times | 3,657,900 | All | Passed |
+
+The copies at readiness are as status counted them. The simulator is what compares that count with the disks.

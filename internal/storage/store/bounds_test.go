@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
@@ -83,4 +84,68 @@ func TestACutLogLeavesNoWriteWithTheTimeBoundsOfItsNeighbours(t *testing.T) {
 			n.flush()
 		}
 	})
+}
+
+// withNarrowBounds returns a node that lacks write 2 and has it at the time of write 1, as an earlier release could save it.
+// Its rows are six hours later, like those of any more writes. The peer has all in one part.
+func (w *world) withNarrowBounds(writes int) (n, peer *node) {
+	n, peer = w.started(store.Config{}), w.started(store.Config{})
+	var times extent.TimesBuilder
+	for i := range writes {
+		at := today.Start() + int64(min(i, 1))*(6*time.Hour).Milliseconds()
+		var batch rows.Batch
+		batch.Add(rows.NewSeries(testSeries(i)), at, 0, "")
+		w.newWrite(today, extent.All, 0)
+		w.writes[i].Batch = batch.Pack()
+		require.NoError(w.t, peer.append(w.writes[i]))
+		if i == 1 {
+			at = today.Start()
+		}
+		times.Add(w.writes[i].ID, at, at)
+	}
+	peer.flush()
+	saved := peer.cell(today)
+	saved.Known.Times = times.Build()
+	require.NoError(w.t, n.Inherit(ctx, []store.Cell{saved}))
+	require.False(w.t, n.cell(today).Known.During(w.writes[1].Batch.Bounds()).HasWrite(extent.All, w.writes[1].ID))
+	return n, peer
+}
+
+func TestARepairWidensTimeBoundsThatAreTooNarrow(t *testing.T) {
+	for name, repair := range map[string]func(n, peer *node){
+		"from a part": func(n, peer *node) { n.heal(peer) },
+		"from a log":  func(n, _ *node) { require.NoError(t, n.Commit(ctx, n.writes)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(w *world) {
+				n, peer := w.withNarrowBounds(3)
+				repair(n, peer)
+				n.checkHonest()
+				n.kill()
+				n.start()
+				n.checkHonest()
+			})
+		})
+	}
+}
+
+func TestKnownAScrubWidensTimeBoundsThatAreTooNarrow(t *testing.T) {
+	for name, tc := range map[string]struct {
+		writes  int
+		adopted bool
+	}{"lost": {2, false}, "alone at its time": {2, true}, "beside another write": {3, true}} {
+		t.Run(name, func(t *testing.T) {
+			bug.Fails(t, "old-bounds-stay-narrow", `a row lies outside its write's time bounds`, func(t *testing.T) {
+				simulate(t, 1, func(w *world) {
+					n, peer := w.withNarrowBounds(tc.writes)
+					if file := peer.files("bucket", ".part")[0]; tc.adopted {
+						n.disk.Put("bucket", file, peer.disk.Bytes("bucket", file))
+						require.Equal(t, 1, n.scrub().Adopted)
+					}
+					n.scrub()
+					n.checkHonest()
+				})
+			})
+		})
+	}
 }

@@ -34,9 +34,9 @@ type Draft struct {
 	manifest Manifest
 }
 
-// Begin starts a backup of the days from horizon on, with all the files that the place has of them.
-// The time is the cluster's, since expiry goes by it.
-func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, horizon extent.Day, began time.Time) (*Draft, error) {
+// Begin starts a backup of the days from horizon on, with all the files that the place has of them. It also keeps those of the days
+// from purgeLine on, which are only hidden: the cluster may have lost their rows. The time is the cluster's, since expiry goes by it.
+func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, purgeLine, horizon extent.Day, began time.Time) (*Draft, error) {
 	l, err := p.claim(ctx, cluster)
 	if err != nil {
 		return nil, err
@@ -50,7 +50,7 @@ func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, horizon exte
 	if err := p.put(ctx, string(id)+begunSuffix, nil); err != nil {
 		return nil, err
 	}
-	d := &Draft{place: p, manifest: Manifest{ID: id, Cluster: cluster, Began: began.UnixMilli(), Horizon: horizon}}
+	d := &Draft{place: p, manifest: Manifest{ID: id, Cluster: cluster, Began: began.UnixMilli(), Horizon: horizon, PurgeLine: &purgeLine}}
 	return d, d.reuse(ctx, l)
 }
 
@@ -98,7 +98,7 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 			files = append(files, File{Name: name, Size: l.sizes[name], Day: day})
 		}
 	}
-	files = slices.DeleteFunc(files, func(f File) bool { return f.Day < d.manifest.Horizon || l.fault(f) != "" })
+	files = slices.DeleteFunc(files, func(f File) bool { return d.manifest.isPurged(f) || l.fault(f) != "" })
 	err = sched.Each(d.place.Runtime, len(files), filesAtOnce, func(i int) error {
 		if !listed[files[i].Name] {
 			_ = d.place.describeFile(ctx, d.manifest.Cluster, &files[i]) // its rows are then copied again
@@ -134,8 +134,11 @@ func fileOf(name string, f *part.Footer) File {
 	return File{Name: name, Size: f.Size, Day: f.Day, Extent: f.Extent, MinTime: f.MinTime, MaxTime: f.MaxTime}
 }
 
-// NotePurgeLine records the cluster's, so that an expiry knows which days are only hidden.
-func (d *Draft) NotePurgeLine(line extent.Day) { d.manifest.PurgeLine = &line }
+// NotePurgeLine records the cluster's latest, and drops the files of hidden days that it has passed.
+func (d *Draft) NotePurgeLine(line extent.Day) {
+	d.manifest.PurgeLine = &line
+	d.manifest.Files = slices.DeleteFunc(d.manifest.Files, d.manifest.isPurged)
+}
 
 // ID returns the backup's name.
 func (d *Draft) ID() ID { return d.manifest.ID }

@@ -177,6 +177,15 @@ func (p Place) lastWithHidden(ctx context.Context, l *listing, m *Manifest, firs
 	return -1
 }
 
+// withHiddenDays returns the backup as one that has the days which are only hidden too, in a gap. Nothing says that the cluster has their rows.
+func (m Manifest) withHiddenDays() *Manifest {
+	if m.PurgeLine != nil && *m.PurgeLine < m.Horizon {
+		m.Gaps = append(slices.Clip(m.Gaps), Gap{Keys: extent.All, MinTime: m.PurgeLine.Start(), MaxTime: m.Horizon.Start() - 1})
+		m.Horizon = *m.PurgeLine
+	}
+	return &m
+}
+
 // lessLastCopies takes the newest backup's last copies out of the names that an expiry would delete, and says why if it takes any.
 func (p Place) lessLastCopies(ctx context.Context, l *listing, names []string) (rest, withheld []string, err error) {
 	stay := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasSuffix(name, rowsSuffix) })
@@ -187,6 +196,9 @@ func (p Place) lessLastCopies(ctx context.Context, l *listing, names []string) (
 	id, err := l.newest()
 	if err == nil {
 		m, err = p.manifest(ctx, l, id)
+	}
+	if err == nil {
+		m = m.withHiddenDays()
 	}
 	switch {
 	case err != nil:
@@ -203,7 +215,7 @@ func (p Place) lessLastCopies(ctx context.Context, l *listing, names []string) (
 		}
 		if len(stay) > 0 {
 			withheld = []string{fmt.Sprintf("files stay that may have the only copy of rows which backup %s lacks, and purged rows too (%d: %s). "+
-				"The next backup copies what it can read of them; if one is damaged for good, delete it",
+				"The next backup of their days copies what it can read of them; if one is damaged for good, delete it",
 				id, len(stay), strings.Join(stay[:min(len(stay), maxPrinted)], ", "))}
 		}
 	}

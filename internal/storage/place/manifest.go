@@ -43,7 +43,7 @@ type Manifest struct {
 	Began   int64      `json:"began" cbor:"3,keyasint"`
 	Horizon extent.Day `json:"horizon" cbor:"4,keyasint"`
 	Gaps    []Gap      `json:"gaps" cbor:"5,keyasint"`
-	// Files are sorted by day.
+	// Files are sorted by day. Any of days before Horizon are an earlier backup's, and need not be all of their day.
 	Files []File `json:"files" cbor:"6,keyasint"`
 	Cuts  []Cut  `json:"cuts" cbor:"7,keyasint"`
 	// Rules is the version of the tenants' rules that the cuts are from, if it is known.
@@ -85,6 +85,9 @@ type Gap struct {
 }
 
 func (m *Manifest) began() time.Time { return time.UnixMilli(m.Began).UTC() }
+
+// isPurged reports whether a file is of a day that no retention brings back. The purge line must be known.
+func (m *Manifest) isPurged(f File) bool { return f.Day < min(*m.PurgeLine, m.Horizon) }
 
 func (m *Manifest) encode() ([]byte, error) {
 	body, err := cbor.Marshal(m)

@@ -56,7 +56,7 @@ func (l *listing) summarize(m *Manifest) Summary {
 		if fault := l.fault(f); fault != "" {
 			s.Damage = append(s.Damage, fault)
 		}
-		if f.MinTime <= f.MaxTime {
+		if f.MinTime <= f.MaxTime && f.Day >= m.Horizon {
 			s.include(time.UnixMilli(f.MinTime).UTC(), time.UnixMilli(f.MaxTime).UTC())
 		}
 	}

@@ -71,7 +71,7 @@ func create(ctx context.Context, from Cluster, to place.Place, progress Progress
 	if outline.InDoubt && rt.Now().After(began) {
 		began = rt.Now()
 	}
-	draft, err := to.Begin(ctx, outline.Cluster, outline.Horizon, began)
+	draft, err := to.Begin(ctx, outline.Cluster, outline.PurgeLine, outline.Horizon, began)
 	if err != nil {
 		return place.Summary{}, err
 	}

@@ -111,6 +111,7 @@ func TestEveryOperationOnThePlaceMayFail(t *testing.T) {
 							if night == 1 {
 								source.saved = source.saved[1:]
 								source.outline.Horizon++
+								source.outline.PurgeLine++
 							}
 							kept = append(kept, source.mustBackUp())
 							days[kept[night]] = len(source.saved)

@@ -192,3 +192,54 @@ func TestALastCopyOutlivesARetentionThatIsShortenedByMistake(t *testing.T) {
 		s.Zero(s.filesWith("acme"))
 	})
 }
+
+func TestRowsThatNoBackupKnewToBeLostOutliveAShorterRetention(t *testing.T) {
+	for name, misread := range map[string]bool{"the place is sound": false, "a backup cannot read the manifest": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				away := map[string]bool{}
+				s.place.Bucket = tiered{s.place.Bucket, away, nil}
+				source := s.newCluster(threeDays...)
+				source.mustBackUp()
+				first := source.mustBackUp()
+				s.NoError(s.expireToOne())
+				source.lost, source.outline.Horizon = threeDays, firstDay+2
+				away[first+".backup"] = misread
+				source.mustBackUp()
+				clear(away)
+				for range 2 {
+					source.mustBackUp()
+					s.Equal(misread, s.expireToOne() != nil)
+				}
+				source.outline.Horizon = firstDay
+				target := s.newCluster()
+				target.mustRestore(source.mustBackUp())
+				s.Equal(threeDays, target.rows["acme"], "a last copy is gone")
+			})
+		})
+	}
+}
+
+func TestTheFilesOfHiddenDaysFillHolesAndGoWithThePurge(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.newCluster(threeDays...)
+		source.mustBackUp()
+		source.outline.Horizon += 2
+		source.purge("other", (firstDay + 3).Start())
+		made, err := source.backUp()
+		s.NoError(err)
+		s.Equal((firstDay + 2).Start(), made.From.UnixMilli())
+		s.NoError(s.expireToOne())
+		s.Zero(s.filesWith("other"))
+		s.Equal(threeDays[2:], s.allRowsOf(string(made.ID))["acme"], "another cluster gets only the days that the backup covers")
+
+		source.outline.Horizon = firstDay
+		source.mustRestore(string(made.ID))
+		s.Equal(threeDays, source.rows["acme"])
+
+		source.outline.Horizon, source.outline.PurgeLine = firstDay+2, firstDay+2
+		source.mustBackUp()
+		s.NoError(s.expireToOne())
+		s.Equal(1, s.filesWith("acme"))
+	})
+}

@@ -72,7 +72,9 @@ func errDeleted(tenant string) error {
 func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 	for _, files := range slices.Backward(place.ByDay(r.manifest.Files)) {
 		d := dayPlan{day: files[0].Day, sel: r.selection(files[0].Day)}
-		if d.files = d.sel.among(files); len(d.files) == 0 {
+		// Of a day that was hidden the backup may have only some rows. They can still fill a hole, once their own cluster shows the day again.
+		wanted := d.day >= r.manifest.Horizon || (r.sameCluster() && d.day >= r.target.Horizon)
+		if d.files = d.sel.among(files); len(d.files) == 0 || !wanted {
 			continue
 		}
 		tenant := r.req.Tenant

@@ -101,7 +101,9 @@ func (t *term) nextCalendar(s *state) calendar.Calendar {
 			note(extent.DayOf(doubt.Until))
 		}
 		for _, loss := range r.Losses {
-			note(lastDay(loss))
+			if !loss.IsMark() { // purging a day for its mark would keep a restore from ever bringing it
+				note(lastDay(loss))
+			}
 		}
 	}
 	if t.Rehearsal != nil {

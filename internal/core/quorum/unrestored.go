@@ -49,6 +49,11 @@ func (u *Unrestored) Touches(tenant string, keys extent.Ranges) bool {
 // IsMark reports whether a restore has recorded the loss.
 func (l Loss) IsMark() bool { return l.Unrestored != nil }
 
+// ShownLosses returns the losses, less the marks that no answer has unless the horizon moves back.
+func (r *Record) ShownLosses(horizon extent.Day) []Loss {
+	return slices.DeleteFunc(slices.Clone(r.Losses), func(l Loss) bool { return l.IsMark() && extent.DayOf(l.MaxTime) < horizon })
+}
+
 // Lift takes out of the marks what a restore has settled. A backup that is no older than a mark's has the mark's rows, or
 // else a gap that gets a mark of its own. An older one must have the very writes.
 func (r *Record) Lift(done Restored) {

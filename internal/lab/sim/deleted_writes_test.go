@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -93,4 +94,17 @@ func TestTwoFormerMembersDoNotConfirmEachOthersOldRules(t *testing.T) {
 		lift()
 		s.NoError(s.DeleteTenant(deleteNow))
 	}, nodes(6))
+}
+
+func TestKnownANodeThatMissedAReopeningTakesNoRowThatIsHidden(t *testing.T) {
+	bug.Fails(t, "missed-reopen-takes-hidden-rows", "it takes a row that no query shows", func(t *testing.T) {
+		playTenants(t, func(s *story) {
+			away := s.outsiders()[0]
+			s.deafen(away)
+			s.NoError(s.DeleteTenant(deleteNow))
+			s.NoError(s.reopen())
+			takes, _ := s.wouldTake(away, 0)
+			s.False(takes && away.Node.View.Tenant(sim.Doomed).From() <= s.World.Now().UnixMilli(), "it takes a row that no query shows")
+		}, nodes(4), patientControl)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -63,4 +64,27 @@ func TestAMarkOutlivesControlsDataUntilItsRestoreIsAbandoned(t *testing.T) {
 		s.False(s.isMarked(s.b, sim.Doomed))
 		s.backUp(s.a, s.NewPlace(), place.Whole)
 	})
+}
+
+func TestAMarkOfHiddenDaysWaitsForALongerRetention(t *testing.T) {
+	play(t, func(s *story) {
+		s.retain(7 * oneDay)
+		old := extent.DayOf(s.World.Now().Add(-40 * oneDay).UnixMilli())
+		leftOut := &quorum.Unrestored{Restore: quorum.Restore{Source: 1, Backup: "1"}, Keys: extent.Ranges{extent.All}}
+		req := &control.MarkRequest{Add: []quorum.Loss{{MinTime: old.Start(), MaxTime: old.End(), Unrestored: leftOut}}}
+		_, err := s.a.Backups().Mark(context.Background(), req)
+		s.NoError(err)
+		s.Sleep(5 * time.Minute)
+		s.LessOrEqual(s.a.Node.View.PurgeLine(), old, "the day can no longer be restored")
+		s.False(s.isMarked(s.a, sim.Doomed))
+		s.Zero(s.Status(s.a).Losses)
+
+		s.retain(90 * oneDay)
+		s.True(s.isMarked(s.a, sim.Doomed))
+		s.NotEmpty(s.Holes(s.a).Accepted)
+		req = &control.MarkRequest{Lift: []quorum.Restored{{Restore: leftOut.Restore, MinTime: old.Start(), MaxTime: old.End()}}}
+		_, err = s.a.Backups().Mark(context.Background(), req)
+		s.NoError(err)
+		s.False(s.isMarked(s.a, sim.Doomed))
+	}, oneControl, hastyPurge)
 }

@@ -51,3 +51,24 @@ func TestAHungDiskCostsARestoreOfManyDaysOneWait(t *testing.T) {
 		s.unaided()
 	}, partsOnly)
 }
+
+func TestABackupGoesOnBesideADiskThatHangsAsItBegins(t *testing.T) {
+	for name, through := range map[string]bool{"of another node": false, "of the node that is called": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				for _, age := range []time.Duration{0, oneDay, 2 * oneDay} { // each member is the first holder of one, and must flush it
+					s.NoError(s.Write(s.a, s.NewRows(s.World.Now().Add(-age), s.Series...)))
+				}
+				s.Converge()
+				via := s.a
+				if through {
+					via = s.c
+				}
+				cure, began := s.c.HungDisk(), s.World.Elapsed()
+				s.backUp(via, s.NewPlace(), place.Whole)
+				s.Less(s.World.Elapsed()-began, 20*time.Second, "the backup waits for the hung disk")
+				cure()
+			})
+		})
+	}
+}

@@ -145,6 +145,8 @@ type census struct {
 	nodes []witness // sorted by id
 	// table has the newest record that anyone showed, for every key.
 	table quorum.Table
+	// horizon is that of the node which took the census.
+	horizon extent.Day
 	// shelves is empty until a day has closed.
 	shelves quorum.Shelves
 	// present lists the nodes that answered the roll call, and unwell those whose copies do not count all the same.
@@ -215,6 +217,7 @@ func (a *Admin) countOnce(ctx context.Context, terms repair.Terms) *census {
 
 	a.collect(ctx, witnesses, terms)
 	c := newCensus(witnesses, a.cfg.View.Table())
+	c.horizon = a.cfg.View.Horizon()
 	c.overview, c.controlErr, c.present, c.unwell, c.leavers = overview, controlErr, terms.Nodes, terms.Unwell, leavers
 	if !terms.Itemize { // whoever asks for that looks again by itself
 		a.awaitMoves(ctx, c, terms)

@@ -29,7 +29,7 @@ func (c *census) holes() Holes {
 		if c.isUnsettled(r) {
 			all.Unsettled = append(all.Unsettled, r.Keys)
 		}
-		for _, loss := range r.Losses {
+		for _, loss := range r.ShownLosses(c.horizon) {
 			all.Accepted = append(all.Accepted, describeLoss(r, loss))
 		}
 	}

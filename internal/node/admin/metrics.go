@@ -39,7 +39,7 @@ func (a *Admin) register(registry prometheus.Registerer) {
 	perShard("doubts", "Open doubts, counted once for each of this node's shards that has them.",
 		func(r *quorum.Record, _ *quorum.Member) int { return len(r.Doubts) })
 	perShard("accepted_losses", "Accepted losses on this node's shards.",
-		func(r *quorum.Record, _ *quorum.Member) int { return len(r.Losses) })
+		func(r *quorum.Record, _ *quorum.Member) int { return len(r.ShownLosses(a.cfg.View.Horizon())) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_node_holes", Help: "Open holes in this node's shards."}, a.countHoles)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stemma_node_started_without_rows", Help: "1 if this start found its disk or bucket empty, old or damaged, though the rows may be back by now.",

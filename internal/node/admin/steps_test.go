@@ -138,3 +138,22 @@ func TestKnownABlockOfAnySizeCanBeSent(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// frozen is a node that takes requests and answers none.
+type frozen struct{}
+
+func (frozen) RoundTrip(r *http.Request) (*http.Response, error) {
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func TestKnownAStepNoticesAFrozenNode(t *testing.T) {
+	known.Fails(t, "backup-waits-for-a-frozen-node", "it waits for the frozen node", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			client, began := &Client{base: "http://frozen.invalid", http: &http.Client{Transport: frozen{}}}, time.Now()
+			_, err := client.Backups().Survey(t.Context(), &backup.Holdings{})
+			require.Error(t, err)
+			require.Less(t, time.Since(began), 2*time.Minute, "it waits for the frozen node")
+		})
+	})
+}

@@ -61,6 +61,8 @@ type Outline struct {
 	Rules quorum.Epoch
 	// Purges are the rows that nodes erase. Some may not have yet.
 	Purges []place.Cut
+	// Coming are the purges that are decided, and not yet among those. A node that has heard more may have begun them.
+	Coming []place.Cut
 	// Unconfirmed, if set, says why the horizon and the cuts may be old.
 	Unconfirmed string
 	// Shards tile all keys.

@@ -28,8 +28,8 @@ const (
 // marker keeps the marks of one restore.
 type marker struct {
 	restore quorum.Restore
-	// minTime and maxTime bound the rows that the restore answers for.
-	minTime, maxTime int64
+	// minTime and maxTime bound the rows that the restore answers for. It leaves out those before shown, since the cluster hides their days.
+	minTime, shown, maxTime int64
 	// lacking has the marks that outlast the restore.
 	lacking []quorum.Loss
 	// done has the days whose marks have yet to be lifted, and liftedAt is the uptime of the last lifting.
@@ -41,19 +41,20 @@ type marker struct {
 func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 	m := &marker{
 		restore: quorum.Restore{Source: r.manifest.Cluster, Backup: string(r.manifest.ID), Tenant: r.req.Tenant, Deleted: r.req.IncludeDeleted},
-		minTime: max(r.req.MinTime, max(r.manifest.Horizon, r.target.Horizon).Start()), maxTime: r.req.MaxTime, liftedAt: r.rt.Uptime(),
+		minTime: max(r.req.MinTime, max(r.manifest.Horizon, r.target.PurgeLine).Start()), maxTime: r.req.MaxTime, liftedAt: r.rt.Uptime(),
 	}
+	m.shown = max(m.minTime, r.target.Horizon.Start())
 	newest := int64(math.MinInt64)
 	for _, f := range r.manifest.Files {
 		newest = max(newest, f.MaxTime)
 	}
 	for _, gap := range r.manifest.Gaps {
-		if gap.MaxTime == math.MaxInt64 {
-			gap.MaxTime = max(r.manifest.Began+maxLead.Milliseconds(), newest)
-		}
-		if err := r.markGap(ctx, m, gap); err != nil {
+		if err := r.markGap(ctx, m, r.widened(gap, newest)); err != nil {
 			return err
 		}
+	}
+	if err := r.markLeftOut(ctx, m); err != nil {
+		return err
 	}
 	m.lacking = fewer(m.lacking, r.target.Shards, maxGapMarks)
 	pending := make([][]quorum.Loss, len(days))
@@ -71,6 +72,32 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 		_, err = insist(ctx, r.rt, r.to.Mark, &control.MarkRequest{Add: add})
 	}
 	r.marker = m
+	return err
+}
+
+// widened returns a gap with the times at which its rows may lie, given that of the backup's newest row.
+// The releases that recorded no purge line could put writes at the wrong time of their day.
+func (r *restoration) widened(gap place.Gap, newest int64) place.Gap {
+	latest, day := max(r.manifest.Began+maxLead.Milliseconds(), newest), extent.DayOf(gap.MinTime)
+	if gap.MaxTime == math.MaxInt64 {
+		gap.MaxTime = latest
+	} else if r.manifest.PurgeLine == nil && day == extent.DayOf(gap.MaxTime) {
+		gap.MinTime, gap.MaxTime = day.Start(), max(gap.MaxTime, min(day.End(), latest))
+	}
+	return gap
+}
+
+// markLeftOut notes the days that the cluster hides, since a longer retention would show them without their rows.
+func (r *restoration) markLeftOut(ctx context.Context, m *marker) error {
+	marks := make([][]quorum.Loss, len(r.leftOut))
+	err := r.failure.Each(r.rt, len(marks), slicesAtOnce, func(i int) error {
+		d := r.leftOut[i]
+		keys, err := r.lackingKeys(ctx, d.day, place.ExtentOf(d.files))
+		why := fmt.Sprintf("the restore of backup %s left them out, since the retention was shorter; run it again", r.manifest.ID)
+		marks[i] = m.mark(quorum.Unrestored{Keys: keys}, d.day.Start(), d.day.End(), why)
+		return err
+	})
+	m.lacking = append(m.lacking, slices.Concat(marks...)...)
 	return err
 }
 
@@ -159,8 +186,8 @@ func (r *restoration) lift(ctx context.Context, all bool) error {
 	}
 	defer r.lifting.Release()
 	r.locked(func() { req.Lift, req.Add, m.done = m.done, slices.Clone(m.lacking), nil })
-	if all {
-		req.Lift = append(req.Lift, quorum.Restored{Restore: m.restore, MinTime: m.minTime, MaxTime: m.maxTime})
+	if all && m.shown <= m.maxTime {
+		req.Lift = append(req.Lift, quorum.Restored{Restore: m.restore, MinTime: m.shown, MaxTime: m.maxTime})
 	}
 	_, err := insist(ctx, r.rt, r.to.Mark, req)
 	return err

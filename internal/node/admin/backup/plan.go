@@ -81,7 +81,7 @@ func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 		from, shown := d.sel.from(tenant), cutOf(r.target.Cuts, tenant)
 		if d.day < r.target.Horizon {
 			if r.hasRows(ctx, d, from, d.sel.maxTime) {
-				r.report.Expired = append(r.report.Expired, d.day)
+				r.report.Expired, r.leftOut = append(r.report.Expired, d.day), append(r.leftOut, d)
 			}
 			continue
 		}

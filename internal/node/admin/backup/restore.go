@@ -57,6 +57,8 @@ type restoration struct {
 	target   *Outline
 	// cuts are the source's deletions that apply, of all tenants.
 	cuts []place.Cut
+	// leftOut has the days with selected rows that are older than the cluster's retention.
+	leftOut []dayPlan
 	// turns is held by each file that is being given, and lifting while marks are lifted.
 	turns, lifting *sched.Semaphore
 	failure        sched.FirstError

@@ -2,11 +2,16 @@ package backup_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -236,5 +241,44 @@ func TestRestoresOfManyTenantsDoNotRunOutOfMarks(t *testing.T) {
 			}
 		}
 		s.Equal(threeDays[:1], target.marked("other"))
+	})
+}
+
+func TestTheDaysThatARestoreLeavesOutAreMarkedUntilItBringsThem(t *testing.T) {
+	play(t, func(s *scene) {
+		id, target := s.newCluster(threeDays...).mustBackUp(), s.newCluster()
+		for hidden := 3; hidden >= 0; hidden-- {
+			target.outline.Horizon = firstDay + extent.Day(hidden)
+			target.mustRestore(id)
+			s.ElementsMatch(threeDays[:hidden], target.marked("acme"), "a day that a longer retention shows is neither restored nor marked")
+			s.Empty(target.record.ShownLosses(target.outline.Horizon))
+		}
+		s.Equal(threeDays, target.rows["acme"])
+		target.outline.Horizon++
+		target.mustRestore(id)
+		s.Empty(target.record.Losses, "the cluster has the hidden day")
+	})
+}
+
+func TestAGapOfAnEarlierReleaseIsMarkedForItsWholeDay(t *testing.T) {
+	play(t, func(s *scene) {
+		source, noon := s.newCluster(firstDay), (firstDay+1).Start()+12*time.Hour.Milliseconds()
+		source.doubts = []query.Lack{{Gap: query.Gap{Shard: extent.All, MinTime: noon, MaxTime: noon, Accepted: true}}}
+		id, target := source.mustBackUp(), s.newCluster()
+		target.mustRestore(id)
+		s.Empty(target.marked("acme"), "this release's times hold")
+
+		// Earlier releases wrote the same, but for the purge line.
+		_, m, err := s.place.Choose(context.Background(), id)
+		s.NoError(err)
+		m.PurgeLine, m.Began = nil, noon+time.Hour.Milliseconds()
+		body, err := cbor.Marshal(m)
+		s.NoError(err)
+		old := append(binary.LittleEndian.AppendUint32([]byte(place.Magic), place.Version), body...)
+		s.disk.Put(placeDir, id+".backup", binary.LittleEndian.AppendUint64(old, xxh3.Hash(old)))
+		target = s.newCluster()
+		target.mustRestore(id)
+		s.Equal([]extent.Day{firstDay + 1}, target.marked("acme"))
+		s.Equal(m.Began+11*time.Minute.Milliseconds(), target.record.Losses[0].MaxTime, "no row was later")
 	})
 }

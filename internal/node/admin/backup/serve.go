@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -18,6 +19,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
@@ -26,9 +28,14 @@ const (
 	maxSiftedShare = 0.95
 	// maxCutBlocks is the most blocks that are worth decoding to be rid of the unwanted keys in the first and last.
 	maxCutBlocks = 16
+	// checkHolderEvery is how often a read that waits looks at its holder's health.
+	checkHolderEvery = 5 * time.Second
 )
 
-var errNoWrite = errors.New("no write is asked for")
+var (
+	errNoWrite = errors.New("no write is asked for")
+	errUnwell  = errors.New("it has become unwell")
+)
 
 var read = rpc.NewMethod[readRequest, Slices]("backup.read").On(rpc.Bulk)
 
@@ -77,6 +84,9 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 		if rule.From() > math.MinInt64 {
 			outline.Cuts = append(outline.Cuts, place.Cut{Tenant: rule.Name, Before: rule.From()})
 		}
+		if rule.Floor > rule.Purged {
+			outline.Coming = append(outline.Coming, place.Cut{Tenant: rule.Name, Before: rule.Floor})
+		}
 	}
 	for _, p := range visible.Rules.Purges() {
 		outline.Purges = append(outline.Purges, place.Cut{Tenant: p.Tenant, Before: p.Before})
@@ -108,15 +118,40 @@ func (s *Server) Read(ctx context.Context, need *query.Need) (*Slices, error) {
 		}
 	}
 	reasons := []string{"no node that answered holds some writes that may have been saved; see `stemma holes`"}
-	for _, n := range slices.Concat(likely, unlikely) {
-		reply, err := s.readFrom(ctx, n, need)
-		if err != nil {
+	holders := slices.Concat(likely, unlikely)
+	for i := 0; i < len(holders); i++ {
+		n, from := holders[i], s.readFrom
+		if i < len(likely) && len(holders) > 1 {
+			from = s.readWhileWell
+		}
+		switch reply, err := from(ctx, n, need); {
+		case errors.Is(err, errUnwell):
+			holders = append(holders, n)
+		case err != nil:
 			reasons = append(reasons, fmt.Sprintf("%s: %v", n, err))
-		} else if len(reply.Slices) > 0 {
+		case len(reply.Slices) > 0:
 			return reply, nil
 		}
 	}
 	return nil, errors.New(strings.Join(reasons, "; "))
+}
+
+// readWhileWell is readFrom, but ends with errUnwell if the holder is found unwell meanwhile. A node with a hung disk still answers pings.
+func (s *Server) readWhileWell(ctx context.Context, holder quorum.NodeID, need *query.Need) (*Slices, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	unwell, watcher := false, sched.NewGroup(s.peers.Runtime)
+	watcher.Go(func() {
+		for !unwell && sched.Sleep(ctx, s.peers.Runtime, checkHolderEvery) {
+			unwell = s.peers.Endpoint.Slow(holder)
+		}
+		cancel()
+	})
+	reply, err := s.readFrom(ctx, holder, need)
+	cancel()
+	if watcher.Wait(); err != nil && unwell {
+		err = errUnwell
+	}
+	return reply, err
 }
 
 // readFrom makes room for a long block before it comes.

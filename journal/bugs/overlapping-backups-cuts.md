@@ -5,4 +5,6 @@
 - **Cause.** A backup records the rules at its end, and the restore stopped at the newest id that was not partial.
 - **Fix.** It takes the highest version of the rules from all manifests. An older one that cannot be read still stops nothing.
 - **Cost.** Such a restore reads every manifest.
-- **Test.** `TestTheLatestCutsMayBeThoseOfABackupThatBeganEarlier`.
+- **Follow-up.** An independent test put a whole site back to a cold copy, to recover a deleted tenant. That lowered the version, so restores went on obeying the deletion.
+  A manifest now names the backups that had finished when it began, as an optional key. Unless it is partial, its rules overrule theirs.
+- **Tests.** `TestTheLatestCutsMayBeThoseOfABackupThatBeganEarlier` and `TestTheCutsOfASiteThatWasPutBackOverruleHigherVersions`.

@@ -271,3 +271,17 @@ func TestTheLatestCutsMayBeThoseOfABackupThatBeganEarlier(t *testing.T) {
 	x.NoError(err)
 	x.Equal(cuts, found)
 }
+
+func TestTheCutsOfASiteThatWasPutBackOverruleHigherVersions(t *testing.T) {
+	x := newTester(t)
+	cuts := []Cut{{Tenant: "gone", Before: math.MaxInt64}}
+	_, err := x.begin().Finish(x.ctx, nil, cuts, 9)
+	x.NoError(err)
+	for _, gaps := range [][]Gap{{{Cause: "unconfirmed"}}, nil} {
+		_, err = x.begin().Finish(x.ctx, gaps, nil, 8)
+		x.NoError(err)
+		found, err := x.Cuts(x.ctx)
+		x.NoError(err)
+		x.Len(found, len(gaps), "only a backup that is not partial overrules them")
+	}
+}

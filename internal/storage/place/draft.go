@@ -51,6 +51,7 @@ func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, purgeLine, h
 		return nil, err
 	}
 	d := &Draft{place: p, manifest: Manifest{ID: id, Cluster: cluster, Began: began.UnixMilli(), Horizon: horizon, PurgeLine: &purgeLine}}
+	d.manifest.Follows = slices.DeleteFunc(slices.Clone(l.backups), func(id ID) bool { return !l.finished(id) })
 	return d, d.reuse(ctx, l)
 }
 

@@ -50,6 +50,8 @@ type Manifest struct {
 	Rules quorum.Epoch `json:"rules,omitempty" cbor:"8,keyasint,omitempty"`
 	// PurgeLine, if it is known, is the first day that a longer retention could bring back.
 	PurgeLine *extent.Day `json:"purge_line,omitempty" cbor:"9,keyasint,omitempty"`
+	// Follows has the backups that had finished when this one began.
+	Follows []ID `json:"follows,omitempty" cbor:"10,keyasint,omitempty"`
 }
 
 // Cut says that the cluster had deleted a tenant's rows before a time. Files may still have them.

@@ -178,8 +178,9 @@ func (p Place) Cuts(ctx context.Context) ([]Cut, error) {
 	}
 	var newest *Manifest
 	var confirmed bool
+	overruled := map[ID]bool{}
 	for _, id := range slices.Backward(l.backups) {
-		if !l.finished(id) {
+		if !l.finished(id) || overruled[id] {
 			continue
 		}
 		m, err := p.manifest(ctx, l, id)
@@ -192,8 +193,13 @@ func (p Place) Cuts(ctx context.Context) ([]Cut, error) {
 		if newest == nil || m.Rules > newest.Rules {
 			newest = m
 		}
-		// Otherwise it may have come through a node that was cut off, and had old rules.
-		confirmed = confirmed || !IsPartial(m.Gaps)
+		if IsPartial(m.Gaps) {
+			continue // it may have come through a node that was cut off, and had old rules
+		}
+		confirmed = true
+		for _, earlier := range m.Follows { // whatever their versions: the whole site may have been put back since
+			overruled[earlier] = true
+		}
 	}
 	if newest == nil {
 		return nil, errEmpty

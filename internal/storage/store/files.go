@@ -50,6 +50,8 @@ type file struct {
 	// retryAt is the uptime before which a deletion that has failed is not tried again. Each new piece
 	// of garbage wakes the janitor, and a disk that refuses everything makes much of that.
 	retryAt time.Duration
+	// overdue counts the reads that RetryUnreadable has stopped waiting for, and that have not ended.
+	overdue int
 
 	object  bucket.Object   // nil unless it is open
 	objects []bucket.Object // that one, and any that earlier readers may still be using

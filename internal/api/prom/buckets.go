@@ -108,3 +108,18 @@ func histogramBytes(s *rows.Samples) float64 {
 	}
 	return 1.25 * float64(asFloat(extra, nil).Size()) // its slices are rounded up
 }
+
+// trimmedBytes returns the memory of a histogram that the engine has made, having freed its spare room.
+// The engine drops empty buckets in place, so a quiet series' rate has room for many times those that it counts.
+func trimmedBytes(h *histogram.FloatHistogram) int64 {
+	h.PositiveSpans, h.PositiveBuckets = trimmed(h.PositiveSpans), trimmed(h.PositiveBuckets)
+	h.NegativeSpans, h.NegativeBuckets = trimmed(h.NegativeSpans), trimmed(h.NegativeBuckets)
+	return int64(h.Size())
+}
+
+func trimmed[T any](s []T) []T {
+	if cap(s) == len(s) {
+		return s
+	}
+	return append(make([]T, 0, len(s)), s...)
+}

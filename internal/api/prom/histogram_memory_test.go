@@ -54,3 +54,14 @@ func TestASumIsChargedForTheBucketsOfAllItsSeries(t *testing.T) {
 		require.Equal(t, want, status, "%.200s", body)
 	}
 }
+
+// The rate of these has no buckets, but is computed in the room of 500. That room is 40 MB in all.
+func TestAnAnswerKeepsNoRoomForBucketsThatItLacks(t *testing.T) {
+	withExactHeap(t, func(t *testing.T) {
+		const budget = 16 << 20
+		f := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget})
+		f.writeHistograms(10, 18, 500, func(int) int { return 0 })
+		grown := liveGrowth(func() { f.answers("query_range?start=61&end=1060&step=1&query=rate(h[5m])", `[1060,{"count":"0"`) })
+		require.Less(t, grown, int64(budget))
+	})
+}

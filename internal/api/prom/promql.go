@@ -106,7 +106,7 @@ func (c *call) forgetRows(stmt *parser.EvalStmt) {
 	})
 }
 
-// resultBytes returns the memory that a result takes.
+// resultBytes returns the memory that a result takes, having trimmed its histograms.
 func resultBytes(value parser.Value) (bytes int64) {
 	const seriesBytes = 64
 	switch value := value.(type) {
@@ -114,13 +114,13 @@ func resultBytes(value parser.Value) (bytes int64) {
 		for _, s := range value {
 			bytes += seriesBytes + int64(s.Metric.ByteSize()) + pointBytes*int64(cap(s.Floats))
 			for _, p := range s.Histograms {
-				bytes += pointBytes + int64(p.H.Size())
+				bytes += pointBytes + trimmedBytes(p.H)
 			}
 		}
 	case promql.Vector:
 		for _, s := range value {
 			if bytes += seriesBytes + int64(s.Metric.ByteSize()); s.H != nil {
-				bytes += int64(s.H.Size())
+				bytes += trimmedBytes(s.H)
 			}
 		}
 	}

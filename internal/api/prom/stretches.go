@@ -188,7 +188,7 @@ func (g *gathered) add(part promql.Matrix, left int) (cost query.Cost) {
 		cost.Points += int64(len(s.Floats) + len(s.Histograms))
 		cost.Bytes += pointBytes * int64(cap(all.Floats)+cap(all.Histograms)-room)
 		for _, p := range s.Histograms {
-			cost.Bytes += int64(p.H.Size())
+			cost.Bytes += trimmedBytes(p.H)
 		}
 	}
 	return cost

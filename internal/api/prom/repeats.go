@@ -39,6 +39,21 @@ func (e *estimator) combine(f, other footprint, expr *parser.BinaryExpr, at step
 	return f
 }
 
+// repeatedSums returns the place of the side that a join repeats, if that may have sums of histograms.
+// The bound on those can be a hundred times their size, since a sum has the coarsest scale among its terms.
+func (e *estimator) repeatedSums(join *parser.BinaryExpr) *parser.Expr {
+	m, one := join.VectorMatching, &join.RHS
+	if m == nil || m.Card != parser.CardManyToOne && m.Card != parser.CardOneToMany {
+		return nil
+	} else if m.Card == parser.CardOneToMany {
+		one = &join.LHS
+	}
+	if f := e.of(*one, steps{count: 1, millis: 1}); f.largest > f.term {
+		return one
+	}
+	return nil
+}
+
 // takenBytes bounds the histograms that a join takes from its one side at one step: the largest, and those for all series of the other side.
 func (e *estimator) takenBytes(many, one footprint, expr *parser.BinaryExpr) (largest, all float64) {
 	if e.matches[expr] == nil {

@@ -47,7 +47,7 @@ type selected struct {
 	bucketsBytes float64
 	// paired says that some are of twins.
 	paired bool
-	// computed says that they are the result of a subquery.
+	// computed says that they are a result that was computed first.
 	computed bool
 	// longestValues has the length of the longest value of each label that was asked about.
 	longestValues map[string]int
@@ -153,7 +153,7 @@ type series struct {
 	leadIn int
 	// joined is set if it is of twins, and its samples only stand for them.
 	joined *pairs.Joined
-	// computed takes the place of samples in the result of a subquery.
+	// computed takes the place of samples in a result that was computed first.
 	computed *promql.Series
 	// histogramBytes is the memory of its largest histogram, decoded, and allBucketsBytes that of the buckets of them all.
 	histogramBytes, allBucketsBytes float64

@@ -58,7 +58,7 @@ func (c *call) runEngine(ctx context.Context, q promql.Query) *promql.Result {
 	fit := func(err error) {
 		if err == nil {
 			err = errTooManySteps
-			if count, cost := e.planStretch(stmt.Expr, all); count == all.count && !e.hasLargeSubquery(stmt.Expr, all) {
+			if count, cost := e.planStretch(stmt.Expr, all); count == all.count && !e.computesFirst(stmt.Expr, all) {
 				err = c.charge(cost)
 			}
 		}

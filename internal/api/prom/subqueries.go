@@ -3,7 +3,7 @@ package prom
 import (
 	"context"
 	"errors"
-	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -15,35 +15,51 @@ import (
 
 // A single step holds all steps of its subqueries, and the bound on those is high where it cannot tell what a filter, a join
 // or count_values will give. So large subqueries are computed first, in stretches, and charged for the points that they have.
-// The engine then finds a selector in their place.
+// The engine then finds a selector in their place. The same goes for sums of histograms that a join repeats (repeats.go).
 
 // retryShare is the fraction of the steps, by its denominator, that is tried next if their subqueries' points do not fit.
 const retryShare = 8
 
-// hasLargeSubquery reports whether an expression has a subquery, and one of its steps takes more than a stretch should.
-func (e *evaluation) hasLargeSubquery(expr parser.Expr, g grid) bool {
-	return len(findSubqueries(&expr)) > 0 && !(e.needs(expr, g)(1) <= e.left()/stretchShare) && !dependsOnStart(expr)
+// computesFirst reports whether an expression has something to compute first, and one of its steps takes more than a stretch should.
+func (e *evaluation) computesFirst(expr parser.Expr, g grid) bool {
+	return len(e.findFirst(&expr, false)) > 0 && !(e.needs(expr, g)(1) <= e.left()/stretchShare) && !dependsOnStart(expr)
 }
 
-// findSubqueries returns the places of those that are within no other.
-func findSubqueries(place *parser.Expr) (found []*parser.Expr) {
+// early is an expression that is computed first, and the place that its result takes.
+type early struct {
+	expr  parser.Expr
+	place *parser.Expr
+}
+
+// findFirst returns the subqueries and repeated sums that are within no other. invariant says that place is in a step-invariant expression.
+func (e *evaluation) findFirst(place *parser.Expr, invariant bool) (found []early) {
+	var sums *parser.Expr
 	switch expr := (*place).(type) {
 	case *parser.SubqueryExpr:
-		return []*parser.Expr{place}
+		return []early{{expr.Expr, place}}
 	case *parser.StepInvariantExpr:
-		return findSubqueries(&expr.Expr)
+		return e.findFirst(&expr.Expr, true)
 	case *parser.AggregateExpr:
-		found = findSubqueries(&expr.Param)
+		found = e.findFirst(&expr.Param, invariant)
+	case *parser.BinaryExpr:
+		sums = newEstimator(e.call, e.stmt.LookbackDelta).repeatedSums(expr)
 	}
 	for _, operand := range operands(*place) {
-		found = append(found, findSubqueries(operand)...)
+		switch {
+		case operand != sums:
+			found = append(found, e.findFirst(operand, invariant)...)
+		case invariant: // by itself, it would be right only at the first step
+			found = append(found, early{&parser.StepInvariantExpr{Expr: *operand}, operand})
+		default:
+			found = append(found, early{*operand, operand})
+		}
 	}
 	return found
 }
 
 // run evaluates an expression whose selectors have been read.
 func (e *evaluation) run(ctx context.Context, expr parser.Expr, g grid, into *gathered) error {
-	if !e.hasLargeSubquery(expr, g) {
+	if !e.computesFirst(expr, g) {
 		return e.runStretches(ctx, expr, g, into)
 	}
 	var oneStep int64 // what the subqueries of a single step took, once that is known
@@ -67,17 +83,22 @@ func (e *evaluation) run(ctx context.Context, expr parser.Expr, g grid, into *ga
 	return nil
 }
 
-// runOnComputed computes an expression's subqueries for some steps and, if they fit, the expression. It returns their memory.
+// runOnComputed computes an expression's subqueries and repeated sums for some steps and, if they fit, the expression. It returns their memory.
 func (e *evaluation) runOnComputed(ctx context.Context, expr parser.Expr, g grid, oneStep int64, into *gathered) (bytes int64, fitted bool, _ error) {
 	points, mostBytes := e.newShare(), int64(0)
 	defer points.refund()
 	if g.count > 1 {
 		mostBytes = (int64(e.left())+oneStep)/2 + 1 // the rest is for the stretches and the answer
 	}
-	for _, place := range findSubqueries(&expr) {
-		subquery, result := (*place).(*parser.SubqueryExpr), &gathered{share: points, mostBytes: mostBytes}
-		if inner := g.ofSubquery(subquery); inner.count > 0 {
-			if err := e.run(ctx, subquery.Expr, inner, result); errors.Is(err, errTooManySteps) || errors.Is(err, errTooLarge) {
+	for _, first := range e.findFirst(&expr, false) {
+		place, result := first.place, &gathered{share: points, mostBytes: mostBytes}
+		asked, at := *place, grid{g.start, max(g.step, 1), g.count}
+		subquery, isSubquery := asked.(*parser.SubqueryExpr)
+		if isSubquery {
+			at = g.ofSubquery(subquery)
+		}
+		if at.count > 0 {
+			if err := e.run(ctx, first.expr, at, result); errors.Is(err, errTooManySteps) || errors.Is(err, errTooLarge) {
 				return 0, false, nil
 			} else if err != nil {
 				return 0, false, err
@@ -85,10 +106,16 @@ func (e *evaluation) runOnComputed(ctx context.Context, expr parser.Expr, g grid
 		}
 		name := &labels.Matcher{Name: rows.MetricName}
 		e.selected[name] = asComputed(result.sorted())
-		*place = &parser.MatrixSelector{Range: subquery.Range, VectorSelector: &parser.VectorSelector{
-			LabelMatchers: []*labels.Matcher{name}, OriginalOffset: subquery.OriginalOffset, Timestamp: subquery.Timestamp,
-		}}
-		defer func() { *place = subquery; delete(e.selected, name) }()
+		selector := &parser.VectorSelector{LabelMatchers: []*labels.Matcher{name}}
+		if isSubquery {
+			forgetResetHints(result.series)
+			selector.OriginalOffset, selector.Timestamp = subquery.OriginalOffset, subquery.Timestamp
+			*place = &parser.MatrixSelector{Range: subquery.Range, VectorSelector: selector}
+		} else { // an instant selector would fill the gaps
+			window := &parser.MatrixSelector{Range: time.Millisecond, VectorSelector: selector}
+			*place = &parser.Call{Func: parser.Functions["last_over_time"], Args: parser.Expressions{window}, PosRange: asked.PositionRange()}
+		}
+		defer func() { *place = asked; delete(e.selected, name) }()
 	}
 	points.refundPoints() // the limit on samples is the engine's to keep now
 	return points.taken.Bytes, true, e.runStretches(ctx, expr, g, into)
@@ -103,24 +130,31 @@ func (g grid) ofSubquery(subquery *parser.SubqueryExpr) grid {
 	return grid{u.first, u.step, int((u.last-u.first)/u.step) + 1}
 }
 
-// asComputed returns a subquery's result as a selector's series.
+// asComputed returns a result as a selector's series.
 func asComputed(result promql.Matrix) *selected {
 	all := make([]series, len(result))
 	var ofAll bucketSet
 	for i := range result {
 		all[i] = series{labels: result[i].Metric, computed: &result[i]}
 		var buckets bucketSet
-		for j, p := range result[i].Histograms {
+		for _, p := range result[i].Histograms {
 			buckets.add(p.H)
 			all[i].histogramBytes = max(all[i].histogramBytes, float64(p.H.Size()))
-			// As in the engine: a hint spoke of a neighbour that the subquery may have passed over.
-			if slices.Contains([]histogram.CounterResetHint{histogram.CounterReset, histogram.NotCounterReset}, p.H.CounterResetHint) {
-				h := *p.H
-				h.CounterResetHint, result[i].Histograms[j].H = histogram.UnknownCounterReset, &h
-			}
 		}
 		all[i].allBucketsBytes = buckets.bytes()
 		ofAll.addSet(&buckets)
 	}
 	return &selected{series: all, bucketsBytes: ofAll.bytes(), computed: true}
+}
+
+// forgetResetHints does as the engine: a hint spoke of a neighbour that a subquery may have passed over.
+func forgetResetHints(result promql.Matrix) {
+	for _, s := range result {
+		for i, p := range s.Histograms {
+			if hint := p.H.CounterResetHint; hint == histogram.CounterReset || hint == histogram.NotCounterReset {
+				h := *p.H
+				h.CounterResetHint, s.Histograms[i].H = histogram.UnknownCounterReset, &h
+			}
+		}
+	}
 }

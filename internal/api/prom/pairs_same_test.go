@@ -113,3 +113,26 @@ func TestKnownAPairWarnsOfAResetAfterAWindowsFirstRow(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownAPairDoesNotWarnOfAResetBetweenSteps(t *testing.T) {
+	known.Fails(t, "pair-spurious-reset-warning", "the pair's answer differs", func(t *testing.T) {
+		ask := func(agents ...string) string {
+			f, batch := newFixture(t, querytest.Options{}, Config{}), new(rows.Batch)
+			for pod, restart := range map[string]int64{"restarts": 9, "stays": math.MaxInt64} {
+				for _, agent := range agents {
+					for scrape := range int64(20) {
+						count := (scrape+1)%restart + 1
+						h := rows.Extra{Histogram: &histogram.Histogram{Count: uint64(count), ZeroCount: uint64(count)}}
+						series := rows.NewSeries("t", rowstest.Labels("h", pairs.DefaultLabel, agent, "pod", pod))
+						batch.Add(series, scrape*15_000, h.Value(), rows.EncodeExtra(h))
+					}
+				}
+			}
+			f.Write(batch)
+			status, body := f.ask("query_range?start=30&end=210&step=60&query=histogram_count(sum(h))")
+			require.Equal(t, http.StatusOK, status, body)
+			return body
+		}
+		require.Equal(t, ask("a"), ask("a", "b"), "the pair's answer differs")
+	})
+}

@@ -4,7 +4,7 @@
 - **Showed as:** with every peer 2.2 s away, a router saved 352 of 1,200 requests, though the cluster could save all. The rest got a 503 before any row was stored.
 - **Cause:** a router keeps 24 requests under way whatever they take, and kept more only while they took under 2 s. It could not tell 24 requests that are each slow from 24 that queue for a replica.
 - **Fix:** the window may grow to a quarter more than what a request takes that began alone, up to 2.75 s. At 3 s links stop.
-- **A router that is never idle** has no such request. If its 24 requests take too long, it now *dips* to 12 until one of those is saved. That time is on trial: it is dropped
+- **A router that is never idle** has no such request. If its 24 requests take too long and [others are refused](dip-sheds-writes.md), it now *dips* to 12 until one of those is saved. That time is on trial: it is dropped
   once a request takes a sixteenth more or less, and stands once 48 are under way at the same pace.
 - **Cost:** in 42 simulated overloads of one to three routers, near or past the point at which links stop, 3% more requests were saved in all, and 16% fewer timed out.
   Single settings went both ways: at worst 9% fewer were saved, with 203 timeouts for 13. Real overloads were not measured.

@@ -155,6 +155,7 @@ func (a *admission) enter(t *ticket, now time.Duration, mayWait bool) bool {
 		return true
 	}
 	if !mayWait || a.waiting >= maxWaiting || (own != nil && own.tickets.Len() >= maxTenantWaiting) {
+		a.window.dip.noteRefusal(now)
 		return false
 	}
 	if own == nil {
@@ -202,6 +203,7 @@ func (a *admission) stopWaiting(t *ticket, now time.Duration) bool {
 	}
 	a.takeOut(t)
 	t.state = left
+	a.window.dip.noteRefusal(now)
 	a.serveLines(now)
 	return false
 }

@@ -16,17 +16,20 @@ const (
 
 // dip is the last one of a window.
 type dip struct {
-	// ends and next are uptimes.
-	ends, next time.Duration
+	// ends and next are uptimes, and wanted is the one until which a refusal calls for a dip.
+	ends, next, wanted time.Duration
 	// took is the time that is on trial, or 0.
 	took time.Duration
 }
 
 func (d *dip) isOn(now time.Duration) bool { return now < d.ends }
 
-// begin starts a dip, unless the last was too recent.
+// noteRefusal takes in a request that found no room.
+func (d *dip) noteRefusal(now time.Duration) { d.wanted = now + maxWait }
+
+// begin starts a dip, unless the last was too recent. While no request is refused, one could only make them wait too long.
 func (d *dip) begin(now time.Duration) {
-	if now >= d.next {
+	if now >= d.next && now < d.wanted {
 		d.ends, d.next = now+dipTimeout, now+dipEvery
 	}
 }

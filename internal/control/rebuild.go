@@ -154,7 +154,8 @@ func (d *draft) newGeneration(random uint64) { d.Generation = quorum.NewGenerati
 
 // rebuild replaces the state with the verdict. The new generation voids every seal.
 func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
-	unchecked, orders := ts.unchecked(&d.state), ts.newestOrders(&d.state)
+	suspects := ts.suspects(&d.state)
+	unchecked, orders := append(ts.unchecked(&d.state), suspects...), ts.newestOrders(&d.state)
 	v.table = ts.filled(v, random)
 	passedOver := ts.passedOver(&d.state, v.table)
 	for _, t := range ts {
@@ -213,6 +214,9 @@ func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
 			d.markAgain(ts, r, m)
 			if slices.Contains(unchecked, m.Node) && !r.Members[i].Forgetful {
 				d.mark(r, m.Node, lapse{cause: "may have started after control went back in time", unchecked: true})
+			}
+			if slices.Contains(suspects, m.Node) {
+				r.Members[i].Since, r.Members[i].Earlier = r.Epoch, nil // a new stay, which voids its proofs
 			}
 			if m.Forgotten && !entry.Node.Forgotten && entry.Node.Reuses > 0 { // the witnesses of this record had not heard
 				r.Members[i].Forgotten = false

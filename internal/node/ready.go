@@ -58,22 +58,39 @@ func (n *Node) awaitRefill() {
 			return
 		}
 	}
-	ctx, cancel := context.WithCancel(n.life)
-	defer cancel()
-	if n.Session.Unlisted() && !n.awaitListing() || !n.checkParts(ctx) {
+	if !n.firstRefill() {
 		return
 	}
+	// A rebuild of control begins another, if it finds that the disk may be an old copy.
+	for changed := n.View.Changed(); n.life.Err() == nil; changed = n.View.Changed() {
+		if !n.refilling() {
+			n.rt.Wait(n.life, changed, sched.Forever)
+		} else if !n.refill() {
+			return
+		}
+	}
+}
+
+// firstRefill is refill, after the checks of a start.
+func (n *Node) firstRefill() bool {
+	ctx, cancel := context.WithCancel(n.life)
+	defer cancel()
+	return (!n.Session.Unlisted() || n.awaitListing()) && n.checkParts(ctx) && n.refill()
+}
+
+// refill ends a refill once its rows are restored, and reports whether the node still runs.
+func (n *Node) refill() bool {
 	switch keys, unchecked := n.Session.Refilling(), n.Session.Unchecked(); {
 	case len(keys) == 0:
 	case unchecked != nil:
 		if _, err := n.Admin.AwaitRestored(n.life, keys, unchecked); err != nil {
-			return
+			return false
 		}
 	default:
 		n.Session.Log.Warn("started on an empty, old or damaged disk, and is not ready until its rows are restored")
 		away, err := n.Admin.AwaitRestored(n.life, keys, nil)
 		if err != nil {
-			return
+			return false
 		}
 		n.Session.Log.Info("the rows that the disk had lost are restored", "not_waited_for", away)
 		if n.onRestored != nil {
@@ -81,6 +98,7 @@ func (n *Node) awaitRefill() {
 		}
 	}
 	n.Session.Refilled()
+	return true
 }
 
 // awaitListing waits for a bucket that was away at the start, and reports whether it came back. If most nodes

@@ -89,6 +89,9 @@ const startBits = 24
 // RebuiltStart is the count that a rebuild at an epoch gives every node. It is above any from before.
 func RebuiltStart(e Epoch) uint64 { return uint64(e) << startBits }
 
+// RebuiltAt returns the epoch of the last rebuild before a start, or 0.
+func RebuiltAt(start uint64) Epoch { return Epoch(start >> startBits) }
+
 // Rebuilt reports whether the seat was last fenced by a rebuild, and not by a start.
 func (m *Member) Rebuilt() bool { return m.Fence%(1<<startBits) == 0 }
 

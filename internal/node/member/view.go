@@ -261,6 +261,9 @@ func (v *View) adoptLocked(records []*quorum.Record) {
 		}
 	}
 	if !slices.Equal(mine, v.mine) {
+		if slices.ContainsFunc(mine, v.suspectsLocked) {
+			v.refilling = extent.Ranges{extent.All}
+		}
 		v.mine = mine
 		v.standing.Settle(mine)
 		v.revision.Add(1)

@@ -1,0 +1,55 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// An old copy of control's data proves a disk that is as old. A rebuild has to take that proof back (rule 15).
+
+// suspects returns the nodes that may be running on such a proof.
+func (ts testimonies) suspects(s *state) (ids []quorum.NodeID) {
+	witnesses, ahead := ts.witnesses(), []*Testimony(nil)
+	if len(s.table) > 0 {
+		ahead = ts.ahead(s)
+		ids = slices.DeleteFunc(ts.unchecked(s), func(id quorum.NodeID) bool { return ts[id] != nil })
+	}
+	for _, t := range witnesses {
+		since, inherited := t.admission()
+		if len(since) == 0 || t.Start == quorum.RebuiltStart(quorum.RebuiltAt(t.Start)) {
+			continue // it is not running, or an earlier rebuild has judged it
+		}
+		knowsBetter := func(w *Testimony) bool {
+			// A running node may be ahead by what it has from its peers, so it counts only for what control has told it.
+			more := (w.Told > inherited && w.Tenure.Era != provisional) || (w.Start == 0 && slices.Contains(ahead, w))
+			return more && !w.Tenure.leadsThrough(since)
+		}
+		if (len(s.table) > 0 && t.Admitted == s.Tenure.ID && !s.forkedSince(t.Admitted, ahead)) || slices.ContainsFunc(witnesses, knowsBetter) {
+			ids = append(ids, t.Node)
+		}
+	}
+	return ids
+}
+
+// admission returns the eras from the one that admitted a running start to the one that it follows,
+// and the last epoch that the first took over. There are none if the start's tenure does not go back so far.
+func (t *Testimony) admission() (since []uint64, inherited quorum.Epoch) {
+	eras := []uint64{t.Tenure.Era}
+	for _, p := range t.Tenure.Past {
+		eras = append(eras, p.Era)
+	}
+	at := slices.Index(eras, t.Admitted)
+	if t.Admitted == 0 || at < 0 || at == len(t.Tenure.Past) && at == keptEnded {
+		return nil, 0
+	}
+	if at < len(t.Tenure.Past) {
+		inherited = t.Tenure.Past[at].Until
+	}
+	return eras[:at+1], max(inherited, quorum.RebuiltAt(t.Start))
+}
+
+// leadsThrough reports whether the tenure is one of the eras, or has inherited from one.
+func (t Tenure) leadsThrough(eras []uint64) bool {
+	return slices.Contains(eras, t.Era) || slices.ContainsFunc(t.Past, func(p PastEra) bool { return slices.Contains(eras, p.Era) })
+}

@@ -1,0 +1,85 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// proveAnOldDisk puts control and b back to b's clean stop, and has that control prove b before any other node calls.
+// a is left cut off from its peers, so that nothing can prove b again. c has the write that b has lost: without it, b and c
+// would already answer short, which is outside the fault model until a or c is heard.
+func (s *story) proveAnOldDisk(meanwhile func()) (backup []control.Entry) {
+	s.save(s.a)
+	s.Sleep(time.Minute)
+	s.b.Stop()
+	image, backup := s.b.Disk.Durable(), s.Control.Backup()
+	s.awaitProven(s.b)
+	meanwhile()
+	s.spendEpochs(s.a, s.newestEpoch()+5)
+	s.throttleTo(s.a, 1<<30)
+	s.Sleep(10 * time.Second)
+	s.save(s.a)
+	s.b.RollBack(image)
+	s.b.Memory.Wipe()
+	s.cut(s.a, s.Hosts...)
+	s.part(s.Control, s.Hosts...)
+	s.Control.Restore(backup)
+	s.meetControl(0)
+	s.awaitProven(s.b)
+	s.Sleep(time.Second)
+	return backup
+}
+
+// meetControl lets b reach control, or after a pause all hosts.
+func (s *story) meetControl(pause time.Duration) {
+	for _, h := range s.Hosts {
+		for _, m := range s.Control.Members {
+			if h == s.b || pause > 0 {
+				s.link(h, m.Addr)
+			}
+		}
+	}
+	s.Sleep(pause)
+}
+
+func TestRule15ARebuildTakesBackTheProofThatAnOldControlGave(t *testing.T) {
+	for name, then := range map[string]func(*story, []control.Entry){
+		"by that control":        func(*story, []control.Entry) {},
+		"after it has restarted": func(s *story, _ []control.Entry) { s.Control.Restore(s.Control.Backup()) },
+		"after it is put back":   func(s *story, backup []control.Entry) { s.Control.Restore(backup) },
+		"after it is emptied":    func(s *story, _ []control.Entry) { s.Control.Wipe(); s.Control.Start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				then(s, s.proveAnOldDisk(func() {}))
+				s.meetControl(30 * time.Second)
+				s.Greater(s.recordAt(s.b).Epoch, quorum.Epoch(quorum.RebuildGap), "control was not rebuilt")
+				s.False(s.proven(s.b))
+				s.refused(s.b, s.c)
+				s.Error(s.b.Node.Unready())
+				s.Empty(s.recordAt(s.b).Doubts)
+				s.unaided()
+				s.Await("b is ready", func() bool { return s.b.Node.Unready() == nil })
+			})
+		})
+	}
+}
+
+// The drain changes the shelves, of which b then hears from its peers.
+func TestRule15AStartThatIsAheadByHearsayIsNotTrusted(t *testing.T) {
+	play(t, func(s *story) {
+		s.proveAnOldDisk(func() {
+			s.NoError(s.Drain(s.outsiders()[0].ID, false))
+			s.Converge()
+		})
+		s.a.Kill()
+		s.Sleep(20 * time.Second)
+		s.meetControl(time.Minute)
+		s.Greater(s.recordAt(s.b).Epoch, quorum.Epoch(quorum.RebuildGap), "control was not rebuilt")
+		s.False(s.proven(s.b))
+		s.refused(s.b, s.c)
+	}, nodes(4))
+}

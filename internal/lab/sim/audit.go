@@ -239,8 +239,8 @@ func (c *Cluster) CheckVouchers() {
 			if h.Node.View.Vouch(rec, func() { v.cells = h.Node.Store.Cells(rec.Keys, extent.MinDay, extent.MaxDay) }) != nil {
 				continue
 			}
-			for _, other := range vouchers[rec.Ref()] {
-				if r := c.unknown(rec, slices.Concat(v.cells, other.cells)); r != nil {
+			for _, other := range vouchers[rec.Ref()] { // its record may be another control's
+				if r := c.unknown(rec, slices.Concat(v.cells, other.cells)); r != nil && other.host.Node.View.Vouch(rec, func() {}) == nil {
 					c.Failf("P7: %s and %s would both vouch for %v, and neither knows of %v", h, other.host, rec, r)
 				}
 			}

@@ -181,6 +181,47 @@ func TestRule16ARebuildKeepsALossThatOnlyTheOldMachinesRecorded(t *testing.T) {
 	}, nodes(4))
 }
 
+// The old machines change the shard at the very epoch at which the new ones have seated the joiner.
+func TestRule16RecordsOfTwoControlsAtOneEpochMakeNoQuorum(t *testing.T) {
+	play(t, func(s *story) {
+		spare := s.zoneMate(s.a)
+		s.save(s.a)
+		s.Sleep(time.Minute)
+		old := s.ReplaceTwoControls(true)
+		others := slices.DeleteFunc(slices.Clone(s.Hosts), func(h *sim.Host) bool { return h == s.c || h == spare })
+		s.part(s.Control, s.Hosts...)
+		s.Sleep(10 * time.Second) // for the old machines to confirm the record
+		for _, h := range others {
+			s.link(h, s.Control.Members[0].Addr, s.Control.Members[1].Addr, s.Control.Members[2].Addr)
+		}
+		s.part(old, others...)
+		s.cut(s.c, others...)
+		s.cut(spare, s.Hosts...)
+		s.Sleep(10 * time.Second)
+		s.raiseEpochs(s.a)
+		s.Await("c has a stand-in", func() bool { return s.recordAt(s.a).Member(s.c.ID) == nil })
+		s.Sleep(10 * time.Second)
+		for i := int64(0); s.c.Node.View.Orders().Version < s.recordAt(s.a).Epoch-1; i++ {
+			s.throttleTo(s.c, 1<<30+i)
+			s.Sleep(100 * time.Millisecond)
+		}
+		s.NoError(spare.Do(func(ctx context.Context, n *node.Node) error {
+			return n.Session.Propose(ctx, []control.Change{{Kind: control.Stray, Shard: s.recordAt(s.c).Ref()}})
+		}))
+		s.Sleep(time.Second)
+		s.Equal(s.recordAt(s.a).Ref(), s.recordAt(s.c).Ref())
+		s.cut(s.a, others...)
+		s.NoError(s.Write(s.b, s.Scrape()))
+		s.link(s.c, s.a.Addr)
+		s.Sleep(time.Second)
+		s.Error(s.QueryAll(s.c, false))
+		s.Error(s.Write(s.c, s.Scrape()))
+		old.Kill()
+		s.heal()
+		s.Sleep(time.Minute)
+	}, nodes(6))
+}
+
 // The former holder has the record from before the doubt. A start then marks the one with the doubt, before two members have stored the era.
 func TestARebuildFromNothingKeepsTheDoubtOfAProvisionalRecord(t *testing.T) {
 	play(t, func(s *story) {

@@ -30,7 +30,8 @@ func (v *View) gate(rec *quorum.Record, may func(*quorum.Standing, *quorum.Recor
 	if err != nil {
 		return err
 	}
-	if !v.active || !may(v.standing, current) {
+	// Two controls may give the same epoch to records with other members (rule 16).
+	if !v.active || current.Era != rec.Era || !may(v.standing, current) {
 		return quorum.ErrUnproven
 	}
 	f()

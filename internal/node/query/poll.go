@@ -57,6 +57,8 @@ type askRequest struct {
 	Tenant string         `cbor:"7,keyasint"`
 	// Shelves is the stamp of the asker's shelves on Keys.
 	Shelves uint64 `cbor:"8,keyasint,omitempty"`
+	// Era is that of Shard's record.
+	Era uint64 `cbor:"9,keyasint,omitempty"`
 	// Tenants is the version of the asker's rules for tenants.
 	Tenants quorum.Epoch `cbor:"20,keyasint,omitempty"`
 }
@@ -98,7 +100,7 @@ func (r *Reader) serveAsk(_ context.Context, req *askRequest) (*askReply, error)
 	rec := req.Record
 	if rec == nil {
 		own := r.cfg.View.Shards(req.Shard.Keys)
-		if len(own) != 1 || own[0].Ref() != req.Shard || own[0].IsHint() {
+		if len(own) != 1 || own[0].Ref() != req.Shard || own[0].Era != req.Era || own[0].IsHint() {
 			return nil, errOtherRecord
 		}
 		rec = own[0]
@@ -296,7 +298,7 @@ type poll struct {
 
 // newPoll returns a poll of the nodes that has asked none of them yet.
 func (r *Reader) newPoll(rec *quorum.Record, req askRequest, nodes []quorum.NodeID) *poll {
-	req.Tenants = r.cfg.View.Tenants().Version
+	req.Era, req.Tenants = rec.Era, r.cfg.View.Tenants().Version
 	p := &poll{Reader: r, rec: rec, req: req, changed: sched.NewSignal(), state: make(answers, len(nodes))}
 	for i, n := range nodes {
 		p.state[i] = answer{node: n, slow: r.cfg.Endpoint.Slow(n)}

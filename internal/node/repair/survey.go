@@ -47,6 +47,8 @@ type shardQuery struct {
 	Digests []byte
 	Purpose purpose
 	Scope   scope
+	// Era is that of Shard's record.
+	Era uint64
 }
 
 // scope is how a survey treats a shard's closed days.
@@ -178,7 +180,7 @@ func (r *Repairer) put(ctx context.Context, peer quorum.NodeID, questions []ques
 		if q.scope == everyDay {
 			own[i] = closed[i].followedBy(own[i])
 		}
-		req.Shards = append(req.Shards, shardQuery{Shard: q.record.Ref(), Digests: own[i].encodeDigests(), Purpose: q.purpose, Scope: q.scope})
+		req.Shards = append(req.Shards, shardQuery{Shard: q.record.Ref(), Digests: own[i].encodeDigests(), Purpose: q.purpose, Scope: q.scope, Era: q.record.Era})
 	}
 	reply, err := r.callSurvey(ctx, peer, req, records)
 	if err != nil {
@@ -249,7 +251,7 @@ func (r *Repairer) serveSurvey(ctx context.Context, req *surveyRequest) (*survey
 	table, moving := r.view.Table(), false
 	var keys []extent.Range
 	for i, query := range req.Shards {
-		if rec, err := table.Match(query.Shard); err == nil {
+		if rec, err := table.Match(query.Shard); err == nil && rec.Era == query.Era {
 			reply.Shards[i] = shardReply{Current: true, Proven: r.view.Proven(rec)}
 			keys, moving = append(keys, rec.Keys), moving || (query.Purpose >= catchUp && rec.Entering(asker))
 		}

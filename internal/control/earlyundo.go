@@ -66,7 +66,7 @@ func (s *state) newestRules(witnesses []*Testimony) tenant.Rules {
 		}
 	}
 	if !early {
-		return newest
+		return s.joinBranches(newest, witnesses)
 	}
 	var undone []*tenant.Rule
 	for _, own := range s.tenants.List {

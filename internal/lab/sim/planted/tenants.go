@@ -73,7 +73,7 @@ var tenantBugs = []bug{
 		{"control/calls.go", "c.Kind != FinishMove || p.TenantsVersion >= d.TenantsVersion", "true"},
 	}},
 	{"tenants: a rebuild forgets the rules", "TestADeletionSurvivesTheLossOfControlsData", []edit{
-		{"control/earlyundo.go", "newest = *w.Tenants", ""},
+		{"control/upkeep.go", "d.newestRules(ts.witnesses())", "d.newestRules(nil)"},
 	}},
 	{"tenants: a rebuild keeps an old count of the grace", "TestADeletionSurvivesTheLossOfControlsData", []edit{
 		{"control/tenantlines.go", "		r.WaitAgain(d.Waited)\n", ""},

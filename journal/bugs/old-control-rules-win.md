@@ -4,6 +4,7 @@
 
 **How it showed.** Two control machines and a zone were cut off, and the two were replaced. `tenants delete --undo` succeeded on the new control. On the other side a `tenants retention` for another tenant failed twice.
 Once the partition had healed, the tenant was hidden again, and would have been purged a day later. A `delete --now` was taken back in the same way.
+It also showed with no replaced machine, when control was put back to a copy from before the failed command.
 
 **Cause.** A rebuild took the whole table of rules with the highest version. The versions of two tenures cannot be compared.
 
@@ -19,3 +20,5 @@ Once the partition had healed, the tenant was hidden again, and would have been 
 
 **Tests.** `TestAFailedCommandToReplacedControlMachinesTakesBackNoOther` and `TestARebuildKeepsTheChangesOfRulesOnBothBranches`.
 `TestKnownAnInheritedUndoOutlivesAChangeOfTheSameRuleByReplacedMachines` is expected to fail.
+
+**Also covers** `old-copy-rules-win`.

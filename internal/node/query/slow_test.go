@@ -2,12 +2,15 @@ package query_test
 
 import (
 	"context"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -52,4 +55,30 @@ func TestASlowMemberDoesNotMakeQueriesMorePatient(t *testing.T) {
 		}
 		require.Equal(t, before, s.a.Reader.Overdue())
 	})
+}
+
+func TestAReadThatFailsAfterItWasHedgedHasItsPartChecked(t *testing.T) {
+	for name, fault := range map[string]error{"unreadable": syscall.EIO, "only slow": nil} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.save(scrape("up", 20, noon))
+				s.a.Flush()
+				held := func() bool {
+					return !s.a.Store.Held(extent.All, extent.MinDay, extent.MaxDay).On(extent.DayOf(noon)).IsEmpty()
+				}
+				require.True(t, held())
+				s.a.Disk.SetHook(func(op simdisk.Op) error {
+					if op.Dir != "bucket" || op.Kind != simdisk.Read {
+						return nil
+					}
+					sched.Sleep(context.Background(), s.rt, 30*time.Second)
+					return fault
+				})
+				s.exact(s.a)
+				sched.Sleep(context.Background(), s.rt, 10*time.Minute)
+				s.a.Disk.SetHook(nil)
+				require.Equal(t, fault == nil, held())
+			})
+		})
+	}
 }

@@ -35,6 +35,22 @@ had writes' p99 a tenth higher and a query of one series 8% slower.
 | The same, the first time | 142, 154, 162 | 143, 164, 169 |
 | Million rows exported a second | 20.8, 22.5, 21.1 | 23.2, 22.6, 19.1 |
 
+ad64dce6 ran ingest beside d3e39d4, and c05d74ad ran the heal, in the same way:
+
+| | d3e39d4 | ad64dce6, c05d74ad |
+|---|---|---|
+| Thousand rows for each CPU-second | 650, 713, 800 | 711, 751, 801 |
+| Writes' p99, ms | 3.04, 4.82, 2.98 | 3.73, 3.43, 3.18 |
+| A query of one series, ms | 0.76, 0.99, 0.76 | 0.77, 0.69, 0.88 |
+| A wide `rate`, ms | 117, 132, 121 | 132, 121, 121 |
+| The same, the first time | 141, 176, 113 | 165, 141, 126 |
+| Million rows exported a second | 21.6, 22.6, 23.6 | 21.5, 24.0, 25.0 |
+| Heal, s | 0.39, 0.47, 0.44 | 0.38, 0.37, 0.39 |
+| Writes' p99 during the heal, ms | 26, 16, 17 | 12, 21, 18 |
+| Queries' p99 during the heal, ms | 41, 29, 42 | 59, 49, 46 |
+
+Queries during a heal are slower. A second comparison, with ad64dce6, gave 42, 41, 41 against 86, 50, 83 ms. That was not traced to a fix.
+
 Many tenants, long histories and large fleets were not measured.
 
 The hard case is a long window over pairs, since each window is now joined by itself. A day's graph of `rate(x[1d])` over 60 pairs that miss 2% of their scrapes

@@ -191,7 +191,7 @@ func (j *Joined) soleWitness(choose func(leader *twin) []run) *twin {
 		interval = min(interval, meanStep(j.twins[i].times()))
 	}
 	for i := range j.twins {
-		if tw := &j.twins[i]; j.spans(tw, interval) {
+		if tw := &j.twins[i]; tw.to-tw.from > 1 && j.lacksNoScrape(tw, interval) {
 			return tw
 		}
 	}
@@ -212,9 +212,9 @@ func meanStep(times []int64) int64 {
 	return (times[len(times)-1] - times[0]) / int64(len(times)-1)
 }
 
-// spans reports whether a twin lacks no scrape, and reaches both edges of the window.
-func (j *Joined) spans(tw *twin, interval int64) bool {
-	return tw.to-tw.from > 1 && reaches(max(tw.view.first-j.after, j.until-tw.view.last), interval) && !overdue(tw.longestStep(), interval)
+// lacksNoScrape reports whether a twin's rows have no gap, and reach both edges of the window. It must have one.
+func (j *Joined) lacksNoScrape(tw *twin, interval int64) bool {
+	return reaches(max(tw.view.first-j.after, j.until-tw.view.last), interval) && (tw.to-tw.from == 1 || !overdue(tw.longestStep(), interval))
 }
 
 // point returns the point for a row.

@@ -113,6 +113,19 @@ func TestAHealthyPairIsItsLeaderInAnyWindows(t *testing.T) {
 	})
 }
 
+func TestJitterAtBothEdgesDoesNotChangeTheLeader(t *testing.T) {
+	var leader, spare rows.Samples
+	for _, at := range []int64{0, 15_000, 30_000, 45_000, 60_001} {
+		leader.Append(at, 1, "")
+	}
+	for _, at := range []int64{1, 14_999, 30_001, 44_999, 59_999} {
+		spare.Append(at, 2, "")
+	}
+	pair := join(t, &leader, &spare)
+	require.Equal(t, []int64{15_000, 30_000, 45_000}, pair.Rows(0, 60_000).Times)
+	require.Equal(t, []int64{45_000}, pair.Rows(30_000, 60_000).Times)
+}
+
 func TestASeriesEndsOnlyWhenNoTwinHasIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		a, b *rows.Samples

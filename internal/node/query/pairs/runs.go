@@ -33,11 +33,16 @@ func (j *Joined) runs() []run {
 		for _, r := range runs {
 			count += r.to - r.from
 		}
-		if tw := &j.twins[i]; tw.to-tw.from > count+1 {
+		if tw := &j.twins[i]; tw.to-tw.from > count+1 && (tw.to-tw.from > count+2 || !j.isComplete(runs)) {
 			runs = j.filled(tw)
 		}
 	}
 	return runs
+}
+
+// isComplete reports whether runs are of one twin that lacks no scrape. Jitter can still give another a row more at each edge.
+func (j *Joined) isComplete(runs []run) bool {
+	return len(runs) == 1 && j.lacksNoScrape(runs[0].twin, j.intervalAt(j.after))
 }
 
 // filled is runs with another leader, unless that is nil.

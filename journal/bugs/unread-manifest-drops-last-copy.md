@@ -12,7 +12,7 @@
 - **Follow-up.** An independent test of this fix found that the expiry counted a missing file of the newest backup as held, and deleted its intact original. It now counts only sound files.
   It also found that a kept file had lost its only manifest, so that after a lost site no restore read it. That backup now stays too, unless the file is marked damaged or cannot be looked up.
 - **Hidden days.** After a retention was shortened by mistake, a backup left the hidden days out, and the expiry deleted their last copies. A manifest now has the purge line, as an optional key, and a backup with rows in its gaps on such days stays.
-  So `expire` exits 1 for about a day when a day with a gap passes the horizon, if that backup would have gone.
+  It stays only if [the newest lacks those rows](doubt-fails-nightly-expire.md).
   A review of that fix found that it needed a recorded gap. There is none if no backup ran between the loss and the hiding, nor for a hole whose rows the place has.
   A backup now goes on listing the files of hidden days until they are purged, less any purged tenant's rows. An expiry takes those days for a gap, so it keeps such a file even if a backup has dropped it.
   The place holds about one more day. Keeping whole backups instead was rejected, since `--keep 1` would then exit 1 every night.

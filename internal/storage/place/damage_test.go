@@ -10,6 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part/parttest"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -284,4 +287,31 @@ func TestTheCutsOfASiteThatWasPutBackOverruleHigherVersions(t *testing.T) {
 		x.NoError(err)
 		x.Len(found, len(gaps), "only a backup that is not partial overrules them")
 	}
+}
+
+// finishAsAnEarlierRelease writes a manifest that has only the keys of b277ae0.
+func (x *tester) finishAsAnEarlierRelease(d *Draft, cuts []Cut, rules quorum.Epoch) {
+	d.manifest.PurgeLine, d.manifest.Follows = nil, nil
+	_, err := d.Finish(x.ctx, nil, cuts, rules)
+	x.NoError(err)
+}
+
+func TestAnEarlierReleasesCutsOverruleAllBeforeThem(t *testing.T) {
+	x := newTester(t)
+	x.finishAsAnEarlierRelease(x.begin(), []Cut{{Tenant: "gone", Before: math.MaxInt64}}, 9)
+	x.finishAsAnEarlierRelease(x.begin(), nil, 8)
+	found, err := x.Cuts(x.ctx)
+	x.NoError(err)
+	x.Empty(found)
+}
+
+func TestAnEarlierReleasesCutThatHasGoneBackMayHaveBeenAPurge(t *testing.T) {
+	x := newTester(t)
+	x.backUp(1, 1)
+	lines := fromTheDay
+	lines.Cuts = []Cut{{Tenant: "stays", Before: math.MaxInt64}}
+	x.finishAsAnEarlierRelease(x.begin(), append([]Cut{{Tenant: "back", Before: math.MaxInt64}}, lines.Cuts...), 9)
+	d, err := x.Begin(x.ctx, cluster, lines, x.Runtime.Now())
+	x.NoError(err)
+	x.Equal(extent.Ranges{extent.All}.Subtract(extent.Ranges{rows.TenantRange("back")}), d.Held().On(parttest.Day).Keys())
 }

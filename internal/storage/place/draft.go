@@ -23,6 +23,7 @@ var ErrOvertaken = errors.New("an expiry ran during the backup")
 // Draft is a backup that is being made. Add may be called concurrently.
 type Draft struct {
 	place Place
+	lines Lines
 	// floor is the place's at the time that the files were chosen.
 	floor ID
 	// listing is the one that has that floor.
@@ -34,9 +35,9 @@ type Draft struct {
 	manifest Manifest
 }
 
-// Begin starts a backup of the days from horizon on, with all the files that the place has of them. It also keeps those of the days
-// from purgeLine on, which are only hidden: the cluster may have lost their rows. The time is the cluster's, since expiry goes by it.
-func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, purgeLine, horizon extent.Day, began time.Time) (*Draft, error) {
+// Begin starts a backup of the days from the horizon on, with all the files that the place has of them. It also keeps those of the days
+// that are only hidden: the cluster may have lost their rows. The time is the cluster's, since expiry goes by it.
+func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, lines Lines, began time.Time) (*Draft, error) {
 	l, err := p.claim(ctx, cluster)
 	if err != nil {
 		return nil, err
@@ -47,10 +48,16 @@ func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, purgeLine, h
 		at = newest.Add(time.Millisecond)
 	}
 	id := newID(at, p.Runtime.Uint64())
-	if err := p.put(ctx, string(id)+begunSuffix, nil); err != nil {
+	d := &Draft{place: p, lines: lines}
+	d.manifest = Manifest{ID: id, Cluster: cluster, Began: began.UnixMilli(), Horizon: lines.Horizon, PurgeLine: &lines.PurgeLine}
+	d.NotePurges(lines.Purges)
+	begun, err := d.manifest.encode()
+	if err == nil {
+		err = p.put(ctx, string(id)+begunSuffix, begun)
+	}
+	if err != nil {
 		return nil, err
 	}
-	d := &Draft{place: p, manifest: Manifest{ID: id, Cluster: cluster, Began: began.UnixMilli(), Horizon: horizon, PurgeLine: &purgeLine}}
 	d.manifest.Follows = slices.DeleteFunc(slices.Clone(l.backups), func(id ID) bool { return !l.finished(id) })
 	return d, d.reuse(ctx, l)
 }
@@ -90,12 +97,15 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 	} else if base.Cluster.Differs(d.manifest.Cluster) {
 		return errStranger(base.Cluster.String(), d.manifest.Cluster)
 	}
+	if err := d.findRevivals(ctx, l, base); err != nil {
+		return err
+	}
 	files, listed := base.Files, map[string]bool{}
 	for _, f := range files {
 		listed[f.Name] = true
 	}
 	for _, name := range l.names {
-		if writer, day, ok := parseRowsName(name); ok && writer >= l.floor && !listed[name] {
+		if writer, day, ok := parseRowsName(name); ok && writer >= l.floor && !listed[name] && !slices.Contains(d.manifest.Unread, writer) {
 			files = append(files, File{Name: name, Size: l.sizes[name], Day: day})
 		}
 	}
@@ -104,6 +114,7 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 		if !listed[files[i].Name] {
 			_ = d.place.describeFile(ctx, d.manifest.Cluster, &files[i]) // its rows are then copied again
 		}
+		_ = d.place.disclaimErased(ctx, d.manifest.Revivals, &files[i])
 		return ctx.Err()
 	})
 	d.listing = l

@@ -40,6 +40,7 @@ func (p Place) lastCopies(
 		} else if failures[i] = l.unknown[files[i].Name]; failures[i] == nil {
 			failures[i] = p.describeFile(ctx, m.Cluster, &files[i])
 		}
+		failures[i] = errors.Join(failures[i], p.disclaimErased(ctx, m.Revivals, &files[i]))
 		return ctx.Err()
 	})
 	for i, f := range files {
@@ -156,20 +157,20 @@ func (p Place) firstNeeded(ctx context.Context, l *listing, first int) (_ int, w
 	return first, withheld, err
 }
 
-// lastWithHidden returns the index of the newest backup before first that has rows in its gaps, on days that
+// lastWithHidden returns the index of the newest backup before first that has rows in its gaps which m lacks, on days that
 // are hidden and not purged as of m, and that the oldest backup which stays does not cover. Otherwise it returns -1.
 func (p Place) lastWithHidden(ctx context.Context, l *listing, m *Manifest, first int) int {
 	if m.PurgeLine == nil {
 		return -1
 	}
-	covered := m.Horizon
+	covered, held := m.Horizon, l.held(m)
 	if kept, err := p.manifest(ctx, l, l.backups[first]); err == nil {
 		covered = min(covered, kept.Horizon)
 	}
 	for i, id := range slices.Backward(l.backups[:first]) {
 		old, err := p.manifest(ctx, l, id)
 		if err == nil && slices.ContainsFunc(old.Files, func(f File) bool {
-			return *m.PurgeLine <= f.Day && f.Day < covered && f.fills(old.Gaps, nil)
+			return *m.PurgeLine <= f.Day && f.Day < covered && f.fills(old.Gaps, held)
 		}) {
 			return i
 		}

@@ -28,7 +28,12 @@ var errUnreadable = errors.New("it cannot be read")
 
 // manifest reads a backup's manifest. One that cannot be had is damaged, unless it is gone or of a later version.
 func (p Place) manifest(ctx context.Context, l *listing, id ID) (*Manifest, error) {
-	name := string(id) + manifestSuffix
+	return p.manifestIn(ctx, l, id, manifestSuffix)
+}
+
+// manifestIn is manifest, for either of the backup's files that has one.
+func (p Place) manifestIn(ctx context.Context, l *listing, id ID, suffix string) (*Manifest, error) {
+	name := string(id) + suffix
 	m, err := p.readManifest(ctx, l, name)
 	for attempt := 1; attempt < readAttempts && err != nil && !errors.Is(err, fs.ErrNotExist); attempt++ {
 		// That shows whether the place answers at all. And a backup that an expiry has overtaken writes its manifest again, in another size.
@@ -200,9 +205,10 @@ func (p Place) Peek(ctx context.Context, f File, look func(*part.Reader) error) 
 	return look(r)
 }
 
+// isDescribedBy allows for keys that were disclaimed.
 func (f File) isDescribedBy(footer *part.Footer) bool {
 	writer, _, _ := parseRowsName(f.Name)
-	return f.Name == rowsName(writer, footer.Day, footer.ID) && f.Extent.Equal(footer.Extent)
+	return f.Name == rowsName(writer, footer.Day, footer.ID) && f.Extent.Equal(footer.Extent.ClipTo(f.Extent.Keys()))
 }
 
 func isCorrupt(err error) bool {

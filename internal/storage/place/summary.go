@@ -196,6 +196,9 @@ func (p Place) Cuts(ctx context.Context) ([]Cut, error) {
 		if IsPartial(m.Gaps) {
 			continue // it may have come through a node that was cut off, and had old rules
 		}
+		if m.PurgeLine == nil { // b277ae0 and earlier did not say which they follow, and took that to be all
+			break
+		}
 		confirmed = true
 		for _, earlier := range m.Follows { // whatever their versions: the whole site may have been put back since
 			overruled[earlier] = true

@@ -71,7 +71,8 @@ func create(ctx context.Context, from Cluster, to place.Place, progress Progress
 	if outline.InDoubt && rt.Now().After(began) {
 		began = rt.Now()
 	}
-	draft, err := to.Begin(ctx, outline.Cluster, outline.PurgeLine, outline.Horizon, began)
+	lines := place.Lines{PurgeLine: outline.PurgeLine, Horizon: outline.Horizon, Cuts: outline.Cuts, Purges: outline.decidedPurges()}
+	draft, err := to.Begin(ctx, outline.Cluster, lines, began)
 	if err != nil {
 		return place.Summary{}, err
 	}
@@ -90,6 +91,7 @@ func create(ctx context.Context, from Cluster, to place.Place, progress Progress
 		}
 		gaps = append(gaps, purged...)
 		draft.NotePurgeLine(last.PurgeLine)
+		draft.NotePurges(last.decidedPurges())
 		if summary, err := draft.Finish(ctx, gaps, last.Cuts, last.Rules); !errors.Is(err, place.ErrOvertaken) {
 			summary.Unerased = c.unread
 			return summary, err

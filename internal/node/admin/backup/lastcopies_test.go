@@ -182,7 +182,8 @@ func TestALastCopyOutlivesARetentionThatIsShortenedByMistake(t *testing.T) {
 		doubts := source.doubts
 		source.outline.Horizon, source.doubts = firstDay+3, nil
 		source.mustBackUp()
-		s.ErrorContains(s.expireToOne(), "only hidden")
+		s.NoError(s.expireToOne(), "the newest backup lists the last copies")
+		s.Equal(len(threeDays), s.filesWith("acme"))
 		source.outline.Horizon, source.doubts = firstDay, doubts
 		s.Equal(threeDays, s.allRowsOf(source.mustBackUp())["acme"])
 
@@ -190,6 +191,33 @@ func TestALastCopyOutlivesARetentionThatIsShortenedByMistake(t *testing.T) {
 		source.mustBackUp()
 		s.NoError(s.expireToOne())
 		s.Zero(s.filesWith("acme"))
+	})
+}
+
+func TestABackupStaysWhileOnlyItListsTheLastCopiesOfHiddenDays(t *testing.T) {
+	play(t, func(s *scene) {
+		away := map[string]bool{}
+		s.place.Bucket = tiered{s.place.Bucket, away, nil}
+		source := s.withLastCopies()
+		lister := source.mustBackUp()
+		s.NoError(s.expireToOne())
+		source.outline.Horizon, source.doubts, away[lister+".backup"] = firstDay+3, nil, true
+		source.mustBackUp()
+		clear(away)
+		s.ErrorContains(s.expireToOne(), "only hidden")
+		s.Equal(threeDays, s.allRowsOf(lister)["acme"])
+	})
+}
+
+func TestAnAcceptedDoubtFailsNoNightlyExpiry(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.withLastCopies()
+		for range threeDays {
+			source.outline.PurgeLine = source.outline.Horizon
+			source.outline.Horizon++
+			source.mustBackUp()
+			s.NoError(s.expireToOne())
+		}
 	})
 }
 

@@ -23,10 +23,13 @@ const purgeAttempts = 3
 
 var errPurged = errors.New("rows were purged during the backup")
 
+// decidedPurges returns all the rows that some node may have erased.
+func (o *Outline) decidedPurges() []place.Cut { return slices.Concat(o.Purges, o.Coming) }
+
 // purgedSince returns the rows that nodes may have erased between the backup's first outline and a later one.
 // The members may not have heard of a purge that some node has begun, but they have stored that it is coming.
 func (c *creation) purgedSince(later *Outline) (gaps []place.Gap) {
-	for _, p := range slices.Concat(later.Purges, later.Coming) {
+	for _, p := range later.decidedPurges() {
 		if from := max(c.purges[p.Tenant], c.outline.Horizon.Start()); from < p.Before {
 			gaps = append(gaps, place.Gap{
 				Keys: rows.TenantRange(p.Tenant), MinTime: from, MaxTime: p.Before - 1, Accepted: true,

@@ -1,0 +1,13 @@
+# After a site was put back from before a purge, whole backups lacked that tenant
+
+- **Found by** an independent test of backups. b277ae0 has it too.
+- **How it showed.** A tenant was purged and a backup ran. The whole site was then put back to a cold copy, which had the tenant. Every later backup said `whole` and copied nothing, and its restore gave none of the tenant's rows.
+- **Cause.** A file claims the same writes after purged rows are taken out of it, and nothing recorded the purge. So those writes counted as held.
+- **Fix.** A backup records the purges, in `ID.begun` and in its manifest. One that finds a purge undone records a *revival*, which later ones keep. An earlier file of those days that has no rows of the tenant
+  is then listed without the tenant's keys, so the cluster is asked for them again. The same holds when it is judged as a last copy. The files of a backup whose record cannot be read serve only as last copies.
+  For a manifest of b277ae0 or earlier, a cut that has gone back counts as an undone purge.
+- **Cost.** Three optional keys in the manifest, and `ID.begun` is no longer empty. b277ae0 calls a file that is listed without some keys damaged. After a manifest was unreadable, what that backup had copied is copied again.
+- **Considered.** Dropping the erased files would lose the other tenants' rows that were saved after the cold copy, which only the place has.
+- **Left.** Where the record is gone, nothing tells an erased file from another. That is so if b277ae0 or earlier has already backed up the site that was put back, or was interrupted in its only backup after the purge: use a new place.
+  It is also so for a file that is copied as a last copy after its only manifest was destroyed.
+- **Tests.** `TestBackupsOfASiteThatWasPutBackHaveTheRowsThatHadBeenPurged`, `TestLastCopiesOutliveASiteThatIsPutBack` and `TestAnEarlierReleasesCutThatHasGoneBackMayHaveBeenAPurge`.

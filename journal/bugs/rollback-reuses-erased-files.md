@@ -10,4 +10,4 @@
 - **Considered.** Dropping the erased files would lose the other tenants' rows that were saved after the cold copy, which only the place has.
 - **Left.** Where the record is gone, nothing tells an erased file from another. That is so if b277ae0 or earlier has already backed up the site that was put back, or was interrupted in its only backup after the purge: use a new place.
   It is also so for a file that is copied as a last copy after its only manifest was destroyed.
-- **Tests.** `TestBackupsOfASiteThatWasPutBackHaveTheRowsThatHadBeenPurged`, `TestLastCopiesOutliveASiteThatIsPutBack` and `TestAnEarlierReleasesCutThatHasGoneBackMayHaveBeenAPurge`.
+- **Tests.** `TestBackupsOfASiteThatWasPutBackHaveTheRowsThatHadBeenPurged`, `TestLastCopiesOutliveASiteThatIsPutBack`, `TestAnErasedFileIsNoLastCopyOfARevivedTenant` and `TestAnEarlierReleasesCutThatHasGoneBackMayHaveBeenAPurge`.

@@ -315,3 +315,16 @@ func TestAnEarlierReleasesCutThatHasGoneBackMayHaveBeenAPurge(t *testing.T) {
 	x.NoError(err)
 	x.Equal(extent.Ranges{extent.All}.Subtract(extent.Ranges{rows.TenantRange("back")}), d.Held().On(parttest.Day).Keys())
 }
+
+func TestAnErasedFileIsNoLastCopyOfARevivedTenant(t *testing.T) {
+	x, keys := newTester(t), rows.TenantRange("back")
+	d := x.begin()
+	d.NotePurges([]Cut{{Tenant: "back", Before: parttest.Day.End() + 1}})
+	x.NoError(d.Add(x.ctx, Slice{Day: parttest.Day, Extent: extent.OfWrite(keys, extent.WriteID{Stream: 1, Seq: 1}), Blocks: x.blocks}, x.raw))
+	_, err := d.Finish(x.ctx, nil, nil, 9)
+	x.NoError(err)
+	d = x.begin()
+	_, err = d.Rescue(x.ctx, []Gap{{Keys: keys, MinTime: math.MinInt64, MaxTime: math.MaxInt64}}, d.Add)
+	x.NoError(err)
+	x.Empty(d.Held())
+}

@@ -28,11 +28,14 @@ func dependsOnStart(expr parser.Expr) (depends bool) {
 	return depends
 }
 
-// nextStretch returns up to so many of the first steps, such that the engine may begin at the one after.
+// nextStretch returns some of the first steps, such that the engine may begin at the one after. They are more than count only if no fewer will do.
 func nextStretch(expr parser.Expr, g grid, count int) grid {
 	if count < g.count && !misplacesAt(expr, g.start) {
 		for count > 1 && misplacesAt(expr, g.after(count).start) {
 			count--
+		}
+		for count < g.count && misplacesAt(expr, g.after(count).start) {
+			count++
 		}
 	}
 	return g.first(count)

@@ -35,6 +35,8 @@ type footprint struct {
 	largest, union float64
 	// term bounds it too, for each stored series that a series comes from.
 	term float64
+	// summed says that a histogram may come from a sum of several series.
+	summed bool
 	// held is the memory of the result, and peak the most that computing it takes.
 	held, peak float64
 
@@ -44,6 +46,8 @@ type footprint struct {
 	// loses, if set, tells the stored labels that may be gone. multiplied says that one stored series may have become several.
 	loses      func(name string) bool
 	multiplied bool
+	// overlapping says that those may have points at the same step, as a window over a subquery gives them.
+	overlapping bool
 }
 
 // steps are the times at which an expression is evaluated.
@@ -215,7 +219,7 @@ func (e *estimator) ofCall(call *parser.Call, at steps) footprint {
 		switch inputs = append(inputs, in); arg.Type() {
 		case parser.ValueTypeMatrix:
 			f, ranged = in, true
-			f.points = in.series * at.count
+			f.points, f.overlapping = in.series*at.count, in.multiplied
 		case parser.ValueTypeVector:
 			f = in
 		}
@@ -329,7 +333,7 @@ func (e *estimator) ofAggregation(expr *parser.AggregateExpr, at steps) footprin
 
 // floats returns f without histograms.
 func (f footprint) floats() footprint {
-	f.histogram, f.allBuckets, f.largest, f.union, f.term = 0, 0, 0, 0, 0
+	f.histogram, f.allBuckets, f.largest, f.union, f.term, f.summed = 0, 0, 0, 0, 0, false
 	return f
 }
 
@@ -340,6 +344,7 @@ func (f footprint) summing(in footprint, at steps) footprint {
 	f.histogram = bound(in.histogram, at.ratio(in, f))
 	f.allBuckets = bound(max(in.histogram, in.allBuckets), in.series/max(f.series, 1))
 	f.largest = bound(in.largest, in.series)
+	f.summed = in.summed || f.largest > in.largest
 	return f
 }
 
@@ -381,7 +386,7 @@ func (e *estimator) ofOperator(expr *parser.BinaryExpr, at steps) footprint {
 		for name, length := range other.made {
 			f = f.making(name, length)
 		}
-		f.multiplied = f.multiplied || other.multiplied
+		f.multiplied, f.overlapping = f.multiplied || other.multiplied, f.overlapping || other.overlapping
 		f.loses = func(name string) bool { return !left.keeps(name) || !right.keeps(name) }
 	case expr.VectorMatching != nil && expr.VectorMatching.Card == parser.CardOneToOne:
 		f = f.losing(expr.VectorMatching.MatchingLabels, expr.VectorMatching.On)

@@ -10,10 +10,12 @@ import (
 
 // combine returns f with the sizes of the histograms that an operator makes of its own and the other side's.
 func (e *estimator) combine(f, other footprint, expr *parser.BinaryExpr, at steps) footprint {
+	if expr.Op == parser.LAND || expr.Op == parser.LUNLESS {
+		return f
+	}
+	f.summed = f.summed || other.summed
 	both := math.Max
 	switch expr.Op {
-	case parser.LAND, parser.LUNLESS:
-		return f
 	case parser.LOR:
 		// The average is taken for each point, or behind a subquery or @ for each series.
 		share := func(own, others float64) float64 { return others / max(own+others, 1) }
@@ -48,7 +50,7 @@ func (e *estimator) repeatedSums(join *parser.BinaryExpr) *parser.Expr {
 	} else if m.Card == parser.CardOneToMany {
 		one = &join.LHS
 	}
-	if f := e.of(*one, steps{count: 1, millis: 1}); f.largest > f.term {
+	if e.of(*one, steps{count: 1, millis: 1}).summed {
 		return one
 	}
 	return nil
@@ -60,8 +62,14 @@ func (e *estimator) takenBytes(many, one footprint, expr *parser.BinaryExpr) (la
 		e.matches[expr] = findMatches(many, one, expr.VectorMatching)
 	}
 	for _, m := range e.matches[expr] {
-		bytes := min(one.largest, one.term*max(m.one, 1))
+		bytes := one.largest
+		if !one.overlapping {
+			bytes = min(bytes, one.term*max(m.one, 1))
+		}
 		largest, all = max(largest, bytes), all+m.many*bytes
+	}
+	if many.overlapping { // the stored series do not tell how many there are
+		return largest, many.series * largest
 	}
 	return largest, all + largest // a series may come from no stored one
 }

@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"fmt"
 	"math"
 	"net/http"
 	"regexp"
@@ -8,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -87,6 +90,8 @@ func TestAJoinIsChargedForTheSizeThatItsSumsHave(t *testing.T) {
 		"histogram_count(sum(sum by(job)(h offset 1m) / on(job) group_right weight))",
 		"histogram_quantile(0.9, sum by(job)(weight * on(job) group_left sum by(job)(increase(h[2m] anchored))))",
 		"sum by(job)(weight * on(job) group_left sum by(job)(h @ 130))",
+		"sum by(job)(weight * on(job) group_left() (avg by(job)(weight) * sum by(job)(h)))",
+		"sum by(job)(weight * on(job) group_left() (count by(job)(weight) * on(job) group_left sum by(job)(h @ 130)))",
 		"sum by(job)(weight * on(job) group_left() (sum by(job)(h) - sum by(job)(h @ start())))",
 		"count_over_time(sum by(job)(weight * on(job) group_left sum by(job)(last_over_time(h[1m])))[3m:1m])",
 		"sum by(job)(weight @ 60 * on(job) group_left sum by(job)(h @ 130)) * time()",
@@ -98,5 +103,80 @@ func TestAJoinIsChargedForTheSizeThatItsSumsHave(t *testing.T) {
 			require.Equal(t, http.StatusOK, status, query+got)
 			require.ElementsMatch(t, pieces.Split(want, -1), pieces.Split(got, -1), request+query)
 		}
+	}
+}
+
+// flat returns a histogram with one observation in each of so many buckets, encoded.
+func flat(first, buckets int) string {
+	h := &histogram.Histogram{
+		Schema: 8, Count: uint64(buckets), PositiveSpans: []histogram.Span{{Offset: int32(first), Length: uint32(buckets)}}, PositiveBuckets: make([]int64, buckets),
+	}
+	h.PositiveBuckets[0] = 1
+	return rows.EncodeExtra(rows.Extra{Histogram: h})
+}
+
+// The sums of 15 steps are computed one step at a time, and those of 24 three at a time. The subquery begins at one of those steps.
+func TestSumsThatAreComputedFirstDoNotMoveAnAt(t *testing.T) {
+	whole, batch := newFixture(t, querytest.Options{}, Config{}), new(rows.Batch)
+	for i := range 160 {
+		own := []string{"job", strconv.Itoa(i % 20), "pod", strconv.Itoa(i)}
+		if i < 40 {
+			batch.Add(rows.NewSeries("t", rowstest.Labels("h", own...)), 0, 0, flat(i/20*1000, 1000))
+		}
+		batch.Add(rows.NewSeries("t", rowstest.Labels("weight", own...)), 0, math.Float64bits(1), "")
+	}
+	whole.Write(batch)
+	whole.Write(minutely(labels.FromStrings("__name__", "load"), 1, 2, 4))
+	small := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
+	small.api.cfg.Reader = whole.api.cfg.Reader
+	for _, steps := range []int{15, 24} {
+		for first := 3; first <= 5; first++ {
+			request := fmt.Sprintf("query_range?lookback_delta=1h&start=60&end=%d&step=60&query=count("+
+				"weight * on(job) group_left() (sum by(job)(h) and on() max_over_time((load @ 120)[2m:1m] @ %d) == 4))", 60*steps, 60*(first+1))
+			status, want := whole.ask(request)
+			require.Equal(t, http.StatusOK, status, want)
+			require.Contains(t, want, `[60,"160"]`)
+			_, got := small.ask(request)
+			assert.Equal(t, want, got, request)
+		}
+	}
+}
+
+func TestAJoinIsChargedForTheSeriesThatASubqueryMakes(t *testing.T) {
+	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20}), new(rows.Batch)
+	batch.Add(rows.NewSeries("t", rowstest.Labels("h")), 200_000, 0, flat(0, 10_000))
+	batch.Add(rows.NewSeries("t", rowstest.Labels("up")), 0, math.Float64bits(1), "")
+	for i := range 200 {
+		batch.Add(rows.NewSeries("t", rowstest.Labels("queue")), int64(i)*1000, math.Float64bits(float64(i)), "")
+		batch.Add(rows.NewSeries("t", rowstest.Labels("part", "version", strconv.Itoa(i))), int64(i)*1000, 0, flat(50*i, 50))
+	}
+	f.Write(batch)
+	f.churn("info", "version", 200, 1000)
+	for _, many := range []string{
+		`count_over_time(count_values("v", queue)[%s:1s])`,
+		`count_over_time((up * on() group_left(version) last_over_time(info[1s]))[%s:1s])`,
+		`(none or count_over_time(count_values("v", queue)[%s:1s]))`,
+	} {
+		// Each series gets a copy of 80 kB.
+		query := "query?time=200&query=count(" + many + " * on() group_left h)"
+		f.fails(fmt.Sprintf(query, "200s"), http.StatusUnprocessableEntity, "8.0 MiB in memory")
+		f.answers(fmt.Sprintf(query, "11s"), `"10"`)
+	}
+	// Here the side that is repeated comes from one stored series, and its sum from 200 histograms.
+	const sum = "sum(last_over_time((up * on() group_left(version) last_over_time(part[1s]))[200s:1s]))"
+	f.fails("query?time=200&query=count(info * on() group_left "+sum+")", http.StatusUnprocessableEntity, "8.0 MiB in memory")
+}
+
+func TestAJoinIsChargedForSumsWhoseTypeAndUnitAreDropped(t *testing.T) {
+	for _, label := range []string{"__type__", "__unit__"} {
+		f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20}), new(rows.Batch)
+		for i := range 500 {
+			batch.Add(rows.NewSeries("t", rowstest.Labels("h", label, "a", "pod", strconv.Itoa(i))), 0, 0, flat(10*i, 10))
+			batch.Add(rows.NewSeries("t", rowstest.Labels("up", label, "b", "pod", strconv.Itoa(i))), 0, math.Float64bits(1), "")
+		}
+		f.Write(batch)
+		// This repeats a sum of 40 kB 500 times.
+		f.fails("query?time=0&query=count(-up * ignoring(pod) group_left sum without(pod)(-h))", http.StatusUnprocessableEntity, "8.0 MiB in memory")
+		f.answers(`query?time=0&query=count(-up{pod=~"."} * ignoring(pod) group_left sum without(pod)(-h))`, `"10"`)
 	}
 }

@@ -5,8 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
-
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/prometheus/prometheus/schema"
 )
 
 // group_left and group_right split a series wherever the labels that it takes from the other side change.
@@ -21,7 +20,7 @@ func (f footprint) losing(names []string, keep bool) footprint {
 // keeps reports whether each of f's series has a label as it was stored.
 func (f footprint) keeps(name string) bool {
 	_, made := f.made[name]
-	return !made && name != rows.MetricName && name != labels.BucketLabel && (f.loses == nil || !f.loses(name))
+	return !made && !schema.IsMetadataLabel(name) && name != labels.BucketLabel && (f.loses == nil || !f.loses(name))
 }
 
 // splits bounds the sets of included labels that f has for one match. Matching labels that it

@@ -64,7 +64,7 @@ func (e *evaluation) run(ctx context.Context, expr parser.Expr, g grid, into *ga
 	}
 	var oneStep int64 // what the subqueries of a single step took, once that is known
 	for count := g.count; g.count > 0; {
-		some := g.first(count)
+		some := nextStretch(expr, g, count)
 		switch bytes, fitted, err := e.runOnComputed(ctx, expr, some, oneStep, into); {
 		case err != nil:
 			return err
@@ -74,8 +74,9 @@ func (e *evaluation) run(ctx context.Context, expr parser.Expr, g grid, into *ga
 			}
 		default:
 			// The engine holds dense points in less room, and may so take more steps at once.
-			count = max(some.count/retryShare, 1)
-			if plain, cost := e.planStretch(expr, g); some.count == 1 || plain > count && float64(cost.Bytes) <= e.left() {
+			tried := min(count, some.count)
+			count = max(tried/retryShare, 1)
+			if plain, cost := e.planStretch(expr, g); tried == 1 || plain > count && float64(cost.Bytes) <= e.left() {
 				return e.runStretches(ctx, expr, g, into)
 			}
 		}

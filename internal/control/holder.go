@@ -135,6 +135,16 @@ func (t *term) checkQuiet(d *draft, sought *state, reg *Registration) error {
 	return nil
 }
 
+// asEmpty returns reg as that of an empty disk, if the disk has nothing but an id that a control without records gave it.
+func (n *nodeEntry) asEmpty(reg *Registration) *Registration {
+	if !reg.Blank || reg.Disk == n.Disk {
+		return reg
+	}
+	empty := *reg
+	empty.Disk = 0
+	return &empty
+}
+
 // checkReuse lets a forgotten id be used again, but only by an empty disk: what the old one knows has been written off.
 func (n *nodeEntry) checkReuse(reg *Registration) error {
 	switch {

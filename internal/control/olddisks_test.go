@@ -138,3 +138,24 @@ func TestAMarkedMemberThatRestartsBesideADisplacedOneRenewsTheDoubt(t *testing.T
 		require.Greater(t, w.first().Doubts[0].Until, w.p.Now().UnixMilli())
 	})
 }
+
+func TestABlankCopyOfAForgottenDiskIsNotTakenForANewOne(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		n := w.nodes[0]
+		w.run(w.nodes[1:]...)
+		w.sleep(time.Minute)
+		call(w, control.Forget, control.ForgetRequest{Node: n.id})
+		n.table, n.seen, n.mirror = nil, 0, nil
+		reg := n.registration()
+		reg.Blank, reg.Insists = true, true
+		_, err := try(w, control.Register, reg)
+		require.ErrorIs(t, err, control.ErrRefused)
+
+		reg.Disk, reg.NewDisk, reg.Blank = n.disk+1, n.disk+1, false
+		_, err = try(w, control.Register, reg)
+		require.ErrorIs(t, err, control.ErrRefused)
+
+		reg.Blank = true
+		require.True(t, n.startAs(reg).Lapsed)
+	})
+}

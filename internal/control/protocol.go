@@ -71,6 +71,8 @@ type Identity struct {
 	// Tenure is the one that the node follows, and Told the epoch of the last answer to its heartbeats.
 	Tenure Tenure       `cbor:",omitzero"`
 	Told   quorum.Epoch `cbor:",omitempty"`
+	// ToldBy is the ID of the tenure that gave that answer, or else registered the start.
+	ToldBy uint64 `cbor:",omitempty"`
 	// EraFrom is the lowest epoch of the node's own records that Tenure gave out, or 0.
 	EraFrom quorum.Epoch `cbor:",omitempty"`
 }
@@ -101,6 +103,8 @@ type Registration struct {
 	Damaged       bool
 	Digest        extent.Digest
 	Mirror        *quorum.Seal
+	// Blank says that the disk, though it may have an id, has never had a record or a write.
+	Blank bool `cbor:",omitempty"`
 	// Unsynced says that a power cut may still lower Commits, so later starts are not held to it.
 	Unsynced bool
 	// Cluster is the one that the disk or the bucket is labelled with, and SealCluster that of the seal.

@@ -154,7 +154,7 @@ func (d *draft) newGeneration(random uint64) { d.Generation = quorum.NewGenerati
 
 // rebuild replaces the state with the verdict. The new generation voids every seal.
 func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
-	suspects := ts.suspects(&d.state)
+	suspects := ts.suspects(&d.state, v)
 	unchecked, orders := append(ts.unchecked(&d.state), suspects...), ts.newestOrders(&d.state)
 	v.table = ts.filled(v, random)
 	passedOver := ts.passedOver(&d.state, v.table)
@@ -189,7 +189,7 @@ func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
 			node.Reuses = v.nodes[id].Reuses
 		}
 		*entry = nodeEntry{Node: node, Start: quorum.RebuiltStart(d.Epoch), Successor: successor, Fence: entry.Fence}
-		if t := ts.of(node); t != nil && successor == 0 {
+		if t := ts.of(node); t != nil && successor == 0 && (t.Formed || !node.Forgotten) {
 			entry.Disk, entry.Commits, entry.Home = t.Disk, t.Commits, t.Home
 		}
 		entry.Node.Epoch = d.Epoch + 1

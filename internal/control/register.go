@@ -69,7 +69,10 @@ func (s *state) inherits(id Identity, entry *nodeEntry) bool {
 	}
 	// A start elsewhere is one that no witness heard of, or one that was replaced. An unformed one may have
 	// registered with an empty control that was lost in turn. A mark that only the start knows would be lost.
-	// If any of those is to go on, it registers again.
+	// If any of those is to go on, it registers again. So does one that an unknown control may have proven on an old disk.
+	if entry.Disk == 0 && !s.Tenure.knows(id.ToldBy) {
+		return false
+	}
 	seated := slices.ContainsFunc(s.involving[id.Node], func(r *quorum.Record) bool { return r.Member(id.Node) != nil })
 	return id.Addr == entry.Node.Addr && id.Start >= entry.Fence && (id.Formed || !seated) && (!id.Forgetful || entry.Disk != 0)
 }
@@ -82,6 +85,7 @@ func (d *draft) register(reg *Registration, live bool) error {
 		old = &nodeEntry{}
 	}
 	if old.Node.Forgotten {
+		reg = old.asEmpty(reg)
 		if err := cmp.Or(old.checkReuse(reg), d.checkCompared(d.involving[id]...)); err != nil {
 			return err
 		}

@@ -9,11 +9,13 @@ import (
 // An old copy of control's data proves a disk that is as old. A rebuild has to take that proof back (rule 15).
 
 // suspects returns the nodes that may be running on such a proof.
-func (ts testimonies) suspects(s *state) (ids []quorum.NodeID) {
+func (ts testimonies) suspects(s *state, v verdict) (ids []quorum.NodeID) {
 	witnesses, ahead := ts.witnesses(), []*Testimony(nil)
 	if len(s.table) > 0 {
 		ahead = ts.ahead(s)
 		ids = slices.DeleteFunc(ts.unchecked(s), func(id quorum.NodeID) bool { return ts[id] != nil })
+	} else if absent := ts.absent(v); len(absent) > 0 && ts.branched() {
+		ids = absent
 	}
 	for _, t := range witnesses {
 		since, inherited := t.admission()
@@ -22,7 +24,7 @@ func (ts testimonies) suspects(s *state) (ids []quorum.NodeID) {
 		}
 		knowsBetter := func(w *Testimony) bool {
 			// A running node may be ahead by what it has from its peers, so it counts only for what control has told it.
-			more := (w.Told > inherited && w.Tenure.Era != provisional) || (w.Start == 0 && slices.Contains(ahead, w))
+			more := w.toldBeyond(inherited) || (w.Start == 0 && slices.Contains(ahead, w))
 			return more && !w.Tenure.leadsThrough(since)
 		}
 		if (len(s.table) > 0 && t.Admitted == s.Tenure.ID && !s.forkedSince(t.Admitted, ahead)) || slices.ContainsFunc(witnesses, knowsBetter) {
@@ -31,6 +33,28 @@ func (ts testimonies) suspects(s *state) (ids []quorum.NodeID) {
 	}
 	return ids
 }
+
+// branched reports whether a witness follows a tenure that began from a copy which lacks what another witness was told.
+func (ts testimonies) branched() bool {
+	witnesses := ts.witnesses()
+	for _, t := range witnesses {
+		since := []uint64{t.Tenure.Era}
+		for _, p := range t.Tenure.Past {
+			inherited := max(p.Until, quorum.RebuiltAt(t.Start))
+			wentOn := func(w *Testimony) bool {
+				return w.toldBeyond(inherited) && w.Tenure.leadsThrough([]uint64{p.Era}) && !w.Tenure.leadsThrough(since)
+			}
+			if slices.ContainsFunc(witnesses, wentOn) {
+				return true
+			}
+			since = append(since, p.Era)
+		}
+	}
+	return false
+}
+
+// toldBeyond reports whether a control that names its era has told the witness of a later epoch.
+func (t *Testimony) toldBeyond(e quorum.Epoch) bool { return t.Told > e && t.Tenure.Era != provisional }
 
 // admission returns the eras from the one that admitted a running start to the one that it follows,
 // and the last epoch that the first took over. There are none if the start's tenure does not go back so far.

@@ -10,10 +10,11 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// Control machines that were replaced while they were out of reach may still be a quorum. They never hear
-// from their successors, so the nodes decide: a node never returns to an earlier tenure, and tells it of the later.
+// Control machines that were replaced while they were out of reach may still be a quorum. They share no KV
+// with their successors, so the nodes decide: a node never returns to an earlier tenure, and tells it of the later.
 
 const (
 	// moveGap is what new addresses add to a tenure's rank and to the serial. The old machines do not catch up by restarting.
@@ -30,7 +31,7 @@ var ErrReplaced = errors.New("these control processes have been replaced")
 var errDiskOfSuccessor = errors.New("this disk has followed control processes that took the place of these; " +
 	"stop these, or if those are gone for good or were a copy of the cluster, restart all of these at once")
 
-// Announce tells a control process which tenure a node follows.
+// Announce tells a control process which tenure a node follows, or has testified to.
 var Announce = rpc.NewMethod[Identity, Empty]("control.announce")
 
 // Tenure is the time in which one founding of the KV has the records. The zero Tenure is none.
@@ -90,6 +91,9 @@ func (t Tenure) after(o Tenure, gap uint64) Tenure {
 	t.Ended = ended
 	return t
 }
+
+// knows reports whether id names no tenure, this one, or one that it is known to follow.
+func (t Tenure) knows(id uint64) bool { return id == 0 || id == t.ID || slices.Contains(t.Ended, id) }
 
 // movedTo reports whether o has taken control to other addresses.
 func (t Tenure) movedTo(o Tenure) bool { return o.Outranks(t) && !slices.Equal(o.Addrs, t.Addrs) }
@@ -154,6 +158,33 @@ func (t *term) contest(ctx context.Context, id Identity) error {
 
 func (t *term) announce(ctx context.Context, id *Identity) (*Empty, error) {
 	return &Empty{}, t.contest(ctx, *id)
+}
+
+// No node follows a tenure while it is being rebuilt, so none announces it, and those that the old machines still answer never testify.
+
+// withReplaced adds to addrs those of the controls that running witnesses follow, and from which the state's has moved.
+// A disk is not enough: it may be part of a copy of the cluster, whose original must go on.
+func (ts testimonies) withReplaced(addrs []string, s *state) []string {
+	for _, t := range ts {
+		if own := s.tenureFor(); t.Start > 0 && t.Tenure.movedTo(own) && t.Tenure.endedBy(own) {
+			addrs = append(addrs, t.Tenure.Addrs...)
+		}
+	}
+	slices.Sort(addrs)
+	return slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool { return slices.Contains(s.Tenure.Addrs, addr) })
+}
+
+// announceTo tells the control processes at addrs of a tenure.
+func (t *term) announceTo(ctx context.Context, addrs []string, tenure Tenure) {
+	if len(addrs) == 0 {
+		return
+	}
+	ctx, cancel := t.Runtime.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	_ = sched.Each(t.Runtime, len(addrs), len(addrs), func(i int) error {
+		_, _ = Announce.Call(ctx, t.Endpoint, addrs[i], &Identity{Tenure: tenure}) // they are usually off
+		return nil
+	})
 }
 
 // forked reports whether another tenure has told a running node of changes that this one did not inherit.

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
 // refound restarts control on a new KV with the given entries.
@@ -164,4 +166,34 @@ func TestADelayedFarewellDoesNotStopTheStartThatARebuildHasHeard(t *testing.T) {
 		w.sleep(15 * time.Second)
 		require.True(t, w.overview().Nodes[0].Live)
 	})
+}
+
+// A disk may be part of a copy of the cluster, whose original has to go on.
+func TestARebuildTellsTheOldMachinesOnlyOnTheWordOfARunningNode(t *testing.T) {
+	for _, running := range []bool{false, true} {
+		inWorld(t, 3, func(w *world) {
+			n, told := w.nodes[0], false
+			old := rpc.NewEndpoint(w.p, w.net.Transport(w.p, "old"), "cluster", control.Name)
+			control.Announce.Handle(old, func(context.Context, *control.Identity) (*control.Empty, error) {
+				told = true
+				return &control.Empty{}, nil
+			})
+			w.net.Listen(w.p, "old", old)
+			w.refound(1, w.entries(), "old")
+			fork := w.entries()
+			w.nodes[1].start()
+			n.prove()
+
+			w.refound(2, fork, "c0")
+			require.ErrorIs(t, n.beatError(), control.ErrBehind)
+			testimony := n.testimony()
+			if !running {
+				testimony.Start, testimony.Sealed = 0, true
+			}
+			call(w, control.Testify, testimony)
+			w.sleep(time.Minute)
+			require.True(t, w.overview().Rebuilding)
+			require.Equal(t, running, told)
+		})
+	}
 }

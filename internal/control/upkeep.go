@@ -47,6 +47,8 @@ type upkeep struct {
 	judge   health.Judge
 	outages placement.Outages
 	keepers keepers
+	// replaced has the addresses of earlier controls that witnesses of a rebuild still followed, sorted.
+	replaced []string
 }
 
 // note is what upkeep remembers of a shard.
@@ -286,13 +288,15 @@ func (u *upkeep) describe(r *quorum.Record, now time.Duration) placement.Shard {
 
 // tryRebuild ends a rebuild if the testimony so far is enough.
 func (u *upkeep) tryRebuild(ctx context.Context) {
+	var overdue bool
 	// A failure ends the term, and the next one hears the nodes again.
-	_, _ = u.transact(ctx, func(d *draft) error {
+	s, err := u.transact(ctx, func(d *draft) error {
 		ts, now := u.testimonies, u.Runtime.Uptime()
 		switch v := ts.judge(&d.state); {
 		case !d.Rebuilding:
 		case !ts.sound(v, now-u.firstTestimony < rebuildPatience):
-			if now-max(u.lastRoutine, u.firstTestimony) > routineEvery {
+			u.replaced = ts.withReplaced(u.replaced, &d.state)
+			if overdue = now-max(u.lastRoutine, u.firstTestimony) > routineEvery; overdue {
 				u.lastRoutine = now
 				u.Log.Warn("still rebuilding control from the nodes", "why", ts.obstacle(v))
 			}
@@ -310,6 +314,9 @@ func (u *upkeep) tryRebuild(ctx context.Context) {
 		}
 		return nil
 	})
+	if err == nil && overdue {
+		u.announceTo(ctx, u.replaced, s.Tenure)
+	}
 }
 
 // bulkRate returns the fleet's rate of bulk copying, in bytes a second. A control that

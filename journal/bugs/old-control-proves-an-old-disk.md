@@ -15,7 +15,6 @@ A running node that sees this begins a refill.
 **Cost.** A suspect neither vouches nor commits until it has merged from both other members, and is not ready until it has seen that it lacks no rows. Two tenures that began from the same copy cannot tell
 which is the old one, so a start of either can be suspect. Two suspects on a shard are a doubt that can be dismissed.
 
-**Left.** An emptied control knows of no old copy. So it does not suspect a node that is cut off from it throughout the rebuild, and runs on. This was read in the code, and takes two losses of control's disks,
-a member's old disk and two partitions.
+It left out a node that [misses the rebuild of an emptied control](absent-old-disk-keeps-its-proof.md).
 
 **Tests.** `TestRule15ARebuildTakesBackTheProofThatAnOldControlGave` and `TestRule15AStartThatIsAheadByHearsayIsNotTrusted`.

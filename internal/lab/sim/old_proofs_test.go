@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 )
 
 // proveAnOldDisk puts control and b back to b's clean stop, and has that control prove b before any other node calls.
@@ -82,4 +83,55 @@ func TestRule15AStartThatIsAheadByHearsayIsNotTrusted(t *testing.T) {
 		s.False(s.proven(s.b))
 		s.refused(s.b, s.c)
 	}, nodes(4))
+}
+
+// The emptied control never hears from b, and has no old copy to tell it that there was one.
+func TestRule15AStartThatMissesTheRebuildOfAnEmptiedControlIsNotTrusted(t *testing.T) {
+	for name, followed := range map[string]bool{"no witness knows the old control": false, "one follows it": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				spare := s.outsiders()[0]
+				if followed { // it hears of nothing that the old copy lacks
+					s.part(s.Control, spare)
+					s.cut(spare, s.Hosts...)
+				}
+				s.proveAnOldDisk(func() {})
+				if followed {
+					s.link(spare, s.Control.Members[0].Addr)
+					s.Sleep(10 * time.Second)
+				}
+				s.loseControl()
+				s.meetControl(time.Nanosecond)
+				s.part(s.Control, s.b)
+				s.awaitRebuilt(s.c)
+				s.meetControl(time.Nanosecond)
+				for range 10 {
+					s.Sleep(time.Second)
+					s.b.AwaitServing()
+				}
+				s.False(s.proven(s.b))
+				s.refused(s.b, s.c)
+				s.Error(s.b.Node.Unready())
+				s.Empty(s.recordAt(s.b).Doubts)
+				s.unaided()
+			}, nodes(4), func(s *sim.Settings) { s.Policy.StandInAfter = 5 * time.Minute })
+		})
+	}
+}
+
+func TestAStartThatOnlyMissesTheRebuildOfAnEmptiedControlGoesOn(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		for range 10 { // more tenures than one names
+			s.Control.Restore(s.Control.Backup())
+			s.Sleep(5 * time.Second)
+		}
+		s.part(s.Control, s.b)
+		s.loseControl()
+		s.awaitRebuilt(s.c)
+		s.cut(s.a, s.Hosts...)
+		s.meetControl(10 * time.Second)
+		s.True(s.proven(s.b))
+		s.whole(s.b, s.c)
+	})
 }

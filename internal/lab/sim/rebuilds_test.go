@@ -124,3 +124,25 @@ func TestASpareNodeThatMissedARebuildRaisesNoDoubt(t *testing.T) {
 		})
 	}
 }
+
+func TestAForgottenIDIsUsedAgainByTheFirstNodeToReachAnEmptyControl(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.c.Wipe()
+		s.c.Memory.Wipe()
+		s.Forget(s.c.ID)
+		s.Sleep(time.Minute)
+		s.part(s.Control, s.Hosts...)
+		s.loseControl()
+		s.link(s.c, s.Control.Members[0].Addr)
+		s.c.AwaitServing()
+		s.Sleep(time.Second)
+		s.heal()
+		s.Await("it stops", func() bool { return !s.c.Running() })
+		s.c.Start()
+		s.Sleep(time.Minute)
+		s.True(s.c.Serving(), "it was refused: %v", s.c.Exit)
+		s.False(s.a.Node.View.Forgotten(s.c.ID))
+		s.whole(s.Hosts...)
+	}, nodes(4))
+}

@@ -260,3 +260,23 @@ func TestANodeWhoseListWasEditedOnceStillKnowsWhereControlHasGone(t *testing.T) 
 		s.unaided()
 	}, threeControls)
 }
+
+// Only c reaches the new control, which then waits for nodes that have no reason to leave the old.
+func TestOldMachinesStandDownForAControlThatIsStillBeingRebuilt(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		old := s.ReplaceTwoControls(true)
+		s.part(s.Control, s.Hosts...)
+		s.Sleep(10 * time.Second)
+		s.spendEpochs(s.a, 3)
+		s.Sleep(10 * time.Second)
+		s.part(old, s.c)
+		s.link(s.c, s.Control.Members[0].Addr)
+		s.Sleep(25 * time.Second)
+		s.heal()
+		s.Sleep(time.Minute)
+		s.onlyActive(old)
+		s.awaitRebuilt(s.a)
+		s.unaided()
+	}, nodes(4))
+}

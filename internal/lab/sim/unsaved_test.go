@@ -173,6 +173,29 @@ func TestRule12ACrashAbandonsWhatWasNotPromised(t *testing.T) {
 	})
 }
 
+// Each day's rows begin a stream, and some of them reach a in one message.
+func TestRule12ACrashAbandonsEveryWriteOfAForwardedMessage(t *testing.T) {
+	play(t, func(s *story) {
+		router := s.outsiders()[0]
+		s.hoard()
+		s.cut(router, s.b, s.c)
+		var sent []*sim.Row
+		for day := range 12 {
+			sent = append(sent, s.NewRows(s.World.Now().AddDate(0, 0, -day), s.Series...)...)
+		}
+		before := held(s.a)
+		wait := s.Go(func() { s.Error(s.Write(router, sent)) })
+		s.Await("writes are committed", func() bool { return held(s.a) > before+5 })
+		s.Sleep(20 * time.Millisecond)
+		s.b.PowerCut()
+		s.a.Wipe()
+		wait()
+		s.awaitProven(s.a)
+		s.awaitProven(s.b)
+		s.noHole()
+	}, nodes(4), func(s *sim.Settings) { s.Policy.StandInAfter = 5 * time.Minute })
+}
+
 func TestRule12ACrashAbandonsAWriteThatALaterOneHasOvertaken(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)

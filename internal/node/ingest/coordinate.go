@@ -116,12 +116,17 @@ func (c *coordination) answered(err error) {
 	}
 }
 
-// saved waits for the write's outcome.
-func (r *Router) saved(ctx context.Context, c *coordination) error {
+// nameStream puts a new stream in the seal, without which a start abandons nothing of it (rule 12).
+// It must follow coordinate before anything is waited for, and may block.
+func (c *coordination) nameStream() {
 	if none := c.write; none.ID.Seq == 1 {
 		none.ID.Seq = 0
-		_ = c.store.Promise(none) // without it, a start abandons nothing of the new stream
+		_ = c.store.Promise(none)
 	}
+}
+
+// saved waits for the write's outcome.
+func (r *Router) saved(ctx context.Context, c *coordination) error {
 	if err := r.committed(ctx, c.own); err != nil {
 		c.store.Abandon(c.write) // rule 12: a peer may have it
 		return fmt.Errorf("%s: %w", r.view.Self(), err)
@@ -186,7 +191,9 @@ func (r *Router) serveForward(ctx context.Context, msg *shipment) (*receipt, err
 	started := make([]*coordination, len(parcels))
 	errs := make([]error, len(parcels))
 	for i, p := range parcels {
-		started[i], errs[i] = r.coordinate(p.record, p.write.Day, p.write.Batch)
+		if started[i], errs[i] = r.coordinate(p.record, p.write.Day, p.write.Batch); errs[i] == nil {
+			started[i].nameStream()
+		}
 	}
 	answer := &receipt{}
 	for i, err := range errs {

@@ -144,7 +144,10 @@ func (r *Router) save(ctx context.Context, p piece) error {
 		c, err := r.coordinate(p.record, p.day, r.interned(write.Batch))
 		if err == nil {
 			a.own = c.own
-			r.rt.Go(func() { report(r.saved(ctx, c)) })
+			r.rt.Go(func() {
+				c.nameStream()
+				report(r.saved(ctx, c))
+			})
 		}
 		return err
 	})

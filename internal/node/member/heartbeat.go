@@ -65,7 +65,7 @@ func (s *Session) beatOnce(ctx context.Context) error {
 		answered()
 		s.answers.Add(1)
 		s.View.apply(update)
-		s.seen.Store(uint64(update.Epoch))
+		s.noteTold(update)
 		s.heavy, s.shelvesHeard = update.Heavy, update.ShelvesHeard
 		s.View.spared.Store(update.Spared)
 		s.learnControls(update.Controls)

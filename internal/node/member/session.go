@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/vitals"
@@ -69,6 +70,8 @@ type Session struct {
 	preferred atomic.Int64
 	// seen is the epoch up to which control has sent every record that involves this node.
 	seen atomic.Uint64
+	// toldBy is the ID of the tenure that last said so.
+	toldBy atomic.Uint64
 	// beats counts heartbeats, and answers those that control has answered.
 	beats, answers atomic.Uint64
 	// heavy and shelvesHeard are what the last heartbeat was told. Only heartbeats use them.
@@ -130,6 +133,7 @@ func (s *Session) Join(ctx context.Context) error {
 		Home: s.Home, Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion,
 		Tenure: *s.tenure.Load(), Ordered: s.remembered.Ordered, OrderedBy: s.remembered.OrderedBy, Kept: s.remembered.Calendar.Kept(),
 		EraFrom: control.EraFrom(*s.tenure.Load(), s.remembered.Records),
+		Blank:   !s.remembered.Formed && !boot.Damaged && len(s.Store.Known(extent.All, extent.MinDay, extent.MaxDay)) == 0,
 	}
 	if err := s.declare(ctx, req); err != nil {
 		return err
@@ -172,7 +176,7 @@ func (s *Session) Join(ctx context.Context) error {
 	if err := s.persevere(ctx, "write to the disk", func() error { return s.Store.Begin(ctx, start) }); err != nil {
 		return err
 	}
-	s.seen.Store(uint64(registered.Update.Epoch))
+	s.noteTold(&registered.Update)
 	s.View.begin(registered)
 	s.Log.Info("registered", "start", registered.Seal.Start, "shards", len(s.View.Mine()), "sealed", len(registered.Seal.Proofs))
 	if len(registered.Update.Records) == 0 {
@@ -233,12 +237,18 @@ func (s *Session) Leave(ctx context.Context) error {
 	return nil
 }
 
+// noteTold notes the answer to a registration or a heartbeat.
+func (s *Session) noteTold(u *control.Update) {
+	s.seen.Store(uint64(u.Epoch))
+	s.toldBy.Store(u.Tenure.ID)
+}
+
 func (s *Session) identity() control.Identity {
 	seal, orders := s.View.sealed(), s.View.Orders()
 	seen := quorum.Epoch(s.seen.Load()) // before the tenure, which is followed before its epochs are seen
 	tenure := *s.tenure.Load()
 	return control.Identity{
-		Node: s.Self.ID, Start: seal.Start, Generation: seal.Generation, Seen: seen, Told: seen, Tenure: tenure,
+		Node: s.Self.ID, Start: seal.Start, Generation: seal.Generation, Seen: seen, Told: seen, ToldBy: s.toldBy.Load(), Tenure: tenure,
 		Nonce: s.nonce, Addr: s.Self.Addr, Formed: len(s.View.Table()) > 0, Forgetful: s.View.forgetful(),
 		Cluster: s.View.endpoint.Cluster(), TenantsVersion: s.View.ToldTenants().Version, Ordered: orders.Version, OrderedBy: orders.Writer(),
 		Kept: s.View.Clock.Calendar().Kept(), EraFrom: control.EraFrom(tenure, s.View.Mine()),

@@ -49,6 +49,9 @@ func (s *state) rulesFor(id Identity) *tenant.News {
 	if s.awaitsRules(id.Node) {
 		return nil
 	}
+	if id.Tenure.ID != s.tenureFor().ID {
+		return s.tenants.After(0) // another tenure may have given its version to other rules
+	}
 	return s.tenants.After(id.TenantsVersion)
 }
 

@@ -62,6 +62,16 @@ func TestARebuildKeepsTheChangesOfRulesOnBothBranches(t *testing.T) {
 		"a reopening that a witness has missed": {
 			own: rulesAt(20, rule{Version: 20, Floor: 7, Purged: 7}), witness: rulesAt(12, gone), want: rule{Floor: 7, Purged: 7},
 		},
+		"its undo, beside a purge that never began": {
+			own: rulesAt(12, rule{Version: 12}), witness: rulesAt(20, rule{Version: 20, Deletion: purged, Floor: 7}),
+		},
+		"its undo, beside an earlier purge and one that never began": {
+			own: rulesAt(12, rule{Version: 12}), witness: rulesAt(20, rule{Version: 20, Deletion: purged, Floor: 7, Purged: 3}), want: rule{Floor: 3, Purged: 3},
+		},
+		"its undo, after a rebuild that it had not heard of": {
+			own: rulesAt(12, rule{Version: 12}), witness: rebuilt.With(30, []*rule{{Name: "acme", Version: 30, Deletion: hidden}}),
+		},
+		"an undo of the same version": {own: rulesAt(8, rule{Version: 5, Deletion: hidden}), witness: rulesAt(8, rule{Version: 8})},
 		"no purge that a rebuild has overruled":  {own: rebuilt, witness: rulesAt(12, gone)},
 		"no purge of a disk that may be foreign": {own: tenant.Rules{Version: 20}, witness: rulesAt(12, gone), unsealed: true},
 	} {

@@ -92,14 +92,14 @@ func (t *term) tenantsDue(s *state) bool {
 	return slices.ContainsFunc(s.tenants.List, t.floorsStored(s))
 }
 
-// completeRules gives a testimony its table of rules, from another witness if it can.
+// completeRules gives a testimony its table of rules, from another witness of its tenure if it can.
 // Every node has the table, and it may be large, so a node sends it only when asked.
 func (ts testimonies) completeRules(t *Testimony) error {
 	if t.TenantsVersion == 0 || t.Tenants != nil {
 		return nil
 	}
 	for _, w := range ts.witnesses() {
-		if w.Cluster == t.Cluster && w.TenantsVersion == t.TenantsVersion {
+		if w.Cluster == t.Cluster && w.Tenure.ID == t.Tenure.ID && w.TenantsVersion == t.TenantsVersion {
 			t.Tenants = w.Tenants
 			return nil
 		}

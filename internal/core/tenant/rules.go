@@ -36,6 +36,19 @@ func (rs Rules) With(version quorum.Epoch, changed []*Rule) Rules {
 	return Rules{Version: version, Base: rs.Base, List: list}
 }
 
+// Beside returns the table to go by, given this one from peers and the one that control has told. Peers can be
+// ahead with the rules of a control that is gone, which must not hide what the present one has changed since.
+func (rs Rules) Beside(told Rules) Rules {
+	if told.Version >= rs.Version {
+		return told
+	}
+	later := slices.DeleteFunc(slices.Clone(told.List), func(r *Rule) bool { return r.Version <= max(rs.Base, rs.Of(r.Name).Version) })
+	if len(later) == 0 {
+		return rs
+	}
+	return rs.With(rs.Version, later)
+}
+
 // News brings a table up to date. Its List has the rules that changed after Since, which is 0 for all of them.
 type News struct {
 	Rules

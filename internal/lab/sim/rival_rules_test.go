@@ -51,3 +51,57 @@ func TestAFailedCommandToReplacedControlMachinesTakesBackNoOther(t *testing.T) {
 		}
 	}
 }
+
+// undoBesideAFailedCommand has only c hear of a retention for another tenant. Control is then put back, and confirms an undo.
+// The two tables have the same version, unless more commands fail.
+func (s *story) undoBesideAFailedCommand(failures int, beforeTheUndo func()) {
+	s.NoError(s.DeleteTenant(hide))
+	s.Sleep(time.Minute)
+	backup := s.Control.Backup()
+	s.part(s.Control, s.a, s.b)
+	for range failures {
+		s.Error(s.c.Do(func(ctx context.Context, n *node.Node) error {
+			_, err := n.Admin.SetRetention(ctx, []string{sim.Namesake}, 80*oneDay, false)
+			return err
+		}))
+	}
+	s.heal()
+	s.keepFromControl(s.c)
+	s.Control.Restore(backup)
+	beforeTheUndo()
+	s.Sleep(10 * time.Second)
+	s.NoError(s.DeleteTenant(undo))
+}
+
+func TestAFailedCommandWithTheVersionOfAnUndoDoesNotTakeItBack(t *testing.T) {
+	for name, restart := range map[string]func(*story){
+		"control restarts":        func(s *story) { s.Control.Kill(); s.Control.Start() },
+		"control loses its store": (*story).loseControl,
+	} {
+		t.Run(name, func(t *testing.T) {
+			playTenants(t, func(s *story) {
+				s.undoBesideAFailedCommand(1, func() {})
+				s.Equal(s.a.Node.View.ToldTenants().Version, s.c.Node.View.ToldTenants().Version)
+				s.heal()
+				liftA, liftB := s.keepFromControl(s.a), s.keepFromControl(s.b)
+				restart(s)
+				s.Sleep(3 * time.Second)
+				liftA()
+				liftB()
+				s.Sleep(time.Minute)
+				for _, h := range s.Hosts {
+					s.Nil(h.Node.View.Tenant(sim.Doomed).Deletion, h.Addr)
+				}
+				s.whole(s.Hosts...)
+			}, patientControl)
+		})
+	}
+}
+
+func TestAFailedCommandThatPeersHaveOverheardHidesNoLaterOne(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.undoBesideAFailedCommand(3, func() { s.a.Node.View.OverhearTenants(s.c.Node.View.Tenants().After(0)) })
+		s.Greater(s.a.Node.View.Tenants().Version, s.a.Node.View.ToldTenants().Version)
+		s.Nil(s.a.Node.View.Tenant(sim.Doomed).Deletion)
+	}, patientControl)
+}

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -60,7 +61,7 @@ func (v *View) OverhearTenants(news *tenant.News) {
 	}
 	v.tenancy.mu.Lock()
 	defer v.tenancy.mu.Unlock()
-	v.tenancy.newest.Store(new(v.Tenants().Take(news)))
+	v.tenancy.newest.Store(new(v.Tenants().Take(news).Beside(v.ToldTenants())))
 }
 
 // hearTenants takes control's news, which may be nil.
@@ -71,10 +72,12 @@ func (v *View) hearTenants(news *tenant.News) {
 	t := &v.tenancy
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	told := v.ToldTenants().Take(news)
-	if told.Version >= v.Tenants().Version {
-		t.newest.Store(&told)
+	told := v.ToldTenants()
+	if news.Since == 0 && news.Version == told.Version {
+		told = tenant.Rules{} // it may be another tenure's
 	}
+	told = told.Take(news)
+	t.newest.Store(new(v.Tenants().Beside(told)))
 	t.told.Store(&told)
 	t.changed.Notify()
 }
@@ -98,10 +101,10 @@ func (r *Routes) OverhearTenants(news *tenant.News) { r.view().OverhearTenants(n
 
 // rememberTenants keeps the rules on the node's disk, so that control can be rebuilt from them.
 func (s *Session) rememberTenants(ctx context.Context) {
-	v, onDisk := s.View, s.remembered.TenantsVersion
+	v, onDisk := s.View, s.rememberedTenants
 	for ctx.Err() == nil {
 		changed, rules := v.TenantsChanged(), v.ToldTenants()
-		if rules.Version != onDisk {
+		if !reflect.DeepEqual(rules, onDisk) {
 			encoded, err := cbor.Marshal(rules)
 			if err == nil {
 				err = s.persevere(ctx, "store the tenants' rules", func() error { return s.storeTenants(ctx, encoded) })
@@ -113,8 +116,8 @@ func (s *Session) rememberTenants(ctx context.Context) {
 		if s.persevere(ctx, "update the seal", func() error { return s.Store.SealRules(rules.Version) }) != nil {
 			return
 		}
-		onDisk = rules.Version
-		s.reportTenants(onDisk)
+		onDisk = rules
+		s.reportTenants(rules.Version)
 		s.rt.Wait(ctx, changed, sched.Forever)
 	}
 }

@@ -71,7 +71,7 @@ func TestARebuildKeepsTheChangesOfRulesOnBothBranches(t *testing.T) {
 		"its undo, after a rebuild that it had not heard of": {
 			own: rulesAt(12, rule{Version: 12}), witness: rebuilt.With(30, []*rule{{Name: "acme", Version: 30, Deletion: hidden}}),
 		},
-		"an undo of the same version": {own: rulesAt(8, rule{Version: 5, Deletion: hidden}), witness: rulesAt(8, rule{Version: 8})},
+		"an undo of the same version":            {own: rulesAt(8, rule{Version: 5, Deletion: hidden}), witness: rulesAt(8, rule{Version: 8})},
 		"no purge that a rebuild has overruled":  {own: rebuilt, witness: rulesAt(12, gone)},
 		"no purge of a disk that may be foreign": {own: tenant.Rules{Version: 20}, witness: rulesAt(12, gone), unsealed: true},
 	} {

@@ -1,6 +1,8 @@
 package sim_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +13,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // indexWait is long enough for a node to notice parts, see that they stay, and index them.
@@ -63,6 +67,29 @@ func TestLabelFilesOutliveARestartAndCoverNoLaterWrite(t *testing.T) {
 		s.compact(s.a)
 		s.lookUpEach(s.a)
 	})
+}
+
+func TestAKillLeavesNoUnfinishedLabelFile(t *testing.T) {
+	play(t, func(s *story) {
+		var writing bool
+		s.a.Disk.SetHook(func(op simdisk.Op) error {
+			if op.Kind == simdisk.Write && strings.Contains(op.Name, labelfile.Suffix) && !writing {
+				writing = true
+				s.a.Kill()
+			}
+			return nil
+		})
+		s.saveClosed(s.Series)
+		s.Sleep(indexWait)
+		s.True(writing)
+		s.Empty(s.a.LabelFiles())
+
+		s.a.Start()
+		s.unaided()
+		s.False(slices.ContainsFunc(s.a.Disk.Files(sim.DataDir), func(e disk.Entry) bool { return strings.Contains(e.Name, labelfile.Suffix+".") }))
+		s.Sleep(indexWait)
+		s.Len(s.a.LabelFiles(), 1)
+	}, partsOnly)
 }
 
 func TestDamagedLabelFilesChangeNoAnswerAndAreReplaced(t *testing.T) {

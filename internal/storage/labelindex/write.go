@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/labelfile"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
@@ -23,8 +24,8 @@ const (
 
 var errNoRoom = fmt.Errorf("label files leave the last %d%% of the disk free: %w", freePercent, syscall.ENOSPC)
 
-// write adds a file that lists the series of some parts. A crash leaves it without a
-// trailer or without a name, so it needs no other name first, and no sync of the directory.
+// write adds a file that lists the series of some parts. It gets its name only when it is whole, or a kill would
+// pass for damage. The store's next start removes a draft. A power cut may undo the rename, which only loses the file.
 func (b *Builder) write(ctx context.Context, day extent.Day, parts []*store.Part) error {
 	if err := b.checkRoom(usualSeriesBytes * seriesIn(parts)); err != nil {
 		return err
@@ -32,14 +33,18 @@ func (b *Builder) write(ctx context.Context, day extent.Day, parts []*store.Part
 	archive := b.cfg.Archive
 	number := archive.nextNumber()
 	name := labelfile.Name(day, number)
-	created, err := archive.cfg.Dir.Create(name)
+	created, draft, err := disk.CreateTemp(archive.cfg.Dir, name+wal.TempSuffix)
 	if err != nil {
 		return err
 	}
 	file := disk.Bulk(ctx, created)
 	out := &output{builder: b, file: file, writer: labelfile.NewWriter(day, extentOf(parts))}
-	if err := errors.Join(out.fill(ctx, parts), file.Close()); err != nil {
-		archive.delete(name)
+	if err = errors.Join(out.fill(ctx, parts), file.Close()); err == nil {
+		err = archive.cfg.Dir.Rename(draft, name)
+	}
+	if err != nil {
+		archive.delete(draft)
+		archive.delete(name) // a rename that fails may have happened
 		return err
 	}
 	archive.add(day, number, out.size)

@@ -292,6 +292,7 @@ func (n *Node) Wait(ctx context.Context) error {
 func (n *Node) Stop(ctx context.Context) error {
 	defer n.close()
 	n.halt()
+	n.Session.Places.EndReads()
 	n.tasks.Wait()
 	return n.Session.Leave(ctx)
 }

@@ -77,6 +77,23 @@ func TestAServerThatAnswersOnlyForTheLabelIsNoticed(t *testing.T) {
 	}, onS3, partsOnly, idleCompactor)
 }
 
+func TestAStopDoesNotWaitForAPartThatS3HangsOn(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(3, s.Hosts...)
+		s.a.Stop()
+		s.lifts = append(s.lifts, s.a.HangObject(s.a.Parts()[0].Name))
+		s.a.AwaitServing()
+		s.Sleep(time.Second)
+		s.False(ready(s.a), "its spot check has not met the part")
+		s.within(time.Second, s.a.Stop)
+
+		s.heal()
+		s.a.Start()
+		s.soon(time.Minute, "it is ready", func() bool { return ready(s.a) })
+		s.Zero(s.a.Node.Fetcher.BytesIn(), "the read that was ended passed for damage")
+	}, onS3, partsOnly, idleCompactor)
+}
+
 func TestANodeWhosePartsAreAllDamagedIsNotReady(t *testing.T) {
 	t.Parallel()
 	damages := map[string]func(*story, sim.PartFile){

@@ -65,8 +65,9 @@ type Host struct {
 	// busy says that a fault is deciding when the node runs.
 	busy bool
 	// scrapped says that the machine was replaced, and its disk has since been thrown away.
-	scrapped bool
-	outage   Outage
+	scrapped   bool
+	outage     Outage
+	hungObject string
 }
 
 func (h *Host) String() string { return h.Addr }

@@ -1,12 +1,15 @@
 package sim_test
 
 import (
+	"errors"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 )
 
 func TestADamagedStartReadsAllItsPartsThoughListingsFail(t *testing.T) {
@@ -61,6 +64,47 @@ func TestARestartOutlastsFailingListings(t *testing.T) {
 		s.Positive(s.a.Node.Fetcher.BytesIn())
 		s.saveParts(1, s.Hosts...)
 	}, onS3, partsOnly, idleCompactor)
+}
+
+func TestAListingThatHangsHoldsARestartUpForHalfAMinute(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(3, s.Hosts...)
+		s.a.Stop()
+		s.loseBuckets(sim.SilentOnListings, s.a)
+		s.a.Start()
+		s.Sleep(30*time.Second + noticeTime)
+		s.True(s.a.Serving())
+		s.save(s.a)
+		s.whole(s.Hosts...)
+		s.False(ready(s.a))
+
+		s.heal()
+		s.soon(6*time.Minute, "it is ready", func() bool { return ready(s.a) })
+	}, onS3, partsOnly, idleCompactor)
+}
+
+func TestARestartOutlastsAnyOneFailedReadOfItsLabel(t *testing.T) {
+	for failing := range 3 { // the probe, the look at the label, and the claim
+		t.Run(strconv.Itoa(failing), func(t *testing.T) {
+			play(t, func(s *story) {
+				s.saveParts(3, s.Hosts...)
+				s.a.Stop()
+				reads := 0
+				s.a.Disk.SetHook(func(op simdisk.Op) error {
+					if op.Kind == simdisk.Open && op.Name == owner.BucketFile {
+						if reads++; reads == failing+1 {
+							return errors.New("the reply is malformed")
+						}
+					}
+					return nil
+				})
+				s.a.Start()
+				s.soon(time.Minute, "it is ready", func() bool { return ready(s.a) })
+				s.NoError(s.a.Exit)
+				s.saveParts(1, s.Hosts...)
+			}, onS3, partsOnly, idleCompactor)
+		})
+	}
 }
 
 func TestADamagedIndexWaitsForAListing(t *testing.T) {

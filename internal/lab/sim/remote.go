@@ -16,6 +16,8 @@ import (
 // remoteTimeout is how long a request waits for a remote bucket that is silent.
 const remoteTimeout = 30 * time.Second
 
+const listingTimeout = 5 * time.Minute
+
 var (
 	errNoBucket = errors.New("the bucket's server gave no answer")
 	errSlowDown = errors.New("503 SlowDown")
@@ -34,6 +36,8 @@ const (
 	SilentOnParts
 	// RefusingListings is Refusing for listings alone.
 	RefusingListings
+	// SilentOnListings is Silent for listings alone, which time out after listingTimeout.
+	SilentOnListings
 )
 
 // LoseBucket cuts the host off from its bucket, which must be remote.
@@ -41,6 +45,13 @@ func (h *Host) LoseBucket(how Outage) (cure func()) {
 	h.cluster.note("bucket away", h, how)
 	h.outage = how
 	return func() { h.outage = noOutage }
+}
+
+// HangObject has the host's bucket, which must be remote, answer no read of one object.
+func (h *Host) HangObject(name string) (cure func()) {
+	h.cluster.note("object hangs", h, name)
+	h.hungObject = name
+	return func() { h.hungObject = "" }
 }
 
 // loseBuckets takes the bucket from one host or from all.
@@ -62,7 +73,7 @@ type remoteBucket struct {
 // reach fails during an outage.
 func (b remoteBucket) reach(ctx context.Context) error {
 	switch b.host.outage {
-	case noOutage, SilentOnParts, RefusingListings:
+	case noOutage, SilentOnParts, RefusingListings, SilentOnListings:
 		return nil
 	case Silent:
 		sched.Sleep(ctx, b.process, remoteTimeout)
@@ -92,6 +103,10 @@ func (b remoteBucket) List(ctx context.Context) ([]disk.Entry, error) {
 	if b.host.outage == RefusingListings {
 		return nil, errSlowDown
 	}
+	if b.host.outage == SilentOnListings {
+		sched.Sleep(ctx, b.process, listingTimeout)
+		return nil, errNoBucket
+	}
 	return b.Bucket.List(ctx)
 }
 
@@ -116,7 +131,7 @@ func (o *remoteObject) ReadAt(p []byte, offset int64) (int, error) {
 	if err := o.bucket.reach(o.ctx); err != nil {
 		return 0, err
 	}
-	if o.bucket.host.outage == SilentOnParts && strings.HasSuffix(o.name, part.Suffix) {
+	if h := o.bucket.host; o.name == h.hungObject || h.outage == SilentOnParts && strings.HasSuffix(o.name, part.Suffix) {
 		sched.Sleep(o.ctx, o.bucket.process, remoteTimeout)
 		return 0, errNoBucket
 	}

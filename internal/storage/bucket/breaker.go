@@ -21,10 +21,14 @@ const (
 	probeEvery = 2 * time.Second
 	// probePatience is how long it then has to answer the probe, or any other request.
 	probePatience = 3 * time.Second
+	// firstListPatience is how long a start waits for a listing that it can do without.
+	firstListPatience = 30 * time.Second
 )
 
 // ErrAway fails a request to a bucket that is not answering. It says nothing of the object.
 var ErrAway = errors.New("the bucket is away")
+
+var errReadsEnded = fmt.Errorf("%w: the node is stopping", ErrAway)
 
 // Breaker is a remote bucket whose requests fail at once while it is away. Each would otherwise
 // wait out its own retries, and a query would hang on one replica when another could serve it.
@@ -41,6 +45,8 @@ type Breaker struct {
 	// mustList is set from AwayUntilListed until a listing succeeds, and unlisted is meanwhile the last one's failure.
 	mustList bool
 	unlisted error
+	// ended is nil until EndReads.
+	ended error
 	// served counts the requests that have succeeded.
 	served    uint64
 	reading   []*remoteRead
@@ -59,6 +65,28 @@ func endReads(reads []*remoteRead) {
 	}
 }
 
+// partReads returns the reads under way of all but the probed object. The caller holds b.mu.
+func (b *Breaker) partReads() []*remoteRead {
+	return slices.DeleteFunc(slices.Clone(b.reading), func(r *remoteRead) bool { return r.name == b.probed })
+}
+
+// EndReads fails every read of all but the probed object, now and from now on. No object is blamed for that.
+func (b *Breaker) EndReads() {
+	b.mu.Lock()
+	b.ended = errReadsEnded
+	reading := b.partReads()
+	b.mu.Unlock()
+	endReads(reading)
+}
+
+// refuseRead returns an error while no object but the probed one can be read.
+func (b *Breaker) refuseRead() error {
+	away := b.Away()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return cmp.Or(away, b.ended)
+}
+
 // NewBreaker wraps a bucket whose Open makes no request, and in which closing an object ends its reads.
 func NewBreaker(b Bucket, probed string, rt sched.Runtime, log *slog.Logger) *Breaker {
 	return &Breaker{Bucket: b, rt: rt, log: log, probed: probed}
@@ -71,13 +99,21 @@ func (b *Breaker) Away() error {
 	return cmp.Or(b.away, b.unlisted, b.witnesses.silence)
 }
 
-// AwayUntilListed has the bucket count as away if its next listing fails, and until one succeeds. Without
+// AwayUntilListed has the bucket count as away if its next listing fails or is slow, and until one succeeds. Without
 // any, a part in a pack cannot be found, nor a missing one told from one that the server fails to give.
 // The probed object can be read and written meanwhile. A listing that is denied stays an error of its own.
+// Until that listing, a failed read of the probed object counts as a failed probe.
 func (b *Breaker) AwayUntilListed() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.mustList = true
+}
+
+// awaitsFirstListing reports whether no listing has yet decided what AwayUntilListed left open.
+func (b *Breaker) awaitsFirstListing() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.mustList && b.unlisted == nil
 }
 
 // noteListed takes in the outcome of a listing, and returns it.
@@ -162,6 +198,9 @@ func answered(err error) bool {
 	return err == nil || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || disk.Unreadable(err)
 }
 
+// Unanswered reports whether an entry of a listing has an error that says nothing of the object.
+func Unanswered(e disk.Entry) bool { return !answered(e.Err) }
+
 func (b *Breaker) markBack() {
 	b.mu.Lock()
 	was := b.away
@@ -245,7 +284,13 @@ func (b *Breaker) List(ctx context.Context) ([]disk.Entry, error) {
 	if err := b.whollyAway(); err != nil {
 		return nil, err
 	}
-	entries, err := b.Bucket.List(ctx)
+	listing := ctx
+	if b.awaitsFirstListing() { // later ones have all the time that they need
+		var cancel context.CancelFunc
+		listing, cancel = b.rt.WithTimeout(ctx, firstListPatience)
+		defer cancel()
+	}
+	entries, err := b.Bucket.List(listing)
 	for _, e := range entries[:min(len(entries), witnessesEach+1)] {
 		b.witness(e.Name, func(w *witnesses) {
 			if len(w.sound) < witnessesEach && e.Err == nil && e.Size > 0 {
@@ -291,6 +336,9 @@ func (o remoteObject) ReadAt(p []byte, offset int64) (int, error) {
 	if b.noteRead(o.name, err); !answered(err) && o.name != b.probed {
 		return n, b.blame(o.name, len(p), err)
 	}
+	if !answered(err) && b.awaitsFirstListing() {
+		b.markAway(err)
+	}
 	return n, b.note(err)
 }
 
@@ -299,7 +347,7 @@ func (b *Breaker) beginRead(read *remoteRead) error {
 	defer b.mu.Unlock()
 	refusal := b.away
 	if w := &b.witnesses; read.name != b.probed {
-		w.asked, refusal = remember(w.asked, read.name), cmp.Or(refusal, b.unlisted, w.silence)
+		w.asked, refusal = remember(w.asked, read.name), cmp.Or(refusal, b.unlisted, w.silence, b.ended)
 	}
 	if refusal == nil {
 		b.reading = append(b.reading, read)

@@ -29,6 +29,8 @@ type s3Packed struct {
 	// tables has the packs that have been seen, and members those of their parts that have no object of their own.
 	tables  map[pack.ID]*pack.Table
 	members map[string]pack.Member
+	// failures says why the last listing could not read the other packs' tables.
+	failures map[pack.ID]error
 }
 
 func newS3Packed(b *s3) *s3Packed {
@@ -36,6 +38,7 @@ func newS3Packed(b *s3) *s3Packed {
 }
 
 // List waits for any unpacking, during which a part could be missed in both of its places.
+// A pack that the server fails to give is listed with that error, as on a disk, so that it keeps no other object from use.
 func (b *s3Packed) List(ctx context.Context) ([]disk.Entry, error) {
 	if err := b.unpacking.Acquire(ctx); err != nil {
 		return nil, err
@@ -46,6 +49,9 @@ func (b *s3Packed) List(ctx context.Context) ([]disk.Entry, error) {
 		return nil, err
 	}
 	tables, failures := b.readTables(ctx, files)
+	if err := ctx.Err(); err != nil {
+		return nil, b.fail("list", "", err)
+	}
 	members := map[string]pack.Member{}
 	for table := range maps.Values(tables) {
 		for m := range table.Members() {
@@ -56,13 +62,8 @@ func (b *s3Packed) List(ctx context.Context) ([]disk.Entry, error) {
 		delete(members, file.Name)
 	}
 	b.mu.Lock()
-	b.tables, b.members = tables, members
+	b.tables, b.members, b.failures = tables, members, failures
 	b.mu.Unlock()
-	for err := range maps.Values(failures) {
-		if !answered(err) {
-			return nil, err
-		}
-	}
 	return withMembers(files, func(id pack.ID) (*pack.Table, error) { return tables[id], failures[id] }), nil
 }
 
@@ -156,21 +157,21 @@ func (b *s3Packed) Delete(ctx context.Context, name string) error {
 
 // unpack gives the parts of a pack, but for one, objects of their own, and deletes the pack.
 func (b *s3Packed) unpack(ctx context.Context, id pack.ID, except string) error {
-	if b.tableOf(id) == nil {
-		return nil
+	if table, err := b.tableOf(id); table == nil {
+		return err
 	}
 	if err := b.unpacking.Acquire(ctx); err != nil {
 		return err
 	}
 	defer b.unpacking.Release()
-	table := b.tableOf(id)
+	table, err := b.tableOf(id)
 	if table == nil {
-		return nil
+		return err
 	} else if err := partial(table); err != nil {
 		return err
 	}
 	members := slices.Collect(table.Members())
-	err := sched.Each(sched.Real, len(members), tablesAtOnce, func(i int) error {
+	err = sched.Each(sched.Real, len(members), tablesAtOnce, func(i int) error {
 		b.mu.Lock()
 		m, packed := b.members[members[i].Name()]
 		b.mu.Unlock()
@@ -197,8 +198,12 @@ func (b *s3Packed) unpack(ctx context.Context, id pack.ID, except string) error 
 	return nil
 }
 
-func (b *s3Packed) tableOf(id pack.ID) *pack.Table {
+// tableOf returns nil and no error if there is no such pack.
+func (b *s3Packed) tableOf(id pack.ID) (*pack.Table, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.tables[id]
+	if err := b.failures[id]; err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return b.tables[id], nil
 }

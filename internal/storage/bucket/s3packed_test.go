@@ -2,14 +2,17 @@ package bucket_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +21,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // inMemory serves as much of S3 as a bucket uses.
@@ -96,6 +100,44 @@ func TestAPackOnS3WithNoTableIsNotEmpty(t *testing.T) {
 	entries := list(t, b)
 	require.Len(t, entries, 1)
 	require.ErrorIs(t, entries[0].Err, pack.ErrDamaged)
+}
+
+func TestAPackThatS3FailsKeepsNoOtherObjectFromUse(t *testing.T) {
+	table, member := pack.Table{ID: 0xc0}, pack.Member{Day: 1, ID: 0xc0, Size: 3}
+	table.Add(member)
+	server := inMemory(map[string][]byte{
+		"prefix/n0/" + table.ID.Name(): append([]byte(content), table.Tail()...), "prefix/n0/other": []byte(content),
+	})
+	var mended atomic.Bool
+	b := bucket.NewBreaker(scripted(t, "", func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, pack.Suffix) && !mended.Load() {
+			w.WriteHeader(http.StatusBadRequest)
+		} else {
+			server(w, r)
+		}
+	}), "label", patient{sched.Real}, slog.New(slog.DiscardHandler))
+	b.AwayUntilListed()
+
+	entries := list(t, b)
+	require.Len(t, entries, 2)
+	require.True(t, bucket.Unanswered(entries[0]))
+	require.NoError(t, b.Away())
+	require.NoError(t, put(t, b, "new", []byte(content)))
+	_, err := get(t, b, member.Name(), 0, 1)
+	require.True(t, bucket.Refused(err), err)
+	require.Error(t, b.Delete(t.Context(), member.Name()), "the part would come back with its pack")
+
+	mended.Store(true)
+	require.Contains(t, list(t, b), disk.Entry{Name: member.Name(), Size: member.Size})
+	require.NoError(t, b.Delete(t.Context(), member.Name()))
+	require.Len(t, list(t, b), 2)
+}
+
+// patient waits without a time limit, so that no probe depends on the machine's speed.
+type patient struct{ sched.Runtime }
+
+func (p patient) Wait(ctx context.Context, on <-chan struct{}, _ time.Duration) bool {
+	return p.Runtime.Wait(ctx, on, sched.Forever)
 }
 
 func TestAStaticPageIsNoAnswerToAnyRequest(t *testing.T) {

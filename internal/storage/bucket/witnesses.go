@@ -102,7 +102,7 @@ func (b *Breaker) blame(name string, size int, failure error) error {
 	others := without(slices.Concat(w.sound, spares), name)
 	b.mu.Unlock()
 	for _, other := range others {
-		if b.Away() != nil {
+		if b.refuseRead() != nil {
 			break
 		}
 		err := b.readStart(context.Background(), other, min(size, maxWitnessBytes))
@@ -110,7 +110,7 @@ func (b *Breaker) blame(name string, size int, failure error) error {
 			return fmt.Errorf("%s, while other objects can be read: %w", failure.Error(), errRefused)
 		}
 	}
-	return cmp.Or(b.Away(), failure)
+	return cmp.Or(b.refuseRead(), failure)
 }
 
 // Refused reports whether err is a server's failure to give one object. It has been asked several times already.
@@ -157,7 +157,7 @@ func (b *Breaker) judgeReads(answered uint64, failures []error) {
 		w.silence, w.asked = nil, nil
 	} else if b.away == nil {
 		w.silence = fmt.Errorf("%w: it answers for %s, but for no part: %s", ErrAway, b.probed, failures[failed].Error())
-		reading = slices.DeleteFunc(slices.Clone(b.reading), func(r *remoteRead) bool { return r.name == b.probed })
+		reading = b.partReads()
 	}
 	is := w.silence
 	b.mu.Unlock()

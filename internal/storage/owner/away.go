@@ -28,6 +28,13 @@ func (p *Places) WatchBucket(ctx context.Context) {
 	}
 }
 
+// EndReads keeps a stop from waiting for a part that a remote bucket hangs on.
+func (p *Places) EndReads() {
+	if p.breaker != nil {
+		p.breaker.EndReads()
+	}
+}
+
 // BucketAway returns an error while a remote bucket does not answer.
 func (p *Places) BucketAway() error {
 	if p.breaker == nil {

@@ -23,13 +23,13 @@ func (s *Store) listBucket(ctx context.Context) (err error) {
 
 // requireListing fails while the bucket is away, if the parts in it may have rows that the index does not know of.
 func (s *Store) requireListing(ctx context.Context, start Start) error {
-	if s.found.unlisted == nil {
+	if needsParts := s.boot.Damaged || s.boot.Behind(start.Commits); s.found.unlisted == nil || !needsParts {
 		return nil
 	}
 	if err := s.listBucket(ctx); err != nil {
 		return err
 	}
-	if s.found.unlisted != nil && (s.boot.Damaged || s.boot.Behind(start.Commits)) {
+	if s.found.unlisted != nil {
 		return fmt.Errorf("a damaged or old disk cannot start without its parts: %w", s.found.unlisted)
 	}
 	return nil

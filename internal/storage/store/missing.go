@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -31,14 +32,19 @@ func (s *Store) CountParts() (parts int) {
 }
 
 // MissingParts counts the intact parts of the index that Open did not find in the bucket with their size.
-// It is zero if the bucket was away. It may only be called before Begin.
+// It is zero if the bucket was away, and leaves out packs that S3 has not answered for. It may only be called before Begin.
 func (s *Store) MissingParts() (missing int) {
 	if s.found.unlisted != nil {
 		return 0
 	}
-	isThere := s.found.shows()
+	isThere, unanswered := s.found.shows(), map[string]bool{}
+	for _, o := range s.found.objects {
+		if bucket.Unanswered(o) {
+			unanswered[o.Name] = true
+		}
+	}
 	for _, p := range s.Parts() {
-		if !p.Quarantined && !isThere(p.File, p.Size) {
+		if _, id, _ := part.ParseName(p.File); !p.Quarantined && !isThere(p.File, p.Size) && !unanswered[pack.Of(id).Name()] {
 			missing++
 		}
 	}

@@ -12,7 +12,7 @@ var remoteBugs = []bug{
 		{"storage/owner/guard.go", "case !own.sameHolder(current):", "case false:"},
 	}},
 	{"remote: a damaged index starts without its parts", "TestADamagedIndexWaitsForItsBucket", []edit{
-		{"storage/store/away.go", "(s.boot.Damaged || s.boot.Behind(start.Commits))", "s.boot.Behind(start.Commits)"},
+		{"storage/store/away.go", "s.boot.Damaged || s.boot.Behind(start.Commits)", "s.boot.Behind(start.Commits)"},
 	}},
 	{"remote: a member without its bucket counts as whole", "TestOtherReplicasAnswerForOneWithoutItsBucket", []edit{
 		{"node/admin/stop.go", "case c.lacksBucket(m.Node):", "case false:"},

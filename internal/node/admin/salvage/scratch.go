@@ -84,8 +84,12 @@ func (o overlay) Open(ctx context.Context, name string) (bucket.Object, error) {
 // Delete leaves an object of base in place. The store has stopped listing it, which is enough.
 func (o overlay) Delete(ctx context.Context, name string) error { return o.added.Delete(ctx, name) }
 
+// List fails for a pack that S3 has not answered for. A node would look again later, but a salvage would leave its rows out.
 func (o overlay) List(ctx context.Context) ([]disk.Entry, error) {
 	base, baseErr := o.base.List(ctx)
+	if i := slices.IndexFunc(base, bucket.Unanswered); i >= 0 {
+		return nil, base[i].Err
+	}
 	added, addedErr := o.added.List(ctx)
 	all := slices.Concat(base, added)
 	slices.SortFunc(all, func(a, b disk.Entry) int { return strings.Compare(a.Name, b.Name) })

@@ -58,7 +58,10 @@ func TestASlowMemberDoesNotMakeQueriesMorePatient(t *testing.T) {
 }
 
 func TestAReadThatFailsAfterItWasHedgedHasItsPartChecked(t *testing.T) {
-	for name, fault := range map[string]error{"unreadable": syscall.EIO, "only slow": nil} {
+	for name, c := range map[string]struct {
+		fault     error
+		goodReads int
+	}{"unreadable": {syscall.EIO, 0}, "all but the footer": {syscall.EIO, 1}, "only slow": {nil, 0}} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *story) {
 				s.save(scrape("up", 20, noon))
@@ -71,13 +74,16 @@ func TestAReadThatFailsAfterItWasHedgedHasItsPartChecked(t *testing.T) {
 					if op.Dir != "bucket" || op.Kind != simdisk.Read {
 						return nil
 					}
+					if c.goodReads--; c.goodReads >= 0 {
+						return nil
+					}
 					sched.Sleep(context.Background(), s.rt, 30*time.Second)
-					return fault
+					return c.fault
 				})
 				s.exact(s.a)
 				sched.Sleep(context.Background(), s.rt, 10*time.Minute)
 				s.a.Disk.SetHook(nil)
-				require.Equal(t, fault == nil, held())
+				require.Equal(t, c.fault == nil, held())
 			})
 		})
 	}

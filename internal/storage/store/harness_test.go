@@ -61,6 +61,8 @@ type node struct {
 	seriesBytes int64
 	starts      uint64
 	changes     atomic.Int64
+	// wrap, if set, stands between the store and its bucket.
+	wrap func(bucket.Bucket) bucket.Bucket
 	// saved is what the store has acknowledged, for each day.
 	saved map[extent.Day]extent.Extent
 }
@@ -97,6 +99,9 @@ func (n *node) openOn(rt sched.Runtime) (err error) {
 	}
 	if cfg.Bucket, err = bucket.Local(parts); err != nil {
 		return err
+	}
+	if n.wrap != nil {
+		cfg.Bucket = n.wrap(cfg.Bucket)
 	}
 	n.Store, err = store.Open(ctx, *cfg)
 	return err

@@ -58,8 +58,12 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *Page {
 	}
 	defer sc.pool.budget.release(bytes)
 	sc.eachSource(func(src *source) {
-		if len(src.blocks) > 0 && !sc.abandoned(ctx) {
-			_, _ = sc.openBlock(src, src.blocks[0], nil) // side by side; a failure recurs when the block is read
+		if len(src.blocks) == 0 || sc.abandoned(ctx) {
+			return
+		}
+		// Side by side. A failure recurs when the block is read, but a scan that has been hedged meanwhile reads no more.
+		if _, err := sc.openBlock(src, src.blocks[0], nil); err != nil && ctx.Err() != nil {
+			sc.fail(ctx, src, src.blocks[0].Keys, err)
 		}
 	})
 	var (

@@ -1,0 +1,99 @@
+package store_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// hanging is a server on which the reads of some blocks of one part time out.
+type hanging struct {
+	bucket.Bucket
+	rt     sched.Runtime
+	name   string
+	blocks []part.Block
+}
+
+func (h *hanging) Open(ctx context.Context, name string) (bucket.Object, error) {
+	object, err := h.Bucket.Open(ctx, name)
+	if err != nil || name != h.name {
+		return object, err
+	}
+	return hangingObject{object, h}, nil
+}
+
+type hangingObject struct {
+	bucket.Object
+	server *hanging
+}
+
+func (o hangingObject) ReadAt(p []byte, offset int64) (int, error) {
+	for _, b := range o.server.blocks {
+		if offset <= b.Offset && b.Offset < offset+int64(len(p)) {
+			sched.Sleep(ctx, o.server.rt, 30*time.Second)
+			return 0, errors.New("no answer")
+		}
+	}
+	return o.Object.ReadAt(p, offset)
+}
+
+func TestBlocksThatS3HangsOnAreSoonSetAside(t *testing.T) {
+	for name, bad := range map[string][2]int{"the first": {0, 1}, "one": {7, 8}, "two": {7, 9}, "many": {0, 50}, "many within": {3, 50}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(w *world) {
+				n, server := w.newNode(store.Config{}), new(hanging)
+				n.wrap = func(b bucket.Bucket) bucket.Bucket {
+					server.Bucket, server.rt = b, n.cfg.Runtime
+					return bucket.NewBreaker(server, "label", server.rt, slog.New(slog.DiscardHandler))
+				}
+				n.start()
+				require.NoError(t, n.append(n.newWrite(today, extent.All, 10_000)))
+				n.flush()
+				server.name = n.files("bucket", ".part")[0]
+				n.flushed(1) // which shows that the server gives other objects
+				whole := n.cell(today).Held
+
+				server.blocks = n.blocksOf(server.name)[bad[0]:bad[1]]
+				began := w.main.Uptime()
+				require.Equal(t, 1, n.scrub().Damaged)
+				require.Less(t, w.main.Uptime()-began, 3*time.Minute)
+				keys := extent.Range{First: server.blocks[0].Keys.First, Last: server.blocks[len(server.blocks)-1].Keys.Last}
+				requireExtent(t, ids(1, 1).Clip(keys), n.wants())
+
+				server.blocks = nil
+				w.sleep(15 * time.Minute)
+				requireExtent(t, whole, n.cell(today).Held)
+				n.checkWhole()
+			})
+		})
+	}
+}
+
+func TestPartsAreMissingUnlessTheirPackWasNotAnsweredFor(t *testing.T) {
+	for failure, missing := range map[error]int{errors.New("no answer"): 0, syscall.EIO: 6} {
+		simulate(t, 1, func(w *world) {
+			n, _, name := w.onePack()
+			n.disk.SetHook(func(op simdisk.Op) error {
+				if op.Kind == simdisk.Open && op.Name == name {
+					return failure
+				}
+				return nil
+			})
+			require.NoError(t, n.tryOpen())
+			require.Equal(t, missing, n.MissingParts())
+			n.kill()
+		})
+	}
+}

@@ -195,7 +195,8 @@ func (b *blow) damageAny() error {
 	return errors.Join(err, b.scrub())
 }
 
-func isLabelFile(path string) bool { return strings.HasSuffix(path, labelfile.Suffix) }
+// isLabelFile is true of a draft too.
+func isLabelFile(path string) bool { return strings.Contains(filepath.Base(path), labelfile.Suffix) }
 
 func filesUnder(dir string) []string { return slices.Sorted(maps.Keys(harness.FileSizes(dir))) }
 

@@ -10,9 +10,10 @@ import (
 
 // This file has the faults of label files. Those are derived from parts, so no check excuses anything for them.
 
-func isLabelFile(e disk.Entry) bool { return strings.HasSuffix(e.Name, labelfile.Suffix) }
+// isLabelFile is true of a draft too.
+func isLabelFile(e disk.Entry) bool { return strings.Contains(e.Name, labelfile.Suffix) }
 
-// LabelFiles returns the host's label files, by name.
+// LabelFiles returns the host's label files and their drafts, by name.
 func (h *Host) LabelFiles() []disk.Entry {
 	return slices.DeleteFunc(h.Disk.Files(DataDir), func(e disk.Entry) bool { return !isLabelFile(e) })
 }

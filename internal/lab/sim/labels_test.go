@@ -82,13 +82,15 @@ func TestAKillLeavesNoUnfinishedLabelFile(t *testing.T) {
 		s.saveClosed(s.Series)
 		s.Sleep(indexWait)
 		s.True(writing)
-		s.Empty(s.a.LabelFiles())
+		isWhole := func(e disk.Entry) bool { return strings.HasSuffix(e.Name, labelfile.Suffix) }
+		s.False(slices.ContainsFunc(s.a.LabelFiles(), isWhole))
 
 		s.a.Start()
 		s.unaided()
-		s.False(slices.ContainsFunc(s.a.Disk.Files(sim.DataDir), func(e disk.Entry) bool { return strings.Contains(e.Name, labelfile.Suffix+".") }))
+		s.Empty(s.a.LabelFiles())
 		s.Sleep(indexWait)
 		s.Len(s.a.LabelFiles(), 1)
+		s.True(isWhole(s.a.LabelFiles()[0]))
 	}, partsOnly)
 }
 

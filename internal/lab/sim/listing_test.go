@@ -44,6 +44,27 @@ func TestADamagedStartReadsAllItsPartsThoughListingsFail(t *testing.T) {
 	}
 }
 
+func TestADamagedStartDoesNotWaitOutListingsThatHang(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(6, s.Hosts...)
+		s.a.Stop()
+		for _, p := range s.a.Parts()[:3] {
+			s.a.Disk.Flip(sim.BucketDir, p.Name, p.Size-20)
+		}
+		s.a.Disk.SetHook(func(op simdisk.Op) error {
+			if op.Dir == sim.BucketDir && op.Kind == simdisk.List { // the start's own is the last to succeed
+				s.loseBuckets(sim.SilentOnListings, s.a)
+			}
+			return nil
+		})
+		s.a.AwaitServing()
+		s.a.Disk.SetHook(nil)
+		s.Await("it owes a scrub", s.a.Node.Session.OwesScrub)
+		s.soon(3*time.Minute, "it is ready", func() bool { return ready(s.a) })
+		s.Positive(s.a.Node.Fetcher.BytesIn())
+	}, onS3, partsOnly, idleCompactor)
+}
+
 func TestARestartOutlastsFailingListings(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveParts(3, s.Hosts...)

@@ -19,6 +19,8 @@ const (
 	lastRelist  = 5 * time.Minute
 )
 
+const owedListPatience = 30 * time.Second
+
 // Behind reports whether the disk is empty, or older than one on which a witness saw so many commits.
 func (b Boot) Behind(witnessed uint64) bool { return b.Disk == 0 || b.Commits < witnessed }
 
@@ -66,7 +68,13 @@ func (s *Store) relist(ctx context.Context) error {
 // checkBucket lists the bucket, and reconciles the index with it. The caller holds s.scrubbing.
 func (s *Store) checkBucket(ctx context.Context, pass *ScrubPass) (ScrubReport, error) {
 	listed := s.pinParts(func(*Part) bool { return true })
-	objects, err := s.cfg.Bucket.List(ctx)
+	listing := ctx
+	if s.cfg.RemoteBucket && pass != nil && !pass.awaitsListing {
+		var cancel context.CancelFunc
+		listing, cancel = s.rt.WithTimeout(ctx, owedListPatience)
+		defer cancel()
+	}
+	objects, err := s.cfg.Bucket.List(listing)
 	if err != nil {
 		var report ScrubReport
 		files := filesOf(listed)

@@ -53,7 +53,7 @@ type ScrubReport struct {
 // Scrub verifies, as fast as requests allow, every part, the unflushed log, the index and the catalog. It
 // records damage, and adopts part files that were put into the bucket.
 func (s *Store) Scrub(ctx context.Context) (ScrubReport, error) {
-	return s.ResumeScrub(ctx, new(ScrubPass))
+	return s.ResumeScrub(ctx, &ScrubPass{awaitsListing: true})
 }
 
 // ScrubPass is how far a scrub has come. The zero value is one that has not begun.
@@ -61,12 +61,15 @@ type ScrubPass struct {
 	// owed says, of each file that the first attempt found, whether it has yet to be read. Store.mu guards it.
 	owed     map[fileKey]bool
 	advanced bool
+	// awaitsListing gives a remote bucket's listing all the time that it needs.
+	awaitsListing bool
 }
 
 // Advanced reports whether the last attempt read a file that was owed.
 func (p *ScrubPass) Advanced() bool { return p.advanced }
 
-// ResumeScrub is Scrub, without the files that earlier attempts at the pass have read.
+// ResumeScrub is Scrub, without the files that earlier attempts at the pass have read. A start waits for it,
+// so it waits only owedListPatience for S3's listing, and then reads the parts that the index names.
 func (s *Store) ResumeScrub(ctx context.Context, pass *ScrubPass) (ScrubReport, error) {
 	pass.advanced = false
 	if !s.isRunning() {

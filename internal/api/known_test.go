@@ -50,3 +50,11 @@ func TestKnownASlowedImportReadsOftenEnoughForAnExport(t *testing.T) {
 		require.Less(t, longest, exportWaits, "the import stopped reading")
 	})
 }
+
+func TestKnownANullValueInOTLPIsRejectedAlone(t *testing.T) {
+	const points = `{"asDouble":null,"timeUnixNano":"1000000"},{"asDouble":1,"timeUnixNano":"2000000"}`
+	const body = `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"ratio","gauge":{"dataPoints":[` + points + `]}}]}]}]}`
+	known.Fails(t, "otlp-json-null-refuses-all", "unsupported value type", func(t *testing.T) {
+		requireReply(t, newFront(api.Config{}).post("/otlp/v1/metrics", []byte(body), "Content-Type", "application/json"), http.StatusOK, "untranslatable")
+	})
+}

@@ -178,7 +178,7 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 		err = s.admit(hb.Identity)
 	}
 	if err != nil {
-		return nil, err
+		return nil, t.explainBehind(err, hb.Node)
 	}
 	p := t.arrive(s, hb)
 	defer t.depart(ctx, p, hb)
@@ -192,6 +192,9 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 		t.mu.Unlock()
 		if ended || ctx.Err() != nil {
 			return nil, ErrNoLeader
+		}
+		if s.Rebuilding {
+			return nil, ErrBehind
 		}
 		if err := s.admit(hb.Identity); err != nil {
 			return nil, err

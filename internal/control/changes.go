@@ -24,6 +24,9 @@ func (d *draft) change(id quorum.NodeID, c Change) {
 	case c.Kind == FinishMove && r.Joining(id):
 		d.edit(r, func(r *quorum.Record) { finishMove(r, c.Shard.Epoch, d.nodes[id].Start) })
 	case c.Kind == ClearMark && me != nil && (me.Forgetful || me.Excused):
+		if d.nodes[id].owesRefill() { // the node has stored the marked record, and its refill with it
+			d.editNode(id).Lapsed = false
+		}
 		d.edit(r, func(r *quorum.Record) {
 			me := r.Member(id)
 			me.Forgetful, me.Displaced, me.Excused = false, false, false

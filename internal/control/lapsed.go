@@ -11,10 +11,13 @@ func (s *state) mayLackRows(old *nodeEntry, reg *Registration) bool {
 	if s.restartedWithSite(old, reg) {
 		return false
 	}
-	return old.lapseOf(reg).cause != "" || slices.ContainsFunc(s.involving[reg.Node.ID], func(r *quorum.Record) bool {
+	return old.owesRefill() || old.lapseOf(reg).cause != "" || slices.ContainsFunc(s.involving[reg.Node.ID], func(r *quorum.Record) bool {
 		return old.lapseIn(r, reg).cause != ""
 	})
 }
+
+// owesRefill reports whether a rebuild has found that the node's disk may be old, and the node is not known to have stored that.
+func (n *nodeEntry) owesRefill() bool { return n.rebuilt() && n.Lapsed }
 
 // restartedWithSite reports whether a start is of a site that has restarted with an empty control, so that no disk has
 // a count. If all of them waited for all rows, a node that stays away would leave none ready.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
@@ -19,6 +20,8 @@ var (
 	// ErrBehind says that control has no trace of the epoch that the node has
 	// seen, and is being rebuilt. The node calls Testify and tries again.
 	ErrBehind = errors.New("control is behind the node")
+	// ErrSuspect is ErrBehind for a start that may have been proven on an old disk. It stops vouching until the rebuild is over.
+	ErrSuspect = fmt.Errorf("%w, and may have let it start on an old disk", ErrBehind)
 	// ErrOvertaken refuses a registration that a later one of the node has passed. That
 	// may have been a dead start's, delayed, so a start that is still trying draws a new Nonce.
 	ErrOvertaken = errors.New("the registration is from a start before the current one")
@@ -31,7 +34,7 @@ var (
 	// Register begins a start (rule 2), as one linearizable transaction.
 	Register = rpc.NewMethod[Registration, Registered]("control.register", ErrOvertaken, ErrBehind, ErrRefused)
 	// Beat reports that a node is alive, and waits for news that concerns it.
-	Beat = rpc.NewMethod[Heartbeat, Update]("control.beat", ErrBehind, ErrSuperseded)
+	Beat = rpc.NewMethod[Heartbeat, Update]("control.beat", ErrBehind, ErrSuspect, ErrSuperseded)
 	// Lookup returns records for routing.
 	Lookup = rpc.NewMethod[LookupRequest, Update]("control.lookup", ErrBehind, ErrSuperseded)
 	// Propose applies a node's changes to records, skipping those that no longer

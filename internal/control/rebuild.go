@@ -188,7 +188,9 @@ func (d *draft) rebuild(ts testimonies, v verdict, random uint64) {
 			node, successor = entry.Node, entry.Nonces[0]
 			node.Reuses = v.nodes[id].Reuses
 		}
-		*entry = nodeEntry{Node: node, Start: quorum.RebuiltStart(d.Epoch), Successor: successor, Fence: entry.Fence}
+		waiting := ts[id] != nil && ts[id].Start == 0
+		lapsed := entry.owesRefill() || slices.Contains(suspects, id) || (waiting && slices.Contains(unchecked, id))
+		*entry = nodeEntry{Node: node, Start: quorum.RebuiltStart(d.Epoch), Successor: successor, Fence: entry.Fence, Lapsed: lapsed}
 		if t := ts.of(node); t != nil && successor == 0 && (t.Formed || !node.Forgotten) {
 			entry.Disk, entry.Commits, entry.Home = t.Disk, t.Commits, t.Home
 		}

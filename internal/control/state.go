@@ -87,7 +87,7 @@ type nodeEntry struct {
 	Unlisted bool `cbor:"30,keyasint,omitempty"`
 	// Wiped says that the node has come back with an empty disk, and that what it held has yet to be dealt out.
 	Wiped bool `cbor:"31,keyasint,omitempty"`
-	// Lapsed and Unchecked are the answer that the start was given.
+	// Lapsed and Unchecked are the answer that the start was given. After a rebuild, Lapsed is that for the next.
 	Lapsed    bool `cbor:"32,keyasint,omitempty"`
 	Unchecked bool `cbor:"40,keyasint,omitempty"`
 	// RulesAtMost, if set, is the latest version of the tenants' rules that control can have told the node.

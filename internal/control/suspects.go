@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -24,7 +25,7 @@ func (ts testimonies) suspects(s *state, v verdict) (ids []quorum.NodeID) {
 		}
 		knowsBetter := func(w *Testimony) bool {
 			// A running node may be ahead by what it has from its peers, so it counts only for what control has told it.
-			more := w.toldBeyond(inherited) || (w.Start == 0 && slices.Contains(ahead, w))
+			more := w.toldBeyond(inherited) || (w.Start == 0 && slices.Contains(ahead, w) && !t.Tenure.inheritsAll(w))
 			return more && !w.Tenure.leadsThrough(since)
 		}
 		if (len(s.table) > 0 && t.Admitted == s.Tenure.ID && !s.forkedSince(t.Admitted, ahead)) || slices.ContainsFunc(witnesses, knowsBetter) {
@@ -32,6 +33,27 @@ func (ts testimonies) suspects(s *state, v verdict) (ids []quorum.NodeID) {
 		}
 	}
 	return ids
+}
+
+// heardSuspects returns the witnesses that the rebuild would suspect if it ended now.
+func (ts testimonies) heardSuspects(s *state, v verdict) []quorum.NodeID {
+	if !ts.contradicts(s) {
+		return nil
+	}
+	return slices.DeleteFunc(ts.suspects(s, v), func(id quorum.NodeID) bool { return ts[id] == nil })
+}
+
+// explainBehind returns ErrSuspect in place of ErrBehind if the node is a suspect so far.
+func (t *term) explainBehind(err error, id quorum.NodeID) error {
+	if !errors.Is(err, ErrBehind) {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if slices.Contains(t.suspected, id) {
+		return ErrSuspect
+	}
+	return err
 }
 
 // branched reports whether a witness follows a tenure that began from a copy which lacks what another witness was told.
@@ -71,6 +93,12 @@ func (t *Testimony) admission() (since []uint64, inherited quorum.Epoch) {
 		inherited = t.Tenure.Past[at].Until
 	}
 	return eras[:at+1], max(inherited, quorum.RebuiltAt(t.Start))
+}
+
+// inheritsAll reports whether all that a witness remembers is from the tenure's past.
+func (t Tenure) inheritsAll(w *Testimony) bool {
+	covers := func(p PastEra) bool { return p.Era == w.Tenure.Era && max(w.Seen, w.Ordered) <= p.Until }
+	return w.Tenure.Era != provisional && slices.ContainsFunc(t.Past, covers) && !slices.ContainsFunc(w.Records, t.excludes)
 }
 
 // leadsThrough reports whether the tenure is one of the eras, or has inherited from one.

@@ -61,6 +61,8 @@ type term struct {
 	testimonies    testimonies
 	firstTestimony time.Duration
 	inbox          *inbox
+	// suspected has the suspects among them, as of the rebuild's last look.
+	suspected []quorum.NodeID
 	// loaded is the epoch at the takeover, and confirmed has the records up to it that may change.
 	loaded    quorum.Epoch
 	confirmed map[quorum.Ref]bool
@@ -212,6 +214,9 @@ func (t *term) commit(ctx context.Context, d *draft) error {
 	defer t.mu.Unlock()
 	if next.Begun() {
 		t.announceCalendar(before.Calendar, next.Calendar)
+	}
+	if next.Rebuilding && !before.Rebuilding {
+		t.wakeBeats() // so that a suspect hears of it at once
 	}
 	for _, id := range slices.Sorted(maps.Keys(d.told)) {
 		t.presence(id).news.Notify()

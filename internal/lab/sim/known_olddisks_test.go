@@ -25,3 +25,26 @@ func TestKnownALoneForeignDiskInItsOldPlaceDoesNotNameTheCluster(t *testing.T) {
 		})
 	})
 }
+
+// The backup has all that c knows, so the restored control lets c in. Both tenures have then gone on from the same records.
+func TestKnownAStartThatARestoredControlLetsInMakesNoSuspectsOfTheOthers(t *testing.T) {
+	bug.Fails(t, "restored-control-suspects-the-others", `a doubt, though only one node started`, func(t *testing.T) {
+		play(t, func(s *story) {
+			s.restoreControlAsCStarts(func() {})
+			s.Empty(s.recordAt(s.a).Doubts, "a doubt, though only one node started")
+		})
+	})
+}
+
+func TestKnownAnOldDiskThatIsCutOffFromControlDoesNotVouchWhileTheRebuildWaits(t *testing.T) {
+	bug.Fails(t, "cut-off-old-disk-vouches", `the old disk vouches`, func(t *testing.T) {
+		play(t, func(s *story) {
+			s.proveAnOldDisk(func() {})
+			s.meetControl(time.Nanosecond)
+			s.part(s.Control, s.b)
+			s.Await("c has testified", s.c.Node.View.Bound)
+			s.Sleep(2 * time.Second)
+			s.Error(s.QueryAll(s.c, false), "the old disk vouches")
+		})
+	})
+}

@@ -135,3 +135,86 @@ func TestAStartThatOnlyMissesTheRebuildOfAnEmptiedControlGoesOn(t *testing.T) {
 		s.whole(s.b, s.c)
 	})
 }
+
+// restoreControlAsCStarts puts back a backup of control from before its last restart, which c has been down since.
+// a and b have restarted after that, and run throughout.
+func (s *story) restoreControlAsCStarts(afterBackup func()) {
+	s.save(s.a)
+	s.Sleep(time.Minute)
+	backup := s.Control.Backup()
+	afterBackup()
+	s.c.Stop()
+	s.Control.Restore(s.Control.Backup())
+	s.Sleep(10 * time.Second)
+	for _, h := range []*sim.Host{s.a, s.b} {
+		h.Stop()
+		s.awaitProven(h)
+	}
+	s.Sleep(5 * time.Second)
+	s.part(s.Control, s.a, s.b)
+	s.Control.Restore(backup)
+	s.c.Start()
+	s.Sleep(2 * time.Second)
+	s.heal()
+	s.awaitRebuilt(s.a)
+}
+
+func TestAStoppedNodeMakesNoSuspectOfAStartWhoseControlKnewAllThatItDoes(t *testing.T) {
+	play(t, func(s *story) {
+		s.restoreControlAsCStarts(func() {
+			s.throttleTo(s.a, 1<<30)
+			s.Sleep(5 * time.Second)
+		})
+		s.Empty(s.recordAt(s.a).Doubts)
+		s.whole(s.a, s.b)
+		s.unaided()
+	})
+}
+
+func TestRule15ASuspectThatRestartsIsNotReadyWithoutItsRows(t *testing.T) {
+	for name, early := range map[string]bool{"after the rebuild": false, "before its end": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.proveAnOldDisk(func() {})
+				s.drop(fetches(s.b))
+				s.outsiders()[0].Kill() // so that the rebuild waits
+				s.meetControl(7 * time.Second)
+				s.True(s.b.Node.View.Bound())
+				if s.b.Kill(); early {
+					s.b.Start()
+				}
+				s.awaitRebuilt(s.c)
+				s.b.AwaitServing()
+				s.Sleep(5 * time.Second)
+				s.Error(s.b.Node.Unready())
+			}, nodes(4), func(s *sim.Settings) { s.Policy.StandInAfter = 5 * time.Minute })
+		})
+	}
+}
+
+func TestRule15ASuspectThatHasRecoveredRestartsLikeAnyNode(t *testing.T) {
+	play(t, func(s *story) {
+		s.proveAnOldDisk(func() {})
+		s.meetControl(30 * time.Second)
+		s.unaided()
+		s.Await("b is ready", func() bool { return s.b.Node.Unready() == nil })
+		s.Sleep(5 * time.Second)
+		s.b.Stop()
+		s.awaitProven(s.b)
+		s.False(s.b.Node.Session.LostRows())
+	})
+}
+
+func TestRule15ASuspectDoesNotVouchWhileTheRebuildWaits(t *testing.T) {
+	play(t, func(s *story) {
+		s.proveAnOldDisk(func() {})
+		s.outsiders()[0].Kill()
+		s.link(s.c, s.Control.Members[0].Addr, s.Control.Members[1].Addr, s.Control.Members[2].Addr)
+		s.Await("c has testified", s.c.Node.View.Bound)
+		s.Sleep(time.Second)
+		s.False(s.proven(s.b))
+		s.True(s.proven(s.c))
+		s.Error(s.QueryAll(s.c, false))
+		s.True(s.c.Node.View.Bound(), "the rebuild is over")
+	}, nodes(4), func(s *sim.Settings) { s.Policy.StandInAfter = 5 * time.Minute })
+}

@@ -16,7 +16,7 @@ func (v *View) Admit(rec *quorum.Record, commit func()) error {
 // counts at exactly rec's epoch. It adopts rec if that is newer, and otherwise
 // fails with a *quorum.StaleError or quorum.ErrUnproven.
 func (v *View) Vouch(rec *quorum.Record, read func()) error {
-	return v.gate(rec, (*quorum.Standing).MayVouch, read)
+	return v.gate(rec, func(s *quorum.Standing, r *quorum.Record) bool { return !v.suspected && s.MayVouch(r) }, read)
 }
 
 func (v *View) gate(rec *quorum.Record, may func(*quorum.Standing, *quorum.Record) bool, f func()) error {
@@ -42,7 +42,17 @@ func (v *View) gate(rec *quorum.Record, may func(*quorum.Standing, *quorum.Recor
 func (v *View) Proven(rec *quorum.Record) bool {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return v.active && v.standing.Proven(rec)
+	return v.active && !v.suspected && v.standing.Proven(rec)
+}
+
+// setSuspected notes whether control has called this start a suspect (rule 15). That lasts until the node can adopt the rebuild's records.
+func (v *View) setSuspected(is bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if is != v.suspected && (is || v.answered >= v.testified) {
+		v.suspected = is
+		v.changed.Notify()
+	}
 }
 
 // Awaited returns the members of rec whose known this node still has to merge.

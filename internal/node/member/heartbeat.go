@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -61,17 +62,21 @@ func (s *Session) beatOnce(ctx context.Context) error {
 		Shards: shards, Shelves: shelves, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
 		EraStored: era, Health: report, TenantsStored: quorum.Epoch(s.View.tenancy.stored.Load()), OrdersStored: quorum.Epoch(s.ordersStored.Load()),
 	}, beatWait+callTimeout)
-	if err == nil {
+	switch {
+	case err == nil:
 		answered()
 		s.answers.Add(1)
 		s.View.apply(update)
+		s.View.setSuspected(false)
 		s.noteTold(update)
 		s.heavy, s.shelvesHeard = update.Heavy, update.ShelvesHeard
 		s.View.spared.Store(update.Spared)
 		s.learnControls(update.Controls)
 		s.Vitals.Hear(update.Verdicts)
 		sched.Sleep(ctx, s.rt, beatGap)
-	} else if ctx.Err() != nil {
+	case errors.Is(err, control.ErrSuspect):
+		s.View.setSuspected(true)
+	case ctx.Err() != nil:
 		return nil // and beat again at once, since a node that hangs up is soon taken for dead
 	}
 	return err

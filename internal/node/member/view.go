@@ -62,6 +62,8 @@ type View struct {
 	fence uint64
 	// testified counts this start's testimonies, and answered those that control has since acted on.
 	testified, answered uint64
+	// suspected says that the rebuild under way means to end this start's proofs.
+	suspected bool
 }
 
 // Bulk is control's limit on copying rows that are not at risk.

@@ -115,7 +115,12 @@ func TestRule16OldControlMachinesThatRestartDoNotUndoTheirSuccessorsMove(t *test
 func TestKnownControlDoesNotYieldToOldMachinesThatRestart(t *testing.T) {
 	bug.Fails(t, "control-yields-to-old-machines", `the new machines have stood down`, func(t *testing.T) {
 		play(t, func(s *story) {
-			s.startBesideRestartedOldMachines()
+			old := s.ReplaceTwoControlsInPlace()
+			s.part(old, s.Hosts...)
+			s.Sleep(30 * time.Second) // for the nodes to follow the new machines
+			old.Kill()
+			old.Start()
+			s.startBesideTheOldMachines(old)
 			s.True(s.Control.Active(), "the new machines have stood down")
 		}, nodes(6))
 	})

@@ -5,9 +5,10 @@
 - **Cause.** A file claims the same writes after purged rows are taken out of it, and nothing recorded the purge. So those writes counted as held.
 - **Fix.** A backup records the purges, in `ID.begun` and in its manifest. One that finds a purge undone records a *revival*, which later ones keep. An earlier file of those days that has no rows of the tenant
   is then listed without the tenant's keys, so the cluster is asked for them again. The same holds when it is judged as a last copy. The files of a backup whose record cannot be read serve only as last copies.
-  For a manifest of b277ae0 or earlier, a cut that has gone back counts as an undone purge.
+  For a manifest of b277ae0 or earlier, a cut that has gone back with no later version of the rules counts as an undone purge.
 - **Cost.** Three optional keys in the manifest, and `ID.begun` is no longer empty. b277ae0 calls a file that is listed without some keys damaged. After a manifest was unreadable, what that backup had copied is copied again.
 - **Considered.** Dropping the erased files would lose the other tenants' rows that were saved after the cold copy, which only the place has.
-- **Left.** Where the record is gone, nothing tells an erased file from another. That is so if b277ae0 or earlier has already backed up the site that was put back, or was interrupted in its only backup after the purge: use a new place.
-  It is also so for a file that is copied as a last copy after its only manifest was destroyed.
+- **Follow-up.** An independent test found two bugs in this fix, [a misread](misread-disclaims-last-copy.md) and [a hole that stayed](narrowed-files-leave-hole.md). It also found four cases that it had missed:
+  [a restore](restore-erased-after-rollback.md), [an overtaken backup](overtaken-backup-unrecorded-purge.md), [two purges](two-purges-rollback.md) and [a deleted manifest](deleted-manifest-rollback.md).
+- **Left.** Where [the record is gone](rollback-without-a-record.md), nothing tells an erased file from another.
 - **Tests.** `TestBackupsOfASiteThatWasPutBackHaveTheRowsThatHadBeenPurged`, `TestLastCopiesOutliveASiteThatIsPutBack`, `TestAnErasedFileIsNoLastCopyOfARevivedTenant` and `TestAnEarlierReleasesCutThatHasGoneBackMayHaveBeenAPurge`.

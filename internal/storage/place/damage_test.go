@@ -314,6 +314,11 @@ func TestAnEarlierReleasesCutThatHasGoneBackMayHaveBeenAPurge(t *testing.T) {
 	d, err := x.Begin(x.ctx, cluster, lines, x.Runtime.Now())
 	x.NoError(err)
 	x.Equal(extent.Ranges{extent.All}.Subtract(extent.Ranges{rows.TenantRange("back")}), d.Held().On(parttest.Day).Keys())
+
+	lines.Rules = 10 // an operator has undone it
+	d, err = x.Begin(x.ctx, cluster, lines, x.Runtime.Now())
+	x.NoError(err)
+	x.Equal(extent.Ranges{extent.All}, d.Held().On(parttest.Day).Keys())
 }
 
 func TestAnErasedFileIsNoLastCopyOfARevivedTenant(t *testing.T) {

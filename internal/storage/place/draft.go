@@ -30,6 +30,8 @@ type Draft struct {
 	listing *listing
 	// unread has the last copies that could not be read.
 	unread []File
+	// recording is held while the purges are compared and stored.
+	recording *sched.Semaphore
 
 	mu       sync.Mutex
 	manifest Manifest
@@ -48,14 +50,9 @@ func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, lines Lines,
 		at = newest.Add(time.Millisecond)
 	}
 	id := newID(at, p.Runtime.Uint64())
-	d := &Draft{place: p, lines: lines}
+	d := &Draft{place: p, lines: lines, recording: sched.NewSemaphore(p.Runtime, 1)}
 	d.manifest = Manifest{ID: id, Cluster: cluster, Began: began.UnixMilli(), Horizon: lines.Horizon, PurgeLine: &lines.PurgeLine}
-	d.NotePurges(lines.Purges)
-	begun, err := d.manifest.encode()
-	if err == nil {
-		err = p.put(ctx, string(id)+begunSuffix, begun)
-	}
-	if err != nil {
+	if err := d.writeBegun(ctx, lines.Purges); err != nil {
 		return nil, err
 	}
 	d.manifest.Follows = slices.DeleteFunc(slices.Clone(l.backups), func(id ID) bool { return !l.finished(id) })
@@ -114,7 +111,7 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 		if !listed[files[i].Name] {
 			_ = d.place.describeFile(ctx, d.manifest.Cluster, &files[i]) // its rows are then copied again
 		}
-		_ = d.place.disclaimErased(ctx, d.manifest.Revivals, &files[i])
+		_ = d.place.DisclaimErased(ctx, d.manifest.Revivals, &files[i]) // the next backup looks again
 		return ctx.Err()
 	})
 	d.listing = l

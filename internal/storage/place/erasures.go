@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 )
@@ -22,6 +23,8 @@ type Lines struct {
 	PurgeLine, Horizon extent.Day
 	// Cuts are the tenants' rows that are hidden, and Purges those that nodes erase or are about to.
 	Cuts, Purges []Cut
+	// Rules is the version of the tenants' rules that those are from.
+	Rules quorum.Epoch
 }
 
 // Revival says that the files from before the backup Found may lack a tenant's rows from From to before Before, which are no longer purged.
@@ -31,6 +34,9 @@ type Revival struct {
 	Before int64  `json:"before" cbor:"3,keyasint"`
 	Found  ID     `json:"found" cbor:"4,keyasint"`
 }
+
+// afterAll sorts after the id of every backup.
+const afterAll ID = "~"
 
 // cutTable has each tenant's latest cut.
 type cutTable map[string]int64
@@ -62,16 +68,68 @@ func (d *Draft) NotePurges(purges []Cut) {
 	d.manifest.Purges = tableOf(slices.Concat(d.manifest.Purges, purges)).list()
 }
 
+// RecordPurges is NotePurges for rows that are about to be added. It stores any new ones at once, since the backup may never finish.
+// It may be called concurrently.
+func (d *Draft) RecordPurges(ctx context.Context, purges []Cut) error {
+	if len(purges) == 0 {
+		return nil
+	}
+	if err := d.recording.Acquire(ctx); err != nil {
+		return err
+	}
+	defer d.recording.Release()
+	if known := tableOf(d.manifest.Purges); !slices.ContainsFunc(purges, func(c Cut) bool { return known.of(c.Tenant) < c.Before }) {
+		return nil
+	}
+	return d.writeBegun(ctx, purges)
+}
+
+// writeBegun marks the backup as unfinished, with some more purges.
+func (d *Draft) writeBegun(ctx context.Context, purges []Cut) error {
+	m := &d.manifest
+	begun := Manifest{ID: m.ID, Cluster: m.Cluster, Began: m.Began, Horizon: m.Horizon, PurgeLine: m.PurgeLine}
+	begun.Purges = tableOf(slices.Concat(m.Purges, purges)).list()
+	encoded, err := begun.encode()
+	if err == nil {
+		err = d.place.put(ctx, string(m.ID)+begunSuffix, encoded)
+	}
+	if err == nil {
+		m.Purges = begun.Purges
+	}
+	return err
+}
+
+// erasedBy returns the purges that a backup's files may have been erased by. b277ae0 and earlier did not tell purged from hidden.
+// Of their cuts, one counts if it has gone back with no later version of the rules, which an operator's undoing would have made.
+func (m *Manifest) erasedBy(now Lines) []Cut {
+	if m.PurgeLine != nil || now.Rules > m.Rules {
+		return m.Purges
+	}
+	hidden := tableOf(now.Cuts)
+	return slices.DeleteFunc(slices.Clone(m.Cuts), func(c Cut) bool { return c.Before <= hidden.of(c.Tenant) })
+}
+
+// undone returns a revival for each of some purges that no longer stands.
+func (now Lines) undone(purges []Cut, found ID) (revivals []Revival) {
+	purged, seen := tableOf(now.Purges), map[Cut]bool{}
+	for _, c := range purges {
+		r := Revival{Tenant: c.Tenant, From: purged.of(c.Tenant), Before: c.Before, Found: found}
+		if r.Before > max(r.From, now.PurgeLine.Start()) && !seen[c] {
+			revivals, seen[c] = append(revivals, r), true
+		}
+	}
+	return revivals
+}
+
+// Undone returns the purges that the backup's files may have been erased by, and that its cluster has since been put back from.
+func (m *Manifest) Undone(now Lines) []Revival { return now.undone(m.erasedBy(now), afterAll) }
+
 // findRevivals compares the cluster's lines with those of the backup whose files the draft takes, and of all later ones.
 func (d *Draft) findRevivals(ctx context.Context, l *listing, base *Manifest) error {
-	now, earlier := d.lines, base.Purges
-	if base.PurgeLine == nil { // b277ae0 and earlier did not tell purged from hidden
-		hidden := tableOf(now.Cuts)
-		earlier = slices.DeleteFunc(base.Cuts, func(c Cut) bool { return c.Before <= hidden.of(c.Tenant) })
-	}
-	m, purged := &d.manifest, tableOf(now.Purges)
+	now, m := d.lines, &d.manifest
+	earlier, purged := base.erasedBy(now), tableOf(now.Purges)
 	m.Unread = slices.DeleteFunc(base.Unread, func(id ID) bool { return id < l.floor })
-	for _, id := range l.backups {
+	for _, id := range l.writers() {
 		if id <= base.ID || id == m.ID {
 			continue
 		}
@@ -84,18 +142,36 @@ func (d *Draft) findRevivals(ctx context.Context, l *listing, base *Manifest) er
 			earlier = append(earlier, purges...)
 		}
 	}
-	m.Revivals = base.Revivals
-	for _, c := range tableOf(earlier).list() {
-		m.Revivals = append(m.Revivals, Revival{Tenant: c.Tenant, From: purged.of(c.Tenant), Before: c.Before, Found: m.ID})
+	if len(now.undone(earlier, m.ID)) > 0 {
+		// A tenant may have been purged more than once, and a row from later on that day does not show that a file escaped the first.
+		for _, id := range l.backups {
+			if id < base.ID {
+				purges, _ := d.place.purgesOf(ctx, l, id)
+				earlier = append(earlier, slices.DeleteFunc(purges, func(c Cut) bool { return c.Before == extent.DayOf(c.Before).Start() })...)
+			}
+		}
 	}
-	m.Revivals = slices.DeleteFunc(m.Revivals, func(r Revival) bool { return r.Before <= max(purged.of(r.Tenant), now.PurgeLine.Start()) })
+	m.Revivals = slices.DeleteFunc(base.Revivals, func(r Revival) bool { return r.Before <= max(purged.of(r.Tenant), now.PurgeLine.Start()) })
+	m.Revivals = append(m.Revivals, now.undone(earlier, m.ID)...)
 	return nil
+}
+
+// writers returns the backups that have not expired, with those of which only files of rows are left.
+func (l *listing) writers() []ID {
+	ids := slices.Clone(l.backups)
+	for _, name := range l.names {
+		if writer, _, ok := parseRowsName(name); ok && writer >= l.floor {
+			ids = append(ids, writer)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // purgesOf returns what a backup has recorded. One that an earlier release left unfinished has recorded nothing.
 func (p Place) purgesOf(ctx context.Context, l *listing, id ID) ([]Cut, error) {
 	suffix := manifestSuffix
-	if !l.finished(id) {
+	if l.has(string(id) + begunSuffix) {
 		if suffix = begunSuffix; l.sizes[string(id)+suffix] == 0 {
 			return nil, nil
 		}
@@ -107,24 +183,50 @@ func (p Place) purgesOf(ctx context.Context, l *listing, id ID) ([]Cut, error) {
 	return m.Purges, nil
 }
 
-// disclaimErased takes the keys of revived tenants out of a file's extent, unless the file shows that it was not erased.
-// It does so too if it fails to read the file.
-func (p Place) disclaimErased(ctx context.Context, revivals []Revival, f *File) (failure error) {
+// DisclaimErased takes the keys of revived tenants out of a file's extent, unless the file shows that it was not erased.
+// It does so too if it fails to read the file. So it looks again at one that is listed without them, and may give them back.
+func (p Place) DisclaimErased(ctx context.Context, revivals []Revival, f *File) error {
 	writer, _, _ := parseRowsName(f.Name)
 	lister, _ := idIn(f.listedIn, manifestSuffix)
+	revivals = slices.DeleteFunc(slices.Clone(revivals), func(r Revival) bool {
+		return writer >= r.Found || f.Day.End() < r.From || r.Before <= f.Day.Start()
+	})
+	unproven, again := f.Extent, false
 	for _, r := range revivals {
-		keys := rows.TenantRange(r.Tenant)
-		if max(writer, lister) >= r.Found || f.Day.End() < r.From || r.Before <= f.Day.Start() || !f.Extent.Keys().Overlaps(keys) {
-			continue
-		}
-		var has bool
-		err := p.Peek(ctx, *f, func(reader *part.Reader) (err error) {
-			has, err = reader.HasRows(r.Tenant, r.From, r.Before-1)
-			return err
-		})
-		if failure = errors.Join(failure, err); err != nil || !has {
-			f.Extent = f.Extent.Without(keys)
+		if keys := rows.TenantRange(r.Tenant); lister < r.Found {
+			unproven = unproven.Without(keys)
+		} else {
+			again = again || !f.Extent.Keys().Overlaps(keys)
 		}
 	}
-	return failure
+	settled := unproven.Equal(f.Extent)
+	if settled && !again {
+		return nil
+	}
+	err := p.Peek(ctx, *f, func(reader *part.Reader) (err error) {
+		proven := f.Extent
+		if f.isDescribedBy(reader.Footer()) {
+			for _, r := range revivals {
+				proven = proven.Union(reader.Footer().Extent.Clip(rows.TenantRange(r.Tenant)))
+			}
+		}
+		for _, r := range revivals {
+			keys, has := rows.TenantRange(r.Tenant), true
+			if proven.Keys().Overlaps(keys) {
+				if has, err = reader.HasRows(r.Tenant, r.From, r.Before-1); err != nil {
+					return err
+				}
+			}
+			if !has {
+				proven = proven.Without(keys)
+			}
+		}
+		f.Extent = proven
+		return nil
+	})
+	if err == nil || settled {
+		return nil
+	}
+	f.Extent = unproven
+	return err
 }

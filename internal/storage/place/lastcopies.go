@@ -40,7 +40,7 @@ func (p Place) lastCopies(
 		} else if failures[i] = l.unknown[files[i].Name]; failures[i] == nil {
 			failures[i] = p.describeFile(ctx, m.Cluster, &files[i])
 		}
-		failures[i] = errors.Join(failures[i], p.disclaimErased(ctx, m.Revivals, &files[i]))
+		failures[i] = errors.Join(failures[i], p.DisclaimErased(ctx, m.Revivals, &files[i]))
 		return ctx.Err()
 	})
 	for i, f := range files {

@@ -82,6 +82,8 @@ type Slices struct {
 	Slices      []place.Slice
 	// Withheld, from a holder, replaces the rest if so many bytes are more than the caller has room for.
 	Withheld int64
+	// Purges are those that the holder knows may have erased rows of the slices.
+	Purges []place.Cut
 }
 
 // Progress is told the bytes that have been copied so far, perhaps by several tasks at once.

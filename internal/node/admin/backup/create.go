@@ -71,8 +71,7 @@ func create(ctx context.Context, from Cluster, to place.Place, progress Progress
 	if outline.InDoubt && rt.Now().After(began) {
 		began = rt.Now()
 	}
-	lines := place.Lines{PurgeLine: outline.PurgeLine, Horizon: outline.Horizon, Cuts: outline.Cuts, Purges: outline.decidedPurges()}
-	draft, err := to.Begin(ctx, outline.Cluster, lines, began)
+	draft, err := to.Begin(ctx, outline.Cluster, outline.lines(), began)
 	if err != nil {
 		return place.Summary{}, err
 	}
@@ -261,6 +260,9 @@ func (c *creation) store(ctx context.Context, reply *Slices) error {
 		if ends[i+1] = ends[i] + part.Bytes(slice.Blocks); ends[i+1] <= ends[i] || ends[i+1] > int64(len(reply.Bytes)) {
 			return errors.New("the bytes that came are not those of the blocks listed")
 		}
+	}
+	if err := c.draft.RecordPurges(ctx, reply.Purges); err != nil {
+		return err
 	}
 	return sched.Each(c.rt, len(reply.Slices), slicesAtOnce, func(i int) error {
 		return c.add(ctx, reply.Slices[i], reply.Bytes[ends[i]:ends[i+1]])

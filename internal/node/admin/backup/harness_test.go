@@ -46,6 +46,8 @@ type cluster struct {
 	onGive func(extent.Day) error
 	// onRead may fail a step of a backup.
 	onRead func() error
+	// offsets are the times of each series' further rows, from the start of their day.
+	offsets []int64
 }
 
 // scene is a place on a simulated disk, on virtual time.
@@ -139,6 +141,9 @@ func (c *cluster) Read(_ context.Context, need *query.Need) (*backup.Slices, err
 	for i, tenant := range []string{"acme", "other"} {
 		all[i].Series = *rows.NewSeries(tenant, rows.EncodeLabels(labels.FromStrings("__name__", "up")))
 		all[i].Append(need.Day.Start(), 1, "")
+		for _, offset := range c.offsets {
+			all[i].Append(need.Day.Start()+offset, 1, "")
+		}
 	}
 	parttest.Sort(all)
 	file := parttest.Write(c.t, all, c.blockBytes)

@@ -271,3 +271,13 @@ func TestTheFilesOfHiddenDaysFillHolesAndGoWithThePurge(t *testing.T) {
 		s.Equal(1, s.filesWith("acme"))
 	})
 }
+
+func TestAnUnsoundFileOfTheNewestBackupStandsForNoHiddenDay(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.withLastCopies()
+		source.outline.Horizon, source.doubts = firstDay+3, nil
+		source.mustBackUp()
+		s.NoError(s.place.Bucket.Delete(context.Background(), s.firstDaysFile()))
+		s.ErrorContains(s.expireToOne(), "only hidden")
+	})
+}

@@ -8,8 +8,10 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // dayPlan is the files of one day that may have selected rows.
@@ -100,6 +102,34 @@ func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 		r.report.Hides = slices.DeleteFunc(slices.Clone(r.target.Cuts), func(c place.Cut) bool { return c.Before <= oldest })
 	}
 	return days
+}
+
+// withoutErased keeps a site that was put back from taking erased files for whole: it would never ask for those rows again.
+// A tenant's rows from after its purge may lie in such a file, and are given under new ids.
+func (r *restoration) withoutErased(ctx context.Context, days []dayPlan) (left []dayPlan) {
+	undone := r.manifest.Undone(r.target.lines())
+	if len(undone) == 0 {
+		return days
+	}
+	for _, d := range days {
+		revivals := slices.DeleteFunc(slices.Clone(undone), func(v place.Revival) bool { return !d.sel.keys().Overlaps(rows.TenantRange(v.Tenant)) })
+		files := slices.Clone(d.files)
+		r.failure.Set(sched.Each(r.rt, len(files), slicesAtOnce, func(i int) error {
+			if err := r.from.DisclaimErased(ctx, revivals, &files[i]); err != nil {
+				r.noteDamage(fmt.Errorf("%s: %w", files[i].Name, err))
+			}
+			return ctx.Err()
+		}))
+		left = append(left, dayPlan{day: d.day, sel: d.sel, files: d.sel.among(files)})
+		for _, v := range revivals {
+			if d.day.Start() < v.Before && v.Before <= d.day.End() {
+				req := Request{Tenant: v.Tenant, MinTime: max(r.req.MinTime, v.Before), MaxTime: r.req.MaxTime}
+				later := newSelection(req, d.day, true, nil, r.manifest)
+				left = append(left, dayPlan{day: d.day, sel: later, files: later.among(d.files)})
+			}
+		}
+	}
+	return slices.DeleteFunc(left, func(d dayPlan) bool { return len(d.files) == 0 })
 }
 
 // shortcoming says why a restore of one tenant cannot give what it was asked for, if that is so.

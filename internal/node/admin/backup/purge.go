@@ -26,6 +26,10 @@ var errPurged = errors.New("rows were purged during the backup")
 // decidedPurges returns all the rows that some node may have erased.
 func (o *Outline) decidedPurges() []place.Cut { return slices.Concat(o.Purges, o.Coming) }
 
+func (o *Outline) lines() place.Lines {
+	return place.Lines{PurgeLine: o.PurgeLine, Horizon: o.Horizon, Cuts: o.Cuts, Purges: o.decidedPurges(), Rules: o.Rules}
+}
+
 // purgedSince returns the rows that nodes may have erased between the backup's first outline and a later one.
 // The members may not have heard of a purge that some node has begun, but they have stored that it is coming.
 func (c *creation) purgedSince(later *Outline) (gaps []place.Gap) {

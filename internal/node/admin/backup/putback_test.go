@@ -2,12 +2,19 @@ package backup_test
 
 import (
 	"context"
+	"io/fs"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
@@ -24,6 +31,13 @@ func (s *scene) afterAPurge() *cluster {
 // putBack has the whole site start from a copy that is older than its purges.
 func (c *cluster) putBack() { c.outline.Purges, c.outline.Cuts = nil, nil }
 
+func failManifests(op simdisk.Op) error {
+	if strings.Contains(op.Name, ".backup") && op.Kind == simdisk.Write {
+		return syscall.EIO
+	}
+	return nil
+}
+
 func TestBackupsOfASiteThatWasPutBackHaveTheRowsThatHadBeenPurged(t *testing.T) {
 	for name, afterPurge := range map[string]func(*cluster){
 		"the older backup stays": func(c *cluster) { c.mustBackUp() },
@@ -32,12 +46,7 @@ func TestBackupsOfASiteThatWasPutBackHaveTheRowsThatHadBeenPurged(t *testing.T) 
 			c.NoError(c.expireToOne())
 		},
 		"the backup is interrupted": func(c *cluster) {
-			c.disk.SetHook(func(op simdisk.Op) error {
-				if strings.Contains(op.Name, ".backup") && op.Kind == simdisk.Write {
-					return syscall.EIO
-				}
-				return nil
-			})
+			c.disk.SetHook(failManifests)
 			_, err := c.backUp()
 			c.Error(err)
 			c.disk.SetHook(nil)
@@ -46,6 +55,9 @@ func TestBackupsOfASiteThatWasPutBackHaveTheRowsThatHadBeenPurged(t *testing.T) 
 			made := c.mustBackUp()
 			c.NoError(c.expireToOne())
 			c.disk.Flip(placeDir, made+".backup", 9)
+		},
+		"the manifest is deleted": func(c *cluster) {
+			c.NoError(c.place.Bucket.Delete(context.Background(), c.mustBackUp()+".backup"))
 		},
 		"the rows cannot be had at first": func(c *cluster) {
 			c.mustBackUp()
@@ -95,4 +107,102 @@ func TestLastCopiesOutliveASiteThatIsPutBack(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAMisreadCostsNoLastCopyOfARevivedTenant(t *testing.T) {
+	play(t, func(s *scene) {
+		away := map[string]bool{}
+		s.place.Bucket = tiered{s.place.Bucket, away, fs.ErrNotExist}
+		source := s.afterAPurge()
+		away[s.firstDaysFile()] = true // so it keeps its purged rows
+		source.mustBackUp()
+		source.putBack()
+		source.loseAll()
+		source.mustBackUp()
+		clear(away)
+		_ = s.expireToOne()
+		s.Contains(s.allRowsOf(source.mustBackUp())["acme"], firstDay)
+	})
+}
+
+func TestASiteThatWasPutBackTakesNoErasedFileForWhole(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.newCluster(threeDays...)
+		before := source.mustBackUp()
+		source.purge("acme", (firstDay + 2).Start())
+		after := source.mustBackUp()
+		source.putBack()
+		source.mustRestore(after)
+		s.Equal(map[string][]extent.Day{"acme": threeDays[2:], "other": threeDays}, source.rows)
+		source.mustRestore(before)
+		s.Equal(everyRow, source.rows)
+	})
+}
+
+func TestASiteThatWasPutBackIsGivenTheRowsFromAfterThePurge(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.newCluster(firstDay)
+		source.offsets = []int64{10}
+		source.purge("acme", firstDay.Start()+5)
+		made := source.mustBackUp()
+		source.putBack()
+		source.mustRestore(made)
+		s.Equal(threeDays[:1], source.rows["acme"])
+		s.False(source.held.On(firstDay).Contains(writeOf(firstDay).Clip(rows.TenantRange("acme"))))
+	})
+}
+
+func TestARowFromBetweenTwoPurgesDoesNotPassForThoseBefore(t *testing.T) {
+	play(t, func(s *scene) {
+		source, reads := s.newCluster(firstDay), 0
+		source.offsets = []int64{10}
+		for _, offset := range []int64{5, 15} {
+			source.purge("acme", firstDay.Start()+offset)
+			source.mustBackUp()
+		}
+		source.putBack()
+		source.onRead = func() error { reads++; return nil }
+		source.mustBackUp()
+		s.Equal(1, reads, "the rows are copied again")
+	})
+}
+
+// erasing is a cluster whose holders know of a purge that its outline does not yet have.
+type erasing struct{ *cluster }
+
+func (e erasing) Read(ctx context.Context, need *query.Need) (*backup.Slices, error) {
+	reply, err := e.cluster.Read(ctx, need)
+	reply.Purges = []place.Cut{{Tenant: "gone", Before: firstDay.End()}}
+	return reply, err
+}
+
+func TestAnInterruptedBackupHasRecordedThePurgeThatOvertookIt(t *testing.T) {
+	play(t, func(s *scene) {
+		source, reads := s.newCluster(threeDays...), 0
+		s.disk.SetHook(failManifests)
+		_, err := backup.Create(context.Background(), erasing{source}, s.place, func(int64) {})
+		s.Error(err)
+		s.disk.SetHook(nil)
+		source.onRead = func() error { reads++; return nil }
+		source.mustBackUp()
+		s.Equal(1, reads, "the day that the purge reached is copied again")
+	})
+}
+
+func TestKnownAnErasedLastCopyIsToldWithoutItsManifest(t *testing.T) {
+	known.Fails(t, "rollback-without-a-record", "the erased rows count as held", func(t *testing.T) {
+		var got map[string][]extent.Day
+		play(t, func(s *scene) {
+			source := s.afterAPurge()
+			made := source.mustBackUp()
+			s.NoError(s.expireToOne())
+			s.NoError(s.place.Bucket.Delete(context.Background(), made+".backup"))
+			source.putBack()
+			source.lost = threeDays
+			source.mustBackUp()
+			source.lost = nil
+			got = s.allRowsOf(source.mustBackUp())
+		})
+		require.Equal(t, everyRow, got, "the erased rows count as held")
+	})
 }

@@ -104,7 +104,9 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 }
 
 func (r *restoration) giveDays(ctx context.Context, days []dayPlan) error {
-	if !r.sameCluster() {
+	if r.sameCluster() {
+		days = r.withoutErased(ctx, days)
+	} else {
 		r.failure.Set(r.markAll(ctx, days))
 	}
 	ending := sched.NewGroup(r.rt)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/ask"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -214,7 +215,19 @@ func (s *Server) readOwn(ctx context.Context, need *query.Need, room int64) (*Sl
 		reply.Slices, used = append(reply.Slices, slice), used+part.Bytes(slice.Blocks)
 	}
 	reply.Payload = rpc.Payload{Bytes: buf[:used], Recycle: true}
+	reply.Purges = s.purgesIn(need)
 	return reply, nil
+}
+
+// purgesIn returns the decided purges that reach a need's keys and day.
+func (s *Server) purgesIn(need *query.Need) (purges []place.Cut) {
+	keys := need.Extent.Hull()
+	for _, rule := range s.peers.View.Tenants().All() {
+		if before := rule.KeptFrom(); before > need.Day.Start() && keys.Overlaps(rows.TenantRange(rule.Name)) {
+			purges = append(purges, place.Cut{Tenant: rule.Name, Before: before})
+		}
+	}
+	return purges
 }
 
 // readSlice puts an offered part's blocks at the start of buf, less the rows that plainly are not needed.

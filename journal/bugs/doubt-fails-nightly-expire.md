@@ -6,4 +6,4 @@
 - **Fix.** The older backup stays only for writes that the newest lacks in sound files.
 - **Cost.** Once the older backup has expired, the last copies of hidden days can be restored only into their own cluster, until a backup follows a longer retention.
 - **Tests.** `TestAnAcceptedDoubtFailsNoNightlyExpiry`. `TestALastCopyOutlivesARetentionThatIsShortenedByMistake` expected the needless refusal, and now checks that the files stay.
-  `TestABackupStaysWhileOnlyItListsTheLastCopiesOfHiddenDays` checks the refusal where it is needed.
+  `TestABackupStaysWhileOnlyItListsTheLastCopiesOfHiddenDays` and `TestAnUnsoundFileOfTheNewestBackupStandsForNoHiddenDay` check the refusal where it is needed.

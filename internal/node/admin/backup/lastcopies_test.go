@@ -274,10 +274,23 @@ func TestTheFilesOfHiddenDaysFillHolesAndGoWithThePurge(t *testing.T) {
 
 func TestAnUnsoundFileOfTheNewestBackupStandsForNoHiddenDay(t *testing.T) {
 	play(t, func(s *scene) {
+		away := map[string]bool{}
+		s.place.Bucket = tiered{s.place.Bucket, away, nil}
 		source := s.withLastCopies()
+		lister, doubts := source.mustBackUp(), source.doubts
+		s.NoError(s.expireToOne())
+		source.outline.Horizon, source.doubts, away[lister+".backup"] = firstDay+3, nil, true
+		source.mustBackUp() // it is whole, and lists no file
+		clear(away)
+		source.outline.Horizon, source.doubts = firstDay, doubts
+		copier := source.mustBackUp()
 		source.outline.Horizon, source.doubts = firstDay+3, nil
 		source.mustBackUp()
-		s.NoError(s.place.Bucket.Delete(context.Background(), s.firstDaysFile()))
+		for _, f := range s.disk.Files(placeDir) {
+			if strings.HasPrefix(f.Name, copier+"_") {
+				s.NoError(s.place.Bucket.Delete(context.Background(), f.Name))
+			}
+		}
 		s.ErrorContains(s.expireToOne(), "only hidden")
 	})
 }

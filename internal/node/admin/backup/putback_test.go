@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"context"
-	"io/fs"
 	"strings"
 	"syscall"
 	"testing"
@@ -111,17 +110,20 @@ func TestLastCopiesOutliveASiteThatIsPutBack(t *testing.T) {
 
 func TestAMisreadCostsNoLastCopyOfARevivedTenant(t *testing.T) {
 	play(t, func(s *scene) {
-		away := map[string]bool{}
-		s.place.Bucket = tiered{s.place.Bucket, away, fs.ErrNotExist}
 		source := s.afterAPurge()
-		away[s.firstDaysFile()] = true // so it keeps its purged rows
-		source.mustBackUp()
+		s.disk.SetHook(func(op simdisk.Op) error {
+			if op.Kind == simdisk.Read && strings.HasSuffix(op.Name, ".rows") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		source.mustBackUp() // so the files keep their purged rows
 		source.putBack()
 		source.loseAll()
 		source.mustBackUp()
-		clear(away)
-		_ = s.expireToOne()
-		s.Contains(s.allRowsOf(source.mustBackUp())["acme"], firstDay)
+		s.disk.SetHook(nil)
+		s.NoError(s.expireToOne())
+		s.Equal(everyRow, s.allRowsOf(source.mustBackUp()))
 	})
 }
 

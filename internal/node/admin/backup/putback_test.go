@@ -123,7 +123,9 @@ func TestAMisreadCostsNoLastCopyOfARevivedTenant(t *testing.T) {
 		source.mustBackUp()
 		s.disk.SetHook(nil)
 		s.NoError(s.expireToOne())
-		s.Equal(everyRow, s.allRowsOf(source.mustBackUp()))
+		source.mustRestore(source.mustBackUp())
+		s.Equal(everyRow, source.rows)
+		s.True(source.held.On(firstDay).Contains(writeOf(firstDay)), "the backup claims the tenant's keys")
 	})
 }
 

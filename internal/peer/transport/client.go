@@ -31,10 +31,9 @@ type route struct {
 
 // Client is an rpc.Transport. It connects to a peer only when it calls it.
 type Client struct {
-	cfg      Config
-	prefix   string
-	idle     time.Duration // idleTimeout, except in tests
-	patience time.Duration // knockAfter, likewise
+	cfg    Config
+	prefix string
+	idle   time.Duration // idleTimeout, except in tests
 
 	mu    sync.Mutex
 	conns map[route]*conn
@@ -44,7 +43,7 @@ type Client struct {
 
 // NewClient returns a Client.
 func NewClient(cfg Config) *Client {
-	return &Client{cfg: cfg, prefix: cfg.Cluster + "/", idle: idleTimeout, patience: knockAfter, conns: map[route]*conn{}}
+	return &Client{cfg: cfg, prefix: cfg.Cluster + "/", idle: idleTimeout, conns: map[route]*conn{}}
 }
 
 // Call implements rpc.Transport. It does not use req's bytes after it returns.
@@ -83,7 +82,7 @@ func (c *Client) take(addr string, lane rpc.Lane) *conn {
 	for at := (route{addr, lane, 0}); best == nil || (lane == rpc.Bulk && at.index < bulkConns && best.users.Load() > 0); at.index++ {
 		next := c.conns[at]
 		if next == nil || next.isBroken() {
-			next = newConn(func() (net.Conn, error) { return c.dial(addr) }, c.patience)
+			next = newConn(func() (net.Conn, error) { return c.dial(addr) })
 			c.conns[at] = next
 		}
 		if best == nil || next.users.Load() < best.users.Load() {

@@ -33,10 +33,9 @@ type conn struct {
 	used  time.Time
 	// heard says that a reply has come.
 	heard atomic.Bool
-	// dial makes another like it, and patience is knockAfter, except in tests. With hearing, they serve its checks.
-	dial     func() (net.Conn, error)
-	patience time.Duration
-	hearing  hearing
+	// dial makes another like it. With hearing, it serves its checks.
+	dial    func() (net.Conn, error)
+	hearing hearing
 	// turn holds the right to write, from the moment the dial succeeds.
 	turn chan net.Conn
 	// broken ends, with the cause, when the connection does.
@@ -48,8 +47,8 @@ type conn struct {
 	waiting map[uint32]chan frame
 }
 
-func newConn(dial func() (net.Conn, error), patience time.Duration) *conn {
-	c := &conn{dial: dial, patience: patience, turn: make(chan net.Conn, 1), waiting: map[uint32]chan frame{}, used: time.Now()}
+func newConn(dial func() (net.Conn, error)) *conn {
+	c := &conn{dial: dial, turn: make(chan net.Conn, 1), waiting: map[uint32]chan frame{}, used: time.Now()}
 	c.broken, c.fail = context.WithCancelCause(context.Background())
 	go func() {
 		socket, err := dial()

@@ -72,7 +72,7 @@ func (c *conn) confirm(call uint32) {
 func (c *conn) schedule() {
 	if c.hearing.largest.Load() > 0 && !c.isBroken() && c.hearing.watched.CompareAndSwap(false, true) {
 		reads := c.hearing.reads.Load()
-		time.AfterFunc(c.patience, func() {
+		time.AfterFunc(knockAfter, func() {
 			c.check(reads)
 			c.hearing.watched.Store(false)
 			c.schedule()
@@ -98,8 +98,8 @@ func (c *conn) check(reads uint64) {
 		}
 		return cleared()
 	}
-	for wait := c.patience; !clearedWithin(wait); wait = min(2*wait, lastKnockGap) {
-		if c.peerAnswersAnew() && !clearedWithin(c.patience*time.Duration(1+c.hearing.largest.Load()/backlogBytes)) {
+	for wait := knockAfter; !clearedWithin(wait); wait = min(2*wait, lastKnockGap) {
+		if c.peerAnswersAnew() && !clearedWithin(knockAfter*time.Duration(1+c.hearing.largest.Load()/backlogBytes)) {
 			c.fail(errDiscarded)
 		}
 	}
@@ -109,7 +109,7 @@ func (c *conn) check(reads uint64) {
 func (c *conn) peerAnswersAnew() bool {
 	ctx, cancel := context.WithTimeout(c.broken, deadAfter)
 	defer cancel()
-	fresh := newConn(c.dial, c.patience)
+	fresh := newConn(c.dial)
 	defer fresh.fail(errGivenUp)
 	_, err := fresh.roundTrip(ctx, frame{label: knockLabel})
 	return err == nil

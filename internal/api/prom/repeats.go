@@ -28,12 +28,16 @@ func (e *estimator) combine(f, other footprint, expr *parser.BinaryExpr, at step
 		both = func(a, b float64) float64 { return a + b }
 	}
 	if m := expr.VectorMatching; m != nil && other.largest > 0 {
+		// In the course of time a series may take histograms from every series that matches it.
+		ever := other
+		ever.largest = max(other.largest, other.term+2*other.union)
 		var repeated float64
 		if other.largest, repeated = e.takenBytes(f, other, expr); m.Card == parser.CardOneToOne { // each is copied once at most
 			other.histogram *= min(1, at.ratio(other, f))
 		} else {
 			other.histogram = min(other.largest, repeated*at.count/max(f.points, 1))
-			other.allBuckets = other.histogram
+			largest, all := e.takenBytes(f, ever, expr)
+			other.allBuckets = min(largest, all*at.count/max(f.points, 1))
 		}
 	}
 	f.histogram, f.allBuckets = both(f.histogram, other.histogram), both(f.allBuckets, other.allBuckets)

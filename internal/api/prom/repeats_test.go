@@ -180,3 +180,23 @@ func TestAJoinIsChargedForSumsWhoseTypeAndUnitAreDropped(t *testing.T) {
 		f.answers(`query?time=0&query=count(-up{pod=~"."} * ignoring(pod) group_left sum without(pod)(-h))`, `"10"`)
 	}
 }
+
+func TestAWindowOverAJoinIsChargedForAllTheSeriesThatItTakesFrom(t *testing.T) {
+	withExactHeap(t, testWindowOverAJoin)
+}
+
+func testWindowOverAJoin(t *testing.T) {
+	const budget = 16 << 20
+	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget}), new(rows.Batch)
+	for i := range 60 {
+		batch.Add(rows.NewSeries("t", rowstest.Labels("h", "pod", strconv.Itoa(i))), int64(i)*1000, 0, flat(40*i, 40))
+	}
+	f.Write(batch)
+	f.grid(20, 2)
+	// Each sum has 2,400 buckets, and those of all steps take 58 MB.
+	grown := liveGrowth(func() {
+		f.answers("query_range?start=59&end=59.75&step=0.005&query="+
+			"count(sum_over_time(((m * 0 - 1) * on() group_left last_over_time(h[1s]))[60s:1s]))", `[59.750,"20"]`)
+	})
+	require.Less(t, grown, int64(2*budget))
+}

@@ -22,7 +22,7 @@ const retryShare = 8
 
 // computesFirst reports whether an expression has something to compute first, and one of its steps takes more than a stretch should.
 func (e *evaluation) computesFirst(expr parser.Expr, g grid) bool {
-	return len(e.findFirst(&expr, false)) > 0 && !(e.needs(expr, g)(1) <= e.left()/stretchShare) && !dependsOnStart(expr)
+	return len(e.findFirst(&expr, false)) > 0 && !(e.needs(expr, g)(1) <= e.left()/stretchShare) && !dependsOnStart(expr, g.start)
 }
 
 // early is an expression that is computed first, and the place that its result takes.
@@ -62,21 +62,24 @@ func (e *evaluation) run(ctx context.Context, expr parser.Expr, g grid, into *ga
 	if !e.computesFirst(expr, g) {
 		return e.runStretches(ctx, expr, g, into)
 	}
-	var oneStep int64 // what the subqueries of a single step took, once that is known
+	var oneStep int64 // what the subqueries of the shortest run took, once that is known
 	for count := g.count; g.count > 0; {
 		some := nextStretch(expr, g, count)
-		switch bytes, fitted, err := e.runOnComputed(ctx, expr, some, oneStep, into); {
+		shortest, mostBytes := some.count == nextStretch(expr, g, 1).count, int64(0)
+		if !shortest {
+			mostBytes = (int64(e.left())+oneStep)/2 + 1 // the rest is for the stretches and the answer
+		}
+		switch bytes, fitted, err := e.runOnComputed(ctx, expr, some, mostBytes, into); {
 		case err != nil:
 			return err
 		case fitted:
-			if g = g.after(some.count); some.count == 1 && oneStep == 0 {
+			if g = g.after(some.count); shortest && oneStep == 0 {
 				oneStep, count = bytes+1, g.count // more steps may add little to that
 			}
 		default:
 			// The engine holds dense points in less room, and may so take more steps at once.
-			tried := min(count, some.count)
-			count = max(tried/retryShare, 1)
-			if plain, cost := e.planStretch(expr, g); tried == 1 || plain > count && float64(cost.Bytes) <= e.left() {
+			count = max(min(count, some.count)/retryShare, 1)
+			if plain, cost := e.planStretch(expr, g); shortest || plain > count && float64(cost.Bytes) <= e.left() {
 				return e.runStretches(ctx, expr, g, into)
 			}
 		}
@@ -85,12 +88,9 @@ func (e *evaluation) run(ctx context.Context, expr parser.Expr, g grid, into *ga
 }
 
 // runOnComputed computes an expression's subqueries and repeated sums for some steps and, if they fit, the expression. It returns their memory.
-func (e *evaluation) runOnComputed(ctx context.Context, expr parser.Expr, g grid, oneStep int64, into *gathered) (bytes int64, fitted bool, _ error) {
-	points, mostBytes := e.newShare(), int64(0)
+func (e *evaluation) runOnComputed(ctx context.Context, expr parser.Expr, g grid, mostBytes int64, into *gathered) (bytes int64, fitted bool, _ error) {
+	points := e.newShare()
 	defer points.refund()
-	if g.count > 1 {
-		mostBytes = (int64(e.left())+oneStep)/2 + 1 // the rest is for the stretches and the answer
-	}
 	for _, first := range e.findFirst(&expr, false) {
 		place, result := first.place, &gathered{share: points, mostBytes: mostBytes}
 		asked, at := *place, grid{g.start, max(g.step, 1), g.count}

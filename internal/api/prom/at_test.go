@@ -1,0 +1,46 @@
+package prom
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
+	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+)
+
+// The subquery begins at the graph's second step, so no run is shorter than two. Its points take over half of the memory.
+func TestTheShortestRunOfStepsMayTakeAllTheMemory(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
+	f.grid(100, 2)
+	f.answers("query_range?lookback_delta=1d&start=100&end=2900&step=1&query="+
+		"count(m and present_over_time((m - m @ start())[2800s:1s] @ end()))", `[2900,"100"]`)
+}
+
+// The subquery begins at the graph's first step, where the engine misplaces the inner @.
+func TestAGraphThatBeginsWhereAnAtIsMisplacedIsEvaluatedWhole(t *testing.T) {
+	whole := newFixture(t, querytest.Options{}, Config{})
+	whole.grid(100, 2)
+	whole.Write(minutely(labels.FromStrings("__name__", "load"), 1, 2, 4, 8))
+	small := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
+	small.api.cfg.Reader = whole.api.cfg.Reader
+	const graph = "query_range?lookback_delta=1d&start=60&end=180&step=%v&query=sum(m * 0 + scalar(max_over_time((load @ 60)[130s:1m] @ end())))"
+	_, want := whole.ask(fmt.Sprintf(graph, 0.1))
+	status, got := small.ask(fmt.Sprintf(graph, 0.1))
+	require.Equal(t, http.StatusOK, status, got)
+	require.Equal(t, want, got)
+	small.fails(fmt.Sprintf(graph, 0.02), http.StatusUnprocessableEntity, "8.0 MiB in memory")
+}
+
+// The engine would misplace the inner @ if it began at any step from 200 s on.
+func TestKnownAGraphWithAnAtInNestedSubqueriesIsEvaluatedInStretches(t *testing.T) {
+	known.Fails(t, "at-nested-refused", "8.0 MiB in memory", func(t *testing.T) {
+		f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
+		f.grid(100, 2)
+		f.answers("query_range?lookback_delta=1d&start=199&end=299&step=0.01&query="+
+			"count(m * scalar(max_over_time(max_over_time(count(m @ 1)[100s:100s] @ 200)[100s:100s])))", `[299,"100"]`)
+	})
+}

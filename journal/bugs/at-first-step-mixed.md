@@ -6,4 +6,5 @@
 - **Fix.** Such a query is evaluated whole, so its answer does not depend on the node's memory.
 - **Cost.** It gets a 422 if it does not fit whole, and otherwise has Prometheus's mistake at every step. That includes queries whose subquery was computed first, which had escaped the mistake.
   A subquery that is one step longer has neither cost.
+- **Went wrong.** At first that also took in a subquery whose own `@` is at that step, which misplaces nothing. Random queries showed the needless refusal.
 - **Test.** `TestAGraphThatBeginsWhereAnAtIsMisplacedIsEvaluatedWhole`.

@@ -55,7 +55,8 @@ func misplacesAt(expr parser.Expr, start int64) (misplaces bool) {
 			if subquery, ok := outer.(*parser.SubqueryExpr); ok {
 				before := u.first
 				u.enter(subquery)
-				misplaces = misplaces || u.first == before && (subquery.Timestamp != nil || subquery.OriginalOffset != 0)
+				shifted := subquery.Timestamp != nil && *subquery.Timestamp != before || subquery.OriginalOffset != 0
+				misplaces = misplaces || u.first == before && shifted
 			}
 		}
 		return nil

@@ -33,6 +33,13 @@ func TestAGraphThatBeginsWhereAnAtIsMisplacedIsEvaluatedWhole(t *testing.T) {
 	require.Equal(t, http.StatusOK, status, got)
 	require.Equal(t, want, got)
 	small.fails(fmt.Sprintf(graph, 0.02), http.StatusUnprocessableEntity, "8.0 MiB in memory")
+
+	// This subquery's own @ is at that step too, so nothing is misplaced.
+	const unshifted = "query_range?lookback_delta=1d&start=60&end=180&step=0.02&query=sum(m * 0 + scalar(max_over_time((load @ 120)[1m:1m] @ start())))"
+	_, want = whole.ask(unshifted)
+	_, got = small.ask(unshifted)
+	require.Contains(t, want, `[180,"400"]`)
+	require.Equal(t, want, got)
 }
 
 // The engine would misplace the inner @ if it began at any step from 200 s on.
@@ -41,6 +48,6 @@ func TestKnownAGraphWithAnAtInNestedSubqueriesIsEvaluatedInStretches(t *testing.
 		f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
 		f.grid(100, 2)
 		f.answers("query_range?lookback_delta=1d&start=199&end=299&step=0.01&query="+
-			"count(m * scalar(max_over_time(max_over_time(count(m @ 1)[100s:100s] @ 200)[100s:100s])))", `[299,"100"]`)
+			"count(m * scalar(max_over_time(max_over_time(count(m @ 1)[100s:100s] @ 250)[100s:100s])))", `[299,"100"]`)
 	})
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -244,6 +245,8 @@ func (d *draft) succeed(witnesses []*Testimony) {
 	if len(d.table) > 0 {
 		return // their calls have been contested
 	}
+	// The latest comes last, so that no earlier one's list pushes it out of Ended.
+	slices.SortStableFunc(witnesses, func(a, b *Testimony) int { return cmp.Compare(a.Tenure.Rank, b.Tenure.Rank) })
 	for _, w := range witnesses {
 		d.Tenure = d.Tenure.after(w.Tenure, moveGap)
 	}

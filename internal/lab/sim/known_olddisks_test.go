@@ -48,3 +48,31 @@ func TestKnownAnOldDiskThatIsCutOffFromControlDoesNotVouchWhileTheRebuildWaits(t
 		})
 	})
 }
+
+// No record of a's changes after the backup, so its disk shows no later time. c follows the old control, which is thus known.
+func TestKnownARestartedWitnessShowsThatAnOldControlProvedAnOldDisk(t *testing.T) {
+	bug.Fails(t, "restarted-witness-hides-the-branch", `the old disk is still proven`, func(t *testing.T) {
+		play(t, func(s *story) {
+			s.save(s.a)
+			s.Sleep(time.Minute)
+			s.part(s.Control, s.c)
+			s.b.Stop()
+			image, backup := s.b.Disk.Durable(), s.Control.Backup()
+			s.awaitProven(s.b)
+			s.save(s.a)
+			s.Sleep(5 * time.Second)
+			s.a.Kill()
+			s.b.RollBack(image)
+			s.b.Memory.Wipe()
+			s.Control.Restore(backup)
+			s.heal()
+			s.awaitProven(s.b)
+			s.Sleep(10 * time.Second)
+			s.cut(s.a, s.b, s.c)
+			s.loseControl()
+			s.a.Start()
+			s.awaitRebuilt(s.b)
+			s.False(s.proven(s.b), "the old disk is still proven")
+		})
+	})
+}

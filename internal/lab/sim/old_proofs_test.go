@@ -218,3 +218,25 @@ func TestRule15ASuspectDoesNotVouchWhileTheRebuildWaits(t *testing.T) {
 		s.True(s.c.Node.View.Bound(), "the rebuild is over")
 	}, nodes(4), func(s *sim.Settings) { s.Policy.StandInAfter = 5 * time.Minute })
 }
+
+func TestAWitnessThatMissedATenureDoesNotHideItFromTheRebuild(t *testing.T) {
+	play(t, func(s *story) {
+		absent, stale := s.Hosts[0], s.Hosts[3]
+		running := absent.Node
+		s.save(s.a)
+		for i := range 10 {
+			if i == 9 {
+				stale.Kill()
+			}
+			s.Control.Restore(s.Control.Backup())
+			s.Sleep(5 * time.Second)
+		}
+		s.part(s.Control, absent)
+		s.loseControl()
+		stale.Start()
+		s.awaitRebuilt(s.Hosts[1])
+		s.heal()
+		s.Sleep(time.Minute)
+		s.True(absent.Node == running, "it has restarted")
+	}, nodes(4))
+}

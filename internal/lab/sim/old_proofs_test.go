@@ -237,6 +237,6 @@ func TestAWitnessThatMissedATenureDoesNotHideItFromTheRebuild(t *testing.T) {
 		s.awaitRebuilt(s.Hosts[1])
 		s.heal()
 		s.Sleep(time.Minute)
-		s.True(absent.Node == running, "it has restarted")
+		s.Same(running, absent.Node, "it has restarted")
 	}, nodes(4))
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
@@ -335,4 +336,26 @@ func TestASubqueryOverHistogramsThatComeAndGoIsAnswered(t *testing.T) {
 			f.answers(path+expr, "[21000,")
 		}
 	}
+}
+
+// Both sides raise the warning in the first minute, and then only the left one does.
+func TestKnownAWarningCitesTheSamePlaceInStretches(t *testing.T) {
+	known.Fails(t, "stretches-move-a-warning", "the warning cites another place", func(t *testing.T) {
+		whole := newFixture(t, querytest.Options{}, Config{})
+		whole.grid(100, 2)
+		whole.Write(minutely(labels.FromStrings("__name__", "early"), 1))
+		small := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
+		small.api.cfg.Reader = whole.api.cfg.Reader
+		ask := func(f *fixture) (values, place string) {
+			status, body := f.ask("query_range?start=0&end=3000&step=1&query=count(quantile_over_time(2, m[1d]) or quantile_over_time(2, early[1m]))")
+			require.Equal(t, http.StatusOK, status, body)
+			values, place, warned := strings.Cut(body, "should be between 0 and 1, got 2")
+			require.True(t, warned, body)
+			return values, place
+		}
+		wantValues, wantPlace := ask(whole)
+		values, place := ask(small)
+		require.Equal(t, wantValues, values)
+		require.Equal(t, wantPlace, place, "the warning cites another place")
+	})
 }

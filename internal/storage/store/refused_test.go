@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -50,35 +51,59 @@ func (o hangingObject) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func TestBlocksThatS3HangsOnAreSoonSetAside(t *testing.T) {
-	for name, bad := range map[string][2]int{"the first": {0, 1}, "one": {7, 8}, "two": {7, 9}, "many": {0, 50}, "many within": {3, 50}} {
+	for name, bad := range map[string][2]int{"the first": {0, 1}, "one": {7, 8}, "two": {7, 9}} {
+		t.Run(name, func(t *testing.T) { require.Less(t, scrubHungBlocks(t, bad), 3*time.Minute) })
+	}
+}
+
+func TestKnownManyBlocksThatS3HangsOnAreSoonSetAside(t *testing.T) {
+	for name, bad := range map[string][2]int{"many": {0, 50}, "many within": {3, 50}} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, 1, func(w *world) {
-				n, server := w.newNode(store.Config{}), new(hanging)
-				n.wrap = func(b bucket.Bucket) bucket.Bucket {
-					server.Bucket, server.rt = b, n.cfg.Runtime
-					return bucket.NewBreaker(server, "label", server.rt, slog.New(slog.DiscardHandler))
-				}
-				n.start()
-				require.NoError(t, n.append(n.newWrite(today, extent.All, 10_000)))
-				n.flush()
-				server.name = n.files("bucket", ".part")[0]
-				n.flushed(1) // which shows that the server gives other objects
-				whole := n.cell(today).Held
-
-				server.blocks = n.blocksOf(server.name)[bad[0]:bad[1]]
-				began := w.main.Uptime()
-				require.Equal(t, 1, n.scrub().Damaged)
-				require.Less(t, w.main.Uptime()-began, 3*time.Minute)
-				keys := extent.Range{First: server.blocks[0].Keys.First, Last: server.blocks[len(server.blocks)-1].Keys.Last}
-				requireExtent(t, ids(1, 1).Clip(keys), n.wants())
-
-				server.blocks = nil
-				w.sleep(15 * time.Minute)
-				requireExtent(t, whole, n.cell(today).Held)
-				n.checkWhole()
+			known.Fails(t, "s3-hung-blocks-not-repaired", "the check waits for every block", func(t *testing.T) {
+				require.Less(t, scrubHungBlocks(t, bad), 3*time.Minute, "the check waits for every block")
 			})
 		})
 	}
+}
+
+func TestGoodBlocksBetweenThoseThatS3HangsOnStayHeld(t *testing.T) {
+	scrubHungBlocks(t, [2]int{3, 4}, [2]int{49, 50})
+	scrubHungBlocks(t, [2]int{0, 20}, [2]int{21, 50})
+}
+
+// scrubHungBlocks has S3 hang on spans of a part's blocks, and returns how long a scrub takes.
+// Just those blocks must be set aside, and be taken back once S3 gives them.
+func scrubHungBlocks(t *testing.T, spans ...[2]int) (took time.Duration) {
+	simulate(t, 1, func(w *world) {
+		n, server := w.newNode(store.Config{}), new(hanging)
+		n.wrap = func(b bucket.Bucket) bucket.Bucket {
+			server.Bucket, server.rt = b, n.cfg.Runtime
+			return bucket.NewBreaker(server, "label", server.rt, slog.New(slog.DiscardHandler))
+		}
+		n.start()
+		require.NoError(t, n.append(n.newWrite(today, extent.All, 10_000)))
+		n.flush()
+		server.name = n.files("bucket", ".part")[0]
+		n.flushed(1) // which shows that the server gives other objects
+		whole := n.cell(today).Held
+
+		var lost extent.Extent
+		for _, span := range spans {
+			bad := n.blocksOf(server.name)[span[0]:span[1]]
+			server.blocks = append(server.blocks, bad...)
+			lost = lost.Union(ids(1, 1).Clip(extent.Range{First: bad[0].Keys.First, Last: bad[len(bad)-1].Keys.Last}))
+		}
+		began := w.main.Uptime()
+		require.Equal(t, 1, n.scrub().Damaged)
+		took = w.main.Uptime() - began
+		requireExtent(t, lost, n.wants())
+
+		server.blocks = nil
+		w.sleep(15 * time.Minute)
+		requireExtent(t, whole, n.cell(today).Held)
+		n.checkWhole()
+	})
+	return took
 }
 
 func TestPartsAreMissingUnlessTheirPackWasNotAnsweredFor(t *testing.T) {

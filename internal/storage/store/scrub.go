@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"iter"
 	"slices"
 	"time"
 
@@ -209,8 +208,8 @@ type inspection struct {
 
 // inspect opens a file afresh and, with verify, reads all its blocks from the disk itself.
 func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool) (seen inspection) {
-	// try returns the outcome of read, and notes the keys as bad if it will never work.
-	try := func(keys extent.Range, read func() error) error {
+	// try reports whether read worked, and notes the keys as bad if it never will.
+	try := func(keys extent.Range, read func() error) bool {
 		pause := readPause
 		if seen.cause == Unreadable {
 			pause = 0 // the disk has had its time, and a file has thousands of blocks
@@ -223,14 +222,14 @@ func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool) (
 		} else if err != nil {
 			seen.err = err
 		}
-		return err
+		return err == nil
 	}
 	var r *part.Reader
 	var object io.Closer
-	if try(extent.All, func() (err error) {
+	if !try(extent.All, func() (err error) {
 		r, object, err = s.openUncached(ctx, f, size)
 		return err
-	}) != nil {
+	}) {
 		return seen
 	}
 	defer object.Close()
@@ -238,51 +237,22 @@ func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool) (
 		return seen
 	}
 	var buf []byte
-	// walk verifies blocks from one end until S3 refuses one, and returns how many it has judged.
-	walk := func(blocks []part.Block, from direction) (judged int) {
-		for _, run := range inOrder(slices.Collect(part.Runs(blocks)), from) {
-			if seen.err = cmp.Or(seen.err, ctx.Err()); seen.err != nil {
-				break
-			}
-			read := r.VerifyBlock
-			if !run[0].IsLong() { // which is alone in its run
-				buf = slices.Grow(buf[:0], int(part.Bytes(run)))[:part.Bytes(run)]
-				if r.ReadRaw(run, buf) == nil {
-					judged += len(run)
-					continue
-				}
-				read = func(b part.Block) error { return r.ReadRaw([]part.Block{b}, buf) }
-			}
-			for _, b := range inOrder(run, from) {
-				if judged++; bucket.Refused(try(b.Keys, func() error { return read(b) })) {
-					return judged
-				}
+	for run := range part.Runs(seen.footer.Blocks) {
+		if seen.err = cmp.Or(seen.err, ctx.Err()); seen.err != nil {
+			break
+		}
+		if run[0].IsLong() { // and so alone in its run
+			try(run[0].Keys, func() error { return r.VerifyBlock(run[0]) })
+			continue
+		}
+		buf = slices.Grow(buf[:0], int(part.Bytes(run)))[:part.Bytes(run)]
+		if r.ReadRaw(run, buf) != nil {
+			for i, b := range run {
+				try(b.Keys, func() error { return r.ReadRaw(run[i:i+1], buf) })
 			}
 		}
-		return judged
-	}
-	// A refusal may take half a minute, so the blocks between the first and the last count as unreadable too.
-	between := seen.footer.Blocks[walk(seen.footer.Blocks, fromStart):]
-	between = between[:len(between)-walk(between, fromEnd)]
-	if seen.err == nil && len(between) > 0 {
-		keys := make([]extent.Range, len(between))
-		for i, b := range between {
-			keys[i] = b.Keys
-		}
-		seen.bad = seen.bad.Union(extent.RangesOf(keys...))
 	}
 	return seen
-}
-
-type direction bool
-
-const fromStart, fromEnd direction = false, true
-
-func inOrder[T any](items []T, from direction) iter.Seq2[int, T] {
-	if from == fromEnd {
-		return slices.Backward(items)
-	}
-	return slices.All(items)
 }
 
 // openUncached opens a file afresh, for reads that go to the disk itself.

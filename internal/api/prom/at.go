@@ -9,8 +9,8 @@ import (
 // The engine turns an @ into an offset from its first step, and each stretch has a first step of its own.
 
 // dependsOnStart reports whether the engine's result can change with its first step, so that it must take all at once.
-// The sign of that offset decides how a fraction of a millisecond is rounded. And an @ that the first stretch misplaced, the others would not.
-func dependsOnStart(expr parser.Expr, start int64) (depends bool) {
+// The sign of that offset decides how a fraction of a millisecond is rounded.
+func dependsOnStart(expr parser.Expr) (depends bool) {
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		var at *int64
 		var offset, width time.Duration
@@ -25,12 +25,12 @@ func dependsOnStart(expr parser.Expr, start int64) (depends bool) {
 		depends = depends || at != nil && (offset%time.Millisecond != 0 || width%time.Millisecond != 0)
 		return nil
 	})
-	return depends || misplacesAt(expr, start)
+	return depends
 }
 
 // nextStretch returns some of the first steps, such that the engine may begin at the one after. They are more than count only if no fewer will do.
 func nextStretch(expr parser.Expr, g grid, count int) grid {
-	if count < g.count {
+	if count < g.count && !misplacesAt(expr, g.start) {
 		for count > 1 && misplacesAt(expr, g.after(count).start) {
 			count--
 		}

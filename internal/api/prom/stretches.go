@@ -98,7 +98,7 @@ func (e *evaluation) needs(expr parser.Expr, g grid) func(count int) float64 {
 func (e *evaluation) planStretch(expr parser.Expr, g grid) (count int, _ query.Cost) {
 	need, limit := e.needs(expr, g), float64(e.usage.maxBytes)
 	bytes := need(g.count)
-	if count = g.count; bytes > min(limit/stretchShare, e.left()) && count > 1 && !dependsOnStart(expr, g.start) {
+	if count = g.count; bytes > min(limit/stretchShare, e.left()) && count > 1 && !dependsOnStart(expr) {
 		// What one step needs is worked out again for each stretch, so short ones gain little by a long subquery.
 		one := need(1)
 		aim := min(max(limit/stretchShare, 2*one), (e.left()+one)/2)

@@ -22,7 +22,7 @@ const retryShare = 8
 
 // computesFirst reports whether an expression has something to compute first, and one of its steps takes more than a stretch should.
 func (e *evaluation) computesFirst(expr parser.Expr, g grid) bool {
-	return len(e.findFirst(&expr, false)) > 0 && !(e.needs(expr, g)(1) <= e.left()/stretchShare) && !dependsOnStart(expr, g.start)
+	return len(e.findFirst(&expr, false)) > 0 && !(e.needs(expr, g)(1) <= e.left()/stretchShare) && !dependsOnStart(expr)
 }
 
 // early is an expression that is computed first, and the place that its result takes.

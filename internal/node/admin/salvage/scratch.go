@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"path"
 	"slices"
 	"strings"
 
@@ -26,7 +25,7 @@ func copyFiles(to, from disk.Dir) (whole bool, err error) {
 	}
 	whole = true
 	for _, e := range entries {
-		if hasRows(e) || path.Ext(e.Name) == labelfile.Suffix {
+		if hasRows(e) || strings.Contains(e.Name, labelfile.Suffix) { // or a draft of one
 			continue
 		}
 		readable, err := copyFile(to, from, e)

@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
 	"syscall"
@@ -12,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
+	"github.com/corvane-telemetry/stemma/internal/storage/pack"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -120,6 +122,26 @@ func TestADiskKeepsToItsBucket(t *testing.T) {
 	require.NoError(t, check("a", "copy"))
 	s.claim(0xa, 1, "a", "copy")
 	require.ErrorContains(t, check("a", "parts"), "keeps its parts in copy")
+}
+
+func TestACopyIsNotSaidToLackThePartsOfAPackThatWasNotAnsweredFor(t *testing.T) {
+	s, name, noAnswer := newSite(t), pack.ID(0xc0).Name(), errors.New("no answer")
+	s.claim(0xa, 1, "a", "parts")
+	s.Put("copy", owner.BucketFile, s.Bytes("parts", owner.BucketFile))
+	s.Put("copy", name, []byte{1})
+	s.SetHook(func(op simdisk.Op) error {
+		if op.Kind == simdisk.Open && op.Name == name {
+			return noAnswer
+		}
+		return nil
+	})
+	listed := []disk.Entry{{Name: "1.part", Size: 1}}
+	_, err := s.open("a", "copy").CheckBucket(t.Context(), listed)
+	require.ErrorIs(t, err, noAnswer)
+
+	s.Put("copy", "1.part", []byte{1})
+	_, err = s.open("a", "copy").CheckBucket(t.Context(), listed)
+	require.NoError(t, err, "no listed part is in that pack")
 }
 
 func FuzzLabel(f *testing.F) {

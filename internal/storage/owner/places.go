@@ -143,6 +143,9 @@ func (p *Places) CheckBucket(ctx context.Context, listed []disk.Entry) (unlabell
 	case was != "" && missing > 0:
 		err = fmt.Errorf("this disk keeps its parts in %s, and the copy in %s lacks %d of the %d; correct --bucket, or finish the copy", was, is, missing, len(listed))
 	}
+	if i := slices.IndexFunc(objects, bucket.Unanswered); i >= 0 && err != nil && p.bucket.exists() {
+		err = fmt.Errorf("cannot tell whether the copy in %s has this disk's parts: %w", p.cfg.BucketPlace, objects[i].Err)
+	}
 	return !p.bucket.exists() && slices.ContainsFunc(objects, isPart), err
 }
 

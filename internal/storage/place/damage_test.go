@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part/parttest"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -332,4 +333,48 @@ func TestAnErasedFileIsNoLastCopyOfARevivedTenant(t *testing.T) {
 	_, err = d.Rescue(x.ctx, []Gap{{Keys: keys, MinTime: math.MinInt64, MaxTime: math.MaxInt64}}, d.Add)
 	x.NoError(err)
 	x.Empty(d.Held())
+}
+
+func TestAPurgeThatWasFoundUndoneReachesNoLaterFile(t *testing.T) {
+	first := Cut{Tenant: "back", Before: parttest.Day.Start() + 5}
+	for name, second := range map[string]Cut{
+		"another tenant is purged": {Tenant: "another", Before: first.Before},
+		"the tenant is purged on":  {Tenant: first.Tenant, Before: first.Before + 5},
+		"the purge is repeated":    first,
+	} {
+		t.Run(name, func(t *testing.T) {
+			x := newTester(t)
+			backUp := func(purges ...Cut) *Draft {
+				lines := fromTheDay
+				lines.Purges = purges
+				d, err := x.Begin(x.ctx, cluster, lines, x.Runtime.Now())
+				x.NoError(err)
+				_, err = d.Finish(x.ctx, nil, nil, 9)
+				x.NoError(err)
+				return d
+			}
+			backUp(first)
+			backUp(first)
+			mended := backUp()
+			backUp(second)
+			last := backUp()
+			x.ElementsMatch([]Revival{
+				{Tenant: first.Tenant, From: math.MinInt64, Before: first.Before, Found: mended.ID()},
+				{Tenant: second.Tenant, From: math.MinInt64, Before: second.Before, Found: last.ID()},
+			}, last.manifest.Revivals)
+		})
+	}
+}
+
+func TestKnownAnUndonePurgeIsNoticedWithNoVersionOfTheRules(t *testing.T) {
+	known.Fails(t, "d3e39d4-purge-unnoticed", "the erased rows count as held", func(t *testing.T) {
+		x := newTester(t)
+		x.backUp(1, 1)
+		x.finishAsAnEarlierRelease(x.begin(), []Cut{{Tenant: "back", Before: math.MaxInt64}}, 0)
+		lines := fromTheDay
+		lines.Rules = 1 // another tenant has a retention
+		d, err := x.Begin(x.ctx, cluster, lines, x.Runtime.Now())
+		x.NoError(err)
+		x.False(d.Held().On(parttest.Day).Keys().Overlaps(rows.TenantRange("back")), "the erased rows count as held")
+	})
 }

@@ -133,27 +133,54 @@ func (d *Draft) findRevivals(ctx context.Context, l *listing, base *Manifest) er
 		if id <= base.ID || id == m.ID {
 			continue
 		}
-		switch purges, err := d.place.purgesOf(ctx, l, id); {
+		switch later, err := d.place.recordOf(ctx, l, id); {
 		case errors.Is(err, ErrDamaged), errors.Is(err, fs.ErrNotExist):
 			m.Unread = append(m.Unread, id)
 		case err != nil:
 			return err
 		default:
-			earlier = append(earlier, purges...)
-		}
-	}
-	if len(now.undone(earlier, m.ID)) > 0 {
-		// A tenant may have been purged more than once, and a row from later on that day does not show that a file escaped the first.
-		for _, id := range l.backups {
-			if id < base.ID {
-				purges, _ := d.place.purgesOf(ctx, l, id)
-				earlier = append(earlier, slices.DeleteFunc(purges, func(c Cut) bool { return c.Before == extent.DayOf(c.Before).Start() })...)
-			}
+			earlier = append(earlier, later.Purges...)
 		}
 	}
 	m.Revivals = slices.DeleteFunc(base.Revivals, func(r Revival) bool { return r.Before <= max(purged.of(r.Tenant), now.PurgeLine.Start()) })
+	if len(now.undone(earlier, m.ID)) > 0 {
+		earlier = append(earlier, d.olderPurges(ctx, l, base.ID)...)
+	}
 	m.Revivals = append(m.Revivals, now.undone(earlier, m.ID)...)
 	return nil
+}
+
+// olderPurges returns the purges within a day that the backups before base recorded. A tenant may have been purged more than once, and a row
+// from later on that day does not show that a file escaped the first. One that was found undone before keeps that revival instead:
+// it has erased no file since.
+func (d *Draft) olderPurges(ctx context.Context, l *listing, base ID) (purges []Cut) {
+	m, found := &d.manifest, map[Cut]ID{}
+	note := func(revivals []Revival) {
+		for _, r := range revivals {
+			c := Cut{Tenant: r.Tenant, Before: r.Before}
+			found[c] = max(found[c], r.Found)
+		}
+	}
+	note(m.Revivals)
+	for _, id := range slices.Backward(l.backups) {
+		if id >= base {
+			continue
+		}
+		old, _ := d.place.recordOf(ctx, l, id)
+		note(old.Revivals)
+		for _, c := range old.Purges {
+			switch {
+			case c.Before == extent.DayOf(c.Before).Start():
+			case found[c] <= id:
+				purges = append(purges, c)
+			default:
+				if kept := d.lines.undone([]Cut{c}, found[c]); len(kept) > 0 && !slices.Contains(m.Revivals, kept[0]) {
+					m.Revivals = append(m.Revivals, kept[0])
+				}
+			}
+		}
+	}
+	return purges
 }
 
 // writers returns the backups that have not expired, with those of which only files of rows are left.
@@ -168,19 +195,19 @@ func (l *listing) writers() []ID {
 	return slices.Compact(ids)
 }
 
-// purgesOf returns what a backup has recorded. One that an earlier release left unfinished has recorded nothing.
-func (p Place) purgesOf(ctx context.Context, l *listing, id ID) ([]Cut, error) {
+// recordOf returns what a backup has recorded. One that an earlier release left unfinished has recorded nothing.
+func (p Place) recordOf(ctx context.Context, l *listing, id ID) (Manifest, error) {
 	suffix := manifestSuffix
 	if l.has(string(id) + begunSuffix) {
 		if suffix = begunSuffix; l.sizes[string(id)+suffix] == 0 {
-			return nil, nil
+			return Manifest{}, nil
 		}
 	}
 	m, err := p.manifestIn(ctx, l, id, suffix)
 	if err != nil {
-		return nil, err
+		return Manifest{}, err
 	}
-	return m.Purges, nil
+	return *m, nil
 }
 
 // DisclaimErased takes the keys of revived tenants out of a file's extent, unless the file shows that it was not erased.

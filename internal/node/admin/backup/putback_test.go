@@ -210,3 +210,23 @@ func TestKnownAnErasedLastCopyIsToldWithoutItsManifest(t *testing.T) {
 		require.Equal(t, everyRow, got, "the erased rows count as held")
 	})
 }
+
+func TestKnownABackupOfASiteThatWasPutBackKeepsTheRowsFromAfterThePurge(t *testing.T) {
+	known.Fails(t, "rollback-drops-reopened-rows", "the reopened tenant's rows are gone", func(t *testing.T) {
+		var held extent.Ranges
+		play(t, func(s *scene) {
+			source := s.newCluster(firstDay)
+			source.offsets = []int64{10}
+			source.mustBackUp()
+			source.purge("acme", firstDay.Start()+5)
+			source.mustBackUp()
+			s.NoError(s.expireToOne())
+			source.putBack()
+			source.saved = nil // the copy is older than the write
+			source.mustRestore(source.mustBackUp())
+			held = source.held.On(firstDay).Keys()
+		})
+		require.True(t, held.Overlaps(rows.TenantRange("other")))
+		require.True(t, held.Overlaps(rows.TenantRange("acme")), "the reopened tenant's rows are gone")
+	})
+}

@@ -16,3 +16,5 @@ Old machines that such a start sends into a rebuild no longer give out their new
 The new ones could outrank them in turn, but then two controls would take the nodes from each other for as long as both ran, so that was not tried.
 
 **Tests.** `TestRule16AStartDoesNotBringBackControlMachinesThatWereReplaced`. `TestKnownControlDoesNotYieldToOldMachinesThatRestart` is expected to fail.
+
+In the simulator, restarting the new processes afterwards can leave every shard in doubt.

@@ -9,6 +9,6 @@ but all became suspects, and every query was refused until the doubts were dismi
 
 **Fix.** It does not count against a start whose tenure's past has its era, its epochs, its orders and its records.
 
-**Cost.** None. A [sibling](restored-control-suspects-the-others.md) is open.
+**Cost.** None. A [sibling](restored-control-suspects-the-others.md) is open, and so is the case of [more than eight restarts of control](long-stopped-node-makes-suspects.md).
 
 **Test.** `TestAStoppedNodeMakesNoSuspectOfAStartWhoseControlKnewAllThatItDoes`.

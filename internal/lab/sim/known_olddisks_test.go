@@ -76,3 +76,38 @@ func TestKnownARestartedWitnessShowsThatAnOldControlProvedAnOldDisk(t *testing.T
 		})
 	})
 }
+
+func TestKnownANodeThatWasDownForManyTenuresMakesNoSuspects(t *testing.T) {
+	bug.Fails(t, "long-stopped-node-makes-suspects", `a doubt, though only one node started`, func(t *testing.T) {
+		play(t, func(s *story) {
+			s.restoreControlAsCStarts(func() {
+				s.throttleTo(s.a, 1<<30)
+				s.Sleep(5 * time.Second)
+				s.c.Stop()
+				for range 10 { // more tenures than one names
+					s.Control.Restore(s.Control.Backup())
+					s.Sleep(5 * time.Second)
+				}
+			})
+			s.Empty(s.recordAt(s.a).Doubts, "a doubt, though only one node started")
+		})
+	})
+}
+
+func TestKnownANodeThatOnlyMissedARebuildReportsNoLostRows(t *testing.T) {
+	bug.Fails(t, "paused-node-reports-lost-rows", `an intact disk is reported as old`, func(t *testing.T) {
+		play(t, func(s *story) {
+			s.save(s.a)
+			backup := s.Control.Backup()
+			s.b.Isolate()
+			s.Sleep(2 * time.Minute)
+			s.Control.Restore(backup)
+			s.awaitRebuilt(s.a)
+			s.unaided()
+			s.Sleep(time.Minute)
+			s.b.Stop()
+			s.awaitProven(s.b)
+			s.False(s.b.Node.Session.LostRows(), "an intact disk is reported as old")
+		}, nodes(6))
+	})
+}

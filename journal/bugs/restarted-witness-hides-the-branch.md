@@ -7,6 +7,12 @@ Control is then emptied, and rebuilt as the third starts. The old disk stays pro
 
 **Cause.** The rebuild finds the branch by the last epoch that control told each witness. A node stores that only along with a change, such as one of its records, so a restart can lose it.
 
-**Not tried,** since it was found too late to test. A node could store that epoch whenever it rises, at the cost of a write on every node for each epoch.
+**What was tried.** A node stored that epoch whenever it changed, in a write that no ack waited for. The test passed, and on real processes 20 of 20 exports were refused, in all three variants.
+Restarts of the site, an emptied control and one lost disk raised no doubt in the simulator. It was left out for these reasons:
+
+- The extra write changes the schedule of simulated runs. `TestARebuildEndsWithoutAnyMemberOfAShard` then fails on seed 2, with a doubt that the checker finds unexplained.
+  It fails in the same way without the change on other seeds, such as 23 and 49. There was no time to settle that, or to run the other stories and the planted bugs.
+- The case then ends in a doubt, and queries are refused until an operator ends it. With a witness that ran throughout, it heals by itself.
+- A node that dies before its next heartbeat is answered, which can take 4 s, still has nothing to show.
 
 **Test.** `TestKnownARestartedWitnessShowsThatAnOldControlProvedAnOldDisk` is expected to fail.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 )
 
@@ -71,22 +72,31 @@ func TestANodeThatRanThroughARebuildHasASealAgain(t *testing.T) {
 	})
 }
 
-func TestARebuildEndsWithoutAnyMemberOfAShard(t *testing.T) {
-	play(t, func(s *story) {
-		s.save(s.a)
-		survivor := s.outsiders()[0]
-		for _, h := range []*sim.Host{s.a, s.b, s.c} {
-			h.Wipe()
-			h.PowerCut()
+func loseAShardWithControl(s *story) {
+	s.save(s.a)
+	survivor := s.outsiders()[0]
+	for _, h := range []*sim.Host{s.a, s.b, s.c} {
+		h.Wipe()
+		h.PowerCut()
+	}
+	s.loseControl()
+	s.startInTurn(s.a, s.b, s.c)
+	s.awaitRebuilt(survivor)
+	r := s.Table().At(s.Series[0].Key)
+	s.True(r.Halted())
+	s.False(r.Doubts[0].Remembered)
+	s.refused(survivor)
+}
+
+func TestARebuildEndsWithoutAnyMemberOfAShard(t *testing.T) { play(t, loseAShardWithControl, nodes(6)) }
+
+// It takes a layout in which none of the lost nodes gets a seat in the keys that nobody remembers.
+func TestKnownADoubtOfForgottenKeysNamesNodesThatWereLost(t *testing.T) {
+	bug.Fails(t, "gap-doubt-names-new-members", "no harm to the nodes which it names", func(t *testing.T) {
+		for seed := range uint64(60) {
+			playSeed(t, seed+1, loseAShardWithControl, nodes(6))
 		}
-		s.loseControl()
-		s.startInTurn(s.a, s.b, s.c)
-		s.awaitRebuilt(survivor)
-		r := s.Table().At(s.Series[0].Key)
-		s.True(r.Halted())
-		s.False(r.Doubts[0].Remembered)
-		s.refused(survivor)
-	}, nodes(6))
+	})
 }
 
 func TestASpareNodeThatMissedARebuildRaisesNoDoubt(t *testing.T) {

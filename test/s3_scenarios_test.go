@@ -17,18 +17,26 @@ import (
 // TestScenariosOnS3WithTLS runs the fault scenarios again, unchanged, in a copy of
 // this program whose clusters keep their parts on S3 and use TLS and tokens.
 func TestScenariosOnS3WithTLS(t *testing.T) {
-	scenarios := []string{
+	runOnS3WithTLS(t,
 		"TestNodeHealsUnaidedAndProvesIt",
 		"TestDamagedBlocksOnEveryReplicaHealEachOther",
 		"TestClosureOf4000ClaimsAnswers256Wants",
 		"TestTrimmedCatalogHealsADeepPartBesideItsStaleAncestor",
-		"TestWideSplitIsFetchedABlockAtATimeThroughARestart",
 		"TestUnreadablePartsDoNotStopMerges",
 		"TestControlIsRebuiltFromTheNodes",
 		"TestSecondFailureStopsNothingOnceStandInsSit",
-	}
+	)
+}
+
+func TestWideSplitOnS3WithTLS(t *testing.T) {
+	t.Parallel()
+	runOnS3WithTLS(t, "TestWideSplitIsFetchedABlockAtATimeThroughARestart")
+}
+
+func runOnS3WithTLS(t *testing.T, scenarios ...string) {
+	t.Helper()
 	url := s3test.Start(t)
-	width := flag.Lookup("test.parallel").Value.String() // no other test runs meanwhile
+	width := flag.Lookup("test.parallel").Value.String()
 	output := succeed(t, exec.CommandContext(t.Context(), os.Args[0], "-tls", "-bucket="+url,
 		"-test.v", "-test.parallel="+width, "-test.run=^("+strings.Join(scenarios, "|")+")$"))
 	t.Log(output)

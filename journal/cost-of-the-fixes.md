@@ -51,6 +51,19 @@ ad64dce6 ran ingest beside d3e39d4, and c05d74ad ran the heal, in the same way:
 
 Queries during a heal are slower. A second comparison, with ad64dce6, gave 42, 41, 41 against 86, 50, 83 ms. That was not traced to a fix.
 
+b16e1dee ran ingest once more, on a noisier host:
+
+| | d3e39d4 | b16e1dee |
+|---|---|---|
+| Thousand rows for each CPU-second | 512, 785, 771 | 633, 678, 725 |
+| Writes' p99, ms | 5.43, 4.52, 4.04 | 6.70, 6.94, 4.16 |
+| A query of one series, ms | 0.88, 0.84, 0.69 | 1.02, 0.93, 0.87 |
+| A wide `rate`, ms | 193, 142, 129 | 122, 146, 145 |
+| Million rows exported a second | 22.0, 22.3, 23.5 | 19.5, 24.8, 22.1 |
+| Scrub, MB/s | 738, 629, 714 | 513, 576, 597 |
+
+The medians of writes' p99, of one series and of the scrub are worse than the old range. That was not traced to a fix.
+
 Many tenants, long histories and large fleets were not measured.
 
 The hard case is a long window over pairs, since each window is now joined by itself. A day's graph of `rate(x[1d])` over 60 pairs that miss 2% of their scrapes

@@ -29,7 +29,6 @@ func TestScenariosOnS3WithTLS(t *testing.T) {
 }
 
 func TestWideSplitOnS3WithTLS(t *testing.T) {
-	t.Parallel()
 	runOnS3WithTLS(t, "TestWideSplitIsFetchedABlockAtATimeThroughARestart")
 }
 

@@ -13,17 +13,15 @@ import (
 
 var repository = os.DirFS("../../..")
 
-func TestTheReadmeAndTheMarksNameTheSameBugs(t *testing.T) {
-	require.ElementsMatch(t, listedBugs(t), markedBugs(t), "the first list is the README's, and the second the marks'")
+func TestTheTableAndTheMarksNameTheSameBugs(t *testing.T) {
+	require.ElementsMatch(t, listedBugs(t), markedBugs(t), "the first list is the table's, and the second the marks'")
 }
 
 // listedBugs returns the names in the table of known issues, but for rows that say they have no test.
 func listedBugs(t *testing.T) (names []string) {
-	readme, err := fs.ReadFile(repository, "README.md")
+	page, err := fs.ReadFile(repository, "docs/known-issues.md")
 	require.NoError(t, err)
-	_, section, found := strings.Cut(string(readme), "\n## Known issues\n")
-	require.True(t, found)
-	section, _, _ = strings.Cut(section, "\n#")
+	section, _, _ := strings.Cut(string(page), "\n#")
 	for _, row := range regexp.MustCompile("(?m)^\\| (`.+?`) \\|.*").FindAllStringSubmatch(section, -1) {
 		if !strings.Contains(row[0], "No test shows it") {
 			names = append(names, strings.Split(strings.ReplaceAll(row[1], "`", ""), ", ")...)

@@ -5,5 +5,5 @@
 - **Cause.** A series of the join was taken to have the buckets of one series of the repeated side. In the course of time it has those of all that match it.
 - **Fix.** `combine` bounds all of a series' buckets by those of all its matches, and by the union of that side's. The node peaks at 56 MiB.
 - **Cost.** Such a graph takes more stretches, or its subquery is computed first.
-- **Not tried.** One-to-one joins and `label_replace` can also make one series of several that follow each other. [That is open](one-to-one-join-in-subquery-memory.md).
+- **Not tried.** One-to-one joins and `label_replace` can also make one series of several that follow each other. [That was fixed later](one-to-one-join-in-subquery-memory.md).
 - **Test.** `TestAWindowOverAJoinIsChargedForAllTheSeriesThatItTakesFrom`.

@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -28,38 +29,18 @@ func dependsOnStart(expr parser.Expr) (depends bool) {
 	return depends
 }
 
-// nextStretch returns some of the first steps, such that the engine may begin at the one after. They are more than count only if no fewer will do.
-func nextStretch(expr parser.Expr, g grid, count int) grid {
-	if count < g.count && !misplacesAt(expr, g.start) {
-		for count > 1 && misplacesAt(expr, g.after(count).start) {
-			count--
-		}
-		for count < g.count && misplacesAt(expr, g.after(count).start) {
-			count++
-		}
+// shiftsAnAt reports whether a node has an @ and lies within a subquery that has an offset or an @ itself. If that subquery's first
+// step is the engine's own, the engine does not work out the node's offset again, and reads the wrong time.
+func shiftsAnAt(node parser.Node, path []parser.Node) bool {
+	var at *int64
+	switch node := node.(type) {
+	case *parser.VectorSelector:
+		at = node.Timestamp
+	case *parser.SubqueryExpr:
+		at = node.Timestamp
 	}
-	return g.first(count)
-}
-
-// misplacesAt reports whether the engine reads an @ at the wrong time if it begins at a step. It does not work out the
-// offset again for a subquery whose first step is its own, though that subquery has an offset or an @ itself.
-func misplacesAt(expr parser.Expr, start int64) (misplaces bool) {
-	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
-		selector, isSelector := node.(*parser.VectorSelector)
-		inner, isSubquery := node.(*parser.SubqueryExpr)
-		if (!isSelector || selector.Timestamp == nil) && (!isSubquery || inner.Timestamp == nil) {
-			return nil
-		}
-		u := use{first: start}
-		for _, outer := range path {
-			if subquery, ok := outer.(*parser.SubqueryExpr); ok {
-				before := u.first
-				u.enter(subquery)
-				shifted := subquery.Timestamp != nil && *subquery.Timestamp != before || subquery.OriginalOffset != 0
-				misplaces = misplaces || u.first == before && shifted
-			}
-		}
-		return nil
+	return at != nil && slices.ContainsFunc(path, func(outer parser.Node) bool {
+		subquery, ok := outer.(*parser.SubqueryExpr)
+		return ok && (subquery.Timestamp != nil || subquery.OriginalOffset != 0)
 	})
-	return misplaces
 }

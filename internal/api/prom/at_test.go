@@ -1,17 +1,19 @@
 package prom
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
-// The subquery begins at the graph's second step, so no run is shorter than two. Its points take over half of the memory.
+// The subquery's points take over half of the memory.
 func TestTheShortestRunOfStepsMayTakeAllTheMemory(t *testing.T) {
 	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
 	f.grid(100, 2)
@@ -40,21 +42,36 @@ func TestASubqueryWhoseOwnAtIsAtTheFirstStepMisplacesNothing(t *testing.T) {
 }
 
 // The subquery begins at the graph's first step, where the engine misplaces the inner @.
-func TestKnownAGraphThatBeginsWhereAnAtIsMisplacedIsTheSameInStretches(t *testing.T) {
-	known.Fails(t, "at-first-step-mixed", "the answers differ", func(t *testing.T) {
-		small, large := askSmallAndLarge(t, "0.1", "sum(m * 0 + scalar(max_over_time((load @ 60)[130s:1m] @ end())))")
-		if small != large {
-			t.Error("the answers differ")
-		}
-	})
+func TestAGraphThatBeginsWhereAnAtIsMisplacedIsTheSameInStretches(t *testing.T) {
+	small, large := askSmallAndLarge(t, "0.1", "sum(m * 0 + scalar(max_over_time((load @ 60)[130s:1m] @ end())))")
+	require.Contains(t, large, `[60,"200"]`)
+	require.Equal(t, large, small)
 }
 
 // The engine would misplace the inner @ if it began at any step from 200 s on.
-func TestKnownAGraphWithAnAtInNestedSubqueriesIsEvaluatedInStretches(t *testing.T) {
-	known.Fails(t, "at-nested-refused", "8.0 MiB in memory", func(t *testing.T) {
-		f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
-		f.grid(100, 2)
-		f.answers("query_range?lookback_delta=1d&start=199&end=299&step=0.01&query="+
-			"count(m * scalar(max_over_time(max_over_time(count(m @ 1)[100s:100s] @ 250)[100s:100s])))", `[299,"100"]`)
-	})
+func TestAGraphWithAnAtInNestedSubqueriesIsEvaluatedInStretches(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
+	f.grid(100, 2)
+	f.answers("query_range?lookback_delta=1d&start=199&end=299&step=0.01&query="+
+		"count(m * scalar(max_over_time(max_over_time(count(m @ 1)[100s:100s] @ 250)[100s:100s])))", `[299,"100"]`)
+}
+
+func TestAnAtInSubqueriesIsTheConstantThatItReads(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{})
+	f.Write(minutely(labels.FromStrings("__name__", "load"), 1, 2, 4, 8, 16, 32, 64, 128))
+	random := rand.New(rand.NewPCG(1, 1))
+	pick := func(of ...string) string { return of[random.IntN(len(of))] }
+	for range 300 {
+		query := "sum(TERM) + sum(load)"
+		for range 1 + random.IntN(3) {
+			query = fmt.Sprintf("sum_over_time((%s)[%s:%s] %s) %s", query, pick("30s", "1m", "2m", "130s", "190s"), pick("30s", "1m"),
+				pick("", "@ start()", "@ end()", "@ 240", "offset 1m", "offset -1m", "offset -2m"), pick("", "+ sum(load)"))
+		}
+		start := 60 + 60*random.IntN(4)
+		request := fmt.Sprintf("query_range?lookback_delta=1d&start=%d&end=%d&step=30&query=%s", start, start+120, query)
+		status, want := f.ask(strings.Replace(request, "TERM", "vector(2)", 1))
+		require.Equal(t, http.StatusOK, status, want)
+		_, got := f.ask(strings.Replace(request, "TERM", "load @ 60", 1))
+		require.Equal(t, want, got, request)
+	}
 }

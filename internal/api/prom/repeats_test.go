@@ -15,7 +15,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
@@ -202,21 +201,23 @@ func testWindowOverAJoin(t *testing.T) {
 	require.Less(t, grown, int64(2*budget))
 }
 
-func TestKnownAWindowOverAOneToOneJoinIsChargedForAllTheSeriesThatItTakesFrom(t *testing.T) {
-	known.MayFail(t, "one-to-one-join-in-subquery-memory", "is not less than", func(t *testing.T) {
-		const budget = 16 << 20
-		f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget}), new(rows.Batch)
-		for job := range 20 {
-			batch.Add(rows.NewSeries("t", rowstest.Labels("weight", "job", strconv.Itoa(job))), 0, 0, "")
-			for i := range 60 {
-				batch.Add(rows.NewSeries("t", rowstest.Labels("h", "job", strconv.Itoa(job), "pod", strconv.Itoa(i))), int64(i)*1000, 0, flat(40*i, 40))
-			}
+func TestAWindowOverAOneToOneJoinIsChargedForAllTheSeriesThatItTakesFrom(t *testing.T) {
+	withExactHeap(t, testWindowOverAOneToOneJoin)
+}
+
+func testWindowOverAOneToOneJoin(t *testing.T) {
+	const budget = 16 << 20
+	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget}), new(rows.Batch)
+	for job := range 20 {
+		batch.Add(rows.NewSeries("t", rowstest.Labels("weight", "job", strconv.Itoa(job))), 0, 0, "")
+		for i := range 60 {
+			batch.Add(rows.NewSeries("t", rowstest.Labels("h", "job", strconv.Itoa(job), "pod", strconv.Itoa(i))), int64(i)*1000, 0, flat(40*i, 40))
 		}
-		f.Write(batch)
-		grown := liveGrowth(func() {
-			f.answers("query_range?start=59&end=59.75&step=0.005&query="+
-				"count(sum_over_time(((weight - 1) * on(job) last_over_time(h[1s]))[60s:1s]))", `[59.750,"20"]`)
-		})
-		require.Less(t, grown, int64(2*budget))
-	})
+	}
+	f.Write(batch)
+	const sums = "sum_over_time(((weight - 1) * on(job) last_over_time(h[1s]))[60s:1s])"
+	grown := liveGrowth(func() { f.answers("query_range?start=59&end=59.75&step=0.005&query=count("+sums+")", `[59.750,"20"]`) })
+	require.Less(t, grown, int64(2*budget))
+	// Sampling the heap can miss its peak, but a refusal cannot be missed: one step of this repeats a sum of 19 kB 1,200 times.
+	f.fails("query?time=59&query=count(count_over_time(h[1m]) * on(job) group_left "+sums+")", http.StatusUnprocessableEntity, "16 MiB in memory")
 }

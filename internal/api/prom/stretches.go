@@ -127,15 +127,7 @@ func (e *evaluation) runStretches(ctx context.Context, expr parser.Expr, g grid,
 				return err
 			}
 		}
-		some := nextStretch(expr, g, count)
-		if some.count > count {
-			need := e.needs(expr, g)
-			more := min(max(need(some.count)-need(count), 0), float64(e.usage.maxBytes))
-			if err := e.pay(ctx, room, query.Cost{Bytes: int64(more)}); err != nil {
-				return err
-			}
-			count = some.count
-		}
+		some := g.first(count)
 		g = g.after(some.count)
 		e.stmt.Start, e.stmt.End = time.UnixMilli(some.start), time.UnixMilli(some.last())
 		part := e.query.Exec(ctx)

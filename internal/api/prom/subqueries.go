@@ -3,6 +3,7 @@ package prom
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -20,9 +21,24 @@ import (
 // retryShare is the fraction of the steps, by its denominator, that is tried next if their subqueries' points do not fit.
 const retryShare = 8
 
-// computesFirst reports whether an expression has something to compute first, and one of its steps takes more than a stretch should.
+// computesFirst reports whether an expression must have something computed first, or can, and one of its steps takes more than a stretch should.
 func (e *evaluation) computesFirst(expr parser.Expr, g grid) bool {
-	return len(e.findFirst(&expr, false)) > 0 && !(e.needs(expr, g)(1) <= e.left()/stretchShare) && !dependsOnStart(expr)
+	return e.hasDoubtfulSubquery(expr) ||
+		len(e.findFirst(&expr, false)) > 0 && !(e.needs(expr, g)(1) <= e.left()/stretchShare) && !dependsOnStart(expr)
+}
+
+// hasDoubtfulSubquery reports whether a subquery may not be left to the engine: because that can misplace an @ in it, or because
+// it reads histograms. One of its series can have the buckets of many stored ones, for which there is no useful bound.
+func (e *evaluation) hasDoubtfulSubquery(expr parser.Expr) (doubtful bool) {
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		if selector, ok := node.(*parser.VectorSelector); ok && slices.ContainsFunc(path, isSubquery) {
+			read := e.selected[selector.LabelMatchers[0]]
+			doubtful = doubtful || read != nil && read.bucketsBytes > 0
+		}
+		doubtful = doubtful || shiftsAnAt(node, path)
+		return nil
+	})
+	return doubtful
 }
 
 // early is an expression that is computed first, and the place that its result takes.
@@ -64,21 +80,25 @@ func (e *evaluation) run(ctx context.Context, expr parser.Expr, g grid, into *ga
 	}
 	var oneStep int64 // what the subqueries of the shortest run took, once that is known
 	for count := g.count; g.count > 0; {
-		some := nextStretch(expr, g, count)
-		shortest, mostBytes := some.count == nextStretch(expr, g, 1).count, int64(0)
+		some := g.first(count)
+		shortest, mostBytes := some.count == 1 || dependsOnStart(expr), int64(0)
 		if !shortest {
 			mostBytes = (int64(e.left())+oneStep)/2 + 1 // the rest is for the stretches and the answer
 		}
-		switch bytes, fitted, err := e.runOnComputed(ctx, expr, some, mostBytes, into); {
+		switch bytes, unfit, err := e.runOnComputed(ctx, expr, some, mostBytes, into); {
 		case err != nil:
 			return err
-		case fitted:
+		case unfit == nil:
 			if g = g.after(some.count); shortest && oneStep == 0 {
 				oneStep, count = bytes+1, g.count // more steps may add little to that
 			}
+		case e.hasDoubtfulSubquery(expr):
+			if count = max(some.count/retryShare, 1); shortest {
+				return unfit
+			}
 		default:
 			// The engine holds dense points in less room, and may so take more steps at once.
-			count = max(min(count, some.count)/retryShare, 1)
+			count = max(some.count/retryShare, 1)
 			if plain, cost := e.planStretch(expr, g); shortest || plain > count && float64(cost.Bytes) <= e.left() {
 				return e.runStretches(ctx, expr, g, into)
 			}
@@ -87,28 +107,29 @@ func (e *evaluation) run(ctx context.Context, expr parser.Expr, g grid, into *ga
 	return nil
 }
 
-// runOnComputed computes an expression's subqueries and repeated sums for some steps and, if they fit, the expression. It returns their memory.
-func (e *evaluation) runOnComputed(ctx context.Context, expr parser.Expr, g grid, mostBytes int64, into *gathered) (bytes int64, fitted bool, _ error) {
+// runOnComputed computes an expression's subqueries and repeated sums for some steps and, if they fit, the expression.
+// It returns their memory, or why they do not fit.
+func (e *evaluation) runOnComputed(ctx context.Context, expr parser.Expr, g grid, mostBytes int64, into *gathered) (bytes int64, unfit, _ error) {
 	points := e.newShare()
 	defer points.refund()
 	for _, first := range e.findFirst(&expr, false) {
 		place, result := first.place, &gathered{share: points, mostBytes: mostBytes}
 		asked, at := *place, grid{g.start, max(g.step, 1), g.count}
-		subquery, isSubquery := asked.(*parser.SubqueryExpr)
-		if isSubquery {
+		subquery, _ := asked.(*parser.SubqueryExpr)
+		if subquery != nil {
 			at = g.ofSubquery(subquery)
 		}
 		if at.count > 0 {
 			if err := e.run(ctx, first.expr, at, result); errors.Is(err, errTooManySteps) || errors.Is(err, errTooLarge) {
-				return 0, false, nil
+				return 0, err, nil
 			} else if err != nil {
-				return 0, false, err
+				return 0, nil, err
 			}
 		}
 		name := &labels.Matcher{Name: rows.MetricName}
 		e.selected[name] = asComputed(result.sorted())
 		selector := &parser.VectorSelector{LabelMatchers: []*labels.Matcher{name}}
-		if isSubquery {
+		if subquery != nil {
 			forgetResetHints(result.series)
 			selector.OriginalOffset, selector.Timestamp = subquery.OriginalOffset, subquery.Timestamp
 			*place = &parser.MatrixSelector{Range: subquery.Range, VectorSelector: selector}
@@ -119,7 +140,7 @@ func (e *evaluation) runOnComputed(ctx context.Context, expr parser.Expr, g grid
 		defer func() { *place = asked; delete(e.selected, name) }()
 	}
 	points.refundPoints() // the limit on samples is the engine's to keep now
-	return points.taken.Bytes, true, e.runStretches(ctx, expr, g, into)
+	return points.taken.Bytes, nil, e.runStretches(ctx, expr, g, into)
 }
 
 // ofSubquery returns the steps of a subquery that these steps look at.

@@ -2,6 +2,10 @@
 // list of bugs in turn, and requires the named test to catch it. The bugs reach
 // the compiler through `go test -overlay`, so no source file changes.
 //
+// Bugs that change only the bodies of functions share one build, in which the
+// environment switches one on. Any other bug gets a build of its own, which
+// costs about 20 CPU-seconds.
+//
 // Run it from the root of the repository:
 //
 //	go run ./internal/lab/sim/planted [-only REGEXP] [-seeds N]
@@ -9,23 +13,19 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+	"golang.org/x/sync/errgroup"
 )
-
-// bugsAtOnce is how many builds run together. Each keeps about two processors busy.
-var bugsAtOnce = max(runtime.GOMAXPROCS(0)/2, 1)
 
 var (
 	failedSeed = regexp.MustCompile(`(?m)^\s+\S+ seed \d+: `)
@@ -37,15 +37,9 @@ func main() {
 	only := flag.String("only", "", "plant only the bugs whose names match this")
 	seeds := flag.Int("seeds", 0, "also count how many of this many random seeds catch each bug")
 	flag.Parse()
-	pattern, err := regexp.Compile(*only)
+	chosen, err := choose(bugs, *only)
 	if err == nil {
-		chosen := slices.DeleteFunc(bugs, func(b bug) bool { return !pattern.MatchString(b.name) })
-		err = sched.Each(sched.Real, len(chosen), bugsAtOnce, func(i int) error {
-			if err := chosen[i].hunt(context.Background(), *seeds); err != nil {
-				return fmt.Errorf("%s: %w", chosen[i].name, err)
-			}
-			return nil
-		})
+		err = huntAll(context.Background(), chosen, *seeds)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -53,66 +47,101 @@ func main() {
 	}
 }
 
-// hunt builds the tests with the bug in, and prints how they caught it.
-func (b bug) hunt(ctx context.Context, seeds int) error {
-	dir, err := os.MkdirTemp("", "planted")
+// choose returns the bugs whose names match only, of which there must be some.
+func choose(all []bug, only string) ([]bug, error) {
+	pattern, err := regexp.Compile(only)
+	if err != nil {
+		return nil, err
+	}
+	chosen := slices.DeleteFunc(slices.Clone(all), func(b bug) bool { return !pattern.MatchString(b.name) })
+	if len(chosen) == 0 {
+		return nil, fmt.Errorf("no planted bug's name matches %q", only)
+	}
+	return chosen, nil
+}
+
+// huntAll hunts every bug, and reports all that got away.
+func huntAll(ctx context.Context, chosen []bug, seeds int) error {
+	work, err := os.MkdirTemp("", "planted")
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
-	overlay, err := b.writeOverlay(dir)
-	if err != nil {
-		return err
+	defer os.RemoveAll(work)
+
+	variants := map[int][]variant{}
+	for i, b := range chosen {
+		if vs, err := b.variants(".", i); err == nil {
+			variants[i] = vs
+		}
 	}
-	tests := filepath.Join(dir, "sim.test")
-	if out, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", tests, "./internal/lab/sim").CombinedOutput(); err != nil {
-		return fmt.Errorf("does not build: %w\n%s", err, out)
+	sharing := make([]bool, len(chosen))
+	for i := range variants {
+		sharing[i] = true
 	}
+	shared := sync.OnceValues(func() (string, error) { return buildShared(ctx, work, variants) })
+	// program builds tests that have the ith bug in.
+	program := func(i int) (string, error) {
+		if sharing[i] {
+			if tests, err := shared(); err != nil || variants[i] != nil {
+				return tests, err
+			}
+		}
+		texts, err := chosen[i].plant(".")
+		if err != nil {
+			return "", err
+		}
+		return build(ctx, work, texts)
+	}
+
+	failures := make([]error, len(chosen))
+	var hunts errgroup.Group
+	hunts.SetLimit(runtime.GOMAXPROCS(0))
+	for _, shares := range []bool{false, true} { // the slow ones first
+		for i, b := range chosen {
+			if sharing[i] != shares {
+				continue
+			}
+			hunts.Go(func() error {
+				tests, err := program(i)
+				if err == nil {
+					err = b.hunt(ctx, tests, i, seeds)
+				}
+				if err != nil {
+					failures[i] = fmt.Errorf("%s: %w", b.name, err)
+				}
+				return err
+			})
+		}
+	}
+	if hunts.Wait() == nil {
+		fmt.Printf("planted bugs caught: %d, of which %d needed builds of their own\n", len(chosen), len(chosen)-len(variants))
+	} else if _, err := shared(); err != nil {
+		return err // once, and not for each bug
+	}
+	return errors.Join(failures...)
+}
+
+// hunt runs the bug's test with the bug of that number on, and prints how it was caught.
+func (b bug) hunt(ctx context.Context, tests string, number, seeds int) error {
 	// Failing is the point, so the output decides, and not the exit status.
-	out, _ := exec.CommandContext(ctx, tests, "-test.run", "^"+b.caughtBy+"$", "-story").CombinedOutput()
-	if !strings.Contains(string(out), "--- FAIL: "+b.caughtBy) {
+	run := func(args ...string) string {
+		cmd := exec.CommandContext(ctx, tests, args...)
+		cmd.Env = append(os.Environ(), fmt.Sprint(switchVariable, "=", number))
+		out, _ := cmd.CombinedOutput()
+		return string(out)
+	}
+	out := run("-test.run", "^"+b.caughtBy+"$", "-test.failfast", "-story")
+	if !strings.Contains(out, "--- FAIL: "+b.caughtBy) {
 		return fmt.Errorf("NOT CAUGHT by %s\n%s", b.caughtBy, out)
 	}
 	report := fmt.Sprintf("caught: %s\n    by %s", b.name, b.caughtBy)
-	if found := verdict.FindStringSubmatch(string(out)); found != nil {
+	if found := verdict.FindStringSubmatch(out); found != nil {
 		report += ": " + found[1] + found[2]
 	}
 	if seeds > 0 {
-		out, _ := exec.CommandContext(ctx, tests, "-test.run", "^TestSeeds$", "-seeds", fmt.Sprint(seeds)).CombinedOutput()
-		report += fmt.Sprintf("\n    and by %d of %d seeds", len(failedSeed.FindAll(out, -1)), seeds)
+		out := run("-test.run", "^TestSeeds$", "-seeds", fmt.Sprint(seeds))
+		report += fmt.Sprintf("\n    and by %d of %d seeds", len(failedSeed.FindAllString(out, -1)), seeds)
 	}
 	fmt.Println(report)
 	return nil
-}
-
-// plant returns the changed text of each file, by its path under root.
-func (b bug) plant(root string) (map[string]string, error) {
-	texts := map[string]string{}
-	for _, e := range b.edits {
-		path := filepath.Join(root, "internal", e.file)
-		if texts[path] == "" {
-			text, err := os.ReadFile(path)
-			if err != nil {
-				return nil, err
-			}
-			texts[path] = string(text)
-		}
-		if n := strings.Count(texts[path], e.from); n != 1 {
-			return nil, fmt.Errorf("%s has %q %d times, not once: bring internal/lab/sim/planted/bugs.go up to date", e.file, e.from, n)
-		}
-		texts[path] = strings.Replace(texts[path], e.from, e.to, 1)
-	}
-	return texts, nil
-}
-
-func (b bug) writeOverlay(dir string) (string, error) {
-	texts, err := b.plant(".")
-	replace := map[string]string{}
-	for path, text := range texts {
-		replace[path] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
-		err = errors.Join(err, os.WriteFile(replace[path], []byte(text), 0o600))
-	}
-	overlay := filepath.Join(dir, "overlay.json")
-	encoded, encodeErr := json.Marshal(map[string]any{"Replace": replace})
-	return overlay, errors.Join(err, encodeErr, os.WriteFile(overlay, encoded, 0o600))
 }

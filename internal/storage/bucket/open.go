@@ -6,17 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"net/url"
-	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
-	"gopkg.in/ini.v1"
 
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -108,46 +104,4 @@ func newClient(options url.Values) (*minio.Client, error) {
 		Creds: credentials.New(provider), Secure: secure, Region: options.Get("region"),
 		Transport: bodyGuard{replyChecker{transport}}, MaxRetries: s3Attempts,
 	})
-}
-
-// providerOf returns the one source of keys that was asked for. There is no
-// chain of fallbacks, so a cloud's metadata service is asked only by name.
-func providerOf(source string) (credentials.Provider, error) {
-	switch source {
-	case "", "env":
-		return &credentials.EnvAWS{}, nil
-	case "file":
-		return &fileKeys{}, nil
-	case "metadata":
-		return &credentials.IAM{}, nil
-	}
-	return nil, errors.New("credentials must be env, file or metadata")
-}
-
-// fileKeys reads AWS's shared credentials file again every keyFileInterval, so
-// that keys rotate without a restart.
-type fileKeys struct{ credentials.Expiry }
-
-const keyFileInterval = 10 * time.Second
-
-func (f *fileKeys) Retrieve() (credentials.Value, error) { return f.RetrieveWithCredContext(nil) }
-
-// RetrieveWithCredContext takes only keys that are in that one file. The library's provider would
-// also read ~/.aws/config, run a profile's program, or call a sign-on service.
-func (f *fileKeys) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
-	home, _ := os.UserHomeDir() // without one, the file has to be named
-	file, err := ini.Load(cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join(home, ".aws", "credentials")))
-	if err == nil {
-		profile := file.Section(cmp.Or(os.Getenv("AWS_PROFILE"), "default"))
-		keys := credentials.Value{
-			AccessKeyID: profile.Key("aws_access_key_id").String(), SecretAccessKey: profile.Key("aws_secret_access_key").String(),
-			SessionToken: profile.Key("aws_session_token").String(), SignerType: credentials.SignatureV4,
-		}
-		if keys.AccessKeyID != "" && keys.SecretAccessKey != "" {
-			f.SetExpiration(time.Now().Add(keyFileInterval), 0)
-			return keys, nil
-		}
-	}
-	// The parser's message can quote a line of the file.
-	return credentials.Value{}, errors.New("cannot read keys: check that AWS_SHARED_CREDENTIALS_FILE has aws_access_key_id and aws_secret_access_key under AWS_PROFILE")
 }

@@ -35,8 +35,8 @@ const (
 	maxPutBytes = 5 << 30
 )
 
-// errArchived is S3's one lasting refusal of an object that it has. As with a disk's, that copy does not count.
-var errArchived = fmt.Errorf("the object has been moved to an archive: %w", syscall.ENOMEDIUM)
+// ErrArchived is S3's one lasting refusal of an object that it has. As with a disk's, that copy does not count.
+var ErrArchived = fmt.Errorf("the object has been moved to an archive: %w", syscall.ENOMEDIUM)
 
 // warmClasses are the storage classes whose objects can always be read at once.
 var warmClasses = []string{"", "STANDARD", "STANDARD_IA", "ONEZONE_IA", "REDUCED_REDUNDANCY", "GLACIER_IR", "EXPRESS_ONEZONE", "NEARLINE", "COLDLINE"}
@@ -166,7 +166,7 @@ func (o *s3Object) ReadAt(p []byte, offset int64) (int, error) {
 		case o.bucket.missing(ctx, o.name, err):
 			return 0, o.bucket.pathError("read", o.name, fs.ErrNotExist)
 		case minio.ToErrorResponse(err).Code == "InvalidObjectState":
-			return 0, o.bucket.pathError("read", o.name, errArchived)
+			return 0, o.bucket.pathError("read", o.name, ErrArchived)
 		case err != nil:
 			return 0, o.bucket.fail("read", o.name, err)
 		}

@@ -90,13 +90,14 @@ func decode(r io.ReaderAt) (l Label, err error) {
 }
 
 // read returns the label of a place. A damaged one counts as none, so that a flipped bit does not keep a node down.
+// So does one that S3 has archived: a node that had taken the bucket over would have written a new one.
 func read(ctx context.Context, place bucket.Bucket, name string) (l Label, err error) {
 	for spare := range maxSpares {
 		if l, err = readFile(ctx, place, disk.SpareName(name, spare)); !disk.BadInode(err) {
 			break
 		}
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) && !disk.BadInode(err) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) && !errors.Is(err, bucket.ErrArchived) && !disk.BadInode(err) {
 		return Label{}, fmt.Errorf("read %s: %w", name, err)
 	}
 	return l, nil

@@ -102,6 +102,20 @@ func TestADamagedLabelIsWrittenAgain(t *testing.T) {
 	}
 }
 
+func TestAnArchivedLabelIsWrittenAgain(t *testing.T) {
+	s, archived := newSite(t), true
+	s.claim(0xa, 1, "a", "parts")
+	s.SetHook(func(op simdisk.Op) error {
+		archived = archived && (op.Dir != "parts" || op.Kind != simdisk.Write)
+		if archived && op.Kind == simdisk.Read && op.Name == owner.BucketFile {
+			return bucket.ErrArchived
+		}
+		return nil
+	})
+	require.NoError(t, s.claim(0xa, 1, "a", "parts").Bucket().Delete(t.Context(), "1.part"))
+	require.False(t, archived)
+}
+
 func TestADiskKeepsToItsBucket(t *testing.T) {
 	s := newSite(t)
 	s.claim(0xa, 1, "a", "parts")

@@ -51,7 +51,8 @@ func (c *frontFlags) handler(f front, tenants *limits.Registry) http.Handler {
 	n := f.node
 	return api.New(api.Config{
 		Writer: n.Router, Table: n.Table, Horizon: n.View.Horizon, Tenant: n.View.Tenant, Now: n.View.Clock.Now, AwaitStart: n.Router.AwaitStart,
-		RenewRule: n.View.RenewRule, Ready: n.Unready, Overloaded: f.guard.Err, Admitter: n.Router, Shares: n.Budget.Shares, Healthy: n.Unhealthy,
+		RenewRule: n.View.RenewRule, Overloaded: f.guard.Err, Admitter: n.Router, Shares: n.Budget.Shares,
+		Healthy: n.Unhealthy, Serving: n.NotServing, Ready: n.Unready,
 		Reads: prom.New(prom.Config{
 			Reader: n.Reader, Shares: n.Budget.Shares, Now: n.Session.Routes.Now, Version: version(), Limits: queryLimits(tenants),
 			MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics, Log: f.log, SlowAfter: time.Duration(c.SlowQuery),

@@ -49,8 +49,8 @@ type Config struct {
 	Now func() (time.Time, error)
 	// AwaitStart holds a write for a moment, if the node has just started and the three above have no answers yet.
 	AwaitStart func(context.Context)
-	// Ready returns why the node cannot serve, or nil.
-	Ready func() error
+	// Serving returns why a load balancer should avoid the node, and Ready why a rollout should wait for it, or nil.
+	Serving, Ready func() error
 	// Overloaded returns why the node has no memory for more rows, or nil.
 	Overloaded func() error
 	// Admitter, if set, gives each write its turn before it is parsed.
@@ -116,6 +116,7 @@ func New(cfg Config) http.Handler {
 	route(s.allow(creds.Admin, http.HandlerFunc(pprof.Trace)), "GET /debug/pprof/trace")
 	route(s.allow(anyAccess, promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})), "GET /metrics")
 	route(Probe("healthy", cfg.Healthy), "GET /-/healthy", "GET /health")
+	route(Probe("serving", cfg.Serving), "GET /-/serving")
 	route(Probe("ready", cfg.Ready), "GET /-/ready", "GET /ready")
 	return mux
 }
@@ -132,6 +133,9 @@ func (cfg Config) withDefaults() Config {
 	}
 	if cfg.AwaitStart == nil {
 		cfg.AwaitStart = func(context.Context) {}
+	}
+	if cfg.Serving == nil {
+		cfg.Serving = func() error { return nil }
 	}
 	if cfg.Ready == nil {
 		cfg.Ready = func() error { return nil }

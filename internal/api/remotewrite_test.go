@@ -119,9 +119,15 @@ func TestVersion2CountsOnlyWhatWasSaved(t *testing.T) {
 	require.Equal(t, []string{"0", "0", "0"}, written(w))
 }
 
+func TestANodeThatCannotServeSaysWhy(t *testing.T) {
+	f := newFront(api.Config{Serving: func() error { return errors.New("evicted") }})
+	requireReply(t, f.do(http.MethodGet, "/-/serving", nil), http.StatusServiceUnavailable, "evicted")
+}
+
 func TestReadinessNamesItsCause(t *testing.T) {
 	cause := errors.New("waiting for control")
 	f := newFront(api.Config{Ready: func() error { return cause }})
+	requireReply(t, f.do(http.MethodGet, "/-/serving", nil), http.StatusOK)
 	requireReply(t, f.do(http.MethodGet, "/-/healthy", nil), http.StatusOK)
 	requireReply(t, f.do(http.MethodGet, "/-/ready", nil), http.StatusServiceUnavailable, "waiting for control")
 	cause = nil

@@ -143,8 +143,6 @@ type Node struct {
 	watchdog   *watchdog
 	lockWatch  *lockWatch
 	onRestored func([]quorum.NodeID)
-	// commonOutage says that most nodes have started without their buckets.
-	commonOutage atomic.Bool
 	// unchecked is set until the start has read from its parts.
 	unchecked atomic.Bool
 }
@@ -238,7 +236,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	n.Admin = admin.New(admin.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
 		Version: cfg.Version, Credentials: cfg.Credentials, Fetcher: n.Fetcher, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
-		Reader: n.Reader, Budget: n.Budget, Unchecked: n.unchecked.Load, LacksBucket: n.lacksBucket,
+		Reader: n.Reader, Budget: n.Budget, Unchecked: n.unchecked.Load,
 	})
 	n.watchdog = &watchdog{rt: rt, log: log, probes: n.probes()}
 	n.unchecked.Store(true)

@@ -1,7 +1,7 @@
 package node
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"time"
 
@@ -22,26 +22,25 @@ var (
 	errUnlisted = errors.New("the node started while S3 was away, and has yet to see that its parts are there")
 )
 
+// NotServing says why a load balancer should send the node no requests, or returns nil.
+func (n *Node) NotServing() error { return cmp.Or(n.View.Unready(), n.Vitals.Unready()) }
+
 // Unready says why the node is not ready, or returns nil. A rolling operation waits for readiness before it
-// takes the next node away, so a node is not ready while rows that it lost are short of a copy.
+// takes the next node away, so a node is not ready until it has seen its parts, and rows that it lost have all their copies.
 // It serves whatever reaches it all the same.
 func (n *Node) Unready() error {
 	if err := n.View.Unready(); err != nil {
 		return err
 	}
 	unlisted, unchecked := n.Session.Unlisted(), n.unchecked.Load() // first, since a refill begins before these end
-	switch {
-	case !n.refilling():
-	case n.Session.OnlyRefused() && n.commonOutage.Load(): // as it would be, had it kept running
-	case n.Session.Unchecked() == nil:
+	switch refilling := n.refilling(); {
+	case refilling && n.Session.Unchecked() == nil:
 		return errRefilling
-	case !n.commonOutage.Load() || !unlisted:
+	case refilling:
 		return errMayBeOld
-	}
-	if unlisted && !n.commonOutage.Load() {
+	case unlisted:
 		return errUnlisted
-	}
-	if unchecked && !n.commonOutage.Load() {
+	case unchecked:
 		return errUnchecked
 	}
 	return n.Vitals.Unready()
@@ -73,9 +72,7 @@ func (n *Node) awaitRefill() {
 
 // firstRefill is refill, after the checks of a start.
 func (n *Node) firstRefill() bool {
-	ctx, cancel := context.WithCancel(n.life)
-	defer cancel()
-	return (!n.Session.Unlisted() || n.awaitListing()) && n.checkParts(ctx) && n.refill()
+	return (!n.Session.Unlisted() || n.awaitListing()) && n.checkParts() && n.refill()
 }
 
 // refill ends a refill once its rows are restored, and reports whether the node still runs.
@@ -101,14 +98,10 @@ func (n *Node) refill() bool {
 	return true
 }
 
-// awaitListing waits for a bucket that was away at the start, and reports whether it came back. If most nodes
-// have restarted together they are ready meanwhile, or a load balancer would be left with none.
+// awaitListing waits for a bucket that was away at the start, and reports whether it came back.
 func (n *Node) awaitListing() bool {
-	ctx, cancel := context.WithCancel(n.life)
-	defer cancel()
-	n.tasks.Go(func() { n.commonOutage.Store(n.Admin.AwaitCommonOutage(ctx) == nil) })
 	for n.Store.Unlisted() {
-		if !sched.Sleep(ctx, n.rt, listingLook) {
+		if !sched.Sleep(n.life, n.rt, listingLook) {
 			return false
 		}
 	}

@@ -1,9 +1,7 @@
 package node
 
 import (
-	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -21,21 +19,16 @@ var errUnchecked = errors.New("the node has just started, and has yet to see tha
 // checkParts looks for a bucket that was damaged as a whole while the node was down, and reports whether the node still runs.
 // Such a start has lost rows. None of its copies counts until it has found them all.
 // The parts include those that the start has adopted, by their footers alone.
-// If S3 fails reads, it watches for a common outage until ctx ends.
-func (n *Node) checkParts(ctx context.Context) bool {
-	troubled := sync.OnceFunc(func() { n.tasks.Go(func() { n.watchOutage(ctx) }) })
+func (n *Node) checkParts() bool {
 	var pass store.ScrubPass
 	for fruitless := 0; n.life.Err() == nil; {
 		// The sample comes first, for it waits out a bucket that is away.
-		found := n.awaitSpotCheck(troubled)
+		found := n.awaitSpotCheck()
 		if n.life.Err() != nil {
 			break
 		}
 		if found.Damaged || n.Session.OwesScrub() {
-			n.Session.NoteDamage(found.Refused || !found.Damaged && n.Session.OnlyRefused())
-		}
-		if n.Session.OnlyRefused() { // the sample leaves out the parts that an earlier start has quarantined
-			troubled()
+			n.Session.NoteDamage()
 		}
 		if !n.Session.OwesScrub() {
 			break
@@ -60,28 +53,15 @@ func (n *Node) checkParts(ctx context.Context) bool {
 	return true
 }
 
-// awaitSpotCheck waits, as for a listing, for a bucket that has stopped answering since that. It calls troubled if S3 fails reads.
-func (n *Node) awaitSpotCheck(troubled func()) store.Spots {
+// awaitSpotCheck waits, as for a listing, for a bucket that has stopped answering since that.
+func (n *Node) awaitSpotCheck() store.Spots {
 	for {
 		var found store.Spots
 		if n.Store.CountParts() > 1 {
 			found = n.Store.SpotCheck(n.life)
 		}
-		if found.Unanswered || found.Refused {
-			troubled()
-		}
 		if !found.Unanswered || !sched.Sleep(n.life, n.rt, checkAgainAfter) {
 			return found
 		}
-	}
-}
-
-// lacksBucket reports whether the start still waits for parts that S3 has not given.
-func (n *Node) lacksBucket() bool { return n.Store.Unseen() || n.Session.OnlyRefused() }
-
-// watchOutage notes if most nodes have started with the same trouble, until ctx ends.
-func (n *Node) watchOutage(ctx context.Context) {
-	if !n.commonOutage.Load() && n.Admin.AwaitCommonOutage(ctx) == nil {
-		n.commonOutage.Store(true)
 	}
 }

@@ -14,5 +14,5 @@ lost them. The disk records that the bucket is unseen, so a restart in between e
 **Limit.** If over two thirds of the nodes have started so, as after a power cut, they are ready until S3 answers, or a load balancer would be left with none.
 An emptied one is unready from then on. See [unseen-bucket-ready-with-the-site](unseen-bucket-ready-with-the-site.md).
 
-**Tests.** `TestAnEmptiedBucketThatIsAwayAtTheStartIsWaitedFor` and `TestASiteThatRestartsWhileS3IsAwayIsReady`. `TestANodeRestartsAndTakesWritesWhileS3IsAway`
+**Tests.** `TestAnEmptiedBucketThatIsAwayAtTheStartIsWaitedFor` and `TestASiteThatRestartsWhileS3IsAwayServes`. `TestANodeRestartsAndTakesWritesWhileS3IsAway`
 had waited for readiness, and now requires the reason for its absence.

@@ -6,4 +6,4 @@
 - **Fix.** If most reads get no answer, the check is repeated. The node waits as for a bucket that was away at its start, so a whole site that restarts in such an outage is still ready.
   A part that has only large blocks has its smallest read, in pieces.
 - **Cost.** That block's read delays readiness.
-- **Tests.** `TestAStartIsNotReadyIfS3ListsItsPartsAndGivesNone`, `TestASiteThatRestartsWhileS3GivesNoPartIsReady`, `TestASpotCheckReadsAPartThatHasOnlyALargeBlock`.
+- **Tests.** `TestAStartIsNotReadyIfS3ListsItsPartsAndGivesNone`, `TestASiteThatRestartsWhileS3GivesNoPartServes`, `TestASpotCheckReadsAPartThatHasOnlyALargeBlock`.

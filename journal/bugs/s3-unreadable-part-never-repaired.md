@@ -9,6 +9,6 @@
   Suspects are now checked beside the deletion of garbage, which an object that hangs would have held up for minutes.
 - **Cost.** One more request after a failed read, or up to eight if those fail too. A node whose parts all fail has no such witness until its next flush, and counts as cut off from S3 until then.
 - **Went wrong.** An independent test of the fix restarted a site while S3 failed a third of the parts. Every node had then lost rows, and none was ready. Such a start now counts towards a common outage,
-  in which it is ready as if it had kept running (`TestASiteThatRestartsWhileS3FailsSomePartsIsReady`, `TestOneNodeThatRestartsWhileS3FailsSomePartsIsNotReady`).
+  in which it is ready as if it had kept running (`TestASiteThatRestartsWhileS3FailsSomePartsServes`, `TestOneNodeThatRestartsWhileS3FailsSomePartsIsNotReady`).
 - **Tests.** `TestAnObjectThatS3AlwaysFailsToGiveIsRepaired`, `TestAServerThatFailsManyReadsDamagesNoPart`.
 - **Also covers** `site-unready-in-partial-s3-outage`.

@@ -7,4 +7,4 @@ It came with the fix of [s3-unreadable-part-never-repaired](s3-unreadable-part-n
 - **Cause.** The first start stored that it was refilling, but not that this rested on S3's refusals alone. The second therefore did not count towards a common outage.
 - **Fix.** That is stored beside the refill, and any other loss clears it. Such a start watches for the outage although its sample no longer has the quarantined parts.
 - **Cost.** An optional key in the index's `meta`. A refill that b277ae0 stored lacks it, so an upgrade in the midst of such an outage still waits for S3.
-- **Tests.** `TestASiteThatRestartsTwiceWhileS3FailsSomePartsIsReady`, `TestANodeThatLosesPartsWhileS3FailsOthersIsNotReadyWithTheSite`.
+- **Tests.** `TestASiteThatRestartsTwiceWhileS3FailsSomePartsServes`, `TestANodeThatLosesPartsWhileS3FailsOthersIsNotReadyWithTheSite`.

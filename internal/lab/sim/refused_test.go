@@ -82,7 +82,7 @@ func (s *story) refuseSome(h *sim.Host) {
 	s.drop(fetches(h))
 }
 
-func TestASiteThatRestartsWhileS3FailsSomePartsIsReady(t *testing.T) {
+func TestASiteThatRestartsWhileS3FailsSomePartsServes(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveParts(6, s.Hosts...)
 		for _, h := range s.Hosts {
@@ -92,11 +92,9 @@ func TestASiteThatRestartsWhileS3FailsSomePartsIsReady(t *testing.T) {
 		for _, h := range s.Hosts {
 			h.Start()
 		}
-		for _, h := range s.Hosts {
-			s.soon(time.Minute, h.Addr+" is ready", func() bool { return ready(h) })
-		}
+		s.serveUnready(time.Minute, s.Hosts...)
 		s.Sleep(time.Minute)
-		s.True(ready(s.a))
+		s.serveUnready(time.Second, s.Hosts...)
 		s.False(s.okToStop(s.a, s.a).OK)
 		s.heal()
 	}, onS3, partsOnly, idleCompactor)
@@ -127,15 +125,15 @@ func (s *story) restartSiteForAMinute(meanwhile func()) {
 	s.Sleep(time.Minute)
 }
 
-func TestASiteThatRestartsTwiceWhileS3FailsSomePartsIsReady(t *testing.T) {
+func TestASiteThatRestartsTwiceWhileS3FailsSomePartsServes(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveParts(6, s.Hosts...)
 		for _, h := range s.Hosts {
 			s.refuseSome(h)
 		}
-		for restart := 1; restart <= 3; restart++ {
+		for range 3 {
 			s.restartSiteForAMinute(func() {})
-			s.True(ready(s.a) && ready(s.b) && ready(s.c), "the site is not ready after restart %d", restart)
+			s.serveUnready(time.Second, s.Hosts...)
 			s.False(s.okToStop(s.a, s.a).OK)
 		}
 		s.a.Stop()
@@ -214,4 +212,54 @@ func TestTheScrubThatADamagedStartOwesGetsThroughRepeatedOutages(t *testing.T) {
 		s.Zero(report.Damaged, "it was ready before it had read all of its parts")
 		s.heal()
 	}, onS3, partsOnly, idleCompactor)
+}
+
+func TestCopiesDoNotCountWhileAFailedReadIsChecked(t *testing.T) {
+	for _, finder := range []string{"scrub", "query"} {
+		t.Run(finder, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.saveParts(3, s.Hosts...)
+				s.lifts = append(s.lifts, s.a.HangObject(s.a.Parts()[0].Name))
+				lift := s.drop(fetches(s.a))
+				if n := s.a.Node; finder == "scrub" {
+					s.a.Process.Go(func() { _, _ = n.Store.Scrub(context.Background()) }) // status shows what it finds
+				} else {
+					s.whole(s.Hosts...)
+				}
+				s.Sleep(40 * time.Second) // for the first read to time out
+				s.Zero(s.a.Node.Store.Stats().Quarantined, "the check has ended already")
+				for range 60 {
+					s.False(s.Status(s.b).ThreeCopies)
+					s.False(s.okToStop(s.b, s.b).OK)
+					s.Sleep(time.Second)
+				}
+				s.True(ready(s.a))
+				lift()
+				s.soon(time.Minute, "its rows are back", func() bool { return s.Status(s.b).ThreeCopies })
+				s.heal()
+			}, onS3, partsOnly, idleCompactor)
+		})
+	}
+}
+
+func TestANodeWhoseUploadsAreRefusedDoesNotCount(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(2, s.Hosts...)
+		s.a.Disk.SetHook(func(op simdisk.Op) error {
+			if op.Dir == sim.BucketDir && op.Kind == simdisk.Write {
+				return errors.New("403 Forbidden")
+			}
+			return nil
+		})
+		s.save(s.a)
+		s.Await("a flush has failed", s.a.Node.Store.CannotWrite)
+		for range 90 {
+			s.Equal("failed", s.statusOf(s.a, s.b).Health)
+			s.requireExposed(s.b, s.a.Addr+" is not healthy (3 shards)")
+			s.False(s.okToStop(s.b, s.b).OK)
+			s.Sleep(time.Second)
+		}
+		s.a.Disk.SetHook(nil)
+		s.soon(time.Minute, "it counts again", func() bool { return s.Status(s.b).Converged })
+	}, onS3, func(s *sim.Settings) { s.Tuning.FlushInterval = 2 * time.Second })
 }

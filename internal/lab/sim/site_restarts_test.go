@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 )
 
@@ -15,11 +14,25 @@ func (s *story) allBut(hosts ...*sim.Host) []*sim.Host {
 	return slices.DeleteFunc(slices.Clone(s.Hosts), func(h *sim.Host) bool { return slices.Contains(hosts, h) })
 }
 
-func (s *story) startReady(limit time.Duration, hosts ...*sim.Host) {
+func (s *story) startAll(hosts ...*sim.Host) {
 	for _, h := range hosts {
 		h.Start()
 	}
+}
+
+func (s *story) startReady(limit time.Duration, hosts ...*sim.Host) {
+	s.startAll(hosts...)
 	s.soon(limit, "they are ready", func() bool { return !slices.ContainsFunc(hosts, func(h *sim.Host) bool { return !ready(h) }) })
+}
+
+// serveUnready requires the hosts to take requests soon, and a rollout to wait for each of them all the same.
+func (s *story) serveUnready(limit time.Duration, hosts ...*sim.Host) {
+	s.soon(limit, "they serve", func() bool {
+		return !slices.ContainsFunc(hosts, func(h *sim.Host) bool { return !h.Serving() || h.Node.NotServing() != nil })
+	})
+	for _, h := range hosts {
+		s.False(ready(h), "%s is ready", h)
+	}
 }
 
 func TestARolloutStopsInASiteThatHasRestartedWhileS3IsAway(t *testing.T) {
@@ -30,9 +43,11 @@ func TestARolloutStopsInASiteThatHasRestartedWhileS3IsAway(t *testing.T) {
 				s.loseBuckets(how, s.Hosts...)
 				s.cutPower()
 				s.Control.Start()
-				s.startReady(noticeTime, s.allBut(s.b)...)
+				s.startAll(s.allBut(s.b)...)
+				s.serveUnready(noticeTime, s.allBut(s.b)...)
 				s.Sleep(time.Second)
-				s.startReady(noticeTime, s.b) // it is only slow to boot
+				s.b.Start() // it is only slow to boot
+				s.serveUnready(noticeTime, s.b)
 
 				s.a.Stop()
 				s.a.DeleteParts()
@@ -46,7 +61,7 @@ func TestARolloutStopsInASiteThatHasRestartedWhileS3IsAway(t *testing.T) {
 	}
 }
 
-func TestDrainedNodesThatAreOffKeepNoSiteUnreadyWhileS3IsAway(t *testing.T) {
+func TestDrainedNodesThatAreOffKeepNoSiteFromServingWhileS3IsAway(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveParts(2, s.a, s.b, s.c)
 		spares := []*sim.Host{s.zoneMate(s.a), s.zoneMate(s.b)}
@@ -57,22 +72,21 @@ func TestDrainedNodesThatAreOffKeepNoSiteUnreadyWhileS3IsAway(t *testing.T) {
 		s.loseBuckets(sim.Refusing, s.Hosts...)
 		s.cutPower()
 		s.Control.Start()
-		s.startReady(noticeTime, s.allBut(spares...)...)
+		s.startAll(s.allBut(spares...)...)
+		s.serveUnready(noticeTime, s.allBut(spares...)...)
 	}, nodes(6), onS3, partsOnly, idleCompactor)
 }
 
-func TestKnownAnEmptiedBucketIsWaitedForInASiteThatRestartsWhileS3IsAway(t *testing.T) {
-	bug.Fails(t, "unseen-bucket-ready-with-the-site", `n\d+ is ready`, func(t *testing.T) {
-		play(t, func(s *story) {
-			s.saveParts(2, s.Hosts...)
-			s.loseBuckets(sim.Refusing, s.Hosts...)
-			s.cutPower()
-			s.a.DeleteParts()
-			s.Control.Start()
-			s.startInTurn(s.Hosts...)
-			s.staysUnready(s.a)
-		}, onS3, partsOnly, idleCompactor)
-	})
+func TestAnEmptiedBucketIsWaitedForInASiteThatRestartsWhileS3IsAway(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(2, s.Hosts...)
+		s.loseBuckets(sim.Refusing, s.Hosts...)
+		s.cutPower()
+		s.a.DeleteParts()
+		s.Control.Start()
+		s.startInTurn(s.Hosts...)
+		s.staysUnready(s.a)
+	}, onS3, partsOnly, idleCompactor)
 }
 
 func TestPartsThatNobodyHasSeenAreNoCopies(t *testing.T) {

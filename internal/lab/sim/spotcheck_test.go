@@ -27,7 +27,7 @@ func TestAStartIsNotReadyIfS3ListsItsPartsAndGivesNone(t *testing.T) {
 	}, onS3, partsOnly, idleCompactor)
 }
 
-func TestASiteThatRestartsWhileS3GivesNoPartIsReady(t *testing.T) {
+func TestASiteThatRestartsWhileS3GivesNoPartServes(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveParts(3, s.Hosts...)
 		s.loseBuckets(sim.SilentOnParts, s.Hosts...)
@@ -37,9 +37,9 @@ func TestASiteThatRestartsWhileS3GivesNoPartIsReady(t *testing.T) {
 		for _, h := range s.Hosts {
 			h.Start()
 		}
-		for _, h := range s.Hosts {
-			s.soon(time.Minute, h.Addr+" is ready", func() bool { return ready(h) })
-		}
+		s.serveUnready(time.Minute, s.Hosts...)
+		s.staysUnready(s.a)
 		s.heal()
+		s.readyAgain(s.a)
 	}, onS3, partsOnly, idleCompactor)
 }

@@ -100,7 +100,7 @@ func TestAnIntactBucketThatIsAwayAtTheStartIsWaitedForOnlyUntilItIsBack(t *testi
 	})
 }
 
-func TestASiteThatRestartsWhileS3IsAwayIsReady(t *testing.T) {
+func TestASiteThatRestartsWhileS3IsAwayServes(t *testing.T) {
 	eachOutage(t, func(s *story, how sim.Outage) {
 		s.loseBuckets(how, s.Hosts...)
 		for range 2 {
@@ -111,9 +111,8 @@ func TestASiteThatRestartsWhileS3IsAwayIsReady(t *testing.T) {
 			for _, h := range s.Hosts {
 				h.Start()
 			}
-			for _, h := range s.Hosts {
-				s.soon(noticeTime, h.Addr+" is ready", func() bool { return ready(h) })
-			}
+			s.serveUnready(noticeTime, s.Hosts...)
+			s.save(s.b)
 		}
 		s.heal()
 		s.drop(fetches(s.a))

@@ -62,8 +62,6 @@ type Config struct {
 	Credentials *creds.Credentials // may be nil
 	// Unchecked reports whether the start has yet to see that its parts can be read.
 	Unchecked func() bool
-	// LacksBucket reports whether the start still waits for parts that S3 has not given.
-	LacksBucket func() bool
 }
 
 // Admin is one node's end of the admin API. It is safe for concurrent use.
@@ -81,7 +79,6 @@ type Admin struct {
 	summary  cache[summary]
 	meter    meter
 	surplus  surplus
-	outage   outage
 }
 
 // New returns an Admin, and registers the calls that it serves for other nodes.
@@ -90,13 +87,11 @@ func New(cfg Config) *Admin {
 	a := &Admin{Verifier: verify.New(peers, cfg.Store), Spares: &Spares{store: cfg.Store}, cfg: cfg, peers: peers}
 	a.Salvager = salvage.NewReceiver(peers, cfg.Session, cfg.Store, cfg.Budget)
 	a.Backups = backup.NewServer(peers, a.Salvager, cfg.Reader, cfg.Store, cfg.Budget)
-	a.outage.start, a.outage.began = cfg.Keeper.Stamp(), cfg.Runtime.Uptime()
 	a.usage = usage.New(peers, cfg.Store)
 	a.overview = cache[control.Overview]{rt: cfg.Runtime, ask: a.askControl, lifetime: overviewLifetime}
 	a.summary = cache[summary]{rt: cfg.Runtime, ask: a.summarize, lifetime: summaryLifetime}
 	summaryMethod.Handle(cfg.Endpoint, a.serveSummary)
 	ask.Ping.Handle(cfg.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
-	outageMethod.Handle(cfg.Endpoint, a.serveOutage)
 	stockMethod.Handle(cfg.Endpoint, a.serveStock)
 	rollMethod.Handle(cfg.Endpoint, a.serveRoll)
 	reportMethod.Handle(cfg.Endpoint, a.serveReport)

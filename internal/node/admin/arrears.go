@@ -117,11 +117,6 @@ func (a *Admin) givenUp(since absences) (nodes []quorum.NodeID) {
 	return nodes
 }
 
-// longestRefillPause is the longest pause between two looks at all nodes.
-func (a *Admin) longestRefillPause() time.Duration {
-	return max(lastRefillPause, refillPausePerNode*time.Duration(len(a.cfg.View.Roster())))
-}
-
 // AwaitRestored returns once the rows on keys that were saved before the call have three copies again, after this
 // node has lost its own. Until then, losing another disk could take their last. It does not wait for holes, nor for
 // rows whose missing copy is on a node that stays away, and returns the nodes that were away. It fails only if ctx ends.
@@ -133,7 +128,7 @@ func (a *Admin) AwaitRestored(ctx context.Context, keys extent.Ranges, unchecked
 	var since absences
 	began := rt.Uptime()
 	for pause, looked := firstRefillPause, rt.Uptime(); ; {
-		longest := a.longestRefillPause()
+		longest := max(lastRefillPause, refillPausePerNode*time.Duration(len(a.cfg.View.Roster())))
 		if !a.cfg.Fetcher.Fetching() || rt.Uptime()-looked >= fetchingPauses*longest {
 			left.lenient = unchecked != nil && rt.Uptime()-began >= absencePatience
 			c := a.countCopies(ctx, repair.Terms{

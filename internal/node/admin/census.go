@@ -51,9 +51,10 @@ var (
 type presence struct {
 	Stamp   uint64
 	Glances []repair.Glance
-	// BucketAway says that it cannot read its parts, and Unchecked that it has yet to see, since it started, which of them are sound.
+	// BucketAway says that it cannot read its parts, and Unchecked that it has yet to see which of them are sound,
+	// after a start or a failed read.
 	BucketAway, Unchecked bool
-	// Failed says that it finds its own disk to have failed, which control may be unable to tell.
+	// Failed says that it finds its own disk to have failed, or cannot write to it or to S3, which control may be unable to tell.
 	Failed bool
 	// Faltered says that its disk has just failed a write, and that control may yet find it unwell for that.
 	Faltered bool
@@ -62,8 +63,8 @@ type presence struct {
 func (a *Admin) serveRoll(context.Context, *empty) (*presence, error) {
 	return &presence{
 		Stamp: a.cfg.Keeper.Stamp(), Glances: a.cfg.Repairer.Glances(),
-		BucketAway: a.cfg.Store.BucketAway() != nil, Unchecked: a.cfg.Unchecked(),
-		Failed: a.cfg.Session.Vitals.State() == health.Failed, Faltered: a.cfg.Session.Vitals.Faltered(),
+		BucketAway: a.cfg.Store.BucketAway() != nil, Unchecked: a.cfg.Unchecked() || a.cfg.Store.Unconfirmed(),
+		Failed: a.cfg.Session.Vitals.State() == health.Failed || a.cfg.Store.CannotWrite(), Faltered: a.cfg.Session.Vitals.Faltered(),
 	}, nil
 }
 

@@ -27,15 +27,13 @@ type memo struct {
 	Unchecked bool `cbor:",omitempty"`
 	// OwesScrub is what Session.OwesScrub returned.
 	OwesScrub bool `cbor:",omitempty"`
-	// OnlyRefused is what Session.OnlyRefused returned.
-	OnlyRefused bool `cbor:",omitempty"`
 }
 
 func (s *Session) memo(testimony control.Testimony) memo {
 	testimony.Tenure, testimony.EraFrom = *s.tenure.Load(), 0 // that follows from the records
 	return memo{
 		Testimony: testimony, Unlisted: s.Unlisted(), Unchecked: s.Unchecked() != nil, OwesScrub: s.OwesScrub(),
-		Refilling: s.Refilling(), OnlyRefused: s.OnlyRefused(), Controls: s.controls.Load(),
+		Refilling: s.Refilling(), Controls: s.controls.Load(),
 	}
 }
 
@@ -54,7 +52,6 @@ func (s *Session) recall(meta []byte) {
 	s.addRefilling(stored.Refilling)
 	s.unlisted.Store(stored.Unlisted)
 	s.owesScrub.Store(stored.OwesScrub)
-	s.onlyRefused.Store(stored.OnlyRefused)
 	if stored.Unchecked && len(stored.Refilling) > 0 {
 		s.unchecked.Store(&Unchecked{}) // what it knows by now may be inherited
 	}

@@ -85,8 +85,6 @@ type Session struct {
 	unchecked atomic.Pointer[Unchecked]
 	// owesScrub is what OwesScrub returns.
 	owesScrub atomic.Bool
-	// onlyRefused is what OnlyRefused returns while there is a refill.
-	onlyRefused atomic.Bool
 	// emptiedBucket says that it found its bucket without a label. Only Join uses it.
 	emptiedBucket bool
 	// unformed is the generation with which it registered, if control had no records then.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
@@ -48,16 +47,6 @@ func (s *Store) Fail(_ context.Context, p *Part, err error) {
 	} else if disk.Unreadable(err) {
 		s.suspect(p.file)
 	}
-}
-
-// suspect has a file checked in the background.
-func (s *Store) suspect(f *file) {
-	s.locked(func() {
-		if !slices.Contains(s.suspects, f) {
-			s.suspects = append(s.suspects, f)
-		}
-	})
-	s.wakeJanitor.Notify()
 }
 
 // record changes the index to match the findings, and returns how many parts lost keys.

@@ -63,8 +63,8 @@ func (f *found) shows() func(name string, size int64) bool {
 
 // Spots is what a SpotCheck has found.
 type Spots struct {
-	// Damaged says that several parts are damaged or unreadable, and Refused that this rests on reads which S3 has failed.
-	Damaged, Refused bool
+	// Damaged says that several parts are damaged or unreadable.
+	Damaged bool
 	// Unanswered says that the bucket gave no answer for most, so that there is no telling.
 	Unanswered bool
 }
@@ -104,12 +104,11 @@ func (s *Store) SpotCheck(ctx context.Context) Spots {
 		tried = size
 	}
 	found := Spots{Damaged: bad.Load()+refused.Load() > 1}
-	found.Refused, found.Unanswered = found.Damaged && bad.Load() <= 1, !found.Damaged && int(unanswered.Load()) > max(tried/2, 1)
+	found.Unanswered = !found.Damaged && int(unanswered.Load()) > max(tried/2, 1)
 	if p := lastRefused.Load(); p != nil && !found.Damaged {
 		// Held shrinks even if the edit cannot be saved yet. The rechecker gives back whatever can be read.
 		_, _ = s.record([]finding{{part: p, bad: extent.Ranges{extent.All}, cause: Unreadable}})
 	}
-	s.locked(func() { s.unseen = found.Unanswered })
 	return found
 }
 

@@ -88,7 +88,7 @@ func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report 
 		st := strays[i]
 		s.locked(func() { st.dropped = s.firstLook() != nil && s.dayIfAny(st.file.day).dropped(st.file.id) })
 		st.verified = verify || st.dropped
-		if st.inspection = s.inspect(ctx, st.file, st.size, st.verified); st.footer != nil && st.err == nil && !rebuilding {
+		if st.inspection = s.inspect(ctx, st.file, st.size, st.verified, func(extent.Range) {}); st.footer != nil && st.err == nil && !rebuilding {
 			st.err = s.syncStray(ctx, st.file)
 		}
 		return nil

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
@@ -56,14 +55,28 @@ func TestBlocksThatS3HangsOnAreSoonSetAside(t *testing.T) {
 	}
 }
 
-func TestKnownManyBlocksThatS3HangsOnAreSoonSetAside(t *testing.T) {
+// Each block takes its own half minute to fail. All that while, the part must not pass for a copy.
+func TestManyBlocksThatS3HangsOnSoonStopCounting(t *testing.T) {
 	for name, bad := range map[string][2]int{"many": {0, 50}, "many within": {3, 50}} {
-		t.Run(name, func(t *testing.T) {
-			known.Fails(t, "s3-hung-blocks-not-repaired", "the check waits for every block", func(t *testing.T) {
-				require.Less(t, scrubHungBlocks(t, bad), 3*time.Minute, "the check waits for every block")
-			})
-		})
+		t.Run(name, func(t *testing.T) { scrubHungBlocks(t, bad) })
 	}
+}
+
+func TestOneHungCheckHoldsUpNoOther(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, server := w.withHangingServer()
+		server.blocks = n.blocksOf(server.name)
+		snapshot := n.Snapshot(extent.All, today, today)
+		defer snapshot.Close()
+		parts := snapshot.Days[0].Parts
+		n.Fail(ctx, parts[0], syscall.EIO)
+		w.sleep(time.Second)
+		n.disk.Flip("bucket", n.Parts()[1].File, n.blocksOf(n.Parts()[1].File)[0].Offset)
+		n.Fail(ctx, parts[1], syscall.EIO)
+		w.sleep(time.Second)
+		require.Equal(t, 1, n.Stats().Quarantined)
+		require.True(t, n.Unconfirmed())
+	})
 }
 
 func TestGoodBlocksBetweenThoseThatS3HangsOnStayHeld(t *testing.T) {
@@ -71,20 +84,26 @@ func TestGoodBlocksBetweenThoseThatS3HangsOnStayHeld(t *testing.T) {
 	scrubHungBlocks(t, [2]int{0, 20}, [2]int{21, 50})
 }
 
+// withHangingServer returns a node with two parts, and the server that can hang on the first.
+func (w *world) withHangingServer() (*node, *hanging) {
+	n, server := w.newNode(store.Config{}), new(hanging)
+	n.wrap = func(b bucket.Bucket) bucket.Bucket {
+		server.Bucket, server.rt = b, n.cfg.Runtime
+		return bucket.NewBreaker(server, "label", server.rt, slog.New(slog.DiscardHandler))
+	}
+	n.start()
+	require.NoError(w.t, n.append(n.newWrite(today, extent.All, 10_000)))
+	n.flush()
+	server.name = n.files("bucket", ".part")[0]
+	n.flushed(1) // which shows that the server gives other objects
+	return n, server
+}
+
 // scrubHungBlocks has S3 hang on spans of a part's blocks, and returns how long a scrub takes.
 // Just those blocks must be set aside, and be taken back once S3 gives them.
 func scrubHungBlocks(t *testing.T, spans ...[2]int) (took time.Duration) {
 	simulate(t, 1, func(w *world) {
-		n, server := w.newNode(store.Config{}), new(hanging)
-		n.wrap = func(b bucket.Bucket) bucket.Bucket {
-			server.Bucket, server.rt = b, n.cfg.Runtime
-			return bucket.NewBreaker(server, "label", server.rt, slog.New(slog.DiscardHandler))
-		}
-		n.start()
-		require.NoError(t, n.append(n.newWrite(today, extent.All, 10_000)))
-		n.flush()
-		server.name = n.files("bucket", ".part")[0]
-		n.flushed(1) // which shows that the server gives other objects
+		n, server := w.withHangingServer()
 		whole := n.cell(today).Held
 
 		var lost extent.Extent
@@ -93,9 +112,18 @@ func scrubHungBlocks(t *testing.T, spans ...[2]int) (took time.Duration) {
 			server.blocks = append(server.blocks, bad...)
 			lost = lost.Union(ids(1, 1).Clip(extent.Range{First: bad[0].Keys.First, Last: bad[len(bad)-1].Keys.Last}))
 		}
-		began := w.main.Uptime()
+		began, counted := w.main.Uptime(), time.Duration(0)
+		w.main.Go(func() {
+			for ; took == 0; w.sleep(time.Second) {
+				if !n.Unconfirmed() && n.wants().IsEmpty() {
+					counted = w.main.Uptime() - began
+				}
+			}
+		})
 		require.Equal(t, 1, n.scrub().Damaged)
 		took = w.main.Uptime() - began
+		require.Less(t, counted, 70*time.Second, "the part went on counting as a copy")
+		require.False(t, n.Unconfirmed())
 		requireExtent(t, lost, n.wants())
 
 		server.blocks = nil

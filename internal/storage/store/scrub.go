@@ -32,8 +32,6 @@ const (
 	lastRecheck = 10 * time.Minute
 	// Unreadable is the cause of such damage.
 	Unreadable = "the disk cannot read it"
-	// suspectsAtOnce is how many files that gave errors are checked together. Most of a check is pauses.
-	suspectsAtOnce = 16
 )
 
 // ScrubReport is what a scrub read and found.
@@ -138,7 +136,19 @@ func (s *Store) verifyFile(ctx context.Context, f *file) (size int64, damaged in
 	if p.unread() {
 		return p.Size, 0, s.adopt(ctx, []*stray{{file: f, size: p.Size}}, true, new(ScrubReport))
 	}
-	seen := s.inspect(ctx, f, p.Size, true)
+	// From its first failure to read what the part is believed to have, a check leaves the store's copies unconfirmed.
+	var failing bool
+	defer func() {
+		if failing {
+			s.locked(func() { s.suspects.failing-- })
+		}
+	}()
+	seen := s.inspect(ctx, f, p.Size, true, func(keys extent.Range) {
+		if !failing && !p.Extent.Clip(keys).IsEmpty() {
+			failing = true
+			s.locked(func() { s.suspects.failing++ })
+		}
+	})
 	found := finding{part: p, bad: seen.bad, cause: seen.cause, complete: true}
 	if errors.Is(seen.err, fs.ErrNotExist) {
 		found = missingFile(p)
@@ -149,27 +159,6 @@ func (s *Store) verifyFile(ctx context.Context, f *file) (size int64, damaged in
 		damaged, err = s.record([]finding{found})
 	}
 	return p.Size, damaged, err
-}
-
-// checkSuspects starts a check of the files that gave errors, unless one is under way. It may wait minutes for an object on S3.
-func (s *Store) checkSuspects(ctx context.Context) {
-	var suspects []*file
-	s.locked(func() {
-		if !s.checking && len(s.suspects) > 0 {
-			suspects, s.suspects, s.checking = s.suspects, nil, true
-		}
-	})
-	if len(suspects) == 0 {
-		return
-	}
-	s.tasks.Go(func() {
-		_ = sched.Each(s.rt, len(suspects), suspectsAtOnce, func(i int) error {
-			_, _, _ = s.verifyFile(ctx, suspects[i]) // if it still fails, a reader will report it again
-			return nil
-		})
-		s.locked(func() { s.checking = false })
-		s.wakeJanitor.Notify()
-	})
 }
 
 // recheckStrays has the bucket listed again, after a pause.
@@ -207,14 +196,21 @@ type inspection struct {
 }
 
 // inspect opens a file afresh and, with verify, reads all its blocks from the disk itself.
-func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool) (seen inspection) {
+// It calls failed as soon as a read of some keys fails, which may be minutes before it knows whether that lasts.
+func (s *Store) inspect(ctx context.Context, f *file, size int64, verify bool, failed func(extent.Range)) (seen inspection) {
 	// try reports whether read worked, and notes the keys as bad if it never will.
 	try := func(keys extent.Range, read func() error) bool {
 		pause := readPause
 		if seen.cause == Unreadable {
 			pause = 0 // the disk has had its time, and a file has thousands of blocks
 		}
-		err := s.patiently(ctx, pause, read)
+		err := s.patiently(ctx, pause, func() error {
+			err := read()
+			if err != nil {
+				failed(keys)
+			}
+			return err
+		})
 		if corrupt, ok := errors.AsType[*part.CorruptError](err); ok {
 			seen.bad, seen.cause = seen.bad.Union(extent.Ranges{keys}), corrupt.Reason
 		} else if disk.Unreadable(err) {

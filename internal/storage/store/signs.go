@@ -25,12 +25,6 @@ func (s *Store) Unlisted() (unlisted bool) {
 	return unlisted
 }
 
-// Unseen is Unlisted, or that the bucket has failed the last spot check by not answering.
-func (s *Store) Unseen() (unseen bool) {
-	s.locked(func() { unseen = s.unseen })
-	return unseen || s.Unlisted()
-}
-
 // HasLost reports whether damage has taken writes from this node that it has not got back.
 func (s *Store) HasLost() bool {
 	return len(s.clipped(extent.All, extent.MinDay, extent.MaxDay, (*day).missing)) > 0

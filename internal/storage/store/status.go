@@ -217,6 +217,13 @@ func (s *Store) noteDisk(source int, err error) {
 	s.wakeFlusher.Notify() // it may be able to free space
 }
 
+// CannotWrite reports whether Stats would have a DiskError.
+func (s *Store) CannotWrite() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.diskError() != nil
+}
+
 func (s *Store) diskError() error {
 	var errs []error
 	for _, t := range s.troubles {

@@ -112,17 +112,14 @@ type Store struct {
 	replaying                 bool
 	// unsquared is found, kept until the index has been squared with a bucket that was away at the start.
 	unsquared *found
-	// unseen says that the last spot check could read too little.
-	unseen bool
-	// checking says that suspects are being checked.
-	checking bool
 
-	files    map[fileKey]*file // every file of the bucket in use, by its own id
-	aliases  map[fileKey]*file // by the ids that claims gave them later
-	opened   []*file           // those with a cached reader
-	garbage  []*file           // those to delete
-	suspects []*file           // those to check, after an I/O error
-	uses     uint64            // counts pins, to find the reader used least recently
+	files   map[fileKey]*file // every file of the bucket in use, by its own id
+	aliases map[fileKey]*file // by the ids that claims gave them later
+	opened  []*file           // those with a cached reader
+	garbage []*file           // those to delete
+	uses    uint64            // counts pins, to find the reader used least recently
+
+	suspects suspects
 
 	// deletesPending says that listed parts may yet vanish, by DELETEs that this disk knows nothing of (relist.go).
 	deletesPending bool

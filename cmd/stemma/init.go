@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -20,6 +21,8 @@ type initCmd struct {
 	Nodes       int           `required:"" placeholder:"N" help:"How many nodes to wait for. Later ones get their shards by rebalancing."`
 	Credentials string        `type:"path" help:"The directory from 'stemma credentials' that nodes have."`
 	Wait        time.Duration `default:"5m" help:"How long to wait for control and the nodes."`
+
+	ClusterVersion uint32 `hidden:"" help:"For tests of an upgrade: form the cluster at this earlier version."`
 }
 
 // Help is shown by --help.
@@ -51,7 +54,7 @@ func (c *initCmd) Run(ctx context.Context) error {
 			before, err = client.Overview(ctx)
 		}
 		if err == nil && !before.Formed {
-			err = client.Form(ctx, control.FormRequest{Generation: before.Generation, Nodes: c.Nodes})
+			err = client.Form(ctx, control.FormRequest{Generation: before.Generation, Nodes: c.Nodes, Version: compat.Version(c.ClusterVersion)})
 		}
 		switch {
 		case errors.Is(err, control.ErrBehind):

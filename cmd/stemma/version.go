@@ -6,13 +6,14 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 )
 
 type versionCmd struct{}
 
 func (versionCmd) Run() error {
-	_, err := fmt.Printf("stemma %s (%s, %s/%s, peer messages version %d)\n", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH, rpc.Version)
+	_, err := fmt.Printf("stemma %s (cluster versions %d and %d, build %s, %s, %s/%s)\n",
+		compat.Release, compat.Oldest, compat.Newest, version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 	return err
 }
 

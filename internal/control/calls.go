@@ -19,6 +19,9 @@ func (t *term) trusted(ctx context.Context, id Identity, shards ...quorum.Ref) (
 	if err := t.contest(ctx, id); err != nil {
 		return nil, err
 	}
+	if err := t.recallVersion(ctx, id); err != nil {
+		return nil, err
+	}
 	if err := t.recallRetention(ctx, id); err != nil {
 		return nil, err
 	}
@@ -58,7 +61,7 @@ func (t *term) amend(ctx context.Context, decide func(*draft) error) (*state, er
 
 // update returns news as of s: the given records, and the nodes that changed after since.
 func (t *term) update(s *state, records []*quorum.Record, since quorum.Epoch) *Update {
-	u := &Update{Epoch: s.Epoch, Cluster: s.Cluster, Records: records, Nodes: s.nodesSince(since)}
+	u := &Update{Epoch: s.Epoch, Cluster: s.Cluster, Version: s.Version, Records: records, Nodes: s.nodesSince(since)}
 	u.Open, u.Shelves = s.Open, Shelves(s.shelvesSince(since))
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -201,6 +204,7 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 		}
 		records, left := s.newsFor(hb), deadline-t.Runtime.Uptime()
 		retold = retold || hb.TenantsVersion < s.TenantsVersion || hb.Tenure.Rank < s.tenureFor().Rank || s.ordersAfter(hb.Ordered) != nil
+		retold = retold || hb.ClusterVersion.OrOldest() < s.version()
 		if len(records) > 0 || s.hasShelfNews(hb.Node, hb.Seen) || retold || readdressed || left <= 0 {
 			held := t.Runtime.Uptime() - arrived
 			u := t.updateFor(hb.Identity, s, records)
@@ -412,7 +416,7 @@ func (t *term) overview(context.Context, *Empty) (*Overview, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	o := &Overview{
-		Active: t.Addr, Epoch: s.Epoch, Formed: len(s.table) > 0, Generation: s.Generation, Rebuilding: s.Rebuilding,
+		Active: t.Addr, Epoch: s.Epoch, Formed: len(s.table) > 0, Generation: s.Generation, Rebuilding: s.Rebuilding, Version: s.version(),
 		Braked: t.braked, Unsteady: t.unsteady, Retention: s.Retention, BulkBytesPerSecond: s.bulkRate(), Shards: len(s.table),
 	}
 	if s.Rebuilding {

@@ -56,6 +56,8 @@ func (s *state) checkCluster(reg *Registration) error {
 	switch {
 	case s.Cluster.Differs(reg.Cluster), s.Cluster.Differs(reg.SealCluster):
 		return fmt.Errorf("%w: control has the identity %v", rpc.ErrOtherCluster, s.Cluster)
+	case !reg.Build.WorksAt(s.version()):
+		return fmt.Errorf("%w: %w", ErrRefused, s.outgrown(id.Node))
 	case s.Rebuilding:
 	case !s.recognizes(id, reg.NewDisk):
 		return fmt.Errorf("%w: the data directory was written by an earlier release, and is not the disk that this cluster last saw as node %s",

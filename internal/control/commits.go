@@ -54,6 +54,7 @@ func (t *term) storeCounts(ctx context.Context) {
 		_, _ = t.amend(ctx, func(d *draft) error {
 			for _, id := range d.ids {
 				d.witness(id, t.presence(id).commits)
+				d.noteBuild(id, t.presence(id).build(d.nodes[id]))
 			}
 			return nil
 		})

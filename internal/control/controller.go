@@ -37,6 +37,8 @@ type Config struct {
 	Runtime  sched.Runtime
 	Endpoint *rpc.Endpoint
 	KV       KV
+	// Voting, if set, says why this process has no vote in the KV.
+	Voting func() error
 	// Addr is what KV.Leader returns when this process should be active.
 	Addr string
 	// Peers has the address of every control process, which nodes are told.
@@ -94,6 +96,8 @@ func New(cfg Config) *Controller {
 	serve(c, GetTenantSpread, (*term).tenantSpread)
 	serve(c, PresentTenants, (*term).presentTenants)
 	serve(c, Reshelve, (*term).reshelve)
+	serve(c, FinishUpgrade, (*term).finishUpgrade)
+	describe.Handle(cfg.Endpoint, c.describe)
 	return c
 }
 

@@ -1,11 +1,13 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
@@ -42,12 +44,15 @@ type FormRequest struct {
 	Generation uint64
 	// Nodes is how many must be running.
 	Nodes int
+	// Version, if set, is the latest cluster version to form at. Tests of an upgrade use it.
+	Version compat.Version `cbor:",omitempty"`
 }
 
 func (t *term) form(ctx context.Context, req *FormRequest) (*Empty, error) {
 	if req.Nodes < quorum.Replicas {
 		return nil, fmt.Errorf("%w: a cluster needs at least %d nodes", ErrRefused, quorum.Replicas)
 	}
+	controls := Canvass(ctx, t.Runtime, t.Endpoint, t.Peers)
 	_, err := t.amend(ctx, func(d *draft) error {
 		if len(d.table) > 0 {
 			return nil
@@ -72,6 +77,7 @@ func (t *term) form(ctx context.Context, req *FormRequest) (*Empty, error) {
 			}
 		}
 		d.Cluster = drawCluster(t.Runtime.Uint64())
+		d.raise(min(t.firstVersion(d, controls), cmp.Or(req.Version, compat.Newest)))
 		d.found(records)
 		t.vote(&d.state)
 		t.keepCalendar(d)

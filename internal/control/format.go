@@ -13,6 +13,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -28,7 +29,8 @@ const (
 
 	valueMagic = "STMC"
 	// Version 1 lacks the shelves and the committed time, and version 2 the digest. Their other fields mean the same.
-	digestVersion, formatVersion = 3, 3
+	// Version 4 is written from cluster version 7 on, and keeps earlier releases out.
+	digestVersion, formatVersion = 3, 4
 
 	headerBytes   = len(valueMagic) + 1
 	checksumBytes = 8
@@ -44,12 +46,12 @@ func nodeKey(id quorum.NodeID) string  { return nodePrefix + string(id) }
 func shardKey(r *quorum.Record) string { return shardPrefix + r.Keys.First.String() }
 func shelfKey(s *quorum.Shelf) string  { return shelfPrefix + s.Keys.First.String() }
 
-func encodeEntry(key string, v any) Entry {
+func encodeEntry(format byte, key string, v any) Entry {
 	body, err := cbor.Marshal(v)
 	if err != nil {
 		panic(fmt.Sprintf("control: %T does not encode: %v", v, err))
 	}
-	value := append(append([]byte(valueMagic), formatVersion), body...)
+	value := append(append([]byte(valueMagic), format), body...)
 	return Entry{key, binary.LittleEndian.AppendUint64(value, xxh3.HashSeed(value, xxh3.HashString(key)))}
 }
 
@@ -86,17 +88,21 @@ func decodeEntry(e Entry) (any, error) {
 
 // finish returns the entries to commit and the state that they make. It brings sums up to date with them.
 func (d *draft) finish(sums *checksums) ([]Entry, *state) {
+	format := byte(formatVersion)
+	if d.version() < compat.V7 {
+		format = formatV6
+	}
 	var entries []Entry
 	for _, key := range slices.Sorted(maps.Keys(d.writes)) {
 		if v := d.writes[key]; v != nil {
-			entries = append(entries, encodeEntry(key, v))
+			entries = append(entries, encodeEntry(format, key, v))
 		} else {
 			entries = append(entries, Entry{Key: key})
 		}
 	}
 	sums.apply(entries)
 	d.Digest = sums.digest
-	first := encodeEntry(headKey, d.head)
+	first := encodeEntry(format, headKey, d.head)
 	d.guard = first.Value
 	return slices.Insert(entries, 0, first), new(d.state)
 }

@@ -63,7 +63,7 @@ func FuzzDecodeEntry(f *testing.F) {
 	f.Fuzz(func(t *testing.T, key string, body []byte) {
 		_, _ = Serial([]Entry{{key, body}})
 		if len(body) > 0 && cbor.Wellformed(body) == nil { // past the checksum
-			if v, err := decodeEntry(encodeEntry(key, cbor.RawMessage(body))); err == nil {
+			if v, err := decodeEntry(encodeEntry(formatVersion, key, cbor.RawMessage(body))); err == nil {
 				require.NotNil(t, v)
 			}
 		}

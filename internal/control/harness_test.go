@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
@@ -46,6 +47,7 @@ type node struct {
 	mirror        *quorum.Seal
 	skew          time.Duration
 	home          uint64
+	version       compat.Version
 	// news is what control last said of the time, and heard is when. oldest is its first day with rows.
 	news          control.TimeNews
 	heard         time.Duration
@@ -151,7 +153,7 @@ func (n *node) identity() control.Identity {
 	return control.Identity{
 		Node: n.id, Start: n.mirror.Start, Generation: n.mirror.Generation, Seen: n.seen, Told: n.seen,
 		Addr: string(n.id), Formed: len(n.table) > 0, Cluster: n.cluster, Tenure: n.tenure, Ordered: n.orders.Version,
-		OrderedBy: n.orders.Writer(),
+		OrderedBy: n.orders.Writer(), Build: compat.This(), ClusterVersion: n.version,
 	}
 }
 
@@ -161,7 +163,7 @@ func (n *node) registration() control.Registration {
 	reg := control.Registration{
 		Node: n.self(), Nonce: n.w.p.Uint64(), Seen: n.seen, Formed: len(n.table) > 0, Clock: n.clock(),
 		Disk: n.disk, NewDisk: n.disk, Commits: n.commits, Digest: n.digest, Mirror: n.mirror, Cluster: n.cluster,
-		Shards: quorum.Table(n.mine()).Refs(), Home: n.home,
+		Shards: quorum.Table(n.mine()).Refs(), Home: n.home, Build: compat.This(),
 	}
 	if n.disk == 0 {
 		reg.NewDisk = n.w.p.Uint64()
@@ -184,6 +186,7 @@ func (n *node) startAs(reg control.Registration) *control.Registered {
 func (n *node) apply(u *control.Update) {
 	n.seen, n.cluster, n.table = u.Epoch, u.Cluster, n.table.Adopt(u.Records...)
 	n.news, n.heard, n.tenure = u.Time, n.w.p.Uptime(), u.Tenure
+	n.version = max(n.version, u.Version)
 	if u.Orders != nil {
 		n.orders = *u.Orders
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
@@ -57,6 +58,8 @@ type Overview struct {
 	Epoch  quorum.Epoch
 	// Generation is never 0, and changes when control loses its data or is rebuilt.
 	Generation uint64
+	// Version is the cluster version.
+	Version    compat.Version `cbor:",omitempty"`
 	Formed     bool
 	Rebuilding bool
 	// Absent lists the nodes that a rebuild has yet to hear.
@@ -85,6 +88,8 @@ type NodeOverview struct {
 	Live     bool
 	Quiet    time.Duration // since it was last heard
 	Draining bool
+	// Build is that of its latest start, if that has reported one.
+	Build compat.Build `cbor:",omitzero"`
 	// Health is how well it works. It says nothing of a node that is not Live, unless that was evicted.
 	Health     health.Verdict
 	EvictedFor time.Duration

@@ -160,22 +160,27 @@ func (t *term) neededDespiteDrain(s *state) []quorum.NodeID {
 // spread waits a while for the orders of s to reach enough disks to survive a rebuild.
 func (t *term) spread(ctx context.Context, s *state) (*Ordered, error) {
 	t.replan.Notify()
-	stored := func(hb *Heartbeat) bool { return hb.OrdersStored >= s.Ordered }
+	safe, err := t.awaitStored(ctx, s, func(hb *Heartbeat) bool { return hb.OrdersStored >= s.Ordered })
+	return &Ordered{Provisional: !safe}, err
+}
+
+// awaitStored waits a while for enough nodes to report that they have stored something of s, and reports whether they have.
+func (t *term) awaitStored(ctx context.Context, s *state, stored func(*Heartbeat) bool) (bool, error) {
 	deadline := t.Runtime.Uptime() + orderTimeout
 	for !s.Rebuilding && len(s.table) > 0 {
 		latest := t.state.Load()
 		if latest.Rebuilding || latest.Generation != s.Generation {
-			return nil, ErrBehind // s came from old copies of control's disks
+			return false, ErrBehind // s came from old copies of control's disks
 		}
 		t.mu.Lock()
 		safe := t.survivesRebuild(latest, stored)
 		t.mu.Unlock()
 		if safe {
-			return &Ordered{}, nil
+			return true, nil
 		}
 		if t.Runtime.Uptime() >= deadline || !sched.Sleep(ctx, t.Runtime, orderPoll) {
 			break
 		}
 	}
-	return &Ordered{Provisional: true}, nil
+	return false, nil
 }

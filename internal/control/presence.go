@@ -68,6 +68,7 @@ func (p *presence) report(keys extent.Range) *ShardReport {
 func (p *presence) overview(s *state, id quorum.NodeID, now time.Duration) NodeOverview {
 	o := NodeOverview{Node: s.nodes[id].Node, Live: p.live(now), Draining: s.nodes[id].Draining}
 	o.Quiet, _ = p.quiet(now)
+	o.Build = p.build(s.nodes[id])
 	o.Health, o.EvictedFor = p.verdict, p.evictedFor
 	if p.beat != nil {
 		o.FreeBytes, o.TotalBytes = p.beat.FreeBytes, p.beat.TotalBytes

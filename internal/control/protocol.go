@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/health"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
 	"github.com/corvane-telemetry/stemma/internal/control/shelving"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -78,6 +79,9 @@ type Identity struct {
 	ToldBy uint64 `cbor:",omitempty"`
 	// EraFrom is the lowest epoch of the node's own records that Tenure gave out, or 0.
 	EraFrom quorum.Epoch `cbor:",omitempty"`
+	// Build is what the start runs, and ClusterVersion the highest that it has heard of.
+	Build          compat.Build   `cbor:",omitzero"`
+	ClusterVersion compat.Version `cbor:",omitempty"`
 }
 
 // Registration is what a starting node found, before it changed anything.
@@ -92,6 +96,9 @@ type Identity struct {
 // A node's first start has nothing to forget, and is not marked.
 type Registration struct {
 	Node quorum.Node
+	// Build and ClusterVersion are those of the Identity.
+	Build          compat.Build   `cbor:",omitzero"`
+	ClusterVersion compat.Version `cbor:",omitempty"`
 	// Nonce is drawn once per start. A repeated Registration gets the same answer.
 	Nonce uint64
 	Seen  quorum.Epoch
@@ -131,7 +138,7 @@ type Registration struct {
 
 func (r *Registration) identity() Identity {
 	return Identity{
-		Node: r.Node.ID, Seen: r.Seen, Formed: r.Formed, Addr: r.Node.Addr, Cluster: r.Cluster,
+		Node: r.Node.ID, Seen: r.Seen, Formed: r.Formed, Addr: r.Node.Addr, Cluster: r.Cluster, Build: r.Build, ClusterVersion: r.ClusterVersion,
 		TenantsVersion: r.TenantsVersion, Tenure: r.Tenure, EraFrom: r.EraFrom, Ordered: r.Ordered, OrderedBy: r.OrderedBy, Kept: r.Kept,
 	}
 }
@@ -176,6 +183,8 @@ type Heartbeat struct {
 	NewestShelf quorum.Epoch
 	// TenantsStored is the version of the tenants' rules that the node would remember after a restart.
 	TenantsStored quorum.Epoch `cbor:",omitempty"`
+	// VersionStored is the same for the cluster version.
+	VersionStored compat.Version `cbor:",omitempty"`
 	// OrdersStored is the same for the Orders.
 	OrdersStored quorum.Epoch `cbor:",omitempty"`
 	// EraStored is the Era of the tenure that it would follow after a restart. Shards is no older than that.
@@ -213,6 +222,7 @@ type Update struct {
 	// Epoch is control's latest, as of which the update is complete.
 	Epoch   quorum.Epoch
 	Cluster quorum.ClusterID
+	Version compat.Version `cbor:",omitempty"`
 	Records Records
 	Nodes   []quorum.Node
 	// Shelves has all that have changed, whomever they involve. Open is the first day that is not closed.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -29,6 +30,8 @@ type head struct {
 	calendar.Calendar
 	// BulkBytesPerSecond is the operator's throttle, or 0 for the default.
 	BulkBytesPerSecond int64 `cbor:"9,keyasint,omitempty"`
+	// Version is the cluster version, or 0 for the oldest.
+	Version compat.Version `cbor:"50,keyasint,omitempty"`
 	// Cluster is 0 until the cluster has formed.
 	Cluster quorum.ClusterID `cbor:"10,keyasint,omitempty"`
 	// Open is the first day that is not closed, and Shelved the highest version of any shelf.
@@ -79,6 +82,8 @@ type nodeEntry struct {
 	Fence uint64 `cbor:"12,keyasint,omitempty"`
 	// Home is that of the latest start, or 0 if it is not known.
 	Home uint64 `cbor:"13,keyasint,omitempty"`
+	// Build is that of the latest start, or zero if it is not known.
+	Build compat.Build `cbor:"50,keyasint,omitzero"`
 	// Drained is the version of the Orders when Draining was last set or cleared.
 	Drained quorum.Epoch `cbor:"14,keyasint,omitempty"`
 	// Ahead is the epoch that the node's disk had seen when it alone was found to be ahead of control.

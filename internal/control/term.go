@@ -97,6 +97,9 @@ func takeOver(ctx context.Context, cfg Config, m *metrics) (*term, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !cfg.Endpoint.Build.WorksAt(s.version()) {
+		return nil, ErrLaterVersion
+	}
 	t := &term{Config: cfg, metrics: m, queued: sched.NewSignal(), replan: sched.NewSignal(), counted: sched.NewSignal(), nodes: map[quorum.NodeID]*presence{}}
 	t.clock = calendar.NewClock(cfg.Runtime.Uptime())
 	t.sums = checksumsOf(entries)
@@ -209,6 +212,7 @@ func (t *term) commit(ctx context.Context, d *draft) error {
 	}
 	t.metrics.commitSeconds.Observe((t.Runtime.Uptime() - began).Seconds())
 	t.Endpoint.SetCluster(next.Cluster)
+	t.Endpoint.RaiseVersion(next.version())
 	before := t.state.Swap(next)
 	t.mu.Lock()
 	defer t.mu.Unlock()

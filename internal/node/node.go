@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -62,6 +63,8 @@ type Config struct {
 	BucketDir disk.Dir
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
+	// Build, if set, has the node play an earlier release. Only the simulator sets it.
+	Build compat.Build
 	// Version and Credentials, which may be nil, are only shown in status.
 	Version     string
 	Credentials *creds.Credentials
@@ -156,6 +159,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		cfg.BucketDir = nil
 	}
 	n.Endpoint = rpc.NewEndpoint(rt, cfg.Transport, cfg.Cluster, cfg.Self.ID)
+	n.Endpoint.Build = cfg.Build.OrThis()
 	n.View = member.NewView(rt, n.Endpoint)
 	n.Endpoint.Open, n.Table.Stores = n.View.Active, n.stores
 
@@ -177,7 +181,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		RemoteBucket: cfg.RemoteBucket, BucketAway: places.BucketAway, BucketDir: cfg.BucketDir, ReserveBytes: cfg.ReserveBytes,
 		MaxHeadBytes: cfg.MaxHeadBytes, MaxPartBytes: cfg.MaxPartBytes, BlockBytes: cfg.BlockBytes,
 		CacheBytes: cfg.CacheBytes, CatalogClaims: cfg.CatalogClaims, Workers: cfg.Workers, Changed: changed.Notify,
-		Budget:  n.Budget,
+		Budget: n.Budget, ClusterVersion: n.View.ClusterVersion,
 		Flushed: func(day extent.Day, h store.HeadView) { n.Reader.Scanner.Flushed(day, h) },
 	})
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simsched"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -39,6 +40,8 @@ type ControlPlane struct {
 type Controller struct {
 	Addr    string
 	Process *simsched.Process
+	// Build, if set, is the release that its next start plays.
+	Build compat.Build
 
 	plane      *ControlPlane
 	leader     string
@@ -209,6 +212,7 @@ func (m *Controller) Start() {
 	p := c.newProcess(m.Addr)
 	m.Process, m.leader = p, ""
 	endpoint := rpc.NewEndpoint(p, c.Net.Transport(p, m.Addr), clusterID, control.Name)
+	endpoint.Build = m.Build.OrThis()
 	controller := control.New(control.Config{
 		Runtime: p, Endpoint: endpoint, KV: storeClient{m, m.plane.store}, Addr: m.Addr, Peers: m.plane.peers,
 		Retention: c.Retention, ShortenRetention: c.ShortenRetention, PurgeAfter: c.PurgeAfter,
@@ -266,7 +270,7 @@ func (p *ControlPlane) Init() (err error) {
 			}
 			p.generation = overview.Generation
 		}
-		err = client.Form(context.Background(), control.FormRequest{Generation: p.generation, Nodes: c.Nodes})
+		err = client.Form(context.Background(), control.FormRequest{Generation: p.generation, Nodes: c.Nodes, Version: c.Version})
 	})
 	return err
 }

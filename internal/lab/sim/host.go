@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -47,7 +48,8 @@ type Host struct {
 	Controls []string
 	// Exit is why a start last ended by itself.
 	Exit error
-	// Tuning applies from the next start.
+	// Build, if set, is the release that it plays. That and Tuning apply from the next start.
+	Build  compat.Build
 	Tuning node.Tuning
 	// Process and Node are those of the latest start. Node is nil until it has registered.
 	Process *simsched.Process
@@ -137,7 +139,7 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 	cfg := node.Config{
 		Cluster: clusterID, Self: quorum.Node{ID: h.ID, Zone: fmt.Sprint("zone", h.number%quorum.Replicas), Addr: h.Addr},
 		Controls: controls, Runtime: p, Transport: c.Net.Transport(p, h.Addr), Dir: h.Disk.Dir(p, DataDir),
-		Home: xxh3.HashString(h.Addr), Log: c.logger(h.Addr), Tuning: h.Tuning,
+		Home: xxh3.HashString(h.Addr), Log: c.logger(h.Addr), Tuning: h.Tuning, Build: h.Build,
 		OnCommit: func(w rows.Write) {
 			if err := c.ledger.observe(w); err != nil {
 				c.fail(fmt.Errorf("%s: %w", h, err))

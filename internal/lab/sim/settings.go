@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -16,6 +17,8 @@ const day = 24 * time.Hour
 // Settings is the shape of a cluster and of its load. Where the product has a default, zero means it.
 type Settings struct {
 	Nodes, Controls int
+	// Version, if set, is the cluster version that the run begins at. See Cluster.FinishUpgrade.
+	Version compat.Version
 	// RivalControls has the first storm replace two of three control machines, which go on running.
 	RivalControls bool
 	// Seals says whether hosts have memory that outlives a process.

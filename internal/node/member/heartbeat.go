@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -60,7 +61,8 @@ func (s *Session) beatOnce(ctx context.Context) error {
 		Identity: s.identity(), Serial: s.beats.Add(1), Wait: wait, Clock: s.rt.Now().UnixMilli(), Commits: s.Store.Commits(),
 		FreeBytes: room.FreeBytes, TotalBytes: room.TotalBytes, RemoteBucket: s.RemoteBucket, Refilling: len(s.Refilling()) > 0,
 		Shards: shards, Shelves: shelves, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
-		EraStored: era, Health: report, TenantsStored: quorum.Epoch(s.View.tenancy.stored.Load()), OrdersStored: quorum.Epoch(s.ordersStored.Load()),
+		VersionStored: compat.Version(s.versionStored.Load()),
+		EraStored:     era, Health: report, TenantsStored: quorum.Epoch(s.View.tenancy.stored.Load()), OrdersStored: quorum.Epoch(s.ordersStored.Load()),
 	}, beatWait+callTimeout)
 	switch {
 	case err == nil:

@@ -68,6 +68,7 @@ func (s *Session) testimony() *control.Testimony {
 	if s.View.sealed().Start == 0 {
 		t := s.remembered
 		t.Node, t.Start, t.Cluster = s.Self.ID, 0, s.View.endpoint.Cluster()
+		t.Build, t.ClusterVersion = s.View.endpoint.Build, s.View.ClusterVersion()
 		t.Commits = 0 // the count on a disk is as old as the disk
 		t.EraFrom = control.EraFrom(t.Tenure, t.Records)
 		t.Moved = t.Formed && (t.Home != s.Home || s.redirected)
@@ -189,6 +190,7 @@ func (s *Session) remember(ctx context.Context) {
 		if orders, stored := s.ordersStored.Swap(version), s.eraStored.Swap(era); orders != version || stored != era {
 			v.changed.Notify() // so that the next heartbeat says so at once
 		}
+		s.noteVersionStored(testimony.ClusterVersion)
 		v.stored.Store(revision)
 		v.storedChanged.Notify()
 	}

@@ -95,6 +95,8 @@ type Session struct {
 	noticed atomic.Pointer[calendar.Notice]
 	// ordersStored is the version of the orders that it has.
 	ordersStored atomic.Uint64
+	// versionStored is the cluster version that its index records.
+	versionStored atomic.Uint32
 	// eraStored is the era of the tenure on its disk, once the view has that too.
 	eraStored atomic.Uint64
 	// remembered is what the disk held of control's state at the start.
@@ -122,6 +124,7 @@ func NewSession(cfg SessionConfig) *Session {
 // Only then does the store change its disk or its mirror (rule 9).
 func (s *Session) Join(ctx context.Context) error {
 	boot := s.Store.Boot()
+	s.View.endpoint.RaiseVersion(boot.ClusterVersion)
 	s.recall(boot.Meta)
 	s.remembered.Shelves = s.recallShelves(boot.Shelves)
 	s.recallTenants(boot.TenantRules)
@@ -131,7 +134,8 @@ func (s *Session) Join(ctx context.Context) error {
 		Home: s.Home, Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion,
 		Tenure: *s.tenure.Load(), Ordered: s.remembered.Ordered, OrderedBy: s.remembered.OrderedBy, Kept: s.remembered.Calendar.Kept(),
 		EraFrom: control.EraFrom(*s.tenure.Load(), s.remembered.Records),
-		Blank:   !s.remembered.Formed && !boot.Damaged && len(s.Store.Known(extent.All, extent.MinDay, extent.MaxDay)) == 0,
+		Build:   s.View.endpoint.Build, ClusterVersion: s.View.ClusterVersion(),
+		Blank: !s.remembered.Formed && !boot.Damaged && len(s.Store.Known(extent.All, extent.MinDay, extent.MaxDay)) == 0,
 	}
 	if err := s.declare(ctx, req); err != nil {
 		return err
@@ -161,6 +165,7 @@ func (s *Session) Join(ctx context.Context) error {
 		return fmt.Errorf("register with control: %w", s.explain(err))
 	}
 	s.View.endpoint.SetCluster(registered.Update.Cluster)
+	s.View.endpoint.RaiseVersion(registered.Update.Version)
 	if err := s.persevere(ctx, "label the disk and the bucket", func() error { return s.claim(ctx) }); err != nil {
 		return err
 	}
@@ -250,6 +255,7 @@ func (s *Session) identity() control.Identity {
 		Nonce: s.nonce, Addr: s.Self.Addr, Formed: len(s.View.Table()) > 0, Forgetful: s.View.forgetful(),
 		Cluster: s.View.endpoint.Cluster(), TenantsVersion: s.View.ToldTenants().Version, Ordered: orders.Version, OrderedBy: orders.Writer(),
 		Kept: s.View.Clock.Calendar().Kept(), EraFrom: control.EraFrom(tenure, s.View.Mine()),
+		Build: s.View.endpoint.Build, ClusterVersion: s.View.ClusterVersion(),
 	}
 }
 

@@ -77,6 +77,7 @@ type Bulk struct {
 // NewView returns the view of a node that has not registered, and so may do nothing.
 func NewView(rt sched.Runtime, endpoint *rpc.Endpoint) *View {
 	v := newView(rt, endpoint, endpoint.Self())
+	endpoint.Raised = v.versionRaised
 	introduce.Handle(endpoint, v.serveIntroduce)
 	tellCalendar.Handle(endpoint, v.Clock.serveCalendar)
 	tellRecords.Handle(endpoint, v.serveRecords)
@@ -278,6 +279,7 @@ func (v *View) adoptLocked(records []*quorum.Record) {
 func (v *View) apply(u *control.Update) {
 	if u.Cluster != 0 {
 		v.endpoint.SetCluster(u.Cluster)
+		v.endpoint.RaiseVersion(u.Version)
 	}
 	v.hearTenants(u.Tenants)
 	v.adoptHistory(u.Open, quorum.Shelves(u.Shelves))

@@ -7,13 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
-
-// Version is the version of the messages between processes. Adding a field or a
-// method keeps it; a process refuses messages of any other version.
-const Version = 6
 
 // Address returns the address that reaches only the given node, so that another
 // node that has taken over its port is never mistaken for it.
@@ -31,10 +28,15 @@ func splitAddress(addr string) (node quorum.NodeID, hostPort string) {
 type Endpoint struct {
 	// Open, if set before any call arrives, says whether the process serves others yet, or still.
 	Open func() bool
+	// Build is what the process runs. Only the simulator changes it, to play an earlier release.
+	Build compat.Build
+	// Raised, if set before the first call, is run whenever Version rises.
+	Raised func()
 
 	cluster    string
 	identity   atomic.Uint64
 	generation atomic.Uint64
+	version    atomic.Uint32
 	self       quorum.NodeID
 	transport  Transport
 	health     health
@@ -53,7 +55,7 @@ type served struct {
 
 // NewEndpoint returns the endpoint of the process named self.
 func NewEndpoint(rt sched.Runtime, transport Transport, cluster string, self quorum.NodeID) *Endpoint {
-	e := &Endpoint{cluster: cluster, self: self, transport: transport, methods: map[string]served{}}
+	e := &Endpoint{Build: compat.This(), cluster: cluster, self: self, transport: transport, methods: map[string]served{}}
 	e.health = health{rt: rt, silent: map[quorum.NodeID]silence{}, late: map[quorum.NodeID]struct{}{}}
 	e.healers.rt = rt
 	return e
@@ -99,10 +101,10 @@ func (e *Endpoint) Serve(ctx context.Context, method string, req Message) Messag
 		err = fmt.Errorf("%s is starting or stopping", e.self)
 	}
 	if err != nil {
-		return e.refuse(err, nil)
+		return e.refuse(env, err, nil)
 	}
 	if !ok {
-		return e.refuse(fmt.Errorf("%s does not serve %q", e.self, method), nil)
+		return e.refuse(env, fmt.Errorf("%s does not serve %q", e.self, method), nil)
 	}
 	return handler.remote(context.WithValue(ctx, callerKey{}, env), rest, req.Body)
 }

@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/sys/fields"
 )
@@ -24,6 +26,7 @@ const (
 // envelope begins the head of every request and reply. It is read and written four
 // times in each call, and so by hand; docs/formats/messages.md has the bytes.
 type envelope struct {
+	version  compat.Version
 	from, to quorum.NodeID
 	cluster  quorum.ClusterID
 	// refused says that a refusal follows, in place of a reply.
@@ -47,7 +50,7 @@ func (e *Endpoint) seal(env envelope, msg any) (Message, error) {
 	if e.healers.includeSelf() {
 		flags |= healingFlag
 	}
-	start := fields.AppendCount(make([]byte, 0, usualHeadBytes), Version)
+	start := fields.AppendCount(make([]byte, 0, usualHeadBytes), int(env.version))
 	start = fields.AppendSized(fields.AppendSized(fields.AppendSized(start, e.cluster), string(e.self)), string(env.to))
 	start = binary.LittleEndian.AppendUint64(start, uint64(env.cluster))
 	start = binary.AppendUvarint(start, e.generation.Load())
@@ -64,14 +67,15 @@ func (e *Endpoint) seal(env envelope, msg any) (Message, error) {
 func (e *Endpoint) open(head []byte, own quorum.ClusterID) (env envelope, rest []byte, err error) {
 	c := fields.Cursor{Rest: head}
 	version, cluster := c.Uvarint(), c.Sized()
+	env.version = compat.Version(min(version, math.MaxUint32))
 	env.from, env.to = quorum.NodeID(c.Sized()), quorum.NodeID(c.Sized())
 	env.cluster = quorum.ClusterID(c.Uint64())
 	generation := c.Uvarint()
 	flags := c.Byte()
 	env.refused = flags&refusedFlag != 0
 	switch {
-	case version != Version:
-		err = fmt.Errorf("%q speaks message version %d, and %s speaks %d", env.from, version, e.self, Version)
+	case env.version < compat.Oldest || env.version > e.Build.Supports:
+		err = fmt.Errorf("%q speaks message version %d, and %s speaks %d to %d", env.from, version, e.self, compat.Oldest, e.Build.Supports)
 	case c.Failed:
 		err = errors.New("malformed envelope")
 	case string(cluster) != e.cluster:
@@ -83,13 +87,15 @@ func (e *Endpoint) open(head []byte, own quorum.ClusterID) (env envelope, rest [
 	case env.to != "" && env.to != e.self:
 		err = fmt.Errorf("the address of %s now belongs to %s", env.to, e.self)
 	default:
+		e.hearVersion(env)
 		e.healers.heard(env.from, flags&healingFlag != 0)
 	}
 	return env, c.Rest, err
 }
 
 // refuse encodes a failure so that the caller can recognise the given sentinels in it.
-func (e *Endpoint) refuse(err error, sentinels []error) Message {
+// Its version is no later than the request's, so that an earlier release can read why it is turned away.
+func (e *Endpoint) refuse(request envelope, err error, sentinels []error) Message {
 	r := &refusal{Text: err.Error()}
 	if stale, ok := errors.AsType[*quorum.StaleError](err); ok {
 		r.Stale = stale.Records
@@ -99,7 +105,8 @@ func (e *Endpoint) refuse(err error, sentinels []error) Message {
 			r.Is = sentinel.Error()
 		}
 	}
-	msg, _ := e.seal(envelope{cluster: e.Cluster(), refused: true}, r) // a refusal always encodes
+	version := min(e.Version(), request.version.OrOldest())
+	msg, _ := e.seal(envelope{version: version, cluster: e.Cluster(), refused: true}, r) // a refusal always encodes
 	return msg
 }
 

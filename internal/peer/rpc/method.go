@@ -81,15 +81,15 @@ func (m Method[Req, Reply]) Handle(e *Endpoint, f func(context.Context, *Req) (*
 	remote := func(ctx context.Context, head, body []byte) Message {
 		req, err := decode[Req](head, body)
 		if err != nil {
-			return e.refuse(err, nil)
+			return e.refuse(requestOf(ctx), err, nil)
 		}
 		reply, err := f(ctx, req)
 		if err != nil {
-			return e.refuse(err, m.sentinels)
+			return e.refuse(requestOf(ctx), err, m.sentinels)
 		}
-		msg, err := e.seal(envelope{cluster: e.Cluster()}, reply)
+		msg, err := e.seal(envelope{version: e.Version(), cluster: e.Cluster()}, reply)
 		if err != nil {
-			return e.refuse(err, nil)
+			return e.refuse(requestOf(ctx), err, nil)
 		}
 		return msg
 	}
@@ -102,7 +102,7 @@ func (m Method[Req, Reply]) Handle(e *Endpoint, f func(context.Context, *Req) (*
 // the endpoint's own node runs the handler directly, on the caller's values.
 func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, req *Req) (*Reply, error) {
 	to, hostPort := splitAddress(addr)
-	cluster := e.speaksFor(ctx)
+	cluster, version := e.speaksFor(ctx), max(e.Version(), requestOf(ctx).version) // forwarding keeps the version
 	if to == e.self {
 		if handler, ok := e.handler(m.name); ok {
 			if f, ok := handler.local.(func(context.Context, *Req) (*Reply, error)); ok {
@@ -111,14 +111,14 @@ func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, 
 					ctx, cancel = e.health.rt.WithTimeout(ctx, m.silence)
 					defer cancel()
 				}
-				return f(context.WithValue(ctx, callerKey{}, envelope{from: e.self, cluster: cluster}), req)
+				return f(context.WithValue(ctx, callerKey{}, envelope{version: version, from: e.self, cluster: cluster}), req)
 			}
 		}
 	}
 	if hostPort == "" {
 		return nil, fmt.Errorf("no address is known for %s", to)
 	}
-	msg, err := e.seal(envelope{to: to, cluster: cluster}, req)
+	msg, err := e.seal(envelope{version: version, to: to, cluster: cluster}, req)
 	if err != nil {
 		return nil, err
 	}

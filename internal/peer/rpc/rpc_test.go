@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -118,7 +119,7 @@ func TestADamagedEnvelopeIsRefused(t *testing.T) {
 	require.Error(t, err)
 	head := w.last.Head
 
-	newer := append([]byte{rpc.Version + 1}, head[1:]...)
+	newer := append([]byte{byte(compat.Newest + 1)}, head[1:]...)
 	require.Contains(t, string(b.Serve(t.Context(), "echo", rpc.Message{Head: newer}).Head), "speaks message version")
 	for n := 1; n < len(head); n++ {
 		require.Contains(t, string(b.Serve(t.Context(), "echo", rpc.Message{Head: head[:n]}).Head), "malformed", "%d bytes", n)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
@@ -46,6 +47,8 @@ type Config struct {
 	Table        *rows.SeriesTable
 	Log          *slog.Logger
 	Metrics      prometheus.Registerer
+	// ClusterVersion, if set, is asked before each commit to the index, which records it.
+	ClusterVersion func() compat.Version
 
 	// FlushInterval is the longest that rows wait in a head, except at the start of a peer's outage.
 	FlushInterval time.Duration

@@ -64,6 +64,9 @@ func (s *Store) commitEdits() {
 	}
 	err := ErrClosed
 	if !isClosed {
+		if s.cfg.ClusterVersion != nil {
+			s.index.Raise(s.cfg.ClusterVersion())
+		}
 		err = s.drawingOn(s.reserve, 0, func() error { return s.index.Commit(edits, s.checkpoint) })
 		s.locked(func() { s.indexBytes = s.index.Size() })
 		if s.noteDisk(indexTrouble, err); s.index.CheckpointDue() {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
@@ -34,6 +35,8 @@ type Boot struct {
 	Digest extent.Digest
 	// Mirror is nil unless an intact mirror was found.
 	Mirror *quorum.Seal
+	// ClusterVersion is the one that the index records, or 0 if there is no index.
+	ClusterVersion compat.Version
 	// Meta, Shelves and TenantRules are what SetMeta, SetShelves and SetTenantRules last stored.
 	Meta, Shelves, TenantRules []byte
 }
@@ -129,6 +132,7 @@ func (s *Store) readDir(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.boot.ClusterVersion = loaded.Version
 	for _, e := range loaded.Edits {
 		if loaded.Damaged {
 			keepOnlyKnown(e)

@@ -53,11 +53,12 @@ func (d *Draft) write(to disk.File, heads [][]byte) error {
 	return nil
 }
 
-// Install adds the last records, at no pace, and then replaces any file called name as Create does.
-func (d *Draft) Install(name string, heads [][]byte) (*Writer, error) {
+// Install adds the last records, at no pace, and then replaces any file called name as CreateAt does.
+func (d *Draft) Install(name string, version uint32, heads [][]byte) (*Writer, error) {
 	err := d.write(d.file, heads)
+	header := fileHeader{version, d.salt, d.length}
 	if err == nil {
-		_, err = d.file.WriteAt(fileHeader{d.magic.version(), d.salt, d.length}.append(nil, d.magic), 0)
+		_, err = d.file.WriteAt(header.append(nil, d.magic), 0)
 	}
 	if err == nil {
 		err = d.file.Sync()
@@ -68,7 +69,7 @@ func (d *Draft) Install(name string, heads [][]byte) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create %s: %w", name, err)
 	}
-	w := &Writer{Reader: &Reader{file: d.file, salt: d.salt}, durable: d.length, written: d.length}
+	w := &Writer{Reader: &Reader{file: d.file, salt: d.salt}, header: header, durable: d.length, written: d.length}
 	d.file = nil
 	return w, nil
 }

@@ -23,12 +23,26 @@ type Magic string
 // IndexMagic opens a node's index.
 const IndexMagic Magic = "STIX"
 
-// version returns the one that is written. It covers what the file's records mean, too.
+// The versions of an index, by the cluster version at which they are written.
+const (
+	IndexFormatV6 = 3
+	IndexFormatV7 = 4
+)
+
+// version returns the one that is written unless another is asked for. It covers what the file's records mean, too.
 func (m Magic) version() uint32 {
 	if m == IndexMagic {
-		return 3
+		return IndexFormatV6
 	}
 	return oldestVersion
+}
+
+// newest returns the last version that is read.
+func (m Magic) newest() uint32 {
+	if m == IndexMagic {
+		return IndexFormatV7
+	}
+	return m.version()
 }
 
 const (
@@ -82,8 +96,8 @@ func parseFileHeader(b []byte, magic Magic) (fileHeader, error) {
 		return fileHeader{}, ErrCorrupt
 	}
 	v := le.Uint32(b[4:])
-	if v < oldestVersion || v > magic.version() {
-		return fileHeader{}, fmt.Errorf("%w %d: this build writes version %d, and CHANGELOG.md says how to upgrade", ErrVersion, v, magic.version())
+	if v < oldestVersion || v > magic.newest() {
+		return fileHeader{}, fmt.Errorf("%w %d: this build reads up to version %d, and CHANGELOG.md says how to upgrade", ErrVersion, v, magic.newest())
 	}
 	return fileHeader{version: v, salt: le.Uint64(b[8:]), base: int64(le.Uint64(b[16:]))}, nil
 }

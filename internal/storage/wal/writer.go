@@ -19,6 +19,7 @@ var zeros [MaxReserveBytes]byte
 // Writer appends records to one file. It is not safe for concurrent use.
 type Writer struct {
 	*Reader
+	header fileHeader
 	// durable <= written: the file is synced up to the first and holds whole records up to the second.
 	durable, written int64
 	// reserved is where the zeros that follow the records end, and last the size of the last write.
@@ -30,12 +31,17 @@ type Writer struct {
 // Create durably makes a file that starts with one record for each of heads.
 // It replaces any file of that name atomically.
 func Create(dir disk.Dir, name string, magic Magic, salt uint64, heads ...[]byte) (*Writer, error) {
+	return CreateAt(dir, name, magic, magic.version(), salt, heads...)
+}
+
+// CreateAt is Create for a kind of file of which more than one version is written.
+func CreateAt(dir disk.Dir, name string, magic Magic, version uint32, salt uint64, heads ...[]byte) (*Writer, error) {
 	base := int64(HeaderBytes)
 	for _, head := range heads {
 		base += recordHeaderBytes + int64(len(head))
 	}
-	w := &Writer{Reader: &Reader{salt: salt}}
-	w.pending = fileHeader{magic.version(), salt, base}.append(make([]byte, 0, base), magic)
+	w := &Writer{Reader: &Reader{salt: salt}, header: fileHeader{version, salt, base}}
+	w.pending = w.header.append(make([]byte, 0, base), magic)
 	for _, head := range heads {
 		if _, err := w.Add(head, nil); err != nil {
 			return nil, err
@@ -93,7 +99,7 @@ func (c *Contents) rewriteUnsure() error {
 // Resume makes everything that the scan found durable, cuts off the torn tail,
 // and returns a Writer that continues the file.
 func (c *Contents) Resume() (*Writer, error) {
-	w := &Writer{Reader: c.Reader, durable: c.End, written: c.End}
+	w := &Writer{Reader: c.Reader, header: fileHeader{c.Version, c.salt, c.Base}, durable: c.End, written: c.End}
 	if err := c.rewriteUnsure(); err != nil {
 		return nil, err
 	}

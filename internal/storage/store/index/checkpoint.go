@@ -69,7 +69,7 @@ func (f *File) WriteCheckpoint(ctx context.Context, hold func() (release func())
 		records := due.records
 		if due.records = nil; isBurst(records) || round == maxRounds {
 			defer release()
-			return f.adopt(draft.Install(FileName, records))
+			return f.adopt(draft.Install(FileName, f.format, records))
 		}
 		release()
 		if err := draft.Add(records); err != nil {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/storage/wal"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -39,6 +40,7 @@ type File struct {
 	base   int64         // the size of the checkpoint
 	unread bool          // the file may be intact, and must not be overwritten
 	spare  int           // the number of its spare name, if it has one
+	format uint32        // the version that is written
 	// backlog is set while a checkpoint is due that is too large for Commit to write.
 	backlog *backlog
 }
@@ -46,6 +48,8 @@ type File struct {
 // Loaded is what Load could read.
 type Loaded struct {
 	Edits []*Edit
+	// Version is the cluster version that the file records, or 0.
+	Version compat.Version
 	// Missing means that there is no index, and Damaged that edits are lost.
 	Missing, Damaged bool
 	// Unreadable is set if the damage is an error of the disk, which may pass.
@@ -54,7 +58,7 @@ type Loaded struct {
 
 // Load reads the index without writing to it. entries is the listing of dir.
 func Load(dir disk.Dir, entries []disk.Entry, rt sched.Runtime, workers int) (*File, Loaded, error) {
-	f := &File{dir: dir, rt: rt, spare: disk.LastSpare(entries, FileName)}
+	f := &File{dir: dir, rt: rt, format: formatAt(compat.Oldest), spare: disk.LastSpare(entries, FileName)}
 	found, err := wal.Scanner{Magic: Magic, Runtime: rt, Workers: workers}.Open(dir, f.name(), 0)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -80,8 +84,9 @@ func Load(dir disk.Dir, entries []disk.Entry, rt sched.Runtime, workers int) (*F
 	})
 	loaded := Loaded{
 		Edits:   slices.DeleteFunc(edits, func(e *Edit) bool { return e == nil }),
-		Damaged: err != nil || len(found.Damage) > 0, Unreadable: found.Unreadable,
+		Damaged: err != nil || len(found.Damage) > 0, Unreadable: found.Unreadable, Version: versionOf(found.Version),
 	}
+	f.Raise(loaded.Version)
 	found.Records, f.unread = nil, found.Unreadable != nil
 	if f.found, f.base = found, found.Base; loaded.Damaged {
 		f.Close()
@@ -113,6 +118,9 @@ func (f *File) Commit(edits []*Edit, checkpoint func() []*Edit) error {
 		} else {
 			f.Close()
 		}
+	}
+	if f.writer != nil && f.writer.Raise(Magic, f.format) != nil {
+		f.Close()
 	}
 	tail := max(minTailBytes, f.base/tailShare)
 	if !slices.ContainsFunc(edits, func(e *Edit) bool { return !e.Bulk }) {
@@ -152,7 +160,7 @@ func (f *File) append(records [][]byte) error {
 }
 
 func (f *File) replace(records [][]byte) error {
-	return f.adopt(wal.Create(replacing{f.dir, f}, FileName, Magic, f.rt.Uint64(), records...))
+	return f.adopt(wal.CreateAt(replacing{f.dir, f}, FileName, Magic, f.format, f.rt.Uint64(), records...))
 }
 
 // Size returns the bytes in the file, once a Commit has succeeded.

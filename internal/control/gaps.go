@@ -1,6 +1,7 @@
 package control
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/control/placement"
@@ -37,13 +38,14 @@ func (ts testimonies) living(v verdict) (nodes []quorum.Node) {
 // explainGaps reports whether enough nodes have lost their disks to account for the gaps.
 // If not, those belong to nodes that no witness knows, and that have yet to call.
 func (ts testimonies) explainGaps(v verdict) bool {
-	var lost int
-	for id, n := range v.nodes {
-		if t := ts[id]; n.Forgotten || (t != nil && !t.Formed) {
-			lost++
-		}
-	}
-	return len(ts.living(v)) >= quorum.Replicas && (lost >= quorum.Replicas || len(v.gaps()) == 0)
+	return len(ts.living(v)) >= quorum.Replicas && (len(ts.emptied(v)) >= quorum.Replicas || len(v.gaps()) == 0)
+}
+
+// emptied returns the nodes that have come back empty or been forgotten, sorted. Any of them may have had the keys of a gap.
+func (ts testimonies) emptied(v verdict) []quorum.NodeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(v.nodes)), func(id quorum.NodeID) bool {
+		return !v.nodes[id].Forgotten && (ts[id] == nil || ts[id].Formed)
+	})
 }
 
 // filled returns the verdict's table with a new record for each gap and each hint.

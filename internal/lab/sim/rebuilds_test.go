@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 )
 
@@ -91,12 +90,11 @@ func loseAShardWithControl(s *story) {
 func TestARebuildEndsWithoutAnyMemberOfAShard(t *testing.T) { play(t, loseAShardWithControl, nodes(6)) }
 
 // It takes a layout in which none of the lost nodes gets a seat in the keys that nobody remembers.
-func TestKnownADoubtOfForgottenKeysNamesNodesThatWereLost(t *testing.T) {
-	bug.Fails(t, "gap-doubt-names-new-members", "no harm to the nodes which it names", func(t *testing.T) {
-		for seed := range uint64(60) {
-			playSeed(t, seed+1, loseAShardWithControl, nodes(6))
-		}
-	})
+func TestADoubtOfForgottenKeysNamesNodesThatWereLost(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		playSeed(t, seed+1, loseAShardWithControl, nodes(6))
+	}
 }
 
 func TestASpareNodeThatMissedARebuildRaisesNoDoubt(t *testing.T) {

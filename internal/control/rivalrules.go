@@ -48,5 +48,9 @@ func keepPurge(won, lost *tenant.Rule, floor int64) *tenant.Rule {
 	}
 	r.RaiseFloor(floor)
 	r.Purged = max(r.Purged, lost.Purged)
+	if floor == lost.Floor {
+		r.AnnexFloor = max(r.AnnexFloor, lost.AnnexFloor)
+	}
+	r.AnnexFloor, r.AnnexPurged = max(r.AnnexFloor, lost.AnnexPurged), max(r.AnnexPurged, lost.AnnexPurged)
 	return r
 }

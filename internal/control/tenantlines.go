@@ -39,6 +39,7 @@ func (d *draft) endGrace(r *tenant.Rule, stage tenant.Stage) error {
 	}
 	r.Deletion.Stage = stage
 	r.RaiseFloor(d.lastRowTime() + calendar.Tolerance.Milliseconds())
+	r.GiveUpAnnex()
 	return nil
 }
 
@@ -60,6 +61,7 @@ func (t *term) keepTenants(d *draft) {
 		r := old.Clone()
 		if stored(old) {
 			r.Purged = old.Floor
+			r.AnnexPurged = old.AnnexFloor
 		}
 		r.MoveHorizon(horizon, d.Waited)
 		r.RaiseFloor(r.HiddenSince(ripe))
@@ -77,7 +79,7 @@ func (t *term) keepTenants(d *draft) {
 func (t *term) floorsStored(s *state) func(*tenant.Rule) bool {
 	answers := map[quorum.Epoch]bool{} // thousands of rules may share a version
 	return func(r *tenant.Rule) bool {
-		if r.Purged >= r.Floor {
+		if r.Purged >= r.Floor && r.AnnexPurged >= r.AnnexFloor {
 			return false
 		}
 		if _, asked := answers[r.Version]; !asked {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/storage/compact"
@@ -74,7 +76,11 @@ func (e *eraser) run(ctx context.Context) {
 // reopened since: a retention's purges are never so recent.
 func (e *eraser) hurried(rules tenant.Rules, p tenant.Purge) bool {
 	deletion := rules.Of(p.Tenant).Deletion
-	return (deletion == nil || deletion.Stage == tenant.Hurried) && p.Before > e.view.Clock.Committed().Add(-hurriedFor).UnixMilli()
+	lately := e.view.Clock.Committed().Add(-hurriedFor).UnixMilli()
+	if rows.IsAnnex(p.Tenant) {
+		lately = extent.LastingTime(lately)
+	}
+	return (deletion == nil || deletion.Stage == tenant.Hurried) && p.Before > lately
 }
 
 // logHasRows reports whether the log may have rows of a purge that should not wait for it to age: those

@@ -75,8 +75,8 @@ func KeyOf(tenant, labels string) extent.Key {
 	}
 }
 
-// TenantRange returns the keys that a tenant's series can have. Another tenant
-// may share them.
+// TenantRange returns the keys that a tenant's series can have. Its annex has
+// the same, and another tenant may share them.
 func TenantRange(tenant string) extent.Range {
 	hi := tenantBits(tenant)
 	return keysBetween(hi, hi|math.MaxUint32)
@@ -93,7 +93,7 @@ func keysBetween(firstHi, lastHi uint64) extent.Range {
 	return extent.Range{First: extent.Key{Hi: firstHi}, Last: extent.Key{Hi: lastHi, Lo: math.MaxUint64}}
 }
 
-func tenantBits(tenant string) uint64 { return xxh3.HashString(tenant) &^ math.MaxUint32 }
+func tenantBits(tenant string) uint64 { return xxh3.HashString(OwnerOf(tenant)) &^ math.MaxUint32 }
 
 func metricBits(metric string) uint64 { return xxh3.HashString(metric) >> 32 }
 

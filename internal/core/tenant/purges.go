@@ -20,7 +20,7 @@ type Purges []Purge
 
 // Purges returns what the rules have nodes erase.
 func (rs Rules) Purges() (purges Purges) {
-	for _, r := range rs.List {
+	for r := range rs.WithAnnexes() {
 		// Never past the floor, so that one damaged value erases nothing that clients can see.
 		if before := min(r.Purged, r.Floor); before > 0 {
 			purges = append(purges, Purge{r.Name, rows.TenantRange(r.Name), before})

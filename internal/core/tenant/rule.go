@@ -26,6 +26,9 @@ type Rule struct {
 	// so many nodes have stored that, that a rebuilt control would hear of it.
 	Purged   int64     `cbor:"7,keyasint,omitempty" json:"purged,omitempty"`
 	Deletion *Deletion `cbor:"8,keyasint,omitempty" json:"deletion,omitempty"`
+	// AnnexFloor and AnnexPurged are Floor and Purged for the tenant's annex. Only a deletion raises them.
+	AnnexFloor  int64 `cbor:"30,keyasint,omitempty" json:"annex_floor,omitempty"`
+	AnnexPurged int64 `cbor:"31,keyasint,omitempty" json:"annex_purged,omitempty"`
 }
 
 // Wait says that the rows before Line have been hidden since control's count of confirmed time stood at Since.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
 // Rules is every tenant's Rule as of one version. It never changes. The zero value has none.
@@ -19,8 +20,11 @@ type Rules struct {
 // All returns the rules, sorted by name. The caller must not change them.
 func (rs Rules) All() []*Rule { return rs.List }
 
-// Of returns a tenant's rule, or one that hides nothing.
+// Of returns the rule of a tenant or an annex, or one that hides nothing.
 func (rs Rules) Of(name string) *Rule {
+	if rows.IsAnnex(name) {
+		return rs.Of(rows.OwnerOf(name)).annex()
+	}
 	i, found := slices.BinarySearchFunc(rs.List, name, func(r *Rule, name string) int { return strings.Compare(r.Name, name) })
 	if !found {
 		return &Rule{Name: name}

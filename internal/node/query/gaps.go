@@ -35,7 +35,7 @@ func (g Gap) String() string {
 // formatTime writes a time, or the word for the open end of a range.
 func formatTime(ms int64, open string) string {
 	t := time.UnixMilli(ms).UTC()
-	if t.Year() < 1 || t.Year() > 9999 {
+	if t.Year() < 1 || ms >= extent.LastingDay.Start()-1 {
 		return open
 	}
 	return t.Format(time.RFC3339Nano)

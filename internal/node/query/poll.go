@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -126,7 +127,9 @@ func (r *Reader) serveAsk(_ context.Context, req *askRequest) (*askReply, error)
 func (r *Reader) describe(req *askRequest) *askReply {
 	keys, from, to := req.Keys.Hull(), extent.DayOf(req.MinTime), extent.DayOf(req.MaxTime)
 	reply := &askReply{Replaying: !r.cfg.Store.Replayed(keys, from, to)}
-	reply.Unrelated = r.cfg.Store.LostWithout(req.Tenant, from, to).Clip(keys)
+	if req.Tenant != rows.EveryAnnex {
+		reply.Unrelated = r.cfg.Store.LostWithout(req.Tenant, from, to).Clip(keys)
+	}
 	for _, cell := range r.cfg.Store.Cells(keys, from, to) {
 		known := cell.Known.During(req.MinTime, req.MaxTime).ClipTo(req.Keys)
 		reply.Known = reply.Known.With(cell.Day, known)

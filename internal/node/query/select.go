@@ -42,6 +42,12 @@ type Request struct {
 	skip extent.Ranges
 }
 
+// Within returns the request on only some keys.
+func (req Request) Within(keys extent.Range) Request {
+	req.skip = extent.Ranges{extent.All}.Subtract(extent.Ranges{keys})
+	return req
+}
+
 func (req Request) charge(cost scan.Cost) error {
 	if req.Charge == nil {
 		return nil
@@ -118,6 +124,9 @@ func (r *Reader) words(ctx context.Context, req Request, sel *scan.Selection) ([
 func (req Request) selection() *scan.Selection {
 	sel := &scan.Selection{
 		Tenant: req.Tenant, Matchers: req.Matchers, MinTime: req.MinTime, MaxTime: req.MaxTime, LeadIn: req.LeadIn, Windows: req.Windows,
+	}
+	if !rows.IsAnnex(req.Tenant) { // or a loss of rule groups would mark every query that has no end
+		sel.MaxTime = min(sel.MaxTime, extent.LastingDay.Start()-1)
 	}
 	if req.LabelsOnly {
 		sel.Yield = scan.YieldSeries

@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
@@ -239,8 +240,9 @@ func (s *shardRead) suits(ahead *fetch, best quorum.NodeID, req *readRequest) bo
 
 // recordedGaps returns the record's doubts and accepted losses that touch the selection.
 func (s *shardRead) recordedGaps(heard answers) (gaps []Gap) {
+	annex := rows.IsAnnex(s.sel.Tenant) // its rows are not dated when they are written, so any may be in doubt
 	for _, doubt := range s.rec.Doubts {
-		if s.sel.MinTime <= doubt.Until {
+		if annex || s.sel.MinTime <= doubt.Until {
 			gap := s.gap(s.rec.Keys, fmt.Sprintf("the last writes on %s are in doubt (%s); see `stemma holes`", joinNodes(doubt.Nodes), doubt.Cause), nil)
 			gap.MaxTime = min(gap.MaxTime, doubt.Until)
 			gaps = append(gaps, gap)
@@ -252,7 +254,7 @@ func (s *shardRead) recordedGaps(heard answers) (gaps []Gap) {
 			continue
 		}
 		ours := loss.Extent.ClipTo(s.keys).Subtract(heard.unrelated().On(loss.Day))
-		if s.sel.Overlaps(loss.MinTime, loss.MaxTime) && (loss.Extent.IsEmpty() || !ours.IsEmpty()) {
+		if (annex && loss.Extent.IsEmpty()) || s.sel.Overlaps(loss.MinTime, loss.MaxTime) && (loss.Extent.IsEmpty() || !ours.IsEmpty()) {
 			gaps = append(gaps, Gap{
 				Shard: s.rec.Keys, MinTime: loss.MinTime, MaxTime: loss.MaxTime,
 				// The reason is left out: it may be about another tenant of the shard.

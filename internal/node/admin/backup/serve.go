@@ -90,6 +90,9 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 		}
 	}
 	for _, p := range visible.Rules.Purges() {
+		if rows.IsAnnex(p.Tenant) {
+			continue
+		}
 		outline.Purges = append(outline.Purges, place.Cut{Tenant: p.Tenant, Before: p.Before})
 	}
 	unplaced := extent.Ranges{extent.All}

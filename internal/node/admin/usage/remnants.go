@@ -37,8 +37,8 @@ func (c *Counter) serveRemnants(ctx context.Context, purges *tenant.Purges) (*[]
 // It looks past the purge's line too, where a restore or an earlier release may have put some.
 func (c *Counter) remnants(ctx context.Context, nodes []quorum.NodeID, rules tenant.Rules, names []string) (lines []string) {
 	var purges tenant.Purges
-	for _, r := range rules.All() {
-		if r.DeletedForGood() && (len(names) == 0 || slices.Contains(names, r.Name)) {
+	for r := range rules.WithAnnexes() {
+		if r.DeletedForGood() && (len(names) == 0 || slices.Contains(names, rows.OwnerOf(r.Name))) {
 			purges = append(purges, tenant.Purge{Tenant: r.Name, Keys: rows.TenantRange(r.Name), Before: math.MaxInt64})
 		}
 	}
@@ -53,7 +53,7 @@ func (c *Counter) remnants(ctx context.Context, nodes []quorum.NodeID, rules ten
 			continue
 		}
 		for _, r := range *replies[i] {
-			lines = append(lines, fmt.Sprintf("rows of %s that %s may still have in %s", r.Tenant, nodes[i], r.File))
+			lines = append(lines, fmt.Sprintf("rows of %s that %s may still have in %s", rows.OwnerOf(r.Tenant), nodes[i], r.File))
 		}
 	}
 	return lines

@@ -54,7 +54,11 @@ type Usage struct {
 // Totals has the usage of each tenant with rows, by name.
 type Totals map[string]Usage
 
+// add counts the bytes of an annex for its tenant. Its rows are no series.
 func (t Totals) add(name string, u Usage) {
+	if rows.IsAnnex(name) {
+		name, u = rows.OwnerOf(name), Usage{StoredBytes: u.StoredBytes}
+	}
 	sum := t[name]
 	t[name] = Usage{sum.RowsPerSecond + u.RowsPerSecond, sum.ActiveSeries + u.ActiveSeries, sum.StoredBytes + u.StoredBytes}
 }

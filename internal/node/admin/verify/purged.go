@@ -17,7 +17,7 @@ type floors map[string]int64
 // floorsIn returns the floors that this node has heard of, for the tenants on some keys.
 func (v *Verifier) floorsIn(keys extent.Ranges) floors {
 	found := floors{}
-	for _, r := range v.View.Tenants().All() {
+	for r := range v.View.Tenants().WithAnnexes() {
 		if r.Floor != 0 && keys.Overlaps(rows.TenantRange(r.Name)) {
 			found[r.Name] = r.Floor
 		}

@@ -23,7 +23,7 @@ func (sc *scan) read(ctx context.Context, keys extent.Range) *Page {
 	if sc.sel.readsWords() {
 		return sc.readWords(ctx, keys)
 	}
-	if !slices.ContainsFunc(sc.sel.Matchers, narrows) {
+	if !slices.ContainsFunc(sc.sel.Matchers, narrows) || rows.IsAnnex(sc.sel.Tenant) { // an annex's labels are long texts
 		sc.open(ctx)
 		return sc.sweep(ctx, keys)
 	}

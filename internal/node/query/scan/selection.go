@@ -46,6 +46,9 @@ type Selection struct {
 // Keys returns where matching series can lie: in the metrics that the matchers
 // name, or else anywhere in the tenant.
 func (s *Selection) Keys() extent.Ranges {
+	if s.Tenant == rows.EveryAnnex {
+		return extent.Ranges{extent.All}
+	}
 	keys := extent.Ranges{rows.TenantRange(s.Tenant)}
 	for _, m := range s.Matchers {
 		if names := metricsNamed(m); len(names) > 0 {
@@ -74,7 +77,7 @@ func (s *Selection) readsRows() bool { return s.Yield == YieldRows }
 
 // matches checks a series by its identity, since keys are only hashes.
 func (s *Selection) matches(series *rows.Series) bool {
-	return series.Tenant == s.Tenant && Match(s.Matchers, series.Labels)
+	return (series.Tenant == s.Tenant || s.Tenant == rows.EveryAnnex && rows.IsAnnex(series.Tenant)) && Match(s.Matchers, series.Labels)
 }
 
 // Overlaps reports whether the selection has any of the given times.

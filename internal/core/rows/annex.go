@@ -1,0 +1,20 @@
+package rows
+
+import "strings"
+
+// A tenant's annex holds the rows that Stemma keeps for it and that never expire: its rule groups. To the store it is another
+// tenant, with the same keys and a name that no client can give. All its rows are of extent.LastingDay.
+
+const annexSuffix = "|annex"
+
+// EveryAnnex is the tenant of a selection that reads the annexes of all.
+const EveryAnnex = annexSuffix
+
+// AnnexOf returns the name of a tenant's annex.
+func AnnexOf(tenant string) string { return tenant + annexSuffix }
+
+// IsAnnex reports whether a name is that of an annex.
+func IsAnnex(name string) bool { return strings.HasSuffix(name, annexSuffix) }
+
+// OwnerOf returns the tenant of an annex. Any other name is its own owner.
+func OwnerOf(name string) string { return strings.TrimSuffix(name, annexSuffix) }

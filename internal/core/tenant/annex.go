@@ -1,0 +1,28 @@
+package tenant
+
+import (
+	"iter"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+)
+
+// annex returns the rule of the tenant's annex, which follows its deletions and not its retention.
+func (r *Rule) annex() *Rule {
+	return &Rule{Name: rows.AnnexOf(r.Name), Version: r.Version, Floor: r.AnnexFloor, Purged: r.AnnexPurged, Deletion: r.Deletion}
+}
+
+// GiveUpAnnex gives up for good all that the annex can have by now. Its rows are dated by extent.LastingTime, or
+// by its floor if that is later, so the floor rises even if the last deletion was within the minute.
+func (r *Rule) GiveUpAnnex() { r.AnnexFloor = max(r.AnnexFloor, extent.LastingTime(r.Floor)) + 1 }
+
+// WithAnnexes yields each rule, and after it that of its tenant's annex if that hides anything.
+func (rs Rules) WithAnnexes() iter.Seq[*Rule] {
+	return func(yield func(*Rule) bool) {
+		for _, r := range rs.List {
+			if !yield(r) || (r.AnnexFloor != 0 || r.Deletion != nil) && !yield(r.annex()) {
+				return
+			}
+		}
+	}
+}

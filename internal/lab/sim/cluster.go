@@ -128,12 +128,19 @@ func (c *Cluster) Await(what string, done func() bool) { c.awaitSince(c.World.El
 
 // awaitSince is Await with the Deadline counted from an earlier time.
 func (c *Cluster) awaitSince(began time.Duration, what string, done func() bool) {
-	for ; !done(); c.Sleep(pollEvery) {
-		if c.World.Elapsed()-began > Deadline {
+	for ; ; c.Sleep(pollEvery) {
+		finished := done()
+		if c.overdue(began) {
 			c.Failf("gave up waiting until %s", what)
+		}
+		if finished {
+			return
 		}
 	}
 }
+
+// overdue reports whether the Deadline has passed. A wait asks it before it accepts success, which may have come too late.
+func (c *Cluster) overdue(began time.Duration) bool { return c.World.Elapsed()-began > Deadline }
 
 // note traces an event and counts it by its kind.
 func (c *Cluster) note(kind string, subject ...any) {

@@ -78,14 +78,14 @@ func (c *Cluster) convergeSince(began time.Duration) {
 		c.Sleep(pause)
 		via, asked := pick(c.rand, c.Hosts...), c.World.Elapsed()
 		status := c.Status(via)
+		if c.overdue(began) {
+			c.traceNodes()
+			c.Failf("P5: not converged %v after the faults stopped: %q", Deadline, status.Reasons)
+		}
 		if status.Converged {
 			c.Stats.SlowestHeal = max(c.Stats.SlowestHeal, c.World.Elapsed()-began)
 			c.checkReplicas(asked, via)
 			break
-		}
-		if c.World.Elapsed()-began > Deadline {
-			c.traceNodes()
-			c.Failf("P5: not converged %v after the faults stopped: %q", Deadline, status.Reasons)
 		}
 		if status.Holes+status.Doubts > 0 && (c.World.Chance(0.4) || !c.salvageOne(via)) {
 			c.acceptLosses(via)
@@ -217,12 +217,12 @@ func (c *Cluster) AwaitTidy() { c.tidySince(c.World.Elapsed()) }
 func (c *Cluster) tidySince(began time.Duration) {
 	for ; ; c.Sleep(time.Second) {
 		mess := c.mess()
-		if mess == "" {
-			return
-		}
-		if c.World.Elapsed()-began > Deadline {
+		if c.overdue(began) {
 			c.traceNodes()
 			c.Failf("not tidy after %v: %s", Deadline, mess)
+		}
+		if mess == "" {
+			return
 		}
 	}
 }
@@ -293,8 +293,10 @@ func (c *Cluster) controlHearsAll() bool {
 
 // Settle converges a cluster that no client is using, all within one Deadline. Afterwards every node must
 // serve a write and whole answers, and the harm done so far excuses nothing more.
-func (c *Cluster) Settle() {
-	began := c.World.Elapsed()
+func (c *Cluster) Settle() { c.settleSince(c.World.Elapsed()) }
+
+// settleSince is Settle for faults that stopped at an earlier time.
+func (c *Cluster) settleSince(began time.Duration) {
 	c.convergeSince(began)
 	if c.harm.controlLost {
 		// Only the nodes can show that control has lost data, so that fault has not had its effect until control has heard them.

@@ -25,11 +25,12 @@ func Explore(seed uint64, opts Options, tweaks ...func(*Settings)) (Stats, error
 		for range pick(c.rand, 1, 1, 2) {
 			stopClients := c.StartClients()
 			newStorm(c, badClock).rage()
+			calm := c.World.Elapsed()
 			if c.World.Chance(0.5) {
-				c.Converge()
+				c.convergeSince(calm)
 			}
 			stopClients()
-			c.Settle()
+			c.settleSince(calm)
 		}
 		if c.Namesakes {
 			c.awaitErased()

@@ -27,6 +27,10 @@ var (
 const (
 	// steadySeeds is enough that the shares served vary by only a few points when a change redraws the faults.
 	steadySeeds = 200
+	// shortSeeds is how many run under -short.
+	shortSeeds = 20
+	// The promise allows a heal ten minutes, but in 500 seeds the slowest took 34 s, and the mean seed's slowest 4.4 s.
+	slowHeal, slowMeanHeal = 2 * time.Minute, 10 * time.Second
 	// slowRun is the real time past which a seed is worth a look, since something may be spinning.
 	slowRun = 10 * time.Second
 )
@@ -34,6 +38,9 @@ const (
 func TestMain(m *testing.M) {
 	// A run keeps little and makes much garbage.
 	debug.SetGCPercent(800)
+	if flag.Parse(); testing.Short() {
+		tellings, *seedCount = 1, min(*seedCount, shortSeeds)
+	}
 	m.Run()
 }
 
@@ -67,29 +74,47 @@ func explore(t *testing.T, count int, seed func(i int) uint64, tweaks ...func(*s
 }
 
 func TestSeeds(t *testing.T) {
-	var total sim.Stats
-	var writes, queries float64 // the shares served in the mean seed, which one long storm cannot sway
-	for _, run := range explore(t, *seedCount, func(i int) uint64 { return *firstSeed + uint64(i) }) {
-		total.Add(run)
-		writes += run.Writes.Fraction() / float64(*seedCount)
-		queries += run.Queries.Fraction() / float64(*seedCount)
-	}
-	t.Log(total)
-	t.Logf("the mean seed served %.1f%% of writes and %.1f%% of queries", 100*writes, 100*queries)
-	// Refusing everything would keep every other promise.
-	if *seedCount >= steadySeeds {
-		require.Greater(t, writes, 0.8)
-		require.Greater(t, queries, 0.75)
-	}
-	if *seedCount >= 20 {
-		require.Greater(t, total.Writes.Fraction(), 0.7)
-		require.Greater(t, total.Queries.Fraction(), 0.6)
+	runs := explore(t, *seedCount, func(i int) uint64 { return *firstSeed + uint64(i) })
+	requireService(t, runs)
+	if len(runs) > steadySeeds { // so that a longer run checks all that the usual one does
+		requireService(t, runs[:steadySeeds])
 	}
 }
 
 // TestSeeds relays every tenant that has split. By default, a tenant of a few shards is written directly.
 func TestDefaultSpans(t *testing.T) {
-	explore(t, *seedCount, func(i int) uint64 { return *firstSeed + uint64(i) }, func(s *sim.Settings) { s.Tuning.SpanShards = 0 })
+	requireService(t, explore(t, *seedCount, func(i int) uint64 { return *firstSeed + uint64(i) }, func(s *sim.Settings) { s.Tuning.SpanShards = 0 }))
+}
+
+// requireService requires that the runs served most requests and healed quickly.
+// Refusing everything for nine minutes would keep every other promise.
+func requireService(t *testing.T, runs []sim.Stats) {
+	t.Helper()
+	// These are of the mean seed, which one long storm cannot sway.
+	var writes, queries float64
+	var heal time.Duration
+	var total sim.Stats
+	for i, run := range runs {
+		total.Add(run)
+		writes += run.Writes.Fraction() / float64(len(runs))
+		queries += run.Queries.Fraction() / float64(len(runs))
+		heal += run.SlowestHeal / time.Duration(len(runs))
+		if run.SlowestHeal > slowHeal {
+			t.Errorf("seed %d: a heal took %v, which is over %v", *firstSeed+uint64(i), run.SlowestHeal, slowHeal)
+		}
+	}
+	t.Log(total)
+	t.Logf("the mean of %d seeds served %.1f%% of writes and %.1f%% of queries, and its slowest heal took %v",
+		len(runs), 100*writes, 100*queries, heal.Round(time.Millisecond))
+	if len(runs) >= steadySeeds {
+		require.Greater(t, writes, 0.8)
+		require.Greater(t, queries, 0.75)
+		require.Less(t, heal, slowMeanHeal)
+	}
+	if len(runs) >= shortSeeds {
+		require.Greater(t, total.Writes.Fraction(), 0.7)
+		require.Greater(t, total.Queries.Fraction(), 0.6)
+	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

@@ -17,8 +17,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// tellings is how many seeds each story is played with.
-const tellings = 3
+// tellings is how many seeds each story is played with. It is one under -short.
+var tellings = 3
 
 // story is the words that scripted tests are written in. Whatever a story does,
 // every answer is checked against the ledger, and at its end the cluster must

@@ -219,6 +219,7 @@ func TestRule16RecordsOfTwoControlsAtOneEpochMakeNoQuorum(t *testing.T) {
 		s.NoError(s.Write(s.b, s.Scrape()))
 		s.link(s.c, s.a.Addr)
 		s.Sleep(time.Second)
+		s.CheckVouchers()
 		s.Error(s.QueryAll(s.c, false))
 		s.Error(s.Write(s.c, s.Scrape()))
 		old.Kill()

@@ -1,6 +1,6 @@
 package main
 
-// regressionBugs put back bugs that random seeds once found.
+// regressionBugs put back bugs that random seeds or stories once found.
 var regressionBugs = []bug{
 	{"a start deletes retired segments before it has synced the index", "TestAStartKeepsASegmentThatOnlyAnUnsyncedEditRetired", []edit{
 		{"storage/store/lifecycle.go", "if err := s.secureFound()", "s.dropRetired()\nif err := s.secureFound()"},
@@ -14,5 +14,8 @@ var regressionBugs = []bug{
 	}},
 	{"a lookup waits for the one before", "TestALostLookupDoesNotHoldUpTheNext", []edit{
 		{"node/member/heartbeat.go", "reads.Go(func() {", "reads.Wait()\nreads.Go(func() {"},
+	}},
+	{"rule 16: a member vouches for another era's record of the same epoch", "TestRule16RecordsOfTwoControlsAtOneEpochMakeNoQuorum", []edit{
+		{"node/member/gate.go", "current.Era != rec.Era || ", ""},
 	}},
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -37,7 +39,43 @@ var (
 // builtBinary is the variable by which a run passes its binary on to the runs that it starts.
 const builtBinary = "STEMMA_TEST_BINARY"
 
+// quickTests are the ones that -short runs.
+var quickTests = []func(*testing.T){
+	TestDemoChecksEveryRowAndCleansUp,
+	TestUpStopsEveryProcessAndResumes,
+	TestBadFlagsAreNamed,
+	TestNodeHealsWithTLSAndTokens,
+	TestDamagedBlocksOnEveryReplicaHealEachOther,
+	TestControlIsRebuiltFromTheNodes,
+	TestBackupAndRestoreIntoAnotherCluster,
+	TestNoReadShowsAnotherTenantsRows,
+	TestANodeIsDrainedStoppedAndForgotten,
+	TestAReleasedClusterOpensWhole,
+}
+
+// pattern matches the names of exactly these tests.
+func pattern(tests []func(*testing.T)) string {
+	var names []string
+	for _, test := range tests {
+		names = append(names, filepath.Ext(runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name())[1:])
+	}
+	return "^(" + strings.Join(names, "|") + ")$"
+}
+
+func mustSet(name, value string) {
+	if err := flag.Set(name, value); err != nil {
+		panic(err)
+	}
+}
+
 func TestMain(m *testing.M) {
+	flag.Parse()
+	// Go's cache of results cannot see the binary's sources, and so would pass a broken server.
+	// It keeps no result of a run that has not logged which files it read.
+	mustSet("test.testlogfile", "")
+	if testing.Short() && flag.Lookup("test.run").Value.String() == "" {
+		mustSet("test.run", pattern(quickTests))
+	}
 	info, _ := debug.ReadBuildInfo()
 	race = slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	if binary = os.Getenv(builtBinary); binary != "" {

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func script(name, text string) job {
+	return job{name: name, cores: 1, args: []string{"sh", "-c", text}}
+}
+
+func run(t *testing.T, jobs ...job) (printed string, err error) {
+	cores, err := allowedCores()
+	require.NoError(t, err)
+	var out strings.Builder
+	err = summarize(&out, runAll(t.Context(), jobs, cores, t.TempDir(), io.Discard), 0)
+	return out.String(), err
+}
+
+func TestEveryJobRunsAndEveryFailureIsShown(t *testing.T) {
+	printed, err := run(t,
+		script("a/first", `printf -- '--- FAIL: TestOne (1s)\n    too few rows\n'; exit 1`),
+		script("a/second", `printf 'ok  \tsome/package\t1s\n'`),
+		script("b/killed", `kill -9 $$`),
+		job{name: "b/missing", cores: 1, args: []string{"./no-such-program"}},
+	)
+	require.EqualError(t, err, "3 of 4 jobs, in 0 s:\n    a/first\n        TestOne\n    b/killed\n    b/missing")
+	require.Contains(t, printed, "too few rows")
+	require.Contains(t, printed, "ok  \tsome/package\t1s\n")
+}
+
+func TestAJobThatSkipsATestFails(t *testing.T) {
+	j := script("a/suite", `echo '=== RUN   TestOne'; echo PASS`)
+	j.mustRun = []string{"TestOne"}
+	_, err := run(t, j)
+	require.NoError(t, err)
+
+	j.mustRun = append(j.mustRun, "TestTwo")
+	printed, err := run(t, j)
+	require.Error(t, err)
+	require.Contains(t, printed, "TestTwo did not run")
+}
+
+func TestNoTwoJobsShareACore(t *testing.T) {
+	// Each job makes a directory named for its one core, which fails if another job has that core.
+	claim := `core=$(taskset -cp $$ | sed 's/.*: //'); test "$(nproc)" = 1 && mkdir "$core" && sleep 0.05 && rmdir "$core"`
+	cores, err := allowedCores()
+	require.NoError(t, err)
+	dir := t.TempDir()
+	var jobs []job
+	for i := range 3 * len(cores) {
+		j := script(fmt.Sprint("a/", i), claim)
+		j.dir = dir
+		jobs = append(jobs, j)
+	}
+	jobs = append(jobs, job{name: "a/wider than the machine", cores: len(cores) + 1, dir: dir, args: []string{"sh", "-c", `test -z "$(ls)"`}})
+	_, err = run(t, jobs...)
+	require.NoError(t, err)
+}
+
+func TestDealingLosesNoTest(t *testing.T) {
+	tests := strings.Fields("a b c d e")
+	for n := 1; n < 8; n++ {
+		hands := deal(tests, n)
+		require.ElementsMatch(t, tests, slices.Concat(hands...))
+		require.False(t, slices.ContainsFunc(hands, func(hand []string) bool { return len(hand) == 0 }))
+	}
+}

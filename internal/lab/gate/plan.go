@@ -1,0 +1,185 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// stages are the groups of jobs. A job's name starts with its stage.
+var stages = []string{"lint", "quick", "test", "model", "sim", "race", "history", "known"}
+
+const (
+	processTests = "./test"
+	simulator    = "./internal/lab/sim"
+	// promAPI has tests that measure the heap, so they run one at a time in each of promShards processes.
+	promAPI    = "./internal/api/prom"
+	promShards = 8
+
+	// clusterCores is what a test under test/ gets with the race detector: it is a cluster of six or more processes.
+	clusterCores = 4
+	// wideCores is what a job of many packages, seeds or clusters gets.
+	wideCores = 8
+	timeout   = "40m"
+)
+
+var (
+	history = regexp.MustCompile(`^TestHistoryKeeps`)
+	// heavy tests of test/ get wideCores, and start first.
+	heavy    = regexp.MustCompile(`^Test(HistoryKeeps|WideSplit|ScenariosOnS3)`)
+	knownBug = regexp.MustCompile(`^TestKnown`)
+)
+
+// plan compiles what the chosen stages need into dir, and returns their jobs in
+// the order in which to start them. Packages and tests are found, not listed.
+func plan(ctx context.Context, dir string, chosen []string) ([]job, error) {
+	wants := func(stages ...string) bool {
+		return slices.ContainsFunc(stages, func(s string) bool { return slices.Contains(chosen, s) })
+	}
+	var (
+		plainBinary, raceBinary = filepath.Join(dir, "stemma"), filepath.Join(dir, "stemma-race")
+		racing                  = suite{program: filepath.Join(dir, "race.test"), dir: processTests, binary: raceBinary}
+		known                   = suite{program: filepath.Join(dir, "known.test"), dir: processTests, binary: plainBinary}
+		prom                    = suite{program: filepath.Join(dir, "prom.test"), dir: promAPI}
+		plainUnits, raceUnits   []string
+		compiling               errgroup.Group
+	)
+	compiling.Go(func() (err error) {
+		if wants("quick", "test", "known") {
+			plainUnits, err = compileAll(ctx, plainBinary)
+		}
+		if err == nil && wants("known") {
+			err = known.compile(ctx, "-tags=known")
+		}
+		return err
+	})
+	compiling.Go(func() (err error) {
+		flags := []string{"-race", "-tags=integration"}
+		if !wants("race", "history") {
+			return nil
+		}
+		if raceUnits, err = compileAll(ctx, raceBinary, flags...); err != nil {
+			return err
+		}
+		compiling.Go(func() error { return prom.compile(ctx, flags...) })
+		return racing.compile(ctx, flags...)
+	})
+	if err := compiling.Wait(); err != nil {
+		return nil, err
+	}
+
+	var first, clusters, last []job
+	for _, test := range racing.tests {
+		stage := "race"
+		if history.MatchString(test) {
+			stage = "history"
+		}
+		if heavy.MatchString(test) {
+			first = append(first, racing.job(stage+"/"+test, wideCores, test))
+		} else {
+			clusters = append(clusters, racing.job(stage+"/"+test, clusterCores, test))
+		}
+	}
+	for _, test := range known.tests {
+		if knownBug.MatchString(test) {
+			clusters = append(clusters, known.job("known/"+test, clusterCores, test))
+		}
+	}
+	for i, tests := range deal(prom.tests, promShards) {
+		last = append(last, prom.job(fmt.Sprint("race/prom-", i+1), 2, tests...))
+	}
+	whole := []job{
+		// TestSeeds has a job of its own, whose first 200 seeds are those that it would run here.
+		goTest("test/simulator", "-skip=^TestSeeds$", simulator),
+		goTest("sim/seeds", "-run=^TestSeeds$", simulator, "-v", "-seeds=500"),
+		{name: "sim/planted", cores: wideCores, args: []string{"go", "run", simulator + "/planted"}},
+		{name: "model/all", cores: 4, args: []string{"go", "run", "./internal/lab/model"}},
+		// Only without the race detector can these check their limits on memory.
+		goTest("test/processes", processTests),
+		goTest("test/packages", without(plainUnits, processTests, simulator)...),
+		// A simulated cluster runs one task at a time, and so has no races to find.
+		goTest("race/packages", slices.Concat([]string{"-race", "-tags=integration"}, without(raceUnits, processTests, simulator, promAPI))...),
+		{name: "quick/readme", cores: wideCores, args: []string{"go", "test", "-short", "-count=1", "./..."}},
+		{name: "lint/golangci", cores: wideCores, args: []string{"golangci-lint", "run", "./..."}},
+		{name: "lint/vet", cores: wideCores, args: []string{"go", "vet", "-tags=integration,known", "./..."}},
+	}
+	return slices.DeleteFunc(slices.Concat(first, whole, last, clusters), func(j job) bool { return !wants(j.stage()) }), nil
+}
+
+// goTest is a job that runs `go test` afresh. The lint stage does its vetting.
+func goTest(name string, args ...string) job {
+	return job{name: name, cores: wideCores, args: append([]string{"go", "test", "-count=1", "-vet=off", "-timeout=" + timeout}, args...)}
+}
+
+// compileAll fills Go's cache with every package and its tests, and builds the
+// stemma binary. It returns the directories of the packages that have tests.
+func compileAll(ctx context.Context, binary string, flags ...string) ([]string, error) {
+	const tested = `{{if and (not .ForTest) (or .TestGoFiles .XTestGoFiles)}}.{{slice .Dir (len .Module.Dir)}}{{end}}`
+	dirs, err := output(ctx, "", "go", slices.Concat([]string{"list", "-test", "-export", "-f", tested}, flags, []string{"./..."})...)
+	if err == nil {
+		_, err = output(ctx, "", "go", slices.Concat([]string{"build", "-buildvcs=false", "-o", binary}, flags, []string{"./cmd/stemma"})...)
+	}
+	return strings.Fields(dirs), err
+}
+
+// A suite is a package whose tests are compiled once and run by many jobs.
+type suite struct {
+	program, dir string
+	binary       string // the stemma that they drive, if any
+	tests        []string
+}
+
+func (s *suite) compile(ctx context.Context, flags ...string) error {
+	if _, err := output(ctx, "", "go", slices.Concat([]string{"test", "-c", "-vet=off", "-o", s.program}, flags, []string{s.dir})...); err != nil {
+		return err
+	}
+	list, err := output(ctx, s.dir, "env", s.env(), s.program, "-test.list=^(Test|Fuzz|Example)")
+	if s.tests = strings.Fields(list); err == nil && len(s.tests) == 0 {
+		return fmt.Errorf("%s has no tests", s.dir)
+	}
+	return err
+}
+
+func (s *suite) env() string { return "STEMMA_TEST_BINARY=" + s.binary }
+
+func (s *suite) job(name string, cores int, tests ...string) job {
+	j := job{name: name, cores: cores, dir: s.dir, mustRun: tests, args: []string{
+		"env", s.env(), s.program, "-test.v", "-test.paniconexit0", "-test.timeout=" + timeout, "-test.run=^(" + strings.Join(tests, "|") + ")$",
+	}}
+	if s.binary != "" {
+		j.coresPerTest = clusterCores
+	}
+	return j
+}
+
+// deal divides tests among at most n hands, like cards, since slow ones tend to be neighbours.
+func deal(tests []string, n int) [][]string {
+	hands := make([][]string, min(n, len(tests)))
+	for i, test := range tests {
+		hands[i%n] = append(hands[i%n], test)
+	}
+	return hands
+}
+
+func without(all []string, some ...string) []string {
+	return slices.DeleteFunc(slices.Clone(all), func(s string) bool { return slices.Contains(some, s) })
+}
+
+// output runs a program in a directory, and returns what it printed.
+func output(ctx context.Context, dir, program string, args ...string) (string, error) {
+	var complaints strings.Builder
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Dir, cmd.Stderr = dir, &complaints
+	out, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("%v: %w\n%s", cmd, err, cmp.Or(complaints.String(), string(out)))
+	}
+	return string(out), nil
+}

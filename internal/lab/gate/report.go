@@ -1,0 +1,73 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	slowestShown = 15
+	// A long log is shown by its first headBytes and last tailBytes.
+	headBytes, tailBytes = 12_000, 6_000
+)
+
+var (
+	// passed finds the lines with which `go test` closes a package.
+	passed = regexp.MustCompile(`(?m)^ok  \t.*\n`)
+	// noise finds the lines of a log that tell of no failure.
+	noise  = regexp.MustCompile(`(?m)^(ok  \t|\?   \t|=== (RUN|PAUSE|CONT) |\s*--- PASS: |caught: |    by Test).*\n`)
+	failed = regexp.MustCompile(`(?m)^\s*--- FAIL: (\S+)`)
+)
+
+func (r result) String() string {
+	verdict := "passed"
+	if r.err != nil {
+		verdict = "FAILED"
+	}
+	return fmt.Sprintf("%s in %3.0f s, %4.0f CPU-s, on %d cores: %s", verdict, r.took.Seconds(), r.cpu.Seconds(), len(r.on), r.name)
+}
+
+// summarize prints the slowest jobs, the packages that passed, and the log of
+// each job that failed. Its error names those jobs and their tests.
+func summarize(w io.Writer, results []result, took time.Duration) error {
+	slices.SortFunc(results, func(a, b result) int { return cmp.Compare(b.took, a.took) })
+	fmt.Fprintln(w, "== the slowest jobs")
+	for _, r := range results[:min(len(results), slowestShown)] {
+		fmt.Fprintln(w, r)
+	}
+	slices.SortFunc(results, func(a, b result) int { return cmp.Compare(a.name, b.name) })
+	var failures []string
+	for _, r := range results {
+		if lines := passed.FindAllString(r.output, -1); lines != nil {
+			fmt.Fprintf(w, "== %s\n%s", r.name, strings.Join(lines, ""))
+		}
+	}
+	for _, r := range results {
+		if r.err == nil {
+			continue
+		}
+		fmt.Fprintf(w, "== %s FAILED (%v); the whole log is %s\n%s\n", r.name, r.err, r.log, excerpt(r.output))
+		names := []string{"\n    " + r.name}
+		for _, test := range failed.FindAllStringSubmatch(r.output, -1) {
+			names = append(names, test[1])
+		}
+		failures = append(failures, strings.Join(names, "\n        "))
+	}
+	if failures != nil {
+		return fmt.Errorf("%d of %d jobs, in %.0f s:%s", len(failures), len(results), took.Seconds(), strings.Join(failures, ""))
+	}
+	fmt.Fprintf(w, "== all %d jobs passed in %.0f s\n", len(results), took.Seconds())
+	return nil
+}
+
+func excerpt(log string) string {
+	if log = noise.ReplaceAllString(log, ""); len(log) <= headBytes+tailBytes {
+		return log
+	}
+	return log[:headBytes] + "\n[...]\n" + log[len(log)-tailBytes:]
+}

@@ -43,7 +43,7 @@ func (f *fixture) backupOfOneBlock(count, buckets int) (at string, blockBytes in
 	at, day := f.t.TempDir(), extent.DayOf(startOfYesterday)
 	b, err := bucket.Open(at, "", f.t.TempDir())
 	f.must(err)
-	draft, err := place.Place{Runtime: sched.Real, Bucket: b}.Begin(f.ctx, 1, place.Lines{PurgeLine: day, Horizon: day}, time.Now())
+	draft, err := place.Place{Runtime: sched.Real, Bucket: b}.Begin(f.ctx, 1, place.Lines{PurgeLine: day, Horizon: day}, time.Now(), 0)
 	f.must(err)
 	slice := place.Slice{Day: day, Extent: extent.OfWrite(keys, extent.WriteID{Stream: 1, Seq: 1}), Tenants: footer.Tenants, Blocks: footer.Blocks}
 	f.must(draft.Add(f.ctx, slice, file.Bytes()[:part.Bytes(footer.Blocks)]))

@@ -69,7 +69,9 @@ func testFollowingAReleasedBackup(t *testing.T, archive string) {
 	var made place.Summary
 	require.NoError(t, json.Unmarshal(output, &made))
 	require.Equal(t, place.Whole, made.State)
-	require.Less(t, made.Copied, made.Bytes/2, "it uses the release's files")
+	require.Equal(t, made.Bytes, made.Copied, "it uses none of the release's files")
+	succeed(t, stemma(t.Context(), "backup", "expire", backups, "--keep=1"))
+	require.Contains(t, succeed(t, stemma(t.Context(), "backup", "list", backups)), string(place.Intact), "the release's backup stays")
 	require.NoError(t, u.plan.Stop())
 
 	t.Run("restored", func(t *testing.T) {

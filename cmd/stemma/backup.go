@@ -102,7 +102,7 @@ func (c *verifyBackupCmd) Run(ctx context.Context, b *backupCmd) error {
 	switch err = errors.Join(b.print(all), err); {
 	case someAre(place.Damaged):
 		return errors.Join(errors.New("a backup is damaged; the next `stemma backup create` copies those rows again"), err)
-	case !someAre(place.Whole):
+	case !someAre(place.Whole) && !someAre(place.Intact):
 		return errors.Join(errors.New("no backup that was checked is whole"), err)
 	}
 	return err
@@ -112,6 +112,7 @@ type expireBackupsCmd struct {
 	placeArg
 	Keep       int      `placeholder:"N" help:"Keep the newest N whole backups."`
 	KeepWithin duration `placeholder:"AGE" help:"Keep the backups that are younger than this, such as 30d. The newest whole one always stays."`
+	Superseded bool     `help:"Apply that to superseded histories too, which otherwise stay for one retention. They may have a tenant's only copy."`
 	DryRun     bool     `help:"Only list what would be deleted."`
 }
 
@@ -119,7 +120,7 @@ func (c *expireBackupsCmd) Run(ctx context.Context, b *backupCmd) error {
 	if c.Keep < 0 || (c.Keep == 0 && c.KeepWithin == 0) {
 		return errors.New("say which backups stay, with --keep of 1 or more, or --keep-within")
 	}
-	policy := place.Policy{Keep: c.Keep, Within: time.Duration(c.KeepWithin), DryRun: c.DryRun}
+	policy := place.Policy{Keep: c.Keep, Within: time.Duration(c.KeepWithin), Superseded: c.Superseded, DryRun: c.DryRun}
 	expired, err := withPlace(c.placeArg, false, func(p place.Place) (place.Expired, error) { return p.Expire(ctx, policy) })
 	if err != nil {
 		return err

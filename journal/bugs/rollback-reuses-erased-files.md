@@ -13,5 +13,6 @@
 - **Follow-up.** An independent test found two bugs in this fix, [a misread](misread-disclaims-last-copy.md) and [a hole that stayed](narrowed-files-leave-hole.md). It also found four cases that it had missed:
   [a restore](restore-erased-after-rollback.md), [an overtaken backup](overtaken-backup-unrecorded-purge.md), [two purges](two-purges-rollback.md) and [a deleted manifest](deleted-manifest-rollback.md).
   The next test found that the fix for two purges failed [at a second rollback](second-rollback-disclaims-last-copy.md).
-- **Left.** Where [the record is gone](rollback-without-a-record.md), nothing tells an erased file from another. Also open are [a place of d3e39d4](d3e39d4-purge-unnoticed.md) and [a reopened tenant's rows](rollback-drops-reopened-rows.md).
-- **Tests.** `TestBackupsOfASiteThatWasPutBackHaveTheRowsThatHadBeenPurged`, `TestLastCopiesOutliveASiteThatIsPutBack`, `TestAnErasedFileIsNoLastCopyOfARevivedTenant` and `TestAnEarlierReleasesCutThatHasGoneBackMayHaveBeenAPurge`.
+- **Replaced.** It left three losses: [a lost record](rollback-without-a-record.md), [a place of d3e39d4](d3e39d4-purge-unnoticed.md) and [a reopened tenant's rows](rollback-drops-reopened-rows.md).
+  [Histories](../backup-histories.md) took the place of revivals.
+- **Tests.** `TestBackupsOfASiteThatWasPutBackHaveTheRowsThatHadBeenPurged` and `TestLastCopiesOutliveASiteThatIsPutBack`.

@@ -18,6 +18,9 @@ func Dump(w io.Writer, r *Reader, withRows bool) error {
 	out, f := bufio.NewWriter(w), r.Footer()
 	fmt.Fprintf(out, "part     %v (version %d)\nday      %v\nkeys     %v\nextent   %v\n", f.ID, version, f.Day, f.Keys, f.Extent)
 	fmt.Fprintf(out, "claim    %v of %v into %d parts, on node %q\n", f.Claim.Kind, f.Claim.Inputs, len(f.Claim.Outputs), f.Claim.Node)
+	for _, p := range f.Purges {
+		fmt.Fprintf(out, "purged   %s before %d\n", p.Tenant, p.Before)
+	}
 	fmt.Fprintf(out, "tenants  %s\ntimes    %s\n", strings.Join(f.Tenants, " "), timeRange(f.MinTime, f.MaxTime))
 	fmt.Fprintf(out, "size     %d bytes, %d blocks, %d series, %d rows\n", f.Size, len(f.Blocks), f.Series, f.Rows)
 	var errs []error

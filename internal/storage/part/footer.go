@@ -31,12 +31,18 @@ var ErrVersion = errors.New("format is newer than this release")
 type provenance struct {
 	_      struct{} `cbor:",toarray"`
 	Extent extent.Extent
-	Claim  lineage.Claim
+	Claim  storedClaim
+}
+
+// storedClaim has the purges among the claim's keys, where a reader that does not know them passes over them.
+type storedClaim struct {
+	lineage.Claim
+	Purges []Purge `cbor:"7,keyasint,omitempty"`
 }
 
 // encodeFooter encodes the footer and the trailer.
 func encodeFooter(f *Footer) ([]byte, error) {
-	record, err := cbor.Marshal(provenance{Extent: f.Extent, Claim: f.Claim})
+	record, err := cbor.Marshal(provenance{Extent: f.Extent, Claim: storedClaim{f.Claim, f.Purges}})
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +106,7 @@ func decodeFooterWithin(name string, tail []byte, size int64) (*Footer, error) {
 	if err := cbor.Unmarshal(c.Sized(), &record); err != nil {
 		return nil, corruptFooter(name, start, "malformed claim: "+err.Error())
 	}
-	f.Extent, f.Claim = record.Extent, record.Claim
+	f.Extent, f.Claim, f.Purges = record.Extent, record.Claim.Claim, record.Claim.Purges
 	for range c.Items() {
 		f.Tenants = append(f.Tenants, string(c.Sized()))
 	}

@@ -65,11 +65,19 @@ type Footer struct {
 	Info
 	// Claim is the claim that made the part.
 	Claim lineage.Claim
+	// Purges, in a backup's file, are those that may have erased rows of its extent.
+	Purges []Purge
 	// Tenants is sorted, and includes every tenant with a row in the part.
 	Tenants []string
 	// Blocks is never empty. The blocks lie end to end from offset 0, and
 	// their key ranges tile Keys in the same order.
 	Blocks []Block
+}
+
+// Purge is the erasing of a tenant's rows before a time.
+type Purge struct {
+	Tenant string `cbor:"1,keyasint"`
+	Before int64  `cbor:"2,keyasint"`
 }
 
 // BlocksIn returns the blocks whose ranges overlap keys, as a slice of f.Blocks.

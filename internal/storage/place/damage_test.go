@@ -10,10 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part/parttest"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
@@ -290,7 +287,7 @@ func TestTheCutsOfASiteThatWasPutBackOverruleHigherVersions(t *testing.T) {
 	}
 }
 
-// finishAsAnEarlierRelease writes a manifest that has only the keys of b277ae0.
+// finishAsAnEarlierRelease writes a manifest that has only the keys of release 0.5.0.
 func (x *tester) finishAsAnEarlierRelease(d *Draft, cuts []Cut, rules quorum.Epoch) {
 	d.manifest.PurgeLine, d.manifest.Follows = nil, nil
 	_, err := d.Finish(x.ctx, nil, cuts, rules)
@@ -304,77 +301,4 @@ func TestAnEarlierReleasesCutsOverruleAllBeforeThem(t *testing.T) {
 	found, err := x.Cuts(x.ctx)
 	x.NoError(err)
 	x.Empty(found)
-}
-
-func TestAnEarlierReleasesCutThatHasGoneBackMayHaveBeenAPurge(t *testing.T) {
-	x := newTester(t)
-	x.backUp(1, 1)
-	lines := fromTheDay
-	lines.Cuts = []Cut{{Tenant: "stays", Before: math.MaxInt64}}
-	x.finishAsAnEarlierRelease(x.begin(), append([]Cut{{Tenant: "back", Before: math.MaxInt64}}, lines.Cuts...), 9)
-	d, err := x.Begin(x.ctx, cluster, lines, x.Runtime.Now())
-	x.NoError(err)
-	x.Equal(extent.Ranges{extent.All}.Subtract(extent.Ranges{rows.TenantRange("back")}), d.Held().On(parttest.Day).Keys())
-
-	lines.Rules = 10 // an operator has undone it
-	d, err = x.Begin(x.ctx, cluster, lines, x.Runtime.Now())
-	x.NoError(err)
-	x.Equal(extent.Ranges{extent.All}, d.Held().On(parttest.Day).Keys())
-}
-
-func TestAnErasedFileIsNoLastCopyOfARevivedTenant(t *testing.T) {
-	x, keys := newTester(t), rows.TenantRange("back")
-	d := x.begin()
-	d.NotePurges([]Cut{{Tenant: "back", Before: parttest.Day.End() + 1}})
-	x.NoError(d.Add(x.ctx, Slice{Day: parttest.Day, Extent: extent.OfWrite(keys, extent.WriteID{Stream: 1, Seq: 1}), Blocks: x.blocks}, x.raw))
-	_, err := d.Finish(x.ctx, nil, nil, 9)
-	x.NoError(err)
-	d = x.begin()
-	_, err = d.Rescue(x.ctx, []Gap{{Keys: keys, MinTime: math.MinInt64, MaxTime: math.MaxInt64}}, d.Add)
-	x.NoError(err)
-	x.Empty(d.Held())
-}
-
-func TestAPurgeThatWasFoundUndoneReachesNoLaterFile(t *testing.T) {
-	first := Cut{Tenant: "back", Before: parttest.Day.Start() + 5}
-	for name, second := range map[string]Cut{
-		"another tenant is purged": {Tenant: "another", Before: first.Before},
-		"the tenant is purged on":  {Tenant: first.Tenant, Before: first.Before + 5},
-		"the purge is repeated":    first,
-	} {
-		t.Run(name, func(t *testing.T) {
-			x := newTester(t)
-			backUp := func(purges ...Cut) *Draft {
-				lines := fromTheDay
-				lines.Purges = purges
-				d, err := x.Begin(x.ctx, cluster, lines, x.Runtime.Now())
-				x.NoError(err)
-				_, err = d.Finish(x.ctx, nil, nil, 9)
-				x.NoError(err)
-				return d
-			}
-			backUp(first)
-			backUp(first)
-			mended := backUp()
-			backUp(second)
-			last := backUp()
-			x.ElementsMatch([]Revival{
-				{Tenant: first.Tenant, From: math.MinInt64, Before: first.Before, Found: mended.ID()},
-				{Tenant: second.Tenant, From: math.MinInt64, Before: second.Before, Found: last.ID()},
-			}, last.manifest.Revivals)
-		})
-	}
-}
-
-func TestKnownAnUndonePurgeIsNoticedWithNoVersionOfTheRules(t *testing.T) {
-	known.Fails(t, "d3e39d4-purge-unnoticed", "the erased rows count as held", func(t *testing.T) {
-		x := newTester(t)
-		x.backUp(1, 1)
-		x.finishAsAnEarlierRelease(x.begin(), []Cut{{Tenant: "back", Before: math.MaxInt64}}, 0)
-		lines := fromTheDay
-		lines.Rules = 1 // another tenant has a retention
-		d, err := x.Begin(x.ctx, cluster, lines, x.Runtime.Now())
-		x.NoError(err)
-		x.False(d.Held().On(parttest.Day).Keys().Overlaps(rows.TenantRange("back")), "the erased rows count as held")
-	})
 }

@@ -23,23 +23,25 @@ var ErrOvertaken = errors.New("an expiry ran during the backup")
 // Draft is a backup that is being made. Add may be called concurrently.
 type Draft struct {
 	place Place
-	lines Lines
-	// floor is the place's at the time that the files were chosen.
+	// floor is the history's at the time that the files were chosen.
 	floor ID
 	// listing is the one that has that floor.
 	listing *listing
+	// supersedes says why the draft begins a new history, if it does.
+	supersedes string
 	// unread has the last copies that could not be read.
 	unread []File
-	// recording is held while the purges are compared and stored.
-	recording *sched.Semaphore
 
 	mu       sync.Mutex
 	manifest Manifest
+	// purges are all that the cluster has told of.
+	purges cutTable
 }
 
-// Begin starts a backup of the days from the horizon on, with all the files that the place has of them. It also keeps those of the days
+// Begin starts a backup of the days from the horizon on, with all the files that its history has of them. It also keeps those of the days
 // that are only hidden: the cluster may have lost their rows. The time is the cluster's, since expiry goes by it.
-func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, lines Lines, began time.Time) (*Draft, error) {
+// The history is the place's current one, unless least is higher. Begin and the draft's methods may fail with a [PutBackError].
+func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, lines Lines, began time.Time, least History) (*Draft, error) {
 	l, err := p.claim(ctx, cluster)
 	if err != nil {
 		return nil, err
@@ -49,14 +51,20 @@ func (p Place) Begin(ctx context.Context, cluster quorum.ClusterID, lines Lines,
 	if newest := slices.Max(append(l.backups, l.floor)).time(); !at.After(newest.Add(time.Millisecond)) {
 		at = newest.Add(time.Millisecond)
 	}
-	id := newID(at, p.Runtime.Uint64())
-	d := &Draft{place: p, lines: lines, recording: sched.NewSemaphore(p.Runtime, 1)}
+	id := newID(at, p.Runtime.Uint64(), max(l.current(), least, firstHistory))
+	d := &Draft{place: p, purges: tableOf(lines.Purges)}
 	d.manifest = Manifest{ID: id, Cluster: cluster, Began: began.UnixMilli(), Horizon: lines.Horizon, PurgeLine: &lines.PurgeLine}
-	if err := d.writeBegun(ctx, lines.Purges); err != nil {
+	d.manifest.Follows = slices.DeleteFunc(slices.Clone(l.backups), func(id ID) bool { return !l.finished(id) })
+	if _, err := l.of(id.History()).newest(); err != nil && len(d.manifest.Follows) > 0 {
+		d.supersedes = "the cluster lacks a purge that earlier backups record, as after a site is put back"
+		if id.History() == firstHistory {
+			d.supersedes = "an earlier release made the other backups"
+		}
+	}
+	if err := d.reuse(ctx, l.of(id.History())); err != nil {
 		return nil, err
 	}
-	d.manifest.Follows = slices.DeleteFunc(slices.Clone(l.backups), func(id ID) bool { return !l.finished(id) })
-	return d, d.reuse(ctx, l)
+	return d, p.put(ctx, string(id)+begunSuffix, nil)
 }
 
 // claim marks the place as the cluster's. It looks again afterwards, so that of two clusters at most one succeeds.
@@ -94,7 +102,7 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 	} else if base.Cluster.Differs(d.manifest.Cluster) {
 		return errStranger(base.Cluster.String(), d.manifest.Cluster)
 	}
-	if err := d.findRevivals(ctx, l, base); err != nil {
+	if err := d.admit(base.Purges); err != nil {
 		return err
 	}
 	files, listed := base.Files, map[string]bool{}
@@ -102,7 +110,7 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 		listed[f.Name] = true
 	}
 	for _, name := range l.names {
-		if writer, day, ok := parseRowsName(name); ok && writer >= l.floor && !listed[name] && !slices.Contains(d.manifest.Unread, writer) {
+		if writer, day, ok := parseRowsName(name); ok && writer >= l.floor && !listed[name] {
 			files = append(files, File{Name: name, Size: l.sizes[name], Day: day})
 		}
 	}
@@ -111,8 +119,7 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 		if !listed[files[i].Name] {
 			_ = d.place.describeFile(ctx, d.manifest.Cluster, &files[i]) // its rows are then copied again
 		}
-		_ = d.place.DisclaimErased(ctx, d.manifest.Revivals, &files[i]) // the next backup looks again
-		return ctx.Err()
+		return cmp.Or(ctx.Err(), d.admit(files[i].purges))
 	})
 	d.listing = l
 	d.floor, d.manifest.Files = l.floor, slices.DeleteFunc(files, func(f File) bool { return f.Extent.IsEmpty() })
@@ -131,7 +138,7 @@ func (p Place) describeFile(ctx context.Context, cluster quorum.ClusterID, f *Fi
 
 // MoveHorizon makes the backup one of the days from another horizon on. It must then be given what it lacks.
 func (d *Draft) MoveHorizon(ctx context.Context, horizon extent.Day) error {
-	l, err := d.place.list(ctx)
+	l, err := d.place.listHistory(ctx, d.manifest.ID.History())
 	if err != nil {
 		return err
 	}
@@ -140,7 +147,7 @@ func (d *Draft) MoveHorizon(ctx context.Context, horizon extent.Day) error {
 }
 
 func fileOf(name string, f *part.Footer) File {
-	return File{Name: name, Size: f.Size, Day: f.Day, Extent: f.Extent, MinTime: f.MinTime, MaxTime: f.MaxTime}
+	return File{Name: name, Size: f.Size, Day: f.Day, Extent: f.Extent, MinTime: f.MinTime, MaxTime: f.MaxTime, purges: namedBy(f)}
 }
 
 // NotePurgeLine records the cluster's latest, and drops the files of hidden days that it has passed.
@@ -233,7 +240,7 @@ func (d *Draft) addOnce(ctx context.Context, s Slice, raw []byte) error {
 	}
 	footer, err := w.Finish(part.Footer{
 		Info:  part.Info{ID: id, Day: s.Day, Keys: part.KeysOf(s.Blocks), Extent: s.Extent},
-		Claim: RootClaim(id, s.Extent, d.manifest.Cluster.String()), Tenants: s.Tenants,
+		Claim: RootClaim(id, s.Extent, d.manifest.Cluster.String()), Purges: d.purgesOf(s), Tenants: s.Tenants,
 	})
 	if err == nil {
 		err = upload.Place()
@@ -256,6 +263,7 @@ func RootClaim(id lineage.PartID, writes extent.Extent, from string) lineage.Cla
 func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum.Epoch) (Summary, error) {
 	p, m := d.place, &d.manifest
 	m.Gaps, m.Cuts, m.Rules, m.Files = gaps, cuts, rules, append(withoutRedundant(m.Files), d.unread...)
+	m.Purges = d.purges.list()
 	ByDay(m.Files) // sorts them
 	encoded, err := m.encode()
 	if err == nil {
@@ -268,7 +276,7 @@ func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum
 		return Summary{}, err
 	}
 	// An expiry whose floor this does not see will see the manifest.
-	l, err := p.list(ctx)
+	l, err := p.listHistory(ctx, m.ID.History())
 	switch {
 	case err != nil:
 		return Summary{}, err
@@ -280,7 +288,9 @@ func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum
 	if err := p.findArchived(ctx, l); err != nil {
 		return Summary{}, err
 	}
-	return l.summarize(m), p.Bucket.Delete(ctx, string(m.ID)+begunSuffix)
+	summary := l.summarize(m)
+	summary.Supersedes = d.supersedes
+	return summary, p.Bucket.Delete(ctx, string(m.ID)+begunSuffix)
 }
 
 // withoutRedundant leaves out the files whose writes others have too, so that they go with the backups that use them.

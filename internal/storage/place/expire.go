@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -21,7 +22,9 @@ type Policy struct {
 	Keep int
 	// Within is an age.
 	Within time.Duration
-	DryRun bool
+	// Superseded applies the rules to superseded histories at once. Otherwise each stays in full until the cluster has purged its last day.
+	Superseded bool
+	DryRun     bool
 }
 
 // Expired is what an expiry has deleted, or would.
@@ -30,6 +33,9 @@ type Expired struct {
 	Kept    int   `json:"kept"`
 	Bytes   int64 `json:"bytes_freed"`
 	DryRun  bool  `json:"dry_run"`
+	// Superseded counts the backups that stay for their history's sake, until the cluster has purged the day SupersededUntil.
+	Superseded      int        `json:"kept_superseded,omitempty"`
+	SupersededUntil extent.Day `json:"superseded_until,omitempty"`
 	// Withheld says why it has kept more than it was asked to.
 	Withheld []string `json:"withheld,omitempty"`
 }
@@ -46,54 +52,103 @@ func (p Place) Expire(ctx context.Context, policy Policy) (Expired, error) {
 	} else if len(l.backups) == 0 {
 		return Expired{}, errEmpty
 	}
-	first, withheld := policy.firstKept(all.Backups, p.Runtime.Now())
-	first, needed, err := p.firstNeeded(ctx, l, first)
-	if err != nil {
+	report, current := Expired{Backups: []ID{}, Kept: len(l.backups), DryRun: policy.DryRun}, l.of(l.current())
+	if err := p.expireSuperseded(ctx, l, all.Backups, policy, &report); err != nil {
 		return Expired{}, err
 	}
-	report := Expired{Backups: l.backups[:first], Kept: len(l.backups) - first, DryRun: policy.DryRun, Withheld: append(withheld, needed...)}
-	switch {
-	case first == 0:
-	case policy.DryRun:
-		l.floor, l.backups = l.backups[first], l.backups[first:]
-	default:
-		// A backup that does not see this floor has written its manifest before the listing that follows.
-		if err := p.put(ctx, string(l.backups[first])+floorSuffix, nil); err != nil {
+	if own := slices.DeleteFunc(all.Backups, func(s Summary) bool { return s.Superseded }); len(own) > 0 {
+		first, withheld := policy.firstKept(own, p.Runtime.Now())
+		first, needed, err := p.firstNeeded(ctx, current, first)
+		if err != nil {
 			return Expired{}, err
 		}
-		if l, err = p.list(ctx); err != nil {
+		kept, err := p.expireBefore(ctx, current, current.backups[first], &report)
+		if err != nil {
 			return Expired{}, err
 		}
-	}
-	files, unread, err := p.filesOf(ctx, l, l.backups)
-	if err != nil {
-		return Expired{}, err
-	}
-	for _, id := range slices.Sorted(maps.Keys(unread)) {
-		report.Withheld = append(report.Withheld, fmt.Sprintf("no rows were deleted, since a backup that stays may need any of them: %v", unread[id]))
-	}
-	unused, withheld, err := p.lessLastCopies(ctx, l, l.unused(files, len(unread) == 0))
-	if err != nil {
-		return Expired{}, err
-	}
-	report.Withheld = append(report.Withheld, withheld...)
-	for _, name := range unused {
-		report.Bytes += l.sizes[name]
+		report.Withheld = slices.Concat(withheld, needed, kept)
 	}
 	if policy.DryRun {
 		return report, nil
 	}
-	return report, p.remove(ctx, unused)
+	return report, p.dropUploads(ctx)
 }
 
-// remove deletes some files, and then any that a killed command left half written.
-func (p Place) remove(ctx context.Context, names []string) error {
-	var failure sched.FirstError
-	if err := failure.Each(p.Runtime, len(names), filesAtOnce, func(i int) error { return p.Bucket.Delete(ctx, names[i]) }); err != nil {
-		return err
+// expireSuperseded applies a policy to the superseded histories whose time is over. Later histories' backups count for it.
+func (p Place) expireSuperseded(ctx context.Context, l *listing, all []Summary, policy Policy, report *Expired) error {
+	first, _ := policy.firstKept(all, p.Runtime.Now())
+	for _, h := range l.histories[:len(l.histories)-1] {
+		old, next := l.of(h), all[first].ID
+		last, hasFiles := old.lastDay()
+		if !hasFiles {
+			continue
+		}
+		newest, err := p.latest(ctx, l.of(l.current()))
+		if err != nil {
+			return err
+		}
+		if !policy.Superseded && (newest.PurgeLine == nil || *newest.PurgeLine <= last) {
+			report.Superseded, report.SupersededUntil = report.Superseded+len(old.backups), max(report.SupersededUntil, last)
+			continue
+		}
+		floor := newID(next.time(), 0, h)
+		if i, _ := slices.BinarySearch(old.backups, next); i < len(old.backups) {
+			floor = old.backups[i]
+		} else if i > 0 && floor <= old.backups[i-1] { // they began in one millisecond
+			floor = newID(next.time().Add(time.Millisecond), 0, h)
+		}
+		// No backup will mend what this has to keep, so that is no cause for alarm. It goes with the history's last backup.
+		if _, err := p.expireBefore(ctx, old, floor, report); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// expireBefore deletes one history's backups before a floor, and the files that the rest do not need. It says why it has kept more.
+func (p Place) expireBefore(ctx context.Context, l *listing, floor ID, report *Expired) (withheld []string, err error) {
+	first, _ := slices.BinarySearch(l.backups, floor)
+	report.Backups, report.Kept = append(report.Backups, l.backups[:first]...), report.Kept-first
+	switch {
+	case first == 0 && len(l.backups) > 0, floor <= l.floor:
+	case report.DryRun:
+		l.floor, l.backups = floor, l.backups[first:]
+	default:
+		// A backup that does not see this floor has written its manifest before the listing that follows.
+		if err := p.put(ctx, string(floor)+floorSuffix, nil); err != nil {
+			return nil, err
+		}
+		if l, err = p.listHistory(ctx, floor.History()); err != nil {
+			return nil, err
+		}
+	}
+	files, unread, err := p.filesOf(ctx, l, l.backups)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range slices.Sorted(maps.Keys(unread)) {
+		withheld = append(withheld, fmt.Sprintf("no rows were deleted, since a backup that stays may need any of them: %v", unread[id]))
+	}
+	unused, lastCopies := l.unused(files, len(unread) == 0), []string(nil)
+	if len(l.backups) > 0 {
+		if unused, lastCopies, err = p.lessLastCopies(ctx, l, unused); err != nil {
+			return nil, err
+		}
+	}
+	for _, name := range unused {
+		report.Bytes += l.sizes[name]
+	}
+	if !report.DryRun {
+		var failure sched.FirstError
+		err = failure.Each(p.Runtime, len(unused), filesAtOnce, func(i int) error { return p.Bucket.Delete(ctx, unused[i]) })
+	}
+	return append(withheld, lastCopies...), err
+}
+
+// dropUploads deletes the files that a killed command left half written.
+func (p Place) dropUploads(ctx context.Context) error {
 	l, err := p.list(ctx) // a backup may have begun meanwhile
-	if err != nil || slices.ContainsFunc(l.backups, func(id ID) bool { return !l.finished(id) }) {
+	if err != nil || slices.ContainsFunc(l.of(l.current()).backups, func(id ID) bool { return !l.finished(id) }) {
 		return err
 	}
 	return p.Bucket.DropUploads()
@@ -126,9 +181,9 @@ func (policy Policy) firstKept(all []Summary, now time.Time) (first int, withhel
 		}
 		return len(all)
 	}
-	whole, young := byCount(Whole), min(byAge(now), byAge(newest))
+	whole, young := byCount(Whole, Intact), min(byAge(now), byAge(newest))
 	first = min(whole, young)
-	if more := min(byCount(Whole, Damaged), young) - first; more > 0 {
+	if more := min(byCount(Whole, Intact, Damaged), young) - first; more > 0 {
 		withheld = append(withheld, fmt.Sprintf("damaged backups do not count, so older ones stay in their place (%d); see `stemma backup verify`", more))
 	}
 	if apart := now.Sub(newest); first < min(whole, byAge(now)) && apart >= policy.Within {

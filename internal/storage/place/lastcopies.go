@@ -40,7 +40,6 @@ func (p Place) lastCopies(
 		} else if failures[i] = l.unknown[files[i].Name]; failures[i] == nil {
 			failures[i] = p.describeFile(ctx, m.Cluster, &files[i])
 		}
-		failures[i] = errors.Join(failures[i], p.DisclaimErased(ctx, m.Revivals, &files[i]))
 		return ctx.Err()
 	})
 	for i, f := range files {
@@ -63,6 +62,7 @@ func (p Place) entries(ctx context.Context, l *listing) map[string]File {
 		}
 		if m, err := p.manifest(ctx, l, id); err == nil {
 			for _, f := range m.Files {
+				f.purges = m.Purges
 				entries[f.Name] = f
 			}
 		}
@@ -93,6 +93,8 @@ func (d *Draft) Rescue(ctx context.Context, gaps []Gap, add func(context.Context
 	for _, f := range last {
 		if !f.fills(gaps, held) {
 			continue
+		} else if err := d.admit(f.purges); err != nil {
+			return nil, err
 		} else if l.unknown[f.Name] != nil {
 			d.unread = append(d.unread, f)
 			continue

@@ -52,11 +52,9 @@ type Manifest struct {
 	PurgeLine *extent.Day `json:"purge_line,omitempty" cbor:"9,keyasint,omitempty"`
 	// Follows has the backups that had finished when this one began.
 	Follows []ID `json:"follows,omitempty" cbor:"10,keyasint,omitempty"`
-	// Purges are those that its files may have been erased by, and Revivals the earlier ones that no longer stand.
-	Purges   []Cut     `json:"purges,omitempty" cbor:"11,keyasint,omitempty"`
-	Revivals []Revival `json:"revivals,omitempty" cbor:"12,keyasint,omitempty"`
-	// Unread has the backups whose purges could not be read. Their files serve only as last copies.
-	Unread []ID `json:"unread,omitempty" cbor:"13,keyasint,omitempty"`
+	// Purges are those that its files may have been erased by.
+	Purges []Cut `json:"purges,omitempty" cbor:"11,keyasint,omitempty"`
+	// Keys 12 and 13 are taken: release 0.6.0 wrote them.
 }
 
 // Cut says that the cluster had deleted a tenant's rows before a time. Files may still have them.
@@ -77,6 +75,8 @@ type File struct {
 
 	// listedIn is the name of the manifest that the entry was read from.
 	listedIn string
+	// purges has all that may have erased a file that the draft's base does not list.
+	purges []Cut
 }
 
 // Gap is a stretch of keys and times in which a backup may lack saved rows.

@@ -1,6 +1,7 @@
 // Package place keeps the backups of one cluster in a bucket. docs/formats/backup.md gives the names and bytes.
 //
 // Rows lie in immutable parts that backups share, and each backup has a manifest that lists all that it needs.
+// Only the backups of one history share files (history.go).
 // Nothing is locked. Backups only add files, and an expiry first raises a floor, which a backup
 // looks at after it has written its manifest. So at least one of the two sees the other (draft.go, expire.go).
 package place
@@ -30,7 +31,7 @@ type Place struct {
 	Bucket  bucket.Bucket
 }
 
-// listing is the names in a place at about one moment.
+// listing is the names in a place at about one moment, or those of one history.
 type listing struct {
 	sizes map[string]int64
 	// unknown says why some files could not be looked up, or be had from an archive.
@@ -41,7 +42,10 @@ type listing struct {
 	names, clusters []string
 	// backups are those that have not expired, finished or not.
 	backups []ID
-	// floor is the backup before which all have expired.
+	// histories are all of the place's, sorted. floors has for each the backup before which all of it has expired.
+	histories []History
+	floors    map[History]ID
+	// floor is that of the one history, or else the highest.
 	floor ID
 }
 
@@ -53,7 +57,7 @@ func (p Place) list(ctx context.Context) (*listing, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &listing{sizes: make(map[string]int64, len(entries)), unknown: map[string]error{}}
+	l := &listing{sizes: make(map[string]int64, len(entries)), unknown: map[string]error{}, floors: map[History]ID{}}
 	for _, e := range entries {
 		l.names, l.sizes[e.Name] = append(l.names, e.Name), e.Size
 		if e.Err != nil {
@@ -66,7 +70,10 @@ func (p Place) list(ctx context.Context) (*listing, error) {
 			l.clusters = append(l.clusters, cluster)
 		}
 		if id, ok := idIn(e.Name, floorSuffix); ok {
-			l.floor = max(l.floor, id)
+			l.floor, l.floors[id.History()] = max(l.floor, id), max(l.floors[id.History()], id)
+		}
+		if writer, ok := writerOf(e.Name); ok && !slices.Contains(l.histories, writer.History()) {
+			l.histories = append(l.histories, writer.History())
 		}
 		for _, suffix := range []string{manifestSuffix, begunSuffix} {
 			if id, ok := idIn(e.Name, suffix); ok {
@@ -74,7 +81,8 @@ func (p Place) list(ctx context.Context) (*listing, error) {
 			}
 		}
 	}
-	l.backups = slices.DeleteFunc(slices.Compact(l.backups), func(id ID) bool { return id < l.floor })
+	l.backups = slices.DeleteFunc(slices.Compact(l.backups), func(id ID) bool { return id < l.floors[id.History()] })
+	slices.Sort(l.histories)
 	return l, nil
 }
 

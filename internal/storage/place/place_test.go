@@ -46,7 +46,7 @@ func newTester(t testing.TB) *tester {
 }
 
 func (x *tester) begin() *Draft {
-	d, err := x.Begin(x.ctx, cluster, fromTheDay, x.Runtime.Now())
+	d, err := x.Begin(x.ctx, cluster, fromTheDay, x.Runtime.Now(), 0)
 	x.NoError(err)
 	return d
 }
@@ -191,7 +191,7 @@ func TestALaterVersionStopsExpiryAndBackups(t *testing.T) {
 	x.NoError(os.WriteFile(path, binary.LittleEndian.AppendUint64(later, xxh3.Hash(later)), 0o600))
 	_, err := x.Expire(x.ctx, Policy{Keep: 1})
 	x.ErrorContains(err, "it has version 2")
-	_, err = x.Begin(x.ctx, cluster, fromTheDay, x.Runtime.Now())
+	_, err = x.Begin(x.ctx, cluster, fromTheDay, x.Runtime.Now(), 0)
 	x.ErrorContains(err, "it has version 2")
 }
 
@@ -199,18 +199,18 @@ func TestAnotherClustersFilesAreNeverUsed(t *testing.T) {
 	x := newTester(t)
 	x.backUp(1, 1)
 	for _, evidence := range []string{clusterSuffix, manifestSuffix} {
-		_, err := x.Begin(x.ctx, cluster+1, fromTheDay, x.Runtime.Now())
+		_, err := x.Begin(x.ctx, cluster+1, fromTheDay, x.Runtime.Now(), 0)
 		x.ErrorContains(err, "the place has the backups of the cluster with the identity "+cluster.String())
 		x.NoError(os.Remove(x.files(evidence)[0]))
 	}
-	d, err := x.Begin(x.ctx, cluster+1, fromTheDay, x.Runtime.Now())
+	d, err := x.Begin(x.ctx, cluster+1, fromTheDay, x.Runtime.Now(), 0)
 	x.NoError(err)
 	x.Empty(d.Held())
 }
 
 func TestABackupFollowsOneWhoseClockWasAhead(t *testing.T) {
 	x := newTester(t)
-	ahead := newID(time.Now().Add(time.Hour), 1<<20-1)
+	ahead := newID(time.Now().Add(time.Hour), 1<<20-1, firstHistory)
 	x.NoError(x.put(x.ctx, string(ahead)+begunSuffix, nil))
 	x.Greater(x.backUp(1, 1).ID, ahead)
 }
@@ -240,7 +240,7 @@ func TestBackupsAndExpiriesAtOnce(t *testing.T) {
 				// Half the backups make all earlier files redundant, and the others use them.
 				writes += uint32(p.Uint64() % 2)
 				last := writes
-				d, err := x.Begin(x.ctx, cluster, fromTheDay, x.Runtime.Now())
+				d, err := x.Begin(x.ctx, cluster, fromTheDay, x.Runtime.Now(), 0)
 				for err == nil {
 					if err = x.supply(d, 1, last); err == nil {
 						_, err = d.Finish(x.ctx, nil, nil, 0)

@@ -3,6 +3,7 @@ package place
 import (
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -20,6 +21,9 @@ func (s Summary) Print(w io.Writer) {
 		but = ", except as follows"
 	}
 	fmt.Fprintf(w, "It has every row saved before %s, for the days from %v on%s.\n", clock(s.Began), s.Horizon, but)
+	if s.Supersedes != "" {
+		fmt.Fprintf(w, "It begins a new history and shares no file with earlier backups, since %s. They stay for one retention.\n", s.Supersedes)
+	}
 	if s.Unerased > 0 {
 		fmt.Fprintf(w, "Files that could not be read, and may still have purged rows: %d. Run `stemma backup verify`; the next backup tries again.\n", s.Unerased)
 	}
@@ -60,6 +64,12 @@ func (all Backups) Print(w io.Writer) {
 			s.ID, s.State, clock(s.Began), clock(s.From), clock(s.To), size(s.Bytes), size(s.Copied))
 	}
 	_ = table.Flush() // printing for a person
+	if slices.ContainsFunc(all.Backups, func(s Summary) bool { return s.Superseded }) {
+		fmt.Fprintln(w, "An id's ending, such as -h1, names its history. All but the highest are superseded, and stay for one retention.")
+	}
+	if slices.ContainsFunc(all.Backups, func(s Summary) bool { return s.State == Intact }) {
+		fmt.Fprintln(w, "An intact backup is an earlier release's. It has no damage and no gap, but may lack a tenant if the site had been put back to before its purge.")
+	}
 	for _, s := range all.Backups {
 		s.PrintFaults(w)
 	}
@@ -75,6 +85,10 @@ func (e Expired) Print(w io.Writer) {
 		fmt.Fprintf(w, "%s %s.\n", expired, id)
 	}
 	fmt.Fprintf(w, "%s %s. Backups kept: %d.\n", freed, size(e.Bytes), e.Kept)
+	if e.Superseded > 0 {
+		fmt.Fprintf(w, "Of those, a superseded history has %d. It may have a tenant's only copy, and stays until the cluster has purged %v, or --superseded is given.\n",
+			e.Superseded, e.SupersededUntil)
+	}
 }
 
 func size(bytes int64) string { return humanize.Bytes(uint64(max(bytes, 0))) }

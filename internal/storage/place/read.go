@@ -28,12 +28,7 @@ var errUnreadable = errors.New("it cannot be read")
 
 // manifest reads a backup's manifest. One that cannot be had is damaged, unless it is gone or of a later version.
 func (p Place) manifest(ctx context.Context, l *listing, id ID) (*Manifest, error) {
-	return p.manifestIn(ctx, l, id, manifestSuffix)
-}
-
-// manifestIn is manifest, for either of the backup's files that has one.
-func (p Place) manifestIn(ctx context.Context, l *listing, id ID, suffix string) (*Manifest, error) {
-	name := string(id) + suffix
+	name := string(id) + manifestSuffix
 	m, err := p.readManifest(ctx, l, name)
 	for attempt := 1; attempt < readAttempts && err != nil && !errors.Is(err, fs.ErrNotExist); attempt++ {
 		// That shows whether the place answers at all. And a backup that an expiry has overtaken writes its manifest again, in another size.
@@ -205,10 +200,10 @@ func (p Place) Peek(ctx context.Context, f File, look func(*part.Reader) error) 
 	return look(r)
 }
 
-// isDescribedBy allows for keys that were disclaimed.
+// isDescribedBy allows for an entry that has only some of the file's writes.
 func (f File) isDescribedBy(footer *part.Footer) bool {
 	writer, _, _ := parseRowsName(f.Name)
-	return f.Name == rowsName(writer, footer.Day, footer.ID) && f.Extent.Equal(footer.Extent.ClipTo(f.Extent.Keys()))
+	return f.Name == rowsName(writer, footer.Day, footer.ID) && footer.Extent.Contains(f.Extent)
 }
 
 func isCorrupt(err error) bool {

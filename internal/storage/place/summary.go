@@ -18,18 +18,25 @@ type State string
 // The states.
 const (
 	Whole State = "whole"
-	// Partial backups are intact, but the cluster could not supply every saved row.
+	// Intact backups are of history 0, and would otherwise be whole. Nothing shows whether one lacks rows that had been purged, and were back.
+	Intact State = "intact"
+	// Partial backups are sound, but the cluster could not supply every saved row.
 	Partial State = "partial"
 	Damaged State = "damaged"
 	// Unfinished backups are still being made, or were interrupted.
 	Unfinished State = "unfinished"
 )
 
-// Summary describes a backup. Without a manifest it has only an ID, a State and Began.
+// Complete reports whether a backup has no damage, and names no gap but accepted losses.
+func (s State) Complete() bool { return s == Whole || s == Intact }
+
+// Summary describes a backup. Without a manifest it has only an ID, a State, Superseded and Began.
 type Summary struct {
 	ID      ID     `json:"id"`
 	State   State  `json:"state"`
 	Cluster string `json:"cluster,omitempty"`
+	// Superseded says that the place's backups now go into a later history.
+	Superseded bool `json:"superseded,omitempty"`
 	// The backup has every row that was saved before Began, for the days from Horizon on, except in its Gaps.
 	Began   time.Time  `json:"began"`
 	Horizon extent.Day `json:"horizon,omitempty"`
@@ -44,6 +51,8 @@ type Summary struct {
 	Damage []string `json:"damage,omitempty"`
 	// Unerased, of a backup that has just been made, counts the files that it could not read to take purged rows out.
 	Unerased int `json:"files_unerased,omitempty"`
+	// Supersedes, of a backup that has just been made, says why it began a new history, if it did.
+	Supersedes string `json:"supersedes,omitempty"`
 }
 
 // summarize describes a finished backup.
@@ -60,10 +69,13 @@ func (l *listing) summarize(m *Manifest) Summary {
 			s.include(time.UnixMilli(f.MinTime).UTC(), time.UnixMilli(f.MaxTime).UTC())
 		}
 	}
-	if len(s.Damage) > 0 {
+	switch {
+	case len(s.Damage) > 0:
 		s.State = Damaged
-	} else if IsPartial(m.Gaps) {
+	case IsPartial(m.Gaps):
 		s.State = Partial
+	case m.ID.History() < firstHistory:
+		s.State = Intact
 	}
 	return s
 }
@@ -127,6 +139,7 @@ func (p Place) describe(ctx context.Context, l *listing, ids []ID) (Backups, err
 		if all.Backups[i], _, err = p.open(ctx, l, id); err != nil {
 			return Backups{}, err
 		}
+		all.Backups[i].Superseded = id.History() < l.current()
 	}
 	return all, nil
 }
@@ -141,7 +154,7 @@ func (l *listing) find(typed string) (ID, error) {
 	return "", fmt.Errorf("the place has no backup %q; see `stemma backup list`", typed)
 }
 
-// Choose returns the backup to restore. With no name that is the newest finished one, which must be whole.
+// Choose returns the backup to restore. With no name that is the newest finished one, which must be complete.
 func (p Place) Choose(ctx context.Context, named string) (Summary, *Manifest, error) {
 	l, err := p.list(ctx)
 	if err != nil {
@@ -163,7 +176,7 @@ func (p Place) Choose(ctx context.Context, named string) (Summary, *Manifest, er
 		return s, nil, err
 	case m == nil:
 		return s, nil, fmt.Errorf("backup %s is %s and cannot be restored; name another of `stemma backup list` with --backup", id, s.State)
-	case named == "" && s.State != Whole:
+	case named == "" && !s.State.Complete():
 		return s, nil, fmt.Errorf("the newest backup, %s, is %s; name it or another of `stemma backup list` with --backup", id, s.State)
 	}
 	return s, m, nil
@@ -196,7 +209,7 @@ func (p Place) Cuts(ctx context.Context) ([]Cut, error) {
 		if IsPartial(m.Gaps) {
 			continue // it may have come through a node that was cut off, and had old rules
 		}
-		if m.PurgeLine == nil { // b277ae0 and earlier did not say which they follow, and took that to be all
+		if m.PurgeLine == nil { // release 0.5.0 and earlier did not say which they follow, and took that to be all
 			break
 		}
 		confirmed = true

@@ -54,15 +54,29 @@ type shard struct {
 
 // Create backs a cluster up. If the cluster cannot supply every saved row, the backup is partial and names its gaps.
 func Create(ctx context.Context, from Cluster, to place.Place, progress Progress) (place.Summary, error) {
+	var least place.History
 	for attempt := 1; ; attempt++ {
-		if summary, err := create(ctx, from, to, progress, attempt < purgeAttempts); !errors.Is(err, errPurged) {
+		summary, err := create(ctx, from, to, least, progress, attempt < purgeAttempts)
+		back, isBack := errors.AsType[*place.PutBackError](err)
+		if !isBack {
+			if errors.Is(err, errPurged) {
+				continue
+			}
 			return summary, err
+		}
+		// The attempt may only have begun before the purge, or through a node that had yet to hear of it.
+		outline, err := confirmedOutline(ctx, to.Runtime, from, patience)
+		if err != nil {
+			return place.Summary{}, err
+		}
+		if attempt >= purgeAttempts || len(outline.lines().Lacks(back.Purges)) > 0 {
+			least = back.History + 1
 		}
 	}
 }
 
 // create is one attempt. If rows are purged meanwhile, it gives way to the next or, if none follows, names them as gaps.
-func create(ctx context.Context, from Cluster, to place.Place, progress Progress, nextFollows bool) (place.Summary, error) {
+func create(ctx context.Context, from Cluster, to place.Place, least place.History, progress Progress, nextFollows bool) (place.Summary, error) {
 	outline, err := firstOutline(ctx, from)
 	if err != nil {
 		return place.Summary{}, err
@@ -71,7 +85,7 @@ func create(ctx context.Context, from Cluster, to place.Place, progress Progress
 	if outline.InDoubt && rt.Now().After(began) {
 		began = rt.Now()
 	}
-	draft, err := to.Begin(ctx, outline.Cluster, outline.lines(), began)
+	draft, err := to.Begin(ctx, outline.Cluster, outline.lines(), began, least)
 	if err != nil {
 		return place.Summary{}, err
 	}
@@ -261,9 +275,7 @@ func (c *creation) store(ctx context.Context, reply *Slices) error {
 			return errors.New("the bytes that came are not those of the blocks listed")
 		}
 	}
-	if err := c.draft.RecordPurges(ctx, reply.Purges); err != nil {
-		return err
-	}
+	c.draft.NotePurges(reply.Purges)
 	return sched.Each(c.rt, len(reply.Slices), slicesAtOnce, func(i int) error {
 		return c.add(ctx, reply.Slices[i], reply.Bytes[ends[i]:ends[i+1]])
 	})

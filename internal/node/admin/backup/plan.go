@@ -11,7 +11,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // dayPlan is the files of one day that may have selected rows.
@@ -35,7 +34,7 @@ func cutOf(cuts []place.Cut, tenant string) int64 {
 	return math.MinInt64
 }
 
-// findCuts finds the deletions that the restore must apply. A cluster applies its own to whatever it is given.
+// findCuts finds the source's deletions that the restore must apply. A cluster applies its own to whatever it is given.
 func (r *restoration) findCuts(ctx context.Context) (err error) {
 	req := r.req
 	hidesAll := func(cuts []place.Cut) bool {
@@ -60,6 +59,31 @@ func (r *restoration) findCuts(ctx context.Context) (err error) {
 	r.report.Cuts = slices.DeleteFunc(slices.Clone(r.cuts), func(c place.Cut) bool { return req.Tenant != "" && c.Tenant != req.Tenant })
 	return err
 }
+
+// leaveOutDeleted adds to the cuts the tenants that another cluster has deleted: its purge may not reach the times of these rows.
+// The source itself needs its hidden rows to fill a hole and to undo the deletion. It is spared only the purged ones (give).
+func (r *restoration) leaveOutDeleted() {
+	if r.sameCluster() || r.req.Tenant != "" {
+		return
+	}
+	sources := make(map[string]int, len(r.cuts))
+	for i, c := range r.cuts {
+		sources[c.Tenant] = i
+	}
+	for _, c := range r.target.Cuts {
+		if !isDeletion(c) {
+			continue
+		}
+		if i, ok := sources[c.Tenant]; ok {
+			r.cuts[i] = c
+		} else {
+			r.cuts = append(r.cuts, c)
+		}
+		r.report.Deleted = append(r.report.Deleted, c.Tenant)
+	}
+}
+
+func isDeletion(c place.Cut) bool { return c.Before == math.MaxInt64 }
 
 func errHidden(tenant string) error {
 	return fmt.Errorf("this cluster has deleted those rows of %q, or they are past its retention, and would hide them; "+
@@ -99,37 +123,48 @@ func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 	}
 	if r.req.Tenant == "" && len(days) > 0 {
 		oldest := days[len(days)-1].sel.minTime
-		r.report.Hides = slices.DeleteFunc(slices.Clone(r.target.Cuts), func(c place.Cut) bool { return c.Before <= oldest })
+		r.report.Hides = slices.DeleteFunc(slices.Clone(r.target.Cuts), func(c place.Cut) bool { return c.Before <= oldest || (isDeletion(c) && !r.sameCluster()) })
 	}
 	return days
 }
 
-// withoutErased keeps a site that was put back from taking erased files for whole: it would never ask for those rows again.
-// A tenant's rows from after its purge may lie in such a file, and are given under new ids.
-func (r *restoration) withoutErased(ctx context.Context, days []dayPlan) (left []dayPlan) {
-	undone := r.manifest.Undone(r.target.lines())
-	if len(undone) == 0 {
-		return days
+// span adds to the newest backup the writes that only the place's other histories have.
+func (r *restoration) span(ctx context.Context) error {
+	others, err := r.from.Beyond(ctx, r.manifest)
+	for _, m := range others {
+		r.sources, r.report.Also = append(r.sources, m), append(r.report.Also, m.ID)
+		r.manifest.Files, r.manifest.Cuts = append(r.manifest.Files, m.Files...), append(r.manifest.Cuts, m.Cuts...)
 	}
-	for _, d := range days {
-		revivals := slices.DeleteFunc(slices.Clone(undone), func(v place.Revival) bool { return !d.sel.keys().Overlaps(rows.TenantRange(v.Tenant)) })
-		files := slices.Clone(d.files)
-		r.failure.Set(sched.Each(r.rt, len(files), slicesAtOnce, func(i int) error {
-			if err := r.from.DisclaimErased(ctx, revivals, &files[i]); err != nil {
-				r.noteDamage(fmt.Errorf("%s: %w", files[i].Name, err))
+	return err
+}
+
+// withoutErased keeps a site that was put back from taking erased files for whole: it would never ask for those rows again.
+// On the days that an undone purge reached, whatever the files have of its tenant is given under new ids, and fills no hole.
+func (r *restoration) withoutErased(days []dayPlan) []dayPlan {
+	for _, m := range r.sources {
+		undone := m.Undone(r.target.lines())
+		for i, d := range days {
+			var reached []extent.Range
+			for _, u := range undone {
+				if u.From <= d.day.End() && d.day.Start() < u.Before {
+					reached = append(reached, rows.TenantRange(u.Tenant))
+				}
 			}
-			return ctx.Err()
-		}))
-		left = append(left, dayPlan{day: d.day, sel: d.sel, files: d.sel.among(files)})
-		for _, v := range revivals {
-			if d.day.Start() < v.Before && v.Before <= d.day.End() {
-				req := Request{Tenant: v.Tenant, MinTime: max(r.req.MinTime, v.Before), MaxTime: r.req.MaxTime}
-				later := newSelection(req, d.day, true, nil, r.manifest)
-				left = append(left, dayPlan{day: d.day, sel: later, files: later.among(d.files)})
+			keys, erased := extent.RangesOf(reached...), []place.File(nil)
+			for j, f := range d.files {
+				if in := f.Extent.ClipTo(keys); f.History() == m.ID.History() && !in.IsEmpty() {
+					d.files[j].Extent, f.Extent = f.Extent.Subtract(in), in
+					erased = append(erased, f)
+				}
+			}
+			if len(erased) > 0 {
+				sel := d.sel.apart(keys, m.ID)
+				days[i].files = d.sel.among(d.files)
+				days = append(days, dayPlan{day: d.day, sel: sel, files: sel.among(erased)})
 			}
 		}
 	}
-	return slices.DeleteFunc(left, func(d dayPlan) bool { return len(d.files) == 0 })
+	return slices.DeleteFunc(days, func(d dayPlan) bool { return len(d.files) == 0 })
 }
 
 // shortcoming says why a restore of one tenant cannot give what it was asked for, if that is so.

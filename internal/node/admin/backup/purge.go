@@ -26,8 +26,17 @@ var errPurged = errors.New("rows were purged during the backup")
 // decidedPurges returns all the rows that some node may have erased.
 func (o *Outline) decidedPurges() []place.Cut { return slices.Concat(o.Purges, o.Coming) }
 
+// purgeTimes returns, for each tenant with rows that nodes erase, the time before which they lie.
+func (o *Outline) purgeTimes() map[string]int64 {
+	times := make(map[string]int64, len(o.Purges))
+	for _, p := range o.Purges {
+		times[p.Tenant] = p.Before
+	}
+	return times
+}
+
 func (o *Outline) lines() place.Lines {
-	return place.Lines{PurgeLine: o.PurgeLine, Horizon: o.Horizon, Cuts: o.Cuts, Purges: o.decidedPurges(), Rules: o.Rules}
+	return place.Lines{PurgeLine: o.PurgeLine, Horizon: o.Horizon, Cuts: o.Cuts, Purges: o.decidedPurges()}
 }
 
 // purgedSince returns the rows that nodes may have erased between the backup's first outline and a later one.
@@ -48,9 +57,9 @@ func (c *creation) purgedSince(later *Outline) (gaps []place.Gap) {
 // cluster may have lost them. For the same reason a file that cannot be read stays as it is, for the next backup to try.
 func (c *creation) replacePurged(ctx context.Context) error {
 	line := int64(math.MinInt64)
-	c.purges, c.unread = make(map[string]int64, len(c.outline.Purges)), 0
+	c.purges, c.unread = c.outline.purgeTimes(), 0
 	for _, p := range c.outline.Purges {
-		c.purges[p.Tenant], line = p.Before, max(line, p.Before)
+		line = max(line, p.Before)
 	}
 	files := slices.DeleteFunc(c.draft.Files(), func(f place.File) bool { return f.MinTime >= line })
 	has, failures := make([]bool, len(files)), make([]error, len(files))
@@ -127,12 +136,10 @@ func (c *creation) copyFile(ctx context.Context, f place.File) (copied bool, err
 }
 
 // add stores a slice, less its purged rows. A holder may not have erased them yet.
-func (c *creation) add(ctx context.Context, slice place.Slice, raw []byte) (err error) {
-	if sel := withoutPurged(slice, c.purges); len(sel.cuts) > 0 {
-		if slice.Blocks, raw, err = sel.cut("the rows to back up", slice.Blocks, raw, slice.Tenants); err != nil {
-			return err
-		}
-		slice.Tenants = sel.kept(slice.Tenants)
+func (c *creation) add(ctx context.Context, slice place.Slice, raw []byte) error {
+	slice, raw, err := withoutPurged(slice, raw, c.purges)
+	if err != nil {
+		return err
 	}
 	return c.draft.Add(ctx, slice, raw)
 }

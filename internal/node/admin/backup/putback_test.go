@@ -6,11 +6,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -58,6 +55,15 @@ func TestBackupsOfASiteThatWasPutBackHaveTheRowsThatHadBeenPurged(t *testing.T) 
 		"the manifest is deleted": func(c *cluster) {
 			c.NoError(c.place.Bucket.Delete(context.Background(), c.mustBackUp()+".backup"))
 		},
+		"the only manifest is deleted, and the erased files look like last copies": func(c *cluster) {
+			made := c.mustBackUp()
+			c.NoError(c.expireToOne())
+			c.NoError(c.place.Bucket.Delete(context.Background(), made+".backup"))
+			c.putBack()
+			c.lost = threeDays
+			c.mustBackUp()
+			c.lost = nil
+		},
 		"the rows cannot be had at first": func(c *cluster) {
 			c.mustBackUp()
 			c.NoError(c.expireToOne())
@@ -84,7 +90,7 @@ func TestBackupsOfASiteThatWasPutBackHaveTheRowsThatHadBeenPurged(t *testing.T) 
 				}
 				verified, err := s.place.Verify(context.Background(), "")
 				s.NoError(err)
-				s.Equal(place.Whole, verified.Backups[0].State)
+				s.Equal(place.Whole, verified.Backups[len(verified.Backups)-1].State)
 			})
 		})
 	}
@@ -94,15 +100,23 @@ func TestLastCopiesOutliveASiteThatIsPutBack(t *testing.T) {
 	for expired, want := range map[bool][]extent.Day{false: threeDays, true: threeDays[2:]} {
 		play(t, func(s *scene) {
 			source := s.afterAPurge()
+			all, err := s.place.List(context.Background())
+			s.NoError(err)
+			before := string(all.Backups[0].ID)
 			if source.mustBackUp(); expired {
 				s.NoError(s.expireToOne())
 			}
 			source.putBack()
 			source.loseAll()
 			for range 2 {
-				made := source.mustBackUp()
+				source.mustBackUp()
 				s.NoError(s.expireToOne())
-				s.Equal(map[string][]extent.Day{"acme": want, "other": threeDays}, s.allRowsOf(made))
+				got := s.allRowsOf("")
+				s.Equal(map[string][]extent.Day{"acme": threeDays[2:], "other": threeDays}, got)
+				if !expired {
+					got = s.allRowsOf(before)
+				}
+				s.Equal(map[string][]extent.Day{"acme": want, "other": threeDays}, got)
 			}
 		})
 	}
@@ -110,7 +124,9 @@ func TestLastCopiesOutliveASiteThatIsPutBack(t *testing.T) {
 
 func TestAMisreadCostsNoLastCopyOfARevivedTenant(t *testing.T) {
 	play(t, func(s *scene) {
-		source := s.afterAPurge()
+		source := s.newCluster(threeDays...)
+		before := source.mustBackUp()
+		source.purge("acme", (firstDay + 2).Start())
 		s.disk.SetHook(func(op simdisk.Op) error {
 			if op.Kind == simdisk.Read && strings.HasSuffix(op.Name, ".rows") {
 				return syscall.EIO
@@ -123,9 +139,11 @@ func TestAMisreadCostsNoLastCopyOfARevivedTenant(t *testing.T) {
 		source.mustBackUp()
 		s.disk.SetHook(nil)
 		s.NoError(s.expireToOne())
-		source.mustRestore(source.mustBackUp())
+		source.mustBackUp()
+		source.mustRestore("")
 		s.Equal(everyRow, source.rows)
-		s.True(source.held.On(firstDay).Contains(writeOf(firstDay)), "the backup claims the tenant's keys")
+		source.mustRestore(before)
+		s.True(source.held.On(firstDay).Contains(writeOf(firstDay)), "the backup from before the purge claims the tenant's keys")
 	})
 }
 
@@ -176,7 +194,7 @@ type erasing struct{ *cluster }
 
 func (e erasing) Read(ctx context.Context, need *query.Need) (*backup.Slices, error) {
 	reply, err := e.cluster.Read(ctx, need)
-	reply.Purges = []place.Cut{{Tenant: "gone", Before: firstDay.End()}}
+	reply.Purges = []place.Cut{{Tenant: "acme", Before: firstDay.End()}}
 	return reply, err
 }
 
@@ -189,44 +207,73 @@ func TestAnInterruptedBackupHasRecordedThePurgeThatOvertookIt(t *testing.T) {
 		s.disk.SetHook(nil)
 		source.onRead = func() error { reads++; return nil }
 		source.mustBackUp()
-		s.Equal(1, reads, "the day that the purge reached is copied again")
+		s.Len(threeDays, reads, "its files are not used")
 	})
 }
 
-func TestKnownAnErasedLastCopyIsToldWithoutItsManifest(t *testing.T) {
-	known.Fails(t, "rollback-without-a-record", "the erased rows count as held", func(t *testing.T) {
-		var got map[string][]extent.Day
-		play(t, func(s *scene) {
-			source := s.afterAPurge()
-			made := source.mustBackUp()
-			s.NoError(s.expireToOne())
-			s.NoError(s.place.Bucket.Delete(context.Background(), made+".backup"))
-			source.putBack()
-			source.lost = threeDays
+func TestTheRowsFromAfterAPurgeOutliveASiteThatIsPutBack(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.newCluster(firstDay)
+		source.offsets = []int64{10}
+		source.mustBackUp()
+		source.purge("acme", firstDay.Start()+5)
+		last := source.mustBackUp()
+		s.NoError(s.expireToOne())
+		source.putBack()
+		source.saved = nil // the copy is older than the write
+		for range 3 {
 			source.mustBackUp()
-			source.lost = nil
-			got = s.allRowsOf(source.mustBackUp())
-		})
-		require.Equal(t, everyRow, got, "the erased rows count as held")
+			s.NoError(s.expireToOne())
+		}
+		for _, into := range []*cluster{source, s.newCluster()} {
+			restored, err := into.restore("", "")
+			s.NoError(err)
+			s.Equal([]place.ID{place.ID(last)}, restored.Also)
+			s.Equal(map[string][]extent.Day{"acme": {firstDay}, "other": {firstDay}}, into.rows)
+		}
 	})
 }
 
-func TestKnownABackupOfASiteThatWasPutBackKeepsTheRowsFromAfterThePurge(t *testing.T) {
-	known.Fails(t, "rollback-drops-reopened-rows", "the reopened tenant's rows are gone", func(t *testing.T) {
-		var held extent.Ranges
-		play(t, func(s *scene) {
-			source := s.newCluster(firstDay)
-			source.offsets = []int64{10}
-			source.mustBackUp()
-			source.purge("acme", firstDay.Start()+5)
-			source.mustBackUp()
-			s.NoError(s.expireToOne())
-			source.putBack()
-			source.saved = nil // the copy is older than the write
-			source.mustRestore(source.mustBackUp())
-			held = source.held.On(firstDay).Keys()
-		})
-		require.True(t, held.Overlaps(rows.TenantRange("other")))
-		require.True(t, held.Overlaps(rows.TenantRange("acme")), "the reopened tenant's rows are gone")
+func TestARestoreThatSpansHistoriesTakesNoErasedFileForWhole(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.newCluster(threeDays...)
+		before := source.mustBackUp()
+		source.purge("acme", (firstDay + 2).Start())
+		source.mustBackUp()
+		source.putBack()
+		source.saved = threeDays[:1]
+		source.mustBackUp()
+		for _, into := range []*cluster{source, s.newCluster()} {
+			into.mustRestore("")
+			s.Equal(map[string][]extent.Day{"acme": {firstDay, firstDay + 2}, "other": threeDays}, into.rows)
+			into.mustRestore(before)
+			s.Equal(everyRow, into.rows)
+		}
+		s.Equal(writeOf(firstDay), source.held.On(firstDay), "the new history's files fill a hole")
+	})
+}
+
+// behind is a cluster whose first outline is from before its purges.
+type behind struct {
+	*cluster
+	asked *bool
+}
+
+func (b behind) Outline(ctx context.Context, req *backup.Inquiry) (*backup.Outline, error) {
+	outline, err := b.cluster.Outline(ctx, req)
+	if !*b.asked {
+		outline.Purges, *b.asked = nil, true
+	}
+	return outline, err
+}
+
+func TestANodeThatHearsLateOfAPurgeBeginsNoHistory(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.afterAPurge()
+		last := place.ID(source.mustBackUp())
+		made, err := backup.Create(context.Background(), behind{source, new(bool)}, s.place, func(int64) {})
+		s.NoError(err)
+		s.Equal(last.History(), made.ID.History())
+		s.Zero(made.Copied)
 	})
 }

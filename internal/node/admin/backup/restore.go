@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/dustin/go-humanize"
@@ -19,6 +20,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
+
+// maxNamed is how many tenants a report names to a person.
+const maxNamed = 10
 
 // Request says what to restore.
 type Request struct {
@@ -34,6 +38,8 @@ type Request struct {
 type Restored struct {
 	// Backup is the one that was read. Its Damage is what the restore met, and had to leave out.
 	Backup place.Summary `json:"backup"`
+	// Also has the backups of other histories that were read too, for writes that it lacks.
+	Also []place.ID `json:"also_from,omitempty"`
 	// Bytes is the size of the blocks that the cluster was given.
 	Bytes int64 `json:"bytes"`
 	// Days were restored, or the cluster had them. Expired are older than it keeps.
@@ -41,6 +47,8 @@ type Restored struct {
 	Expired []extent.Day `json:"days_expired"`
 	// Cuts are the deletions whose rows were left out.
 	Cuts []place.Cut `json:"left_out,omitempty"`
+	// Deleted has the tenants that were left out because this cluster has deleted them.
+	Deleted []string `json:"deleted_here,omitempty"`
 	// Hidden has the days on which the cluster hides rows of the one tenant. In a restore of all, Hides has its deletions that reach the days.
 	Hidden []extent.Day `json:"days_hidden,omitempty"`
 	Hides  []place.Cut  `json:"hidden,omitempty"`
@@ -54,9 +62,12 @@ type restoration struct {
 	progress Progress
 	req      Request
 	manifest *place.Manifest
-	target   *Outline
-	// cuts are the source's deletions that apply, of all tenants.
-	cuts []place.Cut
+	// sources are the backups that its files are from, one of each history.
+	sources []*place.Manifest
+	target  *Outline
+	// cuts are the deletions that apply, of all tenants. purges has the times before which the target erases rows.
+	cuts   []place.Cut
+	purges map[string]int64
 	// leftOut has the days with selected rows that are older than the cluster's retention.
 	leftOut []dayPlan
 	// turns is held by each file that is being given, and lifting while marks are lifted.
@@ -77,7 +88,7 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	}
 	rt := from.Runtime
 	r := &restoration{
-		rt: rt, from: from, to: to, progress: progress, req: req, manifest: manifest,
+		rt: rt, from: from, to: to, progress: progress, req: req, manifest: new(*manifest), sources: []*place.Manifest{manifest},
 		turns: sched.NewSemaphore(rt, slicesAtOnce), lifting: sched.NewSemaphore(rt, 1),
 	}
 	summary.Damage = nil
@@ -85,9 +96,16 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	if r.target, err = firstOutline(ctx, to); err != nil {
 		return Restored{}, err
 	}
+	r.purges = r.target.purgeTimes()
+	if req.Backup == "" {
+		if err := r.span(ctx); err != nil {
+			return Restored{}, err
+		}
+	}
 	if err := r.findCuts(ctx); err != nil {
 		return Restored{}, err
 	}
+	r.leaveOutDeleted()
 	days := r.plan(ctx)
 	shortcoming := r.shortcoming(ctx, days)
 	// In the same cluster even the writes with no row of the tenant may fill a hole that refuses its queries.
@@ -105,7 +123,7 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 
 func (r *restoration) giveDays(ctx context.Context, days []dayPlan) error {
 	if r.sameCluster() {
-		days = r.withoutErased(ctx, days)
+		days = r.withoutErased(days)
 	} else {
 		r.failure.Set(r.markAll(ctx, days))
 	}
@@ -206,8 +224,12 @@ func (r *restoration) giveFile(
 }
 
 func (r *restoration) give(ctx context.Context, s place.Slice, raw []byte) error {
+	s, raw, err := withoutPurged(s, raw, r.purges)
+	if err != nil {
+		return err
+	}
 	id := lineage.PartID(max(r.rt.Uint64(), 1))
-	_, err := insist(ctx, r.rt, r.to.Give, &salvage.Rows{
+	_, err = insist(ctx, r.rt, r.to.Give, &salvage.Rows{
 		Payload: rpc.Payload{Bytes: raw},
 		Part:    store.OfferedPart{Info: part.Info{ID: id, Day: s.Day, Extent: s.Extent}, Tenants: s.Tenants, Blocks: s.Blocks},
 		Chain:   []lineage.Claim{place.RootClaim(id, s.Extent, "backup "+string(r.report.Backup.ID))},
@@ -243,11 +265,18 @@ func (r Restored) Print(w io.Writer) {
 	case n > 0:
 		fmt.Fprintf(w, "Restored %s of backup %s, from %v to %v.\n", humanize.Bytes(uint64(r.Bytes)), r.Backup.ID, r.Days[n-1], r.Days[0])
 	}
+	for _, id := range r.Also {
+		fmt.Fprintf(w, "Rows that it lacks were taken from backup %s, of another history.\n", id)
+	}
 	if n := len(r.Expired); n > 0 {
 		fmt.Fprintf(w, "Left out the days from %v to %v, which are older than the cluster's --retention.\n", r.Expired[n-1], r.Expired[0])
 	}
 	if len(r.Cuts) > 0 {
 		fmt.Fprintf(w, "Left out the rows that were deleted, or past their tenant's retention. Tenants with such rows: %d (see --json).\n", len(r.Cuts))
+	}
+	if n := len(r.Deleted); n > 0 {
+		fmt.Fprintf(w, "Left out the tenants that this cluster has deleted (%d: %s). To have one, undo its deletion or reopen it, and restore it with --tenant.\n",
+			n, strings.Join(r.Deleted[:min(n, maxNamed)], ", "))
 	}
 	if len(r.Hides) > 0 {
 		fmt.Fprintf(w, "This cluster hides the rows that it has deleted, or that are past their tenant's retention. Tenants with such rows: %d (see --json).\n", len(r.Hides))

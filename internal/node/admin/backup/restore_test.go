@@ -282,3 +282,34 @@ func TestAGapOfAnEarlierReleaseIsMarkedForItsWholeDay(t *testing.T) {
 		s.Equal(m.Began+11*time.Minute.Milliseconds(), target.record.Losses[0].MaxTime, "no row was later")
 	})
 }
+
+func TestARestoreLeavesOutTheTenantsThatItsTargetHasDeleted(t *testing.T) {
+	play(t, func(s *scene) {
+		source, target := s.newCluster(threeDays...), s.newCluster()
+		id := source.mustBackUp()
+		target.purge("acme", firstDay.Start()) // it does not reach these rows
+		target.outline.Cuts = []place.Cut{{Tenant: "acme", Before: math.MaxInt64}}
+		restored, err := target.restore(id, "")
+		s.NoError(err)
+		s.Equal(map[string][]extent.Day{"other": threeDays}, target.rows)
+		var said strings.Builder
+		restored.Print(&said)
+		s.Contains(said.String(), "Left out the tenants that this cluster has deleted (1: acme)")
+
+		target.outline.Cuts = target.outline.Purges // reopened
+		target.mustRestore(id)
+		s.Equal(everyRow, target.rows)
+	})
+}
+
+func TestAClusterIsGivenItsOwnHiddenRowsButNoPurgedOnes(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.newCluster(threeDays...)
+		id := source.mustBackUp()
+		source.purge("acme", (firstDay + 2).Start())
+		source.outline.Cuts = []place.Cut{{Tenant: "acme", Before: math.MaxInt64}} // which can still be undone
+		source.mustRestore(id)
+		s.Equal(map[string][]extent.Day{"acme": threeDays[2:], "other": threeDays}, source.rows)
+		s.Equal(writeOf(firstDay), source.held.On(firstDay), "a hole is filled")
+	})
+}

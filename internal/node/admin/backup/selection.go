@@ -25,6 +25,8 @@ type selection struct {
 	minTime, maxTime int64
 	// cuts has, for each tenant that was deleted, the time before which its rows are left out.
 	cuts map[string]int64
+	// within, unless it is empty, has the keys of the only tenants that are selected.
+	within extent.Ranges
 	// salt is what new ids are derived with, or 0 if the ids stay.
 	salt uint64
 }
@@ -45,7 +47,7 @@ func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cu
 	// A file claims its writes whatever has been erased from it. If rows are kept that
 	// the source had deleted, two backups may therefore differ in the rows of one write.
 	mayDiffer := func(c place.Cut) bool { return s.from(c.Tenant) < min(c.Before, s.maxTime+1) }
-	// d3e39d4 recorded the cuts of one node, from before its copy. A partial backup's may be old too.
+	// Release 0.3.0 recorded the cuts of one node, from before its copy. A partial backup's may be old too.
 	unsure := req.IncludeDeleted && (of.Rules == 0 || place.IsPartial(of.Gaps))
 	if !sameCluster && (unsure || slices.ContainsFunc(of.Cuts, mayDiffer)) {
 		description = fmt.Appendf(description, " %s", of.ID)
@@ -54,15 +56,25 @@ func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cu
 	return s
 }
 
-// withoutPurged selects the rows of a slice that are not purged. They keep their ids, as they do when a node erases the rest.
-func withoutPurged(slice place.Slice, purges map[string]int64) selection {
+// apart returns the selection of only the tenants on some keys, under ids that no other backup's rows get.
+func (s selection) apart(keys extent.Ranges, of place.ID) selection {
+	s.within, s.salt = keys, max(xxh3.Hash(fmt.Appendf(nil, "%q %d %d apart %s", s.tenant, s.minTime, s.maxTime, of)), 1)
+	return s
+}
+
+// withoutPurged returns the rows of a slice that are not purged. They keep their ids, as they do when a node erases the rest.
+func withoutPurged(slice place.Slice, raw []byte, purges map[string]int64) (_ place.Slice, _ []byte, err error) {
 	s := selection{minTime: slice.Day.Start(), maxTime: slice.Day.End(), cuts: map[string]int64{}}
 	for _, tenant := range slice.Tenants {
 		if before, purged := purges[tenant]; purged && before > s.minTime {
 			s.cuts[tenant] = min(before, s.maxTime+1)
 		}
 	}
-	return s
+	if len(s.cuts) > 0 {
+		slice.Blocks, raw, err = s.cut("the rows of "+slice.Day.String(), slice.Blocks, raw, slice.Tenants)
+		slice.Tenants = s.kept(slice.Tenants)
+	}
+	return slice, raw, err
 }
 
 func (s selection) keys() extent.Range {
@@ -92,6 +104,9 @@ func (s selection) writes(old extent.Extent) extent.Extent {
 // Under the old ids, the rows of a tenant that shares the selected one's keys go with them.
 func (s selection) from(tenant string) int64 {
 	if s.tenant != "" && s.tenant != tenant && (s.salt != 0 || rows.TenantRange(tenant) != s.keys()) {
+		return s.maxTime + 1
+	}
+	if len(s.within) > 0 && !s.within.Overlaps(rows.TenantRange(tenant)) {
 		return s.maxTime + 1
 	}
 	if before, ok := s.cuts[tenant]; ok {

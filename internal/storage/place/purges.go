@@ -1,0 +1,132 @@
+package place
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
+)
+
+// A file claims its writes whatever has been purged from it. If a whole site is put back to before a purge, the cluster
+// has those rows again, and the claim is false. So each file names the purges that may have erased it, each manifest those
+// of all its files, and a backup uses neither if the cluster lacks one.
+
+// Lines says what a cluster keeps.
+type Lines struct {
+	// A backup is of the days from Horizon on. Those from PurgeLine on are only hidden.
+	PurgeLine, Horizon extent.Day
+	// Cuts are the tenants' rows that are hidden, and Purges those that nodes erase or are about to.
+	Cuts, Purges []Cut
+}
+
+// Undone says that a tenant's rows from From to before Before were purged, and that the cluster has no such purge.
+type Undone struct {
+	Tenant       string
+	From, Before int64
+}
+
+// Lacks returns what the cluster lacks of some purges, on the days that it keeps.
+func (now Lines) Lacks(purges []Cut) []Undone {
+	return tableOf(now.Purges).lacks(purges, now.PurgeLine)
+}
+
+func (t cutTable) lacks(purges []Cut, purgeLine extent.Day) (undone []Undone) {
+	for _, c := range purges {
+		if from := max(t.of(c.Tenant), purgeLine.Start()); from < c.Before {
+			undone = append(undone, Undone{c.Tenant, from, c.Before})
+		}
+	}
+	return undone
+}
+
+// Undone returns the purges that may have erased the backup's files, and that its cluster lacks.
+// Release 0.5.0 and earlier did not tell purged from hidden, so any cut of theirs that has gone back counts.
+func (m *Manifest) Undone(now Lines) []Undone {
+	if m.PurgeLine == nil {
+		now.Purges = now.Cuts
+		return now.Lacks(m.Cuts)
+	}
+	return now.Lacks(m.Purges)
+}
+
+// PutBackError says that a history has purges which the cluster lacks, and so can take no backup of it.
+type PutBackError struct {
+	History History
+	Purges  []Cut
+}
+
+func (e *PutBackError) Error() string {
+	return fmt.Sprintf("history %d of the place has a purge that the cluster lacks", e.History)
+}
+
+// admit fails unless the draft has all the purges that a file or a manifest names.
+func (d *Draft) admit(purges []Cut) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.purges.lacks(purges, *d.manifest.PurgeLine)) > 0 {
+		return &PutBackError{d.manifest.ID.History(), purges}
+	}
+	return nil
+}
+
+// NotePurges tells the draft of more purges, before it is given rows that they may have erased. It may be called concurrently.
+func (d *Draft) NotePurges(purges []Cut) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.purges.add(purges)
+}
+
+// purgesOf returns the purges that a file with the slice must name.
+func (d *Draft) purgesOf(s Slice) (purges []part.Purge) {
+	d.mu.Lock()
+	all := d.purges.list()
+	d.mu.Unlock()
+	keys := s.Extent.Keys()
+	for _, c := range all {
+		if c.Before > s.Day.Start() && keys.Overlaps(rows.TenantRange(c.Tenant)) {
+			purges = append(purges, part.Purge(c))
+		}
+	}
+	return purges
+}
+
+// namedBy returns the purges in a file's footer.
+func namedBy(footer *part.Footer) (purges []Cut) {
+	for _, p := range footer.Purges {
+		purges = append(purges, Cut(p))
+	}
+	return purges
+}
+
+// cutTable has each tenant's latest cut.
+type cutTable map[string]int64
+
+func tableOf(cuts []Cut) cutTable {
+	t := make(cutTable, len(cuts))
+	t.add(cuts)
+	return t
+}
+
+func (t cutTable) add(cuts []Cut) {
+	for _, c := range cuts {
+		t[c.Tenant] = max(t.of(c.Tenant), c.Before)
+	}
+}
+
+func (t cutTable) of(tenant string) int64 {
+	if before, ok := t[tenant]; ok {
+		return before
+	}
+	return math.MinInt64
+}
+
+func (t cutTable) list() (cuts []Cut) {
+	for _, tenant := range slices.Sorted(maps.Keys(t)) {
+		cuts = append(cuts, Cut{Tenant: tenant, Before: t[tenant]})
+	}
+	return cuts
+}

@@ -181,7 +181,7 @@ func (t *term) beat(ctx context.Context, hb *Heartbeat) (*Update, error) {
 		err = s.admit(hb.Identity)
 	}
 	if err != nil {
-		return nil, t.explainBehind(err, hb.Node)
+		return nil, err
 	}
 	p := t.arrive(s, hb)
 	defer t.depart(ctx, p, hb)

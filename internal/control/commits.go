@@ -63,9 +63,16 @@ func (t *term) storeCounts(ctx context.Context) {
 	}
 }
 
-// witness notes a commit count that a node has reported.
+// witness notes that this tenure has heard a node's latest start report a count of commits. 0 is no report.
 func (d *draft) witness(id quorum.NodeID, commits uint64) {
-	if entry := d.nodes[id]; entry != nil && commits > entry.Commits {
+	entry := d.nodes[id]
+	if entry == nil || commits == 0 {
+		return
+	}
+	if entry.HeardBy != d.Tenure.ID {
+		d.editNode(id).HeardBy = d.Tenure.ID
+	}
+	if commits > entry.Commits {
 		entry = d.editNode(id)
 		entry.Commits, entry.Proofs = commits, nil // a start that commits has had its answer
 	}

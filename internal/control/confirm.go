@@ -15,14 +15,10 @@ func (s *state) lacks(ref quorum.Ref) bool {
 	return slices.ContainsFunc(s.table.Overlapping(ref.Keys), func(r *quorum.Record) bool { return r.Epoch < ref.Epoch })
 }
 
-// outdatedBy reports whether a node's seal, which may be nil, has outlived something that the state lacks.
+// outdatedBy reports whether a node's seal has outlived something that the state lacks.
 // The node's disk has then gone back in time along with control.
-func (s *state) outdatedBy(seal *quorum.Seal, n *nodeEntry) bool {
-	if seal == nil {
-		return false
-	}
-	laterStart := seal.Generation > s.Generation || (seal.Generation == s.Generation && seal.Start > n.Start)
-	return laterStart || seal.Rules > s.TenantsVersion || slices.ContainsFunc(seal.Shards, s.lacks)
+func (s *state) outdatedBy(seal *quorum.Seal) bool {
+	return seal.Rules > s.TenantsVersion || slices.ContainsFunc(seal.Shards, s.lacks)
 }
 
 // provisional is the era of a record that starts have changed before it was confirmed. No node follows that era, so

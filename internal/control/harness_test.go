@@ -233,7 +233,7 @@ func (n *node) propose(kind control.ChangeKind, r *quorum.Record) {
 }
 
 func (n *node) farewell() {
-	call(n.w, control.Leave, control.Farewell{Identity: n.identity(), Commits: n.commits, Digest: n.digest, Proofs: n.mirror.Proofs})
+	call(n.w, control.Leave, control.Farewell{Identity: n.identity(), Commits: n.commits, Digest: n.digest})
 }
 
 func (n *node) wipe() { n.disk, n.commits, n.seen, n.cluster, n.table = 0, 0, 0, 0, nil }

@@ -2,7 +2,6 @@ package control
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
@@ -21,8 +20,6 @@ var (
 	// ErrBehind says that control has no trace of the epoch that the node has
 	// seen, and is being rebuilt. The node calls Testify and tries again.
 	ErrBehind = errors.New("control is behind the node")
-	// ErrSuspect is ErrBehind for a start that may have been proven on an old disk. It stops vouching until the rebuild is over.
-	ErrSuspect = fmt.Errorf("%w, and may have let it start on an old disk", ErrBehind)
 	// ErrOvertaken refuses a registration that a later one of the node has passed. That
 	// may have been a dead start's, delayed, so a start that is still trying draws a new Nonce.
 	ErrOvertaken = errors.New("the registration is from a start before the current one")
@@ -35,13 +32,13 @@ var (
 	// Register begins a start (rule 2), as one linearizable transaction.
 	Register = rpc.NewMethod[Registration, Registered]("control.register", ErrOvertaken, ErrBehind, ErrRefused)
 	// Beat reports that a node is alive, and waits for news that concerns it.
-	Beat = rpc.NewMethod[Heartbeat, Update]("control.beat", ErrBehind, ErrSuspect, ErrSuperseded)
+	Beat = rpc.NewMethod[Heartbeat, Update]("control.beat", ErrBehind, ErrSuperseded)
 	// Lookup returns records for routing.
 	Lookup = rpc.NewMethod[LookupRequest, Update]("control.lookup", ErrBehind, ErrSuperseded)
 	// Propose applies a node's changes to records, skipping those that no longer
 	// apply. The reply has the current records for all the keys named.
 	Propose = rpc.NewMethod[Proposal, Update]("control.propose", ErrBehind, ErrSuperseded)
-	// Leave records a clean stop (rule 7).
+	// Leave records a clean stop, to which the next start's disk is held (rule 9).
 	Leave = rpc.NewMethod[Farewell, Empty]("control.leave", ErrBehind, ErrSuperseded)
 	// Testify hands control what a node remembers, so that it can be rebuilt.
 	Testify = rpc.NewMethod[Testimony, Empty]("control.testify", ErrRulesWanted)
@@ -86,9 +83,8 @@ type Identity struct {
 
 // Registration is what a starting node found, before it changed anything.
 //
-// A shard is sealed if Mirror, or else the node's last Farewell with a matching
-// Digest, is from this generation and the start just before, and proves it. On
-// every other shard of which the node is a member:
+// A shard is sealed if Mirror proves it, and is from this generation and the start just
+// before, which this tenure has heard. On every other shard of which the node is a member:
 //   - a Disk other than the last registered one is a new epoch (rule 8);
 //   - that, Damaged, a Digest unlike the Farewell's, or Commits below the highest
 //     reported marks it forgetful, and a second mark is a doubt (rule 9).
@@ -147,7 +143,7 @@ func (r *Registration) identity() Identity {
 type Registered struct {
 	// Seal has this start's generation and count, and the proofs that it keeps.
 	Seal quorum.Seal
-	// UseMirror says that the proofs rest on the mirror, which must be merged into known.
+	// UseMirror says that the mirror is that of the start before, and must be merged into known.
 	UseMirror bool
 	// Commits is the highest commit count that control has seen from the node.
 	Commits uint64
@@ -306,7 +302,6 @@ type Farewell struct {
 	Identity
 	Commits uint64
 	Digest  extent.Digest
-	Proofs  []quorum.Proof
 }
 
 // Testimony is what a node keeps of control's state on its own disk.

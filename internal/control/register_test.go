@@ -14,29 +14,35 @@ import (
 func TestWhatAStartKeeps(t *testing.T) {
 	type outcome struct{ sealed, marked bool }
 	reboot := func(n *node) { n.mirror = nil }
+	newTenure := func(n *node) {
+		n.w.kv.Founded++
+		n.w.startControl("c0", n.w.kv)
+	}
 	for name, c := range map[string]struct {
 		before  func(*node)
 		damaged bool
 		want    outcome
 	}{
-		"a crash":                    {before: func(*node) {}, want: outcome{sealed: true}},
-		"a swapped disk":             {before: (*node).wipe, want: outcome{sealed: true}},
-		"a reboot":                   {before: reboot},
-		"a clean stop, and a reboot": {before: func(n *node) { n.farewell(); reboot(n) }, want: outcome{sealed: true}},
-		"an unproven start's mirror": {before: func(n *node) { n.mirror.Proofs = nil }},
-		"the mirror of another stay": {before: func(n *node) { n.mirror.Proofs = []quorum.Proof{{Keys: extent.All, Since: 9}} }},
-		"another control's mirror":   {before: func(n *node) { n.mirror.Generation++ }},
+		"a crash":                          {before: func(*node) {}, want: outcome{sealed: true}},
+		"a swapped disk":                   {before: (*node).wipe, want: outcome{sealed: true}},
+		"a reboot":                         {before: reboot},
+		"a clean stop, and a reboot":       {before: func(n *node) { n.farewell(); reboot(n) }},
+		"a crash, and a new tenure":        {before: newTenure},
+		"a swapped disk, and a new tenure": {before: func(n *node) { n.wipe(); newTenure(n) }},
+		"a new tenure, and then a crash":   {before: func(n *node) { newTenure(n); n.prove() }, want: outcome{sealed: true}},
+		"an unproven start's mirror":       {before: func(n *node) { n.mirror.Proofs = nil }},
+		"the mirror of another stay":       {before: func(n *node) { n.mirror.Proofs = []quorum.Proof{{Keys: extent.All, Since: 9}} }},
+		"another control's mirror":         {before: func(n *node) { n.mirror.Generation++ }},
 		"the mirror of the start before last": {before: func(n *node) {
 			old := *n.mirror
 			n.start()
 			n.mirror = &old
 		}},
-		"the farewell of the start before last": {before: func(n *node) { n.farewell(); n.start(); reboot(n) }},
-		"a wiped disk":                          {before: func(n *node) { n.wipe(); reboot(n) }, want: outcome{marked: true}},
-		"another disk":                          {before: func(n *node) { n.disk++; reboot(n) }, want: outcome{marked: true}},
-		"fewer commits than it reported":        {before: func(n *node) { n.commits--; reboot(n) }, want: outcome{marked: true}},
-		"another digest than it stopped with":   {before: func(n *node) { n.farewell(); n.digest[0]++; reboot(n) }, want: outcome{marked: true}},
-		"a damaged index":                       {before: reboot, damaged: true, want: outcome{marked: true}},
+		"a wiped disk":                        {before: func(n *node) { n.wipe(); reboot(n) }, want: outcome{marked: true}},
+		"another disk":                        {before: func(n *node) { n.disk++; reboot(n) }, want: outcome{marked: true}},
+		"fewer commits than it reported":      {before: func(n *node) { n.commits--; reboot(n) }, want: outcome{marked: true}},
+		"another digest than it stopped with": {before: func(n *node) { n.farewell(); n.digest[0]++; reboot(n) }, want: outcome{marked: true}},
+		"a damaged index":                     {before: reboot, damaged: true, want: outcome{marked: true}},
 		"fewer commits than an earlier controller heard": {before: func(n *node) {
 			n.commits += 100
 			n.prove()

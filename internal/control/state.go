@@ -97,11 +97,13 @@ type nodeEntry struct {
 	Unchecked bool `cbor:"40,keyasint,omitempty"`
 	// RulesAtMost, if set, is the latest version of the tenants' rules that control can have told the node.
 	RulesAtMost *quorum.Epoch `cbor:"33,keyasint,omitempty"`
+	// HeardBy is the ID of the last tenure that admitted the start, or heard it run. Its mirror is a seal only for that one.
+	HeardBy uint64 `cbor:"41,keyasint,omitempty"`
 }
 
+// cleanStop is evidence against a disk that comes back with another digest. Key 2 is retired.
 type cleanStop struct {
-	Digest extent.Digest  `cbor:"1,keyasint"`
-	Proofs []quorum.Proof `cbor:"2,keyasint"`
+	Digest extent.Digest `cbor:"1,keyasint"`
 }
 
 func (n *nodeEntry) rebuilt() bool { return len(n.Nonces) == 0 }

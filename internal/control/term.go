@@ -61,8 +61,6 @@ type term struct {
 	testimonies    testimonies
 	firstTestimony time.Duration
 	inbox          *inbox
-	// suspected has the suspects among them, as of the rebuild's last look.
-	suspected []quorum.NodeID
 	// loaded is the epoch at the takeover, and confirmed has the records up to it that may change.
 	loaded    quorum.Epoch
 	confirmed map[quorum.Ref]bool
@@ -220,7 +218,7 @@ func (t *term) commit(ctx context.Context, d *draft) error {
 		t.announceCalendar(before.Calendar, next.Calendar)
 	}
 	if next.Rebuilding && !before.Rebuilding {
-		t.wakeBeats() // so that a suspect hears of it at once
+		t.wakeBeats() // so that the nodes testify at once
 	}
 	for _, id := range slices.Sorted(maps.Keys(d.told)) {
 		t.presence(id).news.Notify()

@@ -292,11 +292,10 @@ func (u *upkeep) tryRebuild(ctx context.Context) {
 	// A failure ends the term, and the next one hears the nodes again.
 	s, err := u.transact(ctx, func(d *draft) error {
 		ts, now := u.testimonies, u.Runtime.Uptime()
-		u.suspected = nil
 		switch v := ts.judge(&d.state); {
 		case !d.Rebuilding:
 		case !ts.sound(v, now-u.firstTestimony < rebuildPatience):
-			u.suspected, u.replaced = ts.heardSuspects(&d.state, v), ts.withReplaced(u.replaced, &d.state)
+			u.replaced = ts.withReplaced(u.replaced, &d.state)
 			if overdue = now-max(u.lastRoutine, u.firstTestimony) > routineEvery; overdue {
 				u.lastRoutine = now
 				u.Log.Warn("still rebuilding control from the nodes", "why", ts.obstacle(v))

@@ -13,3 +13,5 @@ A witness may itself follow the old copy, which is then known. So an emptied con
 **Cost.** A node that misses a rebuild restarts needlessly if it alone had heard from control's last tenure, or if that is more than eight tenures back. Messages have one more field.
 
 **Tests.** `TestRule15AStartThatMissesTheRebuildOfAnEmptiedControlIsNotTrusted` has a case for each half. `TestAStartThatOnlyMissesTheRebuildOfAnEmptiedControlGoesOn` shows the ordinary case.
+
+That fix has since been replaced: [control no longer gives such a proof](../control-never-acquits.md).

@@ -5,4 +5,4 @@
 - **Cause:** the seal's later start passed for no seal at all, and the digest of the old stop then matched the old disk.
 - **Fix:** a seal of a start that control has not counted voids all evidence, as one with a newer record does.
 - **Cost:** None.
-- **Test:** `TestRule15ALaterSealVoidsAnOldCleanStop`.
+- **Test:** `TestRule15AnOldCleanStopProvesNothingBesideALaterSeal`.

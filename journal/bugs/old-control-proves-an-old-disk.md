@@ -17,4 +17,6 @@ which is the old one, so a start of either can be suspect. Two suspects on a sha
 
 It left out a node that [misses the rebuild of an emptied control](absent-old-disk-keeps-its-proof.md).
 
-**Tests.** `TestRule15ARebuildTakesBackTheProofThatAnOldControlGave` and `TestRule15AStartThatIsAheadByHearsayIsNotTrusted`.
+**Tests.** `TestRule15AnOldDiskThatAnOldControlAdmittedIsNeitherProvenNorReady` and `TestRule15AStartThatIsAheadByHearsayIsNotTrusted`.
+
+That fix has since been replaced: [control no longer gives such a proof](../control-never-acquits.md).

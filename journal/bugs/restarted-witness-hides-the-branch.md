@@ -1,6 +1,6 @@
 # An old disk keeps its proof if the only node that knew better has restarted
 
-**Open.** Found by an independent test of the fix of [absent-old-disk-keeps-its-proof](absent-old-disk-keeps-its-proof.md).
+Found by an independent test of the fix of [absent-old-disk-keeps-its-proof](absent-old-disk-keeps-its-proof.md).
 
 **How it shows.** Control and one member are put back to that member's clean stop, with its seal gone, and the old control proves it. A second member, which had missed all that followed, turns to that control.
 Control is then emptied, and rebuilt as the third starts. The old disk stays proven. While the third is cut off from its peers, 20 of 20 exports lacked saved rows, unmarked. They were whole once it was back.
@@ -15,4 +15,6 @@ Restarts of the site, an emptied control and one lost disk raised no doubt in th
 - The case then ends in a doubt, and queries are refused until an operator ends it. With a witness that ran throughout, it heals by itself.
 - A node that dies before its next heartbeat is answered, which can take 4 s, still has nothing to show.
 
-**Test.** `TestKnownARestartedWitnessShowsThatAnOldControlProvedAnOldDisk` is expected to fail.
+**Fix.** [Control no longer acquits a disk](../control-never-acquits.md), so there are no suspects, and no proof to take back.
+
+**Test.** `TestAnOldDiskIsUnprovenAlthoughTheOnlyWitnessHasRestarted`.

@@ -13,4 +13,6 @@ and `forget` passed for the node that had them.
 
 **Left.** The news takes a few round trips, and [does not reach a node that is cut off from control](cut-off-old-disk-vouches.md).
 
-**Test.** `TestRule15ASuspectDoesNotVouchWhileTheRebuildWaits`.
+**Test.** `TestRule15AnOldDiskDoesNotVouchWhileTheRebuildWaits`.
+
+That fix has since been replaced: [control no longer gives such a proof](../control-never-acquits.md).

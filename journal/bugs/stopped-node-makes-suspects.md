@@ -11,4 +11,6 @@ but all became suspects, and every query was refused until the doubts were dismi
 
 **Cost.** None. A [sibling](restored-control-suspects-the-others.md) is open, and so is the case of [more than eight restarts of control](long-stopped-node-makes-suspects.md).
 
-**Test.** `TestAStoppedNodeMakesNoSuspectOfAStartWhoseControlKnewAllThatItDoes`.
+**Test.** `TestAStoppedNodeRaisesNoDoubtOfAStartWhoseControlKnewAllThatItDoes`.
+
+That fix has since been replaced: [control no longer gives such a proof](../control-never-acquits.md).

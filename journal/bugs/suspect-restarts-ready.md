@@ -12,4 +12,6 @@
 
 **Passed over.** Leaving the suspect's count at 0. The active controller remembers the count from its heartbeats, and would store it again.
 
-**Tests.** `TestRule15ASuspectThatRestartsIsNotReadyWithoutItsRows` and `TestRule15ASuspectThatHasRecoveredRestartsLikeAnyNode`.
+**Tests.** `TestRule15AnOldDiskThatRestartsIsNotReadyWithoutItsRows` and `TestRule15AnOldDiskThatHasRecoveredRestartsLikeAnyNode`.
+
+That fix has since been replaced: [control no longer gives such a proof](../control-never-acquits.md).

@@ -62,6 +62,8 @@ type Host struct {
 	opened *node.Node
 	// found is what the bucket had at the latest start.
 	found []disk.Entry
+	// founding is that of the control which admitted it.
+	founding uint64
 	// stop asks the latest start to stop.
 	stop context.CancelFunc
 	// busy says that a fault is deciding when the node runs.
@@ -170,6 +172,7 @@ func (h *Host) run(ctx context.Context, current *Host) error {
 			current.Node, current.started = n, true
 		}
 		sealed := h.sealedProofs(n)
+		current.founding = c.foundings
 		p.Go(func() {
 			// A node is most likely to vouch wrongly at the moment that its standing changes.
 			for changed := n.View.Changed(); ; changed = n.View.Changed() {

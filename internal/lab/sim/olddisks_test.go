@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
@@ -148,13 +149,20 @@ func (s *story) saveBehindAStandIn(meanwhile func()) (backup []control.Entry, ne
 	return backup, newest
 }
 
+// foundOut requires that control has been shown to be an old copy, and that a node refuses queries meanwhile.
+func (s *story) foundOut(via *sim.Host) {
+	s.refused(via)
+	status := s.Status(via).Control
+	s.True(status.Rebuilding || s.recordAt(via).Epoch > quorum.RebuildGap, "control goes on from its old records")
+}
+
 func TestRule15AnOldControlIsFoundOutAfterItsEpochHasCaughtUp(t *testing.T) {
 	play(t, func(s *story) {
 		backup, newest := s.saveBehindAStandIn(func() {})
 		s.Control.Restore(backup)
 		s.spendEpochs(s.a, newest)
 		s.startInTurn(s.b)
-		s.refused(s.a)
+		s.foundOut(s.a)
 	}, nodes(4))
 }
 
@@ -216,7 +224,7 @@ func TestRule15AnOldRecordGetsNoMarkUntilItsMembersAreHeard(t *testing.T) {
 		s.Control.Restore(backup)
 		s.spendEpochs(s.a, newest)
 		s.startInTurn(s.c, s.b)
-		s.refused(s.a)
+		s.foundOut(s.a)
 	}, nodes(4))
 }
 
@@ -228,7 +236,7 @@ func TestRule15AForgetDoesNotHideThatARecordIsOld(t *testing.T) {
 		s.c.Destroy()
 		s.Forget(s.c.ID)
 		s.startInTurn(s.b)
-		s.refused(s.a)
+		s.foundOut(s.a)
 		s.AddHost()
 	}, nodes(4))
 }
@@ -244,7 +252,24 @@ func TestRule15ASealThatOutlivesTwoOldDisksIsVoid(t *testing.T) {
 	}, nodes(4))
 }
 
-func TestRule15ALaterSealVoidsAnOldCleanStop(t *testing.T) {
+// The old machines keep their tenure, and have heard both starts. Only b's seal shows that they lack a record.
+func TestRule15ASealThatNamesALaterRecordIsVoidForReplacedMachines(t *testing.T) {
+	play(t, func(s *story) {
+		var image *simdisk.Disk
+		var old *sim.ControlPlane
+		s.saveBehindAStandIn(func() {
+			image, old = s.b.Disk.Durable(), s.ReplaceTwoControls(true)
+			s.part(old, s.Hosts...)
+		})
+		s.b.RollBack(image)
+		s.heal()
+		s.part(s.Control, s.a, s.b)
+		s.startInTurn(s.a, s.b)
+		s.refused(s.a, s.b)
+	}, nodes(4))
+}
+
+func TestRule15AnOldCleanStopProvesNothingBesideALaterSeal(t *testing.T) {
 	play(t, func(s *story) {
 		s.b.Stop()
 		s.c.Kill()

@@ -23,10 +23,14 @@ func (s *storm) controlPutBack() {
 // bothPutBack takes a host's disk back to the same moment, with or without its seal.
 func (s *storm) bothPutBack() {
 	h := s.victims[0]
-	if !h.Serving() || h.busy {
-		return // a copy from a clean stop is outside the fault model
+	if h.busy {
+		return
+	}
+	if s.World.Chance(0.3) {
+		h.Stop()
 	}
 	disk, image, backup := h.Disk, h.Disk.Durable(), s.Control.Backup()
+	h.Start()
 	s.linger()
 	s.hold([]*Host{h}, func(h *Host) {
 		if h.Disk != disk {

@@ -15,7 +15,7 @@ import (
 
 // saveOnlyOnAAndB saves writes that c never hears of, some in parts and some in the log.
 func (s *story) saveOnlyOnAAndB() {
-	s.c.Stop() // cleanly, so that its own disk is beyond doubt
+	s.c.Stop()
 	s.saveParts(2, s.a, s.b)
 	s.save(s.a)
 	s.Sleep(2 * time.Second) // for control to store the counts
@@ -25,6 +25,15 @@ func (s *story) saveOnlyOnAAndB() {
 func (s *story) stopAndLoseDisks(hosts ...*sim.Host) map[*sim.Host]*simdisk.Disk {
 	for _, h := range hosts {
 		h.Stop()
+	}
+	return s.loseDisks(hosts...)
+}
+
+// stopAndLoseMachines is stopAndLoseDisks with the seals too.
+func (s *story) stopAndLoseMachines(hosts ...*sim.Host) map[*sim.Host]*simdisk.Disk {
+	for _, h := range hosts {
+		h.Stop()
+		h.Memory.Wipe()
 	}
 	return s.loseDisks(hosts...)
 }
@@ -49,7 +58,7 @@ func TestSalvageSettlesADoubt(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)
 		s.saveOnlyOnAAndB()
-		lost := s.stopAndLoseDisks(s.a, s.b)
+		lost := s.stopAndLoseMachines(s.a, s.b)
 		s.refused(s.Hosts...)
 
 		report := s.salvage(lost[s.a])
@@ -57,18 +66,31 @@ func TestSalvageSettlesADoubt(t *testing.T) {
 		s.Empty(report.Open)
 		s.unaided()
 		s.Zero(s.salvage(lost[s.b]).Bytes, "the cluster lacks nothing more")
-	}, noSeals)
+	})
+}
+
+func TestSalvageLeavesADoubtToDismissIfTheThirdMemberHasRebooted(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveOnlyOnAAndB()
+		s.c.Memory.Wipe()
+		report := s.salvage(s.stopAndLoseMachines(s.a, s.b)[s.a])
+		s.Zero(report.Settled)
+		s.Contains(report.Open[0], "stemma holes dismiss")
+		s.refused(s.Hosts...)
+		s.dismiss()
+		s.unaided()
+	})
 }
 
 func TestOnlyAnOperatorCanTellTheDiskOfACrashedNodeFromASnapshot(t *testing.T) {
 	play(t, func(s *story) {
 		s.saveOnlyOnAAndB()
-		s.Control.Kill()
+		s.part(s.Control, s.a, s.b)
 		snapshot := images(s.a)
 		s.save(s.a)
-		s.a.Kill()
-		s.b.Kill()
-		s.Control.Start()
+		s.a.PowerCut()
+		s.b.PowerCut()
+		s.heal()
 		lost := s.loseDisks(s.a, s.b)
 		for _, image := range []*simdisk.Disk{snapshot[s.a], lost[s.a]} {
 			report := s.salvage(image)
@@ -79,7 +101,7 @@ func TestOnlyAnOperatorCanTellTheDiskOfACrashedNodeFromASnapshot(t *testing.T) {
 		}
 		s.dismiss()
 		s.unaided()
-	}, noSeals)
+	})
 }
 
 func TestSalvageFillsAHole(t *testing.T) {
@@ -132,7 +154,7 @@ func TestADamagedDiskGivesItsRowsAndLeavesTheDoubt(t *testing.T) {
 			play(t, func(s *story) {
 				s.saveOnlyOnAAndB()
 				s.save(s.a) // so that the damage is not at the end of the log
-				lost := s.stopAndLoseDisks(s.a, s.b)
+				lost := s.stopAndLoseMachines(s.a, s.b)
 				damage(lost[s.a])
 				report := s.salvage(lost[s.a])
 				s.Positive(report.Bytes)
@@ -142,7 +164,7 @@ func TestADamagedDiskGivesItsRowsAndLeavesTheDoubt(t *testing.T) {
 
 				s.salvage(lost[s.b])
 				s.unaided()
-			}, noSeals, partsOnly, idleCompactor)
+			}, partsOnly, idleCompactor)
 		})
 	}
 }
@@ -196,6 +218,7 @@ func TestTheDiskOfAForgottenNodeSettlesItsDoubt(t *testing.T) {
 		lost := images(s.a)
 		s.a.Destroy()
 		s.b.Wipe()
+		s.b.PowerCut()
 		s.b.Start()
 		s.c.Start()
 		s.Forget(s.a.ID)
@@ -204,7 +227,7 @@ func TestTheDiskOfAForgottenNodeSettlesItsDoubt(t *testing.T) {
 		s.refused(s.c)
 		s.salvage(lost[s.a])
 		s.unaided()
-	}, noSeals)
+	})
 }
 
 func TestSalvageDoesNotEndAHalt(t *testing.T) {

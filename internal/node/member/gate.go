@@ -1,6 +1,8 @@
 package member
 
 import (
+	"slices"
+
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
@@ -16,7 +18,7 @@ func (v *View) Admit(rec *quorum.Record, commit func()) error {
 // counts at exactly rec's epoch. It adopts rec if that is newer, and otherwise
 // fails with a *quorum.StaleError or quorum.ErrUnproven.
 func (v *View) Vouch(rec *quorum.Record, read func()) error {
-	return v.gate(rec, func(s *quorum.Standing, r *quorum.Record) bool { return !v.suspected && s.MayVouch(r) }, read)
+	return v.gate(rec, (*quorum.Standing).MayVouch, read)
 }
 
 func (v *View) gate(rec *quorum.Record, may func(*quorum.Standing, *quorum.Record) bool, f func()) error {
@@ -42,17 +44,19 @@ func (v *View) gate(rec *quorum.Record, may func(*quorum.Standing, *quorum.Recor
 func (v *View) Proven(rec *quorum.Record) bool {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return v.active && !v.suspected && v.standing.Proven(rec)
+	return v.active && v.standing.Proven(rec)
 }
 
-// setSuspected notes whether control has called this start a suspect (rule 15). That lasts until the node can adopt the rebuild's records.
-func (v *View) setSuspected(is bool) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if is != v.suspected && (is || v.answered >= v.testified) {
-		v.suspected = is
-		v.changed.Notify()
+// rebuiltUnprovenLocked reports whether r is the first news of a rebuild, and finds this start unproven. The control that
+// checked its disk may have been an old copy, so the node counts its rows before it is ready again (rule 15).
+func (v *View) rebuiltUnprovenLocked(r *quorum.Record) bool {
+	seat := r.Member(v.self)
+	if r.IsHint() || seat == nil || !seat.Rebuilt() || v.standing.Proven(r) {
+		return false
 	}
+	return slices.ContainsFunc(v.mine.Overlapping(r.Keys), func(old *quorum.Record) bool {
+		return old.Member(v.self) != nil && old.Epoch <= quorum.RebuiltAt(seat.Fence)
+	})
 }
 
 // Awaited returns the members of rec whose known this node still has to merge.

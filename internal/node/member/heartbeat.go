@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -69,15 +68,12 @@ func (s *Session) beatOnce(ctx context.Context) error {
 		answered()
 		s.answers.Add(1)
 		s.View.apply(update)
-		s.View.setSuspected(false)
 		s.noteTold(update)
 		s.heavy, s.shelvesHeard = update.Heavy, update.ShelvesHeard
 		s.View.spared.Store(update.Spared)
 		s.learnControls(update.Controls)
 		s.Vitals.Hear(update.Verdicts)
 		sched.Sleep(ctx, s.rt, beatGap)
-	case errors.Is(err, control.ErrSuspect):
-		s.View.setSuspected(true)
 	case ctx.Err() != nil:
 		return nil // and beat again at once, since a node that hangs up is soon taken for dead
 	}

@@ -23,7 +23,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// farewellTimeout is how long a stopping node tries to leave its seal with control.
+// farewellTimeout is how long a stopping node tries to tell control.
 const farewellTimeout = 2 * time.Second
 
 // SessionConfig is what a Session needs from its node.
@@ -222,7 +222,7 @@ func (s *Session) Run(ctx context.Context) error {
 	return control.ErrSuperseded
 }
 
-// Leave ends commits, closes the store, and leaves a seal with control (rule 7).
+// Leave ends commits, closes the store, and tells control what the disk has (rule 9).
 // Run must have returned.
 func (s *Session) Leave(ctx context.Context) error {
 	registered := s.View.Active()
@@ -233,9 +233,9 @@ func (s *Session) Leave(ctx context.Context) error {
 	}
 	ctx, cancel := s.rt.WithTimeout(ctx, farewellTimeout)
 	defer cancel()
-	farewell := &control.Farewell{Identity: s.identity(), Commits: s.Store.Commits(), Digest: digest, Proofs: s.View.sealed().Proofs}
+	farewell := &control.Farewell{Identity: s.identity(), Commits: s.Store.Commits(), Digest: digest}
 	if _, err := ask(ctx, s, control.Leave, farewell, farewellTimeout/2); err != nil {
-		s.Log.Warn("could not leave a seal with control", "error", err)
+		s.Log.Warn("could not tell control of the clean stop", "error", err)
 	}
 	return nil
 }

@@ -62,8 +62,6 @@ type View struct {
 	fence uint64
 	// testified counts this start's testimonies, and answered those that control has since acted on.
 	testified, answered uint64
-	// suspected says that the rebuild under way means to end this start's proofs.
-	suspected bool
 }
 
 // Bulk is control's limit on copying rows that are not at risk.
@@ -264,7 +262,7 @@ func (v *View) adoptLocked(records []*quorum.Record) {
 		}
 	}
 	if !slices.Equal(mine, v.mine) {
-		if slices.ContainsFunc(mine, v.suspectsLocked) {
+		if slices.ContainsFunc(mine, v.rebuiltUnprovenLocked) {
 			v.refilling = extent.Ranges{extent.All}
 		}
 		v.mine = mine

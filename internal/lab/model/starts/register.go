@@ -35,20 +35,34 @@ const (
 	rolledBack
 )
 
+// tenure is what becomes of control meanwhile.
+type tenure uint8
+
+const (
+	same tenure = iota
+	// restarted: it begins a new tenure, with all that it had stored.
+	restarted
+	// restored: it begins one from an old copy, and takes an earlier start of the node for the latest.
+	restored
+)
+
 type mishap struct {
 	ending ending
 	memory memory
 	disk   disk
+	tenure tenure
 	format string
 }
 
 // mishaps is every way from one start to the next.
 var mishaps = func() []mishap {
-	all := []mishap{{replacement, rebooted, wiped, "node %d starts on a new machine, and the old one runs on"}}
+	all := []mishap{{replacement, rebooted, wiped, same, "node %d starts on a new machine, and the old one runs on"}}
 	for e, how := range []string{crash: "crashes", cleanStop: "stops cleanly"} {
 		for m, with := range []string{kept: "with its mirror", rebooted: "after a reboot", unmounted: "with its mirror out of sight"} {
 			for d, on := range []string{intact: "the same disk", wiped: "an empty disk", rolledBack: "an old copy of its disk"} {
-				all = append(all, mishap{ending(e), memory(m), disk(d), "node %d " + how + ", and starts on " + on + ", " + with})
+				for t, under := range []string{same: "", restarted: ", after control has restarted", restored: ", after control was put back"} {
+					all = append(all, mishap{ending(e), memory(m), disk(d), tenure(t), "node %d " + how + ", and starts on " + on + ", " + with + under})
+				}
 			}
 		}
 	}
@@ -59,13 +73,21 @@ var mishaps = func() []mishap {
 func (m model) allows(s *state, n int8, h mishap) bool {
 	others := nodes &^ search.Of(n)
 	switch {
-	case h.disk == rolledBack && s.unnoticed&others != 0:
+	case h.tenure != same && !m.tenures:
+		return false
+	case s.goesUnnoticed(n, h) && s.unnoticed&others != 0:
 		return false // two rollbacks that no witness can tell
 	case h.ending == replacement:
 		return m.twins && !s.processes[n+nodeCount].running && s.twinCount() < maxTwins
 	default:
 		return m.seals || (h.ending == crash && h.memory == rebooted)
 	}
+}
+
+// goesUnnoticed reports whether a node may know less after a mishap, with nothing to show it.
+func (s *state) goesUnnoticed(n int8, h mishap) bool {
+	leftBehind := h.tenure == restored && h.memory == kept && s.mirrors[n].age == outdated
+	return h.disk == rolledBack || (h.disk == wiped && leftBehind)
 }
 
 func (m model) startSteps(s state, n int8, to visit) {
@@ -88,6 +110,9 @@ func (s *state) befall(n int8, h mishap) {
 	old := &s.processes[n]
 	switch h.ending {
 	case cleanStop:
+		if h.tenure == restored {
+			break // control's copy is from before that
+		}
 		s.stops[n] = seal{latest, old.proven, old.knows}
 	case replacement:
 		s.processes[n+nodeCount] = *old
@@ -98,25 +123,28 @@ func (s *state) befall(n int8, h mishap) {
 	}
 	if h.disk != intact {
 		old.knows = false
-		s.unnoticed.Put(n, h.disk == rolledBack && !s.records[s.epoch].lost().Has(n))
+		s.unnoticed.Put(n, s.goesUnnoticed(n, h) && !s.records[s.epoch].lost().Has(n))
 	}
 }
 
 // register is control's answer to a start.
 func (m model) register(s *state, n int8, h mishap) {
 	knows := s.processes[n].knows
-	evidence := m.evidence(s, n, h)
+	mirror, stop := m.lastMirror(s, n, h), s.stops[n]
 	if m.keeps(mirrorMerged) {
-		knows = knows || evidence.knows
+		knows = knows || mirror.knows
 	}
-	proven := evidence.proven || (evidence.age != absent && !m.keeps(sealListsProof))
-	spared := proven || (evidence.age != absent && !m.keeps(markUnproven))
-	stop := s.stops[n]
-	noticed := h.disk == wiped || (stop.age == latest && stop.knows != s.processes[n].knows)
+	mirrored := mirror.proven || (mirror.age != absent && !m.keeps(sealListsProof))
+	stopped := stop.age == latest || (stop.age == outdated && h.tenure == restored)
+	asItStopped := stop.knows == s.processes[n].knows
+	proven := mirrored && (h.tenure == same || !m.keeps(mirrorOfThisTenure))
+	proven = proven || (stopped && asItStopped && stop.proven && !m.keeps(stopIsNoSeal))
+	spared := proven || mirrored || (mirror.age != absent && !m.keeps(markUnproven))
+	noticed := h.disk == wiped || (stopped && !asItStopped)
 	switch r := s.records[s.epoch]; {
 	case noticed && !spared:
 		m.mark(s, n, h.ending == replacement)
-	case !proven && r.forgetful.Has(n) && r.displaced&^search.Of(n) != 0 && m.keeps(markAgain):
+	case !proven && !mirrored && r.forgetful.Has(n) && r.displaced&^search.Of(n) != 0 && m.keeps(markAgain):
 		renewed := s.publish()
 		renewed.excused.Put(n, false)
 		renewed.doubted = r.doubted || s.saved
@@ -134,21 +162,18 @@ func (m model) register(s *state, n int8, h mishap) {
 	case h.memory != unmounted && m.seals:
 		s.mirrors[n] = seal{latest, proven, knows}
 	}
-	if s.stops[n].age = outdated; m.keeps(digestIsLatest) || stop.age == absent {
+	if s.stops[n].age = outdated; m.keeps(stopIsNoSeal) || stop.age == absent {
 		s.stops[n] = seal{}
 	}
 }
 
-// evidence returns the seal that control accepts, with the known that it adds to the disk's.
-func (m model) evidence(s *state, n int8, h mishap) seal {
-	mirror, stop := s.mirrors[n], s.stops[n]
-	if h.memory != unmounted && (mirror.age == latest || (mirror.age == outdated && !m.keeps(mirrorIsLatest))) {
-		return mirror
+// lastMirror returns the mirror that control takes for that of the start before, if there is one.
+func (m model) lastMirror(s *state, n int8, h mishap) seal {
+	mirror := s.mirrors[n]
+	if h.memory == unmounted || (mirror.age == outdated && h.tenure != restored && m.keeps(mirrorIsLatest)) {
+		return seal{}
 	}
-	if stop.age != absent && (stop.knows == s.processes[n].knows || !m.keeps(digestMatches)) {
-		return seal{age: stop.age, proven: stop.proven}
-	}
-	return seal{}
+	return mirror
 }
 
 // mark records that a member has lost data.

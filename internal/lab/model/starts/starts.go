@@ -5,28 +5,29 @@
 // at which the read is answered has a doubt that covers the write.
 //
 // There is one shard, whose three members never move. A write is saved in one
-// step, which package vouching justifies. Control never loses its own data.
+// step, which package vouching justifies. Control may go back to an earlier start
+// of a node. Its records never go back, which is left to package putback.
 package starts
 
 import "github.com/corvane-telemetry/stemma/internal/lab/model/search"
 
 const (
-	mirrorBeforeAck search.Clause = "7: the mirror is updated before each ack"
-	mirrorMerged    search.Clause = "7: a start merges the mirror into known"
-	mirrorIsLatest  search.Clause = "7: a mirror counts only from the start just before"
-	digestMatches   search.Clause = "7: a clean stop counts only if the disk has its digest"
-	digestIsLatest  search.Clause = "7: a clean stop counts only for the next start"
-	sealListsProof  search.Clause = "7: a seal proves only what its start had proven"
-	newDiskNewEpoch search.Clause = "8: a new disk is a new epoch"
-	fence           search.Clause = "8: an earlier start stops at that epoch"
-	bothBeforeAck   search.Clause = "8: a forgetful member commits only after merging from both peers"
-	markUnproven    search.Clause = "9: a seal without proof does not spare a member its mark"
-	markUntilProven search.Clause = "9: a mark stays until the member is proven"
-	twoMarksDoubt   search.Clause = "9: two marks are a doubt"
-	forgetDoubt     search.Clause = "9: doing without a forgotten peer is a doubt"
-	halt            search.Clause = "13: two displaced members halt the shard"
-	emptyPeer       search.Clause = "14: a peer that has lost data bears out no disk"
-	markAgain       search.Clause = "14: beside a displaced peer, each unsealed start of a marked member is a doubt"
+	mirrorBeforeAck    search.Clause = "7: the mirror is updated before each ack"
+	mirrorMerged       search.Clause = "7: a start merges the mirror into known"
+	mirrorIsLatest     search.Clause = "7: a mirror counts only from the start just before"
+	mirrorOfThisTenure search.Clause = "7: a mirror proves only a start that this tenure has heard"
+	stopIsNoSeal       search.Clause = "7: a clean stop is no seal"
+	sealListsProof     search.Clause = "7: a seal proves only what its start had proven"
+	newDiskNewEpoch    search.Clause = "8: a new disk is a new epoch"
+	fence              search.Clause = "8: an earlier start stops at that epoch"
+	bothBeforeAck      search.Clause = "8: a forgetful member commits only after merging from both peers"
+	markUnproven       search.Clause = "9: a seal without proof does not spare a member its mark"
+	markUntilProven    search.Clause = "9: a mark stays until the member is proven"
+	twoMarksDoubt      search.Clause = "9: two marks are a doubt"
+	forgetDoubt        search.Clause = "9: doing without a forgotten peer is a doubt"
+	halt               search.Clause = "13: two displaced members halt the shard"
+	emptyPeer          search.Clause = "14: a peer that has lost data bears out no disk"
+	markAgain          search.Clause = "14: beside a displaced peer, each unsealed start of a marked member is a doubt"
 )
 
 // A scenario bounds one search.
@@ -36,7 +37,8 @@ type scenario struct {
 	starts int8
 	// seals lets a start find a mirror or follow a clean stop. twins lets it be on a
 	// new machine while the old one runs on. forgets lets an operator forget one node.
-	seals, twins, forgets bool
+	// tenures lets control restart, or be put back, between two starts.
+	seals, twins, forgets, tenures bool
 }
 
 var (
@@ -44,11 +46,12 @@ var (
 	replaced  = scenario{name: "three starts, with old machines that run on", starts: 3, twins: true}
 	mixed     = scenario{name: "two starts, with seals and old machines", starts: 2, seals: true, twins: true}
 	forgotten = scenario{name: "two starts and a forgotten node", starts: 2, seals: true, forgets: true}
+	refounded = scenario{name: "three starts, with a control that restarts or is put back", starts: 3, seals: true, tenures: true}
 )
 
 // Checks returns a search of each scenario, and one without each clause.
 func Checks() (checks []search.Check) {
-	for _, s := range []scenario{sealed, replaced, mixed, forgotten} {
+	for _, s := range []scenario{sealed, replaced, mixed, forgotten, refounded} {
 		checks = append(checks, search.Holds(s.name, model{scenario: s}, search.WholeAnswer, search.Doubted))
 	}
 	needs := func(s scenario, clauses ...search.Clause) {
@@ -56,7 +59,8 @@ func Checks() (checks []search.Check) {
 			checks = append(checks, search.Needs(s.name, model{s, clause}, clause, search.ShortAnswer))
 		}
 	}
-	needs(sealed, mirrorBeforeAck, mirrorMerged, mirrorIsLatest, digestMatches, digestIsLatest, sealListsProof)
+	needs(sealed, mirrorBeforeAck, mirrorMerged, mirrorIsLatest, sealListsProof)
+	needs(refounded, mirrorOfThisTenure, stopIsNoSeal)
 	needs(mixed, newDiskNewEpoch, fence, bothBeforeAck)
 	needs(sealed, markUnproven)
 	needs(mixed, markUntilProven, twoMarksDoubt)

@@ -24,11 +24,17 @@ var oldDiskBugs = []bug{
 	{"rule 15: a forget changes an unconfirmed record", "TestRule15AForgetDoesNotHideThatARecordIsOld", []edit{
 		{"control/changes.go", " && d.confirmed(r) {", " {"},
 	}},
-	{"rule 15: a seal counts with an old control", "TestRule15ASealThatOutlivesTwoOldDisksIsVoid", []edit{
-		{"control/register.go", " || s.outdatedBy(reg.Mirror, n)", ""},
+	{"rule 15: a seal counts with an old control", "TestRule15ASealThatNamesALaterRecordIsVoidForReplacedMachines", []edit{
+		{"control/register.go", " || s.outdatedBy(m)", ""},
 	}},
-	{"rule 15: an old clean stop counts beside a later seal", "TestRule15ALaterSealVoidsAnOldCleanStop", []edit{
-		{"control/confirm.go", "return laterStart ||", "return laterStart && false ||"},
+	{"rule 7: a clean stop is a seal", "TestAnOldDiskThatIsCutOffFromControlDoesNotVouchWhileTheRebuildWaits", []edit{
+		{"control/register.go", "case mirrored && old.HeardBy", "case old.Stop != nil && old.Stop.Digest == reg.Digest, mirrored && old.HeardBy"},
+	}},
+	{"rule 7: a mirror is a seal for any tenure", "TestRule7AMirrorThatWasLeftOnAMachineProvesNothingToAnOldControl", []edit{
+		{"control/register.go", " && old.HeardBy == d.Tenure.ID", ""},
+	}},
+	{"rule 15: a start that a rebuild finds unproven stays ready", "TestRule15AnOldDiskThatAnOldControlAdmittedIsNeitherProvenNorReady", []edit{
+		{"node/member/gate.go", " || v.standing.Proven(r) {", " || true {"},
 	}},
 	{"each start after a rebuild changes its records", "TestIntactNodesStartWithoutAThirdLongAfterARebuild", []edit{
 		{"control/register.go", "old.rebuilt() && old.Disk == 0", "old.rebuilt()"},

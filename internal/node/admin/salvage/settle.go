@@ -133,7 +133,8 @@ func (k *Knowledge) whyOpen(d quorum.Doubt) string {
 	case !taken && names(func(lost quorum.Disk) bool { return lost.ID != 0 && lost.ID == k.Disk.ID }):
 		return "the disk is an older copy of the one that was lost"
 	case d.Dismissible():
-		return "a node did not stop cleanly, so its disk cannot be told from an old copy; if no disk, salvaged or in use, is one, run `stemma holes dismiss --all`"
+		return "the salvaged node did not stop cleanly, or another member restarted without its seal, so a disk cannot be told from an old copy; " +
+			"if no disk, salvaged or in use, is one, run `stemma holes dismiss --all`"
 	case names(func(lost quorum.Disk) bool { return lost.ID != 0 }):
 		return "it needs another of the disks that were lost"
 	}

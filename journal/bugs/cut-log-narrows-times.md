@@ -6,5 +6,5 @@
 - **Cause.** As in [wrong-time-bounds-after-damage](wrong-time-bounds-after-damage.md), whose fix acted only at a start that found damage. A cut log looks like a torn tail.
   That fix also waited for `Begin`, so a salvage, which only opens a disk, read the narrow bounds.
 - **Fix.** Every `Open` gives the whole day to each write that neither the index nor the log has with its bounds (`store/timeless.go`).
-- **Cost.** A hole in such a write refuses queries of its whole day. A start does a little more set algebra for each edit. Bounds that an earlier release has narrowed and saved [can stay so](old-bounds-stay-narrow.md).
+- **Cost.** A hole in such a write refuses queries of its whole day. A start does a little more set algebra for each edit. Bounds that an earlier release has narrowed and saved [are widened at a start](old-bounds-stay-narrow.md).
 - **Test.** `TestACutLogLeavesNoWriteWithTheTimeBoundsOfItsNeighbours`.

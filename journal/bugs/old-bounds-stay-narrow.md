@@ -1,6 +1,6 @@
 # Time bounds that an earlier release saved too narrow can stay so
 
-**Open.** It is what is left of [cut-log-narrows-times](cut-log-narrows-times.md), and was found by a review of the code.
+It is what is left of [cut-log-narrows-times](cut-log-narrows-times.md), and was found by a review of the code.
 
 **How it shows.** A node has saved a write at the time of its neighbours. If every member that a query polls has such bounds or lacks the write, the query does not ask for it.
 A loss of its rows then goes unmarked at their true time.
@@ -19,7 +19,11 @@ A loss of its rows then goes unmarked at their true time.
 It was left out. Rows that are in a part are read whatever their bounds, so the harm is in the last case. In steady use a block has writes at every time, which is the second.
 And on a closed day the keepers have the parts, while the members' bounds decide.
 
-**What would work.** The first start of a new release could give the whole day to every stored write. Every existing hole would then refuse queries of its whole day, for good,
-on all clusters, and the index would need a mark that this has been done. That was not built.
+**Fix.** Narrow bounds look like true ones, so none from before the fix are trusted. The first start on an index of release 0.6.0 or earlier stores that index's last day.
+Every start then gives the whole day to all writes up to it. Widening only once would let a peer that is not yet upgraded hand narrow bounds back.
+An older build drops the stored day when it rewrites the index, and the next upgrade then distrusts more days, which is the safe side.
 
-**Test.** `TestKnownAScrubWidensTimeBoundsThatAreTooNarrow` shows all three cases.
+**Cost.** On those days a missing write refuses queries of its whole day, and no longer of its 15 minutes. That includes the day of the upgrade. A repair or a backup of a part of such a day may copy more.
+It ends when the days expire, and not never, as this page once said. A start whose damaged index has lost the stored day distrusts all the days that it has.
+
+**Tests.** `TestAStartWidensTheTimeBoundsOfAnEarlierRelease` has all three cases. `TestOnlyTheDaysOfAnEarlierReleaseAreWidenedAtEveryStart` has the rest.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 )
 
 // Write 2 has rows hours after writes 1 and 3. A peer's known then names all three again, beside a write of another stream.
@@ -129,23 +129,56 @@ func TestARepairWidensTimeBoundsThatAreTooNarrow(t *testing.T) {
 	}
 }
 
-func TestKnownAScrubWidensTimeBoundsThatAreTooNarrow(t *testing.T) {
+// restartFromAnEarlierRelease restarts a node on its index as release 0.6.0 would have written it.
+func (n *node) restartFromAnEarlierRelease() {
+	n.kill()
+	file, loaded, err := index.Load(n.disk.Dir(n.main, "data"), nil, n.main, 1)
+	require.NoError(n.t, err)
+	for _, e := range loaded.Edits {
+		e.Distrusted = nil
+	}
+	file.Close()
+	require.NoError(n.t, file.Commit(nil, func() []*index.Edit { return loaded.Edits }))
+	file.Close()
+	require.False(n.t, n.start().Damaged)
+}
+
+func TestAStartWidensTheTimeBoundsOfAnEarlierRelease(t *testing.T) {
 	for name, tc := range map[string]struct {
 		writes  int
 		adopted bool
 	}{"lost": {2, false}, "alone at its time": {2, true}, "beside another write": {3, true}} {
 		t.Run(name, func(t *testing.T) {
-			bug.Fails(t, "old-bounds-stay-narrow", `a row lies outside its write's time bounds`, func(t *testing.T) {
-				simulate(t, 1, func(w *world) {
-					n, peer := w.withNarrowBounds(tc.writes)
-					if file := peer.files("bucket", ".part")[0]; tc.adopted {
-						n.disk.Put("bucket", file, peer.disk.Bytes("bucket", file))
-						require.Equal(t, 1, n.scrub().Adopted)
-					}
-					n.scrub()
-					n.checkHonest()
-				})
+			simulate(t, 1, func(w *world) {
+				n, peer := w.withNarrowBounds(tc.writes)
+				if file := peer.files("bucket", ".part")[0]; tc.adopted {
+					n.disk.Put("bucket", file, peer.disk.Bytes("bucket", file))
+					require.Equal(t, 1, n.scrub().Adopted)
+				}
+				n.restartFromAnEarlierRelease()
+				n.checkHonest()
 			})
 		})
 	}
+}
+
+func TestOnlyTheDaysOfAnEarlierReleaseAreWidenedAtEveryStart(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n := w.started(store.Config{})
+		inherit := func(day extent.Day, stream extent.StreamID) (isWide func() bool) {
+			id := extent.WriteID{Stream: stream, Seq: 1}
+			writes := extent.OfWrite(extent.All, id)
+			known := extent.Known{Extent: writes, Times: extent.Times{}.With(writes.IDs(), day.Start(), day.Start())}
+			require.NoError(t, n.Inherit(ctx, []store.Cell{{Day: day, Known: known}}))
+			noon := day.Start() + (12 * time.Hour).Milliseconds()
+			return func() bool { return n.cell(day).Known.During(noon, noon).HasWrite(extent.All, id) }
+		}
+		inherit(today, 1)
+		n.restartFromAnEarlierRelease()
+		handedBack, later := inherit(today, 2), inherit(today+1, 3)
+		n.powerCut()
+		n.start()
+		require.True(t, handedBack())
+		require.False(t, later())
+	})
 }

@@ -146,6 +146,9 @@ func (s *Store) apply(e *index.Edit) {
 	if e.ScrubStep != nil && s.state == opened { // later, memory is ahead of the index
 		s.scrubStep = *e.ScrubStep % scrubSteps
 	}
+	if e.Distrusted != nil {
+		s.distrusted = e.Distrusted
+	}
 	if e.Log != nil {
 		s.listed, s.unread = *e.Log, e.Unread
 	}
@@ -221,7 +224,7 @@ func (s *Store) checkpoint() []*index.Edit {
 	meta, shelves, horizon, listed, step := s.meta, s.shelves, s.horizon, s.listed, s.scrubStep
 	edits := []*index.Edit{{
 		Count: s.editCount, Disk: s.disk, Meta: &meta, Shelves: &shelves, Horizon: &horizon, Log: &listed,
-		Unread: s.unread, Scrubbed: s.scrubbed, ScrubStep: &step,
+		Unread: s.unread, Scrubbed: s.scrubbed, ScrubStep: &step, Distrusted: s.distrusted,
 	}}
 	if rules := s.tenantRules; rules != nil {
 		edits[0].TenantRules = &rules

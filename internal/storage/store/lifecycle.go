@@ -103,7 +103,7 @@ func (s *Store) startEdit(start Start) *index.Edit {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	edit := s.logEdit()
-	edit.Disk = start.Disk
+	edit.Disk, edit.Distrusted = start.Disk, s.distrusted
 	if start.Meta != nil {
 		edit.Meta = &start.Meta
 	}

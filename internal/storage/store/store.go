@@ -97,6 +97,7 @@ type Store struct {
 	horizon     extent.Day
 	scrubbed    int64
 	scrubStep   uint64
+	distrusted  *extent.Day // nil only while Open reads
 	listed      index.Log
 	unread      []uint64
 	editCount   uint64

@@ -33,9 +33,22 @@ func (s *Store) noteTimeless(e *index.Edit) {
 }
 
 // boundTimeless gives those writes the whole day. That needs no edit, since the next start finds them again.
+//
+// Earlier releases could store bounds that were too narrow, and those look like true ones. So all writes get the whole day,
+// up to the last day that such a release left. Every start does that anew, since a peer may have handed narrow bounds back.
 func (s *Store) boundTimeless() {
+	if s.distrusted == nil {
+		s.distrusted = new(extent.MinDay)
+		if len(s.days) > 0 {
+			*s.distrusted = s.days[len(s.days)-1].number
+		}
+	}
 	for _, d := range s.days {
-		if writes := s.found.timeless[d.number].Intersect(d.known.Extent); !writes.IsEmpty() {
+		writes := d.known.Extent
+		if d.number > *s.distrusted {
+			writes = writes.Intersect(s.found.timeless[d.number])
+		}
+		if !writes.IsEmpty() {
 			d.known = d.known.Union(extent.AllDay(writes))
 		}
 	}

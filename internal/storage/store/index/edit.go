@@ -33,6 +33,8 @@ type Edit struct {
 	TenantRules *[]byte `cbor:"11,keyasint,omitzero" json:"tenant_rules,omitzero"`
 	// Unread comes with Log. It numbers the segments that have left that list although some of their bytes could not be read.
 	Unread []uint64 `cbor:"12,keyasint,omitzero" json:"unread,omitzero"`
+	// Distrusted is the last day whose time bounds may be too narrow. An index of release 0.6.0 or earlier never has it.
+	Distrusted *extent.Day `cbor:"13,keyasint,omitzero" json:"distrusted,omitzero"`
 
 	// Bulk is not stored. It says that the edit comes with a heal or a hand-over, which a checkpoint would hold up.
 	Bulk bool `cbor:"-" json:"-"`

@@ -16,7 +16,7 @@ var bugs = slices.Concat(promiseBugs, joinBugs, diskBugs, timeBugs, repairBugs, 
 // promiseBugs break the rules of docs/guarantees.md, and the durability beneath them.
 var promiseBugs = []bug{
 	{"rule 1: a start with no seal is proven", "TestRule1And3AnOldDiskWaitsForBothPeers", []edit{
-		{"control/register.go", "case quorum.Proves(evidence, r, id):", "case len(evidence) >= 0:"},
+		{"control/register.go", "case mirrored && old.HeardBy == d.Tenure.ID:", "case true:"},
 	}},
 	{"rule 2: a start takes its records from its own disk", "TestRule2AStartDoesNotTrustItsOwnRecords", []edit{
 		{"node/member/session.go", "registered, err = ask(ctx, s, control.Register, req, callTimeout)", `

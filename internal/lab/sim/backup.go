@@ -138,3 +138,34 @@ func (o operatorVia) Mark(_ context.Context, req *control.MarkRequest) (*salvage
 
 // Backups returns the steps of a backup and of a restore, through the host.
 func (h *Host) Backups() backup.Cluster { return operatorVia{h} }
+
+// CopySite restarts the site, and takes a cold copy of every disk meanwhile. The result puts them all back,
+// which undoes the operator's orders about tenants. No row may be written in between.
+func (c *Cluster) CopySite() (putBack func()) {
+	images, fates := make([]*simdisk.Disk, len(c.Hosts)), map[string]fate{}
+	for i, h := range c.Hosts {
+		h.Kill()
+		images[i] = h.Disk.Durable()
+	}
+	records := c.Control.Backup()
+	for tenant, f := range c.ledger.fates {
+		fates[tenant] = fate{slices.Clone(f.orders), f.purgeable}
+	}
+	putBack = func() {
+		c.note("site put back")
+		for i, h := range c.Hosts {
+			h.Kill()
+			h.Disk.Restore(images[i])
+			h.Memory.Wipe()
+		}
+		for tenant, f := range fates {
+			*c.ledger.fates[tenant] = f
+		}
+		c.Control.Restore(records)
+		for _, h := range c.Hosts {
+			h.Start()
+		}
+	}
+	putBack()
+	return putBack
+}

@@ -1,9 +1,11 @@
 package sim_test
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
@@ -39,4 +41,37 @@ func TestABackupNamesAPurgeOfWhichNoMemberHasHeard(t *testing.T) {
 		s.heal()
 		wait()
 	}, nodes(4), patientControl)
+}
+
+// purgeAndPutBack backs up a site that has purged a tenant, and puts it back to before that.
+func (s *story) purgeAndPutBack(at place.Place) (made place.Summary) {
+	s.Sleep(time.Minute)
+	putBack := s.CopySite()
+	s.Converge()
+	s.NoError(s.DeleteTenant(deleteNow))
+	s.erasedInAMinute()
+	made = s.backUp(s.a, at, place.Whole)
+	putBack()
+	s.Converge()
+	return made
+}
+
+func TestABackupOfASiteThatWasPutBackBeginsAHistory(t *testing.T) {
+	playTenants(t, func(s *story) {
+		at := s.NewPlace()
+		erased := s.purgeAndPutBack(at)
+		s.Greater(s.backUp(s.a, at, place.Whole).ID.History(), erased.ID.History())
+		s.Zero(s.backUp(s.a, at, place.Whole).Copied)
+		expired, err := at.Expire(context.Background(), place.Policy{Keep: 1})
+		s.NoError(err)
+		s.NotContains(expired.Backups, erased.ID)
+	})
+}
+
+func TestAFileShowsItsPurgeWithoutItsManifest(t *testing.T) {
+	playTenants(t, func(s *story) {
+		at := s.NewPlace()
+		s.NoError(at.Bucket.Delete(context.Background(), string(s.purgeAndPutBack(at).ID)+".backup"))
+		s.backUp(s.a, at, place.Whole)
+	})
 }

@@ -29,6 +29,15 @@ var backupBugs = []bug{
 	{"backup: the command's clock dates it", "TestABackupIsDatedByTheClustersTime", []edit{
 		{"node/admin/backup/create.go", "outline.InDoubt && rt.Now().After(began)", "true"},
 	}},
+	{"backup: a manifest's undone purge begins no history", "TestABackupOfASiteThatWasPutBackBeginsAHistory", []edit{
+		{"storage/place/draft.go", "d.admit(base.Purges)", "d.admit(nil)"},
+	}},
+	{"backup: a file does not name its purges", "TestAFileShowsItsPurgeWithoutItsManifest", []edit{
+		{"storage/place/draft.go", "d.purgesOf(s),", "d.purgesOf(s)[:0],"},
+	}},
+	{"backup: a superseded history expires at once", "TestABackupOfASiteThatWasPutBackBeginsAHistory", []edit{
+		{"storage/place/expire.go", "if !policy.Superseded &&", "if policy.Superseded &&"},
+	}},
 	{"retention: a write does not tell of a reopened day", "TestARowOfAReopenedDayIsReadAtOnce", []edit{
 		{"node/ingest/senders.go", "r.view.OverhearLines(msg.Lines)", ""},
 	}},

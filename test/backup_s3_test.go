@@ -3,6 +3,7 @@
 package test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket/s3test"
@@ -11,4 +12,5 @@ import (
 func TestBackupToS3(t *testing.T) {
 	url := s3test.Start(t)
 	t.Run("and restore into another cluster", func(t *testing.T) { backUpAndRestore(t, url) })
+	t.Run("of a site that is put back", func(t *testing.T) { backUpASiteThatIsPutBack(t, strings.Replace(url, "?", "/put-back?", 1)) })
 }

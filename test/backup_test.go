@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -9,9 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -154,6 +157,97 @@ func TestRestoreOfOneTenantOrSomeHours(t *testing.T) {
 	refuse(t, other.operator("restore", at, "--tenant", deleted), "--include-deleted")
 	succeed(t, other.operator("restore", at, "--tenant", deleted, "--include-deleted"))
 	requireRows(6, 6, 6)
+
+	succeed(t, other.operator("tenants", "delete", third, "--reason=asked to"))
+	require.Contains(t, succeed(t, other.operator("restore", at)), "Left out the tenants that this cluster has deleted (1: third)")
+}
+
+func TestABackupOutlivesItsNode(t *testing.T) {
+	f := start(t, harness.Config{}, threeDays())
+	f.write(400)
+	b, err := bucket.Open(t.TempDir(), "", "")
+	f.must(err)
+	freeze := sync.OnceFunc(func() { assert.NoError(t, f.victim.Pause()) })
+	made, err := backup.Create(f.ctx, f.victim.Admin.Backups(), place.Place{Runtime: sched.Real, Bucket: b}, func(int64) { freeze() })
+	f.must(errors.Join(err, f.victim.Resume()))
+	require.Equal(t, place.Whole, made.State)
+}
+
+// everyProcess does something to all of control and every node.
+func (f *fixture) everyProcess(do func(harness.Process) error) {
+	for _, p := range f.Control {
+		f.must(do(p))
+	}
+	f.must(harness.Each(f.Nodes, func(n *harness.Node) error { return do(n.Process) }))
+}
+
+// copySite restarts the site, and takes a cold copy of it meanwhile. The result puts that back.
+func (f *fixture) copySite() (putBack func()) {
+	copies := f.t.TempDir()
+	whileDown := func(do func(dir, cold string) error) {
+		f.everyProcess(func(p harness.Process) error { return p.Kill(f.ctx) })
+		f.must(harness.Each(f.Nodes, (*harness.Node).DropSeal))
+		f.everyProcess(func(p harness.Process) error { return do(p.Dir, filepath.Join(copies, p.ID)) })
+		f.everyProcess(func(p harness.Process) error { return p.Start() })
+		f.converge()
+	}
+	whileDown(func(dir, cold string) error { return os.CopyFS(cold, os.DirFS(dir)) })
+	return func() {
+		whileDown(func(dir, cold string) error { return errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(cold))) })
+	}
+}
+
+// saveRow writes one row of a tenant, of an age in hours.
+func (f *fixture) saveRow(name string, hours int) {
+	at := time.Now().Add(-time.Duration(hours) * time.Hour).UnixMilli()
+	status, text := f.as(name, f.peers[0], "/api/v1/import", fmt.Sprintf(`{"metric":{"__name__":"m"},"values":[1],"timestamps":[%d]}`, at))
+	require.Equal(f.t, http.StatusNoContent, status, text)
+}
+
+// requireRows checks how many rows of saveRow each tenant has.
+func (f *fixture) requireRows(want map[string]int) {
+	f.t.Helper()
+	for name, count := range want {
+		status, text := f.as(name, f.peers[0], "/api/v1/export?match[]=m", "")
+		require.Equal(f.t, http.StatusOK, status, text)
+		require.Len(f.t, rowsOf(f.t, text), count, name)
+	}
+}
+
+func TestNightlyBackupsGoOnAfterASiteIsPutBack(t *testing.T) {
+	backUpASiteThatIsPutBack(t, t.TempDir())
+}
+
+func backUpASiteThatIsPutBack(t *testing.T, at string) {
+	f := start(t, harness.Config{}, loadgen.Config{})
+	f.saveRow("purged", 30)
+	f.saveRow("other", 30)
+	putBack := f.copySite()
+	f.saveRow("purged", 29)
+	before := ask[place.Summary](f, "backup", "create", at)
+	succeed(t, f.operator("tenants", "delete", "purged", "--reason=a mistake", "--now"))
+	f.saveRow("other", 28)
+	after := ask[place.Summary](f, "backup", "create", at)
+
+	putBack()
+	f.requireRows(map[string]int{"purged": 1, "other": 1})
+	require.Contains(t, succeed(t, f.operator("backup", "create", at)), "It begins a new history")
+	newest := ask[place.Summary](f, "backup", "create", at)
+	require.Zero(t, newest.Copied)
+	require.Equal(t, 2, ask[place.Expired](f, "backup", "expire", at, "--keep=1").Superseded)
+	require.Len(t, ask[place.Backups](f, "backup", "verify", at).Backups, 3)
+
+	other := f.another(3)
+	succeed(t, other.operator("restore", at, "--backup", string(newest.ID)))
+	other.requireRows(map[string]int{"purged": 1, "other": 1})
+	for _, into := range []*fixture{f, other} {
+		require.Equal(t, []place.ID{after.ID}, ask[backup.Restored](into, "restore", at).Also)
+		into.requireRows(map[string]int{"other": 2})
+		succeed(t, into.operator("restore", at, "--backup", string(before.ID)))
+		into.requireRows(map[string]int{"purged": 2, "other": 2})
+	}
+	require.Equal(t, []place.ID{before.ID, after.ID}, ask[place.Expired](f, "backup", "expire", at, "--keep=1", "--superseded").Backups)
+	require.Len(t, ask[place.Backups](f, "backup", "verify", at).Backups, 1)
 }
 
 func TestABackupFillsAHole(t *testing.T) {

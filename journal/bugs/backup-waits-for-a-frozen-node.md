@@ -1,8 +1,11 @@
-# A backup or a restore waits ten minutes for a frozen node (open)
+# A backup or a restore waited ten minutes for a frozen node
 
 - **Found by** a review of the fix of [restore-beside-a-hung-disk](restore-beside-a-hung-disk.md).
-- **How it shows.** The node at `--addr` freezes. The command exits 1 after ten minutes, and resumes when it is run again. No row is lost, and nothing is called whole.
-- **Cause.** The command knows one address. A step has five minutes, and is taken twice.
-- **Considered, and not tried.** Giving up once the node answers no probe. It cannot be told from one that is paused, so a nightly backup that now outlasts a pause would fail.
-  Going on through another node needs the others' addresses, which the command is not told and may not reach.
-- **Test.** `TestKnownAStepNoticesAFrozenNode` is expected to fail.
+- **How it showed.** The node at `--addr` froze. The command exited 1 after ten minutes, and resumed when it was run again. No row was lost, and nothing was called whole.
+- **Cause.** The command knew one address. A step has five minutes, and is taken twice.
+- **Fix.** The outline names every node's URL. While a step waits, its node is probed. Once that gives no answer, or refuses the connection, the steps go to another ready node of the same cluster.
+  Any node can take any step, and any step can be repeated, so nothing else changed.
+- **Rejected.** Simply giving up on a silent node. It cannot be told from one that is paused, so a nightly backup that outlasts a pause would fail. The command gives up only if it has not yet heard of any other node.
+- **Cost.** One probe every 5 s for each step that is that slow. The command's token may go to a node that `--addr` did not name, though never without TLS if `--addr` has it.
+- **Left.** Nodes of 0.6.0 name no others, and a machine that reaches only one node or a load balancer waits as before. A read can still wait two minutes for a holder whose disk hangs only on reads.
+- **Tests.** `TestAStepGoesAroundANodeThatDoesNotAnswer`, `TestAStepNoticesAFrozenNode` and `TestABackupOutlivesItsNode`.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -19,35 +20,60 @@ const (
 )
 
 func (a *Admin) routeBackup(mux *http.ServeMux) {
-	mux.Handle("POST "+outlinePath, serveStep(a.Backups.Outline, "Confirm"))
+	mux.Handle("POST "+outlinePath, serveStep(a.outline, "Confirm"))
 	mux.Handle("POST "+surveyPath, serveStep(a.Backups.Survey))
 	mux.Handle("POST "+readPath, inTurn(a.cfg.Budget.NewTurns(), a.Backups.Read))
 	mux.Handle("POST "+announcePath, serveStep(a.Backups.Announce, "By"))
 	mux.Handle("POST "+markPath, serveStep(a.Backups.Mark))
 }
 
-// Backups returns the node's end of a backup and of a restore.
-func (c *Client) Backups() backup.Cluster { return remoteServer{remoteReceiver{c}} }
+// outline refuses the commands of release 0.6.0 once nothing can go back to it. They do not see the place's later histories,
+// and after a site has been put back their backups can lack a tenant.
+func (a *Admin) outline(ctx context.Context, req *backup.Inquiry) (*backup.Outline, error) {
+	if req.Confirm && req.Release == "" && a.cfg.View.ClusterVersion() >= compat.V7 {
+		return nil, refuse(http.StatusBadRequest, "%v", errEarlier)
+	}
+	return a.Backups.Outline(ctx, req)
+}
+
+// Backups returns the node's end of a backup and of a restore. If that node stops answering, another takes its place.
+func (c *Client) Backups() backup.Cluster {
+	r := remoteServer{new(detour)}
+	r.via.Store(c)
+	return r
+}
 
 // remoteServer is the backup.Cluster at the other end of a client.
-type remoteServer struct{ remoteReceiver }
+type remoteServer struct{ *detour }
 
 func (r remoteServer) Outline(ctx context.Context, req *backup.Inquiry) (*backup.Outline, error) {
-	return takeStep[backup.Outline](ctx, r.client, outlinePath, req)
+	outline, err := stepAround[backup.Outline](ctx, r.detour, outlinePath, &backup.Inquiry{Confirm: req.Confirm, Release: compat.Release})
+	if err == nil {
+		r.first.CompareAndSwap(nil, outline)
+	}
+	return outline, err
 }
 
 func (r remoteServer) Survey(ctx context.Context, h *backup.Holdings) (*query.Needs, error) {
-	return takeStep[query.Needs](ctx, r.client, surveyPath, h)
+	return stepAround[query.Needs](ctx, r.detour, surveyPath, h)
 }
 
 func (r remoteServer) Read(ctx context.Context, need *query.Need) (*backup.Slices, error) {
-	return takeStep[backup.Slices](ctx, r.client, readPath, need)
+	return stepAround[backup.Slices](ctx, r.detour, readPath, need)
+}
+
+func (r remoteServer) Compare(ctx context.Context, inv *salvage.Inventory) (*salvage.Shortfall, error) {
+	return stepAround[salvage.Shortfall](ctx, r.detour, comparePath, inv)
+}
+
+func (r remoteServer) Give(ctx context.Context, rows *salvage.Rows) (*salvage.Empty, error) {
+	return stepAround[salvage.Empty](ctx, r.detour, givePath, rows)
 }
 
 func (r remoteServer) Announce(ctx context.Context, inv *salvage.Inventory) (*salvage.Empty, error) {
-	return takeStep[salvage.Empty](ctx, r.client, announcePath, inv)
+	return stepAround[salvage.Empty](ctx, r.detour, announcePath, inv)
 }
 
 func (r remoteServer) Mark(ctx context.Context, req *control.MarkRequest) (*salvage.Marked, error) {
-	return takeStep[salvage.Marked](ctx, r.client, markPath, req)
+	return stepAround[salvage.Marked](ctx, r.detour, markPath, req)
 }

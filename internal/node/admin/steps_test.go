@@ -147,13 +147,11 @@ func (frozen) RoundTrip(r *http.Request) (*http.Response, error) {
 	return nil, r.Context().Err()
 }
 
-func TestKnownAStepNoticesAFrozenNode(t *testing.T) {
-	known.Fails(t, "backup-waits-for-a-frozen-node", "it waits for the frozen node", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			client, began := &Client{base: "http://frozen.invalid", http: &http.Client{Transport: frozen{}}}, time.Now()
-			_, err := client.Backups().Survey(t.Context(), &backup.Holdings{})
-			require.Error(t, err)
-			require.Less(t, time.Since(began), 2*time.Minute, "it waits for the frozen node")
-		})
+func TestAStepNoticesAFrozenNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, began := &Client{base: "http://frozen.invalid", http: &http.Client{Transport: frozen{}}}, time.Now()
+		_, err := client.Backups().Survey(t.Context(), &backup.Holdings{})
+		require.ErrorContains(t, err, "name another node")
+		require.Less(t, time.Since(began), 2*time.Minute, "it waits for the frozen node")
 	})
 }

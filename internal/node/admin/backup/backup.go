@@ -47,7 +47,11 @@ type Cluster interface {
 }
 
 // Inquiry asks for an Outline. Without Confirm, that is only the word of the node that is called.
-type Inquiry struct{ Confirm bool }
+type Inquiry struct {
+	Confirm bool
+	// Release is the command's. Those of 0.6.0 and earlier do not say.
+	Release string
+}
 
 // Outline is which cluster this is, and what it keeps.
 type Outline struct {
@@ -67,6 +71,8 @@ type Outline struct {
 	Unconfirmed string
 	// Shards tile all keys.
 	Shards []extent.Range
+	// URLs are those at which clients reach the nodes.
+	URLs []string
 }
 
 // Holdings is what a backup has on some keys, of the days from Horizon on.

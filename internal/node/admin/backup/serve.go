@@ -95,6 +95,11 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 		}
 		outline.Purges = append(outline.Purges, place.Cut{Tenant: p.Tenant, Before: p.Before})
 	}
+	for _, n := range view.Roster() {
+		if !n.Forgotten {
+			outline.URLs = append(outline.URLs, n.URL)
+		}
+	}
 	unplaced := extent.Ranges{extent.All}
 	for _, rec := range view.Table() {
 		outline.Shards, unplaced = append(outline.Shards, rec.Keys), unplaced.Subtract(extent.Ranges{rec.Keys})

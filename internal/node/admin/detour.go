@@ -1,0 +1,110 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// A backup or a restore can run for hours, and any node can take its steps. So if its node dies or freezes, it goes on
+// through another. If it reaches no other it goes on waiting, since the node may only be paused.
+
+const (
+	// While a step waits, its node is probed after each probePause, and has probeLimit to answer.
+	probePause, probeLimit = 5 * time.Second, 10 * time.Second
+	// othersTried is how many nodes are tried each time that the present one does not answer.
+	othersTried = 3
+	// lonePatience is how long a silent node is waited for if no other has been named yet.
+	lonePatience = time.Minute
+)
+
+var errSilent = errors.New("it does not answer; name another node with --addr")
+
+// detour chooses the node that takes the steps of one command.
+type detour struct {
+	via atomic.Pointer[Client]
+	// first is the first outline. It names the cluster and its nodes.
+	first atomic.Pointer[backup.Outline]
+}
+
+// stepAround is takeStep, through whichever node answers.
+func stepAround[Reply any](ctx context.Context, d *detour, path string, req any) (*Reply, error) {
+	for {
+		via := d.via.Load()
+		watched, end := context.WithCancelCause(ctx)
+		go func() { end(d.watch(watched, via)) }()
+		reply, err := takeStep[Reply](watched, via, path, req)
+		end(nil)
+		if _, refused := errors.AsType[*Error](err); err == nil || refused || ctx.Err() != nil {
+			return reply, err
+		}
+		if errors.Is(context.Cause(watched), errSilent) {
+			return nil, fmt.Errorf("%s: %w", via.base, errSilent)
+		}
+		if !d.leaves(ctx, via) {
+			return nil, err
+		}
+	}
+}
+
+// watch returns once a step should no longer wait for a node.
+func (d *detour) watch(ctx context.Context, via *Client) error {
+	for heard := time.Now(); sched.Sleep(ctx, sched.Real, probePause); {
+		switch {
+		case via.answers(ctx):
+			heard = time.Now()
+		case d.leave(ctx, via):
+			return nil
+		case d.first.Load() == nil && time.Since(heard) >= lonePatience:
+			return errSilent
+		}
+	}
+	return nil
+}
+
+func (c *Client) answers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeLimit)
+	defer cancel()
+	err := c.Request(ctx, http.MethodGet, "/-/healthy")
+	_, refused := errors.AsType[*Error](err)
+	return err == nil || refused
+}
+
+// leaves reports whether a step that broke off can be taken through another node.
+func (d *detour) leaves(ctx context.Context, via *Client) bool {
+	return d.via.Load() != via || (d.first.Load() != nil && !via.answers(ctx) && d.leave(ctx, via))
+}
+
+// leave looks for a ready node of the same cluster, and reports whether the steps now go to another than via.
+func (d *detour) leave(ctx context.Context, via *Client) bool {
+	first := d.first.Load()
+	if first == nil {
+		return false
+	}
+	scheme, _, _ := strings.Cut(via.base, "://")
+	tried := 0
+	for _, i := range rand.Perm(len(first.URLs)) {
+		if d.via.Load() != via || tried == othersTried {
+			break
+		}
+		other := via.At(strings.TrimSuffix(first.URLs[i], "/"))
+		if other.base == via.base || !strings.HasPrefix(other.base, scheme+"://") { // a token must not lose its TLS
+			continue
+		}
+		tried++
+		probe, cancel := context.WithTimeout(ctx, probeLimit)
+		outline, err := takeStep[backup.Outline](probe, other, outlinePath, &backup.Inquiry{})
+		if cancel(); err == nil && outline.Cluster == first.Cluster {
+			d.via.CompareAndSwap(via, other)
+		}
+	}
+	return d.via.Load() != via
+}

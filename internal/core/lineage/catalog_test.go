@@ -157,6 +157,16 @@ func TestAChainIsAPartsAncestors(t *testing.T) {
 	require.Equal(t, "flush [0,f]{1:1-6} -> 0000000000000001[0,f]", c.Chain(s)[0].String())
 }
 
+func TestANarrowedChainHasOnlyWhatLeadsToItsParts(t *testing.T) {
+	c := family(t)
+	require.Equal(t, c.Chain(s), Narrow(c.Claims(), 2, s))
+	narrowed := Narrow(c.Claims(), 1, v)
+	require.Equal(t, c.Claims()[:3], narrowed[:3])
+	require.Equal(t, []Output{{t1, keys(40, 100)}}, narrowed[3].Outputs)
+	require.Equal(t, []Output{{v, keys(70, 100)}}, narrowed[4].Outputs)
+	require.Equal(t, family(t).Claims(), c.Claims(), "the catalog's own claims are untouched")
+}
+
 func TestClaimsSurviveCBORAndJSON(t *testing.T) {
 	sent := family(t).Claims()
 	var viaCBOR, viaJSON []Claim

@@ -43,6 +43,36 @@ func (c *Catalog) makers(ids []PartID) (marked []bool, count int) {
 	return marked, count
 }
 
+// Narrow returns the claims of a chain that lead to some of its parts. A claim
+// with more than width outputs keeps only those that do, which changes no extent.
+func Narrow(chain []Claim, width int, ids ...PartID) []Claim {
+	needed := make(map[PartID]bool, len(ids))
+	for _, id := range ids {
+		needed[id] = true
+	}
+	var narrowed []Claim
+	for _, claim := range slices.Backward(chain) {
+		var leading []Output
+		for _, out := range claim.Outputs {
+			if needed[out.Part] {
+				leading = append(leading, out)
+			}
+		}
+		if leading == nil {
+			continue
+		}
+		if len(claim.Outputs) > width {
+			claim.Outputs = leading
+		}
+		for _, id := range claim.Inputs {
+			needed[id] = true
+		}
+		narrowed = append(narrowed, claim)
+	}
+	slices.Reverse(narrowed)
+	return narrowed
+}
+
 // Replay returns the catalog that the claims build when recorded in order.
 func Replay(claims []Claim) (*Catalog, error) {
 	c := NewCatalog()

@@ -195,11 +195,16 @@ func (h *history) fetch(t *rapid.T) {
 	}
 	require.Equal(t, naive(peer.catalog.Claims()).chain(picked...), chain)
 
+	copied := rapid.SampledFrom(answers).Draw(t, "copied").Picks
+	if len(copied) > 0 && rapid.Bool().Draw(t, "one part at a time") {
+		copied = copied[:1]
+		chain = Narrow(chain, 0, copied[0].Part)
+	}
 	for _, claim := range chain {
 		require.NoError(t, asker.catalog.Record(claim))
 	}
 	require.Empty(t, asker.catalog.Lacks(chain))
-	for _, pick := range rapid.SampledFrom(answers).Draw(t, "copied").Picks {
+	for _, pick := range copied {
 		require.NoError(t, checkChain(chain, pick.Part, h.all.extentOf(pick.Part)))
 		h.claim(t, asker, Claim{Kind: Fetch, Inputs: []PartID{pick.Part}}, peer.live[pick.Part], pick.Keys)
 	}

@@ -23,6 +23,9 @@ const (
 	leaseTime = 30 * time.Second
 	// footersAtOnce is how many footers an offer reads side by side, since each may be a round trip to S3.
 	footersAtOnce = 8
+	// wholeClaimOutputs is the widest claim that a short offer has whole. Were a split into 500
+	// fragments sent with each of them, fetching them one by one would cost 500 times 500 outputs.
+	wholeClaimOutputs = 16
 )
 
 // Offer is how this node can supply a want.
@@ -77,6 +80,9 @@ func (s *Store) Offer(ctx context.Context, day extent.Day, want extent.Extent, t
 			sieves = sievesFor(parts, want, terms.Held, offer.Times)
 		}
 		failed, err := s.listBlocks(ctx, &offer, parts, picks, sieves, terms)
+		if len(offer.Parts) < len(parts) {
+			offer.narrowChain()
+		}
 		if terms.Sift {
 			s.sift(&offer, want, sieves)
 		}
@@ -99,6 +105,15 @@ func (s *Store) Offer(ctx context.Context, day extent.Day, want extent.Extent, t
 		offer.Logged = extent.UnionAll(logged...).Intersect(want)
 		return offer, nil
 	}
+}
+
+// narrowChain drops from the chain what leads only to parts that did not fit in the offer.
+func (o *Offer) narrowChain() {
+	ids := make([]lineage.PartID, len(o.Parts))
+	for i := range o.Parts {
+		ids[i] = o.Parts[i].Info.ID
+	}
+	o.Chain = lineage.Narrow(o.Chain, wholeClaimOutputs, ids...)
 }
 
 // cover picks and pins parts for want.

@@ -15,7 +15,7 @@ func TestCommandsTakeInputAsPeopleTypeIt(t *testing.T) {
 	for line, reply := range map[string]string{
 		"":                                "Usage: stemma <command>",
 		"help node":                       "--max-part-bytes=256MiB",
-		"--version":                       "peer messages version",
+		"--version":                       "cluster versions",
 		"status --wait 1d --addr " + port: "converged: 3 nodes",
 	} {
 		require.Contains(t, succeed(t, stemma(f.ctx, strings.Fields(line)...)), reply)

@@ -95,6 +95,7 @@ func (c *controlCmd) Run(ctx context.Context) error {
 
 	peers := transport.Config{Cluster: c.Cluster, TLS: credentials.PeerTLS()}
 	endpoint := rpc.NewEndpoint(sched.Real, transport.NewClient(peers), c.Cluster, control.Name)
+	endpoint.Build = build()
 	host, _, _ := net.SplitHostPort(addr)
 	_, etcdPort, _ := net.SplitHostPort(c.EtcdListen) // etcd.New reports a bad address
 	store, err := etcd.New(etcd.Config{

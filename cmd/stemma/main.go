@@ -34,6 +34,7 @@ type commands struct {
 	Backup   backupCmd   `cmd:"" group:"Change" help:"Create, list, verify and expire backups."`
 	Restore  restoreCmd  `cmd:"" group:"Change" help:"Give a cluster the rows of a backup."`
 	Throttle throttleCmd `cmd:"" group:"Change" help:"Limit the cluster's rate of bulk copying."`
+	Upgrade  upgradeCmd  `cmd:"" group:"Change" help:"Show how a rolling upgrade stands, or finish it."`
 	Flush    flushCmd    `cmd:"" group:"Change" help:"Have a node write its unflushed rows into parts."`
 	Compact  compactCmd  `cmd:"" group:"Change" help:"Have a node merge all it can, and split what is too large."`
 	Scrub    scrubCmd    `cmd:"" group:"Change" help:"Have a node check every part, and adopt files put in its bucket."`

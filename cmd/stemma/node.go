@@ -109,7 +109,7 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 	cfg := node.Config{
 		Cluster: c.Cluster, Self: quorum.Node{ID: quorum.NodeID(c.ID), Zone: c.Zone, Addr: ports.advertise, URL: ports.url}, Controls: c.Control,
 		Runtime: sched.Reusing, Transport: client, Log: log, Metrics: metrics, Overloaded: guard.Err, Tuning: c.tuning(),
-		Version: version(), Credentials: credentials, Home: c.home(), Brake: guard.Brake,
+		Build: build(), Credentials: credentials, Home: c.home(), Brake: guard.Brake,
 	}
 	releaseStorage, err := c.openStorage(&cfg, log)
 	if err != nil {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"runtime"
 	"runtime/debug"
@@ -12,16 +11,22 @@ import (
 type versionCmd struct{}
 
 func (versionCmd) Run() error {
-	_, err := fmt.Printf("stemma %s (cluster versions %d and %d, build %s, %s, %s/%s)\n",
-		compat.Release, compat.Oldest, compat.Newest, version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	_, err := fmt.Printf("stemma %s (cluster versions %d and %d, %s, %s/%s)\n",
+		version(), compat.Oldest, compat.Newest, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 	return err
 }
 
-// version returns the module's version, which the go command derives from the tag or commit.
+// version returns the release's number. If the go command has stamped the commit, that follows a plus.
 func version() string {
-	var stamped string
 	if info, ok := debug.ReadBuildInfo(); ok {
-		stamped = info.Main.Version
+		for _, s := range info.Settings {
+			if s.Key == "vcs.revision" {
+				return fmt.Sprintf("%s+%.8s", compat.Release, s.Value)
+			}
+		}
 	}
-	return cmp.Or(stamped, "(devel)")
+	return compat.Release
 }
+
+// build is what a node or a control process reports of itself.
+func build() compat.Build { return compat.Build{Release: version(), Supports: compat.Newest} }

@@ -2,10 +2,7 @@ package control
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -54,7 +51,7 @@ func Canvass(ctx context.Context, rt sched.Runtime, e *rpc.Endpoint, addrs []str
 			all[i] = *reply
 		case cannotDescribeItself(err):
 			all[i].Build = compat.Previous()
-		case errors.Is(err, context.DeadlineExceeded):
+		case ctx.Err() != nil:
 			all[i].Down = "it does not answer"
 		default:
 			all[i].Down = err.Error()
@@ -84,19 +81,21 @@ func Awaited(v compat.Version, controls []Process, nodes []NodeOverview) (reason
 			reasons = append(reasons, fmt.Sprintf("control process %s runs release %s", p.Addr, p.Build.Release))
 		}
 	}
-	groups := map[string][]quorum.NodeID{}
+	var running, down []quorum.NodeID
 	for _, n := range nodes {
 		switch id := n.Node.ID; {
 		case n.Node.Forgotten || n.Build.WorksAt(v):
 		case n.Live:
-			groups["nodes that have not reported the new release"] = append(groups["nodes that have not reported the new release"], id)
+			running = append(running, id)
 		default:
-			const why = "nodes that are down, and must be started on the new release or forgotten"
-			groups[why] = append(groups[why], id)
+			down = append(down, id)
 		}
 	}
-	for _, why := range slices.Sorted(maps.Keys(groups)) {
-		reasons = append(reasons, why+": "+nameNodes(groups[why]))
+	if len(running) > 0 {
+		reasons = append(reasons, "these nodes have not reported the new release: "+nameNodes(running))
+	}
+	if len(down) > 0 {
+		reasons = append(reasons, "these nodes are down, and must be started on the new release or forgotten: "+nameNodes(down))
 	}
 	return reasons
 }

@@ -63,10 +63,9 @@ type Config struct {
 	BucketDir disk.Dir
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
-	// Build, if set, has the node play an earlier release. Only the simulator sets it.
+	// Build, if set, is what the node says that it runs. The simulator has it play an earlier release.
 	Build compat.Build
-	// Version and Credentials, which may be nil, are only shown in status.
-	Version     string
+	// Credentials, which may be nil, are only shown in status.
 	Credentials *creds.Credentials
 	// OnCommit, if set, sees each write that this node has queued in its log. It must not block.
 	OnCommit func(rows.Write)
@@ -239,7 +238,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	})
 	n.Admin = admin.New(admin.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
-		Version: cfg.Version, Credentials: cfg.Credentials, Fetcher: n.Fetcher, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
+		Credentials: cfg.Credentials, Fetcher: n.Fetcher, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
 		Reader: n.Reader, Budget: n.Budget, Unchecked: n.unchecked.Load,
 	})
 	n.watchdog = &watchdog{rt: rt, log: log, probes: n.probes()}

@@ -137,3 +137,16 @@ func TestARebuildDoesNotFinishAnUpgrade(t *testing.T) {
 		s.requireVersion(compat.Oldest)
 	}, beforeTheFinish)
 }
+
+func TestStatusSaysWhatTheUpgradeWaitsFor(t *testing.T) {
+	play(t, func(s *story) {
+		s.Empty(s.Status(s.a).Upgrade.WaitingFor)
+		s.restartAs(s.c, compat.Previous())
+		status := s.Status(s.a)
+		s.Equal([]string{"these nodes have not reported the new release: " + string(s.c.ID)}, status.Upgrade.WaitingFor)
+		s.Equal(compat.Previous().Release, s.statusOf(s.c, s.a).Version)
+		s.restartAs(s.c, compat.This())
+		s.FinishUpgrade()
+		s.True(s.Status(s.a).Upgrade.Finished())
+	}, beforeTheFinish)
+}

@@ -58,8 +58,7 @@ type Config struct {
 	Budget      *pace.Budget
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer // may be nil
-	Version     string
-	Credentials *creds.Credentials // may be nil
+	Credentials *creds.Credentials    // may be nil
 	// Unchecked reports whether the start has yet to see that its parts can be read.
 	Unchecked func() bool
 }
@@ -76,6 +75,7 @@ type Admin struct {
 	usage *usage.Counter
 	// overview keeps control off the path of status, which is polled hard and must answer while control is down.
 	overview cache[control.Overview]
+	controls cache[[]control.Process]
 	summary  cache[summary]
 	meter    meter
 	surplus  surplus
@@ -89,6 +89,7 @@ func New(cfg Config) *Admin {
 	a.Backups = backup.NewServer(peers, a.Salvager, cfg.Reader, cfg.Store, cfg.Budget)
 	a.usage = usage.New(peers, cfg.Store)
 	a.overview = cache[control.Overview]{rt: cfg.Runtime, ask: a.askControl, lifetime: overviewLifetime}
+	a.controls = cache[[]control.Process]{rt: cfg.Runtime, ask: a.canvass, lifetime: overviewLifetime}
 	a.summary = cache[summary]{rt: cfg.Runtime, ask: a.summarize, lifetime: summaryLifetime}
 	summaryMethod.Handle(cfg.Endpoint, a.serveSummary)
 	ask.Ping.Handle(cfg.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/control/health"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -78,7 +79,9 @@ type reportRequest struct {
 type report struct {
 	// Registered says that this start has heard from control, and knows every shard.
 	Registered bool
-	Version    string
+	// Version and Supports are its build.
+	Version  string
+	Supports compat.Version `cbor:",omitempty"`
 	// CertificateExpiry is in Unix seconds, and 0 if it has no certificate.
 	CertificateExpiry int64
 	Authorities       []string
@@ -113,7 +116,7 @@ func (a *Admin) serveReport(ctx context.Context, req *reportRequest) (*report, e
 	registered := a.cfg.View.Ready()
 	check, stats := a.cfg.Repairer.Check(ctx, &req.Terms), a.cfg.Store.Stats()
 	r := &report{
-		Registered: registered, Bound: a.cfg.View.Bound(), Version: a.cfg.Version,
+		Registered: registered, Bound: a.cfg.View.Bound(), Version: a.cfg.Endpoint.Build.Release, Supports: a.cfg.Endpoint.Build.Supports,
 		Shards: check.Shards, BytesIn: check.BytesIn, Tenants: make([][]string, len(check.Shards)),
 		Kept: check.Kept, Shelves: len(a.cfg.View.MyShelves()), Surplus: a.surplusBytes(),
 		Parts: stats.Parts, Claims: stats.Claims, Bytes: stats.Bytes,

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -407,6 +408,7 @@ func TestStatusSaysWhatAHealWaitsFor(t *testing.T) {
 func TestStatusShowsVersionsAndWarnsOfCertificates(t *testing.T) {
 	f, now := newFleet(3, 1), timeAt(noon)
 	for i, version := range []string{"v1", "v2", "v1"} {
+		f.nodes[i].report.Supports = compat.Newest
 		f.nodes[i].report.Version, f.nodes[i].report.CertificateExpiry = version, now.AddDate(0, 0, 29+2*i).Unix()
 	}
 	status := f.census().status()

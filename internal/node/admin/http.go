@@ -41,6 +41,7 @@ func (a *Admin) Handler() http.Handler {
 	route("POST", "drain", a.postDrain)
 	route("POST", "forget", a.postForget)
 	route("POST", "throttle", a.postThrottle)
+	route("POST", "upgrade/finish", func(ctx context.Context, _ *form) (any, error) { return a.FinishUpgrade(ctx) })
 	route("POST", string(Compact), a.postCompact)
 	for _, job := range []Job{Flush, Scrub} {
 		route("POST", string(job), func(ctx context.Context, f *form) (any, error) { return a.Run(ctx, job, f.node()) })

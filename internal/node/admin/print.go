@@ -3,7 +3,6 @@ package admin
 import (
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
-	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 )
 
 // This file prints replies for people. Scripts should read the JSON.
@@ -26,6 +24,9 @@ const maxInline = 4
 
 // Print writes the verdict, the reasons for it and a table of nodes.
 func (s Status) Print(w io.Writer) {
+	if line := s.Refusing.line(s.Shards); line != "" {
+		fmt.Fprintf(w, "REFUSING: %s\n", line)
+	}
 	fmt.Fprintf(w, "%s: %s, %s, %s, %s, %s\n", choose(s.Converged, "converged", "NOT CONVERGED"),
 		count(len(s.Nodes), "node"), count(s.Shards, "shard"), count(s.Wants, "want"), count(s.Holes, "hole"), count(s.Doubts, "doubt"))
 	printIndented(w, s.Reasons)
@@ -49,15 +50,20 @@ func (s Status) Print(w io.Writer) {
 		fmt.Fprintf(w, "warning: %s\n", warning)
 	}
 	fmt.Fprintf(w, "retention: %s\n", s.retentionLine())
-	fmt.Fprintf(w, "version: %s\n", printable(s.versionLine()))
+	versions := s.versions()
+	fmt.Fprintf(w, "version: %s\n", printable(versions.line(maxInline)))
+	if !s.Upgrade.Finished() && s.Shards > 0 {
+		s.Upgrade.print(w)
+	}
 	fmt.Fprintf(w, "control: %v\n\n", s.Control)
 
 	t := newTable(w, "NODE", "ZONE", "STATE", "SHARDS", "SHELVES", "PARTS", "SIZE", "FREE", "CLAIMS", "WANTS", "FETCHED", "")
+	mixed := len(versions.Nodes) > 1
 	for _, n := range s.Nodes {
 		if n.Up {
-			t.row(n.ID, n.Zone, n.state(), n.Shards, n.Shelves, n.Parts, size(n.Bytes), size(n.FreeBytes), n.Claims, n.Wants, size(n.RepairBytesIn), n.notes())
+			t.row(n.ID, n.Zone, n.state(), n.Shards, n.Shelves, n.Parts, size(n.Bytes), size(n.FreeBytes), n.Claims, n.Wants, size(n.RepairBytesIn), n.notes(mixed))
 		} else {
-			t.row(n.ID, n.Zone, n.state(), n.Shards, n.Shelves, "-", "-", "-", "-", "-", "-", n.notes())
+			t.row(n.ID, n.Zone, n.state(), n.Shards, n.Shelves, "-", "-", "-", "-", "-", "-", n.notes(mixed))
 		}
 	}
 	t.flush()
@@ -71,23 +77,6 @@ func (s Status) copiesLine() string {
 		return "some rows MAY LACK a third, or a zone"
 	}
 	return fmt.Sprintf("about %s has TWO, and %s has ONE", size(s.BytesOnTwoCopies), size(s.BytesOnOneCopy))
-}
-
-// versionLine names the version of the nodes that are up, or says which nodes have which.
-func (s Status) versionLine() string {
-	nodes := map[string][]quorum.NodeID{}
-	for _, n := range s.Nodes {
-		if n.Up {
-			nodes[n.Version] = append(nodes[n.Version], n.ID)
-		}
-	}
-	versions := slices.Sorted(maps.Keys(nodes))
-	if len(versions) > 1 {
-		for i, version := range versions {
-			versions[i] += " on " + inline(nodes[version], maxInline)
-		}
-	}
-	return strings.Join(versions, "; ")
 }
 
 func (w Wait) String() string {
@@ -113,13 +102,14 @@ func (n NodeStatus) state() string {
 	return "up"
 }
 
-func (n NodeStatus) notes() string {
+func (n NodeStatus) notes(withVersion bool) string {
 	var notes []string
 	note := func(when bool, text string) {
 		if when {
 			notes = append(notes, text)
 		}
 	}
+	note(withVersion && n.Version != "", n.Version)
 	note(n.Error != "", n.Error)
 	note(n.HealthReason != n.Error, n.Health+": "+n.HealthReason)
 	note(n.Evicted, "evicted")
@@ -147,6 +137,9 @@ func (c ControlStatus) String() string {
 		return fmt.Sprintf("DOWN (%s). Running nodes carry on, but one that starts takes no writes", c.Error)
 	}
 	text := c.Active + " is active"
+	if len(c.Processes) > 0 {
+		text += fmt.Sprintf("; %d of %d processes are up", c.countUp(), len(c.Processes))
+	}
 	if c.BulkBytesPerSecond > 0 {
 		text += fmt.Sprintf("; bulk copying at up to %s/s", size(c.BulkBytesPerSecond))
 	}

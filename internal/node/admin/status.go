@@ -13,8 +13,12 @@ import (
 
 // Status asks every node how it stands. It takes bounded time whatever is down.
 func (a *Admin) Status(ctx context.Context) Status {
+	awaitControls := a.beginCanvass(ctx)
 	c := a.takeCensus(ctx)
-	s := c.status()
+	s, controls := c.status(), awaitControls()
+	s.Control.Processes = controlProcesses(controls)
+	s.Warnings = slices.Insert(s.Warnings, 0, s.Control.warnings()...)
+	s.Upgrade = c.upgrade(a.cfg.View.ClusterVersion(), a.cfg.Endpoint.Build.Supports, controls)
 	calendar := a.cfg.View.Clock.Calendar()
 	now, doubt := a.cfg.View.Clock.Now()
 	if id := a.cfg.Endpoint.Cluster(); id != 0 {
@@ -32,7 +36,7 @@ func (c *census) status() Status {
 	s := Status{
 		Holes: len(holes.Holes), Doubts: len(holes.Doubts), Losses: len(holes.Accepted), Shards: len(c.table),
 		Shelves: len(c.shelves), ThreeCopies: c.table.Complete(), Waiting: []Wait{},
-		Control: c.controlStatus(), Nodes: c.nodeStatuses(),
+		Control: c.controlStatus(), Nodes: c.nodeStatuses(), Refusing: c.refusing(),
 	}
 	for _, n := range s.Nodes {
 		s.Wants += n.Wants
@@ -189,8 +193,10 @@ func (c *census) unfit(m quorum.Member, r *quorum.Record) string {
 func (c *census) nodeStatuses() []NodeStatus {
 	nodes := make([]NodeStatus, len(c.nodes))
 	byID := make(map[quorum.NodeID]*NodeStatus, len(nodes))
+	builds := c.builds()
 	for i, w := range c.nodes {
 		nodes[i], byID[w.ID] = w.status(), &nodes[i]
+		nodes[i].Version = builds[w.ID].Release
 		nodes[i].setHealth(health.Verdict{})
 	}
 	if c.overview != nil {
@@ -231,7 +237,7 @@ func (w witness) status() NodeStatus {
 		return n
 	}
 	r := w.report
-	n.Up, n.Proven, n.Version = true, r.Registered, r.Version
+	n.Up, n.Proven = true, r.Registered
 	n.Authorities, n.Refilling, n.Unread = r.Authorities, r.Refilling, r.Unread
 	if r.CertificateExpiry != 0 {
 		n.CertificateExpiry = time.Unix(r.CertificateExpiry, 0).UTC()

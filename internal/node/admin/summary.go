@@ -33,6 +33,12 @@ var clusterGauges = []struct {
 	name, help string
 	value      func(*Status) float64
 }{
+	{"shards_refusing_writes", "Shards that cannot take writes.",
+		func(s *Status) float64 { return float64(s.Refusing.Writes) }},
+	{"shards_refusing_queries", "Shards that refuse some or all queries.",
+		func(s *Status) float64 { return float64(s.Refusing.Queries) }},
+	{"version", "The cluster version, which `stemma upgrade finish` raises.",
+		func(s *Status) float64 { return float64(s.Upgrade.ClusterVersion) }},
 	{"converged", "Whether the cluster has converged.",
 		func(s *Status) float64 { return choose(s.Converged, 1.0, 0) }},
 	{"three_copies", "Whether every saved row is on three healthy nodes, in three zones where there are three.",

@@ -13,6 +13,8 @@ import (
 
 // Status is the whole cluster, as one node found it.
 type Status struct {
+	// Refusing counts the shards that cannot take writes, or answer queries.
+	Refusing Refusing `json:"refusing"`
 	// Converged says that every shard's three members are up and proven, none is a
 	// stand-in, no hole or doubt is open, and ThreeCopies holds. Accepted losses, a
 	// hand-over and a move for balance do not count against it.
@@ -45,6 +47,7 @@ type Status struct {
 	// Identity is the cluster's, once it has formed.
 	Identity string `json:"identity,omitempty"`
 	Retention
+	Upgrade  Upgrade       `json:"upgrade"`
 	Progress Progress      `json:"progress"`
 	Control  ControlStatus `json:"control"`
 	Nodes    []NodeStatus  `json:"nodes"`
@@ -76,10 +79,11 @@ type ControlStatus struct {
 	Active     string `json:"active,omitempty"`
 	Rebuilding bool   `json:"rebuilding"`
 	// Absent lists the nodes that a rebuild has yet to hear.
-	Absent             []quorum.NodeID `json:"absent,omitempty"`
-	Braked             bool            `json:"braked"`
-	Unsteady           bool            `json:"unsteady"`
-	BulkBytesPerSecond int64           `json:"bulk_bytes_per_second"`
+	Absent             []quorum.NodeID  `json:"absent,omitempty"`
+	Braked             bool             `json:"braked"`
+	Unsteady           bool             `json:"unsteady"`
+	BulkBytesPerSecond int64            `json:"bulk_bytes_per_second"`
+	Processes          []ControlProcess `json:"processes"`
 }
 
 // NodeStatus is one node. If it is not up, only the cluster's view of it is filled in.

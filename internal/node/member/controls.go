@@ -32,6 +32,14 @@ type controlAddrs struct {
 
 func (c *controlAddrs) all() []string { return slices.Concat(c.Given, c.Learned) }
 
+// ControlAddrs returns the addresses of the control processes: those that control names itself, once the node has heard from it.
+func (s *Session) ControlAddrs() []string {
+	if addrs := s.tenure.Load().Addrs; len(addrs) > 0 {
+		return addrs
+	}
+	return s.Controls
+}
+
 // without returns the addresses that are not among the others.
 func without(addrs, others []string) []string {
 	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return slices.Contains(others, addr) })

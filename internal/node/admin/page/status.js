@@ -27,16 +27,20 @@ function setVerdict(text, tone) {
 }
 
 function showSummary(status) {
-  if (status.converged) setVerdict("Converged", "good");
+  const refusal = describeRefusals(status);
+  if (refusal && status.holes + status.doubts === 0) setVerdict("Requests are refused", "bad");
+  else if (status.converged) setVerdict("Converged", "good");
   else if (status.holes + status.doubts > 0) setVerdict("Rows are missing", "bad");
   else setVerdict(status.wants > 0 && status.nodes.every((node) => node.up) ? "Healing" : "Not converged", "warn");
 
   const { control, nodes, progress } = status;
   show("control", control.up ? `Control: ${control.active}` : "Control is down: a node that starts takes no writes",
+    control.processes?.length > 0 && ` · ${control.processes.filter((process) => process.up).length} of ${control.processes.length} up`,
     control.braked && " · braked", control.rebuilding && " · rebuilding");
   const figure = (value, label, tone) => html("div", { class: tone || "" }, html("b", {}, value), label);
   const up = nodes.filter((node) => node.up).length;
   show("summary",
+    refusal && html("p", { role: "alert" }, html("span", { class: "badge bad" }, "refusing"), " ", html("b", {}, refusal)),
     html("div", { class: "figures" },
       figure(`${up} / ${nodes.length}`, "nodes up", up < nodes.length && "bad"),
       figure(status.three_copies ? "3" : "Under 3", "copies of every row", status.three_copies ? "good" : "warn"),
@@ -55,20 +59,32 @@ function showSummary(status) {
       html("span", { class: "badge warn" }, wait.until ? `waiting until ${time(wait.until)}` : "waiting"), " for ", withCommands(wait.for))),
     status.reasons.length > 0 && html("ul", { class: "muted" }, status.reasons.map((reason) => html("li", {}, withCommands(reason)))),
     status.warnings.map((warning) => html("p", {}, html("span", { class: "badge warn" }, "warning"), " ", withCommands(warning))),
+    describeUpgrade(status).map((line) => html("p", {}, html("span", { class: "badge warn" }, "upgrade"), " ", withCommands(line))),
     html("p", { class: "muted" }, particulars(status)));
+}
+
+function describeRefusals({ refusing, shards }) {
+  const lines = Object.entries(refusing).filter(([, n]) => n > 0)
+    .map(([what, n]) => `${number(n)} of ${count(shards, "shard")} ${n === 1 ? "refuses" : "refuse"} ${what}`);
+  return lines.length > 0 && lines.join(", and ");
+}
+
+function describeUpgrade({ upgrade, shards }) {
+  if (upgrade.cluster_version >= upgrade.newest || shards === 0) return [];
+  return upgrade.waiting_for.length > 0 ? upgrade.waiting_for : ["Every process runs the new release. Run `stemma upgrade finish`"];
 }
 
 // withCommands shows what a message has in backquotes as code.
 const withCommands = (text) => text.split("`").map((piece, i) => (i % 2 ? html("code", {}, piece) : piece));
 
 // particulars lists what seldom changes.
-function particulars({ nodes, shards, shelves }) {
-  const versions = [...Map.groupBy(nodes.filter((node) => node.up), (node) => node.version)];
+function particulars({ nodes, control, shards, shelves }) {
+  const versions = [...Map.groupBy([...nodes, ...control.processes ?? []].filter((process) => process.up), (process) => process.version)];
   const expiry = nodes.map((node) => node.certificate_expiry).filter(Boolean).sort()[0];
   return [
     count(shards, "shard"),
     count(shelves, "shelf", "shelves"),
-    ...versions.map(([version, on]) => `version ${version}${versions.length > 1 ? ` on ${count(on.length, "node")}` : ""}`),
+    ...versions.map(([version, on]) => `version ${version}${versions.length > 1 ? ` on ${count(on.length, "process", "processes")}` : ""}`),
     expiry && `certificate valid until ${time(expiry)}`,
   ].filter(Boolean).join(" · ");
 }

@@ -105,6 +105,9 @@ func (t *trial) launch(ctx context.Context, cfg harness.Config) (*harness.Cluste
 		pick("--repair-cycle-bytes", "64KiB", "1GiB"),
 	}, cfg.NodeFlags)
 	cfg.ControlFlags = slices.Concat([]string{"--stand-in-after=" + standInAfter.String()}, cfg.ControlFlags)
+	if cfg.OtherBuild { // it has run before its commands can be edited
+		return harness.Start(ctx, cfg)
+	}
 	var proxyErr error
 	cfg.Edit = func(plan *launch.Cluster) { proxyErr = errors.Join(t.network.Interpose(plan), plan.Save()) }
 	c, err := harness.Start(ctx, cfg)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -24,6 +25,7 @@ func (f timelineFlag) save(r *bench.Report, err error) (*bench.Report, error) {
 type benchRecover struct {
 	localFlags
 	timelineFlag
+	poolFlags
 	Case      string  `arg:"" help:"One of ${enum}." enum:"cells,parts,slow-source,s3,compacted,past-barrier,rot,scrub,frozen-zone,zone-return,lost-disk,read-only,full-disk,hung-disk,unreachable,slow-disk,slow-link,two-slow-links,flap,strain,old-queries"`
 	Size      float64 `help:"Share of the full case: its rows, tenants, nodes and waits. 0.05 is a quick look." default:"1"`
 	SkipProof bool    `help:"Read every row back without first wiping two zones."`
@@ -34,7 +36,8 @@ type benchRecover struct {
 	Days     int           `group:"In place of the case's own" help:"Days stored, today included."`
 	Live     float64       `group:"In place of the case's own" help:"Rows a second that keep arriving."`
 	Queries  float64       `group:"In place of the case's own" help:"Checked queries a second."`
-	DiskRate byteSize      `group:"In place of the case's own" help:"Cap on what each node reads, and writes, in a second. Needs root."`
+	DiskRate byteSize      `group:"In place of the case's own" help:"Cap on what each node reads, and writes, in a second. Needs root." xor:"cap"`
+	Uncapped bool          `group:"In place of the case's own" help:"Leave the disks of zone-return at full speed, which needs no root." xor:"cap"`
 	Calm     time.Duration `group:"In place of the case's own" help:"How long to watch before the fault."`
 	Hold     time.Duration `group:"In place of the case's own" help:"How long the fault lasts."`
 }
@@ -43,17 +46,20 @@ func (c *benchRecover) Validate() error {
 	switch {
 	case c.Size <= 0:
 		return errors.New("--size must be above 0")
+	case c.Uncapped && c.Case != "zone-return":
+		return errors.New("--uncapped is for zone-return")
 	case c.Days > 90:
 		return errors.New("--days must be at most 90, the default retention")
 	}
-	return notNegative(float64(c.Nodes), float64(c.Tenants), float64(c.Series), float64(c.Days), c.Live, c.Queries,
-		float64(c.Calm), float64(c.Hold))
+	return errors.Join(c.validate(), notNegative(float64(c.Nodes), float64(c.Tenants), float64(c.Series), float64(c.Days),
+		c.Live, c.Queries, float64(c.Calm), float64(c.Hold)))
 }
 
 func (c *benchRecover) Run(ctx context.Context) error {
 	recovery := bench.Recovery{
 		Case: c.Case, Size: c.Size, SkipProof: c.SkipProof, Nodes: c.Nodes, Tenants: c.Tenants, Series: c.Series, Days: c.Days,
-		Live: c.Live, Queries: c.Queries, DiskRate: int64(c.DiskRate), Calm: c.Calm, Hold: c.Hold,
+		Live: c.Live, Queries: cmp.Or(c.Queries, c.queriesOr(0)), DiskRate: int64(c.DiskRate), Calm: c.Calm, Hold: c.Hold,
+		Uncapped: c.Uncapped, Pool: c.pooling(),
 	}
-	return c.print(c.save(recovery.Run(ctx, c.env())))
+	return c.print(c.save(recovery.Run(ctx, c.place(c.env()))))
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/lab/bench/peer"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
@@ -55,4 +56,47 @@ func (r *Report) addDiskSpeeds(lostBytes, diskRate int64, zoneNodes int, seconds
 	r.add("disk_speeds", speeds)
 	r.add("roofline_disk_speeds", float64(max(1, zoneNodes-1))*shareForRebuild)
 	r.add("implied_minutes_for_5_tb", fullDiskBytes/(speeds*fullDiskRate)/time.Minute.Seconds())
+}
+
+// addPlainCopy sets a heal beside a plain copy of its bytes, if it has any: the roofline of disks that have no cap.
+func (r *Report) addPlainCopy(c *harness.Cluster, receiver *harness.Node, bytes int64, healSeconds float64) error {
+	if bytes <= 0 {
+		return nil
+	}
+	took, err := peer.PlainCopy(c.Without(c.InZone(receiver.Zone)...), receiver, bytes)
+	if err != nil {
+		return fmt.Errorf("plain copy: %w", err)
+	}
+	r.add("plain_copy_seconds", took.Seconds())
+	r.add("share_of_plain_copy_rate", took.Seconds()/healSeconds)
+	return nil
+}
+
+// addChecked reads back what some drivers have saved: all of it, or after pooled heals an even sample.
+// proven says that the other zones have been wiped.
+func (r *Report) addChecked(
+	ctx context.Context, env Env, c *harness.Cluster, p *Pooling, proven bool, drivers ...*loadgen.Driver,
+) error {
+	var saved, read int64
+	for _, d := range drivers {
+		saved += d.Ledger.Rows()
+	}
+	share := 1.0
+	if p != nil && p.CheckRows > 0 {
+		share = min(1, float64(p.CheckRows)/float64(saved))
+	}
+	env.say("checking %.0f%% of %d rows", 100*share, saved)
+	for _, d := range drivers {
+		rows, err := c.CheckSome(ctx, d, share)
+		if err != nil {
+			return err
+		}
+		read += rows
+	}
+	if proven {
+		r.add("proven_rows", float64(min(read, saved)))
+	} else {
+		r.add("verified_rows", float64(min(read, saved)))
+	}
+	return nil
 }

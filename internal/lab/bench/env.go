@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
@@ -26,7 +27,11 @@ const (
 type Env struct {
 	// Cluster is the template for the clusters that it starts. Their directories
 	// are made inside Cluster.Dir, and removed unless the benchmark fails.
-	Cluster  harness.Config
+	Cluster harness.Config
+	// NodeCores, if set, gives each node so many of this process's CPUs. The load and control keep the rest.
+	NodeCores int
+	// Disks has directories that are dealt to the nodes in turn, for their data.
+	Disks    []string
 	Seed     uint64
 	Progress io.Writer
 }
@@ -37,22 +42,40 @@ func (e Env) say(format string, args ...any) {
 
 // inDir calls run with a new directory.
 func (e Env) inDir(ctx context.Context, run func(dir string) error) error {
-	dir, err := os.MkdirTemp(e.Cluster.Dir, "stemma-")
-	if err != nil {
-		return err
+	return inDirs(ctx, []string{e.Cluster.Dir}, func(dirs []string) error { return run(dirs[0]) })
+}
+
+// inDirs calls run with a new directory inside each of some parents.
+func inDirs(ctx context.Context, parents []string, run func(dirs []string) error) (err error) {
+	dirs := make([]string, len(parents))
+	for i, parent := range parents {
+		if dirs[i], err = os.MkdirTemp(parent, "stemma-"); err != nil {
+			return err
+		}
 	}
-	if err = run(dir); err != nil && ctx.Err() == nil {
-		return fmt.Errorf("%w\nthe logs and data are in %s", err, dir)
+	if err = run(dirs); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w\nthe logs and data are in %s", err, strings.Join(dirs, ", "))
 	}
-	return errors.Join(err, os.RemoveAll(dir))
+	for _, dir := range dirs {
+		err = errors.Join(err, os.RemoveAll(dir))
+	}
+	return err
 }
 
 // onCluster calls run with a new cluster, and a driver of a workload for it.
 func (e Env) onCluster(ctx context.Context, nodes int, w *loadgen.Workload, run func(*harness.Cluster, *loadgen.Driver) error) error {
-	return e.inDir(ctx, func(dir string) error {
-		cfg := e.Cluster
-		cfg.Dir, cfg.Nodes = dir, nodes
-		e.say("starting %d nodes in %s", nodes, dir)
+	cfg := e.Cluster
+	if e.NodeCores > 0 {
+		lists, takeBack, err := harness.DealCPUs(nodes, e.NodeCores)
+		if err != nil {
+			return err
+		}
+		defer takeBack()
+		cfg.NodeCPUs, cfg.NodeFlags = lists, append([]string{fmt.Sprint("--cores=", e.NodeCores)}, cfg.NodeFlags...)
+	}
+	return inDirs(ctx, append([]string{cfg.Dir}, e.Disks...), func(dirs []string) error {
+		cfg.Dir, cfg.NodeDirs, cfg.Nodes = dirs[0], dirs[1:], nodes
+		e.say("starting %d nodes in %s", nodes, cfg.Dir)
 		c, err := harness.Start(ctx, cfg)
 		if err != nil {
 			return err
@@ -126,4 +149,9 @@ func inOrder(ctx context.Context, steps ...func(context.Context) error) error {
 		}
 	}
 	return nil
+}
+
+// inSteps returns a step that runs others in order.
+func inSteps(steps ...func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error { return inOrder(ctx, steps...) }
 }

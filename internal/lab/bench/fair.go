@@ -10,7 +10,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
-	"github.com/corvane-telemetry/stemma/internal/launch"
 )
 
 const (
@@ -41,11 +40,7 @@ type Fair struct {
 func (f Fair) Run(ctx context.Context, env Env) (*Report, error) {
 	r := &Report{Name: "fair: " + f.Customer}
 	env.Cluster.NodeFlags = append([]string{"--memory-bytes=" + strconv.FormatInt(f.MemoryBytes, 10)}, env.Cluster.NodeFlags...)
-	env.Cluster.Edit = func(plan *launch.Cluster) {
-		for i, cpus := range f.NodeCPUs {
-			plan.Nodes[i].Command = harness.Pinned(cpus, plan.Nodes[i].Command)
-		}
-	}
+	env.Cluster.NodeCPUs = f.NodeCPUs
 	cfg := loadgen.Config{Series: fairSeries, Tenants: fairTenants, RequestRows: fairRequestRows}
 	steps := fairSteps + stepsIn(2*(f.Calm+f.Duration)+time.Minute, f.Rate, fairSeries)
 	return r, env.onCluster(ctx, 3, env.workload(cfg, steps), func(c *harness.Cluster, others *loadgen.Driver) error {

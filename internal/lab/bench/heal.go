@@ -3,11 +3,11 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
 	"syscall"
 	"time"
 
-	"github.com/corvane-telemetry/stemma/internal/lab/bench/peer"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
@@ -40,6 +40,8 @@ type Heal struct {
 	Window time.Duration
 	// SkipProof only reads every row back, without first wiping the other two replicas.
 	SkipProof bool
+	// Pool, if set, repeats the heal under many small requests.
+	Pool *Pooling
 }
 
 // minHealWindow is the least time from the victim's return over which the guards
@@ -48,6 +50,9 @@ const minHealWindow = 2 * time.Second
 
 func (h Heal) workload(env Env) *loadgen.Workload {
 	cfg := loadgen.New(h.Workload).Config()
+	if h.Pool != nil {
+		return env.workload(h.Pool.shape(cfg, h.Live, h.Disorder.History+h.Before, h.Backlog), 0)
+	}
 	live := stepsIn(h.Window, h.Live, cfg.Series)
 	if h.Midnight {
 		middle := time.Duration(h.Disorder.History+h.Before+3*live+h.Backlog/2) * cfg.Interval
@@ -62,6 +67,9 @@ func (h Heal) Run(ctx context.Context, env Env) (*Report, error) {
 	r := &Report{Name: "heal after " + string(h.Fault)}
 	return r, env.onCluster(ctx, 3, h.workload(env), func(c *harness.Cluster, d *loadgen.Driver) error {
 		run := healRun{Heal: h, env: env, report: r, c: c, d: d, peer: c.Nodes[0], victim: c.Nodes[2]}
+		if h.Pool != nil {
+			return run.runPooled(ctx)
+		}
 		return run.run(ctx)
 	})
 }
@@ -73,12 +81,15 @@ type healRun struct {
 	c            *harness.Cluster
 	d            *loadgen.Driver
 	peer, victim *harness.Node
+	pool         *pool // nil unless heals are pooled
 
 	calm, away window
 	healing    window // from the return to convergence
 	watched    window // healing, or minHealWindow if that is longer
 	rowsHeld   int64  // by the victim, through the fault
 	rowsMissed int64
+	seconds    float64 // of the heal
+	missing    int64   // bytes
 	fetched    int64   // bytes
 	victimCPU  float64 // seconds used by the victim before it was killed
 }
@@ -97,11 +108,38 @@ func (h *healRun) run(ctx context.Context) error {
 	}
 }
 
+// runPooled takes one calm, and then repeats the fault.
+func (h *healRun) runPooled(ctx context.Context) error {
+	h.pool = newPool(*h.Pool, h.env, h.report, h.c, []*harness.Node{h.victim}, h.d)
+	calm := func(ctx context.Context) error {
+		return h.underLoad(ctx, func() error { return h.pool.watchCalm(ctx, h.Window) })
+	}
+	first, each := inSteps(h.fill, calm), inSteps(h.strike, h.backlog, h.heal, h.measureHeal)
+	if h.Fault == Wipe {
+		first, each = inSteps(h.fill, h.backlog, calm), inSteps(h.strike, h.heal, h.measureHeal)
+	}
+	repeat := func(ctx context.Context) (err error) {
+		h.missing, h.seconds, err = h.pool.repeat(ctx, func(ctx context.Context) (int64, error) {
+			err := each(ctx)
+			return h.missing, err
+		})
+		if err == nil {
+			h.pool.addTraffic()
+		}
+		return err
+	}
+	return inOrder(ctx, first, repeat, h.timePlainCopy, h.prove)
+}
+
 // underLoad calls f while live rows and queries arrive. It lets them run a moment
 // first, so that f does not see connections being made or a backlog draining.
 func (h *healRun) underLoad(ctx context.Context, f func() error) error {
-	stop := h.d.Start(ctx, loadgen.Plan{Rate: h.Live, Disorder: h.Disorder}, h.Queries)
-	wait(ctx, min(h.Window/2, 2*time.Second))
+	plan, lead := loadgen.Plan{Rate: h.Live, Disorder: h.Disorder}, 2*time.Second
+	if h.pool != nil {
+		plan.Senders, lead = pooledSenders, time.Second
+	}
+	stop := h.d.Start(ctx, plan, h.Queries)
+	wait(ctx, min(h.Window/2, lead))
 	return errors.Join(f(), stop(), ctx.Err())
 }
 
@@ -113,13 +151,28 @@ func (h *healRun) watchCalm(ctx context.Context) {
 
 func (h *healRun) fill(ctx context.Context) error {
 	h.env.say("sending %d steps to all replicas", h.Before)
-	return h.d.Advance(ctx, h.Before, loadgen.Plan{Span: h.Span, Disorder: h.Disorder})
+	return h.bulk(ctx, h.Before)
+}
+
+// bulk sends steps as fast as they are taken, in requests of the usual size. Pooled queries do not pause for it.
+func (h *healRun) bulk(ctx context.Context, steps int) error {
+	width := loadgen.DefaultRequestRows / h.d.Workload.Config().RequestRows
+	group, ctx := errgroup.WithContext(ctx)
+	sending, sent := context.WithCancel(ctx)
+	if h.pool != nil {
+		group.Go(func() error { return h.d.Ask(sending, h.Queries/h.d.Speed()) })
+	}
+	group.Go(func() error {
+		defer sent()
+		return h.d.Advance(ctx, steps, loadgen.Plan{Span: h.Span, Width: width, Disorder: h.Disorder})
+	})
+	return group.Wait()
 }
 
 func (h *healRun) backlog(ctx context.Context) error {
 	h.env.say("sending a backlog of %d rows", h.Backlog*h.d.Workload.Config().Series)
 	began, rows := time.Now(), h.d.Ledger.Rows()
-	err := h.d.Advance(ctx, h.Backlog, loadgen.Plan{Span: h.Span, Disorder: h.Disorder})
+	err := h.bulk(ctx, h.Backlog)
 	h.report.add("backlog_rows_per_second", float64(h.d.Ledger.Rows()-rows)/time.Since(began).Seconds())
 	return err
 }
@@ -127,9 +180,15 @@ func (h *healRun) backlog(ctx context.Context) error {
 // strike watches the calm, takes the victim away, and watches its absence.
 func (h *healRun) strike(ctx context.Context) error {
 	return h.underLoad(ctx, func() (err error) {
-		h.watchCalm(ctx)
+		absence := h.Window
+		if h.pool == nil {
+			h.watchCalm(ctx)
+		} else {
+			absence /= 5 // it is not judged
+			h.pool.leave(ctx)
+		}
 		h.env.say("%s %s", h.Fault, h.victim.ID)
-		h.rowsHeld = h.d.Ledger.Rows()
+		h.rowsHeld, h.fetched = h.d.Ledger.Rows(), 0
 		if h.Fault == Pause {
 			if h.fetched, err = h.repairBytes(ctx); err == nil {
 				err = h.victim.Pause()
@@ -138,7 +197,7 @@ func (h *healRun) strike(ctx context.Context) error {
 			h.victimCPU = harness.UsageOf(h.victim.Pid()).CPUSeconds
 			err = h.victim.Signal(syscall.SIGKILL)
 		}
-		h.away = wait(ctx, h.Window)
+		h.away = wait(ctx, absence)
 		if err == nil && h.Fault == Wipe {
 			h.rowsHeld = 0
 			err = errors.Join(h.victim.Wait(ctx), h.victim.Wipe(ctx))
@@ -155,6 +214,11 @@ func (h *healRun) heal(ctx context.Context) error {
 		bringBack := h.victim.Start
 		if h.Fault == Pause {
 			bringBack = h.victim.Resume
+		}
+		if h.pool != nil {
+			seconds, status, err := h.pool.timeHeal(ctx, bringBack)
+			h.seconds, h.fetched = seconds, h.victim.In(status).RepairBytesIn-h.fetched
+			return err
 		}
 		h.healing.from = time.Now()
 		if err := bringBack(); err != nil {
@@ -199,7 +263,8 @@ func (h *healRun) converge(ctx context.Context) error {
 		return err
 	}
 	h.healing.to = time.Now()
-	h.env.say("converged in %.3f s", h.healing.seconds())
+	h.seconds = h.healing.seconds()
+	h.env.say("converged in %.3f s", h.seconds)
 	h.watched = window{h.healing.from, wait(ctx, minHealWindow-h.healing.to.Sub(h.healing.from)).to}
 	total, err := h.repairBytes(ctx)
 	h.fetched = total - h.fetched
@@ -212,48 +277,53 @@ func (h *healRun) repairBytes(ctx context.Context) (int64, error) {
 	return h.victim.In(status).RepairBytesIn, err
 }
 
-func (h *healRun) measure(ctx context.Context) error {
-	r, rows := h.report, float64(h.d.Ledger.Rows())
-	r.add("heal_seconds", h.healing.seconds())
+// measureHeal records the heal's time and bytes.
+func (h *healRun) measureHeal(ctx context.Context) error {
+	r := h.report
+	r.add("heal_seconds", h.seconds)
 	r.add("fetched_mb", float64(h.fetched)/megabyte)
-	r.atLeast("ingest_saved_share", h.watched.savedShare(h.d, h.Live), minIngestShare)
-
-	if h.Fault != Flip {
-		// The missed rows are priced at what a peer's rows take, on average, in its parts as they are.
-		if err := h.peer.Admin.Flush(ctx); err != nil {
-			return err
-		}
-		status, err := h.peer.Admin.Status(ctx)
-		if err != nil {
-			return err
-		}
-		missing := float64(h.peer.In(status).Bytes) / rows * float64(h.rowsMissed)
-		r.add("missed_rows", float64(h.rowsMissed))
-		r.add("missing_mb", missing/megabyte)
-		r.add("fetched_over_missing", float64(h.fetched)/missing)
-		copied, err := peer.PlainCopy(h.env.Cluster.Dir, int64(missing))
-		if err != nil {
-			return fmt.Errorf("plain copy: %w", err)
-		}
-		r.add("plain_copy_seconds", copied.Seconds())
-		r.add("share_of_plain_copy_rate", copied.Seconds()/h.healing.seconds())
+	if h.Fault == Flip {
+		return nil
 	}
+	// The missed rows are priced at what a peer's rows take, on average, in its parts as they are.
+	if err := h.peer.Admin.Flush(ctx); err != nil {
+		return err
+	}
+	status, err := h.peer.Admin.Status(ctx)
+	if err != nil {
+		return err
+	}
+	missing := float64(h.peer.In(status).Bytes) / float64(h.d.Ledger.Rows()) * float64(h.rowsMissed)
+	h.missing = int64(missing)
+	r.add("missed_rows", float64(h.rowsMissed))
+	r.add("missing_mb", missing/megabyte)
+	r.add("fetched_over_missing", float64(h.fetched)/missing)
+	return nil
+}
+
+func (h *healRun) timePlainCopy(context.Context) error {
+	return h.report.addPlainCopy(h.c, h.victim, h.missing, h.seconds)
+}
+
+func (h *healRun) measure(ctx context.Context) error {
+	if err := inOrder(ctx, h.measureHeal, h.timePlainCopy); err != nil {
+		return err
+	}
+	r := h.report
+	r.atLeast("ingest_saved_share", h.watched.savedShare(h.d, h.Live), minIngestShare)
 	r.addTraffic("calm", h.d, h.calm, h.calm)
 	r.addTraffic("away", h.d, h.away, h.calm)
 	r.addTraffic("healing", h.d, h.watched, h.calm)
-	r.add("rows_per_cpu_second", rows/(harness.UsageOf(h.c.Pids()...).CPUSeconds+h.victimCPU))
+	r.add("rows_per_cpu_second", float64(h.d.Ledger.Rows())/(harness.UsageOf(h.c.Pids()...).CPUSeconds+h.victimCPU))
 	return nil
 }
 
 func (h *healRun) prove(ctx context.Context) error {
-	if h.SkipProof {
-		h.env.say("checking %d rows", h.d.Ledger.Rows())
-		return h.c.Check(ctx, h.d)
+	if !h.SkipProof {
+		h.env.say("wiping the other two, so that %s alone has the rows", h.victim.ID)
+		if err := h.c.LeaveOnly(ctx, h.victim); err != nil {
+			return err
+		}
 	}
-	h.env.say("wiping the other two, and checking that %s alone has all %d rows", h.victim.ID, h.d.Ledger.Rows())
-	if err := h.c.Prove(ctx, h.d, h.victim); err != nil {
-		return err
-	}
-	h.report.add("proven_rows", float64(h.d.Ledger.Rows()))
-	return nil
+	return h.report.addChecked(ctx, h.env, h.c, h.Pool, !h.SkipProof, h.d)
 }

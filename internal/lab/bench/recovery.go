@@ -21,8 +21,12 @@ type Recovery struct {
 	Live, Queries                float64       // rows and queries a second
 	DiskRate                     int64         // the cap on each disk, in bytes a second
 	Calm, Hold                   time.Duration // how long the calm is watched, and how long a fault lasts
+	// Uncapped runs a case without the cap that it has on its disks.
+	Uncapped bool
 	// SkipProof only reads every row back, without first wiping two zones.
 	SkipProof bool
+	// Pool, if set, repeats the heal under many small requests. Only some cases can be repeated.
+	Pool *Pooling
 }
 
 // recoveryCase is a Recovery at full size, and what happens in it.
@@ -32,6 +36,7 @@ type recoveryCase struct {
 	// hasty waits for shelves to rest and not for seats, which have nothing to do with past days.
 	hasty        bool
 	compressible bool // values are of the usual mix, and not noise
+	repeatable   bool
 	nodeFlags    []string
 	// proxied puts a proxy before every process, onVolume gives the victim a disk of its own,
 	// and sparesSecond keeps clients away from one more node.
@@ -44,10 +49,12 @@ const smallParts = "--max-part-bytes=180000"
 
 var recoveryCases = map[string]recoveryCase{
 	"cells": {
-		Recovery: Recovery{Series: 10_000}, daySteps: 8, backlog: 1800, compressible: true, event: (*recoveryRun).missCells,
+		Recovery: Recovery{Series: 10_000}, daySteps: 8, backlog: 1800, compressible: true,
+		repeatable: true, event: (*recoveryRun).missCells,
 	},
 	"parts": {
-		Recovery: Recovery{Series: 30_000}, daySteps: 120, nodeFlags: []string{smallParts}, event: (*recoveryRun).refill,
+		Recovery: Recovery{Series: 30_000}, daySteps: 120, nodeFlags: []string{smallParts},
+		repeatable: true, event: (*recoveryRun).refill,
 	},
 	"slow-source": {
 		Recovery: Recovery{Series: 8000, Days: 10, DiskRate: 20e6}, daySteps: 480, event: (*recoveryRun).refillFromSlowSource,
@@ -76,7 +83,7 @@ var recoveryCases = map[string]recoveryCase{
 	},
 	"zone-return": {
 		Recovery: Recovery{Nodes: 24, Tenants: 720, Series: 30_000, Live: 10_000, DiskRate: 10e6}, daySteps: 4, backlog: 4000,
-		event: (*recoveryRun).returnZone,
+		repeatable: true, event: (*recoveryRun).returnZone,
 	},
 	"lost-disk": {
 		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 12_000, Live: 4000, DiskRate: 400e3}, daySteps: 192,
@@ -109,6 +116,9 @@ func (rc Recovery) sized() (recoveryCase, error) {
 	if !ok {
 		return c, fmt.Errorf("no case is named %q", rc.Case)
 	}
+	if rc.Pool != nil && !c.repeatable {
+		return c, fmt.Errorf("the case %q cannot be pooled", rc.Case)
+	}
 	const minFleet, minTenants, minLive, minWait = 12, 30, 4000, 3 * time.Second
 	scale := func(full, least int) int { return max(least, int(float64(full)*rc.Size)) }
 	scaleWait := func(full time.Duration) time.Duration { return time.Duration(scale(int(full), int(minWait))) }
@@ -122,7 +132,7 @@ func (rc Recovery) sized() (recoveryCase, error) {
 	}
 	tenants := cmp.Or(rc.Tenants, scale(cmp.Or(c.Tenants, 300), minTenants))
 	c.Recovery = Recovery{
-		Case: rc.Case, Size: rc.Size, SkipProof: rc.SkipProof,
+		Case: rc.Case, Size: rc.Size, SkipProof: rc.SkipProof, Pool: rc.Pool,
 		Nodes:    cmp.Or(rc.Nodes, nodes),
 		Tenants:  tenants,
 		Series:   cmp.Or(rc.Series, scale(c.Series, 3*tenants)),
@@ -132,6 +142,12 @@ func (rc Recovery) sized() (recoveryCase, error) {
 		DiskRate: cmp.Or(rc.DiskRate, c.DiskRate),
 		Calm:     cmp.Or(rc.Calm, scaleWait(20*time.Second)),
 		Hold:     cmp.Or(rc.Hold, scaleWait(cmp.Or(c.Hold, 5*time.Second))),
+	}
+	if rc.Uncapped {
+		c.DiskRate = 0
+	}
+	if rc.Pool != nil {
+		c.Calm = cmp.Or(rc.Calm, min(c.Calm, 5*time.Second)) // it has many more requests
 	}
 	return c, nil
 }

@@ -125,8 +125,12 @@ func (r *recoveryRun) returnZone(ctx context.Context) error {
 		bytes := float64(n.In(healed).RepairBytesIn)
 		fetched, most = fetched+bytes, max(most, bytes)
 	}
-	r.report.add("heal_seconds", seconds)
 	r.report.add("fetched_mb", fetched/megabyte)
+	if r.DiskRate == 0 {
+		r.addHeal(int64(fetched)/int64(len(zone)), seconds) // a plain copy has one receiver
+		return nil
+	}
+	r.report.add("heal_seconds", seconds)
 	r.report.add("roofline_seconds", most/float64(r.DiskRate))
 	r.report.add("share_of_all_disks_rate", fetched/seconds/float64(r.DiskRate)/float64(len(zone)))
 	r.report.atLeast("share_of_busiest_disks_rate", most/seconds/float64(r.DiskRate), minShareOfDisks)

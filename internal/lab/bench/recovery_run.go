@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/lab/bench/peer"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 	"github.com/corvane-telemetry/stemma/internal/lab/proxy"
@@ -41,6 +40,7 @@ type recoveryRun struct {
 	history *loadgen.History
 	live    *loadgen.Driver
 	load    *errgroup.Group // of all that sends and asks meanwhile
+	pool    *pool           // nil unless heals are pooled
 	// victim is the node that the fault strikes. Its zone is the one that must have every row in the end.
 	victim  *harness.Node
 	s3      *proxy.Proxy    // before the object store, in the case that has one
@@ -58,11 +58,20 @@ type recoveryRun struct {
 func (r *recoveryRun) run(ctx context.Context) error {
 	// The live rows keep to the clock, and the history ends where they begin.
 	series, now := r.Tenants*liveSeriesPerTenant, time.Now().Truncate(time.Second)
-	interval := max(time.Millisecond, time.Duration(float64(series)/r.Live*1000)*time.Millisecond)
-	live := r.env.workload(loadgen.Config{
-		Series: series, Tenants: r.Tenants, Start: now, Interval: interval, RequestRows: liveRequestRows,
-		Lifetime: liveLifetime, Noise: !r.compressible,
-	}, 0)
+	cfg := loadgen.Config{
+		Series: series, Tenants: r.Tenants, Start: now, RequestRows: liveRequestRows, Lifetime: liveLifetime, Noise: !r.compressible,
+	}
+	fastest, repeats := r.Live, 0
+	if r.Pool != nil {
+		// There are more requests of the same size. Pods live as long by the clock.
+		rows := r.Pool.Writes * float64(series) / float64(len(loadgen.New(cfg).Groups()))
+		r.Live, cfg.Lifetime = rows, max(1, int(liveLifetime*rows/r.Live))
+		if fastest = rows * r.Pool.topSpeed(); r.backlog > 0 {
+			repeats = maxPooledHeals - 1
+		}
+	}
+	cfg.Interval = max(time.Millisecond, time.Duration(float64(series)/fastest*1000)*time.Millisecond)
+	live := r.env.workload(cfg, 0)
 	var proxyErr error
 	if r.proxied {
 		r.network = &proxy.Network{}
@@ -78,10 +87,10 @@ func (r *recoveryRun) run(ctx context.Context) error {
 				err = errors.Join(err, r.volume.Unmount(ctx))
 			}
 		}()
-		r.c, r.live = c, d
+		r.c, r.live, d.Strict = c, d, r.Pool != nil
 		r.history = loadgen.NewHistory(loadgen.HistoryConfig{
 			Seed: r.env.Seed, Series: r.Series, Tenants: r.Tenants, Noise: !r.compressible,
-			Days: r.Days, DaySteps: r.daySteps, Backlog: r.backlog, Until: now,
+			Days: r.Days, DaySteps: r.daySteps, Backlog: r.backlog, Repeats: repeats, Until: now,
 		}, d.Client, 0, 1)
 		if r.event == nil {
 			return r.underLoad(ctx, r.fill, r.timeOldQueries)
@@ -101,6 +110,9 @@ func (r *recoveryRun) underLoad(ctx context.Context, steps ...func(context.Conte
 	r.load, ctx = errgroup.WithContext(ctx)
 	plan := loadgen.Plan{
 		To: loadgen.Forever, Rate: r.Live, Senders: liveSenders, Disorder: loadgen.Disorder{Late: 0.01, Repeated: 0.01},
+	}
+	if r.Pool != nil {
+		plan.Senders = pooledSenders
 	}
 	r.load.Go(func() error { return r.live.Send(ctx, plan) })
 	err := inOrder(ctx, steps...)
@@ -231,10 +243,16 @@ func (r *recoveryRun) watch(ctx context.Context) error {
 			return err
 		}
 	}
+	if r.Pool != nil {
+		r.pool = newPool(*r.Pool, r.env, r.report, r.c, r.c.InZone(r.victim.Zone), r.live, r.history.Past)
+	}
 	r.load.Go(func() error { return r.live.Ask(ctx, r.Queries*(1-oldQueryShare)) })
 	if past := r.history.Past; past != nil {
 		r.load.Go(func() error { return r.history.SendLate(ctx, lateRequests) })
 		r.load.Go(func() error { return past.Ask(ctx, r.Queries*oldQueryShare) })
+	}
+	if r.pool != nil {
+		return r.repeat(ctx)
 	}
 	r.env.say("watching the calm")
 	wait(ctx, r.Calm/2) // a slow calm would flatter every ratio to it
@@ -244,8 +262,29 @@ func (r *recoveryRun) watch(ctx context.Context) error {
 	return r.event(r, ctx)
 }
 
+// repeat takes one calm, and then repeats the event.
+func (r *recoveryRun) repeat(ctx context.Context) error {
+	err := r.pool.watchCalm(ctx, r.Calm)
+	if err != nil {
+		return err
+	}
+	r.healBytes, r.healSeconds, err = r.pool.repeat(ctx, func(ctx context.Context) (int64, error) {
+		if len(r.pool.heals) > 0 && r.backlog > 0 {
+			r.history.Again()
+		}
+		r.pool.leave(ctx)
+		err := r.event(r, ctx)
+		return r.healBytes, err
+	})
+	return err
+}
+
 // addTraffic reports what clients felt.
 func (r *recoveryRun) addTraffic() {
+	if r.pool != nil {
+		r.pool.addTraffic()
+		return
+	}
 	t := traffic{writes: requestsOf(&r.live.Writes), queries: requestsOf(&r.live.Queries)}
 	if past := r.history.Past; past != nil {
 		t.queries = requestsOf(&r.live.Queries, &past.Queries)
@@ -269,7 +308,11 @@ func (r *recoveryRun) chill() error {
 
 // timeUntil calls begin, and returns the seconds from then until a goal, and the status that showed it.
 // Clients are judged over that time, or minHealWindow if that is longer, as the phase that it names.
+// A pool has its own goal, and its own way to judge them.
 func (r *recoveryRun) timeUntil(ctx context.Context, name string, g goal, begin func() error) (float64, admin.Status, error) {
+	if r.pool != nil {
+		return r.pool.timeHeal(ctx, begin)
+	}
 	var status admin.AnyStatus
 	healing := window{from: time.Now()}
 	err := begin()
@@ -310,18 +353,7 @@ func (r *recoveryRun) prove(ctx context.Context) error {
 	if err := r.c.CapDisks(harness.DiskCap{}); err != nil {
 		return err
 	}
-	r.env.say("checking %d rows", r.rows())
-	for _, d := range append(r.history.Drivers(), r.live) {
-		if err := r.c.Check(ctx, d); err != nil {
-			return err
-		}
-	}
-	name := "proven_rows"
-	if r.SkipProof {
-		name = "verified_rows"
-	}
-	r.report.add(name, float64(r.rows()))
-	return nil
+	return r.report.addChecked(ctx, r.env, r.c, r.Pool, !r.SkipProof, append(r.history.Drivers(), r.live)...)
 }
 
 // rows returns the number saved so far.
@@ -339,14 +371,5 @@ func (r *recoveryRun) addHeal(bytes int64, seconds float64) {
 
 // timePlainCopy comes last, so that neither the load nor the proof shares the machine with it.
 func (r *recoveryRun) timePlainCopy(context.Context) error {
-	if r.healBytes <= 0 {
-		return nil
-	}
-	took, err := peer.PlainCopy(r.env.Cluster.Dir, r.healBytes)
-	if err != nil {
-		return fmt.Errorf("plain copy: %w", err)
-	}
-	r.report.add("plain_copy_seconds", took.Seconds())
-	r.report.add("share_of_plain_copy_rate", took.Seconds()/r.healSeconds)
-	return nil
+	return r.report.addPlainCopy(r.c, r.victim, r.healBytes, r.healSeconds)
 }

@@ -22,6 +22,8 @@ type Report struct {
 	Misses []string
 	// Timeline is what clients saw in each second, if the benchmark keeps that.
 	Timeline Timeline
+	// Headline names the figures that are repeated on the last line.
+	Headline []string
 }
 
 // Figure is one measurement.
@@ -93,6 +95,15 @@ func (r *Report) Print(w io.Writer) {
 	}
 	for _, miss := range r.Misses {
 		fmt.Fprintln(w, "  missed:", miss)
+	}
+	if len(r.Headline) > 0 {
+		fmt.Fprint(w, r.Name, ":")
+		for _, name := range r.Headline {
+			if value, ok := r.Get(name); ok {
+				fmt.Fprintf(w, " %s=%s", name, format(value))
+			}
+		}
+		fmt.Fprintln(w)
 	}
 }
 

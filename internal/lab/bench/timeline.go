@@ -32,9 +32,15 @@ func requestsOf(records ...*loadgen.Record) requests {
 }
 
 // in describes those that were due in a window.
-func (rs requests) in(w window) loadgen.Summary {
+func (rs requests) in(w window) loadgen.Summary { return loadgen.Summarize(rs.during(w), nil) }
+
+// during returns those that were due in some windows.
+func (rs requests) during(windows ...window) (due requests) {
 	at := func(t time.Time) int { return sort.Search(len(rs), func(i int) bool { return !rs[i].Due.Before(t) }) }
-	return loadgen.Summarize(rs[at(w.from):at(w.to)], nil)
+	for _, w := range windows {
+		due = append(due, rs[at(w.from):at(w.to)]...)
+	}
+	return due
 }
 
 // worst returns the highest p99 and the lowest share served, over every stretch of a window that begins on

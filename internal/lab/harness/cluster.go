@@ -4,6 +4,7 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -35,6 +36,9 @@ type Config struct {
 	TLS                     bool   // creates credentials, which also turns authentication on
 	Bucket                  string // an s3:// URL; empty means local directories
 	Link                    Link
+	// NodeCPUs has lists that take the place of CPUs for nodes, and NodeDirs has empty directories, perhaps on other
+	// disks, that hold the nodes' own. The first nodes are dealt each in turn. The caller removes the directories.
+	NodeCPUs, NodeDirs []string
 	// Edit, if set, may change the processes' commands before they first run. Grow calls it again.
 	Edit func(*launch.Cluster)
 }
@@ -74,12 +78,18 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		Binary: cfg.Binary, Dir: cfg.Dir, Nodes: cfg.Nodes, Port: port, Bucket: cfg.Bucket, DieWithParent: true,
 		NodeFlags: cfg.NodeFlags, ControlFlags: cfg.ControlFlags, Credentials: string(c.authority),
 	}
+	if err := c.linkNodeDirs(); err != nil {
+		return nil, err
+	}
 	if cfg.OtherBuild {
 		c.plan, err = launch.Borrow(ctx, layout)
 	} else {
 		c.plan, err = launch.Plan(layout)
 	}
 	if err != nil {
+		return nil, err
+	}
+	if err := c.followNodeDirs(); err != nil {
 		return nil, err
 	}
 	if err := c.slowLinks(); err != nil {
@@ -89,7 +99,7 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 		cfg.Edit(c.plan)
 	}
 	for i := range c.plan.Control {
-		c.Control = append(c.Control, c.process(&c.plan.Control[i]))
+		c.Control = append(c.Control, pin(&c.plan.Control[i], cfg.CPUs))
 	}
 	c.adoptNodes()
 	if cfg.OtherBuild {
@@ -122,15 +132,15 @@ func (c *Cluster) createCredentials() error {
 	return err
 }
 
-func (c *Cluster) process(p *launch.Process) Process {
-	p.Command = Pinned(c.cfg.CPUs, p.Command)
+func pin(p *launch.Process, cpus string) Process {
+	p.Command = Pinned(cpus, p.Command)
 	return Process{*p}
 }
 
 // adoptNodes extends Nodes to all that are planned.
 func (c *Cluster) adoptNodes() {
 	for i := len(c.Nodes); i < len(c.plan.Nodes); i++ {
-		p := c.process(&c.plan.Nodes[i])
+		p := pin(&c.plan.Nodes[i], cmp.Or(inTurn(c.cfg.NodeCPUs, i), c.cfg.CPUs))
 		c.Nodes = append(c.Nodes, &Node{Process: p, Admin: admin.NewClient(p.URL, c.adminToken, c.tls), cluster: c})
 	}
 }
@@ -291,16 +301,21 @@ func (c *Cluster) AwaitCalm(ctx context.Context) error {
 // but leaves their seals, and starts all. The cluster must then converge unaided
 // and return every row.
 func (c *Cluster) Prove(ctx context.Context, d *loadgen.Driver, witness *Node) error {
+	if err := c.LeaveOnly(ctx, witness); err != nil {
+		return err
+	}
+	return c.Check(ctx, d)
+}
+
+// LeaveOnly is Prove without the reading of rows.
+func (c *Cluster) LeaveOnly(ctx context.Context, witness *Node) error {
 	if len(c.Nodes) != 3 {
 		return errors.New("only in a cluster of three does one node hold every row")
 	}
 	if _, err := c.Converge(ctx, witness); err != nil {
 		return err
 	}
-	if err := c.WipeOtherZones(ctx, witness.Zone); err != nil {
-		return err
-	}
-	return c.Check(ctx, d)
+	return c.WipeOtherZones(ctx, witness.Zone)
 }
 
 // WipeOtherZones kills every node, wipes those outside a zone but leaves their seals, and starts all.
@@ -321,11 +336,16 @@ func (c *Cluster) InZone(zone string) []*Node {
 
 // Check waits for convergence, and then verifies every row in d's ledger through all nodes.
 func (c *Cluster) Check(ctx context.Context, d *loadgen.Driver) error {
+	_, err := c.CheckSome(ctx, d, 1)
+	return err
+}
+
+// CheckSome is Check for a share of the rows. It returns the number that it read.
+func (c *Cluster) CheckSome(ctx context.Context, d *loadgen.Driver, share float64) (int64, error) {
 	if err := c.AwaitCalm(ctx); err != nil {
-		return err
+		return 0, err
 	}
 	d.Client.Close() // its connections may lead to processes that are gone
 	d.Client.Use(URLs(c.Nodes...)...)
-	_, err := d.Verify(ctx)
-	return err
+	return d.VerifySome(ctx, share)
 }

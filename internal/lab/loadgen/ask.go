@@ -27,7 +27,7 @@ func (d *Driver) Ask(ctx context.Context, rate float64) error {
 		for yield(d.question(rng), 1) {
 		}
 	}
-	return pace(ctx, questions, rate, workers, func(j job[question]) error { return d.ask(ctx, j) })
+	return pace(ctx, questions, d.scaled(rate), workers, func(j job[question]) error { return d.ask(ctx, j) })
 }
 
 func (d *Driver) question(rng *rand.Rand) question {
@@ -66,7 +66,8 @@ func (d *Driver) ask(ctx context.Context, j job[question]) error {
 		expr = "sum(count_over_time(" + expr + "))"
 	}
 	c := d.newCheck(q.selection)
-	req := Request{Due: j.wait(), Largest: q.tenant == w.Tenant(0)}
+	req := j.wait(d.Strict)
+	req.Largest = q.tenant == w.Tenant(0)
 	c.before = c.ledger() // as late as possible, to demand the most
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), d.Timeout)
 	defer cancel()

@@ -1,8 +1,11 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"iter"
+	"math"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,8 +28,11 @@ type Driver struct {
 	// Tolerance is the relative error allowed in a value, for a store that rounds.
 	// Zero demands the same bits.
 	Tolerance float64
+	// Strict times every request from when it was due, even if this program's own timer was late.
+	Strict bool
 
-	first, end int // the groups that this driver sends
+	first, end int           // the groups that this driver sends
+	speed      atomic.Uint64 // the bits of a float64; 0 means 1
 }
 
 // NewDriver returns a driver for all of a workload.
@@ -43,6 +49,17 @@ func (d *Driver) Share(index, count int) bool {
 	return d.first < d.end
 }
 
+// SetSpeed multiplies the rates of Send and Ask from now on, even in calls that have begun.
+func (d *Driver) SetSpeed(factor float64) { d.speed.Store(math.Float64bits(factor)) }
+
+// Speed returns the factor that SetSpeed was last given, or 1.
+func (d *Driver) Speed() float64 { return cmp.Or(math.Float64frombits(d.speed.Load()), 1) }
+
+// scaled returns a rate that follows SetSpeed.
+func (d *Driver) scaled(rate float64) func() float64 {
+	return func() float64 { return rate * d.Speed() }
+}
+
 // owned returns the series that this driver sends, first to end-1.
 func (d *Driver) owned() (first, end int) {
 	return d.Workload.groups[d.first].First, d.Workload.groups[d.end-1].End
@@ -54,25 +71,25 @@ type job[T any] struct {
 	due  time.Time // zero means as soon as a worker is free
 }
 
-// wait sleeps until the job is due, and returns the time from which its latency
-// counts. A job that is late because all workers were busy counts from when it
-// was due, so a stall cannot hide by slowing the load down. One that slept counts
-// from waking, because a timer's lateness is not the store's.
-func (j job[T]) wait() time.Time {
+// wait sleeps until the job is due, and begins its request. A job that is late because all workers
+// were busy counts from when it was due, so a stall cannot hide by slowing the load down. Unless
+// strict is set, one that slept counts from waking, because a timer's lateness is not the store's.
+func (j job[T]) wait(strict bool) Request {
 	if j.due.IsZero() {
-		return time.Now()
+		return Request{Due: time.Now()}
 	}
 	if early := time.Until(j.due); early > 0 {
-		time.Sleep(early)
-		return time.Now()
+		if time.Sleep(early); !strict {
+			return Request{Due: time.Now()}
+		}
 	}
-	return j.due
+	return Request{Due: j.due, Late: time.Since(j.due)}
 }
 
 // pace runs items on workers until they run out, one fails or ctx ends. Each
-// item has a weight, and rate is the weight offered in a second, or 0 for no
+// item has a weight, and rate gives the weight offered in a second, or 0 for no
 // limit. Jobs that have begun are finished even when ctx ends, and that is no error.
-func pace[T any](ctx context.Context, items iter.Seq2[T, int], rate float64, workers int, run func(job[T]) error) error {
+func pace[T any](ctx context.Context, items iter.Seq2[T, int], rate func() float64, workers int, run func(job[T]) error) error {
 	const lead = 10 * time.Millisecond // how long before its time a job is handed out, to be prepared
 	group, ctx := errgroup.WithContext(ctx)
 	jobs := make(chan job[T])
@@ -86,12 +103,11 @@ func pace[T any](ctx context.Context, items iter.Seq2[T, int], rate float64, wor
 			return nil
 		})
 	}
-	began, offered := time.Now().Add(lead), 0
+	next := time.Now().Add(lead)
 	for item, weight := range items {
 		j := job[T]{item: item}
-		if rate > 0 {
-			j.due = began.Add(time.Duration(float64(offered) / rate * float64(time.Second)))
-			offered += weight
+		if rate := rate(); rate > 0 {
+			j.due, next = next, next.Add(time.Duration(float64(weight)/rate*float64(time.Second)))
 		}
 		if !Sleep(ctx, time.Until(j.due.Add(-lead))) {
 			break

@@ -30,6 +30,8 @@ type HistoryConfig struct {
 	DaySteps int // rows of a series in a day: at least 2
 	// Backlog is a number of further steps in the last day, which only SendBacklog sends.
 	Backlog int
+	// Repeats is how many times Again may be called. Each takes another backlog, and another step of each past day.
+	Repeats int
 	// Until is after every row. A live workload may start there.
 	Until time.Time
 }
@@ -44,30 +46,31 @@ type History struct {
 	// late has the batches that were held back, shuffled. The first lateTaken have been handed out.
 	late      []Batch
 	lateTaken atomic.Int64
+	repeated  atomic.Int64 // calls of Again
 }
 
 // NewHistory returns a history of which nothing has been sent. Its share is the index-th of count, as for
 // Driver.Share, and it returns nil if that has no series.
 func NewHistory(cfg HistoryConfig, client *Client, index, count int) *History {
 	h := &History{cfg: cfg}
-	midnight := cfg.Until.Add(-time.Second).Truncate(day)
+	midnight, daySteps := cfg.Until.Add(-time.Second).Truncate(day), cfg.DaySteps+cfg.Repeats
 	shape := Config{
 		Seed: cfg.Seed, Series: cfg.Series, Tenants: cfg.Tenants, Noise: cfg.Noise, Padding: cfg.Padding,
-		RequestRows: max(historyRequestRows*labelBytes/(labelBytes+cfg.Padding), 1), Lifetime: podDays * cfg.DaySteps,
+		RequestRows: max(historyRequestRows*labelBytes/(labelBytes+cfg.Padding), 1), Lifetime: podDays * daySteps,
 	}
 	between := func(from, to time.Time, steps int) *Driver {
 		shape.Start, shape.Steps = from, steps
 		shape.Interval = max(time.Millisecond, (to.Sub(from) / time.Duration(steps)).Truncate(time.Millisecond))
 		return NewDriver(New(shape), client)
 	}
-	h.Today = between(midnight, cfg.Until, cfg.DaySteps+cfg.Backlog)
+	h.Today = between(midnight, cfg.Until, cfg.DaySteps+cfg.Backlog*(1+cfg.Repeats))
 	if !h.Today.Share(index, count) {
 		return nil
 	}
 	if past := cfg.Days - 1; past > 0 {
-		h.Past = between(midnight.Add(-time.Duration(past)*day), midnight, past*cfg.DaySteps)
+		h.Past = between(midnight.Add(-time.Duration(past)*day), midnight, past*daySteps)
 		h.Past.Share(index, count)
-		h.late = slices.Collect(h.Past.stripes(cfg.DaySteps-1, past*cfg.DaySteps, 1, cfg.DaySteps))
+		h.late = slices.Collect(h.Past.stripes(cfg.DaySteps-1, past*daySteps, 1, daySteps))
 		rng := rand.New(rand.NewPCG(cfg.Seed, uint64(index)))
 		rng.Shuffle(len(h.late), func(i, j int) { h.late[i], h.late[j] = h.late[j], h.late[i] })
 	}
@@ -99,7 +102,7 @@ func (h *History) filling(d *Driver) iter.Seq[Batch] {
 	if d == h.Today {
 		return d.stripes(0, steps, steps, steps)
 	}
-	return d.stripes(0, d.Workload.cfg.Steps, steps-1, steps)
+	return d.stripes(0, d.Workload.cfg.Steps, steps-1, steps+h.cfg.Repeats)
 }
 
 // Fill sends the days in order, each series' day in one request.
@@ -135,7 +138,12 @@ func (h *History) SendLate(ctx context.Context, rate float64) error {
 	}
 	unsent := func(yield func(Batch) bool) {
 		for {
-			if i := int(h.lateTaken.Add(1)) - 1; i >= len(h.late) || !yield(h.late[i]) {
+			i := int(h.lateTaken.Add(1)) - 1
+			if i >= len(h.late) {
+				return
+			}
+			b, shift := h.late[i], int(h.repeated.Load())
+			if b.From, b.To = b.From+shift, b.To+shift; !yield(b) {
 				return
 			}
 		}
@@ -146,8 +154,15 @@ func (h *History) SendLate(ctx context.Context, rate float64) error {
 // SendBacklog sends the last day's further steps, as fast as they are taken.
 func (h *History) SendBacklog(ctx context.Context) error {
 	const span = 40
-	backlog := h.Today.stripes(h.cfg.DaySteps, h.cfg.DaySteps+h.cfg.Backlog, span, span)
+	from := h.cfg.DaySteps + int(h.repeated.Load())*h.cfg.Backlog
+	backlog := h.Today.stripes(from, from+h.cfg.Backlog, span, span)
 	return errors.Join(h.Today.sendBatches(ctx, backlog, 0, DefaultSenders), ctx.Err())
+}
+
+// Again gives SendLate and SendBacklog as many new rows as they had at first.
+func (h *History) Again() {
+	h.repeated.Add(1)
+	h.lateTaken.Store(0)
 }
 
 // stripes yields, for each of the driver's groups, a batch of span steps every stride steps, from from to to-1.
@@ -168,5 +183,5 @@ func (d *Driver) sendBatches(ctx context.Context, batches iter.Seq[Batch], rate 
 	weighed := func(yield func(Batch, int) bool) {
 		batches(func(b Batch) bool { return yield(b, 1) })
 	}
-	return pace(ctx, weighed, rate, senders, func(j job[Batch]) error { return d.write(ctx, j) })
+	return pace(ctx, weighed, d.scaled(rate), senders, func(j job[Batch]) error { return d.write(ctx, j) })
 }

@@ -29,8 +29,10 @@ func NewLedger(w *Workload) *Ledger {
 func (l *Ledger) Sent(b Batch) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e := &l.groups[b.Group]
-	e.sent = e.sent.with(b.From, b.To)
+	for group := b.Group; group <= b.Group+b.More; group++ {
+		e := &l.groups[group]
+		e.sent = e.sent.with(b.From, b.To)
+	}
 	l.end = max(l.end, b.To)
 }
 
@@ -38,10 +40,12 @@ func (l *Ledger) Sent(b Batch) {
 func (l *Ledger) Saved(b Batch) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e := &l.groups[b.Group]
-	repeated := e.saved.count(b.From, b.To)
-	e.saved = e.saved.with(b.From, b.To)
-	l.rows += int64(l.w.Rows(Batch{Group: b.Group, From: b.From + repeated, To: b.To}))
+	for group := b.Group; group <= b.Group+b.More; group++ {
+		e := &l.groups[group]
+		repeated := e.saved.count(b.From, b.To)
+		e.saved = e.saved.with(b.From, b.To)
+		l.rows += int64(l.w.Rows(Batch{Group: group, From: b.From + repeated, To: b.To}))
+	}
 }
 
 // Rows returns the number of distinct rows saved.

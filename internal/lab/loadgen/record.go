@@ -10,6 +10,7 @@ import (
 type Request struct {
 	Due  time.Time     // when it should have left
 	Took time.Duration // from then to the last reply, waiting and retries included
+	Late time.Duration // the part of that before it left
 	URL  string        // of the first attempt
 	Rows int           // saved by a write
 	// Largest says that it was the largest tenant's.

@@ -10,12 +10,20 @@ import (
 // Batch names the rows of one request: a group's series at steps From to To-1.
 type Batch struct {
 	Group    int
+	More     int // the number of later groups, of the same tenant, that go with it
 	From, To int
+}
+
+// seriesOf returns a batch's groups as one.
+func (w *Workload) seriesOf(b Batch) Group {
+	g := w.groups[b.Group]
+	g.End = w.groups[b.Group+b.More].End
+	return g
 }
 
 // Rows returns the number of rows in a batch.
 func (w *Workload) Rows(b Batch) int {
-	g := w.groups[b.Group]
+	g := w.seriesOf(b)
 	return (g.End - g.First) * (b.To - b.From)
 }
 
@@ -23,7 +31,7 @@ func (w *Workload) Rows(b Batch) int {
 // It writes the wire format itself: the generated code would cost several times
 // as much as the store under test spends on a row.
 func (w *Workload) AppendRequest(buf []byte, b Batch) []byte {
-	g := w.groups[b.Group]
+	g := w.seriesOf(b)
 	for first := g.First; first < g.End; {
 		pod := first / PodSeries
 		end := min(g.End, (pod+1)*PodSeries)

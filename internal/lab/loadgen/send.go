@@ -23,6 +23,7 @@ const Forever = math.MaxInt32
 type Plan struct {
 	From, To int     // the steps, From to To-1
 	Span     int     // steps in one request; 0 means 1
+	Width    int     // the most groups of one tenant in one request; 0 means 1
 	Rate     float64 // rows a second; 0 means as fast as the store takes them
 	Senders  int
 	Disorder Disorder
@@ -48,7 +49,7 @@ const (
 // the next URL, until it is saved. When ctx ends it finishes the attempts in
 // flight and returns nil. It fails if the store rejects a write for good.
 func (d *Driver) Send(ctx context.Context, p Plan) error {
-	return pace(ctx, d.batches(p), p.Rate, cmp.Or(p.Senders, DefaultSenders), func(j job[Batch]) error {
+	return pace(ctx, d.batches(p), d.scaled(p.Rate), cmp.Or(p.Senders, DefaultSenders), func(j job[Batch]) error {
 		return d.write(ctx, j)
 	})
 }
@@ -59,14 +60,16 @@ func (d *Driver) batches(p Plan) iter.Seq2[Batch, int] {
 	return func(yield func(Batch, int) bool) {
 		rng := rand.New(rand.NewPCG(d.Workload.hash(saltDisorder, d.first, p.From), 0))
 		// A fixed shuffle keeps the rate of requests even, though groups shrink along the series.
-		order := rng.Perm(d.end - d.first)
+		runs := d.runs(max(p.Width, 1))
+		order := rng.Perm(len(runs))
 		held := map[int][]Batch{} // by the round after which they go
 		rounds := (p.To - p.From + span - 1) / span
 		for round := range rounds {
 			var batches []Batch
 			for _, i := range order {
-				from := p.From + round*span
-				b := Batch{Group: d.first + i, From: from, To: min(from+span, p.To)}
+				b := runs[i]
+				b.From = p.From + round*span
+				b.To = min(b.From+span, p.To)
 				late := rng.Float64() < p.Disorder.Late
 				if late || rng.Float64() < p.Disorder.Repeated {
 					after := min(round+rng.IntN(cmp.Or(p.LateSteps, defaultLateSteps)/span+1), rounds-1)
@@ -77,7 +80,7 @@ func (d *Driver) batches(p Plan) iter.Seq2[Batch, int] {
 				}
 				if history := p.Disorder.History; history > 0 && rng.Float64() < p.Disorder.Backfill {
 					from := rng.IntN(history)
-					batches = append(batches, Batch{Group: d.first + rng.IntN(len(order)), From: from, To: min(from+backfillSteps, history)})
+					batches = append(batches, Batch{Group: d.first + rng.IntN(d.end-d.first), From: from, To: min(from+backfillSteps, history)})
 				}
 			}
 			for _, b := range append(batches, held[round]...) {
@@ -88,6 +91,19 @@ func (d *Driver) batches(p Plan) iter.Seq2[Batch, int] {
 			delete(held, round)
 		}
 	}
+}
+
+// runs cuts the driver's groups into batches, without steps, of up to width groups of one tenant.
+func (d *Driver) runs(width int) (runs []Batch) {
+	groups := d.Workload.groups
+	for group := d.first; group < d.end; group++ {
+		if last := len(runs) - 1; last >= 0 && runs[last].More+1 < width && groups[group].Tenant == groups[group-1].Tenant {
+			runs[last].More++
+		} else {
+			runs = append(runs, Batch{Group: group})
+		}
+	}
+	return runs
 }
 
 // encoded holds the buffers in which a request is built and compressed.
@@ -107,7 +123,8 @@ func (d *Driver) write(ctx context.Context, j job[Batch]) error {
 	}
 
 	d.Ledger.Sent(j.item)
-	req := Request{Due: j.wait(), Largest: tenant == d.Workload.Tenant(0)}
+	req := j.wait(d.Strict)
+	req.Largest = tenant == d.Workload.Tenant(0)
 	first := d.Client.Writes.Next()
 	if d.Sticky {
 		first = d.Client.Writes.of(j.item.Group)

@@ -32,7 +32,7 @@ func (d *Driver) VerifySteps(ctx context.Context, from, to int) (int64, error) {
 
 func (d *Driver) verify(ctx context.Context, exports iter.Seq2[selection, int]) (int64, error) {
 	var rows atomic.Int64
-	err := pace(ctx, exports, 0, exportWorkers, func(j job[selection]) error {
+	err := pace(ctx, exports, d.scaled(0), exportWorkers, func(j job[selection]) error {
 		s, w := j.item, d.Workload
 		c := d.newCheck(s)
 		base, err := d.Client.Reads.try(func(base string) error {

@@ -7,11 +7,13 @@ import (
 	"io"
 	"net"
 	"os"
-	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 )
 
 const (
@@ -21,19 +23,18 @@ const (
 	maxCopyBytes = 2e9
 )
 
-// PlainCopy is the floor under any heal. It times copying size bytes of cached
-// files to others under dir, over four loopback connections, with a checksum and fsync.
-func PlainCopy(dir string, size int64) (time.Duration, error) {
-	dir, err := os.MkdirTemp(dir, "copy")
-	if err != nil {
-		return 0, err
-	}
-	defer os.RemoveAll(dir)
-
+// PlainCopy is the floor under any heal. It times copying size bytes of cached files from some nodes' disks to
+// another's, each end on its node's CPUs, over four loopback connections, with a checksum and fsync.
+func PlainCopy(sources []*harness.Node, receiver *harness.Node, size int64) (time.Duration, error) {
+	// The copy may have as many threads as the nodes would.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 2*copyStreams))
 	share := min(size, maxCopyBytes) / copyStreams
 	var streams [copyStreams]func() error
 	for i := range streams {
-		source, target := filepath.Join(dir, fmt.Sprint("source", i)), filepath.Join(dir, fmt.Sprint("target", i))
+		from := sources[i%len(sources)]
+		source, target := fmt.Sprint(from.Dir, ".source", i), fmt.Sprint(receiver.Dir, ".target", i)
+		defer os.Remove(source)
+		defer os.Remove(target)
 		want, err := save(source, io.LimitReader(rand.Reader, share))
 		if err != nil {
 			return 0, err
@@ -43,8 +44,10 @@ func PlainCopy(dir string, size int64) (time.Duration, error) {
 			return 0, err
 		}
 		defer listener.Close()
-		go serveFile(listener, source)
-		streams[i] = func() error { return fetchFile(listener.Addr().String(), target, want) }
+		go serveFile(listener, source, from)
+		streams[i] = func() error {
+			return receiver.OnItsCPUs(func() error { return fetchFile(listener.Addr().String(), target, want) })
+		}
 	}
 
 	began := time.Now()
@@ -52,12 +55,12 @@ func PlainCopy(dir string, size int64) (time.Duration, error) {
 	for _, stream := range streams {
 		group.Go(stream)
 	}
-	err = group.Wait()
+	err := group.Wait()
 	return time.Duration(float64(time.Since(began)) * max(1, float64(size)/maxCopyBytes)), err
 }
 
 // serveFile sends a file to the first caller, whose checksum shows any failure here.
-func serveFile(listener net.Listener, path string) {
+func serveFile(listener net.Listener, path string, from *harness.Node) {
 	conn, err := listener.Accept()
 	if err != nil {
 		return
@@ -65,7 +68,10 @@ func serveFile(listener net.Listener, path string) {
 	defer conn.Close()
 	if f, err := os.Open(path); err == nil {
 		defer f.Close()
-		_, _ = io.Copy(conn, f)
+		_ = from.OnItsCPUs(func() error {
+			_, err := io.Copy(conn, f)
+			return err
+		})
 	}
 }
 

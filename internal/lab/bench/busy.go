@@ -1,0 +1,62 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+)
+
+// maxSpeed is the most by which a load is multiplied to make cores busy.
+const maxSpeed = 32
+
+// busyDuring returns the share of their CPUs that some nodes use in the window that begins now and lasts d.
+func busyDuring(ctx context.Context, d time.Duration, nodes []*harness.Node) (float64, window, error) {
+	cpus, err := harness.CPUsOf(nodes...)
+	if err != nil {
+		return 0, window{}, err
+	}
+	pids := make([]int, len(nodes))
+	for i, n := range nodes {
+		pids[i] = n.Pid()
+	}
+	used, w := usageDuring(ctx, d, pids...)
+	return used.CPUSeconds / w.seconds() / float64(cpus.Count()), w, ctx.Err()
+}
+
+// makeBusy changes the speed of running drivers until some nodes use a share of their CPUs.
+// It gives up after some tries, so the caller measures what it has got.
+func makeBusy(ctx context.Context, env Env, share float64, look time.Duration, nodes []*harness.Node, drivers ...*loadgen.Driver) error {
+	// Work is batched, so CPU grows more slowly than load, and a step in proportion does not overshoot.
+	const tries, tolerance, maxStep = 15, 0.02, 2
+	for range tries {
+		wait(ctx, look/4)
+		busy, _, err := busyDuring(ctx, look, nodes)
+		if err != nil {
+			return err
+		}
+		speed := drivers[0].Speed()
+		env.say("at %.2f times the load, the cores are %.0f%% busy", speed, 100*busy)
+		if math.Abs(busy-share) <= tolerance {
+			break
+		}
+		for _, d := range drivers {
+			d.SetSpeed(min(speed*min(share/busy, maxStep), maxSpeed))
+		}
+	}
+	return nil
+}
+
+// addBusy records how busy the cores were, and a miss if that is not about the share asked for.
+func (r *Report) addBusy(busy, asked, speed float64) {
+	const tolerance = 0.07
+	if r.add("calm_busy_share", busy); asked == 0 {
+		return
+	}
+	r.add("load_factor", speed)
+	if math.Abs(busy-asked) > tolerance {
+		r.Misses = append(r.Misses, "calm_busy_share is "+format(busy)+", and not "+format(asked))
+	}
+}

@@ -1,0 +1,286 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/harness"
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+)
+
+const (
+	maxPooledHeals = 32
+	// pooledSenders keep 2,000 writes a second leaving on time while answers take half a second.
+	pooledSenders = 1000
+	// onTime is the most by which a load that is keeping up sends a request late.
+	onTime = 5 * time.Millisecond
+)
+
+// Pooling judges a heal by the requests that fall due between the nodes' return and three copies.
+// One heal has too few for a p99, so it is repeated.
+type Pooling struct {
+	Writes   float64 // a second
+	Requests int     // of each kind, after which the heals end
+	// Busy, if set, speeds the load up until the nodes that stay use this share of their CPUs.
+	Busy float64
+	// CheckRows is about how many rows are read back at the end, or 0 for all.
+	CheckRows int64
+}
+
+func (p Pooling) topSpeed() float64 {
+	if p.Busy > 0 {
+		return maxSpeed
+	}
+	return 1
+}
+
+// shape cuts a workload of some rows a second into enough requests, and fits the steps of all heals into the open day.
+func (p Pooling) shape(cfg loadgen.Config, live float64, before, backlog int) loadgen.Config {
+	const longestRun = 20 * time.Minute
+	steps := before + maxPooledHeals*backlog + stepsIn(longestRun, live*p.topSpeed(), cfg.Series)
+	now := time.Now()
+	span := min(max(now.Sub(now.Truncate(24*time.Hour)), time.Hour), 4*time.Hour)
+	cfg.Start = now.Add(-span)
+	cfg.Interval = max(time.Millisecond, min(cfg.Interval, (span/time.Duration(steps)).Truncate(time.Millisecond)))
+	cfg.RequestRows = max(1, int(live/p.Writes))
+	return cfg
+}
+
+// pool is the calm and the heals of one run.
+type pool struct {
+	Pooling
+	env    Env
+	report *Report
+	c      *harness.Cluster
+	// victims go and return together.
+	victims []*harness.Node
+	// The writes of the first driver are judged, and the queries of all.
+	drivers []*loadgen.Driver
+
+	calm    window
+	calmP99 time.Duration // of writes or of queries, whichever is higher
+	heals   []window
+	// overloaded says that catchUp has run out of patience.
+	overloaded bool
+}
+
+// newPool takes drivers that are not yet asking. It leaves out those that are nil.
+func newPool(p Pooling, env Env, r *Report, c *harness.Cluster, victims []*harness.Node, drivers ...*loadgen.Driver) *pool {
+	debug.SetGCPercent(400) // the load's own collections would be in the tails
+	drivers = slices.DeleteFunc(drivers, func(d *loadgen.Driver) bool { return d == nil })
+	for _, d := range drivers {
+		if !d.Strict { // one that is may already be sending
+			d.Strict = true
+		}
+	}
+	r.Name += ", pooled"
+	return &pool{Pooling: p, env: env, report: r, c: c, victims: victims, drivers: drivers}
+}
+
+func (p *pool) use(nodes []*harness.Node) { p.drivers[0].Client.Use(harness.URLs(nodes...)...) }
+
+func (p *pool) traffic() traffic {
+	var queries []*loadgen.Record
+	for _, d := range p.drivers {
+		queries = append(queries, &d.Queries)
+	}
+	return traffic{writes: requestsOf(&p.drivers[0].Writes), queries: requestsOf(queries...)}
+}
+
+// watchCalm watches the running load for some time, once it has settled. Clients use every node, unless the cores are to be
+// busy: then they use those that stay, which the fault would otherwise overload before any heal.
+func (p *pool) watchCalm(ctx context.Context, d time.Duration) error {
+	serving := p.c.Nodes
+	if p.Busy > 0 {
+		serving = p.c.Without(p.victims...)
+	}
+	if p.use(serving); p.Busy > 0 {
+		if err := makeBusy(ctx, p.env, p.Busy, d/3, serving, p.drivers...); err != nil {
+			return err
+		}
+	}
+	if err := p.settle(ctx, d/3); err != nil {
+		return err
+	}
+	p.env.say("watching the calm")
+	before := harness.UsageOf(p.c.Pids()...)
+	busy, calm, err := busyDuring(ctx, d, serving)
+	cpu := harness.UsageOf(p.c.Pids()...).Since(before).CPUSeconds
+	writes, queries := p.drivers[0].Writes.Summarize(calm.sawEnd), p.drivers[0].Queries.Summarize(calm.sawEnd)
+	p.calm, p.calmP99 = calm, time.Duration(max(writes.P99, queries.P99)*float64(time.Millisecond))
+	p.report.addBusy(busy, p.Busy, p.drivers[0].Speed())
+	p.report.add("calm_rows_per_cpu_second", float64(writes.Rows)/cpu)
+	return err
+}
+
+// settle waits until the cluster is at rest and the p99s have stopped falling. A slow calm would flatter every ratio to it.
+func (p *pool) settle(ctx context.Context, look time.Duration) error {
+	const looks, steady = 10, 0.8
+	if _, err := atRest.await(ctx, p.c.Nodes[0].Admin); err != nil {
+		return err
+	}
+	var bestWrites, bestQueries float64
+	for i := range looks {
+		w := wait(ctx, look)
+		writes, queries := p.drivers[0].Writes.Summarize(w.sawEnd).P99, p.drivers[0].Queries.Summarize(w.sawEnd).P99
+		near := func(p99, best float64) bool { return p99 >= steady*best && steady*steady*p99 <= best }
+		if i > 0 && near(writes, bestWrites) && near(queries, bestQueries) {
+			return ctx.Err()
+		}
+		bestWrites, bestQueries = min(writes, cmp.Or(bestWrites, writes)), min(queries, cmp.Or(bestQueries, queries))
+	}
+	p.report.Misses = append(p.report.Misses, "the p99s did not settle before the calm")
+	return ctx.Err()
+}
+
+// leave takes clients away from the victims, as a load balancer would.
+func (p *pool) leave(ctx context.Context) {
+	p.use(p.c.Without(p.victims...))
+	wait(ctx, drainTime)
+}
+
+// timeHeal calls begin, and returns the seconds from then until three copies, and the status that showed them.
+// Each victim gets its share of the clients as soon as it says that it is ready.
+func (p *pool) timeHeal(ctx context.Context, begin func() error) (float64, admin.Status, error) {
+	p.catchUp(ctx)
+	healing := window{from: time.Now()}
+	if err := begin(); err != nil {
+		return 0, admin.Status{}, err
+	}
+	admitted := make(chan error, 1)
+	var ready time.Duration
+	go func() {
+		var mu sync.Mutex
+		serving := p.c.Without(p.victims...)
+		admitted <- harness.Each(p.victims, func(n *harness.Node) error {
+			err := n.AwaitReady(ctx)
+			mu.Lock()
+			defer mu.Unlock()
+			serving, ready = append(serving, n), time.Since(healing.from)
+			p.use(serving)
+			return err
+		})
+	}()
+	var status admin.AnyStatus
+	err := p.victims[0].Watch(ctx, func(ctx context.Context) (err error) {
+		status, err = threeCopies.await(ctx, p.c.Nodes[0].Admin)
+		return err
+	})
+	healing.to = time.Now()
+	if err := errors.Join(err, <-admitted); err != nil {
+		return 0, status.Status, err
+	}
+	p.env.say("ready after %.3f s, and three copies after %.3f s", ready.Seconds(), healing.seconds())
+	p.report.add("ready_seconds", ready.Seconds())
+	p.heals = append(p.heals, healing)
+	p.catchUp(ctx) // every request that fell due must leave
+	return healing.seconds(), status.Status, nil
+}
+
+// catchUp waits until a write and a query that are due from now on have taken no longer than in the calm, or for a few
+// calms. So a queue that a backlog has left is not blamed on a heal.
+func (p *pool) catchUp(ctx context.Context) {
+	const calms, pause = 4, 20 * time.Millisecond
+	began := time.Now()
+	keepsUp := func(r *loadgen.Record) bool {
+		all := r.All()
+		return len(all) > 0 && all[len(all)-1].Due.After(began) && all[len(all)-1].Took <= p.calmP99
+	}
+	for loadgen.Sleep(ctx, pause) && time.Since(began).Seconds() < calms*p.calm.seconds() {
+		if keepsUp(&p.drivers[0].Writes) && keepsUp(&p.drivers[0].Queries) {
+			return
+		}
+	}
+	p.overloaded = true
+}
+
+// repeat calls round, which times one heal and returns its bytes, until there are enough requests. The report keeps
+// the figures that round added for the heal of median time, whose bytes and seconds are returned.
+func (p *pool) repeat(ctx context.Context, round func(context.Context) (int64, error)) (int64, float64, error) {
+	type outcome struct {
+		report  Report
+		bytes   int64
+		seconds float64
+	}
+	var outcomes []outcome
+	base := *p.report
+	base.Figures, base.Misses = slices.Clip(base.Figures), slices.Clip(base.Misses)
+	for enough := false; !enough && len(p.heals) < maxPooledHeals; {
+		*p.report = base
+		bytes, err := round(ctx)
+		if err == nil {
+			_, err = converged.await(ctx, p.c.Nodes[0].Admin)
+		}
+		if err != nil {
+			return 0, 0, err
+		}
+		outcomes = append(outcomes, outcome{*p.report, bytes, p.heals[len(p.heals)-1].seconds()})
+		t := p.traffic()
+		enough = min(len(t.writes.during(p.heals...)), len(t.queries.during(p.heals...))) >= p.Requests
+	}
+	slices.SortFunc(outcomes, func(a, b outcome) int { return cmp.Compare(a.seconds, b.seconds) })
+	median := outcomes[len(outcomes)/2]
+	*p.report = median.report
+	p.report.add("heals", float64(len(outcomes)))
+	p.report.add("fastest_heal_seconds", outcomes[0].seconds)
+	p.report.add("slowest_heal_seconds", outcomes[len(outcomes)-1].seconds)
+	return median.bytes, median.seconds, nil
+}
+
+// addTraffic reports what clients felt. The load must have stopped, or the slowest requests could be missing.
+func (p *pool) addTraffic() {
+	p.report.addPooled(p.traffic(), p.calm, p.heals, harness.URLs(p.victims...), p.Requests)
+	if p.overloaded {
+		p.report.Misses = append(p.report.Misses, "requests stayed slow before or after a heal: the load may be too much")
+	}
+}
+
+// addPooled records how the requests that fell due in some heals fared, beside those of a calm.
+// Each kind should have at least enough, and some went through the URLs of the nodes that returned.
+func (r *Report) addPooled(t traffic, calm window, heals []window, returned []string, enough int) {
+	var failed int
+	var late []time.Duration
+	for i, all := range []requests{t.writes, t.queries} {
+		kind := [...]string{"write", "query"}[i]
+		before, during := all.in(calm), all.during(heals...)
+		whole := loadgen.Summarize(during, nil)
+		failed += before.Failed + whole.Failed
+		r.addRequests("calm_"+kind, before, 1)
+		r.addRequests("healing_"+kind, whole, minServedShare)
+		r.atMost(kind+"_p99_over_calm", whole.P99/before.P99, maxP99Ratio)
+		r.addRequests("returned_"+kind, loadgen.Summarize(during, func(req loadgen.Request) bool { return slices.Contains(returned, req.URL) }), 0)
+		if least := min(before.Requests, whole.Requests); least < enough {
+			r.Misses = append(r.Misses, fmt.Sprintf("a %s p99 rests on only %d requests", kind, least))
+		}
+		for _, req := range all.during(calm) {
+			late = append(late, req.Late)
+		}
+	}
+	largest := func(req loadgen.Request) bool { return req.Largest }
+	if slices.ContainsFunc(t.writes, func(req loadgen.Request) bool { return !req.Largest }) {
+		during, before := loadgen.Summarize(t.writes.during(heals...), largest), loadgen.Summarize(t.writes.during(calm), largest)
+		r.add("largest_write_count", float64(during.Requests))
+		r.add("largest_write_p99_over_calm", during.P99/before.P99)
+	}
+	r.add("failed", float64(failed))
+	r.atMost("calm_sent_late_p99_ms", loadgen.Quantile(late, 0.99), float64(onTime.Milliseconds()))
+
+	phases := []phase{{"calm", calm}}
+	for _, w := range heals {
+		phases = append(phases, phase{"healing", w})
+	}
+	r.Timeline = t.timeline(phases...)
+	r.Headline = []string{
+		"heals", "heal_seconds", "share_of_plain_copy_rate", "share_of_busiest_disks_rate",
+		"write_p99_over_calm", "healing_write_p99_ms", "calm_write_p99_ms",
+		"query_p99_over_calm", "healing_query_p99_ms", "calm_query_p99_ms",
+		"failed", "calm_rows_per_cpu_second", "calm_busy_share", "load_factor",
+	}
+}

@@ -1,0 +1,41 @@
+package bench
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+)
+
+func TestOnlyRequestsDueInAHealArePooled(t *testing.T) {
+	began := time.Unix(1000, 0)
+	second := func(n int) window {
+		return window{began.Add(time.Duration(n) * time.Second), began.Add(time.Duration(n+1) * time.Second)}
+	}
+	// Second 0 is the calm, 2 and 4 are heals, and the seconds between are far worse than either.
+	var rs requests
+	for n, took := range []int{2, 900, 3, 900, 10, 900} {
+		for i := range 100 {
+			due := second(n).from.Add(time.Duration(i) * 10 * time.Millisecond)
+			rs = append(rs, loadgen.Request{Due: due, Took: time.Duration(took) * time.Millisecond, URL: []string{"stayed", "returned"}[i%2]})
+		}
+	}
+	rs[100].Err, rs[200].Err = errors.New("while away"), errors.New("while healing")
+
+	r := &Report{Name: "heal"}
+	r.addPooled(traffic{rs, rs}, second(0), []window{second(2), second(4)}, []string{"returned"}, 150)
+	var text strings.Builder
+	r.Print(&text)
+	for name, want := range map[string]float64{"healing_write_count": 200, "returned_query_count": 100, "query_p99_over_calm": 5} {
+		got, _ := r.Get(name)
+		assert.InDelta(t, want, got, 0, name)
+	}
+	for _, miss := range []string{"write_p99_over_calm is 5, above 2", "first of 1 failures: while healing", "rests on only 100 requests"} {
+		assert.Contains(t, text.String(), miss)
+	}
+	assert.Regexp(t, `\nheal: write_p99_over_calm=5 .* failed=2\n$`, text.String())
+}

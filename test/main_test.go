@@ -124,7 +124,7 @@ type fixture struct {
 // all its rows fall on yesterday.
 func start(t *testing.T, cfg harness.Config, workload loadgen.Config) *fixture {
 	ctx := parallel(t)
-	cfg.Binary, cfg.Dir, cfg.Nodes = binary, t.TempDir(), max(cfg.Nodes, 3)
+	cfg.Binary, cfg.Dir, cfg.Nodes = cmp.Or(cfg.Binary, binary), t.TempDir(), max(cfg.Nodes, 3)
 	cfg.TLS, cfg.Bucket = cfg.TLS || *everywhereTLS, cmp.Or(cfg.Bucket, *everywhereBucket)
 	t.Cleanup(func() { inspectLogs(t, cfg.Dir) })
 	c, err := harness.Start(ctx, cfg)

@@ -44,7 +44,7 @@ The purges went into the claim's CBOR map, and not into `lineage.Claim`, so no c
 - Rows that are purged meanwhile stay in the superseded history until it goes.
 - A new history takes no last copies from an old one. While the cluster has a hole that only the old one can fill, backups are `partial`.
 - After an undone purge, a restore fills no hole on that tenant's keys from a backup that recorded the purge. In backups of 0.5.0 and earlier a plain `--undo` looks the same, and has the same effect.
-- A footer grows by the name and 12 bytes for each tenant on its keys that has a purge on or after its day.
+- A footer grows by the name and 13 bytes for each tenant on its keys that has a purge on or after its day. So a purged tenant's name is in new places' files too, as it is in their manifests.
 
 ## What it does not see
 

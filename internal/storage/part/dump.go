@@ -19,7 +19,7 @@ func Dump(w io.Writer, r *Reader, withRows bool) error {
 	fmt.Fprintf(out, "part     %v (version %d)\nday      %v\nkeys     %v\nextent   %v\n", f.ID, version, f.Day, f.Keys, f.Extent)
 	fmt.Fprintf(out, "claim    %v of %v into %d parts, on node %q\n", f.Claim.Kind, f.Claim.Inputs, len(f.Claim.Outputs), f.Claim.Node)
 	for _, p := range f.Purges {
-		fmt.Fprintf(out, "purged   %s before %d\n", p.Tenant, p.Before)
+		fmt.Fprintf(out, "tenants purged: %s before %s\n", p.Tenant, time.UnixMilli(p.Before).UTC().Format(time.RFC3339Nano))
 	}
 	fmt.Fprintf(out, "tenants  %s\ntimes    %s\n", strings.Join(f.Tenants, " "), timeRange(f.MinTime, f.MaxTime))
 	fmt.Fprintf(out, "size     %d bytes, %d blocks, %d series, %d rows\n", f.Size, len(f.Blocks), f.Series, f.Rows)

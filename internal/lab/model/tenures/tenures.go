@@ -1,4 +1,4 @@
-// Package tenures models control machines that run on after they were replaced, which is rule 16 of docs/guarantees.md.
+// Package tenures models control machines that run on after they were replaced, which is rules 16 and 17 of docs/guarantees.md.
 //
 // Both controls begin with the same record of one shard. The old one moves node 2's seat to node 3, and the new one
 // changes the record in some other way. Any message may be lost, so nothing has to tell the old one to stop.
@@ -32,7 +32,7 @@ func Checks() []search.Check {
 		checks = append(checks, search.Needs(name, model{without: clause}, clause, search.ShortAnswer))
 	}
 	const start = "two controls, of which the new one marks a start"
-	return append(checks,
+	return append(append(checks, ruleChecks()...),
 		search.Holds(start, model{marks: true}, search.WholeAnswer, search.Doubted),
 		search.Needs(start, model{marks: true, without: bothFirst}, bothFirst, search.ShortAnswer))
 }

@@ -18,6 +18,13 @@ groups:
         annotations:
           summary: Two members of a shard lost their memory together. Queries on it are refused, and perhaps writes.
           description: Run `stemma holes`.
+      - alert: StemmaRulesUnconfirmed
+        expr: max by (cluster, job) (stemma_node_unconfirmed_rules) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: A rebuild of control left the deletion or retention of {{ $value }} tenants unconfirmed. The rows in question get a 503, and none is purged.
+          description: Run `stemma tenants confirm --dry-run`.
       - alert: StemmaRowsOnOneCopy
         # Every node exports the same stemma_cluster_ figures. A node's own wants count too, in case it has none of those.
         # A node that is cut off, alone or with a few others, takes live copies for lost.

@@ -22,6 +22,18 @@ tests:
       - eval_time: 0m
         expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
         exp_samples: [{ labels: '{alertname="StemmaDoubt"}', value: 1 }]
+  - name: unconfirmed rules page once they have lasted
+    interval: 1m
+    input_series:
+      - { series: 'stemma_node_unconfirmed_rules{job="stemma",instance="n0"}', values: '2x5' }
+      - { series: 'stemma_node_unconfirmed_rules{job="stemma",instance="n1"}', values: '2x5' }
+    promql_expr_test:
+      - eval_time: 1m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
+        exp_samples: []
+      - eval_time: 2m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="StemmaAbsent"})
+        exp_samples: [{ labels: '{alertname="StemmaRulesUnconfirmed"}', value: 1 }]
   - name: rows on one copy page only if they stay so
     interval: 1m
     input_series:

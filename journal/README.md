@@ -27,6 +27,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Control in its own processes](control-processes.md) |
 | | [Hide, then purge, on the word of most machines](hide-then-purge.md) |
 | | [Deleting a tenant is a line in time](deleting-tenants.md) |
+| | [Rival controls' rules are joined, or left unconfirmed](rival-rules.md) |
 | | [Placement](placement.md) |
 | | [Joining shards](joining-shards.md) |
 | | [Where shelves go](shelves.md) |

@@ -78,7 +78,8 @@ func TestATenantIsHiddenBroughtBackAndPurged(t *testing.T) {
 
 	refuse(t, f.operator("tenants", "delete", doomed), "give a reason")
 	refuse(t, f.operator("tenants", "delete", "SVC-5121", "--reason=left"), "no node has rows")
-	succeed(t, f.operator("tenants", "delete", doomed, "--now", "--dry-run"))
+	refuse(t, f.operator("tenants", "delete", doomed, "--dry-run"), "give a reason")
+	succeed(t, f.operator("tenants", "delete", doomed, "--reason=left", "--now", "--dry-run"))
 	requireRows(doomed, 3, f.Nodes...)
 	succeed(t, f.operator("tenants", "delete", doomed, "--reason=left"))
 	requireRows(doomed, 0, f.Nodes...)
@@ -113,5 +114,117 @@ func TestATenantIsHiddenBroughtBackAndPurged(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, save(doomed, 0))
 	requireRows(doomed, 0, f.Nodes...)
 	requireRows(namesake, 3, f.Nodes...)
+	f.must(f.Check(f.ctx, f.d))
+}
+
+// A node is down while a tenant is reset. One of its rows is a histogram from a sender whose clock is ahead, which a later query could take as its lead-in.
+func TestANameIsReopenedOnlyOnceNoNodeHasItsRows(t *testing.T) {
+	const name, secret = "acme", "card_number"
+	f := start(t, harness.Config{}, loadgen.Config{Series: 60})
+	saveHistogram := func(at time.Time) int {
+		const one = `{"schema":0,"zero_threshold":0,"sum":1,"positive_spans":[{"offset":0,"length":1}],"integer":{"count":1,"zero_count":0,"positive":[1]}}`
+		status, _ := f.as(name, f.peers[0], "/api/v1/import",
+			fmt.Sprintf(`{"metric":{"__name__":"h"},"timestamps":[%d],"values":[null],"histograms":{"0":%s}}`, at.UnixMilli(), one))
+		return status
+	}
+	status, text := f.as(name, f.victim, "/api/v1/import", line(`"__name__":"`+secret+`"`, 1))
+	require.Equal(t, http.StatusNoContent, status, text)
+	require.Equal(t, http.StatusNoContent, saveHistogram(time.Now().Add(9*time.Minute)))
+	f.converge()
+
+	f.must(f.victim.Stop(f.ctx))
+	succeed(t, f.operator("tenants", "delete", name, "--reason=sent secrets", "--now"))
+	kept, err := filesWith(f.victim, secret)
+	f.must(err)
+	require.NotEmpty(t, kept)
+	refuse(t, f.operator("tenants", "reopen", name), "until every node has shown that its rows are gone")
+	require.Equal(t, http.StatusForbidden, saveHistogram(time.Now()))
+
+	f.must(f.victim.Run(f.ctx))
+	f.must(harness.Await(f.ctx, "the reopening", time.Second, func(context.Context) error { return f.operator("tenants", "reopen", name).Run() }))
+	for _, n := range f.Nodes {
+		left, err := filesWith(n, secret)
+		f.must(err)
+		require.Empty(t, left)
+		status, text := f.as(name, n, fmt.Sprintf("/api/v1/query?query=h[1h]&time=%d", time.Now().Add(20*time.Minute).Unix()), "")
+		require.Equal(t, http.StatusOK, status, text)
+		require.Contains(t, text, `"result":[]`)
+	}
+}
+
+// Control loses every disk twice. Running nodes bear the rules out. After a power cut that also costs a node its disk, nothing does.
+func TestARebuildConfirmsTheRulesOrLeavesThatToTheOperator(t *testing.T) {
+	const gone, back = "gone", "back"
+	f := start(t, harness.Config{}, loadgen.Config{Series: 300, Tenants: 3})
+	stopLoad := f.d.Start(f.ctx, loadgen.Plan{Rate: 3000, Senders: 2}, 0)
+	expect := func(name, call, body string, want int, phrase string) {
+		t.Helper()
+		for _, n := range f.Nodes {
+			status, text := f.as(name, n, "/api/v1/"+call, body)
+			require.Equal(t, want, status, text)
+			require.Contains(t, text, phrase)
+		}
+	}
+	loseControl := func(meanwhile func()) {
+		for _, c := range f.Control {
+			f.must(c.Kill(f.ctx))
+			f.must(os.RemoveAll(c.Dir))
+		}
+		meanwhile()
+		for _, c := range f.Control {
+			f.must(c.Start())
+		}
+	}
+	row := line(`"__name__":"m"`, 1)
+	for _, name := range []string{gone, back} {
+		expect(name, "import", row, http.StatusNoContent, "")
+		succeed(t, f.operator("tenants", "delete", name, "--reason=left"))
+	}
+
+	loseControl(func() { expect(gone, "query?query=m", "", http.StatusOK, `"result":[]`) })
+	f.awaitStatus("the rebuild", func(s admin.Status) bool { return s.Control.Up && s.Converged && !s.Control.Rebuilding })
+	require.Contains(t, succeed(t, f.operator("tenants", "confirm")), "Every rule is confirmed")
+	expect(gone, "query?query=m", "", http.StatusOK, `"result":[]`)
+	f.must(stopLoad())
+	require.Empty(t, f.d.Writes.Summarize(nil).FirstError)
+	f.must(f.Check(f.ctx, f.d))
+
+	loseControl(func() {
+		for _, n := range f.Nodes {
+			f.must(n.Kill(f.ctx))
+			f.must(n.DropSeal())
+		}
+		f.must(f.victim.Wipe(f.ctx))
+		for _, n := range f.Nodes {
+			f.must(n.Start())
+		}
+	})
+	f.awaitStatus("the unconfirmed rules", func(s admin.Status) bool {
+		return s.Doubts > 0 && strings.Contains(strings.Join(s.Warnings, ""), "2 tenants is unconfirmed")
+	})
+	f.must(harness.Await(f.ctx, "the end of the doubts", time.Second, func(ctx context.Context) error {
+		dismissed := f.operator("holes", "dismiss", "--all").Run()
+		status, err := f.peers[0].Admin.Status(ctx)
+		if err == nil && !status.Converged {
+			err = errors.Join(dismissed, fmt.Errorf("not converged: %q", status.Reasons))
+		}
+		return err
+	}))
+	expect(gone, "query?query=m", "", http.StatusServiceUnavailable, "unconfirmed")
+	expect(gone, "export?match[]=m", "", http.StatusServiceUnavailable, "unconfirmed")
+	expect(gone, "labels", "", http.StatusServiceUnavailable, "unconfirmed")
+	expect(gone, "import", row, http.StatusServiceUnavailable, "unconfirmed")
+	require.Equal(t, "unconfirmed", ask[admin.Tenants](f, "tenants", "show", gone).Tenants[0].State)
+	unconfirmed, err := f.victim.Counter(f.ctx, "stemma_node_unconfirmed_rules")
+	f.must(err)
+	require.Equal(t, 2, int(unconfirmed))
+
+	succeed(t, f.operator("tenants", "delete", back, "--undo"))
+	expect(back, "query?query=m", "", http.StatusOK, `"1"]`)
+	require.Contains(t, succeed(t, f.operator("tenants", "confirm", "--dry-run")), "gone: its deletion of")
+	refuse(t, f.operator("tenants", "confirm", "Gone"), "names are case-sensitive")
+	succeed(t, f.operator("tenants", "confirm"))
+	expect(gone, "query?query=m", "", http.StatusOK, `"result":[]`)
+	expect(gone, "import", row, http.StatusForbidden, "is deleted")
 	f.must(f.Check(f.ctx, f.d))
 }

@@ -17,6 +17,7 @@ type tenantsCmd struct {
 	Delete    deleteTenantCmd    `cmd:"" help:"Hide a tenant's rows and refuse its writes. The rows are purged a day later."`
 	Reopen    reopenTenantCmd    `cmd:"" help:"Let the name of a purged tenant take new rows."`
 	Retention tenantRetentionCmd `cmd:"" help:"Keep tenants' rows for less time than the cluster's --retention."`
+	Confirm   confirmRulesCmd    `cmd:"" help:"Let the deletions and retentions that a rebuild of control left unconfirmed take effect."`
 }
 
 // call makes one request about tenants, and prints the reply.
@@ -65,6 +66,15 @@ type reopenTenantCmd struct {
 
 func (c *reopenTenantCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
 	return tenants.call(func(client *admin.Client) (admin.Tenants, error) { return client.ReopenTenant(ctx, c.Name) })
+}
+
+type confirmRulesCmd struct {
+	Names  []string `arg:"" name:"name" optional:"" help:"The tenants. The default is all whose rules are unconfirmed."`
+	DryRun bool     `help:"Only list what would be hidden and purged."`
+}
+
+func (c *confirmRulesCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
+	return tenants.call(func(client *admin.Client) (admin.Tenants, error) { return client.ConfirmRules(ctx, c.Names, c.DryRun) })
 }
 
 type tenantRetentionCmd struct {

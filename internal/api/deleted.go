@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"net/http"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -9,17 +10,40 @@ import (
 // checkDeleted refuses the rows of a tenant that is deleted. Senders do not retry a 403.
 func (s *server) checkDeleted(name string) error {
 	if s.Tenant(name).Deletion != nil {
-		return fail(http.StatusForbidden, "tenant %q is deleted, and takes no rows", name)
+		return errDeleted(name)
 	}
 	return nil
 }
 
-// checkBatch is checkDeleted for rows that are about to be saved. By an old rule, they could outlast the tenant's purge.
+func errDeleted(name string) error {
+	return fail(http.StatusForbidden, "tenant %q is deleted, and takes no rows", name)
+}
+
+// checkBatch is checkRule for rows that are about to be saved. By an old rule, they could outlast the tenant's purge.
 func (s *server) checkBatch(q *request, batch *rows.Batch) error {
 	if s.RenewRule != nil {
 		if err := s.RenewRule(q.writeContext(), batch); err != nil {
 			return unavailable("%v", err)
 		}
 	}
-	return s.checkDeleted(q.lease.tenant)
+	return s.checkRule(q.lease.tenant, batch)
+}
+
+// checkRule refuses a batch of which the tenant's rule now hides any row. It is also called once
+// the batch is saved, since the members that saved it may have brought a later rule.
+func (s *server) checkRule(name string, batch *rows.Batch) error {
+	rule := s.Tenant(name)
+	if rule.Deletion != nil {
+		return errDeleted(name)
+	}
+	if batch.Len() == 0 || rule.SureFrom() == math.MinInt64 {
+		return nil
+	}
+	switch oldest, _ := batch.Bounds(); {
+	case oldest < rule.From():
+		return unavailable("the rule of tenant %q changed during the write, and hides some of its rows; send it again", name)
+	case oldest < rule.SureFrom():
+		return unavailable("the deletion or retention of tenant %q is unconfirmed; see `stemma tenants confirm`", name)
+	}
+	return nil
 }

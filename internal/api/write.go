@@ -213,6 +213,9 @@ func (s *server) save(q *request) error {
 		q.quota.ReturnRows(batch.Len())
 		return unavailable("the rows may not be saved, and can safely be sent again: %v", err)
 	}
+	if err := s.checkRule(q.lease.tenant, batch); err != nil {
+		return err
+	}
 	q.samples += batch.Len() - histograms
 	q.histograms += histograms
 	return nil

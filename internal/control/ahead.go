@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
-	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
 // A node that has seen more than control remembers usually shows that control has lost records.
@@ -38,7 +37,7 @@ func (d *draft) uphold(ts testimonies) {
 	d.Rebuilding = false
 	for _, t := range ts.ahead(&d.state) {
 		d.editNode(t.Node).Ahead = t.Seen
-		d.keepUndone(t.Tenants)
+		d.heedRules(t.Tenants)
 		cause := fmt.Sprintf("the disk of %s has seen more than control and the other nodes remember", t.Node)
 		for _, r := range slices.Clone(d.table) {
 			if !r.Involves(t.Node) && len(quorum.Table(t.Records).Overlapping(r.Keys)) == 0 {
@@ -53,23 +52,6 @@ func (d *draft) uphold(ts testimonies) {
 		}
 	}
 	d.finishForgetting()
-}
-
-// keepUndone undoes the deletions that a disk's newer rules, which may be nil, have undone. Its word is enough to keep rows.
-func (d *draft) keepUndone(rules *tenant.Rules) {
-	if rules == nil {
-		return
-	}
-	var undone []*tenant.Rule
-	for _, own := range d.tenants.List {
-		if theirs := rules.Of(own.Name); theirs.Version > own.Version && theirs.Deletion == nil && own.Deletion != nil && !own.DeletedForGood() {
-			undone = append(undone, own.Clone())
-			undone[len(undone)-1].Deletion = nil
-		}
-	}
-	if len(undone) > 0 {
-		d.putRules(undone)
-	}
 }
 
 // finishForgetting announces the nodes that were forgotten during a rebuild, which changes nothing else while it lasts.

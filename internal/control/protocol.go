@@ -62,8 +62,9 @@ type Identity struct {
 	Addr string
 	// Cluster is 0 if the start has seen no records, or only those of a release without identities.
 	Cluster quorum.ClusterID
-	// TenantsVersion is that of the tenants' rules that control has told the start.
-	TenantsVersion quorum.Epoch `cbor:",omitempty"`
+	// TenantsVersion and TenantsHistory are those of the tenants' rules that control has told the start.
+	TenantsVersion quorum.Epoch   `cbor:",omitempty"`
+	TenantsHistory tenant.History `cbor:",omitzero"`
 	// Ordered is the version of the Orders that it has, and OrderedBy their Writer.
 	Ordered   quorum.Epoch `cbor:",omitempty"`
 	OrderedBy uint64       `cbor:",omitempty"`
@@ -122,6 +123,7 @@ type Registration struct {
 	// Shards names the records and hints that the disk remembers, and TenantsVersion its rules.
 	Shards         []quorum.Ref
 	TenantsVersion quorum.Epoch
+	TenantsHistory tenant.History `cbor:",omitzero"`
 	// Tenure is the one that the start before followed, and Ordered and OrderedBy name its Orders.
 	Tenure    Tenure
 	Ordered   quorum.Epoch
@@ -136,6 +138,7 @@ func (r *Registration) identity() Identity {
 	return Identity{
 		Node: r.Node.ID, Seen: r.Seen, Formed: r.Formed, Addr: r.Node.Addr, Cluster: r.Cluster, Build: r.Build, ClusterVersion: r.ClusterVersion,
 		TenantsVersion: r.TenantsVersion, Tenure: r.Tenure, EraFrom: r.EraFrom, Ordered: r.Ordered, OrderedBy: r.OrderedBy, Kept: r.Kept,
+		TenantsHistory: r.TenantsHistory,
 	}
 }
 
@@ -183,6 +186,9 @@ type Heartbeat struct {
 	VersionStored compat.Version `cbor:",omitempty"`
 	// OrdersStored is the same for the Orders.
 	OrdersStored quorum.Epoch `cbor:",omitempty"`
+	// TenantsStoredBy is the tenure that made those rules. OverhearsTenants says that peers have told the node of others.
+	TenantsStoredBy  uint64 `cbor:",omitempty"`
+	OverhearsTenants bool   `cbor:",omitempty"`
 	// EraStored is the Era of the tenure that it would follow after a restart. Shards is no older than that.
 	EraStored uint64 `cbor:",omitempty"`
 	Health    health.Report

@@ -1,56 +1,149 @@
 package control
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
-// Control machines that were replaced can go on changing the tenants' rules, so the table with the highest version
-// may lack changes that an operator was told of. In one history it lacks none, and nothing here alters it.
+// Control machines that were replaced or put back can go on changing the tenants' rules. A node whose table
+// control's does not cover therefore has control rebuilt, and the rebuild joins all tables (rule 17).
 
-// joinBranches returns the newest table with what only the state or another witness has.
-// A disk that may be from a copy of the cluster adds nothing.
-func (s *state) joinBranches(newest tenant.Rules, witnesses []*Testimony) tenant.Rules {
-	joined, seen := newest, map[*tenant.Rules]bool{}
-	for _, w := range witnesses {
-		if w.Tenants != nil && w.current() && !seen[w.Tenants] {
-			seen[w.Tenants] = true
-			joined = joinRules(joined, *w.Tenants, w.Tenants.Version, false)
-		}
-	}
-	// This tenure changed a rule only once it had compared half the shards. No other can have had its own change confirmed since.
-	return joinRules(joined, s.tenants, max(s.Inherited, s.tenants.Base), s.UndoneAfter == nil)
+// SetTenants has the Identity name a table of rules.
+func (id *Identity) SetTenants(rules tenant.Rules) {
+	id.TenantsVersion, id.TenantsHistory = rules.Version, rules.History
 }
 
-// joinRules takes each tenant's later rule, or that of other if its version is above prevailsAbove. No purge is taken back.
-// If other was confirmed when it changed, it would have heard of any floor that a purge could follow.
-func joinRules(rules, other tenant.Rules, prevailsAbove quorum.Epoch, confirmed bool) tenant.Rules {
-	var joined []*tenant.Rule
-	for _, theirs := range other.List {
-		switch ours := rules.Of(theirs.Name); {
-		case theirs.Version > prevailsAbove && confirmed:
-			joined = append(joined, keepPurge(theirs, ours, ours.Purged))
-		case other.Version < rules.Base: // a rebuild has overruled it
-		case theirs.Version > min(ours.Version, prevailsAbove):
-			joined = append(joined, keepPurge(theirs, ours, ours.Floor))
-		default:
-			joined = append(joined, keepPurge(ours, theirs, theirs.Floor))
-		}
-	}
-	return rules.With(rules.Version, joined)
+func (id *Identity) tenants() tenant.Rules {
+	return tenant.Rules{Version: id.TenantsVersion, History: id.TenantsHistory}
 }
 
-// keepPurge returns the rule that won, with what the other has given up below a floor.
-func keepPurge(won, lost *tenant.Rule, floor int64) *tenant.Rule {
-	r := won.Clone()
-	if floor > r.Floor && floor == lost.Floor && lost.DeletedForGood() {
-		r.Deletion = lost.Deletion
+// lacksRules reports whether a node's table has anything that the state's lacks.
+func (s *state) lacksRules(id Identity) bool {
+	return s.hidesRules(id) || id.TenantsVersion > s.TenantsVersion || !s.tenants.Covers(id.tenants())
+}
+
+// rulesFor returns the rules that a node lacks.
+func (s *state) rulesFor(id Identity) *tenant.News {
+	switch {
+	case s.awaitsRules(id.Node):
+		return nil
+	case !s.tenants.Stamped() && id.Tenure.ID != s.tenureFor().ID:
+		return s.tenants.After(0) // another tenure may have given its version to other rules
 	}
-	r.RaiseFloor(floor)
-	r.Purged = max(r.Purged, lost.Purged)
-	if floor == lost.Floor {
-		r.AnnexFloor = max(r.AnnexFloor, lost.AnnexFloor)
+	return s.tenants.For(id.tenants())
+}
+
+// storesRules returns a test of whether a heartbeat is from a node that has stored the state's rules up to a version.
+func (s *state) storesRules(version quorum.Epoch) func(*Heartbeat) bool {
+	return func(hb *Heartbeat) bool {
+		return hb.TenantsStored >= version && hb.TenantsStoredBy == s.TenantsHistory.Writer
 	}
-	r.AnnexFloor, r.AnnexPurged = max(r.AnnexFloor, lost.AnnexPurged), max(r.AnnexPurged, lost.AnnexPurged)
-	return r
+}
+
+// stampsRules reports whether each change of the rules gets a stamp.
+func (s *state) stampsRules() bool { return s.version() >= compat.V7 }
+
+// settlingDue returns the step, if any, that takes this tenure's table towards overruling all that it has not heard of.
+// The table gets the tenure's stamp, and once enough nodes have stored that it says so. The caller holds t.mu.
+func (t *term) settlingDue(s *state) (stamp, settle bool) {
+	switch h := s.TenantsHistory; {
+	case !s.stampsRules():
+		return false, false
+	case h.Writer != s.Tenure.ID:
+		overhears := func(id quorum.NodeID) bool { return t.presence(id).beat != nil && t.presence(id).beat.OverhearsTenants }
+		return s.TenantsVersion > 0 || slices.ContainsFunc(s.ids, overhears), false
+	default:
+		unsettled := h.Settled.Tenure != s.Tenure.ID || h.Settled.Version < s.TenantsBase
+		return false, unsettled && s.TenantsVersion > 0 && t.survivesRebuild(s, s.storesRules(s.TenantsVersion))
+	}
+}
+
+// settleRules takes that step. The caller holds t.mu, and has passed checkRules.
+func (t *term) settleRules(d *draft) {
+	stamp, settle := t.settlingDue(&d.state)
+	if settle {
+		d.tenants.History.Settled = d.tenants.Stamp()
+	}
+	if stamp || settle {
+		d.putRules(nil)
+	}
+}
+
+// makeFirm has the last change outlive this tenure's branch, even if a rival overrules that.
+func (d *draft) makeFirm() {
+	if d.tenants.Stamped() {
+		d.tenants.History.Firm = d.tenants.Stamp()
+		d.TenantsHistory = d.tenants.History
+	}
+}
+
+// newestRules returns the table that a rebuild is to have. The caller has yet to change the state.
+func (s *state) newestRules(ts testimonies, v verdict) tenant.Rules {
+	var tables []tenant.Rules
+	seen := map[*tenant.Rules]bool{nil: true}
+	for _, w := range ts.witnesses() {
+		if !seen[w.Tenants] {
+			tables, seen[w.Tenants] = append(tables, *w.Tenants), true
+		}
+	}
+	if !s.tenants.Stamped() && !slices.ContainsFunc(tables, tenant.Rules.Stamped) {
+		return s.newestRulesV6(ts.witnesses())
+	}
+	joined := tenant.Join(append(tables, s.tenants.Facing(tables))...)
+	if !ts.recallEveryCommand(v) {
+		joined.List = slices.Clone(joined.List)
+		for i, r := range joined.List {
+			joined.List[i] = r.Suspended()
+		}
+	}
+	return joined
+}
+
+// recallEveryCommand reports whether some witness has each command that succeeded. Two voters of most shards
+// stored it, so it is enough to hear, of half the shards, all the voters or two that cannot be old copies.
+func (ts testimonies) recallEveryCommand(v verdict) bool {
+	current := maps.Clone(ts)
+	maps.DeleteFunc(current, func(_ quorum.NodeID, t *Testimony) bool { return !t.current() })
+	var recalled int
+	for _, r := range v.table {
+		forgets := func(id quorum.NodeID) bool { return !ts.remembers(v, id, r) }
+		if current.attests(v, r) || !slices.ContainsFunc(involved(r), forgets) {
+			recalled++
+		}
+	}
+	return 2*recalled >= len(v.table)
+}
+
+// heedRules takes from the rules of a disk that is alone ahead, which may be nil, what keeps rows. What more they hide is unconfirmed.
+func (d *draft) heedRules(rules *tenant.Rules) {
+	switch {
+	case rules == nil:
+	case !rules.Stamped() && !d.tenants.Stamped():
+		d.keepUndone(rules)
+	case !d.tenants.Covers(*rules):
+		changed := d.tenants.Heeding(*rules)
+		for _, r := range changed {
+			r.WaitAgain(d.Waited)
+		}
+		d.putRules(changed)
+	}
+}
+
+// checkNoRivalPurges fails while a node could still take a rival's purge of rows that an unconfirmed rule has yet to give up.
+// One that has stored that rule takes no table without it. The caller holds t.mu.
+func (t *term) checkNoRivalPurges(d *draft, r *tenant.Rule) error {
+	unheard := slices.DeleteFunc(slices.Clone(d.ids), func(id quorum.NodeID) bool {
+		hb := t.presence(id).beat
+		return d.nodes[id].Node.Forgotten || d.drained(id) || (hb != nil && d.storesRules(r.Version)(hb))
+	})
+	if len(unheard) == 0 {
+		return nil
+	}
+	return fmt.Errorf("other control machines had begun to purge tenant %q, and may have reached %s; "+
+		"start those, or `stemma forget` the ones that are gone for good", r.Name, nameNodes(unheard))
 }

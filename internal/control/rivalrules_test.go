@@ -7,7 +7,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 )
 
 var hidden, purged = &tenant.Deletion{Stage: tenant.InGrace}, &tenant.Deletion{Stage: tenant.Hurried}
@@ -24,7 +23,7 @@ func rebuiltRule(own, witness tenant.Rules, running bool) tenant.Rule {
 	if running {
 		w.Start = 1
 	}
-	r := *s.newestRules([]*Testimony{w}).Of("acme")
+	r := *s.newestRulesV6([]*Testimony{w}).Of("acme")
 	r.Name, r.Version = "", 0
 	return r
 }
@@ -77,12 +76,4 @@ func TestARebuildKeepsTheChangesOfRulesOnBothBranches(t *testing.T) {
 	} {
 		require.Equal(t, c.want, rebuiltRule(c.own, c.witness, !c.unsealed), name)
 	}
-}
-
-// The tenure has inherited its undo, as after a restart of all control processes.
-func TestKnownAnInheritedUndoOutlivesAChangeOfTheSameRuleByReplacedMachines(t *testing.T) {
-	known.Fails(t, "old-control-rules-win", "the undo is gone", func(t *testing.T) {
-		undone, retained := tenant.Rule{Version: 9}, tenant.Rule{Version: 20, Deletion: hidden, Retention: 3}
-		require.Nil(t, rebuiltRule(rulesAt(9, undone), rulesAt(20, retained), true).Deletion, "the undo is gone")
-	})
 }

@@ -46,21 +46,25 @@ func (d *draft) endGrace(r *tenant.Rule, stage tenant.Stage) error {
 // keepTenants moves the lines that are due. Its caller must then
 // start t.confirmedFor again. The caller holds t.mu.
 func (t *term) keepTenants(d *draft) {
-	if len(d.tenants.List) == 0 || d.checkRules() != nil {
+	if d.checkRules() != nil {
 		return // and no time counts while an operator could not stop it
+	}
+	if t.settleRules(d); len(d.tenants.List) == 0 {
+		return
 	}
 	d.Waited, d.UndoneAfter = t.waited(d), nil
 	now, ripe, stored := t.expiryTime(d), d.Waited-t.PurgeAfter, t.floorsStored(&d.state)
 	var changed []*tenant.Rule
+	var purges bool
 	for _, old := range d.tenants.List {
 		horizon, floor := old.HorizonAt(now), old.HiddenSince(ripe)
 		graceIsOver := old.Deletion != nil && old.Deletion.Stage == tenant.InGrace && old.Deletion.Since <= ripe
-		if horizon == old.Horizon && floor == 0 && !graceIsOver && !stored(old) {
+		if old.Unconfirmed != nil || (horizon == old.Horizon && floor == 0 && !graceIsOver && !stored(old)) {
 			continue
 		}
 		r := old.Clone()
 		if stored(old) {
-			r.Purged = old.Floor
+			r.Purged, purges = old.Floor, true
 			r.AnnexPurged = old.AnnexFloor
 		}
 		r.MoveHorizon(horizon, d.Waited)
@@ -73,24 +77,30 @@ func (t *term) keepTenants(d *draft) {
 	if len(changed) > 0 {
 		d.putRules(changed)
 	}
+	if purges {
+		d.makeFirm()
+	}
 }
 
 // floorsStored returns a test of whether a rule's floor has yet to be purged, and may be. The caller holds t.mu.
 func (t *term) floorsStored(s *state) func(*tenant.Rule) bool {
 	answers := map[quorum.Epoch]bool{} // thousands of rules may share a version
 	return func(r *tenant.Rule) bool {
-		if r.Purged >= r.Floor && r.AnnexPurged >= r.AnnexFloor {
+		if r.Unconfirmed != nil || (r.Purged >= r.Floor && r.AnnexPurged >= r.AnnexFloor) {
 			return false
 		}
 		if _, asked := answers[r.Version]; !asked {
-			answers[r.Version] = t.survivesRebuild(s, func(hb *Heartbeat) bool { return hb.TenantsStored >= r.Version })
+			answers[r.Version] = t.survivesRebuild(s, s.storesRules(r.Version))
 		}
 		return answers[r.Version]
 	}
 }
 
-// tenantsDue reports whether a purge need wait no longer. The caller holds t.mu.
+// tenantsDue reports whether a purge, or the settling of the rules, need wait no longer. The caller holds t.mu.
 func (t *term) tenantsDue(s *state) bool {
+	if stamp, settle := t.settlingDue(s); stamp || settle {
+		return (&draft{state: *s, term: t}).checkRules() == nil
+	}
 	return slices.ContainsFunc(s.tenants.List, t.floorsStored(s))
 }
 
@@ -101,7 +111,7 @@ func (ts testimonies) completeRules(t *Testimony) error {
 		return nil
 	}
 	for _, w := range ts.witnesses() {
-		if w.Cluster == t.Cluster && w.Tenure.ID == t.Tenure.ID && w.TenantsVersion == t.TenantsVersion {
+		if w.Cluster == t.Cluster && w.Tenure.ID == t.Tenure.ID && w.tenants().Stamp() == t.tenants().Stamp() {
 			t.Tenants = w.Tenants
 			return nil
 		}
@@ -122,7 +132,9 @@ func (d *draft) recoverTenants(newest tenant.Rules) {
 		rules = append(rules, r)
 	}
 	d.UndoneAfter = nil
-	d.tenants = tenant.Rules{}
-	d.putRules(rules)
+	d.tenants = newest.Mark()
+	if d.putRules(rules); newest.History.Firm == tenant.Unstamped {
+		d.makeFirm()
+	}
 	d.TenantsBase, d.tenants.Base = d.TenantsVersion, d.TenantsVersion
 }

@@ -46,6 +46,8 @@ const (
 	ReopenTenant
 	// SetTenantRetention gives it a retention of its own, or with 0 the cluster's.
 	SetTenantRetention
+	// ConfirmRule has an unconfirmed rule hide all that it may.
+	ConfirmRule
 )
 
 // TenantChange is one action on some tenants.
@@ -86,9 +88,9 @@ func (t *term) changeTenants(ctx context.Context, c *TenantChange) (*TenantsChan
 		if len(d.table) == 0 {
 			return ErrBehind // it may have lost its data, and not have noticed yet
 		}
-		unconfirmed := d.checkRules()
-		if unconfirmed != nil && c.Action != UndoDeletion {
-			return unconfirmed
+		unheard := d.checkRules()
+		if unheard != nil && c.Action != UndoDeletion {
+			return unheard
 		}
 		for _, name := range c.Names {
 			rule := d.tenants.Of(name).Clone()
@@ -98,6 +100,14 @@ func (t *term) changeTenants(ctx context.Context, c *TenantChange) (*TenantsChan
 			if err := t.act(d, c, rule); err != nil {
 				return err
 			}
+			if answerClaim(c.Action, rule) {
+				if err := t.checkNoRivalPurges(d, rule); err != nil {
+					return err
+				}
+			}
+			if d.stampsRules() {
+				rule.By = tenant.Unstamped
+			}
 			rules = append(rules, rule)
 		}
 		if added := len(slices.DeleteFunc(slices.Clone(rules), isStored)); len(d.tenants.List)+added > maxTenantRules {
@@ -106,12 +116,14 @@ func (t *term) changeTenants(ctx context.Context, c *TenantChange) (*TenantsChan
 		if c.DryRun {
 			return nil
 		}
-		if unconfirmed != nil {
-			d.noteEarlyUndo()
-		} else {
+		if unheard == nil {
 			d.UndoneAfter = nil
+		} else if !d.stampsRules() {
+			d.noteEarlyUndo()
 		}
-		d.putRules(rules)
+		if d.putRules(rules); unheard != nil {
+			d.makeFirm() // the nodes that have stored it may be on old disks
+		}
 		return nil
 	})
 	if err != nil {
@@ -139,6 +151,9 @@ func (t *term) act(d *draft, c *TenantChange, r *tenant.Rule) error {
 		}
 		r.Deletion = nil
 	case ReopenTenant:
+		if r.Unconfirmed != nil && r.Unconfirmed.Deletion != nil {
+			return fmt.Errorf("%w: the deletion of tenant %q is unconfirmed; undo it, or run `stemma tenants confirm`", ErrRefused, r.Name)
+		}
 		if r.Deletion != nil && !r.DeletedForGood() {
 			return fmt.Errorf("%w: tenant %q still has its rows; undo the deletion, or finish it with --now", ErrRefused, r.Name)
 		}
@@ -150,15 +165,48 @@ func (t *term) act(d *draft, c *TenantChange, r *tenant.Rule) error {
 		}
 		r.Retention = c.Retention
 		r.MoveHorizon(r.HorizonAt(t.expiryTime(d)), t.waited(d))
+	case ConfirmRule:
+		r.Confirm(t.waited(d))
 	default:
 		return fmt.Errorf("%w: unknown action %d", ErrRefused, c.Action)
 	}
 	return nil
 }
 
+// answerClaim takes from an unconfirmed rule the part of its claim that an action has decided.
+// It reports whether that spares rows which a rival had given up.
+func answerClaim(action TenantAction, r *tenant.Rule) (spares bool) {
+	if r.Unconfirmed == nil {
+		return false
+	}
+	claimed, left := *r.Unconfirmed, *r.Unconfirmed
+	switch action {
+	case UndoDeletion:
+		left.Deletion = nil
+	case SetTenantRetention:
+		left.Retention, left.Horizon = 0, 0
+	case DeleteTenant, DeleteTenantNow, ReopenTenant, ConfirmRule: // the rule only hides more
+	}
+	if left.Deletion == nil && (claimed.Deletion != nil || action == SetTenantRetention) && left.Floor > r.Floor {
+		left.Floor, spares = 0, true
+	}
+	r.Unconfirmed = nil
+	r.Claim(left)
+	return spares
+}
+
 // putRules gives rules, which the draft then owns, a new version. Every node is told.
 func (d *draft) putRules(rules []*tenant.Rule) {
 	d.TenantsVersion = d.nextEpoch()
+	if d.stampsRules() {
+		d.tenants = d.tenants.StampedBy(d.Tenure.ID, d.TenantsVersion)
+		d.TenantsHistory = d.tenants.History
+		for _, r := range rules {
+			if r.By = r.Commanded(); r.By == tenant.Unstamped {
+				r.By = d.tenants.Stamp()
+			}
+		}
+	}
 	for _, r := range rules {
 		r.Version, d.writes[tenantPrefix+r.Name] = d.TenantsVersion, r
 	}
@@ -175,7 +223,7 @@ func (t *term) tenantSpread(_ context.Context, c *TenantsChanged) (*TenantSpread
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	stored := func(hb *Heartbeat) bool { return hb.TenantsStored >= c.Version }
+	stored := s.storesRules(c.Version)
 	unheard := func(r *tenant.Rule) bool {
 		shards := s.table.Overlapping(rows.TenantRange(r.Name))
 		return t.shardsWithTwo(shards, stored) < len(shards)

@@ -8,7 +8,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
-// PresentTenants returns the tenants' rules that are newer than a version, or nil. They include every change made before the call.
+// PresentTenants returns the tenants' rules that are newer than a version, if any. They include every change made before the call.
 var PresentTenants = rpc.NewMethod[quorum.Epoch, *tenant.News]("control.tenants.present")
 
 func (t *term) presentTenants(ctx context.Context, since *quorum.Epoch) (**tenant.News, error) {
@@ -22,5 +22,9 @@ func (t *term) presentTenants(ctx context.Context, since *quorum.Epoch) (**tenan
 	if err != nil {
 		return nil, err
 	}
-	return new(s.tenants.After(*since)), nil
+	news := s.tenants.After(*since)
+	if news == nil && s.tenants.Stamped() { // the asker can tell from this whether its table is of another branch
+		news = &tenant.News{Rules: s.tenants.Mark(), Since: s.tenants.Version}
+	}
+	return &news, nil
 }

@@ -305,7 +305,7 @@ func (u *upkeep) tryRebuild(ctx context.Context) {
 			u.testimonies = nil
 			u.Log.Warn("kept control's records, since no more than one disk contradicts them; that node's shards are in doubt")
 		default:
-			rules := d.newestRules(ts.witnesses())
+			rules := d.newestRules(ts, v)
 			d.rebuild(ts, v, u.Runtime.Uint64())
 			u.testimonies = nil
 			u.recoverCalendar(d, ts.witnesses())

@@ -7,6 +7,7 @@
 - **Fix.** A node saves no row that is over 10.5 minutes ahead of the last moment for which it knows the rules: from control, or else from two members of one of the write's shards. The search looks at all times. Nothing more is erased than before.
 - **Cost.** Once control has been silent for ten minutes, or 30 s for rows that are stamped far ahead, a node asks a shard's members once in that time. If it does not reach two, those writes get a 503 after 2 s.
 - **Rejected.** Repeating the purge by itself, or at `reopen`: if control loses a reopening, that erases saved rows of the reopened name. Erasing a deleted name at all times does the same on a node with old news.
-- **Left.** Rows past the line that an earlier release took, or that a restore of another cluster gives, stay until `delete --now` is repeated. `stemma tenants` shows them. A `reopen` before that makes them readable.
+- **Later.** Rows past the line that an earlier release took or restored stay until `delete --now` is repeated, and a `reopen` made them readable. It is now refused until every node has searched and found none,
+  so a node that is down delays it (`TestANameIsNotReopenedOverRowsThatAreLaterThanItsPurge`). A restore leaves out the tenants that its target has deleted.
 - **Follow-up.** Two former members that came back together confirmed each other's old rules. A member that knows a later record now gives that, and its members are asked.
 - **Tests.** `TestTwoFormerMembersDoNotConfirmEachOthersOldRules`, `TestANodeThatMissedADeletionTakesNoRowPastItsPurge`, `TestRowsAheadOfTheClockAreTakenWithControlAndAMemberDown`, `TestRowsAreSavedOnlyByARenewedRule` and `TestUsageWarnsOfADeletedTenantsRowsPastItsPurge`.

@@ -9,7 +9,11 @@ import (
 
 // annex returns the rule of the tenant's annex, which follows its deletions and not its retention.
 func (r *Rule) annex() *Rule {
-	return &Rule{Name: rows.AnnexOf(r.Name), Version: r.Version, Floor: r.AnnexFloor, Purged: r.AnnexPurged, Deletion: r.Deletion}
+	annex := &Rule{Name: rows.AnnexOf(r.Name), Version: r.Version, By: r.By, Floor: r.AnnexFloor, Purged: r.AnnexPurged, Deletion: r.Deletion}
+	if r.Unconfirmed != nil {
+		annex.Claim(Claim{Deletion: r.Unconfirmed.Deletion})
+	}
+	return annex
 }
 
 // GiveUpAnnex gives up for good all that the annex can have by now. Its rows are dated by extent.LastingTime, or

@@ -26,6 +26,10 @@ type Rule struct {
 	// so many nodes have stored that, that a rebuilt control would hear of it.
 	Purged   int64     `cbor:"7,keyasint,omitempty" json:"purged,omitempty"`
 	Deletion *Deletion `cbor:"8,keyasint,omitempty" json:"deletion,omitempty"`
+	// By is what Commanded returns, once the table has a History.
+	By Stamp `cbor:"9,keyasint,omitzero" json:"by,omitzero"`
+	// Unconfirmed is set while an operator has yet to say whether the rule hides more. None of the tenant's rows is purged meanwhile.
+	Unconfirmed *Claim `cbor:"10,keyasint,omitempty" json:"unconfirmed,omitempty"`
 	// AnnexFloor and AnnexPurged are Floor and Purged for the tenant's annex. Only a deletion raises them.
 	AnnexFloor  int64 `cbor:"30,keyasint,omitempty" json:"annex_floor,omitempty"`
 	AnnexPurged int64 `cbor:"31,keyasint,omitempty" json:"annex_purged,omitempty"`

@@ -15,6 +15,8 @@ type Rules struct {
 	Base quorum.Epoch `cbor:"2,keyasint,omitempty"`
 	// List is sorted by name.
 	List []*Rule `cbor:"3,keyasint,omitempty"`
+	// History is empty until cluster version 7.
+	History History `cbor:"5,keyasint,omitzero"`
 }
 
 // All returns the rules, sorted by name. The caller must not change them.
@@ -37,26 +39,15 @@ func (rs Rules) With(version quorum.Epoch, changed []*Rule) Rules {
 	list := slices.Concat(changed, rs.List)
 	slices.SortStableFunc(list, func(a, b *Rule) int { return strings.Compare(a.Name, b.Name) })
 	list = slices.CompactFunc(list, func(a, b *Rule) bool { return a.Name == b.Name })
-	return Rules{Version: version, Base: rs.Base, List: list}
-}
-
-// Beside returns the table to go by, given this one from peers and the one that control has told. Peers can be
-// ahead with the rules of a control that is gone, which must not hide what the present one has changed since.
-func (rs Rules) Beside(told Rules) Rules {
-	if told.Version >= rs.Version {
-		return told
-	}
-	later := slices.DeleteFunc(slices.Clone(told.List), func(r *Rule) bool { return r.Version <= max(rs.Base, rs.Of(r.Name).Version) })
-	if len(later) == 0 {
-		return rs
-	}
-	return rs.With(rs.Version, later)
+	return Rules{Version: version, Base: rs.Base, List: list, History: rs.History}
 }
 
 // News brings a table up to date. Its List has the rules that changed after Since, which is 0 for all of them.
 type News struct {
 	Rules
 	Since quorum.Epoch `cbor:"4,keyasint,omitempty"`
+	// Rivals has the whole tables of any other branches that a peer has heard of.
+	Rivals []Rules `cbor:"6,keyasint,omitempty"`
 }
 
 // After returns what a table of some version lacks, or nil if it is no older than this one.
@@ -71,13 +62,33 @@ func (rs Rules) After(version quorum.Epoch) *News {
 	return &News{Rules: rs, Since: version}
 }
 
-// Take returns the table with news applied. It is unchanged if the news is nil or old, or would leave a gap.
+// For returns what the holder of another table lacks, or nil. The Mark of that table is enough.
+func (rs Rules) For(asker Rules) *News {
+	switch {
+	case asker.Covers(rs):
+		return nil
+	case rs.follows(asker):
+		return rs.After(asker.Version)
+	}
+	return &News{Rules: rs}
+}
+
+// follows reports whether the versions of the table's rules say which of them o lacks.
+func (rs Rules) follows(o Rules) bool {
+	joined := o.Stamped() && o.History.Writer == 0
+	return rs.descendsFrom(o) && !joined
+}
+
+// Take returns the table with control's news applied. It is unchanged if the news is nil, does not cover it, or would leave a gap.
 func (rs Rules) Take(n *News) Rules {
 	switch {
-	case n == nil || n.Version <= rs.Version || n.Since > rs.Version || slices.Contains(n.List, nil):
+	case n == nil || slices.Contains(n.List, nil) || !n.Covers(rs):
 		return rs
 	case n.Since == 0:
 		return n.Rules
+	case n.Version <= rs.Version || n.Since > rs.Version || !n.follows(rs):
+		return rs
 	}
+	rs.History = n.History
 	return rs.With(n.Version, n.List)
 }

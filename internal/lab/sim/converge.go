@@ -317,6 +317,7 @@ func (c *Cluster) settleSince(began time.Duration) {
 	if c.World.Chance(0.2) {
 		c.verify()
 	}
+	c.decideRules()
 	c.CloseHarm()
 	for _, h := range slices.Clone(c.Hosts) {
 		if err := c.Write(h, c.randomRows()); err != nil {

@@ -2,11 +2,11 @@ package sim_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
@@ -96,15 +96,47 @@ func TestTwoFormerMembersDoNotConfirmEachOthersOldRules(t *testing.T) {
 	}, nodes(6))
 }
 
-func TestKnownANodeThatMissedAReopeningTakesNoRowThatIsHidden(t *testing.T) {
-	bug.Fails(t, "missed-reopen-takes-hidden-rows", "it takes a row that no query shows", func(t *testing.T) {
-		playTenants(t, func(s *story) {
-			away := s.outsiders()[0]
-			s.deafen(away)
-			s.NoError(s.DeleteTenant(deleteNow))
-			s.NoError(s.reopen())
-			takes, _ := s.wouldTake(away, 0)
-			s.False(takes && away.Node.View.Tenant(sim.Doomed).From() <= s.World.Now().UnixMilli(), "it takes a row that no query shows")
-		}, nodes(4), patientControl)
-	})
+// learnsByWriting requires a node that has missed the doomed tenant's rule to have it once it has saved rows.
+// The HTTP front judges them by it before it replies.
+func (s *story) learnsByWriting(via *sim.Host) {
+	now := s.World.Now().UnixMilli()
+	s.LessOrEqual(via.Node.View.Tenant(sim.Doomed).From(), now, "it has heard already")
+	s.NoError(s.Write(via, s.Scrape()))
+	s.Greater(via.Node.View.Tenant(sim.Doomed).From(), now, "it takes a row that no query shows")
+}
+
+func TestANodeThatMissedAReopeningTakesNoRowThatIsHidden(t *testing.T) {
+	playTenants(t, func(s *story) {
+		away := s.outsiders()[0]
+		s.deafen(away)
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.NoError(s.reopen())
+		s.learnsByWriting(away)
+	}, nodes(4), patientControl)
+}
+
+func TestAWriteBringsTheRuleThatItsCoordinatorHasMissedToo(t *testing.T) {
+	playTenants(t, func(s *story) {
+		away := s.outsiders()[0]
+		s.deafen(away)
+		s.deafen(s.c)
+		s.NoError(try(s.a, hide))
+		s.cut(away, s.a, s.b)
+		s.learnsByWriting(away)
+		s.heal()
+		s.NoError(s.DeleteTenant(hide))
+	}, nodes(9), patientControl)
+}
+
+func TestAWriteBringsTheRuleThroughARelay(t *testing.T) {
+	play(t, func(s *story) {
+		s.spread()
+		router := s.Hosts[slices.IndexFunc(s.Hosts, func(h *sim.Host) bool { return h != s.a })]
+		s.deafen(router)
+		s.drop(calls(router, "ingest.forward", "ingest.replicate"))
+		s.NoError(try(s.a, hide))
+		s.NotNil(s.callee("ingest.relay", func() { s.learnsByWriting(router) }))
+		s.heal()
+		s.NoError(s.DeleteTenant(hide))
+	}, namesakes, wide, patientControl)
 }

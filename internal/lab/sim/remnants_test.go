@@ -98,7 +98,7 @@ func TestANodeThatMissedAPurgeAndAReopeningClearsItsLog(t *testing.T) {
 				s.save(s.a)
 				s.c.Kill()
 				s.NoError(s.DeleteTenant(deleteNow))
-				s.NoError(s.reopen())
+				s.NoError(s.reopenUnsearched())
 				s.Sleep(away)
 				s.c.AwaitServing()
 				s.Sleep(time.Minute)
@@ -106,6 +106,30 @@ func TestANodeThatMissedAPurgeAndAReopeningClearsItsLog(t *testing.T) {
 			}, namesakes, oneControl, patientControl, func(s *sim.Settings) { s.Tuning.FlushInterval = time.Hour })
 		})
 	}
+}
+
+func TestANameIsReopenedOnlyOnceEveryNodeHasErasedItsRows(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.c.Kill()
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.ErrorContains(s.reopen(), "on "+string(s.c.ID))
+		s.c.AwaitServing()
+		s.NoError(s.reopen())
+		s.Empty(s.doomedHolders())
+	}, patientControl)
+}
+
+func TestANameIsNotReopenedOverRowsThatAreLaterThanItsPurge(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.Sleep(2 * time.Minute)
+		s.NoError(s.Write(s.a, s.NewRows(s.World.Now().Add(10*time.Minute), s.Series...)))
+		s.ErrorContains(s.reopen(), "may still have in")
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.NoError(s.reopen())
+		s.Empty(s.doomedHolders())
+		s.whole(s.Hosts...)
+	})
 }
 
 func TestAMisspeltTenantIsRefused(t *testing.T) {

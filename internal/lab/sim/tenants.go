@@ -160,6 +160,26 @@ func (s *storm) meddle() {
 	}
 }
 
+// decideRules does what an operator would about an unconfirmed rule, which only the loss of control's data explains.
+func (c *Cluster) decideRules() {
+	for _, name := range c.Hosts[0].Node.View.Tenants().Unconfirmed() {
+		if !c.harm.controlLost {
+			c.Failf("the rule of %s is unconfirmed, though control has lost nothing", name)
+		}
+		command := func(ctx context.Context, a *admin.Admin) (admin.Tenants, error) {
+			return a.ConfirmRules(ctx, []string{name}, false)
+		}
+		if line, _ := c.ledger.fateOf(name).lines(c.World.Elapsed() + 1); line == math.MinInt64 {
+			command = func(ctx context.Context, a *admin.Admin) (admin.Tenants, error) {
+				return a.DeleteTenant(ctx, admin.DeleteRequest{Name: name, Undo: true})
+			}
+		}
+		if err := c.Order(name, command); err != nil {
+			c.Failf("decide the rule of %s: %w", name, err)
+		}
+	}
+}
+
 // awaitErased waits, in a cluster that has settled, until no disk has a row that control has purged.
 func (c *Cluster) awaitErased() {
 	floor := c.Hosts[0].Node.View.Tenant(Doomed).KeptFrom()

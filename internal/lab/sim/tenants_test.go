@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
@@ -17,6 +18,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
@@ -66,6 +68,16 @@ func (s *story) reopen() error {
 	return s.Order(sim.Doomed, func(ctx context.Context, a *admin.Admin) (admin.Tenants, error) {
 		return a.ReopenTenant(ctx, sim.Doomed)
 	})
+}
+
+// reopenUnsearched is reopen as a node of release 0.6 does it, without waiting for the nodes to erase the tenant.
+func (s *story) reopenUnsearched() error {
+	s.NoError(s.a.Do(func(ctx context.Context, n *node.Node) error {
+		change := &control.TenantChange{Action: control.ReopenTenant, Names: []string{sim.Doomed}, Basis: math.MaxInt64}
+		_, err := member.CallControl(ctx, n.Session, control.ChangeTenants, change)
+		return err
+	}))
+	return s.reopen()
 }
 
 func (s *story) verifiedVia(via *sim.Host) (result admin.Verification) {
@@ -306,7 +318,7 @@ func TestAReopenedNameKeepsItsNewRowsAndNoneOfTheOld(t *testing.T) {
 	playTenants(t, func(s *story) {
 		lift := s.deafen(s.c)
 		s.NoError(s.DeleteTenant(deleteNow))
-		s.NoError(s.reopen())
+		s.NoError(s.reopenUnsearched())
 		floor := s.a.Node.View.Tenant(sim.Doomed).Floor
 		s.NoError(s.Write(s.a, slices.Concat(s.NewRows(time.UnixMilli(floor-1), s.Series...), s.NewRows(time.UnixMilli(floor), s.Series...))))
 		s.Sleep(time.Second)

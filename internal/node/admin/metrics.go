@@ -42,6 +42,9 @@ func (a *Admin) register(registry prometheus.Registerer) {
 		func(r *quorum.Record, _ *quorum.Member) int { return len(r.ShownLosses(a.cfg.View.Horizon())) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_node_holes", Help: "Open holes in this node's shards."}, a.countHoles)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "stemma_node_unconfirmed_rules", Help: "Tenants whose deletion or retention waits for `stemma tenants confirm`.",
+	}, func() float64 { return float64(len(a.cfg.View.Tenants().Unconfirmed())) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stemma_node_started_without_rows", Help: "1 if this start found its disk or bucket empty, old or damaged, though the rows may be back by now.",
 	}, func() float64 { return float64(choose(a.cfg.Session.LostRows(), 1, 0)) })
 }

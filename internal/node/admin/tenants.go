@@ -23,6 +23,8 @@ const (
 	// Nodes that it does not need are given spreadCourtesy.
 	spreadTimeout, spreadCourtesy = 15 * time.Second, 2 * time.Second
 	spreadPoll                    = 25 * time.Millisecond
+	// searchEvery is how often a reopening searches again, within spreadTimeout, while nodes are erasing the tenant.
+	searchEvery = 2 * time.Second
 	// changeAttempts is how often a change is tried while others overtake it.
 	changeAttempts = 3
 )
@@ -41,7 +43,7 @@ type Tenant struct {
 	Name string `json:"name"`
 	// Usage is nil in the reply to a change other than a deletion.
 	*usage.Usage
-	// State is "active", "hidden" during the grace of a deletion, or "deleted".
+	// State is "active", "hidden" during the grace of a deletion, "deleted" or "unconfirmed".
 	State string `json:"state"`
 	// Retention is the tenant's own, if it has one.
 	Retention string `json:"retention,omitempty"`
@@ -50,10 +52,12 @@ type Tenant struct {
 	PurgedBefore time.Time `json:"purged_before,omitzero"`
 	DeletedAt    time.Time `json:"deleted_at,omitzero"`
 	Reason       string    `json:"reason,omitempty"`
+	// Unconfirmed says what more the rule may hide. Queries and writes of those rows get a 503 until an operator decides.
+	Unconfirmed string `json:"unconfirmed,omitempty"`
 }
 
 func describeTenant(r *tenant.Rule) Tenant {
-	t := Tenant{Name: r.Name, State: "active"}
+	t := Tenant{Name: r.Name, State: "active", Unconfirmed: describeClaim(r.Unconfirmed)}
 	if r.Retention != 0 {
 		t.Retention = formatPeriod(r.Retention)
 	}
@@ -64,6 +68,9 @@ func describeTenant(r *tenant.Rule) Tenant {
 		t.State, t.Reason, t.DeletedAt = choose(r.DeletedForGood(), "deleted", "hidden"), d.Reason, timeAt(d.At)
 	} else if r.From() > 0 {
 		t.RowsFrom = timeAt(r.From())
+	}
+	if r.Unconfirmed != nil {
+		t.State = "unconfirmed"
 	}
 	return t
 }
@@ -84,7 +91,7 @@ func (a *Admin) Tenants(ctx context.Context, names ...string) (Tenants, error) {
 	list := Tenants{Tenants: []Tenant{}, Uncounted: shortened(uncounted)}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		if used, hasRows := totals[name]; hasRows || rules.Of(name).Version != 0 {
-			t := describeTenant(rules.Of(name))
+			t := describeTenant(a.cfg.View.Tenant(name))
 			t.Usage = &used
 			list.Tenants = append(list.Tenants, t)
 		}
@@ -116,7 +123,7 @@ func (a *Admin) DeleteTenant(ctx context.Context, req DeleteRequest) (Tenants, e
 	case req.Undo:
 		change.Action = control.UndoDeletion
 		return a.endDeletion(ctx, change)
-	case !req.DryRun && strings.TrimSpace(req.Reason) == "":
+	case strings.TrimSpace(req.Reason) == "":
 		return Tenants{}, refuse(http.StatusBadRequest, "give a reason; it is kept, and shown in the list of tenants")
 	case len(req.Reason) > maxReasonBytes:
 		return Tenants{}, refuse(http.StatusBadRequest, "the reason has %d bytes, and the limit is %d", len(req.Reason), maxReasonBytes)
@@ -163,7 +170,42 @@ func (a *Admin) endDeletion(ctx context.Context, change control.TenantChange) (T
 	} else if would.Rules[0].Version == 0 {
 		return Tenants{}, refuse(http.StatusNotFound, "no tenant named %q has been deleted; names are case-sensitive", change.Names[0])
 	}
+	if change.Action == control.ReopenTenant {
+		if err := a.awaitErased(ctx, change.Names[0]); err != nil {
+			return Tenants{}, err
+		}
+	}
 	return a.changeTenants(ctx, change)
+}
+
+// awaitErased fails unless every node has searched for a deleted tenant's rows, and found none. Any that are later than its
+// purge would be shown once the name is reopened, and any others would no longer be looked for.
+func (a *Admin) awaitErased(ctx context.Context, name string) error {
+	rules, err := a.presentRules(ctx)
+	if err != nil || !rules.Of(name).DeletedForGood() {
+		return err
+	}
+	rt := a.cfg.Runtime
+	for began := rt.Uptime(); ; {
+		left := a.usage.Search(ctx, rules, name)
+		if len(left) == 0 {
+			return nil
+		}
+		if rt.Uptime()-began > spreadTimeout || !sched.Sleep(ctx, rt, searchEvery) {
+			return refuse(http.StatusConflict, "tenant %q cannot be reopened until every node has shown that its rows are gone: %s. "+
+				"Start or forget any node that is down, and repeat `stemma tenants delete --now` if rows stay", name, strings.Join(shortened(left), "; "))
+		}
+	}
+}
+
+// presentRules returns the rules after asking control for any that this node lacks.
+func (a *Admin) presentRules(ctx context.Context) (tenant.Rules, error) {
+	news, err := a.cfg.Session.PresentTenants(ctx, a.cfg.View.Tenants())
+	if err != nil {
+		return tenant.Rules{}, fmt.Errorf("ask control for the tenants' rules: %w", err)
+	}
+	a.cfg.View.OverhearTenants(news)
+	return a.cfg.View.Tenants(), nil
 }
 
 // SetRetention gives tenants a retention of their own, or with 0 the cluster's. They need not have rows yet.
@@ -185,6 +227,9 @@ func (a *Admin) changeTenants(ctx context.Context, change control.TenantChange) 
 		return Tenants{}, err
 	}
 	reply := Tenants{Message: outcomeOf(change, changed), Uncounted: []string{}}
+	if slices.ContainsFunc(changed.Rules, func(r *tenant.Rule) bool { return r.Unconfirmed != nil }) {
+		reply.Message += " Part of the rule is still unconfirmed; see `stemma tenants confirm --dry-run`."
+	}
 	for _, r := range changed.Rules {
 		reply.Tenants = append(reply.Tenants, describeTenant(r))
 	}
@@ -252,6 +297,8 @@ func outcomeOf(change control.TenantChange, changed *control.TenantsChanged) str
 	r, grace := changed.Rules[0], formatPeriod(changed.Grace)
 	who := choose(len(changed.Rules) == 1, r.Name, count(len(changed.Rules), "tenant"))
 	switch {
+	case change.Action == control.ConfirmRule:
+		return fmt.Sprintf("Confirmed the rules of %s. Rows that they hide are purged after %s, or at once if that had begun.", who, grace)
 	case change.Action == control.SetTenantRetention && r.Retention == 0:
 		return fmt.Sprintf("The cluster's retention applies to %s. Rows that were hidden and not purged are back.", who)
 	case change.Action == control.SetTenantRetention:

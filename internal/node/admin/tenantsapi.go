@@ -26,6 +26,7 @@ func (a *Admin) routeTenants(mux *http.ServeMux) {
 	}))
 	mux.Handle("POST "+Prefix+"tenants/delete", serveJSON(a.postDeleteTenant))
 	mux.Handle("POST "+Prefix+"tenants/reopen", serveJSON(a.postReopenTenant))
+	mux.Handle("POST "+Prefix+"tenants/confirm", serveJSON(a.postConfirmRules))
 	mux.Handle("POST "+Prefix+"tenants/retention", serveJSON(a.postRetention))
 }
 
@@ -62,6 +63,14 @@ func (a *Admin) postReopenTenant(ctx context.Context, f *form) (any, error) {
 		return nil, f.err
 	}
 	return a.ReopenTenant(ctx, name)
+}
+
+func (a *Admin) postConfirmRules(ctx context.Context, f *form) (any, error) {
+	dryRun := optional(f, "dry_run", strconv.ParseBool)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return a.ConfirmRules(ctx, f.tenants(), dryRun)
 }
 
 func (a *Admin) postRetention(ctx context.Context, f *form) (any, error) {
@@ -102,6 +111,15 @@ func (c *Client) ReopenTenant(ctx context.Context, name string) (Tenants, error)
 	return call[Tenants](ctx, c, http.MethodPost, "tenants/reopen", url.Values{"tenant": {name}})
 }
 
+// ConfirmRules confirms the unconfirmed rules of the named tenants, or with no names of all.
+func (c *Client) ConfirmRules(ctx context.Context, names []string, dryRun bool) (Tenants, error) {
+	form := url.Values{"dry_run": {strconv.FormatBool(dryRun)}}
+	if len(names) > 0 {
+		form.Set("tenant", strings.Join(names, ","))
+	}
+	return call[Tenants](ctx, c, http.MethodPost, "tenants/confirm", form)
+}
+
 // SetRetention gives tenants a retention of their own, or with 0 the cluster's.
 func (c *Client) SetRetention(ctx context.Context, names []string, retention time.Duration, dryRun bool) (Tenants, error) {
 	return call[Tenants](ctx, c, http.MethodPost, "tenants/retention", url.Values{
@@ -131,6 +149,9 @@ func (ts Tenants) Print(w io.Writer) {
 }
 
 func (t Tenant) stateLine() string {
+	if t.Unconfirmed != "" {
+		return t.State + ": " + t.Unconfirmed
+	}
 	if t.Reason == "" {
 		return t.State
 	}

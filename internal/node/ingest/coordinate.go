@@ -202,6 +202,7 @@ func (r *Router) serveForward(ctx context.Context, msg *shipment) (*receipt, err
 		}
 		answer.fail(i, err)
 	}
+	answer.Tenants = r.tenantNews(msg.Tenants)
 	return answer, nil
 }
 
@@ -228,5 +229,6 @@ func (r *Router) serveReplicate(ctx context.Context, msg *shipment) (*receipt, e
 	if msg.Gap || len(answer.Failures) > 0 {
 		r.cfg.Missed(rpc.Caller(ctx))
 	}
+	answer.Tenants = r.tenantNews(msg.Tenants)
 	return answer, nil
 }

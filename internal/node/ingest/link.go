@@ -241,11 +241,12 @@ func (l *link) call(parcels []*parcel, gap bool) (*receipt, error) {
 
 func (l *link) callWith(ctx context.Context, labels *rows.Encoder, parcels []*parcel, gap bool) (*receipt, error) {
 	msg, defined := pack(labels, &l.records, parcels)
-	msg.Session, msg.Gap, msg.Lines = l.session, gap, l.view.Lines()
+	msg.Session, msg.Gap, msg.Lines, msg.Tenants = l.session, gap, l.view.Lines(), new(l.view.Tenants().Mark())
 	answer, err := l.method.Call(ctx, l.endpoint, l.view.Addr(l.peer), msg)
 	if err != nil {
 		return nil, err
 	}
+	l.view.OverhearTenants(answer.Tenants)
 	// After a failure the transport may still be reading the bytes.
 	rpc.FreeBuffer(msg.Bytes)
 	for _, d := range defined {

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -32,7 +33,7 @@ const (
 )
 
 // relay asks any node to save a spelled batch together with those of other routers.
-var relay = rpc.NewMethod[relayRequest, struct{}]("ingest.relay", errUnsaved)
+var relay = rpc.NewMethod[relayRequest, receipt]("ingest.relay", errUnsaved)
 
 var errUnsaved = errors.New("the relay could not save the rows")
 
@@ -42,8 +43,9 @@ type relayRequest struct {
 	Tenant     string `cbor:"1,keyasint"`
 	Rows       int    `cbor:"2,keyasint"`
 	LabelBytes int    `cbor:"3,keyasint"`
-	// Lines are as in a shipment.
-	Lines calendar.Lines `cbor:"20,keyasint"`
+	// Lines and Tenants are as in a shipment.
+	Lines   calendar.Lines `cbor:"20,keyasint"`
+	Tenants *tenant.Rules  `cbor:"21,keyasint,omitempty"`
 }
 
 // spans groups the shards of one tenant into even runs of at most size, and returns a hint for each,
@@ -84,14 +86,17 @@ func (r *Router) spansFor(table quorum.Table, batch *rows.Batch) quorum.Table {
 // relay saves the rows of one span through a relay, or by itself if none of the three takes them on.
 func (r *Router) relay(ctx context.Context, p piece) error {
 	req := newRelayRequest(p.batch)
-	req.Lines = r.view.Lines()
+	req.Lines, req.Tenants = r.view.Lines(), new(r.view.Tenants().Mark())
 	hand := func(a *attempt, report func(error)) error {
 		to := r.view.Addr(a.node)
 		r.rt.Go(func() {
 			// The call outlives a request that another relay saves, so that a silent one is noticed.
 			ctx, cancel := r.rt.WithTimeout(r.life, forwardTimeout)
 			defer cancel()
-			_, err := relay.Call(ctx, r.endpoint, to, req)
+			answer, err := relay.Call(ctx, r.endpoint, to, req)
+			if err == nil {
+				r.view.OverhearTenants(answer.Tenants)
+			}
 			report(err)
 		})
 		return nil
@@ -200,7 +205,7 @@ func (r *Router) empty(tenant string, p *pool) {
 	close(p.done)
 }
 
-func (r *Router) serveRelay(ctx context.Context, req *relayRequest) (*struct{}, error) {
+func (r *Router) serveRelay(ctx context.Context, req *relayRequest) (*receipt, error) {
 	if err := cmp.Or(ctx.Err(), r.cfg.Overloaded()); err != nil {
 		return nil, err
 	}
@@ -216,7 +221,8 @@ func (r *Router) serveRelay(ctx context.Context, req *relayRequest) (*struct{}, 
 	batch, err := rows.DecodeSpelled(req.Bytes, req.LabelBytes)
 	if err != nil || batch.Len() == 0 {
 		r.relayRoom.giveBack(req.Tenant, memory)
-		return &struct{}{}, err
+		return &receipt{}, err
 	}
-	return &struct{}{}, r.outcome(ctx, r.gather(req.Tenant, batch, memory), batch)
+	err = r.outcome(ctx, r.gather(req.Tenant, batch, memory), batch)
+	return &receipt{Tenants: r.tenantNews(req.Tenants)}, err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
@@ -31,6 +32,8 @@ type shipment struct {
 	Gap bool `cbor:"4,keyasint,omitempty"`
 	// Lines are the sender's, by which a write may be of a day that the receiver still hides.
 	Lines calendar.Lines `cbor:"20,keyasint"`
+	// Tenants is the Mark of the sender's rules for tenants.
+	Tenants *tenant.Rules `cbor:"21,keyasint,omitempty"`
 }
 
 // item is one write of a shipment.
@@ -46,6 +49,17 @@ type item struct {
 // receipt lists the items that failed. All others are committed, or saved if forwarded.
 type receipt struct {
 	Failures []failure `cbor:"1,keyasint,omitempty"`
+	// Tenants has the rules that the sender lacks, if any. Two members have stored any command that succeeded, so one of
+	// the two that saved a write has it. Each hop takes this before it reports the write saved, and so passes it on.
+	Tenants *tenant.News `cbor:"2,keyasint,omitempty"`
+}
+
+// tenantNews returns the rules that a sender lacks. One of release 0.6 names none, and would not take them.
+func (t *transit) tenantNews(theirs *tenant.Rules) *tenant.News {
+	if theirs == nil {
+		return nil
+	}
+	return t.view.TenantNews(*theirs)
 }
 
 type failure struct {

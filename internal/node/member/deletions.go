@@ -29,8 +29,9 @@ var errOldRules = errors.New("this node has long heard neither from control nor 
 var tellShardRules = rpc.NewMethod[ruleQuestion, ruleAnswer]("member.tenants.shard")
 
 type ruleQuestion struct {
-	Shard   quorum.Ref   `cbor:"1,keyasint"`
-	Tenants quorum.Epoch `cbor:"2,keyasint"`
+	Shard   quorum.Ref     `cbor:"1,keyasint"`
+	Tenants quorum.Epoch   `cbor:"2,keyasint"`
+	History tenant.History `cbor:"3,keyasint,omitzero"`
 }
 
 type ruleAnswer struct {
@@ -97,7 +98,8 @@ func (v *View) askMembers(ctx context.Context, rec *quorum.Record) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var answers atomic.Int64
-	members, question := rec.Voters(), &ruleQuestion{rec.Ref(), v.Tenants().Version}
+	members, own := rec.Voters(), v.Tenants()
+	question := &ruleQuestion{rec.Ref(), own.Version, own.History}
 	_ = sched.Each(v.rt, len(members), len(members), func(i int) error {
 		answer, err := tellShardRules.Call(ctx, v.endpoint, v.Addr(members[i]), question)
 		if err != nil || slices.Contains(answer.Later, nil) {
@@ -115,5 +117,5 @@ func (v *View) askMembers(ctx context.Context, rec *quorum.Record) bool {
 
 func (v *View) serveShardRules(_ context.Context, q *ruleQuestion) (*ruleAnswer, error) {
 	later := slices.DeleteFunc(slices.Clone(v.Shards(q.Shard.Keys)), func(r *quorum.Record) bool { return r.Epoch <= q.Shard.Epoch })
-	return &ruleAnswer{v.Tenants().After(q.Tenants), later}, nil
+	return &ruleAnswer{v.TenantNews(tenant.Rules{Version: q.Tenants, History: q.History}), later}, nil
 }

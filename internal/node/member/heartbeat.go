@@ -51,7 +51,7 @@ func (s *Session) beatOnce(ctx context.Context) error {
 	if amiss {
 		wait = watchfulBeatWait
 	}
-	era := s.eraStored.Load()
+	era, rules := s.eraStored.Load(), s.View.storedTenants()
 	shards, shelves := s.Reports(s.heavy)
 	if shelves != nil && shelves.Serial == s.shelvesHeard {
 		shelves = nil
@@ -61,7 +61,8 @@ func (s *Session) beatOnce(ctx context.Context) error {
 		FreeBytes: room.FreeBytes, TotalBytes: room.TotalBytes, RemoteBucket: s.RemoteBucket, Refilling: len(s.Refilling()) > 0,
 		Shards: shards, Shelves: shelves, NewestShelf: s.View.newestShelf(), Time: s.timeReport(),
 		VersionStored: compat.Version(s.versionStored.Load()),
-		EraStored:     era, Health: report, TenantsStored: quorum.Epoch(s.View.tenancy.stored.Load()), OrdersStored: quorum.Epoch(s.ordersStored.Load()),
+		EraStored:     era, Health: report, OrdersStored: quorum.Epoch(s.ordersStored.Load()),
+		TenantsStored: rules.Version, TenantsStoredBy: rules.Tenure, OverhearsTenants: s.View.overhearsTenants(),
 	}, beatWait+callTimeout)
 	switch {
 	case err == nil:

@@ -8,6 +8,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -95,7 +96,7 @@ func (v *View) serveLend(context.Context, *control.Empty) (*control.Update, erro
 	history := v.History()
 	u := &control.Update{
 		Records: control.Records(v.Table()), Nodes: v.Nodes(), Shelves: control.Shelves(history.Shelves), Open: history.Open,
-		Time: control.TimeNews{Calendar: v.Clock.Calendar()}, Tenants: v.Tenants().After(0),
+		Time: control.TimeNews{Calendar: v.Clock.Calendar()}, Tenants: v.TenantNews(tenant.Rules{}),
 	}
 	if now, doubt := v.Clock.Present(); doubt == nil {
 		u.Time.Now = now.UnixMilli()

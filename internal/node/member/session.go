@@ -131,7 +131,7 @@ func (s *Session) Join(ctx context.Context) error {
 	req := &control.Registration{
 		Node: s.Self, Seen: s.remembered.Seen, Formed: s.remembered.Formed, Forgetful: s.remembered.Forgetful,
 		Disk: boot.Disk, NewDisk: s.disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
-		Home: s.Home, Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion,
+		Home: s.Home, Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion, TenantsHistory: s.remembered.TenantsHistory,
 		Tenure: *s.tenure.Load(), Ordered: s.remembered.Ordered, OrderedBy: s.remembered.OrderedBy, Kept: s.remembered.Calendar.Kept(),
 		EraFrom: control.EraFrom(*s.tenure.Load(), s.remembered.Records),
 		Build:   s.View.endpoint.Build, ClusterVersion: s.View.ClusterVersion(),
@@ -247,13 +247,14 @@ func (s *Session) noteTold(u *control.Update) {
 }
 
 func (s *Session) identity() control.Identity {
-	seal, orders := s.View.sealed(), s.View.Orders()
+	seal, orders, rules := s.View.sealed(), s.View.Orders(), s.View.ToldTenants()
 	seen := quorum.Epoch(s.seen.Load()) // before the tenure, which is followed before its epochs are seen
 	tenure := *s.tenure.Load()
 	return control.Identity{
 		Node: s.Self.ID, Start: seal.Start, Generation: seal.Generation, Seen: seen, Told: seen, ToldBy: s.toldBy.Load(), Tenure: tenure,
 		Nonce: s.nonce, Addr: s.Self.Addr, Formed: len(s.View.Table()) > 0, Forgetful: s.View.forgetful(),
-		Cluster: s.View.endpoint.Cluster(), TenantsVersion: s.View.ToldTenants().Version, Ordered: orders.Version, OrderedBy: orders.Writer(),
+		Cluster: s.View.endpoint.Cluster(), Ordered: orders.Version, OrderedBy: orders.Writer(),
+		TenantsVersion: rules.Version, TenantsHistory: rules.History,
 		Kept: s.View.Clock.Calendar().Kept(), EraFrom: control.EraFrom(tenure, s.View.Mine()),
 		Build: s.View.endpoint.Build, ClusterVersion: s.View.ClusterVersion(),
 	}

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"reflect"
@@ -25,13 +26,14 @@ var tellTenants = rpc.NewMethod[quorum.Epoch, *tenant.News]("member.tenants")
 type tenancy struct {
 	// told is what control has said. Only that erases rows, or is stored.
 	told atomic.Pointer[tenant.Rules]
-	// newest may be ahead of told, by the word of peers. It decides what clients can read and write.
+	// heard may be ahead of told, by the word of peers. newest follows from it, and decides what clients can read and write.
+	heard  atomic.Pointer[tenant.Branches]
 	newest atomic.Pointer[tenant.Rules]
-	// mu is held to change either.
+	// mu is held to change any of them.
 	mu      sync.Mutex
 	changed sched.Broadcast
-	// stored is the version that the node would remember after a restart.
-	stored  atomic.Uint64
+	// stored names the table that the node would remember after a restart.
+	stored  atomic.Pointer[tenant.Stamp]
 	members memberWord
 }
 
@@ -45,8 +47,22 @@ func rulesIn(p *atomic.Pointer[tenant.Rules]) tenant.Rules {
 // Tenants returns the newest rules that the node has heard, from control or a peer.
 func (v *View) Tenants() tenant.Rules { return rulesIn(&v.tenancy.newest) }
 
-// Tenant returns one of those rules, or one that hides nothing.
-func (v *View) Tenant(name string) *tenant.Rule { return v.Tenants().Of(name) }
+// Tenant returns one of those rules, or one that hides nothing. What only
+// the peers of another tenure than the node's have said to be hidden is unconfirmed.
+func (v *View) Tenant(name string) *tenant.Rule {
+	told, newest := v.ToldTenants(), v.Tenants()
+	rule := newest.Of(name)
+	if !newest.Stamped() || told.Has(rule.Commanded()) {
+		return rule
+	}
+	v.mu.RLock()
+	followed := cmp.Or(v.tenure.ID, told.History.Writer) // a borrowed view follows none
+	v.mu.RUnlock()
+	if newest.History.Writer == followed {
+		return rule
+	}
+	return told.Of(name).Doubting(rule)
+}
 
 // ToldTenants returns the rules that control has told the node.
 func (v *View) ToldTenants() tenant.Rules { return rulesIn(&v.tenancy.told) }
@@ -61,8 +77,24 @@ func (v *View) OverhearTenants(news *tenant.News) {
 	}
 	v.tenancy.mu.Lock()
 	defer v.tenancy.mu.Unlock()
-	v.tenancy.newest.Store(new(v.Tenants().Take(news).Beside(v.ToldTenants())))
+	v.tenancy.note(v.tenancy.branches().Overhear(news), v.ToldTenants())
 }
+
+func (t *tenancy) branches() tenant.Branches {
+	if heard := t.heard.Load(); heard != nil {
+		return *heard
+	}
+	return nil
+}
+
+// note takes up what has been heard. The caller holds t.mu.
+func (t *tenancy) note(heard tenant.Branches, told tenant.Rules) {
+	t.heard.Store(&heard)
+	t.newest.Store(new(heard.Rules(told)))
+}
+
+// TenantNews returns the rules that the holder of another table lacks, or nil.
+func (v *View) TenantNews(asker tenant.Rules) *tenant.News { return v.tenancy.branches().For(asker) }
 
 // hearTenants takes control's news, which may be nil.
 func (v *View) hearTenants(news *tenant.News) {
@@ -72,17 +104,16 @@ func (v *View) hearTenants(news *tenant.News) {
 	t := &v.tenancy
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	told := v.ToldTenants()
-	if news.Since == 0 && news.Version == told.Version {
-		told = tenant.Rules{} // it may be another tenure's
-	}
-	told = told.Take(news)
-	t.newest.Store(new(v.Tenants().Beside(told)))
+	told := v.ToldTenants().Take(news)
+	t.note(t.branches().With(told).Overhear(news), told) // a borrowed view is told by peers
 	t.told.Store(&told)
 	t.changed.Notify()
 }
 
 func (v *View) serveTenants(_ context.Context, since *quorum.Epoch) (**tenant.News, error) {
+	if len(v.tenancy.branches()) > 1 {
+		return new(v.TenantNews(tenant.Rules{})), nil
+	}
 	return new(v.Tenants().After(*since)), nil
 }
 
@@ -95,6 +126,12 @@ func (v *View) askForTenants(ctx context.Context, addr string) {
 
 // Tenants is View.Tenants.
 func (r *Routes) Tenants() tenant.Rules { return r.view().Tenants() }
+
+// Tenant is View.Tenant.
+func (r *Routes) Tenant(name string) *tenant.Rule { return r.view().Tenant(name) }
+
+// TenantNews is View.TenantNews.
+func (r *Routes) TenantNews(asker tenant.Rules) *tenant.News { return r.view().TenantNews(asker) }
 
 // OverhearTenants is View.OverhearTenants.
 func (r *Routes) OverhearTenants(news *tenant.News) { r.view().OverhearTenants(news) }
@@ -117,7 +154,7 @@ func (s *Session) rememberTenants(ctx context.Context) {
 			return
 		}
 		onDisk = rules
-		s.reportTenants(rules.Version)
+		s.reportTenants(rules.Stamp())
 		s.rt.Wait(ctx, changed, sched.Forever)
 	}
 }
@@ -125,24 +162,34 @@ func (s *Session) rememberTenants(ctx context.Context) {
 func (s *Session) storeTenants(ctx context.Context, encoded []byte) error {
 	err := s.Store.SetTenantRules(ctx, encoded)
 	if disk.Full(err) { // memory must do, or full disks would keep off every deletion
-		s.reportTenants(s.View.ToldTenants().Version)
+		s.reportTenants(s.View.ToldTenants().Stamp())
 	}
 	return err
 }
 
-// reportTenants has the next heartbeat, which is sent at once, say that a version is stored.
-func (s *Session) reportTenants(version quorum.Epoch) {
-	if stored := &s.View.tenancy.stored; stored.Load() < uint64(version) {
-		stored.Store(uint64(version))
+// reportTenants has the next heartbeat, which is sent at once, say that a table is stored.
+func (s *Session) reportTenants(stamp tenant.Stamp) {
+	if old := s.View.storedTenants(); old != stamp && old.Version <= stamp.Version {
+		s.View.tenancy.stored.Store(&stamp)
 		s.View.changed.Notify()
 	}
 }
+
+func (v *View) storedTenants() tenant.Stamp {
+	if stamp := v.tenancy.stored.Load(); stamp != nil {
+		return *stamp
+	}
+	return tenant.Stamp{}
+}
+
+// overhearsTenants reports whether peers have told the node of rules that control has not.
+func (v *View) overhearsTenants() bool { return !v.ToldTenants().Covers(v.Tenants()) }
 
 // recallTenants reads the rules that an earlier start stored. They are only evidence: of
 // history that control must not lack, and for its rebuild.
 func (s *Session) recallTenants(encoded []byte) {
 	var rules tenant.Rules
-	s.remembered.TenantsVersion = 0
+	s.remembered.SetTenants(rules)
 	if len(encoded) == 0 {
 		return
 	}
@@ -150,7 +197,8 @@ func (s *Session) recallTenants(encoded []byte) {
 		s.Log.Warn("ignoring the stored rules of tenants", "error", err)
 		return
 	}
-	s.rememberedTenants, s.remembered.TenantsVersion = rules, rules.Version
+	s.rememberedTenants = rules
+	s.remembered.SetTenants(rules)
 	s.remembered.Seen = max(s.remembered.Seen, rules.Version)
 }
 
@@ -162,7 +210,8 @@ func (s *Session) testifyAt(ctx context.Context, addr string) {
 	if t.Start > 0 {
 		rules = s.View.ToldTenants()
 	}
-	t.TenantsVersion, t.Seen = rules.Version, max(t.Seen, rules.Version)
+	t.SetTenants(rules)
+	t.Seen = max(t.Seen, rules.Version)
 	if _, err := control.Testify.Call(ctx, s.View.endpoint, addr, t); errors.Is(err, control.ErrRulesWanted) {
 		t.Tenants = &rules
 		_, _ = control.Testify.Call(ctx, s.View.endpoint, addr, t)

@@ -4,13 +4,15 @@ import (
 	"context"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
-	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 )
 
-// PresentTenants calls control.PresentTenants.
-func (s *Session) PresentTenants(ctx context.Context, since quorum.Epoch) (*tenant.News, error) {
-	news, err := CallControl(ctx, s, control.PresentTenants, &since)
+// PresentTenants returns what a table lacks of the rules that control has now, or nil.
+func (s *Session) PresentTenants(ctx context.Context, own tenant.Rules) (*tenant.News, error) {
+	news, err := CallControl(ctx, s, control.PresentTenants, &own.Version)
+	if err == nil && *news != nil && (*news).Since != 0 && !own.Take(*news).Covers((*news).Rules) { // the table is of another branch
+		news, err = CallControl(ctx, s, control.PresentTenants, new(tenant.Rules{}.Version))
+	}
 	if err != nil {
 		return nil, err
 	}

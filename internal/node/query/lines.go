@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
@@ -34,7 +35,8 @@ func (r *Reader) checkKept(sel *scan.Selection) error {
 type Visible struct {
 	Horizon, PurgeLine extent.Day
 	Rules              tenant.Rules
-	// Unconfirmed has the shards of which two proven members did not answer. If there are any, the rest may be old.
+	// Unconfirmed has the shards of which two proven members did not answer, or all if a rule is unconfirmed.
+	// If there are any, the rest may be old.
 	Unconfirmed Gaps
 }
 
@@ -46,7 +48,11 @@ func (r *Reader) Visible(ctx context.Context) (Visible, error) {
 	}
 	err := q.cover(ctx, extent.Ranges{extent.All})
 	horizon, purgeLine := r.lines()
-	return Visible{horizon, purgeLine, r.cfg.View.Tenants(), q.gaps}, err
+	rules := r.cfg.View.Tenants()
+	if slices.ContainsFunc(rules.All(), func(rule *tenant.Rule) bool { return r.cfg.View.Tenant(rule.Name).Unconfirmed != nil }) {
+		q.gaps.add(q.blindGap(extent.All, causeUnconfirmed, nil))
+	}
+	return Visible{horizon, purgeLine, rules, q.gaps}, err
 }
 
 // confirm only polls the members, for their lines and rules.

@@ -60,8 +60,9 @@ type askRequest struct {
 	Shelves uint64 `cbor:"8,keyasint,omitempty"`
 	// Era is that of Shard's record.
 	Era uint64 `cbor:"9,keyasint,omitempty"`
-	// Tenants is the version of the asker's rules for tenants.
-	Tenants quorum.Epoch `cbor:"20,keyasint,omitempty"`
+	// Tenants is the version of the asker's rules for tenants, and History theirs.
+	Tenants quorum.Epoch   `cbor:"20,keyasint,omitempty"`
+	History tenant.History `cbor:"21,keyasint,omitzero"`
 }
 
 type askReply struct {
@@ -120,7 +121,7 @@ func (r *Reader) serveAsk(_ context.Context, req *askRequest) (*askReply, error)
 	}
 	r.tellHistory(req, reply)
 	reply.Lines = r.cfg.View.Lines()
-	reply.Tenants = r.cfg.View.Tenants().After(req.Tenants)
+	reply.Tenants = r.cfg.View.TenantNews(tenant.Rules{Version: req.Tenants, History: req.History})
 	return reply, nil
 }
 
@@ -301,7 +302,8 @@ type poll struct {
 
 // newPoll returns a poll of the nodes that has asked none of them yet.
 func (r *Reader) newPoll(rec *quorum.Record, req askRequest, nodes []quorum.NodeID) *poll {
-	req.Era, req.Tenants = rec.Era, r.cfg.View.Tenants().Version
+	rules := r.cfg.View.Tenants()
+	req.Era, req.Tenants, req.History = rec.Era, rules.Version, rules.History
 	p := &poll{Reader: r, rec: rec, req: req, changed: sched.NewSignal(), state: make(answers, len(nodes))}
 	for i, n := range nodes {
 		p.state[i] = answer{node: n, slow: r.cfg.Endpoint.Slow(n)}

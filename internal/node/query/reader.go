@@ -43,6 +43,8 @@ type View interface {
 	Lines() calendar.Lines
 	OverhearLines(calendar.Lines)
 	Tenants() tenant.Rules
+	Tenant(name string) *tenant.Rule
+	TenantNews(asker tenant.Rules) *tenant.News
 	OverhearTenants(*tenant.News)
 	History() quorum.History
 	AdoptHistory(open extent.Day, shelves ...*quorum.Shelf)
@@ -57,8 +59,8 @@ type Config struct {
 	Store    *store.Store
 	Archive  *labelindex.Archive
 	Metrics  prometheus.Registerer
-	// AskControl returns the tenants' rules that are newer than a version, as they are at present.
-	AskControl func(ctx context.Context, since quorum.Epoch) (*tenant.News, error)
+	// AskControl returns what a table lacks of the tenants' rules as they are at present.
+	AskControl func(ctx context.Context, own tenant.Rules) (*tenant.News, error)
 	// PageBytes lowers the limit on an encoded page, so that a test can reach it.
 	PageBytes int
 	scan.Limits

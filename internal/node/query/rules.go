@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -19,6 +20,8 @@ import (
 
 var errOldRule = errors.New("the retention, or the tenant's deletion, changed during the query")
 
+const causeUnconfirmed = "a tenant's deletion or retention is unconfirmed, since control was rebuilt or replaced; see `stemma tenants confirm`"
+
 // ruleAttempts is how often a selection begins, if its rule keeps changing.
 const ruleAttempts = 4
 
@@ -34,16 +37,24 @@ const (
 // sight is which of a tenant's rows a read sees.
 type sight struct {
 	horizon extent.Day
-	// from is the earliest time that the tenant's rule allows.
-	from int64
+	// from is the earliest time that the tenant's rule allows. The rows from unsureFrom up to it are hidden only if that is confirmed.
+	from, unsureFrom int64
 }
 
 // first returns the earliest time that is seen, of those from asked on.
 func (s sight) first(asked int64) int64 { return max(asked, s.horizon.Start(), s.from) }
 
+// firstUnsure is first if the rule is not confirmed.
+func (s sight) firstUnsure(asked int64) int64 { return max(asked, s.horizon.Start(), s.unsureFrom) }
+
+func (s sight) agrees(o sight, asked int64) bool {
+	return s.first(asked) == o.first(asked) && s.firstUnsure(asked) == o.firstUnsure(asked)
+}
+
 func (r *Reader) sightOf(tenant string) sight {
 	horizon, _ := r.lines()
-	return sight{horizon, r.cfg.View.Tenants().Of(tenant).From()}
+	rule := r.cfg.View.Tenant(tenant)
+	return sight{horizon, rule.SureFrom(), rule.From()}
 }
 
 // sharedSight is that of all the selections of one read.
@@ -93,7 +104,7 @@ func (r *Reader) run(ctx context.Context, req Request, sel *scan.Selection, widt
 			continue
 		}
 		if err == nil {
-			err = q.checkEnd()
+			err = cmp.Or(q.checkConfirmed(), q.checkEnd())
 		}
 		if err == nil && !q.gaps.IsEmpty() {
 			r.metrics.partial.Inc()
@@ -105,11 +116,24 @@ func (r *Reader) run(ctx context.Context, req Request, sel *scan.Selection, widt
 	}}}}
 }
 
+// checkConfirmed reports, once, the rows asked for that an unconfirmed rule hides.
+func (q *run) checkConfirmed() error {
+	from, sure := q.sight.firstUnsure(q.askedFrom), q.sight.first(q.askedFrom)
+	if from >= sure || from > q.askedTo {
+		return nil
+	}
+	gap := Gap{Shard: q.sel.Keys().Hull(), MinTime: from, MaxTime: min(sure-1, q.askedTo), Cause: causeUnconfirmed}
+	if q.toldUnconfirmed.Swap(true) && !q.refuses(gap) {
+		return nil
+	}
+	return q.report(gap)
+}
+
 // checkEnd reports what this node has heard since the first page, if that leaves the answer short.
 func (q *run) checkEnd() error {
 	present, first := q.sightOf(q.req.Tenant), q.sight.first(q.askedFrom)
 	// The members of a later shard may have been the first to know of a longer retention.
-	reopened := sight{present.horizon, q.sight.from}.first(q.askedFrom) < first
+	reopened := sight{horizon: present.horizon, from: q.sight.from}.first(q.askedFrom) < first
 	switch {
 	case reopened:
 		return q.report(q.blindGap(q.sel.Keys().Hull(), errOldRule.Error(), nil))
@@ -129,7 +153,7 @@ func (q *run) blindGap(keys extent.Range, cause string, waiting []quorum.NodeID)
 // newRun narrows a selection to the rows that are seen. If that leaves nothing, it still polls the members, about one instant.
 func (r *Reader) newRun(req Request, asked *scan.Selection, shared *sharedSight, width int, deliver func(*scan.Page) error) *run {
 	sel := *asked
-	q := &run{Reader: r, req: req, sel: &sel, width: width, deliver: deliver, askedFrom: sel.MinTime, shared: shared}
+	q := &run{Reader: r, req: req, sel: &sel, width: width, deliver: deliver, askedFrom: sel.MinTime, askedTo: sel.MaxTime, shared: shared}
 	q.sight = shared.or(r.sightOf(req.Tenant), false)
 	sel.Floor = q.sight.first(math.MinInt64)
 	if sel.MinTime = q.sight.first(sel.MinTime); sel.MinTime > sel.MaxTime || q.sight.from == math.MaxInt64 {
@@ -146,7 +170,7 @@ func (q *run) checkRule(polled bool) error {
 	defer q.mu.Unlock()
 	if q.ruleCheck == ruleUnchecked {
 		confirmed := polled && !q.gaps.refuseWhole()
-		if q.ruleCheck = ruleStands; q.shared.or(present, confirmed).first(q.askedFrom) != q.sight.first(q.askedFrom) {
+		if q.ruleCheck = ruleStands; !q.shared.or(present, confirmed).agrees(q.sight, q.askedFrom) {
 			q.ruleCheck = ruleOutdated
 		}
 	}

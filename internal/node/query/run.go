@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -25,10 +26,12 @@ type run struct {
 	// failure stops the other shards.
 	failure sched.FirstError
 
-	// sight is what the selection goes by, and shared that of the read which it is part of. askedFrom is the first time asked for.
-	sight     sight
-	shared    *sharedSight
-	askedFrom int64
+	// sight is what the selection goes by, and shared that of the read which it is part of. askedFrom and askedTo are the times asked for.
+	sight              sight
+	shared             *sharedSight
+	askedFrom, askedTo int64
+	// toldUnconfirmed says that the rows which an unconfirmed rule hides are among the gaps.
+	toldUnconfirmed atomic.Bool
 	// hidden says that no row is seen, so that the members are only polled.
 	hidden bool
 
@@ -86,6 +89,9 @@ func (q *run) refuses(gap Gap) bool { return !gap.Accepted && !q.req.Partial }
 func (q *run) accept(p *scan.Page, room *pace.Place) error {
 	defer room.Leave()
 	if err := cmp.Or(q.failure.Err(), q.checkRule(true)); err != nil {
+		return err
+	}
+	if err := q.checkConfirmed(); err != nil {
 		return err
 	}
 	cost := p.Cost()

@@ -31,7 +31,7 @@ func (q *run) hasPresentRules(ctx context.Context) bool {
 	}
 	ctx, cancel := q.rt.WithTimeout(ctx, silencePatience)
 	defer cancel()
-	rules, err := q.cfg.AskControl(ctx, q.cfg.View.Tenants().Version)
+	rules, err := q.cfg.AskControl(ctx, q.cfg.View.Tenants())
 	if err != nil {
 		return q.shared.note(newsUnavailable) == newsHeard
 	}

@@ -15,7 +15,7 @@ var oldDiskBugs = []bug{
 		{"control/confirm.go", "return r.Epoch < ref.Epoch", "return false"},
 	}},
 	{"rule 15: the rules' version is not compared", "TestRule15AnOldControlDoesNotBringBackADeletion", []edit{
-		{"control/register.go", "id.TenantsVersion > s.TenantsVersion || ", ""},
+		{"control/register.go", "s.lacksRules(id) || ", ""},
 	}},
 	{"rule 15: an unconfirmed record is marked", "TestRule15AnOldRecordGetsNoMarkUntilItsMembersAreHeard", []edit{
 		{"control/register.go", "d.checkCompared(records...)", "d.checkCompared()"},
@@ -40,7 +40,7 @@ var oldDiskBugs = []bug{
 		{"control/register.go", "old.rebuilt() && old.Disk == 0", "old.rebuilt()"},
 	}},
 	{"a grace passes while the rules cannot change", "TestNoGracePassesWhileTheRulesCannotChange", []edit{
-		{"control/tenantlines.go", "if len(d.tenants.List) == 0 ||", "if d.Waited, t.confirmedFor = t.waited(d), 0; len(d.tenants.List) == 0 ||"},
+		{"control/tenantlines.go", "if d.checkRules() != nil {", "if d.Waited, t.confirmedFor = t.waited(d), 0; d.checkRules() != nil {"},
 	}},
 	{"rule 15: a member need not remember its shard", "TestRule15MembersThatHaveLeftAShardWithNoCommandSinceDoNotVouchForIt", []edit{
 		{"control/doubts.go", "reg.Formed && !remembered", "false && !remembered"},

@@ -73,20 +73,20 @@ var tenantBugs = []bug{
 		{"control/calls.go", "c.Kind != FinishMove || p.TenantsVersion >= d.TenantsVersion", "true"},
 	}},
 	{"tenants: a rebuild forgets the rules", "TestADeletionSurvivesTheLossOfControlsData", []edit{
-		{"control/upkeep.go", "d.newestRules(ts.witnesses())", "d.newestRules(nil)"},
+		{"control/upkeep.go", "d.newestRules(ts, v)", "d.tenants"},
 	}},
 	{"tenants: a rebuild keeps an old count of the grace", "TestADeletionSurvivesTheLossOfControlsData", []edit{
 		{"control/tenantlines.go", "		r.WaitAgain(d.Waited)\n", ""},
 	}},
 	{"tenants: stored rules are no evidence against an old control", "TestADeletionSurvivesAnOldCopyOfControlAndARestartOfEveryNode", []edit{
 		{"node/member/tenants.go", "	s.remembered.Seen = max(s.remembered.Seen, rules.Version)\n", ""},
-		{"control/register.go", "id.TenantsVersion > s.TenantsVersion || ", ""},
+		{"control/register.go", "s.lacksRules(id) || ", ""},
 	}},
 	{"tenants: a purge does not wait for its floor to be stored", "TestANodeThatAloneHearsOfADeletionErasesNothing", []edit{
 		{"control/tenantlines.go", "return answers[r.Version]", "return true"},
 	}},
 	{"tenants: a rebuild does not overrule a silent node", "TestANodeThatAloneHearsOfADeletionErasesNothing", []edit{
-		{"control/tenantlines.go", "	d.tenants = tenant.Rules{}\n", "	if len(rules) == 0 {\nreturn\n}\n	d.tenants = tenant.Rules{}\n"},
+		{"control/tenantlines.go", "	d.tenants = newest.Mark()\n", "	if len(rules) == 0 {\nreturn\n}\n	d.tenants = newest.Mark()\n"},
 	}},
 	{"tenants: a change is confirmed before its shard has it", "TestADeletionIsNotConfirmedWhileTwoMembersOfItsShardLackIt", []edit{
 		{"control/tenants.go", "return t.shardsWithTwo(shards, stored) < len(shards)", "return len(shards) < 0"},
@@ -105,5 +105,44 @@ var tenantBugs = []bug{
 	}},
 	{"tenants: an erase takes one row too many", "TestAReopenedNameKeepsItsNewRowsAndNoneOfTheOld", []edit{
 		{"storage/compact/merge.go", "entries[0], p.Before)", "entries[0], p.Before+1)"},
+	}},
+	{"rule 17: the higher version wins a rebuild", "TestACommandOutlivesItsControlAndARivalsChangeOfTheSameRule", []edit{
+		{"control/rivalrules.go", "if !s.tenants.Stamped() && !slices.ContainsFunc(tables, tenant.Rules.Stamped) {", "if len(tables) >= 0 {"},
+	}},
+	{"rule 17: no table is settled", "TestACommandOutlivesItsControlAndARivalsChangeOfTheSameRule", []edit{
+		{"control/rivalrules.go", "return false, unsettled &&", "return false, false && unsettled &&"},
+	}},
+	{"rule 17: an early undo is overruled", "TestTwoCommandsThatBothSucceededAreLeftToTheOperator", []edit{
+		{"control/tenants.go", "d.makeFirm() //", "_ = d //"},
+	}},
+	{"rule 17: a rebuild confirms the rules without enough witnesses", "TestAnUnconfirmedDeletionRefusesQueriesAndPurgesNothing", []edit{
+		{"control/rivalrules.go", "return 2*recalled >= len(v.table)", "return recalled >= 0"},
+	}},
+	{"rule 17: a power cut leaves the rules unconfirmed", "TestARebuildAfterAPowerCutConfirmsTheRulesByItself", []edit{
+		{"control/rivalrules.go", "!slices.ContainsFunc(involved(r), forgets)", "forgets == nil"},
+	}},
+	{"rule 17: an unconfirmed rule hides rows silently", "TestAnUnconfirmedRetentionRefusesOnlyTheDaysThatItHides", []edit{
+		{"node/query/rules.go", "if from >= sure || from > q.askedTo {", "if sure >= from || from > q.askedTo {"},
+	}},
+	{"rule 17: a poll compares only versions", "TestANodeWithARivalsRulesAnswersByTheCommandThatSucceeded", []edit{
+		{"node/query/poll.go", "r.cfg.View.TenantNews(tenant.Rules{Version: req.Tenants, History: req.History})", "r.cfg.View.Tenants().After(req.Tenants)"},
+	}},
+	{"rule 17: another tenure's peer hides rows", "TestWhatOnlyAnotherTenuresPeerHidesIsRefused", []edit{
+		{"node/member/tenants.go", "return told.Of(name).Doubting(rule)", "return rule"},
+	}},
+	{"tenants: a receipt brings no rules", "TestANodeThatMissedAReopeningTakesNoRowThatIsHidden", []edit{
+		{"node/ingest/link.go", "l.view.OverhearTenants(answer.Tenants)", ""},
+	}},
+	{"tenants: a peer's receipt brings no rules", "TestAWriteBringsTheRuleThatItsCoordinatorHasMissedToo", []edit{
+		{"node/ingest/link.go", "l.view.OverhearTenants(answer.Tenants)", "if l.outdated == nil {\nl.view.OverhearTenants(answer.Tenants)\n}"},
+	}},
+	{"tenants: a relay brings no rules", "TestAWriteBringsTheRuleThroughARelay", []edit{
+		{"node/ingest/relay.go", "r.view.OverhearTenants(answer.Tenants)", "_ = answer"},
+	}},
+	{"tenants: a name is reopened past a silent node", "TestANameIsReopenedOnlyOnceEveryNodeHasErasedItsRows", []edit{
+		{"node/admin/usage/remnants.go", "append(silent, ", "append(silent[:0], "},
+	}},
+	{"tenants: a name is reopened over its rows", "TestANameIsNotReopenedOverRowsThatAreLaterThanItsPurge", []edit{
+		{"node/admin/tenants.go", "if len(left) == 0 {", "if len(left) >= 0 {"},
 	}},
 }

@@ -33,6 +33,12 @@ func (c *Counter) serveRemnants(ctx context.Context, purges *tenant.Purges) (*[]
 	})), err
 }
 
+// Search has every node that is not forgotten look for the rows of a tenant that is deleted for good. It says where any may be left.
+func (c *Counter) Search(ctx context.Context, rules tenant.Rules, name string) []string {
+	running, silent := c.rollCall(ctx)
+	return append(silent, c.remnants(ctx, running, rules, []string{name})...)
+}
+
 // remnants says where rows may be left of the tenants that are deleted for good, or of those of them that are named.
 // It looks past the purge's line too, where a restore or an earlier release may have put some.
 func (c *Counter) remnants(ctx context.Context, nodes []quorum.NodeID, rules tenant.Rules, names []string) (lines []string) {

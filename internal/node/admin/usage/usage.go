@@ -99,20 +99,7 @@ func (c *Counter) Count(ctx context.Context, rules tenant.Rules, names ...string
 		}
 		keys = extent.RangesOf(ranges...)
 	}
-	var nodes, running []quorum.NodeID
-	for _, n := range c.peers.View.Roster() {
-		if !n.Forgotten {
-			nodes = append(nodes, n.ID)
-		}
-	}
-	_, errs := ask.All(ctx, c.peers, pingMethod, nodes, &struct{}{}, pingTimeout)
-	for i, err := range errs {
-		if err != nil {
-			missing = append(missing, fmt.Sprintf("the bytes on %s: %v", nodes[i], err))
-		} else {
-			running = append(running, nodes[i])
-		}
-	}
+	running, missing := c.rollCall(ctx)
 	totals, uncounted := c.activity(ctx, keys, running)
 	if len(uncounted) > 0 {
 		missing = append(missing, "the rates and series of shards that no member could count")
@@ -126,6 +113,25 @@ func (c *Counter) Count(ctx context.Context, rules tenant.Rules, names ...string
 		}
 	}
 	return totals, append(missing, c.remnants(ctx, running, rules, names)...)
+}
+
+// rollCall returns the nodes that answer, and says what is missing for each that does not.
+func (c *Counter) rollCall(ctx context.Context) (running []quorum.NodeID, missing []string) {
+	var nodes []quorum.NodeID
+	for _, n := range c.peers.View.Roster() {
+		if !n.Forgotten {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	_, errs := ask.All(ctx, c.peers, pingMethod, nodes, &struct{}{}, pingTimeout)
+	for i, err := range errs {
+		if err != nil {
+			missing = append(missing, fmt.Sprintf("the bytes on %s: %v", nodes[i], err))
+		} else {
+			running = append(running, nodes[i])
+		}
+	}
+	return running, missing
 }
 
 // activity has one member of each shard count its recent rows, and the next if that fails. It returns the keys that none did.

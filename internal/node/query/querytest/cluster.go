@@ -116,7 +116,7 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 		})
 		n.Reader = query.New(query.Config{
 			Runtime: rt, Endpoint: n.Endpoint, View: n, Store: n.Store, Archive: n.Archive, Metrics: n.Metrics,
-			AskControl: func(context.Context, quorum.Epoch) (*tenant.News, error) { return nil, nil },
+			AskControl: func(context.Context, tenant.Rules) (*tenant.News, error) { return nil, nil },
 			PageBytes:  options.PageBytes,
 			Limits:     scan.Limits{PageRows: options.PageRows, Workers: options.Workers, ScanBytes: options.ScanBytes},
 		})
@@ -294,6 +294,12 @@ func (n *Node) Tenants() tenant.Rules {
 	defer n.mu.Unlock()
 	return n.rules
 }
+
+// Tenant implements query.View.
+func (n *Node) Tenant(name string) *tenant.Rule { return n.Tenants().Of(name) }
+
+// TenantNews implements query.View.
+func (n *Node) TenantNews(asker tenant.Rules) *tenant.News { return n.Tenants().For(asker) }
 
 // SetRules gives the node rules of its own, whatever its peers say.
 func (n *Node) SetRules(rules tenant.Rules) {

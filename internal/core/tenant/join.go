@@ -1,0 +1,240 @@
+package tenant
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+)
+
+// Where two branches of the rules disagree and nothing shows which an operator meant, the rule keeps
+// the rows, and what the other branch would hide becomes its Claim. Queries over those rows are refused.
+
+// Unstamped takes the place of a rule's last command, from a join until control stamps the result. No table has it.
+var Unstamped = Stamp{Version: math.MaxInt64}
+
+// Claim is what a rule would hide besides, if an operator confirmed it.
+type Claim struct {
+	Deletion *Deletion `cbor:"1,keyasint,omitempty" json:"deletion,omitempty"`
+	// Retention is shorter than the rule's, or 0. It would hide the rows before Horizon.
+	Retention time.Duration `cbor:"2,keyasint,omitempty" json:"retention,omitempty"`
+	Horizon   int64         `cbor:"3,keyasint,omitempty" json:"horizon,omitempty"`
+	// Floor is above the rule's, or 0. The rival that raised it may be purging on nodes that still follow it.
+	Floor int64 `cbor:"4,keyasint,omitempty" json:"floor,omitempty"`
+}
+
+// SureFrom returns the earliest time at which rows can be read and written whether or not the rule is confirmed.
+func (r *Rule) SureFrom() int64 {
+	if c := r.Unconfirmed; c != nil {
+		return max(r.From(), (&Rule{Deletion: c.Deletion, Horizon: c.Horizon, Floor: c.Floor}).From())
+	}
+	return r.From()
+}
+
+// Commanded names the table in which an operator last changed the rule.
+func (r *Rule) Commanded() Stamp {
+	if r.By == (Stamp{}) {
+		return Stamp{Version: r.Version}
+	}
+	return r.By
+}
+
+// Unconfirmed returns the names of the tenants whose rules have a Claim.
+func (rs Rules) Unconfirmed() (names []string) {
+	for _, r := range rs.List {
+		if r.Unconfirmed != nil {
+			names = append(names, r.Name)
+		}
+	}
+	return names
+}
+
+// Join returns a table that descends from all the given ones. It has each tenant's last
+// command, on whichever branch that was given, unless the branch was overruled.
+func Join(tables ...Rules) (joined Rules) {
+	var stamps []Stamp
+	var version quorum.Epoch
+	for i, t := range tables {
+		stamps, version = latestStamps(stamps, t.stamps()), max(version, t.Version)
+		outdates := func(o Rules) bool { return o.Covers(t) && !t.Covers(o) }
+		switch {
+		case slices.ContainsFunc(tables[i+1:], outdates), joined.Covers(t):
+		case t.Covers(joined):
+			joined = t
+		default:
+			joined = joined.joinBranch(t, true)
+		}
+	}
+	if slices.ContainsFunc(tables, func(t Rules) bool { return t.History.Firm == joined.History.Withdrawn }) {
+		joined.History.Withdrawn = Stamp{}
+	}
+	joined.Version, joined.History.Stamps, joined.History.Writer = version, stamps, 0
+	return joined
+}
+
+// Facing returns control's own table as it goes into a rebuild with those of the nodes. A purge that none of those has is
+// withdrawn if there is another branch: it may rest on reports from nodes which have since left, and seen the deletion undone.
+func (rs Rules) Facing(witnesses []Rules) Rules {
+	if !slices.ContainsFunc(witnesses, func(w Rules) bool { return !rs.Covers(w) }) {
+		return rs
+	}
+	var changed []*Rule
+	for _, own := range rs.List {
+		var purged, annexPurged int64
+		for _, w := range witnesses {
+			theirs := w.Of(own.Name)
+			purged, annexPurged = max(purged, theirs.Purged), max(annexPurged, theirs.AnnexPurged)
+		}
+		if own.Purged > purged {
+			r := own.Clone()
+			r.Purged, r.AnnexPurged = purged, min(own.AnnexPurged, annexPurged)
+			changed = append(changed, r)
+		}
+	}
+	if len(changed) > 0 {
+		rs.History.Withdrawn, rs.History.Firm = rs.History.Firm, Unstamped
+	}
+	return rs.With(rs.Version, changed)
+}
+
+// Heeding returns the rules that change if the word of another table is enough to keep rows, but not to hide any.
+func (rs Rules) Heeding(o Rules) []*Rule {
+	if rs.Covers(o) {
+		return nil
+	}
+	return slices.DeleteFunc(rs.joinBranch(o, false).List, func(r *Rule) bool { return r.By != Unstamped })
+}
+
+// joinBranch joins two tables rule by rule.
+func (rs Rules) joinBranch(o Rules, trusted bool) Rules {
+	var changed []*Rule
+	for _, theirs := range o.List {
+		ours := rs.Of(theirs.Name)
+		weKnow, theyKnow := rs.Has(theirs.Commanded()), o.Has(ours.Commanded())
+		switch {
+		case ours.Commanded() == theirs.Commanded() && ours.By != Unstamped:
+			if trusted && !ours.givesUp(theirs) {
+				further := theirs.Clone()
+				further.RaiseFloor(ours.Floor)
+				further.Purged = max(theirs.Purged, ours.Purged)
+				changed = append(changed, further)
+			}
+		case weKnow && !theyKnow && (ours.givesUp(theirs) || !trusted):
+		case theyKnow && !weKnow && !trusted:
+			changed = append(changed, ours.Doubting(theirs))
+		case theyKnow && !weKnow && theirs.givesUp(ours):
+			changed = append(changed, theirs)
+		case trusted:
+			changed = append(changed, ours.lesser(theirs, max(ours.Purged, theirs.Purged), max(ours.AnnexPurged, theirs.AnnexPurged)).claiming(ours, theirs))
+		default:
+			changed = append(changed, ours.lesser(theirs, ours.Purged, ours.AnnexPurged).claiming(ours, theirs))
+		}
+	}
+	joined := rs.With(max(rs.Version, o.Version), changed)
+	h := &joined.History
+	if h.Stamps = latestStamps(rs.stamps(), o.stamps()); !rs.Has(o.History.Settled) {
+		h.Settled = o.History.Settled
+	}
+	h.Withdrawn = cmp.Or(h.Withdrawn, o.History.Withdrawn)
+	if !rs.Has(o.History.Firm) {
+		if h.Firm = o.History.Firm; !o.Has(rs.History.Firm) {
+			h.Firm = Unstamped // there is room for only one
+		}
+	}
+	return joined
+}
+
+// givesUp reports whether the rule has given up, and purged, all the rows that o has.
+func (r *Rule) givesUp(o *Rule) bool {
+	return r.Floor >= o.Floor && r.Purged >= o.Purged && r.AnnexFloor >= o.AnnexFloor && r.AnnexPurged >= o.AnnexPurged
+}
+
+// Doubting returns the rule after a later one that is believed where it keeps rows. What more it hides is unconfirmed.
+func (r *Rule) Doubting(later *Rule) *Rule {
+	return r.lesser(later, r.Purged, r.AnnexPurged).claiming(later)
+}
+
+// Suspended returns the rule with all that it hides unconfirmed, but for the rows that are purged.
+func (r *Rule) Suspended() *Rule { return r.lesser(&Rule{}, r.Purged, r.AnnexPurged).claiming(r) }
+
+// lesser returns a rule that hides only what both hide, and what is purged.
+func (r *Rule) lesser(o *Rule, purged, annexPurged int64) *Rule {
+	l := &Rule{
+		Name: r.Name, Version: max(r.Version, o.Version), By: Unstamped,
+		Floor: max(min(r.Floor, o.Floor), purged), Purged: purged,
+		AnnexFloor: max(min(r.AnnexFloor, o.AnnexFloor), annexPurged), AnnexPurged: annexPurged,
+	}
+	if r.Retention != 0 && o.Retention != 0 {
+		l.Retention = max(r.Retention, o.Retention)
+		l.MoveHorizon(min(r.Horizon, o.Horizon), 0)
+	}
+	if r.Deletion == nil || o.Deletion == nil {
+		return l
+	}
+	l.Deletion = &Deletion{Stage: InGrace, Reason: r.Deletion.Reason, At: r.Deletion.At}
+	for _, side := range []*Rule{r, o} {
+		if side.DeletedForGood() && side.Floor <= l.Floor {
+			l.Deletion = new(*side.Deletion)
+		}
+	}
+	return l
+}
+
+// claiming gives the rule, as its Claim, whatever more the others hide or claim.
+func (r *Rule) claiming(others ...*Rule) *Rule {
+	for _, o := range others {
+		r.Claim(Claim{o.Deletion, o.Retention, o.Horizon, o.Floor})
+		if o.Unconfirmed != nil {
+			r.Claim(*o.Unconfirmed)
+		}
+	}
+	return r
+}
+
+// Claim adds to the rule's Claim whatever c hides besides.
+func (r *Rule) Claim(c Claim) {
+	var own Claim
+	if r.Unconfirmed != nil {
+		own = *r.Unconfirmed
+	}
+	if c.Deletion.exceeds(r.Deletion) && c.Deletion.exceeds(own.Deletion) {
+		own.Deletion = c.Deletion
+	}
+	if c.Floor > r.Floor {
+		own.Floor = max(own.Floor, c.Floor)
+	}
+	shorter := func(than time.Duration) bool { return c.Retention != 0 && (than == 0 || c.Retention < than) }
+	if shorter(r.Retention) && shorter(own.Retention) {
+		own.Retention, own.Horizon = c.Retention, c.Horizon
+	}
+	if own != (Claim{}) {
+		r.Unconfirmed = &own
+	}
+}
+
+// exceeds reports whether d goes further than o. Either may be nil.
+func (d *Deletion) exceeds(o *Deletion) bool {
+	return d != nil && (o == nil || (o.Stage == InGrace && d.Stage != InGrace))
+}
+
+// Confirm makes the rule's Claim part of it. What that hides begins its wait, but for the rows below its floor.
+func (r *Rule) Confirm(waited time.Duration) {
+	c := r.Unconfirmed
+	if c == nil {
+		return
+	}
+	r.Unconfirmed = nil
+	r.RaiseFloor(c.Floor)
+	if c.Retention != 0 {
+		r.Retention = c.Retention
+		r.MoveHorizon(c.Horizon, waited)
+	}
+	if c.Deletion != nil {
+		r.Deletion = new(*c.Deletion)
+		if r.Deletion.Since = waited; r.DeletedForGood() {
+			r.GiveUpAnnex()
+		}
+	}
+}

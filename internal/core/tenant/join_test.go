@@ -1,0 +1,135 @@
+package tenant_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+)
+
+type rule = tenant.Rule
+
+const (
+	oldMachines, newMachines = 1, 2
+	acme                     = "acme"
+)
+
+var (
+	hidden, forGood = &tenant.Deletion{Stage: tenant.InGrace}, &tenant.Deletion{Stage: tenant.Hurried}
+	// forked is the last table that both branches have.
+	forked = settled(command(tenant.Rules{}, oldMachines, 5, rule{Deletion: hidden}))
+)
+
+// command returns a table after an operator has given acme a rule.
+func command(rs tenant.Rules, tenure uint64, version quorum.Epoch, r rule) tenant.Rules {
+	rs = rs.StampedBy(tenure, version)
+	r.Name, r.Version, r.By = acme, version, rs.Stamp()
+	return rs.With(version, []*rule{&r})
+}
+
+// upkeep returns a table after the old machines have ended the grace, or purged.
+func upkeep(rs tenant.Rules, floor, purged int64) tenant.Rules {
+	rs = rs.StampedBy(oldMachines, rs.Version+1)
+	r := rs.Of(acme).Clone()
+	r.Version, r.Deletion, r.Floor, r.Purged = rs.Version, forGood, floor, purged
+	if purged > 0 {
+		rs.History.Firm = rs.Stamp()
+	}
+	return rs.With(rs.Version, []*rule{r})
+}
+
+func settled(rs tenant.Rules) tenant.Rules {
+	rs.History.Settled = rs.Stamp()
+	return rs.StampedBy(rs.History.Writer, rs.Version+1)
+}
+
+func effect(r *rule) rule {
+	return rule{Deletion: r.Deletion, Retention: r.Retention, Floor: r.Floor, Purged: r.Purged, Unconfirmed: r.Unconfirmed}
+}
+
+func TestAJoinKeepsEveryCommandThatSucceededOrLeavesItUnconfirmed(t *testing.T) {
+	undone := command(forked, newMachines, 9, rule{})
+	retained := command(forked, oldMachines, 20, rule{Deletion: hidden, Retention: 3})
+	for name, c := range map[string]struct {
+		one, other tenant.Rules
+		want       rule
+	}{
+		"a table that has fallen behind":           {undone, forked, rule{}},
+		"a higher version with no command":         {undone, forked.StampedBy(oldMachines, 20), rule{}},
+		"an undo that two nodes are known to have": {settled(undone), retained, rule{}},
+		"that, beside a purge that never began":    {settled(undone), upkeep(retained, 7, 0), rule{}},
+		"two commands that may have succeeded":     {undone, retained, rule{Unconfirmed: &tenant.Claim{Deletion: hidden, Retention: 3}}},
+		"two that agree":                           {undone, command(forked, oldMachines, 20, rule{}), rule{}},
+		"an undo beside the end of the grace":      {undone, upkeep(forked, 7, 0), rule{Unconfirmed: &tenant.Claim{Deletion: forGood, Floor: 7}}},
+		"a purge on a branch that was overruled": {
+			settled(upkeep(forked, 7, 0).StampedBy(newMachines, 9)),
+			upkeep(upkeep(forked, 7, 0), 7, 7), rule{Deletion: forGood, Floor: 7, Purged: 7},
+		},
+	} {
+		for _, tables := range [][]tenant.Rules{{c.one, c.other}, {c.other, forked, c.one}} {
+			joined := tenant.Join(tables...)
+			require.Equal(t, c.want, effect(joined.Of(acme)), name)
+			require.False(t, slices.ContainsFunc(tables, func(o tenant.Rules) bool { return !joined.Covers(o) }), name)
+		}
+	}
+}
+
+func TestAPurgeThatOnlyControlHasWaitsUnlessANodeTurnsUpWithIt(t *testing.T) {
+	purged, undone := upkeep(upkeep(forked, 7, 0), 7, 7), command(forked, newMachines, 9, rule{})
+	require.Equal(t, purged, purged.Facing([]tenant.Rules{forked}))
+
+	rebuilt := tenant.Join(undone, purged.Facing([]tenant.Rules{undone})).StampedBy(oldMachines, 100)
+	require.Empty(t, rebuilt.Purges())
+	require.False(t, rebuilt.Covers(purged))
+
+	again := tenant.Join(purged, rebuilt)
+	require.EqualValues(t, 7, again.Of(acme).Purged)
+	require.True(t, again.Covers(purged))
+}
+
+func TestConfirmingASuspendedRuleGivesItBack(t *testing.T) {
+	for _, r := range []rule{{}, {Deletion: hidden}, {Deletion: forGood, Floor: 7}, {Deletion: forGood, Floor: 7, Purged: 7}, {Retention: 3, Horizon: 9, Floor: 4, Purged: 4}} {
+		suspended := r.Suspended()
+		require.Equal(t, r.From(), suspended.SureFrom())
+		require.Equal(t, r.Purged, max(suspended.From(), 0), "only what is purged stays hidden")
+		suspended.Confirm(0)
+		require.Equal(t, effect(&r), effect(suspended))
+	}
+}
+
+func TestOneDisksWordKeepsRowsAndHidesNone(t *testing.T) {
+	undone := command(forked, oldMachines, 9, rule{})
+	require.Equal(t, rule{}, effect(forked.Heeding(undone)[0]))
+	doubted := undone.Heeding(upkeep(command(undone, oldMachines, 10, rule{Deletion: hidden}), 7, 7))[0]
+	require.Equal(t, rule{Unconfirmed: &tenant.Claim{Deletion: forGood, Floor: 7}}, effect(doubted))
+	require.EqualValues(t, math.MaxInt64, doubted.SureFrom())
+}
+
+func TestANodeTakesFromControlOnlyATableThatCoversItsOwn(t *testing.T) {
+	undone, rival := command(forked, newMachines, 9, rule{}), forked.StampedBy(oldMachines, 20)
+	require.Equal(t, undone, undone.Take(rival.After(0)))
+	require.Equal(t, undone, undone.Take(rival.After(undone.Version)))
+	require.Equal(t, settled(undone), rival.Take(settled(undone).For(rival.Mark())))
+}
+
+func TestAHistoryIsBounded(t *testing.T) {
+	rs := forked
+	for tenure := range uint64(100) {
+		rs = rs.StampedBy(10+tenure, rs.Version+1)
+	}
+	require.Len(t, rs.History.Stamps, 16)
+	require.True(t, rs.Covers(forked))
+	require.False(t, forked.Covers(rs))
+}
+
+func TestAFailedCommandThatANodeHasOverheardIsOverruledLater(t *testing.T) {
+	failed, stamped := command(forked, oldMachines, 20, rule{}), forked.StampedBy(newMachines, 9)
+	heard := tenant.Branches{stamped}.Overhear(failed.After(0))
+	require.Nil(t, heard.Rules(stamped).Of(acme).Deletion)
+	passedOn := tenant.Branches{}.Overhear(heard.For(tenant.Rules{}))
+	require.Equal(t, tenant.Branches{settled(stamped)}, passedOn.Overhear(settled(stamped).After(stamped.Version)))
+}

@@ -115,6 +115,7 @@ func (d *draft) raise(v compat.Version) {
 
 func (t *term) finishUpgrade(ctx context.Context, _ *Empty) (*Finished, error) {
 	target, controls := t.Endpoint.Build.Supports, Canvass(ctx, t.Runtime, t.Endpoint, t.Peers)
+	borneOut := t.isBorneOut(t.state.Load())
 	s, err := t.amend(ctx, func(d *draft) error {
 		if len(d.table) == 0 {
 			return fmt.Errorf("%w: %s", ErrRefused, Unformed)
@@ -128,6 +129,9 @@ func (t *term) finishUpgrade(ctx context.Context, _ *Empty) (*Finished, error) {
 		}
 		if reasons := Awaited(target, controls, nodes); len(reasons) > 0 {
 			return fmt.Errorf("%w: %s", ErrRefused, strings.Join(reasons, "; "))
+		}
+		if !borneOut { // its records may be an old copy, from before a node went back to the previous release
+			return fmt.Errorf("%w: control has yet to hear from most of the nodes", ErrRefused)
 		}
 		d.raise(target)
 		t.Log.Info("finishing the upgrade", "cluster_version", target)

@@ -1,13 +1,17 @@
 package sim_test
 
 import (
+	"runtime"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // beforeTheFinish begins a story at the previous cluster version, with every process on the new release.
@@ -149,4 +153,40 @@ func TestStatusSaysWhatTheUpgradeWaitsFor(t *testing.T) {
 		s.FinishUpgrade()
 		s.True(s.Status(s.a).Upgrade.Finished())
 	}, beforeTheFinish)
+}
+
+func TestAnOldCopyOfControlDoesNotFinish(t *testing.T) {
+	play(t, func(s *story) {
+		backup := s.Control.Backup()
+		s.restartAs(s.c, compat.Previous())
+		lift := s.Intercept(func(p simnet.Packet) (time.Duration, bool) {
+			return 0, p.To[0] == 'c' && p.From[0] == 'n' && p.Method != "control.finish"
+		})
+		s.Control.Restore(backup)
+		s.Await("control is active", s.Control.Active)
+		_, err := s.TryFinish()
+		s.Error(err)
+		lift()
+		s.Converge()
+		s.requireVersion(compat.Oldest)
+	}, beforeTheFinish)
+}
+
+func TestUpgradeSeeds(t *testing.T) {
+	runs := make([]sim.Stats, max(*seedCount/4, 1))
+	require.NoError(t, sched.Each(sched.Real, len(runs), runtime.GOMAXPROCS(0), func(i int) (err error) {
+		seed := *firstSeed + uint64(i)
+		if runs[i], err = sim.ExploreUpgrade(seed, options()); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+		return nil
+	}))
+	var total sim.Stats
+	for _, run := range runs {
+		total.Add(run)
+	}
+	t.Log(total)
+	if len(runs) >= shortSeeds {
+		require.Positive(t, total.Events["upgrade finished in a storm"])
+	}
 }

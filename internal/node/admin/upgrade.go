@@ -70,6 +70,9 @@ func (c *census) builds() map[quorum.NodeID]compat.Build {
 // FinishUpgrade raises the cluster to the newest version. After that no process can go back to the previous release.
 func (a *Admin) FinishUpgrade(ctx context.Context) (Done, error) {
 	finished, err := tell(ctx, a, control.FinishUpgrade, &control.Empty{})
+	if err == nil && finished.Version < a.cfg.Endpoint.Build.Supports {
+		err = fmt.Errorf("control supports only cluster version %d", finished.Version)
+	}
 	if _, refused := errors.AsType[*Error](err); err != nil && !refused { // a control of the previous release cannot say why
 		if reasons := a.Status(ctx).Upgrade.WaitingFor; len(reasons) > 0 {
 			err = refuse(http.StatusConflict, "%v: %s", control.ErrRefused, strings.Join(reasons, "; "))

@@ -11,7 +11,7 @@ import (
 func TestBenchPoolsHeals(t *testing.T) {
 	t.Parallel()
 	for name, args := range map[string][]string{
-		"pause": {"heal", "--fault=pause", "--series=2000", "--before=4", "--backlog=20", "--live=2000", "--window=300ms"},
+		"dense": {"heal", "--dense", "--fault=pause", "--series=2000", "--tenants=5", "--live=2000", "--window=300ms", "--after=1s"},
 		"cells": {"recover", "cells", "--size=0.01", "--days=3", "--tenants=10", "--calm=300ms"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -22,6 +22,10 @@ func TestBenchPoolsHeals(t *testing.T) {
 				"healing_write_count", "write_p99_over_calm", "query_p99_over_calm", "calm_rows_per_cpu_second", "plain_copy_seconds", "proven_rows",
 			} {
 				require.Positive(t, report[figure], figure)
+			}
+			if name == "dense" {
+				require.Positive(t, report["useful_seconds"])
+				require.Positive(t, report["live_heap_bytes_per_series"])
 			}
 			left, err := os.ReadDir(disk)
 			require.NoError(t, err)

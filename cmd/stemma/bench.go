@@ -109,6 +109,7 @@ type benchHeal struct {
 	disorderFlags
 	clickHouseFlags
 	poolFlags
+	Dense     denseFlag     `help:"Run --pooled on nodes of 7.5 million series, 375,000 rows a second and 16 GiB, with uneven tenants and churn."`
 	Fault     bench.Fault   `help:"One of ${enum}." enum:"kill,pause,wipe,flip" default:"kill"`
 	Series    int           `help:"Active series." default:"300000"`
 	Before    int           `help:"15-second steps that all replicas get first." default:"40"`
@@ -116,7 +117,7 @@ type benchHeal struct {
 	Span      int           `help:"Steps in one request of the backlog." default:"1"`
 	Midnight  bool          `help:"Lay the backlog across a UTC midnight."`
 	Live      float64       `help:"Rows a second that keep arriving." default:"100000"`
-	Queries   *float64      `help:"Checked queries a second. Default: 200, or 1000 with --pooled."`
+	Queries   float64       `help:"Checked queries a second. With --pooled, the default is 1000." default:"200"`
 	Window    time.Duration `help:"How long to watch the calm, and then the absence." default:"5s"`
 	RoundTrip time.Duration `help:"Delay to add to each round trip between nodes."`
 	Mbit      int64         `help:"Cap on the Mbit/s that a node gets from the others."`
@@ -127,27 +128,23 @@ func (c *benchHeal) Validate() error {
 	if c.Series < 1 || c.Live <= 0 || c.Window <= 0 {
 		return errors.New("--series, --live and --window must be above 0")
 	}
-	if c.Pooled && (c.Fault == bench.Flip || c.Midnight || c.ClickHouse != "" || c.queries() == 0) {
+	if bool(c.Pooled) && (c.Fault == bench.Flip || c.Midnight || c.ClickHouse != "" || c.Queries == 0) {
 		return errors.New("--pooled needs queries, and cannot go with --fault=flip, --midnight or --clickhouse")
 	}
 	return errors.Join(c.validate(),
-		notNegative(float64(c.Before), float64(c.Backlog), c.queries(), float64(c.Mbit), float64(c.Lifetime), float64(c.History)))
-}
-
-func (c *benchHeal) queries() float64 {
-	if c.Queries != nil {
-		return *c.Queries
-	}
-	return c.queriesOr(200)
+		notNegative(float64(c.Before), float64(c.Backlog), c.Queries, float64(c.Mbit), float64(c.Lifetime), float64(c.History)))
 }
 
 func (c *benchHeal) Run(ctx context.Context) error {
 	env := c.place(c.env())
+	if c.Dense { // first, so that the user's own flag wins
+		env.Cluster.NodeFlags = append([]string{"--memory-bytes=16GiB"}, c.NodeFlag...)
+	}
 	env.Cluster.Link = harness.Link{RoundTrip: c.RoundTrip, BytesPerSecond: c.Mbit * 1e6 / 8}
 	heal := bench.Heal{
 		Fault: c.Fault, Workload: c.config(c.Series), Disorder: loadgen.Disorder(c.disorderFlags),
 		Before: c.Before, Backlog: c.Backlog, Span: c.Span, Midnight: c.Midnight,
-		Live: c.Live, Queries: c.queries(), Window: c.Window, SkipProof: c.SkipProof, Pool: c.pooling(),
+		Live: c.Live, Queries: c.Queries, Window: c.Window, SkipProof: c.SkipProof, Pool: c.pooling(),
 	}
 	if c.ClickHouse != "" {
 		return c.print(heal.RunClickHouse(ctx, env, c.programs()))
@@ -164,7 +161,7 @@ type scaleFlags struct {
 type benchIngest struct {
 	localFlags
 	scaleFlags
-	Case string `arg:"" help:"One of ${enum}." enum:"reference,small-tenants,small-requests,churn,backfill,closed,cold,cold-churn,lookups" default:"reference"`
+	Case string `arg:"" help:"One of ${enum}." enum:"reference,small-tenants,small-requests,churn,day-of-churn,dense,backfill,closed,cold,cold-churn,lookups" default:"reference"`
 }
 
 func (c *benchIngest) Run(ctx context.Context) error {

@@ -2,6 +2,10 @@ package main
 
 import (
 	"errors"
+	"reflect"
+	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/bench"
 )
@@ -20,11 +24,13 @@ func (f placeFlags) place(env bench.Env) bench.Env {
 // poolFlags repeat a heal until its tails can be trusted.
 type poolFlags struct {
 	placeFlags
-	Pooled    bool    `group:"Pooled" help:"Send many small requests, count only those due during a heal, and repeat the heal until there are enough."`
-	Writes    float64 `group:"Pooled" help:"Writes a second." default:"2000"`
-	Requests  int     `group:"Pooled" help:"How many writes, and how many queries, are enough." default:"3000"`
-	Busy      float64 `group:"Pooled" placeholder:"SHARE" help:"Speed the load up until the nodes' cores are this busy, such as 0.8."`
-	CheckRows int64   `group:"Pooled" help:"About how many rows to read back at the end. 0 is all." default:"50000000"`
+	Pooled    pooledFlag    `group:"Pooled" help:"Send many small requests, count only those due during a heal, and repeat the heal until there are enough."`
+	Writes    float64       `group:"Pooled" help:"Writes a second." default:"2000"`
+	Requests  int           `group:"Pooled" help:"How many writes, and how many queries, are enough." default:"3000"`
+	Busy      float64       `group:"Pooled" placeholder:"SHARE" help:"Speed the load up until the nodes' cores are this busy, such as 0.8."`
+	Admit     string        `group:"Pooled" help:"The probe after which a node that has returned gets clients: ${enum}." enum:"ready,serving" default:"ready"`
+	After     time.Duration `group:"Pooled" help:"How long after each heal to watch for the node to serve its own clients well."`
+	CheckRows int64         `group:"Pooled" help:"About how many rows to read back at the end. 0 is all." default:"50000000"`
 }
 
 func (f poolFlags) validate() error {
@@ -33,23 +39,42 @@ func (f poolFlags) validate() error {
 		return errors.New("--writes and --requests must be above 0, and --check-rows at least 0")
 	case f.Busy < 0 || f.Busy >= 1:
 		return errors.New("--busy is a share of the cores, such as 0.8")
-	case f.Busy > 0 && !f.Pooled:
-		return errors.New("--busy needs --pooled")
+	case (f.Busy > 0 || f.After != 0) && !bool(f.Pooled):
+		return errors.New("each of --busy and --after needs --pooled")
 	}
 	return nil
-}
-
-// queriesOr returns the default number of queries a second, given that of a heal that is not pooled.
-func (f poolFlags) queriesOr(usual float64) float64 {
-	if f.Pooled {
-		return 1000
-	}
-	return usual
 }
 
 func (f poolFlags) pooling() *bench.Pooling {
 	if !f.Pooled {
 		return nil
 	}
-	return &bench.Pooling{Writes: f.Writes, Requests: f.Requests, Busy: f.Busy, CheckRows: f.CheckRows}
+	return &bench.Pooling{Writes: f.Writes, Requests: f.Requests, Busy: f.Busy, Admit: f.Admit, After: f.After, CheckRows: f.CheckRows}
+}
+
+// pooledFlag and denseFlag change the defaults of other flags.
+type (
+	pooledFlag bool
+	denseFlag  bool
+)
+
+func (pooledFlag) BeforeResolve(ctx *kong.Context, given *kong.Path) error {
+	return preset(ctx, given, map[string]any{"queries": "1000"})
+}
+
+func (denseFlag) BeforeResolve(ctx *kong.Context, given *kong.Path) error {
+	return preset(ctx, given, map[string]any{
+		"pooled": "true", "queries": "1000", "series": "7500000", "tenants": "200", "lifetime": "720", "live": "375000",
+		"before": "4", "backlog": "40", "span": "10", "window": "20s", "after": "40s", "check-rows": "20000000",
+	})
+}
+
+// preset gives values to flags that the command line has left out, unless the flag that was given is false.
+func preset(ctx *kong.Context, given *kong.Path, values map[string]any) error {
+	if reflect.ValueOf(ctx.FlagValue(given.Flag)).Bool() {
+		ctx.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+			return values[flag.Name], nil
+		}))
+	}
+	return nil
 }

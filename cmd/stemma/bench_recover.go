@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -58,7 +57,7 @@ func (c *benchRecover) Validate() error {
 func (c *benchRecover) Run(ctx context.Context) error {
 	recovery := bench.Recovery{
 		Case: c.Case, Size: c.Size, SkipProof: c.SkipProof, Nodes: c.Nodes, Tenants: c.Tenants, Series: c.Series, Days: c.Days,
-		Live: c.Live, Queries: cmp.Or(c.Queries, c.queriesOr(0)), DiskRate: int64(c.DiskRate), Calm: c.Calm, Hold: c.Hold,
+		Live: c.Live, Queries: c.Queries, DiskRate: int64(c.DiskRate), Calm: c.Calm, Hold: c.Hold,
 		Uncapped: c.Uncapped, Pool: c.pooling(),
 	}
 	return c.print(c.save(recovery.Run(ctx, c.place(c.env()))))

@@ -6,8 +6,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
 )
@@ -112,7 +110,11 @@ func (h *healRun) run(ctx context.Context) error {
 func (h *healRun) runPooled(ctx context.Context) error {
 	h.pool = newPool(*h.Pool, h.env, h.report, h.c, []*harness.Node{h.victim}, h.d)
 	calm := func(ctx context.Context) error {
-		return h.underLoad(ctx, func() error { return h.pool.watchCalm(ctx, h.Window) })
+		return h.underLoad(ctx, func() error {
+			// The first step through the clients' connections teaches every node the series again.
+			wait(ctx, time.Duration(float64(h.d.Workload.Config().Series)/h.Live*float64(time.Second)))
+			return errors.Join(h.pool.watchCalm(ctx, h.Window), h.measureHeap(ctx))
+		})
 	}
 	first, each := inSteps(h.fill, calm), inSteps(h.strike, h.backlog, h.heal, h.measureHeal)
 	if h.Fault == Wipe {
@@ -157,16 +159,13 @@ func (h *healRun) fill(ctx context.Context) error {
 // bulk sends steps as fast as they are taken, in requests of the usual size. Pooled queries do not pause for it.
 func (h *healRun) bulk(ctx context.Context, steps int) error {
 	width := loadgen.DefaultRequestRows / h.d.Workload.Config().RequestRows
-	group, ctx := errgroup.WithContext(ctx)
-	sending, sent := context.WithCancel(ctx)
+	var queries float64
 	if h.pool != nil {
-		group.Go(func() error { return h.d.Ask(sending, h.Queries/h.d.Speed()) })
+		queries = h.Queries / h.d.Speed()
 	}
-	group.Go(func() error {
-		defer sent()
+	return whileAsking(ctx, h.d, queries, func(ctx context.Context) error {
 		return h.d.Advance(ctx, steps, loadgen.Plan{Span: h.Span, Width: width, Disorder: h.Disorder})
 	})
-	return group.Wait()
 }
 
 func (h *healRun) backlog(ctx context.Context) error {
@@ -275,6 +274,20 @@ func (h *healRun) converge(ctx context.Context) error {
 func (h *healRun) repairBytes(ctx context.Context) (int64, error) {
 	status, err := h.peer.Admin.Status(ctx)
 	return h.victim.In(status).RepairBytesIn, err
+}
+
+// measureHeap records the largest live heap of any node, for each active series.
+func (h *healRun) measureHeap(ctx context.Context) error {
+	var most float64
+	for _, n := range h.c.Nodes {
+		bytes, err := n.LiveHeap(ctx)
+		if err != nil {
+			return err
+		}
+		most = max(most, bytes)
+	}
+	h.report.add("live_heap_bytes_per_series", most/float64(h.d.Workload.Config().Series))
+	return nil
 }
 
 // measureHeal records the heal's time and bytes.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/corvane-telemetry/stemma/internal/lab/bench/peer"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
@@ -18,6 +20,8 @@ type Ingest struct {
 	// for the last Paced, which are sent at Rate rows a second to time the writes.
 	Steps, Span, Paced int
 	Rate               float64
+	// Queries a second are asked, and checked, while the paced steps are sent to Stemma.
+	Queries float64
 	// Disorder applies to all steps. Those before its History are sent only as backfill.
 	Disorder loadgen.Disorder
 	// Cold restarts the nodes, and drops their files from the page cache, before each query.
@@ -32,6 +36,7 @@ const oneDay = 24 * time.Hour
 // store is a three-replica cluster of any make.
 type store interface {
 	Pids() []int
+	Copies() int
 	Settle(context.Context) error
 	ReplicaBytes(context.Context) (int64, error)
 	Chill(context.Context) error
@@ -73,13 +78,16 @@ func (in Ingest) RunVictoria(ctx context.Context, env Env, binaries string) (*Re
 		if err != nil {
 			return err
 		}
+		if in.Queries = 0; v.Copies() == 1 { // it shows rows only some time after it has taken them
+			in.Workload.Tenants = 1
+		}
 		d := v.Driver(env.workload(in.Workload, in.Steps+1))
 		return errors.Join(in.measure(ctx, env, r, v, d), v.Close())
 	})
 }
 
 func (in Ingest) measure(ctx context.Context, env Env, r *Report, s store, d *loadgen.Driver) error {
-	if err := in.send(ctx, env, r, d); err != nil {
+	if err := in.send(ctx, env, r, s, d); err != nil {
 		return err
 	}
 	env.say("flushing and merging")
@@ -126,7 +134,7 @@ func (in Ingest) measure(ctx context.Context, env Env, r *Report, s store, d *lo
 	return err
 }
 
-func (in Ingest) send(ctx context.Context, env Env, r *Report, d *loadgen.Driver) error {
+func (in Ingest) send(ctx context.Context, env Env, r *Report, s store, d *loadgen.Driver) error {
 	bulk := loadgen.Plan{From: in.Disorder.History, To: in.Steps - in.Paced, Span: in.Span, Disorder: in.Disorder}
 	env.say("sending %d steps of %d series", bulk.To-bulk.From, d.Workload.Config().Series)
 	began := time.Now()
@@ -142,12 +150,34 @@ func (in Ingest) send(ctx context.Context, env Env, r *Report, d *loadgen.Driver
 	const rest = 3 * time.Second // for the bulk's queues to drain
 	wait(ctx, rest)
 	env.say("sending %d steps at %.0f rows/s", in.Paced, in.Rate)
-	began = time.Now()
-	if err := d.Send(ctx, loadgen.Plan{From: bulk.To, To: in.Steps, Rate: in.Rate, Disorder: in.Disorder}); err != nil {
+	paced, before := window{from: time.Now()}, harness.UsageOf(s.Pids()...)
+	plan := loadgen.Plan{From: bulk.To, To: in.Steps, Rate: in.Rate, Disorder: in.Disorder}
+	if err := whileAsking(ctx, d, in.Queries, func(ctx context.Context) error { return d.Send(ctx, plan) }); err != nil {
 		return err
 	}
-	r.addRequests("write", d.Writes.Between(began, time.Now()), minServedShare)
+	paced.to = time.Now()
+	writes, queries := d.Writes.Between(paced.from, paced.to), requestsOf(&d.Queries)
+	r.add("paced_copies_per_cpu_second", float64(writes.Rows)*float64(s.Copies())/harness.UsageOf(s.Pids()...).Since(before).CPUSeconds)
+	r.addRequests("write", writes, minServedShare)
+	if r.addRequests("query", queries.in(paced), minServedShare); len(queries) > 0 {
+		p99, _ := queries.worst(paced)
+		r.add("query_worst_p99_ms", p99)
+	}
 	return ctx.Err()
+}
+
+// whileAsking calls send, and meanwhile makes a number of checked queries a second, which may be 0.
+func whileAsking(ctx context.Context, d *loadgen.Driver, queries float64, send func(context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	sending, sent := context.WithCancel(ctx)
+	if queries > 0 {
+		group.Go(func() error { return d.Ask(sending, queries) })
+	}
+	group.Go(func() error {
+		defer sent()
+		return send(ctx)
+	})
+	return group.Wait()
 }
 
 // IngestCases returns the ingest benchmarks. A scale below 1 shrinks them for a quick look.
@@ -167,6 +197,12 @@ func IngestCases(scale float64) []Ingest {
 		}, {
 			Name: "churn", Workload: loadgen.Config{Series: n(300_000), Lifetime: 10},
 			Steps: 100, Paced: 10, Rate: rate,
+		}, {
+			Name: "day-of-churn", Workload: loadgen.Config{Series: n(300_000), Lifetime: 10},
+			Steps: 300, Paced: 290, Rate: float64(n(500_000)), Queries: 200,
+		}, {
+			Name: "dense", Workload: loadgen.Config{Series: n(7_500_000), Tenants: 200, RequestRows: 187, Lifetime: 720},
+			Steps: 8, Paced: 4, Rate: float64(n(375_000)),
 		}, {
 			Name: "backfill", Workload: loadgen.Config{Series: n(300_000)},
 			Steps: 12_060, Paced: 10, Rate: rate,

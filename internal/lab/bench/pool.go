@@ -3,12 +3,13 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
@@ -30,6 +31,10 @@ type Pooling struct {
 	Requests int     // of each kind, after which the heals end
 	// Busy, if set, speeds the load up until the nodes that stay use this share of their CPUs.
 	Busy float64
+	// Admit is the probe, "ready" or "serving", after which a node that has returned gets clients.
+	Admit string
+	// After is how long the clients of a node that has returned are watched beyond the heal.
+	After time.Duration
 	// CheckRows is about how many rows are read back at the end, or 0 for all.
 	CheckRows int64
 }
@@ -44,12 +49,16 @@ func (p Pooling) topSpeed() float64 {
 // shape cuts a workload of some rows a second into enough requests, and fits the steps of all heals into the open day.
 func (p Pooling) shape(cfg loadgen.Config, live float64, before, backlog int) loadgen.Config {
 	const longestRun = 20 * time.Minute
-	steps := before + maxPooledHeals*backlog + stepsIn(longestRun, live*p.topSpeed(), cfg.Series)
-	now := time.Now()
-	span := min(max(now.Sub(now.Truncate(24*time.Hour)), time.Hour), 4*time.Hour)
-	cfg.Start = now.Add(-span)
-	cfg.Interval = max(time.Millisecond, min(cfg.Interval, (span/time.Duration(steps)).Truncate(time.Millisecond)))
 	cfg.RequestRows = max(1, int(live/p.Writes))
+	return inOpenDay(cfg, before+maxPooledHeals*backlog+stepsIn(longestRun, live*p.topSpeed(), cfg.Series))
+}
+
+// inOpenDay starts a workload up to four hours ago, with steps close enough that so many of them are in the past.
+func inOpenDay(cfg loadgen.Config, steps int) loadgen.Config {
+	now := time.Now().Truncate(time.Second)
+	span := min(max(now.Sub(now.Truncate(oneDay)), time.Hour), 4*time.Hour)
+	cfg.Start = now.Add(-span)
+	cfg.Interval = max(time.Millisecond, min(loadgen.DefaultInterval, (span/time.Duration(steps)).Truncate(time.Millisecond)))
 	return cfg
 }
 
@@ -147,41 +156,60 @@ func (p *pool) leave(ctx context.Context) {
 }
 
 // timeHeal calls begin, and returns the seconds from then until three copies, and the status that showed them.
-// Each victim gets its share of the clients as soon as it says that it is ready.
+// Each victim gets its share of the clients as soon as it passes its probe.
 func (p *pool) timeHeal(ctx context.Context, begin func() error) (float64, admin.Status, error) {
 	p.catchUp(ctx)
 	healing := window{from: time.Now()}
 	if err := begin(); err != nil {
 		return 0, admin.Status{}, err
 	}
-	admitted := make(chan error, 1)
-	var ready time.Duration
-	go func() {
-		var mu sync.Mutex
-		serving := p.c.Without(p.victims...)
-		admitted <- harness.Each(p.victims, func(n *harness.Node) error {
-			err := n.AwaitReady(ctx)
-			mu.Lock()
-			defer mu.Unlock()
-			serving, ready = append(serving, n), time.Since(healing.from)
-			p.use(serving)
-			return err
-		})
-	}()
+	admitted := admit(ctx, p.c, p.drivers[0].Client, p.victims, p.Admit)
 	var status admin.AnyStatus
 	err := p.victims[0].Watch(ctx, func(ctx context.Context) (err error) {
 		status, err = threeCopies.await(ctx, p.c.Nodes[0].Admin)
 		return err
 	})
 	healing.to = time.Now()
-	if err := errors.Join(err, <-admitted); err != nil {
+	if err != nil {
 		return 0, status.Status, err
 	}
-	p.env.say("ready after %.3f s, and three copies after %.3f s", ready.Seconds(), healing.seconds())
-	p.report.add("ready_seconds", ready.Seconds())
+	took, err := admitted()
+	if err != nil {
+		return 0, status.Status, err
+	}
+	p.env.say("%s after %.3f s, and three copies after %.3f s", p.Admit, took.Seconds(), healing.seconds())
+	p.report.add(p.Admit+"_seconds", took.Seconds())
 	p.heals = append(p.heals, healing)
+	wait(ctx, p.After)
 	p.catchUp(ctx) // every request that fell due must leave
 	return healing.seconds(), status.Status, nil
+}
+
+// admit gives each of some nodes its share of a client's requests as soon as it passes a probe, as a load balancer
+// would. The function that it returns waits for the last of them, and gives the time that that took.
+func admit(
+	ctx context.Context, c *harness.Cluster, client *loadgen.Client, away []*harness.Node, probe string,
+) func() (time.Duration, error) {
+	var (
+		group errgroup.Group
+		mu    sync.Mutex
+		took  time.Duration
+	)
+	began, serving := time.Now(), c.Without(away...)
+	for _, n := range away {
+		group.Go(func() error {
+			err := n.AwaitProbe(ctx, probe)
+			mu.Lock()
+			defer mu.Unlock()
+			serving, took = append(serving, n), time.Since(began)
+			client.Use(harness.URLs(serving...)...)
+			return err
+		})
+	}
+	return func() (time.Duration, error) {
+		err := group.Wait()
+		return took, err
+	}
 }
 
 // catchUp waits until a write and a query that are due from now on have taken no longer than in the calm, or for a few
@@ -237,6 +265,9 @@ func (p *pool) repeat(ctx context.Context, round func(context.Context) (int64, e
 // addTraffic reports what clients felt. The load must have stopped, or the slowest requests could be missing.
 func (p *pool) addTraffic() {
 	p.report.addPooled(p.traffic(), p.calm, p.heals, harness.URLs(p.victims...), p.Requests)
+	if p.After > 0 {
+		p.report.addUseful(p.traffic(), p.calm, p.heals, harness.URLs(p.victims...), p.After)
+	}
 	if p.overloaded {
 		p.report.Misses = append(p.report.Misses, "requests stayed slow before or after a heal: the load may be too much")
 	}
@@ -255,7 +286,7 @@ func (r *Report) addPooled(t traffic, calm window, heals []window, returned []st
 		r.addRequests("calm_"+kind, before, 1)
 		r.addRequests("healing_"+kind, whole, minServedShare)
 		r.atMost(kind+"_p99_over_calm", whole.P99/before.P99, maxP99Ratio)
-		r.addRequests("returned_"+kind, loadgen.Summarize(during, func(req loadgen.Request) bool { return slices.Contains(returned, req.URL) }), 0)
+		r.addRequests("returned_"+kind, loadgen.Summarize(during.via(returned), nil), 0)
 		if least := min(before.Requests, whole.Requests); least < enough {
 			r.Misses = append(r.Misses, fmt.Sprintf("a %s p99 rests on only %d requests", kind, least))
 		}
@@ -281,6 +312,6 @@ func (r *Report) addPooled(t traffic, calm window, heals []window, returned []st
 		"heals", "heal_seconds", "share_of_plain_copy_rate", "share_of_busiest_disks_rate",
 		"write_p99_over_calm", "healing_write_p99_ms", "calm_write_p99_ms",
 		"query_p99_over_calm", "healing_query_p99_ms", "calm_query_p99_ms",
-		"failed", "calm_rows_per_cpu_second", "calm_busy_share", "load_factor",
+		"failed", "useful_seconds", "live_heap_bytes_per_series", "calm_rows_per_cpu_second", "calm_busy_share", "load_factor",
 	}
 }

@@ -39,3 +39,25 @@ func TestOnlyRequestsDueInAHealArePooled(t *testing.T) {
 	}
 	assert.Regexp(t, `\nheal: write_p99_over_calm=5 .* failed=2\n$`, text.String())
 }
+
+func TestANodeIsUsefulOnceItsOwnClientsAreServedWell(t *testing.T) {
+	at := func(seconds int) time.Time { return time.Unix(int64(seconds), 0) }
+	// The node starts at 10 s, has clients from 12 s, and is slow for them until 25 s.
+	var rs requests
+	for due := at(0); due.Before(at(60)); due = due.Add(10 * time.Millisecond) {
+		rs = append(rs, loadgen.Request{Due: due, Took: time.Millisecond, URL: "stayed"})
+		if !due.Before(at(12)) {
+			rs = append(rs, loadgen.Request{Due: due, Took: time.Millisecond, URL: "returned"})
+			if due.Before(at(25)) {
+				rs[len(rs)-1].Took = time.Second
+			}
+		}
+	}
+	judge := func(after time.Duration) *Report {
+		r := &Report{}
+		r.addUseful(traffic{rs, rs}, window{at(0), at(10)}, []window{{at(10), at(13)}}, []string{"returned"}, after)
+		return r
+	}
+	assert.Equal(t, []string{"useful_seconds is 15, above 10"}, judge(40*time.Second).Misses)
+	assert.Contains(t, judge(10 * time.Second).Misses[0], "still served badly")
+}

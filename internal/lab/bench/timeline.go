@@ -43,10 +43,15 @@ func (rs requests) during(windows ...window) (due requests) {
 	return due
 }
 
+// via returns those whose first attempt went to one of some URLs.
+func (rs requests) via(urls []string) requests {
+	return slices.DeleteFunc(slices.Clone(rs), func(r loadgen.Request) bool { return !slices.Contains(urls, r.URL) })
+}
+
 // worst returns the highest p99 and the lowest share served, over every stretch of a window that begins on
 // one of its seconds or ends with it. A window shorter than the span is the only stretch, so that nothing dilutes it.
-func (rs requests) worst(w window, span time.Duration) (p99, served float64) {
-	span, served = min(span, w.to.Sub(w.from)), 1
+func (rs requests) worst(w window) (p99, served float64) {
+	span, served := min(worstSpan, w.to.Sub(w.from)), 1.0
 	note := func(from time.Time) {
 		if s := rs.in(window{from, from.Add(span)}); s.Requests > 0 {
 			p99, served = max(p99, s.P99), min(served, s.Served())
@@ -92,7 +97,7 @@ func (r *Report) addFelt(name string, t traffic, w, calm window) {
 			continue
 		}
 		prefix := name + "_" + kind
-		p99, served := rs.worst(w, worstSpan)
+		p99, served := rs.worst(w)
 		r.add(prefix+"_worst_p99_ms", p99)
 		r.atMost(prefix+"_worst_p99_over_calm", p99/calmP99, maxFeltRatio)
 		r.atLeast(prefix+"_worst_served_share", served, minServedShare)

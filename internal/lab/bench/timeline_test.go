@@ -33,11 +33,11 @@ func TestAShortStallShowsInTheWorstTenSeconds(t *testing.T) {
 	whole := window{second(0), second(300)}
 	require.InDelta(t, 1, rs.in(whole).P99, 0, "the whole run's p99 hides it")
 	for name, w := range map[string]window{"in the middle": whole, "at the very end": {second(0.5), second(201)}} {
-		p99, served := rs.worst(w, worstSpan)
+		p99, served := rs.worst(w)
 		require.InDelta(t, 1000, p99, 0, name)
 		require.InDelta(t, 0.9, served, 1e-9, name)
 	}
-	_, served := rs.worst(window{second(199), second(201)}, worstSpan)
+	_, served := rs.worst(window{second(199), second(201)})
 	require.InDelta(t, 0.5, served, 1e-9, "a short heal is not diluted by the calm around it")
 }
 

@@ -110,10 +110,12 @@ func (c Compare) forHeals(env Env) Env {
 func (c Compare) ingestTrials() []trial {
 	const cost = "rows_per_cpu_second write_p99_ms bytes_per_row peak_memory_mib"
 	figures := map[string]string{
-		"reference":  cost + " write_p50_ms one_series_ms job_rate_ms wide_rate_ms scrub_mb_per_second",
-		"cold":       "one_series_first_ms wide_rate_first_ms wide_rate_ms",
-		"cold-churn": "label_names_first_ms pod_series_first_ms one_series_first_ms one_series_first_read_share beside_query_p99_over_calm",
-		"lookups":    "label_names_ms label_values_ms series_by_label_ms series_by_regexp_ms series_by_regexp_first_ms",
+		"reference":    cost + " write_p50_ms one_series_ms job_rate_ms wide_rate_ms scrub_mb_per_second",
+		"cold":         "one_series_first_ms wide_rate_first_ms wide_rate_ms",
+		"cold-churn":   "label_names_first_ms pod_series_first_ms one_series_first_ms one_series_first_read_share beside_query_p99_over_calm",
+		"dense":        "paced_copies_per_cpu_second write_p99_ms peak_memory_mib",
+		"day-of-churn": cost + " query_p99_ms",
+		"lookups":      "label_names_ms label_values_ms series_by_label_ms series_by_regexp_ms series_by_regexp_first_ms",
 	}
 	var trials []trial
 	for _, in := range IngestCases(c.Scale) {

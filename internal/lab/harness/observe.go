@@ -8,10 +8,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/segment"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
+
+// Copies returns how many the cluster keeps of each row.
+func (c *Cluster) Copies() int { return quorum.Replicas }
 
 // In returns the node's entry in a status, or zeros if it has none.
 func (n *Node) In(status admin.Status) admin.NodeStatus {
@@ -29,10 +33,13 @@ func (n *Node) ForceCompact(ctx context.Context) error {
 }
 
 // AwaitReady waits until the node says that it takes requests. It fails if the node exits.
-func (n *Node) AwaitReady(ctx context.Context) error {
+func (n *Node) AwaitReady(ctx context.Context) error { return n.AwaitProbe(ctx, "ready") }
+
+// AwaitProbe waits until the node passes the probe "ready" or "serving". It fails if the node exits.
+func (n *Node) AwaitProbe(ctx context.Context, probe string) error {
 	return n.Watch(ctx, func(ctx context.Context) error {
-		return Await(ctx, n.ID+" to be ready", 10*time.Millisecond, func(ctx context.Context) error {
-			return n.Admin.Request(ctx, http.MethodGet, "/-/ready")
+		return Await(ctx, n.ID+" to be "+probe, 10*time.Millisecond, func(ctx context.Context) error {
+			return n.Admin.Request(ctx, http.MethodGet, "/-/"+probe)
 		})
 	})
 }
@@ -41,6 +48,14 @@ func (n *Node) AwaitReady(ctx context.Context) error {
 func (n *Node) Counter(ctx context.Context, name string) (float64, error) {
 	metrics, err := n.Admin.Metrics(ctx)
 	return metrics[name], err
+}
+
+// LiveHeap has the node collect its garbage, and returns the bytes that were live.
+func (n *Node) LiveHeap(ctx context.Context) (float64, error) {
+	if err := n.Admin.Request(ctx, http.MethodGet, "/debug/pprof/heap?gc=1"); err != nil {
+		return 0, err
+	}
+	return n.Counter(ctx, "go_memstats_heap_alloc_bytes")
 }
 
 // AwaitDamage waits until the node has found damage since it started, and returns

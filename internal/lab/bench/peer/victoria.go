@@ -75,6 +75,9 @@ func StartVictoria(ctx context.Context, binaries, dir, cpus string) (_ *Victoria
 	return v, nil
 }
 
+// Copies returns how many it keeps of each row.
+func (v *Victoria) Copies() int { return len(v.storages) }
+
 // Driver returns a driver that allows for VictoriaMetrics' rounding of floats to decimals.
 func (v *Victoria) Driver(w *loadgen.Workload) *loadgen.Driver {
 	d := loadgen.NewDriver(w, v.client)

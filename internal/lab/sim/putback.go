@@ -23,14 +23,13 @@ func (s *storm) controlPutBack() {
 // bothPutBack takes a host's disk back to the same moment, with or without its seal.
 func (s *storm) bothPutBack() {
 	h := s.victims[0]
-	if h.busy {
+	if !h.Serving() || h.busy {
 		return
 	}
 	if s.World.Chance(0.3) {
-		h.Stop()
+		s.hold([]*Host{h}, (*Host).Stop) // the next start has yet to run when the copies are taken
 	}
 	disk, image, backup := h.Disk, h.Disk.Durable(), s.Control.Backup()
-	h.Start()
 	s.linger()
 	s.hold([]*Host{h}, func(h *Host) {
 		if h.Disk != disk {

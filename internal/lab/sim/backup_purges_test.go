@@ -75,3 +75,18 @@ func TestAFileShowsItsPurgeWithoutItsManifest(t *testing.T) {
 		s.backUp(s.a, at, place.Whole)
 	})
 }
+
+func TestABackupKeepsWhatAnUnconfirmedRuleHidesAndIsPartial(t *testing.T) {
+	playTenants(t, func(s *story) {
+		at := s.NewPlace()
+		s.NoError(s.DeleteTenant(hide))
+		s.loseControlAndADisk()
+		s.Sleep(5 * time.Minute)
+		s.backUp(s.a, at, place.Partial)
+		cuts, err := at.Cuts(context.Background())
+		s.NoError(err)
+		s.Empty(cuts, "a restore would leave the tenant out")
+		s.NoError(s.DeleteTenant(undo))
+		s.Zero(s.backUp(s.a, at, place.Whole).Copied, "the first had every row")
+	}, purgeInAMinute, patientControl)
+}

@@ -38,6 +38,9 @@ var backupBugs = []bug{
 	{"backup: a superseded history expires at once", "TestABackupOfASiteThatWasPutBackBeginsAHistory", []edit{
 		{"storage/place/expire.go", "if !policy.Superseded &&", "if policy.Superseded &&"},
 	}},
+	{"backup: it is whole beside an unconfirmed rule", "TestABackupKeepsWhatAnUnconfirmedRuleHidesAndIsPartial", []edit{
+		{"node/query/lines.go", "q.gaps.add(q.blindGap(extent.All, causeUnconfirmed, nil))", ""},
+	}},
 	{"retention: a write does not tell of a reopened day", "TestARowOfAReopenedDayIsReadAtOnce", []edit{
 		{"node/ingest/senders.go", "r.view.OverhearLines(msg.Lines)", ""},
 	}},

@@ -134,35 +134,14 @@ func (a *API) answer(w http.ResponseWriter, r *http.Request, serve func(*call) e
 	if err != nil {
 		return err
 	}
-	c, err := a.newCall(w, r)
+	c, err := a.callFor(w, r)
 	if err != nil {
 		return err
 	}
-	return c.run(serve)
-}
-
-// run makes attempts at the call until one neither gives way nor could fit in another way. After an error, nothing has been sent.
-func (c *call) run(serve func(*call) error) (err error) {
-	defer c.release()
-	defer c.place.Leave()
-	defer c.turn.End()
-	attempt := func() error { return sched.Catch(catching, func() error { return serve(c) }) }
+	defer c.finish()
 	compressed(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		c.w = w
-		for err = attempt(); err != nil; err = attempt() {
-			switch {
-			case c.hasGivenWay():
-				c.findings = findings{}
-				c.place.Leave()
-				c.requeue()
-			case errors.Is(err, errTooLarge) && len(c.bulky) > 0:
-				// Replicas evaluate all steps at once. The rows may take less, and the engine can take those in stretches.
-				c.unpushed, c.findings = append(c.unpushed, c.bulky...), findings{}
-				c.dropAll()
-			default:
-				return
-			}
-		}
+		err = c.run(serve)
 	}))(c.client, c.r)
 	if c.isCutOff() || err != nil && c.sending {
 		panic(http.ErrAbortHandler) // so that the client cannot take what it has for all
@@ -170,12 +149,40 @@ func (c *call) run(serve func(*call) error) (err error) {
 	return err
 }
 
-// call is one request. Its selections share one budget and one list of gaps.
+// finish gives back all that the call holds.
+func (c *call) finish() {
+	c.turn.End()
+	c.place.Leave()
+	c.release()
+}
+
+// run makes attempts at the call until one neither gives way nor could fit in another way. After an error, nothing has been sent.
+func (c *call) run(serve func(*call) error) error {
+	for {
+		switch err := sched.Catch(catching, func() error { return serve(c) }); {
+		case err != nil && c.hasGivenWay():
+			c.findings = findings{}
+			c.place.Leave()
+			c.requeue()
+		case errors.Is(err, errTooLarge) && len(c.bulky) > 0:
+			// Replicas evaluate all steps at once. The rows may take less, and the engine can take those in stretches.
+			c.unpushed, c.findings = append(c.unpushed, c.bulky...), findings{}
+			c.dropAll()
+		default:
+			return err
+		}
+	}
+}
+
+// call is one request, or one query from within the node. Its selections share one budget and one list of gaps.
 type call struct {
-	// w compresses what it passes on to client.
-	w       http.ResponseWriter
-	client  client
-	r       *http.Request
+	// Only a request has these three. w compresses what it passes on to client.
+	w      http.ResponseWriter
+	client client
+	r      *http.Request
+	// origin is the context of whoever asks, and texts all its PromQL.
+	origin  context.Context
+	texts   []string
 	reader  *query.Reader
 	tenant  string
 	partial bool
@@ -225,46 +232,59 @@ type findings struct {
 	warnings, infos []string
 }
 
-func (a *API) newCall(w http.ResponseWriter, r *http.Request) (*call, error) {
+// newCall returns a call that asks for nothing but the tenant's defaults. The caller must finish it.
+func (a *API) newCall(ctx context.Context, tenant string) *call {
+	limits := a.cfg.Limits(tenant)
+	c := &call{
+		origin: query.AsOneRead(ctx), reader: a.cfg.Reader, tenant: tenant, parser: a.options.Parser,
+		budget: a.usage.newBudget(tenant, limits), shares: a.cfg.Shares, places: a.places, turn: a.cfg.Shares.Turn(tenant),
+	}
+	if !limits.SeparateReplicas {
+		c.replicaLabel = cmp.Or(limits.ReplicaLabel, pairs.DefaultLabel)
+	}
+	return c
+}
+
+// callFor returns the call that a request makes.
+func (a *API) callFor(w http.ResponseWriter, r *http.Request) (c *call, err error) {
 	if err := parseForm(w, r); err != nil {
 		return nil, err
 	}
-	partial, err := param(r, "partial_response", false, strconv.ParseBool)
-	if err != nil {
+	c = a.newCall(r.Context(), tenant.From(r.Context()))
+	c.r, c.client, c.texts = r.WithContext(c.origin), client{w, c}, selectorTexts(r.Form)
+	if c.partial, err = param(r, "partial_response", false, strconv.ParseBool); err != nil {
 		return nil, err
 	}
-	name := tenant.From(r.Context())
-	limits := a.cfg.Limits(name)
-	replicaLabel, err := parseReplicaLabel(r, limits)
-	if err != nil {
-		return nil, err
-	}
-	c := &call{
-		r: r.WithContext(query.AsOneRead(r.Context())), reader: a.cfg.Reader, tenant: name, partial: partial, parser: a.options.Parser, replicaLabel: replicaLabel,
-		budget: a.usage.newBudget(name, limits), shares: a.cfg.Shares, places: a.places, turn: a.cfg.Shares.Turn(name),
-	}
-	c.client = client{w, c}
-	return c, nil
+	c.replicaLabel, err = parseReplicaLabel(r, c.limits)
+	return c, err
 }
 
 // begin starts an attempt at a call that has selectors. The first admits the call, and starts its clock.
 func (c *call) begin() (context.Context, error) {
 	if !c.admitted {
-		timeout, err := param(c.r, "timeout", c.limits.Timeout, parseDuration)
+		timeout, err := c.timeout()
 		if err != nil {
 			return nil, err
 		}
 		if err := c.admit(); err != nil {
 			return nil, err
 		}
-		timeout = min(timeout, c.limits.Timeout)
-		c.life, c.stop = context.WithTimeoutCause(c.r.Context(), timeout, timeoutError(timeout))
+		c.life, c.stop = context.WithTimeoutCause(c.origin, timeout, timeoutError(timeout))
 		if err := c.awaitPlace(); err != nil {
 			return nil, err
 		}
 	}
 	ctx := c.beginAttempt()
 	return ctx, c.chargeText(ctx)
+}
+
+// timeout returns how long the call may take. A request may lower the tenant's limit.
+func (c *call) timeout() (time.Duration, error) {
+	if c.r == nil {
+		return c.limits.Timeout, nil
+	}
+	asked, err := param(c.r, "timeout", c.limits.Timeout, parseDuration)
+	return min(asked, c.limits.Timeout), err
 }
 
 // request returns a selection of the call's tenant, on its budget.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -57,19 +58,28 @@ func newObserver(cfg Config) *observer {
 
 // observe notes a request that began at the given time, and has just ended with err.
 func (o *observer) observe(call string, r *http.Request, began time.Time, err error) {
-	status, took := http.StatusOK, time.Since(began)
-	if err != nil {
-		status = classify(err).status
-	}
-	o.requests.WithLabelValues(call, strconv.Itoa(status)).Inc()
+	took := time.Since(began)
+	o.requests.WithLabelValues(call, strconv.Itoa(statusOf(err))).Inc()
 	o.duration.WithLabelValues(call).Observe(took.Seconds())
-	// An export takes as long as its reader likes.
-	if took < o.slowAfter || call == "export" || !o.slowLines.Allow() {
+	if call != "export" { // which takes as long as its reader likes
+		o.logIfSlow(tenant.From(r.Context()), call, took, err, r.Form)
+	}
+}
+
+func statusOf(err error) int {
+	if err == nil {
+		return http.StatusOK
+	}
+	return classify(err).status
+}
+
+func (o *observer) logIfSlow(tenant, call string, took time.Duration, err error, params url.Values) {
+	if took < o.slowAfter || !o.slowLines.Allow() {
 		return
 	}
-	fields := []any{"tenant", tenant.From(r.Context()), "call", call, "took", took.Round(time.Millisecond), "status", status}
+	fields := []any{"tenant", tenant, "call", call, "took", took.Round(time.Millisecond), "status", statusOf(err)}
 	for _, name := range []string{"query", "match[]", "time", "start", "end", "step"} {
-		if values := r.Form[name]; len(values) > 0 {
+		if values := params[name]; len(values) > 0 {
 			fields = append(fields, name, fmt.Sprintf("%.*s", maxLoggedRunes, strings.Join(values, " ")))
 		}
 	}

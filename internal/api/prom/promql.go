@@ -1,7 +1,6 @@
 package prom
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -12,12 +11,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 )
 
-const (
-	// MaxSteps bounds the steps of a range query, as in Prometheus.
-	MaxSteps = 11_000
-	// maxNotes is how many of the engine's warnings, and of its infos, an answer lists.
-	maxNotes = 10
-)
+// MaxSteps bounds the steps of a range query, as in Prometheus.
+const MaxSteps = 11_000
 
 func (a *API) instantQuery(c *call) error {
 	now, doubt := a.cfg.Now()
@@ -32,9 +27,7 @@ func (a *API) instantQuery(c *call) error {
 	if err != nil {
 		return err
 	}
-	return a.evaluate(c, func(ctx context.Context, engine *promql.Engine, opts promql.QueryOpts, text string) (promql.Query, error) {
-		return engine.NewInstantQuery(ctx, c, opts, text, at)
-	})
+	return a.answerQuery(c, Query{Start: at})
 }
 
 func (a *API) rangeQuery(c *call) error {
@@ -51,48 +44,27 @@ func (a *API) rangeQuery(c *call) error {
 	case (end.UnixMilli()-start.UnixMilli())/step.Milliseconds() > MaxSteps:
 		return badRequest(fmt.Errorf("the query exceeds the limit of %d points per series: use a longer step", MaxSteps))
 	}
-	return a.evaluate(c, func(ctx context.Context, engine *promql.Engine, opts promql.QueryOpts, text string) (promql.Query, error) {
-		return engine.NewRangeQuery(ctx, c, opts, text, start, end, step)
-	})
+	return a.answerQuery(c, Query{Start: start, End: end, Step: step})
 }
 
-func (a *API) evaluate(c *call, prepare func(context.Context, *promql.Engine, promql.QueryOpts, string) (promql.Query, error)) error {
+// answerQuery evaluates a request's query at the given times.
+func (a *API) answerQuery(c *call, q Query) error {
 	lookback, errLookback := param(c.r, "lookback_delta", 0, parseDuration)
 	limit, errLimit := param(c.r, "limit", 0, parseLimit)
-	text := c.r.Form.Get("query")
-	if err := errors.Join(errLookback, errLimit, checkOperators(text, MaxOperators)); err != nil {
+	if err := errors.Join(errLookback, errLimit); err != nil {
 		return err
 	}
-	ctx, err := c.begin()
-	if err != nil {
-		return err
-	}
-	if c.turn.Begin(ctx) != nil {
-		return context.Cause(ctx)
-	}
-	q, err := prepare(ctx, a.engine(c.limits.MaxSamples), promql.NewPrometheusQueryOpts(false, lookback, nil), text)
-	if c.turn.End(); err != nil {
-		return badParam("query", err)
-	}
-	defer q.Close()
-	if err := c.admitSubqueries(q.Statement().(*parser.EvalStmt)); err != nil {
-		return err
-	}
-	result := c.exec(ctx, q)
-	if result.Err != nil {
-		return c.failure(ctx, result.Err)
-	}
-	c.warnings, c.infos = result.Warnings.AsStrings(text, maxNotes, maxNotes)
-	a.reportConflicts(c)
-	bytes := resultBytes(result.Value)
-	switch value := result.Value.(type) {
-	case promql.Matrix:
-		result.Value = truncate(c, value, limit)
-	case promql.Vector:
-		result.Value = truncate(c, value, limit)
-	}
-	c.forgetRows(q.Statement().(*parser.EvalStmt))
-	return c.respondWith(bytes, func(out *jsoniter.Stream) { c.writeResult(out, result.Value) })
+	q.Text, q.Lookback = c.r.Form.Get("query"), lookback
+	return a.evaluate(c, q, func(result parser.Value) error {
+		bytes := resultBytes(result)
+		switch value := result.(type) {
+		case promql.Matrix:
+			result = truncate(c, value, limit)
+		case promql.Vector:
+			result = truncate(c, value, limit)
+		}
+		return c.respondWith(bytes, func(out *jsoniter.Stream) { c.writeResult(out, result) })
+	})
 }
 
 // forgetRows lets go of what a statement has read, so that only its result waits for the client.
@@ -125,17 +97,6 @@ func resultBytes(value parser.Value) (bytes int64) {
 		}
 	}
 	return bytes
-}
-
-// engine returns an engine that holds at most maxSamples in one query.
-func (a *API) engine(maxSamples int64) *promql.Engine {
-	engine, ok := a.engines.Load(maxSamples)
-	if !ok {
-		options := a.options
-		options.MaxSamples = int(maxSamples)
-		engine, _ = a.engines.LoadOrStore(maxSamples, promql.NewEngine(options))
-	}
-	return engine.(*promql.Engine)
 }
 
 func (a *API) formatQuery(c *call) error {

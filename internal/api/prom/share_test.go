@@ -136,7 +136,7 @@ func TestAHeavyTenantsQueriesWaitAndAreThenRefused(t *testing.T) {
 		shares := pace.NewShares(schedtest.InBubble(), 2)
 		a := New(Config{Shares: shares})
 		begin := func(owner string) error {
-			c, err := a.newCall(nil, httptest.NewRequestWithContext(tenant.With(t.Context(), owner), http.MethodGet, "/", nil))
+			c, err := a.callFor(nil, httptest.NewRequestWithContext(tenant.With(t.Context(), owner), http.MethodGet, "/", nil))
 			require.NoError(t, err)
 			_, err = c.begin()
 			return err

@@ -68,7 +68,7 @@ func (u *usage) admitText(tenant string, r *http.Request) (*text, error) {
 
 // chargeText pays for compiling all of the call's PromQL, and parses its filters.
 func (c *call) chargeText(ctx context.Context) (err error) {
-	texts, length := selectorTexts(c.r.Form), 0
+	texts, length := c.texts, 0
 	pay := func(terms int) error {
 		paid := c.compiledBytes()
 		c.terms += terms
@@ -84,16 +84,23 @@ func (c *call) chargeText(ctx context.Context) (err error) {
 	if err := c.inTurn(ctx, func() error { repeated = repeatedTerms(texts); return nil }); err != nil {
 		return err
 	}
-	if repeated > scan.MaxRepeatedTerms {
-		return badRequest(fmt.Errorf("the regular expressions exceed the limit of %d terms in counted repetitions and Unicode classes", scan.MaxRepeatedTerms))
+	if err := checkRepeats(repeated); err != nil {
+		return badRequest(err)
 	}
-	if err := pay(repeated); err != nil {
+	if err := pay(repeated); err != nil || c.r == nil {
 		return err
 	}
 	return c.inTurn(ctx, func() error {
 		c.filters, err = parseFilters(c.parser, c.r)
 		return err
 	})
+}
+
+func checkRepeats(terms int) error {
+	if terms > scan.MaxRepeatedTerms {
+		return fmt.Errorf("the regular expressions exceed the limit of %d terms in counted repetitions and Unicode classes", scan.MaxRepeatedTerms)
+	}
+	return nil
 }
 
 func (c *call) compiledBytes() int64 { return scan.CompiledBytes(c.terms) }

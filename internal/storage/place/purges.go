@@ -23,6 +23,17 @@ type Lines struct {
 	Cuts, Purges []Cut
 }
 
+// From returns the earliest time that a row of the cut's tenant can have. An annex has only its one day.
+func (c Cut) From() int64 {
+	if rows.IsAnnex(c.Tenant) {
+		return extent.LastingDay.Start()
+	}
+	return math.MinInt64
+}
+
+// Reaches reports whether the cut may take rows of a day.
+func (c Cut) Reaches(day extent.Day) bool { return c.From() <= day.End() && day.Start() < c.Before }
+
 // Undone says that a tenant's rows from From to before Before were purged, and that the cluster has no such purge.
 type Undone struct {
 	Tenant       string
@@ -36,7 +47,7 @@ func (now Lines) Lacks(purges []Cut) []Undone {
 
 func (t cutTable) lacks(purges []Cut, purgeLine extent.Day) (undone []Undone) {
 	for _, c := range purges {
-		if from := max(t.of(c.Tenant), purgeLine.Start()); from < c.Before {
+		if from := max(t.of(c.Tenant), purgeLine.Start(), c.From()); from < c.Before {
 			undone = append(undone, Undone{c.Tenant, from, c.Before})
 		}
 	}
@@ -87,7 +98,7 @@ func (d *Draft) purgesOf(s Slice) (purges []part.Purge) {
 	d.mu.Unlock()
 	keys := s.Extent.Keys()
 	for _, c := range all {
-		if c.Before > s.Day.Start() && keys.Overlaps(rows.TenantRange(c.Tenant)) {
+		if c.Reaches(s.Day) && keys.Overlaps(rows.TenantRange(c.Tenant)) {
 			purges = append(purges, part.Purge(c))
 		}
 	}

@@ -65,7 +65,7 @@ func (l *listing) summarize(m *Manifest) Summary {
 		if fault := l.fault(f); fault != "" {
 			s.Damage = append(s.Damage, fault)
 		}
-		if f.MinTime <= f.MaxTime && f.Day >= m.Horizon {
+		if f.MinTime <= f.MaxTime && f.Day >= m.Horizon && f.Day != extent.LastingDay {
 			s.include(time.UnixMilli(f.MinTime).UTC(), time.UnixMilli(f.MaxTime).UTC())
 		}
 	}

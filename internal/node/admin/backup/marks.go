@@ -46,7 +46,9 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 	m.shown = max(m.minTime, r.target.Horizon.Start())
 	newest := int64(math.MinInt64)
 	for _, f := range r.manifest.Files {
-		newest = max(newest, f.MaxTime)
+		if f.Day != extent.LastingDay {
+			newest = max(newest, f.MaxTime)
+		}
 	}
 	for _, gap := range r.manifest.Gaps {
 		if err := r.markGap(ctx, m, r.widened(gap, newest)); err != nil {
@@ -60,12 +62,15 @@ func (r *restoration) markAll(ctx context.Context, days []dayPlan) error {
 	pending := make([][]quorum.Loss, len(days))
 	err := r.failure.Each(r.rt, len(days), slicesAtOnce, func(i int) error {
 		d := days[i]
-		if !slices.Contains(r.report.Days, d.day) {
+		last := min(d.day.End(), newest)
+		if d.day == extent.LastingDay && r.report.RuleGroups {
+			last = d.day.End()
+		} else if !slices.Contains(r.report.Days, d.day) {
 			return nil
 		}
 		keys, err := r.lackingKeys(ctx, d.day, place.ExtentOf(d.files))
 		why := fmt.Sprintf("the restore of backup %s has not ended; run it again, or end it with `stemma restore --abandon`", r.manifest.ID)
-		pending[i] = m.mark(quorum.Unrestored{Pending: true, Keys: keys}, d.day.Start(), min(d.day.End(), newest), why)
+		pending[i] = m.mark(quorum.Unrestored{Pending: true, Keys: keys}, d.day.Start(), last, why)
 		return err
 	})
 	if add := append(fewer(slices.Concat(pending...), r.target.Shards, maxPendingMarks), m.lacking...); err == nil && len(add) > 0 {

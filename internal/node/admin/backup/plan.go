@@ -56,7 +56,7 @@ func (r *restoration) findCuts(ctx context.Context) (err error) {
 	case hidesAll(r.cuts):
 		return errDeleted(req.Tenant)
 	}
-	r.report.Cuts = slices.DeleteFunc(slices.Clone(r.cuts), func(c place.Cut) bool { return req.Tenant != "" && c.Tenant != req.Tenant })
+	r.report.Cuts = slices.DeleteFunc(slices.Clone(r.cuts), func(c place.Cut) bool { return rows.IsAnnex(c.Tenant) || req.Tenant != "" && c.Tenant != req.Tenant })
 	return err
 }
 
@@ -79,7 +79,9 @@ func (r *restoration) leaveOutDeleted() {
 		} else {
 			r.cuts = append(r.cuts, c)
 		}
-		r.report.Deleted = append(r.report.Deleted, c.Tenant)
+		if !rows.IsAnnex(c.Tenant) {
+			r.report.Deleted = append(r.report.Deleted, c.Tenant)
+		}
 	}
 }
 
@@ -104,6 +106,11 @@ func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 			continue
 		}
 		tenant := r.req.Tenant
+		if d.day == extent.LastingDay {
+			annex := rows.AnnexOf(tenant)
+			days, r.report.RuleGroups = append(days, d), r.hasRows(ctx, d, max(d.sel.from(annex), cutOf(r.target.Cuts, annex)), d.sel.maxTime)
+			continue
+		}
 		from, shown := d.sel.from(tenant), cutOf(r.target.Cuts, tenant)
 		if d.day < r.target.Horizon {
 			if r.hasRows(ctx, d, from, d.sel.maxTime) {
@@ -123,7 +130,9 @@ func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 	}
 	if r.req.Tenant == "" && len(days) > 0 {
 		oldest := days[len(days)-1].sel.minTime
-		r.report.Hides = slices.DeleteFunc(slices.Clone(r.target.Cuts), func(c place.Cut) bool { return c.Before <= oldest || (isDeletion(c) && !r.sameCluster()) })
+		r.report.Hides = slices.DeleteFunc(slices.Clone(r.target.Cuts), func(c place.Cut) bool {
+			return rows.IsAnnex(c.Tenant) || c.Before <= oldest || (isDeletion(c) && !r.sameCluster())
+		})
 	}
 	return days
 }
@@ -177,7 +186,7 @@ func (r *restoration) shortcoming(ctx context.Context, days []dayPlan) error {
 		})
 	}
 	switch {
-	case tenant == "" || (len(hidden) == 0 && len(r.report.Days)+len(r.report.Expired) > 0):
+	case tenant == "" || (len(hidden) == 0 && (len(r.report.Days)+len(r.report.Expired) > 0 || r.report.RuleGroups)):
 		return nil
 	case len(r.report.Days) > 0:
 		return fmt.Errorf("only the later rows were restored. From %v to %v, %w", hidden[len(hidden)-1], hidden[0], errHidden(tenant))
@@ -203,9 +212,13 @@ func (r *restoration) hasRows(ctx context.Context, d dayPlan, minTime, maxTime i
 	if r.req.Tenant == "" {
 		return true
 	}
+	tenant := r.req.Tenant
+	if d.day == extent.LastingDay {
+		tenant = rows.AnnexOf(tenant)
+	}
 	return minTime <= maxTime && slices.ContainsFunc(d.files, func(f place.File) (has bool) {
 		err := r.from.Peek(ctx, f, func(reader *part.Reader) (err error) {
-			has, err = reader.HasRows(r.req.Tenant, minTime, maxTime)
+			has, err = reader.HasRows(tenant, minTime, maxTime)
 			return err
 		})
 		return has || err != nil

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
@@ -43,10 +44,10 @@ func (o *Outline) lines() place.Lines {
 // The members may not have heard of a purge that some node has begun, but they have stored that it is coming.
 func (c *creation) purgedSince(later *Outline) (gaps []place.Gap) {
 	for _, p := range later.decidedPurges() {
-		if from := max(c.purges[p.Tenant], c.outline.Horizon.Start()); from < p.Before {
+		if from := max(c.purges[p.Tenant], c.outline.Horizon.Start(), p.From()); from < p.Before {
 			gaps = append(gaps, place.Gap{
 				Keys: rows.TenantRange(p.Tenant), MinTime: from, MaxTime: p.Before - 1, Accepted: true,
-				Cause: fmt.Sprintf("those of the tenant %q were purged during the backup", p.Tenant),
+				Cause: fmt.Sprintf("those of the tenant %q were purged during the backup", rows.OwnerOf(p.Tenant)),
 			})
 		}
 	}
@@ -56,12 +57,18 @@ func (c *creation) purgedSince(later *Outline) (gaps []place.Gap) {
 // replacePurged replaces the draft's files that have purged rows. It takes the other rows from those files, since the
 // cluster may have lost them. For the same reason a file that cannot be read stays as it is, for the next backup to try.
 func (c *creation) replacePurged(ctx context.Context) error {
-	line := int64(math.MinInt64)
+	line, annexLine := int64(math.MinInt64), int64(math.MinInt64)
 	c.purges, c.unread = c.outline.purgeTimes(), 0
 	for _, p := range c.outline.Purges {
-		line = max(line, p.Before)
+		if rows.IsAnnex(p.Tenant) {
+			annexLine = max(annexLine, p.Before)
+		} else {
+			line = max(line, p.Before)
+		}
 	}
-	files := slices.DeleteFunc(c.draft.Files(), func(f place.File) bool { return f.MinTime >= line })
+	files := slices.DeleteFunc(c.draft.Files(), func(f place.File) bool {
+		return f.MinTime >= line && (f.Day != extent.LastingDay || f.MinTime >= annexLine)
+	})
 	has, failures := make([]bool, len(files)), make([]error, len(files))
 	err := c.failure.Each(c.rt, len(files), slicesAtOnce, func(i int) error {
 		has[i], failures[i] = c.hasPurged(ctx, files[i])
@@ -103,7 +110,7 @@ func (c *creation) replacePurged(ctx context.Context) error {
 func (c *creation) rescue(ctx context.Context, gaps []place.Gap) error {
 	unread, err := c.draft.Rescue(ctx, gaps, c.add)
 	for _, f := range unread {
-		if slices.ContainsFunc(c.outline.Purges, func(p place.Cut) bool { return f.MinTime < p.Before }) {
+		if slices.ContainsFunc(c.outline.Purges, func(p place.Cut) bool { return p.Reaches(f.Day) && f.MinTime < p.Before }) {
 			c.unread++
 		}
 	}

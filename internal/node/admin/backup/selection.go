@@ -39,14 +39,14 @@ func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cu
 	s.cuts, s.salt = map[string]int64{}, 1
 	description := fmt.Appendf(nil, "%q %d %d", s.tenant, s.minTime, s.maxTime)
 	for _, c := range cuts {
-		if c.Before > s.minTime && (s.tenant == "" || s.tenant == c.Tenant) {
+		if c.Reaches(day) && c.Before > s.minTime && (s.tenant == "" || s.tenant == rows.OwnerOf(c.Tenant)) {
 			s.cuts[c.Tenant] = min(c.Before, s.maxTime+1)
 			description = fmt.Appendf(description, " %q %d", c.Tenant, s.cuts[c.Tenant])
 		}
 	}
 	// A file claims its writes whatever has been erased from it. If rows are kept that
 	// the source had deleted, two backups may therefore differ in the rows of one write.
-	mayDiffer := func(c place.Cut) bool { return s.from(c.Tenant) < min(c.Before, s.maxTime+1) }
+	mayDiffer := func(c place.Cut) bool { return c.Reaches(day) && s.from(c.Tenant) < min(c.Before, s.maxTime+1) }
 	// Release 0.3.0 recorded the cuts of one node, from before its copy. A partial backup's may be old too.
 	unsure := req.IncludeDeleted && (of.Rules == 0 || place.IsPartial(of.Gaps))
 	if !sameCluster && (unsure || slices.ContainsFunc(of.Cuts, mayDiffer)) {
@@ -103,7 +103,7 @@ func (s selection) writes(old extent.Extent) extent.Extent {
 // from returns the time from which a tenant's rows are selected, which is after maxTime if none are.
 // Under the old ids, the rows of a tenant that shares the selected one's keys go with them.
 func (s selection) from(tenant string) int64 {
-	if s.tenant != "" && s.tenant != tenant && (s.salt != 0 || rows.TenantRange(tenant) != s.keys()) {
+	if s.tenant != "" && s.tenant != rows.OwnerOf(tenant) && (s.salt != 0 || rows.TenantRange(tenant) != s.keys()) {
 		return s.maxTime + 1
 	}
 	if len(s.within) > 0 && !s.within.Overlaps(rows.TenantRange(tenant)) {

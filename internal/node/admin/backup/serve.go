@@ -81,7 +81,7 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 		}
 	}
 	outline.Horizon, outline.PurgeLine, outline.Rules = visible.Horizon, visible.PurgeLine, visible.Rules.Version
-	for _, rule := range visible.Rules.All() {
+	for rule := range visible.Rules.WithAnnexes() {
 		if rule.From() > math.MinInt64 {
 			outline.Cuts = append(outline.Cuts, place.Cut{Tenant: rule.Name, Before: rule.From()})
 		}
@@ -90,9 +90,6 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 		}
 	}
 	for _, p := range visible.Rules.Purges() {
-		if rows.IsAnnex(p.Tenant) {
-			continue
-		}
 		outline.Purges = append(outline.Purges, place.Cut{Tenant: p.Tenant, Before: p.Before})
 	}
 	for _, n := range view.Roster() {
@@ -230,9 +227,9 @@ func (s *Server) readOwn(ctx context.Context, need *query.Need, room int64) (*Sl
 // purgesIn returns the decided purges that reach a need's keys and day.
 func (s *Server) purgesIn(need *query.Need) (purges []place.Cut) {
 	keys := need.Extent.Hull()
-	for _, rule := range s.peers.View.Tenants().All() {
-		if before := rule.KeptFrom(); before > need.Day.Start() && keys.Overlaps(rows.TenantRange(rule.Name)) {
-			purges = append(purges, place.Cut{Tenant: rule.Name, Before: before})
+	for rule := range s.peers.View.Tenants().WithAnnexes() {
+		if cut := (place.Cut{Tenant: rule.Name, Before: rule.KeptFrom()}); cut.Reaches(need.Day) && keys.Overlaps(rows.TenantRange(rule.Name)) {
+			purges = append(purges, cut)
 		}
 	}
 	return purges

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,6 +35,7 @@ type frontFlags struct {
 	WriteMemoryBytes byteSize `group:"Limits" placeholder:"${write_memory_bytes}" help:"Memory for all writes in progress. Past it, writes get a 503."`
 	QueryMemoryBytes byteSize `group:"Limits" placeholder:"${query_memory_bytes}" help:"Memory for the rows of all running queries."`
 	SlowQuery        duration `group:"Limits" placeholder:"5s" help:"Log the queries and look-ups that take this long, with their tenant and text."`
+	rulerFlags
 }
 
 // front is a node with everything needed to serve it.
@@ -47,19 +49,22 @@ type front struct {
 	log         *slog.Logger
 }
 
-func (c *frontFlags) handler(f front, tenants *limits.Registry) http.Handler {
+// handler returns that of the node's HTTP port, and a function that evaluates its rules until ctx ends.
+func (c *frontFlags) handler(f front, tenants *limits.Registry) (_ http.Handler, runRules func(context.Context)) {
 	n := f.node
-	return api.New(api.Config{
+	reads := prom.New(prom.Config{
+		Reader: n.Reader, Shares: n.Budget.Shares, Now: n.Session.Routes.Now, Version: version(), Limits: queryLimits(tenants),
+		MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics, Log: f.log, SlowAfter: time.Duration(c.SlowQuery),
+	})
+	cfg := api.Config{
 		Writer: n.Router, Table: n.Table, Horizon: n.View.Horizon, Tenant: n.View.Tenant, Now: n.View.Clock.Now, AwaitStart: n.Router.AwaitStart,
 		RenewRule: n.View.RenewRule, Overloaded: f.guard.Err, Admitter: n.Router, Shares: n.Budget.Shares,
 		Healthy: n.Unhealthy, Serving: n.NotServing, Ready: n.Unready,
-		Reads: prom.New(prom.Config{
-			Reader: n.Reader, Shares: n.Budget.Shares, Now: n.Session.Routes.Now, Version: version(), Limits: queryLimits(tenants),
-			MemoryBytes: int64(c.QueryMemoryBytes), Metrics: f.metrics, Log: f.log, SlowAfter: time.Duration(c.SlowQuery),
-		}),
-		Admin: n.Admin.Handler(),
-		Auth:  f.credentials, Limits: tenants, WriteMemoryBytes: int64(c.WriteMemoryBytes), Log: f.log, Metrics: f.metrics,
-	})
+		Reads: reads, Admin: n.Admin.Handler(),
+		Auth: f.credentials, Limits: tenants, WriteMemoryBytes: int64(c.WriteMemoryBytes), Log: f.log, Metrics: f.metrics,
+	}
+	cfg.Rules, runRules = c.newRuler(f, reads, cfg)
+	return api.New(cfg), runRules
 }
 
 func queryLimits(tenants *limits.Registry) func(tenant string) prom.Limits {
@@ -80,8 +85,9 @@ func (c *frontFlags) serve(ctx context.Context, f front) error {
 	if err != nil {
 		return err
 	}
+	handler, runRules := c.handler(f, tenants)
 	public := &http.Server{
-		Handler: c.handler(f, tenants), ReadHeaderTimeout: api.HeadTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: api.MaxHeadBytes,
+		Handler: handler, ReadHeaderTimeout: api.HeadTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: api.MaxHeadBytes,
 		ConnContext: prom.ConnContext, ConnState: api.ConnState,
 		ErrorLog: slog.NewLogLogger(f.log.Handler(), slog.LevelDebug),
 	}
@@ -102,7 +108,12 @@ func (c *frontFlags) serve(ctx context.Context, f front) error {
 		err := f.node.Start(running)
 		if err == nil {
 			f.log.Info("serving", "url", f.ports.url, "peers", f.ports.advertise)
+			ruling, stopRuling := context.WithCancel(running)
+			var rules sync.WaitGroup
+			rules.Go(func() { runRules(ruling) })
 			err = f.node.Wait(running)
+			stopRuling()
+			rules.Wait()
 		} else if running.Err() != nil {
 			err = nil
 		}

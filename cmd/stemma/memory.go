@@ -44,6 +44,7 @@ const (
 	backgroundShare share = 4
 	relayShare      share = 4
 	scanShare       share = 8
+	rulerShare      share = 8
 	indexShare      share = 16
 	cacheShare      share = 32
 )
@@ -62,7 +63,7 @@ func (c *nodeCmd) shareMemory(log *slog.Logger) error {
 	if budget < c.MemoryBytes {
 		log.Warn("--memory-bytes is more than the container allows, and has been lowered", "bytes", int64(budget))
 	}
-	c.MemoryBytes = budget
+	c.MemoryBytes, c.rulerBytes = budget, int64(rulerShare.of(budget))
 	for bound, s := range map[*byteSize]share{
 		&c.MaxHeadBytes: headShare, &c.WriteMemoryBytes: writeShare, &c.QueryMemoryBytes: queryShare,
 		&c.LabelIndexBytes: indexShare, &c.BlockCacheBytes: cacheShare,

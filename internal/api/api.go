@@ -62,6 +62,8 @@ type Config struct {
 
 	// Reads gets every other path under /api/v1/, with the tenant in the context.
 	Reads http.Handler
+	// Rules gets the paths of rule groups and their state, likewise.
+	Rules http.Handler
 	// Admin gets every path under /admin/, and the root.
 	Admin http.Handler
 
@@ -104,6 +106,11 @@ func New(cfg Config) http.Handler {
 	route(s.allow(creds.Read, http.HandlerFunc(s.limitsStatus)), "GET /api/v1/status/limits")
 	route(s.allow(creds.Read, cfg.Reads), "/api/v1/")
 	route(s.allow(creds.Read, http.StripPrefix("/prometheus", cfg.Reads)), "/prometheus/api/v1/")
+	for _, path := range []string{"/api/v1/rules", "/api/v1/alerts", "/prometheus/api/v1/rules", "/prometheus/api/v1/alerts"} {
+		route(s.allow(creds.Read, cfg.Rules), path)
+	}
+	route(s.allow(creds.Read, cfg.Rules), "GET /prometheus/config/v1/")
+	route(sameOrigin(s.allow(creds.Rules, cfg.Rules)), "/prometheus/config/v1/")
 	route(sameOrigin(s.allow(creds.Admin, cfg.Admin)), "/admin/", "/{$}")
 	// The steps that move rows are not an admin's. A restore asks as a backup does, and gives as a salvage does.
 	route(sameOrigin(s.allow(creds.Backup, cfg.Admin)), "/admin/v1/backup/survey", "/admin/v1/backup/read")
@@ -148,6 +155,9 @@ func (cfg Config) withDefaults() Config {
 	}
 	if cfg.Reads == nil {
 		cfg.Reads = http.NotFoundHandler()
+	}
+	if cfg.Rules == nil {
+		cfg.Rules = http.NotFoundHandler()
 	}
 	if cfg.Admin == nil {
 		cfg.Admin = http.NotFoundHandler()

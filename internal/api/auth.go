@@ -57,7 +57,7 @@ func (s *server) authorize(r *http.Request, need creds.Access, others []creds.Ac
 			return "", lacksAccess(grant.Access, append([]creds.Access{need}, others...))
 		}
 	}
-	if need != creds.Read && need != creds.Write {
+	if need == anyAccess || need.ForOperators() {
 		return "", nil
 	}
 

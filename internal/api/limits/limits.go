@@ -20,7 +20,7 @@ import (
 )
 
 // Limits is what one tenant may do on one node. A zero turns a write limit
-// off, and leaves a query limit at the node's default.
+// off, and leaves a limit on queries or rules at the node's default.
 type Limits struct {
 	RowsPerSecond uint32 `yaml:"rows_per_second" json:"rows_per_second"`
 	// BurstRows is how many rows a tenant that was quiet may send at once. It
@@ -33,6 +33,10 @@ type Limits struct {
 	QuerySeries       uint32         `yaml:"query_series" json:"query_series"`
 	ConcurrentQueries uint32         `yaml:"concurrent_queries" json:"concurrent_queries"`
 	QueryTimeout      model.Duration `yaml:"query_timeout" json:"query_timeout"`
+
+	RuleGroups      uint32         `yaml:"rule_groups" json:"rule_groups"`
+	RulesPerGroup   uint32         `yaml:"rules_per_group" json:"rules_per_group"`
+	MinRuleInterval model.Duration `yaml:"min_rule_interval" json:"min_rule_interval"`
 
 	// ReplicaLabel names the agent of a pair, if __replica__ does not. SeparateReplicas shows each agent's own series.
 	ReplicaLabel     LabelName `yaml:"replica_label" json:"replica_label"`

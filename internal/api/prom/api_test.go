@@ -124,7 +124,7 @@ func TestAnswers(t *testing.T) {
 		`format_query?query=sum (up)  by (job)`:    `"sum by (job) (up)"`,
 		`metadata?limit=10`:                        `{}`,
 		`query_exemplars?query=up&start=0&end=100`: `[]`,
-		`rules`: `{"groups":[]}`,
+		`metadata`: `{}`,
 	} {
 		path, form := splitRequest(request)
 		status, body := f.ask(request)

@@ -9,8 +9,6 @@ const prometheusVersion = "3.16.0"
 var emptyAnswers = map[string]any{
 	"metadata":         map[string]any{},
 	"query_exemplars":  []any{},
-	"rules":            map[string]any{"groups": []any{}},
-	"alerts":           map[string]any{"alerts": []any{}},
 	"alertmanagers":    map[string]any{"activeAlertmanagers": []any{}, "droppedAlertmanagers": []any{}},
 	"targets":          map[string]any{"activeTargets": []any{}, "droppedTargets": []any{}},
 	"targets/metadata": []any{},

@@ -226,6 +226,15 @@ func (c *Client) sendBody(ctx context.Context, method, path string, body io.Read
 	if err != nil {
 		return nil, err
 	}
+	resp, err := c.do(req)
+	if err != nil {
+		return nil, err
+	}
+	return resp.Body, nil
+}
+
+// do returns a successful reply.
+func (c *Client) do(req *http.Request) (*http.Response, error) {
 	if c.token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.token)
 	}
@@ -233,8 +242,8 @@ func (c *Client) sendBody(ctx context.Context, method, path string, body io.Read
 	if err != nil {
 		return nil, err
 	}
-	if resp.StatusCode == http.StatusOK {
-		return resp.Body, nil
+	if resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusAccepted {
+		return resp, nil
 	}
 	defer resp.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes)) // what arrived is still worth showing

@@ -2,6 +2,7 @@ package query
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,7 +50,7 @@ func joinNodes(nodes []quorum.NodeID) string {
 	return strings.Join(names, ", ")
 }
 
-// Gaps is why an answer is not whole. Omitted is zero unless List is full.
+// Gaps is why an answer is not whole. Omitted is zero unless List is full, and counts accepted losses before other gaps.
 type Gaps struct {
 	List    []Gap
 	Omitted int
@@ -73,6 +74,9 @@ func (g *Gaps) add(gap Gap) {
 		}
 	}
 	if len(g.List) == MaxGaps {
+		if i := slices.IndexFunc(g.List, func(listed Gap) bool { return listed.Accepted }); i >= 0 && !gap.Accepted {
+			g.List[i] = gap
+		}
 		g.Omitted++
 		return
 	}

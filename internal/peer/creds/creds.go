@@ -43,7 +43,9 @@ const (
 	Write Access = "write"
 	// ReadWrite is for a gateway, which passes on both kinds of request.
 	ReadWrite Access = "read-write"
-	Admin     Access = "admin"
+	// Rules changes a tenant's rule groups. Those can show any of its rows, so it reads them too.
+	Rules Access = "rules"
+	Admin Access = "admin"
 	// Backup reads every tenant's rows, and Restore and Salvage write them. Each allows only the command of its name.
 	Backup  Access = "backup"
 	Restore Access = "restore"
@@ -51,14 +53,14 @@ const (
 )
 
 // AccessNames lists the kinds of Access for a person.
-const AccessNames = "read, write, read-write, admin, backup, restore or salvage"
+const AccessNames = "read, write, read-write, rules, admin, backup, restore or salvage"
 
 // ForOperators reports whether a is for one of the operator's commands, and so has no tenant.
 func (a Access) ForOperators() bool { return a == Admin || a == Backup || a == Restore || a == Salvage }
 
 // Includes reports whether a allows what needs the given access. Admin includes neither reading nor writing.
 func (a Access) Includes(need Access) bool {
-	return a == need || a == ReadWrite && (need == Read || need == Write)
+	return a == need || a == ReadWrite && (need == Read || need == Write) || a == Rules && need == Read
 }
 
 // Grant describes a token. It holds no secret.

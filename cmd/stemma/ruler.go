@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/corvane-telemetry/stemma/internal/api"
+	"github.com/corvane-telemetry/stemma/internal/api/prom"
+	"github.com/corvane-telemetry/stemma/internal/api/rulesapi"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/notify"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// noLabel is the value of --alert-tenant-label that sets none.
+const noLabel = "none"
+
+// rulerFlags say where a node's alerts go.
+type rulerFlags struct {
+	AlertmanagerURL  []webURL    `group:"Alerts" placeholder:"URL" help:"The Alertmanagers that get every tenant's alerts, each all of them. Give every node the same."`
+	AlertTenantLabel tenantLabel `group:"Alerts" default:"tenant" help:"The label that names an alert's tenant, or none for an Alertmanager that reads X-Scope-OrgID."`
+	ExternalURL      webURL      `group:"Alerts" placeholder:"URL" help:"What alerts link to, and templates see as their external URL."`
+
+	rulerBytes int64
+}
+
+// webURL is an HTTP or HTTPS address.
+type webURL struct{ url url.URL }
+
+// UnmarshalText does not repeat a bad URL, which may have a password.
+func (w *webURL) UnmarshalText(text []byte) error {
+	parsed, err := url.Parse(strings.TrimSpace(string(text)))
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" || parsed.RawQuery != "" {
+		return errors.New("give a URL such as http://alertmanager:9093, with no query")
+	}
+	parsed.Path = strings.TrimSuffix(strings.TrimRight(parsed.Path, "/"), "/api/v2/alerts")
+	w.url = *parsed
+	return nil
+}
+
+type tenantLabel string
+
+// UnmarshalText takes only names that every Alertmanager does.
+func (l *tenantLabel) UnmarshalText(text []byte) error {
+	if *l = tenantLabel(text); *l == noLabel {
+		*l = ""
+	} else if !model.LegacyValidation.IsValidLabelName(string(text)) || *l == model.AlertNameLabel {
+		return fmt.Errorf("%q cannot be the label of the tenant", text)
+	}
+	return nil
+}
+
+// newRuler joins a node's ruler to its queries and writes. It returns the ruler's API, and a function that runs it.
+func (c *rulerFlags) newRuler(f front, reads *prom.API, writes api.Config) (http.Handler, func(context.Context)) {
+	alerts := notify.Config{TenantLabel: string(c.AlertTenantLabel), ExternalURL: c.ExternalURL.url.String(), Log: f.log, Metrics: f.metrics}
+	for _, address := range c.AlertmanagerURL {
+		alerts.Alertmanagers = append(alerts.Alertmanagers, &address.url)
+	}
+	writes.WriteMemoryBytes = c.rulerBytes
+	n, notifier, recorder := f.node, notify.New(alerts), api.NewRecorder(writes)
+	r := ruler.New(ruler.Config{
+		Runtime: sched.Reusing, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Writer: n.Router, Shares: n.Budget.Shares,
+		Query: func(ctx context.Context, tenant, text string, at time.Time) (promql.Vector, []string, error) {
+			samples, warnings, err := reads.Instant(ctx, tenant, text, at)
+			return samples, warnings, refusedIf(err, prom.MayPass)
+		},
+		Record: func(ctx context.Context, tenant string, samples promql.Vector) error {
+			return refusedIf(recorder.Record(ctx, tenant, samples), api.MayPass)
+		},
+		Notify: notifier.Notify, ExternalURL: &c.ExternalURL.url, MemoryBytes: c.rulerBytes, Log: f.log, Metrics: f.metrics,
+	})
+	return rulesapi.New(r, writes.Limits, n.Budget.Shares), func(ctx context.Context) {
+		var sending sync.WaitGroup
+		sending.Go(func() { notifier.Run(ctx) })
+		r.Run(ctx)
+		sending.Wait()
+	}
+}
+
+func refusedIf(err error, mayPass func(error) bool) error {
+	if err != nil && mayPass(err) {
+		return &ruler.RefusedError{Err: err}
+	}
+	return err
+}

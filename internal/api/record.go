@@ -1,0 +1,45 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/prometheus/prometheus/promql"
+)
+
+// Recorder saves what rules record. Their rows meet the same checks and limits as a client's.
+type Recorder struct{ server *server }
+
+// NewRecorder returns a Recorder with a memory budget of its own, so that a flood of writes does not stop rules.
+func NewRecorder(cfg Config) *Recorder {
+	cfg.Auth = nil
+	cfg = cfg.withDefaults()
+	return &Recorder{&server{Config: cfg, memory: newMemoryBudget(cfg.WriteMemoryBytes, cfg.Overloaded)}}
+}
+
+// Record saves a tenant's samples. Unless its error MayPass, sending them again would not help.
+func (r *Recorder) Record(ctx context.Context, tenant string, samples promql.Vector) error {
+	s := r.server
+	q := &request{Request: new(http.Request).WithContext(ctx), lease: lease{budget: s.memory, tenant: tenant}}
+	defer q.lease.release()
+	s.beginParsing(q)
+	defer q.collector.Close()
+	err := q.collector.Samples(samples)
+	if err == nil {
+		err = q.takeRows(len(samples))
+	}
+	if err == nil {
+		err = s.save(q)
+	}
+	if result := (outcome{saved: q.samples + q.histograms, rejects: q.collector.Rejects()}); err == nil && result.rejects.Len() > 0 {
+		return errors.New(result.summary())
+	}
+	return err
+}
+
+// MayPass reports whether a write failed for want of replicas, room or time, and so may work later.
+func MayPass(err error) bool {
+	status := asFailure(err).status
+	return status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests
+}

@@ -1,0 +1,263 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/rules"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
+)
+
+const (
+	// resendDelay is how often an alert is sent again. Alertmanager is told to keep it for validFor times that, or times the interval.
+	resendDelay, validFor = time.Minute, 4
+	// After longGap without an answer, the series that a rule selects may have ended only because their senders and recording
+	// rules were held up too. They get resumeAfter to catch up.
+	longGap, resumeAfter = 4 * time.Minute, time.Minute
+	// maxRuleCost bounds what the templates of one evaluation of a rule write and compute, in bytes.
+	maxRuleCost = 64 << 20
+	// maxRuleQueries bounds their different queries.
+	maxRuleQueries = 1024
+	// alertBytes is the memory of an alert and its two series, beside their labels and its annotations.
+	alertBytes = 512
+)
+
+var errResuming = &RefusedError{errors.New("after a long gap, alerts stay as they are for a minute, while senders and recording rules catch up")}
+
+// alerting is an alerting rule. Its templates are expanded here, within bounds, and Prometheus's rule gets the
+// finished labels. That also lets it be given the alerts that another node has left.
+type alerting struct {
+	def                 *rulefile.Rule
+	labels, annotations []field
+	// queries says that a template may ask for rows.
+	queries bool
+	state   *rules.AlertingRule
+}
+
+type field struct {
+	name string
+	*rulefile.Template
+}
+
+func newAlerting(def *rulefile.Rule, set labels.Labels) (_ *alerting, err error) {
+	a := &alerting{def: def}
+	fields := func(set labels.Labels) (fields []field) {
+		set.Range(func(l labels.Label) {
+			t, mistake := rulefile.NewTemplate(l.Value)
+			fields, err = append(fields, field{l.Name, t}), cmp.Or(err, mistake)
+			a.queries = a.queries || (mistake == nil && t.Queries)
+		})
+		return fields
+	}
+	a.labels, a.annotations = fields(set), fields(labels.FromMap(rulefile.Strings(def.Annotations)))
+	a.restore(nil)
+	return a, err
+}
+
+var (
+	noLog = slog.New(slog.DiscardHandler)
+	noURL = new(url.URL)
+)
+
+// restore replaces the rule's alerts.
+func (a *alerting) restore(alerts []*rules.Alert) {
+	none := labels.EmptyLabels()
+	a.state = rules.NewAlertingRule(string(a.def.Alert), given, time.Duration(a.def.For), time.Duration(a.def.KeepFiringFor), none, none, none, "", true, noLog)
+	byLabels, samples := make(map[uint64]*rules.Alert, len(alerts)), make(promql.Vector, 0, len(alerts))
+	for _, alert := range alerts {
+		if hash := alert.Labels.Hash(); byLabels[hash] == nil {
+			byLabels[hash], samples = alert, append(samples, promql.Sample{Metric: alert.Labels})
+		}
+	}
+	_, _ = a.state.Eval(context.Background(), 0, time.Time{}, answer(samples), noURL, 0) // fails only if labels repeat
+	a.state.ForEachActiveAlert(func(alert *rules.Alert) { *alert = *byLabels[alert.Labels.Hash()] })
+}
+
+// all returns copies of the alerts in order, with those that have lately resolved.
+func (a *alerting) all() (alerts []*rules.Alert) {
+	a.state.ForEachActiveAlert(func(alert *rules.Alert) { alerts = append(alerts, new(*alert)) })
+	slices.SortFunc(alerts, byLabels)
+	return alerts
+}
+
+func byLabels(a, b *rules.Alert) int { return labels.Compare(a.Labels, b.Labels) }
+
+// expansion is the expanding of one rule's templates at one time.
+type expansion struct {
+	*group
+	at      time.Time
+	answers map[string]promql.Vector
+	cost    int
+	// err fails the rule. Any other mistake shows in the text, as in Prometheus.
+	err error
+}
+
+func (e *expansion) query(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
+	if samples, asked := e.answers[text]; asked {
+		return samples, nil
+	}
+	if len(e.answers) == maxRuleQueries {
+		return nil, rulefile.ErrTooCostly
+	}
+	samples, _, err := e.r.Query(ctx, e.Tenant, text, at)
+	if isRefusal(err) {
+		e.err = err // in a label, the error would resolve the alert and fire another
+	}
+	if e.answers == nil {
+		e.answers = map[string]promql.Vector{}
+	}
+	if e.cost += len(text); err == nil {
+		e.answers[text] = samples
+	} else {
+		e.cost += maxRuleCost / maxRuleQueries
+	}
+	for _, s := range samples {
+		e.cost += int(s.Metric.ByteSize())
+	}
+	return samples, err
+}
+
+// expand sets each field to its template's text for a sample.
+func (e *expansion) expand(ctx context.Context, fields []field, s promql.Sample, set func(name, text string)) {
+	for _, f := range fields {
+		if e.err != nil {
+			return
+		}
+		text, cost, err := f.Expand(ctx, rulefile.Scope{Sample: s, At: e.at, Query: e.query, ExternalURL: e.r.ExternalURL})
+		if err != nil {
+			text = fmt.Sprintf("<error expanding template: %.500s>", err)
+		}
+		if e.cost += cost; e.cost > maxRuleCost {
+			e.err = fmt.Errorf("the rule's templates are over the limit of %d MiB for all its alerts", maxRuleCost>>20)
+		}
+		set(f.name, text)
+	}
+}
+
+func (e *expansion) annotations(ctx context.Context, a *alerting, s promql.Sample) labels.Labels {
+	built := labels.NewScratchBuilder(len(a.annotations))
+	e.expand(ctx, a.annotations, s, built.Add)
+	return built.Labels()
+}
+
+// evaluateAlerts moves a rule's alerts on by its query's answer, and returns their rows. After an error they are as they were,
+// unless they are over the group's limit: Prometheus then drops them.
+func (p *pass) evaluateAlerts(ctx context.Context, r *rule, samples promql.Vector) (promql.Vector, error) {
+	if r.answered != 0 && p.slot-r.answered > max(longGap.Milliseconds(), 3*p.interval()) {
+		r.resumes = p.slot + resumeAfter.Milliseconds()
+	}
+	if r.answered = p.slot; p.slot < r.resumes && r.resumes-p.slot <= resumeAfter.Milliseconds() {
+		return nil, errResuming
+	}
+	a, annotations := r.alerting, make(map[uint64]labels.Labels, len(samples))
+	held, err := p.label(ctx, a, samples, annotations)
+	if err != nil {
+		return nil, err
+	}
+	a.state.ForEachActiveAlert(func(alert *rules.Alert) {
+		if _, stays := annotations[alert.Labels.Hash()]; !stays {
+			held += bytesOf(alert.Labels, alert.Annotations)
+		}
+	})
+	if err := p.r.memory.change(p.Tenant, &r.heldBytes, held); err != nil {
+		p.locked(func() { a.forgetResolved() }) // or they would never make room
+		return nil, err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	samples, err = a.state.Eval(ctx, p.stored.Offset(), time.UnixMilli(p.slot).UTC(), answer(samples), noURL, p.stored.Limit)
+	a.state.ForEachActiveAlert(func(alert *rules.Alert) {
+		if set, found := annotations[alert.Labels.Hash()]; found {
+			alert.Annotations = set
+		}
+	})
+	slices.SortFunc(samples, func(a, b promql.Sample) int { return labels.Compare(a.Metric, b.Metric) })
+	return samples, err
+}
+
+func (a *alerting) forgetResolved() {
+	a.restore(slices.DeleteFunc(a.all(), func(alert *rules.Alert) bool { return alert.State == rules.StateInactive }))
+}
+
+// label gives each sample its alert's labels, fills in the annotations by their hash, and returns the memory of it all.
+func (p *pass) label(ctx context.Context, a *alerting, samples promql.Vector, annotations map[uint64]labels.Labels) (bytes int64, _ error) {
+	if len(samples) == 0 {
+		return 0, nil
+	}
+	e := &expansion{group: p.group, at: time.UnixMilli(p.slot)}
+	turn := p.r.Shares.Turn(p.Tenant)
+	if !a.queries { // nothing holds a turn while it waits for rows
+		if err := turn.Begin(ctx); err != nil {
+			return 0, err
+		}
+		defer turn.End()
+	}
+	builder := labels.NewBuilder(labels.EmptyLabels())
+	for i, s := range samples {
+		turn.Yield(ctx)
+		builder.Reset(s.Metric)
+		e.expand(ctx, a.labels, s, func(name, text string) { builder.Set(name, text) })
+		set := builder.Del(rows.MetricName).Set(labels.AlertName, string(a.def.Alert)).Labels()
+		if _, repeated := annotations[set.Hash()]; repeated {
+			return 0, rules.ErrDuplicateAlertLabelSet
+		}
+		notes := e.annotations(ctx, a, s)
+		annotations[set.Hash()], samples[i].Metric = notes, set
+		if bytes += bytesOf(set, notes); e.err != nil || bytes > p.r.memory.most {
+			return 0, cmp.Or(e.err, errNoMemory)
+		}
+	}
+	return bytes, nil
+}
+
+func bytesOf(set, annotations labels.Labels) int64 {
+	return alertBytes + int64(5*set.ByteSize()+annotations.ByteSize())
+}
+
+// notify sends the alerts that have begun to fire or have resolved, and any others that are due again.
+// It does not depend on evaluations, so an alert goes on firing while its query is refused or slow.
+func (g *group) notify(now time.Time) {
+	due, firing := map[string][]*rules.Alert{}, map[uint64]bool{}
+	var exprs []string
+	g.locked(func() {
+		for _, r := range g.rules {
+			if r.alerting == nil {
+				continue
+			}
+			r.alerting.state.ForEachActiveAlert(func(a *rules.Alert) {
+				if a.State == rules.StateFiring {
+					firing[a.Labels.Hash()] = true
+				}
+				// Once an alert has been sent as resolved, it is no longer valid.
+				news := a.State == rules.StateInactive && !a.ValidUntil.IsZero()
+				if a.FiredAt.IsZero() || (!news && now.Sub(a.LastSentAt).Abs() < resendDelay) {
+					return
+				}
+				if a.LastSentAt, a.ValidUntil = now, (time.Time{}); a.State == rules.StateFiring {
+					a.ValidUntil = now.Add(validFor * max(resendDelay, g.stored.Every()))
+				}
+				if due[r.expr] == nil {
+					exprs = append(exprs, r.expr)
+				}
+				due[r.expr] = append(due[r.expr], new(*a))
+			})
+		}
+	})
+	for _, expr := range exprs {
+		// Two rules with the same name and labels each recall the alerts of both.
+		alerts := slices.DeleteFunc(due[expr], func(a *rules.Alert) bool { return a.State != rules.StateFiring && firing[a.Labels.Hash()] })
+		if slices.SortFunc(alerts, byLabels); len(alerts) > 0 {
+			g.r.Notify(g.Tenant, expr, alerts)
+		}
+	}
+}

@@ -1,0 +1,278 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// Each group ranks the members of its shard by a hash. The first that offers to evaluate that shard does so. A member makes
+// its offer for a time a little ahead, so that the others have heard by then, and each evaluation falls to one of them.
+// If none offers, the first that answers holds the group: it evaluates nothing, and keeps its alerts firing.
+//
+// No promise rests on their agreeing. All evaluate a group for the same instants, so two at once write the same rows.
+
+const (
+	// tick is how often a node with groups asks its partners for their offers, and deals the groups again.
+	tick = 1500 * time.Millisecond
+	// silenceLimit is how long a partner may be silent before its groups are taken over.
+	silenceLimit = 6 * time.Second
+	// offerLead is how far ahead an offer begins.
+	offerLead = 4 * time.Second
+	// resendLook is how often firing alerts are looked at, to be sent again.
+	resendLook = 10 * time.Second
+)
+
+var offerMethod = rpc.NewMethod[struct{}, []offer]("ruler.offers")
+
+// offer says that a node evaluates its groups on some keys, from a time in Unix milliseconds on.
+type offer struct {
+	Keys extent.Range `cbor:"1,keyasint"`
+	From int64        `cbor:"2,keyasint"`
+}
+
+// peer is another member of a shard. Ruler.mu guards it.
+type peer struct {
+	// met is the uptime at which it was first asked, and heard that of the last question that it has answered, or 0.
+	met, heard time.Duration
+	offers     []offer
+	asking     bool
+}
+
+// role is what a member does for a shard's groups. The lowest prevails.
+type role uint8
+
+const (
+	evaluates role = iota
+	holds
+	silent
+)
+
+func (r *Ruler) serveOffer(context.Context, *struct{}) (*[]offer, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var offers []offer
+	for _, s := range r.shards {
+		if s.from != 0 {
+			offers = append(offers, offer{s.rec.Keys, s.from})
+		}
+	}
+	return &offers, nil
+}
+
+// alone reports whether no other member has lately answered. The others may then have taken over. The caller holds r.mu.
+func (r *Ruler) alone(s *shard) bool {
+	return !slices.ContainsFunc(s.rec.Voters(), func(n quorum.NodeID) bool {
+		p := r.peers[n]
+		return p != nil && p.heard != 0 && r.rt.Uptime()-p.heard < silenceLimit
+	})
+}
+
+// roleOf returns a member's role at one of the cluster's times. The caller holds r.mu.
+func (r *Ruler) roleOf(n quorum.NodeID, s *shard, at int64) role {
+	offered := func(o offer) bool { return o.From != 0 && o.From <= at && o.Keys.Overlaps(s.rec.Keys) }
+	switch p := r.peers[n]; {
+	case n == r.View.Self() && offered(offer{s.rec.Keys, s.from}) && !r.alone(s):
+		return evaluates
+	case n == r.View.Self():
+		return holds
+	case p == nil || (p.heard == 0 && r.rt.Uptime()-p.met < silenceLimit): // it has yet to say
+		return evaluates
+	case p.heard == 0 || r.rt.Uptime()-p.heard >= silenceLimit:
+		return silent
+	case slices.ContainsFunc(p.offers, offered):
+		return evaluates
+	}
+	return holds
+}
+
+// firstAmong returns the members of a shard that have the lowest role at a time, and that role. The caller holds r.mu.
+func (r *Ruler) firstAmong(s *shard, at int64) (members []quorum.NodeID, lowest role) {
+	lowest = silent
+	for _, n := range s.rec.Voters() {
+		if role := r.roleOf(n, s, at); role < lowest {
+			members, lowest = []quorum.NodeID{n}, role
+		} else if role == lowest {
+			members = append(members, n)
+		}
+	}
+	return members, lowest
+}
+
+// first returns the member that a group ranks highest.
+func first(key extent.Key, members []quorum.NodeID) quorum.NodeID {
+	rank := func(n quorum.NodeID) uint64 { return xxh3.HashStringSeed(string(n), key.Lo) }
+	return slices.MaxFunc(members, func(a, b quorum.NodeID) int { return cmp.Compare(rank(a), rank(b)) })
+}
+
+// evaluator returns the node that evaluates a group at a time, or "".
+func (r *Ruler) evaluator(key extent.Key, at int64) quorum.NodeID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range r.shards {
+		if !s.rec.Keys.Contains(key) {
+			continue
+		}
+		if members, role := r.firstAmong(s, at); role == evaluates {
+			return first(key, members)
+		}
+	}
+	return ""
+}
+
+// deal starts and stops groups as the heads and the offers change.
+func (r *Ruler) deal(ctx context.Context) {
+	var dealt string
+	for ticked, resent := time.Duration(0), time.Duration(0); ctx.Err() == nil; {
+		now, doubt := r.View.Clock.Now()
+		uptime, wait := r.rt.Uptime(), sched.Forever
+		var (
+			started, all []*group
+			unasked      []quorum.NodeID
+		)
+		r.locked(func() {
+			if situation := r.makeOffers(now, doubt); situation != dealt {
+				started, dealt = r.assign(ctx, now.UnixMilli()), situation
+			}
+			if len(r.shards) > 0 {
+				wait = tick
+			}
+			if uptime-ticked >= silenceLimit { // after a pause, it must first hear whether the groups are still its own
+				resent = uptime
+			}
+			if uptime-ticked >= tick/2 {
+				unasked, ticked = r.meetPeers(), uptime
+			}
+			if uptime-resent >= resendLook {
+				all, resent = r.allGroups(), uptime
+			}
+		})
+		for _, g := range started {
+			r.tasks.Go(g.run)
+		}
+		for _, n := range unasked {
+			r.tasks.Go(func() { r.askOffers(ctx, n, uptime) })
+		}
+		for _, g := range all {
+			g.notify(r.wallTime())
+		}
+		r.rt.Wait(ctx, r.replan, wait)
+	}
+}
+
+// wallTime is the cluster's time, or this machine's while that is in doubt.
+func (r *Ruler) wallTime() time.Time {
+	if now, doubt := r.View.Clock.Now(); doubt == nil {
+		return now
+	}
+	return r.rt.Now()
+}
+
+// makeOffers makes and withdraws this node's, and describes all that decides which groups it has. The caller holds r.mu.
+func (r *Ruler) makeOffers(now time.Time, doubt error) string {
+	var situation strings.Builder
+	fmt.Fprint(&situation, r.readings)
+	for _, s := range r.shards {
+		if begins := now.Add(offerLead).UnixMilli(); !s.listed || doubt != nil || r.alone(s) {
+			s.from = 0
+		} else if s.from == 0 || s.from > begins { // the time may have been set back
+			s.from = begins
+		}
+		members, role := r.firstAmong(s, now.UnixMilli())
+		fmt.Fprint(&situation, members, role, r.alone(s))
+	}
+	return situation.String()
+}
+
+// assign gives the node the groups that fall to it, and returns those that are new. The caller holds r.mu.
+func (r *Ruler) assign(ctx context.Context, now int64) (started []*group) {
+	kept, deleted := map[*group]bool{}, map[*group]bool{}
+	for _, s := range r.shards {
+		members, _ := r.firstAmong(s, now)
+		alone := r.alone(s)
+		for _, h := range s.heads {
+			g := r.groups[h.Tenant][h.ID]
+			switch {
+			case first(h.key, members) != r.View.Self() || (g == nil && h.version.deleted()):
+				continue
+			case h.version.deleted() && s.refusal == nil:
+				deleted[g] = true
+				continue
+			case g == nil:
+				g = newGroup(ctx, r, h)
+				if started = append(started, g); r.groups[h.Tenant] == nil {
+					r.groups[h.Tenant] = map[ID]*group{}
+				}
+				r.groups[h.Tenant][h.ID] = g
+			}
+			if kept[g] = true; alone {
+				g.overtaken.Store(true)
+			}
+			if g.listed.Swap(uint64(h.version)) != uint64(h.version) {
+				g.changed.Notify()
+			}
+		}
+	}
+	for _, g := range r.allGroups() {
+		if kept[g] {
+			continue
+		}
+		g.deleted.Store(deleted[g])
+		g.stop()
+		if delete(r.groups[g.Tenant], g.ID); len(r.groups[g.Tenant]) == 0 {
+			delete(r.groups, g.Tenant)
+		}
+	}
+	return started
+}
+
+// allGroups returns the node's groups in order. The caller holds r.mu.
+func (r *Ruler) allGroups() (all []*group) {
+	for _, groups := range r.groups {
+		all = slices.AppendSeq(all, maps.Values(groups))
+	}
+	slices.SortFunc(all, func(a, b *group) int { return a.compare(b.ID) })
+	return all
+}
+
+// meetPeers keeps an entry for each partner, and returns those that are not being asked. The caller holds r.mu.
+func (r *Ruler) meetPeers() (unasked []quorum.NodeID) {
+	peers := map[quorum.NodeID]*peer{}
+	for _, s := range r.shards {
+		for _, n := range s.rec.Voters() {
+			if n == r.View.Self() || peers[n] != nil {
+				continue
+			}
+			if peers[n] = cmp.Or(r.peers[n], &peer{met: r.rt.Uptime()}); !peers[n].asking {
+				peers[n].asking, unasked = true, append(unasked, n)
+			}
+		}
+	}
+	r.peers = peers
+	return unasked
+}
+
+// askOffers dates an answer by its question, so that one which has waited out a pause of this node does not pass for recent.
+func (r *Ruler) askOffers(ctx context.Context, n quorum.NodeID, asked time.Duration) {
+	ctx, cancel := r.rt.WithTimeout(ctx, silenceLimit/2)
+	defer cancel()
+	offers, err := offerMethod.Call(ctx, r.Endpoint, r.View.Addr(n), &struct{}{})
+	r.locked(func() {
+		if p := r.peers[n]; p != nil {
+			if p.asking = false; err == nil {
+				p.heard, p.offers = asked, *offers
+			}
+		}
+	})
+}

@@ -1,0 +1,196 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/rules"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// reportTimeout is how long a report waits for the evaluators, and reportPatience for a silent node once it has every group.
+	reportTimeout, reportPatience = 3 * time.Second, 100 * time.Millisecond
+	// newFor is how long a group that has just been loaded may have no evaluator.
+	newFor = 3 * silenceLimit
+)
+
+var reportMethod = rpc.NewMethod[string, []GroupState]("ruler.report").On(rpc.Rows)
+
+// GroupState is a group as its evaluator has it. Times are Unix milliseconds, or 0.
+type GroupState struct {
+	Namespace, Name string
+	Interval        time.Duration
+	Limit           int
+	Rules           []RuleState
+	// Node is its evaluator. It is empty if none is known.
+	Node quorum.NodeID
+	// Known says that its alerts are, from its own evaluations or from the rows of earlier ones.
+	Known     bool
+	Evaluated int64
+	Took      time.Duration
+	Version   uint64
+}
+
+// RuleState is a rule with the outcome of its last evaluation.
+type RuleState struct {
+	Name, Query         string
+	Alerting            bool
+	For, KeepFiringFor  time.Duration
+	Labels, Annotations map[string]string
+	Alerts              []AlertState
+	Evaluated           int64
+	Took                time.Duration
+	Error               string
+	Warnings            []string
+}
+
+// AlertState is an alert that is pending or firing.
+type AlertState struct {
+	Labels, Annotations       map[string]string
+	Firing                    bool
+	ActiveAt, KeepFiringSince int64
+	Value                     float64
+}
+
+func millis(t time.Time) int64 {
+	if t.IsZero() {
+		return 0
+	}
+	return t.UnixMilli()
+}
+
+func (r *Ruler) serveReport(_ context.Context, tenant *string) (*[]GroupState, error) {
+	var groups []*group
+	r.locked(func() { groups = slices.Collect(maps.Values(r.groups[*tenant])) })
+	slices.SortFunc(groups, func(a, b *group) int { return a.compare(b.ID) })
+	var states []GroupState
+	for _, g := range groups {
+		g.locked(func() {
+			if g.stored.Group != nil {
+				states = append(states, g.state())
+			}
+		})
+	}
+	return &states, nil
+}
+
+// state describes the group. The caller holds g.mu.
+func (g *group) state() GroupState {
+	s := describe(g.stored, g.rules)
+	s.Node, s.Known, s.Evaluated, s.Took = g.r.View.Self(), g.known, millis(g.began), g.took
+	for i, r := range g.rules {
+		state := &s.Rules[i]
+		state.Evaluated, state.Took, state.Warnings = millis(r.began), r.took, slices.Concat(g.warnings, r.warnings)
+		if err := cmp.Or(r.err, g.trouble); err != nil {
+			state.Error = err.Error()
+		}
+		if r.alerting == nil {
+			continue
+		}
+		for _, a := range r.alerting.all() {
+			if a.State != rules.StateInactive {
+				state.Alerts = append(state.Alerts, AlertState{
+					Labels: a.Labels.Map(), Annotations: a.Annotations.Map(), Firing: a.State == rules.StateFiring,
+					ActiveAt: millis(a.ActiveAt), KeepFiringSince: millis(a.KeepFiringSince), Value: a.Value,
+				})
+			}
+		}
+	}
+	return s
+}
+
+func describe(stored Stored, compiled []*rule) GroupState {
+	s := GroupState{Namespace: stored.Namespace, Name: stored.ID.Name, Interval: stored.Every(), Limit: stored.Limit, Version: uint64(stored.version)}
+	for _, r := range compiled {
+		s.Rules = append(s.Rules, RuleState{
+			Name: r.name(), Query: r.expr, Alerting: r.alerting != nil, For: time.Duration(r.For), KeepFiringFor: time.Duration(r.KeepFiringFor),
+			Labels: r.labels.Map(), Annotations: labels.FromMap(rulefile.Strings(r.Annotations)).Map(),
+		})
+	}
+	return s
+}
+
+// Report returns the state of a tenant's groups, in order. If it has a Refusal, groups or alerts may be missing.
+func (r *Ruler) Report(ctx context.Context, tenant string) ([]GroupState, Doubts, error) {
+	var doubts Doubts
+	heads, err := r.headsOf(ctx, ID{Tenant: tenant}, &doubts)
+	if err != nil || (len(heads) == 0 && doubts.Refusal == nil) {
+		return nil, doubts, err
+	}
+	states := r.askEvaluators(ctx, tenant, heads)
+	if doubts.Refusal == nil { // the heads say which groups there are
+		maps.DeleteFunc(states, func(id ID, _ GroupState) bool {
+			i, found := slices.BinarySearchFunc(heads, id, func(h head, id ID) int { return h.compare(id) })
+			return !found || heads[i].version.deleted()
+		})
+	}
+	unheard, err := r.readGroups(ctx, slices.DeleteFunc(heads, func(h head) bool { return states[h.ID].Node != "" }), &doubts)
+	if err != nil {
+		return nil, doubts, err
+	}
+	for _, stored := range unheard {
+		compiled, err := compile(stored.Group)
+		if err != nil {
+			return nil, doubts, err
+		}
+		states[stored.ID] = describe(stored, compiled)
+	}
+	var list []GroupState
+	for _, id := range slices.SortedFunc(maps.Keys(states), ID.compare) {
+		s := states[id]
+		isNew := r.wallTime().Sub(time.UnixMilli(version(s.Version).time())).Abs() < newFor
+		if list = append(list, s); !s.Known && !isNew && doubts.Refusal == nil {
+			doubts.Refusal = fmt.Errorf("no node has the state of %v: its evaluator is away, and another has yet to take over", id)
+		}
+	}
+	return list, doubts, nil
+}
+
+// askEvaluators asks the members of a tenant's shards, and returns the latest state of each group.
+func (r *Ruler) askEvaluators(ctx context.Context, tenant string, heads []head) map[ID]GroupState {
+	var nodes []quorum.NodeID
+	for _, rec := range r.View.Shards(rows.TenantRange(tenant)) {
+		nodes = append(nodes, rec.Voters()...)
+	}
+	slices.Sort(nodes)
+	nodes = slices.Compact(nodes)
+
+	ctx, cancel := r.rt.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	states := map[ID]GroupState{}
+	// take notes an answer, and reports whether every group has one.
+	take := func(answer []GroupState) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, s := range answer {
+			id := ID{tenant, s.Namespace, s.Name}
+			if old := states[id]; !old.Known || (s.Known && cmp.Or(cmp.Compare(s.Version, old.Version), cmp.Compare(s.Evaluated, old.Evaluated)) > 0) {
+				states[id] = s
+			}
+		}
+		return !slices.ContainsFunc(heads, func(h head) bool { return !h.version.deleted() && !states[h.ID].Known })
+	}
+	_ = sched.Each(r.rt, len(nodes), len(nodes), func(i int) error {
+		if answer, err := reportMethod.Call(ctx, r.Endpoint, r.View.Addr(nodes[i]), &tenant); err == nil && take(*answer) {
+			r.rt.Go(func() {
+				sched.Sleep(ctx, r.rt, reportPatience)
+				cancel()
+			})
+		}
+		return nil
+	})
+	return states
+}

@@ -1,0 +1,128 @@
+// Package ruler stores every tenant's rule groups, and evaluates them. Nothing in it needs control.
+//
+// A group is rows of its tenant's annex (library.go). The members of the shard that has those rows each read them (watch.go), and
+// agree which of them evaluates it (owners.go). That node runs a task for the group (group.go), which first recalls from the
+// tenant's rows what earlier evaluators have done (recall.go). It then evaluates the rules (evaluate.go, alerts.go), and
+// makes up recordings that were missed (makeup.go). Any node reports the outcome (report.go).
+package ruler
+
+import (
+	"context"
+	"log/slog"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/rules"
+
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/member"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// DefaultMemoryBytes is the default of Config.MemoryBytes.
+	DefaultMemoryBytes = 256 << 20
+	// maxLoading is how many groups a node reads at once, with their state.
+	maxLoading = 16
+	// maxMakingUp is how many missed evaluations it makes up at once.
+	maxMakingUp = 4
+)
+
+// RefusedError is the failure of a query or a write that may work later, and that says nothing of the tenant's rows.
+type RefusedError struct{ Err error }
+
+func (e *RefusedError) Error() string { return e.Err.Error() }
+func (e *RefusedError) Unwrap() error { return e.Err }
+
+// Config is what a Ruler is made of.
+type Config struct {
+	Runtime  sched.Runtime
+	Endpoint *rpc.Endpoint
+	View     *member.View
+	Store    *store.Store
+	Reader   *query.Reader
+	Writer   interface {
+		Write(context.Context, *rows.Batch) error
+	}
+	Shares *pace.Shares
+
+	// Query evaluates PromQL at an instant. Its answer is whole, but for the accepted losses among its warnings.
+	Query func(ctx context.Context, tenant, text string, at time.Time) (_ promql.Vector, warnings []string, _ error)
+	// Record saves samples within the tenant's limits. After an error that is no *RefusedError, the good ones are saved.
+	Record func(ctx context.Context, tenant string, samples promql.Vector) error
+	// Notify passes on alerts that fire or have resolved. It must not wait for their receiver.
+	Notify func(tenant, expr string, alerts []*rules.Alert)
+	// ExternalURL is for templates.
+	ExternalURL *url.URL
+	// MemoryBytes bounds the rules, alerts and recorded series that the node remembers between evaluations.
+	MemoryBytes int64
+
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Ruler is one node's share of the rules.
+type Ruler struct {
+	Config
+	rt                sched.Runtime
+	tasks             *sched.Group
+	loading, makingUp *pace.Places
+	memory            *memory
+	metrics           metrics
+	// replan asks for the groups to be dealt again without waiting for the next tick.
+	replan sched.Signal
+
+	mu sync.Mutex
+	// shards has those of the node's shards that have an annex's rows, in order.
+	shards []*shard
+	peers  map[quorum.NodeID]*peer
+	// groups has those that the node evaluates or holds, by tenant.
+	groups map[string]map[ID]*group
+	// readings counts the changes to shards and to their heads.
+	readings int
+}
+
+// New returns a Ruler, and registers the calls that it serves for other nodes.
+func New(cfg Config) *Ruler {
+	if cfg.ExternalURL == nil {
+		cfg.ExternalURL = new(url.URL)
+	}
+	r := &Ruler{
+		Config: cfg, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), replan: sched.NewSignal(),
+		loading: cfg.Shares.NewHalves(maxLoading), makingUp: cfg.Shares.NewHalves(maxMakingUp), memory: newMemory(cfg.MemoryBytes),
+		peers: map[quorum.NodeID]*peer{}, groups: map[string]map[ID]*group{},
+	}
+	r.metrics = newMetrics(r)
+	offerMethod.Handle(cfg.Endpoint, r.serveOffer)
+	reportMethod.Handle(cfg.Endpoint, r.serveReport)
+	return r
+}
+
+// Enabled returns why the cluster cannot have rule groups yet, or nil.
+func (r *Ruler) Enabled() error {
+	if err := r.View.Unready(); err != nil {
+		return err
+	}
+	return r.View.ClusterVersion().Require(compat.V7, "the ruler")
+}
+
+// Run evaluates the node's groups until ctx ends. While its shards have none, it only looks at the store once a second.
+func (r *Ruler) Run(ctx context.Context) {
+	r.tasks.Go(func() { r.deal(ctx) })
+	r.tasks.Join(func() { r.watch(ctx) })
+}
+
+func (r *Ruler) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}

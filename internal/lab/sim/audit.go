@@ -286,6 +286,9 @@ func (r *Row) isIn(writes extent.Extent) bool {
 }
 
 func doubted(rec *quorum.Record, r *Row) bool {
-	return slices.ContainsFunc(rec.Doubts, func(d quorum.Doubt) bool { return r.time <= d.Until }) ||
-		slices.ContainsFunc(rec.Losses, func(l quorum.Loss) bool { return l.Extent.IsEmpty() && l.MinTime <= r.time && r.time <= l.MaxTime })
+	undated := rows.IsAnnex(r.series.Tenant)
+	return slices.ContainsFunc(rec.Doubts, func(d quorum.Doubt) bool { return undated || r.time <= d.Until }) ||
+		slices.ContainsFunc(rec.Losses, func(l quorum.Loss) bool {
+			return l.Extent.IsEmpty() && (undated || l.MinTime <= r.time && r.time <= l.MaxTime)
+		})
 }

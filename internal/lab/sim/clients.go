@@ -72,8 +72,9 @@ func (c *Cluster) randomRows() []*Row {
 		case kind == 1:
 			x.extra = rows.EncodeExtra(rows.Extra{Start: x.time - 1})
 		case kind == 2 && len(c.ledger.rows) > 0:
-			old := pick(c.rand, c.ledger.rows...)
-			s, x.time, x.value = old.series, old.time, pick(c.rand, old.value, x.value)
+			if old := pick(c.rand, c.ledger.rows...); rows.OwnerOf(old.series.Tenant) != Ruled {
+				s, x.time, x.value = old.series, old.time, pick(c.rand, old.value, x.value)
+			}
 		}
 		made[i] = c.ledger.enter(s, x)
 	}

@@ -1,0 +1,365 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/rules"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// Ruled is the tenant that has rule groups.
+	Ruled = "ruled"
+	// RuleInterval is that of its groups.
+	RuleInterval = 5 * time.Second
+	// RuleFor is how long their alerts are pending.
+	RuleFor = time.Minute
+
+	ruleNamespace = "sim"
+)
+
+// Rulers runs the real ruler on every node, and stands for its tenant and its Alertmanager.
+//
+// Each group records a signal, and alerts while that is on. PromQL does not run here: a rule's query reads the tenant's
+// rows, so that it is refused when a real one would be, and then gives the signal.
+type Rulers struct {
+	c      *Cluster
+	onNode map[*node.Node]*ruler.Ruler
+	// flips has the times at which the signal has gone on and off.
+	flips []time.Time
+	// changes has each group's, in order.
+	changes map[string][]*groupChange
+	// Evaluations has those of alerting rules that got an answer.
+	Evaluations []Evaluation
+	// Alerts has what Alertmanager knows of each group's alert.
+	Alerts map[string]*Alert
+}
+
+// A groupChange is a revision of a group, or with revision 0 its deletion.
+type groupChange struct {
+	revision int
+	// ended is when it was confirmed, or never.
+	ended time.Duration
+}
+
+// Evaluation is one of a group, for a slot.
+type Evaluation struct {
+	Group string
+	Slot  time.Time
+	Node  quorum.NodeID
+}
+
+// Alert is one in Alertmanager.
+type Alert struct {
+	// Heard is when it last began to fire there, and Until when it resolves or has resolved.
+	Heard, Until time.Time
+	// Starts counts how often it has begun.
+	Starts int
+}
+
+// StartRulers gives each start of a node its ruler, from now on.
+func (c *Cluster) StartRulers() *Rulers {
+	r := &Rulers{c: c, onNode: map[*node.Node]*ruler.Ruler{}, changes: map[string][]*groupChange{}, Alerts: map[string]*Alert{}}
+	attach := func() {
+		for _, h := range c.Hosts {
+			if h.Serving() && r.onNode[h.Node] == nil {
+				r.attach(h, h.Node)
+			}
+		}
+	}
+	attach()
+	c.main.Go(func() {
+		for sched.Sleep(context.Background(), c.main, 100*time.Millisecond) {
+			attach()
+		}
+	})
+	return r
+}
+
+func (r *Rulers) attach(h *Host, n *node.Node) {
+	p, w := h.Process, ledgerWriter{r.c, n}
+	r.onNode[n] = ruler.New(ruler.Config{
+		Runtime: p, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Writer: w, Shares: n.Budget.Shares,
+		Record: w.record, Notify: r.receive, Log: r.c.logger(h.Addr),
+		Query: func(ctx context.Context, _, text string, at time.Time) (promql.Vector, []string, error) {
+			return r.query(ctx, n, text, at)
+		},
+	})
+	p.Go(func() { r.onNode[n].Run(context.Background()) })
+}
+
+// ledgerWriter enters a ruler's rows in the ledger, so that the promises about rows are checked for them too.
+type ledgerWriter struct {
+	c *Cluster
+	n *node.Node
+}
+
+func (w ledgerWriter) Write(ctx context.Context, batch *rows.Batch) error {
+	sent := make([]*Row, batch.Len())
+	for i, s := range batch.Series {
+		sent[i] = w.c.ledger.enter(s, sampleAt(&batch.Samples, i))
+		sent[i].struck |= w.c.harm.unreliable
+	}
+	if err := w.n.Router.Write(ctx, batch); err != nil {
+		return err
+	}
+	for _, r := range sent {
+		r.saved = min(r.saved, w.c.World.Elapsed())
+	}
+	return nil
+}
+
+func (w ledgerWriter) record(ctx context.Context, tenant string, samples promql.Vector) error {
+	batch := rows.NewBatch(len(samples))
+	for _, s := range samples {
+		batch.Add(w.n.Table.Intern(tenant, rows.EncodeLabels(s.Metric)), s.T, math.Float64bits(s.F), "")
+	}
+	if err := w.Write(ctx, batch); err != nil {
+		return &ruler.RefusedError{Err: err}
+	}
+	return nil
+}
+
+// Flip turns the signal on, or off again.
+func (r *Rulers) Flip() { r.flips = append(r.flips, r.c.World.Now()) }
+
+func (r *Rulers) isOn(at time.Time) bool {
+	passed, _ := slices.BinarySearchFunc(r.flips, at, time.Time.Compare)
+	return passed%2 == 1
+}
+
+func (r *Rulers) query(ctx context.Context, n *node.Node, text string, at time.Time) (promql.Vector, []string, error) {
+	kind, group, _ := strings.Cut(text, ":")
+	answer, err := n.Reader.Select(ctx, query.Request{Tenant: Ruled, MinTime: at.UnixMilli(), MaxTime: at.UnixMilli(), Matchers: metricNamed(kind)})
+	if err != nil {
+		return nil, nil, &ruler.RefusedError{Err: err}
+	}
+	if kind == "on" {
+		r.Evaluations = append(r.Evaluations, Evaluation{group, at, n.View.Self()})
+		if !r.isOn(at) {
+			return nil, answer.Gaps.Strings(), nil
+		}
+	}
+	return promql.Vector{{T: at.UnixMilli(), F: 1}}, answer.Gaps.Strings(), nil
+}
+
+func metricNamed(name string) []*labels.Matcher {
+	return []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, rows.MetricName, name)}
+}
+
+// receive is Alertmanager. An alert must begin and end at times when its signal says so.
+func (r *Rulers) receive(_, _ string, alerts []*rules.Alert) {
+	now := r.c.World.Now()
+	for _, a := range alerts {
+		group := a.Labels.Get(labels.AlertName)
+		r.c.World.Tracef("Alertmanager hears of %s: %v since %v", group, a.State, a.ActiveAt)
+		switch {
+		case !r.isOn(a.ActiveAt) || a.FiredAt.Sub(a.ActiveAt) < RuleFor:
+			r.c.Failf("the alert of %s fires from %v, and its signal was not on from %v", group, a.FiredAt, a.ActiveAt)
+		case a.State == rules.StateInactive && r.isOn(a.ResolvedAt):
+			r.c.Failf("the alert of %s has resolved at %v, when its signal was on", group, a.ResolvedAt)
+		case r.Alerts[group] == nil:
+			r.Alerts[group] = new(Alert)
+		}
+		known := r.Alerts[group]
+		if a.State != rules.StateFiring {
+			known.Until = a.ResolvedAt
+			continue
+		}
+		if known.Until.Before(now) {
+			known.Heard, known.Starts = now, known.Starts+1
+		}
+		known.Until = a.ValidUntil
+	}
+}
+
+// Firing reports whether Alertmanager has a group's alert as firing.
+func (r *Rulers) Firing(group string) bool {
+	return r.Alerts[group] != nil && r.Alerts[group].Until.After(r.c.World.Now())
+}
+
+// Do calls a node's ruler.
+func (r *Rulers) Do(via *Host, f func(context.Context, *ruler.Ruler) error) error {
+	return via.Do(func(ctx context.Context, n *node.Node) error {
+		if r.onNode[n] == nil {
+			r.attach(via, n)
+		}
+		return f(ctx, r.onNode[n])
+	})
+}
+
+func (r *Rulers) change(via *Host, group string, revision int, f func(context.Context, *ruler.Ruler) error) error {
+	change := &groupChange{revision, never}
+	r.changes[group] = append(r.changes[group], change)
+	err := r.Do(via, f)
+	if r.c.World.Tracef("changed %s to revision %d via %s: %v", group, revision, via, err); err == nil {
+		change.ended = r.c.World.Elapsed()
+	}
+	return err
+}
+
+// Load loads a new revision of a group. A group's changes must not overlap.
+func (r *Rulers) Load(via *Host, group string) error {
+	revision, name := len(r.changes[group])+1, rulefile.Text(group)
+	g := rulefile.Group{Name: name, Interval: model.Duration(RuleInterval), Limit: 100 + revision, Rules: []rulefile.Rule{
+		{Record: "copy:" + name, Expr: "signal:" + name},
+		{Alert: name, Expr: "on:" + name, For: model.Duration(RuleFor)},
+	}}
+	return r.change(via, group, revision, func(ctx context.Context, own *ruler.Ruler) error {
+		return own.Put(ctx, Ruled, ruleNamespace, []rulefile.Group{g}, 1000)
+	})
+}
+
+// Delete deletes a group.
+func (r *Rulers) Delete(via *Host, group string) error {
+	return r.change(via, group, 0, func(ctx context.Context, own *ruler.Ruler) error {
+		if err := own.Delete(ctx, ruler.ID{Tenant: Ruled, Namespace: ruleNamespace, Name: group}); !errors.Is(err, ruler.ErrNotFound) {
+			return err
+		}
+		return nil
+	})
+}
+
+// ForgetChanges tells the check that the tenant has been purged, with all its groups.
+func (r *Rulers) ForgetChanges() {
+	clear(r.changes)
+	r.c.ledger.fateOf(rows.AnnexOf(Ruled)).purgeable = math.MaxInt64
+}
+
+// Groups lists the groups through a node. Unless that has warnings, each must be as its last confirmed change or an unconfirmed one left it.
+func (r *Rulers) Groups(via *Host) (names []string, err error) {
+	err = r.Do(via, func(ctx context.Context, own *ruler.Ruler) error {
+		asked := r.c.World.Elapsed()
+		groups, warnings, err := own.Groups(ctx, ruler.ID{Tenant: Ruled})
+		if err != nil {
+			return err
+		}
+		revisions := map[string]int{}
+		for _, g := range groups {
+			names, revisions[g.ID.Name] = append(names, g.ID.Name), g.Limit-100
+		}
+		if len(warnings) > 0 {
+			return fmt.Errorf("%w: %q", errPartial, warnings)
+		}
+		for _, name := range slices.Concat(names, slices.Sorted(maps.Keys(r.changes))) {
+			if !mayBeAt(r.changes[name], revisions[name], asked) {
+				r.c.Failf("%s has the group %s at revision %d, which a confirmed change has ended or nobody has loaded", via, name, revisions[name])
+			}
+		}
+		return nil
+	})
+	return names, err
+}
+
+// mayBeAt reports whether a reading may find a revision. A change that failed may take effect at any time.
+func mayBeAt(changes []*groupChange, revision int, asked time.Duration) bool {
+	superseded := false
+	for _, c := range slices.Backward(changes) {
+		if c.revision == revision && (!superseded || c.ended == never) {
+			return true
+		}
+		superseded = superseded || c.ended < asked
+	}
+	return revision == 0 && !superseded
+}
+
+// Recorded returns the times of a group's recorded rows. A time that has two is listed twice.
+func (r *Rulers) Recorded(via *Host, group string) (times []time.Time) {
+	err := via.Do(func(ctx context.Context, n *node.Node) error {
+		answer, err := n.Reader.Select(ctx, query.Request{Tenant: Ruled, MaxTime: math.MaxInt64, Matchers: metricNamed("copy:" + group)})
+		for _, s := range answer.Series {
+			for i, t := range s.Times {
+				if s.Values[i] != value.StaleNaN {
+					times = append(times, time.UnixMilli(t))
+				}
+			}
+		}
+		return err
+	})
+	if err != nil {
+		r.c.Failf("reading what %s has recorded: %w", group, err)
+	}
+	return times
+}
+
+// CheckCalm waits for some intervals, in which each group must be evaluated for each slot, by one node, and no other group at all.
+func (r *Rulers) CheckCalm(groups []string) {
+	const intervals = 4
+	r.Evaluations = nil
+	r.c.Sleep(intervals*RuleInterval + time.Second)
+	slots := map[string][]time.Time{}
+	for _, e := range r.Evaluations {
+		if !slices.Contains(groups, e.Group) || slices.ContainsFunc(slots[e.Group], e.Slot.Equal) {
+			r.c.Failf("%s has evaluated %s for %v, which is deleted or has been evaluated", e.Node, e.Group, e.Slot)
+		}
+		slots[e.Group] = append(slots[e.Group], e.Slot)
+	}
+	for _, group := range groups {
+		if len(slots[group]) < intervals {
+			r.c.Failf("in %d intervals, %s was evaluated only for %v", intervals, group, slots[group])
+		}
+	}
+}
+
+// ExploreRules is Explore with a tenant that changes its rule groups through the storm. Afterwards they must run as they are stored.
+func ExploreRules(seed uint64, opts Options) (Stats, error) {
+	settings := randomSettings(rand.New(rand.NewPCG(seed, 0))) //nolint:gosec // a run must be repeatable
+	return Play(seed, settings, opts, func(c *Cluster) {
+		r := c.StartRulers()
+		ctx, cancel := context.WithCancel(context.Background())
+		awaitTenant := c.Go(func() {
+			for c.rest(ctx, 2*time.Second) {
+				via, group := c.anyServing(), fmt.Sprint("g", c.rand.IntN(4))
+				if via == nil {
+					continue
+				}
+				switch c.rand.IntN(8) { // each checks what it may, and any may fail
+				case 0:
+					r.Flip()
+				case 1:
+					_ = r.Delete(via, group)
+				case 2, 3, 4:
+					_ = r.Load(via, group)
+				default:
+					_, _ = r.Groups(via)
+				}
+			}
+		})
+		c.Sleep(15 * time.Second)
+		newStorm(c, c.anyMachine()).rage()
+		cancel()
+		awaitTenant()
+		c.Settle()
+		groups, err := r.Groups(c.anyServing())
+		if err != nil && !errors.Is(err, errPartial) {
+			c.Failf("the groups cannot be read: %w", err)
+		}
+		c.Await("every node knows the time", func() bool {
+			return !slices.ContainsFunc(c.Hosts, func(h *Host) bool {
+				now, doubt := h.Now()
+				return doubt != nil || now.Sub(c.World.Now()).Abs() > time.Second
+			})
+		})
+		c.Sleep(90 * time.Second)
+		r.CheckCalm(groups)
+	})
+}

@@ -1,0 +1,322 @@
+package sim_test
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// takeover is the longest that a group may go unevaluated when its node is lost.
+const takeover = 30 * time.Second
+
+// ruled is a story in which a tenant has enough groups that each of three nodes evaluates some.
+type ruled struct {
+	*story
+	*sim.Rulers
+	groups []string
+}
+
+func playRuled(t *testing.T, tell func(*ruled), changes ...setting) {
+	t.Helper()
+	play(t, func(s *story) {
+		r := &ruled{story: s, Rulers: s.StartRulers()}
+		for i := range 9 {
+			r.groups = append(r.groups, fmt.Sprint("g", i))
+			r.NoError(r.Load(s.a, r.groups[i]))
+		}
+		s.Sleep(15 * time.Second)
+		r.CheckCalm(r.groups)
+		tell(r)
+	}, changes...)
+}
+
+// evaluator returns the host that has last evaluated the first group.
+func (r *ruled) evaluator() *sim.Host {
+	for _, e := range slices.Backward(r.Evaluations) {
+		if e.Group == r.groups[0] {
+			return r.Host(e.Node)
+		}
+	}
+	r.Cluster.Failf("nobody has evaluated the group")
+	return nil
+}
+
+func (r *ruled) othersThan(h *sim.Host) []*sim.Host {
+	return slices.DeleteFunc(slices.Clone(r.Hosts), func(other *sim.Host) bool { return other == h })
+}
+
+func (r *ruled) listed(via *sim.Host) []string {
+	groups, err := r.Groups(via)
+	r.NoError(err)
+	return groups
+}
+
+// firing requires that every alert fires, and has done so without a break.
+func (r *ruled) firing() {
+	for _, group := range r.groups {
+		r.True(r.Firing(group), group)
+		r.Equal(1, r.Alerts[group].Starts, group)
+	}
+}
+
+// recordedWithoutGaps requires one row for each slot of every group, up to the last that is due.
+func (r *ruled) recordedWithoutGaps(via *sim.Host) {
+	for _, group := range r.groups {
+		times := r.Recorded(via, group)
+		for i := 1; i < len(times); i++ {
+			r.Equal(sim.RuleInterval, times[i].Sub(times[i-1]), "%s after %v", group, times[i-1])
+		}
+		r.WithinDuration(r.World.Now(), times[len(times)-1], sim.RuleInterval+time.Second)
+	}
+}
+
+func TestAnotherNodeTakesOverAGroupAndItsPendingAlert(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		began, lost := r.World.Now(), r.evaluator()
+		r.Flip()
+		r.Sleep(20 * time.Second)
+		lost.Kill()
+		r.Sleep(takeover - 4*sim.RuleInterval)
+		r.CheckCalm(r.groups)
+		r.Sleep(20 * time.Second)
+		r.firing()
+		r.WithinDuration(began.Add(sim.RuleFor), r.Alerts[r.groups[0]].Heard, sim.RuleInterval+time.Second)
+
+		lost.AwaitServing()
+		r.Sleep(15 * time.Second)
+		r.CheckCalm(r.groups)
+		r.Equal(lost, r.evaluator())
+		r.firing()
+		r.recordedWithoutGaps(lost)
+	})
+}
+
+func TestAnAlertThatEndsDuringATakeoverIsResolved(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		r.Flip()
+		r.Sleep(sim.RuleFor + 2*sim.RuleInterval)
+		r.firing()
+		lost := r.evaluator()
+		lost.Kill()
+		r.Flip()
+		r.Sleep(takeover)
+		r.False(slices.ContainsFunc(r.groups, r.Firing))
+		lost.AwaitServing()
+	})
+}
+
+func TestAlertsStayAsTheyAreWhileQueriesAreRefusedAndRecordingsAreMadeUp(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		r.Flip()
+		r.Sleep(sim.RuleFor + 2*sim.RuleInterval)
+		r.b.Kill()
+		r.c.Kill()
+		r.Sleep(8 * time.Minute)
+		r.firing()
+		r.NoError(r.Do(r.a, func(ctx context.Context, own *ruler.Ruler) error {
+			groups, doubts, err := own.Report(ctx, sim.Ruled)
+			r.Error(doubts.Refusal)
+			r.Len(groups, len(r.groups))
+			for _, g := range groups {
+				r.Contains(g.Rules[1].Error, "fewer than two proven members")
+				r.Len(g.Rules[1].Alerts, 1)
+			}
+			return err
+		}))
+		r.b.AwaitServing()
+		r.c.AwaitServing()
+		r.Sleep(2 * time.Minute)
+		r.firing()
+		r.recordedWithoutGaps(r.a)
+	})
+}
+
+func TestARefusedQueryResolvesNoAlert(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		r.Flip()
+		r.Sleep(sim.RuleFor + 2*sim.RuleInterval)
+		for _, h := range r.Hosts {
+			r.drop(calls(h, "query."))
+		}
+		r.Sleep(6 * time.Minute)
+		r.firing()
+		r.heal()
+		r.Sleep(2 * time.Minute)
+		r.firing()
+		r.recordedWithoutGaps(r.a)
+	}, patientControl)
+}
+
+func TestTwoEvaluatorsAtOnceRecordEachSlotOnce(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		first := r.evaluator()
+		second := r.othersThan(first)[0]
+		r.Flip()
+		r.cut(first, second) // each still has a quorum with the third
+		r.Sleep(sim.RuleFor + takeover)
+		slots := map[sim.Evaluation]bool{}
+		for _, e := range r.Evaluations {
+			slots[sim.Evaluation{Group: e.Group, Slot: e.Slot}] = true
+		}
+		r.Less(len(slots), len(r.Evaluations), "some were evaluated twice")
+		r.heal()
+		r.Sleep(takeover)
+		r.CheckCalm(r.groups)
+		r.firing()
+		r.recordedWithoutGaps(first)
+	}, patientControl)
+}
+
+func TestANodeThatWasCutOffLearnsThatItsAlertHasResolvedAndBegunAgain(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		r.Flip()
+		r.Sleep(20 * time.Second)
+		away := r.evaluator()
+		r.cut(away, r.othersThan(away)...)
+		r.Sleep(15 * time.Second)
+		r.Flip()
+		r.Sleep(15 * time.Second)
+		r.Flip()
+		began := r.World.Now()
+		r.Sleep(10 * time.Second)
+		r.heal()
+		r.Sleep(sim.RuleFor)
+		r.Equal(away, r.evaluator())
+		r.firing()
+		r.WithinDuration(began.Add(sim.RuleFor), r.Alerts[r.groups[0]].Heard, sim.RuleInterval+time.Second)
+	}, patientControl)
+}
+
+func TestRulesGoOnAndChangeWithoutControl(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		r.Control.Kill()
+		lost := r.evaluator()
+		lost.Kill()
+		via := r.othersThan(lost)[0]
+		r.NoError(r.Delete(via, r.groups[1]))
+		r.NoError(r.Load(via, "new"))
+		r.Sleep(takeover)
+		r.CheckCalm(r.listed(via))
+		r.Control.Wipe()
+		r.Control.Start()
+		lost.Start()
+		r.Converge()
+		r.Len(r.listed(lost), len(r.groups))
+	})
+}
+
+func TestAnOldDiskAndAWrongClockRevivesNoGroup(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		image := r.a.Disk.Durable()
+		r.SetCommonSkew(365 * oneDay)
+		r.Sleep(3 * time.Minute)
+		r.NoError(r.Load(r.a, r.groups[0]))
+		r.NoError(r.Load(r.a, r.groups[1]))
+		r.SetCommonSkew(0)
+		r.Sleep(3 * time.Minute)
+		r.NoError(r.Delete(r.a, r.groups[0]))
+		r.NoError(r.Load(r.a, r.groups[1]))
+		r.a.Kill()
+		r.a.RollBack(image)
+		r.a.AwaitServing()
+		r.Equal(r.groups[1:], r.listed(r.a))
+		r.Sleep(takeover)
+		r.CheckCalm(r.groups[1:])
+	})
+}
+
+func TestRuleGroupsAreRefusedInAHole(t *testing.T) { loseADeletion(t, "no replica holds some writes") }
+
+func TestRuleGroupsAreRefusedInADoubt(t *testing.T) { loseADeletion(t, "in doubt", noSeals) }
+
+func loseADeletion(t *testing.T, refusal string, changes ...setting) {
+	t.Helper()
+	playRuled(t, func(r *ruled) {
+		r.c.Kill()
+		r.NoError(r.Delete(r.a, r.groups[0]))
+		for _, h := range []*sim.Host{r.a, r.b} {
+			h.Kill()
+			h.Wipe()
+		}
+		for _, h := range r.Hosts {
+			h.AwaitServing()
+		}
+		r.Sleep(time.Minute)
+		_, err := r.Groups(r.c)
+		r.ErrorContains(err, refusal)
+		r.Error(r.Load(r.c, r.groups[1]))
+
+		r.NoError(r.Accept(r.c, admin.AcceptRequest{All: true}))
+		r.Sleep(5 * time.Second)
+		_, err = r.Groups(r.c)
+		r.ErrorContains(err, "an operator accepted their loss")
+		r.Sleep(time.Minute)
+		r.CheckCalm(r.groups) // with the one whose deletion was lost, and a warning
+	}, changes...)
+}
+
+func TestRuleGroupsOutlastRetentionAndGoWithTheirTenant(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		r.NoError(r.SetRetention(sim.Ruled, oneDay))
+		r.Sleep(3 * time.Minute)
+		r.Equal(r.groups, r.listed(r.b))
+
+		r.NoError(r.DeleteTenant(admin.DeleteRequest{Name: sim.Ruled}))
+		r.ErrorIs(r.Load(r.b, "late"), ruler.ErrTenantDeleted)
+		r.Sleep(3 * time.Second)
+		r.CheckCalm(nil)
+		r.NoError(r.DeleteTenant(admin.DeleteRequest{Name: sim.Ruled, Undo: true}))
+		r.Equal(r.groups, r.listed(r.b))
+		r.Sleep(5 * time.Second)
+		r.CheckCalm(r.groups)
+
+		for range 2 { // the second time within the same minute
+			r.ForgetChanges()
+			r.NoError(r.DeleteTenant(admin.DeleteRequest{Name: sim.Ruled, Now: true}))
+			r.NoError(r.Order(sim.Ruled, func(ctx context.Context, a *admin.Admin) (admin.Tenants, error) {
+				return a.ReopenTenant(ctx, sim.Ruled)
+			}))
+			r.Empty(r.listed(r.c))
+			r.NoError(r.Load(r.c, "again"))
+			r.Equal([]string{"again"}, r.listed(r.a))
+		}
+		r.ForgetChanges()
+		r.NoError(r.DeleteTenant(admin.DeleteRequest{Name: sim.Ruled, Now: true}))
+		r.Sleep(time.Minute)
+		r.Empty(r.Holders(rows.AnnexOf(sim.Ruled), math.MaxInt64))
+	}, purgeInAMinute)
+}
+
+func TestRuleGroupsWaitForTheUpgradeToBeFinished(t *testing.T) {
+	play(t, func(s *story) {
+		r := s.StartRulers()
+		s.ErrorIs(r.Load(s.a, "g"), compat.ErrUnfinished)
+		s.FinishUpgrade()
+		s.Sleep(5 * time.Second)
+		s.NoError(r.Load(s.a, "g"))
+	}, beforeTheFinish)
+}
+
+func TestRuleGroupsSurviveStorms(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, sched.Each(sched.Real, *seedCount/5, runtime.GOMAXPROCS(0), func(i int) error {
+		seed := *firstSeed + uint64(i)
+		if _, err := sim.ExploreRules(seed, options()); err != nil {
+			return fmt.Errorf("seed %d: %w", seed, err)
+		}
+		return nil
+	}))
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
@@ -107,7 +108,8 @@ func TestABackupRecordsTheRulesThatTheMembersHave(t *testing.T) {
 		deaf := s.outsiders()[0]
 		s.deafen(deaf)
 		s.NoError(s.DeleteTenant(hide))
-		s.Equal([]place.Cut{{Tenant: sim.Doomed, Before: math.MaxInt64}}, s.backUpAcross(deaf, func() {}).Cuts)
+		cuts := []place.Cut{{Tenant: sim.Doomed, Before: math.MaxInt64}, {Tenant: rows.AnnexOf(sim.Doomed), Before: math.MaxInt64}}
+		s.Equal(cuts, s.backUpAcross(deaf, func() {}).Cuts)
 		s.Empty(s.backUpAcross(deaf, func() { s.NoError(s.DeleteTenant(undo)) }).Cuts)
 	}, nodes(4), patientControl)
 }

@@ -154,6 +154,6 @@ func TestADeletionWithoutGraceReturnsOnceItsRowsArePurged(t *testing.T) {
 		s.NoError(s.DeleteTenant(deleteNow))
 		outline, err := s.c.Backups().Outline(context.Background(), &backup.Inquiry{Confirm: true})
 		s.NoError(err)
-		s.Len(outline.Purges, 1)
+		s.Len(outline.Purges, 2, "the tenant's and its annex's")
 	})
 }

@@ -97,6 +97,7 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 			outline.URLs = append(outline.URLs, n.URL)
 		}
 	}
+	s.dropAnnexesAtV6(&outline.Cuts, &outline.Purges, &outline.Coming)
 	unplaced := extent.Ranges{extent.All}
 	for _, rec := range view.Table() {
 		outline.Shards, unplaced = append(outline.Shards, rec.Keys), unplaced.Subtract(extent.Ranges{rec.Keys})

@@ -8,7 +8,7 @@
 | Leave the label out of the key, so that twins are neighbours | Every replica could then evaluate them as it reads. But keys are stored and decide placement, so the release's twins would still lie apart. Not built |
 | For each step, take the twin with most rows in the window | Easy to push down. But `increase(x[1d])` has a gap if each server was down once that day. Not built |
 | Follow one twin until it fails, and stay with the next | The choice depends on where the query began, so a panel changes as it scrolls. Not built |
-| **One twin leads, and the others fill its gaps** | Built |
+| **One twin leads, and the others fill its gaps** | Built, and later [replaced](#the-second-rule) |
 
 ## Traps
 
@@ -34,3 +34,46 @@
 
 The last is nine times the floor, since every row is sent and held. To close that, a replica would have to list the labels first, and
 then read twins together, out of key order.
+
+## The second rule
+
+**Problem.** Leading and filling grew to 1,532 lines, and each fix bred a sibling. It estimated the scrape interval, so jitter looked like a gap, one gap
+could be filled twice, and an instant selector went back in time when the estimate vanished. It guessed when two twins were one counter, so the difference
+between two that stood still was counted.
+
+| Option | |
+|---|---|
+| Elect a twin at write time, as Mimir does | Drops acknowledged rows, and does nothing for stored twins |
+| One twin for each window | On a prototype, `rate(x[5m])` was up to 32% low when both restarted in turn, and 52% when one replaced the other |
+| The fullest twin, the others before and after it, and nothing for a switch that neither saw | On a prototype, 6% and 10% low there. Gaps stayed unfilled, so a day's `max_over_time` missed all of one server's outage |
+| **The fullest twin, the others in any stretch that it missed, and extrapolation over what neither saw** | Built, in 950 lines. [The manual](../docs/pairs.md#what-a-query-sees) has the rule, and `oracle_test.go` has it again a row at a time |
+
+This is the worst error of `rate` on a steady counter, before and after. Each cell is of 202,400 windows over 200 pairs that scrape every 15 s, with random
+phases and up to 200 ms of jitter. Both rules were given the same rows.
+
+| | 1 minute | 5 minutes | 1 hour |
+|---|---|---|---|
+| Healthy, or the leader dies | 0, 0 | 0, 0 | 0, 0 |
+| Each misses 2% | 46%, 37% | 9.8%, 7.5% | 0.8%, 0.8% |
+| Restarted in turn, for 90 s each | 0, 0 | 3.0%, 0 | 0.3%, 0 |
+| Replaced with no overlap | 34%, 34% | 6.9%, 6.9% | 0.6%, 0.6% |
+| Replaced after 90 s | 63%, 63% | 36%, 36% | 3.0%, 3.0% |
+
+What remains in the last two rows is of windows with an edge in the time that neither saw, where one server with that gap is as wrong. In every other window both rules are exact.
+Windows that end every 20 s had hidden those edges, and shown 0 for both. Window by window, the new rule was further off in 29, all of an hour with 2% missed.
+
+**What went wrong on the way.**
+- Extrapolating half a step from each side of any longer hole, just as at a window's edges, would have made a dip of every restart under a new name, where the old rule was exact.
+  A hole of up to the lookback is therefore carried whole. A longer one is not, since two rows could then stand for a day, and it raises a warning.
+- Handing the engine joined points lets the short step at a switch lower its mean step, and then it stops short of the window's edges. The old rule thinned the points.
+  Now a window of several twins is extrapolated here, and the engine gets one point at each edge.
+- Filling a counter's gaps makes two inexact shares out of one exact step. So a gap is filled for `rate` only if a reset may lie in it.
+- Resets are not counted at switches at all. Each twin's falls are spans of time, and the count is the fewest resets that explain them all.
+- Twins that are in phase can each have a row a millisecond inside both ends of a gap. Dropping only one of those counted a scrape twice, which a property test found.
+- Asking two missed scrapes of the fullest twin in a stretch ignored far rows of flaky twins: three that each missed 70% gave 1,106 for 3,000. A row two steps away now counts, of any twin.
+
+**Cost.**
+- A burst that no twin has rows on both sides of is lost, and one within a step that spans a switch is shared out by time. Of 117,900 windows of random pairs on real nodes,
+  half of them bursty, 12 bursty ones had an `increase` below what their inner rows show. The old rule, which subtracted, had none in the 39,300 that it was given.
+- One missed scrape is not filled, and the twin with the most rows leads even if it sorts second. `sum_over_time` over a window that is no multiple of the interval has the larger of the two counts.
+- During a rolling upgrade no replica joins twins for a node of the other release. Otherwise `sum_over_time(x[5m]) / count_over_time(x[5m])` could take one rule's rows and the other's count.

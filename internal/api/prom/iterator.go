@@ -16,6 +16,7 @@ import (
 type iterator struct {
 	rows.Samples
 	labels labels.Labels
+	hints  []histogram.CounterResetHint
 	// at is the current sample, and first the earliest that is shown.
 	at, first int
 	// extra is the decoded form of encoded, the extra of the current sample.
@@ -88,6 +89,9 @@ func (it *iterator) AtFloatHistogram(into *histogram.FloatHistogram) (int64, *hi
 // "no reset" spoke of the sample sent before it, which need not be the one stored
 // before it, so that is worked out afresh from the stored neighbours.
 func (it *iterator) resetHint() histogram.CounterResetHint {
+	if it.hints != nil {
+		return it.hints[it.at]
+	}
 	current := asFloat(it.extra, nil)
 	if current.CounterResetHint == histogram.GaugeType {
 		return histogram.GaugeType

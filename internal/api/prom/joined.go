@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
@@ -105,18 +106,22 @@ func (u *use) move(at *int64, offset time.Duration) {
 func (u use) present(s *series, joined *pairs.Joined) {
 	switch {
 	case !u.ranged:
-		s.joined, s.samples = joined, u.latest(joined)
+		s.joined = joined
+		s.samples, s.hints = u.latest(joined)
 	case u.byFunction:
 		times := joined.Times() // only so that the function is called
 		s.joined, s.samples = joined, &rows.Samples{Times: times, Values: make([]uint64, len(times))}
 	default:
 		s.samples = joined.Rows(u.last-u.width, u.last+u.ahead)
+		s.hints = joined.Hints()
 	}
+	joined.Forget()
 }
 
-// latest returns rows in which the engine finds at each step what the twins have there.
-func (u use) latest(joined *pairs.Joined) *rows.Samples {
-	samples := new(rows.Samples)
+// latest returns rows in which the engine finds at each step what the twins have there. The row
+// before one of those is not the scrape before it, so each comes with what its own twin says of a reset.
+func (u use) latest(joined *pairs.Joined) (samples *rows.Samples, hints []histogram.CounterResetHint) {
+	samples = new(rows.Samples)
 	var shown pairs.Row
 	showing := false
 	for t := u.first; t <= u.last; t += u.step {
@@ -131,9 +136,11 @@ func (u use) latest(joined *pairs.Joined) *rows.Samples {
 		case !found && showing:
 			samples.Append(t, value.StaleNaN, "")
 		}
-		shown, showing = row, found
+		if shown, showing = row, found; len(hints) < samples.Len() {
+			hints = append(hints, row.Hint)
+		}
 	}
-	return samples
+	return samples, hints
 }
 
 // The engine has no other way to give a function its own input than this table, which is read by all queries.
@@ -160,7 +167,11 @@ func withJoinedWindows(name string, arg int, call promql.FunctionCall) promql.Fu
 					return helper.Out, nil
 				}
 				points.Metric = window[0].Metric
-				window = promql.Matrix{points}
+				result, notes := call(vectors, promql.Matrix{points}, args, helper)
+				if joined.Unseen {
+					notes.Add(pairs.ErrUnseen)
+				}
+				return result, notes
 			}
 		}
 		return call(vectors, window, args, helper)

@@ -3,7 +3,6 @@ package prom
 import (
 	"cmp"
 	"context"
-	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -80,7 +79,6 @@ func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*l
 		all[i].labels = rows.DecodeLabels(twins.Labels)
 		members := make([]*rows.Samples, len(twins.Members))
 		for j, s := range twins.Members {
-			s.Trim(minT, math.MaxInt64)
 			members[j] = s.Samples
 		}
 		all[i].noteHistograms(buckets, members...)
@@ -88,7 +86,7 @@ func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*l
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		if joined.WithoutBuckets = u.withoutBuckets; !smoothing {
+		if joined.WithoutBuckets, joined.MinTime = u.withoutBuckets, minT; !smoothing {
 			u.present(&all[i], joined)
 		} else if err := c.smooth(ctx, &turn, u, &all[i], joined); err != nil {
 			return nil, err

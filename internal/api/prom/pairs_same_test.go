@@ -13,7 +13,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
-	"github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
@@ -74,7 +73,7 @@ func TestIdenticalTwinsAnswerAsOneServer(t *testing.T) {
 		},
 		"timestamp":       {"timestamp(x offset 1m @ 900)", "timestamp(x offset -1m @ 900)", "timestamp(x offset 10m @ 900)", "max_over_time(timestamp(x offset -1m @ 900)[2m:7s])"},
 		"fractions":       {"x offset 0.0005 @ 900", "count_over_time(x[15s] offset -0.0015 @ 899.999)", "sum_over_time((x offset 0.0005 @ 900)[1m:7s])"},
-		"reset warnings":  {"histogram_count(sum_over_time(h{id=\"pair\"}[5m]))", "histogram_sum(avg_over_time(h{id=\"pair\"}[2m]))"},
+		"reset warnings":  {"histogram_count(sum_over_time(h{id=\"pair\"}[5m]))", "histogram_sum(avg_over_time(h{id=\"pair\"}[2m]))", "histogram_count(sum(h))"},
 		"without buckets": {"histogram_count(irate(g[1m]))", "histogram_sum(rate(g[5m]))", "histogram_count(rate(h[5m]))"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -98,41 +97,34 @@ func TestAHistogramFromBeforeASelectorsTimeIsNotSeen(t *testing.T) {
 	}
 }
 
-func TestKnownAPairWarnsOfAResetAfterAWindowsFirstRow(t *testing.T) {
-	known.Fails(t, "pair-reset-warning-missing", "the pair's answer differs", func(t *testing.T) {
-		one, pair := scrapedBy(t, ""), scrapedBy(t, "a", "b")
-		for second := 30; second < 1100; second += 15 {
-			request := fmt.Sprintf("query?time=%d&query=histogram_count(sum_over_time(h{id=\"pair\"}[30s]))", second)
-			status, want := one.ask(request)
-			require.Equal(t, http.StatusOK, status, want)
-			_, got := pair.ask(request)
-			if got != want {
-				require.Contains(t, want, "conflicting counter resets")
-				require.Equal(t, want, got, "the pair's answer differs")
-			}
-		}
-	})
+func TestAPairWarnsOfAResetAfterAWindowsFirstRow(t *testing.T) {
+	one, pair := scrapedBy(t, ""), scrapedBy(t, "a", "b")
+	for second := 30; second < 1100; second += 15 {
+		request := fmt.Sprintf("query?time=%d&query=histogram_count(sum_over_time(h{id=\"pair\"}[30s]))", second)
+		status, want := one.ask(request)
+		require.Equal(t, http.StatusOK, status, want)
+		_, got := pair.ask(request)
+		require.Equal(t, want, got, request)
+	}
 }
 
-func TestKnownAPairDoesNotWarnOfAResetBetweenSteps(t *testing.T) {
-	known.Fails(t, "pair-spurious-reset-warning", "the pair's answer differs", func(t *testing.T) {
-		ask := func(agents ...string) string {
-			f, batch := newFixture(t, querytest.Options{}, Config{}), new(rows.Batch)
-			for pod, restart := range map[string]int64{"restarts": 9, "stays": math.MaxInt64} {
-				for _, agent := range agents {
-					for scrape := range int64(20) {
-						count := (scrape+1)%restart + 1
-						h := rows.Extra{Histogram: &histogram.Histogram{Count: uint64(count), ZeroCount: uint64(count)}}
-						series := rows.NewSeries("t", rowstest.Labels("h", pairs.DefaultLabel, agent, "pod", pod))
-						batch.Add(series, scrape*15_000, h.Value(), rows.EncodeExtra(h))
-					}
+func TestAPairDoesNotWarnOfAResetBetweenSteps(t *testing.T) {
+	ask := func(agents ...string) string {
+		f, batch := newFixture(t, querytest.Options{}, Config{}), new(rows.Batch)
+		for pod, restart := range map[string]int64{"restarts": 9, "stays": math.MaxInt64} {
+			for _, agent := range agents {
+				for scrape := range int64(20) {
+					count := (scrape+1)%restart + 1
+					h := rows.Extra{Histogram: &histogram.Histogram{Count: uint64(count), ZeroCount: uint64(count)}}
+					series := rows.NewSeries("t", rowstest.Labels("h", pairs.DefaultLabel, agent, "pod", pod))
+					batch.Add(series, scrape*15_000, h.Value(), rows.EncodeExtra(h))
 				}
 			}
-			f.Write(batch)
-			status, body := f.ask("query_range?start=30&end=210&step=60&query=histogram_count(sum(h))")
-			require.Equal(t, http.StatusOK, status, body)
-			return body
 		}
-		require.Equal(t, ask("a"), ask("a", "b"), "the pair's answer differs")
-	})
+		f.Write(batch)
+		status, body := f.ask("query_range?start=30&end=210&step=60&query=histogram_count(sum(h))")
+		require.Equal(t, http.StatusOK, status, body)
+		return body
+	}
+	require.Equal(t, ask("a"), ask("a", "b"))
 }

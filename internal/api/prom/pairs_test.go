@@ -25,6 +25,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -212,4 +213,43 @@ func TestOnlyOnePairIsHeldDecodedAtATime(t *testing.T) {
 	grown := liveHeap() - before
 	require.Less(t, grown, int64(2*budget))
 	runtime.KeepAlive(c)
+}
+
+// Release 0.6 joins twins by another rule. Its plans lack MayJoin, and its replicas join none that is Sliced.
+func TestTwinsAreNeverJoinedForAnotherRelease(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{})
+	written := f.Write(minutely(labels.FromStrings("__name__", "x", pairs.DefaultLabel, "a"), 1))[0]
+	want := extent.ByDay{}.With(written.Day, extent.OfWrite(extent.All, written.ID))
+	plan := &pushdown.Plan{Step: 1, Steps: 2, Window: 1, ReplicaLabel: pairs.DefaultLabel}
+	require.True(t, plan.ForReplicas().Sliced)
+	scanWith := func(plan *pushdown.Plan) error {
+		sel := scan.Selection{Tenant: "t", Matchers: []*labels.Matcher{{Name: rows.MetricName, Value: "x"}}, Plan: plan}
+		_, err := f.Nodes[0].Reader.Scanner.Scan(t.Context(), &scan.Request{Selection: sel, Want: want})
+		return err
+	}
+	require.NoError(t, scanWith(plan.ForReplicas()))
+	require.ErrorIs(t, scanWith(plan), pushdown.ErrPaired)
+}
+
+func TestALongTimeThatNoTwinSawIsWarnedOf(t *testing.T) {
+	for _, split := range []bool{false, true} {
+		f := newFixture(t, querytest.Options{}, Config{})
+		if split {
+			splitMetric(f.Cluster, "x_total")
+		}
+		for pod := range 20 {
+			for agent, from := range map[string]int64{"a": 0, "b": 10} {
+				batch := minutely(labels.FromStrings("__name__", "x_total", "pod", fmt.Sprint(pod), pairs.DefaultLabel, agent), 0, 1, 2)
+				for i := range batch.Times {
+					batch.Times[i] += from * 60_000
+				}
+				f.Write(batch)
+			}
+		}
+		for _, query := range []string{"sum(increase(x_total[%s]))", "sum(increase(x_total[%s] @ 720))"} {
+			f.answers("query?time=720&query="+fmt.Sprintf(query, "1h"), `[720,"100"]}]},"warnings":["`+pairs.ErrUnseen.Error())
+			_, body := f.ask("query?time=720&query=" + fmt.Sprintf(query, "5m"))
+			require.NotContains(t, body, "warnings")
+		}
+	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 )
 
@@ -30,6 +31,8 @@ type pushedQuery struct {
 	result promql.Matrix
 	// share pays for that.
 	share *share
+	// unseen says that it deserves pairs.ErrUnseen.
+	unseen bool
 }
 
 // bulkyShare is the fraction of a query's limits, by its denominator, from which an operand may be why the query does not fit.
@@ -174,6 +177,7 @@ func (c *call) push(ctx context.Context, p *pushedQuery) error {
 	}
 	c.noteGaps(gaps)
 	c.noteConflicts(table.Conflicts())
+	p.unseen = table.Unseen.Load()
 	return err
 }
 
@@ -199,8 +203,11 @@ func (p *pushedQuery) finish(groups []*pushdown.Group) (promql.Matrix, error) {
 	return result, nil
 }
 
-// annotate adds the one note that the engine would have made.
+// annotate adds the notes that the engine would have made.
 func (p *pushedQuery) annotate(notes *annotations.Annotations) {
+	if p.unseen {
+		notes.Add(pairs.ErrUnseen)
+	}
 	counter := slices.ContainsFunc([]string{"_total", "_sum", "_count", "_bucket"}, func(end string) bool { return strings.HasSuffix(p.metric(), end) })
 	if (p.plan.Func == "rate" || p.plan.Func == "increase") && len(p.result) > 0 && !counter {
 		notes.Add(annotations.NewPossibleNonCounterInfo(p.metric(), p.window.PositionRange()))

@@ -27,6 +27,7 @@ const smoothingSteps = 256
 func (c *call) smooth(ctx context.Context, turn *pace.Turn, u use, s *series, joined *pairs.Joined) error {
 	var notes annotations.Annotations
 	var cost query.Cost
+	defer joined.Forget()
 	s.samples = new(rows.Samples)
 	showing := false
 	for t, done := u.first, 1; t <= u.last; t, done = t+u.step, done+1 {

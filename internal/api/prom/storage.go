@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
@@ -153,6 +154,8 @@ type series struct {
 	leadIn int
 	// joined is set if it is of twins, and its samples only stand for them.
 	joined *pairs.Joined
+	// hints, if set, say of each sample whether it is a reset.
+	hints []histogram.CounterResetHint
 	// computed takes the place of samples in a result that was computed first.
 	computed *promql.Series
 	// histogramBytes is the memory of its largest histogram, decoded, and allBucketsBytes that of the buckets of them all.
@@ -170,6 +173,6 @@ func (s *series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	if !ok {
 		it = new(iterator)
 	}
-	*it = iterator{Samples: *s.samples, labels: s.labels, at: s.leadIn - 1, first: s.leadIn}
+	*it = iterator{Samples: *s.samples, labels: s.labels, hints: s.hints, at: s.leadIn - 1, first: s.leadIn}
 	return it
 }

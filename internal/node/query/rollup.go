@@ -59,7 +59,7 @@ func (ru *rollup) evaluate(ctx context.Context, req Request, l leg) (Gaps, error
 	req.MinTime, req.MaxTime = l.plan.Times()
 	req.Windows = scan.SparseWindows(l.plan.Start, l.plan.Step, l.plan.Window)
 	sel := req.selection()
-	sel.Plan = l.plan
+	sel.Plan = l.plan.ForReplicas()
 	return ru.run(ctx, req, sel, shardWidth, func(p *scan.Page) error {
 		if p.Rolled != nil {
 			for _, g := range p.Rolled.Groups {
@@ -67,6 +67,7 @@ func (ru *rollup) evaluate(ctx context.Context, req Request, l leg) (Gaps, error
 				ru.table.Merge(g)
 			}
 			ru.table.NoteConflicts(p.Rolled.Conflicts)
+			ru.table.Unseen.CompareAndSwap(false, p.Rolled.Unseen)
 		}
 		evaluator := ru.table.NewEvaluatorOf(l.first, l.first+l.plan.Steps, ctx.Err)
 		for i := range p.Series {

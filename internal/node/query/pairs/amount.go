@@ -1,13 +1,8 @@
 package pairs
 
-import (
-	"math"
+import "github.com/prometheus/prometheus/model/histogram"
 
-	"github.com/prometheus/prometheus/model/histogram"
-)
-
-// amount is the value of a counter, or a change in one: a native histogram, or else a float.
-// Arithmetic on two that do not go together gives NaN.
+// amount is a value, or a change in one: a native histogram, or else a float.
 type amount struct {
 	f float64
 	h *histogram.FloatHistogram
@@ -21,14 +16,6 @@ func (a amount) size() float64 {
 	return a.f
 }
 
-// goesWith reports whether the difference between two is finite.
-func (a amount) goesWith(b amount) bool {
-	if (a.h == nil) != (b.h == nil) || a.h != nil && a.h.UsesCustomBuckets() != b.h.UsesCustomBuckets() {
-		return false
-	}
-	return math.Abs(a.size()-b.size()) <= math.MaxFloat64
-}
-
 // fellFrom reports whether PromQL would see a reset between an earlier value and this one.
 func (a amount) fellFrom(earlier amount) bool {
 	if a.h == nil || earlier.h == nil {
@@ -37,20 +24,6 @@ func (a amount) fellFrom(earlier amount) bool {
 	return a.h.DetectReset(earlier.h)
 }
 
-func (a amount) plus(b amount) amount {
-	if a.h == nil && b.h == nil {
-		return amount{f: a.f + b.f}
-	}
-	if a.h != nil && b.h != nil {
-		if sum, _, _, err := a.h.Copy().Add(b.h); err == nil {
-			return amount{h: sum}
-		}
-	}
-	return amount{f: math.NaN()}
-}
-
-func (a amount) minus(b amount) amount { return a.plus(b.times(-1)) }
-
 func (a amount) times(factor float64) amount {
 	if a.h == nil {
 		return amount{f: a.f * factor}
@@ -58,12 +31,60 @@ func (a amount) times(factor float64) amount {
 	return amount{h: a.h.Copy().Mul(factor)}
 }
 
-// hinted returns a histogram that tells PromQL whether it follows a reset, since rounding could decide otherwise.
-func (a amount) hinted(hint histogram.CounterResetHint) amount {
+// withoutBuckets returns what the engine keeps of a histogram if only its count and sum are asked for.
+func (a amount) withoutBuckets() amount {
+	if a.h == nil {
+		return a
+	}
+	return amount{h: &histogram.FloatHistogram{CounterResetHint: a.h.CounterResetHint, Schema: a.h.Schema, Count: a.h.Count, Sum: a.h.Sum}}
+}
+
+func (a amount) hint() histogram.CounterResetHint {
+	if a.h == nil {
+		return histogram.UnknownCounterReset
+	}
+	return a.h.CounterResetHint
+}
+
+func (a amount) isGauge() bool { return a.hint() == histogram.GaugeType }
+
+// hintedLike returns a copy that is a gauge if a row is one, and otherwise says that it is no reset, whatever rounding has done.
+func (a amount) hintedLike(row amount) amount {
 	if a.h == nil {
 		return a
 	}
 	h := *a.h
-	h.CounterResetHint = hint
+	if h.CounterResetHint = histogram.NotCounterReset; row.isGauge() {
+		h.CounterResetHint = histogram.GaugeType
+	}
 	return amount{h: &h}
+}
+
+// total is a sum of amounts.
+type total struct {
+	amount
+	begun bool
+	// mixed says that some could not be added: floats and histograms, or custom and exponential buckets.
+	mixed bool
+}
+
+func (t *total) add(a amount) {
+	switch {
+	case !t.begun:
+		t.amount, t.begun = a.times(1), true
+	case t.h == nil && a.h == nil:
+		t.f += a.f
+	case t.h == nil || a.h == nil:
+		t.mixed = true
+	default:
+		_, _, _, err := t.h.Add(a.h)
+		t.mixed = t.mixed || err != nil
+	}
+}
+
+// addScaled adds a multiple of another total.
+func (t *total) addScaled(other total, factor float64) {
+	if t.mixed = t.mixed || other.mixed; other.begun {
+		t.add(other.times(factor))
+	}
 }

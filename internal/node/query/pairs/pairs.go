@@ -1,8 +1,8 @@
 // Package pairs makes one series of twins: series that two or more agents scraped from one
 // target, and that differ only in the label that names the agent.
 //
-// The twin whose agent's name sorts first leads, and the others fill its gaps. Each window of a query is
-// joined from its own rows alone, so no step depends on where the query begins or ends. The package is pure.
+// A window is taken from the twin with the most rows in it, and the others fill the time that it missed. One twin's value is never
+// subtracted from another's. Each window is joined from its own rows alone, so no step depends on where its query begins. The package is pure.
 package pairs
 
 import (

@@ -4,8 +4,12 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -29,13 +33,22 @@ func join(t require.TestingT, twins ...*rows.Samples) *Joined {
 	return joined
 }
 
-// floats returns what a function sees of twins from time 0 on.
-func floats(j *Joined, function string, until int64) *rows.Samples {
-	s := new(rows.Samples)
-	for _, p := range j.Points(function, -1, until).Floats {
-		s.Append(p.T, math.Float64bits(p.F), "")
+// call returns what the engine's function makes of a window's points.
+func call(function string, points promql.Series, after, until int64) (promql.Vector, annotations.Annotations) {
+	if len(points.Floats)+len(points.Histograms) == 0 {
+		return nil, nil
 	}
-	return s
+	args := parser.Expressions{&parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: time.Duration(until-after) * time.Millisecond}}
+	return promql.FunctionCalls[function](nil, promql.Matrix{points}, args, &promql.EvalNodeHelper{Ts: until})
+}
+
+// result returns a function's value for a window, or that histogram's count. It is NaN if there is none.
+func result(j *Joined, function string, after, until int64) float64 {
+	got, _ := call(function, j.Points(function, after, until), after, until)
+	if len(got) == 0 {
+		return math.NaN()
+	}
+	return amount{got[0].F, got[0].H}.size()
 }
 
 // seconds returns samples from times in seconds, each followed by its value.
@@ -78,52 +91,75 @@ func drawPair(t *rapid.T, outages int, lead float64) []*rows.Samples {
 
 func TestAPairLooksLikeOneAgentThatNeverFails(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
+		const end = scrapes*interval + 5
 		outages := rapid.IntRange(0, 4).Draw(t, "outages")
 		lead := rapid.SampledFrom([]float64{0, 20_000, -20_000, 5e8, -5e8}).Draw(t, "lead")
-		pair := join(t, drawPair(t, outages, lead)...)
-		joined := floats(pair, "rate", scrapes*interval+5)
-
+		twins, width := drawPair(t, outages, lead), rapid.Int64Range(4*interval, end).Draw(t, "width")
+		pair := join(t, twins...)
 		for at := int64(interval + 5); at < scrapes*interval; at += 1000 {
 			_, found := pair.Latest(at-lookback, at)
 			require.True(t, found, at)
+			if at >= width {
+				require.InEpsilon(t, 1000, result(pair, "rate", at-width, at), 1e-6, at)
+			}
 		}
+		joined := pair.Rows(-1, end)
 		require.NotContains(t, joined.Values, value.StaleNaN)
-		require.InDelta(t, scrapes, joined.Len(), float64(outages)) // jitter may tip one row at each
+		require.GreaterOrEqual(t, joined.Len(), max(withoutMarkers(twins[0]).Len(), withoutMarkers(twins[1]).Len(), scrapes-2*outages))
+		require.LessOrEqual(t, joined.Len(), scrapes)
 		for i := 1; i < joined.Len(); i++ {
-			step := joined.Times[i] - joined.Times[i-1]
-			require.InDelta(t, interval, step, interval/2+20)
-			rise := math.Float64frombits(joined.Values[i]) - math.Float64frombits(joined.Values[i-1])
-			require.InDelta(t, step, rise, min(math.Abs(lead), 2*interval)+0.01)
-			require.GreaterOrEqual(t, rise, 0.0)
+			require.GreaterOrEqual(t, joined.Times[i]-joined.Times[i-1], int64(interval/2-10), "one scrape is there twice")
+			require.LessOrEqual(t, joined.Times[i]-joined.Times[i-1], int64(3*interval+10), "a gap is not filled")
+		}
+		levelled := pair.PointsAround("rate", -1, end).Floats
+		for i := 1; i < len(levelled); i++ {
+			require.InDelta(t, levelled[i].T-levelled[i-1].T, levelled[i].F-levelled[i-1].F, 0.01)
 		}
 	})
 }
 
-func TestAHealthyPairIsItsLeaderInAnyWindows(t *testing.T) {
+func TestAHealthyPairIsOneOfItsTwinsInAnyWindow(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		step, width := rapid.Int64Range(1000, 20*interval).Draw(t, "step"), rapid.Int64Range(interval+10, 4*interval).Draw(t, "width")
-		twins := drawPair(t, 0, 0)
-		leader, pair := twins[0], join(t, twins...)
+		twins, jitter := []*rows.Samples{{}, {}}, rapid.SampledFrom([]int64{5, 3000}).Draw(t, "jitter")
+		for agent, s := range twins {
+			for at := rapid.Int64Range(0, interval-1).Draw(t, "phase"); at < scrapes*interval; at += interval {
+				s.Append(at+rapid.Int64Range(0, jitter).Draw(t, "late"), uint64(agent), "")
+			}
+		}
+		pair := join(t, twins...)
 		for end := int64(20 * interval); end < 90*interval; end += step {
-			want := slice(leader, firstAfter(leader.Times, end-width), firstAfter(leader.Times, end))
-			require.Equal(t, &want, pair.Rows(end-width, end))
-			latest, _ := pair.Latest(end-width, end)
-			require.Equal(t, want.Times[want.Len()-1], latest.Time)
+			a, b := join(t, twins[0]).Rows(end-width, end), join(t, twins[1]).Rows(end-width, end)
+			if b.Len() > a.Len() {
+				a = b
+			}
+			require.Equal(t, a, pair.Rows(end-width, end))
 		}
 	})
 }
 
-func TestJitterAtBothEdgesDoesNotChangeTheLeader(t *testing.T) {
-	var leader, spare rows.Samples
-	for _, at := range []int64{0, 15_000, 30_000, 45_000, 60_001} {
-		leader.Append(at, 1, "")
+// Every row is within half a second of a multiple of 15 s.
+func TestALeaderThatJittersHasNoGap(t *testing.T) {
+	pair := join(t, seconds(0, 1, 15.5, 1, 29.5, 1, 45, 1), seconds(0.5, 2, 15.5, 2, 30.5, 2, 45, 2))
+	require.Equal(t, []int64{15_500, 29_500}, pair.Rows(0, 30_000).Times)
+}
+
+// The twins scrape half an interval apart, and jitter moves the second one's rows 2 ms into each of the leader's two gaps.
+func TestAGapGetsNoMoreRowsThanItLacks(t *testing.T) {
+	const each = 20
+	for _, spareMisses := range [][]int64{nil, {16, 18}} {
+		leader, spare := seconds(), seconds()
+		jitter := map[int64]int64{4: 2, 5: -2, 11: 2, 12: -2}
+		for i := range int64(each) {
+			if i != 5 && i != 12 {
+				leader.Append(i*interval, 1, "")
+			}
+			if !slices.Contains(spareMisses, i) {
+				spare.Append(i*interval+interval/2+jitter[i], 2, "")
+			}
+		}
+		require.Equal(t, each-len(spareMisses), join(t, leader, spare).Rows(-3000, each*interval-3000).Len())
 	}
-	for _, at := range []int64{1, 14_999, 30_001, 44_999, 59_999} {
-		spare.Append(at, 2, "")
-	}
-	pair := join(t, &leader, &spare)
-	require.Equal(t, []int64{15_000, 30_000, 45_000}, pair.Rows(0, 60_000).Times)
-	require.Equal(t, []int64{45_000}, pair.Rows(30_000, 60_000).Times)
 }
 
 func TestASeriesEndsOnlyWhenNoTwinHasIt(t *testing.T) {
@@ -143,55 +179,66 @@ func TestASeriesEndsOnlyWhenNoTwinHasIt(t *testing.T) {
 	}
 }
 
-func TestJoin(t *testing.T) {
-	for name, c := range map[string]struct {
-		function   string
-		a, b, want *rows.Samples
-	}{
+func TestWhichRowsAWindowHas(t *testing.T) {
+	for name, c := range map[string]struct{ a, b, want *rows.Samples }{
 		"the leader dies": {
-			a: seconds(0, 1, 10, 2), b: seconds(3, 1, 13, 2, 23, 3, 33, 4), want: seconds(0, 1, 10, 2, 23, 3, 33, 4),
+			seconds(0, 1, 10, 2), seconds(3, 1, 13, 2, 23, 3, 33, 4), seconds(3, 1, 13, 2, 23, 3, 33, 4),
 		},
-		"the leader starts late": {
-			a: seconds(20, 3, 30, 4), b: seconds(3, 1, 13, 2, 23, 3, 33, 4), want: seconds(3, 1, 13, 2, 20, 3, 30, 4),
+		"one takes over from the other": {
+			seconds(0, 1, 10, 2, 20, 3, 30, 4), seconds(33, 40, 43, 50, 53, 60), seconds(0, 1, 10, 2, 20, 3, 30, 4, 43, 50, 53, 60),
+		},
+		"one came before the other": {
+			seconds(30, 4, 40, 5, 50, 6), seconds(3, 10, 13, 20), seconds(3, 10, 13, 20, 30, 4, 40, 5, 50, 6),
+		},
+		"one row is taken if it is far away": {
+			seconds(0, 1, 10, 2), seconds(30, 40), seconds(0, 1, 10, 2, 30, 40),
+		},
+		"a gap is filled": {
+			seconds(0, 1, 10, 2, 40, 5, 50, 6), seconds(13, 20, 23, 30, 33, 40), seconds(0, 1, 10, 2, 23, 30, 33, 40, 40, 5, 50, 6),
+		},
+		"one missed scrape is not": {
+			seconds(0, 1, 10, 2, 30, 4, 40, 5), seconds(3, 10, 13, 20, 23, 30), seconds(0, 1, 10, 2, 30, 4, 40, 5),
 		},
 		"the interval grows": {
-			a: seconds(0, 1, 1, 1, 2, 1, 3, 1, 4, 1, 14, 1, 24, 1, 34, 1), b: seconds(0, 2, 1, 2, 2, 2, 3, 2, 4, 2, 14, 2, 24, 2, 34, 2),
-			want: seconds(0, 1, 1, 1, 2, 1, 3, 1, 4, 1, 14, 1, 24, 1, 34, 1),
+			seconds(0, 1, 1, 1, 2, 1, 3, 1, 4, 1, 14, 1, 24, 1, 34, 1), seconds(0, 2, 1, 2, 2, 2, 3, 2, 4, 2, 14, 2, 24, 2, 34, 2),
+			seconds(0, 1, 1, 1, 2, 1, 3, 1, 4, 1, 14, 1, 24, 1, 34, 1),
 		},
-		"the time that a target was down is not its interval": {
-			a: seconds(0, 1, 5, stale), b: seconds(2, 1, 7, stale, 37, 2), want: seconds(0, 1, 37, 2),
-		},
-		"a counter is taken from the twin that saw it all": {
-			function: "rate",
-			a:        seconds(0, 100, 10, 110), b: seconds(3, 13, 13, 23, 23, 2, 33, 12), want: seconds(3, 13, 13, 23, 23, 2, 33, 12),
-		},
-		"a true reset at the switch stays": {
-			function: "rate",
-			a:        seconds(0, 100, 10, 110), b: seconds(13, 113, 23, 2, 33, 12), want: seconds(0, 100, 10, 110, 23, 2, 33, 12),
-		},
-		"a counter of its own goes on from the other's, until it is reset": {
-			function: "rate",
-			a:        seconds(0, 100, 10, 110, 20, 120), b: seconds(20, 30, 30, 40, 39, 5), want: seconds(0, 100, 10, 110, 20, 120, 30, 130, 39, 5),
-		},
-		"the outgoing twin measures a switch to one that has just begun": {
-			function: "rate",
-			a:        seconds(20, 1e6, 30, 1e6+10), b: seconds(0, 1000, 10, 1010, 20, 1020), want: seconds(0, 1000, 10, 1010, 20, 1020, 30, 1030),
-		},
-		"a leap that neither twin saw is not the increase": {
-			function: "rate",
-			a:        seconds(0, 100, 10, 110), b: seconds(20, 1e6, 30, 1e6+10), want: seconds(0, 100, 10, 110, 20, 120, 30, 130),
-		},
-		"but a likely step is": {
-			function: "rate",
-			a:        seconds(0, 100, 10, 110), b: seconds(20, 122, 30, 130), want: seconds(0, 100, 10, 110, 20, 122, 30, 130),
-		},
-		"a gauge is never shifted": {
-			a: seconds(0, 100, 10, 110), b: seconds(0, 10, 10, 20, 20, 30), want: seconds(0, 100, 10, 110, 20, 30),
-		},
+		"a marker is no row":            {seconds(0, 1, 5, stale), seconds(2, 1, 7, stale, 37, 2), seconds(2, 1, 37, 2)},
+		"one row of each is one scrape": {seconds(6, 5), seconds(42, 5), seconds(6, 5)},
 	} {
-		require.Equal(t, c.want, floats(join(t, c.a, c.b), c.function, 39_000), name)
+		require.Equal(t, c.want, join(t, c.a, c.b).Rows(-1, 59_000), name)
 	}
-	require.Equal(t, seconds(60, 5), floats(join(t, seconds(60, 5), seconds(420, 5)), "", 599_999), "one row of each is one scrape")
+}
+
+func TestWhatACounterCountsAcrossASwitch(t *testing.T) {
+	for name, c := range map[string]struct {
+		a, b             *rows.Samples
+		increase, resets float64
+	}{
+		"one twin saw it all":                      {seconds(1, 100, 11, 110), seconds(1, 11, 11, 21, 21, 2, 31, 12, 41, 22), 32 * 41.0 / 40, 1},
+		"the incoming twin measures the switch":    {seconds(1, 100, 11, 110, 21, 120), seconds(16, 900, 26, 940, 41, 955), 1 + 20 + 20 + 15 + 1*15.0/40, 0},
+		"the outgoing twin measures it":            {seconds(21, 1e6, 31, 1e6+10, 41, 1e6+20), seconds(1, 1000, 16, 1015, 26, 1025), 41, 0},
+		"a leap that neither saw is no increase":   {seconds(1, 100, 11, 110), seconds(31, 1e6, 41, 1e6+10), 41, 0},
+		"nor is a drop a reset":                    {seconds(1, 1e6, 11, 1e6+10), seconds(31, 100, 41, 110), 41, 0},
+		"twins that stand still apart count none":  {seconds(1, 1e6, 11, 1e6), seconds(31, 1.03e6, 41, 1.03e6), 0, 0},
+		"a reset at the switch stays":              {seconds(1, 100, 11, 110, 21, 120), seconds(21, 120, 31, 10, 41, 20), 41, 1},
+		"a reset that both saw counts once":        {seconds(1, 100, 11, 110, 21, 10), seconds(16, 115, 26, 10, 41, 25), 41, 1},
+		"a reset that a gap hides is found":        {seconds(1, 1, 2, 2, 3, 3, 4, 4, 41, 27), seconds(4, 4, 14, 14, 24, 10, 34, 20, 41, 27), 41, 1},
+		"a burst in a twin's own gap is all there": {seconds(1, 50, 2, 50, 3, 50, 4, 50, 41, 90), seconds(3, 50, 13, 90, 23, 90, 33, 90), 41, 0},
+	} {
+		pair := join(t, c.a, c.b)
+		require.InDelta(t, c.increase, result(pair, "increase", 0, 41_000), 1e-9, name)
+		require.InDelta(t, c.resets, result(pair, "resets", 0, 41_000), 0, name)
+		require.False(t, pair.Unseen, name)
+	}
+}
+
+func TestALongTimeThatNeitherTwinSawIsLeftOutWithAWarning(t *testing.T) {
+	for hole, want := range map[float64]float64{300: 320, 301: 30} {
+		pair := join(t, seconds(0, 100, 10, 110), seconds(10+hole, 5000, 20+hole, 5010))
+		require.InDelta(t, want, result(pair, "increase", -1, int64(20+hole)*1000), 0.01)
+		require.Equal(t, hole > 300, pair.Unseen)
+	}
 }
 
 func TestThreeTwinsCountWithinOneOfTheBest(t *testing.T) {

@@ -37,17 +37,6 @@ func lives(leastGone, mostGone int) (target []float64) {
 	return target
 }
 
-// counted returns what PromQL makes of a counter's points.
-func counted(s *rows.Samples) (increase float64, resets int) {
-	for i := 1; i < s.Len(); i++ {
-		before, now := math.Float64frombits(s.Values[i-1]), math.Float64frombits(s.Values[i])
-		if increase += now - before; now < before {
-			increase, resets = increase+before, resets+1
-		}
-	}
-	return increase, resets
-}
-
 func TestASeriesThatComesAndGoesHasTheRowsOfOneTwin(t *testing.T) {
 	target := lives(130, 600)
 	for phase := range 60 {
@@ -61,12 +50,12 @@ func TestAPairSeesEachRestartOfACrashLoop(t *testing.T) {
 	target := lives(20, 80)
 	for phase := range 60 {
 		a, b := scrape(target, 1), scrape(target, phase)
-		increaseA, resetsA := counted(withoutMarkers(a))
-		increaseB, resetsB := counted(withoutMarkers(b))
-		increase, resets := counted(floats(join(t, a, b), "increase", int64(len(target))*1000))
-		require.GreaterOrEqual(t, resets, min(resetsA, resetsB), phase)
-		require.LessOrEqual(t, resets, 99, phase)
-		require.GreaterOrEqual(t, increase, min(increaseA, increaseB), phase)
+		of := func(function string, twins ...*rows.Samples) float64 {
+			return result(join(t, twins...), function, -1, int64(len(target))*1000)
+		}
+		require.GreaterOrEqual(t, of("resets", a, b), min(of("resets", a), of("resets", b)), phase)
+		require.LessOrEqual(t, of("resets", a, b), 99.0, phase)
+		require.GreaterOrEqual(t, of("increase", a, b), min(of("increase", a), of("increase", b)), phase)
 	}
 }
 
@@ -82,8 +71,7 @@ func TestTheDifferenceBetweenTwinsThatCountApartIsNoIncrease(t *testing.T) {
 			seconds(0, 858e3, 10, 858e3, 20, 858e3, 30, 858e3), seconds(3, 882e3, 63, 882e3, 73, 882e3, 83, 882e3, 93, 882e3, 103, 882e3, 113, 882e3),
 		},
 	} {
-		increase, _ := counted(floats(join(t, twins[0], twins[1]), "increase", 119_000))
-		require.Less(t, increase, 100.0, name)
+		require.Less(t, result(join(t, twins[0], twins[1]), "increase", -1, 119_000), 100.0, name)
 	}
 }
 
@@ -96,5 +84,37 @@ func TestASilentTwinDoesNotTakeASeriesBack(t *testing.T) {
 		require.NotEqual(t, value.StaleNaN, row.Value)
 		require.GreaterOrEqual(t, row.Time, shown, at)
 		shown = row.Time
+	}
+}
+
+// The rate of a steady counter is exact in every window that some twin has a row near each edge of.
+func TestASteadyRateIsExactWhateverBefallsOneTwinAtATime(t *testing.T) {
+	const half = scrapes * interval / 2
+	for name, isDown := range map[string]func(agent, at int64) bool{
+		"the leader dies":          func(agent, at int64) bool { return agent == 0 && at > half },
+		"restarted in turn":        func(agent, at int64) bool { since := at - half - agent*150_000; return since > 0 && since < 90_000 },
+		"replaced with no overlap": func(agent, at int64) bool { return agent == 0 == (at > half) },
+		"replaced after a while":   func(agent, at int64) bool { return agent == 0 && at > half || agent == 1 && at < half+90_000 },
+	} {
+		random := rand.New(rand.NewPCG(1, 2))
+		for range 20 {
+			twins := []*rows.Samples{{}, {}}
+			for agent, s := range twins {
+				for at := random.Int64N(interval); at < scrapes*interval; at += interval {
+					if late := at + random.Int64N(200); !isDown(int64(agent), at) {
+						s.Append(late, math.Float64bits(float64(agent+1)*1e9+float64(late)), "")
+					}
+				}
+			}
+			pair := join(t, twins...)
+			times := pair.Times()
+			for _, width := range []int64{60_000, 300_000} {
+				for until := width; until < (scrapes-1)*interval; until += 7000 {
+					if times[firstAfter(times, until-width)]-(until-width) <= interval && until-times[firstAfter(times, until)-1] <= interval {
+						require.InEpsilon(t, 1000, result(pair, "rate", until-width, until), 1e-9, "%s, at %d", name, until)
+					}
+				}
+			}
+		}
 	}
 }

@@ -110,6 +110,9 @@ func (p *Plan) Value(c Aggregate) (float64, error) {
 
 // Accumulator collects the groups of one plan. It is safe for concurrent use.
 type Accumulator struct {
+	// Unseen says that the groups deserve pairs.ErrUnseen.
+	Unseen atomic.Bool
+
 	plan                   *Plan
 	aggregates, labelBytes atomic.Int64
 

@@ -115,6 +115,9 @@ func (e *Evaluator) AddTwins(twins pairs.Twins) (err error) {
 	default:
 		err = e.callUpstream(e.plan.at(from), func(end int64) []promql.FPoint { return joined.Points(e.plan.Func, end-e.plan.Window, end).Floats })
 	}
+	if joined.Unseen {
+		e.table.Unseen.Store(true)
+	}
 	return cmp.Or(err, e.collect(e.first+from))
 }
 

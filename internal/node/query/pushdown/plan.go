@@ -59,6 +59,8 @@ type Plan struct {
 	ReplicaLabel string `cbor:"9,keyasint,omitempty"`
 	// Sliced says that the plan has only some of its query's steps.
 	Sliced bool `cbor:"10,keyasint,omitempty"`
+	// MayJoin lets a replica join twins. ForReplicas sets it.
+	MayJoin bool `cbor:"11,keyasint,omitempty"`
 }
 
 // Valid reports whether the plan can be evaluated. Its other methods require that.

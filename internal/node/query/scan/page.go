@@ -114,4 +114,6 @@ type Rolled struct {
 	Series int64 `cbor:"2,keyasint"`
 	// Conflicts are the values that were passed over.
 	Conflicts rows.Conflicts `cbor:"3,keyasint,omitzero"`
+	// Unseen says that the groups deserve pairs.ErrUnseen.
+	Unseen bool `cbor:"4,keyasint,omitempty"`
 }

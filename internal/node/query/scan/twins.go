@@ -24,7 +24,7 @@ const twinsPerTask = 64
 func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 	p, err := r.scanPage(ctx, req)
 	sel := &req.Selection
-	if !errors.Is(err, pushdown.ErrPaired) || sel.Plan.Sliced || len(sel.Keys().Subtract(req.Want.Keys())) > 0 {
+	if !errors.Is(err, pushdown.ErrPaired) || !sel.Plan.MayJoin || len(sel.Keys().Subtract(req.Want.Keys())) > 0 {
 		return p, err
 	}
 	raw := *req
@@ -45,7 +45,7 @@ func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 	if err != nil {
 		return nil, err
 	}
-	rolled := &Rolled{Groups: table.Groups(), Conflicts: table.Conflicts(), Series: int64(len(p.Series))}
+	rolled := &Rolled{Groups: table.Groups(), Conflicts: table.Conflicts(), Unseen: table.Unseen.Load(), Series: int64(len(p.Series))}
 	return &Page{Last: p.Last, Read: p.Read, Rolled: rolled}, nil
 }
 

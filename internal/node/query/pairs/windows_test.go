@@ -6,12 +6,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -69,11 +67,7 @@ func awkwardTwins(random *rand.Rand, scrapes int64) (twins []*rows.Samples) {
 
 // evaluate returns, as text, what the engine's function makes of a window's points.
 func evaluate(function string, points promql.Series, after, until int64) string {
-	if len(points.Floats)+len(points.Histograms) == 0 {
-		return ""
-	}
-	args := parser.Expressions{&parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: time.Duration(until-after) * time.Millisecond}}
-	result, notes := promql.FunctionCalls[function](nil, promql.Matrix{points}, args, &promql.EvalNodeHelper{Ts: until})
+	result, notes := call(function, points, after, until)
 	if len(result) > 0 && result[0].H != nil {
 		return fmt.Sprint(*result[0].H, len(notes))
 	}

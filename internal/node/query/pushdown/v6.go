@@ -1,0 +1,10 @@
+package pushdown
+
+// ForReplicas returns the plan as it is sent. Release 0.6 joins twins by another rule, and a query whose operands were
+// joined by both could be wrong by either. So a replica joins twins only for a node with its own rule: 0.6 does
+// not set MayJoin, and joins nothing that is Sliced. The node that was asked then joins them itself.
+func (p *Plan) ForReplicas() *Plan {
+	sent := *p
+	sent.MayJoin, sent.Sliced = !p.Sliced, true
+	return &sent
+}

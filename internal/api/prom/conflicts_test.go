@@ -6,8 +6,10 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -36,5 +38,52 @@ func TestTwoValuesAtOneTimeAreReported(t *testing.T) {
 		require.Contains(t, body, `"warnings":["conflicting values`, text)
 		require.Contains(t, body, `{__name__=\"twice\"} at 1970-01-01T00:01:00Z`, text)
 		require.InDelta(t, before+2, testutil.ToFloat64(f.api.conflicts), 0, text)
+	}
+}
+
+// Senders, and imports from other stores, write one value in many ways.
+func TestOnlyValuesThatDifferConflict(t *testing.T) {
+	type form struct {
+		bits  uint64
+		extra string
+	}
+	number := func(v float64) form { return form{bits: math.Float64bits(v)} }
+	integer := func(change func(h *histogram.Histogram)) form {
+		h := &histogram.Histogram{Count: 3, Sum: 5, PositiveSpans: []histogram.Span{{Offset: 1, Length: 2}}, PositiveBuckets: []int64{1, 1}}
+		change(h)
+		return form{math.Float64bits(h.Sum), rows.EncodeExtra(rows.Extra{Histogram: h})}
+	}
+	usual := integer(func(*histogram.Histogram) {})
+	asFloats := &histogram.FloatHistogram{Count: 3, Sum: 5, PositiveSpans: []histogram.Span{{Offset: 1, Length: 2}}, PositiveBuckets: []float64{1, 2}}
+	otherNaN := math.Float64frombits(0xfff8000000000000)
+	for name, c := range map[string]struct {
+		a, b   form
+		differ bool
+	}{
+		"two NaNs":          {a: number(math.NaN()), b: number(otherNaN)},
+		"two zeros":         {a: number(0), b: number(math.Copysign(0, -1))},
+		"reset hints":       {a: usual, b: integer(func(h *histogram.Histogram) { h.CounterResetHint = histogram.NotCounterReset })},
+		"integer and float": {a: usual, b: form{usual.bits, rows.EncodeExtra(rows.Extra{FloatHistogram: asFloats})}},
+		"sums that are NaN": {a: integer(func(h *histogram.Histogram) { h.Sum = math.NaN() }), b: integer(func(h *histogram.Histogram) { h.Sum = otherNaN })},
+		"empty buckets": {a: usual, b: integer(func(h *histogram.Histogram) {
+			h.PositiveSpans, h.PositiveBuckets = []histogram.Span{{Length: 2}, {Length: 2}}, []int64{0, 1, 1, -2}
+		})},
+		"a NaN and a number":        {number(math.NaN()), number(1), true},
+		"a histogram and its sum":   {usual, number(5), true},
+		"sums":                      {usual, integer(func(h *histogram.Histogram) { h.Sum = 6 }), true},
+		"counts in the buckets":     {usual, integer(func(h *histogram.Histogram) { h.PositiveBuckets = []int64{2, -1} }), true},
+		"the places of the buckets": {usual, integer(func(h *histogram.Histogram) { h.PositiveSpans[0].Offset = 2 }), true},
+	} {
+		f := newFixture(t, querytest.Options{}, Config{})
+		for _, row := range []form{c.a, c.b} {
+			batch := new(rows.Batch)
+			batch.Add(rows.NewSeries("t", rows.EncodeLabels(labels.FromStrings("__name__", "x"))), 0, row.bits, row.extra)
+			f.Write(batch)
+		}
+		for _, query := range []string{"x", "x @ 0"} {
+			_, body := f.ask("query?time=0&query=" + query)
+			require.Contains(t, body, `"metric"`, name)
+			assert.Equal(t, c.differ, strings.Contains(body, "conflicting values"), "%s: %s", name, body)
+		}
 	}
 }

@@ -3,7 +3,9 @@ package rows
 import (
 	"bytes"
 	"cmp"
+	"math"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
 )
 
@@ -17,7 +19,7 @@ type Conflicts struct {
 }
 
 // FindConflicts returns the conflicts among a series' normalized samples. A stale marker is no
-// value, and samples that differ only in their start timestamps agree.
+// value. All other NaNs are one value, as are both zeros, and a histogram in any of its encodings. Start timestamps and reset hints are no part of one.
 func FindConflicts(labels string, s *Samples) (found Conflicts) {
 	for i := 1; i < len(s.Times); i++ {
 		if s.Times[i] != s.Times[i-1] || s.Values[i] == value.StaleNaN {
@@ -38,16 +40,29 @@ func FindConflicts(labels string, s *Samples) (found Conflicts) {
 }
 
 func (s *Samples) sameValue(i, j int) bool {
-	return s.Values[i] == s.Values[j] && withoutStart(s.Extra(i)) == withoutStart(s.Extra(j))
+	a, b := math.Float64frombits(s.Values[i]), math.Float64frombits(s.Values[j])
+	if a != b && (!math.IsNaN(a) || !math.IsNaN(b)) {
+		return false
+	}
+	if !IsHistogram(s.Extra(i)) && !IsHistogram(s.Extra(j)) {
+		return true
+	}
+	first, second := bucketsOf(s.Extra(i)), bucketsOf(s.Extra(j))
+	return first != nil && first.Equals(second)
 }
 
-func withoutStart(encoded string) string {
-	extra, err := DecodeExtra(encoded)
-	if err != nil {
-		return encoded // whoever reads the sample reports this
+// bucketsOf returns a histogram without its sum, which is its row's value, and without empty buckets. It is nil if there is none.
+func bucketsOf(encoded string) *histogram.FloatHistogram {
+	extra, err := DecodeForQuery(encoded)
+	h := extra.FloatHistogram
+	if extra.Histogram != nil {
+		h = extra.Histogram.ToFloat(nil)
 	}
-	extra.Start = 0
-	return EncodeExtra(extra)
+	if err != nil || h == nil {
+		return nil // whoever reads the sample reports an error
+	}
+	h.Sum = 0
+	return h.Compact(0)
 }
 
 // Merge adds other conflicts.

@@ -78,7 +78,7 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | | Salvage settles a doubt by a count alone | [Fixed](bugs/salvage-settles-with-snapshot.md) | `TestOnlyAnOperatorCanTellTheDiskOfACrashedNodeFromASnapshot` |
 | | `verify` misses rows that are handed over between its two reads | [Fixed](bugs/verify-undercounts-late-rows.md) | `TestVerifyFindsDamageInRowsThatAreHandedOverWhileItRuns` |
 | | Pairs of native histograms count a reset twice | [Fixed](bugs/pair-counter-leaps.md) | `TestAPairCountsAsTheTwinThatSawEverything`, `TestASwitchBetweenHistogramsIsNoReset` |
-| | A twin that is far ahead counts as an increase | [Fixed](bugs/pair-counter-leaps.md). [**Open**](bugs/pair-quiet-counter-leaps.md) for twins within 1/32 of each other | `TestAPairKeepsEachResetOnceAtASwitch`. The rest has the same rows as a burst, and `TestKnownTwinsThatStandStillApartHaveNoIncrease` is expected to fail |
+| | A twin that is far ahead counts as an increase | [Fixed](bugs/pair-counter-leaps.md). [Later also](bugs/pair-quiet-counter-leaps.md) for twins within 1/32 of each other | `TestAPairKeepsEachResetOnceAtASwitch`, `TestNoChangeDependsOnTheDifferenceBetweenTwins` |
 | | `without` groups series that differ in `__unit__` otherwise than the engine | No bug | The engine adds `__type__` and `__unit__` to the labels of a `without` before it hashes. `sum without(pod)(m)` over two such series gave 2 both ways, and `TestPushdownAgreesWithTheEngine` draws the case |
 | | A native import's times differ below 64 bits of precision | [Fixed](bugs/old-vm-block-misread.md) | The case "rounded" of `TestANativeBlockIsReadInOneLayoutOrRefused` |
 | | Lone surrogates in OTLP's JSON merge series | [Fixed](bugs/lone-surrogates-merge-series.md) | `TestHalfOfACharacterRejectsOnlyItsSeries` |

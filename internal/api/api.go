@@ -93,7 +93,9 @@ func New(cfg Config) http.Handler {
 	s.metrics = newMetrics(cfg.Metrics, s.memory)
 
 	// A web page must not be able to make an operator's browser change anything.
-	sameOrigin := http.NewCrossOriginProtection().Handler
+	origins := http.NewCrossOriginProtection()
+	origins.SetDenyHandler(denying(fail(http.StatusForbidden, "a browser sent this request for a page of another origin")))
+	sameOrigin := origins.Handler
 	mux := newRouter()
 	route := mux.route
 	write := func(p protocol) http.Handler { return sameOrigin(s.allow(creds.Write, s.writeHandler(p))) }
@@ -101,6 +103,7 @@ func New(cfg Config) http.Handler {
 	// After each path come the ones that Mimir's and Prometheus's clients use.
 	mux.routeWrites(write(protocol{"remote_write", s.remoteWrite, replyText}), "/api/v1/write", "/api/v1/push", "/prometheus/api/v1/write")
 	mux.routeWrites(write(protocol{"otlp", s.otlp, replyOTLP}), "/otlp/v1/metrics", "/api/v1/otlp/v1/metrics")
+	route(denying(fail(http.StatusNotFound, "Stemma takes only metrics")), "/otlp/v1/traces", "/otlp/v1/logs")
 	mux.routeWrites(write(protocol{"import", s.importLines, replyText}), "/api/v1/import", "/prometheus/api/v1/import")
 	mux.routeWrites(write(protocol{"import", s.importNative, replyText}), "/api/v1/import/native", "/prometheus/api/v1/import/native")
 	route(s.allow(creds.Read, http.HandlerFunc(s.limitsStatus)), "GET /api/v1/status/limits")

@@ -87,13 +87,16 @@ func lacksAccess(has creds.Access, enough []creds.Access) *statusError {
 	return f
 }
 
+// denying refuses every request.
+func denying(f *statusError) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { deny(w, r, f) })
+}
+
 // deny answers in Prometheus's error envelope, which its clients can show.
 func deny(w http.ResponseWriter, r *http.Request, f *statusError) {
 	discardBody(w, r)
-	if f.status == http.StatusUnauthorized {
-		w.Header().Set("WWW-Authenticate", `Basic realm="Stemma"`)
-	}
-	if strings.HasSuffix(r.URL.Path, "/otlp/v1/metrics") {
+	f.setHeaders(w.Header())
+	if strings.HasPrefix(strings.TrimPrefix(r.URL.Path, "/api/v1"), "/otlp/") {
 		replyOTLP(w, r, outcome{failure: f})
 		return
 	}

@@ -7,9 +7,12 @@ import (
 
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 	"google.golang.org/genproto/googleapis/rpc/code"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/anypb"
+	"google.golang.org/protobuf/types/known/emptypb"
 )
 
 const jsonType = "application/json"
@@ -34,26 +37,36 @@ func mediaTypeOf(r *http.Request) string {
 // success, which clients log and do not retry.
 func replyOTLP(w http.ResponseWriter, r *http.Request, o outcome) {
 	response := pmetricotlp.NewExportResponse()
-	mediaType, marshalStatus, marshalResponse := protobufType, proto.Marshal, response.MarshalProto
+	mediaType, marshal, marshalResponse := protobufType, proto.Marshal, response.MarshalProto
 	if mediaTypeOf(r) == jsonType {
-		mediaType, marshalStatus, marshalResponse = jsonType, protojson.Marshal, response.MarshalJSON
+		mediaType, marshal, marshalResponse = jsonType, protojson.Marshal, response.MarshalJSON
 	}
 	w.Header().Set("Content-Type", mediaType)
 
 	// Marshalling fails only on text that is not UTF-8, and writing only if the
 	// client has gone.
 	var body []byte
-	if f := o.failure; f != nil {
-		body, _ = marshalStatus(&status.Status{Code: int32(rpcCode(f.status)), Message: strings.ToValidUTF8(f.text, "?")})
-		w.WriteHeader(f.status)
-	} else {
-		if o.rejects.Len() > 0 {
-			response.PartialSuccess().SetRejectedDataPoints(int64(o.rejects.Points()))
-			response.PartialSuccess().SetErrorMessage(strings.ToValidUTF8(o.summary(), "?"))
-		}
+	switch {
+	case o.failure != nil:
+		body, _ = marshal(rpcStatus(o.failure))
+		w.WriteHeader(o.failure.status)
+	case o.rejects.Len() > 0:
+		response.PartialSuccess().SetRejectedDataPoints(int64(o.rejects.Points()))
+		response.PartialSuccess().SetErrorMessage(strings.ToValidUTF8(o.summary(), "?"))
 		body, _ = marshalResponse()
+	default: // the partial success must be unset, and the library's response always has one
+		body, _ = marshal(new(emptypb.Empty))
 	}
 	_, _ = w.Write(body)
+}
+
+func rpcStatus(f *statusError) *status.Status {
+	s := &status.Status{Code: int32(rpcCode(f.status)), Message: strings.ToValidUTF8(f.text, "?")}
+	if f.status == http.StatusBadRequest {
+		detail, _ := anypb.New(&errdetails.BadRequest{FieldViolations: []*errdetails.BadRequest_FieldViolation{{Description: s.GetMessage()}}})
+		s.Details = append(s.Details, detail)
+	}
+	return s
 }
 
 func rpcCode(httpStatus int) code.Code {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -93,8 +95,79 @@ func TestOTLP(t *testing.T) {
 				var reason status.Status
 				require.NoError(t, codec.status(w.Body.Bytes(), &reason))
 				require.NotEmpty(t, reason.GetMessage())
+				require.Equal(t, contentType, w.Header().Get("Content-Type"))
+				if code == http.StatusBadRequest {
+					require.Len(t, reason.GetDetails(), 1)
+					require.NoError(t, reason.GetDetails()[0].UnmarshalTo(new(errdetails.BadRequest)))
+				} else {
+					require.Equal(t, "1", w.Header().Get("Retry-After"))
+				}
 			}
 		})
 	}
 	requireReply(t, newFront(api.Config{}).post("/otlp/v1/metrics", nil, "Content-Type", "text/plain"), http.StatusUnsupportedMediaType)
+}
+
+// Some exporters log a partial success that is present, even if it is empty.
+func TestAFullSuccessInOTLPHasNoPartialSuccess(t *testing.T) {
+	good := pmetric.NewMetrics()
+	addGauge(newScope(good), "calls")
+	for _, metrics := range []pmetric.Metrics{good, pmetric.NewMetrics()} {
+		request := pmetricotlp.NewExportRequestFromMetrics(metrics)
+		for contentType, c := range map[string]struct {
+			marshal func() ([]byte, error)
+			want    string
+		}{"application/x-protobuf": {request.MarshalProto, ""}, "application/json": {request.MarshalJSON, "{}"}} {
+			body, err := c.marshal()
+			require.NoError(t, err)
+			w := newFront(api.Config{}).post("/otlp/v1/metrics", body, "Content-Type", contentType)
+			requireReply(t, w, http.StatusOK)
+			require.Equal(t, contentType, w.Header().Get("Content-Type"))
+			require.Equal(t, c.want, w.Body.String())
+		}
+	}
+}
+
+// JavaScript writes a NaN as null, and protobuf's JSON lets null stand for any field that is not set.
+func TestANullInOTLPIsAFieldThatIsNotSet(t *testing.T) {
+	body := fmt.Appendf(nil, `{"resourceMetrics":[{"resource":null,"scopeMetrics":[{"scope":{"name":null},"metrics":[
+		{"name":"ratio","unit":null,"gauge":{"dataPoints":[
+			{"asDouble":null,"timeUnixNano":"%[1]d"},
+			{"asInt" : null,"asDouble":1,"startTimeUnixNano":null,"exemplars":null,"flags":null,"timeUnixNano":"%[1]d",
+				"attributes":[{"key":"text","value":{"stringValue":"\"a\":null\\"}},{"key":"none","value":{"doubleValue":null}}]}]}},
+		{"name":"size","histogram":{"aggregationTemporality":2,"dataPoints":[
+			{"count":1,"sum":null,"min":null,"max":null,"timeUnixNano":"%[1]d"}]}}]}]}]}`, now*1e6)
+	f := newFront(api.Config{})
+	requireReply(t, f.post("/otlp/v1/metrics", body, "Content-Type", "application/json"), http.StatusOK, `"rejectedDataPoints":"1"`, "untranslatable")
+	require.ElementsMatch(t, []rowstest.Row{row(now, "ratio", "text", `"a":null\`), row(now, "size_count"), row(now, "size_bucket", "le", "+Inf")}, f.saved)
+}
+
+// Prometheus does the same. Keeping them apart would give stored series other labels.
+func TestPointsThatNameAJobAreOfThatService(t *testing.T) {
+	service, other, f := pmetric.NewMetrics(), pmetric.NewMetrics(), newFront(api.Config{})
+	addGauge(newScope(service, "service.name", "shop"), "calls").SetIntValue(1)
+	addGauge(newScope(other), "calls", "job", "shop").SetIntValue(2)
+	f.postOTLP(t, service)
+	f.postOTLP(t, other)
+	require.Len(t, f.saved, 2)
+	require.NotEqual(t, f.saved[0].Value, f.saved[1].Value)
+	for _, saved := range f.saved {
+		require.Equal(t, rowstest.Labels("calls", "job", "shop"), saved.Labels)
+	}
+}
+
+func TestEveryRefusalOfOTLPIsAStatus(t *testing.T) {
+	for code, request := range map[int][]string{
+		http.StatusForbidden:            {"/otlp/v1/metrics", "Sec-Fetch-Site", "cross-site"},
+		http.StatusNotFound:             {"/otlp/v1/traces"},
+		http.StatusBadRequest:           {"/api/v1/otlp/v1/metrics", "X-Scope-OrgID", "a|b"},
+		http.StatusUnsupportedMediaType: {"/otlp/v1/metrics", "Content-Encoding", "br"},
+	} {
+		w := newFront(api.Config{}).post(request[0], []byte("{}"), append(request[1:], "Content-Type", "application/json")...)
+		requireReply(t, w, code)
+		require.Equal(t, "application/json", w.Header().Get("Content-Type"), code)
+		var reason status.Status
+		require.NoError(t, protojson.Unmarshal(w.Body.Bytes(), &reason), code)
+		require.NotEmpty(t, reason.GetMessage(), code)
+	}
 }

@@ -36,7 +36,9 @@ func TestARevokedTokenEndsAnImportThatIsOpen(t *testing.T) {
 		_, err = io.WriteString(sender, upLine)
 		require.NoError(t, err)
 		require.NoError(t, sender.Close())
-		requireReply(t, <-reply, http.StatusUnauthorized, "revoked")
+		w := <-reply
+		requireReply(t, w, http.StatusUnauthorized, "revoked")
+		require.NotEmpty(t, w.Header().Get("WWW-Authenticate"))
 		require.Len(t, g.saved, before)
 	})
 }

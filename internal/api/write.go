@@ -65,6 +65,16 @@ type statusError struct {
 
 func (f *statusError) Error() string { return f.text }
 
+// setHeaders adds those that go with the status.
+func (f *statusError) setHeaders(header http.Header) {
+	if f.retryAfter > 0 {
+		header.Set("Retry-After", strconv.Itoa(int((f.retryAfter+time.Second-1)/time.Second)))
+	}
+	if f.status == http.StatusUnauthorized {
+		header.Set("WWW-Authenticate", `Basic realm="Stemma"`)
+	}
+}
+
 func fail(status int, format string, args ...any) *statusError {
 	return &statusError{status: status, text: fmt.Sprintf(format, args...)}
 }
@@ -106,9 +116,7 @@ func (s *server) writeHandler(p protocol) http.Handler {
 			q.endTurn()
 			discardBody(w, r)
 			s.Log.Debug("write failed", "protocol", p.name, "tenant", name, "status", f.status, "error", f.text)
-			if f.retryAfter > 0 {
-				w.Header().Set("Retry-After", strconv.Itoa(int((f.retryAfter+time.Second-1)/time.Second)))
-			}
+			f.setHeaders(w.Header())
 		}
 		p.reply(w, r, result)
 		metrics.observe(&result, time.Since(began))

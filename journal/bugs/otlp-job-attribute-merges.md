@@ -1,4 +1,4 @@
-# OTLP points that name their own job share a series with that service (open)
+# OTLP points that name their own job share a series with that service (no bug)
 
 - **Found by:** an independent test of the change that reserved source labels.
 - **Shows as:** a point with `job="shop"` and no `service.name`, and one of the service `shop`, are one series if nothing else differs. The same holds for `instance`.
@@ -15,4 +15,5 @@
   bytes, since no release stored where a label came from. Now each gets the same request from the service. The first must add it to that series, or a stored series loses its labels.
   The second must not, or two sources share one. No program can do both, whatever it looks up.
 - **Not tried:** that proof covers series that are stored already. New ones could record their kind, but each first write would then have to ask the series' shard, and every past day, whether it is new.
-- **Test:** `TestKnownPointsThatNameAJobAreNotThatService` sends two requests, and is expected to fail.
+- **Settled:** Prometheus also keeps a point's own `job` if the resource has none, and so merges these series. Both values are kept, and the manual states the rule. Nothing changes.
+- **Test:** `TestPointsThatNameAJobAreOfThatService` sends two requests, and requires one series with both values.

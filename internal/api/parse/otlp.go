@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -14,7 +15,7 @@ func (c *Collector) OTLP(ctx context.Context, body []byte, isJSON bool) error {
 	request := pmetricotlp.NewExportRequest()
 	decode, estimate := request.UnmarshalProto, protobufMemory
 	if isJSON {
-		decode = func(body []byte) error { return request.UnmarshalJSON(keepLoneSurrogates(body)) }
+		decode = func(body []byte) error { return request.UnmarshalJSON(keepLoneSurrogates(hideNulls(body))) }
 		estimate = jsonMemory
 	}
 	memory, err := estimate(body)
@@ -34,6 +35,34 @@ func (c *Collector) OTLP(ctx context.Context, body []byte, isJSON bool) error {
 	t := translator{Collector: c, ctx: ctx, labelNames: map[string]string{}}
 	t.addResources(request.Metrics().ResourceMetrics())
 	return c.finish()
+}
+
+// hideNulls gives each field of valid JSON that is null a name that the decoder does not know, and so skips.
+// In protobuf's JSON a null is a field that is not set, but the decoder refuses one for a number.
+func hideNulls(text []byte) []byte {
+	const space, null = " \t\r\n", "null"
+	if !bytes.Contains(text, []byte(null)) {
+		return text
+	}
+	text = bytes.Clone(text)
+	for rest := text; ; {
+		_, quoted, found := bytes.Cut(rest, []byte(`"`))
+		if !found {
+			return text
+		}
+		end := 0
+		for ; quoted[end] != '"'; end++ {
+			if quoted[end] == '\\' {
+				end++
+			}
+		}
+		rest = quoted[end+1:]
+		if value, isKey := bytes.CutPrefix(bytes.TrimLeft(rest, space), []byte(":")); isKey && bytes.HasPrefix(bytes.TrimLeft(value, space), []byte(null)) {
+			for i := range end {
+				quoted[i] = 'x'
+			}
+		}
+	}
 }
 
 // keepLoneSurrogates replaces each escape of half a character by the bytes that it stands for. They are not UTF-8, so

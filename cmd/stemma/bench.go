@@ -214,7 +214,8 @@ func (c *benchCompare) Run(ctx context.Context) error {
 type benchFleet struct {
 	localFlags
 	timelineFlag
-	Scenario string        `arg:"" help:"One of ${enum}." enum:"idle,index,steady,second-failure,replace,grow,restart,control-down,partition,storm"`
+	placeFlags
+	Scenario string        `arg:"" help:"One of ${enum}." enum:"idle,index,steady,second-failure,replace,grow,restart,control-down,partition,zone-cut,storm"`
 	Nodes    int           `help:"Nodes to start with. The default depends on the scenario."`
 	Hold     time.Duration `help:"How long the fault lasts. The default depends on the scenario."`
 	Calm     time.Duration `help:"How long to watch before the event." default:"10s"`
@@ -226,26 +227,33 @@ type benchFleet struct {
 	Live     float64       `help:"Rows a second." default:"40000"`
 	Queries  float64       `help:"Checked queries a second." default:"100"`
 	Sticky   bool          `help:"Keep each agent on one node while that works."`
+	Busy     float64       `placeholder:"SHARE" help:"Scale the writes and queries until the nodes' cores are this busy, such as 0.3."`
+	Verify   float64       `help:"Share of the rows to export and check at the end." default:"1"`
 }
 
 func (c *benchFleet) Validate() error {
 	if c.Series < 1 || c.Parts < 1 || c.Live <= 0 {
 		return errors.New("--series, --parts and --live must be above 0")
 	}
+	if c.Busy < 0 || c.Busy >= 1 || c.Verify <= 0 {
+		return errors.New("--busy and --verify are shares, such as 0.3")
+	}
 	return notNegative(float64(c.Nodes), float64(c.Hold), float64(c.Before), float64(c.Days), c.Queries)
 }
 
 func (c *benchFleet) Run(ctx context.Context) error {
-	if c.Scenario == "partition" || c.Scenario == "storm" {
+	if c.Scenario == "partition" || c.Scenario == "zone-cut" || c.Scenario == "storm" {
 		if err := harness.EnterPrivateNetwork(); err != nil {
 			return err
 		}
 	}
 	fleet := bench.Fleet{
 		Scenario: c.Scenario, Nodes: c.Nodes, Calm: c.Calm, Hold: c.Hold, Before: c.Before, Parts: c.Parts, Sticky: c.Sticky,
-		Series: c.Series, Tenants: c.Tenants, Days: c.Days, Live: c.Live, Queries: c.Queries,
+		Series: c.Series, Tenants: c.Tenants, Days: c.Days, Live: c.Live, Queries: c.Queries, Busy: c.Busy, Verify: c.Verify,
 	}
-	env := c.env()
-	env.Cluster.OtherBuild = false // the scenarios ask control directly, and time the first start
+	env := c.place(c.env())
+	if c.Scenario != "zone-cut" {
+		env.Cluster.OtherBuild = false // the others ask control directly, or time the first start
+	}
 	return c.print(c.save(fleet.Run(ctx, env)))
 }

@@ -39,17 +39,19 @@ type benchLoad struct {
 	Share       int           `help:"Which share of the series to send, from 0."`
 	Shares      int           `help:"The number of processes that share the series. Give all of them the same --start." default:"1"`
 
-	Rate      float64       `help:"Rows a second from this process. 0 is as fast as they are taken." default:"20000"`
-	Queries   float64       `help:"Checked queries a second from this process."`
-	Duration  time.Duration `help:"When to stop." default:"1m"`
-	Calm      time.Duration `help:"How long nothing fails at first. The worst ten seconds after that are set against its second half."`
-	Steps     int           `help:"Stop sooner, after this many steps."`
-	Span      int           `help:"Steps in one request." default:"1"`
-	Senders   int           `help:"Writes in flight." default:"30"`
-	Timeout   time.Duration `help:"Limit on one attempt at a request." default:"30s"`
-	Sticky    bool          `help:"Send each group of series to one URL while that works, as an agent does."`
-	Verify    float64       `help:"Share of the rows to export and check at the end." default:"1"`
-	Tolerance float64       `help:"Relative error allowed in a value, for a store that rounds."`
+	Rate          float64       `help:"Rows a second from this process. 0 is as fast as they are taken." default:"20000"`
+	Queries       float64       `help:"Checked queries a second from this process."`
+	Duration      time.Duration `help:"When to stop." default:"1m"`
+	Calm          time.Duration `help:"How long nothing fails at first. The worst ten seconds after that are set against its second half."`
+	Steps         int           `help:"Stop sooner, after this many steps."`
+	Span          int           `help:"Steps in one request." default:"1"`
+	Senders       int           `help:"Writes in flight." default:"30"`
+	TenantSenders int           `help:"Give each tenant this many senders of its own, in place of --senders, so that a slow one holds up no other."`
+	FailOver      bool          `help:"Check each URL's /-/serving every second, and use only those that pass."`
+	Timeout       time.Duration `help:"Limit on one attempt at a request." default:"30s"`
+	Sticky        bool          `help:"Send each group of series to one URL while that works, as an agent does."`
+	Verify        float64       `help:"Share of the rows to export and check at the end." default:"1"`
+	Tolerance     float64       `help:"Relative error allowed in a value, for a store that rounds."`
 }
 
 func (c *benchLoad) Validate() error {
@@ -63,7 +65,7 @@ func (c *benchLoad) Validate() error {
 	case c.Rate == 0 && c.Steps == 0 && c.Start.IsZero():
 		return errors.New("--rate 0 needs --steps or --start, or rows would soon be from the future")
 	}
-	return notNegative(c.Rate, c.Queries, c.Verify, float64(c.Calm), float64(c.Steps), float64(c.Lifetime), float64(c.History))
+	return notNegative(c.Rate, c.Queries, c.Verify, float64(c.TenantSenders), float64(c.Calm), float64(c.Steps), float64(c.Lifetime), float64(c.History))
 }
 
 func (c *benchLoad) Run(ctx context.Context) error {
@@ -80,7 +82,7 @@ func (c *benchLoad) Run(ctx context.Context) error {
 		cfg.Start = time.Now().Add(-time.Duration(steps) * c.Interval)
 	}
 	d := loadgen.NewDriver(loadgen.New(cfg), client)
-	d.Timeout, d.Tolerance, d.Sticky = c.Timeout, c.Tolerance, c.Sticky
+	d.Timeout, d.Tolerance, d.Sticky, d.TenantSenders = c.Timeout, c.Tolerance, c.Sticky, c.TenantSenders
 	if !d.Share(c.Share, c.Shares) {
 		return errors.New("this share has no series: use fewer --shares")
 	}
@@ -88,7 +90,7 @@ func (c *benchLoad) Run(ctx context.Context) error {
 	if c.Steps > 0 {
 		plan.To = plan.From + c.Steps
 	}
-	remote := bench.Remote{Plan: plan, Queries: c.Queries, Duration: c.Duration, Verify: c.Verify, Calm: c.Calm}
+	remote := bench.Remote{Plan: plan, Queries: c.Queries, Duration: c.Duration, Verify: c.Verify, Calm: c.Calm, FailOver: c.FailOver}
 	return c.print(c.save(remote.Run(ctx, bench.Env{Progress: os.Stderr}, d)))
 }
 

@@ -49,14 +49,22 @@ func makeBusy(ctx context.Context, env Env, share float64, look time.Duration, n
 	return nil
 }
 
-// addBusy records how busy the cores were, and a miss if that is not about the share asked for.
-func (r *Report) addBusy(busy, asked, speed float64) {
+// watchCalm waits out a calm, and records what a driver's load costs in it. It is a miss if some nodes
+// were asked to use a share of their CPUs, and do not.
+func (r *Report) watchCalm(
+	ctx context.Context, length time.Duration, c *harness.Cluster, d *loadgen.Driver, nodes []*harness.Node, asked float64,
+) (window, error) {
 	const tolerance = 0.07
-	if r.add("calm_busy_share", busy); asked == 0 {
-		return
+	before := harness.UsageOf(c.Pids()...)
+	busy, calm, err := busyDuring(ctx, length, nodes)
+	cpu, rows := harness.UsageOf(c.Pids()...).Since(before).CPUSeconds, float64(d.Writes.Summarize(calm.sawEnd).Rows)
+	r.add("calm_rows_per_second", rows/calm.seconds())
+	r.add("calm_rows_per_cpu_second", rows/cpu)
+	if r.add("calm_busy_share", busy); asked > 0 {
+		r.add("load_factor", d.Speed())
+		if math.Abs(busy-asked) > tolerance {
+			r.Misses = append(r.Misses, "calm_busy_share is "+format(busy)+", and not "+format(asked))
+		}
 	}
-	r.add("load_factor", speed)
-	if math.Abs(busy-asked) > tolerance {
-		r.Misses = append(r.Misses, "calm_busy_share is "+format(busy)+", and not "+format(asked))
-	}
+	return calm, err
 }

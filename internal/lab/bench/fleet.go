@@ -12,6 +12,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
+// tenantSenders is how many requests of a kind a small tenant may have in flight.
+const tenantSenders = 10
+
 // Fleet puts a cluster of many nodes through one event, under live and checked load.
 // Nodes, Before and Hold, if zero, take the scenario's defaults.
 type Fleet struct {
@@ -25,6 +28,8 @@ type Fleet struct {
 	Live     float64       // rows a second
 	Queries  float64       // a second
 	Sticky   bool          // each agent stays with one node
+	Busy     float64       // if set, the share of their CPUs that the load is scaled to make the nodes use
+	Verify   float64       // the share of the rows that is read back at the end
 	Calm     time.Duration // how long the cluster is watched before the event
 	Hold     time.Duration // how long the scenario's fault lasts
 }
@@ -38,6 +43,8 @@ type scenario struct {
 	event         func(*fleetRun, context.Context) error
 	// minServed is the share of requests that must be served whole.
 	minServed float64
+	// rested waits, under the load, until shards stay where they are. Only then is the calm watched.
+	rested bool
 }
 
 var scenarios = map[string]scenario{
@@ -48,6 +55,7 @@ var scenarios = map[string]scenario{
 	"restart":        {nodes: 125, before: 40, event: (*fleetRun).restart, minServed: 1},
 	"control-down":   {nodes: 12, before: 40, hold: 5 * time.Minute, event: (*fleetRun).controlDown, minServed: minServedShare},
 	"partition":      {nodes: 1000, before: 10, hold: 5 * time.Minute, configure: prepareIsland, event: (*fleetRun).partition, minServed: minServedShare},
+	"zone-cut":       {nodes: 12, before: 10, hold: 2 * time.Minute, configure: prepareIsland, event: (*fleetRun).cutZone, minServed: minServedShare, rested: true},
 	"storm":          {nodes: 400, before: 10, hold: 200 * time.Second, configure: prepareIsland, event: (*fleetRun).storm, minServed: minServedShare},
 }
 
@@ -69,12 +77,16 @@ func (f Fleet) Run(ctx context.Context, env Env) (*Report, error) {
 		s.configure(&env.Cluster, f)
 	}
 	steps := f.Before + stepsIn(2*f.Calm+3*f.Hold+2*harness.Patience, f.Live, f.Series)
-	w := env.workload(loadgen.Config{Series: f.Series, Tenants: f.Tenants, Noise: s.noise}, steps)
+	cfg := loadgen.Config{Series: f.Series, Tenants: f.Tenants, Noise: s.noise}
+	if f.Busy > 0 {
+		cfg = inOpenDay(cfg, steps*maxSpeed)
+	}
+	w := env.workload(cfg, steps)
 
 	r := &Report{Name: "fleet: " + f.Scenario}
 	r.add("nodes", float64(f.Nodes))
 	return r, env.onCluster(ctx, f.Nodes, w, func(c *harness.Cluster, d *loadgen.Driver) error {
-		d.Sticky = f.Sticky
+		d.Sticky, d.TenantSenders = f.Sticky, tenantSenders
 		run := &fleetRun{Fleet: f, scenario: s, env: env, report: r, c: c, d: d}
 		return inOrder(ctx, run.writeHistory, run.fill, run.watch, run.check)
 	})
@@ -104,6 +116,8 @@ type fleetRun struct {
 	c        *harness.Cluster
 	d        *loadgen.Driver
 	history  *loadgen.History // nil if there is none
+	// phases are those of an event that has several, in which clients are judged apart.
+	phases []phase
 }
 
 // writeHistory gives every tenant a few rows on each day before the live ones. What a fault costs for
@@ -133,28 +147,57 @@ func (f *fleetRun) fill(ctx context.Context) error {
 
 // watch runs the event under load, and reports what clients saw.
 func (f *fleetRun) watch(ctx context.Context) error {
-	const senders = 200
-	stop := f.d.Start(ctx, loadgen.Plan{Rate: f.Live, Senders: senders, Disorder: loadgen.Disorder{Late: 0.01, Repeated: 0.01}}, f.Queries)
-	wait(ctx, f.Calm/2)
-	calm := wait(ctx, f.Calm)
+	stop := f.d.Start(ctx, loadgen.Plan{Rate: f.Live, Disorder: loadgen.Disorder{Late: 0.01, Repeated: 0.01}}, f.Queries)
+	calm, err := f.watchCalm(ctx)
+	if err != nil {
+		return errors.Join(err, stop())
+	}
 	narrating, hush := context.WithCancel(ctx)
 	go f.narrate(narrating)
-	err := f.scenario.event(f, ctx)
+	err = f.scenario.event(f, ctx)
 	hush()
 	event := window{calm.to, time.Now()}
 	err = errors.Join(err, stop())
 
 	r := f.report
 	r.add("event_seconds", event.seconds())
-	r.atLeast("ingest_saved_share", event.savedShare(f.d, f.Live), minIngestShare)
-	r.addRequests("calm_write", f.d.Writes.Between(calm.from, calm.to), 1)
-	r.addRequests("calm_query", f.d.Queries.Between(calm.from, calm.to), 1)
+	r.atLeast("ingest_saved_share", event.savedShare(f.d, f.Live*f.d.Speed()), minIngestShare)
+	if f.phases == nil { // or the calm is told by kind
+		r.addRequests("calm_write", f.d.Writes.Between(calm.from, calm.to), 1)
+		r.addRequests("calm_query", f.d.Queries.Between(calm.from, calm.to), 1)
+	}
 	r.addRequests("write", f.d.Writes.Between(event.from, event.to), f.scenario.minServed)
 	r.addRequests("query", f.d.Queries.Between(event.from, event.to), f.scenario.minServed)
 	t := traffic{requestsOf(&f.d.Writes), requestsOf(&f.d.Queries)}
+	if f.phases != nil {
+		r.addZoneCut(t, calm, f.phases)
+		return err
+	}
 	r.addFelt("event", t, event, calm)
 	r.Timeline = t.timeline(phase{"calm", calm}, phase{"event", event})
 	return err
+}
+
+// watchCalm brings the running load to its level, and watches it.
+func (f *fleetRun) watchCalm(ctx context.Context) (window, error) {
+	level := func(ctx context.Context) error {
+		if f.Busy == 0 {
+			return nil
+		}
+		return makeBusy(ctx, f.env, f.Busy, min(f.Calm/3, 4*time.Second), f.c.Nodes, f.d)
+	}
+	prepare := level
+	if f.scenario.rested { // a tenant that has been split costs more
+		prepare = inSteps(level, func(ctx context.Context) error {
+			_, _, err := f.awaitStillFor(ctx, f.Calm, false)
+			return err
+		}, level)
+	}
+	if err := prepare(ctx); err != nil {
+		return window{}, err
+	}
+	wait(ctx, f.Calm/2)
+	return f.report.watchCalm(ctx, f.Calm, f.c, f.d, f.c.Nodes, f.Busy)
 }
 
 // narrate reports the cluster's state until ctx ends.
@@ -176,7 +219,7 @@ func (f *fleetRun) check(ctx context.Context) error {
 	}
 	var total int64
 	for _, d := range drivers {
-		rows, err := d.Verify(ctx)
+		rows, err := d.VerifySome(ctx, f.Verify)
 		if err != nil {
 			return err
 		}
@@ -197,9 +240,10 @@ func (f *fleetRun) status(ctx context.Context) (admin.Status, error) {
 }
 
 // converge records how long the cluster takes to converge from now.
-func (f *fleetRun) converge(ctx context.Context) error {
+func (f *fleetRun) converge(ctx context.Context) error { return f.convergeSince(ctx, time.Now()) }
+
+func (f *fleetRun) convergeSince(ctx context.Context, began time.Time) error {
 	const target = 60
-	began := time.Now()
 	if _, err := f.c.Converge(ctx, f.c.Nodes[0]); err != nil {
 		return err
 	}

@@ -119,13 +119,9 @@ func (p *pool) watchCalm(ctx context.Context, d time.Duration) error {
 		return err
 	}
 	p.env.say("watching the calm")
-	before := harness.UsageOf(p.c.Pids()...)
-	busy, calm, err := busyDuring(ctx, d, serving)
-	cpu := harness.UsageOf(p.c.Pids()...).Since(before).CPUSeconds
+	calm, err := p.report.watchCalm(ctx, d, p.c, p.drivers[0], serving, p.Busy)
 	writes, queries := p.drivers[0].Writes.Summarize(calm.sawEnd), p.drivers[0].Queries.Summarize(calm.sawEnd)
 	p.calm, p.calmP99 = calm, time.Duration(max(writes.P99, queries.P99)*float64(time.Millisecond))
-	p.report.addBusy(busy, p.Busy, p.drivers[0].Speed())
-	p.report.add("calm_rows_per_cpu_second", float64(writes.Rows)/cpu)
 	return err
 }
 

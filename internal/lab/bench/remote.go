@@ -21,6 +21,8 @@ type Remote struct {
 	Verify float64
 	// Calm, if not zero, is the time at the start in which nothing fails. Its second half is what the rest is set against.
 	Calm time.Duration
+	// FailOver keeps clients away from URLs that fail a health check. Requests caught on one that gives no answer are not judged.
+	FailOver bool
 }
 
 // Run sends until the plan or the duration ends. It fails on a wrong answer.
@@ -37,6 +39,10 @@ func (rm Remote) Run(ctx context.Context, env Env, d *loadgen.Driver) (*Report, 
 		}
 		asked <- err
 	}()
+	outages := &loadgen.Outages{}
+	if rm.FailOver {
+		outages = d.Client.FailOver(sending, time.Second)
+	}
 	go rm.narrate(sending, env, d)
 	err := d.Send(sending, rm.Plan)
 	w := window{began, time.Now()}
@@ -49,10 +55,15 @@ func (rm Remote) Run(ctx context.Context, env Env, d *loadgen.Driver) (*Report, 
 	if rm.Plan.Rate > 0 {
 		r.atLeast("ingest_saved_share", w.savedShare(d, rm.Plan.Rate), minIngestShare)
 	}
-	r.addRequests("write", d.Writes.Summarize(nil), minServedShare)
-	r.addRequests("query", d.Queries.Summarize(nil), minServedShare)
+	t := traffic{slices.DeleteFunc(requestsOf(&d.Writes), outages.Caught), slices.DeleteFunc(requestsOf(&d.Queries), outages.Caught)}
+	r.addRequests("write", loadgen.Summarize(t.writes, nil), minServedShare)
+	r.addRequests("query", loadgen.Summarize(t.queries, nil), minServedShare)
+	if rm.FailOver {
+		r.add("unreachable_urls", float64(outages.URLs()))
+		r.add("requests_caught_on_them", float64(len(d.Writes.All())+len(d.Queries.All())-len(t.writes)-len(t.queries)))
+	}
 	r.addFailures(d)
-	r.addTimeline(traffic{requestsOf(&d.Writes), requestsOf(&d.Queries)}, w, rm.Calm)
+	r.addTimeline(t, w, rm.Calm)
 	if err != nil || rm.Verify == 0 {
 		return r, err
 	}

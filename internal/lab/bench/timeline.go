@@ -91,6 +91,11 @@ func (r *Report) addCalm(t traffic, calm window) {
 
 // addFelt records what clients felt in the worst ten seconds of a window.
 func (r *Report) addFelt(name string, t traffic, w, calm window) {
+	r.addFeltWithin(maxFeltRatio, name, t, w, calm)
+}
+
+// addFeltWithin is addFelt with another guard on the p99s.
+func (r *Report) addFeltWithin(maxRatio float64, name string, t traffic, w, calm window) {
 	for kind, rs := range t.kinds() {
 		whole, calmP99 := rs.in(w), rs.in(calm).P99
 		if whole.Requests == 0 || calmP99 == 0 {
@@ -99,7 +104,7 @@ func (r *Report) addFelt(name string, t traffic, w, calm window) {
 		prefix := name + "_" + kind
 		p99, served := rs.worst(w)
 		r.add(prefix+"_worst_p99_ms", p99)
-		r.atMost(prefix+"_worst_p99_over_calm", p99/calmP99, maxFeltRatio)
+		r.atMost(prefix+"_worst_p99_over_calm", p99/calmP99, maxRatio)
 		r.atLeast(prefix+"_worst_served_share", served, minServedShare)
 		if served < minServedShare {
 			r.Misses[len(r.Misses)-1] += "; first failure: " + whole.FirstError

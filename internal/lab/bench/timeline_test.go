@@ -54,3 +54,24 @@ func TestTheLargestTenantIsJudgedApart(t *testing.T) {
 	require.Contains(t, r.Timeline, "1100,event,largest_write,1,0,0,50.00,50.00,50.00")
 	require.Contains(t, r.Timeline, "1100,event,other_write,99,0,0,1.00,1.00,1.00")
 }
+
+func TestAZoneCutIsJudgedByItsWorstTenSeconds(t *testing.T) {
+	at := func(seconds int) time.Time { return time.Unix(int64(seconds), 0) }
+	var sound, hurt requests
+	for due := at(0); due.Before(at(200)); due = due.Add(100 * time.Millisecond) {
+		req := loadgen.Request{Due: due, Took: time.Millisecond}
+		sound = append(sound, req)
+		if req.Largest = true; due.Equal(at(150)) { // too few for the p99 of the whole event
+			req.Took, req.Err = 4*time.Millisecond, errors.New("refused")
+		}
+		hurt = append(hurt, req)
+	}
+	r := &Report{}
+	r.addZoneCut(traffic{hurt, sound}, window{at(0), at(20)}, []phase{{"cut", window{at(20), at(140)}}, {"return", window{at(140), at(200)}}})
+	require.Equal(t, []string{
+		"event_largest_write_worst_p99_over_calm is 4, above 3",
+		"event_largest_write_worst_served_share is 0.99, below 0.999; first failure: refused",
+	}, r.Misses)
+	duringCut, _ := r.Get("cut_largest_write_worst_p99_ms")
+	require.InDelta(t, 1, duringCut, 0)
+}

@@ -27,6 +27,12 @@ func (d *Driver) Ask(ctx context.Context, rate float64) error {
 		for yield(d.question(rng), 1) {
 		}
 	}
+	if d.TenantSenders > 0 {
+		own := d.newSenders(&d.Queries)
+		return pace(ctx, questions, d.scaled(rate), 0, func(j job[question]) error {
+			return own.run(ctx, j.item.tenant, j.due, func() error { return d.ask(ctx, j) })
+		})
+	}
 	return pace(ctx, questions, d.scaled(rate), workers, func(j job[question]) error { return d.ask(ctx, j) })
 }
 

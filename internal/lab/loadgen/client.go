@@ -17,6 +17,7 @@ import (
 	"time"
 
 	jsoniter "github.com/json-iterator/go"
+	"github.com/zeebo/xxh3"
 )
 
 // Client speaks the Prometheus HTTP API, and VictoriaMetrics' export, to any
@@ -75,10 +76,16 @@ func (r *Rotation) try(attempt func(base string) error) (string, error) {
 	return r.tryFrom(r.Next(), attempt)
 }
 
-// of returns the URL that always goes with a number, as an agent keeps its connection.
-func (r *Rotation) of(n int) string {
-	urls := *r.urls.Load()
-	return urls[n%len(urls)]
+// of returns the URL that goes with a number, as an agent keeps its connection. When a URL is taken away, only its
+// own numbers go to others, and they come back with it.
+func (r *Rotation) of(n int) (best string) {
+	var highest uint64
+	for _, url := range *r.urls.Load() {
+		if weight := xxh3.HashStringSeed(url, uint64(n)); weight >= highest {
+			best, highest = url, weight
+		}
+	}
+	return best
 }
 
 func (r *Rotation) tryFrom(base string, attempt func(base string) error) (string, error) {

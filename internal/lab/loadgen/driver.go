@@ -28,6 +28,9 @@ type Driver struct {
 	// Tolerance is the relative error allowed in a value, for a store that rounds.
 	// Zero demands the same bits.
 	Tolerance float64
+	// TenantSenders, if set, gives each tenant so many senders of its own for paced writes, and as many for queries.
+	// One with more groups than that has a sender for each. So a slow tenant does not hold up the others here.
+	TenantSenders int
 	// Strict times every request from when it was due, even if this program's own timer was late.
 	Strict bool
 
@@ -89,6 +92,7 @@ func (j job[T]) wait(strict bool) Request {
 // pace runs items on workers until they run out, one fails or ctx ends. Each
 // item has a weight, and rate gives the weight offered in a second, or 0 for no
 // limit. Jobs that have begun are finished even when ctx ends, and that is no error.
+// With no workers, each job has its own.
 func pace[T any](ctx context.Context, items iter.Seq2[T, int], rate func() float64, workers int, run func(job[T]) error) error {
 	const lead = 10 * time.Millisecond // how long before its time a job is handed out, to be prepared
 	group, ctx := errgroup.WithContext(ctx)
@@ -111,6 +115,10 @@ func pace[T any](ctx context.Context, items iter.Seq2[T, int], rate func() float
 		}
 		if !Sleep(ctx, time.Until(j.due.Add(-lead))) {
 			break
+		}
+		if workers == 0 {
+			group.Go(func() error { return run(j) })
+			continue
 		}
 		select {
 		case jobs <- j:

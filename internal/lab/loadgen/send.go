@@ -49,6 +49,12 @@ const (
 // the next URL, until it is saved. When ctx ends it finishes the attempts in
 // flight and returns nil. It fails if the store rejects a write for good.
 func (d *Driver) Send(ctx context.Context, p Plan) error {
+	if d.TenantSenders > 0 && p.Rate > 0 {
+		own := d.newSenders(&d.Writes)
+		return pace(ctx, d.batches(p), d.scaled(p.Rate), 0, func(j job[Batch]) error {
+			return own.run(ctx, d.Workload.groups[j.item.Group].Tenant, j.due, func() error { return d.write(ctx, j) })
+		})
+	}
 	return pace(ctx, d.batches(p), d.scaled(p.Rate), cmp.Or(p.Senders, DefaultSenders), func(j job[Batch]) error {
 		return d.write(ctx, j)
 	})

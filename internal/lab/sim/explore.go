@@ -25,6 +25,9 @@ func Explore(seed uint64, opts Options, tweaks ...func(*Settings)) (Stats, error
 		for range pick(c.rand, 1, 1, 2) {
 			stopClients := c.StartClients()
 			newStorm(c, badClock).rage()
+			if r.IntN(4) == 0 {
+				c.keepOneAway(r)
+			}
 			calm := c.World.Elapsed()
 			if c.World.Chance(0.5) {
 				c.convergeSince(calm)

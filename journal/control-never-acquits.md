@@ -41,6 +41,13 @@ the machine resumed from a snapshot in all but name.
 - It testifies to a rebuild beside a member that has missed a move, while all who know of the move are away. Counting only running witnesses closes this, and was tried.
   Four stories then failed, because a site that restarted with an empty control and one dead node no longer came up without an operator. That is far the likelier event, so it was taken out again.
 
+## A mirror that is ahead of control
+
+Checking the wording of the guarantees turned up one more short answer. Control and two members are put back, the members have restarted since the copy, and their machines have not
+rebooted. Their mirrors named a start that control did not know, and so were dropped, although they were all that knew of the later writes. Such a mirror is now merged
+into known, and proves nothing, so those writes are a hole. Marking the node instead would have put intact disks in doubt whenever control alone is put back.
+The cost is that a whole site which is put back on purpose shows its lost writes as holes, unless its machines were rebooted or their seals emptied.
+
 ## Cost
 
 | Event | Before | Now |

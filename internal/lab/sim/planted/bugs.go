@@ -54,7 +54,7 @@ var promiseBugs = []bug{
 		{"node/member/session.go", "UseMirror: registered.UseMirror", "UseMirror: false"},
 	}},
 	{"rule 7: a seal from any earlier start counts", "TestRule7ASealFromAnEarlierStartIsVoid", []edit{
-		{"control/register.go", "m.Start == n.Start", "m.Start <= n.Start"},
+		{"control/register.go", "m.Start == n.Start {", "m.Start <= n.Start {"},
 	}},
 	{"rule 8: a new disk does not fence the old one", "TestRule8AFrozenTwinIsFenced", []edit{
 		{"control/register.go", "r.Member(id).Fence = old.Start + 1", ""},

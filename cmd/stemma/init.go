@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strconv"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
@@ -18,7 +19,8 @@ import (
 type initCmd struct {
 	Cluster     string        `required:"" help:"The cluster's name."`
 	Control     addresses     `required:"" placeholder:"HOST:PORT,..." help:"The control processes."`
-	Nodes       int           `required:"" placeholder:"N" help:"How many nodes to wait for. Later ones get their shards by rebalancing."`
+	Nodes       int           `required:"" xor:"task" placeholder:"N" help:"How many nodes to wait for. Later ones get their shards by rebalancing."`
+	Identity    string        `required:"" xor:"task" placeholder:"HEX" help:"Form nothing, and have an empty control rebuild the cluster with this identity, which only one disk remembers."`
 	Credentials string        `type:"path" help:"The directory from 'stemma credentials' that nodes have."`
 	Wait        time.Duration `default:"5m" help:"How long to wait for control and the nodes."`
 
@@ -33,7 +35,7 @@ func (*initCmd) Help() string {
 
 // Validate is called by the flag parser.
 func (c *initCmd) Validate() error {
-	if c.Nodes < quorum.Replicas {
+	if c.Identity == "" && c.Nodes < quorum.Replicas {
 		return fmt.Errorf("--nodes must be at least %d", quorum.Replicas)
 	}
 	return nil
@@ -47,6 +49,9 @@ func (c *initCmd) Run(ctx context.Context) error {
 	cfg := transport.Config{Cluster: c.Cluster, TLS: credentials.PeerTLS()}
 	client, closeAll := control.NewClient(cfg, "(init)", c.Control)
 	defer closeAll()
+	if c.Identity != "" {
+		return c.identify(ctx, client)
+	}
 
 	var before *control.Overview
 	pending, err := poll(ctx, c.Wait, func() (waitingFor, _ string, err error) {
@@ -74,5 +79,27 @@ func (c *initCmd) Run(ctx context.Context) error {
 	default:
 		fmt.Println("The cluster has formed.")
 	}
+	return nil
+}
+
+// identify tells control which cluster it is to rebuild.
+func (c *initCmd) identify(ctx context.Context, client control.Client) error {
+	id, err := strconv.ParseUint(c.Identity, 16, 64)
+	if err != nil || id == 0 {
+		return fmt.Errorf("--identity %q is not a cluster's identity, which is 16 hexadecimal digits", c.Identity)
+	}
+	pending, err := poll(ctx, c.Wait, func() (waitingFor, _ string, err error) {
+		if err = client.Identify(ctx, quorum.ClusterID(id)); err == nil || errors.Is(err, control.ErrRefused) {
+			return "", "", err
+		}
+		return err.Error(), err.Error(), nil
+	})
+	switch {
+	case err != nil:
+		return err
+	case pending != "":
+		return fmt.Errorf("gave up after %v: %s", c.Wait, pending)
+	}
+	fmt.Printf("Control has the identity %v. `stemma status` shows how far its rebuild is.\n", quorum.ClusterID(id))
 	return nil
 }

@@ -60,6 +60,12 @@ func (c Client) Form(ctx context.Context, req FormRequest) error {
 	return err
 }
 
+// Identify makes one attempt to tell an empty control which cluster it is to rebuild.
+func (c Client) Identify(ctx context.Context, id quorum.ClusterID) error {
+	_, err := ask(ctx, c, Identify, &id)
+	return err
+}
+
 // ask tries each process in turn, until one has the active controller's answer.
 func ask[Req, Reply any](ctx context.Context, c Client, m rpc.Method[Req, Reply], req *Req) (_ *Reply, failures error) {
 	for _, addr := range c.Addrs {

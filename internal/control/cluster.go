@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -93,10 +94,7 @@ func (b *inbox) file(ts testimonies, t *Testimony, now time.Duration) bool {
 	}
 	b.byCluster[t.Cluster][t.Node] = t
 	if t.Cluster != 0 && (b.leading == 0 || len(b.byCluster[t.Cluster]) > len(b.byCluster[b.leading]) || b.leaderIsGone(t, now)) {
-		b.leading = t.Cluster
-		clear(ts)
-		maps.Copy(ts, b.byCluster[0])
-		maps.Copy(ts, b.byCluster[b.leading])
+		b.follow(ts, t.Cluster)
 	}
 	if t.Cluster.Differs(b.leading) {
 		return false
@@ -105,20 +103,49 @@ func (b *inbox) file(ts testimonies, t *Testimony, now time.Duration) bool {
 	return true
 }
 
+// follow changes ts to have the testimonies of one cluster.
+func (b *inbox) follow(ts testimonies, cluster quorum.ClusterID) {
+	b.leading = cluster
+	clear(ts)
+	maps.Copy(ts, b.byCluster[0])
+	maps.Copy(ts, b.byCluster[cluster])
+}
+
 // leaderIsGone reports whether t is of another cluster than the leading one, and that has a single disk which no longer calls.
 func (b *inbox) leaderIsGone(t *Testimony, now time.Duration) bool {
 	leaders := b.byCluster[b.leading].witnesses()
 	return t.Cluster != b.leading && len(leaders) == 1 && leaders[0].Start == 0 && now-b.heard[leaders[0].Node] >= testimonyLifetime
 }
 
-// restsOnAMovedDisk reports whether all that is known of the cluster comes from one disk that was brought from elsewhere.
-// That may be another cluster's, and the empty nodes would take its identity. An operator bears it out by forgetting them.
-func (ts testimonies) restsOnAMovedDisk(v verdict) bool {
+// loneDisk returns the testimony of a disk that waits to register, if nothing else says which cluster this is. It may
+// be another cluster's, which looks just like the true one. So the empty nodes take its identity only from an operator.
+func (ts testimonies) loneDisk(v verdict) *Testimony {
 	labelled := slices.DeleteFunc(ts.witnesses(), func(t *Testimony) bool { return t.Cluster == 0 && !t.Formed })
-	if len(labelled) != 1 || !labelled[0].Moved || v.own {
-		return false
+	if v.named || len(labelled) != 1 || labelled[0].Start > 0 || labelled[0].Cluster == 0 {
+		return nil
 	}
-	return slices.ContainsFunc(slices.Collect(maps.Values(v.nodes)), func(n quorum.Node) bool { return n.ID != labelled[0].Node && !n.Forgotten })
+	return labelled[0]
+}
+
+// Identify tells an empty control which cluster it is to rebuild. Some node must have shown that identity. It may be repeated.
+var Identify = rpc.NewMethod[quorum.ClusterID, Empty]("control.identify", ErrRefused)
+
+func (t *term) identify(ctx context.Context, id *quorum.ClusterID) (*Empty, error) {
+	_, err := t.transact(ctx, func(d *draft) error {
+		switch {
+		case d.Cluster.Differs(*id):
+			return fmt.Errorf("%w: control already has the identity %v", ErrRefused, d.Cluster)
+		case d.Cluster != 0:
+		case *id == 0 || t.testimonies == nil || len(t.inbox.byCluster[*id]) == 0:
+			return fmt.Errorf("no disk of cluster %v has called; check the identity, and start that node", *id)
+		default:
+			d.Cluster = *id
+			t.inbox.follow(t.testimonies, *id)
+			t.replan.Notify()
+		}
+		return nil
+	})
+	return &Empty{}, err
 }
 
 // weight ranks a running member above a disk that waits to register, and that above an empty one.

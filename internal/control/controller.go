@@ -85,6 +85,7 @@ func New(cfg Config) *Controller {
 	serve(c, GetOverview, (*term).overview)
 	serve(c, GetStage, (*term).stage)
 	serve(c, Form, (*term).form)
+	serve(c, Identify, (*term).identify)
 	serve(c, Drain, (*term).drain)
 	serve(c, Forget, (*term).forget)
 	serve(c, Accept, (*term).accept)

@@ -146,7 +146,7 @@ func (r *Registration) identity() Identity {
 type Registered struct {
 	// Seal has this start's generation and count, and the proofs that it keeps.
 	Seal quorum.Seal
-	// UseMirror says that the mirror is that of the start before, and must be merged into known.
+	// UseMirror says that the mirror is no older than the start before, and must be merged into known.
 	UseMirror bool
 	// Commits is the highest commit count that control has seen from the node.
 	Commits uint64
@@ -328,8 +328,6 @@ type Testimony struct {
 	Home uint64 `cbor:",omitempty"`
 	// Admitted is the ID of the first tenure that a running start followed.
 	Admitted uint64 `cbor:",omitempty"`
-	// Moved says that a node is waiting to register with another Home than its disk remembers, or at another control.
-	Moved bool `cbor:",omitempty"`
 	// Sealed says that the seal of a node that is waiting to register shows its records to be the last that it stored.
 	Sealed bool `cbor:",omitempty"`
 	// Shelves are those that involve the node. Its disk keeps them apart from the rest, which changes more often.

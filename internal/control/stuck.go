@@ -17,10 +17,10 @@ func (ts testimonies) obstacle(v verdict) string {
 		return "no node has told it what it remembers; start the nodes"
 	}
 	absent := ts.absent(v)
-	switch {
-	case ts.restsOnAMovedDisk(v):
-		return "only one disk remembers a cluster, and it was last used on another machine, at another path or with another --control, so it may be another cluster's; " +
-			"start the right disks, or if it is this cluster's, stop all the other nodes and `stemma forget` them"
+	switch lone := ts.loneDisk(v); {
+	case lone != nil:
+		return fmt.Sprintf("only the disk of %s remembers a cluster, and it may be another cluster's; start the other nodes on the disks that they had, "+
+			"or if those are lost and this disk is the right one, run `stemma init --identity %v`", lone.Node, lone.Cluster)
 	case v.whole():
 		return awaiting(ts.needed(v, absent), absent)
 	case len(absent) > 0:

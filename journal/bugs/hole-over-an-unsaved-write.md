@@ -34,4 +34,5 @@ undecided, did not abandon that one. A promise that overtakes others now names t
 since older ones were decided long ago. 422e3f8 takes a mirror with such a record for none, which is safe.
 
 **Tests.** `TestRule12AnUndecidedWriteWhoseRowsDoNotComeIsWaitedOut`, `TestRule12ACrashAbandonsAWriteThatALaterOneHasOvertaken` and `TestAWriteIsAbandonedIfAndOnlyIfItHasNoPromise`.
-The twins are `TestKnownAWriteThatItsCoordinatorLostInAPowerCutIsNoHole`, which is expected to fail, and `TestASavedWriteThatItsCoordinatorLostToAnOldDiskIsAHole`.
+The twins are `TestAnUnsavedWriteThatItsCoordinatorLostInAPowerCutIsAHole` and `TestASavedWriteThatItsCoordinatorLostToAnOldDiskIsAHole`.
+Both require the refusal, which the guarantees state as a [limit](../../docs/guarantees.md#limits).

@@ -7,14 +7,15 @@ so nothing is saved or answered until an operator accepts the doubt. The true di
 
 **Cause.** One disk is all that remembers any cluster.
 
-**Fixed in part.** A lone disk that has known none of the control addresses that it is now given also waits for an operator. That covers a machine that came from another cluster with its volume.
-A true disk that is alone, and whose `--control` is all new, now needs that step too.
+**First attempt.** A lone disk waited for an operator if it had moved, or had known none of the control addresses that it was now given. That covered a machine that came from another cluster with its volume.
 
-**Why the rest stays open.** What is left is an earlier cluster of the same name, on the same machines, paths and addresses. Take two histories. In one, cluster X loses control and two disks. In the other,
+**Why that was not enough.** What was left is an earlier cluster of the same name, on the same machines, paths and addresses. Take two histories. In one, cluster X loses control and two disks. In the other,
 X is replaced by Y, Y loses the same, and X's old disk is mounted. Every byte that runs is the same. So either both wait for an operator or neither does.
-A second review found no gap in that. It shows that the two cannot be told apart, and not that neither could be made to wait, which is the choice below.
 
-**Option that lost.** Having every lone disk wait. The true one, which is by far the likelier, would then need all other nodes stopped, forgotten and emptied again, and `TestALoneDiskFromElsewhereDoesNotNameTheCluster`
-requires that it gets in unaided. That is as much work as undoing the mistake, which loses nothing.
+**Fix.** Every lone disk waits, until an operator names its identity with `stemma init --identity`. The guesses about moved disks are gone.
+This was once rejected, because the only way to bear a disk out was to stop, forget and empty all other nodes. One command is cheap enough.
 
-**Tests.** `TestALoneDiskOfAnotherControlDoesNotNameTheClusterInItsOldPlace`. `TestKnownALoneForeignDiskInItsOldPlaceDoesNotNameTheCluster` is expected to fail.
+**Cost.** That command, after control and all disks but one are lost. Every shard is then halted, and needs an operator in any case.
+A node that has kept running is still believed by itself, since a control at these addresses admitted it.
+
+**Tests.** `TestALoneDiskNamesTheClusterOnlyOnAnOperatorsWord`, `TestAnOperatorChoosesBetweenTwoLoneDisks`, and on real processes `TestAnOperatorNamesTheClusterThatOnlyOneDiskRemembers`.

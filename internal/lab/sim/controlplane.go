@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simsched"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -32,6 +34,8 @@ type ControlPlane struct {
 	given, peers []string
 	// generation is the one that Init first found.
 	generation uint64
+	// identity is the one with which the cluster was formed.
+	identity quorum.ClusterID
 	// restored says that the store was last replaced by a backup, whose counts may be too low.
 	restored bool
 }
@@ -255,14 +259,33 @@ func (s storeClient) Commit(ctx context.Context, guard control.Entry, entries []
 	return s.store.Commit(ctx, guard, entries)
 }
 
-// Init makes the operator's request to form the cluster, the same each time, through a process of its own.
-func (p *ControlPlane) Init() (err error) {
+// operate runs an operator's command in a process of its own.
+func (p *ControlPlane) operate(command func(control.Client)) {
 	c := p.cluster
 	process := c.World.NewProcess("init")
 	defer process.Kill()
 	endpoint := rpc.NewEndpoint(process, c.Net.Transport(process, "init"), clusterID, "(init)")
-	client := control.Client{Runtime: process, Endpoint: endpoint, Addrs: p.addrs()}
-	process.Do(func() {
+	process.Do(func() { command(control.Client{Runtime: process, Endpoint: endpoint, Addrs: p.addrs()}) })
+}
+
+// Identify tells an empty control the identity with which the cluster was formed.
+func (p *ControlPlane) Identify() (err error) {
+	p.operate(func(client control.Client) { err = client.Identify(context.Background(), p.identity) })
+	p.cluster.note("identity named", err)
+	return err
+}
+
+// identifyIfNeeded does so if control has lost its data, and at most one host has not.
+func (p *ControlPlane) identifyIfNeeded() {
+	if c := p.cluster; c.harm.controlLost && (setOf(c.Hosts)&^c.harm.forgetful).len() <= 1 && control.ClusterOf(p.Backup()) == 0 {
+		_ = p.Identify() // it fails until that disk has called
+	}
+}
+
+// Init makes the operator's request to form the cluster, the same each time.
+func (p *ControlPlane) Init() (err error) {
+	c := p.cluster
+	p.operate(func(client control.Client) {
 		if p.generation == 0 {
 			var overview *control.Overview
 			if overview, err = client.Overview(context.Background()); err != nil {
@@ -272,5 +295,6 @@ func (p *ControlPlane) Init() (err error) {
 		}
 		err = client.Form(context.Background(), control.FormRequest{Generation: p.generation, Nodes: c.Nodes, Version: c.Version})
 	})
+	p.identity = cmp.Or(p.identity, control.ClusterOf(p.Backup()))
 	return err
 }

@@ -72,10 +72,14 @@ func (c *Cluster) convergeSince(began time.Duration) {
 		h.Start()
 	}
 	for _, h := range c.hostsIn(c.harm.struck) {
-		c.awaitSince(began, h.Addr+" has scrubbed", h.scrubHarm)
+		c.awaitSince(began, h.Addr+" has scrubbed", func() bool {
+			c.Control.identifyIfNeeded()
+			return h.scrubHarm()
+		})
 	}
 	for pause := firstPoll; ; pause = min(pause+pause/4, lastPoll) {
 		c.Sleep(pause)
+		c.Control.identifyIfNeeded()
 		via, asked := pick(c.rand, c.Hosts...), c.World.Elapsed()
 		status := c.Status(via)
 		if c.overdue(began) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
-	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 )
@@ -31,17 +30,23 @@ func (s *story) endJustAfterRegistering(end func(*sim.Host)) {
 	s.b.PowerCut()
 	s.b.AwaitServing()
 	s.awaitAllProven()
-	s.Empty(s.Holes(s.c).Doubts, "the seal was lost")
-	s.unaided()
 }
 
 func TestAStopJustAfterRegisteringKeepsTheSeal(t *testing.T) {
-	play(t, func(s *story) { s.endJustAfterRegistering((*sim.Host).Stop) })
+	play(t, func(s *story) {
+		s.endJustAfterRegistering((*sim.Host).Stop)
+		s.Empty(s.Holes(s.c).Doubts, "the seal was lost")
+		s.unaided()
+	})
 }
 
-func TestKnownAKillJustAfterRegisteringKeepsTheSeal(t *testing.T) {
-	bug.Fails(t, "kill-at-registration-costs-the-seal", `the seal was lost`, func(t *testing.T) {
-		play(t, func(s *story) { s.endJustAfterRegistering((*sim.Host).Kill) })
+// Such a start leaves the bytes of one that ran elsewhere and saved writes, so its disk cannot be told from an old copy.
+func TestAKillJustAfterRegisteringBesideALostDiskIsADoubtToDismiss(t *testing.T) {
+	play(t, func(s *story) {
+		s.endJustAfterRegistering((*sim.Host).Kill)
+		s.refused(s.Hosts...)
+		s.dismiss()
+		s.unaided()
 	})
 }
 

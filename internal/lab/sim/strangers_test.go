@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -242,35 +243,51 @@ func TestOriginalDisksComeBackAlthoughMostNodesAreDown(t *testing.T) {
 	})
 }
 
-func TestALoneDiskFromElsewhereDoesNotNameTheCluster(t *testing.T) {
+// Whatever machine it is on, a lone disk looks like the true one. So that has to wait for an operator too.
+func TestALoneDiskNamesTheClusterOnlyOnAnOperatorsWord(t *testing.T) {
+	for name, place := range map[string]func(s *story, stranger *sim.Host){
+		"from elsewhere":   func(*story, *sim.Host) {},
+		"in its old place": func(s *story, stranger *sim.Host) { stranger.Addr = s.a.Addr },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *story) {
+				s.save(s.a)
+				identity, stranger := s.a.Node.Endpoint.Cluster(), s.foreigner(s.a)
+				place(s, stranger)
+				s.b.Wipe()
+				s.c.Wipe()
+				s.cutPower()
+				s.loseControl()
+				s.startInTurn(s.b, s.c, stranger)
+				s.Sleep(30 * time.Second)
+				s.ErrorContains(s.Control.Identify(), "no disk of cluster")
+				stranger.Kill()
+				s.a.Start()
+				s.Sleep(30 * time.Second)
+				s.Zero(s.b.Node.Endpoint.Cluster(), "the empty nodes have an identity")
+				s.Contains(strings.Join(s.Status(s.b).Reasons, "\n"), "stemma init --identity "+identity.String())
+
+				s.NoError(s.Control.Identify())
+				s.awaitAllProven()
+				s.Equal(identity, s.b.Node.Endpoint.Cluster())
+			})
+		})
+	}
+}
+
+func TestAnOperatorChoosesBetweenTwoLoneDisks(t *testing.T) {
 	play(t, func(s *story) {
 		s.save(s.a)
-		identity := s.a.Node.Endpoint.Cluster()
+		identity, stranger := s.a.Node.Endpoint.Cluster(), s.foreigner(s.a)
 		s.b.Wipe()
 		s.c.Wipe()
 		s.cutPower()
 		s.loseControl()
-		s.startInTurn(s.b, s.c)
-		s.NoError(s.foreigner(s.a).Intrude(30 * time.Second))
+		s.startInTurn(s.b, s.c, stranger, s.a)
+		s.NoError(s.Control.Identify())
 		s.awaitAllProven()
 		s.Equal(identity, s.b.Node.Endpoint.Cluster())
-	})
-}
-
-func TestALoneDiskOfAnotherControlDoesNotNameTheClusterInItsOldPlace(t *testing.T) {
-	play(t, func(s *story) {
-		s.save(s.a)
-		identity := s.a.Node.Endpoint.Cluster()
-		s.b.Wipe()
-		s.c.Wipe()
-		s.cutPower()
-		s.ReplaceTwoControls(false).Kill()
-		s.startInTurn(s.b, s.c)
-		stranger := s.foreigner(s.a)
-		stranger.Addr, stranger.Controls = s.a.Addr, []string{s.Control.Members[1].Addr}
-		s.NoError(stranger.Intrude(30 * time.Second))
-		s.awaitAllProven()
-		s.Equal(identity, s.b.Node.Endpoint.Cluster())
+		stranger.Kill()
 	})
 }
 

@@ -57,7 +57,6 @@ func (s *Session) recallControls(stored *controlAddrs) {
 		s.tenure.Store(new(s.remembered.Tenure))
 		s.eraStored.Store(s.remembered.Tenure.Era)
 	}
-	s.redirected = stored != nil && len(without(s.Controls, stored.all())) == len(s.Controls)
 }
 
 // learnControls notes the addresses that control has named as its own.

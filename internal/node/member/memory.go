@@ -71,7 +71,6 @@ func (s *Session) testimony() *control.Testimony {
 		t.Build, t.ClusterVersion = s.View.endpoint.Build, s.View.ClusterVersion()
 		t.Commits = 0 // the count on a disk is as old as the disk
 		t.EraFrom = control.EraFrom(t.Tenure, t.Records)
-		t.Moved = t.Formed && (t.Home != s.Home || s.redirected)
 		seal := s.Store.Boot().Mirror
 		t.Sealed = seal != nil && seal.Rules <= t.TenantsVersion && slices.Equal(seal.Shards, t.Shards())
 		return &t

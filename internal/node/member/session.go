@@ -64,8 +64,8 @@ type Session struct {
 	tenure atomic.Pointer[control.Tenure]
 	// rumoured is the latest that a peer has named.
 	rumoured atomic.Pointer[control.Tenure]
-	// recalled says that this start was given only addresses that the disk knows, and redirected that it has known none of them lately.
-	recalled, redirected bool
+	// recalled says that this start was given only addresses that the disk knows.
+	recalled bool
 	// preferred is the index of the control process that answered last.
 	preferred atomic.Int64
 	// seen is the epoch up to which control has sent every record that involves this node.

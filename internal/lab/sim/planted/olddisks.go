@@ -33,6 +33,9 @@ var oldDiskBugs = []bug{
 	{"rule 7: a mirror is a seal for any tenure", "TestRule7AMirrorThatWasLeftOnAMachineProvesNothingToAnOldControl", []edit{
 		{"control/register.go", " && old.HeardBy == d.Tenure.ID", ""},
 	}},
+	{"rule 15: a mirror that is ahead of control is dropped", "TestRule15MirrorsOfLaterStartsAccuseTwoOldDisksThatAnOldControlCannot", []edit{
+		{"control/register.go", "m.Start > n.Start &&", "false &&"},
+	}},
 	{"rule 15: a start that a rebuild finds unproven stays ready", "TestRule15AnOldDiskThatAnOldControlAdmittedIsNeitherProvenNorReady", []edit{
 		{"node/member/gate.go", " || v.standing.Proven(r) {", " || true {"},
 	}},
@@ -66,8 +69,12 @@ var oldDiskBugs = []bug{
 	{"a rebuild fills no gap", "TestARebuildEndsWithoutAnyMemberOfAShard", []edit{
 		{"control/rebuild.go", "ts.explainGaps(v)", "false"},
 	}},
-	{"a lone disk from elsewhere names the cluster", "TestALoneDiskFromElsewhereDoesNotNameTheCluster", []edit{
-		{"control/cluster.go", "!labelled[0].Moved", "true"},
+	{"P5: repair waits for every member", "TestTwoMembersConvergeWhileTheThirdStaysAway", []edit{
+		{"node/repair/wants.go", "		copies := r.copies(rec)\n", "		copies := r.copies(rec)\n" +
+			"if len(copies) < 2 || slices.ContainsFunc(copies, func(c copyOf) bool { return c.reliance != present }) {\ncopies = nil\n}\n"},
+	}},
+	{"a lone disk names the cluster", "TestALoneDiskNamesTheClusterOnlyOnAnOperatorsWord", []edit{
+		{"control/cluster.go", "if v.named ||", "if true ||"},
 	}},
 	{"a displaced disk waits on a timer that absent nodes restart", "TestOriginalDisksComeBackAlthoughMostNodesAreDown", []edit{
 		{"control/holder.go", "now-p.called", "now-p.heard"},

@@ -3,30 +3,27 @@ package sim_test
 import (
 	"testing"
 	"time"
-
-	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 )
 
 // These two stories leave the same disks and seals, and so must get the same answer. In both, b commits a write of a's and c misses it.
 // Then b loses its disk and keeps its seal, and a starts with no seal on a disk that lacks the write.
 
-func TestKnownAWriteThatItsCoordinatorLostInAPowerCutIsNoHole(t *testing.T) {
-	bug.Fails(t, "hole-over-an-unsaved-write", `a hole over a write that was never saved`, func(t *testing.T) {
-		play(t, func(s *story) {
-			s.save(s.a)
-			s.cut(s.c, s.a, s.b)
-			s.drop(calls(s.a, "ingest.forward"))
-			onLogWrite(s.a, func() error {
-				s.Sleep(time.Hour)
-				return nil
-			})
-			wait := s.beginWrite(s.b)
-			s.Sleep(20 * time.Millisecond)
-			s.a.PowerCut()
-			wait()
-			s.wipeTheOnlyCopy()
-			s.Empty(s.Holes(s.a).Holes, "a hole over a write that was never saved")
+func TestAnUnsavedWriteThatItsCoordinatorLostInAPowerCutIsAHole(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.cut(s.c, s.a, s.b)
+		s.drop(calls(s.a, "ingest.forward"))
+		onLogWrite(s.a, func() error {
+			s.Sleep(time.Hour)
+			return nil
 		})
+		wait := s.beginWrite(s.b)
+		s.Sleep(20 * time.Millisecond)
+		s.a.PowerCut()
+		wait()
+		s.wipeTheOnlyCopy()
+		s.NotEmpty(s.Holes(s.a).Holes)
+		s.refused(s.Hosts...)
 	})
 }
 

@@ -76,7 +76,8 @@ func TestRule16ARebuildKeepsAMoveThatALaterEpochOfOtherMachinesLacks(t *testing.
 }
 
 // startBesideTheOldMachines has a restart where it reaches only c and the old machines, which are then switched off.
-func (s *story) startBesideTheOldMachines(old *sim.ControlPlane) {
+// It reports whether they let a in on their own records.
+func (s *story) startBesideTheOldMachines(old *sim.ControlPlane) (admitted bool) {
 	s.a.Kill()
 	s.part(s.Control, s.a)
 	s.link(s.a, old.Members[0].Addr, old.Members[1].Addr, s.c.Addr)
@@ -84,9 +85,11 @@ func (s *story) startBesideTheOldMachines(old *sim.ControlPlane) {
 	s.Sleep(time.Minute)
 	s.CheckVouchers()
 	_ = s.QueryAll(s.c, false) // the ledger checks an answer
+	admitted = s.a.Serving() && s.recordAt(s.a).Epoch < quorum.RebuildGap
 	old.Kill()
 	s.heal()
 	s.Sleep(time.Minute)
+	return admitted
 }
 
 func TestRule16AStartDoesNotBringBackControlMachinesThatWereReplaced(t *testing.T) {
@@ -101,7 +104,7 @@ func (s *story) startBesideRestartedOldMachines() {
 	old := s.moveBehindTheOldMachines((*story).ReplaceTwoControlsInPlace)
 	old.Kill()
 	old.Start()
-	s.startBesideTheOldMachines(old)
+	s.False(s.startBesideTheOldMachines(old), "the old machines have not noticed the other branch")
 }
 
 func TestRule16OldControlMachinesThatRestartDoNotUndoTheirSuccessorsMove(t *testing.T) {

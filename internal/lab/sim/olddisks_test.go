@@ -384,8 +384,8 @@ func TestTheDoubtOfARebuildIsDatedByTheNodes(t *testing.T) {
 		s.a.Kill()
 		s.b.Kill()
 		s.Control.Restore(backup)
-		s.a.Start()
-		s.b.Start()
+		s.a.AwaitServing() // before the rebuild, so that it is that which finds the doubt
+		s.b.AwaitServing()
 		s.heal()
 		s.awaitRebuilt(s.c)
 		s.Sleep(5 * time.Second)

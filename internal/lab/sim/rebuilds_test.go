@@ -1,10 +1,13 @@
 package sim_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/node"
 )
 
 // Two rebuilds from one testimony give out the same epochs and counts. The first seats b's new machine, which alone
@@ -25,6 +28,10 @@ func TestRule8StartsOfRivalRebuildsDoNotBothSit(t *testing.T) {
 		}
 
 		s.link(s.b, s.a.Addr, s.c.Addr)
+		s.ErrorContains(s.b.Do(func(ctx context.Context, n *node.Node) error {
+			_, err := control.Hello.Call(ctx, n.Endpoint, n.View.Addr(s.a.ID), &control.Empty{})
+			return err
+		}), "different rebuilds")
 		s.Sleep(5 * time.Second)
 		s.cut(s.c, s.a, s.b)
 		s.cut(twin, s.a)

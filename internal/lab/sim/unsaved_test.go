@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 )
@@ -69,6 +70,9 @@ func TestRule12ARestartedPeerInheritsNoAbandonedWrite(t *testing.T) {
 	play(t, func(s *story) {
 		s.commitAlone()
 		s.catchUp(s.b)
+		for _, cell := range s.b.Node.Store.Cells(extent.All, extent.MinDay, extent.MaxDay) {
+			s.True(cell.Held.Contains(cell.Known.Extent), "b has inherited the write")
+		}
 		s.a.Wipe() // and a's testimony is gone too
 		s.noHole()
 	}, noSeals)

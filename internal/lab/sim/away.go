@@ -20,8 +20,8 @@ func (c *Cluster) ConvergeWithout(away *Host) {
 	unscrubbed := c.harm.struck
 	for pause := firstPoll; ; pause = min(2*pause, lastPoll) {
 		c.Sleep(pause)
-		// A start may have to wait for the absent host (rule 15), and is no replica until it has registered.
-		present := setOf(slices.DeleteFunc(slices.Clone(others), func(h *Host) bool { return !h.Serving() }))
+		// A start may have to wait for the absent host (rule 15), and is no replica until control has given it its shards.
+		present := setOf(slices.DeleteFunc(slices.Clone(others), func(h *Host) bool { return !h.Serving() || !h.Node.View.Ready() }))
 		for _, h := range c.hostsIn(unscrubbed & present) {
 			if h.scrubHarm() {
 				unscrubbed &^= h.bit()

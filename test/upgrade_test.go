@@ -34,6 +34,9 @@ const (
 	releasedTenantRows = 7 * 4 * (12*8 + 3 + 2)
 )
 
+// exportAll asks for every row that an archive holds.
+const exportAll = "export?match[]=%7Bowner=~%22.%2B%22%7D"
+
 var releasedTenants = []string{"payments", "search", "ads"}
 
 // Data stored by a release opens whole in every later one. If this fails, migrate the format: an archive never changes.
@@ -61,13 +64,19 @@ func releases(t *testing.T) map[string]string {
 }
 
 func testUpgrade(u *upgraded) {
-	// Without a seal that this build believes, no node could vouch while one of its peers is away.
+	// After a stop of the whole cluster no node vouches while one of its peers is away, whatever seal it has.
 	u.start(u.plan.Control...)
 	u.start(u.plan.Nodes[:2]...)
 	u.start(u.plan.Nodes[3])
-	u.checkRows()
+	u.awaitRefusal("yet to check its data with its partners")
 
 	u.start(u.plan.Nodes[2])
+	u.checkRows()
+	for _, p := range u.plan.Nodes {
+		log, err := os.ReadFile(p.Log)
+		require.NoError(u.t, err)
+		require.NotContains(u.t, string(log), "the mirror cannot be used")
+	}
 	u.checkReplicas()
 	u.checkControl()
 
@@ -233,13 +242,29 @@ func (u *upgraded) addRows() {
 	}
 }
 
+// awaitRefusal waits until some tenant's export is refused for a reason. Any that is answered meanwhile must be whole.
+func (u *upgraded) awaitRefusal(reason string) {
+	u.t.Helper()
+	u.await("a refusal", func(context.Context) error {
+		for _, name := range releasedTenants {
+			export, err := u.call(name+".read", exportAll, "")
+			if err == nil {
+				require.Equal(u.t, slices.Sorted(slices.Values(u.rows[name])), rowsOf(u.t, export), name)
+			} else if strings.Contains(err.Error(), reason) {
+				return nil
+			}
+		}
+		return errors.New("none says: " + reason)
+	})
+}
+
 // checkRows requires that the first answer that is not a refusal has exactly the expected rows.
 func (u *upgraded) checkRows() {
 	u.t.Helper()
 	for _, name := range releasedTenants {
 		var export string
 		u.await("an export", func(context.Context) (err error) {
-			export, err = u.call(name+".read", "export?match[]=%7Bowner=~%22.%2B%22%7D", "")
+			export, err = u.call(name+".read", exportAll, "")
 			return err
 		})
 		require.Equal(u.t, slices.Sorted(slices.Values(u.rows[name])), rowsOf(u.t, export), name)

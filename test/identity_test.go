@@ -40,10 +40,10 @@ func contents(t *testing.T, dir string) map[string]string {
 	return files
 }
 
-// releasedNode returns the directory that a10462f, which labelled nothing, wrote for a node of a cluster of its own.
+// releasedNode returns the directory that 0.2.0, which labelled nothing, wrote for a node of a cluster of its own.
 func releasedNode(t *testing.T, id string) string {
 	root := t.TempDir()
-	require.NoError(t, unpack(releases(t)["a10462f"], root))
+	require.NoError(t, unpack(releases(t)["0.2.0"], root))
 	return filepath.Join(root, "stopped", id)
 }
 

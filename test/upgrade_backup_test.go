@@ -19,11 +19,11 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
-// forEachReleaseWithBackups runs a test on the archive of every release but a10462f, which had no backups.
+// forEachReleaseWithBackups runs a test on the archive of every release but 0.2.0, which had no backups.
 func forEachReleaseWithBackups(t *testing.T, test func(t *testing.T, archive string)) {
 	t.Parallel()
 	for release, archive := range releases(t) {
-		if release != "a10462f" {
+		if release != "0.2.0" {
 			t.Run(release, func(t *testing.T) { test(t, archive) })
 		}
 	}

@@ -51,7 +51,7 @@ func TestAReleasedClusterOpensWhole(t *testing.T) {
 	}
 }
 
-// releases returns the path of each release's archive, by its commit.
+// releases returns the path of each release's archive, by its number.
 func releases(t *testing.T) map[string]string {
 	archives, err := filepath.Glob("testdata/upgrade/*.tar.zst")
 	require.NoError(t, err)
@@ -86,6 +86,7 @@ func testUpgrade(u *upgraded) {
 	u.checkReplicas()
 
 	// What this build has made of the files opens too.
+	u.finish()
 	all := slices.Concat(u.plan.Nodes, u.plan.Control)
 	for _, p := range all {
 		require.NoError(u.t, harness.Process{Process: p}.Kill(u.ctx))
@@ -94,6 +95,19 @@ func testUpgrade(u *upgraded) {
 	u.start(all...)
 	u.checkReplicas()
 	u.checkControl()
+	require.Contains(u.t, u.operate("upgrade", "status"), "upgrade: finished")
+}
+
+// finish raises the cluster's version, which no start has done by itself.
+func (u *upgraded) finish() {
+	require.NotContains(u.t, u.operate("upgrade", "status"), "upgrade: finished")
+	require.Contains(u.t, u.operate("upgrade", "finish", "--wait=1m"), "the upgrade is finished")
+}
+
+// operate runs an operator's command through the first node.
+func (u *upgraded) operate(args ...string) string {
+	ca := filepath.Join(creds.Authority(u.plan.Config.Credentials).NodeDir(), creds.CAFile)
+	return succeed(u.t, stemma(u.ctx, append(args, "--addr", u.plan.Nodes[0].URL, "--token", u.file("admin.token"), "--ca", ca)...))
 }
 
 // upgraded is a released build's cluster, to be run by this build on new ports.

@@ -82,7 +82,7 @@ func TestARunningMemberWithADamagedCopyLeaves(t *testing.T) {
 	require.DirExists(t, earlier)
 }
 
-// a10462f and d3e39d4 stop, and change nothing, on any errno but ENOENT from the database of the copy that they keep.
+// 0.2.0 and 0.3.0 stop, and change nothing, on any errno but ENOENT from the database of the copy that they keep.
 func TestEarlierReleasesCannotOpenADirectoryThatThisOneHasUsed(t *testing.T) {
 	dir := t.TempDir()
 	theirs := filepath.Join(dir, "etcd-kept")

@@ -8,11 +8,11 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
-// barFile has the name that a10462f and d3e39d4 gave to keptDir. They take records of a later version for damage, and
+// barFile has the name that 0.2.0 and 0.3.0 gave to keptDir. They take records of a later version for damage, and
 // delete them, but stop without a change if they cannot open that directory.
 const barFile = "etcd-kept"
 
-const barText = "A later release than d3e39d4 has used this directory. This file keeps earlier ones from deleting its records.\n"
+const barText = "A later release than 0.3.0 has used this directory. This file keeps earlier ones from deleting its records.\n"
 
 // barEarlierReleases takes over the copy that an earlier release had kept, if any, and puts barFile in its place.
 func barEarlierReleases(dir string) error {

@@ -23,7 +23,7 @@ import (
 // stepTimeout ends a step whose node has frozen. It is longer than the node's own waits for its peers.
 const stepTimeout = 5 * time.Minute
 
-// errEarlier refuses the commands of d3e39d4 and before. Their restore sets no marks, their backup says `whole`
+// errEarlier refuses the commands of 0.3.0 and before. Their restore sets no marks, their backup says `whole`
 // without asking the members, and their salvage takes another cluster's bucket. A node cannot make up for that.
 var errEarlier = errors.New("this command is of an earlier release than the cluster, and could leave out rows without saying so; " +
 	"install the cluster's release of stemma on this machine too, and run the command again")

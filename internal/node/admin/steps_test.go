@@ -24,7 +24,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// The steps have the fields that d3e39d4's commands send. The node has no components, so a step that it took would fail otherwise.
+// The steps have the fields that 0.3.0's commands send. The node has no components, so a step that it took would fail otherwise.
 func TestTheCommandsOfD3e39d4AreRefused(t *testing.T) {
 	mux := http.NewServeMux()
 	a := &Admin{cfg: Config{Budget: pace.New(pace.Config{Runtime: sched.Real})}, Backups: new(backup.Server), Salvager: new(salvage.Receiver)}

@@ -6,7 +6,7 @@
 #
 # The archive has the cluster twice, as "killed" and as "stopped". Each has four nodes with their seals, three
 # control processes and tokens.json. "expected" has each tenant's tokens, and its rows as that build exported them.
-# "backups" is a place with two backups, of which the newer has all those rows. a10462f had no backups.
+# "backups" is a place with two backups, of which the newer has all those rows. 0.2.0 had no backups.
 set -euo pipefail
 stemma=$(realpath "$1") out=$(realpath "$2")
 root=/tmp/stemma-released
@@ -122,7 +122,7 @@ for id in c0 c1 c2 n0 n1 n2 n3; do start $id; done
 end TERM n0 n1 n2 n3
 end TERM c0 c1 c2
 keep stopped
-# A clean stop is as good as a seal, so this cluster's machines have also rebooted.
+# This cluster's machines have also rebooted.
 rm -r $root/stopped/seals/*
 
 tar -C $root --owner=0 --group=0 --numeric-owner --sort=name -c backups expected killed stopped | zstd -19 --long=27 -fo "$out"

@@ -33,6 +33,6 @@ func TestABackupThatMayHaveMissedADeletionSharesNoWriteIDs(t *testing.T) {
 	}
 	confirmed := salt(place.Manifest{ID: "1", Rules: 7})
 	require.Equal(t, confirmed, salt(place.Manifest{ID: "2", Rules: 8}))
-	require.NotEqual(t, salt(place.Manifest{ID: "1"}), salt(place.Manifest{ID: "2"}), "of d3e39d4")
+	require.NotEqual(t, salt(place.Manifest{ID: "1"}), salt(place.Manifest{ID: "2"}), "of 0.3.0")
 	require.NotEqual(t, confirmed, salt(place.Manifest{ID: "2", Rules: 7, Gaps: []place.Gap{{}}}), "partial")
 }

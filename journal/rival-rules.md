@@ -32,6 +32,8 @@ It broke three drafts:
    What works is that a rebuild takes back a purge which only control has, and remembers which, in case a node turns up with it.
 
 The simulator found one more. A node joined a peer's rival table with its own and kept only the result. That descended from both, so the failed command could never be overruled there. A node now keeps the branches apart.
+`TestSeedsWithRivalRules` then emptied and put back control at random, amid failed commands and nodes that missed the news. In 2,500 seeds no whole answer went against the last command that had succeeded.
+The history checker deletes a tenant and undoes that throughout its faults.
 
 ## Acks carry the rules
 

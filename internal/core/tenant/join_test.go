@@ -31,11 +31,11 @@ func command(rs tenant.Rules, tenure uint64, version quorum.Epoch, r rule) tenan
 	return rs.With(version, []*rule{&r})
 }
 
-// upkeep returns a table after the old machines have ended the grace, or purged.
-func upkeep(rs tenant.Rules, floor, purged int64) tenant.Rules {
+// upkeep returns a table after the old machines have raised the floor to 7, and perhaps purged.
+func upkeep(rs tenant.Rules, purged int64) tenant.Rules {
 	rs = rs.StampedBy(oldMachines, rs.Version+1)
 	r := rs.Of(acme).Clone()
-	r.Version, r.Deletion, r.Floor, r.Purged = rs.Version, forGood, floor, purged
+	r.Version, r.Deletion, r.Floor, r.Purged = rs.Version, forGood, 7, purged
 	if purged > 0 {
 		rs.History.Firm = rs.Stamp()
 	}
@@ -61,13 +61,13 @@ func TestAJoinKeepsEveryCommandThatSucceededOrLeavesItUnconfirmed(t *testing.T) 
 		"a table that has fallen behind":           {undone, forked, rule{}},
 		"a higher version with no command":         {undone, forked.StampedBy(oldMachines, 20), rule{}},
 		"an undo that two nodes are known to have": {settled(undone), retained, rule{}},
-		"that, beside a purge that never began":    {settled(undone), upkeep(retained, 7, 0), rule{}},
+		"that, beside a purge that never began":    {settled(undone), upkeep(retained, 0), rule{}},
 		"two commands that may have succeeded":     {undone, retained, rule{Unconfirmed: &tenant.Claim{Deletion: hidden, Retention: 3}}},
 		"two that agree":                           {undone, command(forked, oldMachines, 20, rule{}), rule{}},
-		"an undo beside the end of the grace":      {undone, upkeep(forked, 7, 0), rule{Unconfirmed: &tenant.Claim{Deletion: forGood, Floor: 7}}},
+		"an undo beside the end of the grace":      {undone, upkeep(forked, 0), rule{Unconfirmed: &tenant.Claim{Deletion: forGood, Floor: 7}}},
 		"a purge on a branch that was overruled": {
-			settled(upkeep(forked, 7, 0).StampedBy(newMachines, 9)),
-			upkeep(upkeep(forked, 7, 0), 7, 7), rule{Deletion: forGood, Floor: 7, Purged: 7},
+			settled(upkeep(forked, 0).StampedBy(newMachines, 9)),
+			upkeep(upkeep(forked, 0), 7), rule{Deletion: forGood, Floor: 7, Purged: 7},
 		},
 	} {
 		for _, tables := range [][]tenant.Rules{{c.one, c.other}, {c.other, forked, c.one}} {
@@ -79,7 +79,7 @@ func TestAJoinKeepsEveryCommandThatSucceededOrLeavesItUnconfirmed(t *testing.T) 
 }
 
 func TestAPurgeThatOnlyControlHasWaitsUnlessANodeTurnsUpWithIt(t *testing.T) {
-	purged, undone := upkeep(upkeep(forked, 7, 0), 7, 7), command(forked, newMachines, 9, rule{})
+	purged, undone := upkeep(upkeep(forked, 0), 7), command(forked, newMachines, 9, rule{})
 	require.Equal(t, purged, purged.Facing([]tenant.Rules{forked}))
 
 	rebuilt := tenant.Join(undone, purged.Facing([]tenant.Rules{undone})).StampedBy(oldMachines, 100)
@@ -104,7 +104,7 @@ func TestConfirmingASuspendedRuleGivesItBack(t *testing.T) {
 func TestOneDisksWordKeepsRowsAndHidesNone(t *testing.T) {
 	undone := command(forked, oldMachines, 9, rule{})
 	require.Equal(t, rule{}, effect(forked.Heeding(undone)[0]))
-	doubted := undone.Heeding(upkeep(command(undone, oldMachines, 10, rule{Deletion: hidden}), 7, 7))[0]
+	doubted := undone.Heeding(upkeep(command(undone, oldMachines, 10, rule{Deletion: hidden}), 7))[0]
 	require.Equal(t, rule{Unconfirmed: &tenant.Claim{Deletion: forGood, Floor: 7}}, effect(doubted))
 	require.EqualValues(t, math.MaxInt64, doubted.SureFrom())
 }

@@ -20,6 +20,7 @@ const (
 	NeverShort      Promise = "P4, P7: no saved row is silently skipped"
 	Converges       Promise = "P5: replicas converge unaided"
 	NothingInvented Promise = "a tenant reads only what it sent"
+	CommandsHold    Promise = "a deletion and its undo hold once they have succeeded"
 	HonestStatus    Promise = "status tells the truth"
 	ClearReplies    Promise = "replies are as documented"
 	Serves          Promise = "requests are served"
@@ -39,6 +40,7 @@ type checker struct {
 	run    *Run
 	ledger *ledger
 	faults []Event
+	doom   doom
 	report Report
 }
 
@@ -84,6 +86,8 @@ func (c *checker) event(e Event) {
 		c.read(e)
 	case e.Status != nil:
 		c.status(e)
+	case e.Doomed != nil:
+		c.doomed(e)
 	case e.Step != nil:
 		c.step(e)
 	case e.Fault != nil && !e.Fault.Episode:

@@ -103,6 +103,12 @@ func (s *story) add(e ...Event) {
 	s.read = &s.events[1]
 }
 
+func did(deed Deed) Event { return Event{Code: http.StatusOK, Doomed: &Doomed{Deed: deed}} }
+
+func exported(series int) Event {
+	return Event{Code: http.StatusOK, Doomed: &Doomed{ExportAll, series}}
+}
+
 // markPartial also adds a query that is served, so that the share is not the complaint.
 func (s *story) markPartial(warnings ...string) {
 	s.read.Read.Partial, s.read.Read.IsPartial, s.read.Read.Warnings = true, true, warnings
@@ -225,6 +231,12 @@ func TestDoctoredHistories(t *testing.T) {
 		{"a 2xx leaves rows out", Export, func(s *story) { s.events[2].Write.Shortfall = "1 point" }, ClearReplies},
 		{"malformed", Export, func(s *story) { s.read.Read.Malformed = "cut short" }, ClearReplies},
 		{"a good write gets a 400", Export, func(s *story) { s.events[4].Code = http.StatusBadRequest }, ClearReplies},
+
+		{"a deletion and its undo", Export, func(s *story) { s.add(did(WriteRow), did(Delete), exported(0), did(Undo), exported(1)) }, none},
+		{"a deleted tenant's row is saved", Export, func(s *story) { s.add(did(Delete), did(WriteRow)) }, CommandsHold},
+		{"a deleted tenant is shown", Export, func(s *story) { s.add(did(WriteRow), did(Delete), exported(1)) }, CommandsHold},
+		{"an undo is taken back", Export, func(s *story) { s.add(did(WriteRow), did(Delete), did(Undo), exported(0)) }, CommandsHold},
+		{"a failed deletion holds", Export, func(s *story) { s.add(did(WriteRow), Event{Doomed: &Doomed{Deed: Delete}}, exported(0)) }, none},
 
 		{"too much is refused", Export, func(s *story) { s.refuse(2) }, Serves},
 		{"refused with no fault", Export, func(s *story) { s.events[0].Run.Faults = true; s.refuse(1) }, Serves},

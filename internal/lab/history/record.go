@@ -37,6 +37,7 @@ type Event struct {
 	Status *Status `json:"status,omitempty"`
 	Fault  *Fault  `json:"fault,omitempty"`
 	Step   *Step   `json:"step,omitempty"`
+	Doomed *Doomed `json:"doomed,omitempty"`
 }
 
 // Run is a record's first event.

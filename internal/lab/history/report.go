@@ -30,6 +30,8 @@ type Report struct {
 	RowsSaved   int `json:"rows_saved"`
 	RowsChecked int `json:"rows_checked"`
 	Sweeps      int `json:"sweeps"` // times that every row was read back
+	// Commands counts the deletions and undos that succeeded.
+	Commands int `json:"commands"`
 
 	Faults       map[string]int  `json:"faults"`
 	Convergences []time.Duration `json:"convergences"`
@@ -104,6 +106,7 @@ func (r *Report) Print(w io.Writer) {
 			line("", "%s", example)
 		}
 		line("faults", "%s", tally(r.Faults))
+		line("deletions", "%d commands succeeded", r.Commands)
 	}
 	line("rows", "%d saved, %d checked in answers; complete read-backs: %d", r.RowsSaved, r.RowsChecked, r.Sweeps)
 	line("shards", "%d, then up to %d; up to %d stand-ins", r.FirstShards, r.MostShards, r.MostStandIns)

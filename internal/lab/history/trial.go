@@ -53,6 +53,8 @@ type trial struct {
 	faults  []fault
 	// deck has the faults that are yet to lead an episode. Each leads one before any leads a second.
 	deck []fault
+	// doomed are the tokens of the tenant that is deleted.
+	doomed Tokens
 	// spared, if set, is no episode's victim.
 	spared *harness.Node
 }
@@ -123,6 +125,7 @@ func (t *trial) target(ctx context.Context, local Local) (Target, error) {
 	if authority == "" {
 		return target, nil
 	}
+	target.Tenants[doomedTenant] = Tokens{}
 	for tenant := range target.Tenants {
 		tokens, err := authority.AddTokens([]creds.Grant{{Access: creds.Read, Tenant: tenant}, {Access: creds.Write, Tenant: tenant}})
 		if err != nil {
@@ -130,18 +133,22 @@ func (t *trial) target(ctx context.Context, local Local) (Target, error) {
 		}
 		target.Tenants[tenant] = Tokens{Read: tokens[0], Write: tokens[1]}
 	}
+	t.doomed = target.Tenants[doomedTenant]
+	delete(target.Tenants, doomedTenant) // it has no share of the load
 	sleep(ctx, creds.ReloadEvery)
 	return target, target.Trust(filepath.Join(authority.NodeDir(), creds.CAFile), authority.AdminTokenFile())
 }
 
 func (t *trial) run(ctx context.Context) error {
-	stop := t.start(ctx)
+	stop, stopMeddling := t.start(ctx), t.meddle(ctx, t.doomed)
 	defer stop()
+	defer stopMeddling()
 	for sleep(ctx, calm); t.record.now() < t.load.Duration; sleep(ctx, calm) {
 		if err := t.nextEpisode(ctx); err != nil {
 			return err
 		}
 	}
+	stopMeddling()
 	return t.prove(ctx, stop)
 }
 

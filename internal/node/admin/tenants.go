@@ -23,8 +23,8 @@ const (
 	// Nodes that it does not need are given spreadCourtesy.
 	spreadTimeout, spreadCourtesy = 15 * time.Second, 2 * time.Second
 	spreadPoll                    = 25 * time.Millisecond
-	// searchEvery is how often a reopening searches again, within spreadTimeout, while nodes are erasing the tenant.
-	searchEvery = 2 * time.Second
+	// A reopening searches every searchEvery while nodes erase the tenant. erasePatience outlasts a transfer's hold on a file.
+	searchEvery, erasePatience = 2 * time.Second, 45 * time.Second
 	// changeAttempts is how often a change is tried while others overtake it.
 	changeAttempts = 3
 )
@@ -187,11 +187,11 @@ func (a *Admin) awaitErased(ctx context.Context, name string) error {
 	}
 	rt := a.cfg.Runtime
 	for began := rt.Uptime(); ; {
-		left := a.usage.Search(ctx, rules, name)
-		if len(left) == 0 {
+		silent, left := a.usage.Search(ctx, rules, name)
+		if left = append(silent, left...); len(left) == 0 {
 			return nil
 		}
-		if rt.Uptime()-began > spreadTimeout || !sched.Sleep(ctx, rt, searchEvery) {
+		if len(silent) > 0 || rt.Uptime()-began > erasePatience || !sched.Sleep(ctx, rt, searchEvery) {
 			return refuse(http.StatusConflict, "tenant %q cannot be reopened until every node has shown that its rows are gone: %s. "+
 				"Start or forget any node that is down, and repeat `stemma tenants delete --now` if rows stay", name, strings.Join(shortened(left), "; "))
 		}

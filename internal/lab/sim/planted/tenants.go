@@ -140,9 +140,9 @@ var tenantBugs = []bug{
 		{"node/ingest/relay.go", "r.view.OverhearTenants(answer.Tenants)", "_ = answer"},
 	}},
 	{"tenants: a name is reopened past a silent node", "TestANameIsReopenedOnlyOnceEveryNodeHasErasedItsRows", []edit{
-		{"node/admin/usage/remnants.go", "append(silent, ", "append(silent[:0], "},
+		{"node/admin/usage/remnants.go", "return silent, ", "return silent[:0], "},
 	}},
 	{"tenants: a name is reopened over its rows", "TestANameIsNotReopenedOverRowsThatAreLaterThanItsPurge", []edit{
-		{"node/admin/tenants.go", "if len(left) == 0 {", "if len(left) >= 0 {"},
+		{"node/admin/tenants.go", "len(left) == 0 {", "len(left) >= 0 {"},
 	}},
 }

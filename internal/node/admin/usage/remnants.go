@@ -33,10 +33,11 @@ func (c *Counter) serveRemnants(ctx context.Context, purges *tenant.Purges) (*[]
 	})), err
 }
 
-// Search has every node that is not forgotten look for the rows of a tenant that is deleted for good. It says where any may be left.
-func (c *Counter) Search(ctx context.Context, rules tenant.Rules, name string) []string {
+// Search has every node that is not forgotten look for the rows of a tenant that is deleted for good.
+// It says which nodes are silent, and where the others may have rows left.
+func (c *Counter) Search(ctx context.Context, rules tenant.Rules, name string) (silent, left []string) {
 	running, silent := c.rollCall(ctx)
-	return append(silent, c.remnants(ctx, running, rules, []string{name})...)
+	return silent, c.remnants(ctx, running, rules, []string{name})
 }
 
 // remnants says where rows may be left of the tenants that are deleted for good, or of those of them that are named.

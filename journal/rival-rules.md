@@ -40,6 +40,8 @@ The history checker deletes a tenant and undoes that throughout its faults.
 A node that had missed a `reopen` [reported rows as saved that were hidden](bugs/missed-reopen-takes-hidden-rows.md). Each shipment now names its sender's table, and the receipt has what that lacks, as a query's poll does.
 We had planned to send only the version, and fetch the rules. That adds a call which can fail, and with it a new way for a saved write to be refused. With the rules in the receipt, the coordinator and the relay pass them on with no code of their own.
 
+At first such a write got the 403 of a deleted tenant. A recorded run then found rows after an undo whose writes had been refused for good. It gets a 503 now, which promises nothing, and the retry gets the 403.
+
 ## Costs
 
 - Each time that all of control restarts, a cluster that has rules stores the table twice more on every node. One without any stores nothing.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"math"
 	"net/http"
 
@@ -10,38 +11,31 @@ import (
 // checkDeleted refuses the rows of a tenant that is deleted. Senders do not retry a 403.
 func (s *server) checkDeleted(name string) error {
 	if s.Tenant(name).Deletion != nil {
-		return errDeleted(name)
+		return fail(http.StatusForbidden, "tenant %q is deleted, and takes no rows", name)
 	}
 	return nil
 }
 
-func errDeleted(name string) error {
-	return fail(http.StatusForbidden, "tenant %q is deleted, and takes no rows", name)
-}
-
-// checkBatch is checkRule for rows that are about to be saved. By an old rule, they could outlast the tenant's purge.
+// checkBatch judges rows that are about to be saved. By an old rule, they could outlast the tenant's purge.
 func (s *server) checkBatch(q *request, batch *rows.Batch) error {
 	if s.RenewRule != nil {
 		if err := s.RenewRule(q.writeContext(), batch); err != nil {
 			return unavailable("%v", err)
 		}
 	}
-	return s.checkRule(q.lease.tenant, batch)
+	return cmp.Or(s.checkDeleted(q.lease.tenant), s.checkRule(q.lease.tenant, batch))
 }
 
-// checkRule refuses a batch of which the tenant's rule now hides any row. It is also called once
-// the batch is saved, since the members that saved it may have brought a later rule.
+// checkRule fails a batch of which the tenant's rule now hides any row. It is also called once the batch is saved, since the members
+// that saved it may have brought a later rule. That takes a 503: a 4xx would say that no row is stored, and an undo shows them.
 func (s *server) checkRule(name string, batch *rows.Batch) error {
 	rule := s.Tenant(name)
-	if rule.Deletion != nil {
-		return errDeleted(name)
-	}
 	if batch.Len() == 0 || rule.SureFrom() == math.MinInt64 {
 		return nil
 	}
 	switch oldest, _ := batch.Bounds(); {
 	case oldest < rule.From():
-		return unavailable("the rule of tenant %q changed during the write, and hides some of its rows; send it again", name)
+		return unavailable("the deletion or retention of tenant %q changed during the write, and hides some of its rows; send it again", name)
 	case oldest < rule.SureFrom():
 		return unavailable("the deletion or retention of tenant %q is unconfirmed; see `stemma tenants confirm`", name)
 	}

@@ -38,7 +38,7 @@ func TestRowsAreJudgedAgainOnceTheyAreSaved(t *testing.T) {
 		status int
 		text   string
 	}{
-		"a deletion":                 {tenant.Rule{Deletion: &tenant.Deletion{Stage: tenant.InGrace}}, http.StatusForbidden, "is deleted"},
+		"a deletion":                 {tenant.Rule{Deletion: &tenant.Deletion{Stage: tenant.InGrace}}, http.StatusServiceUnavailable, "send it again"},
 		"a reopening":                {tenant.Rule{Floor: now + 1}, http.StatusServiceUnavailable, "send it again"},
 		"an unconfirmed deletion":    {tenant.Rule{Unconfirmed: &tenant.Claim{Deletion: &tenant.Deletion{}}}, http.StatusServiceUnavailable, "unconfirmed"},
 		"a retention of older rows":  {tenant.Rule{Horizon: now}, http.StatusNoContent, ""},

@@ -112,7 +112,7 @@ func TestANameIsReopenedOnlyOnceEveryNodeHasErasedItsRows(t *testing.T) {
 	playTenants(t, func(s *story) {
 		s.c.Kill()
 		s.NoError(s.DeleteTenant(deleteNow))
-		s.ErrorContains(s.reopen(), "on "+string(s.c.ID))
+		s.ErrorContains(s.reopen(), "no answer from "+string(s.c.ID))
 		s.c.AwaitServing()
 		s.NoError(s.reopen())
 		s.Empty(s.doomedHolders())

@@ -36,7 +36,7 @@ func (c *Counter) serveRemnants(ctx context.Context, purges *tenant.Purges) (*[]
 // Search has every node that is not forgotten look for the rows of a tenant that is deleted for good.
 // It says which nodes are silent, and where the others may have rows left.
 func (c *Counter) Search(ctx context.Context, rules tenant.Rules, name string) (silent, left []string) {
-	running, silent := c.rollCall(ctx)
+	running, silent := c.rollCall(ctx, "no answer from")
 	return silent, c.remnants(ctx, running, rules, []string{name})
 }
 

@@ -99,7 +99,7 @@ func (c *Counter) Count(ctx context.Context, rules tenant.Rules, names ...string
 		}
 		keys = extent.RangesOf(ranges...)
 	}
-	running, missing := c.rollCall(ctx)
+	running, missing := c.rollCall(ctx, "the bytes on")
 	totals, uncounted := c.activity(ctx, keys, running)
 	if len(uncounted) > 0 {
 		missing = append(missing, "the rates and series of shards that no member could count")
@@ -115,8 +115,8 @@ func (c *Counter) Count(ctx context.Context, rules tenant.Rules, names ...string
 	return totals, append(missing, c.remnants(ctx, running, rules, names)...)
 }
 
-// rollCall returns the nodes that answer, and says what is missing for each that does not.
-func (c *Counter) rollCall(ctx context.Context) (running []quorum.NodeID, missing []string) {
+// rollCall returns the nodes that answer, and a line that begins with lacking for each that does not.
+func (c *Counter) rollCall(ctx context.Context, lacking string) (running []quorum.NodeID, missing []string) {
 	var nodes []quorum.NodeID
 	for _, n := range c.peers.View.Roster() {
 		if !n.Forgotten {
@@ -126,7 +126,7 @@ func (c *Counter) rollCall(ctx context.Context) (running []quorum.NodeID, missin
 	_, errs := ask.All(ctx, c.peers, pingMethod, nodes, &struct{}{}, pingTimeout)
 	for i, err := range errs {
 		if err != nil {
-			missing = append(missing, fmt.Sprintf("the bytes on %s: %v", nodes[i], err))
+			missing = append(missing, fmt.Sprintf("%s %s: %v", lacking, nodes[i], err))
 		} else {
 			running = append(running, nodes[i])
 		}

@@ -71,6 +71,7 @@ Windows that end every 20 s had hidden those edges, and shown 0 for both. Window
 - Resets are not counted at switches at all. Each twin's falls are spans of time, and the count is the fewest resets that explain them all.
 - Twins that are in phase can each have a row a millisecond inside both ends of a gap. Dropping only one of those counted a scrape twice, which a property test found.
 - Asking two missed scrapes of the fullest twin in a stretch ignored far rows of flaky twins: three that each missed 70% gave 1,106 for 3,000. A row two steps away now counts, of any twin.
+- A `smoothed` instant first took the fullest twin too. That changes from step to step, so after a series had ended its graph would go back and forth between two last values. It now keeps to the first twin.
 
 **Cost.**
 - A burst that no twin has rows on both sides of is lost, and one within a step that spans a switch is shared out by time. Of 117,900 windows of random pairs on real nodes,

@@ -8,3 +8,4 @@
 - **Fix.** A subquery that reads histograms is always computed by itself, and charged for the points and buckets that it really has.
 - **Cost.** The engine is started once more for each such subquery, and its points are copied once. A step whose points do not fit gets a 422.
 - **Test.** `TestAWindowOverAOneToOneJoinIsChargedForAllTheSeriesThatItTakesFrom`. Its first form only sampled the heap, and could miss the peak. It now also requires the refusal of a step that cannot fit.
+  With the collector stopping the world, 0.6.0 fails it with 80 MiB of a budget of 16.

@@ -31,7 +31,7 @@ func (c *call) smooth(ctx context.Context, turn *pace.Turn, u use, s *series, jo
 	s.samples = new(rows.Samples)
 	showing := false
 	for t, done := u.first, 1; t <= u.last; t, done = t+u.step, done+1 {
-		window := joined.Points("", t-u.width, t+u.ahead)
+		window := joined.Around(t, t-u.width, t+u.ahead)
 		window.Metric = s.labels
 		f, h, found := u.smoothAt(window, t, &notes)
 		switch extra := (rows.Extra{FloatHistogram: h}); {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
 )
 
 // Row is a row of one twin.
@@ -67,4 +68,30 @@ func (j *Joined) lastStep() run {
 		}
 	}
 	return run{}
+}
+
+// Around returns the window in which a smoothed instant selector finds its value at a time. It is that of the first twin whose
+// rows around that time have no two of another between them, or else of the one with the latest row up to it.
+func (j *Joined) Around(t, after, until int64) promql.Series {
+	j.enter(after, until)
+	var chosen run
+	newest := int64(math.MinInt64)
+	for i := range j.twins {
+		tw := &j.twins[i]
+		next, before := min(firstAfter(tw.live.Times, t), tw.to), int64(math.MaxInt64)
+		if next <= tw.from {
+			continue
+		} else if next < tw.to {
+			before = tw.time(next)
+		}
+		if last := tw.time(next - 1); !j.hasTwoRows(last, before) {
+			chosen = tw.whole()
+			break
+		} else if last > newest {
+			chosen, newest = tw.whole(), last
+		}
+	}
+	j.points.Floats, j.points.Histograms = j.points.Floats[:0], j.points.Histograms[:0]
+	j.addStored(chosen)
+	return j.points
 }

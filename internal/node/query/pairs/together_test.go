@@ -118,3 +118,15 @@ func TestASteadyRateIsExactWhateverBefallsOneTwinAtATime(t *testing.T) {
 		}
 	}
 }
+
+// The twin with the most rows changes from step to step, and a graph that followed it would go back and forth.
+func TestASmoothedInstantKeepsToTheLeaderWhileThatIsWell(t *testing.T) {
+	a, b := seconds(0, 1, 45, 2, 90, 3, 135, 4), seconds(20, 10, 65, 20, 110, 30, 155, 40)
+	for at := int64(0); at < 400_000; at += 1000 {
+		require.Equal(t, join(t, a).Around(at, at-lookback, at+lookback), join(t, a, b).Around(at, at-lookback, at+lookback), at)
+	}
+	missing := join(t, seconds(0, 1, 45, 2, 135, 4), b)
+	for at, first := range map[int64]int64{44_000: 0, 45_000: 20_000, 134_000: 20_000, 135_000: 0} {
+		require.Equal(t, first, missing.Around(at, at-lookback, at+lookback).Floats[0].T, at)
+	}
+}

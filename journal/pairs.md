@@ -46,7 +46,7 @@ between two that stood still was counted.
 | Elect a twin at write time, as Mimir does | Drops acknowledged rows, and does nothing for stored twins |
 | One twin for each window | On a prototype, `rate(x[5m])` was up to 32% low when both restarted in turn, and 52% when one replaced the other |
 | The fullest twin, the others before and after it, and nothing for a switch that neither saw | On a prototype, 6% and 10% low there. Gaps stayed unfilled, so a day's `max_over_time` missed all of one server's outage |
-| **The fullest twin, the others in any stretch that it missed, and extrapolation over what neither saw** | Built, in 950 lines. [The manual](../docs/pairs.md#what-a-query-sees) has the rule, and `oracle_test.go` has it again a row at a time |
+| **The fullest twin, the others in any stretch that it missed, and extrapolation over what neither saw** | Built, in about 1,000 lines. [The manual](../docs/pairs.md#what-a-query-sees) has the rule, and `oracle_test.go` has it again a row at a time |
 
 This is the worst error of `rate` on a steady counter, before and after. Each cell is of 202,400 windows over 200 pairs that scrape every 15 s, with random
 phases and up to 200 ms of jitter. Both rules were given the same rows.
@@ -75,6 +75,6 @@ Windows that end every 20 s had hidden those edges, and shown 0 for both. Window
 
 **Cost.**
 - A burst that no twin has rows on both sides of is lost, and one within a step that spans a switch is shared out by time. Of 117,900 windows of random pairs on real nodes,
-  half of them bursty, 12 bursty ones had an `increase` below what their inner rows show. The old rule, which subtracted, had none in the 39,300 that it was given.
+  half of them bursty, 8 had an `increase` below what their inner rows show: 7 for the first reason and 1 for the second. There were 12 before a twin that spans the window was preferred. The old rule, which subtracted, had none in the 39,300 that it was given.
 - One missed scrape is not filled, and the twin with the most rows leads even if it sorts second. `sum_over_time` over a window that is no multiple of the interval has the larger of the two counts.
 - During a rolling upgrade no replica joins twins for a node of the other release. Otherwise `sum_over_time(x[5m]) / count_over_time(x[5m])` could take one rule's rows and the other's count.

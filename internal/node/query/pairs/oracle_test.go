@@ -74,6 +74,12 @@ func (o *oracle) rows(after, before float64) (taken []sample) {
 		return most
 	} else if whole {
 		o.step = (most[count-1].t - most[0].t) / float64(count-1)
+		spans := func(own []sample) bool {
+			return len(own) > 1 && max(own[0].t-o.after, o.until-own[len(own)-1].t) < 1.1*o.step
+		}
+		if i := slices.IndexFunc(o.twins, spans); o.function != "" && !spans(most) && i >= 0 {
+			most = o.twins[i]
+		}
 	}
 	for i, s := range most {
 		if i == 0 || o.function == "" || o.function == "increase" && o.resetWithin(after, s.t) {

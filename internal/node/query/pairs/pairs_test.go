@@ -224,6 +224,7 @@ func TestWhatACounterCountsAcrossASwitch(t *testing.T) {
 		"a reset at the switch stays":              {seconds(1, 100, 11, 110, 21, 120), seconds(21, 120, 31, 10, 41, 20), 41, 1},
 		"a reset that both saw counts once":        {seconds(1, 100, 11, 110, 21, 10), seconds(16, 115, 26, 10, 41, 25), 41, 1},
 		"a reset that a gap hides is found":        {seconds(1, 1, 2, 2, 3, 3, 4, 4, 41, 27), seconds(4, 4, 14, 14, 24, 10, 34, 20, 41, 27), 41, 1},
+		"a twin that spans the window has a burst": {seconds(1, 50, 11, 50, 21, 50), seconds(1, 50, 41, 90), 41, 0},
 		"a burst in a twin's own gap is all there": {seconds(1, 50, 2, 50, 3, 50, 4, 50, 41, 90), seconds(3, 50, 13, 90, 23, 90, 33, 90), 41, 0},
 	} {
 		pair := join(t, c.a, c.b)

@@ -103,9 +103,20 @@ func (j *Joined) cover(p purpose) []run {
 		j.runs = append(j.runs, r)
 	default:
 		j.step = float64(r.last()-r.first()) / float64(r.len()-1)
+		// A twin that spans the window knows the change exactly, however few its rows.
+		for i := 0; p.whole && !j.spans(r) && i < len(j.twins); i++ {
+			if other := j.twins[i].whole(); j.spans(other) {
+				r = other
+			}
+		}
 		j.take(r, window)
 	}
 	return j.runs
+}
+
+// spans reports whether a run reaches both edges of the window.
+func (j *Joined) spans(r run) bool {
+	return r.len() > 1 && j.reaches(r.first()-j.after) && j.reaches(j.until-r.last())
 }
 
 // take adds a run of a stretch, and fills what it leaves.

@@ -26,6 +26,8 @@ const (
 	// wholeClaimOutputs is the widest claim that a short offer has whole. Were a split into 500
 	// fragments sent with each of them, fetching them one by one would cost 500 times 500 outputs.
 	wholeClaimOutputs = 16
+	// A short offer is chosen from at least leastConsidered parts, that would fill it offersConsidered times.
+	leastConsidered, offersConsidered = 16, 4
 )
 
 // Offer is how this node can supply a want.
@@ -74,7 +76,7 @@ func (s *Store) Offer(ctx context.Context, day extent.Day, want extent.Extent, t
 		return Offer{}, ErrClosed
 	}
 	for {
-		offer, parts, picks := s.cover(day, want)
+		offer, parts, picks := s.cover(day, want, terms.MaxBytes)
 		var sieves map[lineage.PartID]*Sieve
 		if terms.Sift {
 			sieves = sievesFor(parts, want, terms.Held, offer.Times)
@@ -116,20 +118,21 @@ func (o *Offer) narrowChain() {
 	o.Chain = lineage.Narrow(o.Chain, wholeClaimOutputs, ids...)
 }
 
-// cover picks and pins parts for want.
-func (s *Store) cover(day extent.Day, want extent.Extent) (offer Offer, parts []*Part, picks []lineage.Pick) {
+// cover picks and pins parts for want, or for enough of it to fill an offer of maxBytes.
+func (s *Store) cover(day extent.Day, want extent.Extent, maxBytes int64) (offer Offer, parts []*Part, picks []lineage.Pick) {
 	defer hold(s.covering)()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d := s.dayIfAny(day).settle(extent.All)
 	var live []lineage.Piece
+	share := firstShare(d.parts, want, maxBytes)
 	for _, p := range d.parts {
-		if p.Extent.Overlaps(want) {
+		if p.Extent.Overlaps(share) {
 			live = append(live, lineage.Piece{Part: p.ID, Extent: p.Extent, Bytes: p.Size})
 		}
 	}
 	if len(live) > 0 {
-		answers, chain := lineage.AnswerWants(s.claims(d), live, []lineage.Want{{Extent: want}})
+		answers, chain := lineage.AnswerWants(s.claims(d), live, []lineage.Want{{Extent: share}})
 		picks, offer.Chain = answers[0].Picks, chain
 	}
 	for _, pick := range picks {
@@ -140,6 +143,25 @@ func (s *Store) cover(day extent.Day, want extent.Extent) (offer Offer, parts []
 	offer.Times = d.known.Times.Only(extentOf(parts).IDs())
 	offer.Unflushed = want.Intersect(d.held).Subtract(d.inParts)
 	return offer, parts, picks
+}
+
+// firstShare returns want, cut down to the keys of the first parts if those alone would overfill an offer.
+// A cover chooses key by key, so it picks the same parts at those keys, and need not sweep hundreds of others.
+func firstShare(parts []*Part, want extent.Extent, maxBytes int64) extent.Extent {
+	var first []*Part
+	var bytes int64
+	for _, p := range parts {
+		if len(first) >= leastConsidered && bytes/offersConsidered > maxBytes {
+			return want.ClipTo(extentOf(first).Keys())
+		}
+		if !p.Extent.Overlaps(want) {
+			continue
+		}
+		if first = append(first, p); want.Contains(p.Extent) {
+			bytes += p.Size
+		}
+	}
+	return want
 }
 
 func (s *Store) fileByLiveID(key fileKey) *file {

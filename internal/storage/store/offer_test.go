@@ -21,6 +21,7 @@ func TestAShortOfferNamesOnlyItsOwnFragmentsOfAWideSplit(t *testing.T) {
 			want := ids(1, 1).Subtract(n.cell(today).Held)
 			offer, err := source.Offer(ctx, today, want, store.Terms{MaxBytes: 1})
 			require.NoError(t, err)
+			require.Len(t, want.Keys(), 1, "a fragment that has been begun is finished first")
 			if rounds < 30 {
 				require.Len(t, offer.Chain[len(offer.Chain)-1].Outputs, 1)
 			}

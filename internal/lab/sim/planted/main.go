@@ -8,7 +8,7 @@
 //
 // Run it from the root of the repository:
 //
-//	go run ./internal/lab/sim/planted [-only REGEXP] [-seeds N]
+//	go run ./internal/lab/sim/planted [-only REGEXP] [-seeds N] [-tail BYTES]
 package main
 
 import (
@@ -26,6 +26,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 )
+
+var shownBytes = flag.Int("tail", 500, "print this many bytes from the end of a story that did not catch its bug")
 
 var (
 	failedSeed = regexp.MustCompile(`(?m)^\s+\S+ seed \d+: `)
@@ -132,7 +134,7 @@ func (b bug) hunt(ctx context.Context, tests string, number, seeds int) error {
 	}
 	out := run("-test.run", "^"+b.caughtBy+"$", "-test.failfast", "-story")
 	if !strings.Contains(out, "--- FAIL: "+b.caughtBy) {
-		return fmt.Errorf("NOT CAUGHT by %s\n%s", b.caughtBy, out)
+		return fmt.Errorf("NOT CAUGHT by %s, which ended:\n%s", b.caughtBy, out[max(len(out)-*shownBytes, 0):])
 	}
 	report := fmt.Sprintf("caught: %s\n    by %s", b.name, b.caughtBy)
 	if found := verdict.FindStringSubmatch(out); found != nil {

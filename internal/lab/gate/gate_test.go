@@ -63,6 +63,20 @@ func TestNoTwoJobsShareACore(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestAnUntimedJobYieldsAndTakesNoCore(t *testing.T) {
+	allowed, err := allowedCores()
+	require.NoError(t, err)
+	cores, dir := slices.Repeat(allowed[:1], manyCores), t.TempDir()
+	// Neither can end until the other has begun.
+	untimed := script("a/untimed", `touch began; until test -e ended; do sleep 0.01; done; chrt -p $$; exit 1`)
+	timed := script("a/timed", `until test -e began; do sleep 0.01; done; touch ended`)
+	untimed.dir, untimed.untimed, timed.dir, timed.cores = dir, true, dir, manyCores
+	var printed strings.Builder
+	err = summarize(&printed, runAll(t.Context(), []job{untimed, timed}, cores, dir, io.Discard), 0)
+	require.EqualError(t, err, "1 of 2 jobs, in 0 s:\n    a/untimed")
+	require.Contains(t, printed.String(), "SCHED_IDLE")
+}
+
 func TestDealingLosesNoTest(t *testing.T) {
 	tests := strings.Fields("a b c d e")
 	for n := 1; n < 8; n++ {

@@ -16,13 +16,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// manyCores is the fewest on which other jobs always leave an untimed one enough to finish.
+const manyCores = 16
+
 // A job is one command, which has its cores to itself.
 type job struct {
 	name string // stage/what
 	// cores is how many it gets, or else all that there are.
 	cores int
-	dir   string
-	args  []string
+	// untimed says that its result does not depend on its speed. With manyCores it
+	// takes none, and runs at the lowest priority wherever other jobs are waiting.
+	untimed bool
+	dir     string
+	args    []string
 	// coresPerTest, if set, limits how many of a test program's tests run at once.
 	coresPerTest int
 	// mustRun names the tests that the log must show, since a program that runs none passes.
@@ -63,10 +69,19 @@ func runAll(ctx context.Context, jobs []job, cores []int, logs string, progress 
 	began, free, ended, running := time.Now(), slices.Clone(cores), make(chan result), 0
 	collect := func() {
 		r := <-ended
-		results, free, running = append(results, r), append(free, r.on...), running-1
+		results, running = append(results, r), running-1
+		if !r.untimed {
+			free = append(free, r.on...)
+		}
 		fmt.Fprintf(progress, "at %4.0f s: %v\n", time.Since(began).Seconds(), r)
 	}
 	for _, j := range jobs {
+		if j.untimed = j.untimed && len(cores) >= manyCores; j.untimed {
+			j.args = append([]string{"chrt", "--idle", "0", "env", fmt.Sprint("GOMAXPROCS=", j.cores)}, j.args...)
+			running++
+			go func() { ended <- j.run(ctx, cores, logs) }()
+			continue
+		}
 		n := min(j.cores, len(cores))
 		for len(free) < n {
 			collect()

@@ -1,6 +1,6 @@
 // Command gate runs the checks that a change must pass. It compiles first, and
-// then gives each job cores of its own, so that no test's timing depends on what
-// runs beside it. Every job runs to its end, and the failures are printed last.
+// then gives cores of its own to each job that has time limits, so that nothing
+// runs ahead of it. Every job runs to its end, and the failures are printed last.
 //
 // Run it through .ci/run, which installs the programs that the tests need:
 //

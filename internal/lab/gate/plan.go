@@ -27,13 +27,19 @@ const (
 	clusterCores = 4
 	// wideCores is what a job of many packages, seeds or clusters gets.
 	wideCores = 8
-	timeout   = "40m"
+	// laptopCores is what the README's command must manage with.
+	laptopCores = 4
+	timeout     = "40m"
 )
 
 var (
+	raceFlags = []string{"-race", "-tags=integration"}
+
 	history = regexp.MustCompile(`^TestHistoryKeeps`)
 	// heavy tests of test/ get wideCores, and start first.
-	heavy    = regexp.MustCompile(`^Test(HistoryKeeps|WideSplit|ScenariosOnS3)`)
+	heavy = regexp.MustCompile(`^Test(HistoryKeeps|ScenariosOnS3)`)
+	// long ones start before the rest, so that the run does not end by waiting for them.
+	long     = regexp.MustCompile(`^Test(WideSplit|NodeHealsUnaided|AFloodOfNewSeries|ARollingUpgrade|ClosureOf|BackupRestoreAndSalvage)`)
 	knownBug = regexp.MustCompile(`^TestKnown`)
 )
 
@@ -61,30 +67,32 @@ func plan(ctx context.Context, dir string, chosen []string) ([]job, error) {
 		return err
 	})
 	compiling.Go(func() (err error) {
-		flags := []string{"-race", "-tags=integration"}
 		if !wants("race", "history") {
 			return nil
 		}
-		if raceUnits, err = compileAll(ctx, raceBinary, flags...); err != nil {
+		if raceUnits, err = compileAll(ctx, raceBinary, raceFlags...); err != nil {
 			return err
 		}
-		compiling.Go(func() error { return prom.compile(ctx, flags...) })
-		return racing.compile(ctx, flags...)
+		compiling.Go(func() error { return prom.compile(ctx, raceFlags...) })
+		return racing.compile(ctx, raceFlags...)
 	})
 	if err := compiling.Wait(); err != nil {
 		return nil, err
 	}
 
-	var first, clusters, last []job
+	var first, clusters, shards []job
 	for _, test := range racing.tests {
 		stage := "race"
 		if history.MatchString(test) {
 			stage = "history"
 		}
-		if heavy.MatchString(test) {
-			first = append(first, racing.job(stage+"/"+test, wideCores, test))
-		} else {
-			clusters = append(clusters, racing.job(stage+"/"+test, clusterCores, test))
+		switch name := stage + "/" + test; {
+		case heavy.MatchString(test):
+			first = append(first, racing.job(name, wideCores, test))
+		case long.MatchString(test):
+			clusters = slices.Insert(clusters, 0, racing.job(name, clusterCores, test))
+		default:
+			clusters = append(clusters, racing.job(name, clusterCores, test))
 		}
 	}
 	for _, test := range known.tests {
@@ -93,29 +101,34 @@ func plan(ctx context.Context, dir string, chosen []string) ([]job, error) {
 		}
 	}
 	for i, tests := range deal(prom.tests, promShards) {
-		last = append(last, prom.job(fmt.Sprint("race/prom-", i+1), 2, tests...))
+		shards = append(shards, prom.job(fmt.Sprint("race/prom-", i+1), 2, tests...))
+	}
+	untimed := []job{
+		{name: "lint/vet", args: []string{"go", "vet", "-tags=integration,known", "./..."}},
+		{name: "lint/golangci", args: []string{"golangci-lint", "run", "./..."}},
+		// TestSeeds has a job of its own, whose first 200 seeds are those that it would run here.
+		{name: "test/simulator", args: goTest("-skip=^TestSeeds$", simulator)},
+		{name: "sim/seeds", args: goTest("-run=^TestSeeds$", simulator, "-v", "-seeds=500")},
+		{name: "sim/planted", args: []string{"go", "run", simulator + "/planted"}},
+		{name: "model/all", args: []string{"go", "run", "./internal/lab/model"}},
+	}
+	for i := range untimed {
+		untimed[i].cores, untimed[i].untimed = wideCores, true
 	}
 	whole := []job{
-		// TestSeeds has a job of its own, whose first 200 seeds are those that it would run here.
-		goTest("test/simulator", "-skip=^TestSeeds$", simulator),
-		goTest("sim/seeds", "-run=^TestSeeds$", simulator, "-v", "-seeds=500"),
-		{name: "sim/planted", cores: wideCores, args: []string{"go", "run", simulator + "/planted"}},
-		{name: "model/all", cores: 4, args: []string{"go", "run", "./internal/lab/model"}},
-		// Only without the race detector can these check their limits on memory.
-		goTest("test/processes", processTests),
-		goTest("test/packages", without(plainUnits, processTests, simulator)...),
 		// A simulated cluster runs one task at a time, and so has no races to find.
-		goTest("race/packages", slices.Concat([]string{"-race", "-tags=integration"}, without(raceUnits, processTests, simulator, promAPI))...),
-		{name: "quick/readme", cores: wideCores, args: []string{"go", "test", "-short", "-count=1", "./..."}},
-		{name: "lint/golangci", cores: wideCores, args: []string{"golangci-lint", "run", "./..."}},
-		{name: "lint/vet", cores: wideCores, args: []string{"go", "vet", "-tags=integration,known", "./..."}},
+		{name: "race/packages", cores: wideCores, args: goTest(slices.Concat(raceFlags, without(raceUnits, processTests, simulator, promAPI))...)},
+		// Only without the race detector can these check their limits on memory.
+		{name: "test/processes", cores: wideCores, args: goTest(processTests)},
+		{name: "test/packages", cores: laptopCores, args: goTest(without(plainUnits, processTests, simulator)...)},
+		{name: "quick/readme", cores: laptopCores, args: []string{"go", "test", "-short", "-count=1", "./..."}},
 	}
-	return slices.DeleteFunc(slices.Concat(first, whole, last, clusters), func(j job) bool { return !wants(j.stage()) }), nil
+	return slices.DeleteFunc(slices.Concat(untimed, first, whole, shards, clusters), func(j job) bool { return !wants(j.stage()) }), nil
 }
 
-// goTest is a job that runs `go test` afresh. The lint stage does its vetting.
-func goTest(name string, args ...string) job {
-	return job{name: name, cores: wideCores, args: append([]string{"go", "test", "-count=1", "-vet=off", "-timeout=" + timeout}, args...)}
+// goTest is the command that runs tests afresh. The lint stage does its vetting.
+func goTest(args ...string) []string {
+	return append([]string{"go", "test", "-count=1", "-vet=off", "-timeout=" + timeout}, args...)
 }
 
 // compileAll fills Go's cache with every package and its tests, and builds the

@@ -29,7 +29,11 @@ func (r result) String() string {
 	if r.err != nil {
 		verdict = "FAILED"
 	}
-	return fmt.Sprintf("%s in %3.0f s, %4.0f CPU-s, on %d cores: %s", verdict, r.took.Seconds(), r.cpu.Seconds(), len(r.on), r.name)
+	cores := fmt.Sprint(len(r.on))
+	if r.untimed {
+		cores = "spare"
+	}
+	return fmt.Sprintf("%s in %3.0f s, %4.0f CPU-s, on %s cores: %s", verdict, r.took.Seconds(), r.cpu.Seconds(), cores, r.name)
 }
 
 // summarize prints the slowest jobs, the packages that passed, and the log of

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestBenchPoolsHeals(t *testing.T) {
@@ -39,4 +40,16 @@ func TestBenchRefusesWhatItCannotPool(t *testing.T) {
 	refuse(t, stemma(ctx, "bench", "recover", "rot", "--pooled"), "cannot be pooled")
 	refuse(t, stemma(ctx, "bench", "heal", "--busy=0.8"), "needs --pooled")
 	refuse(t, stemma(ctx, "bench", "heal", "--node-cores=2000"), "for the load")
+}
+
+func TestBenchLosesADiskAmongUnevenOnes(t *testing.T) {
+	if unix.Access("/sys/fs/cgroup/blkio/cgroup.procs", unix.W_OK) != nil {
+		t.Skip("needs root, and the blkio controller of cgroup v1")
+	}
+	report := figures(parallel(t), t, "recover", "lost-disk", "--dir", t.TempDir(), "--pooled", "--requests=2", "--slow-receiver=0.5",
+		"--uneven=0.1", "--nodes=6", "--size=0.01", "--days=3", "--tenants=10", "--live=1000", "--queries=20", "--calm=300ms", "--disk-rate=20MB")
+	require.InDelta(t, 2.0/3, report["roofline_disk_speeds"], 0.001)
+	for _, figure := range []string{"share_of_roofline", "calm_write_count", "proven_rows"} {
+		require.Positive(t, report[figure], figure)
+	}
 }

@@ -117,7 +117,7 @@ type benchHeal struct {
 	Span      int           `help:"Steps in one request of the backlog." default:"1"`
 	Midnight  bool          `help:"Lay the backlog across a UTC midnight."`
 	Live      float64       `help:"Rows a second that keep arriving." default:"100000"`
-	Queries   float64       `help:"Checked queries a second. With --pooled, the default is 1000." default:"200"`
+	Queries   *float64      `help:"Checked queries a second. Default: 200, or 1000 with --pooled."`
 	Window    time.Duration `help:"How long to watch the calm, and then the absence." default:"5s"`
 	RoundTrip time.Duration `help:"Delay to add to each round trip between nodes."`
 	Mbit      int64         `help:"Cap on the Mbit/s that a node gets from the others."`
@@ -128,11 +128,21 @@ func (c *benchHeal) Validate() error {
 	if c.Series < 1 || c.Live <= 0 || c.Window <= 0 {
 		return errors.New("--series, --live and --window must be above 0")
 	}
-	if bool(c.Pooled) && (c.Fault == bench.Flip || c.Midnight || c.ClickHouse != "" || c.Queries == 0) {
+	if c.Pooled && (c.Fault == bench.Flip || c.Midnight || c.ClickHouse != "" || c.queries() == 0) {
 		return errors.New("--pooled needs queries, and cannot go with --fault=flip, --midnight or --clickhouse")
 	}
 	return errors.Join(c.validate(),
-		notNegative(float64(c.Before), float64(c.Backlog), c.Queries, float64(c.Mbit), float64(c.Lifetime), float64(c.History)))
+		notNegative(float64(c.Before), float64(c.Backlog), c.queries(), float64(c.Mbit), float64(c.Lifetime), float64(c.History)))
+}
+
+func (c *benchHeal) queries() float64 {
+	switch {
+	case c.Queries != nil:
+		return *c.Queries
+	case c.Pooled:
+		return bench.DefaultPooledQueries
+	}
+	return 200
 }
 
 func (c *benchHeal) Run(ctx context.Context) error {
@@ -144,7 +154,7 @@ func (c *benchHeal) Run(ctx context.Context) error {
 	heal := bench.Heal{
 		Fault: c.Fault, Workload: c.config(c.Series), Disorder: loadgen.Disorder(c.disorderFlags),
 		Before: c.Before, Backlog: c.Backlog, Span: c.Span, Midnight: c.Midnight,
-		Live: c.Live, Queries: c.Queries, Window: c.Window, SkipProof: c.SkipProof, Pool: c.pooling(),
+		Live: c.Live, Queries: c.queries(), Window: c.Window, SkipProof: c.SkipProof, Pool: c.pooling(),
 	}
 	if c.ClickHouse != "" {
 		return c.print(heal.RunClickHouse(ctx, env, c.programs()))

@@ -24,8 +24,8 @@ func (f placeFlags) place(env bench.Env) bench.Env {
 // poolFlags repeat a heal until its tails can be trusted.
 type poolFlags struct {
 	placeFlags
-	Pooled    pooledFlag    `group:"Pooled" help:"Send many small requests, count only those due during a heal, and repeat the heal until there are enough."`
-	Writes    float64       `group:"Pooled" help:"Writes a second." default:"2000"`
+	Pooled    bool          `group:"Pooled" help:"Send many small requests, count only those due during a heal, and repeat the heal until there are enough."`
+	Writes    float64       `group:"Pooled" help:"Writes a second. Default: 2000, or the usual number in lost-disk."`
 	Requests  int           `group:"Pooled" help:"How many writes, and how many queries, are enough." default:"3000"`
 	Busy      float64       `group:"Pooled" placeholder:"SHARE" help:"Speed the load up until the nodes' cores are this busy, such as 0.8."`
 	Admit     string        `group:"Pooled" help:"The probe after which a node that has returned gets clients: ${enum}." enum:"ready,serving" default:"ready"`
@@ -35,11 +35,11 @@ type poolFlags struct {
 
 func (f poolFlags) validate() error {
 	switch {
-	case f.Writes <= 0 || f.Requests < 1 || f.CheckRows < 0:
-		return errors.New("--writes and --requests must be above 0, and --check-rows at least 0")
+	case f.Writes < 0 || f.Requests < 1 || f.CheckRows < 0:
+		return errors.New("--requests must be above 0, and --writes and --check-rows at least 0")
 	case f.Busy < 0 || f.Busy >= 1:
 		return errors.New("--busy is a share of the cores, such as 0.8")
-	case (f.Busy > 0 || f.After != 0) && !bool(f.Pooled):
+	case (f.Busy > 0 || f.After != 0) && !f.Pooled:
 		return errors.New("each of --busy and --after needs --pooled")
 	}
 	return nil
@@ -52,19 +52,12 @@ func (f poolFlags) pooling() *bench.Pooling {
 	return &bench.Pooling{Writes: f.Writes, Requests: f.Requests, Busy: f.Busy, Admit: f.Admit, After: f.After, CheckRows: f.CheckRows}
 }
 
-// pooledFlag and denseFlag change the defaults of other flags.
-type (
-	pooledFlag bool
-	denseFlag  bool
-)
-
-func (pooledFlag) BeforeResolve(ctx *kong.Context, given *kong.Path) error {
-	return preset(ctx, given, map[string]any{"queries": "1000"})
-}
+// denseFlag changes the defaults of other flags.
+type denseFlag bool
 
 func (denseFlag) BeforeResolve(ctx *kong.Context, given *kong.Path) error {
 	return preset(ctx, given, map[string]any{
-		"pooled": "true", "queries": "1000", "series": "7500000", "tenants": "200", "lifetime": "720", "live": "375000",
+		"pooled": "true", "series": "7500000", "tenants": "200", "lifetime": "720", "live": "375000",
 		"before": "4", "backlog": "40", "span": "10", "window": "20s", "after": "40s", "check-rows": "20000000",
 	})
 }

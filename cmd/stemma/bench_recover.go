@@ -25,6 +25,7 @@ type benchRecover struct {
 	localFlags
 	timelineFlag
 	poolFlags
+	lostDiskFlags
 	Case      string  `arg:"" help:"One of ${enum}." enum:"cells,parts,slow-source,s3,compacted,past-barrier,rot,scrub,frozen-zone,zone-return,lost-disk,read-only,full-disk,hung-disk,unreachable,slow-disk,slow-link,two-slow-links,flap,strain,old-queries"`
 	Size      float64 `help:"Share of the full case: its rows, tenants, nodes and waits. 0.05 is a quick look." default:"1"`
 	SkipProof bool    `help:"Read every row back without first wiping two zones."`
@@ -41,12 +42,23 @@ type benchRecover struct {
 	Hold     time.Duration `group:"In place of the case's own" help:"How long the fault lasts."`
 }
 
+// lostDiskFlags are for the case lost-disk.
+type lostDiskFlags struct {
+	Uneven       float64 `group:"For lost-disk" placeholder:"SHARE" help:"Let each disk's cap differ by up to this share, either way, such as 0.1."`
+	SlowReceiver float64 `group:"For lost-disk" placeholder:"SHARE" help:"Give one other disk of the lost one's zone only this share of the cap, such as 0.33."`
+	Fit          bool    `group:"For lost-disk" help:"Also run with a third of the series, and fit time = start + bytes / speed."`
+}
+
 func (c *benchRecover) Validate() error {
 	switch {
 	case c.Size <= 0:
 		return errors.New("--size must be above 0")
 	case c.Uncapped && c.Case != "zone-return":
 		return errors.New("--uncapped is for zone-return")
+	case c.lostDiskFlags != lostDiskFlags{} && c.Case != "lost-disk":
+		return errors.New("--uneven, --slow-receiver and --fit are for lost-disk")
+	case min(c.Uneven, c.SlowReceiver) < 0 || max(c.Uneven, c.SlowReceiver) >= 1:
+		return errors.New("--uneven and --slow-receiver are shares, at least 0 and below 1")
 	case c.Days > 90:
 		return errors.New("--days must be at most 90, the default retention")
 	}
@@ -58,7 +70,7 @@ func (c *benchRecover) Run(ctx context.Context) error {
 	recovery := bench.Recovery{
 		Case: c.Case, Size: c.Size, SkipProof: c.SkipProof, Nodes: c.Nodes, Tenants: c.Tenants, Series: c.Series, Days: c.Days,
 		Live: c.Live, Queries: c.Queries, DiskRate: int64(c.DiskRate), Calm: c.Calm, Hold: c.Hold,
-		Uncapped: c.Uncapped, Pool: c.pooling(),
+		Uncapped: c.Uncapped, Pool: c.pooling(), Uneven: c.Uneven, SlowReceiver: c.SlowReceiver, Fit: c.Fit,
 	}
 	return c.print(c.save(recovery.Run(ctx, c.place(c.env()))))
 }

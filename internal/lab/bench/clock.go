@@ -13,25 +13,35 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
+// A full-size disk holds fullDiskBytes, and moves fullDiskRate of them in a second.
+const fullDiskBytes, fullDiskRate = 5e12, 150 * mebibyte
+
 // goal is a state of a cluster that a clock runs until.
 type goal struct {
 	name    string
 	reached func(admin.AnyStatus) bool
+	see     func(admin.Status) // may be nil
 }
 
 var (
-	converged = goal{"converged", func(s admin.AnyStatus) bool { return s.Converged }}
+	converged = goal{name: "converged", reached: func(s admin.AnyStatus) bool { return s.Converged }}
 	// threeCopies takes the word "converged" from a build that does not have this one.
-	threeCopies = goal{"three copies", func(s admin.AnyStatus) bool {
+	threeCopies = goal{name: "three copies", reached: func(s admin.AnyStatus) bool {
 		if s.ThreeCopies == nil {
 			return s.Converged
 		}
 		return *s.ThreeCopies
 	}}
-	atRest = goal{"at rest", func(s admin.AnyStatus) bool {
+	atRest = goal{name: "at rest", reached: func(s admin.AnyStatus) bool {
 		return settled(s.Status) == nil && (s.BytesToMove == nil || *s.BytesToMove == 0)
 	}}
 )
+
+// seenBy returns the goal with a function, which may be nil, that is shown each status on the way.
+func (g goal) seenBy(see func(admin.Status)) goal {
+	g.see = see
+	return g
+}
 
 // await asks for the status until the goal is reached, and returns that status. Each call costs every node
 // some work, so the pause grows with the cluster and with the wait, of which it stays a small share.
@@ -39,7 +49,10 @@ func (g goal) await(ctx context.Context, client *admin.Client) (status admin.Any
 	const pausesInWait, pausePerNode = 40, 2 * time.Millisecond
 	began := time.Now()
 	err = harness.Await(ctx, "the status "+g.name, 0, func(ctx context.Context) error {
-		if status, err = client.AnyStatus(ctx); err == nil && g.reached(status) {
+		if status, err = client.AnyStatus(ctx); err == nil && g.see != nil {
+			g.see(status.Status)
+		}
+		if err == nil && g.reached(status) {
 			return nil
 		}
 		loadgen.Sleep(ctx, max(time.Since(began)/pausesInWait, time.Duration(max(1, len(status.Nodes)))*pausePerNode))
@@ -49,12 +62,14 @@ func (g goal) await(ctx context.Context, client *admin.Client) (status admin.Any
 }
 
 // addDiskSpeeds records the rate of a rebuild in units of one disk's, beside its roofline: every other disk
-// of the lost one's zone writing, with a third of each left to requests.
-func (r *Report) addDiskSpeeds(lostBytes, diskRate int64, zoneNodes int, seconds float64) {
-	const shareForRebuild, fullDiskBytes, fullDiskRate = 2.0 / 3, 5e12, 150 * mebibyte
+// of the lost one's zone writing, with a third of each left to requests. otherDisks is their rate together, in the same units.
+func (r *Report) addDiskSpeeds(lostBytes, diskRate int64, otherDisks, seconds float64) {
+	const shareForRebuild = 2.0 / 3
 	speeds := float64(lostBytes) / seconds / float64(diskRate)
 	r.add("disk_speeds", speeds)
-	r.add("roofline_disk_speeds", float64(max(1, zoneNodes-1))*shareForRebuild)
+	roofline := max(1, otherDisks) * shareForRebuild
+	r.add("roofline_disk_speeds", roofline)
+	r.add("share_of_roofline", speeds/roofline)
 	r.add("implied_minutes_for_5_tb", fullDiskBytes/(speeds*fullDiskRate)/time.Minute.Seconds())
 }
 

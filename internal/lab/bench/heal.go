@@ -215,7 +215,7 @@ func (h *healRun) heal(ctx context.Context) error {
 			bringBack = h.victim.Resume
 		}
 		if h.pool != nil {
-			seconds, status, err := h.pool.timeHeal(ctx, bringBack)
+			seconds, status, err := h.pool.timeHeal(ctx, nil, bringBack)
 			h.seconds, h.fetched = seconds, h.victim.In(status).RepairBytesIn-h.fetched
 			return err
 		}

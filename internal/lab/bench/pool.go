@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	maxPooledHeals = 32
+	// DefaultPooledQueries is the number of queries a second, and defaultPooledWrites that of writes.
+	DefaultPooledQueries, defaultPooledWrites = 1000, 2000
+	maxPooledHeals                            = 32
 	// pooledSenders keep 2,000 writes a second leaving on time while answers take half a second.
 	pooledSenders = 1000
 	// onTime is the most by which a load that is keeping up sends a request late.
@@ -27,7 +29,7 @@ const (
 // Pooling judges a heal by the requests that fall due between the nodes' return and three copies.
 // One heal has too few for a p99, so it is repeated.
 type Pooling struct {
-	Writes   float64 // a second
+	Writes   float64 // a second; 0 is the default
 	Requests int     // of each kind, after which the heals end
 	// Busy, if set, speeds the load up until the nodes that stay use this share of their CPUs.
 	Busy float64
@@ -49,7 +51,7 @@ func (p Pooling) topSpeed() float64 {
 // shape cuts a workload of some rows a second into enough requests, and fits the steps of all heals into the open day.
 func (p Pooling) shape(cfg loadgen.Config, live float64, before, backlog int) loadgen.Config {
 	const longestRun = 20 * time.Minute
-	cfg.RequestRows = max(1, int(live/p.Writes))
+	cfg.RequestRows = max(1, int(live/cmp.Or(p.Writes, defaultPooledWrites)))
 	return inOpenDay(cfg, before+maxPooledHeals*backlog+stepsIn(longestRun, live*p.topSpeed(), cfg.Series))
 }
 
@@ -73,6 +75,9 @@ type pool struct {
 	// The writes of the first driver are judged, and the queries of all.
 	drivers []*loadgen.Driver
 
+	// maxHeals ends the heals even if there are too few requests.
+	maxHeals int
+
 	calm    window
 	calmP99 time.Duration // of writes or of queries, whichever is higher
 	heals   []window
@@ -90,7 +95,7 @@ func newPool(p Pooling, env Env, r *Report, c *harness.Cluster, victims []*harne
 		}
 	}
 	r.Name += ", pooled"
-	return &pool{Pooling: p, env: env, report: r, c: c, victims: victims, drivers: drivers}
+	return &pool{Pooling: p, env: env, report: r, c: c, victims: victims, drivers: drivers, maxHeals: maxPooledHeals}
 }
 
 func (p *pool) use(nodes []*harness.Node) { p.drivers[0].Client.Use(harness.URLs(nodes...)...) }
@@ -119,7 +124,7 @@ func (p *pool) watchCalm(ctx context.Context, d time.Duration) error {
 		return err
 	}
 	p.env.say("watching the calm")
-	calm, err := p.report.watchCalm(ctx, d, p.c, p.drivers[0], serving, p.Busy)
+	calm, err := p.report.watchCalm(ctx, max(d, p.timeForEnough(ctx, d/3)), p.c, p.drivers[0], serving, p.Busy)
 	writes, queries := p.drivers[0].Writes.Summarize(calm.sawEnd), p.drivers[0].Queries.Summarize(calm.sawEnd)
 	p.calm, p.calmP99 = calm, time.Duration(max(writes.P99, queries.P99)*float64(time.Millisecond))
 	return err
@@ -145,6 +150,15 @@ func (p *pool) settle(ctx context.Context, look time.Duration) error {
 	return ctx.Err()
 }
 
+// timeForEnough looks at the load, and returns the time in which it makes enough requests of each kind, with a tenth to spare.
+func (p *pool) timeForEnough(ctx context.Context, look time.Duration) time.Duration {
+	const longest = 2 * time.Minute
+	w := wait(ctx, look)
+	t := p.traffic()
+	fewest := min(len(t.writes.during(w)), len(t.queries.during(w)))
+	return min(look*time.Duration(p.Requests*11/10)/time.Duration(max(1, fewest)), longest)
+}
+
 // leave takes clients away from the victims, as a load balancer would.
 func (p *pool) leave(ctx context.Context) {
 	p.use(p.c.Without(p.victims...))
@@ -152,8 +166,8 @@ func (p *pool) leave(ctx context.Context) {
 }
 
 // timeHeal calls begin, and returns the seconds from then until three copies, and the status that showed them.
-// Each victim gets its share of the clients as soon as it passes its probe.
-func (p *pool) timeHeal(ctx context.Context, begin func() error) (float64, admin.Status, error) {
+// Each victim gets its share of the clients as soon as it passes its probe. see is as for goal.seenBy.
+func (p *pool) timeHeal(ctx context.Context, see func(admin.Status), begin func() error) (float64, admin.Status, error) {
 	p.catchUp(ctx)
 	healing := window{from: time.Now()}
 	if err := begin(); err != nil {
@@ -162,7 +176,7 @@ func (p *pool) timeHeal(ctx context.Context, begin func() error) (float64, admin
 	admitted := admit(ctx, p.c, p.drivers[0].Client, p.victims, p.Admit)
 	var status admin.AnyStatus
 	err := p.victims[0].Watch(ctx, func(ctx context.Context) (err error) {
-		status, err = threeCopies.await(ctx, p.c.Nodes[0].Admin)
+		status, err = threeCopies.seenBy(see).await(ctx, p.c.Nodes[0].Admin)
 		return err
 	})
 	healing.to = time.Now()
@@ -236,12 +250,12 @@ func (p *pool) repeat(ctx context.Context, round func(context.Context) (int64, e
 	var outcomes []outcome
 	base := *p.report
 	base.Figures, base.Misses = slices.Clip(base.Figures), slices.Clip(base.Misses)
-	for enough := false; !enough && len(p.heals) < maxPooledHeals; {
+	for enough := false; !enough && len(p.heals) < p.maxHeals; {
 		*p.report = base
-		bytes, err := round(ctx)
-		if err == nil {
-			_, err = converged.await(ctx, p.c.Nodes[0].Admin)
+		if _, err := converged.await(ctx, p.c.Nodes[0].Admin); err != nil {
+			return 0, 0, err
 		}
+		bytes, err := round(ctx)
 		if err != nil {
 			return 0, 0, err
 		}
@@ -305,7 +319,8 @@ func (r *Report) addPooled(t traffic, calm window, heals []window, returned []st
 	}
 	r.Timeline = t.timeline(phases...)
 	r.Headline = []string{
-		"heals", "heal_seconds", "share_of_plain_copy_rate", "share_of_busiest_disks_rate",
+		"heals", "heal_seconds", "disk_speeds", "share_of_roofline", "eta_worst_error", "fit_start_seconds", "fit_disk_speeds",
+		"share_of_plain_copy_rate", "share_of_busiest_disks_rate",
 		"write_p99_over_calm", "healing_write_p99_ms", "calm_write_p99_ms",
 		"query_p99_over_calm", "healing_query_p99_ms", "calm_query_p99_ms",
 		"failed", "useful_seconds", "live_heap_bytes_per_series", "calm_rows_per_cpu_second", "calm_busy_share", "load_factor",

@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -19,6 +21,7 @@ type rebuildTrace struct {
 type fetchedAt struct {
 	at    time.Time
 	bytes int64
+	eta   float64 // seconds that the status said were left, or 0 if it did not say
 }
 
 func newRebuildTrace(lost admin.NodeStatus, before admin.Status) *rebuildTrace {
@@ -37,7 +40,7 @@ func (t *rebuildTrace) note(status admin.Status, at time.Time) {
 		t.fetched[n.ID] = max(t.fetched[n.ID], n.RepairBytesIn-t.earlier[n.ID])
 		total += t.fetched[n.ID]
 	}
-	t.totals = append(t.totals, fetchedAt{at, total})
+	t.totals = append(t.totals, fetchedAt{at, total, status.Progress.ETASeconds})
 }
 
 // addRebuild records a trace of a rebuild that began at some time and took some seconds.
@@ -66,4 +69,51 @@ func (r *Report) addRebuild(t *rebuildTrace, began time.Time, seconds float64) {
 		}
 	}
 	r.add("heal_seconds", seconds)
+	r.addETA(t, began, seconds)
+}
+
+// addETA records how far the statuses' estimates were from the time that was really left, from a fifth of the way on.
+// An error is a share of that time, or near the end of a tenth of the whole. A status without an estimate has said 0.
+func (r *Report) addETA(t *rebuildTrace, began time.Time, seconds float64) {
+	const maxError = 0.3
+	var errs []float64
+	var absent float64
+	for _, seen := range t.totals[:max(0, len(t.totals)-1)] { // the last has three copies
+		if left := seconds - seen.at.Sub(began).Seconds(); left <= seconds*4/5 {
+			if errs = append(errs, math.Abs(seen.eta-left)/max(left, seconds/10)); seen.eta == 0 {
+				absent++
+			}
+		}
+	}
+	if len(errs) > 0 {
+		slices.Sort(errs)
+		r.add("eta_median_error", errs[len(errs)/2])
+		r.atMost("eta_worst_error", errs[len(errs)-1], maxError)
+		r.add("eta_absent_share", absent/float64(len(errs)))
+	}
+}
+
+// addFit fits time = start + bytes ÷ speed through the report's own rebuild and a smaller one, whose raw figures it adds.
+func (r *Report) addFit(smaller *Report, diskRate int64) {
+	point := func(of *Report) (bytes, seconds float64) {
+		mb, _ := of.Get("lost_mb")
+		seconds, _ = of.Get("heal_seconds")
+		return mb * megabyte, seconds
+	}
+	bytes, seconds := point(r)
+	fewerBytes, fewerSeconds := point(smaller)
+	r.add("smaller_lost_mb", fewerBytes/megabyte)
+	r.add("smaller_heal_seconds", fewerSeconds)
+	if bytes <= fewerBytes || seconds <= fewerSeconds {
+		r.Misses = append(r.Misses, "no line fits, since the larger disk took no longer: use a larger size")
+		return
+	}
+	rate := (bytes - fewerBytes) / (seconds - fewerSeconds)
+	start, speeds := seconds-bytes/rate, rate/float64(diskRate)
+	r.add("fit_start_seconds", start)
+	r.add("fit_disk_speeds", speeds)
+	r.add("fit_minutes_for_5_tb", (max(0, start)+fullDiskBytes/(speeds*fullDiskRate))/time.Minute.Seconds())
+	if roofline, _ := r.Get("roofline_disk_speeds"); speeds > roofline*3/2 { // which is all that the disks can write
+		r.Misses = append(r.Misses, "the fit is faster than the disks, so the two runs differ in more than size")
+	}
 }

@@ -21,6 +21,11 @@ type Recovery struct {
 	Live, Queries                float64       // rows and queries a second
 	DiskRate                     int64         // the cap on each disk, in bytes a second
 	Calm, Hold                   time.Duration // how long the calm is watched, and how long a fault lasts
+	// Uneven is the share by which each disk's cap may differ from DiskRate, either way.
+	// SlowReceiver, if set, is the share of DiskRate that one other disk of the victim's zone has.
+	Uneven, SlowReceiver float64
+	// Fit runs the case with a third of the series first, and fits a line through the two times.
+	Fit bool
 	// Uncapped runs a case without the cap that it has on its disks.
 	Uncapped bool
 	// SkipProof only reads every row back, without first wiping two zones.
@@ -36,8 +41,9 @@ type recoveryCase struct {
 	// hasty waits for shelves to rest and not for seats, which have nothing to do with past days.
 	hasty        bool
 	compressible bool // values are of the usual mix, and not noise
-	repeatable   bool
-	nodeFlags    []string
+	// poolable says that the case may be pooled. With once it is not repeated, and has no more than its usual load.
+	poolable, once bool
+	nodeFlags      []string
 	// proxied puts a proxy before every process, onVolume gives the victim a disk of its own,
 	// and sparesSecond keeps clients away from one more node.
 	proxied, onVolume, sparesSecond bool
@@ -50,11 +56,11 @@ const smallParts = "--max-part-bytes=180000"
 var recoveryCases = map[string]recoveryCase{
 	"cells": {
 		Recovery: Recovery{Series: 10_000}, daySteps: 8, backlog: 1800, compressible: true,
-		repeatable: true, event: (*recoveryRun).missCells,
+		poolable: true, event: (*recoveryRun).missCells,
 	},
 	"parts": {
 		Recovery: Recovery{Series: 30_000}, daySteps: 120, nodeFlags: []string{smallParts},
-		repeatable: true, event: (*recoveryRun).refill,
+		poolable: true, event: (*recoveryRun).refill,
 	},
 	"slow-source": {
 		Recovery: Recovery{Series: 8000, Days: 10, DiskRate: 20e6}, daySteps: 480, event: (*recoveryRun).refillFromSlowSource,
@@ -83,11 +89,11 @@ var recoveryCases = map[string]recoveryCase{
 	},
 	"zone-return": {
 		Recovery: Recovery{Nodes: 24, Tenants: 720, Series: 30_000, Live: 10_000, DiskRate: 10e6}, daySteps: 4, backlog: 4000,
-		repeatable: true, event: (*recoveryRun).returnZone,
+		poolable: true, event: (*recoveryRun).returnZone,
 	},
 	"lost-disk": {
 		Recovery: Recovery{Nodes: 60, Tenants: 600, Series: 12_000, Live: 4000, DiskRate: 400e3}, daySteps: 192,
-		hasty: true, event: (*recoveryRun).loseDisk,
+		hasty: true, poolable: true, once: true, event: (*recoveryRun).loseDisk,
 	},
 	"read-only":   ailing((*recoveryRun).refuseWrites, false),
 	"full-disk":   ailing((*recoveryRun).fillDisk, true),
@@ -116,7 +122,7 @@ func (rc Recovery) sized() (recoveryCase, error) {
 	if !ok {
 		return c, fmt.Errorf("no case is named %q", rc.Case)
 	}
-	if rc.Pool != nil && !c.repeatable {
+	if rc.Pool != nil && !c.poolable {
 		return c, fmt.Errorf("the case %q cannot be pooled", rc.Case)
 	}
 	const minFleet, minTenants, minLive, minWait = 12, 30, 4000, 3 * time.Second
@@ -130,15 +136,19 @@ func (rc Recovery) sized() (recoveryCase, error) {
 	if rc.Case == "slow-source" { // or the faster source's time would be lost beside the victim's start
 		c.DiskRate = int64(scale(int(c.DiskRate), int(c.DiskRate/5)))
 	}
+	queries := 100.0
+	if rc.Pool != nil && !c.once {
+		queries = DefaultPooledQueries
+	}
 	tenants := cmp.Or(rc.Tenants, scale(cmp.Or(c.Tenants, 300), minTenants))
 	c.Recovery = Recovery{
-		Case: rc.Case, Size: rc.Size, SkipProof: rc.SkipProof, Pool: rc.Pool,
+		Case: rc.Case, Size: rc.Size, SkipProof: rc.SkipProof, Pool: rc.Pool, Uneven: rc.Uneven, SlowReceiver: rc.SlowReceiver,
 		Nodes:    cmp.Or(rc.Nodes, nodes),
 		Tenants:  tenants,
 		Series:   cmp.Or(rc.Series, scale(c.Series, 3*tenants)),
 		Days:     cmp.Or(rc.Days, c.Days, 90),
 		Live:     cmp.Or(rc.Live, float64(scale(int(cmp.Or(c.Live, 20_000)), minLive))),
-		Queries:  cmp.Or(rc.Queries, 100),
+		Queries:  cmp.Or(rc.Queries, queries),
 		DiskRate: cmp.Or(rc.DiskRate, c.DiskRate),
 		Calm:     cmp.Or(rc.Calm, scaleWait(20*time.Second)),
 		Hold:     cmp.Or(rc.Hold, scaleWait(cmp.Or(c.Hold, 5*time.Second))),
@@ -146,7 +156,7 @@ func (rc Recovery) sized() (recoveryCase, error) {
 	if rc.Uncapped {
 		c.DiskRate = 0
 	}
-	if rc.Pool != nil {
+	if rc.Pool != nil && !c.once {
 		c.Calm = cmp.Or(rc.Calm, min(c.Calm, 5*time.Second)) // it has many more requests
 	}
 	return c, nil
@@ -164,6 +174,10 @@ func (rc Recovery) Run(ctx context.Context, env Env) (*Report, error) {
 	switch rc.Case {
 	case "s3":
 		return r, run.onS3(ctx)
+	case "lost-disk":
+		if rc.Fit {
+			return r, run.besideSmaller(ctx)
+		}
 	case "frozen-zone":
 		// A shorter freeze must still seat stand-ins.
 		standIn := min(15*time.Second, c.Hold/3)

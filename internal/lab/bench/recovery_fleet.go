@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
@@ -32,11 +33,15 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 		return err
 	}
 	trace, began := newRebuildTrace(r.victim.In(before), before), time.Now()
-	traced := goal{threeCopies.name, func(s admin.AnyStatus) bool {
-		trace.note(s.Status, time.Now())
-		return threeCopies.reached(s)
-	}}
-	seconds, _, err := r.timeUntil(ctx, "healing", traced, r.victim.Start)
+	traced := threeCopies.seenBy(func(s admin.Status) { trace.note(s, time.Now()) })
+	var started time.Time
+	seconds, _, err := r.timeUntil(ctx, "healing", traced, func() error {
+		// A disk that was slow before the rebuild would be evicted, and be no receiver.
+		r.slowed = r.SlowReceiver > 0
+		err := r.applyCaps()
+		started = time.Now()
+		return errors.Join(err, r.victim.Start())
+	})
 	if err != nil {
 		return err
 	}
@@ -44,9 +49,28 @@ func (r *recoveryRun) loseDisk(ctx context.Context) error {
 	// A cap counts whole blocks, and the file system's own. With small parts that is much of it.
 	beyondCalm := float64(written-writtenBefore) - calmRate*time.Since(began).Seconds()
 	r.report.add("disk_written_over_lost", beyondCalm/float64(lost))
-	r.report.addRebuild(trace, began, seconds)
-	r.report.addDiskSpeeds(lost, r.DiskRate, len(r.c.InZone(r.victim.Zone)), seconds)
-	return err
+	r.report.addRebuild(trace, started, seconds)
+	var otherDisks float64
+	for _, n := range r.receivers() {
+		otherDisks += r.diskShare(n)
+	}
+	r.report.addDiskSpeeds(lost, r.DiskRate, otherDisks, seconds)
+	if r.SlowReceiver > 0 {
+		r.report.add("slow_receiver_mb", float64(trace.fetched[quorum.NodeID(r.receivers()[0].ID)])/megabyte)
+	}
+	r.slowed = false
+	return errors.Join(err, r.applyCaps())
+}
+
+// besideSmaller runs the case with a third of the series and then as it is, and fits a line through the two.
+func (r *recoveryRun) besideSmaller(ctx context.Context) error {
+	smaller := &recoveryRun{recoveryCase: r.recoveryCase, env: r.env, report: &Report{}}
+	smaller.Series /= 3
+	if err := inOrder(ctx, smaller.run, r.run); err != nil {
+		return err
+	}
+	r.report.addFit(smaller.report, r.DiskRate)
+	return nil
 }
 
 // measureCalmWrites returns the bytes a second that the load writes to all disks.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -47,6 +48,9 @@ type recoveryRun struct {
 	network *proxy.Network  // in a case that is proxied
 	volume  *harness.Volume // the victim's, in a case that has one
 
+	// slowed says that the slow receiver has its low cap now.
+	slowed bool
+
 	calm      window
 	calmCores float64 // used by all processes
 	phases    []phase // after the calm: those in which clients are judged
@@ -64,7 +68,10 @@ func (r *recoveryRun) run(ctx context.Context) error {
 	fastest, repeats := r.Live, 0
 	if r.Pool != nil {
 		// There are more requests of the same size. Pods live as long by the clock.
-		rows := r.Pool.Writes * float64(series) / float64(len(loadgen.New(cfg).Groups()))
+		rows := r.Live
+		if r.Pool.Writes > 0 || !r.once {
+			rows = cmp.Or(r.Pool.Writes, defaultPooledWrites) * float64(series) / float64(len(loadgen.New(cfg).Groups()))
+		}
 		r.Live, cfg.Lifetime = rows, max(1, int(liveLifetime*rows/r.Live))
 		if fastest = rows * r.Pool.topSpeed(); r.backlog > 0 {
 			repeats = maxPooledHeals - 1
@@ -245,6 +252,9 @@ func (r *recoveryRun) watch(ctx context.Context) error {
 	}
 	if r.Pool != nil {
 		r.pool = newPool(*r.Pool, r.env, r.report, r.c, r.c.InZone(r.victim.Zone), r.live, r.history.Past)
+		if r.once { // the rest of its zone stays, and keeps its clients
+			r.pool.victims, r.pool.maxHeals = []*harness.Node{r.victim}, 1
+		}
 	}
 	r.load.Go(func() error { return r.live.Ask(ctx, r.Queries*(1-oldQueryShare)) })
 	if past := r.history.Past; past != nil {
@@ -298,7 +308,31 @@ func (r *recoveryRun) addTraffic() {
 
 func (r *recoveryRun) capDisks() error {
 	r.report.add("disk_mb_per_second", float64(r.DiskRate)/megabyte)
-	return r.c.CapDisks(harness.DiskCap{Read: r.DiskRate, Write: r.DiskRate})
+	return r.applyCaps()
+}
+
+func (r *recoveryRun) applyCaps() error {
+	return harness.Each(r.c.Nodes, func(n *harness.Node) error {
+		rate := int64(float64(r.DiskRate) * r.diskShare(n))
+		return n.CapDisk(harness.DiskCap{Read: rate, Write: rate})
+	})
+}
+
+// diskShare returns a node's cap, as a share of DiskRate.
+func (r *recoveryRun) diskShare(n *harness.Node) float64 {
+	if r.slowed && n == r.receivers()[0] {
+		return r.SlowReceiver
+	}
+	draw := rand.New(rand.NewPCG(r.env.Seed, uint64(slices.Index(r.c.Nodes, n)))).Float64()
+	return 1 + r.Uneven*(2*draw-1)
+}
+
+// receivers returns the nodes that can rebuild the victim's disk: the rest of its zone, or else itself.
+func (r *recoveryRun) receivers() []*harness.Node {
+	if zone := r.c.InZone(r.victim.Zone); len(zone) > 1 {
+		return slices.DeleteFunc(zone, func(n *harness.Node) bool { return n == r.victim })
+	}
+	return []*harness.Node{r.victim}
 }
 
 // chill empties the page cache of every node's parts.
@@ -311,7 +345,7 @@ func (r *recoveryRun) chill() error {
 // A pool has its own goal, and its own way to judge them.
 func (r *recoveryRun) timeUntil(ctx context.Context, name string, g goal, begin func() error) (float64, admin.Status, error) {
 	if r.pool != nil {
-		return r.pool.timeHeal(ctx, begin)
+		return r.pool.timeHeal(ctx, g.see, begin)
 	}
 	var status admin.AnyStatus
 	healing := window{from: time.Now()}

@@ -82,7 +82,7 @@ func replaceSoon(cfg *harness.Config, f Fleet) {
 
 // replace kills a node for good, and measures the copying that replaces it.
 func (f *fleetRun) replace(ctx context.Context) error {
-	const fullDiskBytes, minSuppliers = 5e12, 10
+	const minSuppliers = 10
 	dead := f.c.Nodes[1]
 	status, _, err := f.awaitStill(ctx) // or moves for balance would count as copying
 	if err != nil {

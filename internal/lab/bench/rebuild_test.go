@@ -1,0 +1,48 @@
+package bench
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+)
+
+func TestAnETAIsJudgedFromAFifthOfTheWayOn(t *testing.T) {
+	const seconds = 100
+	began := time.Unix(1000, 0)
+	judge := func(eta func(left float64) float64) *Report {
+		trace := newRebuildTrace(admin.NodeStatus{}, admin.Status{})
+		for i := range seconds + 1 {
+			trace.note(admin.Status{Progress: admin.Progress{ETASeconds: eta(float64(seconds - i))}}, began.Add(time.Duration(i)*time.Second))
+		}
+		r := &Report{}
+		r.addETA(trace, began, seconds)
+		return r
+	}
+	assert.Empty(t, judge(func(left float64) float64 {
+		if left > 80 {
+			return 0
+		}
+		return left + 2
+	}).Misses)
+	assert.Equal(t, []string{"eta_worst_error is 0.975, above 0.3"}, judge(func(float64) float64 { return 2 }).Misses)
+	assert.Equal(t, []string{"eta_worst_error is 1, above 0.3"}, judge(func(float64) float64 { return 0 }).Misses)
+}
+
+func TestTwoRebuildsGiveAStartAndASpeed(t *testing.T) {
+	rebuild := func(mb, seconds float64) *Report {
+		return &Report{Figures: []Figure{{"lost_mb", mb}, {"heal_seconds", seconds}, {"roofline_disk_speeds", 6}}}
+	}
+	r := rebuild(300, 67)
+	r.addFit(rebuild(100, 27), megabyte)
+	assert.Empty(t, r.Misses)
+	assert.Subset(t, r.Figures, []Figure{{"fit_start_seconds", 7}, {"fit_disk_speeds", 5}, {"smaller_heal_seconds", 27}})
+
+	for seconds, miss := range map[float64]string{70: "no line fits", 66: "faster than the disks"} {
+		r := rebuild(300, 67)
+		r.addFit(rebuild(100, seconds), megabyte)
+		assert.Contains(t, r.Misses[0], miss)
+	}
+}

@@ -3,15 +3,21 @@
 package test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket/s3test"
 )
 
-func TestBackupToS3(t *testing.T) {
+// withS3Place runs a test as a subtest, since one that sets the server's keys in the environment cannot be parallel.
+func withS3Place(t *testing.T, test func(t *testing.T, at string)) {
 	url := s3test.Start(t)
-	t.Run("and restore into another cluster", func(t *testing.T) { backUpAndRestore(t, url) })
-	t.Run("of a site that is put back", func(t *testing.T) { backUpASiteThatIsPutBack(t, strings.Replace(url, "?", "/put-back?", 1)) })
-	t.Run("by two releases", func(t *testing.T) { shareAPlace(t, strings.Replace(url, "?", "/shared?", 1)) })
+	t.Run("on S3", func(t *testing.T) { test(t, url) })
 }
+
+func TestBackupToS3(t *testing.T) { withS3Place(t, backUpAndRestore) }
+
+func TestNightlyBackupsToS3GoOnAfterASiteIsPutBack(t *testing.T) {
+	withS3Place(t, backUpASiteThatIsPutBack)
+}
+
+func TestTwoReleasesShareAPlaceOnS3(t *testing.T) { withS3Place(t, shareAPlace) }

@@ -220,7 +220,10 @@ func (s *story) loseControlAndADisk() {
 	s.cutPower()
 	s.a.Wipe()
 	s.loseControl()
-	s.awaitAllProven()
+	for _, h := range s.Hosts {
+		h.Start()
+	}
+	s.awaitRebuilt(s.a)
 	s.Converge()
 }
 
@@ -320,5 +323,37 @@ func TestTwoCommandsThatBothSucceededAreLeftToTheOperator(t *testing.T) {
 		s.Sleep(10 * time.Second)
 		s.refusedAsUnconfirmed(time.Hour)
 		s.NoError(s.DeleteTenant(undo))
+	}, patientControl)
+}
+
+// Only b heard that the rows were given up. For all that the rebuild can tell, other machines are purging them on c.
+func TestRowsThatWereGivenUpAreSparedOnlyOnceEveryNodeHasHeard(t *testing.T) {
+	playTenants(t, func(s *story) {
+		liftA, liftC := s.deafen(s.a), s.deafen(s.c)
+		s.Error(try(s.b, deleteNow))
+		s.Control.Kill()
+		liftA()
+		liftC()
+		s.loseControlAndADisk()
+		s.Contains(s.confirm(true).Message, "an immediate purge")
+		s.c.Stop()
+		s.ErrorContains(try(s.b, undo), "may have reached "+string(s.c.ID))
+		s.c.AwaitServing()
+		s.NoError(s.DeleteTenant(undo))
+		s.Sleep(time.Minute)
+		s.Len(s.doomedHolders(), len(s.Hosts))
+	}, patientControl)
+}
+
+func TestABackupIsToldOfAnUnconfirmedRuleAndCutsNoneOfItsRows(t *testing.T) {
+	playTenants(t, func(s *story) {
+		s.NoError(s.DeleteTenant(hide))
+		s.loseControlAndADisk()
+		s.NoError(s.b.Do(func(ctx context.Context, n *node.Node) error {
+			visible, err := n.Reader.Visible(ctx)
+			s.Contains(fmt.Sprint(visible.Unconfirmed.List), "stemma tenants confirm")
+			s.EqualValues(math.MinInt64, visible.Rules.Of(sim.Doomed).From())
+			return err
+		}))
 	}, patientControl)
 }

@@ -78,3 +78,19 @@ Windows that end every 20 s had hidden those edges, and shown 0 for both. Window
   half of them bursty, 8 had an `increase` below what their inner rows show: 7 for the first reason and 1 for the second. There were 12 before a twin that spans the window was preferred. The old rule, which subtracted, had none in the 39,300 that it was given.
 - One missed scrape is not filled, and the twin with the most rows leads even if it sorts second. `sum_over_time` over a window that is no multiple of the interval has the larger of the two counts.
 - During a rolling upgrade no replica joins twins for a node of the other release. Otherwise `sum_over_time(x[5m]) / count_over_time(x[5m])` could take one rule's rows and the other's count.
+
+These are times in milliseconds, as the least and the most of three runs on 3 cores of a busy machine. The first six are a day's graphs at a step of a minute, in one process
+for each build. The last two are of `BenchmarkPairs`, with the builds taking turns. No work went into speed.
+
+| | Before | After |
+|---|---|---|
+| `rate(x[1d])` over 60 pairs that miss nothing | 40 to 48 | 59 to 78 |
+| That miss 2% | 1,216 to 1,349 | 85 to 108 |
+| `rate(h[1d])` over 10 pairs of histograms that miss nothing | 1,438 to 1,606 | 1,241 to 1,508 |
+| That miss 2% | 4,140 to 4,646 | 1,449 to 1,820 |
+| `rate(h[5m])` over those | 182 to 298 | 315 to 347 |
+| `sum(h)` over those | 108 to 152 | 292 to 293 |
+| `rate(x[5m])` over 1,000 pairs | 29 to 36 | 28 to 58 |
+| Over 20,000 | 664 to 791 | 723 to 1,044 |
+
+Short windows of histograms are slower, probably because each twin's resets are now found in a pass of their own, which decodes every row once more.

@@ -86,6 +86,9 @@ type askReply struct {
 	// Lines are the newest that the node has heard. Purged says that it does not vouch, since it has purged some of the days.
 	Lines  calendar.Lines `cbor:"21,keyasint"`
 	Purged bool           `cbor:"22,keyasint,omitempty"`
+
+	// whole is Known with the writes of the other times of its days. Only the node itself gets it.
+	whole extent.ByDay
 }
 
 // isCurrent reports whether the node holds all of want, but for writes in flight.
@@ -133,7 +136,7 @@ func (r *Reader) describe(req *askRequest) *askReply {
 	}
 	for _, cell := range r.cfg.Store.Cells(keys, from, to) {
 		known := cell.Known.During(req.MinTime, req.MaxTime).ClipTo(req.Keys)
-		reply.Known = reply.Known.With(cell.Day, known)
+		reply.Known, reply.whole = reply.Known.With(cell.Day, known), reply.whole.With(cell.Day, cell.Known.Extent)
 		reply.Held = reply.Held.With(cell.Day, cell.Held.ClipTo(req.Keys))
 		if req.Times && !known.IsEmpty() {
 			reply.Times = append(reply.Times, cell.Known.Times)

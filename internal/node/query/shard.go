@@ -127,8 +127,9 @@ func (s *shardRead) hearQuorum(ctx context.Context) (answers, error) {
 func (s *shardRead) vouch(ctx context.Context, thrifty bool) error {
 	if s.prepare(s.rec.Voters(), false); s.rec.Counts(s.cfg.View.Self()) {
 		// The task started last runs first, and the questions have further to go.
-		s.readAhead(ctx)
-		s.poll.ask(ctx, true)
+		if s.readAhead(ctx); !s.hearWitness(ctx) {
+			s.poll.ask(ctx, true)
+		}
 	} else if !thrifty || !s.askInTurn(ctx) {
 		s.poll.ask(ctx, true)
 	}

@@ -9,12 +9,16 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/rules"
+
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
 // pass is the evaluation of a group's rules for one slot, in order. Their rows are saved together, and sooner only for a rule that reads them.
 type pass struct {
 	*group
-	slot    int64
+	slot int64
+	// reading is the context of its queries. It is nil until the first, and again once it has saved rows.
+	reading context.Context //nolint:containedctx // it lasts no longer than the pass
 	results []result
 	// unsaved has the rows of the rules in waiting.
 	unsaved promql.Vector
@@ -88,7 +92,10 @@ func (p *pass) evaluate(ctx context.Context, i int, before seriesSet) {
 		}
 	}
 	at := time.UnixMilli(p.rowTime(p.slot))
-	samples, warnings, err := p.r.Query(ctx, p.Tenant, r.expr, at)
+	if p.reading == nil {
+		p.reading = query.AsOfNow(ctx)
+	}
+	samples, warnings, err := p.r.Query(p.reading, p.Tenant, r.expr, at)
 	switch result.warnings = warnings; {
 	case err != nil:
 	case p.r.View.Tenant(p.Tenant).Deletion != nil: // its rows are hidden, and the group is about to stop
@@ -122,5 +129,5 @@ func (p *pass) save(ctx context.Context) {
 	for _, i := range p.waiting {
 		p.results[i].err, p.results[i].saved = err, !isRefusal(err)
 	}
-	p.unsaved, p.waiting = nil, nil
+	p.unsaved, p.waiting, p.reading = nil, nil, nil
 }

@@ -118,6 +118,8 @@ func (g *group) step(ctx context.Context) time.Duration {
 			g.evaluate(ctx, slot)
 		case "":
 			g.skipTo(slot)
+		default:
+			g.leaveToOther(slot)
 		}
 		g.done = slot
 	}

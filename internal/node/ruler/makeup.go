@@ -22,6 +22,8 @@ type debt struct {
 	before map[int]seriesSet
 	// guessed says that the slot only has no rows, and that no other has any either.
 	guessed bool
+	// others says that it was another node's to evaluate, and is owed only if it has no rows.
+	others bool
 }
 
 // owe notes a slot as missed by some of the recording rules.
@@ -74,6 +76,13 @@ func (g *group) skipTo(last int64) {
 	}
 }
 
+// leaveToOther notes a slot that falls to another node. That may hand the group over before it has evaluated it.
+func (g *group) leaveToOther(slot int64) {
+	if g.owe(slot, everyRule); len(g.debts) > 0 {
+		g.debts[len(g.debts)-1].others = true
+	}
+}
+
 // oweGaps replaces the debts with the slots between two times that have no rows.
 func (g *group) oweGaps(recorded map[int64]bool, after, last int64) {
 	g.forgetDebts()
@@ -119,6 +128,17 @@ func (g *group) makeUp(ctx context.Context, within time.Duration) {
 
 // pay evaluates a debt's rules, takes those out of it that need not be tried again, and reports whether any was refused.
 func (g *group) pay(ctx context.Context, d debt) (refused bool) {
+	if d.others {
+		recorded, _ := g.names()
+		t, err := g.readTrace(ctx, d.slot, d.slot, named(recorded...))
+		if err != nil || t.Refusal != nil {
+			return true
+		}
+		if t.slots[d.slot] {
+			clear(d.before)
+			return false
+		}
+	}
 	p, next := g.newPass(d.slot), map[int]seriesSet{}
 	if len(g.debts) > 0 && g.debts[0].slot == d.slot+g.interval() {
 		next = g.debts[0].before

@@ -97,14 +97,7 @@ func (g *group) recall(ctx context.Context) error {
 	if doubt != nil {
 		now = g.r.rt.Now()
 	}
-	var recorded, alerted []string
-	for _, r := range g.rules {
-		if r.recording != nil {
-			recorded = append(recorded, r.name())
-		} else {
-			alerted = append(alerted, r.name())
-		}
-	}
+	recorded, alerted := g.names()
 	to, changed := now.UnixMilli(), min(g.stored.version.time(), now.UnixMilli())
 	from := to - max(recallSpan.Milliseconds(), 2*g.interval())
 	recordings, alerts := new(trace), new(trace)
@@ -141,6 +134,18 @@ func (g *group) recall(ctx context.Context) error {
 	g.done = max(latest, g.slotAt(changed), due-g.interval())
 	g.oweGaps(recordings.slots, max(from, changed), g.done)
 	return unsure
+}
+
+// names returns those of the group's recording rules, and of its alerting rules.
+func (g *group) names() (recorded, alerted []string) {
+	for _, r := range g.rules {
+		if r.recording != nil {
+			recorded = append(recorded, r.name())
+		} else {
+			alerted = append(alerted, r.name())
+		}
+	}
+	return recorded, alerted
 }
 
 func (g *group) hasState() bool {

@@ -90,6 +90,10 @@ func New(cfg Config) *Notifier {
 	for _, u := range cfg.Alertmanagers {
 		n.failed.WithLabelValues(u.Host) // so that an alert sees the first one
 	}
+	if len(cfg.Alertmanagers) == 0 { // every node exports every metric
+		n.requests.WithLabelValues("")
+		n.failed.WithLabelValues("")
+	}
 	return n
 }
 

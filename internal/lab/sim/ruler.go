@@ -149,7 +149,8 @@ func (r *Rulers) isOn(at time.Time) bool {
 
 func (r *Rulers) query(ctx context.Context, n *node.Node, text string, at time.Time) (promql.Vector, []string, error) {
 	kind, group, _ := strings.Cut(text, ":")
-	answer, err := n.Reader.Select(ctx, query.Request{Tenant: Ruled, MinTime: at.UnixMilli(), MaxTime: at.UnixMilli(), Matchers: metricNamed(kind)})
+	req := query.Request{Tenant: Ruled, MinTime: at.UnixMilli(), MaxTime: at.UnixMilli(), Matchers: metricNamed(kind)}
+	answer, err := n.Reader.Select(ctx, req)
 	if err != nil {
 		return nil, nil, &ruler.RefusedError{Err: err}
 	}
@@ -301,6 +302,36 @@ func (r *Rulers) Recorded(via *Host, group string) (times []time.Time) {
 	return times
 }
 
+// QueryAsRules makes selections that share their polls, as the rules of a group do, and checks each answer against the ledger.
+func (c *Cluster) QueryAsRules(via *Host, requests ...query.Request) error {
+	return via.Do(func(ctx context.Context, n *node.Node) error {
+		asked, ctx := c.World.Elapsed(), query.AsOfNow(ctx)
+		for _, req := range requests {
+			answer, err := n.Reader.Select(ctx, req)
+			if err != nil {
+				return err
+			}
+			if err := c.ledger.checkAnswer(req, asked, c.horizon(), answer); err != nil {
+				c.Failf("query %+v via %s, which shares a poll since %.6f: %w", req, via, asked.Seconds(), err)
+			}
+		}
+		return nil
+	})
+}
+
+// queryLatest has each node ask about the latest rows that clients have sent.
+func (c *Cluster) queryLatest() {
+	var requests []query.Request
+	for _, r := range c.ledger.rows[max(len(c.ledger.rows)-4, 0):] {
+		if rows.OwnerOf(r.series.Tenant) != Ruled {
+			requests = append(requests, c.randomQuery(r))
+		}
+	}
+	for _, h := range slices.Clone(c.Hosts) {
+		_ = c.QueryAsRules(h, requests...) // a refusal breaks no promise
+	}
+}
+
 // CheckCalm waits for some intervals, in which each group must be evaluated for each slot, by one node, and no other group at all.
 func (r *Rulers) CheckCalm(groups []string) {
 	const intervals = 4
@@ -344,9 +375,16 @@ func ExploreRules(seed uint64, opts Options) (Stats, error) {
 				}
 			}
 		})
+		awaitReader := c.Go(func() {
+			for c.rest(ctx, time.Second) {
+				c.writeOnce(ctx)
+				c.queryLatest()
+			}
+		})
 		c.Sleep(15 * time.Second)
 		newStorm(c, c.anyMachine()).rage()
 		cancel()
+		awaitReader()
 		awaitTenant()
 		c.Settle()
 		groups, err := r.Groups(c.anyServing())

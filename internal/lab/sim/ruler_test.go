@@ -14,7 +14,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -101,6 +103,49 @@ func TestAnotherNodeTakesOverAGroupAndItsPendingAlert(t *testing.T) {
 		r.Equal(lost, r.evaluator())
 		r.firing()
 		r.recordedWithoutGaps(lost)
+	})
+}
+
+func TestNoSlotIsLeftOutWhenGroupsChangeHandsAgainAndAgain(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		for i := range 12 {
+			h := r.Hosts[i%len(r.Hosts)]
+			lift := r.delay(time.Second, calls(r.Hosts[(i+1)%len(r.Hosts)], "query."))
+			h.Kill()
+			r.Sleep(time.Duration(i) * 700 * time.Millisecond)
+			h.AwaitServing()
+			r.Sleep(10 * time.Second)
+			lift()
+		}
+		r.Sleep(takeover)
+		r.recordedWithoutGaps(r.a)
+	})
+}
+
+func TestRulesThatShareAPollMissNoSavedRow(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.drop(fetches(s.c))
+		s.drop(calls(s.c, "repair."))
+		for _, h := range []*sim.Host{s.a, s.b} {
+			s.drop(func(p simnet.Packet) bool { return p.To == s.c.Addr && calls(h, "ingest.", "repair.")(p) })
+		}
+		s.save(s.a)
+		now := s.World.Now().UnixMilli()
+		req := query.Request{Tenant: s.Series[0].Tenant, MinTime: now - 60_000, MaxTime: now}
+		s.NoError(s.QueryAsRules(s.c, req, req))
+
+		var polls int
+		s.heal()
+		s.Converge()
+		defer s.Intercept(func(p simnet.Packet) (time.Duration, bool) {
+			if calls(s.c, "query.")(p) {
+				polls++
+			}
+			return 0, false
+		})()
+		s.NoError(s.QueryAsRules(s.c, req, req, req))
+		s.Equal(1, polls)
 	})
 }
 

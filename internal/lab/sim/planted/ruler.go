@@ -1,0 +1,39 @@
+package main
+
+// rulerBugs each remove one thing that keeps rule groups, their alerts or their recordings right.
+var rulerBugs = []bug{
+	{"ruler: a refused query counts as an empty answer", "TestARefusedQueryResolvesNoAlert", []edit{
+		{"node/ruler/evaluate.go", "switch result.warnings = warnings; {", "err = nil\nswitch result.warnings = warnings; {"},
+	}},
+	{"ruler: a firing alert is not sent again", "TestARefusedQueryResolvesNoAlert", []edit{
+		{"node/ruler/alerts.go", "now.Sub(a.LastSentAt).Abs() < resendDelay", "!a.LastSentAt.IsZero()"},
+	}},
+	{"ruler: a takeover forgets the alerts", "TestAnotherNodeTakesOverAGroupAndItsPendingAlert", []edit{
+		{"node/ruler/recall.go", "r.alerting.restore(alerts)", "r.alerting.restore(alerts[:0])"},
+	}},
+	{"ruler: a node that was cut off keeps its old state", "TestANodeThatWasCutOffLearnsThatItsAlertHasResolvedAndBegunAgain", []edit{
+		{"node/ruler/group.go", "if g.overtaken.Swap(false) {", "if false {"},
+		{"node/ruler/owners.go", "case first(h.key, members) != r.View.Self() ||", "case (g == nil && first(h.key, members) != r.View.Self()) ||"},
+	}},
+	{"ruler: each node has its own instants", "TestTwoEvaluatorsAtOnceRecordEachSlotOnce", []edit{
+		{"node/ruler/group.go", "phase := int64(g.key.Lo % uint64(g.interval()))", "phase := int64((g.key.Lo + uint64(g.r.View.Self()[1])) % uint64(g.interval()))"},
+	}},
+	{"ruler: missed recordings are not made up", "TestAlertsStayAsTheyAreWhileQueriesAreRefusedAndRecordingsAreMadeUp", []edit{
+		{"node/ruler/group.go", "g.makeUp(ctx, untilNext())", ""},
+	}},
+	{"ruler: a slot that is handed over counts as recorded", "TestNoSlotIsLeftOutWhenGroupsChangeHandsAgainAndAgain", []edit{
+		{"node/ruler/group.go", "g.leaveToOther(slot)", ""},
+	}},
+	{"ruler: a shared poll ignores what only the witness knows", "TestRulesThatShareAPollMissNoSavedRow", []edit{
+		{"node/query/witness.go", " || len(other.reply.Known.ClipTo(s.keys).Subtract(own.reply.whole)) > 0", ""},
+	}},
+	{"ruler: a change is ordered by the clock alone", "TestAnOldDiskAndAWrongClockRevivesNoGroup", []edit{
+		{"node/ruler/library.go", "max(v.time()+1, now.UnixMilli())", "now.UnixMilli()"},
+	}},
+	{"ruler: a doubt does not cover rule groups", "TestRuleGroupsAreRefusedInADoubt", []edit{
+		{"node/query/shard.go", "if annex || s.sel.MinTime <= doubt.Until {", "if s.sel.MinTime <= doubt.Until {"},
+	}},
+	{"ruler: a second deletion within the minute spares the groups", "TestRuleGroupsOutlastRetentionAndGoWithTheirTenant", []edit{
+		{"core/tenant/annex.go", "max(r.AnnexFloor, extent.LastingTime(r.Floor)) + 1", "extent.LastingTime(r.Floor) + 1"},
+	}},
+}

@@ -243,3 +243,40 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not finished a scrub for {{ $value | humanizeDuration }}."
           description: Run `stemma scrub` for it, and read its log.
+
+  - name: stemma-ruler
+    rules:
+      - alert: StemmaRulerRefused
+        expr: |
+          sum by (cluster, job) (rate(stemma_ruler_evaluations_refused_total[5m]))
+            / sum by (cluster, job) (rate(stemma_ruler_evaluations_total[5m])) > 0.01
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: The cluster refuses {{ $value | humanizePercentage }} of the evaluations of tenants' rules. Their alerts can neither fire nor resolve.
+          description: Run `stemma status` and `stemma holes`. `stemma rules list --tenant NAME` shows each rule's error.
+      - alert: StemmaRulerStalled
+        expr: max by (cluster, job) (stemma_ruler_stalled_groups + stemma_ruler_unreadable_shards) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: Some rule groups, or their state, cannot be read. They are not evaluated, or run as they were before a change.
+          description: Run `stemma status` and `stemma holes`.
+      - alert: StemmaRulerBehind
+        expr: |
+          rate(stemma_ruler_iterations_skipped_total[5m]) > 0.01 * rate(stemma_ruler_iterations_total[5m])
+            or increase(stemma_ruler_iterations_given_up_total[30m]) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} skips evaluations of rule groups, or could not make up their recordings in time."
+          description: Look for slow queries with call=rule in its log, and lengthen their intervals or add nodes.
+      - alert: StemmaRulerCannotNotify
+        expr: |
+          rate(stemma_ruler_notifications_failed_total[5m]) > 0.1 * rate(stemma_ruler_notifications_total[5m])
+            or rate(stemma_ruler_alerts_unsent_total[5m]) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: Tenants' alerts from {{ $labels.instance }} do not reach Alertmanager.
+          description: Check that the node has --alertmanager-url. Its log has the error.

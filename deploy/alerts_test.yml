@@ -276,3 +276,26 @@ tests:
       - eval_time: 16m
         expr: count(ALERTS{alertstate="firing", alertname="StemmaRowsOnOneCopy"})
         exp_samples: [{ labels: '{}', value: 1 }]
+  - name: each trouble of the ruler pages once it has lasted
+    interval: 1m
+    input_series:
+      - { series: 'stemma_ruler_evaluations_total{instance="n0"}', values: '0+100x40' }
+      - { series: 'stemma_ruler_evaluations_refused_total{instance="n0"}', values: '0x10 0+10x30' }
+      - { series: 'stemma_ruler_stalled_groups{instance="n0"}', values: '0x10 1x30' }
+      - { series: 'stemma_ruler_unreadable_shards{instance="n0"}', values: '0x40' }
+      - { series: 'stemma_ruler_iterations_total{instance="n0"}', values: '0+20x40' }
+      - { series: 'stemma_ruler_iterations_skipped_total{instance="n0"}', values: '0x10 0+2x30' }
+      - { series: 'stemma_ruler_notifications_total{instance="n0",alertmanager="a"}', values: '0+5x40' }
+      - { series: 'stemma_ruler_notifications_failed_total{instance="n0",alertmanager="a"}', values: '0x10 0+5x30' }
+      - { series: 'stemma_ruler_alerts_unsent_total{instance="n1"}', values: '0x10 0+1x30' }
+    promql_expr_test:
+      - eval_time: 14m
+        expr: ALERTS{alertstate="firing", alertname=~"StemmaRuler.*"}
+        exp_samples: []
+      - eval_time: 35m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"StemmaRuler.*"})
+        exp_samples:
+          - { labels: '{alertname="StemmaRulerRefused"}', value: 1 }
+          - { labels: '{alertname="StemmaRulerStalled"}', value: 1 }
+          - { labels: '{alertname="StemmaRulerBehind"}', value: 1 }
+          - { labels: '{alertname="StemmaRulerCannotNotify"}', value: 2 }

@@ -22,6 +22,7 @@ type benchCmd struct {
 	Fleet   benchFleet   `cmd:"" help:"Put a cluster of many nodes through one event, under checked load."`
 	Backlog benchBacklog `cmd:"" help:"Stop a loaded cluster, and measure how fast it works off the backlog."`
 	Fair    benchFair    `cmd:"" help:"Measure what the other tenants get beside one bad customer."`
+	Rules   benchRules   `cmd:"" help:"Run the rules of many tenants, in the calm and through faults."`
 	Aged    benchAged    `cmd:"" help:"Hold nodes with the blocks, parts and series of 5 TB to their memory budget."`
 	Soak    benchSoak    `cmd:"" help:"Put a cluster through months of days, load and faults, and check that nothing grows."`
 	Load    benchLoad    `cmd:"" help:"Send load to a running remote-write store, and check its answers."`

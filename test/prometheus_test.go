@@ -120,9 +120,10 @@ func reserveAddr(f *fixture) string {
 }
 
 // runPrometheus starts a Prometheus on the prometheus.yml in dir, and returns its URL.
-func runPrometheus(f *fixture, dir, addr string) string {
+func runPrometheus(f *fixture, dir, addr string, flags ...string) string {
 	cmd := exec.CommandContext(f.ctx, "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data",
 		"--web.listen-address="+addr, "--log.level=error")
+	cmd.Args = append(cmd.Args, flags...)
 	cmd.Dir, cmd.Stderr = dir, f.t.Output()
 	f.must(cmd.Start())
 	f.t.Cleanup(func() { _ = cmd.Wait() }) // ctx kills it

@@ -42,7 +42,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		return err
 	case len(restored.Backup.Damage) > 0:
 		return fmt.Errorf("backup %s is damaged, and only its intact rows were restored", restored.Backup.ID)
-	case len(restored.Days) == 0:
+	case len(restored.Days) == 0 && !restored.RuleGroups:
 		return fmt.Errorf("nothing was restored: backup %s has no such rows on the days that the cluster keeps", restored.Backup.ID)
 	}
 	return nil

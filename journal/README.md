@@ -86,6 +86,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Checking the order of locks from the source](lock-order.md) |
 | | [A history checker with bounds](history-checker.md) |
 | | [Checking the promises from outside](promises.md) |
+| | [A gate of fifteen minutes](gate.md) |
 | | [Running the new tests on the release](tests-against-the-release.md) |
 | | [What slow and failing seeds showed](slow-seeds.md) |
 | | [Working while S3 is away](s3-away.md) |

@@ -1,0 +1,118 @@
+# A gate of fifteen minutes
+
+## The problem
+
+`.ci/run` took 45 to 53 minutes, and most of that was waiting: its stages ran one after another, and each used a few cores. It stopped
+at the first failure, and its property tests drew fresh seeds, so an unrelated change could fail it. It could also pass what it should
+not:
+
+| Hole | Now |
+|---|---|
+| With a panic in `main`, `go test ./test` printed `ok (cached)`. The tests build the binary in a child process, where Go's cache cannot see its sources. | Those tests are never cached. With the same panic, all ten of the README's process tests fail. |
+| The simulator's waits accepted success before they looked at the clock, and half of the storms started the ten minutes again in `Settle`. | The clock comes first, and runs once from the end of the storm. |
+| Healing could have become forty times slower. | No seed's heal may take over two minutes, nor the mean seed's slowest over 10 s. In 500 seeds they took 34 s and 4.4 s. |
+| `TestDefaultSpans` would have passed a cluster that refused every request. | It has the floors of `TestSeeds`. |
+| `planted -only` passed when it matched nothing. | It fails. |
+| A test of a join's memory was marked as one that may fail, so it passed with its bug and without. | The bug is fixed, and the test has no mark. |
+| `CheckVouchers` skips pairs that the product would refuse, and nothing showed that it notices when the product stops refusing. | A planted bug removes the check of eras, and `CheckVouchers` catches it. |
+
+## What was kept
+
+These commands count from the repository alone. `NEW` is any later commit.
+
+```sh
+tests()   { git grep -hoE '^func (Test|Fuzz|Example)\w*' "$1" -- "${2:-*}_test.go" | sort; }
+planted() { git grep -hoP '^\s*\{"\K.*(?=", "Test\w+", )' "$1" -- internal/lab/sim/planted | sort; }
+
+tests 20e0a93e | wc -l;  tests 20e0a93e 'test/*' | wc -l;  tests 20e0a93e 'internal/lab/sim/*' | wc -l;  planted 20e0a93e | wc -l
+comm -23 <(tests 20e0a93e) <(tests NEW)        # the names that have gone
+comm -23 <(planted 20e0a93e) <(planted NEW)
+git log --oneline -S NAME 20e0a93e..NEW        # the commit that took one away
+git grep -nE 'steadySeeds =|tellings =|-seeds[ =]500|patience =' 20e0a93e NEW -- .ci internal/lab test
+```
+
+| | Before (20e0a93e) | After (e9c2411d) |
+|---|---|---|
+| Tests, fuzz tests and examples | 1,899 | 2,026 |
+| Of those, in `test/` | 135 | 150 |
+| Of those, in the simulator | 582 | 639 |
+| Planted bugs | 269 | 301 |
+| Seeds of `TestSeeds` | 1 to 200, and then 1 to 500 | 1 to 500, with the floors checked on the first 200 and on all |
+| Seeds of `TestDefaultSpans` | 200 | 200 |
+| Tellings of each story | 3 | 3 |
+| Cases for each property | 100, from a fresh seed | 100, from seed 1. `.ci/explore` draws 1,000 fresh ones |
+| A process test's patience | 4 minutes | 4 minutes |
+| Cores for a process test with the race detector | 4, shared with the others | 4 of its own |
+
+The work on the gate removed no test and no planted bug. Bugs were being fixed at the same time, which accounts for most of the new
+ones, and for the 48 names of tests and two of planted bugs that have gone: 28 of those were `TestKnown` tests, which are renamed or
+replaced when their bug is fixed.
+
+Counting the source does not show that the gate runs it. `internal/lab/gate/plan.go` takes its packages from `go list` and its tests
+from `-test.list`. A job that was given tests by name fails unless its log shows that each ran. The tags `clients` and `migration` are
+outside the gate, as they were before. `sim/planted`'s log ends with the number of bugs caught, which must equal the count above.
+
+## Options
+
+### The planted bugs
+
+| | Cost |
+|---|---|
+| A build for each bug, as before | About 75 CPU-minutes, estimated from a sample of ten, and 20 GB of cache |
+| **One build, with a switch** | 11 CPU-minutes, and 151 s on six cores. Four of 269 bugs changed declarations, and kept their own builds |
+
+A prototype put each changed body in an `if` block at the top of the original. That can change its meaning: in a block, `x, err :=`
+declares a new `err` and hides the result that a deferred call reads, and labels are declared twice. A bug could then be caught for
+the wrong reason. So each changed function is copied whole under a new name, and the original starts by calling it.
+
+Three bugs take a minute each, because their stories wait out the ten simulated minutes with tracing on.
+
+### Sharing the cores
+
+| Option | Result |
+|---|---|
+| Three fixed lanes of 16, 8 and 8 cores | Not built. They would need balancing by hand as tests are added, and `go test` cannot be told which test to start first. |
+| A queue in which every job takes cores of its own | Built first. By the jobs' times it would need about 880 s on 32 cores, since a process test uses 1.5 of its four cores on average. |
+| Three cores for each process test | Not built. It would save about 90 s, but make every time limit harder to meet than it was. |
+| **The same queue, with the simulator, the models and the linters at idle priority on all cores** | Kept. By the same times it needs about 700 s, and leaves each process test its four cores. |
+
+With fewer than 16 cores the idle jobs could starve, so there they wait in the queue like the rest.
+
+The first whole run shared its machine with other work that was meant to be at idle priority, and took over 20 minutes at a load of 85.
+Linux's autogroups weigh sessions equally, so `chrt --idle` yields only to processes of the same session. That is enough inside the
+gate. In that run only one test failed for want of time, the wide split on S3.
+
+`api/prom` has tests that measure the heap, so they cannot be parallel. With the race detector it took 608 s in one process, and
+takes 125 s in the slowest of eight.
+
+### Go's cache
+
+Having the tests read the binary's sources does not work from `TestMain`, because Go logs opened files only while `m.Run` is running.
+Reading them in a helper would miss a test that does not call it. `TestMain` turns that log off instead, and Go keeps no result
+without one.
+
+### The wide split
+
+The test fetches over 1,500 blocks of a split's fragments, one in each repair cycle. These are single runs with the race detector, on a
+machine that had other work, so the CPU times say more than the wall times.
+
+| Change | CPU-seconds | Seconds |
+|---|---|---|
+| None | 240 | 106 |
+| A short offer has only the outputs of a wide claim that lead to its parts | 188 and 212 | 127 and 161, at a load of 85 |
+| And it is chosen from the first parts that are wholly wanted | 321 | Over 240: it failed |
+| **And it is chosen from the first parts that are wanted at all** | 138 | 76 |
+
+The claim was thought to be the whole cost, but it was about a sixth. Most of a cycle was the source's cover, which swept every
+fragment that was still wanted in order to list one block. The first try at bounding that passed over fragments that had been begun.
+The want then broke into thousands of ranges, and every step slowed with it. A test now requires that a fragment is finished first.
+
+On S3 with TLS the test takes 122 s of its 240. About a core of that is the test itself, which lists the bucket every millisecond, and
+was left as it is.
+
+The cost of narrow claims is that a node which fetches a wide split in short offers records it as several claims. Catalogs have always
+taken a claim in pieces, so no format changed.
+
+## The README's command
+
+`go test -short ./...` took 216 s on four cores, once compiled, while the machine's other cores were busy.

@@ -3,8 +3,6 @@ package harness
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,22 +11,6 @@ import (
 )
 
 // The harness as a whole is exercised by the end-to-end tests in test/.
-
-func TestReservedPortsAreNotGivenOutTwice(t *testing.T) {
-	first, release, err := ReservePorts(2 * blockPorts)
-	require.NoError(t, err)
-	defer release()
-	for _, block := range []int{first, first + blockPorts} {
-		_, ok := reserve(block, 1)
-		require.False(t, ok)
-	}
-	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", first))
-	require.NoError(t, err, "the lock leaves the port itself free")
-	require.NoError(t, listener.Close())
-
-	_, _, err = ReservePorts(10_000)
-	require.Error(t, err)
-}
 
 func TestAwaitGivesTheLastRealReason(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +15,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/corvane-telemetry/stemma/internal/sys/ports"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -44,6 +44,7 @@ type Server struct {
 	URL string
 
 	process *exec.Cmd
+	release func()   // its ports
 	sockets []string // it also listens on these, whose place cannot be chosen
 }
 
@@ -66,14 +67,14 @@ func Start(ctx context.Context, dir string) (*Server, error) {
 		"-s3", "-s3.ip.bind=" + loopback, "-s3.port.iceberg=0", "-s3.config=" + config,
 	}
 	services := []string{"s3", "master", "volume", "filer"}
-	ports, err := freePorts(2 * len(services))
+	port, release, err := ports.Reserve(2 * len(services))
 	if err != nil {
 		return nil, err
 	}
-	address := fmt.Sprintf("%s:%d", loopback, ports[0])
-	s := &Server{URL: fmt.Sprintf("s3://%s/parts?endpoint=http://%s&region=us-east-1", bucketName, address)}
+	address := fmt.Sprintf("%s:%d", loopback, port)
+	s := &Server{URL: fmt.Sprintf("s3://%s/parts?endpoint=http://%s&region=us-east-1", bucketName, address), release: release}
 	for i, service := range services {
-		http, grpc := ports[2*i], ports[2*i+1]
+		http, grpc := port+2*i, port+2*i+1
 		args = append(args, fmt.Sprintf("-%s.port=%d", service, http), fmt.Sprintf("-%s.port.grpc=%d", service, grpc))
 		s.sockets = append(s.sockets,
 			fmt.Sprintf("/tmp/seaweedfs-%s-%d.sock", service, http), fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", service, grpc))
@@ -82,6 +83,7 @@ func Start(ctx context.Context, dir string) (*Server, error) {
 	s.process.Dir, s.process.Stdout, s.process.Stderr = dir, log, log
 	s.process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := s.process.Start(); err != nil {
+		release()
 		return nil, fmt.Errorf("install SeaweedFS as docs/storage.md says: %w", err)
 	}
 	if err := awaitBucket(ctx, address); err != nil {
@@ -98,6 +100,7 @@ func (s *Server) Stop() {
 	for _, socket := range s.sockets {
 		_ = os.Remove(socket)
 	}
+	s.release()
 }
 
 // awaitBucket returns once the bucket exists and takes writes.
@@ -122,16 +125,4 @@ func awaitBucket(ctx context.Context, address string) error {
 		}
 	}
 	return nil
-}
-
-func freePorts(n int) (ports []int, err error) {
-	for range n {
-		l, err := net.Listen("tcp", loopback+":0")
-		if err != nil {
-			return nil, err
-		}
-		defer l.Close()
-		ports = append(ports, l.Addr().(*net.TCPAddr).Port)
-	}
-	return ports, nil
 }

@@ -103,13 +103,17 @@ func TestAPairLooksLikeOneAgentThatNeverFails(t *testing.T) {
 				require.InEpsilon(t, 1000, result(pair, "rate", at-width, at), 1e-6, at)
 			}
 		}
-		joined := pair.Rows(-1, end)
+		// One missed scrape is not filled. Nor are two, at times, if the twins scrape within jitter of each other.
+		joined, unfilled := pair.Rows(-1, end), 1
+		if apart := (twins[0].Times[0] - twins[1].Times[0] + interval) % interval; min(apart, interval-apart) <= 20 {
+			unfilled = 2
+		}
 		require.NotContains(t, joined.Values, value.StaleNaN)
-		require.GreaterOrEqual(t, joined.Len(), max(withoutMarkers(twins[0]).Len(), withoutMarkers(twins[1]).Len(), scrapes-2*outages))
+		require.GreaterOrEqual(t, joined.Len(), max(withoutMarkers(twins[0]).Len(), withoutMarkers(twins[1]).Len(), scrapes-unfilled*outages))
 		require.LessOrEqual(t, joined.Len(), scrapes)
 		for i := 1; i < joined.Len(); i++ {
 			require.GreaterOrEqual(t, joined.Times[i]-joined.Times[i-1], int64(interval/2-10), "one scrape is there twice")
-			require.LessOrEqual(t, joined.Times[i]-joined.Times[i-1], int64(3*interval+10), "a gap is not filled")
+			require.LessOrEqual(t, joined.Times[i]-joined.Times[i-1], int64((1+unfilled)*interval+10), "a gap is not filled")
 		}
 		levelled := pair.PointsAround("rate", -1, end).Floats
 		for i := 1; i < len(levelled); i++ {
@@ -129,11 +133,32 @@ func TestAHealthyPairIsOneOfItsTwinsInAnyWindow(t *testing.T) {
 		}
 		pair := join(t, twins...)
 		for end := int64(20 * interval); end < 90*interval; end += step {
-			a, b := join(t, twins[0]).Rows(end-width, end), join(t, twins[1]).Rows(end-width, end)
-			if b.Len() > a.Len() {
-				a = b
+			leader, spare := twins[0].Times, twins[1].Times
+			leader = leader[firstAfter(leader, end-width):firstAfter(leader, end)]
+			spare = spare[firstAfter(spare, end-width):firstAfter(spare, end)]
+			want, agent := leader, uint64(0)
+			if len(spare) > len(leader) {
+				want, agent = spare, 1
 			}
-			require.Equal(t, a, pair.Rows(end-width, end))
+			got := pair.Rows(end-width, end)
+			require.True(t, slices.Equal(want, got.Times), "%v, not %v", got.Times, want)
+			require.True(t, slices.Equal(slices.Repeat([]uint64{agent}, len(want)), got.Values), "not all of twin %d: %v", agent, got.Values)
+		}
+	})
+}
+
+func TestAnInstantOfAHealthyPairIsItsLeaders(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		step, width := rapid.Int64Range(1000, 20*interval).Draw(t, "step"), rapid.Int64Range(interval+10, 4*interval).Draw(t, "width")
+		twins := drawPair(t, 0, 0)
+		leader, spare, pair := twins[0].Times, twins[1].Times, join(t, twins...)
+		for end := int64(20 * interval); end < 90*interval; end += step {
+			want := leader[firstAfter(leader, end)-1]
+			if newer := spare[firstAfter(spare, want):firstAfter(spare, end)]; len(newer) >= 2 { // they scrape within jitter of each other
+				want = newer[len(newer)-1]
+			}
+			latest, _ := pair.Latest(end-width, end)
+			require.Equal(t, want, latest.Time)
 		}
 	})
 }

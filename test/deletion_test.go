@@ -124,7 +124,7 @@ func TestANameIsReopenedOnlyOnceNoNodeHasItsRows(t *testing.T) {
 	saveHistogram := func(at time.Time) int {
 		const one = `{"schema":0,"zero_threshold":0,"sum":1,"positive_spans":[{"offset":0,"length":1}],"integer":{"count":1,"zero_count":0,"positive":[1]}}`
 		status, _ := f.as(name, f.peers[0], "/api/v1/import",
-			fmt.Sprintf(`{"metric":{"__name__":"h"},"timestamps":[%d],"values":[null],"histograms":{"0":%s}}`, at.UnixMilli(), one))
+			fmt.Sprintf(`{"metric":{"__name__":"h","of":%q},"timestamps":[%d],"values":[null],"histograms":{"0":%s}}`, secret, at.UnixMilli(), one))
 		return status
 	}
 	status, text := f.as(name, f.victim, "/api/v1/import", line(`"__name__":"`+secret+`"`, 1))
@@ -141,7 +141,10 @@ func TestANameIsReopenedOnlyOnceNoNodeHasItsRows(t *testing.T) {
 	require.Equal(t, http.StatusForbidden, saveHistogram(time.Now()))
 
 	f.must(f.victim.Run(f.ctx))
-	f.must(harness.Await(f.ctx, "the reopening", time.Second, func(context.Context) error { return f.operator("tenants", "reopen", name).Run() }))
+	soon, cancel := context.WithTimeout(f.ctx, 70*time.Second) // the manual promises clear disks within a minute
+	defer cancel()
+	f.must(harness.Await(soon, "the reopening", time.Second, func(context.Context) error { return f.operator("tenants", "reopen", name).Run() }))
+	require.NoError(t, soon.Err())
 	for _, n := range f.Nodes {
 		left, err := filesWith(n, secret)
 		f.must(err)

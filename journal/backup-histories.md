@@ -48,5 +48,6 @@ The purges went into the claim's CBOR map, and not into `lineage.Claim`, so no c
 
 ## What it does not see
 
-A file names the purges that the command or the file's holder had heard of. A holder that is cut off from control could fetch an erased part, and serve it, before it hears.
-The backup's last look at the members finds that purge, and its manifest names it. So a file goes unnoticed only if the site is then put back, and the place has no such manifest: the backup was interrupted, or the manifests were destroyed. This is argued, and no test shows it.
+A file names the purges that the command or the file's holder had heard of, and [repair brings the rules with the blocks](bugs/erased-before-heard.md). A holder can still have erased blocks without their purge
+if it is cut off from control, and has them from a node of 0.6.0 or a restore, or has restarted since among peers that have not heard either.
+The backup's last look at the members finds that purge, and its manifest names it. So a file goes unnoticed only if the site is then put back, and the place has no such manifest: the backup was interrupted, or the manifests were destroyed. No test shows these cases.

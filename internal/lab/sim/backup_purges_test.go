@@ -7,9 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
@@ -74,6 +77,32 @@ func TestAFileShowsItsPurgeWithoutItsManifest(t *testing.T) {
 		s.NoError(at.Bucket.Delete(context.Background(), string(s.purgeAndPutBack(at).ID)+".backup"))
 		s.backUp(s.a, at, place.Whole)
 	})
+}
+
+func TestAHolderThatFetchedErasedBlocksNamesTheirPurge(t *testing.T) {
+	playTenants(t, func(s *story) {
+		ctx := context.Background()
+		s.deafen(s.c)
+		s.drop(replication(s.c))
+		mayFetch := s.drop(fetches(s.c))
+		at := s.World.Now().Add(-2 * oneDay)
+		s.NoError(s.Write(s.a, s.NewRows(at, s.Series...)))
+		needs, err := s.a.Backups().Survey(ctx, &backup.Holdings{Keys: rows.TenantRange(sim.Doomed), Horizon: extent.DayOf(at.UnixMilli())})
+		s.NoError(err)
+		need := needs.Cells[0]
+		s.NoError(s.DeleteTenant(deleteNow))
+		s.Await("the others erase it", func() bool { return slices.Equal(s.doomedHolders(), []string{s.c.Addr}) })
+		s.Zero(s.c.Node.View.Tenant(sim.Doomed).Floor)
+		mayFetch()
+		need.Holders = []quorum.NodeID{s.c.ID}
+		var reply *backup.Slices
+		s.Await("c has the writes", func() bool {
+			reply, err = s.a.Backups().Read(ctx, &need)
+			return err == nil
+		})
+		s.True(slices.ContainsFunc(reply.Purges, func(c place.Cut) bool { return c.Tenant == sim.Doomed }))
+		s.heal()
+	}, patientControl)
 }
 
 func TestABackupKeepsWhatAnUnconfirmedRuleHidesAndIsPartial(t *testing.T) {

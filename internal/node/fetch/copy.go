@@ -162,11 +162,12 @@ func (f *Fetcher) readBlocks(ctx context.Context, b *batch, requests []*blocksRe
 		if f.rt.Uptime() > b.began+batchTime && mayStop {
 			return nil, errStopped // the calls before this one are still awaited
 		}
-		requests[i].Urgency = b.urgency
+		requests[i].Urgency, requests[i].Tenants = b.urgency, new(f.view.Tenants().Mark())
 		reply, err := call(ctx, f, fetchBlocks, b.node, requests[i])
 		if err != nil {
 			return nil, err
 		}
+		f.view.OverhearTenants(reply.Tenants)
 		f.bytesIn.Add(int64(len(reply.Bytes)))
 		if !reply.answers(requests[i]) {
 			return reply, errors.New("the blocks that came are not those asked for")

@@ -93,7 +93,11 @@ func (f *Fetcher) serveBlocks(ctx context.Context, req *blocksRequest) (*blocksR
 		size += r.Size
 	}
 	f.bytesOut.Add(size)
-	return &blocksReply{rpc.Payload{Bytes: buf[:size], Recycle: true}, results}, nil
+	reply := &blocksReply{Payload: rpc.Payload{Bytes: buf[:size], Recycle: true}, Results: results}
+	if req.Tenants != nil {
+		reply.Tenants = f.view.TenantNews(*req.Tenants)
+	}
+	return reply, nil
 }
 
 // read puts the blocks at the start of buf.

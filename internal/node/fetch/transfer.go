@@ -5,6 +5,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
@@ -37,6 +38,8 @@ type (
 	blocksRequest struct {
 		Reads   []read
 		Urgency Urgency
+		// Tenants is the Mark of the asker's rules for tenants. Release 0.6 names none.
+		Tenants *tenant.Rules `cbor:",omitempty"`
 	}
 	// read is adjacent blocks of an offered part, or the whole of its file.
 	read struct {
@@ -57,6 +60,9 @@ type (
 	blocksReply struct {
 		rpc.Payload `cbor:"-"`
 		Results     []result // one for each read
+		// Tenants has the rules that the asker lacks, if any. A purge may have erased
+		// rows of these blocks, and whoever holds them must be able to tell a backup so.
+		Tenants *tenant.News `cbor:",omitempty"`
 	}
 	result struct {
 		_    struct{} `cbor:",toarray"`

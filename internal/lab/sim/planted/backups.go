@@ -35,6 +35,9 @@ var backupBugs = []bug{
 	{"backup: a file does not name its purges", "TestAFileShowsItsPurgeWithoutItsManifest", []edit{
 		{"storage/place/draft.go", "d.purgesOf(s),", "d.purgesOf(s)[:0],"},
 	}},
+	{"backup: erased blocks are fetched without their purge", "TestAHolderThatFetchedErasedBlocksNamesTheirPurge", []edit{
+		{"node/fetch/copy.go", "f.view.OverhearTenants(reply.Tenants)", ""},
+	}},
 	{"backup: a superseded history expires at once", "TestABackupOfASiteThatWasPutBackBeginsAHistory", []edit{
 		{"storage/place/expire.go", "if !policy.Superseded &&", "if policy.Superseded &&"},
 	}},

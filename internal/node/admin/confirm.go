@@ -36,8 +36,8 @@ func (a *Admin) ConfirmRules(ctx context.Context, names []string, dryRun bool) (
 	}
 	var claims []string
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		if claim := rules.Of(name).Unconfirmed; claim != nil {
-			claims = append(claims, fmt.Sprintf("\n  %s: %s", name, printable(describeClaim(claim))))
+		if claim := describeClaim(rules.Of(name)); claim != "" {
+			claims = append(claims, fmt.Sprintf("\n  %s: %s", name, printable(claim)))
 		}
 	}
 	if len(names) == 0 {
@@ -50,7 +50,8 @@ func (a *Admin) ConfirmRules(ctx context.Context, names []string, dryRun bool) (
 }
 
 // describeClaim says what confirming a rule would do, or returns "" if it has no claim.
-func describeClaim(c *tenant.Claim) string {
+func describeClaim(r *tenant.Rule) string {
+	c := r.Unconfirmed
 	if c == nil {
 		return ""
 	}
@@ -64,6 +65,9 @@ func describeClaim(c *tenant.Claim) string {
 	}
 	if c.Floor != 0 {
 		parts = append(parts, "an immediate purge of its rows before "+timeAt(c.Floor).Format(time.RFC3339))
+	}
+	if c.Deletion != nil && r.Floor != 0 {
+		return strings.Join(parts, ", and ") + "; no undo brings back its rows before " + timeAt(r.Floor).Format(time.RFC3339)
 	}
 	return strings.Join(parts, ", and ")
 }

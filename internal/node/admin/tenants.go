@@ -57,7 +57,7 @@ type Tenant struct {
 }
 
 func describeTenant(r *tenant.Rule) Tenant {
-	t := Tenant{Name: r.Name, State: "active", Unconfirmed: describeClaim(r.Unconfirmed)}
+	t := Tenant{Name: r.Name, State: "active", Unconfirmed: describeClaim(r)}
 	if r.Retention != 0 {
 		t.Retention = formatPeriod(r.Retention)
 	}
@@ -247,6 +247,10 @@ func (a *Admin) changeTenants(ctx context.Context, change control.TenantChange) 
 // awaitPurge waits until control has purged up to a deletion's floor, and every query hears of that. A backup then copies none of the rows.
 func (a *Admin) awaitPurge(ctx context.Context, changed *control.TenantsChanged) error {
 	rt, rule := a.cfg.Runtime, changed.Rules[0]
+	if rule.Unconfirmed != nil {
+		return refuse(http.StatusConflict, "tenant %q is deleted for good, but none of its rows is purged while part of its rule is unconfirmed; "+
+			"run `stemma tenants confirm` for it", rule.Name)
+	}
 	look := control.TenantChange{Action: control.DeleteTenant, Names: []string{rule.Name}, DryRun: true}
 	for began := rt.Uptime(); sched.Sleep(ctx, rt, spreadPoll); {
 		if now, err := a.tellChange(ctx, look); err == nil && now.Rules[0].Purged >= rule.Floor {
@@ -311,6 +315,9 @@ func outcomeOf(change control.TenantChange, changed *control.TenantsChanged) str
 			"until then --undo brings them back.", who, grace)
 	case change.Action == control.ReopenTenant && r.Floor != 0:
 		return fmt.Sprintf("%s takes rows with times from %s on.", who, timeAt(r.Floor).Format(time.RFC3339))
+	case r.Floor != 0:
+		return fmt.Sprintf("%s is not deleted, but its rows before %s were purged and stay gone. It can be read and written from then on.",
+			who, timeAt(r.Floor).Format(time.RFC3339))
 	}
 	return who + " is not deleted: it can be read and written."
 }

@@ -69,6 +69,8 @@ type Outline struct {
 	Coming []place.Cut
 	// Unconfirmed, if set, says why the horizon and the cuts may be old.
 	Unconfirmed string
+	// Closed has the tenants that are deleted for good, each with the time from which a reopening would take rows.
+	Closed []place.Cut
 	// Shards tile all keys.
 	Shards []extent.Range
 	// URLs are those at which clients reach the nodes.

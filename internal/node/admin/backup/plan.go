@@ -85,6 +85,34 @@ func (r *restoration) leaveOutDeleted() {
 	}
 }
 
+// leaveOutReopened is for a site that was put back to between a tenant's purge and its reopening. It would hide the rows from
+// after that, and could not be reopened until they were purged too. The tenant's keys are not claimed, so a later restore gives them.
+func (r *restoration) leaveOutReopened() {
+	if !r.sameCluster() {
+		return
+	}
+	closed := make(map[string]int64, len(r.target.Closed))
+	for _, c := range r.target.Closed {
+		closed[c.Tenant] = c.Before
+	}
+	for _, m := range r.sources {
+		for _, c := range m.Cuts {
+			floor, isClosed := closed[c.Tenant]
+			if !isClosed || rows.IsAnnex(c.Tenant) || isDeletion(c) || c.Before < floor {
+				continue
+			}
+			delete(closed, c.Tenant)
+			r.report.Deleted = append(r.report.Deleted, c.Tenant)
+			r.purges[c.Tenant], r.purges[rows.AnnexOf(c.Tenant)] = math.MaxInt64, math.MaxInt64
+			for i, f := range r.manifest.Files {
+				if f.Day.End() >= floor {
+					r.manifest.Files[i].Extent = f.Extent.Without(rows.TenantRange(c.Tenant))
+				}
+			}
+		}
+	}
+}
+
 func isDeletion(c place.Cut) bool { return c.Before == math.MaxInt64 }
 
 func errHidden(tenant string) error {
@@ -139,7 +167,10 @@ func (r *restoration) plan(ctx context.Context) (days []dayPlan) {
 
 // span adds to the newest backup the writes that only the place's other histories have.
 func (r *restoration) span(ctx context.Context) error {
-	others, err := r.from.Beyond(ctx, r.manifest)
+	others, damage, err := r.from.Beyond(ctx, r.manifest)
+	for _, fault := range damage {
+		r.noteDamage(fault)
+	}
 	for _, m := range others {
 		r.sources, r.report.Also = append(r.sources, m), append(r.report.Also, m.ID)
 		r.manifest.Files, r.manifest.Cuts = append(r.manifest.Files, m.Files...), append(r.manifest.Cuts, m.Cuts...)

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"math"
 	"strings"
 	"syscall"
 	"testing"
@@ -250,6 +251,63 @@ func TestARestoreThatSpansHistoriesTakesNoErasedFileForWhole(t *testing.T) {
 			s.Equal(everyRow, into.rows)
 		}
 		s.Equal(writeOf(firstDay), source.held.On(firstDay), "the new history's files fill a hole")
+	})
+}
+
+func TestARestoreTakesTheFilesOfAnotherHistoryThatNoManifestLists(t *testing.T) {
+	for name, tc := range map[string]struct {
+		lastBackup func(*cluster)
+		want       place.State
+	}{
+		"its manifest is damaged": {func(c *cluster) { c.disk.Flip(placeDir, c.mustBackUp()+".backup", 9) }, place.Damaged},
+		"the only manifest is damaged": {func(c *cluster) {
+			made := c.mustBackUp()
+			c.NoError(c.expireToOne())
+			c.disk.Flip(placeDir, made+".backup", 9)
+		}, place.Damaged},
+		"it is interrupted": {func(c *cluster) {
+			c.disk.SetHook(failManifests)
+			_, err := c.backUp()
+			c.Error(err)
+			c.disk.SetHook(nil)
+		}, place.Whole},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				source := s.newCluster(firstDay)
+				source.mustBackUp()
+				source.saved = threeDays
+				source.purge("acme", (firstDay + 2).Start())
+				tc.lastBackup(source)
+				source.putBack()
+				source.saved = threeDays[:1]
+				source.mustBackUp()
+				for _, into := range []*cluster{source, s.newCluster()} {
+					restored, err := into.restore("", "")
+					s.NoError(err)
+					s.Equal(tc.want, restored.Backup.State)
+					s.Equal(map[string][]extent.Day{"acme": {firstDay, firstDay + 2}, "other": threeDays}, into.rows)
+				}
+				s.False(source.held.On(firstDay+1).Contains(writeOf(firstDay+1).Clip(rows.TenantRange("acme"))), "an erased file passed for whole")
+			})
+		})
+	}
+}
+
+func TestASiteThatWasPutBackToBeforeAReopeningGetsItsRowsOnlyOnceThatIsRepeated(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.afterAPurge()
+		source.mustBackUp()
+		source.outline.Cuts, source.outline.Closed = []place.Cut{{Tenant: "acme", Before: math.MaxInt64}}, source.outline.Purges
+		restored, err := source.restore("", "")
+		s.NoError(err)
+		s.Equal([]string{"acme"}, restored.Deleted)
+		s.Equal(map[string][]extent.Day{"other": threeDays}, source.rows, "the reopening would be refused")
+
+		source.outline.Cuts, source.outline.Closed = source.outline.Purges, nil
+		source.mustRestore("")
+		s.Equal(map[string][]extent.Day{"acme": threeDays[2:], "other": threeDays}, source.rows)
+		s.Equal(writeOf(firstDay+2), source.held.On(firstDay+2))
 	})
 }
 

@@ -85,6 +85,9 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 		if rule.From() > math.MinInt64 {
 			outline.Cuts = append(outline.Cuts, place.Cut{Tenant: rule.Name, Before: rule.From()})
 		}
+		if rule.DeletedForGood() {
+			outline.Closed = append(outline.Closed, place.Cut{Tenant: rule.Name, Before: rule.Floor})
+		}
 		if rule.Floor > rule.Purged {
 			outline.Coming = append(outline.Coming, place.Cut{Tenant: rule.Name, Before: rule.Floor})
 		}
@@ -97,7 +100,7 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 			outline.URLs = append(outline.URLs, n.URL)
 		}
 	}
-	s.dropAnnexesAtV6(&outline.Cuts, &outline.Purges, &outline.Coming)
+	s.dropAnnexesAtV6(&outline.Cuts, &outline.Purges, &outline.Coming, &outline.Closed)
 	unplaced := extent.Ranges{extent.All}
 	for _, rec := range view.Table() {
 		outline.Shards, unplaced = append(outline.Shards, rec.Keys), unplaced.Subtract(extent.Ranges{rec.Keys})

@@ -29,6 +29,11 @@ const (
 // errRefused counts as a disk's refusal, and can be told from one.
 var errRefused = fmt.Errorf("%w", syscall.EIO)
 
+// unexplainedError is a failed read for which neither its object nor an outage could be blamed.
+type unexplainedError struct{ error }
+
+func (e unexplainedError) Unwrap() error { return e.error }
+
 // witnesses are the objects, other than the probed one, by which a Breaker tells whether reads work.
 type witnesses struct {
 	// sound were last read, written or listed, so that one bad object does not speak for all. asked have yet to be answered for.
@@ -110,11 +115,18 @@ func (b *Breaker) blame(name string, size int, failure error) error {
 			return fmt.Errorf("%s, while other objects can be read: %w", failure.Error(), errRefused)
 		}
 	}
-	return cmp.Or(b.refuseRead(), failure)
+	return cmp.Or[error](b.refuseRead(), unexplainedError{failure})
 }
 
 // Refused reports whether err is a server's failure to give one object. It has been asked several times already.
 func Refused(err error) bool { return errors.Is(err, errRefused) }
+
+// Unexplained reports whether err is a server's failure to give as many bytes of any object, while it does not count as away.
+// That is never damage, but it may last: a probe asks for one byte, which a bad link or proxy may let through.
+func Unexplained(err error) bool {
+	_, ok := errors.AsType[unexplainedError](err)
+	return ok
+}
 
 func (b *Breaker) countAnswered() uint64 {
 	b.mu.Lock()

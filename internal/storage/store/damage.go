@@ -9,7 +9,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
-	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 )
 
 // finding is what somebody learnt about a listed file.
@@ -37,14 +36,14 @@ func findingOf(p *Part, err error) (finding, bool) {
 
 // Fail reports an error met while reading p. A bad checksum or a missing file
 // durably takes those keys out of held. Any other error may pass: one from the
-// disk has the file checked in the background, and the rest are ignored.
+// disk or the server has the file checked in the background, and the rest are ignored.
 func (s *Store) Fail(_ context.Context, p *Part, err error) {
 	if !s.isRunning() {
 		return
 	}
 	if f, ok := findingOf(p, err); ok {
 		_, _ = s.record([]finding{f}) // held shrinks even if the edit cannot be saved yet
-	} else if disk.Unreadable(err) {
+	} else if NeedsCheck(err) {
 		s.suspect(p.file)
 	}
 }

@@ -145,6 +145,7 @@ func (s *Store) runFlusher(ctx context.Context) {
 			}
 			return due
 		})
+		s.locked(func() { s.flushFailed = flushErr != nil })
 		logNext, logErr := s.tidyLog()
 		if err := errors.Join(flushErr, logErr); err != nil && ctx.Err() == nil {
 			s.cfg.Log.Warn("flush failed and will be retried", "err", err)

@@ -62,6 +62,104 @@ func TestManyBlocksThatS3HangsOnSoonStopCounting(t *testing.T) {
 	}
 }
 
+// silentUploads is a server that serves reads, and on which uploads time out while hang is set.
+type silentUploads struct {
+	bucket.Bucket
+	rt   sched.Runtime
+	hang bool
+}
+
+func (s *silentUploads) Create(ctx context.Context, name string) (bucket.Upload, error) {
+	if s.hang {
+		sched.Sleep(ctx, s.rt, time.Minute)
+		return nil, errors.New("no answer")
+	}
+	return s.Bucket.Create(ctx, name)
+}
+
+func TestAFailedFlushIsReportedWhileItsRetryHangs(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, server := w.newNode(store.Config{FlushInterval: time.Second}), new(silentUploads)
+		n.wrap = func(b bucket.Bucket) bucket.Bucket {
+			server.Bucket, server.rt = b, n.cfg.Runtime
+			return server
+		}
+		n.start()
+		server.hang = true
+		require.NoError(t, n.append(n.newWrite(today, extent.All, 1)))
+		w.sleep(70 * time.Second)
+		for range 300 {
+			require.True(t, n.CannotWrite())
+			w.sleep(time.Second)
+		}
+		server.hang = false
+		w.sleep(70 * time.Second)
+		require.False(t, n.CannotWrite())
+	})
+}
+
+// smallReadsOnly is a server that fails every read of more than a few bytes while on is set, as a bad proxy may.
+type smallReadsOnly struct {
+	bucket.Bucket
+	on bool
+}
+
+func (s *smallReadsOnly) Open(ctx context.Context, name string) (bucket.Object, error) {
+	object, err := s.Bucket.Open(ctx, name)
+	return smallReadsObject{object, s}, err
+}
+
+type smallReadsObject struct {
+	bucket.Object
+	server *smallReadsOnly
+}
+
+func (o smallReadsObject) ReadAt(p []byte, offset int64) (int, error) {
+	if o.server.on && len(p) > 8 {
+		return 0, errors.New("the connection was reset")
+	}
+	return o.Object.ReadAt(p, offset)
+}
+
+// No part can be blamed, since none can be read, and the probes find the server well.
+func TestPartsDoNotCountWhileS3FailsAllLargeReads(t *testing.T) {
+	for _, finder := range []string{"scrub", "reader"} {
+		t.Run(finder, func(t *testing.T) {
+			simulate(t, 1, func(w *world) {
+				n, server := w.newNode(store.Config{}), new(smallReadsOnly)
+				var breaker *bucket.Breaker
+				n.wrap = func(b bucket.Bucket) bucket.Bucket {
+					server.Bucket = b
+					breaker = bucket.NewBreaker(server, "label", n.cfg.Runtime, slog.New(slog.DiscardHandler))
+					return breaker
+				}
+				n.start()
+				n.flushed(3)
+				server.on = true
+				if finder == "scrub" {
+					_, err := n.Scrub(ctx)
+					require.Error(t, err)
+				} else {
+					snapshot := n.Snapshot(extent.All, today, today)
+					object, err := breaker.Open(ctx, n.Parts()[0].File)
+					require.NoError(t, err)
+					_, err = object.ReadAt(make([]byte, 64), 0)
+					n.Fail(ctx, snapshot.Days[0].Parts[0], err)
+					snapshot.Close()
+				}
+				for range 300 {
+					require.True(t, n.Unconfirmed())
+					w.sleep(time.Second)
+				}
+				server.on = false
+				w.sleep(5 * time.Second)
+				require.False(t, n.Unconfirmed())
+				require.Zero(t, n.Stats().Quarantined)
+			})
+		})
+	}
+}
+
 func TestOneHungCheckHoldsUpNoOther(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		n, server := w.withHangingServer()

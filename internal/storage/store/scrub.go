@@ -153,6 +153,9 @@ func (s *Store) verifyFile(ctx context.Context, f *file) (size int64, damaged in
 	if errors.Is(seen.err, fs.ErrNotExist) {
 		found = missingFile(p)
 	} else if seen.err != nil {
+		if failing && bucket.Unexplained(seen.err) {
+			s.suspect(f)
+		}
 		return 0, 0, seen.err
 	}
 	if len(found.bad) > 0 || p.Quarantined {

@@ -226,8 +226,9 @@ func (s *Store) CannotWrite() bool {
 
 func (s *Store) diskError() error {
 	var errs []error
-	for _, t := range s.troubles {
-		if t.err != nil && s.rt.Uptime() < t.at+troubleTime {
+	for source, t := range s.troubles {
+		retrying := source == bucketTrouble && s.flushFailed // an upload that hangs takes longer than troubleTime to fail again
+		if t.err != nil && (retrying || s.rt.Uptime() < t.at+troubleTime) {
 			errs = append(errs, t.err)
 		}
 	}

@@ -132,6 +132,8 @@ type Store struct {
 	// indexBytes is the size of the index.
 	indexBytes int64
 	troubles   [troubleSources]trouble
+	// flushFailed says that the flusher is retrying.
+	flushFailed bool
 	// flushesWaiting has the class of each call that waits for a flush, and replayWaiting counts those that need replay.
 	flushesWaiting []pace.Class
 	replayWaiting  int

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -27,6 +28,9 @@ func (s *Store) Unconfirmed() bool {
 	holdsRows := func(f *file) bool { return f.part != nil && !f.part.Extent.IsEmpty() }
 	return s.suspects.failing > 0 || slices.ContainsFunc(s.suspects.checking, holdsRows) || slices.ContainsFunc(s.suspects.waiting, holdsRows)
 }
+
+// NeedsCheck reports whether a read failed through the disk or the server, so that the part may not be a copy.
+func NeedsCheck(err error) bool { return disk.Unreadable(err) || bucket.Unexplained(err) }
 
 // suspect has a file checked in the background.
 func (s *Store) suspect(f *file) {
@@ -56,11 +60,11 @@ func (s *Store) checkSuspects(ctx context.Context) {
 	}
 }
 
-// checkSuspect waits out a bucket that is away. After any other failure, a reader will report the file again.
+// checkSuspect waits out a bucket that is away, or gives no object. After any other failure, a reader will report the file again.
 func (s *Store) checkSuspect(ctx context.Context, f *file) {
 	for {
 		_, _, err := s.verifyFile(ctx, f)
-		if !errors.Is(err, bucket.ErrAway) || !sched.Sleep(ctx, s.rt, retryInterval) {
+		if undecided := errors.Is(err, bucket.ErrAway) || bucket.Unexplained(err); !undecided || !sched.Sleep(ctx, s.rt, retryInterval) {
 			break
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
-	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -74,7 +73,7 @@ func (sc *scan) fail(ctx context.Context, src *source, keys extent.Range, err er
 	src.unread = src.unread.Union(extent.Ranges{keys})
 	src.mu.Unlock()
 	// A read that hangs fails long after it was hedged. For such an error the store only checks the file itself.
-	if !known && (ctx.Err() == nil || disk.Unreadable(err)) {
+	if !known && (ctx.Err() == nil || store.NeedsCheck(err)) {
 		sched.Uncaught(func() { sc.store.Fail(ctx, src.part, err) })
 	}
 }

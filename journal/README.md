@@ -28,6 +28,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Hide, then purge, on the word of most machines](hide-then-purge.md) |
 | | [Deleting a tenant is a line in time](deleting-tenants.md) |
 | | [Rival controls' rules are joined, or left unconfirmed](rival-rules.md) |
+| | [Upgrades with no stop](rolling-upgrades.md) |
 | | [Placement](placement.md) |
 | | [Joining shards](joining-shards.md) |
 | | [Where shelves go](shelves.md) |

@@ -66,7 +66,7 @@ func (p Place) Expire(ctx context.Context, policy Policy) (Expired, error) {
 		if err != nil {
 			return Expired{}, err
 		}
-		report.Withheld = slices.Concat(withheld, needed, kept)
+		report.Withheld = slices.Concat(report.Withheld, withheld, needed, kept)
 	}
 	if policy.DryRun {
 		return report, nil
@@ -89,6 +89,12 @@ func (p Place) expireSuperseded(ctx context.Context, l *listing, all []Summary, 
 		}
 		if !policy.Superseded && (newest.PurgeLine == nil || *newest.PurgeLine <= last) {
 			report.Superseded, report.SupersededUntil = report.Superseded+len(old.backups), max(report.SupersededUntil, last)
+			continue
+		}
+		if why, err := p.hasLastCopies(ctx, l, h); err != nil {
+			return err
+		} else if why != "" {
+			report.Withheld = append(report.Withheld, why)
 			continue
 		}
 		floor := newID(next.time(), 0, h)

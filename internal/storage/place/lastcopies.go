@@ -159,6 +159,24 @@ func (p Place) firstNeeded(ctx context.Context, l *listing, first int) (_ int, w
 	return first, withheld, err
 }
 
+// hasLastCopies says why a superseded history must stay, if it may have rows in the gaps of another's newest backup. No backup copies those.
+func (p Place) hasLastCopies(ctx context.Context, l *listing, h History) (why string, err error) {
+	m, err := p.latest(ctx, l)
+	if err != nil || len(m.Gaps) == 0 || m.ID.History() == h {
+		return "", err
+	}
+	old := l.of(h)
+	last, names, err := p.lastCopies(ctx, old, m, l.held(m), p.entries(ctx, old), old.names)
+	for _, f := range last {
+		names = append(names, f.Name)
+	}
+	if len(names) > 0 {
+		why = fmt.Sprintf("a superseded history stays, since it may have the only copy of rows which backup %s lacks (%d: %s). "+
+			"Restore them and create a backup; if a file is damaged for good, delete it", m.ID, len(names), strings.Join(names[:min(len(names), maxPrinted)], ", "))
+	}
+	return why, err
+}
+
 // lastWithHidden returns the index of the newest backup before first that has rows in its gaps which m lacks, on days that
 // are hidden and not purged as of m, and that the oldest backup which stays does not cover. Otherwise it returns -1.
 func (p Place) lastWithHidden(ctx context.Context, l *listing, m *Manifest, first int) int {

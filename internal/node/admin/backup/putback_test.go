@@ -311,6 +311,28 @@ func TestASiteThatWasPutBackToBeforeAReopeningGetsItsRowsOnlyOnceThatIsRepeated(
 	})
 }
 
+func TestASupersededHistoryStaysWhileItHasALastCopy(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.afterAPurge()
+		source.mustBackUp()
+		source.putBack()
+		source.loseAll()
+		source.mustBackUp()
+		policy := place.Policy{Keep: 1, Superseded: true}
+		expired, err := s.place.Expire(context.Background(), policy)
+		s.NoError(err)
+		s.ErrorContains(expired.Err(), "the only copy")
+		s.Equal(threeDays, s.allRowsOf("")["other"])
+
+		source.saved = threeDays // they have been restored
+		source.mustBackUp()
+		expired, err = s.place.Expire(context.Background(), policy)
+		s.NoError(err)
+		s.NoError(expired.Err())
+		s.Equal(1, expired.Kept)
+	})
+}
+
 // behind is a cluster whose first outline is from before its purges.
 type behind struct {
 	*cluster

@@ -28,6 +28,9 @@ func (c *Cluster) ConvergeWithout(away *Host) {
 			}
 		}
 		difference := c.difference(present, began)
+		if absent := setOf(others) &^ present; difference == "" && absent != 0 && !c.mayWait(absent, began) {
+			difference = fmt.Sprintf("%v have not started", c.hostsIn(absent))
+		}
 		if c.overdue(began) {
 			c.traceNodes()
 			c.Failf("P5: %v after the faults stopped, with %s still away: %s", Deadline, away, difference)
@@ -37,6 +40,11 @@ func (c *Cluster) ConvergeWithout(away *Host) {
 			return
 		}
 	}
+}
+
+// mayWait reports whether hosts have had time to start, and a loss of their data or control's explains why they have not.
+func (c *Cluster) mayWait(hosts hostSet, since time.Duration) bool {
+	return c.World.Elapsed()-since > time.Minute && (c.harm.controlLost || hosts&^c.harm.forgetful == 0)
 }
 
 // difference describes a row, saved before a time, that one of the present hosts should have fetched from another. It is "" if there is none.

@@ -143,6 +143,13 @@ func TestAFailedCommandWithTheVersionOfAnUndoDoesNotTakeItBack(t *testing.T) {
 }
 
 func TestAFailedCommandThatPeersHaveOverheardHidesNoLaterOne(t *testing.T) {
+	t.Run("it stays overheard@6", func(t *testing.T) {
+		playTenants(t, func(s *story) {
+			s.undoBesideAFailedCommand(3, func() { s.a.Node.View.OverhearTenants(s.c.Node.View.Tenants().After(0)) })
+			s.Greater(s.a.Node.View.Tenants().Version, s.a.Node.View.ToldTenants().Version)
+			s.Nil(s.a.Node.View.Tenant(sim.Doomed).Deletion)
+		}, patientControl, beforeTheFinish)
+	})
 	for version, at := range versions {
 		t.Run("the undo stands"+version, func(t *testing.T) {
 			playTenants(t, func(s *story) {

@@ -38,6 +38,12 @@ func (s *story) stopAndLoseMachines(hosts ...*sim.Host) map[*sim.Host]*simdisk.D
 	return s.loseDisks(hosts...)
 }
 
+func playWithAndWithoutSeals(t *testing.T, tell func(*story), changes ...setting) {
+	t.Parallel()
+	t.Run("with seals", func(t *testing.T) { play(t, tell, changes...) })
+	t.Run("without", func(t *testing.T) { play(t, tell, append([]setting{noSeals}, changes...)...) })
+}
+
 // loseDisks replaces the hosts' disks with empty ones, and returns what was on them.
 func (s *story) loseDisks(hosts ...*sim.Host) map[*sim.Host]*simdisk.Disk {
 	lost := images(hosts...)
@@ -151,7 +157,7 @@ func TestADamagedDiskGivesItsRowsAndLeavesTheDoubt(t *testing.T) {
 		"a part":  func(image *simdisk.Disk) { flipFirst(image, sim.BucketDir, ".part", 20) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, func(s *story) {
+			playWithAndWithoutSeals(t, func(s *story) {
 				s.saveOnlyOnAAndB()
 				s.save(s.a) // so that the damage is not at the end of the log
 				lost := s.stopAndLoseMachines(s.a, s.b)
@@ -212,7 +218,7 @@ func TestSalvageGivesTheKnowledgeToo(t *testing.T) {
 }
 
 func TestTheDiskOfAForgottenNodeSettlesItsDoubt(t *testing.T) {
-	play(t, func(s *story) {
+	playWithAndWithoutSeals(t, func(s *story) {
 		s.saveOnlyOnAAndB()
 		s.a.Stop()
 		lost := images(s.a)

@@ -33,6 +33,9 @@ var oldDiskBugs = []bug{
 	{"rule 7: a mirror is a seal for any tenure", "TestRule7AMirrorThatWasLeftOnAMachineProvesNothingToAnOldControl", []edit{
 		{"control/register.go", " && old.HeardBy == d.Tenure.ID", ""},
 	}},
+	{"rule 7: a new tenure hears no running start", "TestRule7ASealCountsAgainOnceANewTenureHasHeardItsStart", []edit{
+		{"control/commits.go", "entry.HeardBy != d.Tenure.ID", "false"},
+	}},
 	{"rule 15: a mirror that is ahead of control is dropped", "TestRule15MirrorsOfLaterStartsAccuseTwoOldDisksThatAnOldControlCannot", []edit{
 		{"control/register.go", "m.Start > n.Start &&", "false &&"},
 	}},

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
@@ -144,6 +146,11 @@ func TestAProcessRejoinsBesideAMemberWhoseDiskHangs(t *testing.T) {
 	t.Parallel()
 	f := startFive(t)
 	hung := f.members[0]
+	// The next test has it hang within a change of members.
+	require.Eventually(t, func() bool {
+		unnamed := func(o *membership.Member) bool { return o.Name == "" }
+		return hung.voters() == len(f.peers) && !slices.ContainsFunc(hung.server.Cluster().Members(), unnamed)
+	}, time.Minute, busyPoll)
 	f.members[0] = nil
 	defer hung.stop()
 	disk := hung.server.Backend().BatchTx()
@@ -157,6 +164,27 @@ func TestAProcessRejoinsBesideAMemberWhoseDiskHangs(t *testing.T) {
 	f.stop(4)
 	f.join(4, s.lapsed([]standing{s.standing()})...)
 	f.commit()
+}
+
+func TestAMemberWhoseDiskHangsWithinAChangeOfMembersSaysThatItHasLapsed(t *testing.T) {
+	t.Parallel()
+	f := startFive(t)
+	hung := f.members[0]
+	f.members[0] = nil
+	defer hung.stop()
+	disk := hung.server.Backend().BatchTx()
+	disk.Lock()
+	defer disk.Unlock()
+	f.stop(4)
+	f.await("an admission", func(ctx context.Context, leader *member) error {
+		_, err := f.apply(ctx, leader, 4)
+		return err
+	})
+	time.Sleep(confirmedFor)
+
+	s := &Store{cfg: Config{Peers: f.peers, Endpoint: rpc.NewEndpoint(sched.Real, nil, "c", control.Name)}, spare: 1}
+	s.member.Store(hung)
+	require.Eventually(t, func() bool { return s.standing().Lapsed }, time.Minute, busyPoll)
 }
 
 func TestAProcessThatKeepsFailingToJoinGetsAnotherMembersDatabase(t *testing.T) {

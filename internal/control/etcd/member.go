@@ -176,8 +176,12 @@ func (m *member) voters() int {
 
 // whole reports whether this is a voting member of a quorum, and holds the entries.
 func (m *member) whole() bool {
+	// This comes first: if the disk hangs within a change of members, etcd keeps their list locked.
+	if !m.confirmedWithin(confirmedFor) {
+		return false
+	}
 	self := m.server.Cluster().Member(m.server.MemberID())
-	return m.seeded.Load() && self != nil && !self.IsLearner && m.leader() != "" && m.confirmedWithin(confirmedFor)
+	return m.seeded.Load() && self != nil && !self.IsLearner && m.leader() != ""
 }
 
 func (m *member) confirmedWithin(d time.Duration) bool {

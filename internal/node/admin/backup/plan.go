@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // dayPlan is the files of one day that may have selected rows.
@@ -87,30 +88,47 @@ func (r *restoration) leaveOutDeleted() {
 
 // leaveOutReopened is for a site that was put back to between a tenant's purge and its reopening. It would hide the rows from
 // after that, and could not be reopened until they were purged too. The tenant's keys are not claimed, so a later restore gives them.
-func (r *restoration) leaveOutReopened() {
-	if !r.sameCluster() {
+func (r *restoration) leaveOutReopened(ctx context.Context) {
+	if !r.sameCluster() || len(r.target.Closed) == 0 {
 		return
 	}
-	closed := make(map[string]int64, len(r.target.Closed))
-	for _, c := range r.target.Closed {
-		closed[c.Tenant] = c.Before
-	}
-	for _, m := range r.sources {
-		for _, c := range m.Cuts {
-			floor, isClosed := closed[c.Tenant]
-			if !isClosed || rows.IsAnnex(c.Tenant) || isDeletion(c) || c.Before < floor {
-				continue
-			}
-			delete(closed, c.Tenant)
-			r.report.Deleted = append(r.report.Deleted, c.Tenant)
-			r.purges[c.Tenant], r.purges[rows.AnnexOf(c.Tenant)] = math.MaxInt64, math.MaxInt64
-			for i, f := range r.manifest.Files {
-				if f.Day.End() >= floor {
-					r.manifest.Files[i].Extent = f.Extent.Without(rows.TenantRange(c.Tenant))
-				}
+	for _, tenant := range r.findReopened(ctx) {
+		r.report.Deleted = append(r.report.Deleted, tenant)
+		r.purges[tenant], r.purges[rows.AnnexOf(tenant)] = math.MaxInt64, math.MaxInt64
+		floor := cutOf(r.target.Closed, tenant)
+		for i, f := range r.manifest.Files {
+			if f.Day.End() >= floor {
+				r.manifest.Files[i].Extent = f.Extent.Without(rows.TenantRange(tenant))
 			}
 		}
 	}
+}
+
+// findReopened returns the tenants that the cluster has deleted for good, and of which the files have rows from after that.
+// The backup's rules do not tell: it may have been made since the site was put back.
+func (r *restoration) findReopened(ctx context.Context) (tenants []string) {
+	floors, first := make(map[string]int64, len(r.target.Closed)), int64(math.MaxInt64)
+	for _, c := range r.target.Closed {
+		floors[c.Tenant], first = c.Before, min(first, c.Before)
+	}
+	files := slices.DeleteFunc(slices.Clone(r.manifest.Files), func(f place.File) bool {
+		return f.MaxTime < first || f.Day != extent.LastingDay && (f.Day.End() < r.req.MinTime || r.req.MaxTime < f.Day.Start())
+	})
+	found := make([][]string, len(files))
+	_ = sched.Each(r.rt, len(files), slicesAtOnce, func(i int) error {
+		_ = r.from.Peek(ctx, files[i], func(reader *part.Reader) error { // giving the file reports any damage
+			for _, tenant := range reader.Footer().Tenants {
+				if floor, closed := floors[tenant]; closed {
+					if has, _ := reader.HasRows(tenant, floor, math.MaxInt64); has {
+						found[i] = append(found[i], rows.OwnerOf(tenant))
+					}
+				}
+			}
+			return nil
+		})
+		return ctx.Err()
+	})
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(found...))))
 }
 
 func isDeletion(c place.Cut) bool { return c.Before == math.MaxInt64 }

@@ -297,16 +297,30 @@ func TestARestoreTakesTheFilesOfAnotherHistoryThatNoManifestLists(t *testing.T) 
 func TestASiteThatWasPutBackToBeforeAReopeningGetsItsRowsOnlyOnceThatIsRepeated(t *testing.T) {
 	play(t, func(s *scene) {
 		source := s.afterAPurge()
-		source.mustBackUp()
+		before := source.mustBackUp()
 		source.outline.Cuts, source.outline.Closed = []place.Cut{{Tenant: "acme", Before: math.MaxInt64}}, source.outline.Purges
-		restored, err := source.restore("", "")
-		s.NoError(err)
-		s.Equal([]string{"acme"}, restored.Deleted)
-		s.Equal(map[string][]extent.Day{"other": threeDays}, source.rows, "the reopening would be refused")
+		for _, id := range []string{before, source.mustBackUp()} {
+			restored, err := source.restore(id, "")
+			s.NoError(err)
+			s.Equal([]string{"acme"}, restored.Deleted)
+			s.Equal(map[string][]extent.Day{"other": threeDays}, source.rows, "the reopening would be refused")
+		}
 
 		source.outline.Cuts, source.outline.Closed = source.outline.Purges, nil
 		source.mustRestore("")
 		s.Equal(map[string][]extent.Day{"acme": threeDays[2:], "other": threeDays}, source.rows)
+		s.Equal(writeOf(firstDay+2), source.held.On(firstDay+2))
+	})
+}
+
+func TestAHoleOnTheKeysOfATenantThatIsDeletedForGoodIsFilled(t *testing.T) {
+	play(t, func(s *scene) {
+		source := s.newCluster(threeDays...)
+		source.mustBackUp()
+		source.purge("acme", (firstDay + 2).End())
+		source.outline.Cuts, source.outline.Closed = []place.Cut{{Tenant: "acme", Before: math.MaxInt64}}, source.outline.Purges
+		source.mustRestore("")
+		s.Equal(map[string][]extent.Day{"other": threeDays}, source.rows)
 		s.Equal(writeOf(firstDay+2), source.held.On(firstDay+2))
 	})
 }

@@ -108,7 +108,7 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 		return Restored{}, err
 	}
 	r.leaveOutDeleted()
-	r.leaveOutReopened()
+	r.leaveOutReopened(ctx)
 	days := r.plan(ctx)
 	shortcoming := r.shortcoming(ctx, days)
 	// In the same cluster even the writes with no row of the tenant may fill a hole that refuses its queries.

@@ -76,6 +76,7 @@ Windows that end every 20 s had hidden those edges, and shown 0 for both. Window
 **Cost.**
 - A burst that no twin has rows on both sides of is lost, and one within a step that spans a switch is shared out by time. Of 117,900 windows of random pairs on real nodes,
   half of them bursty, 8 had an `increase` below what their inner rows show: 7 for the first reason and 1 for the second. There were 12 before a twin that spans the window was preferred. The old rule, which subtracted, had none in the 39,300 that it was given.
+  [The first kind now has a warning, and the second is avoided where the twins overlap](bugs/pair-burst-lost-at-a-switch.md).
 - One missed scrape is not filled, and the twin with the most rows leads even if it sorts second. `sum_over_time` over a window that is no multiple of the interval has the larger of the two counts.
 - During a rolling upgrade no replica joins twins for a node of the other release. Otherwise `sum_over_time(x[5m]) / count_over_time(x[5m])` could take one rule's rows and the other's count.
 

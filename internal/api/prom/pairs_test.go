@@ -231,6 +231,19 @@ func TestTwinsAreNeverJoinedForAnotherRelease(t *testing.T) {
 	require.ErrorIs(t, scanWith(plan), pushdown.ErrPaired)
 }
 
+func TestAShortTimeThatNoTwinSawIsWarnedOf(t *testing.T) {
+	f := newFixture(t, querytest.Options{}, Config{})
+	f.Write(minutely(labels.FromStrings("__name__", "x_total", pairs.DefaultLabel, "a"), 5, 5, 5))
+	later := minutely(labels.FromStrings("__name__", "x_total", pairs.DefaultLabel, "b"), 9, 9, 9)
+	for i := range later.Times {
+		later.Times[i] += 180_000
+	}
+	f.Write(later)
+	for _, query := range []string{"increase(x_total[6m])", "increase(x_total[6m] @ 300)"} {
+		f.answers("query?time=300&query="+query, `[300,"0"]}]},"warnings":["`+pairs.ErrUnseen.Error())
+	}
+}
+
 func TestALongTimeThatNoTwinSawIsWarnedOf(t *testing.T) {
 	for _, split := range []bool{false, true} {
 		f := newFixture(t, querytest.Options{}, Config{})

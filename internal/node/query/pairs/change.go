@@ -12,9 +12,9 @@ import (
 // bridgedMillis is the longest time between two twins over which the series is taken to have gone on. It is PromQL's default lookback.
 const bridgedMillis = 5 * 60 * 1000
 
-// ErrUnseen is the warning for a window with a longer one.
-var ErrUnseen = errors.New("replicas: one server's rows end over five minutes before another's begin, " +
-	"so what the series rose or fell by in that time is unknown and left out")
+// ErrUnseen is the warning for a window with a time between two twins that neither saw, of any length.
+var ErrUnseen = errors.New("replicas: one server's rows end before another's begin, so what the series rose or fell by " +
+	"in that time is unknown; it is estimated for up to five minutes, and otherwise left out")
 
 // change returns by how much the series rose from a run's first row to its last.
 func (r run) change() (sum total) {
@@ -35,23 +35,6 @@ func (r run) change() (sum total) {
 		}
 	}
 	return sum
-}
-
-// acrossSwitch returns the change between two runs, as its share of the shorter step in which one of their twins spans that time.
-func acrossSwitch(out, in run) (share total, seen bool) {
-	var step run
-	if in.from > in.twin.from && in.time(in.from-1) <= out.last() {
-		step = run{in.twin, in.from - 1, in.from + 1}
-	}
-	if own := (run{out.twin, out.to - 1, out.to + 1}); out.to < out.twin.to && own.last() >= in.first() &&
-		(step.twin == nil || own.millis() < step.millis()) {
-		step = own
-	}
-	if step.twin == nil {
-		return share, false
-	}
-	share.addScaled(step.change(), float64(in.first()-out.last())/step.millis())
-	return share, true
 }
 
 func (r run) millis() float64 { return float64(r.last() - r.first()) }
@@ -76,11 +59,10 @@ func (j *Joined) measure(runs []run) (change total, seenMillis, unseenMillis flo
 // bridge returns how much of the time between two runs a change is carried over, if neither twin saw it. As at the
 // edges of a window, that is all of a short time. Otherwise the series is taken to end and begin half a step beyond its rows.
 func (j *Joined) bridge(out, in run) (millis float64) {
-	hole := in.first() - out.last()
-	if hole <= bridgedMillis || j.reaches(hole/2) {
+	j.Unseen = true
+	if hole := in.first() - out.last(); hole <= bridgedMillis || j.reaches(hole/2) {
 		return float64(hole)
 	}
-	j.Unseen = true
 	return j.step
 }
 

@@ -101,24 +101,65 @@ func (o *oracle) resetWithin(after, before float64) bool {
 	return false
 }
 
+// across returns the length and the rise of the shortest step that spans two rows, in either's twin. The length is infinite if none does.
+func (o *oracle) across(from, to sample) (shortest, rise float64) {
+	shortest = math.Inf(1)
+	for _, tw := range [][]sample{o.twins[to.twin], o.twins[from.twin]} {
+		for i := 1; i < len(tw); i++ {
+			if a, b := tw[i-1], tw[i]; a.t <= from.t && to.t <= b.t && b.t-a.t < shortest {
+				if shortest, rise = b.t-a.t, b.v-a.v; rise < 0 && o.function == "increase" {
+					rise = b.v
+				}
+			}
+		}
+	}
+	return shortest, rise
+}
+
+// avoidBursts moves each switch by up to two rows, to where a counter rose by less than half as much.
+func (o *oracle) avoidBursts(taken []sample) []sample {
+	var runs [][]sample
+	for n, s := range taken {
+		if n == 0 || s.twin != taken[n-1].twin {
+			runs = append(runs, nil)
+		}
+		runs[len(runs)-1] = append(runs[len(runs)-1], s)
+	}
+	for n := 1; n < len(runs); n++ {
+		out, in := runs[n-1], runs[n]
+		from, to := out[len(out)-1], in[0]
+		later, earlier := within(o.twins[from.twin], from.t, math.Inf(1)), within(o.twins[to.twin], math.Inf(-1), to.t)
+		_, least := o.across(from, to)
+		for _, by := range []int{1, -1, 2, -2} {
+			var a, b []sample
+			if by > 0 && by <= len(later) {
+				a, b = slices.Concat(out, later[:by]), within(in, later[by-1].t, math.Inf(1))
+			} else if first := len(earlier) + by; by < 0 && first >= 0 {
+				a, b = within(out, math.Inf(-1), earlier[first].t), slices.Concat(earlier[first:], in)
+			}
+			if len(a) == 0 || len(b) == 0 || o.resetWithin(min(from.t, a[len(a)-1].t), max(to.t, b[0].t)) {
+				continue
+			}
+			if millis, rise := o.across(a[len(a)-1], b[0]); !math.IsInf(millis, 1) && rise < least/2 {
+				runs[n-1], runs[n], least = a, b, rise
+			}
+		}
+	}
+	return slices.Concat(runs...)
+}
+
 // change returns the increase or the delta of the window.
 func (o *oracle) change() float64 {
 	taken := o.rows(o.after, o.until+1)
 	if len(taken) < 2 {
 		return math.NaN()
+	} else if o.function == "increase" {
+		taken = o.avoidBursts(taken)
 	}
 	var sum, seen, carried float64
 	for n := 1; n < len(taken); n++ {
-		from, to, shortest, rise := taken[n-1], taken[n], math.Inf(1), 0.0
-		for _, tw := range [][]sample{o.twins[to.twin], o.twins[from.twin]} {
-			for i := 1; i < len(tw); i++ {
-				if a, b := tw[i-1], tw[i]; a.t <= from.t && to.t <= b.t && b.t-a.t < shortest {
-					if shortest, rise = b.t-a.t, b.v-a.v; rise < 0 && o.function == "increase" {
-						rise = b.v
-					}
-				}
-			}
-		}
+		from, to := taken[n-1], taken[n]
+		shortest, rise := o.across(from, to)
 		switch millis := to.t - from.t; {
 		case !math.IsInf(shortest, 1):
 			sum, seen = sum+rise*millis/shortest, seen+millis

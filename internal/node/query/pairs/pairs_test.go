@@ -241,7 +241,8 @@ func TestWhatACounterCountsAcrossASwitch(t *testing.T) {
 		increase, resets float64
 	}{
 		"one twin saw it all":                      {seconds(1, 100, 11, 110), seconds(1, 11, 11, 21, 21, 2, 31, 12, 41, 22), 32 * 41.0 / 40, 1},
-		"the incoming twin measures the switch":    {seconds(1, 100, 11, 110, 21, 120), seconds(16, 900, 26, 940, 41, 955), 1 + 20 + 20 + 15 + 1*15.0/40, 0},
+		"the incoming twin measures the switch":    {seconds(1, 100, 11, 110, 21, 120), seconds(16, 900, 26, 918, 41, 933), (20 + 18.0/2 + 15) * 41 / 40, 0},
+		"the switch moves ahead of a burst":        {seconds(1, 100, 11, 110, 21, 120), seconds(16, 900, 26, 940, 41, 955), (10 + 10.0/2 + 55) * 41 / 40, 0},
 		"the outgoing twin measures it":            {seconds(21, 1e6, 31, 1e6+10, 41, 1e6+20), seconds(1, 1000, 16, 1015, 26, 1025), 41, 0},
 		"a leap that neither saw is no increase":   {seconds(1, 100, 11, 110), seconds(31, 1e6, 41, 1e6+10), 41, 0},
 		"nor is a drop a reset":                    {seconds(1, 1e6, 11, 1e6+10), seconds(31, 100, 41, 110), 41, 0},
@@ -255,7 +256,7 @@ func TestWhatACounterCountsAcrossASwitch(t *testing.T) {
 		pair := join(t, c.a, c.b)
 		require.InDelta(t, c.increase, result(pair, "increase", 0, 41_000), 1e-9, name)
 		require.InDelta(t, c.resets, result(pair, "resets", 0, 41_000), 0, name)
-		require.False(t, pair.Unseen, name)
+		require.Equal(t, slices.Max(c.a.Times) < c.b.Times[0], pair.Unseen, name)
 	}
 }
 
@@ -263,7 +264,7 @@ func TestALongTimeThatNeitherTwinSawIsLeftOutWithAWarning(t *testing.T) {
 	for hole, want := range map[float64]float64{300: 320, 301: 30} {
 		pair := join(t, seconds(0, 100, 10, 110), seconds(10+hole, 5000, 20+hole, 5010))
 		require.InDelta(t, want, result(pair, "increase", -1, int64(20+hole)*1000), 0.01)
-		require.Equal(t, hole > 300, pair.Unseen)
+		require.True(t, pair.Unseen)
 	}
 }
 

@@ -110,6 +110,9 @@ func (j *Joined) cover(p purpose) []run {
 			}
 		}
 		j.take(r, window)
+		for i := 1; p.whole && p.counter && i < len(j.runs); i++ {
+			j.runs[i-1], j.runs[i] = j.quieter(j.runs[i-1], j.runs[i])
+		}
 	}
 	return j.runs
 }

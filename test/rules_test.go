@@ -219,7 +219,9 @@ groups:
 
 func TestAGroupMovesWithItsAlertsWhenItsNodeIsKilled(t *testing.T) {
 	alertmanager, sent := fakeAlertmanager(t)
-	f := start(t, harness.Config{NodeFlags: []string{"--alertmanager-url", alertmanager}}, oneTenant)
+	limits := filepath.Join(t.TempDir(), "limits.yml") // the recording leaves no room for the alerts' series
+	require.NoError(t, os.WriteFile(limits, []byte("tenants: {acme: {active_series: 1}}\n"), 0o600))
+	f := start(t, harness.Config{NodeFlags: []string{"--alertmanager-url", alertmanager, "--limits", limits}}, oneTenant)
 	succeed(t, f.operator("rules", "load", "--tenant", "acme", ruleFile(t, everFiring)))
 	before := f.awaitGroup("acme", f.victim, "an alert", func(g rulesapi.Group) bool { return g.Rules[1].State == "firing" && g.Rules[1].Health == "ok" })
 

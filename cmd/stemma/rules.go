@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -41,7 +42,15 @@ func (s said) Print(w io.Writer) { fmt.Fprintln(w, strings.TrimRight(s.Text, "\n
 type listRulesCmd struct{}
 
 func (*listRulesCmd) Run(ctx context.Context, rules *rulesCmd) error {
-	return rulesCall(rules, func(client rulesapi.Client) (rulesapi.State, error) { return client.State(ctx) })
+	var state rulesapi.State
+	err := rulesCall(rules, func(client rulesapi.Client) (_ rulesapi.State, err error) {
+		state, err = client.State(ctx)
+		return state, err
+	})
+	if err == nil && state.Partial {
+		return errors.New("the list may lack groups or alerts")
+	}
+	return err
 }
 
 type loadRulesCmd struct {

@@ -23,7 +23,7 @@ func (c *Collector) check(encoded string, isNew bool, newest int64, from origin)
 		reason, why = c.checkOrigin(encoded, from)
 	}
 	// A backfill must not use up the room of the series that are live.
-	if why == nil && newest >= c.rules.activeSince() && !c.rules.Quota.AdmitSeries(encoded) {
+	if why == nil && newest >= c.rules.activeSince() && !c.rules.Quota.AdmitSeries(encoded) && !c.isAlertState(encoded) {
 		reason, why = TooManySeries, c.explainActiveSeries
 	}
 	return reason, why

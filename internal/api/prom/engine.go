@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 )
 
 // maxNotes is how many of the engine's warnings, and of its infos, an answer lists.
@@ -25,14 +27,17 @@ type Query struct {
 	Lookback time.Duration
 }
 
-// Evaluate runs a tenant's query as the HTTP handlers do, under the same limits and in the same fair share, and never in part. It passes
-// use the result, with the warnings of any accepted loss. A matrix is valid, and the result charged for, only until use returns.
+// Evaluate runs a tenant's query as the HTTP handlers do, under the same limits and in the same fair share, and never in part, so an unfinished
+// restore refuses it. It passes use the result, with the warnings of any accepted loss. A matrix is valid, and the result charged for, only until use returns.
 func (a *API) Evaluate(ctx context.Context, tenant string, q Query, use func(result parser.Value, warnings []string)) error {
 	began, c := time.Now(), a.newCall(ctx, tenant)
 	defer c.finish()
 	c.texts = []string{q.Text}
 	err := c.run(func(c *call) error {
 		return a.evaluate(c, q, func(result parser.Value) error {
+			if slices.ContainsFunc(c.gaps.List, func(gap query.Gap) bool { return gap.Pending }) {
+				return &query.GapError{Gaps: c.gaps}
+			}
 			use(result, slices.Concat(c.gaps.Strings(), c.warnings))
 			return nil
 		})
@@ -71,8 +76,8 @@ func CheckQuery(text string) error {
 }
 
 // evaluate makes one attempt at a query. Its notes are the call's by the time that use gets the result.
-func (a *API) evaluate(c *call, query Query, use func(parser.Value) error) error {
-	if err := checkOperators(query.Text, MaxOperators); err != nil {
+func (a *API) evaluate(c *call, asked Query, use func(parser.Value) error) error {
+	if err := checkOperators(asked.Text, MaxOperators); err != nil {
 		return err
 	}
 	ctx, err := c.begin()
@@ -82,7 +87,7 @@ func (a *API) evaluate(c *call, query Query, use func(parser.Value) error) error
 	if c.turn.Begin(ctx) != nil {
 		return context.Cause(ctx)
 	}
-	q, err := a.prepare(ctx, c, query)
+	q, err := a.prepare(ctx, c, asked)
 	if c.turn.End(); err != nil {
 		return badParam("query", err)
 	}
@@ -94,7 +99,7 @@ func (a *API) evaluate(c *call, query Query, use func(parser.Value) error) error
 	if result.Err != nil {
 		return c.failure(ctx, result.Err)
 	}
-	c.warnings, c.infos = result.Warnings.AsStrings(query.Text, maxNotes, maxNotes)
+	c.warnings, c.infos = result.Warnings.AsStrings(asked.Text, maxNotes, maxNotes)
 	a.reportConflicts(c)
 	c.forgetRows(q.Statement().(*parser.EvalStmt))
 	return use(result.Value)

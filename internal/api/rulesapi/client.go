@@ -74,10 +74,10 @@ func (c Client) State(ctx context.Context) (state State, _ error) {
 // Print writes a line for each group, and then each rule's error.
 func (s State) Print(w io.Writer) {
 	table, notes := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0), s.Warnings
-	if len(s.Data.Groups) == 0 {
-		fmt.Fprintln(table, "The tenant has no rule groups.")
-	} else {
+	if len(s.Data.Groups) > 0 {
 		fmt.Fprintln(table, "NAMESPACE\tGROUP\tRULES\tEVERY\tHEALTH\tFIRING\tPENDING\tNODE\tEVALUATED")
+	} else if !s.Partial {
+		fmt.Fprintln(table, "The tenant has no rule groups.")
 	}
 	for _, g := range s.Data.Groups {
 		health, alerts, evaluated := "ok", map[string]int{}, "not yet"

@@ -52,6 +52,12 @@ type Rulers struct {
 	Evaluations []Evaluation
 	// Alerts has what Alertmanager knows of each group's alert.
 	Alerts map[string]*Alert
+	// Refused has the texts of queries that are refused, as if their rows were in a hole.
+	Refused []string
+	// Slow is how long each query takes.
+	Slow time.Duration
+	// Counts has the answers to each query of a range, which is the number of its rows.
+	Counts []int
 }
 
 // A groupChange is a revision of a group, or with revision 0 its deletion.
@@ -101,7 +107,7 @@ func (r *Rulers) attach(h *Host, n *node.Node) {
 		Runtime: p, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Writer: w, Shares: n.Budget.Shares,
 		Record: w.record, Notify: r.receive, Log: r.c.logger(h.Addr),
 		Query: func(ctx context.Context, _, text string, at time.Time) (promql.Vector, []string, error) {
-			return r.query(ctx, n, text, at)
+			return r.query(ctx, p, n, text, at)
 		},
 	})
 	p.Go(func() { r.onNode[n].Run(context.Background()) })
@@ -147,8 +153,14 @@ func (r *Rulers) isOn(at time.Time) bool {
 	return passed%2 == 1
 }
 
-func (r *Rulers) query(ctx context.Context, n *node.Node, text string, at time.Time) (promql.Vector, []string, error) {
+func (r *Rulers) query(ctx context.Context, rt sched.Runtime, n *node.Node, text string, at time.Time) (promql.Vector, []string, error) {
+	if slices.Contains(r.Refused, text) || (r.Slow > 0 && !sched.Sleep(ctx, rt, r.Slow)) {
+		return nil, nil, &ruler.RefusedError{Err: errors.New("the story refuses it, or it was cancelled")}
+	}
 	kind, group, _ := strings.Cut(text, ":")
+	if metric, found := strings.CutPrefix(strings.TrimSuffix(text, "[1m])"), "count_over_time("); found {
+		return r.count(ctx, n, metric, at)
+	}
 	req := query.Request{Tenant: Ruled, MinTime: at.UnixMilli(), MaxTime: at.UnixMilli(), Matchers: metricNamed(kind)}
 	answer, err := n.Reader.Select(ctx, req)
 	if err != nil {
@@ -161,6 +173,19 @@ func (r *Rulers) query(ctx context.Context, n *node.Node, text string, at time.T
 		}
 	}
 	return promql.Vector{{T: at.UnixMilli(), F: 1}}, answer.Gaps.Strings(), nil
+}
+
+// count is count_over_time(metric[1m]).
+func (r *Rulers) count(ctx context.Context, n *node.Node, metric string, at time.Time) (samples promql.Vector, _ []string, _ error) {
+	req := query.Request{Tenant: Ruled, MinTime: at.Add(-time.Minute).UnixMilli() + 1, MaxTime: at.UnixMilli(), Matchers: metricNamed(metric)}
+	answer, err := n.Reader.Select(ctx, req)
+	if err != nil {
+		return nil, nil, &ruler.RefusedError{Err: err}
+	}
+	for _, s := range answer.Series {
+		r.Counts, samples = append(r.Counts, len(s.Times)), append(samples, promql.Sample{T: at.UnixMilli(), F: float64(len(s.Times))})
+	}
+	return samples, nil, nil
 }
 
 func metricNamed(name string) []*labels.Matcher {
@@ -220,12 +245,25 @@ func (r *Rulers) change(via *Host, group string, revision int, f func(context.Co
 
 // Load loads a new revision of a group. A group's changes must not overlap.
 func (r *Rulers) Load(via *Host, group string) error {
-	revision, name := len(r.changes[group])+1, rulefile.Text(group)
+	return r.LoadRevision(via, group, len(r.changes[group])+1)
+}
+
+// LoadRevision loads a group as it is at some revision. Its first is 1.
+func (r *Rulers) LoadRevision(via *Host, group string, revision int) error {
+	name := rulefile.Text(group)
 	g := rulefile.Group{Name: name, Interval: model.Duration(RuleInterval), Limit: 100 + revision, Rules: []rulefile.Rule{
 		{Record: "copy:" + name, Expr: "signal:" + name},
 		{Alert: name, Expr: "on:" + name, For: model.Duration(RuleFor)},
 	}}
 	return r.change(via, group, revision, func(ctx context.Context, own *ruler.Ruler) error {
+		return own.Put(ctx, Ruled, ruleNamespace, []rulefile.Group{g}, 1000)
+	})
+}
+
+// LoadRules loads a group whose changes are not checked.
+func (r *Rulers) LoadRules(via *Host, group string, list ...rulefile.Rule) error {
+	g := rulefile.Group{Name: rulefile.Text(group), Interval: model.Duration(RuleInterval), Rules: list}
+	return r.Do(via, func(ctx context.Context, own *ruler.Ruler) error {
 		return own.Put(ctx, Ruled, ruleNamespace, []rulefile.Group{g}, 1000)
 	})
 }
@@ -283,13 +321,15 @@ func mayBeAt(changes []*groupChange, revision int, asked time.Duration) bool {
 	return revision == 0 && !superseded
 }
 
-// Recorded returns the times of a group's recorded rows. A time that has two is listed twice.
-func (r *Rulers) Recorded(via *Host, group string) (times []time.Time) {
+// Recorded returns the times of a group's recorded rows, and of its stale markers. A time that has two is listed twice.
+func (r *Rulers) Recorded(via *Host, group string) (times, markers []time.Time) {
 	err := via.Do(func(ctx context.Context, n *node.Node) error {
 		answer, err := n.Reader.Select(ctx, query.Request{Tenant: Ruled, MaxTime: math.MaxInt64, Matchers: metricNamed("copy:" + group)})
 		for _, s := range answer.Series {
 			for i, t := range s.Times {
-				if s.Values[i] != value.StaleNaN {
+				if s.Values[i] == value.StaleNaN {
+					markers = append(markers, time.UnixMilli(t))
+				} else {
 					times = append(times, time.UnixMilli(t))
 				}
 			}
@@ -299,7 +339,7 @@ func (r *Rulers) Recorded(via *Host, group string) (times []time.Time) {
 	if err != nil {
 		r.c.Failf("reading what %s has recorded: %w", group, err)
 	}
-	return times
+	return times, markers
 }
 
 // QueryAsRules makes selections that share their polls, as the rules of a group do, and checks each answer against the ledger.
@@ -368,8 +408,10 @@ func ExploreRules(seed uint64, opts Options) (Stats, error) {
 					r.Flip()
 				case 1:
 					_ = r.Delete(via, group)
-				case 2, 3, 4:
+				case 2, 3:
 					_ = r.Load(via, group)
+				case 4:
+					_ = r.LoadRevision(via, group, 1)
 				default:
 					_, _ = r.Groups(via)
 				}

@@ -11,13 +11,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/control"
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
+	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -77,7 +82,7 @@ func (r *ruled) firing() {
 // recordedWithoutGaps requires one row for each slot of every group, up to the last that is due.
 func (r *ruled) recordedWithoutGaps(via *sim.Host) {
 	for _, group := range r.groups {
-		times := r.Recorded(via, group)
+		times, _ := r.Recorded(via, group)
 		for i := 1; i < len(times); i++ {
 			r.Equal(sim.RuleInterval, times[i].Sub(times[i-1]), "%s after %v", group, times[i-1])
 		}
@@ -114,11 +119,106 @@ func TestNoSlotIsLeftOutWhenGroupsChangeHandsAgainAndAgain(t *testing.T) {
 			h.Kill()
 			r.Sleep(time.Duration(i) * 700 * time.Millisecond)
 			h.AwaitServing()
+			for _, group := range r.groups[:i%2*len(r.groups)] {
+				r.Refused = append(r.Refused, "signal:"+group)
+			}
 			r.Sleep(10 * time.Second)
+			r.Refused = nil
 			lift()
 		}
 		r.Sleep(takeover)
 		r.recordedWithoutGaps(r.a)
+	})
+}
+
+func TestAnEvaluationIsFinishedWhenItsGroupMoves(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		for _, lost := range r.Hosts {
+			lost.Kill()
+			r.Sleep(takeover)
+			r.Evaluations, r.Slow = nil, sim.RuleInterval/3
+			lost.AwaitServing()
+			r.Sleep(takeover)
+			last := map[string]time.Time{}
+			slices.SortFunc(r.Evaluations, func(a, b sim.Evaluation) int { return a.Slot.Compare(b.Slot) })
+			for _, e := range r.Evaluations {
+				r.True(last[e.Group].IsZero() || e.Slot.Sub(last[e.Group]) <= sim.RuleInterval, "%s after %v", e.Group, last[e.Group])
+				last[e.Group] = e.Slot
+			}
+		}
+	})
+}
+
+func TestARuleWaitsForTheRecordingsThatItLooksBackOn(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		r.NoError(r.LoadRules(r.a, "counting", rulefile.Rule{Record: "beat", Expr: "signal"}, rulefile.Rule{Record: "copy:counting", Expr: "count_over_time(beat[1m])"}))
+		r.Sleep(2 * time.Minute)
+		r.Counts, r.groups = nil, append(r.groups, "counting")
+		for _, away := range [][]*sim.Host{{r.a}, {r.b}, {r.c}, {r.a, r.b}} {
+			for _, h := range away {
+				h.Kill()
+			}
+			r.Sleep(takeover)
+			for _, h := range away {
+				h.AwaitServing()
+			}
+			r.Sleep(takeover)
+		}
+		r.Refused = []string{"signal"}
+		r.Sleep(takeover)
+		r.Refused = nil
+		r.Sleep(takeover)
+		r.Equal([]int{int(time.Minute / sim.RuleInterval)}, slices.Compact(r.Counts))
+		r.recordedWithoutGaps(r.a)
+	})
+}
+
+func TestWhatOneRuleHasMissedIsMadeUpAfterATakeover(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		r.NoError(r.LoadRules(r.a, "two", rulefile.Rule{Record: "beat", Expr: "signal"}, rulefile.Rule{Record: "copy:two", Expr: "past"}))
+		r.Sleep(takeover)
+		r.Refused, r.groups = []string{"past"}, append(r.groups, "two")
+		for _, h := range r.Hosts {
+			r.Sleep(takeover)
+			h.Kill()
+			h.AwaitServing()
+		}
+		r.Refused = nil
+		r.Sleep(takeover)
+		r.recordedWithoutGaps(r.a)
+	})
+}
+
+func TestADeletedGroupsSeriesEndUnlessAnotherGroupGoesOnWithThem(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		renamed, ended := r.groups[0], r.groups[1]
+		r.NoError(r.LoadRules(r.a, "new", rulefile.Rule{Record: rulefile.Text("copy:" + renamed), Expr: "signal"}))
+		r.Sleep(takeover)
+		r.NoError(r.Delete(r.a, renamed))
+		r.NoError(r.Delete(r.a, ended))
+		r.Sleep(takeover)
+		_, markers := r.Recorded(r.a, renamed)
+		r.Empty(markers)
+		times, markers := r.Recorded(r.a, ended)
+		r.Len(markers, 1)
+		r.WithinRange(markers[0], times[len(times)-1], times[len(times)-1].Add(2*sim.RuleInterval))
+	})
+}
+
+func TestAConfirmedChangeOutranksOneThatFailedBeforeIt(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		kept := r.groups[0]
+		lift := r.drop(calls(r.a, "ingest.", "repair."))
+		unheard := r.drop(func(p simnet.Packet) bool { return calls(r.b, "repair.")(p) || calls(r.c, "repair.")(p) })
+		r.Error(r.Delete(r.a, kept))
+		r.a.Kill()
+		lift()
+		r.Sleep(time.Second)
+		r.NoError(r.LoadRevision(r.b, kept, 1))
+		unheard()
+		r.a.AwaitServing()
+		r.Converge()
+		r.Equal(r.groups, r.listed(r.a))
 	})
 }
 
@@ -311,6 +411,24 @@ func loseADeletion(t *testing.T, refusal string, changes ...setting) {
 		r.Sleep(time.Minute)
 		r.CheckCalm(r.groups) // with the one whose deletion was lost, and a warning
 	}, changes...)
+}
+
+func TestRuleGroupsAreRefusedWhileARestoreMayYetChangeThem(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		pending := &quorum.Unrestored{Restore: quorum.Restore{Source: 1, Backup: "1"}, Pending: true, Keys: extent.Ranges{extent.All}}
+		mark := quorum.Loss{MinTime: extent.LastingDay.Start(), MaxTime: extent.LastingDay.End(), Unrestored: pending}
+		_, err := r.a.Backups().Mark(context.Background(), &control.MarkRequest{Add: []quorum.Loss{mark}})
+		r.NoError(err)
+		_, err = r.Groups(r.a)
+		r.ErrorContains(err, "they are being restored")
+		r.Error(r.Load(r.a, "late"))
+		r.CheckCalm(r.groups)
+
+		_, err = backup.Abandon(context.Background(), r.a.Backups(), "")
+		r.NoError(err)
+		r.Sleep(5 * time.Second)
+		r.Equal(r.groups, r.listed(r.a))
+	})
 }
 
 func TestRuleGroupsOutlastRetentionAndGoWithTheirTenant(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
 // This file prints replies for people. Scripts should read the JSON.
@@ -383,6 +384,12 @@ func inline[T any](items []T, limit int) string {
 
 // tenantsAffected lists the tenants of a hole or a doubt. Their names may have been lost with their rows.
 func tenantsAffected(names []string) string {
+	names = slices.Clone(names)
+	for i, name := range names {
+		if rows.IsAnnex(name) {
+			names[i] = "the rule groups of " + rows.OwnerOf(name)
+		}
+	}
 	return choose(len(names) == 0, "unknown", inline(names, maxListed))
 }
 

@@ -22,7 +22,12 @@ type Gap struct {
 	Waiting []quorum.NodeID
 	// Accepted says that an operator accepted the loss, so it refuses nothing.
 	Accepted bool
+	// Pending says of an accepted gap that a restore has yet to give its rows.
+	Pending bool
 }
+
+// Final reports whether the rows have been given up, so that waiting would not make the answer whole.
+func (g Gap) Final() bool { return g.Accepted && !g.Pending }
 
 func (g Gap) String() string {
 	text := fmt.Sprintf("rows from %s to %s may be missing in shard %v: %s",
@@ -74,7 +79,8 @@ func (g *Gaps) add(gap Gap) {
 		}
 	}
 	if len(g.List) == MaxGaps {
-		if i := slices.IndexFunc(g.List, func(listed Gap) bool { return listed.Accepted }); i >= 0 && !gap.Accepted {
+		yields := func(listed Gap) bool { return (listed.Accepted && !gap.Accepted) || (listed.Final() && !gap.Final()) }
+		if i := slices.IndexFunc(g.List, yields); i >= 0 {
 			g.List[i] = gap
 		}
 		g.Omitted++

@@ -15,5 +15,5 @@ func (s *shardRead) markedGaps(mark quorum.Loss) []Gap {
 	if u.Pending {
 		cause = "they are being restored; see `stemma holes`"
 	}
-	return []Gap{{Shard: u.Keys.Intersect(s.keys).Hull(), MinTime: mark.MinTime, MaxTime: mark.MaxTime, Cause: cause, Accepted: true}}
+	return []Gap{{Shard: u.Keys.Intersect(s.keys).Hull(), MinTime: mark.MinTime, MaxTime: mark.MaxTime, Cause: cause, Accepted: true, Pending: u.Pending}}
 }

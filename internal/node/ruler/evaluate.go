@@ -90,6 +90,10 @@ func (p *pass) evaluate(ctx context.Context, i int, before seriesSet) {
 			result.err = &RefusedError{fmt.Errorf("it reads the rule %.100q, which could not be evaluated", p.rules[j].name())}
 			return
 		}
+		if p.lacks(r, j, p.slot) {
+			result.err = &RefusedError{fmt.Errorf("it reads the rule %.100q, whose missed recordings have yet to be made up", p.rules[j].name())}
+			return
+		}
 	}
 	at := time.UnixMilli(p.rowTime(p.slot))
 	if p.reading == nil {

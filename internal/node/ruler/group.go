@@ -4,18 +4,25 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// wakeEvery is what the start of an evaluation is rounded up to, so that the writes of many groups share a commit.
-const wakeEvery = 100 * time.Millisecond
+const (
+	// wakeEvery is what the start of an evaluation is rounded up to, so that the writes of many groups share a commit.
+	wakeEvery = 100 * time.Millisecond
+	// lookback is how long queries see a series that has not been marked stale.
+	lookback = 5 * time.Minute
+)
 
 // group is one that this node evaluates or holds. One task runs it.
 type group struct {
@@ -113,9 +120,11 @@ func (g *group) step(ctx context.Context) time.Duration {
 	}
 	if slot > g.done {
 		g.skipTo(slot - g.interval())
+		g.done = slot - g.interval()
 		switch g.r.evaluator(g.key, slot) {
 		case g.r.View.Self():
-			g.evaluate(ctx, slot)
+			g.makeUpFirst(ctx, slot)
+			g.evaluate(g.outer, slot) // it is finished even if the group moves, since its next evaluator leaves it this slot
 		case "":
 			g.skipTo(slot)
 		default:
@@ -225,19 +234,43 @@ func (g *group) adopt(stored Stored) error {
 	return nil
 }
 
-// end marks the series of a deleted group stale. Its alerts run out in Alertmanager, as those of Prometheus do.
+// end releases what the group holds, once the series of a deleted one are marked stale. Its alerts run out in Alertmanager, as those of Prometheus do.
 func (g *group) end() {
-	var markers promql.Vector
-	now, doubt := g.r.View.Clock.Now()
+	g.r.metrics.owed.Sub(float64(len(g.debts)))
+	if g.deleted.Load() {
+		_ = g.markEnded(g.outer) // without markers, the series end with the lookback
+	}
 	for _, r := range g.rules {
-		if g.deleted.Load() && doubt == nil {
-			markers = r.series.mark(markers, nil, g.rowTime(now.UnixMilli()))
-		}
 		g.r.memory.release(g.Tenant, &r.heldBytes)
 	}
 	g.r.memory.release(g.Tenant, &g.heldBytes)
-	g.r.metrics.owed.Sub(float64(len(g.debts)))
-	if len(markers) > 0 {
-		_ = g.r.Record(g.outer, g.Tenant, markers) // without them, the series end with the lookback
+}
+
+// markEnded marks the group's series stale. As Prometheus does, it first waits two intervals, and spares those that another group has gone on with.
+func (g *group) markEnded(ctx context.Context) error {
+	series, continued := seriesSet{}, seriesSet{}
+	for _, r := range g.rules {
+		maps.Copy(series, r.series)
 	}
+	now, doubt := g.r.View.Clock.Now()
+	if len(series) == 0 || doubt != nil {
+		return doubt
+	}
+	at, wait := g.rowTime(now.UnixMilli()), min(2*g.stored.Every(), lookback)
+	if !sched.Sleep(ctx, g.r.rt, wait) {
+		return ctx.Err()
+	}
+	recorded, _ := g.names()
+	metrics := named(append(recorded, alertsMetric, alertsSinceMetric)...)
+	req := query.Request{Tenant: g.Tenant, Matchers: []*labels.Matcher{metrics}, MinTime: at, MaxTime: now.Add(wait).UnixMilli()}
+	_, err := g.r.Reader.Stream(ctx, req, func(s query.Series) error {
+		if own, found := series[string(rows.DecodeLabels(s.Labels).Bytes(nil))]; found {
+			continued.add(own)
+		}
+		return nil
+	})
+	if markers := series.mark(nil, continued, at); err == nil && len(markers) > 0 {
+		return g.r.Record(ctx, g.Tenant, markers)
+	}
+	return err
 }

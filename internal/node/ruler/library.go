@@ -27,10 +27,13 @@ import (
 
 const (
 	// hashBits are the low bits of a version. They tell apart changes that were made at once, and are 0 in a deletion.
-	hashBits = 20
+	hashBits = 19
+	// renewal is the bit above those. It marks a version that only repeats the last one with its hash, and has no text of its own.
+	renewal version = 1 << hashBits
 	// pieceBytes is the most text in one series.
 	pieceBytes = 32 << 10
 	// changesPerGroup, times the limit on groups, bounds a tenant's changes in a day, since their texts are kept for good.
+	// It also bounds each group's renewals.
 	changesPerGroup = 10
 
 	headPrefix, textPrefix = "group1:", "text1:"
@@ -64,15 +67,15 @@ func (id ID) series() *rows.Series {
 	return rows.NewSeries(rows.AnnexOf(id.Tenant), rows.EncodeLabels(set))
 }
 
-// version is the Unix milliseconds of a change, or more if an earlier change has those, above its hashBits.
+// version is the Unix milliseconds of a change, or more if an earlier change has those, above its renewal bit and its hashBits.
 type version uint64
 
-func (v version) time() int64   { return int64(v >> hashBits) }
+func (v version) time() int64   { return int64(v >> (hashBits + 1)) }
 func (v version) hash() uint64  { return uint64(v) % (1 << hashBits) }
 func (v version) deleted() bool { return v.hash() == 0 }
 
 func (v version) next(now time.Time, hash uint64) version {
-	return version(uint64(max(v.time()+1, now.UnixMilli()))<<hashBits | hash)
+	return version(uint64(max(v.time()+1, now.UnixMilli()))<<(hashBits+1) | hash)
 }
 
 func hashOf(text string) uint64 { return xxh3.HashString(text)%(1<<hashBits-1) + 1 }
@@ -84,8 +87,37 @@ type head struct {
 	version version
 	// dated is the time of its row.
 	dated int64
-	// recent counts the group's changes in the last day.
-	recent int
+	// top is the highest version, which is that change or a renewal of it.
+	top version
+	// recent and renewed count the group's changes and renewals in the last day.
+	recent, renewed int
+}
+
+// headOf reads a head's series, less its rows from before a time. A head without rows has version 0.
+func headOf(s query.Series, from int64, now time.Time) head {
+	label := func(name string) string { return strings.Clone(rows.LabelValue(s.Labels, name)) }
+	h := head{ID: ID{label("tenant"), label("namespace"), label("group")}, key: s.Key}
+	first, _ := slices.BinarySearch(s.Times, from)
+	for i := first; i < len(s.Times); i++ {
+		v := version(s.Values[i])
+		if v > h.top {
+			h.top, h.version, h.dated = v, v, s.Times[i]
+		}
+		switch {
+		case now.Sub(time.UnixMilli(v.time())).Abs() >= 24*time.Hour:
+		case v&renewal != 0:
+			h.renewed++
+		default:
+			h.recent++
+		}
+	}
+	var repeated version
+	for i := first; i < len(s.Times) && h.top&renewal != 0; i++ {
+		if v := version(s.Values[i]); v > repeated && v&renewal == 0 && v.hash() == h.top.hash() {
+			repeated, h.version, h.dated = v, v, s.Times[i]
+		}
+	}
+	return h
 }
 
 func (h head) textMetric() string {
@@ -102,7 +134,7 @@ type Doubts struct {
 func (d *Doubts) add(what string, gaps query.Gaps) {
 	for _, gap := range gaps.List {
 		text := fmt.Sprintf("%s may be missing in shard %v: %s", what, gap.Shard, gap.Cause)
-		if !gap.Accepted {
+		if !gap.Final() {
 			d.Refusal = cmp.Or(d.Refusal, errors.New(text))
 		} else if !slices.Contains(d.Warnings, text) {
 			d.Warnings = append(d.Warnings, text)
@@ -127,25 +159,14 @@ func (r *Ruler) readHeads(ctx context.Context, req query.Request, doubts *Doubts
 	}
 	doubts.add("changes of rule groups", found.Gaps)
 	now, _ := r.View.Clock.Now()
-	heads := map[ID]head{}
+	var heads []head
 	for _, s := range found.Series {
-		label := func(name string) string { return strings.Clone(rows.LabelValue(s.Labels, name)) }
-		id := ID{label("tenant"), label("namespace"), label("group")}
-		h, from := heads[id], r.View.Tenant(rows.AnnexOf(id.Tenant)).From()
-		for i, dated := range s.Times {
-			v := version(s.Values[i])
-			if dated >= from && v > h.version {
-				h.ID, h.key, h.version, h.dated = id, s.Key, v, dated
-			}
-			if age := now.Sub(time.UnixMilli(v.time())); dated >= from && age.Abs() < 24*time.Hour {
-				h.recent++
-			}
-		}
-		if h.version != 0 {
-			heads[id] = h
+		annex := rows.AnnexOf(rows.LabelValue(s.Labels, "tenant"))
+		if h := headOf(s, r.View.Tenant(annex).From(), now); h.version != 0 {
+			heads = append(heads, h)
 		}
 	}
-	return slices.SortedFunc(maps.Values(heads), func(a, b head) int { return a.compare(b.ID) }), nil
+	return latestOf(heads, nil), nil
 }
 
 // readTexts returns the texts of one tenant's heads. Those that are not whole are empty.
@@ -267,6 +288,24 @@ func (c *change) add(h head, text string) {
 	c.updates.Add(h.series(), h.dated, uint64(h.version), "")
 }
 
+// replace makes a text the group's, or with none deletes the group.
+func (c *change) replace(h head, text string) {
+	var hash uint64
+	if text != "" {
+		hash = hashOf(text)
+	}
+	h.version, h.dated = h.top.next(c.now, hash), c.dated
+	c.add(h, text)
+}
+
+// repeat saves a group again as it was read, since that may be from a change that failed. A renewal puts it above any
+// later change that has failed, and that the reading has not met.
+func (c *change) repeat(h head, text string) {
+	if c.add(h, text); h.renewed < changesPerGroup {
+		c.updates.Add(h.series(), c.dated, uint64(h.top.next(c.now, h.top.hash())|renewal), "")
+	}
+}
+
 func (r *Ruler) commit(ctx context.Context, c *change) error {
 	for _, batch := range []*rows.Batch{c.texts, c.updates} {
 		if err := r.Writer.Write(ctx, batch); err != nil {
@@ -313,11 +352,12 @@ func (r *Ruler) Put(ctx context.Context, tenant, namespace string, groups []rule
 		if h.version.deleted() {
 			added++
 		}
-		// A group that is the same is saved again under its version: what was read may be from a change that failed.
-		if texts[i] != oldTexts[i] {
-			h.version, h.dated, changed = h.version.next(c.now, hashOf(texts[i])), c.dated, changed+1
+		if texts[i] == oldTexts[i] {
+			c.repeat(h, texts[i])
+		} else {
+			c.replace(h, texts[i])
+			changed++
 		}
-		c.add(h, texts[i])
 	}
 	switch {
 	case added > 0 && live+added > maxGroups:
@@ -336,11 +376,12 @@ func (r *Ruler) Delete(ctx context.Context, id ID) error {
 	}
 	outcome := ErrNotFound
 	for _, h := range c.heads {
-		// A deletion that was read is saved again, since it may be one that failed.
-		if !h.version.deleted() {
-			h.version, h.dated, outcome = h.version.next(c.now, 0), c.dated, nil
+		if h.version.deleted() {
+			c.repeat(h, "")
+		} else {
+			c.replace(h, "")
+			outcome = nil
 		}
-		c.add(h, "")
 	}
 	return cmp.Or(r.commit(ctx, c), outcome)
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// makeUpSpan and maxDebts bound what a group makes up, by age and by the number of slots.
 	makeUpSpan, maxDebts = time.Hour, 720
+	// firstWithin is the longest that an evaluation is put off for them.
+	firstWithin = 5 * time.Second
 	// maxRefusals is how many refused slots end the making up until the next evaluation.
 	maxRefusals = 4
 )
@@ -83,16 +85,40 @@ func (g *group) leaveToOther(slot int64) {
 	}
 }
 
-// oweGaps replaces the debts with the slots between two times that have no rows.
-func (g *group) oweGaps(recorded map[int64]bool, after, last int64) {
+// oweGaps replaces the debts with the slots between two times that have no rows. In other slots, a rule owes
+// one in which its metric has no row and has not been marked stale, which an empty answer would have done.
+func (g *group) oweGaps(recorded *trace, after, last int64) {
 	g.forgetDebts()
+	running := make([]bool, len(g.rules))
 	for slot := max(g.slotAt(after)+g.interval(), g.oldestOwed(last)); slot <= last; slot += g.interval() {
-		if !recorded[slot] {
-			g.owe(slot, everyRule)
-		}
+		g.owe(slot, func(i int) bool {
+			valued, hasRow := recorded.valued[g.rules[i].name()][slot]
+			if hasRow {
+				running[i] = valued
+			}
+			return !recorded.slots[slot] || (!hasRow && running[i])
+		})
 	}
 	for i := range g.debts {
-		g.debts[i].guessed = len(recorded) == 0
+		g.debts[i].guessed = len(recorded.slots) == 0
+	}
+}
+
+// lacks reports whether a rule would, at a slot, look back to one that another rule still owes.
+func (g *group) lacks(r *rule, other int, slot int64) bool {
+	reach, looksBack := r.reach[other]
+	return looksBack && slices.ContainsFunc(g.debts, func(d debt) bool {
+		_, owes := d.before[other]
+		return owes && d.slot < slot && slot-d.slot < reach+g.interval()
+	})
+}
+
+// makeUpFirst pays debts before a slot is evaluated, if one of its rules would have to wait for them.
+func (g *group) makeUpFirst(ctx context.Context, slot int64) {
+	if slices.ContainsFunc(g.rules, func(r *rule) bool {
+		return slices.ContainsFunc(r.reads, func(other int) bool { return g.lacks(r, other, slot) })
+	}) {
+		g.payDebts(ctx, min(g.stored.Every()/2, firstWithin))
 	}
 }
 
@@ -105,6 +131,10 @@ func (g *group) makeUp(ctx context.Context, within time.Duration) {
 	if !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.recording != nil && (len(r.series) > 0 || r.err != nil) }) {
 		g.dropDebts(func(d debt) bool { return d.guessed })
 	}
+	g.payDebts(ctx, within)
+}
+
+func (g *group) payDebts(ctx context.Context, within time.Duration) {
 	ctx, cancel := g.r.rt.WithTimeout(ctx, within)
 	defer cancel()
 	for left, refusals := len(g.debts), 0; left > 0 && refusals < maxRefusals && len(g.changed) == 0; left-- {
@@ -152,7 +182,7 @@ func (g *group) pay(ctx context.Context, d debt) (refused bool) {
 		default:
 			p.evaluate(ctx, i, before)
 			refused = refused || isRefusal(p.results[i].err)
-			if _, owesNext := next[i]; !owesNext && p.results[i].err == nil { // the next slot knew nothing of these series
+			if _, owesNext := next[i]; !owesNext && d.slot < g.done && p.results[i].err == nil { // the next slot knew nothing of these series
 				p.unsaved = p.results[i].series.mark(p.unsaved, r.series, g.rowTime(d.slot+g.interval()))
 			}
 		}
@@ -164,6 +194,8 @@ func (g *group) pay(ctx context.Context, d debt) (refused bool) {
 		}
 		if _, owesNext := next[i]; owesNext && result.saved {
 			next[i] = result.series
+		} else if d.slot == g.done && result.saved {
+			g.locked(func() { g.rules[i].series = result.series })
 		}
 		if delete(d.before, i); len(d.before) == 0 {
 			g.r.metrics.madeUp.Inc()

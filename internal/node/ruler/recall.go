@@ -30,7 +30,9 @@ type trace struct {
 	live map[string]promql.Sample
 	// slots has those with any row.
 	slots map[int64]bool
-	bytes int64
+	// valued has, for each metric, the slots at which it has a row, and whether any of those is more than a stale marker.
+	valued map[string]map[int64]bool
+	bytes  int64
 	// Doubts are of the last slots only. A gap before those leaves the present known.
 	Doubts
 }
@@ -46,17 +48,23 @@ func oneOf(name string, values []string) *labels.Matcher {
 
 // readTrace reads the rows of the slots from one time to another.
 func (g *group) readTrace(ctx context.Context, from, to int64, matchers ...*labels.Matcher) (*trace, error) {
-	t, offset := &trace{live: map[string]promql.Sample{}, slots: map[int64]bool{}}, g.stored.Offset().Milliseconds()
+	t := &trace{live: map[string]promql.Sample{}, slots: map[int64]bool{}, valued: map[string]map[int64]bool{}}
+	offset := g.stored.Offset().Milliseconds()
 	req := query.Request{Tenant: g.Tenant, Matchers: matchers, MinTime: from - offset, MaxTime: to - offset, Partial: true}
 	gaps, err := g.r.Reader.Stream(ctx, req, func(s query.Series) error {
 		s.OnePerTime()
 		last, live := t.live[s.Labels]
+		metric := rows.LabelValue(s.Labels, rows.MetricName)
+		if t.valued[metric] == nil {
+			t.valued[strings.Clone(metric)] = map[int64]bool{}
+		}
+		valued := t.valued[metric]
 		for i, at := range s.Times {
 			slot, stale := at+offset, s.Values[i] == value.StaleNaN
 			if own := g.slotAt(slot) == slot; own || stale {
 				live, last.T, last.F = !stale, slot, math.Float64frombits(s.Values[i])
 				if own {
-					t.slots[slot] = true
+					t.slots[slot], valued[slot] = true, valued[slot] || !stale
 				}
 			}
 		}
@@ -132,7 +140,7 @@ func (g *group) recall(ctx context.Context) error {
 	// The slot that is due is evaluated at once, unless that has been done.
 	due := g.slotAt(to)
 	g.done = max(latest, g.slotAt(changed), due-g.interval())
-	g.oweGaps(recordings.slots, max(from, changed), g.done)
+	g.oweGaps(recordings, max(from, changed), g.done)
 	return unsure
 }
 

@@ -30,6 +30,8 @@ type rule struct {
 	identity string
 	// reads has the earlier rules whose series it may select.
 	reads []int
+	// reach has, for those of them whose earlier slots it may select, how far back in milliseconds.
+	reach map[int]int64
 	// One of these two is set.
 	recording *rules.RecordingRule
 	alerting  *alerting
@@ -73,9 +75,43 @@ func compile(g *rulefile.Group) (compiled []*rule, _ error) {
 				r.reads = append(r.reads, j)
 			}
 		}
+		r.noteReach(expr, compiled)
 		compiled = append(compiled, r)
 	}
 	return compiled, nil
+}
+
+// noteReach sets the rule's reach, given its query and the rules before it.
+func (r *rule) noteReach(expr parser.Expr, earlier []*rule) {
+	const always = math.MaxInt64 / 2
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		selector, ok := node.(*parser.VectorSelector)
+		if !ok {
+			return nil
+		}
+		back, unknown := selector.OriginalOffset, selector.Timestamp != nil || selector.OriginalOffsetExpr != nil
+		for _, outer := range path {
+			switch n := outer.(type) {
+			case *parser.MatrixSelector:
+				back, unknown = back+n.Range, unknown || n.RangeExpr != nil
+			case *parser.SubqueryExpr:
+				back, unknown = back+n.Range+n.OriginalOffset, unknown || n.Timestamp != nil || n.RangeExpr != nil || n.OriginalOffsetExpr != nil
+			}
+		}
+		reach := back.Milliseconds()
+		if unknown {
+			reach = always
+		}
+		for _, j := range r.reads {
+			if reach > r.reach[j] && earlier[j].mayMatch(selector.LabelMatchers) {
+				if r.reach == nil {
+					r.reach = map[int]int64{}
+				}
+				r.reach[j] = reach
+			}
+		}
+		return nil
+	})
 }
 
 // compiledBytes estimates the memory of a group's rules, without their state.

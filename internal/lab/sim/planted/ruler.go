@@ -24,6 +24,24 @@ var rulerBugs = []bug{
 	{"ruler: a slot that is handed over counts as recorded", "TestNoSlotIsLeftOutWhenGroupsChangeHandsAgainAndAgain", []edit{
 		{"node/ruler/group.go", "g.leaveToOther(slot)", ""},
 	}},
+	{"ruler: an evaluation is dropped when its group moves", "TestAnEvaluationIsFinishedWhenItsGroupMoves", []edit{
+		{"node/ruler/group.go", "g.evaluate(g.outer, slot)", "g.evaluate(ctx, slot)"},
+	}},
+	{"ruler: a rule looks back on recordings that are owed", "TestARuleWaitsForTheRecordingsThatItLooksBackOn", []edit{
+		{"node/ruler/evaluate.go", "if p.lacks(r, j, p.slot) {", "if false {"},
+	}},
+	{"ruler: a deleted group ends another's series", "TestADeletedGroupsSeriesEndUnlessAnotherGroupGoesOnWithThem", []edit{
+		{"node/ruler/group.go", "continued.add(own)", "_ = own"},
+	}},
+	{"ruler: loading the same group again leaves it below a failed change", "TestAConfirmedChangeOutranksOneThatFailedBeforeIt", []edit{
+		{"node/ruler/library.go", "h.renewed < changesPerGroup {", "false {"},
+	}},
+	{"ruler: an unfinished restore counts as an accepted loss", "TestRuleGroupsAreRefusedWhileARestoreMayYetChangeThem", []edit{
+		{"node/ruler/library.go", "if !gap.Final() {", "if !gap.Accepted {"},
+	}},
+	{"ruler: a takeover forgets what one rule owes", "TestWhatOneRuleHasMissedIsMadeUpAfterATakeover", []edit{
+		{"node/ruler/makeup.go", "(!hasRow && running[i])", "false"},
+	}},
 	{"ruler: a shared poll ignores what only the witness knows", "TestRulesThatShareAPollMissNoSavedRow", []edit{
 		{"node/query/witness.go", " || len(other.reply.Known.ClipTo(s.keys).Subtract(own.reply.whole)) > 0", ""},
 	}},

@@ -1,0 +1,52 @@
+# Evaluating rules on the members of their shard
+
+## Problem
+
+A ruler must evaluate each group once in calm, take over within 30 s, keep a pending alert's time, and go on while control is down. No alert may fire or resolve on a short answer.
+A cluster without [rule groups](rule-groups-as-rows.md) must pay next to nothing.
+
+## Who evaluates
+
+| Option | Outcome |
+|---|---|
+| Control deals the groups | Rejected. Nothing would move while control is down, and control would hold 12,000 more records. |
+| A ring over all nodes, as in Mimir | Rejected. Every node would watch every other, and nearly every query would cross the network twice. |
+| All three members evaluate | Rejected. It costs three times as much. |
+| A lease for each group | Rejected. It is a write for each group every few seconds, and two evaluators are harmless anyway. |
+| **The members of the group's shard, ranked by a hash** | Chosen. |
+
+A member that has groups asks its partners every 1.5 s which shards they offer to evaluate, and takes over after 6 s of silence. One without groups asks nobody.
+No promise rests on their agreeing. A group's instants, its *slots*, follow from its name and interval, so two evaluators write the same rows and the store keeps them once.
+
+## Where the state is
+
+Prometheus restores `for` from its `ALERTS_FOR_STATE` rows, but only after two evaluations, and with a grace period that moves the alert's time. Copying the state between members would have been a second replication.
+A new evaluator instead reads the group's own `ALERTS` and `ALERTS_FOR_STATE` rows at its slots before it evaluates anything. Those rows do not say since when `keep_firing_for` has been waiting, so that wait begins again.
+
+## How much of Prometheus is used
+
+Its parser of rule files, its `AlertingRule` and `RecordingRule`, its templates and its notifier decide what users see. Its `Group` and `Manager` are not used. They read the real clock, so they cannot run under the simulator,
+they export metrics for each group, and they neither make up a slot nor hold an alert through a refusal. `TestRulesGiveWhatPrometheusGives` compares the result with a real Prometheus.
+
+A template is a tenant's program. Go's templates have no limit on loops or on the size of a string, so each is rewritten as it is parsed to count what it computes.
+
+## Cost
+
+Rules go through the same entry point as the HTTP handlers, so they have pushdown, pairs, the memory budget and the fair share. Most of a small query's cost was its poll of a second member.
+The rules of one evaluation now share one poll: if the evaluator knows of every write that the other member named, it reads alone. On six nodes with three busy cores, at 1,500 evaluations a second,
+that took an evaluation from 818 µs of CPU to 536, in one run of each. [Performance](../docs/performance.md#rules) has the present figures.
+
+With Prometheus's `rules` and `notifier` packages and what they import, the binary grew from 68 MB to 79.
+
+## What went wrong
+
+- When a member returned, the slot at the hand-over could be left unrecorded, since the old evaluator gave the group up before it had evaluated that slot. The test on real processes found that, and the simulator had not.
+  The new evaluator now notes that slot, and makes it up if it has no rows. A story hands groups over again and again.
+- The same hand-over cancelled the evaluations that were under way. When a zone returned to busy cores, those were 3.5 s of its groups' work, and the benchmark missed 1.2% of its evaluations. They are now finished.
+- An independent tester found four ways to fire or resolve an alert falsely, and one to lose recordings. Each now has a test.
+  - A restore gives the rule groups first, and its marks on the days to come counted as accepted losses, so rules ran on the rows so far. Such a mark now refuses a rule.
+  - After a takeover the due slot was evaluated before the missed ones were made up, so a range over the group's own recording was short. Those are now made up first, and the rule waits if that fails.
+  - A deleted group marked its series stale at once, although a renamed copy went on recording them. It now waits two intervals and looks, as Prometheus does.
+  - A tenant at its limit on series could not record `ALERTS`, so a takeover made a firing alert pending. That limit now spares those rows.
+  - A takeover took a slot for done if any rule had a row in it. A rule now owes each slot in which its series neither has a row nor has been marked stale.
+- The first comparison with vmalert was made at a rate that it could not reach on those cores, which overstated its cost. The benchmark now reports that as a miss.

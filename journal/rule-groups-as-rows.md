@@ -1,0 +1,43 @@
+# Rule groups are rows on a day that never ends
+
+## Problem
+
+A tenant's recording and alerting rules are data. Once a change is confirmed it must survive all that a saved row does, and the loss of control.
+It must not expire, it must be in backups, and it must go with a deleted tenant. No outage, retention or clock may drop a group or bring back a deleted one without a word.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| In control's store | Rejected. Control may be wiped or put back, and is rebuilt from what the nodes remember, so every node would have to remember every group. No group could change while control is down, and backups do not cover it. |
+| A second replicated store, or objects in a bucket | Rejected. It would need its own quorum, repair, holes, old disks, backups and deletion. Many clusters have no bucket. |
+| Rows at the present time, written again every day | Rejected. An outage longer than the retention drops every group in silence. A node that writes an old version again revives it, and a wrong clock decides which version wins. |
+| Rows in the tenant itself, at a reserved time | Rejected. Every query, export and label call would have to leave them out. A purge erases what is before one line in time, and would have needed two intervals. |
+| One list of all tenants' groups | Rejected. One shard would take every change and stop all rules when it failed, and a group would be evaluated far from its rows. |
+| **Rows in a hidden tenant beside each real one, dated 1 January 9000** | Chosen. |
+
+The hidden tenant is the *annex*. Its keys are hashed from the real tenant's name, so its rows lie in that tenant's shards. Its day is later than any horizon and any closing,
+so retention and shelving needed no new case. Replication, repair, moves, holes, backups and restores treat its rows as any others. [The format](../docs/formats/rule-groups.md) has the layout.
+
+## What followed from it
+
+- **Nothing is ever replaced.** A change adds a version to the group's head, a deletion is a version too, and the highest counts. Replicas hold sets of rows, so merging an old disk can only add versions that lose.
+  A change first reads the head and goes above it, so a clock that is behind cannot lose it, and one that was ahead cannot outlast the next change.
+- **The text is apart from the head.** A node lists a shard's heads whenever it learns of a write to an annex, and reads a text only for a group that it evaluates. The text is saved first, so a head never names one that is missing.
+- **A doubt covers the annex.** A doubt used to end at the time of the loss, plus the slack for future rows. It would have missed a lost deletion in the year 9000, and the group would have come back in silence.
+- **A purge goes by the minute of the change,** which is the row's millisecond within its day. A counter of the tenant's deletions would be simpler, but it means nothing in another cluster, so a restore there could hide live groups or show deleted ones.
+- **It waits for cluster version 7.** Release 0.6.0 would not purge an annex with its tenant, nor doubt it.
+
+## Cost
+
+- Old versions are never collected. A tenant may make ten times `rule_groups` changes in a day, and loading the same text again is no change.
+- An accepted loss on that day never expires, so its warning stays.
+- A doubt that nobody settles still ends with the retention, as it does for rows. Groups are then read as they are left.
+- Every node that may evaluate must hear of a change, and finds out by looking at its own catalog. A shard with no write on that day costs no read and no message.
+
+## What went wrong
+
+- A restore of a tenant that had groups and no rows said that nothing was restored. It now counts the groups.
+- Loading a group unchanged saved it again under its old version. A deletion that had failed, and lay on one node that was down, then beat that confirmed load when the node returned. An independent tester found it.
+  Such a load now adds a *renewal*, which is one row without a text. A group gets ten a day, or a job that loads every minute would grow its head without end. That job repairs such a loss by itself.
+- An accepted loss on the lasting day could crowd a real gap out of a refusal's short list. The list now prefers gaps that nobody has accepted.

@@ -68,7 +68,7 @@ func TestACostlyTemplateIsStoppedEarly(t *testing.T) {
 		`{{ printf "` + strings.Repeat("%999999[1]d", 1000) + `" 1 }}`,
 		`{{ printf "%*d" 999999 1 }}`,
 		large + `{{ printf "` + strings.Repeat("%[1]s", 2000) + `" $x }}`,
-		large + `{{ reReplaceAll "" $x $x }}`,
+		large + `{{ reReplaceAll "0123456789abcdef0" $x $x }}`,
 		large + `{{ match "(.{1,30}){1,30}x" $x }}`,
 		`{{ range 100 }}{{ query "up" | len }}{{ end }}`,
 	} {

@@ -56,8 +56,10 @@ func TestTemplatesGiveWhatPrometheusDoes(t *testing.T) {
 	}
 }
 
+// large sets $x to 64 KiB.
+const large = `{{ $x := "0123456789abcdef" }}{{ range 12 }}{{ $x = print $x $x }}{{ end }}`
+
 func TestACostlyTemplateIsStoppedEarly(t *testing.T) {
-	const large = `{{ $x := "0123456789abcdef" }}{{ range 12 }}{{ $x = print $x $x }}{{ end }}`
 	for _, text := range []string{
 		`{{ range 1000000000000 }}{{ end }}`,
 		`{{ range 1000000 }}` + strings.Repeat("x", 10000) + `{{ end }}`,
@@ -72,11 +74,16 @@ func TestACostlyTemplateIsStoppedEarly(t *testing.T) {
 		large + `{{ match "(.{1,30}){1,30}x" $x }}`,
 		`{{ range 100 }}{{ query "up" | len }}{{ end }}`,
 	} {
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		_, err := expand(t, text)
-		runtime.ReadMemStats(&after)
-		require.ErrorIs(t, err, rulefile.ErrTooCostly, "%.100s", text)
-		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(64<<20), "%.100s", text)
+		requireStoppedEarly(t, text)
 	}
+}
+
+func requireStoppedEarly(t *testing.T, text string) {
+	t.Helper()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := expand(t, text)
+	runtime.ReadMemStats(&after)
+	require.ErrorIs(t, err, rulefile.ErrTooCostly, "%.100s", text)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(64<<20), "%.100s", text)
 }

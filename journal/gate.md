@@ -78,9 +78,16 @@ Three bugs take a minute each, because their stories wait out the ten simulated 
 | Three fixed lanes of 16, 8 and 8 cores | Not built. They would need balancing by hand as tests are added, and `go test` cannot be told which test to start first. |
 | A queue in which every job takes cores of its own | Built first. By the jobs' times it would need about 880 s on 32 cores, since a process test uses 1.5 of its four cores on average. |
 | Three cores for each process test | Not built. It would save about 90 s, but make every time limit harder to meet than it was. |
-| **The same queue, with the simulator, the models and the linters at idle priority on all cores** | Kept. By the same times it needs about 700 s, and leaves each process test its four cores. |
+| **The same queue, with the simulator, the models and the linters at idle priority on all cores** | Kept. It leaves each process test its four cores. The estimate was 700 s, and its first run took 984 s. |
 
-With fewer than 16 cores the idle jobs could starve, so there they wait in the queue like the rest.
+In that run nearly all of the 168 jobs had ended after 812 s, and the rest of the time went on four long tests that had started last.
+They now start early. Two jobs failed in it, for three causes: a new test's limit on allocation under the race detector, a
+[hung control disk](bugs/hung-control-disk-blocks-rejoining.md), and a SeaweedFS that took no writes. The last probably shared its
+sockets in `/tmp` with one that had the same ports in another network namespace.
+
+With fewer than 16 cores the idle jobs could starve, so there they wait in the queue like the rest. The whole gate has not been run on
+few cores, but nine of its heaviest jobs passed on two, the history checker among them. The closest was the flood of new series, at
+226 s of its 240.
 
 The first whole run shared its machine with other work that was meant to be at idle priority, and took over 20 minutes at a load of 85.
 Linux's autogroups weigh sessions equally, so `chrt --idle` yields only to processes of the same session. That is enough inside the
@@ -119,4 +126,4 @@ taken a claim in pieces, so no format changed.
 
 ## The README's command
 
-`go test -short ./...` took 216 s on four cores, once compiled, while the machine's other cores were busy.
+`go test -short ./...` took 216 s on four cores, once compiled, while the machine's other cores were busy. Within the whole gate it took 293 s.

@@ -39,7 +39,7 @@ var (
 	// heavy tests of test/ get wideCores, and start first.
 	heavy = regexp.MustCompile(`^Test(HistoryKeeps|ScenariosOnS3)`)
 	// long ones start before the rest, so that the run does not end by waiting for them.
-	long     = regexp.MustCompile(`^Test(WideSplit|NodeHealsUnaided|AFloodOfNewSeries|ARollingUpgrade|ClosureOf|BackupRestoreAndSalvage)`)
+	long     = regexp.MustCompile(`WideSplit|NodeHeals|FloodOfNewSeries|RollingUpgrade|Released|ClosureOf|BackupRestoreAndSalvage`)
 	knownBug = regexp.MustCompile(`^TestKnown`)
 )
 
@@ -86,12 +86,9 @@ func plan(ctx context.Context, dir string, chosen []string) ([]job, error) {
 		if history.MatchString(test) {
 			stage = "history"
 		}
-		switch name := stage + "/" + test; {
-		case heavy.MatchString(test):
+		if name := stage + "/" + test; heavy.MatchString(test) {
 			first = append(first, racing.job(name, wideCores, test))
-		case long.MatchString(test):
-			clusters = slices.Insert(clusters, 0, racing.job(name, clusterCores, test))
-		default:
+		} else {
 			clusters = append(clusters, racing.job(name, clusterCores, test))
 		}
 	}
@@ -103,6 +100,9 @@ func plan(ctx context.Context, dir string, chosen []string) ([]job, error) {
 	for i, tests := range deal(prom.tests, promShards) {
 		shards = append(shards, prom.job(fmt.Sprint("race/prom-", i+1), 2, tests...))
 	}
+	isLong := func(j job) bool { return long.MatchString(j.name) }
+	longClusters := slices.DeleteFunc(slices.Clone(clusters), func(j job) bool { return !isLong(j) })
+	clusters = slices.DeleteFunc(clusters, isLong)
 	untimed := []job{
 		{name: "lint/vet", args: []string{"go", "vet", "-tags=integration,known", "./..."}},
 		{name: "lint/golangci", args: []string{"golangci-lint", "run", "./..."}},
@@ -123,7 +123,7 @@ func plan(ctx context.Context, dir string, chosen []string) ([]job, error) {
 		{name: "test/packages", cores: laptopCores, args: goTest(without(plainUnits, processTests, simulator)...)},
 		{name: "quick/readme", cores: laptopCores, args: []string{"go", "test", "-short", "-count=1", "./..."}},
 	}
-	return slices.DeleteFunc(slices.Concat(untimed, first, whole, shards, clusters), func(j job) bool { return !wants(j.stage()) }), nil
+	return slices.DeleteFunc(slices.Concat(untimed, first, whole, longClusters, shards, clusters), func(j job) bool { return !wants(j.stage()) }), nil
 }
 
 // goTest is the command that runs tests afresh. The lint stage does its vetting.

@@ -1,9 +1,12 @@
 package sim_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simdisk"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 )
 
@@ -25,6 +28,49 @@ func TestStatusCountsTheShardsThatRefuse(t *testing.T) {
 		s.save(s.a)
 		s.whole(s.a)
 	})
+}
+
+func TestStatusCountsWhatAnOutageOfS3Refuses(t *testing.T) {
+	play(t, func(s *story) {
+		s.saveParts(2, s.Hosts...)
+		s.loseBuckets(sim.Refusing, s.a, s.b)
+		s.Sleep(noticeTime)
+		s.Zero(s.Status(s.a).Refusing)
+
+		s.loseBuckets(sim.Refusing, s.c)
+		s.Sleep(noticeTime)
+		status := s.Status(s.a)
+		s.Equal(admin.Refusing{Queries: status.Shards}, status.Refusing)
+		s.refused(s.a)
+	}, onS3)
+}
+
+func TestRefusedUploadsCountAsRefusedWritesOnlyOnceTheHeadsAreFull(t *testing.T) {
+	play(t, func(s *story) {
+		for _, h := range s.Hosts {
+			h.Disk.SetHook(func(op simdisk.Op) error {
+				if op.Dir == sim.BucketDir && op.Kind == simdisk.Write {
+					return errors.New("403 Forbidden")
+				}
+				return nil
+			})
+		}
+		s.save(s.a)
+		for _, h := range s.Hosts {
+			s.Await("a flush has failed", h.Node.Store.CannotWrite)
+		}
+		s.Zero(s.Status(s.a).Refusing)
+		s.save(s.a)
+
+		s.Await("the heads are full", func() bool { return s.Write(s.a, s.Scrape()) != nil })
+		status := s.Status(s.a)
+		s.Equal(admin.Refusing{Writes: status.Shards}, status.Refusing)
+
+		for _, h := range s.Hosts {
+			h.Disk.SetHook(nil)
+		}
+		s.Await("nothing is refused", func() bool { return s.Status(s.a).Refusing == admin.Refusing{} })
+	}, onS3, func(s *sim.Settings) { s.Tuning.FlushInterval, s.Tuning.MaxHeadBytes = 2*time.Second, 64<<10 })
 }
 
 func TestStatusWarnsOfAControlProcessThatIsDown(t *testing.T) {

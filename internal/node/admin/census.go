@@ -59,13 +59,22 @@ type presence struct {
 	Failed bool
 	// Faltered says that its disk has just failed a write, and that control may yet find it unwell for that.
 	Faltered bool
+	// LogWorks says that it can commit to its log, even if it has Failed to upload. HeadsFull says that it then needs a flush.
+	LogWorks, HeadsFull bool `cbor:",omitempty"`
+}
+
+// refusesWrites reports whether the node takes no writes, for a reason that will not pass in a moment.
+func (p *presence) refusesWrites() bool {
+	return p.Failed && !p.LogWorks || p.HeadsFull && (p.Failed || p.BucketAway)
 }
 
 func (a *Admin) serveRoll(context.Context, *empty) (*presence, error) {
+	diskFailed := a.cfg.Session.Vitals.State() == health.Failed
 	return &presence{
 		Stamp: a.cfg.Keeper.Stamp(), Glances: a.cfg.Repairer.Glances(),
 		BucketAway: a.cfg.Store.BucketAway() != nil, Unchecked: a.cfg.Unchecked() || a.cfg.Store.Unconfirmed(),
-		Failed: a.cfg.Session.Vitals.State() == health.Failed || a.cfg.Store.CannotWrite(), Faltered: a.cfg.Session.Vitals.Faltered(),
+		Failed: diskFailed || a.cfg.Store.CannotWrite(), Faltered: a.cfg.Session.Vitals.Faltered(),
+		LogWorks: !diskFailed, HeadsFull: a.cfg.Store.HeadsFull(),
 	}, nil
 }
 
@@ -171,9 +180,9 @@ type witness struct {
 	// agreed is the shards that it may check the short way.
 	agreed []repair.Glance
 	// These are from its answer to the roll call.
-	bucketAway, unchecked, failed, faltered bool
-	report                                  *report
-	err                                     error
+	bucketAway, unchecked, failed, faltered, refusesWrites bool
+	report                                                 *report
+	err                                                    error
 }
 
 type seat struct {
@@ -261,6 +270,7 @@ func (a *Admin) callRoll(ctx context.Context, terms *repair.Terms) []witness {
 			terms.Nodes, terms.Stamps = append(terms.Nodes, w.ID), append(terms.Stamps, present[i].Stamp)
 			glances[i], witnesses[i].bucketAway, witnesses[i].failed = present[i].Glances, present[i].BucketAway, present[i].Failed
 			witnesses[i].unchecked, witnesses[i].faltered = present[i].Unchecked, present[i].Faltered
+			witnesses[i].refusesWrites = present[i].refusesWrites()
 		}
 	}
 	for i, agreed := range repair.Agree(glances) {

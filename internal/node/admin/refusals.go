@@ -17,7 +17,7 @@ type Refusing struct {
 }
 
 func (c *census) refusing() (n Refusing) {
-	failed := c.failedDisks()
+	failed, cutOff := c.failedDisks(), c.cutOffFromParts()
 	for _, r := range c.table {
 		var commit, vouch int
 		for _, m := range r.Members {
@@ -33,7 +33,7 @@ func (c *census) refusing() (n Refusing) {
 		if commit < needed || r.Halted() {
 			n.Writes++
 		}
-		if vouch < needed || len(r.Doubts) > 0 || c.lacksRows(r) {
+		if vouch < needed || len(r.Doubts) > 0 || c.lacksRows(r, cutOff) {
 			n.Queries++
 		}
 	}
@@ -52,15 +52,26 @@ func (c *census) failedDisks() (nodes []quorum.NodeID) {
 		}
 	}
 	for _, w := range c.nodes {
-		if w.failed {
+		if w.refusesWrites {
 			nodes = append(nodes, w.ID)
 		}
 	}
 	return nodes
 }
 
-// lacksRows reports whether some of a shard's saved rows are on no node that answers.
-func (c *census) lacksRows(r *quorum.Record) bool {
+// cutOffFromParts returns the nodes that answer, and have parts in a bucket that is away.
+func (c *census) cutOffFromParts() map[quorum.NodeID]bool {
+	nodes := map[quorum.NodeID]bool{}
+	for _, w := range c.nodes {
+		if w.lacksBucket() && w.report.Parts > 0 {
+			nodes[w.ID] = true
+		}
+	}
+	return nodes
+}
+
+// lacksRows reports whether some of a shard's saved rows are on no node that answers and reaches its parts.
+func (c *census) lacksRows(r *quorum.Record, cutOff map[quorum.NodeID]bool) bool {
 	for _, m := range r.Members {
 		if seat := c.seat(m.Node, r); seat != nil && len(seat.Holes)+seat.NoCopy > 0 {
 			return true
@@ -70,8 +81,15 @@ func (c *census) lacksRows(r *quorum.Record) bool {
 		down, listed := c.down[id]
 		return listed && !down
 	}
+	allCutOff := func(holders []quorum.NodeID) bool {
+		return slices.ContainsFunc(holders, isUp) && !slices.ContainsFunc(holders, func(id quorum.NodeID) bool { return isUp(id) && !cutOff[id] })
+	}
+	shelves := c.shelves.Overlapping(r.Keys)
+	if allCutOff(r.Holders()) || slices.ContainsFunc(shelves, func(shelf *quorum.Shelf) bool { return allCutOff(shelf.Holders()) }) {
+		return true
+	}
 	dark := func(shelf *quorum.Shelf) bool { return !slices.ContainsFunc(shelf.Holders(), isUp) }
-	return slices.ContainsFunc(c.shelves.Overlapping(r.Keys), dark) && c.copiesOf(r).past.Short
+	return slices.ContainsFunc(shelves, dark) && c.copiesOf(r).past.Short
 }
 
 // line says so in a sentence, or returns "" if nothing is refused.

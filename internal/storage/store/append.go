@@ -38,12 +38,20 @@ func (s *Store) Append(writes []rows.Write) *Commit {
 		return commit.Refused(ErrClosed)
 	case slices.ContainsFunc(writes, func(w rows.Write) bool { return w.Day < s.horizon }):
 		return commit.Refused(ErrPurged)
-	case len(writes) > 0 && s.pipeline.Bytes()+s.headBytes >= s.cfg.MaxHeadBytes:
+	case len(writes) > 0 && s.headsFull():
 		s.metrics.busy.Inc()
 		return commit.Refused(ErrBusy)
 	}
 	s.pipeline.Add(c)
 	return c
+}
+
+func (s *Store) headsFull() bool { return s.pipeline.Bytes()+s.headBytes >= s.cfg.MaxHeadBytes }
+
+// HeadsFull reports whether writes are refused until a flush has made room.
+func (s *Store) HeadsFull() (full bool) {
+	s.locked(func() { full = s.headsFull() })
+	return full
 }
 
 // Sync returns once every earlier Append has committed or failed for good.

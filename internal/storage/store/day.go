@@ -23,7 +23,8 @@ type day struct {
 	inParts extent.Extent
 	shrunk  bool
 
-	parts  []*Part                // oldest first
+	// parts is oldest first. Its elements are never overwritten, so whoever has taken the slice may walk it without the lock.
+	parts  []*Part
 	totals map[extent.Range]total // of parts
 	heads  []*dayHead
 	// unreplayed is verified in the log but not yet decoded into heads.

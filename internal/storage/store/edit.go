@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 )
@@ -187,8 +188,15 @@ func (s *Store) applyDay(d *day, e *index.Day) {
 	}
 	// A start applies many edits in a row, and settles once.
 	d.shrunk = d.shrunk || s.state == opened || len(d.lost) > 0
+	isListed := func(id lineage.PartID) bool {
+		f := s.files[fileKey{d.number, id}]
+		return f != nil && f.part != nil
+	}
+	if len(e.Removed) > 0 || slices.ContainsFunc(e.Parts, func(p index.Part) bool { return isListed(p.File) }) {
+		d.parts = slices.Clone(d.parts) // a reader may be walking them
+	}
 	for _, id := range e.Removed {
-		if f := s.files[fileKey{d.number, id}]; f != nil && f.part != nil {
+		if f := s.files[fileKey{d.number, id}]; isListed(id) {
 			d.parts, d.shrunk = slices.DeleteFunc(d.parts, func(p *Part) bool { return p.file == f }), true
 			d.catalog.floor = 0
 			s.unlist(f)

@@ -119,30 +119,58 @@ func (o *Offer) narrowChain() {
 }
 
 // cover picks and pins parts for want, or for enough of it to fill an offer of maxBytes.
-func (s *Store) cover(day extent.Day, want extent.Extent, maxBytes int64) (offer Offer, parts []*Part, picks []lineage.Pick) {
+// It chooses without the lock, which commits need, and chooses again if a pick has left the index meanwhile.
+func (s *Store) cover(number extent.Day, want extent.Extent, maxBytes int64) (offer Offer, parts []*Part, picks []lineage.Pick) {
 	defer hold(s.covering)()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	d := s.dayIfAny(day).settle(extent.All)
+	for pinned := false; !pinned; {
+		var listed []*Part
+		var times extent.Times
+		var held, inParts extent.Extent
+		s.locked(func() {
+			d := s.dayIfAny(number).settle(extent.All)
+			listed, times, held, inParts = d.parts, d.known.Times, d.held, d.inParts
+		})
+		parts, picks = choose(listed, firstShare(listed, want, maxBytes))
+		offer = Offer{Times: times.Only(extentOf(parts).IDs()), Unflushed: want.Intersect(held).Subtract(inParts)}
+		offer.Chain, pinned = s.pinListed(number, parts)
+	}
+	return offer, parts, picks
+}
+
+// choose returns the parts that cover want, and what to take of each.
+func choose(listed []*Part, want extent.Extent) (parts []*Part, picks []lineage.Pick) {
 	var live []lineage.Piece
-	share := firstShare(d.parts, want, maxBytes)
-	for _, p := range d.parts {
-		if p.Extent.Overlaps(share) {
-			live = append(live, lineage.Piece{Part: p.ID, Extent: p.Extent, Bytes: p.Size})
+	byID := map[lineage.PartID]*Part{}
+	for _, p := range listed {
+		if p.Extent.Overlaps(want) {
+			live, byID[p.ID] = append(live, lineage.Piece{Part: p.ID, Extent: p.Extent, Bytes: p.Size}), p
 		}
 	}
-	if len(live) > 0 {
-		answers, chain := lineage.AnswerWants(s.claims(d), live, []lineage.Want{{Extent: share}})
-		picks, offer.Chain = answers[0].Picks, chain
-	}
+	// A want that gives its extent needs no claims to be answered, so the day's catalog can stay behind its lock.
+	answers, _ := lineage.AnswerWants(lineage.NewCatalog(), live, []lineage.Want{{Extent: want}})
+	picks = answers[0].Picks
 	for _, pick := range picks {
-		f := s.fileByLiveID(fileKey{day, pick.Part})
-		s.pin(f)
-		parts = append(parts, f.part)
+		parts = append(parts, byID[pick.Part])
 	}
-	offer.Times = d.known.Times.Only(extentOf(parts).IDs())
-	offer.Unflushed = want.Intersect(d.held).Subtract(d.inParts)
-	return offer, parts, picks
+	return parts, picks
+}
+
+// pinListed pins parts of one day and returns their chain of claims, unless the index no longer lists one of them as it was.
+func (s *Store) pinListed(number extent.Day, parts []*Part) (chain []lineage.Claim, ok bool) {
+	if len(parts) == 0 {
+		return nil, true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.ContainsFunc(parts, func(p *Part) bool { return p.file.part != p }) {
+		return nil, false
+	}
+	ids := make([]lineage.PartID, len(parts))
+	for i, p := range parts {
+		s.pin(p.file)
+		ids[i] = p.ID
+	}
+	return s.claims(s.dayIfAny(number)).Chain(ids...), true
 }
 
 // firstShare returns want, cut down to the keys of the first parts if those alone would overfill an offer.

@@ -32,7 +32,11 @@ const (
 	overrunPercent = 82
 	checkInterval  = time.Millisecond
 
-	leastGrowthBytes = 256 << 20
+	// Between collections the heap may grow by mostGrowthPercent, as far as roomyPercent of the budget. Beyond that it
+	// grows by leastGrowthBytes, but by no less than half and no more than its size.
+	mostGrowthPercent = 400
+	roomyPercent      = 50
+	leastGrowthBytes  = 256 << 20
 
 	// A process that refuses work makes little garbage, so a short one collects every measureInterval.
 	measureInterval = 2 * time.Second
@@ -103,7 +107,7 @@ func (g *Guard) Run(ctx context.Context, log *slog.Logger, p Process) {
 		} else if !sched.Real.Wait(ctx, nextCollection(), measureInterval) {
 			runtime.GC()
 		}
-		pace()
+		g.pace()
 		percent := liveBytes() / (g.budget / 100)
 		if now := percent >= tightPercent || tight && percent >= easedPercent; now != tight {
 			tight = now
@@ -122,10 +126,16 @@ func (g *Guard) Run(ctx context.Context, log *slog.Logger, p Process) {
 	}
 }
 
-// pace lets a large heap grow by half between collections, where the default is to
-// double, unless GOGC is set. A small one is cheap to leave and costly to collect often.
-func pace() {
-	percent := min(max(100*leastGrowthBytes/(liveBytes()+1), 50), 100)
+// growthPercent returns how far a heap may grow before the next collection. Requests queue while the collector marks,
+// so it should run seldom while there is memory to spare.
+func growthPercent(live, budget int64) int64 {
+	spare := budget/100*roomyPercent - live
+	return max(min(100*spare/(live+1), mostGrowthPercent), min(100*leastGrowthBytes/(live+1), 100), 50)
+}
+
+// pace tells the collector of that, unless GOGC is set.
+func (g *Guard) pace() {
+	percent := growthPercent(liveBytes(), g.budget)
 	if os.Getenv("GOGC") == "" && percent != read("/gc/gogc:percent") {
 		debug.SetGCPercent(int(percent))
 	}

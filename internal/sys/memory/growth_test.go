@@ -1,0 +1,15 @@
+package memory
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTheHeapGrowsFastOnlyIntoSpareMemory(t *testing.T) {
+	const mib = 1 << 20
+	for live, percent := range map[int64]int64{100 * mib: 400, 1000 * mib: 100, 1900 * mib: 50, 3000 * mib: 50} {
+		require.InDelta(t, percent, growthPercent(live, 4000*mib), 1, "with %d bytes live", live)
+	}
+	require.EqualValues(t, 100, growthPercent(120*mib, 256*mib), "a small budget")
+}

@@ -132,7 +132,7 @@ func (r *Router) save(ctx context.Context, p piece) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	self, members := r.view.Self(), r.rank(r.healingLast(inTurn(p.record)), &r.forwarding)
+	self, members := r.view.Self(), r.rank(inTurn(p.record), &r.forwarding)
 	if at := slices.Index(members, self); at > 0 && !r.endpoint.Slow(self) && !r.endpoint.Healing(self) {
 		members = slices.Insert(slices.Delete(members, at, at+1), 0, self)
 	}
@@ -151,14 +151,6 @@ func (r *Router) save(ctx context.Context, p piece) error {
 		}
 		return err
 	})
-}
-
-// healingLast reorders nodes. A write waits for its coordinator's disk, but for only one of the other two.
-func (r *Router) healingLast(nodes []quorum.NodeID) []quorum.NodeID {
-	if first := slices.IndexFunc(nodes, func(n quorum.NodeID) bool { return !r.endpoint.Healing(n) }); first > 0 {
-		return slices.Concat(nodes[first:], nodes[:first])
-	}
-	return nodes
 }
 
 // interned returns a batch in the form in which this node may keep it. Rows that were

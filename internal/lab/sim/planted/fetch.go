@@ -9,7 +9,7 @@ var fetchBugs = []bug{
 		{"node/fetch/run.go", "return bytes >= healingBytes", "return false"},
 	}},
 	{"fetch: a healing node is still asked to coordinate", "TestRequestsGoRoundAHealingMember", []edit{
-		{"node/ingest/route.go", "r.healingLast(inTurn(p.record))", "inTurn(p.record)"},
+		{"node/ingest/hedge.go", "case r.endpoint.Healing(n):", "case false:"},
 	}},
 	{"fetch: a slow source keeps its batch", "TestASlowSourceHoldsNothingUp", []edit{
 		{"node/fetch/relieve.go", "if b.state != waiting {", "if true {"},

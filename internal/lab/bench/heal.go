@@ -118,7 +118,7 @@ func (h *healRun) runPooled(ctx context.Context) error {
 	}
 	first, each := inSteps(h.fill, calm), inSteps(h.strike, h.backlog, h.heal, h.measureHeal)
 	if h.Fault == Wipe {
-		first, each = inSteps(h.fill, h.backlog, calm), inSteps(h.strike, h.heal, h.measureHeal)
+		first, each = inSteps(first, h.backlog), inSteps(h.strike, h.heal, h.measureHeal) // a calm after it would have its merges
 	}
 	repeat := func(ctx context.Context) (err error) {
 		h.missing, h.seconds, err = h.pool.repeat(ctx, func(ctx context.Context) (int64, error) {

@@ -130,10 +130,10 @@ func (p *pool) watchCalm(ctx context.Context, d time.Duration) error {
 	return err
 }
 
-// settle waits until the cluster is at rest and the p99s have stopped falling. A slow calm would flatter every ratio to it.
+// settle waits until the cluster has converged and the p99s have stopped falling. A slow calm would flatter every ratio to it.
 func (p *pool) settle(ctx context.Context, look time.Duration) error {
 	const looks, steady = 10, 0.8
-	if _, err := atRest.await(ctx, p.c.Nodes[0].Admin); err != nil {
+	if _, err := converged.await(ctx, p.c.Nodes[0].Admin); err != nil {
 		return err
 	}
 	var bestWrites, bestQueries float64

@@ -57,6 +57,9 @@ func (r *Report) watchCalm(
 	const tolerance = 0.07
 	before := harness.UsageOf(c.Pids()...)
 	busy, calm, err := busyDuring(ctx, length, nodes)
+	if err != nil {
+		return calm, err
+	}
 	cpu, rows := harness.UsageOf(c.Pids()...).Since(before).CPUSeconds, float64(d.Writes.Summarize(calm.sawEnd).Rows)
 	r.add("calm_rows_per_second", rows/calm.seconds())
 	r.add("calm_rows_per_cpu_second", rows/cpu)
@@ -66,5 +69,5 @@ func (r *Report) watchCalm(
 			r.Misses = append(r.Misses, "calm_busy_share is "+format(busy)+", and not "+format(asked))
 		}
 	}
-	return calm, err
+	return calm, nil
 }

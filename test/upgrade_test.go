@@ -25,6 +25,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/launch"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/storage/mirror"
+	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // These are set by testdata/upgrade/make.sh, which says what an archive holds.
@@ -160,7 +163,24 @@ func unpackReleased(t *testing.T, archive, end string) *upgraded {
 		p := &u.plan.Nodes[i]
 		p.Command = append(p.Command, "--seal="+filepath.Join(seals, p.ID))
 	}
+	if end == "killed" {
+		u.requireSeals(seals)
+	}
 	return u
+}
+
+// requireSeals requires that this build finds the release's mirrors, with their proofs and writes. Nothing else would show that it had not.
+func (u *upgraded) requireSeals(seals string) {
+	var days int
+	for _, p := range u.plan.Nodes {
+		dir, err := disk.OpenDir(filepath.Join(seals, p.ID))
+		require.NoError(u.t, err)
+		contents, err := mirror.Read(dir, sched.Real)
+		require.NoError(u.t, err)
+		require.NotEmpty(u.t, contents.Seal.Proofs, p.ID)
+		days += len(contents.Days) // a node's shards may have no rows
+	}
+	require.Positive(u.t, days)
 }
 
 func unpack(archive, dir string) error {

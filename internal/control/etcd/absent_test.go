@@ -185,6 +185,8 @@ func TestAMemberWhoseDiskHangsWithinAChangeOfMembersSaysThatItHasLapsed(t *testi
 	s := &Store{cfg: Config{Peers: f.peers, Endpoint: rpc.NewEndpoint(sched.Real, nil, "c", control.Name)}, spare: 1}
 	s.member.Store(hung)
 	require.Eventually(t, func() bool { return s.standing().Lapsed }, time.Minute, busyPoll)
+	f.join(4, s.lapsed([]standing{s.standing()})...)
+	f.commit()
 }
 
 func TestAProcessThatKeepsFailingToJoinGetsAnotherMembersDatabase(t *testing.T) {

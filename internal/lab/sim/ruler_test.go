@@ -23,6 +23,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
+	"github.com/corvane-telemetry/stemma/internal/storage/place"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -471,6 +472,28 @@ func TestRuleGroupsWaitForTheUpgradeToBeFinished(t *testing.T) {
 		s.Sleep(5 * time.Second)
 		s.NoError(r.Load(s.a, "g"))
 	}, beforeTheFinish)
+}
+
+// unfinished is a cluster that tells a restore that its upgrade is not finished.
+type unfinished struct{ backup.Cluster }
+
+func (c unfinished) Outline(ctx context.Context, req *backup.Inquiry) (*backup.Outline, error) {
+	outline, err := c.Cluster.Outline(ctx, req)
+	if err == nil {
+		outline.Version = compat.Oldest
+	}
+	return outline, err
+}
+
+func TestARestoreOfRuleGroupsWaitsForTheUpgradeToBeFinished(t *testing.T) {
+	playRuled(t, func(r *ruled) {
+		at := r.NewPlace()
+		r.backUp(r.a, at, place.Whole)
+		everything := backup.Request{MinTime: math.MinInt64, MaxTime: math.MaxInt64}
+		_, err := backup.Restore(context.Background(), at, unfinished{r.a.Backups()}, everything, func(int64) {})
+		r.ErrorIs(err, compat.ErrUnfinished)
+		r.restore(r.a, at)
+	})
 }
 
 func TestRuleGroupsSurviveStorms(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/control"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/salvage"
@@ -75,6 +76,8 @@ type Outline struct {
 	Shards []extent.Range
 	// URLs are those at which clients reach the nodes.
 	URLs []string
+	// Version is the cluster version.
+	Version compat.Version
 }
 
 // Holdings is what a backup has on some keys, of the days from Horizon on.

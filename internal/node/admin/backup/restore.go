@@ -110,6 +110,9 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 	r.leaveOutDeleted()
 	r.leaveOutReopened(ctx)
 	days := r.plan(ctx)
+	if err := r.refuseGroupsAtV6(); err != nil {
+		return Restored{}, err
+	}
 	shortcoming := r.shortcoming(ctx, days)
 	// In the same cluster even the writes with no row of the tenant may fill a hole that refuses its queries.
 	if shortcoming != nil && len(r.report.Days) == 0 && !r.sameCluster() {

@@ -70,7 +70,7 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 		return nil, err
 	}
 	now, doubt := view.Clock.Now()
-	outline := &Outline{Cluster: s.peers.Endpoint.Cluster(), Now: now.UnixMilli(), InDoubt: doubt != nil}
+	outline := &Outline{Cluster: s.peers.Endpoint.Cluster(), Now: now.UnixMilli(), InDoubt: doubt != nil, Version: view.ClusterVersion()}
 	visible := query.Visible{Horizon: view.Horizon(), PurgeLine: view.PurgeLine(), Rules: view.Tenants()}
 	if req.Confirm {
 		var err error

@@ -17,3 +17,11 @@ func (s *Server) dropAnnexesAtV6(lists ...*[]place.Cut) {
 		*cuts = slices.DeleteFunc(*cuts, func(c place.Cut) bool { return rows.IsAnnex(c.Tenant) })
 	}
 }
+
+// refuseGroupsAtV6 keeps annexes out of a cluster that may go back to 0.6, which would not purge them with their tenants.
+func (r *restoration) refuseGroupsAtV6() error {
+	if !r.report.RuleGroups {
+		return nil
+	}
+	return r.target.Version.Require(compat.V7, "a restore of rule groups, which --to leaves out,")
+}

@@ -42,7 +42,9 @@ With Prometheus's `rules` and `notifier` packages and what they import, the bina
 
 - When a member returned, the slot at the hand-over could be left unrecorded, since the old evaluator gave the group up before it had evaluated that slot. The test on real processes found that, and the simulator had not.
   The new evaluator now notes that slot, and makes it up if it has no rows. A story hands groups over again and again.
-- The same hand-over cancelled the evaluations that were under way. When a zone returned to busy cores, those were 3.5 s of its groups' work, and the benchmark missed 1.2% of its evaluations. They are now finished.
+- The same hand-over cancelled the evaluations that were under way. They are now finished.
+- The benchmark misses over 1% of its evaluations through a lost zone, on three busy cores. Nearly all are in the seconds after the zone returns, while evaluations take up to 6 s, and in the one run that logged errors none was refused.
+  Neither finishing those under way nor evaluating a due slot at the hand-over helped, and the second was dropped. One shorter run on a quiet machine missed none. The cause is not known.
 - An independent tester found four ways to fire or resolve an alert falsely, and one to lose recordings. Each now has a test.
   - A restore gives the rule groups first, and its marks on the days to come counted as accepted losses, so rules ran on the rows so far. Such a mark now refuses a rule.
   - After a takeover the due slot was evaluated before the missed ones were made up, so a range over the group's own recording was short. Those are now made up first, and the rule waits if that fails.

@@ -54,6 +54,8 @@ type Rulers struct {
 	Alerts map[string]*Alert
 	// Refused has the texts of queries that are refused, as if their rows were in a hole.
 	Refused []string
+	// halted refuses them all.
+	halted bool
 	// Slow is how long each query takes.
 	Slow time.Duration
 	// Counts has the answers to each query of a range, which is the number of its rows.
@@ -154,7 +156,7 @@ func (r *Rulers) isOn(at time.Time) bool {
 }
 
 func (r *Rulers) query(ctx context.Context, rt sched.Runtime, n *node.Node, text string, at time.Time) (promql.Vector, []string, error) {
-	if slices.Contains(r.Refused, text) || (r.Slow > 0 && !sched.Sleep(ctx, rt, r.Slow)) {
+	if r.halted || slices.Contains(r.Refused, text) || (r.Slow > 0 && !sched.Sleep(ctx, rt, r.Slow)) {
 		return nil, nil, &ruler.RefusedError{Err: errors.New("the story refuses it, or it was cancelled")}
 	}
 	kind, group, _ := strings.Cut(text, ":")
@@ -428,7 +430,9 @@ func ExploreRules(seed uint64, opts Options) (Stats, error) {
 		cancel()
 		awaitReader()
 		awaitTenant()
+		r.halted = true // or the disks would go on filling, and small shelves would never come to rest
 		c.Settle()
+		r.halted = false
 		groups, err := r.Groups(c.anyServing())
 		if err != nil && !errors.Is(err, errPartial) {
 			c.Failf("the groups cannot be read: %w", err)

@@ -44,7 +44,7 @@ With Prometheus's `rules` and `notifier` packages and what they import, the bina
   The new evaluator now notes that slot, and makes it up if it has no rows. A story hands groups over again and again.
 - The same hand-over cancelled the evaluations that were under way. They are now finished.
 - The benchmark misses over 1% of its evaluations through a lost zone, on three busy cores. Nearly all are in the seconds after the zone returns, while evaluations take up to 6 s, and in the one run that logged errors none was refused.
-  Neither finishing those under way nor evaluating a due slot at the hand-over helped, and the second was dropped. One shorter run on a quiet machine missed none. The cause is not known.
+  Neither finishing those under way nor evaluating a due slot at the hand-over helped. The run with the second missed 1.9%, and it was dropped. One shorter run on a quiet machine missed none. The cause is not known.
 - An independent tester found four ways to fire or resolve an alert falsely, and one to lose recordings. Each now has a test.
   - A restore gives the rule groups first, and its marks on the days to come counted as accepted losses, so rules ran on the rows so far. Such a mark now refuses a rule.
   - After a takeover the due slot was evaluated before the missed ones were made up, so a range over the group's own recording was short. Those are now made up first, and the rule waits if that fails.

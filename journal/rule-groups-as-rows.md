@@ -39,5 +39,6 @@ so retention and shelving needed no new case. Replication, repair, moves, holes,
 
 - A restore of a tenant that had groups and no rows said that nothing was restored. It now counts the groups.
 - Loading a group unchanged saved it again under its old version. A deletion that had failed, and lay on one node that was down, then beat that confirmed load when the node returned. An independent tester found it.
-  Such a load now adds a *renewal*, which is one row without a text. A group gets ten a day, or a job that loads every minute would grow its head without end. That job repairs such a loss by itself.
+  Giving every load a new version would grow a head without end under a job that loads every minute. Doing so only ten times a day left the bug in place for just such jobs, as the tester showed.
+  Now each change first saves an *intent* on two of three. Any later reading therefore knows of every version that may exist, goes above it whatever the clocks say, and otherwise adds no row.
 - An accepted loss on the lasting day could crowd a real gap out of a refusal's short list. The list now prefers gaps that nobody has accepted.

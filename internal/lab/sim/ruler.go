@@ -48,6 +48,8 @@ type Rulers struct {
 	flips []time.Time
 	// changes has each group's, in order.
 	changes map[string][]*groupChange
+	// seen has each group's revision in the last listing.
+	seen map[string]int
 	// Evaluations has those of alerting rules that got an answer.
 	Evaluations []Evaluation
 	// Alerts has what Alertmanager knows of each group's alert.
@@ -58,6 +60,8 @@ type Rulers struct {
 	halted bool
 	// Slow is how long each query takes.
 	Slow time.Duration
+	// AnnexWrites counts the writes that changes of groups have begun.
+	AnnexWrites int
 	// Counts has the answers to each query of a range, which is the number of its rows.
 	Counts []int
 }
@@ -104,7 +108,7 @@ func (c *Cluster) StartRulers() *Rulers {
 }
 
 func (r *Rulers) attach(h *Host, n *node.Node) {
-	p, w := h.Process, ledgerWriter{r.c, n}
+	p, w := h.Process, ledgerWriter{r, n}
 	r.onNode[n] = ruler.New(ruler.Config{
 		Runtime: p, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Writer: w, Shares: n.Budget.Shares,
 		Record: w.record, Notify: r.receive, Log: r.c.logger(h.Addr),
@@ -117,11 +121,14 @@ func (r *Rulers) attach(h *Host, n *node.Node) {
 
 // ledgerWriter enters a ruler's rows in the ledger, so that the promises about rows are checked for them too.
 type ledgerWriter struct {
-	c *Cluster
+	*Rulers
 	n *node.Node
 }
 
 func (w ledgerWriter) Write(ctx context.Context, batch *rows.Batch) error {
+	if batch.Len() == 0 || rows.IsAnnex(batch.Series[0].Tenant) {
+		w.AnnexWrites++
+	}
 	sent := make([]*Row, batch.Len())
 	for i, s := range batch.Series {
 		sent[i] = w.c.ledger.enter(s, sampleAt(&batch.Samples, i))
@@ -298,7 +305,7 @@ func (r *Rulers) Groups(via *Host) (names []string, err error) {
 		for _, g := range groups {
 			names, revisions[g.ID.Name] = append(names, g.ID.Name), g.Limit-100
 		}
-		if len(warnings) > 0 {
+		if r.seen = revisions; len(warnings) > 0 {
 			return fmt.Errorf("%w: %q", errPartial, warnings)
 		}
 		for _, name := range slices.Concat(names, slices.Sorted(maps.Keys(r.changes))) {
@@ -311,11 +318,11 @@ func (r *Rulers) Groups(via *Host) (names []string, err error) {
 	return names, err
 }
 
-// mayBeAt reports whether a reading may find a revision. A change that failed may take effect at any time.
+// mayBeAt reports whether a reading may find a revision. A change that failed may take effect until a later one is confirmed.
 func mayBeAt(changes []*groupChange, revision int, asked time.Duration) bool {
 	superseded := false
 	for _, c := range slices.Backward(changes) {
-		if c.revision == revision && (!superseded || c.ended == never) {
+		if c.revision == revision && !superseded {
 			return true
 		}
 		superseded = superseded || c.ended < asked
@@ -413,7 +420,10 @@ func ExploreRules(seed uint64, opts Options) (Stats, error) {
 				case 2, 3:
 					_ = r.Load(via, group)
 				case 4:
-					_ = r.LoadRevision(via, group, 1)
+					groups, _ := r.Groups(via)
+					if slices.Contains(groups, group) {
+						_ = r.LoadRevision(via, group, r.seen[group])
+					}
 				default:
 					_, _ = r.Groups(via)
 				}

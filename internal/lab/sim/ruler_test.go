@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
@@ -206,19 +207,48 @@ func TestADeletedGroupsSeriesEndUnlessAnotherGroupGoesOnWithThem(t *testing.T) {
 	})
 }
 
+// failOnA makes a change that saves its last rows only on a, and then another while a is down.
+func (r *ruled) failOnA(failing, confirmed func() error) {
+	announced := r.AnnexWrites + 1
+	lift := r.drop(func(p simnet.Packet) bool {
+		return r.AnnexWrites > announced && (calls(r.a, "ingest.", "repair.")(p) || calls(r.b, "repair.")(p) || calls(r.c, "repair.")(p))
+	})
+	r.Error(failing())
+	r.a.Kill()
+	r.NoError(confirmed())
+	lift()
+	r.a.AwaitServing()
+	r.Converge()
+}
+
 func TestAConfirmedChangeOutranksOneThatFailedBeforeIt(t *testing.T) {
 	playRuled(t, func(r *ruled) {
 		kept := r.groups[0]
-		lift := r.drop(calls(r.a, "ingest.", "repair."))
-		unheard := r.drop(func(p simnet.Packet) bool { return calls(r.b, "repair.")(p) || calls(r.c, "repair.")(p) })
-		r.Error(r.Delete(r.a, kept))
-		r.a.Kill()
-		lift()
-		r.Sleep(time.Second)
-		r.NoError(r.LoadRevision(r.b, kept, 1))
-		unheard()
-		r.a.AwaitServing()
-		r.Converge()
+		reload := func() error { return r.LoadRevision(r.b, kept, 1) }
+		stored := func() (count int) {
+			r.NoError(r.b.Do(func(ctx context.Context, n *node.Node) error {
+				answer, err := n.Reader.Select(ctx, query.Request{Tenant: rows.AnnexOf(sim.Ruled), MaxTime: math.MaxInt64})
+				for _, s := range answer.Series {
+					count += len(s.Times)
+				}
+				return err
+			}))
+			return count
+		}
+		for _, failing := range []func() error{
+			func() error { return r.Delete(r.a, kept) },
+			func() error { return r.Load(r.a, kept) },
+		} {
+			before := stored()
+			for range 30 {
+				r.Sleep(5 * time.Second)
+				r.NoError(reload())
+			}
+			r.Equal(before, stored(), "an unchanged group adds no row")
+			r.failOnA(failing, reload)
+			r.Equal(r.groups, r.listed(r.a))
+		}
+		r.failOnA(func() error { return r.Load(r.a, "new") }, func() error { return r.Delete(r.b, "new") })
 		r.Equal(r.groups, r.listed(r.a))
 	})
 }

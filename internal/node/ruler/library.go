@@ -22,18 +22,17 @@ import (
 )
 
 // A group is stored as rows of its tenant's annex, which docs/formats/rule-groups.md describes. Each change adds a version to the
-// group's head, and the highest counts. A version's text is saved before its head names it. No row is ever replaced or expires,
-// so neither an old disk nor a clock can bring back what a later change has removed.
+// group's head, and the highest counts. A version's text and its intent are saved before its head names it, so every later change
+// knows of it, and goes above it. No row is ever replaced or expires, so neither an old disk nor a clock can bring back what a change has removed.
 
 const (
 	// hashBits are the low bits of a version. They tell apart changes that were made at once, and are 0 in a deletion.
 	hashBits = 19
-	// renewal is the bit above those. It marks a version that only repeats the last one with its hash, and has no text of its own.
-	renewal version = 1 << hashBits
+	// intent is the bit above those. It marks a row that only announces a version, and is saved before that version is sent.
+	intent version = 1 << hashBits
 	// pieceBytes is the most text in one series.
 	pieceBytes = 32 << 10
 	// changesPerGroup, times the limit on groups, bounds a tenant's changes in a day, since their texts are kept for good.
-	// It also bounds each group's renewals.
 	changesPerGroup = 10
 
 	headPrefix, textPrefix = "group1:", "text1:"
@@ -67,7 +66,7 @@ func (id ID) series() *rows.Series {
 	return rows.NewSeries(rows.AnnexOf(id.Tenant), rows.EncodeLabels(set))
 }
 
-// version is the Unix milliseconds of a change, or more if an earlier change has those, above its renewal bit and its hashBits.
+// version is the Unix milliseconds of a change, or more if an earlier change has those, above its intent bit and its hashBits.
 type version uint64
 
 func (v version) time() int64   { return int64(v >> (hashBits + 1)) }
@@ -87,34 +86,29 @@ type head struct {
 	version version
 	// dated is the time of its row.
 	dated int64
-	// top is the highest version, which is that change or a renewal of it.
+	// top is the highest version that has been announced. If that is not its version, a change that failed may yet turn up.
 	top version
-	// recent and renewed count the group's changes and renewals in the last day.
-	recent, renewed int
+	// recent counts the group's changes in the last day.
+	recent int
 }
 
-// headOf reads a head's series, less its rows from before a time. A head without rows has version 0.
+// headOf reads a head's series, less its rows from before a time. With only intents it has version 0, which is a deletion.
 func headOf(s query.Series, from int64, now time.Time) head {
 	label := func(name string) string { return strings.Clone(rows.LabelValue(s.Labels, name)) }
 	h := head{ID: ID{label("tenant"), label("namespace"), label("group")}, key: s.Key}
-	first, _ := slices.BinarySearch(s.Times, from)
-	for i := first; i < len(s.Times); i++ {
+	for i, dated := range s.Times {
+		if dated < from {
+			continue
+		}
 		v := version(s.Values[i])
-		if v > h.top {
-			h.top, h.version, h.dated = v, v, s.Times[i]
+		if h.top = max(h.top, v&^intent); v&intent != 0 {
+			continue
 		}
-		switch {
-		case now.Sub(time.UnixMilli(v.time())).Abs() >= 24*time.Hour:
-		case v&renewal != 0:
-			h.renewed++
-		default:
+		if v > h.version {
+			h.version, h.dated = v, dated
+		}
+		if now.Sub(time.UnixMilli(v.time())).Abs() < 24*time.Hour {
 			h.recent++
-		}
-	}
-	var repeated version
-	for i := first; i < len(s.Times) && h.top&renewal != 0; i++ {
-		if v := version(s.Values[i]); v > repeated && v&renewal == 0 && v.hash() == h.top.hash() {
-			repeated, h.version, h.dated = v, v, s.Times[i]
 		}
 	}
 	return h
@@ -162,7 +156,7 @@ func (r *Ruler) readHeads(ctx context.Context, req query.Request, doubts *Doubts
 	var heads []head
 	for _, s := range found.Series {
 		annex := rows.AnnexOf(rows.LabelValue(s.Labels, "tenant"))
-		if h := headOf(s, r.View.Tenant(annex).From(), now); h.version != 0 {
+		if h := headOf(s, r.View.Tenant(annex).From(), now); h.top != 0 {
 			heads = append(heads, h)
 		}
 	}
@@ -256,8 +250,9 @@ type change struct {
 	now   time.Time
 	dated int64
 	// heads are those that it follows.
-	heads          []head
-	texts, updates *rows.Batch
+	heads []head
+	// first has the texts and intents, which are saved before the updates of the heads are sent.
+	first, updates *rows.Batch
 }
 
 func (r *Ruler) beginChange(ctx context.Context, id ID) (*change, error) {
@@ -272,7 +267,7 @@ func (r *Ruler) beginChange(ctx context.Context, id ID) (*change, error) {
 	}
 	now, _ := r.View.Clock.Now() // one that is in doubt has passed, and so will do
 	dated := max(extent.LastingTime(now.UnixMilli()), rule.Floor)
-	return &change{annex: rule.Name, now: now, dated: dated, heads: heads, texts: rows.NewBatch(0), updates: rows.NewBatch(0)}, nil
+	return &change{annex: rule.Name, now: now, dated: dated, heads: heads, first: rows.NewBatch(0), updates: rows.NewBatch(0)}, nil
 }
 
 func (c *change) add(h head, text string) {
@@ -282,32 +277,35 @@ func (c *change) add(h head, text string) {
 			n--
 		}
 		set := labels.FromStrings(rows.MetricName, h.textMetric(), "piece", fmt.Sprintf("%04d", piece), "text", text[:n])
-		c.texts.Add(rows.NewSeries(rows.AnnexOf(h.Tenant), rows.EncodeLabels(set)), h.dated, 0, "")
+		c.first.Add(rows.NewSeries(rows.AnnexOf(h.Tenant), rows.EncodeLabels(set)), h.dated, 0, "")
 		text = text[n:]
 	}
 	c.updates.Add(h.series(), h.dated, uint64(h.version), "")
 }
 
-// replace makes a text the group's, or with none deletes the group.
+// replace makes a text the group's, or with none deletes the group. The new version is above all that have been announced.
 func (c *change) replace(h head, text string) {
 	var hash uint64
 	if text != "" {
 		hash = hashOf(text)
 	}
 	h.version, h.dated = h.top.next(c.now, hash), c.dated
+	c.first.Add(h.series(), h.dated, uint64(h.version|intent), "")
 	c.add(h, text)
 }
 
-// repeat saves a group again as it was read, since that may be from a change that failed. A renewal puts it above any
-// later change that has failed, and that the reading has not met.
+// repeat confirms a group as it was read. Its rows are saved again, since they may be from a change that failed.
+// It takes a new version only to outrank a later change that was announced, and that the reading has not met.
 func (c *change) repeat(h head, text string) {
-	if c.add(h, text); h.renewed < changesPerGroup {
-		c.updates.Add(h.series(), c.dated, uint64(h.top.next(c.now, h.top.hash())|renewal), "")
+	if h.top > h.version {
+		c.replace(h, text)
+	} else {
+		c.add(h, text)
 	}
 }
 
 func (r *Ruler) commit(ctx context.Context, c *change) error {
-	for _, batch := range []*rows.Batch{c.texts, c.updates} {
+	for _, batch := range []*rows.Batch{c.first, c.updates} {
 		if err := r.Writer.Write(ctx, batch); err != nil {
 			return fmt.Errorf("the change may not be saved, and can safely be sent again: %w", err)
 		}

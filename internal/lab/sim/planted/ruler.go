@@ -34,13 +34,16 @@ var rulerBugs = []bug{
 		{"node/ruler/group.go", "continued.add(own)", "_ = own"},
 	}},
 	{"ruler: loading the same group again leaves it below a failed change", "TestAConfirmedChangeOutranksOneThatFailedBeforeIt", []edit{
-		{"node/ruler/library.go", "h.renewed < changesPerGroup {", "false {"},
+		{"node/ruler/library.go", "if h.top > h.version {", "if false {"},
 	}},
 	{"ruler: an unfinished restore counts as an accepted loss", "TestRuleGroupsAreRefusedWhileARestoreMayYetChangeThem", []edit{
 		{"node/ruler/library.go", "if !gap.Final() {", "if !gap.Accepted {"},
 	}},
 	{"ruler: a takeover forgets what one rule owes", "TestWhatOneRuleHasMissedIsMadeUpAfterATakeover", []edit{
 		{"node/ruler/makeup.go", "(!hasRow && running[i])", "false"},
+	}},
+	{"ruler: a change is not announced", "TestAConfirmedChangeOutranksOneThatFailedBeforeIt", []edit{
+		{"node/ruler/library.go", "c.first.Add(h.series(), h.dated, uint64(h.version|intent)", "c.updates.Add(h.series(), h.dated, uint64(h.version|intent)"},
 	}},
 	{"ruler: a shared poll ignores what only the witness knows", "TestRulesThatShareAPollMissNoSavedRow", []edit{
 		{"node/query/witness.go", " || len(other.reply.Known.ClipTo(s.keys).Subtract(own.reply.whole)) > 0", ""},

@@ -34,7 +34,7 @@ node's entry names the last tenure that heard its start. This rides on the store
 | **Merge it, spare the start its mark, and leave it unproven** | Chosen. The start is then like one on an intact disk after a power cut |
 | Name the tenure in the mirror | Would also work, but every node would lose its seal once during the rolling upgrade. Not built |
 
-Two cases are left, and are [outside the model](../docs/guarantees.md#outside-the-model). Both need that return of an old disk to its old mirror, which is
+Two cases are left, and are among the [known issues](../docs/known-issues.md), since they are not refused. Both need that return of an old disk to its old mirror, which is
 the machine resumed from a snapshot in all but name.
 
 - It registers with control machines that were replaced, and have run on. Every byte that they and the node have is that of an ordinary restart.

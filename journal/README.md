@@ -70,6 +70,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Small parts share a file](packs.md) |
 | | [Fetching and writing only what was lost](only-what-was-lost.md) |
 | | [One budget for background work](background-budget.md) |
+| | [The clients' tail during a heal](clients-tail.md) |
 | | [A merge barrier, and no write id on rows](barrier-or-row-ids.md) |
 | | [Backups by extent, restores by block](backups.md) |
 | | [A place's backups form histories](backup-histories.md) |

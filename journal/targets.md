@@ -3,6 +3,88 @@
 The [manual](../docs/performance.md) has each figure's method, build and runs, and no targets: its readers never saw them. This page keeps the score. A *must* was
 required, and an *aim* hoped for. Misses of a must are in bold, and link to what is known of the cause. Figures marked † are a10462f's, and have not been measured since.
 
+## The current targets
+
+Where a measure is also among the [earlier targets](#earlier-targets), these replace them. The figures of heals are from [pooled runs](pooled-heals.md), and most others from the manual.
+Those marked ‡ are medians of three runs of bfa643cf, in turn with 0.6.0. The rest are one or two runs of earlier builds, so their verdicts are as last measured.
+
+### No client feels a heal
+
+| Measure | Must | Aim | Figure | Verdict |
+|---|---|---|---|---|
+| Write and query p99 ÷ calm: `parts`, at a third of its size | 2 | 1.3 | 3.8 and 2.5‡: 16 and 10 ms, from 4.3 and 4.2 | **[Missed](clients-tail.md)** |
+| The same in `cells`, at size 0.4 | 2 | 1.3 | 7.1 and 8.2‡: 30 and 26 ms, from 4.2 and 3.5 | **Missed** |
+| The same after a kill | 2 | 1.3 | 6.2 and 5.7 at 3b9d1877: 27 and 25 ms, from 4.3 and 4.4 | **Missed** |
+| The same after a wipe | 2 | 1.3 | 5.3 and 5.4 at 0.6.0: 56 and 54 ms, from a slow calm of 11 and 10 | **Missed** |
+| The same in `zone-return`, at size 0.1 | 2 | 1.3 | 6.0 and 6.2 at 0.6.0: 28 and 29 ms, from 4.8 and 4.7 | **Missed** |
+| The same after a pause | 2 | 1.3 | Not measured in a pooled run | |
+| Calm p99s, and rows per CPU-second | No worse than 0.6.0 | | None is worse by more than the release's range‡ | Met in `cells` and `parts` |
+| The reference heal's time | No worse than 0.6.0's 0.49 s | 80% of a plain copy's rate | Not measured beside 0.6.0. Under the heavier pooled load, 0.95 s and 29% at 3b9d1877 | |
+| `parts`: share of a plain copy's rate | 60% | 85% | 33%‡, and 27% at full size at 3b9d1877 | **Missed** |
+| `cells`: time ÷ 0.6.0's | Half | A fifth | 0.89‡: 0.72 s against 0.80 | **Missed** |
+| With cores 80% busy: the heal's time ÷ its idle time | 8 | 4 | Not measured | |
+| With cores 80% busy: p99 ÷ that load's calm | 3 | 2 | 5.4 and 62 at 0.6.0, 74% busy: 97 and 1,169 ms, from 18 and 19 | **Missed** |
+| Beside a bad customer: others' p99 ÷ calm | 10 | 2 | Writes 2.0 to 51, queries 3.2 to 39, from 2.6 to 6.4 ms | **[Missed beside four of seven](fair-shares.md#what-still-misses)** |
+
+### Dense nodes
+
+The target is 50 M rows a second of a billion series on 400 nodes, shown first on three nodes of four cores and 16 GiB. The one full-size run of `bench heal --dense` was stopped before it reported.
+
+| Measure | Must | Aim | Figure |
+|---|---|---|---|
+| Calm p99 of writes, and of queries | 10 ms | 5 ms | Not measured |
+| Those ÷ calm in a heal, after a kill and after a wipe | 2 | 1.3 | Not measured |
+| The heal of four missed hours, or 5.4 billion rows | 30 s | 70% of a plain copy's rate | Not measured |
+| From a node's start to serving its own clients at twice the calm p99 | 10 s | 3 s | Not measured |
+| Live heap for an active series | 450 bytes | 300 bytes | Not measured |
+| Query p99 with 9 M series in a day of churn | 50 ms | 15 ms | Not measured |
+| Rows per CPU-second for each copy ÷ a single VictoriaMetrics' | 2 | 4 | Not measured |
+| Cost for a row on 24 to 48 dense machines, with a kill and a zone cut | Level | | Not measured |
+
+### A lost 5 TB disk
+
+| Measure | Must | Aim | Figure | Verdict |
+|---|---|---|---|---|
+| Disk speeds for 5 TB on 400 nodes, fitted from two sizes | 65 | 75 | 40 and 44, in runs of under a minute, with no fit | **[Missed](lost-disk.md)** |
+| The same with uneven disks and one receiver at a third | 55 | 70 | Not measured. On 30 nodes, a disturbed run of 0.6.0 reached 25% of the roofline | |
+| Share of the roofline on 30 and on 60 nodes | 85% | 95% | 67% and 62%, in earlier runs that were not pooled; the first is 4.0 disk speeds of 6, at 0.6.0 | **Missed** |
+| Write and query p99 ÷ calm meanwhile | 2 | 1.3 | Writes up to 9, and 13 on 24 nodes; queries 1.3 to 31 | **[Missed](lost-disk.md#still-open)** |
+| From a lone node's death to three copies of 5 TB | 25 minutes | | Not measured. The copy alone extrapolates to 13 or 14 minutes, after the wait of `--replace-after` | |
+| A full-size node: proven after a reboot | 5 s | 2 s | Not measured. At 7% of the size, 1.1 s | |
+| Its idle CPU | 5% of a core | | Not measured. With 200,000 small parts, 9% at 0.2.0 | |
+| The ETA's error, from a fifth of the way on | 30% | 15% | A median of 1.6 and at worst 52, where 0.3 is the must, in that disturbed run | **Missed** |
+| A run of 60 nodes or more that ends with the proof by wiping | One | | None | **Missed** |
+
+### A zone lost at full load
+
+These are for the worst ten seconds of a two-minute cut and the return, with default settings and cores a third busy, on 12, 100 and 400 nodes. That has not been measured.
+The first four figures are of 7dbf5d4 on 414 nodes, with no stand-ins seated.
+
+| Measure | Must | Aim | Figure | Verdict |
+|---|---|---|---|---|
+| Writes and queries served, for every tenant | 99.9% | 100% | 87% of the largest tenant's writes | **[Missed](zone-outage.md#on-414-nodes)** |
+| The largest tenant's write p99 ÷ calm | 3 | 1.5 | 20 to 40: 12 s, from 0.3 to 0.6 | **Missed** |
+| Other tenants' p99 ÷ calm | 3 | 1.5 | 15 to 30: 0.8 to 1.7 s, from 55 ms | **Missed** |
+| From the return to `three_copies` | 15 s | 10 s | Not measured. `converged` took 17 and 21 s | |
+| CPU for a row on 400 nodes ÷ on 25 | 1.25 | 1.1 | 1.47 at 0.2.0 | **[Missed](fleet-at-400.md#cpu-for-a-row-still-grows)** |
+| 1,000 nodes converge after a partition | A minute | | 32 s at 0.2.0 | Met then |
+| A zone of 24 nodes heals four missed hours | 10 minutes | | Not measured | |
+
+### Rules for every tenant
+
+These have musts and no aims. Besides the figures, rules must give the same series and alerts as Prometheus, keep every confirmed group, and never fire or resolve on a short answer, which are matters for tests.
+
+| Measure | Must | Figure | Verdict |
+|---|---|---|---|
+| Evaluations a second, of 12,000 tenants on one machine | 3,000 | 3,005 and 3,006, with no rows being sent | Met |
+| Missed in the calm | Under 0.1% | None of 180,000, twice | Met |
+| Missed through a killed node | Under 1% | 0.12% and 0.015% | Met |
+| Missed through a lost zone | Under 1% | 1.18% and 1.26% | **[Missed](evaluating-rules.md#what-went-wrong)** |
+| CPU for an evaluation ÷ vmalert's, the store's included | 0.5 | 0.41, at a quarter of the rate | Met at that rate |
+| Until another node takes a group over | Two intervals, or 30 s if that is longer | Not measured by itself | |
+
+## Earlier targets
+
 | Area | Measure | Must | Aim | Figure | Verdict |
 |---|---|---|---|---|---|
 | A lost disk | Disk speeds on 400 nodes, for each of three lost nodes | 55 | 75 | 44 and 40 in two runs, with 45 days stored; 95% of it at 69 and 58 | **[Missed](lost-disk.md)** |

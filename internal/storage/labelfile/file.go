@@ -63,7 +63,7 @@ func read(from io.ReaderAt, offset, size int64) ([]byte, error) {
 
 // load returns a piece, checked and expanded. The caller must not change it.
 func (f *File) load(from io.ReaderAt, p piece) ([]byte, error) {
-	if entry, ok := f.cache.get(p); ok {
+	if entry, ok := f.cache.Get(p); ok {
 		return entry.plain, nil
 	}
 	if p.offset < 0 || p.size <= 0 || p.size > f.Size-p.offset {
@@ -80,6 +80,6 @@ func (f *File) load(from io.ReaderAt, p piece) ([]byte, error) {
 	if !ok {
 		return nil, damaged(fmt.Sprintf("malformed piece at byte %d", p.offset))
 	}
-	f.cache.put(p, cached{plain: plain})
+	f.keep(p, cached{plain: plain})
 	return plain, nil
 }

@@ -46,7 +46,7 @@ type termPage struct {
 func (f *File) open(from io.ReaderAt, described Section) *section {
 	s := &section{Section: described, file: f, from: from, keysOf: -1}
 	keyPages := (s.Series + keysPerPage - 1) / keysPerPage
-	if entry, _ := f.cache.get(s.headAt); entry.head != nil && len(entry.head.keyPages) == keyPages {
+	if entry, _ := f.cache.Get(s.headAt); entry.head != nil && len(entry.head.keyPages) == keyPages {
 		s.head = entry.head
 		return s
 	}
@@ -65,7 +65,7 @@ func (f *File) open(from io.ReaderAt, described Section) *section {
 		s.fail(damaged("malformed head of a section"))
 	}
 	if s.err == nil {
-		f.cache.put(s.headAt, cached{plain, s.head})
+		f.keep(s.headAt, cached{plain, s.head})
 	}
 	return s
 }

@@ -2,21 +2,18 @@ package part
 
 import (
 	"io"
-	"math"
 	"slices"
-	"sync"
 	"unsafe"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
+	"github.com/corvane-telemetry/stemma/internal/sys/lru"
 )
 
 // Cache keeps what was recently read of many parts. It is safe for concurrent use, and with a nil one Open keeps nothing.
 type Cache struct {
 	// A long scan sweeps through ofBlocks, which also has sections. It must not push out the outlines that it needs.
-	ofBlocks, ofFooters *lru
+	ofBlocks, ofFooters *values
 }
 
 // The keys of a Cache.
@@ -39,12 +36,14 @@ type (
 )
 
 // NewCache returns a Cache that keeps maxBytes of blocks, and as much of footers and outlines.
-func NewCache(maxBytes int64) *Cache { return &Cache{newLRU(maxBytes), newLRU(maxBytes)} }
+func NewCache(maxBytes int64) *Cache {
+	return &Cache{lru.New[any, sized](maxBytes), lru.New[any, sized](maxBytes)}
+}
 
 // Bytes estimates the memory in use.
-func (c *Cache) Bytes() int64 { return c.ofBlocks.used() + c.ofFooters.used() }
+func (c *Cache) Bytes() int64 { return c.ofBlocks.Bytes() + c.ofFooters.Bytes() }
 
-func (c *Cache) blocks() *lru {
+func (c *Cache) blocks() *values {
 	if c == nil {
 		return nil
 	}
@@ -84,7 +83,7 @@ func (c *Cache) keepSections(o *outline, blocks []Block) {
 		return
 	}
 	for _, s := range o.sections {
-		c.ofBlocks.put(sectionID{o.identity.ID, s.offset, s.checksum}, blockList(slices.Clone(blocks[:s.Blocks])))
+		keep(c.ofBlocks, sectionID{o.identity.ID, s.offset, s.checksum}, blockList(slices.Clone(blocks[:s.Blocks])))
 		blocks = blocks[s.Blocks:]
 	}
 }
@@ -127,59 +126,25 @@ func textMemory(texts []string) (bytes int64) {
 	return bytes
 }
 
-// lru drops the least recently used values beyond maxBytes. A nil lru keeps nothing.
-type lru struct {
-	mu              sync.Mutex
-	entries         *simplelru.LRU[any, lruEntry]
-	bytes, maxBytes int64
-}
-
-type lruEntry struct {
-	value any
-	bytes int64
-}
-
-func newLRU(maxBytes int64) *lru {
-	c := &lru{maxBytes: maxBytes}
-	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ any, old lruEntry) { c.bytes -= old.bytes }) // fails only for a size below 1
-	return c
-}
+// values is a cache of values of several kinds, each kind with its own type of key.
+type values = lru.Cache[any, sized]
 
 // cached returns the value of a key, from load if c lacks it.
-func cached[Key comparable, V sized](c *lru, key Key, load func() (V, error)) (V, error) {
+func cached[Key comparable, V sized](c *values, key Key, load func() (V, error)) (V, error) {
 	if c == nil {
 		return load()
 	}
-	c.mu.Lock()
-	e, ok := c.entries.Get(key)
-	c.mu.Unlock()
-	if ok {
-		return e.value.(V), nil
+	if value, ok := c.Get(key); ok {
+		return value.(V), nil
 	}
 	value, err := load()
 	if err == nil {
-		c.put(key, value)
+		keep(c, key, value)
 	}
 	return value, err
 }
 
-func (c *lru) put(key any, value sized) {
+func keep(c *values, key any, value sized) {
 	const overheadBytes = 200
-	e := lruEntry{value, value.memory() + overheadBytes}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.entries.Contains(key) {
-		return
-	}
-	c.entries.Add(key, e)
-	c.bytes += e.bytes
-	for c.bytes > c.maxBytes && c.entries.Len() > 0 {
-		c.entries.RemoveOldest()
-	}
-}
-
-func (c *lru) used() int64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.bytes
+	c.Put(key, value, value.memory()+overheadBytes)
 }

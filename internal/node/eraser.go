@@ -39,7 +39,8 @@ type eraser struct {
 
 // run makes a pass when the rules or the store have changed, and so costs an idle node nothing.
 func (e *eraser) run(ctx context.Context) {
-	for backoff := time.Duration(0); ctx.Err() == nil; {
+	var backoff sched.Backoff
+	for ctx.Err() == nil {
 		told, grown, rules := e.view.TenantsChanged(), e.store.Changes(), e.view.ToldTenants()
 		purges := rules.Purges()
 		if len(purges) == 0 {
@@ -61,8 +62,7 @@ func (e *eraser) run(ctx context.Context) {
 		}
 		if err != nil && ctx.Err() == nil {
 			e.log.Warn("could not erase all purged rows, and will try again", "error", err)
-			backoff = min(max(2*backoff, rest), maxEraseRest)
-			e.rt.Wait(ctx, told, backoff)
+			e.rt.Wait(ctx, told, backoff.Next(rest, maxEraseRest))
 			continue
 		}
 		backoff = 0

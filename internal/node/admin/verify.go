@@ -36,9 +36,10 @@ const copyPatience, firstCopyLook, lastCopyLook = 10 * time.Second, 50 * time.Mi
 func (a *Admin) missing(ctx context.Context, found []verify.Problem) []verify.Problem {
 	rt, all := a.cfg.Runtime, extent.Ranges{extent.All}
 	left, deadline := arrears{uncounted: all}, rt.Uptime()+copyPatience
-	for pause := firstCopyLook; ; pause = min(2*pause, lastCopyLook) {
+	var pause sched.Backoff
+	for {
 		c := a.countCopies(ctx, repair.Terms{Keys: all, Itemize: true})
-		if left.note(c); len(left.keys()) == 0 || rt.Uptime() >= deadline || !sched.Sleep(ctx, rt, pause) {
+		if left.note(c); len(left.keys()) == 0 || rt.Uptime() >= deadline || !sched.Sleep(ctx, rt, pause.Next(firstCopyLook, lastCopyLook)) {
 			return c.missing(&left, found)
 		}
 	}

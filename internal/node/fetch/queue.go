@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 const (
@@ -38,8 +39,9 @@ type queue struct {
 	batches []*batch
 	records map[quorum.NodeID]*record
 
-	throttle          throttle
-	retry, pausedTill time.Duration
+	throttle   throttle
+	retry      sched.Backoff
+	pausedTill time.Duration
 }
 
 func (q *queue) sortCycles() {
@@ -63,8 +65,7 @@ func (q *queue) endCycles(now time.Duration) (unsupplied []quorum.NodeID, relist
 		return true
 	})
 	if len(unsupplied) > 0 && now >= q.pausedTill {
-		q.retry = min(max(2*q.retry, minRetry), maxRetry)
-		q.pausedTill = now + q.retry
+		q.pausedTill = now + q.retry.Next(minRetry, maxRetry)
 	}
 	slices.Sort(unsupplied)
 	return slices.Compact(unsupplied), relist

@@ -63,9 +63,10 @@ func (r *replica) stop() {
 func (r *replica) probe() {
 	r.cfg.Log.Info("a replica is missing writes", "peer", r.peer)
 	r.cfg.Stopped(r.peer)
-	for pause := firstProbe; r.life.Err() == nil; pause = min(2*pause, lastProbe) {
-		if r.rt.Wait(r.life, r.wake, sched.Jitter(r.rt, pause)) {
-			pause = firstProbe
+	var pause sched.Backoff
+	for r.life.Err() == nil {
+		if r.rt.Wait(r.life, r.wake, sched.Jitter(r.rt, pause.Next(firstProbe, lastProbe))) {
+			pause = sched.Backoff(firstProbe)
 		}
 		if !slices.ContainsFunc(r.view.Mine(), func(rec *quorum.Record) bool { return rec.Member(r.peer) != nil }) {
 			r.resume()

@@ -41,8 +41,9 @@ func (k *Keeper) converse(ctx context.Context, node quorum.NodeID, c *call, quer
 // awaitReturn calls a silent node with no questions, until it answers or no shelf misses it.
 func (k *Keeper) awaitReturn(ctx context.Context, node quorum.NodeID, c *call) {
 	misses := func(s *shelf) bool { return s.of(node).failing || slices.Contains(s.due, node) }
-	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, k.SyncInterval/probesPerInterval) {
-		k.rt.Wait(ctx, c.heard, sched.Jitter(k.rt, pause))
+	var pause sched.Backoff
+	for ctx.Err() == nil {
+		k.rt.Wait(ctx, c.heard, sched.Jitter(k.rt, pause.Next(firstPause, k.SyncInterval/probesPerInterval)))
 		if !k.anyShelf(misses) {
 			return
 		}

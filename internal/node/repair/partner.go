@@ -55,7 +55,7 @@ func newPartner(ctx context.Context, id quorum.NodeID) *partner {
 
 // follow surveys a partner whenever an event calls for it, and on a slow timer.
 func (r *Repairer) follow(p *partner) {
-	wait, retry, pace := sched.Forever, firstRetry, cadence{ended: -surveyGap}
+	wait, retry, pace := sched.Forever, sched.Backoff(0), cadence{ended: -surveyGap}
 	var records []*quorum.Record
 	for r.awaitTurn(p, wait); p.life.Err() == nil; r.awaitTurn(p, wait) {
 		r.mu.Lock()
@@ -74,12 +74,12 @@ func (r *Repairer) follow(p *partner) {
 		p.idle = p.idle && settled && next == onTimer
 		r.mu.Unlock()
 		if pace.ended = r.rt.Uptime(); settled {
-			wait, retry = r.untilTimer(), firstRetry
+			wait, retry = r.untilTimer(), 0
 			if next == soon {
 				wait = min(wait, urgentRetry)
 			}
 		} else {
-			wait, retry = sched.Jitter(r.rt, retry), min(2*retry, r.longestRetry(p))
+			wait = sched.Jitter(r.rt, retry.Next(firstRetry, r.longestRetry(p)))
 		}
 	}
 }

@@ -16,9 +16,10 @@ import (
 // looked at again, ever less often.
 func (r *Repairer) tidyLoop(ctx context.Context) {
 	expired := extent.MinDay
-	for pause := r.cfg.SyncInterval; sched.Sleep(ctx, r.rt, 10*firstRetry); pause = min(2*pause, r.cfg.SyncInterval) {
-		if r.rt.Wait(ctx, r.untidy, sched.Jitter(r.rt, pause)) {
-			pause = 10 * firstRetry
+	pause := sched.Backoff(r.cfg.SyncInterval)
+	for sched.Sleep(ctx, r.rt, 10*firstRetry) {
+		if r.rt.Wait(ctx, r.untidy, sched.Jitter(r.rt, pause.Next(20*firstRetry, r.cfg.SyncInterval))) {
+			pause = 0
 		}
 		var errs []error
 		if purgeLine := r.view.PurgeLine(); purgeLine > expired {

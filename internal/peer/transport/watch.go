@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync/atomic"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // A proxy or a firewall that loses its state may go on acknowledging what an open connection sends, and discard it.
@@ -98,7 +100,8 @@ func (c *conn) check(reads uint64) {
 		}
 		return cleared()
 	}
-	for wait := knockAfter; !clearedWithin(wait); wait = min(2*wait, lastKnockGap) {
+	var wait sched.Backoff
+	for !clearedWithin(wait.Next(knockAfter, lastKnockGap)) {
 		if c.peerAnswersAnew() && !clearedWithin(knockAfter*time.Duration(1+c.hearing.largest.Load()/backlogBytes)) {
 			c.fail(errDiscarded)
 		}

@@ -64,7 +64,8 @@ type dayState struct {
 	unindexed int64
 	waiting   time.Duration
 	// After a failure, the next attempt is at the uptime retry.
-	retry, backoff time.Duration
+	retry   time.Duration
+	backoff sched.Backoff
 }
 
 // NewBuilder returns a Builder, and registers its metrics.
@@ -209,8 +210,7 @@ func (b *Builder) build(ctx context.Context, day extent.Day, state *dayState) {
 		*state = dayState{}
 	case ctx.Err() == nil:
 		b.failed.Inc()
-		state.backoff = min(max(2*state.backoff, b.cfg.Interval), maxBackoff)
-		state.retry = b.rt.Uptime() + state.backoff
+		state.retry = b.rt.Uptime() + state.backoff.Next(b.cfg.Interval, maxBackoff)
 		b.cfg.Archive.cfg.Log.Warn("a label file was not written; queries of its day are slower until it is", "day", day, "err", err)
 	}
 }

@@ -29,14 +29,14 @@ const (
 
 // backoff is when to try something again.
 type backoff struct {
-	at, pause time.Duration
+	at    time.Duration
+	pause sched.Backoff
 	// soonest is the uptime from which someone who waits for it may have it tried. That keeps it to a tenth of the time.
 	soonest time.Duration
 }
 
 func (b *backoff) tried(began, now time.Duration) {
-	b.pause = min(max(2*b.pause, retryInterval), lastReread)
-	b.at, b.soonest = now+b.pause, began+10*(now-began)
+	b.at, b.soonest = now+b.pause.Next(retryInterval, lastReread), began+10*(now-began)
 }
 
 // spare reports whether a segment that is due for deletion has to stay. The caller holds s.mu.

@@ -173,7 +173,8 @@ func (s *Store) recheckStrays() {
 // runRechecker gives back the parts and strays that could not be read for a while, as
 // after a loose cable. They may be the last copies, so this cannot wait for a scrub.
 func (s *Store) runRechecker(ctx context.Context) {
-	for pause := retryInterval; sched.Sleep(ctx, s.rt, pause); pause = min(2*pause, lastRecheck) {
+	var pause sched.Backoff
+	for sched.Sleep(ctx, s.rt, pause.Next(retryInterval, lastRecheck)) {
 		parts := s.pinParts(func(p *Part) bool { return p.Quarantined && p.damage.Cause == Unreadable })
 		for _, p := range parts {
 			_, _, _ = s.verifyFile(ctx, p.file) // it is tried again after the pause
@@ -185,7 +186,7 @@ func (s *Store) runRechecker(ctx context.Context) {
 		}
 		if len(parts) == 0 && !strays {
 			s.rt.Wait(ctx, s.wakeRechecker, sched.Forever)
-			pause = retryInterval / 2
+			pause = 0
 		}
 	}
 }

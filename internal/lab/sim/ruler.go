@@ -58,6 +58,8 @@ type Rulers struct {
 	Refused []string
 	// halted refuses them all.
 	halted bool
+	// Interval and Offset are those of the groups that are loaded from now on.
+	Interval, Offset time.Duration
 	// Slow is how long each query takes.
 	Slow time.Duration
 	// AnnexWrites counts the writes that changes of groups have begun.
@@ -84,13 +86,15 @@ type Evaluation struct {
 type Alert struct {
 	// Heard is when it last began to fire there, and Until when it resolves or has resolved.
 	Heard, Until time.Time
+	// ActiveAt is when it began to be pending, as last heard.
+	ActiveAt time.Time
 	// Starts counts how often it has begun.
 	Starts int
 }
 
 // StartRulers gives each start of a node its ruler, from now on.
 func (c *Cluster) StartRulers() *Rulers {
-	r := &Rulers{c: c, onNode: map[*node.Node]*ruler.Ruler{}, changes: map[string][]*groupChange{}, Alerts: map[string]*Alert{}}
+	r := &Rulers{c: c, onNode: map[*node.Node]*ruler.Ruler{}, changes: map[string][]*groupChange{}, Alerts: map[string]*Alert{}, Interval: RuleInterval}
 	attach := func() {
 		for _, h := range c.Hosts {
 			if h.Serving() && r.onNode[h.Node] == nil {
@@ -223,7 +227,7 @@ func (r *Rulers) receive(_, _ string, alerts []*rules.Alert) {
 		if known.Until.Before(now) {
 			known.Heard, known.Starts = now, known.Starts+1
 		}
-		known.Until = a.ValidUntil
+		known.ActiveAt, known.Until = a.ActiveAt, a.ValidUntil
 	}
 }
 
@@ -260,7 +264,7 @@ func (r *Rulers) Load(via *Host, group string) error {
 // LoadRevision loads a group as it is at some revision. Its first is 1.
 func (r *Rulers) LoadRevision(via *Host, group string, revision int) error {
 	name := rulefile.Text(group)
-	g := rulefile.Group{Name: name, Interval: model.Duration(RuleInterval), Limit: 100 + revision, Rules: []rulefile.Rule{
+	g := rulefile.Group{Name: name, Interval: model.Duration(r.Interval), QueryOffset: new(model.Duration(r.Offset)), Limit: 100 + revision, Rules: []rulefile.Rule{
 		{Record: "copy:" + name, Expr: "signal:" + name},
 		{Alert: name, Expr: "on:" + name, For: model.Duration(RuleFor)},
 	}}

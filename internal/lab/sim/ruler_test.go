@@ -113,6 +113,30 @@ func TestAnotherNodeTakesOverAGroupAndItsPendingAlert(t *testing.T) {
 	})
 }
 
+func TestATakeoverJustAfterAChangeOfScheduleKeepsTheAlerts(t *testing.T) {
+	for name, change := range map[string]func(*ruled){
+		"interval": func(r *ruled) { r.Interval += 7013 * time.Millisecond },
+		"offset":   func(r *ruled) { r.Offset += 1300 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playRuled(t, func(r *ruled) {
+				r.Flip()
+				r.Sleep(sim.RuleFor + 15*time.Second)
+				group, lost := r.groups[0], r.evaluator()
+				began := r.Alerts[group].ActiveAt
+				for range 2 {
+					change(r)
+					r.NoError(r.Load(r.othersThan(lost)[0], group))
+				}
+				lost.Kill()
+				r.Sleep(5 * time.Minute)
+				r.firing()
+				r.Equal(began, r.Alerts[group].ActiveAt)
+			})
+		})
+	}
+}
+
 func TestNoSlotIsLeftOutWhenGroupsChangeHandsAgainAndAgain(t *testing.T) {
 	playRuled(t, func(r *ruled) {
 		for i := range 12 {

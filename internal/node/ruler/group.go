@@ -81,11 +81,19 @@ func (g *group) locked(f func()) {
 
 func (g *group) interval() int64 { return g.stored.Every().Milliseconds() }
 
-// slotAt returns the last slot at or before a time. Slots depend only on the group's name and interval, so all nodes have the same.
-func (g *group) slotAt(t int64) int64 {
-	phase := int64(g.key.Lo % uint64(g.interval()))
-	return t - ((t-phase)%g.interval()+g.interval())%g.interval()
+// schedule says when a group is due, and how far its rows lie behind that, in milliseconds.
+// It depends only on the group's name and text, so all nodes have the same.
+type schedule struct{ interval, phase, offset int64 }
+
+func (g *group) scheduleOf(s Stored) schedule {
+	interval := s.Every().Milliseconds()
+	return schedule{interval, int64(g.key.Lo % uint64(interval)), s.Offset().Milliseconds()}
 }
+
+// slotAt returns the last slot at or before a time.
+func (s schedule) slotAt(t int64) int64 { return t - ((t-s.phase)%s.interval+s.interval)%s.interval }
+
+func (g *group) slotAt(t int64) int64 { return g.scheduleOf(g.stored).slotAt(t) }
 
 // rowTime returns the time of a slot's queries and rows.
 func (g *group) rowTime(slot int64) int64 { return slot - g.stored.Offset().Milliseconds() }

@@ -90,12 +90,17 @@ type head struct {
 	top version
 	// recent counts the group's changes in the last day.
 	recent int
+	former formerVersions
 }
+
+// formerVersions are the last ones that a group had before its present one, the latest first.
+type formerVersions [4]version
 
 // headOf reads a head's series, less its rows from before a time. With only intents it has version 0, which is a deletion.
 func headOf(s query.Series, from int64, now time.Time) head {
 	label := func(name string) string { return strings.Clone(rows.LabelValue(s.Labels, name)) }
 	h := head{ID: ID{label("tenant"), label("namespace"), label("group")}, key: s.Key}
+	var versions []version
 	for i, dated := range s.Times {
 		if dated < from {
 			continue
@@ -104,13 +109,16 @@ func headOf(s query.Series, from int64, now time.Time) head {
 		if h.top = max(h.top, v&^intent); v&intent != 0 {
 			continue
 		}
-		if v > h.version {
+		if versions = append(versions, v); v > h.version {
 			h.version, h.dated = v, dated
 		}
 		if now.Sub(time.UnixMilli(v.time())).Abs() < 24*time.Hour {
 			h.recent++
 		}
 	}
+	slices.Sort(versions)
+	slices.Reverse(versions)
+	copy(h.former[:], slices.Compact(versions)[min(1, len(versions)):])
 	return h
 }
 
@@ -203,6 +211,7 @@ type Stored struct {
 	ID
 	*rulefile.Group
 	version version
+	former  formerVersions
 }
 
 // readGroups returns the groups of one tenant's heads, less the deleted ones and those that are lost.
@@ -215,7 +224,7 @@ func (r *Ruler) readGroups(ctx context.Context, heads []head, doubts *Doubts) (g
 			doubts.Warnings = append(doubts.Warnings, fmt.Sprintf("the rules of %v are lost; load it again, or delete it", heads[i].ID))
 			continue
 		}
-		groups = append(groups, Stored{heads[i].ID, g, heads[i].version})
+		groups = append(groups, Stored{heads[i].ID, g, heads[i].version, heads[i].former})
 	}
 	return groups, err
 }

@@ -160,7 +160,7 @@ func (g *group) payDebts(ctx context.Context, within time.Duration) {
 func (g *group) pay(ctx context.Context, d debt) (refused bool) {
 	if d.others {
 		recorded, _ := g.names()
-		t, err := g.readTrace(ctx, d.slot, d.slot, named(recorded...))
+		t, err := g.readTrace(ctx, g.scheduleOf(g.stored), d.slot, d.slot, named(recorded...))
 		if err != nil || t.Refusal != nil {
 			return true
 		}

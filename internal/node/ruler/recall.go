@@ -24,8 +24,13 @@ import (
 // recallSpan is how far back a node looks for them, unless two intervals are longer.
 const recallSpan = time.Hour
 
+func (s schedule) recalledFrom(now int64) int64 {
+	return now - max(recallSpan.Milliseconds(), 2*s.interval)
+}
+
 // trace is what a group has recorded.
 type trace struct {
+	schedule
 	// live has the series that have not been marked stale, each with its last row.
 	live map[string]promql.Sample
 	// slots has those with any row.
@@ -35,6 +40,14 @@ type trace struct {
 	bytes  int64
 	// Doubts are of the last slots only. A gap before those leaves the present known.
 	Doubts
+}
+
+// latest returns the last slot with any row, or 0.
+func (t *trace) latest() (latest int64) {
+	for slot := range t.slots {
+		latest = max(latest, slot)
+	}
+	return latest
 }
 
 func oneOf(name string, values []string) *labels.Matcher {
@@ -47,9 +60,9 @@ func oneOf(name string, values []string) *labels.Matcher {
 }
 
 // readTrace reads the rows of the slots from one time to another.
-func (g *group) readTrace(ctx context.Context, from, to int64, matchers ...*labels.Matcher) (*trace, error) {
-	t := &trace{live: map[string]promql.Sample{}, slots: map[int64]bool{}, valued: map[string]map[int64]bool{}}
-	offset := g.stored.Offset().Milliseconds()
+func (g *group) readTrace(ctx context.Context, on schedule, from, to int64, matchers ...*labels.Matcher) (*trace, error) {
+	t := &trace{schedule: on, live: map[string]promql.Sample{}, slots: map[int64]bool{}, valued: map[string]map[int64]bool{}}
+	offset := on.offset
 	req := query.Request{Tenant: g.Tenant, Matchers: matchers, MinTime: from - offset, MaxTime: to - offset, Partial: true}
 	gaps, err := g.r.Reader.Stream(ctx, req, func(s query.Series) error {
 		s.OnePerTime()
@@ -61,7 +74,7 @@ func (g *group) readTrace(ctx context.Context, from, to int64, matchers ...*labe
 		valued := t.valued[metric]
 		for i, at := range s.Times {
 			slot, stale := at+offset, s.Values[i] == value.StaleNaN
-			if own := g.slotAt(slot) == slot; own || stale {
+			if own := on.slotAt(slot) == slot; own || stale {
 				live, last.T, last.F = !stale, slot, math.Float64frombits(s.Values[i])
 				if own {
 					t.slots[slot], valued[slot] = true, valued[slot] || !stale
@@ -77,10 +90,44 @@ func (g *group) readTrace(ctx context.Context, from, to int64, matchers ...*labe
 		}
 		return nil
 	})
-	recent := g.slotAt(to) - 2*g.interval() - 2*silenceLimit.Milliseconds() - offset
+	recent := on.slotAt(to) - 2*on.interval - 2*silenceLimit.Milliseconds() - offset
 	gaps.List = slices.DeleteFunc(gaps.List, func(gap query.Gap) bool { return gap.MaxTime < recent && gaps.Omitted == 0 })
 	t.add("the rows that hold the group's state", gaps)
 	return t, err
+}
+
+// readAlerts reads the rows of the group's alerts. Until it has recorded any since a change, the latest are at the slots of a former version.
+func (g *group) readAlerts(ctx context.Context, now int64, names []string) (*trace, error) {
+	read := func(on schedule) (*trace, error) {
+		return g.readTrace(ctx, on, on.recalledFrom(now), now, named(alertsMetric, alertsSinceMetric), oneOf(labels.AlertName, names))
+	}
+	t, err := read(g.scheduleOf(g.stored))
+	if err != nil {
+		return nil, err
+	}
+	var doubts Doubts
+	replaced, from := g.stored.version.time(), t.recalledFrom(now)
+	for _, v := range g.stored.former {
+		if v.deleted() || replaced < from || t.latest() >= replaced {
+			break
+		}
+		found, err := g.r.readGroups(ctx, []head{{ID: g.ID, version: v}}, &doubts)
+		if err != nil {
+			return nil, err
+		}
+		if replaced = v.time(); len(found) == 0 || g.scheduleOf(found[0]) == t.schedule {
+			continue
+		}
+		former, err := read(g.scheduleOf(found[0]))
+		if err != nil {
+			return nil, err
+		}
+		if doubts.Refusal = cmp.Or(doubts.Refusal, t.Refusal, former.Refusal); former.latest() > t.latest() {
+			t = former
+		}
+	}
+	t.Refusal = cmp.Or(t.Refusal, doubts.Refusal)
+	return t, nil
 }
 
 // of returns, in order, the live series of a metric that have all the plain labels of a rule.
@@ -107,14 +154,14 @@ func (g *group) recall(ctx context.Context) error {
 	}
 	recorded, alerted := g.names()
 	to, changed := now.UnixMilli(), min(g.stored.version.time(), now.UnixMilli())
-	from := to - max(recallSpan.Milliseconds(), 2*g.interval())
+	from := g.scheduleOf(g.stored).recalledFrom(to)
 	recordings, alerts := new(trace), new(trace)
 	var err error
 	if len(alerted) > 0 {
-		alerts, err = g.readTrace(ctx, from, to, named(alertsMetric, alertsSinceMetric), oneOf(labels.AlertName, alerted))
+		alerts, err = g.readAlerts(ctx, to, alerted)
 	}
 	if len(recorded) > 0 && err == nil {
-		recordings, err = g.readTrace(ctx, max(from, changed-2*g.interval()), to, named(recorded...))
+		recordings, err = g.readTrace(ctx, g.scheduleOf(g.stored), max(from, changed-2*g.interval()), to, named(recorded...))
 	}
 	if err != nil {
 		return err
@@ -122,13 +169,6 @@ func (g *group) recall(ctx context.Context) error {
 	unsure := cmp.Or(doubt, alerts.Refusal, recordings.Refusal)
 	if unsure != nil && g.hasState() {
 		return unsure
-	}
-	latest := int64(0)
-	for slot := range alerts.slots {
-		latest = max(latest, slot)
-	}
-	for slot := range recordings.slots {
-		latest = max(latest, slot)
 	}
 	for _, r := range g.rules {
 		if r.recording != nil {
@@ -139,7 +179,7 @@ func (g *group) recall(ctx context.Context) error {
 	}
 	// The slot that is due is evaluated at once, unless that has been done.
 	due := g.slotAt(to)
-	g.done = max(latest, g.slotAt(changed), due-g.interval())
+	g.done = max(g.slotAt(max(alerts.latest(), recordings.latest(), changed)), due-g.interval())
 	g.oweGaps(recordings, max(from, changed), g.done)
 	return unsure
 }
@@ -194,11 +234,11 @@ func (g *group) recallAlerts(ctx context.Context, r *rule, t *trace) {
 		}
 		// The row has the whole seconds of the slot at which the alert began.
 		began := int64(s.F) * 1000
-		began = max(began, g.slotAt(began+999))
+		began = max(began, t.slotAt(began+999))
 		a := &rules.Alert{State: rules.StatePending, Labels: bare(s), Value: math.NaN(), ActiveAt: time.UnixMilli(began).UTC()}
 		if firing[bare(s, stateLabel).Hash()] {
 			waited := time.Duration(r.For).Milliseconds()
-			a.State, a.FiredAt = rules.StateFiring, time.UnixMilli(min(g.slotAt(began+waited+g.interval()-1), s.T)).UTC()
+			a.State, a.FiredAt = rules.StateFiring, time.UnixMilli(min(t.slotAt(began+waited+t.interval-1), s.T)).UTC()
 			a.ValidUntil = time.UnixMilli(s.T).Add(validFor * resendDelay)
 		}
 		if v, found := values[a.Labels.Hash()]; found {

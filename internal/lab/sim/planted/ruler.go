@@ -11,12 +11,15 @@ var rulerBugs = []bug{
 	{"ruler: a takeover forgets the alerts", "TestAnotherNodeTakesOverAGroupAndItsPendingAlert", []edit{
 		{"node/ruler/recall.go", "r.alerting.restore(alerts)", "r.alerting.restore(alerts[:0])"},
 	}},
+	{"ruler: a takeover looks only at the present schedule", "TestATakeoverJustAfterAChangeOfScheduleKeepsTheAlerts", []edit{
+		{"node/ruler/recall.go", "if v.deleted() || replaced < from", "if true || replaced < from"},
+	}},
 	{"ruler: a node that was cut off keeps its old state", "TestANodeThatWasCutOffLearnsThatItsAlertHasResolvedAndBegunAgain", []edit{
 		{"node/ruler/group.go", "if g.overtaken.Swap(false) {", "if false {"},
 		{"node/ruler/owners.go", "case first(h.key, members) != r.View.Self() ||", "case (g == nil && first(h.key, members) != r.View.Self()) ||"},
 	}},
 	{"ruler: each node has its own instants", "TestTwoEvaluatorsAtOnceRecordEachSlotOnce", []edit{
-		{"node/ruler/group.go", "phase := int64(g.key.Lo % uint64(g.interval()))", "phase := int64((g.key.Lo + uint64(g.r.View.Self()[1])) % uint64(g.interval()))"},
+		{"node/ruler/group.go", "int64(g.key.Lo % uint64(interval))", "int64((g.key.Lo + uint64(g.r.View.Self()[1])) % uint64(interval))"},
 	}},
 	{"ruler: missed recordings are not made up", "TestAlertsStayAsTheyAreWhileQueriesAreRefusedAndRecordingsAreMadeUp", []edit{
 		{"node/ruler/group.go", "g.makeUp(ctx, untilNext())", ""},

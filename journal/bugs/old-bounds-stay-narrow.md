@@ -23,7 +23,15 @@ And on a closed day the keepers have the parts, while the members' bounds decide
 Every start then gives the whole day to all writes up to it. Widening only once would let a peer that is not yet upgraded hand narrow bounds back.
 An older build drops the stored day when it rewrites the index, and the next upgrade then distrusts more days, which is the safe side.
 
+**What that left open.** A node that starts empty has no last day, so it trusted whatever a peer of 0.6.0 sent it. A test reproduced that for a catch-up and for a fetch.
+It also found a sibling: a node that was rolled back, and took narrow bounds as 0.6.0, kept its old stored day unless the index had been rewritten meanwhile.
+
+**The rule.** Bounds count only if the store that they come from says that it widens. Cells, offers and salvaged rows carry `Trusted` for that, and without it their writes get the whole day.
+A start of 0.6.0 voids the stored day, and its mirror is widened too. 0.6.0 is no longer asked to sift a part by time, which it would do by the same bounds.
+Distrusting every peer until `upgrade finish` would have needed no field, but an answer can be used after the finish that was given before it, and an old `stemma salvage` can run at any time.
+
 **Cost.** On those days a missing write refuses queries of its whole day, and no longer of its 15 minutes. That includes the day of the upgrade. A repair or a backup of a part of such a day may copy more.
 It ends when the days expire, and not never, as this page once said. A start whose damaged index has lost the stored day distrusts all the days that it has.
 
 **Tests.** `TestAStartWidensTheTimeBoundsOfAnEarlierRelease` has all three cases. `TestOnlyTheDaysOfAnEarlierReleaseAreWidenedAtEveryStart` has the rest.
+The three tests after it in `store/bounds_test.go` fail without the rule.

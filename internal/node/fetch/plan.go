@@ -53,12 +53,8 @@ func (s *source) terms(maxBytes int64) store.Terms {
 // offering returns the source with another offer.
 func (s source) offering(o store.Offer) *source {
 	s.Offer = o
-	s.origin = sync.OnceValues(func() (*store.Origin, error) {
-		if s.want.Unvouched {
-			return store.NewOrigin(o.Chain, extent.AllDay(s.covered()).Times)
-		}
-		return store.NewOrigin(o.Chain, o.Times)
-	})
+	o.Trusted = o.Trusted && !s.want.Unvouched
+	s.origin = sync.OnceValues(o.Origin)
 	return &s
 }
 

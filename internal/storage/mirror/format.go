@@ -34,8 +34,14 @@ const (
 
 var errRecord = errors.New("malformed mirror record")
 
+// storedSeal also says whether the mirror's time bounds count. Those of release 0.6.0 and earlier may be too narrow.
+type storedSeal struct {
+	quorum.Seal
+	Trusted bool `cbor:"20,keyasint,omitempty"`
+}
+
 func encodeSeal(seal quorum.Seal) []byte {
-	b, err := cbor.Marshal(seal)
+	b, err := cbor.Marshal(storedSeal{seal, true})
 	if err != nil {
 		panic(err) // a Seal has no field that can fail to encode
 	}
@@ -80,10 +86,10 @@ func encodePromises(streams []promised) (records [][]byte) {
 	return records
 }
 
-// decode returns a quorum.Seal, a Day, a Promise or a Skipped.
+// decode returns a storedSeal, a Day, a Promise or a Skipped.
 func decode(record []byte) (any, error) {
 	if record[0] == kindSeal {
-		var seal quorum.Seal
+		var seal storedSeal
 		err := cbor.Unmarshal(record[1:], &seal)
 		return seal, err
 	}
@@ -131,6 +137,7 @@ func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) {
 		return nil, fmt.Errorf("mirror: %w", wal.ErrCorrupt)
 	}
 	var c Contents
+	var trusted bool
 	days, highest := map[extent.Day][]Day{}, promises{}
 	for _, r := range file.Records {
 		value, err := decode(r.Head)
@@ -138,8 +145,8 @@ func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) {
 			return nil, fmt.Errorf("mirror, offset %d: %w", r.Offset, err)
 		}
 		switch value := value.(type) {
-		case quorum.Seal:
-			c.Seal = value
+		case storedSeal:
+			c.Seal, trusted = value.Seal, value.Trusted
 		case Day:
 			days[value.Day] = append(days[value.Day], value)
 		case Promise:
@@ -152,7 +159,11 @@ func Read(dir disk.Dir, rt sched.Runtime) (*Contents, error) {
 		days[m.Day] = append(days[m.Day], Day{Day: m.Day, Abandoned: m.abandoned()})
 	}
 	for _, day := range slices.Sorted(maps.Keys(days)) {
-		c.Days = append(c.Days, unionAll(days[day]))
+		d := unionAll(days[day])
+		if !trusted {
+			d.Known = extent.AllDay(d.Known.Extent)
+		}
+		c.Days = append(c.Days, d)
 	}
 	return &c, nil
 }

@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
 )
@@ -169,7 +171,7 @@ func TestOnlyTheDaysOfAnEarlierReleaseAreWidenedAtEveryStart(t *testing.T) {
 			id := extent.WriteID{Stream: stream, Seq: 1}
 			writes := extent.OfWrite(extent.All, id)
 			known := extent.Known{Extent: writes, Times: extent.Times{}.With(writes.IDs(), day.Start(), day.Start())}
-			require.NoError(t, n.Inherit(ctx, []store.Cell{{Day: day, Known: known}}))
+			require.NoError(t, n.Inherit(ctx, []store.Cell{{Day: day, Known: known, Trusted: true}}))
 			noon := day.Start() + (12 * time.Hour).Milliseconds()
 			return func() bool { return n.cell(day).Known.During(noon, noon).HasWrite(extent.All, id) }
 		}
@@ -180,5 +182,57 @@ func TestOnlyTheDaysOfAnEarlierReleaseAreWidenedAtEveryStart(t *testing.T) {
 		n.start()
 		require.True(t, handedBack())
 		require.False(t, later())
+	})
+}
+
+// asTheLastReleaseSends returns what a node decodes when it is sent a message of release 0.6.0.
+func asTheLastReleaseSends[T any](t *testing.T, message any) (decoded T) {
+	encoded, err := cbor.Marshal(message)
+	require.NoError(t, err)
+	require.NoError(t, cbor.Unmarshal(encoded, &decoded))
+	return decoded
+}
+
+func TestAnEmptyNodeInheritsNoTimeBoundsFromTheLastRelease(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		old, _ := w.withNarrowBounds(2)
+		n := w.started(store.Config{})
+		sent := map[string]any{"Day": today, "Known": old.cell(today).Known}
+		require.NoError(t, n.Inherit(ctx, []store.Cell{asTheLastReleaseSends[store.Cell](t, sent)}))
+		n.checkHonest()
+		n.powerCut()
+		n.start()
+		n.checkHonest()
+	})
+}
+
+func TestAnEmptyNodeFetchesNoTimeBoundsFromTheLastRelease(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		old, peer := w.withNarrowBounds(2)
+		n := w.started(store.Config{})
+		offer, err := peer.Offer(ctx, today, peer.cell(today).Held, store.Terms{MaxBytes: 1 << 20})
+		require.NoError(t, err)
+		source, sent := offer.Parts[0], map[string]any{"Chain": offer.Chain, "Times": old.cell(today).Known.Times}
+		raw := make([]byte, part.Bytes(source.Blocks))
+		require.NoError(t, peer.ReadBlocks(ctx, today, source.Info.ID, source.Blocks, raw))
+		require.NoError(t, n.Install(ctx, store.Slice{
+			Source: source, Origin: originOf(asTheLastReleaseSends[store.Offer](t, sent)), Within: extent.All,
+			Raw: func(yield func([]byte, error) bool) { yield(raw, nil) },
+		}))
+		n.checkHonest()
+	})
+}
+
+func TestTimeBoundsThatCameDuringARollbackAreWidened(t *testing.T) {
+	simulate(t, 1, func(w *world) {
+		n, _ := w.withNarrowBounds(2)
+		n.kill()
+		file, loaded, err := index.Load(n.disk.Dir(n.main, "data"), nil, n.main, 1)
+		require.NoError(t, err)
+		begun := []*index.Edit{{Disk: 1}} // release 0.6.0 has started, and has not rewritten the index
+		require.NoError(t, file.Commit(begun, func() []*index.Edit { return loaded.Edits }))
+		file.Close()
+		n.start()
+		n.checkHonest()
 	})
 }

@@ -12,6 +12,8 @@ type Cell struct {
 	Day   extent.Day
 	Known extent.Known
 	Held  extent.Extent
+	// Trusted says that Known's time bounds come from a store that widens those of earlier releases. No others count.
+	Trusted bool `cbor:",omitempty"`
 }
 
 // CellOn returns one day of sorted cells, which is empty if they leave it out.
@@ -42,7 +44,7 @@ func (s *Store) Days(keys extent.Range, from, to extent.Day) []Cell {
 	cells := make([]Cell, len(days))
 	for i, d := range days {
 		d.settle(keys)
-		if cells[i] = (Cell{Day: d.number, Known: d.known}); s.state != opened {
+		if cells[i] = (Cell{Day: d.number, Known: d.known, Trusted: true}); s.state != opened {
 			cells[i].Held = d.held
 		}
 	}

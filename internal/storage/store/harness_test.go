@@ -357,7 +357,7 @@ func mergeInto(w *part.Writer, inputs []*store.Part, keys extent.Range) error {
 }
 
 func originOf(offer store.Offer) *store.Origin {
-	origin, err := store.NewOrigin(offer.Chain, offer.Times)
+	origin, err := offer.Origin()
 	if err != nil {
 		panic(err)
 	}

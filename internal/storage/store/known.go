@@ -19,6 +19,9 @@ func (s *Store) Inherit(_ context.Context, cells []Cell) error {
 			fresh := c.Known.Extent.Subtract(s.dayIfAny(c.Day).settle(extent.All).known.Extent)
 			if c.Day >= s.horizon && !fresh.IsEmpty() {
 				known := extent.Known{Extent: c.Known.Extent, Times: c.Known.Times.Only(fresh.IDs())}
+				if !c.Trusted {
+					known.Times = extent.AllDay(fresh).Times
+				}
 				edit.Days = append(edit.Days, index.Day{Day: c.Day, Known: &known})
 			}
 		}

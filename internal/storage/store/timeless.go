@@ -35,7 +35,7 @@ func (s *Store) noteTimeless(e *index.Edit) {
 // boundTimeless gives those writes the whole day. That needs no edit, since the next start finds them again.
 //
 // Earlier releases could store bounds that were too narrow, and those look like true ones. So all writes get the whole day,
-// up to the last day that such a release left. Every start does that anew, since a peer may have handed narrow bounds back.
+// up to the last day that such a release left. Bounds from elsewhere count only if their store has done the same: see Cell.Trusted.
 func (s *Store) boundTimeless() {
 	if s.distrusted == nil {
 		s.distrusted = new(extent.MinDay)

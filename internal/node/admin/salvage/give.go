@@ -63,7 +63,7 @@ func (s *Source) giveOffer(ctx context.Context, to Cluster, day extent.Day, want
 	}
 	for _, p := range offer.Parts {
 		p.Blocks = FirstRun(p.Blocks) // the next offer has the rest
-		rows := &Rows{Part: p, Chain: offer.Chain, Times: offer.Times}
+		rows := &Rows{Part: p, Chain: offer.Chain, Times: offer.Times, Trusted: offer.Trusted}
 		rows.Bytes = make([]byte, part.Bytes(p.Blocks))
 		if err := s.store.ReadBlocks(ctx, day, p.Info.ID, p.Blocks, rows.Bytes); err != nil {
 			return sent, writes, fmt.Errorf("%w: part %v: %w", errUnread, p.Info.ID, err)

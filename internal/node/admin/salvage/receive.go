@@ -232,7 +232,8 @@ func (r *Receiver) serveInstall(ctx context.Context, rows *Rows) (*Shortfall, er
 }
 
 func (r *Receiver) install(ctx context.Context, rows *Rows) error {
-	origin, err := store.NewOrigin(rows.Chain, rows.Times)
+	offer := store.Offer{Parts: []store.OfferedPart{rows.Part}, Chain: rows.Chain, Times: rows.Times, Trusted: rows.Trusted}
+	origin, err := offer.Origin()
 	if err != nil {
 		return err
 	}

@@ -60,6 +60,7 @@ type Rows struct {
 	Part        store.OfferedPart
 	Chain       []lineage.Claim
 	Times       extent.Times
+	Trusted     bool `cbor:",omitempty"` // as in store.Offer
 	// Restoring says that the rows are a backup's. Like a write they then need two owners, and they give way to requests.
 	Restoring bool
 	// Within is the keys that an owner claims. Blocks may reach beyond them.

@@ -81,7 +81,7 @@ func (r *Receiver) bequeath(ctx context.Context, k *Knowledge, rec *quorum.Recor
 	}
 	req := &inheritance{Record: rec}
 	for _, c := range k.Cells {
-		req.Cells = append(req.Cells, store.Cell{Day: c.Day, Known: c.Known.Clip(rec.Keys)})
+		req.Cells = append(req.Cells, store.Cell{Day: c.Day, Known: c.Known.Clip(rec.Keys), Trusted: c.Trusted})
 	}
 	_, silence := askEach(ctx, r, long(r, inherit), rec.Voters(), req, quorum.Replicas)
 	return silence

@@ -100,7 +100,7 @@ func (s *Source) knowledge() []store.Cell {
 	cells, abandoned := s.cells(), s.store.Abandoned(extent.All)
 	for i, c := range cells {
 		c.Known.Extent = c.Known.Extent.Subtract(abandoned.On(c.Day))
-		cells[i] = store.Cell{Day: c.Day, Known: c.Known}
+		cells[i] = store.Cell{Day: c.Day, Known: c.Known, Trusted: c.Trusted}
 	}
 	return cells
 }

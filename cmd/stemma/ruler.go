@@ -76,7 +76,7 @@ func (c *rulerFlags) newRuler(f front, reads *prom.API, writes api.Config) (http
 		Record: func(ctx context.Context, tenant string, samples promql.Vector) error {
 			return refusedIf(recorder.Record(ctx, tenant, samples), api.MayPass)
 		},
-		Notify: notifier.Notify, ExternalURL: &c.ExternalURL.url, MemoryBytes: c.rulerBytes, Log: f.log, Metrics: f.metrics,
+		Notify: notifier.Notify, ExternalURL: &c.ExternalURL.url, Memory: n.Memory, MemoryBytes: c.rulerBytes, Log: f.log, Metrics: f.metrics,
 	})
 	return rulesapi.New(r, writes.Limits, n.Budget.Shares), func(ctx context.Context) {
 		var sending sync.WaitGroup

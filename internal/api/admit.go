@@ -21,7 +21,7 @@ func (s *server) awaitTurn(q *request, rows int) error {
 	if s.Admitter == nil {
 		return nil
 	}
-	mayWait := s.memory.inUse() < s.memory.limit/2
+	mayWait := s.memory.Held() < s.memory.Limit()/2
 	admitted, leave, err := s.Admitter.Admit(senderContext(q.Context()), q.lease.tenant, rows, mayWait)
 	if err != nil {
 		return unavailable("%v", err)

@@ -21,6 +21,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
 
@@ -70,8 +71,9 @@ type Config struct {
 	// Auth checks tokens. With nil, every request may do everything.
 	Auth   *creds.Credentials
 	Limits *limits.Registry
-	// WriteMemoryBytes bounds the memory of the writes in progress.
+	// WriteMemoryBytes is the most that the writes in progress take from Memory.
 	WriteMemoryBytes int64
+	Memory           *memory.Pool
 
 	Log *slog.Logger
 	// Metrics takes the front's own metrics, and is served at /metrics.
@@ -89,7 +91,7 @@ type server struct {
 // New returns the handler of a node's HTTP port.
 func New(cfg Config) http.Handler {
 	cfg = cfg.withDefaults()
-	s := &server{Config: cfg, memory: newMemoryBudget(cfg.WriteMemoryBytes, cfg.Overloaded), lanes: newLanes(), parsers: newParsers(cfg.Shares)}
+	s := &server{Config: cfg, memory: newMemoryBudget("writes", cfg), lanes: newLanes(), parsers: newParsers(cfg.Shares)}
 	s.metrics = newMetrics(cfg.Metrics, s.memory)
 
 	// A web page must not be able to make an operator's browser change anything.

@@ -26,7 +26,7 @@ func newMetrics(registry prometheus.Registerer, memory *memoryBudget) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stemma_http_write_memory_bytes",
 		Help: "Memory reserved by the write requests in progress.",
-	}, func() float64 { return float64(memory.inUse()) })
+	}, func() float64 { return float64(memory.Held()) })
 	m := &metrics{
 		requests: counter("stemma_http_write_requests_total", "Write requests. The code is ok, partial (some rows were rejected) or the status of a failure.", "protocol", "code"),
 		saved:    counter("stemma_http_rows_saved_total", "Rows that this node reported as saved.", "protocol"),

@@ -15,7 +15,7 @@ type Recorder struct{ server *server }
 func NewRecorder(cfg Config) *Recorder {
 	cfg.Auth = nil
 	cfg = cfg.withDefaults()
-	return &Recorder{&server{Config: cfg, memory: newMemoryBudget(cfg.WriteMemoryBytes, cfg.Overloaded)}}
+	return &Recorder{&server{Config: cfg, memory: newMemoryBudget("recordings", cfg)}}
 }
 
 // Record saves a tenant's samples. Unless its error MayPass, sending them again would not help.

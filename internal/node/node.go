@@ -34,6 +34,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/owner"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -92,6 +93,8 @@ type Tuning struct {
 	LinkRows int
 	// SpanShards is the most of a large tenant's shards that share a relay.
 	SpanShards int
+	// PoolBytes is the memory that all the bounds below share. Zero leaves each to its own.
+	PoolBytes int64
 	// RelayBytes bounds the rows that the node relays.
 	RelayBytes int64
 	// Workers is how many tasks one flush, merge or scan may use.
@@ -114,6 +117,7 @@ type Tuning struct {
 type Node struct {
 	Endpoint  *rpc.Endpoint
 	Table     *rows.SeriesTable
+	Memory    *memory.Pool
 	Budget    *pace.Budget
 	Store     *store.Store
 	View      *member.View
@@ -153,7 +157,7 @@ type Node struct {
 func Open(ctx context.Context, cfg Config) (*Node, error) {
 	rt, log := cfg.Runtime, cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	n := &Node{rt: rt, tasks: sched.NewGroup(rt), failed: make(chan struct{}), Table: rows.NewSeriesTable(cfg.SeriesBytes)}
-	n.onRestored = cfg.OnRestored
+	n.onRestored, n.Memory = cfg.OnRestored, memory.NewPool(rt, cfg.PoolBytes)
 	if disk.Together(cfg.Dir, cfg.BucketDir) {
 		cfg.BucketDir = nil
 	}
@@ -171,7 +175,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	}
 	n.Budget = pace.New(pace.Config{
 		Runtime: rt, Processors: cmp.Or(cfg.Workers, store.DefaultWorkers), MemoryBytes: cfg.BackgroundBytes, Brake: cfg.Brake,
-		RemoteBucket: cfg.RemoteBucket, Metrics: cfg.Metrics,
+		Memory: n.Memory, RemoteBucket: cfg.RemoteBucket, Metrics: cfg.Metrics,
 	})
 	changed := sched.NewSignal()
 	n.Store, err = store.Open(ctx, store.Config{
@@ -205,6 +209,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 			}
 		},
 		Shares: n.Budget.Shares, SpanShards: cfg.SpanShards, RelayBytes: cfg.RelayBytes, LinkRows: cfg.LinkRows, Overloaded: cfg.Overloaded,
+		Memory:  n.Memory,
 		Missed:  func(peer quorum.NodeID) { n.Repairer.Missed(peer) },
 		Stopped: func(peer quorum.NodeID) { n.Repairer.Stopped(peer) },
 	})
@@ -233,7 +238,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Runtime: rt, Endpoint: n.Endpoint, View: n.Session.Routes, Store: n.Store, Archive: n.archive, Metrics: cfg.Metrics,
 		AskControl: n.Session.PresentTenants,
 		Limits: scan.Limits{
-			Workers: cfg.Workers, PageRows: cfg.PageRows, IndexBytes: indexBytes, ScanBytes: cfg.ScanBytes, Shares: n.Budget.Shares,
+			Workers: cfg.Workers, PageRows: cfg.PageRows, IndexBytes: indexBytes, ScanBytes: cfg.ScanBytes, Memory: n.Memory, Shares: n.Budget.Shares,
 		},
 	})
 	n.Admin = admin.New(admin.Config{
@@ -241,6 +246,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Credentials: cfg.Credentials, Fetcher: n.Fetcher, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
 		Reader: n.Reader, Budget: n.Budget, Unchecked: n.unchecked.Load,
 	})
+	n.countMemory(cfg)
 	n.watchdog = &watchdog{rt: rt, log: log, probes: n.probes()}
 	n.unchecked.Store(true)
 	n.lockWatch = &lockWatch{log: log, dump: dumpTasks}
@@ -264,6 +270,7 @@ func (n *Node) Start(ctx context.Context) error {
 	n.tasks.Go(func() { n.labeller.Run(n.life) })
 	n.tasks.Go(func() { n.dropUnread(n.life, n.eraser.log) })
 	n.tasks.Go(func() { n.gauge.Run(n.life) })
+	n.tasks.Go(func() { n.Memory.Run(n.life) })
 	n.tasks.Go(func() { n.Vitals.Run(n.life) })
 	n.tasks.Go(func() { n.watchdog.run(n.life) })
 	n.tasks.Go(func() { n.lockWatch.run(n.life, n.rt) })
@@ -297,12 +304,6 @@ func (n *Node) Stop(ctx context.Context) error {
 	n.tasks.Wait()
 	return n.Session.Leave(ctx)
 }
-
-// Relieve flushes the heads. Forgetting series would free nothing: heads keep them, and they would come back as copies.
-func (n *Node) Relieve() { n.Store.Cut(extent.All) }
-
-// Ration has the node coordinate no writes of new series, or do so again.
-func (n *Node) Ration(on bool) { n.Table.Ration(on) }
 
 func (n *Node) stores(key extent.Key) bool {
 	rec := n.View.Table().At(key)

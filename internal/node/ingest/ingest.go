@@ -19,6 +19,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -49,8 +50,9 @@ type Config struct {
 	Shares *pace.Shares
 	// SpanShards is the most of a large tenant's shards that share a relay. Zero means the default.
 	SpanShards int
-	// RelayBytes bounds the memory of the rows that this node relays. Zero means the default.
+	// RelayBytes is the most that relayed rows take from Memory. Zero means the default.
 	RelayBytes int64
+	Memory     *memory.Pool
 	// LinkRows bounds what waits for one peer on one link. A write past it overflows the link. Zero means the default.
 	LinkRows int
 	// Missed is told that this node or peer lacks writes that the other coordinated. It must not block.
@@ -125,7 +127,7 @@ func New(life context.Context, cfg Config) *Router {
 		peers:     map[quorum.NodeID]*peer{},
 		relaying:  hedging{linger: relayTick},
 		pools:     pools{byTenant: map[string]*pool{}},
-		relayRoom: relayRoom{limit: cmp.Or(cfg.RelayBytes, DefaultRelayBytes), byTenant: map[string]int64{}},
+		relayRoom: relayRoom{cfg.Memory.Class("relays", cmp.Or(cfg.RelayBytes, DefaultRelayBytes))},
 
 		rowsCommitted: counter("replica_rows_total", "Rows that this node took as one of their replicas."),
 		coordinated:   counter("coordinated_writes_total", "Writes that this node coordinated. Each costs two calls and three commits."),

@@ -201,7 +201,7 @@ func (r *Router) empty(tenant string, p *pool) {
 		close(in.done)
 		return nil
 	})
-	r.relayRoom.giveBack(tenant, p.charged)
+	r.relayRoom.Give(tenant, p.charged)
 	close(p.done)
 }
 
@@ -220,7 +220,7 @@ func (r *Router) serveRelay(ctx context.Context, req *relayRequest) (*receipt, e
 	}
 	batch, err := rows.DecodeSpelled(req.Bytes, req.LabelBytes)
 	if err != nil || batch.Len() == 0 {
-		r.relayRoom.giveBack(req.Tenant, memory)
+		r.relayRoom.Give(req.Tenant, memory)
 		return &receipt{}, err
 	}
 	err = r.outcome(ctx, r.gather(req.Tenant, batch, memory), batch)

@@ -3,9 +3,9 @@ package ingest
 import (
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 )
 
 const (
@@ -43,46 +43,18 @@ func (req *relayRequest) memory() int64 {
 
 // relayRoom bounds the memory of the rows that pass through a relay. Each router's window bounds only
 // its own share, and hundreds of routers send to one relay, where rows pile up behind a slow shard.
-//
-// One tenant may take half, so that its slow shard does not shut out the other tenants.
-type relayRoom struct {
-	limit int64
-
-	mu       sync.Mutex
-	used     int64
-	byTenant map[string]int64 // adds up to used; no entry is 0
-}
+type relayRoom struct{ *memory.Class }
 
 // take charges a tenant for bytes, or fails and charges nothing.
-func (r *relayRoom) take(tenant string, bytes int64) error {
-	if bytes > r.limit/2 {
+func (r relayRoom) take(tenant string, bytes int64) error {
+	switch {
+	case bytes > r.Ceiling()/2:
 		return errTooLarge
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.used+bytes > r.limit || r.byTenant[tenant]+bytes > r.limit/2 {
+	case !r.Take(tenant, 0, bytes):
 		return errRelayFull
 	}
-	r.add(tenant, bytes)
 	return nil
 }
 
-func (r *relayRoom) giveBack(tenant string, bytes int64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.add(tenant, -bytes)
-}
-
-func (r *relayRoom) add(tenant string, bytes int64) {
-	r.used += bytes
-	if r.byTenant[tenant] += bytes; r.byTenant[tenant] == 0 {
-		delete(r.byTenant, tenant)
-	}
-}
-
 // RelayedBytes returns the memory of the rows that this node is relaying.
-func (r *Router) RelayedBytes() int64 {
-	r.relayRoom.mu.Lock()
-	defer r.relayRoom.mu.Unlock()
-	return r.relayRoom.used
-}
+func (r *Router) RelayedBytes() int64 { return r.relayRoom.Held() }

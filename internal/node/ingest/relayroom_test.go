@@ -10,16 +10,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 )
 
 func TestTenantsShareARelaysRoom(t *testing.T) {
-	room := relayRoom{limit: 100, byTenant: map[string]int64{}}
+	room := relayRoom{memory.NewPool(nil, 0).Class("relays", 100)}
 	require.ErrorIs(t, room.take("a", 51), errTooLarge)
 	require.NoError(t, room.take("a", 50))
 	require.ErrorIs(t, room.take("a", 1), errUnsaved, "its router waits")
 	require.NoError(t, room.take("b", 50))
 	require.ErrorIs(t, room.take("c", 1), errRelayFull)
-	room.giveBack("a", 50)
+	room.Give("a", 50)
 	require.NoError(t, room.take("c", 1))
 }
 

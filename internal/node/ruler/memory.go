@@ -3,47 +3,36 @@ package ruler
 import (
 	"cmp"
 	"errors"
-	"sync"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 )
 
 var errNoMemory = errors.New("the tenant's rules, alerts and recorded series are over its share of the node's memory for them")
 
-// memory is what groups keep between evaluations. A tenant may hold as much as it leaves free.
-type memory struct {
+// holdings is the memory that groups keep between evaluations.
+type holdings struct {
+	class *memory.Class
+	// most is the limit of one tenant.
 	most int64
-
-	mu    sync.Mutex
-	free  int64
-	bytes map[string]int64 // by tenant; never zero
 }
 
-func newMemory(bytes int64) *memory {
+func newHoldings(pool *memory.Pool, bytes int64) *holdings {
 	bytes = cmp.Or(bytes, DefaultMemoryBytes)
-	return &memory{most: bytes / 2, free: bytes, bytes: map[string]int64{}}
+	return &holdings{pool.Firm("rules", bytes), bytes / 2}
 }
 
 // change sets one of a tenant's charges, or fails and leaves it.
-func (m *memory) change(tenant string, held *int64, to int64) error {
-	more := to - *held
-	if more == 0 {
-		return nil
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if more > 0 && m.bytes[tenant]+more > m.free-more {
+func (m *holdings) change(tenant string, held *int64, to int64) error {
+	switch more := to - *held; {
+	case more < 0:
+		m.class.Give(tenant, -more)
+	case more > 0 && (to > m.most || !m.class.Take(tenant, 0, more)):
 		return errNoMemory
 	}
-	*held, m.free = to, m.free-more
-	if m.bytes[tenant] += more; m.bytes[tenant] == 0 {
-		delete(m.bytes, tenant)
-	}
+	*held = to
 	return nil
 }
 
-func (m *memory) release(tenant string, held *int64) { _ = m.change(tenant, held, 0) }
+func (m *holdings) release(tenant string, held *int64) { _ = m.change(tenant, held, 0) }
 
-func (m *memory) used() float64 {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return float64(2*m.most - m.free)
-}
+func (m *holdings) used() float64 { return float64(m.class.Held()) }

@@ -24,6 +24,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -65,6 +66,7 @@ type Config struct {
 	ExternalURL *url.URL
 	// MemoryBytes bounds the rules, alerts and recorded series that the node remembers between evaluations.
 	MemoryBytes int64
+	Memory      *memory.Pool
 
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
@@ -76,7 +78,7 @@ type Ruler struct {
 	rt                sched.Runtime
 	tasks             *sched.Group
 	loading, makingUp *pace.Places
-	memory            *memory
+	memory            *holdings
 	metrics           metrics
 	// replan asks for the groups to be dealt again without waiting for the next tick.
 	replan sched.Signal
@@ -98,7 +100,7 @@ func New(cfg Config) *Ruler {
 	}
 	r := &Ruler{
 		Config: cfg, rt: cfg.Runtime, tasks: sched.NewGroup(cfg.Runtime), replan: sched.NewSignal(),
-		loading: cfg.Shares.NewHalves(maxLoading), makingUp: cfg.Shares.NewHalves(maxMakingUp), memory: newMemory(cfg.MemoryBytes),
+		loading: cfg.Shares.NewHalves(maxLoading), makingUp: cfg.Shares.NewHalves(maxMakingUp), memory: newHoldings(cfg.Memory, cfg.MemoryBytes),
 		peers: map[quorum.NodeID]*peer{}, groups: map[string]map[ID]*group{},
 	}
 	r.metrics = newMetrics(r)

@@ -27,8 +27,8 @@ const (
 	// So after maxFutileCuts that have brought no calm, the limit falls only if pieces pile up at the disk.
 	maxFutileCuts = 2
 
-	// memory is how many periods a measurement spans. Caps are enforced in bursts, so one period can mislead.
-	memory = 4
+	// spanPeriods is how many periods a measurement spans. Caps are enforced in bursts, so one period can mislead.
+	spanPeriods = 4
 	// A disk counts as full after fullPeriods in a row, so that a hiccup does not. One that delays requests
 	// little does only after fastFullPeriods, and most work is over sooner. That is a disk that does more
 	// than fastDisk bytes a second, or on which no piece takes longStall.
@@ -89,12 +89,12 @@ type rate struct {
 func (r *rate) interrupt() { r.recent, r.full = nil, 0 }
 
 func (r *rate) steer(o observation, s shares) {
-	calm := len(r.recent) == memory && !slices.ContainsFunc(r.recent, observation.hurt)
-	r.recent = append(r.recent[max(0, len(r.recent)-memory+1):], o)
+	calm := len(r.recent) == spanPeriods && !slices.ContainsFunc(r.recent, observation.hurt)
+	r.recent = append(r.recent[max(0, len(r.recent)-spanPeriods+1):], o)
 	if r.full++; !r.saturated(o) {
 		r.full = 0
 	}
-	if r.limit > 0 && len(r.recent) == memory {
+	if r.limit > 0 && len(r.recent) == spanPeriods {
 		r.capacity = max(r.capacity, speedOf(r.recent))
 	}
 	if r.noisy = max(r.noisy-1, 0); calm && o.hurt() && r.limit > 0 && r.limit <= s.near*r.capacity {

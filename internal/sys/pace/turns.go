@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -25,9 +26,7 @@ const (
 type Turns struct {
 	rt     sched.Runtime
 	budget *Budget
-	slots  int64
-	// taking is held to gather slots, so that no two wait for each other's.
-	free, taking *sched.Semaphore
+	room   *memory.Queue
 }
 
 // NewTurns returns as much room as the node's memory allows.
@@ -36,7 +35,7 @@ func (b *Budget) NewTurns() *Turns {
 	if b.cfg.MemoryBytes > 0 {
 		slots = min(max(b.cfg.MemoryBytes/slotShare/SlotBytes, minSlots), maxSlots)
 	}
-	return &Turns{rt, b, slots, sched.NewSemaphore(rt, int(slots)), sched.NewSemaphore(rt, 1)}
+	return &Turns{rt, b, b.cfg.Memory.Class("transfers", slots*SlotBytes).Queue(rt, memory.Order{})}
 }
 
 // CheckBody refuses a block that the node has too little memory to hold.
@@ -65,26 +64,16 @@ func (t *Room) Retake(ctx context.Context, bytes int64) error {
 	if err := t.of.budget.CheckBody(bytes); err != nil {
 		return err
 	}
-	if err := t.of.taking.Acquire(ctx); err != nil {
+	bytes = min(max((bytes+SlotBytes-1)/SlotBytes, 1)*SlotBytes, t.of.room.Ceiling())
+	if err := t.of.room.Wait(ctx, bytes); err != nil {
 		return err
 	}
-	defer t.of.taking.Release()
-	for range min(max((bytes+SlotBytes-1)/SlotBytes, 1), t.of.slots) {
-		if err := t.of.free.Acquire(ctx); err != nil {
-			t.End()
-			return err
-		}
-		t.held.Add(1)
-	}
+	t.held.Add(bytes)
 	return nil
 }
 
 // End gives the room back. It may be called again.
-func (t *Room) End() {
-	for range t.held.Swap(0) {
-		t.of.free.Release()
-	}
-}
+func (t *Room) End() { t.of.room.Release(t.held.Swap(0)) }
 
 // Lapse ends the turn after some seconds and then calls lapsed, unless keep is called first.
 // It is for the time in which a turn waits for another process.

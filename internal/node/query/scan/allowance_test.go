@@ -1,17 +1,17 @@
 package scan
 
 import (
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 )
 
 func TestScansShareOneAllowanceAndNarrowOnesAreAlwaysServed(t *testing.T) {
 	const all = 10 * fewKeys
-	var shared atomic.Int64
-	shared.Store(all)
-	wide, other := &allowance{shared: &shared, most: all - 1}, &allowance{shared: &shared, most: all - 1}
+	shared := memory.NewPool(nil, 0).Class("keys", all*keyBytes)
+	wide, other := &allowance{shared: shared, most: all - 1}, &allowance{shared: shared, most: all - 1}
 	require.False(t, wide.take(all))
 	require.True(t, wide.take(all-1))
 	require.True(t, other.take(fewKeys))
@@ -19,5 +19,5 @@ func TestScansShareOneAllowanceAndNarrowOnesAreAlwaysServed(t *testing.T) {
 	wide.release()
 	require.True(t, other.take(1))
 	other.release()
-	require.EqualValues(t, all, shared.Load())
+	require.Zero(t, shared.Held())
 }

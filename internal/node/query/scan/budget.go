@@ -1,9 +1,9 @@
 package scan
 
 import (
-	"context"
 	"sync/atomic"
 
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -17,47 +17,39 @@ const (
 	keptShare = 16
 )
 
-// budget is the memory that a node's scans share.
-type budget struct {
-	rt    sched.Runtime
-	size  int64
-	held  atomic.Int64
-	freed sched.Broadcast
-	// queue lets one scan at a time wait, so that the largest is not passed over for ever.
-	queue *sched.Semaphore
+// newBudget returns memory that scans wait for. However much one needs, it gets that once the others hold no more than spareShare.
+func newBudget(rt sched.Runtime, class *memory.Class) *memory.Queue {
+	size := class.Ceiling()
+	return class.Queue(rt, memory.Order{SmallBytes: size / smallShare, KeptBytes: size / keptShare, BesideBytes: size / spareShare})
 }
 
-func newBudget(rt sched.Runtime, size int64) *budget {
-	return &budget{rt: rt, size: size, queue: sched.NewSemaphore(rt, 1)}
+const (
+	// allowanceShare of Limits.IndexBytes, by its denominator, is for what all scans take from label files.
+	allowanceShare = 4
+	// keyBytes is the memory of a key that was taken, with room to grow.
+	keyBytes = 32
+	// fewKeys are granted whatever the other scans hold, so that wide selections cannot make narrow ones read everything.
+	fewKeys = 4096
+)
+
+// allowance bounds the keys and words that one scan takes from label files. It never
+// waits: a scan that is refused reads the day's blocks, a page at a time.
+type allowance struct {
+	shared *memory.Class
+	// most is the limit of this scan. It and taken count keys.
+	most  int64
+	taken atomic.Int64
 }
 
-// reserve waits for bytes, which the caller must release. However many they
-// are, they are granted once the others hold no more than spareShare.
-func (r *budget) reserve(ctx context.Context, bytes int64) error {
-	limit := r.size
-	if bytes > r.size/smallShare {
-		limit -= r.size / keptShare
-		if err := r.queue.Acquire(ctx); err != nil {
-			return err
-		}
-		defer r.queue.Release()
+func (a *allowance) take(keys int) bool {
+	n := int64(keys)
+	taken := a.taken.Add(n)
+	if n != 0 && (taken > a.most || taken > fewKeys && n*keyBytes > a.shared.Spare()) {
+		a.taken.Add(-n)
+		return false
 	}
-	return r.freed.Until(ctx, r.rt, func() bool { return r.take(bytes, max(limit, bytes+r.size/spareShare)) })
+	a.shared.Add(n * keyBytes)
+	return true
 }
 
-// lend is reserve for an extra worker, which never waits.
-func (r *budget) lend(bytes int64) bool { return r.take(bytes, r.size-r.size/spareShare) }
-
-func (r *budget) take(bytes, limit int64) bool {
-	for held := r.held.Load(); held+bytes <= limit; held = r.held.Load() {
-		if r.held.CompareAndSwap(held, held+bytes) {
-			return true
-		}
-	}
-	return false
-}
-
-func (r *budget) release(bytes int64) {
-	r.held.Add(-bytes)
-	r.freed.Notify()
-}
+func (a *allowance) release() { a.shared.Add(-a.taken.Swap(0) * keyBytes) }

@@ -76,10 +76,10 @@ func (r *Scanner) Compile(ctx context.Context, sel *Selection, borrows bool) (re
 		if borrows {
 			from = r.borrowersPatterns
 		}
-		if err := from.reserve(ctx, bytes); err != nil {
+		if err := from.Wait(ctx, bytes); err != nil {
 			return nil, err
 		}
-		release = func() { from.release(bytes) }
+		release = func() { from.Release(bytes) }
 		turn := r.cfg.Shares.Turn(sel.Tenant)
 		if err := turn.Begin(ctx); err != nil {
 			release()

@@ -16,7 +16,7 @@ import (
 
 func TestALongPatternWaitsForItsMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &Scanner{cfg: Limits{Shares: pace.NewShares(schedtest.InBubble(), 2)}, patterns: newBudget(schedtest.InBubble(), 1<<20), borrowersPatterns: newBudget(schedtest.InBubble(), 1<<20)}
+		r := &Scanner{cfg: Limits{Shares: pace.NewShares(schedtest.InBubble(), 2)}, patterns: newBudget(schedtest.InBubble(), classOf(1<<20)), borrowersPatterns: newBudget(schedtest.InBubble(), classOf(1<<20))}
 		compiled := make(chan func(), 9)
 		receive := func(pattern string, borrows bool) {
 			wire, err := cbor.Marshal(&Selection{Matchers: matchers{labels.MustNewMatcher(labels.MatchRegexp, "job", pattern)}})

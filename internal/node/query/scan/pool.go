@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -34,7 +35,7 @@ type pool struct {
 	// places is the size of small.
 	places int
 	idle   atomic.Int32
-	budget *budget
+	budget *memory.Queue
 
 	mu sync.Mutex
 	// scans counts those that run or wait. No entry of byTenant is 0.
@@ -42,8 +43,8 @@ type pool struct {
 	byTenant map[string]int
 }
 
-func newPool(rt sched.Runtime, shares *pace.Shares, workers int, bytes int64) *pool {
-	c := &pool{rt: rt, places: max(minScans, scansPerWorker*workers), budget: newBudget(rt, bytes), byTenant: map[string]int{}}
+func newPool(rt sched.Runtime, shares *pace.Shares, workers int, class *memory.Class) *pool {
+	c := &pool{rt: rt, places: max(minScans, scansPerWorker*workers), budget: newBudget(rt, class), byTenant: map[string]int{}}
 	c.large, c.small = shares.NewHalves(largeScans), shares.NewHalves(c.places)
 	c.long = shares.NewSingle()
 	c.idle.Store(int32(workers - 1 - workers/4))
@@ -119,7 +120,7 @@ func (c *pool) work(most int, bytes int64, step func() (more bool)) {
 					recruited.Add(1)
 					extras.Go(func() {
 						defer c.idle.Add(1)
-						defer c.budget.release(bytes)
+						defer c.budget.Release(bytes)
 						loop()
 					})
 				}
@@ -134,7 +135,7 @@ func (c *pool) borrow(bytes int64) bool {
 	for idle > 0 && !c.idle.CompareAndSwap(idle, idle-1) {
 		idle = c.idle.Load()
 	}
-	if idle > 0 && !c.budget.lend(bytes) {
+	if idle > 0 && !c.budget.Borrow(bytes, c.budget.Limit()/spareShare) {
 		c.idle.Add(1)
 		return false
 	}

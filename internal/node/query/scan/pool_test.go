@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
 )
@@ -14,7 +15,7 @@ func TestOneTenantsScansLeavePlacesForAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rt := schedtest.InBubble()
 		shares := pace.NewShares(rt, 4)
-		c := newPool(rt, shares, 4, 1<<30)
+		c := newPool(rt, shares, 4, classOf(1<<30))
 		shares.Standing("other") // which makes it present
 		running := make(chan *place, maxScans)
 		for range maxScans {
@@ -42,11 +43,13 @@ func TestOneTenantsScansLeavePlacesForAnother(t *testing.T) {
 func TestLargeScansLeaveMemoryForSmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size = 1 << 30
-		b := newBudget(schedtest.InBubble(), size)
+		b := newBudget(schedtest.InBubble(), classOf(size))
 		for range 8 {
-			go func() { _ = b.reserve(t.Context(), size/8) }()
+			go func() { _ = b.Wait(t.Context(), size/8) }()
 		}
 		synctest.Wait()
-		require.NoError(t, b.reserve(t.Context(), size/smallShare))
+		require.NoError(t, b.Wait(t.Context(), size/smallShare))
 	})
 }
+
+func classOf(bytes int64) *memory.Class { return memory.NewPool(nil, 0).Class("scans", bytes) }

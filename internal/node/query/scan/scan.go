@@ -94,7 +94,7 @@ func (r *Scanner) scanPage(ctx context.Context, req *Request) (*Page, error) {
 	}
 	sc.users.Store(1)
 	defer sc.release()
-	sc.allowed.shared, sc.allowed.most = &r.allowances, r.cfg.PageRows
+	sc.allowed.shared, sc.allowed.most = r.allowances, r.cfg.PageRows
 	defer sc.allowed.release()
 	if req.Borrowed != nil {
 		sc.borrowed, want = borrowedSource(loan), want.Subtract(loan.Read)

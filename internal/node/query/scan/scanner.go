@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/storage/labelindex"
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -42,6 +43,8 @@ type Limits struct {
 	IndexBytes int64
 	// ScanBytes bounds the blocks and pages that all scans hold. Past it, they wait.
 	ScanBytes int64
+	// Memory is the pool that both are taken from.
+	Memory *memory.Pool
 	// Shares divides all that among tenants.
 	Shares *pace.Shares
 }
@@ -55,11 +58,11 @@ type Scanner struct {
 	archive *labelindex.Archive
 	pool    *pool
 	// patterns and borrowersPatterns are the memory for long regular expressions.
-	patterns, borrowersPatterns *budget
+	patterns, borrowersPatterns *memory.Queue
 
 	fills atomic.Int32 // of label indexes, under way
-	// allowances is how many more keys scans may take from label files.
-	allowances atomic.Int64
+	// allowances is the memory of the keys that scans take from label files.
+	allowances *memory.Class
 	pages      prometheus.Counter
 }
 
@@ -68,16 +71,17 @@ func New(rt sched.Runtime, st *store.Store, archive *labelindex.Archive, reg pro
 	cfg.ScanBytes = cmp.Or(cfg.ScanBytes, defaultScanBytes)
 	cfg.Workers = min(cmp.Or(cfg.Workers, defaultWorkers), 1+int(cfg.ScanBytes/workerBytes))
 	cfg.PageRows = cmp.Or(cfg.PageRows, min(defaultPageRows, cfg.ScanBytes/pagesInBudget/rowBytes))
-	r := &Scanner{cfg: cfg, rt: rt, store: st, archive: archive, pool: newPool(rt, cfg.Shares, cfg.Workers, cfg.ScanBytes)}
-	r.patterns, r.borrowersPatterns = newBudget(rt, cfg.ScanBytes/patternShare), newBudget(rt, cfg.ScanBytes/patternShare)
+	r := &Scanner{cfg: cfg, rt: rt, store: st, archive: archive, pool: newPool(rt, cfg.Shares, cfg.Workers, cfg.Memory.Class("scans", cfg.ScanBytes))}
+	r.patterns = newBudget(rt, cfg.Memory.Class("patterns", cfg.ScanBytes/patternShare))
+	r.borrowersPatterns = newBudget(rt, cfg.Memory.Class("patterns", cfg.ScanBytes/patternShare))
 	indexBytes := cmp.Or(cfg.IndexBytes, DefaultIndexBytes)
 	r.labels = labelindex.NewCache(indexBytes - indexBytes/allowanceShare)
-	r.allowances.Store(indexBytes / allowanceShare / keyBytes)
+	r.allowances = cfg.Memory.Class("scan_keys", indexBytes/allowanceShare)
 	r.pages = promauto.With(reg).NewCounter(prometheus.CounterOpts{Name: "stemma_query_pages_total", Help: "Pages of rows that this node scanned."})
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_index_bytes", Help: "Memory taken by label indexes."},
 		func() float64 { return float64(r.labels.Bytes() + archive.CachedBytes()) })
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_scan_bytes", Help: "Memory reserved by running scans."},
-		func() float64 { return float64(r.pool.budget.held.Load()) })
+		func() float64 { return float64(r.pool.budget.Held()) })
 	return r
 }
 

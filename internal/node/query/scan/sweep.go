@@ -53,10 +53,10 @@ func (sc *scan) sweep(ctx context.Context, keys extent.Range) *Page {
 	if sc.borrowed != nil {
 		bytes += sc.borrowed.lentBytes
 	}
-	if sc.pool.budget.reserve(ctx, bytes) != nil {
+	if sc.pool.budget.Wait(ctx, bytes) != nil {
 		return &Page{}
 	}
-	defer sc.pool.budget.release(bytes)
+	defer sc.pool.budget.Release(bytes)
 	sc.eachSource(func(src *source) {
 		if len(src.blocks) == 0 || sc.abandoned(ctx) {
 			return

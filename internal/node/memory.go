@@ -1,15 +1,12 @@
 package node
 
 import (
-	"cmp"
-
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
 // countMemory tells the pool of the holders that do not charge it, and registers its metrics.
 func (n *Node) countMemory(cfg Config) {
-	n.Memory.Count("heads", cmp.Or(cfg.MaxHeadBytes, store.DefaultMaxHeadBytes), n.Store.HeadBytes)
+	n.Store.CountIn(n.Memory)
 	if cfg.Metrics != nil {
 		cfg.Metrics.MustRegister(n.Memory)
 	}

@@ -43,6 +43,12 @@ func NewCache(maxBytes int64) *Cache {
 // Bytes estimates the memory in use.
 func (c *Cache) Bytes() int64 { return c.ofBlocks.Bytes() + c.ofFooters.Bytes() }
 
+// Resize changes the bound on Bytes, half of which is for blocks.
+func (c *Cache) Resize(maxBytes int64) {
+	c.ofBlocks.Resize(maxBytes / 2)
+	c.ofFooters.Resize(maxBytes / 2)
+}
+
 func (c *Cache) blocks() *values {
 	if c == nil {
 		return nil

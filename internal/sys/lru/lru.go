@@ -73,6 +73,17 @@ func (c *Cache[K, V]) Bytes() int64 {
 	return c.bytes
 }
 
+// Resize changes the bound, and drops what is then beyond it.
+func (c *Cache[K, V]) Resize(maxBytes int64) {
+	if c == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.maxBytes = maxBytes
+	c.shrink(maxBytes)
+}
+
 func (c *Cache[K, V]) remove(key K) {
 	if old, ok := c.entries.Peek(key); ok {
 		c.entries.Remove(key)

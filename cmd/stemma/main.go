@@ -40,6 +40,8 @@ type commands struct {
 	Compact  compactCmd  `cmd:"" group:"Change" help:"Have a node merge all it can, and split what is too large."`
 	Scrub    scrubCmd    `cmd:"" group:"Change" help:"Have a node check every part, and adopt files put in its bucket."`
 
+	ImportBlocks importBlocksCmd `cmd:"" group:"Change" help:"Import the blocks of Prometheus, Thanos or Mimir."`
+
 	Credentials credentialsCmd `cmd:"" group:"Set up" help:"Create and rotate a cluster's certificates and tokens."`
 	Init        initCmd        `cmd:"" group:"Set up" help:"Form a new cluster from the nodes that have started."`
 	Version     versionCmd     `cmd:"" group:"Set up" help:"Print the version."`

@@ -18,6 +18,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/api/limits"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
@@ -58,6 +59,8 @@ type Config struct {
 	Admitter Admitter
 	// Shares, if set, has the processors on which imports are parsed.
 	Shares *pace.Shares
+	// Cluster returns the cluster's identity.
+	Cluster func() quorum.ClusterID
 	// Healthy returns why the node must be restarted, or nil.
 	Healthy func() error
 
@@ -109,6 +112,7 @@ func New(cfg Config) http.Handler {
 	mux.routeWrites(write(protocol{"import", s.importLines, replyText}), "/api/v1/import", "/prometheus/api/v1/import")
 	mux.routeWrites(write(protocol{"import", s.importNative, replyText}), "/api/v1/import/native", "/prometheus/api/v1/import/native")
 	route(s.allow(creds.Read, http.HandlerFunc(s.limitsStatus)), "GET /api/v1/status/limits")
+	route(s.allow(creds.Read, http.HandlerFunc(s.retentionStatus)), "GET /api/v1/status/retention")
 	route(s.allow(creds.Read, cfg.Reads), "/api/v1/")
 	route(s.allow(creds.Read, http.StripPrefix("/prometheus", cfg.Reads)), "/prometheus/api/v1/")
 	for _, path := range []string{"/api/v1/rules", "/api/v1/alerts", "/prometheus/api/v1/rules", "/prometheus/api/v1/alerts"} {
@@ -145,6 +149,9 @@ func (cfg Config) withDefaults() Config {
 	}
 	if cfg.AwaitStart == nil {
 		cfg.AwaitStart = func(context.Context) {}
+	}
+	if cfg.Cluster == nil {
+		cfg.Cluster = func() quorum.ClusterID { return 0 }
 	}
 	if cfg.Serving == nil {
 		cfg.Serving = func() error { return nil }

@@ -24,7 +24,7 @@ type Client struct {
 }
 
 func (c Client) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
-	resp, err := c.Node.AsTenant(ctx, c.Tenant, method, path, bytes.NewReader(body))
+	resp, err := c.Node.AsTenant(ctx, c.Tenant, method, path, "", bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

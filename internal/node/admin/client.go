@@ -39,7 +39,7 @@ func NewClient(addr, token string, tlsConfig *tls.Config) *Client {
 	default:
 		addr = "http://" + addr
 	}
-	transport := &http.Transport{TLSClientConfig: tlsConfig, IdleConnTimeout: 30 * time.Second}
+	transport := &http.Transport{TLSClientConfig: tlsConfig, IdleConnTimeout: 30 * time.Second, MaxIdleConnsPerHost: 64}
 	return &Client{strings.TrimSuffix(addr, "/"), token, &http.Client{Transport: transport}}
 }
 
@@ -242,7 +242,7 @@ func (c *Client) do(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusAccepted {
+	if resp.StatusCode/100 == 2 {
 		return resp, nil
 	}
 	defer resp.Body.Close()

@@ -64,6 +64,15 @@ func Open(location, owner, spoolDir string) (Bucket, error) {
 // Objects lie under PREFIX/owner/, so that all nodes can be given one URL. Large
 // uploads are gathered in spool. S3 makes no request. docs/storage.md has the details.
 func S3(location, owner string, spool disk.Dir) (Bucket, error) {
+	b, err := dialS3(location, owner)
+	if err != nil {
+		return nil, err
+	}
+	b.spool = spool
+	return newS3Packed(b), nil
+}
+
+func dialS3(location, owner string) (*s3, error) {
 	u, err := url.Parse(location)
 	if err != nil || u.User != nil {
 		// The URL may hold a secret, so it is not repeated.
@@ -77,7 +86,7 @@ func S3(location, owner string, spool disk.Dir) (Bucket, error) {
 		return nil, fmt.Errorf("S3 bucket %q: %w", u.Host, err)
 	}
 	prefix := strings.TrimLeft(path.Join(u.Path, owner)+"/", "/")
-	return newS3Packed(&s3{client: minio.Core{Client: client}, bucket: u.Host, prefix: prefix, spool: spool}), nil
+	return &s3{client: minio.Core{Client: client}, bucket: u.Host, prefix: prefix}, nil
 }
 
 func newClient(options url.Values) (*minio.Client, error) {

@@ -29,6 +29,7 @@ const (
 	// that its bytes take at minBytesPerSecond.
 	baseTimeout       = 30 * time.Second
 	minBytesPerSecond = 1 << 20
+	listTimeout       = 5 * time.Minute
 
 	// maxPutBytes is S3's limit on an object sent in one request. One request
 	// is atomic, and a crash leaves no half-made upload to pay for.
@@ -94,7 +95,6 @@ func (b *s3) Delete(ctx context.Context, name string) error {
 }
 
 func (b *s3) List(ctx context.Context) ([]disk.Entry, error) {
-	const listTimeout = 5 * time.Minute
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	return b.list(ctx, "")
@@ -105,22 +105,30 @@ type deniedError struct{ error }
 
 func (e deniedError) Unwrap() error { return e.error }
 
-// list follows the server's pages to the end, for the names that begin with start.
-func (b *s3) list(ctx context.Context, start string) ([]disk.Entry, error) {
-	var entries []disk.Entry
+// each follows the server's pages to the end, for the names that begin with start. Those of directories end in a slash.
+func (b *s3) each(ctx context.Context, start string, visit func(name string, object minio.ObjectInfo)) error {
 	for object := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.prefix + start}) {
 		if code := minio.ToErrorResponse(object.Err).StatusCode; code == http.StatusForbidden || code == http.StatusNotFound {
-			return nil, deniedError{b.fail("list", "", object.Err)}
+			return deniedError{b.fail("list", "", object.Err)}
 		} else if object.Err != nil {
-			return nil, b.fail("list", "", object.Err)
+			return b.fail("list", "", object.Err)
 		}
-		if name := strings.TrimPrefix(object.Key, b.prefix); name != "" && !strings.Contains(name, "/") {
-			entries = append(entries, disk.Entry{Name: name, Size: object.Size, Cold: !slices.Contains(warmClasses, object.StorageClass)})
-		}
+		visit(strings.TrimPrefix(object.Key, b.prefix), object)
 	}
 	// The iterator can end quietly when ctx does, and a short list would read as lost parts.
-	if err := ctx.Err(); err != nil {
-		return nil, b.fail("list", "", err)
+	return b.fail("list", "", ctx.Err())
+}
+
+// list returns the objects whose names begin with start.
+func (b *s3) list(ctx context.Context, start string) ([]disk.Entry, error) {
+	var entries []disk.Entry
+	err := b.each(ctx, start, func(name string, object minio.ObjectInfo) {
+		if name != "" && !strings.Contains(name, "/") {
+			entries = append(entries, disk.Entry{Name: name, Size: object.Size, Cold: !slices.Contains(warmClasses, object.StorageClass)})
+		}
+	})
+	if err != nil {
+		return nil, err
 	}
 	slices.SortFunc(entries, func(a, b disk.Entry) int { return strings.Compare(a.Name, b.Name) })
 	return entries, nil

@@ -1,0 +1,139 @@
+package blocks
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/labels"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
+
+	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
+	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	firstRetry, lastRetry = 100 * time.Millisecond, 5 * time.Second
+	// silenceLimit is how long a node may send nothing before a request is tried again.
+	silenceLimit = 2 * time.Minute
+)
+
+// errOutage ends the whole import, since the other blocks would fail too.
+var errOutage = errors.New("the cluster has failed a request for too long")
+
+// statusOf returns that of a refusal, or 0.
+func statusOf(err error) int {
+	if refusal, ok := errors.AsType[*admin.Error](err); ok {
+		return refusal.Code
+	}
+	return 0
+}
+
+// persevere repeats a request while its failure may pass. A tenant's rate is waited for without limit.
+// A long request calls alive whenever it gets anything.
+func (r *run) persevere(ctx context.Context, try func(ctx context.Context, alive func()) error) error {
+	var pause sched.Backoff
+	var failingSince time.Time
+	for {
+		attempt, cancel := context.WithCancelCause(ctx)
+		silence := time.AfterFunc(silenceLimit, func() { cancel(errors.New("the node has fallen silent")) })
+		err := try(attempt, func() { silence.Reset(silenceLimit) })
+		silence.Stop()
+		cancel(nil)
+		_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		switch status := statusOf(err); {
+		case status == http.StatusTooManyRequests:
+			failingSince = time.Time{}
+		case err == nil || untrusted || status/100 == 4:
+			return err
+		case failingSince.IsZero():
+			failingSince = time.Now()
+		case time.Since(failingSince) > r.Patience:
+			return fmt.Errorf("%w: %w", errOutage, err)
+		}
+		r.note(func(report *Report) { report.Retrying = err.Error() })
+		if !sched.Sleep(ctx, sched.Real, sched.Jitter(sched.Real, pause.Next(firstRetry, lastRetry))) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// retention is the reply of /api/v1/status/retention.
+type retention struct {
+	Cluster string `json:"cluster"`
+	Tenant  string `json:"tenant"`
+	Oldest  int64  `json:"oldest_timestamp"`
+}
+
+func (r *run) retention(ctx context.Context, tenant string) (retention, error) {
+	var reply struct {
+		Data retention `json:"data"`
+	}
+	err := r.persevere(ctx, func(ctx context.Context, _ func()) error {
+		resp, err := r.Node.AsTenant(ctx, tenant, http.MethodGet, "/api/v1/status/retention", "", nil)
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		return json.NewDecoder(resp.Body).Decode(&reply)
+	})
+	if statusOf(err) == http.StatusNotFound {
+		err = fmt.Errorf("importing blocks needs nodes of 0.7.0 or later: %w", err)
+	}
+	return reply.Data, err
+}
+
+// write saves a request. It fails if the cluster rejects any row.
+func (r *run) write(ctx context.Context, tenant string, req *writev2.Request) error {
+	const contentType = "application/x-protobuf;proto=io.prometheus.write.v2.Request"
+	body := snappy.Encode(nil, encode(req))
+	return r.persevere(ctx, func(ctx context.Context, _ func()) error {
+		resp, err := r.Node.AsTenant(ctx, tenant, http.MethodPost, "/api/v1/write", contentType, bytes.NewReader(body))
+		if err != nil {
+			return err
+		}
+		return resp.Body.Close()
+	})
+}
+
+// lacking reads a tenant's rows of some time back, and returns by how many its series fall short of a tally.
+func (r *run) lacking(ctx context.Context, tenant string, from, to int64, want tally) (short int64, _ error) {
+	seconds := func(ms int64) []string { return []string{strconv.FormatFloat(float64(ms)/1000, 'f', 3, 64)} }
+	path := "/api/v1/export?" + url.Values{"match[]": {`{__name__!=""}`}, "start": seconds(from), "end": seconds(to)}.Encode()
+	var found tally
+	err := r.persevere(ctx, func(ctx context.Context, alive func()) error {
+		resp, err := r.Node.AsTenant(ctx, tenant, http.MethodGet, path, "", nil)
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		found = make(tally, len(want))
+		lines := bufio.NewScanner(resp.Body)
+		lines.Buffer(make([]byte, requestBytes), jsonl.MaxLineBytes)
+		for lines.Scan() {
+			alive()
+			set, count, err := jsonl.Count(lines.Bytes())
+			if err != nil {
+				return err
+			}
+			if hash := hashOf(labels.New(set...)); want[hash] > 0 {
+				found[hash] += int64(count)
+			}
+		}
+		return lines.Err()
+	})
+	for hash, count := range want {
+		short += max(0, count-found[hash])
+	}
+	return short, err
+}

@@ -1,0 +1,61 @@
+package blocks
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// recordHeading is the first line of a record, so that no other file is taken for one.
+const recordHeading = "# Blocks that stemma import-blocks has imported and counted. Delete a line to import its blocks again."
+
+// record is the file with which an import resumes. Losing any of it only has blocks imported again.
+type record struct {
+	path, text string
+	done       map[string]bool
+}
+
+func readRecord(path string) (*record, error) {
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	r := &record{path, string(text), map[string]bool{}}
+	if r.text != "" && !strings.Contains(r.text, recordHeading) {
+		return nil, fmt.Errorf("%s is some other file; name another with --record", path)
+	}
+	for line := range strings.Lines(r.text) {
+		key, _, _ := strings.Cut(line, " ")
+		r.done[key] = true
+	}
+	return r, nil
+}
+
+// open returns the file, ready for more lines. Each begins with a key.
+func (r *record) open() (*os.File, error) {
+	f, err := os.OpenFile(r.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	switch {
+	case err != nil:
+	case r.text == "":
+		_, err = fmt.Fprintln(f, recordHeading)
+	case !strings.HasSuffix(r.text, "\n"):
+		_, err = fmt.Fprintln(f)
+	}
+	return f, err
+}
+
+// keyOf names everything that decides which rows a span gives to which cluster.
+func (r *run) keyOf(s *span) string {
+	text := fmt.Sprintf("%s %q %q %d %d", s.Cluster, s.Tenant, r.Labels, r.From, r.To)
+	for _, b := range s.blocks {
+		text += fmt.Sprintf(" %v %q", b.meta.ULID, b.meta.Thanos.Labels)
+	}
+	if s.blocks[0].meta.MinTime < s.Oldest { // a longer retention would take more of it
+		text += fmt.Sprint(" ", s.Oldest)
+	}
+	return fmt.Sprintf("%x", xxh3.HashString128(text).Bytes())
+}

@@ -27,6 +27,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/lab/harness"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 )
 
 // Each of these tenants is named after the one limit that it has.
@@ -154,7 +155,7 @@ func oversizeReads() []oversize {
 	return []oversize{
 		{"", query, "", form(strings.Repeat("a", 10*prom.MaxRequestBytes)), http.StatusRequestEntityTooLarge, "limit of 262144 bytes"},
 		{"", query + "?query=" + strings.Repeat("a", 10*prom.MaxRequestBytes), "", nil, http.StatusRequestEntityTooLarge, "limit of 262144 bytes"},
-		{"", query, "", nested(10 * prom.MaxOperators), bad, "limit of 2048 operators"},
+		{"", query, "", nested(10 * engine.MaxOperators), bad, "limit of 2048 operators"},
 		{"", "/api/v1/format_query", "", nested(2560), bad, "limit of 256 operators"},
 		{"", steps(10 * prom.MaxSteps), "", form("up"), bad, "limit of 11000 points"},
 		{"", query, "", form("max_over_time(up[20000s:1ms])"), tooCostly, "limit of 2000000 subquery steps"},

@@ -14,8 +14,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/corvane-telemetry/stemma/internal/api"
-	"github.com/corvane-telemetry/stemma/internal/api/prom"
 	"github.com/corvane-telemetry/stemma/internal/api/rulesapi"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/notify"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -60,7 +60,7 @@ func (l *tenantLabel) UnmarshalText(text []byte) error {
 }
 
 // newRuler joins a node's ruler to its queries and writes. It returns the ruler's API, and a function that runs it.
-func (c *rulerFlags) newRuler(f front, reads *prom.API, writes api.Config) (http.Handler, func(context.Context)) {
+func (c *rulerFlags) newRuler(f front, reads *engine.Engine, writes api.Config) (http.Handler, func(context.Context)) {
 	alerts := notify.Config{TenantLabel: string(c.AlertTenantLabel), ExternalURL: c.ExternalURL.url.String(), Log: f.log, Metrics: f.metrics}
 	for _, address := range c.AlertmanagerURL {
 		alerts.Alertmanagers = append(alerts.Alertmanagers, &address.url)
@@ -71,7 +71,7 @@ func (c *rulerFlags) newRuler(f front, reads *prom.API, writes api.Config) (http
 		Runtime: sched.Reusing, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Writer: n.Router, Shares: n.Budget.Shares,
 		Query: func(ctx context.Context, tenant, text string, at time.Time) (promql.Vector, []string, error) {
 			samples, warnings, err := reads.Instant(ctx, tenant, text, at)
-			return samples, warnings, refusedIf(err, prom.MayPass)
+			return samples, warnings, refusedIf(err, engine.MayPass)
 		},
 		Record: func(ctx context.Context, tenant string, samples promql.Vector) error {
 			return refusedIf(recorder.Record(ctx, tenant, samples), api.MayPass)

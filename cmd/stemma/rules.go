@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/corvane-telemetry/stemma/internal/api/prom"
 	"github.com/corvane-telemetry/stemma/internal/api/rulesapi"
 	"github.com/corvane-telemetry/stemma/internal/node/admin"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 )
 
@@ -69,7 +69,7 @@ func (c *loadRulesCmd) read(path string) (f ruleFile, err error) {
 	if f.text, err = os.ReadFile(path); err != nil {
 		return f, err
 	}
-	parsed, err := rulefile.Parse(f.text, rulefile.Limits{CheckExpr: prom.CheckQuery})
+	parsed, err := rulefile.Parse(f.text, rulefile.Limits{CheckExpr: engine.CheckQuery})
 	if err != nil {
 		return f, fmt.Errorf("%s: %w", path, err)
 	}

@@ -14,12 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -27,16 +29,17 @@ import (
 // fixture serves tenant "t" through a node that holds no rows itself.
 type fixture struct {
 	*querytest.Cluster
-	t   *testing.T
-	api *API
-	url string
+	t       *testing.T
+	api     *API
+	cfg     engine.Config
+	metrics *prometheus.Registry
+	url     string
 }
 
-func newFixture(t *testing.T, options querytest.Options, cfg Config) *fixture {
-	f := &fixture{Cluster: querytest.New(t, sched.Real, options), t: t}
+func newFixture(t *testing.T, options querytest.Options, cfg engine.Config) *fixture {
+	f := &fixture{Cluster: querytest.New(t, sched.Real, options), t: t, cfg: cfg}
 	t.Cleanup(f.Close)
-	cfg.Reader = f.Nodes[3].Reader
-	f.api = New(cfg)
+	f.readFrom(f)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		f.api.ServeHTTP(w, r.WithContext(tenant.With(r.Context(), "t")))
 	}))
@@ -45,7 +48,29 @@ func newFixture(t *testing.T, options querytest.Options, cfg Config) *fixture {
 	return f
 }
 
-func limited(limits Limits) Config { return Config{Limits: func(string) Limits { return limits }} }
+func newAPI(cfg engine.Config) *API { return New(engine.New(cfg), "", nil) }
+
+// readFrom gives the fixture a new API, over the rows of a fixture.
+func (f *fixture) readFrom(source *fixture) {
+	f.metrics = prometheus.NewRegistry()
+	f.cfg.Reader, f.cfg.Metrics = source.Nodes[3].Reader, f.metrics
+	f.api = newAPI(f.cfg)
+}
+
+func (f *fixture) counter(name string) (total float64) {
+	families, err := f.metrics.Gather()
+	require.NoError(f.t, err)
+	for _, family := range families {
+		if family.GetName() == name {
+			total += family.GetMetric()[0].GetCounter().GetValue()
+		}
+	}
+	return total
+}
+
+func limited(limits engine.Limits) engine.Config {
+	return engine.Config{Limits: func(string) engine.Limits { return limits }}
+}
 
 // minutely returns a series with the given values at 0 s, 60 s and so on.
 func minutely(set labels.Labels, values ...float64) *rows.Batch {
@@ -97,7 +122,7 @@ func (f *fixture) fails(request string, status int, text string) {
 }
 
 func TestAnswers(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{Now: func() (time.Time, error) { return time.Unix(400, 0), nil }})
+	f := newFixture(t, querytest.Options{}, engine.Config{Now: func() (time.Time, error) { return time.Unix(400, 0), nil }})
 	f.writeSample()
 	const truncated = `,"warnings":["results truncated due to limit"]`
 	for request, data := range map[string]string{
@@ -140,7 +165,7 @@ func TestAnswers(t *testing.T) {
 }
 
 func TestBadRequests(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	for request, text := range map[string]string{
 		`query`:                                          `no expression`,
 		`query?query=sum(`:                               `parse error`,
@@ -169,11 +194,11 @@ func TestBadRequests(t *testing.T) {
 }
 
 func TestQueriesThatWouldExhaustTheEngine(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	nested := func(depth int) string { return strings.Repeat("(", depth) + "1" + strings.Repeat(")", depth) }
-	f.fails("query?query="+nested(MaxOperators+1), http.StatusBadRequest, "limit of 2048 operators")
-	f.fails("query?query="+strings.Repeat("x-", MaxOperators+1)+"x", http.StatusBadRequest, "limit of 2048 operators")
-	f.fails("format_query?query="+nested(maxFormatOperators+1), http.StatusBadRequest, "limit of 256 operators")
+	f.fails("query?query="+nested(engine.MaxOperators+1), http.StatusBadRequest, "limit of 2048 operators")
+	f.fails("query?query="+strings.Repeat("x-", engine.MaxOperators+1)+"x", http.StatusBadRequest, "limit of 2048 operators")
+	f.fails("format_query?query="+nested(engine.MaxFormatOperators+1), http.StatusBadRequest, "limit of 256 operators")
 	f.fails("query?query=vector(1)[1s:0.0001]", http.StatusBadRequest, "at least 1ms")
 	for _, request := range []string{
 		"query?query=count_over_time(vector(1)[100y:1ms])",
@@ -182,16 +207,16 @@ func TestQueriesThatWouldExhaustTheEngine(t *testing.T) {
 	} {
 		f.fails(request, http.StatusUnprocessableEntity, "limit of 2000000 subquery steps")
 	}
-	for _, request := range []string{"query?query=" + nested(MaxOperators), "query?query=max_over_time(x[90d:15s])"} {
+	for _, request := range []string{"query?query=" + nested(engine.MaxOperators), "query?query=max_over_time(x[90d:15s])"} {
 		status, body := f.ask(request)
 		require.Equal(t, http.StatusOK, status, body)
 	}
 }
 
 func TestLimitsOnSize(t *testing.T) {
-	for text, cfg := range map[string]Config{
-		"limit of 5 samples":         limited(Limits{MaxSamples: 5}),
-		"limit of 2 series":          limited(Limits{MaxSeries: 2}),
+	for text, cfg := range map[string]engine.Config{
+		"limit of 5 samples":         limited(engine.Limits{MaxSamples: 5}),
+		"limit of 2 series":          limited(engine.Limits{MaxSeries: 2}),
 		"limit of 2.0 KiB in memory": {MemoryBytes: 2 << 10},
 	} {
 		f := newFixture(t, querytest.Options{}, cfg)
@@ -202,7 +227,7 @@ func TestLimitsOnSize(t *testing.T) {
 			f.fails("query?query=up or load&time=120", http.StatusUnprocessableEntity, text)
 		}
 	}
-	f := newFixture(t, querytest.Options{}, limited(Limits{MaxSamples: 5}))
+	f := newFixture(t, querytest.Options{}, limited(engine.Limits{MaxSamples: 5}))
 	f.writeSample()
 	for _, text := range []string{"vector(1)", "load"} { // these read little and compute much
 		f.fails("query_range?start=0&end=100&step=1&query="+text, http.StatusUnprocessableEntity, "limit of 5 samples")
@@ -210,14 +235,14 @@ func TestLimitsOnSize(t *testing.T) {
 }
 
 func TestTheEnginesPointsCountAsMemory(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 10 << 10})
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 10 << 10})
 	f.writeSample()
 	f.fails("query_range?query=-up&start=0&end=1000&step=1", http.StatusUnprocessableEntity, "10 KiB in memory")
 	f.fails("query?query=vector(1)[1s:1ms]", http.StatusUnprocessableEntity, "10 KiB in memory")
 }
 
 func TestLimitsOnTimeAndConcurrency(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, limited(Limits{MaxConcurrent: 1}))
+	f := newFixture(t, querytest.Options{}, limited(engine.Limits{MaxConcurrent: 1}))
 	f.writeSample()
 	var first atomic.Bool
 	reading, resume, done := make(chan struct{}), make(chan struct{}), make(chan struct{})
@@ -244,7 +269,7 @@ func TestLimitsOnTimeAndConcurrency(t *testing.T) {
 }
 
 func TestRefusalAndPartialAnswers(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	f.writeSample()
 	f.Write(minutely(labels.FromStrings("__name__", "up", "job", "lost"), 1), f.Nodes[4])
 	for _, n := range f.Nodes[:quorum.Replicas] {
@@ -271,7 +296,7 @@ func TestRefusalAndPartialAnswers(t *testing.T) {
 }
 
 func TestExportHasEveryValueOnce(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, limited(Limits{MaxSamples: 1}))
+	f := newFixture(t, querytest.Options{}, limited(engine.Limits{MaxSamples: 1}))
 	f.Write(minutely(labels.FromStrings("__name__", "x"), 1, 2))
 	f.Write(minutely(labels.FromStrings("__name__", "x"), 1, 3))
 	_, body := f.ask(`export?match[]=x&match[]={__name__=~".+"}`)
@@ -279,7 +304,7 @@ func TestExportHasEveryValueOnce(t *testing.T) {
 }
 
 func TestABrokenExportCannotPassForAWholeOne(t *testing.T) {
-	f := newFixture(t, querytest.Options{PageRows: 10_000, Workers: 1}, Config{})
+	f := newFixture(t, querytest.Options{PageRows: 10_000, Workers: 1}, engine.Config{})
 	for pod := range 40 {
 		f.Write(minutely(labels.FromStrings("__name__", "x", "pod", fmt.Sprint(pod)), make([]float64, 10_000)...))
 	}
@@ -298,4 +323,17 @@ func TestABrokenExportCannotPassForAWholeOne(t *testing.T) {
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	lines := strings.Split(strings.TrimSpace(string(body)), "\n")
 	require.Contains(t, lines[len(lines)-1], `{"error":"rows from `)
+}
+
+func TestAReplicaThatMeetsABadBlockDoesNotRollUpWithoutIt(t *testing.T) {
+	f := newFixture(t, querytest.Options{BlockBytes: 128}, engine.Config{})
+	for pod := range 50 {
+		f.Write(minutely(labels.FromStrings("__name__", "x", "pod", fmt.Sprint(pod)), 1))
+	}
+	for i, n := range f.Nodes[:quorum.Replicas] {
+		n.Flush()
+		require.True(t, n.Disk.Flip("bucket", n.Disk.Files("bucket")[0].Name, int64(10+300*i)))
+	}
+	_, body := f.ask("query?query=sum(x)&time=0")
+	require.JSONEq(t, `{"status":"success","data":{"resultType":"vector","result":[{"metric":{},"value":[0,"50"]}]}}`, body)
 }

@@ -10,12 +10,13 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
 // The subquery's points take over half of the memory.
 func TestTheShortestRunOfStepsMayTakeAllTheMemory(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 8 << 20})
 	f.grid(100, 2)
 	f.answers("query_range?lookback_delta=1d&start=100&end=2900&step=1&query="+
 		"count(m and present_over_time((m - m @ start())[2800s:1s] @ end()))", `[2900,"100"]`)
@@ -23,11 +24,11 @@ func TestTheShortestRunOfStepsMayTakeAllTheMemory(t *testing.T) {
 
 // askSmallAndLarge returns the answers to one graph from a node that needs stretches, and from one that does not.
 func askSmallAndLarge(t *testing.T, step, query string) (small, large string) {
-	whole := newFixture(t, querytest.Options{}, Config{})
+	whole := newFixture(t, querytest.Options{}, engine.Config{})
 	whole.grid(100, 2)
 	whole.Write(minutely(labels.FromStrings("__name__", "load"), 1, 2, 4, 8))
-	short := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
-	short.api.cfg.Reader = whole.api.cfg.Reader
+	short := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 8 << 20})
+	short.readFrom(whole)
 	graph := "query_range?lookback_delta=1d&start=60&end=180&step=" + step + "&query=" + query
 	_, large = whole.ask(graph)
 	status, small := short.ask(graph)
@@ -50,14 +51,14 @@ func TestAGraphThatBeginsWhereAnAtIsMisplacedIsTheSameInStretches(t *testing.T) 
 
 // The engine would misplace the inner @ if it began at any step from 200 s on.
 func TestAGraphWithAnAtInNestedSubqueriesIsEvaluatedInStretches(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 8 << 20})
 	f.grid(100, 2)
 	f.answers("query_range?lookback_delta=1d&start=199&end=299&step=0.01&query="+
 		"count(m * scalar(max_over_time(max_over_time(count(m @ 1)[100s:100s] @ 250)[100s:100s])))", `[299,"100"]`)
 }
 
 func TestAnAtInSubqueriesIsTheConstantThatItReads(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	f.Write(minutely(labels.FromStrings("__name__", "load"), 1, 2, 4, 8, 16, 32, 64, 128))
 	random := rand.New(rand.NewPCG(1, 1))
 	pick := func(of ...string) string { return of[random.IntN(len(of))] }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
@@ -35,7 +36,7 @@ func BenchmarkPairs(b *testing.B) {
 	}
 	node.Flush()
 	cluster.Nodes[1].Inherit(node)
-	api := New(Config{Reader: cluster.Nodes[3].Reader})
+	api := newAPI(engine.Config{Reader: cluster.Nodes[3].Reader})
 	for _, size := range sizes {
 		const request = "query_range?start=300&end=3900&step=15&query="
 		benchmarkRequest(b, api, fmt.Sprint(size, " apart"), fmt.Sprintf(request+"sum(rate(x%d_total[5m]))&dedup=false", size))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -41,7 +42,7 @@ func BenchmarkPast(b *testing.B) {
 	cluster.Nodes[1].Inherit(member)
 	cluster.Nodes[2].Inherit(member)
 
-	api := New(Config{Reader: cluster.Nodes[4].Reader})
+	api := newAPI(engine.Config{Reader: cluster.Nodes[4].Reader})
 	run := func(layout string) {
 		for _, q := range []struct {
 			name       string

@@ -15,6 +15,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/lab/loadgen"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -43,7 +44,7 @@ func loadedAPI(b *testing.B, w *loadgen.Workload, keep func(series int) bool, st
 		}
 	}
 	cluster.Nodes[1].Inherit(node)
-	return New(Config{Reader: node.Reader})
+	return newAPI(engine.Config{Reader: node.Reader})
 }
 
 // discard is a ResponseWriter that keeps only the status.

@@ -7,7 +7,7 @@ import (
 	"github.com/klauspost/compress/gzhttp"
 	"github.com/klauspost/compress/gzip"
 
-	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 )
 
 const (
@@ -45,10 +45,10 @@ func (w client) wait(send func() error) error {
 	if !c.sending {
 		return send() // a small answer fits in the socket
 	}
-	defer c.turn.Pause(c.r.Context())()
+	defer c.Turn().Pause(c.r.Context())()
 	w.setDeadline(time.Now().Add(stallTimeout))
-	if c.isCutOff() { // only now, or the new deadline could undo the cut
-		return errGaveWay
+	if c.IsCutOff() { // only now, or the new deadline could undo the cut
+		return engine.ErrGaveWay
 	}
 	return send()
 }
@@ -57,30 +57,11 @@ func (w client) setDeadline(deadline time.Time) {
 	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline) // only test recorders lack deadlines
 }
 
-// beginSending is the last point at which a call with a large answer can start again. It leaves
-// its place to its tenant's next query.
+// beginSending is the last point at which a call with a large answer can start again.
 func (c *call) beginSending() error {
-	if err := c.commit(func() { c.client.setDeadline(time.Now()) }); err != nil {
+	if err := c.Commit(func() { c.client.setDeadline(time.Now()) }); err != nil {
 		return err
 	}
 	c.sending = true
-	c.place.Leave()
 	return nil
-}
-
-// held returns the memory that the query is charged for.
-func (b *budget) held() int64 { return b.add(query.Cost{}).Bytes }
-
-// hold sets the memory that the query is charged for beside its PromQL, whatever its limits. It may wait for it.
-func (c *call) hold(bytes int64) error {
-	b := c.budget
-	bytes += c.compiledBytes()
-	more := bytes - b.held()
-	if b.add(query.Cost{Bytes: more}); more < 0 {
-		b.usage.freed.Notify()
-	}
-	if bytes <= b.usage.maxBytes/smallShare {
-		return nil
-	}
-	return b.makeRoom()
 }

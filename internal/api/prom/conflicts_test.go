@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -13,11 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
 func TestTwoValuesAtOneTimeAreReported(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	twice := labels.FromStrings("__name__", "twice")
 	f.Write(minutely(twice, 1, 2, 3))
 	f.Write(minutely(twice, 1, 5, -3))
@@ -31,13 +31,13 @@ func TestTwoValuesAtOneTimeAreReported(t *testing.T) {
 
 	// The replicas evaluate the first two, and the engine the others.
 	for _, text := range []string{"NAME", "1 + sum(rate(NAME[5m]))", "NAME[5m]", "NAME @ 120"} {
-		before := testutil.ToFloat64(f.api.conflicts)
+		before := f.counter("stemma_query_conflicting_values_total")
 		_, body := f.ask("query?time=120&query=" + strings.ReplaceAll(text, "NAME", "agreed"))
 		require.NotContains(t, body, "warnings", text)
 		_, body = f.ask("query?time=120&query=" + strings.ReplaceAll(text, "NAME", "twice"))
 		require.Contains(t, body, `"warnings":["conflicting values`, text)
 		require.Contains(t, body, `{__name__=\"twice\"} at 1970-01-01T00:01:00Z`, text)
-		require.InDelta(t, before+2, testutil.ToFloat64(f.api.conflicts), 0, text)
+		require.InDelta(t, before+2, f.counter("stemma_query_conflicting_values_total"), 0, text)
 	}
 }
 
@@ -74,7 +74,7 @@ func TestOnlyValuesThatDifferConflict(t *testing.T) {
 		"counts in the buckets":     {usual, integer(func(h *histogram.Histogram) { h.PositiveBuckets = []int64{2, -1} }), true},
 		"the places of the buckets": {usual, integer(func(h *histogram.Histogram) { h.PositiveSpans[0].Offset = 2 }), true},
 	} {
-		f := newFixture(t, querytest.Options{}, Config{})
+		f := newFixture(t, querytest.Options{}, engine.Config{})
 		for _, row := range []form{c.a, c.b} {
 			batch := new(rows.Batch)
 			batch.Add(rows.NewSeries("t", rows.EncodeLabels(labels.FromStrings("__name__", "x"))), 0, row.bits, row.extra)

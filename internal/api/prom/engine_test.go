@@ -8,21 +8,22 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
 func TestAQueryFromWithinTheNodeWaitsForARestoreButNotForRowsThatAreGivenUp(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	f.writeSample()
 	for _, pending := range []bool{true, false} {
 		rec := querytest.Record(extent.All, f.Nodes[:quorum.Replicas]...)
 		rec.Losses = []quorum.Loss{{MaxTime: 60_000, Unrestored: &quorum.Unrestored{Pending: pending, Keys: extent.Ranges{extent.All}}}}
 		f.Publish(f.Nodes, rec)
 		for _, text := range []string{"load", "sum(count_over_time(load[1m]))"} {
-			samples, warnings, err := f.api.Instant(t.Context(), "t", text, time.Unix(0, 0))
+			samples, warnings, err := f.api.engine.Instant(t.Context(), "t", text, time.Unix(0, 0))
 			if pending {
 				require.ErrorContains(t, err, "they are being restored")
-				require.True(t, MayPass(err))
+				require.True(t, engine.MayPass(err))
 				continue
 			}
 			require.NoError(t, err)

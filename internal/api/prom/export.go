@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 )
 
 const (
@@ -25,7 +26,8 @@ const (
 // pager sizes an export's pages to its client, and charges for the one that it holds.
 type pager struct {
 	*call
-	rows int64
+	engine *engine.Engine
+	rows   int64
 	// taken is the size of the pages since the time sized.
 	taken int64
 	sized time.Time
@@ -33,14 +35,14 @@ type pager struct {
 
 func (p *pager) charge(page query.Cost) error {
 	p.taken += page.Bytes / rowBytes
-	return p.hold(page.Bytes + sendBytes)
+	return p.Hold(page.Bytes + sendBytes)
 }
 
 // nextRows is called before each page is read.
 func (p *pager) nextRows() int64 {
 	if took := time.Since(p.sized); p.taken >= p.rows/2 || took > pageTime {
 		wanted := int64(float64(p.taken) * float64(pageTime) / float64(took+1))
-		p.rows = max(firstPageRows, min(wanted, pageGrowth*p.rows, p.usage.spare()/spareShare/rowBytes))
+		p.rows = max(firstPageRows, min(wanted, pageGrowth*p.rows, p.engine.Spare()/spareShare/rowBytes))
 		p.taken, p.sized = 0, time.Now()
 	}
 	return p.rows
@@ -48,32 +50,23 @@ func (p *pager) nextRows() int64 {
 
 // export streams raw rows as JSON lines. It holds one page at a time, so the limits on samples, series and time do not apply.
 func (a *API) export(c *call) error {
-	if !c.admitted {
-		if err := c.admit(); err != nil {
-			return err
-		}
-		c.life = c.r.Context()
-		if err := c.awaitPlace(); err != nil {
-			return err
-		}
-	}
-	ctx := c.beginAttempt()
-	if err := c.chargeText(ctx); err != nil {
+	ctx, err := c.BeginUntimed()
+	if err != nil {
 		return err
 	}
-	l, err := a.parseLookup(c, true)
+	l, err := a.parseLookup(ctx, c, true)
 	if err != nil {
 		return err
 	}
 	out := lineStream{w: c.w, r: c.r}
-	pages := pager{call: c, rows: firstPageRows, sized: time.Now()}
-	req := c.request(l.minT, l.maxT)
+	pages := pager{call: c, engine: a.engine, rows: firstPageRows, sized: time.Now()}
+	req := c.Request(l.minT, l.maxT)
 	req.Charge, req.PageRows = pages.charge, pages.nextRows
-	err = c.stream(ctx, c.reader.Stream, req, l.selectors, func(s query.Series) error {
-		if err := c.turn.Begin(ctx); err != nil {
+	err = c.Stream(ctx, c.Reader().Stream, req, l.selectors, func(s query.Series) error {
+		if err := c.Turn().Begin(ctx); err != nil {
 			return err
 		}
-		defer c.turn.End()
+		defer c.Turn().End()
 		// A line at a time, since a series in JSON is many times the rows that were charged for.
 		for next := 0; next < s.Len(); {
 			if out.pending, next = jsonl.AppendLine(out.pending, s.Series, &s.Samples, next); len(out.pending) < exportChunkBytes {
@@ -91,7 +84,7 @@ func (a *API) export(c *call) error {
 		return nil
 	})
 	if err == nil && !out.begun {
-		if err = c.hold(int64(cap(out.pending))); err == nil {
+		if err = c.Hold(int64(cap(out.pending))); err == nil {
 			err = c.beginSending()
 		}
 	}
@@ -101,8 +94,8 @@ func (a *API) export(c *call) error {
 	case err != nil:
 		out.pending = jsonl.AppendError(out.pending, err)
 		out.abort()
-	case !c.gaps.IsEmpty():
-		out.pending = jsonl.AppendPartial(out.pending, c.gaps.Strings())
+	case !c.Gaps().IsEmpty():
+		out.pending = jsonl.AppendPartial(out.pending, c.Gaps().Strings())
 	}
 	out.finish()
 	return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
@@ -33,7 +34,7 @@ func (f *fixture) writeHistograms(series, minutes, buckets int, offset func(seri
 }
 
 func TestAGraphOfHistogramsIsSentAsItIsPrinted(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	f.writeHistograms(4, 1100, 40, func(int) int { return 0 })
 	w := &cutRecorder{ResponseRecorder: httptest.NewRecorder()}
 	f.api.ServeHTTP(w, httptest.NewRequestWithContext(tenant.With(t.Context(), "t"), http.MethodGet, "/api/v1/query_range?query=h&start=0&end=66000&step=60", nil))
@@ -48,7 +49,7 @@ func TestAGraphOfHistogramsIsSentAsItIsPrinted(t *testing.T) {
 // With buckets of their own, each of the results has those of all 300 series, which is 14 MB in all.
 func TestASumIsChargedForTheBucketsOfAllItsSeries(t *testing.T) {
 	for spread, want := range map[int]int{0: http.StatusOK, 20: http.StatusUnprocessableEntity} {
-		f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
+		f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 8 << 20})
 		f.writeHistograms(300, 1, 20, func(i int) int { return i * spread })
 		status, body := f.ask("query?time=0&query=histogram_quantile(0.9, sum(h) - on() group_right h)")
 		require.Equal(t, want, status, "%.200s", body)
@@ -59,7 +60,7 @@ func TestASumIsChargedForTheBucketsOfAllItsSeries(t *testing.T) {
 func TestAnAnswerKeepsNoRoomForBucketsThatItLacks(t *testing.T) {
 	withExactHeap(t, func(t *testing.T) {
 		const budget = 16 << 20
-		f := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget})
+		f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: budget})
 		f.writeHistograms(10, 18, 500, func(int) int { return 0 })
 		grown := liveGrowth(func() { f.answers("query_range?start=61&end=1060&step=1&query=rate(h[5m])", `[1060,{"count":"0"`) })
 		require.Less(t, grown, int64(budget))

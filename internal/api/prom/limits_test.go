@@ -14,6 +14,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory/memorytest"
 )
@@ -32,7 +33,7 @@ func (f *fixture) grid(series, samples int) {
 
 func TestASeriesTenTimesTooLongForAPageIsRefused(t *testing.T) {
 	const pageBytes = 2000
-	f := newFixture(t, querytest.Options{PageBytes: pageBytes}, Config{})
+	f := newFixture(t, querytest.Options{PageBytes: pageBytes}, engine.Config{})
 	f.grid(1, 10*pageBytes/2) // each row takes two bytes
 	for _, request := range []string{"query?query=m[1d]&time=20000", "export?match[]=m"} {
 		f.fails(request, http.StatusUnprocessableEntity, "one series has more than the limit of 256 MiB")
@@ -43,7 +44,7 @@ func TestASeriesTenTimesTooLongForAPageIsRefused(t *testing.T) {
 
 func TestTenTimesTheConcurrentQueriesAreRefusedWithoutWaiting(t *testing.T) {
 	const limit, sent = 4, 40
-	f := newFixture(t, querytest.Options{}, limited(Limits{MaxConcurrent: limit}))
+	f := newFixture(t, querytest.Options{}, limited(engine.Limits{MaxConcurrent: limit}))
 	f.writeSample()
 	resume := make(chan struct{})
 	f.Intercept = func(_ *querytest.Node, method string) error {
@@ -100,7 +101,7 @@ func TestMemoryGrowsInProportionToTheQuery(t *testing.T) {
 		t.Run(shape.name, func(t *testing.T) {
 			allocated := func(n int) uint64 {
 				series, samples, request := shape.at(n)
-				f := newFixture(t, querytest.Options{}, Config{})
+				f := newFixture(t, querytest.Options{}, engine.Config{})
 				f.grid(series, samples)
 				for _, node := range f.Nodes {
 					node.Flush()

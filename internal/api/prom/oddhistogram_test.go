@@ -12,12 +12,13 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
 func TestAStoredHugeBucketIndexFailsAQueryByName(t *testing.T) {
 	for _, label := range []string{"pod", "__replica__"} {
-		f := newFixture(t, querytest.Options{}, Config{})
+		f := newFixture(t, querytest.Options{}, engine.Config{})
 		var batch rows.Batch
 		for i, offset := range []int32{math.MaxInt32 - 1, -math.MaxInt32} {
 			h := &histogram.Histogram{Count: 1, PositiveSpans: []histogram.Span{{Offset: offset, Length: 1}}, PositiveBuckets: []int64{1}}
@@ -37,8 +38,8 @@ func TestASumOfUnlikeHistogramsIsAsInPrometheus(t *testing.T) {
 	upstream := promqltest.LoadedStorage(t, `load 1m
 		h{pod="a"} {{schema:-1 z_bucket_w:2 count:0}}
 		h{pod="b"} {{schema:0 count:1 offset:1 buckets:[1]}}`)
-	engine := promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery)
-	q, err := engine.NewInstantQuery(t.Context(), upstream, nil, query, time.Unix(0, 0))
+	reference := promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery)
+	q, err := reference.NewInstantQuery(t.Context(), upstream, nil, query, time.Unix(0, 0))
 	require.NoError(t, err)
 	defer q.Close()
 	want, err := q.Exec(t.Context()).Vector()
@@ -46,7 +47,7 @@ func TestASumOfUnlikeHistogramsIsAsInPrometheus(t *testing.T) {
 	sum := want[0].H
 	require.Equal(t, []float64{1, 1, 1}, append([]float64{sum.Count, sum.ZeroCount}, sum.PositiveBuckets...))
 
-	f, batch := newFixture(t, querytest.Options{}, Config{}), new(rows.Batch)
+	f, batch := newFixture(t, querytest.Options{}, engine.Config{}), new(rows.Batch)
 	for pod, h := range map[string]*histogram.Histogram{
 		"a": {Schema: -1, ZeroThreshold: 2},
 		"b": {Count: 1, PositiveSpans: []histogram.Span{{Offset: 1, Length: 1}}, PositiveBuckets: []int64{1}},

@@ -7,11 +7,12 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
 func TestASumThatCouldOverflowIsTheEngines(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	// The engine adds in the order of the labels, in which the values cancel before they can overflow.
 	for i := range 100 {
 		f.Write(minutely(labels.FromStrings("__name__", "huge", "i", fmt.Sprintf("%02d", i)), float64(1-i%2*2)*1e308))
@@ -22,7 +23,7 @@ func TestASumThatCouldOverflowIsTheEngines(t *testing.T) {
 }
 
 func TestATieOfZerosIsTheEngines(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	// The engine keeps the first, which is the only one with its sign.
 	for i := range 100 {
 		zero := math.Copysign(0, float64(min(i, 1))-0.5)

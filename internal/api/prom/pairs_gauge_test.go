@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
@@ -14,7 +15,7 @@ import (
 func TestASwitchTakesNothingFromAGaugesChange(t *testing.T) {
 	const targets = 20
 	for _, inTurn := range []bool{false, true} {
-		f := newFixture(t, querytest.Options{}, Config{})
+		f := newFixture(t, querytest.Options{}, engine.Config{})
 		var batch rows.Batch
 		for id := range targets {
 			g := newTarget(1, id, 0)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
@@ -135,7 +136,7 @@ func (f *fixture) graph(query string) map[point]float64 {
 // withPairs writes targets with so many resets each, as the agents that a function chooses scrape them.
 func withPairs(t *testing.T, resets int, agents func(*target) []agent) *fixture {
 	const targets = 30
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	for id := range targets {
 		var batch rows.Batch
 		g := newTarget(*pairSeed, id, resets)

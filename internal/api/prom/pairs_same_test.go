@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
@@ -20,7 +21,7 @@ import (
 // scrapedBy has the same rows from each agent: of the counter x, the histogram h and the gauge histogram g, with
 // resets, markers and a long silence. Only the first agent has the series with the id "lone".
 func scrapedBy(t *testing.T, agents ...string) *fixture {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	var batch rows.Batch
 	for i, id := range []string{"pair", "lone"} {
 		for _, agent := range agents[:max(len(agents)-i, 1)] {
@@ -110,7 +111,7 @@ func TestAPairWarnsOfAResetAfterAWindowsFirstRow(t *testing.T) {
 
 func TestAPairDoesNotWarnOfAResetBetweenSteps(t *testing.T) {
 	ask := func(agents ...string) string {
-		f, batch := newFixture(t, querytest.Options{}, Config{}), new(rows.Batch)
+		f, batch := newFixture(t, querytest.Options{}, engine.Config{}), new(rows.Batch)
 		for pod, restart := range map[string]int64{"restarts": 9, "stays": math.MaxInt64} {
 			for _, agent := range agents {
 				for scrape := range int64(20) {

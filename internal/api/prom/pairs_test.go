@@ -1,99 +1,25 @@
 package prom
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"net/http"
-	"runtime"
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pushdown"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
-
-// splitMetric gives the two halves of a metric to different shards.
-func splitMetric(cluster *querytest.Cluster, metric string) {
-	members, cut := cluster.Nodes[:quorum.Replicas], rows.MetricRange("t", metric).Split(2)[1].First
-	cluster.Publish(cluster.Nodes, querytest.Record(extent.Range{Last: cut.Prev()}, members...),
-		querytest.Record(extent.Range{First: cut, Last: extent.All.Last}, members...))
-}
-
-// fromAgent returns a batch's rows as an agent would send them for a series.
-func fromAgent(batch *rows.Batch, series *rows.Series, agent string) *rows.Batch {
-	set := labels.NewBuilder(rows.DecodeLabels(series.Labels)).Set(pairs.DefaultLabel, agent).Labels()
-	batch.Series = slices.Repeat([]*rows.Series{rows.NewSeries("t", rows.EncodeLabels(set))}, len(batch.Series))
-	return batch
-}
-
-// TestPushdownOfTwinsAgreesWithTheEngine has twins together in one metric, and in two shards in the other.
-// Often the first day is with a keeper, or a page is too short for all of them.
-func TestPushdownOfTwinsAgreesWithTheEngine(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		cluster := querytest.New(t, sched.Real, querytest.Options{BlockBytes: 256, PageRows: pick[int64](t, "page", 0, 0, 10)})
-		defer cluster.Close()
-		splitMetric(cluster, pick(t, "split", "a_total", "b"))
-		members, keeper, shelved := cluster.Nodes[:quorum.Replicas], cluster.Nodes[3], rapid.Bool().Draw(t, "shelved")
-		for range rapid.IntRange(1, 10).Draw(t, "targets") {
-			target := drawSeries(t).Series[0]
-			for range rapid.IntRange(1, 3).Draw(t, "agents") {
-				writes := cluster.Write(fromAgent(drawSeries(t), target, pick(t, "agent", "a", "b", "c", "")), members...)
-				if shelved {
-					keeper.Commit(slices.DeleteFunc(writes, func(w rows.Write) bool { return w.Day > 0 }))
-				}
-			}
-		}
-		if shelved {
-			cluster.Shelve(cluster.Nodes, 1, querytest.Shelf(extent.All, keeper))
-			for _, n := range members {
-				n.Drop(extent.All, 1)
-			}
-		}
-
-		api := New(Config{Reader: pick(t, "through", cluster.Nodes...).Reader})
-		for range 20 {
-			text, start := drawQuery(t), time.Unix(int64(midnight+rapid.IntRange(-900, 900).Draw(t, "start")), 0)
-			step := pick(t, "step", 15*time.Second, 0, time.Minute, 7001*time.Millisecond, 10*time.Minute)
-			run := func(exec func(*call, promql.Query) *promql.Result) *promql.Result {
-				c := &call{
-					reader: api.cfg.Reader, tenant: "t", budget: api.usage.newBudget("t", Limits{}),
-					shares: api.cfg.Shares, replicaLabel: pairs.DefaultLabel,
-				}
-				defer c.release()
-				engine := api.engine(DefaultMaxSamples)
-				q, err := engine.NewInstantQuery(t.Context(), c, nil, text, start)
-				if step > 0 {
-					q, err = engine.NewRangeQuery(t.Context(), c, nil, text, start, start.Add(30*step), step)
-				}
-				require.NoError(t, err)
-				return exec(c, q)
-			}
-			want := run(func(c *call, q promql.Query) *promql.Result {
-				c.study(q.Statement().(*parser.EvalStmt))
-				return c.runEngine(context.Background(), q)
-			})
-			got := run(func(c *call, q promql.Query) *promql.Result { return c.exec(context.Background(), q) })
-			requireSameResult(t, text, want, got)
-		}
-	})
-}
 
 // writePairs writes 20 pairs of x, which count minutes. Agent a dies after 3 rows.
 func (f *fixture) writePairs(label string) {
@@ -113,22 +39,22 @@ func TestAReplicaEvaluatesTwinsOnlyIfItHasThemAll(t *testing.T) {
 	plan := &pushdown.Plan{Step: 1, Steps: 2, Window: 1, ReplicaLabel: pairs.DefaultLabel}
 	rollUp := func(f *fixture, plan *pushdown.Plan) error {
 		req := query.Request{Tenant: "t", Matchers: []*labels.Matcher{{Name: rows.MetricName, Value: "x"}}}
-		_, _, err := f.api.cfg.Reader.Rollup(t.Context(), req, plan)
+		_, _, err := f.cfg.Reader.Rollup(t.Context(), req, plan)
 		return err
 	}
-	whole := newFixture(t, querytest.Options{}, Config{})
+	whole := newFixture(t, querytest.Options{}, engine.Config{})
 	whole.writePairs(pairs.DefaultLabel)
 	require.NoError(t, rollUp(whole, plan))
 	require.ErrorIs(t, rollUp(whole, plan.Slice(0, 1)), pushdown.ErrPaired)
 
-	split := newFixture(t, querytest.Options{}, Config{})
-	splitMetric(split.Cluster, "x")
+	split := newFixture(t, querytest.Options{}, engine.Config{})
+	querytest.SplitMetric(split.Cluster, "x")
 	split.writePairs(pairs.DefaultLabel)
 	require.ErrorIs(t, rollUp(split, plan), pushdown.ErrPaired)
 	split.answers("query?query=sum(count_over_time(x[1h]))&time=300", `"120"`)
 
 	// Only the first page has a series with the label. Its twin, which lacks it, is on the last.
-	paged := newFixture(t, querytest.Options{PageRows: 100}, Config{})
+	paged := newFixture(t, querytest.Options{PageRows: 100}, engine.Config{})
 	var plain, labelled []*rows.Series
 	for pod := range 50 {
 		batch := minutely(labels.FromStrings("__name__", "x", "pod", fmt.Sprint(pod)), 1)
@@ -137,14 +63,14 @@ func TestAReplicaEvaluatesTwinsOnlyIfItHasThemAll(t *testing.T) {
 	}
 	last := slices.MaxFunc(plain, rows.Compare)
 	for agent := range 1000 {
-		labelled = append(labelled, fromAgent(minutely(labels.EmptyLabels(), 1), last, fmt.Sprint(agent)).Series[0])
+		labelled = append(labelled, querytest.FromAgent(minutely(labels.EmptyLabels(), 1), last, fmt.Sprint(agent)).Series[0])
 	}
 	paged.Write(minutely(rows.DecodeLabels(slices.MinFunc(labelled, rows.Compare).Labels), 1))
 	paged.answers("query?query=sum(x)&time=0", `"50"`)
 }
 
 func TestTwinsCountOnceUnlessToldOtherwise(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	f.writePairs(pairs.DefaultLabel)
 	for request, part := range map[string]string{
 		`query?time=300&query=sum(x)`:                             `"100"`,
@@ -165,7 +91,7 @@ func TestTwinsCountOnceUnlessToldOtherwise(t *testing.T) {
 	}
 	f.fails("query?query=x&dedup=maybe", http.StatusBadRequest, "dedup")
 
-	f = newFixture(t, querytest.Options{}, limited(Limits{ReplicaLabel: "prometheus_replica", SeparateReplicas: true}))
+	f = newFixture(t, querytest.Options{}, limited(engine.Limits{ReplicaLabel: "prometheus_replica", SeparateReplicas: true}))
 	f.writePairs("prometheus_replica")
 	f.answers("query?time=300&query=sum(x)", `"140"`)
 	f.answers("query?time=300&query=sum(x)&dedup=true", `"100"`)
@@ -173,51 +99,22 @@ func TestTwinsCountOnceUnlessToldOtherwise(t *testing.T) {
 
 // Agent b's clock is 100 s ahead, so its first histogram after a's death is behind a's last.
 func TestASwitchBetweenHistogramsIsNoReset(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	for agent, scrapes := range map[string]struct{ count, ahead int64 }{"a": {5, 0}, "b": {10, 100_000}} {
 		batch, series := &rows.Batch{}, rows.NewSeries("t", rows.EncodeLabels(labels.FromStrings("__name__", "h")))
 		for i := range scrapes.count {
 			extra := rows.Extra{Histogram: &histogram.Histogram{Count: uint64(i + 1), ZeroCount: uint64(i + 1), Sum: math.Pi}}
 			batch.Add(series, i*60_000+scrapes.ahead, extra.Value(), rows.EncodeExtra(extra))
 		}
-		f.Write(fromAgent(batch, series, agent))
+		f.Write(querytest.FromAgent(batch, series, agent))
 	}
 	f.answers("query?time=650&query=resets(h[1h])", `[{"metric":{},"value":[650,"0"]}]`)
 	f.answers("query?time=650&query=histogram_count(sum(h))", `[650,"10"]`)
 }
 
-func TestOnlyOnePairIsHeldDecodedAtATime(t *testing.T) {
-	const budget = 32 << 20
-	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget})
-	for late, agent := range []string{"a", "b"} {
-		batch, series := &rows.Batch{}, rows.NewSeries("t", rows.EncodeLabels(labels.FromStrings("__name__", "h")))
-		for n := range int64(1000) {
-			h := &histogram.Histogram{Count: uint64(200 * n), PositiveSpans: []histogram.Span{{Length: 200}}, PositiveBuckets: make([]int64, 200)}
-			if h.PositiveBuckets[0] = n; int(n)%100 != 5+50*late {
-				batch.Add(series, n*60_000, 0, rows.EncodeExtra(rows.Extra{Histogram: h}))
-			}
-		}
-		f.Write(fromAgent(batch, series, agent))
-	}
-	c := &call{
-		reader: f.api.cfg.Reader, tenant: "t", budget: f.api.usage.newBudget("t", Limits{}),
-		shares: f.api.cfg.Shares, replicaLabel: pairs.DefaultLabel,
-	}
-	defer c.release()
-	text, before := strings.Repeat("histogram_count(increase(h[1d]))+", 40)+"0", liveHeap()
-	q, err := f.api.engine(DefaultMaxSamples).NewInstantQuery(t.Context(), c, nil, text, time.Unix(60_000, 0))
-	require.NoError(t, err)
-	defer q.Close()
-	require.NoError(t, c.exec(t.Context(), q).Err)
-	// Whatever each selector has kept is still held, until the answer is sent.
-	grown := liveHeap() - before
-	require.Less(t, grown, int64(2*budget))
-	runtime.KeepAlive(c)
-}
-
 // Release 0.6 joins twins by another rule. Its plans lack MayJoin, and its replicas join none that is Sliced.
 func TestTwinsAreNeverJoinedForAnotherRelease(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	written := f.Write(minutely(labels.FromStrings("__name__", "x", pairs.DefaultLabel, "a"), 1))[0]
 	want := extent.ByDay{}.With(written.Day, extent.OfWrite(extent.All, written.ID))
 	plan := &pushdown.Plan{Step: 1, Steps: 2, Window: 1, ReplicaLabel: pairs.DefaultLabel}
@@ -232,7 +129,7 @@ func TestTwinsAreNeverJoinedForAnotherRelease(t *testing.T) {
 }
 
 func TestAShortTimeThatNoTwinSawIsWarnedOf(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	f.Write(minutely(labels.FromStrings("__name__", "x_total", pairs.DefaultLabel, "a"), 5, 5, 5))
 	later := minutely(labels.FromStrings("__name__", "x_total", pairs.DefaultLabel, "b"), 9, 9, 9)
 	for i := range later.Times {
@@ -246,9 +143,9 @@ func TestAShortTimeThatNoTwinSawIsWarnedOf(t *testing.T) {
 
 func TestALongTimeThatNoTwinSawIsWarnedOf(t *testing.T) {
 	for _, split := range []bool{false, true} {
-		f := newFixture(t, querytest.Options{}, Config{})
+		f := newFixture(t, querytest.Options{}, engine.Config{})
 		if split {
-			splitMetric(f.Cluster, "x_total")
+			querytest.SplitMetric(f.Cluster, "x_total")
 		}
 		for pod := range 20 {
 			for agent, from := range map[string]int64{"a": 0, "b": 10} {

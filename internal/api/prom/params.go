@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 )
 
 // maxSeconds bounds a time either side of 1970, so that sums of milliseconds cannot overflow.
@@ -142,7 +145,7 @@ type lookup struct {
 	limit      int
 }
 
-func (a *API) parseLookup(c *call, matchRequired bool) (lookup, error) {
+func (a *API) parseLookup(ctx context.Context, c *call, matchRequired bool) (lookup, error) {
 	r := c.r
 	start, errStart := param(r, "start", earliest, parseLookupStart)
 	end, errEnd := param(r, "end", latest, parseLookupTime)
@@ -154,8 +157,8 @@ func (a *API) parseLookup(c *call, matchRequired bool) (lookup, error) {
 		return lookup{}, errBackwards
 	}
 	var selectors [][]*labels.Matcher
-	if err := c.inTurn(c.attempt, func() (err error) {
-		if selectors, err = a.options.Parser.ParseMetricSelectors(listParam(r.Form, "match")); err != nil {
+	if err := c.InTurn(ctx, func() (err error) {
+		if selectors, err = engine.Parser.ParseMetricSelectors(listParam(r.Form, "match")); err != nil {
 			return badParam("match[]", err)
 		}
 		return nil
@@ -173,5 +176,5 @@ func (a *API) parseLookup(c *call, matchRequired bool) (lookup, error) {
 		}
 		selectors = [][]*labels.Matcher{nil}
 	}
-	return lookup{selectors: c.filters.narrow(selectors...), minT: start.UnixMilli(), maxT: end.UnixMilli(), limit: limit}, nil
+	return lookup{selectors: c.Filters().Narrow(selectors...), minT: start.UnixMilli(), maxT: end.UnixMilli(), limit: limit}, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
@@ -22,7 +23,7 @@ func TestFiltersHideOtherSeriesFromEveryCall(t *testing.T) {
 			f.Write(minutely(labels.FromStrings("__name__", "of_"+team, "team", team), 1))
 		}
 	}
-	all := newFixture(t, querytest.Options{}, Config{})
+	all := newFixture(t, querytest.Options{}, engine.Config{})
 	write(all, "a", "b", "c")
 	for filter, teams := range map[string][]string{
 		`extra_label=team=a`:                                     {"a"},
@@ -32,7 +33,7 @@ func TestFiltersHideOtherSeriesFromEveryCall(t *testing.T) {
 		`extra_label=team=a&extra_filters[]={team="b"}`:          nil,
 		`extra_filters[]={__name__="other"}`:                     nil,
 	} {
-		only := newFixture(t, querytest.Options{}, Config{})
+		only := newFixture(t, querytest.Options{}, engine.Config{})
 		write(only, teams...)
 		for _, request := range []string{
 			"query?time=120&query=up", "query?time=120&query=sum(rate(up[5m]))", "query?time=120&query=sum(up @ 60)",
@@ -56,7 +57,7 @@ func TestFiltersHideOtherSeriesFromEveryCall(t *testing.T) {
 }
 
 func TestParametersAreObeyedOrRefused(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	f.writeSample()
 	var form bytes.Buffer
 	fields := multipart.NewWriter(&form)
@@ -83,7 +84,7 @@ func TestParametersAreObeyedOrRefused(t *testing.T) {
 }
 
 func TestLookupsTakeMilliseconds(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	batch := minutely(labels.FromStrings("__name__", "x"), 1, 2, 3)
 	for i := range batch.Times {
 		batch.Times[i] += 1_800_000_000_000

@@ -15,11 +15,12 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
 func TestAnOperatorIsChargedOnlyForTheSumsThatItRepeats(t *testing.T) {
-	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: 16 << 20}), new(rows.Batch)
+	f, batch := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 16 << 20}), new(rows.Batch)
 	for i := range 1000 {
 		h := &histogram.Histogram{Schema: 8, Count: 10, PositiveSpans: []histogram.Span{{Offset: int32(10 * i), Length: 10}}, PositiveBuckets: make([]int64, 10)}
 		h.PositiveBuckets[0] = 1
@@ -62,7 +63,7 @@ func TestAnOperatorIsChargedOnlyForTheSumsThatItRepeats(t *testing.T) {
 
 // The pods have scales of their own, so a job's sum has 100 buckets and its bound thousands. One job is away for a while, and one restarts.
 func TestAJoinIsChargedForTheSizeThatItsSumsHave(t *testing.T) {
-	whole, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 30}), new(rows.Batch)
+	whole, batch := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 8 << 30}), new(rows.Batch)
 	for i := range 600 {
 		schema, job := int32(3+i/4%6), i%4
 		own := []string{"job", strconv.Itoa(job), "pod", strconv.Itoa(i)}
@@ -82,8 +83,8 @@ func TestAJoinIsChargedForTheSizeThatItsSumsHave(t *testing.T) {
 		}
 	}
 	whole.Write(batch)
-	small := newFixture(t, querytest.Options{}, Config{MemoryBytes: 16 << 20})
-	small.api.cfg.Reader = whole.api.cfg.Reader
+	small := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 16 << 20})
+	small.readFrom(whole)
 	pieces := regexp.MustCompile(`,?\{"metric"|\]\}(,"infos"|,"warnings"|\}\n?$)`) // the engine gives series in any order
 	for _, query := range []string{
 		"sum by(job)(weight * on(job) group_left sum by(job)(sum_over_time(h[90s])))",
@@ -117,7 +118,7 @@ func flat(first, buckets int) string {
 
 // The sums of 15 steps are computed one step at a time, and those of 24 three at a time. The subquery begins at one of those steps.
 func TestSumsThatAreComputedFirstDoNotMoveAnAt(t *testing.T) {
-	whole, batch := newFixture(t, querytest.Options{}, Config{}), new(rows.Batch)
+	whole, batch := newFixture(t, querytest.Options{}, engine.Config{}), new(rows.Batch)
 	for i := range 160 {
 		own := []string{"job", strconv.Itoa(i % 20), "pod", strconv.Itoa(i)}
 		if i < 40 {
@@ -127,8 +128,8 @@ func TestSumsThatAreComputedFirstDoNotMoveAnAt(t *testing.T) {
 	}
 	whole.Write(batch)
 	whole.Write(minutely(labels.FromStrings("__name__", "load"), 1, 2, 4))
-	small := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
-	small.api.cfg.Reader = whole.api.cfg.Reader
+	small := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 8 << 20})
+	small.readFrom(whole)
 	for _, steps := range []int{15, 24} {
 		for first := 3; first <= 5; first++ {
 			request := fmt.Sprintf("query_range?lookback_delta=1h&start=60&end=%d&step=60&query=count("+
@@ -143,7 +144,7 @@ func TestSumsThatAreComputedFirstDoNotMoveAnAt(t *testing.T) {
 }
 
 func TestAJoinIsChargedForTheSeriesThatASubqueryMakes(t *testing.T) {
-	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20}), new(rows.Batch)
+	f, batch := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 8 << 20}), new(rows.Batch)
 	batch.Add(rows.NewSeries("t", rowstest.Labels("h")), 200_000, 0, flat(0, 10_000))
 	batch.Add(rows.NewSeries("t", rowstest.Labels("up")), 0, math.Float64bits(1), "")
 	for i := range 200 {
@@ -169,7 +170,7 @@ func TestAJoinIsChargedForTheSeriesThatASubqueryMakes(t *testing.T) {
 
 func TestAJoinIsChargedForSumsWhoseTypeAndUnitAreDropped(t *testing.T) {
 	for _, label := range []string{"__type__", "__unit__"} {
-		f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20}), new(rows.Batch)
+		f, batch := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 8 << 20}), new(rows.Batch)
 		for i := range 500 {
 			batch.Add(rows.NewSeries("t", rowstest.Labels("h", label, "a", "pod", strconv.Itoa(i))), 0, 0, flat(10*i, 10))
 			batch.Add(rows.NewSeries("t", rowstest.Labels("up", label, "b", "pod", strconv.Itoa(i))), 0, math.Float64bits(1), "")
@@ -187,7 +188,7 @@ func TestAWindowOverAJoinIsChargedForAllTheSeriesThatItTakesFrom(t *testing.T) {
 
 func testWindowOverAJoin(t *testing.T) {
 	const budget = 16 << 20
-	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget}), new(rows.Batch)
+	f, batch := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: budget}), new(rows.Batch)
 	for i := range 60 {
 		batch.Add(rows.NewSeries("t", rowstest.Labels("h", "pod", strconv.Itoa(i))), int64(i)*1000, 0, flat(40*i, 40))
 	}
@@ -207,7 +208,7 @@ func TestAWindowOverAOneToOneJoinIsChargedForAllTheSeriesThatItTakesFrom(t *test
 
 func testWindowOverAOneToOneJoin(t *testing.T) {
 	const budget = 16 << 20
-	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget}), new(rows.Batch)
+	f, batch := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: budget}), new(rows.Batch)
 	for job := range 20 {
 		batch.Add(rows.NewSeries("t", rowstest.Labels("weight", "job", strconv.Itoa(job))), 0, 0, "")
 		for i := range 60 {

@@ -44,32 +44,33 @@ func (c *call) respond(data any) error {
 // respondWith is respond for an answer that takes so many bytes of memory until it has been sent.
 func (c *call) respondWith(bytes int64, writeData func(*jsoniter.Stream)) error {
 	if bytes >= largeAnswerBytes/2 { // it grows as it is printed
-		if err := c.hold(bytes + min(2*bytes, sendBytes)); err != nil {
+		if err := c.Hold(bytes + min(2*bytes, sendBytes)); err != nil {
 			return err
 		}
 		if err := c.beginSending(); err != nil {
 			return err
 		}
-		_ = c.turn.Begin(c.r.Context()) // fails only if the client has gone
-		defer c.turn.End()
+		_ = c.Turn().Begin(c.r.Context()) // fails only if the client has gone
+		defer c.Turn().End()
 	}
 	c.w.Header().Set("Content-Type", "application/json")
 	body := &countingWriter{Writer: c.w}
 	out := codec.BorrowStream(body)
 	defer codec.ReturnStream(out)
 	out.WriteRaw(`{"status":"success",`)
-	if !c.gaps.IsEmpty() {
+	if !c.Gaps().IsEmpty() {
 		out.WriteRaw(`"isPartial":true,`)
 	}
 	out.WriteRaw(`"data":`)
 	writeData(out)
-	if warnings := slices.Concat(c.gaps.Strings(), c.warnings); len(warnings) > 0 {
+	warnings, infos := c.Notes()
+	if len(warnings) > 0 {
 		out.WriteRaw(`,"warnings":`)
 		out.WriteVal(warnings)
 	}
-	if len(c.infos) > 0 {
+	if len(infos) > 0 {
 		out.WriteRaw(`,"infos":`)
-		out.WriteVal(c.infos)
+		out.WriteVal(infos)
 	}
 	out.WriteRaw("}")
 	if body.bytes == 0 { // without chunks, a short answer takes one system call less
@@ -82,7 +83,7 @@ func (c *call) respondWith(bytes int64, writeData func(*jsoniter.Stream)) error 
 // truncate applies a request's limit, of which zero is none.
 func truncate[S ~[]E, E any](c *call, list S, limit int) S {
 	if limit > 0 && len(list) > limit {
-		c.warnings = append(c.warnings, "results truncated due to limit")
+		c.Warn("results truncated due to limit")
 		return list[:limit]
 	}
 	return list
@@ -135,9 +136,9 @@ func (c *call) writeMatrix(out *jsoniter.Stream, matrix promql.Matrix) {
 	separator := "["
 	for batch := range slices.Chunk(runs, 2*runWidth) {
 		encoded := make([]*jsoniter.Stream, len(batch))
-		resume := c.turn.Pause(c.r.Context())
-		_ = sched.Each(catching, len(batch), runWidth, func(i int) error {
-			turn := c.shares.Turn(c.tenant)
+		resume := c.Turn().Pause(c.r.Context())
+		_ = sched.Each(sched.Catching(sched.Real), len(batch), runWidth, func(i int) error {
+			turn := c.NewTurn()
 			_ = turn.Begin(c.r.Context()) // fails only if the client has gone
 			defer turn.End()
 			encoded[i] = codec.BorrowStream(nil)

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -22,10 +21,10 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
-	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
 )
 
 // Each of these has an answer of megabytes from a tenant's wide rows.
@@ -79,7 +78,7 @@ func TestStalledClientsKeepToTheMemoryAndHoldUpNoOtherTenant(t *testing.T) {
 		t.Run(request, func(t *testing.T) {
 			const memory, clients = 32 << 20, 30
 			// With one processor, a turn or a place that was kept while waiting for a client would stop the next one.
-			f := newFixture(t, querytest.Options{}, Config{MemoryBytes: memory, Shares: pace.NewShares(sched.Real, 1)})
+			f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: memory, Shares: pace.NewShares(sched.Real, 1)})
 			f.writeWide("slow")
 			f.writeWide("t")
 			_, whole := f.ask(request)
@@ -96,15 +95,9 @@ func TestStalledClientsKeepToTheMemoryAndHoldUpNoOtherTenant(t *testing.T) {
 					f.serve(ctx, w, "slow", request, "")
 				})
 			}
-			require.Eventually(t, func() bool {
-				u := f.api.usage
-				u.mu.Lock()
-				defer u.mu.Unlock()
-				queued := slices.DeleteFunc(slices.Clone(u.heavy), func(b *budget) bool { return b.state != attemptQueued })
-				return len(waiting)+len(queued) == clients && queued[0] != u.heavy[0] && u.bytes+queued[0].needs > memory
-			}, time.Minute, time.Millisecond)
+			require.Eventually(t, func() bool { return len(waiting)+f.api.engine.Waiting() == clients }, time.Minute, time.Millisecond)
 			require.Less(t, len(waiting), clients/2)
-			require.GreaterOrEqual(t, f.api.usage.spare(), int64(-memory/4), "only the oldest may go past it")
+			require.GreaterOrEqual(t, f.api.engine.Spare(), int64(-memory/4), "only the oldest may go past it")
 			require.Empty(t, broken, "a tenant's own queries wait for its answers")
 
 			_, beside := f.ask(request)
@@ -112,51 +105,15 @@ func TestStalledClientsKeepToTheMemoryAndHoldUpNoOtherTenant(t *testing.T) {
 			require.Equal(t, http.ErrAbortHandler, <-broken)
 			hangUp()
 			serving.Wait()
-			require.Eventually(t, func() bool { return f.api.usage.spare() == memory }, time.Minute, time.Millisecond)
+			require.Eventually(t, func() bool { return f.api.engine.Spare() == memory }, time.Minute, time.Millisecond)
 		})
 	}
 }
 
-func TestTheTenantThatHoldsTheMostGivesWay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q := admitted(t, 4)
-		q[3].owner = "other"
-		for _, b := range q[:3] {
-			require.NoError(t, b.charge(mebibytes(300)))
-		}
-		go func() { assert.NoError(t, q[3].charge(mebibytes(200))) }()
-		synctest.Wait()
-		require.Equal(t, []bool{false, false, true, false}, []bool{q[0].hasGivenWay(), q[1].hasGivenWay(), q[2].hasGivenWay(), q[3].hasGivenWay()})
-		q[2].release()
-	})
-}
-
-func TestAHeavyTenantsQueriesWaitAndAreThenRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		shares := pace.NewShares(schedtest.InBubble(), 2)
-		a := New(Config{Shares: shares})
-		begin := func(owner string) error {
-			c, err := a.callFor(nil, httptest.NewRequestWithContext(tenant.With(t.Context(), owner), http.MethodGet, "/", nil))
-			require.NoError(t, err)
-			_, err = c.begin()
-			return err
-		}
-		turn := shares.Turn("heavy")
-		require.NoError(t, turn.Begin(t.Context()))
-		turn.Spend(t.Context(), time.Hour, nil)
-		for range 100 {
-			require.NoError(t, begin("heavy"), "it is alone")
-		}
-		require.NoError(t, begin("light"))
-		began := time.Now()
-		require.Equal(t, http.StatusTooManyRequests, classify(begin("heavy")).status)
-		require.Equal(t, maxPlaceWait, time.Since(began))
-	})
-}
-
 func TestAnExportsPagesFollowItsClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := pager{call: &call{budget: admitted(t, 1)[0]}, rows: firstPageRows, sized: time.Now()}
+		e := engine.New(engine.Config{MemoryBytes: 1 << 30})
+		p := pager{call: &call{Call: e.NewCall(t.Context(), "t")}, engine: e, rows: firstPageRows, sized: time.Now()}
 		read := func(pause time.Duration) int64 {
 			require.NoError(t, p.charge(query.Cost{Bytes: p.rows * rowBytes}))
 			time.Sleep(pause)
@@ -169,7 +126,7 @@ func TestAnExportsPagesFollowItsClient(t *testing.T) {
 }
 
 func TestOnlyLargeAnswersAreCompressed(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	f.writeWide("t")
 	for request, large := range map[string]bool{wideExport: true, wideQuery: true, "query?query=x&time=60": false, "query?query=(": false} {
 		plain, packed := httptest.NewRecorder(), httptest.NewRecorder()
@@ -190,7 +147,7 @@ func TestOnlyLargeAnswersAreCompressed(t *testing.T) {
 }
 
 func TestACompressedExportThatIsCutDoesNotDecode(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	f.writeWide("t")
 	w := &cutRecorder{ResponseRecorder: httptest.NewRecorder()}
 	f.serve(t.Context(), w, "t", wideExport, "gzip")
@@ -209,4 +166,30 @@ func gunzip(packed []byte) ([]byte, error) {
 		return nil, err
 	}
 	return io.ReadAll(text)
+}
+
+func TestHeavyQueriesThatEachFitAloneAreAllAnswered(t *testing.T) {
+	const crowd, request = 6, "query?query=quantile_over_time(0.5, m[1h])&time=1000"
+	f := newFixture(t, querytest.Options{PageRows: 2000}, engine.Config{MemoryBytes: 500 << 10})
+	f.grid(20, 1000) // 320 kB
+	_, alone := f.ask(request)
+	require.Contains(t, alone, "success")
+
+	// An older query holds most of the memory until each of the crowd has given way.
+	hog := f.api.engine.NewCall(t.Context(), "t")
+	_, err := hog.Begin()
+	require.NoError(t, err)
+	require.NoError(t, hog.Hold(400<<10))
+	f.fails(request+"&timeout=50ms", http.StatusServiceUnavailable, "timed out")
+	before := f.counter("stemma_query_queued_total")
+	var asking sync.WaitGroup
+	for range crowd {
+		asking.Go(func() {
+			_, body := f.ask(request)
+			assert.Equal(t, alone, body)
+		})
+	}
+	require.Eventually(t, func() bool { return f.counter("stemma_query_queued_total")-before >= crowd }, time.Minute, time.Millisecond)
+	hog.Finish()
+	asking.Wait()
 }

@@ -20,7 +20,7 @@ func (a *API) buildInfo(c *call) error {
 	return c.respond(map[string]string{
 		"application": "Stemma",
 		"version":     prometheusVersion,
-		"revision":    a.cfg.Version,
+		"revision":    a.version,
 		"branch":      "",
 		"buildUser":   "",
 		"buildDate":   "",

@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/api/jsonl"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
@@ -28,7 +29,7 @@ func (r *cutRecorder) Write(p []byte) (int, error) {
 
 func TestOnlyTheLastWriteOfAnExportEndsALine(t *testing.T) {
 	const pods = 40
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	for pod := range pods {
 		f.Write(minutely(labels.FromStrings("__name__", "x", "pod", fmt.Sprint(pod)), make([]float64, 10_000)...))
 	}

@@ -6,9 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
-	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -24,6 +22,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
 	"github.com/corvane-telemetry/stemma/internal/lab/known"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
@@ -41,23 +40,16 @@ func (f *fixture) histograms(series, count int) {
 	f.Write(batch)
 }
 
-func liveHeap() int64 {
-	runtime.GC()
-	marked := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(marked)
-	return int64(marked[0].Value.Uint64())
-}
-
 // liveGrowth returns the most that the live heap grew while a function ran.
 func liveGrowth(during func()) int64 {
 	// What is allocated during a collection counts as live. This keeps that small, however slowly the collector's own threads run.
 	defer debug.SetGCPercent(debug.SetGCPercent(5))
 	var done atomic.Bool
-	before, most := liveHeap(), make(chan int64)
+	before, most := querytest.LiveHeap(), make(chan int64)
 	go func() {
 		peak := before
 		for !done.Load() {
-			peak = max(peak, liveHeap())
+			peak = max(peak, querytest.LiveHeap())
 			time.Sleep(5 * time.Millisecond)
 		}
 		most <- peak
@@ -84,7 +76,7 @@ func withExactHeap(t *testing.T, test func(*testing.T)) {
 
 func TestALargeQueryIsEvaluatedInStretches(t *testing.T) {
 	const budget = 8 << 20
-	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget})
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: budget})
 	f.histograms(20, 100)
 	f.grid(1200, 2)
 	for _, query := range []string{
@@ -101,8 +93,8 @@ func TestALargeQueryIsEvaluatedInStretches(t *testing.T) {
 
 func TestStretchesGiveTheSameAnswer(t *testing.T) {
 	whole := withPairs(t, 3, func(g *target) []agent { return []agent{{name: "a", away: g.outages()[0]}, {name: "b"}} })
-	small := newFixture(t, querytest.Options{}, Config{MemoryBytes: 3 << 20})
-	small.api.cfg.Reader = whole.api.cfg.Reader
+	small := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 3 << 20})
+	small.readFrom(whole)
 	for _, query := range []string{
 		"max(x*2-x/3)", "max(rate(x[5m])-x @ end())", "min(max_over_time(rate(x[1m])[5m:20s])*time())", `count(count_values("v",x))`,
 		`count by (odd, zone) (count_values by (odd, region, zone) ("build",label_replace(label_replace(x*0,"odd","y","id",".*[13579]"),"zone","z","id","1.*")))`,
@@ -117,7 +109,7 @@ func TestStretchesGiveTheSameAnswer(t *testing.T) {
 }
 
 func TestStretchesDoNotMoveAnAt(t *testing.T) {
-	whole := newFixture(t, querytest.Options{}, Config{})
+	whole := newFixture(t, querytest.Options{}, engine.Config{})
 	for i := range 30 {
 		values := make([]float64, 50)
 		for j := range values {
@@ -125,8 +117,8 @@ func TestStretchesDoNotMoveAnAt(t *testing.T) {
 		}
 		whole.Write(minutely(labels.FromStrings("__name__", "x", "i", strconv.Itoa(i)), values...))
 	}
-	small := newFixture(t, querytest.Options{}, Config{MemoryBytes: 6 << 20})
-	small.api.cfg.Reader = whole.api.cfg.Reader
+	small := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 6 << 20})
+	small.readFrom(whole)
 	for _, operand := range []string{
 		"x offset 0.0005 @ 900", "rate(x[200.0005] @ 900)", "rate(x[5m:10s] offset 0.0005 @ 900)",
 		"max_over_time((x @ 900)[1m:8s] offset -59s)", "max_over_time((x @ 900)[1m:2s] @ 1610)", "max_over_time((x @ 900)[1m:2s] @ 884)",
@@ -140,7 +132,7 @@ func TestStretchesDoNotMoveAnAt(t *testing.T) {
 }
 
 func TestWhatAQueryWouldMakeIsChargedFirst(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 16 << 20})
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 16 << 20})
 	f.grid(300, 1)
 	for _, tenfold := range []string{`label_join(%s,"i",""` + strings.Repeat(`,"i"`, 10) + ")", `label_replace(%s,"i","` + strings.Repeat("$1", 10) + `","i","(.*)")`} {
 		query := fmt.Sprintf(tenfold, "m")
@@ -160,7 +152,7 @@ func TestWhatAQueryWouldMakeIsChargedFirst(t *testing.T) {
 }
 
 func TestFewValuesInASubqueryTakeLittleMemory(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 16 << 20})
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 16 << 20})
 	f.grid(30, 1500)
 	for _, operand := range []string{"m", "round(m*2)>=0", "max by (i) (last_over_time(m[5s]))", "count(m)"} {
 		f.answers(`query?time=1499&query=max_over_time(count(count_values("v",`+operand+`))[1400s:1s])`, `"1"`)
@@ -179,7 +171,7 @@ func (w *largestWrite) Write(p []byte) (int, error) {
 }
 
 func TestAnExportSendsALongSeriesAsItIsRendered(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	f.histograms(1, 25_000)
 	w := &largestWrite{ResponseRecorder: httptest.NewRecorder()}
 	f.api.ServeHTTP(w, httptest.NewRequestWithContext(tenant.With(t.Context(), "t"), http.MethodGet, "/api/v1/export?match[]=h", nil))
@@ -188,7 +180,7 @@ func TestAnExportSendsALongSeriesAsItIsRendered(t *testing.T) {
 }
 
 func TestALongSeriesDoesNotOutlastItsTimeout(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	f.grid(1, 200_000)
 	for _, window := range []string{"m[2d]", "m[2d:1s]"} {
 		began := time.Now()
@@ -198,7 +190,7 @@ func TestALongSeriesDoesNotOutlastItsTimeout(t *testing.T) {
 }
 
 func TestABugFailsOnlyItsRead(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	f.writeSample()
 	var broken atomic.Bool
 	f.Intercept = func(_ *querytest.Node, method string) error {
@@ -219,7 +211,7 @@ func TestASumOverTimeIsChargedForAllItsBuckets(t *testing.T) {
 
 func testSumOfManyBuckets(t *testing.T) {
 	const budget = 8 << 20
-	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget}), new(rows.Batch)
+	f, batch := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: budget}), new(rows.Batch)
 	for i := range 4 {
 		s := rows.NewSeries("t", rowstest.Labels("g", "i", strconv.Itoa(i)))
 		for n := range int32(40) {
@@ -242,7 +234,7 @@ func testSumOfManyBuckets(t *testing.T) {
 }
 
 func TestAnOperandThatIsTooLargeWholeGoesToTheEngine(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 4 << 20})
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 4 << 20})
 	f.grid(200, 100)
 	for _, query := range []string{"count(last_over_time(m[5m])>=0)", "count(topk(500,last_over_time(m[5m])))*count(m)/200"} {
 		f.answers("query_range?start=0&end=100&step=0.05&query="+query, `[100,"200"]`)
@@ -252,7 +244,7 @@ func TestAnOperandThatIsTooLargeWholeGoesToTheEngine(t *testing.T) {
 
 func TestAnOperandIsChargedForWhatIsKeptOfIt(t *testing.T) {
 	// The operand and the answer take 3.2 MB each, and the rows twice that.
-	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 7 << 20})
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 7 << 20})
 	f.grid(200, 2000)
 	f.answers("query_range?start=1&end=1999&step=2&query=count_over_time(m[2s])*8", `[1999,"16"]`)
 }
@@ -263,7 +255,7 @@ func TestASumOfSparseHistogramsIsChargedForAllItsBuckets(t *testing.T) {
 
 func testSumOfSparseHistograms(t *testing.T) {
 	const budget = 16 << 20
-	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: budget}), new(rows.Batch)
+	f, batch := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: budget}), new(rows.Batch)
 	for i := range int32(150) {
 		h := &histogram.Histogram{Schema: 8, Count: 20, PositiveSpans: []histogram.Span{{Offset: 20 * i, Length: 20}}, PositiveBuckets: make([]int64, 20)}
 		h.PositiveBuckets[0] = 1
@@ -292,7 +284,7 @@ func TestASubqueryIsChargedForTheHistogramsThatItsWindowsRepeat(t *testing.T) {
 }
 
 func testRepeatedHistogramsOfASubquery(t *testing.T) {
-	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: 16 << 20}), new(rows.Batch)
+	f, batch := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 16 << 20}), new(rows.Batch)
 	large := &histogram.Histogram{Schema: 8, Count: 3000, PositiveSpans: []histogram.Span{{Length: 3000}}, PositiveBuckets: make([]int64, 3000)}
 	large.PositiveBuckets[0] = 1
 	batch.Add(rows.NewSeries("t", rowstest.Labels("h", "life", "short")), 0, 0, rows.EncodeExtra(rows.Extra{Histogram: large}))
@@ -311,7 +303,7 @@ func testRepeatedHistogramsOfASubquery(t *testing.T) {
 }
 
 func TestASubqueryOverHistogramsThatComeAndGoIsAnswered(t *testing.T) {
-	f, batch := newFixture(t, querytest.Options{}, Config{MemoryBytes: 16 << 20}), new(rows.Batch)
+	f, batch := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 16 << 20}), new(rows.Batch)
 	add := func(pod int, buckets uint32, from, minutes int) {
 		h := &histogram.Histogram{Schema: 3, Count: uint64(buckets), PositiveSpans: []histogram.Span{{Length: buckets}}, PositiveBuckets: make([]int64, buckets)}
 		h.PositiveBuckets[0] = 1
@@ -341,11 +333,11 @@ func TestASubqueryOverHistogramsThatComeAndGoIsAnswered(t *testing.T) {
 // Both sides raise the warning in the first minute, and then only the left one does.
 func TestKnownAWarningCitesTheSamePlaceInStretches(t *testing.T) {
 	known.Fails(t, "stretches-move-a-warning", "the warning cites another place", func(t *testing.T) {
-		whole := newFixture(t, querytest.Options{}, Config{})
+		whole := newFixture(t, querytest.Options{}, engine.Config{})
 		whole.grid(100, 2)
 		whole.Write(minutely(labels.FromStrings("__name__", "early"), 1))
-		small := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
-		small.api.cfg.Reader = whole.api.cfg.Reader
+		small := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 8 << 20})
+		small.readFrom(whole)
 		ask := func(f *fixture) (values, place string) {
 			status, body := f.ask("query_range?start=0&end=3000&step=1&query=count(quantile_over_time(2, m[1d]) or quantile_over_time(2, early[1m]))")
 			require.Equal(t, http.StatusOK, status, body)

@@ -11,13 +11,14 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
 // answersWithin requires an answer for which the node stays near its budget. What is allocated during a collection counts as live.
 func (f *fixture) answersWithin(request, text string) {
 	grown := liveGrowth(func() { f.answers(request, text) })
-	require.Less(f.t, grown, 3*f.api.usage.maxBytes, request)
+	require.Less(f.t, grown, 3*f.cfg.MemoryBytes, request)
 }
 
 // churn writes series of a metric that each have one row, so many milliseconds apart. The label tells them apart.
@@ -30,7 +31,7 @@ func (f *fixture) churn(metric, label string, series, apart int64) {
 }
 
 func TestASubqueryIsChargedForThePointsThatItHas(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 16 << 20})
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 16 << 20})
 	f.grid(30, 1500)
 	f.churn("up", "pod", 1400, 1000)
 	for query, want := range map[string]string{
@@ -45,7 +46,7 @@ func TestASubqueryIsChargedForThePointsThatItHas(t *testing.T) {
 }
 
 func TestTheSeriesThatAJoinSplitsAreChargedFor(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 8 << 20})
 	f.grid(50, 600)
 	f.churn("info", "version", 200, 3000)
 	const info = "last_over_time(info[3s])"
@@ -64,14 +65,14 @@ func TestTheSeriesThatAJoinSplitsAreChargedFor(t *testing.T) {
 }
 
 func TestAGraphComputesItsLongSubqueryOnce(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 8 << 20})
 	f.grid(100, 2)
 	// One step takes over half of the memory. Were its subquery computed again for each, they would take minutes.
 	f.answers("query_range?timeout=30&lookback_delta=1d&start=3000&end=3100&step=0.01&query=last_over_time(count(m)[3000s:1s])", `[3100,"100"]`)
 }
 
 func TestAGraphComputesASubqueryThatFillsMostOfTheMemoryOnlyAFewTimes(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{MemoryBytes: 8 << 20})
+	f := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 8 << 20})
 	f.grid(100, 2)
 	// The bound on the first is exact, and that on the second beyond the memory. Step by step, either would time out.
 	for _, operand := range []string{"m", "(m>=0)"} {
@@ -81,8 +82,8 @@ func TestAGraphComputesASubqueryThatFillsMostOfTheMemoryOnlyAFewTimes(t *testing
 
 func TestASubqueryThatIsComputedFirstGivesTheSameAnswer(t *testing.T) {
 	whole := withPairs(t, 3, func(g *target) []agent { return []agent{{name: "a", away: g.outages()[0]}, {name: "b"}} })
-	small := newFixture(t, querytest.Options{}, Config{MemoryBytes: 4 << 20})
-	small.api.cfg.Reader = whole.api.cfg.Reader
+	small := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 4 << 20})
+	small.readFrom(whole)
 	pieces := regexp.MustCompile(`,?\{"metric"|\]\}(,"infos"|\}\n?$)`) // the engine gives series in any order
 	// This adds nothing, but its bound is far beyond the small node's memory.
 	const huge = ` unless count_values("v",x*(time()*0))`

@@ -11,13 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 func TestLongRegularExpressionsAreCharged(t *testing.T) {
-	small, large := newFixture(t, querytest.Options{}, Config{MemoryBytes: 4 << 20}), newFixture(t, querytest.Options{}, Config{MemoryBytes: 16 << 20})
+	small, large := newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 4 << 20}), newFixture(t, querytest.Options{}, engine.Config{MemoryBytes: 16 << 20})
 	large.writeSample()
 	selector := `up{job=~"` + strings.Repeat(`web.example.com|`, 6000) + `api"}`
 	for _, request := range []string{
@@ -29,17 +30,18 @@ func TestLongRegularExpressionsAreCharged(t *testing.T) {
 }
 
 func TestLongTextsAreBoundedWhileTheyWait(t *testing.T) {
-	node := newUsage(1<<20, nil)
+	node := engine.New(engine.Config{MemoryBytes: 1 << 20})
 	admit := func(tenant string, length int) (func(), error) {
 		// A chunked body, whose length nothing tells in advance.
 		r := httptest.NewRequest(http.MethodPost, "/", io.MultiReader(strings.NewReader(strings.Repeat("x", length))))
 		r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
-		text, err := node.admitText(tenant, r)
+		text, err := node.AdmitText(tenant, 0, r.Body)
+		r.Body = text
 		if err = cmp.Or(err, parseForm(httptest.NewRecorder(), r)); err != nil {
-			text.leave()
-			require.Equal(t, http.StatusTooManyRequests, classify(err).status)
+			text.Leave()
+			require.Equal(t, http.StatusTooManyRequests, engine.Classify(err).Status)
 		}
-		return text.leave, err
+		return text.Leave, err
 	}
 	leave, err := admit("flood", 200_000)
 	require.NoError(t, err)
@@ -62,7 +64,7 @@ func (stoppedClock) Uptime() time.Duration { return time.Hour }
 func TestLongSelectorsAreParsedInATurn(t *testing.T) {
 	shares := pace.NewShares(stoppedClock{sched.Real}, 1)
 	shares.Standing("other") // which makes it present
-	f := newFixture(t, querytest.Options{}, Config{Shares: shares})
+	f := newFixture(t, querytest.Options{}, engine.Config{Shares: shares})
 	requests, bad := []string{"series?match[]=", "labels?extra_filters[]=", "format_query?query="}, `up{job=~"`+strings.Repeat("w.b|", 2000)+`("}`
 	for range 1 + shares.Room() {
 		turn := shares.Turn("t")

@@ -9,11 +9,12 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
 func TestAStoredNaNThresholdFailsAQueryByName(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
+	f := newFixture(t, querytest.Options{}, engine.Config{})
 	var batch rows.Batch
 	for _, pod := range []string{"a", "b"} {
 		for i := range int64(4) {

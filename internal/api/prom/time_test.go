@@ -8,12 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
 func TestOnlyAQueryWithNoTimeNeedsTheClusters(t *testing.T) {
 	doubted := func() (time.Time, error) { return time.Unix(400, 0), errors.New("the time is in doubt") }
-	f := newFixture(t, querytest.Options{}, Config{Now: doubted})
+	f := newFixture(t, querytest.Options{}, engine.Config{Now: doubted})
 	status, body := f.ask("query?query=time()")
 	require.Equal(t, http.StatusServiceUnavailable, status)
 	require.Contains(t, body, "in doubt")

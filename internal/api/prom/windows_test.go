@@ -6,12 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
 )
 
 func TestOnlyWhatAQueryMustHoldCountsTowardItsLimit(t *testing.T) {
 	const sparse, dense = "query_range?start=0&end=5000&step=500&query=", "query_range?start=0&end=5000&step=100&query="
-	f := newFixture(t, querytest.Options{}, limited(Limits{MaxSamples: 1000}))
+	f := newFixture(t, querytest.Options{}, limited(engine.Limits{MaxSamples: 1000}))
 	f.grid(4, 5000)
 	for _, request := range []string{
 		sparse + "sum(rate(m[20s]))",

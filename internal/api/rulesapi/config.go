@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/api/limits"
-	"github.com/corvane-telemetry/stemma/internal/api/prom"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
@@ -187,7 +187,7 @@ func (s *server) post(w http.ResponseWriter, r *http.Request) error {
 			RulesPerGroup: int(cmp.Or(l.RulesPerGroup, DefaultRulesPerGroup)), MinInterval: time.Duration(l.MinRuleInterval),
 			CheckExpr: func(expr string) error {
 				turn.Yield(r.Context())
-				return cmp.Or(r.Context().Err(), prom.CheckQuery(expr))
+				return cmp.Or(r.Context().Err(), engine.CheckQuery(expr))
 			},
 		})
 		if err != nil {

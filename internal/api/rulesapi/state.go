@@ -16,6 +16,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/api/extralabel"
 	"github.com/corvane-telemetry/stemma/internal/api/prom"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/query/engine"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler"
 	"github.com/corvane-telemetry/stemma/internal/node/ruler/rulefile"
 )
@@ -124,7 +125,7 @@ func parseFilter(w http.ResponseWriter, r *http.Request) (f filter, err error) {
 	if kind := strings.ToLower(r.Form.Get("type")); kind != "" && kind != "alert" && kind != "record" {
 		return f, fmt.Errorf(`invalid parameter "type": %.60q is neither alert nor record`, kind)
 	}
-	if err := prom.CheckQuery(strings.Join(f.values("match"), " ")); err != nil {
+	if err := engine.CheckQuery(strings.Join(f.values("match"), " ")); err != nil {
 		return f, err
 	}
 	f.selectors, err = rulefile.Parser.ParseMetricSelectors(f.values("match"))

@@ -1,4 +1,4 @@
-package prom
+package engine
 
 import (
 	"context"
@@ -25,12 +25,12 @@ func newPlaces(shares *pace.Shares) *pace.Places {
 }
 
 // awaitPlace waits until the call may run. Its life has begun.
-func (c *call) awaitPlace() (err error) {
+func (c *Call) awaitPlace() (err error) {
 	if c.place, err = c.places.TakeWithin(c.life, c.tenant, maxPlaceWait); err != nil {
 		return context.Cause(c.life)
 	}
 	if !c.place.Held() {
-		return &apiError{http.StatusTooManyRequests, "unavailable",
+		return &Error{http.StatusTooManyRequests, "unavailable",
 			fmt.Errorf("tenant %q is asking for more than its share of this node: too many of its queries are waiting", c.tenant)}
 	}
 	return nil

@@ -1,4 +1,4 @@
-package prom
+package engine
 
 import (
 	"fmt"
@@ -17,7 +17,7 @@ func newConflictCounter(metrics prometheus.Registerer) prometheus.Counter {
 	})
 }
 
-func (c *call) noteConflicts(conflicts rows.Conflicts) {
+func (c *Call) noteConflicts(conflicts rows.Conflicts) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.conflicts.Merge(conflicts)
@@ -25,11 +25,11 @@ func (c *call) noteConflicts(conflicts rows.Conflicts) {
 
 // reportConflicts says so if a query has passed over values. That usually means
 // that two senders write one series, and that its sums and rates are wrong.
-func (a *API) reportConflicts(c *call) {
+func (c *Call) reportConflicts() {
 	if c.conflicts.Count == 0 {
 		return
 	}
-	a.conflicts.Add(float64(c.conflicts.Count))
+	c.engine.conflicts.Add(float64(c.conflicts.Count))
 	c.warnings = append(c.warnings, fmt.Sprintf(
 		"conflicting values: a series has two different values at one time, and only one is used, as in %.500s at %s; "+
 			"if two senders write it, give each a label of its own",

@@ -1,4 +1,4 @@
-package prom
+package engine
 
 import (
 	"context"
@@ -13,8 +13,8 @@ import (
 // when memory runs out the younger heavy ones of the tenant that holds the most give way: they drop what they
 // hold, wait for its older ones to end, and start again. Waiting while holding memory could deadlock.
 
-// errGaveWay ends an attempt at a query that will be made again.
-var errGaveWay = errors.New("the query gave its memory to another")
+// ErrGaveWay ends an attempt at a query that will be made again.
+var ErrGaveWay = errors.New("the query gave its memory to another")
 
 // smallShare is the fraction of the memory limit below which a query runs however
 // much the others hold, so that large queries cannot starve alerts.
@@ -93,7 +93,7 @@ func (b *budget) makeRoom() error {
 	}
 	u.mu.Unlock()
 	for _, end := range ends {
-		end(errGaveWay)
+		end(ErrGaveWay)
 	}
 	for _, cut := range cuts {
 		u.cutOff.Inc()
@@ -119,7 +119,7 @@ func (b *budget) commit(cut func()) error {
 	b.usage.mu.Lock()
 	defer b.usage.mu.Unlock()
 	if b.state == attemptGivingWay {
-		return errGaveWay
+		return ErrGaveWay
 	}
 	b.cut = cut
 	return nil
@@ -132,8 +132,8 @@ func (b *budget) hasGivenWay() bool {
 	return b.state == attemptGivingWay && b.cut == nil
 }
 
-// isCutOff reports whether the query's answer must be broken off.
-func (b *budget) isCutOff() bool {
+// IsCutOff reports whether the query's answer must be broken off.
+func (b *budget) IsCutOff() bool {
 	b.usage.mu.Lock()
 	defer b.usage.mu.Unlock()
 	return b.state == attemptGivingWay && b.cut != nil
@@ -148,10 +148,26 @@ func (b *budget) requeue() {
 	u.mu.Unlock()
 	u.freed.Notify()
 	u.queued.Inc()
-	b.await(b.life, func() bool {
-		first := slices.IndexFunc(u.heavy, func(o *budget) bool { return o.owner == b.owner && o.cut == nil })
-		return u.heavy[first] == b && (first == 0 || u.bytes+b.needs <= u.maxBytes)
-	})
+	b.await(b.life, b.mayStartAgain)
+}
+
+// mayStartAgain reports whether a queued query is its tenant's next, and has room. The caller holds usage.mu.
+func (b *budget) mayStartAgain() bool {
+	u := b.usage
+	first := slices.IndexFunc(u.heavy, func(o *budget) bool { return o.owner == b.owner && o.cut == nil })
+	return u.heavy[first] == b && (first == 0 || u.bytes+b.needs <= u.maxBytes)
+}
+
+// Waiting counts the queries that have given way, and may not start again yet.
+func (e *Engine) Waiting() (count int) {
+	e.usage.mu.Lock()
+	defer e.usage.mu.Unlock()
+	for _, b := range e.usage.heavy {
+		if b.state == attemptQueued && !b.mayStartAgain() {
+			count++
+		}
+	}
+	return count
 }
 
 // dropAll frees the memory of a query that starts again at once.

@@ -1,4 +1,4 @@
-package prom
+package engine
 
 import (
 	"context"
@@ -24,17 +24,17 @@ const selectorWidth = 8
 var errNotForEngine = errors.New("the engine's querier only selects series")
 
 // Querier implements storage.Queryable.
-func (c *call) Querier(minT, maxT int64) (storage.Querier, error) {
+func (c *Call) Querier(minT, maxT int64) (storage.Querier, error) {
 	if c.selected == nil {
 		c.selected = map[*labels.Matcher]*selected{}
 	}
-	return &querier{call: c, minT: minT, maxT: maxT}, nil
+	return &querier{Call: c, minT: minT, maxT: maxT}, nil
 }
 
 // querier is the engine's view of a call. The engine names all its selectors before
 // it evaluates anything, so they are put off until the last and read side by side.
 type querier struct {
-	*call
+	*Call
 	minT, maxT int64
 	pending    []func() error
 	// err is why they could not be read. If one fails, so do all.
@@ -60,7 +60,7 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 	if found == nil {
 		found = new(selected)
 		q.selected[matchers[0]] = found
-		req := q.request(q.minT, q.maxT)
+		req := q.Request(q.minT, q.maxT)
 		if req.LeadIn, req.Windows = true, q.windows[matchers[0]]; hints != nil {
 			req.MinTime, req.MaxTime = hints.Start, hints.End
 		}
@@ -84,9 +84,9 @@ func (q *querier) readPending() {
 	q.pending = nil
 }
 
-func (c *call) read(ctx context.Context, req query.Request, matchers []*labels.Matcher, into *selected) error {
+func (c *Call) read(ctx context.Context, req query.Request, matchers []*labels.Matcher, into *selected) error {
 	var read []pairs.Series
-	err := c.stream(ctx, c.atOnce, req, c.filters.narrow(matchers), func(s query.Series) error {
+	err := c.Stream(ctx, c.AtOnce, req, c.filters.Narrow(matchers), func(s query.Series) error {
 		if conflicts := rows.FindConflicts(s.Labels, &s.Samples); conflicts.Count > 0 {
 			c.noteConflicts(conflicts)
 		}
@@ -139,7 +139,7 @@ func (s *seriesSet) At() storage.Series {
 	if s.computed {
 		return promql.NewStorageSeries(*s.series[s.at].computed)
 	}
-	s.series[s.at].call = s.querier.call
+	s.series[s.at].call = s.querier.Call
 	return &s.series[s.at]
 }
 
@@ -161,7 +161,7 @@ type series struct {
 	// histogramBytes is the memory of its largest histogram, decoded, and allBucketsBytes that of the buckets of them all.
 	histogramBytes, allBucketsBytes float64
 	// call is set when the engine takes the series.
-	call *call
+	call *Call
 }
 
 func (s *series) Labels() labels.Labels { return s.labels }

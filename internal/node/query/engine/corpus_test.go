@@ -1,4 +1,4 @@
-package prom
+package engine
 
 import (
 	"context"
@@ -63,16 +63,16 @@ func (t offered) Run(file string, test func(*testing.T)) bool {
 type twinsEngine struct{ *promql.Engine }
 
 func (e twinsEngine) NewInstantQuery(ctx context.Context, from storage.Queryable, opts promql.QueryOpts, text string, at time.Time) (promql.Query, error) {
-	return joining(from, func(c *call) (promql.Query, error) { return e.Engine.NewInstantQuery(ctx, c, opts, text, at) })
+	return joining(from, func(c *Call) (promql.Query, error) { return e.Engine.NewInstantQuery(ctx, c, opts, text, at) })
 }
 
 func (e twinsEngine) NewRangeQuery(ctx context.Context, from storage.Queryable, opts promql.QueryOpts, text string, start, end time.Time, step time.Duration) (promql.Query, error) {
-	return joining(from, func(c *call) (promql.Query, error) {
+	return joining(from, func(c *Call) (promql.Query, error) {
 		return e.Engine.NewRangeQuery(ctx, c, opts, text, start, end, step)
 	})
 }
 
-func joining(from storage.Queryable, prepare func(*call) (promql.Query, error)) (promql.Query, error) {
+func joining(from storage.Queryable, prepare func(*Call) (promql.Query, error)) (promql.Query, error) {
 	c := from.(*corpusStorage).newCall()
 	c.shares, c.replicaLabel = New(Config{Reader: c.reader}).cfg.Shares, pairs.DefaultLabel
 	q, err := prepare(c)
@@ -86,7 +86,7 @@ func joining(from storage.Queryable, prepare func(*call) (promql.Query, error)) 
 // notedQuery adds its call's notes to the engine's.
 type notedQuery struct {
 	promql.Query
-	call *call
+	call *Call
 }
 
 func (q notedQuery) Exec(ctx context.Context) *promql.Result {
@@ -114,8 +114,8 @@ type corpusStorage struct {
 	appended int
 }
 
-func (s *corpusStorage) newCall() *call {
-	return &call{reader: s.cluster.Nodes[s.through].Reader, tenant: "t", budget: newUsage(DefaultMemoryBytes, nil).newBudget("t", Limits{})}
+func (s *corpusStorage) newCall() *Call {
+	return &Call{reader: s.cluster.Nodes[s.through].Reader, tenant: "t", budget: newUsage(DefaultMemoryBytes, nil).newBudget("t", Limits{})}
 }
 
 func (s *corpusStorage) Querier(minT, maxT int64) (storage.Querier, error) {

@@ -1,4 +1,4 @@
-package prom
+package engine
 
 import (
 	"cmp"
@@ -14,8 +14,8 @@ const (
 	// MaxOperators bounds a query's operators, opening brackets and commas, and so its
 	// depth. Parsing takes time in proportion to the square of that.
 	MaxOperators = 2048
-	// maxFormatOperators does the same for formatting, which takes the cube.
-	maxFormatOperators = 256
+	// MaxFormatOperators does the same for formatting, which takes the cube.
+	MaxFormatOperators = 256
 	// MaxSubquerySteps bounds the steps of all a query's subqueries together. The
 	// engine sets memory aside for each step before it counts a single sample.
 	MaxSubquerySteps = 2_000_000
@@ -26,8 +26,8 @@ const (
 	defaultSubqueryStep = time.Minute
 )
 
-// checkOperators looks only at tokens, and leaves bad ones for the parser to report.
-func checkOperators(text string, limit int) error {
+// CheckOperators looks only at tokens, and leaves bad ones for the parser to report.
+func CheckOperators(text string, limit int) error {
 	if len(text) <= limit {
 		return nil
 	}
@@ -40,11 +40,11 @@ func checkOperators(text string, limit int) error {
 			count++
 		}
 	}
-	return badParam("query", fmt.Errorf("the query exceeds the limit of %d operators, brackets and commas", limit))
+	return badQuery(fmt.Errorf("the query exceeds the limit of %d operators, brackets and commas", limit))
 }
 
 // admitSubqueries checks the steps of a statement's subqueries, and reserves memory for them.
-func (c *call) admitSubqueries(stmt *parser.EvalStmt) (err error) {
+func (c *Call) admitSubqueries(stmt *parser.EvalStmt) (err error) {
 	var steps float64 // so that no sum overflows
 	parser.Inspect(stmt.Expr, func(node parser.Node, path []parser.Node) error {
 		subquery, ok := node.(*parser.SubqueryExpr)
@@ -59,7 +59,7 @@ func (c *call) admitSubqueries(stmt *parser.EvalStmt) (err error) {
 		}
 		step := cmp.Or(subquery.Step, defaultSubqueryStep).Milliseconds()
 		if step < 1 {
-			err = badParam("query", errors.New("a subquery's step must be at least 1ms"))
+			err = badQuery(errors.New("a subquery's step must be at least 1ms"))
 		} else if steps += span / float64(step); steps > MaxSubquerySteps {
 			err = tooLarge(fmt.Sprintf("%d subquery steps", MaxSubquerySteps))
 		}

@@ -1,4 +1,4 @@
-package prom
+package engine
 
 import (
 	"cmp"
@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
-	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
@@ -19,9 +17,9 @@ import (
 // A request's PromQL takes far more memory compiled than as text. So each attempt at a call is charged for
 // that before it parses anything, and a call that waits to start again holds only its text.
 
-// text counts a long request's text as it is read, until it leaves. The texts on a node may take as
+// Text counts a long request's text as it is read, until it leaves. The texts on a node may take as
 // much again as its memory for queries, and a tenant's as much of that as it leaves free.
-type text struct {
+type Text struct {
 	io.ReadCloser
 	usage  *usage
 	tenant string
@@ -29,12 +27,12 @@ type text struct {
 	length, bytes int64
 }
 
-func (t *text) Read(p []byte) (int, error) {
+func (t *Text) Read(p []byte) (int, error) {
 	n, err := t.ReadCloser.Read(p)
 	return n, cmp.Or(t.add(n), err)
 }
 
-func (t *text) add(length int) error {
+func (t *Text) add(length int) error {
 	if t.length += int64(length); t.length <= scan.FreeTerms {
 		return nil
 	}
@@ -42,13 +40,14 @@ func (t *text) add(length int) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if own := u.texts[t.tenant]; own > t.bytes && own+more > u.maxBytes-u.textBytes-more {
-		return &apiError{http.StatusTooManyRequests, "unavailable", fmt.Errorf("tenant %q has too many long queries at once on this node", t.tenant)}
+		return &Error{http.StatusTooManyRequests, "unavailable", fmt.Errorf("tenant %q has too many long queries at once on this node", t.tenant)}
 	}
 	u.texts[t.tenant], u.textBytes, t.bytes = u.texts[t.tenant]+more, u.textBytes+more, t.bytes+more
 	return nil
 }
 
-func (t *text) leave() {
+// Leave gives back what was counted.
+func (t *Text) Leave() {
 	if u := t.usage; t.bytes > 0 {
 		u.mu.Lock()
 		defer u.mu.Unlock()
@@ -59,16 +58,15 @@ func (t *text) leave() {
 	}
 }
 
-// admitText counts a request's URL, and its body as that arrives. The caller must leave the result.
-func (u *usage) admitText(tenant string, r *http.Request) (*text, error) {
-	t := &text{ReadCloser: r.Body, usage: u, tenant: tenant}
-	r.Body = t
-	return t, t.add(len(r.URL.RawQuery))
+// AdmitText counts so many bytes of a request, and then its body as that is read through the result, which the caller must leave.
+func (e *Engine) AdmitText(tenant string, length int, body io.ReadCloser) (*Text, error) {
+	t := &Text{ReadCloser: body, usage: e.usage, tenant: tenant}
+	return t, t.add(length)
 }
 
 // chargeText pays for compiling all of the call's PromQL, and parses its filters.
-func (c *call) chargeText(ctx context.Context) (err error) {
-	texts, length := c.texts, 0
+func (c *Call) chargeText(ctx context.Context) (err error) {
+	texts, length := c.Texts, 0
 	pay := func(terms int) error {
 		paid := c.compiledBytes()
 		c.terms += terms
@@ -81,17 +79,17 @@ func (c *call) chargeText(ctx context.Context) (err error) {
 		return err
 	}
 	var repeated int
-	if err := c.inTurn(ctx, func() error { repeated = repeatedTerms(texts); return nil }); err != nil {
+	if err := c.InTurn(ctx, func() error { repeated = repeatedTerms(texts); return nil }); err != nil {
 		return err
 	}
 	if err := checkRepeats(repeated); err != nil {
-		return badRequest(err)
+		return &Error{http.StatusBadRequest, "bad_data", err}
 	}
-	if err := pay(repeated); err != nil || c.r == nil {
+	if err := pay(repeated); err != nil || c.ParseFilters == nil {
 		return err
 	}
-	return c.inTurn(ctx, func() error {
-		c.filters, err = parseFilters(c.parser, c.r)
+	return c.InTurn(ctx, func() error {
+		c.filters, err = c.ParseFilters()
 		return err
 	})
 }
@@ -103,10 +101,10 @@ func checkRepeats(terms int) error {
 	return nil
 }
 
-func (c *call) compiledBytes() int64 { return scan.CompiledBytes(c.terms) }
+func (c *Call) compiledBytes() int64 { return scan.CompiledBytes(c.terms) }
 
-// inTurn parses some of the call's PromQL within the tenant's share of the processors, unless that takes next to no time.
-func (c *call) inTurn(ctx context.Context, parse func() error) error {
+// InTurn parses some of the call's PromQL within the tenant's share of the processors, unless that takes next to no time.
+func (c *Call) InTurn(ctx context.Context, parse func() error) error {
 	if c.terms > scan.FreeTerms {
 		if c.turn.Begin(ctx) != nil {
 			return context.Cause(ctx)
@@ -114,10 +112,6 @@ func (c *call) inTurn(ctx context.Context, parse func() error) error {
 		defer c.turn.End()
 	}
 	return parse()
-}
-
-func selectorTexts(form url.Values) []string {
-	return slices.Concat(form["query"], listParam(form, "match"), listParam(form, "extra_filters"))
 }
 
 // repeatedTerms takes each string in some PromQL for a regular expression. It stops counting past the limit.

@@ -1,4 +1,4 @@
-package prom
+package engine
 
 import (
 	"context"
@@ -41,16 +41,16 @@ func (g grid) after(count int) grid {
 
 // evaluation runs the engine on a statement, or on a part of it for some steps.
 type evaluation struct {
-	*call
+	*Call
 	query promql.Query
 	stmt  *parser.EvalStmt
 	notes annotations.Annotations
 }
 
 // runEngine evaluates a query, having charged for the memory that this takes.
-func (c *call) runEngine(ctx context.Context, q promql.Query) *promql.Result {
+func (c *Call) runEngine(ctx context.Context, q promql.Query) *promql.Result {
 	stmt := q.Statement().(*parser.EvalStmt)
-	e, all := &evaluation{call: c, query: q, stmt: stmt}, gridOf(stmt)
+	e, all := &evaluation{Call: c, query: q, stmt: stmt}, gridOf(stmt)
 	defer c.enrol(stmt)()
 	whole, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -88,7 +88,7 @@ func (e *evaluation) left() float64 { return float64(e.usage.maxBytes - e.held()
 
 // needs returns a function that bounds the memory for so many of the steps at once.
 func (e *evaluation) needs(expr parser.Expr, g grid) func(count int) float64 {
-	estimate := newEstimator(e.call, e.stmt.LookbackDelta)
+	estimate := newEstimator(e.Call, e.stmt.LookbackDelta)
 	return func(count int) float64 {
 		return estimate.of(expr, steps{count: float64(count), millis: float64(max(g.step, 1))}).peak
 	}

@@ -1,4 +1,4 @@
-package prom
+package engine
 
 import (
 	"context"
@@ -15,12 +15,12 @@ import (
 // longWindow is the number of points from which that is worth a look-up.
 const longWindow = 64
 
-// callers has the *call of each function that is being evaluated. The engine tells a function only
+// callers has the *Call of each function that is being evaluated. The engine tells a function only
 // its arguments, so the key is where their list begins.
 var callers sync.Map
 
 // enrol lets a statement's functions find the call, until done is called.
-func (c *call) enrol(stmt *parser.EvalStmt) (done func()) {
+func (c *Call) enrol(stmt *parser.EvalStmt) (done func()) {
 	var keys []*parser.Expr
 	parser.Inspect(stmt.Expr, func(node parser.Node, _ []parser.Node) error {
 		if function, ok := node.(*parser.Call); ok && len(function.Args) > 0 {
@@ -41,7 +41,7 @@ func yielding(function promql.FunctionCall) promql.FunctionCall {
 	return func(vectors []promql.Vector, window promql.Matrix, args parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 		if len(window) == 1 && len(window[0].Floats)+len(window[0].Histograms) >= longWindow {
 			if found, ok := callers.Load(&args[0]); ok {
-				c := found.(*call)
+				c := found.(*Call)
 				if c.turn.Yield(c.attempt); c.attempt.Err() != nil {
 					panic(context.Cause(c.attempt)) // which is how the engine's functions fail
 				}

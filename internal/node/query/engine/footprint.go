@@ -1,4 +1,4 @@
-package prom
+package engine
 
 import (
 	"cmp"
@@ -69,7 +69,7 @@ func (at steps) ratio(a, b footprint) float64 {
 
 // estimator finds the footprints of one statement, for different numbers of steps.
 type estimator struct {
-	*call
+	*Call
 	lookback time.Duration
 	// groups has the most series that each aggregation gives.
 	groups map[*parser.AggregateExpr]float64
@@ -79,9 +79,9 @@ type estimator struct {
 	matches map[*parser.BinaryExpr]map[uint64]match
 }
 
-func newEstimator(c *call, lookback time.Duration) *estimator {
+func newEstimator(c *Call, lookback time.Duration) *estimator {
 	return &estimator{
-		call: c, lookback: lookback, groups: map[*parser.AggregateExpr]float64{},
+		Call: c, lookback: lookback, groups: map[*parser.AggregateExpr]float64{},
 		splits: map[*parser.BinaryExpr]float64{}, matches: map[*parser.BinaryExpr]map[uint64]match{},
 	}
 }

@@ -1,4 +1,4 @@
-package prom
+package engine
 
 import (
 	"cmp"
@@ -24,7 +24,7 @@ import (
 const smoothingSteps = 256
 
 // smooth gives a series a row for each step.
-func (c *call) smooth(ctx context.Context, turn *pace.Turn, u use, s *series, joined *pairs.Joined) error {
+func (c *Call) smooth(ctx context.Context, turn *pace.Turn, u use, s *series, joined *pairs.Joined) error {
 	var notes annotations.Annotations
 	var cost query.Cost
 	defer joined.Forget()

@@ -1,8 +1,7 @@
-package prom
+package engine
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -133,10 +131,10 @@ func TestPushdownAgreesWithTheEngine(t *testing.T) {
 			text, start := drawQuery(t), time.Unix(int64(midnight+rapid.IntRange(-900, 900).Draw(t, "start")), 0)
 			step := pick(t, "step", 15*time.Second, 0, time.Minute, 7001*time.Millisecond, 10*time.Minute)
 			lookback := pick(t, "lookback", 0, 15*time.Second)
-			run := func(exec func(*call, promql.Query) *promql.Result) *promql.Result {
-				c := &call{reader: api.cfg.Reader, tenant: "t", budget: api.usage.newBudget("t", Limits{})}
+			run := func(exec func(*Call, promql.Query) *promql.Result) *promql.Result {
+				c := &Call{reader: api.cfg.Reader, tenant: "t", budget: api.usage.newBudget("t", Limits{})}
 				defer c.release()
-				engine, opts := api.engine(DefaultMaxSamples), promql.NewPrometheusQueryOpts(false, lookback, nil)
+				engine, opts := api.upstream(DefaultMaxSamples), promql.NewPrometheusQueryOpts(false, lookback, nil)
 				q, err := engine.NewInstantQuery(t.Context(), c, opts, text, start)
 				if step > 0 {
 					q, err = engine.NewRangeQuery(t.Context(), c, opts, text, start, start.Add(30*step+step/2), step)
@@ -144,8 +142,8 @@ func TestPushdownAgreesWithTheEngine(t *testing.T) {
 				require.NoError(t, err)
 				return exec(c, q)
 			}
-			want := run(func(_ *call, q promql.Query) *promql.Result { return q.Exec(context.Background()) })
-			got := run(func(c *call, q promql.Query) *promql.Result { return c.exec(context.Background(), q) })
+			want := run(func(_ *Call, q promql.Query) *promql.Result { return q.Exec(context.Background()) })
+			got := run(func(c *Call, q promql.Query) *promql.Result { return c.exec(context.Background(), q) })
 			requireSameResult(t, text, want, got)
 		}
 	})
@@ -198,7 +196,7 @@ func flatten(result parser.Value) (keys []string, values []float64) {
 }
 
 func TestWhichExpressionsArePushedDown(t *testing.T) {
-	engine := New(Config{}).engine(DefaultMaxSamples)
+	engine := New(Config{}).upstream(DefaultMaxSamples)
 	for text, want := range map[string][]string{
 		`x`:                                  {`x`},
 		`sum by (a) (rate(x[5m] offset 1h))`: {`sum by (a) (rate(x[5m] offset 1h))`},
@@ -217,33 +215,5 @@ func TestWhichExpressionsArePushedDown(t *testing.T) {
 			got = append(got, (*p.place).String())
 		}
 		require.Equal(t, want, got, text)
-	}
-}
-
-func TestAReplicaThatMeetsABadBlockDoesNotRollUpWithoutIt(t *testing.T) {
-	f := newFixture(t, querytest.Options{BlockBytes: 128}, Config{})
-	for pod := range 50 {
-		f.Write(minutely(labels.FromStrings("__name__", "x", "pod", fmt.Sprint(pod)), 1))
-	}
-	for i, n := range f.Nodes[:quorum.Replicas] {
-		n.Flush()
-		require.True(t, n.Disk.Flip("bucket", n.Disk.Files("bucket")[0].Name, int64(10+300*i)))
-	}
-	_, body := f.ask("query?query=sum(x)&time=0")
-	require.JSONEq(t, `{"status":"success","data":{"resultType":"vector","result":[{"metric":{},"value":[0,"50"]}]}}`, body)
-}
-
-func TestALargeMatrixIsEncodedWhole(t *testing.T) {
-	f := newFixture(t, querytest.Options{}, Config{})
-	for pod := range 100 {
-		f.Write(minutely(labels.FromStrings("__name__", "x", "pod", fmt.Sprintf("%02d", pod)), make([]float64, 1000)...))
-	}
-	_, body := f.ask("query_range?query=x&start=0&end=59940&step=60")
-	var answer struct{ Data struct{ Result model.Matrix } }
-	require.NoError(t, json.Unmarshal([]byte(body), &answer))
-	require.Len(t, answer.Data.Result, 100)
-	for pod, s := range answer.Data.Result {
-		require.Equal(t, fmt.Sprintf(`x{pod="%02d"}`, pod), s.Metric.String())
-		require.Len(t, s.Values, 1000)
 	}
 }

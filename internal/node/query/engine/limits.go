@@ -1,4 +1,4 @@
-package prom
+package engine
 
 import (
 	"cmp"
@@ -115,7 +115,7 @@ func (b *budget) admit() error {
 	b.usage.mu.Lock()
 	defer b.usage.mu.Unlock()
 	if limit := b.limits.MaxConcurrent; limit > 0 && b.usage.running[b.owner] >= limit {
-		return &apiError{http.StatusTooManyRequests, "unavailable", fmt.Errorf("tenant %q is at its limit of %d queries at once on this node", b.owner, limit)}
+		return &Error{http.StatusTooManyRequests, "unavailable", fmt.Errorf("tenant %q is at its limit of %d queries at once on this node", b.owner, limit)}
 	}
 	b.usage.running[b.owner]++
 	b.usage.arrivals++
@@ -196,6 +196,29 @@ func (s *share) refundPoints() { _ = s.charge(query.Cost{Points: -s.taken.Points
 var errTooLarge = errors.New("the query exceeds the limit")
 
 func tooLarge(limit string) error {
-	return &apiError{http.StatusUnprocessableEntity, "execution",
+	return &Error{http.StatusUnprocessableEntity, "execution",
 		fmt.Errorf("%w of %s; narrow its selectors or its time range", errTooLarge, limit)}
+}
+
+// held returns the memory that the query is charged for.
+func (b *budget) held() int64 { return b.add(query.Cost{}).Bytes }
+
+// Held returns the memory that the call is charged for beside its PromQL.
+func (c *Call) Held() int64 { return c.held() - c.compiledBytes() }
+
+// Spare returns the memory that no query holds.
+func (e *Engine) Spare() int64 { return e.usage.spare() }
+
+// Hold sets the memory that the query is charged for beside its PromQL, whatever its limits. It may wait for it.
+func (c *Call) Hold(bytes int64) error {
+	b := c.budget
+	bytes += c.compiledBytes()
+	more := bytes - b.held()
+	if b.add(query.Cost{Bytes: more}); more < 0 {
+		b.usage.freed.Notify()
+	}
+	if bytes <= b.usage.maxBytes/smallShare {
+		return nil
+	}
+	return b.makeRoom()
 }

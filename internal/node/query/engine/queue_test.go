@@ -1,19 +1,18 @@
-package prom
+package engine
 
 import (
 	"context"
 	"net/http"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/node/query"
-	"github.com/corvane-telemetry/stemma/internal/node/query/querytest"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
 )
 
 // admitted returns the budgets of n queries, oldest first, on a node with 1 GiB for them.
@@ -32,7 +31,7 @@ func mebibytes(n int64) query.Cost { return query.Cost{Bytes: n << 20} }
 func TestLargeQueriesCannotStarveSmallOnes(t *testing.T) {
 	q := admitted(t, 3)
 	require.NoError(t, q[0].charge(mebibytes(1024)))
-	require.ErrorIs(t, q[1].charge(mebibytes(1)), errGaveWay)
+	require.ErrorIs(t, q[1].charge(mebibytes(1)), ErrGaveWay)
 	require.NoError(t, q[2].charge(query.Cost{Bytes: 1 << 10}))
 }
 
@@ -51,7 +50,7 @@ func TestTheYoungestQueriesGiveWayAndStartAgainOldestFirst(t *testing.T) {
 		require.Empty(t, went, "the memory is still held")
 		require.NoError(t, q[1].attempt.Err(), "two are enough")
 		for _, i := range []int{3, 2} {
-			require.ErrorIs(t, context.Cause(q[i].attempt), errGaveWay)
+			require.ErrorIs(t, context.Cause(q[i].attempt), ErrGaveWay)
 			go func() {
 				assert.True(t, q[i].hasGivenWay())
 				q[i].requeue()
@@ -71,27 +70,37 @@ func TestTheYoungestQueriesGiveWayAndStartAgainOldestFirst(t *testing.T) {
 	})
 }
 
-func TestHeavyQueriesThatEachFitAloneAreAllAnswered(t *testing.T) {
-	const crowd, request = 6, "query?query=quantile_over_time(0.5, m[1h])&time=1000"
-	f := newFixture(t, querytest.Options{PageRows: 2000}, Config{MemoryBytes: 500 << 10})
-	f.grid(20, 1000) // 320 kB
-	_, alone := f.ask(request)
-	require.Contains(t, alone, "success")
+func TestTheTenantThatHoldsTheMostGivesWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := admitted(t, 4)
+		q[3].owner = "other"
+		for _, b := range q[:3] {
+			require.NoError(t, b.charge(mebibytes(300)))
+		}
+		go func() { assert.NoError(t, q[3].charge(mebibytes(200))) }()
+		synctest.Wait()
+		require.Equal(t, []bool{false, false, true, false}, []bool{q[0].hasGivenWay(), q[1].hasGivenWay(), q[2].hasGivenWay(), q[3].hasGivenWay()})
+		q[2].release()
+	})
+}
 
-	// An older query holds most of the memory until each of the crowd has given way.
-	hog := f.api.usage.newBudget("t", Limits{})
-	require.NoError(t, hog.admit())
-	require.NoError(t, hog.charge(query.Cost{Bytes: 400 << 10}))
-	f.fails(request+"&timeout=50ms", http.StatusServiceUnavailable, "timed out")
-	before := testutil.ToFloat64(f.api.usage.queued)
-	var asking sync.WaitGroup
-	for range crowd {
-		asking.Go(func() {
-			_, body := f.ask(request)
-			assert.Equal(t, alone, body)
-		})
-	}
-	require.Eventually(t, func() bool { return testutil.ToFloat64(f.api.usage.queued)-before >= crowd }, time.Minute, time.Millisecond)
-	hog.release()
-	asking.Wait()
+func TestAHeavyTenantsQueriesWaitAndAreThenRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shares := pace.NewShares(schedtest.InBubble(), 2)
+		a := New(Config{Shares: shares})
+		begin := func(owner string) error {
+			_, err := a.NewCall(t.Context(), owner).Begin()
+			return err
+		}
+		turn := shares.Turn("heavy")
+		require.NoError(t, turn.Begin(t.Context()))
+		turn.Spend(t.Context(), time.Hour, nil)
+		for range 100 {
+			require.NoError(t, begin("heavy"), "it is alone")
+		}
+		require.NoError(t, begin("light"))
+		began := time.Now()
+		require.Equal(t, http.StatusTooManyRequests, Classify(begin("heavy")).Status)
+		require.Equal(t, maxPlaceWait, time.Since(began))
+	})
 }

@@ -1,4 +1,4 @@
-package prom
+package engine
 
 import (
 	"context"
@@ -58,7 +58,7 @@ func (e *evaluation) findFirst(place *parser.Expr, invariant bool) (found []earl
 	case *parser.AggregateExpr:
 		found = e.findFirst(&expr.Param, invariant)
 	case *parser.BinaryExpr:
-		sums = newEstimator(e.call, e.stmt.LookbackDelta).repeatedSums(expr)
+		sums = newEstimator(e.Call, e.stmt.LookbackDelta).repeatedSums(expr)
 	}
 	for _, operand := range operands(*place) {
 		switch {

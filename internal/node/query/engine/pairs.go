@@ -1,11 +1,9 @@
-package prom
+package engine
 
 import (
 	"cmp"
 	"context"
-	"net/http"
 	"slices"
-	"strconv"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -13,15 +11,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 )
-
-// parseReplicaLabel returns the label by which a call joins twins, or "" if it keeps them apart.
-func parseReplicaLabel(r *http.Request, limits Limits) (string, error) {
-	join, err := param(r, "dedup", !limits.SeparateReplicas, strconv.ParseBool)
-	if !join {
-		return "", err
-	}
-	return cmp.Or(limits.ReplicaLabel, pairs.DefaultLabel), err
-}
 
 // findApart returns, by their first matchers, the selectors that ask for each agent's own series:
 // those that match on the label, or lie within an aggregation by it.
@@ -42,7 +31,7 @@ func findApart(stmt *parser.EvalStmt, label string) (found []*labels.Matcher) {
 }
 
 // replicaLabelOf returns the label by which a selector's twins are joined, or "".
-func (c *call) replicaLabelOf(matchers []*labels.Matcher) string {
+func (c *Call) replicaLabelOf(matchers []*labels.Matcher) string {
 	if len(matchers) > 0 && slices.Contains(c.apart, matchers[0]) {
 		return ""
 	}
@@ -50,7 +39,7 @@ func (c *call) replicaLabelOf(matchers []*labels.Matcher) string {
 }
 
 // joinTwins returns the series that the engine sees, of those that a selector has read from a time on. It adds their buckets to a set.
-func (c *call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*labels.Matcher, minT int64, buckets *bucketSet) ([]series, error) {
+func (c *Call) joinTwins(ctx context.Context, read []pairs.Series, matchers []*labels.Matcher, minT int64, buckets *bucketSet) ([]series, error) {
 	label := c.replicaLabelOf(matchers)
 	if !slices.ContainsFunc(read, func(s pairs.Series) bool { return pairs.Has(s.Labels, label) }) {
 		all := make([]series, len(read))

@@ -1,4 +1,4 @@
-package prom
+package engine
 
 import (
 	"context"
@@ -40,7 +40,7 @@ const bulkyShare = 16
 
 // exec runs a query. The replicas evaluate what they can, and the engine sees each
 // of their results as a selector whose series have a sample at every step.
-func (c *call) exec(ctx context.Context, q promql.Query) *promql.Result {
+func (c *Call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	stmt := q.Statement().(*parser.EvalStmt)
 	c.study(stmt)
 	found := slices.DeleteFunc(findPushdowns(stmt, &stmt.Expr), func(p *pushedQuery) bool { return slices.Contains(c.unpushed, p.selector.PosRange) })
@@ -78,7 +78,7 @@ func (c *call) exec(ctx context.Context, q promql.Query) *promql.Result {
 }
 
 // study notes how a statement uses its selectors.
-func (c *call) study(stmt *parser.EvalStmt) {
+func (c *Call) study(stmt *parser.EvalStmt) {
 	c.selected = map[*labels.Matcher]*selected{}
 	c.windows, c.uses, c.apart = findWindows(stmt), findUses(stmt), findApart(stmt, c.replicaLabel)
 }
@@ -149,13 +149,13 @@ func (p *pushedQuery) metric() string {
 	return ""
 }
 
-func (c *call) push(ctx context.Context, p *pushedQuery) error {
-	selectors := c.filters.narrow(p.selector.LabelMatchers)
+func (c *Call) push(ctx context.Context, p *pushedQuery) error {
+	selectors := c.filters.Narrow(p.selector.LabelMatchers)
 	if len(selectors) > 1 {
 		return nil // a series that passes two filters would count twice
 	}
 	share := c.newShare()
-	req := c.request(0, 0)
+	req := c.Request(0, 0)
 	req.Matchers, req.Charge = selectors[0], share.charge
 	p.plan.ReplicaLabel = c.replicaLabelOf(p.selector.LabelMatchers)
 	table, gaps, err := c.reader.Rollup(ctx, req, &p.plan)
@@ -173,9 +173,9 @@ func (c *call) push(ctx context.Context, p *pushedQuery) error {
 		return nil
 	}
 	if p.share = share; err == nil {
-		err = share.charge(query.Cost{Bytes: resultBytes(p.result) - share.taken.Bytes})
+		err = share.charge(query.Cost{Bytes: ResultBytes(p.result) - share.taken.Bytes})
 	}
-	c.noteGaps(gaps)
+	c.NoteGaps(gaps)
 	c.noteConflicts(table.Conflicts())
 	p.unseen = table.Unseen.Load()
 	return err

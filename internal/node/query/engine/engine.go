@@ -1,0 +1,116 @@
+// Package engine evaluates PromQL for the HTTP API and for the ruler. It runs the upstream engine over package query, has the
+// replicas evaluate what they can, and keeps each call within its tenant's limits and the node's memory.
+package engine
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"golang.org/x/time/rate"
+
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/sys/pace"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// catching runs the tasks of calls, so that a bug fails only its own.
+var catching = sched.Catching(sched.Real)
+
+// Config is what an Engine is made of. Only Reader is required.
+type Config struct {
+	Reader *query.Reader
+	// Limits returns a tenant's current limits.
+	Limits func(tenant string) Limits
+	// MemoryBytes bounds the rows that all running queries hold. Past it, the
+	// younger ones queue. Zero means DefaultMemoryBytes.
+	MemoryBytes int64
+	// Shares divides the node's processors among tenants. By default, queries have all of them to themselves.
+	Shares *pace.Shares
+	// Now is the time of a query that names none. With an error it is in doubt, and such a query is refused.
+	Now func() (time.Time, error)
+	// Log gets the queries that take SlowAfter or longer. Zero means DefaultSlowAfter.
+	Log       *slog.Logger
+	SlowAfter time.Duration
+	Metrics   prometheus.Registerer
+}
+
+// Engine runs the queries of one node.
+type Engine struct {
+	cfg     Config
+	usage   *usage
+	places  *pace.Places
+	options promql.EngineOpts
+	engines sync.Map // by sample limit, which is fixed when an upstream engine is made
+
+	conflicts prometheus.Counter
+	slowLines *rate.Limiter
+}
+
+// Parser reads the PromQL that an Engine evaluates.
+var Parser = parser.NewParser(parser.Options{})
+
+// New returns an Engine.
+func New(cfg Config) *Engine {
+	if cfg.Limits == nil {
+		cfg.Limits = func(string) Limits { return Limits{} }
+	}
+	if cfg.Now == nil {
+		cfg.Now = func() (time.Time, error) { return time.Now(), nil }
+	}
+	if cfg.Shares == nil {
+		cfg.Shares = pace.NewShares(sched.Real, runtime.GOMAXPROCS(0))
+	}
+	cfg.Log, cfg.SlowAfter = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), cmp.Or(cfg.SlowAfter, DefaultSlowAfter)
+	return &Engine{
+		cfg: cfg, usage: newUsage(cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes), cfg.Metrics), places: newPlaces(cfg.Shares),
+		conflicts: newConflictCounter(cfg.Metrics), slowLines: rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond),
+		options: promql.EngineOpts{
+			Timeout:                  maxTimeout,
+			NoStepSubqueryIntervalFn: func(int64) int64 { return defaultSubqueryStep.Milliseconds() },
+			EnableAtModifier:         true,
+			EnableNegativeOffset:     true,
+			Parser:                   Parser,
+		},
+	}
+}
+
+// Now returns the time of a query that names none, or why it is in doubt.
+func (e *Engine) Now(ctx context.Context) (time.Time, error) {
+	if now, err := e.cfg.Now(); err == nil {
+		return now, nil
+	}
+	e.cfg.Reader.AwaitStart(ctx)
+	return e.cfg.Now()
+}
+
+const (
+	// DefaultSlowAfter is the default of Config.SlowAfter.
+	DefaultSlowAfter = 5 * time.Second
+	// slowLinesPerSecond keeps an overload, in which every query is slow, from filling the log.
+	slowLinesPerSecond = 10
+	// maxLoggedRunes is how much of a slow query's text is logged.
+	maxLoggedRunes = 2000
+)
+
+// LogIfSlow logs a call that took long.
+func (e *Engine) LogIfSlow(tenant, call string, took time.Duration, err error, params map[string][]string) {
+	if took < e.cfg.SlowAfter || !e.slowLines.Allow() {
+		return
+	}
+	fields := []any{"tenant", tenant, "call", call, "took", took.Round(time.Millisecond), "status", StatusOf(err)}
+	for _, name := range []string{"query", "match[]", "time", "start", "end", "step"} {
+		if values := params[name]; len(values) > 0 {
+			fields = append(fields, name, fmt.Sprintf("%.*s", maxLoggedRunes, strings.Join(values, " ")))
+		}
+	}
+	e.cfg.Log.Warn("slow query", fields...)
+}

@@ -1,0 +1,60 @@
+package engine
+
+import (
+	"context"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
+)
+
+// Filters narrows every selector of a call: a series must match one of its
+// alternatives, if there are any.
+type Filters [][]*labels.Matcher
+
+// Narrow returns selectors for the series that match any of the given ones, and pass the filters.
+func (f Filters) Narrow(selectors ...[]*labels.Matcher) (narrowed [][]*labels.Matcher) {
+	if len(f) == 0 {
+		return selectors
+	}
+	for _, selector := range selectors {
+		for _, filter := range f {
+			narrowed = append(narrowed, slices.Concat(selector, filter))
+		}
+	}
+	return narrowed
+}
+
+// Filters returns those of the current attempt.
+func (c *Call) Filters() Filters { return c.filters }
+
+// Streamer hands over the series of one selection.
+type Streamer func(context.Context, query.Request, func(query.Series) error) (query.Gaps, error)
+
+// AtOnce is a Streamer that reads all shards side by side, and so cannot stop early.
+func (c *Call) AtOnce(ctx context.Context, req query.Request, each func(query.Series) error) (query.Gaps, error) {
+	result, err := c.reader.Select(ctx, req)
+	for i := 0; i < len(result.Series) && err == nil; i++ {
+		err = each(result.Series[i])
+	}
+	return result.Gaps, err
+}
+
+// Stream hands over each series that any selector matches, once.
+func (c *Call) Stream(ctx context.Context, read Streamer, req query.Request, selectors [][]*labels.Matcher, each func(query.Series) error) error {
+	for i := range selectors {
+		req.Matchers = selectors[i]
+		gaps, err := read(ctx, req, func(s query.Series) error {
+			if slices.ContainsFunc(selectors[:i], func(earlier []*labels.Matcher) bool { return scan.Match(earlier, s.Labels) }) {
+				return nil
+			}
+			return each(s)
+		})
+		if c.NoteGaps(gaps); err != nil {
+			return err
+		}
+	}
+	return nil
+}

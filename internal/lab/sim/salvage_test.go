@@ -231,7 +231,12 @@ func TestTheDiskOfAForgottenNodeSettlesItsDoubt(t *testing.T) {
 		s.AddHost()
 		s.Sleep(time.Minute)
 		s.refused(s.c)
-		s.salvage(lost[s.a])
+		if report := s.salvage(lost[s.a]); s.Seals {
+			s.Empty(report.Open)
+		} else { // c has restarted, so its disk cannot be told from an old copy
+			s.Contains(report.Open[0], "stemma holes dismiss")
+			s.dismiss()
+		}
 		s.unaided()
 	})
 }

@@ -37,6 +37,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Keepers on 405 nodes](keepers-at-400.md) |
 | | [A backfill that is copied once](backfill.md) |
 | | [Timing a lost disk](lost-disk.md) |
+| | [How long to wait for a node](waiting-for-a-node.md) |
 | | [What a zone's outage costs](zone-outage.md) |
 | | [Frames on TCP between processes](peer-transport.md) |
 | | [Making the obvious operation safe](safe-operations.md) |

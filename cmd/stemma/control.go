@@ -26,6 +26,7 @@ type clusterFlags struct {
 	StandInAfter     duration  `placeholder:"15s" help:"How long a node may be quiet before others stand in for it."`
 	ZoneWait         duration  `placeholder:"15s" help:"Takes the place of --stand-in-after when a whole zone of a large, busy cluster is quiet. Another failure in a longer wait stops some shards."`
 	ReplaceAfter     duration  `placeholder:"3h" help:"How long a node may be quiet before other nodes copy its rows and take its place for good."`
+	ReplaceLoneAfter duration  `placeholder:"15m" help:"Takes the place of --replace-after, if it is shorter, for a node that falls silent alone without having been stopped, or whose disk hangs."`
 	CloseAfter       duration  `placeholder:"2h" help:"How long after its end a UTC day is closed, and its rows are spread over the cluster."`
 }
 
@@ -41,6 +42,7 @@ func (f clusterFlags) args() []string {
 	add("--stand-in-after", f.StandInAfter)
 	add("--zone-wait", f.ZoneWait)
 	add("--replace-after", f.ReplaceAfter)
+	add("--replace-lone-after", f.ReplaceLoneAfter)
 	add("--close-after", f.CloseAfter)
 	if f.ShortenRetention {
 		args = append(args, "--shorten-retention")
@@ -111,7 +113,8 @@ func (c *controlCmd) Run(ctx context.Context) error {
 		Retention: time.Duration(c.Retention), ShortenRetention: c.ShortenRetention, Rehearsal: rehearsal,
 		Policy: placement.Policy{
 			StandInAfter: time.Duration(c.StandInAfter), ZoneWait: time.Duration(c.ZoneWait),
-			ReplaceAfter: time.Duration(c.ReplaceAfter), CloseAfter: time.Duration(c.CloseAfter),
+			ReplaceAfter: time.Duration(c.ReplaceAfter), ReplaceLoneAfter: time.Duration(c.ReplaceLoneAfter),
+			CloseAfter: time.Duration(c.CloseAfter),
 		},
 	})
 

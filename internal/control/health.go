@@ -36,11 +36,26 @@ func (u *upkeep) review(nodes []placement.Node, passed time.Duration) {
 	for i := range nodes {
 		n, p := &nodes[i], u.presence(nodes[i].ID)
 		verdict, evictedFor := u.judge.Of(n.ID)
-		n.Health, n.Evicted, n.EvictedFor = verdict.State, verdict.Evicted, evictedFor
+		n.Health, n.Hung, n.Evicted, n.EvictedFor = verdict.State, verdict.Hung, verdict.Evicted, evictedFor
 		if verdict.State != p.verdict.State || verdict.Evicted != p.verdict.Evicted {
 			u.announce(verdict, p.verdict)
 		}
 		p.verdict, p.evictedFor = verdict, evictedFor
+	}
+}
+
+// doubtAddresses has the plans take a node for unreachable until others have reached it at its present address.
+// A verdict takes ten seconds, in which it would be given seats and shelves. The caller holds u.mu.
+func (u *upkeep) doubtAddresses(s *state, nodes []placement.Node) {
+	for i, n := range nodes {
+		p, addr := u.presence(n.ID), s.nodes[n.ID].Node.Addr
+		seatedEarlier := p.reachedAt == nil && len(s.involving[n.ID]) > 0
+		if seatedEarlier || u.judge.Answers(n.ID) {
+			p.reachedAt = &addr
+		}
+		if p.reachedAt == nil || *p.reachedAt != addr {
+			nodes[i].Health = max(n.Health, health.Unreachable)
+		}
 	}
 }
 

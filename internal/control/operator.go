@@ -93,6 +93,8 @@ type NodeOverview struct {
 	// Health is how well it works. It says nothing of a node that is not Live, unless that was evicted.
 	Health     health.Verdict
 	EvictedFor time.Duration
+	// Patience, if set, takes the place of the Overview's ReplaceAfter for this node.
+	Patience time.Duration `cbor:",omitempty"`
 	// HoldsZone says that shards should have a member in its zone.
 	HoldsZone bool
 	// Seats counts the shards of which it is a member or the joiner, Proven the seats

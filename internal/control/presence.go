@@ -45,6 +45,10 @@ type presence struct {
 	// verdict is how well the node works.
 	verdict    health.Verdict
 	evictedFor time.Duration
+	// patience is that of its placement.Node.
+	patience time.Duration
+	// reachedAt is the last address at which other nodes are known to have reached it, or nil.
+	reachedAt *string
 	// news is notified when a record that involves it changes.
 	news sched.Broadcast
 }
@@ -69,7 +73,7 @@ func (p *presence) overview(s *state, id quorum.NodeID, now time.Duration) NodeO
 	o := NodeOverview{Node: s.nodes[id].Node, Live: p.live(now), Draining: s.nodes[id].Draining}
 	o.Quiet, _ = p.quiet(now)
 	o.Build = p.build(s.nodes[id])
-	o.Health, o.EvictedFor = p.verdict, p.evictedFor
+	o.Health, o.EvictedFor, o.Patience = p.verdict, p.evictedFor, p.patience
 	if p.beat != nil {
 		o.FreeBytes, o.TotalBytes = p.beat.FreeBytes, p.beat.TotalBytes
 	}

@@ -43,10 +43,11 @@ type upkeep struct {
 	// cramped is how many nodes were short of space when that was last logged.
 	cramped int
 	// notes has one for each shard, by its first key.
-	notes   map[extent.Key]*note
-	judge   health.Judge
-	outages placement.Outages
-	keepers keepers
+	notes    map[extent.Key]*note
+	judge    health.Judge
+	outages  placement.Outages
+	absences placement.Absences
+	keepers  keepers
 	// replaced has the addresses of earlier controls that witnesses of a rebuild still followed, sorted.
 	replaced []string
 }
@@ -187,7 +188,7 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 		n := placement.Node{
 			ID: id, Zone: entry.Node.Zone, Live: p.live(now) && p.beat != nil && !looping, Overdue: max(now-p.liveUntil, 0), Quiet: away,
 			Draining: entry.Draining && !slices.Contains(needed, id), Forgotten: entry.Node.Forgotten, Wiped: entry.Wiped, Mending: u.keepers.mending[id],
-			Start: entry.Start, Drained: s.drained(id),
+			Start: entry.Start, Stopped: entry.Stop != nil, Drained: s.drained(id),
 		}
 		if p.beat != nil {
 			n.FreeBytes, n.TotalBytes, n.RemoteBucket = p.beat.FreeBytes, p.beat.TotalBytes, p.beat.RemoteBucket
@@ -202,7 +203,12 @@ func (u *upkeep) observe(s *state) (fleet placement.Fleet, due bool) {
 		fleet.Nodes = append(fleet.Nodes, n)
 	}
 	u.review(fleet.Nodes, passed)
+	u.doubtAddresses(s, fleet.Nodes)
 	u.outages.Spare(fleet.Nodes, now, u.Policy)
+	u.absences.Time(fleet.Nodes, u.Policy)
+	for _, n := range fleet.Nodes {
+		u.presence(n.ID).patience = n.Patience
+	}
 	fleet.Shards = make([]placement.Shard, len(s.table))
 	for i, r := range s.table {
 		fleet.Shards[i] = u.describe(r, now)

@@ -102,6 +102,12 @@ func (e evidence) unanswered(id quorum.NodeID) (count int) {
 	return count
 }
 
+// answers reports whether a node has watchers, and answers at least half of them.
+func (e evidence) answers(id quorum.NodeID) bool {
+	watchers := len(e.sightings[id])
+	return watchers > 0 && 2*e.unanswered(id) <= watchers
+}
+
 // weigh returns what is wrong with a node that has been in touch for some time.
 func (e evidence) weigh(n Node, inTouchFor time.Duration) finding {
 	disk, unanswered, watchers := n.Report.Disk, e.unanswered(n.ID), len(e.sightings[n.ID])

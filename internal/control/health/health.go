@@ -41,6 +41,8 @@ type Verdict struct {
 	State State
 	// Reason is for an operator. It is empty if the node is OK.
 	Reason string
+	// Hung is that of the Disk, for a node that has Failed.
+	Hung bool `cbor:",omitempty"`
 	// Evicted says that others are to stand in for the node. Its State stays until it is let back.
 	Evicted bool
 	// Strikes counts its recent evictions. Each doubles the time for which it must be well.
@@ -62,6 +64,8 @@ type Disk struct {
 	Sync time.Duration
 	// Failure says why nothing can be written, or is empty.
 	Failure string
+	// Hung says that the failure is a write that does not end, and no error.
+	Hung bool `cbor:",omitempty"`
 }
 
 // Sighting is how another node has lately answered.

@@ -34,6 +34,8 @@ type Judge struct {
 type nodeCase struct {
 	Verdict
 	zone string
+	// answers says that it is in touch, and that other nodes reach it.
+	answers bool
 	// inTouchFor is 0 while the node is not in touch with control.
 	inTouchFor time.Duration
 	// unwellFor grows while there is a fault, and shrinks half as fast while there is none, so that one which comes and goes adds up.
@@ -69,6 +71,10 @@ func (j *Judge) Review(nodes []Node, passed, evictAfter time.Duration) []Verdict
 			f = finding{Failed, c.Reason}
 		}
 		c.hear(f, min(passed, maxStep), evictAfter)
+		if disk := n.Report.Disk; c.State == Failed && (disk.Failure != "" || n.Exhausted) {
+			c.Hung = disk.Hung
+		}
+		c.answers = e.answers(n.ID)
 		inTouch = append(inTouch, c)
 	}
 	evict(inTouch, len(nodes), evictAfter)
@@ -90,6 +96,9 @@ func (j *Judge) Of(id quorum.NodeID) (v Verdict, evictedFor time.Duration) {
 	return Verdict{Node: id}, 0
 }
 
+// Answers reports whether other nodes have been seen to reach a node. One that is OK may only be too new to judge.
+func (j *Judge) Answers(id quorum.NodeID) bool { return j.cases[id] != nil && j.cases[id].answers }
+
 // resume opens a case where the last controller left it, so that a takeover does not give a broken node its seats back.
 func resume(n Node, evictAfter time.Duration) *nodeCase {
 	c := &nodeCase{Verdict: n.Report.Told}
@@ -103,7 +112,7 @@ func resume(n Node, evictAfter time.Duration) *nodeCase {
 // lose notes that the node is out of touch. That is dealt with as any death is, and only an eviction outlasts it.
 // Its time unwell only fades, or a node that is so slow as to beat late now and then would never be evicted.
 func (c *nodeCase) lose(step time.Duration) {
-	c.inTouchFor, c.wellFor = 0, 0
+	c.inTouchFor, c.wellFor, c.answers = 0, 0, false
 	if !c.Evicted {
 		c.State, c.Reason = OK, ""
 		c.unwellFor = max(c.unwellFor-step/2, 0)

@@ -123,7 +123,7 @@ func (p *planner) keep(s *shard, seat int) {
 	if owner == nil {
 		return
 	}
-	if gone := (owner.Quiet >= p.ReplaceAfter || owner.IsEmptyHanded(p.Policy)) && !p.braked; gone || owner.EvictedFor >= p.ReplaceAfter || owner.Draining {
+	if gone := (owner.IsGivenUp(p.Policy) || owner.IsEmptyHanded(p.Policy)) && !p.braked; gone || owner.EvictedFor >= p.ReplaceAfter || owner.Draining {
 		p.add(s, Step{Action: Keep, Move: quorum.Move{Leaving: owner.ID, Joining: s.Members[seat].Node}, Why: "the member is not coming back"})
 	}
 }

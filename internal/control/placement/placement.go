@@ -20,6 +20,8 @@ type Policy struct {
 	ZoneWait time.Duration
 	// ReplaceAfter is how long it may be quiet before the stand-in keeps the seat, and other nodes its shelves.
 	ReplaceAfter time.Duration
+	// ReplaceLoneAfter takes its place, if it is shorter, for a node that has probably broken. See Absences.
+	ReplaceLoneAfter time.Duration
 	// CloseAfter is how long after its end a day is closed, and goes to the keepers.
 	CloseAfter time.Duration
 	// MoveTimeout is how long a move may last before it is abandoned.
@@ -41,11 +43,12 @@ type Policy struct {
 
 // WithDefaults returns p with every zero field set to its default.
 func (p Policy) WithDefaults() Policy {
-	standInAfter := cmp.Or(p.StandInAfter, 15*time.Second)
+	standInAfter, replaceAfter := cmp.Or(p.StandInAfter, 15*time.Second), cmp.Or(p.ReplaceAfter, 3*time.Hour)
 	return Policy{
 		StandInAfter:       standInAfter,
 		ZoneWait:           cmp.Or(p.ZoneWait, standInAfter),
-		ReplaceAfter:       cmp.Or(p.ReplaceAfter, 3*time.Hour),
+		ReplaceAfter:       replaceAfter,
+		ReplaceLoneAfter:   min(cmp.Or(p.ReplaceLoneAfter, 15*time.Minute), replaceAfter),
 		CloseAfter:         cmp.Or(p.CloseAfter, 2*time.Hour),
 		MoveTimeout:        cmp.Or(p.MoveTimeout, 3*time.Second),
 		Settle:             cmp.Or(p.Settle, 5*time.Second),
@@ -83,6 +86,9 @@ type Node struct {
 	// Quiet is the time since it was last heard.
 	Live           bool
 	Overdue, Quiet time.Duration
+	// Stopped says that its last start ended cleanly. Patience, if set, takes the place of Policy.ReplaceAfter for it.
+	Stopped  bool
+	Patience time.Duration
 	// Start counts its starts. Spared says that its zone is away, and that its seats may wait for it.
 	Start  uint64
 	Spared bool
@@ -103,6 +109,8 @@ type Node struct {
 	Health     health.State
 	Evicted    bool
 	EvictedFor time.Duration
+	// Hung says that it has failed only in that a write to its disk does not end.
+	Hung bool
 }
 
 // Shard is a record and what its members last said of it.
@@ -168,6 +176,11 @@ func (n Node) Well() bool { return n.Live && n.Health == health.OK }
 
 // Works reports whether the node can take part in saving a write.
 func (n Node) Works() bool { return n.Live && n.Health.Works() && !n.Evicted }
+
+// IsGivenUp reports whether the node has been quiet or evicted for as long as it is waited for.
+func (n Node) IsGivenUp(p Policy) bool {
+	return max(n.Quiet, n.EvictedFor) >= cmp.Or(n.Patience, p.ReplaceAfter)
+}
 
 // IsEmptyHanded reports whether the node is away, and would not bring its rows with it if it came back. Nothing is gained by waiting for it.
 func (n Node) IsEmptyHanded(p Policy) bool {

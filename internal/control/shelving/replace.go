@@ -42,11 +42,12 @@ type Standing struct {
 
 // Standing returns the node's.
 func (n Node) Standing(policy placement.Policy) Standing {
-	out := max(n.Quiet, n.EvictedFor)
+	// A disk that hangs is often only overloaded, and rebuilding it would overload the next.
+	failed := n.Evicted && n.Health == health.Failed && !n.Hung
 	return Standing{
 		Works: n.Works(), Well: n.Well(), Serves: n.Serves(), HoldsZone: n.HoldsZone(policy), Wiped: n.Wiped, Returned: n.Returned,
-		Away: n.Quiet >= aloneAfter*policy.StandInAfter, Failed: n.Evicted && n.Health == health.Failed,
-		Gone: out >= policy.ReplaceAfter || n.IsEmptyHanded(policy),
+		Away: n.Quiet >= aloneAfter*policy.StandInAfter, Failed: failed,
+		Gone: n.IsGivenUp(policy) || n.IsEmptyHanded(policy),
 	}
 }
 

@@ -100,6 +100,7 @@ func randomSettings(r *rand.Rand) Settings {
 	set.PurgeAfter = pick(r, ms, 5*s, 0)
 	set.Policy.ShelfBytes = pick[int64](r, 300, 2000, 0) // so that shelves split, move and join
 	set.Tuning.ReserveBytes = pick[int64](r, 0, 8<<10)   // with none, the index and flushes meet a full disk sooner
+	set.Policy.ReplaceLoneAfter = set.Policy.ReplaceAfter / 2
 	// Runs cost what their rows do, and far more when repair moves one block at a time.
 	rowsPerSecond := 100
 	if set.Tuning.RepairCycleBytes == 1 {

@@ -15,7 +15,7 @@ import (
 // spread is a story whose history has been cut into shelves and has come to rest on all nodes.
 type spread struct{ *shelved }
 
-func playSpread(t *testing.T, tell func(*spread)) {
+func playSpread(t *testing.T, tell func(*spread), changes ...setting) {
 	t.Helper()
 	small := func(s *sim.Settings) {
 		s.SeriesPerTenant, s.Policy.ShelfBytes, s.Policy.Settle = 120, 200, time.Second
@@ -28,7 +28,7 @@ func playSpread(t *testing.T, tell func(*spread)) {
 		})
 		s.awaitRest()
 		tell(s)
-	}, nodes(9), small)
+	}, append([]setting{nodes(9), small}, changes...)...)
 }
 
 // awaitRest waits until the shelves have stayed as they are for a while, and their keepers have all the rows.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -63,7 +64,7 @@ func (c *census) awaitReturn(away []NodeStatus, now time.Time) Wait {
 	left := c.overview.ReplaceAfter
 	for _, n := range c.overview.Nodes {
 		if slices.Contains(w.Nodes, n.Node.ID) {
-			left = min(left, c.overview.ReplaceAfter-max(n.Quiet, n.EvictedFor))
+			left = min(left, cmp.Or(n.Patience, c.overview.ReplaceAfter)-max(n.Quiet, n.EvictedFor))
 		}
 	}
 	if left <= 0 {

@@ -20,9 +20,9 @@ type bucketWatch struct {
 }
 
 // checkBucket returns why the bucket's own disk cannot be written to, if so, and begins a trial if one is due. The caller holds m.mu.
-func (m *Monitor) checkBucket(now time.Duration) (failure string) {
+func (m *Monitor) checkBucket(now time.Duration) (failure string, hung bool) {
 	if m.cfg.BucketDir == nil {
-		return ""
+		return "", false
 	}
 	b := &m.bucket
 	if !b.trying && (b.trialErr != nil || now-b.steppedAt >= idleTrialEvery) {
@@ -31,11 +31,11 @@ func (m *Monitor) checkBucket(now time.Duration) (failure string) {
 	}
 	switch stalled := now - b.steppedAt; {
 	case b.trying && stalled >= hungAfter:
-		return fmt.Sprintf("a write to the disk of its bucket has hung for %v", stalled.Round(time.Second))
+		return fmt.Sprintf("a write to the disk of its bucket has hung for %v", stalled.Round(time.Second)), true
 	case b.trialErr != nil:
-		return fmt.Sprint("it cannot write to the disk of its bucket: ", b.trialErr)
+		return fmt.Sprint("it cannot write to the disk of its bucket: ", b.trialErr), false
 	}
-	return ""
+	return "", false
 }
 
 func (m *Monitor) tryBucket() {

@@ -78,15 +78,15 @@ func (m *Monitor) checkDisk() {
 	if stalled >= tick {
 		d.found.Sync = stalled
 	}
-	switch bucketFailure := m.checkBucket(now); {
+	switch bucketFailure, bucketHung := m.checkBucket(now); {
 	case stalled >= hungAfter:
-		d.found.Failure = fmt.Sprintf("a write to its disk has hung for %v", stalled.Round(time.Second))
+		d.found.Failure, d.found.Hung = fmt.Sprintf("a write to its disk has hung for %v", stalled.Round(time.Second)), true
 	case storeErr != nil:
 		d.found.Failure = fmt.Sprint("it cannot write to its disk: ", storeErr)
 	case d.trialErr != nil:
 		d.found.Failure = fmt.Sprint("it cannot write to its disk: ", d.trialErr)
 	case bucketFailure != "":
-		d.found.Failure, d.idle = bucketFailure, false
+		d.found.Failure, d.found.Hung, d.idle = bucketFailure, bucketHung, false
 	default:
 		d.wellAt = now
 		return

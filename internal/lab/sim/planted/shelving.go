@@ -17,6 +17,24 @@ var shelvingBugs = []bug{
 	{"shelves: one keeper is enough under the brake", "TestAZoneThatIsLongAwayKeepsItsShelvesAndSeats", []edit{
 		{"control/shelving/replace.go", "} else if n.standing.Away {", "} else if false {"},
 	}},
+	{"waits: a lone node has the long one", "TestANodeThatFallsSilentAloneIsSoonReplaced", []edit{
+		{"control/placement/absence.go", "if braked || wholeZone", "if true || braked || wholeZone"},
+	}},
+	{"waits: a clean stop has the short one", "TestANodeThatWasStoppedHasTheLongWait", []edit{
+		{"control/placement/absence.go", " || n.Stopped", ""},
+	}},
+	{"waits: the last to return has none", "TestTheLastOfSeveralNodesToReturnIsNotReplacedAtOnce", []edit{
+		{"control/placement/absence.go", "min(accompanied[n.ID]+p.", "min(p."},
+	}},
+	{"waits: a hung disk is rebuilt at once", "TestAHungDiskLosesItsSeatsLongBeforeItsShelves", []edit{
+		{"control/shelving/replace.go", " && !n.Hung", ""},
+	}},
+	{"waits: a rebuild goes on after a return", "TestARebuildStopsWhenTheNodeComesBack", []edit{
+		{"control/shelving/replace.go", "back.Returned && back.Works()", "false && back.Works()"},
+	}},
+	{"waits: a new address is trusted", "TestANewNodeThatNobodyReachesIsGivenNothing", []edit{
+		{"control/health.go", "if seatedEarlier ||", "if true || seatedEarlier ||"},
+	}},
 	{"shelves: open days are not weighed", "TestShelvesAreCutAndPlacedBeforeTheirFirstDayCloses", []edit{
 		{"node/shardload/shelves.go", "Open: openBytes[i]}", "Open: 0}"},
 	}},

@@ -9,9 +9,10 @@ import (
 
 type benchAged struct {
 	localFlags
-	Size   float64  `help:"Share of 5 TB. All of it takes about 250 GB of disk." default:"0.01"`
-	Memory byteSize `help:"Each node's memory budget. Default: that share of 8GiB, and at least 256MiB."`
-	Cap    bool     `help:"Run each node in a cgroup that has only that much memory. Needs root."`
+	Size     float64  `help:"Share of 5 TB. All of it takes about 250 GB of disk." default:"0.01"`
+	Memory   byteSize `help:"Each node's memory budget. Default: that share of 8GiB, and at least 256MiB."`
+	Cap      bool     `help:"Run each node in a cgroup that has only that much memory. Needs root."`
+	AllParts bool     `help:"Make the parts smaller with --size, so that a node has as many as with 5 TB."`
 }
 
 func (c *benchAged) Validate() error {
@@ -25,5 +26,5 @@ func (c *benchAged) Validate() error {
 }
 
 func (c *benchAged) Run(ctx context.Context) error {
-	return c.print(bench.Aged{Size: c.Size, Memory: int64(c.Memory), Capped: c.Cap}.Run(ctx, c.env()))
+	return c.print(bench.Aged{Size: c.Size, Memory: int64(c.Memory), Capped: c.Cap, AllParts: c.AllParts}.Run(ctx, c.env()))
 }

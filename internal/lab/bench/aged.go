@@ -39,6 +39,8 @@ type Aged struct {
 	Memory int64
 	// Capped has the kernel enforce the budget, which the nodes then take from their cgroups. It needs root.
 	Capped bool
+	// AllParts makes parts smaller with the size, so that there are as many as in 5 TB.
+	AllParts bool
 }
 
 type agedRun struct {
@@ -55,8 +57,12 @@ func (a Aged) Run(ctx context.Context, env Env) (*Report, error) {
 	if a.Memory == 0 {
 		a.Memory = max(int64(a.Size*agedMemory), leastMemory)
 	}
+	partBytes := agedPartBytes
+	if a.AllParts {
+		partBytes = int(a.Size * agedPartBytes)
+	}
 	// Days pass in seconds here, so a log that was kept as usual would take as much disk as the parts.
-	sizes := []string{fmt.Sprint("--block-bytes=", agedBlockBytes), fmt.Sprint("--max-part-bytes=", agedPartBytes), "--keep-log=1s"}
+	sizes := []string{fmt.Sprint("--block-bytes=", agedBlockBytes), fmt.Sprint("--max-part-bytes=", partBytes), "--keep-log=1s"}
 	env.Cluster.NodeFlags = slices.Concat(sizes, env.Cluster.NodeFlags)
 	r := &agedRun{Aged: a, env: env, report: &Report{Name: "aged"}}
 	names := env.workload(loadgen.Config{Series: agedTenants, Tenants: agedTenants}, 0)
@@ -65,7 +71,7 @@ func (a Aged) Run(ctx context.Context, env Env) (*Report, error) {
 		r.history = loadgen.NewHistory(loadgen.HistoryConfig{
 			Seed: env.Seed, Series: int(a.Size * agedSeries), Tenants: agedTenants, Days: agedDays, DaySteps: 2, Until: time.Now(),
 		}, d.Client, 0, 1)
-		return inOrder(ctx, r.fill, r.describe, r.shrink, r.restart,
+		return inOrder(ctx, r.fill, r.describe, r.shrink, r.restart, r.idle,
 			r.measured("scrub", r.victim.Admin.Scrub), r.measured("heal", r.heal),
 			r.measured("early_look_ups", r.lookUp("early_")), r.askHeavily,
 			r.measured("label_files", labelled{r.c}.awaitLabelFiles), r.c.Chill, r.measured("look_ups", r.lookUp("")))
@@ -128,7 +134,7 @@ func (r *agedRun) limit(n *harness.Node) error {
 // restart times a start after a reboot, until the node is proven.
 func (r *agedRun) restart(ctx context.Context) error {
 	const maxSeconds, poll = 2, 10 * time.Millisecond
-	if err := errors.Join(r.victim.Kill(ctx), r.victim.DropSeal()); err != nil {
+	if err := errors.Join(r.victim.Kill(ctx), r.victim.DropSeal(), harness.Evict(r.victim.Dir)); err != nil {
 		return err
 	}
 	began := time.Now()
@@ -144,6 +150,17 @@ func (r *agedRun) restart(ctx context.Context) error {
 	})
 	r.report.atMost("proven_seconds", time.Since(began).Seconds(), maxSeconds)
 	return err
+}
+
+// idle measures the victim's CPU while nothing is asked of it.
+func (r *agedRun) idle(ctx context.Context) error {
+	const settling, span, maxPercent = 10 * time.Second, 30 * time.Second, 5
+	r.env.say("idling")
+	wait(ctx, settling)
+	before := harness.UsageOf(r.victim.Pid())
+	wait(ctx, span)
+	r.report.atMost("idle_cpu_percent", 100*harness.UsageOf(r.victim.Pid()).Since(before).CPUSeconds/span.Seconds(), maxPercent)
+	return ctx.Err()
 }
 
 // measured records a step's time, and the most that any node has had resident by its end.

@@ -50,12 +50,12 @@ func (r *record) open() (*os.File, error) {
 
 // keyOf names everything that decides which rows a span gives to which cluster.
 func (r *run) keyOf(s *span) string {
-	text := fmt.Sprintf("%s %q %q %d %d", s.Cluster, s.Tenant, r.Labels, r.From, r.To)
+	text := fmt.Appendf(nil, "%s %q %q %d %d", s.Cluster, s.Tenant, r.Labels, r.From, r.To)
 	for _, b := range s.blocks {
-		text += fmt.Sprintf(" %v %q", b.meta.ULID, b.meta.Thanos.Labels)
+		text = fmt.Appendf(text, " %v %q", b.meta.ULID, b.meta.Thanos.Labels)
 	}
 	if s.blocks[0].meta.MinTime < s.Oldest { // a longer retention would take more of it
-		text += fmt.Sprint(" ", s.Oldest)
+		text = fmt.Appendf(text, " %d", s.Oldest)
 	}
-	return fmt.Sprintf("%x", xxh3.HashString128(text).Bytes())
+	return fmt.Sprintf("%x", xxh3.Hash128(text).Bytes())
 }

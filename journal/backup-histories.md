@@ -46,8 +46,23 @@ The purges went into the claim's CBOR map, and not into `lineage.Claim`, so no c
 - After an undone purge, a restore fills no hole on that tenant's keys from a backup that recorded the purge. In backups of 0.5.0 and earlier a plain `--undo` looks the same, and has the same effect.
 - A footer grows by the name and 13 bytes for each tenant on its keys that has a purge on or after its day. So a purged tenant's name is in new places' files too, as it is in their manifests.
 
-## What it does not see
+## Files that no look has checked
 
-A file names the purges that the command or the file's holder had heard of, and [repair brings the rules with the blocks](bugs/erased-before-heard.md). A holder can still have erased blocks without their purge
-if it is cut off from control, and has them from a node of 0.6.0 or a restore, or has restarted since among peers that have not heard either.
-The backup's last look at the members finds that purge, and its manifest names it. So a file goes unnoticed only if the site is then put back, and the place has no such manifest: the backup was interrupted, or the manifests were destroyed. No test shows these cases.
+At first a file named only the purges that the command or the file's holder had heard of, and [repair brought the rules with the blocks](bugs/erased-before-heard.md). A holder could still have erased blocks
+without their purge if it was cut off from control, and had them from a node of 0.6.0 or a restore, or had restarted since. The backup's last look at the members put that purge in the manifest.
+But if the backup was interrupted, or ended partial with nobody to ask, and the site was then put back, the next backup said `whole` without the tenant. `TestABackupUsesNoFileThatNoLookHasChecked` shows it.
+
+The rule is now that nothing relies on a file's claim until a look that began after its blocks were read has named the purges. No node begins a purge before two members of most shards have stored it,
+so a look that hears two members of most shards cannot miss one, whatever the holder knows.
+
+| Option | Outcome |
+|---|---|
+| Poll the file's own shard after each read | Rejected. That shard need not be among those that have stored the purge. |
+| Give a file its name only after a look | Rejected. A look polls every shard, and waits for a timeout if one is down, so each eight files would wait that long. A cluster without a quorum could not be backed up at all. |
+| Use only files that a manifest lists | Rejected. An interrupted backup would not resume, and a partial backup's manifest is no evidence. |
+| **Number the looks, put the awaited one in the footer, and keep a record of the last** | Chosen. The copy never waits. The evidence lies in another file, but without it the writes are only copied again. |
+
+It costs one small file for each backup that copies anything, and looks for a twentieth of the copy's time. An interruption wastes what was read since the last look.
+A backup of a cluster in which half of the shards lack a quorum is copied again by the next, and restoring it fills no hole.
+
+One case is left, and the manual says so: a command that is frozen from before a purge until after the site is put back takes its next look at the wrong past.

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 	"github.com/corvane-telemetry/stemma/internal/node/admin/backup"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/storage/place"
 )
 
@@ -103,6 +105,71 @@ func TestAHolderThatFetchedErasedBlocksNamesTheirPurge(t *testing.T) {
 		s.True(slices.ContainsFunc(reply.Purges, func(c place.Cut) bool { return c.Tenant == sim.Doomed }))
 		s.heal()
 	}, patientControl)
+}
+
+// unaware is a cluster that purges a tenant before a backup's first read, and whose holders name no purge, like those of 0.6.0.
+// It answers only so many looks after that read.
+type unaware struct {
+	backup.Cluster
+	purge func()
+	read  bool
+	looks int
+}
+
+func (u *unaware) Read(ctx context.Context, need *query.Need) (*backup.Slices, error) {
+	u.purge()
+	u.read = true
+	reply, err := u.Cluster.Read(ctx, need)
+	if err == nil {
+		reply.Purges = nil
+	}
+	return reply, err
+}
+
+func (u *unaware) Outline(ctx context.Context, req *backup.Inquiry) (*backup.Outline, error) {
+	if u.read {
+		if u.looks--; u.looks < 0 {
+			return nil, errors.New("the command is killed")
+		}
+	}
+	return u.Cluster.Outline(ctx, req)
+}
+
+// interruptAcrossAPurge leaves a place with erased files that do not name their purge, and puts the site back to before it.
+func (s *story) interruptAcrossAPurge(looks int) place.Place {
+	s.Sleep(time.Minute)
+	at, putBack := s.NewPlace(), s.CopySite()
+	s.Converge()
+	var wait func()
+	purge := func() {
+		if wait == nil {
+			erased := false
+			wait = func() { s.Await("it is erased", func() bool { return erased }) }
+			s.NoError(s.DeleteTenant(deleteNow))
+			s.erasedInAMinute()
+			erased = true
+		}
+		wait()
+	}
+	_, err := backup.Create(context.Background(), &unaware{Cluster: s.a.Backups(), purge: purge, looks: looks}, at, func(int64) {})
+	s.Error(err)
+	putBack()
+	s.Converge()
+	return at
+}
+
+func TestABackupUsesNoFileThatNoLookHasChecked(t *testing.T) {
+	playTenants(t, func(s *story) {
+		at := s.interruptAcrossAPurge(0)
+		s.backUp(s.a, at, place.Whole)
+	})
+}
+
+func TestALookNamesThePurgeThatAHolderDidNot(t *testing.T) {
+	playTenants(t, func(s *story) {
+		at := s.interruptAcrossAPurge(1)
+		s.backUp(s.a, at, place.Whole)
+	})
 }
 
 func TestABackupKeepsWhatAnUnconfirmedRuleHidesAndIsPartial(t *testing.T) {

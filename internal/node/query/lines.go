@@ -38,6 +38,8 @@ type Visible struct {
 	// Unconfirmed has the shards of which two proven members did not answer, or all if a rule is unconfirmed.
 	// If there are any, the rest may be old.
 	Unconfirmed Gaps
+	// AllPurges says that two members of most shards answered. No node begins a purge before two of most shards have stored it.
+	AllPurges bool
 }
 
 // Visible polls the members of every shard, and returns the newest that they and this node have heard.
@@ -47,12 +49,13 @@ func (r *Reader) Visible(ctx context.Context) (Visible, error) {
 		width: shardWidth, askedFrom: math.MinInt64, hidden: true,
 	}
 	err := q.cover(ctx, extent.Ranges{extent.All})
+	allPurges := 2*(len(q.gaps.List)+q.gaps.Omitted) < len(r.cfg.View.Shards(extent.All))
 	horizon, purgeLine := r.lines()
 	rules := r.cfg.View.Tenants()
 	if slices.ContainsFunc(rules.All(), func(rule *tenant.Rule) bool { return r.cfg.View.Tenant(rule.Name).Unconfirmed != nil }) {
 		q.gaps.add(q.blindGap(extent.All, causeUnconfirmed, nil))
 	}
-	return Visible{horizon, purgeLine, rules, q.gaps}, err
+	return Visible{horizon, purgeLine, rules, q.gaps, allPurges}, err
 }
 
 // confirm only polls the members, for their lines and rules.

@@ -21,6 +21,9 @@ func Dump(w io.Writer, r *Reader, withRows bool) error {
 	for _, p := range f.Purges {
 		fmt.Fprintf(out, "tenants purged: %s before %s\n", p.Tenant, time.UnixMilli(p.Before).UTC().Format(time.RFC3339Nano))
 	}
+	if f.Awaits > 0 {
+		fmt.Fprintf(out, "awaits   look %d\n", f.Awaits)
+	}
 	fmt.Fprintf(out, "tenants  %s\ntimes    %s\n", strings.Join(f.Tenants, " "), timeRange(f.MinTime, f.MaxTime))
 	fmt.Fprintf(out, "size     %d bytes, %d blocks, %d series, %d rows\n", f.Size, len(f.Blocks), f.Series, f.Rows)
 	var errs []error

@@ -38,11 +38,12 @@ type provenance struct {
 type storedClaim struct {
 	lineage.Claim
 	Purges []Purge `cbor:"7,keyasint,omitempty"`
+	Awaits uint32  `cbor:"8,keyasint,omitempty"`
 }
 
 // encodeFooter encodes the footer and the trailer.
 func encodeFooter(f *Footer) ([]byte, error) {
-	record, err := cbor.Marshal(provenance{Extent: f.Extent, Claim: storedClaim{f.Claim, f.Purges}})
+	record, err := cbor.Marshal(provenance{Extent: f.Extent, Claim: storedClaim{f.Claim, f.Purges, f.Awaits}})
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +107,7 @@ func decodeFooterWithin(name string, tail []byte, size int64) (*Footer, error) {
 	if err := cbor.Unmarshal(c.Sized(), &record); err != nil {
 		return nil, corruptFooter(name, start, "malformed claim: "+err.Error())
 	}
-	f.Extent, f.Claim, f.Purges = record.Extent, record.Claim.Claim, record.Claim.Purges
+	f.Extent, f.Claim, f.Purges, f.Awaits = record.Extent, record.Claim.Claim, record.Claim.Purges, record.Claim.Awaits
 	for range c.Items() {
 		f.Tenants = append(f.Tenants, string(c.Sized()))
 	}

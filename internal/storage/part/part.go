@@ -67,6 +67,8 @@ type Footer struct {
 	Claim lineage.Claim
 	// Purges, in a backup's file, are those that may have erased rows of its extent.
 	Purges []Purge
+	// Awaits, in a backup's file, numbers the look at the members that must name any further purges. It is 0 if there are none.
+	Awaits uint32
 	// Tenants is sorted, and includes every tenant with a row in the part.
 	Tenants []string
 	// Blocks is never empty. The blocks lie end to end from offset 0, and

@@ -36,6 +36,8 @@ type Draft struct {
 	manifest Manifest
 	// purges are all that the cluster has told of.
 	purges cutTable
+	// These are the last look that has begun, that some blocks await, and that the place has a record of.
+	begun, awaited, recorded Look
 }
 
 // Begin starts a backup of the days from the horizon on, with all the files that its history has of them. It also keeps those of the days
@@ -119,8 +121,12 @@ func (d *Draft) reuse(ctx context.Context, l *listing) error {
 		if !listed[files[i].Name] {
 			_ = d.place.describeFile(ctx, d.manifest.Cluster, &files[i]) // its rows are then copied again
 		}
-		return cmp.Or(ctx.Err(), d.admit(files[i].purges))
+		return ctx.Err()
 	})
+	d.place.check(ctx, l, files)
+	for _, f := range files {
+		err = cmp.Or(err, d.admit(f.purges))
+	}
 	d.listing = l
 	d.floor, d.manifest.Files = l.floor, slices.DeleteFunc(files, func(f File) bool { return f.Extent.IsEmpty() })
 	return err
@@ -147,7 +153,7 @@ func (d *Draft) MoveHorizon(ctx context.Context, horizon extent.Day) error {
 }
 
 func fileOf(name string, f *part.Footer) File {
-	return File{Name: name, Size: f.Size, Day: f.Day, Extent: f.Extent, MinTime: f.MinTime, MaxTime: f.MaxTime, purges: namedBy(f)}
+	return File{Name: name, Size: f.Size, Day: f.Day, Extent: f.Extent, MinTime: f.MinTime, MaxTime: f.MaxTime, Awaits: Look(f.Awaits), purges: namedBy(f)}
 }
 
 // NotePurgeLine records the cluster's latest, and drops the files of hidden days that it has passed.
@@ -177,11 +183,11 @@ func (d *Draft) Drop(files []File) {
 	d.manifest.Files = slices.DeleteFunc(d.manifest.Files, func(f File) bool { return dropped[f.Name] })
 }
 
-// Held returns the writes whose rows the backup has so far.
+// Held returns the writes whose rows the backup has so far. Of unchecked files, only those count that a look of its own can check.
 func (d *Draft) Held() extent.ByDay {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return Held(d.manifest.Files)
+	return Held(slices.DeleteFunc(slices.Clone(d.manifest.Files), func(f File) bool { return f.Unchecked() && (f.Awaits == noLook || !d.wrote(f)) }))
 }
 
 // Held sorts files, and returns their writes.
@@ -218,6 +224,8 @@ type Slice struct {
 	Extent  extent.Extent
 	Tenants []string
 	Blocks  part.Blocks
+	// Awaits is from [Draft.NextLook], or [File.CopyAwaits].
+	Awaits Look `cbor:"-"`
 }
 
 // Add checks the bytes of a slice against their checksums, and stores them.
@@ -240,7 +248,7 @@ func (d *Draft) addOnce(ctx context.Context, s Slice, raw []byte) error {
 	}
 	footer, err := w.Finish(part.Footer{
 		Info:  part.Info{ID: id, Day: s.Day, Keys: part.KeysOf(s.Blocks), Extent: s.Extent},
-		Claim: RootClaim(id, s.Extent, d.manifest.Cluster.String()), Purges: d.purgesOf(s), Tenants: s.Tenants,
+		Claim: RootClaim(id, s.Extent, d.manifest.Cluster.String()), Purges: d.purgesOf(s), Awaits: uint32(s.Awaits), Tenants: s.Tenants,
 	})
 	if err == nil {
 		err = upload.Place()
@@ -294,9 +302,16 @@ func (d *Draft) Finish(ctx context.Context, gaps []Gap, cuts []Cut, rules quorum
 }
 
 // withoutRedundant leaves out the files whose writes others have too, so that they go with the backups that use them.
+// An unchecked file is listed with only the writes that no checked one has.
 func withoutRedundant(all []File) (needed []File) {
 	for _, files := range ByDay(all) {
-		for _, pick := range Cover(ExtentOf(files), files) {
+		checked := Checked(files)
+		sure := ExtentOf(checked)
+		for _, pick := range Cover(sure, checked) {
+			needed = append(needed, pick.File)
+		}
+		for _, pick := range Cover(ExtentOf(files).Subtract(sure), files) {
+			pick.Extent = pick.Extent.Subtract(sure)
 			needed = append(needed, pick.File)
 		}
 	}

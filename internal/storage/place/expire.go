@@ -141,6 +141,7 @@ func (p Place) expireBefore(ctx context.Context, l *listing, floor ID, report *E
 			return nil, err
 		}
 	}
+	unused = append(unused, l.spareLooks(unused)...)
 	for _, name := range unused {
 		report.Bytes += l.sizes[name]
 	}

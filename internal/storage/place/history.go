@@ -67,7 +67,7 @@ func (p Place) Beyond(ctx context.Context, m *Manifest) (others []*Manifest, dam
 	if err != nil {
 		return nil, nil, err
 	}
-	held := Held(slices.Clone(m.Files))
+	held := Held(Checked(m.Files))
 	for _, h := range slices.Backward(l.histories) {
 		if h == m.ID.History() {
 			continue
@@ -90,7 +90,7 @@ func (p Place) Beyond(ctx context.Context, m *Manifest) (others []*Manifest, dam
 		}
 		other.Files = slices.DeleteFunc(other.Files, func(f File) bool { return f.Day < m.Horizon || f.Extent.IsEmpty() })
 		if len(other.Files) > 0 {
-			others, held = append(others, other), extent.UnionByDay(held, Held(other.Files))
+			others, held = append(others, other), extent.UnionByDay(held, Held(Checked(other.Files)))
 		}
 	}
 	return others, damage, ctx.Err()
@@ -110,6 +110,7 @@ func (p Place) addLaterFiles(ctx context.Context, l *listing, m, last *Manifest)
 		failures[i] = p.describeFile(ctx, m.Cluster, &files[i])
 		return ctx.Err() // the caller looks at that too
 	})
+	p.check(ctx, l, files)
 	purges := tableOf(last.Purges)
 	for i, f := range files {
 		if failures[i] != nil {

@@ -1,6 +1,7 @@
 package place
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,7 @@ func (p Place) lastCopies(
 		}
 		return ctx.Err()
 	})
+	p.check(ctx, l, files)
 	for i, f := range files {
 		if failures[i] != nil {
 			untold = append(untold, f.Name)
@@ -90,6 +92,7 @@ func (d *Draft) Rescue(ctx context.Context, gaps []Gap, add func(context.Context
 	if err != nil {
 		return nil, err
 	}
+	slices.SortStableFunc(last, func(a, b File) int { return cmp.Compare(a.CopyAwaits(), b.CopyAwaits()) }) // the checked ones first
 	for _, f := range last {
 		if !f.fills(gaps, held) {
 			continue
@@ -114,7 +117,7 @@ func (d *Draft) Rescue(ctx context.Context, gaps []Gap, add func(context.Context
 			continue
 		}
 		for _, run := range IntactRuns(r, r.Footer().Blocks) {
-			s := Slice{Day: f.Day, Extent: f.Extent.Clip(part.KeysOf(run)), Tenants: r.Footer().Tenants, Blocks: run}
+			s := Slice{Day: f.Day, Extent: f.Extent.Clip(part.KeysOf(run)), Tenants: r.Footer().Tenants, Blocks: run, Awaits: f.CopyAwaits()}
 			if held.On(f.Day).Contains(s.Extent) {
 				continue
 			}

@@ -72,6 +72,8 @@ type File struct {
 	Extent  extent.Extent `json:"extent" cbor:"4,keyasint"`
 	MinTime int64         `json:"min_time" cbor:"5,keyasint"`
 	MaxTime int64         `json:"max_time" cbor:"6,keyasint"`
+	// Awaits is the look of its writer that would check it, or 0 if it is checked (looks.go).
+	Awaits Look `json:"awaits_look,omitempty" cbor:"7,keyasint,omitempty"`
 
 	// listedIn is the name of the manifest that the entry was read from.
 	listedIn string

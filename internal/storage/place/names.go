@@ -17,6 +17,7 @@ const (
 	begunSuffix    = ".begun"
 	manifestSuffix = ".backup"
 	floorSuffix    = ".floor"
+	lookSuffix     = ".look"
 	rowsSuffix     = ".rows"
 	damagedSuffix  = ".damaged"
 )

@@ -96,10 +96,18 @@ func (d *Draft) purgesOf(s Slice) (purges []part.Purge) {
 	d.mu.Lock()
 	all := d.purges.list()
 	d.mu.Unlock()
-	keys := s.Extent.Keys()
+	for _, c := range reaching(all, s.Day, s.Extent) {
+		purges = append(purges, part.Purge(c))
+	}
+	return purges
+}
+
+// reaching returns those of all purges that may take rows of some writes.
+func reaching(all []Cut, day extent.Day, writes extent.Extent) (purges []Cut) {
+	keys := writes.Keys()
 	for _, c := range all {
-		if c.Reaches(s.Day) && keys.Overlaps(rows.TenantRange(c.Tenant)) {
-			purges = append(purges, part.Purge(c))
+		if c.Reaches(day) && keys.Overlaps(rows.TenantRange(c.Tenant)) {
+			purges = append(purges, c)
 		}
 	}
 	return purges

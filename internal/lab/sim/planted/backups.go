@@ -34,9 +34,16 @@ var backupBugs = []bug{
 	}},
 	{"backup: a file does not name its purges", "TestAFileShowsItsPurgeWithoutItsManifest", []edit{
 		{"storage/place/draft.go", "d.purgesOf(s),", "d.purgesOf(s)[:0],"},
+		{"storage/place/looks.go", ", Purges: d.purges.list()}", "}"},
 	}},
 	{"backup: erased blocks are fetched without their purge", "TestAHolderThatFetchedErasedBlocksNamesTheirPurge", []edit{
 		{"node/fetch/copy.go", "f.view.OverhearTenants(reply.Tenants)", ""},
+	}},
+	{"backup: an unchecked file is used", "TestABackupUsesNoFileThatNoLookHasChecked", []edit{
+		{"node/admin/backup/create.go", "Awaits = c.draft.NextLook()", "Awaits = 0"},
+	}},
+	{"backup: a look does not record its purges", "TestALookNamesThePurgeThatAHolderDidNot", []edit{
+		{"storage/place/looks.go", ", Purges: d.purges.list()}", "}"},
 	}},
 	{"backup: a superseded history expires at once", "TestABackupOfASiteThatWasPutBackBeginsAHistory", []edit{
 		{"storage/place/expire.go", "if !policy.Superseded &&", "if policy.Superseded &&"},

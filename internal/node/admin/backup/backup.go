@@ -1,7 +1,7 @@
 // Package backup copies a running cluster's rows to a place, and back into any cluster.
 //
 // The operator's process does the work, through any one node. [Create] asks what a query of everything
-// would have to cover, less what the place has, and reads those writes as blocks (create.go, purge.go, serve.go).
+// would have to cover, less what the place has, and reads those writes as blocks (create.go, purge.go, looks.go, serve.go).
 // [Restore] gives blocks to their owners as a salvage does, and then tells the members (restore.go, plan.go,
 // selection.go). What has not come is marked meanwhile (marks.go).
 package backup
@@ -70,6 +70,8 @@ type Outline struct {
 	Coming []place.Cut
 	// Unconfirmed, if set, says why the horizon and the cuts may be old.
 	Unconfirmed string
+	// AllPurges says that Purges and Coming have all that any node has begun, even if the rest is unconfirmed.
+	AllPurges bool
 	// Closed has the tenants that are deleted for good, each with the time from which a reopening would take rows.
 	Closed []place.Cut
 	// Shards tile all keys.

@@ -65,7 +65,7 @@ func Create(ctx context.Context, from Cluster, to place.Place, progress Progress
 			return summary, err
 		}
 		// The attempt may only have begun before the purge, or through a node that had yet to hear of it.
-		outline, err := confirmedOutline(ctx, to.Runtime, from, patience)
+		outline, err := confirmedOutline(ctx, to.Runtime, from.Outline, patience)
 		if err != nil {
 			return place.Summary{}, err
 		}
@@ -126,7 +126,7 @@ func (c *creation) copyAndConfirm(ctx context.Context) (gaps []place.Gap, last *
 		if place.IsPartial(gaps) {
 			wait = 0
 		}
-		if last, err = confirmedOutline(ctx, c.rt, c.from, wait); err != nil {
+		if last, err = confirmedOutline(ctx, c.rt, c.look, wait); err != nil {
 			return nil, nil, err
 		}
 		if last.PurgeLine <= c.outline.Horizon && c.outline.Horizon <= last.Horizon {
@@ -147,9 +147,9 @@ func (c *creation) copyAndConfirm(ctx context.Context) (gaps []place.Gap, last *
 }
 
 // confirmedOutline asks until the members have confirmed the outline, or have not for some time.
-func confirmedOutline(ctx context.Context, rt sched.Runtime, from Cluster, wait time.Duration) (*Outline, error) {
+func confirmedOutline(ctx context.Context, rt sched.Runtime, ask func(context.Context, *Inquiry) (*Outline, error), wait time.Duration) (*Outline, error) {
 	for deadline := rt.Uptime() + wait; ; {
-		outline, err := insist(ctx, rt, from.Outline, &Inquiry{Confirm: true})
+		outline, err := insist(ctx, rt, ask, &Inquiry{Confirm: true})
 		if err != nil || outline.Unconfirmed == "" || rt.Uptime() >= deadline || !sched.Sleep(ctx, rt, pause) {
 			return outline, err
 		}
@@ -158,6 +158,7 @@ func confirmedOutline(ctx context.Context, rt sched.Runtime, from Cluster, wait 
 
 // copyAll goes over the shards until each is done, or nothing has come for patience.
 func (c *creation) copyAll(ctx context.Context) (gaps []place.Gap, err error) {
+	defer c.keepLooking(ctx)()
 	var all []*shard
 	for _, keys := range c.outline.Shards {
 		all = append(all, &shard{keys: keys})
@@ -277,6 +278,7 @@ func (c *creation) store(ctx context.Context, reply *Slices) error {
 	}
 	c.draft.NotePurges(reply.Purges)
 	return sched.Each(c.rt, len(reply.Slices), slicesAtOnce, func(i int) error {
+		reply.Slices[i].Awaits = c.draft.NextLook()
 		return c.add(ctx, reply.Slices[i], reply.Bytes[ends[i]:ends[i+1]])
 	})
 }

@@ -225,6 +225,24 @@ func (r *restoration) withoutErased(days []dayPlan) []dayPlan {
 	return slices.DeleteFunc(days, func(d dayPlan) bool { return len(d.files) == 0 })
 }
 
+func onlyChecked(days []dayPlan) []dayPlan {
+	days = slices.Clone(days)
+	for i, d := range days {
+		days[i].files = place.Checked(d.files)
+	}
+	return days
+}
+
+// uncheckedApart plans the files from which any tenant may have been erased. They too are given under new ids.
+func (r *restoration) uncheckedApart(days []dayPlan) (apart []dayPlan) {
+	for _, d := range days {
+		if files := slices.DeleteFunc(slices.Clone(d.files), func(f place.File) bool { return !f.Unchecked() }); len(files) > 0 {
+			apart = append(apart, dayPlan{day: d.day, sel: d.sel.apart(nil, r.manifest.ID+" unchecked"), files: files})
+		}
+	}
+	return apart
+}
+
 // shortcoming says why a restore of one tenant cannot give what it was asked for, if that is so.
 func (r *restoration) shortcoming(ctx context.Context, days []dayPlan) error {
 	tenant, hidden := r.req.Tenant, r.report.Hidden

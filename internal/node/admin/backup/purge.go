@@ -88,7 +88,7 @@ func (c *creation) replacePurged(ctx context.Context) error {
 			clean = append(clean, f)
 		}
 	}
-	held := place.Held(clean) // an earlier backup may have replaced them already
+	held := place.Held(place.Checked(clean)) // an earlier backup may have replaced them already
 	copied := make([]bool, len(dirty))
 	err = c.failure.Each(c.rt, len(dirty), slicesAtOnce, func(i int) (err error) {
 		if copied[i] = held.On(dirty[i].Day).Contains(dirty[i].Extent); !copied[i] {
@@ -138,7 +138,8 @@ func (c *creation) copyFile(ctx context.Context, f place.File) (copied bool, err
 	}
 	footer := r.Footer()
 	c.progress(c.copied.Add(f.Size))
-	err = c.add(ctx, place.Slice{Day: f.Day, Extent: f.Extent, Tenants: footer.Tenants, Blocks: footer.Blocks}, buf[:part.Bytes(footer.Blocks)])
+	slice := place.Slice{Day: f.Day, Extent: f.Extent, Tenants: footer.Tenants, Blocks: footer.Blocks, Awaits: f.CopyAwaits()}
+	err = c.add(ctx, slice, buf[:part.Bytes(footer.Blocks)])
 	return err == nil, err
 }
 

@@ -129,7 +129,7 @@ func Restore(ctx context.Context, from place.Place, to Cluster, req Request, pro
 
 func (r *restoration) giveDays(ctx context.Context, days []dayPlan) error {
 	if r.sameCluster() {
-		days = r.withoutErased(days)
+		days = append(r.withoutErased(onlyChecked(days)), r.uncheckedApart(days)...)
 	} else {
 		r.failure.Set(r.markAll(ctx, days))
 	}

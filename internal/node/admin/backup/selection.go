@@ -49,7 +49,8 @@ func newSelection(req Request, day extent.Day, sameCluster bool, cuts []place.Cu
 	mayDiffer := func(c place.Cut) bool { return c.Reaches(day) && s.from(c.Tenant) < min(c.Before, s.maxTime+1) }
 	// Release 0.3.0 recorded the cuts of one node, from before its copy. A partial backup's may be old too.
 	unsure := req.IncludeDeleted && (of.Rules == 0 || place.IsPartial(of.Gaps))
-	if !sameCluster && (unsure || slices.ContainsFunc(of.Cuts, mayDiffer)) {
+	unchecked := func(f place.File) bool { return f.Day == day && f.Unchecked() }
+	if !sameCluster && (unsure || slices.ContainsFunc(of.Files, unchecked) || slices.ContainsFunc(of.Cuts, mayDiffer)) {
 		description = fmt.Appendf(description, " %s", of.ID)
 	}
 	s.salt = max(xxh3.Hash(description), 1)

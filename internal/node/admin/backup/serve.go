@@ -80,6 +80,7 @@ func (s *Server) Outline(ctx context.Context, req *Inquiry) (*Outline, error) {
 			outline.Unconfirmed = visible.Unconfirmed.List[0].Cause
 		}
 	}
+	outline.AllPurges = visible.AllPurges
 	outline.Horizon, outline.PurgeLine, outline.Rules = visible.Horizon, visible.PurgeLine, visible.Rules.Version
 	for rule := range visible.Rules.WithAnnexes() {
 		if rule.From() > math.MinInt64 {

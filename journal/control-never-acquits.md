@@ -34,12 +34,34 @@ node's entry names the last tenure that heard its start. This rides on the store
 | **Merge it, spare the start its mark, and leave it unproven** | Chosen. The start is then like one on an intact disk after a power cut |
 | Name the tenure in the mirror | Would also work, but every node would lose its seal once during the rolling upgrade. Not built |
 
-Two cases are left, and are among the [known issues](../docs/known-issues.md), since they are not refused. Both need that return of an old disk to its old mirror, which is
-the machine resumed from a snapshot in all but name.
+That left two cases, which the [anchor](#a-mirror-is-tied-to-its-disk) later closed. Both need that return of an old disk to its old mirror.
 
 - It registers with control machines that were replaced, and have run on. Every byte that they and the node have is that of an ordinary restart.
 - It testifies to a rebuild beside a member that has missed a move, while all who know of the move are away. Counting only running witnesses closes this, and was tried.
   Four stories then failed, because a site that restarted with an empty control and one dead node no longer came up without an operator. That is far the likelier event, so it was taken out again.
+
+## A mirror is tied to its disk
+
+Both cases gave two vouchers that lacked a saved row, as soon as they were written as stories (`returned_disks_test.go`). The first also did so with a new, empty disk.
+The files and the mirror are byte for byte those of an ordinary restart. What differs is what the kernel knows: the disk has been away.
+
+**Rule.** A mirror proves a start, and makes a witness current, only if its disk has stayed mounted and its files are not copies. Otherwise it is *adrift*:
+it is merged and spares the start its mark, as under a new tenure.
+
+| Evidence | Result |
+|---|---|
+| A file's inode and change time | Tells files that were copied back. A copy of the whole device keeps both: on a loop device they were the same after a new mount. Kept, as one half |
+| The mount's id | The plain id is reused, and the unique one changes with each bind mount, so every restart of a container would be unproven. Not built |
+| The inode of the file system's directory in `/sys/fs` | The kernel makes it anew for each superblock. On loop devices with ext4 and XFS it changed with a new mount, and not with a bind mount. Kept, as the other half |
+| Count a missing anchor as adrift too | Built first. Nine stories failed, in which a node's files are lost where they are while a peer is down, and its seal carries the shard. It also gains nothing, by the argument below |
+
+**What is left.** Suppose that the disk never leaves: the node stops, runs elsewhere on a copy or on an empty disk, and is then started again on the first machine.
+If it reaches only replaced control machines and a member that missed all this, then nothing that any of the three can read has changed since the stop, in a file or in a kernel.
+The same holds for a rebuild that hears only those two members. To refuse that is to refuse every restart beside one dead peer, which is one fault and must heal by itself.
+It is the case of two clones, with the first stopped instead of cut off, and the [guarantees](../docs/guarantees.md#outside-the-model) list it there.
+Other file systems show a new mounting only if the device's number changes.
+
+**Cost.** A disk that is swapped, mounted again or restored from a copy without a reboot now costs what a reboot does. So does a `chown` or a hard link of `anchor`, once.
 
 ## A mirror that is ahead of control
 

@@ -84,7 +84,7 @@ type Identity struct {
 
 // Registration is what a starting node found, before it changed anything.
 //
-// A shard is sealed if Mirror proves it, and is from this generation and the start just
+// A shard is sealed if Mirror proves it, is not adrift, and is from this generation and the start just
 // before, which this tenure has heard. On every other shard of which the node is a member:
 //   - a Disk other than the last registered one is a new epoch (rule 8);
 //   - that, Damaged, a Digest unlike the Farewell's, or Commits below the highest
@@ -110,6 +110,8 @@ type Registration struct {
 	Damaged       bool
 	Digest        extent.Digest
 	Mirror        *quorum.Seal
+	// Adrift says that the disk has been away or been replaced since Mirror was written.
+	Adrift bool `cbor:",omitempty"`
 	// Blank says that the disk, though it may have an id, has never had a record or a write.
 	Blank bool `cbor:",omitempty"`
 	// Unsynced says that a power cut may still lower Commits, so later starts are not held to it.

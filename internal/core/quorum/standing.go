@@ -23,6 +23,9 @@ type Seal struct {
 	// tenants' rules. A control that lacks any of them has gone back in time, and takes no seal.
 	Shards []Ref `cbor:"4,keyasint,omitempty"`
 	Rules  Epoch `cbor:"5,keyasint,omitempty"`
+	// Mount and Anchor identify the data disk's mounting and its files. Only the node compares them.
+	Mount  uint64 `cbor:"6,keyasint,omitempty"`
+	Anchor uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Proves reports whether the proofs make n a proven member of r. The children

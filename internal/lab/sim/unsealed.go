@@ -15,7 +15,7 @@ func (h *Host) sealedProofs(n *node.Node) []quorum.Proof {
 	if err != nil {
 		c.Failf("control's store: %w", err)
 	}
-	if seal == nil || seal.Start+1 != start || c.harm.controlLost || h.founding != c.foundings {
+	if seal == nil || n.Store.Boot().Adrift || seal.Start+1 != start || c.harm.controlLost || h.founding != c.foundings {
 		return nil
 	}
 	return seal.Proofs

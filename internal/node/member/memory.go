@@ -72,7 +72,7 @@ func (s *Session) testimony() *control.Testimony {
 		t.Commits = 0 // the count on a disk is as old as the disk
 		t.EraFrom = control.EraFrom(t.Tenure, t.Records)
 		seal := s.Store.Boot().Mirror
-		t.Sealed = seal != nil && seal.Rules <= t.TenantsVersion && slices.Equal(seal.Shards, t.Shards())
+		t.Sealed = seal != nil && !s.Store.Boot().Adrift && seal.Rules <= t.TenantsVersion && slices.Equal(seal.Shards, t.Shards())
 		return &t
 	}
 	t := &control.Testimony{Identity: s.identity(), Disk: s.disk, Home: s.Home, Calendar: s.View.Clock.Calendar()}

@@ -131,7 +131,8 @@ func (s *Session) Join(ctx context.Context) error {
 	req := &control.Registration{
 		Node: s.Self, Seen: s.remembered.Seen, Formed: s.remembered.Formed, Forgetful: s.remembered.Forgetful,
 		Disk: boot.Disk, NewDisk: s.disk, Commits: boot.Commits, Damaged: boot.Damaged, Digest: boot.Digest, Mirror: boot.Mirror,
-		Home: s.Home, Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion, TenantsHistory: s.remembered.TenantsHistory,
+		Adrift: boot.Adrift, Home: s.Home,
+		Shards: s.remembered.Shards(), TenantsVersion: s.remembered.TenantsVersion, TenantsHistory: s.remembered.TenantsHistory,
 		Tenure: *s.tenure.Load(), Ordered: s.remembered.Ordered, OrderedBy: s.remembered.OrderedBy, Kept: s.remembered.Calendar.Kept(),
 		EraFrom: control.EraFrom(*s.tenure.Load(), s.remembered.Records),
 		Build:   s.View.endpoint.Build, ClusterVersion: s.View.ClusterVersion(),

@@ -71,7 +71,7 @@ func (n *node) checkRecovered(commits uint64) {
 		listed = append(listed, p.File)
 	}
 	require.ElementsMatch(n.t, listed, n.files("bucket", ""), "seed %d: files are left over", n.seed)
-	require.Len(n.t, n.disk.Files("data"), 1, "seed %d: only the index should be left", n.seed)
+	require.Equal(n.t, []string{"anchor", "index"}, n.files("data", ""), "seed %d: files are left over", n.seed)
 	n.checkWhole()
 }
 

@@ -55,6 +55,9 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	if err := s.squareWithListing(ctx); err != nil {
 		return fmt.Errorf("check the bucket: %w", err)
 	}
+	if s.cfg.Seal != nil {
+		s.anchor(&start.Seal)
+	}
 	writer := mirror.NewWriter(s.cfg.Seal, s.rt, start.Seal, s.allKnown)
 	if err := writer.Rewrite(); err != nil {
 		return err

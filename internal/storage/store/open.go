@@ -35,6 +35,8 @@ type Boot struct {
 	Digest extent.Digest
 	// Mirror is nil unless an intact mirror was found.
 	Mirror *quorum.Seal
+	// Adrift says that the disk has been away or been replaced since Mirror was written, so the node may have run elsewhere.
+	Adrift bool
 	// ClusterVersion is the one that the index records, or 0 if there is no index.
 	ClusterVersion compat.Version
 	// Meta, Shelves and TenantRules are what SetMeta, SetShelves and SetTenantRules last stored.
@@ -87,6 +89,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	}
 	s.boot.Disk, s.boot.Commits, s.boot.Digest, s.boot.Meta = s.disk, s.Commits(), s.digest(), s.meta
 	s.boot.Shelves, s.boot.TenantRules = s.shelves, s.tenantRules
+	s.boot.Adrift = s.adrift(s.boot.Mirror)
 	s.metrics = newMetrics(s)
 	return s, nil
 }

@@ -21,6 +21,16 @@ type Dir interface {
 	Sync() error
 	// Space returns the free and total bytes of the file system. As for df's percentage, reserved blocks count in neither.
 	Space() (free, total int64, err error)
+	// Stamp identifies a file, which may be missing, by what a copy cannot keep.
+	Stamp(name string) (Stamp, error)
+}
+
+// Stamp stays the same while a file and its file system are left alone.
+type Stamp struct {
+	// Mount changes when the file system is mounted again.
+	Mount uint64
+	// File is 0 if there is no such file. A copy of the file has another.
+	File uint64
 }
 
 // File is an open file. Its methods may be called concurrently.

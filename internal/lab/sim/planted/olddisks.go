@@ -33,6 +33,12 @@ var oldDiskBugs = []bug{
 	{"rule 7: a mirror is a seal for any tenure", "TestRule7AMirrorThatWasLeftOnAMachineProvesNothingToAnOldControl", []edit{
 		{"control/register.go", " && old.HeardBy == d.Tenure.ID", ""},
 	}},
+	{"rule 7: a mirror is a seal beside any disk", "TestRule7AReturnedDiskProvesNothingToReplacedControlMachines", []edit{
+		{"control/register.go", " && !reg.Adrift", ""},
+	}},
+	{"rule 15: a returned disk ends a rebuild", "TestRule15AReturnedDiskDoesNotEndARebuild", []edit{
+		{"node/member/memory.go", " && !s.Store.Boot().Adrift", ""},
+	}},
 	{"rule 7: a new tenure hears no running start", "TestRule7ASealCountsAgainOnceANewTenureHasHeardItsStart", []edit{
 		{"control/commits.go", "entry.HeardBy != d.Tenure.ID", "false"},
 	}},

@@ -70,12 +70,13 @@ type Disk struct {
 	dirs   map[string]*directory
 	faults Faults
 	hook   func(Op) error
-	mount  int // handles from earlier mounts are detached
+	mount  int        // handles from earlier mounts are detached
+	stamp  disk.Stamp // of every file
 }
 
 // New returns an empty disk whose faults are drawn from seed.
 func New(seed uint64) *Disk {
-	return &Disk{rand: rand.New(rand.NewPCG(seed, 0xd15c)), dirs: map[string]*directory{}} //nolint:gosec // a run must be repeatable
+	return &Disk{stamp: disk.Stamp{Mount: seed, File: 1}, rand: rand.New(rand.NewPCG(seed, 0xd15c)), dirs: map[string]*directory{}} //nolint:gosec // a run must be repeatable
 }
 
 // SetFaults replaces the disk's faults.
@@ -129,8 +130,22 @@ func (d *Disk) DropUnsynced() { d.replace(d, nil) }
 // Wipe detaches and empties the disk.
 func (d *Disk) Wipe() { d.replace(New(0), nil) }
 
-// Restore detaches and rolls the disk back to what is synced on image.
+// Restore detaches and rolls the disk back to what is synced on image. Like a file system's own snapshot, that leaves no trace in the stamps.
 func (d *Disk) Restore(image *Disk) { d.replace(image, nil) }
+
+// Remount gives the disk the stamp of one that has been away.
+func (d *Disk) Remount() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.stamp.Mount += 2
+}
+
+// Recopy gives its files the stamp of copies.
+func (d *Disk) Recopy() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.stamp.File++
+}
 
 // Durable returns a new, reliable disk with only what is synced on this one.
 func (d *Disk) Durable() *Disk {

@@ -226,7 +226,7 @@ type benchFleet struct {
 	localFlags
 	timelineFlag
 	placeFlags
-	Scenario string        `arg:"" help:"One of ${enum}." enum:"idle,index,steady,second-failure,replace,grow,restart,control-down,partition,zone-cut,storm"`
+	Scenario string        `arg:"" help:"One of ${enum}." enum:"idle,index,steady,second-failure,replace,grow,restart,control-down,partition,zone-cut,new-tenant,storm"`
 	Nodes    int           `help:"Nodes to start with. The default depends on the scenario."`
 	Hold     time.Duration `help:"How long the fault lasts. The default depends on the scenario."`
 	Calm     time.Duration `help:"How long to watch before the event." default:"10s"`
@@ -237,6 +237,7 @@ type benchFleet struct {
 	Tenants  int           `help:"Tenants, of very uneven size." default:"2000"`
 	Live     float64       `help:"Rows a second." default:"40000"`
 	Queries  float64       `help:"Checked queries a second." default:"100"`
+	Newcomer float64       `help:"The new tenant's rate as a multiple of --live, for the scenario 'new-tenant'." default:"10"`
 	Sticky   bool          `help:"Keep each agent on one node while that works."`
 	Busy     float64       `placeholder:"SHARE" help:"Scale the writes and queries until the nodes' cores are this busy, such as 0.3."`
 	Verify   float64       `help:"Share of the rows to export and check at the end." default:"1"`
@@ -259,7 +260,7 @@ func (c *benchFleet) Run(ctx context.Context) error {
 		}
 	}
 	fleet := bench.Fleet{
-		Scenario: c.Scenario, Nodes: c.Nodes, Calm: c.Calm, Hold: c.Hold, Before: c.Before, Parts: c.Parts, Sticky: c.Sticky,
+		Scenario: c.Scenario, Nodes: c.Nodes, Calm: c.Calm, Hold: c.Hold, Before: c.Before, Parts: c.Parts, Sticky: c.Sticky, Newcomer: c.Newcomer,
 		Series: c.Series, Tenants: c.Tenants, Days: c.Days, Live: c.Live, Queries: c.Queries, Busy: c.Busy, Verify: c.Verify,
 	}
 	env := c.place(c.env())

@@ -27,6 +27,7 @@ type Fleet struct {
 	Before   int           // steps that are sent first
 	Live     float64       // rows a second
 	Queries  float64       // a second
+	Newcomer float64       // the rate of the tenant in the scenario "new-tenant", as a multiple of Live
 	Sticky   bool          // each agent stays with one node
 	Busy     float64       // if set, the share of their CPUs that the load is scaled to make the nodes use
 	Verify   float64       // the share of the rows that is read back at the end
@@ -56,6 +57,7 @@ var scenarios = map[string]scenario{
 	"control-down":   {nodes: 12, before: 40, hold: 5 * time.Minute, event: (*fleetRun).controlDown, minServed: minServedShare},
 	"partition":      {nodes: 1000, before: 10, hold: 5 * time.Minute, configure: prepareIsland, event: (*fleetRun).partition, minServed: minServedShare},
 	"zone-cut":       {nodes: 12, before: 10, hold: 2 * time.Minute, configure: prepareIsland, event: (*fleetRun).cutZone, minServed: minServedShare, rested: true},
+	"new-tenant":     {nodes: 24, before: 10, hold: time.Minute, event: (*fleetRun).newTenant, minServed: minServedShare},
 	"storm":          {nodes: 400, before: 10, hold: 200 * time.Second, configure: prepareIsland, event: (*fleetRun).storm, minServed: minServedShare},
 }
 

@@ -1,4 +1,4 @@
-# With no fault, status said "lacks writes" at a new epoch (partly fixed)
+# With no fault, status said "lacks writes" at a new epoch (fixed)
 
 **Found by** an independent record of clients on three cores, after [the first fixes](status-flickers-when-busy.md).
 
@@ -15,8 +15,12 @@ The same simulated drains then had no such poll in 3,500.
 
 **Cost.** One empty call for each call that is refused for its epoch. In those 10 s a status that finds a real shortage takes 2 to 5 s.
 
-**Left open.** The writes of a move do have two copies until repair has fetched the third. If that takes longer than status waits, status says so, and anything else would be false. On seven real nodes
-that were drained in turn during a backfill, on four overloaded cores, that was 1 poll of 509. A longer wait would outlast callers' timeouts. A fix has to give those writes a third copy as they are saved, which changes rule 6 and was not tried.
+**The writes themselves.** The writes of a move still had two copies until repair had fetched the third, and if that took longer than status waits, status rightly said so. On seven real nodes
+that were drained in turn during a backfill, on four overloaded cores, that was 1 poll of 509.
+
+Now the coordinator keeps each write of a move, and each that a member refuses for its epoch. Once the write is saved and the move is over, it sends it under the new record to the members that lack it.
+That copy is what repair would have fetched, and never counts toward saving, so rule 6 is unchanged. Sending to the joiner during the move was rejected: it would hold rows for a shard that it may never join.
+A coordinator keeps at most a link's queue of such writes, for ten seconds. After a split or a join this needs cluster version 7, since a write's keys then differ from its record's.
 
 **Tests.** `TestAWriteThatIsRefusedForItsEpochIsFetchedAtOnce`, `TestStatusOutwaitsAWriteThatIsRefusedForItsEpoch` and `TestStatusReportsAWriteThatStaysMissingAtANewEpoch`.
-`TestKnownAMoveLeavesThreeCopiesThoughRepairIsSlow` is expected to fail.
+`TestAMoveLeavesThreeCopiesThoughRepairIsSlow` and `TestTheWritesOfAMoveReachTheJoinerWithoutRepair` cover the second delivery.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 )
 
@@ -24,6 +23,14 @@ func (s *story) refuseForEpoch() {
 	s.False(holdsAll(s.c, s.b))
 }
 
+// loseSecondDelivery keeps the coordinator from sending c the write again, so that c must fetch it.
+func (s *story) loseSecondDelivery() {
+	const emptyBytes = 300 // more than a call with no write has
+	s.drop(func(p simnet.Packet) bool {
+		return p.To == s.c.Addr && p.Method == "ingest.replicate" && !p.Reply && p.Bytes > emptyBytes
+	})
+}
+
 func TestAWriteThatIsRefusedForItsEpochIsFetchedAtOnce(t *testing.T) {
 	play(t, func(s *story) {
 		s.refuseForEpoch()
@@ -36,6 +43,7 @@ func TestStatusOutwaitsAWriteThatIsRefusedForItsEpoch(t *testing.T) {
 	play(t, func(s *story) {
 		s.delay(500*time.Millisecond, fetches(s.c))
 		s.refuseForEpoch()
+		s.loseSecondDelivery()
 		s.Sleep(200 * time.Millisecond)
 		s.requireSafe(s.b)
 	}, nodes(4))
@@ -45,18 +53,32 @@ func TestStatusReportsAWriteThatStaysMissingAtANewEpoch(t *testing.T) {
 	play(t, func(s *story) {
 		s.drop(fetches(s.c))
 		s.refuseForEpoch()
+		s.loseSecondDelivery()
 		s.Sleep(200 * time.Millisecond)
 		s.Contains(s.Status(s.b).Reasons, string(s.c.ID)+" lacks writes (1 shard)")
 	}, nodes(4))
 }
 
-func TestKnownAMoveLeavesThreeCopiesThoughRepairIsSlow(t *testing.T) {
-	bug.Fails(t, "status-flickers-at-a-new-epoch", `lacks writes`, func(t *testing.T) {
-		play(t, func(s *story) {
-			s.delay(6*time.Second, fetches(s.c))
-			s.refuseForEpoch()
-			s.Sleep(200 * time.Millisecond)
-			s.requireSafe(s.b)
-		}, nodes(4))
-	})
+func TestAMoveLeavesThreeCopiesThoughRepairIsSlow(t *testing.T) {
+	play(t, func(s *story) {
+		s.delay(6*time.Second, fetches(s.c))
+		s.refuseForEpoch()
+		s.Sleep(200 * time.Millisecond)
+		s.requireSafe(s.b)
+	}, nodes(4))
+}
+
+func TestTheWritesOfAMoveReachTheJoinerWithoutRepair(t *testing.T) {
+	play(t, func(s *story) {
+		joiner := s.outsiders()[0]
+		s.drop(fetches(joiner))
+		s.delay(time.Second, calls(joiner, "control.propose"))
+		s.NoError(s.Drain(s.a.ID, false))
+		s.Sleep(500 * time.Millisecond)
+		s.NotNil(s.b.Node.View.Table()[0].Move)
+		s.save(s.b)
+		s.Sleep(time.Second)
+		s.True(s.seated(joiner))
+		s.True(holdsAll(joiner, s.b))
+	}, nodes(4))
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
-	bug "github.com/corvane-telemetry/stemma/internal/lab/known"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
 )
@@ -77,8 +76,6 @@ func TestWritesThatSlowToTwoSecondsUnderLoadAreNotHeldBackForLong(t *testing.T) 
 	play(t, func(s *story) { s.slowUnderLoad(2200 * time.Millisecond) })
 }
 
-func TestKnownWritesThatTakeNearlyThreeSecondsAreNotHeldBackForLong(t *testing.T) {
-	bug.Fails(t, "slow-writes-shed", `saving rows more slowly than they arrive`, func(t *testing.T) {
-		play(t, func(s *story) { s.slowUnderLoad(2850 * time.Millisecond) })
-	})
+func TestWritesThatTakeNearlyThreeSecondsAreNotHeldBackForLong(t *testing.T) {
+	play(t, func(s *story) { s.slowUnderLoad(2850 * time.Millisecond) })
 }

@@ -58,7 +58,11 @@ func (r *Router) coordinate(rec *quorum.Record, day extent.Day, batch *rows.Pack
 		c.own = r.cfg.Store.Append([]rows.Write{write})
 		r.coordinated.Inc()
 		if !ended(c.own) || c.own.Err() == nil {
-			r.spread(&parcel{record: rec, write: write, done: c.answered}, replicas)
+			p := &parcel{record: rec, write: write, coordination: c, done: c.answered}
+			r.spread(p, replicas)
+			if rec.Move != nil {
+				r.owe(p, rec.Voters())
+			}
 		}
 	})
 	if err == nil {

@@ -14,6 +14,8 @@ const (
 	steadyParts = 16
 )
 
+func isSame(took, as time.Duration) bool { return (took - as).Abs() < as/steadyParts }
+
 // dip is the last one of a window.
 type dip struct {
 	// ends and next are uptimes, and wanted is the one until which a refusal calls for a dip.
@@ -39,7 +41,7 @@ func (d *dip) observe(t *ticket, took time.Duration, underWay int) (unqueued boo
 	switch {
 	case t.dipped:
 		d.ends, d.took = 0, took
-	case (took - d.took).Abs() >= d.took/steadyParts:
+	case !isSame(took, d.took):
 		d.took = 0
 	case underWay >= trialRequests:
 		d.took, unqueued = 0, true

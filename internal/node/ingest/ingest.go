@@ -9,6 +9,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -99,6 +100,8 @@ type Router struct {
 	relayRoom            relayRoom
 	senders              senders
 	refusals             refusals
+	// arrears is the cost, in rows, of the writes that are kept for the members of a later epoch.
+	arrears atomic.Int64
 
 	rowsCommitted, coordinated, hedges, dropped, shed, givenUp, relayRefusals prometheus.Counter
 
@@ -154,7 +157,7 @@ func (r *Router) peer(id quorum.NodeID) *peer {
 		labels := rows.NewEncoder()
 		p = &peer{
 			forwarding: &link{transit: &r.transit, peer: id, method: forward, lanes: forwardLanes, timeout: forwardTimeout, labels: labels},
-			replica:    newReplica(&link{transit: &r.transit, peer: id, method: replicate, lanes: replicateLanes, hold: replicateHold, timeout: replicateTimeout, labels: labels}, r.cfg),
+			replica:    newReplica(&link{transit: &r.transit, peer: id, method: replicate, lanes: replicateLanes, hold: replicateHold, timeout: replicateTimeout, labels: labels}, r.cfg, r.refused),
 		}
 		r.peers[id] = p
 	}

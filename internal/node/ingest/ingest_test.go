@@ -84,7 +84,7 @@ func shipmentOf(encoder *rows.Encoder, interned *rows.SeriesTable) (*shipment, [
 	for i, record := range shards(2) {
 		batch := new(rows.Batch)
 		batch.Add(seriesOf(interned, i), 5, 6, "")
-		parcels = append(parcels, &parcel{record: record, write: rows.Write{ID: extent.WriteID{Stream: 3, Seq: uint32(i + 1)}, Day: 4, Batch: batch.Pack()}})
+		parcels = append(parcels, &parcel{record: record, write: rows.Write{ID: extent.WriteID{Stream: 3, Seq: uint32(i + 1)}, Keys: record.Keys, Day: 4, Batch: batch.Pack()}})
 	}
 	return pack(encoder, new(recordCache), parcels)
 }
@@ -134,4 +134,13 @@ func TestHedgesAreEarnedByWrites(t *testing.T) {
 	}
 	require.True(t, h.spend())
 	require.False(t, h.spend())
+}
+
+func TestAWriteFromBeforeASplitKeepsItsKeys(t *testing.T) {
+	table, batch := rows.NewSeriesTable(1<<20), &rows.Batch{}
+	child := &quorum.Record{Keys: extent.All.Split(2)[1], Epoch: 9}
+	msg, _ := pack(rows.NewEncoder(), &recordCache{}, []*parcel{{record: child, write: rows.Write{Keys: extent.All, Batch: batch.Pack()}}})
+	parcels, err := unpack(rows.NewLinkDecoder(table, maxSenderSeries), &recordCache{}, msg)
+	require.NoError(t, err)
+	require.Equal(t, extent.All, parcels[0].write.Keys)
 }

@@ -35,6 +35,8 @@ var errOverflow = errors.New("too many rows are waiting for the peer")
 type parcel struct {
 	record *quorum.Record
 	write  rows.Write
+	// coordination is set if the peer's commit would count toward saving the write.
+	coordination *coordination
 	// done is called once, with nil if the peer committed the write. It must not block.
 	done func(error)
 	// unwanted, if set, returns an error once nobody waits for the write. It is then not sent.
@@ -59,7 +61,7 @@ type link struct {
 	// failed, if set, is told of each call that the peer did not answer.
 	failed func()
 	// outdated, if set, is told when a call has ended in which the peer refused a write for its epoch. It may block.
-	outdated func()
+	outdated func([]*parcel, *receipt)
 	pinging  atomic.Bool
 
 	mu         sync.Mutex
@@ -143,7 +145,7 @@ func (l *link) drain() {
 			}
 		}
 		if err == nil && l.outdated != nil && slices.ContainsFunc(answer.Failures, func(f failure) bool { return len(f.Stale) > 0 }) {
-			l.outdated()
+			l.outdated(wanted, answer)
 		}
 	}
 }

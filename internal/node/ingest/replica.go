@@ -27,9 +27,18 @@ type replica struct {
 	wake sched.Signal
 }
 
-func newReplica(l *link, cfg Config) *replica {
+// newReplica returns the link to a member. refused is told of each write that the member refuses for its epoch.
+func newReplica(l *link, cfg Config, refused func(by quorum.NodeID, p *parcel, newer []*quorum.Record)) *replica {
 	r := &replica{link: l, cfg: cfg, wake: sched.NewSignal()}
-	l.failed, l.outdated = r.stop, r.announceGap
+	l.failed = r.stop
+	l.outdated = func(parcels []*parcel, answer *receipt) {
+		for _, f := range answer.Failures {
+			if len(f.Stale) > 0 && f.Item >= 0 && f.Item < len(parcels) {
+				refused(l.peer, parcels[f.Item], f.Stale)
+			}
+		}
+		r.announceGap()
+	}
 	return r
 }
 

@@ -15,8 +15,9 @@ const (
 	// Where even the quickest request takes long, it keeps quickestFactor times that much, up to maxWindowTime.
 	quickestFactor = 2
 	maxWindowTime  = 2 * time.Second
-	// Where a request takes about that long with no other under way, it keeps a quarter more, up to lastWindowTime.
-	lastWindowTime = replicateTimeout - replicateTimeout/12
+	// Where a request takes about that long with no other under way, it keeps a quarter more, but at most half of
+	// what is left until links stop. While requests take no longer than alone, it grows by unqueuedGrowth with each round trip.
+	unqueuedGrowth = 1.5
 	// slowWrite is the usual time for a request above which the cluster counts as overloaded.
 	slowWrite = 500 * time.Millisecond
 	// burstRows more may be under way while it is not, so that a burst after a calm need not wait.
@@ -52,16 +53,22 @@ type window struct {
 	// ceiling is the cost under way with which that request would have taken the longest. Requests that share
 	// a call end together, and saved then overstates the rate: alone, it would grow the window until links stop.
 	ceiling float64
+	// carried is the most cost under way with which a request has lately taken no longer than alone, and carriedAt when that was saved.
+	carried   int
+	carriedAt time.Duration
 }
 
 func (t *ticket) cost() int { return t.rows + requestRows }
 
 func (w *window) isSlow() bool { return w.toSave.Usual() > slowWrite }
 
+// unqueued is what a request is thought to take with no other under way.
+func (w *window) unqueued() time.Duration { return max(w.alone, w.dip.took) }
+
 // longest is the most time that the window lets a request take.
 func (w *window) longest() time.Duration {
-	unqueued := max(w.alone, w.dip.took)
-	return min(max(unqueued+unqueued/4, maxWindowTime), lastWindowTime)
+	unqueued := min(w.unqueued(), replicateTimeout)
+	return max(unqueued+min(unqueued/4, (replicateTimeout-unqueued)/2), maxWindowTime)
 }
 
 // stretch is how many windowTimes of work may be under way. With just one, requests
@@ -73,12 +80,21 @@ func (w *window) stretch() float64 {
 	return float64(min(max(quickestFactor*w.quickest, windowTime), w.longest())) / float64(windowTime)
 }
 
+// proven is the size that requests which did not queue have earned. Such a request says nothing of the cluster's
+// capacity but that it has not been reached, however long the request took.
+func (w *window) proven(now time.Duration) float64 {
+	if now-w.carriedAt > w.unqueued() {
+		return 0
+	}
+	return unqueuedGrowth * float64(w.carried)
+}
+
 // hasRoom reports whether a request of a tenant may begin.
 func (w *window) hasRoom(tenant string, now time.Duration) bool {
 	w.age(now)
 	size := w.saved * w.stretch()
 	if w.isSlow() {
-		size = min(size, w.ceiling)
+		size = max(min(size, w.ceiling), w.proven(now))
 	} else {
 		size += burstRows
 	}
@@ -89,7 +105,7 @@ func (w *window) hasRoom(tenant string, now time.Duration) bool {
 		}
 	case float64(w.pending) < size || w.tickets.Len() < fewRequests:
 		return true
-	case w.tickets.Len() == fewRequests && usual > w.longest() && usual < lastWindowTime:
+	case w.tickets.Len() == fewRequests && usual > w.longest() && w.quickest < replicateTimeout:
 		w.dip.begin(now)
 	}
 	// A few tenants that fill the window do not hold up the others.
@@ -115,6 +131,10 @@ func (w *window) age(now time.Duration) {
 
 func (w *window) add(t *ticket, now time.Duration) {
 	t.alone, t.amongFew = w.tickets.Len() == 0, w.tickets.Len() < fewRequests
+	if w.tickets.Len() == 1 {
+		first := w.tickets.Front().Value.(*ticket)
+		first.alone = first.alone && now-first.began > replicateHold // or the two may share a call
+	}
 	t.dipped = w.dip.isOn(now) && w.tickets.Len() < dipRequests
 	t.state, t.began, t.place = counted, now, w.tickets.PushBack(t)
 	w.pending += t.cost()
@@ -148,6 +168,9 @@ func (w *window) remove(t *ticket, now time.Duration, saved bool) {
 		took := now - t.began
 		if w.dip.observe(t, took, w.tickets.Len()) || t.alone || took < w.alone {
 			w.alone = took
+		}
+		if isSame(took, w.unqueued()) && unqueuedGrowth*float64(t.behind) >= w.proven(now) {
+			w.carried, w.carriedAt = t.behind, now
 		}
 		if t.began >= w.newestSaved {
 			w.newestSaved, w.ceiling = t.began, float64(t.behind)*float64(w.longest())/float64(max(took, 1))

@@ -30,6 +30,8 @@ type shipment struct {
 	Items   []item   `cbor:"3,keyasint"`
 	// Gap says that the sender has dropped writes that were meant for the receiver.
 	Gap bool `cbor:"4,keyasint,omitempty"`
+	// Reshaped has the items whose keys are not their records', since their shards have been split or joined. It needs version 7.
+	Reshaped []reshaped `cbor:"5,keyasint,omitempty"`
 	// Lines are the sender's, by which a write may be of a day that the receiver still hides.
 	Lines calendar.Lines `cbor:"20,keyasint"`
 	// Tenants is the Mark of the sender's rules for tenants.
@@ -44,6 +46,12 @@ type item struct {
 	Stream extent.StreamID
 	Seq    uint32
 	Size   int // of its batch in the payload
+}
+
+// reshaped gives the keys of one item.
+type reshaped struct {
+	Item int          `cbor:"1,keyasint"`
+	Keys extent.Range `cbor:"2,keyasint"`
 }
 
 // receipt lists the items that failed. All others are committed, or saved if forwarded.
@@ -108,6 +116,9 @@ func pack(labels *rows.Encoder, cache *recordCache, parcels []*parcel) (*shipmen
 			record, records = len(records), append(records, p.record)
 			msg.Records = append(msg.Records, cache.encode(p.record))
 		}
+		if p.write.Keys != p.record.Keys {
+			msg.Reshaped = append(msg.Reshaped, reshaped{i, p.write.Keys})
+		}
 		start := len(msg.Bytes)
 		msg.Bytes, defined[i] = labels.Append(msg.Bytes, p.write.Batch)
 		msg.Items[i] = item{Record: record, Day: p.write.Day, Stream: p.write.ID.Stream, Seq: p.write.ID.Seq, Size: len(msg.Bytes) - start}
@@ -134,6 +145,12 @@ func unpack(labels *rows.Decoder, cache *recordCache, msg *shipment) ([]parcel, 
 		id := extent.WriteID{Stream: it.Stream, Seq: it.Seq}
 		parcels[i] = parcel{record: record, write: rows.Write{ID: id, Keys: record.Keys, Day: it.Day, Batch: batch}}
 		rest = rest[it.Size:]
+	}
+	for _, other := range msg.Reshaped {
+		if other.Item < 0 || other.Item >= len(parcels) || !other.Keys.Overlaps(parcels[other.Item].record.Keys) {
+			return nil, fmt.Errorf("malformed shipment: the keys of item %d", other.Item)
+		}
+		parcels[other.Item].write.Keys = other.Keys
 	}
 	return parcels, nil
 }

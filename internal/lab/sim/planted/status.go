@@ -26,6 +26,12 @@ var statusBugs = []bug{
 	{"status: a keeper answers for a day that it takes to be open", "TestAKeepersStampOutlastsAReleaseAndCoversOnlyClosedDays", []edit{
 		{"node/keep/census.go", "history.Open < req.Open", "false"},
 	}},
+	{"status: a write that is refused for its epoch is left to repair", "TestAMoveLeavesThreeCopiesThoughRepairIsSlow", []edit{
+		{"node/ingest/arrears.go", "p.coordination != nil && p.record.Move == nil", "false"},
+	}},
+	{"status: the writes of a move are left to repair", "TestTheWritesOfAMoveReachTheJoinerWithoutRepair", []edit{
+		{"node/ingest/coordinate.go", "if rec.Move != nil {", "if false {"},
+	}},
 	{"ok-to-stop: keepers do not count", "TestCommandsCountKeepers", []edit{
 		{"node/admin/stop.go", "case counted.past.Scarce:", "case false:"},
 	}},

@@ -10,6 +10,15 @@ import (
 
 func TestRowsDoNotPileUpInARelayBehindAStalledShard(t *testing.T) {
 	const room = 64 << 10
+	relaysFillUpTo(t, room, func(s *sim.Settings) { s.Tuning.RelayBytes = room })
+}
+
+func TestAFullPoolLeavesRelaysAQuarterOfTheirRoom(t *testing.T) {
+	const room = 64 << 10
+	relaysFillUpTo(t, room, func(s *sim.Settings) { s.Tuning.RelayBytes, s.Tuning.PoolBytes = 4*room, 1 })
+}
+
+func relaysFillUpTo(t *testing.T, room int64, limit func(*sim.Settings)) {
 	play(t, func(s *story) {
 		s.spread()
 		s.a, s.b, s.c = s.Members()
@@ -27,8 +36,8 @@ func TestRowsDoNotPileUpInARelayBehindAStalledShard(t *testing.T) {
 			peak = max(peak, fullest())
 			return s.Write(routers[i%len(routers)], s.Scrape())
 		})
-		s.Greater(peak, int64(room/4), "the relays filled up")
-		s.LessOrEqual(peak, int64(room/2), "one tenant has half of the room")
+		s.Greater(peak, room/4, "the relays filled up")
+		s.LessOrEqual(peak, room/2, "one tenant has half of the room")
 
 		s.b.Start()
 		s.c.Start()
@@ -36,7 +45,7 @@ func TestRowsDoNotPileUpInARelayBehindAStalledShard(t *testing.T) {
 		s.Zero(fullest(), "failed and abandoned requests have given their room back")
 		s.save(s.a)
 		s.whole(s.Hosts...)
-	}, wide, func(s *sim.Settings) { s.Tuning.RelayBytes = room })
+	}, wide, limit)
 }
 
 func TestARequestTooLargeForARelayIsWrittenWithoutOne(t *testing.T) {

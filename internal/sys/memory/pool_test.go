@@ -12,9 +12,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched/schedtest"
 )
 
-// flood has new tenants take requests of a size until the class refuses one.
-func flood(c *Class, bytes int64) {
-	for i := 0; c.Take(fmt.Sprint(i), 0, bytes); {
+// flood has new tenants take requests of ten bytes until the class refuses one.
+func flood(c *Class) {
+	for i := 0; c.Take(fmt.Sprint(i), 0, 10); {
 		i++
 	}
 }
@@ -22,17 +22,17 @@ func flood(c *Class, bytes int64) {
 func TestFloodsOfSeveralClassesShareThePool(t *testing.T) {
 	p := NewPool(nil, 1000)
 	writes, relays, queries := p.Class("writes", 600), p.Class("relays", 600), p.Class("queries", 600)
-	flood(writes, 10)
-	flood(relays, 10)
+	flood(writes)
+	flood(relays)
 	require.EqualValues(t, 600, writes.Held(), "its ceiling")
 	require.EqualValues(t, 400, relays.Held(), "the rest of the pool")
-	flood(queries, 10)
+	flood(queries)
 	require.EqualValues(t, 150, queries.Held(), "what it is sure of")
 	require.True(t, queries.Take("quiet", 0, 5), "a tenant's only request, which is small")
 	require.False(t, queries.Take("quiet", 0, 5))
 	require.True(t, p.Class("exports", 600).Take("a", 0, 600), "a request that runs alone")
 	rules := p.Firm("rules", 600)
-	flood(rules, 10)
+	flood(rules)
 	require.EqualValues(t, 600, rules.Held())
 }
 
@@ -71,7 +71,7 @@ func TestCachesGiveWayAndGrowAgain(t *testing.T) {
 			require.Equal(t, want, []int64{large.Load(), small.Load()})
 		}
 		cachesHold(2*idleCount, 400, 200)
-		flood(writes, 10)
+		flood(writes)
 		require.EqualValues(t, 400, writes.Held(), "caches hold up no request")
 		cachesHold(busyCount, 200, 100)
 		heads.Store(1000)

@@ -18,4 +18,7 @@ var regressionBugs = []bug{
 	{"rule 16: a member vouches for another era's record of the same epoch", "TestRule16RecordsOfTwoControlsAtOneEpochMakeNoQuorum", []edit{
 		{"node/member/gate.go", "current.Era != rec.Era || ", ""},
 	}},
+	{"memory: a class ignores the pool", "TestAFullPoolLeavesRelaysAQuarterOfTheirRoom", []edit{
+		{"sys/memory/class.go", "return c.clamp(c.Held() + free)", "return max(c.clamp(free), c.ceiling)"},
+	}},
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
@@ -33,6 +34,8 @@ type Config struct {
 	// MemoryBytes bounds the rows that all running queries hold. Past it, the
 	// younger ones queue. Zero means DefaultMemoryBytes.
 	MemoryBytes int64
+	// Memory is the pool that they are taken from.
+	Memory *memory.Pool
 	// Shares divides the node's processors among tenants. By default, queries have all of them to themselves.
 	Shares *pace.Shares
 	// Now is the time of a query that names none. With an error it is in doubt, and such a query is refused.
@@ -71,7 +74,7 @@ func New(cfg Config) *Engine {
 	}
 	cfg.Log, cfg.SlowAfter = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), cmp.Or(cfg.SlowAfter, DefaultSlowAfter)
 	return &Engine{
-		cfg: cfg, usage: newUsage(cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes), cfg.Metrics), places: newPlaces(cfg.Shares),
+		cfg: cfg, usage: newUsage(cfg.Memory, cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes), cfg.Metrics), places: newPlaces(cfg.Shares),
 		conflicts: newConflictCounter(cfg.Metrics), slowLines: rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond),
 		options: promql.EngineOpts{
 			Timeout:                  maxTimeout,

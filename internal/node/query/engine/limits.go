@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
@@ -43,24 +44,23 @@ type Limits struct {
 
 // usage is what the running queries take of the node.
 type usage struct {
+	// rows has what queries hold, and maxBytes is its ceiling. texts has the text of long requests.
+	rows, texts    *memory.Class
 	maxBytes       int64
 	queued, cutOff prometheus.Counter
 	// freed is notified when a heavy query gives back its memory.
 	freed sched.Broadcast
 
 	mu      sync.Mutex
-	bytes   int64
 	running map[string]int // by tenant; never zero
-	// texts has the memory of long requests' text by tenant, and textBytes their sum. No entry is zero.
-	texts     map[string]int64
-	textBytes int64
 	// arrivals counts the queries so far. heavy has those that are not small, oldest first.
 	arrivals int
 	heavy    []*budget
 }
 
-func newUsage(maxBytes int64, metrics prometheus.Registerer) *usage {
-	u := &usage{maxBytes: maxBytes, running: map[string]int{}, texts: map[string]int64{}}
+func newUsage(pool *memory.Pool, maxBytes int64, metrics prometheus.Registerer) *usage {
+	u := &usage{maxBytes: maxBytes, running: map[string]int{}}
+	u.rows, u.texts = pool.Class("queries", maxBytes), pool.Class("query_texts", max(maxBytes, leastTextBytes))
 	u.queued = promauto.With(metrics).NewCounter(prometheus.CounterOpts{
 		Name: "stemma_query_queued_total", Help: "Times that a query gave its memory to others, and waited to start again.",
 	})
@@ -68,19 +68,8 @@ func newUsage(maxBytes int64, metrics prometheus.Registerer) *usage {
 		Name: "stemma_query_cut_off_total", Help: "Answers and exports that were broken off, because a tenant with less needed their memory.",
 	})
 	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "stemma_query_memory_bytes", Help: "Memory of the rows and answers that queries and exports hold."},
-		func() float64 {
-			u.mu.Lock()
-			defer u.mu.Unlock()
-			return float64(u.bytes)
-		})
+		func() float64 { return float64(u.rows.Held()) })
 	return u
-}
-
-// spare returns the memory that no query holds.
-func (u *usage) spare() int64 {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	return u.maxBytes - u.bytes
 }
 
 // budget is one query's share of the usage. Its fields are guarded by usage.mu.
@@ -128,7 +117,7 @@ func (b *budget) add(cost query.Cost) query.Cost {
 	b.usage.mu.Lock()
 	defer b.usage.mu.Unlock()
 	b.spent.Add(cost)
-	b.usage.bytes += cost.Bytes
+	b.usage.rows.Add(cost.Bytes)
 	return b.spent
 }
 
@@ -161,7 +150,7 @@ func (b *budget) release() {
 	defer b.usage.freed.Notify()
 	b.usage.mu.Lock()
 	defer b.usage.mu.Unlock()
-	b.usage.bytes -= b.spent.Bytes
+	b.usage.rows.Add(-b.spent.Bytes)
 	b.usage.heavy = slices.DeleteFunc(b.usage.heavy, func(o *budget) bool { return o == b })
 	if !b.admitted {
 		return
@@ -207,7 +196,7 @@ func (b *budget) held() int64 { return b.add(query.Cost{}).Bytes }
 func (c *Call) Held() int64 { return c.held() - c.compiledBytes() }
 
 // Spare returns the memory that no query holds.
-func (e *Engine) Spare() int64 { return e.usage.spare() }
+func (e *Engine) Spare() int64 { return e.usage.rows.Spare() }
 
 // Hold sets the memory that the query is charged for beside its PromQL, whatever its limits. It may wait for it.
 func (c *Call) Hold(bytes int64) error {

@@ -40,7 +40,7 @@ func (b *budget) enlist() {
 
 // chooseLosers marks heavy queries to give way to one of the asker's, until the rest fit. The caller holds mu.
 func (u *usage) chooseLosers(asker string) (losers []*budget) {
-	excess := u.bytes - u.maxBytes
+	excess := -u.rows.Spare()
 	if excess <= 0 {
 		return nil
 	}
@@ -100,7 +100,7 @@ func (b *budget) makeRoom() error {
 		cut()
 	}
 	givingWay := func(o *budget) bool { return o.state == attemptGivingWay }
-	b.await(b.attempt, func() bool { return u.bytes <= u.maxBytes || !slices.ContainsFunc(u.heavy, givingWay) })
+	b.await(b.attempt, func() bool { return u.rows.Spare() >= 0 || !slices.ContainsFunc(u.heavy, givingWay) })
 	return context.Cause(b.attempt)
 }
 
@@ -143,7 +143,7 @@ func (b *budget) IsCutOff() bool {
 func (b *budget) requeue() {
 	u := b.usage
 	u.mu.Lock()
-	u.bytes -= b.spent.Bytes
+	u.rows.Add(-b.spent.Bytes)
 	b.state, b.needs, b.spent, b.reserved = attemptQueued, b.spent.Bytes, query.Cost{}, 0
 	u.mu.Unlock()
 	u.freed.Notify()
@@ -155,7 +155,7 @@ func (b *budget) requeue() {
 func (b *budget) mayStartAgain() bool {
 	u := b.usage
 	first := slices.IndexFunc(u.heavy, func(o *budget) bool { return o.owner == b.owner && o.cut == nil })
-	return u.heavy[first] == b && (first == 0 || u.bytes+b.needs <= u.maxBytes)
+	return u.heavy[first] == b && (first == 0 || b.needs <= u.rows.Spare())
 }
 
 // Waiting counts the queries that have given way, and may not start again yet.
@@ -175,7 +175,7 @@ func (b *budget) dropAll() {
 	defer b.usage.freed.Notify()
 	b.usage.mu.Lock()
 	defer b.usage.mu.Unlock()
-	b.usage.bytes -= b.spent.Bytes
+	b.usage.rows.Add(-b.spent.Bytes)
 	b.state, b.spent, b.reserved = attemptRunning, query.Cost{}, 0
 }
 

@@ -17,7 +17,7 @@ import (
 
 // admitted returns the budgets of n queries, oldest first, on a node with 1 GiB for them.
 func admitted(t *testing.T, n int) (budgets []*budget) {
-	node := newUsage(1<<30, nil)
+	node := newUsage(nil, 1<<30, nil)
 	for range n {
 		b := node.newBudget("t", Limits{})
 		require.NoError(t, b.admit())
@@ -66,7 +66,7 @@ func TestTheYoungestQueriesGiveWayAndStartAgainOldestFirst(t *testing.T) {
 			require.Equal(t, i, <-went)
 		}
 		q[3].release()
-		require.Zero(t, q[0].usage.bytes)
+		require.Zero(t, q[0].usage.rows.Held())
 	})
 }
 

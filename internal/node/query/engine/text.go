@@ -17,6 +17,9 @@ import (
 // A request's PromQL takes far more memory compiled than as text. So each attempt at a call is charged for
 // that before it parses anything, and a call that waits to start again holds only its text.
 
+// leastTextBytes is room for the longest request, however little memory queries have.
+const leastTextBytes = 1 << 20
+
 // Text counts a long request's text as it is read, until it leaves. The texts on a node may take as
 // much again as its memory for queries, and a tenant's as much of that as it leaves free.
 type Text struct {
@@ -36,25 +39,18 @@ func (t *Text) add(length int) error {
 	if t.length += int64(length); t.length <= scan.FreeTerms {
 		return nil
 	}
-	u, more := t.usage, 2*t.length-t.bytes // as it was sent, and decoded
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if own := u.texts[t.tenant]; own > t.bytes && own+more > u.maxBytes-u.textBytes-more {
+	more := 2*t.length - t.bytes // as it was sent, and decoded
+	if !t.usage.texts.Take(t.tenant, t.bytes, more) {
 		return &Error{http.StatusTooManyRequests, "unavailable", fmt.Errorf("tenant %q has too many long queries at once on this node", t.tenant)}
 	}
-	u.texts[t.tenant], u.textBytes, t.bytes = u.texts[t.tenant]+more, u.textBytes+more, t.bytes+more
+	t.bytes += more
 	return nil
 }
 
 // Leave gives back what was counted.
 func (t *Text) Leave() {
-	if u := t.usage; t.bytes > 0 {
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		u.textBytes -= t.bytes
-		if u.texts[t.tenant] -= t.bytes; u.texts[t.tenant] == 0 {
-			delete(u.texts, t.tenant)
-		}
+	if t.bytes > 0 {
+		t.usage.texts.Give(t.tenant, t.bytes)
 	}
 }
 

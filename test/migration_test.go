@@ -35,7 +35,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 )
 
-// These tests follow the runbook "Moving in". They need vmctl and victoria-metrics, as from Debian's package:
+// These tests follow docs/importing.md. They need vmctl and victoria-metrics, as from Debian's package:
 //
 //	go test -tags integration,migration -run TestMigration ./test
 

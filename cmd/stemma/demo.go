@@ -10,8 +10,9 @@ import (
 )
 
 type demoCmd struct {
-	Series int    `help:"Series to write." default:"30000"`
-	Dir    string `help:"Where to make the cluster's directory. Default: the system's temporary directory." type:"existingdir"`
+	Series  int    `help:"Series to write." default:"30000"`
+	Lineage bool   `help:"Also print every claim that leads from the lost part to the parts that have its rows."`
+	Dir     string `help:"Where to make the cluster's directory. Default: the system's temporary directory." type:"existingdir"`
 }
 
 // Validate is called by the flag parser.
@@ -23,5 +24,5 @@ func (c *demoCmd) Validate() error {
 }
 
 func (c *demoCmd) Run(ctx context.Context) error {
-	return bench.Demo(ctx, bench.Env{Cluster: harness.Config{Dir: c.Dir}, Progress: os.Stdout}, c.Series)
+	return bench.Demo(ctx, bench.Env{Cluster: harness.Config{Dir: c.Dir}, Progress: os.Stdout}, c.Series, c.Lineage)
 }

@@ -23,13 +23,13 @@ const (
 )
 
 // Demo tells the story of one heal, step by step, on a cluster that it starts and removes.
-func Demo(ctx context.Context, env Env, series int) error {
+func Demo(ctx context.Context, env Env, series int, showLineage bool) error {
 	// Parts are kept small enough that all the rows do not fit in one.
 	const bytesPerSeries = 200
 	env.Cluster.NodeFlags = []string{fmt.Sprint("--max-part-bytes=", series*bytesPerSeries)}
 	w := env.workload(loadgen.Config{Series: series, Start: time.Now().Add(-24 * time.Hour).Truncate(24 * time.Hour)}, 0)
 	return env.onCluster(ctx, 3, w, func(c *harness.Cluster, d *loadgen.Driver) error {
-		run := demoRun{env: env, c: c, d: d, victim: c.Nodes[2], peers: c.Without(c.Nodes[2])}
+		run := demoRun{env: env, showLineage: showLineage, c: c, d: d, victim: c.Nodes[2], peers: c.Without(c.Nodes[2])}
 		d.Client.Use(harness.URLs(run.peers...)...)
 		return inOrder(ctx, run.fill, run.damage, run.diverge, run.heal, run.prove)
 	})
@@ -42,6 +42,9 @@ type demoRun struct {
 	victim *harness.Node
 	peers  []*harness.Node
 	parts  []admin.Part // the victim's, when it died
+
+	showLineage bool
+	healed      time.Duration
 }
 
 func (dm *demoRun) send(ctx context.Context, flushing []*harness.Node) error {
@@ -109,15 +112,20 @@ func (dm *demoRun) heal(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	dm.env.say("healed in %.2f s, by fetching %s", time.Since(began).Seconds(), humanize.Bytes(uint64(dm.victim.In(status).RepairBytesIn)))
+	dm.healed = time.Since(began)
+	dm.env.say("healed in %.2f s, by fetching %s", dm.healed.Seconds(), humanize.Bytes(uint64(dm.victim.In(status).RepairBytesIn)))
 
 	tree, err := dm.victim.Admin.Lineage(ctx, dm.parts[0].ID)
 	if err != nil {
 		return err
 	}
-	dm.env.say("no node had a copy of the lost part; its lineage led to the parts that now hold its rows:\n")
 	tree.Replicas = slices.DeleteFunc(tree.Replicas, func(f admin.Family) bool { return string(f.Node) != dm.victim.ID })
-	tree.Print(dm.env.Progress)
+	for _, family := range tree.Replicas {
+		dm.env.say("no node had a copy of the lost part; %d claims lead from it to the parts that now hold its rows (--lineage lists them)", len(family.Claims))
+	}
+	if dm.showLineage {
+		tree.Print(dm.env.Progress)
+	}
 
 	dm.env.say("scrubbing, to find any flipped bytes that no read has come across")
 	if err := harness.Each(dm.peers, func(n *harness.Node) error { return n.Admin.Scrub(ctx) }); err != nil {
@@ -131,6 +139,7 @@ func (dm *demoRun) prove(ctx context.Context) error {
 	if err := dm.c.Prove(ctx, dm.d, dm.victim); err != nil {
 		return err
 	}
-	dm.env.say("all %s saved rows came back exactly once, bit for bit", humanize.Comma(dm.d.Ledger.Rows()))
+	fmt.Fprintf(dm.env.Progress, "\nResult: %s lost a part and missed two thirds of the writes, and both its peers had damaged files.\n"+
+		"It healed in %.2f s, and all %s saved rows came back exactly once, bit for bit.\n", dm.victim.ID, dm.healed.Seconds(), humanize.Comma(dm.d.Ledger.Rows()))
 	return nil
 }

@@ -71,6 +71,6 @@ takes 7 s, from 0.2 s, in one run on a busy machine. Over pairs of native histog
 
 ## Availability
 
-Rules 14 and 15 of the [guarantees](../docs/guarantees.md#who-may-vouch) refuse answers that used to be given on trust. Over the simulator's seeds 1 to 200,
+Rules 14 and 15 of the [guarantees](../docs/replication.md) refuse answers that used to be given on trust. Over the simulator's seeds 1 to 200,
 just before and after those rules, the queries served fell from 91.0% to 86.3%, and the writes from 92.9% to 90.9%. Doubts that were accepted or narrowed rose from 27 to 63.
 A seed's storm differs between commits, so the two runs met other faults. With storms that also put control's disks back, seeds 1 to 500 serve 81.0% of queries and 88.5% of writes.

@@ -1,7 +1,7 @@
 # Neither silence nor length shows that a disk is current
 
 Twelve bugs had one cause. A disk, a node's or control's, passed for current if its count was high enough or if its witness said nothing.
-Rules 14 and 15 of [who may vouch](../docs/guarantees.md#who-may-vouch) replace that.
+Rules 14 and 15 of [who may vouch](../docs/replication.md) replace that.
 
 ## Options for control's own disks
 

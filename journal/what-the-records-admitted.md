@@ -47,7 +47,7 @@ Most suspected faults were settled in unit tests or the simulator, and not on re
 | R40 | A story no longer had keepers that were really away | Fixed | `TestABackupWithTwoKeepersAwayHasAllThatTheThirdHolds` |
 | R41 | The check of three zones joined two instants | Fixed | `checkThreeCopies` in the simulator judges each instant by itself |
 | R43 | Joins had 8 seeds in place of 50 | Fixed | `TestSeedsWithJoins` |
-| R43 | Restarts while control has lost its data excuse a doubt | No bug | [Rule 9](../docs/guarantees.md#who-may-vouch) requires that doubt |
+| R43 | Restarts while control has lost its data excuse a doubt | No bug | [Rule 9](../docs/replication.md) requires that doubt |
 | R43 | The largest etcd transaction may time out and then land | No bug | The simulator's store fails commits that then land, so storms cover what control does next |
 | **Tests that failed now and then** | | | |
 | R46 | The wide split took 189 s of its 240 under the race detector | No bug: the test is slow by its own setting | `TestWideSplitIsFetchedABlockAtATimeThroughARestart` allows one byte a cycle, so it needs 500 cycles, and each gets an offer with the claim of 500 outputs. Those took 158 of its 198 s on two cores of a busy machine. CI gives it four. No one step takes most of a cycle. Its run on S3 with TLS timed out once more, beside a load of twice the cores, so CI needs an idle machine |

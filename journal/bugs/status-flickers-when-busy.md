@@ -19,4 +19,4 @@
 `TestStatusDoesNotConvergeJustBeforeAVerdict`.
 
 **The record again**, once for each of the three profiles, on three cores that also ran other tests. No calm poll failed. Two profiles passed whole. In the third, a storm rebooted one member
-and put another back to an old disk before either had recovered. That is [rule 14](../../docs/guarantees.md#who-may-vouch)'s doubt, which the record counts as a failure, with the partial answers that follow from accepting it.
+and put another back to an old disk before either had recovered. That is [rule 14](../../docs/replication.md)'s doubt, which the record counts as a failure, with the partial answers that follow from accepting it.

@@ -36,6 +36,7 @@ repository, as [`internal/lab/model/vouching`](../internal/lab/model/vouching).
 | | [Four hundred nodes](fleet-at-400.md) |
 | | [Keepers on 405 nodes](keepers-at-400.md) |
 | | [A backfill that is copied once](backfill.md) |
+| | [Importing blocks as an ordinary client](importing-blocks.md) |
 | | [Timing a lost disk](lost-disk.md) |
 | | [How long to wait for a node](waiting-for-a-node.md) |
 | | [What a zone's outage costs](zone-outage.md) |

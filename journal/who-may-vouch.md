@@ -3,7 +3,7 @@
 ## Problem
 
 A restarted node cannot tell from its disk whether that disk is old. If it votes or answers on an old one, a query that asks it
-and one lagging peer comes out short, and nobody notices. The rules are in [the guarantees](../docs/guarantees.md).
+and one lagging peer comes out short, and nobody notices. The rules are in [the manual](../docs/replication.md).
 
 ## Drafts that failed before any code
 

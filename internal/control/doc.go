@@ -7,5 +7,5 @@
 // by the one before, so a deposed controller commits nothing.
 //
 // A call is decided by a method of draft, which does no I/O. Where shards go is
-// decided by package placement. The numbered rules are those of docs/guarantees.md.
+// decided by package placement. The numbered rules are those of docs/replication.md.
 package control

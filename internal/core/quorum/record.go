@@ -1,6 +1,6 @@
 // Package quorum decides who may vouch for a shard: its records and epochs, a
 // node's standing in it, and what two members' answers prove. It is pure. The
-// numbered rules in its comments are those of docs/guarantees.md.
+// numbered rules in its comments are those of docs/replication.md.
 package quorum
 
 import (

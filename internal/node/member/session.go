@@ -272,13 +272,14 @@ const (
 
 // persevere repeats try until it succeeds, fails for good, or ctx ends. A change in the view cuts a pause short.
 func (s *Session) persevere(ctx context.Context, what string, try func() error) error {
-	for failures, pause := 1, firstRetry; ; failures, pause = failures+1, min(2*pause, lastRetry) {
+	var pause sched.Backoff
+	for failures := 1; ; failures++ {
 		changed := s.View.Changed()
 		err := try()
 		if err == nil || s.hopeless(err) {
 			return err
 		}
-		if s.rt.Wait(ctx, changed, sched.Jitter(s.rt, pause)); ctx.Err() != nil {
+		if s.rt.Wait(ctx, changed, sched.Jitter(s.rt, pause.Next(firstRetry, lastRetry))); ctx.Err() != nil {
 			return err
 		}
 		if failures%complainEvery == 8 {

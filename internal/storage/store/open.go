@@ -226,7 +226,8 @@ func (s *Store) scan(seg index.Segment) (*segment.Scanned, error) {
 // A read that stalls has not failed, so that is waited for without end.
 func (s *Store) whileUnreadable(ctx context.Context, read func() (unreadable, err error)) error {
 	const patience = 30 * time.Second
-	for pause, until := retryInterval/4, s.rt.Uptime()+patience; ; pause = min(2*pause, patience/8) {
+	var pause sched.Backoff
+	for until := s.rt.Uptime() + patience; ; {
 		switch unreadable, err := read(); {
 		case disk.Hung(unreadable):
 			s.cfg.Log.Warn("the start is waiting for the disk", "err", unreadable)
@@ -234,7 +235,7 @@ func (s *Store) whileUnreadable(ctx context.Context, read func() (unreadable, er
 		case unreadable == nil || s.rt.Uptime() >= until:
 			return err
 		}
-		if !sched.Sleep(ctx, s.rt, pause) {
+		if !sched.Sleep(ctx, s.rt, pause.Next(retryInterval/4, patience/8)) {
 			return ctx.Err()
 		}
 	}

@@ -55,7 +55,7 @@ func (m model) releaseSteps(s state, to visit) {
 // confirms returns the rows that a witness answers for.
 func (m model) confirms(s state, witness int8, r release) set {
 	versioned := m.keeps(sameVersion)
-	if s.keepers[r.version] == open { // this is rule 11 of docs/guarantees.md
+	if s.keepers[r.version] == open { // this is rule 11 of docs/replication.md
 		versioned = m.keeps(openDaysToo)
 	}
 	switch {

@@ -1,4 +1,4 @@
-// Package putback models a control whose disks are an old copy, which is rule 15 of docs/guarantees.md.
+// Package putback models a control whose disks are an old copy, which is rule 15 of docs/replication.md.
 //
 // Since the copy, node 0's seat has moved to a node that is now away, and a write was saved on that and on node 2.
 // Nodes 1 and 2 both stored the move. No two of the old members may then vouch without the write.

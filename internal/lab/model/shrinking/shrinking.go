@@ -1,5 +1,5 @@
 // Package shrinking models the steps by which a node gives something up: releasing
-// a former copy (rule 11 of docs/guarantees.md), disowning a write, declaring a
+// a former copy (rule 11 of docs/replication.md), disowning a write, declaring a
 // hole, and forgetting a shard's keys (rule H2 of package keepers).
 //
 // There is one write, on one shard whose seat moves from node 0 to node 3 and perhaps back.

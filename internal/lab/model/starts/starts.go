@@ -1,5 +1,5 @@
 // Package starts models what control makes of a node's start: seals, new disks, old
-// machines that run on, and doubts. These are rules 7 to 9, 13 and 14 of docs/guarantees.md.
+// machines that run on, and doubts. These are rules 7 to 9, 13 and 14 of docs/replication.md.
 //
 // A read that starts after the write was saved must learn of it, unless the record
 // at which the read is answered has a doubt that covers the write.

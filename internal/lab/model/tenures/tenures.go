@@ -1,4 +1,4 @@
-// Package tenures models control machines that run on after they were replaced, which is rules 16 and 17 of docs/guarantees.md.
+// Package tenures models control machines that run on after they were replaced, which is rules 16 and 17 of docs/replication.md.
 //
 // Both controls begin with the same record of one shard. The old one moves node 2's seat to node 3, and the new one
 // changes the record in some other way. Any message may be lost, so nothing has to tell the old one to stop.

@@ -1,4 +1,4 @@
-// Package vouching models rules 1 to 6 and 12 of docs/guarantees.md: every interleaving
+// Package vouching models rules 1 to 6 and 12 of docs/replication.md: every interleaving
 // of one write, one later read, restarts, lost disks and moves on one shard.
 //
 // A read that starts after the write was saved, and completes, must learn of the write.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-telemetry/stemma/internal/lab/sim"
 	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
 func TestANodeSaysThatItIsHealingUntilItHasCaughtUp(t *testing.T) {
@@ -51,6 +52,22 @@ func TestRequestsGoRoundAHealingMember(t *testing.T) {
 			s.Sleep(20 * time.Second)
 		}
 	}, nodes(9), settled, func(s *sim.Settings) { s.SeriesPerTenant = 2 })
+}
+
+func TestANodeThatHasJustStartedIsChosenLast(t *testing.T) {
+	play(t, func(s *story) {
+		s.save(s.a)
+		s.Sleep(15 * time.Second)
+		s.c.Kill()
+		s.c.Start()
+		s.c.AwaitServing()
+		s.Sleep(200 * time.Millisecond)
+		s.NotNil(s.callee("ingest.forward", func() { s.save(s.c) }), "it coordinated its own client's write")
+		s.NotNil(s.callee("query.read", func() { s.whole(s.c) }), "it read for its own client")
+		s.Equal(rpc.Cold, s.a.Node.Endpoint.Score(s.c.ID))
+		s.Sleep(5 * time.Second)
+		s.Nil(s.callee("ingest.forward", func() { s.save(s.c) }))
+	})
 }
 
 func TestAWipedNodeOfThreeIsRefilledAtOnceWhileLateRowsArrive(t *testing.T) {

@@ -101,6 +101,7 @@ func TestDamagedLabelFilesChangeNoAnswerAndAreReplaced(t *testing.T) {
 			s.a.HarmLabelFile(s.a.LabelFiles()[0])
 			s.a.Start()
 			s.unaided()
+			s.Await("a reads for its own clients", func() bool { return !s.a.Node.Endpoint.Healing(s.a.ID) })
 			s.lookUpEach(s.a)
 			s.Sleep(indexWait)
 			s.Len(s.a.LabelFiles(), 1)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
 )
 
 const (
@@ -95,13 +96,17 @@ func (q *queue) recordOf(node quorum.NodeID) *record {
 func (f *Fetcher) sourcesFor(w Want) []source {
 	now := f.rt.Uptime()
 	var good, shunned []source
+	best := rpc.Silent
+	for _, node := range w.Holders {
+		best = min(best, f.cfg.Endpoint.ScoreWithin(node, slowFor))
+	}
 	for _, node := range w.Holders {
 		f.mu.Lock()
 		r, outrun := *f.queue.recordOf(node), f.queue.isOutrun(node, w.Holders, now)
 		f.mu.Unlock()
 		s := source{
 			node: node, sliceBytes: min(r.sliceBytes, f.cfg.CycleBytes), shareBytes: f.cfg.ShareBytes, offerBytes: r.speed.offerBytes(),
-			flushRows: f.cfg.FlushRows, mayFlush: r.shunned <= now, slow: outrun || f.cfg.Endpoint.Slow(node),
+			flushRows: f.cfg.FlushRows, mayFlush: r.shunned <= now, slow: outrun || f.cfg.Endpoint.ScoreWithin(node, slowFor) > best,
 		}
 		if s.mayFlush {
 			good = append(good, s)

@@ -103,7 +103,7 @@ func (r *Router) relay(ctx context.Context, p piece) error {
 	}
 	// A node that seems cut off skips the relays, and so gives up as soon as it would without them.
 	for round := 0; !r.cutOff(p.record); round++ {
-		err := r.race(ctx, &r.relaying, r.rank(relays(p.record), &r.relaying), hand)
+		err := r.race(ctx, &r.relaying, r.endpoint.Rank(relays(p.record), r.relaying.delay()), hand)
 		if err == nil || ctx.Err() != nil {
 			return err
 		}

@@ -126,16 +126,17 @@ func (r *Router) hasReserve(rec *quorum.Record) bool {
 	return rec.Sidelined() != "" && !r.endpoint.Suspect(rec.Sidelined())
 }
 
-// save hands a piece to a member of its shard, which coordinates. This node comes first, since that saves a hop,
-// unless it is slow or healing.
+// save hands a piece to a member of its shard, which coordinates. Of those with the best score
+// this node comes first, since that saves a hop.
 func (r *Router) save(ctx context.Context, p piece) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	self, members := r.view.Self(), r.rank(inTurn(p.record), &r.forwarding)
-	if at := slices.Index(members, self); at > 0 && !r.endpoint.Slow(self) && !r.endpoint.Healing(self) {
+	self, members := r.view.Self(), inTurn(p.record)
+	if at := slices.Index(members, self); at > 0 {
 		members = slices.Insert(slices.Delete(members, at, at+1), 0, self)
 	}
+	r.endpoint.Rank(members, r.forwarding.delay())
 	write := rows.Write{Keys: p.record.Keys, Day: p.day, Batch: p.batch.Pack()}
 	return r.race(ctx, &r.forwarding, members, func(a *attempt, report func(error)) error {
 		if a.node != self {

@@ -57,6 +57,7 @@ func (s *shardRead) chooseKeeper(shelf *quorum.Shelf, called func(quorum.NodeID)
 	return slices.MinFunc(keepers, func(a, b quorum.NodeID) int {
 		return cmp.Or(
 			falseFirst(s.isDoubtful(a), s.isDoubtful(b)),
+			cmp.Compare(s.cfg.Endpoint.Score(a), s.cfg.Endpoint.Score(b)),
 			falseFirst(!s.rec.Counts(a), !s.rec.Counts(b)),
 			falseFirst(!called(a), !called(b)),
 			falseFirst(a != self, b != self),

@@ -180,8 +180,9 @@ func (s *shardRead) readAhead(ctx context.Context) {
 	self := s.cfg.View.Self()
 	i := slices.Index(s.rec.Voters(), self)
 	s.poll.call(ctx, i, self)
-	own := s.poll.answers()[i].reply
-	if own == nil || len(own.Known) == 0 || !own.isCurrent(own.Known) {
+	heard := s.poll.answers()
+	own, isBetter := heard[i].reply, func(a answer) bool { return a.score < heard[i].score }
+	if own == nil || len(own.Known) == 0 || !own.isCurrent(own.Known) || slices.ContainsFunc(heard, isBetter) {
 		return
 	}
 	if s.rec.Member(self).Partial && extent.DayOf(s.sel.MinTime) < own.Open {

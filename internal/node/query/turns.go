@@ -44,20 +44,13 @@ func (s *shardRead) askInTurn(ctx context.Context) bool {
 }
 
 // turns picks two of the poll's nodes. Every node picks the same reader, so that
-// one replica's caches serve the shard. Stand-ins, which lack history, come last, with nodes that are healing, slow or suspect.
+// one replica's caches serve the shard. Stand-ins, which lack history, come last among those of equal score.
 func (s *shardRead) turns() (reader, witness int) {
 	voters := s.rec.Voters()
-	ranks := map[quorum.NodeID]int{}
-	for _, n := range voters {
-		if s.cfg.Endpoint.Suspect(n) {
-			ranks[n] = 3
-		} else if s.cfg.Endpoint.Slow(n) {
-			ranks[n] = 2
-		} else if seat := s.rec.Member(n); seat.For != "" || seat.Partial || s.cfg.Endpoint.Healing(n) {
-			ranks[n] = 1
-		}
-	}
-	order := slices.SortedStableFunc(slices.Values(voters), func(a, b quorum.NodeID) int { return cmp.Compare(ranks[a], ranks[b]) })
+	lacksHistory := func(n quorum.NodeID) bool { return s.rec.Member(n).For != "" || s.rec.Member(n).Partial }
+	order := slices.SortedStableFunc(slices.Values(voters), func(a, b quorum.NodeID) int {
+		return cmp.Or(cmp.Compare(s.poll.scoreOf(a), s.poll.scoreOf(b)), falseFirst(lacksHistory(a), lacksHistory(b)))
+	})
 	return slices.Index(voters, order[0]), slices.Index(voters, order[1])
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
@@ -57,7 +58,7 @@ type served struct {
 func NewEndpoint(rt sched.Runtime, transport Transport, cluster string, self quorum.NodeID) *Endpoint {
 	e := &Endpoint{Build: compat.This(), cluster: cluster, self: self, transport: transport, methods: map[string]served{}}
 	e.health = health{rt: rt, silent: map[quorum.NodeID]silence{}, late: map[quorum.NodeID]struct{}{}}
-	e.healers.rt = rt
+	e.health.back, e.healers.rt = map[quorum.NodeID]time.Duration{}, rt
 	return e
 }
 

@@ -20,6 +20,8 @@ const (
 	outrunFor = 3 * time.Second
 	// unreachableAfter is how long before callers stop expecting an answer.
 	unreachableAfter = 5 * time.Second
+	// backFor is how long a node counts as cold once it answers again. By then it says itself whether it is catching up.
+	backFor = 2 * time.Second
 	// forgiveAfter is how long suspicion lasts once nobody calls the node.
 	forgiveAfter = 20 * time.Second
 )
@@ -29,7 +31,9 @@ type health struct {
 	rt     sched.Runtime
 	mu     sync.Mutex
 	silent map[quorum.NodeID]silence
-	zones  zoneSilences
+	// back has, for nodes that were unreachable, the uptime until which they count as cold.
+	back  map[quorum.NodeID]time.Duration
+	zones zoneSilences
 	// late has the nodes that have lately taken long over a small call, and slow those that are known to be slow.
 	late map[quorum.NodeID]struct{}
 	slow []quorum.NodeID
@@ -78,6 +82,9 @@ func (h *health) answered(n quorum.NodeID, late bool) {
 	now := h.rt.Uptime()
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if s := h.silent[n]; s.last-s.first > unreachableAfter {
+		h.back[n] = now + backFor
+	}
 	delete(h.silent, n)
 	h.zones.answered(n, now)
 	if late {
@@ -125,15 +132,17 @@ func (e *Endpoint) NoteOutrun(n quorum.NodeID) {
 	}
 }
 
-// Slow reports whether n, which may be this node, has a slow or failed disk or network, has just been outrun,
-// or is just back with its zone. Whoever has a choice of nodes chooses it last.
+// Slow reports whether n, which may be this node, has a slow or failed disk or network, or has just been outrun.
 func (e *Endpoint) Slow(n quorum.NodeID) bool {
 	h := &e.health
 	now := h.rt.Uptime()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	isOutrun := func(o overtaking) bool { return o.node == n && now < o.until }
-	return slices.Contains(h.slow, n) || slices.ContainsFunc(h.outrun[:], isOutrun) || h.zones.recovering(n, now)
+	return slices.Contains(h.slow, n) || h.isOutrun(n, now)
+}
+
+func (h *health) isOutrun(n quorum.NodeID, now time.Duration) bool {
+	return slices.ContainsFunc(h.outrun[:], func(o overtaking) bool { return o.node == n && now < o.until })
 }
 
 // Silence returns how long n, or all of its zone, has left every call unanswered, and whether any call to n failed.
@@ -142,6 +151,10 @@ func (e *Endpoint) Silence(n quorum.NodeID) (length time.Duration, failed bool) 
 	now := h.rt.Uptime()
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	return h.silence(n, now)
+}
+
+func (h *health) silence(n quorum.NodeID, now time.Duration) (length time.Duration, failed bool) {
 	if s, ok := h.silent[n]; ok && now-s.last < forgiveAfter {
 		length, failed = now-s.first, s.failed
 	}

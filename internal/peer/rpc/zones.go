@@ -12,7 +12,7 @@ const (
 	zoneWitnesses = 3
 	// CutOffAfter is for how long others must have gone on replying for a silent zone to count as cut off.
 	CutOffAfter = 150 * time.Millisecond
-	// recoverFor is how long a zone that was unreachable counts as slow. Its nodes answer
+	// recoverFor is how long a zone that was unreachable counts as cold. Its nodes answer
 	// before their own connections work again, and then have rows to fetch.
 	recoverFor = 15 * time.Second
 )
@@ -32,7 +32,7 @@ type zoneSilence struct {
 	// called has the first nodes that were called, and first is when the last of those was.
 	called      []quorum.NodeID
 	first, last time.Duration
-	// recovered is the uptime at which it ceases to count as slow.
+	// recovered is the uptime at which it ceases to count as cold.
 	recovered time.Duration
 }
 
@@ -76,7 +76,11 @@ func (e *Endpoint) CutOff(n quorum.NodeID) bool {
 	now := h.rt.Uptime()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.zones.length(n, now)-(now-h.zones.replied) >= CutOffAfter
+	return h.zones.cutOff(n, now)
+}
+
+func (zs *zoneSilences) cutOff(n quorum.NodeID, now time.Duration) bool {
+	return zs.length(n, now)-(now-zs.replied) >= CutOffAfter
 }
 
 // Witnesses returns the nodes to call in order to learn whether all of n's zone, and no other, is silent.

@@ -9,7 +9,10 @@ var fetchBugs = []bug{
 		{"node/fetch/run.go", "return bytes >= healingBytes", "return false"},
 	}},
 	{"fetch: a healing node is still asked to coordinate", "TestRequestsGoRoundAHealingMember", []edit{
-		{"node/ingest/hedge.go", "case r.endpoint.Healing(n):", "case false:"},
+		{"peer/rpc/score.go", "case healing ||", "case healing && false ||"},
+	}},
+	{"fetch: a node that has just started does not say so", "TestANodeThatHasJustStartedIsChosenLast", []edit{
+		{"node/cold.go", "SayHealing(coldFor)", "SayHealing(0)"},
 	}},
 	{"fetch: a slow source keeps its batch", "TestASlowSourceHoldsNothingUp", []edit{
 		{"node/fetch/relieve.go", "if b.state != waiting {", "if true {"},

@@ -27,7 +27,8 @@ var healthBugs = []bug{
 		{"control/health/evidence.go", "if credible(s, n.Report.Sightings) {", "if true {"},
 	}},
 	{"health: writes go to a slow member", "TestRequestsGoRoundASlowMember", []edit{
-		{"node/ingest/hedge.go", "case r.endpoint.Slow(n):", "case false:"},
+		{"peer/rpc/score.go", "case slices.Contains(h.slow, n):", "case slices.Contains(h.slow, n) && false:"},
+		{"peer/rpc/score.go", "case h.isOutrun(n, now):", "case false:"},
 	}},
 	{"health: a lost race is forgotten", "TestOneLostRaceTurnsWritesAwayFromAMember", []edit{
 		{"node/ingest/hedge.go", "first != o.node {", "first != o.node && false {"},

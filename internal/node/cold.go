@@ -1,0 +1,21 @@
+package node
+
+import (
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// coldFor is how long a node counts as cold once it has replayed its log. By then it knows whether it has rows to fetch.
+const coldFor = 2 * time.Second
+
+// sayCold has requests go round the node, its own clients' too, until it has replayed its log.
+func (n *Node) sayCold() {
+	for replayed := false; !replayed; {
+		replayed = n.Store.Replayed(extent.All, extent.MinDay, extent.MaxDay)
+		if n.Endpoint.SayHealing(coldFor); !replayed && !sched.Sleep(n.life, n.rt, coldFor/4) {
+			return
+		}
+	}
+}

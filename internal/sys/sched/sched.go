@@ -3,7 +3,7 @@
 // task at a time, so a seed replays a run exactly.
 //
 // Code that runs under a Runtime keeps four rules:
-//   - It blocks only in Runtime.Wait, or in disk and network calls. Closing a
+//   - It blocks only in Runtime.Wait and GiveWay, or in disk and network calls. Closing a
 //     channel, and a select with a default case, never block and are fine.
 //   - It never holds a sync.Mutex while it blocks; Semaphore is for that.
 //   - It never lets the iteration order of a map decide anything.
@@ -33,6 +33,9 @@ type Runtime interface {
 	// Wait blocks until it receives from ch, which may be nil, or until ctx
 	// ends or limit passes. It reports whether it received.
 	Wait(ctx context.Context, ch <-chan struct{}, limit time.Duration) bool
+	// GiveWay lets all other tasks that are ready go first, for up to about patience. Work that no client waits for
+	// calls it many times in a Slice, and most calls return at once. It may block.
+	GiveWay(patience time.Duration)
 	// WithTimeout is context.WithTimeout on this runtime's monotonic clock.
 	// Callers must not tell a timeout from a cancellation by ctx.Err.
 	WithTimeout(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc)

@@ -20,6 +20,7 @@ type Process struct {
 	started time.Duration
 	skew    time.Duration
 	paused  bool
+	busy    bool
 	dead    bool
 	tasks   []*task
 	held    []*task  // ready, but paused
@@ -93,6 +94,17 @@ func (p *Process) Wait(ctx context.Context, ch <-chan struct{}, limit time.Durat
 	}
 	t.park()
 	return t.received
+}
+
+// SetBusy says whether requests leave the process's processors no idle time.
+func (p *Process) SetBusy(busy bool) { p.busy = busy }
+
+// GiveWay implements sched.Runtime. Computing takes no time here, so on busy processors every few calls use up a slice.
+func (p *Process) GiveWay(patience time.Duration) {
+	const callsPerSlice = 8
+	if p.busy && p.Uint64()%callsPerSlice == 0 {
+		p.Wait(context.Background(), nil, patience)
+	}
 }
 
 // Poke wakes the tasks whose channel is ready or whose context has ended. The

@@ -16,3 +16,6 @@ type bubble struct {
 }
 
 func (b bubble) Uptime() time.Duration { return time.Since(b.began) }
+
+// GiveWay does nothing, since the real one waits for tasks outside the bubble.
+func (bubble) GiveWay(time.Duration) {}

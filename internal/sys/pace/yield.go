@@ -1,0 +1,40 @@
+package pace
+
+import (
+	"context"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+// patience is how long each class lets requests go first before it takes a slice anyway.
+// So on processors that requests could fill, it keeps from a half to a seventeenth of their time.
+var patience = [classes]time.Duration{
+	Blocking: sched.Slice, OneCopy: 3 * sched.Slice, TwoCopies: 6 * sched.Slice, Flush: 8 * sched.Slice,
+	Merge: 16 * sched.Slice, Scrub: 16 * sched.Slice, Balance: 16 * sched.Slice,
+}
+
+// Yield lets requests go before the background work of ctx. For the context of a request it does nothing.
+//
+// Loops call it at least every tenth of a millisecond, with no lock held that a request may need.
+// A call usually costs a tenth of a microsecond. Compute, Write and ReaderAt begin with one.
+func Yield(ctx context.Context) {
+	if l := labelOf(ctx); l != nil {
+		l.Yield(Class(l.lastClass.Load()))
+	}
+}
+
+// Yield is the same for work that has no context.
+func (b *Budget) Yield(class Class) {
+	if b != nil && b.Serving() {
+		b.cfg.Runtime.GiveWay(patience[class])
+	}
+}
+
+// beginStep yields, and returns the class of the step that follows.
+func (l *label) beginStep() Class {
+	class := l.class()
+	l.lastClass.Store(uint32(class))
+	l.Yield(class)
+	return class
+}

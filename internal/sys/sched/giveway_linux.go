@@ -1,0 +1,118 @@
+package sched
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/metrics"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Go's scheduler has no priorities. A processor looks at the network only when it has no task to run, and
+// runtime.Gosched leaves it one. So a task gives way by waiting for a descriptor that Go takes for a network
+// connection. It wakes once a processor has run out of tasks, together with every request that has arrived.
+// journal/giving-way.md compares this with threads of idle priority and with a second process.
+
+const (
+	// Slice is how long tasks that give way may keep a processor from others.
+	Slice = 250 * time.Microsecond
+	// napTime is how long a processor is left alone so that it takes tasks from another's queue.
+	napTime = 10 * time.Microsecond
+)
+
+// turn is what is known of one of Go's processors. A sync.Pool keeps a value with the processor that put it there.
+type turn struct {
+	ends  int64
+	ready [1]metrics.Sample
+	event *os.File
+}
+
+var turns = sync.Pool{New: func() any {
+	return &turn{
+		ready: [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}},
+		event: pollable(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)),
+	}
+}}
+
+func (goRuntime) GiveWay(patience time.Duration) {
+	t := turns.Get().(*turn)
+	defer turns.Put(t)
+	if nanotime() < t.ends {
+		return
+	}
+	// Patience is for each processor, so that many tasks get no more than a few would.
+	processors := int64(runtime.GOMAXPROCS(0))
+	patience = patience * time.Duration(max(line.length.Add(1), processors)) / time.Duration(processors)
+	t.awaitIdle(time.Now().Add(patience), processors)
+	line.length.Add(-1)
+	t.ends = nanotime() + int64(Slice)
+}
+
+// line is the tasks that have given way. The first has the timer, and the others wait for that.
+var line = struct {
+	length atomic.Int64
+	first  *Semaphore
+	timer  *os.File
+}{first: NewSemaphore(nil, 1), timer: pollable(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC))}
+
+// awaitIdle returns once no other task waits for a processor, or at the deadline.
+func (t *turn) awaitIdle(deadline time.Time, processors int64) {
+	idleAfter := func(file *os.File, set func(fd int) error) bool {
+		if setAndWait(file, set, deadline) != nil {
+			return true
+		}
+		metrics.Read(t.ready[:])
+		ready := int64(t.ready[0].Value.Uint64())
+		if ready >= min(line.length.Load(), processors) {
+			return false
+		}
+		if ready > 0 {
+			runtime.Gosched() // they may have given way too, and waiting for each other would leave processors idle
+		}
+		return true
+	}
+	if idleAfter(t.event, setEvent) || !Real.Wait(context.Background(), line.first.slots, max(time.Until(deadline), 0)) {
+		return
+	}
+	defer line.first.Release()
+	for idle := idleAfter(t.event, setEvent); !idle; {
+		idle = idleAfter(line.timer, setTimer)
+	}
+}
+
+// pollable returns nil, on which every wait fails at once, if the process is out of descriptors.
+func pollable(fd int, err error) *os.File {
+	if err != nil {
+		return nil
+	}
+	return os.NewFile(uintptr(fd), "give way")
+}
+
+// setAndWait never reads the descriptor, since a read of one that is ready would not wait. Each setting is a new event.
+func setAndWait(file *os.File, set func(fd int) error, deadline time.Time) error {
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if err := file.SetReadDeadline(deadline); err != nil {
+		return err
+	}
+	var isSet bool
+	return raw.Read(func(fd uintptr) (done bool) {
+		done, isSet = isSet, true
+		return done || set(int(fd)) != nil
+	})
+}
+
+func setEvent(fd int) error {
+	_, err := unix.Write(fd, []byte{0: 1, 7: 0})
+	return err
+}
+
+func setTimer(fd int) error {
+	return unix.TimerfdSettime(fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(napTime))}, nil)
+}

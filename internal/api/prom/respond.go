@@ -112,6 +112,10 @@ func (c *call) writeResult(out *jsoniter.Stream, value parser.Value) {
 	default:
 		out.WriteVal(value)
 	}
+	if c.r.Form.Get("stats") != "" {
+		out.WriteRaw(`,"stats":`)
+		out.WriteVal(c.Stats())
+	}
 	out.WriteRaw("}")
 }
 

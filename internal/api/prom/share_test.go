@@ -169,7 +169,7 @@ func gunzip(packed []byte) ([]byte, error) {
 }
 
 func TestHeavyQueriesThatEachFitAloneAreAllAnswered(t *testing.T) {
-	const crowd, request = 6, "query?query=quantile_over_time(0.5, m[1h])&time=1000"
+	const crowd, request = 6, "query?query=quantile_over_time(time()/2000, m[1h])&time=1000"
 	f := newFixture(t, querytest.Options{PageRows: 2000}, engine.Config{MemoryBytes: 500 << 10})
 	f.grid(20, 1000) // 320 kB
 	_, alone := f.ask(request)

@@ -42,7 +42,8 @@ func TestASubqueryIsChargedForThePointsThatItHas(t *testing.T) {
 	} {
 		f.answersWithin("query?time=1499&query="+query, want)
 	}
-	f.fails("query?time=1499&query=count(max_over_time(last_over_time(up[1h])[1400s:1s]))", http.StatusUnprocessableEntity, "16 MiB in memory")
+	f.answers("query?time=1499&query=count(max_over_time(last_over_time(up[1h])[1400s:1s]))", `"1400"`)
+	f.fails("query?time=1499&query=count(max_over_time(max by (pod) (last_over_time(up[1h]))[1400s:1s]))", http.StatusUnprocessableEntity, "16 MiB in memory")
 }
 
 func TestTheSeriesThatAJoinSplitsAreChargedFor(t *testing.T) {

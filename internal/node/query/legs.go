@@ -19,12 +19,30 @@ type leg struct {
 	first int
 }
 
-// legs cuts a plan where the open days begin, unless that would gain nothing.
-func (r *Reader) legs(req Request, plan *pushdown.Plan) []leg {
-	whole, open := []leg{{plan, 0}}, r.cfg.View.History().Open
+// legWidth is how many legs of a plan are evaluated at once.
+const legWidth = 2
+
+// legs cuts a plan where the open days begin, and wherever it would have too many steps.
+func (r *Reader) legs(req Request, plan *pushdown.Plan) (legs []leg) {
+	cut := r.firstOpenStep(req, plan)
+	if cut == 0 && plan.Steps <= pushdown.MaxSteps {
+		return []leg{{plan, 0}}
+	}
+	for from, to := 0, 0; from < plan.Steps; from = to {
+		if to = min(from+pushdown.MaxSteps, plan.Steps); from < cut {
+			to = min(to, cut)
+		}
+		legs = append(legs, leg{plan.Slice(from, to), from})
+	}
+	return legs
+}
+
+// firstOpenStep returns where to cut a plan between keepers and members, or 0 if that would gain nothing.
+func (r *Reader) firstOpenStep(req Request, plan *pushdown.Plan) int {
+	open := r.cfg.View.History().Open
 	minT, maxT := plan.Times()
 	if open <= extent.DayOf(minT) || extent.DayOf(maxT) < open {
-		return whole
+		return 0
 	}
 	line := open.Start()
 	closedMillis, openMillis := line-minT, maxT-line
@@ -34,9 +52,9 @@ func (r *Reader) legs(req Request, plan *pushdown.Plan) []leg {
 		cut = plan.StepsBefore(line + plan.Window - 1)
 	}
 	if cut == 0 || cut == plan.Steps || 2*plan.Window > min(closedMillis, openMillis) || r.membersKeep(req.selection().Keys()) {
-		return whole
+		return 0
 	}
-	return []leg{{plan.Slice(0, cut), 0}, {plan.Slice(cut, plan.Steps), cut}}
+	return cut
 }
 
 // membersKeep reports whether each shard on keys has a member that keeps all its closed days there.
@@ -53,14 +71,14 @@ func (r *Reader) membersKeep(keys extent.Ranges) bool {
 // seriesTally counts the series of a query's legs, which mostly read the same ones. The leg with most decides.
 type seriesTally struct {
 	mu    sync.Mutex
-	byLeg [2]int64
+	byLeg []int64
 }
 
 // add notes that a leg has read more series, and returns by how much the query's count has risen.
 func (t *seriesTally) add(leg int, series int64) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	before := slices.Max(t.byLeg[:])
+	before := slices.Max(t.byLeg)
 	t.byLeg[leg] += series
-	return slices.Max(t.byLeg[:]) - before
+	return slices.Max(t.byLeg) - before
 }

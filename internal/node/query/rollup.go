@@ -12,7 +12,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
-// Rollup evaluates a valid plan over the series that a request selects; the plan
+// Rollup evaluates a plan, of any number of steps, over the series that a request selects; the plan
 // sets the times. The replica that has most of the rows of some keys evaluates them.
 // Where none can, the rows are merged here first, as for Select. It may fail with
 // rollup.ErrDeclined.
@@ -26,11 +26,11 @@ func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
-		gaps    [2]Gaps
-		series  seriesTally
+		gaps    = make([]Gaps, len(legs))
+		series  = seriesTally{byLeg: make([]int64, len(legs))}
 		failure sched.FirstError
 	)
-	_ = sched.Each(r.rt, len(legs), len(legs), func(i int) (err error) {
+	_ = sched.Each(r.rt, len(legs), legWidth, func(i int) (err error) {
 		own := req
 		own.Charge = func(cost scan.Cost) error {
 			cost.Series = series.add(i, cost.Series)
@@ -42,7 +42,9 @@ func (r *Reader) Rollup(ctx context.Context, req Request, plan *pushdown.Plan) (
 		}
 		return nil
 	})
-	gaps[0].Merge(gaps[1])
+	for _, more := range gaps[1:] {
+		gaps[0].Merge(more)
+	}
 	return ru.table, gaps[0], failure.Err()
 }
 
@@ -67,6 +69,7 @@ func (ru *rollup) evaluate(ctx context.Context, req Request, l leg) (Gaps, error
 				ru.table.Merge(g)
 			}
 			ru.table.NoteConflicts(p.Rolled.Conflicts)
+			ru.table.Count(p.Rolled.Samples)
 			ru.table.Unseen.CompareAndSwap(false, p.Rolled.Unseen)
 		}
 		evaluator := ru.table.NewEvaluatorOf(l.first, l.first+l.plan.Steps, ctx.Err)

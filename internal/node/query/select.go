@@ -32,6 +32,8 @@ type Request struct {
 	LeadIn bool
 	// Windows, if set, lets the rows that are in none of them be left out.
 	Windows *scan.Windows
+	// Subset, if set, selects only some of the series that match.
+	Subset *scan.Subset
 	// PageRows, if set, is asked by Stream before each page for the most rows that it should have.
 	PageRows func() int64
 	// Charge, if set, is told the cost of each page, perhaps by several tasks at
@@ -124,6 +126,7 @@ func (r *Reader) words(ctx context.Context, req Request, sel *scan.Selection) ([
 func (req Request) selection() *scan.Selection {
 	sel := &scan.Selection{
 		Tenant: req.Tenant, Matchers: req.Matchers, MinTime: req.MinTime, MaxTime: req.MaxTime, LeadIn: req.LeadIn, Windows: req.Windows,
+		Subset: req.Subset,
 	}
 	if !rows.IsAnnex(req.Tenant) { // or a loss of rule groups would mark every query that has no end
 		sel.MaxTime = min(sel.MaxTime, extent.LastingDay.Start()-1)

@@ -55,6 +55,8 @@ type Call struct {
 
 // findings belong to one attempt at a call.
 type findings struct {
+	piece
+	stats Stats
 	// terms is the size of the call's PromQL, which it is charged for. filters is part of that.
 	terms   int
 	filters Filters

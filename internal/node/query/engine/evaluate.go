@@ -77,6 +77,7 @@ func (c *Call) Evaluate(asked Query, use func(parser.Value) error) error {
 	if err != nil {
 		return err
 	}
+	began := time.Now()
 	if c.turn.Begin(ctx) != nil {
 		return context.Cause(ctx)
 	}
@@ -88,7 +89,9 @@ func (c *Call) Evaluate(asked Query, use func(parser.Value) error) error {
 	if err := c.admitSubqueries(q.Statement().(*parser.EvalStmt)); err != nil {
 		return err
 	}
-	result := c.exec(ctx, q)
+	c.pieceRows = pieceRows
+	result := c.execInPieces(ctx, q)
+	c.noteStats(q, time.Since(began))
 	if result.Err != nil {
 		return c.Failure(ctx, result.Err)
 	}

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"context"
 	"runtime"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -61,12 +59,7 @@ func TestPushdownOfTwinsAgreesWithTheEngine(t *testing.T) {
 				require.NoError(t, err)
 				return exec(c, q)
 			}
-			want := run(func(c *Call, q promql.Query) *promql.Result {
-				c.study(q.Statement().(*parser.EvalStmt))
-				return c.runEngine(context.Background(), q)
-			})
-			got := run(func(c *Call, q promql.Query) *promql.Result { return c.exec(context.Background(), q) })
-			requireSameResult(t, text, want, got)
+			requireSameResult(t, text, run(onRows), run(inPieces(t)))
 		}
 	})
 }

@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -31,6 +34,10 @@ type pushedQuery struct {
 	result promql.Matrix
 	// share pays for that.
 	share *share
+	// metrics has the names of the metrics that it comes from.
+	metrics map[string]bool
+	// absent says that the place has absent_over_time, which is left to the engine. The result has the steps with any row.
+	absent bool
 	// unseen says that it deserves pairs.ErrUnseen.
 	unseen bool
 }
@@ -43,9 +50,14 @@ const bulkyShare = 16
 func (c *Call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	stmt := q.Statement().(*parser.EvalStmt)
 	c.study(stmt)
-	found := slices.DeleteFunc(findPushdowns(stmt, &stmt.Expr), func(p *pushedQuery) bool { return slices.Contains(c.unpushed, p.selector.PosRange) })
+	found := slices.DeleteFunc(findPushdowns(stmt), func(p *pushedQuery) bool {
+		return slices.Contains(c.unpushed, p.selector.PosRange) || c.selected[p.selector.LabelMatchers[0]] != nil || p.plan.NeedsV7() && !c.reader.AtV7()
+	})
 	err := together(len(found), func(i int) error { return c.push(ctx, found[i]) })
 	for _, p := range found {
+		if p.place == &stmt.Expr && err != nil {
+			c.noteResult(p.share.taken)
+		}
 		if p.place != &stmt.Expr && p.share != nil && (p.share.taken.Bytes > c.usage.maxBytes/bulkyShare || p.share.taken.Points > c.limits.MaxSamples/bulkyShare) {
 			c.bulky = append(c.bulky, p.selector.PosRange)
 		}
@@ -58,17 +70,19 @@ func (c *Call) exec(ctx context.Context, q promql.Query) *promql.Result {
 		if p.result == nil {
 			continue
 		}
-		if p.annotate(&c.notes); p.place == &stmt.Expr {
+		if p.annotate(&c.notes); p.place == &stmt.Expr && !p.absent {
 			result = &promql.Result{Value: asValue(p.result, stmt)}
 			break
 		}
 		name := &labels.Matcher{Name: rows.MetricName}
+		points := int64(p.result.TotalSamples())
+		c.count(pushdown.Counts{Read: -points, Used: -points}) // the engine will count them as samples
 		all, grown := asSeries(p.result, p.plan.Step)
 		if err := p.share.charge(query.Cost{Bytes: grown}); err != nil {
 			return &promql.Result{Err: err}
 		}
 		c.selected[name] = &selected{series: all}
-		*p.place = &parser.VectorSelector{LabelMatchers: []*labels.Matcher{name}, PosRange: (*p.place).PositionRange()}
+		p.replace(name)
 	}
 	if result == nil {
 		result = c.runEngine(ctx, q)
@@ -77,63 +91,22 @@ func (c *Call) exec(ctx context.Context, q promql.Query) *promql.Result {
 	return result
 }
 
+// replace puts a selector for the result in the place.
+func (p *pushedQuery) replace(name *labels.Matcher) {
+	selector := &parser.VectorSelector{LabelMatchers: []*labels.Matcher{name}, Timestamp: p.selector.Timestamp, PosRange: (*p.place).PositionRange()}
+	if !p.absent {
+		*p.place = selector
+		return
+	}
+	selector.LabelMatchers = append(selector.LabelMatchers, p.selector.LabelMatchers...) // they give the result its labels
+	p.window.VectorSelector, p.window.Range = selector, time.Millisecond
+}
+
 // study notes how a statement uses its selectors.
 func (c *Call) study(stmt *parser.EvalStmt) {
 	c.selected = map[*labels.Matcher]*selected{}
-	c.windows, c.uses, c.apart = findWindows(stmt), findUses(stmt), findApart(stmt, c.replicaLabel)
-}
-
-// findPushdowns returns the largest subexpressions that can be pushed down. It stays
-// out of subqueries and @ modifiers, which are evaluated at other times than the statement's.
-func findPushdowns(stmt *parser.EvalStmt, place *parser.Expr) (found []*pushedQuery) {
-	if p, ok := planPushdown(stmt, place); ok {
-		return []*pushedQuery{p}
-	}
-	for _, child := range operands(*place) {
-		found = append(found, findPushdowns(stmt, child)...)
-	}
-	return found
-}
-
-// operands returns the places of an expression's operands, if they are evaluated at its own steps.
-func operands(expr parser.Expr) (places []*parser.Expr) {
-	switch e := expr.(type) {
-	case *parser.ParenExpr:
-		places = append(places, &e.Expr)
-	case *parser.UnaryExpr:
-		places = append(places, &e.Expr)
-	case *parser.AggregateExpr:
-		places = append(places, &e.Expr)
-	case *parser.BinaryExpr:
-		places = append(places, &e.LHS, &e.RHS)
-	case *parser.Call:
-		for i := range e.Args {
-			places = append(places, &e.Args[i])
-		}
-	}
-	return places
-}
-
-func planPushdown(stmt *parser.EvalStmt, place *parser.Expr) (*pushedQuery, bool) {
-	p, expr, window := &pushedQuery{place: place}, *place, stmt.LookbackDelta
-	if e, ok := expr.(*parser.AggregateExpr); ok {
-		p.plan.Op, p.plan.Grouping, p.plan.Without, expr = pushdown.Op(e.Op.String()), e.Grouping, e.Without, e.Expr
-	}
-	if e, ok := expr.(*parser.Call); ok && len(e.Args) == 1 {
-		if p.window, ok = e.Args[0].(*parser.MatrixSelector); ok {
-			p.plan.Func, window, expr = e.Func.Name, p.window.Range, p.window.VectorSelector
-		}
-	}
-	selector, ok := expr.(*parser.VectorSelector)
-	// Functions such as timestamp and absent treat a bare selector specially.
-	if !ok || (expr == *place && place != &stmt.Expr) || selector.Timestamp != nil || selector.Anchored || selector.Smoothed ||
-		window%time.Millisecond != 0 || selector.OriginalOffset%time.Millisecond != 0 || stmt.LookbackDelta < time.Millisecond {
-		return nil, false
-	}
-	start, end := engineMillis(stmt.Start), engineMillis(stmt.End)
-	p.selector, p.plan.Window, p.plan.Step = selector, window.Milliseconds(), max(stmt.Interval.Milliseconds(), 1)
-	p.plan.Start, p.plan.Steps = start-selector.OriginalOffset.Milliseconds(), int((end-start)/p.plan.Step)+1
-	return p, p.plan.Valid() && (!p.plan.DropsName() || p.metric() != "")
+	maps.Copy(c.selected, c.computed)
+	c.windows, c.uses, c.apart = findWindows(stmt), findUses(stmt), append(findApart(stmt, c.replicaLabel), c.keptApart...)
 }
 
 // engineMillis rounds a time as the engine does.
@@ -156,13 +129,14 @@ func (c *Call) push(ctx context.Context, p *pushedQuery) error {
 	}
 	share := c.newShare()
 	req := c.Request(0, 0)
-	req.Matchers, req.Charge = selectors[0], share.charge
+	req.Matchers, req.Charge = selectors[0], c.withinPiece(share.charge)
+	req.Subset = c.subset
 	p.plan.ReplicaLabel = c.replicaLabelOf(p.selector.LabelMatchers)
 	table, gaps, err := c.reader.Rollup(ctx, req, &p.plan)
 	if errors.Is(err, pushdown.ErrPaired) {
 		share.refund()
 		share = c.newShare()
-		req.Charge = share.charge
+		req.Charge = c.withinPiece(share.charge)
 		table, gaps, err = c.reader.RollupTwins(ctx, req, &p.plan)
 	}
 	if err == nil {
@@ -177,6 +151,7 @@ func (c *Call) push(ctx context.Context, p *pushedQuery) error {
 	}
 	c.NoteGaps(gaps)
 	c.noteConflicts(table.Conflicts())
+	c.count(table.Count(pushdown.Counts{}))
 	p.unseen = table.Unseen.Load()
 	return err
 }
@@ -199,8 +174,44 @@ func (p *pushedQuery) finish(groups []*pushdown.Group) (promql.Matrix, error) {
 		}
 		result[i], g.Aggregates = promql.Series{Metric: rows.DecodeLabels(g.Labels), Floats: points}, nil
 	}
-	slices.SortFunc(result, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+	if p.plan.KeepName {
+		return p.dropNames(result)
+	}
+	if len(result) > 0 {
+		p.metrics = map[string]bool{p.metric(): true}
+	}
+	slices.SortFunc(result, byLabels)
 	return result, nil
+}
+
+func byLabels(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) }
+
+// errSameLabels has the engine's words.
+var errSameLabels = errors.New("vector cannot contain metrics with the same labelset")
+
+// dropNames does as the engine: series that then have the same labels become one, unless they have a step in common.
+func (p *pushedQuery) dropNames(named promql.Matrix) (promql.Matrix, error) {
+	p.metrics = map[string]bool{}
+	for i, s := range named {
+		p.metrics[s.Metric.Get(rows.MetricName)] = true
+		named[i].Metric = s.Metric.DropReserved(schema.IsMetadataLabel)
+	}
+	slices.SortFunc(named, byLabels)
+	merged := named[:0]
+	for _, s := range named {
+		if last := len(merged) - 1; last >= 0 && byLabels(merged[last], s) == 0 {
+			merged[last].Floats = append(merged[last].Floats, s.Floats...)
+		} else {
+			merged = append(merged, s)
+		}
+	}
+	for _, s := range merged {
+		slices.SortFunc(s.Floats, func(a, b promql.FPoint) int { return cmp.Compare(a.T, b.T) })
+		if len(slices.CompactFunc(s.Floats, func(a, b promql.FPoint) bool { return a.T == b.T })) < len(s.Floats) {
+			return nil, errSameLabels
+		}
+	}
+	return merged, nil
 }
 
 // annotate adds the notes that the engine would have made.
@@ -208,9 +219,11 @@ func (p *pushedQuery) annotate(notes *annotations.Annotations) {
 	if p.unseen {
 		notes.Add(pairs.ErrUnseen)
 	}
-	counter := slices.ContainsFunc([]string{"_total", "_sum", "_count", "_bucket"}, func(end string) bool { return strings.HasSuffix(p.metric(), end) })
-	if (p.plan.Func == "rate" || p.plan.Func == "increase") && len(p.result) > 0 && !counter {
-		notes.Add(annotations.NewPossibleNonCounterInfo(p.metric(), p.window.PositionRange()))
+	for metric := range p.metrics {
+		counter := slices.ContainsFunc([]string{"_total", "_sum", "_count", "_bucket"}, func(end string) bool { return strings.HasSuffix(metric, end) })
+		if (p.plan.Func == "rate" || p.plan.Func == "increase") && metric != "" && !counter {
+			notes.Add(annotations.NewPossibleNonCounterInfo(metric, p.window.PositionRange()))
+		}
 	}
 }
 

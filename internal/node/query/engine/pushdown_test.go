@@ -65,14 +65,21 @@ func drawSeries(t *rapid.T) *rows.Batch {
 // drawPushable returns an expression of the shape that replicas evaluate, or one close to it.
 func drawPushable(t *rapid.T) string {
 	expr := pick(t, "selector", `a_total`, `b`, `a_total{job="x"}`, `b{pod=~"[1-5]"}`, `{job!=""}`, `{__name__=~"a_total|b"}`, `none`)
-	modifier := pick(t, "modifier", "", "", "", " offset 61s", " offset -2m", " @ end()")
+	modifier := pick(t, "modifier", "", "", "", " offset 61s", " offset -2m", " @ end()", " @ 86500 offset 1m")
 	function := pick(t, "function", "rate", "rate", "increase", "delta", "", "", "avg_over_time", "changes", "count_over_time", "deriv",
 		"idelta", "irate", "last_over_time", "max_over_time", "min_over_time", "present_over_time", "resets", "stddev_over_time",
-		"stdvar_over_time", "sum_over_time", "absent_over_time")
+		"stdvar_over_time", "sum_over_time", "absent_over_time", "quantile_over_time", "predict_linear")
 	if function == "" {
 		expr += modifier
 	} else {
-		expr = fmt.Sprintf("%s(%s[%s]%s)", function, expr, pick(t, "range", "5m", "1m", "15s", "15001ms", "1h"), modifier)
+		expr = fmt.Sprintf("%s[%s]%s", expr, pick(t, "range", "5m", "1m", "15s", "15001ms", "1h"), modifier)
+		switch function {
+		case "quantile_over_time":
+			expr = pick(t, "quantile", "0.5", "0.99", "0", "1", "1/3", "2", "NaN") + ", " + expr
+		case "predict_linear":
+			expr += ", " + pick(t, "ahead", "60", "-1.5", "4 * (3000 + 600)", "time()")
+		}
+		expr = function + "(" + expr + ")"
 	}
 	if op := pick(t, "op", "sum", "", "avg", "min", "max", "count", "group", "quantile"); op != "" {
 		if op == "quantile" {
@@ -85,7 +92,8 @@ func drawPushable(t *rapid.T) string {
 
 func drawQuery(t *rapid.T) string {
 	shape := pick(t, "shape", "$", "$", "$", "($)", "-$", "$ or $", "$ unless on (job) $", "count($) * 2", "absent($)", "timestamp($)",
-		"max_over_time(($)[4m:25s])", `label_replace($, "job", "z", "job", "x")`, "scalar($)")
+		"max_over_time(($)[4m:25s])", `label_replace($, "job", "z", "job", "x")`, "scalar($)",
+		"count_over_time(($)[10m:] offset 70s)", "min_over_time(($)[5m:7s] @ end())", "last_over_time(max_over_time(($)[2m:20s])[6m:1m])", "$ > 2")
 	for strings.Contains(shape, "$") {
 		shape = strings.Replace(shape, "$", drawPushable(t), 1)
 	}
@@ -132,8 +140,8 @@ func TestPushdownAgreesWithTheEngine(t *testing.T) {
 			step := pick(t, "step", 15*time.Second, 0, time.Minute, 7001*time.Millisecond, 10*time.Minute)
 			lookback := pick(t, "lookback", 0, 15*time.Second)
 			run := func(exec func(*Call, promql.Query) *promql.Result) *promql.Result {
-				c := &Call{reader: api.cfg.Reader, tenant: "t", budget: api.usage.newBudget("t", Limits{})}
-				defer c.release()
+				c := api.NewCall(t.Context(), "t")
+				defer c.Finish()
 				engine, opts := api.upstream(DefaultMaxSamples), promql.NewPrometheusQueryOpts(false, lookback, nil)
 				q, err := engine.NewInstantQuery(t.Context(), c, opts, text, start)
 				if step > 0 {
@@ -142,11 +150,29 @@ func TestPushdownAgreesWithTheEngine(t *testing.T) {
 				require.NoError(t, err)
 				return exec(c, q)
 			}
-			want := run(func(_ *Call, q promql.Query) *promql.Result { return q.Exec(context.Background()) })
-			got := run(func(c *Call, q promql.Query) *promql.Result { return c.exec(context.Background(), q) })
-			requireSameResult(t, text, want, got)
+			want := run(func(c *Call, q promql.Query) *promql.Result {
+				if (&evaluation{Call: c}).hasDoubtfulSubquery(q.Statement().(*parser.EvalStmt).Expr) {
+					return onRows(c, q) // Prometheus may misplace an @
+				}
+				return q.Exec(context.Background())
+			})
+			requireSameResult(t, text, want, run(inPieces(t)))
 		}
 	})
+}
+
+// onRows pushes nothing down.
+func onRows(c *Call, q promql.Query) *promql.Result {
+	c.study(q.Statement().(*parser.EvalStmt))
+	return c.runEngine(context.Background(), q)
+}
+
+// inPieces evaluates a query as a node does, but often in tiny pieces.
+func inPieces(t *rapid.T) func(*Call, promql.Query) *promql.Result {
+	return func(c *Call, q promql.Query) *promql.Result {
+		c.pieceRows = pick[int64](t, "piece", pieceRows, 100, 40)
+		return c.execInPieces(context.Background(), q)
+	}
 }
 
 func requireSameResult(t *rapid.T, text string, want, got *promql.Result) {
@@ -202,16 +228,17 @@ func TestWhichExpressionsArePushedDown(t *testing.T) {
 		`sum by (a) (rate(x[5m] offset 1h))`: {`sum by (a) (rate(x[5m] offset 1h))`},
 		`topk(3, rate(x[5m])) / count(y)`:    {`rate(x[5m])`, `count(y)`},
 		`histogram_quantile(0.9, sum by (le) (rate(x[5m])))`: {`sum by (le) (rate(x[5m]))`},
-		`timestamp(x) + y`:                  nil,
-		`sum(rate({a="b"}[5m]))`:            nil,
-		`sum(x @ 100)`:                      nil,
-		`max_over_time(rate(x[5m])[1h:1m])`: nil,
+		`timestamp(x) + y`:       nil,
+		`sum(rate({a="b"}[5m]))`: {`rate({a="b"}[5m])`},
+		`sum(x @ 100)`:           {`sum(x @ 100.000)`},
+		`predict_linear(x[1h], 4 * 3600) < quantile_over_time(time(), y[1h])`: {`predict_linear(x[1h], 4 * 3600)`},
+		`max_over_time(rate(x[5m])[1h:1m])`:                                   {`rate(x[5m])`},
 	} {
 		q, err := engine.NewRangeQuery(t.Context(), nil, nil, text, time.Unix(0, 0), time.Unix(60, 0), time.Second)
 		require.NoError(t, err)
 		stmt := q.Statement().(*parser.EvalStmt)
 		var got []string
-		for _, p := range findPushdowns(stmt, &stmt.Expr) {
+		for _, p := range findPushdowns(stmt) {
 			got = append(got, (*p.place).String())
 		}
 		require.Equal(t, want, got, text)

@@ -61,6 +61,7 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 		found = new(selected)
 		q.selected[matchers[0]] = found
 		req := q.Request(q.minT, q.maxT)
+		req.Subset, req.Charge = q.subset, q.withinPiece(req.Charge)
 		if req.LeadIn, req.Windows = true, q.windows[matchers[0]]; hints != nil {
 			req.MinTime, req.MaxTime = hints.Start, hints.End
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -76,6 +75,9 @@ func (c *Call) runEngine(ctx context.Context, q promql.Query) *promql.Result {
 	case errors.Is(err, errTooManySteps):
 		answer := &gathered{share: c.newShare()}
 		err := e.run(ctx, stmt.Expr, all, answer)
+		if err != nil {
+			c.noteResult(answer.share.taken)
+		}
 		return &promql.Result{Value: answer.value(), Warnings: e.notes, Err: err}
 	case err != nil:
 		return &promql.Result{Err: err}
@@ -203,7 +205,7 @@ func extend(points, more []promql.FPoint, left int) []promql.FPoint {
 }
 
 func (g *gathered) sorted() promql.Matrix {
-	slices.SortFunc(g.series, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+	slices.SortFunc(g.series, byLabels)
 	return g.series
 }
 

@@ -47,6 +47,21 @@ type early struct {
 	place *parser.Expr
 }
 
+// replace puts a selector for a result in the place, and returns its first matcher.
+func (e early) replace(result promql.Matrix) *labels.Matcher {
+	name := &labels.Matcher{Name: rows.MetricName}
+	selector := &parser.VectorSelector{LabelMatchers: []*labels.Matcher{name}}
+	if subquery, ok := (*e.place).(*parser.SubqueryExpr); ok {
+		forgetResetHints(result)
+		selector.OriginalOffset, selector.Timestamp = subquery.OriginalOffset, subquery.Timestamp
+		*e.place = &parser.MatrixSelector{Range: subquery.Range, VectorSelector: selector}
+	} else { // an instant selector would fill the gaps
+		window := &parser.MatrixSelector{Range: time.Millisecond, VectorSelector: selector}
+		*e.place = &parser.Call{Func: parser.Functions["last_over_time"], Args: parser.Expressions{window}, PosRange: (*e.place).PositionRange()}
+	}
+	return name
+}
+
 // findFirst returns the subqueries and repeated sums that are within no other. invariant says that place is in a step-invariant expression.
 func (e *evaluation) findFirst(place *parser.Expr, invariant bool) (found []early) {
 	var sums *parser.Expr
@@ -126,17 +141,8 @@ func (e *evaluation) runOnComputed(ctx context.Context, expr parser.Expr, g grid
 				return 0, nil, err
 			}
 		}
-		name := &labels.Matcher{Name: rows.MetricName}
-		e.selected[name] = asComputed(result.sorted())
-		selector := &parser.VectorSelector{LabelMatchers: []*labels.Matcher{name}}
-		if subquery != nil {
-			forgetResetHints(result.series)
-			selector.OriginalOffset, selector.Timestamp = subquery.OriginalOffset, subquery.Timestamp
-			*place = &parser.MatrixSelector{Range: subquery.Range, VectorSelector: selector}
-		} else { // an instant selector would fill the gaps
-			window := &parser.MatrixSelector{Range: time.Millisecond, VectorSelector: selector}
-			*place = &parser.Call{Func: parser.Functions["last_over_time"], Args: parser.Expressions{window}, PosRange: asked.PositionRange()}
-		}
+		name := first.replace(result.sorted())
+		e.selected[name] = asComputed(result.series)
 		defer func() { *place = asked; delete(e.selected, name) }()
 	}
 	points.refundPoints() // the limit on samples is the engine's to keep now

@@ -119,7 +119,17 @@ type Accumulator struct {
 	mu        sync.RWMutex
 	groups    map[string]*lockedGroup
 	conflicts rows.Conflicts
+	counts    Counts
 }
+
+// Counts are the samples of an evaluation, as Prometheus counts them: Used once for each window that they are in, and Read only once.
+type Counts struct {
+	Read int64 `cbor:"1,keyasint"`
+	Used int64 `cbor:"2,keyasint"`
+}
+
+// Add adds those of another evaluation.
+func (c *Counts) Add(o Counts) { c.Read, c.Used = c.Read+o.Read, c.Used+o.Used }
 
 type lockedGroup struct {
 	sync.Mutex
@@ -173,6 +183,14 @@ func (acc *Accumulator) Conflicts() rows.Conflicts {
 	acc.mu.RLock()
 	defer acc.mu.RUnlock()
 	return acc.conflicts
+}
+
+// Count adds to the samples that went into the groups, and returns the total.
+func (acc *Accumulator) Count(more Counts) Counts {
+	acc.mu.Lock()
+	defer acc.mu.Unlock()
+	acc.counts.Add(more)
+	return acc.counts
 }
 
 // Size returns the table's aggregates, and an estimate of its memory.

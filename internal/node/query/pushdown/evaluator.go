@@ -14,10 +14,11 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/query/pairs"
 )
 
-// functions take one range vector, and over floats give a float and no annotation.
+// functions take one range vector and at most one number, and over floats give a float and no annotation.
 var functions = []string{
 	"avg_over_time", "changes", "count_over_time", "delta", "deriv", "idelta", "increase", "irate", "last_over_time",
-	"max_over_time", "min_over_time", "present_over_time", "rate", "resets", "stddev_over_time", "stdvar_over_time", "sum_over_time",
+	"max_over_time", "min_over_time", "predict_linear", "present_over_time", "quantile_over_time", "rate", "resets",
+	"stddev_over_time", "stdvar_over_time", "sum_over_time",
 }
 
 // ownGroups is how many groups an Evaluator keeps to itself until Flush, so that
@@ -37,6 +38,7 @@ type Evaluator struct {
 	// pause is called after each pausePoints of visited, and its error ends the evaluation.
 	pause   func() error
 	visited int
+	counts  Counts
 
 	// Scratch space for one series.
 	labels     []byte
@@ -76,7 +78,7 @@ func (e *Evaluator) Add(labels string, s *rows.Samples) (err error) {
 		return nil
 	}
 	from := e.begin(s.Times[0], s.Times[s.Len()-1])
-	switch w := (window{times: s.Times, plan: e.plan, end: e.plan.at(from - 1)}); e.plan.Func {
+	switch w := (window{times: s.Times, plan: e.plan, counts: &e.counts, end: e.plan.at(from - 1)}); e.plan.Func {
 	case "":
 		e.latest(w, s.Values)
 	case "rate", "increase", "delta":
@@ -99,6 +101,9 @@ func (e *Evaluator) AddTwins(twins pairs.Twins) (err error) {
 	}
 	if e.labels, err = e.plan.appendGroup(e.labels[:0], twins.Labels); err != nil {
 		return err
+	}
+	for _, twin := range twins.Members {
+		e.counts.Add(Counts{Read: int64(twin.Len()), Used: int64(twin.Len())})
 	}
 	first, last := twins.Times()
 	from := e.begin(first, last)
@@ -158,7 +163,8 @@ func (e *Evaluator) Flush() {
 	for i := range e.own {
 		e.table.Merge(&e.own[i])
 	}
-	e.own = nil
+	e.table.Count(e.counts)
+	e.own, e.counts = nil, Counts{}
 }
 
 // plain reports whether samples have one value per time, and no stale marker.
@@ -187,17 +193,22 @@ func dropStale(s *rows.Samples) {
 type window struct {
 	times     []int64
 	plan      *Plan
+	counts    *Counts
 	end       int64
 	low, high int
 }
 
 func (w *window) advance() {
 	w.end += w.plan.Step
+	seen := w.high
 	for w.high < len(w.times) && w.times[w.high] <= w.end {
 		w.high++
 	}
 	for w.low < w.high && w.times[w.low] <= w.end-w.plan.Window {
 		w.low++
+	}
+	if w.plan.Func != "" {
+		w.counts.Add(Counts{Read: int64(w.high - max(w.low, seen)), Used: int64(w.high - w.low)})
 	}
 }
 
@@ -205,6 +216,7 @@ func (e *Evaluator) latest(w window, values []uint64) {
 	for i := range e.aggregates {
 		if w.advance(); w.low < w.high && values[w.high-1] != value.StaleNaN {
 			e.aggregates[i] = Aggregate{Value: math.Float64frombits(values[w.high-1]), Count: 1}
+			e.counts.Add(Counts{Read: 1, Used: 1})
 		}
 	}
 }
@@ -223,13 +235,16 @@ func (e *Evaluator) callOnRows(w window, values []uint64) error {
 // callUpstream gives each window, from the one with this end on, to the engine's own implementation of the function.
 func (e *Evaluator) callUpstream(end int64, window func(end int64) []promql.FPoint) error {
 	call, input, helper := promql.FunctionCalls[e.plan.Func], make(promql.Matrix, 1), &promql.EvalNodeHelper{}
-	args := parser.Expressions{&parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: time.Duration(e.plan.Window) * time.Millisecond}}
+	selector := &parser.VectorSelector{Offset: time.Duration(e.plan.Offset) * time.Millisecond}
+	args := parser.Expressions{&parser.MatrixSelector{VectorSelector: selector, Range: time.Duration(e.plan.Window) * time.Millisecond}}
+	args = append(args, args[0]) // the range may be either argument
+	param := []promql.Vector{{{F: e.plan.Param}}}
 	for i := range e.aggregates {
-		helper.Ts = end + int64(i)*e.plan.Step
-		if input[0].Floats = window(helper.Ts); len(input[0].Floats) == 0 {
+		until := end + int64(i)*e.plan.Step
+		if helper.Ts, input[0].Floats = until+e.plan.Offset, window(until); len(input[0].Floats) == 0 {
 			continue
 		}
-		out, _ := call(nil, input, args, helper)
+		out, _ := call(param, input, args, helper)
 		if len(out) > 0 {
 			e.aggregates[i] = Aggregate{Value: out[0].F, Count: 1}
 		}

@@ -25,7 +25,7 @@ var ErrDeclined = errors.New("the rows cannot be rolled up")
 // ErrPaired says that a series comes from a pair of agents, and cannot be evaluated without its twins.
 var ErrPaired = errors.New("the rows have twins elsewhere")
 
-// MaxSteps bounds a plan's steps.
+// MaxSteps bounds the steps of a plan that is sent to a replica.
 const MaxSteps = 1 << 16
 
 // Op is an aggregation, by its name in PromQL.
@@ -61,6 +61,12 @@ type Plan struct {
 	Sliced bool `cbor:"10,keyasint,omitempty"`
 	// MayJoin lets a replica join twins. ForReplicas sets it.
 	MayJoin bool `cbor:"11,keyasint,omitempty"`
+	// Param is the function's other argument, if it has one.
+	Param float64 `cbor:"12,keyasint,omitempty"`
+	// Offset is the selector's. It says how long after its window each step is.
+	Offset int64 `cbor:"13,keyasint,omitempty"`
+	// KeepName leaves each series the name, type and unit that the function would drop.
+	KeepName bool `cbor:"14,keyasint,omitempty"`
 }
 
 // Valid reports whether the plan can be evaluated. Its other methods require that.
@@ -70,7 +76,8 @@ func (p *Plan) Valid() bool {
 	return within(int64(p.Steps), 1, MaxSteps) && within(p.Step, 1, maxMillis) && within(p.Window, 1, maxMillis) &&
 		within(p.Start, -2*maxMillis, 2*maxMillis) &&
 		slices.Contains([]Op{None, Sum, Avg, Min, Max, Count, Present}, p.Op) &&
-		(p.Func == "" || slices.Contains(functions, p.Func))
+		(p.Func == "" || slices.Contains(functions, p.Func)) &&
+		(p.Func != "quantile_over_time" || 0 <= p.Param && p.Param <= 1)
 }
 
 // Times returns the inclusive bounds of the rows that the plan reads.
@@ -78,7 +85,7 @@ func (p *Plan) Times() (minT, maxT int64) { return p.Start - p.Window + 1, p.at(
 
 // DropsName reports whether the function drops the metric name. Series of
 // different metrics could then clash, so such a plan is only for a single metric.
-func (p *Plan) DropsName() bool { return p.Func != "" && p.Func != "last_over_time" }
+func (p *Plan) DropsName() bool { return p.Func != "" && p.Func != "last_over_time" && !p.KeepName }
 
 func (p *Plan) at(step int) int64 { return p.Start + int64(step)*p.Step }
 

@@ -8,3 +8,8 @@ func (p *Plan) ForReplicas() *Plan {
 	sent.MayJoin, sent.Sliced = !p.Sliced, true
 	return &sent
 }
+
+// NeedsV7 reports whether release 0.6 would refuse the plan, or misread it.
+func (p *Plan) NeedsV7() bool {
+	return p.KeepName || p.Func == "predict_linear" || p.Func == "quantile_over_time"
+}

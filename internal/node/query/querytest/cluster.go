@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/control/calendar"
+	"github.com/corvane-telemetry/stemma/internal/core/compat"
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -42,6 +43,7 @@ const Size = 5
 type Options struct {
 	BlockBytes, MaxPartBytes, PageRows, ScanBytes, CacheBytes int64
 	Nodes, Workers, PageBytes                                 int
+	Version                                                   compat.Version
 	// Dir, if set, puts the files under a real directory, in place of each Node's Disk.
 	Dir string
 }
@@ -109,6 +111,7 @@ func New(t require.TestingT, rt sched.Runtime, options Options) *Cluster {
 		require.NoError(t, err)
 		require.NoError(t, n.Store.Begin(context.Background(), store.Start{Disk: 1}))
 		n.Endpoint = rpc.NewEndpoint(rt, c, "test", quorum.NodeID(id))
+		n.Endpoint.RaiseVersion(cmp.Or(options.Version, compat.V7))
 		n.Archive = labelindex.NewArchive(labelindex.ArchiveConfig{Runtime: rt, Dir: dir("data"), Metrics: n.Metrics})
 		n.builder = labelindex.NewBuilder(labelindex.BuilderConfig{
 			Archive: n.Archive, Store: n.Store, MinBytes: 1, Healing: func() bool { return false },

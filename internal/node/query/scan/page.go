@@ -115,5 +115,6 @@ type Rolled struct {
 	// Conflicts are the values that were passed over.
 	Conflicts rows.Conflicts `cbor:"3,keyasint,omitzero"`
 	// Unseen says that the groups deserve pairs.ErrUnseen.
-	Unseen bool `cbor:"4,keyasint,omitempty"`
+	Unseen  bool            `cbor:"4,keyasint,omitempty"`
+	Samples pushdown.Counts `cbor:"5,keyasint,omitzero"`
 }

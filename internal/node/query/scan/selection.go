@@ -41,6 +41,8 @@ type Selection struct {
 	Floor int64 `cbor:"11,keyasint,omitempty"`
 	// Cut asks for a TooLongError in place of a series that is longer than a page, unless the selection has only one time.
 	Cut bool `cbor:"12,keyasint,omitempty"`
+	// Subset, if set, leaves out the series that are not in it. It needs version 7.
+	Subset *Subset `cbor:"20,keyasint,omitempty"`
 }
 
 // Keys returns where matching series can lie: in the metrics that the matchers
@@ -77,7 +79,8 @@ func (s *Selection) readsRows() bool { return s.Yield == YieldRows }
 
 // matches checks a series by its identity, since keys are only hashes.
 func (s *Selection) matches(series *rows.Series) bool {
-	return (series.Tenant == s.Tenant || s.Tenant == rows.EveryAnnex && rows.IsAnnex(series.Tenant)) && Match(s.Matchers, series.Labels)
+	return (series.Tenant == s.Tenant || s.Tenant == rows.EveryAnnex && rows.IsAnnex(series.Tenant)) &&
+		Match(s.Matchers, series.Labels) && s.Subset.has(series.Labels)
 }
 
 // Overlaps reports whether the selection has any of the given times.

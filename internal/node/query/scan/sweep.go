@@ -130,7 +130,7 @@ func (sc *scan) tableRows() int64 {
 func (sc *scan) assemble(done []*gather, cuts []extent.Range) *Page {
 	p := &Page{Words: sc.foundWords.sorted()} // of all slices, since each passes over what the others found
 	if sc.table != nil {
-		p.Rolled = &Rolled{Groups: sc.table.Groups(), Conflicts: sc.table.Conflicts()}
+		p.Rolled = &Rolled{Groups: sc.table.Groups(), Conflicts: sc.table.Conflicts(), Samples: sc.table.Count(pushdown.Counts{})}
 	}
 	var size int64
 	for i, g := range done {

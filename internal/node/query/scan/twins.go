@@ -46,6 +46,7 @@ func (r *Scanner) Scan(ctx context.Context, req *Request) (*Page, error) {
 		return nil, err
 	}
 	rolled := &Rolled{Groups: table.Groups(), Conflicts: table.Conflicts(), Unseen: table.Unseen.Load(), Series: int64(len(p.Series))}
+	rolled.Samples = table.Count(pushdown.Counts{})
 	return &Page{Last: p.Last, Read: p.Read, Rolled: rolled}, nil
 }
 

@@ -1,0 +1,325 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
+)
+
+// A query whose rows or points do not fit is evaluated in pieces, each of which reads its own rows and frees them.
+// It is cut by time if its windows are shorter than its range. Otherwise its operands are computed one by one,
+// and those that treat each series by itself are cut by series.
+
+const (
+	// pieceRows is the most rows that a piece holds, unless it cannot be cut.
+	pieceRows = 16 << 20
+	// cutInto is how many pieces take the place of one that does not fit.
+	cutInto = 4
+)
+
+var errLargePiece = errors.New("the query must be evaluated in smaller pieces")
+
+// piece narrows what a call evaluates at present.
+type piece struct {
+	// pieceRows, if set, is the most rows that it may hold.
+	pieceRows int64
+	subset    *scan.Subset
+	// computed has the operands that were computed before it, by the first matchers of the selectors in their places.
+	computed map[*labels.Matcher]*selected
+	// keptApart has the first matchers of the selectors whose twins an aggregation outside the piece keeps apart.
+	keptApart []*labels.Matcher
+	// hopeless says that the result itself does not fit.
+	hopeless bool
+}
+
+// withinPiece returns a charge that also keeps to pieceRows.
+func (c *Call) withinPiece(charge func(query.Cost) error) func(query.Cost) error {
+	most := c.pieceRows
+	return func(cost query.Cost) error {
+		err := charge(cost)
+		if err == nil && most > 0 && cost.Samples > 0 && c.add(query.Cost{}).Samples > most {
+			return errLargePiece
+		}
+		return err
+	}
+}
+
+// noteResult looks at what a result had taken when its evaluation failed.
+func (c *Call) noteResult(taken query.Cost) {
+	c.hopeless = taken.Samples == 0 && (taken.Points > c.limits.MaxSamples || taken.Bytes > c.usage.maxBytes/4*3)
+}
+
+// cutter evaluates one query in pieces.
+type cutter struct {
+	*Call
+	query promql.Query
+	stmt  *parser.EvalStmt
+}
+
+// execInPieces is exec for a query of any size.
+func (c *Call) execInPieces(ctx context.Context, q promql.Query) *promql.Result {
+	k := &cutter{c, q, q.Statement().(*parser.EvalStmt)}
+	expr, all, before := clone(k.stmt.Expr), gridOf(k.stmt), c.add(query.Cost{})
+	result := c.exec(ctx, q)
+	if !k.isUnfit(result.Err) {
+		return result
+	}
+	k.dropSince(before)
+	k.computed = map[*labels.Matcher]*selected{}
+	answer := &gathered{share: c.newShare()}
+	err := k.cut(ctx, expr, all, answer, result.Err)
+	return &promql.Result{Value: answer.value(), Warnings: c.notes, Err: err}
+}
+
+// isUnfit reports whether a smaller piece might not fail so.
+func (k *cutter) isUnfit(err error) bool {
+	if err == nil || k.hopeless || k.limits.MaxSeries > 0 && k.add(query.Cost{}).Series > k.limits.MaxSeries {
+		return false
+	}
+	_, tooMany := errors.AsType[promql.ErrTooManySamples](err)
+	return tooMany || errors.Is(err, errTooLarge) || errors.Is(err, errLargePiece) || errors.Is(err, scan.ErrTooLong)
+}
+
+// dropSince frees what the last piece has taken. Pieces of one subset read the same series, which count once.
+func (k *cutter) dropSince(before query.Cost) {
+	k.forgetRows(k.stmt)
+	now := k.add(query.Cost{})
+	k.add(query.Cost{Samples: before.Samples - now.Samples, Series: before.Series - now.Series, Points: before.Points - now.Points, Bytes: before.Bytes - now.Bytes})
+}
+
+// try evaluates one piece. It adds the result to into, or says why the piece does not fit.
+func (k *cutter) try(ctx context.Context, expr parser.Expr, g grid, into *gathered) (unfit, err error) {
+	before := k.add(query.Cost{})
+	k.stmt.Expr, k.stmt.Interval = clone(expr), time.Duration(g.step)*time.Millisecond
+	k.stmt.Start, k.stmt.End = time.UnixMilli(g.start), time.UnixMilli(g.last())
+	result := k.exec(ctx, k.query)
+	switch {
+	case k.isUnfit(result.Err):
+		k.dropSince(before)
+		return result.Err, nil
+	case result.Err != nil:
+		return nil, result.Err
+	case k.subset != nil:
+		before.Series = k.add(query.Cost{}).Series
+	}
+	if k.notes.Merge(result.Warnings); g.step == 0 {
+		into.instant = result.Value
+		return nil, nil
+	}
+	added := into.add(result.Value.(promql.Matrix), math.MaxInt)
+	k.dropSince(before)
+	return nil, into.share.charge(added)
+}
+
+// tryWhole is try for a piece that cannot be cut.
+func (k *cutter) tryWhole(ctx context.Context, expr parser.Expr, g grid, into *gathered) error {
+	defer func(most int64) { k.pieceRows = most }(k.pieceRows)
+	k.pieceRows = 0
+	return cmp.Or(k.try(ctx, expr, g, into))
+}
+
+// cut evaluates an expression that does not fit in one piece.
+func (k *cutter) cut(ctx context.Context, expr parser.Expr, g grid, into *gathered, unfit error) error {
+	switch {
+	case dependsOnStart(expr):
+	case cutsByTime(expr, g):
+		return k.byTime(ctx, expr, g, into)
+	case g.step > 0 && isSeriesWise(expr) && k.reader.AtV7():
+		return k.bySeries(ctx, expr, g, into)
+	default:
+		expr = clone(expr)
+		if found := findSeparable(&expr, g, g.step > 0); len(found) > 0 {
+			return k.byOperand(ctx, &expr, found, g, into)
+		}
+	}
+	if errors.Is(unfit, errLargePiece) {
+		return k.tryWhole(ctx, expr, g, into)
+	}
+	return unfit
+}
+
+// cutsByTime reports whether the steps span more time than one of them looks at.
+func cutsByTime(expr parser.Expr, g grid) bool {
+	var reach time.Duration
+	parser.Inspect(expr, func(_ parser.Node, path []parser.Node) error {
+		var sum time.Duration
+		for _, outer := range path {
+			switch outer := outer.(type) {
+			case *parser.MatrixSelector:
+				sum += outer.Range
+			case *parser.SubqueryExpr:
+				sum += outer.Range
+			}
+		}
+		reach = max(reach, sum)
+		return nil
+	})
+	return g.last()-g.start > reach.Milliseconds()
+}
+
+func (k *cutter) byTime(ctx context.Context, expr parser.Expr, g grid, into *gathered) error {
+	for count := (g.count + cutInto - 1) / cutInto; g.count > 0; {
+		some := g.first(count)
+		unfit, err := k.try(ctx, expr, some, into)
+		if unfit != nil && cutsByTime(expr, some) {
+			count = (some.count + cutInto - 1) / cutInto
+			continue
+		}
+		if unfit != nil {
+			err = k.cut(ctx, expr, some, into, unfit)
+		}
+		if err != nil {
+			return err
+		}
+		g = g.after(some.count)
+	}
+	return nil
+}
+
+func (k *cutter) bySeries(ctx context.Context, expr parser.Expr, g grid, into *gathered) error {
+	defer func() { k.subset = nil }()
+	for first, count := 0, scan.SubsetHashes/cutInto; first < scan.SubsetHashes; {
+		k.subset = &scan.Subset{First: first, End: first + count, ReplicaLabel: k.replicaLabel}
+		unfit, err := k.try(ctx, expr, g, into)
+		if unfit != nil && count > 1 {
+			count /= cutInto
+			continue
+		}
+		if unfit != nil {
+			err = k.tryWhole(ctx, expr, g, into)
+		}
+		if err != nil {
+			return err
+		}
+		if first += count; unfit != nil { // that was one long series, which says nothing of the others
+			count = scan.SubsetHashes / cutInto
+		}
+	}
+	return nil
+}
+
+// byOperand computes some operands of an expression, and then the expression with selectors in their places.
+func (k *cutter) byOperand(ctx context.Context, root *parser.Expr, found []separable, g grid, into *gathered) error {
+	points := k.newShare()
+	defer points.refund()
+	apart := findApart(&parser.EvalStmt{Expr: *root}, k.replicaLabel)
+	k.keptApart = append(k.keptApart, apart...)
+	for _, operand := range found {
+		result := &gathered{share: points}
+		unfit, err := k.try(ctx, operand.expr, operand.at, result)
+		if unfit != nil {
+			err = k.cut(ctx, operand.expr, operand.at, result, unfit)
+		}
+		if err != nil {
+			return err
+		}
+		name := operand.replace(result.sorted())
+		k.computed[name] = asComputed(result.series)
+		defer delete(k.computed, name)
+	}
+	points.refundPoints()
+	return k.tryWhole(ctx, *root, g, into)
+}
+
+// separable is an operand that can be computed by itself, and its steps.
+type separable struct {
+	early
+	at grid
+}
+
+// findSeparable returns the largest operands that are series-wise, and the subqueries that lie in none. With within set, it passes over the expression itself.
+func findSeparable(place *parser.Expr, g grid, within bool) (found []separable) {
+	var search func(place *parser.Expr, invariant, within bool)
+	search = func(place *parser.Expr, invariant, within bool) {
+		if expr := *place; !within && isSeriesWise(expr) {
+			if invariant {
+				expr = &parser.StepInvariantExpr{Expr: expr}
+			}
+			found = append(found, separable{early{expr, place}, grid{g.start, max(g.step, 1), g.count}})
+			return
+		}
+		switch expr := (*place).(type) {
+		case *parser.StepInvariantExpr:
+			search(&expr.Expr, true, within)
+		case *parser.SubqueryExpr:
+			if at := g.ofSubquery(expr); at.count > 0 {
+				found = append(found, separable{early{expr.Expr, place}, at})
+			}
+		}
+		for _, operand := range operands(*place) {
+			_, bare := (*operand).(*parser.VectorSelector)
+			search(operand, invariant, bare && looksAtSelector(*place))
+		}
+	}
+	search(place, false, within)
+	return found
+}
+
+// acrossSeries has the functions whose result for one series, or its place among the others, depends on those.
+var acrossSeries = []string{
+	"absent", "absent_over_time", "histogram_fraction", "histogram_quantile", "histogram_quantiles", "info", "label_join", "label_replace",
+	"scalar", "sort", "sort_by_label", "sort_by_label_desc", "sort_desc", "vector",
+}
+
+// isSeriesWise reports whether an expression is a vector that takes each series of one selector by itself.
+func isSeriesWise(expr parser.Expr) bool {
+	selectors, wise := 0, expr.Type() == parser.ValueTypeVector
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		switch node := node.(type) {
+		case *parser.VectorSelector:
+			selectors++
+		case *parser.AggregateExpr:
+			wise = false
+		case *parser.BinaryExpr:
+			wise = wise && (node.LHS.Type() == parser.ValueTypeScalar || node.RHS.Type() == parser.ValueTypeScalar)
+		case *parser.Call:
+			wise = wise && !slices.Contains(acrossSeries, node.Func.Name)
+		}
+		return nil
+	})
+	return wise && selectors == 1
+}
+
+// clone copies what an evaluation changes of an expression. Selectors keep their matchers, by which they are known.
+func clone(expr parser.Expr) parser.Expr {
+	var children []*parser.Expr
+	switch e := expr.(type) {
+	case *parser.VectorSelector:
+		expr = new(*e)
+	case *parser.ParenExpr:
+		expr = new(*e)
+	case *parser.UnaryExpr:
+		expr = new(*e)
+	case *parser.BinaryExpr:
+		expr = new(*e)
+	case *parser.Call:
+		e = new(*e)
+		expr, e.Args = e, slices.Clone(e.Args)
+	case *parser.AggregateExpr:
+		e = new(*e)
+		expr, e.Grouping, children = e, slices.Clone(e.Grouping), []*parser.Expr{&e.Param}
+	case *parser.MatrixSelector:
+		e = new(*e)
+		expr, children = e, []*parser.Expr{&e.VectorSelector}
+	case *parser.SubqueryExpr:
+		e = new(*e)
+		expr, children = e, []*parser.Expr{&e.Expr}
+	case *parser.StepInvariantExpr:
+		e = new(*e)
+		expr, children = e, []*parser.Expr{&e.Expr}
+	}
+	for _, child := range append(children, operands(expr)...) {
+		*child = clone(*child)
+	}
+	return expr
+}

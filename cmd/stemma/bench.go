@@ -15,22 +15,23 @@ import (
 )
 
 type benchCmd struct {
-	Heal    benchHeal    `cmd:"" default:"withargs" help:"Time how long a replica takes to heal under load. This is the default."`
-	Recover benchRecover `cmd:"" help:"Time one of the hard recoveries, with history stored and under uneven load."`
-	Ingest  benchIngest  `cmd:"" help:"Measure CPU, memory and bytes for a row, and time queries."`
-	Compare benchCompare `cmd:"" help:"Run the heal and ingest benchmarks on Stemma and its peers, and print one table."`
-	Fleet   benchFleet   `cmd:"" help:"Put a cluster of many nodes through one event, under checked load."`
-	Backlog benchBacklog `cmd:"" help:"Stop a loaded cluster, and measure how fast it works off the backlog."`
-	Fair    benchFair    `cmd:"" help:"Measure what the other tenants get beside one bad customer."`
-	Rules   benchRules   `cmd:"" help:"Run the rules of many tenants, in the calm and through faults."`
-	Aged    benchAged    `cmd:"" help:"Hold nodes with the blocks, parts and series of 5 TB to their memory budget."`
-	Soak    benchSoak    `cmd:"" help:"Put a cluster through months of days, load and faults, and check that nothing grows."`
-	Load    benchLoad    `cmd:"" help:"Send load to a running remote-write store, and check its answers."`
-	Watch   benchWatch   `cmd:"" help:"Measure a running cluster's CPU, memory and convergence while others load it."`
-	Past    benchPast    `cmd:"" help:"Fill a running cluster with days of history, send it late rows, query it or check it."`
-	Cap     benchCap     `cmd:"" help:"Cap the disk of a node on this machine, and empty its page cache."`
-	Tokens  benchTokens  `cmd:"" help:"Create tokens for the tenants of 'bench load', and print them."`
-	History benchHistory `cmd:"" help:"Record what clients see under faults, and check it against the promises."`
+	Heal       benchHeal       `cmd:"" default:"withargs" help:"Time how long a replica takes to heal under load. This is the default."`
+	Recover    benchRecover    `cmd:"" help:"Time one of the hard recoveries, with history stored and under uneven load."`
+	Ingest     benchIngest     `cmd:"" help:"Measure CPU, memory and bytes for a row, and time queries."`
+	Compare    benchCompare    `cmd:"" help:"Run the heal and ingest benchmarks on Stemma and its peers, and print one table."`
+	Fleet      benchFleet      `cmd:"" help:"Put a cluster of many nodes through one event, under checked load."`
+	Backlog    benchBacklog    `cmd:"" help:"Stop a loaded cluster, and measure how fast it works off the backlog."`
+	Fair       benchFair       `cmd:"" help:"Measure what the other tenants get beside one bad customer."`
+	Rules      benchRules      `cmd:"" help:"Run the rules of many tenants, in the calm and through faults."`
+	Dashboards benchDashboards `cmd:"" help:"Measure the CPU that long panels, their refreshes and alerts take."`
+	Aged       benchAged       `cmd:"" help:"Hold nodes with the blocks, parts and series of 5 TB to their memory budget."`
+	Soak       benchSoak       `cmd:"" help:"Put a cluster through months of days, load and faults, and check that nothing grows."`
+	Load       benchLoad       `cmd:"" help:"Send load to a running remote-write store, and check its answers."`
+	Watch      benchWatch      `cmd:"" help:"Measure a running cluster's CPU, memory and convergence while others load it."`
+	Past       benchPast       `cmd:"" help:"Fill a running cluster with days of history, send it late rows, query it or check it."`
+	Cap        benchCap        `cmd:"" help:"Cap the disk of a node on this machine, and empty its page cache."`
+	Tokens     benchTokens     `cmd:"" help:"Create tokens for the tenants of 'bench load', and print them."`
+	History    benchHistory    `cmd:"" help:"Record what clients see under faults, and check it against the promises."`
 }
 
 // reportFlags are shared by all benchmarks.

@@ -26,7 +26,7 @@ type Victoria struct {
 }
 
 // StartVictoria runs the programs in binaries on the given CPUs, with their files under dir.
-func StartVictoria(ctx context.Context, binaries, dir, cpus string) (_ *Victoria, err error) {
+func StartVictoria(ctx context.Context, binaries, dir, cpus string, searchFlags ...string) (_ *Victoria, err error) {
 	const replicas = 3
 	port, release, err := harness.ReservePorts(3*replicas + 2)
 	if err != nil {
@@ -48,6 +48,7 @@ func StartVictoria(ctx context.Context, binaries, dir, cpus string) (_ *Victoria
 	const dedup, replication = "-dedup.minScrapeInterval=1ms", "-replicationFactor=3"
 	storing := []string{dedup, "-storageDataPath=data", "-retentionPeriod=100d"}
 	searching := []string{"-search.disableCache", "-search.latencyOffset=0s", "-search.maxSeries=20000000", "-search.maxUniqueTimeseries=20000000"}
+	searching = slices.Concat(searching, searchFlags) // the last of a name counts
 	if _, err := os.Stat(filepath.Join(binaries, "vmstorage")); err != nil {
 		v.storages = []string{next()}
 		v.client = loadgen.NewClient(nil, "http://"+v.storages[0])
@@ -74,6 +75,9 @@ func StartVictoria(ctx context.Context, binaries, dir, cpus string) (_ *Victoria
 	v.client.Reads.Set("http://" + reads + "/select/{tenant}/prometheus")
 	return v, nil
 }
+
+// Client returns a client of it.
+func (v *Victoria) Client() *loadgen.Client { return v.client }
 
 // Copies returns how many it keeps of each row.
 func (v *Victoria) Copies() int { return len(v.storages) }

@@ -49,8 +49,8 @@ func newService(seed uint64, pods int, start, scrapes int64, rough bool) *servic
 	for pod := range pods {
 		for born := -life * int64(pod) / int64(pods); born < scrapes; born += life {
 			add := func(name string, rise uint64, more ...string) {
-				set := append(more, "__name__", name, "job", fmt.Sprint("job-", pod/10), "pod", fmt.Sprintf("pod-%d-%x", pod, born+life))
-				s.series = append(s.series, serviceSeries{labels.FromStrings(set...), max(born, 0), born + life, mixBits(seed<<32 + uint64(len(s.series))), rise, name == "pod_info"})
+				more = append(more, "__name__", name, "job", fmt.Sprint("job-", pod/10), "pod", fmt.Sprintf("pod-%d-%x", pod, born+life))
+				s.series = append(s.series, serviceSeries{labels.FromStrings(more...), max(born, 0), born + life, mixBits(seed<<32 + uint64(len(s.series))), rise, name == "pod_info"})
 			}
 			for i := range 10 {
 				add("requests_total", uint64(1+(pod+3)*(i/2+1)*(20-19*(i%2))), "handler", fmt.Sprint("/h", i/2), "code", []string{"200", "500"}[i%2])

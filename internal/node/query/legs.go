@@ -28,11 +28,12 @@ func (r *Reader) legs(req Request, plan *pushdown.Plan) (legs []leg) {
 	if cut == 0 && plan.Steps <= pushdown.MaxSteps {
 		return []leg{{plan, 0}}
 	}
-	for from, to := 0, 0; from < plan.Steps; from = to {
-		if to = min(from+pushdown.MaxSteps, plan.Steps); from < cut {
+	for from := 0; from < plan.Steps; {
+		to := min(from+pushdown.MaxSteps, plan.Steps)
+		if from < cut {
 			to = min(to, cut)
 		}
-		legs = append(legs, leg{plan.Slice(from, to), from})
+		legs, from = append(legs, leg{plan.Slice(from, to), from}), to
 	}
 	return legs
 }

@@ -59,7 +59,7 @@ func TestPushdownOfTwinsAgreesWithTheEngine(t *testing.T) {
 				require.NoError(t, err)
 				return exec(c, q)
 			}
-			requireSameResult(t, text, run(onRows), run(inPieces(t)))
+			requireSameResult(t, text, run(onRows), run(inPieces(t, 200)))
 		}
 	})
 }

@@ -64,11 +64,13 @@ type cutter struct {
 	*Call
 	query promql.Query
 	stmt  *parser.EvalStmt
+	// wasSmall says that a much larger piece than the last would have fitted.
+	wasSmall bool
 }
 
 // execInPieces is exec for a query of any size.
 func (c *Call) execInPieces(ctx context.Context, q promql.Query) *promql.Result {
-	k := &cutter{c, q, q.Statement().(*parser.EvalStmt)}
+	k := &cutter{Call: c, query: q, stmt: q.Statement().(*parser.EvalStmt)}
 	expr, all, before := clone(k.stmt.Expr), gridOf(k.stmt), c.add(query.Cost{})
 	result := c.exec(ctx, q)
 	if !k.isUnfit(result.Err) {
@@ -94,6 +96,7 @@ func (k *cutter) isUnfit(err error) bool {
 func (k *cutter) dropSince(before query.Cost) {
 	k.forgetRows(k.stmt)
 	now := k.add(query.Cost{})
+	k.wasSmall = max(now.Samples, now.Points) < min(k.pieceRows, k.limits.MaxSamples)/(2*cutInto) && now.Bytes < k.usage.maxBytes/(2*cutInto)
 	k.add(query.Cost{Samples: before.Samples - now.Samples, Series: before.Series - now.Series, Points: before.Points - now.Points, Bytes: before.Bytes - now.Bytes})
 }
 
@@ -181,7 +184,9 @@ func (k *cutter) byTime(ctx context.Context, expr parser.Expr, g grid, into *gat
 		if err != nil {
 			return err
 		}
-		g = g.after(some.count)
+		if g = g.after(some.count); k.wasSmall {
+			count = 2 * some.count
+		}
 	}
 	return nil
 }
@@ -192,7 +197,7 @@ func (k *cutter) bySeries(ctx context.Context, expr parser.Expr, g grid, into *g
 		k.subset = &scan.Subset{First: first, End: first + count, ReplicaLabel: k.replicaLabel}
 		unfit, err := k.try(ctx, expr, g, into)
 		if unfit != nil && count > 1 {
-			count /= cutInto
+			count = (count + cutInto - 1) / cutInto
 			continue
 		}
 		if unfit != nil {
@@ -201,8 +206,8 @@ func (k *cutter) bySeries(ctx context.Context, expr parser.Expr, g grid, into *g
 		if err != nil {
 			return err
 		}
-		if first += count; unfit != nil { // that was one long series, which says nothing of the others
-			count = scan.SubsetHashes / cutInto
+		if first += count; k.wasSmall {
+			count *= 2
 		}
 	}
 	return nil

@@ -53,7 +53,7 @@ func TestSeveralFloodsLeaveMemoryForAnotherTenant(t *testing.T) {
 		slowDisk := make(chan struct{})
 		defer close(slowDisk)
 		f.before = func(b *rows.Batch) error {
-			if b.Series[0].Tenant != "neighbour" {
+			if b.Series[0].Tenant() != "neighbour" {
 				<-slowDisk
 			}
 			return nil

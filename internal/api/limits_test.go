@@ -120,7 +120,7 @@ func TestOverloadIsRetryableAndSparesOtherTenants(t *testing.T) {
 		f := newFront(api.Config{WriteMemoryBytes: 16 << 20})
 		slowDisk := make(chan struct{})
 		f.before = func(b *rows.Batch) error {
-			if b.Series[0].Tenant == "flood" {
+			if b.Series[0].Tenant() == "flood" {
 				<-slowDisk
 			}
 			return nil

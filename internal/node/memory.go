@@ -7,6 +7,7 @@ import (
 // countMemory tells the pool of the holders that do not charge it, and registers its metrics.
 func (n *Node) countMemory(cfg Config) {
 	n.Store.CountIn(n.Memory)
+	n.Memory.Count("series", n.Table.MaxBytes(), n.Table.Bytes)
 	if cfg.Metrics != nil {
 		cfg.Metrics.MustRegister(n.Memory)
 	}

@@ -143,7 +143,7 @@ func TestBadSeriesAreRejectedAndNotInterned(t *testing.T) {
 		require.Empty(t, got)
 		require.Equal(t, 2, rejects.Len())
 		require.Contains(t, rejects.String(), phrase)
-		require.EqualValues(t, 1, table.Intern("a", rowstest.Labels("first")).Ref)
+		require.EqualValues(t, 1, table.Intern("a", rowstest.Labels("first")).Ref())
 	}
 }
 
@@ -164,7 +164,7 @@ func TestBadSymbolReferencesRejectOnlyTheirSeries(t *testing.T) {
 func TestLabelsMayFollowSamples(t *testing.T) {
 	table := rows.NewSeriesTable(0)
 	known := table.Intern("a", rowstest.Labels("up"))
-	body := rows.AppendLabel([]byte(known.Labels+"\x12\x09\x09\x00\x00\x00\x00\x00\x00\x00\x80"), "job", "late")
+	body := rows.AppendLabel([]byte(known.Labels()+"\x12\x09\x09\x00\x00\x00\x00\x00\x00\x00\x80"), "job", "late")
 	got, _, err := collect(table, version1, append([]byte{0x0a, byte(len(body))}, body...))
 	require.NoError(t, err)
 	require.Equal(t, []rowstest.Row{{Tenant: "a", Labels: rowstest.Labels("up", "job", "late"), Value: 1 << 63}}, got)

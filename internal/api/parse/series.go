@@ -83,7 +83,7 @@ func (c *Collector) settle() {
 			labels[i] = nil
 		}
 	}
-	var series [rows.ChunkSeries]*rows.Series
+	var series [rows.ChunkSeries]*rows.Handle
 	c.table.LookupAll(c.rules.Tenant, labels, series[:])
 
 	rewritten := false
@@ -147,7 +147,7 @@ func (c *Collector) recentRows(series int) (count int) {
 }
 
 // assignRows gives each pending sample its series, and drops it if that is nil.
-func (c *Collector) assignRows(series []*rows.Series) {
+func (c *Collector) assignRows(series []*rows.Handle) {
 	b := &c.batch
 	from := len(b.Series)
 	for i, s := range series {

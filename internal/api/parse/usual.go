@@ -59,7 +59,7 @@ func (c *Collector) takeUsual(request *message) (n int) {
 // the table lacks. It returns the index of one that is malformed, or -1.
 func (c *Collector) addUsual(n int) int {
 	u := &c.usual
-	var found [rows.ChunkSeries]*rows.Series
+	var found [rows.ChunkSeries]*rows.Handle
 	c.table.LookupAll(c.rules.Tenant, u.labels[:n], found[:])
 	for from := 0; from < n; {
 		to := from + 1

@@ -86,7 +86,9 @@ func (f *fixture) writeSample() {
 	f.Write(minutely(labels.FromStrings("__name__", "up", "job", "<db>", "k8s.zone", "a"), 1))
 	f.Write(minutely(labels.FromStrings("__name__", "load", "job", "api"), 0.5, math.Inf(1)))
 	stranger := minutely(labels.FromStrings("__name__", "up", "job", "secret"), 1)
-	stranger.Series[0].Tenant = "a tenant with the same hash"
+	namesake := stranger.Series[0].Series()
+	namesake.Tenant = "a tenant with the same hash"
+	stranger.Series[0] = namesake.Handle()
 	f.Write(stranger)
 }
 

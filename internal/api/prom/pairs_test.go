@@ -58,12 +58,12 @@ func TestAReplicaEvaluatesTwinsOnlyIfItHasThemAll(t *testing.T) {
 	var plain, labelled []*rows.Series
 	for pod := range 50 {
 		batch := minutely(labels.FromStrings("__name__", "x", "pod", fmt.Sprint(pod)), 1)
-		plain = append(plain, batch.Series[0])
+		plain = append(plain, batch.Series[0].Series())
 		paged.Write(batch)
 	}
 	last := slices.MaxFunc(plain, rows.Compare)
 	for agent := range 1000 {
-		labelled = append(labelled, querytest.FromAgent(minutely(labels.EmptyLabels(), 1), last, fmt.Sprint(agent)).Series[0])
+		labelled = append(labelled, querytest.FromAgent(minutely(labels.EmptyLabels(), 1), last, fmt.Sprint(agent)).Series[0].Series())
 	}
 	paged.Write(minutely(rows.DecodeLabels(slices.MinFunc(labelled, rows.Compare).Labels), 1))
 	paged.answers("query?query=sum(x)&time=0", `"50"`)

@@ -36,7 +36,7 @@ const (
 func (f *fixture) writeWide(owner string) {
 	for pod := range 20 {
 		batch := minutely(labels.FromStrings("__name__", "x", "pod", fmt.Sprint(pod)), make([]float64, 10_000)...)
-		series := rows.NewSeries(owner, batch.Series[0].Labels)
+		series := rows.NewSeries(owner, batch.Series[0].Labels()).Handle()
 		for i := range batch.Series {
 			batch.Series[i] = series
 		}

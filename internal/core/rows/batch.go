@@ -9,7 +9,7 @@ import (
 // Batch is rows of any series in any order: Series[i] owns sample i. The methods
 // of Samples that reorder or drop samples do not apply to it.
 type Batch struct {
-	Series []*Series
+	Series []*Handle
 	Samples
 }
 
@@ -25,15 +25,26 @@ type Write struct {
 // NewBatch returns an empty batch with room for the given number of rows.
 func NewBatch(rows int) *Batch {
 	return &Batch{
-		Series:  make([]*Series, 0, rows),
+		Series:  make([]*Handle, 0, rows),
 		Samples: Samples{Times: make([]int64, 0, rows), Values: make([]uint64, 0, rows)},
 	}
 }
 
 // Add appends one row.
-func (b *Batch) Add(s *Series, t int64, v uint64, extra string) {
-	b.Series = append(b.Series, s)
+func (b *Batch) Add(s Name, t int64, v uint64, extra string) {
+	h, ok := s.(*Handle)
+	if !ok {
+		h = b.handleFor(s.(*Series))
+	}
+	b.Series = append(b.Series, h)
 	b.Append(t, v, extra)
+}
+
+func (b *Batch) handleFor(s *Series) *Handle {
+	if n := len(b.Series); n > 0 && b.Series[n-1].index == unnumbered && s.Is(b.Series[n-1]) {
+		return b.Series[n-1]
+	}
+	return s.Handle()
 }
 
 // AddAll appends every row of other.

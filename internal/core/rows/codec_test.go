@@ -14,11 +14,11 @@ import (
 )
 
 func batches(table *rows.SeriesTable) *rapid.Generator[*rows.Batch] {
-	return rowstest.Batches(rapid.Custom(func(t *rapid.T) *rows.Series {
+	return rowstest.Batches(rapid.Custom(func(t *rapid.T) *rows.Handle {
 		tenant := rapid.SampledFrom([]string{"a", "aa", "b"}).Draw(t, "tenant")
 		labels := rowstest.Labels("up", "x", strings.Repeat("x", rapid.IntRange(0, 150).Draw(t, "length")))
 		if rapid.IntRange(0, 4).Draw(t, "interned") == 4 {
-			return rows.NewSeries(tenant, labels)
+			return rows.NewSeries(tenant, labels).Handle()
 		}
 		return table.Intern(tenant, labels)
 	}), rapid.OneOf(rapid.Int64Range(0, 2), rapid.Int64()))
@@ -80,7 +80,7 @@ func TestBatchLayout(t *testing.T) {
 	encoder := rows.NewEncoder()
 	first, defined := encoder.Append(nil, b.Pack())
 	require.Equal(t, "02"+"02"+
-		"02"+"00000174"+"000010"+hex.EncodeToString([]byte(b.Series[0].Labels))+
+		"02"+"00000174"+"000010"+hex.EncodeToString([]byte(b.Series[0].Labels()))+
 		"02"+"010000"+"0f000171"+rowBytes, hex.EncodeToString(first))
 
 	encoder.Confirm(defined)

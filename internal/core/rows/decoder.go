@@ -15,7 +15,7 @@ var ErrUnknownSeries = errors.New("batch refers to an undefined series")
 // or reordered. It is safe for concurrent use.
 type Decoder struct {
 	table    *SeriesTable
-	maxPages int // 0: no bound
+	maxBytes int // 0: no bound
 
 	mu    sync.RWMutex
 	known dictionary
@@ -29,10 +29,10 @@ func NewDecoder(table *SeriesTable) *Decoder {
 }
 
 // NewLinkDecoder returns a decoder for a sender that can be asked to start
-// again. It forgets every definition once it is stale, or has room for over maxSeries.
-func NewLinkDecoder(table *SeriesTable, maxSeries int) *Decoder {
+// again. It forgets every definition once it is stale, or those take over maxBytes.
+func NewLinkDecoder(table *SeriesTable, maxBytes int) *Decoder {
 	d := NewDecoder(table)
-	d.maxPages = maxSeries/pageRefs + pagesASection + 1
+	d.maxBytes = maxBytes
 	return d
 }
 
@@ -55,11 +55,11 @@ func (d *Decoder) ForgetIfStale() bool {
 	return true
 }
 
-// Room returns how many series the decoder has room for. Each takes 16 bytes, defined or not.
-func (d *Decoder) Room() int {
+// Bytes returns the memory of the definitions, without that of their series.
+func (d *Decoder) Bytes() int {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return d.known.pages * pageRefs
+	return d.known.bytes
 }
 
 // Learn reads only the definitions of an encoded batch.
@@ -70,14 +70,12 @@ func (d *Decoder) Learn(buf []byte) error {
 
 // Remember defines series by their own refs, for a decoder in the process that
 // encodes them. It returns how many were new to it.
-func (d *Decoder) Remember(series []*Series) (added int) {
+func (d *Decoder) Remember(series []*Handle) (added int) {
 	d.table.eras.take(series)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	known := dictionaryCursor{dictionary: &d.known}
 	for _, s := range series {
-		if s.Ref != 0 && known.from(s.Ref)[0].series == nil {
-			known.set(s.Ref, s)
+		if ref := s.Ref(); ref != 0 && d.known.set(ref, s) {
 			added++
 		}
 	}
@@ -91,7 +89,7 @@ func (d *Decoder) Decode(buf []byte) (*Packed, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Packed{Series: make([]*Series, c.Items())}
+	p := &Packed{Series: make([]*Handle, c.Items())}
 	if p.refs, err = d.name(c, p.Series, unnumbered); err == nil {
 		err = p.setSamples(c.Rest)
 	}
@@ -102,26 +100,26 @@ func (d *Decoder) Decode(buf []byte) (*Packed, error) {
 }
 
 // name reads the sender's refs, fills series, and returns the encoding of their own refs.
-func (d *Decoder) name(c *cursor, series, unnumbered []*Series) ([]byte, error) {
+func (d *Decoder) name(c *cursor, series, unnumbered []*Handle) ([]byte, error) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	known := dictionaryCursor{dictionary: &d.known}
 	var own runWriter
 	for ref, count := range c.runs(len(series)) {
 		for count > 0 {
-			page := known.from(ref)
+			known := d.known.from(ref)
 			if ref == 0 && len(unnumbered) > 0 {
-				page, unnumbered = []definition{{unnumbered[0], unnumbered[0].Ref}}, unnumbered[1:]
+				known, unnumbered = span{first: unnumbered[0], ref: unnumbered[0].Ref(), count: 1}, unnumbered[1:]
 			}
-			page = page[:min(len(page), count)]
-			for i, def := range page {
-				if def.series == nil {
-					return nil, fmt.Errorf("%w: ref %d", ErrUnknownSeries, ref+uint64(i))
-				}
-				series[i] = def.series
-				own.add(def.ref)
+			n := min(int(known.count), count)
+			if n == 0 {
+				return nil, fmt.Errorf("%w: ref %d", ErrUnknownSeries, ref)
 			}
-			series, ref, count = series[len(page):], ref+uint64(len(page)), count-len(page)
+			for i := range n {
+				series[i] = known.first.after(i)
+			}
+			own.add(known.ref, n)
+			d.table.touch(known.first, n) // or the table would drop them, and the next definition would make a copy
+			series, ref, count = series[n:], ref+uint64(n), count-n
 		}
 	}
 	if c.Failed {
@@ -132,7 +130,7 @@ func (d *Decoder) name(c *cursor, series, unnumbered []*Series) ([]byte, error) 
 
 // learn reads the version and definitions. It returns the series defined with
 // ref 0, which serve one row each and are not remembered.
-func (d *Decoder) learn(c *cursor) (unnumbered []*Series, err error) {
+func (d *Decoder) learn(c *cursor) (unnumbered []*Handle, err error) {
 	count, err := c.definitions()
 	if count == 0 {
 		return nil, err
@@ -140,7 +138,7 @@ func (d *Decoder) learn(c *cursor) (unnumbered []*Series, err error) {
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.maxPages > 0 && (d.known.pages > d.maxPages || d.table.eras.isStale(d.began)) {
+	if d.maxBytes > 0 && (d.known.bytes > d.maxBytes || d.table.eras.isStale(d.began)) {
 		d.known, d.began = dictionary{}, d.table.eras.current.Load()
 	}
 	chunk := definitionChunks.Get().(*definitionChunk)
@@ -202,16 +200,15 @@ func (chunk *definitionChunk) add(ref uint64) []byte {
 }
 
 // define empties a chunk into the dictionary, or for ref 0 into unnumbered.
-func (d *Decoder) define(tenant string, chunk *definitionChunk, unnumbered []*Series) []*Series {
-	var series [ChunkSeries]*Series
+func (d *Decoder) define(tenant string, chunk *definitionChunk, unnumbered []*Handle) []*Handle {
+	var series [ChunkSeries]*Handle
 	d.table.InternAll(tenant, chunk.labels[:chunk.count], series[:])
 	d.table.eras.take(series[:chunk.count])
-	known := dictionaryCursor{dictionary: &d.known}
 	for i, ref := range chunk.refs[:chunk.count] {
 		if ref == 0 {
 			unnumbered = append(unnumbered, series[i])
 		} else {
-			known.set(ref, series[i])
+			d.known.set(ref, series[i])
 		}
 	}
 	chunk.count = 0

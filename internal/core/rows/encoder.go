@@ -12,9 +12,9 @@ import (
 const (
 	batchVersion = 2
 
-	// maxConfirmedBlocks bounds an Encoder's memory at about 6 MiB. At the
+	// maxConfirmedBlocks bounds an Encoder's memory at about 24 MiB, for some 70 million series. At the
 	// bound it forgets everything, and defines series again as they come.
-	maxConfirmedBlocks = 1 << 16
+	maxConfirmedBlocks = 1 << 18
 )
 
 // Encoder encodes batches for one [Decoder], spelling out a series only until
@@ -78,11 +78,11 @@ func (e *Encoder) Reset() {
 
 // unconfirmed returns the series to define, in order of first appearance.
 // It goes by the runs of refs, and visits no series that is confirmed.
-func (e *Encoder) unconfirmed(b *Packed) ([]*Series, Defined) {
+func (e *Encoder) unconfirmed(b *Packed) ([]*Handle, Defined) {
 	refs := newCursor(b.refs)
 	e.mu.RLock()
 	defer e.mu.RUnlock()
-	var unknown []*Series
+	var unknown []*Handle
 	defined, series := Defined{resets: e.resets}, b.Series
 	for first, count := range refs.runs(b.Len()) {
 		for ref := range e.confirmed.missing(first, count) {
@@ -98,15 +98,42 @@ func (e *Encoder) unconfirmed(b *Packed) ([]*Series, Defined) {
 
 // appendDefinitions writes each series as its difference from the one before.
 // Neighbours tend to differ in one label, so most bytes are shared.
-func appendDefinitions(buf []byte, series []*Series) []byte {
+func appendDefinitions(buf []byte, series []*Handle) []byte {
 	buf = binary.AppendUvarint(buf, uint64(len(series)))
-	previous := &Series{}
-	for _, s := range series {
-		buf = binary.AppendVarint(buf, int64(s.Ref-previous.Ref))
-		buf = appendEdit(buf, previous.Tenant, s.Tenant)
-		buf = appendEdit(buf, previous.Labels, s.Labels)
-		previous = s
+	if len(series) == 0 {
+		return buf
 	}
+	var previous uint64
+	editor := newEditor()
+	defer editor.close()
+	for _, s := range series {
+		buf = editor.append(binary.AppendVarint(buf, int64(s.Ref()-previous)), s)
+		previous = s.Ref()
+	}
+	return buf
+}
+
+// editor writes the tenant and labels of each series as edits of those before.
+type editor struct {
+	tenant, labels string
+	// The labels of each series take the scratch that those before did not.
+	scratch [2]spelling
+	count   uint
+}
+
+var editors = sync.Pool{New: func() any { return new(editor) }}
+
+func newEditor() *editor { return editors.Get().(*editor) }
+
+func (e *editor) close() {
+	e.tenant, e.labels = "", ""
+	editors.Put(e)
+}
+
+func (e *editor) append(buf []byte, s *Handle) []byte {
+	tenant, labels := s.Tenant(), s.spell(&e.scratch[e.count%2])
+	buf = appendEdit(appendEdit(buf, e.tenant, tenant), e.labels, labels)
+	e.tenant, e.labels, e.count = tenant, labels, e.count+1
 	return buf
 }
 

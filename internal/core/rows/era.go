@@ -16,22 +16,16 @@ type eras struct {
 	current    atomic.Uint64
 
 	mu    sync.Mutex
-	taken refSet // in the current era
-	bytes int64  // of those series
+	taken SeriesTally // in the current era
 }
 
 // take counts series that a decoder is about to remember.
-func (e *eras) take(series []*Series) {
+func (e *eras) take(series []*Handle) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	for _, s := range series {
-		if !e.taken.add(s.Ref) {
-			continue
-		}
-		if e.bytes += s.bytes(); e.bytes >= e.shareBytes {
-			e.current.Add(1)
-			e.taken, e.bytes = refSet{}, 0
-		}
+	if e.taken.Add(series); e.taken.Bytes >= e.shareBytes {
+		e.current.Add(uint64(e.taken.Bytes / max(e.shareBytes, 1)))
+		e.taken = SeriesTally{}
 	}
 }
 

@@ -26,7 +26,7 @@ const (
 // logs the very bytes that it received, and only numbers the series its own way.
 type Packed struct {
 	// Series has the series of each row.
-	Series []*Series
+	Series []*Handle
 
 	refs []byte // of Series, in runs
 	// samples is well formed, and has rowWindowBytes of capacity to spare.
@@ -43,7 +43,7 @@ func (b *Batch) Pack() *Packed {
 	var previous int64
 	buf := make([]byte, 0, usualRowBytes*b.Len()+2*rowWindowBytes)
 	for i, t := range b.Times {
-		refs.add(b.Series[i].Ref)
+		refs.add(b.Series[i].Ref(), 1)
 		flags, size := len(buf), 8-bits.TrailingZeros64(b.Values[i])/8
 		buf = binary.BigEndian.AppendUint64(append(buf, byte(size)), b.Values[i])[:flags+1+size]
 		if t != previous {

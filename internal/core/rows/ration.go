@@ -26,13 +26,13 @@ func (t *SeriesTable) Ration(on bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.unwelcomeFrom.Store(0); on {
-		t.unwelcomeFrom.Store(t.lastRef + 1)
+		t.unwelcomeFrom.Store(t.nextRef())
 	}
 }
 
 // Welcomes reports false if memory is rationed, and the series that are new since then are more than
 // their tenants' rations. Otherwise it counts them against those.
-func (t *SeriesTable) Welcomes(series []*Series) bool {
+func (t *SeriesTable) Welcomes(series []*Handle) bool {
 	from := t.unwelcomeFrom.Load()
 	if from == 0 {
 		return true
@@ -40,8 +40,8 @@ func (t *SeriesTable) Welcomes(series []*Series) bool {
 	var all int64
 	byTenant := map[string]int64{}
 	for _, s := range series {
-		if s.Ref >= from {
-			byTenant[s.Tenant]++
+		if s.Ref() >= from {
+			byTenant[s.Tenant()]++
 			all++
 		}
 	}

@@ -12,11 +12,12 @@ type runWriter struct {
 	previous, first, next uint64
 }
 
-func (w *runWriter) add(ref uint64) {
+// add appends count refs, from ref on.
+func (w *runWriter) add(ref uint64, count int) {
 	if ref != w.next || w.first == 0 {
 		w.start(ref)
 	}
-	w.next++
+	w.next += uint64(count)
 }
 
 func (w *runWriter) start(ref uint64) {

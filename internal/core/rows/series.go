@@ -15,26 +15,21 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
-	"github.com/corvane-telemetry/stemma/internal/sys/prefetch"
 )
 
 // Series names one time series. It is immutable.
 //
-// Identity is (Tenant, Labels). Keys may collide, and interning is only an
-// optimisation, so neither equal keys nor unequal pointers settle whether two
-// values are the same series: use [Same].
+// Identity is (Tenant, Labels). Keys may collide, so neither equal keys nor
+// unequal pointers settle whether two values are the same series: use [Same].
 type Series struct {
 	// Key is KeyOf(Tenant, Labels).
 	Key    extent.Key
 	Tenant string
 	// Labels is in the canonical encoding; see [EncodeLabels].
 	Labels string
-	// Ref is the number that a SeriesTable gave the series, or 0 if none did. A
-	// SeriesTable never gives one number to two series.
-	Ref uint64
 }
 
-// NewSeries returns a series that belongs to no [SeriesTable].
+// NewSeries returns a series with its key.
 func NewSeries(tenant, labels string) *Series {
 	return &Series{Key: KeyOf(tenant, labels), Tenant: tenant, Labels: labels}
 }
@@ -48,11 +43,6 @@ func (s *Series) String() string {
 func Same(a, b *Series) bool {
 	return a == b || a.Key == b.Key && a.Tenant == b.Tenant && a.Labels == b.Labels
 }
-
-func (s *Series) is(tenant, labels string) bool { return s.Labels == labels && s.Tenant == tenant }
-
-// bytes is what an interned series costs: its labels, the struct and its share of the table.
-func (s *Series) bytes() int64 { return int64(len(s.Labels)) + seriesOverheadBytes }
 
 // Compare orders series by key, then tenant, then labels. This is the order
 // of series in a part.
@@ -69,10 +59,11 @@ func Compare(a, b *Series) int {
 // KeyOf returns the key of a series. Keys are stored and decide placement, so
 // this function can never change.
 func KeyOf(tenant, labels string) extent.Key {
-	return extent.Key{
-		Hi: tenantBits(tenant) | metricBits(LabelValue(labels, MetricName)),
-		Lo: xxh3.HashString(labels),
-	}
+	return keyOf(tenantBits(tenant), labels, xxh3.HashString(labels))
+}
+
+func keyOf(tenantBits uint64, labels string, labelsHash uint64) extent.Key {
+	return extent.Key{Hi: tenantBits | metricBits(LabelValue(labels, MetricName)), Lo: labelsHash}
 }
 
 // TenantRange returns the keys that a tenant's series can have. Its annex has
@@ -96,13 +87,3 @@ func keysBetween(firstHi, lastHi uint64) extent.Range {
 func tenantBits(tenant string) uint64 { return xxh3.HashString(OwnerOf(tenant)) &^ math.MaxUint32 }
 
 func metricBits(metric string) uint64 { return xxh3.HashString(metric) >> 32 }
-
-// Prefetch starts to bring a few dozen series and their labels into the processor's cache.
-func Prefetch(series []*Series) {
-	for _, s := range series {
-		prefetch.Value(s)
-	}
-	for _, s := range series {
-		prefetch.String(s.Labels)
-	}
-}

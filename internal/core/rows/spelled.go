@@ -13,22 +13,19 @@ import (
 
 // AppendSpelled appends the spelled encoding of p to buf.
 func (p *Packed) AppendSpelled(buf []byte) []byte {
-	const prefetched, usualEditBytes = 32, 64
+	const usualEditBytes = 64
 	buf = slices.Grow(buf, p.Len()*usualEditBytes+len(p.samples))
 	buf = fields.AppendCount(append(buf, batchVersion), p.Len())
-	previous := &Series{}
-	for series := range slices.Chunk(p.Series, prefetched) {
-		Prefetch(series)
-		for _, s := range series {
-			buf = appendEdit(appendEdit(buf, previous.Tenant, s.Tenant), previous.Labels, s.Labels)
-			previous = s
-		}
+	editor := newEditor()
+	defer editor.close()
+	for _, s := range p.Series {
+		buf = editor.append(buf, s)
 	}
 	return append(buf, p.samples...)
 }
 
 // DecodeSpelled is the inverse of [Packed.AppendSpelled], and keeps no reference to buf. The
-// series have no Ref. They share their memory, so one that is to be kept must be interned.
+// series have no ref. They share their memory, so one that is to be kept must be interned.
 // With labelBytes as the length of all rows' labels, it allocates for them only once.
 func DecodeSpelled(buf []byte, labelBytes int) (*Batch, error) {
 	c := newCursor(buf)
@@ -36,8 +33,8 @@ func DecodeSpelled(buf []byte, labelBytes int) (*Batch, error) {
 		return nil, fmt.Errorf("%w: batch version %d, want %d", ErrMalformed, version, batchVersion)
 	}
 	var (
-		series   = make([]Series, c.Items())
-		p        = &Packed{Series: make([]*Series, len(series))}
+		series   = make([]spelledHandle, c.Items())
+		p        = &Packed{Series: make([]*Handle, len(series))}
 		previous Series
 		edited   []byte
 		labels   strings.Builder
@@ -52,8 +49,7 @@ func DecodeSpelled(buf []byte, labelBytes int) (*Batch, error) {
 			labels.Write(edited)
 			s.Labels = labels.String()[labels.Len()-len(edited):]
 		}
-		s.Key = KeyOf(s.Tenant, s.Labels)
-		series[i], p.Series[i], previous = s, &series[i], s
+		p.Series[i], previous = series[i].set(KeyOf(s.Tenant, s.Labels), s.Tenant, s.Labels), s
 	}
 	if c.Failed {
 		return nil, fmt.Errorf("%w: the series of a spelled batch", ErrMalformed)

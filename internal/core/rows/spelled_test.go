@@ -23,7 +23,7 @@ func TestASpelledBatchNeedsNothingElse(t *testing.T) {
 		require.Equal(t, rowstest.List(sent), rowstest.List(got))
 		for i, s := range got.Series {
 			require.Equal(t, sent.Series[i].Key, s.Key)
-			require.Zero(t, s.Ref)
+			require.Zero(t, s.Ref())
 		}
 	})
 }

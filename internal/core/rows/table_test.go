@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -19,16 +20,16 @@ func TestTableKeepsTenantsApart(t *testing.T) {
 	table := rows.NewSeriesTable(0)
 	a := table.Intern("a", numbered(1))
 	require.Nil(t, table.Lookup("b", []byte(numbered(1))))
-	require.NotEqual(t, a.Ref, table.Intern("b", numbered(1)).Ref)
+	require.NotEqual(t, a.Ref(), table.Intern("b", numbered(1)).Ref())
 	require.Same(t, a, table.Lookup("a", []byte(numbered(1))))
 }
 
 func TestTableCopiesLabels(t *testing.T) {
 	buf := []byte(numbered(1))
-	found := make([]*rows.Series, 3)
+	found := make([]*rows.Handle, 3)
 	rows.NewSeriesTable(0).InternAll("a", [][]byte{buf, nil, buf}, found)
 	clear(buf)
-	require.Equal(t, numbered(1), found[0].Labels)
+	require.Equal(t, numbered(1), found[0].Labels())
 	require.Nil(t, found[1])
 	require.Same(t, found[0], found[2])
 }
@@ -37,7 +38,7 @@ func TestTableCopiesLabels(t *testing.T) {
 func TestLookupAllMatchesAMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		table := rows.NewSeriesTable(0)
-		model := map[[2]string]*rows.Series{}
+		model := map[[2]string]*rows.Handle{}
 		for range 12 {
 			tenant := rapid.SampledFrom([]string{"a", "b"}).Draw(t, "tenant")
 			var labels [][]byte
@@ -49,7 +50,7 @@ func TestLookupAllMatchesAMap(t *testing.T) {
 					labels = append(labels, nil)
 				}
 			}
-			found, create := make([]*rows.Series, len(labels)), rapid.Bool().Draw(t, "create")
+			found, create := make([]*rows.Handle, len(labels)), rapid.Bool().Draw(t, "create")
 			if create {
 				table.InternAll(tenant, labels, found)
 			} else {
@@ -58,8 +59,8 @@ func TestLookupAllMatchesAMap(t *testing.T) {
 			for i, s := range found {
 				want := [2]string{tenant, string(labels[i])}
 				if create && labels[i] != nil && model[want] == nil {
-					require.Equal(t, want[0], s.Tenant)
-					require.Equal(t, want[1], s.Labels)
+					require.Equal(t, want[0], s.Tenant())
+					require.Equal(t, want[1], s.Labels())
 					model[want] = s
 				}
 				require.Same(t, model[want], s)
@@ -68,15 +69,69 @@ func TestLookupAllMatchesAMap(t *testing.T) {
 	})
 }
 
-func TestAgeDropsOnlyIdleSeries(t *testing.T) {
+func TestAgeDropsIdleSeriesAndPacksTheFewThatTheyLeave(t *testing.T) {
+	const count, margin = 3000, 200 // a page at the edge of a group has series of the next
 	table := rows.NewSeriesTable(0)
-	busy, idle := table.Intern("a", numbered(1)), table.Intern("a", numbered(2))
-	for range 2 {
-		table.Age()
-		require.Same(t, busy, table.Lookup("a", []byte(busy.Labels)))
+	groups := map[string][]*rows.Handle{}
+	for _, tenant := range []string{"looked up", "idle", "decoded", "sparse", "last"} {
+		for i := range count {
+			groups[tenant] = append(groups[tenant], table.Intern(tenant, numbered(i)))
+		}
 	}
-	require.Nil(t, table.Lookup("a", []byte(idle.Labels)))
-	require.Greater(t, table.Intern("a", idle.Labels).Ref, idle.Ref, "a ref is never used twice")
+	lookUp := func(tenant string, i int) *rows.Handle { return table.Lookup(tenant, []byte(numbered(i))) }
+	var batch rows.Batch
+	for _, h := range groups["decoded"] {
+		batch.Add(h, 0, 0, "")
+	}
+	encoder, decoder, before := rows.NewEncoder(), rows.NewDecoder(table), table.Bytes()
+	for range 2 {
+		encoded, defined := encoder.Append(nil, batch.Pack())
+		encoder.Confirm(defined)
+		_, err := decoder.Decode(encoded)
+		require.NoError(t, err)
+		for i := range count {
+			if lookUp("looked up", i); i%50 == 0 {
+				lookUp("sparse", i)
+			}
+		}
+		table.Age()
+	}
+	require.InEpsilon(t, before*2/5, table.Bytes(), 0.1)
+	for i := margin; i < count-margin; i++ {
+		require.Same(t, groups["looked up"][i], lookUp("looked up", i))
+		require.Same(t, groups["decoded"][i], lookUp("decoded", i))
+		require.Nil(t, lookUp("idle", i))
+		require.Nil(t, lookUp("sparse", i))
+	}
+	dropped, again := groups["idle"][margin], table.Intern("idle", numbered(margin))
+	require.Greater(t, again.Ref(), groups["last"][count-1].Ref(), "a ref is never used twice")
+	require.True(t, dropped.Is(again))
+}
+
+func TestATableThatDropsAllTheTimeNeverGivesAnotherSeries(t *testing.T) {
+	const maxBytes = 64 << 10
+	table := rows.NewSeriesTable(maxBytes)
+	var group sync.WaitGroup
+	for worker := range 4 {
+		group.Go(func() {
+			for round := range 200 {
+				labels, found := make([][]byte, 100), make([]*rows.Handle, 100)
+				for i := range labels {
+					labels[i] = []byte(numbered((round*(worker+1)*37)%3000 + i))
+				}
+				table.InternAll("a", labels, found)
+				for i, h := range found {
+					assert.Equal(t, string(labels[i]), h.Labels())
+				}
+				if round%50 == worker {
+					table.Age()
+				}
+			}
+		})
+	}
+	group.Wait()
+	table.Intern("a", numbered(-1))
+	require.LessOrEqual(t, table.Bytes(), int64(maxBytes))
 }
 
 func TestTableStaysBoundedUnderChurn(t *testing.T) {
@@ -85,9 +140,9 @@ func TestTableStaysBoundedUnderChurn(t *testing.T) {
 	busy := table.Intern("a", numbered(-1))
 	for i := range total {
 		table.Intern("a", numbered(i))
-		require.Same(t, busy, table.Intern("a", busy.Labels))
+		require.Same(t, busy, table.Intern("a", busy.Labels()))
 	}
-	for i := range total - maxBytes/100 {
+	for i := 200; i < total-maxBytes/50; i++ { // the first are in the busy one's page
 		require.Nil(t, table.Lookup("a", []byte(numbered(i))))
 	}
 }
@@ -95,15 +150,17 @@ func TestTableStaysBoundedUnderChurn(t *testing.T) {
 func TestAPassingSeriesIsKeptOnlyWhenItReturns(t *testing.T) {
 	table := rows.NewSeriesTable(0)
 	table.Stores = rows.TenantRange("own").Contains
-	admit := func(tenant string) *rows.Series {
-		found := make([]*rows.Series, 1)
+	admit := func(tenant string) *rows.Handle {
+		found := make([]*rows.Handle, 1)
 		table.AdmitAll(tenant, [][]byte{[]byte(numbered(1))}, found)
 		return found[0]
 	}
-	require.NotZero(t, admit("own").Ref)
-	require.Equal(t, rows.NewSeries("other", numbered(1)), admit("other"))
+	require.NotZero(t, admit("own").Ref())
+	passing := admit("other")
+	require.Equal(t, rows.NewSeries("other", numbered(1)), passing.Series())
+	require.Zero(t, passing.Ref())
 	require.Nil(t, table.Lookup("other", []byte(numbered(1))))
-	require.NotZero(t, admit("other").Ref)
+	require.NotZero(t, admit("other").Ref())
 }
 
 func TestDecodersGoStaleUnderChurnAlone(t *testing.T) {
@@ -111,7 +168,7 @@ func TestDecodersGoStaleUnderChurnAlone(t *testing.T) {
 	table := rows.NewSeriesTable(tableBytes)
 	take := func(d *rows.Decoder, from, to int) {
 		for i := from; i < to; i++ {
-			d.Remember([]*rows.Series{table.Intern("a", numbered(i))})
+			d.Remember([]*rows.Handle{table.Intern("a", numbered(i))})
 		}
 	}
 	first := rows.NewDecoder(table)
@@ -120,7 +177,7 @@ func TestDecodersGoStaleUnderChurnAlone(t *testing.T) {
 	}
 	require.False(t, first.Stale(), "a series counts once, however many decoders have it")
 
-	take(rows.NewDecoder(table), 1000, tableBytes/100)
+	take(rows.NewDecoder(table), 1000, tableBytes/50)
 	require.True(t, first.Stale())
 
 	require.False(t, rows.NewDecoder(table).Stale())
@@ -131,10 +188,10 @@ func TestRationingSparesKnownSeriesAndOtherTenants(t *testing.T) {
 	known := table.Intern("a", numbered(1))
 	table.Ration(true)
 	// flood returns a tenant's first new series that is not welcome, and its number.
-	flood := func(tenant string) (*rows.Series, int) {
+	flood := func(tenant string) (*rows.Handle, int) {
 		for i := 2; ; i++ {
 			require.Less(t, i, 10_000)
-			if s := table.Intern(tenant, numbered(i)); !table.Welcomes([]*rows.Series{s}) {
+			if s := table.Intern(tenant, numbered(i)); !table.Welcomes([]*rows.Handle{s}) {
 				return s, i
 			}
 		}
@@ -147,20 +204,20 @@ func TestRationingSparesKnownSeriesAndOtherTenants(t *testing.T) {
 		_, second = flood(fmt.Sprint("c", i))
 	}
 	require.Equal(t, 2, second, "all rations together are bounded")
-	require.True(t, table.Welcomes([]*rows.Series{known, table.Intern("a", numbered(1))}))
-	require.False(t, table.Welcomes([]*rows.Series{known, fresh}))
+	require.True(t, table.Welcomes([]*rows.Handle{known, table.Intern("a", numbered(1))}))
+	require.False(t, table.Welcomes([]*rows.Handle{known, fresh}))
 	table.Ration(false)
-	require.True(t, table.Welcomes([]*rows.Series{known, fresh}))
+	require.True(t, table.Welcomes([]*rows.Handle{known, fresh}))
 }
 
 func TestConcurrentInternsAgree(t *testing.T) {
 	table := rows.NewSeriesTable(0)
-	results := make([][]*rows.Series, 4)
+	results := make([][]*rows.Handle, 4)
 	var group sync.WaitGroup
 	for worker := range results {
 		group.Go(func() {
 			for first := 0; first < 5000; first += 100 {
-				labels, found := make([][]byte, 100), make([]*rows.Series, 100)
+				labels, found := make([][]byte, 100), make([]*rows.Handle, 100)
 				for i := range labels {
 					labels[i] = []byte(numbered(first + i))
 				}
@@ -173,7 +230,7 @@ func TestConcurrentInternsAgree(t *testing.T) {
 	for _, result := range results {
 		for i, s := range result {
 			require.Same(t, results[0][i], s)
-			require.Equal(t, numbered(i), s.Labels)
+			require.Equal(t, numbered(i), s.Labels())
 		}
 	}
 }

@@ -130,7 +130,7 @@ func (l *ledger) observe(w rows.Write) error {
 	seen := write{id: w.ID, keys: w.Keys, day: w.Day}
 	batch := w.Batch.Unpack()
 	for i, s := range batch.Series {
-		r, err := l.find(s, sampleAt(&batch.Samples, i))
+		r, err := l.find(s.Series(), sampleAt(&batch.Samples, i))
 		if err != nil {
 			return err
 		}

@@ -130,12 +130,12 @@ type ledgerWriter struct {
 }
 
 func (w ledgerWriter) Write(ctx context.Context, batch *rows.Batch) error {
-	if batch.Len() == 0 || rows.IsAnnex(batch.Series[0].Tenant) {
+	if batch.Len() == 0 || rows.IsAnnex(batch.Series[0].Tenant()) {
 		w.AnnexWrites++
 	}
 	sent := make([]*Row, batch.Len())
 	for i, s := range batch.Series {
-		sent[i] = w.c.ledger.enter(s, sampleAt(&batch.Samples, i))
+		sent[i] = w.c.ledger.enter(s.Series(), sampleAt(&batch.Samples, i))
 		sent[i].struck |= w.c.harm.unreliable
 	}
 	if err := w.n.Router.Write(ctx, batch); err != nil {

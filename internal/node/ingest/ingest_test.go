@@ -13,7 +13,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-func seriesOf(table *rows.SeriesTable, n int) *rows.Series {
+func seriesOf(table *rows.SeriesTable, n int) *rows.Handle {
 	return table.Intern(fmt.Sprint("tenant", n%7), rows.EncodeLabels(labels.FromStrings("__name__", fmt.Sprint("m", n))))
 }
 
@@ -105,7 +105,7 @@ func TestLabelsCrossALinkOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, extent.WriteID{Stream: 3, Seq: 2}, parcels[1].write.ID)
 	require.Equal(t, shards(2)[1].Keys, parcels[1].write.Keys)
-	require.True(t, rows.Same(seriesOf(interned, 1), parcels[1].write.Batch.Series[0]))
+	require.True(t, seriesOf(interned, 1).Is(parcels[1].write.Batch.Series[0]))
 
 	_, err = unpack(rows.NewDecoder(rows.NewSeriesTable(0)), new(recordCache), second)
 	require.ErrorIs(t, err, rows.ErrUnknownSeries, "a restarted peer asks for the labels again")
@@ -118,7 +118,7 @@ func FuzzUnpack(f *testing.F) {
 		msg := &shipment{Records: valid.Records, Items: []item{{Record: record, Size: size}}}
 		msg.Bytes = payload
 		if parcels, err := unpack(rows.NewDecoder(rows.NewSeriesTable(0)), new(recordCache), msg); err == nil {
-			require.NotContains(t, parcels[0].write.Batch.Series, (*rows.Series)(nil))
+			require.NotContains(t, parcels[0].write.Batch.Series, (*rows.Handle)(nil))
 		}
 	})
 }
@@ -140,7 +140,7 @@ func TestAWriteFromBeforeASplitKeepsItsKeys(t *testing.T) {
 	table, batch := rows.NewSeriesTable(1<<20), &rows.Batch{}
 	child := &quorum.Record{Keys: extent.All.Split(2)[1], Epoch: 9}
 	msg, _ := pack(rows.NewEncoder(), &recordCache{}, []*parcel{{record: child, write: rows.Write{Keys: extent.All, Batch: batch.Pack()}}})
-	parcels, err := unpack(rows.NewLinkDecoder(table, maxSenderSeries), &recordCache{}, msg)
+	parcels, err := unpack(rows.NewLinkDecoder(table, leastSendersBytes), &recordCache{}, msg)
 	require.NoError(t, err)
 	require.Equal(t, extent.All, parcels[0].write.Keys)
 }

@@ -72,7 +72,7 @@ func relays(hint *quorum.Record) []quorum.NodeID {
 
 // spansFor returns the spans through which to relay a batch, or none if it should go direct.
 func (r *Router) spansFor(table quorum.Table, batch *rows.Batch) quorum.Table {
-	tenant := rows.TenantRange(batch.Series[0].Tenant)
+	tenant := rows.TenantRange(batch.Series[0].Tenant())
 	shards := table.Overlapping(tenant)
 	if len(shards) < 2 {
 		return nil
@@ -152,7 +152,7 @@ func (r *Router) outcome(ctx context.Context, p *pool, batch *rows.Batch) error 
 	}
 	for i := range p.pieces {
 		in := &p.pieces[i]
-		isIn := func(s *rows.Series) bool { return in.record.Keys.Contains(s.Key) }
+		isIn := func(s *rows.Handle) bool { return in.record.Keys.Contains(s.Key) }
 		if (done && in.err == nil) || !slices.ContainsFunc(batch.Series, isIn) {
 			continue
 		}

@@ -13,7 +13,7 @@ const (
 	DefaultRelayBytes = 1 << 30
 	// relayedRowBytes is what a relay holds for a row apart from its labels: a series, and
 	// a place in the columns of its request, its pool and its piece.
-	relayedRowBytes = 192
+	relayedRowBytes = 208
 	// relayedCopies is how many times over it holds a request's own bytes, which have any histograms.
 	relayedCopies = 3
 )
@@ -28,10 +28,10 @@ var (
 
 // newRelayRequest spells a batch, which must be of one tenant.
 func newRelayRequest(batch *rows.Batch) *relayRequest {
-	req := &relayRequest{Tenant: batch.Series[0].Tenant, Rows: batch.Len()}
+	req := &relayRequest{Tenant: batch.Series[0].Tenant(), Rows: batch.Len()}
 	req.Bytes = batch.Pack().AppendSpelled(nil)
 	for _, s := range batch.Series {
-		req.LabelBytes += len(s.Labels)
+		req.LabelBytes += s.LabelBytes()
 	}
 	return req
 }

@@ -40,7 +40,7 @@ func (r *Router) Write(ctx context.Context, batch *rows.Batch) error {
 	if r.AwaitStart(ctx); len(r.view.Table()) == 0 {
 		return ErrNotReady
 	}
-	return r.admitted(ctx, batch.Series[0].Tenant, batch.Len(), func(t *ticket) error {
+	return r.admitted(ctx, batch.Series[0].Tenant(), batch.Len(), func(t *ticket) error {
 		ctx, cancel := r.rt.WithTimeout(ctx, writeTimeout)
 		defer cancel()
 		return r.route(ctx, t, batch)
@@ -157,12 +157,12 @@ func (r *Router) save(ctx context.Context, p piece) error {
 // interned returns a batch in the form in which this node may keep it. Rows that were
 // only passing through it, as at a relay, have series without refs.
 func (r *Router) interned(batch *rows.Packed) *rows.Packed {
-	if !slices.ContainsFunc(batch.Series, func(s *rows.Series) bool { return s.Ref == 0 }) {
+	if !slices.ContainsFunc(batch.Series, func(s *rows.Handle) bool { return s.Ref() == 0 }) {
 		return batch
 	}
 	own := batch.Unpack()
 	for i, s := range own.Series {
-		own.Series[i] = r.cfg.Table.Intern(s.Tenant, s.Labels)
+		own.Series[i] = r.cfg.Table.Intern(s.Tenant(), s.Labels())
 	}
 	return own.Pack()
 }

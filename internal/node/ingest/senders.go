@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// maxSenderSeries bounds the series remembered for all senders together, at 16 bytes each.
-	maxSenderSeries = 4 << 20
+	// The definitions of all senders together may take sendersShare of the table's bound, by its denominator, or leastSendersBytes.
+	// One takes under a byte if it comes in the order in which this node first saw the series, and about 30 if not.
+	sendersShare, leastSendersBytes = 4, 16 << 20
 	// senderLife is how long a sender's series are remembered, so that those which have ended are let go.
 	senderLife = time.Hour
 	// trimEvery is how often both are enforced while shipments arrive.
@@ -46,28 +47,27 @@ func (r *Router) receive(from quorum.NodeID, msg *shipment) ([]parcel, error) {
 func (s *senders) labels(rt sched.Runtime, table *rows.SeriesTable, from quorum.NodeID, session uint64) *rows.Decoder {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := rt.Uptime()
+	now, room := rt.Uptime(), int(max(table.MaxBytes()/sendersShare, leastSendersBytes))
 	if now-s.trimmed >= trimEvery {
-		s.trim(now)
+		s.trim(now, room)
 	}
 	known, ok := s.byNode[from]
 	if !ok || known.session != session {
 		if s.byNode == nil {
 			s.byNode = map[quorum.NodeID]sender{}
 		}
-		known = sender{session, rows.NewLinkDecoder(table, maxSenderSeries), now + sched.Jitter(rt, senderLife)}
+		known = sender{session, rows.NewLinkDecoder(table, room), now + sched.Jitter(rt, senderLife)}
 		s.byNode[from] = known
 	}
 	return known.labels
 }
 
 // trim forgets the senders that have expired or gone stale, and those that do not fit.
-func (s *senders) trim(now time.Duration) {
+func (s *senders) trim(now time.Duration, room int) {
 	s.trimmed = now
-	room := maxSenderSeries
 	for _, node := range slices.Sorted(maps.Keys(s.byNode)) {
 		known := s.byNode[node]
-		if size := known.labels.Room(); known.expires > now && !known.labels.Stale() && size <= room {
+		if size := known.labels.Bytes(); known.expires > now && !known.labels.Stale() && size <= room {
 			room -= size
 		} else {
 			delete(s.byNode, node)

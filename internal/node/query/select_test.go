@@ -57,7 +57,8 @@ func drawRequest(t *rapid.T) query.Request {
 func (s *story) checkRequest(through *querytest.Node, req query.Request, saved []*rows.Batch) {
 	lines, series, names, pods := map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, batch := range saved {
-		for i, one := range batch.Series {
+		for i, handle := range batch.Series {
+			one := handle.Series()
 			if one.Tenant == tenant && scan.Match(req.Matchers, one.Labels) && req.MinTime <= batch.Times[i] && batch.Times[i] <= req.MaxTime {
 				lines[spell(one, &batch.Samples, i)], series[one.String()], pods[rows.LabelValue(one.Labels, "pod")] = true, true, true
 				for name := range rows.AllLabels(one.Labels) {

@@ -79,7 +79,7 @@ func (s *story) save(batch *rows.Batch, on ...*querytest.Node) []rows.Write {
 
 func (s *story) expect(batch *rows.Batch) {
 	for i, series := range batch.Series {
-		s.saved = append(s.saved, spell(series, &batch.Samples, i))
+		s.saved = append(s.saved, spell(series.Series(), &batch.Samples, i))
 	}
 	slices.Sort(s.saved)
 	s.saved = slices.Compact(s.saved)

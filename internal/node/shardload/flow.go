@@ -56,7 +56,7 @@ func (f *flow) advance(now time.Duration) {
 	f.current = max(f.current, second)
 }
 
-func (f *flow) note(now time.Duration, series []*rows.Series) {
+func (f *flow) note(now time.Duration, series []*rows.Handle) {
 	if len(series) == 0 {
 		return
 	}

@@ -11,9 +11,9 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 )
 
-func seriesOf(tenant uint64, count int) (series []*rows.Series) {
+func seriesOf(tenant uint64, count int) (series []*rows.Handle) {
 	for i := range uint64(count) {
-		series = append(series, &rows.Series{Key: extent.Key{Hi: tenant << 32, Lo: i}})
+		series = append(series, (&rows.Series{Key: extent.Key{Hi: tenant << 32, Lo: i}}).Handle())
 	}
 	return series
 }

@@ -27,8 +27,8 @@ const (
 	wordBytes = 8
 	// columnsAhead is how many columns are prefetched at once, and how far ahead.
 	columnsAhead = 8
-	// chunkBytes makes a column exactly two cache lines.
-	chunkBytes = 87
+	// chunkBytes makes a column a cache line and a half.
+	chunkBytes = 63
 )
 
 // chunk is a run of whole samples, about three bytes each. After every flags
@@ -50,7 +50,6 @@ type (
 // The newest are inside the column. A scrape therefore writes its rows to
 // consecutive memory, and allocates only when a chunk fills.
 type column struct {
-	series *rows.Series
 	// The last sample: its time, the step that led there, its value and extra.
 	time, step int64
 	value      uint64
@@ -122,15 +121,15 @@ func (st *sampleStore) append(c *column, t int64, value uint64, extra string) (g
 
 // appendSteady appends one row to each of the columns in turn, for as long as they are the
 // rows' own and only the value is news. It returns how many it took. The rows have no extras.
-func appendSteady(columns []column, series []*rows.Series, times []int64, values []uint64) int {
+func appendSteady(columns []column, owners, series []*rows.Handle, times []int64, values []uint64) int {
 	n := min(len(columns), len(series))
-	columns, series, times, values = columns[:n], series[:n], times[:n], values[:n]
+	columns, owners, series, times, values = columns[:n], owners[:n], series[:n], times[:n], values[:n]
 	for i := range columns {
 		if i%columnsAhead == 1 { // not at 0, where a client that shuffles its series stops
 			prefetch.Slice(columns[min(i+columnsAhead, n):min(i+2*columnsAhead, n)])
 		}
 		c := &columns[i]
-		if c.series != series[i] || c.step == 0 || times[i]-c.time != c.step || c.extra != 0 || c.tail.used > chunkBytes-1-wordBytes {
+		if owners[i] != series[i] || c.step == 0 || times[i]-c.time != c.step || c.extra != 0 || c.tail.used > chunkBytes-1-wordBytes {
 			return i
 		}
 		c.tail.used += uint8(putChange(c.tail.bytes[c.tail.used:], 0, values[i]^c.value))

@@ -2,6 +2,7 @@ package head
 
 import (
 	"iter"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -14,9 +15,9 @@ const (
 	minSlots = 16
 	// prefetchRows is how far ahead memory is fetched.
 	prefetchRows = 32
-	// seriesOverheadBytes is what a series costs beyond its labels and column:
-	// the Series, two slots and a place in the key order.
-	seriesOverheadBytes = 64 + 16 + 16
+	// seriesOverheadBytes is what a series costs beyond its column and the labels that it does not share: its
+	// pointer, two slots and a place in the key order. The table counts the rest.
+	seriesOverheadBytes = 8 + 16 + 16
 )
 
 // columnID numbers columns from 0 in order of arrival.
@@ -24,11 +25,13 @@ type columnID uint32
 
 // columnSet holds exactly one column for each series.
 type columnSet struct {
+	// series has that of each column. They are apart, so that the collector need not look into the columns.
+	series      paged[*rows.Handle]
 	columns     paged[column]
 	samples     sampleStore
 	seriesBytes int64
 	// sizes has the bytes that each column keeps in samples, and longest the most of them.
-	sizes   paged[int64]
+	sizes   paged[uint32]
 	longest int64
 	// slots is a hash table with linear probing, a power of two long and at
 	// most three quarters full.
@@ -43,6 +46,8 @@ type slot struct {
 
 func (cs *columnSet) at(id columnID) *column { return cs.columns.at(uint32(id)) }
 
+func (cs *columnSet) owner(id columnID) *rows.Handle { return *cs.series.at(uint32(id)) }
+
 func (cs *columnSet) count() columnID { return columnID(cs.columns.count) }
 
 func (cs *columnSet) bytes() int64 {
@@ -53,21 +58,21 @@ func (cs *columnSet) bytes() int64 {
 //
 // Clients send their series in the same order each time, so a row usually
 // belongs to the column after the previous row's. Trying that first walks
-// memory in order and touches neither the hash table nor the Series.
+// memory in order and touches neither the hash table nor the handle.
 func (cs *columnSet) addBatch(b *rows.Batch) {
 	var prefetched int
 	var next columnID
 	for i := 0; i < b.Len(); i++ {
 		if len(b.Extras) == 0 {
-			n := appendSteady(cs.columns.from(uint32(next)), b.Series[i:], b.Times[i:], b.Values[i:])
+			n := appendSteady(cs.columns.from(uint32(next)), cs.series.from(uint32(next)), b.Series[i:], b.Times[i:], b.Values[i:])
 			if i, next = i+n, next+columnID(n); i == b.Len() {
 				return
 			}
 		}
 		s, id := b.Series[i], next
-		if id > 0 && cs.at(id-1).series == s {
+		if id > 0 && cs.owner(id-1) == s {
 			id--
-		} else if id == cs.count() || cs.at(id).series != s {
+		} else if id == cs.count() || cs.owner(id) != s {
 			if i >= prefetched {
 				prefetched = min(i+prefetchRows, len(b.Series))
 				cs.prefetchSlots(b.Series[i:prefetched])
@@ -76,19 +81,19 @@ func (cs *columnSet) addBatch(b *rows.Batch) {
 			if id, found = cs.find(s); !found {
 				id = cs.add(s)
 			}
-			cs.at(id).series = s // if it was interned anew, later rows will use this pointer
+			*cs.series.at(uint32(id)) = s // if it was interned anew, later rows will use this pointer
 		}
 		if grown := cs.samples.append(cs.at(id), b.Times[i], b.Values[i], b.Extra(i)); grown > 0 {
 			size := cs.sizes.at(uint32(id))
-			*size += int64(grown)
-			cs.longest = max(cs.longest, *size)
+			*size = uint32(min(int64(*size)+int64(grown), math.MaxUint32))
+			cs.longest = max(cs.longest, int64(*size))
 		}
 		next = id + 1
 	}
 }
 
 // prefetchSlots overlaps the cache misses of the lookups that are coming.
-func (cs *columnSet) prefetchSlots(series []*rows.Series) {
+func (cs *columnSet) prefetchSlots(series []*rows.Handle) {
 	if cs.count() == 0 {
 		return
 	}
@@ -104,14 +109,14 @@ func (cs *columnSet) prefetchSlots(series []*rows.Series) {
 // in key order lie all over memory.
 func (cs *columnSet) prefetchColumns(entries []entry) {
 	const maxChunks = 16 // for each column, so that all stay in the cache
-	var series [prefetchRows]*rows.Series
+	var series [prefetchRows]*rows.Handle
 	var chunks [prefetchRows]chunkID
 	for _, e := range entries {
 		prefetch.Value(cs.at(e.id))
+		prefetch.Value(cs.series.at(uint32(e.id)))
 	}
 	for i, e := range entries {
-		c := cs.at(e.id)
-		series[i], chunks[i] = c.series, c.tail.previous
+		series[i], chunks[i] = cs.owner(e.id), cs.at(e.id).tail.previous
 	}
 	rows.Prefetch(series[:len(entries)])
 	for pass, more := 0, true; more && pass < maxChunks; pass++ {
@@ -130,9 +135,9 @@ func (cs *columnSet) prefetchColumns(entries []entry) {
 	}
 }
 
-func (cs *columnSet) find(s *rows.Series) (columnID, bool) {
-	for id := range cs.candidates(s.Key) {
-		if rows.Same(cs.at(id).series, s) {
+func (cs *columnSet) find(s rows.Name) (columnID, bool) {
+	for id := range cs.candidates(s.SeriesKey()) {
+		if s.Is(cs.owner(id)) {
 			return id, true
 		}
 	}
@@ -140,14 +145,14 @@ func (cs *columnSet) find(s *rows.Series) (columnID, bool) {
 }
 
 // withKey returns the series that have this key, sorted. There is rarely a second.
-func (cs *columnSet) withKey(key extent.Key) []*rows.Series {
-	series := []*rows.Series{}
+func (cs *columnSet) withKey(key extent.Key) []*rows.Handle {
+	series := []*rows.Handle{}
 	for id := range cs.candidates(key) {
-		if s := cs.at(id).series; s.Key == key {
+		if s := cs.owner(id); s.Key == key {
 			series = append(series, s)
 		}
 	}
-	slices.SortFunc(series, rows.Compare)
+	slices.SortFunc(series, (*rows.Handle).Compare)
 	return series
 }
 
@@ -164,11 +169,12 @@ func (cs *columnSet) candidates(key extent.Key) iter.Seq[columnID] {
 	}
 }
 
-func (cs *columnSet) add(s *rows.Series) columnID {
-	id := columnID(cs.columns.add(column{series: s}))
+func (cs *columnSet) add(s *rows.Handle) columnID {
+	id := columnID(cs.columns.add(column{}))
+	cs.series.add(s)
 	cs.sizes.add(0)
 	cs.order.arrivals = append(cs.order.arrivals, entryOf(s.Key, id))
-	cs.seriesBytes += seriesOverheadBytes + int64(len(s.Labels))
+	cs.seriesBytes += seriesOverheadBytes + s.OwnBytes()
 
 	if 4*int(cs.count()) > 3*len(cs.slots) {
 		old := cs.slots

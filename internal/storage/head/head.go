@@ -50,7 +50,7 @@ func (h *Head) Rows() int64 { return h.rows.Load() }
 // SeriesCount returns how many series have been indexed. It waits for nobody.
 func (h *Head) SeriesCount() int64 { return h.indexedSeries.Load() }
 
-// Bytes estimates the memory that the head keeps alive, labels included. It
+// Bytes estimates the memory that the head keeps alive, without the labels that its series share. It
 // usually falls when queued batches are indexed.
 func (h *Head) Bytes() int64 { return h.bytes.Load() }
 
@@ -102,14 +102,14 @@ func (h *Head) order() keyOrder {
 	return h.columns.order
 }
 
-func (h *Head) series(id columnID) *rows.Series {
+func (h *Head) series(id columnID) *rows.Handle {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	return h.columns.at(id).series
+	return h.columns.owner(id)
 }
 
-// SeriesIn returns the series with a key in keys, in [rows.Compare] order.
-func (h *Head) SeriesIn(keys extent.Range) []*rows.Series {
+// HandlesIn returns the series with a key in keys, in [rows.Compare] order.
+func (h *Head) HandlesIn(keys extent.Range) []*rows.Handle {
 	if keys.First == keys.Last { // one key needs no sorted order
 		h.Index()
 		h.mu.RLock()
@@ -119,34 +119,51 @@ func (h *Head) SeriesIn(keys extent.Range) []*rows.Series {
 	entries := h.entriesIn(keys)
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	series := make([]*rows.Series, len(entries))
+	series := make([]*rows.Handle, len(entries))
 	for i, e := range entries {
-		series[i] = h.columns.at(e.id).series
+		series[i] = h.columns.owner(e.id)
 	}
 	return series
 }
 
-// SeriesSince returns the series in keys that came after those already returned,
+// HandlesSince returns the series in keys that came after those already returned,
 // in no order. Pass 0 at first, and then the previous call's next. It sorts
 // nothing, and visits no series outside keys.
-func (h *Head) SeriesSince(cursor int, keys extent.Range) (series []*rows.Series, next int) {
+func (h *Head) HandlesSince(cursor int, keys extent.Range) (series []*rows.Handle, next int) {
 	h.Index()
 	h.mu.RLock()
 	order, next := h.columns.order, int(h.columns.count())
 	h.mu.RUnlock()
 	ids := order.since(h.series, columnID(cursor), keys)
-	series = make([]*rows.Series, len(ids))
+	series = make([]*rows.Handle, len(ids))
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	for i, id := range ids {
-		series[i] = h.columns.at(id).series
+		series[i] = h.columns.owner(id)
 	}
 	return series, next
 }
 
+// SeriesIn is HandlesIn with each series spelled out, which takes a few hundred bytes.
+func (h *Head) SeriesIn(keys extent.Range) []*rows.Series { return spell(h.HandlesIn(keys)) }
+
+// SeriesSince is the same for HandlesSince.
+func (h *Head) SeriesSince(cursor int, keys extent.Range) (series []*rows.Series, next int) {
+	handles, next := h.HandlesSince(cursor, keys)
+	return spell(handles), next
+}
+
+func spell(handles []*rows.Handle) []*rows.Series {
+	series := make([]*rows.Series, len(handles))
+	for i, h := range handles {
+		series[i] = h.Series()
+	}
+	return series
+}
+
 // Read replaces the contents of into with the normalized samples of s in
 // [minT, maxT]. The series need not be the pointer that was added.
-func (h *Head) Read(s *rows.Series, minT, maxT int64, into *rows.Samples) {
+func (h *Head) Read(s rows.Name, minT, maxT int64, into *rows.Samples) {
 	h.Index()
 	into.Reset()
 	h.mu.RLock()
@@ -172,7 +189,7 @@ func (h *Head) Sorted(keys extent.Range) iter.Seq2[*rows.Series, *rows.Samples] 
 				entries = entries[1:]
 			}
 			for i := range n {
-				if group[i].Normalize(); !yield(group[i].series, &group[i].Samples) {
+				if group[i].Normalize(); !yield(group[i].series.Series(), &group[i].Samples) {
 					return
 				}
 			}
@@ -182,7 +199,7 @@ func (h *Head) Sorted(keys extent.Range) iter.Seq2[*rows.Series, *rows.Samples] 
 }
 
 type readSeries struct {
-	series *rows.Series
+	series *rows.Handle
 	rows.Samples
 }
 
@@ -195,7 +212,7 @@ func (h *Head) readGroup(entries []entry, into []readSeries) (n int) {
 	h.columns.prefetchColumns(entries)
 	for total := 0; n < len(entries) && total < enoughRows && !h.columns.isLong(entries[n].id); n++ {
 		c, out := h.columns.at(entries[n].id), &into[n]
-		if out.series = c.series; cap(out.Times) > enoughRows && n > 0 {
+		if out.series = h.columns.owner(entries[n].id); cap(out.Times) > enoughRows && n > 0 {
 			out.Samples = rows.Samples{} // or each of the group could come to hold the longest series
 		}
 		out.Reset()

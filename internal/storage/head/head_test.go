@@ -25,7 +25,7 @@ func numbered(i int) *rows.Series {
 }
 
 func listOf(s *rows.Series, samples *rows.Samples) []rowstest.Row {
-	return rowstest.List(&rows.Batch{Series: slices.Repeat([]*rows.Series{s}, samples.Len()), Samples: *samples})
+	return rowstest.List(&rows.Batch{Series: slices.Repeat([]*rows.Handle{s.Handle()}, samples.Len()), Samples: *samples})
 }
 
 func TestHeadMatchesAMapOfSamples(t *testing.T) {
@@ -52,7 +52,8 @@ func TestHeadMatchesAMapOfSamples(t *testing.T) {
 				for range rapid.IntRange(1, 2).Draw(t, "copies") {
 					h.Add(b.Pack())
 				}
-				for i, s := range b.Series {
+				for i, handle := range b.Series {
+					s := handle.Series()
 					if model[*s] == nil {
 						model[*s] = new(rows.Samples)
 					}
@@ -144,9 +145,9 @@ func TestAReaderSeesEveryEarlierAdd(t *testing.T) {
 
 // Scrapes repeat their series and their step, but for a row that is missed, late or has an extra.
 func TestRegularScrapesReadBack(t *testing.T) {
-	series, want := make([]*rows.Series, 1100), make([]rows.Samples, 1100)
+	series, want := make([]*rows.Handle, 1100), make([]rows.Samples, 1100)
 	for i := range series {
-		series[i] = numbered(i)
+		series[i] = numbered(i).Handle()
 	}
 	h, random := head.New(), rand.New(rand.NewPCG(1, 2))
 	for step := range 100 {
@@ -169,7 +170,7 @@ func TestRegularScrapesReadBack(t *testing.T) {
 	for i, s := range series {
 		var got rows.Samples
 		h.Read(s, math.MinInt64, math.MaxInt64, &got)
-		require.Equal(t, listOf(s, &want[i]), listOf(s, &got))
+		require.Equal(t, listOf(s.Series(), &want[i]), listOf(s.Series(), &got))
 	}
 }
 

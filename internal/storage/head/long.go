@@ -43,7 +43,7 @@ func (w *window) narrow(into *rows.Samples) {
 }
 
 // Runs is Read for a series of any length. It yields into, each time with the next of the rows.
-func (h *Head) Runs(s *rows.Series, minT, maxT int64, into *rows.Samples) iter.Seq[*rows.Samples] {
+func (h *Head) Runs(s rows.Name, minT, maxT int64, into *rows.Samples) iter.Seq[*rows.Samples] {
 	return func(yield func(*rows.Samples) bool) {
 		h.Index()
 		into.Reset()
@@ -65,7 +65,7 @@ func (h *Head) Runs(s *rows.Series, minT, maxT int64, into *rows.Samples) iter.S
 // yieldLong yields a column's rows from minT to maxT in runs, and reports whether to go on.
 func (h *Head) yieldLong(id columnID, minT, maxT int64, into *rows.Samples, yield func(*rows.Series, *rows.Samples) bool) bool {
 	h.mu.RLock()
-	series, long := h.columns.at(id).series, h.columns.samples.survey(h.columns.at(id), into)
+	series, long := h.columns.owner(id).Series(), h.columns.samples.survey(h.columns.at(id), into)
 	h.mu.RUnlock()
 	var after *rows.Row
 	for ; ; minT = after.Time {

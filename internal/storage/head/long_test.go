@@ -39,7 +39,7 @@ func TestALongSeriesIsYieldedInShortRuns(t *testing.T) {
 			var order []*rows.Series
 			for s, run := range h.Sorted(extent.All) {
 				require.LessOrEqual(t, run.Len(), longestRun)
-				if order = append(order, s); s == long {
+				if order = append(order, s); rows.Same(s, long) {
 					got.AppendAll(run)
 				}
 			}

@@ -39,7 +39,7 @@ type keyOrder struct {
 }
 
 // seriesOf returns a column's series. It is needed only where entries tie.
-type seriesOf func(columnID) *rows.Series
+type seriesOf func(columnID) *rows.Handle
 
 // sorted returns runs that have the arrivals too.
 func (o keyOrder) sorted(series seriesOf) [][]entry {
@@ -99,7 +99,7 @@ func (series seriesOf) compare(a, b entry) int {
 	if c := a.comparePrefix(b); c != 0 {
 		return c
 	}
-	return rows.Compare(series(a.id), series(b.id))
+	return series(a.id).Compare(series(b.id))
 }
 
 // merge merges two sorted runs.

@@ -17,7 +17,7 @@ const seriesPerCut = 4096
 
 // Cuts tiles keys with ranges that hold about equally many of the sorted series.
 // Cutting keys evenly would not do, as one tenant's series share a sliver of them.
-func Cuts(keys extent.Range, series []*rows.Series) []extent.Range {
+func Cuts(keys extent.Range, series []*rows.Handle) []extent.Range {
 	var cuts []extent.Range
 	n := len(series) / seriesPerCut
 	for i := 1; i < n; i++ {

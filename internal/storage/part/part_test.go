@@ -34,9 +34,9 @@ func add(w *part.Writer, all []parttest.Series) error {
 }
 
 func addParallel(w *part.Writer, rt sched.Runtime, width int, all []parttest.Series) error {
-	series := make([]*rows.Series, len(all))
+	series := make([]*rows.Handle, len(all))
 	for i := range all {
-		series[i] = &all[i].Series
+		series[i] = all[i].Handle()
 	}
 	ctx := pace.New(pace.Config{Runtime: rt, Processors: width}).For(context.Background(), pace.Flush)
 	return w.Parallel(ctx, rt, part.Cuts(extent.All, series), func(keys extent.Range, w *part.Writer) error {

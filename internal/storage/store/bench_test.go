@@ -70,7 +70,7 @@ func (n *realNode) stop() {
 // requests returns a function that makes the next write of the standard workload.
 func (n *realNode) requests() func() []rows.Write {
 	workload := loadgen.New(loadgen.Config{Start: time.UnixMilli(today.Start() + 60_000), Series: benchSeries})
-	series := make([]*rows.Series, benchSeries)
+	series := make([]*rows.Handle, benchSeries)
 	for i := range series {
 		series[i] = n.table.Intern("default", rows.EncodeLabels(workload.Labels(i, 0)))
 	}

@@ -221,7 +221,7 @@ func (s *Store) flushHead(ctx context.Context, h *dayHead) error {
 	defer job.close()
 
 	var claims []lineage.Claim
-	w := headWriter{store: s, head: h, keys: h.keys, series: h.SeriesIn(h.keys)}
+	w := headWriter{store: s, head: h, keys: h.keys, series: h.HandlesIn(h.keys)}
 	w.seriesBytes = h.Bytes()/int64(len(w.series)+1) + 1
 	for !w.done {
 		id := s.newID()
@@ -260,7 +260,7 @@ type headWriter struct {
 	seriesBytes int64 // on average
 
 	keys   extent.Range   // what is left to write
-	series []*rows.Series // those in keys
+	series []*rows.Handle // those in keys
 	done   bool
 }
 

@@ -160,7 +160,7 @@ func (n *node) append(writes ...rows.Write) error {
 	for i, w := range writes {
 		batch := w.Batch.Unpack()
 		for j, s := range batch.Series {
-			batch.Series[j] = n.cfg.Table.Intern(s.Tenant, s.Labels)
+			batch.Series[j] = n.cfg.Table.Intern(s.Tenant(), s.Labels())
 		}
 		interned[i].Batch = batch.Pack()
 	}
@@ -299,7 +299,7 @@ func (n *node) checkHonest() {
 			batch := w.Batch.Unpack()
 			for i, s := range batch.Series {
 				at := extent.Range{First: s.Key, Last: s.Key}
-				if claimed.HasWrite(at, w.ID) && !found[row{s.Labels, batch.Times[i], batch.Values[i]}] {
+				if claimed.HasWrite(at, w.ID) && !found[row{s.Labels(), batch.Times[i], batch.Values[i]}] {
 					require.Fail(n.t, "a held row is missing", "seed %d, write %v", n.seed, w.ID)
 				}
 				if cell.Known.Extent.HasWrite(at, w.ID) && !during.HasWrite(at, w.ID) {

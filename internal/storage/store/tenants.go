@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
@@ -26,9 +27,9 @@ func (s *Store) UnflushedTenants(keys extent.Range) (tenants []string) {
 	var heads []*dayHead
 	s.locked(func() { heads = s.allHeads() })
 	for _, h := range heads {
-		for _, series := range h.SeriesIn(keys) {
-			if len(tenants) == 0 || tenants[len(tenants)-1] != series.Tenant {
-				tenants = append(tenants, series.Tenant)
+		for _, series := range h.HandlesIn(keys) {
+			if len(tenants) == 0 || tenants[len(tenants)-1] != series.Tenant() {
+				tenants = append(tenants, strings.Clone(series.Tenant()))
 			}
 		}
 	}

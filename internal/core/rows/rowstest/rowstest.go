@@ -24,7 +24,7 @@ type Row struct {
 // List returns the rows of a batch in order.
 func List(b *rows.Batch) (list []Row) {
 	for i, s := range b.Series {
-		list = append(list, Row{s.Tenant, s.Labels, b.Times[i], b.Values[i], b.Extra(i)})
+		list = append(list, Row{s.Tenant(), s.Labels(), b.Times[i], b.Values[i], b.Extra(i)})
 	}
 	return list
 }
@@ -93,7 +93,7 @@ func drawHistogram(t *rapid.T, maxCount int64) *histogram.Histogram {
 }
 
 // Batches generates batches over the given series and times.
-func Batches(series *rapid.Generator[*rows.Series], times *rapid.Generator[int64]) *rapid.Generator[*rows.Batch] {
+func Batches[Name rows.Name](series *rapid.Generator[Name], times *rapid.Generator[int64]) *rapid.Generator[*rows.Batch] {
 	return rapid.Custom(func(t *rapid.T) *rows.Batch {
 		b := new(rows.Batch)
 		plain := rapid.Bool().Draw(t, "plain")

@@ -31,7 +31,7 @@ func TestPushdownOfTwinsAgreesWithTheEngine(t *testing.T) {
 		for range rapid.IntRange(1, 10).Draw(t, "targets") {
 			target := drawSeries(t).Series[0]
 			for range rapid.IntRange(1, 3).Draw(t, "agents") {
-				writes := cluster.Write(querytest.FromAgent(drawSeries(t), target, pick(t, "agent", "a", "b", "c", "")), members...)
+				writes := cluster.Write(querytest.FromAgent(drawSeries(t), target.Series(), pick(t, "agent", "a", "b", "c", "")), members...)
 				if shelved {
 					keeper.Commit(slices.DeleteFunc(writes, func(w rows.Write) bool { return w.Day > 0 }))
 				}

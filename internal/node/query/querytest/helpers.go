@@ -23,7 +23,7 @@ func SplitMetric(cluster *Cluster, metric string) {
 // FromAgent returns a batch's rows as an agent would send them for a series.
 func FromAgent(batch *rows.Batch, series *rows.Series, agent string) *rows.Batch {
 	set := labels.NewBuilder(rows.DecodeLabels(series.Labels)).Set(pairs.DefaultLabel, agent).Labels()
-	batch.Series = slices.Repeat([]*rows.Series{rows.NewSeries("t", rows.EncodeLabels(set))}, len(batch.Series))
+	batch.Series = slices.Repeat([]*rows.Handle{rows.NewSeries("t", rows.EncodeLabels(set)).Handle()}, len(batch.Series))
 	return batch
 }
 

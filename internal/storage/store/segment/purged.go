@@ -30,7 +30,7 @@ func (s *Segment) Purged(purges tenant.Purges) (found tenant.Purges) {
 			}
 			batch := packed.Unpack()
 			for row, series := range batch.Series {
-				covers := func(p tenant.Purge) bool { return p.Tenant == series.Tenant && batch.Times[row] < p.Before }
+				covers := func(p tenant.Purge) bool { return p.Tenant == series.Tenant() && batch.Times[row] < p.Before }
 				if at := slices.IndexFunc(open, covers); at >= 0 {
 					found = append(found, open[at])
 					open = slices.Delete(open, at, at+1)

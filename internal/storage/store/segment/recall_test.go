@@ -27,7 +27,7 @@ func TestASegmentIsReadWithNoRoomForItsSeries(t *testing.T) {
 			tenant, labels := fmt.Sprint("t", n%3), string(rows.AppendLabel(nil, "n", fmt.Sprint(n)))
 			series := table.Intern(tenant, labels)
 			if row%10 == 0 {
-				series = rows.NewSeries(tenant, labels) // one with no ref
+				series = rows.NewSeries(tenant, labels).Handle() // one with no ref
 			}
 			batch.Add(series, int64(i), uint64(n), "")
 		}
@@ -46,7 +46,7 @@ func TestASegmentIsReadWithNoRoomForItsSeries(t *testing.T) {
 			want, got := writes[i].Batch.Unpack(), packed.Unpack()
 			require.Equal(t, want.Values, got.Values)
 			for row, s := range want.Series {
-				require.True(t, rows.Same(s, got.Series[row]), "write %d, row %d", i, row)
+				require.True(t, s.Is(got.Series[row]), "write %d, row %d", i, row)
 			}
 		}
 		require.True(t, scanned.Stale())

@@ -12,8 +12,9 @@ import (
 
 type tenantsCmd struct {
 	operator
-	List      listTenantsCmd     `cmd:"" default:"1" help:"List tenants' rows a second, active series and stored bytes (the default)."`
+	List      listTenantsCmd     `cmd:"" default:"withargs" help:"List tenants' rows a second, active series and stored bytes (the default)."`
 	Show      showTenantsCmd     `cmd:"" help:"List only some tenants."`
+	Limits    tenantLimitsCmd    `cmd:"" help:"Set or list the limits on tenants' series and rows, for the whole cluster."`
 	Delete    deleteTenantCmd    `cmd:"" help:"Hide a tenant's rows and refuse its writes. The rows are purged a day later."`
 	Reopen    reopenTenantCmd    `cmd:"" help:"Let the name of a purged tenant take new rows."`
 	Retention tenantRetentionCmd `cmd:"" help:"Keep tenants' rows for less time than the cluster's --retention."`
@@ -26,10 +27,19 @@ func (c *tenantsCmd) call(request func(*admin.Client) (admin.Tenants, error)) er
 	return err
 }
 
-type listTenantsCmd struct{}
+type listTenantsCmd struct {
+	Sort string `default:"name" enum:"name,series,rows,bytes,rejected,errors" help:"Sort by name, or by series, rows, bytes, rejected or errors, largest first."`
+	Top  uint   `placeholder:"N" help:"List only the first N."`
+}
 
-func (*listTenantsCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
-	return tenants.call(func(client *admin.Client) (admin.Tenants, error) { return client.Tenants(ctx) })
+func (c *listTenantsCmd) Run(ctx context.Context, tenants *tenantsCmd) error {
+	return tenants.call(func(client *admin.Client) (admin.Tenants, error) {
+		all, err := client.Tenants(ctx)
+		if err != nil {
+			return all, err
+		}
+		return all.Top(c.Sort, c.Top)
+	})
 }
 
 type showTenantsCmd struct {

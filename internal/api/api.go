@@ -21,6 +21,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/sys/memory"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
@@ -61,6 +62,8 @@ type Config struct {
 	Shares *pace.Shares
 	// Cluster returns the cluster's identity.
 	Cluster func() quorum.ClusterID
+	// NoteWrite, if set, is told how each write ended: the status of its failure or 0, and how many rows it had rejected.
+	NoteWrite func(tenant string, status, rejectedRows int)
 	// Healthy returns why the node must be restarted, or nil.
 	Healthy func() error
 
@@ -131,6 +134,7 @@ func New(cfg Config) http.Handler {
 	route(s.allow(creds.Admin, http.HandlerFunc(pprof.Profile)), "GET /debug/pprof/profile")
 	route(s.allow(creds.Admin, http.HandlerFunc(pprof.Trace)), "GET /debug/pprof/trace")
 	route(s.allow(anyAccess, promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})), "GET /metrics")
+	route(s.allow(seesTenants, cfg.Admin), "GET /metrics/tenants")
 	route(Probe("healthy", cfg.Healthy), "GET /-/healthy", "GET /health")
 	route(Probe("serving", cfg.Serving), "GET /-/serving")
 	route(Probe("ready", cfg.Ready), "GET /-/ready", "GET /ready")
@@ -195,14 +199,14 @@ func Probe(state string, check func() error) http.Handler {
 
 // limitsStatus shows a tenant its limits, and the metrics that fill them.
 func (s *server) limitsStatus(w http.ResponseWriter, r *http.Request) {
-	quota := s.Limits.Quota(tenant.From(r.Context()), time.Now())
-	active, top := quota.Active()
+	q := s.Limits.Quota(tenant.From(r.Context()), time.Now())
+	active, top := q.Active(r.Context())
 	writeJSON(w, http.StatusOK, map[string]any{
 		"status": "success",
 		"data": map[string]any{
-			"limits":        quota.Limits,
+			"limits":        q.Limits,
 			"active_series": active,
-			"top_metrics":   append([]limits.MetricCount{}, top...),
+			"top_metrics":   append([]quota.MetricCount{}, top...),
 		},
 	})
 }

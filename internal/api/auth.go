@@ -15,6 +15,9 @@ import (
 // tenant, so that a scraper needs no admin token.
 const anyAccess creds.Access = ""
 
+// seesTenants is met by a token that may know every tenant's name: an admin's, or one that reads them all.
+const seesTenants creds.Access = "tenants"
+
 // tenantHeader is tenant.Header as a key of http.Header.
 var tenantHeader = http.CanonicalHeaderKey(tenant.Header)
 
@@ -53,11 +56,15 @@ func (s *server) authorize(r *http.Request, need creds.Access, others []creds.Ac
 		if grant, valid = s.Auth.Check(creds.TokenOf(r)); !valid {
 			return "", fail(http.StatusUnauthorized, "a valid token is needed, as a bearer token or a basic-auth password")
 		}
-		if need != anyAccess && !grant.Access.Includes(need) && !slices.Contains(others, grant.Access) {
+		if need == seesTenants {
+			if grant.Access != creds.Admin && (!grant.AllTenants || !grant.Access.Includes(creds.Read)) {
+				return "", fail(http.StatusForbidden, "this call needs admin access, or read access to all tenants")
+			}
+		} else if need != anyAccess && !grant.Access.Includes(need) && !slices.Contains(others, grant.Access) {
 			return "", lacksAccess(grant.Access, append([]creds.Access{need}, others...))
 		}
 	}
-	if need == anyAccess || need.ForOperators() {
+	if need == anyAccess || need == seesTenants || need.ForOperators() {
 		return "", nil
 	}
 

@@ -25,6 +25,8 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/rows"
 	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
 )
 
 // The front's clock stands at now, and it keeps the 90 days before.
@@ -61,7 +63,26 @@ func limitedFront(t *testing.T, file string) *front {
 	require.NoError(t, os.WriteFile(path, []byte(file), 0o600))
 	registry, err := limits.Load(path, slog.New(slog.DiscardHandler), nil)
 	require.NoError(t, err)
-	return newFront(api.Config{Limits: registry})
+	f := newFront(api.Config{Limits: registry})
+	registry.Cluster = loneCounter{quota.NewCounter(t.Context(), sched.Real, f.readActive, 1<<30).Direct()}
+	return f
+}
+
+// loneCounter is a cluster of one, with no limits of its own.
+type loneCounter struct{ client *quota.Client }
+
+func (loneCounter) Settings() map[quota.Setting]uint32 { return nil }
+func (c loneCounter) Client() *quota.Client            { return c.client }
+
+func (f *front) readActive(_ context.Context, tenant string, each func(*rows.Series) error) (err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, row := range f.saved {
+		if err == nil && row.Tenant == tenant && row.Time >= now-quota.ActiveFor.Milliseconds() {
+			err = each(rows.NewSeries(tenant, row.Labels))
+		}
+	}
+	return err
 }
 
 func (f *front) Write(_ context.Context, b *rows.Batch) error {

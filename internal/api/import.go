@@ -101,6 +101,7 @@ func (s *server) importRecords(q *request, format importFormat) error {
 		rejects := q.collector.Rejects()
 		if unsaved = s.saveAtRate(q, rejects.Len()-rejected); unsaved == nil {
 			freeRows()
+			rejects = q.collector.Rejects() // with those over the limit on series, which the rate has just counted
 			saved, pendingBytes, rejected = collected, 0, rejects.Len()
 		}
 		return unsaved
@@ -211,7 +212,7 @@ func (s *server) saveAtRate(q *request, bad int) error {
 	for {
 		q.collector.SetRules(s.rules(q))
 		count := q.collector.Len() + bad
-		wait := q.quota.TakeRows(count)
+		wait := q.collector.Admit(q.Context(), count)
 		if wait == 0 || count == 0 {
 			if err := s.insistOnTurn(q, q.collector.Len()); err != nil {
 				return err

@@ -120,6 +120,9 @@ func (s *server) writeHandler(p protocol) http.Handler {
 		}
 		p.reply(w, r, result)
 		metrics.observe(&result, time.Since(began))
+		if s.NoteWrite != nil {
+			s.NoteWrite(name, cmp.Or(result.failure, &statusError{}).status, result.rejects.Len())
+		}
 	})
 }
 
@@ -175,7 +178,7 @@ func (s *server) rules(q *request) parse.Rules {
 // its rate is refused before its body takes any memory. The body is read before the wait for
 // a turn, because only then does the server notice a sender that hangs up.
 func (s *server) writeBody(q *request, encoding string, parse func(body []byte) error) error {
-	if err := q.takeRows(0); err != nil {
+	if err := q.overRate(q.quota.Wait()); err != nil {
 		return err
 	}
 	body, err := q.readBody()
@@ -198,12 +201,14 @@ func (s *server) writeBody(q *request, encoding string, parse func(body []byte) 
 	return s.save(q)
 }
 
-func (q *request) takeRows(count int) error {
-	wait := q.quota.TakeRows(count)
+// takeRows holds the rows collected to the tenant's limits on rows and series.
+func (q *request) takeRows(count int) error { return q.overRate(q.collector.Admit(q.Context(), count)) }
+
+func (q *request) overRate(wait time.Duration) error {
 	if wait == 0 {
 		return nil
 	}
-	f := fail(http.StatusTooManyRequests, "tenant %q is over the limit rows_per_second=%d on this node", q.lease.tenant, q.quota.RowsPerSecond)
+	f := fail(http.StatusTooManyRequests, "tenant %q is over the limit %s", q.lease.tenant, q.quota.DescribeRate())
 	f.retryAfter = wait
 	return f
 }
@@ -213,12 +218,12 @@ func (s *server) save(q *request) error {
 	batch, histograms := q.collector.Batch()
 	defer q.collector.Clear()
 	if err := cmp.Or(s.checkRevoked(q.Request), s.checkBatch(q, batch)); err != nil {
-		q.quota.ReturnRows(batch.Len())
+		q.quota.ReturnRows(q.Context(), batch.Len())
 		return err
 	}
 	defer q.endTurn()
 	if err := s.write(q.writeContext(), batch); err != nil {
-		q.quota.ReturnRows(batch.Len())
+		q.quota.ReturnRows(q.Context(), batch.Len())
 		return unavailable("the rows may not be saved, and can safely be sent again: %v", err)
 	}
 	if err := s.checkRule(q.lease.tenant, batch); err != nil {

@@ -23,6 +23,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
 	"github.com/corvane-telemetry/stemma/internal/node/query/scan"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 	"github.com/corvane-telemetry/stemma/internal/node/shardload"
 	"github.com/corvane-telemetry/stemma/internal/node/vitals"
@@ -109,6 +110,8 @@ type Tuning struct {
 	BackgroundBytes int64
 	// SeriesBytes bounds the labels that are kept for writes.
 	SeriesBytes int64
+	// LimitBytes bounds the active series that are counted for tenants' limits.
+	LimitBytes int64
 	// ReserveBytes is the least room that Dir keeps for when its disk is full. With zero it keeps none.
 	ReserveBytes int64
 }
@@ -128,6 +131,7 @@ type Node struct {
 	Repairer  *repair.Repairer
 	Compactor *compact.Compactor
 	Reader    *query.Reader
+	Quota     *quota.Service
 	Admin     *admin.Admin
 	Vitals    *vitals.Monitor
 
@@ -241,10 +245,14 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 			Workers: cfg.Workers, PageRows: cfg.PageRows, IndexBytes: indexBytes, ScanBytes: cfg.ScanBytes, Memory: n.Memory, Shares: n.Budget.Shares,
 		},
 	})
+	n.Quota = quota.New(n.life, quota.Config{
+		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Reader: n.Reader, Write: n.Router.Write,
+		Memory: n.Memory, MemoryBytes: cfg.LimitBytes, Log: log, Metrics: cfg.Metrics,
+	})
 	n.Admin = admin.New(admin.Config{
 		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
 		Credentials: cfg.Credentials, Fetcher: n.Fetcher, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
-		Reader: n.Reader, Budget: n.Budget, Unchecked: n.unchecked.Load,
+		Reader: n.Reader, Quota: n.Quota, Budget: n.Budget, Unchecked: n.unchecked.Load,
 	})
 	n.countMemory(cfg)
 	n.watchdog = &watchdog{rt: rt, log: log, probes: n.probes()}
@@ -286,6 +294,12 @@ func (n *Node) Start(ctx context.Context) error {
 		}
 	})
 	return nil
+}
+
+// AwaitStart holds a write for a moment if the node has just started, and has yet to learn its routes or its limits.
+func (n *Node) AwaitStart(ctx context.Context) {
+	n.Router.AwaitStart(ctx)
+	n.Quota.AwaitStart(ctx)
 }
 
 // Wait blocks until ctx ends, or until the node has been superseded by a later start, which it reports.

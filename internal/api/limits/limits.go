@@ -1,8 +1,5 @@
-// Package limits holds each tenant's limits, reloads them from a file, and
-// keeps the counts that the write limits need.
-//
-// Each node enforces the limits on the requests that it receives. Nodes share
-// no counts, so no limit adds a dependency to the write path.
+// Package limits holds each tenant's limits: those of the node's file, which it reloads,
+// and those that are set for the whole cluster. Package quota keeps the counts.
 package limits
 
 import (
@@ -17,9 +14,10 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/corvane-telemetry/stemma/internal/core/tenant"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
 )
 
-// Limits is what one tenant may do on one node. A zero turns a write limit
+// Limits is what one tenant may do. A zero turns a write limit
 // off, and leaves a limit on queries or rules at the node's default.
 type Limits struct {
 	RowsPerSecond uint32 `yaml:"rows_per_second" json:"rows_per_second"`
@@ -53,14 +51,36 @@ type Labels struct {
 // config is a parsed limits file. It is immutable.
 type config struct {
 	fallback Limits
-	tenants  map[string]Limits
+	tenants  map[string]entry
 }
 
-func (c *config) of(tenant string) Limits {
-	if limits, ok := c.tenants[tenant]; ok {
-		return limits
+// entry is a tenant's limits in a file. own has the keys that it gives, and does not take from the default.
+type entry struct {
+	Limits
+	own map[quota.Limit]any
+}
+
+// of returns a tenant's limits, and whether its rate counts across the cluster. A tenant's own limit goes
+// before a default, and one that is set for the cluster before the file's.
+func (c *config) of(tenant string, set map[quota.Setting]uint32) (_ Limits, sharedRate bool) {
+	e, ok := c.tenants[tenant]
+	if !ok {
+		e.Limits = c.fallback
 	}
-	return c.fallback
+	apply := func(limit quota.Limit, to *uint32) bool {
+		value, ok := set[quota.Setting{Tenant: tenant, Limit: limit}]
+		if !ok && e.own[limit] == nil {
+			value, ok = set[quota.Setting{Tenant: quota.Defaults, Limit: limit}]
+		}
+		if ok {
+			*to = value
+		}
+		return ok
+	}
+	apply(quota.ActiveSeries, &e.ActiveSeries)
+	apply(quota.BurstRows, &e.BurstRows)
+	sharedRate = apply(quota.RowsPerSecond, &e.RowsPerSecond)
+	return e.Limits, sharedRate
 }
 
 // parse reads a limits file. A tenant's entry overrides the default key by key.
@@ -89,13 +109,13 @@ func parse(text []byte) (*config, error) {
 		return nil, err
 	}
 
-	c := &config{fallback: strict.Default, tenants: map[string]Limits{}}
+	c := &config{fallback: strict.Default, tenants: map[string]entry{}}
 	for _, name := range slices.Sorted(maps.Keys(entries.Tenants)) {
-		limits, entry := c.fallback, entries.Tenants[name]
-		if err := errors.Join(tenant.Check(name), entry.Decode(&limits)); err != nil {
-			return nil, fmt.Errorf("line %d: %w", entry.Line, err)
+		e, node := entry{Limits: c.fallback}, entries.Tenants[name]
+		if err := errors.Join(tenant.Check(name), node.Decode(&e.Limits), node.Decode(&e.own)); err != nil {
+			return nil, fmt.Errorf("line %d: %w", node.Line, err)
 		}
-		c.tenants[name] = limits
+		c.tenants[name] = e
 	}
 	return c, nil
 }

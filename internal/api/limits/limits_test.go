@@ -12,7 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-telemetry/stemma/internal/api/limits"
-	"github.com/corvane-telemetry/stemma/internal/core/rows/rowstest"
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
 )
 
 func load(t *testing.T, text string) (registry *limits.Registry, path string, err error) {
@@ -86,24 +87,18 @@ func TestEditsTakeEffectAndBadOnesDoNot(t *testing.T) {
 	})
 }
 
-func TestAnIdleSeriesMakesRoom(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		registry, _, err := load(t, "default: {active_series: 2}")
-		require.NoError(t, err)
-		go registry.Run(t.Context())
-		admit := func(metric string) bool { return registry.Quota("a", time.Now()).AdmitSeries(rowstest.Labels(metric)) }
+type settings map[quota.Setting]uint32
 
-		require.True(t, admit("idle"))
-		for range 2 {
-			require.True(t, admit("busy"))
-			require.False(t, admit("new"))
-			time.Sleep(limits.ActiveFor/2 + time.Minute)
-		}
-		require.True(t, admit("new"))
-		count, top := registry.Quota("a", time.Now()).Active()
-		require.Equal(t, 2, count)
-		require.Equal(t, []limits.MetricCount{{Metric: "busy", Series: 1}, {Metric: "new", Series: 1}}, top)
-	})
+func (s settings) Settings() map[quota.Setting]uint32 { return s }
+func (settings) Client() *quota.Client                { return nil }
+
+func TestATenantsOwnLimitGoesBeforeADefaultAndTheClustersBeforeTheFiles(t *testing.T) {
+	registry, _, err := load(t, "default: {active_series: 1}\ntenants: {filed: {active_series: 2}, both: {active_series: 2}, other: {burst_rows: 9}}")
+	require.NoError(t, err)
+	registry.Cluster = settings{{Tenant: quota.Defaults, Limit: quota.ActiveSeries}: 3, {Tenant: "both", Limit: quota.ActiveSeries}: 0}
+	for tenant, want := range map[string]uint32{"filed": 2, "both": 0, "other": 3, "unnamed": 3} {
+		require.Equal(t, want, registry.Of(tenant).ActiveSeries, tenant)
+	}
 }
 
 func TestALargeRequestPassesAndIsPaidForAfterwards(t *testing.T) {
@@ -112,17 +107,15 @@ func TestALargeRequestPassesAndIsPaidForAfterwards(t *testing.T) {
 	start := time.Now()
 	at := func(d time.Duration) limits.Quota { return registry.Quota("a", start.Add(d)) }
 
-	require.Zero(t, at(0).TakeRows(3000))
-	require.InDelta(t, 20, at(0).TakeRows(1).Seconds(), 0.1)
-	require.InDelta(t, 5, at(15*time.Second).TakeRows(1).Seconds(), 0.1)
-	at(15 * time.Second).ReturnRows(3000)
-	require.Zero(t, at(15*time.Second).TakeRows(1))
+	require.Zero(t, at(0).Admit(t.Context(), 3000, nil))
+	require.InDelta(t, 20, at(0).Admit(t.Context(), 1, nil).Wait.Seconds(), 0.1)
+	require.InDelta(t, 5, at(15*time.Second).Admit(t.Context(), 1, nil).Wait.Seconds(), 0.1)
+	at(15 * time.Second).ReturnRows(t.Context(), 3000)
+	require.Zero(t, at(15*time.Second).Admit(t.Context(), 1, nil).Wait)
 }
 
 func TestNoFileMeansNoLimits(t *testing.T) {
 	registry, err := limits.Load("", nil, nil)
 	require.NoError(t, err)
-	quota := registry.Quota("a", time.Now())
-	require.Zero(t, quota.TakeRows(1<<40))
-	require.True(t, quota.AdmitSeries(rowstest.Labels("up")))
+	require.Zero(t, registry.Quota("a", time.Now()).Admit(t.Context(), 1<<40, quota.AppendSeries(nil, extent.Key{})))
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"strconv"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -29,4 +31,13 @@ func checkNumbers(n *yaml.Node) error {
 		}
 	}
 	return nil
+}
+
+// ParseCount reads a limit as a limits file spells it.
+func ParseCount(text string) (uint32, error) {
+	number, err := strconv.ParseFloat(strings.ReplaceAll(text, "_", ""), 64)
+	if err != nil || !plainNumber.MatchString(text) || number != math.Trunc(number) || number > math.MaxUint32 {
+		return 0, fmt.Errorf("%.40q is not a plain whole number under 2^32, such as 500000 or 500_000", text)
+	}
+	return uint32(number), nil
 }

@@ -1,75 +1,87 @@
 package limits
 
 import (
-	"sync"
+	"context"
+	"fmt"
 	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
 )
 
-// defaultBurstSeconds is the burst of a tenant that has only a rate.
-const defaultBurstSeconds = 10
+// ActiveFor is how long a series counts as active after its last row.
+const ActiveFor = quota.ActiveFor
 
 // Quota is one request's view of its tenant. The zero Quota allows everything.
 type Quota struct {
 	Limits
-	now   time.Time
-	usage *usage // nil unless RowsPerSecond or ActiveSeries is set
+	tenant   string
+	now      time.Time
+	counters *quota.Client
+	// own is set if the rate is that of the limits file, which each node counts for itself.
+	own *quota.Bucket
 }
 
-// bucket is a token bucket that may run into debt. A request of any size is
-// thus let in sooner or later, and the rate still holds on average.
-type bucket struct {
-	mu sync.Mutex
-	// spent is the rows missing from a full bucket at the time updated.
-	spent   float64
-	updated time.Time
-	// rate and burst are the limits under which they were spent.
-	rate, burst float64
+// request returns one for the limits that the tenant's counter enforces, and whether there are any.
+func (q Quota) request(rows int) (quota.Request, bool) {
+	req := quota.Request{Tenant: q.tenant, ActiveSeries: q.ActiveSeries}
+	if q.own == nil && q.RowsPerSecond != 0 {
+		req.RowsPerSecond, req.BurstRows, req.Rows = q.RowsPerSecond, q.BurstRows, rows
+	}
+	return req, q.counters != nil && (req.ActiveSeries != 0 || req.RowsPerSecond != 0)
 }
 
-// advance refills the bucket until now, when these limits hold. Lower ones leave it as full, and
-// any debt as long, as it was: rows that were sent within the old limits are no debt under the new.
-func (b *bucket) advance(now time.Time, rate, burst float64) {
-	if now.Before(b.updated) {
-		return // a request that began earlier, perhaps under earlier limits
+// Wait returns how long the tenant is known to have no rows left.
+func (q Quota) Wait() time.Duration {
+	if q.own != nil {
+		return q.own.Take(q.now, q.RowsPerSecond, q.BurstRows, 0)
 	}
-	b.spent = max(0, b.spent-max(b.rate, rate)*now.Sub(b.updated).Seconds())
-	if b.spent > 0 && (rate != b.rate || burst != b.burst) {
-		debt := max(0, b.spent-b.burst)
-		b.spent = min(b.spent, (b.spent-debt)*burst/b.burst+debt*rate/b.rate)
+	if req, ok := q.request(0); ok && req.RowsPerSecond != 0 {
+		return q.counters.Wait(&req)
 	}
-	b.updated, b.rate, b.burst = now, rate, burst
-}
-
-// TakeRows counts rows against the tenant's rate and returns 0. If the tenant
-// has nothing left it counts nothing, and returns how long to wait. TakeRows(0)
-// only asks.
-func (q Quota) TakeRows(rows int) (wait time.Duration) {
-	if q.RowsPerSecond == 0 {
-		return 0
-	}
-	rate, burst := float64(q.RowsPerSecond), float64(q.BurstRows)
-	if burst == 0 {
-		burst = defaultBurstSeconds * rate
-	}
-	b := &q.usage.rate
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.advance(q.now, rate, burst)
-	if short := b.spent + 1 - b.burst; short > 0 {
-		return max(time.Millisecond, time.Duration(short/b.rate*float64(time.Second)))
-	}
-	b.spent += float64(rows)
 	return 0
 }
 
-// ReturnRows undoes TakeRows for rows that could not be saved, so that the
-// tenant does not pay for retries that the cluster caused.
-func (q Quota) ReturnRows(rows int) {
-	if q.RowsPerSecond == 0 {
-		return
+// Admit counts a write's rows against the tenant's rate, and its series, from quota.AppendSeries, against its active ones.
+func (q Quota) Admit(ctx context.Context, rows int, series []byte) quota.Verdict {
+	if q.own != nil {
+		if wait := q.own.Take(q.now, q.RowsPerSecond, q.BurstRows, rows); wait > 0 {
+			return quota.Verdict{OverRate: true, Wait: wait}
+		}
 	}
-	b := &q.usage.rate
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.spent = max(0, b.spent-float64(rows))
+	req, ok := q.request(rows)
+	if req.Bytes = series; !ok || req.Rows == 0 && len(series) == 0 {
+		return quota.Verdict{}
+	}
+	return q.counters.Ask(ctx, req)
+}
+
+// ReturnRows gives back rows that could not be saved, so that the tenant does not pay for retries that the cluster caused.
+func (q Quota) ReturnRows(ctx context.Context, rows int) {
+	if q.own != nil {
+		q.own.Return(rows)
+	} else if req, ok := q.request(-rows); ok && req.Rows != 0 {
+		req.ActiveSeries = 0
+		q.counters.Ask(ctx, req)
+	}
+}
+
+// Active returns the number of active series and the metrics with the most, largest first.
+// The number is nil if the tenant has no limit on them, or if they cannot be counted.
+func (q Quota) Active(ctx context.Context) (series *int, top []quota.MetricCount) {
+	if q.ActiveSeries == 0 || q.counters == nil {
+		return nil, nil
+	}
+	v := q.counters.Ask(ctx, quota.Request{Tenant: q.tenant, ActiveSeries: q.ActiveSeries, Describe: true})
+	if v.Uncounted {
+		return nil, nil
+	}
+	return &v.Active, v.Top
+}
+
+// DescribeRate names the limit on rows for a refusal.
+func (q Quota) DescribeRate() string {
+	if q.own != nil {
+		return fmt.Sprintf("rows_per_second=%d on this node", q.RowsPerSecond)
+	}
+	return fmt.Sprintf("rows_per_second=%d across the cluster", q.RowsPerSecond)
 }

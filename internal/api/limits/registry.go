@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
 )
 
 const (
@@ -22,6 +25,9 @@ const (
 // Registry is the current limits and usage of every tenant. It is safe for
 // concurrent use. A nil *Registry sets no limits.
 type Registry struct {
+	// Cluster is set before the registry is used. Without it, only the limits that a node checks alone hold.
+	Cluster Cluster
+
 	path   string
 	log    *slog.Logger
 	config atomic.Pointer[config]
@@ -31,22 +37,28 @@ type Registry struct {
 	loaded   []byte // the text of config
 
 	mu    sync.Mutex
-	usage map[string]*usage // only tenants with a limit that needs it
+	usage map[string]*usage // only tenants with a rate from the file
 }
 
-// usage is what a tenant has used of its write limits.
+// Cluster has the limits that are set for all nodes, and the counts that they share. *quota.Service implements it.
+type Cluster interface {
+	Settings() map[quota.Setting]uint32
+	Client() *quota.Client
+}
+
+// usage is what a tenant has used of its rate on this node.
 type usage struct {
 	lastUsed time.Time // guarded by Registry.mu
-	rate     bucket
-	series   activeSeries
+	rate     quota.Bucket
 }
 
-// Load reads a limits file. It returns nil if path is empty.
+// Load reads a limits file, unless path is empty.
 func Load(path string, log *slog.Logger, metrics prometheus.Registerer) (*Registry, error) {
-	if path == "" {
-		return nil, nil
-	}
 	r := &Registry{path: path, log: log, usage: map[string]*usage{}}
+	if path == "" {
+		r.config.Store(new(config))
+		return r, nil
+	}
 	r.broken = promauto.With(metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "stemma_limits_file_broken",
 		Help: "1 while the limits file cannot be loaded, and the last good one stays in force.",
@@ -78,9 +90,9 @@ func (r *Registry) Reload() error {
 	return nil
 }
 
-// Run follows changes to the file and forgets idle series, until ctx ends.
+// Run follows changes to the file and forgets idle tenants, until ctx ends.
 func (r *Registry) Run(ctx context.Context) {
-	if r == nil {
+	if r.path == "" {
 		return
 	}
 	reload, sweep := time.Tick(reloadInterval), time.Tick(sweepInterval)
@@ -104,41 +116,44 @@ func (r *Registry) Run(ctx context.Context) {
 
 // Of returns a tenant's limits.
 func (r *Registry) Of(tenant string) Limits {
-	if r == nil {
-		return Limits{}
+	limits, _ := r.of(tenant)
+	return limits
+}
+
+func (r *Registry) of(tenant string) (_ Limits, sharedRate bool) {
+	switch {
+	case r == nil:
+		return Limits{}, false
+	case r.Cluster == nil:
+		return r.config.Load().of(tenant, nil)
 	}
-	return r.config.Load().of(tenant)
+	return r.config.Load().of(tenant, r.Cluster.Settings())
 }
 
 // Quota returns a tenant's limits and usage, for one request made at now.
 func (r *Registry) Quota(tenant string, now time.Time) Quota {
-	q := Quota{Limits: r.Of(tenant), now: now}
-	if q.RowsPerSecond == 0 && q.ActiveSeries == 0 {
+	limits, sharedRate := r.of(tenant)
+	q := Quota{Limits: limits, tenant: tenant, now: now}
+	if r != nil && r.Cluster != nil {
+		q.counters = r.Cluster.Client()
+	}
+	if q.RowsPerSecond == 0 || sharedRate {
 		return q
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if q.usage = r.usage[tenant]; q.usage == nil {
-		q.usage = new(usage)
-		r.usage[tenant] = q.usage
+	u := r.usage[tenant]
+	if u == nil {
+		u = new(usage)
+		r.usage[tenant] = u
 	}
-	q.usage.lastUsed = now
+	u.lastUsed, q.own = now, &u.rate
 	return q
 }
 
-// sweep forgets the series, and the tenants, that are no longer active.
+// sweep forgets the tenants that are no longer active.
 func (r *Registry) sweep(now time.Time) {
-	var active []*usage
 	r.mu.Lock()
-	for tenant, u := range r.usage {
-		if now.Sub(u.lastUsed) > ActiveFor {
-			delete(r.usage, tenant)
-		} else {
-			active = append(active, u)
-		}
-	}
-	r.mu.Unlock()
-	for _, u := range active {
-		u.series.forgetBefore(now.Add(-ActiveFor))
-	}
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.usage, func(_ string, u *usage) bool { return now.Sub(u.lastUsed) > ActiveFor })
 }

@@ -3,7 +3,6 @@ package parse
 import (
 	"encoding/binary"
 	"fmt"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/corvane-telemetry/stemma/internal/api/limits"
@@ -12,7 +11,7 @@ import (
 
 // check decides whether the series with these sorted labels may have rows. If
 // not, it returns a function that explains, since few refusals are shown.
-func (c *Collector) check(encoded string, isNew bool, newest int64, from origin) (reason Reason, why func() string) {
+func (c *Collector) check(encoded string, isNew bool, from origin) (reason Reason, why func() string) {
 	if isNew {
 		reason, why = checkLabels(encoded)
 	}
@@ -21,10 +20,6 @@ func (c *Collector) check(encoded string, isNew bool, newest int64, from origin)
 	}
 	if why == nil && len(c.extraLabels) > 0 {
 		reason, why = c.checkOrigin(encoded, from)
-	}
-	// A backfill must not use up the room of the series that are live.
-	if why == nil && newest >= c.rules.activeSince() && !c.rules.Quota.AdmitSeries(encoded) && !c.isAlertState(encoded) {
-		reason, why = TooManySeries, c.explainActiveSeries
 	}
 	return reason, why
 }
@@ -87,15 +82,4 @@ func isASCII(s string) bool {
 
 func refuse(reason Reason, format string, args ...any) (Reason, func() string) {
 	return reason, func() string { return fmt.Sprintf(format, args...) }
-}
-
-func (c *Collector) explainActiveSeries() string {
-	const shown = 3
-	_, top := c.rules.Quota.Active()
-	var largest []string
-	for _, m := range top[:min(len(top), shown)] {
-		largest = append(largest, fmt.Sprintf("%.60s (%d)", m.Metric, m.Series))
-	}
-	return fmt.Sprintf("a new series is over the limit active_series=%d; the metrics with the most are %s; GET /api/v1/status/limits lists more",
-		c.rules.Quota.ActiveSeries, strings.Join(largest, ", "))
 }

@@ -54,9 +54,7 @@ type Rules struct {
 }
 
 // checkEverySeries reports whether even the series that the table knows may be refused.
-func (r *Rules) checkEverySeries() bool {
-	return r.Quota.ActiveSeries != 0 || r.Quota.Labels != limits.Labels{}
-}
+func (r *Rules) checkEverySeries() bool { return r.Quota.Labels != limits.Labels{} }
 
 // activeSince returns the time of the oldest row that makes its series count as active.
 func (r *Rules) activeSince() int64 { return r.MaxTime - (MaxAhead + limits.ActiveFor).Milliseconds() }
@@ -78,9 +76,10 @@ type Collector struct {
 
 	// batch has the rows of settled series, then the samples of pending ones:
 	// batch.Series is shorter than batch.Times until they are settled.
-	batch   rows.Batch
-	pending chunk
-	rejects Rejects
+	batch     rows.Batch
+	pending   chunk
+	rejects   Rejects
+	admission admission
 
 	lastStart      int64
 	lastStartExtra string // the encoding of lastStart
@@ -112,10 +111,10 @@ func (c *Collector) Close() {
 	if max(cap(c.batch.Times), cap(c.symbols), cap(c.pairs), cap(c.pending.arena)/16) > maxPooledItems {
 		return
 	}
-	c.batch.Reset()
+	c.Clear()
 	clear(c.pairs[:cap(c.pairs)])
 	clear(c.symbols)
-	*c = Collector{batch: c.batch, pending: chunk{arena: c.pending.arena[:0]}, pairs: c.pairs[:0], symbols: c.symbols[:0]}
+	*c = Collector{batch: c.batch, pending: chunk{arena: c.pending.arena[:0]}, pairs: c.pairs[:0], symbols: c.symbols[:0], admission: c.admission}
 	collectors.Put(c)
 }
 
@@ -128,6 +127,7 @@ func (c *Collector) Len() int { return c.batch.Len() }
 // Clear drops the good rows so far.
 func (c *Collector) Clear() {
 	c.batch.Reset()
+	c.admission.truncate(0)
 	c.repeatedLabelBytes = 0
 }
 
@@ -150,6 +150,7 @@ func (c *Collector) Whole(parse func() error) error {
 	if err != nil {
 		b.Series, b.Times, b.Values, b.Extras = b.Series[:kept], b.Times[:kept], b.Values[:kept], b.Extras[:min(kept, len(b.Extras))]
 		c.pending.count, c.pending.arena, c.rejects, c.err = 0, c.pending.arena[:0], rejects, nil
+		c.admission.truncate(kept)
 	}
 	return err
 }
@@ -164,9 +165,7 @@ func (c *Collector) add(t int64, value uint64, extra string) {
 		return
 	}
 	c.batch.Append(t, value, extra)
-	current := c.pending.count - 1
-	c.pending.rows[current]++
-	c.pending.newest[current] = max(c.pending.newest[current], t)
+	c.pending.rows[c.pending.count-1]++
 	c.charge(rowMemoryBytes + 2*len(extra))
 }
 

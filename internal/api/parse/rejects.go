@@ -47,19 +47,22 @@ type Rejects struct {
 	rows      [reasonCount]int
 	described [reasonCount]uint8
 	examples  []string
-	// points counts the OTLP points that lost a row, and lastPoint is the number of the latest counted.
-	points, lastPoint int
+	// points has the numbers of the OTLP points that lost a row.
+	points map[int]struct{}
 }
 
 // Points returns how many OTLP data points lost a row. One point of a histogram or a summary is several rows.
-func (r *Rejects) Points() int { return r.points }
+func (r *Rejects) Points() int { return len(r.points) }
 
-// addPoint notes that a point lost a row. Points must come in order. Number 0 is no point.
+// addPoint notes that a point lost a row. Number 0 is no point.
 func (r *Rejects) addPoint(point int) {
-	if point > r.lastPoint {
-		r.points++
-		r.lastPoint = point
+	if point == 0 {
+		return
 	}
+	if r.points == nil {
+		r.points = map[int]struct{}{}
+	}
+	r.points[point] = struct{}{}
 }
 
 // Len returns the number of rejected rows.

@@ -1,7 +1,6 @@
 package parse
 
 import (
-	"math"
 	"slices"
 	"strings"
 
@@ -26,10 +25,6 @@ type chunk struct {
 	labels [rows.ChunkSeries][]byte
 	raw    [rows.ChunkSeries]bool
 	rows   [rows.ChunkSeries]int
-	// newest is the time of each series' latest row.
-	newest [rows.ChunkSeries]int64
-	// backfill says that a series may not become active, and so keeps only its older rows.
-	backfill [rows.ChunkSeries]bool
 	// points has the number of the OTLP point that each series is for, or 0.
 	points [rows.ChunkSeries]int
 	// origins is not set for raw labels, which get no extra ones.
@@ -60,7 +55,7 @@ func (c *Collector) makeRoom() {
 
 func (p *chunk) push(labels []byte, raw bool) {
 	p.labels[p.count], p.raw[p.count], p.rows[p.count] = labels, raw, 0
-	p.newest[p.count], p.points[p.count], p.backfill[p.count] = math.MinInt64, 0, false
+	p.points[p.count] = 0
 	p.count++
 }
 
@@ -102,18 +97,10 @@ func (c *Collector) settle() {
 		if encoded == nil || series[i] != nil && !limited {
 			continue
 		}
-		if reason, why := c.check(fields.View(encoded), series[i] == nil, p.newest[i], p.origins[i]); why != nil {
-			refused := p.rows[i]
-			if reason == TooManySeries {
-				refused = c.recentRows(i)
-			}
-			c.rejects.add(reason, refused, func() string { return describeSeries(fields.View(encoded)) + ": " + why() })
+		if reason, why := c.check(fields.View(encoded), series[i] == nil, p.origins[i]); why != nil {
+			c.rejects.add(reason, p.rows[i], func() string { return describeSeries(fields.View(encoded)) + ": " + why() })
 			c.rejects.addPoint(p.points[i])
-			if refused < p.rows[i] {
-				p.backfill[i] = true
-			} else {
-				labels[i], series[i] = nil, nil
-			}
+			labels[i], series[i] = nil, nil
 		}
 		if labels[i] != nil && series[i] == nil {
 			c.charge(seriesMemoryBytes + len(encoded))
@@ -122,49 +109,52 @@ func (c *Collector) settle() {
 	c.chargeDays(labels)
 	switch {
 	case c.err != nil:
-	case slices.ContainsFunc(p.rows[:p.count], func(n int) bool { return n > 1 }):
-		// A series without a Ref would be spelled out again for each of its rows.
-		c.table.InternAll(c.rules.Tenant, labels, series[:])
+	case c.rules.Quota.ActiveSeries != 0:
+		c.hold(labels, series[:])
 	default:
-		c.table.AdmitAll(c.rules.Tenant, labels, series[:])
+		c.enter(labels, series[:], slices.ContainsFunc(p.rows[:p.count], func(n int) bool { return n > 1 }))
 	}
 	c.assignRows(series[:p.count])
 	p.count, p.arena = 0, p.arena[:0]
 }
 
-// recentRows counts the rows that would make a pending series active.
-func (c *Collector) recentRows(series int) (count int) {
-	from := len(c.batch.Series)
-	for _, n := range c.pending.rows[:series] {
-		from += n
+// enter fills in the series that the table lacked.
+func (c *Collector) enter(labels [][]byte, series []*rows.Handle, manyRows bool) {
+	if manyRows { // a series without a Ref would be spelled out again for each of its rows
+		c.table.InternAll(c.rules.Tenant, labels, series)
+	} else {
+		c.table.AdmitAll(c.rules.Tenant, labels, series)
 	}
-	for _, t := range c.batch.Times[from:][:c.pending.rows[series]] {
-		if t >= c.rules.activeSince() {
-			count++
-		}
-	}
-	return count
 }
 
 // assignRows gives each pending sample its series, and drops it if that is nil.
 func (c *Collector) assignRows(series []*rows.Handle) {
-	b := &c.batch
-	from := len(b.Series)
+	from := len(c.batch.Series)
 	for i, s := range series {
 		for end := from + c.pending.rows[i]; from < end; from++ {
-			if s == nil || (c.pending.backfill[i] && b.Times[from] >= c.rules.activeSince()) {
-				continue
+			if s != nil {
+				c.keepRow(from, s)
 			}
-			if to := len(b.Series); to != from {
-				b.Times[to], b.Values[to] = b.Times[from], b.Values[from]
-				if len(b.Extras) > 0 {
-					b.Extras[to] = b.Extras[from]
-				}
-			}
-			b.Series = append(b.Series, s)
 		}
 	}
-	kept := len(b.Series)
+	c.dropUnkept()
+}
+
+// keepRow makes a sample the next row that has a series.
+func (c *Collector) keepRow(from int, s *rows.Handle) {
+	b := &c.batch
+	if to := len(b.Series); to != from {
+		b.Times[to], b.Values[to] = b.Times[from], b.Values[from]
+		if len(b.Extras) > 0 {
+			b.Extras[to] = b.Extras[from]
+		}
+	}
+	b.Series = append(b.Series, s)
+}
+
+// dropUnkept drops the samples that have no series.
+func (c *Collector) dropUnkept() {
+	b, kept := &c.batch, len(c.batch.Series)
 	b.Times, b.Values, b.Extras = b.Times[:kept], b.Values[:kept], b.Extras[:min(kept, len(b.Extras))]
 }
 

@@ -10,6 +10,9 @@ const annexSuffix = "|annex"
 // EveryAnnex is the tenant of a selection that reads the annexes of all.
 const EveryAnnex = annexSuffix
 
+// ClusterTenant owns the annex with the settings of the whole cluster. No client can give its name.
+const ClusterTenant = "."
+
 // AnnexOf returns the name of a tenant's annex.
 func AnnexOf(tenant string) string { return tenant + annexSuffix }
 

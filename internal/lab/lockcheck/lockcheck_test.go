@@ -17,7 +17,7 @@ func TestLocksAreTakenInOrderAndNothingIsCalledBackUnderOne(t *testing.T) {
 	rules := lockcheck.Rules{
 		Root: module + "internal/",
 		Order: []string{
-			"api", "control", "node", "node/admin", "node/query", "node/repair", "node/keep", "node/fetch", "node/member", "node/vitals",
+			"api", "control", "node", "node/admin", "node/quota", "node/query", "node/repair", "node/keep", "node/fetch", "node/member", "node/vitals",
 			"node/ingest", "node/shardload", "storage", "peer", "core", "sys",
 		},
 		Beneath: []string{"core", "sys"},

@@ -27,6 +27,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/node/keep"
 	"github.com/corvane-telemetry/stemma/internal/node/member"
 	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
 	"github.com/corvane-telemetry/stemma/internal/node/repair"
 	"github.com/corvane-telemetry/stemma/internal/peer/creds"
 	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
@@ -55,6 +56,7 @@ type Config struct {
 	Keeper      *keep.Keeper
 	Compactor   *compact.Compactor
 	Reader      *query.Reader
+	Quota       *quota.Service
 	Budget      *pace.Budget
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer // may be nil
@@ -69,10 +71,10 @@ type Admin struct {
 	Salvager *salvage.Receiver
 	Backups  *backup.Server
 	Spares   *Spares
+	Usage    *usage.Counter
 
 	cfg   Config
 	peers ask.Peers
-	usage *usage.Counter
 	// overview keeps control off the path of status, which is polled hard and must answer while control is down.
 	overview cache[control.Overview]
 	controls cache[[]control.Process]
@@ -87,7 +89,7 @@ func New(cfg Config) *Admin {
 	a := &Admin{Verifier: verify.New(peers, cfg.Store), Spares: &Spares{store: cfg.Store}, cfg: cfg, peers: peers}
 	a.Salvager = salvage.NewReceiver(peers, cfg.Session, cfg.Store, cfg.Budget)
 	a.Backups = backup.NewServer(peers, a.Salvager, cfg.Reader, cfg.Store, cfg.Budget)
-	a.usage = usage.New(peers, cfg.Store)
+	a.Usage = usage.New(peers, cfg.Store)
 	a.overview = cache[control.Overview]{rt: cfg.Runtime, ask: a.askControl, lifetime: overviewLifetime}
 	a.controls = cache[[]control.Process]{rt: cfg.Runtime, ask: a.canvass, lifetime: overviewLifetime}
 	a.summary = cache[summary]{rt: cfg.Runtime, ask: a.summarize, lifetime: summaryLifetime}

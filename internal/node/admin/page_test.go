@@ -23,6 +23,7 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/node/admin/usage"
 )
 
 // markup returns text that, if it were ever parsed, would add an element and run a script.
@@ -114,6 +115,14 @@ func lostPart() Lineage {
 	}, {Node: "n5", Error: markup("error")}}}
 }
 
+func busyTenants() Traffic {
+	large, refused := usage.Usage{ActiveSeries: 1_200_000, RowsPerSecond: 20}, usage.Usage{ActiveSeries: 5, LastMinute: usage.Traffic{RejectedRows: 910, Failed: 3}}
+	return Traffic{
+		Total: large.Plus(refused), ActiveTenants: 2, Uncounted: []string{markup("uncounted")},
+		Top: []Tenant{{Name: markup("large"), Usage: &large}, {Name: "refused", Usage: &refused}},
+	}
+}
+
 func TestPageInABrowser(t *testing.T) {
 	var current atomic.Pointer[census]
 	current.Store(troubledFleet().census())
@@ -121,6 +130,7 @@ func TestPageInABrowser(t *testing.T) {
 	servePage(mux)
 	for path, reply := range map[string]func() any{
 		"status":                   func() any { return current.Load().status() },
+		"traffic":                  func() any { return busyTenants() },
 		"holes":                    func() any { return current.Load().holes() },
 		"parts":                    func() any { return Parts{"n0", []Part{{ID: 1, State: Quarantined, Day: today, Rows: 12345}}} },
 		"lineage/0000000000000001": func() any { return lostPart() },
@@ -136,6 +146,14 @@ func TestPageInABrowser(t *testing.T) {
 	b.await("#zones .node.bad", "connection refused")
 	require.ElementsMatch(t, []string{"Zone a", "Zone b", "Zone c", "Zone " + markup("zone")}, b.texts("#zones h2"))
 	b.await("#holes code", "stemma holes accept "+current.Load().holes().Holes[0].ID)
+
+	b.await("#traffic", "1,200,005active series")
+	b.await("#traffic .bad", "3failed")
+	b.await("#traffic", markup("uncounted"))
+	require.Equal(t, []string{markup("large"), "refused"}, b.texts("#traffic td:first-child"))
+	b.click(`#traffic a[href$="rejected"]`)
+	b.await("#traffic th b", "Rejected rows")
+	require.Equal(t, []string{"refused", "5", "0", "910", "3"}, b.texts("#traffic td"))
 
 	b.click("#zones a")
 	b.await("#parts", "12,345")

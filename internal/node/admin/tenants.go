@@ -81,7 +81,7 @@ func (a *Admin) Tenants(ctx context.Context, names ...string) (Tenants, error) {
 		return Tenants{}, err
 	}
 	rules := a.cfg.View.Tenants()
-	totals, uncounted := a.usage.Count(ctx, rules, names...)
+	totals, uncounted := a.Usage.Count(ctx, rules, names...)
 	if len(names) == 0 {
 		names = slices.Collect(maps.Keys(totals))
 		for _, r := range rules.All() {
@@ -187,7 +187,7 @@ func (a *Admin) awaitErased(ctx context.Context, name string) error {
 	}
 	rt := a.cfg.Runtime
 	for began := rt.Uptime(); ; {
-		silent, left := a.usage.Search(ctx, rules, name)
+		silent, left := a.Usage.Search(ctx, rules, name)
 		if left = append(silent, left...); len(left) == 0 {
 			return nil
 		}

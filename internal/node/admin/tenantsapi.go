@@ -21,9 +21,13 @@ import (
 const clustersRetention = "default"
 
 func (a *Admin) routeTenants(mux *http.ServeMux) {
-	mux.Handle("GET "+Prefix+"tenants", serveJSON(func(ctx context.Context, f *form) (any, error) {
-		return a.Tenants(ctx, f.tenants()...)
+	mux.Handle("GET "+Prefix+"tenants", serveJSON(a.getTenants))
+	mux.Handle("GET "+Prefix+"traffic", serveJSON(func(ctx context.Context, _ *form) (any, error) { return a.Traffic(ctx) }))
+	mux.HandleFunc("GET "+TenantMetricsPath, a.serveTenantMetrics)
+	mux.Handle("GET "+Prefix+"tenants/limits", serveJSON(func(ctx context.Context, f *form) (any, error) {
+		return a.Limits(ctx, f.tenants()...)
 	}))
+	mux.Handle("POST "+Prefix+"tenants/limits", serveJSON(a.postLimits))
 	mux.Handle("POST "+Prefix+"tenants/delete", serveJSON(a.postDeleteTenant))
 	mux.Handle("POST "+Prefix+"tenants/reopen", serveJSON(a.postReopenTenant))
 	mux.Handle("POST "+Prefix+"tenants/confirm", serveJSON(a.postConfirmRules))
@@ -44,6 +48,18 @@ func (f *form) tenant() string {
 		f.err = refuse(http.StatusBadRequest, "give the parameter tenant exactly once")
 	}
 	return f.Form.Get("tenant")
+}
+
+func (a *Admin) getTenants(ctx context.Context, f *form) (any, error) {
+	top := optional(f, "top", func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 32) })
+	if f.err != nil {
+		return nil, f.err
+	}
+	list, err := a.Tenants(ctx, f.tenants()...)
+	if err != nil {
+		return nil, err
+	}
+	return list.Top(cmp.Or(f.Form.Get("sort"), "name"), uint(top))
 }
 
 func (a *Admin) postDeleteTenant(ctx context.Context, f *form) (any, error) {
@@ -137,10 +153,11 @@ func (ts Tenants) Print(w io.Writer) {
 		}
 		fmt.Fprintln(w)
 	}
-	table := newTable(w, "TENANT", "ROWS/S", "ACTIVE SERIES", "STORED", "RETENTION", "STATE")
+	table := newTable(w, "TENANT", "ROWS/S", "ACTIVE SERIES", "STORED", "REJECTED/MIN", "ERRORS/MIN", "RETENTION", "STATE")
 	for _, t := range ts.Tenants {
 		rate := strconv.FormatFloat(t.RowsPerSecond, 'f', 1, 64)
-		table.row(t.Name, rate, t.ActiveSeries, size(t.StoredBytes), cmp.Or(t.Retention, clustersRetention), t.stateLine())
+		table.row(t.Name, rate, t.ActiveSeries, size(t.StoredBytes), t.LastMinute.RejectedRows, t.LastMinute.Refused+t.LastMinute.Failed,
+			cmp.Or(t.Retention, clustersRetention), t.stateLine())
 	}
 	table.flush()
 	for _, line := range ts.Uncounted {

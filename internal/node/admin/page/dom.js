@@ -25,6 +25,8 @@ export function show(id, ...children) {
   if (!next.isEqualNode(section)) section.replaceWith(next);
 }
 
+export const figure = (value, label, tone) => html("div", { class: tone || "" }, html("b", {}, value), label);
+
 export const table = (headings, rows) =>
   html("div", { class: "scroll" }, html("table", {},
     html("tr", {}, headings.map((heading) => html("th", {}, heading))),

@@ -1,7 +1,8 @@
-import { count, duration, html, keys, keysOf, linkTo, number, partLink, selection, show, size, table, time, writes } from "./dom.js";
+import { count, duration, figure, html, keys, keysOf, linkTo, number, partLink, selection, show, size, table, time, writes } from "./dom.js";
 import { drawFamily } from "./graph.js";
+import { showTraffic } from "./tenants.js";
 
-const refreshMillis = 2000;
+const refreshMillis = 2000, trafficMillis = 5000;
 // Status asks every node, so a large cluster is left alone for this many times as long as it took.
 const restFactor = 4;
 const timeoutMillis = 60000;
@@ -37,7 +38,6 @@ function showSummary(status) {
   show("control", control.up ? `Control: ${control.active}` : "Control is down: a node that starts takes no writes",
     control.processes?.length > 0 && ` · ${control.processes.filter((process) => process.up).length} of ${control.processes.length} up`,
     control.braked && " · braked", control.rebuilding && " · rebuilding");
-  const figure = (value, label, tone) => html("div", { class: tone || "" }, html("b", {}, value), label);
   const up = nodes.filter((node) => node.up).length;
   show("summary",
     refusal && html("p", { role: "alert" }, html("span", { class: "badge bad" }, "refusing"), " ", html("b", {}, refusal)),
@@ -188,7 +188,6 @@ const showSelection = () => Promise.all([
 ]);
 
 async function refresh() {
-  const began = performance.now();
   try {
     const status = await get("status");
     showSummary(status);
@@ -200,8 +199,24 @@ async function refresh() {
     setVerdict("No answer", "bad");
     show("failure", `This node does not answer (${error.message}), so what is below is old. Any other node serves this page too.`);
   }
+}
+
+let traffic;
+
+async function refreshTraffic() {
+  try {
+    showTraffic(traffic = await get("traffic"));
+  } catch (error) {
+    traffic = undefined;
+    show("traffic", html("p", { class: "muted" }, `The traffic cannot be counted: ${error.message}`));
+  }
+}
+
+async function poll(step, millis) {
+  const began = performance.now();
+  await step();
   // Animation frames stop in a hidden tab, and so does the polling.
-  setTimeout(() => requestAnimationFrame(refresh), Math.max(refreshMillis, restFactor * (performance.now() - began)));
+  setTimeout(() => requestAnimationFrame(() => poll(step, millis)), Math.max(millis, restFactor * (performance.now() - began)));
 }
 
 document.getElementById("find").addEventListener("submit", (event) => {
@@ -209,9 +224,12 @@ document.getElementById("find").addEventListener("submit", (event) => {
   location.hash = linkTo("part", event.target.elements.part.value.toLowerCase());
 });
 addEventListener("hashchange", async ({ oldURL }) => {
+  const same = (name) => new URLSearchParams(new URL(oldURL).hash.slice(1)).get(name) === selection().get(name);
+  if (traffic) showTraffic(traffic);
+  if (same("node") && same("part")) return;
   await showSelection();
-  const samePart = new URLSearchParams(new URL(oldURL).hash.slice(1)).get("part") === selection().get("part");
-  document.getElementById(samePart ? "parts" : "lineage").scrollIntoView({ block: "nearest" });
+  document.getElementById(same("part") ? "parts" : "lineage").scrollIntoView({ block: "nearest" });
 });
-refresh();
+poll(refresh, refreshMillis);
+poll(refreshTraffic, trafficMillis);
 showSelection();

@@ -2,7 +2,9 @@ package usage
 
 import (
 	"context"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -11,12 +13,17 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/storage/store"
 )
 
+// maxTallied bounds the series that a count holds at once.
+const maxTallied = 1 << 16
+
 // tally counts the recent rows of one range of keys. A series may be in several parts and heads, and a row too.
 type tally struct {
 	// Series are active if they have a row from activeFrom on. Rows give the rate if they are after rateFrom, up to now.
 	activeFrom, rateFrom, now int64
 	series                    map[seriesID]*rows.Samples
 	read                      rows.Samples
+	// keys shrink while they have too many series.
+	keys extent.Range
 }
 
 type seriesID struct {
@@ -24,16 +31,17 @@ type seriesID struct {
 	key    extent.Key
 }
 
-func (c *Counter) serveActivity(ctx context.Context, req *request) (*Totals, error) {
+func (c *Counter) countActivity(ctx context.Context, req *request) (*Totals, error) {
 	totals := Totals{}
-	for _, keys := range req.Keys {
+	for left := req.Keys; len(left) > 0; {
 		t := &tally{
 			activeFrom: req.Now - activeFor.Milliseconds(), rateFrom: req.Now - rateSpan.Milliseconds(), now: req.Now,
-			series: map[seriesID]*rows.Samples{},
+			series: map[seriesID]*rows.Samples{}, keys: left[0],
 		}
-		if err := t.count(ctx, c.store, keys); err != nil {
+		if err := t.count(ctx, c.store, t.keys); err != nil {
 			return nil, err
 		}
+		left = left.Subtract(extent.Ranges{t.keys})
 		recentRows := map[string]int{}
 		for id, recent := range t.series {
 			totals.add(id.tenant, Usage{ActiveSeries: 1})
@@ -58,8 +66,10 @@ func (t *tally) count(ctx context.Context, s *store.Store, keys extent.Range) er
 		}
 		for _, h := range day.Heads {
 			for _, series := range h.SeriesIn(keys) {
-				h.Read(series, t.activeFrom, math.MaxInt64, &t.read)
-				t.note(series)
+				if t.keys.Contains(series.Key) {
+					h.Read(series, t.activeFrom, math.MaxInt64, &t.read)
+					t.note(series)
+				}
 			}
 		}
 	}
@@ -87,6 +97,9 @@ func (t *tally) countPart(ctx context.Context, p *store.Part, keys extent.Range)
 			return err
 		}
 		for i := range contents.Len() {
+			if t.keys.Last.Less(contents.Key(i)) {
+				return nil
+			}
 			if !live.Contains(contents.Key(i)) {
 				continue
 			}
@@ -114,5 +127,18 @@ func (t *tally) note(series *rows.Series) {
 		t.series[seriesID{strings.Clone(series.Tenant), series.Key}] = recent
 	}
 	t.read.Trim(t.rateFrom+1, t.now)
-	recent.Merge(&t.read)
+	if recent.Merge(&t.read); len(t.series) > maxTallied {
+		t.halve()
+	}
+}
+
+// halve leaves the upper half of the series so far to a later count.
+func (t *tally) halve() {
+	keys := make([]extent.Key, 0, len(t.series))
+	for id := range t.series {
+		keys = append(keys, id.key)
+	}
+	slices.SortFunc(keys, extent.Key.Compare)
+	t.keys.Last = keys[len(keys)/2]
+	maps.DeleteFunc(t.series, func(id seriesID, _ *rows.Samples) bool { return !t.keys.Contains(id.key) })
 }

@@ -1,5 +1,5 @@
 // Package usage adds up what each tenant writes and stores, across the cluster. It reads
-// the rows when an operator asks, so it costs writes, heartbeats and idle nodes nothing.
+// the rows when an operator asks, so it costs heartbeats and idle nodes nothing, and a request only its count.
 package usage
 
 import (
@@ -39,6 +39,8 @@ var (
 type request struct {
 	Keys extent.Ranges
 	Now  int64
+	// Recent allows a count that was made for an earlier request.
+	Recent bool `cbor:",omitempty"`
 }
 
 // Usage is one tenant's.
@@ -48,7 +50,13 @@ type Usage struct {
 	// ActiveSeries have a row with a time in the last 20 minutes.
 	ActiveSeries int64 `json:"active_series"`
 	// StoredBytes is the tenant's share of all nodes' parts, so every copy counts. Rows that are only in logs do not.
-	StoredBytes int64 `json:"stored_bytes"`
+	StoredBytes int64   `json:"stored_bytes"`
+	LastMinute  Traffic `json:"last_minute" cbor:"-"`
+}
+
+// Plus adds two usages.
+func (u Usage) Plus(o Usage) Usage {
+	return Usage{u.RowsPerSecond + o.RowsPerSecond, u.ActiveSeries + o.ActiveSeries, u.StoredBytes + o.StoredBytes, u.LastMinute.Plus(o.LastMinute)}
 }
 
 // Totals has the usage of each tenant with rows, by name.
@@ -56,11 +64,13 @@ type Totals map[string]Usage
 
 // add counts the bytes of an annex for its tenant. Its rows are no series.
 func (t Totals) add(name string, u Usage) {
+	if rows.OwnerOf(name) == rows.ClusterTenant {
+		return
+	}
 	if rows.IsAnnex(name) {
 		name, u = rows.OwnerOf(name), Usage{StoredBytes: u.StoredBytes}
 	}
-	sum := t[name]
-	t[name] = Usage{sum.RowsPerSecond + u.RowsPerSecond, sum.ActiveSeries + u.ActiveSeries, sum.StoredBytes + u.StoredBytes}
+	t[name] = t[name].Plus(u)
 }
 
 func (t Totals) addAll(other Totals) {
@@ -76,11 +86,17 @@ type Counter struct {
 	// weighing lets one count of bytes run at a time, and guards weights.
 	weighing *sched.Semaphore
 	weights  map[lineage.PartID][]weight
+	// polling lets one count run for all who poll, and guards recent.
+	polling *sched.Semaphore
+	recent  recentCount
+	meter   meter
 }
 
 // New returns a Counter, and registers the calls that it serves for other nodes.
 func New(peers ask.Peers, store *store.Store) *Counter {
 	c := &Counter{peers: peers, store: store, weighing: sched.NewSemaphore(peers.Runtime, 1), weights: map[lineage.PartID][]weight{}}
+	c.polling = sched.NewSemaphore(peers.Runtime, 1)
+	trafficMethod.Handle(peers.Endpoint, c.serveTraffic)
 	pingMethod.Handle(peers.Endpoint, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 	storedMethod.Handle(peers.Endpoint, c.serveStored)
 	remnantsMethod.Handle(peers.Endpoint, c.serveRemnants)
@@ -100,16 +116,22 @@ func (c *Counter) Count(ctx context.Context, rules tenant.Rules, names ...string
 		keys = extent.RangesOf(ranges...)
 	}
 	running, missing := c.rollCall(ctx, "the bytes on")
-	totals, uncounted := c.activity(ctx, keys, running)
-	if len(uncounted) > 0 {
-		missing = append(missing, "the rates and series of shards that no member could count")
-	}
+	totals, uncounted := c.activity(ctx, request{Keys: keys}, running)
+	missing = append(missing, uncounted...)
 	stored, errs := ask.All(ctx, c.peers, storedMethod, running, &request{Keys: keys}, countTimeout)
 	for i, err := range errs {
 		if err != nil {
 			missing = append(missing, fmt.Sprintf("the bytes on %s: %v", running[i], err))
 		} else {
 			totals.addAll(*stored[i])
+		}
+	}
+	// A name that has only been asked about is no tenant, or a misspelt one could pass for it.
+	traffic := Totals{}
+	missing = append(missing, c.addTraffic(ctx, traffic, running)...)
+	for name, u := range traffic {
+		if _, hasRows := totals[name]; hasRows || name != "" && u.LastMinute.Writes > 0 {
+			totals.add(name, u)
 		}
 	}
 	return totals, append(missing, c.remnants(ctx, running, rules, names)...)
@@ -134,9 +156,9 @@ func (c *Counter) rollCall(ctx context.Context, lacking string) (running []quoru
 	return running, missing
 }
 
-// activity has one member of each shard count its recent rows, and the next if that fails. It returns the keys that none did.
-func (c *Counter) activity(ctx context.Context, keys extent.Ranges, running []quorum.NodeID) (Totals, extent.Ranges) {
-	totals, table := Totals{}, c.peers.View.Table()
+// activity has one member of each shard count its recent rows, and the next if that fails. It says if none did.
+func (c *Counter) activity(ctx context.Context, req request, running []quorum.NodeID) (_ Totals, missing []string) {
+	totals, keys, table := Totals{}, req.Keys, c.peers.View.Table()
 	now, _ := c.peers.View.Clock.Now() // a time that is in doubt will do
 	for turn := range quorum.Replicas {
 		shares := make([]extent.Ranges, len(running))
@@ -150,7 +172,7 @@ func (c *Counter) activity(ctx context.Context, keys extent.Ranges, running []qu
 			if len(shares[i]) == 0 {
 				return
 			}
-			if reply, err := ask.One(ctx, c.peers, activityMethod, running[i], &request{shares[i], now.UnixMilli()}, countTimeout); err == nil {
+			if reply, err := ask.One(ctx, c.peers, activityMethod, running[i], &request{shares[i], now.UnixMilli(), req.Recent}, countTimeout); err == nil {
 				replies[i] = reply
 			}
 		})
@@ -161,7 +183,10 @@ func (c *Counter) activity(ctx context.Context, keys extent.Ranges, running []qu
 			}
 		}
 	}
-	return totals, keys
+	if len(keys) > 0 {
+		missing = []string{"the rates and series of shards that no member could count"}
+	}
+	return totals, missing
 }
 
 // longestSeated orders a shard's members by how long they have been ones. A new member may lack recent rows.

@@ -1,0 +1,175 @@
+package parse
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
+)
+
+// A tenant's limits on rows and series are counted on another node, so they are applied once, to all the rows collected.
+// Until then a series that may be refused is kept out of the table.
+
+// admission is what Admit needs to know of the rows collected.
+type admission struct {
+	// held has the series that wait to enter the table.
+	held []heldSeries
+	// points has the rows that came from OTLP points, in order.
+	points []pointRow
+	// keys has the series that are asked about, and firstRows where the rows of each begin.
+	keys      []byte
+	firstRows []int
+}
+
+type heldSeries struct{ firstRow, rows int }
+
+type pointRow struct{ row, point int }
+
+// truncate forgets all but the first rows.
+func (a *admission) truncate(rows int) {
+	a.held = slices.DeleteFunc(a.held, func(h heldSeries) bool { return h.firstRow >= rows })
+	a.points = slices.DeleteFunc(a.points, func(p pointRow) bool { return p.row >= rows })
+}
+
+// hold takes the table's place for the pending series that it lacks.
+func (c *Collector) hold(labels [][]byte, series []*rows.Handle) {
+	a, row := &c.admission, len(c.batch.Series)
+	for i, encoded := range labels {
+		if encoded == nil {
+			continue
+		}
+		if series[i] == nil {
+			series[i] = rows.NewSeries(c.rules.Tenant, string(encoded)).Handle()
+			a.held = append(a.held, heldSeries{row, c.pending.rows[i]})
+		}
+		if point := c.pending.points[i]; point != 0 {
+			a.points = append(a.points, pointRow{row, point})
+		}
+		row += c.pending.rows[i]
+	}
+}
+
+// Admit counts so many rows against the tenant's rate, and rejects the recent rows of series that are over its limit.
+// If the tenant has no rows left, it changes nothing and returns how long to wait.
+func (c *Collector) Admit(ctx context.Context, count int) (wait time.Duration) {
+	a := &c.admission
+	a.keys, a.firstRows = a.keys[:0], a.firstRows[:0]
+	if c.rules.Quota.ActiveSeries != 0 {
+		c.listActive()
+	}
+	verdict := c.rules.Quota.Admit(ctx, count, a.keys)
+	if verdict.OverRate {
+		return verdict.Wait
+	}
+	for _, i := range verdict.Refused {
+		c.refuseSeries(a.firstRows[i], verdict.Top)
+	}
+	c.enterHeld()
+	if len(verdict.Refused) > 0 {
+		c.dropRefused()
+	}
+	a.truncate(0)
+	return 0
+}
+
+// listActive lists the series with a recent row. A backfill must not use up the room of those that are live.
+func (c *Collector) listActive() {
+	a, since := &c.admission, c.rules.activeSince()
+	var last *rows.Handle
+	for row, s := range c.batch.Series {
+		if s == last {
+			continue
+		}
+		if last = nil; c.batch.Times[row] >= since && (!c.fromRules || !c.isAlertState(s.Labels())) {
+			a.keys, a.firstRows, last = quota.AppendSeries(a.keys, s.Key), append(a.firstRows, row), s
+		}
+	}
+}
+
+// refuseSeries takes the series from the recent rows of the run that begins at a row.
+func (c *Collector) refuseSeries(first int, top []quota.MetricCount) {
+	b, since := &c.batch, c.rules.activeSince()
+	s, end, refused := b.Series[first], first, 0
+	for ; end < b.Len() && b.Series[end] == s; end++ {
+		if b.Times[end] >= since {
+			refused++
+		}
+	}
+	c.rejects.add(TooManySeries, refused, func() string { return describeSeries(s.Labels()) + ": " + c.explainActiveSeries(top) })
+	for row := first; row < end; row++ {
+		if b.Times[row] < since {
+			continue
+		}
+		b.Series[row] = nil
+		if i, ok := slices.BinarySearchFunc(c.admission.points, row, func(p pointRow, row int) int { return p.row - row }); ok {
+			c.rejects.addPoint(c.admission.points[i].point)
+		}
+	}
+}
+
+// enterHeld gives the table the held series that have kept a row, and gives those rows the table's own.
+func (c *Collector) enterHeld() {
+	var arena []byte
+	for held := range slices.Chunk(c.admission.held, rows.ChunkSeries) {
+		var labels [rows.ChunkSeries][]byte
+		var series [rows.ChunkSeries]*rows.Handle
+		arena = arena[:0]
+		for i, h := range held {
+			for kept := range c.keptOf(h) {
+				arena = (*kept).AppendLabels(arena)
+				labels[i] = arena[len(arena)-(*kept).LabelBytes():]
+				break
+			}
+		}
+		c.enter(labels[:len(held)], series[:], slices.ContainsFunc(held, func(h heldSeries) bool { return h.rows > 1 }))
+		for i, h := range held {
+			for kept := range c.keptOf(h) {
+				*kept = series[i]
+			}
+		}
+	}
+}
+
+// keptOf yields the place of the series in each row that it has kept.
+func (c *Collector) keptOf(h heldSeries) iter.Seq[**rows.Handle] {
+	return func(yield func(**rows.Handle) bool) {
+		for row := h.firstRow; row < h.firstRow+h.rows; row++ {
+			if c.batch.Series[row] != nil && !yield(&c.batch.Series[row]) {
+				return
+			}
+		}
+	}
+}
+
+// dropRefused drops the rows that have no series.
+func (c *Collector) dropRefused() {
+	all := c.batch.Series
+	c.batch.Series = all[:0]
+	for from, s := range all {
+		if s != nil {
+			c.keepRow(from, s)
+		}
+	}
+	c.dropUnkept()
+}
+
+func (c *Collector) explainActiveSeries(top []quota.MetricCount) string {
+	const shown = 3
+	var largest []string
+	for _, m := range top[:min(len(top), shown)] {
+		if m.Metric == "" { // its first rows may be these
+			if row := slices.IndexFunc(c.batch.Series, func(s *rows.Handle) bool { return s != nil && quota.MetricOf(s.Key) == m.Hash }); row >= 0 {
+				m.Metric = rows.LabelValue(c.batch.Series[row].Labels(), rows.MetricName)
+			}
+		}
+		largest = append(largest, fmt.Sprintf("%.60s (%d)", cmp.Or(m.Metric, "a new one"), m.Series))
+	}
+	return fmt.Sprintf("a new series is over the limit active_series=%d; the metrics with the most are %s; GET /api/v1/status/limits lists more",
+		c.rules.Quota.ActiveSeries, strings.Join(largest, ", "))
+}

@@ -1,0 +1,71 @@
+package sim_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim"
+	"github.com/corvane-telemetry/stemma/internal/lab/sim/simnet"
+	"github.com/corvane-telemetry/stemma/internal/node"
+	"github.com/corvane-telemetry/stemma/internal/node/quota"
+)
+
+// The one tenant of these stories may have seriesLimit of its series active.
+const seriesLimit = 10
+
+func oneLargeTenant(s *sim.Settings) { s.Tenants, s.SeriesPerTenant = 1, 4*seriesLimit }
+
+// admit saves a row of each series that the tenant's counter admits, and returns how many it did.
+func (s *story) admit(via *sim.Host, series []*rows.Series) int {
+	req := quota.Request{Tenant: series[0].Tenant, ActiveSeries: seriesLimit}
+	for _, one := range series {
+		req.Bytes = quota.AppendSeries(req.Bytes, one.Key)
+	}
+	admitted := slices.Clone(series)
+	s.NoError(via.Do(func(ctx context.Context, n *node.Node) error {
+		for _, i := range slices.Backward(n.Quota.Client().Ask(ctx, req).Refused) {
+			admitted = slices.Delete(admitted, i, i+1)
+		}
+		return nil
+	}))
+	if len(admitted) > 0 {
+		s.NoError(s.Write(via, s.NewRows(s.World.Now(), admitted...)))
+	}
+	return len(admitted)
+}
+
+func TestEstablishedSeriesKeepTheirPlacesWhicheverNodeLosesItsDisk(t *testing.T) {
+	play(t, func(s *story) {
+		steady, flood := s.Series[:4], s.Series[4:]
+		s.Equal(4, s.admit(s.a, steady))
+		for i, h := range s.Hosts {
+			via := s.Hosts[(i+1)%len(s.Hosts)]
+			h.Kill()
+			s.Equal(6, s.admit(via, flood))
+			s.Equal(4, s.admit(via, steady))
+			h.Wipe()
+			s.Converge()
+			s.Equal(6, s.admit(h, flood))
+			s.Equal(4, s.admit(h, steady))
+		}
+	}, oneLargeTenant)
+}
+
+func TestSeriesThatWereAdmittedWithoutACountKeepTheirPlaces(t *testing.T) {
+	play(t, func(s *story) {
+		s.Equal(2, s.admit(s.a, s.Series[:2]))
+		lift := s.drop(func(p simnet.Packet) bool { return p.Method == "quota.judge" })
+		for i, h := range []*sim.Host{s.a, s.b, s.c} {
+			s.Equal(1, s.admit(h, s.Series[2+i:][:1]))
+		}
+		lift()
+		s.Sleep(5 * time.Second)
+		for _, h := range []*sim.Host{s.a, s.b, s.c} {
+			s.Equal(5, s.admit(h, s.Series[5:]))
+			s.Equal(5, s.admit(h, s.Series[:5]))
+		}
+	}, oneLargeTenant)
+}

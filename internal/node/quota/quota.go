@@ -1,0 +1,161 @@
+// Package quota holds tenants to limits that count across the cluster.
+//
+// One member of a tenant's first shard is its counter, and the node that receives a write asks it once (client.go).
+// A counter stores nothing: it reads the tenant's active series back from the saved rows (counter.go). The limits
+// that an operator has set are rows too (settings.go). Whenever a count cannot be had, the write is admitted.
+package quota
+
+import (
+	"sync"
+	"cmp"
+	"context"
+	"log/slog"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/zeebo/xxh3"
+
+	"github.com/corvane-telemetry/stemma/internal/core/quorum"
+	"github.com/corvane-telemetry/stemma/internal/core/rows"
+	"github.com/corvane-telemetry/stemma/internal/node/member"
+	"github.com/corvane-telemetry/stemma/internal/node/query"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+	"github.com/corvane-telemetry/stemma/internal/storage/store"
+	"github.com/corvane-telemetry/stemma/internal/sys/memory"
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	defaultMemoryBytes = 512 << 20
+	sweepEvery         = time.Minute
+)
+
+// Config is the parts of a node that a Service uses.
+type Config struct {
+	Runtime  sched.Runtime
+	Endpoint *rpc.Endpoint
+	View     *member.View
+	Store    *store.Store
+	Reader   *query.Reader
+	// Write saves rows.
+	Write func(context.Context, *rows.Batch) error
+	// MemoryBytes bounds the sets of series that the node counts.
+	MemoryBytes int64
+	Memory      *memory.Pool
+	Log         *slog.Logger
+	Metrics     prometheus.Registerer
+}
+
+// Service is one node's part in the limits. It is safe for concurrent use.
+type Service struct {
+	cfg      Config
+	client   *Client
+	counter  *Counter
+	settings atomic.Pointer[Settings]
+	// loading lets one reading of the settings run at a time, so that an older one never replaces a newer.
+	loading *sched.Semaphore
+	// timedOut has the nodes to which the last call failed, and not at once.
+	timedOut sync.Map
+	// started is closed once the node has first looked for the settings.
+	started chan struct{}
+}
+
+// New returns a Service that works until life ends, and registers the calls that it serves for other nodes.
+func New(life context.Context, cfg Config) *Service {
+	s := &Service{cfg: cfg, loading: sched.NewSemaphore(cfg.Runtime, 1), started: make(chan struct{})}
+	s.settings.Store(&Settings{})
+	s.counter = NewCounter(life, cfg.Runtime, s.readSeries, cmp.Or(cfg.MemoryBytes, defaultMemoryBytes))
+	s.client = &Client{Runtime: cfg.Runtime, Counters: s.counters, Call: s.call}
+	cfg.Memory.Count("limits", s.counter.maxBytes, s.counter.bytes.Load)
+	judgeMethod.Handle(cfg.Endpoint, s.serveJudge)
+	changesMethod.Handle(cfg.Endpoint, s.serveChanges)
+	reloadMethod.Handle(cfg.Endpoint, func(ctx context.Context, none *struct{}) (*struct{}, error) {
+		_, err := s.Load(ctx)
+		return none, err
+	})
+	factory := promauto.With(cfg.Metrics)
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "stemma_limits_uncounted_writes_total", Help: "Writes that were admitted because their tenant's count could not be had.",
+	}, func() float64 { return float64(s.client.uncounted.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "stemma_limits_memory_bytes", Help: "Memory of the active series that this node counts for tenants' limits.",
+	}, func() float64 { return float64(s.counter.bytes.Load()) })
+	return s
+}
+
+// Client returns the node's client of the counters.
+func (s *Service) Client() *Client { return s.client }
+
+// Run follows the settings and forgets idle series, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	tasks := sched.NewGroup(s.cfg.Runtime)
+	tasks.Go(func() { s.watch(ctx) })
+	for sched.Sleep(ctx, s.cfg.Runtime, sweepEvery) {
+		s.counter.Sweep()
+		s.client.sweep()
+	}
+	tasks.Wait()
+}
+
+func (s *Service) call(ctx context.Context, n quorum.NodeID, req *Request) (*Verdict, error) {
+	began := s.cfg.Runtime.Uptime()
+	v, err := judgeMethod.Call(ctx, s.cfg.Endpoint, s.cfg.View.Addr(n), req)
+	if err != nil && s.cfg.Runtime.Uptime()-began > callTimeout/10 {
+		s.timedOut.Store(n, true)
+	} else if ctx.Err() == nil {
+		s.timedOut.Delete(n)
+	}
+	return v, err
+}
+
+// hangs reports whether a call to a node would probably have to wait. One that fails at once is always
+// tried, so that all go back to it the moment that it has restarted.
+func (s *Service) hangs(n quorum.NodeID) bool {
+	silence, failed := s.cfg.Endpoint.Silence(n)
+	_, timedOut := s.timedOut.Load(n)
+	return failed && timedOut || !failed && silence > callTimeout/2
+}
+
+// serveJudge passes a request on to a member that ranks higher, if this one can reach it. Two counters would each admit up to the limit.
+func (s *Service) serveJudge(ctx context.Context, req *Request) (*Verdict, error) {
+	if counters := s.counters(req.Tenant); !req.Forwarded && len(counters) > 0 && counters[0] != s.cfg.View.Self() {
+		ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, callTimeout*3/4)
+		defer cancel()
+		call := func(req *Request) (*Verdict, error) { return s.call(ctx, counters[0], req) }
+		if v, err := s.counter.forward(*req, call); err == nil {
+			return v, nil
+		}
+	}
+	return s.counter.Judge(ctx, req)
+}
+
+// members returns those of the shard in which a tenant's keys begin. Every node ranks them alike, but puts last those that hang.
+func (s *Service) members(tenant string) []quorum.NodeID {
+	key := rows.TenantRange(tenant).First
+	rec := s.cfg.View.Table().At(key)
+	if rec == nil {
+		return nil
+	}
+	rank := func(n quorum.NodeID) uint64 {
+		rank := xxh3.HashStringSeed(string(n), key.Hi) >> 1
+		if s.hangs(n) {
+			rank |= 1 << 63
+		}
+		return rank
+	}
+	return slices.SortedFunc(slices.Values(rec.Voters()), func(a, b quorum.NodeID) int { return cmp.Compare(rank(a), rank(b)) })
+}
+
+func (s *Service) readSeries(ctx context.Context, tenant string, each func(*rows.Series) error) error {
+	now, _ := s.cfg.View.Clock.Now() // a time that is in doubt is early, and finds more
+	req := query.Request{Tenant: tenant, MinTime: now.Add(-ActiveFor).UnixMilli(), MaxTime: math.MaxInt64, LabelsOnly: true}
+	_, err := s.cfg.Reader.Stream(ctx, req, func(found query.Series) error { return each(found.Series) })
+	if err != nil && ctx.Err() == nil {
+		s.cfg.Log.Debug("could not count a tenant's series, so new ones are admitted", "tenant", tenant, "error", err)
+	}
+	return err
+}

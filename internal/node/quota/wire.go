@@ -1,0 +1,78 @@
+package quota
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/peer/rpc"
+)
+
+var (
+	judgeMethod   = rpc.NewMethod[Request, Verdict]("quota.judge")
+	changesMethod = rpc.NewMethod[struct{}, extent.Extent]("quota.changes")
+	reloadMethod  = rpc.NewMethod[struct{}, struct{}]("quota.reload")
+)
+
+// wireBytes is the size of a series in a Request: the hashes of its labels and of its metric's name.
+const wireBytes = 8 + 4
+
+// Request asks a tenant's counter to admit one write. It carries the limits, so that the counter needs none of its own.
+type Request struct {
+	Tenant string `cbor:"1,keyasint"`
+	// A limit of zero is off.
+	ActiveSeries  uint32 `cbor:"2,keyasint,omitempty"`
+	RowsPerSecond uint32 `cbor:"3,keyasint,omitempty"`
+	BurstRows     uint32 `cbor:"4,keyasint,omitempty"`
+	// Rows count against the rate. A negative number gives back rows that could not be saved.
+	Rows int `cbor:"5,keyasint,omitempty"`
+	// Bypassed, if set, is how long ago the caller last admitted series without this counter.
+	Bypassed time.Duration `cbor:"6,keyasint,omitempty"`
+	// Describe asks for Active and Top even if nothing is refused.
+	Describe bool `cbor:"7,keyasint,omitempty"`
+	// Repeated says that the last verdict on this request was Pending.
+	Repeated bool `cbor:"8,keyasint,omitempty"`
+	// Forwarded says that it comes from a member that the caller took for the counter.
+	Forwarded bool `cbor:"9,keyasint,omitempty"`
+	// Payload has the series.
+	rpc.Payload `cbor:"-"`
+}
+
+// AppendSeries adds a series to a Request's payload.
+func AppendSeries(payload []byte, key extent.Key) []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(payload, key.Lo), MetricOf(key))
+}
+
+// MetricOf returns the hash of the name of a series' metric.
+func MetricOf(key extent.Key) uint32 { return uint32(key.Hi) }
+
+func (r *Request) len() int { return len(r.Bytes) / wireBytes }
+
+func (r *Request) series(i int) (hash uint64, metric uint32) {
+	b := r.Bytes[i*wireBytes:]
+	return binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint32(b[8:])
+}
+
+// Verdict answers a Request. The zero Verdict admits it all.
+type Verdict struct {
+	// OverRate refuses the whole write. Wait is how long the tenant has no rows left, whether or not this write passed.
+	OverRate bool          `cbor:"1,keyasint,omitempty"`
+	Wait     time.Duration `cbor:"2,keyasint,omitempty"`
+	// Pending says that the rows are counted, but that the series must be asked about again once the counter has read the store.
+	Pending bool `cbor:"3,keyasint,omitempty"`
+	// Uncounted says that the series are admitted because their count cannot be had.
+	Uncounted bool `cbor:"4,keyasint,omitempty"`
+	// Refused has the positions of the series that are over the limit, in order.
+	Refused []int `cbor:"5,keyasint,omitempty"`
+	// Active is the tenant's series, and Top the metrics with the most, largest first.
+	Active int           `cbor:"6,keyasint,omitempty"`
+	Top    []MetricCount `cbor:"7,keyasint,omitempty"`
+}
+
+// MetricCount is how many of a tenant's active series one metric has.
+type MetricCount struct {
+	// Metric is empty if the counter has yet to meet the name in the store.
+	Metric string `cbor:"1,keyasint" json:"metric"`
+	Series int    `cbor:"2,keyasint" json:"series"`
+	Hash   uint32 `cbor:"3,keyasint" json:"-"`
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -95,21 +96,37 @@ func (k Key) MarshalBinary() ([]byte, error) { return appendKey(nil, k), nil }
 func (r Range) MarshalBinary() ([]byte, error) { return r.Append(make([]byte, 0, 2*keyBytes)), nil }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
-func (rs Ranges) MarshalBinary() ([]byte, error) { return rs.Append(nil), nil }
+func (rs Ranges) MarshalBinary() ([]byte, error) { return rs.Append(make([]byte, 0, 2*keyBytes*len(rs))), nil }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (s IDs) MarshalBinary() ([]byte, error) { return s.Append(nil), nil }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
-func (e Extent) MarshalBinary() ([]byte, error) { return e.Append(nil), nil }
+func (e Extent) MarshalBinary() ([]byte, error) { return e.Append(make([]byte, 0, e.usualBytes())), nil }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
-func (t Times) MarshalBinary() ([]byte, error) { return t.Append(nil), nil }
+func (t Times) MarshalBinary() ([]byte, error) { return t.Append(make([]byte, 0, t.usualBytes())), nil }
+
+// usualBytes is room for the encoding, unless its numbers are large.
+func (e Extent) usualBytes() (n int) {
+	for _, s := range e.spans {
+		n += 2*keyBytes + 2 + 13*len(s.IDs.runs)
+	}
+	return n
+}
+
+func (t Times) usualBytes() (n int) {
+	for _, st := range t.streams {
+		n += 12 + 4*len(st.slots)
+	}
+	return n
+}
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (k Known) MarshalBinary() ([]byte, error) {
-	e := k.Extent.Append(nil)
-	return k.Times.Append(append(binary.AppendUvarint(nil, uint64(len(e))), e...)), nil
+	e := k.Extent.Append(make([]byte, 0, k.Extent.usualBytes()))
+	b := make([]byte, 0, binary.MaxVarintLen32+len(e)+k.Times.usualBytes())
+	return k.Times.Append(append(binary.AppendUvarint(b, uint64(len(e))), e...)), nil
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
@@ -165,10 +182,16 @@ type decoder struct {
 func (d *decoder) more() bool { return d.err == nil && len(d.rest) > 0 }
 
 func (d *decoder) check(ok bool, problem string) bool {
-	if !ok && d.err == nil {
-		d.err = fmt.Errorf("%w: %s", ErrMalformed, problem)
+	if !ok {
+		d.fail(problem)
 	}
 	return d.err == nil
+}
+
+func (d *decoder) fail(problem string) {
+	if d.err == nil {
+		d.err = fmt.Errorf("%w: %s", ErrMalformed, problem)
+	}
 }
 
 func (d *decoder) uint64() uint64 {
@@ -181,6 +204,10 @@ func (d *decoder) uint64() uint64 {
 }
 
 func (d *decoder) uvarint() uint64 {
+	if rest := d.rest; d.more() && rest[0] < 0x80 {
+		d.rest = rest[1:]
+		return uint64(rest[0])
+	}
 	v, n := binary.Uvarint(d.rest)
 	if !d.check(n == 1 || n > 1 && d.rest[n-1] != 0, "bad varint") {
 		return 0
@@ -217,7 +244,8 @@ func (d *decoder) ranges() Ranges {
 
 // ids reads runs until it has limit of them or the bytes end.
 func (d *decoder) ids(limit uint64) IDs {
-	var runs []Run
+	const usualRunBytes = 11
+	runs := slices.Grow([]Run(nil), int(min(limit, uint64(len(d.rest)/usualRunBytes))))
 	for d.more() && uint64(len(runs)) < limit {
 		var r Run
 		n := len(runs)

@@ -36,8 +36,13 @@ func (c ByDay) On(day Day) Extent {
 // Apply returns c with each day's extent replaced by f's.
 func (c ByDay) Apply(f func(Day, Extent) Extent) ByDay {
 	var out ByDay
-	for _, d := range c {
-		out = out.With(d.Day, f(d.Day, d.Extent))
+	for i, d := range c {
+		if e := f(d.Day, d.Extent); !e.IsEmpty() {
+			if i > 0 && len(out) == i { // most likely no day will be left out
+				out = slices.Grow(out, len(c)-i)
+			}
+			out = out.With(d.Day, e)
+		}
 	}
 	return out
 }
@@ -102,8 +107,8 @@ func Combine(all []ByDay, f func(...Extent) Extent) ByDay {
 	}
 	slices.Sort(days)
 	var out ByDay
+	extents := make([]Extent, len(all))
 	for _, day := range slices.Compact(days) {
-		extents := make([]Extent, len(all))
 		for i, c := range all {
 			extents[i] = c.On(day)
 		}

@@ -122,7 +122,11 @@ func (e Extent) Union(o Extent) Extent {
 	case e.IsEmpty():
 		return o
 	}
-	return combine(e.spans, o.spans, IDs.Union, max(len(e.spans), len(o.spans)))
+	// Only the spans that o reaches can change, and only their neighbours can join them.
+	from, to := e.window(o.Hull())
+	from, to = max(from-1, 0), min(to+1, len(e.spans))
+	out := append(make([]Span, 0, max(len(e.spans), len(e.spans)-(to-from)+len(o.spans))), e.spans[:from]...)
+	return Extent{append(combine(out, e.spans[from:to], o.spans, IDs.Union).spans, e.spans[to:]...)}
 }
 
 // Subtract returns what is in e but not in o.
@@ -130,7 +134,7 @@ func (e Extent) Subtract(o Extent) Extent {
 	if !e.Overlaps(o) {
 		return e
 	}
-	return combine(e.spans, o.within(e.Hull()), IDs.Subtract, 0)
+	return combine(nil, e.spans, o.within(e.Hull()), IDs.Subtract)
 }
 
 // Intersect returns what is in both e and o.
@@ -141,7 +145,7 @@ func (e Extent) Intersect(o Extent) Extent {
 	case o.IsEmpty():
 		return o
 	}
-	return combine(e.within(o.Hull()), o.within(e.Hull()), IDs.Intersect, 0)
+	return combine(nil, e.within(o.Hull()), o.within(e.Hull()), IDs.Intersect)
 }
 
 // Clip returns the share of e inside keys.
@@ -189,9 +193,15 @@ func (e Extent) String() string { return join(e.spans, " ") }
 
 // within returns the spans that overlap keys, whole.
 func (e Extent) within(keys Range) []Span {
-	spans := e.spans
-	spans = spans[sort.Search(len(spans), func(i int) bool { return !spans[i].Keys.Last.Less(keys.First) }):]
-	return spans[:sort.Search(len(spans), func(i int) bool { return keys.Last.Less(spans[i].Keys.First) })]
+	from, to := e.window(keys)
+	return e.spans[from:to]
+}
+
+// window returns where those spans begin and end.
+func (e Extent) window(keys Range) (from, to int) {
+	from = sort.Search(len(e.spans), func(i int) bool { return !e.spans[i].Keys.Last.Less(keys.First) })
+	rest := e.spans[from:]
+	return from, from + sort.Search(len(rest), func(i int) bool { return keys.Last.Less(rest[i].Keys.First) })
 }
 
 // extendSpans adds s, which lies after the last span, in place.
@@ -206,13 +216,8 @@ func extendSpans(spans []Span, s Span) []Span {
 	return append(spans, s)
 }
 
-// combine applies op to the ids of a and b at every key. sizeHint is above zero
-// only if the result cannot be empty.
-func combine(a, b []Span, op func(IDs, IDs) IDs, sizeHint int) Extent {
-	var out []Span
-	if sizeHint > 0 {
-		out = make([]Span, 0, sizeHint)
-	}
+// combine applies op to the ids of a and b at every key, and adds the result to out, which must be nil if both can be empty.
+func combine(out, a, b []Span, op func(IDs, IDs) IDs) Extent {
 	sweep(a, b, func(keys Range, x, y IDs) bool {
 		out = extendSpans(out, Span{keys, op(x, y)})
 		return true

@@ -64,10 +64,58 @@ func (t Times) Union(o Times) Times {
 	if t.IsEmpty() {
 		return o
 	}
-	b := TimesBuilder{built: t}
-	b.Merge(o)
-	return b.Build()
+	var out []streamTimes
+	var copied, at int // places in t.streams
+	for i, st := range o.streams {
+		skipped, found := findStream(t.streams[at:], st.stream)
+		at += skipped
+		next := at
+		if found {
+			own := t.streams[at].slots
+			if st.slots, next = unionOfSlots(own, st.slots), at+1; sameSlice(st.slots, own) {
+				continue
+			}
+		}
+		if out == nil {
+			out = make([]streamTimes, 0, len(t.streams)+len(o.streams)-i)
+		}
+		out, copied = append(append(out, t.streams[copied:at]...), st), next
+	}
+	if out == nil {
+		return t
+	}
+	return Times{append(out, t.streams[copied:]...)}
 }
+
+// unionOfSlots returns own itself if more adds nothing to it.
+func unionOfSlots(own, more []slot) []slot {
+	if sameSlice(own, more) {
+		return own
+	}
+	all, at := own, 0
+	for _, s := range more {
+		for at < len(all) && all[at].index < s.index {
+			at++
+		}
+		found := at < len(all) && all[at].index == s.index
+		if found {
+			if s = s.widenedBy(all[at]); s == all[at] {
+				continue
+			}
+		}
+		if sameSlice(all, own) {
+			all = slices.Clone(own)
+		}
+		if found {
+			all[at] = s
+		} else {
+			all = slices.Insert(all, at, s)
+		}
+	}
+	return all
+}
+
+func (s slot) widenedBy(o slot) slot { return slot{s.index, min(s.first, o.first), max(s.last, o.last)} }
 
 // Only returns the bounds of the streams that appear in ids.
 func (t Times) Only(ids IDs) Times {
@@ -77,7 +125,7 @@ func (t Times) Only(ids IDs) Times {
 			continue
 		}
 		if at, ok := findStream(t.streams, r.Stream); ok {
-			out = append(out, t.streams[at])
+			out = append(slices.Grow(out, min(len(ids.runs)-i, len(t.streams)-at)), t.streams[at])
 		}
 	}
 	return Times{out}
@@ -140,16 +188,7 @@ func (b *TimesBuilder) Add(id WriteID, minT, maxT int64) {
 }
 
 // Merge records everything in t.
-func (b *TimesBuilder) Merge(t Times) {
-	for _, st := range t.streams {
-		if at, ok := findStream(b.built.streams, st.stream); ok && sameSlice(b.built.streams[at].slots, st.slots) {
-			continue
-		}
-		for _, s := range st.slots {
-			b.add(st.stream, s)
-		}
-	}
-}
+func (b *TimesBuilder) Merge(t Times) { b.built = b.Build().Union(t) }
 
 // Build returns what has been recorded so far.
 func (b *TimesBuilder) Build() Times {
@@ -180,8 +219,7 @@ func (b *TimesBuilder) add(stream StreamID, s slot) {
 	slots := b.built.streams[at].slots
 	i, ok := slices.BinarySearchFunc(slots, s.index, func(s slot, index int64) int { return cmp.Compare(s.index, index) })
 	if ok {
-		s.first, s.last = min(s.first, slots[i].first), max(s.last, slots[i].last)
-		if s == slots[i] {
+		if s = s.widenedBy(slots[i]); s == slots[i] {
 			return
 		}
 	}

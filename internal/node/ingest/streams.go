@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -23,7 +24,6 @@ type cell struct {
 // stream numbers the writes that this process coordinates in one cell. It lives
 // only in memory, under a random id, so no restart or old disk can reuse a write id.
 type stream struct {
-	keys extent.Range
 	last extent.WriteID
 	used time.Duration
 	// busy says that it is in streams.busy.
@@ -35,8 +35,8 @@ type stream struct {
 type streams struct {
 	sync.Mutex
 	byCell map[cell]*stream
-	// busy has those that InFlight has yet to find quiet. After a backfill they are few among many.
-	busy []*stream
+	// busy has, for each shard, those that InFlight has yet to find quiet. After a backfill they are few among many.
+	busy map[extent.Range][]*stream
 	// purged is the day before which there are none.
 	purged extent.Day
 }
@@ -44,13 +44,13 @@ type streams struct {
 // begin starts a stream, and forgets those of the days that are no longer kept.
 func (ss *streams) begin(c cell, id extent.StreamID, purgeLine extent.Day) *stream {
 	if ss.byCell == nil {
-		ss.byCell = map[cell]*stream{}
+		ss.byCell, ss.busy = map[cell]*stream{}, map[extent.Range][]*stream{}
 	}
 	if purgeLine != ss.purged {
 		maps.DeleteFunc(ss.byCell, func(old cell, _ *stream) bool { return old.day < purgeLine })
 		ss.purged = purgeLine
 	}
-	ss.byCell[c] = &stream{keys: c.keys, last: extent.WriteID{Stream: id}}
+	ss.byCell[c] = &stream{last: extent.WriteID{Stream: id}}
 	return ss.byCell[c]
 }
 
@@ -61,7 +61,9 @@ func (r *Router) nextID(c cell) extent.WriteID {
 		s = r.streams.begin(c, extent.StreamID(r.rt.Uint64()), r.view.PurgeLine())
 	}
 	if !s.busy {
-		s.busy, r.streams.busy = true, append(r.streams.busy, s)
+		busy := r.streams.busy[c.keys] // in order, which spares IDsOf most of its work
+		at, _ := slices.BinarySearchFunc(busy, s, func(a, b *stream) int { return cmp.Compare(a.last.Stream, b.last.Stream) })
+		s.busy, r.streams.busy[c.keys] = true, slices.Insert(busy, at, s)
 	}
 	s.last.Seq++
 	s.used = r.rt.Uptime()
@@ -71,23 +73,32 @@ func (r *Router) nextID(c cell) extent.WriteID {
 // InFlight returns, for each of this node's busy streams on keys, every id from
 // the watermark up. Below it, each write has reached peer or never will by itself.
 func (r *Router) InFlight(peer quorum.NodeID, keys extent.Ranges) extent.IDs {
-	replica := r.peer(peer).replica
+	return extent.IDsOf(r.runsInFlight(r.peer(peer).replica, keys)...)
+}
+
+func (r *Router) runsInFlight(to *replica, keys extent.Ranges) (runs []extent.Run) {
 	r.streams.Lock()
 	defer r.streams.Unlock()
-	var runs []extent.Run
 	from := func(id extent.WriteID) {
 		runs = append(runs, extent.Run{Stream: id.Stream, First: id.Seq, Last: math.MaxUint32})
 	}
 	now := r.rt.Uptime()
-	r.streams.busy = slices.DeleteFunc(r.streams.busy, func(s *stream) bool {
-		s.busy = now-s.used < quietStream
-		return !s.busy
-	})
-	for _, s := range r.streams.busy {
-		if keys.Overlaps(s.keys) {
-			from(extent.WriteID{Stream: s.last.Stream, Seq: s.last.Seq + 1})
+	isQuiet := func(s *stream) bool { return now-s.used >= quietStream }
+	for shard, busy := range r.streams.busy { // the order makes no difference
+		asked := keys.Overlaps(shard)
+		if !asked && !isQuiet(busy[0]) {
+			continue
+		}
+		busy = slices.DeleteFunc(busy, func(s *stream) bool {
+			if s.busy = !isQuiet(s); s.busy && asked {
+				from(extent.WriteID{Stream: s.last.Stream, Seq: s.last.Seq + 1})
+			}
+			return !s.busy
+		})
+		if r.streams.busy[shard] = busy; len(busy) == 0 {
+			delete(r.streams.busy, shard)
 		}
 	}
-	replica.outstanding(from)
-	return extent.IDsOf(runs...)
+	to.outstanding(from)
+	return runs
 }

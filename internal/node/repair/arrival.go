@@ -27,7 +27,7 @@ func (r *Repairer) awaitArrival(ctx context.Context, t *Terms, findings []*findi
 	for i, f := range findings {
 		late[i] = f.lateRows(r.view.PurgeLine())
 		sent[i] = extent.UnionByDay(late[i], due[i].Apply(func(_ extent.Day, e extent.Extent) extent.Extent {
-			return e.Intersect(extent.Of(f.record.Keys, f.inFlight()))
+			return f.inFlight.inside(e.Clip(f.record.Keys))
 		}))
 	}
 	if len(findings) > 0 && !t.Itemize && !t.excludes(r.view.Self()) { // whoever itemizes looks again by itself

@@ -114,11 +114,10 @@ func (f *finding) required(day extent.Day) extent.Extent {
 // due returns what this node should hold of the open days and did not: every write
 // that may be saved, and every other that some holder has and that is not in flight.
 func (f *finding) due(purgeLine extent.Day) extent.ByDay {
-	inFlight := f.inFlight()
 	var due extent.ByDay
 	for _, day := range f.days(max(purgeLine, f.history.Open)) {
 		elsewhere := f.heldElsewhere(day).Once
-		due = due.With(day, f.required(day).Union(elsewhere.WithoutIDs(inFlight)).Subtract(store.CellOn(f.own.cells, day).Held))
+		due = due.With(day, f.required(day).Union(f.inFlight.outside(elsewhere)).Subtract(store.CellOn(f.own.cells, day).Held))
 	}
 	return due
 }

@@ -12,11 +12,10 @@ import (
 // holes returns those of some writes, which no holder has shown, that this node knows and that are in truth nowhere.
 // unsettled says that it could not tell for all of them.
 func (r *Repairer) holes(ctx context.Context, f *finding, suspected extent.ByDay) (holes []Hole, unsettled bool) {
-	undecided := f.undecided()
 	known := suspected.Apply(func(day extent.Day, e extent.Extent) extent.Extent {
 		return e.Intersect(store.CellOn(f.own.cells, day).Known.Extent)
 	})
-	suspected = known.Apply(func(_ extent.Day, e extent.Extent) extent.Extent { return e.WithoutIDs(undecided) })
+	suspected = known.Apply(func(_ extent.Day, e extent.Extent) extent.Extent { return f.undecided.outside(e) })
 	lost, search := r.absent(ctx, f, suspected)
 	for _, d := range lost {
 		holes = append(holes, r.describe(f, search, d.Day, d.Extent))

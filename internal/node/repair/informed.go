@@ -32,7 +32,7 @@ func (r *Repairer) uninformed(ctx context.Context, f *finding, due extent.ByDay)
 		return fmt.Sprintf("there may be rows that no member knows of: %v", err)
 	}
 	for _, d := range search.Found.Since(r.view.PurgeLine()).Before(f.history.Open).Subtract(known()) {
-		if !d.Extent.WithoutIDs(f.undecided()).IsEmpty() {
+		if !f.undecided.outside(d.Extent).IsEmpty() {
 			return fmt.Sprintf("%s has yet to learn of rows of past days", f.own.node)
 		}
 	}

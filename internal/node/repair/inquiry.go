@@ -24,6 +24,9 @@ type finding struct {
 	silent []quorum.NodeID
 	// sending is the writes that this node had in flight before it asked.
 	sending extent.IDs
+	// inFlight is the writes that this node may yet deliver, or be delivered. undecided is
+	// those that are on their way to any holder, and so may yet be held or abandoned.
+	inFlight, undecided idSets
 	// closed is what every holder has of the closed days, this node included. Only takeCensus fills it in.
 	closed map[quorum.NodeID]extent.ByDay
 }
@@ -45,6 +48,7 @@ func (r *Repairer) inquireOf(ctx context.Context, records []*quorum.Record, abse
 		f.own.cells = slices.Concat(closed.cells, r.summarizeOpen(rec.Keys, purgeLine, history.Open).cells)
 		f.own.abandoned = r.store.Abandoned(rec.Keys)
 		f.sending = r.sending(rec)
+		f.inFlight, f.undecided = idSets{f.sending}, idSets{f.sending}
 		for _, n := range rec.Holders() {
 			if n != r.view.Self() {
 				asked[n] = append(asked[n], f)
@@ -70,11 +74,15 @@ func (r *Repairer) inquireOf(ctx context.Context, records []*quorum.Record, abse
 			if answers[n] == nil || answers[n][i] == nil || answers[n][i].open != history.Open {
 				f.silent = append(f.silent, node)
 			} else {
-				f.others = append(f.others, answers[n][i])
+				f.hear(answers[n][i])
 			}
 		}
 	}
 	return findings
+}
+
+func (f *finding) hear(h *holding) {
+	f.others, f.inFlight, f.undecided = append(f.others, h), append(f.inFlight, h.inFlight), append(f.undecided, h.inFlight, h.undecided)
 }
 
 // takeCensus adds to findings what is held of the closed days.
@@ -115,23 +123,19 @@ func (f *finding) voters() []*holding {
 	})
 }
 
-// inFlight returns the writes that this node may yet deliver, or be delivered.
-func (f *finding) inFlight() extent.IDs {
-	ids := f.sending
-	for _, h := range f.others {
-		ids = ids.Union(h.inFlight)
+// idSets stands for the union of some sets. After a backfill each has thousands of streams, so it is never formed.
+type idSets []extent.IDs
+
+// outside returns e without these writes.
+func (sets idSets) outside(e extent.Extent) extent.Extent {
+	for _, ids := range sets {
+		e = e.WithoutIDs(ids)
 	}
-	return ids
+	return e
 }
 
-// undecided returns the writes that are on their way to any holder, and so may yet be held or abandoned.
-func (f *finding) undecided() extent.IDs {
-	ids := f.inFlight()
-	for _, h := range f.others {
-		ids = ids.Union(h.undecided)
-	}
-	return ids
-}
+// inside returns the rest of e.
+func (sets idSets) inside(e extent.Extent) extent.Extent { return e.Subtract(sets.outside(e)) }
 
 // days returns the retained days that anyone knows.
 func (f *finding) days(purgeLine extent.Day) []extent.Day {

@@ -2,7 +2,9 @@ package repair
 
 import (
 	"context"
+	"sync"
 
+	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/quorum"
 	"github.com/corvane-telemetry/stemma/internal/node/fetch"
 )
@@ -20,19 +22,25 @@ func (r *Repairer) fetchMissedLate(ctx context.Context, holdings []*holding) {
 		if h == nil || !h.proven || !r.view.Proven(h.record) || !r.bothKnowAll(h) {
 			continue
 		}
+		inFlight := sync.OnceValue(func() extent.IDs { return h.inFlight.Union(r.sending(h.record)) })
 		for _, c := range h.differing {
 			if c.Day >= h.open {
 				continue
 			}
 			known := r.store.Known(h.record.Keys, c.Day, c.Day).On(c.Day)
-			missed := c.Known.Extent.Subtract(known).WithoutIDs(h.inFlight.Union(r.sending(h.record)))
-			if !missed.IsEmpty() {
+			missed := c.Known.Extent.Subtract(known)
+			if missed.IsEmpty() {
+				continue
+			}
+			if missed = missed.WithoutIDs(inFlight()); !missed.IsEmpty() {
 				wants = append(wants, fetch.Want{Day: c.Day, Extent: missed, Within: h.record.Keys, Holders: []quorum.NodeID{h.node}})
-				writes += missed.IDs().Count()
+			}
+			if writes += missed.IDs().Count(); writes > maxMissedLate {
+				return
 			}
 		}
 	}
-	if writes == 0 || writes > maxMissedLate {
+	if writes == 0 {
 		return
 	}
 	ctx, cancel := r.rt.WithTimeout(ctx, undecidedPatience)

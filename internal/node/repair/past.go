@@ -332,7 +332,7 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 	if p.OnlySize {
 		return countWithoutKeepers(t, p, copies)
 	}
-	self, undecided := pt.own.node, pt.undecided()
+	self := pt.own.node
 	held := make([]extent.ByDay, len(copies))
 	var bytes int64
 	for i, one := range copies {
@@ -345,7 +345,7 @@ func (r *Repairer) countPiece(t *Terms, pt *pastTally, p keep.Piece, copies []ke
 	c.Short, p.Expected = c.Stranded, expected
 	// Whatever a holder has is counted too, unless it is still on its way: the members may have forgotten it.
 	unrequired := anywhere.Subtract(p.Expected).Apply(func(day extent.Day, e extent.Extent) extent.Extent {
-		return e.WithoutIDs(undecided).Subtract(pt.takenSince(day, e, func(node quorum.NodeID) extent.Extent {
+		return pt.undecided.outside(e).Subtract(pt.takenSince(day, e, func(node quorum.NodeID) extent.Extent {
 			if i := slices.IndexFunc(copies, func(c keep.Copy) bool { return c.Node == node }); i >= 0 {
 				return copies[i].Held.On(day)
 			}
@@ -511,14 +511,13 @@ func (f *finding) requiredOfPast(purgeLine extent.Day) (required extent.ByDay) {
 
 // lateRows returns the closed writes that may be saved, and that are on their way to this node.
 func (f *finding) lateRows(purgeLine extent.Day) (late extent.ByDay) {
-	inFlight := f.inFlight()
-	if inFlight.IsEmpty() {
+	if !slices.ContainsFunc(f.inFlight, func(ids extent.IDs) bool { return !ids.IsEmpty() }) {
 		return nil
 	}
 	for _, day := range f.days(purgeLine) {
 		known := store.CellOn(f.own.cells, day).Known.Extent
 		if required := f.maybeSaved(day); f.history.Closed(day) && !known.Contains(required) {
-			late = late.With(day, required.Subtract(known).Intersect(extent.Of(f.record.Keys, inFlight)))
+			late = late.With(day, f.inFlight.inside(required.Subtract(known).Clip(f.record.Keys)))
 		}
 	}
 	return late

@@ -25,6 +25,7 @@ type Segment struct {
 
 	mu    sync.Mutex
 	lanes []*lane // in order of first use
+	byDay map[extent.Day][]*lane
 	byKey map[laneKey]*lane
 }
 
@@ -47,7 +48,7 @@ type located struct {
 }
 
 func newSegment(number uint64, file *wal.Reader, table *rows.SeriesTable) *Segment {
-	return &Segment{Number: number, file: file, table: table, decoder: rows.NewDecoder(table), byKey: map[laneKey]*lane{}}
+	return &Segment{Number: number, file: file, table: table, decoder: rows.NewDecoder(table), byDay: map[extent.Day][]*lane{}, byKey: map[laneKey]*lane{}}
 }
 
 // Scanned is a segment that an earlier process wrote.
@@ -126,7 +127,7 @@ func (s *Segment) locate(entries []Entry) {
 		l := s.byKey[key]
 		if l == nil {
 			l = &lane{laneKey: key}
-			s.lanes, s.byKey[key] = append(s.lanes, l), l
+			s.lanes, s.byDay[key.day], s.byKey[key] = append(s.lanes, l), append(s.byDay[key.day], l), l
 		}
 		l.writes = append(l.writes, located{e.ID.Stream, e.Place.Offset, e.ID.Seq, uint32(e.Place.Size), e.Rows})
 	}
@@ -157,9 +158,10 @@ func (f Found) Extent() extent.Extent {
 // Find returns the segment's writes that overlap want.
 func (s *Segment) Find(day extent.Day, want extent.Extent) []Found {
 	var lanes []lane
+	keys := want.Keys()
 	s.mu.Lock()
-	for _, l := range s.lanes {
-		if l.day == day {
+	for _, l := range s.byDay[day] {
+		if keys.Overlaps(l.keys) {
 			lanes = append(lanes, *l)
 		}
 	}

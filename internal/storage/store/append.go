@@ -159,6 +159,9 @@ func (s *Store) addToHead(segment uint64, e *segment.Entry, batch *rows.Packed) 
 	h.ids, h.dirty, h.segment = h.ids.Add(e.ID), true, min(h.segment, segment)
 	h.times.Add(e.ID, e.MinTime, e.MaxTime)
 	h.idle = false
+	if h.shown.Swap(new(h.ids)) == nil {
+		d.show()
+	}
 
 	bytes := batch.Bytes()
 	s.headBytes, s.unindexedBytes = s.headBytes+bytes, s.unindexedBytes+bytes

@@ -77,7 +77,7 @@ func TestSizesAndMetrics(t *testing.T) {
 			n.write(1)
 			n.flush()
 			require.Equal(t, n.disk.Used()-n.dataBytes(), n.Stats().Bytes)
-			require.InDelta(t, n.Stats().Bytes/2, n.Size(half), 2)
+			require.InDelta(t, n.Stats().Bytes/2, n.SizeOn(half, extent.MinDay, extent.MaxDay), 2)
 		}
 		require.NoError(t, testutil.GatherAndCompare(registry, strings.NewReader(`
 # HELP stemma_store_parts Parts in the index.

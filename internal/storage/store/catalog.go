@@ -1,6 +1,10 @@
 package store
 
 import (
+	"cmp"
+	"slices"
+	"sync"
+
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
 	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
@@ -9,80 +13,137 @@ import (
 // catalog is a day's claims. They stay encoded until repair or an operator
 // needs them, or they must be folded, so a start pays nothing for history.
 type catalog struct {
+	// mu guards decoded. It is taken before Store.mu, and no commit needs it.
+	mu      sync.Mutex
 	decoded *lineage.Catalog // nil until first needed
-	encoded []*index.Claims  // recorded after those in decoded
+
+	// Store.mu guards the rest.
+	encoded []*index.Claims // recorded after those in decoded
+	// length is the number of claims, counting any encoded twice as two.
+	length int
 	// floor is the length that the last fold could not go below, if that was over
 	// the limit. Only the removal of a part can lower it.
 	floor int
 }
 
-// len returns the number of claims, counting any encoded twice as two.
-func (c *catalog) len() (n int) {
-	if c.decoded != nil {
-		n = c.decoded.Len()
-	}
-	for _, claims := range c.encoded {
-		n += claims.Count
-	}
-	return n
+func (c *catalog) add(claims *index.Claims) {
+	c.encoded, c.length = append(c.encoded, claims), c.length+claims.Count
 }
 
-// tooLong reports whether a fold is due. A fold leaves room for a quarter more,
+// foldsAbove returns the length past which a fold is due. A fold leaves room for a quarter more,
 // so that its cost is spread over many claims.
-func (c *catalog) tooLong(limit int) bool { return c.len() > max(limit, c.floor+c.floor/4) }
+func (c *catalog) foldsAbove(limit int) int { return max(limit, c.floor+c.floor/4) }
 
-// claims returns the day's catalog, in which every live part has a chain.
-func (s *Store) claims(d *day) *lineage.Catalog {
-	c := &d.catalog
+// withClaims shows use a day's catalog, and the listed parts at some moment. Each of those has a chain.
+func (s *Store) withClaims(number extent.Day, use func(*lineage.Catalog, []*Part)) {
+	days := s.shown(number, number)
+	if len(days) == 0 {
+		use(lineage.NewCatalog(), nil)
+		return
+	}
+	c := &days[0].catalog
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	parts := s.decodeClaims(days[0])
+	use(c.decoded, parts)
+}
+
+// decodeClaims brings the decoded catalog up to date with the parts that it returns. The caller holds the catalog's lock.
+func (s *Store) decodeClaims(d *day) (parts []*Part) {
+	c, limit := &d.catalog, s.cfg.CatalogClaims
+	s.mu.Lock()
+	encoded, most := c.encoded, c.foldsAbove(limit)
+	parts, lost, counted := d.parts, slices.Clone(d.lost), c.length
+	c.encoded = nil
+	s.mu.Unlock()
+
 	complete := c.decoded != nil
-	if c.decoded == nil {
+	if complete && len(encoded) == 0 && counted <= most {
+		return parts
+	} else if !complete {
 		c.decoded = lineage.NewCatalog()
 	}
-	for _, encoded := range c.encoded {
-		claims, err := encoded.Decode()
+	for _, some := range encoded {
+		claims, err := some.Decode()
 		complete = complete && err == nil
 		for _, claim := range claims {
 			// This fails if a fold took an input while the claim was on its way to the disk.
 			complete = c.decoded.Record(claim) == nil && complete
 		}
 	}
-	c.encoded = nil
 	if !complete {
-		s.rootOrphans(d)
+		s.rootOrphans(c.decoded, parts)
 	}
-	if limit := s.cfg.CatalogClaims; c.tooLong(limit) {
-		if c.decoded.Fold(d.namedParts(), limit-limit/4); c.decoded.Len() > limit {
-			c.floor = c.decoded.Len()
-		}
+	folds := c.decoded.Len() > most
+	if folds {
+		c.decoded.Fold(namedParts(parts, lost), limit-limit/4)
 	}
-	return c.decoded
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c.length += c.decoded.Len() - counted; folds && c.decoded.Len() > limit {
+		c.floor = c.decoded.Len()
+	}
+	return parts
 }
 
-func (s *Store) foldIfLong(d *day) {
-	if d.catalog.tooLong(s.cfg.CatalogClaims) {
-		s.claims(d)
+// foldLong folds the catalogs that are due, of the days from from to to.
+func (s *Store) foldLong(from, to extent.Day) {
+	var long []extent.Day
+	s.locked(func() {
+		for _, d := range s.daysIn(from, to) {
+			if d.catalog.length > d.catalog.foldsAbove(s.cfg.CatalogClaims) {
+				long = append(long, d.number)
+			}
+		}
+	})
+	for _, day := range long {
+		s.withClaims(day, func(*lineage.Catalog, []*Part) {})
 	}
+}
+
+// encodeClaims returns all of a day's claims for a checkpoint, and lets the decoded ones go. The caller holds s.editing.
+func (s *Store) encodeClaims(d *day) *index.Claims {
+	c := &d.catalog
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var encoded []*index.Claims
+	if s.locked(func() { encoded = c.encoded }); c.decoded == nil && len(encoded) <= 1 {
+		return cmp.Or(encoded...)
+	}
+	s.decodeClaims(d)
+	claims := index.EncodeClaims(c.decoded.Claims()...)
+	s.locked(func() {
+		if c.decoded, c.length, c.floor = nil, 0, 0; claims != nil {
+			c.add(claims)
+		}
+	})
+	return claims
 }
 
 // rootOrphans gives each live part that lacks a chain a claim straight from its roots.
-func (s *Store) rootOrphans(d *day) {
-	for _, p := range d.parts {
-		if _, ok := d.catalog.decoded.Extent(p.ID); !ok && !p.Extent.IsEmpty() {
-			_ = d.catalog.decoded.Record(s.rootClaim(lineage.Fold, p.ID, p.Extent)) // valid, and has no input to miss
+func (s *Store) rootOrphans(c *lineage.Catalog, parts []*Part) {
+	for _, p := range parts {
+		if _, ok := c.Extent(p.ID); !ok && !p.Extent.IsEmpty() {
+			_ = c.Record(s.rootClaim(lineage.Fold, p.ID, p.Extent)) // valid, and has no input to miss
 		}
 	}
 }
 
 // namedParts returns the parts whose claims a fold must keep.
-func (d *day) namedParts() []lineage.PartID {
-	keep := make([]lineage.PartID, 0, len(d.parts)+len(d.lost))
-	for _, p := range d.parts {
-		keep = append(keep, p.ID)
-	}
-	for _, l := range d.lost {
+func namedParts(parts []*Part, lost []index.Lost) []lineage.PartID {
+	keep := idsOf(parts)
+	for _, l := range lost {
 		keep = append(keep, l.ID)
 	}
 	return keep
+}
+
+func idsOf(parts []*Part) []lineage.PartID {
+	ids := make([]lineage.PartID, len(parts))
+	for i, p := range parts {
+		ids[i] = p.ID
+	}
+	return ids
 }
 
 // claim returns a claim made here and now.
@@ -100,8 +161,7 @@ func (s *Store) rootClaim(kind lineage.Kind, id lineage.PartID, e extent.Extent)
 func (s *Store) newID() lineage.PartID { return lineage.PartID(max(s.rt.Uint64(), 1)) }
 
 // Claims returns a day's catalog, each claim after those that made its inputs.
-func (s *Store) Claims(day extent.Day) []lineage.Claim {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.claims(s.dayIfAny(day)).Claims()
+func (s *Store) Claims(day extent.Day) (claims []lineage.Claim) {
+	s.withClaims(day, func(c *lineage.Catalog, _ []*Part) { claims = c.Claims() })
+	return claims
 }

@@ -23,7 +23,7 @@ func (s *Store) OutOfReach(keys extent.Range, from, to extent.Day) extent.ByDay 
 
 func (s *Store) outOfReach(d *day, keys extent.Range) extent.Extent {
 	var all []extent.Extent
-	if d.totalIn(extent.All).quarantined > 0 {
+	if d.quarantined > 0 {
 		for _, p := range d.parts {
 			if p.Quarantined && p.Keys.Overlaps(keys) {
 				all = append(all, d.mayBeIn(p))

@@ -142,7 +142,7 @@ func (s *Store) regaining(f finding) (index.Day, bool) {
 	if len(f.bad) == 0 {
 		entry.Damage = nil
 	}
-	p.file.object = nil // it may have the old file open
+	s.readers.reopen(p.file) // it may have the old file open
 	return index.Day{
 		Day: p.Day, Known: s.unknownShare(p.Day, entry), Parts: []index.Part{entry},
 		Claims: index.EncodeClaims(s.rootClaim(lineage.Adopt, entry.ID, e)),

@@ -1,10 +1,9 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"io"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -16,10 +15,6 @@ import (
 	"github.com/corvane-telemetry/stemma/internal/sys/disk"
 	"github.com/corvane-telemetry/stemma/internal/sys/pace"
 )
-
-// maxOpenParts bounds the files that are kept open.
-// Pinned ones stay open beyond it.
-const maxOpenParts = 512
 
 // Part is a part as the index lists it at one moment. It is immutable: its ID
 // and Extent are the live ones, less damage, and may differ from its footer's.
@@ -37,11 +32,13 @@ type Part struct {
 }
 
 // file is an object of the bucket, from before it is written until it has been
-// deleted. It is deleted once it is not listed, pinned or leased. Store.mu guards it.
+// deleted. It is deleted once it is not listed, pinned or leased. Store.mu guards it, except as noted.
 type file struct {
 	fileKey
 	part *Part // nil unless the index lists it
-	pins int
+	// listed says whether part is set. A pin that is taken without the lock counts only if listed is still true afterwards.
+	listed atomic.Bool
+	pins   atomic.Int32
 	// leased is the uptime until which a peer may still ask for its blocks.
 	leased  time.Duration
 	offered *Part // what it was then; nil once it is being deleted
@@ -53,6 +50,7 @@ type file struct {
 	// overdue counts the reads that RetryUnreadable has stopped waiting for, and that have not ended.
 	overdue int
 
+	// Store.readers.mu guards the rest.
 	object  bucket.Object   // nil unless it is open
 	objects []bucket.Object // that one, and any that earlier readers may still be using
 	used    uint64
@@ -108,6 +106,7 @@ func (s *Store) list(f *file, e *index.Part) *Part {
 		},
 		Kind: e.Kind, Quarantined: e.Damage != nil, damage: e.Damage, tenants: e.Tenants, store: s, file: f,
 	}
+	f.listed.Store(true)
 	if alias := (fileKey{f.day, e.ID}); e.ID != f.id && s.aliases[alias] == nil {
 		s.aliases[alias], f.aliases = f, append(f.aliases, alias)
 	}
@@ -116,6 +115,7 @@ func (s *Store) list(f *file, e *index.Part) *Part {
 
 func (s *Store) unlist(f *file) {
 	f.part = nil
+	f.listed.Store(false)
 	if s.state == opened {
 		s.found.removed[f.fileKey] = true
 		s.untrack(f) // whether it still exists is for the bucket's listing to say
@@ -134,32 +134,29 @@ func (s *Store) untrack(f *file) {
 	}
 }
 
-func (s *Store) pin(f *file) {
-	s.uses++
-	f.pins, f.used = f.pins+1, s.uses
-}
+func (f *file) pin() { f.pins.Add(1) }
 
 func (s *Store) unpin(f *file) {
-	if f.pins--; f.pins == 0 {
+	if f.pins.Add(-1) == 0 {
 		s.collect(f)
-		if len(s.opened) > maxOpenParts {
-			s.wakeJanitor.Notify()
-		}
 	}
 }
 
-// unpinAll is unpin for callers that do not hold s.mu.
+// unpinAll is unpin for callers that do not hold s.mu. It takes that only for a part that has left the index.
 func (s *Store) unpinAll(parts []*Part) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	for _, p := range parts {
-		s.unpin(p.file)
+		if f := p.file; f.pins.Add(-1) == 0 && !f.listed.Load() {
+			s.locked(func() { s.collect(f) })
+		}
+	}
+	if len(parts) > 0 && s.readers.tooMany.Load() {
+		s.wakeJanitor.Notify()
 	}
 }
 
 // collect hands a file that nothing needs to the janitor.
 func (s *Store) collect(f *file) {
-	if f.part == nil && f.pins == 0 {
+	if f.part == nil && f.pins.Load() == 0 {
 		if !f.doomed {
 			f.doomed, s.garbage = true, append(s.garbage, f)
 		}
@@ -208,55 +205,7 @@ func (s *Store) readerOf(ctx context.Context, object bucket.Object, how access) 
 	return paced
 }
 
-// open returns the part's file, which all its readers share.
-func (p *Part) open(ctx context.Context) (bucket.Object, error) {
-	s, f := p.store, p.file
-	var first bucket.Object
-	if s.locked(func() { first = f.object }); first != nil {
-		return first, nil
-	}
-	object, err := s.cfg.Bucket.Open(ctx, f.name())
-	if err != nil {
-		return nil, err
-	}
-	s.mu.Lock()
-	if first = f.object; first == nil {
-		if len(f.objects) == 0 {
-			s.opened = append(s.opened, f)
-		}
-		f.object, f.objects = object, append(f.objects, object)
-	}
-	s.mu.Unlock()
-	if first != nil {
-		return first, object.Close()
-	}
-	return object, nil
-}
-
 // openObject reads the footer afresh from a file's bytes, and checks that it is that file's.
 func (s *Store) openObject(f *file, object io.ReaderAt, size int64) (*part.Reader, error) {
 	return part.OpenNamed(f.name(), object, size, s.cache)
-}
-
-// closeReaders closes the unpinned readers that are no longer listed, and then
-// those used least recently until no more than keep are open.
-func (s *Store) closeReaders(keep int) {
-	var objects []bucket.Object
-	s.mu.Lock()
-	excess := len(s.opened) - keep
-	if excess > 0 {
-		slices.SortFunc(s.opened, func(a, b *file) int { return cmp.Compare(a.used, b.used) })
-	}
-	s.opened = slices.DeleteFunc(s.opened, func(f *file) bool {
-		if f.pins > 0 || (f.part != nil && excess <= 0) {
-			return false
-		}
-		objects, f.objects, f.object = append(objects, f.objects...), nil, nil
-		excess--
-		return true
-	})
-	s.mu.Unlock()
-	for _, object := range objects {
-		_ = object.Close() // only read
-	}
 }

@@ -232,8 +232,7 @@ func (j *job) listCopies(copies []copied) {
 		times.Merge(origin.times.Only(extent.UnionAll(extents[first:]...).IDs()))
 		claims = slices.Concat(claims, origin.history.Chain(sources...), fetches)
 	}
-	s := j.store
-	s.locked(func() { claims = s.claims(s.dayIfAny(j.edit.Day)).Lacks(claims) })
+	j.store.withClaims(j.edit.Day, func(c *lineage.Catalog, _ []*Part) { claims = c.Lacks(claims) })
 	j.edit.Claims = index.EncodeClaims(claims...)
 	j.edit.Known = &extent.Known{Extent: extent.UnionAll(extents...), Times: times.Build()}
 }

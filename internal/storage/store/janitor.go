@@ -42,7 +42,7 @@ func (s *Store) deleteGarbage(ctx context.Context) (next time.Duration) {
 	now, isClosing := s.rt.Uptime(), s.state >= closing
 	s.garbage = slices.DeleteFunc(s.garbage, func(f *file) bool {
 		switch {
-		case f.pins > 0 || f.part != nil || s.files[f.fileKey] != f:
+		case f.pins.Load() > 0 || f.part != nil || s.files[f.fileKey] != f:
 			f.doomed = false // collect will be called again if it needs to be
 		case max(f.leased, f.retryAt) > now && !isClosing:
 			next = sooner(next, max(f.leased, f.retryAt)-now)

@@ -86,7 +86,7 @@ func (j *job) track(id lineage.PartID) (f *file) {
 	s := j.store
 	s.locked(func() {
 		f = s.fileOf(j.edit.Day, id)
-		s.pin(f)
+		f.pin()
 	})
 	j.files = append(j.files, f)
 	return f
@@ -145,26 +145,26 @@ func (s *Store) dropCovered(day extent.Day, e extent.Extent) {
 }
 
 func (s *Store) coveredParts(day extent.Day, near extent.Extent) (covered []lineage.PartID) {
-	var intact []*Part
-	s.locked(func() {
-		if !s.deletesPending { // or the part that goes could be the only one that would have stayed
-			intact = slices.Clone(s.dayIfAny(day).parts)
-		}
-	})
-	intact = slices.DeleteFunc(intact, func(p *Part) bool { return p.Quarantined })
-	for _, p := range slices.Clone(intact) {
-		if !p.Extent.Overlaps(near) {
+	var pending bool
+	if s.locked(func() { pending = s.deletesPending }); pending || near.IsEmpty() {
+		return nil // the part that goes could be the only one that would have stayed
+	}
+	var list *partList
+	for _, d := range s.shown(day, day) {
+		list = d.view.Load().partList
+	}
+	if list == nil {
+		return nil
+	}
+	for _, p := range list.on(near.Hull()) {
+		if p.Quarantined || !p.Extent.Overlaps(near) {
 			continue
 		}
-		var rivals []*Part
-		for _, o := range intact {
-			if o != p && o.Extent.Overlaps(p.Extent) {
-				rivals = append(rivals, o)
-			}
-		}
+		rivals := slices.DeleteFunc(list.on(p.Extent.Hull()), func(o *Part) bool {
+			return o == p || o.Quarantined || !o.Extent.Overlaps(p.Extent) || slices.Contains(covered, o.file.id)
+		})
 		if extentOf(rivals).Contains(p.Extent) {
 			covered = append(covered, p.file.id)
-			intact = slices.DeleteFunc(intact, func(o *Part) bool { return o == p })
 		}
 	}
 	return covered

@@ -71,7 +71,12 @@ func (s *Store) Begin(ctx context.Context, start Start) (err error) {
 	_ = s.fillReserves() // a full disk takes no commits, but does all else
 	jobs, unlisted := s.found.replay, s.found.unlisted
 	ctx, stop := context.WithCancel(context.Background())
-	s.locked(func() { s.found, s.stop, s.state, s.replaying = nil, stop, running, len(jobs) > 0 })
+	s.locked(func() {
+		s.found, s.stop, s.state, s.replaying = nil, stop, running, len(jobs) > 0
+		s.isReplayed.Store(!s.replaying)
+		s.isBegun.Store(true)
+		s.isAtWork.Store(true)
+	})
 	for _, task := range []func(context.Context){
 		s.pipeline.Run, s.runIndexer, s.runFlusher, s.runJanitor, s.runRechecker, s.runRereader, s.runScrubber, s.runOpener,
 		s.runCheckpointer,
@@ -128,6 +133,7 @@ func (s *Store) Close(ctx context.Context) (extent.Digest, error) {
 	stop, isClosed := s.stop, s.state == closed
 	if s.stop = nil; stop != nil {
 		s.state = closing
+		s.isAtWork.Store(false)
 	}
 	s.mu.Unlock()
 	if isClosed {

@@ -67,7 +67,6 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		cfg: cfg, rt: rt, logDir: disk.Impatient(cfg.Dir, rt), cache: part.NewCache(cfg.CacheBytes), tasks: sched.NewGroup(rt),
 		found:     &found{removed: map[fileKey]bool{}, timeless: timeless{}},
 		scrubbing: lock(), flushing: lock(), logging: lock(), shrinking: lock(), editing: lock(), mirroring: lock(),
-		covering:    lock(),
 		wakeIndexer: sched.NewSignal(), wakeFlusher: sched.NewSignal(), wakeJanitor: sched.NewSignal(),
 		wakeRechecker: sched.NewSignal(), wakeRereader: sched.NewSignal(), wakeCheckpointer: sched.NewSignal(),
 		horizon: extent.MinDay, files: map[fileKey]*file{}, aliases: map[fileKey]*file{},

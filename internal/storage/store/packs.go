@@ -89,7 +89,7 @@ func (s *Store) dropPack(ctx context.Context, id pack.ID) error {
 		if err := bucket.Unpack(ctx, s.cfg.Bucket, p.file.name(), p.Size); err != nil {
 			return err
 		}
-		s.locked(func() { p.file.object = nil }) // it may have the pack open
+		s.readers.reopen(p.file) // it may have the pack open
 	}
 	return s.giveUp(ctx, id.Name())
 }

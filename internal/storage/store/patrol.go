@@ -81,13 +81,9 @@ func (s *Store) filesOfStep(step uint64) []*file {
 
 // listedFiles pins nothing, so that slow work keeps no merged part from being deleted.
 func (s *Store) listedFiles(keep func(lineage.PartID) bool) (files []*file) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, d := range s.days {
-		for _, p := range d.parts {
-			if keep(p.file.id) {
-				files = append(files, p.file)
-			}
+	for p := range s.listedParts() {
+		if keep(p.file.id) {
+			files = append(files, p.file)
 		}
 	}
 	return files

@@ -112,7 +112,7 @@ func (s *Store) adopt(ctx context.Context, strays []*stray, verify bool, report 
 				continue
 			}
 			s.files[st.file.fileKey], pinned = st.file, append(pinned, st.file)
-			s.pin(st.file)
+			st.file.pin()
 			if d, ok := s.adopting(st, covered); ok {
 				edit.Days = append(edit.Days, d)
 			}

@@ -65,6 +65,7 @@ func (s *Store) replay(ctx context.Context, jobs []replayJob) {
 			s.losses, s.mishaps = s.losses+1, s.mishaps+1
 		}
 		s.replaying = false
+		s.isReplayed.Store(true)
 	})
 	s.drained.Notify()
 	s.wakeFlusher.Notify()
@@ -133,6 +134,9 @@ func (s *Store) replayClass() pace.Class {
 
 // Replayed reports whether every held write in the keys and days can be read.
 func (s *Store) Replayed(keys extent.Range, from, to extent.Day) bool {
+	if s.isReplayed.Load() {
+		return true
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return !s.replaying || !slices.ContainsFunc(s.daysIn(from, to), func(d *day) bool { return !d.unreplayed.Clip(keys).IsEmpty() })

@@ -115,18 +115,3 @@ func (s *Store) salvage(ctx context.Context, p *Part) error {
 		return nil
 	})
 }
-
-// pinParts pins and returns the listed parts for which keep, which runs under s.mu, is true.
-func (s *Store) pinParts(keep func(*Part) bool) (parts []*Part) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, d := range s.days {
-		for _, p := range d.parts {
-			if keep(p) {
-				p.file.pins++
-				parts = append(parts, p)
-			}
-		}
-	}
-	return parts
-}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
+	"github.com/corvane-telemetry/stemma/internal/core/lineage"
 	"github.com/corvane-telemetry/stemma/internal/storage/bucket"
 	"github.com/corvane-telemetry/stemma/internal/storage/part"
 	"github.com/corvane-telemetry/stemma/internal/storage/store/index"
@@ -126,7 +127,7 @@ func (s *Store) verifyFile(ctx context.Context, f *file) (size int64, damaged in
 	var p *Part
 	s.locked(func() {
 		if p = f.part; p != nil {
-			f.pins++
+			f.pin()
 		}
 	})
 	if p == nil {
@@ -330,13 +331,10 @@ func (s *Store) scrubIndex(report *ScrubReport) error {
 
 // scrubCatalogs recomputes every extent from its claims, and compares it with the index's.
 func (s *Store) scrubCatalogs() (err error) {
-	var days []*day
-	s.locked(func() { days = slices.Clone(s.days) })
-	for _, d := range days {
-		s.locked(func() {
-			catalog := s.claims(d)
+	for _, d := range s.shown(extent.MinDay, extent.MaxDay) {
+		s.withClaims(d.number, func(catalog *lineage.Catalog, parts []*Part) {
 			err = errors.Join(err, catalog.Recompute())
-			for _, p := range d.parts {
+			for _, p := range parts {
 				if !p.Extent.IsEmpty() {
 					err = errors.Join(err, catalog.Check(p.ID, p.Extent))
 				}

@@ -56,22 +56,15 @@ func (s *Store) SnapshotParts(keys extent.Range, from, to extent.Day) *Snapshot 
 
 func (s *Store) snapshot(keys extent.Range, from, to extent.Day, withHeads bool) *Snapshot {
 	snapshot := &Snapshot{store: s}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.state == opened {
+	if !s.isBegun.Load() {
 		return snapshot
 	}
-	for _, d := range s.daysIn(from, to) {
-		view := DayView{Day: d.number}
-		for _, p := range d.parts {
-			if p.Keys.Overlaps(keys) && !p.Extent.IsEmpty() && p.Extent.Hull().Overlaps(keys) {
-				s.pin(p.file)
-				view.Parts = append(view.Parts, p)
-			}
-		}
-		for _, h := range d.heads {
+	for _, d := range s.shown(from, to) {
+		shown, parts := s.pinChosen(d, func(v *dayView) []*Part { return v.on(keys) })
+		view := DayView{Day: d.number, Parts: parts}
+		for _, h := range shown.heads {
 			if withHeads && h.keys.Overlaps(keys) {
-				view.Heads = append(view.Heads, HeadView{h.keys, h.extent(), h.Head})
+				view.Heads = append(view.Heads, HeadView{h.keys, extent.Of(h.keys, *h.shown.Load()), h.Head})
 			}
 		}
 		if len(view.Parts)+len(view.Heads) > 0 {

@@ -27,12 +27,7 @@ type PartStatus struct {
 
 // Parts returns every listed part, by day and then by age.
 func (s *Store) Parts() []PartStatus {
-	var parts []*Part
-	s.locked(func() {
-		for _, d := range s.days {
-			parts = append(parts, d.parts...)
-		}
-	})
+	parts := slices.Collect(s.listedParts())
 	all := make([]PartStatus, len(parts))
 	for i, p := range parts {
 		all[i] = PartStatus{Info: p.Info, File: p.file.name(), Kind: p.Kind, Quarantined: p.Quarantined}
@@ -91,45 +86,6 @@ func (s *Store) Tenants(keys extent.Range) []string {
 	return slices.DeleteFunc(slices.Compact(tenants), func(t string) bool { return !rows.TenantRange(t).Overlaps(keys) })
 }
 
-// Size estimates the bytes of parts in keys, taking a part's bytes to be spread evenly over its own.
-func (s *Store) Size(keys extent.Range) (bytes int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, d := range s.days {
-		bytes += d.totalIn(keys).bytes
-	}
-	return bytes
-}
-
-// total sums up the parts in a key range.
-type total struct {
-	bytes       int64
-	quarantined int
-}
-
-// maxTotals bounds the ranges whose totals a day remembers. Callers ask for their shards.
-const maxTotals = 256
-
-// totalIn remembers its answers, since heartbeats ask again and again about days that never change.
-func (d *day) totalIn(keys extent.Range) total {
-	t, ok := d.totals[keys]
-	if ok {
-		return t
-	}
-	for _, p := range d.parts {
-		if both, ok := p.Keys.Intersect(keys); ok {
-			if t.bytes += int64(float64(p.Size) * (both.Fraction() / p.Keys.Fraction())); p.Quarantined {
-				t.quarantined++
-			}
-		}
-	}
-	if d.totals == nil || len(d.totals) >= maxTotals {
-		d.totals = map[extent.Range]total{}
-	}
-	d.totals[keys] = t
-	return t
-}
-
 // Stats is a store's size and health.
 type Stats struct {
 	// Parts includes those that are Quarantined.
@@ -160,15 +116,12 @@ func (s *Store) Stats() Stats {
 	if err := s.BucketAway(); err != nil {
 		stats.BucketError = err.Error()
 	}
+	s.foldLong(extent.MinDay, extent.MaxDay) // a start leaves the claims since the checkpoint unfolded
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, d := range s.days {
-		if len(d.catalog.encoded) > 1 { // a start leaves the claims since the checkpoint unfolded
-			s.foldIfLong(d)
-		}
-		stats.Parts, stats.Claims = stats.Parts+len(d.parts), stats.Claims+d.catalog.len()
-		t := d.totalIn(extent.All)
-		stats.Bytes, stats.Quarantined = stats.Bytes+t.bytes, stats.Quarantined+t.quarantined
+		stats.Parts, stats.Claims = stats.Parts+len(d.parts), stats.Claims+d.catalog.length
+		stats.Bytes, stats.Quarantined = stats.Bytes+d.bytes, stats.Quarantined+d.quarantined
 	}
 	for _, seg := range s.segments {
 		stats.LogBytes += seg.length

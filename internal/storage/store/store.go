@@ -19,6 +19,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-telemetry/stemma/internal/core/extent"
@@ -65,8 +66,6 @@ type Store struct {
 	shrinking *sched.Semaphore // held from planning to applying any edit that takes something away
 	editing   *sched.Semaphore // guards index and unsaved
 	mirroring *sched.Semaphore // guards mirror; held until what was mirrored shows in memory
-	// covering has offers take mu one at a time. A heal asks for dozens at once, and commits would queue behind them all.
-	covering *sched.Semaphore
 
 	writer      *segment.Writer // nil until a write needs a segment
 	writerShare float64         // of the limit on rows, at which this segment ends
@@ -85,6 +84,11 @@ type Store struct {
 	grew, drained sched.Broadcast
 	// rereadDone is notified after each of the rereader's attempts.
 	rereadDone sched.Broadcast
+
+	// shownDays, isBegun, isAtWork and isReplayed follow days, state and replaying, for readers that take no lock (view.go).
+	shownDays                     atomic.Pointer[[]*day]
+	isBegun, isAtWork, isReplayed atomic.Bool
+	readers                       readers
 
 	mu    sync.Mutex // guards all that follows
 	state state
@@ -116,9 +120,7 @@ type Store struct {
 
 	files   map[fileKey]*file // every file of the bucket in use, by its own id
 	aliases map[fileKey]*file // by the ids that claims gave them later
-	opened  []*file           // those with a cached reader
 	garbage []*file           // those to delete
-	uses    uint64            // counts pins, to find the reader used least recently
 
 	suspects suspects
 
@@ -151,11 +153,7 @@ const (
 // isRunning reports whether Begin has returned and Close has not been called.
 // Every exported method that can change the disk asks first: until Begin, the
 // disk is evidence that control has not yet recorded (rule 9).
-func (s *Store) isRunning() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.state == running
-}
+func (s *Store) isRunning() bool { return s.isAtWork.Load() }
 
 // locked runs f, which must not block, under s.mu.
 func (s *Store) locked(f func()) {
@@ -172,22 +170,24 @@ func hold(lock *sched.Semaphore) (release func()) {
 }
 
 // daysIn returns the days from from to to, as a slice of s.days.
-func (s *Store) daysIn(from, to extent.Day) []*day {
-	first, _ := s.findDay(from)
-	end, found := s.findDay(to)
+func (s *Store) daysIn(from, to extent.Day) []*day { return daysIn(s.days, from, to) }
+
+func daysIn(days []*day, from, to extent.Day) []*day {
+	first, _ := findDay(days, from)
+	end, found := findDay(days, to)
 	if found {
 		end++
 	}
-	return s.days[first:max(first, end)]
+	return days[first:max(first, end)]
 }
 
-func (s *Store) findDay(n extent.Day) (int, bool) {
-	return slices.BinarySearchFunc(s.days, n, func(d *day, n extent.Day) int { return int(d.number) - int(n) })
+func findDay(days []*day, n extent.Day) (int, bool) {
+	return slices.BinarySearchFunc(days, n, func(d *day, n extent.Day) int { return int(d.number) - int(n) })
 }
 
 // dayIfAny returns a day's state, or an empty one that is not part of the store.
 func (s *Store) dayIfAny(n extent.Day) *day {
-	if i, ok := s.findDay(n); ok {
+	if i, ok := findDay(s.days, n); ok {
 		return s.days[i]
 	}
 	return &day{number: n}
@@ -195,9 +195,11 @@ func (s *Store) dayIfAny(n extent.Day) *day {
 
 // day returns a day's state, adding it if need be.
 func (s *Store) day(n extent.Day) *day {
-	i, ok := s.findDay(n)
+	i, ok := findDay(s.days, n)
 	if !ok {
-		s.days = slices.Insert(s.days, i, &day{number: n})
+		d := &day{number: n}
+		d.show()
+		s.setDays(slices.Insert(slices.Clip(s.days), i, d))
 	}
 	return s.days[i]
 }

@@ -5,6 +5,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -53,7 +54,8 @@ func step() {
 }
 
 func background(way string) {
-	for range runtime.NumCPU() {
+	tasks, _ := strconv.Atoi(os.Getenv("TASKS"))
+	for range cmp.Or(tasks, runtime.NumCPU()) {
 		go func() {
 			if way == "idle-threads" {
 				runtime.LockOSThread()
@@ -73,7 +75,12 @@ func serve(way string) {
 	for i := range live {
 		live[i].Store(new([64]byte))
 	}
-	if way == "idle-threads" {
+	if way == "short-slices" {
+		for _, thread := range must(os.ReadDir("/proc/self/task")) {
+			must(0, unix.SchedSetAttr(must(strconv.Atoi(thread.Name())), &unix.SchedAttr{Runtime: 100_000}, 0))
+		}
+	}
+	if way == "idle-threads" || way == "more-processors" || way == "short-slices" {
 		runtime.GOMAXPROCS(2 * runtime.NumCPU())
 	}
 	l := must(new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0"))

@@ -44,6 +44,7 @@ func (w *Writer) Encode(fill func(*Writer) error) (*Piece, error) {
 	buf := pieceBuffers.Get().(*bytes.Buffer)
 	buf.Reset()
 	sub := NewWriter(buf, w.blockBytes)
+	sub.yield = w.yield
 	if err := fill(sub); err != nil {
 		return nil, err
 	}
@@ -88,6 +89,7 @@ func (w *Writer) AddPieces(ctx context.Context, rt sched.Runtime, n int, encode 
 	if err := w.endBlock(); err != nil {
 		return err
 	}
+	w.yield = func() { pace.Yield(ctx) }
 	const piecesPerTask = 4
 	for first := 0; first < n; {
 		width := pace.Width(ctx)

@@ -24,6 +24,8 @@ var encoders = sync.Pool{New: func() any { return new(blockEncoder) }}
 type Writer struct {
 	out        io.Writer
 	blockBytes int64
+	// yield, if set, lets requests go first.
+	yield func()
 
 	// blocks are those written. Their ranges are sorted and disjoint, and
 	// Finish widens them to close the gaps.
@@ -46,6 +48,9 @@ func NewWriter(out io.Writer, blockBytes int64) *Writer {
 func (w *Writer) Add(s *rows.Series, samples *rows.Samples) error {
 	if samples.Len() == 0 {
 		return nil
+	}
+	if w.yield != nil {
+		w.yield()
 	}
 	if !slices.IsSorted(samples.Times) {
 		return fmt.Errorf("write part: the samples of key %v are out of order", s.Key)

@@ -77,6 +77,8 @@ type Config struct {
 	Overloaded func() error
 	// Brake, if set, waits while it has none for a step of background work.
 	Brake func()
+	// PutOff, if set, avoids garbage collections for a while.
+	PutOff func(time.Duration)
 
 	Tuning
 }
@@ -179,8 +181,10 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	}
 	n.Budget = pace.New(pace.Config{
 		Runtime: rt, Processors: cmp.Or(cfg.Workers, store.DefaultWorkers), MemoryBytes: cfg.BackgroundBytes, Brake: cfg.Brake,
-		Memory: n.Memory, RemoteBucket: cfg.RemoteBucket, Metrics: cfg.Metrics,
+		PutOff: cfg.PutOff, Memory: n.Memory, RemoteBucket: cfg.RemoteBucket, Metrics: cfg.Metrics,
 	})
+	background := n.Budget.Runtime(pace.TwoCopies)
+	n.Endpoint.Yield = func() { sched.Yield(background) }
 	changed := sched.NewSignal()
 	n.Store, err = store.Open(ctx, store.Config{
 		Node: string(cfg.Self.ID), Runtime: rt, Dir: cfg.Dir, Seal: cfg.Seal, Bucket: places.Bucket(), Table: n.Table, Log: log, Metrics: cfg.Metrics,
@@ -196,7 +200,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 	}
 	n.open, n.close = context.WithCancel(context.WithoutCancel(ctx))
 	n.life, n.halt = context.WithCancel(n.open)
-	n.gauge = shardload.New(rt, n.Store)
+	n.gauge = shardload.New(n.Budget.Runtime(pace.Balance), n.Store)
 	n.Vitals = vitals.New(vitals.Config{
 		Runtime: rt, Endpoint: n.Endpoint, Nodes: n.View.Roster, Store: n.Store, Dir: cfg.Dir, RemoteBucket: cfg.RemoteBucket,
 		BucketDir: cfg.BucketDir, Metrics: cfg.Metrics,
@@ -218,21 +222,21 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Stopped: func(peer quorum.NodeID) { n.Repairer.Stopped(peer) },
 	})
 	n.Fetcher = fetch.New(fetch.Config{
-		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,
+		Runtime: background, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Table: n.Table, Log: log, Metrics: cfg.Metrics,
 		Budget: n.Budget, CycleBytes: cfg.RepairCycleBytes, FlushRows: cfg.RepairFlushRows, ShareBytes: cfg.RepairShareBytes,
 		Overloaded: cfg.Overloaded,
 	})
 	n.Keeper = keep.New(keep.Config{
-		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Log: log,
+		Runtime: background, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Log: log,
 		InFlight: n.Router.InFlight, Propose: n.Session.Propose, Untidy: sched.NewSignal(),
 		SyncInterval: cmp.Or(cfg.SyncInterval, repair.DefaultSyncInterval),
 	})
 	n.Repairer = repair.New(repair.Config{
-		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Keeper: n.Keeper, Log: log, Metrics: cfg.Metrics,
+		Runtime: background, Endpoint: n.Endpoint, View: n.View, Store: n.Store, Fetcher: n.Fetcher, Keeper: n.Keeper, Log: log, Metrics: cfg.Metrics,
 		Writes: n.Router, Refilling: n.mayHaveLostRows, Propose: n.Session.Propose, StoreChanged: changed, SyncInterval: cfg.SyncInterval,
 	})
 	n.Compactor = compact.New(compact.Config{
-		Runtime: rt, Store: n.Store, Log: log, Metrics: cfg.Metrics,
+		Runtime: background, Store: n.Store, Log: log, Metrics: cfg.Metrics,
 		MaxPartBytes: cfg.MaxPartBytes, Interval: cfg.CompactInterval,
 		Shards: n.ownedKeys, Lacking: n.Repairer.Lacking, Budget: n.Budget, Calendar: n.View.Clock,
 	})
@@ -250,7 +254,7 @@ func Open(ctx context.Context, cfg Config) (*Node, error) {
 		Memory: n.Memory, MemoryBytes: cfg.LimitBytes, Log: log, Metrics: cfg.Metrics,
 	})
 	n.Admin = admin.New(admin.Config{
-		Runtime: rt, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
+		Runtime: background, Endpoint: n.Endpoint, View: n.View, Session: n.Session, Store: n.Store, Repairer: n.Repairer, Keeper: n.Keeper,
 		Credentials: cfg.Credentials, Fetcher: n.Fetcher, Compactor: n.Compactor, Log: log, Metrics: cfg.Metrics,
 		Reader: n.Reader, Quota: n.Quota, Budget: n.Budget, Unchecked: n.unchecked.Load,
 	})

@@ -33,6 +33,8 @@ type Endpoint struct {
 	Build compat.Build
 	// Raised, if set before the first call, is run whenever Version rises.
 	Raised func()
+	// Yield, if set before the first call, lets requests go before background calls.
+	Yield func()
 
 	cluster    string
 	identity   atomic.Uint64

@@ -79,6 +79,7 @@ func (m Method[Req, Reply]) Always() Method[Req, Reply] {
 // Handle makes e serve the method with f.
 func (m Method[Req, Reply]) Handle(e *Endpoint, f func(context.Context, *Req) (*Reply, error)) {
 	remote := func(ctx context.Context, head, body []byte) Message {
+		m.yield(e)
 		req, err := decode[Req](head, body)
 		if err != nil {
 			return e.refuse(requestOf(ctx), err, nil)
@@ -87,6 +88,7 @@ func (m Method[Req, Reply]) Handle(e *Endpoint, f func(context.Context, *Req) (*
 		if err != nil {
 			return e.refuse(requestOf(ctx), err, m.sentinels)
 		}
+		m.yield(e)
 		msg, err := e.seal(envelope{version: e.Version(), cluster: e.Cluster()}, reply)
 		if err != nil {
 			return e.refuse(requestOf(ctx), err, nil)
@@ -138,6 +140,7 @@ func (m Method[Req, Reply]) Call(ctx context.Context, e *Endpoint, addr string, 
 	if err != nil {
 		return nil, err
 	}
+	m.yield(e)
 	return decode[Reply](rest, msg.Body)
 }
 

@@ -57,14 +57,15 @@ func newProcessors(rt sched.Runtime, count int, memoryBytes int64) *processors {
 // idle, a request waits for the end of a time slice, which is far longer than it takes.
 func (p *processors) half() int { return min((p.count+1)/2, p.affordable) }
 
-func (p *processors) noteRepair() {
+func (p *processors) noteRepair() (isNew bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := p.rt.Uptime()
-	if now >= p.repairTill {
+	if isNew = now >= p.repairTill; isNew {
 		p.headStartTill = now + headStart
 	}
 	p.repairTill = now + repairGap
+	return isNew
 }
 
 func (p *processors) repairIsYoung() bool {

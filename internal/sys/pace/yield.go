@@ -38,3 +38,8 @@ func (l *label) beginStep() Class {
 	l.Yield(class)
 	return class
 }
+
+// Runtime returns the runtime for a component that does nothing but background work.
+func (b *Budget) Runtime(class Class) sched.Runtime {
+	return sched.Background(b.cfg.Runtime, func() { b.Yield(class) })
+}

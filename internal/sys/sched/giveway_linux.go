@@ -19,7 +19,10 @@ import (
 
 const (
 	// Slice is how long tasks that give way may keep a processor from others.
-	Slice = 250 * time.Microsecond
+	Slice = 400 * time.Microsecond
+	// A step that has overrun its slice waits longer in proportion, for up to mostOwed.
+	// After longestStep, the processor has more likely been doing something else.
+	mostOwed, longestStep = 3 * Slice, 10 * time.Millisecond
 	// napTime is how long a processor is left alone so that it takes tasks from another's queue.
 	napTime = 10 * time.Microsecond
 )
@@ -41,8 +44,11 @@ var turns = sync.Pool{New: func() any {
 func (goRuntime) GiveWay(patience time.Duration) {
 	t := turns.Get().(*turn)
 	defer turns.Put(t)
-	if nanotime() < t.ends {
+	over := time.Duration(nanotime() - t.ends)
+	if over < 0 {
 		return
+	} else if over < longestStep {
+		patience += time.Duration(float64(patience) * float64(min(over, mostOwed)) / float64(Slice))
 	}
 	// Patience is for each processor, so that many tasks get no more than a few would.
 	processors := int64(runtime.GOMAXPROCS(0))
@@ -70,12 +76,15 @@ func (t *turn) awaitIdle(deadline time.Time, processors int64) {
 		if ready >= min(line.length.Load(), processors) {
 			return false
 		}
-		if ready > 0 {
-			runtime.Gosched() // they may have given way too, and waiting for each other would leave processors idle
-		}
+		// So few may all have given way too, and waiting for each other would leave processors idle.
+		// This also wakes an idle processor to watch the network, which nothing else would do.
+		runtime.Gosched()
 		return true
 	}
-	if idleAfter(t.event, setEvent) || !Real.Wait(context.Background(), line.first.slots, max(time.Until(deadline), 0)) {
+	if line.length.Load() <= processors && idleAfter(t.event, setEvent) {
+		return
+	}
+	if !Real.Wait(context.Background(), line.first.slots, max(time.Until(deadline), 0)) {
 		return
 	}
 	defer line.first.Release()

@@ -137,6 +137,7 @@ func Each(rt Runtime, n, width int, f func(i int) error) error {
 	var next atomic.Int64
 	work := func() {
 		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+			Yield(rt)
 			errs[i] = f(i)
 		}
 	}

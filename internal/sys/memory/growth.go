@@ -1,0 +1,51 @@
+package memory
+
+import (
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/corvane-telemetry/stemma/internal/sys/sched"
+)
+
+const (
+	// Between collections the heap may grow by mostGrowthPercent, as far as roomyPercent of the budget. Beyond that it
+	// grows by leastGrowthBytes, but by no less than half and no more than its size.
+	mostGrowthPercent = 400
+	roomyPercent      = 50
+	leastGrowthBytes  = 256 << 20
+	// putOffBytes is how much more it may grow while collections are put off, within the same share of the budget.
+	putOffBytes = 512 << 20
+	// The runtime takes any heap to have at least smallestHeapBytes.
+	smallestHeapBytes = 4 << 20
+)
+
+// growthPercent returns how far a heap may grow before the next collection. Requests queue while the collector marks,
+// so it should run seldom while there is memory to spare.
+func growthPercent(live, extra, budget int64) int64 {
+	live = max(live, smallestHeapBytes)
+	growth := min(budget/100*roomyPercent-live, live*mostGrowthPercent/100+extra)
+	return max(100*growth/live, min(100*leastGrowthBytes/live, 100), 50)
+}
+
+// PutOff avoids collections for a while, as far as there is memory to spare.
+// It is for a short burst of work, beside which one would leave requests no processor.
+func (g *Guard) PutOff(d time.Duration) {
+	g.putOffTill.Store(int64(sched.Real.Uptime() + d))
+	g.pace()
+	time.AfterFunc(d, g.pace)
+}
+
+// pace tells the collector how far the heap may grow, unless GOGC is set.
+func (g *Guard) pace() {
+	g.pacing.Lock()
+	defer g.pacing.Unlock()
+	var extra int64
+	if int64(sched.Real.Uptime()) < g.putOffTill.Load() {
+		extra = putOffBytes
+	}
+	percent := growthPercent(liveBytes(), extra, g.budget)
+	if os.Getenv("GOGC") == "" && percent != read("/gc/gogc:percent") {
+		debug.SetGCPercent(int(percent))
+	}
+}
